@@ -1,0 +1,111 @@
+// Package plan is what the planner hands to the running system: ladders of setting groups
+// and the coordination table, as plain data.
+package plan
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+)
+
+// Version is the version of the plan format.
+const Version = 1
+
+// Group numbers a rung of a relay's ladder from 1, the fastest, up to the default.
+type Group uint8
+
+// Inactive stands for a relay that is on no group and trips nothing.
+const Inactive Group = 0
+
+// Plan covers a whole utility.
+type Plan struct {
+	Version int `json:"version"`
+	// Digest is the SHA-256 of the rest, in hex. Nodes with different digests do not work together.
+	Digest string `json:"digest"`
+	// Sites lists the grid's sites in order, then its transfers in order.
+	Sites []Site `json:"sites"`
+	// Zones has one zone for each of the grid's feeders, in order.
+	Zones []*Zone `json:"zones"`
+}
+
+// Zone is one feeder's share of the plan, and all that its agents need.
+type Zone struct {
+	Index  int     `json:"index"`
+	Name   string  `json:"name"`
+	Agents int     `json:"agents"`
+	Relays []Relay `json:"relays"`
+	// Sites are those that report to this zone. It counts all others at nameplate.
+	Sites  []Site  `json:"sites"`
+	Bounds []Bound `json:"bounds"`
+	// Pairs are those whose backup is in this zone.
+	Pairs []Pair `json:"pairs"`
+}
+
+// Relay is a relay's ladder and timing.
+type Relay struct {
+	// Name is the relay's name in the grid.
+	Name string `json:"name"`
+	// Ladder[g-1] is group g. A higher group is nowhere faster or more sensitive than a lower one.
+	Ladder []protection.Settings `json:"ladder"`
+	// Valid[g-1] is what group g needs, whatever its neighbours are on. The default needs nothing.
+	Valid []Conditions `json:"valid"`
+	// Hold is the longest lease that the relay takes.
+	Hold time.Duration `json:"hold_ns"`
+	// Stagger is the longest that a pickup can delay its fallback.
+	Stagger time.Duration `json:"stagger_ns"`
+	// SwitchTime is how long it is blind when it changes group.
+	SwitchTime time.Duration `json:"switch_time_ns"`
+	// Dwell is the least time on a group before a move down; 0 is no limit.
+	Dwell time.Duration `json:"dwell_ns,omitempty"`
+	// DailySwitches is the budget of group changes for any 24 hours; 0 is no limit.
+	DailySwitches int `json:"daily_switches,omitempty"`
+}
+
+// Default is the top of the ladder: the best fixed setting.
+func (r *Relay) Default() Group { return Group(len(r.Ladder)) }
+
+// Pair is a primary and its backup.
+type Pair struct {
+	// PrimaryZone differs from the backup's zone only across a tie or a busbar.
+	PrimaryZone int `json:"primary_zone"`
+	// Primary and Backup index the relays of their zones.
+	Primary int `json:"primary"`
+	Backup  int `json:"backup"`
+	// Ordered pairs lie within one zone and form no cycle. In any other pair, each valid group
+	// of the backup is compatible with the primary's default.
+	Ordered bool `json:"ordered"`
+	// Compatible[p-1][b-1] is what the primary on group p and the backup on group b need in
+	// order to keep the margin. Whatever allows (p, b) allows a lower p and a higher b.
+	Compatible [][]Conditions `json:"compatible"`
+}
+
+// Bound is an upper bound on one current over an envelope, in amps.
+type Bound struct {
+	// Name says what is bounded, for people.
+	Name string `json:"name"`
+	// Transfer, if set, indexes the zone's sites. While that transfer's cap is 0 its topology
+	// cannot arise, and every condition on this bound holds.
+	Transfer *int   `json:"transfer,omitempty"`
+	Base     int32  `json:"base"`
+	Terms    []Term `json:"terms,omitempty"`
+}
+
+// Term is what one of the zone's sites adds to a bound.
+type Term struct {
+	Site int `json:"site"`
+	// Amps[l-1] is added at cap l, and nothing at cap 0. It never falls as l rises.
+	Amps []int32 `json:"amps"`
+}
+
+// Conditions hold if each of them does, so an empty list always holds.
+type Conditions []Condition
+
+// Condition holds while a bound is at most AtMost amps.
+type Condition struct {
+	// Bound indexes the zone's bounds, or is Never.
+	Bound  int32 `json:"b"`
+	AtMost int32 `json:"max"`
+}
+
+// Never in place of a bound makes a condition that never holds.
+const Never = -1

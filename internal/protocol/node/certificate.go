@@ -1,0 +1,57 @@
+package node
+
+import (
+	"encoding/binary"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// Certificate is an epoch's assignment with the signatures of a majority of its zone's agents.
+type Certificate struct {
+	Epoch uint64
+	Term  uint64
+	// Leader is the index of the agent that led in that term.
+	Leader int
+	// Entry is the hash of the log entry, and so covers the changes that it saved.
+	Entry Digest
+	// Groups names one group for each of the zone's relays.
+	Groups     []plan.Group
+	Signatures []Endorsement
+}
+
+// Endorsement is one agent's signature on an epoch.
+type Endorsement struct {
+	Agent     int
+	Signature Signature
+}
+
+// Statement is the message that agents sign.
+func (c *Certificate) Statement(planDigest Digest, zone int) []byte {
+	b := append(make([]byte, 0, 128+len(c.Groups)), "epochrelay epoch v1\n"...)
+	b = append(b, planDigest[:]...)
+	for _, n := range [...]uint64{uint64(zone), c.Epoch, c.Term, uint64(c.Leader)} {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	b = append(b, c.Entry[:]...)
+	for _, g := range c.Groups {
+		b = append(b, byte(g))
+	}
+	return b
+}
+
+// Verify reports whether a majority of the zone's agents signed, the leader among them.
+func (c *Certificate) Verify(keys Keys, planDigest Digest, zone, agents int) bool {
+	statement := c.Statement(planDigest, zone)
+	last, byLeader := -1, false
+	for _, e := range c.Signatures {
+		// Ascending order shows that no agent counts twice.
+		if e.Agent <= last || e.Agent >= agents || !keys.Verify(Agent(zone, e.Agent), statement, e.Signature) {
+			return false
+		}
+		last, byLeader = e.Agent, byLeader || e.Agent == c.Leader
+	}
+	return byLeader && len(c.Signatures) >= Majority(agents)
+}
+
+// Majority is the least number of agents that is more than half.
+func Majority(agents int) int { return agents/2 + 1 }

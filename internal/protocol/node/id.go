@@ -1,0 +1,100 @@
+package node
+
+import (
+	"fmt"
+	"strconv"
+)
+
+// Role is what a node does. Its value is the letter that starts the node's name.
+type Role byte
+
+// The roles.
+const (
+	RoleAgent    Role = 'a'
+	RoleRelay    Role = 'r'
+	RoleSite     Role = 's'
+	RoleOperator Role = 'o'
+)
+
+// MaxMembers is the most relays that a zone can have.
+const MaxMembers = 1 << memberBits
+
+const (
+	memberBits = 10
+	roleShift  = 24
+)
+
+// ID names a node: "a12.0" is zone 12's first agent, "r12.7" its eighth relay, "s88" the
+// plan's site 88, and "o0" an operator's gateway. The zero ID is no node.
+type ID uint32
+
+func id(role Role, number int) ID { return ID(role)<<roleShift | ID(number) }
+
+// Agent is the ID of one of a zone's agents.
+func Agent(zone, index int) ID { return id(RoleAgent, zone<<memberBits|index) }
+
+// Relay is the ID of one of a zone's relays.
+func Relay(zone, index int) ID { return id(RoleRelay, zone<<memberBits|index) }
+
+// Site is the ID of a site or transfer, by its index in the plan.
+func Site(index int) ID { return id(RoleSite, index) }
+
+// Operator is the ID of an operator's gateway.
+func Operator(index int) ID { return id(RoleOperator, index) }
+
+// Role returns the node's role.
+func (i ID) Role() Role { return Role(i >> roleShift) }
+
+func (i ID) number() int { return int(i & (1<<roleShift - 1)) }
+
+func (i ID) zoned() bool { return i.Role() == RoleAgent || i.Role() == RoleRelay }
+
+// Zone is an agent's or a relay's zone.
+func (i ID) Zone() int { return i.number() >> memberBits }
+
+// Index is an agent's or a relay's place in its zone, or any other node's number.
+func (i ID) Index() int {
+	if i.zoned() {
+		return i.number() % MaxMembers
+	}
+	return i.number()
+}
+
+// AppendText appends the node's name.
+func (i ID) AppendText(b []byte) ([]byte, error) {
+	b = append(b, byte(i.Role()))
+	if i.zoned() {
+		b = append(strconv.AppendInt(b, int64(i.Zone()), 10), '.')
+	}
+	return strconv.AppendInt(b, int64(i.Index()), 10), nil
+}
+
+// MarshalText returns the node's name.
+func (i ID) MarshalText() ([]byte, error) { return i.AppendText(nil) }
+
+func (i ID) String() string {
+	name, _ := i.MarshalText()
+	return string(name)
+}
+
+// UnmarshalText reads a node's name.
+func (i *ID) UnmarshalText(text []byte) error {
+	var zone, index int
+	for _, c := range text[min(1, len(text)):] {
+		if c == '.' {
+			zone, index = index, 0
+		} else {
+			index = index*10 + int(c-'0')
+		}
+	}
+	if len(text) > 0 {
+		switch role := Role(text[0]); role {
+		case RoleAgent, RoleRelay, RoleSite, RoleOperator:
+			// Anything out of range or misspelt reads back as another name.
+			if *i = id(role, zone<<memberBits|index); i.String() == string(text) {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("%q is not a node's name, such as a12.0, r12.7, s88 or o0", text)
+}

@@ -1,0 +1,80 @@
+// Package node is what agents, relays and sites share with the drivers that run them.
+// A machine has no I/O, clock or goroutine of its own.
+package node
+
+import (
+	"math"
+	"time"
+)
+
+// Time is a reading of a node's own monotonic clock, which counts suspension. Its origin is
+// arbitrary but not negative, and it never runs backwards within one boot.
+type Time = time.Duration
+
+// Never is later than any time.
+const Never Time = math.MaxInt64
+
+// MaxDatagram is the largest datagram sent: it fits a 1,500-byte MTU with room for a tunnel.
+const MaxDatagram = 1400
+
+// Machine is an agent, a relay or a site.
+type Machine interface {
+	// Receive takes in a datagram, which it does not keep. now is read after its arrival.
+	Receive(now Time, datagram []byte)
+	// Step does what is due and returns when it next needs to be called. The driver calls
+	// it once at the start, at that time, and after each batch of inputs of any kind.
+	Step(now Time) Time
+}
+
+// Outside takes a machine's outputs. It never calls back into the machine, and copies
+// whatever it keeps of a datagram.
+type Outside interface {
+	Send(to ID, datagram []byte)
+	Emit(Event)
+}
+
+// Keys gives a node its secrets and its peers' public keys.
+type Keys interface {
+	// Shared returns the secret that this node shares with a peer, or false for a stranger.
+	Shared(peer ID) ([32]byte, bool)
+	// Sign signs with this agent's Ed25519 key.
+	Sign(message []byte) Signature
+	// Verify checks an agent's signature.
+	Verify(agent ID, message []byte, signature Signature) bool
+}
+
+// Signature is an Ed25519 signature.
+type Signature [64]byte
+
+// Digest is a SHA-256 hash.
+type Digest [32]byte
+
+// Config is what every machine starts with.
+type Config struct {
+	ID ID
+	// Boot is random, not zero, and new at each start. It also seeds the node's jitter.
+	Boot uint64
+	// Plan is the plan's digest.
+	Plan    Digest
+	Keys    Keys
+	Outside Outside
+	// Control is set only by the test bed.
+	Control Control
+}
+
+// Control is a deliberately wrong behaviour, there to show that the checks can fail.
+type Control string
+
+// The controls.
+const (
+	Unordered     Control = "unordered"
+	LoneFallback  Control = "lone-fallback"
+	PerChange     Control = "per-change"
+	AlwaysDefault Control = "always-default"
+)
+
+// AtLeast is the least that d on one clock can be on another; each may drift by 1%.
+func AtLeast(d time.Duration) time.Duration { return d - d/49 }
+
+// AtMost is the most that d on one clock can be on another.
+func AtMost(d time.Duration) time.Duration { return d + d/49 }
