@@ -1,0 +1,206 @@
+package plan
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// FileName is what a plan is called in an output directory.
+//
+// The file is gzipped JSON Lines: a header, then a line for each zone. Each line is a gzip
+// member of its own and the header gives their sizes, so one zone can be read without the rest.
+const FileName = "plan.jsonl.gz"
+
+// longestLine refuses a line that no real zone comes near, before it fills memory.
+const longestLine = 1 << 30
+
+type header struct {
+	Version int    `json:"version"`
+	Digest  string `json:"digest"`
+	Sites   []Site `json:"sites"`
+	// ZoneDigests are the SHA-256 of each zone's line, and ZoneBytes its compressed size.
+	ZoneDigests []string `json:"zone_digests"`
+	ZoneBytes   []int64  `json:"zone_bytes,omitempty"`
+}
+
+func sum(line []byte) string {
+	digest := sha256.Sum256(line)
+	return hex.EncodeToString(digest[:])
+}
+
+// digest covers the content, and not how it was compressed.
+func (h header) digest() string {
+	h.Digest, h.ZoneBytes = "", nil
+	line, _ := json.Marshal(h) // strings and integers cannot fail
+	return sum(line)
+}
+
+func eachZone(count int, do func(zone int) error) error {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for zone := range count {
+		workers.Go(func() error { return do(zone) })
+	}
+	return workers.Wait()
+}
+
+// encode hands each zone's line to use, and returns the header.
+func (p *Plan) encode(use func(zone int, line []byte)) (header, error) {
+	h := header{Version: Version, Sites: p.Sites, ZoneDigests: make([]string, len(p.Zones))}
+	err := eachZone(len(p.Zones), func(zone int) error {
+		line, err := json.Marshal(p.Zones[zone])
+		if err != nil {
+			return fmt.Errorf("zone %d: %w", zone, err)
+		}
+		line = append(line, '\n')
+		h.ZoneDigests[zone] = sum(line)
+		use(zone, line)
+		return nil
+	})
+	h.Digest = h.digest()
+	return h, err
+}
+
+// Seal validates the plan and sets its version and digest. Call it again after any change.
+func (p *Plan) Seal() error {
+	if err := p.Validate(); err != nil {
+		return err
+	}
+	h, err := p.encode(func(int, []byte) {})
+	p.Version, p.Digest = h.Version, h.Digest
+	return err
+}
+
+func compress(line []byte) []byte {
+	var member bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&member, gzip.BestSpeed) // neither the level nor a buffer can fail
+	_, _ = w.Write(line)
+	_ = w.Close()
+	return member.Bytes()
+}
+
+// Save writes a sealed plan. An older file stays whole until the new one replaces it.
+func (p *Plan) Save(path string) error {
+	members := make([][]byte, 1+len(p.Zones))
+	h, err := p.encode(func(zone int, line []byte) { members[1+zone] = compress(line) })
+	if err != nil {
+		return err
+	}
+	if h.Digest != p.Digest {
+		return errors.New("the plan has changed since it was sealed")
+	}
+	for _, member := range members[1:] {
+		h.ZoneBytes = append(h.ZoneBytes, int64(len(member)))
+	}
+	line, _ := json.Marshal(h) // strings and integers cannot fail
+	members[0] = compress(append(line, '\n'))
+	if err := os.WriteFile(path+".new", bytes.Join(members, nil), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// Load reads a whole plan, and checks its version, digest and indices.
+func Load(path string) (*Plan, error) {
+	return load(path, func(int) bool { return true })
+}
+
+// LoadZones reads the digest, the sites and only the given zones. Other zones are nil.
+func LoadZones(path string, zones ...int) (*Plan, error) {
+	wanted := make(map[int]bool, len(zones))
+	for _, zone := range zones {
+		wanted[zone] = true
+	}
+	p, err := load(path, func(zone int) bool { return wanted[zone] })
+	if err != nil {
+		return nil, err
+	}
+	for _, zone := range zones {
+		if zone < 0 || zone >= len(p.Zones) {
+			return nil, fmt.Errorf("%s: no zone %d among its %d", path, zone, len(p.Zones))
+		}
+	}
+	return p, nil
+}
+
+func load(path string, wanted func(zone int) bool) (*Plan, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	p, err := read(file, wanted)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return p, nil
+}
+
+// inflate reads one gzip member and leaves r just past it.
+func inflate(r *bufio.Reader) ([]byte, error) {
+	member, err := gzip.NewReader(r)
+	if err != nil {
+		return nil, err
+	}
+	member.Multistream(false)
+	return io.ReadAll(io.LimitReader(member, longestLine))
+}
+
+func readHeader(file *os.File) (h header, end int64, err error) {
+	buffered := bufio.NewReader(file)
+	line, err := inflate(buffered)
+	if err == nil {
+		err = json.Unmarshal(line, &h)
+	}
+	switch {
+	case err != nil:
+		return h, 0, fmt.Errorf("not a plan file: %w", err)
+	case h.Version != Version:
+		return h, 0, fmt.Errorf("plan version %d, but this program reads version %d: plan again", h.Version, Version)
+	case h.Digest != h.digest() || len(h.ZoneBytes) != len(h.ZoneDigests):
+		return h, 0, errors.New("the header does not match its digest")
+	}
+	end, err = file.Seek(0, io.SeekCurrent)
+	return h, end - int64(buffered.Buffered()), err
+}
+
+func read(file *os.File, wanted func(zone int) bool) (*Plan, error) {
+	h, offset, err := readHeader(file)
+	if err != nil {
+		return nil, err
+	}
+	members := make([]io.Reader, len(h.ZoneBytes))
+	for zone, size := range h.ZoneBytes {
+		members[zone] = io.NewSectionReader(file, offset, size)
+		offset += size
+	}
+	p := &Plan{Version: h.Version, Digest: h.Digest, Sites: h.Sites, Zones: make([]*Zone, len(members))}
+	err = eachZone(len(members), func(zone int) error {
+		if !wanted(zone) {
+			return nil
+		}
+		line, err := inflate(bufio.NewReader(members[zone]))
+		if err != nil {
+			return fmt.Errorf("zone %d: %w", zone, err)
+		}
+		if sum(line) != h.ZoneDigests[zone] {
+			return fmt.Errorf("zone %d does not match its digest", zone)
+		}
+		return json.Unmarshal(line, &p.Zones[zone])
+	})
+	if err != nil {
+		return nil, err
+	}
+	return p, p.Validate()
+}
