@@ -1,0 +1,69 @@
+package sheet
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// decimalMarks says which marks the file's unambiguous numbers use.
+type decimalMarks struct{ point, comma bool }
+
+// number reads a cell with a decimal point or comma. 1,234 could be either of two numbers, and so
+// could 1.234 in a file with semicolons: the file's other numbers must settle which.
+func (t *Table) number(cell string) (float64, error) {
+	value, ok := plainNumber(cell)
+	if !ok {
+		if _, grouped := plainNumber(strings.NewReplacer(",", "", ".", "", " ", "", "\u00a0", "", "\u202f", "", "'", "").Replace(cell)); grouped {
+			return 0, fmt.Errorf("%q has thousands separators or holds several numbers; write one number without them", cell)
+		}
+		return 0, fmt.Errorf("%q is not a number", cell)
+	}
+	if !mayBeThousands(cell) {
+		return value, nil
+	}
+	marks := t.decimalMarks()
+	settled := marks.comma && !marks.point
+	if strings.Contains(cell, ".") {
+		settled = !marks.comma && (marks.point || t.separator != ';')
+	}
+	if !settled {
+		return 0, fmt.Errorf("%q could have a decimal mark or a thousands separator; write it without the separator, or with a fourth decimal", cell)
+	}
+	return value, nil
+}
+
+// plainNumber reads a finite decimal number that has at most one point or comma.
+func plainNumber(cell string) (float64, bool) {
+	if strings.Trim(cell, "0123456789+-.,eE") != "" { // ParseFloat also takes NaN, Inf and 0x1p4
+		return 0, false
+	}
+	value, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64)
+	if err != nil {
+		return 0, false
+	}
+	return value, true
+}
+
+// mayBeThousands reports whether a plain number's mark could also group thousands.
+func mayBeThousands(cell string) bool {
+	digits := strings.TrimLeft(cell, "+-")
+	mark := strings.IndexAny(digits, ".,")
+	return mark >= 1 && mark <= 3 && len(digits) == mark+4 && digits[0] != '0' && !strings.ContainsAny(digits, "eE")
+}
+
+func (t *Table) decimalMarks() decimalMarks {
+	if t.marks != nil {
+		return *t.marks
+	}
+	t.marks = &decimalMarks{}
+	for _, row := range t.Rows {
+		for _, cell := range row.cells {
+			if _, ok := plainNumber(cell); ok && !mayBeThousands(cell) {
+				t.marks.point = t.marks.point || strings.Contains(cell, ".")
+				t.marks.comma = t.marks.comma || strings.Contains(cell, ",")
+			}
+		}
+	}
+	return *t.marks
+}

@@ -1,0 +1,36 @@
+package sheet
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaxBytes is the size of the largest input file.
+const MaxBytes = 64 << 20
+
+// ReadText returns a file's text without its byte-order mark and with every line ending in "\n".
+// It refuses a file larger than MaxBytes.
+func ReadText(path string) (string, error) {
+	file, err := os.Open(path) //nolint:gosec // the user names the file
+	if err != nil {
+		return "", err
+	}
+	defer file.Close() //nolint:errcheck // read only
+	tooLarge := fmt.Errorf("%s: larger than the limit of %d MiB", path, MaxBytes>>20)
+	if info, err := file.Stat(); err == nil && info.Size() > MaxBytes {
+		return "", tooLarge
+	}
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaxBytes+1))
+	if err != nil {
+		return "", err
+	}
+	if len(data) > MaxBytes { // a pipe has no size in advance
+		return "", tooLarge
+	}
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data)), nil
+}

@@ -1,0 +1,48 @@
+package sheet
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+)
+
+// Writer writes a table that a spreadsheet opens without running any name as a formula.
+type Writer struct{ csv *csv.Writer }
+
+// NewWriter starts a table with its header.
+func NewWriter(w io.Writer, columns ...string) *Writer {
+	writer := &Writer{csv.NewWriter(w)}
+	_ = writer.csv.Write(columns) // Flush reports it
+	return writer
+}
+
+// Row writes one row. Pass numbers as numbers: anything else is text, and text that a spreadsheet
+// would evaluate gets a leading apostrophe, which Row.Text removes again.
+func (w *Writer) Row(values ...any) {
+	cells := make([]string, len(values))
+	for i, value := range values {
+		switch value := value.(type) {
+		case float64:
+			cells[i] = strconv.FormatFloat(value, 'f', -1, 64)
+		case int:
+			cells[i] = strconv.Itoa(value)
+		default:
+			if cells[i] = fmt.Sprint(value); needsGuard(cells[i]) {
+				cells[i] = "'" + cells[i]
+			}
+		}
+	}
+	_ = w.csv.Write(cells) // Flush reports it
+}
+
+// Flush writes what is buffered and returns the first error.
+func (w *Writer) Flush() error {
+	w.csv.Flush()
+	return w.csv.Error()
+}
+
+func needsGuard(text string) bool {
+	return strings.IndexAny(text, "=+-@'\t\r\n ") == 0
+}
