@@ -1,0 +1,112 @@
+package history
+
+import (
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Certificate is the rest of a Certified record.
+type Certificate struct {
+	Leader     int         `json:"leader"`
+	Groups     []int       `json:"groups"`
+	Signatures []Signature `json:"signatures"`
+	// Changes are what differs from the epoch before or, if Whole, the zone's whole state.
+	Changes []Logged `json:"changes,omitempty"`
+	Whole   bool     `json:"whole,omitzero"`
+	Pinned  []int    `json:"pinned,omitempty"`
+}
+
+// Signature is one agent's Ed25519 signature.
+type Signature struct {
+	Agent int    `json:"agent"`
+	Bytes []byte `json:"base64"`
+}
+
+// Logged is a site's status as a zone's log holds it; see node.Change.
+type Logged struct {
+	Site        int         `json:"site"`
+	Incarnation uint64      `json:"incarnation,omitzero"`
+	Boot        uint64      `json:"boot,omitzero,string"`
+	Seq         uint64      `json:"seq,omitzero"`
+	Status      plan.Status `json:"status,omitzero"`
+	Wish        plan.Level  `json:"wish,omitzero"`
+	Unbound     bool        `json:"unbound,omitzero"`
+}
+
+// Hash is 32 bytes, written in hex.
+type Hash [32]byte
+
+// MarshalText returns the hash in hex.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText reads a hash in hex.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != 2*len(h) {
+		return fmt.Errorf("%q is not %d hex digits", text, 2*len(h))
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}
+
+// FromEvent turns what a machine emitted into a record. It returns false for an event
+// that histories leave out.
+func FromEvent(at time.Duration, who node.ID, event node.Event) (Record, bool) {
+	r := Record{At: at, Node: who}
+	switch e := event.(type) {
+	case node.Adopted:
+		r.Kind, r.Epoch = Adopted, e.Epoch
+	case node.Switched:
+		r.Kind, r.Group, r.Epoch, r.Cause = Switched, e.Group, e.Epoch, e.Cause
+	case node.Reported:
+		r.Kind, r.Boot, r.Seq, r.Status, r.Level = Reported, e.Boot, e.Seq, e.Status, e.Wish
+	case node.Saved:
+		r.Kind, r.Zone, r.Boot, r.Seq, r.Epoch = Saved, e.Zone, e.Boot, e.Seq, e.Epoch
+	case node.Limited:
+		r.Kind, r.Level = Limited, e.Level
+	case node.Stored:
+		r.Kind, r.Epoch, r.Term, r.Entry = Stored, e.Epoch, e.Term, Hash(e.Entry)
+	case node.Certified:
+		r.Kind, r.Certificate = Certified, certificateOf(&e)
+		r.Epoch, r.Term, r.Entry = e.Certificate.Epoch, e.Certificate.Term, Hash(e.Certificate.Entry)
+	case node.Elected:
+		r.Kind, r.Term = Elected, e.Term
+	case node.Deposed:
+		r.Kind, r.Term = Deposed, e.Term
+	case node.Recovered:
+		r.Kind, r.Term, r.Epoch = Recovered, e.Term, e.LastIndex
+	case node.Refused:
+		r.Kind, r.Text = Refused, e.Peer.String()+": "+e.Reason
+	default:
+		return r, false
+	}
+	return r, true
+}
+
+func certificateOf(e *node.Certified) *Certificate {
+	c := &Certificate{
+		Leader:     e.Certificate.Leader,
+		Groups:     make([]int, len(e.Certificate.Groups)),
+		Signatures: make([]Signature, len(e.Certificate.Signatures)),
+		Changes:    make([]Logged, len(e.Changes)),
+		Whole:      e.Whole,
+		Pinned:     e.Pinned,
+	}
+	for i, g := range e.Certificate.Groups {
+		c.Groups[i] = int(g)
+	}
+	for i := range c.Signatures {
+		s := &e.Certificate.Signatures[i]
+		c.Signatures[i] = Signature{Agent: s.Agent, Bytes: s.Signature[:]}
+	}
+	for i, change := range e.Changes {
+		c.Changes[i] = Logged{
+			Site: change.Site, Incarnation: change.Incarnation, Boot: change.Boot, Seq: change.Seq,
+			Status: change.Status, Wish: change.Wish, Unbound: change.Unbound,
+		}
+	}
+	return c
+}

@@ -1,0 +1,91 @@
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Version is the version of the history format.
+const Version = 1
+
+// The files of a run directory.
+const (
+	GridFile   = "grid.toml"
+	PlanFile   = "plan.json"
+	HeaderFile = "history/header.json"
+	ReportFile = "report.json"
+	PageFile   = "report.html"
+)
+
+// StreamFile is the path of a part's stream.
+func StreamFile(dir string, part int) string {
+	return filepath.Join(dir, "history", fmt.Sprintf("part-%04d.jsonl", part))
+}
+
+// Header is what a reader needs besides the plan and the streams.
+type Header struct {
+	Version  int          `json:"version"`
+	Scenario string       `json:"scenario"`
+	Seed     int64        `json:"seed"`
+	Control  node.Control `json:"control,omitzero"`
+	// Virtual is set if time was simulated, so that stamps are exact.
+	Virtual bool `json:"virtual"`
+	// Plan is the plan's digest.
+	Plan string `json:"plan"`
+	// Network holds while no failure replaces it.
+	Network Network `json:"network"`
+	// Breaker is the time from a trip until the current stops.
+	Breaker time.Duration `json:"breaker_ns"`
+	// Machines may be empty if one clock stamped everything.
+	Machines []Machine `json:"machines,omitempty"`
+	// Parts lists the zones of each stream; see Parts.
+	Parts [][]int `json:"parts"`
+	// Keys are the agents' Ed25519 public keys.
+	Keys map[node.ID]Hash `json:"keys"`
+}
+
+// Machine is one clock.
+type Machine struct {
+	Name string `json:"name"`
+	// Origin is what the clock read at the launch. Merge subtracts it.
+	Origin time.Duration `json:"origin_ns"`
+	// Error is the measured bound on how far its stamps are then from the reference clock,
+	// at any time in the run.
+	Error time.Duration `json:"error_ns"`
+}
+
+// WriteHeader writes a run's header, with the current version.
+func WriteHeader(dir string, h *Header) error {
+	h.Version = Version
+	text, err := json.Marshal(h)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, HeaderFile)
+	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o600)
+}
+
+// ReadHeader reads a run's header.
+func ReadHeader(dir string) (*Header, error) {
+	path := filepath.Join(dir, HeaderFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s holds no recorded run: %w", dir, err)
+	}
+	h := new(Header)
+	if err := json.Unmarshal(text, h); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if h.Version != Version {
+		return nil, fmt.Errorf("%s: version %d, but this program reads version %d", path, h.Version, Version)
+	}
+	return h, nil
+}
