@@ -15,6 +15,9 @@ type Feeder struct {
 	Agents     int    `toml:"agents"`
 }
 
+// MaxGroups is the most setting groups that a relay may have.
+const MaxGroups = 64
+
 // Relay is a relay with its breaker, a recloser or a fuse. It sits at the end of its line
 // that is nearer the source in the normal topology, and forward is into the line.
 // A line has at most one.
@@ -66,6 +69,9 @@ const (
 	Nameplate = "nameplate"
 	Report    = "report"
 )
+
+// Controls lists the controls.
+func Controls() []string { return []string{Permit, Nameplate, Report} }
 
 // InverterLimitPU is the usual limit of an inverter's current.
 const InverterLimitPU = 1.2
