@@ -1,0 +1,136 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+)
+
+// Version is the version of the scenario format. A file may leave it out.
+const Version = 1
+
+// Limits of a scenario file.
+const (
+	longestRun   = 31 * 24 * time.Hour
+	longestDelay = time.Minute
+	mostEvents   = 10_000
+	mostFeeders  = 5000
+	// Each is an average over the feeders.
+	leastFeederRelays = 3
+	mostFeederRelays  = 60
+	mostFeederSites   = 100
+)
+
+// Load reads and checks a scenario file.
+func Load(path string) (*Scenario, error) {
+	text, err := sheet.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, text)
+}
+
+// Parse checks a scenario's text. Path names it in errors, and the files that it refers
+// to are looked for beside it.
+func Parse(path, text string) (*Scenario, error) {
+	values, err := decode(path, text)
+	if err != nil {
+		return nil, err
+	}
+	s := &Scenario{Path: path}
+	if err := s.read(&table{values: values}); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+func decode(path, text string) (map[string]any, error) {
+	var values map[string]any
+	err := toml.Unmarshal([]byte(text), &values)
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := syntax.Position()
+		return nil, fmt.Errorf("%s:%d:%d: %w", path, line, column, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return values, nil
+}
+
+func (s *Scenario) read(t *table) error {
+	t.whole("version", Version, Version)
+	s.Name = cmp.Or(t.text("name"), strings.TrimSuffix(filepath.Base(s.Path), ".toml"))
+	s.Seed = t.seed()
+	s.Duration = t.duration("duration", time.Millisecond, longestRun)
+	grid, network := t.child("grid"), t.child("network")
+	events, _ := typed[[]any](t, "event", "a list of tables, each written [[event]]")
+	t.require("duration", "grid")
+	if len(events) > mostEvents {
+		t.fail("event", "there are %d, and the limit is %d", len(events), mostEvents)
+	}
+	s.readGrid(grid)
+	s.Network = readNetwork(network)
+	if err := cmp.Or(t.close(), grid.close(), network.close()); err != nil {
+		return err
+	}
+	for i, values := range events {
+		fields, ok := values.(map[string]any)
+		if !ok {
+			return fmt.Errorf("event %d: must be a table, written [[event]], not %s", i+1, describe(values))
+		}
+		event, err := s.readEvent(&table{place: fmt.Sprintf("[[event]] %d: ", i+1), values: fields})
+		if err != nil {
+			return err
+		}
+		s.Events = append(s.Events, event)
+	}
+	return nil
+}
+
+func (s *Scenario) readGrid(t *table) {
+	g := &s.Grid
+	g.File, g.Plan = s.beside(t.text("file")), s.beside(t.text("plan"))
+	g.Feeders = t.whole("feeders", 1, mostFeeders)
+	if feeders := int64(g.Feeders); g.File == "" {
+		t.require("feeders", "relays", "sites")
+		g.Relays = t.whole("relays", leastFeederRelays*feeders, mostFeederRelays*feeders)
+		g.Sites = t.whole("sites", 0, mostFeederSites*feeders)
+		g.Seed = t.seed()
+	} else if t.has("feeders") {
+		t.fail("feeders", "shapes a generated grid, so it cannot go with file")
+	}
+	g.NoTies = !t.flag("ties") && t.has("ties")
+	g.Groups = t.whole("groups", 1, 64)
+	if g.Agents = t.whole("agents", 3, 5); g.Agents == 4 {
+		t.fail("agents", "must be 3 or 5, not 4")
+	}
+	g.SwitchTime = t.duration("switch_time", 0, 10*time.Second)
+	g.Dwell = t.duration("dwell", 0, 24*time.Hour)
+	g.DailySwitches = t.whole("daily_switches", 0, 1_000_000)
+	g.Control = choice(t, "control", "permit", "nameplate", "report")
+	g.Scheme = t.text("scheme")
+}
+
+func readNetwork(t *table) Network {
+	return Network{
+		Delay:     t.duration("delay", 0, longestDelay),
+		Jitter:    t.duration("jitter", 0, longestDelay),
+		Loss:      t.share("loss"),
+		Duplicate: t.share("duplicate"),
+		Reorder:   t.share("reorder"),
+	}
+}
+
+// beside resolves a path that the scenario names.
+func (s *Scenario) beside(path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(s.Path), path)
+}

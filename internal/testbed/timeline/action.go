@@ -1,0 +1,66 @@
+// Package timeline draws everything that happens in a scenario from its seed. Each
+// substation has a stream of its own, which does not depend on what the system does or on
+// which other streams are read.
+package timeline
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
+)
+
+// Action is one thing that happens. Exactly one of its pointers is set: an Upset is for a
+// Director, and the others are for the simulated grid.
+type Action struct {
+	// At counts from the scenario's start.
+	At       time.Duration
+	Site     *SiteChange
+	Load     *LoadChange
+	Transfer *Transfer
+	Fault    *Fault
+	Upset    *Upset
+}
+
+// SiteChange gives what a site would now do if nothing held it back.
+type SiteChange struct {
+	// Site indexes the plan's sites.
+	Site   int
+	Status plan.Status
+}
+
+// LoadChange gives the substation's load, as a share of its peak, and its source voltage.
+type LoadChange struct{ Share, SourcePU float64 }
+
+// Transfer asks for one of the substation's load transfers, and for its return after For.
+type Transfer struct {
+	// Pick chooses among the transfers whose feeders are free, from 0 up to 1.
+	Pick   float64
+	For    time.Duration
+	ByHand bool
+}
+
+// Fault is a short circuit. Its fields are even draws from 0 up to 1, which the simulated
+// grid turns into a line, a type and a resistance.
+type Fault struct {
+	Place, Type, Resistance float64
+	// Aimed faults wait for a relay to change group, and strike Lag of the way through a
+	// short window after it.
+	Aimed bool
+	Lag   float64
+}
+
+// Upset is the start or the end of a fault of a node, its disk, its clock or the network.
+type Upset struct {
+	// Number pairs an end with its start, within one stream.
+	Number int
+	End    bool
+	Event  *scenario.Event
+	// Node is zero for a network event. For a leader or a zone it is any of the zone's agents.
+	Node node.ID
+	// Direction is empty unless a partition is one-way.
+	Direction scenario.Direction
+	// Reckless says that the event asks for more lost disks than a minority of every zone.
+	Reckless bool
+}

@@ -1,0 +1,88 @@
+package timeline
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+const (
+	// sweepShare is the share of a front's time that it takes to reach its last site.
+	sweepShare = 0.5
+	// deadband is the least change of output, as a share of nameplate, that sun or wind makes.
+	deadband = 0.05
+)
+
+// plainCloud is the light under a front that has no trace, at even steps of time.
+var plainCloud = [...]float64{0.75, 0.5, 0.3, 0.15, 0.15, 0.15, 0.15, 0.15, 0.3, 0.5, 0.75}
+
+func (s *Stream) cloudFront(o *occurrence) {
+	draw, _ := s.timeline.clouds.LoadOrStore(o.dice, sync.OnceValue(func() map[int]float64 { return s.timeline.cloud(o) }))
+	reached := draw.(func() map[int]float64)()
+	light := o.Trace
+	if light == nil {
+		light = plainCloud[:]
+	}
+	for local, site := range s.station.Part.Sites {
+		if along, under := reached[site]; under {
+			s.shade(local, o.start+scale(o.For, sweepShare*along), scale(o.For, 1-sweepShare), light)
+		}
+	}
+}
+
+// shade plays the light over one site, and then clears its sky.
+func (s *Stream) shade(local int, start, length time.Duration, light []float64) {
+	var show func(sample int)
+	show = func(sample int) {
+		s.tasks.Add(start+scale(length, float64(sample)/float64(len(light))), func() {
+			s.sites[local].shade = 1
+			if sample < len(light) {
+				s.sites[local].shade = light[sample]
+				next := sample + 1
+				for next < len(light) && math.Abs(light[next]-light[sample]) < deadband {
+					next++
+				}
+				show(next)
+			}
+			s.update(local)
+		})
+	}
+	show(0)
+}
+
+// cloud picks the solar sites nearest to one of them, and gives each one's place along the
+// wind, from 0 to 1. On a grid without solar it shades whatever there is.
+func (t *Timeline) cloud(o *occurrence) map[int]float64 {
+	var solar []int
+	anySolar := slices.ContainsFunc(t.grid.Sites, func(site grid.Site) bool { return site.Kind == grid.Solar })
+	for i := range t.grid.Sites {
+		if t.grid.Sites[i].Kind == grid.Solar || !anySolar {
+			solar = append(solar, i)
+		}
+	}
+	if len(solar) == 0 || o.Sites == 0 {
+		return nil
+	}
+	random := o.dice.Rand()
+	bus := func(site int) *grid.Bus { return &t.grid.Buses[t.grid.Sites[site].Bus] }
+	centre := bus(solar[random.IntN(len(solar))])
+	distance := func(site int) float64 { return math.Hypot(bus(site).X-centre.X, bus(site).Y-centre.Y) }
+	slices.SortStableFunc(solar, func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })
+	solar = solar[:min(o.Sites, len(solar))]
+
+	north, east := math.Sincos(2 * math.Pi * random.Float64())
+	downwind := func(site int) float64 { return bus(site).X*east + bus(site).Y*north }
+	slices.SortStableFunc(solar, func(a, b int) int { return cmp.Compare(downwind(a), downwind(b)) })
+	first, span := downwind(solar[0]), downwind(solar[len(solar)-1])-downwind(solar[0])
+	along := make(map[int]float64, len(solar))
+	for i, site := range solar {
+		if along[site] = (downwind(site) - first) / span; span == 0 { // the grid has no map
+			along[site] = float64(i) / float64(len(solar))
+		}
+	}
+	return along
+}

@@ -1,0 +1,76 @@
+package timeline
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+const (
+	// disconnectShare is how many of a connected site's changes take it off the grid.
+	disconnectShare = 0.25
+	// A transfer is asked back after a time between these.
+	shortestTransfer = 2 * time.Second
+	longestTransfer  = 10 * time.Second
+)
+
+func (s *Stream) churn(o *occurrence) {
+	sites := s.station.Part.Sites
+	if len(sites) == 0 {
+		return
+	}
+	upTo, sum := make([]float64, len(sites)), 0.0
+	for i, site := range sites {
+		sum += zipfWeight(o.dice.rank(site, len(s.timeline.grid.Sites)), o.Skew)
+		upTo[i] = sum
+	}
+	s.poisson(o, sum/s.timeline.zipfSum[o.index], func() {
+		local, _ := slices.BinarySearch(upTo, sum*(1-o.random.Float64()))
+		w := &s.sites[local]
+		w.connected = !w.connected || o.random.Float64() >= disconnectShare
+		if w.output = o.random.Float64(); s.kind(local) == grid.Battery {
+			w.output = between(-1, 1, w.output)
+		}
+		s.update(local)
+	})
+}
+
+func (s *Stream) massTrip(o *occurrence) {
+	all := len(s.timeline.grid.Sites)
+	for local, site := range s.station.Part.Sites {
+		if o.dice.rank(site, all) >= int(math.Round(o.Fraction*float64(all))) {
+			continue
+		}
+		s.sites[local].tripped++
+		s.update(local)
+		s.tasks.Add(o.end-scale(o.For, o.random.Float64()), func() {
+			s.sites[local].tripped--
+			s.update(local)
+		})
+	}
+}
+
+func (s *Stream) switching(o *occurrence) {
+	if own := len(s.station.Part.Transfers); own > 0 {
+		s.poisson(o, float64(own)/float64(len(s.timeline.grid.Transfers)), func() {
+			length := shortestTransfer + scale(longestTransfer-shortestTransfer, o.random.Float64())
+			s.emit(Action{Transfer: &Transfer{Pick: o.random.Float64(), For: min(length, o.end-s.now), ByHand: o.ByHand}})
+		})
+	}
+}
+
+func (s *Stream) shortCircuits(o *occurrence) {
+	var km float64
+	for _, line := range s.station.Part.Lines {
+		km += s.timeline.grid.Lines[line].LengthKm
+	}
+	if km == 0 {
+		return
+	}
+	draw := o.random.Float64
+	s.poisson(o, km/s.timeline.lineKm, func() {
+		s.emit(Action{Fault: &Fault{Place: draw(), Type: draw(), Resistance: draw(), Aimed: draw() < o.DuringSwitch, Lag: draw()}})
+	})
+}
