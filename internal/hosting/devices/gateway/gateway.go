@@ -1,0 +1,123 @@
+// Package gateway puts real relays and inverters behind the relay and site state machines.
+//
+// A machine assumes that its device obeys at once and for as long as it says. A real device
+// obeys late, or not at all, and outlives its gateway. So a gateway holds back everything
+// that its machine sends until the device has been seen to bear it out, by its own timer.
+// A zone then meets nothing worse than delay and loss, which it already allows for.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Host is what a gateway needs from the driver of its machine. Now and Wake are called from
+// the gateway's own goroutine.
+type Host struct {
+	// Now reads the machine's clock.
+	Now func() node.Time
+	// Wake asks for a call of Step, and does not wait for it.
+	Wake    func()
+	Outside node.Outside
+	Log     *slog.Logger
+}
+
+// mostHeld bounds the datagrams that wait for a device. Each carries whole state, so the
+// oldest can go.
+const mostHeld = 32
+
+type datagram struct {
+	to   node.ID
+	data []byte
+}
+
+// outbox passes events on, and keeps datagrams until they are released.
+type outbox struct {
+	node.Outside
+	held []datagram
+}
+
+func (o *outbox) Send(to node.ID, data []byte) {
+	if len(o.held) == mostHeld {
+		o.held = slices.Delete(o.held, 0, 1)
+	}
+	o.held = append(o.held, datagram{to, slices.Clone(data)})
+}
+
+func (o *outbox) release() {
+	for _, d := range o.held {
+		o.Outside.Send(d.to, d.data)
+	}
+	o.discard()
+}
+
+func (o *outbox) discard() { o.held = slices.Delete(o.held, 0, len(o.held)) }
+
+// redial is the pause before a lost device is tried again.
+const redial = 100 * time.Millisecond
+
+// poller paces the goroutine that talks to a device.
+type poller struct {
+	log    *slog.Logger
+	period time.Duration
+	poked  chan struct{}
+	// trouble is the last failure logged, so that one that lasts is logged once.
+	trouble string
+}
+
+func newPoller(host Host, device Device) poller {
+	return poller{
+		log:     host.Log.With("device", device.Address),
+		period:  time.Duration(device.PollMS) * time.Millisecond,
+		poked:   make(chan struct{}, 1),
+		trouble: "not yet reached",
+	}
+}
+
+// poke cuts the wait for the next poll short.
+func (p *poller) poke() {
+	select {
+	case p.poked <- struct{}{}:
+	default:
+	}
+}
+
+// repeat runs one connection after another until the context ends.
+func (p *poller) repeat(ctx context.Context, connection func() error) {
+	for {
+		if err := connection(); err != nil && err.Error() != p.trouble {
+			p.trouble = err.Error()
+			p.log.Error("device lost", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(redial):
+		}
+	}
+}
+
+// poll runs exchanges until one fails or the context ends.
+func (p *poller) poll(ctx context.Context, exchange func() error) error {
+	ticker := time.NewTicker(p.period)
+	defer ticker.Stop()
+	for {
+		if err := exchange(); err != nil {
+			return err
+		}
+		if p.trouble != "" {
+			p.trouble = ""
+			p.log.Info("device reached")
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		case <-p.poked:
+		}
+	}
+}

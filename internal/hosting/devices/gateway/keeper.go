@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+)
+
+const (
+	// armingTime is how late the watchdog may run: the plan adds it to the relay's stagger.
+	armingTime = 100 * time.Millisecond
+	// afterRefusal spares a relay that says no from being asked at every step.
+	afterRefusal = 100 * time.Millisecond
+	// unknownGroup stands for a value that is no group.
+	unknownGroup plan.Group = math.MaxUint8
+)
+
+// keeper is the goroutine that talks to a relay. Only box is shared.
+type keeper struct {
+	poller
+	box    mailbox
+	host   Host
+	device Device
+	top    plan.Group
+	dial   func() (relayPort, error)
+
+	port  relayPort
+	armed node.Time
+	// A selection's outcome is open until the relay shows awaited, or until giveUp.
+	awaited plan.Group
+	giveUp  node.Time
+	refused bool
+}
+
+func newKeeper(host Host, device Device, top plan.Group) (*keeper, error) {
+	dial, err := device.relayDialer(int(top))
+	k := &keeper{poller: newPoller(host, device), host: host, device: device, top: top, dial: dial}
+	// The gateway's last life may have left a selection under way.
+	k.await(plan.Inactive, k.switchTime())
+	k.box.seen.Pending = true
+	return k, err
+}
+
+func (k *keeper) hasWatchdog() bool { return k.device.Watchdog != "" }
+
+func (k *keeper) switchTime() time.Duration {
+	return time.Duration(k.device.SwitchMS) * time.Millisecond
+}
+
+func (k *keeper) firstGroup() int64 {
+	if k.device.ZeroBased {
+		return 0
+	}
+	return 1
+}
+
+// instruct is called from the machine's goroutine. An Inactive order is none.
+func (k *keeper) instruct(order plan.Group, deadline node.Time) {
+	k.box.Lock()
+	defer k.box.Unlock()
+	if order != plan.Inactive {
+		k.box.order = order
+	}
+	if order != plan.Inactive || deadline != k.box.deadline {
+		k.box.deadline = deadline
+		k.poke()
+	}
+}
+
+func (k *keeper) run(ctx context.Context) {
+	k.repeat(ctx, func() (err error) {
+		if k.port, err = k.dial(); err != nil {
+			return err
+		}
+		err = k.poll(ctx, k.exchange)
+		_ = k.port.Close() // the reason for leaving is the one to log
+		k.armed = 0
+		k.publish(relay.State{}, plan.Inactive)
+		return err
+	})
+}
+
+// exchange arms the watchdog, reads the relay and carries out an order, in that order: a
+// group is never selected ahead of the lease that covers it.
+func (k *keeper) exchange() error {
+	k.box.Lock()
+	order, deadline := k.box.order, k.box.deadline
+	k.box.Unlock()
+	if err := k.arm(deadline); err != nil {
+		return fmt.Errorf("setting the watchdog: %w", err)
+	}
+	asked := k.host.Now()
+	value, pickup, err := k.port.read()
+	if err != nil {
+		return err
+	}
+	state := relay.State{Group: unknownGroup, Busy: pickup}
+	if group := value - k.firstGroup() + 1; group >= 1 && group <= math.MaxUint8 {
+		state.Group = plan.Group(group)
+	}
+	if state.Group == k.awaited || asked >= k.giveUp {
+		k.awaited, k.giveUp = plan.Inactive, 0
+	}
+	if k.giveUp != 0 {
+		order = plan.Inactive // it waits its turn
+	}
+	switch {
+	case order == plan.Inactive || order == state.Group:
+	case pickup || order != k.top && k.host.Now() >= k.armed:
+		k.await(plan.Inactive, k.period/2)
+	default:
+		err = k.choose(order)
+	}
+	k.publish(state, order)
+	return err
+}
+
+func (k *keeper) arm(deadline node.Time) error {
+	for k.hasWatchdog() && deadline != k.armed {
+		start := k.host.Now()
+		if deadline <= start {
+			return nil
+		}
+		// Part of the lease passes on our clock and the rest on the relay's. Neither drifts by
+		// more than 1%, so the whole does not either.
+		if err := k.port.arm((deadline - start).Milliseconds() + 1); err != nil {
+			return err
+		}
+		// A write that was held up runs late by as much, so it is made again.
+		if k.host.Now()-start <= armingTime {
+			k.armed = deadline
+		}
+	}
+	return nil
+}
+
+func (k *keeper) choose(group plan.Group) error {
+	err := k.port.choose(int64(group) - 1 + k.firstGroup())
+	if errors.Is(err, errRefused) {
+		if !k.refused {
+			k.log.Warn("relay refused a group", "group", group, "error", err)
+		}
+		k.refused = true
+		k.await(plan.Inactive, afterRefusal)
+		return nil
+	}
+	k.refused = false
+	k.await(group, k.switchTime())
+	k.poke() // read it back at once
+	return err
+}
+
+func (k *keeper) await(group plan.Group, longest time.Duration) {
+	k.awaited, k.giveUp = group, k.host.Now()+longest
+}
+
+// publish tells the machine what was seen, and which order has been dealt with.
+func (k *keeper) publish(state relay.State, dealtWith plan.Group) {
+	state.Pending = k.giveUp != 0
+	seen := sighting{state, k.armed}
+	k.box.Lock()
+	changed := seen != k.box.seen || dealtWith != plan.Inactive
+	k.box.seen = seen
+	if k.box.order == dealtWith {
+		k.box.order = plan.Inactive
+	}
+	k.box.Unlock()
+	if changed {
+		k.host.Wake()
+	}
+}

@@ -1,0 +1,135 @@
+// Package mms speaks the part of IEC 61850-8-1 that selects a setting group: MMS reads and
+// writes of named variables, over the ISO upper layers and TCP.
+package mms
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	ber "github.com/go-asn1-ber/asn1-ber"
+)
+
+// Name is a variable in a logical device, such as PROT/LLN0$SP$SGCB$ActSG.
+type Name struct{ Domain, Item string }
+
+// ParseName reads a name in the form DEVICE/NODE$FC$OBJECT$ATTRIBUTE.
+func ParseName(s string) (Name, error) {
+	domain, item, _ := strings.Cut(s, "/")
+	if domain == "" || !strings.Contains(item, "$") {
+		return Name{}, fmt.Errorf("%q is not an MMS name, such as PROT/LLN0$SP$SGCB$ActSG", s)
+	}
+	return Name{domain, item}, nil
+}
+
+func (n Name) String() string { return n.Domain + "/" + n.Item }
+
+func (n Name) encode() element { return nest(0xa1, text(tagVisible, n.Domain), text(tagVisible, n.Item)) }
+
+func decodeName(parent element) Name {
+	parts := find(parent, 0xa1)
+	return Name{string(content(child(parts, 0))), string(content(child(parts, 1)))}
+}
+
+// variableList names the variables of a read or a write.
+func variableList(names ...Name) element {
+	list := nest(0xa0)
+	for _, name := range names {
+		list.AppendChild(nest(tagSequence, nest(0xa0, name.encode())))
+	}
+	return list
+}
+
+// Type is a variable's type. Its value is the tag that MMS gives it.
+type Type byte
+
+// The types.
+const (
+	Boolean  Type = 0x83
+	Integer  Type = 0x85
+	Unsigned Type = 0x86
+	// Time is in whole seconds since 1970. A server can give one; nothing here decodes one.
+	Time Type = 0x91
+)
+
+// Value is a variable's value. A Boolean is 0 or 1.
+type Value struct {
+	Type Type
+	N    int64
+}
+
+func (v Value) encode() element {
+	if v.Type == Time {
+		return octets(byte(Time), binary.BigEndian.AppendUint64(nil, uint64(v.N)<<32)...)
+	}
+	return integer(byte(v.Type), v.N)
+}
+
+// failure tags an AccessError where a value or a write's success would be.
+const failure = 0x80
+
+func decodeValue(e element) (Value, error) {
+	if is(e, failure) {
+		return Value{}, AccessError(number(e))
+	}
+	n, err := ber.ParseInt64(content(e))
+	switch {
+	case err != nil || len(content(e)) == 0:
+	case is(e, byte(Boolean)) && n != 0:
+		return Value{Boolean, 1}, nil
+	case is(e, byte(Boolean)):
+		return Value{Boolean, 0}, nil
+	case is(e, byte(Integer)):
+		return Value{Integer, n}, nil
+	case is(e, byte(Unsigned)):
+		return Value{Unsigned, n}, nil
+	}
+	return Value{}, TypeInconsistent
+}
+
+// AccessError is a server's refusal to read or write a variable. The association stays usable.
+type AccessError int64
+
+// The refusals that setting groups meet.
+const (
+	TemporarilyUnavailable AccessError = 2
+	AccessDenied           AccessError = 3
+	TypeInconsistent       AccessError = 7
+	NonExistent            AccessError = 10
+	ValueInvalid           AccessError = 11
+)
+
+func (e AccessError) Error() string {
+	switch e {
+	case TemporarilyUnavailable:
+		return "temporarily-unavailable"
+	case AccessDenied:
+		return "object-access-denied"
+	case TypeInconsistent:
+		return "type-inconsistent"
+	case NonExistent:
+		return "object-non-existent"
+	case ValueInvalid:
+		return "object-value-invalid"
+	}
+	return fmt.Sprintf("data access error %d", int64(e))
+}
+
+// MMS PDUs and services.
+const (
+	confirmedRequest  = 0xa0
+	confirmedResponse = 0xa1
+	confirmedError    = 0xa2
+	unconfirmed       = 0xa3
+	reject            = 0xa4
+	concludeRequest   = 0x8b
+	concludeResponse  = 0x8c
+
+	serviceNameList   = 0xa1
+	serviceIdentify   = 0x82
+	serviceRead       = 0xa4
+	serviceWrite      = 0xa5
+	serviceAttributes = 0xa6
+
+	writeSuccess = 0x81
+)
