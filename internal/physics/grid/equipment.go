@@ -103,6 +103,14 @@ type Site struct {
 	X0PU float64 `toml:"x0_pu,omitempty"`
 }
 
+// Nodes lists the nodes that the site connects to.
+func (s *Site) Nodes() []Node {
+	if s.Leg != nil {
+		return s.Leg[:]
+	}
+	return ThreePhase()
+}
+
 // RatedA is the site's current at full output and rated voltage.
 func (s *Site) RatedA() float64 {
 	if s.Leg != nil {

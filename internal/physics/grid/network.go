@@ -76,6 +76,14 @@ type Line struct {
 	Open bool `toml:"open,omitempty"`
 }
 
+// NodesAtTo gives the node of each wire at the To end.
+func (l *Line) NodesAtTo() []Node {
+	if l.ToNodes != nil {
+		return l.ToNodes
+	}
+	return l.Nodes
+}
+
 // Transformer is a bank of like single-phase units with two or three windings. A regulator
 // is a transformer on a fixed tap.
 type Transformer struct {

@@ -36,6 +36,11 @@ type Tree struct {
 // OfBus returns the section that holds one of the part's buses, or None if it is dead.
 func (t *Tree) OfBus(bus int) int { return t.ofBus[Local(t.part.Buses, bus)] }
 
+// OfLine returns the section that holds a line, or None if it is dead.
+func (t *Tree) OfLine(line int) int {
+	return slices.IndexFunc(t.Sections, func(s Section) bool { return Local(s.Lines, line) >= 0 })
+}
+
 // OfRelay returns the section that a relay feeds, or None if it carries no current.
 func (t *Tree) OfRelay(relay int) int {
 	return slices.IndexFunc(t.Sections, func(s Section) bool { return s.Relay == relay })

@@ -1,0 +1,213 @@
+package fault
+
+import (
+	"math"
+	"math/cmplx"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+// leastOhm is the impedance of a closed switch.
+const leastOhm = 1e-4
+
+// stamp is what a piece of equipment adds to the admittance matrix.
+type stamp []addend
+
+type addend struct {
+	entry   int32
+	siemens complex128
+}
+
+func (s stamp) addTo(values []complex128, factor float64) {
+	for _, a := range s {
+		values[a.entry] += scale(a.siemens, factor)
+	}
+}
+
+// couple adds to the matrix at (i, j). Callers visit (j, i) too, and only one of the two is kept.
+func (n *Network) couple(s *stamp, i, j int32, siemens complex128) {
+	if i >= j && i != n.ground && siemens != 0 {
+		*s = append(*s, addend{n.pattern.Entry(i, j), siemens})
+	}
+}
+
+// coupleBranches adds the current that flows in one branch for a voltage across another.
+// A branch is a pair of rows.
+func (n *Network) coupleBranches(s *stamp, in, across [2]int32, siemens complex128) {
+	n.couple(s, in[0], across[0], siemens)
+	n.couple(s, in[1], across[1], siemens)
+	n.couple(s, in[0], across[1], -siemens)
+	n.couple(s, in[1], across[0], -siemens)
+}
+
+func (n *Network) branch(bus int, leg grid.Leg) [2]int32 {
+	return [2]int32{n.row(bus, leg[0]), n.row(bus, leg[1])}
+}
+
+func (n *Network) addLegs(s *stamp, bus int, legs []grid.Leg, siemens complex128) {
+	for _, leg := range legs {
+		n.coupleBranches(s, n.branch(bus, leg), n.branch(bus, leg), siemens)
+	}
+}
+
+// line is a pi section.
+type line struct {
+	wires int
+	// rows and phase are indexed by end, From first, and by wire. A neutral's phase is -1.
+	rows  [2][maxWires]int32
+	phase [2][maxWires]int8
+	// z and y are the series impedance and admittance, and charging is the admittance at each end.
+	z, y, charging block
+	stamp          stamp
+}
+
+func (n *Network) line(from *grid.Line) line {
+	conductor := &n.part.Grid.Conductors[from.Conductor]
+	l := line{wires: len(from.Nodes)}
+	for i := range l.wires {
+		for end, t := range [2]terminal{{from.From, from.Nodes[i]}, {from.To, from.NodesAtTo()[i]}} {
+			l.rows[end][i], l.phase[end][i] = n.row(t.bus, t.node), -1
+			if t.node != grid.Neutral {
+				l.phase[end][i] = int8(t.node - grid.A)
+			}
+		}
+		for j := range l.wires {
+			l.z[i][j] = scale(complex(conductor.ROhmPerKm[i][j], conductor.XOhmPerKm[i][j]), from.LengthKm)
+			if conductor.BMicroSPerKm != nil {
+				l.charging[i][j] = complex(0, conductor.BMicroSPerKm[i][j]*1e-6*from.LengthKm/2)
+			}
+		}
+		if magnitude(l.z[i][i]) < leastOhm/10 {
+			l.z[i][i] += leastOhm
+		}
+	}
+	l.y = l.z
+	l.y.invert(l.wires)
+	l.stamp = make(stamp, 0, l.wires*(3*l.wires+2))
+	for i := range l.wires {
+		for j := range l.wires {
+			n.coupleBranches(&l.stamp, [2]int32{l.rows[0][i], l.rows[1][i]}, [2]int32{l.rows[0][j], l.rows[1][j]}, l.y[i][j])
+			for _, rows := range l.rows {
+				n.couple(&l.stamp, rows[i], rows[j], l.charging[i][j])
+			}
+		}
+	}
+	return l
+}
+
+func (n *Network) addTransformer(t *grid.Transformer) {
+	y := windingAdmittance(t)
+	units := len(t.Windings[0].Legs)
+	unitVA := 1000 * t.KVA / float64(units)
+	for unit := range units {
+		for i, in := range t.Windings {
+			coil := n.branch(in.Bus, in.Legs[unit])
+			for j, across := range t.Windings {
+				base := unitVA / (1e6 * in.CoilKV * across.CoilKV)
+				n.coupleBranches(&n.fixed, coil, n.branch(across.Bus, across.Legs[unit]), scale(y[i][j], base))
+			}
+			// A millionth of the rating to ground keeps an ungrounded winding's voltages centred.
+			for _, row := range coil {
+				n.couple(&n.fixed, row, row, complex(1e-6*unitVA/(1e6*in.CoilKV*in.CoilKV)/2, 0))
+			}
+		}
+	}
+}
+
+// windingAdmittance relates the windings' currents to their voltages, per unit.
+func windingAdmittance(t *grid.Transformer) (y block) {
+	between := func(i, j int) complex128 {
+		if i == j {
+			return 0
+		}
+		return complex(t.Windings[i].RPercent+t.Windings[j].RPercent, t.XPercent[i+j-1]) / 100
+	}
+	// Each loop runs from the first winding to one of the others.
+	loops := len(t.Windings) - 1
+	var m block
+	for i := range loops {
+		for j := range loops {
+			m[i][j] = (between(0, i+1) + between(0, j+1) - between(i+1, j+1)) / 2
+		}
+	}
+	m.invert(loops)
+	for i := range loops {
+		for j := range loops {
+			y[0][0] += m[i][j]
+			y[0][j+1] -= m[i][j]
+			y[i+1][0] -= m[i][j]
+			y[i+1][j+1] = m[i][j]
+		}
+	}
+	return y
+}
+
+// injector is a source or a site: a current in a fixed pattern, beside an admittance.
+// An inverter has no admittance.
+type injector struct {
+	// rows, nodes and pattern give the amps into each terminal for one amp of its current.
+	rows    [3]int32
+	nodes   []grid.Node
+	pattern [3]complex128
+	// perVolt turns the terminals' voltages, weighted by the pattern, into a voltage per unit.
+	perVolt float64
+
+	y     block
+	stamp stamp
+	// shortCircuitA is its current for a voltage of 1 per unit behind its impedance.
+	shortCircuitA complex128
+}
+
+func (n *Network) source(s *grid.Source) injector {
+	in := n.injector(s.Bus, grid.ThreePhase(), s.KV)
+	n.backWith(&in, 1/complex(s.R1Ohm, s.X1Ohm), 1/complex(s.R0Ohm, s.X0Ohm), s.KV)
+	in.shortCircuitA *= cmplx.Rect(1, s.AngleDeg*math.Pi/180)
+	return in
+}
+
+func (n *Network) site(s *grid.Site) injector {
+	in := n.injector(s.Bus, s.Nodes(), s.KV)
+	if s.Kind == grid.Machine {
+		baseOhm := 1000 * s.KV * s.KV / s.KVA
+		var y0 complex128
+		if s.X0PU > 0 {
+			y0 = 1 / scale(complex(s.RPU, s.X0PU), baseOhm)
+		}
+		n.backWith(&in, 1/scale(complex(s.RPU, s.XPU), baseOhm), y0, s.KV)
+	}
+	return in
+}
+
+// injector connects to three phases, or across two nodes.
+func (n *Network) injector(bus int, nodes []grid.Node, kv float64) injector {
+	in := injector{nodes: nodes, rows: [3]int32{n.ground, n.ground, n.ground}}
+	for i, node := range nodes {
+		in.rows[i] = n.row(bus, node)
+	}
+	if len(nodes) == 3 {
+		in.pattern, in.perVolt = positiveSequence(), 1/(1000*kv*math.Sqrt(3))
+	} else {
+		in.pattern, in.perVolt = [3]complex128{1, -1}, 1/(1000*kv)
+	}
+	return in
+}
+
+// backWith makes an injector a voltage behind the given sequence admittances.
+func (n *Network) backWith(in *injector, y1, y0 complex128, kv float64) {
+	if len(in.nodes) == 3 {
+		in.y, in.shortCircuitA = balanced(y1, y0), scale(y1, 1000*kv/math.Sqrt(3))
+	} else {
+		in.y, in.shortCircuitA = block{{y1, -y1}, {-y1, y1}}, scale(y1, 1000*kv)
+	}
+	for i := range in.nodes {
+		for j := range in.nodes {
+			n.couple(&in.stamp, in.rows[i], in.rows[j], in.y[i][j])
+		}
+	}
+}
+
+func (in *injector) inject(into []complex128, amps complex128) {
+	for i, row := range in.rows {
+		into[row] += in.pattern[i] * amps
+	}
+}

@@ -1,0 +1,83 @@
+package fault
+
+import "github.com/epochrelay/epochrelay/internal/physics/grid"
+
+const (
+	// SagPU is the voltage under which an inverter with reactive support goes to its limit.
+	SagPU = 0.9
+	// livePU is the least voltage from the grid or a machine that an inverter can lock on to.
+	livePU = 0.1
+
+	// Iteration stops once no inverter's current would move by this share of its rating.
+	tolerance = 1e-6
+	maxRounds = 100
+)
+
+// control gives an inverter's current at a terminal voltage.
+type control func(site int, pu complex128) complex128
+
+// settle iterates until each inverter gives what its control asks at the voltage that results.
+// Every step stays within the inverters' limits and satisfies the network's equations.
+func (s *Solver) settle(r *Result, ask control) {
+	step := 1.0
+	for round := range maxRounds {
+		var worst, along, moved float64
+		for _, i := range s.inverters {
+			var change complex128
+			if squared(s.silent.terminalPU(i)) > livePU*livePU {
+				change = ask(i, r.terminalPU(i)) - r.inverterA[i]
+			}
+			since := change - s.change[i]
+			along += real(since)*real(s.change[i]) + imag(since)*imag(s.change[i])
+			moved += squared(since)
+			s.change[i] = change
+			worst = max(worst, magnitude(change)/s.siteAt(i).RatedA())
+		}
+		if worst < tolerance {
+			return
+		}
+		// Behind a bolted fault an inverter makes its own voltage, and full steps would swing
+		// for ever. Aitken's rule shortens them.
+		if round > 0 && moved > 0 {
+			if step *= -along / moved; step <= 0 || step > 1 {
+				step = 1
+			}
+		}
+		for _, i := range s.inverters {
+			r.inverterA[i] += scale(s.change[i], step)
+		}
+		s.energise(r)
+		r.draw()
+	}
+}
+
+func (s *Solver) siteAt(i int) *grid.Site { return &s.part.Grid.Sites[s.part.Sites[i]] }
+
+// holdPower is the current that keeps an inverter's output at a voltage, as far as its limit
+// allows, in phase with a reference.
+func (s *Solver) holdPower(i int, pu, reference complex128) complex128 {
+	site, output := s.siteAt(i), s.sites[i].Output
+	if output == 0 {
+		return 0
+	}
+	multiple := max(-site.LimitPU, min(site.LimitPU, output/magnitude(pu)))
+	return scale(reference, multiple*site.RatedA()/magnitude(reference))
+}
+
+func (s *Solver) beforeFault(i int, pu complex128) complex128 { return s.holdPower(i, pu, pu) }
+
+// inFault keeps to the angle from before the fault, as a phase-locked loop does at first.
+func (s *Solver) inFault(i int, pu complex128) complex128 {
+	before := s.flow.terminalPU(i)
+	if site := s.siteAt(i); s.supporting[i] {
+		return scale(-1i*before, site.LimitPU*site.RatedA()/magnitude(before))
+	}
+	return s.holdPower(i, pu, before)
+}
+
+// detectSag decides on the fault's first instant, so that support cannot switch itself off.
+func (s *Solver) detectSag(r *Result) {
+	for _, i := range s.inverters {
+		s.supporting[i] = s.siteAt(i).Support && squared(r.terminalPU(i)) < SagPU*SagPU
+	}
+}

@@ -1,0 +1,160 @@
+package fault
+
+import (
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/sparse"
+)
+
+// leakS grounds every node through a gigohm, so that dead and ungrounded pieces have a solution.
+const leakS = 1e-9
+
+// Network is a part of a grid, prepared for solving. It is immutable, so goroutines may share it.
+type Network struct {
+	part    *grid.Part
+	pattern *sparse.Pattern
+	// rows gives each bus's nodes their rows. Ground and missing nodes have the row after the
+	// last, where every vector of voltages holds zero.
+	rows   [][grid.Neutral + 1]int32
+	ground int32
+
+	// The slices follow the part's lists.
+	lines   []line
+	sources []injector
+	plants  []injector // the sites
+	// fixed is what every state has, and loads what the loads add at peak.
+	fixed, loads stamp
+}
+
+// terminal is a node of a bus.
+type terminal struct {
+	bus  int
+	node grid.Node
+}
+
+// NewNetwork prepares a part of a valid grid.
+func NewNetwork(part *grid.Part) *Network {
+	n := &Network{part: part}
+	n.number()
+	g := part.Grid
+	n.lines = make([]line, len(part.Lines))
+	for i, index := range part.Lines {
+		n.lines[i] = n.line(&g.Lines[index])
+	}
+	for _, index := range part.Sources {
+		n.sources = append(n.sources, n.source(&g.Sources[index]))
+	}
+	for _, index := range part.Sites {
+		n.plants = append(n.plants, n.site(&g.Sites[index]))
+	}
+	for _, index := range part.Transformers {
+		n.addTransformer(&g.Transformers[index])
+	}
+	for _, index := range part.Shunts {
+		shunt := &g.Shunts[index]
+		n.addLegs(&n.fixed, shunt.Bus, shunt.Legs, 1/complex(shunt.ROhm, shunt.XOhm))
+	}
+	for _, index := range part.Loads {
+		load := &g.Loads[index]
+		perLeg := 1000 * load.LegKV * load.LegKV * float64(len(load.Legs))
+		n.addLegs(&n.loads, load.Bus, load.Legs, scale(complex(load.KW, -load.KVAr), 1/perLeg))
+	}
+	for row := range n.ground {
+		n.couple(&n.fixed, row, row, leakS)
+	}
+	return n
+}
+
+// number gives a row to each node that something connects to.
+func (n *Network) number() {
+	n.rows = make([][grid.Neutral + 1]int32, len(n.part.Buses)) // one more than the unknown, until ordered
+	var cliques [][]int32
+	byBus := make([][]int32, len(n.rows))
+	n.eachCoupling(func(terminals []terminal) {
+		clique := make([]int32, 0, len(terminals))
+		for _, t := range terminals {
+			if t.node == grid.Ground {
+				continue
+			}
+			bus := grid.Local(n.part.Buses, t.bus)
+			if n.rows[bus][t.node] == 0 {
+				byBus[bus] = append(byBus[bus], n.ground)
+				n.ground++
+				n.rows[bus][t.node] = n.ground
+			}
+			clique = append(clique, n.rows[bus][t.node]-1)
+		}
+		cliques = append(cliques, clique)
+	})
+	n.pattern = sparse.Analyse(int(n.ground), append(cliques, byBus...))
+	for bus := range n.rows {
+		for node, unknown := range n.rows[bus] {
+			n.rows[bus][node] = n.ground
+			if unknown > 0 {
+				n.rows[bus][node] = n.pattern.Place[unknown-1]
+			}
+		}
+	}
+}
+
+// eachCoupling visits the terminals of each piece of equipment.
+func (n *Network) eachCoupling(visit func([]terminal)) {
+	g := n.part.Grid
+	var list []terminal
+	add := func(bus int, nodes ...grid.Node) {
+		for _, node := range nodes {
+			list = append(list, terminal{bus, node})
+		}
+	}
+	flush := func() { visit(list); list = list[:0] }
+	addLegs := func(bus int, legs []grid.Leg) {
+		for _, leg := range legs {
+			add(bus, leg[:]...)
+		}
+	}
+	for _, i := range n.part.Lines {
+		add(g.Lines[i].From, g.Lines[i].Nodes...)
+		add(g.Lines[i].To, g.Lines[i].NodesAtTo()...)
+		flush()
+	}
+	for _, i := range n.part.Transformers {
+		for _, w := range g.Transformers[i].Windings {
+			addLegs(w.Bus, w.Legs)
+		}
+		flush()
+	}
+	for _, i := range n.part.Sources {
+		add(g.Sources[i].Bus, grid.ThreePhase()...)
+		flush()
+	}
+	for _, i := range n.part.Sites {
+		add(g.Sites[i].Bus, g.Sites[i].Nodes()...)
+		flush()
+	}
+	for _, i := range n.part.Loads {
+		addLegs(g.Loads[i].Bus, g.Loads[i].Legs)
+		flush()
+	}
+	for _, i := range n.part.Shunts {
+		addLegs(g.Shunts[i].Bus, g.Shunts[i].Legs)
+		flush()
+	}
+}
+
+func (n *Network) row(bus int, node grid.Node) int32 {
+	return n.rows[grid.Local(n.part.Buses, bus)][node]
+}
+
+// phaseRows gives the rows of a bus's phases.
+func (n *Network) phaseRows(bus int) [3]int32 {
+	return [3]int32(n.rows[grid.Local(n.part.Buses, bus)][grid.A:])
+}
+
+// Phases says which phases a bus has.
+func (n *Network) Phases(bus int) (has [3]bool) {
+	for phase, row := range n.phaseRows(bus) {
+		has[phase] = row != n.ground
+	}
+	return has
+}
+
+func (n *Network) vector() []complex128 { return make([]complex128, n.ground+1) }
