@@ -16,11 +16,11 @@ type Device interface {
 
 // State is what a device is doing.
 type State struct {
-	// Group is the active group. A model starts Inactive; a gateway gives Inactive while it
-	// cannot read its relay.
+	// Group is the active group. A model starts Inactive.
 	Group plan.Group
 	// Busy is set from pickup to dropout, and while blind after a change of group.
 	Busy bool
-	// Pending is set from Select until the outcome is known. A model never needs it.
+	// Pending is set from Select until the outcome is known, and while a gateway cannot
+	// read its relay. A model never needs it.
 	Pending bool
 }

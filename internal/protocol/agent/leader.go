@@ -1,0 +1,105 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
+	"github.com/epochrelay/epochrelay/internal/protocol/switching"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// leader coordinates a zone for one term. Each step looks at the whole zone afresh and does
+// whatever the rule allows, so a newer epoch simply retargets a switch in progress.
+type leader struct {
+	cfg     *node.Config
+	zone    *plan.Zone
+	link    *link.Link
+	replica *replica.Replica
+	term    uint64
+
+	// saved is the state as certified; flight is the entry on its way, if any.
+	saved, flight *ledger.Entry
+	certificate   *node.Certificate
+	holds         []wire.Hold
+	// queue holds every change under the per-change control.
+	queue []node.Change
+
+	known  *switching.Zone
+	relays []relayState
+	sites  []siteState
+	// siteAt maps a site's index in the plan to its place in sites.
+	siteAt map[int]int
+	// horizon is how far ahead a lease granted now can reach.
+	horizon time.Duration
+
+	// permitted covers all that the sites may do within the horizon; wished adds what they
+	// are waiting for. The other two are for trying a permit and for assigning.
+	permitted, wished, trial, target table
+
+	// period is the time between renewals; sweepAt is when the next are due.
+	period         time.Duration
+	swept, sweepAt node.Time
+	// wake is the earliest time that anything in this step asked to be looked at again.
+	wake node.Time
+}
+
+// table is the coordination table for an envelope, evaluated only when that changes.
+type table struct {
+	caps, evaluated plan.Envelope
+	result          *plan.Table
+}
+
+func newTable(zone *plan.Zone) table {
+	return table{caps: make(plan.Envelope, len(zone.Sites)), result: zone.NewTable()}
+}
+
+func (t *table) get() *plan.Table {
+	if t.evaluated == nil || !slices.Equal(t.caps, t.evaluated) {
+		t.result.Evaluate(t.caps)
+		t.evaluated = append(make(plan.Envelope, 0, len(t.caps)), t.caps...)
+	}
+	return t.result
+}
+
+func newLeader(now node.Time, a *Agent) *leader {
+	zone := a.zone
+	l := &leader{
+		cfg: &a.cfg, zone: zone, link: a.link, replica: a.replica, term: a.replica.Term(),
+		saved: a.replica.Head(), known: switching.New(now, zone),
+		permitted: newTable(zone), wished: newTable(zone), trial: newTable(zone), target: newTable(zone),
+	}
+	l.holds = l.saved.Holds
+	l.meetRelays()
+	l.meetSites()
+	return l
+}
+
+func (l *leader) step(now node.Time) node.Time {
+	l.wake = node.Never
+	certified := l.certify()
+	if l.certificate != nil {
+		l.watchRelays(now)
+		l.watchSites(now)
+		l.permit(now)
+		l.grant(now)
+		l.answerSites(now)
+	}
+	l.propose(now)
+	if certified {
+		l.notify(now)
+	}
+	return l.wake
+}
+
+// reached reports whether a time has come, and otherwise asks to be woken then.
+func (l *leader) reached(now, at node.Time) bool {
+	if now < at {
+		l.wake = min(l.wake, at)
+	}
+	return now >= at
+}

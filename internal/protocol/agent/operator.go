@@ -1,0 +1,53 @@
+package agent
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// answer takes in an operator's holds, and replies with a view of the zone.
+func (a *Agent) answer(now node.Time, to node.ID, ask *wire.Ask) {
+	view := &wire.View{Term: a.replica.Term(), Recovered: a.replica.Recovered(), DiskFailing: a.replica.DiskFailing()}
+	if l := a.leader; l != nil && l.certificate != nil {
+		l.changeHolds(ask)
+		l.describe(now, view)
+	}
+	a.link.Send(now, to, view)
+}
+
+func (l *leader) held(subject wire.Subject, index int) bool {
+	return slices.Contains(l.holds, wire.Hold{Subject: subject, Index: index})
+}
+
+func (l *leader) changeHolds(ask *wire.Ask) {
+	// The old list may belong to an entry, so it is not changed in place.
+	l.holds = slices.DeleteFunc(slices.Clone(l.holds), func(h wire.Hold) bool { return slices.Contains(ask.Release, h) })
+	for _, h := range ask.Place {
+		_, isSite := l.siteAt[h.Index]
+		exists := h.Subject == wire.WholeZone && h.Index == 0 || h.Subject == wire.OneRelay && h.Index < len(l.relays) ||
+			h.Subject == wire.OneSite && isSite
+		if exists && !slices.Contains(l.holds, h) {
+			l.holds = append(l.holds, h)
+		}
+	}
+}
+
+func (l *leader) describe(now node.Time, view *wire.View) {
+	view.Certificate, view.Holds = l.certificate, l.saved.Holds
+	for r := range l.relays {
+		relay := &l.relays[r]
+		earliest, _ := l.known.Deadline(r)
+		view.Relays = append(view.Relays, wire.RelayView{
+			Group: relay.report.Group, Epoch: relay.report.Epoch,
+			Lease: max(0, earliest-now), RoundTrip: l.link.RoundTrip(relay.id),
+			Silent: relay.lost || !relay.answered, Busy: relay.report.Busy,
+			Pinned: l.saved.Floors[r] == l.zone.Relays[r].Default(),
+		})
+	}
+	for i := range l.sites {
+		s := &l.sites[i]
+		view.Sites = append(view.Sites, wire.SiteView{Saved: s.saved, Cap: l.cap(now, s), Promise: max(0, s.promised-now)})
+	}
+}

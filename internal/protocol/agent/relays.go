@@ -1,0 +1,161 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+const (
+	leastPeriod   = 110 * time.Millisecond
+	longestPeriod = time.Second
+	// A relay that falls silent for the third time in flapMemory is kept on its default for
+	// flapRest after it returns, so that it cannot keep its backups switching.
+	flapMemory = 20 * time.Second
+	flapRest   = 10 * time.Second
+	// unsureLimit is how long a device may stay off the group that it was given.
+	unsureLimit = 2 * time.Second
+)
+
+// relayState is what the leader keeps for one relay, beyond what the rule needs.
+type relayState struct {
+	contact
+	primaries []int
+	// depth is the longest chain of ordered pairs below it.
+	depth int
+
+	report wire.RelayReport
+	sureAt node.Time
+	// number and granted are those of the last grant; told is the last epoch sent in one.
+	number    uint64
+	granted   plan.Group
+	told      uint64
+	renewDue  bool
+	moveAfter node.Time
+
+	lost, slow bool
+	// lostAt holds the two times before that it fell silent, oldest first.
+	lostAt    [2]node.Time
+	restUntil node.Time
+	// floor is what the next epoch keeps it at or above.
+	floor plan.Group
+}
+
+func (l *leader) meetRelays() {
+	l.relays = make([]relayState, len(l.zone.Relays))
+	for r := range l.relays {
+		relay, planned := &l.relays[r], &l.zone.Relays[r]
+		relay.id = node.Relay(l.zone.Index, r)
+		relay.lostAt = [2]node.Time{-flapMemory, -flapMemory}
+		if len(l.saved.Floors) == len(l.relays) {
+			relay.floor = min(l.saved.Floors[r], planned.Default())
+		}
+		l.horizon = max(l.horizon, node.AtMost(planned.Hold+planned.Stagger))
+	}
+	for i := range l.zone.Pairs {
+		if pair := &l.zone.Pairs[i]; pair.Ordered {
+			l.relays[pair.Backup].primaries = append(l.relays[pair.Backup].primaries, pair.Primary)
+		}
+	}
+	for r := range l.relays {
+		l.relays[r].depth = l.depthOf(r)
+	}
+}
+
+func (l *leader) depthOf(r int) (depth int) {
+	for _, p := range l.relays[r].primaries {
+		depth = max(depth, 1+l.depthOf(p))
+	}
+	return depth
+}
+
+func (l *leader) hearRelay(m *link.Message, body codec.Value) {
+	r := m.From.Index()
+	if m.From.Zone() != l.zone.Index || r >= len(l.relays) {
+		return
+	}
+	relay := &l.relays[r]
+	if relay.meet(m) {
+		relay.report, relay.granted, relay.told = wire.RelayReport{}, plan.Inactive, 0
+		l.known.Restarted(r)
+	}
+	report, ok := body.(*wire.RelayReport)
+	if !ok || !m.Newest || report.Term != l.term || report.Answered > relay.number || report.Group > l.zone.Relays[r].Default() {
+		return
+	}
+	if !relay.answered || report.Group != relay.report.Group {
+		l.cfg.Outside.Emit(node.Confirmed{Relay: r, Group: report.Group, Epoch: report.Epoch, Ago: report.Since})
+	}
+	if !report.Unsure || !relay.answered {
+		relay.sureAt = m.Arrived
+	}
+	relay.heard(m)
+	relay.report = *report
+	l.known.Answered(r, report, m)
+	switch {
+	case report.Answered < relay.number:
+		relay.awaited, relay.askedAt = true, m.Arrived
+	case relay.granted != plan.Inactive && relay.granted != report.Group && !report.Busy:
+		// It refused for a reason that asking again at once would not cure.
+		relay.granted, relay.moveAfter = plan.Inactive, m.Arrived+l.period/4
+	default:
+		relay.granted = plan.Inactive
+	}
+}
+
+// watchRelays starts each round of renewals, and decides which relays the next epoch pins.
+func (l *leader) watchRelays(now node.Time) {
+	if l.reached(now, l.sweepAt) {
+		l.sweep(now)
+	}
+	for r := range l.relays {
+		relay := &l.relays[r]
+		l.confirm(&relay.contact)
+		lost := l.silent(now, &relay.contact) || relay.report.Unsure && now > relay.sureAt+unsureLimit
+		if lost && !relay.lost {
+			if now-relay.lostAt[0] < flapMemory {
+				relay.restUntil = now + flapRest
+			}
+			relay.lostAt = [2]node.Time{relay.lostAt[1], now}
+		}
+		relay.lost = lost
+		switch {
+		case lost || relay.slow || now < relay.restUntil || l.cfg.Control == node.AlwaysDefault ||
+			l.held(wire.WholeZone, 0) || l.held(wire.OneRelay, r):
+			relay.floor = l.zone.Relays[r].Default()
+		case !relay.answered: // keep what the last epoch had until it is heard, or given up
+		case relay.report.Resting:
+			relay.floor = relay.report.Group
+		default:
+			relay.floor = 0
+		}
+	}
+}
+
+// sweep makes every renewal due, and sets the period from the tightest lease. A relay whose
+// lease cannot be kept at the measured round trip is pinned, so slow links cost gain instead
+// of a cycle of fallbacks.
+func (l *leader) sweep(now node.Time) {
+	l.period = longestPeriod
+	quorumTrip := l.replica.RoundTrip()
+	for r := range l.relays {
+		relay, planned := &l.relays[r], &l.zone.Relays[r]
+		relay.renewDue = true
+		if planned.Default() == 1 {
+			continue
+		}
+		// Each ordered pair below costs two round trips of doubt about the deadlines.
+		trip := max(quorumTrip, l.link.RoundTrip(relay.id))
+		period := (planned.Hold - time.Duration(2*relay.depth+3)*trip) / 4
+		relay.slow = period < leastPeriod || relay.slow && period < 2*leastPeriod
+		if !relay.slow {
+			l.period = min(l.period, period)
+		}
+	}
+	l.swept, l.sweepAt = now, now+l.period
+	l.reached(now, l.sweepAt)
+}

@@ -1,0 +1,200 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+const (
+	promisePeriod = time.Second
+	// promiseWarning is how long before a promise stops covering new leases that the zone
+	// starts to move its relays out of the way.
+	promiseWarning = 500 * time.Millisecond
+	// One site can start an epoch every floodInterval, after a burst of floodBurst.
+	floodInterval = 10 * time.Millisecond
+	floodBurst    = 16
+)
+
+// siteState is what the leader keeps for one site.
+type siteState struct {
+	contact
+	plan *plan.Site
+	// status is the newest heard; saved is the newest certified.
+	status, saved node.Change
+	report        wire.SiteReport
+	// permit is the highest cap granted for the report's wish number.
+	permit plan.Level
+	// promised is the earliest that the promise can run out.
+	promised node.Time
+
+	replyDue bool
+	renewAt  node.Time
+	flood    pace
+}
+
+// pace is a token bucket, kept as the time at which it will be full again.
+type pace struct{ full node.Time }
+
+func (p *pace) spend(now node.Time) {
+	p.full = min(max(p.full, now), now+floodBurst*floodInterval) + floodInterval
+}
+
+func (p *pace) ready() node.Time { return p.full - floodBurst*floodInterval }
+
+func (l *leader) meetSites() {
+	l.sites, l.siteAt = make([]siteState, len(l.zone.Sites)), map[int]int{}
+	for i := range l.sites {
+		s := &l.sites[i]
+		s.plan = &l.zone.Sites[i]
+		s.id, s.saved = node.Site(s.plan.Index), l.saved.Site(s.plan.Index)
+		s.saved.Wish = min(s.saved.Wish, s.plan.Top()) // the log may be from an earlier plan
+		s.status = s.saved
+		l.siteAt[s.plan.Index] = i
+	}
+}
+
+func (l *leader) hearSite(m *link.Message, body codec.Value) {
+	i, ok := l.siteAt[m.From.Index()]
+	if !ok {
+		return
+	}
+	s := &l.sites[i]
+	if s.meet(m) {
+		s.report.Saved, s.report.WishNumber, s.renewAt = 0, 0, 0
+	}
+	report, ok := body.(*wire.SiteReport)
+	if !ok || !m.Newest || report.Term != l.term || max(report.Wish, report.Cap) > s.plan.Top() {
+		return
+	}
+	if !s.answered || report.WishNumber != s.report.WishNumber {
+		s.permit = 0
+	}
+	s.heard(m)
+	s.report, s.promised = *report, m.SentAfter+node.AtLeast(min(report.Remaining, plan.Promise))
+
+	// The link delivers no boot after a later one, and a boot numbers its own statuses.
+	if status := s.status; report.Seq > 0 && (m.Boot != status.Boot || report.Seq > status.Seq) {
+		if m.Boot != status.Boot {
+			status.Incarnation++
+		}
+		status.Boot, status.Seq, status.Status, status.Wish = m.Boot, report.Seq, report.Status, report.Wish
+		status.Unbound = l.unbound(m.Arrived, s)
+		l.update(s, status)
+	}
+	s.replyDue = s.replyDue || report.Saved < s.savedSeq() || report.Cap < s.permit
+}
+
+func (l *leader) update(s *siteState, status node.Change) {
+	if l.cfg.Control == node.PerChange && status != s.status && len(l.queue) < maxQueue {
+		l.queue = append(l.queue, status)
+	}
+	s.status = status
+}
+
+// savedSeq is the newest status of the present boot that is certified.
+func (s *siteState) savedSeq() uint64 {
+	if s.saved.Boot != s.boot {
+		return 0
+	}
+	return s.saved.Seq
+}
+
+// siteDue reports whether a site's change should start an epoch. A site that floods waits
+// its turn, or rides along with another's change.
+func (l *leader) siteDue(now node.Time, s *siteState) bool {
+	return s.status != s.saved && l.cfg.Control != node.PerChange && l.reached(now, s.flood.ready())
+}
+
+// unbound reports whether the next epoch must count a site at nameplate.
+func (l *leader) unbound(now node.Time, s *siteState) bool {
+	switch {
+	case s.promised == 0:
+		return s.status.Unbound || l.silent(now, &s.contact)
+	case s.plan.Control == plan.Permit:
+		return l.reached(now, s.promised-l.horizon-promiseWarning)
+	default:
+		return l.silent(now, &s.contact)
+	}
+}
+
+// cap is the most that a site can give before any lease granted now has ended.
+func (l *leader) cap(now node.Time, s *siteState) plan.Level {
+	switch {
+	case s.plan.Control == plan.Permit && s.promised >= now+l.horizon:
+		return max(s.report.Cap, s.permit)
+	case s.plan.Control == plan.Report && s.answered && !s.status.Unbound:
+		return s.report.Wish
+	default:
+		return s.plan.Top()
+	}
+}
+
+// watchSites brings the envelopes up to date.
+func (l *leader) watchSites(now node.Time) {
+	for i := range l.sites {
+		s := &l.sites[i]
+		l.confirm(&s.contact)
+		if status := s.status; status.Incarnation > 0 {
+			status.Unbound = l.unbound(now, s)
+			l.update(s, status)
+		}
+		l.permitted.caps[i] = l.cap(now, s)
+		l.wished.caps[i] = max(l.permitted.caps[i], s.report.Wish)
+	}
+}
+
+// permit grants each wish that the relays are ready for. A permit needs a usable stamp from
+// the site's present boot, or a deposed leader could release a promise made to its successor.
+func (l *leader) permit(now node.Time) {
+	for i := range l.sites {
+		s := &l.sites[i]
+		if s.report.Wish <= max(s.report.Cap, s.permit) || !s.usable.set {
+			continue
+		}
+		copy(l.trial.caps, l.permitted.caps)
+		l.trial.caps[i] = l.wished.caps[i]
+		if l.cfg.Control == node.Unordered || l.known.MayPermit(now, l.trial.get()) {
+			s.permit, s.replyDue, l.permitted.caps[i] = s.report.Wish, true, l.wished.caps[i]
+		}
+	}
+}
+
+// answerSites sends acknowledgements and permits, and renews promises when due.
+func (l *leader) answerSites(now node.Time) {
+	for i := range l.sites {
+		s := &l.sites[i]
+		renew := s.usable.set && l.reached(now, s.renewAt)
+		// A stamp from before a silence renews nothing; the answer brings a fresh one.
+		stale := s.usable.sentAfter < now-3*promisePeriod
+		if renew && stale && s.oldest.set {
+			renew = false
+		}
+		ask := renew || l.overdue(now, &s.contact)
+		if !ask && !s.replyDue {
+			continue
+		}
+		grant := &wire.SiteGrant{
+			Term: l.term, Saved: s.savedSeq(), Epoch: l.certificate.Epoch,
+			Renew: ask && s.usable.set, Stamp: s.usable.value, Ask: ask,
+		}
+		if s.answered {
+			grant.WishNumber, grant.Permit = s.report.WishNumber, s.permit
+		} else {
+			grant.Certificate = l.certificate
+		}
+		l.link.Send(now, s.id, grant)
+		s.replyDue = false
+		if renew {
+			s.renewAt = now + promisePeriod
+			l.reached(now, s.renewAt)
+		}
+		if ask {
+			l.asked(now, &s.contact)
+		}
+	}
+}

@@ -1,0 +1,161 @@
+// Package link turns an untrusted datagram network into authenticated messages between boots.
+//
+// A message is delivered at most once, only to the boot that it was sealed for, and never
+// after a message from a later boot of its sender. So nothing from a node's previous life
+// can arrive once a peer has heard from its present one. Messages may still be lost, late
+// or out of order. Each comes with bounds, on the receiver's clock, on when it was sent.
+package link
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const refusalInterval = 10 * time.Second
+
+// Message is an authenticated message.
+type Message struct {
+	From node.ID
+	Boot uint64
+	// Body is valid until the next call on the link. It is empty in a mere greeting.
+	Body []byte
+	// NewBoot marks the first message from a boot. Anything sent to it before was lost.
+	NewBoot bool
+	// Newest is false if a message that the peer sent later has already arrived.
+	Newest bool
+	// Stamp is the peer's clock when it sent this.
+	Stamp node.Time
+	// SentAfter and Arrived bound that moment on this node's clock.
+	SentAfter, Arrived node.Time
+}
+
+// Link is one node's end of all its conversations.
+type Link struct {
+	cfg      node.Config
+	peers    map[node.ID]*peer
+	body     []byte
+	datagram []byte
+	// in and out are kept here so that a datagram costs no allocation.
+	in, out header
+}
+
+// New returns a link that has heard from nobody.
+func New(cfg node.Config) *Link { return &Link{cfg: cfg, peers: map[node.ID]*peer{}} }
+
+func (l *Link) peer(id node.ID) *peer {
+	p := l.peers[id]
+	if p == nil && id != l.cfg.ID {
+		if secret, ok := l.cfg.Keys.Shared(id); ok {
+			p = &peer{id: id, mac: hmac.New(sha256.New, secret[:])}
+			l.peers[id] = p
+		}
+	}
+	return p
+}
+
+// RoundTrip is the typical round trip to a peer lately, or 0 before any is measured.
+func (l *Link) RoundTrip(to node.ID) time.Duration {
+	if p := l.peers[to]; p != nil {
+		return p.trips.median
+	}
+	return 0
+}
+
+// Patience is how long to wait for an answer before asking again.
+func (l *Link) Patience(to node.ID) time.Duration { return 2*l.RoundTrip(to) + 25*time.Millisecond }
+
+// Send sends a message, or a greeting if v is nil. A peer not yet heard from is only greeted.
+func (l *Link) Send(now node.Time, to node.ID, v codec.Value) {
+	p := l.peer(to)
+	if p == nil {
+		return
+	}
+	h := header{stamp: now}
+	l.body = l.body[:0]
+	if p.boot != 0 {
+		h.toBoot, h.echo, h.held = p.boot, p.stamp, now-p.stampArrived
+		if v != nil {
+			l.body = codec.Append(l.body, v)
+		}
+	}
+	if len(l.body) <= partSize {
+		l.seal(p, h, l.body)
+		return
+	}
+	h.lastPart = (len(l.body) - 1) / partSize
+	for part := range slices.Chunk(l.body, partSize) {
+		l.seal(p, h, part)
+		h.part++
+	}
+}
+
+func (l *Link) seal(p *peer, h header, body []byte) {
+	p.sent++
+	h.version, h.from, h.boot, h.counter = version, l.cfg.ID, l.cfg.Boot, p.sent
+	copy(h.plan[:], l.cfg.Plan[:])
+	l.out = h
+	l.datagram = append(codec.Append(l.datagram[:0], &l.out), body...)
+	l.datagram = append(l.datagram, p.tag(l.datagram)...)
+	l.cfg.Outside.Send(p.id, l.datagram)
+}
+
+// Open checks a datagram and returns the message that it completes, if any.
+func (l *Link) Open(now node.Time, datagram []byte) (Message, bool) {
+	if len(datagram) < tagSize || len(datagram) > node.MaxDatagram {
+		return Message{}, false
+	}
+	sealed, tag := datagram[:len(datagram)-tagSize], datagram[len(datagram)-tagSize:]
+	h := &l.in
+	body, err := codec.DecodePrefix(sealed, h)
+	if err != nil {
+		return Message{}, false
+	}
+	// The secret is the pair's and the sender is sealed in, so a datagram is good for one
+	// receiver only, and cannot be reflected.
+	p := l.peer(h.from)
+	if p == nil || !hmac.Equal(p.tag(sealed), tag) {
+		return Message{}, false
+	}
+	challenge := header{toBoot: h.boot, stamp: now, echo: h.stamp}
+	if ours := [planBytes]byte(l.cfg.Plan[:]); h.plan != ours {
+		if now >= p.nextRefusal {
+			p.nextRefusal = now + refusalInterval
+			reason := fmt.Sprintf("its plan digest is %x..., and this node's is %x...", h.plan, ours)
+			l.cfg.Outside.Emit(node.Refused{Peer: h.from, Reason: reason})
+			l.seal(p, challenge, nil) // so that the peer can say so too
+		}
+		return Message{}, false
+	}
+	// Boot ids are random, so only an echo can show that one boot followed another.
+	newBoot := h.boot != p.boot
+	if h.toBoot != l.cfg.Boot || newBoot && p.boot != 0 && h.echo <= p.met {
+		l.seal(p, challenge, nil)
+		return Message{}, false
+	}
+	if newBoot {
+		p.meet(now, h.boot)
+	}
+	newest := h.counter > p.seen.highest
+	if !p.seen.admit(h.counter) {
+		return Message{}, false
+	}
+	if newest {
+		p.stamp, p.stampArrived = h.stamp, now
+	}
+	p.trips.sample(now-h.echo, h.held)
+	if newBoot {
+		l.Send(now, p.id, nil) // the peer may not know this boot yet
+	}
+	body, whole := p.parts.add(h, body)
+	return Message{
+		From: h.from, Boot: h.boot, Body: body, NewBoot: newBoot,
+		Newest: h.counter-uint64(h.part)+uint64(h.lastPart) >= p.seen.highest,
+		Stamp:  h.stamp, SentAfter: min(now, h.echo+node.AtLeast(h.held)), Arrived: now,
+	}, whole || newBoot
+}

@@ -1,0 +1,97 @@
+package link
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"hash"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// peer is what a link remembers of one other node.
+type peer struct {
+	id   node.ID
+	mac  hash.Hash
+	sum  [sha256.Size]byte
+	sent uint64
+
+	// boot was first heard from at met.
+	boot                uint64
+	met                 node.Time
+	stamp, stampArrived node.Time
+	seen                window
+	parts               assembly
+	trips               roundTrips
+	nextRefusal         node.Time
+}
+
+func (p *peer) tag(sealed []byte) []byte {
+	p.mac.Reset()
+	p.mac.Write(sealed)
+	return p.mac.Sum(p.sum[:0])[:tagSize]
+}
+
+func (p *peer) meet(now node.Time, boot uint64) {
+	p.boot, p.met, p.seen, p.parts = boot, now, window{}, assembly{}
+}
+
+// window admits each counter once, and none that is 64 or more behind the highest.
+type window struct{ highest, below uint64 }
+
+func (w *window) admit(counter uint64) bool {
+	if counter > w.highest {
+		w.below <<= counter - w.highest
+		w.highest = counter
+	}
+	bit := uint64(1) << (w.highest - counter)
+	fresh := bit&^w.below != 0
+	w.below |= bit
+	return fresh
+}
+
+// assembly gathers the newest message that came in parts. Its sender repeats it if need be.
+type assembly struct {
+	first   uint64
+	parts   [][]byte
+	missing int
+}
+
+func (a *assembly) add(h *header, body []byte) ([]byte, bool) {
+	if h.lastPart == 0 {
+		return body, true
+	}
+	first := h.counter - uint64(h.part)
+	if first > a.first {
+		*a = assembly{first: first, parts: make([][]byte, h.lastPart+1), missing: h.lastPart + 1}
+	}
+	if first != a.first || h.part >= len(a.parts) {
+		return nil, false
+	}
+	a.parts[h.part] = bytes.Clone(body)
+	if a.missing--; a.missing > 0 {
+		return nil, false
+	}
+	whole := slices.Concat(a.parts...)
+	a.parts = nil
+	return whole, true
+}
+
+// roundTrips keeps a median, which a peer's pause does not move as it would a mean.
+type roundTrips struct {
+	last   [5]time.Duration
+	count  int
+	median time.Duration
+}
+
+func (r *roundTrips) sample(sinceEcho, held time.Duration) {
+	if held > 250*time.Millisecond {
+		return // drift over the wait would swamp the trip
+	}
+	r.last[r.count%len(r.last)] = max(0, sinceEcho-held)
+	r.count++
+	sorted, n := r.last, min(r.count, len(r.last))
+	slices.Sort(sorted[:n])
+	r.median = sorted[(n-1)/2]
+}

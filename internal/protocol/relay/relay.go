@@ -1,0 +1,199 @@
+// Package relay is the state machine beside each protection relay.
+//
+// It takes a group only from a grant that a certificate backs, and keeps it only until its
+// deadline. The deadline is a promise both ways: the relay goes to its default by itself no
+// sooner than that, and no later than its stagger after. It never moves earlier, across
+// restarts too: a primary that starts assumes the latest deadline that its previous life
+// could have had, and so needs no disk.
+package relay
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+const (
+	// reselectInterval paces attempts on a device that is not on the group it was given.
+	reselectInterval = 100 * time.Millisecond
+	// loneHold is the lease of every relay under the lone-fallback control.
+	loneHold = 5 * time.Second
+)
+
+// Relay is a node.Machine.
+type Relay struct {
+	cfg    node.Config
+	spec   Spec
+	link   *link.Link
+	device Device
+	leader node.Allegiance
+
+	// answered is the newest grant dealt with, in the leader's term.
+	answered uint64
+	// epoch is the one held, and named is the group that it gives this relay.
+	epoch    uint64
+	named    plan.Group
+	deadline node.Time
+	// lone replaces the deadline under the lone-fallback control.
+	lone node.Time
+
+	// wanted is the group last selected, and on is the one that the device was last seen on.
+	wanted, on      plan.Group
+	cause           node.Cause
+	selected, since node.Time
+	wear            wear
+
+	greeted, reportDue bool
+	reported           wire.RelayReport
+}
+
+// New returns a relay that has just started.
+func New(now node.Time, cfg node.Config, spec Spec, device Device) *Relay {
+	r := &Relay{
+		cfg: cfg, spec: spec, link: link.New(cfg), device: device, deadline: now, cause: node.CauseStart,
+		leader: node.Allegiance{Zone: cfg.ID.Zone(), Agents: spec.Agents},
+	}
+	if spec.Primary {
+		r.deadline += spec.Hold
+	}
+	return r
+}
+
+// Deadline is when the lease ends, on the relay's own clock.
+func (r *Relay) Deadline() node.Time { return r.deadline }
+
+// Receive implements node.Machine.
+func (r *Relay) Receive(now node.Time, datagram []byte) {
+	m, ok := r.link.Open(now, datagram)
+	if !ok {
+		return
+	}
+	r.govern(now) // a woken relay looks at its deadline before anything else
+	switch body := wire.Decode(m.Body).(type) {
+	case *wire.Grant:
+		term := r.leader.Term
+		if r.leader.Admit(&r.cfg, m.From, body.Term, body.Certificate) && (body.Term > term || body.Number > r.answered) {
+			r.answered, r.reportDue = body.Number, true
+			r.obey(now, body)
+		}
+	case *wire.Notice:
+		// Only a grant shows that an epoch is no older than one held before the start.
+		if m.From == r.leader.Leader && r.epoch != 0 && r.on == r.wanted {
+			r.adopt(&body.Certificate, r.on)
+		}
+	}
+}
+
+// obey accepts a grant whole, or refuses it for good.
+func (r *Relay) obey(now node.Time, g *wire.Grant) {
+	if g.Group == plan.Inactive || g.Group > r.spec.Default || g.Stamp > now {
+		return
+	}
+	deadline := max(r.deadline, g.Stamp+min(g.Hold, r.spec.Hold))
+	if deadline <= now && g.Group != r.spec.Default {
+		return
+	}
+	if g.Group == r.wanted {
+		r.adopt(g.Certificate, g.Group)
+	} else {
+		state := r.device.State(now)
+		if state.Busy || state.Pending || g.Group < r.wanted && r.wear.resting(now, r.since, &r.spec) ||
+			!r.adopt(g.Certificate, g.Group) {
+			return
+		}
+		r.choose(now, g.Group, node.CauseGrant)
+	}
+	r.deadline, r.lone = deadline, now+loneHold
+}
+
+// adopt takes up a newer epoch if it names this group, and reports whether the relay now
+// holds that epoch with that group.
+func (r *Relay) adopt(c *node.Certificate, group plan.Group) bool {
+	index := r.cfg.ID.Index()
+	if c == nil {
+		return false
+	}
+	if c.Epoch > r.epoch && index < len(c.Groups) && c.Groups[index] == group &&
+		c.Verify(r.cfg.Keys, r.cfg.Plan, r.leader.Zone, r.spec.Agents) {
+		r.epoch, r.named = c.Epoch, group
+		r.cfg.Outside.Emit(node.Adopted{Epoch: c.Epoch})
+	}
+	return c.Epoch == r.epoch && r.named == group
+}
+
+func (r *Relay) choose(now node.Time, group plan.Group, cause node.Cause) {
+	r.wanted, r.cause, r.selected = group, cause, now
+	r.device.Select(now, group)
+	r.observe(now)
+}
+
+func (r *Relay) observe(now node.Time) State {
+	state := r.device.State(now)
+	if state.Group != r.on {
+		cause := r.cause
+		if state.Group != r.wanted {
+			cause = node.CauseOutside
+		}
+		r.on, r.since, r.reportDue = state.Group, now, true
+		r.wear.count(now, &r.spec)
+		r.cfg.Outside.Emit(node.Switched{Group: r.on, Epoch: r.epoch, Cause: cause})
+	}
+	return state
+}
+
+// govern falls back when the lease is over and keeps the device on the wanted group.
+// It returns when it must next look.
+func (r *Relay) govern(now node.Time) node.Time {
+	state := r.observe(now)
+	deadline := r.deadline
+	if r.cfg.Control == node.LoneFallback && r.lone != 0 {
+		deadline = r.lone
+	}
+	next := node.Never
+	switch {
+	case r.wanted == r.spec.Default:
+	case now < deadline:
+		next = deadline
+	case state.Busy && now < deadline+r.spec.Stagger:
+		// No live pickup outlasts the stagger, so one that does is left over from a freeze.
+		next = deadline + r.spec.Stagger
+	case r.wanted == plan.Inactive:
+		r.choose(now, r.spec.Default, node.CauseStart)
+	default:
+		r.choose(now, r.spec.Default, node.CauseFallback)
+	}
+	if r.wanted == plan.Inactive || r.on == r.wanted {
+		return next
+	}
+	if !state.Busy && !state.Pending && now >= r.selected+reselectInterval {
+		r.choose(now, r.wanted, r.cause)
+	}
+	return min(next, now+reselectInterval)
+}
+
+// Step implements node.Machine.
+func (r *Relay) Step(now node.Time) node.Time {
+	next := r.govern(now)
+	if !r.greeted {
+		r.greeted = true
+		for i := range r.spec.Agents {
+			r.link.Send(now, node.Agent(r.leader.Zone, i), nil)
+		}
+	}
+	state := r.device.State(now)
+	unsure := state.Pending || r.wanted != plan.Inactive && r.on != r.wanted
+	freed := r.reported.Busy && !state.Busy || r.reported.Unsure != unsure
+	if r.leader.Leader != 0 && (r.reportDue || freed) {
+		r.reportDue = false
+		r.reported = wire.RelayReport{
+			Term: r.leader.Term, Answered: r.answered, Epoch: r.epoch, Group: r.on,
+			Since: now - r.since, Remaining: max(0, r.deadline-now),
+			Busy: state.Busy, Resting: r.wear.resting(now, r.since, &r.spec), Unsure: unsure,
+		}
+		r.link.Send(now, r.leader.Leader, &r.reported)
+	}
+	return next
+}

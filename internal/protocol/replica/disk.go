@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	rewriteInterval = 200 * time.Millisecond
+	// maxHeld bounds the answers that wait for the disk. Past it, nothing new is taken in.
+	maxHeld = 256
+)
+
+// Disk stores one blob. Write returns at once, and is answered by one call of Written.
+type Disk interface{ Write(blob []byte) }
+
+// writer holds every vote, acknowledgement and signature back until the disk has the state
+// behind it.
+type writer struct {
+	disk Disk
+	// dirty is set when the log has changed since the last write began.
+	dirty, writing, failing bool
+	started, retryAt        node.Time
+	took                    time.Duration
+	// held[:covered] wait for the write under way, and the rest for the next.
+	held    []*pb.Message
+	covered int
+	// arriving are the entries in the write under way; onDisk those in the last good one.
+	arriving, onDisk []node.Stored
+}
+
+func (w *writer) idle() bool { return !w.dirty && !w.writing }
+
+// write starts a write if one is needed, and returns when to try again.
+func (r *Replica) write(now node.Time) node.Time {
+	w := &r.writer
+	if !w.dirty || w.writing {
+		return node.Never
+	}
+	if now < w.retryAt {
+		return w.retryAt
+	}
+	w.dirty, w.writing, w.started, w.covered = false, true, now, len(w.held)
+	w.arriving = nil
+	for _, e := range r.log.unapplied() {
+		if len(e.GetData()) > 0 {
+			w.arriving = append(w.arriving, node.Stored{Epoch: e.GetIndex(), Term: e.GetTerm(), Entry: digest(e.GetData())})
+		}
+	}
+	w.disk.Write(codec.Append(nil, r.log.durable()))
+	return node.Never
+}
+
+// afterWrite delivers messages once all that is in the log now is on disk.
+func (r *Replica) afterWrite(now node.Time, messages []*pb.Message) {
+	w := &r.writer
+	if w.idle() {
+		r.deliver(now, messages)
+		return
+	}
+	w.held = append(w.held, messages...)
+	if !w.dirty {
+		w.covered = len(w.held)
+	}
+}
+
+// Written takes in the outcome of a write, after its sync. A failed one is repeated whole,
+// so nothing depends on what it left behind.
+func (r *Replica) Written(now node.Time, err error) {
+	w := &r.writer
+	w.writing, w.failing, w.took = false, err != nil, now-w.started
+	if w.failing {
+		w.dirty, w.retryAt = true, now+rewriteInterval
+		return
+	}
+	for _, e := range w.arriving {
+		if !slices.Contains(w.onDisk, e) {
+			r.cfg.Outside.Emit(e)
+		}
+	}
+	w.onDisk = w.arriving
+	if r.raft == nil {
+		r.rejoin(now)
+		return
+	}
+	released := w.held[:w.covered:w.covered]
+	w.held = w.held[w.covered:]
+	r.deliver(now, released)
+	r.drain(now)
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	leastHeartbeat   = 33 * time.Millisecond
+	longestHeartbeat = 200 * time.Millisecond
+	// campaignWindow is how long a candidate counts votes. Recovery relies on it.
+	campaignWindow = 5 * time.Second
+	// slowDisk is how far a leader's disk may lag a majority's before it makes way.
+	slowDisk = 300 * time.Millisecond
+)
+
+// election times heartbeats and campaigns from the measured round trip. Raft's own timers
+// are not used: they count ticks, and their jitter cannot be seeded.
+type election struct {
+	jitter *rand.Rand
+	// heard is when a leader last spoke; campaignAt is when to stop waiting for one.
+	heard, campaignAt node.Time
+	campaigned        node.Time
+	lostVotes         int
+
+	elected, beatAt, beaten node.Time
+	// inTerm[i] is a time at or after which agent i was still in this leader's term.
+	inTerm    []node.Time
+	confirmed node.Time
+}
+
+// RoundTrip is the round trip to the nearest majority.
+func (r *Replica) RoundTrip() time.Duration {
+	trips := make([]time.Duration, 0, 8)
+	for _, id := range r.others {
+		if trip := r.link.RoundTrip(id); trip > 0 {
+			trips = append(trips, trip)
+		}
+	}
+	if len(trips) == 0 {
+		return 0
+	}
+	slices.Sort(trips)
+	return trips[min(len(trips), r.agents/2)-1]
+}
+
+// Confirmed is a time at which a majority still followed this leader. No later leader can
+// have been elected before it.
+func (r *Replica) Confirmed() node.Time { return r.election.confirmed }
+
+// Reconfirm hurries the next confirmation, for a stamp that arrived at the given time.
+func (r *Replica) Reconfirm(since node.Time) {
+	if e := &r.election; e.beaten < since {
+		e.beatAt = min(e.beatAt, e.beaten+time.Millisecond)
+	}
+}
+
+func (r *Replica) confirm(agent int, at node.Time) {
+	e := &r.election
+	e.inTerm[agent] = max(e.inTerm[agent], at)
+	times := append(make([]node.Time, 0, 8), e.inTerm...)
+	times[r.cfg.ID.Index()] = node.Never
+	slices.Sort(times)
+	e.confirmed = times[r.agents-node.Majority(r.agents)]
+}
+
+// timeout is the silence after which a leader is taken to be gone.
+func (r *Replica) timeout() time.Duration { return 3*leastHeartbeat + 3*r.RoundTrip() }
+
+// postpone sets the next campaign. Agents take turns after the one given, so that the first
+// campaign usually wins.
+func (r *Replica) postpone(now node.Time, after int) {
+	e := &r.election
+	turn := time.Duration((r.cfg.ID.Index() - after - 1 + r.agents) % r.agents)
+	slot := 15*time.Millisecond + 3*r.RoundTrip()
+	e.campaignAt = now + r.timeout() + turn*slot + time.Duration(e.jitter.Int64N(int64(slot/3)))
+}
+
+// standBy waits out an election, in which each vote takes a write.
+func (r *Replica) standBy(now node.Time) {
+	e := &r.election
+	r.postpone(now, e.jitter.IntN(r.agents))
+	e.campaignAt += min(campaignWindow, 2*r.writer.took+r.timeout()*(1<<e.lostVotes-1))
+}
+
+// hasLeader reports whether a leader spoke so lately that a challenger should be ignored.
+func (r *Replica) hasLeader(now node.Time) bool {
+	return r.leads || now-r.election.heard < r.timeout()/2
+}
+
+// keepTime sends heartbeats or campaigns, and returns when it is next due.
+func (r *Replica) keepTime(now node.Time) node.Time {
+	e := &r.election
+	if r.leads && r.unfit(now) {
+		r.startRaft(now) // Raft has no call to resign, but a restarted node is a follower
+	}
+	switch {
+	case r.leads && now >= e.beatAt:
+		e.beaten, e.beatAt = now, now+min(longestHeartbeat, max(leastHeartbeat, r.RoundTrip()/2))
+		r.raft.Tick()
+	case !r.leads && now >= e.campaignAt:
+		if r.writer.idle() {
+			if r.raft.BasicStatus().RaftState == raft.StateCandidate {
+				e.lostVotes = min(e.lostVotes+1, 6)
+			}
+			e.campaigned = now
+			must(r.raft.Campaign())
+		}
+		r.standBy(now)
+	}
+	r.drain(now)
+	if r.leads {
+		return e.beatAt
+	}
+	return e.campaignAt
+}
+
+// unfit reports whether this leader is only in the way: it cannot hear a majority, or it
+// cannot write.
+func (r *Replica) unfit(now node.Time) bool {
+	e, w := &r.election, &r.writer
+	return now-max(e.elected, e.confirmed) > 3*r.timeout() || w.failing ||
+		w.writing && r.flight != nil && now-r.flight.outvoted > slowDisk
+}

@@ -1,0 +1,254 @@
+// Package replica is one agent's part in its zone's replicated log: etcd's Raft, with
+// recovery after every start, elections timed from the round trip, and certificates.
+package replica
+
+import (
+	"io"
+	stdlog "log"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Replica is one agent's copy of the log.
+type Replica struct {
+	cfg    node.Config
+	link   *link.Link
+	id     uint64
+	agents int
+	others []node.ID
+
+	log *log
+	// raft is nil until recovery ends.
+	raft  *raft.RawNode
+	lead  uint64
+	leads bool
+	// acknowledged is set while Raft answers an acknowledgement.
+	acknowledged bool
+
+	writer   writer
+	recovery recovery
+	election election
+	flight   *flight
+	signed   signed
+}
+
+func raftID(agent int) uint64  { return uint64(agent) + 1 }
+func agentIndex(id uint64) int { return int(id) - 1 }
+
+// New returns a replica that has just started. A blob that does not decode counts as an
+// empty disk, which recovery makes good like any other.
+func New(now node.Time, cfg node.Config, l *link.Link, agents int, disk Disk, stored []byte) *Replica {
+	d, ok := decodeDurable(stored)
+	if !ok {
+		d = blank()
+	}
+	r := &Replica{
+		cfg: cfg, link: l, id: raftID(cfg.ID.Index()), agents: agents, log: newLog(d, agents),
+		writer:   writer{disk: disk},
+		recovery: recovery{started: now, answers: make([]*answer, agents)},
+		election: election{jitter: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))), heard: now - campaignWindow},
+	}
+	for i := range agents {
+		if i != cfg.ID.Index() {
+			r.others = append(r.others, node.Agent(cfg.ID.Zone(), i))
+		}
+	}
+	return r
+}
+
+func (r *Replica) startRaft(now node.Time) {
+	var err error
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: r.log, Applied: r.log.applied,
+		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
+		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: 1024, MaxInflightMsgs: 32, MaxCommittedSizePerReady: math.MaxInt32,
+		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
+	})
+	must(err)
+	r.lead, r.leads, r.flight = raft.None, false, nil
+	r.standBy(now)
+}
+
+// Term is the agent's current term.
+func (r *Replica) Term() uint64 { return r.log.term }
+
+// Leads reports whether this agent leads in its current term, as far as it knows.
+func (r *Replica) Leads() bool { return r.leads }
+
+// Recovered reports whether it votes, signs and acknowledges.
+func (r *Replica) Recovered() bool { return r.raft != nil }
+
+// DiskFailing reports whether its last write failed.
+func (r *Replica) DiskFailing() bool { return r.writer.failing }
+
+// Receive takes in a message, or a greeting, from another node.
+func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
+	if !slices.Contains(r.others, m.From) {
+		return
+	}
+	if m.NewBoot && !r.recovery.adopted {
+		r.link.Send(now, m.From, &wire.Recover{})
+	}
+	switch body := body.(type) {
+	case *wire.Recover:
+		r.answerRecovery(now, m.From)
+	case *wire.Recovery:
+		r.takeRecovery(m, body)
+	case *wire.Raft:
+		if r.Recovered() {
+			r.takeRaft(now, m, body)
+		}
+	}
+}
+
+// Step does what is due, and returns when more is.
+func (r *Replica) Step(now node.Time) node.Time {
+	if !r.Recovered() {
+		return min(r.recover(now), r.write(now))
+	}
+	return min(r.keepTime(now), r.write(now))
+}
+
+func (r *Replica) takeRaft(now node.Time, from *link.Message, body *wire.Raft) {
+	m := new(pb.Message)
+	sender := from.From.Index()
+	if proto.Unmarshal(body.Message, m) != nil || m.GetFrom() != raftID(sender) || m.GetTo() != r.id || !r.acceptable(now, m) {
+		return
+	}
+	r.step(now, m, body.Signature)
+	r.drain(now)
+	switch {
+	case r.leads && body.Term == r.log.term:
+		r.confirm(sender, from.SentAfter)
+	case r.lead == m.GetFrom() && m.GetTerm() == r.log.term && m.GetType() != pb.MsgPreVote:
+		r.election.heard, r.election.lostVotes = now, 0
+		r.postpone(now, sender)
+	case m.GetType() == pb.MsgVote && r.log.vote == m.GetFrom():
+		r.standBy(now)
+	}
+}
+
+// acceptable keeps out what Raft must not see: kinds that agents never send, content that it
+// would stop on, and work that a stalled disk would let pile up.
+func (r *Replica) acceptable(now node.Time, m *pb.Message) bool {
+	room := len(r.writer.held) < maxHeld
+	switch m.GetType() {
+	case pb.MsgHeartbeat:
+		return m.GetCommit() <= r.log.last() && m.GetTerm() > 0
+	case pb.MsgHeartbeatResp, pb.MsgAppResp, pb.MsgVoteResp, pb.MsgPreVoteResp:
+		return len(m.GetContext()) == 0
+	case pb.MsgVote:
+		return room && m.GetTerm() > 0
+	case pb.MsgPreVote:
+		return room && m.GetTerm() > 0 && !r.hasLeader(now)
+	case pb.MsgApp:
+		for i, e := range m.GetEntries() {
+			room = room && e.GetType() == pb.EntryNormal && e.GetIndex() == m.GetIndex()+1+uint64(i) &&
+				(len(e.GetData()) == 0 || wellFormed(e.GetData()))
+		}
+		return room
+	case pb.MsgSnap:
+		return room && wellFormed(m.GetSnapshot().GetData())
+	default:
+		return false
+	}
+}
+
+func (r *Replica) step(now node.Time, m *pb.Message, signature *node.Signature) {
+	if m.GetType() == pb.MsgVoteResp && now > r.election.campaigned+campaignWindow {
+		return
+	}
+	if m.GetType() == pb.MsgAppResp && !m.GetReject() {
+		r.acknowledged = true
+		r.collect(now, node.Agent(r.cfg.ID.Zone(), agentIndex(m.GetFrom())), m.GetIndex(), signature)
+	}
+	_ = r.raft.Step(m) // it fails only for proposals and strangers
+}
+
+// drain carries out all that Raft has to say.
+func (r *Replica) drain(now node.Time) {
+	for r.raft.HasReady() {
+		ready := r.raft.Ready()
+		if ready.SoftState != nil {
+			r.changeRole(now, ready.SoftState)
+		}
+		// The log first, so that each message goes out with the term that it belongs to.
+		var responses, messages []*pb.Message
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case pb.MsgStorageAppend:
+				r.store(m)
+				responses = m.GetResponses()
+			case pb.MsgStorageApply:
+				r.log.apply(m.GetEntries())
+				messages = append(messages, m.GetResponses()...)
+			default:
+				// A new commit index can wait for the next heartbeat: no follower acts on it.
+				if !r.acknowledged || m.GetType() != pb.MsgApp || len(m.GetEntries()) > 0 {
+					messages = append(messages, m)
+				}
+			}
+		}
+		r.deliver(now, messages)
+		r.afterWrite(now, responses)
+	}
+	r.acknowledged = false
+}
+
+func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
+	leads := state.RaftState == raft.StateLeader
+	if leads && !r.leads {
+		e := &r.election
+		e.elected, e.beatAt, e.confirmed, e.lostVotes = now, now, 0, 0
+		e.inTerm = make([]node.Time, r.agents)
+	} else if r.leads && !leads {
+		r.standBy(now)
+	}
+	r.lead, r.leads, r.flight = state.Lead, leads, nil
+}
+
+func (r *Replica) store(m *pb.Message) {
+	changed := len(m.GetEntries()) > 0
+	if !raft.IsEmptySnap(m.GetSnapshot()) {
+		r.log.restore(m.GetSnapshot())
+		changed = true
+	}
+	must(r.log.Append(m.GetEntries()))
+	if m.GetTerm() != 0 {
+		changed = changed || m.GetTerm() != r.log.term || m.GetVote() != r.log.vote
+		r.log.setHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
+	}
+	r.writer.dirty = r.writer.dirty || changed
+}
+
+func (r *Replica) deliver(now node.Time, messages []*pb.Message) {
+	for _, m := range messages {
+		var signature *node.Signature
+		if m.GetType() == pb.MsgAppResp && !m.GetReject() {
+			signature = r.sign(m.GetIndex(), m.GetTerm())
+		}
+		if m.GetTo() == r.id {
+			r.step(now, m, signature)
+			continue
+		}
+		encoded, err := proto.Marshal(m)
+		must(err)
+		to := node.Agent(r.cfg.ID.Zone(), agentIndex(m.GetTo()))
+		r.link.Send(now, to, &wire.Raft{Term: r.log.term, Message: encoded, Signature: signature})
+		if m.GetType() == pb.MsgSnap {
+			// If it is lost, the follower's next refusal brings another.
+			r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
+		}
+	}
+}

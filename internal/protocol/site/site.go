@@ -1,0 +1,191 @@
+// Package site is the state machine beside each source and each tie.
+//
+// It may fall at any instant, and rises only as far as every zone that holds its promise has
+// permitted. A promise that is not renewed runs out, and then restricts nothing. A site that
+// starts assumes the strictest promise that its previous life could have made, and so needs
+// no disk.
+package site
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+const (
+	// longestWait is how long a site waits for a permit before it stops renewing its promise.
+	longestWait  = 2 * time.Second
+	longestRetry = time.Second
+)
+
+// Spec is all that a site node needs of the plan.
+type Spec struct {
+	Site plan.Site `json:"site"`
+	// Agents[i] is the number of agents in Site.Zones[i].
+	Agents []int `json:"agents"`
+}
+
+// SpecOf returns the spec of one of the plan's sites.
+func SpecOf(p *plan.Plan, index int) Spec {
+	spec := Spec{Site: p.Sites[index]}
+	for _, z := range spec.Site.Zones {
+		spec.Agents = append(spec.Agents, p.Zones[z].Agents)
+	}
+	return spec
+}
+
+// Site is a node.Machine.
+type Site struct {
+	cfg   node.Config
+	site  plan.Site
+	link  *link.Link
+	zones []promise
+
+	status      plan.Status
+	seq         uint64
+	wish, limit plan.Level
+	wishNumber  uint64
+	greeted     bool
+}
+
+// promise is the site's standing with one zone.
+type promise struct {
+	leader   node.Allegiance
+	cap      plan.Level
+	deadline node.Time
+	// satisfied is when the cap last covered the wish.
+	satisfied node.Time
+	saved     uint64
+
+	reportDue bool
+	retryAt   node.Time
+	retries   int
+}
+
+// New returns a site that has just started, and is off.
+func New(now node.Time, cfg node.Config, spec Spec) *Site {
+	s := &Site{cfg: cfg, site: spec.Site, link: link.New(cfg)}
+	for i, z := range spec.Site.Zones {
+		p := promise{leader: node.Allegiance{Zone: z, Agents: spec.Agents[i]}, satisfied: now}
+		if s.site.Control == plan.Permit {
+			p.deadline = now + plan.Promise
+		}
+		s.zones = append(s.zones, p)
+	}
+	return s
+}
+
+// Limit is the highest level that the site may give now.
+func (s *Site) Limit() plan.Level { return s.limit }
+
+// Bound reports whether any promise, of this life or the last, still binds the site.
+func (s *Site) Bound(now node.Time) bool {
+	return slices.ContainsFunc(s.zones, func(p promise) bool { return now < p.deadline })
+}
+
+// Set takes in what the site would do if nothing held it back. If that is less than before,
+// the site must already have fallen.
+func (s *Site) Set(now node.Time, status plan.Status) {
+	s.settle(now)
+	wish := s.site.Wish(s.wish, status)
+	if wish < s.wish {
+		s.wishNumber++
+	}
+	s.status, s.wish = status, wish
+	s.seq++
+	s.cfg.Outside.Emit(node.Reported{Boot: s.cfg.Boot, Seq: s.seq, Status: status, Wish: wish})
+	for i := range s.zones {
+		s.zones[i].reportDue, s.zones[i].retries = true, 0
+	}
+	s.settle(now)
+}
+
+// settle brings the caps and the limit up to date with the wish and the time.
+func (s *Site) settle(now node.Time) {
+	limit := s.wish
+	for i := range s.zones {
+		p := &s.zones[i]
+		if p.cap >= s.wish || now >= p.deadline {
+			p.cap, p.satisfied = s.wish, now
+		}
+		limit = min(limit, p.cap)
+	}
+	if limit != s.limit {
+		s.limit = limit
+		s.cfg.Outside.Emit(node.Limited{Level: limit})
+	}
+}
+
+// Receive implements node.Machine.
+func (s *Site) Receive(now node.Time, datagram []byte) {
+	m, ok := s.link.Open(now, datagram)
+	if !ok {
+		return
+	}
+	g, ok := wire.Decode(m.Body).(*wire.SiteGrant)
+	if !ok {
+		return
+	}
+	s.settle(now)
+	for i := range s.zones {
+		if p := &s.zones[i]; p.leader.Admit(&s.cfg, m.From, g.Term, g.Certificate) {
+			s.obey(now, p, g)
+		}
+	}
+}
+
+func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
+	if g.Saved > p.saved && g.Saved <= s.seq {
+		p.saved = g.Saved
+		s.cfg.Outside.Emit(node.Saved{Zone: p.leader.Zone, Boot: s.cfg.Boot, Seq: g.Saved, Epoch: g.Epoch})
+	}
+	if g.WishNumber == s.wishNumber && g.Permit > p.cap {
+		p.cap = g.Permit
+		s.settle(now)
+	}
+	if g.Renew && g.Stamp <= now && s.site.Control == plan.Permit && now-p.satisfied < longestWait {
+		p.deadline = max(p.deadline, g.Stamp+plan.Promise)
+	}
+	p.reportDue = p.reportDue || g.Ask
+}
+
+// Step implements node.Machine.
+func (s *Site) Step(now node.Time) node.Time {
+	s.settle(now)
+	next := node.Never
+	for i := range s.zones {
+		p := &s.zones[i]
+		for a := 0; !s.greeted && a < p.leader.Agents; a++ {
+			s.link.Send(now, node.Agent(p.leader.Zone, a), nil)
+		}
+		if p.cap < s.wish {
+			next = min(next, p.deadline)
+		}
+		if p.leader.Leader == 0 {
+			continue // each new leader asks
+		}
+		waiting := p.saved < s.seq || p.cap < s.wish
+		if p.reportDue || waiting && now >= p.retryAt {
+			s.report(now, p)
+		}
+		if waiting {
+			next = min(next, p.retryAt)
+		}
+	}
+	s.greeted = true
+	return next
+}
+
+func (s *Site) report(now node.Time, p *promise) {
+	s.link.Send(now, p.leader.Leader, &wire.SiteReport{
+		Term: p.leader.Term, Seq: s.seq, Saved: p.saved, Status: s.status,
+		WishNumber: s.wishNumber, Wish: s.wish, Cap: p.cap, Remaining: max(0, p.deadline-now),
+	})
+	p.reportDue = false
+	p.retryAt = now + min(longestRetry, s.link.Patience(p.leader.Leader)<<(p.retries/2))
+	p.retries = min(p.retries+1, 12)
+}

@@ -1,0 +1,66 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// SiteGrant is all that a zone has to tell a site.
+type SiteGrant struct {
+	Term uint64
+	// Changes up to Saved are in Epoch.
+	Saved, Epoch uint64
+	// Permit is the cap allowed for as long as the site's wish number is WishNumber.
+	WishNumber uint64
+	Permit     plan.Level
+	// Renew asks the site to extend its promise from Stamp, a reading of its own clock.
+	Renew bool
+	Stamp node.Time
+	// Ask asks for a report.
+	Ask bool
+	// Certificate shows who leads, to a site that does not know yet.
+	Certificate *node.Certificate
+}
+
+// Fields implements codec.Value.
+func (m *SiteGrant) Fields(c *codec.Codec) {
+	kindSiteGrant.fields(c)
+	codec.Whole(c, &m.Term)
+	codec.Whole(c, &m.Saved)
+	codec.Whole(c, &m.Epoch)
+	codec.Whole(c, &m.WishNumber)
+	codec.Whole(c, &m.Permit)
+	codec.Whole(c, &m.Stamp)
+	codec.Flags(c, &m.Renew, &m.Ask)
+	codec.Optional(c, &m.Certificate, certificate)
+}
+
+// SiteReport is a site's status, wish and promise.
+type SiteReport struct {
+	Term uint64
+	// Seq numbers the status; Saved is the highest that the site knows to be saved.
+	Seq, Saved uint64
+	Status     plan.Status
+	// WishNumber rises whenever Wish falls, which voids earlier permits.
+	WishNumber uint64
+	Wish       plan.Level
+	// The site will not pass Cap without a permit for the time Remaining.
+	Cap       plan.Level
+	Remaining time.Duration
+}
+
+// Fields implements codec.Value.
+func (m *SiteReport) Fields(c *codec.Codec) {
+	kindSiteReport.fields(c)
+	codec.Whole(c, &m.Term)
+	codec.Whole(c, &m.Seq)
+	codec.Whole(c, &m.Saved)
+	status(c, &m.Status)
+	codec.Whole(c, &m.WishNumber)
+	codec.Whole(c, &m.Wish)
+	codec.Whole(c, &m.Cap)
+	codec.Whole(c, &m.Remaining)
+}
