@@ -20,8 +20,8 @@ const (
 // FullOutput is a site's nameplate, in the unit of Status.Output.
 const FullOutput = 1000
 
-// hysteresis is how far below a band's top the output must be before a site drops into it.
-const hysteresis = 30
+// Hysteresis is how far below a band's top the output must be before a site drops into it.
+const Hysteresis = 30
 
 // Site is a source or a transfer: anything that moves a zone's currents and has a cap.
 type Site struct {
@@ -55,7 +55,7 @@ func (s *Site) Wish(before Level, status Status) Level {
 	size := max(int(status.Output), -int(status.Output))
 	for l := Level(1); l < s.Top(); l++ {
 		room := int(s.Bands[l-1]) - size
-		if room >= hysteresis || room >= 0 && l >= before {
+		if room >= Hysteresis || room >= 0 && l >= before {
 			return l
 		}
 	}
