@@ -85,7 +85,9 @@ func (v *Inverter) readRegisters(function byte, address, count int) (values []ui
 }
 
 func (v *Inverter) writeRegisters(address int, values []uint16) (refusal exception) {
-	v.do(func() { refusal = v.writeControls(address-sunspec.UsualBase-len(v.registers())+controlsFromEnd, values) })
+	v.do(func() {
+		refusal = v.writeControls(address-sunspec.UsualBase-len(v.registers())+controlsFromEnd, values)
+	})
 	return refusal
 }
 

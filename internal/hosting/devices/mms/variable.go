@@ -24,7 +24,9 @@ func ParseName(s string) (Name, error) {
 
 func (n Name) String() string { return n.Domain + "/" + n.Item }
 
-func (n Name) encode() element { return nest(0xa1, text(tagVisible, n.Domain), text(tagVisible, n.Item)) }
+func (n Name) encode() element {
+	return nest(0xa1, text(tagVisible, n.Domain), text(tagVisible, n.Item))
+}
 
 func decodeName(parent element) Name {
 	parts := find(parent, 0xa1)
