@@ -16,7 +16,7 @@ const (
 
 func (s *Scenario) readEvent(t *table) (Event, error) {
 	t.require("kind")
-	e := Event{Kind: choice(t, "kind", Churn, CloudFront, Day, MassTrip, Switching, ShortCircuit,
+	e := Event{Kind: choice(t, "kind", Churn, CloudFront, Day, MassTrip, Switching, ShortCircuit, OpenSwitch, Outage,
 		Kill, Pause, Wipe, StaleDisk, Partition, NetworkFault, Clock, SlowDisk, FullDisk)}
 	if t.err != nil {
 		return e, t.err
@@ -33,7 +33,7 @@ func (s *Scenario) readEvent(t *table) (Event, error) {
 		t.fail("every", "more than %d repeats would be in force at once", mostOverlap)
 	}
 	switch e.Kind {
-	case Churn, Switching, ShortCircuit:
+	case Churn, Switching, ShortCircuit, OpenSwitch:
 		e.readRate(t)
 	case CloudFront:
 		t.require("sites")
@@ -44,7 +44,7 @@ func (s *Scenario) readEvent(t *table) (Event, error) {
 				t.fail("trace", "%v", err)
 			}
 		}
-	case MassTrip:
+	case MassTrip, Outage:
 		t.require("fraction")
 		e.Fraction = t.share("fraction")
 	case NetworkFault:
@@ -64,12 +64,13 @@ func (e *Event) readRate(t *table) {
 		e.Skew = t.number("skew", 0, math.MaxFloat64)
 	case Switching:
 		e.ByHand = t.flag("by_hand")
-	default:
+	case ShortCircuit:
 		if _, isFlag := t.values["during_switch"].(bool); !isFlag {
 			e.DuringSwitch = t.share("during_switch")
 		} else if t.flag("during_switch") {
 			e.DuringSwitch = 1
 		}
+	default:
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+	"github.com/epochrelay/epochrelay/scenarios"
 )
 
 // Version is the version of the scenario format. A file may leave it out.
@@ -28,13 +30,24 @@ const (
 	mostFeederSites   = 100
 )
 
-// Load reads and checks a scenario file.
+// Load reads and checks a scenario file. Where there is no such file, the name of a shipped
+// scenario will do.
 func Load(path string) (*Scenario, error) {
-	text, err := sheet.ReadText(path)
+	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}
 	return Parse(path, text)
+}
+
+func readText(path string) (string, error) {
+	text, err := sheet.ReadText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if shipped, missing := scenarios.Files.ReadFile(path + ".toml"); missing == nil {
+			return string(shipped), nil
+		}
+	}
+	return text, err
 }
 
 // Parse checks a scenario's text. Path names it in errors, and the files that it refers
@@ -44,6 +57,10 @@ func Parse(path, text string) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
+	return fromValues(path, values)
+}
+
+func fromValues(path string, values map[string]any) (*Scenario, error) {
 	s := &Scenario{Path: path}
 	if err := s.read(&table{values: values}); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -111,6 +128,9 @@ func (s *Scenario) readGrid(t *table) {
 		t.fail("agents", "must be 3 or 5, not 4")
 	}
 	g.SwitchTime = t.duration("switch_time", 0, 10*time.Second)
+	if t.has("switch_time") {
+		g.SwitchTime = max(g.SwitchTime, time.Nanosecond) // 0 would stand for the default
+	}
 	g.Dwell = t.duration("dwell", 0, 24*time.Hour)
 	g.DailySwitches = t.whole("daily_switches", 0, 1_000_000)
 	g.Control = choice(t, "control", "permit", "nameplate", "report")

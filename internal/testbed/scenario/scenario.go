@@ -55,6 +55,8 @@ const (
 	MassTrip     Kind = "mass_trip"
 	Switching    Kind = "switching"
 	ShortCircuit Kind = "short_circuit"
+	OpenSwitch   Kind = "open_switch"
+	Outage       Kind = "outage"
 	Kill         Kind = "kill"
 	Pause        Kind = "pause"
 	Wipe         Kind = "wipe"

@@ -19,6 +19,7 @@ type Action struct {
 	Site     *SiteChange
 	Load     *LoadChange
 	Transfer *Transfer
+	Opening  *Opening
 	Fault    *Fault
 	Upset    *Upset
 }
@@ -31,7 +32,11 @@ type SiteChange struct {
 }
 
 // LoadChange gives the substation's load, as a share of its peak, and its source voltage.
-type LoadChange struct{ Share, SourcePU float64 }
+type LoadChange struct {
+	Share, SourcePU float64
+	// Outages counts the events that have taken one of its transformers.
+	Outages int
+}
 
 // Transfer asks for one of the substation's load transfers, and for its return after For.
 type Transfer struct {
@@ -39,6 +44,13 @@ type Transfer struct {
 	Pick   float64
 	For    time.Duration
 	ByHand bool
+}
+
+// Opening is a relay's breaker opened by hand, and closed again after For.
+type Opening struct {
+	// Pick chooses among the substation's relays, from 0 up to 1.
+	Pick float64
+	For  time.Duration
 }
 
 // Fault is a short circuit. Its fields are even draws from 0 up to 1, which the simulated

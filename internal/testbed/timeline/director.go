@@ -2,12 +2,16 @@ package timeline
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
+
+// StaleAge is the least age of the copy to which a disk is rolled back.
+const StaleAge = 5 * time.Second
 
 // Verb is what a driver does to a node.
 type Verb string

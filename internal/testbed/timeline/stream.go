@@ -76,6 +76,17 @@ func (t *Timeline) Stream(station *Station) *Stream {
 	return s
 }
 
+// Upsets is a stream of a station's upsets alone.
+func (t *Timeline) Upsets(station *Station) *Stream {
+	s := &Stream{timeline: t, station: station}
+	for i := range t.Scenario.Events {
+		if e := &t.Scenario.Events[i]; e.Target != "" || e.Kind == scenario.NetworkFault {
+			s.repeat(i, 0)
+		}
+	}
+	return s
+}
+
 // Due returns the time of the next action, or node.Never once the scenario is over.
 func (s *Stream) Due() time.Duration {
 	for len(s.ready) == 0 {
@@ -120,6 +131,10 @@ func (s *Stream) repeat(index, number int) {
 			s.massTrip(o)
 		case scenario.Switching:
 			s.switching(o)
+		case scenario.OpenSwitch:
+			s.openSwitches(o)
+		case scenario.Outage:
+			s.outage(o)
 		case scenario.ShortCircuit:
 			s.shortCircuits(o)
 		default:

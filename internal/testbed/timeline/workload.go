@@ -11,9 +11,9 @@ import (
 const (
 	// disconnectShare is how many of a connected site's changes take it off the grid.
 	disconnectShare = 0.25
-	// A transfer is asked back after a time between these.
-	shortestTransfer = 2 * time.Second
-	longestTransfer  = 10 * time.Second
+	// A transfer or an opening is undone after a time between these.
+	shortestSwitching = 2 * time.Second
+	longestSwitching  = 10 * time.Second
 )
 
 func (s *Stream) churn(o *occurrence) {
@@ -55,10 +55,32 @@ func (s *Stream) massTrip(o *occurrence) {
 func (s *Stream) switching(o *occurrence) {
 	if own := len(s.station.Part.Transfers); own > 0 {
 		s.poisson(o, float64(own)/float64(len(s.timeline.grid.Transfers)), func() {
-			length := shortestTransfer + scale(longestTransfer-shortestTransfer, o.random.Float64())
-			s.emit(Action{Transfer: &Transfer{Pick: o.random.Float64(), For: min(length, o.end-s.now), ByHand: o.ByHand}})
+			s.emit(Action{Transfer: &Transfer{Pick: o.random.Float64(), For: s.untilUndone(o), ByHand: o.ByHand}})
 		})
 	}
+}
+
+func (s *Stream) openSwitches(o *occurrence) {
+	s.poisson(o, float64(len(s.station.Part.Relays))/float64(len(s.timeline.grid.Relays)), func() {
+		s.emit(Action{Opening: &Opening{Pick: o.random.Float64(), For: s.untilUndone(o)}})
+	})
+}
+
+func (s *Stream) untilUndone(o *occurrence) time.Duration {
+	return min(o.end-s.now, shortestSwitching+scale(longestSwitching-shortestSwitching, o.random.Float64()))
+}
+
+func (s *Stream) outage(o *occurrence) {
+	all := len(s.timeline.Stations)
+	if o.dice.rank(s.station.Index, all) >= int(math.Ceil(o.Fraction*float64(all))) {
+		return
+	}
+	count := func(change int) {
+		s.load.Outages += change
+		s.emit(Action{Load: new(s.load)})
+	}
+	count(1)
+	s.tasks.Add(o.end, func() { count(-1) })
 }
 
 func (s *Stream) shortCircuits(o *occurrence) {

@@ -1,0 +1,129 @@
+package truegrid
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
+
+// Breaker is the time from a trip until the current stops.
+const Breaker = 60 * time.Millisecond
+
+const (
+	// deadTime is how long a breaker stays open once the fault is gone.
+	deadTime = 100 * time.Millisecond
+	// longestFault ends a fault that no relay clears, as the transformer's protection would.
+	longestFault = 6 * time.Second
+	// An aimed fault waits up to patience for a relay to change group, and then strikes
+	// within aimWindow: while that relay is blind, or its neighbours follow.
+	patience  = 3 * time.Second
+	aimWindow = 8 * time.Millisecond
+	// mostWaiting bounds the faults that queue for one busbar. More are dropped.
+	mostWaiting = 16
+)
+
+// faults lets one short circuit burn at a time.
+type faults struct {
+	count   int
+	waiting []*waitingFault
+	burning *burningFault
+}
+
+type waitingFault struct {
+	*timeline.Fault
+	ready bool
+	// below is the relay that it was aimed at, if it has been.
+	below *relay
+}
+
+type burningFault struct {
+	fault.Fault
+	number, section int
+	// path holds the relays from the fault up to the source.
+	path     []*relay
+	recorded bool
+}
+
+func (g *Grid) calm() bool { return g.faults.burning == nil && len(g.tripped) == 0 }
+
+func (g *Grid) await(f *timeline.Fault) {
+	if len(g.faults.waiting) == mostWaiting {
+		return
+	}
+	w := &waitingFault{Fault: f, ready: !f.Aimed}
+	g.faults.waiting = append(g.faults.waiting, w)
+	if f.Aimed {
+		g.timers.Add(g.now+patience, func() { w.ready = true })
+	}
+}
+
+func (g *Grid) aimAt(r *relay) {
+	if !g.calm() || slices.ContainsFunc(g.faults.waiting, func(w *waitingFault) bool { return w.below != nil }) {
+		return
+	}
+	if i := slices.IndexFunc(g.faults.waiting, func(w *waitingFault) bool { return w.Aimed }); i >= 0 {
+		w := g.faults.waiting[i]
+		w.below = r
+		g.timers.Add(g.now+time.Duration(w.Lag*float64(aimWindow)), func() { w.ready = true })
+	}
+}
+
+// strike starts the first fault that is ready, if the busbar is free.
+func (g *Grid) strike() {
+	i := slices.IndexFunc(g.faults.waiting, func(w *waitingFault) bool { return w.ready })
+	if i < 0 || !g.calm() {
+		return
+	}
+	w := g.faults.waiting[i]
+	g.faults.waiting = slices.Delete(g.faults.waiting, i, i+1)
+	f := g.place(w)
+	if f == nil {
+		return
+	}
+	g.faults.count++
+	f.number = g.faults.count
+	for s := &g.tree.Sections[f.section]; s.Relay != grid.None; s = &g.tree.Sections[s.Parent] {
+		f.path = append(f.path, g.relay(s.Relay))
+	}
+	g.faults.burning, g.stale = f, true
+	g.timers.Add(g.now+longestFault, func() {
+		if g.faults.burning == f {
+			g.clear("no breaker opened")
+		}
+	})
+}
+
+func (g *Grid) relay(index int) *relay { return &g.relays[grid.Local(g.part.Relays, index)] }
+
+func (g *Grid) openBreaker(r *relay) {
+	if slices.Contains(g.tripped, r) {
+		return
+	}
+	g.tripped, g.stale = append(g.tripped, r), true
+	if f := g.faults.burning; f == nil {
+		g.reclose()
+	} else if slices.Contains(f.path, r) {
+		g.clear("")
+	}
+}
+
+// clear ends the fault. Inverters behind the open breaker leave with it.
+func (g *Grid) clear(how string) {
+	f := g.faults.burning
+	g.out.Add(&history.Record{At: g.now, Kind: history.Cleared, ID: f.number, Zone: f.path[0].id.Zone(), Text: how})
+	g.faults.burning, g.stale = nil, true
+	g.solve() // the relays drop out, even if the next fault strikes at once
+	g.reclose()
+}
+
+func (g *Grid) reclose() {
+	g.timers.Add(g.now+deadTime, func() {
+		if g.faults.burning == nil {
+			g.tripped, g.stale = nil, true
+		}
+	})
+}

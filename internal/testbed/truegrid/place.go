@@ -1,0 +1,86 @@
+package truegrid
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+// place turns a fault's draws into a point, evenly along the protected lines (those behind
+// the relay that it was aimed at, if any), a type and a resistance up to the plan's reach.
+func (g *Grid) place(w *waitingFault) *burningFault {
+	var spots []burningFault
+	var lengths []float64
+	model := g.part.Grid
+	for i := range g.tree.Sections {
+		section := &g.tree.Sections[i]
+		if section.Relay == grid.None || w.below != nil && !g.behind(i, w.below) {
+			continue
+		}
+		if slices.ContainsFunc(g.opened, func(r *relay) bool { return g.behind(i, r) }) {
+			continue
+		}
+		near, _ := model.Ends(section.Relay)
+		for _, index := range section.Lines {
+			// Lines behind a service transformer have fuses of their own.
+			if line := &model.Lines[index]; line.LengthKm > 0 && model.Buses[line.From].KV == model.Buses[near].KV && len(fault.TypesOn(line)) > 0 {
+				spots, lengths = append(spots, burningFault{Fault: fault.Fault{Line: index}, section: i}), append(lengths, line.LengthKm)
+			}
+		}
+	}
+	if len(spots) == 0 {
+		return nil
+	}
+	spot, along := pick(lengths, w.Place)
+	f := &spots[spot]
+	types := fault.TypesOn(&model.Lines[f.Line])
+	shares := make([]float64, len(types))
+	for i, t := range types {
+		shares[i] = likelihood(t)
+	}
+	chosen, _ := pick(shares, w.Type)
+	f.At, f.Type, f.Ohm = along, types[chosen], w.Resistance*model.Limits.PhaseFaultOhm
+	if f.Type.Grounded() {
+		f.Ohm = w.Resistance * model.Limits.GroundFaultOhm
+	}
+	return f
+}
+
+func (g *Grid) behind(section int, r *relay) bool {
+	for ; section != grid.None; section = g.tree.Sections[section].Parent {
+		if g.tree.Sections[section].Relay == r.index {
+			return true
+		}
+	}
+	return false
+}
+
+// likelihood gives a three-phase line 60% of faults from one phase to ground, 10% from two,
+// 20% between two phases and 10% between three.
+func likelihood(t fault.Type) float64 {
+	switch t {
+	case fault.AG, fault.BG, fault.CG:
+		return 0.6 / 3
+	case fault.ABG, fault.BCG, fault.CAG:
+		return 0.1 / 3
+	case fault.AB, fault.BC, fault.CA:
+		return 0.2 / 3
+	default:
+		return 0.1
+	}
+}
+
+// pick lays positive weights end to end, and returns which one a draw from 0 to 1 falls
+// in, and how far along it.
+func pick(weights []float64, draw float64) (index int, along float64) {
+	var total float64
+	for _, w := range weights {
+		total += w
+	}
+	left := draw * total
+	for ; index < len(weights)-1 && left >= weights[index]; index++ {
+		left -= weights[index]
+	}
+	return index, min(1, left/weights[index])
+}

@@ -1,0 +1,72 @@
+package truegrid
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// recordCurrents writes the fault's inception, or its new currents.
+func (g *Grid) recordCurrents() {
+	f := g.faults.burning
+	record := history.Record{At: g.now, Kind: history.Currents, ID: f.number, Zone: f.path[0].id.Zone()}
+	record.ShortCircuit = &history.ShortCircuit{Relays: g.seen(f)}
+	if c := record.ShortCircuit; !f.recorded {
+		f.recorded, record.Kind = true, history.Fault
+		c.Type, c.Line, c.Along, c.Ohm = f.Type.String(), g.part.Grid.Lines[f.Line].Name, f.At, f.Ohm
+		c.LimitS = g.part.Grid.Limits.PrimaryS
+		for _, r := range f.path {
+			c.Path = append(c.Path, r.id)
+		}
+	}
+	g.out.Add(&record)
+}
+
+// seen lists the relays of the fault's path, those that it stirs, and all between.
+func (g *Grid) seen(f *burningFault) (seen []history.Seen) {
+	listed := map[*relay]bool{}
+	list := func(r *relay) {
+		for r != nil && !listed[r] {
+			listed[r] = true
+			c, ahead := r.currents, g.ahead(f, r)
+			entry := history.Seen{Relay: r.id, PhaseA: c.Phase, GroundA: c.Ground, ReversePhaseA: c.ReversePhase, ReverseGroundA: c.ReverseGround}
+			if r = ahead; r != nil {
+				entry.Ahead = r.id
+			}
+			seen = append(seen, entry)
+		}
+	}
+	for _, r := range f.path {
+		list(r)
+	}
+	for i := range g.relays {
+		if g.relays[i].stirred() {
+			list(&g.relays[i])
+		}
+	}
+	return seen
+}
+
+// ahead returns the next relay on the way from r to the fault, or nil.
+func (g *Grid) ahead(f *burningFault, r *relay) *relay {
+	from := g.tree.OfRelay(r.index)
+	if from == grid.None {
+		return nil
+	}
+	if !slices.Contains(f.path, r) {
+		from = g.tree.Sections[from].Parent
+	}
+	if from == f.section {
+		return nil
+	}
+	for _, down := range f.path {
+		if g.tree.Sections[g.tree.OfRelay(down.index)].Parent == from {
+			return down
+		}
+	}
+	if up := g.tree.Sections[from].Relay; up != grid.None {
+		return g.relay(up)
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package truegrid
+
+import (
+	"math"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
+)
+
+type relay struct {
+	id node.ID
+	// index is the grid's.
+	index int
+	// floor is, for each element, the current below which none of its groups can be picked up.
+	floor    protection.Currents
+	currents protection.Currents
+	// fed is what the relay was last told: nothing while every current is below its floor,
+	// which spares a message to each relay at each change of load.
+	fed protection.Currents
+}
+
+func (g *Grid) addRelays(p *plan.Plan) {
+	g.relays, g.relayOf = make([]relay, len(g.part.Relays)), map[node.ID]*relay{}
+	counted := map[int]int{}
+	for i, index := range g.part.Relays {
+		zone := g.part.Grid.Relays[index].Feeder
+		g.relays[i] = relay{id: node.Relay(zone, counted[zone]), index: index, floor: floorOf(p.Zones[zone].Relays[counted[zone]].Ladder)}
+		g.relayOf[g.relays[i].id] = &g.relays[i]
+		counted[zone]++
+	}
+}
+
+func floorOf(ladder []protection.Settings) protection.Currents {
+	never := math.Inf(1)
+	floor := protection.Currents{Phase: never, Ground: never, ReversePhase: never, ReverseGround: never}
+	lower := func(amps *float64, e *protection.Element) {
+		if e.PickupA > 0 {
+			*amps = min(*amps, protection.DropoutRatio*e.PickupA)
+		}
+	}
+	for i := range ladder {
+		s := &ladder[i]
+		lower(&floor.Phase, &s.Phase)
+		lower(&floor.Ground, &s.Ground)
+		lower(&floor.ReversePhase, &s.ReversePhase)
+		lower(&floor.ReverseGround, &s.ReverseGround)
+		if s.Fuse { // it has no direction
+			lower(&floor.ReversePhase, &s.Phase)
+			lower(&floor.ReverseGround, &s.Ground)
+		}
+	}
+	return floor
+}
+
+// stirred reports whether the currents could pick up any of the relay's groups.
+func (r *relay) stirred() bool {
+	c, f := &r.currents, &r.floor
+	return c.Phase >= f.Phase || c.Ground >= f.Ground || c.ReversePhase >= f.ReversePhase || c.ReverseGround >= f.ReverseGround
+}
+
+func (g *Grid) measure(solution *fault.Result) {
+	for i := range g.relays {
+		r := &g.relays[i]
+		r.currents = solution.Relay(r.index)
+		var due protection.Currents
+		if r.stirred() {
+			due = r.currents
+		}
+		if due != r.fed {
+			r.fed = due
+			g.feed(r)
+		}
+	}
+}
+
+func (g *Grid) feed(r *relay) { g.out.Feed(equipment.Feed{Node: r.id, At: g.now, Currents: r.fed}) }

@@ -1,0 +1,95 @@
+package truegrid
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
+
+// site is a source or a transfer, and what its node last said.
+type site struct {
+	*plan.Site
+	// status is what it would do, and seq counts those.
+	status plan.Status
+	seq    uint64
+	alive  bool
+	// limit was given in answer to the status numbered answered.
+	limit    plan.Level
+	answered uint64
+	giving   plan.Status
+}
+
+func (g *Grid) addSites(station *timeline.Station) error {
+	g.sites = map[node.ID]*site{}
+	for _, index := range station.Sites() {
+		s := &site{Site: &station.Plan.Sites[index], seq: 1}
+		g.sites[node.Site(index)] = s
+		if !s.Transfer {
+			g.state.Sites = append(g.state.Sites, make([]fault.SiteState, index+1-len(g.state.Sites))...)
+		} else if err := g.addTransfer(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Grid) change(s *site, status plan.Status, scheduled time.Duration) {
+	s.status, s.seq = status, s.seq+1
+	g.out.Add(&history.Record{At: scheduled, Kind: history.Change, Node: node.Site(s.Index), Status: status})
+	g.give(s)
+	g.tell(s)
+}
+
+func (g *Grid) tell(s *site) {
+	if s.alive {
+		g.out.Feed(equipment.Feed{Node: node.Site(s.Index), At: g.now, Status: s.status, Seq: s.seq})
+	}
+}
+
+func (g *Grid) hearSite(s *site, signal equipment.Signal) {
+	switch signal.Kind {
+	case equipment.Started, equipment.Stopped:
+		s.alive, s.limit, s.answered = signal.Kind == equipment.Started, 0, 0
+		g.tell(s)
+	case equipment.Limited:
+		s.limit, s.answered = signal.Level, signal.Seq
+	default:
+	}
+	g.give(s)
+}
+
+// allowed is the site's limit, if that takes account of its latest status, and else 0.
+func (s *site) allowed() plan.Level {
+	if !s.alive || s.answered != s.seq {
+		return 0
+	}
+	return s.limit
+}
+
+// give sets a source's true output. A fall lowers the site's cap as soon as its node hears
+// of it, so until the node has answered the latest status, its last limit may be void, and
+// the output does not rise.
+func (g *Grid) give(s *site) {
+	if s.Transfer {
+		return
+	}
+	giving := s.Limited(s.status, s.limit)
+	switch {
+	case !s.alive:
+		giving = plan.Status{}
+	case s.Control != plan.Permit:
+		giving = s.Limited(s.status, s.Top())
+	case s.allowed() == 0:
+		most := max(s.giving.Output, -s.giving.Output)
+		giving = plan.Status{Connected: giving.Connected && s.giving.Connected, Output: max(-most, min(most, giving.Output))}
+	}
+	if giving != s.giving {
+		s.giving, g.stale = giving, true
+		g.state.Sites[s.Index] = fault.SiteState{Connected: giving.Connected, Output: float64(giving.Output) / plan.FullOutput}
+	}
+}
