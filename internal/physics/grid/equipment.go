@@ -36,11 +36,19 @@ type Relay struct {
 	// Dwell is the least time on a group, and DailySwitches the most changes in 24 hours; 0 is no limit.
 	Dwell         time.Duration `toml:"-"`
 	DailySwitches int           `toml:"daily_switches,omitempty"`
-	// NoDeadline marks a device that cannot go to its default by itself when a lease ends.
-	NoDeadline bool `toml:"no_deadline,omitempty"`
+	// Gateway is Watchdog or Plain for a relay that a gateway beside it switches.
+	Gateway string `toml:"gateway,omitempty"`
 	// Fixed holds the settings of a device that the planner must take as it is, such as a fuse.
 	Fixed *protection.Settings `toml:"fixed,omitempty"`
 }
+
+// What a relay behind a gateway does when the gateway dies.
+const (
+	// Watchdog relays go to their default by themselves.
+	Watchdog = "watchdog"
+	// Plain relays stay on their group, so they cannot keep a deadline.
+	Plain = "plain"
+)
 
 // Ends returns the bus at which the relay sits, and the one at the far end of its line.
 func (g *Grid) Ends(relay int) (near, far int) {

@@ -1,0 +1,85 @@
+package grid
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// checker keeps the first mistake, with the entry and the key that it lies in.
+type checker struct {
+	table, name string
+	seen        map[string]bool
+	err         error
+}
+
+// start moves to an entry, whose name must be new in its table.
+func (c *checker) start(table, name string) {
+	if table != c.table {
+		c.seen = map[string]bool{}
+	}
+	c.table, c.name = table, name
+	c.need(name != "", "name", "is missing")
+	c.need(!c.seen[name], "name", "is used twice")
+	c.seen[name] = true
+}
+
+func (c *checker) need(holds bool, key, cause string) {
+	switch {
+	case holds || c.err != nil:
+	case c.table == "":
+		c.err = fmt.Errorf("%s: %s", key, cause)
+	default:
+		c.err = fmt.Errorf("[[%s]] %q: %s: %s", c.table, c.name, key, cause)
+	}
+}
+
+// largest keeps every product of a few values finite.
+const largest = 1e15
+
+func (c *checker) within(key string, value, least, most float64) {
+	if !(value >= least && value <= most) {
+		c.need(false, key, fmt.Sprintf("must be from %g to %g, not %g", least, most, value))
+	}
+}
+
+func (c *checker) finite(key string, value float64) { c.within(key, value, -largest, largest) }
+
+func (c *checker) notNegative(key string, value float64) { c.within(key, value, 0, largest) }
+
+func (c *checker) positive(key string, value float64) {
+	c.need(value > 0, key, "must be given, and above 0")
+	c.within(key, value, 1/largest, largest)
+}
+
+// impedance checks a resistance and a reactance, which must not both be zero.
+func (c *checker) impedance(rKey, xKey string, r, x float64) {
+	c.notNegative(rKey, r)
+	c.finite(xKey, x)
+	c.need(math.Hypot(r, x) >= 1/largest, xKey, "must be given, since no impedance can be 0")
+}
+
+func (c *checker) index(key string, index, count int) bool {
+	c.need(index >= 0 && index < count, key, "refers to nothing")
+	return c.err == nil
+}
+
+func (c *checker) oneOf(key, value string, allowed ...string) {
+	if !slices.Contains(allowed, value) {
+		c.need(false, key, fmt.Sprintf("must be one of %q, not %q", allowed, value))
+	}
+}
+
+func (c *checker) nodes(key string, nodes []Node) {
+	for i, node := range nodes {
+		c.need(node >= Ground && node <= Neutral, key, "nodes are 0 (ground), 1 to 3 (phases) and 4 (neutral)")
+		c.need(!slices.Contains(nodes[:i], node), key, "names a node twice")
+	}
+}
+
+func (c *checker) legs(legs []Leg) {
+	c.need(len(legs) > 0, "legs", "is missing")
+	for _, leg := range legs {
+		c.nodes("legs", leg[:])
+	}
+}

@@ -1,0 +1,92 @@
+package grid
+
+import (
+	"fmt"
+	"slices"
+)
+
+// topology checks that every allowed topology is fed and radial, and that the feeders match it.
+func (c *checker) topology(g *Grid) {
+	guarded := make([]bool, len(g.Lines))
+	for _, r := range g.Relays {
+		c.table, c.name = "relay", r.Name
+		c.need(!guarded[r.Line], "line", "has another relay already")
+		guarded[r.Line] = true
+	}
+	parts, relays := make([]int, len(g.Feeders)), make([]bool, len(g.Relays))
+	for _, part := range g.Parts() {
+		c.part(part)
+		for _, feeder := range part.Feeders {
+			parts[feeder]++
+		}
+		for _, relay := range part.Relays {
+			relays[relay] = true
+		}
+	}
+	if relay := slices.Index(relays, false); relay >= 0 {
+		c.table, c.name = "relay", g.Relays[relay].Name
+		c.need(false, "line", "is open, and no transfer closes it")
+	}
+	for feeder, count := range parts {
+		c.table, c.name = "feeder", g.Feeders[feeder].Name
+		c.need(count > 0, "name", "no relay belongs to it")
+		c.need(count < 2, "name", "its relays lie in networks that are not connected")
+	}
+}
+
+func (c *checker) part(p *Part) {
+	g := p.Grid
+	normal, err := p.Tree()
+	if err != nil {
+		c.table = ""
+		c.need(false, "relay", err.Error())
+		return
+	}
+	if bus := normal.deadBus(); bus != None {
+		c.table, c.name = "bus", g.Buses[bus].Name
+		c.need(false, "name", "no source reaches it")
+		return
+	}
+	for _, section := range normal.Sections {
+		if section.Reversed {
+			c.table, c.name = "relay", g.Relays[section.Relay].Name
+			c.need(false, "at_to", "must put the relay at the end of its line that is nearer the source")
+		}
+	}
+	for _, transfer := range p.Transfers {
+		c.table, c.name = "transfer", g.Transfers[transfer].Name
+		c.move(normal, transfer)
+	}
+}
+
+func (c *checker) move(normal *Tree, transfer int) {
+	g := normal.part.Grid
+	t := &g.Transfers[transfer]
+	moved, err := normal.part.Tree(transfer)
+	if err != nil {
+		c.need(false, "close", err.Error())
+		return
+	}
+	if bus := moved.deadBus(); bus != None {
+		c.need(false, "open", fmt.Sprintf("leaves bus %q without a source", g.Buses[bus].Name))
+		return
+	}
+	c.need(normal.feederOf(t.Open) == t.From, "from", "is not the feeder of the line that opens")
+	c.need(moved.feederOf(t.Close) == t.To, "to", "is not the feeder that supplies the tie")
+}
+
+func (t *Tree) deadBus() int {
+	if i := slices.Index(t.ofBus, None); i >= 0 {
+		return t.part.Buses[i]
+	}
+	return None
+}
+
+// feederOf gives the feeder whose head relay supplies a line, or None.
+func (t *Tree) feederOf(line int) int {
+	feeder := None
+	for at := t.OfLine(line); at != None && t.Sections[at].Relay != None; at = t.Sections[at].Parent {
+		feeder = t.part.Grid.Relays[t.Sections[at].Relay].Feeder
+	}
+	return feeder
+}
