@@ -4,6 +4,9 @@
 // obeys late, or not at all, and outlives its gateway. So a gateway holds back everything
 // that its machine sends until the device has been seen to bear it out, by its own timer.
 // A zone then meets nothing worse than delay and loss, which it already allows for.
+//
+// The same timers keep the promises of a gateway's previous life. A gateway that starts
+// leaves its device alone, and is silent, until they have run out.
 package gateway
 
 import (
@@ -21,9 +24,8 @@ type Host struct {
 	// Now reads the machine's clock.
 	Now func() node.Time
 	// Wake asks for a call of Step, and does not wait for it.
-	Wake    func()
-	Outside node.Outside
-	Log     *slog.Logger
+	Wake func()
+	Log  *slog.Logger
 }
 
 // mostHeld bounds the datagrams that wait for a device. Each carries whole state, so the

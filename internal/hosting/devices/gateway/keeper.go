@@ -15,8 +15,6 @@ import (
 const (
 	// armingTime is how late the watchdog may run: the plan adds it to the relay's stagger.
 	armingTime = 100 * time.Millisecond
-	// afterRefusal spares a relay that says no from being asked at every step.
-	afterRefusal = 100 * time.Millisecond
 	// unknownGroup stands for a value that is no group.
 	unknownGroup plan.Group = math.MaxUint8
 )
@@ -30,6 +28,9 @@ type keeper struct {
 	top    plan.Group
 	dial   func() (relayPort, error)
 
+	// started is when the gateway did, or Never once its last life's lease is over.
+	started node.Time
+
 	port  relayPort
 	armed node.Time
 	// A selection's outcome is open until the relay shows awaited, or until giveUp.
@@ -40,11 +41,7 @@ type keeper struct {
 
 func newKeeper(host Host, device Device, top plan.Group) (*keeper, error) {
 	dial, err := device.relayDialer(int(top))
-	k := &keeper{poller: newPoller(host, device), host: host, device: device, top: top, dial: dial}
-	// The gateway's last life may have left a selection under way.
-	k.await(plan.Inactive, k.switchTime())
-	k.box.seen.Pending = true
-	return k, err
+	return &keeper{poller: newPoller(host, device), host: host, device: device, top: top, dial: dial, started: host.Now()}, err
 }
 
 func (k *keeper) hasWatchdog() bool { return k.device.Watchdog != "" }
@@ -104,21 +101,33 @@ func (k *keeper) exchange() error {
 	if group := value - k.firstGroup() + 1; group >= 1 && group <= math.MaxUint8 {
 		state.Group = plan.Group(group)
 	}
+	if k.inheriting(asked, state.Group) {
+		return nil
+	}
 	if state.Group == k.awaited || asked >= k.giveUp {
 		k.awaited, k.giveUp = plan.Inactive, 0
 	}
 	if k.giveUp != 0 {
 		order = plan.Inactive // it waits its turn
 	}
-	switch {
-	case order == plan.Inactive || order == state.Group:
-	case pickup || order != k.top && k.host.Now() >= k.armed:
-		k.await(plan.Inactive, k.period/2)
-	default:
+	// An order that is passed over here is given again, if the machine still wants it.
+	if order != plan.Inactive && order != state.Group && !pickup && (order == k.top || k.host.Now() < k.armed) {
 		err = k.choose(order)
 	}
 	k.publish(state, order)
 	return err
+}
+
+// inheriting reports whether the last life's lease may still bind the relay, or its last
+// selection may still be under way. Renewing that lease or cutting it short would each put
+// the fallbacks out of order.
+func (k *keeper) inheriting(now node.Time, group plan.Group) bool {
+	age := now - k.started
+	if k.started != node.Never && k.top > 1 && (age < k.switchTime() || group != k.top && age < plan.LongestLease) {
+		return true
+	}
+	k.started = node.Never
+	return false
 }
 
 func (k *keeper) arm(deadline node.Time) error {
@@ -147,17 +156,12 @@ func (k *keeper) choose(group plan.Group) error {
 			k.log.Warn("relay refused a group", "group", group, "error", err)
 		}
 		k.refused = true
-		k.await(plan.Inactive, afterRefusal)
 		return nil
 	}
 	k.refused = false
-	k.await(group, k.switchTime())
+	k.awaited, k.giveUp = group, k.host.Now()+k.switchTime()
 	k.poke() // read it back at once
 	return err
-}
-
-func (k *keeper) await(group plan.Group, longest time.Duration) {
-	k.awaited, k.giveUp = group, k.host.Now()+longest
 }
 
 // publish tells the machine what was seen, and which order has been dealt with.

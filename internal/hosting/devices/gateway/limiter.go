@@ -38,6 +38,9 @@ type limiter struct {
 	device Device
 	site   *plan.Site
 
+	// inherited is the latest that a promise of the gateway's last life can end.
+	inherited node.Time
+
 	inverter *sunspec.Inverter
 	// written is the level last written, at writtenAt. stale is set if it must be written anew.
 	written   plan.Level
@@ -50,8 +53,11 @@ type limiter struct {
 }
 
 func newLimiter(host Host, device Device, site *plan.Site) *limiter {
-	// Until the machine's first step, the order is the level that it starts at.
-	return &limiter{poller: newPoller(host, device), host: host, device: device, site: site}
+	l := &limiter{poller: newPoller(host, device), host: host, device: device, site: site, order: site.Top()}
+	if site.Control == plan.Permit {
+		l.inherited = host.Now() + plan.Promise
+	}
+	return l
 }
 
 func (l *limiter) look() measurement {
@@ -93,6 +99,12 @@ func (l *limiter) run(ctx context.Context) {
 }
 
 func (l *limiter) exchange() error {
+	if l.host.Now() < l.inherited {
+		if restricted, err := l.inverter.Restricted(); err != nil || restricted {
+			return err
+		}
+		l.inherited = 0
+	}
 	l.mutex.Lock()
 	order := l.order
 	l.seen.level = max(l.seen.level, order) // a rise counts from before it is written

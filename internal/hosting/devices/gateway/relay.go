@@ -9,20 +9,13 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 )
 
-// Leaseholder is a relay's state machine.
-type Leaseholder interface {
-	node.Machine
-	// Deadline is when its lease ends.
-	Deadline() node.Time
-}
-
 // Relay is a relay's machine and the real relay that it governs. It is a node.Machine to its
 // driver, and a relay.Device to the machine inside it.
 //
 // The relay's watchdog is kept counting down to the lease's deadline, and no report leaves
 // before it is. So the relay falls back when the zone expects, whatever becomes of the gateway.
 type Relay struct {
-	machine Leaseholder
+	machine *relay.Relay
 	outbox  outbox
 	keeper  *keeper
 
@@ -47,15 +40,16 @@ type sighting struct {
 	armed node.Time
 }
 
-// NewRelay builds a machine for a relay whose ladder ends at top. Run must be started too.
-func NewRelay(host Host, device Device, top plan.Group, build func(node.Outside, relay.Device) Leaseholder) (*Relay, error) {
-	keeper, err := newKeeper(host, device.withDefaults(), top)
+// NewRelay returns a gateway that has just started. Run must be started too.
+func NewRelay(host Host, cfg node.Config, spec relay.Spec, device Device) (*Relay, error) {
+	keeper, err := newKeeper(host, device.withDefaults(), spec.Default)
 	if err != nil {
 		return nil, err
 	}
-	r := &Relay{outbox: outbox{Outside: host.Outside}, keeper: keeper}
-	r.look()
-	r.machine = build(&r.outbox, r)
+	r := &Relay{outbox: outbox{Outside: cfg.Outside}, keeper: keeper}
+	// A real relay cannot be inactive. The keeper sits out the last life's lease instead.
+	cfg.Outside, spec.Primary = &r.outbox, false
+	r.machine = relay.New(host.Now(), cfg, spec, r)
 	return r, nil
 }
 
@@ -65,20 +59,20 @@ func (r *Relay) Run(ctx context.Context) { r.keeper.run(ctx) }
 // State implements relay.Device.
 func (r *Relay) State(node.Time) relay.State { return r.view }
 
-// Select implements relay.Device. A real relay cannot be made inactive: it stays on its
-// group, under its watchdog, which keeps any promise from before a restart.
+// Select implements relay.Device.
 func (r *Relay) Select(_ node.Time, group plan.Group) {
-	if group != plan.Inactive {
-		r.selected, r.view.Pending = group, true
-	}
+	r.selected, r.view.Pending = group, true
 }
 
 func (r *Relay) look() (armed node.Time) {
 	box := &r.keeper.box
 	box.Lock()
 	defer box.Unlock()
+	if box.seen.Group != r.view.Group {
+		r.outbox.discard() // what waits there names the old group
+	}
 	r.view = box.seen.State
-	r.view.Pending = r.view.Pending || box.order != plan.Inactive || r.selected != plan.Inactive
+	r.view.Pending = r.view.Pending || r.view.Group == plan.Inactive || box.order != plan.Inactive || r.selected != plan.Inactive
 	return box.seen.armed
 }
 

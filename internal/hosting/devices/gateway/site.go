@@ -5,19 +5,11 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
 )
 
 // deadband is the least change of output that is worth saving by itself, in thousandths.
 const deadband = 10
-
-// Promiser is a site's state machine.
-type Promiser interface {
-	node.Machine
-	Set(now node.Time, status plan.Status)
-	Limit() plan.Level
-	// Bound reports whether any promise holds the site to its limit.
-	Bound(now node.Time) bool
-}
 
 // Site is a site's machine and the SunSpec inverter that it governs.
 //
@@ -25,23 +17,27 @@ type Promiser interface {
 // within that cap, under a revert timer that will outlast the promise. So a zone never hears
 // of a lower cap before it is true, and the cap stays true if the gateway dies.
 type Site struct {
-	machine Promiser
+	machine *site.Site
 	site    *plan.Site
 	outbox  outbox
 	limiter *limiter
 
-	told plan.Status
-	wish plan.Level
+	// told is the machine's status, once known is set.
+	known bool
+	told  plan.Status
+	wish  plan.Level
 }
 
-// NewSite builds a machine for a site. Run must be started too.
-func NewSite(host Host, device Device, site *plan.Site, build func(node.Outside) Promiser) (*Site, error) {
+// NewSite returns a gateway that has just started. Run must be started too.
+func NewSite(host Host, cfg node.Config, spec site.Spec, device Device) (*Site, error) {
 	if err := device.CheckSite(); err != nil {
 		return nil, err
 	}
-	s := &Site{site: site, outbox: outbox{Outside: host.Outside}, limiter: newLimiter(host, device.withDefaults(), site)}
-	s.machine = build(&s.outbox)
-	s.machine.Set(host.Now(), s.told)
+	s := &Site{site: &spec.Site, outbox: outbox{Outside: cfg.Outside}, limiter: newLimiter(host, device.withDefaults(), &spec.Site)}
+	cfg.Outside = &s.outbox
+	// A machine that has just started keeps its site off, and a plant takes minutes to come
+	// back. So it starts as one whose last promise is over, and the limiter sits that out.
+	s.machine = site.New(host.Now()-plan.Promise, cfg, spec)
 	return s, nil
 }
 
@@ -67,13 +63,16 @@ func (s *Site) Step(now node.Time) node.Time {
 	case level == s.site.Top() || seen.level <= level && now+plan.Promise <= seen.until:
 		s.outbox.release()
 	}
+	if level < s.site.Top() {
+		next = min(next, now+refresh) // to notice the end of the promise
+	}
 	return next
 }
 
 func (s *Site) tell(now node.Time, status plan.Status) {
 	wish, moved := s.site.Wish(s.wish, status), status.Output-s.told.Output
-	if wish != s.wish || max(moved, -moved) >= deadband {
-		s.told, s.wish = status, wish
+	if !s.known || wish != s.wish || max(moved, -moved) >= deadband {
+		s.known, s.told, s.wish = true, status, wish
 		s.machine.Set(now, status)
 	}
 }

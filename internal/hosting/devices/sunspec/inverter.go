@@ -92,6 +92,12 @@ func (v *Inverter) measure() (watts float64, state uint16, err error) {
 	return scaled(float64(int16(points[InverterW])), points[InverterWScale]), points[InverterState], nil
 }
 
+// Restricted reports whether a disconnection or a limit is in force.
+func (v *Inverter) Restricted() (bool, error) {
+	controls, err := v.read(ModelControls, ControlsLimitEnable)
+	return err == nil && (controls[ControlsConn] == 0 || controls[ControlsLimitEnable] == 1), err
+}
+
 // Restrict writes a restriction, which restarts its revert timers, and reads it back.
 func (v *Inverter) Restrict(r Restriction) error {
 	before, err := v.read(ModelControls, ControlsLimitScale)
