@@ -41,6 +41,8 @@ type Header struct {
 	Network Network `json:"network"`
 	// Breaker is the time from a trip until the current stops.
 	Breaker time.Duration `json:"breaker_ns"`
+	// SiteKW is each site's nameplate, in the plan's order. Without it sites weigh the same.
+	SiteKW []float64 `json:"site_kw,omitempty"`
 	// Machines may be empty if one clock stamped everything.
 	Machines []Machine `json:"machines,omitempty"`
 	// Parts lists the zones of each stream; see Parts.

@@ -1,0 +1,250 @@
+package check
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// This file follows short circuits on the true grid; margin.go judges them when they end.
+
+// fault is a short circuit in progress.
+type fault struct {
+	*history.ShortCircuit
+	id   int
+	zone *zone
+	at   time.Duration
+	// path runs from the primary to the substation.
+	path, witnesses []*witness
+	// exposed is set if something that asks no permit was outside the envelope.
+	// Whatever goes wrong then is exposure, and sets wronged.
+	exposed, wronged bool
+	overlapping      bool
+	// changed is set once the currents differ from those of inception; timed is when they last did.
+	changed bool
+	timed   time.Duration
+}
+
+// witness is a relay that carries a fault's current.
+type witness struct {
+	*relay
+	fault *fault
+	// ahead is the next one towards the fault.
+	ahead    *witness
+	currents protection.Currents
+	// working is set if the relay was armed at inception, and steady while it has stayed so.
+	working, steady bool
+	// on is the group on which it met the fault, and ideal the oracle's at inception.
+	on, ideal plan.Group
+	// operateS is when it would operate at the currents of inception. If it would not, lateS
+	// is when it would on a group to which it went in mid-fault.
+	operateS, lateS float64
+	blindS          float64
+	timer           protection.Timer
+	pickedUp        bool
+	tripped         bool
+	trippedAt       time.Duration
+}
+
+func (f *fault) String() string { return fmt.Sprintf("%s fault on %s (%.3g ohm)", f.Type, f.Line, f.Ohm) }
+
+func currentsOf(seen history.Seen) protection.Currents {
+	return protection.Currents{Phase: seen.PhaseA, Ground: seen.GroundA, ReversePhase: seen.ReversePhaseA, ReverseGround: seen.ReverseGroundA}
+}
+
+// timeOn is how long the relay would take on a group, at the currents of inception.
+func (w *witness) timeOn(group plan.Group) float64 {
+	if group == plan.Inactive || group > w.top {
+		return math.Inf(1)
+	}
+	return w.Ladder[group-1].Time(w.currents)
+}
+
+func (p *part) incept(r *history.Record) {
+	z := p.zone(r.Zone)
+	if z == nil || r.ShortCircuit == nil {
+		p.unexpected(r)
+		return
+	}
+	f := &fault{ShortCircuit: r.ShortCircuit, id: r.ID, zone: z, at: p.now, timed: p.now}
+	p.faults = append(p.faults, f)
+	f.enrol(f.Relays)
+	for i, id := range f.Path {
+		w := f.witnessOf(p.relay(id))
+		if w == nil {
+			p.reject("the fault gives no current for %s, which is on its path", id)
+			return
+		}
+		if i > 0 {
+			w.ahead = f.path[i-1]
+		}
+		f.path = append(f.path, w)
+	}
+	f.refuseLoops()
+	if z.covers(p.now) {
+		p.figures.faults.Count++
+		if z.inMidSwitch() {
+			p.figures.faults.DuringSwitch++
+		}
+	}
+}
+
+// inMidSwitch reports whether a working relay is blind, or not yet on the group of the newest epoch.
+func (z *zone) inMidSwitch() bool {
+	e := z.epoch(z.latest())
+	for i := range z.relays {
+		if r := &z.relays[i]; e != nil && r.armed() && (e.Groups[i] != int(r.group) || r.blindUntil > z.part.now) {
+			return true
+		}
+	}
+	return false
+}
+
+// exposed reports whether something that asks no permit is outside the zone's envelope.
+func (z *zone) exposed() bool {
+	return z.byHand > 0 || slices.ContainsFunc(z.links, func(l *link) bool { return l.site.exposed.on })
+}
+
+func (f *fault) witnessOf(r *relay) *witness {
+	if i := slices.IndexFunc(f.witnesses, func(w *witness) bool { return w.relay == r }); i >= 0 {
+		return f.witnesses[i]
+	}
+	return nil
+}
+
+// enrol takes in the currents of the moment.
+func (f *fault) enrol(all []history.Seen) {
+	p := f.zone.part
+	known := len(f.witnesses)
+	for _, seen := range all {
+		r := p.relay(seen.Relay)
+		if r == nil {
+			return
+		}
+		w := f.witnessOf(r)
+		if w == nil {
+			w = f.newWitness(r, seen)
+		}
+		if w.working {
+			w.timer.Apply(&r.Ladder[w.on-1], currentsOf(seen))
+		}
+	}
+	for _, seen := range all {
+		if w := f.witnessOf(p.relay(seen.Relay)); seen.Ahead != 0 && slices.Index(f.witnesses, w) >= known {
+			w.ahead = f.witnessOf(p.relay(seen.Ahead))
+		}
+	}
+}
+
+func (f *fault) refuseLoops() {
+	for _, w := range f.witnesses {
+		for steps, next := 0, w.ahead; next != nil; steps, next = steps+1, next.ahead {
+			if steps > len(f.witnesses) {
+				f.zone.part.reject("the relays ahead of %s form a loop", w.relay)
+				w.ahead = nil
+				return
+			}
+		}
+	}
+}
+
+func (f *fault) newWitness(r *relay, seen history.Seen) *witness {
+	z, p := r.zone, r.zone.part
+	w := &witness{relay: r, fault: f, on: r.group, ideal: r.oracle, operateS: math.Inf(1), lateS: math.Inf(1)}
+	w.working = r.armed() && !r.waking()
+	w.steady = w.working
+	if !f.changed {
+		w.currents = currentsOf(seen)
+	}
+	if w.working {
+		w.blindS = max(0, r.blindUntil-p.now).Seconds()
+		w.operateS = w.blindS + w.timeOn(w.on)
+	}
+	if other := r.witness; other != nil {
+		f.overlapping, other.fault.overlapping = true, true
+	}
+	r.witness, f.witnesses = w, append(f.witnesses, w)
+	z.faulted.set(true, p.now)
+	f.exposed = f.exposed || z.exposed()
+	return w
+}
+
+// switched follows a change of group between the inception and the relay's pickup.
+func (w *witness) switched() {
+	p := w.zone.part
+	if w.pickedUp || !w.steady {
+		return
+	}
+	since, timeS := p.now-w.fault.at, w.SwitchTime.Seconds()+w.timeOn(w.group)
+	switch {
+	case !w.armed():
+		w.steady = false
+	case math.IsInf(w.operateS, 1):
+		w.lateS = since.Seconds() + timeS
+	case since <= p.lag:
+		// The news of the current was still on its way: for the relay, the fault began after this.
+		w.on, w.blindS, w.operateS = w.group, w.SwitchTime.Seconds(), timeS
+		w.timer.Reset()
+		w.timer.Apply(&w.Ladder[w.on-1], w.currents)
+	default:
+		w.on, w.operateS = w.group, since.Seconds()+timeS
+	}
+}
+
+func (p *part) fault(id int) int {
+	return slices.IndexFunc(p.faults, func(f *fault) bool { return f.id == id })
+}
+
+func (p *part) changeCurrents(r *history.Record) {
+	i := p.fault(r.ID)
+	if i < 0 || r.ShortCircuit == nil {
+		p.unexpected(r)
+		return
+	}
+	f := p.faults[i]
+	f.advance()
+	f.changed = true
+	for _, w := range f.witnesses {
+		listed := slices.ContainsFunc(r.ShortCircuit.Relays, func(s history.Seen) bool { return p.relay(s.Relay) == w.relay })
+		if !listed {
+			w.timer.Reset()
+		}
+	}
+	f.enrol(r.ShortCircuit.Relays)
+	f.refuseLoops()
+}
+
+// advance runs the relays' timers up to now.
+func (f *fault) advance() {
+	now := f.zone.part.now
+	for _, w := range f.witnesses {
+		w.timer.Advance((now - f.at).Seconds() - max(w.blindS, (f.timed-f.at).Seconds()))
+	}
+	f.timed = now
+}
+
+func (p *part) clear(id int) {
+	i := p.fault(id)
+	if i < 0 {
+		p.reject("fault %d is not in progress", id)
+		return
+	}
+	f := p.faults[i]
+	p.faults = slices.Delete(p.faults, i, i+1)
+	f.judge()
+	for _, w := range f.witnesses {
+		w.witness, w.lastFault = nil, p.now
+		w.zone.faulted.set(false, p.now)
+	}
+	for _, other := range p.faults {
+		for _, w := range other.witnesses {
+			w.witness = w
+			w.zone.faulted.set(true, p.now)
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
+)
+
+// figures is what a part has measured.
+type figures struct {
+	switching, all, save, permit, transfer, fallback, heal waits
+	primary, backup, head                                  schemes
+
+	promptness promptness
+	deferred   int
+	faults     report.Faults
+	changes    report.GroupChanges
+	activity   report.Activity
+	// failures holds the ids of those injected.
+	failures []int
+	costs    []history.Cost
+
+	// Relay-seconds.
+	runningS, fallbackS, reachableS, wrongS float64
+	// Energy.
+	available, withheld float64
+}
+
+func (f *figures) waits() []*waits {
+	return []*waits{&f.switching, &f.all, &f.save, &f.permit, &f.transfer, &f.fallback, &f.heal}
+}
+
+func (f *figures) counts() []*int {
+	return []*int{
+		&f.deferred, &f.faults.Count, &f.faults.DuringSwitch, &f.faults.Exposure, &f.faults.Margins, &f.faults.Unseen,
+		&f.faults.Overlapping, &f.changes.System, &f.changes.Oracle, &f.changes.Fallbacks, &f.activity.Changes,
+		&f.activity.Epochs, &f.activity.Elections, &f.activity.Transfers, &f.activity.Refusals,
+	}
+}
+
+func (f *figures) sums() []*float64 {
+	return []*float64{&f.runningS, &f.fallbackS, &f.reachableS, &f.wrongS, &f.available, &f.withheld}
+}
+
+func addEach[T int | float64](totals, parts []*T) {
+	for i, total := range totals {
+		*total += *parts[i]
+	}
+}
+
+func (f *figures) merge(other *figures) {
+	for i, w := range other.waits() {
+		f.waits()[i].merge(w)
+	}
+	addEach(f.counts(), other.counts())
+	addEach(f.sums(), other.sums())
+	f.primary.merge(&other.primary)
+	f.backup.merge(&other.backup)
+	f.head.merge(&other.head)
+	f.promptness.merge(&other.promptness)
+	f.faults.Tightest = tightestOf(append(f.faults.Tightest, other.faults.Tightest...))
+	f.faults.MidFaultMinMarginS = least(f.faults.MidFaultMinMarginS, other.faults.MidFaultMinMarginS)
+	f.changes.BusiestRelay = max(f.changes.BusiestRelay, other.changes.BusiestRelay)
+	f.failures, f.costs = append(f.failures, other.failures...), append(f.costs, other.costs...)
+}
+
+// Finish returns the report, once every stream has been fed. An error means that the history
+// could not be judged; a broken promise is in the report.
+func (c *Checker) Finish() (*report.Report, error) {
+	if c.err != nil {
+		return nil, c.err
+	}
+	var total figures
+	var duration time.Duration
+	for i, p := range c.parts {
+		if p.malformed != nil {
+			return nil, fmt.Errorf("history of part %d at %v: %w", i, p.now, p.malformed)
+		}
+		if !p.ended {
+			return nil, fmt.Errorf("history of part %d stops at %v with no end record: the run did not finish", i, p.now)
+		}
+		p.runRetries(forever)
+		total.merge(&p.figures)
+		duration = max(duration, p.now-p.zero)
+	}
+	total.promptness.judge(c.parts[0])
+	r := &report.Report{
+		Version: report.Version, Scenario: c.header.Scenario, Seed: c.header.Seed, Control: string(c.header.Control),
+		Virtual: c.header.Virtual, DurationS: duration.Seconds(), ClockErrorMs: inMs(c.slack),
+		Window: report.Window{FromS: c.options.From.Seconds(), ToS: duration.Seconds()},
+	}
+	if c.options.To > 0 {
+		r.Window.ToS = min(duration, c.options.To).Seconds()
+	}
+	c.gather(r)
+	total.fill(r, c.header.Breaker)
+	c.describeZones(r)
+	r.Cost = total.cost(r)
+	return r, nil
+}
+
+func share(part, whole float64) float64 {
+	if whole == 0 {
+		return 0
+	}
+	return part / whole
+}
+
+func (f *figures) fill(r *report.Report, breaker time.Duration) {
+	s := &r.SettleMs
+	s.Switching, s.All = f.switching.report(), f.all.report()
+	s.Blocked, s.Unfinished = s.Switching.Blocked+s.All.Blocked, s.Switching.Unfinished+s.All.Unfinished
+	s.BlockedSwitching, s.Deferred = f.switching.blocked.spread(), f.deferred
+	r.SaveMs, r.PermitMs, r.TransferPermitMs = f.save.report(), f.permit.report(), f.transfer.report()
+	r.FallbackMs, r.HealMs = f.fallback.report(), f.heal.report()
+
+	r.Faults, r.GroupChanges, r.Activity = f.faults, f.changes, f.activity
+	if len(f.faults.Tightest) > 0 {
+		r.Faults.MinMarginS = &r.Faults.Tightest[0].MarginS
+	}
+	slices.Sort(f.failures)
+	r.Activity.Failures = len(slices.Compact(f.failures))
+	r.RightGroupShare = share(f.reachableS-f.wrongS, f.reachableS)
+	r.FallbackShare, r.CurtailedShare = share(f.fallbackS, f.runningS), share(f.withheld, f.available)
+	r.ClearingS = f.primary.mean(breaker, time.Second)
+	r.OperateMs = report.Operate{
+		Primary: f.primary.mean(0, time.Millisecond), Backup: f.backup.mean(0, time.Millisecond),
+		FeederHead: f.head.mean(0, time.Millisecond), Slowest5: f.primary.slowest(),
+	}
+}
+
+func (c *Checker) describeZones(r *report.Report) {
+	r.Size.Zones = len(c.zones)
+	for _, s := range c.sites {
+		if s.Transfer {
+			r.Size.Transfers++
+		} else {
+			r.Size.Sites++
+		}
+	}
+	for _, z := range c.zones {
+		r.Size.Relays += len(z.relays)
+		if z.chosen && c.options.Zone != "" {
+			r.Window.Zone = z.Name
+		}
+		if p99 := z.switching.percentile(99); p99 > r.SettleMs.WorstZoneP99 {
+			r.SettleMs.WorstZoneP99, r.SettleMs.WorstZone = p99, z.Name
+		}
+		if z.timeline != nil {
+			r.Timelines = append(r.Timelines, z.finishTimeline())
+		}
+	}
+}
+
+func (f *figures) cost(r *report.Report) (total report.Cost) {
+	const dayS = 24 * 60 * 60
+	for _, c := range f.costs {
+		total.Machines += c.Machines
+		total.Processes += c.Processes
+		total.CPUCores += c.CPUCores
+		total.PSSMiB += c.PSSMiB
+		total.MessagesPerS += share(float64(c.Messages), r.DurationS)
+		total.BytesPerRelayPerDay += share(float64(c.RelayBytes)*dayS, r.DurationS*float64(r.Size.Relays))
+	}
+	return total
+}

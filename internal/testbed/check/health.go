@@ -1,0 +1,196 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// longAgo is before every stamp, and leaves room for arithmetic.
+const longAgo = time.Duration(math.MinInt64 / 4)
+
+// spell follows a condition that comes and goes. The zero value has never held.
+type spell struct {
+	on, ever bool
+	// edge is when it last came or went.
+	edge time.Duration
+}
+
+// set reports whether the condition came or went.
+func (s *spell) set(on bool, now time.Duration) bool {
+	if s.on == on {
+		return false
+	}
+	*s = spell{on: on, ever: true, edge: now}
+	return true
+}
+
+// since reports whether the condition has held at any time after a moment.
+func (s *spell) since(at time.Duration) bool { return s.on || s.ever && s.edge > at }
+
+// process is what the test bed has done to a node. The zero value is running and well.
+type process struct {
+	down, paused bool
+	// cuts counts the partitions that name it, and fullDisks the full disks.
+	cuts, fullDisks int
+	// awoke is when it last started or resumed.
+	awoke time.Duration
+	// away holds while it is dead, frozen or cut off.
+	away spell
+}
+
+func (n *process) running() bool { return !n.down && !n.paused }
+
+// follow takes in a record about the process, if it is one.
+func (n *process) follow(r *history.Record) bool {
+	switch r.Kind {
+	case history.Start:
+		n.down, n.paused, n.awoke = false, false, r.At
+	case history.Down:
+		n.down = true
+	case history.Pause:
+		n.paused = true
+	case history.Resume:
+		n.paused, n.awoke = false, r.At
+	default:
+		return false
+	}
+	return true
+}
+
+func (n *process) review(p *part) { n.away.set(!n.running() || n.cuts > 0 || p.blackout(), p.now) }
+
+// failure is an injected failure that has not healed.
+type failure struct {
+	*history.Failure
+	id    int
+	since time.Duration
+}
+
+// healthy reports whether a network is one on which relays must settle in 500 ms.
+func healthy(n history.Network) bool {
+	return n.Delay+n.Jitter <= 15*time.Millisecond && n.Loss <= 0.001 && n.Reorder == 0
+}
+
+// workable reports whether a network is one on which zones must converge.
+func workable(n history.Network) bool { return n.Delay+n.Jitter <= 500*time.Millisecond && n.Loss <= 0.05 }
+
+// blackout reports whether the network loses everything.
+func (p *part) blackout() bool {
+	for _, f := range slices.Backward(p.failures) {
+		if f.Kind == "network" {
+			return f.Loss >= 1
+		}
+	}
+	return p.header.Network.Loss >= 1
+}
+
+func (p *part) inject(r *history.Record) {
+	if r.Failure == nil {
+		p.unexpected(r)
+		return
+	}
+	f := failure{r.Failure, r.ID, p.now}
+	if p.covers(p.now) {
+		p.figures.failures = append(p.figures.failures, f.id)
+	}
+	p.failures = append(p.failures, f)
+	p.apply(f, +1)
+}
+
+func (p *part) heal(id int) {
+	if i := slices.IndexFunc(p.failures, func(f failure) bool { return f.id == id }); i >= 0 {
+		f := p.failures[i]
+		p.failures = slices.Delete(p.failures, i, i+1)
+		p.apply(f, -1)
+		for _, z := range p.ownZones {
+			z.markFailure(f)
+		}
+	}
+}
+
+// apply counts a failure in, or out.
+func (p *part) apply(f failure, count int) {
+	// Neither a wrong clock nor a good network excuses anything.
+	harm := count
+	if f.Kind == "clock" || f.Kind == "network" && healthy(f.Network) {
+		harm = 0
+	}
+	for _, id := range f.Nodes {
+		target, zones := p.target(id)
+		switch f.Kind {
+		case "partition":
+			target.cuts += count
+		case "full_disk":
+			target.fullDisks += count
+		}
+		for _, z := range zones {
+			z.harms += harm
+		}
+	}
+	for _, z := range p.ownZones {
+		if len(f.Nodes) == 0 {
+			z.harms += harm
+		}
+	}
+	p.review()
+}
+
+// target returns a node's process, and the zones that its failure troubles.
+func (p *part) target(id node.ID) (*process, []*zone) {
+	switch id.Role() {
+	case node.RoleRelay:
+		if r := p.relay(id); r != nil {
+			return &r.process, []*zone{r.zone}
+		}
+	case node.RoleAgent:
+		if a := p.agent(id); a != nil {
+			return &a.process, []*zone{a.zone}
+		}
+	case node.RoleSite:
+		if s := p.site(id); s != nil {
+			return &s.process, s.zones()
+		}
+	case node.RoleOperator:
+	}
+	return new(process), nil
+}
+
+// review works out anew who can reach whom.
+func (p *part) review() {
+	for _, s := range p.ownSites {
+		s.process.review(p)
+	}
+	for _, z := range p.ownZones {
+		z.review()
+	}
+}
+
+func (z *zone) review() {
+	p := z.part
+	present, able, troubled := 0, 0, z.harms > 0
+	for i := range z.agents {
+		a := &z.agents[i]
+		a.review(p)
+		if !a.away.on {
+			present++
+			if a.fullDisks == 0 && !a.recovering {
+				able++
+			}
+		}
+	}
+	z.gone.set(2*present <= z.Agents, p.now)
+	z.stalled.set(2*able <= z.Agents, p.now)
+	for i := range z.relays {
+		z.relays[i].reviewContact()
+		troubled = troubled || z.relays[i].away.on
+	}
+	for _, l := range z.links {
+		l.site.reviewContact()
+		troubled = troubled || l.site.away.on
+	}
+	z.troubled.set(troubled || present < z.Agents, p.now)
+}

@@ -1,0 +1,200 @@
+package check
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// keptTerms is how many terms of each agent's disk are remembered.
+const keptTerms = 32
+
+// agent is one zone agent as the history has shown it so far.
+type agent struct {
+	process
+	zone       *zone
+	recovering bool
+	// stored holds the last entry that reached its disk in each recent term.
+	stored []entry
+}
+
+type entry struct {
+	number, term uint64
+	hash         history.Hash
+}
+
+// epoch is a certified entry.
+type epoch struct {
+	entry
+	*history.Certificate
+	at               time.Duration
+	verified, signed bool
+}
+
+func (a *agent) take(r *history.Record) {
+	z, p := a.zone, a.zone.part
+	switch r.Kind {
+	case history.Stored:
+		a.store(entry{r.Epoch, r.Term, r.Entry})
+	case history.Certified:
+		if r.Certificate == nil || len(r.Certificate.Groups) != len(z.relays) {
+			p.unexpected(r)
+			return
+		}
+		z.certify(&epoch{entry: entry{r.Epoch, r.Term, r.Entry}, Certificate: r.Certificate, at: p.now})
+	case history.Elected:
+		if z.covers(p.now) {
+			p.figures.activity.Elections++
+		}
+	case history.Deposed:
+	case history.Recovered:
+		a.recovering = false
+		z.review()
+	default:
+		if !a.follow(r) {
+			p.unexpected(r)
+		}
+		a.recovering = a.recovering || r.Kind == history.Start
+		z.review()
+	}
+}
+
+func (a *agent) store(e entry) {
+	for i := range slices.Backward(a.stored) {
+		if a.stored[i].term == e.term {
+			if e.number > a.stored[i].number {
+				a.stored[i] = e
+			}
+			return
+		}
+	}
+	a.stored = append(a.stored[max(0, len(a.stored)+1-keptTerms):], e)
+}
+
+// onDisk reports whether a majority of the agents have stored an epoch, or a later entry of its term.
+func (z *zone) onDisk(e *epoch) bool {
+	count := 0
+	for i := range z.agents {
+		for _, s := range slices.Backward(z.agents[i].stored) {
+			if s == e.entry || s.term == e.term && s.number > e.number {
+				count++
+				break
+			}
+		}
+	}
+	return 2*count > z.Agents
+}
+
+func (z *zone) search(number uint64) (int, bool) {
+	if last := len(z.epochs) - 1; last >= 0 && z.epochs[last].number == number {
+		return last, true
+	}
+	return slices.BinarySearchFunc(z.epochs, number, func(e *epoch, n uint64) int { return cmp.Compare(e.number, n) })
+}
+
+// epoch returns a recent certificate, or nil.
+func (z *zone) epoch(number uint64) *epoch {
+	if at, found := z.search(number); found {
+		return z.epochs[at]
+	}
+	return nil
+}
+
+// latest is the number of the newest certificate, or 0.
+func (z *zone) latest() uint64 {
+	if len(z.epochs) == 0 {
+		return 0
+	}
+	return z.epochs[len(z.epochs)-1].number
+}
+
+// certify checks that an epoch has one content (P3), and that the log loses nothing (P2).
+func (z *zone) certify(e *epoch) {
+	p := z.part
+	at, found := z.search(e.number)
+	p.verdicts[p3].Checked++
+	if found {
+		if first := z.epochs[at]; first.entry != e.entry || !slices.Equal(first.Groups, e.Groups) {
+			z.violate(p3, p.now, "epoch %d was certified with two contents, in terms %d and %d", e.number, first.term, e.term)
+		}
+		return
+	}
+	z.epochs = slices.Insert(z.epochs, at, e)
+	if at > 0 && z.epochs[at-1].term > e.term || at+1 < len(z.epochs) && z.epochs[at+1].term < e.term {
+		z.violate(p2, p.now, "the log forked: epoch %d of term %d is out of order with another term's", e.number, e.term)
+	}
+	if at+1 < len(z.epochs) {
+		return // A deposed leader's, overtaken by a whole state.
+	}
+	if z.covers(p.now) {
+		p.figures.activity.Epochs++
+	}
+	z.enter(e)
+	for i := range z.relays {
+		// Only a relay on a machine with a slower clock is there already.
+		if r := &z.relays[i]; r.held >= e.number {
+			r.receive()
+			r.progress()
+		}
+	}
+}
+
+// enter takes in the statuses of a new epoch.
+func (z *zone) enter(e *epoch) {
+	p := z.part
+	for i := range e.Changes {
+		logged := &e.Changes[i]
+		if l := z.link(logged.Site); l != nil {
+			l.log(logged, e)
+		}
+	}
+	if !e.Whole {
+		return
+	}
+	for _, l := range z.links {
+		if l.mentioned != e && l.logged != 0 {
+			z.violate(p2, p.now, "the leader of term %d has lost the status of %s", e.term, l.site)
+		}
+	}
+}
+
+func (z *zone) link(site int) *link {
+	if site >= 0 && site < len(z.part.sites) {
+		for _, l := range z.part.sites[site].links {
+			if l.zone == z {
+				return l
+			}
+		}
+	}
+	z.part.reject("site %d does not report to zone %d", site, z.Index)
+	return nil
+}
+
+// signed reports whether a majority of the agents signed an epoch, its leader among them.
+func (z *zone) signed(e *epoch) bool {
+	if e.verified {
+		return e.signed
+	}
+	// New has compared the digest with the plan's.
+	statement, _ := hex.AppendDecode([]byte("epochrelay epoch v1\n"), []byte(z.part.header.Plan))
+	for _, n := range [...]uint64{uint64(z.Index), e.number, e.term, uint64(e.Leader)} {
+		statement = binary.BigEndian.AppendUint64(statement, n)
+	}
+	statement = append(statement, e.hash[:]...)
+	for _, g := range e.Groups {
+		statement = append(statement, byte(g))
+	}
+	signers := map[int]bool{}
+	for _, s := range e.Signatures {
+		if s.Agent >= 0 && s.Agent < z.Agents && z.part.options.Verify(node.Agent(z.Index, s.Agent), statement, s.Bytes) {
+			signers[s.Agent] = true
+		}
+	}
+	e.verified, e.signed = true, signers[e.Leader] && 2*len(signers) > z.Agents
+	return e.signed
+}

@@ -1,0 +1,205 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
+)
+
+// This file is the second half of P1: what the relays did, or would have done, on the true grid.
+
+// roundingS absorbs floating-point error in a margin.
+const roundingS = 1e-9
+
+// breach counts a wrong act during a fault: a violation, unless the fault was exposed.
+func (f *fault) breach(format string, args ...any) {
+	if f.exposed {
+		f.wronged = true
+		return
+	}
+	f.zone.violate(p1, f.at, "%s: %s", f, fmt.Sprintf(format, args...))
+}
+
+// stray reports whether a relay acts on a current that no fault explains.
+func (r *relay) stray() bool {
+	p := r.zone.part
+	// A real process may still be working through currents from before the fault ended or it was frozen.
+	return r.witness == nil && p.now-r.lastFault > p.lag && (p.now-r.awoke > p.lag || r.lastFault == longAgo)
+}
+
+func (r *relay) pickUp(operateS float64) {
+	z, p := r.zone, r.zone.part
+	if r.picked.set(true, p.now) {
+		r.frozenInPickup = false
+		p.verdicts[p5].Checked++
+	}
+	if r.stray() && !z.exposed() {
+		z.violate(p1, p.now, "%s picked up on load or export, on group %d", r, r.group)
+	}
+	w := r.witness
+	if w == nil || w.pickedUp {
+		return
+	}
+	w.pickedUp = true
+	want := w.timeOn(r.group)
+	if f := w.fault; w.steady && !f.changed && !f.overlapping && operateS > 0 && !(math.Abs(operateS-want) <= 0.001*operateS+r.SwitchTime.Seconds()) {
+		z.violate(p1, p.now, "%s: %s timed %.4f s, but group %d gives %.4f s", f, r, operateS, r.group, want)
+	}
+}
+
+func (r *relay) trip() {
+	z, p := r.zone, r.zone.part
+	p.verdicts[p1].Checked++
+	w := r.witness
+	if w == nil {
+		if r.stray() && !z.exposed() {
+			z.violate(p1, p.now, "%s tripped with no fault to clear, on group %d", r, r.group)
+		}
+		return
+	}
+	f := w.fault
+	if w.tripped || f.overlapping {
+		return
+	}
+	w.tripped, w.trippedAt = true, p.now
+	for ahead := w.ahead; ahead != nil; ahead = ahead.ahead {
+		if ahead.steady && (ahead.answers() || ahead.pickedUp) {
+			f.breach("%s tripped after %v, though %s was nearer and working", r, (p.now - f.at).Round(time.Millisecond), ahead.relay)
+			return
+		}
+	}
+	if f.changed && len(f.path) > 0 && w == f.path[0] && !f.exposed && z.covers(f.at) {
+		f.advance()
+		for _, backup := range f.path[1:] {
+			if left := backup.timer.Remaining(); backup.steady && !math.IsInf(left, 1) {
+				p.figures.faults.MidFaultMinMarginS = least(p.figures.faults.MidFaultMinMarginS, &left)
+			}
+		}
+	}
+}
+
+// answers reports whether a working relay must be left to clear the fault: it sees it, or is its primary.
+func (w *witness) answers() bool {
+	return w.working && (!math.IsInf(w.operateS, 1) || len(w.fault.path) > 0 && w == w.fault.path[0])
+}
+
+func (w *witness) timing(operateS float64) report.Timing {
+	return report.Timing{Relay: w.relay.String(), Group: int(w.on), OperateS: min(operateS, report.Infinite)}
+}
+
+// judge checks a fault that has ended.
+func (f *fault) judge() {
+	z, p := f.zone, f.zone.part
+	z.markFault(f)
+	if f.overlapping {
+		if z.covers(f.at) {
+			p.figures.faults.Overlapping++
+		}
+		return
+	}
+	f.judgeMargins()
+	if len(f.path) > 0 {
+		f.judgeClearing()
+		if z.covers(f.at) {
+			f.measureClearing()
+		}
+	}
+	if f.wronged && z.covers(f.at) {
+		p.figures.faults.Exposure++
+	}
+}
+
+// judgeMargins compares each relay that would operate with the next ahead of it that answers.
+func (f *fault) judgeMargins() {
+	z, p := f.zone, f.zone.part
+	var primary, backup *witness
+	tightest, pairs := math.Inf(1), 0
+	for _, w := range f.witnesses {
+		ahead := w.ahead
+		for ahead != nil && !ahead.answers() {
+			ahead = ahead.ahead
+		}
+		operateS := min(w.operateS, w.lateS)
+		if ahead == nil || math.IsInf(operateS, 1) {
+			continue
+		}
+		pairs++
+		if margin := operateS - ahead.operateS; margin < tightest {
+			tightest, primary, backup = margin, ahead, w
+		}
+	}
+	p.verdicts[p1].Checked += pairs
+	if pairs == 0 {
+		return
+	}
+	m := report.Margin{
+		AtS: p.seconds(f.at), Zone: z.Name, Fault: f.String(), MarginS: max(tightest, -report.Infinite),
+		Primary: primary.timing(primary.operateS), Backup: backup.timing(min(backup.operateS, backup.lateS)),
+	}
+	if tightest < marginS-roundingS {
+		if f.exposed {
+			f.wronged = true
+			return
+		}
+		z.violate(p1, f.at, "%s", m)
+	}
+	if z.covers(f.at) {
+		p.figures.faults.Margins += pairs
+		p.figures.faults.Tightest = tightestOf(append(p.figures.faults.Tightest, m))
+	}
+}
+
+// tightestOf keeps the few least margins.
+func tightestOf(margins []report.Margin) []report.Margin {
+	const kept = 10
+	slices.SortStableFunc(margins, func(a, b report.Margin) int { return cmp.Compare(a.MarginS, b.MarginS) })
+	return margins[:min(kept, len(margins))]
+}
+
+// judgeClearing checks that a working primary trips when its settings say, and in time if
+// the fault is within the plan's reach.
+func (f *fault) judgeClearing() {
+	p, w := f.zone.part, f.path[0]
+	if !w.working {
+		return
+	}
+	p.verdicts[p1].Checked++
+	until := p.now
+	if w.tripped {
+		until = w.trippedAt
+	}
+	tookS, dueS := (until - f.at - p.lag - p.slack).Seconds(), w.operateS
+	if f.changed {
+		dueS = math.Inf(1)
+	}
+	if f.LimitS > 0 {
+		dueS = min(dueS, f.LimitS+w.blindS)
+	}
+	switch {
+	case f.LimitS > 0 && w.operateS > f.LimitS+w.blindS+roundingS:
+		f.breach("it is within reach, but its primary %s misses the limit of %.3g s", w.timing(w.operateS), f.LimitS)
+	case w.steady && tookS > dueS:
+		f.breach("its primary %s had not tripped after %v", w.timing(w.operateS), (until - f.at).Round(time.Millisecond))
+	}
+}
+
+func (f *fault) measureClearing() {
+	figures := &f.zone.part.figures
+	primary := f.path[0]
+	if !primary.working {
+		return
+	}
+	if math.IsInf(primary.operateS, 1) {
+		figures.faults.Unseen++
+	}
+	figures.primary.add(primary)
+	if len(f.path) == 1 {
+		figures.head.add(primary)
+	} else if f.path[1].working {
+		figures.backup.add(f.path[1])
+	}
+}

@@ -1,0 +1,221 @@
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// sweepEvery is how often things that have stood still are looked at.
+const sweepEvery = time.Second
+
+// part follows one stream.
+type part struct {
+	*Checker
+	ownZones []*zone
+	ownSites []*site
+
+	now, zero    time.Duration
+	began, ended bool
+	nextSweep    time.Duration
+	malformed    error
+
+	failures []failure
+	faults   []*fault
+	retries  []retry
+
+	verdicts verdicts
+	figures  figures
+}
+
+// retry is a check that failed, but may yet pass on a record from a machine with a slower clock.
+type retry struct {
+	due   time.Duration
+	check func() string
+	zone  *zone
+	of    promise
+}
+
+// Add takes the stream's next record.
+func (p *part) Add(r *history.Record) {
+	switch {
+	case p.malformed != nil || p.err != nil:
+		return
+	case r.Kind == history.Spent && r.Cost != nil:
+		p.figures.costs = append(p.figures.costs, *r.Cost)
+		return
+	case p.ended && (len(p.retries) == 0 || r.Kind != history.Stored && r.Kind != history.Certified):
+		return
+	case r.At < p.now && p.nextSweep != 0:
+		p.reject("time runs backwards, from %v to %v", p.now, r.At)
+		return
+	case r.Machine < 0 || r.Machine >= max(1, len(p.header.Machines)):
+		p.reject("machine %d has no measured clock error", r.Machine)
+		return
+	}
+	p.runRetries(r.At)
+	if !p.ended {
+		p.now = r.At
+		if p.now >= p.nextSweep || p.nextSweep == 0 {
+			p.nextSweep = (p.now + sweepEvery) | 1 // Never 0 again.
+			p.sweep()
+		}
+	}
+	switch r.Node.Role() {
+	case node.RoleRelay:
+		if relay := p.relay(r.Node); relay != nil {
+			relay.take(r)
+		}
+	case node.RoleAgent:
+		if agent := p.agent(r.Node); agent != nil {
+			agent.take(r)
+		}
+	case node.RoleSite:
+		if site := p.site(r.Node); site != nil {
+			site.take(r)
+		}
+	case node.RoleOperator:
+	default:
+		p.take(r)
+	}
+}
+
+func (p *part) take(r *history.Record) {
+	switch r.Kind {
+	case history.Begin:
+		p.sweep()
+		p.began, p.zero = true, p.now
+	case history.End:
+		p.end()
+	case history.Inject:
+		p.inject(r)
+	case history.Heal:
+		p.heal(r.ID)
+	case history.Fault:
+		p.incept(r)
+	case history.Currents:
+		p.changeCurrents(r)
+	case history.Cleared:
+		p.clear(r.ID)
+	case history.Load:
+	default:
+		p.unexpected(r)
+	}
+}
+
+func (p *part) sweep() {
+	for _, z := range p.ownZones {
+		z.sweep()
+	}
+	for _, s := range p.ownSites {
+		s.sweep()
+	}
+}
+
+func (p *part) end() {
+	p.sweep()
+	for len(p.faults) > 0 {
+		p.clear(p.faults[0].id)
+	}
+	p.ended = true
+	for _, z := range p.ownZones {
+		z.end()
+	}
+	for _, s := range p.ownSites {
+		s.expire()
+	}
+}
+
+func (p *part) reject(format string, args ...any) {
+	if p.malformed == nil {
+		p.malformed = fmt.Errorf(format, args...)
+	}
+}
+
+func (p *part) unexpected(r *history.Record) {
+	if r.Kind == history.Refused {
+		p.figures.activity.Refusals++
+		return
+	}
+	p.reject("a %q record is unknown, incomplete, or about the wrong kind of node", r.Kind)
+}
+
+func (p *part) zone(index int) *zone {
+	if index < 0 || index >= len(p.zones) || p.zones[index].part != p {
+		p.reject("zone %d is not in this stream", index)
+		return nil
+	}
+	return p.zones[index]
+}
+
+func (p *part) relay(id node.ID) *relay {
+	if z := p.zone(id.Zone()); z != nil && id.Role() == node.RoleRelay && id.Index() < len(z.relays) {
+		return &z.relays[id.Index()]
+	}
+	p.reject("the plan has no relay %s", id)
+	return nil
+}
+
+func (p *part) agent(id node.ID) *agent {
+	if z := p.zone(id.Zone()); z != nil && id.Index() < len(z.agents) {
+		return &z.agents[id.Index()]
+	}
+	p.reject("the plan has no agent %s", id)
+	return nil
+}
+
+func (p *part) site(id node.ID) *site {
+	if id.Index() < len(p.sites) && p.sites[id.Index()].part == p {
+		return p.sites[id.Index()]
+	}
+	p.reject("site %s is not in this stream", id)
+	return nil
+}
+
+// require checks that something has already happened, perhaps on another machine.
+// The check returns what is missing.
+func (p *part) require(of promise, z *zone, check func() string) {
+	p.verdicts[of].Checked++
+	missing := check()
+	switch {
+	case missing == "":
+	case p.slack == 0:
+		z.violate(of, p.now, "%s", missing)
+	default:
+		p.retries = append(p.retries, retry{p.now + p.slack, check, z, of})
+	}
+}
+
+func (p *part) runRetries(until time.Duration) {
+	for len(p.retries) > 0 && p.retries[0].due < until {
+		r := p.retries[0]
+		p.retries = p.retries[1:]
+		if missing := r.check(); missing != "" {
+			r.zone.violate(r.of, r.due-p.slack, "%s", missing)
+		} else {
+			p.verdicts[r.of].Undecided++
+		}
+	}
+}
+
+// seconds turns a stamp into the scenario's time.
+func (p *part) seconds(at time.Duration) float64 { return (at - p.zero).Seconds() }
+
+// covers reports whether the figures cover a moment.
+func (p *part) covers(at time.Duration) bool {
+	return p.began && at >= p.zero+p.options.From && (p.options.To == 0 || at <= p.zero+p.options.To)
+}
+
+// covered is how much of the time since a moment the figures cover.
+func (p *part) covered(since time.Duration) time.Duration {
+	until := p.now
+	if p.options.To > 0 {
+		until = min(until, p.zero+p.options.To)
+	}
+	if !p.began {
+		return 0
+	}
+	return max(0, until-max(since, p.zero+p.options.From))
+}

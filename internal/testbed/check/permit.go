@@ -1,0 +1,100 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// This file measures what waiting for permits costs the sites, and checks that it ends (P6).
+
+// catchUp settles the accounts for the time since the site last changed.
+func (s *site) catchUp() {
+	p := s.part
+	if s.chosen && !s.Transfer && !s.down && s.status.Connected && s.status.Output > 0 {
+		weight := p.covered(s.accounted).Seconds()
+		if s.Index < len(p.header.SiteKW) {
+			weight *= p.header.SiteKW[s.Index]
+		}
+		p.figures.available += weight * float64(s.status.Output)
+		p.figures.withheld += weight * float64(s.withheld(s.status))
+	}
+	s.accounted = p.now
+	s.judgeIsolation()
+}
+
+func (s *site) reviewContact() {
+	s.catchUp()
+	reached := slices.ContainsFunc(s.links, func(l *link) bool { return !l.zone.gone.on })
+	if s.isolated.set(s.away.on || !reached, s.part.now) {
+		s.judged, s.failed = false, false
+	}
+}
+
+func (s *site) judgeIsolation() {
+	p := s.part
+	since := max(s.isolated.edge, s.awoke)
+	if !s.isolated.on || !s.running() || p.now-since <= releaseWithin+p.slack || len(s.links) == 0 {
+		return
+	}
+	if !s.judged {
+		s.judged = true
+		p.verdicts[p6].Checked++
+	}
+	if s.held.on && p.now-s.held.edge > p.lag && !s.failed {
+		s.failed = true
+		s.links[0].zone.violate(p6, max(since+releaseWithin, s.held.edge), "%s was still held to level %d after %v without a coordinator",
+			s, s.limit, (p.now - since).Round(time.Millisecond))
+	}
+}
+
+// hindered reports whether the site or any of its zones has been out of reach since a moment.
+func (s *site) hindered(since time.Duration) bool {
+	return s.away.since(since) || slices.ContainsFunc(s.links, func(l *link) bool { return l.zone.stalled.since(since) })
+}
+
+func (s *site) riseEnds(r rise, unfinished bool) {
+	p := s.part
+	if !s.chosen || !p.covers(r.at) {
+		return
+	}
+	o := outcome{took: p.now - r.at, unfinished: unfinished, blocked: s.hindered(r.at)}
+	for _, l := range s.links {
+		for i := range l.zone.relays {
+			// Only a relay that has had to move up can have kept the site waiting.
+			relay := &l.zone.relays[i]
+			o.blocked = o.blocked || relay.hindered(r.at) && (relay.group < relay.oracle || relay.raised >= r.at)
+		}
+	}
+	if s.Transfer {
+		p.figures.transfer.add(o)
+	} else {
+		p.figures.permit.add(o)
+	}
+}
+
+func (s *site) sweep() {
+	p := s.part
+	s.catchUp()
+	s.publish()
+	s.expire()
+	restless := func(l *link) bool { return !l.zone.overdue(s.held.edge) || l.zone.faulted.since(p.now-aftermath) }
+	if s.held.on && !s.stuck && len(s.links) > 0 && !slices.ContainsFunc(s.links, restless) {
+		s.stuck = true
+		s.links[0].zone.violate(convergence, p.now, "%s has been held to level %d since %.3f s", s, s.limit, p.seconds(s.held.edge))
+	}
+}
+
+// expire gives up on stale rises and reports.
+func (s *site) expire() {
+	s.rises = slices.DeleteFunc(s.rises, func(r rise) bool {
+		stale := s.part.stale(r.at)
+		if stale {
+			s.riseEnds(r, true)
+		}
+		return stale
+	})
+	// The newest stays, since a restarted site will report it.
+	for len(s.unreported) > 1 && s.part.stale(s.unreported[0].at) {
+		s.unreported = s.unreported[1:]
+	}
+}

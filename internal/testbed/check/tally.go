@@ -1,0 +1,194 @@
+package check
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
+)
+
+const (
+	forever = time.Duration(math.MaxInt64)
+	// octaveBits gives 128 buckets to each doubling, so that none is wider than 1%.
+	octaveBits = 7
+)
+
+// histogram counts durations, to the microsecond or to 1%.
+type histogram struct {
+	buckets  []int
+	count    int
+	infinite int
+	longest  time.Duration
+}
+
+func bucketOf(d time.Duration) int {
+	us := uint64(max(0, d+time.Microsecond-1) / time.Microsecond)
+	shift := max(0, bits.Len64(us)-octaveBits-1)
+	return shift<<octaveBits + int(us>>shift)
+}
+
+// topOf is the longest duration in a bucket.
+func topOf(bucket int) time.Duration {
+	shift := max(0, bucket>>octaveBits-1)
+	return time.Duration((bucket-shift<<octaveBits+1)<<shift-1) * time.Microsecond
+}
+
+func (h *histogram) grow(buckets int) {
+	if buckets > len(h.buckets) {
+		h.buckets = append(h.buckets, make([]int, buckets-len(h.buckets))...)
+	}
+}
+
+func (h *histogram) add(d time.Duration) {
+	h.count++
+	h.longest = max(h.longest, d)
+	if d == forever {
+		h.infinite++
+		return
+	}
+	bucket := bucketOf(d)
+	h.grow(bucket + 1)
+	h.buckets[bucket]++
+}
+
+func (h *histogram) merge(other *histogram) {
+	h.grow(len(other.buckets))
+	for i, n := range other.buckets {
+		h.buckets[i] += n
+	}
+	h.count, h.infinite, h.longest = h.count+other.count, h.infinite+other.infinite, max(h.longest, other.longest)
+}
+
+func inMs(d time.Duration) float64 {
+	if d == forever {
+		return report.Infinite
+	}
+	return float64(d) / float64(time.Millisecond)
+}
+
+// percentile is the least duration that so many percent of the samples do not exceed.
+func (h *histogram) percentile(percent int) float64 {
+	rank := (h.count*percent + 99) / 100
+	for bucket, n := range h.buckets {
+		if rank -= n; rank <= 0 {
+			return inMs(min(topOf(bucket), h.longest))
+		}
+	}
+	return inMs(h.longest)
+}
+
+// slowestMean is the mean, in milliseconds, of the slowest twentieth of the samples.
+func (h *histogram) slowestMean() (mean float64, count int) {
+	count = (h.count + 19) / 20
+	left := count
+	for bucket, n := range slices.Backward(h.buckets) {
+		n = min(n, left)
+		left -= n
+		mean += inMs(min(topOf(bucket), h.longest)) * float64(n) / float64(count)
+	}
+	return mean, count
+}
+
+func (h *histogram) spread() report.Spread {
+	s := report.Spread{Count: h.count, P50: h.percentile(50), P99: h.percentile(99), Max: inMs(h.longest)}
+	below := 0
+	for bucket, n := range h.buckets {
+		if below += n; n > 0 {
+			s.Steps = append(s.Steps, report.Step{Ms: inMs(topOf(bucket)), Share: float64(below) / float64(h.count)})
+		}
+	}
+	return s
+}
+
+// outcome is how a sample ended.
+type outcome struct {
+	took                time.Duration
+	blocked, unfinished bool
+}
+
+func (o outcome) duration() time.Duration {
+	if o.unfinished {
+		return forever
+	}
+	return o.took
+}
+
+// waits keeps blocked samples apart from the rest.
+type waits struct {
+	free, blocked histogram
+	// stranded counts blocked samples that never ended.
+	stranded int
+}
+
+func (w *waits) add(o outcome) {
+	switch {
+	case !o.blocked:
+		w.free.add(o.duration())
+	case o.unfinished:
+		w.stranded++
+	default:
+		w.blocked.add(o.took)
+	}
+}
+
+func (w *waits) merge(other *waits) {
+	w.free.merge(&other.free)
+	w.blocked.merge(&other.blocked)
+	w.stranded += other.stranded
+}
+
+func (w *waits) report() report.Waits {
+	return report.Waits{Spread: w.free.spread(), Blocked: w.blocked.count + w.stranded, Unfinished: w.free.infinite + w.stranded}
+}
+
+// schemes gathers operate times under the running system, the fixed setting and the oracle.
+type schemes struct {
+	sumS  [3]float64
+	times [3]histogram
+}
+
+// add counts a relay's part in a fault, if it would operate under all three.
+func (s *schemes) add(w *witness) {
+	seconds := [3]float64{w.operateS, w.timeOn(w.top), w.timeOn(w.ideal)}
+	if math.IsInf(slices.Max(seconds[:]), 1) {
+		return
+	}
+	for i, t := range seconds {
+		s.sumS[i] += t
+		s.times[i].add(time.Duration(t * float64(time.Second)))
+	}
+}
+
+func (s *schemes) merge(other *schemes) {
+	for i := range s.sumS {
+		s.sumS[i] += other.sumS[i]
+		s.times[i].merge(&other.times[i])
+	}
+}
+
+// mean gives each mean, plus a constant, in a unit.
+func (s *schemes) mean(plus, unit time.Duration) report.Schemes {
+	count := s.times[0].count
+	if count == 0 {
+		return report.Schemes{}
+	}
+	of := func(i int) float64 { return (s.sumS[i]/float64(count) + plus.Seconds()) / unit.Seconds() }
+	return report.Schemes{System: of(0), Fixed: of(1), Oracle: of(2), Count: count}
+}
+
+func (s *schemes) slowest() (r report.Schemes) {
+	r.System, r.Count = s.times[0].slowestMean()
+	r.Fixed, _ = s.times[1].slowestMean()
+	r.Oracle, _ = s.times[2].slowestMean()
+	return r
+}
+
+// least returns the lesser of two figures, either of which may be missing.
+func least(a, b *float64) *float64 {
+	if a == nil || b != nil && *b < *a {
+		return b
+	}
+	return a
+}

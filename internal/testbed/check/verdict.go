@@ -1,0 +1,93 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
+)
+
+// promise indexes the verdicts, in the order of report.Findings.
+type promise int
+
+const (
+	p1 promise = iota
+	p2
+	p3
+	p4
+	p5
+	p6
+	convergence
+	promises
+)
+
+// keptExamples is how many violations of each promise are described.
+const keptExamples = 20
+
+type verdicts [promises]report.Verdict
+
+// violate counts a violation that began at a moment.
+func (z *zone) violate(of promise, at time.Duration, format string, args ...any) {
+	v := &z.part.verdicts[of]
+	v.Violations++
+	if len(v.Examples) < keptExamples {
+		// The scenario's time zero may be yet to come, so this is the time since launch for now.
+		v.Examples = append(v.Examples, report.Violation{AtS: at.Seconds(), Zone: z.Name, What: fmt.Sprintf(format, args...)})
+	}
+}
+
+// promptness counts the switching samples on a healthy network, for the second half of P4.
+type promptness struct {
+	count, late int
+	first       *relay
+	firstAt     time.Duration
+}
+
+func (p *promptness) add(r *relay, at time.Duration, o outcome) {
+	late := o.took > settleWithin+r.zone.part.slack
+	if o.unfinished && !late {
+		return // The run ended too soon to tell.
+	}
+	p.count++
+	if late {
+		if p.late++; p.first == nil {
+			p.first, p.firstAt = r, at
+		}
+	}
+}
+
+func (p *promptness) merge(other *promptness) {
+	p.count, p.late = p.count+other.count, p.late+other.late
+	if p.first == nil {
+		p.first, p.firstAt = other.first, other.firstAt
+	}
+}
+
+func (p *promptness) judge(in *part) {
+	in.verdicts[p4].Checked += p.count
+	if 100*p.late > p.count {
+		p.first.zone.violate(p4, p.firstAt, "on a healthy network, %d of %d relays that needed another group took over %v, %s among them",
+			p.late, p.count, settleWithin, p.first)
+	}
+}
+
+// gather adds up the parts' verdicts.
+func (c *Checker) gather(r *report.Report) {
+	for of, finding := range r.Findings() {
+		total := finding.Verdict
+		for _, p := range c.parts {
+			v := &p.verdicts[of]
+			total.Checked += v.Checked
+			total.Violations += v.Violations
+			total.Undecided += v.Undecided
+			for _, example := range v.Examples {
+				example.AtS -= p.zero.Seconds()
+				total.Examples = append(total.Examples, example)
+			}
+		}
+		slices.SortStableFunc(total.Examples, func(a, b report.Violation) int { return cmp.Compare(a.AtS, b.AtS) })
+		total.Examples, total.Held = total.Examples[:min(keptExamples, len(total.Examples))], total.Violations == 0
+	}
+}

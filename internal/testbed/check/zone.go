@@ -1,0 +1,140 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/check/oracle"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
+)
+
+// zone is one feeder as the history has shown it so far.
+type zone struct {
+	*plan.Zone
+	part   *part
+	chosen bool
+	relays []relay
+	agents []agent
+	links  []*link
+	rules  []rule
+
+	// allowed is what the sites may give, and wished what they would.
+	allowed, wished *oracle.Envelope
+	fastest         []plan.Group
+	breaches        int
+
+	// epochs holds the recent certificates, ascending.
+	epochs []*epoch
+	// spreading holds the certified changes that some relay has not reached, by epoch;
+	// spread counts those before them.
+	spreading []*delivery
+	spread    int
+
+	// harms counts the failures that name the zone or its nodes.
+	harms int
+	// gone holds while no majority of agents is in reach, stalled while none can save,
+	// and troubled during any failure at all.
+	gone, stalled, troubled spell
+	// faulted holds during a short circuit that any of its relays sees.
+	faulted spell
+	// byHand counts the ties that are closed without a permit.
+	byHand int
+
+	switching histogram
+	timeline  *report.Timeline
+	room      int
+}
+
+func newZone(p *part, spec *plan.Zone) *zone {
+	z := &zone{
+		Zone: spec, part: p, allowed: oracle.NewEnvelope(spec),
+		relays: make([]relay, len(spec.Relays)), agents: make([]agent, spec.Agents), fastest: make([]plan.Group, len(spec.Relays)),
+	}
+	z.wished = z.allowed.Clone()
+	for i := range z.agents {
+		z.agents[i].zone = z
+	}
+	for i := range z.relays {
+		z.relays[i] = newRelay(z, i)
+	}
+	p.ownZones = append(p.ownZones, z)
+	z.startTimeline()
+	return z
+}
+
+// connect ties the zone to its sites, and its relays to each other.
+func (z *zone) connect() error {
+	p := z.part
+	for i := range z.Sites {
+		s := p.sites[z.Sites[i].Index]
+		if s.part != p {
+			return fmt.Errorf("the header splits the zones of site %s", s.Name)
+		}
+		l := &link{site: s, zone: z, index: i}
+		z.links, s.links = append(z.links, l), append(s.links, l)
+		s.chosen = s.chosen || z.chosen
+		z.wished.Set(i, s.counted())
+	}
+	z.rules = make([]rule, 0, len(z.relays)+len(z.Pairs))
+	for i := range z.relays {
+		z.addRule(rule{backup: &z.relays[i]})
+	}
+	for i := range z.Pairs {
+		pair := &z.Pairs[i]
+		other := p.zones[pair.PrimaryZone]
+		if other.part != p {
+			return fmt.Errorf("the header splits a pair between %s and %s", z.Name, other.Name)
+		}
+		z.addRule(rule{pair: pair, primary: &other.relays[pair.Primary], backup: &z.relays[pair.Backup]})
+	}
+	z.wished.Fastest(z.fastest)
+	for i := range z.relays {
+		z.relays[i].oracle = z.fastest[i]
+	}
+	return nil
+}
+
+// covers reports whether the figures cover a moment in this zone.
+func (z *zone) covers(at time.Duration) bool { return z.chosen && z.part.covers(at) }
+
+// settled reports whether the zone has been free of failures for so long that it must have converged.
+func (z *zone) settled() bool {
+	p := z.part
+	return p.began && p.now-p.zero >= Patience && !z.troubled.since(p.now-Patience) && workable(p.header.Network)
+}
+
+func (z *zone) sweep() {
+	p := z.part
+	for i := range z.relays {
+		z.relays[i].sweep()
+	}
+	z.sweepDeliveries()
+	old := slices.IndexFunc(z.epochs, func(e *epoch) bool { return p.now-e.at < giveUp })
+	if old < 0 {
+		old = len(z.epochs)
+	}
+	// The last of the old ones may be the newest that some agent can hand out.
+	z.epochs = slices.Delete(z.epochs, 0, max(0, old-1))
+}
+
+func (z *zone) end() {
+	p := z.part
+	if z.settled() {
+		p.verdicts[convergence].Checked++
+	}
+	if !p.began {
+		z.violate(convergence, p.now, "the run ended before every relay held an epoch")
+	}
+	for i := range z.rules {
+		z.rules[i].close()
+	}
+	for i := range z.relays {
+		z.relays[i].end()
+	}
+	z.sweepDeliveries()
+	for _, f := range p.failures {
+		z.markFailure(f)
+	}
+}

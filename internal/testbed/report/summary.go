@@ -1,0 +1,169 @@
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// shownExamples is how many violations of each promise the summary prints.
+const shownExamples = 3
+
+// Write leaves the report in a run's directory.
+func Write(dir string, r *Report) error {
+	var text strings.Builder
+	if err := r.JSON(&text); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, history.ReportFile), []byte(text.String()), 0o600)
+}
+
+// JSON writes report.json.
+func (r *Report) JSON(w io.Writer) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(r)
+}
+
+// Summary prints the report for people.
+func (r *Report) Summary(w io.Writer) {
+	var text strings.Builder
+	text.WriteString(r.heading() + "\n")
+	for _, rows := range [][][]string{r.verdictRows(), r.waitRows(), r.clearingRows(), r.factRows()} {
+		if len(rows) < 2 {
+			continue
+		}
+		text.WriteString("\n")
+		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+		for _, row := range rows {
+			_, _ = fmt.Fprintln(table, strings.Join(row, "\t"))
+		}
+		_ = table.Flush() // A strings.Builder never fails.
+	}
+	for _, f := range r.Findings() {
+		for _, v := range f.Examples[:min(shownExamples, len(f.Examples))] {
+			fmt.Fprintf(&text, "\n%s %s", f.Name, v)
+		}
+	}
+	if r.Broken() == nil {
+		text.WriteString("\nEvery promise held.")
+	}
+	_, _ = fmt.Fprintln(w, text.String())
+}
+
+func (r *Report) heading() string {
+	clock := "real"
+	if r.Virtual {
+		clock = "virtual"
+	}
+	text := fmt.Sprintf("%s, seed %d: %d feeders, %d relays, %d sites, %.1f s of %s time",
+		r.Scenario, r.Seed, r.Size.Zones, r.Size.Relays, r.Size.Sites, r.DurationS, clock)
+	if r.Control != "" {
+		text += ", with the deliberately wrong control " + r.Control
+	}
+	if w := r.Window; w.FromS > 0 || w.ToS < r.DurationS || w.Zone != "" {
+		text += strings.TrimSpace(fmt.Sprintf("; figures for %.1f to %.1f s %s", w.FromS, w.ToS, w.Zone))
+	}
+	return text
+}
+
+func (r *Report) verdictRows() [][]string {
+	rows := [][]string{{"Promise", "Verdict", "Checks", "Violations"}}
+	for _, f := range r.Findings() {
+		verdict := "held"
+		switch {
+		case !f.Held:
+			verdict = "BROKEN"
+		case f.Checked == 0:
+			verdict = "not put to the test"
+		case f.Undecided > 0:
+			verdict = fmt.Sprintf("held (%d within the clock error)", f.Undecided)
+		}
+		rows = append(rows, []string{f.Name + ": " + f.Says, verdict, fmt.Sprint(f.Checked), fmt.Sprint(f.Violations)})
+	}
+	return rows
+}
+
+func milliseconds(ms float64) string {
+	if ms == Infinite {
+		return "never"
+	}
+	return fmt.Sprintf("%.1f", ms)
+}
+
+func (r *Report) waitRows() [][]string {
+	rows := [][]string{{"Time in ms until", "Samples", "Median", "p99", "Longest", "Blocked", "Unfinished"}}
+	add := func(name string, w Waits) {
+		if w.Count+w.Blocked > 0 {
+			rows = append(rows, []string{
+				name, fmt.Sprint(w.Count), milliseconds(w.P50), milliseconds(w.P99), milliseconds(w.Max),
+				fmt.Sprint(w.Blocked), fmt.Sprint(w.Unfinished),
+			})
+		}
+	}
+	add("a relay is on its new group", r.SettleMs.Switching)
+	add("a relay holds the new epoch", r.SettleMs.All)
+	add("a change is saved", r.SaveMs)
+	add("a site may rise", r.PermitMs)
+	add("a transfer may go ahead", r.TransferPermitMs)
+	add("a cut-off relay is on its default", r.FallbackMs)
+	add("a healed relay is current", r.HealMs)
+	return rows
+}
+
+func (r *Report) clearingRows() [][]string {
+	rows := [][]string{{"Mean time in ms", "Faults", "Adaptive", "Fixed", "Oracle", "Gain"}}
+	add := func(name string, s Schemes, scale float64) {
+		if s.Count > 0 {
+			rows = append(rows, []string{
+				name, fmt.Sprint(s.Count), milliseconds(s.System * scale), milliseconds(s.Fixed * scale),
+				milliseconds(s.Oracle * scale), fmt.Sprintf("%.1f%%", 100*s.Gain()),
+			})
+		}
+	}
+	add("to clear, breaker included", r.ClearingS, 1000)
+	add("primary operates", r.OperateMs.Primary, 1)
+	add("  the slowest 5%", r.OperateMs.Slowest5, 1)
+	add("  at a feeder's head", r.OperateMs.FeederHead, 1)
+	add("backup would operate", r.OperateMs.Backup, 1)
+	return rows
+}
+
+func (r *Report) factRows() [][]string {
+	var rows [][]string
+	add := func(name, format string, values ...any) { rows = append(rows, []string{name, fmt.Sprintf(format, values...)}) }
+	if f := r.Faults; f.Count > 0 {
+		add("Faults", "%d, of which %d in mid-switch, %d exposed and %d not picked up", f.Count, f.DuringSwitch, f.Exposure, f.Unseen)
+		if len(f.Tightest) > 0 {
+			m := f.Tightest[0]
+			add("Least margin", "at %.3f s in %s, %s", m.AtS, m.Zone, m)
+		}
+		if f.MidFaultMinMarginS != nil {
+			add("Changing currents", "backups had at least %.3f s left when their primaries tripped", *f.MidFaultMinMarginS)
+		}
+	}
+	if s := r.SettleMs; s.WorstZone != "" {
+		add("Slowest feeder", "%s, p99 of %s ms", s.WorstZone, milliseconds(s.WorstZoneP99))
+	}
+	g, a, c := r.GroupChanges, r.Activity, r.Cost
+	add("Right group", "%.2f%% of the time; needlessly on the default %.2f%%", 100*r.RightGroupShare, 100*r.FallbackShare)
+	add("Group changes", "%d (oracle %d), %d of them fallbacks; busiest relay %d", g.System, g.Oracle, g.Fallbacks, g.BusiestRelay)
+	add("Energy held back", "%.4f%%", 100*r.CurtailedShare)
+	add("Activity", "%d changes, %d transfers, %d epochs, %d elections, %d injected failures", a.Changes, a.Transfers, a.Epochs, a.Elections, a.Failures)
+	if c.MessagesPerS > 0 {
+		add("Traffic", "%.0f messages a second; %.1f MB a day for each relay", c.MessagesPerS, c.BytesPerRelayPerDay/1e6)
+	}
+	if c.PSSMiB > 0 {
+		add("Cost", "%d processes on %d machines; %.2f cores, %.0f MiB", c.Processes, c.Machines, c.CPUCores, c.PSSMiB)
+	}
+	if r.ClockErrorMs > 0 {
+		add("Clock error", "at most %.2f ms between machines", r.ClockErrorMs)
+	}
+	return rows
+}
