@@ -51,7 +51,9 @@ type witness struct {
 	trippedAt       time.Duration
 }
 
-func (f *fault) String() string { return fmt.Sprintf("%s fault on %s (%.3g ohm)", f.Type, f.Line, f.Ohm) }
+func (f *fault) String() string {
+	return fmt.Sprintf("%s fault on %s (%.3g ohm)", f.Type, f.Line, f.Ohm)
+}
 
 func currentsOf(seen history.Seen) protection.Currents {
 	return protection.Currents{Phase: seen.PhaseA, Ground: seen.GroundA, ReversePhase: seen.ReversePhaseA, ReverseGround: seen.ReverseGroundA}

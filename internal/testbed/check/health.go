@@ -76,7 +76,9 @@ func healthy(n history.Network) bool {
 }
 
 // workable reports whether a network is one on which zones must converge.
-func workable(n history.Network) bool { return n.Delay+n.Jitter <= 500*time.Millisecond && n.Loss <= 0.05 }
+func workable(n history.Network) bool {
+	return n.Delay+n.Jitter <= 500*time.Millisecond && n.Loss <= 0.05
+}
 
 // blackout reports whether the network loses everything.
 func (p *part) blackout() bool {

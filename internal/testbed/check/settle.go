@@ -92,7 +92,9 @@ func (r *relay) progress() {
 }
 
 // hindered reports whether the relay has been away or picked up since a moment.
-func (r *relay) hindered(since time.Duration) bool { return r.away.since(since) || r.picked.since(since) }
+func (r *relay) hindered(since time.Duration) bool {
+	return r.away.since(since) || r.picked.since(since)
+}
 
 // anyAhead reports whether a test holds for the relay, or for any that would have to move
 // before it: its backups on the way up, and its primaries on the way down.

@@ -137,7 +137,9 @@ func (r *Report) clearingRows() [][]string {
 
 func (r *Report) factRows() [][]string {
 	var rows [][]string
-	add := func(name, format string, values ...any) { rows = append(rows, []string{name, fmt.Sprintf(format, values...)}) }
+	add := func(name, format string, values ...any) {
+		rows = append(rows, []string{name, fmt.Sprintf(format, values...)})
+	}
 	if f := r.Faults; f.Count > 0 {
 		add("Faults", "%d, of which %d in mid-switch, %d exposed and %d not picked up", f.Count, f.DuringSwitch, f.Exposure, f.Unseen)
 		if len(f.Tightest) > 0 {

@@ -8,9 +8,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
-// hysteresis is the room that a site needs below a band's top before it drops into it.
-const hysteresis = 30
-
 // Band is the level that a site needs for a status, given the one that it needed before.
 func Band(site *plan.Site, before plan.Level, status plan.Status) plan.Level {
 	if !status.Connected {
@@ -24,7 +21,7 @@ func Band(site *plan.Site, before plan.Level, status plan.Status) plan.Level {
 		}
 		return plan.Level(level)
 	}
-	return min(fits(hysteresis), max(fits(0), before))
+	return min(fits(plan.Hysteresis), max(fits(0), before))
 }
 
 // Envelope is a cap for each of a zone's sites, with the bounds on currents that follow.
