@@ -109,7 +109,7 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 
 // watchRelays starts each round of renewals, and decides which relays the next epoch pins.
 func (l *leader) watchRelays(now node.Time) {
-	if l.reached(now, l.sweepAt) {
+	if now >= l.sweepAt {
 		l.sweep(now)
 	}
 	for r := range l.relays {
@@ -123,6 +123,10 @@ func (l *leader) watchRelays(now node.Time) {
 			relay.lostAt = [2]node.Time{relay.lostAt[1], now}
 		}
 		relay.lost = lost
+		if relay.answered && !lost && relay.report.Group == plan.Inactive {
+			// It protects nothing until its primaries' leases have moved past its own deadline.
+			l.sweepAt = min(l.sweepAt, l.swept+2*l.link.Patience(relay.id))
+		}
 		switch {
 		case lost || relay.slow || now < relay.restUntil || l.cfg.Control == node.AlwaysDefault ||
 			l.held(wire.WholeZone, 0) || l.held(wire.OneRelay, r):
@@ -134,6 +138,7 @@ func (l *leader) watchRelays(now node.Time) {
 			relay.floor = 0
 		}
 	}
+	l.reached(now, l.sweepAt)
 }
 
 // sweep makes every renewal due, and sets the period from the tightest lease. A relay whose
@@ -157,5 +162,4 @@ func (l *leader) sweep(now node.Time) {
 		}
 	}
 	l.swept, l.sweepAt = now, now+l.period
-	l.reached(now, l.sweepAt)
 }

@@ -33,6 +33,7 @@ type siteState struct {
 	promised node.Time
 
 	replyDue bool
+	renewed  stamp
 	renewAt  node.Time
 	flood    pace
 }
@@ -168,12 +169,7 @@ func (l *leader) permit(now node.Time) {
 func (l *leader) answerSites(now node.Time) {
 	for i := range l.sites {
 		s := &l.sites[i]
-		renew := s.usable.set && l.reached(now, s.renewAt)
-		// A stamp from before a silence renews nothing; the answer brings a fresh one.
-		stale := s.usable.sentAfter < now-3*promisePeriod
-		if renew && stale && s.oldest.set {
-			renew = false
-		}
+		renew := s.usable.set && s.usable != s.renewed && l.reached(now, s.renewAt)
 		ask := renew || l.overdue(now, &s.contact)
 		if !ask && !s.replyDue {
 			continue
@@ -190,7 +186,8 @@ func (l *leader) answerSites(now node.Time) {
 		l.link.Send(now, s.id, grant)
 		s.replyDue = false
 		if renew {
-			s.renewAt = now + promisePeriod
+			// A stamp from before a silence renews little, so the next one is used at once.
+			s.renewed, s.renewAt = s.usable, min(now, s.usable.sentAfter+2*promisePeriod)+promisePeriod
 			l.reached(now, s.renewAt)
 		}
 		if ask {

@@ -41,7 +41,7 @@ func (d *durable) Fields(c *codec.Codec) {
 	codec.Whole(c, &d.vote)
 	codec.Whole(c, &d.index)
 	codec.Whole(c, &d.logTerm)
-	c.Require(version == durableVersion && d.index > 0)
+	c.Require(version == durableVersion && d.index > 0 && d.index < 1<<62)
 	d.state.Fields(c)
 	codec.List(c, &d.entries, func(c *codec.Codec, e *storedEntry) {
 		codec.Whole(c, &e.term)

@@ -1,0 +1,54 @@
+package wire_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+func samples() []codec.Value {
+	c := &node.Certificate{
+		Epoch: 7, Term: 2, Leader: 1, Entry: node.Digest{9}, Groups: []plan.Group{1, 6},
+		Signatures: []node.Endorsement{{Agent: 1, Signature: node.Signature{3}}},
+	}
+	charging := plan.Status{Connected: true, Output: -400}
+	return []codec.Value{
+		&wire.Grant{Term: 2, Number: 3, Group: 4, Stamp: 5, Hold: 6, Certificate: c},
+		&wire.Notice{Certificate: *c},
+		&wire.RelayReport{Term: 1, Answered: 2, Epoch: 3, Group: 4, Since: 5, Remaining: 6, Busy: true, Unsure: true},
+		&wire.SiteGrant{Term: 1, Saved: 2, Epoch: 3, WishNumber: 4, Permit: 5, Renew: true, Stamp: 6},
+		&wire.SiteReport{Term: 1, Seq: 2, Saved: 3, Status: charging, WishNumber: 4, Wish: 5, Cap: 6, Remaining: 7},
+		&wire.Raft{Term: 1, Message: []byte{2}, Signature: &node.Signature{3}},
+		&wire.Recover{},
+		&wire.Recovery{Leads: true, State: []byte{1}},
+		&wire.Ask{Place: []wire.Hold{{Subject: wire.OneRelay, Index: 3}}},
+		&wire.View{Term: 1, Certificate: c, Relays: []wire.RelayView{{Group: 2}}, Sites: []wire.SiteView{{Saved: node.Change{Status: charging}}}},
+	}
+}
+
+func TestMessagesReadBackAndTheirPrefixesDoNot(t *testing.T) {
+	for _, m := range samples() {
+		encoded := codec.Append(nil, m)
+		require.Equal(t, m, wire.Decode(encoded))
+		require.Nil(t, wire.Decode(append(encoded, 0)))
+		for n := range encoded {
+			require.Nil(t, wire.Decode(encoded[:n]), "%T cut at %d", m, n)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range samples() {
+		f.Add(codec.Append(nil, m))
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if m := wire.Decode(body); m != nil {
+			require.Equal(t, m, wire.Decode(codec.Append(nil, m)))
+		}
+	})
+}
