@@ -1,0 +1,168 @@
+package host
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// batchesPerStep bounds what a node takes in before it is stepped, so that a flood can starve
+// neither its timers nor the loop's other nodes.
+const batchesPerStep = 16
+
+// Node is a machine's place on a loop: its socket, its timer and its clock. Now and Post may be
+// called from any goroutine.
+type Node struct {
+	loop    *Loop
+	socket  Socket
+	peers   map[node.ID]Address
+	faults  Faults
+	timer   *Timer
+	machine node.Machine
+	// held keeps the work that arrives while the node is not running.
+	held            []func(node.Time)
+	running, closed bool
+}
+
+// Faults is how the test bed comes between a node and the world. A deployed node has none.
+type Faults interface {
+	// Local gives the node's time at a time of the machine's clock, and Host is its inverse.
+	Local(host time.Duration) node.Time
+	Host(local node.Time) time.Duration
+	// Sending says whether a datagram leaves.
+	Sending(to node.ID) bool
+	// Receiving says whether a datagram arrives now. It may keep a copy to Deliver later.
+	Receiving(datagram []byte) bool
+}
+
+// Listen opens a node's socket. faults may be nil.
+func (l *Loop) Listen(address netip.AddrPort, peers map[node.ID]netip.AddrPort, faults Faults) (*Node, error) {
+	n := &Node{loop: l, peers: make(map[node.ID]Address, len(peers)), faults: faults}
+	n.timer = l.NewTimer(n.step)
+	own, err := NewAddress(address, address)
+	if err != nil {
+		return nil, err
+	}
+	for id, peer := range peers {
+		if n.peers[id], err = NewAddress(peer, address); err != nil {
+			return nil, fmt.Errorf("peer %s: %w", id, err)
+		}
+	}
+	if n.socket, err = Bind(own); err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", address, err)
+	}
+	return n, nil
+}
+
+// Start runs a machine on the node.
+func (n *Node) Start(machine node.Machine) error {
+	n.machine = machine
+	return n.Resume()
+}
+
+// Now reads the node's clock.
+func (n *Node) Now() node.Time {
+	if n.faults != nil {
+		return n.faults.Local(Now())
+	}
+	return Now()
+}
+
+// Send is the sending half of node.Outside. A datagram that cannot leave is lost like any other.
+func (n *Node) Send(to node.ID, datagram []byte) {
+	if address, ok := n.peers[to]; ok && !n.closed && (n.faults == nil || n.faults.Sending(to)) {
+		_ = n.socket.Send(address, datagram)
+	}
+}
+
+// Do gives the machine an input from the loop's goroutine, but not from within the machine, and
+// then steps it. input may be nil, for a step alone.
+func (n *Node) Do(input func(now node.Time)) {
+	switch {
+	case n.running:
+		if input != nil {
+			input(n.Now())
+		}
+		n.step()
+	case input != nil && !n.closed:
+		n.held = append(n.held, input)
+	}
+}
+
+// Post is Do for any goroutine.
+func (n *Node) Post(input func(now node.Time)) { n.loop.Post(func() { n.Do(input) }) }
+
+// Deliver hands over a datagram that Faults held back. Those of one instant share a step.
+func (n *Node) Deliver(datagram []byte) {
+	if !n.running {
+		n.Do(func(now node.Time) { n.machine.Receive(now, datagram) })
+		return
+	}
+	n.machine.Receive(n.Now(), datagram)
+	n.timer.Set(Now())
+}
+
+func (n *Node) receive() {
+	inbox, received := n.loop.inbox, false
+	for range batchesPerStep {
+		count := inbox.Fill(n.socket)
+		now := n.Now()
+		for i := range count {
+			if datagram := inbox.Datagram(i); len(datagram) > 0 && (n.faults == nil || n.faults.Receiving(datagram)) {
+				n.machine.Receive(now, datagram)
+				received = true
+			}
+		}
+		if count < batch {
+			break
+		}
+	}
+	if received {
+		n.step()
+	}
+}
+
+func (n *Node) step() {
+	next := n.machine.Step(n.Now())
+	if n.faults != nil && next != node.Never {
+		next = n.faults.Host(next)
+	}
+	if n.running {
+		n.timer.Set(next)
+	}
+}
+
+// Suspend freezes the node as SIGSTOP does a process: its inputs queue, and its clock runs on.
+func (n *Node) Suspend() {
+	if n.running {
+		n.running = false
+		n.loop.Unwatch(int(n.socket))
+		n.timer.Set(node.Never)
+	}
+}
+
+// Resume undoes Suspend.
+func (n *Node) Resume() error {
+	if n.running || n.closed {
+		return nil
+	}
+	n.running = true
+	held := n.held
+	n.held = nil
+	for _, input := range held {
+		input(n.Now())
+	}
+	n.step()
+	return n.loop.Watch(int(n.socket), n.receive)
+}
+
+// Close ends the node at once, with no word to its peers.
+func (n *Node) Close() {
+	if !n.closed {
+		n.Suspend()
+		n.closed, n.held = true, nil
+		n.socket.Close()
+	}
+}

@@ -1,0 +1,118 @@
+package host
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// datagramRoom is the most that a node takes in; longer datagrams are dropped.
+	datagramRoom = node.MaxDatagram
+	// batch is how many datagrams one system call takes in.
+	batch = 16
+	// socketBuffer lets a burst wait while the node is busy. The kernel caps it, and charges only
+	// for what is queued.
+	socketBuffer = 2 << 20
+)
+
+// Socket is a datagram socket that never blocks.
+type Socket int
+
+// Address is a socket's address in the kernel's form, so that sending allocates nothing.
+type Address []byte
+
+// NewAddress returns where to send from a socket that is bound to local.
+func NewAddress(to, local netip.AddrPort) (Address, error) {
+	family, ip := uint16(unix.AF_INET), to.Addr().Unmap()
+	if !local.Addr().Is4() {
+		family = unix.AF_INET6
+	} else if !ip.Is4() {
+		return nil, fmt.Errorf("%s cannot be reached from the IPv4 address %s", to, local)
+	}
+	head := binary.BigEndian.AppendUint16(binary.NativeEndian.AppendUint16(nil, family), to.Port())
+	if family == unix.AF_INET {
+		raw := ip.As4()
+		return append(append(head, raw[:]...), 0, 0, 0, 0, 0, 0, 0, 0), nil
+	}
+	raw := ip.As16()
+	return append(append(append(head, 0, 0, 0, 0), raw[:]...), 0, 0, 0, 0), nil
+}
+
+// LocalAddress returns the address of a Unix socket.
+func LocalAddress(path string) Address {
+	return append(append(binary.NativeEndian.AppendUint16(nil, unix.AF_UNIX), path...), 0)
+}
+
+// Bind opens a UDP or Unix datagram socket.
+func Bind(address Address) (Socket, error) {
+	fd, err := unix.Socket(int(binary.NativeEndian.Uint16(address)), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return -1, err
+	}
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer)
+	if _, _, errno := unix.RawSyscall(unix.SYS_BIND, uintptr(fd), uintptr(unsafe.Pointer(&address[0])), uintptr(len(address))); errno != 0 {
+		_ = unix.Close(fd)
+		return -1, errno
+	}
+	return Socket(fd), nil
+}
+
+// Send hands one datagram to the kernel.
+func (s Socket) Send(to Address, datagram []byte) error {
+	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s), uintptr(unsafe.Pointer(unsafe.SliceData(datagram))), uintptr(len(datagram)),
+		0, uintptr(unsafe.Pointer(&to[0])), uintptr(len(to)))
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+// Close closes the socket.
+func (s Socket) Close() { _ = unix.Close(int(s)) }
+
+// Inbox is room for a batch of datagrams, which the sockets of one loop share.
+type Inbox struct {
+	room    int
+	bytes   []byte
+	vectors [batch]unix.Iovec
+	headers [batch]struct {
+		unix.Msghdr
+		length uint32
+	}
+}
+
+// NewInbox returns an inbox for datagrams of up to room bytes.
+func NewInbox(room int) *Inbox {
+	in := &Inbox{room: room, bytes: make([]byte, batch*room)}
+	for i := range batch {
+		in.vectors[i].Base = &in.bytes[i*room]
+		in.vectors[i].SetLen(room)
+		in.headers[i].Iov = &in.vectors[i]
+		in.headers[i].SetIovlen(1)
+	}
+	return in
+}
+
+// Fill takes in a batch from a socket and returns its size.
+func (in *Inbox) Fill(s Socket) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s), uintptr(unsafe.Pointer(&in.headers)), batch, 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+// Datagram returns one of the last batch, or nothing if it was too long.
+func (in *Inbox) Datagram(i int) []byte {
+	if in.headers[i].Flags&unix.MSG_TRUNC != 0 {
+		return nil
+	}
+	return in.bytes[i*in.room:][:in.headers[i].length]
+}
