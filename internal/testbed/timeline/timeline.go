@@ -14,6 +14,7 @@ import (
 // Timeline is a scenario played on one grid. It is safe for concurrent use.
 type Timeline struct {
 	Scenario *scenario.Scenario
+	Plan     *plan.Plan
 	// Stations are in the order of the history's parts.
 	Stations []*Station
 
@@ -85,7 +86,7 @@ func (s *Station) agents(zone int) []node.ID {
 // New prepares a scenario, under its Seed, for a grid and its plan.
 func New(s *scenario.Scenario, g *grid.Grid, p *plan.Plan) *Timeline {
 	t := &Timeline{
-		Scenario: s, Stations: Stations(g, p), grid: g, dice: Dice(s.Seed), zipfSum: map[int]float64{},
+		Scenario: s, Plan: p, Stations: Stations(g, p), grid: g, dice: Dice(s.Seed), zipfSum: map[int]float64{},
 		firstRelay: make([]int, len(g.Feeders)+1), firstAgent: make([]int, len(g.Feeders)+1),
 	}
 	for i := range g.Relays {

@@ -1,0 +1,34 @@
+package timeline
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// Header returns what the scenario, the grid and the plan say of a run. The driver adds
+// its keys, its clocks and the breaker time.
+func (t *Timeline) Header(control node.Control) *history.Header {
+	s := t.Scenario
+	h := &history.Header{
+		Version: history.Version, Scenario: s.Name, Seed: int64(s.Seed), Control: control, Plan: t.Plan.Digest,
+		Network: history.Network(s.Network), Parts: t.Parts(), Keys: map[node.ID]history.Hash{},
+	}
+	for i := range t.grid.Sites {
+		h.SiteKW = append(h.SiteKW, t.grid.Sites[i].KVA)
+	}
+	return h
+}
+
+// Save writes the grid and the plan into a run's directory.
+func (t *Timeline) Save(dir string) error {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return err
+	}
+	if err := t.grid.WriteFile(filepath.Join(dir, history.GridFile)); err != nil {
+		return err
+	}
+	return t.Plan.Save(filepath.Join(dir, history.PlanFile))
+}
