@@ -93,3 +93,18 @@ func (r Row) Choice(column string, choices ...string) string {
 func (r Row) Bool(column string) bool {
 	return slices.Contains([]string{"yes", "true", "1"}, r.Choice(column, "no", "yes", "false", "true", "0", "1"))
 }
+
+// Ratio returns a positive ratio, written as 120, 600/5 or 600:5.
+func (r Row) Ratio(column string) float64 {
+	above, below, split := strings.Cut(strings.Replace(r.Text(column), ":", "/", 1), "/")
+	if !split {
+		return r.Positive(column)
+	}
+	primary, _ := r.table.number(strings.TrimSpace(above))
+	secondary, _ := r.table.number(strings.TrimSpace(below))
+	if primary <= 0 || secondary <= 0 {
+		r.Failf(column, "%q is not a ratio such as 600/5", r.Text(column))
+		return 0
+	}
+	return primary / secondary
+}

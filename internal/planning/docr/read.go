@@ -1,0 +1,43 @@
+package docr
+
+import "github.com/epochrelay/epochrelay/internal/physics/sheet"
+
+// ReadTables fills the problem's relays and pairs from two CSV files.
+func (p *Problem) ReadTables(relaysPath, pairsPath string) error {
+	relays, err := sheet.Read(relaysPath, "relay", "ct_ratio", "own_fault_a")
+	if err != nil {
+		return err
+	}
+	index := map[string]int{}
+	for i, row := range relays.Rows {
+		name := row.Name("relay")
+		if first, twice := index[name]; twice {
+			row.Failf("relay", "%q is already on line %d", name, relays.Rows[first].Line)
+		}
+		index[name] = i
+		p.Relays = append(p.Relays, Relay{name, row.Ratio("ct_ratio"), row.Positive("own_fault_a")})
+	}
+	if err := relays.Err(); err != nil {
+		return err
+	}
+
+	pairs, err := sheet.Read(pairsPath, "primary", "backup", "primary_fault_a", "backup_fault_a")
+	if err != nil {
+		return err
+	}
+	for _, row := range pairs.Rows {
+		find := func(column string) int {
+			relay, ok := index[row.Name(column)]
+			if !ok {
+				row.Failf(column, "%s has no relay named %q", relaysPath, row.Text(column))
+			}
+			return relay
+		}
+		pair := Pair{find("primary"), find("backup"), row.Positive("primary_fault_a"), row.Positive("backup_fault_a")}
+		if pair.Primary == pair.Backup {
+			row.Failf("backup", "a relay cannot back itself up")
+		}
+		p.Pairs = append(p.Pairs, pair)
+	}
+	return pairs.Err()
+}
