@@ -27,7 +27,7 @@ func TestStories(t *testing.T) {
 					w.do(t, words[0], words[1:])
 				}
 			}
-			story := strings.Join(w.events, "") + fmt.Sprintln("groups", w.groups())
+			story := strings.Join(w.events, "") + fmt.Sprintf("groups %d\n", w.groups())
 			w.events = nil
 			return story
 		})

@@ -61,9 +61,9 @@ func (l *leader) confirm(c *contact) {
 	confirmed := l.replica.Confirmed()
 	switch {
 	case !c.oldest.set:
-	case c.newest.arrived < confirmed:
+	case c.newest.arrived <= confirmed:
 		c.usable, c.oldest = c.newest, stamp{}
-	case c.oldest.arrived < confirmed:
+	case c.oldest.arrived <= confirmed:
 		c.usable, c.oldest = c.oldest, c.newest
 	case !c.usable.set:
 		l.replica.Reconfirm(c.oldest.arrived)

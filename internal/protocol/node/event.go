@@ -87,11 +87,11 @@ type Confirmed struct {
 	Ago Time
 }
 
-// Elected says that an agent leads, and Deposed that it no longer does.
-type (
-	Elected struct{ Term uint64 }
-	Deposed struct{ Term uint64 }
-)
+// Elected says that an agent leads.
+type Elected struct{ Term uint64 }
+
+// Deposed says that it no longer does.
+type Deposed struct{ Term uint64 }
 
 // Recovered says that an agent has caught up after a start, and takes part again.
 type Recovered struct{ Term, LastIndex uint64 }
