@@ -62,7 +62,7 @@ func (k *keeper) instruct(order plan.Group, deadline node.Time) {
 	k.box.Lock()
 	defer k.box.Unlock()
 	if order != plan.Inactive {
-		k.box.order = order
+		k.box.order, k.box.wanted = order, order
 	}
 	if order != plan.Inactive || deadline != k.box.deadline {
 		k.box.deadline = deadline
@@ -83,14 +83,18 @@ func (k *keeper) run(ctx context.Context) {
 	})
 }
 
-// exchange arms the watchdog, reads the relay and carries out an order, in that order: a
-// group is never selected ahead of the lease that covers it.
+// exchange arms the watchdog, reads the relay and carries out an order, in that order: no
+// group but the default is selected unless the watchdog is running.
 func (k *keeper) exchange() error {
 	k.box.Lock()
-	order, deadline := k.box.order, k.box.deadline
+	order, wanted, deadline, before := k.box.order, k.box.wanted, k.box.deadline, k.box.seen.Group
 	k.box.Unlock()
-	if err := k.arm(deadline); err != nil {
-		return fmt.Errorf("setting the watchdog: %w", err)
+	// A lease is only as long as its own group can be kept. A relay that is still on a faster
+	// one, because it is slow or has refused, must keep to the old deadline.
+	if before >= wanted {
+		if err := k.arm(deadline); err != nil {
+			return fmt.Errorf("setting the watchdog: %w", err)
+		}
 	}
 	asked := k.host.Now()
 	value, pickup, err := k.port.read()
@@ -103,6 +107,9 @@ func (k *keeper) exchange() error {
 	}
 	if k.inheriting(asked, state.Group) {
 		return nil
+	}
+	if state.Group != before {
+		k.poke() // the watchdog may have been waiting for this
 	}
 	if state.Group == k.awaited || asked >= k.giveUp {
 		k.awaited, k.giveUp = plan.Inactive, 0

@@ -28,9 +28,10 @@ type Relay struct {
 // mailbox passes orders to the keeper's goroutine, and what it saw back.
 type mailbox struct {
 	sync.Mutex
-	order    plan.Group
-	deadline node.Time
-	seen     sighting
+	// order is a selection not yet dealt with, and wanted the last one.
+	order, wanted plan.Group
+	deadline      node.Time
+	seen          sighting
 }
 
 // sighting is what the keeper knows of the device. Group is Inactive if it knows nothing.
