@@ -13,7 +13,7 @@ mechanism.
 |---|---|---|---|
 | Ed25519 on each datagram | At once | 20 µs to sign, 43 µs to verify | Authentication only |
 | Noise KK sessions | After a handshake with four X25519 operations | About 1 µs | Authentication, secrecy, replay. A replayed first handshake message still needs a rule, and time needs another layer |
-| **Static pairwise secret, HMAC-SHA256, boot ids and an echo in the header** | After one challenge | 0.2 µs to reject a forgery (`BenchmarkForgedDatagram`) | All five |
+| **Static pairwise secret, HMAC-SHA256, boot ids and an echo in the header** | After one challenge | 0.34 µs to reject a forgery (`BenchmarkForgedDatagram`) | All five |
 
 The first two rows were costed from published figures and not built.
 

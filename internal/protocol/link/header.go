@@ -46,3 +46,10 @@ func (h *header) Fields(c *codec.Codec) {
 	codec.Whole(c, &h.lastPart)
 	c.Require(h.boot != 0 && h.part <= h.lastPart && h.lastPart < maxParts)
 }
+
+// Sender returns who a datagram claims to be from, without authenticating it.
+func Sender(datagram []byte) (node.ID, bool) {
+	var h header
+	_, err := codec.DecodePrefix(datagram, &h)
+	return h.from, err == nil
+}

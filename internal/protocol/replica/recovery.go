@@ -18,13 +18,16 @@ import (
 // A majority that is itself recovered, with the leader of their highest term: that leader has
 // every entry that was acknowledged, and every won election shows in their terms. They must
 // answer after any campaign that the previous life voted in has been won or has run out.
+//
+// Either way, every answer must be later than the last new boot met. Otherwise an entry could
+// pass from an agent that then loses its disk to one that has already answered.
 
 const longestRecoveryRetry = 250 * time.Millisecond
 
 type recovery struct {
-	started, askAt node.Time
-	asked          int
-	answers        []*answer
+	started, met, askAt node.Time
+	asked               int
+	answers             []*answer
 	// adopted is set once the answers sufficed; the result must then reach the disk.
 	adopted bool
 }
@@ -51,6 +54,12 @@ func (r *Replica) recover(now node.Time) node.Time {
 	return rec.askAt
 }
 
+// startOver forgets the answers so far, on meeting a new boot.
+func (rec *recovery) startOver(now node.Time) {
+	clear(rec.answers)
+	rec.met, rec.askAt = now, now
+}
+
 func (r *Replica) answerRecovery(now node.Time, to node.ID) {
 	r.link.Send(now, to, &wire.Recovery{
 		Recovered: r.Recovered(), Leads: r.leads, State: codec.Append(nil, r.log.durable()),
@@ -60,7 +69,7 @@ func (r *Replica) answerRecovery(now node.Time, to node.ID) {
 func (r *Replica) takeRecovery(m *link.Message, body *wire.Recovery) {
 	rec := &r.recovery
 	state, ok := decodeDurable(body.State)
-	if rec.adopted || !ok {
+	if rec.adopted || !ok || m.SentAfter < rec.met {
 		return
 	}
 	rec.answers[m.From.Index()] = &answer{
@@ -69,7 +78,8 @@ func (r *Replica) takeRecovery(m *link.Message, body *wire.Recovery) {
 	}
 
 	best := r.log.durable()
-	term, leaderTerm, answered, counted := best.term, uint64(0), 0, 0
+	term, answered, counted := best.term, 0, 0
+	var countedTerm, leaderTerm uint64
 	for _, a := range rec.answers {
 		if a == nil {
 			continue
@@ -81,12 +91,13 @@ func (r *Replica) takeRecovery(m *link.Message, body *wire.Recovery) {
 		}
 		if a.counts {
 			counted++
+			countedTerm = max(countedTerm, a.state.term)
 			if a.leads {
 				leaderTerm = max(leaderTerm, a.state.term)
 			}
 		}
 	}
-	if answered == len(r.others) || counted >= node.Majority(r.agents) && leaderTerm == term {
+	if answered == len(r.others) || counted >= node.Majority(r.agents) && leaderTerm == countedTerm {
 		// A vote for itself stands for whichever it may have cast in that term.
 		best.term, best.vote = term, r.id
 		r.log = newLog(best, r.agents)

@@ -97,8 +97,8 @@ func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
 	if !slices.Contains(r.others, m.From) {
 		return
 	}
-	if m.NewBoot && !r.recovery.adopted {
-		r.link.Send(now, m.From, &wire.Recover{})
+	if m.NewBoot {
+		r.recovery.startOver(now)
 	}
 	switch body := body.(type) {
 	case *wire.Recover:

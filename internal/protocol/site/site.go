@@ -79,6 +79,16 @@ func New(now node.Time, cfg node.Config, spec Spec) *Site {
 	return s
 }
 
+// Inherit keeps a level that the previous life left in force, such as a tie that is still
+// closed. That life held it, so it needs no permit. Call it first, before any Set or Step.
+func (s *Site) Inherit(now node.Time, level plan.Level) {
+	s.wish = level
+	for i := range s.zones {
+		s.zones[i].cap = level
+	}
+	s.settle(now)
+}
+
 // Limit is the highest level that the site may give now.
 func (s *Site) Limit() plan.Level { return s.limit }
 

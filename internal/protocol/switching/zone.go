@@ -114,14 +114,14 @@ func (z *Zone) Answered(r int, report *wire.RelayReport, m *link.Message) {
 	if remaining > 0 {
 		relay.earliest = max(relay.earliest, m.SentAfter+node.AtLeast(remaining))
 	}
+	latest := m.Arrived + node.AtMost(remaining)
 	if report.Unsure {
 		if relay.on = plan.Inactive; report.Group != plan.Inactive {
 			relay.may = relay.may.with(span{report.Group, report.Group})
 		}
-		relay.latest = max(relay.latest, m.Arrived)
+		relay.latest = max(relay.latest, latest)
 		return
 	}
-	latest := m.Arrived + node.AtMost(remaining)
 	if relay.on != plan.Inactive {
 		latest = min(latest, relay.latest) // a late report must not loosen what is known
 	}
