@@ -1,0 +1,120 @@
+package fault_test
+
+import (
+	"fmt"
+	"math/cmplx"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+// simulate returns every node's voltage and every ammeter's current, by name.
+func (n *netlist) simulate(t *testing.T) map[string]complex128 {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "grid.cir")
+	const control = ".options noopac\n.control\nset numdgt=12\nac lin 1 0.15915494309189535 0.15915494309189535\nprint all\nquit\n.endc\n.end\n"
+	require.NoError(t, os.WriteFile(path, []byte("grid\n"+n.String()+control), 0o600))
+	output, err := exec.CommandContext(t.Context(), "ngspice", "-n", "-b", path).CombinedOutput()
+	require.NoError(t, err, string(output))
+	values := map[string]complex128{}
+	for line := range strings.Lines(string(output)) {
+		var name string
+		var re, im float64
+		if _, err := fmt.Sscanf(line, "%s = %g,%g", &name, &re, &im); err == nil {
+			values[strings.TrimSuffix(name, "#branch")] = complex(re, im)
+		}
+	}
+	require.NotEmpty(t, values, string(output))
+	return values
+}
+
+// agreement keeps the worst difference between two solvers, as a share of the larger of the
+// reference and a floor.
+type agreement struct {
+	worst float64
+	count int
+}
+
+func (a *agreement) compare(t *testing.T, reference, ours complex128, floor float64, what any) {
+	t.Helper()
+	difference := cmplx.Abs(reference-ours) / max(cmplx.Abs(reference), floor)
+	if !(difference < 0.005) {
+		require.Equal(t, reference, ours, "%+v", what)
+	}
+	a.worst, a.count = max(a.worst, difference), a.count+1
+}
+
+// addSites gives the inverters the currents that the solver found, and the machine its own voltage.
+func (n *netlist) addSites(state fault.State, r *fault.Result, idle map[string]complex128) {
+	for i, site := range n.g.Sites {
+		if site.Kind != grid.Machine {
+			for phase, amps := range r.Site(i) {
+				if amps != 0 {
+					n.phasor("i", "0", spiceNode(site.Bus, grid.A+grid.Node(phase)), amps)
+				}
+			}
+			continue
+		}
+		var volts complex128
+		for phase, node := range spiceNodes(site.Bus, grid.ThreePhase()) {
+			volts += idle[node] / phaseShift(phase) / 3
+		}
+		base := complex(1000*site.KV*site.KV/site.KVA, 0)
+		z1, amps := base*complex(site.RPU, site.XPU), cmplx.Rect(state.Sites[i].Output*site.RatedA(), cmplx.Phase(volts))
+		n.generator(site.Bus, volts+z1*amps, z1, base*complex(site.RPU, site.X0PU))
+	}
+}
+
+func TestAgreesWithNgspice(t *testing.T) {
+	if _, err := exec.LookPath("ngspice"); err != nil {
+		t.Skip("ngspice is not installed")
+	}
+	g, err := grid.ReadFile("../grid/testdata/v1.toml")
+	require.NoError(t, err)
+	g.Conductors[1].BMicroSPerKm = nil
+	on := []fault.SiteState{{Connected: true, Output: 0.9}, {Connected: true, Output: -0.5}, {Connected: true, Output: 0.8}}
+
+	var a agreement
+	for _, state := range []fault.State{
+		{Load: 1, SourcePU: 1},
+		{Load: 0.4, SourcePU: 1.05, Sites: on},
+		{Load: 1, SourcePU: 0.95, Sites: on, Transfers: []int{0}},
+	} {
+		s, bare := solverFor(g, state), &netlist{g: g}
+		bare.network(state, nil)
+		idle := bare.simulate(t)
+		for line := range g.Lines {
+			for i, kind := range fault.TypesOn(&g.Lines[line]) {
+				if !g.InService(line, state.Transfers) {
+					continue
+				}
+				f := fault.Fault{Type: kind, Line: line, At: 0.05 + 0.09*float64(i), Ohm: float64((i + line) % 3 * 4)}
+				r, n := s.Solve(f), &netlist{g: g}
+				lines, inFault := n.network(state, &f)
+				if state.Sites != nil {
+					n.addSites(state, r, idle)
+				}
+				values := n.simulate(t)
+				for phase := range 3 {
+					a.compare(t, values[inFault[phase]], r.Fault[phase], 1, f)
+					for bus := range g.Buses {
+						a.compare(t, values[spiceNode(bus, grid.A+grid.Node(phase))], r.Voltage(bus)[phase], 1, f)
+					}
+				}
+				for other, meters := range lines {
+					for wire, node := range g.Lines[other].Nodes {
+						a.compare(t, values[meters[wire]], r.Line(other)[node-grid.A], 1, f)
+					}
+				}
+			}
+		}
+	}
+	t.Logf("%d phasors, worst difference %.2g%%", a.count, 100*a.worst)
+}
