@@ -11,6 +11,7 @@ import (
 type Governor interface {
 	node.Machine
 	Set(now node.Time, status plan.Status)
+	Inherit(now node.Time, inForce plan.Level)
 	Limit() plan.Level
 }
 
@@ -39,6 +40,9 @@ func (p *Plant) Feed(f Feed) { p.ahead = append(p.ahead, f) }
 func (p *Plant) Step(now time.Duration, clock *Clock) time.Duration {
 	for p.ahead.due() <= now {
 		f := p.ahead.take()
+		if p.seq == 0 && f.InForce > 0 {
+			p.governor.Inherit(clock.Read(now), f.InForce)
+		}
 		p.governor.Set(clock.Read(now), f.Status)
 		p.seq = f.Seq
 	}

@@ -20,6 +20,8 @@ type Feed struct {
 	// Status is a site's, and Seq counts its statuses from 1.
 	Status plan.Status `json:"status,omitzero"`
 	Seq    uint64      `json:"seq,omitzero"`
+	// InForce is 1 while a transfer's tie is closed under a permit. A restart does not open it.
+	InForce plan.Level `json:"in_force,omitzero"`
 }
 
 // SignalKind says what a signal means.

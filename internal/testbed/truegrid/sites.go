@@ -22,6 +22,7 @@ type site struct {
 	limit    plan.Level
 	answered uint64
 	giving   plan.Status
+	inForce  plan.Level
 }
 
 func (g *Grid) addSites(station *timeline.Station) error {
@@ -47,7 +48,7 @@ func (g *Grid) change(s *site, status plan.Status, scheduled time.Duration) {
 
 func (g *Grid) tell(s *site) {
 	if s.alive {
-		g.out.Feed(equipment.Feed{Node: node.Site(s.Index), At: g.now, Status: s.status, Seq: s.seq})
+		g.out.Feed(equipment.Feed{Node: node.Site(s.Index), At: g.now, Status: s.status, Seq: s.seq, InForce: s.inForce})
 	}
 }
 

@@ -62,7 +62,10 @@ func (g *Grid) moveTransfers() {
 		if t.wanted == t.moved || t.site.allowed() == 0 && !t.byHand || !g.calm() {
 			continue
 		}
-		t.moved, g.stale = t.wanted, true
+		t.moved, t.site.inForce, g.stale = t.wanted, 0, true
+		if t.moved && !t.byHand {
+			t.site.inForce = 1
+		}
 		g.state.Transfers = slices.DeleteFunc(slices.Clone(g.state.Transfers), func(other int) bool { return other == t.index })
 		if t.moved {
 			g.state.Transfers = append(g.state.Transfers, t.index)

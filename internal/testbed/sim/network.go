@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// hop is what a datagram takes besides the scenario's delay: about that of loopback.
+	hop = 50 * time.Microsecond
+	// socketSize is how many datagrams wait for a paused node. More are lost.
+	socketSize = 256
+)
+
+type packet struct {
+	from  node.ID
+	bytes []byte
+}
+
+// Send puts a datagram on its way.
+func (p *process) Send(to node.ID, datagram []byte) {
+	s := p.station
+	if len(datagram) > node.MaxDatagram {
+		panic(fmt.Sprintf("%s sent a datagram of %d bytes", p.id, len(datagram)))
+	}
+	if s.cost.Messages++; p.device != nil {
+		s.cost.RelayBytes += int64(len(datagram))
+	}
+	receiver := s.processes[to]
+	if receiver == nil {
+		return
+	}
+	delays, copies := p.impairment.Transit(to, s.random)
+	for _, delay := range delays[:copies] {
+		sent := s.newPacket()
+		sent.from, sent.bytes = p.id, append(sent.bytes[:0], datagram...)
+		s.agenda.Add(s.now+hop+delay, task{receiver, sent})
+	}
+}
+
+func (s *station) newPacket() *packet {
+	if len(s.spare) == 0 {
+		return new(packet)
+	}
+	last := s.spare[len(s.spare)-1]
+	s.spare = s.spare[:len(s.spare)-1]
+	return last
+}
+
+func (p *process) arrive(arrived *packet) {
+	s := p.station
+	switch {
+	case p.machine == nil || !p.impairment.Accepts(arrived.from) || len(p.socket) == socketSize:
+		s.spare = append(s.spare, arrived)
+	case p.paused:
+		p.socket = append(p.socket, arrived)
+	case s.run.Sluggishness > 0:
+		p.receive(arrived)
+		p.wakeBy(s.now + s.within(s.run.Sluggishness))
+	default:
+		p.receive(arrived)
+		p.step()
+	}
+}
+
+func (p *process) receive(arrived *packet) {
+	s := p.station
+	if p.device != nil {
+		p.device.Advance(s.now)
+		s.cost.RelayBytes += int64(len(arrived.bytes))
+	}
+	p.machine.Receive(p.clock.Read(s.now), arrived.bytes)
+	s.spare = append(s.spare, arrived)
+}

@@ -1,0 +1,162 @@
+// Package sim runs the agents, relays and sites of a whole utility in virtual time. The
+// same seed gives the same history, byte for byte, on any number of cores.
+package sim
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/truegrid"
+)
+
+const (
+	// longestLaunch is how long relays may take to hold their first epoch.
+	longestLaunch = 3 * time.Minute
+	// The stations meet about meetings times in a run, and at least every longestLeg, to
+	// report progress and look for a cancellation.
+	meetings   = 20
+	longestLeg = time.Minute
+)
+
+// Options are the ways in which a run may differ from its scenario.
+type Options struct {
+	Control node.Control
+	// Dir, if set, gets the grid, the plan, the history and the report.
+	Dir string
+	// Quick replaces Ed25519 by a hash, for searches.
+	Quick bool
+	// Sluggishness is the longest that a node reads datagrams before it acts on them. With
+	// none, it acts on each at once.
+	Sluggishness time.Duration
+	// Progress, if set, is called now and then, while nothing runs.
+	Progress func(Progress)
+}
+
+// Progress is how far a run has come.
+type Progress struct {
+	// Played counts from the scenario's start.
+	Played time.Duration
+	// DiskBytes is the most that any agent has on disk.
+	DiskBytes int
+}
+
+// run is what the stations share. None of it changes while they run.
+type run struct {
+	Options
+	timeline *timeline.Timeline
+	dice     timeline.Dice
+	digest   node.Digest
+	keyrings []*keyring
+	stations []*station
+}
+
+func newRun(t *timeline.Timeline, options Options) (*run, error) {
+	if len(t.Stations) == 0 {
+		return nil, fmt.Errorf("%s: the grid has no feeder", t.Scenario.Path)
+	}
+	r := &run{
+		Options: options, timeline: t, dice: timeline.Dice(t.Scenario.Seed).For(-10),
+		keyrings: make([]*keyring, len(t.Stations)), stations: make([]*station, len(t.Stations)),
+	}
+	if _, err := hex.Decode(r.digest[:], []byte(t.Plan.Digest)); err != nil {
+		return nil, fmt.Errorf("the plan's digest: %w", err)
+	}
+	return r, r.each(func(i int) error {
+		r.keyrings[i] = r.newKeyring(t.Stations[i])
+		return nil
+	})
+}
+
+func (r *run) header() *history.Header {
+	h := r.timeline.Header(r.Control)
+	h.Virtual, h.Breaker = true, truegrid.Breaker
+	for _, keyring := range r.keyrings {
+		for id, key := range keyring.public {
+			h.Keys[id] = history.Hash(key)
+		}
+	}
+	return h
+}
+
+// play writes each station's history to its sink.
+func (r *run) play(ctx context.Context, sinks []history.Sink) error {
+	if err := r.each(func(i int) error { return r.launch(i, sinks[i]) }); err != nil {
+		return err
+	}
+	var begin time.Duration
+	for _, s := range r.stations {
+		begin = max(begin, s.now)
+	}
+	if err := r.advance(begin); err != nil {
+		return err
+	}
+	for _, s := range r.stations {
+		s.open()
+	}
+	length := r.timeline.Scenario.Duration
+	for played := time.Duration(0); played < length; {
+		played = min(length, played+min(length/meetings, longestLeg))
+		if err := r.advance(begin + played); err != nil {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if r.Progress != nil {
+			r.Progress(Progress{Played: played, DiskBytes: r.diskBytes()})
+		}
+	}
+	for _, s := range r.stations {
+		s.close()
+	}
+	return nil
+}
+
+// launch runs a station until each of its relays holds an epoch.
+func (r *run) launch(i int, sink history.Sink) error {
+	s, err := r.newStation(r.timeline.Stations[i], sink)
+	if err != nil {
+		return err
+	}
+	r.stations[i] = s
+	if err = s.advance(longestLaunch, func() bool { return s.waiting == 0 }); err == nil && s.waiting > 0 {
+		return fmt.Errorf("%d relays of substation %d held no epoch %v after launch", s.waiting, i, longestLaunch)
+	}
+	return err
+}
+
+func (r *run) advance(until time.Duration) error {
+	return r.each(func(i int) error { return r.stations[i].advance(until, nil) })
+}
+
+// each does something for every station, on all cores.
+func (r *run) each(do func(station int) error) error {
+	if len(r.stations) == 1 {
+		return do(0)
+	}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range r.stations {
+		workers.Go(func() error { return do(i) })
+	}
+	return workers.Wait()
+}
+
+func (r *run) diskBytes() (most int) {
+	for _, s := range r.stations {
+		for _, p := range s.processes {
+			if p.disk != nil {
+				most = max(most, p.disk.bytes())
+			}
+		}
+	}
+	return most
+}
