@@ -109,7 +109,7 @@ func (z *zone) inMidSwitch() bool {
 
 // exposed reports whether something that asks no permit is outside the zone's envelope.
 func (z *zone) exposed() bool {
-	return z.byHand > 0 || slices.ContainsFunc(z.links, func(l *link) bool { return l.site.exposed.on })
+	return slices.ContainsFunc(z.links, func(l *link) bool { return l.site.exposed.on || l.site.byHand })
 }
 
 func (f *fault) witnessOf(r *relay) *witness {
@@ -158,7 +158,7 @@ func (f *fault) refuseLoops() {
 func (f *fault) newWitness(r *relay, seen history.Seen) *witness {
 	z, p := r.zone, r.zone.part
 	w := &witness{relay: r, fault: f, on: r.group, ideal: r.oracle, operateS: math.Inf(1), lateS: math.Inf(1)}
-	w.working = r.armed() && !r.waking()
+	w.working = r.armed() && !r.waking() && (!r.booting || p.now >= r.blindUntil)
 	w.steady = w.working
 	if !f.changed {
 		w.currents = currentsOf(seen)

@@ -22,6 +22,8 @@ type relay struct {
 
 	group      plan.Group
 	blindUntil time.Duration
+	// booting is set if it was inactive before it last went blind.
+	booting bool
 	// held is the epoch of this boot, and highest that of any.
 	held, highest uint64
 	// unheard is set from a resume until the relay next says anything.
@@ -148,8 +150,8 @@ func (r *relay) switchTo(rec *history.Record) {
 		r.judgeSwitch(rec)
 	}
 	r.group = group
+	r.blindUntil, r.booting = p.now+r.SwitchTime, before == plan.Inactive
 	if before != plan.Inactive && group != plan.Inactive {
-		r.blindUntil = p.now + r.SwitchTime
 		r.countSwitch(rec.Cause)
 	}
 	if r.isolated.on && group == r.top && before != plan.Inactive && z.covers(r.isolated.edge) && r.awoke <= r.isolated.edge {
@@ -165,7 +167,8 @@ func (r *relay) switchTo(rec *history.Record) {
 func (r *relay) judgeSwitch(rec *history.Record) {
 	z, p := r.zone, r.zone.part
 	group, held := rec.Group, r.held
-	if r.picked.on {
+	// A device drops out as it changes group, so only the true current shows that the pickup was over.
+	if w := r.witness; r.picked.on || w != nil && w.steady && r.picked.since(p.now-p.lag) && w.timer.PickedUp() {
 		// A freeze past the deadline ends a pickup.
 		if r.frozenInPickup && group == r.top {
 			r.picked.set(false, p.now)

@@ -186,7 +186,7 @@ func (r *relay) sweep() {
 	r.expire()
 	// Slow links and rationed switches may keep a relay above the oracle's group, never below.
 	excused := r.group > r.oracle && (!healthy(p.header.Network) || r.anyAhead(false, (*relay).rationed))
-	if r.astray.on && !r.stuck && !excused && z.overdue(r.astray.edge) && !z.faulted.since(p.now-aftermath) && z.byHand == 0 {
+	if r.astray.on && !r.stuck && !excused && z.overdue(r.astray.edge) && !z.faulted.since(p.now-aftermath) {
 		r.stuck = true
 		z.violate(convergence, p.now, "%s is on group %d, and has not been on the right one (now %d) since %.3f s",
 			r, r.group, r.oracle, p.seconds(r.astray.edge))

@@ -31,7 +31,7 @@ type site struct {
 	boots map[uint64]serial
 
 	limit plan.Level
-	// position is a transfer's true one, and byHand set if it got there without a permit.
+	// position is a transfer's true one, and byHand set if it got there without a permit and has none yet.
 	position plan.Level
 	byHand   bool
 	// exposed holds while a site that is believed gives more than its zones must yet allow for.
@@ -194,15 +194,7 @@ func (s *site) move(r *history.Record) {
 	if r.Level > s.position && s.chosen && p.covers(p.now) {
 		p.figures.activity.Transfers++
 	}
-	byHand := r.ByHand && r.Level > 0
-	for _, l := range s.links {
-		if byHand && !s.byHand {
-			l.zone.byHand++
-		} else if s.byHand && !byHand {
-			l.zone.byHand--
-		}
-	}
-	s.position, s.byHand = min(r.Level, 1), byHand
+	s.position, s.byHand = min(r.Level, 1), r.ByHand && r.Level > 0
 }
 
 // publish puts what the site may now give into its zones' envelopes.
@@ -212,7 +204,8 @@ func (s *site) publish() {
 	if s.down {
 		level = 0
 	}
-	if !s.byHand {
+	// A permit that comes after the fact ends the exposure.
+	if s.byHand = s.byHand && level == 0; !s.byHand {
 		level = max(level, s.position)
 	}
 	if s.Control == plan.Report && len(s.links) > 0 {

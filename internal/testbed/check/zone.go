@@ -39,8 +39,6 @@ type zone struct {
 	gone, stalled, troubled spell
 	// faulted holds during a short circuit that any of its relays sees.
 	faulted spell
-	// byHand counts the ties that are closed without a permit.
-	byHand int
 
 	switching histogram
 	timeline  *report.Timeline

@@ -1,0 +1,252 @@
+package check_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+const second = time.Second
+
+func believed(p *plan.Plan) {
+	p.Sites[0].Control, p.Zones[0].Sites[0].Control = plan.Report, plan.Report
+}
+
+func tightHead(p *plan.Plan) { p.Zones[0].Relays[0].Ladder[0] = definite(300, 0.39) }
+
+// tie makes the site a transfer whose topology rules out the tail's group 1.
+func tie(p *plan.Plan) {
+	z := p.Zones[0]
+	p.Sites = append(p.Sites, plan.Site{Index: 1, Name: "tie", Transfer: true, Control: plan.Permit, Bands: []uint16{1000}, Zones: []int{0}})
+	z.Sites = append(z.Sites, p.Sites[1])
+	z.Bounds = append(z.Bounds, plan.Bound{Name: "transferred load", Transfer: new(1), Base: 2000})
+	z.Relays[1].Valid[0] = append(z.Relays[1].Valid[0], plan.Condition{Bound: 1, AtMost: 1100})
+}
+
+// neighbour adds a feeder whose only relay is a primary of the head.
+func neighbour(p *plan.Plan) {
+	north := p.Zones[0]
+	p.Zones = append(p.Zones, &plan.Zone{Index: 1, Name: "south", Agents: 3, Relays: []plan.Relay{
+		{Name: "far", Ladder: north.Relays[1].Ladder[:1], Valid: []plan.Conditions{nil}},
+	}})
+	north.Pairs = append(north.Pairs, plan.Pair{PrimaryZone: 1, Compatible: [][]plan.Conditions{{{{Bound: plan.Never}}, nil}}})
+}
+
+func (s *story) twoMachines(bound time.Duration) *story {
+	s.header.Machines = []history.Machine{{Error: bound}, {Error: bound}}
+	return s
+}
+
+type tale struct {
+	name string
+	edit func(*plan.Plan)
+	play func(*story)
+	// breaks names the one promise that must be found broken, and says how.
+	breaks, says string
+}
+
+func tell(t *testing.T, tales []tale) {
+	t.Helper()
+	for _, c := range tales {
+		t.Run(c.name, func(t *testing.T) {
+			var edits []func(*plan.Plan)
+			if c.edit != nil {
+				edits = append(edits, c.edit)
+			}
+			s := begin(t, edits...)
+			c.play(s)
+			r := s.wait(ms).end()
+			for _, f := range r.Findings() {
+				require.Equal(t, f.Name != c.breaks, f.Held, "%s: %v", f.Name, f.Examples)
+				if !f.Held {
+					assert.Contains(t, fmt.Sprint(f.Examples), c.says)
+				}
+			}
+			assert.Equal(t, c.breaks == "", r.Broken() == nil)
+		})
+	}
+}
+
+func TestTheTableHoldsAtEveryInstant(t *testing.T) {
+	tell(t, []tale{
+		{name: "backups slow down first", play: func(s *story) { s.rise(ms) }},
+		{name: "a primary slows down first", breaks: "P1", says: "for 1µs, backup head [r0.0] on group 1", play: func(s *story) {
+			s.change(high).commit(2, 2).grant(tail, 2).wait(time.Microsecond).grant(head, 2)
+		}},
+		{name: "a site rises before the relays move", breaks: "P1", says: "1200 A against a limit of 1100 A", play: func(s *story) {
+			s.change(high).emit(farm, node.Limited{Level: 2})
+		}},
+		{name: "a primary falls back alone", breaks: "P1", says: "not coordinated", play: func(s *story) { s.fallBack(tail) }},
+		{name: "its backup is dead", play: func(s *story) { s.do(history.Down, head).fallBack(tail) }},
+		{name: "its backup wakes and falls back at once", play: func(s *story) {
+			s.do(history.Pause, head).fallBack(tail).wait(second).do(history.Resume, head).wait(ms).fallBack(head)
+		}},
+		{name: "its backup wakes and stays", breaks: "P1", says: "not coordinated", play: func(s *story) {
+			s.do(history.Pause, head).fallBack(tail).wait(second).do(history.Resume, head).wait(10 * ms).fallBack(head)
+		}},
+		{name: "a pair across zones", edit: neighbour, breaks: "P1", says: "primary far", play: func(s *story) {
+			s.emit(node.Relay(1, 0), node.Switched{Group: 1})
+		}},
+		{name: "a tie stays open", edit: tie, play: func(*story) {}},
+		{name: "a tie closes unpermitted", edit: tie, breaks: "P1", says: "transferred load", play: func(s *story) {
+			s.add(history.Record{Kind: history.Moved, Node: node.Site(1), Level: 1})
+		}},
+		{name: "a tie is closed by hand", edit: tie, play: func(s *story) {
+			s.add(history.Record{Kind: history.Moved, Node: node.Site(1), Level: 1, ByHand: true})
+		}},
+		{name: "clocks cannot tell who was first", play: func(s *story) {
+			s.twoMachines(ms).change(high).commit(2, 2).grant(tail, 2).wait(2*ms).grant(head, 2)
+		}},
+		{name: "clocks can tell", breaks: "P1", says: "for 3ms", play: func(s *story) {
+			s.twoMachines(ms).change(high).commit(2, 2).grant(tail, 2).wait(3*ms).grant(head, 2)
+		}},
+	})
+}
+
+func TestFaultsOnTheTrueGrid(t *testing.T) {
+	tell(t, []tale{
+		{name: "the primary clears", play: func(s *story) { s.fault(tail, 100*ms) }},
+		{name: "the table is wrong", edit: tightHead, breaks: "P1", says: "trails by 0.290 s", play: func(s *story) { s.fault(tail, 100*ms) }},
+		{name: "the primary is blind", breaks: "P1", says: "trails by 0.270 s",
+			edit: func(p *plan.Plan) {
+				p.Zones[0].Relays[1].SwitchTime, p.Zones[0].Relays[1].Ladder[0] = 50*ms, definite(200, 0.6)
+			},
+			play: func(s *story) {
+				s.change(high).commit(2, 2).grant(head, 2).grant(tail, 2).fault(tail, 650*ms)
+			}},
+		{name: "only the backup sees it", breaks: "P1", says: "operates before its primary tail [r0.1] (group 1, no pickup)", play: func(s *story) {
+			s.strike(150, 350).wait(100 * ms).clear()
+		}},
+		{name: "nobody sees it", breaks: "P1", says: "misses the limit", play: func(s *story) { s.strike(150, 150).wait(6 * second).clear() }},
+		{name: "the primary sits still", breaks: "P1", says: "had not tripped", play: func(s *story) { s.strike(900, 900).wait(200 * ms).clear() }},
+		{name: "the backup trips first", breaks: "P1", says: "was nearer and working", play: func(s *story) { s.fault(head, 20*ms) }},
+		{name: "the backup covers for a dead primary", play: func(s *story) { s.do(history.Down, tail).fault(head, 420*ms) }},
+		{name: "a relay times another group", breaks: "P1", says: "timed 0.6000 s", play: func(s *story) {
+			s.strike(900, 900).add(history.Record{Kind: history.Pickup, Node: tail, OperateS: 0.6}).clear()
+		}},
+		{name: "a pickup on load", breaks: "P1", says: "load or export", play: func(s *story) { s.do(history.Pickup, tail) }},
+		{name: "a healthy feeder trips", edit: neighbour, breaks: "P1", says: "far [r1.0] tripped", play: func(s *story) {
+			s.strike(900, 900).do(history.Trip, node.Relay(1, 0)).clear()
+		}},
+	})
+}
+
+func TestSavedChangesAreKept(t *testing.T) {
+	lower := plan.Status{Connected: true, Output: 100}
+	tell(t, []tale{
+		{name: "saved on one disk", breaks: "P2", says: "before a majority", play: func(s *story) {
+			e := s.change(lower).next(1, 1)
+			s.store(e, agents[0]).emit(agents[0], e).saved().store(e, agents[1])
+		}},
+		{name: "the second disk's clock is slow", play: func(s *story) {
+			e := s.twoMachines(ms).change(lower).next(1, 1)
+			s.store(e, agents[0]).emit(agents[0], e).saved().wait(ms).store(e, agents[1]).wait(5 * ms)
+		}},
+		{name: "saved in no epoch", breaks: "P2", says: "no certified epoch", play: func(s *story) { s.change(lower).saved() }},
+		{name: "a new leader lacks it", breaks: "P2", says: "has lost the status", play: func(s *story) {
+			s.term++
+			e := s.next(1, 1)
+			e.Changes, e.Whole = nil, true
+			s.certify(e)
+		}},
+		{name: "an older report replaces it", breaks: "P2", says: "an older one", play: func(s *story) {
+			s.change(lower).commit(1, 1)
+			s.seq, s.status = 1, low
+			s.certify(s.next(1, 1))
+		}},
+		{name: "an earlier boot's report replaces it", breaks: "P2", says: "an older one", play: func(s *story) {
+			s.boot, s.seq = 5, 0
+			s.change(lower).commit(1, 1)
+			s.boot, s.seq = 77, 9
+			s.certify(s.next(1, 1))
+		}},
+		{name: "the log holds another status", breaks: "P2", says: "did not report", play: func(s *story) {
+			s.change(lower).status = high
+			s.commit(1, 1)
+		}},
+	})
+}
+
+func TestGroupsAreCertified(t *testing.T) {
+	speedUp := func(spoil func(*node.Certificate)) func(*story) {
+		return func(s *story) {
+			e := s.fallBack(head).next(1, 1)
+			spoil(&e.Certificate)
+			s.certify(e).grant(head, 1)
+		}
+	}
+	tell(t, []tale{
+		{name: "a good certificate", play: speedUp(func(*node.Certificate) {})},
+		{name: "one signature", breaks: "P3", says: "signatures", play: speedUp(func(c *node.Certificate) { c.Signatures = c.Signatures[:1] })},
+		{name: "one signature twice", breaks: "P3", says: "signatures", play: speedUp(func(c *node.Certificate) { c.Signatures[1] = c.Signatures[0] })},
+		{name: "a forged signature", breaks: "P3", says: "signatures", play: speedUp(func(c *node.Certificate) { c.Signatures[1].Signature[3]++ })},
+		{name: "it names another group", breaks: "P3", says: "names group 2", play: speedUp(func(c *node.Certificate) { c.Groups[0] = 2 })},
+		{name: "no certificate since the start", breaks: "P3", says: "no certificate", play: func(s *story) {
+			s.do(history.Start, head).emit(head, node.Switched{Group: 1})
+		}},
+		{name: "an epoch that nobody certified", breaks: "P3", says: "no leader", play: func(s *story) { s.emit(head, node.Adopted{Epoch: 9}) }},
+		{name: "an epoch falls across a restart", breaks: "P3", says: "from epoch 2 to 1", play: func(s *story) {
+			s.commit(1, 1).grant(head, 1).do(history.Down, head).do(history.Start, head).emit(head, node.Adopted{Epoch: 1})
+		}},
+		{name: "one epoch, two contents", breaks: "P3", says: "two contents", play: func(s *story) {
+			s.epoch, s.term = 0, 2
+			s.certify(s.next(2, 2))
+		}},
+	})
+}
+
+func TestFallbackAndRelease(t *testing.T) {
+	tell(t, []tale{
+		{name: "in time", play: func(s *story) { s.cut(head).wait(5 * second).fallBack(head).wait(second) }},
+		{name: "late", breaks: "P4", says: "after 5.001s", play: func(s *story) { s.cut(head).wait(5001 * ms).fallBack(head) }},
+		{name: "the majority is dead", breaks: "P4", says: "tail", play: func(s *story) {
+			s.do(history.Down, agents[1:]...).wait(second).fallBack(head).wait(5 * second)
+		}},
+		{name: "a minority is dead", play: func(s *story) { s.do(history.Down, agents[0]).wait(6 * second) }},
+		{name: "at dropout", play: func(s *story) {
+			s.cut(head).wait(4950*ms).strike(900, 900).do(history.Pickup, head).wait(100*ms).do(history.Trip, tail).clear().fallBack(head)
+		}},
+		{name: "slow on a healthy network", breaks: "P4", says: "1 of 2", play: func(s *story) { s.rise(200 * ms) }},
+		{name: "slow after a failure", play: func(s *story) { s.cut(agents[2]).rise(200 * ms) }},
+		{name: "a switch in a pickup", breaks: "P5", says: "while picked up", play: func(s *story) {
+			s.strike(900, 900).do(history.Pickup, head).wait(20 * ms).fallBack(head).clear()
+		}},
+		{name: "the switch itself ends the pickup", breaks: "P5", says: "while picked up", play: func(s *story) {
+			s.strike(900, 900).do(history.Pickup, head).wait(20*ms).do(history.Dropout, head).fallBack(head).clear()
+		}},
+		{name: "a site is released", play: func(s *story) {
+			s.cut(agents...).fallBack(head).fallBack(tail).change(high).wait(15*second).emit(farm, node.Limited{Level: 2}).wait(second)
+		}},
+		{name: "a site stays held", breaks: "P6", says: "farm [s0] was still held", play: func(s *story) {
+			s.cut(agents...).fallBack(head).fallBack(tail).change(high).wait(15001*ms).emit(farm, node.Limited{Level: 2})
+		}},
+		{name: "a relay stays inactive", breaks: "P6", says: "group 0", play: func(s *story) {
+			s.cut(agents...).fallBack(head).do(history.Start, tail).wait(16 * second)
+		}},
+	})
+}
+
+func TestHealedZonesConverge(t *testing.T) {
+	tell(t, []tale{
+		{name: "it does", play: func(s *story) { s.cut(head).fallBack(head).wait(second).heal().grant(head, 1).wait(11 * second) }},
+		{name: "a relay stays on its default", breaks: "Convergence", says: "head [r0.0] is on group 2", play: func(s *story) {
+			s.cut(head).fallBack(head).wait(second).heal().wait(11 * second)
+		}},
+		{name: "a change is dropped", breaks: "Convergence", says: "is in no epoch", play: func(s *story) {
+			s.change(plan.Status{}).wait(11 * second)
+		}},
+		{name: "an epoch never arrives", breaks: "Convergence", says: "has not reached tail", play: func(s *story) {
+			s.change(plan.Status{}).commit(1, 1).grant(head, 1).wait(11 * second)
+		}},
+		{name: "a permit never comes", breaks: "Convergence", says: "held to level 1", play: func(s *story) {
+			s.change(high).commit(2, 2).grant(head, 2).grant(tail, 2).wait(11 * second)
+		}},
+	})
+}
