@@ -49,9 +49,7 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 		a.replica.Receive(now, &m, body)
 		a.followRole(now)
 	case role == node.RoleOperator:
-		if ask, ok := body.(*wire.Ask); ok && m.Newest {
-			a.answer(now, m.From, ask)
-		}
+		a.hearOperator(now, &m, body)
 	case a.leader == nil:
 	case role == node.RoleRelay:
 		a.leader.hearRelay(&m, body)

@@ -3,12 +3,30 @@ package agent
 import (
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// answer takes in an operator's holds, and replies with a view of the zone.
-func (a *Agent) answer(now node.Time, to node.ID, ask *wire.Ask) {
+func (a *Agent) hearOperator(now node.Time, m *link.Message, body codec.Value) {
+	switch body := body.(type) {
+	case *wire.Ask:
+		if m.Newest { // an overtaken request must not undo a later one
+			a.show(now, m.From, body)
+		}
+	case *wire.Question:
+		a.cfg.Outside.Emit(node.Asked{By: m.From, Number: body.Number, Question: body.Text})
+	}
+}
+
+// Answer replies to a question that the driver has looked up.
+func (a *Agent) Answer(now node.Time, asked node.Asked, text []byte) {
+	a.link.Send(now, asked.By, &wire.Answer{Number: asked.Number, Text: text})
+}
+
+// show takes in an operator's holds, and replies with a view of the zone.
+func (a *Agent) show(now node.Time, to node.ID, ask *wire.Ask) {
 	view := &wire.View{Term: a.replica.Term(), Recovered: a.replica.Recovered(), DiskFailing: a.replica.DiskFailing()}
 	if l := a.leader; l != nil && l.certificate != nil {
 		l.changeHolds(ask)

@@ -102,6 +102,14 @@ type Refused struct {
 	Reason string
 }
 
+// Asked passes an operator's question about the retained record to an agent's driver.
+type Asked struct {
+	By       ID
+	Number   uint64
+	Question []byte
+}
+
+func (Asked) event()     {}
 func (Switched) event()  {}
 func (Adopted) event()   {}
 func (Reported) event()  {}

@@ -27,6 +27,8 @@ type Spec struct {
 	Site plan.Site `json:"site"`
 	// Agents[i] is the number of agents in Site.Zones[i].
 	Agents []int `json:"agents"`
+	// Remote sites take their status from an operator's gateway, which passes their limit back.
+	Remote bool `json:"remote,omitempty"`
 }
 
 // SpecOf returns the spec of one of the plan's sites.
@@ -50,6 +52,8 @@ type Site struct {
 	wish, limit plan.Level
 	wishNumber  uint64
 	greeted     bool
+	// told has each operator's last request, at a remote site; elsewhere it is nil.
+	told map[node.ID]request
 }
 
 // promise is the site's standing with one zone.
@@ -60,6 +64,9 @@ type promise struct {
 	// satisfied is when the cap last covered the wish.
 	satisfied node.Time
 	saved     uint64
+	epoch     uint64
+	// doubtful is set while a remote site may be above cap on a permit from its previous life.
+	doubtful bool
 
 	reportDue bool
 	retryAt   node.Time
@@ -69,8 +76,11 @@ type promise struct {
 // New returns a site that has just started, and is off.
 func New(now node.Time, cfg node.Config, spec Spec) *Site {
 	s := &Site{cfg: cfg, site: spec.Site, link: link.New(cfg)}
+	if spec.Remote {
+		s.told = map[node.ID]request{}
+	}
 	for i, z := range spec.Site.Zones {
-		p := promise{leader: node.Allegiance{Zone: z, Agents: spec.Agents[i]}, satisfied: now}
+		p := promise{leader: node.Allegiance{Zone: z, Agents: spec.Agents[i]}, satisfied: now, doubtful: spec.Remote}
 		if s.site.Control == plan.Permit {
 			p.deadline = now + plan.Promise
 		}
@@ -120,7 +130,7 @@ func (s *Site) settle(now node.Time) {
 	for i := range s.zones {
 		p := &s.zones[i]
 		if p.cap >= s.wish || now >= p.deadline {
-			p.cap, p.satisfied = s.wish, now
+			p.cap, p.satisfied, p.doubtful = s.wish, now, p.doubtful && s.seq == 0
 		}
 		limit = min(limit, p.cap)
 	}
@@ -136,21 +146,24 @@ func (s *Site) Receive(now node.Time, datagram []byte) {
 	if !ok {
 		return
 	}
-	g, ok := wire.Decode(m.Body).(*wire.SiteGrant)
-	if !ok {
-		return
-	}
 	s.settle(now)
-	for i := range s.zones {
-		if p := &s.zones[i]; p.leader.Admit(&s.cfg, m.From, g.Term, g.Certificate) {
-			s.obey(now, p, g)
+	switch body := wire.Decode(m.Body).(type) {
+	case *wire.SiteGrant:
+		for i := range s.zones {
+			if p := &s.zones[i]; p.leader.Admit(&s.cfg, m.From, body.Term, body.Certificate) {
+				s.obey(now, p, body)
+			}
+		}
+	case *wire.Tell:
+		if m.From.Role() == node.RoleOperator {
+			s.hearOperator(now, &m, body)
 		}
 	}
 }
 
 func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
 	if g.Saved > p.saved && g.Saved <= s.seq {
-		p.saved = g.Saved
+		p.saved, p.epoch = g.Saved, g.Epoch
 		s.cfg.Outside.Emit(node.Saved{Zone: p.leader.Zone, Boot: s.cfg.Boot, Seq: g.Saved, Epoch: g.Epoch})
 	}
 	if g.WishNumber == s.wishNumber && g.Permit > p.cap {
@@ -191,10 +204,14 @@ func (s *Site) Step(now node.Time) node.Time {
 }
 
 func (s *Site) report(now node.Time, p *promise) {
-	s.link.Send(now, p.leader.Leader, &wire.SiteReport{
+	report := &wire.SiteReport{
 		Term: p.leader.Term, Seq: s.seq, Saved: p.saved, Status: s.status,
-		WishNumber: s.wishNumber, Wish: s.wish, Cap: p.cap, Remaining: max(0, p.deadline-now),
-	})
+		WishNumber: s.wishNumber, Wish: s.wish, Cap: p.cap,
+	}
+	if !p.doubtful {
+		report.Remaining = max(0, p.deadline-now)
+	}
+	s.link.Send(now, p.leader.Leader, report)
 	p.reportDue = false
 	p.retryAt = now + min(longestRetry, s.link.Patience(p.leader.Leader)<<(p.retries/2))
 	p.retries = min(p.retries+1, 12)

@@ -22,6 +22,10 @@ const (
 	kindRecovery
 	kindAsk
 	kindView
+	kindTell
+	kindTold
+	kindQuestion
+	kindAnswer
 )
 
 func (k kind) fields(c *codec.Codec) { codec.Whole(c, &k) }
@@ -53,6 +57,14 @@ func Decode(body []byte) codec.Value {
 		m = new(Ask)
 	case kindView:
 		m = new(View)
+	case kindTell:
+		m = new(Tell)
+	case kindTold:
+		m = new(Told)
+	case kindQuestion:
+		m = new(Question)
+	case kindAnswer:
+		m = new(Answer)
 	}
 	if m == nil || codec.Decode(body, m) != nil {
 		return nil

@@ -1,0 +1,90 @@
+// Package operator is the node behind the control room's API. It only asks and repeats: it is
+// on no switching path and holds nothing that matters, so losing it loses nothing.
+package operator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// longestRetry bounds the time between repeats of a request.
+const longestRetry = 250 * time.Millisecond
+
+// Request is a message that is repeated until its replies satisfy the caller.
+type Request struct {
+	To      []node.ID
+	Message codec.Value
+	// Reply sees every message from those nodes, and reports whether the request is done.
+	Reply func(from node.ID, body codec.Value) bool
+	// Until is when to give up. The caller keeps its own timer for that.
+	Until node.Time
+
+	repeatAt node.Time
+	repeats  int
+}
+
+// Operator is a node.Machine.
+type Operator struct {
+	link     *link.Link
+	observe  func(now node.Time, from node.ID, body codec.Value)
+	requests []*Request
+}
+
+// New returns an operator that shows observe every message that it gets.
+func New(cfg node.Config, observe func(now node.Time, from node.ID, body codec.Value)) *Operator {
+	return &Operator{link: link.New(cfg), observe: observe}
+}
+
+// Send sends a message once.
+func (o *Operator) Send(now node.Time, to node.ID, message codec.Value) {
+	o.link.Send(now, to, message)
+}
+
+// Start begins a request at the next step.
+func (o *Operator) Start(r *Request) { o.requests = append(o.requests, r) }
+
+// Receive implements node.Machine.
+func (o *Operator) Receive(now node.Time, datagram []byte) {
+	m, ok := o.link.Open(now, datagram)
+	if !ok {
+		return
+	}
+	body := wire.Decode(m.Body)
+	if body != nil && m.Newest {
+		o.observe(now, m.From, body)
+	}
+	o.requests = slices.DeleteFunc(o.requests, func(r *Request) bool {
+		if !slices.Contains(r.To, m.From) {
+			return false
+		}
+		if m.NewBoot {
+			r.repeatAt = now
+		}
+		return body != nil && r.Reply(m.From, body)
+	})
+}
+
+// Step implements node.Machine.
+func (o *Operator) Step(now node.Time) node.Time {
+	o.requests = slices.DeleteFunc(o.requests, func(r *Request) bool { return now >= r.Until })
+	next := node.Never
+	for _, r := range o.requests {
+		if now >= r.repeatAt {
+			var trip time.Duration
+			for _, to := range r.To {
+				o.link.Send(now, to, r.Message)
+				trip = max(trip, o.link.RoundTrip(to))
+			}
+			// Most requests finish within a few round trips, so the first repeats come quickly.
+			r.repeats++
+			r.repeatAt = now + trip + min(longestRetry, time.Duration(r.repeats)*2*time.Millisecond)
+		}
+		next = min(next, r.repeatAt)
+	}
+	return next
+}

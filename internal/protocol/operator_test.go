@@ -1,0 +1,70 @@
+package protocol_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// ask plays one request from a new operator, which must be satisfied within a second.
+func ask[T any](t *testing.T, w *world, message codec.Value, done func(*T) bool, to ...node.ID) {
+	m := &member{w: w, id: node.Operator(0)}
+	o := operator.New(m.config(), func(node.Time, node.ID, codec.Value) {})
+	m.machine, w.members[m.id] = o, m
+	finished := false
+	o.Start(&operator.Request{To: to, Message: message, Until: w.now + time.Second, Reply: func(_ node.ID, body codec.Value) bool {
+		reply, ok := any(body).(*T)
+		finished = ok && done(reply)
+		return finished
+	}})
+	for end := w.now + time.Second; !finished && w.now < end; {
+		w.run(tick)
+	}
+	require.True(t, finished)
+}
+
+func TestAHoldOutlivesItsLeader(t *testing.T) {
+	w := newWorld(3)
+	agents := []node.ID{node.Agent(0, 0), node.Agent(0, 1), node.Agent(0, 2)}
+	hold := []wire.Hold{{Subject: wire.OneRelay, Index: 1}}
+	ask(t, w, &wire.Ask{Place: hold}, func(v *wire.View) bool { return slices.Equal(v.Holds, hold) }, agents...)
+	w.members[w.leader].machine = nil
+	w.run(time.Second)
+	require.Equal(t, []plan.Group{3, 3, 1}, w.groups())
+
+	ask(t, w, &wire.Ask{Release: hold}, func(v *wire.View) bool { return v.Certificate != nil && len(v.Holds) == 0 }, agents...)
+	w.run(100 * tick)
+	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
+}
+
+func TestARestartedRemoteSiteIsNeverTakenToBeOff(t *testing.T) {
+	w := newWorld(3)
+	m := w.members[node.Site(0)]
+	spec := site.SpecOf(w.plan, 0)
+	spec.Remote = true
+	half := &wire.Tell{Number: 1, Status: &plan.Status{Connected: true, Output: 400}}
+	for range 2 {
+		m.machine, m.due = site.New(w.now, m.config(), spec), 0
+		w.run(time.Second)
+		require.Equal(t, []plan.Group{3, 3, 3}, w.groups())
+
+		ask(t, w, half, func(told *wire.Told) bool { return told.Limit == 1 && told.Epochs[0] > 0 }, m.id)
+		w.run(2 * time.Second)
+		require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
+	}
+}
+
+func TestASiteWithADeviceIgnoresOperators(t *testing.T) {
+	w := newWorld(3)
+	ask(t, w, &wire.Tell{Number: 1, Status: &plan.Status{Connected: true}},
+		func(told *wire.Told) bool { return !told.Remote && !told.Status.Connected }, node.Site(0))
+}

@@ -1,0 +1,67 @@
+package wire
+
+import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+)
+
+// Tell gives a remote site its status, or with none just asks any site how it stands.
+// Numbers rise within an operator's boot, so a repeat or a late copy sets nothing.
+type Tell struct {
+	Number uint64
+	Status *plan.Status
+}
+
+// Fields implements codec.Value.
+func (m *Tell) Fields(c *codec.Codec) {
+	kindTell.fields(c)
+	codec.Whole(c, &m.Number)
+	codec.Optional(c, &m.Status, status)
+}
+
+// Told answers Tell with the site's present state, which a later request may have set.
+type Told struct {
+	Number uint64
+	// Remote is false if the site takes its status from a device, and so ignored the request.
+	Remote      bool
+	Seq         uint64
+	Status      plan.Status
+	Wish, Limit plan.Level
+	// Epochs has, for each of the site's zones, an epoch with this status in it, or 0 if none yet.
+	Epochs []uint64
+}
+
+// Fields implements codec.Value.
+func (m *Told) Fields(c *codec.Codec) {
+	kindTold.fields(c)
+	codec.Whole(c, &m.Number)
+	codec.Flags(c, &m.Remote)
+	codec.Whole(c, &m.Seq)
+	status(c, &m.Status)
+	codec.Whole(c, &m.Wish)
+	codec.Whole(c, &m.Limit)
+	codec.List(c, &m.Epochs, codec.Whole)
+}
+
+// Question is for an agent's retained record. Its text means nothing to the protocol.
+type Question struct {
+	Number uint64
+	Text   []byte
+}
+
+// Fields implements codec.Value.
+func (m *Question) Fields(c *codec.Codec) {
+	kindQuestion.fields(c)
+	codec.Whole(c, &m.Number)
+	codec.Bytes(c, &m.Text)
+}
+
+// Answer answers Question.
+type Answer Question
+
+// Fields implements codec.Value.
+func (m *Answer) Fields(c *codec.Codec) {
+	kindAnswer.fields(c)
+	codec.Whole(c, &m.Number)
+	codec.Bytes(c, &m.Text)
+}
