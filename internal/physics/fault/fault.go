@@ -51,10 +51,7 @@ func Types() []Type { return []Type{ABC, AB, BC, CA, ABG, BCG, CAG, AG, BG, CG} 
 
 // TypesOn lists those of Types for which a line has the phases.
 func TypesOn(line *grid.Line) []Type {
-	var has [3]bool
-	for phase := range has {
-		has[phase] = slices.Contains(line.Nodes, grid.A+grid.Node(phase))
-	}
+	has := line.Phases()
 	return slices.DeleteFunc(Types(), func(t Type) bool { return !t.possible(has) })
 }
 

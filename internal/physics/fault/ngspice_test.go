@@ -35,16 +35,16 @@ func (n *netlist) simulate(t *testing.T) map[string]complex128 {
 	return values
 }
 
-// agreement keeps the worst difference between two solvers, as a share of the larger of the
-// reference and a floor.
+// agreement keeps the worst difference between two solvers, as a share of the reference
+// or of one amp or volt, whichever is more.
 type agreement struct {
 	worst float64
 	count int
 }
 
-func (a *agreement) compare(t *testing.T, reference, ours complex128, floor float64, what any) {
+func (a *agreement) compare(t *testing.T, reference, ours complex128, what any) {
 	t.Helper()
-	difference := cmplx.Abs(reference-ours) / max(cmplx.Abs(reference), floor)
+	difference := cmplx.Abs(reference-ours) / max(cmplx.Abs(reference), 1)
 	if !(difference < 0.005) {
 		require.Equal(t, reference, ours, "%+v", what)
 	}
@@ -103,14 +103,14 @@ func TestAgreesWithNgspice(t *testing.T) {
 				}
 				values := n.simulate(t)
 				for phase := range 3 {
-					a.compare(t, values[inFault[phase]], r.Fault[phase], 1, f)
+					a.compare(t, values[inFault[phase]], r.Fault[phase], f)
 					for bus := range g.Buses {
-						a.compare(t, values[spiceNode(bus, grid.A+grid.Node(phase))], r.Voltage(bus)[phase], 1, f)
+						a.compare(t, values[spiceNode(bus, grid.A+grid.Node(phase))], r.Voltage(bus)[phase], f)
 					}
 				}
 				for other, meters := range lines {
 					for wire, node := range g.Lines[other].Nodes {
-						a.compare(t, values[meters[wire]], r.Line(other)[node-grid.A], 1, f)
+						a.compare(t, values[meters[wire]], r.Line(other)[node-grid.A], f)
 					}
 				}
 			}

@@ -108,9 +108,9 @@ func TestAgreesWithPowerGridModel(t *testing.T) {
 		for i, f := range faults {
 			r := s.SolveBus(f.bus, f.kind, f.ohm)
 			for phase := range 3 {
-				a.compare(t, complex(results[i].Fault[phase][0], results[i].Fault[phase][1]), r.Fault[phase], 1, f)
+				a.compare(t, complex(results[i].Fault[phase][0], results[i].Fault[phase][1]), r.Fault[phase], f)
 				for line, amps := range results[i].Lines {
-					a.compare(t, complex(amps[phase][0], amps[phase][1]), r.Line(line)[phase], 1, f)
+					a.compare(t, complex(amps[phase][0], amps[phase][1]), r.Line(line)[phase], f)
 				}
 			}
 		}

@@ -54,7 +54,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"version = 1", "version = 2\nfuture = 1", "version: must be 1, not 2"},
 		{"version = 1", "", "version: must be 1, not 0"},
 		{"outage_factor", "outage", "g.toml:40: source.outage: unknown key"},
-		{"length_km = 1.5", "lenght_km = 1.5", "lenght_km: unknown key"},
+		{"length_km = 1.5", "length_mi = 1.5", "length_mi: unknown key"},
 		{"kva = 25", `kva = "25"`, "g.toml:55: transformer.kva: "},
 		{"kva = 25", "kva = nan", `[[transformer]] "pole": kva: must be given, and above 0`},
 		{"kva = 25", "kva = inf", `[[transformer]] "pole": kva: must be from`},

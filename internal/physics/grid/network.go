@@ -1,5 +1,7 @@
 package grid
 
+import "slices"
+
 // Node is one terminal of a bus.
 type Node int
 
@@ -82,6 +84,14 @@ func (l *Line) NodesAtTo() []Node {
 		return l.ToNodes
 	}
 	return l.Nodes
+}
+
+// Phases says which of A, B and C the line has at its From end.
+func (l *Line) Phases() (has [3]bool) {
+	for phase := range has {
+		has[phase] = slices.Contains(l.Nodes, A+Node(phase))
+	}
+	return has
 }
 
 // Transformer is a bank of like single-phase units with two or three windings. A regulator
