@@ -1,0 +1,150 @@
+// Package inventory reads the file that lists a utility's machines, and places nodes on them.
+package inventory
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+)
+
+const (
+	version = 1
+	// The default ports lie below those that systems hand out to clients.
+	defaultFirstPort, defaultLastPort = 7000, 16383
+)
+
+// What a machine can take of the nodes that no machine names.
+const (
+	Agents = "agents"
+	// Field is relays and sites.
+	Field = "field"
+)
+
+// Inventory is a checked inventory file. Each machine has every setting filled in.
+type Inventory struct {
+	Version int `toml:"version" json:"version"`
+	// Sockets holds the defaults for all machines.
+	Sockets
+	Machines []Machine `toml:"machine" json:"machines"`
+}
+
+// Sockets says where a machine's nodes listen.
+type Sockets struct {
+	// Listen is an IP address, such as 0.0.0.0. The default is the address of Host alone.
+	Listen string `toml:"listen" json:"listen,omitempty"`
+	// FirstPort is kept for the machine itself, and its nodes take those that follow.
+	FirstPort int `toml:"first_port" json:"first_port"`
+	LastPort  int `toml:"last_port" json:"last_port"`
+}
+
+// Machine is one computer.
+type Machine struct {
+	// Name defaults to Host. It is safe as a file name.
+	Name string `toml:"name" json:"name"`
+	// Host is the name or IP address at which the others reach it.
+	Host string `toml:"host" json:"host"`
+	Sockets
+	// Nodes are names or patterns, such as "a3.0" or "r3.*", of nodes that belong here.
+	Nodes []string `toml:"nodes" json:"nodes,omitempty"`
+	// Runs says what it takes of the rest. The default is both kinds, or neither if it has Nodes.
+	Runs []string `toml:"runs" json:"runs,omitempty"`
+}
+
+// Read reads and checks an inventory file.
+func Read(file string) (*Inventory, error) {
+	text, err := sheet.ReadText(file)
+	if err != nil {
+		return nil, err
+	}
+	inv := new(Inventory)
+	err = toml.NewDecoder(strings.NewReader(string(text))).DisallowUnknownFields().Decode(inv)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return nil, fmt.Errorf("%s:%d: unknown key %q", file, line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return nil, fmt.Errorf("%s:%d: %w", file, line, err)
+	}
+	if err == nil {
+		err = inv.complete()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	return inv, nil
+}
+
+func (inv *Inventory) complete() error {
+	if inv.Version != version {
+		return fmt.Errorf("version must be %d", version)
+	}
+	if len(inv.Machines) == 0 {
+		return errors.New("there is no [[machine]]")
+	}
+	for i := range inv.Machines {
+		m := &inv.Machines[i]
+		m.Name, m.Listen = cmp.Or(m.Name, m.Host), cmp.Or(m.Listen, inv.Listen)
+		m.FirstPort, m.LastPort = cmp.Or(m.FirstPort, inv.FirstPort, defaultFirstPort), cmp.Or(m.LastPort, inv.LastPort, defaultLastPort)
+		if m.Runs == nil && len(m.Nodes) == 0 {
+			m.Runs = []string{Agents, Field}
+		}
+		if err := m.validate(inv.Machines[:i]); err != nil {
+			return fmt.Errorf("machine %d (%s): %w", i+1, m.Name, err)
+		}
+	}
+	return nil
+}
+
+func (m *Machine) validate(earlier []Machine) error {
+	const nameLetters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_"
+	plain := func(name string) bool {
+		return name != "" && len(name) <= 200 && strings.Trim(name, nameLetters) == "" && name[0] != '.' && name[0] != '-'
+	}
+	isIP := func(text string) bool { _, err := netip.ParseAddr(text); return err == nil }
+	switch {
+	case !plain(m.Host) && !isIP(m.Host):
+		return errors.New("host must be a host name or an IP address, with no port")
+	case !plain(m.Name):
+		return errors.New("name may hold only letters, digits, '.', '-' and '_', and must not start with '.' or '-'")
+	case m.Listen != "" && !isIP(m.Listen):
+		return errors.New("listen must be an IP address, with no port")
+	case m.FirstPort < 1 || m.LastPort <= m.FirstPort || m.LastPort > 65535:
+		return fmt.Errorf("first_port %d and last_port %d must rise, within 1 to 65535", m.FirstPort, m.LastPort)
+	}
+	for _, kind := range m.Runs {
+		if kind != Agents && kind != Field {
+			return fmt.Errorf("runs has %q; it may hold %q and %q", kind, Agents, Field)
+		}
+	}
+	for _, pattern := range m.Nodes {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return fmt.Errorf("nodes has %q: %w", pattern, err)
+		}
+	}
+	for i := range earlier {
+		switch other := &earlier[i]; {
+		case other.Name == m.Name:
+			return errors.New("an earlier machine has that name")
+		case other.Host == m.Host && other.FirstPort <= m.LastPort && m.FirstPort <= other.LastPort:
+			return fmt.Errorf("it shares its host and ports with %s", other.Name)
+		}
+	}
+	return nil
+}
+
+// Find returns the index of the machine with a name.
+func (inv *Inventory) Find(name string) (int, error) {
+	if i := slices.IndexFunc(inv.Machines, func(m Machine) bool { return m.Name == name }); i >= 0 {
+		return i, nil
+	}
+	return 0, fmt.Errorf("the inventory has no machine %q; its first is %q", name, inv.Machines[0].Name)
+}

@@ -1,0 +1,159 @@
+// Package service turns a node's configuration into a running agent, relay or site. Deployed
+// nodes and those of the test bed start through the same code.
+package service
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
+)
+
+// Version is the version of the configuration format.
+const Version = 1
+
+// Config is all that one node needs to know. It holds no secret, and does not grow with the utility.
+type Config struct {
+	Version int     `json:"version"`
+	Node    node.ID `json:"node"`
+	// Plan is the plan's digest, in hex.
+	Plan string `json:"plan"`
+	// Listen is host:port.
+	Listen string `json:"listen"`
+	// Key is the node's key file, and Data an agent's folder. Relative paths start at the folder
+	// that holds the configuration.
+	Key   string `json:"key"`
+	Data  string `json:"data,omitempty"`
+	Peers []Peer `json:"peers"`
+
+	// One of these is set, by role. An operator has none.
+	Zone  *plan.Zone  `json:"zone,omitempty"`
+	Relay *relay.Spec `json:"relay,omitempty"`
+	Site  *site.Spec  `json:"site,omitempty"`
+}
+
+// Peer is a node that this one talks to.
+type Peer struct {
+	keys.Public
+	// Address is host:port.
+	Address string `json:"address"`
+}
+
+// Nodes lists a plan's agents and relays, zone by zone, and then its sites.
+func Nodes(p *plan.Plan) []node.ID {
+	var nodes []node.ID
+	for _, zone := range p.Zones {
+		nodes = appendRelays(appendAgents(nodes, zone), zone)
+	}
+	for i := range p.Sites {
+		nodes = append(nodes, node.Site(i))
+	}
+	return nodes
+}
+
+func appendAgents(nodes []node.ID, zone *plan.Zone) []node.ID {
+	for i := range zone.Agents {
+		nodes = append(nodes, node.Agent(zone.Index, i))
+	}
+	return nodes
+}
+
+func appendRelays(nodes []node.ID, zone *plan.Zone) []node.ID {
+	for i := range zone.Relays {
+		nodes = append(nodes, node.Relay(zone.Index, i))
+	}
+	return nodes
+}
+
+// Configure returns the configuration of one of a plan's nodes, with its key and data beside it.
+// The plan needs only the zones that the node deals with. An operator's peers are all agents;
+// the caller adds operators to the agents' peers.
+func Configure(p *plan.Plan, id node.ID, listen string, peer func(node.ID) Peer) *Config {
+	c := &Config{Version: Version, Node: id, Plan: p.Digest, Listen: listen, Key: keys.FileName(id)}
+	var peers []node.ID
+	switch id.Role() {
+	case node.RoleAgent:
+		c.Zone, c.Data = p.Zones[id.Zone()], id.String()
+		peers = appendRelays(appendAgents(nil, c.Zone), c.Zone)
+		for i := range c.Zone.Sites {
+			peers = append(peers, node.Site(c.Zone.Sites[i].Index))
+		}
+	case node.RoleRelay:
+		c.Relay = new(relay.SpecOf(p.Zones[id.Zone()], id.Index()))
+		peers = appendAgents(nil, p.Zones[id.Zone()])
+	case node.RoleSite:
+		c.Site = new(site.SpecOf(p, id.Index()))
+		for _, zone := range c.Site.Site.Zones {
+			peers = appendAgents(peers, p.Zones[zone])
+		}
+	case node.RoleOperator:
+		for _, zone := range p.Zones {
+			peers = appendAgents(peers, zone)
+		}
+	}
+	for _, other := range peers {
+		if other != id {
+			c.Peers = append(c.Peers, peer(other))
+		}
+	}
+	return c
+}
+
+// FileName is the name of a node's configuration file.
+func FileName(id node.ID) string { return id.String() + ".json" }
+
+// Save writes the configuration.
+func (c *Config) Save(path string) error {
+	text, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// Load reads a configuration, and makes its paths usable from the current folder.
+func Load(path string) (*Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	c := new(Config)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err = decoder.Decode(c); err == nil {
+		err = c.validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, file := range []*string{&c.Key, &c.Data} {
+		if *file != "" && !filepath.IsAbs(*file) {
+			*file = filepath.Join(filepath.Dir(path), *file)
+		}
+	}
+	return c, nil
+}
+
+func (c *Config) validate() error {
+	switch role := c.Node.Role(); {
+	case c.Version != Version:
+		return fmt.Errorf("version is %d, and this build reads %d", c.Version, Version)
+	case c.Node == 0 || c.Key == "" || c.Listen == "":
+		return errors.New("node, key and listen are all needed")
+	case role == node.RoleAgent && (c.Zone == nil || c.Data == "" || c.Zone.Index != c.Node.Zone() || c.Node.Index() >= c.Zone.Agents):
+		return fmt.Errorf("%s needs data, and a zone of which it is an agent", c.Node)
+	case role == node.RoleRelay && (c.Relay == nil || c.Relay.Agents < 1 || c.Relay.Default == plan.Inactive):
+		return fmt.Errorf("%s needs relay, with its agents and default", c.Node)
+	case role == node.RoleSite && (c.Site == nil || c.Site.Site.Index != c.Node.Index() || len(c.Site.Agents) != len(c.Site.Site.Zones)):
+		return fmt.Errorf("%s needs its own site, with a count of agents for each zone", c.Node)
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package service
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"net"
+	"net/netip"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// rememberedSignatures covers the certificates in flight in the zones of one process.
+const rememberedSignatures = 128
+
+// Process is a loop, and what its nodes share.
+type Process struct {
+	*host.Loop
+	verifier *keys.Verifier
+}
+
+// NewProcess returns a process with no nodes. It is meant to run with GOMAXPROCS=1.
+func NewProcess() (*Process, error) {
+	loop, err := host.NewLoop()
+	return &Process{Loop: loop, verifier: keys.NewVerifier(rememberedSignatures)}, err
+}
+
+// Node has its socket and keys, and waits for a machine. An agent starts with StartAgent. Any other
+// is given to Start, as in n.Start(relay.New(n.Now(), n.Setup, *n.Config.Relay, device)).
+type Node struct {
+	*host.Node
+	Config *Config
+	// Setup is what the machine starts with. A gateway may wrap its Outside first.
+	Setup node.Config
+	// observers hear each of the machine's events, in order.
+	observers []func(node.Event)
+}
+
+// Open reads a node's key and opens its socket. Only the test bed has faults; others pass nil.
+func (p *Process) Open(c *Config, faults host.Faults) (*Node, error) {
+	digest, err := hex.DecodeString(c.Plan)
+	if err != nil || len(digest) != len(node.Digest{}) {
+		return nil, fmt.Errorf("%s: plan is not a digest of 64 hex digits", c.Node)
+	}
+	key, err := keys.Load(c.Key, c.Node)
+	if err != nil {
+		return nil, err
+	}
+	listen, err := Resolve(c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("%s: listen: %w", c.Node, err)
+	}
+	directory, addresses := make(keys.Directory, len(c.Peers)), make(map[node.ID]netip.AddrPort, len(c.Peers))
+	for _, peer := range c.Peers {
+		directory[peer.ID] = peer.Public
+		if addresses[peer.ID], err = Resolve(peer.Address); err != nil {
+			return nil, fmt.Errorf("%s: peer %s: %w", c.Node, peer.ID, err)
+		}
+	}
+	ring := keys.NewRing(key, directory, p.verifier)
+	ring.Warm()
+	n := &Node{Config: c}
+	n.Setup = node.Config{ID: c.Node, Boot: newBoot(), Plan: node.Digest(digest), Keys: ring, Outside: n}
+	if n.Node, err = p.Listen(listen, addresses, faults); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.Node, err)
+	}
+	return n, nil
+}
+
+// Resolve looks up host:port.
+func Resolve(address string) (netip.AddrPort, error) {
+	if literal, err := netip.ParseAddrPort(address); err == nil {
+		return literal, nil
+	}
+	found, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	if found.IP == nil {
+		return netip.AddrPort{}, fmt.Errorf("%q has no host; 0.0.0.0 stands for every address", address)
+	}
+	return netip.AddrPortFrom(found.AddrPort().Addr().Unmap(), found.AddrPort().Port()), nil
+}
+
+func newBoot() uint64 {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // documented never to fail
+	return binary.BigEndian.Uint64(random[:]) | 1
+}
+
+// Observe has observer called, on the loop, with each of the machine's events. It must not block.
+func (n *Node) Observe(observer func(node.Event)) { n.observers = append(n.observers, observer) }
+
+// Emit is the telling half of node.Outside.
+func (n *Node) Emit(event node.Event) {
+	for _, observe := range n.observers {
+		observe(event)
+	}
+}
