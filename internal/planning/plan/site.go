@@ -34,6 +34,8 @@ type Site struct {
 	Bands []uint16 `json:"bands"`
 	// Zones are those that it reports to.
 	Zones []int `json:"zones"`
+	// Refused, if set, says why no settings can cover a transfer. It never moves, whatever its cap.
+	Refused string `json:"refused,omitempty"`
 }
 
 // Status is what a site would do if nothing held it back. A transfer that is wanted or in
@@ -64,7 +66,7 @@ func (s *Site) Wish(before Level, status Status) Level {
 
 // Limited is what the site does under a cap.
 func (s *Site) Limited(status Status, limit Level) Status {
-	if limit == 0 || !status.Connected {
+	if limit == 0 || !status.Connected || s.Refused != "" {
 		return Status{}
 	}
 	top := int16(s.Bands[limit-1])

@@ -1,0 +1,82 @@
+package planner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// assembly is a plan being filled in. Parts share no zone and no site, so each adds its own unlocked.
+type assembly struct {
+	g    *grid.Grid
+	plan *plan.Plan
+	// slots gives each of the grid's relays its place in its zone.
+	slots []int
+}
+
+func newAssembly(g *grid.Grid, parts []*grid.Part, trust bool) (*assembly, error) {
+	if len(g.Relays) == 0 {
+		return nil, errors.New("the grid has no relays to plan for")
+	}
+	seen := make([]bool, len(g.Feeders))
+	for _, part := range parts {
+		for _, feeder := range part.Feeders {
+			if seen[feeder] {
+				return nil, fmt.Errorf("feeder %q has relays in parts of the grid that nothing connects", g.Feeders[feeder].Name)
+			}
+			seen[feeder] = true
+		}
+	}
+	a := &assembly{g: g, plan: &plan.Plan{}, slots: make([]int, len(g.Relays))}
+	for i, feeder := range g.Feeders {
+		a.plan.Zones = append(a.plan.Zones, &plan.Zone{Index: i, Name: feeder.Name, Agents: feeder.Agents})
+	}
+	for i, relay := range g.Relays {
+		zone := a.plan.Zones[relay.Feeder]
+		a.slots[i] = len(zone.Relays)
+		// A relay on a line that is never closed keeps this empty group.
+		zone.Relays = append(zone.Relays, plan.Relay{
+			Name: relay.Name, Ladder: make([]protection.Settings, 1), Valid: make([]plan.Conditions, 1),
+			Hold: plan.LongestHold, SwitchTime: relay.SwitchTime, Dwell: relay.Dwell, DailySwitches: relay.DailySwitches,
+		})
+	}
+	bands := study.Bands()
+	for i, site := range g.Sites {
+		control := plan.Control(site.Control)
+		if trust {
+			control = plan.Report
+		}
+		a.plan.Sites = append(a.plan.Sites, plan.Site{Index: i, Name: site.Name, Control: control, Bands: bands[:]})
+	}
+	for _, transfer := range g.Transfers {
+		a.plan.Sites = append(a.plan.Sites, plan.Site{
+			Index: len(a.plan.Sites), Name: transfer.Name, Transfer: true, Control: plan.Permit, Bands: []uint16{plan.FullOutput},
+			Zones: slices.Compact([]int{min(transfer.From, transfer.To), max(transfer.From, transfer.To)}),
+		})
+	}
+	return a, nil
+}
+
+func (a *assembly) add(o *outcome) {
+	part := o.proof.Part
+	list := func(site *plan.Site) {
+		for _, zone := range site.Zones {
+			a.plan.Zones[zone].Sites = append(a.plan.Zones[zone].Sites, *site)
+		}
+	}
+	for i, index := range part.Sites {
+		a.plan.Sites[index].Zones = o.proof.Zones[i]
+		list(&a.plan.Sites[index])
+	}
+	for _, transfer := range part.Transfers {
+		site := &a.plan.Sites[len(a.g.Sites)+transfer]
+		site.Refused = o.refused[transfer]
+		list(site)
+	}
+	o.proof.Fill(a.plan.Zones, a.slots)
+}

@@ -1,0 +1,171 @@
+package optimiser
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/grading"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// ladder is a forward unit's groups for the normal topology.
+type ladder struct {
+	// rungs[a] is the group for anchor a. Anchors may share one, or have the default.
+	rungs []*pair
+	// ordered are the primaries that it relies on being off their defaults.
+	ordered []study.Unit
+	hold    time.Duration
+}
+
+// attempt is one way of building a feeder's ladders.
+type attempt struct {
+	style style
+	// Pairs whose backup has at most cutUpTo relays below it are cut from the start, which
+	// saves the time that a lease has for pairs nearer the source.
+	cutUpTo int
+	// only, if not negative, is the single anchor to design for, to compare attempts cheaply.
+	only int
+}
+
+// chooseLadders tries where to cut, then each style, on the anchor that lasts longest.
+func (o *optimiser) chooseLadders(tree []study.Unit, ladders []ladder) {
+	if !slices.ContainsFunc(tree, func(u study.Unit) bool { return o.groups[u.Relay()] > 1 }) {
+		return
+	}
+	best, bestCost := attempt{style: o.style, only: o.byShare()[0]}, math.Inf(1)
+	try := func(a attempt) (cuts int) {
+		cost, cuts := o.build(tree, ladders, a)
+		if cost < bestCost {
+			best, bestCost = a, cost
+		}
+		return cuts
+	}
+	for a := best; try(a) > 0; a.cutUpTo++ {
+	}
+	first := best
+	for _, upstream := range upstreamWeights() {
+		if a := first; upstream != first.style.upstream {
+			a.style.upstream = upstream
+			try(a)
+		}
+	}
+	best.only = -1
+	o.build(tree, ladders, best)
+}
+
+// byShare lists the anchors, the longest-lasting first.
+func (o *optimiser) byShare() []int {
+	anchors := make([]int, len(o.Anchors))
+	for a := range anchors {
+		anchors[a] = a
+	}
+	slices.SortStableFunc(anchors, func(a, b int) int { return cmp.Compare(o.Anchors[b].Share, o.Anchors[a].Share) })
+	return anchors
+}
+
+// build makes every ladder of a tree. It returns the mean cost, and how many pairs it had to
+// cut because a chain of staggers did not fit in a lease.
+func (o *optimiser) build(tree []study.Unit, ladders []ladder, a attempt) (cost float64, cuts int) {
+	for _, u := range tree {
+		l := ladder{}
+		if !o.Independent && o.height[u] > a.cutUpTo {
+			l.ordered = slices.DeleteFunc(o.Primaries(u), func(p study.Unit) bool { return o.Relay(p).Feeder != o.Relay(u).Feeder })
+		}
+		groups := o.groups[u.Relay()]
+		for {
+			o.climb(u, &l, ladders, a, groups)
+			if l.hold >= plan.LeastHold || o.Uncut {
+				break
+			}
+			if len(l.ordered) == 0 {
+				groups = 1 // its own pickup outlasts any lease
+				continue
+			}
+			shortest := slices.MinFunc(l.ordered, func(p, q study.Unit) int { return cmp.Compare(ladders[p].hold, ladders[q].hold) })
+			l.ordered = slices.DeleteFunc(l.ordered, func(p study.Unit) bool { return p == shortest })
+			cuts++
+		}
+		ladders[u] = l
+		for anchor, rung := range l.rungs {
+			if a.only < 0 || anchor == a.only {
+				cost += o.Anchors[anchor].Share * o.costOf(u, rung)
+			}
+		}
+	}
+	return cost, cuts
+}
+
+// wanted lists the anchors that get a rung, given the relay's number of groups.
+func (o *optimiser) wanted(u study.Unit, a attempt, groups int) []int {
+	if a.only >= 0 {
+		return []int{a.only}[:min(1, groups-1)]
+	}
+	anchors := o.byShare()
+	if len(o.Duties[u]) <= 1 && len(anchors) >= groups {
+		// With no transfer to cover, the default is the group for nameplate.
+		anchors = slices.DeleteFunc(anchors, func(anchor int) bool { return anchor == o.Top() })
+	}
+	return anchors[:min(len(anchors), groups-1)]
+}
+
+// climb designs a unit's rungs from the top down, each under the one above, and times its lease.
+func (o *optimiser) climb(u study.Unit, l *ladder, ladders []ladder, a attempt, groups int) {
+	l.rungs = make([]*pair, len(o.Anchors))
+	wanted := o.wanted(u, a, groups)
+	t := task{unit: u, upper: &o.defaults[u], style: a.style}
+	t.primary = func(p study.Unit) *pair {
+		if slices.Contains(l.ordered, p) {
+			return ladders[p].rungs[t.anchor]
+		}
+		return &o.defaults[p]
+	}
+	pickupS := 0.0
+	for t.anchor = o.Top(); t.anchor >= 0; t.anchor-- {
+		if slices.Contains(wanted, t.anchor) {
+			if rung := o.design(&t); o.worthAGroup(u, &rung, t.upper) {
+				t.upper = &rung
+				pickupS = max(pickupS, grading.LongestPickupS(new(o.settings(u, &rung))))
+			}
+		}
+		l.rungs[t.anchor] = t.upper
+	}
+	l.ordered = slices.DeleteFunc(l.ordered, func(p study.Unit) bool { return !o.relies(u, l, p) })
+	holds := make([]time.Duration, len(l.ordered))
+	for i, p := range l.ordered {
+		holds[i] = ladders[p].hold
+	}
+	l.hold = grading.Hold(grading.Stagger(pickupS, study.ChangeTime(o.Relay(u))), holds...)
+	if l.rungs[0] == &o.defaults[u] {
+		l.hold = plan.LongestHold
+	}
+}
+
+// worthAGroup says whether a rung is faster or more sensitive than the one above it. Another
+// curve that never operates first is not.
+func (o *optimiser) worthAGroup(u study.Unit, rung, upper *pair) bool {
+	for kind := range rung {
+		e, above := &rung[kind], &upper[kind]
+		if e.PickupA != above.PickupA || e.BackstopS != above.BackstopS || !slices.Equal(e.Stages, above.Stages) {
+			return true
+		}
+	}
+	return o.costOf(u, rung) < o.costOf(u, upper)
+}
+
+// relies says whether any rung would fail with a primary on its default.
+func (o *optimiser) relies(u study.Unit, l *ladder, primary study.Unit) bool {
+	for anchor, rung := range l.rungs {
+		if rung == &o.defaults[u] || anchor < o.Top() && rung == l.rungs[anchor+1] {
+			continue
+		}
+		for i := range o.Duties[u][0].Links {
+			if link := &o.Duties[u][0].Links[i]; link.Primary == primary && !o.holds(link, &o.defaults[primary], rung, anchor) {
+				return true
+			}
+		}
+	}
+	return false
+}

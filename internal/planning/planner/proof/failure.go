@@ -1,0 +1,115 @@
+package proof
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// Failure is one thing that could not be proven. Groups count from 1.
+type Failure struct {
+	Relay string `json:"relay"`
+	Group int    `json:"group"`
+	// Primary is set if the relay does not trail it by enough.
+	Primary      string `json:"primary,omitempty"`
+	PrimaryGroup int    `json:"primary_group,omitempty"`
+	// MarginS is the least margin, where both operate.
+	MarginS *float64 `json:"margin_s,omitempty"`
+	Problem string   `json:"problem"`
+	Fault   string   `json:"fault,omitempty"`
+	State   string   `json:"state,omitempty"`
+	Advice  string   `json:"advice"`
+	// Transfer is the grid's transfer under which it fails, or study.Normal.
+	Transfer int `json:"-"`
+}
+
+func (f *Failure) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s, group %d, %s", f.Relay, f.Group, f.Problem)
+	for _, field := range [...][2]string{{"fault", f.Fault}, {"state", f.State}, {"would help", f.Advice}} {
+		if field[1] != "" {
+			fmt.Fprintf(&text, "\n    %s: %s", field[0], field[1])
+		}
+	}
+	return text.String()
+}
+
+func (p *Proof) state(transfer, anchor int) string {
+	if transfer == study.Normal {
+		return "normal topology, " + p.Anchors[anchor].Name
+	}
+	return fmt.Sprintf("transfer %s in force, %s", p.Part.Grid.Transfers[transfer].Name, p.Anchors[p.Top()].Name)
+}
+
+func (p *Proof) describe(f fault.Fault) string {
+	line := &p.Part.Grid.Lines[f.Line]
+	bus := line.From
+	if f.At > 0 {
+		bus = line.To
+	}
+	return fmt.Sprintf("%s through %.3g ohm on %s at %s", strings.ToUpper(f.Type.String()), f.Ohm, line.Name, p.Part.Grid.Buses[bus].Name)
+}
+
+// failMargin looks for the least margin above the current at which the proof stopped.
+func (p *Proof) failMargin(at setting) {
+	const step = 1.002
+	need, backup := p.need(at), p.element(at.backup, at.backupGroup, at.Kind)
+	throughA := at.Through.At[at.anchor]
+	fromA := p.holdsBelow(at, throughA)
+	leastS, leastA := math.Inf(1), fromA
+	for amps := fromA; amps < throughA*step; amps *= step {
+		// Where neither has a time, the difference is not a number and is passed over.
+		if marginS := backup.Time(min(amps, throughA)) - (need.Seconds(min(amps, throughA)) - need.MarginS); marginS < leastS {
+			leastS, leastA = marginS, min(amps, throughA)
+		}
+	}
+	f := Failure{
+		Relay: p.Name(at.backup), Group: at.backupGroup + 1, Primary: p.Name(at.Primary), PrimaryGroup: at.primaryGroup + 1,
+		Transfer: at.transfer, State: p.state(at.transfer, at.anchor), Fault: p.describe(at.Worst),
+	}
+	if leastA < throughA {
+		f.Fault = fmt.Sprintf("one beyond %s that gives %.0f A; the most is %.0f A, for %s", f.Primary, leastA, throughA, f.Fault)
+	}
+	primary := fmt.Sprintf("%s, group %d,", f.Primary, f.PrimaryGroup)
+	switch {
+	case math.IsInf(leastS, -1):
+		f.Problem = fmt.Sprintf("picks up at %.0f A (%v) when %s may not", leastA, at.Kind, primary)
+		f.Advice = fmt.Sprintf("raise its pickup above the primary's by the %.0f A of load and infeed between them", need.ExcessA)
+	case leastS < need.MarginS:
+		f.MarginS = &leastS
+		f.Problem = fmt.Sprintf("trails %s by %.3f s at %.0f A (%v), and needs %.3f s", primary, leastS, leastA, at.Kind, need.MarginS)
+		f.Advice = fmt.Sprintf("slow its %v element to %.3f s at that current, or speed up the primary", at.Kind, need.Seconds(leastA))
+	default:
+		f.Problem = fmt.Sprintf("has a %v stage within %g times the %.0f A at which it must still trail %s", at.Kind, study.Security, fromA, strings.TrimSuffix(primary, ","))
+		f.Advice = fmt.Sprintf("raise that stage's pickup or its delay; %.0f A is always enough", math.Ceil(study.Security*(throughA+1)))
+	}
+	p.Failures = append(p.Failures, f)
+}
+
+func (p *Proof) failReach(u study.Unit, duty *study.Duty, weak *study.Weak, lateS float64) {
+	role, limitKey, ohmKey := "primary", "primary_s", "phase_fault_ohm"
+	if weak.AsBackup {
+		role, limitKey = "backup", "backup_s"
+	}
+	if weak.Fault.Type.Grounded() {
+		ohmKey = "ground_fault_ohm"
+	}
+	group, limitS := p.top(u.Relay()), weak.LimitS(&p.Part.Grid.Limits)
+	f := Failure{
+		Relay: p.Name(u), Group: group + 1, Transfer: duty.Transfer,
+		Fault: fmt.Sprintf("%s, giving as little as %.0f A (phase) and %.0f A (ground)", p.describe(weak.Fault), weak.Amps[0], weak.Amps[1]),
+		State: p.state(duty.Transfer, p.Top()) + ", weakest source",
+	}
+	if math.IsInf(lateS, 1) {
+		f.Problem = fmt.Sprintf("does not see a fault as %s: its pickups are %g A (phase) and %g A (ground)", role,
+			p.element(u, group, study.Phase).PickupA, p.element(u, group, study.Ground).PickupA)
+		f.Advice = fmt.Sprintf("add a relay nearer the fault, take load or infeed from below this one, or lower limits.%s", ohmKey)
+	} else {
+		f.Problem = fmt.Sprintf("takes %.2f s as %s, and the limit is %g s", limitS+lateS, role, limitS)
+		f.Advice = fmt.Sprintf("have fewer relays in series below it, lower limits.%s, or raise limits.%s to %.2f", ohmKey, limitKey, math.Ceil(100*(limitS+lateS))/100)
+	}
+	p.Failures = append(p.Failures, f)
+}
