@@ -1,0 +1,83 @@
+package commands
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer"
+)
+
+func init() { subcommands = append(subcommands, newImport) }
+
+func newImport() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import FILE --out GRID.toml",
+		Short: "Turn an OpenDSS master file or a pandapower JSON file into a grid",
+		Args:  cobra.ExactArgs(1),
+	}
+	options, flags, limits := networkFlags(cmd), cmd.Flags(), grid.DefaultLimits()
+	out := flags.String("out", "", "the grid file to write")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	flags.StringVar(&options.TransferList, "transfers", "", "CSV list of allowed transfers: transfer, open, close")
+	flags.BoolVar(&options.ProposeTransfers, "propose-transfers", false, "allow a transfer each way over each tie between feeders")
+	flags.BoolVar(&options.KeepSettings, "keep-settings", false, "keep the model's relays and reclosers on their settings, as fixed devices")
+	flags.IntVar(&options.MaxDepth, "max-depth", importer.DefaultDepth, "most proposed relays in series")
+	flags.IntVar(&options.MaxRelays, "max-relays", importer.DefaultRelays, "most proposed relays on a feeder")
+	flags.Float64Var(&limits.PhaseFaultOhm, "phase-fault-ohm", limits.PhaseFaultOhm, "highest resistance of a phase fault that must be cleared in time")
+	flags.Float64Var(&limits.GroundFaultOhm, "ground-fault-ohm", limits.GroundFaultOhm, "the same for a ground fault")
+
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		for _, input := range []string{args[0], options.RelayList, options.SiteList, options.TransferList} {
+			if sameFile(input, *out) {
+				return fmt.Errorf("--out %s would overwrite an input", *out)
+			}
+		}
+		g, notes, err := importer.Read(args[0], *options)
+		if err != nil {
+			return err
+		}
+		printNotes(cmd, notes)
+		g.Limits = limits
+		if err := g.Validate(); err != nil {
+			return err
+		}
+		if err := g.WriteFile(*out); err != nil {
+			return failed(err)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %d buses, %d lines, %d transformers, %d feeders, %d relays and fuses, %d sites, %d transfers\n",
+			*out, len(g.Buses), len(g.Lines), len(g.Transformers), len(g.Feeders), len(g.Relays), len(g.Sites), len(g.Transfers))
+		return failed(err)
+	}
+	return cmd
+}
+
+// networkFlags binds the flags that supply what a model lacks.
+func networkFlags(cmd *cobra.Command) *importer.Options {
+	options, flags := &importer.Options{}, cmd.Flags()
+	flags.Float64Var(&options.SourceMVA, "source-mva", 0, "three-phase short-circuit power of each source, in place of the model's")
+	flags.Float64Var(&options.SourceXR, "source-xr", 0, "the source's X/R (10 with --source-mva)")
+	flags.Float64Var(&options.SourceZ0Z1, "source-z0z1", 0, "the source's Z0/Z1 (1 with --source-mva)")
+	flags.Float64Var(&options.LineZ0Z1, "line-z0z1", 0, "Z0/Z1 of lines with no zero-sequence data, such as 3")
+	flags.StringVar(&options.VectorGroup, "vector-group", "", "of transformers that have none, such as Dyn")
+	flags.Float64Var(&options.InverterLimitPU, "inverter-limit", 0, "fault current over rated current of inverters that have none, such as 1.2")
+	flags.Float64Var(&options.MachineXPU, "machine-reactance", 0, "subtransient reactance per unit of machines that have none, such as 0.2")
+	flags.BoolVar(&options.FixedTaps, "fixed-taps", false, "leave regulators on the model's taps, not those for peak load")
+	flags.StringVar(&options.RelayList, "relays", "", "CSV list of relays and fuses: relay, line, ...")
+	flags.StringVar(&options.SiteList, "sites", "", "CSV list of sites: site, bus, kind, kva, ...")
+	return options
+}
+
+func printNotes(cmd *cobra.Command, notes []string) {
+	for _, note := range notes {
+		cmd.PrintErrln("note:", note)
+	}
+}
+
+func sameFile(a, b string) bool {
+	first, err := os.Stat(a)
+	second, also := os.Stat(b)
+	return err == nil && also == nil && os.SameFile(first, second)
+}

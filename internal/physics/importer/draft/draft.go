@@ -1,0 +1,167 @@
+// Package draft is a grid while it is being imported: what every format's reader builds.
+package draft
+
+import (
+	"fmt"
+	"math"
+	"math/cmplx"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/wires"
+)
+
+// Supplied is data that a model may lack, given by the user. Zero values are not given.
+type Supplied struct {
+	// SourceMVA is the three-phase short-circuit power. It replaces every source's own.
+	SourceMVA, SourceXR, SourceZ0Z1 float64
+	// LineZ0Z1 is the lines' zero-sequence impedance over their positive-sequence impedance.
+	LineZ0Z1    float64
+	VectorGroup string
+	// InverterLimitPU and MachineXPU are on each site's own rating.
+	InverterLimitPU, MachineXPU float64
+	// KeepSettings makes the model's relays and reclosers fixed devices, on the settings that it gives.
+	KeepSettings bool
+}
+
+// Regulator is an automatic tap changer, in the volts of its voltage transformer's secondary.
+type Regulator struct {
+	Transformer, Winding, TapWinding int
+	// Leg is the coil that it measures.
+	Leg                     int
+	TargetV, BandV, VTRatio float64
+	CompensatorOhm          complex128 // primary
+	MinKV, MaxKV, StepKV    float64    // of the tapped coil
+}
+
+// Draft is a grid that has no feeders yet and may hold dead buses.
+type Draft struct {
+	*grid.Grid
+	Regulators []Regulator
+	// Notes tell the user what was assumed or left out.
+	Notes []string
+
+	taken      map[[2]string]int
+	conductors map[string]int
+	noted      map[string]*[]string
+	topics     []string
+}
+
+// New returns an empty draft.
+func New(name string) *Draft {
+	d := &Draft{taken: map[[2]string]int{}, conductors: map[string]int{}, noted: map[string]*[]string{}}
+	d.Grid = &grid.Grid{Name: d.Unique("grid", name), Limits: grid.DefaultLimits()}
+	return d
+}
+
+// Unique returns a printable name that nothing else of its kind has, in any letter case.
+func (d *Draft) Unique(kind, name string) string {
+	name = strings.TrimSpace(strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) {
+			return ' '
+		}
+		return r
+	}, name))
+	if name == "" {
+		name = kind
+	}
+	key := [2]string{kind, strings.ToLower(name)}
+	if d.taken[key]++; d.taken[key] > 1 {
+		return d.Unique(kind, fmt.Sprintf("%s~%d", name, d.taken[key]))
+	}
+	return name
+}
+
+// Note adds an item to the note on a topic, so that a thousand alike make one line.
+func (d *Draft) Note(topic, item string) {
+	if d.noted[topic] == nil {
+		d.noted[topic], d.topics = new([]string), append(d.topics, topic)
+	}
+	*d.noted[topic] = append(*d.noted[topic], item)
+}
+
+// AllNotes returns the notes, one line for each topic.
+func (d *Draft) AllNotes() []string {
+	notes := slices.Clone(d.Notes)
+	for _, topic := range d.topics {
+		notes = append(notes, topic+": "+Some(*d.noted[topic]))
+	}
+	return notes
+}
+
+// Some lists the first few items and counts the rest.
+func Some(items []string) string {
+	if len(items) > 3 {
+		return fmt.Sprintf("%s and %d more", strings.Join(items[:3], ", "), len(items)-3)
+	}
+	return strings.Join(items, ", ")
+}
+
+// Conductor returns the index of the construction with the given ohms and siemens per km,
+// adding it under the given name if it is new.
+func (d *Draft) Conductor(name string, z, y wires.Matrix) int {
+	c := grid.Conductor{ROhmPerKm: part(z, 1), XOhmPerKm: part(z, -1i)}
+	if slices.ContainsFunc(slices.Concat(y...), func(v complex128) bool { return v != 0 }) {
+		c.BMicroSPerKm = part(y, -1e6i)
+	}
+	key := fmt.Sprint(c)
+	index, known := d.conductors[key]
+	if !known {
+		index, c.Name = len(d.Conductors), d.Unique("conductor", name)
+		d.conductors[key], d.Conductors = index, append(d.Conductors, c)
+	}
+	return index
+}
+
+// part returns the real part of m times a factor, exactly symmetric.
+func part(m wires.Matrix, factor complex128) [][]float64 {
+	rows := make([][]float64, len(m))
+	for i := range m {
+		for j := range m {
+			rows[i] = append(rows[i], Round(real(m[min(i, j)][max(i, j)]*factor)))
+		}
+	}
+	return rows
+}
+
+// Round keeps nine digits, so that a file is readable and like values are equal.
+func Round(value float64) float64 {
+	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', 9, 64), 64)
+	return rounded + 0 // not -0
+}
+
+// Finite reports whether every value is a finite number.
+func Finite(values ...complex128) bool {
+	return !slices.ContainsFunc(values, func(v complex128) bool { return cmplx.IsNaN(v) || cmplx.IsInf(v) })
+}
+
+// AddShunt puts an impedance in each leg. One that is not finite is an open circuit.
+func (d *Draft) AddShunt(name string, bus int, legs []grid.Leg, ohm complex128) {
+	const solidOhm = 1e-6
+	if ohm == 0 {
+		ohm = solidOhm
+	}
+	if Finite(ohm) {
+		d.Shunts = append(d.Shunts, grid.Shunt{
+			Name: d.Unique("shunt", name), Bus: bus, Legs: legs, ROhm: Round(real(ohm)), XOhm: Round(imag(ohm)),
+		})
+	}
+}
+
+// AddSite adds a site as imported sites are by default: it cannot wait for a permit,
+// and as an inverter it gives its full limit whenever it is connected.
+func (d *Draft) AddSite(site grid.Site) {
+	site.Name, site.Control, site.Support = d.Unique("site", site.Name), grid.Nameplate, site.Kind != grid.Machine
+	d.Sites = append(d.Sites, site)
+}
+
+// SetImpedance gives a source its sequence impedances.
+func SetImpedance(source *grid.Source, z1, z0 complex128) {
+	source.R1Ohm, source.X1Ohm, source.R0Ohm, source.X0Ohm = Round(real(z1)), Round(imag(z1)), Round(real(z0)), Round(imag(z0))
+}
+
+// Impedance has the given size and ratio of reactance to resistance.
+func Impedance(ohm, xOverR float64) complex128 { return cmplx.Rect(ohm, math.Atan(xOverR)) }

@@ -1,0 +1,113 @@
+// Package importer turns other tools' network models into grids, and equips them with relays and sites.
+package importer
+
+import (
+	"fmt"
+	"math"
+	"path/filepath"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/opendss"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/pandapower"
+)
+
+// Options say what to add to a model. The zero value adds nothing but relays, where it has none.
+type Options struct {
+	draft.Supplied
+	// The lists are paths of CSV files.
+	RelayList, SiteList, TransferList string
+	// MaxDepth and MaxRelays bound each feeder's proposed relays; 0 is the default.
+	MaxDepth, MaxRelays int
+	// ProposeTransfers allows a transfer each way over each tie between two feeders.
+	ProposeTransfers bool
+	// FixedTaps leaves regulators on the model's taps.
+	FixedTaps bool
+}
+
+// Handles reports whether a file's extension is that of a model that Read takes.
+func Handles(path string) bool { return reader(path) != nil }
+
+func reader(path string) func(string, draft.Supplied) (*draft.Draft, error) {
+	switch strings.ToLower(filepath.Ext(path)) {
+	case ".dss", ".txt":
+		return opendss.Read
+	case ".json":
+		return pandapower.Read
+	}
+	return nil
+}
+
+// ReadAny reads a model that Read takes, or else a grid file.
+func ReadAny(path string, options Options) (g *grid.Grid, notes []string, err error) {
+	if Handles(path) {
+		return Read(path, options)
+	}
+	g, err = grid.ReadFile(path)
+	return g, nil, err
+}
+
+// Read returns the valid grid for an OpenDSS master file or a pandapower JSON file,
+// with notes on what was assumed or left out.
+func Read(path string, options Options) (g *grid.Grid, notes []string, err error) {
+	read := reader(path)
+	if read == nil {
+		return nil, nil, fmt.Errorf("%s: expected an OpenDSS master file (.dss) or a pandapower file (.json)", path)
+	}
+	if err := options.validate(); err != nil {
+		return nil, nil, err
+	}
+	d, err := read(path, options.Supplied)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(d.Sources) == 0 {
+		return nil, nil, fmt.Errorf("%s: no source or external grid is in service", path)
+	}
+	dropDead(d)
+	if err := equip(d, options); err != nil {
+		return nil, nil, err
+	}
+	if err := d.Validate(); err != nil {
+		return nil, nil, fmt.Errorf("%s does not make a valid grid: %w", path, err)
+	}
+	if !options.FixedTaps {
+		settleTaps(d)
+	}
+	noteIdealSources(d)
+	return d.Grid, d.AllNotes(), nil
+}
+
+func (o Options) validate() error {
+	for _, value := range []float64{o.SourceMVA, o.SourceXR, o.SourceZ0Z1, o.LineZ0Z1, o.InverterLimitPU, o.MachineXPU} {
+		if !(value >= 0) || math.IsInf(value, 1) {
+			return fmt.Errorf("supplied data must be above zero, not %g", value)
+		}
+	}
+	if o.MaxDepth < 0 || o.MaxDepth > deepest || o.MaxRelays < 0 || o.MaxRelays > zoneSize {
+		return fmt.Errorf("--max-depth must be from 1 to %d, and --max-relays from 1 to %d", deepest, zoneSize)
+	}
+	return nil
+}
+
+// equip adds what the lists give, proposes what is still lacking, and forms the feeders.
+func equip(d *draft.Draft, options Options) error {
+	t := newTree(d.Grid)
+	keepRadialDevices(d, t)
+	if err := readSites(d, options); err != nil {
+		return err
+	}
+	labels, err := readRelays(d, t, options.RelayList)
+	if err != nil {
+		return err
+	}
+	if options.RelayList == "" {
+		proposeRelays(d, t, options)
+	}
+	formFeeders(d, t, labels)
+	if options.ProposeTransfers {
+		proposeTransfers(d, t)
+	}
+	return readTransfers(d, t, options.TransferList)
+}

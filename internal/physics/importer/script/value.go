@@ -1,0 +1,143 @@
+package script
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+)
+
+// Place is a line of a file.
+type Place struct {
+	File string
+	Line int
+}
+
+func (p Place) String() string { return fmt.Sprintf("%s:%d", p.File, p.Line) }
+
+// Property is one assignment to an object. Reading a bad value gives a harmless one and fails the script.
+type Property struct {
+	Place
+	// Name is spelled in full, in lower case.
+	Name, Text string
+	// Code is the line or transformer code that the property names, as it stood then.
+	Code *Object
+
+	owner *Object
+}
+
+// Failf fails the script at this property.
+func (p Property) Failf(format string, args ...any) {
+	p.owner.script.failf(p.Place, "%s: %s=%.60s: %s", p.owner, p.Name, p.Text, fmt.Sprintf(format, args...))
+}
+
+// Number reads a number, or arithmetic in reverse Polish notation.
+func (p Property) Number() float64 {
+	value, err := evaluate(p.Text)
+	if err != nil {
+		p.Failf("%v", err)
+	}
+	return value
+}
+
+// Positive reads a number above zero.
+func (p Property) Positive() float64 {
+	value := p.Number()
+	if value <= 0 {
+		p.Failf("must be above zero")
+		return 1
+	}
+	return value
+}
+
+// Int reads a whole number from least to most.
+func (p Property) Int(least, most int) int {
+	value := math.Round(p.Number())
+	if value < float64(least) || value > float64(most) {
+		p.Failf("must be from %d to %d", least, most)
+		return least
+	}
+	return int(value)
+}
+
+// Bool reads yes, no, true or false, by its first letter.
+func (p Property) Bool() bool {
+	return p.Choice("no", "false", "yes", "true") >= 2
+}
+
+// Choice returns the index of the first choice that the value begins, or that begins the value.
+func (p Property) Choice(choices ...string) int {
+	word := p.Word()
+	for i, choice := range choices {
+		if word != "" && (strings.HasPrefix(choice, word) || strings.HasPrefix(word, choice)) {
+			return i
+		}
+	}
+	p.Failf("must be one of %s", strings.Join(choices, ", "))
+	return 0
+}
+
+// Word is the value as a name: in lower case, since names are the same in any case.
+func (p Property) Word() string { return strings.ToLower(strings.TrimSpace(p.Text)) }
+
+// List splits an array into its items.
+func (p Property) List() (items []Property) {
+	for _, field := range split(p.Text) {
+		if field.name != "" {
+			p.Failf("arrays read from files are not supported")
+		}
+		item := p
+		item.Text = field.text
+		items = append(items, item)
+	}
+	return items
+}
+
+// Numbers reads an array of numbers.
+func (p Property) Numbers() (values []float64) {
+	for _, item := range p.List() {
+		values = append(values, item.Number())
+	}
+	return values
+}
+
+// Complex reads [real, imaginary].
+func (p Property) Complex() complex128 {
+	parts := p.Numbers()
+	if len(parts) != 2 {
+		p.Failf("must be two numbers, [r, x]")
+		return 1
+	}
+	return complex(parts[0], parts[1])
+}
+
+// Matrix reads a symmetric matrix, whole or as its lower triangle, with bars between the rows.
+func (p Property) Matrix(order int) [][]float64 {
+	matrix := make([][]float64, order)
+	for i := range matrix {
+		matrix[i] = make([]float64, order)
+	}
+	rows := strings.Split(strings.TrimRight(p.Text, "| \t"), "|")
+	if len(rows) != order {
+		p.Failf("has %d rows, but there are %d phases; give the phases first, and put | between rows", len(rows), order)
+		return matrix
+	}
+	for i, text := range rows {
+		row := p
+		row.Text = text
+		values := row.Numbers()
+		if len(values) <= i || len(values) > order {
+			p.Failf("row %d has %d values", i+1, len(values))
+			return matrix
+		}
+		for j, value := range values {
+			matrix[i][j], matrix[j][i] = value, value
+		}
+	}
+	return matrix
+}
+
+func parseNumber(text string) (float64, bool) {
+	value, err := strconv.ParseFloat(text, 64)
+	return value, err == nil && !math.IsNaN(value) && !math.IsInf(value, 0)
+}

@@ -1,0 +1,121 @@
+package script
+
+import "strings"
+
+// Every list here is in OpenDSS's own order, which decides abbreviations and values given by position.
+
+const (
+	delivery   = " normamps emergamps faultrate pctperm repair basefreq enabled like"
+	conversion = " spectrum basefreq enabled like"
+	control    = " basefreq enabled like"
+	wire       = " rdc rac runits gmrac gmrunits radius radunits normamps emergamps diam seasons ratings capradius like"
+	cable      = " epsr inslayer diains diacable" + wire
+	dynamics   = " kvdc kp pitol safevoltage safemode dynamiceq dynout controlmode amplimit amplimitgain"
+	thermal    = " xscarray thermal n m flrise hsrise %loadloss %noloadloss normhkva emerghkva"
+	monitoring = "monitoredobj monitoredterm switchedobj switchedterm"
+)
+
+// properties lists the properties of each class that is read.
+func properties(class string) []string {
+	return strings.Fields(map[string]string{
+		"vsource": `bus1 basekv pu angle frequency phases mvasc3 mvasc1 x1r1 x0r0 isc3 isc1 r1 x1 r0 x0 scantype
+			sequence bus2 z1 z0 z2 puz1 puz0 puz2 basemva yearly daily duty model puzideal` + conversion,
+		"line": `bus1 bus2 linecode length phases r1 x1 r0 x0 c1 c0 rmatrix xmatrix cmatrix switch rg xg rho geometry
+			units spacing wires earthmodel cncables tscables b1 b0 seasons ratings linetype` + delivery,
+		"linecode": `nphases r1 x1 r0 x0 c1 c0 units rmatrix xmatrix cmatrix basefreq normamps emergamps faultrate
+			pctperm repair kron rg xg rho neutral b1 b0 seasons ratings linetype like`,
+		"linegeometry": `nconds nphases cond wire x h units normamps emergamps reduce spacing wires cncable tscable
+			cncables tscables seasons ratings linetype like`,
+		"linespacing": "nconds nphases x h units like",
+		"wiredata":    wire,
+		"cndata":      "k diastrand gmrstrand rstrand" + cable,
+		"tsdata":      "diashield tapelayer tapelap" + cable,
+		"transformer": "phases windings wdg bus conn kv kva tap %r rneut xneut buses conns kvs kvas taps xhl xht xlt" + thermal +
+			` sub maxtap mintap numtaps subname %imag ppm_antifloat %rs bank xfmrcode xrconst x12 x13 x23 leadlag
+			wdgcurrents core rdcohms seasons ratings` + delivery,
+		"xfmrcode": "phases windings wdg conn kv kva tap %r rneut xneut conns kvs kvas taps xhl xht xlt" + thermal +
+			" maxtap mintap numtaps %imag ppm_antifloat %rs x12 x13 x23 rdcohms seasons ratings like",
+		"autotrans": "phases windings wdg bus conn kv kva tap %r rdcohms core buses conns kvs kvas taps xhx xht xxt" + thermal +
+			" sub maxtap mintap numtaps subname %imag ppm_antifloat %rs bank xfmrcode xrconst leadlag wdgcurrents" + delivery,
+		"reactor":   "bus1 bus2 phases kvar kv conn rmatrix xmatrix parallel r x rp z1 z2 z0 z rcurve lcurve lmh" + delivery,
+		"capacitor": "bus1 bus2 phases kvar kv conn cmatrix cuf r xl harm numsteps states" + delivery,
+		"fault":     "bus1 bus2 phases r %stddev gmatrix ontime temporary minamps" + delivery,
+		"load": `phases bus1 kv kw pf model yearly daily duty growth conn kvar rneut xneut status class vminpu vmaxpu
+			vminnorm vminemerg xfkva allocationfactor kva %mean %stddev cvrwatts cvrvars kwh kwhdays cfactor cvrcurve
+			numcust zipv %seriesrl relweight vlowpu puxharm xrharm` + conversion,
+		"generator": `phases bus1 kv kw pf kvar model vminpu vmaxpu yearly daily duty dispmode dispvalue conn status
+			class vpu maxkvar minkvar pvfactor forceon kva mva xd xdp xdpp h d usermodel userdata shaftmodel shaftdata
+			dutystart debugtrace balanced xrdp usefuel fuelkwh %fuel %reserve refuel dynamiceq dynout` + conversion,
+		"pvsystem": `phases bus1 kv irradiance pmpp %pmpp temperature pf conn kvar kva %cutin %cutout effcurve p-tcurve
+			%r %x model vminpu vmaxpu balanced limitcurrent yearly daily duty tyearly tdaily tduty class usermodel
+			userdata debugtrace varfollowinverter dutystart wattpriority pfpriority %pminnovars %pminkvarmax kvarmax
+			kvarmaxabs` + dynamics + conversion + " pctpmpp kvarlimit",
+		"storage": `phases bus1 kv conn kw kvar pf kva %cutin %cutout effcurve varfollowinverter kvarmax kvarmaxabs
+			wattpriority pfpriority %pminnovars %pminkvarmax kwrated %kwrated kwhrated kwhstored %stored %reserve state
+			%discharge %charge %effcharge %effdischarge %idlingkw %idlingkvar %r %x model vminpu vmaxpu balanced
+			limitcurrent yearly daily duty dispmode dischargetrigger chargetrigger timechargetrig class dynadll
+			dynadata usermodel userdata debugtrace` + dynamics + conversion,
+		"indmach012": `phases bus1 kv kw pf conn kva h d purs puxs purr puxr puxm slip maxslip slipoption yearly daily
+			duty debugtrace` + conversion,
+		"relay": monitoring + ` type phasecurve groundcurve phasetrip groundtrip tdphase tdground phaseinst groundinst
+			reset shots recloseintervals delay overvoltcurve undervoltcurve kvbase 47%pickup 46baseamps 46%pickup
+			46isqt variable overtrip undertrip breakertime action z1mag z1ang z0mag z0ang mphase mground eventlog
+			debugtrace distreverse normal state doc_tiltanglelow doc_tiltanglehigh doc_tripsettinglow
+			doc_tripsettinghigh doc_tripsettingmag doc_delayinner doc_phasecurveinner doc_phasetripinner
+			doc_tdphaseinner doc_p1blocking` + control,
+		"recloser": monitoring + ` numfast phasefast phasedelayed groundfast grounddelayed phasetrip groundtrip phaseinst
+			groundinst reset shots recloseintervals delay action tdphfast tdgrfast tdphdelayed tdgrdelayed normal state` + control,
+		"fuse":       monitoring + " fusecurve ratedcurrent delay action normal state" + control,
+		"swtcontrol": "switchedobj switchedterm action lock delay normal state reset" + control,
+		"regcontrol": `transformer winding vreg band ptratio ctprim r x bus delay reversible revvreg revband revr revx
+			tapdelay debugtrace maxtapchange inversetime tapwinding vlimit ptphase revthreshold revdelay revneutral
+			eventlog remoteptratio tapnum reset ldc_z rev_z cogen` + control,
+		"tcc_curve": "npts c_array t_array like",
+	}[class])
+}
+
+// inertClasses cannot change a fault current: they measure, shape a day or dispatch.
+const inertClasses = `loadshape tshape priceshape xycurve growthshape spectrum dynamicexp monitor energymeter sensor fmonitor
+	capcontrol gendispatcher storagecontroller invcontrol expcontrol espvlcontrol upfccontrol`
+
+// unmodelledClasses can be defined, but are an error unless they are disabled.
+const unmodelledClasses = "isource vccs upfc vsconverter gicline gicsource gictransformer windgen generic5"
+
+const commandNames = `new edit more m ~ select save show solve enable disable plot reset compile set dump open close
+	redirect help quit ? next panel sample clear about calcvoltagebases setkvbase buildy get init export fileedit
+	voltages currents powers seqvoltages seqcurrents seqpowers losses phaselosses cktlosses allocateloads formedit totals
+	capacity classes userclasses zsc zsc10 zscrefresh ysc puvoltages varvalues varnames buscoords makebuslist makeposseq
+	reduce interpolate alignfile top rotate vdiff summary distribute di_plot comparecases yearlycurves cd visualize
+	closedi doscmd estimate reconductor addbusmarker uuids setloadandgenkv cvrtloadshapes nodediff rephase setbusxy
+	updatestorage obfuscate latlongcoords batchedit pstcalc variable reprocessbuses clearbusmarkers relcalc var cleanup
+	finishtimestep nodelist connect disconnect remove calcincmatrix calcincmatrix_o refine_buslevels calclaplacian
+	exportoverloads exportvviolations zsc012 allpceatbus allpdeatbus totalpowers giscoords clearall newactor wait solveall
+	aggregateprofiles tear_circuit abort clone`
+
+// unmodelledCommands change the circuit in ways that are not reproduced. Commands in no other list only report.
+const unmodelledCommands = `allocateloads capacity makeposseq reduce distribute doscmd estimate reconductor
+	setloadandgenkv rephase obfuscate remove newactor aggregateprofiles tear_circuit clone`
+
+const optionNames = `type element hour sec year frequency stepsize mode random number time class object circuit editor
+	tolerance maxiterations h loadmodel loadmult normvminpu normvmaxpu emergvminpu emergvmaxpu %mean %stddev ldcurve
+	%growth genkw genpf capkvar addtype allowduplicates zonelock ueweight lossweight ueregs lossregs voltagebases
+	algorithm trapezoidal autobuslist controlmode tracecontrol genmult defaultdaily defaultyearly allocationfactors
+	cktmodel pricesignal pricecurve terminal basefrequency harmonics maxcontroliter bus datapath keeplist reduceoption
+	demandinterval %normal diverbose casename markercode nodewidth log recorder overloadreport voltexceptionreport
+	cfactors showexport numallociterations defaultbasefrequency markswitches switchmarkercode daisysize marktransformers
+	transmarkercode transmarkersize loadshapeclass earthmodel querylog markcapacitors markregulators markpvsystems
+	markstorage capmarkercode regmarkercode pvmarkercode storemarkercode capmarkersize regmarkersize pvmarkersize
+	storemarkersize neglectloady markfuses fusemarkercode fusemarkersize markreclosers reclosermarkercode
+	reclosermarkersize registryupdate markrelays relaymarkercode relaymarkersize processtime totaltime steptime
+	sampleenergymeters miniterations dssvisualizationtool keepload zmag seasonrating seasonsignal linetypes
+	eventlogdefault longlinecorrection showreports numcpus numcores numactors activeactor cpu actorprogress parallel
+	concatenatereports`
+
+func listed(word, list string) bool {
+	for name := range strings.FieldsSeq(list) {
+		if name == word {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,114 @@
+package importer
+
+import (
+	"fmt"
+	"math"
+	"math/cmplx"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+)
+
+func atPeak(part *grid.Part) *fault.Solver {
+	solver := fault.NewNetwork(part).NewSolver()
+	solver.Set(fault.State{Load: 1, SourcePU: 1})
+	return solver
+}
+
+// settleTaps moves each regulator to where its control would hold it at peak load, with the sites off.
+func settleTaps(d *draft.Draft) {
+	const rounds = 60
+	if len(d.Regulators) == 0 {
+		return
+	}
+	for _, part := range d.Parts() {
+		// A regulator waits for those nearer the source, so that it does not answer a sag that they will cure.
+		levels := regulatorLevels(d, part)
+		for round, level := 0, 0; round < rounds && level < len(levels); round++ {
+			flow, moved := atPeak(part).Flow(), false
+			for _, r := range levels[level] {
+				moved = moveTap(d.Grid, r, flow) || moved
+			}
+			if level++; moved {
+				level = 0
+			}
+		}
+	}
+	for _, r := range d.Regulators {
+		t := d.Transformers[r.Transformer]
+		steps := (t.Windings[r.TapWinding].CoilKV - (r.MinKV+r.MaxKV)/2) / r.StepKV
+		d.Note("regulators are fixed on their taps for peak load (--fixed-taps keeps the model's)", fmt.Sprintf("%s %+d", t.Name, int(math.Round(steps))))
+	}
+}
+
+// regulatorLevels groups a part's regulators by how many lie between them and the source.
+func regulatorLevels(d *draft.Draft, part *grid.Part) (levels [][]draft.Regulator) {
+	t, above := newTree(d.Grid), make([]int, len(d.Buses))
+	bus := func(r draft.Regulator) int { return d.Transformers[r.Transformer].Windings[r.Winding].Bus }
+	for _, r := range d.Regulators {
+		above[bus(r)] = 1
+	}
+	for _, bus := range t.order {
+		if t.parent[bus] != grid.None {
+			above[bus] += above[t.parent[bus]]
+		}
+	}
+	levels = make([][]draft.Regulator, slices.Max(above)+1)
+	for _, r := range d.Regulators {
+		if grid.Local(part.Transformers, r.Transformer) >= 0 {
+			levels[above[bus(r)]] = append(levels[above[bus(r)]], r)
+		}
+	}
+	return slices.DeleteFunc(levels, func(level []draft.Regulator) bool { return level == nil })
+}
+
+// moveTap takes a regulator that is out of its band to the band's near edge, and reports whether it moved.
+func moveTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) bool {
+	windings := g.Transformers[r.Transformer].Windings
+	bus, leg := windings[r.Winding].Bus, windings[r.Winding].Legs[r.Leg]
+	on := func(phasors [3]complex128, node grid.Node) complex128 {
+		if node < grid.A || node > grid.C {
+			return 0
+		}
+		return phasors[node-grid.A]
+	}
+	var amps complex128 // out of the regulator, along the lines that leave it
+	for i, line := range g.Lines {
+		if line.From == bus && !line.Open {
+			amps += on(flow.Line(i), leg[0])
+		} else if line.To == bus && !line.Open {
+			amps += on(flow.LineAtTo(i), leg[0])
+		}
+	}
+	volts := on(flow.Voltage(bus), leg[0]) - on(flow.Voltage(bus), leg[1])
+	lowV := r.TargetV - cmplx.Abs(volts-amps*r.CompensatorOhm)/r.VTRatio
+	if !(math.Abs(lowV) > r.BandV/2) || volts == 0 {
+		return false
+	}
+	coil := &windings[r.TapWinding].CoilKV
+	stepV := r.TargetV * r.StepKV / *coil
+	steps := math.Copysign(max(1, math.Floor((math.Abs(lowV)-r.BandV/2)/stepV)), lowV)
+	if r.TapWinding != r.Winding {
+		steps = -steps
+	}
+	was := *coil
+	*coil = draft.Round(min(max(was+steps*r.StepKV, r.MinKV), r.MaxKV))
+	return *coil != was
+}
+
+// noteIdealSources warns of a fault level that no feeder breaker could interrupt.
+func noteIdealSources(d *draft.Draft) {
+	const largestBreakerA = 63_000
+	for _, part := range d.Parts() {
+		if len(part.Relays) == 0 {
+			continue
+		}
+		bus, _ := d.Ends(part.Relays[0])
+		currents := atPeak(part).SolveBus(bus, fault.AllPhase, 0).Fault
+		if amps := max(cmplx.Abs(currents[0]), cmplx.Abs(currents[1]), cmplx.Abs(currents[2])); amps > largestBreakerA {
+			d.Note("the source is almost ideal, which is no basis for protection (supply --source-mva)", fmt.Sprintf("%.0f kA at bus %s", amps/1000, d.Buses[bus].Name))
+		}
+	}
+}
