@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 	"github.com/epochrelay/epochrelay/internal/physics/survey"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
@@ -27,11 +29,12 @@ func newFaults() *cobra.Command {
 		Short: "Print fault currents in amps for a grid, a scenario, or a model that import reads",
 		Args:  cobra.ExactArgs(1),
 	}
+	supplied := networkFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if request.Type, err = fault.ParseType(kind); err != nil {
 			return fmt.Errorf("--type: %w", err)
 		}
-		g, err := scenario.ReadGrid(args[0])
+		g, err := readNetwork(cmd, args[0], *supplied)
 		if err != nil {
 			return err
 		}
@@ -68,6 +71,18 @@ func newFaults() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("bus", "line")
 	cmd.MarkFlagsMutuallyExclusive("no-sites", "output")
 	return cmd
+}
+
+func readNetwork(cmd *cobra.Command, path string, supplied importer.Options) (*grid.Grid, error) {
+	if importer.Handles(path) {
+		g, notes, err := importer.Read(path, supplied)
+		printNotes(cmd, notes)
+		return g, err
+	}
+	if supplied != (importer.Options{}) {
+		return nil, fmt.Errorf("%s: the flags that supply missing data apply only to OpenDSS and pandapower files", path)
+	}
+	return scenario.ReadGrid(path)
 }
 
 func printAmps(w io.Writer, table survey.Table) error {

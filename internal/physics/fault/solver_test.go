@@ -89,7 +89,8 @@ func TestCurrentsBalanceAtEveryBusAndInTheFaultedLine(t *testing.T) {
 		}
 		for _, load := range g.Loads {
 			siemens := complex(load.KW, -load.KVAr) * complex(state.Load/(3000*load.LegKV*load.LegKV), 0)
-			accumulate(&net[load.Bus], r.Voltage(load.Bus), siemens)
+			v := r.Voltage(load.Bus)
+			accumulate(&net[load.Bus], [3]complex128{2*v[0] - v[1] - v[2], 2*v[1] - v[2] - v[0], 2*v[2] - v[0] - v[1]}, siemens)
 		}
 		for i, site := range g.Sites {
 			accumulate(&net[site.Bus], r.Site(i), -1)

@@ -126,12 +126,13 @@ func (f *feeder) split(total float64, weights []float64) []float64 {
 	return weights
 }
 
+// loads lie behind customers' delta-wye transformers, so they draw no zero sequence.
 func (f *feeder) loads(peakKW float64) {
 	for i, kw := range f.split(peakKW, slices.Repeat([]float64{1}, len(f.buses))) {
 		f.grid.Loads = append(f.grid.Loads, grid.Load{
-			Name: f.grid.Buses[f.buses[i]].Name, Bus: f.buses[i], Legs: grid.Wye(grid.Ground),
+			Name: f.grid.Buses[f.buses[i]].Name, Bus: f.buses[i], Legs: grid.Delta(),
 			KW: round(kw, 10), KVAr: round(kw*math.Tan(math.Acos(powerFactor)), 10),
-			LegKV: round(nominalKV/math.Sqrt(3), 1e4),
+			LegKV: nominalKV,
 		})
 	}
 }

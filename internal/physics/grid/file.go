@@ -15,6 +15,9 @@ import (
 // Version is the version of the grid file's format.
 const Version = 1
 
+// MaxBytes is the size of the largest grid file: room for the largest generated utility.
+const MaxBytes = 256 << 20
+
 // file is a grid as it is stored. Each entry adds names to the embedded struct, in place of its indexes.
 type file struct {
 	Version int    `toml:"version"`
@@ -89,7 +92,7 @@ type shuntEntry struct {
 
 // ReadFile reads and validates a grid file.
 func ReadFile(path string) (*Grid, error) {
-	text, err := sheet.ReadText(path)
+	text, err := sheet.ReadTextUpTo(path, MaxBytes)
 	if err != nil {
 		return nil, err
 	}
