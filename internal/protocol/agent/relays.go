@@ -14,9 +14,9 @@ const (
 	leastPeriod   = 110 * time.Millisecond
 	longestPeriod = time.Second
 	// A relay that falls silent for the third time in flapMemory is kept on its default for
-	// flapRest after it returns, so that it cannot keep its backups switching.
+	// flapRest at least, so that it cannot keep its backups switching.
 	flapMemory = 20 * time.Second
-	flapRest   = 10 * time.Second
+	flapRest   = 5 * time.Second
 	// unsureLimit is how long a device may stay off the group that it was given.
 	unsureLimit = 2 * time.Second
 )

@@ -126,6 +126,9 @@ func (r *Replica) takeRaft(now node.Time, from *link.Message, body *wire.Raft) {
 	if proto.Unmarshal(body.Message, m) != nil || m.GetFrom() != raftID(sender) || m.GetTo() != r.id || !r.acceptable(now, m) {
 		return
 	}
+	if m.GetType() == pb.MsgVoteResp && from.SentAfter < r.election.campaigned {
+		return // it answers a campaign of this agent's previous life, in the same term
+	}
 	r.step(now, m, body.Signature)
 	r.drain(now)
 	switch {
