@@ -63,7 +63,7 @@ func (z *zone) markFault(f *fault) {
 	if z.room == 0 {
 		return
 	}
-	m := report.Mark{Fault: true, Relay: -1, Text: f.String()}
+	m := report.Mark{Kind: report.FaultMark, Relay: -1, Text: f.String()}
 	if len(f.path) > 0 && f.path[0].zone == z {
 		m.Relay = f.path[0].index
 		m.Text += ", primary " + f.path[0].timing(f.path[0].operateS).String()
@@ -82,16 +82,16 @@ func (z *zone) markFailure(f failure) {
 			continue
 		}
 		if id.Role() == node.RoleRelay {
-			z.mark(f.since, report.Mark{Relay: id.Index(), Text: f.Kind})
+			z.mark(f.since, report.Mark{Kind: report.FailureMark, Relay: id.Index(), Text: f.Kind})
 		} else {
 			others = append(others, id.String())
 		}
 	}
 	switch {
 	case len(others) > 0:
-		z.mark(f.since, report.Mark{Relay: -1, Text: f.Kind + " of " + strings.Join(others, ", ")})
+		z.mark(f.since, report.Mark{Kind: report.FailureMark, Relay: -1, Text: f.Kind + " of " + strings.Join(others, ", ")})
 	case len(f.Nodes) == 0:
-		z.mark(f.since, report.Mark{Relay: -1, Text: fmt.Sprintf("%s: delay %v, jitter %v, loss %g", f.Kind, f.Delay, f.Jitter, f.Loss)})
+		z.mark(f.since, report.Mark{Kind: report.FailureMark, Relay: -1, Text: fmt.Sprintf("%s: delay %v, jitter %v, loss %g", f.Kind, f.Delay, f.Jitter, f.Loss)})
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 )
 
@@ -158,7 +157,10 @@ type Spread struct {
 }
 
 // Step says what share of the samples took at most Ms.
-type Step struct{ Ms, Share float64 }
+type Step struct {
+	Ms    float64 `json:"ms"`
+	Share float64 `json:"share"`
+}
 
 // Waits is a spread that leaves out blocked samples, and counts unfinished ones as infinite.
 type Waits struct {
@@ -263,44 +265,4 @@ func (r *Report) Broken() error {
 		return nil
 	}
 	return errors.New(strings.Join(broken, "\n"))
-}
-
-// Timeline is what happened in one zone. Times are in seconds.
-type Timeline struct {
-	Zone   string
-	Relays []Track
-	Marks  []Mark
-	// UntilS is where it stops: the end of the run, unless it grew too long to keep.
-	UntilS float64
-}
-
-// Track is one relay's groups over time.
-type Track struct {
-	Name   string
-	Groups int
-	Moves  []Move
-}
-
-// Move puts a relay on a group; 0 is inactive, dead or frozen.
-type Move struct {
-	AtS   float64
-	Group int
-}
-
-// Mark is a short circuit or an injected failure.
-type Mark struct {
-	FromS, ToS float64
-	Fault      bool
-	// Relay indexes the relay concerned, or is -1.
-	Relay int
-	Text  string
-}
-
-// Examples returns the zone's violations that the report lists.
-func (r *Report) Examples(zone string) []Violation {
-	var all []Violation
-	for _, f := range r.Findings() {
-		all = append(all, f.Examples...)
-	}
-	return slices.DeleteFunc(all, func(v Violation) bool { return v.Zone != zone })
 }

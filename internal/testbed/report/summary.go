@@ -15,13 +15,16 @@ import (
 // shownExamples is how many violations of each promise the summary prints.
 const shownExamples = 3
 
-// Write leaves the report in a run's directory.
+// Write leaves the report, as JSON and as a page, in a run's directory.
 func Write(dir string, r *Report) error {
 	var text strings.Builder
 	if err := r.JSON(&text); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, history.ReportFile), []byte(text.String()), 0o600)
+	if err := os.WriteFile(filepath.Join(dir, history.ReportFile), []byte(text.String()), 0o600); err != nil {
+		return err
+	}
+	return r.savePage(filepath.Join(dir, history.PageFile))
 }
 
 // JSON writes report.json.
@@ -97,23 +100,33 @@ func milliseconds(ms float64) string {
 	return fmt.Sprintf("%.1f", ms)
 }
 
+type namedWaits struct {
+	name string
+	Waits
+}
+
+func (r *Report) waits() []namedWaits {
+	return []namedWaits{
+		{"a relay is on its new group", r.SettleMs.Switching},
+		{"a relay holds the new epoch", r.SettleMs.All},
+		{"a change is saved", r.SaveMs},
+		{"a site may rise", r.PermitMs},
+		{"a transfer may go ahead", r.TransferPermitMs},
+		{"a cut-off relay is on its default", r.FallbackMs},
+		{"a healed relay is current", r.HealMs},
+	}
+}
+
 func (r *Report) waitRows() [][]string {
 	rows := [][]string{{"Time in ms until", "Samples", "Median", "p99", "Longest", "Blocked", "Unfinished"}}
-	add := func(name string, w Waits) {
+	for _, w := range r.waits() {
 		if w.Count+w.Blocked > 0 {
 			rows = append(rows, []string{
-				name, fmt.Sprint(w.Count), milliseconds(w.P50), milliseconds(w.P99), milliseconds(w.Max),
+				w.name, fmt.Sprint(w.Count), milliseconds(w.P50), milliseconds(w.P99), milliseconds(w.Max),
 				fmt.Sprint(w.Blocked), fmt.Sprint(w.Unfinished),
 			})
 		}
 	}
-	add("a relay is on its new group", r.SettleMs.Switching)
-	add("a relay holds the new epoch", r.SettleMs.All)
-	add("a change is saved", r.SaveMs)
-	add("a site may rise", r.PermitMs)
-	add("a transfer may go ahead", r.TransferPermitMs)
-	add("a cut-off relay is on its default", r.FallbackMs)
-	add("a healed relay is current", r.HealMs)
 	return rows
 }
 

@@ -1,0 +1,122 @@
+// Package page writes self-contained HTML pages, and holds the script that draws their
+// diagrams as inline SVG. Names reach the page only as escaped text or as data.
+package page
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	_ "embed" // the script and the style
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"html"
+	"os"
+	"strings"
+)
+
+var (
+	//go:embed style.css
+	style string
+	//go:embed draw.js
+	drawJS string
+	//go:embed plot.js
+	plotJS string
+	//go:embed oneline.js
+	onelineJS string
+	//go:embed timeline.js
+	timelineJS string
+)
+
+// Style is the style sheet that the drawings need.
+func Style() string { return style }
+
+// Script defines the drawing functions, for any page that has data to draw.
+func Script() string { return drawJS + plotJS + onelineJS + timelineJS }
+
+// Page is a document under construction.
+type Page struct {
+	title string
+	body  strings.Builder
+}
+
+// New starts a page.
+func New(title string) *Page {
+	p := &Page{title: title}
+	p.element("h1", title)
+	return p
+}
+
+func (p *Page) element(tag, text string) {
+	fmt.Fprintf(&p.body, "<%s>%s</%[1]s>\n", tag, html.EscapeString(text))
+}
+
+// Heading starts a section.
+func (p *Page) Heading(text string) { p.element("h2", text) }
+
+// Text adds a paragraph.
+func (p *Page) Text(text string) { p.element("p", text) }
+
+// Verdict adds a paragraph that stands out as good news or bad.
+func (p *Page) Verdict(good bool, text string) {
+	fmt.Fprintf(&p.body, "<p class=\"verdict %t\">%s</p>\n", good, html.EscapeString(text))
+}
+
+// Table adds a table whose first row holds the headings, unless that is its only row.
+func (p *Page) Table(rows [][]string) {
+	if len(rows) < 2 {
+		return
+	}
+	p.body.WriteString("<table>")
+	cell := "th"
+	for _, row := range rows {
+		p.body.WriteString("<tr>")
+		for _, text := range row {
+			p.element(cell, text)
+		}
+		p.body.WriteString("</tr>")
+		cell = "td"
+	}
+	p.body.WriteString("</table>\n")
+}
+
+// Slot adds an empty element for the script to fill.
+func (p *Page) Slot(id string) {
+	fmt.Fprintf(&p.body, "<div id=\"%s\"></div>\n", html.EscapeString(id))
+}
+
+// Packed is a value as compressed JSON, which a browser unpacks only when it is asked for.
+type Packed []byte
+
+// Pack compresses a value.
+func Pack(value any) (Packed, error) {
+	var packed bytes.Buffer
+	zip := gzip.NewWriter(&packed)
+	err := errors.Join(json.NewEncoder(zip).Encode(value), zip.Close())
+	return packed.Bytes(), err
+}
+
+// Data adds a value that the script gets with load(id).
+func (p *Page) Data(id string, value Packed) {
+	fmt.Fprintf(&p.body, "<script type=\"text/plain\" id=\"%s\">%s</script>\n", html.EscapeString(id), base64.StdEncoding.EncodeToString(value))
+}
+
+// Save writes the page, with a script that runs after the drawing functions are defined.
+// The page may run nothing else, and fetch nothing.
+func (p *Page) Save(path, script string) error {
+	script = Script() + script
+	digest := sha256.Sum256([]byte(script))
+	return os.WriteFile(path, fmt.Appendf(nil, `<!doctype html>
+<html lang="en">
+<meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'; script-src 'sha256-%s'">
+<title>%s</title>
+<style>%s</style>
+<body>
+<noscript>The diagrams on this page need JavaScript.</noscript>
+%s<script>%s</script>
+</html>
+`, base64.StdEncoding.EncodeToString(digest[:]), html.EscapeString(p.title), style, p.body.String(), script), 0o600)
+}

@@ -1,0 +1,43 @@
+// Package pagetest shows a page to a real browser, for tests.
+package pagetest
+
+import (
+	"bytes"
+	"net/url"
+	"os"
+	"os/exec"
+	"testing"
+)
+
+// Render returns the document at a path once its script has run, with the choices given after
+// the address's #. It skips the test if Chromium is not installed, and fails it if the script does.
+func Render(t *testing.T, path string, choices url.Values) string {
+	t.Helper()
+	browser, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not installed")
+	}
+	args := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND", "--user-data-dir=" + t.TempDir(),
+		"--enable-logging=stderr", "--virtual-time-budget=20000", "--dump-dom",
+	}
+	if os.Geteuid() == 0 {
+		args = append(args, "--no-sandbox") // It will not start as root otherwise.
+	}
+	address := url.URL{Scheme: "file", Path: path}
+	cmd := exec.CommandContext(t.Context(), browser, append(args, address.String()+"#"+choices.Encode())...)
+	var log bytes.Buffer
+	cmd.Stderr = &log
+	document, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("chromium: %v\n%s", err, &log)
+	}
+	for line := range bytes.Lines(log.Bytes()) {
+		if bytes.Contains(line, []byte(":CONSOLE")) {
+			t.Errorf("the page complains: %s", line)
+		}
+	}
+	// The script's own source would match what tests look for.
+	return string(document[:max(0, bytes.LastIndex(document, []byte("<script>")))])
+}

@@ -1,0 +1,92 @@
+// Log-log plots.
+
+// logPlot returns empty axes. Each axis has from, to, title, and optionally a format.
+function logPlot(width, height, across, up) {
+  const left = 58, right = width - 18, top = 12, bottom = height - 40;
+  const scale = (axis, start, end) => value =>
+    start + (end - start) * Math.log(Math.min(axis.to, Math.max(axis.from, value)) / axis.from) / Math.log(axis.to / axis.from);
+  const x = scale(across, left, right), y = scale(up, bottom, top);
+  const ticks = (axis, draw) => {
+    const roomy = axis.to / axis.from <= 2000, drawn = [];
+    for (let decade = Math.floor(Math.log10(axis.from)); 10 ** decade <= axis.to; decade++) {
+      for (let digit = 1; digit < 10; digit++) {
+        const value = Number(`${digit}e${decade}`), named = digit === 1 || roomy && (digit === 2 || digit === 5);
+        if (value < axis.from || value > axis.to) continue;
+        const text = axis.format ? axis.format(value) : value.toLocaleString('en', { maximumSignificantDigits: 1 });
+        drawn.push(draw(value, digit === 1 ? '#b9c0c9' : colours.faint, named && text));
+      }
+    }
+    return drawn;
+  };
+  const root = svg('svg', { width, height, role: 'img', 'aria-label': `${up.title} against ${across.title}` },
+    ticks(across, (v, stroke, text) => [
+      svg('path', { d: `M${x(v)} ${top}V${bottom}`, stroke }), text && label(x(v), bottom + 14, text, { 'text-anchor': 'middle' })]),
+    ticks(up, (v, stroke, text) => [
+      svg('path', { d: `M${left} ${y(v)}H${right}`, stroke }), text && label(left - 5, y(v) + 4, text, { 'text-anchor': 'end' })]),
+    svg('rect', { x: left, y: top, width: right - left, height: bottom - top, fill: 'none', stroke: colours.line }),
+    label((left + right) / 2, height - 8, across.title, { 'text-anchor': 'middle' }),
+    label(-(top + bottom) / 2, 12, up.title, { 'text-anchor': 'middle', transform: 'rotate(-90)' }));
+  const add = (...children) => fill(root, {}, children);
+  const line = (points, attributes) => add(svg('path', {
+    d: 'M' + points.map(([a, b]) => `${x(a).toFixed(1)} ${y(b).toFixed(1)}`).join('L'), fill: 'none', ...attributes,
+  }));
+  return { root, x, y, add, line, top, bottom, right };
+}
+
+// operateTime is an element's time in seconds. shapes[curve] is [A, B, p, the multiple above which it is flat].
+function operateTime(element, shapes, current) {
+  if (current < element.pickup_a) return Infinity;
+  const [a, b, p, flat] = shapes[element.curve], multiple = Math.min(current / element.pickup_a, flat);
+  const times = (element.stages ?? []).filter(stage => current >= stage.pickup_a).map(stage => stage.delay_s);
+  return Math.min(element.tms * ((a && a / (multiple ** p - 1)) + b), element.backstop_s || Infinity, ...times);
+}
+
+// timeCurrent plots relays, each {colour, ladder of elements, group}, with faults marked.
+// A fault is {name, primary: [amps, seconds], backup: [amps, seconds]}; seconds may be null.
+function timeCurrent(title, relays, shapes, faults) {
+  const working = relays.flatMap(r => r.ladder).filter(e => e);
+  const marked = faults.flatMap(f => [f.primary[0], f.backup[0]]);
+  const from = 0.7 * Math.min(...working.map(e => e.pickup_a));
+  const to = Math.max(20 * from, 1.8 * Math.max(...marked, ...working.map(e => e.pickup_a)));
+  const plot = logPlot(570, 420, { from, to, title }, { from: 0.01, to: 10, title: 'Operate time (s)' });
+  const curve = element => {
+    const corners = [element, ...element.stages ?? []].flatMap(stage => [stage.pickup_a * 0.99999, stage.pickup_a]);
+    const steps = Array.from({ length: 161 }, (_, i) => element.pickup_a * (to / element.pickup_a) ** (i / 160));
+    return [...corners, ...steps].sort((a, b) => a - b).map(current => [current, operateTime(element, shapes, current)]);
+  };
+  for (const { colour, ladder, group } of relays) {
+    ladder.forEach((element, i) => element && plot.line(curve(element), i + 1 === group
+      ? { stroke: colour, 'stroke-width': 2.5, class: 'active' }
+      : { stroke: colour, opacity: 0.35, 'stroke-dasharray': i + 1 === ladder.length && '5 3' }));
+  }
+  for (const { name, primary, backup } of faults) {
+    const x = plot.x(primary[0]);
+    plot.add(svg('path', { d: `M${x} ${plot.top}V${plot.bottom}`, stroke: colours.line, 'stroke-dasharray': '2 3' }),
+      label(-plot.top - 5, x - 4, `${name} ${amps(primary[0])}`, { class: 'halo', transform: 'rotate(-90)', 'text-anchor': 'end' }),
+      [primary, backup].map(([current, seconds], i) => seconds !== null &&
+        svg('circle', { cx: plot.x(current), cy: plot.y(seconds), r: 4, fill: relays[i].colour, stroke: '#fff' })));
+    if (primary[1] === null || backup[1] === null) continue;
+    const margin = backup[1] - primary[1], low = plot.y(primary[1]), high = plot.y(backup[1]);
+    const colour = margin < 0.3 - 1e-9 ? colours.bad : colours.good;
+    plot.add(svg('path', { d: `M${x - 4} ${low}h8m-4 0V${high}m-4 0H${Math.max(x + 4, plot.x(backup[0]))}`, stroke: colour, 'stroke-width': 2, fill: 'none' }),
+      label(x + 6, (low + high) / 2 + 4, `${margin.toFixed(3)} s`, { class: 'halo margin', style: `fill:${colour};font-weight:600` }));
+  }
+  return plot.root;
+}
+
+// tailPlot shows what share of each series {colour, count, steps: [{ms, share}]} was still waiting, by time.
+function tailPlot(series, limitMs) {
+  const times = series.flatMap(s => s.steps.map(step => step.ms));
+  const from = 10 ** Math.floor(Math.log10(Math.max(0.1, Math.min(1, ...times)))), to = 2 * Math.max(limitMs, ...times);
+  const floor = Math.max(1e-6, Math.min(1e-3, ...series.map(s => 10 ** Math.floor(-Math.log10(s.count)))));
+  const plot = logPlot(900, 360, { from, to, title: 'Time since the change was due (ms)' },
+    { from: floor, to: 1, title: 'Still waiting', format: share => `${Number((100 * share).toPrecision(1))}%` });
+  plot.line([[limitMs, 1], [limitMs, 0.01], [to, 0.01]], { stroke: colours.bad, 'stroke-dasharray': '5 3' });
+  plot.add(label(plot.x(limitMs) - 5, plot.y(0.01) + 4, `99% within ${limitMs} ms`, { class: 'halo', 'text-anchor': 'end', style: `fill:${colours.bad}` }));
+  for (const { colour, steps } of series) {
+    let waiting = 1;
+    const points = steps.flatMap(({ ms, share }) => [[ms, waiting], [ms, waiting = 1 - share]]);
+    plot.line([[from, 1], ...points, ...(waiting > 1e-12 ? [[to, waiting]] : [])], { stroke: colour, 'stroke-width': 2, class: 'series' });
+  }
+  return plot.root;
+}

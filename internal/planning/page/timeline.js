@@ -1,0 +1,55 @@
+// Groups over time.
+
+// timeline draws tracks {name, groups, moves: [{at, group}]} and marks {from, to, relay, kind, text}
+// between two times. A mark's kind is fault, failure or violation, and its relay -1 for the
+// whole zone. Dragging calls zoom with two times, and pointing calls tell with a description.
+function timeline(tracks, marks, from, to, zoom, tell) {
+  const left = 130, right = 1130, row = 15, lanes = ['failure', 'fault', 'violation'], top = 24 + lanes.length * row + 6;
+  const bottom = top + tracks.length * row;
+  const x = at => left + (right - left) * Math.min(1, Math.max(0, (at - from) / (to - from)));
+  const timeAt = event => from + (to - from) * Math.min(1, Math.max(0, (event.offsetX - left) / (right - left)));
+
+  const bars = (track, y) => {
+    // One path for each colour, and one bar at most for each half pixel, however busy the relay.
+    const paths = new Map();
+    let reached = left;
+    track.moves.forEach((move, i) => {
+      const start = Math.max(reached, x(move.at)), end = x(track.moves[i + 1]?.at ?? to);
+      if (end <= start) return;
+      reached = Math.max(end, start + 0.5);
+      paths.set(move.group, `${paths.get(move.group) ?? ''}M${start.toFixed(1)} ${y}H${reached.toFixed(1)}v${row - 2}H${start.toFixed(1)}z`);
+    });
+    return [...paths].map(([group, d]) => svg('path', { d, fill: groupColour(group, track.groups), class: 'bars' }));
+  };
+  const mark = m => {
+    const start = x(m.from), width = Math.max(2, x(m.to) - start), paint = m.kind === 'failure' ? '#7b3fb0' : m.kind === 'fault' ? '#e08a00' : colours.bad;
+    const bar = (y, height, opacity) => svg('rect', { x: start, y, width, height, fill: paint, opacity, class: m.kind }, svg('title', {}, `${m.from.toFixed(3)} s: ${m.text}`));
+    return [(m.relay < 0 || m.kind === 'fault') && bar(24 + lanes.indexOf(m.kind) * row, row - 3, 0.7), m.relay >= 0 && bar(top + m.relay * row + 4, row - 10, 1)];
+  };
+  const rough = (to - from) / 10, decade = 10 ** Math.floor(Math.log10(rough)), step = decade * [1, 2, 5, 10].find(n => n * decade >= rough);
+  const ticks = [];
+  for (let n = Math.ceil(from / step); n * step <= to; n++) {
+    ticks.push(label(x(n * step), 12, `${Number((n * step).toPrecision(9))} s`, { 'text-anchor': 'middle' }),
+      svg('path', { d: `M${x(n * step)} 17V${bottom}`, stroke: '#1c2430', opacity: 0.15, 'pointer-events': 'none' }));
+  }
+
+  const brush = svg('rect', { y: 17, height: bottom - 17, fill: colours.primary, opacity: 0.2, 'pointer-events': 'none' });
+  let anchor;
+  const point = event => {
+    const at = timeAt(event), track = tracks[Math.floor((event.offsetY - top) / row)], move = track?.moves.findLast(m => m.at <= at);
+    if (anchor !== undefined) fill(brush, { x: x(Math.min(anchor, at)), width: Math.abs(x(at) - x(anchor)) }, []);
+    if (move) tell(`${track.name}: ${move.group ? `group ${move.group} of ${track.groups}` : 'out of service'} since ${move.at.toFixed(4)} s`);
+  };
+  const release = event => {
+    const span = [anchor, timeAt(event)].sort((a, b) => a - b);
+    anchor = undefined;
+    if (x(span[1]) - x(span[0]) > 3) zoom(...span);
+  };
+  return svg('svg', {
+    width: right + 30, height: bottom + 4, role: 'img', 'aria-label': 'Groups over time', style: 'cursor:crosshair',
+    onpointerdown: event => { anchor = timeAt(event); }, onpointermove: point, onpointerup: release,
+  },
+  lanes.map((kind, i) => label(left - 6, 34 + i * row, `${kind}s`, { 'text-anchor': 'end', style: 'font-weight:600' })),
+  tracks.map((track, i) => [label(left - 6, top + i * row + 10, shorten(track.name, 19), { 'text-anchor': 'end' }), bars(track, top + i * row)]),
+  ticks, marks.filter(m => m.to >= from && m.from <= to).map(mark), brush);
+}

@@ -1,0 +1,171 @@
+package studypage
+
+import (
+	"math"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/page"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// feeder is what the script knows of one zone.
+type feeder struct {
+	Busbar string `json:"busbar"`
+	// Relays are the zone's own, parents first, then the other zones' that its pairs name.
+	Relays []relay `json:"relays"`
+	Own    int     `json:"own"`
+	Pairs  []pair  `json:"pairs"`
+	Bounds []bound `json:"bounds"`
+	States []view  `json:"states"`
+	// Shapes gives each curve's A, B, p and the multiple above which it is flat.
+	Shapes map[protection.Curve][4]float64 `json:"shapes"`
+
+	zone *plan.Zone
+	// listed gives the grid's index of each of Relays.
+	listed []int
+}
+
+type relay struct {
+	*plan.Relay
+	Parent  int     `json:"parent"`
+	CTRatio float64 `json:"ct_ratio"`
+	Sites   []site  `json:"sites"`
+	Ties    []tie   `json:"ties"`
+}
+
+type site struct {
+	Name string    `json:"name"`
+	Kind grid.Kind `json:"kind"`
+	KVA  float64   `json:"kva"`
+}
+
+type tie struct {
+	// Name is that of the feeder at the other end, and Line the grid's index.
+	Name string `json:"name"`
+	Line int    `json:"line"`
+}
+
+type pair struct {
+	Primary    int                 `json:"primary"`
+	Backup     int                 `json:"backup"`
+	Ordered    bool                `json:"ordered"`
+	Compatible [][]plan.Conditions `json:"compatible"`
+}
+
+type bound struct {
+	Name string `json:"name"`
+	// Transfer names the transfer without which the bound does not apply.
+	Transfer string `json:"transfer,omitzero"`
+}
+
+// study ties a plan to its grid.
+type study struct {
+	grid *grid.Grid
+	plan *plan.Plan
+	// members lists each zone's relays by the grid's index, and place gives each relay's index in its zone.
+	members [][]int
+	place   []int
+}
+
+func newStudy(g *grid.Grid, p *plan.Plan) *study {
+	s := &study{grid: g, plan: p, members: make([][]int, len(p.Zones))}
+	for i, r := range g.Relays {
+		s.place = append(s.place, len(s.members[r.Feeder]))
+		s.members[r.Feeder] = append(s.members[r.Feeder], i)
+	}
+	return s
+}
+
+func (s *study) planned(relay int) *plan.Relay {
+	return &s.plan.Zones[s.grid.Relays[relay].Feeder].Relays[s.place[relay]]
+}
+
+// describe packs the feeders of one substation.
+func (s *study) describe(part *grid.Part, packed []page.Packed) (spotCheck, error) {
+	spots := spotCheck{leastS: math.Inf(1)}
+	tree, err := part.Tree()
+	if err != nil || len(part.Feeders) == 0 {
+		return spots, err
+	}
+	var feeders []*feeder
+	for _, zone := range part.Feeders {
+		feeders = append(feeders, s.newFeeder(part, tree, s.plan.Zones[zone]))
+	}
+	if err := s.solveStates(part, feeders, &spots); err != nil {
+		return spots, err
+	}
+	for _, f := range feeders {
+		if packed[f.zone.Index], err = page.Pack(f); err != nil {
+			return spots, err
+		}
+	}
+	return spots, nil
+}
+
+func (s *study) newFeeder(part *grid.Part, tree *grid.Tree, zone *plan.Zone) *feeder {
+	g := s.grid
+	f := &feeder{zone: zone, Busbar: g.Feeders[zone.Index].Substation, Pairs: []pair{}, Shapes: map[protection.Curve][4]float64{}}
+	for i, section := range tree.Sections {
+		if section.Relay == grid.None || g.Relays[section.Relay].Feeder != zone.Index {
+			continue
+		}
+		r := &f.Relays[s.list(f, section.Relay)]
+		r.Parent = slices.Index(f.listed, tree.Sections[section.Parent].Relay)
+		for _, index := range section.Sites {
+			r.Sites = append(r.Sites, site{g.Sites[index].Name, g.Sites[index].Kind, g.Sites[index].KVA})
+		}
+		r.Ties = s.ties(part, tree, i)
+	}
+	f.Own = len(f.Relays)
+	for _, p := range zone.Pairs {
+		f.Pairs = append(f.Pairs, pair{s.list(f, s.members[p.PrimaryZone][p.Primary]), s.list(f, s.members[zone.Index][p.Backup]), p.Ordered, p.Compatible})
+	}
+	for _, b := range zone.Bounds {
+		f.Bounds = append(f.Bounds, bound{Name: b.Name})
+		if b.Transfer != nil {
+			f.Bounds[len(f.Bounds)-1].Transfer = zone.Sites[*b.Transfer].Name
+		}
+	}
+	return f
+}
+
+// list returns a relay's place among the feeder's, adding it if need be.
+func (s *study) list(f *feeder, index int) int {
+	if at := slices.Index(f.listed, index); at >= 0 {
+		return at
+	}
+	r := relay{Relay: s.planned(index), Parent: -1, CTRatio: s.grid.Relays[index].CTRatio, Sites: []site{}, Ties: []tie{}}
+	for _, group := range r.Ladder {
+		for _, e := range []protection.Element{group.Phase, group.Ground, group.ReversePhase, group.ReverseGround} {
+			a, b, p := e.Curve.Constants()
+			flat := float64(protection.MaxMultiple)
+			if e.Curve.Time(2*flat) < e.Curve.Time(flat) {
+				flat = math.MaxFloat64
+			}
+			f.Shapes[e.Curve] = [4]float64{a, b, p, flat}
+		}
+	}
+	f.listed, f.Relays = append(f.listed, index), append(f.Relays, r)
+	return len(f.Relays) - 1
+}
+
+// ties lists the ties that end in a section.
+func (s *study) ties(part *grid.Part, tree *grid.Tree, section int) []tie {
+	ties := []tie{}
+	for _, index := range part.Transfers {
+		t := &s.grid.Transfers[index]
+		line := &s.grid.Lines[t.Close]
+		if tree.OfBus(line.From) != section && tree.OfBus(line.To) != section ||
+			slices.ContainsFunc(ties, func(other tie) bool { return other.Line == t.Close }) {
+			continue
+		}
+		other := t.To
+		if other == s.grid.Relays[tree.Sections[section].Relay].Feeder {
+			other = t.From
+		}
+		ties = append(ties, tie{s.grid.Feeders[other].Name, t.Close})
+	}
+	return ties
+}

@@ -1,0 +1,229 @@
+package studypage
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// state is a grid state that the study shows.
+type state struct {
+	name string
+	// share is how far up its bands each site is.
+	share     float64
+	transfers []int
+}
+
+// view is one feeder in one state.
+type view struct {
+	Name string `json:"name"`
+	// Groups has one for each of the feeder's Relays.
+	Groups []int `json:"groups"`
+	// Closed is the tie in service, and Opened the relay whose line is isolated; each may be -1.
+	Closed int `json:"closed"`
+	Opened int `json:"opened"`
+	// Cases are the pairs that exist in this topology.
+	Cases []pairCase `json:"cases"`
+}
+
+// pairCase holds the faults solved in a primary's section.
+type pairCase struct {
+	Pair int `json:"pair"`
+	// Reversed says whether the primary, and the backup, see them with their reverse elements.
+	Reversed [2]bool  `json:"reversed"`
+	Faults   []solved `json:"faults"`
+}
+
+type solved struct {
+	Name   string `json:"name"`
+	Where  string `json:"where"`
+	Ground bool   `json:"ground"`
+	// Primary and Backup are each the current and the operate time, which is null with no pickup.
+	Primary [2]*float64 `json:"primary"`
+	Backup  [2]*float64 `json:"backup"`
+}
+
+func (s *study) solveStates(part *grid.Part, feeders []*feeder, spots *spotCheck) error {
+	states := []state{{name: "Sites off"}, {name: "Sites in their middle band", share: 0.5}, {name: "Sites at nameplate", share: 1}}
+	for _, t := range part.Transfers {
+		states = append(states, state{"Transfer " + s.grid.Transfers[t].Name + ", sites at nameplate", 1, []int{t}})
+	}
+	solver := fault.NewNetwork(part).NewSolver()
+	for _, st := range states {
+		tree, err := part.Tree(st.transfers...)
+		if err != nil {
+			return err
+		}
+		solver.Set(s.physical(part, st))
+		w := &walk{study: s, state: st, tree: tree, solver: solver, groups: map[int][]plan.Group{}, spots: spots}
+		for _, f := range feeders {
+			w.groups[f.zone.Index] = s.assign(f.zone, st)
+		}
+		for _, f := range feeders {
+			if s.concerns(st, f.zone) {
+				f.States = append(f.States, w.view(f))
+			}
+		}
+	}
+	return nil
+}
+
+func (s *study) concerns(st state, zone *plan.Zone) bool {
+	return len(st.transfers) == 0 || slices.Contains(s.plan.Sites[len(s.grid.Sites)+st.transfers[0]].Zones, zone.Index)
+}
+
+func (s *study) level(site *plan.Site, st state) plan.Level {
+	if !site.Transfer {
+		return plan.Level(math.Ceil(st.share * float64(site.Top())))
+	}
+	if slices.Contains(st.transfers, site.Index-len(s.grid.Sites)) {
+		return 1
+	}
+	return 0
+}
+
+func (s *study) physical(part *grid.Part, st state) fault.State {
+	sites := make([]fault.SiteState, len(s.grid.Sites))
+	for _, index := range part.Sites {
+		site := &s.plan.Sites[index]
+		if level := s.level(site, st); level > 0 {
+			sites[index] = fault.SiteState{Connected: true, Output: float64(site.Bands[level-1]) / plan.FullOutput}
+		}
+	}
+	return fault.State{Load: s.grid.Limits.MaxLoad, SourcePU: s.grid.Limits.MaxSourcePU, Sites: sites, Transfers: st.transfers}
+}
+
+// assign returns the groups that the running system would choose.
+func (s *study) assign(zone *plan.Zone, st state) []plan.Group {
+	caps := make(plan.Envelope, len(zone.Sites))
+	for i := range zone.Sites {
+		if caps[i] = s.level(&zone.Sites[i], st); zone.Sites[i].Control == plan.Nameplate {
+			caps[i] = zone.Sites[i].Top()
+		}
+	}
+	table, groups := zone.NewTable(), make([]plan.Group, len(zone.Relays))
+	table.Evaluate(caps)
+	table.Assign(groups)
+	return groups
+}
+
+// walk solves faults in one state.
+type walk struct {
+	*study
+	state
+	tree   *grid.Tree
+	solver *fault.Solver
+	groups map[int][]plan.Group
+	spots  *spotCheck
+}
+
+func (w *walk) group(relay int) plan.Group {
+	return w.groups[w.grid.Relays[relay].Feeder][w.place[relay]]
+}
+
+func (w *walk) view(f *feeder) view {
+	v := view{Name: w.name, Closed: -1, Opened: -1, Cases: []pairCase{}}
+	for _, relay := range f.listed {
+		v.Groups = append(v.Groups, int(w.group(relay)))
+	}
+	for _, index := range w.transfers {
+		t := &w.grid.Transfers[index]
+		v.Closed, v.Opened = t.Close, slices.IndexFunc(f.listed, func(relay int) bool { return w.grid.Relays[relay].Line == t.Open })
+	}
+	for i, p := range f.Pairs {
+		at := w.tree.OfRelay(f.listed[p.Primary])
+		if at == grid.None {
+			continue
+		}
+		section := &w.tree.Sections[at]
+		if parent := &w.tree.Sections[section.Parent]; parent.Relay == f.listed[p.Backup] {
+			v.Cases = append(v.Cases, pairCase{i, [2]bool{section.Reversed, parent.Reversed}, w.faults(section, parent)})
+		}
+	}
+	return v
+}
+
+// faults solves a phase and a ground fault just beyond a primary, bolted, and again further
+// out with the most resistance that the plan covers.
+func (w *walk) faults(section, parent *grid.Section) []solved {
+	g, relay := w.grid, &w.grid.Relays[section.Relay]
+	near, _ := g.Ends(section.Relay)
+	last := grid.None
+	for _, line := range section.Lines {
+		if g.Buses[g.Lines[line].From].KV == g.Buses[near].KV && len(fault.TypesOn(&g.Lines[line])) > 0 {
+			last = line
+		}
+	}
+	all := []solved{}
+	for _, ground := range []bool{false, true} {
+		add := func(name, where string, result *fault.Result) {
+			all = append(all, w.measure(solved{Name: name, Where: where, Ground: ground}, result, section, parent))
+		}
+		if kind, ok := typeOn(&g.Lines[relay.Line], ground); ok && section.Reversed {
+			add("close-in", fmt.Sprintf("%s at %s", kind, g.Buses[near].Name), w.solver.SolveBus(near, kind, 0))
+		} else if ok {
+			f := fault.Fault{Type: kind, Line: relay.Line}
+			if relay.AtTo {
+				f.At = 1
+			}
+			add("close-in", fmt.Sprintf("%s just beyond %s", kind, relay.Name), w.solver.Solve(f))
+		}
+		if last == grid.None {
+			continue
+		}
+		if kind, ok := typeOn(&g.Lines[last], ground); ok {
+			f := fault.Fault{Type: kind, Line: last, At: 1, Ohm: g.Limits.PhaseFaultOhm}
+			if ground {
+				f.Ohm = g.Limits.GroundFaultOhm
+			}
+			add("resistive", fmt.Sprintf("%s at the end of %s, %g Ω", kind, g.Lines[last].Name, f.Ohm), w.solver.Solve(f))
+		}
+	}
+	return all
+}
+
+// typeOn picks a fault from one phase to ground, or one between as many phases as the line has.
+func typeOn(line *grid.Line, ground bool) (fault.Type, bool) {
+	wanted := []fault.Type{fault.ABC, fault.AB, fault.BC, fault.CA}
+	if ground {
+		wanted = []fault.Type{fault.AG, fault.BG, fault.CG}
+	}
+	possible := fault.TypesOn(line)
+	i := slices.IndexFunc(wanted, func(t fault.Type) bool { return slices.Contains(possible, t) })
+	return wanted[max(0, i)], i >= 0
+}
+
+func (w *walk) measure(f solved, result *fault.Result, section, parent *grid.Section) solved {
+	see := func(s *grid.Section) ([2]*float64, float64) {
+		c := result.Relay(s.Relay)
+		seconds := w.planned(s.Relay).Ladder[w.group(s.Relay)-1].Time(c)
+		point := [2]*float64{new(math.Round(plotted(c, f.Ground, s.Reversed)))}
+		if !math.IsInf(seconds, 1) {
+			point[1] = new(math.Round(seconds*1e4) / 1e4)
+		}
+		return point, seconds
+	}
+	var primaryS, backupS float64
+	f.Primary, primaryS = see(section)
+	f.Backup, backupS = see(parent)
+	if f.Backup[1] != nil {
+		w.spots.merge(spotCheck{1, backupS - primaryS, fmt.Sprintf("%s behind %s, fault %s (%s)",
+			w.grid.Relays[parent.Relay].Name, w.grid.Relays[section.Relay].Name, f.Where, w.name)})
+	}
+	return f
+}
+
+func plotted(c protection.Currents, ground, reversed bool) float64 {
+	if reversed {
+		c.Phase, c.Ground = c.ReversePhase, c.ReverseGround
+	}
+	if ground {
+		return c.Ground
+	}
+	return c.Phase
+}

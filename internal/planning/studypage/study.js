@@ -1,0 +1,106 @@
+// The coordination study.
+
+const seconds = value => value === null ? 'no pickup' : value.toFixed(3);
+const elementNames = { phase: 'Phase', ground: 'Ground', reverse_phase: 'Reverse phase', reverse_ground: 'Reverse ground' };
+const marginOf = f => f.backup[1] === null ? Infinity : f.backup[1] - (f.primary[1] ?? Infinity);
+const groupName = (relay, group) => group === relay.ladder.length ? `${group} (default)` : `${group}`;
+
+function marginCell(margin) {
+  const text = margin === Infinity ? '–' : margin === -Infinity ? 'none' : margin.toFixed(3);
+  return html('td', { class: margin < 0.2999 && 'bad' }, text);
+}
+
+function conditionsCell(feeder, conditions, chosen) {
+  const never = (conditions ?? []).some(c => c.b < 0);
+  const lines = (conditions ?? []).map(c => {
+    const bound = feeder.bounds?.[c.b];
+    return c.max < 0 && bound?.transfer ? `not during ${bound.transfer}` : `${bound?.name} ≤ ${amps(c.max)}`;
+  });
+  return html('td', { class: chosen ? 'chosen' : never && 'never' }, never ? 'never' : [...new Set(lines)].join('\n') || 'always');
+}
+
+// coordinationTable gives, for each group of the primary, what each group of the backup needs.
+function coordinationTable(feeder, pair, groups) {
+  const primary = feeder.relays[pair.primary], backup = feeder.relays[pair.backup];
+  return table([`${primary.name} ↓   ${backup.name} →`, ...backup.ladder.map((_, b) => groupName(backup, b + 1))],
+    pair.compatible.map((row, p) => [groupName(primary, p + 1),
+      ...row.map((conditions, b) => conditionsCell(feeder, conditions, p + 1 === groups[pair.primary] && b + 1 === groups[pair.backup]))]));
+}
+
+function settingsTable(feeder, relay, active) {
+  const used = Object.keys(elementNames).filter(key => relay.ladder.some(group => group[key]));
+  const describe = e => !e ? 'off' : [
+    `${e.curve}, ${amps(e.pickup_a)} (${(e.pickup_a / relay.ct_ratio).toFixed(2)} A sec.), TMS ${e.tms}`,
+    [...(e.stages ?? []).map(stage => `≥ ${amps(stage.pickup_a)}: ${stage.delay_s} s`), e.backstop_s && `backstop ${e.backstop_s} s`].filter(text => text).join('; '),
+  ].join('\n');
+  return [html('h3', {}, `Settings of ${relay.name}`),
+    table(['Group', ...used.map(key => elementNames[key]), 'Valid while'], relay.ladder.map((group, g) => html('tr', { class: g + 1 === active && 'chosen' },
+      [groupName(relay, g + 1), ...used.map(key => describe(group[key]))].map(text => html('td', {}, text)), conditionsCell(feeder, relay.valid[g]))))];
+}
+
+function plots(feeder, pair, state, shown) {
+  return [false, true].map(ground => {
+    const relays = [pair.primary, pair.backup].map((r, i) => ({
+      colour: i ? colours.backup : colours.primary, group: state.groups[r],
+      ladder: feeder.relays[r].ladder.map(group => group[(shown.reversed[i] && !group.fuse ? 'reverse_' : '') + (ground ? 'ground' : 'phase')]),
+    }));
+    return relays.some(r => r.ladder.some(e => e)) &&
+      timeCurrent(ground ? 'Residual current (primary A)' : 'Phase current (primary A)', relays, feeder.shapes, shown.faults.filter(f => f.ground === ground));
+  });
+}
+
+function pairDetail(feeder, state, shown) {
+  const pair = feeder.pairs[shown.pair], ends = [pair.primary, pair.backup];
+  const [primary, backup] = ends.map((r, i) => `${feeder.relays[r].name}${shown.reversed[i] ? ' (reverse)' : ''} on group ${state.groups[r]}`);
+  return [
+    html('h3', {}, 'Time-current curves'),
+    legend([[colours.primary, `primary ${primary}`], [colours.backup, `backup ${backup}`]]),
+    html('div', { class: 'row' }, plots(feeder, pair, state, shown)),
+    html('p', { class: 'note' }, 'Faint curves are the other groups, and dashed ones the defaults. A dot is the time of the relay\'s fastest element, ' +
+      'at the current that it sees with peak load and the highest source voltage.'),
+    table(['Fault', 'Primary sees', 'Operates (s)', 'Backup sees', 'Operates (s)', 'Margin (s)'],
+      shown.faults.map(f => [f.where, amps(f.primary[0]), seconds(f.primary[1]), amps(f.backup[0]), seconds(f.backup[1]), marginCell(marginOf(f))])),
+    html('h3', {}, 'Coordination table: when each two groups keep the margin'),
+    html('p', { class: 'note' }, pair.ordered ? 'An ordered pair: the backup slows down first, and falls back first.'
+      : 'An independent pair: every valid group of the backup suits the primary\'s default.'),
+    html('div', { class: 'scroll' }, coordinationTable(feeder, pair, state.groups)),
+    ends.map(r => settingsTable(feeder, feeder.relays[r], state.groups[r])),
+  ];
+}
+
+function pairList(feeder, state, shown, choose) {
+  return table(['Primary', 'Group', 'Backup', 'Group', 'Switching', 'Highest current', 'Slowest primary (s)', 'Least margin (s)'], state.cases.map(c => {
+    const pair = feeder.pairs[c.pair], named = r => [feeder.relays[r].name, groupName(feeder.relays[r], state.groups[r])];
+    const cells = [...named(pair.primary), ...named(pair.backup), pair.ordered ? 'ordered' : 'independent',
+      amps(Math.max(0, ...c.faults.map(f => f.primary[0]))), Math.max(0, ...c.faults.map(f => f.primary[1] ?? 0)).toFixed(3)];
+    return html('tr', { class: c === shown ? 'pick chosen' : 'pick', onclick: () => choose(pair.primary) },
+      cells.map(text => html('td', {}, text)), marginCell(Math.min(...c.faults.map(marginOf))));
+  }));
+}
+
+async function showFeeder(names, number, stateName, relayName) {
+  const feeder = await load(`zone${number}`);
+  const draw = (state, relay) => {
+    const caseOf = role => state.cases.find(c => feeder.pairs[c.pair][role] === relay);
+    const shown = caseOf('primary') ?? caseOf('backup') ?? state.cases[0], pair = feeder.pairs[shown?.pair];
+    const choose = other => draw(state, other), pairName = c => ['primary', 'backup'].map(role => feeder.relays[feeder.pairs[c.pair][role]].name).join(' / ');
+    choices.set({ feeder: names[number], state: state.name, relay: feeder.relays[pair?.primary]?.name ?? '' });
+    const drawn = feeder.relays.slice(0, feeder.own).map((r, i) => ({
+      ...r, group: state.groups[i], groups: r.ladder.length, open: i === state.opened,
+      ties: r.ties.map(tie => ({ ...tie, closed: tie.line === state.closed })),
+      colour: i === pair?.primary ? colours.primary : i === pair?.backup ? colours.backup : undefined,
+    }));
+    show('feeder',
+      html('div', { class: 'controls' },
+        chooser('Feeder', names, number, other => showFeeder(names, other, state.name)),
+        chooser('State', feeder.states.map(s => s.name), feeder.states.indexOf(state), i => draw(feeder.states[i], pair?.primary)),
+        chooser('Primary / backup', state.cases.map(pairName), state.cases.indexOf(shown), i => choose(feeder.pairs[state.cases[i].pair].primary))),
+      html('p', { class: 'note' }, 'Each square is a relay, with its group in this state; grey is the default. Click one to see it with its backup.'),
+      html('div', { class: 'scroll' }, oneLine(feeder.busbar, drawn, choose)),
+      shown ? pairDetail(feeder, state, shown) : drawn.map((r, i) => settingsTable(feeder, r, state.groups[i])),
+      shown && [html('h3', {}, 'Every pair in this state'), pairList(feeder, state, shown, choose)]);
+  };
+  draw(feeder.states.find(s => s.name === stateName) ?? feeder.states[0], feeder.relays.findIndex(r => r.name === relayName));
+}
+
+load('index').then(names => showFeeder(names, Math.max(0, names.indexOf(choices.get('feeder'))), choices.get('state'), choices.get('relay')));

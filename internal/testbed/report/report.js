@@ -1,0 +1,39 @@
+// The report of a run.
+
+const listedMarks = 200;
+
+async function showZone(index, number, span) {
+  const zone = await load(`zone${number}`), marks = zone.marks ?? [];
+  const tracks = zone.relays.map(track => ({ moves: [], ...track })), most = Math.max(...tracks.map(track => track.groups));
+  const draw = (from = 0, to = zone.until) => {
+    if (!(to > from)) [from, to] = [0, Math.max(zone.until, 1)];
+    choices.set({ feeder: zone.zone, from, to });
+    const readout = html('p', { class: 'note' }, 'Drag to zoom in. Point at a bar or a mark to read it.');
+    const bound = (name, value, set) => html('label', {}, name,
+      html('input', { type: 'number', step: 'any', value: Number(value.toFixed(4)), onchange: event => set(Number(event.target.value)) }));
+    const seen = marks.filter(m => m.to >= from && m.from <= to);
+    show('timeline',
+      html('div', { class: 'controls' }, chooser('Feeder', index.zones, number, other => showZone(index, other, [from, to])),
+        bound('From (s)', from, at => draw(at, to)), bound('To (s)', to, at => draw(from, at)), html('button', { onclick: () => draw() }, 'Whole run')),
+      zone.until < index.duration - 0.1 && html('p', {}, `This feeder's timeline was too long to keep, and stops at ${zone.until.toFixed(1)} s. The history has the rest.`),
+      legend([...Array.from({ length: most - 1 }, (_, i) => [groupColour(i + 1, most), `group ${i + 1}${i ? '' : ' (fastest)'}`]),
+        [groupColour(most, most), 'default'], [groupColour(0, most), 'dead, frozen or inactive']]),
+      readout,
+      html('div', { style: 'overflow-x:auto' }, timeline(tracks, marks, from, Math.min(to, zone.until), draw, text => { readout.textContent = text; })),
+      seen.length > 0 && html('div', { class: 'scroll', style: 'max-height:300px' },
+        table(['From (s)', 'To (s)', 'Kind', 'Relay', 'What'], seen.slice(0, listedMarks).map(m => html('tr',
+          { class: 'pick', onclick: () => draw(Math.max(0, m.from - 0.5), m.to + 0.5) },
+          [m.from.toFixed(3), m.to.toFixed(3), m.kind, tracks[m.relay]?.name ?? '', m.text].map(text => html('td', {}, text)))))),
+      seen.length > listedMarks && html('p', { class: 'note' }, `Zoom in to list the other ${seen.length - listedMarks}.`));
+  };
+  draw(...span);
+}
+
+load('index').then(index => {
+  const paints = [colours.primary, colours.backup, colours.good, '#7b3fb0'];
+  const series = (index.series ?? []).map((s, i) => ({ ...s, colour: paints[i] }));
+  if (series.length > 0) show('settle', tailPlot(series, 500), legend(series.map(s => [s.colour, `until ${s.name}`])));
+  if (!index.zones) return;
+  const number = Math.max(0, index.zones.indexOf(choices.get('feeder') ?? index.first));
+  return showZone(index, number, choices.get('to') ? [Number(choices.get('from')), Number(choices.get('to'))] : []);
+});
