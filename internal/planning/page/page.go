@@ -68,7 +68,7 @@ func (p *Page) Table(rows [][]string) {
 	if len(rows) < 2 {
 		return
 	}
-	p.body.WriteString("<table>")
+	p.body.WriteString(`<div class="scroll"><table>`)
 	cell := "th"
 	for _, row := range rows {
 		p.body.WriteString("<tr>")
@@ -78,7 +78,7 @@ func (p *Page) Table(rows [][]string) {
 		p.body.WriteString("</tr>")
 		cell = "td"
 	}
-	p.body.WriteString("</table>\n")
+	p.body.WriteString("</table></div>\n")
 }
 
 // Slot adds an empty element for the script to fill.

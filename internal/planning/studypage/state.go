@@ -51,7 +51,9 @@ type solved struct {
 func (s *study) solveStates(part *grid.Part, feeders []*feeder, spots *spotCheck) error {
 	states := []state{{name: "Sites off"}, {name: "Sites in their middle band", share: 0.5}, {name: "Sites at nameplate", share: 1}}
 	for _, t := range part.Transfers {
-		states = append(states, state{"Transfer " + s.grid.Transfers[t].Name + ", sites at nameplate", 1, []int{t}})
+		if site := &s.plan.Sites[len(s.grid.Sites)+t]; site.Refused == "" {
+			states = append(states, state{"Transfer " + site.Name + ", sites at nameplate", 1, []int{t}})
+		}
 	}
 	solver := fault.NewNetwork(part).NewSolver()
 	for _, st := range states {

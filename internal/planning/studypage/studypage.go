@@ -27,6 +27,14 @@ type Section struct {
 	Rows          [][]string
 }
 
+func (s Section) addTo(doc *page.Page) {
+	if len(s.Rows) > 1 {
+		doc.Heading(s.Heading)
+		doc.Text(s.Text)
+		doc.Table(s.Rows)
+	}
+}
+
 // Write saves the study of a grid's plan.
 func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 	packed := make([]page.Packed, len(p.Zones))
@@ -55,13 +63,13 @@ func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 	if all.count > 0 {
 		doc.Verdict(all.leastS >= 0.3-1e-9, all.String())
 	}
-	for _, section := range append(sections, basis(&g.Limits)) {
-		doc.Heading(section.Heading)
-		doc.Text(section.Text)
-		doc.Table(section.Rows)
+	for _, section := range sections {
+		section.addTo(doc)
 	}
+	basis(&g.Limits).addTo(doc)
 	doc.Heading("Feeders")
 	doc.Slot("feeder")
+	refusals(p).addTo(doc)
 	doc.Heading("Approval")
 	doc.Table([][]string{{"", "Name", "Date", "Signature"}, {"Prepared", blank, blank, blank}, {"Checked"}, {"Approved"}})
 
@@ -80,6 +88,16 @@ func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 
 // blank leaves room to write on paper.
 const blank = "                                        "
+
+func refusals(p *plan.Plan) Section {
+	s := Section{Heading: "Refused transfers", Text: "No settings cover these, so they are never permitted.", Rows: [][]string{{"Transfer", "Reason"}}}
+	for i := range p.Sites {
+		if site := &p.Sites[i]; site.Refused != "" {
+			s.Rows = append(s.Rows, []string{site.Name, site.Refused})
+		}
+	}
+	return s
+}
 
 func basis(l *grid.Limits) Section {
 	return Section{

@@ -104,6 +104,7 @@ func (f *fault) judge() {
 	f.judgeMargins()
 	if len(f.path) > 0 {
 		f.judgeClearing()
+		f.judgeBackup()
 		if z.covers(f.at) {
 			f.measureClearing()
 		}
@@ -184,6 +185,18 @@ func (f *fault) judgeClearing() {
 		f.breach("it is within reach, but its primary %s misses the limit of %.3g s", w.timing(w.operateS), f.LimitS)
 	case w.steady && tookS > dueS:
 		f.breach("its primary %s had not tripped after %v", w.timing(w.operateS), (until - f.at).Round(time.Millisecond))
+	}
+}
+
+// judgeBackup checks that the backup would clear a fault within reach: one that never trips
+// would keep any margin.
+func (f *fault) judgeBackup() {
+	if len(f.path) < 2 || !f.path[1].working || f.BackupLimitS == 0 {
+		return
+	}
+	f.zone.part.verdicts[p1].Checked++
+	if w := f.path[1]; w.operateS > f.BackupLimitS+w.blindS+roundingS {
+		f.breach("it is within reach, but its backup %s misses the limit of %.3g s", w.timing(w.operateS), f.BackupLimitS)
 	}
 }
 

@@ -125,6 +125,7 @@ func TestFaultsOnTheTrueGrid(t *testing.T) {
 			s.strike(150, 350).wait(100 * ms).clear()
 		}},
 		{name: "nobody sees it", breaks: "P1", says: "misses the limit", play: func(s *story) { s.strike(150, 150).wait(6 * second).clear() }},
+		{name: "the backup does not see it", breaks: "P1", says: "its backup head", play: func(s *story) { s.strike(250, 250).wait(100 * ms).clear() }},
 		{name: "the primary sits still", breaks: "P1", says: "had not tripped", play: func(s *story) { s.strike(900, 900).wait(200 * ms).clear() }},
 		{name: "the backup trips first", breaks: "P1", says: "was nearer and working", play: func(s *story) { s.fault(head, 20*ms) }},
 		{name: "the backup covers for a dead primary", play: func(s *story) { s.do(history.Down, tail).fault(head, 420*ms) }},

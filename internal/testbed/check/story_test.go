@@ -157,7 +157,7 @@ func (s *story) heal() *story { return s.add(history.Record{Kind: history.Heal, 
 func (s *story) strike(tailA, headA float64) *story {
 	s.faults++
 	return s.add(history.Record{Kind: history.Fault, ID: s.faults, ShortCircuit: &history.ShortCircuit{
-		Type: "ab", Line: "spur", LimitS: 2, Path: []node.ID{tail, head},
+		Type: "ab", Line: "spur", LimitS: 2, BackupLimitS: 3, Path: []node.ID{tail, head},
 		Relays: []history.Seen{{Relay: tail, PhaseA: tailA}, {Relay: head, PhaseA: headA}},
 	}})
 }

@@ -138,6 +138,8 @@ type ShortCircuit struct {
 	// LimitS is the time within which the plan says that the primary operates; 0 if the
 	// fault is beyond the plan's reach.
 	LimitS float64 `json:"limit_s,omitzero"`
+	// BackupLimitS is the same for the primary's backup.
+	BackupLimitS float64 `json:"backup_limit_s,omitzero"`
 	// Path lists the relays between the fault and the substation in the true topology,
 	// the primary first.
 	Path []node.ID `json:"path,omitempty"`

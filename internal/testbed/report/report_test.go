@@ -1,0 +1,72 @@
+package report_test
+
+import (
+	"net/url"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
+)
+
+const hostile = `</script><img src=x onerror=alert(1)>`
+
+func sample() *report.Report {
+	r := &report.Report{Scenario: hostile, DurationS: 10, Window: report.Window{ToS: 10}}
+	for _, f := range r.Findings() {
+		f.Held = true
+	}
+	r.Promises.P1 = report.Verdict{Checked: 9, Violations: 1, Examples: []report.Violation{{AtS: 4, Zone: "south", What: hostile}}}
+	r.Faults = report.Faults{Count: 1, Tightest: []report.Margin{{
+		Fault: "ag fault on L7", MarginS: -0.125,
+		Primary: report.Timing{Relay: "R2", Group: 6, OperateS: 0.5}, Backup: report.Timing{Relay: "R1", Group: 1, OperateS: 0.375},
+	}}}
+	r.SettleMs.Switching = report.Waits{Unfinished: 1, Spread: report.Spread{
+		Count: 4, P50: 12, P99: report.Infinite, Max: report.Infinite, Steps: []report.Step{{Ms: 12, Share: 0.5}, {Ms: 30, Share: 0.75}},
+	}}
+	r.Timelines = []*report.Timeline{
+		{Zone: "north", UntilS: 10, Relays: []report.Track{{Name: "never started", Groups: 1}}},
+		{
+			Zone: "south", UntilS: 10,
+			Relays: []report.Track{{Name: hostile, Groups: 3, Moves: []report.Move{{Group: 1}, {AtS: 4, Group: 3}, {AtS: 8, Group: 2}}}},
+			Marks:  []report.Mark{{FromS: 7, ToS: 9, Kind: report.FailureMark, Text: "partition"}},
+		},
+	}
+	return r
+}
+
+func TestTheSummarySaysWhatWentWrong(t *testing.T) {
+	var text strings.Builder
+	sample().Summary(&text)
+	for _, want := range []string{
+		"BROKEN", "not put to the test", "never",
+		"backup R1 (group 1, 0.375 s) undercuts by 0.125 s its primary R2 (group 6, 0.500 s)", "P1 at 4.000 s in south",
+	} {
+		assert.Contains(t, text.String(), want)
+	}
+	assert.NotContains(t, text.String(), "Every promise held")
+}
+
+func TestThePageInABrowser(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, report.Write(dir, sample()))
+	path := filepath.Join(dir, history.PageFile)
+
+	whole := pagetest.Render(t, path, nil)
+	assert.NotContains(t, whole, "<img")
+	assert.NotContains(t, whole, "NaN")
+	assert.Contains(t, whole, `class="verdict false"`)
+	assert.Contains(t, whole, `class="series"`)
+	assert.Contains(t, whole, `class="violation"`, "it opens on the feeder of the first violation")
+	assert.Contains(t, whole, `class="failure"`)
+	assert.Equal(t, 3, strings.Count(whole, `class="bars"`))
+
+	zoomed := pagetest.Render(t, path, url.Values{"feeder": {"south"}, "from": {"3"}, "to": {"5"}})
+	assert.NotContains(t, zoomed, `class="failure"`)
+	assert.Equal(t, 2, strings.Count(zoomed, `class="bars"`))
+}
