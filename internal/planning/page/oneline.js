@@ -3,7 +3,7 @@
 // oneLine draws relays, each {name, parent (an index, or -1 at the busbar), group, groups,
 // sites: [{name, kind, kva}], ties: [{name, closed}], and optionally colour and open}, parents first.
 function oneLine(busbar, relays, choose) {
-  const column = 178, row = 46, children = relays.map(() => []), roots = [];
+  const column = 178, row = 44, children = relays.map(() => []), roots = [];
   relays.forEach((r, i) => (r.parent < 0 ? roots : children[r.parent]).push(i));
   // The longest branch runs straight on, as a trunk does.
   const reach = relays.map(() => 0);
@@ -15,7 +15,7 @@ function oneLine(busbar, relays, choose) {
   let rows = 0, widest = 0;
   const place = (i, depth, fromY) => {
     const r = relays[i], x = 24 + depth * column, y = 52 + rows * row, end = x + column;
-    widest = Math.max(widest, end + (r.ties.length ? 120 : 0));
+    widest = Math.max(widest, end);
     drawn.push(svg('path', { d: `M${x} ${fromY ?? y}V${y}H${end - (children[i].length ? 0 : 14)}`, fill: 'none', stroke: colours.line, 'stroke-width': 1.5 }),
       r.open && label(x + 9, y + 4, '✕', { class: 'halo', 'text-anchor': 'middle', style: `fill:${colours.bad};font-size:15px` }),
       svg('g', { class: 'pick relay', onclick: () => choose(i) }, svg('title', {}, `${r.name}: group ${r.group} of ${r.groups}`),
@@ -24,8 +24,8 @@ function oneLine(busbar, relays, choose) {
         label(x + 18, y - 14, shorten(r.name, 24), { style: r.colour && `fill:${r.colour};font-weight:700` })),
       sources(r.sites, x + 62, y),
       r.ties.map((tie, t) => [
-        svg('path', { d: `M${end - 14} ${y}v${12 + 13 * t}h30`, fill: 'none', stroke: tie.closed ? colours.bad : colours.line, 'stroke-dasharray': !tie.closed && '3 3' }),
-        label(end + 20, y + 16 + 13 * t, `${tie.closed ? 'closed' : 'open'} tie to ${shorten(tie.name, 12)}`, { class: 'halo' })]));
+        svg('path', { d: `M${end - 14} ${y}v${-30 - 12 * t}`, fill: 'none', stroke: tie.closed ? colours.bad : colours.line, 'stroke-dasharray': !tie.closed && '3 3' }),
+        label(end - 18, y - 26 - 12 * t, `${tie.closed ? 'closed' : 'open'} tie to ${shorten(tie.name, 12)}`, { class: 'halo', 'text-anchor': 'end' })]));
     if (children[i].length === 0) rows++;
     children[i].forEach(child => place(child, depth + 1, y));
   };

@@ -90,15 +90,17 @@ async function showFeeder(names, number, stateName, relayName) {
       ties: r.ties.map(tie => ({ ...tie, closed: tie.line === state.closed })),
       colour: i === pair?.primary ? colours.primary : i === pair?.backup ? colours.backup : undefined,
     }));
+    const scrolled = document.getElementById('diagram')?.scrollTop ?? 0;
     show('feeder',
       html('div', { class: 'controls' },
         chooser('Feeder', names, number, other => showFeeder(names, other, state.name)),
         chooser('State', feeder.states.map(s => s.name), feeder.states.indexOf(state), i => draw(feeder.states[i], pair?.primary)),
         chooser('Primary / backup', state.cases.map(pairName), state.cases.indexOf(shown), i => choose(feeder.pairs[state.cases[i].pair].primary))),
       html('p', { class: 'note' }, 'Each square is a relay, with its group in this state; grey is the default. Click one to see it with its backup.'),
-      html('div', { class: 'scroll' }, oneLine(feeder.busbar, drawn, choose)),
+      html('div', { class: 'scroll', id: 'diagram' }, oneLine(feeder.busbar, drawn, choose)),
       shown ? pairDetail(feeder, state, shown) : drawn.map((r, i) => settingsTable(feeder, r, state.groups[i])),
       shown && [html('h3', {}, 'Every pair in this state'), pairList(feeder, state, shown, choose)]);
+    document.getElementById('diagram').scrollTop = scrolled;
   };
   draw(feeder.states.find(s => s.name === stateName) ?? feeder.states[0], feeder.relays.findIndex(r => r.name === relayName));
 }
