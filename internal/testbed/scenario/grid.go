@@ -3,13 +3,19 @@ package scenario
 import (
 	"cmp"
 	"fmt"
+	"os"
 
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
 // LoadGrid takes a scenario file, or a grid file, for which it makes up a scenario with no events.
 func LoadGrid(path string) (*Scenario, error) {
+	bare := &Scenario{Path: path, Grid: Grid{File: path}}
+	if info, err := os.Stat(path); err == nil && info.Size() > sheet.MaxBytes {
+		return bare, nil // only a grid may be so large
+	}
 	text, err := readText(path)
 	if err != nil {
 		return nil, err
@@ -19,7 +25,7 @@ func LoadGrid(path string) (*Scenario, error) {
 		return nil, err
 	}
 	if values["grid"] == nil && values["duration"] == nil && values["event"] == nil {
-		return &Scenario{Path: path, Grid: Grid{File: path}}, nil
+		return bare, nil
 	}
 	if values["duration"] == nil && values["event"] == nil {
 		values["duration"] = "1s" // a [grid] alone will do

@@ -12,6 +12,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/scenarios"
 )
 
@@ -134,7 +135,7 @@ func (s *Scenario) readGrid(t *table) {
 	g.Dwell = t.duration("dwell", 0, 24*time.Hour)
 	g.DailySwitches = t.whole("daily_switches", 0, 1_000_000)
 	g.Control = choice(t, "control", "permit", "nameplate", "report")
-	g.Scheme = t.text("scheme")
+	g.Scheme = choice(t, "scheme", planner.Schemes()...)
 }
 
 func readNetwork(t *table) Network {

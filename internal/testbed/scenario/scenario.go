@@ -2,7 +2,11 @@
 // a list of events.
 package scenario
 
-import "time"
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+)
 
 // Scenario is a checked scenario file. Times count from the moment when every relay holds
 // its first epoch.
@@ -30,7 +34,8 @@ type Grid struct {
 	Groups, Agents    int
 	SwitchTime, Dwell time.Duration
 	DailySwitches     int
-	Control, Scheme   string
+	Control           string
+	Scheme            planner.Scheme
 }
 
 // Network is how every link behaves, one way.

@@ -105,5 +105,3 @@ func (d *disk) forget(everything bool) {
 		d.slots = d.copies[s.random.IntN(len(d.copies))].slots
 	}
 }
-
-func (d *disk) bytes() int { return len(d.slots[0]) + len(d.slots[1]) }

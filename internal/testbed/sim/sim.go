@@ -37,15 +37,7 @@ type Options struct {
 	// none, it acts on each at once.
 	Sluggishness time.Duration
 	// Progress, if set, is called now and then, while nothing runs.
-	Progress func(Progress)
-}
-
-// Progress is how far a run has come.
-type Progress struct {
-	// Played counts from the scenario's start.
-	Played time.Duration
-	// DiskBytes is the most that any agent has on disk.
-	DiskBytes int
+	Progress func(played time.Duration)
 }
 
 // run is what the stations share. None of it changes while they run.
@@ -111,7 +103,7 @@ func (r *run) play(ctx context.Context, sinks []history.Sink) error {
 			return err
 		}
 		if r.Progress != nil {
-			r.Progress(Progress{Played: played, DiskBytes: r.diskBytes()})
+			r.Progress(played)
 		}
 	}
 	for _, s := range r.stations {
@@ -148,15 +140,4 @@ func (r *run) each(do func(station int) error) error {
 		workers.Go(func() error { return do(i) })
 	}
 	return workers.Wait()
-}
-
-func (r *run) diskBytes() (most int) {
-	for _, s := range r.stations {
-		for _, p := range s.processes {
-			if p.disk != nil {
-				most = max(most, p.disk.bytes())
-			}
-		}
-	}
-	return most
 }

@@ -15,7 +15,7 @@ func (g *Grid) recordCurrents() {
 	if c := record.ShortCircuit; !f.recorded {
 		f.recorded, record.Kind = true, history.Fault
 		c.Type, c.Line, c.Along, c.Ohm = f.Type.String(), g.part.Grid.Lines[f.Line].Name, f.At, f.Ohm
-		c.LimitS = g.part.Grid.Limits.PrimaryS
+		c.LimitS, c.BackupLimitS = g.part.Grid.Limits.PrimaryS, g.part.Grid.Limits.BackupS
 		for _, r := range f.path {
 			c.Path = append(c.Path, r.id)
 		}

@@ -23,6 +23,9 @@ type transfer struct {
 }
 
 func (g *Grid) addTransfer(s *site) error {
+	if s.Refused != "" {
+		return nil
+	}
 	index := s.Index - len(g.part.Grid.Sites)
 	t := &g.part.Grid.Transfers[index]
 	if _, err := g.part.Tree(index); err != nil {

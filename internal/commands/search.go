@@ -1,0 +1,87 @@
+package commands
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/search"
+)
+
+// searchGCPercent trades memory, of which a search needs little, for less time in the collector.
+const searchGCPercent = 800
+
+func init() { subcommands = append(subcommands, newSearch) }
+
+func newSearch() *cobra.Command {
+	seeds := new(search.Search)
+	sweep := search.Sweep{Play: seeds.Play}
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "search --out DIR",
+		Short: "Look for a broken promise in random scenarios",
+		Long: "Simulate and check one small random scenario for each seed. DIR gets seeds.json and the whole run\n" +
+			"of the first seed that fails, or else of the first, with its scenario.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := checkSeeds(sweep.First, sweep.Count); err != nil {
+				return err
+			}
+			debug.SetGCPercent(searchGCPercent)
+			shown, err := runSweep(cmd, sweep, dir)
+			if err != nil {
+				return err
+			}
+			r, err := seeds.Replay(cmd.Context(), shown, dir)
+			return conclude(cmd, r, err)
+		},
+	}
+	cmd.Flags().StringVar(&dir, "out", "", "directory for the results")
+	cmd.Flags().Uint64Var(&sweep.First, "seed", 0, "the first seed")
+	cmd.Flags().Uint64Var(&sweep.Count, "seeds", 1000, "how many seeds")
+	cmd.Flags().IntVar(&sweep.MostFailures, "most-failures", 20, "stop after this many; 0 is no limit")
+	_ = cmd.MarkFlagRequired("out") // it fails only for a flag that does not exist
+	return cmd
+}
+
+// runSweep plays many seeds and reports on them. It returns the seed most worth a look.
+func runSweep(cmd *cobra.Command, sweep search.Sweep, dir string) (uint64, error) {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return 0, failed(err)
+	}
+	say := everySecond(cmd)
+	sweep.Progress = func(t *search.Tally) { say("%d of %d seeds, %d failed", t.Seeds, sweep.Count, len(t.Failures)) }
+	t, err := sweep.Run(cmd.Context())
+	if err != nil {
+		return 0, failed(err)
+	}
+	var text strings.Builder
+	for _, f := range t.Failures {
+		first, _, _ := strings.Cut(f.What, "\n")
+		fmt.Fprintf(&text, "seed %d: %s\n", f.Seed, first)
+	}
+	fmt.Fprintf(&text, "%d seeds, %d failed. %.1f simulated hours: %d changes, %d transfers, %d injected failures, "+
+		"%d elections, %d group changes, %d fallbacks, %d faults (%d in mid-switch).\n\n",
+		t.Seeds, len(t.Failures), t.Simulated.Hours(), t.Changes, t.Transfers, t.Injected,
+		t.Elections, t.GroupChanges, t.Fallbacks, t.Faults, t.DuringSwitch)
+	if _, err := fmt.Fprint(cmd.OutOrStdout(), text.String()); err != nil {
+		return 0, failed(err)
+	}
+	shown := sweep.First
+	if len(t.Failures) > 0 {
+		shown = t.Failures[0].Seed
+	}
+	tally, err := json.MarshalIndent(struct {
+		Version int `json:"version"`
+		*search.Tally
+	}{1, t}, "", "  ")
+	if err != nil {
+		return 0, failed(err)
+	}
+	return shown, failed(os.WriteFile(filepath.Join(dir, "seeds.json"), append(tally, '\n'), 0o600))
+}

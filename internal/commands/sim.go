@@ -1,0 +1,112 @@
+package commands
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
+	"github.com/epochrelay/epochrelay/internal/testbed/search"
+	"github.com/epochrelay/epochrelay/internal/testbed/sim"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
+
+func init() { subcommands = append(subcommands, newSim) }
+
+func newSim() *cobra.Command {
+	var options sim.Options
+	var seed, seeds uint64
+	cmd := &cobra.Command{
+		Use:   "sim SCENARIO --out DIR",
+		Short: "Play a scenario in virtual time, and check it",
+		Long: "Play a scenario file, or a shipped scenario by name, in virtual time. A seed replays byte for byte.\n" +
+			"With --seeds, DIR gets seeds.json and the whole run of the first seed that fails, or else of the first.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := scenario.Load(args[0])
+			if err != nil {
+				return err
+			}
+			if cmd.Flags().Changed("seed") {
+				s.Seed = seed
+			}
+			if err := checkSeeds(s.Seed, seeds); err != nil {
+				return err
+			}
+			g, p, err := s.Build()
+			if err != nil {
+				return err
+			}
+			play := func(ctx context.Context, seed uint64, options sim.Options) (*report.Report, error) {
+				seeded := *s
+				seeded.Seed = seed
+				return sim.Play(ctx, timeline.New(&seeded, g, p), options)
+			}
+			shown := s.Seed
+			if seeds > 1 {
+				sweep := search.Sweep{First: s.Seed, Count: seeds, Play: func(ctx context.Context, seed uint64) (*report.Report, error) {
+					return play(ctx, seed, sim.Options{Control: options.Control, Quick: true})
+				}}
+				if shown, err = runSweep(cmd, sweep, options.Dir); err != nil {
+					return err
+				}
+			}
+			say := everySecond(cmd)
+			options.Progress = func(played time.Duration) { say("%s: %v of %v played", s.Name, played.Round(time.Second), s.Duration) }
+			r, err := play(cmd.Context(), shown, options)
+			return conclude(cmd, r, err)
+		},
+	}
+	cmd.Flags().StringVar(&options.Dir, "out", "", "directory for the grid, the plan, the history and the report")
+	cmd.Flags().Uint64Var(&seed, "seed", 0, "replaces the scenario's seed")
+	cmd.Flags().Uint64Var(&seeds, "seeds", 1, "play this many seeds, counting up")
+	controlFlag(cmd, &options.Control)
+	_ = cmd.MarkFlagRequired("out") // it fails only for a flag that does not exist
+	return cmd
+}
+
+func checkSeeds(first, count uint64) error {
+	if count == 0 || first > math.MaxInt64 || count-1 > math.MaxInt64-first {
+		return fmt.Errorf("--seed and --seeds must give at least one seed, and none above %d", math.MaxInt64)
+	}
+	return nil
+}
+
+// conclude prints a run's summary and gives its exit status.
+func conclude(cmd *cobra.Command, r *report.Report, err error) error {
+	if err != nil {
+		return failed(err)
+	}
+	if r.Summary(cmd.OutOrStdout()); r.Broken() != nil {
+		return broken(errors.New("a promise was broken"))
+	}
+	return nil
+}
+
+// everySecond returns a printer of progress that skips what comes too soon after the last.
+func everySecond(cmd *cobra.Command) func(format string, args ...any) {
+	last := time.Now()
+	return func(format string, args ...any) {
+		if time.Since(last) >= time.Second {
+			last = time.Now()
+			cmd.PrintErrf(format+"\n", args...)
+		}
+	}
+}
+
+func controlFlag(cmd *cobra.Command, control *node.Control) {
+	controls := []node.Control{node.Unordered, node.LoneFallback, node.PerChange, node.AlwaysDefault}
+	cmd.Flags().Func("control", fmt.Sprintf("`NAME` of a deliberately wrong behaviour, one of %v", controls), func(name string) error {
+		if *control = node.Control(name); !slices.Contains(controls, *control) {
+			return fmt.Errorf("it is not one of %v", controls)
+		}
+		return nil
+	})
+}

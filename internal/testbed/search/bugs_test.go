@@ -1,0 +1,81 @@
+package search_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var plantSeeds = flag.String("plant", "", "build each planted bug, and search this many `seeds` for it")
+
+// bug is a change to one of the protocol's files. It exists only in the build of this test.
+type bug struct {
+	name, file, right, wrong string
+}
+
+var bugs = []bug{
+	{"acknowledge-before-the-sync", "replica/disk.go", "if w.idle() {\n\t\tr.deliver", "if true {\n\t\tr.deliver"},
+	{"ignore-a-failed-sync", "replica/disk.go", "if w.failing {", "if w.failing = false; w.failing {"},
+	{"vote-after-a-wipe", "replica/recovery.go", "if answered == len(r.others) ||", "if answered > 0 ||"},
+	{"keep-own-log-on-recovery", "replica/recovery.go", "if a.state.moreUpToDate(best) {", "if false {"},
+	{"skip-the-stagger", "switching/rule.go", "z.relays[primary].earliest - z.relays[backup].stagger", "z.relays[primary].earliest"},
+	{"primary-slows-first", "switching/rule.go", "if g > relay.on && !z.backupsAllow(now, t, r, g) {", "if false {"},
+	{"new-leader-forgets-old-leases", "switching/zone.go", "latest: now + node.AtMost(r.Hold),", "latest: now - r.Stagger,"},
+	{"forget-unanswered-grants", "switching/zone.go", "return g.number <= report.Answered", "return true"},
+	{"lease-from-receipt", "relay/relay.go", "g.Stamp+min(g.Hold, r.spec.Hold)", "now+min(g.Hold, r.spec.Hold)"},
+	{"obey-an-older-grant", "relay/relay.go", "body.Number > r.answered", "body.Number != r.answered"},
+	{"switch-during-a-pickup", "relay/relay.go", "if state.Busy || state.Pending || g.Group", "if state.Pending || g.Group"},
+	{"fall-back-during-a-pickup", "relay/relay.go", "case state.Busy && now < deadline+r.spec.Stagger:", "case false:"},
+	{"restart-on-the-default", "relay/relay.go", "if spec.Primary {", "if false {"},
+	{"restart-unrestricted", "site/site.go", "p.deadline = now + plan.Promise", "p.deadline = now"},
+	{"honour-a-void-permit", "site/site.go", "g.WishNumber == s.wishNumber && g.Permit", "g.Permit"},
+	{"restart-forgets-a-closed-tie", "site/site.go", "s.zones[i].cap = level", "s.zones[i].cap = 0"},
+	{"trust-a-lapsing-promise", "agent/sites.go", "s.promised >= now+l.horizon", "s.promised >= now"},
+	{"restarted-site-is-a-duplicate", "agent/sites.go", "(m.Boot != status.Boot || report.Seq > status.Seq)", "report.Seq > status.Seq"},
+	{"deposed-leader-renews", "agent/contact.go", "confirmed := l.replica.Confirmed()", "confirmed := node.Never"},
+	{"no-allowance-for-drift", "node/node.go", "return d - d/49", "return d + d/49"},
+}
+
+// planted returns the path of a bug's file, and its text with the bug in.
+func (b *bug) planted(t *testing.T) (path, text string) {
+	path, err := filepath.Abs(filepath.Join("..", "..", "protocol", b.file))
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), b.right), "%s: %s must have %q once", b.name, b.file, b.right)
+	return path, strings.Replace(string(source), b.right, b.wrong, 1)
+}
+
+func TestPlantedBugsAreFound(t *testing.T) {
+	if *plantSeeds == "" {
+		t.Skip("it builds the program once for each bug; run it with -plant 20000")
+	}
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			dir := t.TempDir()
+			path, text := b.planted(t)
+			overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: filepath.Join(dir, "bug.go")}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(dir, "bug.go"), []byte(text), 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600))
+			program := filepath.Join(dir, "epochrelay")
+			output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, "../../../cmd/epochrelay").CombinedOutput()
+			require.NoError(t, err, "%s", output)
+
+			output, _ = exec.CommandContext(t.Context(), program, "search", "--seeds", *plantSeeds, "--most-failures", "1", "--out", dir).Output()
+			found := regexp.MustCompile(`^seed (\d+): (P\d|Convergence) broken.*`).FindSubmatch(output)
+			require.NotNil(t, found, "%s", output)
+			t.Logf("%s", found[0])
+
+			output, err = exec.CommandContext(t.Context(), "go", "run", "../../../cmd/epochrelay", "search", "--seed", string(found[1]), "--seeds", "1", "--out", dir).CombinedOutput()
+			require.NoError(t, err, "the seed fails without the bug too:\n%s", output)
+		})
+	}
+}

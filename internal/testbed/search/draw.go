@@ -1,0 +1,119 @@
+package search
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
+
+const (
+	// Consecutive seeds share a grid, from a pool, so that planning costs next to nothing.
+	seedsPerGrid = 25
+	poolSize     = 400
+	// healed outlasts the longest wait that the protocol can be left with.
+	healed = 20 * time.Second
+)
+
+// script builds a scenario file at random.
+type script struct {
+	*rand.Rand
+	text strings.Builder
+	// rough is how long the failures go on.
+	rough          time.Duration
+	feeders, sites int
+}
+
+func gridOf(seed uint64) int { return int(seed / seedsPerGrid % poolSize) }
+
+// Scenario returns the scenario file that a seed stands for: a small grid under a random
+// workload and a random mix of failures, all within the stated assumptions, and then a
+// healed phase.
+func Scenario(seed uint64) string {
+	s := &script{Rand: timeline.Dice(seed).For(1).Rand()}
+	s.rough = s.span(10*time.Second, 35*time.Second)
+	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, s.rough+healed)
+	s.grid(gridOf(seed))
+	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
+	s.workload()
+	// Leaving most kinds out of each run lets the rest go deep.
+	for range 1 + s.IntN(4) {
+		plot := plots[s.IntN(len(plots))]
+		for range 1 + s.IntN(5) {
+			plot(s, s.moment())
+		}
+	}
+	return s.text.String()
+}
+
+func (s *script) grid(number int) {
+	random := timeline.Dice(number).For(2).Rand()
+	s.feeders = oneOf(random, 1, 1, 2, 2, 2, 3)
+	s.sites = s.feeders * (2 + random.IntN(4))
+	s.line("\n[grid]\nfeeders = %d\nrelays = %d\nsites = %d\nseed = %d", s.feeders, s.feeders*(4+random.IntN(7)), s.sites, number)
+	s.line("agents = %d\ngroups = %d", oneOf(random, 3, 3, 5), oneOf(random, 6, 6, 4))
+	s.line("switch_time = %q", oneOf(random, "4ms", "4ms", "4ms", "4ms", "4ms", "1ms", "20ms", "20ms", "200ms", "1s"))
+	if extra := oneOf(random, "", "", "", "", "", "", "ties = false", "ties = false", `dwell = "2s"`, "daily_switches = 12", `control = "nameplate"`); extra != "" {
+		s.line("%s", extra)
+	}
+}
+
+func (s *script) workload() {
+	// Whatever the failures leave undone shows only if the workload stops with them.
+	s.event(0, s.rough, "churn", "rate = %.3f\nskew = %.2f", s.spread(0.5, 30), 2*s.Float64())
+	s.event(0, s.rough, "short_circuit", "rate = %.3f\nduring_switch = %.2f", s.spread(0.1, 2), s.Float64())
+	if s.feeders > 1 && s.chance(0.8) {
+		s.event(0, s.rough, "switching", "rate = %.3f", s.spread(0.2, 3))
+	}
+	for range s.IntN(4) {
+		s.event(s.moment(), s.length(), "mass_trip", "fraction = %.2f", oneOf(s.Rand, 0.45, 0.8, 1))
+	}
+	if s.chance(0.2) {
+		s.event(s.moment(), s.length(), "cloud_front", "sites = %d", s.sites)
+	}
+	if s.chance(0.1) {
+		s.event(0, s.rough, "day", "")
+	}
+	if s.chance(0.1) {
+		s.event(0, s.rough, "open_switch", "rate = 0.3")
+	}
+	if s.chance(0.1) {
+		s.event(s.moment(), s.length(), "outage", "fraction = 1")
+	}
+}
+
+func (s *script) line(format string, args ...any) { fmt.Fprintf(&s.text, format+"\n", args...) }
+
+// event writes one event, cut short so that it ends before the healed phase.
+func (s *script) event(at, length time.Duration, kind, fields string, args ...any) {
+	if at < s.rough {
+		s.line("\n[[event]]\nkind = %q\nat = %q\nfor = %q", kind, at, min(length, s.rough-at))
+		s.line(fields, args...)
+	}
+}
+
+func (s *script) chance(share float64) bool { return s.Float64() < share }
+
+// spread is a draw that is even in the logarithm, so that every scale is tried.
+func (s *script) spread(low, high float64) float64 { return low * math.Pow(high/low, s.Float64()) }
+
+func (s *script) span(low, high time.Duration) time.Duration {
+	return time.Duration(s.spread(float64(low), float64(high))).Round(time.Microsecond)
+}
+
+func (s *script) moment() time.Duration {
+	return time.Duration(s.Int64N(int64(s.rough))).Round(time.Microsecond)
+}
+
+// length is as often a blink as it is longer than a lease.
+func (s *script) length() time.Duration {
+	if s.chance(0.5) {
+		return s.span(time.Millisecond, 2*time.Second)
+	}
+	return s.span(2*time.Second, 18*time.Second)
+}
+
+func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

@@ -1,0 +1,107 @@
+package search
+
+import "time"
+
+// plots are the ways in which things go wrong. The simple ones may happen to combine; the
+// others line up failures that chance would seldom bring together.
+var plots = []func(s *script, at time.Duration){
+	func(s *script, at time.Duration) { s.hit(at, s.length(), "kill", s.anyone()) },
+	func(s *script, at time.Duration) { s.hit(at, s.length(), "pause", s.anyone()) },
+	func(s *script, at time.Duration) { s.loseDisk(at, s.length(), oneOf(s.Rand, "leader", "agent")) },
+	func(s *script, at time.Duration) { s.cut(at, s.length(), s.anyone()) },
+	func(s *script, at time.Duration) { s.cut(at, s.length(), oneOf(s.Rand, "relay", "zone")) },
+	func(s *script, at time.Duration) { s.badNetwork(at, s.length()) },
+	func(s *script, at time.Duration) {
+		s.hit(at, s.length(), "full_disk", oneOf(s.Rand, "leader", "agent"))
+	},
+	func(s *script, at time.Duration) { s.slowDisks(at, s.length()) },
+	(*script).badClocks,
+	(*script).powerCut,
+	(*script).forgetfulMajority,
+	(*script).leaderAfterLeader,
+	(*script).lateThenSilent,
+	(*script).restartInTheDark,
+}
+
+func (s *script) anyone() string { return oneOf(s.Rand, "leader", "agent", "relay", "site") }
+
+// count is a few of a population, or all of it.
+func (s *script) count() int { return oneOf(s.Rand, 1, 1, 2, 3, 5, 8, 100) }
+
+func (s *script) hit(at, length time.Duration, kind, target string) {
+	s.event(at, length, kind, "target = %q\ncount = %d", target, s.count())
+}
+
+// loseDisk takes one disk in each zone. The timeline spares a zone that is still recovering.
+func (s *script) loseDisk(at, length time.Duration, target string) {
+	s.event(at, length, oneOf(s.Rand, "wipe", "stale_disk"), "target = %q\ncount = %d", target, s.feeders)
+}
+
+func (s *script) cut(at, length time.Duration, target string) {
+	s.event(at, length, "partition", "target = %q\ncount = %d\none_way = %t", target, s.count(), s.chance(0.4))
+}
+
+func (s *script) badNetwork(at, length time.Duration) {
+	s.event(at, length, "network", "delay = %q\njitter = %q\nloss = %.2f\nduplicate = %.2f\nreorder = %.2f",
+		s.span(time.Millisecond, 300*time.Millisecond), s.span(time.Millisecond, 3*time.Second),
+		oneOf(s.Rand, 0, 0.01, 0.1, 0.3, 0.6), oneOf(s.Rand, 0, 0.1, 0.5), oneOf(s.Rand, 0, 0.3))
+}
+
+func (s *script) slowDisks(at, length time.Duration) {
+	s.event(at, length, "slow_disk", "target = \"agent\"\ncount = %d\ndelay = %q", s.count(), s.span(2*time.Millisecond, 2*time.Second))
+}
+
+// badClocks sets clocks against each other, as far as is assumed, and then tries the leases.
+func (s *script) badClocks(at time.Duration) {
+	for _, target := range []string{"agent", "relay", "relay", "site"} {
+		s.event(0, s.rough, "clock", "target = %q\ncount = %d\ndrift = %v\nstep = %q",
+			target, s.count(), oneOf(s.Rand, -0.01, 0.01), oneOf(s.Rand, -time.Minute, time.Minute))
+	}
+	s.cut(at, s.length(), s.anyone())
+}
+
+// powerCut takes all agents while their disks are behind, and sometimes everything else.
+func (s *script) powerCut(at time.Duration) {
+	s.slowDisks(max(0, at-time.Second), time.Second)
+	for _, target := range []string{"agent", "relay", "site"}[:1+s.IntN(3)] {
+		s.event(at, s.length(), "kill", "target = %q\ncount = 100", target)
+	}
+}
+
+// forgetfulMajority lets some agents fall behind, and has them meet one that lost its disk
+// while the leader is away.
+func (s *script) forgetfulMajority(at time.Duration) {
+	behind := s.span(200*time.Millisecond, 4*time.Second)
+	s.event(at, behind, oneOf(s.Rand, "partition", "full_disk"), "target = \"agent\"\ncount = %d", s.feeders*(1+s.IntN(2)))
+	s.loseDisk(at+behind, s.span(time.Millisecond, 100*time.Millisecond), oneOf(s.Rand, "agent", "agent", "leader"))
+	s.event(at+behind, s.length(), oneOf(s.Rand, "partition", "pause", "kill"), "target = \"leader\"\ncount = 100")
+}
+
+// leaderAfterLeader removes each leader soon after its election.
+func (s *script) leaderAfterLeader(at time.Duration) {
+	if s.chance(0.5) {
+		s.badNetwork(at, s.length())
+	}
+	for range 2 + s.IntN(5) {
+		gap := s.span(100*time.Millisecond, 2*time.Second)
+		s.event(at, time.Duration(float64(gap)*s.spread(0.1, 3)), oneOf(s.Rand, "partition", "pause", "kill"), "target = \"leader\"\ncount = 100")
+		at += gap
+	}
+}
+
+// lateThenSilent makes the last grants before a silence arrive long after they were sent.
+func (s *script) lateThenSilent(at time.Duration) {
+	late := s.span(300*time.Millisecond, 4*time.Second)
+	if s.chance(0.5) {
+		s.event(at, late/4, "network", "jitter = %q", late)
+	} else {
+		s.hit(at, late, "pause", oneOf(s.Rand, "relay", "site"))
+	}
+	s.event(at+late/4, s.span(5*time.Second, 18*time.Second), oneOf(s.Rand, "partition", "kill"), "target = \"agent\"\ncount = 100")
+}
+
+// restartInTheDark restarts relays or sites while they can reach no leader.
+func (s *script) restartInTheDark(at time.Duration) {
+	s.cut(at, s.span(2*time.Second, 18*time.Second), oneOf(s.Rand, "zone", "relay", "site"))
+	s.hit(at+s.span(time.Millisecond, time.Second), s.span(time.Millisecond, time.Second), "kill", oneOf(s.Rand, "relay", "site"))
+}

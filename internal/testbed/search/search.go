@@ -1,0 +1,69 @@
+// Package search looks for broken promises. Each seed stands for a small random scenario,
+// which is simulated and checked in memory.
+package search
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
+	"github.com/epochrelay/epochrelay/internal/testbed/sim"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
+
+// ScenarioFile is where a replay puts the seed's scenario.
+const ScenarioFile = "scenario.toml"
+
+// Search plays seeds, from any number of goroutines. The zero Search is ready.
+type Search struct {
+	pool [poolSize]utility
+}
+
+// utility is a grid of the pool, planned when a seed first needs it.
+type utility struct {
+	once sync.Once
+	grid *grid.Grid
+	plan *plan.Plan
+	err  error
+}
+
+// Play simulates one seed.
+func (s *Search) Play(ctx context.Context, seed uint64) (*report.Report, error) {
+	return s.play(ctx, seed, sim.Options{Quick: true})
+}
+
+// Replay simulates one seed into a directory, with real signatures. They change nothing else.
+func (s *Search) Replay(ctx context.Context, seed uint64, dir string) (*report.Report, error) {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(filepath.Join(dir, ScenarioFile), []byte(Scenario(seed)), 0o600); err != nil {
+		return nil, err
+	}
+	return s.play(ctx, seed, sim.Options{Dir: dir})
+}
+
+func (s *Search) play(ctx context.Context, seed uint64, options sim.Options) (*report.Report, error) {
+	drawn, err := scenario.Parse(ScenarioFile, Scenario(seed))
+	if err != nil {
+		return nil, err
+	}
+	u := &s.pool[gridOf(seed)]
+	u.once.Do(func() { u.grid, u.plan, u.err = drawn.Build() })
+	if u.err != nil {
+		return nil, u.err
+	}
+	options.Sluggishness = oneOf(timeline.Dice(seed).For(3).Rand(), 0, 0, 100*time.Microsecond, 2*time.Millisecond)
+	r, err := sim.Play(ctx, timeline.New(drawn, u.grid, u.plan), options)
+	if err == nil && r.Convergence.Checked != r.Size.Zones {
+		err = fmt.Errorf("only %d of %d zones were judged to have healed", r.Convergence.Checked, r.Size.Zones)
+	}
+	return r, err
+}
