@@ -59,6 +59,8 @@ function timeCurrent(title, relays, shapes, faults) {
       ? { stroke: colour, 'stroke-width': 2.5, class: 'active' }
       : { stroke: colour, opacity: 0.35, 'stroke-dasharray': i + 1 === ladder.length && '5 3' }));
   }
+  const beyond = plot.x(Math.max(...marked));
+  if (faults.length > 0) plot.add(svg('path', { d: `M${beyond} ${plot.top}H${plot.right}V${plot.bottom}H${beyond}z`, fill: '#eceff3', opacity: 0.7 }));
   for (const { name, primary, backup } of faults) {
     const x = plot.x(primary[0]);
     plot.add(svg('path', { d: `M${x} ${plot.top}V${plot.bottom}`, stroke: colours.line, 'stroke-dasharray': '2 3' }),

@@ -14,7 +14,7 @@ function conditionsCell(feeder, conditions, chosen) {
   const never = (conditions ?? []).some(c => c.b < 0);
   const lines = (conditions ?? []).map(c => {
     const bound = feeder.bounds?.[c.b];
-    return c.max < 0 && bound?.transfer ? `not during ${bound.transfer}` : `${bound?.name} ≤ ${amps(c.max)}`;
+    return c.max <= 0 && bound?.transfer ? `not during ${bound.transfer}` : `${bound?.name} ≤ ${amps(c.max)}`;
   });
   return html('td', { class: chosen ? 'chosen' : never && 'never' }, never ? 'never' : [...new Set(lines)].join('\n') || 'always');
 }
@@ -57,7 +57,7 @@ function pairDetail(feeder, state, shown) {
     legend([[colours.primary, `primary ${primary}`], [colours.backup, `backup ${backup}`]]),
     html('div', { class: 'row' }, plots(feeder, pair, state, shown)),
     html('p', { class: 'note' }, 'Faint curves are the other groups, and dashed ones the defaults. A dot is the time of the relay\'s fastest element, ' +
-      'at the current that it sees with peak load and the highest source voltage.'),
+      'at the current that it sees with peak load and the highest source voltage. Currents above that of the close-in fault are shaded.'),
     table(['Fault', 'Primary sees', 'Operates (s)', 'Backup sees', 'Operates (s)', 'Margin (s)'],
       shown.faults.map(f => [f.where, amps(f.primary[0]), seconds(f.primary[1]), amps(f.backup[0]), seconds(f.backup[1]), marginCell(marginOf(f))])),
     html('h3', {}, 'Coordination table: when each two groups keep the margin'),

@@ -41,9 +41,10 @@ type delivery struct {
 
 // link is what one zone knows of one site.
 type link struct {
-	site  *site
-	zone  *zone
-	index int
+	site    *site
+	zone    *zone
+	index   int
+	contact contact
 	// unlogged and unacknowledged hold changes in order of time.
 	unlogged       []*delivery
 	unacknowledged []*change

@@ -85,7 +85,7 @@ func New(h *history.Header, p *plan.Plan, options Options) *Checker {
 		}
 	}
 	for range h.Parts {
-		c.parts = append(c.parts, &part{Checker: c})
+		c.parts = append(c.parts, &part{Checker: c, transit: transit(h.Network)})
 	}
 	c.err = c.build()
 	return c

@@ -34,8 +34,8 @@ func (s *spell) since(at time.Duration) bool { return s.on || s.ever && s.edge >
 // process is what the test bed has done to a node. The zero value is running and well.
 type process struct {
 	down, paused bool
-	// cuts counts the partitions that name it, and fullDisks the full disks.
-	cuts, fullDisks int
+	cuts         cuts
+	fullDisks    int
 	// awoke is when it last started or resumed.
 	awoke time.Duration
 	// away holds while it is dead, frozen or cut off.
@@ -61,7 +61,9 @@ func (n *process) follow(r *history.Record) bool {
 	return true
 }
 
-func (n *process) review(p *part) { n.away.set(!n.running() || n.cuts > 0 || p.blackout(), p.now) }
+func (n *process) review(p *part) {
+	n.away.set(!n.running() || n.cuts != cuts{} || p.blackout(), p.now)
+}
 
 // failure is an injected failure that has not healed.
 type failure struct {
@@ -79,6 +81,9 @@ func healthy(n history.Network) bool {
 func workable(n history.Network) bool {
 	return n.Delay+n.Jitter <= 500*time.Millisecond && n.Loss <= 0.05
 }
+
+// transit is the longest that a datagram takes, even one that is held back.
+func transit(n history.Network) time.Duration { return 2*n.Delay + n.Jitter + 10*time.Millisecond }
 
 // blackout reports whether the network loses everything.
 func (p *part) blackout() bool {
@@ -98,6 +103,9 @@ func (p *part) inject(r *history.Record) {
 	f := failure{r.Failure, r.ID, p.now}
 	if p.covers(p.now) {
 		p.figures.failures = append(p.figures.failures, f.id)
+	}
+	if f.Kind == "network" {
+		p.transit = max(p.transit, transit(f.Network))
 	}
 	p.failures = append(p.failures, f)
 	p.apply(f, +1)
@@ -125,7 +133,7 @@ func (p *part) apply(f failure, count int) {
 		target, zones := p.target(id)
 		switch f.Kind {
 		case "partition":
-			target.cuts += count
+			target.cuts.add(f.Direction, count)
 		case "full_disk":
 			target.fullDisks += count
 		}
@@ -136,6 +144,9 @@ func (p *part) apply(f failure, count int) {
 	for _, z := range p.ownZones {
 		if len(f.Nodes) == 0 {
 			z.harms += harm
+		}
+		if f.Kind == "partition" {
+			z.fence(f, count)
 		}
 	}
 	p.review()
@@ -184,6 +195,7 @@ func (z *zone) review() {
 			}
 		}
 	}
+	z.reviewVoice()
 	z.gone.set(2*present <= z.Agents, p.now)
 	z.stalled.set(2*able <= z.Agents, p.now)
 	for i := range z.relays {
@@ -192,6 +204,7 @@ func (z *zone) review() {
 	}
 	for _, l := range z.links {
 		l.site.reviewContact()
+		l.contact.review(&l.site.process, z)
 		troubled = troubled || l.site.away.on
 	}
 	z.troubled.set(troubled || present < z.Agents, p.now)

@@ -22,6 +22,8 @@ type part struct {
 	nextSweep    time.Duration
 	malformed    error
 
+	// transit is the longest that a datagram can have taken so far.
+	transit  time.Duration
 	failures []failure
 	faults   []*fault
 	retries  []retry

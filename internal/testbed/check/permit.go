@@ -32,8 +32,14 @@ func (s *site) reviewContact() {
 
 func (s *site) judgeIsolation() {
 	p := s.part
+	if !s.isolated.on || !s.running() || len(s.links) == 0 {
+		return
+	}
 	since := max(s.isolated.edge, s.awoke)
-	if !s.isolated.on || !s.running() || p.now-since <= releaseWithin+p.slack || len(s.links) == 0 {
+	for _, l := range s.links {
+		since = max(since, l.contact.last(p))
+	}
+	if p.now-since <= releaseWithin+p.slack {
 		return
 	}
 	if !s.judged {

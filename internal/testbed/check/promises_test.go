@@ -21,6 +21,8 @@ func believed(p *plan.Plan) {
 
 func tightHead(p *plan.Plan) { p.Zones[0].Relays[0].Ladder[0] = definite(300, 0.39) }
 
+func dwell(p *plan.Plan) { p.Zones[0].Relays[1].Dwell = 2 * second }
+
 // tie makes the site a transfer whose topology rules out the tail's group 1.
 func tie(p *plan.Plan) {
 	z := p.Zones[0]
@@ -211,6 +213,19 @@ func TestFallbackAndRelease(t *testing.T) {
 			s.do(history.Down, agents[1:]...).wait(second).fallBack(head).wait(5 * second)
 		}},
 		{name: "a minority is dead", play: func(s *story) { s.do(history.Down, agents[0]).wait(6 * second) }},
+		{name: "deaf", breaks: "P4", says: "head", play: func(s *story) { s.oneWay(1, "in", head).wait(6 * second) }},
+		{name: "the zone is mute", breaks: "P4", says: "head", play: func(s *story) { s.oneWay(1, "out", agents...).wait(6 * second) }},
+		{name: "two agents are deaf", breaks: "P4", says: "head", play: func(s *story) { s.oneWay(1, "in", agents[1:]...).wait(6 * second) }},
+		{name: "heard while deaf, answered when mute", play: func(s *story) {
+			s.oneWay(1, "in", head).wait(3*second).oneWay(2, "out", head).wait(second).heal().wait(4 * second).fallBack(head)
+		}},
+		{name: "but only from when it was last heard", breaks: "P4", says: "after 5.1s", play: func(s *story) {
+			s.oneWay(1, "in", head).wait(3*second).oneWay(2, "out", head).wait(second).heal().wait(4100 * ms).fallBack(head)
+		}},
+		{name: "a dwell time puts a move down off", edit: dwell, play: func(s *story) { s.rise(ms).sink(2 * second) }},
+		{name: "a dwell time that is over does not", edit: dwell, breaks: "P4", says: "2 of 4", play: func(s *story) {
+			s.rise(ms).wait(3 * second).sink(2 * second)
+		}},
 		{name: "at dropout", play: func(s *story) {
 			s.cut(head).wait(4950*ms).strike(900, 900).do(history.Pickup, head).wait(100*ms).do(history.Trip, tail).clear().fallBack(head)
 		}},

@@ -38,6 +38,7 @@ type relay struct {
 
 	// isolated holds while it has no majority-backed contact.
 	isolated spell
+	contact  contact
 	// judged notes which promises this isolation has been tested against, and which it broke.
 	judged, failed [promises]bool
 
@@ -46,7 +47,7 @@ type relay struct {
 
 func newRelay(z *zone, index int) relay {
 	spec := &z.Relays[index]
-	r := relay{Relay: spec, zone: z, index: index, top: plan.Group(len(spec.Ladder)), lastFault: longAgo, blindUntil: longAgo}
+	r := relay{Relay: spec, zone: z, index: index, top: plan.Group(len(spec.Ladder)), contact: inTouch(), lastFault: longAgo, blindUntil: longAgo}
 	r.lastRight = make([]time.Duration, int(r.top)+1)
 	for g := range r.lastRight {
 		r.lastRight[g] = longAgo
@@ -150,6 +151,7 @@ func (r *relay) switchTo(rec *history.Record) {
 		r.judgeSwitch(rec)
 	}
 	r.group = group
+	r.rest(group < before)
 	r.blindUntil, r.booting = p.now+r.SwitchTime, before == plan.Inactive
 	if before != plan.Inactive && group != plan.Inactive {
 		r.countSwitch(rec.Cause)
@@ -200,6 +202,7 @@ func (r *relay) reviewContact() {
 	z, p := r.zone, r.zone.part
 	r.catchUp()
 	r.review(p)
+	r.contact.review(&r.process, z)
 	if r.isolated.set(r.away.on || z.gone.on, p.now) {
 		r.judged, r.failed = [promises]bool{}, [promises]bool{}
 		r.healing = !r.isolated.on && z.covers(p.now)
@@ -229,8 +232,8 @@ func (r *relay) judgeIsolation() {
 				r, r.group, (p.now - since).Round(time.Millisecond))
 		}
 	}
-	judge(p4, r.isolated.edge, fallbackWithin, r.group == r.top || r.group == plan.Inactive)
-	since := r.isolated.edge
+	since := max(r.isolated.edge, r.contact.last(p))
+	judge(p4, since, fallbackWithin, r.group == r.top || r.group == plan.Inactive)
 	if r.group == plan.Inactive {
 		// After a start it must wait out the leases of its previous life.
 		since = max(since, r.awoke)

@@ -22,10 +22,14 @@ type following struct {
 	// raised is when the oracle last moved it up.
 	raised time.Duration
 
+	// restUntil is when its dwell time ends, and rested the last moment at which one held it up.
+	restUntil, rested time.Duration
+
 	moves []move
 	// received counts the zone's deliveries that it has reached.
 	received int
-	switches int
+	// switches counts its changes of group within the window, and made all of them.
+	switches, made int
 
 	// healing is set from the return of contact until it is current: on the oracle's group, at epoch healedTo.
 	healing  bool
@@ -106,18 +110,35 @@ func (r *relay) anyAhead(up bool, test func(*relay) bool) bool {
 	return test(r) || slices.ContainsFunc(next, func(other *relay) bool { return other.anyAhead(up, test) })
 }
 
-func (r *relay) rationed() bool { return r.Dwell > 0 || r.DailySwitches > 0 }
+// rest starts the dwell time that follows a change of group.
+func (r *relay) rest(down bool) {
+	now := r.zone.part.now
+	if r.made++; r.Dwell == 0 {
+		return
+	}
+	if down && r.restUntil > r.astray.edge {
+		r.rested = min(now, r.restUntil)
+	}
+	r.restUntil = now + node.AtMost(r.Dwell)
+}
+
+// putOff reports whether its dwell time or its budget has kept the relay from moving down since a moment.
+func (r *relay) putOff(since time.Duration) bool {
+	// Each move down must leave room in the budget for the moves back up.
+	spent := r.DailySwitches > 0 && r.made+int(r.top) >= r.DailySwitches
+	return r.rested > since || r.group > r.oracle && (r.restUntil > since || spent)
+}
 
 func (r *relay) moveEnds(m move, unfinished bool) {
 	z, p := r.zone, r.zone.part
 	o := outcome{took: p.now - m.at, unfinished: unfinished}
 	o.blocked = r.cutFrom(m.delivery) || r.anyAhead(m.up, func(other *relay) bool { return other.hindered(m.at) })
-	// The zone aimed elsewhere than the oracle: it may lack another site's news, or be saving switches.
+	// The zone aimed elsewhere than the oracle: it may lack another site's news.
 	astray := m.epoch != nil && m.epoch.Groups[r.index] != int(m.to)
 	if astray && !o.blocked {
 		o.blocked = slices.ContainsFunc(z.links, func(l *link) bool { return l.site.away.since(m.at) })
 	}
-	if astray && !o.blocked && m.epoch.Groups[r.index] > int(m.to) && r.anyAhead(false, (*relay).rationed) {
+	if !m.up && !o.blocked && r.anyAhead(false, func(other *relay) bool { return other.putOff(m.at) }) {
 		if z.covers(m.at) {
 			p.figures.deferred++
 		}
@@ -185,8 +206,9 @@ func (r *relay) sweep() {
 	r.catchUp()
 	r.expire()
 	// Slow links and rationed switches may keep a relay above the oracle's group, never below.
-	excused := r.group > r.oracle && (!healthy(p.header.Network) || r.anyAhead(false, (*relay).rationed))
-	if r.astray.on && !r.stuck && !excused && z.overdue(r.astray.edge) && !z.faulted.since(p.now-aftermath) {
+	putOff := func(other *relay) bool { return other.putOff(p.now - aftermath) }
+	excused := func() bool { return r.group > r.oracle && (!healthy(p.header.Network) || r.anyAhead(false, putOff)) }
+	if r.astray.on && !r.stuck && z.overdue(r.astray.edge) && !z.faulted.since(p.now-aftermath) && !excused() {
 		r.stuck = true
 		z.violate(convergence, p.now, "%s is on group %d, and has not been on the right one (now %d) since %.3f s",
 			r, r.group, r.oracle, p.seconds(r.astray.edge))

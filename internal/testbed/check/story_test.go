@@ -147,8 +147,15 @@ func (s *story) rise(step time.Duration) *story {
 	return s.change(high).wait(step).commit(2, 2).wait(step).grant(head, 2).wait(step).grant(tail, 2).wait(step).emit(farm, node.Limited{Level: 2})
 }
 
-func (s *story) cut(nodes ...node.ID) *story {
-	return s.add(history.Record{Kind: history.Inject, ID: 1, Failure: &history.Failure{Kind: "partition", Nodes: nodes}})
+// sink takes the site back to its low band, and the relays down after a while.
+func (s *story) sink(after time.Duration) *story {
+	return s.change(low).emit(farm, node.Limited{Level: 1}).commit(1, 1).wait(after).grant(tail, 1).grant(head, 1)
+}
+
+func (s *story) cut(nodes ...node.ID) *story { return s.oneWay(1, "", nodes...) }
+
+func (s *story) oneWay(id int, direction string, nodes ...node.ID) *story {
+	return s.add(history.Record{Kind: history.Inject, ID: id, Failure: &history.Failure{Kind: "partition", Direction: direction, Nodes: nodes}})
 }
 
 func (s *story) heal() *story { return s.add(history.Record{Kind: history.Heal, ID: 1}) }

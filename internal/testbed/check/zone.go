@@ -37,6 +37,8 @@ type zone struct {
 	// gone holds while no majority of agents is in reach, stalled while none can save,
 	// and troubled during any failure at all.
 	gone, stalled, troubled spell
+	fences                  cuts
+	hears, speaks           bool
 	// faulted holds during a short circuit that any of its relays sees.
 	faulted spell
 
@@ -70,7 +72,7 @@ func (z *zone) connect() error {
 		if s.part != p {
 			return fmt.Errorf("the header splits the zones of site %s", s.Name)
 		}
-		l := &link{site: s, zone: z, index: i}
+		l := &link{site: s, zone: z, index: i, contact: inTouch()}
 		z.links, s.links = append(z.links, l), append(s.links, l)
 		s.chosen = s.chosen || z.chosen
 		z.wished.Set(i, s.counted())

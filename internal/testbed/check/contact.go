@@ -1,0 +1,90 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// cuts counts the partitions that lose what is received, and what is sent.
+type cuts struct{ in, out int }
+
+func (c *cuts) add(direction string, count int) {
+	if direction != "out" {
+		c.in += count
+	}
+	if direction != "in" {
+		c.out += count
+	}
+}
+
+// fence counts a partition that names all of the zone's agents, which may still reach each other.
+func (z *zone) fence(f failure, count int) {
+	for i := range z.agents {
+		if !slices.Contains(f.Nodes, node.Agent(z.Index, i)) {
+			return
+		}
+	}
+	z.fences.add(f.Direction, count)
+}
+
+// reviewVoice works out whether any agent can hear the zone's relays and sites, and whether a
+// leader that a majority backs can answer them.
+func (z *zone) reviewVoice() {
+	backing, blackout := 0, z.part.blackout()
+	z.hears = false
+	for i := range z.agents {
+		a := &z.agents[i]
+		// What is sent to a frozen agent waits for it.
+		z.hears = z.hears || !a.down && a.cuts.in == 0 && !blackout
+		if a.running() && a.cuts == z.fences {
+			backing++
+		}
+	}
+	z.speaks = 2*backing > z.Agents && z.fences.out == 0 && !blackout
+}
+
+// contact follows the round trip between a node and a zone. Under one-way partitions its two
+// legs can be made at different times, so contact counts from the last moment at which the
+// node could have said something that a majority could later have answered.
+type contact struct {
+	// The four ends of the two legs.
+	nodeSends, zoneSends spell
+	zoneHears, nodeHears bool
+	// heard is the newest time of sending that can have reached the zone, and answered the
+	// newest whose answer can have come back.
+	heard, answered time.Duration
+}
+
+// inTouch is a contact as at the start of a history.
+func inTouch() contact {
+	return contact{nodeSends: spell{on: true}, zoneSends: spell{on: true}, zoneHears: true, nodeHears: true}
+}
+
+func (c *contact) review(n *process, z *zone) {
+	p := z.part
+	c.last(p)
+	c.nodeSends.set(n.running() && n.cuts.out == 0 && !p.blackout(), p.now)
+	c.zoneSends.set(z.speaks, p.now)
+	c.zoneHears, c.nodeHears = z.hears, n.running() && n.cuts.in == 0
+	c.last(p)
+}
+
+// last returns when the node last had contact.
+func (c *contact) last(p *part) time.Duration {
+	// A datagram may still be on its way when its sender is cut off and its receiver healed.
+	sent := func(s *spell) (time.Duration, bool) {
+		if s.on {
+			return p.now, true
+		}
+		return s.edge, s.since(p.now - p.transit)
+	}
+	if at, ok := sent(&c.nodeSends); ok && c.zoneHears {
+		c.heard = at
+	}
+	if at, ok := sent(&c.zoneSends); ok && c.nodeHears {
+		c.answered = max(c.answered, min(at, c.heard))
+	}
+	return c.answered
+}
