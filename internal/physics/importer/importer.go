@@ -24,6 +24,8 @@ type Options struct {
 	ProposeTransfers bool
 	// FixedTaps leaves regulators on the model's taps.
 	FixedTaps bool
+
+	currentsOnly bool
 }
 
 // Handles reports whether a file's extension is that of a model that Read takes.
@@ -39,9 +41,11 @@ func reader(path string) func(string, draft.Supplied) (*draft.Draft, error) {
 	return nil
 }
 
-// ReadAny reads a model that Read takes, or else a grid file.
+// ReadAny reads a model that Read takes, or else a grid file, for a study of its currents:
+// a device whose curve cannot be read is no obstacle.
 func ReadAny(path string, options Options) (g *grid.Grid, notes []string, err error) {
 	if Handles(path) {
+		options.currentsOnly = true
 		return Read(path, options)
 	}
 	g, err = grid.ReadFile(path)
@@ -101,6 +105,11 @@ func equip(d *draft.Draft, options Options) error {
 	labels, err := readRelays(d, t, options.RelayList)
 	if err != nil {
 		return err
+	}
+	for _, relay := range d.Relays {
+		if _, listed := labels[relay.Line]; d.Unset[relay.Name] != nil && !listed && !options.currentsOnly {
+			return d.Unset[relay.Name]
+		}
 	}
 	if options.RelayList == "" {
 		proposeRelays(d, t, options)

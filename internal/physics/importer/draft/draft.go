@@ -41,6 +41,8 @@ type Regulator struct {
 type Draft struct {
 	*grid.Grid
 	Regulators []Regulator
+	// Unset says, by relay name, why a fixed device's settings could not be read. A relay list must replace it.
+	Unset map[string]error
 	// Notes tell the user what was assumed or left out.
 	Notes []string
 
@@ -52,7 +54,7 @@ type Draft struct {
 
 // New returns an empty draft.
 func New(name string) *Draft {
-	d := &Draft{taken: map[[2]string]int{}, conductors: map[string]int{}, noted: map[string]*[]string{}}
+	d := &Draft{Unset: map[string]error{}, taken: map[[2]string]int{}, conductors: map[string]int{}, noted: map[string]*[]string{}}
 	d.Grid = &grid.Grid{Name: d.Unique("grid", name), Limits: grid.DefaultLimits()}
 	return d
 }

@@ -1,6 +1,7 @@
 package opendss
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -78,9 +79,16 @@ func (b *builder) addControl(o *script.Object) {
 		relay.Fixed = b.settings(o, [2]string{o.Word("phasedelayed", "d"), o.Word("grounddelayed", "")}, [2]string{"tdphdelayed", "tdgrdelayed"})
 	}
 	if relay.Fixed != nil && o.Number("delay", 0) != 0 {
-		o.Failf("a fixed device with a delay added to its curve is not supported; give its settings with --relays")
+		b.unset(o, "a delay is added to its curve")
+	}
+	if b.Unset[o.Name] != nil {
+		relay.Fixed = nil
 	}
 	b.Relays = append(b.Relays, relay)
+}
+
+func (b *builder) unset(o *script.Object, cause string) {
+	b.Unset[o.Name] = fmt.Errorf("%s: %s: %s; give its settings with --relays", o.Place, o, cause)
 }
 
 // settings reads the phase and ground elements. OpenDSS's devices have no sense of direction.
@@ -102,7 +110,8 @@ func (b *builder) settings(o *script.Object, curves, dials [2]string) *protectio
 
 // element returns the element for a named curve, whose multiples are of baseA.
 func (b *builder) element(o *script.Object, curve string, baseA, dial float64) protection.Element {
-	if points := b.script.Find("tcc_curve", curve); points != nil {
+	// Save Circuit writes out the built-in links as well.
+	if points := b.script.Find("tcc_curve", curve); points != nil && curve != "tlink" && curve != "klink" {
 		return b.fitted(o, points, baseA, dial)
 	}
 	known, builtIn := map[string]protection.Curve{
@@ -110,10 +119,11 @@ func (b *builder) element(o *script.Object, curve string, baseA, dial float64) p
 		"mod_inv": protection.IEEEModerate, "very_inv": protection.IEEEVery, "ext_inv": protection.IEEEExtreme,
 	}[curve]
 	if !builtIn {
-		o.Failf("the curve %q has no formula here; give the device's settings with --relays", curve)
+		b.unset(o, fmt.Sprintf("the curve %q is not a standard one", curve))
 	}
 	if known == protection.FuseT || known == protection.FuseK {
-		baseA *= 2 // a link melts from twice its rating
+		b.Note("T and K links follow constant I²t from twice their rating, not the model's table", o.String())
+		baseA *= 2
 	}
 	return protection.Element{Curve: known, PickupA: baseA, TMS: dial}
 }
@@ -147,7 +157,8 @@ func (b *builder) fitted(o, points *script.Object, baseA, dial float64) protecti
 		}
 	}
 	if best.PickupA == 0 {
-		o.Failf("the curve %s is not within 5%% of a standard one; give the device's settings with --relays", points)
+		b.unset(o, fmt.Sprintf("%s is not within 5%% of a standard curve", points))
+		return best
 	}
 	b.Note("tabulated curves are replaced by the standard curve that they follow within 5%", o.String())
 	return best

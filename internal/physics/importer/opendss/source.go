@@ -3,6 +3,7 @@ package opendss
 import (
 	"cmp"
 	"math"
+	"math/cmplx"
 	"slices"
 	"strings"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
+
+// ungroundedOhm replaces the huge zero-sequence impedances that stand for no ground.
+const ungroundedOhm = 1e9
 
 func (b *builder) addSource(o *script.Object) {
 	var t terminal
@@ -33,6 +37,13 @@ func (b *builder) addSource(o *script.Object) {
 	case b.supplied.SourceMVA > 0:
 		z1 = draft.Impedance(kv*kv/b.supplied.SourceMVA, cmp.Or(b.supplied.SourceXR, 10))
 		z0 = z1 * complex(cmp.Or(b.supplied.SourceZ0Z1, 1), 0)
+	case strings.HasPrefix(o.Word("model", ""), "i"): // ideal
+		perUnit := complex(1e-6, 0.001)
+		if p, given := o.Last("puzideal"); given {
+			perUnit = p.Complex()
+		}
+		z1 = perUnit * complex(kv*kv/o.Positive("basemva", 100), 0)
+		z0 = z1
 	case !given:
 		b.Note("no source strength is given, so OpenDSS's default of 2000 MVA applies (supply --source-mva)", o.String())
 		fallthrough
@@ -46,6 +57,9 @@ func (b *builder) addSource(o *script.Object) {
 	}
 	if z1 == 0 || !draft.Finite(z1, z0) {
 		o.Failf("its data give no impedance: the one-phase fault level must be under 1.5 times the three-phase; or supply --source-mva")
+	}
+	if cmplx.Abs(z0) > ungroundedOhm {
+		z0 = ungroundedOhm
 	}
 	draft.SetImpedance(&source, z1, z0)
 	b.Sources, b.sourceKV = append(b.Sources, source), append(b.sourceKV, kv)

@@ -102,7 +102,7 @@ func (t *bank) setWinding(i int, name string, p script.Property) {
 	case "rneut", "xneut":
 		setPart(&w.neutralOhm, p)
 	case "mintap":
-		w.minTap = p.Positive()
+		w.minTap = p.Number()
 	case "maxtap":
 		w.maxTap = p.Positive()
 	case "numtaps":

@@ -26,7 +26,7 @@ func (s *Script) execute(at Place, line string) {
 		return
 	}
 	if fields[0].name != "" {
-		s.assign(at, s.substitute(fields))
+		s.assign(at, s.substitute(at, fields))
 		return
 	}
 	commands := s.vocabulary["commands"]
@@ -35,7 +35,7 @@ func (s *Script) execute(at Place, line string) {
 		s.failf(at, "%.40q is not an OpenDSS command", fields[0].text)
 		return
 	}
-	command, args := commands[index], s.substitute(fields[1:])
+	command, args := commands[index], s.substitute(at, fields[1:])
 	switch command {
 	case "more", "m", "~":
 		s.more(at, args)
@@ -47,7 +47,7 @@ func (s *Script) execute(at Place, line string) {
 		s.quit = true
 	case "var":
 		for _, f := range args {
-			s.variables[f.name] = f.text
+			s.variables["@"+strings.TrimPrefix(f.name, "@")] = f.text
 		}
 	case "new", "edit", "select", "enable", "disable", "open", "close", "batchedit",
 		"redirect", "compile", "cd", "buscoords", "latlongcoords", "setbusxy":
@@ -99,14 +99,21 @@ func (s *Script) executeOn(at Place, command, target string, args []field) {
 }
 
 // substitute replaces @variables.
-func (s *Script) substitute(fields []field) []field {
+func (s *Script) substitute(at Place, fields []field) []field {
 	for i, f := range fields {
-		name, nodes, dotted := strings.Cut(f.text, ".")
-		if value, ok := s.variables[strings.ToLower(name)]; ok && strings.HasPrefix(name, "@") && len(value) < maxLineBytes {
-			if fields[i].text = value; dotted {
-				fields[i].text += "." + nodes
+		if !strings.Contains(f.text, "@") {
+			continue
+		}
+		words := strings.Fields(f.text)
+		for j, word := range words {
+			name, _, _ := strings.Cut(word, ".") // a bus's nodes may follow
+			if value, ok := s.variables[strings.ToLower(name)]; ok {
+				if s.spend(at, len(value)); s.err == nil {
+					words[j] = value + word[len(name):]
+				}
 			}
 		}
+		fields[i].text = strings.Join(words, " ")
 	}
 	return fields
 }

@@ -184,7 +184,7 @@ func (s *Script) edit(at Place, object *Object, fields []field) {
 	names, index := s.propertiesOf(object.Class), -1
 	for _, f := range fields {
 		if len(names) == 0 { // of other classes, only whether they are enabled matters
-			if len(f.name) > 1 && strings.HasPrefix("enabled", f.name) {
+			if len(f.name) > 2 && strings.HasPrefix("enabled", f.name) {
 				object.Properties = append(object.Properties, Property{Place: at, Name: "enabled", Text: f.text, owner: object})
 			}
 			continue

@@ -62,7 +62,10 @@ func (p Property) Int(least, most int) int {
 
 // Bool reads yes, no, true or false, by its first letter.
 func (p Property) Bool() bool {
-	return p.Choice("no", "false", "yes", "true") >= 2
+	if word := p.Word(); word == "" || !strings.Contains("ytnf", word[:1]) {
+		p.Failf("must be yes or no")
+	}
+	return strings.IndexAny(p.Word(), "yt") == 0
 }
 
 // Choice returns the index of the first choice that the value begins, or that begins the value.
