@@ -137,7 +137,6 @@ type fastAndDeaf struct{}
 
 func (fastAndDeaf) Local(host time.Duration) node.Time { return 2 * host }
 func (fastAndDeaf) Host(local node.Time) time.Duration { return (local + 1) / 2 }
-func (fastAndDeaf) Sending(node.ID) bool               { return true }
 func (fastAndDeaf) Receiving(datagram []byte) bool     { return string(datagram) == "kept" }
 
 func TestFaultsRuleClockAndNetwork(t *testing.T) {

@@ -31,8 +31,6 @@ type Faults interface {
 	// Local gives the node's time at a time of the machine's clock, and Host is its inverse.
 	Local(host time.Duration) node.Time
 	Host(local node.Time) time.Duration
-	// Sending says whether a datagram leaves.
-	Sending(to node.ID) bool
 	// Receiving says whether a datagram arrives now. It may keep a copy to Deliver later.
 	Receiving(datagram []byte) bool
 }
@@ -72,7 +70,7 @@ func (n *Node) Now() node.Time {
 
 // Send is the sending half of node.Outside. A datagram that cannot leave is lost like any other.
 func (n *Node) Send(to node.ID, datagram []byte) {
-	if address, ok := n.peers[to]; ok && !n.closed && (n.faults == nil || n.faults.Sending(to)) {
+	if address, ok := n.peers[to]; ok && !n.closed {
 		_ = n.socket.Send(address, datagram)
 	}
 }

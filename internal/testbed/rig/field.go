@@ -1,0 +1,110 @@
+package rig
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
+	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
+)
+
+// grace is how long a relay process may wait for a core before its model counts as frozen.
+const grace = 100 * time.Millisecond
+
+func modelFile(id node.ID) string { return filepath.Join(NodeFolder, id.String()+".model.json") }
+
+// SaveModel writes what a relay's model is built from into the work folder.
+func SaveModel(work string, id node.ID, r *plan.Relay) error {
+	return SaveJSON(filepath.Join(work, modelFile(id)), equipment.RelaySpec{ID: id, Ladder: r.Ladder, SwitchTime: r.SwitchTime, Grace: grace})
+}
+
+// SaveJSON replaces a file in one step, so that a kill leaves the old one or the new.
+func SaveJSON(path string, value any) error {
+	text, err := json.Marshal(value)
+	if err == nil {
+		err = os.WriteFile(path+".new", append(text, '\n'), 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// LoadJSON reads what SaveJSON wrote.
+func LoadJSON(path string, value any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, value); err != nil {
+		return &os.PathError{Op: "read", Path: path, Err: err}
+	}
+	return nil
+}
+
+// modelRelay is a relay node with the model of its protection, as one machine.
+type modelRelay struct {
+	*equipment.Relay
+	member  *member
+	machine *relay.Relay
+	// looked is the true time up to which the model has run.
+	looked time.Duration
+}
+
+func (m *member) startRelay() error {
+	var spec equipment.RelaySpec
+	if err := LoadJSON(modelFile(m.id), &spec); err != nil {
+		return err
+	}
+	r := &modelRelay{Relay: equipment.NewRelay(host.Now(), spec, m.process), member: m}
+	r.machine = relay.New(m.Now(), m.Setup, *m.Config.Relay, r)
+	// The node's records and the model's must be in one order.
+	m.feed, m.stamp = r.Feed, func() time.Duration { return r.looked }
+	return m.Start(r)
+}
+
+func (r *modelRelay) advance() {
+	r.looked = host.Now()
+	r.Advance(r.looked)
+}
+
+// State runs the model up to this instant, as a real relay runs by itself.
+func (r *modelRelay) State(now node.Time) relay.State {
+	r.advance()
+	return r.Relay.State(now)
+}
+
+func (r *modelRelay) Receive(now node.Time, datagram []byte) {
+	r.advance()
+	r.machine.Receive(now, datagram)
+}
+
+func (r *modelRelay) Step(now node.Time) node.Time {
+	r.advance()
+	next := r.machine.Step(now)
+	return min(next, r.member.Local(r.Due()))
+}
+
+// modelSite is a site node with its plant, as one machine.
+type modelSite struct {
+	*site.Site
+	member *member
+	plant  *equipment.Plant
+}
+
+func (m *member) startSite() error {
+	s := &modelSite{Site: site.New(m.Now(), m.Setup, *m.Config.Site), member: m}
+	s.plant = equipment.NewPlant(host.Now(), m.id, s.Site, m.process)
+	m.feed = s.plant.Feed
+	return m.Start(s)
+}
+
+func (s *modelSite) Step(node.Time) node.Time {
+	return s.member.Local(s.plant.Step(host.Now(), &s.member.clock))
+}
