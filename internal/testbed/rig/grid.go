@@ -187,6 +187,8 @@ func (g *grids) Add(r *history.Record) {
 
 // Feed passes currents or a status to a node, if it runs.
 func (g *grids) Feed(f equipment.Feed) {
+	// The history is sorted by time alone, so an effect must not share its cause's stamp.
+	f.At++
 	if c := g.cables[f.Node]; c != nil {
 		c.Send(&f)
 	}
