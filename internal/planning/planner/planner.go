@@ -6,6 +6,7 @@ package planner
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -71,19 +72,21 @@ func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 	return build(g, options, func(s *study.Study) outcome { return admit(s, choices) })
 }
 
-// Verify is Plan for given ladders, one for each of the grid's relays. Any failure refuses
-// the whole, even one under a transfer, unless the transfer is among those to leave out.
-func Verify(g *grid.Grid, ladders func(*study.Study) ([]study.Ladder, error), leaveOut []int, options Options) (*plan.Plan, error) {
-	return build(g, options, func(s *study.Study) outcome {
-		o := outcome{refused: map[int]string{}}
-		for _, transfer := range s.Part.Transfers {
-			if slices.Contains(leaveOut, transfer) {
-				o.refused[transfer] = "the groups were not proven for it"
-			}
+// Verify is Plan for ladders from elsewhere. They must cover every transfer, but for those
+// that are left out on purpose and those that Plan refuses too.
+func Verify(g *grid.Grid, ladders func(*study.Study) ([]study.Ladder, error), leaveOut []int) (*plan.Plan, error) {
+	return build(g, Options{}, func(s *study.Study) (o outcome) {
+		if o.ladders, o.err = ladders(s); o.err != nil {
+			return o
 		}
-		s = s.Without(func(transfer int) bool { return o.refused[transfer] != "" })
-		if o.ladders, o.err = ladders(s); o.err == nil {
-			o.prove(s)
+		o.refused = map[int]string{}
+		for _, transfer := range leaveOut {
+			o.refused[transfer] = "the groups were not proven for it"
+		}
+		refused := func(transfer int) bool { return o.refused[transfer] != "" }
+		if o.prove(s.Without(refused)); o.err != nil && len(s.Part.Transfers) > 0 {
+			maps.Copy(o.refused, admit(s, optimiser.Options{FixedOnly: true}).refused)
+			o.prove(s.Without(refused))
 		}
 		return o
 	})
@@ -99,7 +102,7 @@ type outcome struct {
 }
 
 func (o *outcome) prove(s *study.Study) {
-	if o.proof = proof.Prove(s, o.ladders); len(o.proof.Failures) > 0 {
+	if o.proof, o.err = proof.Prove(s, o.ladders), nil; len(o.proof.Failures) > 0 {
 		o.err = &Refusal{o.proof.Failures}
 	}
 }

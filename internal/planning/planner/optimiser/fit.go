@@ -12,11 +12,10 @@ import (
 
 // What a relay can be set to.
 const (
-	timeStepS   = 0.01
-	leastDelayS = 0.03
-	tmsStep     = 0.01
-	leastTMS    = 0.05
-	mostTMS     = 15
+	timeStepS = 0.01
+	tmsStep   = 0.01
+	leastTMS  = 0.05
+	mostTMS   = 15
 	// Pickups are in secondary amps.
 	pickupStepA  = 0.05
 	leastPickupA = 0.25
@@ -28,9 +27,15 @@ const (
 // cellRatio is the width of the cells of current in which a curve is held above the need.
 const cellRatio = 1.025
 
+// curves are in order of preference, for where they cost the same. The first is always tried.
+var curves = [...]protection.Curve{
+	protection.IECVery, protection.IECExtreme, protection.IEEEVery, protection.IEEEExtreme,
+	protection.IECStandard, protection.IEEEModerate, protection.IECLong,
+}
+
 // unitTimes[c][i] is curve c's time at a TMS of 1 at the top of cell i. The last cell has no top.
 var unitTimes = sync.OnceValue(func() (times [][]float64) {
-	for _, curve := range protection.Curves() {
+	for _, curve := range curves {
 		var row []float64
 		for multiple := 1.0; multiple < protection.MaxMultiple; multiple *= cellRatio {
 			row = append(row, curve.Time(multiple*cellRatio))
@@ -126,22 +131,17 @@ func (f *fitting) fit(pickupA float64) protection.Element {
 
 // try considers every curve and pair of stages with one pickup.
 func (f *fitting) try(pickupA float64) {
-	backstopS := max(inrushS, f.needS(pickupA))
-	for i := range f.needs {
-		backstopS = max(backstopS, f.needs[i].Primary.BackstopS+f.needs[i].MarginS)
-	}
-	e := protection.Element{PickupA: pickupA, BackstopS: ceilTo(backstopS, timeStepS)}
+	e := protection.Element{PickupA: pickupA, BackstopS: ceilTo(max(inrushS, f.needS(pickupA)), timeStepS)}
 	f.listStages(&e)
-	curves := protection.Curves()
 	for c, tms := range f.multipliers(pickupA) {
-		if e.Curve, e.TMS = curves[c], tms; tms <= mostTMS || math.IsInf(f.cost, 1) && c == len(curves)-1 {
+		if e.Curve, e.TMS = curves[c], tms; tms <= mostTMS || c == 0 {
 			f.chooseStages(e)
 		}
 	}
 }
 
 // multipliers gives each curve's least TMS.
-func (f *fitting) multipliers(pickupA float64) (tms [7]float64) {
+func (f *fitting) multipliers(pickupA float64) (tms [len(curves)]float64) {
 	unit, amps := unitTimes(), pickupA
 	cells, before := len(unit[0]), 0.0
 	hold := func(cell int, seconds float64) {
@@ -150,7 +150,7 @@ func (f *fitting) multipliers(pickupA float64) (tms [7]float64) {
 		}
 	}
 	for cell := range cells {
-		seconds := leastDelayS
+		seconds := study.LeastDelayS
 		if amps < inrushMultiple*pickupA {
 			seconds = inrushS
 		}
@@ -169,7 +169,7 @@ func (f *fitting) multipliers(pickupA float64) (tms [7]float64) {
 
 // listStages lists the stages worth having, slowest first: one at each corner of the need.
 func (f *fitting) listStages(e *protection.Element) {
-	delays := append(f.times[:0], leastDelayS)
+	delays := append(f.times[:0], study.LeastDelayS)
 	for i := range f.needs {
 		n := &f.needs[i]
 		delays = append(delays, n.Seconds(n.throughA), n.Primary.BackstopS+n.MarginS)
@@ -186,7 +186,7 @@ func (f *fitting) listStages(e *protection.Element) {
 		}
 	}
 	for i := range delays {
-		delays[i] = ceilTo(max(delays[i], leastDelayS), timeStepS)
+		delays[i] = ceilTo(max(delays[i], study.LeastDelayS), timeStepS)
 	}
 	slices.Sort(delays)
 	f.times, f.stages = delays, f.stages[:0]
@@ -227,8 +227,19 @@ func (f *fitting) threshold(pickupA, delayS float64) float64 {
 func (f *fitting) chooseStages(e protection.Element) {
 	width, cost := len(f.points)+1, 0.0
 	f.times = f.times[:0]
+	// Most points lie where the backstop is faster or the curve is flat, and need no evaluating.
+	fromA, flatS := grading.Threshold(&protection.Element{Curve: e.Curve, PickupA: e.PickupA, TMS: e.TMS}, e.BackstopS, 1), e.Time(math.MaxFloat64)
 	for _, p := range f.points {
-		seconds := min(p.otherS, e.Time(p.amps))
+		seconds := p.otherS
+		switch {
+		case p.amps < e.PickupA:
+		case p.amps < fromA:
+			seconds = min(seconds, e.BackstopS)
+		case p.amps >= protection.MaxMultiple*e.PickupA || seconds <= flatS:
+			seconds = min(seconds, flatS)
+		default:
+			seconds = min(seconds, e.Time(p.amps))
+		}
 		f.times, cost = append(f.times, seconds), cost+p.weight*seconds
 	}
 	// saved(s, i) is what stage s saves on the points from i on.

@@ -15,26 +15,38 @@ func Bands() [Levels]uint16 { return [Levels]uint16{300, 650, plan.FullOutput} }
 
 // Anchor is an envelope in which the grid spends much of its time.
 type Anchor struct {
+	// Keys name it in a table of groups. It has several where the substation lacks a kind of site.
+	Keys []string
 	Name string
 	Caps plan.Envelope
 	// Share is the part of a clear day that is within it and not within the anchor before.
 	Share float64
 }
 
-// NewAnchors follows the sun, which moves most sites together. Wind and batteries stay
-// connected at all hours, so only the first anchor counts on their being off.
-func NewAnchors(part *grid.Part) []Anchor {
-	steps := []struct {
-		name         string
-		solar, other plan.Level
-		share        float64
-	}{
-		{"every site off", 0, 0, 0.01},
-		{"solar sites off, others at nameplate", 0, Levels, 0.49},
-		{"solar sites up to 30%, others at nameplate", 1, Levels, 0.09},
-		{"solar sites up to 65%, others at nameplate", 2, Levels, 0.12},
-		{"every site at nameplate", Levels, Levels, 0.29},
+// steps follow the sun, which moves most sites together. Wind and batteries stay connected
+// at all hours, so only the first counts on their being off.
+var steps = [...]struct {
+	key, name    string
+	solar, other plan.Level
+	share        float64
+}{
+	{"off", "every site off", 0, 0, 0.01},
+	{"night", "solar sites off, others at nameplate", 0, Levels, 0.49},
+	{"solar-30", "solar sites up to 30%, others at nameplate", 1, Levels, 0.09},
+	{"solar-65", "solar sites up to 65%, others at nameplate", 2, Levels, 0.12},
+	{"nameplate", "every site at nameplate", Levels, Levels, 0.29},
+}
+
+// AnchorKeys lists the anchors' keys, from the least infeed to the most.
+func AnchorKeys() (keys []string) {
+	for _, step := range steps {
+		keys = append(keys, step.key)
 	}
+	return keys
+}
+
+// NewAnchors returns a part's anchors. Steps that come to the same envelope are one.
+func NewAnchors(part *grid.Part) []Anchor {
 	var anchors []Anchor
 	for _, step := range steps {
 		caps := make(plan.Envelope, len(part.Sites))
@@ -44,11 +56,11 @@ func NewAnchors(part *grid.Part) []Anchor {
 			}
 		}
 		if last := len(anchors) - 1; last >= 0 && slices.Equal(anchors[last].Caps, caps) {
-			anchors[last].Name = step.name
+			anchors[last].Keys, anchors[last].Name = append(anchors[last].Keys, step.key), step.name
 			anchors[last].Share += step.share
 			continue
 		}
-		anchors = append(anchors, Anchor{Name: step.name, Caps: caps, Share: step.share})
+		anchors = append(anchors, Anchor{Keys: []string{step.key}, Name: step.name, Caps: caps, Share: step.share})
 	}
 	return anchors
 }

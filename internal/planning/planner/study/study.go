@@ -18,6 +18,8 @@ const (
 	BlindAllowance = 20 * time.Millisecond
 	// Security is the least ratio of a threshold to the largest current that it must not reach.
 	Security = 1.2
+	// LeastDelayS is the fastest that the planner sets any element.
+	LeastDelayS = 0.03
 	// Normal stands for the topology with no transfer in force.
 	Normal = -1
 )
@@ -200,6 +202,19 @@ type Group struct {
 	// The default is meant for everything.
 	Anchor int
 }
+
+// At returns the lowest group that is meant for an anchor.
+func (l Ladder) At(anchor int) *protection.Settings {
+	for g := range l {
+		if l[g].Anchor >= anchor {
+			return &l[g].Settings
+		}
+	}
+	return l.Default()
+}
+
+// Default returns the top group.
+func (l Ladder) Default() *protection.Settings { return &l[len(l)-1].Settings }
 
 // Unstated leaves it to the proof to find where a group can be used.
 const Unstated = -1
