@@ -35,8 +35,9 @@ type witness struct {
 	*relay
 	fault *fault
 	// ahead is the next one towards the fault.
-	ahead    *witness
-	currents protection.Currents
+	ahead *witness
+	// currents are those of inception.
+	currents, present protection.Currents
 	// working is set if the relay was armed at inception, and steady while it has stayed so.
 	working, steady bool
 	// on is the group on which it met the fault, and ideal the oracle's at inception.
@@ -132,9 +133,8 @@ func (f *fault) enrol(all []history.Seen) {
 		if w == nil {
 			w = f.newWitness(r, seen)
 		}
-		if w.working {
-			w.timer.Apply(&r.Ladder[w.on-1], currentsOf(seen))
-		}
+		w.present = currentsOf(seen)
+		w.measure()
 	}
 	for _, seen := range all {
 		if w := f.witnessOf(p.relay(seen.Relay)); seen.Ahead != 0 && slices.Index(f.witnesses, w) >= known {
@@ -176,25 +176,32 @@ func (f *fault) newWitness(r *relay, seen history.Seen) *witness {
 	return w
 }
 
-// switched follows a change of group between the inception and the relay's pickup.
+// measure sets the relay's timer going at the present currents.
+func (w *witness) measure() {
+	if w.steady {
+		w.timer.Apply(&w.Ladder[w.group-1], w.present)
+	}
+}
+
+// switched follows a change of group in mid-fault.
 func (w *witness) switched() {
 	p := w.zone.part
-	if w.pickedUp || !w.steady {
+	w.fault.advance()
+	w.steady = w.steady && w.armed()
+	w.timer.Reset()
+	w.measure()
+	if w.pickedUp || !w.steady || w.present != w.currents {
 		return
 	}
 	since, timeS := p.now-w.fault.at, w.SwitchTime.Seconds()+w.timeOn(w.group)
-	switch {
-	case !w.armed():
-		w.steady = false
+	switch w.on = w.group; {
 	case math.IsInf(w.operateS, 1):
 		w.lateS = since.Seconds() + timeS
 	case since <= p.lag:
 		// The news of the current was still on its way: for the relay, the fault began after this.
-		w.on, w.blindS, w.operateS = w.group, w.SwitchTime.Seconds(), timeS
-		w.timer.Reset()
-		w.timer.Apply(&w.Ladder[w.on-1], w.currents)
+		w.blindS, w.operateS = w.SwitchTime.Seconds(), timeS
 	default:
-		w.on, w.operateS = w.group, since.Seconds()+timeS
+		w.operateS = since.Seconds() + timeS
 	}
 }
 
@@ -214,7 +221,8 @@ func (p *part) changeCurrents(r *history.Record) {
 	for _, w := range f.witnesses {
 		listed := slices.ContainsFunc(r.ShortCircuit.Relays, func(s history.Seen) bool { return p.relay(s.Relay) == w.relay })
 		if !listed {
-			w.timer.Reset()
+			w.present = protection.Currents{}
+			w.measure()
 		}
 	}
 	f.enrol(r.ShortCircuit.Relays)
@@ -225,7 +233,7 @@ func (p *part) changeCurrents(r *history.Record) {
 func (f *fault) advance() {
 	now := f.zone.part.now
 	for _, w := range f.witnesses {
-		w.timer.Advance((now - f.at).Seconds() - max(w.blindS, (f.timed-f.at).Seconds()))
+		w.timer.Advance((now - max(f.timed, w.blindUntil)).Seconds())
 	}
 	f.timed = now
 }

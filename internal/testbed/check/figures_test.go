@@ -73,10 +73,7 @@ func TestClearingTimes(t *testing.T) {
 }
 
 func TestMarginWhenCurrentsChange(t *testing.T) {
-	s := begin(t).strike(900, 250).wait(50 * ms)
-	s.add(history.Record{Kind: history.Currents, ID: 1, ShortCircuit: &history.ShortCircuit{
-		Relays: []history.Seen{{Relay: tail, PhaseA: 900}, {Relay: head, PhaseA: 900}},
-	}})
+	s := begin(t).strike(900, 250).wait(50*ms).currents(900, 900)
 	r := s.wait(50*ms).do(history.Trip, tail).clear().end()
 	assert.InDelta(t, 0.37, *r.Faults.MidFaultMinMarginS, 1e-9)
 	assert.Nil(t, r.Faults.MinMarginS)

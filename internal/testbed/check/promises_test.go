@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
@@ -20,6 +21,11 @@ func believed(p *plan.Plan) {
 }
 
 func tightHead(p *plan.Plan) { p.Zones[0].Relays[0].Ladder[0] = definite(300, 0.39) }
+
+// keenHead sees 350 A only on group 1, which is far too fast.
+func keenHead(p *plan.Plan) {
+	p.Zones[0].Relays[0].Ladder = []protection.Settings{definite(300, 0.1), definite(400, 0.92)}
+}
 
 func dwell(p *plan.Plan) { p.Zones[0].Relays[1].Dwell = 2 * second }
 
@@ -127,12 +133,21 @@ func TestFaultsOnTheTrueGrid(t *testing.T) {
 			s.strike(150, 350).wait(100 * ms).clear()
 		}},
 		{name: "nobody sees it", breaks: "P1", says: "misses the limit", play: func(s *story) { s.strike(150, 150).wait(6 * second).clear() }},
-		{name: "the backup does not see it", breaks: "P1", says: "its backup head", play: func(s *story) { s.strike(250, 250).wait(100 * ms).clear() }},
+		{name: "the backup does not see it", breaks: "P1", says: "its backup head", play: func(s *story) {
+			s.backupLimitS = 3
+			s.strike(250, 250).wait(100 * ms).clear()
+		}},
 		{name: "the primary sits still", breaks: "P1", says: "had not tripped", play: func(s *story) { s.strike(900, 900).wait(200 * ms).clear() }},
 		{name: "the backup trips first", breaks: "P1", says: "was nearer and working", play: func(s *story) { s.fault(head, 20*ms) }},
 		{name: "the backup covers for a dead primary", play: func(s *story) { s.do(history.Down, tail).fault(head, 420*ms) }},
 		{name: "a relay times another group", breaks: "P1", says: "timed 0.6000 s", play: func(s *story) {
 			s.strike(900, 900).add(history.Record{Kind: history.Pickup, Node: tail, OperateS: 0.6}).clear()
+		}},
+		{name: "a backup speeds up in mid-fault", edit: keenHead, breaks: "P1", says: "trails by 0.020 s", play: func(s *story) {
+			s.fallBack(head).strike(900, 350).wait(20*ms).grant(head, 1).clear()
+		}},
+		{name: "but its current has fallen by then", edit: keenHead, play: func(s *story) {
+			s.fallBack(head).strike(900, 350).wait(10*ms).currents(900, 100).wait(10*ms).grant(head, 1).clear()
 		}},
 		{name: "a pickup on load", breaks: "P1", says: "load or export", play: func(s *story) { s.do(history.Pickup, tail) }},
 		{name: "a healthy feeder trips", edit: neighbour, breaks: "P1", says: "far [r1.0] tripped", play: func(s *story) {

@@ -60,6 +60,7 @@ type story struct {
 	boot             uint64
 	status           plan.Status
 	faults           int
+	backupLimitS     float64
 }
 
 // begin returns a story at time zero, with the site low and both relays on group 1.
@@ -164,7 +165,13 @@ func (s *story) heal() *story { return s.add(history.Record{Kind: history.Heal, 
 func (s *story) strike(tailA, headA float64) *story {
 	s.faults++
 	return s.add(history.Record{Kind: history.Fault, ID: s.faults, ShortCircuit: &history.ShortCircuit{
-		Type: "ab", Line: "spur", LimitS: 2, BackupLimitS: 3, Path: []node.ID{tail, head},
+		Type: "ab", Line: "spur", LimitS: 2, BackupLimitS: s.backupLimitS, Path: []node.ID{tail, head},
+		Relays: []history.Seen{{Relay: tail, PhaseA: tailA}, {Relay: head, PhaseA: headA}},
+	}})
+}
+
+func (s *story) currents(tailA, headA float64) *story {
+	return s.add(history.Record{Kind: history.Currents, ID: s.faults, ShortCircuit: &history.ShortCircuit{
 		Relays: []history.Seen{{Relay: tail, PhaseA: tailA}, {Relay: head, PhaseA: headA}},
 	}})
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -16,7 +17,7 @@ const Version = 1
 // The files of a run directory.
 const (
 	GridFile   = "grid.toml"
-	PlanFile   = "plan.json"
+	PlanFile   = plan.FileName
 	HeaderFile = "history/header.json"
 	ReportFile = "report.json"
 	PageFile   = "report.html"

@@ -52,7 +52,8 @@ const (
 
 // What happens on the true grid.
 const (
-	// Load sets every load to Share of its peak.
+	// Load sets every load of Zone's substation to Share of its peak. Text tells of any other
+	// change to the network, such as a lost transformer.
 	Load Kind = "load"
 	// Moved is the true position of the transfer Node: Level 1 is transferred and 0 normal.
 	// ByHand marks a move that asked no permit; Text may give a reason.

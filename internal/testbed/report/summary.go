@@ -164,7 +164,7 @@ func (r *Report) factRows() [][]string {
 		}
 	}
 	if s := r.SettleMs; s.WorstZone != "" {
-		add("Slowest feeder", "%s, p99 of %s ms", s.WorstZone, milliseconds(s.WorstZoneP99))
+		add("Slowest feeder", "%s; p99 in ms: %s", s.WorstZone, milliseconds(s.WorstZoneP99))
 	}
 	g, a, c := r.GroupChanges, r.Activity, r.Cost
 	add("Right group", "%.2f%% of the time; needlessly on the default %.2f%%", 100*r.RightGroupShare, 100*r.FallbackShare)
