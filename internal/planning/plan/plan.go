@@ -55,6 +55,8 @@ type Relay struct {
 	Stagger time.Duration `json:"stagger_ns"`
 	// SwitchTime is how long it is blind when it changes group.
 	SwitchTime time.Duration `json:"switch_time_ns"`
+	// Gateway is the grid's key for a relay that a gateway switches. Its Stagger allows for that.
+	Gateway string `json:"gateway,omitempty"`
 	// Dwell is the least time on a group before a move down; 0 is no limit.
 	Dwell time.Duration `json:"dwell_ns,omitempty"`
 	// DailySwitches is the budget of group changes for any 24 hours; 0 is no limit.

@@ -43,6 +43,7 @@ func newAssembly(g *grid.Grid, parts []*grid.Part, trust bool) (*assembly, error
 		zone.Relays = append(zone.Relays, plan.Relay{
 			Name: relay.Name, Ladder: make([]protection.Settings, 1), Valid: make([]plan.Conditions, 1),
 			Hold: plan.LongestHold, SwitchTime: relay.SwitchTime, Dwell: relay.Dwell, DailySwitches: relay.DailySwitches,
+			Gateway: relay.Gateway,
 		})
 	}
 	bands := study.Bands()

@@ -14,8 +14,8 @@ import (
 const (
 	marginS        = 0.3
 	faultsPerState = 10
-	// mostFindings bounds how many are kept in words.
-	mostFindings = 5
+	// mostFindings bounds how many of each kind are kept in words.
+	mostFindings = 3
 )
 
 // Verdict is what a search for broken margins found.
@@ -28,12 +28,14 @@ type Verdict struct {
 	// Broken counts margins under 0.3 s, faults within reach cleared late, and pickups with no fault ahead.
 	Broken   int
 	Findings []string
+
+	byKind map[string]int
 }
 
 // Search solves faults in random states. It favours the ends of every range, where bounds are
 // tight, and goes past the stated fault resistance, where one relay may see what another does not.
 func (b *Bench) Search(faults int) (Verdict, error) {
-	v := Verdict{LeastMarginS: math.Inf(1)}
+	v := Verdict{LeastMarginS: math.Inf(1), byKind: map[string]int{}}
 	for v.Faults < faults {
 		if err := b.drawState(); err != nil {
 			return v, err
@@ -123,7 +125,8 @@ func (b *Bench) checkFault(v *Verdict) {
 }
 
 func (b *Bench) found(v *Verdict, during any, format string, args ...any) {
-	if v.Broken++; len(v.Findings) < mostFindings {
+	v.Broken++
+	if v.byKind[format]++; v.byKind[format] <= mostFindings {
 		s := &b.state
 		v.Findings = append(v.Findings, fmt.Sprintf(format, args...)+fmt.Sprintf("; %+v, load %.2f, source %.2f, outage %v, transfers %v, tripped %v, opened %v",
 			during, s.Load, s.SourcePU, s.Outage, s.Transfers, s.Tripped, s.Opened))

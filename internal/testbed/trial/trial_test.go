@@ -76,7 +76,7 @@ func TestTheSearchCatchesAWrongTable(t *testing.T) {
 				z.Pairs[i].Ordered = false
 			}
 		},
-		"picks up": func(z *plan.Zone) { z.Relays[0].Ladder[z.Relays[0].Default()-1].Phase.PickupA = 1 },
+		"picks up": func(z *plan.Zone) { z.Relays[0].Ladder[z.Relays[0].Default()-1].Phase.PickupA /= 4 },
 	} {
 		p := planned(t, g, planner.Leases)
 		for _, zone := range p.Zones {
