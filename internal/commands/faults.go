@@ -75,6 +75,7 @@ func newFaults() *cobra.Command {
 
 func readNetwork(cmd *cobra.Command, path string, supplied importer.Options) (*grid.Grid, error) {
 	if importer.Handles(path) {
+		supplied.CurrentsOnly = true
 		g, notes, err := importer.Read(path, supplied)
 		printNotes(cmd, notes)
 		return g, err

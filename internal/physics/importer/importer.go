@@ -24,8 +24,8 @@ type Options struct {
 	ProposeTransfers bool
 	// FixedTaps leaves regulators on the model's taps.
 	FixedTaps bool
-
-	currentsOnly bool
+	// CurrentsOnly is for a study of currents, to which a device whose curve cannot be read is no obstacle.
+	CurrentsOnly bool
 }
 
 // Handles reports whether a file's extension is that of a model that Read takes.
@@ -39,17 +39,6 @@ func reader(path string) func(string, draft.Supplied) (*draft.Draft, error) {
 		return pandapower.Read
 	}
 	return nil
-}
-
-// ReadAny reads a model that Read takes, or else a grid file, for a study of its currents:
-// a device whose curve cannot be read is no obstacle.
-func ReadAny(path string, options Options) (g *grid.Grid, notes []string, err error) {
-	if Handles(path) {
-		options.currentsOnly = true
-		return Read(path, options)
-	}
-	g, err = grid.ReadFile(path)
-	return g, nil, err
 }
 
 // Read returns the valid grid for an OpenDSS master file or a pandapower JSON file,
@@ -107,7 +96,7 @@ func equip(d *draft.Draft, options Options) error {
 		return err
 	}
 	for _, relay := range d.Relays {
-		if _, listed := labels[relay.Line]; d.Unset[relay.Name] != nil && !listed && !options.currentsOnly {
+		if _, listed := labels[relay.Line]; d.Unset[relay.Name] != nil && !listed && !options.CurrentsOnly {
 			return d.Unset[relay.Name]
 		}
 	}

@@ -34,16 +34,37 @@ type wrapped struct {
 func (w wrapped) into(target any) error {
 	var text string
 	if json.Unmarshal(w.Object, &text) == nil {
-		w.Object = json.RawMessage(text)
+		w.Object = standardJSON(text)
 	}
 	return json.Unmarshal(w.Object, target)
 }
 
+// standardJSON replaces the NaN and Infinity that Python writes with null.
+func standardJSON(text string) []byte {
+	data, quoted := make([]byte, 0, len(text)), false
+	for i := 0; i < len(text); i++ {
+		if quoted && text[i] == '\\' && i+1 < len(text) {
+			data, i = append(data, text[i:i+2]...), i+1
+			continue
+		}
+		quoted = quoted != (text[i] == '"')
+		piece := text[i : i+1]
+		for _, word := range [...]string{"NaN", "Infinity", "-Infinity"} {
+			if !quoted && strings.HasPrefix(text[i:], word) {
+				piece, i = "null", i+len(word)-1
+			}
+		}
+		data = append(data, piece...)
+	}
+	return data
+}
+
 func (b *builder) decode(text string) error {
 	var net wrapped
-	err := json.Unmarshal([]byte(text), &net)
+	data := standardJSON(text)
+	err := json.Unmarshal(data, &net)
 	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("%s:%d: not JSON: %w", b.path, 1+strings.Count(text[:syntax.Offset], "\n"), err)
+		return fmt.Errorf("%s:%d: not JSON: %w", b.path, 1+strings.Count(string(data[:syntax.Offset]), "\n"), err)
 	}
 	if err != nil || net.Class != "pandapowerNet" || net.into(&b.net) != nil {
 		return fmt.Errorf("%s: not a pandapower network; save it with pandapower.to_json, version 2 or later", b.path)
