@@ -7,8 +7,19 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
 
-// leastOhm is the impedance of a closed switch.
-const leastOhm = 1e-4
+// At medium voltage a closed switch has switchOhm, and every node leaks to ground through
+// leakOhm, so that dead and ungrounded pieces have a solution. Doubles can resolve their ratio.
+const (
+	switchOhm = 1e-4
+	leakOhm   = 1e9
+)
+
+// ohmScale shrinks those impedances at low voltage, where all others are smaller too.
+func (n *Network) ohmScale(bus int) float64 {
+	const mediumKV = 12
+	kv := min(n.part.Grid.Buses[bus].KV, mediumKV)
+	return kv * kv / (mediumKV * mediumKV)
+}
 
 // stamp is what a piece of equipment adds to the admittance matrix.
 type stamp []addend
@@ -77,8 +88,8 @@ func (n *Network) line(from *grid.Line) line {
 				l.charging[i][j] = complex(0, conductor.BMicroSPerKm[i][j]*1e-6*from.LengthKm/2)
 			}
 		}
-		if magnitude(l.z[i][i]) < leastOhm/10 {
-			l.z[i][i] += leastOhm
+		if least := switchOhm * n.ohmScale(from.From); magnitude(l.z[i][i]) < least/10 {
+			l.z[i][i] += complex(least, 0)
 		}
 	}
 	l.y = l.z

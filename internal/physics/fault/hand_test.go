@@ -23,7 +23,7 @@ const (
 // radial is a source and two lines of 3 km in a row, each with a relay, and no load.
 func radial(sites ...grid.Site) *grid.Grid {
 	return &grid.Grid{
-		Buses:      make([]grid.Bus, 3),
+		Buses:      []grid.Bus{{KV: 12.47}, {KV: 12.47}, {KV: 12.47}},
 		Conductors: []grid.Conductor{grid.Transposed("wire", perKmZ1, perKmZ0)},
 		Sources:    []grid.Source{{KV: 12.47, R1Ohm: real(sourceZ1), X1Ohm: imag(sourceZ1), R0Ohm: real(sourceZ0), X0Ohm: imag(sourceZ0)}},
 		Lines: []grid.Line{
@@ -213,4 +213,15 @@ func TestASinglePhaseLateral(t *testing.T) {
 		require.InEpsilon(t, want, seen.Ground, 1e-4)
 	}
 	require.Zero(t, s.Solve(fault.Fault{Type: fault.BC, Line: 1}).Fault)
+}
+
+func TestASwitchAddsNothingEvenAtLowVoltage(t *testing.T) {
+	g := radial()
+	g.Buses, g.Conductors[0] = []grid.Bus{{KV: 0.208}, {KV: 0.208}, {KV: 0.208}}, grid.Transposed("switch", 0, 0)
+	g.Sources[0] = grid.Source{KV: 0.208, R1Ohm: 0.001, R0Ohm: 0.001}
+	s := solverFor(g, fault.State{SourcePU: 1})
+	requireAmps(t, 208/root3/0.001, s.SolveBus(2, fault.AG, 0).Phasors(1).I[0])
+
+	s.Set(fault.State{SourcePU: 1, Tripped: []int{0}})
+	require.Zero(t, s.SolveBus(2, fault.AG, 0).Relay(1), "a dead piece gives zeros, not NaN")
 }

@@ -3,8 +3,6 @@ package fault
 import "github.com/epochrelay/epochrelay/internal/physics/grid"
 
 const (
-	// SagPU is the voltage under which an inverter with reactive support goes to its limit.
-	SagPU = 0.9
 	// livePU is the least voltage from the grid or a machine that an inverter can lock on to.
 	livePU = 0.1
 
@@ -67,17 +65,11 @@ func (s *Solver) holdPower(i int, pu, reference complex128) complex128 {
 func (s *Solver) beforeFault(i int, pu complex128) complex128 { return s.holdPower(i, pu, pu) }
 
 // inFault keeps to the angle from before the fault, as a phase-locked loop does at first.
+// Reactive support is at its limit in any fault, as IEC 60909 has it.
 func (s *Solver) inFault(i int, pu complex128) complex128 {
 	before := s.flow.terminalPU(i)
-	if site := s.siteAt(i); s.supporting[i] {
+	if site := s.siteAt(i); site.Support {
 		return scale(-1i*before, site.LimitPU*site.RatedA()/magnitude(before))
 	}
 	return s.holdPower(i, pu, before)
-}
-
-// detectSag decides on the fault's first instant, so that support cannot switch itself off.
-func (s *Solver) detectSag(r *Result) {
-	for _, i := range s.inverters {
-		s.supporting[i] = s.siteAt(i).Support && squared(r.terminalPU(i)) < SagPU*SagPU
-	}
 }

@@ -5,9 +5,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/sparse"
 )
 
-// leakS grounds every node through a gigohm, so that dead and ungrounded pieces have a solution.
-const leakS = 1e-9
-
 // Network is a part of a grid, prepared for solving. It is immutable, so goroutines may share it.
 type Network struct {
 	part    *grid.Part
@@ -58,8 +55,10 @@ func NewNetwork(part *grid.Part) *Network {
 		perLeg := 1000 * load.LegKV * load.LegKV * float64(len(load.Legs))
 		n.addLegs(&n.loads, load.Bus, load.Legs, scale(complex(load.KW, -load.KVAr), 1/perLeg))
 	}
-	for row := range n.ground {
-		n.couple(&n.fixed, row, row, leakS)
+	for i, bus := range part.Buses {
+		for _, row := range n.rows[i] {
+			n.couple(&n.fixed, row, row, complex(1/(leakOhm*n.ohmScale(bus)), 0))
+		}
 	}
 	return n
 }

@@ -49,8 +49,6 @@ type Solver struct {
 	sites []SiteState
 	// inverters lists the sites that are connected inverters.
 	inverters []int
-	// supporting marks those that answer the present fault with reactive current.
-	supporting []bool
 	// sourceA and machineA are the currents beside the admittances of sources and machines.
 	sourceA, machineA []complex128
 	// silent is the solution with no inverters, and flow that with them, once flowKnown.
@@ -73,8 +71,7 @@ func (n *Network) NewSolver() *Solver {
 		connected: make([]ends, len(n.lines)), spareEnds: make([]ends, len(n.lines)),
 		machines: make([]bool, len(n.plants)), spareMachines: make([]bool, len(n.plants)),
 		sites: make([]SiteState, len(n.plants)), sourceA: make([]complex128, len(n.sources)),
-		idlePU: perSite(), machineA: perSite(), supporting: make([]bool, len(n.plants)),
-		change:    perSite(),
+		idlePU: perSite(), machineA: perSite(), change: perSite(),
 		responses: responses{ofRow: make([][]complex128, n.ground+1), ofSite: make([][]complex128, len(n.plants))},
 	}
 	for _, r := range []*Result{&s.silent, &s.flow, &s.faulted} {
@@ -237,12 +234,19 @@ func (s *Solver) SolveBus(bus int, t Type, ohm float64) *Result {
 }
 
 func (s *Solver) solvePoint() *Result {
+	r := s.atInception(&s.point)
+	if r.Fault != [3]complex128{} {
+		s.settle(r, s.inFault)
+	}
+	return r
+}
+
+// atInception is the solution with the inverters still giving what they gave before the fault.
+func (s *Solver) atInception(p *point) *Result {
 	r := &s.faulted
 	copy(r.unfaulted, s.Flow().unfaulted)
 	copy(r.inverterA, s.flow.inverterA)
-	r.point = &s.point
+	r.point, r.Fault = p, [3]complex128{}
 	r.draw()
-	s.detectSag(r)
-	s.settle(r, s.inFault)
 	return r
 }

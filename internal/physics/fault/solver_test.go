@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/cmplx"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -170,10 +171,14 @@ func TestAnswersDoNotDependOnWhatWasSolvedBefore(t *testing.T) {
 
 func TestSweepAgreesWithSingleFaults(t *testing.T) {
 	g := substation(t, 2)
-	s := solverFor(g, fault.State{Load: 1, SourcePU: 1, Closed: []int{g.Transfers[0].Close}})
-	for _, kind := range append(fault.Types(), fault.AllPhase) {
-		for bus, amps := range s.Sweep(kind, 0.5) {
-			requireClose(t, s.SolveBus(bus, kind, 0.5).Fault, amps, 1e-4)
+	for _, sites := range []fault.SiteState{{}, {Connected: true}, {Connected: true, Output: 0.5}} {
+		s := solverFor(g, fault.State{
+			Load: 1, SourcePU: 1, Closed: []int{g.Transfers[0].Close}, Sites: slices.Repeat([]fault.SiteState{sites}, len(g.Sites)),
+		})
+		for _, kind := range append(fault.Types(), fault.AllPhase) {
+			for bus, amps := range s.Sweep(kind, 0.5) {
+				requireClose(t, s.SolveBus(bus, kind, 0.5).Fault, amps, 1e-4)
+			}
 		}
 	}
 }

@@ -100,7 +100,7 @@ type Site struct {
 
 	// LimitPU is the most current that an inverter gives, as a multiple of its rated current.
 	LimitPU float64 `toml:"limit_pu,omitempty"`
-	// Support is set for an inverter that meets a sag with reactive current at its limit,
+	// Support is set for an inverter that meets any fault with reactive current at its limit,
 	// whatever its output. Any other holds its power until it reaches the limit.
 	Support bool `toml:"support,omitempty"`
 

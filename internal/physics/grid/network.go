@@ -62,8 +62,7 @@ func Balanced(positive, zero float64) [][]float64 {
 	return [][]float64{{self, mutual, mutual}, {mutual, self, mutual}, {mutual, mutual, self}}
 }
 
-// Line is a line, a cable, a switch or a series reactor. One with next to no impedance
-// is given 0.1 milliohm.
+// Line is a line, a cable, a switch or a series reactor. Its impedance may be zero.
 type Line struct {
 	Name      string  `toml:"name"`
 	From      int     `toml:"-"`
