@@ -24,7 +24,7 @@ type figures struct {
 	costs    []history.Cost
 
 	// Relay-seconds.
-	runningS, fallbackS, reachableS, wrongS float64
+	runningS, fallbackS, reachableS, switchableS, wrongS, switchableWrongS float64
 	// Energy.
 	available, withheld float64
 }
@@ -36,13 +36,13 @@ func (f *figures) waits() []*waits {
 func (f *figures) counts() []*int {
 	return []*int{
 		&f.deferred, &f.faults.Count, &f.faults.DuringSwitch, &f.faults.Exposure, &f.faults.Margins, &f.faults.Unseen,
-		&f.faults.Overlapping, &f.changes.System, &f.changes.Oracle, &f.changes.Fallbacks, &f.activity.Changes,
+		&f.faults.Overlapping, &f.faults.BelowMargin, &f.changes.System, &f.changes.Oracle, &f.changes.Fallbacks, &f.activity.Changes,
 		&f.activity.Epochs, &f.activity.Elections, &f.activity.Transfers, &f.activity.Refusals,
 	}
 }
 
 func (f *figures) sums() []*float64 {
-	return []*float64{&f.runningS, &f.fallbackS, &f.reachableS, &f.wrongS, &f.available, &f.withheld}
+	return []*float64{&f.runningS, &f.fallbackS, &f.reachableS, &f.wrongS, &f.switchableS, &f.switchableWrongS, &f.available, &f.withheld}
 }
 
 func addEach[T int | float64](totals, parts []*T) {
@@ -124,6 +124,7 @@ func (f *figures) fill(r *report.Report, breaker time.Duration) {
 	slices.Sort(f.failures)
 	r.Activity.Failures = len(slices.Compact(f.failures))
 	r.RightGroupShare = share(f.reachableS-f.wrongS, f.reachableS)
+	r.SwitchableRightShare = share(f.switchableS-f.switchableWrongS, f.switchableS)
 	r.FallbackShare, r.CurtailedShare = share(f.fallbackS, f.runningS), share(f.withheld, f.available)
 	r.ClearingS = f.primary.mean(breaker, time.Second)
 	r.OperateMs = report.Operate{

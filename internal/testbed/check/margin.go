@@ -141,7 +141,8 @@ func (f *fault) judgeMargins() {
 		AtS: p.seconds(f.at), Zone: z.Name, Fault: f.String(), MarginS: max(tightest, -report.Infinite),
 		Primary: primary.timing(primary.operateS), Backup: backup.timing(min(backup.operateS, backup.lateS)),
 	}
-	if tightest < marginS-roundingS {
+	below := tightest < marginS-roundingS
+	if below {
 		if f.exposed {
 			f.wronged = true
 			return
@@ -150,6 +151,9 @@ func (f *fault) judgeMargins() {
 	}
 	if z.covers(f.at) {
 		p.figures.faults.Margins += pairs
+		if below {
+			p.figures.faults.BelowMargin++
+		}
 		p.figures.faults.Tightest = tightestOf(append(p.figures.faults.Tightest, m))
 	}
 }

@@ -182,9 +182,14 @@ func (r *relay) account() {
 	if r.group == r.top {
 		p.figures.fallbackS += wrong.Seconds()
 	}
-	if !r.isolated.on {
-		p.figures.reachableS += p.covered(since).Seconds()
-		p.figures.wrongS += wrong.Seconds()
+	if r.isolated.on {
+		return
+	}
+	p.figures.reachableS += p.covered(since).Seconds()
+	p.figures.wrongS += wrong.Seconds()
+	if r.top > 1 {
+		p.figures.switchableS += p.covered(since).Seconds()
+		p.figures.switchableWrongS += wrong.Seconds()
 	}
 }
 

@@ -31,21 +31,23 @@ type Report struct {
 	Promises    Promises `json:"promises"`
 	Convergence Verdict  `json:"convergence"`
 
-	Faults           Faults       `json:"faults"`
-	SettleMs         Settle       `json:"settle_ms"`
-	SaveMs           Waits        `json:"save_ms"`
-	PermitMs         Waits        `json:"permit_ms"`
-	TransferPermitMs Waits        `json:"transfer_permit_ms"`
-	FallbackMs       Waits        `json:"fallback_ms"`
-	HealMs           Waits        `json:"heal_ms"`
-	RightGroupShare  float64      `json:"right_group_share"`
-	FallbackShare    float64      `json:"fallback_share"`
-	GroupChanges     GroupChanges `json:"group_changes"`
-	ClearingS        Schemes      `json:"clearing_s"`
-	OperateMs        Operate      `json:"operate_ms"`
-	CurtailedShare   float64      `json:"curtailed_share"`
-	Activity         Activity     `json:"activity"`
-	Cost             Cost         `json:"cost"`
+	Faults           Faults  `json:"faults"`
+	SettleMs         Settle  `json:"settle_ms"`
+	SaveMs           Waits   `json:"save_ms"`
+	PermitMs         Waits   `json:"permit_ms"`
+	TransferPermitMs Waits   `json:"transfer_permit_ms"`
+	FallbackMs       Waits   `json:"fallback_ms"`
+	HealMs           Waits   `json:"heal_ms"`
+	RightGroupShare  float64 `json:"right_group_share"`
+	// SwitchableRightShare is RightGroupShare among the relays that have more than one group.
+	SwitchableRightShare float64      `json:"right_group_share_switchable"`
+	FallbackShare        float64      `json:"fallback_share"`
+	GroupChanges         GroupChanges `json:"group_changes"`
+	ClearingS            Schemes      `json:"clearing_s"`
+	OperateMs            Operate      `json:"operate_ms"`
+	CurtailedShare       float64      `json:"curtailed_share"`
+	Activity             Activity     `json:"activity"`
+	Cost                 Cost         `json:"cost"`
 
 	// Timelines has one entry for each zone, if they were kept.
 	Timelines []*Timeline `json:"-"`
@@ -98,6 +100,8 @@ type Faults struct {
 	// Exposure counts faults below the margin while a source or tie that asks no permit
 	// was outside the envelope.
 	Exposure int `json:"exposure"`
+	// BelowMargin counts the other faults below the margin: each breaks P1.
+	BelowMargin int `json:"below_margin"`
 	// Margins counts the pairs whose margins were measured.
 	Margins int `json:"margins"`
 	// MidFaultMinMarginS is the least time that a backup had left when its primary

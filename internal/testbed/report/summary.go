@@ -154,7 +154,8 @@ func (r *Report) factRows() [][]string {
 		rows = append(rows, []string{name, fmt.Sprintf(format, values...)})
 	}
 	if f := r.Faults; f.Count > 0 {
-		add("Faults", "%d, of which %d in mid-switch, %d exposed and %d not picked up", f.Count, f.DuringSwitch, f.Exposure, f.Unseen)
+		add("Faults", "%d, of which %d in mid-switch, %d below the margin, %d exposed and %d not picked up",
+			f.Count, f.DuringSwitch, f.BelowMargin, f.Exposure, f.Unseen)
 		if len(f.Tightest) > 0 {
 			m := f.Tightest[0]
 			add("Least margin", "at %.3f s in %s, %s", m.AtS, m.Zone, m)
@@ -167,7 +168,8 @@ func (r *Report) factRows() [][]string {
 		add("Slowest feeder", "%s; p99 in ms: %s", s.WorstZone, milliseconds(s.WorstZoneP99))
 	}
 	g, a, c := r.GroupChanges, r.Activity, r.Cost
-	add("Right group", "%.2f%% of the time; needlessly on the default %.2f%%", 100*r.RightGroupShare, 100*r.FallbackShare)
+	add("Right group", "%.2f%% of the time (%.2f%% for relays with several groups); needlessly on the default %.2f%%",
+		100*r.RightGroupShare, 100*r.SwitchableRightShare, 100*r.FallbackShare)
 	add("Group changes", "%d (oracle %d), %d of them fallbacks; busiest relay %d", g.System, g.Oracle, g.Fallbacks, g.BusiestRelay)
 	add("Energy held back", "%.4f%%", 100*r.CurtailedShare)
 	add("Activity", "%d changes, %d transfers, %d epochs, %d elections, %d injected failures", a.Changes, a.Transfers, a.Epochs, a.Elections, a.Failures)
