@@ -66,10 +66,10 @@ func (l *leader) assign(entry *ledger.Entry) {
 }
 
 // certify takes up the entry in flight if its certificate is complete.
-func (l *leader) certify() bool {
+func (l *leader) certify() {
 	certificate := l.replica.Certified()
 	if certificate == nil {
-		return false
+		return
 	}
 	event := node.Certified{Certificate: *certificate, Changes: l.flight.Changes, Whole: l.certificate == nil}
 	l.saved.Fold(l.flight)
@@ -87,16 +87,15 @@ func (l *leader) certify() bool {
 	}
 	l.certificate, l.flight = certificate, nil
 	l.cfg.Outside.Emit(event)
-	return true
 }
 
-// notify tells the relays that stay where they are of the new epoch.
+// notify tells each relay that is already on its group of the newest epoch.
 func (l *leader) notify(now node.Time) {
-	notice := &wire.Notice{Certificate: *l.certificate}
 	for r := range l.relays {
 		if relay := &l.relays[r]; relay.answered && !relay.lost && relay.told < l.certificate.Epoch &&
 			l.known.Only(r, l.certificate.Groups[r]) {
-			l.link.Send(now, relay.id, notice)
+			relay.told = l.certificate.Epoch
+			l.link.Send(now, relay.id, (*wire.Notice)(l.certificate))
 		}
 	}
 }

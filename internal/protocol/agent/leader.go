@@ -81,7 +81,7 @@ func newLeader(now node.Time, a *Agent) *leader {
 
 func (l *leader) step(now node.Time) node.Time {
 	l.wake = node.Never
-	certified := l.certify()
+	l.certify()
 	if l.certificate != nil {
 		l.watchRelays(now)
 		l.watchSites(now)
@@ -90,8 +90,8 @@ func (l *leader) step(now node.Time) node.Time {
 		l.answerSites(now)
 	}
 	l.propose(now)
-	if certified {
-		l.notify(now)
+	if l.certificate != nil {
+		l.notify(now) // last, since nothing waits for it
 	}
 	return l.wake
 }

@@ -30,7 +30,7 @@ type relayState struct {
 
 	report wire.RelayReport
 	sureAt node.Time
-	// number and granted are those of the last grant; told is the last epoch sent in one.
+	// number and granted are those of the last grant; told is the last epoch sent that names its group.
 	number    uint64
 	granted   plan.Group
 	told      uint64

@@ -82,7 +82,7 @@ func (r *Relay) Receive(now node.Time, datagram []byte) {
 	case *wire.Notice:
 		// Only a grant shows that an epoch is no older than one held before the start.
 		if m.From == r.leader.Leader && r.epoch != 0 && r.on == r.wanted {
-			r.adopt(&body.Certificate, r.on)
+			r.adopt((*node.Certificate)(body), r.on)
 		}
 	}
 }

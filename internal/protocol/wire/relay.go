@@ -32,12 +32,12 @@ func (m *Grant) Fields(c *codec.Codec) {
 }
 
 // Notice tells a relay of an epoch that leaves it where it is. It is not answered.
-type Notice struct{ Certificate node.Certificate }
+type Notice node.Certificate
 
 // Fields implements codec.Value.
 func (m *Notice) Fields(c *codec.Codec) {
 	kindNotice.fields(c)
-	certificate(c, &m.Certificate)
+	certificate(c, (*node.Certificate)(m))
 }
 
 // RelayReport is a relay's state once it has dealt with the grant (Term, Answered).
