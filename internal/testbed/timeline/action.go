@@ -57,10 +57,10 @@ type Opening struct {
 // grid turns into a line, a type and a resistance.
 type Fault struct {
 	Place, Type, Resistance float64
-	// Aimed faults wait for a relay to change group, and strike Lag of the way through a
-	// short window after it.
-	Aimed bool
-	Lag   float64
+	// An aimed fault waits up to Patience for a relay to change group, and strikes Lag of the
+	// way through a short window after it. Others have no Patience.
+	Patience time.Duration
+	Lag      float64
 }
 
 // Upset is the start or the end of a fault of a node, its disk, its clock or the network.

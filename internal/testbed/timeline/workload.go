@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// longestAim is how long a fault waits for a switch, before it strikes anyway.
+	longestAim = 8 * time.Second
 	// disconnectShare is how many of a connected site's changes take it off the grid.
 	disconnectShare = 0.25
 	// A transfer or an opening is undone after a time between these.
@@ -93,6 +95,10 @@ func (s *Stream) shortCircuits(o *occurrence) {
 	}
 	draw := o.random.Float64
 	s.poisson(o, km/s.timeline.lineKm, func() {
-		s.emit(Action{Fault: &Fault{Place: draw(), Type: draw(), Resistance: draw(), Aimed: draw() < o.DuringSwitch, Lag: draw()}})
+		fault := &Fault{Place: draw(), Type: draw(), Resistance: draw(), Lag: draw()}
+		if draw() < o.DuringSwitch {
+			fault.Patience = min(longestAim, o.end-s.now)
+		}
+		s.emit(Action{Fault: fault})
 	})
 }

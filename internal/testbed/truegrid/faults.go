@@ -18,10 +18,8 @@ const (
 	deadTime = 100 * time.Millisecond
 	// longestFault ends a fault that no relay clears, as the transformer's protection would.
 	longestFault = 6 * time.Second
-	// An aimed fault waits up to patience for a relay to change group, and then strikes
-	// within aimWindow: while that relay is blind, or its neighbours follow.
-	patience  = 3 * time.Second
-	aimWindow = 8 * time.Millisecond
+	// An aimed fault strikes within aimWindow of a change of group, while the relay is blind.
+	aimWindow = 4 * time.Millisecond
 	// mostWaiting bounds the faults that queue for one busbar. More are dropped.
 	mostWaiting = 16
 )
@@ -54,10 +52,10 @@ func (g *Grid) await(f *timeline.Fault) {
 	if len(g.faults.waiting) == mostWaiting {
 		return
 	}
-	w := &waitingFault{Fault: f, ready: !f.Aimed}
+	w := &waitingFault{Fault: f, ready: f.Patience == 0}
 	g.faults.waiting = append(g.faults.waiting, w)
-	if f.Aimed {
-		g.timers.Add(g.now+patience, func() { w.ready = true })
+	if !w.ready {
+		g.timers.Add(g.now+f.Patience, func() { w.ready = true })
 	}
 }
 
@@ -65,7 +63,7 @@ func (g *Grid) aimAt(r *relay) {
 	if !g.calm() || slices.ContainsFunc(g.faults.waiting, func(w *waitingFault) bool { return w.below != nil }) {
 		return
 	}
-	if i := slices.IndexFunc(g.faults.waiting, func(w *waitingFault) bool { return w.Aimed }); i >= 0 {
+	if i := slices.IndexFunc(g.faults.waiting, func(w *waitingFault) bool { return w.Patience > 0 }); i >= 0 {
 		w := g.faults.waiting[i]
 		w.below = r
 		g.timers.Add(g.now+time.Duration(w.Lag*float64(aimWindow)), func() { w.ready = true })

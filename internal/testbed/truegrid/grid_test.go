@@ -122,7 +122,7 @@ func TestFaultBurnsUntilABreakerOnItsPathOpens(t *testing.T) {
 
 func TestAimedFaultStrikesBehindTheRelayThatSwitches(t *testing.T) {
 	r := newRig(t, 300)
-	r.do(timeline.Action{Fault: &timeline.Fault{Aimed: true, Lag: 0.5}})
+	r.do(timeline.Action{Fault: &timeline.Fault{Patience: time.Minute, Lag: 0.5}})
 	r.wait(time.Second)
 	r.say(node.Relay(1, 3), equipment.Switching, 0, 0)
 	r.wait(time.Second)
