@@ -20,12 +20,14 @@ func (l *leader) grant(now node.Time) {
 		relay := &l.relays[r]
 		move, retry := l.move(now, r), l.overdue(now, &relay.contact)
 		switch {
-		case move.group != plan.Inactive && (move.group != relay.granted || retry || relay.renewDue):
+		case move.group != plan.Inactive && (move.group != relay.granted || retry || relay.sent < l.swept):
 			l.send(now, r, move)
 		case retry || relay.renewDue:
 			renewal := l.offer(now, l.permitted.get(), r, relay.report.Group)
-			if retry || l.timely(r, renewal) || l.reached(now, l.swept+l.period/2) {
+			// A relay whose primaries are late gets what it can now, and the rest when they answer.
+			if timely := l.timely(r, renewal); timely || retry || relay.sent < l.swept && l.reached(now, l.swept+l.period/2) {
 				l.send(now, r, renewal)
+				relay.renewDue = relay.renewDue && !timely
 			}
 		}
 	}
@@ -44,7 +46,7 @@ func (l *leader) move(now node.Time, r int) offer {
 	// A move down must not delay a waiting permit, nor start on a lease that is about to end.
 	down := l.offer(now, l.wished.get(), r, target)
 	earliest, _ := l.known.Deadline(r)
-	if relay.report.Resting || max(earliest, relay.usable.sentAfter+down.hold) < now+l.period+l.link.RoundTrip(relay.id) {
+	if relay.report.Resting || max(earliest, relay.usable.sentAfter+down.hold) < now+2*l.period+l.link.RoundTrip(relay.id) {
 		return offer{}
 	}
 	return down
@@ -66,20 +68,26 @@ func (l *leader) offer(now node.Time, t *plan.Table, r int, group plan.Group) of
 	}
 	// Keeping leases in order even where this group does not need it lets a later move down
 	// go at once.
-	for _, p := range relay.primaries {
-		if primary := &l.relays[p]; !primary.lost && !primary.slow {
+	for _, pair := range relay.pairs {
+		if p := l.zone.Pairs[pair].Primary; l.follows(r, p) {
 			limit = min(limit, l.known.Behind(r, p))
 		}
 	}
 	return offer{group, max(0, min(hold, node.AtLeast(limit-relay.usable.arrived)))}
 }
 
+// follows reports whether a backup's lease is kept behind its primary's.
+func (l *leader) follows(backup, primary int) bool {
+	return l.relays[backup].reach == ordered && l.relays[primary].reach != none && !l.relays[primary].lost
+}
+
 // timely reports whether a renewal is worth sending now: it extends the lease, and the
 // primaries, whose deadlines bound it, have had theirs.
 func (l *leader) timely(r int, renewal offer) bool {
 	relay := &l.relays[r]
-	for _, p := range relay.primaries {
-		if primary := &l.relays[p]; !primary.lost && (primary.renewDue || primary.awaited) {
+	for _, pair := range relay.pairs {
+		p := l.zone.Pairs[pair].Primary
+		if primary := &l.relays[p]; l.follows(r, p) && (primary.sent < l.swept || primary.awaited) {
 			return false
 		}
 	}
@@ -90,13 +98,12 @@ func (l *leader) timely(r int, renewal offer) bool {
 func (l *leader) send(now node.Time, r int, o offer) {
 	relay := &l.relays[r]
 	relay.number++
+	relay.sent = now
 	grant := &wire.Grant{Term: l.term, Number: relay.number}
 	if o.group != plan.Inactive {
 		grant.Group, grant.Stamp, grant.Hold = o.group, relay.usable.value, o.hold
 		l.known.Granted(now, r, relay.number, o.group, relay.usable.arrived+node.AtMost(o.hold))
-		relay.granted, relay.renewDue = o.group, false
-	} else if now >= l.swept+l.period/2 {
-		relay.renewDue = false
+		relay.granted = o.group
 	}
 	named := o.group == l.certificate.Groups[r]
 	if !relay.answered || named && (o.group != relay.report.Group || relay.report.Epoch < l.certificate.Epoch || !l.known.Only(r, o.group)) {

@@ -83,8 +83,8 @@ func (l *leader) step(now node.Time) node.Time {
 	l.wake = node.Never
 	l.certify()
 	if l.certificate != nil {
-		l.watchRelays(now)
 		l.watchSites(now)
+		l.watchRelays(now)
 		l.permit(now)
 		l.grant(now)
 		l.answerSites(now)

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	leastPeriod   = 110 * time.Millisecond
-	longestPeriod = time.Second
 	// A relay that falls silent for the third time in flapMemory is kept on its default for
 	// flapRest at least, so that it cannot keep its backups switching.
 	flapMemory = 20 * time.Second
@@ -24,7 +22,8 @@ const (
 // relayState is what the leader keeps for one relay, beyond what the rule needs.
 type relayState struct {
 	contact
-	primaries []int
+	// pairs are the ordered pairs in which it is the backup.
+	pairs []int
 	// depth is the longest chain of ordered pairs below it.
 	depth int
 
@@ -34,10 +33,12 @@ type relayState struct {
 	number    uint64
 	granted   plan.Group
 	told      uint64
+	sent      node.Time
 	renewDue  bool
 	moveAfter node.Time
 
-	lost, slow bool
+	lost  bool
+	reach reach
 	// lostAt holds the two times before that it fell silent, oldest first.
 	lostAt    [2]node.Time
 	restUntil node.Time
@@ -58,7 +59,7 @@ func (l *leader) meetRelays() {
 	}
 	for i := range l.zone.Pairs {
 		if pair := &l.zone.Pairs[i]; pair.Ordered {
-			l.relays[pair.Backup].primaries = append(l.relays[pair.Backup].primaries, pair.Primary)
+			l.relays[pair.Backup].pairs = append(l.relays[pair.Backup].pairs, i)
 		}
 	}
 	for r := range l.relays {
@@ -67,8 +68,8 @@ func (l *leader) meetRelays() {
 }
 
 func (l *leader) depthOf(r int) (depth int) {
-	for _, p := range l.relays[r].primaries {
-		depth = max(depth, 1+l.depthOf(p))
+	for _, pair := range l.relays[r].pairs {
+		depth = max(depth, 1+l.depthOf(l.zone.Pairs[pair].Primary))
 	}
 	return depth
 }
@@ -128,38 +129,15 @@ func (l *leader) watchRelays(now node.Time) {
 			l.sweepAt = min(l.sweepAt, l.swept+2*l.link.Patience(relay.id))
 		}
 		switch {
-		case lost || relay.slow || now < relay.restUntil || l.cfg.Control == node.AlwaysDefault ||
+		case lost || relay.reach == none || now < relay.restUntil || l.cfg.Control == node.AlwaysDefault ||
 			l.held(wire.WholeZone, 0) || l.held(wire.OneRelay, r):
 			relay.floor = l.zone.Relays[r].Default()
 		case !relay.answered: // keep what the last epoch had until it is heard, or given up
 		case relay.report.Resting:
-			relay.floor = relay.report.Group
+			relay.floor = max(relay.report.Group, l.withinReach(r))
 		default:
-			relay.floor = 0
+			relay.floor = l.withinReach(r)
 		}
 	}
 	l.reached(now, l.sweepAt)
-}
-
-// sweep makes every renewal due, and sets the period from the tightest lease. A relay whose
-// lease cannot be kept at the measured round trip is pinned, so slow links cost gain instead
-// of a cycle of fallbacks.
-func (l *leader) sweep(now node.Time) {
-	l.period = longestPeriod
-	quorumTrip := l.replica.RoundTrip()
-	for r := range l.relays {
-		relay, planned := &l.relays[r], &l.zone.Relays[r]
-		relay.renewDue = true
-		if planned.Default() == 1 {
-			continue
-		}
-		// Each ordered pair below costs two round trips of doubt about the deadlines.
-		trip := max(quorumTrip, l.link.RoundTrip(relay.id))
-		period := (planned.Hold - time.Duration(2*relay.depth+3)*trip) / 4
-		relay.slow = period < leastPeriod || relay.slow && period < 2*leastPeriod
-		if !relay.slow {
-			l.period = min(l.period, period)
-		}
-	}
-	l.swept, l.sweepAt = now, now+l.period
 }
