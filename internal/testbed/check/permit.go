@@ -68,7 +68,7 @@ func (s *site) riseEnds(r rise, unfinished bool) {
 		for i := range l.zone.relays {
 			// Only a relay that has had to move up can have kept the site waiting.
 			relay := &l.zone.relays[i]
-			o.blocked = o.blocked || relay.hindered(r.at) && (relay.group < relay.oracle || relay.raised >= r.at)
+			o.blocked = o.blocked || relay.hindered(r.at) && relay.below.since(r.at)
 		}
 	}
 	if s.Transfer {

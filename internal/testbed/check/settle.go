@@ -16,11 +16,10 @@ type following struct {
 	// lastRight[g] is when the oracle last left group g.
 	lastRight []time.Duration
 	accounted time.Duration
-	// astray holds while it is not on the oracle's group; stuck is set once that has been reported.
-	astray spell
-	stuck  bool
-	// raised is when the oracle last moved it up.
-	raised time.Duration
+	// astray holds while it is not on the oracle's group, and below while it is on a faster one.
+	astray, below spell
+	// stuck is set once that has been reported.
+	stuck bool
 
 	// restUntil is when its dwell time ends, and rested the last moment at which one held it up.
 	restUntil, rested time.Duration
@@ -61,9 +60,6 @@ func (z *zone) consult(cause *delivery) {
 		if cause != nil && p.began && group != r.group {
 			r.moves = append(r.moves, move{delivery: cause, to: group, up: group > r.group})
 		}
-		if group > r.oracle {
-			r.raised = p.now
-		}
 		r.lastRight[r.oracle], r.oracle = p.now, group
 		if z.covers(p.now) {
 			p.figures.changes.Oracle++
@@ -78,6 +74,7 @@ func (r *relay) progress() {
 	if r.astray.set(r.group != r.oracle, p.now) {
 		r.stuck = false
 	}
+	r.below.set(r.group < r.oracle, p.now)
 	if r.healing && r.held >= max(1, r.healedTo) && !r.astray.on {
 		r.healEnds(false)
 	}
@@ -210,10 +207,12 @@ func (r *relay) sweep() {
 	z, p := r.zone, r.zone.part
 	r.catchUp()
 	r.expire()
+	if !r.astray.on || r.stuck || !z.overdue(r.astray.edge) || z.faulted.since(p.now-aftermath) {
+		return
+	}
 	// Slow links and rationed switches may keep a relay above the oracle's group, never below.
-	putOff := func(other *relay) bool { return other.putOff(p.now - aftermath) }
-	excused := func() bool { return r.group > r.oracle && (!healthy(p.header.Network) || r.anyAhead(false, putOff)) }
-	if r.astray.on && !r.stuck && z.overdue(r.astray.edge) && !z.faulted.since(p.now-aftermath) && !excused() {
+	putOff := func(other *relay) bool { return other.putOff(p.now - Patience) }
+	if r.below.on && z.overdue(r.below.edge) || healthy(p.header.Network) && !r.anyAhead(false, putOff) {
 		r.stuck = true
 		z.violate(convergence, p.now, "%s is on group %d, and has not been on the right one (now %d) since %.3f s",
 			r, r.group, r.oracle, p.seconds(r.astray.edge))
