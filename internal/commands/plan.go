@@ -15,6 +15,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/figures"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/groups"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+	"github.com/epochrelay/epochrelay/internal/planning/studypage"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
@@ -47,8 +48,12 @@ func newPlan() *cobra.Command {
 		if err := saveTables(dir, table, summary); err != nil {
 			return failed(err)
 		}
+		gain := studypage.Section{Heading: "Gain and sensitivity", Text: summary.Verdict(), Rows: summary.Rows()}
+		if err := studypage.Write(filepath.Join(dir, studypage.FileName), g, p, gain); err != nil {
+			return failed(err)
+		}
 		summary.Print(cmd.OutOrStdout())
-		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, %s and %s in %s.\n", plan.FileName, groups.FileName, figures.FileName, dir)
+		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, %s, %s and %s in %s.\n", studypage.FileName, plan.FileName, groups.FileName, figures.FileName, dir)
 		return nil
 	}
 	cmd.Flags().StringVar(&dir, "out", "", "the directory to write into")

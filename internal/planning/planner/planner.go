@@ -9,7 +9,6 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,22 +45,6 @@ type Options struct {
 	Inspect func(*study.Study, []study.Ladder)
 }
 
-// Refusal says why there is no safe plan.
-type Refusal struct{ Failures []proof.Failure }
-
-func (r *Refusal) Error() string {
-	const shown = 10
-	var text strings.Builder
-	fmt.Fprintf(&text, "no safe plan; failures: %d", len(r.Failures))
-	for i := range min(shown, len(r.Failures)) {
-		fmt.Fprintf(&text, "\n  %v", &r.Failures[i])
-	}
-	if len(r.Failures) > shown {
-		fmt.Fprintf(&text, "\n  and %d more", len(r.Failures)-shown)
-	}
-	return text.String()
-}
-
 // Plan returns a sealed plan for a valid grid, the same on any number of cores, or else a
 // *Refusal. A transfer that no settings can cover is marked as refused, and the rest is planned.
 func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
@@ -69,7 +52,13 @@ func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 		return nil, fmt.Errorf("scheme %q is none of %v", options.Scheme, Schemes())
 	}
 	choices := optimiser.Options{Independent: options.Scheme == Independent, FixedOnly: options.Scheme == Fixed}
-	return build(g, options, func(s *study.Study) outcome { return admit(s, choices) })
+	p, err := build(g, options, func(s *study.Study) outcome { return admit(s, choices) })
+	if refusal, refused := errors.AsType[*Refusal](err); refused {
+		if limits, found := Reach(g); found {
+			refusal.Attainable = &limits
+		}
+	}
+	return p, err
 }
 
 // Verify is Plan for ladders from elsewhere. They must cover every transfer, but for those
@@ -103,7 +92,7 @@ type outcome struct {
 
 func (o *outcome) prove(s *study.Study) {
 	if o.proof, o.err = proof.Prove(s, o.ladders), nil; len(o.proof.Failures) > 0 {
-		o.err = &Refusal{o.proof.Failures}
+		o.err = &Refusal{Failures: o.proof.Failures}
 	}
 }
 
@@ -172,20 +161,4 @@ func build(g *grid.Grid, options Options, solve func(*study.Study) outcome) (*pl
 		return nil, err
 	}
 	return a.plan, a.plan.Seal()
-}
-
-// gather returns the first error that is not a refusal, or else all the failures as one.
-func gather(errs []error) error {
-	var all Refusal
-	for _, err := range errs {
-		if refusal, ok := errors.AsType[*Refusal](err); ok {
-			all.Failures = append(all.Failures, refusal.Failures...)
-		} else if err != nil {
-			return err
-		}
-	}
-	if len(all.Failures) > 0 {
-		return &all
-	}
-	return nil
 }

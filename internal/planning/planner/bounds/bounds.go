@@ -22,8 +22,8 @@ type builder struct {
 	*study.Study
 	g      *grid.Grid
 	normal *grid.Tree
-	// strong and weak have no load; loaded has the most.
-	strong, loaded, weak *fault.Solver
+	// The strongest and the weakest source, each with no load and with the most.
+	strong, loaded, weak, weakLoaded *fault.Solver
 	// balanced parts look the same from each phase, so one phase stands for all.
 	balanced bool
 	// machines and inverters are places in Part.Sites.
@@ -42,6 +42,8 @@ type topology struct {
 	sections []subtree
 	// sagPU is the factor that load puts on each site's voltage, and swingPU what inverters can take from it.
 	sagPU, swingPU []float64
+	// residualPU is the most zero-sequence voltage in any fault.
+	residualPU float64
 	// heading is the direction of each site's voltage before a fault.
 	heading []complex128
 }
@@ -60,7 +62,7 @@ func Study(part *grid.Part) (*study.Study, error) {
 	}
 	b.assignZones()
 	network := fault.NewNetwork(part)
-	b.strong, b.loaded, b.weak = network.NewSolver(), network.NewSolver(), network.NewSolver()
+	b.strong, b.loaded, b.weak, b.weakLoaded = network.NewSolver(), network.NewSolver(), network.NewSolver(), network.NewSolver()
 	b.solve(study.Normal, b.normal)
 	for i, transfer := range part.Transfers {
 		b.solve(transfer, b.trees[i])

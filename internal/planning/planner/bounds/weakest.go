@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -27,24 +28,41 @@ func (t *topology) addWeakest(section int, own, backup *study.Duty) {
 // weakestFaults finds, for each type, the place in a section at which the source gives the least.
 // Two phases to ground give more than the same two alone.
 func (t *topology) weakestFaults(section int) (faults []fault.Fault) {
-	relay := t.tree.Sections[section].Relay
-	var leastA []float64
-	for _, line := range t.ownLines(section) {
-		for _, kind := range t.typesOn(line) {
-			f := fault.Fault{Type: kind, Line: line, Ohm: t.g.Limits.PhaseFaultOhm}
-			if kind >= fault.AG {
-				f.Ohm = t.g.Limits.GroundFaultOhm
-			} else if kind.Grounded() {
-				continue
+	relay, lines := t.tree.Sections[section].Relay, t.ownLines(section)
+	for _, kind := range fault.Types() {
+		ohm := t.g.Limits.PhaseFaultOhm
+		if kind >= fault.AG {
+			ohm = t.g.Limits.GroundFaultOhm
+		} else if kind.Grounded() {
+			continue
+		}
+		weakest, leastA := fault.Fault{}, math.Inf(1)
+		for _, f := range t.farEnds(lines, kind) {
+			f.Ohm = ohm
+			if amps := phases(t.weak.Linear(f).Base(relay)).largest(); amps < leastA {
+				weakest, leastA = f, amps
 			}
-			i := slices.IndexFunc(faults, func(other fault.Fault) bool { return other.Type == kind })
-			if i < 0 {
-				i, faults, leastA = len(faults), append(faults, f), append(leastA, math.Inf(1))
-			}
-			for _, f.At = range [...]float64{0, 1} {
-				if amps := phases(t.weak.Linear(f).Base(relay)).largest(); amps < leastA[i] {
-					faults[i], leastA[i] = f, amps
-				}
+		}
+		if !math.IsInf(leastA, 1) {
+			faults = append(faults, weakest)
+		}
+	}
+	return faults
+}
+
+// farEnds lists the places at which the lines that can have a type of fault come to an end.
+// If they form a loop, it lists the ends and the middle of each.
+func (t *topology) farEnds(lines []int, kind fault.Type) (faults []fault.Fault) {
+	lines = slices.DeleteFunc(slices.Clone(lines), func(line int) bool { return !slices.Contains(t.typesOn(line), kind) })
+	linesAt := map[int]int{}
+	for _, line := range lines {
+		linesAt[t.g.Lines[line].From]++
+		linesAt[t.g.Lines[line].To]++
+	}
+	for _, line := range lines {
+		for i, bus := range [...]int{t.g.Lines[line].From, grid.None, t.g.Lines[line].To} {
+			if linesAt[bus] == 1 || len(lines) >= len(linesAt) {
+				faults = append(faults, fault.Fault{Type: kind, Line: line, At: float64(i) / 2})
 			}
 		}
 	}
@@ -52,21 +70,25 @@ func (t *topology) weakestFaults(section int) (faults []fault.Fault) {
 }
 
 // least bounds a relay's currents from below: the weakest source, peak load behind the relay,
-// none ahead of it, and every inverter that can blind it at its limit.
+// the worse of none and peak ahead of it, any imbalance against it, and every inverter
+// that can blind it at its limit.
 func (t *topology) least(section int, faults []fault.Fault, asBackup bool) []study.Weak {
 	relay := t.tree.Sections[section].Relay
 	weakest := make([]study.Weak, len(faults))
 	for i, f := range faults {
 		weakest[i] = study.Weak{Fault: f, AsBackup: asBackup, Amps: [2]float64{math.Inf(1), math.Inf(1)}}
 	}
+	sub := &t.sections[section]
+	opposedA := [2]float64{study.Ground: t.imbalanceA(sub)}
 	t.eachMachineSet(section, func() {
 		for w := range weakest {
-			linear := t.weak.Linear(faults[w])
+			loaded, linear := t.weakLoaded.Linear(faults[w]).Base(relay), t.weak.Linear(faults[w])
 			base, gains := linear.Base(relay), t.gains(linear, relay)
 			for _, kind := range study.Kinds() {
 				var most float64
 				for phase, phasor := range seen(kind, base) {
-					amps, against := abs(phasor)*t.sections[section].weakSag/guard, newCone(-phasor, 0)
+					amps := min(abs(phasor)*sub.weakSag, abs(seen(kind, loaded)[phase]))/guard - opposedA[kind]
+					against := newCone(-phasor, 0)
 					for _, i := range t.inverters {
 						if amps <= most {
 							break

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 )
 
@@ -19,20 +20,37 @@ func (c *Counts) Print(w io.Writer) {
 	}
 }
 
-// Print writes the summary as a short table.
+// Rows sets the adaptive figures beside the fixed ones. The first row holds the headings.
+func (s *Summary) Rows() [][]string {
+	row := func(what string, figure Both, scale float64, places int) []string {
+		return []string{what, fmt.Sprintf("%.*f", places, figure.Fixed*scale), fmt.Sprintf("%.*f", places, figure.Adaptive*scale)}
+	}
+	return [][]string{
+		{"", "Fixed", "Adaptive"},
+		row("Mean operate time over a day, ms", s.OperateS, 1e3, 0),
+		row("Bound on that for any characteristic, ms", s.BoundS, 1e3, 0),
+		row("Highest ground fault resistance seen, median, ohm", s.GroundOhm.Median, 1, 1),
+		row("Highest ground fault resistance seen, least, ohm", s.GroundOhm.Least, 1, 1),
+		row("Highest phase fault resistance seen, median, ohm", s.PhaseOhm.Median, 1, 1),
+		row("Highest phase fault resistance seen, least, ohm", s.PhaseOhm.Least, 1, 1),
+		row("Worst delay from blinding, ms", s.WorstBlindingS, 1e3, 0),
+		row(fmt.Sprintf("Sympathetic pickups in %d checks", s.Sympathy.Checked), s.Sympathy.Pickups, 1, 0),
+	}
+}
+
+// Verdict gives the gain in a sentence.
+func (s *Summary) Verdict() string {
+	return fmt.Sprintf("The groups save %.1f%% of the fixed setting's mean operate time.", 100*s.Gain)
+}
+
+// Print writes the summary for a terminal.
 func (s *Summary) Print(w io.Writer) {
 	s.Counts.Print(w)
+	fmt.Fprintln(w)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	row := func(what string, figure Both, scale float64, places int) {
-		fmt.Fprintf(table, "%s\t%.*f\t%.*f\n", what, places, figure.Fixed*scale, places, figure.Adaptive*scale)
+	for _, row := range s.Rows() {
+		fmt.Fprintln(table, strings.Join(row, "\t"))
 	}
-	fmt.Fprintln(table, "\n\tfixed\tadaptive")
-	row("Mean operate time over a day, ms", s.OperateS, 1e3, 0)
-	row("  least for any characteristic, ms", s.BoundS, 1e3, 0)
-	row("Ground fault seen by every relay, ohm", s.GroundOhm.Least, 1, 1)
-	row("Phase fault seen by every relay, ohm", s.PhaseOhm.Least, 1, 1)
-	row("Worst delay from blinding, ms", s.WorstBlindingS, 1e3, 0)
-	row(fmt.Sprintf("Sympathetic pickups in %d checks", s.Sympathy.Checked), s.Sympathy.Pickups, 1, 0)
 	_ = table.Flush()
-	fmt.Fprintf(w, "\nThe groups save %.1f%% of the fixed setting's operate time.\n", 100*s.Gain)
+	fmt.Fprintf(w, "\n%s\n", s.Verdict())
 }

@@ -24,6 +24,8 @@ type Failure struct {
 	Advice  string   `json:"advice"`
 	// Transfer is the grid's transfer under which it fails, or study.Normal.
 	Transfer int `json:"-"`
+	// Late is set for a fault that is not cleared in time.
+	Late *fault.Fault `json:"-"`
 }
 
 func (f *Failure) String() string {
@@ -47,10 +49,10 @@ func (p *Proof) state(transfer, anchor int) string {
 func (p *Proof) describe(f fault.Fault) string {
 	line := &p.Part.Grid.Lines[f.Line]
 	bus := line.From
-	if f.At > 0 {
+	if f.At > 0.5 {
 		bus = line.To
 	}
-	return fmt.Sprintf("%s through %.3g ohm on %s at %s", strings.ToUpper(f.Type.String()), f.Ohm, line.Name, p.Part.Grid.Buses[bus].Name)
+	return fmt.Sprintf("%s through %.3g ohm on %s near %s", strings.ToUpper(f.Type.String()), f.Ohm, line.Name, p.Part.Grid.Buses[bus].Name)
 }
 
 // failMargin looks for the least margin above the current at which the proof stopped.
@@ -99,7 +101,7 @@ func (p *Proof) failReach(u study.Unit, duty *study.Duty, weak *study.Weak, late
 	}
 	group, limitS := p.top(u.Relay()), weak.LimitS(&p.Part.Grid.Limits)
 	f := Failure{
-		Relay: p.Name(u), Group: group + 1, Transfer: duty.Transfer,
+		Relay: p.Name(u), Group: group + 1, Transfer: duty.Transfer, Late: &weak.Fault,
 		Fault: fmt.Sprintf("%s, giving as little as %.0f A (phase) and %.0f A (ground)", p.describe(weak.Fault), weak.Amps[0], weak.Amps[1]),
 		State: p.state(duty.Transfer, p.Top()) + ", weakest source",
 	}

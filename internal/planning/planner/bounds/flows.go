@@ -1,0 +1,195 @@
+package bounds
+
+import (
+	"math"
+	"math/cmplx"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// phases holds a current for each phase, relative to that phase's voltage.
+type phases [3]complex128
+
+func (p phases) minus(q phases) phases { return phases{p[0] - q[0], p[1] - q[1], p[2] - q[2]} }
+
+func (p phases) largest() float64 { return max(abs(p[0]), abs(p[1]), abs(p[2])) }
+
+// imbalance bounds the residual current of an unbalanced load at any voltages up to normal.
+// The part that all phases share only shunts a ground fault's current away from the source.
+func (p phases) imbalance() float64 {
+	least := math.Inf(1)
+	for _, common := range p {
+		least = min(least, abs(p[0]-common)+abs(p[1]-common)+abs(p[2]-common))
+	}
+	return least
+}
+
+func abs(z complex128) float64 { return math.Sqrt(real(z)*real(z) + imag(z)*imag(z)) }
+
+func direction(z complex128) complex128 {
+	if size := abs(z); size > 0 {
+		return z * complex(1/size, 0)
+	}
+	return 0
+}
+
+// branch is the load beyond one line.
+type branch struct {
+	line int
+	load phases
+}
+
+// subtree is everything below a relay.
+type subtree struct {
+	// load is drawn at peak, and shunt by capacitors at any time.
+	load, shunt phases
+	// branches are the unbalanced loads that opening any one line below can take away.
+	branches []branch
+	// sites are places in Part.Sites.
+	sites []int
+	// strongSag and weakSag are the factors that peak load puts on the relay's voltage.
+	strongSag, weakSag float64
+}
+
+// state is the strong or the weak source, with the given machines running.
+func (t *topology) state(strong bool, load float64, machines []int) fault.State {
+	limits := &t.g.Limits
+	state, output := fault.State{Load: load, SourcePU: limits.MinSourcePU, Outage: true}, 0.0
+	if strong {
+		state.SourcePU, state.Outage, output = limits.MaxSourcePU, false, 1
+	}
+	if t.transfer != study.Normal {
+		state.Transfers = []int{t.transfer}
+	}
+	if len(machines) > 0 {
+		state.Sites = make([]fault.SiteState, len(t.g.Sites))
+	}
+	for _, machine := range machines {
+		state.Sites[t.Part.Sites[machine]] = fault.SiteState{Connected: true, Output: output}
+	}
+	return state
+}
+
+// set puts the solvers in their states.
+func (t *topology) set(machines []int) {
+	t.strong.Set(t.state(true, 0, machines))
+	t.loaded.Set(t.state(true, t.g.Limits.MaxLoad, machines))
+	t.weak.Set(t.state(false, 0, machines))
+	t.weakLoaded.Set(t.state(false, t.g.Limits.MaxLoad, machines))
+}
+
+// eachMachineSet calls do with the machines below a relay and the others each on and off.
+// The most and the least current through that relay are among these.
+func (t *topology) eachMachineSet(section int, do func()) {
+	do()
+	if len(t.machines) == 0 {
+		return
+	}
+	var below, others []int
+	for _, machine := range t.machines {
+		if slices.Contains(t.sections[section].sites, machine) {
+			below = append(below, machine)
+		} else {
+			others = append(others, machine)
+		}
+	}
+	sets := [][]int{t.machines}
+	if len(below) > 0 && len(others) > 0 {
+		sets = append(sets, below, others)
+	}
+	for _, machines := range sets {
+		t.set(machines)
+		do()
+	}
+	t.set(nil)
+}
+
+// relative turns each phase's current by its own voltage.
+func relative(amps, volts phases) phases {
+	for phase := range amps {
+		amps[phase] *= cmplx.Conj(direction(volts[phase]))
+	}
+	return amps
+}
+
+// outward counts a load's current away from the source, whichever way its line is drawn.
+func outward(load phases) phases {
+	if real(load[0]+load[1]+load[2]) < 0 {
+		return phases{}.minus(load)
+	}
+	return load
+}
+
+// measureFlows sets the solvers, and fills the subtrees and the sites' voltages.
+func (t *topology) measureFlows() {
+	t.set(nil)
+	t.sections = make([]subtree, len(t.tree.Sections))
+	for s, section := range slices.Backward(t.tree.Sections) {
+		if section.Relay == grid.None {
+			continue
+		}
+		t.measureLoad(s)
+		sub, parent := &t.sections[s], &t.sections[section.Parent]
+		for _, site := range section.Sites {
+			sub.sites = append(sub.sites, grid.Local(t.Part.Sites, site))
+		}
+		parent.sites = append(parent.sites, sub.sites...)
+		if t.tree.Sections[section.Parent].Relay != grid.None && t.kv(section.Parent) == t.kv(s) {
+			parent.branches = append(parent.branches, sub.branches...)
+		}
+	}
+	t.measureResidualVoltage()
+	t.measureSites()
+}
+
+func (t *topology) measureLoad(section int) {
+	sub, relay := &t.sections[section], t.tree.Sections[section].Relay
+	idle, peak := t.strong.LinearFlow().Silent(), t.loaded.LinearFlow().Silent()
+	atIdle, atPeak := idle.Phasors(relay), peak.Phasors(relay)
+	sub.strongSag, sub.weakSag = sag(atIdle.V, atPeak.V), sag(t.weak.LinearFlow().Phasors(relay).V, t.weakLoaded.LinearFlow().Phasors(relay).V)
+	sub.shunt = relative(atIdle.I, atIdle.V)
+	sub.load = outward(relative(phases(atPeak.I).minus(atIdle.I), atIdle.V))
+	if t.tree.Sections[section].Reversed {
+		sub.shunt = phases{}.minus(sub.shunt)
+	}
+	if t.balanced {
+		return
+	}
+	for _, line := range t.ownLines(section) {
+		load := relative(phases(peak.Line(line)).minus(idle.Line(line)), idle.Voltage(t.g.Lines[line].From))
+		sub.branches = append(sub.branches, branch{line, outward(load)})
+	}
+}
+
+// sag is the least factor that load puts on any live phase's voltage.
+func sag(idle, loaded phases) float64 {
+	least := 1.0
+	for phase := range idle {
+		if volts := abs(idle[phase]); volts > idle.largest()/2 {
+			least = min(least, abs(loaded[phase])/volts)
+		}
+	}
+	return least
+}
+
+// measureResidualVoltage finds the most zero-sequence voltage that a ground fault at any relay leaves.
+func (t *topology) measureResidualVoltage() {
+	for s, section := range t.tree.Sections {
+		if section.Relay == grid.None {
+			continue
+		}
+		f, found := t.entry(s, s)
+		if !found || !slices.ContainsFunc(t.sections, func(sub subtree) bool { return sub.shunt.largest() > 0.1 }) {
+			continue
+		}
+		for _, f.Type = range t.typesOn(f.Line) {
+			at := t.strong.Linear(f).Phasors(section.Relay)
+			before := phases(at.Prefault)
+			change := phases(at.V).minus(before)
+			t.residualPU = max(t.residualPU, guard*abs(change[0]+change[1]+change[2])/3/before.largest())
+		}
+	}
+}
