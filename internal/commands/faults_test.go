@@ -1,7 +1,10 @@
 package commands
 
 import (
+	"bytes"
 	"encoding/csv"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -66,5 +69,28 @@ func TestFaultsNamesABadOption(t *testing.T) {
 		require.Equal(t, exitBadInput, Main(append([]string{"faults", sampleGrid}, strings.Fields(options)...), &stdout, &stderr))
 		require.Contains(t, stderr.String(), want)
 		require.Empty(t, stdout.String())
+	}
+}
+
+func TestFaultsMatchesThePublishedIEEE123Currents(t *testing.T) {
+	const cases = "../../../shared/data/opendss/ShortCircuitCases/"
+	reference, err := os.ReadFile(cases + "ieee123_all_phase_fault_amps.csv")
+	if err != nil {
+		t.Skip("the public feeders are not beside the repository")
+	}
+	rows, err := csv.NewReader(bytes.NewReader(reference)).ReadAll()
+	require.NoError(t, err)
+	require.Greater(t, len(rows), 60)
+	_, table := faultsTable(t, cases+"IEEE123Master-SC.dss", "--type all-phase")
+	for _, row := range rows[1:] {
+		// The model's line to these nodes is shorter than the one behind the reference.
+		if slices.Contains([]string{"81", "82", "83"}, row[0]) {
+			continue
+		}
+		for phase, cell := range row[1:4] {
+			want, err := strconv.ParseFloat(cell, 64)
+			require.NoError(t, err)
+			require.InDelta(t, want, table[row[0]][phase], 0.015*want, "node %s", row[0])
+		}
 	}
 }

@@ -115,11 +115,11 @@ func (n *Network) addTransformer(t *grid.Transformer) {
 			coil := n.branch(in.Bus, in.Legs[unit])
 			for j, across := range t.Windings {
 				base := unitVA / (1e6 * in.CoilKV * across.CoilKV)
-				n.coupleBranches(&n.fixed, coil, n.branch(across.Bus, across.Legs[unit]), scale(y[i][j], base))
+				n.coupleBranches(&n.transformers, coil, n.branch(across.Bus, across.Legs[unit]), scale(y[i][j], base))
 			}
 			// A millionth of the rating to ground keeps an ungrounded winding's voltages centred.
 			for _, row := range coil {
-				n.couple(&n.fixed, row, row, complex(1e-6*unitVA/(1e6*in.CoilKV*in.CoilKV)/2, 0))
+				n.couple(&n.transformers, row, row, complex(1e-6*unitVA/(1e6*in.CoilKV*in.CoilKV)/2, 0))
 			}
 		}
 	}

@@ -18,8 +18,8 @@ type Network struct {
 	lines   []line
 	sources []injector
 	plants  []injector // the sites
-	// fixed is what every state has, and loads what the loads add at peak.
-	fixed, loads stamp
+	// Every state has the same transformers and shunts. The loads are at peak.
+	transformers, shunts, loads stamp
 }
 
 // terminal is a node of a bus.
@@ -43,12 +43,9 @@ func NewNetwork(part *grid.Part) *Network {
 	for _, index := range part.Sites {
 		n.plants = append(n.plants, n.site(&g.Sites[index]))
 	}
-	for _, index := range part.Transformers {
-		n.addTransformer(&g.Transformers[index])
-	}
 	for _, index := range part.Shunts {
 		shunt := &g.Shunts[index]
-		n.addLegs(&n.fixed, shunt.Bus, shunt.Legs, 1/complex(shunt.ROhm, shunt.XOhm))
+		n.addLegs(&n.shunts, shunt.Bus, shunt.Legs, 1/complex(shunt.ROhm, shunt.XOhm))
 	}
 	for _, index := range part.Loads {
 		load := &g.Loads[index]
@@ -57,10 +54,21 @@ func NewNetwork(part *grid.Part) *Network {
 	}
 	for i, bus := range part.Buses {
 		for _, row := range n.rows[i] {
-			n.couple(&n.fixed, row, row, complex(1/(leakOhm*n.ohmScale(bus)), 0))
+			n.couple(&n.shunts, row, row, complex(1/(leakOhm*n.ohmScale(bus)), 0))
 		}
 	}
-	return n
+	return n.Retapped()
+}
+
+// Retapped returns the network with its transformers' voltages read again from the grid.
+// It costs far less than a new one.
+func (n *Network) Retapped() *Network {
+	retapped := *n
+	retapped.transformers = make(stamp, 0, len(n.transformers))
+	for _, index := range n.part.Transformers {
+		retapped.addTransformer(&n.part.Grid.Transformers[index])
+	}
+	return &retapped
 }
 
 // number gives a row to each node that something connects to.

@@ -158,7 +158,8 @@ func (s *Solver) refactor(state *State) {
 func (s *Solver) factor() {
 	values := s.matrix.Values
 	clear(values)
-	s.fixed.addTo(values, 1)
+	s.transformers.addTo(values, 1)
+	s.shunts.addTo(values, 1)
 	s.loads.addTo(values, s.load)
 	for i := range s.lines {
 		if s.connected[i] == (ends{true, true}) {
