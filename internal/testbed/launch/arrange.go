@@ -151,4 +151,6 @@ func (l *launcher) furnishNode(folder string, c *service.Config) (err error) {
 	return c.Save(filepath.Join(folder, service.FileName(c.Node)))
 }
 
-func (l *launcher) diskOf(agent node.ID) string { return filepath.Join(l.Data, "disks", agent.String()) }
+func (l *launcher) diskOf(agent node.ID) string {
+	return filepath.Join(l.Data, "disks", agent.String())
+}

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	workFolder = "work"
+	// WorkFolder is where a share works, under its output folder.
+	WorkFolder = "work"
 	rawFolder  = "raw"
 	// outputFile takes what the processes print. It stays when the work folder goes.
 	outputFile = "nodes.log"
@@ -31,7 +32,7 @@ type Work struct {
 // OpenWork locks the work folder under out. With fresh set, it drops what an earlier run left.
 func OpenWork(out string, fresh bool) (_ *Work, err error) {
 	w := new(Work)
-	if w.Dir, err = filepath.Abs(filepath.Join(out, workFolder)); err != nil {
+	if w.Dir, err = filepath.Abs(filepath.Join(out, WorkFolder)); err != nil {
 		return nil, err
 	}
 	entries, _ := os.ReadDir(w.Dir)

@@ -1,0 +1,141 @@
+package spread
+
+import (
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/launch"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
+	"github.com/epochrelay/epochrelay/internal/testbed/rig"
+)
+
+// Finished is a share that has been played.
+type Finished struct {
+	Summary
+	history string
+}
+
+// Find looks through folders, at any depth, for every machine's finished share of this run.
+func (r *Run) Find(folders []string) ([]Finished, error) {
+	found := map[string]Finished{}
+	visit := func(path string, _ fs.DirEntry, err error) error {
+		stem, ours := strings.CutSuffix(path, summarySuffix)
+		if err != nil || !ours {
+			return err
+		}
+		share := Finished{history: stem + historySuffix}
+		if err := rig.LoadJSON(path, &share.Summary); err != nil || share.Run != r.name() {
+			return err
+		}
+		if other, twice := found[share.Machine]; twice && other.Zero != share.Zero {
+			return fmt.Errorf("%s and %s are from two different plays of this run", other.history, share.history)
+		}
+		found[share.Machine] = share
+		return nil
+	}
+	for _, folder := range folders {
+		if err := filepath.WalkDir(folder, visit); err != nil {
+			return nil, err
+		}
+	}
+	shares := make([]Finished, len(r.Inventory.Machines))
+	for i, m := range r.Inventory.Machines {
+		var ok bool
+		if shares[i], ok = found[m.Name]; !ok {
+			return nil, fmt.Errorf("no %s of this run was found; %d of %d shares were", m.Name+summarySuffix, len(found), len(shares))
+		}
+		if i > 0 && shares[i].ParentZero != shares[parentOf(i)].Zero {
+			return nil, fmt.Errorf("%s and %s are from two different plays of this run", shares[parentOf(i)].history, shares[i].history)
+		}
+	}
+	return shares, nil
+}
+
+// clocks relates each machine's clock to the first's. Errors add up along the tree.
+func clocks(shares []Finished) []history.Machine {
+	var longestLaunch time.Duration
+	for _, share := range shares {
+		longestLaunch = max(longestLaunch, share.Zero-share.Launched)
+	}
+	machines := make([]history.Machine, len(shares))
+	for i, share := range shares {
+		machines[i] = history.Machine{Name: share.Machine, Origin: share.Zero - longestLaunch, Error: share.Error}
+		if i > 0 {
+			machines[i].Error += machines[parentOf(i)].Error
+		}
+	}
+	return machines
+}
+
+// Merge makes a run's directory from its shares, as if it had been played on one machine, and checks it.
+func (r *Run) Merge(shares []Finished, out string) (*report.Report, *launch.Recording, error) {
+	var zones []int
+	for machine := range shares {
+		_, own := r.shareOf(machine)
+		zones = append(zones, own...)
+	}
+	t, err := rig.LoadTimeline(r.dir, r.Scenario, zones)
+	if err != nil {
+		return nil, nil, err
+	}
+	work, err := launch.OpenWork(out, true)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer work.Close()
+	recording := &launch.Recording{
+		Header: launch.Header(t, r.Options.Control, r.Secret), Plan: t.Plan,
+		Zero: shares[0].Zero, Length: r.Scenario.Duration, Usage: launch.Usage{},
+	}
+	recording.Header.Machines = clocks(shares)
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	workers.Go(func() error { return t.Save(out) })
+	for i, share := range shares {
+		raw := history.Raw{Path: filepath.Join(work.Dir, share.Machine+".jsonl"), Machine: i}
+		recording.Files = append(recording.Files, raw)
+		workers.Go(func() error { return unpack(share.history, raw.Path) })
+		for role, used := range share.Usage {
+			recording.Usage.Add(role, used)
+		}
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, nil, err
+	}
+	verdict, err := recording.Judge(out, work.Dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	return verdict, recording, work.Remove()
+}
+
+func unpack(from, to string) error {
+	packed, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = packed.Close() }()
+	plain, err := os.Create(to)
+	if err != nil {
+		return err
+	}
+	reader, err := gzip.NewReader(packed)
+	if err == nil {
+		_, err = io.Copy(plain, reader)
+	}
+	if err = errors.Join(err, plain.Close()); err != nil {
+		return fmt.Errorf("%s: %w", from, err)
+	}
+	return nil
+}

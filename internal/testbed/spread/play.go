@@ -1,0 +1,112 @@
+package spread
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/testbed/launch"
+	"github.com/epochrelay/epochrelay/internal/testbed/rig"
+)
+
+// A finished share is two files, named after its machine.
+const (
+	summarySuffix = ".share.json"
+	historySuffix = ".history.gz"
+)
+
+// Folders says where a share keeps its history, and where its agents' disks are. A loss of power
+// may take unsynced writes from Data, but Out must keep them, since it holds the evidence.
+type Folders struct{ Out, Data string }
+
+// Play runs a machine's share, and leaves its history in two files. Started again after the machine
+// lost power, it joins the scenario where that has got to or, if it is over, just writes those files.
+func (r *Run) Play(ctx context.Context, index int, folders Folders, options launch.Options) error {
+	name := r.Inventory.Machines[index].Name
+	result := filepath.Join(folders.Out, name)
+	if done := new(Summary); rig.LoadJSON(result+summarySuffix, done) == nil && done.Run == r.name() {
+		return fmt.Errorf("%s has already played its share into %s; another run needs a new --out", name, folders.Out)
+	}
+	summary, earlier, err := r.recall(folders.Out, name)
+	if err != nil {
+		return err
+	}
+	work, err := launch.OpenWork(folders.Out, !earlier)
+	if err != nil {
+		return err
+	}
+	defer work.Close()
+	d, err := openDiary(work.Dir, summary, earlier)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = d.readings.Close() }()
+
+	options.Control, options.Pack = r.Options.Control, r.Options.Pack
+	share := &launch.Share{Options: options, Secret: r.Secret, Dir: r.dir, Work: work, Zero: d.Zero}
+	if share.Data, err = filepath.Abs(folders.Data); err != nil {
+		return err
+	}
+	if d.Zero != 0 && host.Now() >= d.Zero+r.Scenario.Duration {
+		err = launch.Abandon(work)
+	} else {
+		d.Usage, err = r.play(ctx, index, share, d)
+	}
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(d.measure(d.Zero+r.Scenario.Duration), packHistory(work, result+historySuffix)); err != nil {
+		return err
+	}
+	if err := rig.SaveJSON(result+summarySuffix, d.Summary); err != nil {
+		return err
+	}
+	options.Say("%s: done; its clock was within %v of its parent's", name, d.Error)
+	return work.Remove()
+}
+
+func (r *Run) play(ctx context.Context, index int, share *launch.Share, d *diary) (launch.Usage, error) {
+	stations, zones := r.shareOf(index)
+	m, err := r.newMachine(index, stations, d)
+	if err != nil {
+		return nil, err
+	}
+	defer m.socket.Close()
+	if share.Timeline, err = rig.LoadTimeline(r.dir, r.Scenario, zones); err != nil {
+		return nil, err
+	}
+	for _, s := range stations {
+		share.Stations = append(share.Stations, share.Timeline.Stations[s])
+	}
+	share.Machine = m
+	return share.Play(ctx)
+}
+
+// packHistory joins the raw files, without the lines that a kill tore.
+func packHistory(work *launch.Work, path string) (err error) {
+	logs, err := work.Logs()
+	if err != nil {
+		return err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	packed := gzip.NewWriter(file)
+	defer func() { err = errors.Join(err, packed.Close(), file.Close()) }()
+	for _, log := range logs {
+		text, err := os.ReadFile(log)
+		if err == nil {
+			_, err = packed.Write(text[:bytes.LastIndexByte(text, '\n')+1])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
