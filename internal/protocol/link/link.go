@@ -10,6 +10,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"slices"
 	"time"
 
@@ -38,6 +39,7 @@ type Message struct {
 // Link is one node's end of all its conversations.
 type Link struct {
 	cfg      node.Config
+	rotating node.Rotating
 	peers    map[node.ID]*peer
 	body     []byte
 	datagram []byte
@@ -46,14 +48,33 @@ type Link struct {
 }
 
 // New returns a link that has heard from nobody.
-func New(cfg node.Config) *Link { return &Link{cfg: cfg, peers: map[node.ID]*peer{}} }
+func New(cfg node.Config) *Link {
+	rotating, _ := cfg.Keys.(node.Rotating)
+	return &Link{cfg: cfg, rotating: rotating, peers: map[node.ID]*peer{}}
+}
 
+// peer returns nil for a stranger. What is known of a peer's boots outlives a change of keys.
 func (l *Link) peer(id node.ID) *peer {
+	var generation uint64
+	if l.rotating != nil {
+		generation = l.rotating.Generation()
+	}
 	p := l.peers[id]
-	if p == nil && id != l.cfg.ID {
-		if secret, ok := l.cfg.Keys.Shared(id); ok {
-			p = &peer{id: id, mac: hmac.New(sha256.New, secret[:])}
-			l.peers[id] = p
+	if p != nil && p.generation == generation || id == l.cfg.ID {
+		return p
+	}
+	secret, ok := l.cfg.Keys.Shared(id)
+	if !ok {
+		return nil
+	}
+	if p == nil {
+		p = &peer{id: id}
+		l.peers[id] = p
+	}
+	p.generation, p.macs = generation, []hash.Hash{hmac.New(sha256.New, secret[:])}
+	if l.rotating != nil {
+		if second, ok := l.rotating.AlsoShared(id); ok {
+			p.macs = append(p.macs, hmac.New(sha256.New, second[:]))
 		}
 	}
 	return p
@@ -101,8 +122,12 @@ func (l *Link) seal(p *peer, h header, body []byte) {
 	copy(h.plan[:], l.cfg.Plan[:])
 	l.out = h
 	l.datagram = append(codec.Append(l.datagram[:0], &l.out), body...)
-	l.datagram = append(l.datagram, p.tag(l.datagram)...)
-	l.cfg.Outside.Send(p.id, l.datagram)
+	// Either secret may be the one that the peer has. If it has both, it takes a duplicate.
+	size := len(l.datagram)
+	for _, mac := range p.macs {
+		l.datagram = append(l.datagram[:size], p.tag(mac, l.datagram[:size])...)
+		l.cfg.Outside.Send(p.id, l.datagram)
+	}
 }
 
 // Open checks a datagram and returns the message that it completes, if any.
@@ -119,7 +144,7 @@ func (l *Link) Open(now node.Time, datagram []byte) (Message, bool) {
 	// The secret is the pair's and the sender is sealed in, so a datagram is good for one
 	// receiver only, and cannot be reflected.
 	p := l.peer(h.from)
-	if p == nil || !hmac.Equal(p.tag(sealed), tag) {
+	if p == nil || !p.authentic(sealed, tag) {
 		return Message{}, false
 	}
 	challenge := header{toBoot: h.boot, stamp: now, echo: h.stamp}

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"crypto/hmac"
 	"crypto/sha256"
 	"hash"
 	"slices"
@@ -12,10 +13,12 @@ import (
 
 // peer is what a link remembers of one other node.
 type peer struct {
-	id   node.ID
-	mac  hash.Hash
-	sum  [sha256.Size]byte
-	sent uint64
+	id node.ID
+	// macs has one entry for each secret shared with it, as of the keys' generation.
+	macs       []hash.Hash
+	generation uint64
+	sum        [sha256.Size]byte
+	sent       uint64
 
 	// boot was first heard from at met.
 	boot                uint64
@@ -27,10 +30,14 @@ type peer struct {
 	nextRefusal         node.Time
 }
 
-func (p *peer) tag(sealed []byte) []byte {
-	p.mac.Reset()
-	p.mac.Write(sealed)
-	return p.mac.Sum(p.sum[:0])[:tagSize]
+func (p *peer) tag(mac hash.Hash, sealed []byte) []byte {
+	mac.Reset()
+	mac.Write(sealed)
+	return mac.Sum(p.sum[:0])[:tagSize]
+}
+
+func (p *peer) authentic(sealed, tag []byte) bool {
+	return slices.ContainsFunc(p.macs, func(mac hash.Hash) bool { return hmac.Equal(p.tag(mac, sealed), tag) })
 }
 
 func (p *peer) meet(now node.Time, boot uint64) {

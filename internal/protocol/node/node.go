@@ -43,6 +43,14 @@ type Keys interface {
 	Verify(agent ID, message []byte, signature Signature) bool
 }
 
+// Rotating is Keys that can change while a node runs.
+type Rotating interface {
+	// Generation changes whenever any secret may have.
+	Generation() uint64
+	// AlsoShared returns a second secret, while a peer may be using either of two keys.
+	AlsoShared(peer ID) ([32]byte, bool)
+}
+
 // Signature is an Ed25519 signature.
 type Signature [64]byte
 
