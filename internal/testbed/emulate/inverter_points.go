@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/sunspec"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
@@ -17,6 +18,12 @@ const (
 	// The controls come last, ahead of the end marker.
 	controlsFromEnd = 2*sunspec.ModelHeader + controlsLength
 )
+
+// Device is how a gateway reaches the inverter at an address. It is right so long as Slow is
+// kept within 100 ms.
+func (*Inverter) Device(address string) gateway.Device {
+	return gateway.Device{Protocol: gateway.SunSpec, Address: address, SwitchMS: 100, PollMS: 25, Deadband: 1}
+}
 
 // model returns a model's registers. Points that the gateway does not read are left at 0.
 func model(id uint16, length int, points map[int]uint16) []uint16 {

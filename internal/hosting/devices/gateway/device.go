@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // Protocol is how a device is reached.
@@ -38,9 +40,13 @@ type Device struct {
 	// Watchdog is a countdown in milliseconds. While it is at zero and nothing is picked up,
 	// the relay must put itself on its default group.
 	Watchdog string `toml:"watchdog,omitempty" json:"watchdog,omitempty"`
-	// SwitchMS is the longest that the relay takes to act on a selection that it accepted.
-	SwitchMS int `toml:"switch_ms,omitempty" json:"switch_ms,omitempty"`
 
+	// Deadband is the least change of an inverter's output that is saved for its own sake, in
+	// thousandths of nameplate.
+	Deadband int `toml:"deadband,omitempty" json:"deadband,omitempty"`
+
+	// SwitchMS is the longest that the device takes to obey a write that it has accepted.
+	SwitchMS  int `toml:"switch_ms,omitempty" json:"switch_ms,omitempty"`
 	PollMS    int `toml:"poll_ms,omitempty" json:"poll_ms,omitempty"`
 	TimeoutMS int `toml:"timeout_ms,omitempty" json:"timeout_ms,omitempty"`
 }
@@ -50,7 +56,7 @@ func (d Device) withDefaults() Device {
 	d.SwitchMS = cmp.Or(d.SwitchMS, 1000)
 	d.TimeoutMS = cmp.Or(d.TimeoutMS, 500)
 	if d.Protocol == SunSpec {
-		d.PollMS = cmp.Or(d.PollMS, 100)
+		d.PollMS, d.Deadband = cmp.Or(d.PollMS, 100), cmp.Or(d.Deadband, 10)
 	}
 	d.PollMS = cmp.Or(d.PollMS, 20)
 	if d.Protocol == MMS {
@@ -61,6 +67,8 @@ func (d Device) withDefaults() Device {
 
 func (d Device) timeout() time.Duration { return time.Duration(d.TimeoutMS) * time.Millisecond }
 
+func (d Device) switchTime() time.Duration { return time.Duration(d.SwitchMS) * time.Millisecond }
+
 func (d Device) checkConnection() error {
 	if host, _, err := net.SplitHostPort(d.Address); err != nil || host == "" {
 		return fmt.Errorf("address: %q is not HOST:PORT", d.Address)
@@ -68,7 +76,7 @@ func (d Device) checkConnection() error {
 	for _, limit := range [...]struct {
 		key         string
 		value, most int
-	}{{"poll_ms", d.PollMS, 250}, {"timeout_ms", d.TimeoutMS, 5000}, {"switch_ms", d.SwitchMS, 60000}} {
+	}{{"poll_ms", d.PollMS, 250}, {"timeout_ms", d.TimeoutMS, 5000}, {"switch_ms", d.SwitchMS, 5000}, {"deadband", d.Deadband, plan.FullOutput}} {
 		if limit.value < 0 || limit.value > limit.most {
 			return fmt.Errorf("%s: %d is not between 1 and %d", limit.key, limit.value, limit.most)
 		}
@@ -100,12 +108,16 @@ func (d Device) relayDialer(groups int) (func() (relayPort, error), error) {
 }
 
 // CheckSite says why the device cannot be a site's inverter.
-func (d Device) CheckSite() error {
+func (d Device) CheckSite(control plan.Control) error {
 	if d.Protocol != SunSpec {
 		return fmt.Errorf("protocol: a site speaks %q, not %q", SunSpec, d.Protocol)
 	}
-	if d.Select+d.Active+d.Watchdog != "" || len(d.Pickup) > 0 || d.ZeroBased || d.SwitchMS != 0 {
-		return errors.New("select, active, zero_based, pickup, watchdog and switch_ms are for relays")
+	if d.Select+d.Active+d.Watchdog != "" || len(d.Pickup) > 0 || d.ZeroBased {
+		return errors.New("select, active, zero_based, pickup and watchdog are for relays")
+	}
+	if control == plan.Permit && d.SwitchMS == 0 {
+		// Inverters differ too much for any default to be safe, and no register tells.
+		return errors.New("switch_ms: give the longest that the inverter takes to obey a new limit")
 	}
 	return d.checkConnection()
 }

@@ -46,10 +46,6 @@ func newKeeper(host Host, device Device, top plan.Group) (*keeper, error) {
 
 func (k *keeper) hasWatchdog() bool { return k.device.Watchdog != "" }
 
-func (k *keeper) switchTime() time.Duration {
-	return time.Duration(k.device.SwitchMS) * time.Millisecond
-}
-
 func (k *keeper) firstGroup() int64 {
 	if k.device.ZeroBased {
 		return 0
@@ -130,7 +126,7 @@ func (k *keeper) exchange() error {
 // the fallbacks out of order.
 func (k *keeper) inheriting(now node.Time, group plan.Group) bool {
 	age := now - k.started
-	if k.started != node.Never && k.top > 1 && (age < k.switchTime() || group != k.top && age < plan.LongestLease) {
+	if k.started != node.Never && k.top > 1 && (age < k.device.switchTime() || group != k.top && age < plan.LongestLease) {
 		return true
 	}
 	k.started = node.Never
@@ -166,7 +162,7 @@ func (k *keeper) choose(group plan.Group) error {
 		return nil
 	}
 	k.refused = false
-	k.awaited, k.giveUp = group, k.host.Now()+k.switchTime()
+	k.awaited, k.giveUp = group, k.host.Now()+k.device.switchTime()
 	k.poke() // read it back at once
 	return err
 }

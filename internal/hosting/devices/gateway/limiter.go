@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,8 @@ type limiter struct {
 	written   plan.Level
 	writtenAt node.Time
 	stale     bool
+	// obeyed[l] is when the inverter will have obeyed a limit of level l or less, or Never.
+	obeyed []node.Time
 
 	mutex sync.Mutex
 	order plan.Level
@@ -93,7 +96,7 @@ func (l *limiter) run(ctx context.Context) {
 		if err := l.inverter.CanLimit(); err != nil && l.site.Control == plan.Permit {
 			return fmt.Errorf(`%w: plan the site with control = "nameplate"`, err)
 		}
-		l.stale = true
+		l.stale, l.obeyed = true, slices.Repeat([]node.Time{node.Never}, int(l.site.Top()))
 		return l.poll(ctx, l.exchange)
 	})
 }
@@ -120,8 +123,11 @@ func (l *limiter) exchange() error {
 	}
 	limit := l.restriction(order)
 	seen := measurement{reached: true, status: statusOf(reading, limit), level: l.site.Top()}
-	if math.Abs(reading.Output) <= limit.Limit+meterError && (order > 0 || !reading.OnGrid) {
-		seen.level, seen.until = order, l.writtenAt+node.AtLeast(revertTime)
+	for level, at := range l.obeyed {
+		if at <= l.host.Now() && math.Abs(reading.Output) <= l.restriction(plan.Level(level)).Limit+meterError && (level > 0 || !reading.OnGrid) {
+			seen.level, seen.until = plan.Level(level), l.writtenAt+node.AtLeast(revertTime)
+			break
+		}
 	}
 	l.publish(seen)
 	return nil
@@ -142,8 +148,22 @@ func (l *limiter) restrict(level plan.Level) error {
 	if !l.stale && level == l.written && (level == l.site.Top() || now < l.writtenAt+refresh) {
 		return nil
 	}
+	if err := l.inverter.Restrict(l.restriction(level)); err != nil {
+		return err
+	}
+	// An inverter reads a limit back before it obeys it, and a low output shows nothing.
+	done := l.host.Now()
+	lapsed := done > l.writtenAt+node.AtLeast(revertTime)
+	for i := range l.obeyed {
+		if i < int(level) || lapsed {
+			l.obeyed[i] = node.Never
+		}
+		if i >= int(level) {
+			l.obeyed[i] = min(l.obeyed[i], done+node.AtMost(l.device.switchTime()))
+		}
+	}
 	l.written, l.writtenAt, l.stale = level, now, false
-	return l.inverter.Restrict(l.restriction(level))
+	return nil
 }
 
 // statusOf estimates what the inverter would do if it were free. One that sits on its limit
