@@ -17,6 +17,7 @@ const batchesPerStep = 16
 type Node struct {
 	loop    *Loop
 	socket  Socket
+	address netip.AddrPort
 	peers   map[node.ID]Address
 	faults  Faults
 	timer   *Timer
@@ -37,21 +38,31 @@ type Faults interface {
 
 // Listen opens a node's socket. faults may be nil.
 func (l *Loop) Listen(address netip.AddrPort, peers map[node.ID]netip.AddrPort, faults Faults) (*Node, error) {
-	n := &Node{loop: l, peers: make(map[node.ID]Address, len(peers)), faults: faults}
+	n := &Node{loop: l, address: address, faults: faults}
 	n.timer = l.NewTimer(n.step)
 	own, err := NewAddress(address, address)
 	if err != nil {
 		return nil, err
 	}
-	for id, peer := range peers {
-		if n.peers[id], err = NewAddress(peer, address); err != nil {
-			return nil, fmt.Errorf("peer %s: %w", id, err)
-		}
+	if err := n.SetPeers(peers); err != nil {
+		return nil, err
 	}
 	if n.socket, err = Bind(own); err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", address, err)
 	}
 	return n, nil
+}
+
+// SetPeers says where the node's peers are. An error changes nothing.
+func (n *Node) SetPeers(peers map[node.ID]netip.AddrPort) (err error) {
+	addresses := make(map[node.ID]Address, len(peers))
+	for id, peer := range peers {
+		if addresses[id], err = NewAddress(peer, n.address); err != nil {
+			return fmt.Errorf("peer %s: %w", id, err)
+		}
+	}
+	n.peers = addresses
+	return nil
 }
 
 // Start runs a machine on the node.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
@@ -34,6 +35,20 @@ type Inventory struct {
 	// Sockets holds the defaults for all machines.
 	Sockets
 	Machines []Machine `toml:"machine" json:"machines"`
+	// Profiles describe kinds of device, and Devices gives each relay and site its own.
+	Profiles map[string]gateway.Device `toml:"profile" json:"-"`
+	Devices  []Device                  `toml:"device" json:"-"`
+}
+
+// Device is one real relay or inverter.
+type Device struct {
+	// Node is its name in the grid, or its node's.
+	Node    string `toml:"node"`
+	Profile string `toml:"profile"`
+	Address string `toml:"address"`
+	// Unit replaces the profile's Modbus unit ID, and IED each {ied} in the profile's points.
+	Unit uint8  `toml:"unit,omitempty"`
+	IED  string `toml:"ied,omitempty"`
 }
 
 // Sockets says where a machine's nodes listen.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -38,11 +39,15 @@ type Config struct {
 	Zone  *plan.Zone  `json:"zone,omitempty"`
 	Relay *relay.Spec `json:"relay,omitempty"`
 	Site  *site.Spec  `json:"site,omitempty"`
+	// Device is the real relay or inverter that a deployed node governs.
+	Device *gateway.Device `json:"device,omitempty"`
 }
 
 // Peer is a node that this one talks to.
 type Peer struct {
 	keys.Public
+	// Also is a second key that the peer may be using, while its key is being changed.
+	Also *keys.Public `json:"also,omitempty"`
 	// Address is host:port.
 	Address string `json:"address"`
 }

@@ -34,7 +34,8 @@ type Node struct {
 	*host.Node
 	Config *Config
 	// Setup is what the machine starts with. A gateway may wrap its Outside first.
-	Setup node.Config
+	Setup   node.Config
+	keyring keyring
 	// observers hear each of the machine's events, in order.
 	observers []func(node.Event)
 }
@@ -45,25 +46,16 @@ func (p *Process) Open(c *Config, faults host.Faults) (*Node, error) {
 	if err != nil || len(digest) != len(node.Digest{}) {
 		return nil, fmt.Errorf("%s: plan is not a digest of 64 hex digits", c.Node)
 	}
-	key, err := keys.Load(c.Key, c.Node)
-	if err != nil {
-		return nil, err
-	}
 	listen, err := Resolve(c.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("%s: listen: %w", c.Node, err)
 	}
-	directory, addresses := make(keys.Directory, len(c.Peers)), make(map[node.ID]netip.AddrPort, len(c.Peers))
-	for _, peer := range c.Peers {
-		directory[peer.ID] = peer.Public
-		if addresses[peer.ID], err = Resolve(peer.Address); err != nil {
-			return nil, fmt.Errorf("%s: peer %s: %w", c.Node, peer.ID, err)
-		}
+	n := &Node{Config: c, keyring: keyring{verifier: p.verifier}}
+	addresses, err := n.keyring.load(c)
+	if err != nil {
+		return nil, err
 	}
-	ring := keys.NewRing(key, directory, p.verifier)
-	ring.Warm()
-	n := &Node{Config: c}
-	n.Setup = node.Config{ID: c.Node, Boot: newBoot(), Plan: node.Digest(digest), Keys: ring, Outside: n}
+	n.Setup = node.Config{ID: c.Node, Boot: newBoot(), Plan: node.Digest(digest), Keys: &n.keyring, Outside: n}
 	if n.Node, err = p.Listen(listen, addresses, faults); err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Node, err)
 	}

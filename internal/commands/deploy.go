@@ -1,0 +1,62 @@
+package commands
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+func init() { subcommands = append(subcommands, newDeploy) }
+
+func newDeploy() *cobra.Command {
+	var inventoryFile, out string
+	cmd := &cobra.Command{
+		Use:   "deploy PLAN --inventory INVENTORY.toml --out DIR",
+		Short: "Write each machine's configuration, keys and systemd units",
+		Long: "Write DIR/machines/NAME for each machine of the inventory. PLAN is the " + plan.FileName + " that plan wrote.\n" +
+			"Run again on the same DIR, it keeps every key. DIR/keys holds them all: copy it to no machine.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			p, err := plan.Load(args[0])
+			if err != nil {
+				return err
+			}
+			inv, err := inventory.Read(inventoryFile)
+			if err != nil {
+				return err
+			}
+			layout, err := deploy.Lay(p, inv)
+			if err != nil {
+				return fmt.Errorf("%s: %w", inventoryFile, err)
+			}
+			d, err := layout.Write(out)
+			if err != nil {
+				return deployError(err)
+			}
+			for _, machine := range inv.Machines {
+				if nodes := d.Machines[machine.Name]; len(nodes) > 0 {
+					fmt.Fprintf(cmd.OutOrStdout(), "%s\t%d nodes\n", d.Folder(machine.Name), len(nodes))
+				}
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&inventoryFile, "inventory", "", "the `file` that lists machines and devices")
+	cmd.Flags().StringVar(&out, "out", "", "the deployment's `folder`")
+	cmd.MarkFlagsOneRequired("inventory")
+	cmd.MarkFlagsOneRequired("out")
+	return cmd
+}
+
+// deployError tells a mistake of the user's from a failure of the disk.
+func deployError(err error) error {
+	if errors.Is(err, deploy.ErrOccupied) || errors.Is(err, deploy.ErrOutOfTurn) {
+		return err
+	}
+	return failed(err)
+}

@@ -1,0 +1,120 @@
+// Package daemon runs a deployed node from its configuration file: an agent, a relay's
+// gateway, or a site. Nothing here can inject a fault or swap in a wrong behaviour.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"sync"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Daemon is one node on a loop of its own.
+type Daemon struct {
+	// Node takes observers until Run, and posts from any goroutine.
+	Node *service.Node
+	// Reporter is set for a site that has no device.
+	Reporter *Reporter
+
+	process *service.Process
+	log     *slog.Logger
+	machine node.Machine
+	// talk is the goroutine that a gateway needs.
+	talk func(context.Context)
+}
+
+// Open checks a configuration, reads its key and opens its socket. Run must follow.
+func Open(c *service.Config, log *slog.Logger) (*Daemon, error) {
+	process, err := service.NewProcess()
+	if err != nil {
+		return nil, err
+	}
+	d := &Daemon{process: process, log: log.With("node", c.Node.String()), talk: func(context.Context) {}}
+	if d.Node, err = process.Open(c, nil); err != nil {
+		process.Close()
+		return nil, err
+	}
+	d.Node.Observe(func(event node.Event) { logEvent(d.log, event) })
+	if err := d.build(c); err != nil {
+		d.close()
+		return nil, fmt.Errorf("%s: %w", c.Node, err)
+	}
+	return d, nil
+}
+
+func (d *Daemon) build(c *service.Config) error {
+	n := d.Node
+	host := gateway.Host{Now: n.Now, Wake: func() { n.Post(nil) }, Log: d.log}
+	switch role := c.Node.Role(); {
+	case role == node.RoleAgent:
+		return nil
+	case role == node.RoleRelay && c.Device != nil:
+		relay, err := gateway.NewRelay(host, n.Setup, *c.Relay, *c.Device)
+		d.machine, d.talk = relay, relay.Run
+		return err
+	case role == node.RoleSite && c.Device != nil:
+		site, err := gateway.NewSite(host, n.Setup, *c.Site, *c.Device)
+		d.machine, d.talk = site, site.Run
+		return err
+	case role == node.RoleSite:
+		d.Reporter = newReporter(n.Now(), n.Setup, *c.Site)
+		d.machine = d.Reporter
+		return nil
+	}
+	return errors.New("only an agent, a site, or a relay with a device can be run")
+}
+
+// Run works until the context ends. It then stops as if it had been killed, because that is
+// the one way of stopping that has to be safe anyway: devices are left to their own timers.
+func (d *Daemon) Run(ctx context.Context) (err error) {
+	defer d.close()
+	if d.machine != nil {
+		err = d.Node.Start(d.machine)
+	} else {
+		var agent *service.Agent
+		if agent, err = d.Node.StartAgent(nil); agent != nil {
+			defer func() { err = errors.Join(err, agent.Close()) }()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	d.log.Info("started", "listen", d.Node.Config.Listen, "plan", d.Node.Config.Plan)
+	var talking sync.WaitGroup
+	defer talking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	talking.Go(func() { d.talk(ctx) })
+	context.AfterFunc(ctx, func() { d.process.Post(func() { d.process.Stop(nil) }) })
+	return d.process.Run()
+}
+
+func (d *Daemon) close() {
+	d.Node.Close()
+	d.process.Close()
+}
+
+// Reload takes keys and peers' addresses from a configuration file, and logs the outcome.
+// Any goroutine may call it.
+func (d *Daemon) Reload(path string) {
+	c, err := service.Load(path)
+	d.Node.Post(func(node.Time) {
+		if err == nil {
+			err = d.Node.Reload(c)
+		}
+		if err != nil {
+			d.log.Error("not reloaded", "error", err)
+			return
+		}
+		d.log.Info("reloaded")
+		if old := d.Node.Config; c.Listen != old.Listen || !reflect.DeepEqual(c.Device, old.Device) {
+			d.log.Warn("its own address or its device has changed, which takes a restart")
+		}
+	})
+}

@@ -1,0 +1,169 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// A node uses its key in inUse. Its peers also accept the one in next, or else the one in old.
+// So any two machines that are at most one step of a rotation apart share a secret.
+const (
+	inUse = "keys"
+	next  = "keys/next"
+	old   = "keys/old"
+)
+
+// ErrOutOfTurn says that a step of a rotation cannot follow the last one.
+var ErrOutOfTurn = errors.New("the steps are announce, switch and retire, in that order")
+
+func keyFile(folder string, id node.ID) string { return filepath.Join(folder, keys.FileName(id)) }
+
+func (d *Deployment) key(state string, id node.ID) string {
+	return keyFile(filepath.Join(d.dir, state), id)
+}
+
+func (d *Deployment) nodes() []node.ID {
+	return slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(d.Machines))...)))
+}
+
+// having lists the nodes that have a key in a state.
+func (d *Deployment) having(state string) []node.ID {
+	return slices.DeleteFunc(d.nodes(), func(id node.ID) bool {
+		_, err := os.Stat(d.key(state, id))
+		return err != nil
+	})
+}
+
+// Select lists the nodes that match names or patterns, such as "r3.*", or are on machines so named.
+func (d *Deployment) Select(patterns []string) ([]node.ID, error) {
+	var chosen []node.ID
+	for _, pattern := range patterns {
+		found := slices.Concat(d.Machines[pattern], slices.DeleteFunc(d.nodes(), func(id node.ID) bool {
+			matches, _ := path.Match(pattern, id.String())
+			return !matches
+		}))
+		if len(found) == 0 {
+			return nil, fmt.Errorf("%s has no node or machine %q", d.dir, pattern)
+		}
+		chosen = append(chosen, found...)
+	}
+	slices.Sort(chosen)
+	return slices.Compact(chosen), nil
+}
+
+// Announce makes new keys for nodes, and has their peers accept them beside those in use.
+func (d *Deployment) Announce(nodes []node.ID) error {
+	if waiting := d.having(old); len(waiting) > 0 {
+		return fmt.Errorf("the old key of %s has not been retired: %w", waiting[0], ErrOutOfTurn)
+	}
+	if _, err := keys.Make(filepath.Join(d.dir, next), nodes); err != nil {
+		return err
+	}
+	return d.reissue()
+}
+
+// Switch puts the announced keys into use. Peers still accept the old ones.
+func (d *Deployment) Switch() error {
+	announced := d.having(next)
+	if len(announced)+len(d.having(old)) == 0 {
+		return fmt.Errorf("no key has been announced: %w", ErrOutOfTurn)
+	}
+	if err := os.MkdirAll(filepath.Join(d.dir, old), 0o700); err != nil {
+		return err
+	}
+	for _, id := range announced {
+		// The link is already there if an earlier run was interrupted.
+		if err := os.Link(d.key(inUse, id), d.key(old, id)); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		if err := os.Rename(d.key(next, id), d.key(inUse, id)); err != nil {
+			return err
+		}
+	}
+	return d.reissue()
+}
+
+// Retire has peers refuse the keys that were switched from.
+func (d *Deployment) Retire() error {
+	if waiting := d.having(next); len(waiting) > 0 {
+		return fmt.Errorf("the new key of %s is not yet in use: %w", waiting[0], ErrOutOfTurn)
+	}
+	if err := os.RemoveAll(filepath.Join(d.dir, old)); err != nil {
+		return err
+	}
+	return d.reissue()
+}
+
+// Revoke replaces every key of some nodes at once. Each is cut off from a peer from when one
+// of the two has its new files until both have.
+func (d *Deployment) Revoke(nodes []node.ID) error {
+	for _, id := range nodes {
+		for _, state := range []string{next, old, inUse} {
+			if err := os.RemoveAll(d.key(state, id)); err != nil {
+				return err
+			}
+		}
+	}
+	return d.reissue()
+}
+
+// reissue rewrites the keys in the machines' folders, and nothing else.
+func (d *Deployment) reissue() error {
+	machines := map[string][]*service.Config{}
+	for machine, nodes := range d.Machines {
+		for _, id := range nodes {
+			c, err := service.Load(d.ConfigFile(machine, id))
+			if err != nil {
+				return err
+			}
+			c.Key = keys.FileName(id)
+			machines[machine] = append(machines[machine], c)
+		}
+	}
+	return d.issue(machines)
+}
+
+// issue writes configurations with their peers' public keys, each beside its own private one.
+func (d *Deployment) issue(machines map[string][]*service.Config) error {
+	public, err := keys.Make(filepath.Join(d.dir, inUse), d.nodes())
+	if err != nil {
+		return err
+	}
+	also := map[node.ID]*keys.Public{}
+	for _, state := range []string{old, next} {
+		for _, id := range d.having(state) {
+			key, err := keys.Load(d.key(state, id), id)
+			if err != nil {
+				return err
+			}
+			also[id] = new(key.Public())
+		}
+	}
+	for machine, configs := range machines {
+		for _, c := range configs {
+			for i := range c.Peers {
+				peer := &c.Peers[i]
+				peer.Public, peer.Also = public[peer.ID], also[peer.ID]
+			}
+			key, err := os.ReadFile(d.key(inUse, c.Node))
+			if err != nil {
+				return err
+			}
+			err = errors.Join(writeFile(keyFile(d.Folder(machine), c.Node), key, 0o600), writeJSON(d.ConfigFile(machine, c.Node), c))
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return keys.Sync(d.dir)
+}

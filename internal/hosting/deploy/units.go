@@ -1,0 +1,71 @@
+package deploy
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const unitsFolder = "systemd"
+
+// Command is the subcommand that runs a node of a role.
+func Command(role node.Role) string {
+	return map[node.Role]string{node.RoleAgent: "agent", node.RoleRelay: "relay", node.RoleSite: "site"}[role]
+}
+
+const serviceUnit = `[Unit]
+Description=epochrelay %[1]s %%i
+Wants=network-online.target
+After=network-online.target
+PartOf=epochrelay.target
+StartLimitIntervalSec=0
+
+[Service]
+ExecStart=/usr/local/bin/epochrelay %[1]s %[2]s/%%i.json
+ExecReload=/bin/kill -HUP $MAINPID
+Restart=always
+RestartSec=1
+User=epochrelay
+Environment=GOMAXPROCS=1
+StateDirectory=epochrelay
+UMask=0077
+NoNewPrivileges=yes
+CapabilityBoundingSet=
+ProtectSystem=strict
+ProtectHome=yes
+PrivateTmp=yes
+PrivateDevices=yes
+RestrictAddressFamilies=AF_INET AF_INET6 AF_UNIX
+`
+
+const targetUnit = `[Unit]
+Description=epochrelay nodes of this machine
+%s
+[Install]
+WantedBy=multi-user.target
+`
+
+// writeUnits makes a machine's folder, with a template for each role and a target that
+// starts its nodes.
+func writeUnits(folder string, nodes []node.ID) error {
+	units := map[string]string{}
+	var wants strings.Builder
+	for _, id := range nodes {
+		command := Command(id.Role())
+		units["epochrelay-"+command+"@.service"] = fmt.Sprintf(serviceUnit, command, configFolder)
+		fmt.Fprintf(&wants, "Wants=epochrelay-%s@%s.service\n", command, id)
+	}
+	units["epochrelay.target"] = fmt.Sprintf(targetUnit, wants.String())
+	if err := os.MkdirAll(filepath.Join(folder, unitsFolder), 0o700); err != nil {
+		return err
+	}
+	for name, text := range units {
+		if err := writeFile(filepath.Join(folder, unitsFolder, name), []byte(text), 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
