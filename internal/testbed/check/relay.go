@@ -151,7 +151,7 @@ func (r *relay) switchTo(rec *history.Record) {
 		r.judgeSwitch(rec)
 	}
 	r.group = group
-	r.rest(group < before)
+	r.rest()
 	r.blindUntil, r.booting = p.now+r.SwitchTime, before == plan.Inactive
 	if before != plan.Inactive && group != plan.Inactive {
 		r.countSwitch(rec.Cause)

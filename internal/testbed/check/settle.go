@@ -21,14 +21,12 @@ type following struct {
 	// stuck is set once that has been reported.
 	stuck bool
 
-	// restUntil is when its dwell time ends, and rested the last moment at which one held it up.
-	restUntil, rested time.Duration
+	wear
 
 	moves []move
 	// received counts the zone's deliveries that it has reached.
 	received int
-	// switches counts its changes of group within the window, and made all of them.
-	switches, made int
+	switches int
 
 	// healing is set from the return of contact until it is current: on the oracle's group, at epoch healedTo.
 	healing  bool
@@ -75,6 +73,8 @@ func (r *relay) progress() {
 		r.stuck = false
 	}
 	r.below.set(r.group < r.oracle, p.now)
+	r.noteRest()
+	r.above.set(r.group > r.oracle, p.now)
 	if r.healing && r.held >= max(1, r.healedTo) && !r.astray.on {
 		r.healEnds(false)
 	}
@@ -107,25 +107,6 @@ func (r *relay) anyAhead(up bool, test func(*relay) bool) bool {
 	return test(r) || slices.ContainsFunc(next, func(other *relay) bool { return other.anyAhead(up, test) })
 }
 
-// rest starts the dwell time that follows a change of group.
-func (r *relay) rest(down bool) {
-	now := r.zone.part.now
-	if r.made++; r.Dwell == 0 {
-		return
-	}
-	if down && r.restUntil > r.astray.edge {
-		r.rested = min(now, r.restUntil)
-	}
-	r.restUntil = now + node.AtMost(r.Dwell)
-}
-
-// putOff reports whether its dwell time or its budget has kept the relay from moving down since a moment.
-func (r *relay) putOff(since time.Duration) bool {
-	// Each move down must leave room in the budget for the moves back up.
-	spent := r.DailySwitches > 0 && r.made+int(r.top) >= r.DailySwitches
-	return r.rested > since || r.group > r.oracle && (r.restUntil > since || spent)
-}
-
 func (r *relay) moveEnds(m move, unfinished bool) {
 	z, p := r.zone, r.zone.part
 	o := outcome{took: p.now - m.at, unfinished: unfinished}
@@ -135,7 +116,8 @@ func (r *relay) moveEnds(m move, unfinished bool) {
 	if astray && !o.blocked {
 		o.blocked = slices.ContainsFunc(z.links, func(l *link) bool { return l.site.away.since(m.at) })
 	}
-	if !m.up && !o.blocked && r.anyAhead(false, func(other *relay) bool { return other.putOff(m.at) }) {
+	overshot := m.epoch != nil && m.epoch.Groups[r.index] > int(m.to) || r.above.since(m.at)
+	if (!m.up || overshot) && !o.blocked && r.anyAhead(false, func(other *relay) bool { return other.putOff(m.at) }) {
 		if z.covers(m.at) {
 			p.figures.deferred++
 		}

@@ -1,0 +1,43 @@
+package check
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// wear follows a relay's dwell time and switch budget, which may put off its moves down.
+type wear struct {
+	made int
+	// above holds while it is on a slower group than the oracle's.
+	above spell
+	// restUntil is when its dwell time ends, and rested the last moment at which it was both
+	// above the oracle's group and not free to move down.
+	restUntil, rested time.Duration
+}
+
+// rest counts a change of group.
+func (r *relay) rest() {
+	r.noteRest()
+	if r.made++; r.Dwell > 0 {
+		r.restUntil = r.zone.part.now + node.AtMost(r.Dwell)
+	}
+}
+
+func (r *relay) noteRest() {
+	now := r.zone.part.now
+	switch {
+	case !r.above.on:
+	case r.DailySwitches > 0 && r.made+int(r.top) > r.DailySwitches:
+		// A move down must leave room in the budget to climb every rung again.
+		r.rested = now
+	case r.restUntil > r.above.edge:
+		r.rested = min(now, r.restUntil)
+	}
+}
+
+// putOff reports whether its dwell time or its budget has kept the relay up since a moment.
+func (r *relay) putOff(since time.Duration) bool {
+	r.noteRest()
+	return r.rested > since
+}
