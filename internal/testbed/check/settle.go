@@ -73,8 +73,7 @@ func (r *relay) progress() {
 		r.stuck = false
 	}
 	r.below.set(r.group < r.oracle, p.now)
-	r.noteRest()
-	r.above.set(r.group > r.oracle, p.now)
+	r.reviewRest()
 	if r.healing && r.held >= max(1, r.healedTo) && !r.astray.on {
 		r.healEnds(false)
 	}
@@ -116,8 +115,7 @@ func (r *relay) moveEnds(m move, unfinished bool) {
 	if astray && !o.blocked {
 		o.blocked = slices.ContainsFunc(z.links, func(l *link) bool { return l.site.away.since(m.at) })
 	}
-	overshot := m.epoch != nil && m.epoch.Groups[r.index] > int(m.to) || r.above.since(m.at)
-	if (!m.up || overshot) && !o.blocked && r.anyAhead(false, func(other *relay) bool { return other.putOff(m.at) }) {
+	if r.above.since(m.at) && !o.blocked && r.anyAhead(false, func(other *relay) bool { return other.putOff(m.at) }) {
 		if z.covers(m.at) {
 			p.figures.deferred++
 		}

@@ -18,13 +18,13 @@ type wear struct {
 
 // rest counts a change of group.
 func (r *relay) rest() {
-	r.noteRest()
+	r.reviewRest()
 	if r.made++; r.Dwell > 0 {
 		r.restUntil = r.zone.part.now + node.AtMost(r.Dwell)
 	}
 }
 
-func (r *relay) noteRest() {
+func (r *relay) reviewRest() {
 	now := r.zone.part.now
 	switch {
 	case !r.above.on:
@@ -34,10 +34,11 @@ func (r *relay) noteRest() {
 	case r.restUntil > r.above.edge:
 		r.rested = min(now, r.restUntil)
 	}
+	r.above.set(r.group > r.oracle, now)
 }
 
 // putOff reports whether its dwell time or its budget has kept the relay up since a moment.
 func (r *relay) putOff(since time.Duration) bool {
-	r.noteRest()
+	r.reviewRest()
 	return r.rested > since
 }
