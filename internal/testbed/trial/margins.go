@@ -83,8 +83,8 @@ func (b *Bench) drawState() error {
 	for r.IntN(4) == 0 {
 		b.state.Tripped = append(b.state.Tripped, b.part.Relays[r.IntN(len(b.part.Relays))])
 	}
-	if r.IntN(8) == 0 {
-		b.state.Opened = []int{b.part.Lines[r.IntN(len(b.part.Lines))]}
+	if len(b.state.Tripped) == 0 && len(b.switches) > 0 && r.IntN(6) == 0 {
+		b.state.Opened = []int{b.switches[r.IntN(len(b.switches))]}
 	}
 	return b.apply()
 }

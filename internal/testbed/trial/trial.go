@@ -23,6 +23,8 @@ type Bench struct {
 	slots  map[int]int
 	caps   []plan.Level
 	tables map[int]*plan.Table
+	// switches are the lines that can be opened by hand.
+	switches []int
 
 	state fault.State
 	tree  *grid.Tree
@@ -30,6 +32,9 @@ type Bench struct {
 	spots  []spot
 	kmUpTo []float64
 }
+
+// switchKm is the longest line that stands for a switch.
+const switchKm = 0.001
 
 type spot struct{ line, section int }
 
@@ -48,6 +53,12 @@ func New(part *grid.Part, p *plan.Plan, seed uint64) *Bench {
 	for _, index := range part.Relays {
 		relay := &g.Relays[index]
 		b.slots[index] = slices.IndexFunc(p.Zones[relay.Feeder].Relays, func(r plan.Relay) bool { return r.Name == relay.Name })
+		b.switches = append(b.switches, relay.Line)
+	}
+	for _, line := range part.Lines {
+		if g.Lines[line].LengthKm <= switchKm && len(g.Lines[line].Nodes) >= 3 {
+			b.switches = append(b.switches, line)
+		}
 	}
 	return b
 }

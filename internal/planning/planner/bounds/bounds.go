@@ -42,8 +42,6 @@ type topology struct {
 	sections []subtree
 	// sagPU is the factor that load puts on each site's voltage, and swingPU what inverters can take from it.
 	sagPU, swingPU []float64
-	// residualPU is the most zero-sequence voltage in any fault.
-	residualPU float64
 	// heading is the direction of each site's voltage before a fault.
 	heading []complex128
 }

@@ -46,10 +46,12 @@ type branch struct {
 type subtree struct {
 	// load is drawn at peak, and shunt by capacitors at any time.
 	load, shunt phases
-	// branches are the unbalanced loads that opening any one line below can take away.
+	// branches are the unbalanced loads that opening any one breaker, fuse or switch below can take away.
 	branches []branch
 	// sites are places in Part.Sites.
 	sites []int
+	// residualPU is the most zero-sequence voltage that a fault elsewhere leaves at the relay.
+	residualPU float64
 	// strongSag and weakSag are the factors that peak load puts on the relay's voltage.
 	strongSag, weakSag float64
 }
@@ -159,9 +161,25 @@ func (t *topology) measureLoad(section int) {
 		return
 	}
 	for _, line := range t.ownLines(section) {
+		if line != t.g.Relays[relay].Line && !isSwitch(&t.g.Lines[line], idle) {
+			continue
+		}
 		load := relative(phases(peak.Line(line)).minus(idle.Line(line)), idle.Voltage(t.g.Lines[line].From))
 		sub.branches = append(sub.branches, branch{line, outward(load)})
 	}
+}
+
+// isSwitch says whether a line is a switch that opens every phase between its ends. One pole
+// of several is not: that is a broken conductor, on which a ground element should trip.
+func isSwitch(line *grid.Line, idle *fault.Result) bool {
+	const longestKm = 0.001
+	from, to := phases(idle.Voltage(line.From)), phases(idle.Voltage(line.To))
+	for phase := range from {
+		if !slices.Contains(line.Nodes, grid.A+grid.Node(phase)) && min(abs(from[phase]), abs(to[phase])) > from.largest()/2 {
+			return false
+		}
+	}
+	return line.LengthKm <= longestKm
 }
 
 // sag is the least factor that load puts on any live phase's voltage.
@@ -175,21 +193,24 @@ func sag(idle, loaded phases) float64 {
 	return least
 }
 
-// measureResidualVoltage finds the most zero-sequence voltage that a ground fault at any relay leaves.
+// measureResidualVoltage finds the most zero-sequence voltage at each relay that has capacitance below it.
+// A fault on another branch leaves less than one at a relay on the way from the source.
 func (t *topology) measureResidualVoltage() {
 	for s, section := range t.tree.Sections {
 		if section.Relay == grid.None {
 			continue
 		}
+		sub := &t.sections[s]
+		sub.residualPU = t.sections[section.Parent].residualPU
 		f, found := t.entry(s, s)
-		if !found || !slices.ContainsFunc(t.sections, func(sub subtree) bool { return sub.shunt.largest() > 0.1 }) {
+		if !found || sub.shunt.largest() < 0.1 {
 			continue
 		}
 		for _, f.Type = range t.typesOn(f.Line) {
 			at := t.strong.Linear(f).Phasors(section.Relay)
 			before := phases(at.Prefault)
 			change := phases(at.V).minus(before)
-			t.residualPU = max(t.residualPU, guard*abs(change[0]+change[1]+change[2])/3/before.largest())
+			sub.residualPU = max(sub.residualPU, guard*abs(change[0]+change[1]+change[2])/3/before.largest())
 		}
 	}
 }

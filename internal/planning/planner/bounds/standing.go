@@ -28,7 +28,7 @@ func (t *topology) standingSums(section int) (phase, ground *sum) {
 	sub := t.sections[section]
 	phase, ground = t.drawn(&sub, swell, t.kv(section))
 	// The residual that capacitance draws in a ground fault elsewhere can look forward.
-	ground.base += 3 * t.residualPU * t.rise(&sub) * min(abs(sub.shunt[0]), abs(sub.shunt[1]), abs(sub.shunt[2]))
+	ground.base += 3 * sub.residualPU * t.rise(&sub) * min(abs(sub.shunt[0]), abs(sub.shunt[1]), abs(sub.shunt[2]))
 	ground.base = max(ground.base, leastGroundShare*sub.load.largest()/study.Security)
 	return phase, ground
 }
@@ -73,7 +73,7 @@ func (t *topology) rise(sub *subtree) float64 {
 	return exportRise / sub.strongSag
 }
 
-// imbalanceA bounds the residual current of a subtree's loads, with any one line in it open.
+// imbalanceA bounds the residual current of a subtree's loads, with any one device in it open.
 func (t *topology) imbalanceA(sub *subtree) float64 {
 	amps := sub.load.imbalance()
 	for _, b := range sub.branches {
