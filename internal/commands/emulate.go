@@ -25,7 +25,7 @@ func newEmulate() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newEmulateRelay(), newEmulateInverter())
+	cmd.AddCommand(newEmulateRelay(), newEmulateInverter(), newEmulateFeeder())
 	return cmd
 }
 

@@ -81,7 +81,8 @@ func New(h *history.Header, p *plan.Plan, options Options) *Checker {
 	if options.Verify == nil {
 		c.options.Verify = func(agent node.ID, message, signature []byte) bool {
 			key, known := h.Keys[agent]
-			return known && ed25519.Verify(key[:], message, signature)
+			signs := func(key history.Hash) bool { return ed25519.Verify(key[:], message, signature) }
+			return known && signs(key) || slices.ContainsFunc(h.LaterKeys[agent], signs)
 		}
 	}
 	for range h.Parts {

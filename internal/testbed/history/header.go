@@ -50,6 +50,8 @@ type Header struct {
 	Parts [][]int `json:"parts"`
 	// Keys are the agents' Ed25519 public keys.
 	Keys map[node.ID]Hash `json:"keys"`
+	// LaterKeys are those that agents changed to during the run.
+	LaterKeys map[node.ID][]Hash `json:"later_keys,omitempty"`
 }
 
 // Machine is one clock.

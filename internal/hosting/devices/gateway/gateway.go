@@ -59,16 +59,21 @@ func (o *outbox) release() {
 
 func (o *outbox) discard() { o.held = slices.Delete(o.held, 0, len(o.held)) }
 
-// redial is the pause before a lost device is tried again.
-const redial = 100 * time.Millisecond
+const (
+	// redial is the pause before a lost device is tried again.
+	redial = 100 * time.Millisecond
+	// reminder is how often a failure that lasts is logged.
+	reminder = 10 * time.Second
+)
 
 // poller paces the goroutine that talks to a device.
 type poller struct {
 	log    *slog.Logger
 	period time.Duration
 	poked  chan struct{}
-	// trouble is the last failure logged, so that one that lasts is logged once.
-	trouble string
+	// reached is set once an exchange has worked, and complained when one last failed aloud.
+	reached bool
+	complained time.Time
 }
 
 func newPoller(host Host, device Device) poller {
@@ -76,7 +81,6 @@ func newPoller(host Host, device Device) poller {
 		log:     host.Log.With("device", device.Address),
 		period:  time.Duration(device.PollMS) * time.Millisecond,
 		poked:   make(chan struct{}, 1),
-		trouble: "not yet reached",
 	}
 }
 
@@ -91,8 +95,8 @@ func (p *poller) poke() {
 // repeat runs one connection after another until the context ends.
 func (p *poller) repeat(ctx context.Context, connection func() error) {
 	for {
-		if err := connection(); err != nil && err.Error() != p.trouble {
-			p.trouble = err.Error()
+		if err := connection(); err != nil && (p.reached || time.Since(p.complained) >= reminder) {
+			p.reached, p.complained = false, time.Now()
 			p.log.Error("device lost", "error", err)
 		}
 		select {
@@ -111,8 +115,8 @@ func (p *poller) poll(ctx context.Context, exchange func() error) error {
 		if err := exchange(); err != nil {
 			return err
 		}
-		if p.trouble != "" {
-			p.trouble = ""
+		if !p.reached {
+			p.reached = true
 			p.log.Info("device reached")
 		}
 		select {
