@@ -49,6 +49,8 @@ type Options struct {
 	Zone string
 	// Timelines keeps what the report's page draws.
 	Timelines bool
+	// SlowRelays leaves the 500 ms of P4 unjudged, for a search on relays that take most of that to switch.
+	SlowRelays bool
 	// Verify, if set, stands in for Ed25519 with the header's keys.
 	Verify func(agent node.ID, message, signature []byte) bool
 }

@@ -86,7 +86,9 @@ func (c *Checker) Finish() (*report.Report, error) {
 		total.merge(&p.figures)
 		duration = max(duration, p.now-p.zero)
 	}
-	total.promptness.judge(c.parts[0])
+	if !c.options.SlowRelays {
+		total.promptness.judge(c.parts[0])
+	}
 	r := &report.Report{
 		Version: report.Version, Scenario: c.header.Scenario, Seed: c.header.Seed, Control: string(c.header.Control),
 		Virtual: c.header.Virtual, DurationS: duration.Seconds(), ClockErrorMs: inMs(c.slack),

@@ -21,7 +21,7 @@ type bug struct {
 }
 
 var bugs = []bug{
-	{"acknowledge-before-the-sync", "replica/disk.go", "if w.idle() {\n\t\tr.deliver", "if true {\n\t\tr.deliver"},
+	{"acknowledge-before-the-sync", "replica/disk.go", "if w.idle() {\n\t\tr.deliver", "if w.idle() || !r.leads && r.lead != 0 {\n\t\tr.deliver"},
 	{"ignore-a-failed-sync", "replica/disk.go", "if w.failing {", "if w.failing = false; w.failing {"},
 	{"vote-after-a-wipe", "replica/recovery.go", "if answered == len(r.others) ||", "if answered > 0 ||"},
 	{"keep-own-log-on-recovery", "replica/recovery.go", "if a.state.moreUpToDate(best) {", "if false {"},
@@ -40,7 +40,7 @@ var bugs = []bug{
 	{"trust-a-lapsing-promise", "agent/sites.go", "s.promised >= now+l.horizon", "s.promised >= now"},
 	{"restarted-site-is-a-duplicate", "agent/sites.go", "(m.Boot != status.Boot || report.Seq > status.Seq)", "report.Seq > status.Seq"},
 	{"deposed-leader-renews", "agent/contact.go", "confirmed := l.replica.Confirmed()", "confirmed := node.Never"},
-	{"no-allowance-for-drift", "node/node.go", "return d - d/49", "return d + d/49"},
+	{"no-allowance-for-drift", "node/node.go", "return d - d/49", "return d"},
 }
 
 // planted returns the path of a bug's file, and its text with the bug in.
@@ -71,11 +71,11 @@ func TestPlantedBugsAreFound(t *testing.T) {
 
 			output, _ = exec.CommandContext(t.Context(), program, "search", "--seeds", *plantSeeds, "--most-failures", "1", "--out", dir).Output()
 			found := regexp.MustCompile(`^seed (\d+): (P\d|Convergence) broken.*`).FindSubmatch(output)
-			require.NotNil(t, found, "%s", output)
+			require.NotNil(t, found, "%.300s", output)
 			t.Logf("%s", found[0])
 
 			output, err = exec.CommandContext(t.Context(), "go", "run", "../../../cmd/epochrelay", "search", "--seed", string(found[1]), "--seeds", "1", "--out", dir).CombinedOutput()
-			require.NoError(t, err, "the seed fails without the bug too:\n%s", output)
+			require.NoError(t, err, "the seed fails without the bug too:\n%.300s", output)
 		})
 	}
 }

@@ -61,6 +61,7 @@ func (s *Search) play(ctx context.Context, seed uint64, options sim.Options) (*r
 		return nil, u.err
 	}
 	options.Sluggishness = oneOf(timeline.Dice(seed).For(3).Rand(), 0, 0, 100*time.Microsecond, 2*time.Millisecond)
+	options.SlowRelays = drawn.Grid.SwitchTime > 100*time.Millisecond
 	r, err := sim.Play(ctx, timeline.New(drawn, u.grid, u.plan), options)
 	if err == nil && r.Convergence.Checked != r.Size.Zones {
 		err = fmt.Errorf("only %d of %d zones were judged to have healed", r.Convergence.Checked, r.Size.Zones)

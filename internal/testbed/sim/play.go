@@ -20,7 +20,7 @@ func Play(ctx context.Context, t *timeline.Timeline, options Options) (*report.R
 		return nil, err
 	}
 	header := r.header()
-	checking := check.Options{Timelines: options.Dir != ""}
+	checking := check.Options{Timelines: options.Dir != "", SlowRelays: options.SlowRelays}
 	if options.Quick {
 		checking.Verify = func(agent node.ID, message, signature []byte) bool {
 			want := quickSignature(header.Keys[agent], message)

@@ -33,6 +33,8 @@ type Options struct {
 	Dir string
 	// Quick replaces Ed25519 by a hash, for searches.
 	Quick bool
+	// SlowRelays is passed on to the checker.
+	SlowRelays bool
 	// Sluggishness is the longest that a node reads datagrams before it acts on them. With
 	// none, it acts on each at once.
 	Sluggishness time.Duration
