@@ -185,13 +185,17 @@ func (r *Relay) Step(now node.Time) node.Time {
 	}
 	state := r.device.State(now)
 	unsure := state.Pending || r.wanted != plan.Inactive && r.on != r.wanted
-	freed := r.reported.Busy && !state.Busy || r.reported.Unsure != unsure
+	resting := r.wear.resting(now, r.since, &r.spec)
+	if rested := r.since + r.spec.Dwell; now < rested {
+		next = min(next, rested)
+	}
+	freed := r.reported.Busy && !state.Busy || r.reported.Resting && !resting || r.reported.Unsure != unsure
 	if r.leader.Leader != 0 && (r.reportDue || freed) {
 		r.reportDue = false
 		r.reported = wire.RelayReport{
 			Term: r.leader.Term, Answered: r.answered, Epoch: r.epoch, Group: r.on,
 			Since: now - r.since, Remaining: max(0, r.deadline-now),
-			Busy: state.Busy, Resting: r.wear.resting(now, r.since, &r.spec), Unsure: unsure,
+			Busy: state.Busy, Resting: resting, Unsure: unsure,
 		}
 		r.link.Send(now, r.leader.Leader, &r.reported)
 	}

@@ -9,7 +9,10 @@ import (
 )
 
 // regressions are seeds that once failed.
-var regressions = map[uint64]string{}
+var regressions = map[uint64]string{
+	339: "the leader heard that a dwell time was over only at the next renewal",
+	638: "election waits drawn from a slow network outlasted it",
+}
 
 func TestSeeds(t *testing.T) {
 	sweep := search.Sweep{Count: 200, MostFailures: 3, Play: new(search.Search).Play}
