@@ -23,10 +23,13 @@ const (
 // are not used: they count ticks, and their jitter cannot be seeded.
 type election struct {
 	jitter *rand.Rand
-	// heard is when a leader last spoke; campaignAt is when to stop waiting for one.
-	heard, campaignAt node.Time
-	campaigned        node.Time
-	lostVotes         int
+	// heard is when a leader last spoke; the wait for one began at waiting.
+	heard, waiting node.Time
+	turn           float64
+	electing       bool
+	// campaigned is when this agent last asked for real votes.
+	campaigned, greeted node.Time
+	lostVotes           int
 
 	elected, beatAt, beaten node.Time
 	// inTerm[i] is a time at or after which agent i was still in this leader's term.
@@ -70,22 +73,31 @@ func (r *Replica) confirm(agent int, at node.Time) {
 }
 
 // timeout is the silence after which a leader is taken to be gone.
-func (r *Replica) timeout() time.Duration { return 3*leastHeartbeat + 3*r.RoundTrip() }
+func (r *Replica) timeout() time.Duration { return 3*leastHeartbeat + 3*r.RoundTrip()/2 }
 
-// postpone sets the next campaign. Agents take turns after the one given, so that the first
-// campaign usually wins.
+// postpone starts the wait for a campaign afresh. Agents take turns after the one given, so
+// that the first campaign usually wins.
 func (r *Replica) postpone(now node.Time, after int) {
 	e := &r.election
-	turn := time.Duration((r.cfg.ID.Index() - after - 1 + r.agents) % r.agents)
-	slot := 15*time.Millisecond + 3*r.RoundTrip()
-	e.campaignAt = now + r.timeout() + turn*slot + time.Duration(e.jitter.Int64N(int64(slot/3)))
+	e.waiting, e.electing = now, false
+	e.turn = float64((r.cfg.ID.Index()-after-1+r.agents)%r.agents) + e.jitter.Float64()/3
 }
 
-// standBy waits out an election, in which each vote takes a write.
+// standBy waits out an election.
 func (r *Replica) standBy(now node.Time) {
+	r.postpone(now, r.election.jitter.IntN(r.agents))
+	r.election.electing = true
+}
+
+// campaignAt is when the wait ends. It follows the round trip as that changes.
+func (r *Replica) campaignAt() node.Time {
 	e := &r.election
-	r.postpone(now, e.jitter.IntN(r.agents))
-	e.campaignAt += min(campaignWindow, 2*r.writer.took+r.timeout()*(1<<e.lostVotes-1))
+	slot := 15*time.Millisecond + 3*r.RoundTrip()/2
+	at := e.waiting + r.timeout() + time.Duration(e.turn*float64(slot))
+	if e.electing { // each vote takes a write, on a disk that may be slower than this one
+		at += min(campaignWindow, 2*r.writer.took+3*leastHeartbeat*(1<<e.lostVotes-1))
+	}
+	return at
 }
 
 // hasLeader reports whether a leader spoke so lately that a challenger should be ignored.
@@ -103,12 +115,11 @@ func (r *Replica) keepTime(now node.Time) node.Time {
 	case r.leads && now >= e.beatAt:
 		e.beaten, e.beatAt = now, now+min(longestHeartbeat, max(leastHeartbeat, r.RoundTrip()/2))
 		r.raft.Tick()
-	case !r.leads && now >= e.campaignAt:
+	case !r.leads && now >= r.campaignAt():
 		if r.writer.idle() {
 			if r.raft.BasicStatus().RaftState == raft.StateCandidate {
 				e.lostVotes = min(e.lostVotes+1, 6)
 			}
-			e.campaigned = now
 			must(r.raft.Campaign())
 		}
 		r.standBy(now)
@@ -117,7 +128,14 @@ func (r *Replica) keepTime(now node.Time) node.Time {
 	if r.leads {
 		return e.beatAt
 	}
-	return e.campaignAt
+	// Without heartbeats, only greetings would show that the network has changed.
+	if now >= max(e.heard, e.greeted)+longestHeartbeat {
+		e.greeted = now
+		for _, id := range r.others {
+			r.link.Send(now, id, nil)
+		}
+	}
+	return min(r.campaignAt(), max(e.heard, e.greeted)+longestHeartbeat)
 }
 
 // unfit reports whether this leader is only in the way: it cannot hear a majority, or it

@@ -215,6 +215,9 @@ func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 		e := &r.election
 		e.elected, e.beatAt, e.confirmed, e.lostVotes = now, now, 0, 0
 		e.inTerm = make([]node.Time, r.agents)
+	} else if state.RaftState == raft.StateCandidate {
+		r.election.campaigned = now
+		r.standBy(now)
 	} else if r.leads && !leads {
 		r.standBy(now)
 	}
