@@ -1,0 +1,170 @@
+package record
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const day = 24 * time.Hour
+
+var (
+	noon  = time.Date(2030, 5, 1, 12, 0, 0, 0, time.UTC)
+	relay = node.Relay(4, 1)
+)
+
+// leader is an agent of zone 4 that records, with times that count from noon.
+type leader struct {
+	*Recorder
+	term uint64
+}
+
+func elect(t *testing.T, term uint64, at time.Duration) *leader {
+	l := &leader{NewRecorder(Settings{Dir: filepath.Join(t.TempDir(), Folder), Zone: 4, Plan: "ab", Days: 2}), term}
+	l.Observe(noon.Add(at), node.Elected{Term: term})
+	return l
+}
+
+func (l *leader) certify(at time.Duration, epoch uint64, group plan.Group, pinned ...int) {
+	c := node.Certificate{Epoch: epoch, Term: l.term, Groups: []plan.Group{1, group}, Signatures: []node.Endorsement{{Agent: 2}}}
+	l.Observe(noon.Add(at), node.Certified{Certificate: c, Pinned: pinned})
+}
+
+func (l *leader) confirm(at, ago time.Duration, epoch uint64, group plan.Group) {
+	l.Observe(noon.Add(at), node.Confirmed{Relay: 1, Group: group, Epoch: epoch, Ago: ago})
+}
+
+func (l *leader) flush(at time.Duration) {
+	if l.Flush(noon.Add(at)); l.done != nil {
+		l.finish(<-l.done)
+	}
+}
+
+func ask(t *testing.T, at time.Duration, leaders ...*leader) (group plan.Group, epoch uint64, doubt string) {
+	t.Helper()
+	dirs := []string{filepath.Join(t.TempDir(), "never led")}
+	for _, l := range leaders {
+		dirs = append(dirs, l.settings.Dir)
+	}
+	stay, err := Query(dirs, relay, noon.Add(at))
+	require.NoError(t, err)
+	if stay.Certificate != nil {
+		epoch = stay.Certificate.Epoch
+	}
+	return stay.Group, epoch, stay.Doubt
+}
+
+func TestQueryAcrossSilenceAndFailover(t *testing.T) {
+	const s = time.Second
+	first, second := elect(t, 1, 0), elect(t, 2, 100*s)
+	first.certify(1*s, 10, 2)
+	first.confirm(2*s, 0, 10, 2)
+	first.certify(10*s, 11, 3)
+	first.certify(11*s, 12, 3)
+	first.confirm(12*s, 0, 12, 3)
+	first.certify(13*s, 13, 3)
+	first.certify(20*s, 14, 6, 1)
+	first.confirm(40*s, 16*s, 13, 6)
+	first.certify(41*s, 15, 2)
+	first.confirm(42*s, 0, 15, 2)
+	first.flush(60 * s)
+	second.certify(101*s, 17, 6)
+	second.confirm(102*s, 37*s, 15, 6)
+	require.NoError(t, second.Close(noon.Add(200*s)))
+
+	for _, want := range []struct {
+		at    time.Duration
+		group plan.Group
+		epoch uint64
+		doubt string
+	}{
+		{5 * s, 2, 10, ""},
+		{11 * s, 2, 10, ""}, // assigned, and not yet moved
+		{15 * s, 3, 12, ""}, // the epoch that it moved under, not the first to name the group
+		{22 * s, 3, 12, "silent"},
+		{30 * s, 6, 14, ""}, // known from its later report
+		{50 * s, 2, 15, ""},
+		{62 * s, 2, 15, "no leader"},
+		{70 * s, 6, 14, ""},
+		{150 * s, 6, 17, ""},
+		{300 * s, 6, 17, "no leader"},
+	} {
+		group, epoch, doubt := ask(t, want.at, second, first)
+		require.Equal(t, []any{want.group, want.epoch, want.doubt == ""}, []any{group, epoch, doubt == ""}, "at %v: %s", want.at, doubt)
+		require.Contains(t, doubt, want.doubt)
+	}
+	_, err := Query([]string{first.settings.Dir}, relay, noon)
+	require.ErrorIs(t, err, ErrUnknown)
+	_, err = Query([]string{first.settings.Dir}, node.Relay(5, 1), noon)
+	require.ErrorContains(t, err, "record of zone 4")
+}
+
+func TestRetentionKeepsTheStateAndOutlastsAClockJump(t *testing.T) {
+	l := elect(t, 1, 0)
+	l.certify(0, 10, 2)
+	l.confirm(0, 0, 10, 2)
+	for at := time.Duration(0); at <= 5*day; at += day {
+		l.flush(at)
+	}
+	l.flush(5000 * day)
+	names, err := days(l.settings.Dir)
+	require.NoError(t, err)
+	require.Equal(t, []string{"2030-05-05.jsonl", "2030-05-06.jsonl", "2044-01-08.jsonl"}, names)
+	group, epoch, doubt := ask(t, 4*day, l)
+	require.Equal(t, []any{plan.Group(2), uint64(10), ""}, []any{group, epoch, doubt})
+}
+
+func TestFailingDiskLosesABoundedSpanAndSaysSo(t *testing.T) {
+	l := elect(t, 1, 0)
+	require.NoError(t, os.WriteFile(l.settings.Dir, nil, 0o600))
+	l.certify(0, 10, 2)
+	l.confirm(0, 0, 10, 2)
+	l.flush(0)
+	require.NoError(t, os.Remove(l.settings.Dir))
+	l.flush(time.Second)
+	for i := range mostPending + 1 {
+		l.confirm(time.Minute+time.Duration(i), 0, 10, plan.Group(2+i%2))
+	}
+	l.confirm(2*time.Minute, 0, 10, 5)
+	l.flush(3 * time.Minute)
+	l.flush(4 * time.Minute)
+
+	group, _, doubt := ask(t, 30*time.Second, l)
+	require.Equal(t, []any{plan.Group(2), ""}, []any{group, doubt}, "written on the second try")
+	_, _, doubt = ask(t, 90*time.Second, l)
+	require.Contains(t, doubt, "could not write")
+	group, _, doubt = ask(t, 200*time.Second, l)
+	require.Equal(t, []any{plan.Group(5), ""}, []any{group, doubt})
+}
+
+const sample = `
+{"at":"2030-05-01T12:00:00Z","term":0,"header":{"version":1,"zone":4}}
+{"at":"2030-05-01T12:00:00Z","term":1,"certified":{"plan":"ab","epoch":10,"term":1,"leader":0,"entry":"cd","groups":[1,2],"signatures":{"0":"ef"}}}
+{"at":"2030-05-01T12:00:01Z","term":1,"confirmed":{"relay":1,"group":2,"epoch":10,"since":"2030-05-01T12:00:00.5Z"}}
+{"at":"2030-05-01T12:00:05Z","term":1,"conf
+{"at":"2030-05-01T12:01:00Z","term":0,"header":{"version":1,"zone":4}}
+{"at":"2030-05-01T12:0`
+
+func TestStoredSample(t *testing.T) {
+	query := func(text string) (Stay, error) {
+		dir := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "2030-05-01.jsonl"), []byte(text), 0o600))
+		return Query([]string{dir}, relay, noon.Add(time.Second))
+	}
+	stay, err := query(sample)
+	require.NoError(t, err)
+	require.Equal(t, Stay{Group: 2, Since: noon.Add(time.Second / 2), Certificate: &Certificate{
+		Plan: "ab", Epoch: 10, Term: 1, Entry: "cd", Groups: []int{1, 2}, Signatures: map[int]string{0: "ef"},
+	}}, stay)
+	_, err = query(strings.Replace(sample, `"certified":`, `"certi`, 1))
+	require.ErrorContains(t, err, "2030-05-01.jsonl:3: the record is damaged")
+	_, err = query(strings.Replace(sample, `"version":1`, `"version":2`, 1))
+	require.ErrorContains(t, err, "version is 2")
+}

@@ -1,0 +1,177 @@
+package record
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/disk"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// FlushEvery is how often a leader calls Flush: the most that a kill loses.
+	FlushEvery = time.Second
+	// syncEvery is the most that a loss of power loses.
+	syncEvery = 10 * time.Second
+	// mostPending bounds what waits for a disk that hangs or fails.
+	mostPending = 10_000
+)
+
+// Settings says whose record it is.
+type Settings struct {
+	// Dir is the record's own folder.
+	Dir  string
+	Zone int
+	// Plan is the plan's digest.
+	Plan string
+	// Days is how many days are kept besides the present one.
+	Days int
+}
+
+// Recorder writes one agent's record. Its methods belong to one goroutine and, but for Close, never
+// wait for the disk.
+type Recorder struct {
+	settings Settings
+	journal  journal
+	// done carries the outcome of the write under way, of the entries in writing.
+	done    chan error
+	writing []entry
+	// file is the one that is known to have a header and the state.
+	file    string
+	synced  time.Time
+	failing bool
+}
+
+// NewRecorder returns a recorder that has yet to touch the disk.
+func NewRecorder(s Settings) *Recorder {
+	return &Recorder{settings: s, journal: journal{plan: s.Plan, relays: map[int]entry{}}}
+}
+
+// Observe takes in one of the agent's events.
+func (r *Recorder) Observe(now time.Time, event node.Event) { r.journal.observe(now.UTC(), event) }
+
+// Flush starts to write what has gathered, and reports whether it needs to be called again.
+func (r *Recorder) Flush(now time.Time) bool {
+	now = now.UTC()
+	j := &r.journal
+	j.mark(now)
+	if r.done != nil && len(r.done) > 0 {
+		r.finish(<-r.done)
+	}
+	if len(j.pending) > mostPending {
+		since := j.pending[0].At
+		if earlier := j.pending[0].LostSince; earlier != nil {
+			since = *earlier
+		}
+		j.pending, r.file = []entry{{At: now, Term: j.term, LostSince: &since}}, ""
+	}
+	if r.done == nil && len(j.pending) > 0 {
+		r.start(now)
+	}
+	return j.term != 0 || r.done != nil
+}
+
+func (r *Recorder) start(now time.Time) {
+	j, file := &r.journal, now.Format(fileLayout)
+	r.writing, j.pending = j.pending, nil
+	entries, opening := r.writing, file != r.file
+	if opening {
+		head := entry{At: now, Header: &header{Version: version, Zone: r.settings.Zone}}
+		// The state comes last: it may repeat what has gathered, but is never older.
+		entries = slices.Concat([]entry{head}, entries, j.state())
+	}
+	sync := opening || j.term == 0 || now.Sub(r.synced).Abs() >= syncEvery
+	if sync {
+		r.synced = now
+	}
+	done := make(chan error, 1)
+	r.file, r.done = file, done
+	go func() { done <- r.settings.write(file, entries, sync) }()
+}
+
+func (r *Recorder) finish(err error) {
+	if err != nil {
+		r.journal.pending, r.file = append(r.writing, r.journal.pending...), ""
+		if !r.failing {
+			slog.Error("the retained record cannot be written; switching goes on", "error", err)
+		}
+	}
+	r.done, r.writing, r.failing = nil, nil, err != nil
+}
+
+// Close writes what is left, and waits for it.
+func (r *Recorder) Close(now time.Time) error {
+	if r.done != nil {
+		r.finish(<-r.done)
+	}
+	if r.journal.term != 0 {
+		r.journal.add(entry{At: now.UTC()})
+	}
+	if r.journal.term = 0; len(r.journal.pending) == 0 {
+		return nil
+	}
+	r.start(now.UTC())
+	err := <-r.done
+	r.done = nil
+	return err
+}
+
+func (s Settings) write(name string, entries []entry, sync bool) error {
+	var text bytes.Buffer
+	opening := entries[0].Header != nil
+	if opening {
+		text.WriteByte('\n') // ends a line that a crash tore
+		if err := os.MkdirAll(s.Dir, 0o700); err != nil {
+			return err
+		}
+	}
+	encoder := json.NewEncoder(&text)
+	for i := range entries {
+		if err := encoder.Encode(&entries[i]); err != nil {
+			return err
+		}
+	}
+	flags := os.O_WRONLY | os.O_APPEND
+	if opening {
+		flags |= os.O_CREATE
+	}
+	file, err := os.OpenFile(filepath.Join(s.Dir, name), flags, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(text.Bytes()); err == nil && sync {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil || !opening {
+		return err
+	}
+	return errors.Join(s.prune(name), disk.SyncFolder(s.Dir))
+}
+
+// prune counts files and not dates, so that a wall clock that jumps ahead cannot empty the record.
+func (s Settings) prune(current string) error {
+	names, err := days(s.Dir)
+	for _, name := range names[:max(0, len(names)-s.Days-1)] {
+		if name != current {
+			err = errors.Join(err, os.Remove(filepath.Join(s.Dir, name)))
+		}
+	}
+	return err
+}
+
+// days lists a record's files, oldest first.
+func days(dir string) (names []string, err error) {
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		if _, err := time.Parse(fileLayout, file.Name()); err == nil {
+			names = append(names, file.Name())
+		}
+	}
+	return names, err
+}
