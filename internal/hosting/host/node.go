@@ -71,6 +71,9 @@ func (n *Node) Start(machine node.Machine) error {
 	return n.Resume()
 }
 
+// Loop returns the loop that the node runs on.
+func (n *Node) Loop() *Loop { return n.loop }
+
 // Now reads the node's clock.
 func (n *Node) Now() node.Time {
 	if n.faults != nil {

@@ -1,9 +1,15 @@
 package service
 
 import (
+	"cmp"
+	"errors"
 	"log/slog"
+	"path/filepath"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -12,15 +18,21 @@ import (
 type AgentFaults interface {
 	// Write stands in for each write and sync of the state, off the loop.
 	Write(write func() error) error
+	// WallStep is how far ahead the wall clock is. Only the retained record reads that clock.
+	WallStep() time.Duration
 }
 
-// Agent is a running agent with its disk.
+// Agent is a running agent with its disk and its retained record.
 type Agent struct {
 	machine *agent.Agent
 	node    *Node
 	store   *disk.Store
 	faults  AgentFaults
 	failing bool
+
+	recorder *record.Recorder
+	flusher  *host.Timer
+	flushing bool
 }
 
 // StartAgent opens an agent's data folder and starts it. faults may be nil.
@@ -30,6 +42,12 @@ func (n *Node) StartAgent(faults AgentFaults) (*Agent, error) {
 		return nil, err
 	}
 	a := &Agent{node: n, store: store, faults: faults}
+	c := n.Config
+	a.recorder = record.NewRecorder(record.Settings{
+		Dir: filepath.Join(c.Data, record.Folder), Zone: c.Node.Zone(), Plan: c.Plan, Days: cmp.Or(c.RecordDays, record.DefaultDays),
+	})
+	a.flusher = n.Loop().NewTimer(a.flush)
+	n.Observe(a.record)
 	a.machine = agent.New(n.Now(), n.Setup, n.Config.Zone, a, stored)
 	return a, n.Start(a.machine)
 }
@@ -61,8 +79,29 @@ func (a *Agent) written(now node.Time, err error) {
 	a.machine.Written(now, err)
 }
 
+func (a *Agent) wall() time.Time {
+	if a.faults != nil {
+		return time.Now().Add(a.faults.WallStep())
+	}
+	return time.Now()
+}
+
+func (a *Agent) record(event node.Event) {
+	a.recorder.Observe(a.wall(), event)
+	if _, elected := event.(node.Elected); elected && !a.flushing {
+		a.flush()
+	}
+}
+
+func (a *Agent) flush() {
+	if a.flushing = a.recorder.Flush(a.wall()); a.flushing {
+		a.flusher.Set(host.Now() + record.FlushEvery)
+	}
+}
+
 // Close ends the agent and unlocks its folder. A process that is about to exit need not call it.
 func (a *Agent) Close() error {
 	a.node.Close()
-	return a.store.Close()
+	a.flusher.Set(node.Never)
+	return errors.Join(a.recorder.Close(a.wall()), a.store.Close())
 }

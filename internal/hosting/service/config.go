@@ -34,6 +34,8 @@ type Config struct {
 	Key   string `json:"key"`
 	Data  string `json:"data,omitempty"`
 	Peers []Peer `json:"peers"`
+	// RecordDays is how long an agent keeps its record of groups; 0 stands for record.DefaultDays.
+	RecordDays int `json:"record_days,omitempty"`
 
 	// One of these is set, by role. An operator has none.
 	Zone  *plan.Zone  `json:"zone,omitempty"`
@@ -151,6 +153,8 @@ func (c *Config) validate() error {
 	switch role := c.Node.Role(); {
 	case c.Version != Version:
 		return fmt.Errorf("version is %d, and this build reads %d", c.Version, Version)
+	case c.RecordDays < 0:
+		return errors.New("record_days is negative")
 	case c.Node == 0 || c.Key == "" || c.Listen == "":
 		return errors.New("node, key and listen are all needed")
 	case role == node.RoleAgent && (c.Zone == nil || c.Data == "" || c.Zone.Index != c.Node.Zone() || c.Node.Index() >= c.Zone.Agents):

@@ -81,8 +81,8 @@ func (r *Relay) Receive(now node.Time, datagram []byte) {
 		}
 	case *wire.Notice:
 		// Only a grant shows that an epoch is no older than one held before the start.
-		if m.From == r.leader.Leader && r.epoch != 0 && r.on == r.wanted {
-			r.adopt((*node.Certificate)(body), r.on)
+		if m.From == r.leader.Leader && r.epoch != 0 && r.on == r.wanted && r.names((*node.Certificate)(body), r.on) {
+			r.adopt(body.Epoch, r.on)
 		}
 	}
 }
@@ -96,32 +96,40 @@ func (r *Relay) obey(now node.Time, g *wire.Grant) {
 	if deadline <= now && g.Group != r.spec.Default {
 		return
 	}
-	if g.Group == r.wanted {
-		r.adopt(g.Certificate, g.Group)
-	} else {
+	// Signatures take a while to check, so that comes first: a pickup could begin meanwhile.
+	named := r.names(g.Certificate, g.Group)
+	moving := g.Group != r.wanted
+	if moving {
 		state := r.device.State(now)
-		if state.Busy || state.Pending || g.Group < r.wanted && r.wear.resting(now, r.since, &r.spec) ||
-			!r.adopt(g.Certificate, g.Group) {
+		if !named || state.Busy || state.Pending || g.Group < r.wanted && r.wear.resting(now, r.since, &r.spec) {
 			return
 		}
+	}
+	if named {
+		r.adopt(g.Certificate.Epoch, g.Group)
+	}
+	if moving {
 		r.choose(now, g.Group, node.CauseGrant)
 	}
 	r.deadline, r.lone = deadline, now+loneHold
 }
 
-// adopt takes up a newer epoch if it names this group, and reports whether the relay now
-// holds that epoch with that group.
-func (r *Relay) adopt(c *node.Certificate, group plan.Group) bool {
+// names reports whether a certificate gives the relay this group, in the epoch that it holds or
+// in a newer one.
+func (r *Relay) names(c *node.Certificate, group plan.Group) bool {
 	index := r.cfg.ID.Index()
-	if c == nil {
-		return false
+	if c == nil || c.Epoch <= r.epoch {
+		return c != nil && c.Epoch == r.epoch && r.named == group
 	}
-	if c.Epoch > r.epoch && index < len(c.Groups) && c.Groups[index] == group &&
-		c.Verify(r.cfg.Keys, r.cfg.Plan, r.leader.Zone, r.spec.Agents) {
-		r.epoch, r.named = c.Epoch, group
-		r.cfg.Outside.Emit(node.Adopted{Epoch: c.Epoch})
+	return index < len(c.Groups) && c.Groups[index] == group && c.Verify(r.cfg.Keys, r.cfg.Plan, r.leader.Zone, r.spec.Agents)
+}
+
+// adopt takes up an epoch that names a group.
+func (r *Relay) adopt(epoch uint64, group plan.Group) {
+	if epoch > r.epoch {
+		r.epoch, r.named = epoch, group
+		r.cfg.Outside.Emit(node.Adopted{Epoch: epoch})
 	}
-	return c.Epoch == r.epoch && r.named == group
 }
 
 func (r *Relay) choose(now node.Time, group plan.Group, cause node.Cause) {

@@ -53,8 +53,8 @@ type modelRelay struct {
 	*equipment.Relay
 	member  *member
 	machine *relay.Relay
-	// looked is the true time up to which the model has run.
-	looked time.Duration
+	// looked is the true time up to which the model has run, and selected when it last changed group.
+	looked, selected time.Duration
 }
 
 func (m *member) startRelay() error {
@@ -63,10 +63,21 @@ func (m *member) startRelay() error {
 		return err
 	}
 	r := &modelRelay{Relay: equipment.NewRelay(host.Now(), spec, m.process), member: m}
+	m.Setup.Keys = timedKeys{m.Setup.Keys, r}
 	r.machine = relay.New(m.Now(), m.Setup, *m.Config.Relay, r)
-	// The node's records and the model's must be in one order.
-	m.feed, m.stamp = r.Feed, func() time.Duration { return r.looked }
+	m.feed, m.stamp = r.Feed, r.stamp
 	return m.Start(r)
+}
+
+// timedKeys runs the model on after each signature, so that their time counts in the history.
+type timedKeys struct {
+	node.Keys
+	relay *modelRelay
+}
+
+func (k timedKeys) Verify(agent node.ID, message []byte, signature node.Signature) bool {
+	defer k.relay.advance()
+	return k.Keys.Verify(agent, message, signature)
 }
 
 func (r *modelRelay) advance() {
@@ -78,6 +89,20 @@ func (r *modelRelay) advance() {
 func (r *modelRelay) State(now node.Time) relay.State {
 	r.advance()
 	return r.Relay.State(now)
+}
+
+func (r *modelRelay) Select(now node.Time, group plan.Group) {
+	r.selected = r.looked
+	r.Relay.Select(now, group)
+}
+
+// stamp keeps the node's records in order with the model's, however long the process waits for a
+// core between acting and telling.
+func (r *modelRelay) stamp(event node.Event) time.Duration {
+	if _, switched := event.(node.Switched); switched {
+		return r.selected
+	}
+	return r.looked
 }
 
 func (r *modelRelay) Receive(now node.Time, datagram []byte) {

@@ -35,7 +35,7 @@ type member struct {
 	// feed takes in what the grid sends. Agents have none.
 	feed func(equipment.Feed)
 	// stamp gives the time of an event that the machine emits.
-	stamp func() time.Duration
+	stamp func(node.Event) time.Duration
 }
 
 func (p *process) becomeNodes() (err error) {
@@ -81,7 +81,7 @@ func (n *nodes) start(o *Order) error {
 	if err != nil {
 		return err
 	}
-	m := &member{id: o.Node, process: n, stamp: host.Now}
+	m := &member{id: o.Node, process: n, stamp: func(node.Event) time.Duration { return host.Now() }}
 	m.tally = &n.tallies.Slots[o.Slot]
 	m.impair(o.Impairment)
 	if m.Node, err = n.Open(config, m); err != nil {
@@ -114,7 +114,7 @@ func (n *nodes) Add(r *history.Record) { n.log.Add(r) }
 func (n *nodes) Signal(s equipment.Signal) { n.grid.Send(&s) }
 
 func (m *member) record(event node.Event) {
-	if r, ok := history.FromEvent(m.stamp(), m.id, event); ok {
+	if r, ok := history.FromEvent(m.stamp(event), m.id, event); ok {
 		m.process.log.Add(&r)
 	}
 	switch e := event.(type) {

@@ -36,6 +36,8 @@ func (s *surroundings) Local(at time.Duration) node.Time {
 
 func (s *surroundings) Host(local node.Time) time.Duration { return s.clock.When(local) }
 
+func (s *surroundings) WallStep() time.Duration { return s.impairment.Load().WallStep }
+
 func (s *surroundings) Write(write func() error) error {
 	m := s.impairment.Load()
 	if time.Sleep(m.SyncDelay); m.DiskFull {
