@@ -25,7 +25,7 @@ func (b *builder) addSwitch(r row) {
 }
 
 func (b *builder) addLump(r row, line grid.Line, z1, z0 complex128) {
-	line.LengthKm, line.Conductor = lumpKm, b.Conductor(r.frame.name, wires.Sequence(3, z1/lumpKm, z0/lumpKm), nil)
+	line.LengthKm, line.Conductor = lumpKm, b.Conductor(r.name, wires.Sequence(3, z1/lumpKm, z0/lumpKm), nil)
 	b.connect(r, line)
 }
 

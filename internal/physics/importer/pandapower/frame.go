@@ -107,10 +107,10 @@ func label(cell any) string {
 	return fmt.Sprint(cell)
 }
 
-func (r row) String() string { return r.frame.name + " " + r.index }
+func (r row) String() string { return r.name + " " + r.index }
 
 func (r row) failf(format string, args ...any) {
-	r.builder.fail(fmt.Errorf("%s: table %s, index %s: %s", r.builder.path, r.frame.name, r.index, fmt.Sprintf(format, args...)))
+	r.builder.fail(fmt.Errorf("%s: table %s, index %s: %s", r.builder.path, r.name, r.index, fmt.Sprintf(format, args...)))
 }
 
 func (r row) cell(column string) any {
