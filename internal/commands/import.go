@@ -3,10 +3,10 @@ package commands
 import (
 	"fmt"
 	"os"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer"
 )
 
@@ -18,16 +18,16 @@ func newImport() *cobra.Command {
 		Short: "Turn an OpenDSS master file or a pandapower JSON file into a grid",
 		Args:  cobra.ExactArgs(1),
 	}
-	options, flags, limits := networkFlags(cmd), cmd.Flags(), grid.DefaultLimits()
+	options, flags := networkFlags(cmd), cmd.Flags()
 	out := flags.String("out", "", "the grid file to write")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	flags.StringVar(&options.TransferList, "transfers", "", "CSV list of allowed transfers: transfer, open, close")
 	flags.BoolVar(&options.ProposeTransfers, "propose-transfers", false, "allow a transfer each way over each tie between feeders")
 	flags.BoolVar(&options.KeepSettings, "keep-settings", false, "keep the model's relays and reclosers on their settings, as fixed devices")
-	flags.IntVar(&options.MaxDepth, "max-depth", importer.DefaultDepth, "most proposed relays in series")
-	flags.IntVar(&options.MaxRelays, "max-relays", importer.DefaultRelays, "most proposed relays on a feeder")
-	flags.Float64Var(&limits.PhaseFaultOhm, "phase-fault-ohm", limits.PhaseFaultOhm, "highest resistance of a phase fault that must be cleared in time")
-	flags.Float64Var(&limits.GroundFaultOhm, "ground-fault-ohm", limits.GroundFaultOhm, "the same for a ground fault")
+	flags.IntVar(&options.MaxDepth, "max-depth", 0, "most proposed relays in series (4, or up to 6 where faults would be out of reach)")
+	flags.IntVar(&options.MaxRelays, "max-relays", 0, "most proposed relays on a feeder (20, or up to 60 likewise)")
+	flags.Func("phase-fault-ohm", "highest resistance of a phase fault that must be cleared (2, or less under heavy load)", optional(&options.PhaseFaultOhm))
+	flags.Func("ground-fault-ohm", "the same for a ground fault (20, or less under heavy load)", optional(&options.GroundFaultOhm))
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		for _, input := range []string{args[0], options.RelayList, options.SiteList, options.TransferList} {
@@ -40,10 +40,6 @@ func newImport() *cobra.Command {
 			return err
 		}
 		printNotes(cmd, notes)
-		g.Limits = limits
-		if err := g.Validate(); err != nil {
-			return err
-		}
 		if err := g.WriteFile(*out); err != nil {
 			return failed(err)
 		}
@@ -80,4 +76,13 @@ func sameFile(a, b string) bool {
 	first, err := os.Stat(a)
 	second, also := os.Stat(b)
 	return err == nil && also == nil && os.SameFile(first, second)
+}
+
+// optional parses a flag whose absence differs from any number.
+func optional(target **float64) func(string) error {
+	return func(text string) error {
+		value, err := strconv.ParseFloat(text, 64)
+		*target = &value
+		return err
+	}
 }

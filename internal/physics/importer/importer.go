@@ -20,6 +20,8 @@ type Options struct {
 	RelayList, SiteList, TransferList string
 	// MaxDepth and MaxRelays bound each feeder's proposed relays; 0 is the default.
 	MaxDepth, MaxRelays int
+	// PhaseFaultOhm and GroundFaultOhm set the grid's limits; nil chooses them from its load.
+	PhaseFaultOhm, GroundFaultOhm *float64
 	// ProposeTransfers allows a transfer each way over each tie between two feeders.
 	ProposeTransfers bool
 	// FixedTaps leaves regulators on the model's taps.
@@ -59,23 +61,41 @@ func Read(path string, options Options) (g *grid.Grid, notes []string, err error
 		return nil, nil, fmt.Errorf("%s: no source or external grid is in service", path)
 	}
 	dropDead(d)
-	if err := equip(d, options); err != nil {
+	devices := d.Relays
+	d.Relays = nil // the network must be solved before they are complete
+	if err := validate(path, d); err != nil {
 		return nil, nil, err
-	}
-	if err := d.Validate(); err != nil {
-		return nil, nil, fmt.Errorf("%s does not make a valid grid: %w", path, err)
 	}
 	if !options.FixedTaps {
 		settleTaps(d)
 	}
+	d.Relays = devices
+	if err := equip(d, options); err != nil {
+		return nil, nil, err
+	}
+	if err := validate(path, d); err != nil {
+		return nil, nil, err
+	}
 	noteIdealSources(d)
 	return d.Grid, d.AllNotes(), nil
+}
+
+func validate(path string, d *draft.Draft) error {
+	if err := d.Validate(); err != nil {
+		return fmt.Errorf("%s does not make a valid grid: %w", path, err)
+	}
+	return nil
 }
 
 func (o Options) validate() error {
 	for _, value := range []float64{o.SourceMVA, o.SourceXR, o.SourceZ0Z1, o.LineZ0Z1, o.InverterLimitPU, o.MachineXPU} {
 		if !(value >= 0) || math.IsInf(value, 1) {
 			return fmt.Errorf("supplied data must be above zero, not %g", value)
+		}
+	}
+	for _, ohm := range []*float64{o.PhaseFaultOhm, o.GroundFaultOhm} {
+		if ohm != nil && !(*ohm >= 0 && *ohm <= 1e6) {
+			return fmt.Errorf("a fault resistance must be from 0 to a million ohms, not %g", *ohm)
 		}
 	}
 	if o.MaxDepth < 0 || o.MaxDepth > deepest || o.MaxRelays < 0 || o.MaxRelays > zoneSize {
@@ -100,8 +120,9 @@ func equip(d *draft.Draft, options Options) error {
 			return d.Unset[relay.Name]
 		}
 	}
-	if options.RelayList == "" {
-		proposeRelays(d, t, options)
+	p := newProposal(d, t)
+	if p.limitReach(options); options.RelayList == "" {
+		p.placeRelays(options)
 	}
 	formFeeders(d, t, labels)
 	if options.ProposeTransfers {

@@ -11,12 +11,9 @@ import (
 )
 
 const (
-	// DefaultDepth relays in series take about 1.3 s of grading, which leaves room under a 2 s limit.
-	DefaultDepth = 4
-	deepest      = 6
-	// DefaultRelays is the most that are proposed for one feeder.
-	DefaultRelays = 20
-	zoneSize      = 60
+	// Four relays in series take about 1.3 s of grading, which leaves room under a 2 s limit.
+	usualDepth, deepest   = 4, 6
+	usualRelays, zoneSize = 20, 60
 
 	// A jumper is part of the busbar, and holds no feeder's head.
 	jumperKm, jumperOhm = 0.005, 0.002
@@ -24,38 +21,59 @@ const (
 	leastGain = 0.005
 )
 
-// proposal places relays where they most cut exposure: the sum, over sections, of the length
-// on which a fault trips the section's relay times the load that this interrupts.
+// proposal places relays: first where faults would otherwise be out of reach, then where they most cut exposure.
+// That is the sum, over sections, of the length on which a fault trips the section's relay times the load lost.
 type proposal struct {
 	*draft.Draft
 	*tree
 	levelKV float64
-	// kva is the load beyond each bus, and depthLimit the most relays in series.
-	kva        []float64
-	depthLimit int
+	// kva is the load beyond each bus. The tree's order lists a bus and all beyond it together: size buses.
+	kva, weakestA []float64
+	size          []int
 }
 
-// proposeRelays puts a relay at the head of each feeder that has none, and more along it if it has only fuses.
-func proposeRelays(d *draft.Draft, t *tree, options Options) {
-	p := &proposal{Draft: d, tree: t, levelKV: feederLevel(d.Grid), depthLimit: cmp.Or(options.MaxDepth, DefaultDepth)}
-	p.weigh()
-	given := len(d.Relays)
-	hasRelays := slices.ContainsFunc(d.Relays, func(r grid.Relay) bool { return !isFuse(r) })
-	guarded := p.protectors(d.Relays)
-	// Buses come depth first, so a feeder is a run of them that starts beyond its head.
-	size := t.sumBeyond(func(int) float64 { return 1 })
-	for i := 0; i < len(t.order); i++ {
-		if bus := t.order[i]; guarded[bus] == grid.None && p.suits(bus) && !p.isJumper(t.line[bus]) {
-			d.Relays = append(d.Relays, grid.Relay{Name: d.Lines[t.line[bus]].Name, Line: t.line[bus]})
-			if !hasRelays {
-				p.divide(t.order[i:i+int(size[bus])], cmp.Or(options.MaxRelays, DefaultRelays)-1)
-			}
-			i += int(size[bus]) - 1
+func newProposal(d *draft.Draft, t *tree) *proposal {
+	p := &proposal{Draft: d, tree: t, levelKV: feederLevel(d.Grid)}
+	// A little weight on length serves a model with no loads.
+	p.kva = t.sumBeyond(func(bus int) float64 { return p.km(bus) / 1000 })
+	for bus, kva := range through(d.Grid, t) {
+		p.kva[bus] += kva
+	}
+	for _, buses := range t.sumBeyond(func(int) float64 { return 1 }) {
+		p.size = append(p.size, int(buses))
+	}
+	return p
+}
+
+// placeRelays puts a relay at the head of each feeder that has none, and more along it if the model has only fuses.
+func (p *proposal) placeRelays(options Options) {
+	given, guarded := len(p.Relays), p.protectors(p.Relays)
+	headsOnly := slices.ContainsFunc(p.Relays, func(r grid.Relay) bool { return !isFuse(r) })
+	if !headsOnly {
+		network := *p.Grid
+		network.Relays = nil
+		p.weakestA = weakestFaults(&network)
+	}
+	for i := 0; i < len(p.order); i++ {
+		bus := p.order[i]
+		if guarded[bus] != grid.None || !p.suits(bus) || p.isJumper(p.line[bus]) {
+			continue
 		}
+		if p.add(bus); !headsOnly {
+			buses := p.order[i : i+p.size[bus]]
+			needed := p.extendReach(buses, cmp.Or(options.MaxRelays, zoneSize)-1, cmp.Or(options.MaxDepth, deepest))
+			p.cutExposure(buses, cmp.Or(options.MaxRelays, usualRelays)-1-needed, cmp.Or(options.MaxDepth, usualDepth))
+		}
+		i += p.size[bus] - 1
 	}
-	if added := len(d.Relays) - given; added > 0 {
-		d.Notes = append(d.Notes, fmt.Sprintf("%d relay positions are proposed, each named after its line (supply --relays to give the real ones)", added))
+	if added := len(p.Relays) - given; added > 0 {
+		p.Notes = append(p.Notes, fmt.Sprintf("%d relay positions are proposed, each named after its line (supply --relays to give the real ones)", added))
 	}
+}
+
+// add puts a relay on the line into a bus.
+func (p *proposal) add(bus int) {
+	p.Relays = append(p.Relays, grid.Relay{Name: p.Lines[p.line[bus]].Name, Line: p.line[bus]})
 }
 
 // feederLevel is the voltage with the most line: a medium voltage if there is any.
@@ -70,14 +88,6 @@ func feederLevel(g *grid.Grid) float64 {
 		}
 	}
 	return best
-}
-
-// weigh finds the load beyond each bus. A little weight on length serves a model with no loads.
-func (p *proposal) weigh() {
-	p.kva = p.sumBeyond(func(bus int) float64 { return p.km(bus) / 1000 })
-	for bus, kva := range through(p.Grid, p.tree) {
-		p.kva[bus] += kva
-	}
 }
 
 // km is the length of the line into a bus, if it is at a feeder's voltage.
@@ -99,52 +109,78 @@ func (p *proposal) isJumper(index int) bool {
 	return line.LengthKm < jumperKm || math.Hypot(c.ROhmPerKm[0][0], c.XOhmPerKm[0][0])*line.LengthKm < jumperOhm
 }
 
-// divide adds up to count relays among a feeder's buses, the best first.
-func (p *proposal) divide(buses []int, count int) {
-	var first float64
-	for i := range count {
-		best, gain, exposure := p.bestPlace(buses)
-		if i == 0 {
-			first = exposure
+// cutExposure adds up to count relays among a feeder's buses, the best first.
+func (p *proposal) cutExposure(buses []int, count, depthLimit int) {
+	var exposure float64
+	for _, bus := range buses {
+		exposure += p.km(bus) * p.kva[buses[0]]
+	}
+	for range count {
+		s := p.survey(buses)
+		best, gain := grid.None, leastGain*exposure
+		for _, bus := range buses {
+			if saved := s.at[bus].km * (p.kva[s.head(bus)] - p.kva[bus]); saved > gain && s.allows(bus, depthLimit) {
+				best, gain = bus, saved
+			}
 		}
-		if gain <= leastGain*first {
+		if best == grid.None {
 			return
 		}
-		p.Relays = append(p.Relays, grid.Relay{Name: p.Lines[p.line[best]].Name, Line: p.line[best]})
+		p.add(best)
 	}
 }
 
-// bestPlace returns the bus before which one more relay gains most, that gain, and the feeder's exposure now.
-func (p *proposal) bestPlace(buses []int) (best int, gain, exposure float64) {
-	type tally struct {
-		// km lies beyond the bus but before the next devices; above and below count relays in series.
-		km           float64
-		above, below int
-		fused        bool
-	}
-	guard, at := p.protectors(p.Relays), make(map[int]*tally, len(buses))
-	holds := func(bus int) bool { return p.beyond[p.Relays[guard[bus]].Line] == bus }
-	for i, bus := range buses {
-		at[bus] = &tally{km: p.km(bus)}
-		if i > 0 {
-			at[bus].above, at[bus].fused = at[p.parent[bus]].above, at[p.parent[bus]].fused
-		}
-		if holds(bus) {
-			at[bus].above, at[bus].fused = at[bus].above+1, at[bus].fused || isFuse(p.Relays[guard[bus]])
+// survey is a feeder with the devices that it has so far.
+type survey struct {
+	*proposal
+	guard []int
+	at    []tally
+}
+
+type tally struct {
+	// km lies beyond the bus but before the next devices; above and below count devices in series.
+	km           float64
+	above, below int
+	fused        bool
+}
+
+func (p *proposal) survey(buses []int) *survey {
+	s := &survey{p, p.protectors(p.Relays), make([]tally, len(p.Buses))}
+	for _, bus := range buses {
+		up, here := s.at[p.parent[bus]], &s.at[bus]
+		if *here = (tally{km: p.km(bus), above: up.above, fused: up.fused}); s.head(bus) == bus {
+			here.above, here.fused = up.above+1, up.fused || isFuse(p.Relays[s.guard[bus]])
 		}
 	}
 	for _, bus := range slices.Backward(buses[1:]) {
-		here, up := at[bus], at[p.parent[bus]]
-		interrupted := p.kva[p.beyond[p.Relays[guard[bus]].Line]]
-		exposure += p.km(bus) * interrupted
-		if holds(bus) {
+		if up, here := &s.at[p.parent[bus]], s.at[bus]; s.head(bus) == bus {
 			up.below = max(up.below, here.below+1)
-			continue
-		}
-		up.km, up.below = up.km+here.km, max(up.below, here.below)
-		if saved := here.km * (interrupted - p.kva[bus]); saved > gain && p.suits(bus) && !here.fused && here.above+1+here.below <= p.depthLimit {
-			best, gain = bus, saved
+		} else {
+			up.km, up.below = up.km+here.km, max(up.below, here.below)
 		}
 	}
-	return best, gain, exposure
+	return s
+}
+
+// head returns the first bus of a bus's section, or grid.None on a busbar.
+func (s *survey) head(bus int) int {
+	if s.guard[bus] == grid.None {
+		return grid.None
+	}
+	return s.beyond[s.Relays[s.guard[bus]].Line]
+}
+
+// backup returns the first bus of the section before the one that starts at a bus.
+// A feeder's first relay has none, and stands in for it.
+func (s *survey) backup(head int) int {
+	if before := s.head(s.parent[head]); before != grid.None {
+		return before
+	}
+	return head
+}
+
+// allows reports whether a relay may be added on the line into a bus.
+func (s *survey) allows(bus, depthLimit int) bool {
+	here := s.at[bus]
+	return s.head(bus) != bus && s.suits(bus) && s.Buses[bus].KV == s.Buses[s.head(bus)].KV && !here.fused && here.above+1+here.below <= depthLimit
 }

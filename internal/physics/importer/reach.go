@@ -1,0 +1,112 @@
+package importer
+
+import (
+	"fmt"
+	"math"
+	"math/cmplx"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+const (
+	// A fault is one that overcurrent relays must clear if, at the busbar, it draws this many times the peak load.
+	faultOverLoad = 6
+	// A relay's pickup comes to about this many times its load, once margins, capacitors and grading are counted.
+	pickupOverLoad = 3.5
+	// mostTrials bounds the places tried for each relay, since each trial walks all that lies beyond it.
+	mostTrials = 3000
+)
+
+// loadA is the peak current into a bus and all beyond it.
+func (p *proposal) loadA(bus int) float64 { return p.kva[bus] / (math.Sqrt(3) * p.Buses[bus].KV) }
+
+// limitReach lowers the fault resistances that must be cleared to what the heaviest feeder can tell from load.
+// The usual 20 ohms draw 120 A at 4.16 kV, a fifth of such a feeder's load.
+func (p *proposal) limitReach(options Options) {
+	ohm := math.Inf(1)
+	for _, bus := range p.order {
+		if p.suits(bus) {
+			ohm = min(ohm, math.Floor(1000*p.Buses[bus].KV/math.Sqrt(3)/(faultOverLoad*p.loadA(bus))*100)/100)
+		}
+	}
+	p.setReach("phase", &p.Limits.PhaseFaultOhm, options.PhaseFaultOhm, ohm)
+	if !slices.ContainsFunc(p.Loads, func(l grid.Load) bool { return slices.Contains(l.Legs[0][:], grid.Ground) }) {
+		ohm = math.Inf(1) // ground elements see none of the load
+	}
+	p.setReach("ground", &p.Limits.GroundFaultOhm, options.GroundFaultOhm, ohm)
+}
+
+func (p *proposal) setReach(kind string, limit, given *float64, mostOhm float64) {
+	if given != nil {
+		*limit = *given
+	} else if mostOhm < *limit {
+		*limit = mostOhm
+		p.Notes = append(p.Notes, fmt.Sprintf("%s faults must be cleared up to %g ohm, which draws %d times the heaviest feeder's load (supply --%[1]s-fault-ohm)",
+			kind, mostOhm, faultOverLoad))
+	}
+}
+
+// weakestFaults returns the least current of a ground fault at each bus.
+func weakestFaults(g *grid.Grid) []float64 {
+	least := slices.Repeat([]float64{math.Inf(1)}, len(g.Buses))
+	for _, part := range g.Parts() {
+		solver := fault.NewNetwork(part).NewSolver()
+		solver.Set(fault.State{SourcePU: g.Limits.MinSourcePU, Outage: true})
+		for phase, kind := range []fault.Type{fault.AG, fault.BG, fault.CG} {
+			for i, currents := range solver.Sweep(kind, g.Limits.GroundFaultOhm) {
+				if bus := part.Buses[i]; solver.Phases(bus)[phase] {
+					least[bus] = min(least[bus], cmplx.Abs(currents[phase]))
+				}
+			}
+		}
+	}
+	return least
+}
+
+// extendReach adds relays among a feeder's buses until each fault is seen by its relay and that relay's backup,
+// or no relay would help.
+func (p *proposal) extendReach(buses []int, count, depthLimit int) (added int) {
+	for ; added < count; added++ {
+		s := p.survey(buses)
+		best, gain := 0, 0.0
+		for i := 1; i < len(buses); i += 1 + len(buses)/(2*mostTrials) {
+			if s.allows(buses[i], depthLimit) {
+				if seen := s.newlySeen(buses[i : i+p.size[buses[i]]]); seen > gain {
+					best, gain = buses[i], seen
+				}
+			}
+		}
+		if gain == 0 {
+			break
+		}
+		p.add(best)
+	}
+	return added
+}
+
+// newlySeen is how much a relay before the first of a subtree's buses would cut the shortfall of their fault currents.
+func (s *survey) newlySeen(buses []int) (gain float64) {
+	here, above := buses[0], s.head(buses[0])
+	for i := 0; i < len(buses); i++ {
+		bus := buses[i]
+		switch head := s.head(bus); {
+		case head == above: // the new relay takes over as primary, and the old one becomes the backup
+			gain += s.shortfall(bus, s.backup(above)) - s.shortfall(bus, here)
+		case s.backup(head) == above:
+			gain += s.shortfall(bus, above) - s.shortfall(bus, here)
+		default:
+			i += s.size[bus] - 1
+		}
+	}
+	return gain
+}
+
+// shortfall weighs the line into a bus by how far its weakest fault is from the pickup of the relay before another bus.
+func (s *survey) shortfall(bus, relayAt int) float64 {
+	if s.Buses[bus].KV != s.Buses[relayAt].KV { // a transformer has its own protection
+		return 0
+	}
+	return s.km(bus) * max(0, 1-s.weakestA[bus]/(pickupOverLoad*s.loadA(relayAt)))
+}
