@@ -32,8 +32,8 @@ func (p *proposal) limitReach(options Options) {
 		}
 	}
 	p.setReach("phase", &p.Limits.PhaseFaultOhm, options.PhaseFaultOhm, ohm)
-	if !slices.ContainsFunc(p.Loads, func(l grid.Load) bool { return slices.Contains(l.Legs[0][:], grid.Ground) }) {
-		ohm = math.Inf(1) // ground elements see none of the load
+	if !hasGroundedLoad(p.Grid) {
+		ohm = math.Inf(1)
 	}
 	p.setReach("ground", &p.Limits.GroundFaultOhm, options.GroundFaultOhm, ohm)
 }
@@ -48,16 +48,25 @@ func (p *proposal) setReach(kind string, limit, given *float64, mostOhm float64)
 	}
 }
 
-// weakestFaults returns the least current of a ground fault at each bus.
+// hasGroundedLoad reports whether ground elements, like phase elements, must be set above load.
+func hasGroundedLoad(g *grid.Grid) bool {
+	return slices.ContainsFunc(g.Loads, func(l grid.Load) bool { return slices.Contains(l.Legs[0][:], grid.Ground) })
+}
+
+// weakestFaults returns, for each bus, the least current of the faults that must be told from load.
 func weakestFaults(g *grid.Grid) []float64 {
+	kinds, ohm := []fault.Type{fault.AB, fault.BC, fault.CA}, g.Limits.PhaseFaultOhm
+	if hasGroundedLoad(g) {
+		kinds, ohm = []fault.Type{fault.AG, fault.BG, fault.CG}, g.Limits.GroundFaultOhm
+	}
 	least := slices.Repeat([]float64{math.Inf(1)}, len(g.Buses))
 	for _, part := range g.Parts() {
 		solver := fault.NewNetwork(part).NewSolver()
 		solver.Set(fault.State{SourcePU: g.Limits.MinSourcePU, Outage: true})
-		for phase, kind := range []fault.Type{fault.AG, fault.BG, fault.CG} {
-			for i, currents := range solver.Sweep(kind, g.Limits.GroundFaultOhm) {
-				if bus := part.Buses[i]; solver.Phases(bus)[phase] {
-					least[bus] = min(least[bus], cmplx.Abs(currents[phase]))
+		for phase, kind := range kinds {
+			for i, currents := range solver.Sweep(kind, ohm) {
+				if bus, amps := part.Buses[i], cmplx.Abs(currents[phase]); amps > 0 {
+					least[bus] = min(least[bus], amps)
 				}
 			}
 		}
