@@ -1,0 +1,18 @@
+# The shape of generated utilities
+
+Every figure for gain rests on the generator, so its choices came from practice and were fixed before
+any plan existed. One was changed afterwards; it is the last below.
+
+- **Sites** total the feeder's peak load, whatever their number. A fixed size for each site would give a
+  feeder with 100 sites nine times the infeed of one with 11, and inflate the gain from adapting.
+- **Transfers** open the third trunk section, as a loop scheme opens at its midpoint. That moves two
+  sections of four, or one of three. A test holds every transferred trunk under its ampacity, with the
+  least phase fault 2.5 times its load, in the weakest state.
+- **Ties** stay within a substation, and have no relay. Ties between substations would join the whole
+  utility into one network, which could no longer be solved or planned piece by piece. The solver and
+  the grid file do allow them.
+- **Loads** were grounded-wye impedances. In an upstream ground fault they fed 200 to 300 A of residual
+  current backwards through the trunk, more than the 230 A of a 20 Ω fault. No reverse ground element
+  could be set, and the planner refused transfers. They are now deltas, as behind the delta-wye
+  transformers of three-phase customers. This is kinder to ground elements than a four-wire feeder
+  with single-phase customers, for fixed and adaptive settings alike. The imported IEEE feeders have such loads.
