@@ -91,6 +91,8 @@ func (l *link) acknowledge(r *history.Record) {
 	serial, number := s.serial(r.Boot, r.Seq), r.Epoch
 	z.part.require(p2, z, func() string {
 		switch e := z.epoch(number); {
+		case e == nil && number <= z.forgotten && l.logged >= serial:
+			z.part.verdicts[p2].Undecided++
 		case e == nil || l.logged < serial:
 			return fmt.Sprintf("%s was told that epoch %d saved a change that no certified epoch includes", s, number)
 		case !z.onDisk(e):
@@ -141,7 +143,9 @@ func (r *relay) receive() {
 
 func (r *relay) deliveryEnds(d *delivery, unfinished bool) {
 	if z := r.zone; z.covers(d.at) {
-		z.part.figures.all.add(outcome{took: z.part.now - d.at, unfinished: unfinished, blocked: r.cutFrom(d)})
+		// A relay that is due to move takes the epoch only with its new group.
+		blocked := r.cutFrom(d) || r.below.since(d.at) && r.heldUp(true, d.at) || r.above.since(d.at) && r.heldUp(false, d.at)
+		z.part.figures.all.add(outcome{took: z.part.now - d.at, unfinished: unfinished, blocked: blocked})
 	}
 }
 

@@ -60,6 +60,12 @@ func TestOnlyWhatStandsInTheWayBlocks(t *testing.T) {
 	assert.InDelta(t, 300, leaderless.SettleMs.Switching.Max, 0)
 }
 
+func TestAnEpochThatIsNoLongerKeptIsUndecided(t *testing.T) {
+	s := begin(t).do(history.Pause, head).commit(1, 1).commit(1, 1).wait(2*time.Minute).do(history.Resume, head)
+	r := s.emit(head, node.Adopted{Epoch: 2}).end()
+	assert.Equal(t, report.Verdict{Held: true, Checked: r.Promises.P3.Checked, Undecided: 1}, r.Promises.P3)
+}
+
 func TestClearingTimes(t *testing.T) {
 	s := begin(t).fault(tail, 100*ms).fallBack(head).fallBack(tail).fault(tail, 600*ms)
 	r := s.end()

@@ -175,7 +175,7 @@ func (p *part) target(id node.ID) (*process, []*zone) {
 // review works out anew who can reach whom.
 func (p *part) review() {
 	for _, s := range p.ownSites {
-		s.process.review(p)
+		s.review(p)
 	}
 	for _, z := range p.ownZones {
 		z.review()

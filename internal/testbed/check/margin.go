@@ -88,7 +88,7 @@ func (w *witness) answers() bool {
 }
 
 func (w *witness) timing(operateS float64) report.Timing {
-	return report.Timing{Relay: w.relay.String(), Group: int(w.on), OperateS: min(operateS, report.Infinite)}
+	return report.Timing{Relay: w.String(), Group: int(w.on), OperateS: min(operateS, report.Infinite)}
 }
 
 // judge checks a fault that has ended.

@@ -128,6 +128,12 @@ func (p *part) end() {
 	for _, s := range p.ownSites {
 		s.expire()
 	}
+	if len(p.retries) == 0 {
+		// Other parts may have long to go.
+		for _, z := range p.ownZones {
+			z.epochs, z.spreading = nil, nil
+		}
+	}
 }
 
 func (p *part) reject(format string, args ...any) {

@@ -127,9 +127,12 @@ func (r *relay) adopt(number uint64) {
 		z.violate(p3, p.now, "%s went back from epoch %d to %d", r, r.highest, number)
 	}
 	r.held, r.highest, r.unheard = number, max(r.highest, number), false
-	if z.epoch(number) != nil {
+	switch {
+	case z.epoch(number) != nil:
 		p.verdicts[p3].Checked++
-	} else {
+	case number <= z.forgotten:
+		p.verdicts[p3].Undecided++
+	default:
 		p.require(p3, z, func() string {
 			if z.epoch(number) == nil {
 				return fmt.Sprintf("%s took epoch %d, which no leader had certified", r, number)

@@ -106,10 +106,15 @@ func (r *relay) anyAhead(up bool, test func(*relay) bool) bool {
 	return test(r) || slices.ContainsFunc(next, func(other *relay) bool { return other.anyAhead(up, test) })
 }
 
+// heldUp reports whether a move has had to wait for a relay that was away or picked up.
+func (r *relay) heldUp(up bool, since time.Duration) bool {
+	return r.anyAhead(up, func(other *relay) bool { return other.hindered(since) })
+}
+
 func (r *relay) moveEnds(m move, unfinished bool) {
 	z, p := r.zone, r.zone.part
 	o := outcome{took: p.now - m.at, unfinished: unfinished}
-	o.blocked = r.cutFrom(m.delivery) || r.anyAhead(m.up, func(other *relay) bool { return other.hindered(m.at) })
+	o.blocked = r.cutFrom(m.delivery) || r.heldUp(m.up, m.at)
 	// The zone aimed elsewhere than the oracle: it may lack another site's news.
 	astray := m.epoch != nil && m.epoch.Groups[r.index] != int(m.to)
 	if astray && !o.blocked {
@@ -134,8 +139,7 @@ func (r *relay) moveEnds(m move, unfinished bool) {
 
 func (r *relay) healEnds(unfinished bool) {
 	since := r.isolated.edge
-	blocked := r.zone.stalled.since(since+r.zone.part.lag) ||
-		r.anyAhead(false, func(other *relay) bool { return other.hindered(since + r.zone.part.lag) })
+	blocked := r.zone.stalled.since(since+r.zone.part.lag) || r.heldUp(false, since+r.zone.part.lag)
 	r.zone.part.figures.heal.add(outcome{took: r.zone.part.now - since, unfinished: unfinished, blocked: blocked})
 	r.healing = false
 }

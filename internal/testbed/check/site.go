@@ -117,7 +117,7 @@ func (s *site) take(r *history.Record) {
 			s.limit = 0
 			s.want(oracle.Band(s.Site, 0, s.status), nil)
 		}
-		s.process.review(p)
+		s.review(p)
 		for _, l := range s.links {
 			l.zone.review()
 		}

@@ -149,8 +149,8 @@ func (s *story) rise(step time.Duration) *story {
 }
 
 // sink takes the site back to its low band, and the relays down after a while.
-func (s *story) sink(after time.Duration) *story {
-	return s.change(low).emit(farm, node.Limited{Level: 1}).commit(1, 1).wait(after).grant(tail, 1).grant(head, 1)
+func (s *story) sink(after time.Duration) {
+	s.change(low).emit(farm, node.Limited{Level: 1}).commit(1, 1).wait(after).grant(tail, 1).grant(head, 1)
 }
 
 func (s *story) cut(nodes ...node.ID) *story { return s.oneWay(1, "", nodes...) }

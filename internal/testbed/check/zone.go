@@ -25,8 +25,10 @@ type zone struct {
 	fastest         []plan.Group
 	breaches        int
 
-	// epochs holds the recent certificates, ascending.
-	epochs []*epoch
+	// epochs holds the recent certificates, ascending, and forgotten is the last before them.
+	// A node that wakes from a long freeze may still find word of an older one in its socket.
+	epochs    []*epoch
+	forgotten uint64
 	// spreading holds the certified changes that some relay has not reached, by epoch;
 	// spread counts those before them.
 	spreading []*delivery
@@ -116,7 +118,10 @@ func (z *zone) sweep() {
 		old = len(z.epochs)
 	}
 	// The last of the old ones may be the newest that some agent can hand out.
-	z.epochs = slices.Delete(z.epochs, 0, max(0, old-1))
+	if old > 1 {
+		z.forgotten = z.epochs[old-2].number
+		z.epochs = slices.Delete(z.epochs, 0, old-1)
+	}
 }
 
 func (z *zone) end() {

@@ -76,7 +76,7 @@ type Verdict struct {
 	Held       bool `json:"held"`
 	Checked    int  `json:"checked"`
 	Violations int  `json:"violations"`
-	// Undecided counts what would be violations if the machines' clocks were exact.
+	// Undecided counts what lies within the clock error, or rests on an epoch over a minute old.
 	Undecided int `json:"undecided,omitzero"`
 	// Examples are the earliest violations.
 	Examples []Violation `json:"examples,omitempty"`

@@ -86,7 +86,7 @@ func (r *Report) verdictRows() [][]string {
 		case f.Checked == 0:
 			verdict = "not put to the test"
 		case f.Undecided > 0:
-			verdict = fmt.Sprintf("held (%d within the clock error)", f.Undecided)
+			verdict = fmt.Sprintf("held (%d undecided)", f.Undecided)
 		}
 		rows = append(rows, []string{f.Name + ": " + f.Says, verdict, fmt.Sprint(f.Checked), fmt.Sprint(f.Violations)})
 	}
@@ -177,7 +177,7 @@ func (r *Report) factRows() [][]string {
 		add("Traffic", "%.0f messages a second; %.1f MB a day for each relay", c.MessagesPerS, c.BytesPerRelayPerDay/1e6)
 	}
 	if c.PSSMiB > 0 {
-		add("Cost", "%d processes on %d machines; %.2f cores, %.0f MiB", c.Processes, c.Machines, c.CPUCores, c.PSSMiB)
+		add("Cost", "%d processes, %.2f cores, %.0f MiB; machines: %d", c.Processes, c.CPUCores, c.PSSMiB, c.Machines)
 	}
 	if r.ClockErrorMs > 0 {
 		add("Clock error", "at most %.2f ms between machines", r.ClockErrorMs)
