@@ -13,14 +13,16 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
 )
 
 // Daemon is one node on a loop of its own.
 type Daemon struct {
 	// Node takes observers until Run, and posts from any goroutine.
 	Node *service.Node
-	// Reporter is set for a site that has no device.
-	Reporter *Reporter
+	// Site is set for a site that has no device. Operators give it its status; any other
+	// caller must be inside Node.Post.
+	Site *site.Site
 
 	process *service.Process
 	log     *slog.Logger
@@ -59,12 +61,14 @@ func (d *Daemon) build(c *service.Config) error {
 		d.machine, d.talk = relay, relay.Run
 		return err
 	case role == node.RoleSite && c.Device != nil:
-		site, err := gateway.NewSite(host, n.Setup, *c.Site, *c.Device)
-		d.machine, d.talk = site, site.Run
+		inverter, err := gateway.NewSite(host, n.Setup, *c.Site, *c.Device)
+		d.machine, d.talk = inverter, inverter.Run
 		return err
 	case role == node.RoleSite:
-		d.Reporter = newReporter(n.Now(), n.Setup, *c.Site)
-		d.machine = d.Reporter
+		spec := *c.Site
+		spec.Remote = true
+		d.Site = site.New(n.Now(), n.Setup, spec)
+		d.machine = d.Site
 		return nil
 	}
 	return errors.New("only an agent, a site, or a relay with a device can be run")

@@ -35,6 +35,8 @@ const mostHeld = 32
 type datagram struct {
 	to   node.ID
 	data []byte
+	// claims is the latest deadline that it can speak of, or Never until that is known.
+	claims node.Time
 }
 
 // outbox passes events on, and keeps datagrams until they are released.
@@ -47,14 +49,23 @@ func (o *outbox) Send(to node.ID, data []byte) {
 	if len(o.held) == mostHeld {
 		o.held = slices.Delete(o.held, 0, 1)
 	}
-	o.held = append(o.held, datagram{to, slices.Clone(data)})
+	o.held = append(o.held, datagram{to, slices.Clone(data), node.Never})
 }
 
-func (o *outbox) release() {
-	for _, d := range o.held {
-		o.Outside.Send(d.to, d.data)
+// claim notes the deadline under which the newest datagrams were written.
+func (o *outbox) claim(deadline node.Time) {
+	for i := range o.held {
+		o.held[i].claims = min(o.held[i].claims, deadline)
 	}
-	o.discard()
+}
+
+// release sends, in order, the datagrams that claim no more than a deadline.
+func (o *outbox) release(deadline node.Time) {
+	sent := 0
+	for ; sent < len(o.held) && o.held[sent].claims <= deadline; sent++ {
+		o.Outside.Send(o.held[sent].to, o.held[sent].data)
+	}
+	o.held = slices.Delete(o.held, 0, sent)
 }
 
 func (o *outbox) discard() { o.held = slices.Delete(o.held, 0, len(o.held)) }
@@ -72,15 +83,15 @@ type poller struct {
 	period time.Duration
 	poked  chan struct{}
 	// reached is set once an exchange has worked, and complained when one last failed aloud.
-	reached bool
+	reached    bool
 	complained time.Time
 }
 
 func newPoller(host Host, device Device) poller {
 	return poller{
-		log:     host.Log.With("device", device.Address),
-		period:  time.Duration(device.PollMS) * time.Millisecond,
-		poked:   make(chan struct{}, 1),
+		log:    host.Log.With("device", device.Address),
+		period: time.Duration(device.PollMS) * time.Millisecond,
+		poked:  make(chan struct{}, 1),
 	}
 }
 

@@ -134,7 +134,11 @@ func (k *keeper) inheriting(now node.Time, group plan.Group) bool {
 }
 
 func (k *keeper) arm(deadline node.Time) error {
-	for k.hasWatchdog() && deadline != k.armed {
+	const attempts = 3
+	if !k.hasWatchdog() || deadline == k.armed {
+		return nil
+	}
+	for range attempts {
 		start := k.host.Now()
 		if deadline <= start {
 			return nil
@@ -147,9 +151,10 @@ func (k *keeper) arm(deadline node.Time) error {
 		// A write that was held up runs late by as much, so it is made again.
 		if k.host.Now()-start <= armingTime {
 			k.armed = deadline
+			return nil
 		}
 	}
-	return nil
+	return fmt.Errorf("the relay takes over %v to answer", armingTime)
 }
 
 func (k *keeper) choose(group plan.Group) error {

@@ -90,12 +90,15 @@ func (r *Relay) Step(now node.Time) node.Time {
 	deadline := r.machine.Deadline()
 	r.keeper.instruct(r.selected, deadline)
 	r.selected = plan.Inactive
+	r.outbox.claim(deadline)
 	switch {
 	case r.view.Group == plan.Inactive:
 		// The relay is out of sight, not out of service. Only silence says so.
 		r.outbox.discard()
-	case armed == deadline || deadline <= now || !r.keeper.hasWatchdog():
-		r.outbox.release()
+	case r.keeper.hasWatchdog():
+		r.outbox.release(max(armed, now))
+	default:
+		r.outbox.release(node.Never)
 	}
 	return next
 }

@@ -53,7 +53,7 @@ func (s *Site) Step(now node.Time) node.Time {
 	case !seen.reached:
 		s.outbox.discard()
 	case s.borneOut(now, seen, limit):
-		s.outbox.release()
+		s.outbox.release(node.Never)
 	}
 	if limit < s.site.Top() || lower < limit {
 		next = min(next, now+refresh) // to notice the end of the promise

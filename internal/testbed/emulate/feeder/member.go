@@ -93,7 +93,7 @@ func (y *yard) offer(f equipment.Feed) {
 	}
 	d := m.daemon
 	d.Node.Post(func(now node.Time) {
-		d.Reporter.Set(now, f.Status)
+		d.Site.Set(now, f.Status)
 		took()
 	})
 }
