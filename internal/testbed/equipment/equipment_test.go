@@ -94,6 +94,16 @@ func TestFrozenRelayTripsNothing(t *testing.T) {
 	require.Equal(t, []string{"pickup 1s", "dropout 9s", "pickup 9.001s"}, b.log)
 }
 
+func TestWokenRelayReadsItsCurrentsBeforeItTrips(t *testing.T) {
+	b := newBench(100 * ms)
+	b.amps(1000*ms, 1000)
+	b.run(1100 * ms)
+	b.Advance(9000 * ms)
+	b.amps(3000*ms, 0)
+	b.run(9100 * ms)
+	require.Equal(t, []string{"pickup 1s", "dropout 9s"}, b.log)
+}
+
 func TestClockDriftsWithoutAJump(t *testing.T) {
 	clock := equipment.NewClock(time.Second, time.Hour)
 	clock.SetDrift(2*time.Second, -0.01)

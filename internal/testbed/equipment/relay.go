@@ -40,6 +40,8 @@ type Relay struct {
 	blind             bool
 	pickedUp, tripped bool
 	lookAt, tripAt    time.Duration
+	// It trips nothing before thawed.
+	thawed time.Duration
 }
 
 // NewRelay returns an inactive relay, and asks the grid for its currents.
@@ -78,6 +80,9 @@ func (r *Relay) Advance(now time.Duration) {
 // thaw skips what a frozen relay missed. A pickup goes on only if the current stayed.
 func (r *Relay) thaw(now time.Duration) {
 	r.passTo(now)
+	// Word that the current stopped may still be in the socket of a real process.
+	r.thawed = now + thawTime
+	r.tripAt = max(r.tripAt, r.thawed)
 	for r.ahead.due() <= now {
 		if r.currents = r.ahead.take().Currents; r.pickedUp {
 			r.measure()
@@ -111,7 +116,7 @@ func (r *Relay) measure() {
 		r.record(history.Pickup, min(remainingS, math.MaxFloat32))
 	}
 	if r.tripAt = node.Never; !r.tripped && remainingS < time.Hour.Seconds() {
-		r.tripAt = r.now + time.Duration(math.Ceil(remainingS*float64(time.Second)))
+		r.tripAt = max(r.thawed, r.now+time.Duration(math.Ceil(remainingS*float64(time.Second))))
 	}
 }
 
