@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -147,6 +148,15 @@ func readElement(row sheet.Row, prefix string) protection.Element {
 func readSites(d *draft.Draft, options Options) error {
 	buses := namesOf("bus", d.Buses, func(b grid.Bus) string { return b.Name })
 	sites := namesOf("site", d.Sites, func(s grid.Site) string { return s.Name })
+	phases := make([][3]bool, len(d.Buses))
+	if options.SiteList != "" {
+		for _, part := range d.Parts() {
+			network := fault.NewNetwork(part)
+			for _, bus := range part.Buses {
+				phases[bus] = network.Phases(bus)
+			}
+		}
+	}
 	return eachRow(options.SiteList, []string{"site", "bus", "kind", "kva"}, func(row sheet.Row, name string) {
 		bus, _ := buses.find(row, "bus")
 		row.Name("kind") // no kind is assumed
@@ -156,6 +166,11 @@ func readSites(d *draft.Draft, options Options) error {
 		}
 		if phase := slices.Index([]string{"abc", "a", "b", "c"}, row.Choice("phase", "abc", "a", "b", "c")); phase > 0 {
 			site.Leg, site.KV = &grid.Leg{grid.Node(phase), grid.Ground}, draft.Round(site.KV/math.Sqrt(3))
+		}
+		for _, node := range site.Nodes() {
+			if node != grid.Ground && !phases[bus][node-grid.A] {
+				row.Failf("phase", "the bus has no phase %c", 'a'+node-grid.A)
+			}
 		}
 		if site.Kind != grid.Machine {
 			site.LimitPU = positiveOr(row, "limit_pu", cmp.Or(options.InverterLimitPU, grid.InverterLimitPU))

@@ -55,8 +55,8 @@ func (b *builder) addSource(o *script.Object) {
 	default:
 		z1, z0 = givenImpedances(o, kv*kv/o.Positive("basemva", 100))
 	}
-	if z1 == 0 || !draft.Finite(z1, z0) {
-		o.Failf("its data give no impedance: the one-phase fault level must be under 1.5 times the three-phase; or supply --source-mva")
+	if given && (z1 == 0 || !draft.Finite(z1, z0)) {
+		last.Failf("its data give no impedance: the one-phase fault level must be under 1.5 times the three-phase; or supply --source-mva")
 	}
 	if cmplx.Abs(z0) > ungroundedOhm {
 		z0 = ungroundedOhm

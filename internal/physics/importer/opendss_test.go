@@ -1,0 +1,163 @@
+package importer
+
+import (
+	"fmt"
+	"math"
+	"math/cmplx"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+)
+
+const stiff = "new circuit.c basekv=12.47 bus1=s z1=[0 1] z0=[0 1]\n"
+
+func TestSpellingsOfOneLineGiveOneCurrent(t *testing.T) {
+	volts := 12470 / math.Sqrt(3)
+	for _, text := range []string{
+		"New Line.L Bus1=s Bus2=e R1=0.5 X1=1 R0=1.5 X0=3 C1=0 C0=0 Length=2",
+		"NEW object=LINE.l s e r1 = 0.5, 1, 1.5, 3, 0, 0 len=(1 1 +) ! by position",
+		"n line.l s e // short\n~len={8 sqrt sqr 4 /}\nmore r1=.5 x1=1\nm r0=1.5 x0=3 c1=0 c0=0",
+		"/* new line.l s x\nnew nonsense */\nnew line.l s e r1=1 x1=2 r0=3 x0=6 c1=0 c0=0",
+		"new linecode.k r1=0.5 x1=1 r0=1.5 x0=3 c1=0 c0=0 units=km\nnew line.l s e k 2000 units=m\nedit linecode.k r1=9",
+		"new linecode.k rmatrix=(5|2 5|2 2 5) xmatrix='10 4 4|4 10 4|4 4 10' cmatrix=[0|0 0|0 0 0]\nnew line.l s e k (1 3 /)",
+		"new line.k s k r1=1 x1=2 r0=3 x0=6 c1=0 c0=0\nnew line.l like=k bus1=s bus2=e\ndisable line.k",
+		"var @r=1 @end=e\nnew line.l s @end.1.2.3 r1=@r x1=(@r 2 *) r0=3 x0=6 c1=0 c0=0 length=7\nline.l.length=1",
+		"new line.l s e r1=1 x1=2 r0=3 x0=6 c1=0 c0=0 length=5\nbatchedit line.^L length=1\nopen line.l 2\nclose line.l 2",
+		"new reactor.l bus1=s bus2=e z1=[1, 2] z0=[3, 6]",
+	} {
+		g, _ := read(t, save(t, "m.DSS", stiff+text), Options{})
+		require.InEpsilon(t, volts/cmplx.Abs(1+3i), ampsAt(t, g, "e", fault.ABC), 1e-5, text)
+		require.InEpsilon(t, 3*volts/cmplx.Abs(5+13i), ampsAt(t, g, "e", fault.AG), 1e-5, text)
+	}
+}
+
+// The expected amps are what OpenDSS (DSS C-API 0.14.5) gives with a fault element of 1e-9 ohm on each phase.
+func TestAgreesWithOpenDSS(t *testing.T) {
+	g, _ := read(t, "testdata/everything.dss", Options{})
+	table, err := sheet.Read("testdata/everything.csv", "bus", "a", "b", "c")
+	require.NoError(t, err)
+	for _, row := range table.Rows {
+		currents := faultAt(t, g, row.Name("bus"), fault.AllPhase)
+		for phase, column := range []string{"a", "b", "c"} {
+			want := row.NumberOr(column, 0)
+			require.InDelta(t, want, cmplx.Abs(currents[phase]), 1e-4*want+1e-6, "bus %s phase %s", row.Name("bus"), column)
+		}
+	}
+	require.NoError(t, table.Err())
+}
+
+func TestLoadMultiplierSparesFixedLoads(t *testing.T) {
+	g, _ := read(t, save(t, "m.dss", stiff+"new load.a 3 s kw=100\nnew load.b 3 s kw=100 status=fixed\nset loadmult=0.5"), Options{})
+	require.Equal(t, []float64{50, 100}, []float64{g.Loads[0].KW, g.Loads[1].KW})
+}
+
+func TestGeneratorsBecomeSites(t *testing.T) {
+	g, _ := read(t, save(t, "m.dss", stiff+`new generator.hydro bus1=s kw=1000 xdpp=0.15
+		new generator.inverter bus1=s kva=300 model=7 conn=delta
+		new storage.cell phases=1 bus1=s.3 kv=7.2 kwrated=50
+		new pvsystem.gone bus1=s enabled=false`), Options{Supplied: draft.Supplied{InverterLimitPU: 1.1}})
+	require.Equal(t, []grid.Site{
+		{Name: "hydro", Kind: grid.Machine, KVA: 1200, KV: 12.47, Control: grid.Nameplate, RPU: 0.0075, XPU: 0.15, X0PU: 0.15},
+		{Name: "inverter", Kind: grid.Solar, KVA: 300, KV: 12.47, Control: grid.Nameplate, LimitPU: 1.1, Support: true},
+		{Name: "cell", Kind: grid.Battery, KVA: 50, KV: 7.2, Leg: &grid.Leg{grid.C, grid.Ground}, Control: grid.Nameplate, LimitPU: 1.1, Support: true},
+	}, g.Sites)
+}
+
+func TestRelaySettings(t *testing.T) {
+	path := save(t, "m.dss", stiff+`new line.a s a
+		new line.b a b
+		new tcc_curve.mine 3 (2 4 10) (13.5 4.5 1.5)
+		new relay.a line.a phasecurve=mine phasetrip=400 tdphase=0.2 groundcurve=very_inv groundtrip=80 phaseinst=3000
+		new recloser.b line.b phasetrip=200`)
+	g, _ := read(t, path, Options{})
+	require.Len(t, g.Relays, 2)
+	require.Nil(t, g.Relays[0].Fixed)
+
+	keep := Options{Supplied: draft.Supplied{KeepSettings: true}}
+	_, _, err := Read(path, keep)
+	require.ErrorContains(t, err, `m.dss:6: recloser.b: the curve "d" is not a standard one; give its settings with --relays`)
+	keep.RelayList = save(t, "r.csv", "relay,line\nb,b\n")
+	g, _ = read(t, path, keep)
+	require.Equal(t, &protection.Settings{
+		Fuse:   true,
+		Phase:  protection.Element{Curve: protection.IECVery, PickupA: 400, TMS: 0.2, Stages: []protection.Stage{{PickupA: 3000, DelayS: 0.01}}},
+		Ground: protection.Element{Curve: protection.IEEEVery, PickupA: 80, TMS: 1},
+	}, g.Relays[0].Fixed)
+}
+
+func TestWhatIsNotUnderstoodIsAnErrorWithItsLine(t *testing.T) {
+	for text, want := range map[string]string{
+		"frobnicate":                      "is not an OpenDSS command",
+		"new widget.w":                    "is not a class",
+		"new line.l s e colour=red":       `has no property for "colour=red"`,
+		"new line.l s e length=ten":       "is not a number",
+		"new line.l s e length=(1 0 /)":   "no finite result",
+		"new line.l s e nocode":           "no linecode of that name",
+		"new line.l s e rmatrix=[1|2 3]":  "has 2 rows, but there are 3 phases",
+		"new line.l s":                    "needs both bus1 and bus2",
+		"new line.l s.1.4.5 e":            "only three phases and one neutral",
+		"new isource.i bus1=s amps=100":   "changes fault currents and is not supported",
+		"new transformer.t windings=4":    "must be from 2 to 3",
+		"new transformer.t bus=s":         "winding 2 has no bus",
+		"new generator.g usermodel=x.dll": "a model that cannot be read",
+		"vsource.source.z2=[1 1]":         "negative-sequence impedance",
+		"vsource.source.mvasc1=9000":      "under 1.5 times the three-phase",
+		"edit line.absent length=1":       "has not been defined",
+		"open vsource.source 1 2":         "one conductor of several",
+		"set cktmodel=positive":           "not supported",
+		"set nonsense=1":                  "is not an OpenDSS option",
+		"reduce":                          "changes the circuit and is not supported",
+		"redirect absent.dss":             "has no single file or folder named",
+		"redirect M.DSS":                  "redirect loop",
+		"redirect .":                      "not a regular file",
+	} {
+		_, _, err := Read(save(t, "m.dss", stiff+text), Options{})
+		require.ErrorContains(t, err, "m.dss:2: ", text)
+		require.ErrorContains(t, err, want, text)
+	}
+}
+
+func TestInputThatMultipliesItselfIsRefused(t *testing.T) {
+	folder := t.TempDir()
+	for i := range 40 {
+		text := strings.Repeat(fmt.Sprintf("redirect %d.dss\n", i+1), 2*min(1, 39-i))
+		require.NoError(t, os.WriteFile(filepath.Join(folder, fmt.Sprintf("%d.dss", i)), []byte(text), 0o600))
+	}
+	_, _, err := Read(filepath.Join(folder, "0.dss"), Options{})
+	require.ErrorContains(t, err, "larger than the limit")
+
+	_, _, err = Read(save(t, "m.dss", "var @a=1\n"+strings.Repeat("var @a=(@a @a)\n", 60)), Options{})
+	require.ErrorContains(t, err, "more than the limit")
+}
+
+func TestIEEE123MatchesThePublishedCurrents(t *testing.T) {
+	const folder = "../../../../shared/data/opendss/ShortCircuitCases/"
+	table, err := sheet.Read(folder+"ieee123_all_phase_fault_amps.csv", "node", "reference_a", "reference_b", "reference_c")
+	if os.IsNotExist(err) {
+		t.Skip("needs ../shared/data")
+	}
+	require.NoError(t, err)
+	g, _ := read(t, folder+"IEEE123Master-SC.dss", Options{})
+	worst := 0.0
+	for _, row := range table.Rows {
+		node := row.Name("node")
+		if node == "81" || node == "82" || node == "83" { // the model's line L81 is not the reference's
+			continue
+		}
+		for phase, current := range faultAt(t, g, node, fault.AllPhase) {
+			want := row.Number("reference_" + "abc"[phase:phase+1])
+			require.InEpsilon(t, want, cmplx.Abs(current), 0.015, node)
+			worst = max(worst, math.Abs(cmplx.Abs(current)/want-1))
+		}
+	}
+	t.Logf("%d nodes, worst %.2f%%", len(table.Rows)-3, 100*worst)
+}
