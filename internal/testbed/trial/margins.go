@@ -106,8 +106,8 @@ func (b *Bench) checkFault(v *Verdict) {
 		path = append(path, b.tree.Sections[s].Relay)
 	}
 	result := b.solver.Solve(f)
-	if cmplx.Abs(result.Fault[0])+cmplx.Abs(result.Fault[1])+cmplx.Abs(result.Fault[2]) < 1 {
-		return // behind an open breaker or switch
+	if cmplx.Abs(result.Fault[0])+cmplx.Abs(result.Fault[1])+cmplx.Abs(result.Fault[2]) < 1 || slices.ContainsFunc(path, b.open) {
+		return // dead, or an island, which its machines' own protection must clear
 	}
 	v.Faults++
 	b.checkQuiet(v, result, path, f)
@@ -122,6 +122,10 @@ func (b *Bench) checkFault(v *Verdict) {
 			}
 		}
 	}
+}
+
+func (b *Bench) open(relay int) bool {
+	return slices.Contains(b.state.Tripped, relay) || slices.Contains(b.state.Opened, b.g.Relays[relay].Line)
 }
 
 func (b *Bench) found(v *Verdict, during any, format string, args ...any) {

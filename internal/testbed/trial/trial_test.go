@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/testbed/trial"
@@ -64,6 +65,52 @@ func TestNoAllowedGroupsBreakTheMargin(t *testing.T) {
 			require.Empty(t, v.Findings)
 			require.Greater(t, v.Combinations, v.Faults/2)
 			require.Less(t, v.LeastMarginS, 0.32, "the settings have room to spare")
+		})
+	}
+}
+
+// TestMixedEquipment gives generated feeders what the generator does not.
+func TestMixedEquipment(t *testing.T) {
+	for name, change := range map[string]func(*grid.Grid){
+		"machines": func(g *grid.Grid) {
+			for i := 0; i < len(g.Sites); i += 4 {
+				site := &g.Sites[i]
+				site.Kind, site.Support, site.LimitPU, site.RPU, site.XPU = grid.Machine, false, 0, 0.01, 0.2
+			}
+		},
+		"fuses on the spurs": func(g *grid.Grid) {
+			for i := range g.Relays {
+				if relay := &g.Relays[i]; relay.CTRatio == 100/5 {
+					link := protection.Element{Curve: protection.FuseK, PickupA: 60, TMS: 1}
+					relay.Groups, relay.SwitchTime, relay.Fixed = 1, 0, &protection.Settings{Fuse: true, Phase: link}
+				}
+			}
+			g.Limits.GroundFaultOhm = 5
+		},
+		"reactive support": func(g *grid.Grid) {
+			for i := range g.Sites {
+				g.Sites[i].Support = true
+			}
+		},
+		"grounded and unbalanced loads": func(g *grid.Grid) {
+			for i := range g.Loads {
+				load := &g.Loads[i]
+				load.Legs, load.LegKV = []grid.Leg{{grid.A + grid.Node(i%3), grid.Ground}}, load.LegKV/math.Sqrt(3)
+			}
+			g.Limits.GroundFaultOhm = 5
+		},
+		"gateways and slow relays": func(g *grid.Grid) {
+			for i := range g.Relays {
+				g.Relays[i].Gateway = []string{"", grid.Watchdog, "", grid.Plain, ""}[i%5]
+				g.Relays[i].SwitchTime = []time.Duration{4, 15, 4, 60}[i%4] * time.Millisecond
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := utility(t, generate.Shape{Feeders: 2, Relays: 50, Sites: 24, Seed: 8})
+			change(g)
+			require.NoError(t, g.Validate())
+			require.Empty(t, search(t, g, planned(t, g, planner.Leases), 6000).Findings)
 		})
 	}
 }

@@ -26,6 +26,7 @@ type builder struct {
 	strong, loaded, weak, weakLoaded *fault.Solver
 	// balanced parts look the same from each phase, so one phase stands for all.
 	balanced bool
+	swell    float64
 	// machines and inverters are places in Part.Sites.
 	machines, inverters []int
 	// moved[t] are the sites that each of the part's transfers moves.
@@ -48,7 +49,7 @@ type topology struct {
 
 // Study builds the coordination problem of one part.
 func Study(part *grid.Part) (*study.Study, error) {
-	b := &builder{g: part.Grid, balanced: balanced(part), Study: &study.Study{
+	b := &builder{g: part.Grid, balanced: balanced(part), swell: swell(part), Study: &study.Study{
 		Part: part, Anchors: study.NewAnchors(part), Zones: make([][]int, len(part.Sites)),
 		Duties: make([][]study.Duty, 2*len(part.Relays)), Samples: make([][]study.Sample, 2*len(part.Relays)),
 	}}

@@ -12,11 +12,19 @@ import (
 const (
 	// exportRise is how far exporting sites may lift a load's voltage.
 	exportRise = 1.05
-	// swell is how far a ground fault lifts the healthy phases of a grounded system.
-	swell = 1.25
 	// leastGroundShare keeps a ground pickup above a tenth of the load, for imbalance that no model has.
 	leastGroundShare = 0.1
 )
+
+// swell is how far a ground fault can lift a load's current. It lifts the healthy phases'
+// voltages to ground, and none between phases.
+func swell(part *grid.Part) float64 {
+	toGround := func(leg grid.Leg) bool { return slices.Contains(leg[:], grid.Ground) }
+	if slices.ContainsFunc(part.Loads, func(i int) bool { return slices.ContainsFunc(part.Grid.Loads[i].Legs, toGround) }) {
+		return 1.25
+	}
+	return 1
+}
 
 // standing bounds what a relay sees with no fault ahead of it, a fault elsewhere included.
 func (t *topology) standing(section int) [2]*study.Bound {
@@ -26,7 +34,7 @@ func (t *topology) standing(section int) [2]*study.Bound {
 
 func (t *topology) standingSums(section int) (phase, ground *sum) {
 	sub := t.sections[section]
-	phase, ground = t.drawn(&sub, swell, t.kv(section))
+	phase, ground = t.drawn(&sub, t.swell, t.kv(section))
 	// The residual that capacitance draws in a ground fault elsewhere can look forward.
 	ground.base += 3 * sub.residualPU * t.rise(&sub) * min(abs(sub.shunt[0]), abs(sub.shunt[1]), abs(sub.shunt[2]))
 	ground.base = max(ground.base, leastGroundShare*sub.load.largest()/study.Security)
