@@ -1,0 +1,166 @@
+package planner_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/physics/generate"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/figures"
+)
+
+var substation = generate.Shape{Feeders: 4, Relays: 80, Sites: 40, Seed: 1}
+
+func utility(t testing.TB, shape generate.Shape) *grid.Grid {
+	g, err := generate.Utility(shape)
+	require.NoError(t, err)
+	return g
+}
+
+func planned(t testing.TB, g *grid.Grid, scheme planner.Scheme) *plan.Plan {
+	p, err := planner.Plan(g, planner.Options{Scheme: scheme})
+	require.NoError(t, err)
+	return p
+}
+
+func assignment(zone *plan.Zone, caps plan.Envelope) []plan.Group {
+	table, groups := zone.NewTable(), make([]plan.Group, len(zone.Relays))
+	table.Evaluate(caps)
+	table.Assign(groups)
+	return groups
+}
+
+func TestThePlanIsTheSameOnAnyNumberOfCores(t *testing.T) {
+	g := utility(t, generate.Shape{Feeders: 9, Relays: 90, Sites: 45, Seed: 2})
+	many := planned(t, g, "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	require.Equal(t, many.Digest, planned(t, g, "").Digest)
+}
+
+func TestEveryShapeHasAPlan(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for seed := range uint64(40) {
+		feeders := 1 + random.IntN(3)
+		shape := generate.Shape{
+			Feeders: feeders, Relays: feeders * (3 + random.IntN(20)), Sites: random.IntN(15 * feeders), Seed: seed, Groups: 1 + random.IntN(7),
+		}
+		for _, zone := range planned(t, utility(t, shape), "").Zones {
+			for _, relay := range zone.Relays {
+				require.LessOrEqual(t, len(relay.Ladder), shape.Groups)
+			}
+		}
+	}
+}
+
+func TestRaisingACapNeverLowersAGroup(t *testing.T) {
+	random, moves := rand.New(rand.NewPCG(1, 1)), 0
+	for _, zone := range planned(t, utility(t, substation), "").Zones {
+		caps := make(plan.Envelope, len(zone.Sites))
+		before := assignment(zone, caps)
+		require.Equal(t, slices.Repeat([]plan.Group{1}, len(before)), before, "with every site off, each relay is on its fastest group")
+		for range 400 {
+			site := random.IntN(len(caps))
+			caps[site] = min(caps[site]+1, zone.Sites[site].Top())
+			after := assignment(zone, caps)
+			for r := range after {
+				require.GreaterOrEqual(t, after[r], before[r])
+				moves += int(after[r] - before[r])
+			}
+			before = after
+		}
+	}
+	require.Greater(t, moves, 40)
+}
+
+func TestSchemes(t *testing.T) {
+	g := utility(t, substation)
+	leases, fixed := planned(t, g, planner.Leases), planned(t, g, planner.Fixed)
+	require.Positive(t, figures.Count(leases).OrderedPairs)
+	require.Zero(t, figures.Count(planned(t, g, planner.Independent)).OrderedPairs)
+	require.Equal(t, plan.Report, planned(t, g, planner.Trust).Sites[0].Control)
+	for z, zone := range leases.Zones {
+		for r, relay := range zone.Relays {
+			require.Equal(t, fixed.Zones[z].Relays[r].Ladder, relay.Ladder[relay.Default()-1:], "the default is the best fixed setting")
+		}
+	}
+	_, err := planner.Plan(g, planner.Options{Scheme: "hope"})
+	require.ErrorContains(t, err, `"hope" is none of`)
+}
+
+func TestRelaysThatMustNotSwitchHaveOnlyTheirDefault(t *testing.T) {
+	for _, change := range []func(*grid.Relay){
+		func(r *grid.Relay) { r.Gateway = grid.Plain },
+		func(r *grid.Relay) { r.SwitchTime = time.Second },
+	} {
+		g := utility(t, substation)
+		require.Greater(t, len(planned(t, g, "").Zones[0].Relays[2].Ladder), 1)
+		change(&g.Relays[2])
+		require.Len(t, planned(t, g, "").Zones[0].Relays[2].Ladder, 1)
+	}
+}
+
+func TestATransferThatBreaksTheLimitIsRefusedAlone(t *testing.T) {
+	g := utility(t, substation)
+	tie := g.Transfers[0].Close
+	g.Lines[tie].LengthKm = 200
+	p := planned(t, g, "")
+	for i, transfer := range g.Transfers {
+		site := &p.Sites[len(g.Sites)+i]
+		moved := site.Limited(plan.Status{Connected: true, Output: plan.FullOutput}, 1).Connected
+		require.Equal(t, transfer.Close != tie, moved, site.Refused)
+		if !moved {
+			require.Contains(t, site.Refused, "transfer "+transfer.Name+" in force")
+		}
+	}
+}
+
+func TestARefusalSaysWhatWouldHelp(t *testing.T) {
+	g := utility(t, substation)
+	g.Limits.GroundFaultOhm = 500
+	_, err := planner.Plan(g, planner.Options{})
+	var refusal *planner.Refusal
+	require.ErrorAs(t, err, &refusal)
+	require.ErrorContains(t, err, "AG through 500 ohm")
+	require.Greater(t, refusal.Attainable.GroundFaultOhm, 20.0)
+	g.Limits = *refusal.Attainable
+	planned(t, g, "")
+
+	g.Limits.PrimaryS = 0.5
+	_, err = planner.Plan(g, planner.Options{})
+	require.ErrorContains(t, err, "raise limits.primary_s")
+}
+
+func BenchmarkPlan(b *testing.B) {
+	for _, shape := range []generate.Shape{
+		{Feeders: 2, Relays: 20, Sites: 8}, {Feeders: 120, Relays: 4800, Sites: 1300}, {Feeders: 1200, Relays: 48000, Sites: 13000},
+	} {
+		b.Run(fmt.Sprint("feeders=", shape.Feeders), func(b *testing.B) {
+			shape.Seed = 101
+			g := utility(b, shape)
+			for b.Loop() {
+				planned(b, g, "")
+			}
+		})
+	}
+}
+
+func BenchmarkEvaluateAndAssign(b *testing.B) {
+	zone := planned(b, utility(b, generate.Shape{Feeders: 4, Relays: 160, Sites: 44, Seed: 101}), "").Zones[0]
+	table, groups, caps := zone.NewTable(), make([]plan.Group, len(zone.Relays)), make(plan.Envelope, len(zone.Sites))
+	for i, site := range zone.Sites {
+		caps[i] = min(2, site.Top()-1)
+	}
+	for b.Loop() {
+		clear(groups)
+		table.Evaluate(caps)
+		table.Assign(groups)
+	}
+}
