@@ -128,3 +128,15 @@ func TestVerifyNamesTheTransferThatGroupsDoNotCover(t *testing.T) {
 	status, _ = p.verify()
 	require.Equal(t, exitBadInput, status)
 }
+
+func TestVerifyRefusesAReverseElementThatNothingGrades(t *testing.T) {
+	p := planSmallUtility(t)
+	for _, row := range p.rows {
+		if row[1] == "F1.R1" && row[4] == "phase" {
+			p.rows = append(p.rows, slices.Replace(slices.Clone(row), 4, 5, "reverse_phase"))
+		}
+	}
+	status, v := p.verify()
+	require.Equal(t, exitBroken, status)
+	require.Contains(t, v.Failures[0].Problem, "reverse element")
+}

@@ -165,7 +165,7 @@ func (b *builder) solve(transfer int, tree *grid.Tree) {
 		}
 		u := t.unit(s)
 		b.Duties[u] = append(b.Duties[u], *duty)
-		if t.everReversed(tree.Sections[s].Relay) {
+		if t.everReversed(tree.Sections[s].Relay) || t.Relay(u).Fixed != nil {
 			b.Duties[u^1] = append(b.Duties[u^1], study.Duty{Transfer: transfer, Standing: t.backfeed(s)})
 		}
 		if len(b.Samples[u]) == 0 {

@@ -113,6 +113,9 @@ func (p *Proof) checkLadder(r int) {
 	if relay := p.Relay(u); len(ladder) > 1 && (len(ladder) > relay.Groups || !study.Switches(relay)) {
 		fail(p.top(r), "has more groups than the relay can switch between", "remove groups, or correct the relay in the grid")
 	}
+	if reverse := ladder[0].ReversePhase.PickupA + ladder[0].ReverseGround.PickupA; reverse > 0 && len(p.Duties[u^1]) == 0 {
+		fail(0, "has a reverse element, which cannot be graded: no transfer feeds the relay backwards", "turn the element off")
+	}
 	for g := range p.top(r) {
 		if !grading.GroupNowhereSlower(&ladder[g].Settings, &ladder[g+1].Settings) {
 			fail(g+1, fmt.Sprintf("is faster or more sensitive than group %d at some current", g+1),
