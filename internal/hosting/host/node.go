@@ -23,8 +23,8 @@ type Node struct {
 	timer   *Timer
 	machine node.Machine
 	// held keeps the work that arrives while the node is not running.
-	held            []func(node.Time)
-	running, closed bool
+	held                   []func(node.Time)
+	running, woken, closed bool
 }
 
 // Faults is how the test bed comes between a node and the world. A deployed node has none.
@@ -113,7 +113,15 @@ func (n *Node) Deliver(datagram []byte) {
 		return
 	}
 	n.machine.Receive(n.Now(), datagram)
-	n.timer.Set(Now())
+	n.Wake()
+}
+
+// Wake has the machine stepped on the loop's next turn. It may be called from within a machine.
+func (n *Node) Wake() {
+	if n.running {
+		n.woken = true
+		n.timer.Set(0)
+	}
 }
 
 func (n *Node) receive() {
@@ -137,11 +145,12 @@ func (n *Node) receive() {
 }
 
 func (n *Node) step() {
+	n.woken = false
 	next := n.machine.Step(n.Now())
 	if n.faults != nil && next != node.Never {
 		next = n.faults.Host(next)
 	}
-	if n.running {
+	if n.running && !n.woken {
 		n.timer.Set(next)
 	}
 }

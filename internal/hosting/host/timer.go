@@ -28,6 +28,8 @@ func (l *Loop) At(at time.Duration, due func()) { l.NewTimer(due).Set(at) }
 
 // Set replaces the timer's time. node.Never clears it.
 func (t *Timer) Set(at time.Duration) {
+	// A time long past would stay at the top for ever, ahead of timers that are due too.
+	at = max(at, t.timers.fired)
 	if t.place >= 0 {
 		if at == t.at {
 			return
@@ -36,8 +38,7 @@ func (t *Timer) Set(at time.Duration) {
 	}
 	if at != node.Never {
 		t.timers.sets++
-		// A time long past would stay at the top for ever, ahead of timers that are due too.
-		t.at, t.order = max(at, t.timers.fired), t.timers.sets
+		t.at, t.order = at, t.timers.sets
 		heap.Push(t.timers, t)
 	}
 }

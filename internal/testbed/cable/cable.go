@@ -40,7 +40,7 @@ func Attach[Message any](loop *host.Loop, fd int, take func(*Message), ended fun
 		return err
 	}}
 	c.retry = loop.NewTimer(c.flush)
-	return c, loop.Watch(fd, c.read)
+	return c, loop.Watch(fd, func() { c.read() })
 }
 
 // Send queues a message, and passes it on at once unless the other end has stopped reading.
@@ -71,26 +71,35 @@ func (c *Cable) flush() {
 	}
 }
 
-func (c *Cable) read() {
+// Drain takes in all that has arrived, without waiting for the loop. take must not call it.
+func (c *Cable) Drain() {
+	for more := c.fd >= 0; more; {
+		more = c.read() && c.fd >= 0
+	}
+}
+
+// read takes in one buffer, and reports whether it was full.
+func (c *Cable) read() bool {
 	var buffer [2048]byte
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd), uintptr(unsafe.Pointer(&buffer)), uintptr(len(buffer)), unix.MSG_DONTWAIT, 0, 0)
 	if errno == unix.EAGAIN {
-		return
+		return false
 	}
 	if errno != 0 || n == 0 {
 		c.Close()
 		c.ended()
-		return
+		return false
 	}
 	for piece := range bytes.Lines(buffer[:n]) {
 		if c.in = append(c.in, piece...); piece[len(piece)-1] != '\n' || c.fd < 0 {
-			return
+			break
 		}
 		if err := c.take(c.in); err != nil {
 			c.loop.Stop(fmt.Errorf("test bed message: %w", err))
 		}
 		c.in = c.in[:0]
 	}
+	return int(n) == len(buffer)
 }
 
 // Close ends the cable, and drops any backlog.

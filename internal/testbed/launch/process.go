@@ -96,7 +96,12 @@ func (l *launcher) startGrids() {
 			l.loop.Stop(err)
 			return
 		}
-		l.check(l.spawn(p, rig.Brief{Grid: file}))
+		if err := l.spawn(p, rig.Brief{Grid: file}); err != nil {
+			l.loop.Stop(err)
+			return
+		}
+		// A real grid does not wait for a core. Without the privilege, breakers are slow under overload.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.pid, -20)
 	}
 	l.launchFrom(len(l.grids))
 }
@@ -135,6 +140,9 @@ func (l *launcher) carryOut(m *member, verb timeline.Verb) {
 	}
 	if verb != timeline.Start && (p.pid == 0 || p.dying) {
 		return
+	}
+	if verb == timeline.Resume {
+		l.tallies.Slots[m.slot].Resumed.Store(int64(host.Now()))
 	}
 	if !p.packed() {
 		l.log.Note(verb, m.id)

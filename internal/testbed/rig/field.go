@@ -14,14 +14,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
 )
 
-// grace is how long a relay process may wait for a core before its model counts as frozen.
-const grace = 100 * time.Millisecond
-
 func modelFile(id node.ID) string { return filepath.Join(NodeFolder, id.String()+".model.json") }
 
 // SaveModel writes what a relay's model is built from into the work folder.
 func SaveModel(work string, id node.ID, r *plan.Relay) error {
-	return SaveJSON(filepath.Join(work, modelFile(id)), equipment.RelaySpec{ID: id, Ladder: r.Ladder, SwitchTime: r.SwitchTime, Grace: grace})
+	return SaveJSON(filepath.Join(work, modelFile(id)), equipment.RelaySpec{ID: id, Ladder: r.Ladder, SwitchTime: r.SwitchTime})
 }
 
 // SaveJSON replaces a file in one step, so that a kill leaves the old one or the new.
@@ -62,7 +59,8 @@ func (m *member) startRelay() error {
 	if err := LoadJSON(modelFile(m.id), &spec); err != nil {
 		return err
 	}
-	r := &modelRelay{Relay: equipment.NewRelay(host.Now(), spec, m.process), member: m}
+	r := &modelRelay{member: m, looked: host.Now()}
+	r.Relay = equipment.NewRelay(r.looked, spec, m.process)
 	m.Setup.Keys = timedKeys{m.Setup.Keys, r}
 	r.machine = relay.New(m.Now(), m.Setup, *m.Config.Relay, r)
 	m.feed, m.stamp = r.Feed, r.stamp
@@ -80,9 +78,17 @@ func (k timedKeys) Verify(agent node.ID, message []byte, signature node.Signatur
 	return k.Keys.Verify(agent, message, signature)
 }
 
+// advance runs the model up to now. A relay's protection does not wait for a core, so the model goes
+// through whatever fell due meanwhile, as of its time. Only a pause freezes it.
 func (r *modelRelay) advance() {
-	r.looked = host.Now()
-	r.Advance(r.looked)
+	now := host.Now()
+	r.member.process.readFeeds(now)
+	resumed := time.Duration(r.member.tally.Resumed.Load())
+	for frozen := r.looked < resumed && resumed <= now; !frozen && r.Due() < now; {
+		r.Advance(r.Due())
+	}
+	r.looked = now
+	r.Advance(now)
 }
 
 // State runs the model up to this instant, as a real relay runs by itself.

@@ -24,6 +24,8 @@ type nodes struct {
 	tallies *Tallies
 	random  *rand.Rand
 	members map[node.ID]*member
+	// fed is when the grid's cable was last drained.
+	fed time.Duration
 }
 
 // member is one life of a node.
@@ -71,7 +73,7 @@ func (n *nodes) obey(o *Order) error {
 		return m.Resume()
 	case o.Verb == timeline.Impair:
 		m.impair(o.Impairment)
-		m.Do(nil) // Its timers may now run at another rate.
+		m.Wake() // Its timers may now run at another rate.
 	}
 	return nil
 }
@@ -103,7 +105,16 @@ func (n *nodes) start(o *Order) error {
 
 func (n *nodes) feed(f *equipment.Feed) {
 	if m := n.members[f.Node]; m != nil {
-		m.Do(func(node.Time) { m.feed(*f) })
+		m.feed(*f)
+		m.Wake()
+	}
+}
+
+// readFeeds takes in the feeds that are in force by now, ahead of the loop's turn to read them.
+func (n *nodes) readFeeds(now time.Duration) {
+	if now-n.fed > lead/4 {
+		n.fed = now
+		n.grid.Drain()
 	}
 }
 

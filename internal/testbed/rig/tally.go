@@ -15,8 +15,11 @@ type Tally struct {
 	Messages, RelayBytes atomic.Int64
 	// Epoch is the last that a relay adopted.
 	Epoch atomic.Uint64
+	// Resumed is when the launcher last ended a pause, which a process cannot tell from a long wait
+	// for a core.
+	Resumed atomic.Int64
 	// A cache line each.
-	_ [40]byte
+	_ [32]byte
 }
 
 // Tallies has a Tally for each of a machine's nodes.
