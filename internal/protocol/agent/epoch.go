@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
@@ -9,8 +10,13 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// maxQueue bounds the backlog of the per-change control.
-const maxQueue = 1 << 16
+const (
+	// maxQueue bounds the backlog of the per-change control.
+	maxQueue = 1 << 16
+	// noticeInterval is how often, after a burst, relays that need not move hear of epochs.
+	// They are most of a busy zone's traffic, and would otherwise delay the relays that must.
+	noticeInterval = 25 * time.Millisecond
+)
 
 // propose starts the next epoch if anything has changed. While one is in flight, changes
 // merge into the next: there is no timer and no queue of rounds.
@@ -36,7 +42,7 @@ func (l *leader) propose(now node.Time) {
 		for i := range l.sites {
 			if s := &l.sites[i]; s.status != s.saved {
 				entry.Put(s.status)
-				s.flood.spend(now)
+				s.flood.spend(now, floodInterval)
 			}
 		}
 	} else if len(l.queue) > 0 {
@@ -91,6 +97,13 @@ func (l *leader) certify() {
 
 // notify tells each relay that is already on its group of the newest epoch.
 func (l *leader) notify(now node.Time) {
+	if l.noticed < l.certificate.Epoch {
+		if !l.reached(now, l.notices.ready(noticeInterval)) {
+			return
+		}
+		l.noticed = l.certificate.Epoch
+		l.notices.spend(now, noticeInterval)
+	}
 	for r := range l.relays {
 		if relay := &l.relays[r]; relay.answered && !relay.lost && relay.told < l.certificate.Epoch &&
 			l.known.Only(r, l.certificate.Groups[r]) {

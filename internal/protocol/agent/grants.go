@@ -46,7 +46,7 @@ func (l *leader) move(now node.Time, r int) offer {
 	// A move down must not delay a waiting permit, nor start on a lease that is about to end.
 	down := l.offer(now, l.wished.get(), r, target)
 	earliest, _ := l.known.Deadline(r)
-	if relay.report.Resting || max(earliest, relay.usable.sentAfter+down.hold) < now+2*l.period+l.link.RoundTrip(relay.id) {
+	if relay.report.Resting || max(earliest, relay.usable.sentAfter+down.hold) < now+2*relay.period+l.link.RoundTrip(relay.id) {
 		return offer{}
 	}
 	return down
@@ -103,7 +103,7 @@ func (l *leader) send(now node.Time, r int, o offer) {
 	if o.group != plan.Inactive {
 		grant.Group, grant.Stamp, grant.Hold = o.group, relay.usable.value, o.hold
 		l.known.Granted(now, r, relay.number, o.group, relay.usable.arrived+node.AtMost(o.hold))
-		relay.granted = o.group
+		relay.granted, relay.renewed = o.group, now
 	}
 	named := o.group == l.certificate.Groups[r]
 	if !relay.answered || named && (o.group != relay.report.Group || relay.report.Epoch < l.certificate.Epoch || !l.known.Only(r, o.group)) {

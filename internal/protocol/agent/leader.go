@@ -26,6 +26,9 @@ type leader struct {
 	saved, flight *ledger.Entry
 	certificate   *node.Certificate
 	holds         []wire.Hold
+	// noticed is the last epoch that went out in notices.
+	noticed uint64
+	notices pace
 	// queue holds every change under the per-change control.
 	queue []node.Change
 

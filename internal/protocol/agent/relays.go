@@ -26,14 +26,19 @@ type relayState struct {
 	pairs []int
 	// depth is the longest chain of ordered pairs below it.
 	depth int
+	// chained is set if it is in any ordered pair.
+	chained bool
 
 	report wire.RelayReport
 	sureAt node.Time
 	// number and granted are those of the last grant; told is the last epoch sent that names its group.
-	number    uint64
-	granted   plan.Group
-	told      uint64
-	sent      node.Time
+	number  uint64
+	granted plan.Group
+	told    uint64
+	sent    node.Time
+	// renewed is when a grant last gave it a lease, which it needs once a period.
+	renewed   node.Time
+	period    time.Duration
 	renewDue  bool
 	moveAfter node.Time
 
@@ -51,6 +56,7 @@ func (l *leader) meetRelays() {
 	for r := range l.relays {
 		relay, planned := &l.relays[r], &l.zone.Relays[r]
 		relay.id = node.Relay(l.zone.Index, r)
+		relay.renewDue = true
 		relay.lostAt = [2]node.Time{-flapMemory, -flapMemory}
 		if len(l.saved.Floors) == len(l.relays) {
 			relay.floor = min(l.saved.Floors[r], planned.Default())
@@ -60,6 +66,7 @@ func (l *leader) meetRelays() {
 	for i := range l.zone.Pairs {
 		if pair := &l.zone.Pairs[i]; pair.Ordered {
 			l.relays[pair.Backup].pairs = append(l.relays[pair.Backup].pairs, i)
+			l.relays[pair.Backup].chained, l.relays[pair.Primary].chained = true, true
 		}
 	}
 	for r := range l.relays {

@@ -15,9 +15,8 @@ const (
 	// promiseWarning is how long before a promise stops covering new leases that the zone
 	// starts to move its relays out of the way.
 	promiseWarning = 500 * time.Millisecond
-	// One site can start an epoch every floodInterval, after a burst of floodBurst.
+	// floodInterval is how often one site can start an epoch, after a burst.
 	floodInterval = 10 * time.Millisecond
-	floodBurst    = 16
 )
 
 // siteState is what the leader keeps for one site.
@@ -37,15 +36,6 @@ type siteState struct {
 	renewAt  node.Time
 	flood    pace
 }
-
-// pace is a token bucket, kept as the time at which it will be full again.
-type pace struct{ full node.Time }
-
-func (p *pace) spend(now node.Time) {
-	p.full = min(max(p.full, now), now+floodBurst*floodInterval) + floodInterval
-}
-
-func (p *pace) ready() node.Time { return p.full - floodBurst*floodInterval }
 
 func (l *leader) meetSites() {
 	l.sites, l.siteAt = make([]siteState, len(l.zone.Sites)), map[int]int{}
@@ -108,7 +98,7 @@ func (s *siteState) savedSeq() uint64 {
 // siteDue reports whether a site's change should start an epoch. A site that floods waits
 // its turn, or rides along with another's change.
 func (l *leader) siteDue(now node.Time, s *siteState) bool {
-	return s.status != s.saved && l.cfg.Control != node.PerChange && l.reached(now, s.flood.ready())
+	return s.status != s.saved && l.cfg.Control != node.PerChange && l.reached(now, s.flood.ready(floodInterval))
 }
 
 // unbound reports whether the next epoch must count a site at nameplate.

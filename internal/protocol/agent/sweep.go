@@ -24,13 +24,13 @@ const (
 	none
 )
 
-// sweep makes every renewal due, and sets the period from the tightest lease.
+// sweep makes renewals due, and sets the period from the tightest lease.
 func (l *leader) sweep(now node.Time) {
 	l.period = longestPeriod
 	quorumTrip := l.replica.RoundTrip()
 	for r := range l.relays {
 		relay, planned := &l.relays[r], &l.zone.Relays[r]
-		relay.renewDue = true
+		relay.period = longestPeriod
 		if planned.Default() == 1 {
 			continue
 		}
@@ -42,10 +42,15 @@ func (l *leader) sweep(now node.Time) {
 			}
 			period := (planned.Hold - time.Duration(trips)*trip) / renewalsPerLease
 			if period >= 2*leastPeriod || period >= leastPeriod && relay.reach >= before {
-				l.period = min(l.period, period)
+				relay.period, l.period = min(relay.period, period), min(l.period, period)
 				break
 			}
 		}
+	}
+	for r := range l.relays {
+		// A relay outside every ordered pair is renewed only as often as its own lease needs.
+		relay := &l.relays[r]
+		relay.renewDue = relay.renewDue || relay.chained || now+l.period/2 >= relay.renewed+relay.period
 	}
 	l.swept, l.sweepAt = now, now+l.period
 }
