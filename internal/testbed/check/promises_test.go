@@ -96,6 +96,12 @@ func TestTheTableHoldsAtEveryInstant(t *testing.T) {
 		{name: "its backup wakes and falls back at once", play: func(s *story) {
 			s.do(history.Pause, head).fallBack(tail).wait(second).do(history.Resume, head).wait(ms).fallBack(head)
 		}},
+		{name: "it was frozen while checking a certificate", play: func(s *story) {
+			s.commit(1, 1).do(history.Pause, head).fallBack(tail).wait(second).do(history.Resume, head).wait(ms).emit(head, node.Adopted{Epoch: 2}).wait(ms).fallBack(head)
+		}},
+		{name: "it picks up before it falls back", breaks: "P1", says: "not coordinated", play: func(s *story) {
+			s.do(history.Pause, head).fallBack(tail).wait(second).do(history.Resume, head).strike(900, 900).do(history.Pickup, head).wait(ms).clear().fallBack(head)
+		}},
 		{name: "its backup wakes and stays", breaks: "P1", says: "not coordinated", play: func(s *story) {
 			s.do(history.Pause, head).fallBack(tail).wait(second).do(history.Resume, head).wait(10 * ms).fallBack(head)
 		}},

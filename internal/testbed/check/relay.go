@@ -26,7 +26,7 @@ type relay struct {
 	booting bool
 	// held is the epoch of this boot, and highest that of any.
 	held, highest uint64
-	// unheard is set from a resume until the relay next says anything.
+	// unheard is set from a resume until the relay next changes group or acts on a current.
 	unheard bool
 
 	picked spell
@@ -62,7 +62,7 @@ func (r *relay) String() string {
 // armed reports whether the relay would trip on one of its groups.
 func (r *relay) armed() bool { return r.running() && r.group != plan.Inactive && r.group <= r.top }
 
-// waking reports whether a real process has been told to resume, but may not have run yet.
+// waking reports whether a real process has been told to resume, but may not have seen its lease yet.
 func (r *relay) waking() bool { return r.unheard && r.zone.part.now-r.awoke <= r.zone.part.lag }
 
 func (r *relay) take(rec *history.Record) {
@@ -80,6 +80,7 @@ func (r *relay) take(rec *history.Record) {
 		r.trip()
 	case history.Dropout:
 		r.picked.set(false, rec.At)
+		return
 	default:
 		if !r.follow(rec) {
 			r.zone.part.unexpected(rec)
@@ -126,7 +127,7 @@ func (r *relay) adopt(number uint64) {
 	if number < r.highest {
 		z.violate(p3, p.now, "%s went back from epoch %d to %d", r, r.highest, number)
 	}
-	r.held, r.highest, r.unheard = number, max(r.highest, number), false
+	r.held, r.highest = number, max(r.highest, number)
 	switch {
 	case z.epoch(number) != nil:
 		p.verdicts[p3].Checked++
