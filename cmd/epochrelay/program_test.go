@@ -1,0 +1,131 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// TestMain lets the test binary stand in for the program, which starts copies of itself.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		main()
+	}
+	os.Exit(m.Run())
+}
+
+// program is a command under way.
+type program struct {
+	*exec.Cmd
+	t   *testing.T
+	log string
+}
+
+func start(t *testing.T, args ...string) *program {
+	self, err := os.Executable()
+	require.NoError(t, err)
+	p := &program{Cmd: exec.CommandContext(t.Context(), self, args...), t: t, log: filepath.Join(t.TempDir(), "output")}
+	output, err := os.Create(p.log)
+	require.NoError(t, err)
+	p.Stdout, p.Stderr, p.SysProcAttr = output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(t, p.Start())
+	require.NoError(t, output.Close())
+	return p
+}
+
+func (p *program) output() string {
+	text, _ := os.ReadFile(p.log)
+	return string(text)
+}
+
+func (p *program) await(text string) {
+	p.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(p.output(), text); time.Sleep(10 * time.Millisecond) {
+		require.True(p.t, time.Now().Before(deadline), "no %q in:\n%s", text, p.output())
+	}
+}
+
+// exits waits for the end, and returns what was printed.
+func (p *program) exits(status int) string {
+	p.t.Helper()
+	_ = p.Wait()
+	require.Equal(p.t, status, p.ProcessState.ExitCode(), p.output())
+	return p.output()
+}
+
+func write(t *testing.T, name, text string) string {
+	path := filepath.Join(t.TempDir(), name)
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+// smallScenario is two feeders under churn. Each event is its fields, joined by "; ".
+func smallScenario(t *testing.T, seconds int, events ...string) string {
+	text := fmt.Sprintf("name = 'small'\nseed = 3\nduration = '%ds'\n[grid]\nfeeders = 2\nrelays = 12\nsites = 6\nseed = 7\n", seconds)
+	for _, fields := range append(events, fmt.Sprintf("kind = 'churn'; rate = 10; for = '%ds'", seconds-2)) {
+		text += "[[event]]\n" + strings.ReplaceAll(fields, "; ", "\n") + "\n"
+	}
+	return write(t, "small.toml", text)
+}
+
+// recorded is a run's only stream, with times that count from its beginning.
+type recorded []history.Record
+
+func readRun(t *testing.T, dir string) (records recorded, cost struct{ Machines, Processes int }) {
+	require.NoError(t, history.Read(history.StreamFile(dir, 0), func(r *history.Record) error {
+		records = append(records, *r)
+		return nil
+	}))
+	zero := records.of(history.Begin, 0)[0].At
+	for i := range records {
+		records[i].At -= zero
+	}
+	text, err := os.ReadFile(filepath.Join(dir, history.ReportFile))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &struct{ Cost any }{&cost}))
+	return records, cost
+}
+
+// of picks the records of a kind, of one node or, given 0, of any.
+func (records recorded) of(kind history.Kind, id node.ID) (picked recorded) {
+	for _, r := range records {
+		if r.Kind == kind && (id == 0 || r.Node == id) {
+			picked = append(picked, r)
+		}
+	}
+	return picked
+}
+
+func (records recorded) between(from, to time.Duration) (picked recorded) {
+	for _, r := range records {
+		if from < r.At && r.At < to {
+			picked = append(picked, r)
+		}
+	}
+	return picked
+}
+
+// children returns the state of each living process that works in a run's folder, by its id.
+func children(dir string) map[string]string {
+	states := map[string]string{}
+	folders, _ := filepath.Glob("/proc/[0-9]*")
+	for _, folder := range folders {
+		if cwd, _ := os.Readlink(folder + "/cwd"); strings.HasPrefix(cwd, dir) {
+			stat, _ := os.ReadFile(folder + "/stat")
+			_, rest, _ := strings.Cut(string(stat), ") ")
+			states[filepath.Base(folder)], _, _ = strings.Cut(rest, " ")
+		}
+	}
+	return states
+}

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// onItsWay is how long after its stamp a failure may take to bite.
+const onItsWay = 400 * time.Millisecond
+
+func TestEveryFailureHitsItsTargetsAndNoOthers(t *testing.T) {
+	t.Parallel()
+	scenario := smallScenario(t, 10,
+		"kind = 'short_circuit'; rate = 2; for = '7s'",
+		"kind = 'kill'; target = 'relay'; count = 1; at = '200ms'; for = '1500ms'",
+		"kind = 'pause'; target = 'relay'; count = 1; at = '200ms'; for = '1500ms'",
+		"kind = 'partition'; target = 'relay'; count = 1; at = '200ms'; for = '1500ms'; one_way = true; direction = 'in'",
+		"kind = 'kill'; target = 'site'; count = 1; at = '200ms'; for = '1500ms'",
+		"kind = 'clock'; target = 'relay'; count = 12; at = '1s'; for = '5s'; step = '1m'; drift = 0.01",
+		"kind = 'full_disk'; target = 'leader'; count = 1; at = '2s'; for = '1s'",
+		"kind = 'slow_disk'; target = 'agent'; count = 6; at = '3500ms'; for = '500ms'; delay = '30ms'",
+		"kind = 'partition'; target = 'zone'; count = 1; at = '4s'; for = '1500ms'",
+		"kind = 'wipe'; target = 'leader'; count = 1; at = '4500ms'; for = '300ms'",
+		"kind = 'stale_disk'; target = 'leader'; count = 1; at = '7s'; for = '300ms'",
+		"kind = 'network'; at = '6s'; for = '500ms'; delay = '20ms'; jitter = '20ms'; loss = 0.1; duplicate = 0.1; reorder = 0.1")
+	runs := map[string]*program{}
+	for _, pack := range []string{"1", "50"} {
+		out := filepath.Join(t.TempDir(), pack)
+		runs[out] = start(t, "run", scenario, "--out", out, "--pack", pack)
+	}
+	for out, run := range runs {
+		require.Contains(t, run.exits(0), "Every promise held")
+		records, cost := readRun(t, out)
+		require.Equal(t, filepath.Base(out) == "50", cost.Processes == 6+1+1, "agents, one pack and the grid")
+		require.NotEmpty(t, records.of(history.Trip, 0))
+		checkFailures(t, records)
+		require.Empty(t, children(out))
+		require.NoDirExists(t, filepath.Join(out, "work"))
+
+		disks, _ := filepath.Glob(filepath.Join(out, "disks", "a0.*"))
+		answer := start(t, append([]string{"record", "r0.0", time.Now().Add(time.Hour).Format(time.RFC3339)}, disks...)...).exits(0)
+		require.Contains(t, answer, "no leader's record")
+	}
+}
+
+func checkFailures(t *testing.T, records recorded) {
+	injected, kinds := records.of(history.Inject, 0), map[string]bool{}
+	for _, inject := range injected {
+		heals := records.of(history.Heal, 0)
+		healed := heals[slices.IndexFunc(heals, func(r history.Record) bool { return r.ID == inject.ID })].At
+		kind, target, during := inject.Failure.Kind, inject.Failure.Nodes[0], records.between(inject.At+onItsWay, healed)
+		kinds[kind] = true
+		switch {
+		case target.Role() == node.RoleRelay && kind != "clock":
+			require.Empty(t, during.of(history.Adopted, target), "%s of %s", kind, target)
+			adopters := map[node.ID]bool{}
+			for _, r := range during.of(history.Adopted, 0) {
+				adopters[r.Node] = true
+			}
+			require.GreaterOrEqual(t, len(adopters), 12-3, "the others go on")
+			require.NotEmpty(t, records.between(healed, time.Hour).of(history.Adopted, target))
+		case kind == "partition":
+			require.Empty(t, during.of(history.Adopted, node.Relay(target.Zone(), 0)))
+		case kind == "full_disk":
+			require.Empty(t, during.of(history.Stored, target))
+		case kind == "wipe" || kind == "stale_disk":
+			elected := slices.DeleteFunc(records.between(-time.Hour, inject.At).of(history.Elected, 0), func(r history.Record) bool { return r.Node.Zone() != target.Zone() })
+			require.Equal(t, target, elected[len(elected)-1].Node)
+			require.NotEmpty(t, records.between(healed, time.Hour).of(history.Recovered, target))
+		}
+	}
+	require.Len(t, kinds, 9)
+}
+
+func TestNoProcessOutlivesTheLauncher(t *testing.T) {
+	t.Parallel()
+	scenario := smallScenario(t, 600, "kind = 'pause'; target = 'relay'; count = 3")
+	out := t.TempDir()
+	for signal, status := range map[os.Signal]int{os.Interrupt: 3, os.Kill: -1} {
+		run := start(t, "run", scenario, "--out", out)
+		require.Eventually(t, func() bool { return slices.Contains(slices.Collect(maps.Values(children(out))), "T") }, time.Minute, 20*time.Millisecond)
+		require.Contains(t, start(t, "run", scenario, "--out", out).exits(3), "another run is using")
+		require.NoError(t, run.Process.Signal(signal))
+		run.exits(status)
+		require.Eventually(t, func() bool { return len(children(out)) == 0 }, 10*time.Second, 20*time.Millisecond)
+	}
+}
+
+func TestNodeKilledFromOutsideComesBack(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	run := start(t, "run", smallScenario(t, 5), "--out", out, "--control", "always-default")
+	run.await("1s of 5s")
+	for id := range children(out) {
+		if title, _ := os.ReadFile("/proc/" + id + "/cmdline"); strings.HasSuffix(string(title), "\x00r1.2\x00") {
+			pid, _ := strconv.Atoi(id)
+			require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+		}
+	}
+	require.Contains(t, run.exits(1), "ended from outside")
+	records, _ := readRun(t, out)
+	require.Len(t, records.of(history.Down, 0), 1)
+	require.Len(t, records.of(history.Start, node.Relay(1, 2)), 2)
+	require.Len(t, records.of(history.Switched, 0), 12+1, "under this control, once for each start")
+}
+
+func TestRunRefuses(t *testing.T) {
+	t.Parallel()
+	scenario, out := smallScenario(t, 3), t.TempDir()
+	require.Contains(t, start(t, "run", scenario, "--out", out, "--pack", "0").exits(2), "--pack")
+	require.Contains(t, start(t, "run", smallScenario(t, 3, "kind = 'flood'"), "--out", out).exits(2), "flood")
+	require.Contains(t, start(t, "rig").exits(3), "only a run")
+
+	theirs := filepath.Join(out, "work", "notes.txt")
+	require.NoError(t, os.Mkdir(filepath.Dir(theirs), 0o700))
+	require.NoError(t, os.WriteFile(theirs, nil, 0o600))
+	require.Contains(t, start(t, "run", scenario, "--out", out).exits(3), "is in the way")
+	require.FileExists(t, theirs)
+}
