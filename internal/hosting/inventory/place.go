@@ -11,6 +11,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
+// neighbours is how many zones a busbar usually has.
+const neighbours = 4
+
 // Place is a node's machine, by its index in the inventory, and its port.
 type Place struct{ Machine, Port int }
 
@@ -116,7 +119,8 @@ func (inv *Inventory) placeAgents(placement Placement, all []node.ID) error {
 				used[place.Machine] = id
 			}
 		}
-		first := z*len(machines)/len(zones) + 1
+		// Neighbouring zones are busy together, so they do not share machines where there are enough.
+		first := z*len(machines)/len(zones) + 1 + z%neighbours*len(agents)
 		for _, id := range agents {
 			_, placed := placement[id]
 			for i := 0; !placed && i < len(machines); i++ {

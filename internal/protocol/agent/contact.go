@@ -77,8 +77,8 @@ func (l *leader) asked(now node.Time, c *contact) {
 		c.awaited, c.askedAt = true, now
 	}
 	c.silence = max(leastSilence, 3*patience)
-	c.retryAt = now + max(patience, min(longestRetry, patience<<(c.retries/3)))
-	c.retries = min(c.retries+1, 18)
+	c.retryAt = now + max(patience, min(longestRetry, patience<<(c.retries/2)))
+	c.retries = min(c.retries+1, 12)
 	l.reached(now, c.retryAt)
 }
 

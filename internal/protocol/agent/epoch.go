@@ -98,11 +98,12 @@ func (l *leader) certify() {
 // notify tells each relay that is already on its group of the newest epoch.
 func (l *leader) notify(now node.Time) {
 	if l.noticed < l.certificate.Epoch {
-		if !l.reached(now, l.notices.ready(noticeInterval)) {
+		interval := max(noticeInterval, 2*l.relayTrip) // so that they give way when a queue builds
+		if !l.reached(now, l.notices.ready(interval)) {
 			return
 		}
 		l.noticed = l.certificate.Epoch
-		l.notices.spend(now, noticeInterval)
+		l.notices.spend(now, interval)
 	}
 	for r := range l.relays {
 		if relay := &l.relays[r]; relay.answered && !relay.lost && relay.told < l.certificate.Epoch &&

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -28,19 +29,21 @@ const (
 func (l *leader) sweep(now node.Time) {
 	l.period = longestPeriod
 	quorumTrip := l.replica.RoundTrip()
+	trips := append(make([]time.Duration, 0, 64), quorumTrip)
 	for r := range l.relays {
 		relay, planned := &l.relays[r], &l.zone.Relays[r]
 		relay.period = longestPeriod
+		trips = append(trips, l.link.RoundTrip(relay.id))
 		if planned.Default() == 1 {
 			continue
 		}
 		trip, before := max(quorumTrip, l.link.RoundTrip(relay.id)), relay.reach
 		for relay.reach = ordered; relay.reach < none; relay.reach++ {
-			trips := 3
+			needed := 3
 			if relay.reach == ordered {
-				trips += 2 * relay.depth // the doubt about each deadline below it
+				needed += 2 * relay.depth // the doubt about each deadline below it
 			}
-			period := (planned.Hold - time.Duration(trips)*trip) / renewalsPerLease
+			period := (planned.Hold - time.Duration(needed)*trip) / renewalsPerLease
 			if period >= 2*leastPeriod || period >= leastPeriod && relay.reach >= before {
 				relay.period, l.period = min(relay.period, period), min(l.period, period)
 				break
@@ -52,6 +55,8 @@ func (l *leader) sweep(now node.Time) {
 		relay := &l.relays[r]
 		relay.renewDue = relay.renewDue || relay.chained || now+l.period/2 >= relay.renewed+relay.period
 	}
+	slices.Sort(trips)
+	l.relayTrip = trips[len(trips)/2]
 	l.swept, l.sweepAt = now, now+l.period
 }
 
