@@ -148,7 +148,7 @@ func BenchmarkMillionFaults(b *testing.B) {
 }
 
 // heldOutSeeds were first planned once the planner was finished.
-var heldOutSeeds = []uint64{101, 102, 103, 104, 105}
+var heldOutSeeds = []uint64{201, 202, 203, 204, 205}
 
 func larkspur(seed uint64) generate.Shape {
 	return generate.Shape{Feeders: 120, Relays: 4800, Sites: 1300, Seed: seed}

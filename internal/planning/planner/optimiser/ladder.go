@@ -30,30 +30,34 @@ type attempt struct {
 	only int
 }
 
-// chooseLadders tries where to cut, then each style, on the anchor that lasts longest.
+// chooseLadders tries each style on the anchor that lasts longest, and then each place to cut
+// on whole ladders: a rung that is seldom used can still use up a lease.
 func (o *optimiser) chooseLadders(tree []study.Unit, ladders []ladder) {
 	if !slices.ContainsFunc(tree, func(u study.Unit) bool { return o.groups[u.Relay()] > 1 }) {
 		return
 	}
-	best, bestCost := attempt{style: o.style, only: o.byShare()[0]}, math.Inf(1)
+	var best attempt
+	var kept []ladder
+	bestCost := math.Inf(1)
 	try := func(a attempt) (cuts int) {
 		cost, cuts := o.build(tree, ladders, a)
 		if cost < bestCost {
-			best, bestCost = a, cost
+			best, bestCost, kept = a, cost, kept[:0]
+			for _, u := range tree {
+				kept = append(kept, ladders[u])
+			}
 		}
 		return cuts
 	}
-	for a := best; try(a) > 0; a.cutUpTo++ {
-	}
-	first := best
 	for _, upstream := range upstreamWeights() {
-		if a := first; upstream != first.style.upstream {
-			a.style.upstream = upstream
-			try(a)
-		}
+		try(attempt{style: style{upstream, o.style.fuseS}, only: o.byShare()[0]})
 	}
-	best.only = -1
-	o.build(tree, ladders, best)
+	bestCost = math.Inf(1)
+	for a := (attempt{style: best.style, only: -1}); try(a) > 0; a.cutUpTo++ {
+	}
+	for i, u := range tree {
+		ladders[u] = kept[i]
+	}
 }
 
 // byShare lists the anchors, the longest-lasting first.
@@ -103,10 +107,12 @@ func (o *optimiser) wanted(u study.Unit, a attempt, groups int) []int {
 	if a.only >= 0 {
 		return []int{a.only}[:min(1, groups-1)]
 	}
-	anchors := o.byShare()
-	if len(o.Duties[u]) <= 1 && len(anchors) >= groups {
-		// With no transfer to cover, the default is the group for nameplate.
-		anchors = slices.DeleteFunc(anchors, func(anchor int) bool { return anchor == o.Top() })
+	anchors := slices.DeleteFunc(o.byShare(), func(anchor int) bool { return anchor == o.Top() })
+	if len(o.Duties[u]) > 1 {
+		// A group that need not cover the transfers serves all day, and gains the most.
+		anchors = slices.Insert(anchors, 0, o.Top())
+	} else {
+		anchors = append(anchors, o.Top())
 	}
 	return anchors[:min(len(anchors), groups-1)]
 }
