@@ -3,7 +3,7 @@
 // oneLine draws relays, each {name, parent (an index, or -1 at the busbar), group, groups,
 // sites: [{name, kind, kva}], ties: [{name, closed}], and optionally colour and open}, parents first.
 function oneLine(busbar, relays, choose) {
-  const column = 178, row = 44, children = relays.map(() => []), roots = [];
+  const column = 186, row = 44, children = relays.map(() => []), roots = [];
   relays.forEach((r, i) => (r.parent < 0 ? roots : children[r.parent]).push(i));
   // The longest branch runs straight on, as a trunk does.
   const reach = relays.map(() => 0);
@@ -22,7 +22,7 @@ function oneLine(busbar, relays, choose) {
         svg('rect', { x: x + 18, y: y - 9, width: 18, height: 18, fill: groupColour(r.group, r.groups), stroke: r.colour ?? colours.line, 'stroke-width': r.colour ? 3.5 : 1 }),
         label(x + 27, y + 4, r.group, { 'text-anchor': 'middle', style: r.group > 0 && r.group < Math.min(3, r.groups) && 'fill:#fff' }),
         label(x + 18, y - 14, shorten(r.name, 24), { style: r.colour && `fill:${r.colour};font-weight:700` })),
-      sources(r.sites, x + 62, y),
+      sources(r.sites, x + 76, y),
       r.ties.map((tie, t) => [
         svg('path', { d: `M${end - 14} ${y}v${-30 - 12 * t}`, fill: 'none', stroke: tie.closed ? colours.bad : colours.line, 'stroke-dasharray': !tie.closed && '3 3' }),
         label(end - 18, y - 26 - 12 * t, `${tie.closed ? 'closed' : 'open'} tie to ${shorten(tie.name, 12)}`, { class: 'halo', 'text-anchor': 'end' })]));

@@ -118,5 +118,5 @@ func (p *Page) Save(path, script string) error {
 <noscript>The diagrams on this page need JavaScript.</noscript>
 %s<script>%s</script>
 </html>
-`, base64.StdEncoding.EncodeToString(digest[:]), html.EscapeString(p.title), style, p.body.String(), script), 0o600)
+`, base64.StdEncoding.EncodeToString(digest[:]), html.EscapeString(p.title), style, p.body.String(), script), 0o644)
 }

@@ -69,9 +69,11 @@ function timeCurrent(title, relays, shapes, faults) {
         svg('circle', { cx: plot.x(current), cy: plot.y(seconds), r: 4, fill: relays[i].colour, stroke: '#fff' })));
     if (primary[1] === null || backup[1] === null) continue;
     const margin = backup[1] - primary[1], low = plot.y(primary[1]), high = plot.y(backup[1]);
+    const side = faults.some(other => other.primary[0] > primary[0]) ? -1 : 1;
     const colour = margin < 0.3 - 1e-9 ? colours.bad : colours.good;
     plot.add(svg('path', { d: `M${x - 4} ${low}h8m-4 0V${high}m-4 0H${Math.max(x + 4, plot.x(backup[0]))}`, stroke: colour, 'stroke-width': 2, fill: 'none' }),
-      label(x + 6, (low + high) / 2 + 4, `${margin.toFixed(3)} s`, { class: 'halo margin', style: `fill:${colour};font-weight:600` }));
+      label(x + 6 * side, (low + high) / 2 + 4, `${margin.toFixed(3)} s`,
+        { class: 'halo margin', 'text-anchor': side < 0 && 'end', style: `fill:${colour};font-weight:600` }));
   }
   return plot.root;
 }

@@ -76,6 +76,11 @@ func (z *zone) markFailure(f failure) {
 	if z.room == 0 {
 		return
 	}
+	if f.Kind == "network" || len(f.Nodes) == 0 {
+		text := fmt.Sprintf("%s: delay %v, jitter %v, loss %g", f.Kind, f.Delay, f.Jitter, f.Loss)
+		z.mark(f.since, report.Mark{Kind: report.FailureMark, Relay: -1, Text: text})
+		return
+	}
 	var others []string
 	for _, id := range f.Nodes {
 		if _, zones := z.part.target(id); !slices.Contains(zones, z) {
@@ -87,11 +92,8 @@ func (z *zone) markFailure(f failure) {
 			others = append(others, id.String())
 		}
 	}
-	switch {
-	case len(others) > 0:
+	if len(others) > 0 {
 		z.mark(f.since, report.Mark{Kind: report.FailureMark, Relay: -1, Text: f.Kind + " of " + strings.Join(others, ", ")})
-	case len(f.Nodes) == 0:
-		z.mark(f.since, report.Mark{Kind: report.FailureMark, Relay: -1, Text: fmt.Sprintf("%s: delay %v, jitter %v, loss %g", f.Kind, f.Delay, f.Jitter, f.Loss)})
 	}
 }
 

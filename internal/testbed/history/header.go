@@ -72,10 +72,10 @@ func WriteHeader(dir string, h *Header) error {
 		return err
 	}
 	path := filepath.Join(dir, HeaderFile)
-	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(text, '\n'), 0o600)
+	return os.WriteFile(path, append(text, '\n'), 0o644)
 }
 
 // ReadHeader reads a run's header.

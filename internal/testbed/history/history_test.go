@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -93,4 +94,18 @@ func TestCertificatesKeepTheirGroupsAsNumbers(t *testing.T) {
 	line, err := history.Append(nil, &r)
 	require.NoError(t, err)
 	assert.Contains(t, string(line), `"groups":[1,6]`)
+}
+
+func BenchmarkAppendAdopted(b *testing.B) {
+	r := &history.Record{At: time.Minute, Kind: history.Adopted, Node: node.Relay(100, 30), Epoch: 5000}
+	b.Run("direct", func(b *testing.B) {
+		for line := make([]byte, 0, 128); b.Loop(); {
+			_, _ = history.Append(line, r)
+		}
+	})
+	b.Run("library", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = json.Marshal(r)
+		}
+	})
 }

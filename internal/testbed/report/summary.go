@@ -21,7 +21,7 @@ func Write(dir string, r *Report) error {
 	if err := r.JSON(&text); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(dir, history.ReportFile), []byte(text.String()), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, history.ReportFile), []byte(text.String()), 0o644); err != nil {
 		return err
 	}
 	return r.savePage(filepath.Join(dir, history.PageFile))
