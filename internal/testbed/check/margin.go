@@ -68,7 +68,9 @@ func (r *relay) trip() {
 	w.tripped, w.trippedAt = true, p.now
 	for ahead := w.ahead; ahead != nil; ahead = ahead.ahead {
 		if !p.header.Virtual && ahead.tripped && p.now-ahead.trippedAt > p.header.Breaker {
-			return // Its breaker was slow, as that of a simulated grid on an overloaded machine can be.
+			// Its breaker was slow, as that of a simulated grid on an overloaded machine can be.
+			p.verdicts[p1].Undecided++
+			return
 		}
 		if ahead.steady && (ahead.answers() || ahead.pickedUp) {
 			f.breach("%s tripped after %v, though %s was nearer and working", r, (p.now - f.at).Round(time.Millisecond), ahead.relay)

@@ -145,6 +145,17 @@ func TestFaultsOnTheTrueGrid(t *testing.T) {
 		}},
 		{name: "the primary sits still", breaks: "P1", says: "had not tripped", play: func(s *story) { s.strike(900, 900).wait(200 * ms).clear() }},
 		{name: "the backup trips first", breaks: "P1", says: "was nearer and working", play: func(s *story) { s.fault(head, 20*ms) }},
+		{name: "a breaker is slow on a real machine", play: func(s *story) {
+			s.header.Virtual = false
+			s.strike(900, 900).wait(100*ms).do(history.Trip, tail).wait(320*ms).do(history.Trip, head).clear()
+		}},
+		{name: "the backup trips within the breaker's time", breaks: "P1", says: "was nearer", play: func(s *story) {
+			s.header.Virtual = false
+			s.strike(900, 900).wait(100*ms).do(history.Trip, tail).wait(50*ms).do(history.Trip, head).clear()
+		}},
+		{name: "a breaker is slow in virtual time", breaks: "P1", says: "was nearer", play: func(s *story) {
+			s.strike(900, 900).wait(100*ms).do(history.Trip, tail).wait(320*ms).do(history.Trip, head).clear()
+		}},
 		{name: "the backup covers for a dead primary", play: func(s *story) { s.do(history.Down, tail).fault(head, 420*ms) }},
 		{name: "a relay times another group", breaks: "P1", says: "timed 0.6000 s", play: func(s *story) {
 			s.strike(900, 900).add(history.Record{Kind: history.Pickup, Node: tail, OperateS: 0.6}).clear()

@@ -76,7 +76,7 @@ type Verdict struct {
 	Held       bool `json:"held"`
 	Checked    int  `json:"checked"`
 	Violations int  `json:"violations"`
-	// Undecided counts what lies within the clock error, or rests on an epoch over a minute old.
+	// Undecided counts what the history cannot settle, such as a breach within the clock error.
 	Undecided int `json:"undecided,omitzero"`
 	// Examples are the earliest violations.
 	Examples []Violation `json:"examples,omitempty"`
