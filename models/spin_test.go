@@ -1,0 +1,114 @@
+// Package models_test checks the Promela models of the protocol with spin.
+package models_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Verdicts are the names of the models' assertions, apart from holds.
+const (
+	holds            = "holds"
+	reached          = "Reached"
+	uncoordinated    = "Uncoordinated"
+	invalid          = "Invalid"
+	twoLeaders       = "TwoLeaders"
+	entryLost        = "EntryLost"
+	deposedConfirmed = "DeposedConfirmed"
+)
+
+// configuration is a model and its bounds.
+type configuration struct{ name, model, defines string }
+
+// check is one search: a configuration, what is changed in it, and the verdict that it must give.
+type check struct {
+	configuration
+	change, verdict string
+}
+
+func TestModels(t *testing.T) {
+	if os.Getenv("EPOCHRELAY_MODELS") != "1" {
+		t.Skip("takes minutes: set EPOCHRELAY_MODELS=1")
+	}
+	for _, program := range []string{"spin", "gcc"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("%s is not installed", program)
+		}
+	}
+	for _, c := range checks() {
+		t.Run(c.model+"/"+strings.TrimSpace(c.name+" "+c.change), func(t *testing.T) {
+			t.Parallel()
+			verdict, output := c.search(t)
+			require.Equal(t, c.verdict, verdict, output)
+			t.Logf("%s after %s states", verdict, find(`(\S+) states, stored`, output))
+		})
+	}
+}
+
+// TestEveryRuleIsTakenOut keeps a rule or a situation from being added to a model with no check.
+func TestEveryRuleIsTakenOut(t *testing.T) {
+	for _, model := range []string{"switching", "recovery"} {
+		source, err := os.ReadFile(filepath.Join(model, "state.pml"))
+		require.NoError(t, err)
+		for heading, key := range map[string]string{"Rules": "WITHOUT", "Situations": "REACH"} {
+			var defined, checked []string
+			for line := range strings.Lines(find(`/\* `+heading+`\. \*/\n((?:#define .*\n)+)`, string(source))) {
+				defined = append(defined, strings.Fields(line)[1])
+			}
+			for _, c := range checks() {
+				if name := find(key+`=(\w+)`, c.change); c.model == model && name != "" && c.verdict != holds {
+					checked = append(checked, name)
+				}
+			}
+			slices.Sort(checked)
+			require.NotEmpty(t, defined)
+			require.ElementsMatch(t, defined, slices.Compact(checked), "%s of %s", heading, model)
+		}
+	}
+}
+
+// search visits every state, or stops at the first failed assertion.
+func (c check) search(t *testing.T) (verdict, output string) {
+	dir := t.TempDir()
+	run := func(program string, args ...string) string {
+		command := exec.CommandContext(t.Context(), program, args...)
+		command.Dir = dir
+		out, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", out)
+		return string(out)
+	}
+	source, err := filepath.Abs(filepath.Join(c.model, "model.pml"))
+	require.NoError(t, err)
+	var args []string
+	for _, define := range strings.Fields(c.defines + " " + c.change) {
+		args = append(args, "-D"+define)
+	}
+	run("spin", append(args, "-a", source)...)
+	run("gcc", "-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-DNOFAIR", "-DMEMLIM=4096", "-o", "pan", "pan.c")
+
+	// The verifier takes its whole stack at the start, so it gets a deep one only if it needs it.
+	for _, depth := range []string{"-m200000", "-m4000000", "-m20000000"} {
+		if output = run(filepath.Join(dir, "pan"), "-n", "-b", "-w22", depth); !strings.Contains(output, "depth limit reached") {
+			break
+		}
+	}
+	if strings.Contains(output, "errors: 0") && !strings.Contains(output, "Search not completed") {
+		return holds, output
+	}
+	return find(`assertion violated (\w+)`, output), output
+}
+
+// find returns what the pattern's one group matches, if anything.
+func find(pattern, text string) string {
+	if match := regexp.MustCompile(pattern).FindStringSubmatch(text); match != nil {
+		return match[1]
+	}
+	return ""
+}
