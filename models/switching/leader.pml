@@ -40,7 +40,7 @@ inline primariesAllow(needsValid, needsOrder) {
 
 /* mayGrant sets ok, and limit to the latest deadline that is allowed. */
 inline mayGrant() {
-	level = SITE && (PERMITTED || g < KNOWN(r).on && OUR_SITE.wish);
+	level = SITE && (PERMITTED || g < KNOWN(r).reported && OUR_SITE.wish);
 	primariesAllow(RULE(VALID_GROUP), RULE(LEASE_ORDER));
 	if
 	:: ok && (KNOWN(r).may.latest <= limit || !RULE(OLD_LEASE_IN_ORDER))
@@ -68,7 +68,7 @@ inline grant() {
 }
 
 inline meetRelay() {
-	KNOWN(r).met = true; KNOWN(r).usable = false;
+	KNOWN(r).met = true; KNOWN(r).usable = false; KNOWN(r).reported = INACTIVE;
 	when(RULE(FORGET_GROUP_AT_BOOT), KNOWN(r).on = INACTIVE);
 	drop(count, IS(REPORT, r) && OURS)
 }
@@ -81,6 +81,7 @@ inline takeReport() {
 	limit = NOW + m.span;
 	when(KNOWN(r).on != INACTIVE, limit = MIN(limit, KNOWN(r).may.latest));
 	KNOWN(r).on = m.group;
+	when(SITE == TRANSFER && ZONES == 1, KNOWN(r).reported = m.group);
 	KNOWN(r).usable = KNOWN(r).usable || CONFIRMABLE;
 	set(KNOWN(r).may, m.group, m.group, limit);
 	when(RULE(KEEP_UNANSWERED), widen(KNOWN(r).may, m.later.low, m.later.high, m.later.latest))

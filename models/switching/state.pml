@@ -146,6 +146,7 @@ typedef Relay {
 typedef KnownRelay {
 	bit met, usable; /* the present boot has been met; a stamp has been confirmed */
 	byte on, earliest;
+	byte reported; /* kept only for a tie in one zone; elsewhere a wish holds back no move down */
 	Grants may
 }
 
