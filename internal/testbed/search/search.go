@@ -21,6 +21,9 @@ import (
 // ScenarioFile is where a replay puts the seed's scenario.
 const ScenarioFile = "scenario.toml"
 
+// mostMessages is several times what the busiest seed needs.
+const mostMessages = 1_000_000
+
 // Search plays seeds, from any number of goroutines. The zero Search is ready.
 type Search struct {
 	pool [poolSize]utility
@@ -61,6 +64,7 @@ func (s *Search) play(ctx context.Context, seed uint64, options sim.Options) (*r
 		return nil, u.err
 	}
 	options.Sluggishness = oneOf(timeline.Dice(seed).For(3).Rand(), 0, 0, 100*time.Microsecond, 2*time.Millisecond)
+	options.MostMessages = mostMessages
 	options.SlowRelays = drawn.Grid.SwitchTime > 100*time.Millisecond
 	r, err := sim.Play(ctx, timeline.New(drawn, u.grid, u.plan), options)
 	if err == nil && r.Convergence.Checked != r.Size.Zones {

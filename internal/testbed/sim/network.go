@@ -28,6 +28,9 @@ func (p *process) Send(to node.ID, datagram []byte) {
 	if s.cost.Messages++; p.device != nil {
 		s.cost.RelayBytes += int64(len(datagram))
 	}
+	if s.cost.Messages == s.run.MostMessages {
+		panic(fmt.Sprintf("the nodes flood the network: %s sent datagram number %d", p.id, s.cost.Messages))
+	}
 	receiver := s.processes[to]
 	if receiver == nil {
 		return

@@ -38,6 +38,8 @@ type Options struct {
 	// Sluggishness is the longest that a node reads datagrams before it acts on them. With
 	// none, it acts on each at once.
 	Sluggishness time.Duration
+	// MostMessages, if set, fails a run in which one substation's nodes send more.
+	MostMessages int64
 	// Progress, if set, is called now and then, while nothing runs.
 	Progress func(played time.Duration)
 }
