@@ -44,3 +44,9 @@ the groups that the history shows. Each relay's own operate time must agree with
 
 Pauses with faults on real processes also found a true bug, in the test bed: a woken model relay ran its
 timer out before it read that the fault was gone.
+
+## Saying by how much
+
+Under `unordered`, one run had 18,144 breaches of the table and no fault below the margin: a breach lasts
+milliseconds, and neighbouring groups differ only over a narrow range of current. So each breach is also
+tried on the faults that passed through its pair at other times, and reported apart, as an estimate.

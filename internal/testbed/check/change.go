@@ -144,7 +144,7 @@ func (r *relay) receive() {
 func (r *relay) deliveryEnds(d *delivery, unfinished bool) {
 	if z := r.zone; z.covers(d.at) {
 		// A relay that is due to move takes the epoch only with its new group.
-		blocked := r.cutFrom(d) || r.below.since(d.at) && r.heldUp(true, d.at) || r.above.since(d.at) && r.heldUp(false, d.at)
+		blocked := r.cutFrom(d) || r.heldUp(d.at)
 		z.part.figures.all.add(outcome{took: z.part.now - d.at, unfinished: unfinished, blocked: blocked})
 	}
 }

@@ -78,6 +78,13 @@ func TestClearingTimes(t *testing.T) {
 	assert.Equal(t, 1, r.Faults.DuringSwitch)
 }
 
+func TestABreachThatMeetsNoFaultIsTriedOnAnother(t *testing.T) {
+	r := begin(t).fallBack(tail).wait(ms).fallBack(head).fault(tail, 600*ms).end()
+	assert.InDelta(t, 0.32, *r.Faults.MinMarginS, 1e-9)
+	require.Len(t, r.Faults.Undercuts, 1)
+	assert.InDelta(t, -0.18, r.Faults.Undercuts[0].MarginS, 1e-9)
+}
+
 func TestMarginWhenCurrentsChange(t *testing.T) {
 	s := begin(t).strike(900, 250).wait(50*ms).currents(900, 900)
 	r := s.wait(50*ms).do(history.Trip, tail).clear().end()

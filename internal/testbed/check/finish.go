@@ -62,6 +62,7 @@ func (f *figures) merge(other *figures) {
 	f.head.merge(&other.head)
 	f.promptness.merge(&other.promptness)
 	f.faults.Tightest = tightestOf(append(f.faults.Tightest, other.faults.Tightest...))
+	f.faults.Undercuts = tightestOf(append(f.faults.Undercuts, other.faults.Undercuts...))
 	f.faults.MidFaultMinMarginS = least(f.faults.MidFaultMinMarginS, other.faults.MidFaultMinMarginS)
 	f.changes.BusiestRelay = max(f.changes.BusiestRelay, other.changes.BusiestRelay)
 	f.failures, f.costs = append(f.failures, other.failures...), append(f.costs, other.costs...)

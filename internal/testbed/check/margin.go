@@ -107,6 +107,7 @@ func (f *fault) judge() {
 		return
 	}
 	f.judgeMargins()
+	f.notePassages()
 	if len(f.path) > 0 {
 		f.judgeClearing()
 		f.judgeBackup()

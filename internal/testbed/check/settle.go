@@ -37,7 +37,6 @@ type following struct {
 type move struct {
 	*delivery
 	to plan.Group
-	up bool
 	// superseded is set once a later change has moved the oracle again.
 	superseded bool
 }
@@ -56,7 +55,7 @@ func (z *zone) consult(cause *delivery) {
 			r.moves[m].superseded = true
 		}
 		if cause != nil && p.began && group != r.group {
-			r.moves = append(r.moves, move{delivery: cause, to: group, up: group > r.group})
+			r.moves = append(r.moves, move{delivery: cause, to: group})
 		}
 		r.lastRight[r.oracle], r.oracle = p.now, group
 		if z.covers(p.now) {
@@ -106,15 +105,17 @@ func (r *relay) anyAhead(up bool, test func(*relay) bool) bool {
 	return test(r) || slices.ContainsFunc(next, func(other *relay) bool { return other.anyAhead(up, test) })
 }
 
-// heldUp reports whether a move has had to wait for a relay that was away or picked up.
-func (r *relay) heldUp(up bool, since time.Duration) bool {
-	return r.anyAhead(up, func(other *relay) bool { return other.hindered(since) })
+// heldUp reports whether, since a moment, the relay has been due to move a way in which a
+// relay was away or picked up. A later change may have turned it round.
+func (r *relay) heldUp(since time.Duration) bool {
+	hindered := func(other *relay) bool { return other.hindered(since) }
+	return r.below.since(since) && r.anyAhead(true, hindered) || r.above.since(since) && r.anyAhead(false, hindered)
 }
 
 func (r *relay) moveEnds(m move, unfinished bool) {
 	z, p := r.zone, r.zone.part
 	o := outcome{took: p.now - m.at, unfinished: unfinished}
-	o.blocked = r.cutFrom(m.delivery) || r.heldUp(m.up, m.at)
+	o.blocked = r.cutFrom(m.delivery) || r.heldUp(m.at)
 	// The zone aimed elsewhere than the oracle: it may lack another site's news.
 	astray := m.epoch != nil && m.epoch.Groups[r.index] != int(m.to)
 	if astray && !o.blocked {
@@ -139,7 +140,7 @@ func (r *relay) moveEnds(m move, unfinished bool) {
 
 func (r *relay) healEnds(unfinished bool) {
 	since := r.isolated.edge
-	blocked := r.zone.stalled.since(since+r.zone.part.lag) || r.heldUp(false, since+r.zone.part.lag)
+	blocked := r.zone.stalled.since(since+r.zone.part.lag) || r.heldUp(since+r.zone.part.lag)
 	r.zone.part.figures.heal.add(outcome{took: r.zone.part.now - since, unfinished: unfinished, blocked: blocked})
 	r.healing = false
 }

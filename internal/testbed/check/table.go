@@ -16,7 +16,10 @@ type rule struct {
 	primary, backup *relay
 	// breach says what is wrong, if anything.
 	breach string
-	since  time.Duration
+	lapse  lapse
+
+	lapses   []lapse
+	heaviest [2]passage
 }
 
 func (z *zone) addRule(r rule) {
@@ -71,8 +74,10 @@ func (r *rule) judge() {
 		return
 	}
 	z.breaches++
-	r.since, r.breach = z.part.now, fmt.Sprintf("%s was on group %d, which is not valid", r.backup, r.backup.group)
+	r.lapse = lapse{at: z.part.now, backup: r.backup.group}
+	r.breach = fmt.Sprintf("%s was on group %d, which is not valid", r.backup, r.backup.group)
 	if r.primary != nil {
+		r.lapse.primary = r.primary.group
 		r.breach = fmt.Sprintf("backup %s on group %d was not coordinated with its primary %s on group %d",
 			r.backup, r.backup.group, r.primary, r.primary.group)
 	}
@@ -87,13 +92,14 @@ func (r *rule) close() {
 	z := r.backup.zone
 	p := z.part
 	// A woken relay looks at its deadline before it looks at a current.
-	asleep := func(relay *relay) bool { return relay != nil && relay.waking() && r.since >= relay.awoke }
-	switch lasted := p.now - r.since; {
+	asleep := func(relay *relay) bool { return relay != nil && relay.waking() && r.lapse.at >= relay.awoke }
+	switch lasted := p.now - r.lapse.at; {
 	case lasted == 0 || asleep(r.backup) || asleep(r.primary):
 	case lasted <= p.slack:
 		p.verdicts[p1].Undecided++
 	default:
-		z.violate(p1, r.since, "for %v, %s", lasted.Round(time.Microsecond), r.breach)
+		z.violate(p1, r.lapse.at, "for %v, %s", lasted.Round(time.Microsecond), r.breach)
+		r.noteLapse()
 	}
 	z.breaches--
 	r.breach = ""

@@ -134,6 +134,9 @@ func (z *zone) end() {
 	}
 	for i := range z.rules {
 		z.rules[i].close()
+		if m := z.rules[i].undercut(); m.MarginS < marginS-roundingS {
+			p.figures.faults.Undercuts = tightestOf(append(p.figures.faults.Undercuts, m))
+		}
 	}
 	for i := range z.relays {
 		z.relays[i].end()

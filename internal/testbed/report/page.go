@@ -93,7 +93,8 @@ func (r *Report) savePage(path string) error {
 	if r.Faults.Count > 0 {
 		p.Heading("Faults on the true grid")
 		p.Table(r.clearingRows())
-		p.Table(r.marginRows())
+		p.Table(marginRows("Least margins (s)", r.Faults.Tightest))
+		p.Table(marginRows("Margin that a breach of the table would have left (s)", r.Faults.Undercuts))
 	}
 	if err := r.addData(p, first, marks); err != nil {
 		return err
@@ -101,9 +102,9 @@ func (r *Report) savePage(path string) error {
 	return p.Save(path, script)
 }
 
-func (r *Report) marginRows() [][]string {
-	rows := [][]string{{"Least margins (s)", "Time (s)", "Fault", "Primary", "Backup"}}
-	for _, m := range r.Faults.Tightest {
+func marginRows(heading string, margins []Margin) [][]string {
+	rows := [][]string{{heading, "Time (s)", "Fault", "Primary", "Backup"}}
+	for _, m := range margins {
 		margin := fmt.Sprintf("%.3f", m.MarginS)
 		if m.MarginS == -Infinite {
 			margin = "none"

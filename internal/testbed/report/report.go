@@ -113,6 +113,9 @@ type Faults struct {
 	Overlapping int `json:"overlapping"`
 	// Tightest gives the least margin of each of the tightest faults.
 	Tightest []Margin `json:"tightest,omitempty"`
+	// Undercuts estimates what the worst breaches of the table would have left of the margin,
+	// from faults that passed through the same pairs at other times.
+	Undercuts []Margin `json:"table_undercuts,omitempty"`
 }
 
 // Margin is how a backup trailed its primary in one fault.

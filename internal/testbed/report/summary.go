@@ -160,6 +160,10 @@ func (r *Report) factRows() [][]string {
 			m := f.Tightest[0]
 			add("Least margin", "at %.3f s in %s, %s", m.AtS, m.Zone, m)
 		}
+		if len(f.Undercuts) > 0 {
+			m := f.Undercuts[0]
+			add("Worst breach", "had a fault come at %.3f s in %s, with %s", m.AtS, m.Zone, m)
+		}
 		if f.MidFaultMinMarginS != nil {
 			add("Changing currents", "backups had at least %.3f s left when their primaries tripped", *f.MidFaultMinMarginS)
 		}
