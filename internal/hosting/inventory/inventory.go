@@ -80,7 +80,7 @@ func Read(file string) (*Inventory, error) {
 		return nil, err
 	}
 	inv := new(Inventory)
-	err = toml.NewDecoder(strings.NewReader(string(text))).DisallowUnknownFields().Decode(inv)
+	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(inv)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return nil, fmt.Errorf("%s:%d: unknown key %q", file, line, strings.Join(unknown.Errors[0].Key(), "."))

@@ -61,7 +61,7 @@ func (r *Recorder) Flush(now time.Time) bool {
 	now = now.UTC()
 	j := &r.journal
 	j.mark(now)
-	if r.done != nil && len(r.done) > 0 {
+	if len(r.done) > 0 {
 		r.finish(<-r.done)
 	}
 	if len(j.pending) > mostPending {

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -53,13 +54,12 @@ func (a *aftermath) take(r *history.Record) error {
 }
 
 // close records the end of all that. The simulated grid died too, so its faults end and its ties
-// open. It returns the nodes that died.
-func (a *aftermath) close(log history.Sink) (died []node.ID) {
+// open.
+func (a *aftermath) close(log history.Sink) {
 	at := a.last + 1
 	for _, id := range slices.Sorted(maps.Keys(a.lives)) {
 		if a.lives[id] > 0 {
 			log.Add(&history.Record{At: at, Kind: history.Down, Node: id})
-			died = append(died, id)
 		}
 	}
 	for fault := range a.burning {
@@ -71,7 +71,6 @@ func (a *aftermath) close(log history.Sink) (died []node.ID) {
 			log.Add(&history.Record{At: at, Kind: history.Change, Node: id})
 		}
 	}
-	return died
 }
 
 // Abandon completes the raw history of a share that died and will not be started again.
@@ -85,7 +84,7 @@ func Abandon(w *Work) error {
 		return err
 	}
 	defer loop.Close()
-	log, err := rig.CreateLog(loop, w.Dir+"/"+w.newLog())
+	log, err := rig.CreateLog(loop, filepath.Join(w.Dir, w.newLog()))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -165,7 +166,7 @@ func (l *launcher) carryOut(m *member, verb timeline.Verb) {
 // reap waits for a child that has been killed or has closed its end.
 func (l *launcher) reap(p *process) (status syscall.WaitStatus) {
 	var usage syscall.Rusage
-	for err := error(syscall.EINTR); err == syscall.EINTR; {
+	for err := error(syscall.EINTR); errors.Is(err, syscall.EINTR); {
 		_, err = syscall.Wait4(p.pid, &status, 0, &usage)
 	}
 	p.spent += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/rig"
 )
 
 const (
@@ -82,12 +84,15 @@ func (w *Work) newLog() string {
 	return filepath.Join(rawFolder, fmt.Sprintf("%07d.jsonl", w.logs))
 }
 
-// Logs lists the raw files, oldest first.
+// Logs makes the raw files readable, and lists them, oldest first. None may have a writer.
 func (w *Work) Logs() ([]string, error) {
 	entries, err := os.ReadDir(filepath.Join(w.Dir, rawFolder))
 	paths := make([]string, len(entries))
 	for i, entry := range entries {
 		paths[i] = filepath.Join(w.Dir, rawFolder, entry.Name())
+		if err := rig.TrimLog(paths[i]); err != nil {
+			return nil, err
+		}
 	}
 	return paths, err
 }
