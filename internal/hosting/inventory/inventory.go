@@ -38,6 +38,8 @@ type Inventory struct {
 	// Profiles describe kinds of device, and Devices gives each relay and site its own.
 	Profiles map[string]gateway.Device `toml:"profile" json:"-"`
 	Devices  []Device                  `toml:"device" json:"-"`
+	// API is nil for a deployment without one.
+	API *API `toml:"api,omitempty" json:"-"`
 }
 
 // Device is one real relay or inverter.
@@ -116,7 +118,7 @@ func (inv *Inventory) complete() error {
 			return fmt.Errorf("machine %d (%s): %w", i+1, m.Name, err)
 		}
 	}
-	return nil
+	return inv.completeAPI()
 }
 
 func (m *Machine) validate(earlier []Machine) error {

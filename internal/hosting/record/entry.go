@@ -60,13 +60,18 @@ type Certificate struct {
 	Signatures map[int]string `json:"signatures"`
 	// Pinned lists the relays that were given their default because they were silent, slow or held.
 	Pinned []int `json:"pinned,omitempty"`
+	// Held lists the relays and sites that an operator held; ZoneHeld is a hold on the whole zone.
+	Held     []node.ID `json:"held,omitempty"`
+	ZoneHeld bool      `json:"zone_held,omitempty"`
 }
 
-func certificateOf(e *node.Certified, planDigest string) *Certificate {
+// CertificateOf puts an epoch into the record's form.
+func CertificateOf(e *node.Certified, planDigest string) *Certificate {
 	from := &e.Certificate
 	c := &Certificate{
 		Plan: planDigest, Epoch: from.Epoch, Term: from.Term, Leader: from.Leader, Entry: hex.EncodeToString(from.Entry[:]),
 		Groups: make([]int, len(from.Groups)), Signatures: map[int]string{}, Pinned: e.Pinned,
+		Held: e.Held, ZoneHeld: e.ZoneHeld,
 	}
 	for i, group := range from.Groups {
 		c.Groups[i] = int(group)

@@ -64,15 +64,20 @@ func (j *journal) lead(term uint64) {
 func (j *journal) certified(now time.Time, e node.Certified) {
 	e.Changes = nil
 	next, n := &epoch{Certified: e, at: now}, len(j.recent)
-	if n == 0 || !slices.Equal(j.recent[n-1].Certificate.Groups, e.Certificate.Groups) || !slices.Equal(j.recent[n-1].Pinned, e.Pinned) {
+	if n == 0 || differ(&j.recent[n-1].Certified, &e) {
 		j.assignment = new(j.keep(next))
 	}
 	j.recent = append(slices.Delete(j.recent, 0, max(0, n+1-recentEpochs)), next)
 }
 
+func differ(a, b *node.Certified) bool {
+	return !slices.Equal(a.Certificate.Groups, b.Certificate.Groups) || !slices.Equal(a.Pinned, b.Pinned) ||
+		!slices.Equal(a.Held, b.Held) || a.ZoneHeld != b.ZoneHeld
+}
+
 func (j *journal) keep(e *epoch) entry {
 	e.kept = true
-	return j.add(entry{At: e.at, Certified: certificateOf(&e.Certified, j.plan)})
+	return j.add(entry{At: e.at, Certified: CertificateOf(&e.Certified, j.plan)})
 }
 
 func (j *journal) mark(now time.Time) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,8 @@ type Stay struct {
 	Since time.Time  `json:"since"`
 	// Certificate named that group. A relay needs none to be on its default.
 	Certificate *Certificate `json:"certificate,omitempty"`
+	// Held says that an operator held the relay, or its whole zone, at that time.
+	Held bool `json:"held,omitempty"`
 	// Doubt says why the relay may have left the group by the time asked for, if it may have.
 	Doubt string `json:"doubt,omitempty"`
 }
@@ -32,90 +35,135 @@ type Stay struct {
 // Query says which group a relay was on at a time, from the record folders of its zone's agents.
 // A folder that does not exist belongs to an agent that has never led.
 func Query(dirs []string, relay node.ID, at time.Time) (Stay, error) {
+	return Gather(relay, at, func(search []byte) (_ []byte, err error) {
+		for i := 0; err == nil && i < len(dirs); i++ {
+			search, err = Advance(search, dirs[i])
+		}
+		return search, err
+	})
+}
+
+// Gather is Query for records that lie elsewhere. tour takes a search to each of the zone's agents
+// in turn, to Advance it there. There are two tours, so that a search holds only a few entries.
+func Gather(relay node.ID, at time.Time, tour func(search []byte) ([]byte, error)) (Stay, error) {
 	if relay.Role() != node.RoleRelay {
 		return Stay{}, fmt.Errorf("%s is not a relay", relay)
 	}
-	q := &query{relay: relay, at: at, reach: map[uint64]time.Time{}}
-	var paths []string
-	for _, dir := range dirs {
-		names, err := days(dir)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	q := &query{Version: version, Relay: relay, At: at}
+	for _, q.Second = range []bool{false, true} {
+		search, err := json.Marshal(q)
+		if err == nil {
+			search, err = tour(search)
+		}
+		if err == nil {
+			q, err = parseSearch(search)
+		}
+		if err != nil {
 			return Stay{}, err
 		}
-		// The day before may have the state, and the day after a report that came late.
-		i, _ := slices.BinarySearch(names, at.UTC().Format(fileLayout))
-		for _, name := range names[max(0, i-1):min(len(names), i+2)] {
-			paths = append(paths, filepath.Join(dir, name))
-		}
-	}
-	// Two passes, so that no more than a few entries are held.
-	for _, take := range []func(*entry){q.findStay, q.findCertificate} {
-		for _, path := range paths {
-			if err := read(path, relay.Zone(), take); err != nil {
-				return Stay{}, err
-			}
-		}
-		if q.latest == nil {
+		if q.Latest == nil {
 			return Stay{}, ErrUnknown
 		}
 	}
-	return Stay{Group: q.latest.Confirmed.Group, Since: q.latest.Confirmed.Since, Certificate: q.certificate, Doubt: q.doubt()}, nil
+	stay := Stay{Group: q.Latest.Confirmed.Group, Since: q.Latest.Confirmed.Since, Certificate: q.Certificate, Doubt: q.doubt()}
+	if q.InForce != nil {
+		stay.Held = q.InForce.ZoneHeld || slices.Contains(q.InForce.Held, relay)
+	}
+	return stay, nil
 }
 
-type query struct {
-	relay node.ID
-	at    time.Time
+// Advance adds to a search what one agent's record folder has.
+func Advance(search []byte, dir string) ([]byte, error) {
+	q, err := parseSearch(search)
+	if err != nil {
+		return nil, err
+	}
+	names, err := days(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	take := q.findStay
+	if q.Second {
+		take = q.findCertificate
+	}
+	// The day before may have the state, and the day after a report that came late.
+	i, _ := slices.BinarySearch(names, q.At.UTC().Format(fileLayout))
+	for _, name := range names[max(0, i-1):min(len(names), i+2)] {
+		if err := read(filepath.Join(dir, name), q.Relay.Zone(), take); err != nil {
+			return nil, err
+		}
+	}
+	// A term is in one agent's record only, so the others' reach will not be needed.
+	maps.DeleteFunc(q.Reach, func(term uint64, _ time.Time) bool { return q.Latest == nil || term != q.Latest.Term })
+	return json.Marshal(q)
+}
 
-	// latest is the last word from the relay about a stay that began by then.
-	latest *entry
-	// reach is how far each term's entries go.
-	reach       map[uint64]time.Time
-	lost        bool
-	inForce     *Certificate
-	certificate *Certificate
+// query is a search under way.
+type query struct {
+	Version int
+	Relay   node.ID
+	At      time.Time
+	// Second is set once Latest is final.
+	Second bool
+
+	// Latest is the last word from the relay about a stay that began by then.
+	Latest *entry
+	// Reach is how far each term's entries go.
+	Reach                map[uint64]time.Time `json:",omitempty"`
+	Lost                 bool
+	InForce, Certificate *Certificate
+}
+
+func parseSearch(search []byte) (*query, error) {
+	q := &query{Reach: map[uint64]time.Time{}}
+	err := json.Unmarshal(search, q)
+	if err != nil || q.Version != version || q.Reach == nil || q.Second && q.Latest == nil || q.Latest != nil && q.Latest.Confirmed == nil {
+		return nil, errors.New("the search is not in this build's format")
+	}
+	return q, nil
 }
 
 func (q *query) findStay(e *entry) {
-	if e.At.After(q.reach[e.Term]) {
-		q.reach[e.Term] = e.At
+	if e.At.After(q.Reach[e.Term]) {
+		q.Reach[e.Term] = e.At
 	}
 	switch c := e.Confirmed; {
-	case c != nil && c.Relay == q.relay.Index() && !c.Since.After(q.at):
+	case c != nil && c.Relay == q.Relay.Index() && !c.Since.After(q.At):
 		// Terms order what clocks cannot, and within one the file does.
-		if q.latest == nil || e.Term >= q.latest.Term {
-			q.latest = e
+		if q.Latest == nil || e.Term >= q.Latest.Term {
+			q.Latest = e
 		}
-	case e.Certified != nil && !e.At.After(q.at):
-		if q.inForce == nil || e.Certified.Epoch > q.inForce.Epoch {
-			q.inForce = e.Certified
+	case e.Certified != nil && !e.At.After(q.At):
+		if q.InForce == nil || e.Certified.Epoch > q.InForce.Epoch {
+			q.InForce = e.Certified
 		}
 	case e.LostSince != nil:
-		q.lost = q.lost || !e.LostSince.After(q.at) && !q.at.After(e.At)
+		q.Lost = q.Lost || !e.LostSince.After(q.At) && !q.At.After(e.At)
 	}
 }
 
 // findCertificate takes the one that the relay moved under or, failing that, the newest by then
 // that named its group.
 func (q *query) findCertificate(e *entry) {
-	c, stay, index := e.Certified, q.latest.Confirmed, q.relay.Index()
+	c, stay, index := e.Certified, q.Latest.Confirmed, q.Relay.Index()
 	if c == nil || index >= len(c.Groups) || c.Groups[index] != int(stay.Group) {
 		return
 	}
 	exact := func(c *Certificate) bool { return c.Epoch == stay.Epoch }
-	if !e.At.After(q.at) && (q.certificate == nil || exact(c) || !exact(q.certificate) && c.Epoch > q.certificate.Epoch) {
-		q.certificate = c
+	if !e.At.After(q.At) && (q.Certificate == nil || exact(c) || !exact(q.Certificate) && c.Epoch > q.Certificate.Epoch) {
+		q.Certificate = c
 	}
 }
 
 func (q *query) doubt() string {
 	switch {
-	case !q.at.After(q.latest.At):
+	case !q.At.After(q.Latest.At):
 		return ""
-	case q.lost:
+	case q.Lost:
 		return "the leader could not write its record at that time"
-	case q.reach[q.latest.Term].Before(q.at):
+	case q.Reach[q.Latest.Term].Before(q.At):
 		return "no leader's record of this relay reaches that time; without a leader it was on its default within 5 s"
-	case q.inForce != nil && slices.Contains(q.inForce.Pinned, q.relay.Index()):
+	case q.InForce != nil && slices.Contains(q.InForce.Pinned, q.Relay.Index()):
 		return "the relay was silent, slow or held, and so assigned its default"
 	default:
 		return ""

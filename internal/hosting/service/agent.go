@@ -33,6 +33,7 @@ type Agent struct {
 	recorder *record.Recorder
 	flusher  *host.Timer
 	flushing bool
+	lookup   lookup
 }
 
 // StartAgent opens an agent's data folder and starts it. faults may be nil.
@@ -48,6 +49,7 @@ func (n *Node) StartAgent(faults AgentFaults) (*Agent, error) {
 	})
 	a.flusher = n.Loop().NewTimer(a.flush)
 	n.Observe(a.record)
+	n.Observe(a.answer)
 	a.machine = agent.New(n.Now(), n.Setup, n.Config.Zone, a, stored)
 	return a, n.Start(a.machine)
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -43,6 +44,11 @@ type Config struct {
 	Site  *site.Spec  `json:"site,omitempty"`
 	// Device is the real relay or inverter that a deployed node governs.
 	Device *gateway.Device `json:"device,omitempty"`
+	// API is set for an operator.
+	API *inventory.API `json:"api,omitempty"`
+
+	// Dir is the folder that the configuration was read from.
+	Dir string `json:"-"`
 }
 
 // Peer is a node that this one talks to.
@@ -81,8 +87,8 @@ func appendRelays(nodes []node.ID, zone *plan.Zone) []node.ID {
 }
 
 // Configure returns the configuration of one of a plan's nodes, with its key and data beside it.
-// The plan needs only the zones that the node deals with. An operator's peers are all agents;
-// the caller adds operators to the agents' peers.
+// The plan needs only the zones that the node deals with. An operator's peers are all agents
+// and sites; Admit adds it to theirs.
 func Configure(p *plan.Plan, id node.ID, listen string, peer func(node.ID) Peer) *Config {
 	c := &Config{Version: Version, Node: id, Plan: p.Digest, Listen: listen, Key: keys.FileName(id)}
 	var peers []node.ID
@@ -105,6 +111,11 @@ func Configure(p *plan.Plan, id node.ID, listen string, peer func(node.ID) Peer)
 		for _, zone := range p.Zones {
 			peers = appendAgents(peers, zone)
 		}
+		for i := range p.Sites {
+			if len(p.Sites[i].Zones) > 0 {
+				peers = append(peers, node.Site(i))
+			}
+		}
 	}
 	for _, other := range peers {
 		if other != id {
@@ -112,6 +123,13 @@ func Configure(p *plan.Plan, id node.ID, listen string, peer func(node.ID) Peer)
 		}
 	}
 	return c
+}
+
+// Admit lets an operator talk to the node, if it is an agent or a site.
+func (c *Config) Admit(operator Peer) {
+	if role := c.Node.Role(); role == node.RoleAgent || role == node.RoleSite {
+		c.Peers = append(c.Peers, operator)
+	}
 }
 
 // FileName is the name of a node's configuration file.
@@ -132,7 +150,7 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := new(Config)
+	c := &Config{Dir: filepath.Dir(path)}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	if err = decoder.Decode(c); err == nil {
@@ -143,7 +161,7 @@ func Load(path string) (*Config, error) {
 	}
 	for _, file := range []*string{&c.Key, &c.Data} {
 		if *file != "" && !filepath.IsAbs(*file) {
-			*file = filepath.Join(filepath.Dir(path), *file)
+			*file = filepath.Join(c.Dir, *file)
 		}
 	}
 	return c, nil
@@ -161,6 +179,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("%s needs data, and a zone of which it is an agent", c.Node)
 	case role == node.RoleRelay && (c.Relay == nil || c.Relay.Agents < 1 || c.Relay.Default == plan.Inactive):
 		return fmt.Errorf("%s needs relay, with its agents and default", c.Node)
+	case role == node.RoleOperator && c.API == nil:
+		return fmt.Errorf("%s needs api", c.Node)
 	case role == node.RoleSite && (c.Site == nil || c.Site.Site.Index != c.Node.Index() || len(c.Site.Agents) != len(c.Site.Site.Zones)):
 		return fmt.Errorf("%s needs its own site, with a count of agents for each zone", c.Node)
 	}

@@ -91,6 +91,7 @@ func (l *leader) certify() {
 			event.Pinned = append(event.Pinned, r)
 		}
 	}
+	l.listHolds(&event)
 	l.certificate, l.flight = certificate, nil
 	l.cfg.Outside.Emit(event)
 }

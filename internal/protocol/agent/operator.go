@@ -39,6 +39,20 @@ func (l *leader) held(subject wire.Subject, index int) bool {
 	return slices.Contains(l.holds, wire.Hold{Subject: subject, Index: index})
 }
 
+// listHolds puts the certified holds into an event.
+func (l *leader) listHolds(event *node.Certified) {
+	for _, h := range l.saved.Holds {
+		switch h.Subject {
+		case wire.WholeZone:
+			event.ZoneHeld = true
+		case wire.OneRelay:
+			event.Held = append(event.Held, node.Relay(l.zone.Index, h.Index))
+		case wire.OneSite:
+			event.Held = append(event.Held, node.Site(h.Index))
+		}
+	}
+}
+
 func (l *leader) changeHolds(ask *wire.Ask) {
 	// The old list may belong to an entry, so it is not changed in place.
 	l.holds = slices.DeleteFunc(slices.Clone(l.holds), func(h wire.Hold) bool { return slices.Contains(ask.Release, h) })
@@ -54,11 +68,13 @@ func (l *leader) changeHolds(ask *wire.Ask) {
 
 func (l *leader) describe(now node.Time, view *wire.View) {
 	view.Certificate, view.Holds = l.certificate, l.saved.Holds
+	view.Now = now
+	view.Changing = !slices.Equal(l.holds, l.saved.Holds) || l.flight != nil && !slices.Equal(l.flight.Holds, l.saved.Holds)
 	for r := range l.relays {
 		relay := &l.relays[r]
 		earliest, _ := l.known.Deadline(r)
 		view.Relays = append(view.Relays, wire.RelayView{
-			Group: relay.report.Group, Epoch: relay.report.Epoch,
+			Group: relay.report.Group, Epoch: relay.report.Epoch, Moved: relay.movedAt,
 			Lease: max(0, earliest-now), RoundTrip: l.link.RoundTrip(relay.id),
 			Silent: relay.lost || !relay.answered, Busy: relay.report.Busy,
 			Pinned: l.saved.Floors[r] == l.zone.Relays[r].Default(),

@@ -30,7 +30,8 @@ type relayState struct {
 	chained bool
 
 	report wire.RelayReport
-	sureAt node.Time
+	// movedAt is when it came onto the group of its report. Only operators are shown it.
+	sureAt, movedAt node.Time
 	// number and granted are those of the last grant; told is the last epoch sent that names its group.
 	number  uint64
 	granted plan.Group
@@ -97,6 +98,7 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	}
 	if !relay.answered || report.Group != relay.report.Group {
 		l.cfg.Outside.Emit(node.Confirmed{Relay: r, Group: report.Group, Epoch: report.Epoch, Ago: report.Since})
+		relay.movedAt = max(0, m.Arrived-report.Since)
 	}
 	if !report.Unsure || !relay.answered {
 		relay.sureAt = m.Arrived

@@ -76,6 +76,9 @@ type Certified struct {
 	Whole   bool
 	// Pinned lists the relays that were assigned their default, whatever the table allows.
 	Pinned []int
+	// Held lists the relays and sites that an operator holds; ZoneHeld is a hold on the whole zone.
+	Held     []ID
+	ZoneHeld bool
 }
 
 // Confirmed says that the leader learned of a relay's group, for the retained record.

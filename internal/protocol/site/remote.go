@@ -12,6 +12,9 @@ type request struct{ boot, number uint64 }
 
 // hearOperator takes a remote site's status, and tells the operator how the site stands.
 func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
+	if !m.Newest {
+		return // a request that was given up must not take effect after a later answer
+	}
 	remote := s.told != nil
 	if last := s.told[m.From]; remote && tell.Status != nil && (m.Boot != last.boot || tell.Number > last.number) &&
 		max(int(tell.Status.Output), -int(tell.Status.Output)) <= plan.FullOutput {

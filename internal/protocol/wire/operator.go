@@ -53,7 +53,11 @@ type View struct {
 	Recovered, DiskFailing bool
 	Certificate            *node.Certificate
 	// Holds, and each site's Saved, are as certified.
-	Holds  []Hold
+	Holds []Hold
+	// Changing says that other holds are on their way to being certified.
+	Changing bool
+	// Now is the leader's clock.
+	Now    node.Time
 	Relays []RelayView
 	Sites  []SiteView
 }
@@ -64,6 +68,8 @@ type RelayView struct {
 	Epoch                uint64
 	Lease, RoundTrip     time.Duration
 	Silent, Busy, Pinned bool
+	// Moved is when it came onto the group, by the leader's clock.
+	Moved node.Time
 }
 
 // SiteView is what the leader knows of a site.
@@ -78,7 +84,8 @@ type SiteView struct {
 func (m *View) Fields(c *codec.Codec) {
 	kindView.fields(c)
 	codec.Whole(c, &m.Term)
-	codec.Flags(c, &m.Recovered, &m.DiskFailing)
+	codec.Flags(c, &m.Recovered, &m.DiskFailing, &m.Changing)
+	codec.Whole(c, &m.Now)
 	codec.Optional(c, &m.Certificate, certificate)
 	Holds(c, &m.Holds)
 	codec.List(c, &m.Relays, func(c *codec.Codec, r *RelayView) {
@@ -86,6 +93,7 @@ func (m *View) Fields(c *codec.Codec) {
 		codec.Whole(c, &r.Epoch)
 		codec.Whole(c, &r.Lease)
 		codec.Whole(c, &r.RoundTrip)
+		codec.Whole(c, &r.Moved)
 		codec.Flags(c, &r.Silent, &r.Busy, &r.Pinned)
 	})
 	codec.List(c, &m.Sites, func(c *codec.Codec, s *SiteView) {

@@ -1,0 +1,114 @@
+package control
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// How many events are kept. Notable ones and each zone's have room of their own, so that a storm
+// elsewhere does not wash them out.
+const (
+	keptInAll   = 20_000
+	keptNotable = 2000
+	keptPerZone = 300
+)
+
+// Event is a change that the desk saw between two looks at a zone.
+type Event struct {
+	// ID rises, across restarts too unless the wall clock is set back.
+	ID   int64     `json:"id"`
+	At   time.Time `json:"at"`
+	Kind string    `json:"kind"`
+	// Notable is false for what happens all day: switches, pickups and sites' changes.
+	Notable bool   `json:"notable"`
+	Zone    string `json:"zone"`
+	Relay   string `json:"relay,omitempty"`
+	Site    string `json:"site,omitempty"`
+	Group   *int   `json:"group,omitempty"`
+	Epoch   uint64 `json:"epoch,omitempty"`
+	Text    string `json:"text"`
+}
+
+// Filter chooses events.
+type Filter struct {
+	// Zone is an index, or nil for all.
+	Zone    *int
+	Notable bool
+	After   int64
+}
+
+// Log keeps recent events.
+type Log struct {
+	mu           sync.Mutex
+	last         int64
+	all, notable recent
+	zones        []recent
+	grown        chan struct{}
+}
+
+// recent holds the events after the one numbered dropped.
+type recent struct {
+	events  []*Event
+	dropped int64
+}
+
+func (r *recent) add(e *Event, most int) {
+	if len(r.events) == most {
+		r.dropped, r.events = r.events[0].ID, r.events[1:]
+	}
+	r.events = append(r.events, e)
+}
+
+func newLog(zones int) *Log {
+	before := recent{dropped: time.Now().UnixMicro()}
+	return &Log{last: before.dropped, all: before, notable: before, zones: slices.Repeat([]recent{before}, zones)}
+}
+
+func (l *Log) add(zone int, e *Event) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.last++
+	e.ID, e.At = l.last, e.At.UTC()
+	l.all.add(e, keptInAll)
+	l.zones[zone].add(e, keptPerZone)
+	if e.Notable {
+		l.notable.add(e, keptNotable)
+	}
+	if l.grown != nil {
+		close(l.grown)
+		l.grown = nil
+	}
+}
+
+// Page is the events that pass a filter, oldest first.
+type Page struct {
+	Events []*Event `json:"events"`
+	// Gap says that some events after the filter's After are no longer kept.
+	Gap bool `json:"gap"`
+	// Last is the After with which to carry on.
+	Last int64 `json:"last"`
+}
+
+// Read returns the kept events that pass a filter, and a channel that is closed at the next event.
+func (l *Log) Read(f Filter) (Page, <-chan struct{}) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	from := &l.all
+	if f.Zone != nil {
+		from = &l.zones[*f.Zone]
+	} else if f.Notable {
+		from = &l.notable
+	}
+	page := Page{Events: []*Event{}, Gap: f.After > 0 && f.After < from.dropped, Last: l.last}
+	first, _ := slices.BinarySearchFunc(from.events, f.After, func(e *Event, after int64) int { return int(e.ID - 1 - after) })
+	for _, e := range from.events[first:] {
+		if e.Notable || !f.Notable {
+			page.Events = append(page.Events, e)
+		}
+	}
+	if l.grown == nil {
+		l.grown = make(chan struct{})
+	}
+	return page, l.grown
+}
