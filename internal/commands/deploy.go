@@ -9,12 +9,13 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
 func init() { subcommands = append(subcommands, newDeploy) }
 
 func newDeploy() *cobra.Command {
-	var inventoryFile, out string
+	var inventoryFile, gridFile, out string
 	cmd := &cobra.Command{
 		Use:   "deploy PLAN --inventory INVENTORY.toml --out DIR",
 		Short: "Write each machine's configuration, keys and systemd units",
@@ -34,6 +35,9 @@ func newDeploy() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", inventoryFile, err)
 			}
+			if err := drawGrid(layout, gridFile); err != nil {
+				return err
+			}
 			d, err := layout.Write(out)
 			if err != nil {
 				return deployError(err)
@@ -47,14 +51,32 @@ func newDeploy() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&inventoryFile, "inventory", "", "the `file` that lists machines and devices")
+	cmd.Flags().StringVar(&gridFile, "grid", "", "the grid `file` that was planned; the API needs it")
 	cmd.Flags().StringVar(&out, "out", "", "the deployment's `folder`")
 	cmd.MarkFlagsOneRequired("inventory")
 	cmd.MarkFlagsOneRequired("out")
 	return cmd
 }
 
+func drawGrid(layout *deploy.Layout, file string) error {
+	if file == "" {
+		return nil
+	}
+	g, err := scenario.ReadGrid(file)
+	if err != nil {
+		return err
+	}
+	if err := layout.Draw(g); err != nil {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	return nil
+}
+
 // deployError tells a mistake of the user's from a failure of the disk.
 func deployError(err error) error {
+	if errors.Is(err, deploy.ErrNoGrid) {
+		return fmt.Errorf("%w: give it with --grid", err)
+	}
 	if errors.Is(err, deploy.ErrOccupied) || errors.Is(err, deploy.ErrOutOfTurn) {
 		return err
 	}

@@ -15,13 +15,15 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-func init() { subcommands = append(subcommands, newAgent, newRelay, newSite) }
+func init() { subcommands = append(subcommands, newAgent, newRelay, newSite, newAPI) }
 
 func newAgent() *cobra.Command { return newDaemon(node.RoleAgent, "Run one of a zone's agents") }
 
 func newRelay() *cobra.Command { return newDaemon(node.RoleRelay, "Run the gateway to a relay") }
 
 func newSite() *cobra.Command { return newDaemon(node.RoleSite, "Run a site or a transfer") }
+
+func newAPI() *cobra.Command { return newDaemon(node.RoleOperator, "Serve the API and the console") }
 
 func newDaemon(role node.Role, short string) *cobra.Command {
 	var (

@@ -38,7 +38,6 @@ type Desk struct {
 	names
 	node     *service.Node
 	operator *operator.Operator
-	started  time.Time
 	number   atomic.Uint64
 	slot     int
 	slotAt   node.Time
@@ -49,10 +48,10 @@ type Desk struct {
 
 // New returns a desk that has heard nothing yet. The plan must fit the grid.
 func New(n *service.Node, g *grid.Grid, p *plan.Plan) *Desk {
-	d := &Desk{Plan: p, Grid: g, Events: newLog(len(p.Zones)), names: newNames(p), node: n, started: time.Now()}
+	d := &Desk{Plan: p, Grid: g, Events: newLog(len(p.Zones)), names: newNames(p), node: n}
 	d.operator = operator.New(n.Setup, d.observe)
 	for _, planned := range p.Zones {
-		d.zones = append(d.zones, newZone(planned, d.Events, d.started))
+		d.zones = append(d.zones, newZone(planned, d.Events, time.Now()))
 	}
 	n.Observe(func(event node.Event) {
 		if e, ok := event.(node.Refused); ok && e.Peer.Role() == node.RoleAgent {

@@ -79,13 +79,9 @@ func (d *Desk) Standing(ctx context.Context, site int) (Standing, error) {
 func (d *Desk) Report(ctx context.Context, site int, status plan.Status) (Standing, error) {
 	s, err := d.tell(ctx, site, &status, func(s Standing) bool { return s.Saved })
 	if err == nil && !s.Saved {
-		err = notSaved(s)
+		err = Refuse(NotSaved, "%s has the status, but not all of its zones have saved it yet", s.Name)
 	}
 	return s, err
-}
-
-func notSaved(s Standing) error {
-	return Refuse(NotSaved, "%s has the status, but not all of its zones have saved it yet", s.Name)
 }
 
 // Permit is Report that also waits until the site may give what it wishes. If time runs out first,
@@ -129,6 +125,11 @@ func (d *Desk) Transfer(ctx context.Context, site int) (Standing, error) {
 		}
 	}
 	return d.Permit(ctx, site, plan.Status{Connected: true, Output: plan.FullOutput})
+}
+
+// Withdraw says that a transfer's switches are in their normal position, and gives up its permit.
+func (d *Desk) Withdraw(ctx context.Context, site int) (Standing, error) {
+	return d.Report(ctx, site, plan.Status{})
 }
 
 // claim takes or frees all of some feeders, and reports whether it could.

@@ -15,7 +15,7 @@ type zone struct {
 	plan *plan.Zone
 	ids  []node.ID
 	log  *Log
-	// view is the leader's last, and is never changed. heard is when it came, or the desk's start.
+	// view is the leader's last. heard is when it came, or the desk's start.
 	view  *wire.View
 	heard time.Time
 	stale bool
@@ -164,10 +164,10 @@ func (z *zone) compareRelays(now time.Time, before *wire.View) {
 		tell := func(kind, text string) Event {
 			return Event{At: now, Kind: kind, Relay: planned.Name, Epoch: is.Epoch, Text: planned.Name + " " + text}
 		}
-		if is.Moved == 0 && is.Silent && was.Moved != 0 {
+		if is.Moved == 0 && is.Silent && !z.moved[r].IsZero() {
 			// A new leader has yet to hear it, so the last word stands.
-			is.Group, is.Epoch, is.Moved, is.Silent = was.Group, was.Epoch, was.Moved, was.Silent || is.Pinned
-		} else if moved := is.Group != was.Group || is.Moved != was.Moved && before.Term == z.view.Term; moved || z.moved[r].IsZero() && !is.Silent {
+			is.Group, is.Epoch, is.Silent = was.Group, was.Epoch, was.Silent || is.Pinned
+		} else if moved := is.Group != was.Group || was.Moved != 0 && is.Moved != was.Moved && before.Term == z.view.Term; moved || z.moved[r].IsZero() && !is.Silent {
 			z.moved[r] = now.Add(is.Moved - z.view.Now)
 			if e := tell("switched", "is on "+groupName(planned, is.Group)); moved {
 				e.At, e.Group = z.moved[r], new(int(is.Group))

@@ -1,5 +1,5 @@
 // Package daemon runs a deployed node from its configuration file: an agent, a relay's
-// gateway, or a site. Nothing here can inject a fault or swap in a wrong behaviour.
+// gateway, a site, or the API. Nothing here can inject a fault or swap in a wrong behaviour.
 package daemon
 
 import (
@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"sync"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -23,11 +24,13 @@ type Daemon struct {
 	// Site is set for a site that has no device. Operators give it its status; any other
 	// caller must be inside Node.Post.
 	Site *site.Site
+	// API is set for an operator.
+	API *api.Server
 
 	process *service.Process
 	log     *slog.Logger
 	machine node.Machine
-	// talk is the goroutine that a gateway needs.
+	// talk is the goroutine that a gateway or the API needs.
 	talk func(context.Context)
 }
 
@@ -70,8 +73,21 @@ func (d *Daemon) build(c *service.Config) error {
 		d.Site = site.New(n.Now(), n.Setup, spec)
 		d.machine = d.Site
 		return nil
+	case role == node.RoleOperator:
+		return d.buildAPI()
 	}
-	return errors.New("only an agent, a site, or a relay with a device can be run")
+	return errors.New("only an agent, the API, a site, or a relay with a device can be run")
+}
+
+func (d *Daemon) buildAPI() (err error) {
+	if d.API, err = api.Open(d.Node, d.log); err != nil {
+		return err
+	}
+	d.machine, d.talk = d.API.Desk, func(ctx context.Context) {
+		err := d.API.Serve(ctx)
+		d.process.Post(func() { d.process.Stop(err) })
+	}
+	return nil
 }
 
 // Run works until the context ends. It then stops as if it had been killed, because that is
@@ -112,12 +128,15 @@ func (d *Daemon) Reload(path string) {
 		if err == nil {
 			err = d.Node.Reload(c)
 		}
+		if err == nil && d.API != nil {
+			err = d.API.Reload(c)
+		}
 		if err != nil {
 			d.log.Error("not reloaded", "error", err)
 			return
 		}
 		d.log.Info("reloaded")
-		if old := d.Node.Config; c.Listen != old.Listen || !reflect.DeepEqual(c.Device, old.Device) {
+		if old := d.Node.Config; c.Listen != old.Listen || c.API != nil && c.API.Listen != old.API.Listen || !reflect.DeepEqual(c.Device, old.Device) {
 			d.log.Warn("its own address or its device has changed, which takes a restart")
 		}
 	})

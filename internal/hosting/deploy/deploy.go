@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -72,6 +73,7 @@ func (d *Deployment) ConfigFile(machine string, id node.ID) string {
 type Layout struct {
 	digest   string
 	machines map[string][]*service.Config
+	api      *apiLayout
 }
 
 // Lay places a plan's nodes on an inventory's machines. Its errors are the inventory's.
@@ -111,6 +113,7 @@ func Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) {
 		c.Peers = slices.DeleteFunc(c.Peers, func(p service.Peer) bool { return p.ID.Role() == node.RoleRelay && devices[p.ID] == nil })
 		layout.machines[machine.Name] = append(layout.machines[machine.Name], c)
 	}
+	layout.addAPI(p, inv, peer)
 	return layout, nil
 }
 
@@ -119,6 +122,9 @@ var ErrOccupied = errors.New("it is not empty, and holds no deployment")
 
 // Write makes a deployment, or brings one up to date. Nodes keep the keys that they have.
 func (l *Layout) Write(dir string) (*Deployment, error) {
+	if l.api != nil && l.api.grid == nil {
+		return nil, ErrNoGrid
+	}
 	before, err := Open(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		if entries, _ := os.ReadDir(dir); len(entries) > 0 {
@@ -147,6 +153,9 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 			return nil, err
 		}
 	}
+	if err := l.api.furnish(d); err != nil {
+		return nil, err
+	}
 	return d, d.issue(l.machines)
 }
 
@@ -157,6 +166,11 @@ func (d *Deployment) evict(before *Deployment) error {
 		for _, id := range nodes {
 			if !slices.Contains(d.Machines[machine], id) {
 				gone = append(gone, d.ConfigFile(machine, id), keyFile(d.Folder(machine), id))
+				if id.Role() == node.RoleOperator {
+					for _, name := range api.Files() {
+						gone = append(gone, filepath.Join(d.Folder(machine), name))
+					}
+				}
 			}
 		}
 		if d.Machines[machine] == nil {

@@ -13,7 +13,15 @@ const unitsFolder = "systemd"
 
 // Command is the subcommand that runs a node of a role.
 func Command(role node.Role) string {
-	return map[node.Role]string{node.RoleAgent: "agent", node.RoleRelay: "relay", node.RoleSite: "site"}[role]
+	return map[node.Role]string{node.RoleAgent: "agent", node.RoleRelay: "relay", node.RoleSite: "site", node.RoleOperator: "api"}[role]
+}
+
+// processors is how many cores a node may use. Only the API has work for more than one.
+func processors(role node.Role) int {
+	if role == node.RoleOperator {
+		return 4
+	}
+	return 1
 }
 
 const serviceUnit = `[Unit]
@@ -29,7 +37,7 @@ ExecReload=/bin/kill -HUP $MAINPID
 Restart=always
 RestartSec=1
 User=epochrelay
-Environment=GOMAXPROCS=1
+Environment=GOMAXPROCS=%[3]d
 StateDirectory=epochrelay
 UMask=0077
 NoNewPrivileges=yes
@@ -55,7 +63,7 @@ func writeUnits(folder string, nodes []node.ID) error {
 	var wants strings.Builder
 	for _, id := range nodes {
 		command := Command(id.Role())
-		units["epochrelay-"+command+"@.service"] = fmt.Sprintf(serviceUnit, command, configFolder)
+		units["epochrelay-"+command+"@.service"] = fmt.Sprintf(serviceUnit, command, configFolder, processors(id.Role()))
 		fmt.Fprintf(&wants, "Wants=epochrelay-%s@%s.service\n", command, id)
 	}
 	units["epochrelay.target"] = fmt.Sprintf(targetUnit, wants.String())

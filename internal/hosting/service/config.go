@@ -159,12 +159,16 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, file := range []*string{&c.Key, &c.Data} {
-		if *file != "" && !filepath.IsAbs(*file) {
-			*file = filepath.Join(c.Dir, *file)
-		}
-	}
+	c.Key, c.Data = c.Path(c.Key), c.Path(c.Data)
 	return c, nil
+}
+
+// Path makes a path in the configuration usable from the current folder.
+func (c *Config) Path(file string) string {
+	if file == "" || filepath.IsAbs(file) {
+		return file
+	}
+	return filepath.Join(c.Dir, file)
 }
 
 func (c *Config) validate() error {

@@ -105,18 +105,32 @@ func (p *Page) Data(id string, value Packed) {
 // Save writes the page, with a script that runs after the drawing functions are defined.
 // The page may run nothing else, and fetch nothing.
 func (p *Page) Save(path, script string) error {
+	document, _ := assemble(p.title, "", p.body.String(), script, "'none'")
+	return os.WriteFile(path, document, 0o600)
+}
+
+// Live returns an empty page whose script may fetch from the page's own origin, and its content
+// security policy.
+func Live(title, moreStyle, script string) (document []byte, policy string) {
+	return assemble(title, moreStyle, "", script, "'self'")
+}
+
+func assemble(title, moreStyle, body, script, connect string) (document []byte, policy string) {
 	script = Script() + script
 	digest := sha256.Sum256([]byte(script))
-	return os.WriteFile(path, fmt.Appendf(nil, `<!doctype html>
+	policy = fmt.Sprintf("default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'none'; connect-src %s; script-src 'sha256-%s'",
+		connect, base64.StdEncoding.EncodeToString(digest[:]))
+	return fmt.Appendf(nil, `<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
-<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'; script-src 'sha256-%s'">
+<meta http-equiv="Content-Security-Policy" content="%s">
+<link rel="icon" href="data:,">
 <title>%s</title>
 <style>%s</style>
 <body>
 <noscript>The diagrams on this page need JavaScript.</noscript>
 %s<script>%s</script>
 </html>
-`, base64.StdEncoding.EncodeToString(digest[:]), html.EscapeString(p.title), style, p.body.String(), script), 0o644)
+`, policy, html.EscapeString(title), style+moreStyle, body, script), policy
 }

@@ -1,54 +1,5 @@
 // The coordination study.
 
-const seconds = value => value === null ? 'no pickup' : value.toFixed(3);
-const elementNames = { phase: 'Phase', ground: 'Ground', reverse_phase: 'Reverse phase', reverse_ground: 'Reverse ground' };
-const marginOf = f => f.backup[1] === null ? Infinity : f.backup[1] - (f.primary[1] ?? Infinity);
-const groupName = (relay, group) => group === relay.ladder.length ? `${group} (default)` : `${group}`;
-
-function marginCell(margin) {
-  const text = margin === Infinity ? '–' : margin === -Infinity ? 'none' : margin.toFixed(3);
-  return html('td', { class: margin < 0.2999 && 'bad' }, text);
-}
-
-function conditionsCell(feeder, conditions, chosen) {
-  const never = (conditions ?? []).some(c => c.b < 0);
-  const lines = (conditions ?? []).map(c => {
-    const bound = feeder.bounds?.[c.b];
-    return c.max <= 0 && bound?.transfer ? `not during ${bound.transfer}` : `${bound?.name} ≤ ${amps(c.max)}`;
-  });
-  return html('td', { class: chosen ? 'chosen' : never && 'never' }, never ? 'never' : [...new Set(lines)].join('\n') || 'always');
-}
-
-// coordinationTable gives, for each group of the primary, what each group of the backup needs.
-function coordinationTable(feeder, pair, groups) {
-  const primary = feeder.relays[pair.primary], backup = feeder.relays[pair.backup];
-  return table([`${primary.name} ↓   ${backup.name} →`, ...backup.ladder.map((_, b) => groupName(backup, b + 1))],
-    pair.compatible.map((row, p) => [groupName(primary, p + 1),
-      ...row.map((conditions, b) => conditionsCell(feeder, conditions, p + 1 === groups[pair.primary] && b + 1 === groups[pair.backup]))]));
-}
-
-function settingsTable(feeder, relay, active) {
-  const used = Object.keys(elementNames).filter(key => relay.ladder.some(group => group[key]));
-  const describe = e => !e ? 'off' : [
-    `${e.curve}, ${amps(e.pickup_a)} (${(e.pickup_a / relay.ct_ratio).toFixed(2)} A sec.), TMS ${e.tms}`,
-    [...(e.stages ?? []).map(stage => `≥ ${amps(stage.pickup_a)}: ${stage.delay_s} s`), e.backstop_s && `backstop ${e.backstop_s} s`].filter(text => text).join('; '),
-  ].join('\n');
-  return [html('h3', {}, `Settings of ${relay.name}`),
-    table(['Group', ...used.map(key => elementNames[key]), 'Valid while'], relay.ladder.map((group, g) => html('tr', { class: g + 1 === active && 'chosen' },
-      [groupName(relay, g + 1), ...used.map(key => describe(group[key]))].map(text => html('td', {}, text)), conditionsCell(feeder, relay.valid[g]))))];
-}
-
-function plots(feeder, pair, state, shown) {
-  return [false, true].map(ground => {
-    const relays = [pair.primary, pair.backup].map((r, i) => ({
-      colour: i ? colours.backup : colours.primary, group: state.groups[r],
-      ladder: feeder.relays[r].ladder.map(group => group[(shown.reversed[i] && !group.fuse ? 'reverse_' : '') + (ground ? 'ground' : 'phase')]),
-    }));
-    return relays.some(r => r.ladder.some(e => e)) &&
-      timeCurrent(ground ? 'Residual current (primary A)' : 'Phase current (primary A)', relays, feeder.shapes, shown.faults.filter(f => f.ground === ground));
-  });
-}
-
 function pairDetail(feeder, state, shown) {
   const pair = feeder.pairs[shown.pair], ends = [pair.primary, pair.backup];
   const [primary, backup] = ends.map((r, i) => `${feeder.relays[r].name}${shown.reversed[i] ? ' (reverse)' : ''} on group ${state.groups[r]}`);

@@ -18,8 +18,15 @@ import (
 // FileName is the study's name in a plan's directory.
 const FileName = "study.html"
 
-//go:embed study.js
-var script string
+var (
+	//go:embed pair.js
+	pairScript string
+	//go:embed study.js
+	script string
+)
+
+// PairScript defines the functions that draw a pair from an Atlas's data.
+func PairScript() string { return pairScript }
 
 // Section is a table that goes ahead of the feeders, such as the gain. Its first row holds the headings.
 type Section struct {
@@ -83,7 +90,7 @@ func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 		return err
 	}
 	doc.Data("index", index)
-	return doc.Save(path, script)
+	return doc.Save(path, pairScript+script)
 }
 
 // blank leaves room to write on paper.

@@ -1,0 +1,117 @@
+package api
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+)
+
+// Access is what a request may do. Each level includes those before it.
+type Access int
+
+// The levels of access.
+const (
+	Public Access = iota
+	Read
+	Operate
+)
+
+func (a Access) String() string { return [...]string{"public", "read", "operate"}[a] }
+
+// TokenFile is the name of the file that holds the token for a level.
+func (a Access) TokenFile() string { return a.String() + ".token" }
+
+// shortestToken keeps out words that could be guessed.
+const shortestToken = 22
+
+// makeToken writes a new token, unless the file is there.
+func makeToken(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.WriteFile(path, []byte(rand.Text()+"\n"), 0o600)
+}
+
+// ReadToken reads a token's file, and refuses one that others could read.
+func ReadToken(path string) (string, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return "", fmt.Errorf("%s: mode %04o lets other users at the token; it must be 0600 or 0400", path, mode)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	words := strings.Fields(string(text))
+	if len(words) != 1 || len(words[0]) < shortestToken {
+		return "", fmt.Errorf("%s: a token is one word of at least %d characters", path, shortestToken)
+	}
+	return words[0], nil
+}
+
+// credentials are what a reload replaces.
+type credentials struct {
+	// tokens are hashed, so that comparing takes the same time at any length.
+	tokens      [Operate + 1][sha256.Size]byte
+	certificate *tls.Certificate
+}
+
+func loadCredentials(c *service.Config) (*credentials, error) {
+	if err := c.API.Check(); err != nil {
+		return nil, err
+	}
+	loaded := new(credentials)
+	for _, level := range []Access{Read, Operate} {
+		token, err := ReadToken(filepath.Join(c.Dir, level.TokenFile()))
+		if err != nil {
+			return nil, err
+		}
+		loaded.tokens[level] = sha256.Sum256([]byte(token))
+	}
+	if loaded.tokens[Read] == loaded.tokens[Operate] {
+		return nil, fmt.Errorf("%s and %s hold the same token", Read.TokenFile(), Operate.TokenFile())
+	}
+	if c.API.Certificate == "" {
+		return loaded, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(c.Path(c.API.Certificate), c.Path(c.API.Key))
+	if err != nil {
+		return nil, fmt.Errorf("certificate %s and key %s: %w", c.API.Certificate, c.API.Key, err)
+	}
+	loaded.certificate = &certificate
+	return loaded, nil
+}
+
+func (c *credentials) accessOf(r *http.Request) Access {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	given := sha256.Sum256([]byte(token))
+	for _, level := range []Access{Read, Operate} {
+		if strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(given[:], c.tokens[level][:]) == 1 {
+			return level
+		}
+	}
+	return Public
+}
+
+// fromElsewhere reports whether a browser sent a request for a page of another origin.
+func fromElsewhere(r *http.Request) bool {
+	own := "http://" + r.Host
+	if r.TLS != nil {
+		own = "https://" + r.Host
+	}
+	origin, site := r.Header.Get("Origin"), r.Header.Get("Sec-Fetch-Site")
+	return origin != "" && origin != own || site == "cross-site" || site == "same-site"
+}

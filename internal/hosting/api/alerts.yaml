@@ -1,0 +1,60 @@
+# Alert rules for Prometheus. They assume that the scrape job is called epochrelay.
+groups:
+  - name: epochrelay
+    rules:
+      - alert: EpochrelayAPIDown
+        expr: up{job="epochrelay"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The API does not answer. Switching goes on, but nothing is watching it.
+      - alert: EpochrelayZoneNotLive
+        expr: epochrelay_zone_age_seconds > 15
+        labels: {severity: critical}
+        annotations:
+          summary: "No leader of {{ $labels.zone }} answers. Without one, its relays are on their defaults."
+      - alert: EpochrelayRelayInactive
+        expr: epochrelay_relays_inactive > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "A relay of {{ $labels.zone }} is on no group. Only its backup protects its section."
+      - alert: EpochrelayRelaySilent
+        expr: epochrelay_relays_silent > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} relays of {{ $labels.zone }} are silent, and keep their backups slow."
+      - alert: EpochrelayAgentDown
+        expr: epochrelay_agents_ready < epochrelay_agents
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "An agent of {{ $labels.zone }} is down or cannot recover."
+      - alert: EpochrelayDiskFailing
+        expr: epochrelay_agents_disk_failing > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "An agent of {{ $labels.zone }} cannot write to its disk."
+      - alert: EpochrelayLeaderFlapping
+        expr: increase(epochrelay_elections_total[10m]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.zone }} keeps changing its leader."
+      - alert: EpochrelaySiteUnbound
+        expr: epochrelay_sites_unbound > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.zone }} counts {{ $value }} sites or ties at nameplate, for want of their status."
+      - alert: EpochrelayHoldForgotten
+        expr: epochrelay_zone_holds > 0
+        for: 12h
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.zone }} has had an operator's hold for 12 hours."
+      - alert: EpochrelayRequestsRefused
+        expr: sum(increase(epochrelay_api_requests_total{code=~"unauthenticated|forbidden|cross_origin"}[10m])) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: The API keeps getting requests without the right token.

@@ -1,0 +1,109 @@
+package api
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/studypage"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+type health struct {
+	Status string `json:"status"`
+}
+
+func (s *Server) ready(*call) (any, error) {
+	if !slices.ContainsFunc(s.Desk.Summaries(), func(z control.Summary) bool { return z.State == control.Live }) {
+		return nil, control.Refuse(notReady, "no zone's leader answers")
+	}
+	return health{"ok"}, nil
+}
+
+// Utility is every zone at a glance.
+type Utility struct {
+	Name string `json:"name"`
+	Plan string `json:"plan"`
+	// Access is that of the caller's token.
+	Access string            `json:"access"`
+	Drills []string          `json:"drills"`
+	Zones  []control.Summary `json:"zones"`
+}
+
+func (s *Server) utility(c *call) (any, error) {
+	return Utility{s.Desk.Grid.Name, s.Desk.Plan.Digest, c.access.String(), s.drills(), s.Desk.Summaries()}, nil
+}
+
+func (s *Server) drills() []string {
+	if s.Drills == nil {
+		return []string{}
+	}
+	return s.Drills.Names()
+}
+
+func (s *Server) drill(c *call, zone int) (any, error) {
+	name := c.request.PathValue("drill")
+	if !slices.Contains(s.drills(), name) {
+		return nil, control.Refuse(control.NotFound, "there is no drill %q; this grid has %v", name, s.drills())
+	}
+	s.Drills.Start(name, zone)
+	return health{"started"}, nil
+}
+
+func (s *Server) zone(c *call, zone int) (any, error) { return s.Desk.Zone(c, zone), nil }
+
+func (s *Server) study(_ *call, zone int) (any, error) { return s.atlas.Feeder(zone) }
+
+// faults solves the study's faults for the groups and caps that a zone has now.
+func (s *Server) faults(c *call, zone int) (any, error) {
+	picture := s.Desk.Zone(c, zone)
+	now := studypage.Moment{Caps: map[int]float64{}}
+	for _, relay := range picture.Relays {
+		if relay.Stale && relay.LeaseS == 0 {
+			relay.Group = relay.Default
+		}
+		now.Groups = append(now.Groups, relay.Group)
+	}
+	for _, site := range picture.Sites {
+		now.Caps[site.Node.Index()] = site.Cap
+	}
+	return s.atlas.Solve(zone, now)
+}
+
+func (s *Server) recorded(c *call, relay node.ID) (any, error) {
+	at, err := time.Parse(time.RFC3339, c.query.Get("at"))
+	if err != nil {
+		return nil, control.Refuse(badRequest, "at must be a time with its zone, such as 2030-05-01T12:00:00Z; write + as %%2B")
+	}
+	return s.Desk.Recorded(c, relay, at)
+}
+
+// Status is the body that gives a site its status. Output is a share of nameplate.
+type Status struct {
+	Connected *bool    `json:"connected"`
+	Output    *float64 `json:"output,omitempty"`
+}
+
+type giver func(context.Context, int, plan.Status) (control.Standing, error)
+
+func (give giver) status(c *call, site int) (any, error) {
+	var body Status
+	switch err := c.decode(&body); {
+	case err != nil:
+		return nil, err
+	case body.Connected == nil:
+		return nil, control.Refuse(badRequest, "connected is missing")
+	case !*body.Connected && body.Output != nil && *body.Output != 0:
+		return nil, control.Refuse(badRequest, "a site that is not connected has no output")
+	case !*body.Connected:
+		return give(c, site, plan.Status{})
+	case body.Output == nil || math.Abs(*body.Output) > 1:
+		return nil, control.Refuse(badRequest, "output must be a share of nameplate, from -1 (charging) to 1")
+	}
+	// Rounded away from zero, so that no site is taken to give less than it does.
+	size := math.Ceil(math.Abs(*body.Output)*plan.FullOutput - 1e-9)
+	return give(c, site, plan.Status{Connected: true, Output: int16(math.Copysign(size, *body.Output))})
+}

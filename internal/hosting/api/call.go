@@ -1,0 +1,215 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+)
+
+const (
+	longestBody = 4 << 10
+	longestURL  = 2 << 10
+	// defaultWait and longestWait bound how long a request waits for the nodes.
+	defaultWait, longestWait = 5 * time.Second, 30 * time.Second
+	// patience is how long a client may take to send a body, or to take an answer.
+	patience = 10 * time.Second
+)
+
+// The codes of errors that arise before a request reaches the desk.
+const (
+	badRequest       control.Code = "bad_request"
+	unauthenticated  control.Code = "unauthenticated"
+	forbidden        control.Code = "forbidden"
+	crossOrigin      control.Code = "cross_origin"
+	methodNotAllowed control.Code = "method_not_allowed"
+	tooLarge         control.Code = "too_large"
+	notReady         control.Code = "not_ready"
+	internal         control.Code = "internal"
+)
+
+func statuses() map[control.Code]int {
+	return map[control.Code]int{
+		badRequest: 400, unauthenticated: 401, forbidden: 403, crossOrigin: 403,
+		control.NotFound: 404, control.NotRecorded: 404, methodNotAllowed: 405,
+		control.NotGoverned: 409, control.HasDevice: 409, control.Superseded: 409,
+		control.TransferRefused: 409, control.TransferConflict: 409, control.TransferUnknown: 409,
+		tooLarge: 413, internal: 500, notReady: 503,
+		control.Unreachable: 504, control.NotSaved: 504, control.NotPermitted: 504, control.NotCertified: 504,
+	}
+}
+
+// StatusOf is the HTTP status that goes with a code.
+func StatusOf(code control.Code) int { return statuses()[code] }
+
+// Failure is the body of every error.
+type Failure struct {
+	Error *control.Refusal `json:"error"`
+}
+
+// call is a request that has passed the guards.
+type call struct {
+	// Context ends when the request's wait does.
+	context.Context
+	request *http.Request
+	access  Access
+	// name is the one in the path.
+	name  string
+	query url.Values
+	body  []byte
+}
+
+func (s *Server) handler() http.Handler {
+	mux, methods := http.NewServeMux(), map[string][]string{}
+	for _, rt := range s.routes() {
+		mux.Handle(rt.method+" "+rt.path, s.guard(rt))
+		methods[rt.path] = append(methods[rt.path], rt.method)
+	}
+	refuse := func(w http.ResponseWriter, r *http.Request, err error) { s.finish(w, &call{request: r}, nil, err) }
+	for path, allowed := range methods {
+		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Allow", strings.Join(allowed, ", "))
+			refuse(w, r, control.Refuse(methodNotAllowed, "this path takes %s", strings.Join(allowed, " or ")))
+		})
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		refuse(w, r, control.Refuse(control.NotFound, "there is no such path; /openapi.yaml lists them"))
+	})
+	return mux
+}
+
+func (s *Server) guard(rt route) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		c := &call{request: r, access: s.credentials.Load().accessOf(r), name: r.PathValue("name")}
+		wait, err := c.admit(w, rt)
+		var answer any
+		if err == nil {
+			var cancel context.CancelFunc
+			c.Context, cancel = context.WithTimeout(r.Context(), wait)
+			defer cancel()
+			answer, err = rt.answer(c)
+		}
+		s.finish(w, c, answer, err)
+	}
+}
+
+// admit checks all that can be checked before anything is done, and returns how long to wait.
+func (c *call) admit(w http.ResponseWriter, rt route) (wait time.Duration, err error) {
+	r := c.request
+	switch {
+	case rt.access > Public && fromElsewhere(r):
+		return 0, control.Refuse(crossOrigin, "pages of other origins may not use this API")
+	case c.access == Public && rt.access > Public:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+		return 0, control.Refuse(unauthenticated, "give a valid token, as Authorization: Bearer TOKEN")
+	case c.access < rt.access:
+		return 0, control.Refuse(forbidden, "this token can only read")
+	case len(r.RequestURI) > longestURL:
+		return 0, control.Refuse(tooLarge, "the path and query are over %d bytes", longestURL)
+	}
+	if c.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return 0, control.Refuse(badRequest, "the query: %v", err)
+	}
+	for key, values := range c.query {
+		if !slices.Contains(rt.query, key) || len(values) > 1 {
+			return 0, control.Refuse(badRequest, "the query has %q; this path takes %v, once each", key, rt.query)
+		}
+	}
+	if wait = defaultWait; c.query.Has("wait") {
+		if wait, err = time.ParseDuration(c.query.Get("wait")); err != nil || wait < time.Millisecond || wait > longestWait {
+			return 0, control.Refuse(badRequest, "wait must be a time such as 2s, from 1ms to %v", longestWait)
+		}
+	}
+	return wait, c.readBody(w, rt)
+}
+
+func (c *call) readBody(w http.ResponseWriter, rt route) (err error) {
+	if c.request.ContentLength == 0 {
+		return nil
+	}
+	// The deadline is lifted again, since its passing would end the request.
+	controller := http.NewResponseController(w)
+	_ = controller.SetReadDeadline(time.Now().Add(patience))
+	c.body, err = io.ReadAll(http.MaxBytesReader(w, c.request.Body, longestBody))
+	if _, over := errors.AsType[*http.MaxBytesError](err); over {
+		return control.Refuse(tooLarge, "the body is over %d bytes", longestBody)
+	}
+	if err != nil {
+		return control.Refuse(badRequest, "the body: %v", err)
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	if len(c.body) > 0 && !rt.body {
+		return control.Refuse(badRequest, "this request takes no body")
+	}
+	return nil
+}
+
+// decode reads the body as one JSON object with no unknown key.
+func (c *call) decode(value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(c.body))
+	decoder.DisallowUnknownFields()
+	if !json.Valid(c.body) {
+		return control.Refuse(badRequest, "the body is not one JSON value")
+	}
+	err := decoder.Decode(value)
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return control.Refuse(badRequest, "the body has a JSON %s in the wrong place: %q", wrong.Value, wrong.Field)
+	}
+	if err != nil {
+		return control.Refuse(badRequest, "the body: %v", err)
+	}
+	return nil
+}
+
+// finish logs a request, and answers with an error, a handler's own output, or JSON.
+func (s *Server) finish(w http.ResponseWriter, c *call, answer any, err error) {
+	code, status := control.Code("ok"), http.StatusOK
+	if err != nil {
+		refusal, known := errors.AsType[*control.Refusal](err)
+		if !known {
+			refusal = &control.Refusal{Code: internal, Message: err.Error()}
+		}
+		code, status, answer = refusal.Code, StatusOf(refusal.Code), Failure{refusal}
+	}
+	s.answers.add(code)
+	s.logCall(c, code, answer)
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if own, ok := answer.(http.Handler); ok {
+		own.ServeHTTP(w, c.request)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(answer) // it fails only if the client has gone
+}
+
+// logCall keeps readings to the debug level. Orders are logged with their outcome.
+func (s *Server) logCall(c *call, code control.Code, answer any) {
+	r, level := c.request, slog.LevelDebug
+	fields := []any{"method", r.Method, "path", r.URL.Path[:min(len(r.URL.Path), longestURL)], "from", r.RemoteAddr, "access", c.access.String(), "code", code}
+	switch {
+	case code == unauthenticated || code == forbidden || code == crossOrigin || code == internal:
+		level, fields = slog.LevelWarn, append(fields, "answer", answer)
+	case r.Method != http.MethodGet && c.access == Operate:
+		level, fields = slog.LevelInfo, append(fields, "reason", c.query.Get("reason"), "body", string(c.body), "answer", answer)
+	}
+	s.log.Log(r.Context(), level, "request", fields...)
+}
+
+// document is an answer that is not JSON.
+func document(contentType string, content []byte) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", contentType)
+		_, _ = w.Write(content)
+	}
+}

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"strings"
+)
+
+// Client calls the API.
+type Client struct {
+	base, token string
+	http        http.Client
+}
+
+// NewClient returns a client for the API at an address. authority may name a PEM file of the
+// certificates to trust in place of the system's.
+func NewClient(address, token, authority string) (*Client, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not an address such as https://host:6470", address)
+	}
+	if ip, _ := netip.ParseAddr(u.Hostname()); u.Scheme == "http" && !ip.IsLoopback() && u.Hostname() != "localhost" {
+		return nil, fmt.Errorf("%s would send the token over the network in the clear; use https", address)
+	}
+	config := new(tls.Config)
+	if authority != "" {
+		text, err := os.ReadFile(authority)
+		if err != nil {
+			return nil, err
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(text) {
+			return nil, fmt.Errorf("%s holds no certificate in PEM form", authority)
+		}
+	}
+	transport := &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: patience, ResponseHeaderTimeout: longestWait + patience}
+	return &Client{base: strings.TrimSuffix(address, "/"), token: token, http: http.Client{Transport: transport}}, nil
+}
+
+// Do sends a request, with body as JSON unless it is nil, and returns the answer's body. The API's
+// own errors come back as a *control.Refusal.
+func (c *Client) Do(ctx context.Context, method, path string, body any) (io.ReadCloser, error) {
+	var content bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&content).Encode(body); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.base+path, &content)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	var failure Failure
+	if json.NewDecoder(response.Body).Decode(&failure) != nil || failure.Error == nil {
+		return nil, fmt.Errorf("%s answers %s", c.base, response.Status)
+	}
+	return nil, failure.Error
+}

@@ -1,0 +1,44 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+const gridFile = "grid.toml"
+
+// Files lists what the API keeps beside its configuration.
+func Files() []string {
+	return []string{plan.FileName, gridFile, Read.TokenFile(), Operate.TokenFile()}
+}
+
+// Furnish writes those files. Tokens that are there already are kept.
+func Furnish(dir string, g *grid.Grid, p *plan.Plan) error {
+	return errors.Join(
+		p.Save(filepath.Join(dir, plan.FileName)), g.WriteFile(filepath.Join(dir, gridFile)),
+		makeToken(filepath.Join(dir, Read.TokenFile())), makeToken(filepath.Join(dir, Operate.TokenFile())),
+	)
+}
+
+func readUtility(dir, digest string) (*grid.Grid, *plan.Plan, error) {
+	planFile := filepath.Join(dir, plan.FileName)
+	p, err := plan.Load(planFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	if p.Digest != digest {
+		return nil, nil, fmt.Errorf("%s is not the plan that the configuration names", planFile)
+	}
+	g, err := grid.ReadFile(filepath.Join(dir, gridFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := p.Fits(g); err != nil {
+		return nil, nil, fmt.Errorf("%s does not fit %s: %w", planFile, gridFile, err)
+	}
+	return g, p, nil
+}

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"context"
+	_ "embed" // the description and the alert rules
+	"net/http"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/console"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+)
+
+var (
+	//go:embed openapi.yaml
+	description []byte
+	//go:embed alerts.yaml
+	alertRules []byte
+)
+
+type answerer func(*call) (any, error)
+
+type route struct {
+	method, path string
+	access       Access
+	// query lists the parameters that it takes, and body says whether it takes one.
+	query  []string
+	body   bool
+	answer answerer
+}
+
+func (s *Server) routes() []route {
+	d := s.Desk
+	public := func(path string, answer answerer) route {
+		return route{method: http.MethodGet, path: path, answer: answer}
+	}
+	read := func(path string, answer answerer, query ...string) route {
+		return route{http.MethodGet, path, Read, query, false, answer}
+	}
+	order := func(method, path string, answer answerer) route {
+		return route{method, path, Operate, []string{"wait", "reason"}, false, answer}
+	}
+	status := func(path string, give giver) route {
+		rt := order(http.MethodPut, path, named(d.FindSite, give.status))
+		rt.body = true
+		return rt
+	}
+	return []route{
+		public("/{$}", fixed(console.Page())),
+		public("/openapi.yaml", fixed(document("application/yaml", description))),
+		public("/alerts.yaml", fixed(document("application/yaml", alertRules))),
+		public("/healthz", fixed(health{"ok"})),
+		public("/readyz", s.ready),
+		read("/metrics", s.metrics),
+
+		read("/v1/utility", s.utility),
+		read("/v1/events", s.events, "zone", "notable", "after", "limit"),
+		read("/v1/events/stream", s.stream, "zone", "notable", "after"),
+
+		read("/v1/zones/{name}", named(d.FindZone, s.zone)),
+		read("/v1/zones/{name}/study", named(d.FindZone, s.study)),
+		read("/v1/zones/{name}/faults", named(d.FindZone, s.faults)),
+		order(http.MethodPut, "/v1/zones/{name}/hold", holding(d.FindZone, d.HoldZone, true)),
+		order(http.MethodDelete, "/v1/zones/{name}/hold", holding(d.FindZone, d.HoldZone, false)),
+		order(http.MethodPost, "/v1/zones/{name}/drills/{drill}", named(d.FindZone, s.drill)),
+
+		read("/v1/relays/{name}", asking(d.FindRelay, d.Relay)),
+		read("/v1/relays/{name}/record", named(d.FindRelay, s.recorded), "at", "wait"),
+		order(http.MethodPut, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay, true)),
+		order(http.MethodDelete, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay, false)),
+
+		read("/v1/sites/{name}", asking(d.FindSite, d.Standing), "wait"),
+		status("/v1/sites/{name}/status", d.Report),
+		status("/v1/sites/{name}/permit", d.Permit),
+		order(http.MethodPut, "/v1/sites/{name}/hold", holding(d.FindSite, d.HoldSite, true)),
+		order(http.MethodDelete, "/v1/sites/{name}/hold", holding(d.FindSite, d.HoldSite, false)),
+
+		read("/v1/transfers/{name}", asking(d.FindTransfer, d.Standing), "wait"),
+		order(http.MethodPut, "/v1/transfers/{name}", asking(d.FindTransfer, d.Transfer)),
+		order(http.MethodDelete, "/v1/transfers/{name}", asking(d.FindTransfer, d.Withdraw)),
+	}
+}
+
+func fixed(answer any) answerer { return func(*call) (any, error) { return answer, nil } }
+
+// named answers about the thing that the path names.
+func named[T any](find func(string) (T, error), answer func(*call, T) (any, error)) answerer {
+	return func(c *call) (any, error) {
+		found, err := find(c.name)
+		if err != nil {
+			return nil, err
+		}
+		return answer(c, found)
+	}
+}
+
+func asking[T, A any](find func(string) (T, error), ask func(context.Context, T) (A, error)) answerer {
+	return named(find, func(c *call, found T) (any, error) { return ask(c, found) })
+}
+
+func holding[T any](find func(string) (T, error), hold func(context.Context, T, bool) (control.Holding, error), held bool) answerer {
+	return named(find, func(c *call, found T) (any, error) { return hold(c, found, held) })
+}

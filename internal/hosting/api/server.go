@@ -1,0 +1,101 @@
+// Package api serves the control room over HTTP: readings, orders, events, metrics and the
+// console. openapi.yaml describes it. It is on no switching path.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/studypage"
+)
+
+// Drills is the seam through which a simulated grid offers upsets to train on. A deployment has none.
+type Drills interface {
+	Names() []string
+	// Start begins one of the named drills on a zone, and returns at once.
+	Start(name string, zone int)
+}
+
+// Server is the API of one operator node.
+type Server struct {
+	// Desk is the node's machine.
+	Desk *control.Desk
+	// Drills may be set before Serve.
+	Drills Drills
+
+	log         *slog.Logger
+	atlas       *studypage.Atlas
+	listener    net.Listener
+	credentials atomic.Pointer[credentials]
+	answers     tally
+}
+
+// Open reads the files beside a node's configuration, and starts to listen.
+func Open(n *service.Node, log *slog.Logger) (*Server, error) {
+	c, s := n.Config, &Server{log: log}
+	if err := s.Reload(c); err != nil {
+		return nil, err
+	}
+	g, p, err := readUtility(c.Dir, c.Plan)
+	if err != nil {
+		return nil, err
+	}
+	s.Desk, s.atlas = control.New(n, g, p), studypage.NewAtlas(g, p)
+	if s.listener, err = net.Listen("tcp", c.API.Listen); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Reload takes new tokens and a new certificate. An error changes nothing.
+func (s *Server) Reload(c *service.Config) error {
+	next, err := loadCredentials(c)
+	if err != nil {
+		return err
+	}
+	if old := s.credentials.Load(); old != nil && (old.certificate == nil) != (next.certificate == nil) {
+		return errors.New("turning TLS on or off takes a restart")
+	}
+	s.credentials.Store(next)
+	return nil
+}
+
+// URL is where the server listens.
+func (s *Server) URL() string {
+	if s.credentials.Load().certificate != nil {
+		return "https://" + s.listener.Addr().String()
+	}
+	return "http://" + s.listener.Addr().String()
+}
+
+// Serve answers requests until the context ends.
+func (s *Server) Serve(ctx context.Context) error {
+	server := &http.Server{
+		Handler: s.handler(), MaxHeaderBytes: 16 << 10,
+		ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute, WriteTimeout: longestWait + patience,
+		ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+		TLSConfig: &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return s.credentials.Load().certificate, nil
+		}},
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	s.log.Info("serving", "url", s.URL())
+	var err error
+	if s.credentials.Load().certificate != nil {
+		err = server.ServeTLS(s.listener, "", "")
+	} else {
+		err = server.Serve(s.listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
