@@ -70,6 +70,7 @@ func (spec *Grid) override(g *grid.Grid) {
 		if r := &g.Relays[i]; r.Fixed == nil {
 			r.Groups, r.SwitchTime = cmp.Or(spec.Groups, r.Groups), cmp.Or(spec.SwitchTime, r.SwitchTime)
 			r.Dwell, r.DailySwitches = cmp.Or(spec.Dwell, r.Dwell), cmp.Or(spec.DailySwitches, r.DailySwitches)
+			r.Gateway = cmp.Or(spec.Gateway, r.Gateway)
 		}
 	}
 	if spec.NoTies {

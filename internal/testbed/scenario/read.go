@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/scenarios"
@@ -132,6 +133,7 @@ func (s *Scenario) readGrid(t *table) {
 	if t.has("switch_time") {
 		g.SwitchTime = max(g.SwitchTime, time.Nanosecond) // 0 would stand for the default
 	}
+	g.Gateway = choice(t, "gateway", grid.Watchdog, grid.Plain)
 	g.Dwell = t.duration("dwell", 0, 24*time.Hour)
 	g.DailySwitches = t.whole("daily_switches", 0, 1_000_000)
 	g.Control = choice(t, "control", "permit", "nameplate", "report")

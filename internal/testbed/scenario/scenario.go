@@ -34,7 +34,7 @@ type Grid struct {
 	Groups, Agents    int
 	SwitchTime, Dwell time.Duration
 	DailySwitches     int
-	Control           string
+	Control, Gateway  string
 	Scheme            planner.Scheme
 }
 
