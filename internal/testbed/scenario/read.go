@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -44,7 +45,8 @@ func Load(path string) (*Scenario, error) {
 
 func readText(path string) (string, error) {
 	text, err := sheet.ReadText(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	// A directory of that name is most likely the output of an earlier run.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EISDIR) {
 		if shipped, missing := scenarios.Files.ReadFile(path + ".toml"); missing == nil {
 			return string(shipped), nil
 		}
