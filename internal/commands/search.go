@@ -62,8 +62,8 @@ func runSweep(cmd *cobra.Command, sweep search.Sweep, dir string) (uint64, error
 	}
 	var text strings.Builder
 	for _, f := range t.Failures {
-		first, _, _ := strings.Cut(f.What, "\n")
-		fmt.Fprintf(&text, "seed %d: %s\n", f.Seed, first)
+		what, _, _ := strings.Cut(f.What, "\ngoroutine ") // the replay prints a crash's stack
+		fmt.Fprintf(&text, "seed %d: %s\n", f.Seed, strings.ReplaceAll(what, "\n", "; "))
 	}
 	fmt.Fprintf(&text, "%d seeds, %d failed. %.1f simulated hours: %d changes, %d transfers, %d injected failures, "+
 		"%d elections, %d group changes, %d fallbacks, %d faults (%d in mid-switch).\n\n",

@@ -20,6 +20,9 @@ import (
 
 const refusalInterval = 10 * time.Second
 
+// longestPatience exceeds the round trip of the slowest link that a lease can be kept on.
+const longestPatience = 2 * time.Second
+
 // Message is an authenticated message.
 type Message struct {
 	From node.ID
@@ -89,7 +92,11 @@ func (l *Link) RoundTrip(to node.ID) time.Duration {
 }
 
 // Patience is how long to wait for an answer before asking again.
-func (l *Link) Patience(to node.ID) time.Duration { return 2*l.RoundTrip(to) + 25*time.Millisecond }
+// It is bounded because a datagram that waited out a pause measures a trip that only asking
+// again corrects.
+func (l *Link) Patience(to node.ID) time.Duration {
+	return min(longestPatience, 2*l.RoundTrip(to) + 25*time.Millisecond)
+}
 
 // Send sends a message, or a greeting if v is nil. A peer not yet heard from is only greeted.
 func (l *Link) Send(now node.Time, to node.ID, v codec.Value) {

@@ -16,16 +16,20 @@ const leastHoldBack = 10 * time.Millisecond
 // Cut says how much of a node's traffic is lost in one direction.
 type Cut uint8
 
-// The cuts, from least to most.
+// The cuts, which combine as bits.
 const (
-	Uncut Cut = iota
+	Uncut     Cut = 0
+	CutAgents Cut = 1
 	// CutOutsiders leaves an agent its fellow agents.
-	CutOutsiders
-	CutAll
+	CutOutsiders Cut = 2
+	CutAll           = CutAgents | CutOutsiders
 )
 
 func (c Cut) loses(peer node.ID) bool {
-	return c == CutAll || c == CutOutsiders && peer.Role() != node.RoleAgent
+	if peer.Role() == node.RoleAgent {
+		return c&CutAgents != 0
+	}
+	return c&CutOutsiders != 0
 }
 
 // Impairment is everything that is wrong with one node's surroundings. Each replaces the last.

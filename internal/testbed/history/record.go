@@ -114,6 +114,8 @@ type Failure struct {
 	Nodes []node.ID `json:"nodes,omitempty"`
 	// Direction is "in" or "out" if a partition loses only what its targets receive or send.
 	Direction string `json:"direction,omitzero"`
+	// AgentsOnly is set if a partition leaves its targets their relays and sites.
+	AgentsOnly bool `json:"agents_only,omitzero"`
 	// Network replaces Header.Network; Delay is also a slow disk's.
 	Network
 	Step  time.Duration `json:"step_ns,omitzero"`

@@ -93,6 +93,9 @@ func (e *Event) readUpset(t *table) {
 			t.fail("direction", "cannot go with one_way = false")
 		}
 		e.OneWay = e.OneWay || t.has("direction")
+		if e.AgentsOnly = t.flag("agents_only"); e.AgentsOnly && e.Target != Leader && e.Target != Agent {
+			t.fail("agents_only", "needs the target leader or agent")
+		}
 	case Clock:
 		e.Step, e.Drift = t.duration("step", -longestRun, longestRun), t.number("drift", -mostDrift, mostDrift)
 		if !t.has("step") && !t.has("drift") {

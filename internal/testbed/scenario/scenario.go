@@ -114,6 +114,8 @@ type Event struct {
 	Count      int
 	SameFeeder bool
 	OneWay     bool
+	// AgentsOnly cuts an agent off from its fellows, and leaves it its relays and sites.
+	AgentsOnly bool
 	// Direction is drawn from the seed if it is empty.
 	Direction Direction
 	Network   Network

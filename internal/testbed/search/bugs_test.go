@@ -17,30 +17,30 @@ var plantSeeds = flag.String("plant", "", "build each planted bug, and search th
 
 // bug is a change to one of the protocol's files. It exists only in the build of this test.
 type bug struct {
-	name, file, right, wrong string
+	name, breaks, file, right, wrong string
 }
 
 var bugs = []bug{
-	{"acknowledge-before-the-sync", "replica/disk.go", "if w.idle() {\n\t\tr.deliver", "if w.idle() || !r.leads && r.lead != 0 {\n\t\tr.deliver"},
-	{"ignore-a-failed-sync", "replica/disk.go", "if w.failing {", "if w.failing = false; w.failing {"},
-	{"vote-after-a-wipe", "replica/recovery.go", "if answered == len(r.others) ||", "if answered > 0 ||"},
-	{"keep-own-log-on-recovery", "replica/recovery.go", "if a.state.moreUpToDate(best) {", "if false {"},
-	{"skip-the-stagger", "switching/rule.go", "z.relays[primary].earliest - z.relays[backup].stagger", "z.relays[primary].earliest"},
-	{"primary-slows-first", "switching/rule.go", "if g > relay.on && !z.backupsAllow(now, t, r, g) {", "if false {"},
-	{"new-leader-forgets-old-leases", "switching/zone.go", "latest: now + node.AtMost(r.Hold),", "latest: now - r.Stagger,"},
-	{"forget-unanswered-grants", "switching/zone.go", "return g.number <= report.Answered", "return true"},
-	{"lease-from-receipt", "relay/relay.go", "g.Stamp+min(g.Hold, r.spec.Hold)", "now+min(g.Hold, r.spec.Hold)"},
-	{"obey-an-older-grant", "relay/relay.go", "body.Number > r.answered", "body.Number != r.answered"},
-	{"switch-during-a-pickup", "relay/relay.go", "if state.Busy || state.Pending || g.Group", "if state.Pending || g.Group"},
-	{"fall-back-during-a-pickup", "relay/relay.go", "case state.Busy && now < deadline+r.spec.Stagger:", "case false:"},
-	{"restart-on-the-default", "relay/relay.go", "if spec.Primary {", "if false {"},
-	{"restart-unrestricted", "site/site.go", "p.deadline = now + plan.Promise", "p.deadline = now"},
-	{"honour-a-void-permit", "site/site.go", "g.WishNumber == s.wishNumber && g.Permit", "g.Permit"},
-	{"restart-forgets-a-closed-tie", "site/site.go", "s.zones[i].cap = level", "s.zones[i].cap = 0"},
-	{"trust-a-lapsing-promise", "agent/sites.go", "s.promised >= now+l.horizon", "s.promised >= now"},
-	{"restarted-site-is-a-duplicate", "agent/sites.go", "(m.Boot != status.Boot || report.Seq > status.Seq)", "report.Seq > status.Seq"},
-	{"deposed-leader-renews", "agent/contact.go", "confirmed := l.replica.Confirmed()", "confirmed := node.Never"},
-	{"no-allowance-for-drift", "node/node.go", "return d - d/49", "return d"},
+	{"acknowledge-before-the-sync", "P2", "replica/disk.go", "if w.idle() {\n\t\tr.deliver", "if w.idle() || !r.leads && r.lead != 0 {\n\t\tr.deliver"},
+	{"ignore-a-failed-sync", "P2", "replica/disk.go", "if w.failing {", "if w.failing = false; w.failing {"},
+	{"vote-after-a-wipe", "P2", "replica/recovery.go", "if answered == len(r.others) ||", "if answered > 0 ||"},
+	{"keep-own-log-on-recovery", "P2", "replica/recovery.go", "if a.state.moreUpToDate(best) {", "if false {"},
+	{"skip-the-stagger", "P1", "switching/rule.go", "z.relays[primary].earliest - z.relays[backup].stagger", "z.relays[primary].earliest"},
+	{"primary-slows-first", "P1", "switching/rule.go", "if g > relay.on && !z.backupsAllow(now, t, r, g) {", "if false {"},
+	{"new-leader-forgets-old-leases", "P1", "switching/zone.go", "latest: now + node.AtMost(r.Hold),", "latest: now - r.Stagger,"},
+	{"forget-unanswered-grants", "P1", "switching/zone.go", "return g.number <= report.Answered", "return true"},
+	{"lease-from-receipt", "P4", "relay/relay.go", "g.Stamp+min(g.Hold, r.spec.Hold)", "now+min(g.Hold, r.spec.Hold)"},
+	{"obey-an-older-grant", "P1", "relay/relay.go", "body.Number > r.answered", "body.Number != r.answered"},
+	{"switch-during-a-pickup", "P5", "relay/relay.go", "if state.Busy || state.Pending || g.Group", "if state.Pending || g.Group"},
+	{"fall-back-during-a-pickup", "P5", "relay/relay.go", "case state.Busy && now < deadline+r.spec.Stagger:", "case false:"},
+	{"restart-on-the-default", "P1", "relay/relay.go", "if spec.Primary {", "if false {"},
+	{"restart-unrestricted", "P1", "site/site.go", "p.deadline = now + plan.Promise", "p.deadline = now"},
+	{"honour-a-void-permit", "P1", "site/site.go", "g.WishNumber == s.wishNumber && g.Permit", "g.Permit"},
+	{"one-zone-permits-alone", "P1", "site/site.go", "limit = min(limit, p.cap)", "limit = min(limit, s.zones[0].cap)"},
+	{"trust-a-lapsing-promise", "P1", "agent/sites.go", "s.promised >= now+l.horizon", "s.promised >= now"},
+	{"restarted-site-is-a-duplicate", "Convergence", "agent/sites.go", "(m.Boot != status.Boot || report.Seq > status.Seq)", "report.Seq > status.Seq"},
+	{"deposed-leader-renews", "P1", "agent/contact.go", "confirmed := l.replica.Confirmed()", "confirmed := node.Never"},
+	{"no-allowance-for-a-slow-clock", "P4", "../planning/plan/timing.go", "LongestHold = 4900", "LongestHold = 5000"},
 }
 
 // planted returns the path of a bug's file, and its text with the bug in.
@@ -69,9 +69,9 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, "../../../cmd/epochrelay").CombinedOutput()
 			require.NoError(t, err, "%s", output)
 
-			output, _ = exec.CommandContext(t.Context(), program, "search", "--seeds", *plantSeeds, "--most-failures", "1", "--out", dir).Output()
-			found := regexp.MustCompile(`^seed (\d+): (P\d|Convergence) broken.*`).FindSubmatch(output)
-			require.NotNil(t, found, "%.300s", output)
+			output, _ = exec.CommandContext(t.Context(), program, "search", "--seeds", *plantSeeds, "--most-failures", "3", "--out", dir).Output()
+			found := regexp.MustCompile(`(?m)^seed (\d+): (.*; )?` + b.breaks + ` broken.*`).FindSubmatch(output)
+			require.NotNil(t, found, "%.900s", output)
 			t.Logf("%s", found[0])
 
 			output, err = exec.CommandContext(t.Context(), "go", "run", "../../../cmd/epochrelay", "search", "--seed", string(found[1]), "--seeds", "1", "--out", dir).CombinedOutput()

@@ -21,6 +21,9 @@ var plots = []func(s *script, at time.Duration){
 	(*script).leaderAfterLeader,
 	(*script).lateThenSilent,
 	(*script).restartInTheDark,
+	(*script).halfConnectedLeader,
+	(*script).cutInTurn,
+	(*script).promiseRunsOut,
 }
 
 func (s *script) anyone() string { return oneOf(s.Rand, "leader", "agent", "relay", "site") }
@@ -104,4 +107,28 @@ func (s *script) lateThenSilent(at time.Duration) {
 func (s *script) restartInTheDark(at time.Duration) {
 	s.cut(at, s.span(2*time.Second, 18*time.Second), oneOf(s.Rand, "zone", "relay", "site"))
 	s.hit(at+s.span(time.Millisecond, time.Second), s.span(time.Millisecond, time.Second), "kill", oneOf(s.Rand, "relay", "site"))
+}
+
+// halfConnectedLeader leaves a leader its relays and sites while the others replace it.
+func (s *script) halfConnectedLeader(at time.Duration) {
+	s.event(at, s.length(), "partition", "target = \"leader\"\ncount = 100\nagents_only = true\none_way = %t", s.chance(0.3))
+	if s.chance(0.5) {
+		s.cut(at+s.span(20*time.Millisecond, time.Second), s.length(), oneOf(s.Rand, "relay", "agent", "zone"))
+	}
+}
+
+// cutInTurn cuts some relays off a moment before the rest, so that their leases are out of
+// step, and has faults hold up the fallbacks.
+func (s *script) cutInTurn(at time.Duration) {
+	s.event(at, 8*time.Second, "partition", "target = \"relay\"\ncount = %d\none_way = %t", s.feeders*(1+s.IntN(3)), s.chance(0.3))
+	s.event(at+s.span(50*time.Millisecond, 2*time.Second), 8*time.Second, "partition", "target = \"relay\"\ncount = 100")
+	s.event(at+time.Second, 5*time.Second, "short_circuit", "rate = 2")
+}
+
+// promiseRunsOut cuts the relays off just before sites that wait for a permit are released.
+func (s *script) promiseRunsOut(at time.Duration) {
+	at /= 3
+	s.event(max(0, at-time.Second), 3*time.Second, "mass_trip", "fraction = 1")
+	s.event(at, 18*time.Second, "partition", "target = \"site\"\ncount = %d", s.count())
+	s.cut(at+s.span(5*time.Second, 13*time.Second), 8*time.Second, oneOf(s.Rand, "relay", "zone"))
 }

@@ -39,7 +39,7 @@ type utility struct {
 
 // Play simulates one seed.
 func (s *Search) Play(ctx context.Context, seed uint64) (*report.Report, error) {
-	return s.play(ctx, seed, sim.Options{Quick: true})
+	return s.play(ctx, Scenario(seed), sim.Options{Quick: true})
 }
 
 // Replay simulates one seed into a directory, with real signatures. They change nothing else.
@@ -50,20 +50,20 @@ func (s *Search) Replay(ctx context.Context, seed uint64, dir string) (*report.R
 	if err := os.WriteFile(filepath.Join(dir, ScenarioFile), []byte(Scenario(seed)), 0o600); err != nil {
 		return nil, err
 	}
-	return s.play(ctx, seed, sim.Options{Dir: dir})
+	return s.play(ctx, Scenario(seed), sim.Options{Dir: dir})
 }
 
-func (s *Search) play(ctx context.Context, seed uint64, options sim.Options) (*report.Report, error) {
-	drawn, err := scenario.Parse(ScenarioFile, Scenario(seed))
+func (s *Search) play(ctx context.Context, text string, options sim.Options) (*report.Report, error) {
+	drawn, err := scenario.Parse(ScenarioFile, text)
 	if err != nil {
 		return nil, err
 	}
-	u := &s.pool[gridOf(seed)]
+	u := &s.pool[drawn.Grid.Seed]
 	u.once.Do(func() { u.grid, u.plan, u.err = drawn.Build() })
 	if u.err != nil {
 		return nil, u.err
 	}
-	options.Sluggishness = oneOf(timeline.Dice(seed).For(3).Rand(), 0, 0, 100*time.Microsecond, 2*time.Millisecond)
+	options.Sluggishness = oneOf(timeline.Dice(drawn.Seed).For(3).Rand(), 0, 0, 100*time.Microsecond, 2*time.Millisecond)
 	options.MostMessages = mostMessages
 	options.SlowRelays = drawn.Grid.SwitchTime > 100*time.Millisecond
 	r, err := sim.Play(ctx, timeline.New(drawn, u.grid, u.plan), options)

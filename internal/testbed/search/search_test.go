@@ -1,21 +1,17 @@
-package search_test
+package search
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/testbed/search"
+	"github.com/epochrelay/epochrelay/internal/testbed/sim"
 )
 
-// regressions are seeds that once failed.
-var regressions = map[uint64]string{
-	339: "the leader heard that a dwell time was over only at the next renewal",
-	638: "election waits drawn from a slow network outlasted it",
-}
-
 func TestSeeds(t *testing.T) {
-	sweep := search.Sweep{Count: 200, MostFailures: 3, Play: new(search.Search).Play}
+	sweep := Sweep{Count: 300, MostFailures: 3, Play: new(Search).Play}
 	tally, err := sweep.Run(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, tally.Failures, "replay one with: epochrelay search --seed N --seeds 1 --out DIR")
@@ -27,11 +23,17 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// TestRegressions plays the scenarios of seeds that once failed. They are kept as files
+// because a seed stands for another scenario as soon as the draw changes.
 func TestRegressions(t *testing.T) {
-	seeds := new(search.Search)
-	for seed, what := range regressions {
-		r, err := seeds.Play(t.Context(), seed)
-		require.NoError(t, err, "seed %d: %s", seed, what)
-		require.NoError(t, r.Broken(), "seed %d: %s", seed, what)
+	paths, err := filepath.Glob("testdata/*.toml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		r, err := new(Search).play(t.Context(), string(text), sim.Options{Quick: true})
+		require.NoError(t, err, path)
+		require.NoError(t, r.Broken(), path)
 	}
 }

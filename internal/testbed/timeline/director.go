@@ -96,7 +96,7 @@ func (d *Director) Apply(u Upset) (history.Record, []Order) {
 
 func (d *Director) record(u Upset) history.Record {
 	failure := &history.Failure{
-		Kind: string(u.Event.Kind), Nodes: []node.ID{u.Node}, Direction: string(u.Direction),
+		Kind: string(u.Event.Kind), Nodes: []node.ID{u.Node}, Direction: string(u.Direction), AgentsOnly: u.Event.AgentsOnly,
 		Network: history.Network(u.Event.Network), Step: u.Event.Step, Drift: u.Event.Drift,
 	}
 	failure.Delay += u.Event.Delay
@@ -192,12 +192,14 @@ func (d *Director) Impairment(id node.ID) equipment.Impairment {
 			cut := equipment.CutAll
 			if e.Target == scenario.Zone {
 				cut = equipment.CutOutsiders
+			} else if e.AgentsOnly {
+				cut = equipment.CutAgents
 			}
 			if u.Direction != scenario.Out {
-				m.In = max(m.In, cut)
+				m.In |= cut
 			}
 			if u.Direction != scenario.In {
-				m.Out = max(m.Out, cut)
+				m.Out |= cut
 			}
 		case scenario.Clock:
 			if m.WallStep += e.Step; e.Drift != 0 {
