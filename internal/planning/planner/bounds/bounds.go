@@ -32,6 +32,9 @@ type builder struct {
 	// moved[t] are the sites that each of the part's transfers moves.
 	moved [][]int
 	trees []*grid.Tree
+
+	spareGains [][3]complex128
+	spareAmps  [][study.Levels]float64
 }
 
 // topology is the part with one transfer in force, or none.
@@ -60,6 +63,7 @@ func Study(part *grid.Part) (*study.Study, error) {
 		return nil, err
 	}
 	b.assignZones()
+	b.spareGains, b.spareAmps = make([][3]complex128, len(part.Sites)), make([][study.Levels]float64, len(part.Sites))
 	network := fault.NewNetwork(part)
 	b.strong, b.loaded, b.weak, b.weakLoaded = network.NewSolver(), network.NewSolver(), network.NewSolver(), network.NewSolver()
 	b.solve(study.Normal, b.normal)

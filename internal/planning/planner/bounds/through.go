@@ -109,7 +109,7 @@ func (t *topology) addFault(peaks *[2]peak, primary int, f fault.Fault) (ohm flo
 	linear := t.strong.Linear(f)
 	base, beyond := linear.Base(relay), linear.Base(t.tree.Sections[primary].Relay)
 	gains := t.gains(linear, relay)
-	siteA := make([][study.Levels]float64, len(t.Part.Sites))
+	siteA := t.spareAmps
 	for _, i := range t.inverters {
 		siteA[i] = t.siteAmps(linear, i)
 	}
@@ -138,12 +138,12 @@ func (t *topology) addFault(peaks *[2]peak, primary int, f fault.Fault) (ohm flo
 	return t.kv(backup) * 1e3 / math.Sqrt(3) / max(1, phases(base).largest())
 }
 
+// gains gives what an amp from each inverter adds at a relay. It is valid until the next call.
 func (t *topology) gains(linear *fault.Linear, relay int) [][3]complex128 {
-	gains := make([][3]complex128, len(t.Part.Sites))
 	for _, i := range t.inverters {
-		gains[i] = linear.Gain(relay, t.Part.Sites[i])
+		t.spareGains[i] = linear.Gain(relay, t.Part.Sites[i])
 	}
-	return gains
+	return t.spareGains
 }
 
 // addInfeed adds each inverter's share along the total current, which lies within a known

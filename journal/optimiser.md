@@ -1,0 +1,48 @@
+# Choosing settings
+
+A relay operates at the earliest of its curve, its stages and its backstop, so each must clear the primaries' need
+by itself and has a least setting in closed form. What remains for one element is a choice of curve and two delays,
+which is enumerated. Against an exhaustive search over every delay, judged by the proof, it is 0.4% slower on average.
+
+Between relays the choices interact: what a primary leaves slow, its backups must leave slower. Each relay's
+objective therefore includes its backups' faults, with a weight that is tried at 0, 0.5 and 1.5 for the whole tree.
+The fixed setting and the ladders get the same three tries.
+
+Mean operate time on 24 feeders, seed 7, before the last change described below:
+
+| Variant | Fixed, ms | Adaptive, ms |
+|---|---|---|
+| As built | 352.5 | 320.7 |
+| Each relay for itself | 357.9 | 325.0 |
+| Eight weights | 352.0 | 320.2 |
+| One stage | 353.7 | 322.3 |
+| No stages | 364.6 | 332.5 |
+| Cuts only where a lease runs out | 352.5 | 325.4 |
+| Delays in steps of 1 ms | 348.0 | 317.9 |
+| No factor of 1.2 (not allowed) | 326.8 | 299.8 |
+| Unlimited stages with that factor, and no curve | 362.3 | 321.4 |
+| Lower bound: any characteristic | 314.1 | 280.7 |
+
+Two thirds of the gap to the bound is the factor of 1.2, so a better search has at most 4% to find in the fixed
+setting and 7% in the groups. Curves earn their place: they beat unlimited stages, because the factor does not apply to them.
+
+Each row is a change of one or two lines, and none is kept as an option. `Options.Uncut` is, for the benchmark.
+
+## Wrong guesses
+
+- We expected curves to carry the gain. With ground faults spread up to 20 ohms, most currents lie in a range that
+  every relay on the path shares. There the best characteristic is flat, and the backstop is what operates.
+  A long backstop would have made a slower fixed setting, which is padding.
+- Backstops were first graded on their own, 0.31 s apart, even where the primary's backstop could not operate at any
+  current that the backup sees. That used up a stage and added 70 ms to every stagger. They are now graded as part
+  of the whole characteristic.
+- Cuts were first compared on the night group alone. On seeds 101 to 105, four groups then gained 6.7% and six only
+  6.3%: the rung for "every site off" ordered more pairs and forced a cut nearer the source. Cuts are now compared on
+  whole ladders, and the published figures use fresh seeds.
+
+## The aim that was missed
+
+The aims were 25% with ties and 5% without. The results are in `docs/gain.md`, with the bound: even ideal adaptive
+relays set against the real fixed setting stay under 25%. A generated transfer moves two trunk sections, but the first
+one's relay is the open point, so only one more relay comes into series. A recloser on the tie would add another,
+and eight in series cannot clear in 2 s. The generator was left as it is.
