@@ -33,7 +33,7 @@ gave a head pickup of 1,576 A for 520 A of load. Peak current divided by the sag
 
 Generated grids passed at once. Imported ones did not:
 
-- In `mv_oberrhein`, healthy cables picked up in a fifth of one substation's ground faults. Their capacitive residual
+- In `mv_oberrhein`, healthy cables picked up 977 times in 5,001 faults at one substation. Their capacitive residual
   current lies in the forward sector. It is now part of the standing current.
 - On the 13- and 123-node feeders, unbalanced load opposed the residual of a weak ground fault, which went unseen.
   The imbalance is now subtracted.
@@ -42,6 +42,12 @@ Generated grids passed at once. Imported ones did not:
 
 With grounded-wye loads, the generator's trunk ends fed back 200 to 300 A of residual in upstream ground faults,
 more than a 20 ohm fault gives, and 3 of 8 transfers had no reverse ground setting. Its loads are now delta.
+
+## Machines
+
+A machine is part of the network's matrix, so each relay is solved with the machines below it and the others each
+on and off. Changing them relay by relay took over 60 s on the 9500-node feeder, and its refusal, with a step-by-step
+search for an attainable reach, 6 min 41 s. With the work queued by set of machines, and that search a bisection, the refusal takes 6.5 s.
 
 ## Under a transfer
 

@@ -23,8 +23,8 @@ Mean operate time on 24 feeders, seed 7, before the last change described below:
 | Unlimited stages with that factor, and no curve | 362.3 | 321.4 |
 | Lower bound: any characteristic | 314.1 | 280.7 |
 
-Two thirds of the gap to the bound is the factor of 1.2, so a better search has at most 4% to find in the fixed
-setting and 7% in the groups. Curves earn their place: they beat unlimited stages, because the factor does not apply to them.
+Two thirds of the gap to the bound is the factor of 1.2, and without it the fixed setting is within 4% of the bound
+and the groups within 7%. That suggests how little a better search could find. Curves earn their place: they beat unlimited stages, because the factor does not apply to them.
 
 Each row is a change of one or two lines, and none is kept as an option. `Options.Uncut` is, for the benchmark.
 

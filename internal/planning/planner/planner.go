@@ -54,9 +54,7 @@ func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 	choices := optimiser.Options{Independent: options.Scheme == Independent, FixedOnly: options.Scheme == Fixed}
 	p, err := build(g, options, func(s *study.Study) outcome { return admit(s, choices) })
 	if refusal, refused := errors.AsType[*Refusal](err); refused {
-		if limits, found := Reach(g); found {
-			refusal.Attainable = &limits
-		}
+		refusal.Attainable = attainable(g)
 	}
 	return p, err
 }

@@ -51,44 +51,65 @@ func gather(errs []error) error {
 	return nil
 }
 
-// Reach returns the grid's limits with its fault resistances lowered, by steps of about a
-// third, until the normal topology has a plan. It fails if even bolted faults have none.
-func Reach(g *grid.Grid) (limits grid.Limits, found bool) {
+// attainable looks for the highest fault resistances, up to the grid's own, with which the normal
+// topology has a plan. Each try solves the network again, so it bisects for both at once.
+func attainable(g *grid.Grid) *grid.Limits {
 	trial := *g
-	for {
+	// try says which kinds of fault are late. Any other failure has nothing to do with resistance.
+	try := func(ohms [2][]float64, at [2]int) (late [2]bool, hopeless bool) {
+		trial.Limits.PhaseFaultOhm, trial.Limits.GroundFaultOhm = ohms[study.Phase][at[study.Phase]], ohms[study.Ground][at[study.Ground]]
 		_, err := build(&trial, Options{}, func(s *study.Study) outcome {
 			return attempt(s.Without(func(int) bool { return true }), optimiser.Options{FixedOnly: true})
 		})
 		refusal, refused := errors.AsType[*Refusal](err)
 		if !refused {
-			return trial.Limits, err == nil
+			return late, err != nil
 		}
-		before := trial.Limits
 		for _, failure := range refusal.Failures {
 			switch {
 			case failure.Late == nil:
-				return before, false
+				hopeless = true
 			case failure.Late.Type.Grounded():
-				trial.Limits.GroundFaultOhm = lowerOhm(before.GroundFaultOhm)
+				late[study.Ground] = true
 			default:
-				trial.Limits.PhaseFaultOhm = lowerOhm(before.PhaseFaultOhm)
+				late[study.Phase] = true
 			}
 		}
-		if trial.Limits == before {
-			return before, false
+		return late, hopeless
+	}
+	ohms := [2][]float64{roundOhms(g.Limits.PhaseFaultOhm), roundOhms(g.Limits.GroundFaultOhm)}
+	var best *grid.Limits
+	for good, bad, at := [2]int{}, [2]int{len(ohms[0]), len(ohms[1])}, [2]int{}; ; {
+		late, hopeless := try(ohms, at)
+		if late == [2]bool{} && !hopeless {
+			best = new(trial.Limits)
+		} else if hopeless || at == good {
+			return best
+		}
+		before := at
+		for kind := range at {
+			if late[kind] {
+				bad[kind] = max(at[kind], good[kind]+1)
+			} else {
+				good[kind] = at[kind]
+			}
+			at[kind] = (good[kind] + bad[kind]) / 2
+		}
+		if at == before {
+			return best
 		}
 	}
 }
 
-// lowerOhm returns the next lower value of the series 0, 0.1, 0.15, 0.2, 0.3, 0.5, 0.7, 1, 1.5 and so on.
-func lowerOhm(ohm float64) (lower float64) {
+// roundOhms lists the series 0, 0.1, 0.15, 0.2, 0.3, 0.5, 0.7, 1, 1.5 and so on below a value, and then the value.
+func roundOhms(most float64) []float64 {
+	ohms := []float64{0}
 	for decade := 0; ; decade++ {
 		for _, hundredths := range [...]float64{10, 15, 20, 30, 50, 70} {
-			value := hundredths * math.Pow10(decade) / 100
-			if value >= ohm {
-				return lower
+			ohm := hundredths * math.Pow10(decade) / 100
+			if ohms = append(ohms, min(ohm, most)); ohm >= most {
+				return ohms
 			}
-			lower = value
 		}
 	}
 }

@@ -99,6 +99,13 @@ func TestMixedEquipment(t *testing.T) {
 			}
 			g.Limits.GroundFaultOhm = 5
 		},
+		"single-phase sites": func(g *grid.Grid) {
+			for i := range g.Sites {
+				site := &g.Sites[i]
+				site.Leg, site.KV, site.KVA = &grid.Leg{grid.A + grid.Node(i%3), grid.Ground}, site.KV/math.Sqrt(3), site.KVA/3
+			}
+			g.Limits.GroundFaultOhm = 2
+		},
 		"gateways and slow relays": func(g *grid.Grid) {
 			for i := range g.Relays {
 				g.Relays[i].Gateway = []string{"", grid.Watchdog, "", grid.Plain, ""}[i%5]

@@ -48,6 +48,9 @@ type topology struct {
 	sagPU, swingPU []float64
 	// heading is the direction of each site's voltage before a fault.
 	heading []complex128
+
+	batches   []batch
+	finishing []func()
 }
 
 // Study builds the coordination problem of one part.
@@ -147,33 +150,33 @@ func balanced(part *grid.Part) bool {
 func (b *builder) solve(transfer int, tree *grid.Tree) {
 	t := &topology{builder: b, transfer: transfer, tree: tree}
 	t.measureFlows()
-	duties := make([]*study.Duty, len(tree.Sections))
-	for s := range tree.Sections {
-		if t.concerns(s) {
-			duties[s] = &study.Duty{Transfer: transfer, Standing: t.standing(s)}
-		}
-	}
-	for s, duty := range duties {
-		if duty == nil {
-			continue
-		}
-		parent := tree.Sections[s].Parent
-		t.addWeakest(s, duty, duties[parent])
-		if duties[parent] != nil {
-			duties[parent].Links = append(duties[parent].Links, t.links(s)...)
-		}
-	}
-	for s, duty := range duties {
-		if duty == nil {
+	// ahead[s] is the duty of the unit that feeds a section, and behind[s] that of its other direction.
+	ahead, behind := make([]*study.Duty, len(tree.Sections)), make([]*study.Duty, len(tree.Sections))
+	for s, section := range tree.Sections {
+		if !t.concerns(s) {
 			continue
 		}
 		u := t.unit(s)
-		b.Duties[u] = append(b.Duties[u], *duty)
-		if t.everReversed(tree.Sections[s].Relay) || t.Relay(u).Fixed != nil {
-			b.Duties[u^1] = append(b.Duties[u^1], study.Duty{Transfer: transfer, Standing: t.backfeed(s)})
+		ahead[s] = &study.Duty{Transfer: transfer, Standing: t.standing(s)}
+		t.addWeakest(s, ahead[s], ahead[section.Parent])
+		if ahead[section.Parent] != nil {
+			t.addLinks(s, ahead[section.Parent])
+		}
+		if t.everReversed(section.Relay) || t.Relay(u).Fixed != nil {
+			behind[s] = &study.Duty{Transfer: transfer}
+			t.addBackfeed(s, behind[s])
 		}
 		if len(b.Samples[u]) == 0 {
 			b.Samples[u] = t.samples(s)
+		}
+	}
+	t.runQueued()
+	for s := range tree.Sections {
+		for other, duty := range [...]*study.Duty{ahead[s], behind[s]} {
+			if duty != nil {
+				u := t.unit(s) ^ study.Unit(other)
+				b.Duties[u] = append(b.Duties[u], *duty)
+			}
 		}
 	}
 }

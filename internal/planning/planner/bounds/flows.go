@@ -83,32 +83,6 @@ func (t *topology) set(machines []int) {
 	t.weakLoaded.Set(t.state(false, t.g.Limits.MaxLoad, machines))
 }
 
-// eachMachineSet calls do with the machines below a relay and the others each on and off.
-// The most and the least current through that relay are among these.
-func (t *topology) eachMachineSet(section int, do func()) {
-	do()
-	if len(t.machines) == 0 {
-		return
-	}
-	var below, others []int
-	for _, machine := range t.machines {
-		if slices.Contains(t.sections[section].sites, machine) {
-			below = append(below, machine)
-		} else {
-			others = append(others, machine)
-		}
-	}
-	sets := [][]int{t.machines}
-	if len(below) > 0 && len(others) > 0 {
-		sets = append(sets, below, others)
-	}
-	for _, machines := range sets {
-		t.set(machines)
-		do()
-	}
-	t.set(nil)
-}
-
 // relative turns each phase's current by its own voltage.
 func relative(amps, volts phases) phases {
 	for phase := range amps {

@@ -129,14 +129,14 @@ func atEveryLevel(amps float64) (levels [study.Levels]float64) {
 	return levels
 }
 
-// backfeed bounds what a relay's other direction sees: export, and whatever machines and
+// addBackfeed bounds what a relay's other direction sees: export, and whatever machines and
 // grounded loads below it feed into a fault just behind it.
-func (t *topology) backfeed(section int) [2]*study.Bound {
+func (t *topology) addBackfeed(section int, duty *study.Duty) {
 	phase, ground := t.standingSums(section)
 	here := &t.tree.Sections[section]
 	behind, found := t.entry(section, here.Parent)
 	var most [2]float64
-	t.eachMachineSet(section, func() {
+	t.withEachMachineSet(section, func() {
 		if !found {
 			return
 		}
@@ -148,7 +148,9 @@ func (t *topology) backfeed(section int) [2]*study.Bound {
 			most = [2]float64{max(most[0], amps.Phase), max(most[1], amps.Ground)}
 		}
 	})
-	phase.base = max(phase.base, most[study.Phase]*guard)
-	ground.base = max(ground.base, most[study.Ground]*guard*t.rise(&t.sections[section]))
-	return [2]*study.Bound{t.bound(phase), t.bound(ground)}
+	t.afterwards(func() {
+		phase.base = max(phase.base, most[study.Phase]*guard)
+		ground.base = max(ground.base, most[study.Ground]*guard*t.rise(&t.sections[section]))
+		duty.Standing = [2]*study.Bound{t.bound(phase), t.bound(ground)}
+	})
 }

@@ -49,8 +49,8 @@ type peak struct {
 	worstA, ratio float64
 }
 
-// links bounds the currents of a section's relay and its backup. The nearest fault gives the most.
-func (t *topology) links(primary int) (links []study.Link) {
+// addLinks bounds the currents of a section's relay and its backup. The nearest fault gives the most.
+func (t *topology) addLinks(primary int, duty *study.Duty) {
 	backup := t.tree.Sections[primary].Parent
 	f, found := t.entry(primary, primary)
 	if !found {
@@ -61,7 +61,7 @@ func (t *topology) links(primary int) (links []study.Link) {
 	if fixed := t.Relay(t.unit(primary)).Fixed; fixed != nil && t.unit(primary).Element(fixed, study.Ground).PickupA == 0 {
 		peaks[study.Ground].against = study.Phase
 	}
-	t.eachMachineSet(backup, func() {
+	t.withEachMachineSet(backup, func() {
 		for _, f.Type = range t.typesOn(f.Line) {
 			f.Ohm = 0
 			ohm := t.addFault(&peaks, primary, f)
@@ -74,6 +74,11 @@ func (t *topology) links(primary int) (links []study.Link) {
 			}
 		}
 	})
+	t.afterwards(func() { duty.Links = append(duty.Links, t.links(primary, &peaks)...) })
+}
+
+func (t *topology) links(primary int, peaks *[2]peak) (links []study.Link) {
+	backup := t.tree.Sections[primary].Parent
 	var excess [2]*sum
 	excess[study.Phase], excess[study.Ground] = t.excess(primary)
 	for kind, p := range peaks {

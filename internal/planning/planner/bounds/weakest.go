@@ -19,9 +19,9 @@ func (t *topology) ownLines(section int) []int {
 // addWeakest gives a section's faults with the least current to its relay and to its backup.
 func (t *topology) addWeakest(section int, own, backup *study.Duty) {
 	faults := t.weakestFaults(section)
-	own.Weakest = append(own.Weakest, t.least(section, faults, false)...)
+	t.addLeast(section, own, faults, false)
 	if backup != nil {
-		backup.Weakest = append(backup.Weakest, t.least(t.tree.Sections[section].Parent, faults, true)...)
+		t.addLeast(t.tree.Sections[section].Parent, backup, faults, true)
 	}
 }
 
@@ -69,10 +69,10 @@ func (t *topology) farEnds(lines []int, kind fault.Type) (faults []fault.Fault) 
 	return faults
 }
 
-// least bounds a relay's currents from below: the weakest source, peak load behind the relay,
+// addLeast bounds a relay's currents from below: the weakest source, peak load behind the relay,
 // the worse of none and peak ahead of it, any imbalance against it, and every inverter
 // that can blind it at its limit.
-func (t *topology) least(section int, faults []fault.Fault, asBackup bool) []study.Weak {
+func (t *topology) addLeast(section int, duty *study.Duty, faults []fault.Fault, asBackup bool) {
 	relay := t.tree.Sections[section].Relay
 	weakest := make([]study.Weak, len(faults))
 	for i, f := range faults {
@@ -80,7 +80,7 @@ func (t *topology) least(section int, faults []fault.Fault, asBackup bool) []stu
 	}
 	sub := &t.sections[section]
 	opposedA := [2]float64{study.Ground: t.imbalanceA(sub)}
-	t.eachMachineSet(section, func() {
+	t.withEachMachineSet(section, func() {
 		for w := range weakest {
 			loaded, linear := t.weakLoaded.Linear(faults[w]).Base(relay), t.weak.Linear(faults[w])
 			base, gains := linear.Base(relay), t.gains(linear, relay)
@@ -101,5 +101,5 @@ func (t *topology) least(section int, faults []fault.Fault, asBackup bool) []stu
 			}
 		}
 	})
-	return weakest
+	t.afterwards(func() { duty.Weakest = append(duty.Weakest, weakest...) })
 }
