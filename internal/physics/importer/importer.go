@@ -26,7 +26,7 @@ type Options struct {
 	ProposeTransfers bool
 	// FixedTaps leaves regulators on the model's taps.
 	FixedTaps bool
-	// CurrentsOnly is for a study of currents, to which a device whose curve cannot be read is no obstacle.
+	// CurrentsOnly is for a study of currents: a device's curve need not be readable, and only feeders' heads get proposed relays.
 	CurrentsOnly bool
 }
 
@@ -121,7 +121,10 @@ func equip(d *draft.Draft, options Options) error {
 		}
 	}
 	p := newProposal(d, t)
-	if p.limitReach(options); options.RelayList == "" {
+	if !options.CurrentsOnly {
+		p.limitReach(options)
+	}
+	if options.RelayList == "" {
 		p.placeRelays(options)
 	}
 	formFeeders(d, t, labels)

@@ -26,10 +26,10 @@ const (
 type proposal struct {
 	*draft.Draft
 	*tree
-	levelKV float64
+	levelKV, pickupRatio float64
 	// kva is the load beyond each bus. The tree's order lists a bus and all beyond it together: size buses.
-	kva, weakestA []float64
-	size          []int
+	kva, capacitorKVA, weakestA []float64
+	size                        []int
 }
 
 func newProposal(d *draft.Draft, t *tree) *proposal {
@@ -39,6 +39,16 @@ func newProposal(d *draft.Draft, t *tree) *proposal {
 	for bus, kva := range through(d.Grid, t) {
 		p.kva[bus] += kva
 	}
+	shunts := make([]float64, len(d.Buses))
+	for _, shunt := range d.Shunts {
+		if kv := d.Buses[shunt.Bus].KV; shunt.XOhm < 0 {
+			if slices.Contains(shunt.Legs[0][:], grid.Ground) || slices.Contains(shunt.Legs[0][:], grid.Neutral) {
+				kv /= math.Sqrt(3)
+			}
+			shunts[shunt.Bus] += 1000 * kv * kv * float64(len(shunt.Legs)) / math.Hypot(shunt.ROhm, shunt.XOhm)
+		}
+	}
+	p.capacitorKVA = t.sumBeyond(func(bus int) float64 { return shunts[bus] })
 	for _, buses := range t.sumBeyond(func(int) float64 { return 1 }) {
 		p.size = append(p.size, int(buses))
 	}
@@ -48,7 +58,7 @@ func newProposal(d *draft.Draft, t *tree) *proposal {
 // placeRelays puts a relay at the head of each feeder that has none, and more along it if the model has only fuses.
 func (p *proposal) placeRelays(options Options) {
 	given, guarded := len(p.Relays), p.protectors(p.Relays)
-	headsOnly := slices.ContainsFunc(p.Relays, func(r grid.Relay) bool { return !isFuse(r) })
+	headsOnly := options.CurrentsOnly || slices.ContainsFunc(p.Relays, func(r grid.Relay) bool { return !isFuse(r) })
 	if !headsOnly {
 		network := *p.Grid
 		network.Relays = nil

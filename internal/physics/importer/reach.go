@@ -13,8 +13,9 @@ import (
 const (
 	// A fault is one that overcurrent relays must clear if, at the busbar, it draws this many times the peak load.
 	faultOverLoad = 6
-	// A relay's pickup comes to about this many times its load, once margins, capacitors and grading are counted.
-	pickupOverLoad = 3.5
+	// A relay's pickup comes to about this many times the current of its load and capacitors, with its margins.
+	// Grading raises it further on a feeder that needs many relays.
+	pickupOverLoad, gradedOverLoad = 2.5, 4
 	// mostTrials bounds the places tried for each relay, since each trial walks all that lies beyond it.
 	mostTrials = 3000
 )
@@ -74,25 +75,48 @@ func weakestFaults(g *grid.Grid) []float64 {
 	return least
 }
 
-// extendReach adds relays among a feeder's buses until each fault is seen by its relay and that relay's backup,
-// or no relay would help.
+// extendReach adds up to count relays among a feeder's buses until each fault is seen by its relay and that
+// relay's backup, or no relay would help.
 func (p *proposal) extendReach(buses []int, count, depthLimit int) (added int) {
-	for ; added < count; added++ {
-		s := p.survey(buses)
-		best, gain := 0, 0.0
-		for i := 1; i < len(buses); i += 1 + len(buses)/(2*mostTrials) {
-			if s.allows(buses[i], depthLimit) {
-				if seen := s.newlySeen(buses[i : i+p.size[buses[i]]]); seen > gain {
-					best, gain = buses[i], seen
-				}
-			}
-		}
-		if gain == 0 {
+	first := len(p.Relays)
+	for _, p.pickupRatio = range []float64{pickupOverLoad, gradedOverLoad} {
+		p.Relays = p.Relays[:first]
+		if p.fillForReach(buses, count, depthLimit); len(p.Relays)-first < usualRelays {
 			break
 		}
+	}
+	return len(p.Relays) - first
+}
+
+// fillForReach adds the best relay each time. Early choices use up the depth, so each is then made again in turn.
+func (p *proposal) fillForReach(buses []int, count, depthLimit int) {
+	const passes = 4
+	first := len(p.Relays)
+	for range passes {
+		for len(p.Relays) < first+count && p.addForReach(buses, depthLimit) {
+		}
+		for range len(p.Relays) - first {
+			p.Relays = slices.Delete(p.Relays, first, first+1)
+			p.addForReach(buses, depthLimit)
+		}
+	}
+}
+
+// addForReach adds the relay that helps most, and reports whether any does.
+func (p *proposal) addForReach(buses []int, depthLimit int) bool {
+	s := p.survey(buses)
+	best, gain := 0, 0.0
+	for i := 1; i < len(buses); i += 1 + len(buses)/(2*mostTrials) {
+		if s.allows(buses[i], depthLimit) {
+			if seen := s.newlySeen(buses[i : i+p.size[buses[i]]]); seen > gain {
+				best, gain = buses[i], seen
+			}
+		}
+	}
+	if gain > 0 {
 		p.add(best)
 	}
-	return added
+	return gain > 0
 }
 
 // newlySeen is how much a relay before the first of a subtree's buses would cut the shortfall of their fault currents.
@@ -117,5 +141,7 @@ func (s *survey) shortfall(bus, relayAt int) float64 {
 	if s.Buses[bus].KV != s.Buses[relayAt].KV { // a transformer has its own protection
 		return 0
 	}
-	return s.km(bus) * max(0, 1-s.weakestA[bus]/(pickupOverLoad*s.loadA(relayAt)))
+	standingA := (s.kva[relayAt] + s.capacitorKVA[relayAt]) / (math.Sqrt(3) * s.Buses[relayAt].KV)
+	short := max(0, 1-s.weakestA[bus]/(s.pickupRatio*standingA))
+	return s.km(bus) * short * short // squared, since the worst place decides whether there is a plan
 }

@@ -11,8 +11,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
 
-func atPeak(part *grid.Part) *fault.Solver {
-	solver := fault.NewNetwork(part).NewSolver()
+func atPeak(part *grid.Part) *fault.Solver { return solverAtPeak(fault.NewNetwork(part)) }
+
+func solverAtPeak(network *fault.Network) *fault.Solver {
+	solver := network.NewSolver()
 	solver.Set(fault.State{Load: 1, SourcePU: 1})
 	return solver
 }
@@ -25,9 +27,9 @@ func settleTaps(d *draft.Draft) {
 	}
 	for _, part := range d.Parts() {
 		// A regulator waits for those nearer the source, so that it does not answer a sag that they will cure.
-		levels := regulatorLevels(d, part)
+		levels, network := regulatorLevels(d, part), fault.NewNetwork(part)
 		for round, level := 0, 0; round < rounds && level < len(levels); round++ {
-			flow, moved := atPeak(part).Flow(), false
+			flow, moved := solverAtPeak(network.Retapped()).Flow(), false
 			for _, r := range levels[level] {
 				moved = moveTap(d.Grid, r, flow) || moved
 			}
