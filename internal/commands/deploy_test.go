@@ -124,13 +124,12 @@ func (in *installation) await(what string, holds func() bool) {
 	require.Eventually(in.t, holds, 30*time.Second, 5*time.Millisecond, what)
 }
 
-// reload reloads one node at a time, with traffic under way at each stage.
-func (in *installation) reload() {
-	for id, cmd := range in.running {
+func (in *installation) reload(nodes []node.ID) {
+	for _, id := range nodes {
+		cmd := in.running[id]
 		before := in.logged(id, "reloaded")
 		require.NoError(in.t, cmd.Process.Signal(syscall.SIGHUP))
 		in.await("it reloads", func() bool { return in.logged(id, "reloaded") > before })
-		time.Sleep(100 * time.Millisecond)
 	}
 }
 
@@ -152,12 +151,17 @@ func TestADeploymentRotatesKeysAndReplacesAMachine(t *testing.T) {
 	in.follows()
 
 	before := in.fallbacks.Load()
-	for _, step := range [][]string{{"announce", in.path("out"), "*"}, {"switch", in.path("out")}, {"retire", in.path("out")}} {
-		in.command(append([]string{"keys"}, step...)...)
-		in.reload()
-	}
-	time.Sleep(plan.LongestHold)
+	in.command("keys", "announce", in.path("out"), "*")
+	in.reload(installed)
+	// The agents use their new keys, and the others their old, for longer than a lease.
+	in.command("keys", "switch", in.path("out"))
+	in.reload(installed[:3])
+	time.Sleep(plan.LongestHold + 100*time.Millisecond)
 	require.Equal(t, before, in.fallbacks.Load(), "the relay left its group during the rotation")
+	in.follows()
+	in.reload(installed[3:])
+	in.command("keys", "retire", in.path("out"))
+	in.reload(installed)
 
 	// The old machine is given up for dead, but runs on with its revoked key.
 	first := installed[0]
@@ -165,7 +169,7 @@ func TestADeploymentRotatesKeysAndReplacesAMachine(t *testing.T) {
 	require.NoError(t, os.Remove(in.path(first.String()+".log")))
 	in.deploy(9)
 	in.command("keys", "revoke", in.path("out"), "m-"+first.String())
-	in.reload()
+	in.reload(installed[1:])
 	in.start(first)
 	in.await("the new agent recovers", func() bool { return in.logged(first, "recovered") > 0 })
 	in.kill(installed[1])

@@ -76,9 +76,12 @@ func playFeeder(cmd *cobra.Command, t *timeline.Timeline, options feeder.Options
 	for _, o := range result.Outcomes {
 		line := fmt.Sprintf("%-24s %s", o.Mishap, o.Node)
 		if o.Undone > 0 {
-			line += fmt.Sprintf(", undone in %v", o.Undone.Round(100*time.Microsecond))
+			line += fmt.Sprintf(", undone in %v", o.Undone.Round(time.Millisecond))
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), line)
+	}
+	if err := result.Broken(); err != nil && result.Report.Broken() == nil {
+		return broken(err)
 	}
 	return conclude(cmd, result.Report, nil)
 }

@@ -25,7 +25,7 @@ func ask(serve func(io.ReadWriter) error, pdu ...byte) []byte {
 
 func TestWatchdogWaitsForDropout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		relay, bench := benchRelay(true)
+		relay, bench := benchRelay()
 		knobs := relay.Knobs(bench)
 		ask(relay.ServeModbus, 6, 0, 1, 0x03, 0xe8)
 		require.NoError(t, knobs.Turn("slow 300ms"))
@@ -74,7 +74,7 @@ func FuzzModbusServers(f *testing.F) {
 	f.Add([]byte{3, 0x9c, 0x40, 0, 2})
 	f.Add([]byte{2, 0, 0, 0, 1})
 	f.Add([]byte{16, 0x9d, 0x0d, 0, 1, 2, 0, 100})
-	relay, _ := benchRelay(true)
+	relay, _ := benchRelay()
 	inverter := emulate.NewInverter(emulate.InverterSpec{})
 	f.Fuzz(func(t *testing.T, pdu []byte) {
 		if len(pdu) == 0 || len(pdu) > 253 {

@@ -35,9 +35,9 @@ func output(t *testing.T, program string, args ...string) string {
 	return string(text)
 }
 
-func benchRelay(watchdog bool) (*emulate.Relay, *emulate.Bench) {
+func benchRelay() (*emulate.Relay, *emulate.Bench) {
 	bench := &emulate.Bench{Switched: func(plan.Group, node.Cause) {}}
-	return emulate.NewRelay(emulate.RelaySpec{Groups: 6, Default: 6, Watchdog: watchdog, Elements: bench}), bench
+	return emulate.NewRelay(emulate.RelaySpec{Groups: 6, Default: 6, Watchdog: true, Elements: bench}), bench
 }
 
 func listen(t *testing.T, serve func(io.ReadWriter) error) *emulate.Port {
@@ -75,7 +75,7 @@ func (c *tap) Write(b []byte) (int, error) {
 
 func TestTsharkDecodesEveryMMSPacket(t *testing.T) {
 	needs(t, "tshark", "text2pcap")
-	relay, bench := benchRelay(true)
+	relay, bench := benchRelay()
 	traffic := &tap{}
 	port := listen(t, func(stream io.ReadWriter) error {
 		traffic.ReadWriter = stream
@@ -131,7 +131,7 @@ func mbpoll(t *testing.T, port *emulate.Port, table string, address int, values 
 func TestMbpollReadsAndWritesTheRelay(t *testing.T) {
 	needs(t, "mbpoll")
 	const discrete, input, holding = "1", "3", "4"
-	relay, bench := benchRelay(true)
+	relay, bench := benchRelay()
 	port := listen(t, relay.ServeModbus)
 	require.Equal(t, "6", mbpoll(t, port, input, 0))
 	mbpoll(t, port, holding, 1, "60000")

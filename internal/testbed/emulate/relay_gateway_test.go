@@ -37,7 +37,7 @@ func eachProtocol(t *testing.T, test func(*testing.T, *relayBench)) {
 		t.Run(string(protocol), func(t *testing.T) {
 			t.Parallel()
 			b := &relayBench{leader: newLeader(t, node.Relay(0, 0))}
-			b.Relay, b.elements = benchRelay(true)
+			b.Relay, b.elements = benchRelay()
 			serve := b.ServeModbus
 			if protocol == gateway.MMS {
 				serve = b.ServeMMS

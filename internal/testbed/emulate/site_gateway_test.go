@@ -72,8 +72,8 @@ func (b *siteBench) permit(wish plan.Level) {
 	b.until("it takes the permit", func() bool { return b.report.Cap == wish })
 }
 
-func (b *siteBench) gives(output int16) node.Time {
-	return b.until("the output is reached", func() bool { return b.State().Output.Output == output })
+func (b *siteBench) gives(output int16) {
+	b.until("the output is reached", func() bool { return b.State().Output.Output == output })
 }
 
 func TestAFallIsInForceBeforeItIsReported(t *testing.T) {

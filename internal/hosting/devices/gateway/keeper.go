@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// armingTime is how late the watchdog may run: the plan adds it to the relay's stagger.
-	armingTime = 100 * time.Millisecond
+	// armingTime is how late the watchdog may run. The plan's stagger allows for it, and the
+	// longest hold still ends within 5 s.
+	armingTime = 50 * time.Millisecond
 	// unknownGroup stands for a value that is no group.
 	unknownGroup plan.Group = math.MaxUint8
 )

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -101,15 +102,18 @@ func (p modbusPort) read() (group int64, pickup bool, err error) {
 }
 
 func (p modbusPort) choose(group int64) error {
-	switch err := p.WriteRegister(p.selector.address, uint16(group)); err {
-	case modbus.ErrAcknowledge: // accepted, and slow
-		return nil
-	case modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue,
-		modbus.ErrServerDeviceBusy, modbus.ErrServerDeviceFailure:
-		return fmt.Errorf("%w: %w", errRefused, err)
-	default:
-		return err
+	err := p.WriteRegister(p.selector.address, uint16(group))
+	if errors.Is(err, modbus.ErrAcknowledge) {
+		return nil // accepted, and slow
 	}
+	for _, refusal := range [...]error{
+		modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue, modbus.ErrServerDeviceBusy, modbus.ErrServerDeviceFailure,
+	} {
+		if errors.Is(err, refusal) {
+			return fmt.Errorf("%w: %w", errRefused, err)
+		}
+	}
+	return err
 }
 
 func (p modbusPort) arm(milliseconds int64) error {

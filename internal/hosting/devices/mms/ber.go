@@ -56,7 +56,7 @@ func nest(tag byte, children ...element) element {
 func decode(b []byte) (element, error) {
 	e, err := ber.DecodePacketErr(b)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %v", errMalformed, err)
+		return nil, fmt.Errorf("%w: %w", errMalformed, err)
 	}
 	return e, nil
 }

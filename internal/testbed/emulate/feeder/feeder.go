@@ -51,6 +51,18 @@ type Result struct {
 	Outcomes []Outcome
 }
 
+// Broken says which promise was broken, if any. The checker cannot tell that a dead gateway's
+// site is held back, since it goes by what the site last reported.
+func (r *Result) Broken() error {
+	const releaseWithin = 15 * time.Second
+	for _, o := range r.Outcomes {
+		if o.Mishap == SiteDeadGateway && o.Undone > releaseWithin {
+			return fmt.Errorf("P6: %s was still limited %v after its gateway died", o.Node, o.Undone.Round(time.Millisecond))
+		}
+	}
+	return r.Report.Broken()
+}
+
 // yard is a run. Apart from the world, it belongs to the goroutine that called Play.
 type yard struct {
 	Options

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate/feeder"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
@@ -31,7 +32,9 @@ func TestTheStormWithEveryMishap(t *testing.T) {
 	require.NoError(t, result.Broken())
 	var happened []feeder.Mishap
 	for _, outcome := range result.Outcomes {
-		happened = append(happened, outcome.Mishap)
+		if happened = append(happened, outcome.Mishap); outcome.Mishap == feeder.SiteDeadGateway {
+			require.Greater(t, outcome.Undone, plan.Promise)
+		}
 	}
 	require.ElementsMatch(t, feeder.Survivable(), happened)
 	require.Positive(t, result.Faults.Count)
@@ -46,7 +49,7 @@ func TestACarelessChangeAtThePanelIsCaughtAndUndone(t *testing.T) {
 	require.False(t, result.Promises.P1.Held)
 	require.Len(t, result.Outcomes, 2)
 	for _, outcome := range result.Outcomes {
-		require.Positive(t, outcome.Undone)
+		require.Less(t, outcome.Undone, time.Second, "a lease is longer, so this was the gateway")
 	}
 }
 

@@ -46,7 +46,8 @@ func Survivable() []Mishap {
 type Outcome struct {
 	Mishap Mishap
 	Node   node.ID
-	// Undone is how long a relay stayed on the group chosen at its panel, or 0 if it was to the end.
+	// Undone is how long a relay stayed on the group chosen at its panel, or a dead gateway's
+	// inverter stayed limited. It is 0 for other mishaps.
 	Undone time.Duration
 }
 
@@ -104,6 +105,7 @@ func (y *yard) attempt(mishap Mishap) {
 	case SiteDeadGateway:
 		m.stop()
 		y.lasts(m, mishap, pastPromise, func() { y.fail(y.start(m)) })
+		y.time(func() bool { return m.inverter.State().Limit < plan.FullOutput })
 	case Panel:
 		y.panel(m, mishap, m.top)
 	case CarelessPanel:
@@ -159,17 +161,19 @@ func (y *yard) lasts(m *member, mishap Mishap, length time.Duration, end func())
 }
 
 func (y *yard) panel(m *member, mishap Mishap, group plan.Group) {
-	outcome, struckAt := len(y.outcomes)-1, y.now
 	y.lasts(m, mishap, time.Second, func() {})
-	y.world.enter(func() { struckAt = y.world.now })
 	m.relay.Panel(group)
+	y.time(func() bool { return m.relay.Group() == group })
+}
+
+// time notes, in the newest outcome, for how long something goes on. It may be over by a tick.
+func (y *yard) time(goesOn func() bool) {
+	outcome, since := len(y.outcomes)-1, y.now
 	var watch func()
 	watch = func() {
-		if m.relay.Group() == group {
+		if y.outcomes[outcome].Undone = y.now - since; goesOn() {
 			y.after(tick, watch)
-			return
 		}
-		y.world.enter(func() { y.outcomes[outcome].Undone = m.elements.switched - struckAt })
 	}
-	watch()
+	y.after(tick, watch)
 }

@@ -24,7 +24,7 @@ func (y *yard) inTurn(steps ...func() error) {
 	y.after(rollOut+100*time.Millisecond, func() { y.inTurn(steps[1:]...) })
 }
 
-// rotateKeys changes every key. The checker is not told: it must cost nothing.
+// rotateKeys changes every key. The checker is not told, so nothing is excused by it.
 func (y *yard) rotateKeys() {
 	d := y.deployment
 	y.inTurn(func() error {

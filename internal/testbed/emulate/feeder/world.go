@@ -85,8 +85,6 @@ type elements struct {
 	world *world
 	id    node.ID
 	model *equipment.Relay
-	// switched is when it last changed group.
-	switched time.Duration
 }
 
 func (w *world) addRelay(id node.ID, relay *plan.Relay) (e *elements) {
@@ -109,7 +107,7 @@ func (e *elements) Switch(group plan.Group, cause node.Cause) (done bool) {
 		if e.model.Advance(w.now); !e.model.State(0).Busy {
 			e.model.Select(0, group)
 			w.note(history.Record{Kind: history.Switched, Node: e.id, Group: group, Cause: cause})
-			e.switched, done = w.now, true
+			done = true
 		}
 	})
 	return done
