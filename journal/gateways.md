@@ -1,0 +1,40 @@
+# Gateways hold back what their device has not borne out
+
+## Problem
+
+The relay and site machines assume a device that obeys at once and dies with them. A real one is
+late, may refuse, and runs on when its gateway dies. A relay's report promises a deadline both ways,
+and a site's promises a cap for 13 s. Neither is true until a timer in the device says so.
+
+## Options
+
+| Option | Change to the machines | Why not |
+|---|---|---|
+| Teach each machine about unconfirmed writes | New states in both, and in the leader | They would need their own model checking |
+| Write to the device inside `Step` | None | A device's timeout would stall the loop |
+| **Queue the machine's datagrams until the device is seen to match** | Two getters | Chosen: the protocol already allows any delay and loss |
+
+The first two were not built.
+
+## What was wrong at first
+
+- The watchdog followed the machine's deadline. A primary starts with a deadline one hold ahead, so a
+  restart stretched the last life's lease. A gateway now sits that lease out.
+- A grant of a slower group can carry a longer lease than the faster group may have. With the write
+  refused, the relay stayed fast on the long lease. The watchdog now waits for the read-back.
+- Reports waited until the watchdog had the newest deadline. A test that renewed every millisecond
+  kept a relay silent for good. Each now waits only for the deadline that it claims.
+- A lower limit counted once it was read back and the output was under it. The output was already
+  under it, which is why it fell, so that proved nothing. `switch_ms` must now pass too. Holding
+  reports for that long would look like silence, so the machine hears of the fall only afterwards.
+- A starting site is at level 0, which would have disconnected a plant at each restart of its gateway.
+
+Removing eight guards one at a time, six were caught by the tests. The other two were a 16 s revert
+time, since the checker goes by a site's last report, and rotation with no second key, since the test
+rotated within one lease. Both tests were made stricter and now catch them.
+
+## Libraries
+
+BER is `go-asn1-ber`: `encoding/asn1` takes only DER, and BER allows a peer other lengths. The
+emulators' Modbus server is our own 100 lines, since the library's cannot drop a connection or say
+which port it bound, and so the gateway's client is checked against other code.
