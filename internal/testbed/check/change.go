@@ -24,6 +24,8 @@ type change struct {
 	// serial is that of the first report that covers it; exact, if that report was of this status.
 	serial serial
 	exact  bool
+	// unseen is set if it was undone between two polls, so that no report is owed.
+	unseen bool
 	// unsaved counts the zones that have not acknowledged it.
 	unsaved int
 }
@@ -183,7 +185,7 @@ func (z *zone) sweepDeliveries() {
 }
 
 func (z *zone) judgeDelivery(d *delivery, state func() string) {
-	if !d.overdue && z.overdue(d.at) {
+	if !d.overdue && !d.unseen && z.overdue(d.at) {
 		d.overdue = true
 		z.violate(convergence, z.part.now, "a change of %s at %.3f s %s", d.site, z.part.seconds(d.at), state())
 	}
@@ -202,7 +204,7 @@ func (l *link) sweep() {
 		return true
 	})
 	l.unacknowledged = slices.DeleteFunc(l.unacknowledged, func(c *change) bool {
-		overdue := c.unsaved > 0 && z.overdue(c.at)
+		overdue := c.unsaved > 0 && !c.unseen && z.overdue(c.at)
 		if overdue {
 			z.violate(convergence, p.now, "a change of %s at %.3f s has not been acknowledged", c.site, p.seconds(c.at))
 		}

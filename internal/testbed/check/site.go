@@ -133,6 +133,12 @@ func (s *site) schedule(status plan.Status) {
 	s.status = status
 	c := &change{site: s, at: p.now, status: status, unsaved: len(s.links)}
 	s.unreported = append(s.unreported, c)
+	owed := slices.IndexFunc(s.unreported, func(c *change) bool { return !c.unseen })
+	if status == s.reported && p.now-s.unreported[owed].at < p.header.Polled {
+		for _, undone := range s.unreported[owed:] {
+			undone.unseen = true
+		}
+	}
 	if s.chosen && p.covers(p.now) {
 		p.figures.activity.Changes++
 	}

@@ -42,6 +42,9 @@ type Header struct {
 	Network Network `json:"network"`
 	// Breaker is the time from a trip until the current stops.
 	Breaker time.Duration `json:"breaker_ns"`
+	// Polled is set if sites are read by polling. A status that is back within this time to the
+	// one last reported may never be seen.
+	Polled time.Duration `json:"polled_ns,omitzero"`
 	// SiteKW is each site's nameplate, in the plan's order. Without it sites weigh the same.
 	SiteKW []float64 `json:"site_kw,omitempty"`
 	// Machines may be empty if one clock stamped everything.

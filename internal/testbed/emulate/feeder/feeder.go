@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -34,7 +35,9 @@ const (
 	LogFile = "nodes.log"
 	// longestStart is how long the relays have to take their first epoch.
 	longestStart = 30 * time.Second
-	tick         = time.Millisecond
+	// polled covers an inverter's poll and its switch time.
+	polled = 150 * time.Millisecond
+	tick   = time.Millisecond
 )
 
 // Options say where a run is kept, and what goes wrong in it.
@@ -86,6 +89,7 @@ type yard struct {
 	outcomes []Outcome
 	// operating is set while keys are being changed.
 	operating bool
+	rewriting sync.WaitGroup
 }
 
 // Prepare plans a scenario's grid for real devices. Its errors are the scenario's.
@@ -116,6 +120,7 @@ func Play(ctx context.Context, t *timeline.Timeline, options Options) (*Result, 
 	}
 	header := t.Header("")
 	header.Breaker, header.LaterKeys = truegrid.Breaker, map[node.ID][]history.Hash{}
+	header.Polled = polled
 	y := &yard{Options: options, header: header, plan: t.Plan, random: rand.New(rand.NewPCG(t.Scenario.Seed, 0)), members: map[node.ID]*member{}}
 	if err := history.WriteHeader(options.Dir, header); err != nil {
 		return nil, err
@@ -228,6 +233,7 @@ func (y *yard) note(r history.Record) { y.world.enter(func() { y.world.note(r) }
 
 // dismantle ends the nodes and the ports. The emulators' timers run on, unrecorded.
 func (y *yard) dismantle() {
+	y.rewriting.Wait()
 	for _, m := range y.all {
 		if m.stop != nil {
 			m.stop()

@@ -94,11 +94,11 @@ func (y *yard) attempt(mishap Mishap) {
 		m.inverter.Slow(90 * time.Millisecond)
 		y.lasts(m, mishap, pastLease, func() { m.inverter.Slow(0) })
 	case DroppedConnection:
-		m.port.Drop(pastLease)
-		y.lasts(m, mishap, pastLease, func() {})
+		m.port.Drop(time.Hour)
+		y.lasts(m, mishap, pastLease, func() { m.port.Drop(0) })
 	case SiteDroppedConnection:
-		m.port.Drop(awhile)
-		y.lasts(m, mishap, awhile, func() {})
+		m.port.Drop(time.Hour)
+		y.lasts(m, mishap, awhile, func() { m.port.Drop(0) })
 	case DeadGateway, DeadPlainGateway:
 		m.stop()
 		y.lasts(m, mishap, pastLease, func() { y.fail(y.start(m)) })

@@ -1,6 +1,7 @@
 package feeder
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -11,29 +12,38 @@ import (
 // rollOut is how long new files take to reach every node.
 const rollOut = time.Second
 
-// inTurn takes steps of an operation. After each, the nodes reload one by one in any order.
-func (y *yard) inTurn(steps ...func() error) {
-	if y.operating = len(steps) > 0; !y.operating {
-		return
+// change rewrites the deployment's files, has the nodes reload one by one in any order, and
+// then goes on. The files are written aside, since a slow disk must not hold up the scenario.
+func (y *yard) change(rewrite func() error, next func()) {
+	y.operating = true
+	done := make(chan error, 1)
+	y.rewriting.Go(func() { done <- rewrite() })
+	var await func()
+	await = func() {
+		if len(done) == 0 {
+			y.after(tick, await)
+			return
+		}
+		y.fail(errors.Join(<-done, y.noteKeys()))
+		for _, m := range y.all {
+			y.after(time.Duration(y.random.Int64N(int64(rollOut))), func() { y.reload(m) })
+		}
+		y.after(rollOut+100*time.Millisecond, func() {
+			y.operating = false
+			next()
+		})
 	}
-	y.fail(steps[0]())
-	y.fail(y.noteKeys())
-	for _, m := range y.all {
-		y.after(time.Duration(y.random.Int64N(int64(rollOut))), func() { y.reload(m) })
-	}
-	y.after(rollOut+100*time.Millisecond, func() { y.inTurn(steps[1:]...) })
+	await()
 }
 
 // rotateKeys changes every key. The checker is not told, so nothing is excused by it.
 func (y *yard) rotateKeys() {
 	d := y.deployment
-	y.inTurn(func() error {
-		nodes, err := d.Select([]string{"*"})
-		if err != nil {
-			return err
-		}
-		return d.Announce(nodes)
-	}, d.Switch, d.Retire)
+	nodes, err := d.Select([]string{"*"})
+	y.fail(err)
+	y.change(func() error { return d.Announce(nodes) }, func() {
+		y.change(d.Switch, func() { y.change(d.Retire, func() {}) })
+	})
 }
 
 // replaceMachine kills an agent's machine, and brings up another at a new address, with new
@@ -48,13 +58,12 @@ func (y *yard) replaceMachine(victim *member) {
 		y.each(nodes, history.Down, func(m *member) { m.stop() })
 		y.lasts(victim, ReplaceMachine, 2*rollOut, func() {})
 		machine.Host = loopbackHost()
-		y.inTurn(y.deploy, func() error {
-			if err := y.deployment.Revoke(nodes); err != nil {
+		y.change(func() error {
+			if err := y.deploy(); err != nil {
 				return err
 			}
-			y.each(nodes, history.Start, func(m *member) { y.fail(y.start(m)) })
-			return nil
-		})
+			return y.deployment.Revoke(nodes)
+		}, func() { y.each(nodes, history.Start, func(m *member) { y.fail(y.start(m)) }) })
 	}
 }
 
