@@ -87,6 +87,11 @@ func TestListsReplaceTheModelsDevices(t *testing.T) {
 	require.Equal(t, []string{"North", "South"}, []string{g.Feeders[g.Transfers[0].From].Name, g.Feeders[g.Transfers[0].To].Name})
 }
 
+func TestUnknownColumnsAreNoted(t *testing.T) {
+	_, notes := read(t, village, Options{RelayList: save(t, "r.csv", "Relay,Line,CT\na,north1,120\n")})
+	require.Contains(t, notes, `columns that are not read: "CT"`)
+}
+
 func TestListErrorsNameTheCell(t *testing.T) {
 	for text, want := range map[string]string{
 		"relay,line\na,nowhere\n":                      `:2: column line: the model has no live line named "nowhere"`,

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -23,7 +26,7 @@ type names struct {
 func namesOf[T any](kind string, list []T, name func(T) string) names {
 	n := names{kind, map[string]int{}}
 	for i, item := range list {
-		n.index[strings.ToLower(name(item))] = i
+		n.index[lookupKey(name(item))] = i
 	}
 	return n
 }
@@ -34,7 +37,7 @@ func lineNames(d *draft.Draft) names {
 
 // find looks up a cell, which may have OpenDSS's class before the name.
 func (n names) find(row sheet.Row, column string) (int, bool) {
-	name := strings.ToLower(row.Name(column))
+	name := lookupKey(row.Name(column))
 	index, ok := n.index[name]
 	if !ok {
 		if index, ok = n.index[strings.TrimPrefix(name, n.kind+".")]; !ok {
@@ -44,22 +47,31 @@ func (n names) find(row sheet.Row, column string) (int, bool) {
 	return index, ok
 }
 
-// eachRow reads a list, if one is named, whose first column holds names that must differ.
-func eachRow(path string, columns []string, read func(row sheet.Row, name string)) error {
+// plain makes names that look alike the same: accents composed, and spaces ordinary.
+func plain(name string) string { return norm.NFC.String(strings.Join(strings.Fields(name), " ")) }
+
+func lookupKey(name string) string { return strings.ToLower(plain(name)) }
+
+// eachRow reads a list, if one is named, whose first required column holds names that must differ.
+func eachRow(d *draft.Draft, path, required, optional string, read func(row sheet.Row, name string)) error {
 	if path == "" {
 		return nil
 	}
+	columns := strings.Fields(required)
 	table, err := sheet.Read(path, columns...)
 	if err != nil {
 		return err
 	}
+	for _, other := range table.Others(strings.Fields(required + " " + optional)...) {
+		d.Note(path+" has columns that are not read", strconv.Quote(other))
+	}
 	seen := map[string]int{}
 	for _, row := range table.Rows {
-		name := row.Name(columns[0])
-		if first := seen[strings.ToLower(name)]; first != 0 {
+		name := plain(row.Name(columns[0]))
+		if first := seen[lookupKey(name)]; first != 0 {
 			row.Failf(columns[0], "%q is already on line %d", name, first)
 		}
-		seen[strings.ToLower(name)] = row.Line
+		seen[lookupKey(name)] = row.Line
 		if read(row, name); table.Err() != nil {
 			break
 		}
@@ -82,12 +94,15 @@ func between(row sheet.Row, column string, otherwise, least, most float64) float
 	return value
 }
 
+const relayColumns = `kind feeder ct_ratio groups switch_ms dwell_s daily_switches gateway rating_a link directional
+	curve pickup_a tms highset_a highset_s ground_curve ground_pickup_a ground_tms ground_highset_a ground_highset_s`
+
 // readRelays adds a list's devices, each in place of any that the model has on its line.
 // It returns the feeder names that the list gives, by line.
 func readRelays(d *draft.Draft, t *tree, path string) (map[int]string, error) {
 	lines, labels := lineNames(d), map[int]string{}
 	var listed []grid.Relay
-	err := eachRow(path, []string{"relay", "line"}, func(row sheet.Row, name string) {
+	err := eachRow(d, path, "relay line", relayColumns, func(row sheet.Row, name string) {
 		line, found := lines.find(row, "line")
 		if _, taken := labels[line]; taken {
 			row.Failf("line", "it already has a relay")
@@ -157,7 +172,7 @@ func readSites(d *draft.Draft, options Options) error {
 			}
 		}
 	}
-	return eachRow(options.SiteList, []string{"site", "bus", "kind", "kva"}, func(row sheet.Row, name string) {
+	return eachRow(d, options.SiteList, "site bus kind kva", "control phase limit_pu support x_pu x0_pu", func(row sheet.Row, name string) {
 		bus, _ := buses.find(row, "bus")
 		row.Name("kind") // no kind is assumed
 		site := grid.Site{
@@ -178,7 +193,7 @@ func readSites(d *draft.Draft, options Options) error {
 		} else if site.XPU, site.X0PU = positiveOr(row, "x_pu", options.MachineXPU), between(row, "x0_pu", 0, 0, 100); site.XPU == 0 {
 			row.Failf("x_pu", "a machine needs its subtransient reactance, here or with --machine-reactance")
 		}
-		if i, replaces := sites.index[strings.ToLower(name)]; replaces {
+		if i, replaces := sites.index[lookupKey(name)]; replaces {
 			d.Sites[i] = site
 		} else {
 			d.Sites = append(d.Sites, site)
@@ -188,7 +203,7 @@ func readSites(d *draft.Draft, options Options) error {
 
 func readTransfers(d *draft.Draft, t *tree, path string) error {
 	lines, guard := lineNames(d), t.protectors(d.Relays)
-	return eachRow(path, []string{"transfer", "open", "close"}, func(row sheet.Row, name string) {
+	return eachRow(d, path, "transfer open close", "", func(row sheet.Row, name string) {
 		open, foundOpen := lines.find(row, "open")
 		tie, foundTie := lines.find(row, "close")
 		if !foundOpen || !foundTie {

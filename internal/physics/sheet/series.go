@@ -21,10 +21,6 @@ func ReadSeries(path, column string) ([]float64, error) {
 	values := make([]float64, len(table.Rows))
 	for i, row := range table.Rows {
 		values[i] = row.Number(column)
-		if i > 0 && row.Line != table.Rows[i-1].Line+1 && len(row.cells) == 1 {
-			// In one column an empty line and a missing sample look alike.
-			return nil, fmt.Errorf("%s:%d: an empty line in the series; delete it or fill in the value", path, row.Line-1)
-		}
 	}
 	return values, table.Err()
 }
@@ -57,8 +53,8 @@ func parseSeries(path, text, column string) (*Table, error) {
 
 // isTitle tells words from a first sample that is merely bad.
 func isTitle(cell string) bool {
-	missing := []string{"nan", "inf", "infinity", "na", "null", "none", "div0", "value", "ref", "num"}
-	isError := slices.Contains(missing, key(cell)) && !strings.EqualFold(cell, "value")
+	missing := []string{"nan", "inf", "infinity", "na", "null", "none", "div0", "ref", "num"}
+	isError := slices.Contains(missing, key(cell)) || cell == "#VALUE!"
 	_, isNumber := plainNumber(cell)
 	return !isNumber && !isError && strings.ContainsFunc(cell, unicode.IsLetter)
 }

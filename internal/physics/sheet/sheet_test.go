@@ -77,13 +77,13 @@ func TestOversizedFileIsRefusedUnread(t *testing.T) {
 }
 
 func TestSeries(t *testing.T) {
-	for _, text := range []string{"0.5\n1\n", "Solar\n\npu\n0,5\n1\n\n", "time;Output\n0;0,5\n1;1\n", "\"0.5\",\n1,\n"} {
+	for _, text := range []string{"0.5\n \n1\n", "Solar\n\npu\n0,5\n1\n\n", "time;Output\n0;0,5\n1;1\n", "\"0.5\",\n1,\n"} {
 		values, err := ReadSeries(saved(t, text), "output")
 		require.NoError(t, err, text)
 		require.Equal(t, []float64{0.5, 1}, values, text)
 	}
 	for text, want := range map[string]string{
-		"NaN\n1\n": ":1: column output", "0,0.5\n": "not one number", "1\n\n1\n": ":2: an empty line", "pu\n": "no data rows",
+		"NaN\n1\n": ":1: column output", "0,0.5\n": "not one number", "pu\n": "no data rows",
 	} {
 		_, err := ReadSeries(saved(t, text), "output")
 		require.ErrorContains(t, err, want)

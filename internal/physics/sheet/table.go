@@ -31,6 +31,7 @@ type Table struct {
 	Path string
 	Rows []Row
 
+	header    []string
 	columns   map[string]int
 	separator rune
 	marks     *decimalMarks
@@ -58,7 +59,7 @@ func Parse(path, text string, required ...string) (*Table, error) {
 		}
 		return nil, fmt.Errorf("%s:%d: the header lacks the column %s", path, head.line, strings.Join(head.missing, ", "))
 	}
-	table := &Table{Path: path, columns: map[string]int{}, separator: head.separator}
+	table := &Table{Path: path, header: head.names, columns: map[string]int{}, separator: head.separator}
 	for i, name := range head.names {
 		if _, twice := table.columns[key(name)]; twice && key(name) != "" {
 			return nil, fmt.Errorf("%s:%d: two columns are named %q", path, head.line, name)
@@ -169,6 +170,13 @@ func key(name string) string {
 func (t *Table) Has(column string) bool {
 	_, ok := t.columns[key(column)]
 	return ok
+}
+
+// Others lists the header's names that are none of the known columns.
+func (t *Table) Others(known ...string) []string {
+	return slices.DeleteFunc(slices.Clone(t.header), func(name string) bool {
+		return key(name) == "" || slices.ContainsFunc(known, func(column string) bool { return key(column) == key(name) })
+	})
 }
 
 // Err returns the first problem met while reading cells.

@@ -1,6 +1,19 @@
 package docr
 
-import "github.com/epochrelay/epochrelay/internal/physics/sheet"
+import (
+	"math"
+	"strconv"
+
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+)
+
+// identity makes 7 and 7.0 one relay, since a spreadsheet may write a number either way.
+func identity(name string) string {
+	if number, err := strconv.ParseFloat(name, 64); err == nil && number == math.Trunc(number) && math.Abs(number) < 1e9 {
+		return strconv.Itoa(int(number))
+	}
+	return name
+}
 
 // ReadTables fills the problem's relays and pairs from two CSV files.
 func (p *Problem) ReadTables(relaysPath, pairsPath string) error {
@@ -11,10 +24,10 @@ func (p *Problem) ReadTables(relaysPath, pairsPath string) error {
 	index := map[string]int{}
 	for i, row := range relays.Rows {
 		name := row.Name("relay")
-		if first, twice := index[name]; twice {
+		if first, twice := index[identity(name)]; twice {
 			row.Failf("relay", "%q is already on line %d", name, relays.Rows[first].Line)
 		}
-		index[name] = i
+		index[identity(name)] = i
 		p.Relays = append(p.Relays, Relay{name, row.Ratio("ct_ratio"), row.Positive("own_fault_a")})
 	}
 	if err := relays.Err(); err != nil {
@@ -27,7 +40,7 @@ func (p *Problem) ReadTables(relaysPath, pairsPath string) error {
 	}
 	for _, row := range pairs.Rows {
 		find := func(column string) int {
-			relay, ok := index[row.Name(column)]
+			relay, ok := index[identity(row.Name(column))]
 			if !ok {
 				row.Failf(column, "%s has no relay named %q", relaysPath, row.Text(column))
 			}

@@ -15,7 +15,8 @@ type search struct {
 	*floors
 	best Solution
 	// openS is the least bound among subproblems that were left for lack of time.
-	openS float64
+	openS     float64
+	nodesLeft int
 }
 
 // Solve returns the optimum with its proof or, if ctx ends first, the best settings found with the gap.
@@ -35,7 +36,10 @@ func Solve(ctx context.Context, p *Problem) (Solution, error) {
 		return Solution{}, fmt.Errorf("%w: relay %s would need a multiplier above %g with every plug", ErrInfeasible, p.Relays[stuck].Name, p.MaxTMS)
 	}
 	s.trail = []change{}
-	s.explore(ctx)
+	if s.run(ctx, glanceNodes); !math.IsInf(s.openS, 1) {
+		s.improve(ctx)
+		s.run(ctx, math.MaxInt)
+	}
 
 	switch {
 	case s.best.Settings != nil:
@@ -49,6 +53,23 @@ func Solve(ctx context.Context, p *Problem) (Solution, error) {
 	return Solution{}, errors.Join(errors.New("time ran out before any settings were found"), ctx.Err())
 }
 
+// run explores up to a number of subproblems, and leaves the floors as it found them.
+func (s *search) run(ctx context.Context, nodes int) {
+	mark := len(s.trail)
+	s.openS, s.nodesLeft = math.Inf(1), nodes
+	s.explore(ctx)
+	s.undo(mark)
+}
+
+// fix rules out all but one of a relay's plugs.
+func (s *search) fix(relay, plug int) {
+	for other := range s.PlugsA {
+		if other != plug {
+			s.set(relay, other, math.Inf(1))
+		}
+	}
+}
+
 // explore searches every choice of the plugs that remain.
 func (s *search) explore(ctx context.Context) {
 	for {
@@ -57,7 +78,7 @@ func (s *search) explore(ctx context.Context) {
 		if boundS >= s.best.TotalS-toleranceS {
 			return
 		}
-		if ctx.Err() != nil {
+		if s.nodesLeft--; s.nodesLeft < 0 || ctx.Err() != nil {
 			s.openS = min(s.openS, boundS)
 			return
 		}
@@ -69,12 +90,7 @@ func (s *search) explore(ctx context.Context) {
 		// Either the relay takes its cheapest plug or it does not.
 		cheapest, _ := s.quickest(relay, s.own[relay])
 		mark := len(s.trail)
-		for plug := range s.PlugsA {
-			if plug != cheapest {
-				s.set(relay, plug, math.Inf(1))
-			}
-		}
-		if s.raise(ctx, relay) < 0 {
+		if s.fix(relay, cheapest); s.raise(ctx, relay) < 0 {
 			s.explore(ctx)
 		}
 		s.undo(mark)
