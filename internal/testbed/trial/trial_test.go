@@ -69,6 +69,15 @@ func TestNoAllowedGroupsBreakTheMargin(t *testing.T) {
 	}
 }
 
+// A large battery's reactive current, below a primary, turns the leading phase of a resistive
+// fault backwards. The backup, with more load, still sees it forwards.
+func TestABackupSeesNoFaultThatABatteryHidesFromItsPrimary(t *testing.T) {
+	g := utility(t, generate.Shape{Feeders: 3, Relays: 38, Sites: 3, Seed: 2124, Groups: 8, SwitchTime: time.Second})
+	v, err := trial.New(g.Parts()[0], planned(t, g, planner.Leases), 2124).Search(2000)
+	require.NoError(t, err)
+	require.Empty(t, v.Findings)
+}
+
 // TestMixedEquipment gives generated feeders what the generator does not.
 func TestMixedEquipment(t *testing.T) {
 	for name, change := range map[string]func(*grid.Grid){

@@ -55,7 +55,27 @@ func (t *topology) excess(primary int) (phase, ground *sum) {
 	}
 	between.branches = slices.DeleteFunc(slices.Clone(between.branches), func(b branch) bool { return apart[b.line] })
 	between.sites = slices.DeleteFunc(slices.Clone(between.sites), func(site int) bool { return slices.Contains(beyond.sites, site) })
-	return t.drawn(&between, 1, t.kv(backup))
+	phase, ground = t.drawn(&between, 1, t.kv(backup))
+	t.addTurning(phase, &between, primary)
+	return phase, ground
+}
+
+// addTurning allows for sites below a primary that turn its current out of the forward sector,
+// while load keeps the backup's inside. In a resistive fault between two phases the leading one
+// is only 15 degrees from the edge. The primary is then left with the other, which is 60 degrees
+// behind and so smaller by at most those sites' current. Export at unity power factor takes from
+// both alike. At the edge, load adds at most cos 45 of itself, so the rest offsets the sites.
+func (t *topology) addTurning(excess *sum, between *subtree, primary int) {
+	kv := t.kv(t.tree.Sections[primary].Parent)
+	turning := slices.DeleteFunc(slices.Clone(t.sections[primary].sites), func(i int) bool { return follows(t.site(i)) })
+	var totalA float64
+	for _, i := range turning {
+		totalA += limitA(t.site(i), kv)
+	}
+	spareA := max(0, (1-math.Sqrt2/2)*between.load.largest()-between.shunt.largest())
+	for _, i := range turning {
+		excess.sites[i] = atEveryLevel(limitA(t.site(i), kv) * max(0, 1-spareA/totalA))
+	}
 }
 
 // linesTo returns the lines that carry a fault's current from a primary's backup to it.
