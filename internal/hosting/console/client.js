@@ -1,0 +1,79 @@
+// Talking to the API, and keeping the page up to date.
+
+const timeoutMs = 4000, orderTimeoutMs = 12000;
+
+class Refusal extends Error {
+  /** @param {{code: string, message: string}} failure */
+  constructor(failure) {
+    super(failure.message);
+    this.code = failure.code;
+  }
+}
+
+/**
+ * @param {string[]} path
+ * @param {Record<string, string>} query
+ * @returns {Promise<any>}
+ */
+async function request(path, query = {}, method = 'GET') {
+  const response = await fetch(`v1/${path.map(encodeURIComponent).join('/')}?${new URLSearchParams(query)}`, {
+    method, headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}` },
+    signal: AbortSignal.timeout(method === 'GET' ? timeoutMs : orderTimeoutMs),
+  });
+  const answer = await response.json();
+  if (!response.ok) throw new Refusal(answer.error);
+  return answer;
+}
+
+/**
+ * Makes old's children like fresh's, keeping the elements that are there, so that a redraw loses no
+ * click, focus, selection or scroll position. An element whose data-key changes is replaced.
+ * @param {Element} old
+ * @param {Element} fresh
+ */
+function patch(old, fresh) {
+  const had = [...old.childNodes], wanted = [...fresh.childNodes];
+  had.slice(wanted.length).forEach(extra => extra.remove());
+  wanted.forEach((to, i) => {
+    const from = had[i];
+    if (!from) old.append(to);
+    else if (from instanceof Text && to instanceof Text) from.data === to.data || (from.data = to.data);
+    else if (from instanceof Element && to instanceof Element && from.tagName === to.tagName && from.getAttribute('data-key') === to.getAttribute('data-key')) {
+      for (const name of from.getAttributeNames()) if (!to.hasAttribute(name)) from.removeAttribute(name);
+      for (const { name, value } of to.attributes) if (from.getAttribute(name) !== value) from.setAttribute(name, value);
+      for (const handler of ['onclick', 'oninput', 'onsubmit']) Reflect.set(from, handler, Reflect.get(to, handler));
+      patch(from, to);
+    } else from.replaceWith(to);
+  });
+}
+
+/** @param {number} count */
+const number = count => count.toLocaleString('en');
+/** @param {number} share */
+const percent = share => `${Math.round(100 * share)}%`;
+/** @param {number} s */
+const age = s => s < 120 ? `${Math.floor(s)} s` : s < 7200 ? `${Math.floor(s / 60)} min` : `${Math.floor(s / 3600)} h`;
+/** @param {string} feeder */
+const linkTo = feeder => '#' + new URLSearchParams({ feeder });
+/** @type {(kind: string, text: string) => Element} */
+const chip = (kind, text) => html('span', { class: `chip ${kind}` }, text);
+/** @type {(title: Child, ...children: Child[]) => Element} */
+const panel = (title, ...children) => html('section', {}, html('h2', {}, title), children);
+
+/** @param {string} at */
+function clock(at) {
+  const time = new Date(at), today = time.toDateString() === new Date().toDateString();
+  return (today ? '' : time.toLocaleDateString('sv') + ' ') + `${time.toTimeString().slice(0, 8)}.${String(time.getMilliseconds()).padStart(3, '0')}`;
+}
+
+/**
+ * @param {ZoneEvent[]} events
+ * @param {boolean} named whether to say which feeder each is from
+ */
+function eventList(events, named) {
+  if (events.length === 0) return html('p', { class: 'note' }, 'Nothing since the API started.');
+  return html('div', { class: 'events' }, table(['Time', ...named ? ['Feeder'] : [], 'Event'], events.toSorted((a, b) => Date.parse(b.at) - Date.parse(a.at) || b.id - a.id).map(e =>
+    html('tr', { class: e.notable && `notable ${e.kind}` }, html('td', {}, clock(e.at)),
+      named && html('td', {}, html('a', { href: linkTo(e.zone) }, e.zone)),
+      html('td', {}, e.kind === 'drill' && chip('drill', 'drill'), e.text, e.epoch ? html('span', { class: 'note' }, ` · epoch ${e.epoch}`) : '')))));
+}

@@ -28,6 +28,9 @@ type Event struct {
 	Group   *int   `json:"group,omitempty"`
 	Epoch   uint64 `json:"epoch,omitempty"`
 	Text    string `json:"text"`
+
+	// echo marks a site's change in any zone but its first. Only that zone's own list has it.
+	echo bool
 }
 
 // Filter chooses events.
@@ -70,9 +73,11 @@ func (l *Log) add(zone int, e *Event) {
 	defer l.mu.Unlock()
 	l.last++
 	e.ID, e.At = l.last, e.At.UTC()
-	l.all.add(e, keptInAll)
 	l.zones[zone].add(e, keptPerZone)
-	if e.Notable {
+	if !e.echo {
+		l.all.add(e, keptInAll)
+	}
+	if e.Notable && !e.echo {
 		l.notable.add(e, keptNotable)
 	}
 	if l.grown != nil {

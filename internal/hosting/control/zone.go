@@ -109,12 +109,19 @@ func (z *zone) hear(now time.Time, from int, view *wire.View) {
 		z.elections++
 		z.notable(Event{At: now, Kind: "elected", Epoch: view.Certificate.Epoch, Text: fmt.Sprintf("agent %s leads in term %d", z.ids[from], view.Term)})
 	}
-	z.compareHolds(now, "held", view.Holds, before.Holds)
-	z.compareHolds(now, "released", before.Holds, view.Holds)
-	for i := range view.Sites {
-		z.compareSite(now, i, &before.Sites[i].Saved, &view.Sites[i].Saved)
+	switched, seen := z.compareRelays(now, before), now
+	if len(switched) > 0 {
+		seen = switched[0].At // causes are not timed, and should not be listed after their effects
 	}
-	z.compareRelays(now, before)
+	z.compareHolds(seen, "held", view.Holds, before.Holds)
+	z.compareHolds(seen, "released", before.Holds, view.Holds)
+	for i := range view.Sites {
+		z.compareSite(seen, i, &before.Sites[i].Saved, &view.Sites[i].Saved)
+	}
+	for _, e := range switched {
+		z.switches++
+		z.routine(e)
+	}
 }
 
 func (z *zone) compareHolds(now time.Time, kind string, these, others []wire.Hold) {
@@ -153,12 +160,12 @@ func (z *zone) compareSite(now time.Time, i int, was, is *node.Change) {
 	default:
 		e.Text = site.Name + " is disconnected"
 	}
-	e.Notable = e.Kind != "status"
+	e.Notable, e.echo = e.Kind != "status", e.Kind != "unbound" && site.Zones[0] != z.plan.Index
 	z.routine(e)
 }
 
-func (z *zone) compareRelays(now time.Time, before *wire.View) {
-	var switched []Event
+// compareRelays returns the switches in order of time, and announces the rest.
+func (z *zone) compareRelays(now time.Time, before *wire.View) (switched []Event) {
 	for r := range z.view.Relays {
 		was, is, planned := &before.Relays[r], &z.view.Relays[r], &z.plan.Relays[r]
 		tell := func(kind, text string) Event {
@@ -179,15 +186,12 @@ func (z *zone) compareRelays(now time.Time, before *wire.View) {
 			z.notable(tell("silent", "is silent, and falls back to its default"))
 		case was.Silent && !is.Silent:
 			z.notable(tell("heard", "is heard"))
-		case is.Busy && !was.Busy:
-			z.routine(tell("busy", "is picked up or changing group"))
+		case is.Busy && !was.Busy && is.Moved == was.Moved:
+			z.routine(tell("busy", "is picked up"))
 		}
 	}
 	slices.SortStableFunc(switched, func(a, b Event) int { return a.At.Compare(b.At) })
-	for _, e := range switched {
-		z.switches++
-		z.routine(e)
-	}
+	return switched
 }
 
 func groupName(relay *plan.Relay, group plan.Group) string {

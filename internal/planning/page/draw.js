@@ -3,51 +3,90 @@
 
 const colours = { primary: '#1565c0', backup: '#c75b00', bad: '#b3261e', good: '#1b7a43', line: '#47515d', faint: '#e4e8ec' };
 
+/**
+ * @param {Element} element
+ * @param {Attributes} attributes
+ * @param {Child[]} children
+ */
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
-    if (name.startsWith('on')) element[name] = value;
-    else if (value !== undefined && value !== false) element.setAttribute(name, value);
+    if (name.startsWith('on')) Reflect.set(element, name, value);
+    else if (value !== undefined && value !== false) element.setAttribute(name, String(value));
   }
-  for (const child of children.flat(Infinity)) {
-    if (child !== undefined && child !== false && child !== null) element.append(child);
+  for (const child of children) {
+    if (Array.isArray(child)) fill(element, {}, child);
+    else if (child !== undefined && child !== false && child !== null) element.append(child instanceof Node ? child : String(child));
   }
   return element;
 }
 
+/** @type {Maker} */
 const html = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
+/** @type {Maker} */
 const svg = (tag, attributes = {}, ...children) => fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
+/** @type {(x: number, y: number, text: Child, attributes?: Attributes) => Element} */
 const label = (x, y, text, attributes = {}) => svg('text', { x, y, ...attributes }, text);
+/** @type {(text: string, most: number) => string} */
 const shorten = (text, most) => text.length > most ? text.slice(0, most - 1) + '…' : text;
+/** @param {number} value */
 const amps = value => Math.round(value).toLocaleString('en') + ' A';
 
+/** @param {string} id */
+function slot(id) {
+  const found = document.getElementById(id);
+  if (!found) throw new Error(`the page has no ${id}`);
+  return found;
+}
+
+/**
+ * @param {string} id
+ * @param {Child[]} children
+ */
 function show(id, ...children) {
-  const slot = document.getElementById(id);
-  slot.replaceChildren();
-  fill(slot, {}, children);
+  slot(id).replaceChildren();
+  fill(slot(id), {}, children);
 }
 
-// load unpacks what Page.Data stored.
+/**
+ * Unpacks what Page.Data stored.
+ * @param {string} id
+ */
 function load(id) {
-  const bytes = Uint8Array.from(atob(document.getElementById(id).textContent), c => c.charCodeAt(0));
-  return new Response(new Response(bytes).body.pipeThrough(new DecompressionStream('gzip'))).json();
+  const bytes = Uint8Array.from(atob(slot(id).textContent), c => c.charCodeAt(0));
+  return new Response(new Blob([bytes]).stream().pipeThrough(new DecompressionStream('gzip'))).json();
 }
 
-// table takes rows of cells; a cell is text or a td, and a row may be a tr.
+/**
+ * @param {string[]} headings
+ * @param {(Element | Child[])[]} rows each a tr, or its cells; a cell is a td, or what goes in one
+ */
 function table(headings, rows) {
+  /** @param {Child} c */
   const cell = c => c instanceof HTMLTableCellElement ? c : html('td', {}, c);
   return html('table', {}, html('tr', {}, headings.map(h => html('th', {}, h))),
     rows.map(row => Array.isArray(row) ? html('tr', {}, row.map(cell)) : row));
 }
 
+/**
+ * @param {string} name
+ * @param {string[]} options
+ * @param {number} chosen
+ * @param {(index: number) => unknown} choose
+ */
 function chooser(name, options, chosen, choose) {
   return html('label', {}, name, html('select', { onchange: e => choose(e.target.selectedIndex) },
     options.map((text, i) => html('option', { selected: i === chosen && '' }, text))));
 }
 
+/** @param {string[][]} entries each a colour and a text */
 const legend = entries => html('p', {}, entries.map(([colour, text]) =>
   html('span', { class: 'key' }, html('i', { style: `background:${colour}` }), text)));
 
-// groupColour is grey for the default, white for none, and darker the faster the group.
+/**
+ * Grey for the default, white for none, and darker the faster the group.
+ * @param {number} group
+ * @param {number} groups
+ */
 function groupColour(group, groups) {
   if (group === 0) return '#fff';
   if (group === groups) return '#d5d9df';
@@ -56,6 +95,8 @@ function groupColour(group, groups) {
 
 // A page keeps its choices in the address, so that a view can be bookmarked or sent on.
 const choices = {
+  /** @param {string} name */
   get: name => new URLSearchParams(location.hash.slice(1)).get(name),
+  /** @param {Record<string, string>} values */
   set: values => history.replaceState(null, '', '#' + new URLSearchParams(values)),
 };

@@ -1,13 +1,23 @@
 // Log-log plots.
 
-// logPlot returns empty axes. Each axis has from, to, title, and optionally a format.
+/**
+ * Returns empty axes.
+ * @param {number} width
+ * @param {number} height
+ * @param {Axis} across
+ * @param {Axis} up
+ */
 function logPlot(width, height, across, up) {
   const left = 58, right = width - 18, top = 12, bottom = height - 40;
+  /** @type {(axis: Axis, start: number, end: number) => (value: number) => number} */
   const scale = (axis, start, end) => value =>
     start + (end - start) * Math.log(Math.min(axis.to, Math.max(axis.from, value)) / axis.from) / Math.log(axis.to / axis.from);
   const x = scale(across, left, right), y = scale(up, bottom, top);
+  /** @type {(axis: Axis, draw: (value: number, stroke: string, text: string | false) => Child) => Child} */
   const ticks = (axis, draw) => {
-    const roomy = axis.to / axis.from <= 2000, drawn = [];
+    const roomy = axis.to / axis.from <= 2000;
+    /** @type {Child[]} */
+    const drawn = [];
     for (let decade = Math.floor(Math.log10(axis.from)); 10 ** decade <= axis.to; decade++) {
       for (let digit = 1; digit < 10; digit++) {
         const value = Number(`${digit}e${decade}`), named = digit === 1 || roomy && (digit === 2 || digit === 5);
@@ -18,7 +28,7 @@ function logPlot(width, height, across, up) {
     }
     return drawn;
   };
-  const root = svg('svg', { width, height, role: 'img', 'aria-label': `${up.title} against ${across.title}` },
+  const root = svg('svg', { width, height, viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': `${up.title} against ${across.title}` },
     ticks(across, (v, stroke, text) => [
       svg('path', { d: `M${x(v)} ${top}V${bottom}`, stroke }), text && label(x(v), bottom + 14, text, { 'text-anchor': 'middle' })]),
     ticks(up, (v, stroke, text) => [
@@ -26,14 +36,21 @@ function logPlot(width, height, across, up) {
     svg('rect', { x: left, y: top, width: right - left, height: bottom - top, fill: 'none', stroke: colours.line }),
     label((left + right) / 2, height - 8, across.title, { 'text-anchor': 'middle' }),
     label(-(top + bottom) / 2, 12, up.title, { 'text-anchor': 'middle', transform: 'rotate(-90)' }));
+  /** @param {Child[]} children */
   const add = (...children) => fill(root, {}, children);
+  /** @type {(points: number[][], attributes: Attributes) => Element} */
   const line = (points, attributes) => add(svg('path', {
     d: 'M' + points.map(([a, b]) => `${x(a).toFixed(1)} ${y(b).toFixed(1)}`).join('L'), fill: 'none', ...attributes,
   }));
   return { root, x, y, add, line, top, bottom, right };
 }
 
-// operateTime is an element's time in seconds. shapes[curve] is [A, B, p, the multiple above which it is flat].
+/**
+ * An element's time in seconds.
+ * @param {Overcurrent} element
+ * @param {Shapes} shapes
+ * @param {number} current
+ */
 function operateTime(element, shapes, current) {
   if (current < element.pickup_a) return Infinity;
   const [a, b, p, flat] = shapes[element.curve], multiple = Math.min(current / element.pickup_a, flat);
@@ -41,14 +58,20 @@ function operateTime(element, shapes, current) {
   return Math.min(element.tms * ((a && a / (multiple ** p - 1)) + b), element.backstop_s || Infinity, ...times);
 }
 
-// timeCurrent plots relays, each {colour, ladder of elements, group}, with faults marked.
-// A fault is {name, primary: [amps, seconds], backup: [amps, seconds]}; seconds may be null.
+/**
+ * Plots a primary and its backup, with faults marked.
+ * @param {string} title
+ * @param {{colour: string, ladder: (Overcurrent | undefined)[], group: number}[]} relays
+ * @param {Shapes} shapes
+ * @param {MarkedFault[]} faults
+ */
 function timeCurrent(title, relays, shapes, faults) {
-  const working = relays.flatMap(r => r.ladder).filter(e => e);
+  const working = relays.flatMap(r => r.ladder).filter(e => e !== undefined);
   const marked = faults.flatMap(f => [f.primary[0], f.backup[0]]);
   const from = 0.7 * Math.min(...working.map(e => e.pickup_a));
   const to = Math.max(20 * from, 1.8 * Math.max(...marked, ...working.map(e => e.pickup_a)));
   const plot = logPlot(570, 420, { from, to, title }, { from: 0.01, to: 10, title: 'Operate time (s)' });
+  /** @param {Overcurrent} element */
   const curve = element => {
     const corners = [element, ...element.stages ?? []].flatMap(stage => [stage.pickup_a * 0.99999, stage.pickup_a]);
     const steps = Array.from({ length: 161 }, (_, i) => element.pickup_a * (to / element.pickup_a) ** (i / 160));
@@ -78,7 +101,11 @@ function timeCurrent(title, relays, shapes, faults) {
   return plot.root;
 }
 
-// tailPlot shows what share of each series {colour, count, steps: [{ms, share}]} was still waiting, by time.
+/**
+ * Shows what share of each series was still waiting, by time.
+ * @param {Series[]} series
+ * @param {number} limitMs
+ */
 function tailPlot(series, limitMs) {
   const times = series.flatMap(s => s.steps.map(step => step.ms));
   const from = 10 ** Math.floor(Math.log10(Math.max(0.1, Math.min(1, ...times)))), to = 2 * Math.max(limitMs, ...times);

@@ -1,14 +1,23 @@
 // Groups over time.
 
-// timeline draws tracks {name, groups, moves: [{at, group}]} and marks {from, to, relay, kind, text}
-// between two times. A mark's kind is fault, failure or violation, and its relay -1 for the
-// whole zone. Dragging calls zoom with two times, and pointing calls tell with a description.
+/**
+ * Draws tracks and marks between two times.
+ * @param {Track[]} tracks
+ * @param {Mark[]} marks
+ * @param {number} from
+ * @param {number} to
+ * @param {(from: number, to: number) => void} zoom is called after a drag
+ * @param {(text: string) => void} tell is called with what is pointed at
+ */
 function timeline(tracks, marks, from, to, zoom, tell) {
   const left = 130, right = 1130, row = 15, lanes = ['failure', 'fault', 'violation'], top = 24 + lanes.length * row + 6;
   const bottom = top + tracks.length * row;
+  /** @param {number} at */
   const x = at => left + (right - left) * Math.min(1, Math.max(0, (at - from) / (to - from)));
+  /** @param {PointerEvent} event */
   const timeAt = event => from + (to - from) * Math.min(1, Math.max(0, (event.offsetX - left) / (right - left)));
 
+  /** @type {(track: Track, y: number) => Child} */
   const bars = (track, y) => {
     // One path for each colour, and one bar at most for each half pixel, however busy the relay.
     const paths = new Map();
@@ -21,12 +30,14 @@ function timeline(tracks, marks, from, to, zoom, tell) {
     });
     return [...paths].map(([group, d]) => svg('path', { d, fill: groupColour(group, track.groups), class: 'bars' }));
   };
+  /** @param {Mark} m */
   const mark = m => {
     const start = x(m.from), width = Math.max(2, x(m.to) - start), paint = m.kind === 'failure' ? '#7b3fb0' : m.kind === 'fault' ? '#e08a00' : colours.bad;
+    /** @type {(y: number, height: number, opacity: number) => Element} */
     const bar = (y, height, opacity) => svg('rect', { x: start, y, width, height, fill: paint, opacity, class: m.kind }, svg('title', {}, `${m.from.toFixed(3)} s: ${m.text}`));
     return [(m.relay < 0 || m.kind === 'fault') && bar(24 + lanes.indexOf(m.kind) * row, row - 3, 0.7), m.relay >= 0 && bar(top + m.relay * row + 4, row - 10, 1)];
   };
-  const rough = (to - from) / 10, decade = 10 ** Math.floor(Math.log10(rough)), step = decade * [1, 2, 5, 10].find(n => n * decade >= rough);
+  const rough = (to - from) / 10, decade = 10 ** Math.floor(Math.log10(rough)), step = decade * ([1, 2, 5].find(n => n * decade >= rough) ?? 10);
   const ticks = [];
   for (let n = Math.ceil(from / step); n * step <= to; n++) {
     ticks.push(label(x(n * step), 12, `${Number((n * step).toPrecision(9))} s`, { 'text-anchor': 'middle' }),
@@ -34,16 +45,20 @@ function timeline(tracks, marks, from, to, zoom, tell) {
   }
 
   const brush = svg('rect', { y: 17, height: bottom - 17, fill: colours.primary, opacity: 0.2, 'pointer-events': 'none' });
+  /** @type {number | undefined} */
   let anchor;
+  /** @param {PointerEvent} event */
   const point = event => {
     const at = timeAt(event), track = tracks[Math.floor((event.offsetY - top) / row)], move = track?.moves.findLast(m => m.at <= at);
     if (anchor !== undefined) fill(brush, { x: x(Math.min(anchor, at)), width: Math.abs(x(at) - x(anchor)) }, []);
     if (move) tell(`${track.name}: ${move.group ? `group ${move.group} of ${track.groups}` : 'out of service'} since ${move.at.toFixed(4)} s`);
   };
+  /** @param {PointerEvent} event */
   const release = event => {
+    if (anchor === undefined) return;
     const span = [anchor, timeAt(event)].sort((a, b) => a - b);
     anchor = undefined;
-    if (x(span[1]) - x(span[0]) > 3) zoom(...span);
+    if (x(span[1]) - x(span[0]) > 3) zoom(span[0], span[1]);
   };
   return svg('svg', {
     width: right + 30, height: bottom + 4, role: 'img', 'aria-label': 'Groups over time', style: 'cursor:crosshair',

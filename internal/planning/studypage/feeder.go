@@ -45,6 +45,8 @@ type tie struct {
 	// Name is that of the feeder at the other end, and Line the grid's index.
 	Name string `json:"name"`
 	Line int    `json:"line"`
+	// Transfers names those that close it.
+	Transfers []string `json:"transfers"`
 }
 
 type pair struct {
@@ -157,15 +159,18 @@ func (s *study) ties(part *grid.Part, tree *grid.Tree, section int) []tie {
 	for _, index := range part.Transfers {
 		t := &s.grid.Transfers[index]
 		line := &s.grid.Lines[t.Close]
-		if tree.OfBus(line.From) != section && tree.OfBus(line.To) != section ||
-			slices.ContainsFunc(ties, func(other tie) bool { return other.Line == t.Close }) {
+		if tree.OfBus(line.From) != section && tree.OfBus(line.To) != section {
+			continue
+		}
+		if i := slices.IndexFunc(ties, func(other tie) bool { return other.Line == t.Close }); i >= 0 {
+			ties[i].Transfers = append(ties[i].Transfers, t.Name)
 			continue
 		}
 		other := t.To
 		if other == s.grid.Relays[tree.Sections[section].Relay].Feeder {
 			other = t.From
 		}
-		ties = append(ties, tie{s.grid.Feeders[other].Name, t.Close})
+		ties = append(ties, tie{s.grid.Feeders[other].Name, t.Close, []string{t.Name}})
 	}
 	return ties
 }

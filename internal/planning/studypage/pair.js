@@ -1,15 +1,34 @@
 // A pair of relays: its curves, its settings and its coordination table.
 
+/** @param {number | null} value */
 const seconds = value => value === null ? 'no pickup' : value.toFixed(3);
+/** @type {Record<ElementName, string>} */
 const elementNames = { phase: 'Phase', ground: 'Ground', reverse_phase: 'Reverse phase', reverse_ground: 'Reverse ground' };
+/** @param {MarkedFault} f */
 const marginOf = f => f.backup[1] === null ? Infinity : f.backup[1] - (f.primary[1] ?? Infinity);
+/** @type {(relay: PlannedRelay, group: number) => string} */
 const groupName = (relay, group) => group === relay.ladder.length ? `${group} (default)` : `${group}`;
+/** @type {(pair: Pair | undefined, relay: number) => string | undefined} */
+const pairColour = (pair, relay) => relay === pair?.primary ? colours.primary : relay === pair?.backup ? colours.backup : undefined;
 
+/**
+ * The pair in which a relay is the primary, or else the backup, or else the first pair.
+ * @type {(feeder: Feeder, state: State, relay: number | undefined) => PairCase | undefined}
+ */
+const caseOf = (feeder, { cases }, relay) =>
+  cases.find(c => feeder.pairs[c.pair].primary === relay) ?? cases.find(c => feeder.pairs[c.pair].backup === relay) ?? cases[0];
+
+/** @param {number} margin */
 function marginCell(margin) {
   const text = margin === Infinity ? '–' : margin === -Infinity ? 'none' : margin.toFixed(3);
   return html('td', { class: margin < 0.2999 && 'bad' }, text);
 }
 
+/**
+ * @param {Feeder} feeder
+ * @param {Conditions} conditions
+ * @param {boolean} [chosen]
+ */
 function conditionsCell(feeder, conditions, chosen) {
   const never = (conditions ?? []).some(c => c.b < 0);
   const lines = (conditions ?? []).map(c => {
@@ -19,7 +38,12 @@ function conditionsCell(feeder, conditions, chosen) {
   return html('td', { class: chosen ? 'chosen' : never && 'never' }, never ? 'never' : [...new Set(lines)].join('\n') || 'always');
 }
 
-// coordinationTable gives, for each group of the primary, what each group of the backup needs.
+/**
+ * Gives, for each group of the primary, what each group of the backup needs.
+ * @param {Feeder} feeder
+ * @param {Pair} pair
+ * @param {number[]} groups
+ */
 function coordinationTable(feeder, pair, groups) {
   const primary = feeder.relays[pair.primary], backup = feeder.relays[pair.backup];
   return table([`${primary.name} ↓   ${backup.name} →`, ...backup.ladder.map((_, b) => groupName(backup, b + 1))],
@@ -27,8 +51,14 @@ function coordinationTable(feeder, pair, groups) {
       ...row.map((conditions, b) => conditionsCell(feeder, conditions, p + 1 === groups[pair.primary] && b + 1 === groups[pair.backup]))]));
 }
 
+/**
+ * @param {Feeder} feeder
+ * @param {PlannedRelay} relay
+ * @param {number} active
+ */
 function settingsTable(feeder, relay, active) {
-  const used = Object.keys(elementNames).filter(key => relay.ladder.some(group => group[key]));
+  const used = /** @type {ElementName[]} */(Object.keys(elementNames)).filter(key => relay.ladder.some(group => group[key]));
+  /** @param {Overcurrent | undefined} e */
   const describe = e => !e ? 'off' : [
     `${e.curve}, ${amps(e.pickup_a)} (${(e.pickup_a / relay.ct_ratio).toFixed(2)} A sec.), TMS ${e.tms}`,
     [...(e.stages ?? []).map(stage => `≥ ${amps(stage.pickup_a)}: ${stage.delay_s} s`), e.backstop_s && `backstop ${e.backstop_s} s`].filter(text => text).join('; '),
@@ -38,11 +68,28 @@ function settingsTable(feeder, relay, active) {
       [groupName(relay, g + 1), ...used.map(key => describe(group[key]))].map(text => html('td', {}, text)), conditionsCell(feeder, relay.valid[g]))))];
 }
 
+/**
+ * @param {Feeder} feeder
+ * @param {State} state
+ * @param {PairCase} shown
+ */
+function pairLegend(feeder, state, shown) {
+  const pair = feeder.pairs[shown.pair];
+  const [primary, backup] = [pair.primary, pair.backup].map((r, i) => `${feeder.relays[r].name}${shown.reversed[i] ? ' (reverse)' : ''} on group ${state.groups[r]}`);
+  return legend([[colours.primary, `primary ${primary}`], [colours.backup, `backup ${backup}`]]);
+}
+
+/**
+ * @param {Feeder} feeder
+ * @param {Pair} pair
+ * @param {State} state
+ * @param {PairCase} shown
+ */
 function plots(feeder, pair, state, shown) {
   return [false, true].map(ground => {
     const relays = [pair.primary, pair.backup].map((r, i) => ({
       colour: i ? colours.backup : colours.primary, group: state.groups[r],
-      ladder: feeder.relays[r].ladder.map(group => group[(shown.reversed[i] && !group.fuse ? 'reverse_' : '') + (ground ? 'ground' : 'phase')]),
+      ladder: feeder.relays[r].ladder.map(group => group[`${shown.reversed[i] && !group.fuse ? 'reverse_' : ''}${ground ? 'ground' : 'phase'}`]),
     }));
     return relays.some(r => r.ladder.some(e => e)) &&
       timeCurrent(ground ? 'Residual current (primary A)' : 'Phase current (primary A)', relays, feeder.shapes, shown.faults.filter(f => f.ground === ground));

@@ -1,11 +1,15 @@
 // The coordination study.
 
+/**
+ * @param {Feeder} feeder
+ * @param {State} state
+ * @param {PairCase} shown
+ */
 function pairDetail(feeder, state, shown) {
   const pair = feeder.pairs[shown.pair], ends = [pair.primary, pair.backup];
-  const [primary, backup] = ends.map((r, i) => `${feeder.relays[r].name}${shown.reversed[i] ? ' (reverse)' : ''} on group ${state.groups[r]}`);
   return [
     html('h3', {}, 'Time-current curves'),
-    legend([[colours.primary, `primary ${primary}`], [colours.backup, `backup ${backup}`]]),
+    pairLegend(feeder, state, shown),
     html('div', { class: 'row' }, plots(feeder, pair, state, shown)),
     html('p', { class: 'note' }, 'Faint curves are the other groups, and dashed ones the defaults. A dot is the time of the relay\'s fastest element, ' +
       'at the current that it sees with peak load and the highest source voltage. Currents above that of the close-in fault are shaded.'),
@@ -19,9 +23,17 @@ function pairDetail(feeder, state, shown) {
   ];
 }
 
+/**
+ * @param {Feeder} feeder
+ * @param {State} state
+ * @param {PairCase} shown
+ * @param {(relay: number) => void} choose
+ */
 function pairList(feeder, state, shown, choose) {
   return table(['Primary', 'Group', 'Backup', 'Group', 'Switching', 'Highest current', 'Slowest primary (s)', 'Least margin (s)'], state.cases.map(c => {
-    const pair = feeder.pairs[c.pair], named = r => [feeder.relays[r].name, groupName(feeder.relays[r], state.groups[r])];
+    const pair = feeder.pairs[c.pair];
+    /** @param {number} r */
+    const named = r => [feeder.relays[r].name, groupName(feeder.relays[r], state.groups[r])];
     const cells = [...named(pair.primary), ...named(pair.backup), pair.ordered ? 'ordered' : 'independent',
       amps(Math.max(0, ...c.faults.map(f => f.primary[0]))), Math.max(0, ...c.faults.map(f => f.primary[1] ?? 0)).toFixed(3)];
     return html('tr', { class: c === shown ? 'pick chosen' : 'pick', onclick: () => choose(pair.primary) },
@@ -29,29 +41,38 @@ function pairList(feeder, state, shown, choose) {
   }));
 }
 
+/**
+ * @param {string[]} names
+ * @param {number} number
+ * @param {string | null} stateName
+ * @param {string | null} [relayName]
+ */
 async function showFeeder(names, number, stateName, relayName) {
+  /** @type {Feeder} */
   const feeder = await load(`zone${number}`);
+  /** @type {(state: State, relay: number | undefined) => void} */
   const draw = (state, relay) => {
-    const caseOf = role => state.cases.find(c => feeder.pairs[c.pair][role] === relay);
-    const shown = caseOf('primary') ?? caseOf('backup') ?? state.cases[0], pair = feeder.pairs[shown?.pair];
-    const choose = other => draw(state, other), pairName = c => ['primary', 'backup'].map(role => feeder.relays[feeder.pairs[c.pair][role]].name).join(' / ');
-    choices.set({ feeder: names[number], state: state.name, relay: feeder.relays[pair?.primary]?.name ?? '' });
+    const shown = caseOf(feeder, state, relay), pair = shown && feeder.pairs[shown.pair];
+    /** @param {number} other */
+    const choose = other => draw(state, other);
+    const pairNames = state.cases.map(c => feeder.pairs[c.pair]).map(p => `${feeder.relays[p.primary].name} / ${feeder.relays[p.backup].name}`);
+    choices.set({ feeder: names[number], state: state.name, relay: pair ? feeder.relays[pair.primary].name : '' });
     const drawn = feeder.relays.slice(0, feeder.own).map((r, i) => ({
       ...r, group: state.groups[i], groups: r.ladder.length, open: i === state.opened,
-      ties: r.ties.map(tie => ({ ...tie, closed: tie.line === state.closed })),
-      colour: i === pair?.primary ? colours.primary : i === pair?.backup ? colours.backup : undefined,
+      ties: r.ties.map(tie => ({ ...tie, state: tie.line === state.closed ? 'closed' : 'open' })),
+      colour: pairColour(pair, i),
     }));
     const scrolled = document.getElementById('diagram')?.scrollTop ?? 0;
     show('feeder',
       html('div', { class: 'controls' },
         chooser('Feeder', names, number, other => showFeeder(names, other, state.name)),
         chooser('State', feeder.states.map(s => s.name), feeder.states.indexOf(state), i => draw(feeder.states[i], pair?.primary)),
-        chooser('Primary / backup', state.cases.map(pairName), state.cases.indexOf(shown), i => choose(feeder.pairs[state.cases[i].pair].primary))),
+        chooser('Primary / backup', pairNames, shown ? state.cases.indexOf(shown) : 0, i => choose(feeder.pairs[state.cases[i].pair].primary))),
       html('p', { class: 'note' }, 'Each square is a relay, with its group in this state; grey is the default. Click one to see it with its backup.'),
       html('div', { class: 'scroll', id: 'diagram' }, oneLine(feeder.busbar, drawn, choose)),
       shown ? pairDetail(feeder, state, shown) : drawn.map((r, i) => settingsTable(feeder, r, state.groups[i])),
       shown && [html('h3', {}, 'Every pair in this state'), pairList(feeder, state, shown, choose)]);
-    document.getElementById('diagram').scrollTop = scrolled;
+    slot('diagram').scrollTop = scrolled;
   };
   draw(feeder.states.find(s => s.name === stateName) ?? feeder.states[0], feeder.relays.findIndex(r => r.name === relayName));
 }

@@ -115,7 +115,7 @@ func (l *launcher) furnish(ctx context.Context) error {
 	peer := func(id node.ID) service.Peer {
 		found, ok := known.Load(id)
 		if !ok {
-			found, _ = known.LoadOrStore(id, service.Peer{Public: l.Secret.key(id).Public(), Address: l.Machine.Address(id)})
+			found, _ = known.LoadOrStore(id, l.peer(id))
 		}
 		return found.(service.Peer)
 	}
@@ -126,10 +126,18 @@ func (l *launcher) furnish(ctx context.Context) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return l.furnishNode(folder, service.Configure(l.Timeline.Plan, id, l.Machine.Listen(id), peer))
+			c := service.Configure(l.Timeline.Plan, id, l.Machine.Listen(id), peer)
+			if l.trainer != nil {
+				c.Admit(peer(node.Operator(0)))
+			}
+			return l.furnishNode(folder, c)
 		})
 	}
 	return writers.Wait()
+}
+
+func (s *Share) peer(id node.ID) service.Peer {
+	return service.Peer{Public: s.Secret.key(id).Public(), Address: s.Machine.Address(id)}
 }
 
 func (l *launcher) furnishNode(folder string, c *service.Config) (err error) {

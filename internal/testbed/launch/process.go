@@ -78,7 +78,7 @@ func (l *launcher) spawn(p *process, brief rig.Brief) error {
 	if p.cable, err = cable.Attach(l.loop, ends[0], l.hear, func() { l.ended(p) }); err != nil {
 		return err
 	}
-	brief.Log, brief.Socket = l.Work.newLog(), p.socket
+	brief.Log, brief.Socket = l.newLog(), p.socket
 	p.cable.Send(&rig.Order{Brief: &brief})
 	return nil
 }

@@ -64,6 +64,8 @@ type Share struct {
 	Work      *Work
 	// Zero is set if the scenario began in an earlier life of this share.
 	Zero time.Duration
+	// trainer is set on a training cluster, which has no end and keeps no history.
+	trainer *trainer
 }
 
 // launcher is a share at play. All of it belongs to the loop's goroutine.
@@ -102,7 +104,7 @@ func (s *Share) Play(ctx context.Context) (usage Usage, err error) {
 	if err := cmp.Or(checkRoom(len(l.processes)), l.furnish(ctx)); err != nil {
 		return nil, err
 	}
-	if l.log, err = rig.CreateLog(l.loop, filepath.Join(s.Work.Dir, s.Work.newLog())); err != nil {
+	if l.log, err = rig.CreateLog(l.loop, l.newLog()); err != nil {
 		return nil, err
 	}
 	defer l.log.Close()
@@ -126,6 +128,13 @@ func (s *Share) Play(ctx context.Context) (usage Usage, err error) {
 		return nil, err
 	}
 	return l.meter.usage, nil
+}
+
+func (l *launcher) newLog() string {
+	if l.trainer != nil {
+		return ""
+	}
+	return filepath.Join(l.Work.Dir, l.Work.newLog())
 }
 
 func (l *launcher) check(err error) {
@@ -181,6 +190,11 @@ func (l *launcher) begin(zero time.Duration) {
 	}
 	for _, s := range l.stations {
 		s.begin()
+	}
+	if l.trainer != nil {
+		l.trainer.launcher.Store(l)
+		l.trainer.ready()
+		return
 	}
 	length := l.Timeline.Scenario.Duration
 	l.loop.At(zero, l.startMeter)

@@ -53,6 +53,10 @@ func (l *launcher) hear(news *rig.News) {
 		l.listening++
 		return
 	}
+	if news.Drill != "" {
+		l.trainer.note(news.Node.Zone(), news.Drill)
+		return
+	}
 	l.observe(news)
 	l.Machine.Tell(news)
 }

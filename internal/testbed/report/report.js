@@ -2,18 +2,26 @@
 
 const listedMarks = 200;
 
+/**
+ * @param {ReportIndex} index
+ * @param {number} number
+ * @param {number[]} span
+ */
 async function showZone(index, number, span) {
-  const zone = await load(`zone${number}`), marks = zone.marks ?? [];
+  /** @type {ReportZone} */
+  const zone = await load(`zone${number}`);
+  const marks = zone.marks ?? [];
   const tracks = zone.relays.map(track => ({ moves: [], ...track })), most = Math.max(...tracks.map(track => track.groups));
   const draw = (from = 0, to = zone.until) => {
     if (!(to > from)) [from, to] = [0, Math.max(zone.until, 1)];
-    choices.set({ feeder: zone.zone, from, to });
+    choices.set({ feeder: zone.zone, from: `${from}`, to: `${to}` });
     const readout = html('p', { class: 'note' }, 'Drag to zoom in. Point at a bar or a mark to read it.');
+    /** @type {(name: string, value: number, set: (value: number) => void) => Element} */
     const bound = (name, value, set) => html('label', {}, name,
       html('input', { type: 'number', step: 'any', value: Number(value.toFixed(4)), onchange: event => set(Number(event.target.value)) }));
     const seen = marks.filter(m => m.to >= from && m.from <= to);
     show('timeline',
-      html('div', { class: 'controls' }, chooser('Feeder', index.zones, number, other => showZone(index, other, [from, to])),
+      html('div', { class: 'controls' }, chooser('Feeder', index.zones ?? [], number, other => showZone(index, other, [from, to])),
         bound('From (s)', from, at => draw(at, to)), bound('To (s)', to, at => draw(from, at)), html('button', { onclick: () => draw() }, 'Whole run')),
       zone.until < index.duration - 0.1 && html('p', {}, `This feeder's timeline was too long to keep, and stops at ${zone.until.toFixed(1)} s. The history has the rest.`),
       legend([...Array.from({ length: most - 1 }, (_, i) => [groupColour(i + 1, most), `group ${i + 1}${i ? '' : ' (fastest)'}`]),
@@ -29,7 +37,7 @@ async function showZone(index, number, span) {
   draw(...span);
 }
 
-load('index').then(index => {
+load('index').then((/** @type {ReportIndex} */ index) => {
   const paints = [colours.primary, colours.backup, colours.good, '#7b3fb0'];
   const series = (index.series ?? []).map((s, i) => ({ ...s, colour: paints[i] }));
   if (series.length > 0) show('settle', tailPlot(series, 500), legend(series.map(s => [s.colour, `until ${s.name}`])));

@@ -138,6 +138,10 @@ func (g *grids) catchUp(stream *timeline.Stream, outage *Outage, now time.Durati
 }
 
 func (g *grids) obey(o *Order) error {
+	if o.Drill != nil {
+		g.drill(o.Drill)
+		return nil
+	}
 	for _, s := range g.stations {
 		s.Begin(o.Zero)
 		s.step()

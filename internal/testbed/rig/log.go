@@ -32,7 +32,11 @@ type Log struct {
 func windowSize() int { return max(16<<10, os.Getpagesize()) }
 
 // CreateLog starts a new file. A failed write stops the loop, since the run could not be judged.
+// With no path, the log keeps nothing.
 func CreateLog(loop *host.Loop, path string) (*Log, error) {
+	if path == "" {
+		return new(Log), nil
+	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
@@ -43,6 +47,9 @@ func CreateLog(loop *host.Loop, path string) (*Log, error) {
 
 // Add writes a record.
 func (l *Log) Add(r *history.Record) {
+	if l.file == nil {
+		return
+	}
 	var err error
 	l.line, err = history.Append(l.line[:0], r)
 	for rest := l.line; err == nil && len(rest) > 0; {

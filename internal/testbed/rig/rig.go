@@ -34,11 +34,13 @@ type Order struct {
 	Impairment equipment.Impairment `json:"impairment,omitzero"`
 
 	// Zero tells a grid process when the scenario begins.
-	Zero time.Duration `json:"zero,omitzero"`
+	Zero  time.Duration `json:"zero,omitzero"`
+	Drill *Drill        `json:"drill,omitempty"`
 }
 
 // Brief is what a process is for.
 type Brief struct {
+	// Log is empty if no history is kept.
 	Log string `json:"log"`
 	// Socket is where the simulated grid listens. Agents have none.
 	Socket  string       `json:"socket,omitzero"`
@@ -57,6 +59,8 @@ type News struct {
 	Recovered bool    `json:"recovered,omitzero"`
 	// Listening says that a grid process is ready for its nodes.
 	Listening bool `json:"listening,omitzero"`
+	// Drill says what a drill did in the zone of Node.
+	Drill string `json:"drill,omitzero"`
 }
 
 // process is what both kinds of process have.

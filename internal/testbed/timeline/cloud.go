@@ -17,15 +17,17 @@ const (
 	deadband = 0.05
 )
 
-// plainCloud is the light under a front that has no trace, at even steps of time.
-var plainCloud = [...]float64{0.75, 0.5, 0.3, 0.15, 0.15, 0.15, 0.15, 0.15, 0.3, 0.5, 0.75}
+// PlainCloud is the light under a front that has no trace, at even steps of time.
+func PlainCloud() []float64 {
+	return []float64{0.75, 0.5, 0.3, 0.15, 0.15, 0.15, 0.15, 0.15, 0.3, 0.5, 0.75}
+}
 
 func (s *Stream) cloudFront(o *occurrence) {
 	draw, _ := s.timeline.clouds.LoadOrStore(o.dice, sync.OnceValue(func() map[int]float64 { return s.timeline.cloud(o) }))
 	reached := draw.(func() map[int]float64)()
 	light := o.Trace
 	if light == nil {
-		light = plainCloud[:]
+		light = PlainCloud()
 	}
 	for local, site := range s.station.Part.Sites {
 		if along, under := reached[site]; under {

@@ -36,6 +36,8 @@ type waitingFault struct {
 	ready bool
 	// below is the relay that it was aimed at, if it has been.
 	below *relay
+	// tell is set in a drill.
+	tell func(string)
 }
 
 type burningFault struct {
@@ -44,6 +46,8 @@ type burningFault struct {
 	// path holds the relays from the fault up to the source.
 	path     []*relay
 	recorded bool
+	struck   time.Duration
+	tell     func(string)
 }
 
 func (g *Grid) calm() bool { return g.faults.burning == nil && len(g.tripped) == 0 }
@@ -83,7 +87,7 @@ func (g *Grid) strike() {
 		return
 	}
 	g.faults.count++
-	f.number = g.faults.count
+	f.number, f.struck, f.tell = g.faults.count, g.now, w.tell
 	for s := &g.tree.Sections[f.section]; s.Relay != grid.None; s = &g.tree.Sections[s.Parent] {
 		f.path = append(f.path, g.relay(s.Relay))
 	}
@@ -113,6 +117,9 @@ func (g *Grid) openBreaker(r *relay) {
 func (g *Grid) clear(how string) {
 	f := g.faults.burning
 	g.out.Add(&history.Record{At: g.now, Kind: history.Cleared, ID: f.number, Zone: f.path[0].id.Zone(), Text: how})
+	if f.tell != nil {
+		f.tell(g.describe(f, how))
+	}
 	g.faults.burning, g.stale = nil, true
 	g.solve() // the relays drop out, even if the next fault strikes at once
 	g.reclose()

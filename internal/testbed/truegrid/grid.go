@@ -114,7 +114,9 @@ func (g *Grid) actionDue() time.Duration {
 func (g *Grid) act(a timeline.Action, scheduled time.Duration) {
 	switch {
 	case a.Site != nil:
-		g.change(g.sites[node.Site(a.Site.Site)], a.Site.Status, scheduled)
+		s := g.sites[node.Site(a.Site.Site)]
+		s.scripted = a.Site.Status
+		g.change(s, s.shaded(), scheduled)
 	case a.Load != nil:
 		g.state.Load, g.state.SourcePU, g.state.Outage = a.Load.Share, a.Load.SourcePU, a.Load.Outages > 0
 		g.recordLoad("")

@@ -23,6 +23,9 @@ type site struct {
 	answered uint64
 	giving   plan.Status
 	inForce  plan.Level
+	// status is what the scenario has scripted, less the share that a drill's cloud shades.
+	scripted plan.Status
+	shade    float64
 }
 
 func (g *Grid) addSites(station *timeline.Station) error {

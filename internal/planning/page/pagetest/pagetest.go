@@ -9,9 +9,8 @@ import (
 	"testing"
 )
 
-// Render returns the document at a path once its script has run, with the choices given after
-// the address's #. It skips the test if Chromium is not installed, and fails it if the script does.
-func Render(t *testing.T, path string, choices url.Values) string {
+// command returns Chromium, kept off the network. It skips the test if there is none.
+func command(t testing.TB, more ...string) *exec.Cmd {
 	t.Helper()
 	browser, err := exec.LookPath("chromium")
 	if err != nil {
@@ -19,14 +18,20 @@ func Render(t *testing.T, path string, choices url.Values) string {
 	}
 	args := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND", "--user-data-dir=" + t.TempDir(),
-		"--enable-logging=stderr", "--virtual-time-budget=20000", "--dump-dom",
+		"--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + t.TempDir(),
 	}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // It will not start as root otherwise.
 	}
+	return exec.CommandContext(t.Context(), browser, append(args, more...)...)
+}
+
+// Render returns the document at a path once its script has run, with the choices given after
+// the address's #. It skips the test if Chromium is not installed, and fails it if the script does.
+func Render(t *testing.T, path string, choices url.Values) string {
+	t.Helper()
 	address := url.URL{Scheme: "file", Path: path}
-	cmd := exec.CommandContext(t.Context(), browser, append(args, address.String()+"#"+choices.Encode())...)
+	cmd := command(t, "--enable-logging=stderr", "--virtual-time-budget=20000", "--dump-dom", address.String()+"#"+choices.Encode())
 	var log bytes.Buffer
 	cmd.Stderr = &log
 	document, err := cmd.Output()

@@ -1,0 +1,60 @@
+package commands
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/testbed/launch"
+)
+
+func init() { subcommands = append(subcommands, newTrain) }
+
+func newTrain() *cobra.Command {
+	var (
+		options  launch.Options
+		training launch.Training
+	)
+	cmd := &cobra.Command{
+		Use:   "train [SCENARIO]",
+		Short: "Keep a local cluster running on the simulated grid, with the console",
+		Long: "Start every node of a scenario, by default the shipped \"training\", and the API, and keep them running until Ctrl-C.\n" +
+			"The console can then start a cloud front, a fault or a partition. Nothing is checked or kept.",
+		Args: cobra.MaximumNArgs(1),
+	}
+	draw := timelineFlags(cmd, &options)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := training.API.Check(); err != nil {
+			return err
+		}
+		for _, file := range []*string{&training.API.Certificate, &training.API.Key} {
+			if *file != "" { // the API would look for them in its own folder
+				*file, _ = filepath.Abs(*file)
+			}
+		}
+		t, err := draw(append(args, "training")[0])
+		if err != nil {
+			return err
+		}
+		ctx, stop, err := launching(cmd, &options)
+		if err != nil {
+			return failed(err)
+		}
+		defer stop()
+		training.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+		training.Ready = func(url, folder string) {
+			file := filepath.Join(folder, api.Operate.TokenFile())
+			token, _ := api.ReadToken(file) // the API has just read it
+			fmt.Fprintf(cmd.OutOrStdout(), "Console: %s/#token=%s\nFor ctl: export EPOCHRELAY_API=%[1]s EPOCHRELAY_TOKEN_FILE=%[3]s\nCtrl-C stops it.\n", url, token, file)
+		}
+		return failed(launch.Train(ctx, t, options, training))
+	}
+	cmd.Flags().StringVar(&training.API.Listen, "listen", inventory.DefaultAPIAddress, "the API's `address`")
+	cmd.Flags().StringVar(&training.API.Certificate, "certificate", "", "a TLS certificate's PEM `file`; needed off loopback")
+	cmd.Flags().StringVar(&training.API.Key, "key", "", "the PEM `file` of its key")
+	return cmd
+}

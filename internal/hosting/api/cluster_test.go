@@ -1,0 +1,254 @@
+package api_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/daemon"
+	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
+)
+
+const (
+	example = "../../../examples/five-machines/"
+	// awkward is added to the names of the first feeder, relay and site.
+	awkward = ` <img src=x onerror="window.run=1">/\?#%&'`
+	// patience is generous, since no test here is about speed.
+	patience = 30 * time.Second
+)
+
+var utility = sync.OnceValues(func() (*grid.Grid, *plan.Plan) {
+	g, err := scenario.ReadGrid(example + "grid.toml")
+	if err != nil {
+		panic(err)
+	}
+	g.Feeders[0].Name += awkward
+	g.Relays[0].Name += awkward
+	g.Sites[0].Name += awkward
+	p, err := planner.Plan(g, planner.Options{})
+	if err != nil {
+		panic(err)
+	}
+	return g, p
+})
+
+// cluster is the five-machine example, deployed and running in this process on emulated relays.
+type cluster struct {
+	t      testing.TB
+	plan   *plan.Plan
+	files  map[node.ID]string
+	stops  map[node.ID]func()
+	data   string
+	relays map[node.ID]*emulate.Relay
+
+	operator    *daemon.Daemon
+	folder, url string
+	tokens      map[api.Access]string
+	http        *http.Client
+	// zone, relay and site are the paths of the awkwardly named ones.
+	zone, relay, site string
+}
+
+func loopbackHost() string {
+	return fmt.Sprintf("127.%d.%d.%d", 2+rand.IntN(60), rand.IntN(256), 1+rand.IntN(254))
+}
+
+// deployed lays the example out, but starts nothing.
+func deployed(t testing.TB, change func(*plan.Plan, *inventory.Inventory)) *cluster {
+	g, shared := utility()
+	p := new(*shared)
+	c := &cluster{
+		t: t, plan: p, files: map[node.ID]string{}, stops: map[node.ID]func(){}, data: t.TempDir(), relays: map[node.ID]*emulate.Relay{},
+		tokens: map[api.Access]string{}, http: &http.Client{Transport: &http.Transport{}},
+		zone: "/v1/zones/" + url.PathEscape(g.Feeders[0].Name), relay: "/v1/relays/" + url.PathEscape(g.Relays[0].Name),
+		site: "/v1/sites/" + url.PathEscape(g.Sites[0].Name),
+	}
+	inv, err := inventory.Read(example + "inventory.toml")
+	require.NoError(t, err)
+	inv.API.Listen = "127.0.0.1:0"
+	for i := range inv.Machines {
+		inv.Machines[i].Host = loopbackHost()
+	}
+	device := inv.Devices
+	for _, zone := range p.Zones {
+		for r := range zone.Relays {
+			id, top := node.Relay(zone.Index, r), zone.Relays[r].Default()
+			c.relays[id] = emulate.NewRelay(emulate.RelaySpec{Groups: top, Default: top, Watchdog: true, Elements: &emulate.Bench{Switched: func(plan.Group, node.Cause) {}}})
+			port, err := emulate.Listen("127.0.0.1:0", c.relays[id].ServeModbus)
+			require.NoError(t, err)
+			t.Cleanup(port.Close)
+			device[0].Node, device[0].Address = id.String(), port.Address()
+			device = device[1:]
+		}
+	}
+	if change != nil {
+		change(p, inv)
+	}
+	layout, err := deploy.Lay(p, inv)
+	require.NoError(t, err)
+	require.NoError(t, layout.Draw(g))
+	d, err := layout.Write(t.TempDir())
+	require.NoError(t, err)
+	for machine, nodes := range d.Machines {
+		for _, id := range nodes {
+			c.files[id] = d.ConfigFile(machine, id)
+		}
+	}
+	c.folder = d.Folder(inv.API.Machine)
+	for _, level := range []api.Access{api.Read, api.Operate} {
+		c.tokens[level], err = api.ReadToken(filepath.Join(c.folder, level.TokenFile()))
+		require.NoError(t, err)
+	}
+	return c
+}
+
+// running starts every node, and reports every site off and every tie open.
+func running(t testing.TB) *cluster {
+	c := deployed(t, nil)
+	for id := range c.files {
+		c.start(id)
+	}
+	for _, site := range c.plan.Sites {
+		if site.Transfer {
+			c.must("DELETE", "/v1/transfers/"+site.Name+"?wait=30s", "")
+		} else {
+			c.must("PUT", "/v1/sites/"+url.PathEscape(site.Name)+"/status?wait=30s", `{"connected": false}`)
+		}
+	}
+	c.awaitGroups(c.fastest())
+	return c
+}
+
+func (c *cluster) start(id node.ID) {
+	config, err := service.Load(c.files[id])
+	require.NoError(c.t, err)
+	if config.Data != "" {
+		config.Data = filepath.Join(c.data, id.String())
+	}
+	d, err := daemon.Open(config, slog.New(slog.DiscardHandler))
+	require.NoError(c.t, err)
+	if d.API != nil {
+		c.operator, c.url = d, d.API.URL()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- d.Run(ctx) }()
+	c.stops[id] = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(c.t, <-ended)
+	})
+	c.t.Cleanup(c.stops[id])
+}
+
+// answer is a response, which has been checked against the description.
+type answer struct {
+	status int
+	code   control.Code
+	body   []byte
+}
+
+// call sends a request with the operating token. headers are pairs of a name and a value.
+func (c *cluster) call(method, path, body string, headers ...string) answer {
+	c.t.Helper()
+	request, err := http.NewRequest(method, c.url+path, strings.NewReader(body))
+	require.NoError(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+c.tokens[api.Operate])
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	response, err := c.http.Do(request)
+	require.NoError(c.t, err)
+	defer func() { _ = response.Body.Close() }()
+	a := answer{status: response.StatusCode}
+	a.body, err = io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	if response.Header.Get("Content-Type") == "application/json" {
+		conform(c.t, request, a)
+	}
+	if failure := new(api.Failure); json.Unmarshal(a.body, failure) == nil && failure.Error != nil {
+		a.code = failure.Error.Code
+	}
+	return a
+}
+
+func (c *cluster) must(method, path, body string) []byte {
+	c.t.Helper()
+	a := c.call(method, path, body)
+	require.Equal(c.t, http.StatusOK, a.status, "%s %s: %s", method, path, a.body)
+	return a.body
+}
+
+func decoded[T any](c *cluster, method, path, body string) (value T) {
+	c.t.Helper()
+	require.NoError(c.t, json.Unmarshal(c.must(method, path, body), &value))
+	return value
+}
+
+// groups reads the first feeder's groups from the emulators themselves.
+func (c *cluster) groups() (groups []plan.Group) {
+	for r := range c.plan.Zones[0].Relays {
+		groups = append(groups, c.relays[node.Relay(0, r)].Group())
+	}
+	return groups
+}
+
+// assigned is what the plan gives the first feeder, with some sites at nameplate and the rest off.
+func (c *cluster) assigned(on ...int) []plan.Group {
+	zone := c.plan.Zones[0]
+	caps, groups, table := make(plan.Envelope, len(zone.Sites)), make([]plan.Group, len(zone.Relays)), zone.NewTable()
+	for _, site := range on {
+		caps[site] = zone.Sites[site].Top()
+	}
+	table.Evaluate(caps)
+	table.Assign(groups)
+	return groups
+}
+
+func (c *cluster) fastest() []plan.Group { return c.assigned() }
+
+func (c *cluster) defaults() (groups []plan.Group) {
+	for _, relay := range c.plan.Zones[0].Relays {
+		groups = append(groups, relay.Default())
+	}
+	return groups
+}
+
+func (c *cluster) await(what string, done func() bool) {
+	c.t.Helper()
+	for start := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		require.Less(c.t, time.Since(start), patience, what)
+	}
+}
+
+func (c *cluster) awaitGroups(want []plan.Group) {
+	c.t.Helper()
+	c.await(fmt.Sprint("groups ", want), func() bool {
+		var shown []plan.Group
+		for _, relay := range decoded[control.Zone](c, "GET", c.zone, "").Relays {
+			shown = append(shown, relay.Group)
+		}
+		return fmt.Sprint(c.groups()) == fmt.Sprint(want) && fmt.Sprint(shown) == fmt.Sprint(want)
+	})
+}

@@ -1,0 +1,24 @@
+package api
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+)
+
+// Description is openapi.yaml.
+func Description() []byte { return description }
+
+// Codes lists every error's code.
+func Codes() []control.Code { return slices.Collect(maps.Keys(statuses())) }
+
+// Routes describes each route in a line.
+func Routes() (lines []string) {
+	for _, rt := range (&Server{Desk: new(control.Desk)}).routes() {
+		lines = append(lines, fmt.Sprint(rt.method, " ", strings.TrimSuffix(rt.path, "{$}"), " ", rt.access, " ", slices.Sorted(slices.Values(rt.query)), " ", rt.body))
+	}
+	return lines
+}

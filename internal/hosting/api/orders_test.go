@@ -1,0 +1,209 @@
+package api_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	full     = `{"connected": true, "output": 1}`
+	there    = "/v1/transfers/F1-to-F2"
+	back     = "/v1/transfers/F2-to-F1"
+	longWait = "?wait=30s"
+)
+
+var operator = node.Operator(0)
+
+func (c *cluster) leader() node.ID {
+	var agents []control.Agent
+	leads := func(a control.Agent) bool { return a.Leads }
+	c.await("a leader", func() bool {
+		agents = decoded[control.Zone](c, "GET", c.zone, "").Agents
+		return slices.ContainsFunc(agents, leads)
+	})
+	return agents[slices.IndexFunc(agents, leads)].Node
+}
+
+func TestAPermitComesOnlyAfterTheRelaysHaveMoved(t *testing.T) {
+	t.Parallel()
+	c := running(t)
+	require.NotEqual(t, c.fastest(), c.assigned(0))
+	s := decoded[control.Standing](c, "PUT", c.site+"/permit"+longWait, full)
+	for r, group := range c.groups() {
+		require.GreaterOrEqual(t, group, c.assigned(0)[r])
+	}
+	require.True(t, s.Saved && s.Permitted)
+	require.Len(t, s.Epochs, len(c.plan.Sites[0].Zones))
+	zone := decoded[control.Zone](c, "GET", c.zone, "")
+	require.GreaterOrEqual(t, zone.Epoch, s.Epochs[0].Epoch)
+	require.Equal(t, []float64{1, 1}, []float64{zone.Sites[0].Output, zone.Sites[0].Cap})
+
+	s = decoded[control.Standing](c, "PUT", c.site+"/status", `{"connected": true, "output": -0.1001}`)
+	require.Equal(t, -0.101, s.Output, "it is rounded away from zero")
+	require.Equal(t, s, decoded[control.Standing](c, "GET", c.site, ""))
+	c.must("PUT", c.site+"/status", `{"connected": false}`)
+	c.awaitGroups(c.fastest())
+	require.Equal(t, c.fastest()[0], decoded[control.Relay](c, "GET", c.relay, "").Group)
+}
+
+func TestNothingIsCalledSavedWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	c := running(t)
+	leader := c.leader()
+	for a := range 3 {
+		if id := node.Agent(0, a); id != leader {
+			c.stops[id]()
+		}
+	}
+	require.Equal(t, control.NotSaved, c.call("PUT", c.site+"/status?wait=300ms", full).code)
+	require.Equal(t, control.NotCertified, c.call("PUT", c.zone+"/hold?wait=300ms", "").code)
+	c.await("a stale zone", func() bool { return decoded[control.Zone](c, "GET", c.zone, "").State == control.Leaderless })
+	require.True(t, decoded[control.Relay](c, "GET", c.relay, "").Stale)
+	require.NotRegexp(t, `epochrelay_zone_epoch{zone="F1`, string(c.must("GET", "/metrics", "")))
+
+	c.stops[node.Site(0)]()
+	require.Equal(t, control.Unreachable, c.call("PUT", c.site+"/status?wait=300ms", full).code)
+}
+
+func TestAFeederTakesOneTransferAtATime(t *testing.T) {
+	t.Parallel()
+	c := running(t)
+	for range 5 {
+		var both sync.WaitGroup
+		codes := make([]control.Code, 2)
+		for i, path := range []string{there, back} {
+			both.Go(func() { codes[i] = c.call("PUT", path+longWait, "").code })
+		}
+		both.Wait()
+		require.ElementsMatch(t, []control.Code{"", control.TransferConflict}, codes)
+		c.must("DELETE", []string{there, back}[slices.Index(codes, "")], "")
+	}
+
+	require.True(t, decoded[control.Standing](c, "PUT", there+longWait, "").Permitted)
+	c.stops[operator]()
+	c.start(operator)
+	require.Equal(t, control.TransferConflict, c.call("PUT", back, "").code, "the interlock outlives the API")
+	tie := decoded[control.Standing](c, "GET", there, "").Node
+	c.stops[tie]()
+	require.Equal(t, control.TransferUnknown, c.call("PUT", back+"?wait=300ms", "").code)
+	c.start(tie)
+	require.Equal(t, control.TransferUnknown, c.call("PUT", back, "").code, "a restarted tie may still be closed")
+	require.False(t, decoded[control.Standing](c, "GET", back, "").Connected)
+	c.must("DELETE", there, "")
+	c.must("PUT", back+longWait, "")
+}
+
+func TestWhatThePlanOrADeviceForbidsIsRefused(t *testing.T) {
+	t.Parallel()
+	c := deployed(t, func(p *plan.Plan, inv *inventory.Inventory) {
+		p.Sites = slices.Clone(p.Sites)
+		p.Sites[len(p.Sites)-1].Refused = "no settings cover it"
+		require.NoError(t, p.Seal())
+		withInverter(t, inv, "s0")
+	})
+	c.start(operator)
+	c.start(node.Site(0))
+	refusal := c.call("PUT", back, "")
+	require.Equal(t, control.TransferRefused, refusal.code)
+	require.Contains(t, string(refusal.body), "no settings cover it")
+	require.Equal(t, control.HasDevice, c.call("PUT", c.site+"/status"+longWait, full).code)
+}
+
+func TestHoldsAreCertifiedAndRecorded(t *testing.T) {
+	t.Parallel()
+	c := running(t)
+	held := decoded[control.Holding](c, "PUT", c.zone+"/hold"+longWait, "")
+	require.Equal(t, c.defaults(), c.groups())
+	require.Empty(t, held.Unconfirmed)
+	c.awaitGroups(c.defaults())
+	during := time.Now()
+	recorded := func(at time.Time) (stay record.Stay) {
+		c.await("the record", func() bool {
+			return json.Unmarshal(c.call("GET", c.relay+"/record?wait=2s&at="+url.QueryEscape(at.Format(time.RFC3339Nano)), "").body, &stay) == nil && stay.Held
+		})
+		return stay
+	}
+	recorded(during)
+
+	// The hold outlives both the API and the leader, whose record then has to be fetched.
+	first := c.leader()
+	c.stops[first]()
+	c.stops[operator]()
+	c.start(operator)
+	require.NotEqual(t, first, c.leader())
+	require.True(t, decoded[control.Zone](c, "GET", c.zone, "").Held)
+	require.Equal(t, control.Unreachable, c.call("GET", c.relay+"/record?wait=600ms&at=2001-01-01T00:00:00Z", "").code)
+	c.start(first)
+	c.must("DELETE", c.zone+"/hold"+longWait, "")
+	c.awaitGroups(c.fastest())
+	stay := recorded(during)
+	require.Equal(t, c.defaults()[0], stay.Group)
+	require.Equal(t, held.Epochs[0].Epoch, stay.Certificate.Epoch)
+	require.True(t, stay.Certificate.ZoneHeld)
+	require.Equal(t, control.NotRecorded, c.call("GET", c.relay+"/record?at=2001-01-01T00:00:00Z", "").code)
+
+	c.must("PUT", c.relay+"/hold", "")
+	c.awaitGroups(append(c.defaults()[:1], c.fastest()[1:]...))
+	c.must("DELETE", c.relay+"/hold", "")
+	require.Len(t, decoded[control.Holding](c, "PUT", c.site+"/hold", "").Epochs, len(c.plan.Sites[0].Zones))
+	c.awaitGroups(c.assigned(0))
+	c.must("DELETE", c.site+"/hold", "")
+	c.awaitGroups(c.fastest())
+}
+
+func TestAHoldNamesTheRelaysThatItCouldNotConfirm(t *testing.T) {
+	t.Parallel()
+	c := running(t)
+	c.stops[node.Relay(0, 0)]()
+	held := decoded[control.Holding](c, "PUT", c.zone+"/hold?wait=3s", "")
+	require.Contains(t, held.Unconfirmed, c.plan.Zones[0].Relays[0].Name)
+}
+
+func TestEventsAreStreamedAndCanBeResumed(t *testing.T) {
+	t.Parallel()
+	c := running(t)
+	client, err := api.NewClient(c.url, c.tokens[api.Read], "")
+	require.NoError(t, err)
+	until := func(query, kind string) (lines []string) {
+		stream, err := client.Do(t.Context(), "GET", "/v1/events/stream"+query, nil)
+		require.NoError(t, err)
+		defer func() { _ = stream.Close() }()
+		defer time.AfterFunc(patience, func() { _ = stream.Close() }).Stop()
+		if query == "" {
+			c.must("PUT", c.relay+"/hold", "")
+		}
+		for scanner := bufio.NewScanner(stream); scanner.Scan(); {
+			if lines = append(lines, scanner.Text()); strings.Contains(scanner.Text(), fmt.Sprintf(`"kind":%q`, kind)) {
+				return lines
+			}
+		}
+		require.Fail(t, "the stream ended", lines)
+		return nil
+	}
+	before := decoded[control.Page](c, "GET", "/v1/events", "").Last
+	live := until("", "held")
+	require.Subset(t, until(fmt.Sprint("?after=", before), "held"), live)
+	require.Equal(t, "event: gap", until("?after=1", "gap")[0])
+
+	page := decoded[control.Page](c, "GET", fmt.Sprint("/v1/events?after=", before), "")
+	last := page.Events[len(page.Events)-1]
+	require.False(t, page.Gap)
+	require.Equal(t, []any{"switched", c.plan.Zones[0].Relays[0].Name, int(c.defaults()[0])}, []any{last.Kind, last.Relay, *last.Group})
+	require.Empty(t, decoded[control.Page](c, "GET", fmt.Sprint("/v1/events?zone=F2&notable=true&after=", before), "").Events)
+}

@@ -1,0 +1,50 @@
+// The types of the drawing functions.
+
+/** What can go inside an element. Anything false, null or undefined is left out. */
+type Child = Node | string | number | false | null | undefined | Child[];
+
+/** A name that starts with "on" takes a handler. False and undefined leave an attribute out. */
+type Attributes = Record<string, string | number | false | undefined | ((event: any) => unknown)>;
+
+type Maker = (tag: string, attributes?: Attributes, ...children: Child[]) => Element;
+
+interface DrawnSite { name: string; kind: string; kva: number }
+
+interface DrawnRelay {
+  name: string;
+  /** An index, or -1 at the busbar. Parents come first. */
+  parent: number;
+  group: number; groups: number;
+  sites: DrawnSite[];
+  /** state is a word such as "open"; any other than that or none is drawn as in use. */
+  ties: { name: string; state: string }[];
+  colour?: string;
+  /** Its line is isolated. */
+  open?: boolean;
+  /** It may have left its group. */
+  unsure?: boolean;
+  /** Replaces the sites' size. */
+  caption?: string;
+  /** Draws more, around the centre of its square. */
+  marks?: (x: number, y: number) => Child;
+}
+
+interface Axis { from: number; to: number; title: string; format?: (value: number) => string }
+
+/** An overcurrent element, as in the plan. */
+interface Overcurrent { curve: string; pickup_a: number; tms: number; stages?: { pickup_a: number; delay_s: number }[]; backstop_s: number }
+
+/** Each curve's A, B, p and the multiple above which it is flat. */
+type Shapes = Record<string, [number, number, number, number]>;
+
+/** Amps, and the operate time in seconds or null with no pickup. */
+type Seen = [number, number | null];
+
+interface MarkedFault { name: string; primary: Seen; backup: Seen }
+
+interface Series { colour: string; count: number; steps: { ms: number; share: number }[] }
+
+interface Track { name: string; groups: number; moves: { at: number; group: number }[] }
+
+/** relay is -1 for the whole zone. */
+interface Mark { from: number; to: number; relay: number; kind: 'fault' | 'failure' | 'violation'; text: string }
