@@ -124,9 +124,10 @@ func (l *Loop) Run() error {
 // drain does all that is ready, and reports whether the loop has stopped.
 func (l *Loop) drain(uintptr) bool {
 	for polls := 0; !l.stopped; polls++ {
-		l.timers.arm()
 		ready := l.poll(polls < rawPolls)
-		if len(ready) == 0 {
+		if len(ready) == 0 && !l.timers.overdue() {
+			// Only now, since setting the kernel's timer is dear in a virtual machine.
+			l.timers.arm()
 			return false
 		}
 		for _, event := range ready {

@@ -54,10 +54,13 @@ type timers struct {
 
 func (ts *timers) expired() { ts.armed = 0 }
 
+// overdue reports whether a timer is known to be due, without a look at the clock.
+func (ts *timers) overdue() bool { return len(ts.heap) > 0 && ts.heap[0].at <= ts.fired }
+
 func (ts *timers) arm() {
 	var at time.Duration
 	if len(ts.heap) > 0 {
-		at = max(1, ts.heap[0].at)
+		at = ts.heap[0].at
 	}
 	if at != ts.armed {
 		ts.armed = at

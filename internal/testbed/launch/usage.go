@@ -88,6 +88,13 @@ func (l *launcher) stopMeter() history.Cost {
 	cost, elapsed := l.traffic(), host.Now()-l.meter.since
 	cost.Messages -= l.meter.before.Messages
 	cost.RelayBytes -= l.meter.before.RelayBytes
+	var starved int64
+	for i := range l.tallies.Slots {
+		starved += l.tallies.Slots[i].Starved.Load()
+	}
+	if starved > 0 {
+		l.Say("this machine was overloaded: %d times a relay got no core at its deadline, and is recorded as frozen", starved)
+	}
 	cost.Machines, cost.Processes = 1, len(l.processes)
 	for i, p := range l.processes {
 		cores := (p.cpu() - l.meter.cpu[i]).Seconds() / elapsed.Seconds()

@@ -12,7 +12,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
 	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
+
+// starved is how long past its deadline a relay may wait for a core before it is recorded as frozen.
+const starved = 100 * time.Millisecond
 
 func modelFile(id node.ID) string { return filepath.Join(NodeFolder, id.String()+".model.json") }
 
@@ -52,6 +56,8 @@ type modelRelay struct {
 	machine *relay.Relay
 	// looked is the true time up to which the model has run, and selected when it last changed group.
 	looked, selected time.Duration
+	// deadline is the true time at which the node last asked to be stepped.
+	deadline time.Duration
 }
 
 func (m *member) startRelay() error {
@@ -59,7 +65,7 @@ func (m *member) startRelay() error {
 	if err := LoadJSON(modelFile(m.id), &spec); err != nil {
 		return err
 	}
-	r := &modelRelay{member: m, looked: host.Now()}
+	r := &modelRelay{member: m, looked: host.Now(), deadline: node.Never}
 	r.Relay = equipment.NewRelay(r.looked, spec, m.process)
 	m.Setup.Keys = timedKeys{m.Setup.Keys, r}
 	r.machine = relay.New(m.Now(), m.Setup, *m.Config.Relay, r)
@@ -79,16 +85,30 @@ func (k timedKeys) Verify(agent node.ID, message []byte, signature node.Signatur
 }
 
 // advance runs the model up to now. A relay's protection does not wait for a core, so the model goes
-// through whatever fell due meanwhile, as of its time. Only a pause freezes it.
+// through whatever fell due meanwhile, as of its time. It freezes only in a pause, or with a node that
+// is kept from acting on its deadline: the design counts on a frozen relay tripping nothing.
 func (r *modelRelay) advance() {
 	now := host.Now()
 	r.member.process.readFeeds(now)
-	resumed := time.Duration(r.member.tally.Resumed.Load())
-	for frozen := r.looked < resumed && resumed <= now; !frozen && r.Due() < now; {
-		r.Advance(r.Due())
+	resumed, missed := time.Duration(r.member.tally.Resumed.Load()), max(r.looked, r.deadline)
+	switch {
+	case r.looked < resumed && resumed <= now:
+	case now-missed > starved:
+		r.runUntil(missed)
+		r.member.process.Add(&history.Record{At: missed + 1, Kind: history.Pause, Node: r.member.id, Text: "it got no core at its deadline"})
+		r.member.process.Add(&history.Record{At: now, Kind: history.Resume, Node: r.member.id})
+		r.member.tally.Starved.Add(1)
+	default:
+		r.runUntil(now)
 	}
 	r.looked = now
 	r.Advance(now)
+}
+
+func (r *modelRelay) runUntil(until time.Duration) {
+	for r.Due() < until {
+		r.Advance(r.Due())
+	}
 }
 
 // State runs the model up to this instant, as a real relay runs by itself.
@@ -119,6 +139,7 @@ func (r *modelRelay) Receive(now node.Time, datagram []byte) {
 func (r *modelRelay) Step(now node.Time) node.Time {
 	r.advance()
 	next := r.machine.Step(now)
+	r.deadline = r.member.Host(next)
 	return min(next, r.member.Local(r.Due()))
 }
 
