@@ -104,23 +104,39 @@ func (l *launcher) startGrids() {
 		// A real grid does not wait for a core. Without the privilege, breakers are slow under overload.
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.pid, -20)
 	}
-	l.launchFrom(len(l.grids))
+	l.spawnFrom(len(l.grids))
 }
 
-// launchFrom starts the processes of nodes one by one, and lets the loop run in between.
-func (l *launcher) launchFrom(i int) {
+// spawnFrom makes the processes of nodes one by one, and lets the loop run in between. They idle
+// until all are there, since on a small machine running nodes would leave the launcher no time.
+func (l *launcher) spawnFrom(i int) {
 	switch {
 	case i == len(l.processes):
+		l.launchFrom(len(l.grids))
 	case l.processes[i].socket != "" && l.listening < len(l.grids):
-		l.loop.At(host.Now()+time.Millisecond, func() { l.launchFrom(i) })
+		l.loop.At(host.Now()+time.Millisecond, func() { l.spawnFrom(i) })
 	default:
+		l.check(l.spawnNodes(l.processes[i]))
+		l.loop.At(0, func() { l.spawnFrom(i + 1) })
+	}
+}
+
+func (l *launcher) spawnNodes(p *process) error {
+	return l.spawn(p, rig.Brief{Control: l.Control, Packed: p.packed()})
+}
+
+func (l *launcher) launchFrom(i int) {
+	if l.started = i == len(l.processes); !l.started {
 		l.launch(l.processes[i])
 		l.loop.At(0, func() { l.launchFrom(i + 1) })
 	}
 }
 
-// launch brings a process that has no child to the state that its members should be in.
+// launch brings a process whose nodes do not run to the state that they should be in.
 func (l *launcher) launch(p *process) {
+	if p.launched {
+		return
+	}
 	p.launched = true
 	for _, m := range p.members {
 		if !m.dead {
@@ -155,7 +171,7 @@ func (l *launcher) carryOut(m *member, verb timeline.Verb) {
 		}
 	}
 	if p.pid == 0 {
-		if err := l.spawn(p, rig.Brief{Control: l.Control, Packed: p.packed()}); err != nil {
+		if err := l.spawnNodes(p); err != nil {
 			l.loop.Stop(err)
 			return
 		}
@@ -184,6 +200,7 @@ func (l *launcher) ended(p *process) {
 	status := l.reap(p)
 	switch {
 	case expected:
+	case status.Signaled() && len(p.members) > 0 && !p.launched:
 	case status.Signaled() && len(p.members) > 0:
 		l.Say("%v was ended from outside (%v); starting it again in %v", p.title(), status.Signal(), restartAfter)
 		for _, m := range p.members {

@@ -84,7 +84,7 @@ type launcher struct {
 	listening int
 
 	launched, zero, said time.Duration
-	ready                bool
+	started, ready       bool
 	meter                meter
 	upsets               int
 }
@@ -162,7 +162,7 @@ func (l *launcher) look() {
 	state := fmt.Sprintf("%d of %d processes run, and %d of %d relays hold an epoch", running, len(l.processes), holding, relays)
 	if l.ready {
 		state += "; waiting for other machines"
-	} else if l.ready = holding == relays && running == len(l.processes); l.ready {
+	} else if l.ready = holding == relays && l.started; l.ready {
 		l.Say("%s, after %.1f s", state, (now - l.launched).Seconds())
 		l.Machine.Ready()
 		l.said = now
