@@ -31,7 +31,7 @@ var bugs = []bug{
 	{"forget-unanswered-grants", "P1", "switching/zone.go", "return g.number <= report.Answered", "return true"},
 	{"lease-from-receipt", "P4", "relay/relay.go", "g.Stamp+min(g.Hold, r.spec.Hold)", "now+min(g.Hold, r.spec.Hold)"},
 	{"obey-an-older-grant", "P1", "relay/relay.go", "body.Number > r.answered", "body.Number != r.answered"},
-	{"switch-during-a-pickup", "P5", "relay/relay.go", "if state.Busy || state.Pending || g.Group", "if state.Pending || g.Group"},
+	{"switch-during-a-pickup", "P5", "relay/relay.go", "state.Busy || state.Pending || g.Group", "state.Pending || g.Group"},
 	{"fall-back-during-a-pickup", "P5", "relay/relay.go", "case state.Busy && now < deadline+r.spec.Stagger:", "case false:"},
 	{"restart-on-the-default", "P1", "relay/relay.go", "if spec.Primary {", "if false {"},
 	{"restart-unrestricted", "P1", "site/site.go", "p.deadline = now + plan.Promise", "p.deadline = now"},
@@ -39,7 +39,7 @@ var bugs = []bug{
 	{"one-zone-permits-alone", "P1", "site/site.go", "limit = min(limit, p.cap)", "limit = min(limit, s.zones[0].cap)"},
 	{"trust-a-lapsing-promise", "P1", "agent/sites.go", "s.promised >= now+l.horizon", "s.promised >= now"},
 	{"restarted-site-is-a-duplicate", "Convergence", "agent/sites.go", "(m.Boot != status.Boot || report.Seq > status.Seq)", "report.Seq > status.Seq"},
-	{"deposed-leader-renews", "P1", "agent/contact.go", "confirmed := l.replica.Confirmed()", "confirmed := node.Never"},
+	{"renew-without-a-majority", "P4", "agent/contact.go", "confirmed := l.replica.Confirmed()", "confirmed := node.Never"},
 	{"no-allowance-for-a-slow-clock", "P4", "../planning/plan/timing.go", "LongestHold = 4900", "LongestHold = 5000"},
 }
 

@@ -23,6 +23,7 @@ var plots = []func(s *script, at time.Duration){
 	(*script).restartInTheDark,
 	(*script).halfConnectedLeader,
 	(*script).cutInTurn,
+	(*script).overtakingGrants,
 	(*script).promiseRunsOut,
 }
 
@@ -109,9 +110,9 @@ func (s *script) restartInTheDark(at time.Duration) {
 	s.hit(at+s.span(time.Millisecond, time.Second), s.span(time.Millisecond, time.Second), "kill", oneOf(s.Rand, "relay", "site"))
 }
 
-// halfConnectedLeader leaves a leader its relays and sites while the others replace it.
+// halfConnectedLeader leaves a leader its relays and sites while the others replace it, or cannot.
 func (s *script) halfConnectedLeader(at time.Duration) {
-	s.event(at, s.length(), "partition", "target = \"leader\"\ncount = 100\nagents_only = true\none_way = %t", s.chance(0.3))
+	s.event(at, s.length(), "partition", "target = %q\ncount = 100\nagents_only = true\none_way = %t", oneOf(s.Rand, "leader", "agent"), s.chance(0.3))
 	if s.chance(0.5) {
 		s.cut(at+s.span(20*time.Millisecond, time.Second), s.length(), oneOf(s.Rand, "relay", "agent", "zone"))
 	}
@@ -131,4 +132,10 @@ func (s *script) promiseRunsOut(at time.Duration) {
 	s.event(max(0, at-time.Second), 3*time.Second, "mass_trip", "fraction = 1")
 	s.event(at, 18*time.Second, "partition", "target = \"site\"\ncount = %d", s.count())
 	s.cut(at+s.span(5*time.Second, 13*time.Second), 8*time.Second, oneOf(s.Rand, "relay", "zone"))
+}
+
+// overtakingGrants retargets relays faster than a jittery network delivers their grants.
+func (s *script) overtakingGrants(at time.Duration) {
+	s.event(at, 3*time.Second, "network", "jitter = %q\nreorder = 0.3", s.span(5*time.Millisecond, 80*time.Millisecond))
+	s.event(at, 3*time.Second, "churn", "rate = 60")
 }

@@ -57,8 +57,8 @@ type Opening struct {
 // grid turns into a line, a type and a resistance.
 type Fault struct {
 	Place, Type, Resistance float64
-	// An aimed fault waits up to Patience for a relay to change group, and strikes Lag of the
-	// way through a short window after it. Others have no Patience.
+	// An aimed fault waits up to Patience for a relay to change group, and Lag then places it
+	// in a short window after that. Others have no Patience.
 	Patience time.Duration
 	Lag      float64
 }

@@ -19,6 +19,7 @@ const (
 	// longestFault ends a fault that no relay clears, as the transformer's protection would.
 	longestFault = 6 * time.Second
 	// An aimed fault strikes within aimWindow of a change of group, while the relay is blind.
+	// Most come early in it, since on real processes the news of the change takes time too.
 	aimWindow = 4 * time.Millisecond
 	// mostWaiting bounds the faults that queue for one busbar. More are dropped.
 	mostWaiting = 16
@@ -70,7 +71,7 @@ func (g *Grid) aimAt(r *relay) {
 	if i := slices.IndexFunc(g.faults.waiting, func(w *waitingFault) bool { return w.Patience > 0 }); i >= 0 {
 		w := g.faults.waiting[i]
 		w.below = r
-		g.timers.Add(g.now+time.Duration(w.Lag*float64(aimWindow)), func() { w.ready = true })
+		g.timers.Add(g.now+time.Duration(w.Lag*w.Lag*float64(aimWindow)), func() { w.ready = true })
 	}
 }
 

@@ -126,7 +126,7 @@ func TestAimedFaultStrikesBehindTheRelayThatSwitches(t *testing.T) {
 	r.wait(time.Second)
 	r.say(node.Relay(1, 3), equipment.Switching, 0, 0)
 	r.wait(time.Second)
-	require.Equal(t, time.Second+aimWindow/2, r.records[history.Fault][0].At)
+	require.Equal(t, time.Second+aimWindow/4, r.records[history.Fault][0].At)
 	require.Contains(t, r.records[history.Fault][0].ShortCircuit.Path, node.Relay(1, 3))
 }
 
