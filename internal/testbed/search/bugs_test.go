@@ -15,7 +15,8 @@ import (
 
 var plantSeeds = flag.String("plant", "", "build each planted bug, and search this many `seeds` for it")
 
-// bug is a change to one of the protocol's files. It exists only in the build of this test.
+// bug is a change to one of the protocol's files, and the promise that it breaks.
+// It exists only in the build of this test.
 type bug struct {
 	name, breaks, file, right, wrong string
 }
@@ -53,9 +54,15 @@ func (b *bug) planted(t *testing.T) (path, text string) {
 	return path, strings.Replace(string(source), b.right, b.wrong, 1)
 }
 
+func TestBugsCanStillBePlanted(t *testing.T) {
+	for _, b := range bugs {
+		b.planted(t)
+	}
+}
+
 func TestPlantedBugsAreFound(t *testing.T) {
 	if *plantSeeds == "" {
-		t.Skip("it builds the program once for each bug; run it with -plant 20000")
+		t.Skip("it builds the program once for each bug; run it with -plant 10000")
 	}
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {

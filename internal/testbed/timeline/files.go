@@ -22,10 +22,16 @@ func (t *Timeline) Header(control node.Control) *history.Header {
 	return h
 }
 
-// Save writes the grid and the plan into a run's directory.
+// Save writes the grid and the plan into a run's directory. It removes the report of an
+// earlier run, which a failure would otherwise leave beside the new history.
 func (t *Timeline) Save(dir string) error {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return err
+	}
+	for _, name := range []string{history.ReportFile, history.PageFile} {
+		if err := os.Remove(filepath.Join(dir, name)); err != nil && !os.IsNotExist(err) {
+			return err
+		}
 	}
 	if err := t.grid.WriteFile(filepath.Join(dir, history.GridFile)); err != nil {
 		return err
