@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/epochrelay/epochrelay/audit/live"
+)
+
+//go:embed scenarios
+var scenarios embed.FS
+
+// controls gives the check that each deliberately wrong behaviour must fail.
+var controls = map[string]string{
+	"unordered": "P1 table", "lone-fallback": "P1 table", "per-change": "convergence", "always-default": "adapts",
+}
+
+// bench is a folder with the program and the scenarios in it.
+type bench struct{ dir, program string }
+
+func newBench(ctx context.Context, dir string) (*bench, error) {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		err = os.CopyFS(dir, scenarios)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the audit needs a new folder: %w", err)
+	}
+	b := &bench{dir, filepath.Join(dir, "epochrelay")}
+	build := exec.CommandContext(ctx, "go", "build", "-o", b.program, "github.com/epochrelay/epochrelay/cmd/epochrelay")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("building epochrelay: %w: %s", err, output)
+	}
+	return b, nil
+}
+
+// play leaves a history in the named folder, whatever the program's own verdict on it.
+func (b *bench) play(ctx context.Context, name, driver, scenario string, flags ...string) error {
+	if filepath.Ext(scenario) == ".toml" {
+		scenario = filepath.Join(b.dir, "scenarios", scenario)
+	}
+	cmd := exec.CommandContext(ctx, b.program, append([]string{driver, scenario, "--out", filepath.Join(b.dir, name)}, flags...)...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	output, err := cmd.CombinedOutput()
+	if err != nil && cmd.ProcessState.ExitCode() != 1 {
+		return fmt.Errorf("%s: %w: %s", name, err, output)
+	}
+	return os.WriteFile(filepath.Join(b.dir, name+".log"), output, 0o644)
+}
+
+// catch plays a control, and requires that the audit notices.
+func (b *bench) catch(ctx context.Context, driver, control string) error {
+	name := driver + "-" + control
+	if err := b.play(ctx, name, driver, "controls.toml", "--control", control); err != nil {
+		return err
+	}
+	sheet, err := judge(filepath.Join(b.dir, name))
+	if err == nil && !slices.Contains(sheet.Failed(), controls[control]) {
+		err = fmt.Errorf("%s: the control passes %q", name, controls[control])
+	}
+	return err
+}
+
+// all runs the live audit beside the rest, which take their turns.
+func all(ctx context.Context, out io.Writer, dir string) error {
+	b, err := newBench(ctx, dir)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(out, "This takes about five minutes.")
+	var liveErr error
+	var alongside sync.WaitGroup
+	alongside.Go(func() { liveErr = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, "live")}.Run(ctx) })
+	errs := []error{b.play(ctx, "failures", "run", "failures.toml")}
+	for control := range controls {
+		errs = append(errs, b.catch(ctx, "run", control))
+	}
+	alongside.Wait()
+	errs = append(errs, liveErr, b.play(ctx, "chaos", "sim", "chaos"))
+	for _, name := range []string{"live", "failures", "chaos"} {
+		errs = append(errs, show(out, filepath.Join(b.dir, name)))
+	}
+	if err = errors.Join(errs...); err == nil {
+		fmt.Fprintln(out, "\nEvery check held, and each control was caught.")
+	}
+	return err
+}

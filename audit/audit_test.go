@@ -1,0 +1,43 @@
+package main
+
+import (
+	"go/build"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestAudit shares one build of the program among the parts of the short audit.
+func TestAudit(t *testing.T) {
+	b, err := newBench(t.Context(), filepath.Join(t.TempDir(), "bench"))
+	require.NoError(t, err)
+	t.Run("live", func(t *testing.T) {
+		t.Parallel()
+		testLive(t, b)
+	})
+	t.Run("history", func(t *testing.T) {
+		t.Parallel()
+		testHistory(t, b)
+	})
+	for control := range controls {
+		t.Run(control, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, b.catch(t.Context(), "sim", control))
+		})
+	}
+}
+
+func TestTheAuditImportsNothingOfTheProduct(t *testing.T) {
+	require.NoError(t, filepath.WalkDir(".", func(path string, entry os.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || path == "scenarios" {
+			return err
+		}
+		imported, err := build.ImportDir(path, 0)
+		require.NoError(t, err)
+		require.NotContains(t, strings.Join(imported.Imports, " "), "epochrelay/internal", path)
+		return nil
+	}))
+}

@@ -1,0 +1,205 @@
+package diary
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// This file checks what clients were told.
+
+type clients struct {
+	calls map[int]Entry
+	// sent has the statuses given to each site, in order; a site has one client.
+	sent map[string][]Entry
+	// saved has, by zone and site, each acknowledgement.
+	saved map[[2]string][]receipt
+	// holds are those acknowledged, with every relay confirmed, and not since asked to end.
+	holds    map[string]bool
+	contents map[string]string
+	epochs   map[string]uint64
+	// late are the calls made once the cluster had settled.
+	late map[int]bool
+}
+
+type receipt struct {
+	epoch uint64
+	// index is the status's place in sent.
+	index int
+}
+
+func newClients() clients {
+	return clients{
+		calls: map[int]Entry{}, sent: map[string][]Entry{}, saved: map[[2]string][]receipt{}, holds: map[string]bool{},
+		contents: map[string]string{}, epochs: map[string]uint64{}, late: map[int]bool{},
+	}
+}
+
+// Answer has the fields of the API's answers that the audit reads.
+type Answer struct {
+	Saved, Permitted, Known bool
+	Epochs                  []struct {
+		Zone  string
+		Epoch uint64
+	}
+	Unconfirmed []string
+	Name, State string
+	Certificate *certificate
+	Relays      []struct {
+		Node  string
+		Epoch uint64
+	}
+	Sites []struct {
+		Node      string
+		Connected bool
+		Output    float64
+	}
+	Group int
+	Doubt string
+}
+
+type certificate struct {
+	spec.Certificate
+	Signatures map[int]string
+}
+
+func (j *judge) call(e Entry) {
+	j.calls[e.ID], j.late[e.ID] = e, j.settled
+	switch e.Op {
+	case "status", "permit", "transfer", "withdraw":
+		j.sent[e.Node] = append(j.sent[e.Node], e)
+	case "release":
+		delete(j.holds, e.Node)
+	}
+}
+
+func (j *judge) reply(e Entry) {
+	call := j.calls[e.ID]
+	var answer Answer
+	if call.Op == "bad" {
+		if e.Code != 0 {
+			j.check("bad requests refused", e.Code == call.Code, "%s gets %d, not %d: %s", call.Path, e.Code, call.Code, e.Body)
+		}
+		return
+	}
+	if j.late[e.ID] && call.Op != "record" && call.Op != "transfer" {
+		j.check("convergence", e.Code == http.StatusOK, "%s of %s gets %d, long after the last failure: %s", call.Op, call.Node, e.Code, e.Body)
+	}
+	if site := j.site(call.Node); call.Op == "permit" && call.T-j.abandoned(site) > spec.Release {
+		j.check("P6 permits", e.Code == http.StatusOK, "%s is refused, with no coordinator since t=%v: %s", call.Node, j.abandoned(site), e.Body)
+	}
+	if e.Code == 0 {
+		return
+	}
+	readable := json.Unmarshal(e.Body, &answer) == nil && e.Code != http.StatusInternalServerError
+	if j.check("answers readable", readable, "%s gets %d: %s", call.Path, e.Code, e.Body); !readable || e.Code != http.StatusOK {
+		return
+	}
+	j.sheet.Note("ms for a good answer: "+call.Op, 1000*(e.T-call.T).Seconds())
+	switch call.Op {
+	case "status", "permit", "transfer", "withdraw":
+		j.acknowledge(call, &answer)
+	case "hold":
+		if len(answer.Unconfirmed) == 0 {
+			j.holds[call.Node] = true
+			j.judgeHolds()
+		}
+	case "zone":
+		j.readZone(&answer)
+	case "record":
+		j.readRecord(call, &answer)
+	}
+}
+
+func (j *judge) site(node string) *spec.Site {
+	var index int
+	if _, err := fmt.Sscanf(node, "s%d", &index); err != nil {
+		return nil
+	}
+	return &j.plan.Sites[index]
+}
+
+func (j *judge) acknowledge(call Entry, answer *Answer) {
+	if call.Op == "status" || answer.Saved {
+		j.check("P2 every zone", len(answer.Epochs) == len(j.site(call.Node).Zones), "%s is saved in %v only", call.Node, answer.Epochs)
+	}
+	index := slices.IndexFunc(j.sent[call.Node], func(e Entry) bool { return e.ID == call.ID })
+	for _, in := range answer.Epochs {
+		key := [2]string{in.Zone, call.Node}
+		if all := j.saved[key]; len(all) > 0 {
+			before := all[len(all)-1].epoch
+			j.check("P2 one log", in.Epoch > before, "%s is saved in epoch %d of %s, after %d", call.Node, in.Epoch, in.Zone, before)
+		}
+		j.saved[key] = append(j.saved[key], receipt{in.Epoch, index})
+	}
+}
+
+func (j *judge) verify(zone int, c *certificate) {
+	for agent, text := range c.Signatures {
+		signature, _ := hex.DecodeString(text) // bad text verifies nothing
+		c.Certificate.Signatures = append(c.Certificate.Signatures, spec.Signature{Agent: agent, Base64: signature})
+	}
+	j.check("P3 signatures", c.Verify(j.plan, zone, j.keys), "epoch %d of zone %d has no majority of good signatures", c.Epoch, zone)
+	key := fmt.Sprint(zone, c.Epoch)
+	j.check("P3 one content", j.contents[key] == "" || j.contents[key] == c.Content(), "epoch %d of zone %d has two contents", c.Epoch, zone)
+	j.contents[key] = c.Content()
+}
+
+func (j *judge) readZone(answer *Answer) {
+	c := answer.Certificate
+	if c == nil {
+		return
+	}
+	j.verify(slices.IndexFunc(j.plan.Zones, func(z *spec.Zone) bool { return z.Name == answer.Name }), c)
+	for _, r := range answer.Relays {
+		// A deposed leader may be the first that a restarted API hears, with its old picture.
+		if r.Epoch > 0 && c.Epoch >= j.epochs[answer.Name] {
+			j.check("P3 epoch rises", r.Epoch >= j.epochs[r.Node], "%s goes from epoch %d to %d", r.Node, j.epochs[r.Node], r.Epoch)
+			j.epochs[r.Node] = r.Epoch
+		}
+	}
+	j.epochs[answer.Name] = max(j.epochs[answer.Name], c.Epoch)
+	for _, s := range answer.Sites {
+		shown := Off
+		if s.Connected {
+			shown = int(math.Round(1000 * s.Output))
+		}
+		for _, saved := range slices.Backward(j.saved[[2]string{answer.Name, s.Node}]) {
+			if saved.epoch <= c.Epoch {
+				since := j.sent[s.Node][saved.index:]
+				j.check("P2 never lost", slices.ContainsFunc(since, func(e Entry) bool { return e.Value == shown }),
+					"epoch %d of %s has %d for %s, but %d was saved in epoch %d and nothing later was that", c.Epoch, answer.Name, shown, s.Node, since[0].Value, saved.epoch)
+				break
+			}
+		}
+	}
+}
+
+// readRecord compares the retained record with the relay, away from its switches.
+func (j *judge) readRecord(call Entry, answer *Answer) {
+	const around = 500 * time.Millisecond
+	var zone, relay int
+	_, _ = fmt.Sscanf(call.Node, "r%d.%d", &zone, &relay) // the audit wrote the name
+	at, top := time.Duration(call.Value)*time.Millisecond, len(j.plan.Zones[zone].Relays[relay].Ladder)
+	if c := answer.Certificate; c != nil {
+		j.verify(zone, c)
+		j.check("P3 group named", relay < len(c.Groups) && c.Groups[relay] == answer.Group, "the record has %s on group %d under %v", call.Node, answer.Group, c.Groups)
+	}
+	group := top
+	for _, e := range j.values[call.Node] {
+		if (e.T - at).Abs() < around {
+			return
+		} else if e.T < at {
+			group = e.Value
+		}
+	}
+	if answer.Doubt == "" {
+		j.check("record true", answer.Group == group, "the record has %s on group %d at t=%v with no doubt, and it was on %d", call.Node, answer.Group, at, group)
+	}
+}

@@ -1,0 +1,85 @@
+// Package diary is the audit's own record of a deployed cluster, and its checker: what clients
+// sent and got back, what the devices were told, and which failures were made, on one clock.
+package diary
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// The files of a live audit's folder.
+const (
+	File     = "diary.jsonl"
+	PlanFile = "plan/plan.jsonl.gz"
+)
+
+// Version is that of the diary's format.
+const Version = 1
+
+// The kinds of entry.
+const (
+	Header  = "header"  // Value is the version
+	Keys    = "keys"    // the agents' public Keys
+	Call    = "call"    // ID, Op, Node, Path; Value is a status; Code is the refusal due to a bad request
+	Reply   = "reply"   // ID, Code (0 if there was none), Body
+	Group   = "group"   // the relay Node is on group Value
+	Pickup  = "pickup"  // Value is 1 at pickup and 0 at dropout
+	Select  = "select"  // a gateway wrote a group; Value is 1 if it had just read a pickup
+	Cap     = "cap"     // the site Node may give Value
+	Fail    = "fail"    // Op begins for Node
+	Heal    = "heal"    // and ends
+	Secret  = "secret"  // the file Path; Value is 1 if others can read it or a log has its content
+	Stall   = "stall"   // the audit itself was kept from running for Value ms
+	Exited  = "exited"  // Node's process ended by itself
+	Settled = "settled" // nothing has failed for spec.Patience
+)
+
+// Off is the status or cap of a disconnected site. Any other is in thousandths of nameplate.
+const Off = -1
+
+// Unrestricted is the cap of an inverter with no limit in force.
+const Unrestricted = 1001
+
+// Entry is one line.
+type Entry struct {
+	T     time.Duration   `json:"t"`
+	Kind  string          `json:"k"`
+	Node  string          `json:"n,omitzero"`
+	Op    string          `json:"op,omitzero"`
+	Path  string          `json:"path,omitzero"`
+	ID    int             `json:"id,omitzero"`
+	Value int             `json:"value,omitzero"`
+	Code  int             `json:"code,omitzero"`
+	Body  json.RawMessage `json:"body,omitzero"`
+	Keys  spec.Keys       `json:"keys,omitzero"`
+}
+
+// Read returns the plan and the diary that a live audit left.
+func Read(dir string) (*spec.Plan, []Entry, error) {
+	p, err := spec.ReadPlan(filepath.Join(dir, PlanFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := os.Open(filepath.Join(dir, File))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { _ = file.Close() }()
+	var entries []Entry
+	for lines := json.NewDecoder(bufio.NewReader(file)); lines.More(); {
+		entries = append(entries, Entry{})
+		if err := lines.Decode(&entries[len(entries)-1]); err != nil {
+			return nil, nil, fmt.Errorf("%s:%d: %w", file.Name(), len(entries), err)
+		}
+	}
+	if len(entries) == 0 || entries[0].Kind != Header || entries[0].Value != Version {
+		return nil, nil, fmt.Errorf("%s is no diary of version %d", file.Name(), Version)
+	}
+	return p, entries, nil
+}

@@ -1,0 +1,185 @@
+package live
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// sleep reports whether the audit is still on afterwards.
+func sleep(ctx context.Context, length time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(length):
+	}
+	return ctx.Err() == nil
+}
+
+// request writes a call and its reply in the diary, and returns the answer if it was a good one.
+func (c *cluster) request(call diary.Entry, body string, header ...string) *diary.Answer {
+	call.Kind, call.ID = diary.Call, int(c.calls.Add(1))
+	c.note(call)
+	reply := diary.Entry{Kind: diary.Reply, ID: call.ID}
+	method, path, _ := strings.Cut(call.Path, " ")
+	if request, err := http.NewRequest(method, "http://"+c.subnet+"1:6470/v1"+path, strings.NewReader(body)); err == nil {
+		request.Header.Set("Authorization", c.tokens["operate"])
+		if len(header) == 2 {
+			request.Header.Set(header[0], header[1])
+		}
+		reply.Code, reply.Body = c.exchange(request)
+	}
+	c.note(reply)
+	answer := new(diary.Answer)
+	if reply.Code != http.StatusOK || json.Unmarshal(reply.Body, answer) != nil {
+		return nil
+	}
+	return answer
+}
+
+func (c *cluster) exchange(request *http.Request) (code int, body []byte) {
+	response, err := c.client.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return 0, nil
+	}
+	if !json.Valid(body) {
+		body = nil
+	}
+	return response.StatusCode, body
+}
+
+// wait gives up on one request in four almost at once, while failures are being made, so that
+// some take effect after their client has moved on.
+func (c *cluster) wait() string {
+	if c.stormy.Load() {
+		return []string{"?wait=1ms", "?wait=1s", "?wait=1s", "?wait=3s"}[rand.N(4)]
+	}
+	return ""
+}
+
+// forbidden is an output that only bad requests give.
+const forbidden = 777
+
+func randomOutput() int {
+	if output := rand.N(1300) - 300; output > 0 && output != forbidden {
+		return output
+	}
+	return diary.Off
+}
+
+// plant falls before it reports, and rises only on a permit.
+func (c *cluster) plant(ctx context.Context, site spec.Site) {
+	node, gives := fmt.Sprint("s", site.Index), diary.Off
+	give := func(output int) {
+		gives = output
+		c.note(diary.Entry{Kind: diary.Cap, Node: node, Value: output})
+	}
+	// A quiet site's saved status must last through failures with nobody to repeat it.
+	rest := []time.Duration{time.Second, 500 * time.Millisecond, 40 * time.Second}[site.Index%3]
+	for pause := time.Second; sleep(ctx, pause); pause = rand.N(rest) {
+		output, op, body := randomOutput(), "permit", `{"connected":false}`
+		if output != diary.Off {
+			body = fmt.Sprintf(`{"connected":true,"output":%.3f}`, float64(output)/1000)
+		}
+		if output <= gives {
+			op = "status"
+			give(output)
+		}
+		answer := c.request(diary.Entry{Op: op, Node: node, Value: output, Path: "PUT /sites/" + site.Name + "/" + op + c.wait()}, body)
+		if op == "permit" && answer != nil && answer.Permitted {
+			give(output)
+		}
+	}
+}
+
+// tie moves on a permit, and is back before it withdraws.
+func (c *cluster) tie(ctx context.Context, site spec.Site) {
+	node, path := fmt.Sprint("s", site.Index), " /transfers/"+site.Name
+	for ctx.Err() == nil {
+		withdrawn := c.request(diary.Entry{Op: "withdraw", Node: node, Value: diary.Off, Path: "DELETE" + path + c.wait()}, "") != nil
+		if !sleep(ctx, rand.N(time.Second)) || !withdrawn || rand.N(8) > 0 {
+			continue
+		}
+		if answer := c.request(diary.Entry{Op: "transfer", Node: node, Value: 1000, Path: "PUT" + path + c.wait()}, ""); answer != nil && answer.Permitted {
+			c.note(diary.Entry{Kind: diary.Cap, Node: node, Value: 1000})
+			sleep(ctx, rand.N(4*time.Second))
+			c.note(diary.Entry{Kind: diary.Cap, Node: node, Value: diary.Off})
+		}
+	}
+}
+
+func (c *cluster) holder(ctx context.Context, node, path string, longest time.Duration) {
+	for sleep(ctx, rand.N(12*time.Second)) {
+		c.request(diary.Entry{Op: "hold", Node: node, Path: "PUT " + path + "/hold" + c.wait()}, "")
+		sleep(ctx, rand.N(longest))
+		for c.request(diary.Entry{Op: "release", Node: node, Path: "DELETE " + path + "/hold" + c.wait()}, "") == nil && sleep(ctx, 200*time.Millisecond) {
+			continue
+		}
+	}
+}
+
+// reader watches a zone.
+func (c *cluster) reader(ctx context.Context, z *spec.Zone) {
+	for sleep(ctx, 100*time.Millisecond) {
+		if answer := c.request(diary.Entry{Op: "zone", Path: "GET /zones/" + z.Name}, ""); answer != nil && answer.Certificate != nil {
+			c.leaders.Store(z.Index, fmt.Sprintf("a%d.%d", z.Index, answer.Certificate.Leader))
+		}
+	}
+}
+
+func (c *cluster) historian(ctx context.Context, z *spec.Zone) {
+	for sleep(ctx, 2*time.Second); sleep(ctx, 100*time.Millisecond); {
+		relay, at := rand.N(len(z.Relays)), rand.N(time.Since(c.start)-time.Second).Truncate(time.Millisecond)
+		path := fmt.Sprintf("GET /relays/%s/record?at=%s", z.Relays[relay].Name, c.start.Add(at).UTC().Format(time.RFC3339Nano))
+		c.request(diary.Entry{Op: "record", Node: fmt.Sprintf("r%d.%d", z.Index, relay), Value: int(at.Milliseconds()), Path: path}, "")
+	}
+}
+
+// blunderer makes requests that must be refused. If one took effect, a reading would show forbidden.
+func (c *cluster) blunderer(ctx context.Context, site spec.Site) {
+	good := fmt.Sprintf(`{"connected":true,"output":0.%d}`, forbidden)
+	for sleep(ctx, time.Second) {
+		send := func(code int, body string, header ...string) {
+			c.request(diary.Entry{Op: "bad", Code: code, Path: "PUT /sites/" + site.Name + "/status"}, body, header...)
+		}
+		send(http.StatusUnauthorized, good, "Authorization", "")
+		send(http.StatusUnauthorized, good, "Authorization", c.tokens["operate"]+"X")
+		send(http.StatusForbidden, good, "Authorization", c.tokens["read"])
+		send(http.StatusForbidden, good, "Origin", "http://elsewhere.invalid")
+		send(http.StatusRequestEntityTooLarge, good+strings.Repeat(" ", 10_000))
+		send(http.StatusBadRequest, good[:len(good)-1])
+		send(http.StatusBadRequest, `{"connected":true,"output":7.77}`)
+	}
+}
+
+// weather moves the inverters' sun, and makes relays pick up.
+func (c *cluster) weather(ctx context.Context) {
+	for sleep(ctx, 200*time.Millisecond) {
+		for _, v := range c.inverters {
+			if rand.N(4) == 0 {
+				c.do(func() { v.sun = randomOutput() })
+			}
+		}
+		c.relays[rand.N(len(c.relays))].pickUp()
+	}
+}
+
+// noteStalls notes when the audit, and so every device, was kept from running.
+func (c *cluster) noteStalls(ctx context.Context) {
+	for last := time.Now(); sleep(ctx, 10*time.Millisecond); last = time.Now() {
+		if gap := time.Since(last); gap > 60*time.Millisecond {
+			c.note(diary.Entry{Kind: diary.Stall, Value: int(gap.Milliseconds())})
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package live
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"github.com/simonvetter/modbus"
+
+	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// This file installs a cluster with the documented commands.
+
+const scenario = `name = "audit"
+seed = 1
+duration = "1s"
+[grid]
+feeders = 2
+relays = 16
+sites = 12
+seed = 7
+`
+
+const inventory = `version = 1
+first_port = 20000
+last_port = 20200
+machine = [
+  {name = "one", host = "%[1]s1", runs = ["agents"]},
+  {name = "two", host = "%[1]s2", runs = ["agents"]},
+  {name = "three", host = "%[1]s3", runs = ["agents"]},
+  {name = "field", host = "%[1]s4", runs = ["field"]},
+]
+api = {listen = "%[1]s1:6470"}
+profile.relay = {protocol = "modbus", select = "holding:0", active = "input:0", pickup = ["discrete:0"], watchdog = "holding:1"}
+profile.inverter = {protocol = "sunspec", switch_ms = 100}
+`
+
+func (c *cluster) path(parts ...string) string { return filepath.Join(c.Dir, filepath.Join(parts...)) }
+
+func (c *cluster) command(args ...string) error {
+	if output, err := exec.Command(c.Program, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("epochrelay %s: %w: %s", strings.Join(args, " "), err, output)
+	}
+	return nil
+}
+
+// makePlan takes a generated grid, and gives every relay a watchdog.
+func (c *cluster) makePlan() error {
+	if err := os.WriteFile(c.path("scenario.toml"), []byte(scenario), 0o644); err != nil {
+		return err
+	}
+	if err := c.command("sim", c.path("scenario.toml"), "--out", c.path("generated")); err != nil {
+		return err
+	}
+	grid, err := os.ReadFile(c.path("generated", "grid.toml"))
+	if err != nil {
+		return err
+	}
+	grid = bytes.ReplaceAll(grid, []byte("[[relay]]\n"), []byte("[[relay]]\ngateway = 'watchdog'\n"))
+	if err := os.WriteFile(c.path("grid.toml"), grid, 0o644); err != nil {
+		return err
+	}
+	if err := c.command("plan", c.path("grid.toml"), "--out", c.path("plan")); err != nil {
+		return err
+	}
+	c.plan, err = spec.ReadPlan(c.path(diary.PlanFile))
+	return err
+}
+
+// deploy attaches a device to every relay and to every third solar site. Clients speak for the rest.
+func (c *cluster) deploy() error {
+	text := fmt.Sprintf(inventory, c.subnet)
+	var devices []*device
+	for _, z := range c.plan.Zones {
+		for i := range z.Relays {
+			r := newRelay(c.world, fmt.Sprintf("r%d.%d", z.Index, i), &z.Relays[i])
+			c.relays, devices = append(c.relays, r), append(devices, &r.device)
+		}
+	}
+	for i, site := range c.plan.Sites {
+		if name := fmt.Sprint("s", i); i%3 == 0 && strings.Contains(site.Name, "solar") {
+			c.inverters[name] = newInverter(c.world, name)
+			devices = append(devices, &c.inverters[name].device)
+		}
+	}
+	for i, d := range devices {
+		address, profile := fmt.Sprintf("%s5:%d", c.subnet, 20000+i), map[byte]string{'r': "relay", 's': "inverter"}[d.name[0]]
+		server, err := modbus.NewServer(&modbus.ServerConfiguration{URL: "tcp://" + address, Logger: log.New(io.Discard, "", 0)}, d)
+		if err == nil {
+			err = server.Start()
+		}
+		if err != nil {
+			return err
+		}
+		c.servers = append(c.servers, server)
+		text += fmt.Sprintf("[[device]]\nnode = %q\nprofile = %q\naddress = %q\n", d.name, profile, address)
+	}
+	if err := os.WriteFile(c.path("inventory.toml"), []byte(text), 0o644); err != nil {
+		return err
+	}
+	return c.command("deploy", c.path(diary.PlanFile), "--grid", c.path("grid.toml"), "--inventory", c.path("inventory.toml"), "--out", c.path("deployed"))
+}
+
+// configs lists the nodes' configuration files, by node.
+func (c *cluster) configs() map[string]string {
+	paths, _ := filepath.Glob(c.path("deployed", "machines", "*", "*.json")) // the pattern is sound
+	configs := map[string]string{}
+	for _, path := range paths {
+		configs[strings.TrimSuffix(filepath.Base(path), ".json")] = path
+	}
+	return configs
+}
+
+// rewire points a node at the audit's network, and collects the agents' public keys from its peers.
+func (c *cluster) rewire(node, path string, keys spec.Keys) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var config map[string]json.RawMessage
+	var peers []map[string]string
+	if err = json.Unmarshal(text, &config); err == nil {
+		err = json.Unmarshal(config["peers"], &peers)
+	}
+	for i := 0; err == nil && i < len(peers); i++ {
+		peer := peers[i]
+		if key := peer["signing"]; key != "" {
+			keys[peer["node"]] = []string{key}
+		}
+		var address netip.AddrPort
+		if address, err = netip.ParseAddrPort(peer["address"]); err == nil {
+			peer["address"], err = c.network.link(netip.MustParseAddr(c.subnet+"6"), node, peer["node"], address)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	config["peers"], _ = json.Marshal(peers) // both were just read as JSON
+	text, _ = json.Marshal(config)
+	return os.WriteFile(path, text, 0o644)
+}
+
+// inspectSecrets looks at the mode of each key and token, and for its text in the logs.
+func (c *cluster) inspectSecrets() error {
+	var logs []byte
+	for node := range c.processes {
+		text, err := os.ReadFile(c.path(node + ".log"))
+		if err != nil {
+			return err
+		}
+		logs = append(logs, text...)
+	}
+	paths, _ := filepath.Glob(c.path("deployed", "machines", "*", "*"))
+	for _, path := range paths {
+		if ext := filepath.Ext(path); ext != ".key" && ext != ".token" {
+			continue
+		}
+		text, err := os.ReadFile(path)
+		info, _ := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		open := info.Mode().Perm()&0o077 != 0
+		for word := range bytes.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune("\"' \n", r) }) {
+			open = open || len(word) > 20 && bytes.Contains(logs, word)
+		}
+		c.note(diary.Entry{Kind: diary.Secret, Path: path, Value: bit(open)})
+	}
+	return nil
+}

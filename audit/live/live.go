@@ -1,0 +1,166 @@
+package live
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/simonvetter/modbus"
+
+	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// Audit says what to run.
+type Audit struct {
+	// Program is the epochrelay binary, and Dir a folder to be made.
+	Program, Dir string
+	// Short makes a few failures, and does not wait for the cluster to settle.
+	Short bool
+}
+
+type cluster struct {
+	Audit
+	*world
+	// subnet is a corner of loopback, drawn so that audits can run side by side.
+	subnet    string
+	plan      *spec.Plan
+	network   network
+	relays    []*relay
+	inverters map[string]*inverter
+	servers   []*modbus.ModbusServer
+	processes map[string]*process
+	client    http.Client
+	tokens    map[string]string
+	calls     atomic.Int64
+	stormy    atomic.Bool
+	leaders   sync.Map
+}
+
+// Run leaves a diary in the folder, and no process behind.
+func (a Audit) Run(ctx context.Context) error {
+	if err := os.Mkdir(a.Dir, 0o755); err != nil {
+		return err
+	}
+	c := &cluster{
+		Audit: a, subnet: fmt.Sprintf("127.%d.%d.", 100+rand.N(100), rand.N(256)),
+		inverters: map[string]*inverter{}, processes: map[string]*process{}, tokens: map[string]string{},
+		client: http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
+	}
+	file, err := os.Create(c.path(diary.File))
+	if err != nil {
+		return err
+	}
+	buffer := bufio.NewWriter(file)
+	c.world = &world{start: time.Now(), out: json.NewEncoder(buffer)}
+	c.note(diary.Entry{Kind: diary.Header, Value: diary.Version})
+	if err = c.install(); err == nil {
+		err = c.play(ctx)
+	}
+	c.stop()
+	c.do(func() { err = errors.Join(err, c.err, buffer.Flush(), file.Close()) })
+	return err
+}
+
+func (c *cluster) install() error {
+	if err := c.makePlan(); err != nil {
+		return err
+	}
+	if err := c.deploy(); err != nil {
+		return err
+	}
+	keys := spec.Keys{}
+	for node, config := range c.configs() {
+		c.processes[node] = &process{config: config}
+		if err := c.rewire(node, config, keys); err != nil {
+			return err
+		}
+	}
+	c.note(diary.Entry{Kind: diary.Keys, Keys: keys})
+	for _, access := range []string{"read", "operate"} {
+		token, err := os.ReadFile(c.path("deployed", "machines", "one", access+".token"))
+		if err != nil {
+			return err
+		}
+		c.tokens[access] = "Bearer " + strings.TrimSpace(string(token))
+	}
+	for node := range c.processes {
+		if err := c.launch(node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *cluster) startClients(ctx context.Context, clients *sync.WaitGroup) {
+	clients.Go(func() { c.weather(ctx) })
+	clients.Go(func() { c.noteStalls(ctx) })
+	clients.Go(func() { c.blunderer(ctx, c.plan.Sites[1]) })
+	clients.Go(func() { c.holder(ctx, "z1", "/zones/"+c.plan.Zones[1].Name, 6*time.Second) })
+	clients.Go(func() { c.holder(ctx, "r0.1", "/relays/"+c.plan.Zones[0].Relays[1].Name, time.Minute) })
+	for _, z := range c.plan.Zones {
+		clients.Go(func() { c.reader(ctx, z) })
+		clients.Go(func() { c.historian(ctx, z) })
+	}
+	for i, site := range c.plan.Sites {
+		switch {
+		case site.Transfer && site.Refused == "":
+			clients.Go(func() { c.tie(ctx, site) })
+		case !site.Transfer && len(site.Zones) > 0 && c.inverters[fmt.Sprint("s", i)] == nil:
+			clients.Go(func() { c.plant(ctx, site) })
+		}
+	}
+}
+
+func (c *cluster) play(ctx context.Context) error {
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.startClients(ctx, &clients)
+	err := await(ctx, "a relay to leave its default", func() (adapted bool) {
+		c.do(func() {
+			for _, r := range c.relays {
+				adapted = adapted || r.group != r.top
+			}
+		})
+		return adapted && len(c.targets("leaders")) == len(c.plan.Zones)
+	})
+	if err == nil {
+		err = os.CopyFS(c.path("old-disks"), os.DirFS(c.path("disks")))
+	}
+	failures, rest := full(), 3*time.Second
+	if c.Short {
+		failures, rest = short(), time.Second
+	}
+	c.stormy.Store(true)
+	for i := 0; err == nil && i < len(failures); i++ {
+		sleep(ctx, rest)
+		err = c.inflict(ctx, failures[i])
+	}
+	c.stormy.Store(false)
+	if err == nil && !c.Short && sleep(ctx, spec.Patience) {
+		c.note(diary.Entry{Kind: diary.Settled})
+		sleep(ctx, spec.Patience)
+	}
+	return errors.Join(err, c.inspectSecrets())
+}
+
+func (c *cluster) stop() {
+	for _, p := range c.processes {
+		p.kill()
+	}
+	for _, server := range c.servers {
+		_ = server.Stop()
+	}
+	c.network.close()
+}

@@ -1,0 +1,76 @@
+// Command audit checks epochrelay's promises from outside. See README.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/live"
+	"github.com/epochrelay/epochrelay/audit/replay"
+	"github.com/epochrelay/epochrelay/audit/verdict"
+)
+
+var errBroken = errors.New("a promise was broken")
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRoot().ExecuteContext(ctx)
+	stop()
+	if errors.Is(err, errBroken) {
+		os.Exit(1)
+	} else if err != nil {
+		os.Exit(2)
+	}
+}
+
+func newRoot() *cobra.Command {
+	root := &cobra.Command{Use: "audit", Short: "Check epochrelay's promises from outside", SilenceUsage: true}
+	root.AddCommand(&cobra.Command{
+		Use: "all DIR", Short: "Build epochrelay and repeat the whole audit, in a new folder", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return all(cmd.Context(), cmd.OutOrStdout(), args[0]) },
+	}, &cobra.Command{
+		Use: "live PROGRAM DIR", Short: "Be the clients, devices and failures of a deployed cluster", Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := (live.Audit{Program: args[0], Dir: args[1]}).Run(cmd.Context()); err != nil {
+				return err
+			}
+			return show(cmd.OutOrStdout(), args[1])
+		},
+	}, &cobra.Command{
+		Use: "check DIR", Short: "Check what run, sim, spread merge or live left", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return show(cmd.OutOrStdout(), args[0]) },
+	})
+	return root
+}
+
+func judge(dir string) (*verdict.Sheet, error) {
+	if _, err := os.Stat(filepath.Join(dir, diary.File)); err != nil {
+		return replay.Dir(dir)
+	}
+	p, entries, err := diary.Read(dir)
+	if err != nil {
+		return nil, err
+	}
+	return diary.Check(p, entries), nil
+}
+
+func show(out io.Writer, dir string) error {
+	sheet, err := judge(dir)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "\n%s\n", dir)
+	if sheet.Print(out); len(sheet.Failed()) > 0 {
+		return fmt.Errorf("%s: %w: %q", dir, errBroken, sheet.Failed())
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+package replay
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// This file checks short circuits on the true grid: the second half of P1.
+
+type fault struct {
+	Type, Line   string
+	LimitS       float64 `json:"limit_s"`
+	BackupLimitS float64 `json:"backup_limit_s"`
+	Path         []string
+	Relays       []struct {
+		Relay, Ahead string
+		spec.Amps
+	}
+
+	at, changedAt time.Duration
+	// judged is cleared by new currents, or by a change of group. tripped is set by the first trip.
+	judged, tripped, exposed bool
+	witnesses                map[*relay]*witness
+}
+
+// witness is a relay in a fault.
+type witness struct {
+	*relay
+	ahead *witness
+	amps  spec.Amps
+	// soonestS is the least operate time that it has had, on any group or current since inception.
+	soonestS  float64
+	pickedUp  bool
+	trippedAt time.Duration
+}
+
+func (f *fault) String() string { return fmt.Sprintf("%s fault on %s", f.Type, f.Line) }
+
+func (w *witness) operateS() float64 {
+	if w.group == 0 {
+		return math.Inf(1)
+	}
+	return w.Ladder[w.group-1].OperateS(w.amps)
+}
+
+func (p *part) quicken(w *witness) { w.soonestS = min(w.soonestS, w.operateS()) }
+
+func (p *part) takeFault(r *record) error {
+	if r.K == "fault" {
+		r.Fault.at, r.Fault.witnesses, p.faults[r.ID] = p.now, map[*relay]*witness{}, r.Fault
+	}
+	f := p.faults[r.ID]
+	if f == nil {
+		return fmt.Errorf("fault %d has not begun", r.ID)
+	}
+	for _, w := range f.witnesses {
+		w.amps, w.faultedAt, w.zones[0].faultAt = spec.Amps{}, p.now, p.now
+	}
+	if r.K == "cleared" {
+		delete(p.faults, r.ID)
+		return nil
+	}
+	f.changedAt, f.judged = p.now, false
+	for _, seen := range r.Fault.Relays {
+		relay := p.relays[seen.Relay]
+		if relay == nil {
+			return fmt.Errorf("%s is no relay of this part", seen.Relay)
+		}
+		if f.witnesses[relay] == nil {
+			f.witnesses[relay] = &witness{relay: relay, soonestS: math.Inf(1)}
+		}
+		f.witnesses[relay].amps, relay.zones[0].faultAt = seen.Amps, spec.Never
+		f.exposed = f.exposed || p.exposed(relay.zones[0])
+		p.quicken(f.witnesses[relay])
+	}
+	for _, seen := range r.Fault.Relays {
+		f.witnesses[p.relays[seen.Relay]].ahead = f.witnesses[p.relays[seen.Ahead]]
+	}
+	if r.K == "fault" {
+		p.judgeReach(f)
+		p.judgeMargins(f)
+	}
+	return nil
+}
+
+// judgeMargins treats each moment of a fault, until something trips, as the inception of another.
+func (p *part) judgeMargins(f *fault) {
+	if f.judged || f.tripped || f.exposed {
+		return
+	}
+	f.judged = true
+	dueS := func(w *witness) float64 { return max(0, w.blindUntil-p.now).Seconds() + w.operateS() }
+	least := math.Inf(1)
+	for _, backup := range f.witnesses {
+		if !backup.awake || math.IsInf(backup.operateS(), 1) {
+			continue
+		}
+		primary := backup.ahead
+		for range f.witnesses {
+			if primary == nil || primary.awake && primary.group != 0 && (primary.ahead == nil && len(f.Path) > 0 && primary.name == f.Path[0] || !math.IsInf(primary.operateS(), 1)) {
+				break
+			}
+			primary = primary.ahead
+		}
+		if primary != nil {
+			margin := dueS(backup) - dueS(primary)
+			least = min(least, margin)
+			p.check("P1 margin", margin >= spec.MarginS-1e-9, "%s: %s on group %d trails %s on group %d by %.4f s", f, backup.name, backup.group, primary.name, primary.group, margin)
+		}
+	}
+	if !math.IsInf(least, 1) && p.now == f.at {
+		p.sheet.Note("s of margin at inception", least)
+	}
+}
+
+func (p *part) judgeReach(f *fault) {
+	for i, limitS := range []float64{f.LimitS, f.BackupLimitS} {
+		if i >= len(f.Path) || f.exposed {
+			return
+		}
+		w := f.witnesses[p.relays[f.Path[i]]]
+		if w == nil || !w.awake || w.group == 0 {
+			continue
+		}
+		if limitS > 0 {
+			p.check("P1 reach", w.operateS() <= limitS+1e-9, "%s: %s needs %.3f s, and the limit is %g s", f, w.name, w.operateS(), limitS)
+		}
+		if fixedS := w.Ladder[len(w.Ladder)-1].OperateS(w.amps); i == 0 && !math.IsInf(fixedS, 1) {
+			p.sheet.Note("ms for the primary, adaptive", 1000*w.operateS())
+			p.sheet.Note("ms for the primary, fixed", 1000*fixedS)
+		}
+	}
+}
+
+func (p *part) witness(r *relay) (*fault, *witness) {
+	for _, f := range p.faults {
+		if w := f.witnesses[r]; w != nil {
+			return f, w
+		}
+	}
+	return nil, nil
+}
+
+// heldUp reports whether the true current still holds up a relay that picked up, whatever it says.
+func (p *part) heldUp(r *relay) bool {
+	f, w := p.witness(r)
+	return w != nil && w.pickedUp && r.disturbed < f.at-p.lag && p.now-f.changedAt > p.lag && !math.IsInf(w.operateS(), 1)
+}
+
+// caused checks that a fault explains a pickup or a trip.
+func (p *part) caused(r *relay, w *witness) {
+	late := r.faultedAt > 0 && p.now-max(r.faultedAt, r.disturbed) <= p.lag
+	p.check("P1 no fault, no trip", w != nil || late || p.exposed(r.zones[0]), "%s acts, and its last fault ended %v ago", r.name, p.now-r.faultedAt)
+}
+
+func (p *part) pickUp(r *relay, operateS float64) {
+	f, w := p.witness(r)
+	if p.caused(r, w); w == nil {
+		return
+	}
+	if !w.pickedUp && f.changedAt == f.at && r.faultedAt < f.at-p.lag && r.disturbed < f.at-p.lag {
+		p.check("P1 curve", math.Abs(operateS-w.operateS()) <= 1e-3*operateS+r.SwitchTime.Seconds(), "%s: %s times %.4f s, and its group gives %.4f s", f, r.name, operateS, w.operateS())
+	}
+	w.pickedUp = true
+}
+
+// trip needs no excuse for a slow breaker: however late that is, no relay may run ahead of its curve.
+func (p *part) trip(r *relay) {
+	f, w := p.witness(r)
+	if p.caused(r, w); w == nil || f.exposed || w.trippedAt != 0 {
+		return
+	}
+	f.tripped, w.trippedAt = true, p.now
+	if r.disturbed < f.at {
+		p.check("P1 not early", (p.now-f.at).Seconds() >= w.soonestS-1e-3, "%s: %s trips after %v, and its curve gives %.4f s", f, r.name, p.now-f.at, w.soonestS)
+	}
+	if nearer := w.ahead; nearer != nil && nearer.trippedAt != 0 {
+		p.sheet.Note("s from a primary's trip to its backup's, breaker late", (p.now - nearer.trippedAt).Seconds())
+	} else {
+		working := nearer != nil && nearer.awake && !math.IsInf(nearer.operateS(), 1) && nearer.disturbed < f.at
+		p.check("P1 nearest trips", !working, "%s: %s trips while a nearer relay is timing", f, r.name)
+	}
+}

@@ -1,0 +1,146 @@
+// Package spec is the audit's own reading of the documents: the plan file, its table, the relay
+// curves and the certificate. It shares no code with the product.
+package spec
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+)
+
+// Plan is a plan file.
+type Plan struct {
+	Version int
+	Digest  string
+	Sites   []Site
+	Zones   []*Zone `json:"-"`
+}
+
+// Site is a source or a transfer.
+type Site struct {
+	Index                  int
+	Name, Control, Refused string
+	Transfer               bool
+	Bands, Zones           []int
+}
+
+// Level is the lowest band that holds an output, in thousandths of nameplate.
+func (s *Site) Level(output int) int {
+	for i, top := range s.Bands {
+		if max(output, -output) <= top {
+			return i + 1
+		}
+	}
+	return len(s.Bands)
+}
+
+// Zone is one feeder.
+type Zone struct {
+	Index, Agents int
+	Name          string
+	Relays        []Relay
+	Sites         []Site
+	Bounds        []bound
+	Pairs         []Pair
+}
+
+// Relay is a ladder of groups. The last is the default.
+type Relay struct {
+	Name       string
+	Ladder     []Settings
+	Valid      [][]condition
+	SwitchTime time.Duration `json:"switch_time_ns"`
+	Stagger    time.Duration `json:"stagger_ns"`
+	Dwell      time.Duration `json:"dwell_ns"`
+	Budget     int           `json:"daily_switches"`
+}
+
+// Pair is a primary and its backup, listed in the backup's zone.
+type Pair struct {
+	PrimaryZone     int `json:"primary_zone"`
+	Primary, Backup int
+	Ordered         bool
+	Compatible      [][][]condition
+}
+
+type bound struct {
+	Transfer *int
+	Base     int
+	Terms    []struct {
+		Site int
+		Amps []int
+	}
+}
+
+type condition struct{ B, Max int }
+
+// ReadPlan reads a plan file.
+func ReadPlan(path string) (*Plan, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	text, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	lines, p := json.NewDecoder(text), new(Plan)
+	for err = lines.Decode(p); err == nil && lines.More(); {
+		p.Zones = append(p.Zones, new(Zone))
+		err = lines.Decode(p.Zones[len(p.Zones)-1])
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if p.Version != 1 {
+		return nil, fmt.Errorf("%s: version %d is unknown", path, p.Version)
+	}
+	return p, nil
+}
+
+// State gives a site's level, and a relay's group: 0 if it trips nothing.
+type State interface {
+	Level(site int) int
+	Group(zone, relay int) int
+}
+
+// Conflict describes the first thing in a state that the zone's table forbids, or is empty.
+func (z *Zone) Conflict(s State) string {
+	for r := range z.Relays {
+		if g := s.Group(z.Index, r); g > len(z.Relays[r].Ladder) || g > 0 && !z.meets(z.Relays[r].Valid[g-1], s) {
+			return fmt.Sprintf("r%d.%d is on group %d, which is not valid", z.Index, r, g)
+		}
+	}
+	for _, pair := range z.Pairs {
+		p, b := s.Group(pair.PrimaryZone, pair.Primary), s.Group(z.Index, pair.Backup)
+		if p > 0 && b > 0 && p <= len(pair.Compatible) && !z.meets(pair.Compatible[p-1][b-1], s) {
+			return fmt.Sprintf("backup r%d.%d on group %d does not trail r%d.%d on group %d", z.Index, pair.Backup, b, pair.PrimaryZone, pair.Primary, p)
+		}
+	}
+	return ""
+}
+
+func (z *Zone) meets(conditions []condition, s State) bool {
+	for _, c := range conditions {
+		if c.B < 0 {
+			return false
+		}
+		b := &z.Bounds[c.B]
+		if b.Transfer != nil && s.Level(z.Sites[*b.Transfer].Index) == 0 {
+			continue
+		}
+		amps := b.Base
+		for _, term := range b.Terms {
+			if level := s.Level(z.Sites[term.Site].Index); level > 0 {
+				amps += term.Amps[level-1]
+			}
+		}
+		if amps > c.Max {
+			return false
+		}
+	}
+	return true
+}
