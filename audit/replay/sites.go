@@ -47,7 +47,7 @@ func (p *part) takeSite(s *site, r *record) bool {
 	switch r.K {
 	case "change":
 		s.changes = append(s.changes, p.now)
-		if s.Control == "report" && r.Status.Connected && s.Site.Level(r.Status.Output) > min(s.wish, 1) {
+		if s.Control == "report" && r.Status.Connected && s.Level(r.Status.Output) > min(s.wish, 1) {
 			s.roseAt = p.now
 		}
 		return true
