@@ -1,0 +1,120 @@
+package main
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// judge takes one zone's settle samples, by the definitions that epochrelay's checker uses.
+type judge struct {
+	sync.Mutex
+	oracle         *assignment
+	on             []plan.Group
+	waiting        [][]sample
+	switching, all []time.Duration
+}
+
+// sample is a change that has yet to reach a relay. to is set if the relay needs that group.
+type sample struct {
+	at         time.Time
+	site       int
+	seq        uint64
+	to         plan.Group
+	superseded bool
+}
+
+func newJudge(oracle *assignment) *judge {
+	return &judge{oracle: oracle, on: slices.Clone(oracle.groups), waiting: make([][]sample, len(oracle.groups))}
+}
+
+func (j *judge) changed(at time.Time, site int, seq uint64, wish plan.Level) {
+	j.Lock()
+	defer j.Unlock()
+	before := j.oracle.groups
+	if site = j.oracle.set(site, wish); site < 0 {
+		return
+	}
+	for r, group := range j.oracle.groups {
+		if group != before[r] {
+			for i := range j.waiting[r] {
+				j.waiting[r][i].superseded = true
+			}
+			if group != j.on[r] {
+				j.waiting[r] = append(j.waiting[r], sample{at: at, site: site, seq: seq, to: group})
+			}
+		}
+		j.waiting[r] = append(j.waiting[r], sample{at: at, site: site, seq: seq})
+	}
+}
+
+func (j *judge) reached(now time.Time, r int, o *order) {
+	j.Lock()
+	defer j.Unlock()
+	j.on[r] = o.released[r]
+	j.waiting[r] = slices.DeleteFunc(j.waiting[r], func(s sample) bool {
+		included := o.includes[s.site] >= s.seq
+		switch {
+		case s.to == plan.Inactive && included:
+			j.all = append(j.all, now.Sub(s.at))
+		case s.to == j.on[r] || s.superseded && included && j.on[r] == o.target[r]:
+			j.switching = append(j.switching, now.Sub(s.at))
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// result has the shape of epochrelay's report.json, as far as it goes.
+type result struct {
+	Settle struct {
+		Switching  figures `json:"switching"`
+		All        figures `json:"all"`
+		Unfinished int     `json:"unfinished"`
+	} `json:"settle_ms"`
+}
+
+type figures struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	Max   float64 `json:"max"`
+}
+
+// summarise counts an unfinished sample for as long as it has lasted, which is again kinder
+// than the checker's infinity.
+func summarise(stations []*substation) *result {
+	var r result
+	var switching, all []time.Duration
+	for _, station := range stations {
+		for _, j := range station.judges {
+			j.Lock()
+			switching, all = append(switching, j.switching...), append(all, j.all...)
+			for _, s := range slices.Concat(j.waiting...) {
+				if r.Settle.Unfinished++; s.to == plan.Inactive {
+					all = append(all, time.Since(s.at))
+				} else {
+					switching = append(switching, time.Since(s.at))
+				}
+			}
+			j.Unlock()
+		}
+	}
+	r.Settle.Switching, r.Settle.All = describe(switching), describe(all)
+	return &r
+}
+
+func describe(samples []time.Duration) figures {
+	if len(samples) == 0 {
+		return figures{}
+	}
+	slices.Sort(samples)
+	at := func(share float64) float64 {
+		return float64(samples[int(math.Ceil(share*float64(len(samples))))-1].Microseconds()) / 1000
+	}
+	return figures{len(samples), at(0.5), at(0.99), at(1)}
+}
