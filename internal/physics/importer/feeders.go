@@ -101,8 +101,9 @@ func ctRatio(loadA float64) float64 {
 }
 
 func noteUnprotected(d *draft.Draft, t *tree, guard []int) {
+	const couplerKm = 0.005
 	for i, line := range d.Lines {
-		if !line.Open && t.beyond[i] == grid.None && guard[line.From] == grid.None && line.LengthKm >= jumperKm {
+		if !line.Open && t.beyond[i] == grid.None && guard[line.From] == grid.None && line.LengthKm > couplerKm {
 			d.Note("no relay protects these lines, which lie on loops (open a tie to make the feeders radial)", line.Name)
 		}
 	}

@@ -15,8 +15,8 @@ const (
 	usualDepth, deepest   = 4, 6
 	usualRelays, zoneSize = 20, 60
 
-	// A jumper is part of the busbar, and holds no feeder's head.
-	jumperKm, jumperOhm = 0.005, 0.002
+	// Switches and jumpers within about ten metres of line are part of the busbar, and hold no feeder's head.
+	busbarOhmPerKV = 0.0004
 	// leastGain is the share of a feeder's exposure that one more relay must remove.
 	leastGain = 0.005
 )
@@ -57,7 +57,7 @@ func newProposal(d *draft.Draft, t *tree) *proposal {
 
 // placeRelays puts a relay at the head of each feeder that has none, and more along it if the model has only fuses.
 func (p *proposal) placeRelays(options Options) {
-	given, guarded := len(p.Relays), p.protectors(p.Relays)
+	given, guarded, ohm := len(p.Relays), p.protectors(p.Relays), make([]float64, len(p.Buses))
 	headsOnly := options.CurrentsOnly || slices.ContainsFunc(p.Relays, func(r grid.Relay) bool { return !isFuse(r) })
 	if !headsOnly {
 		network := *p.Grid
@@ -66,7 +66,10 @@ func (p *proposal) placeRelays(options Options) {
 	}
 	for i := 0; i < len(p.order); i++ {
 		bus := p.order[i]
-		if guarded[bus] != grid.None || !p.suits(bus) || p.isJumper(p.line[bus]) {
+		if guarded[bus] != grid.None || !p.suits(bus) {
+			continue
+		}
+		if ohm[bus] = ohm[p.parent[bus]] + p.ohm(p.line[bus]); ohm[bus] < busbarOhmPerKV*p.Buses[bus].KV {
 			continue
 		}
 		if p.add(bus); !headsOnly {
@@ -113,10 +116,10 @@ func (p *proposal) suits(bus int) bool {
 	return p.km(bus) > 0 && p.beyond[p.line[bus]] == bus && p.Buses[bus].KV <= p.levelKV*1.5
 }
 
-func (p *proposal) isJumper(index int) bool {
+func (p *proposal) ohm(index int) float64 {
 	line := p.Lines[index]
 	c := p.Conductors[line.Conductor]
-	return line.LengthKm < jumperKm || math.Hypot(c.ROhmPerKm[0][0], c.XOhmPerKm[0][0])*line.LengthKm < jumperOhm
+	return math.Hypot(c.ROhmPerKm[0][0], c.XOhmPerKm[0][0]) * line.LengthKm
 }
 
 // cutExposure adds up to count relays among a feeder's buses, the best first.

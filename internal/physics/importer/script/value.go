@@ -121,7 +121,7 @@ func (p Property) Matrix(order int) [][]float64 {
 		matrix[i] = make([]float64, order)
 	}
 	rows := strings.Split(strings.TrimRight(p.Text, "| \t"), "|")
-	if len(rows) != order {
+	if len(rows) > order || len(rows) < order && p.Name != "cmatrix" { // a neutral may have no capacitance
 		p.Failf("has %d rows, but there are %d phases; give the phases first, and put | between rows", len(rows), order)
 		return matrix
 	}

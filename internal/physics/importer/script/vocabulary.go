@@ -90,7 +90,8 @@ const commandNames = `new edit more m ~ select save show solve enable disable pl
 	updatestorage obfuscate latlongcoords batchedit pstcalc variable reprocessbuses clearbusmarkers relcalc var cleanup
 	finishtimestep nodelist connect disconnect remove calcincmatrix calcincmatrix_o refine_buslevels calclaplacian
 	exportoverloads exportvviolations zsc012 allpceatbus allpdeatbus totalpowers giscoords clearall newactor wait solveall
-	aggregateprofiles tear_circuit abort clone`
+	aggregateprofiles tear_circuit abort clone _initsnap _solvenocontrol _samplecontrols _docontrolactions
+	_showcontrolqueue _solvedirect _solvepflow`
 
 // unmodelledCommands change the circuit in ways that are not reproduced. Commands in no other list only report.
 const unmodelledCommands = `allocateloads capacity makeposseq reduce distribute doscmd estimate reconductor
@@ -109,7 +110,7 @@ const optionNames = `type element hour sec year frequency stepsize mode random n
 	reclosermarkersize registryupdate markrelays relaymarkercode relaymarkersize processtime totaltime steptime
 	sampleenergymeters miniterations dssvisualizationtool keepload zmag seasonrating seasonsignal linetypes
 	eventlogdefault longlinecorrection showreports numcpus numcores numactors activeactor cpu actorprogress parallel
-	concatenatereports`
+	concatenatereports numanodes coverage num_subcircuits adiakoptics linkbranches`
 
 func listed(word, list string) bool {
 	for name := range strings.FieldsSeq(list) {
