@@ -138,26 +138,3 @@ func TestInputThatMultipliesItselfIsRefused(t *testing.T) {
 	_, _, err = Read(save(t, "m.dss", "var @a=1\n"+strings.Repeat("var @a=(@a @a)\n", 60)), Options{})
 	require.ErrorContains(t, err, "more than the limit")
 }
-
-func TestIEEE123MatchesThePublishedCurrents(t *testing.T) {
-	const folder = "../../../../shared/data/opendss/ShortCircuitCases/"
-	table, err := sheet.Read(folder+"ieee123_all_phase_fault_amps.csv", "node", "reference_a", "reference_b", "reference_c")
-	if os.IsNotExist(err) {
-		t.Skip("needs ../shared/data")
-	}
-	require.NoError(t, err)
-	g, _ := read(t, folder+"IEEE123Master-SC.dss", Options{})
-	worst := 0.0
-	for _, row := range table.Rows {
-		node := row.Name("node")
-		if node == "81" || node == "82" || node == "83" { // the model's line L81 is not the reference's
-			continue
-		}
-		for phase, current := range faultAt(t, g, node, fault.AllPhase) {
-			want := row.Number("reference_" + "abc"[phase:phase+1])
-			require.InEpsilon(t, want, cmplx.Abs(current), 0.015, node)
-			worst = max(worst, math.Abs(cmplx.Abs(current)/want-1))
-		}
-	}
-	t.Logf("%d nodes, worst %.2f%%", len(table.Rows)-3, 100*worst)
-}

@@ -16,8 +16,8 @@ const (
 	// A relay's pickup comes to about this many times the current of its load and capacitors, with its margins.
 	// Grading raises it further on a feeder that needs many relays.
 	pickupOverLoad, gradedOverLoad = 2.5, 4
-	// mostTrials bounds the places tried for each relay, since each trial walks all that lies beyond it.
-	mostTrials = 3000
+	// Trying a place walks all that lies beyond it. Past mostSteps in all, only some places are tried.
+	mostSteps = 2_000_000
 )
 
 // loadA is the peak current into a bus and all beyond it.
@@ -105,8 +105,11 @@ func (p *proposal) fillForReach(buses []int, count, depthLimit int) {
 // addForReach adds the relay that helps most, and reports whether any does.
 func (p *proposal) addForReach(buses []int, depthLimit int) bool {
 	s := p.survey(buses)
-	best, gain := 0, 0.0
-	for i := 1; i < len(buses); i += 1 + len(buses)/(2*mostTrials) {
+	best, gain, steps := 0, 0.0, 0
+	for _, bus := range buses {
+		steps += p.size[bus]
+	}
+	for i := 1; i < len(buses); i += 1 + steps/mostSteps {
 		if s.allows(buses[i], depthLimit) {
 			if seen := s.newlySeen(buses[i : i+p.size[buses[i]]]); seen > gain {
 				best, gain = buses[i], seen
