@@ -9,7 +9,7 @@ mixed-integer programme, but Go has no solver for one without cgo.
 |---|---|
 | Simplex for every choice of plugs | 7^14 programmes for the 8-bus system. Kept as the tests' oracle, up to 6 relays. |
 | A search heuristic | Not built: it gives no proof. |
-| Monotone bounds for each relay and plug, with branch and bound | Both published systems in about 4 ms; the 3-bus in one node. Chosen. |
+| Monotone bounds for each relay and plug, with branch and bound | Both published systems in under 10 ms; the 3-bus in one node. Chosen. |
 
 Each constraint bounds one multiplier from below by another, so there is a least solution and iteration finds it.
 

@@ -56,7 +56,9 @@ func TestPublicFeedersHoldEveryPromiseInAStorm(t *testing.T) {
 			}
 			exitsWith(t, 0, "sim", scenario, "--out", out)
 
-			var report struct{ Promises map[string]struct{ Checked int } }
+			var report struct {
+				Promises map[string]struct{ Checked int }
+			}
 			text, err := os.ReadFile(filepath.Join(out, "report.json"))
 			require.NoError(t, err)
 			require.NoError(t, json.Unmarshal(text, &report))
