@@ -201,9 +201,18 @@ func TestEventsAreStreamedAndCanBeResumed(t *testing.T) {
 	require.Subset(t, until(fmt.Sprint("?after=", before), "held"), live)
 	require.Equal(t, "event: gap", until("?after=1", "gap")[0])
 
-	page := decoded[control.Page](c, "GET", fmt.Sprint("/v1/events?after=", before), "")
-	last := page.Events[len(page.Events)-1]
-	require.False(t, page.Gap)
-	require.Equal(t, []any{"switched", c.plan.Zones[0].Relays[0].Name, int(c.defaults()[0])}, []any{last.Kind, last.Relay, *last.Group})
-	require.Empty(t, decoded[control.Page](c, "GET", fmt.Sprint("/v1/events?zone=F2&notable=true&after=", before), "").Events)
+	c.must("PUT", "/v1/zones/F2/hold", "")
+	listed := func(query string) (lines []string) {
+		page := decoded[control.Page](c, "GET", fmt.Sprint("/v1/events?after=", before, query), "")
+		require.False(t, page.Gap)
+		for _, e := range page.Events {
+			lines = append(lines, fmt.Sprintf("%s %s %s %v", e.Zone, e.Kind, e.Relay, e.Notable))
+		}
+		return lines
+	}
+	first := c.plan.Zones[0]
+	all := listed("")
+	require.Subset(t, all, []string{fmt.Sprintf("%s switched %s false", first.Name, first.Relays[0].Name), "F2 held  true"})
+	chosen := listed("&zone=F2&notable=true")
+	require.Equal(t, slices.DeleteFunc(all, func(line string) bool { return !strings.HasPrefix(line, "F2 ") || !strings.HasSuffix(line, "true") }), chosen)
 }

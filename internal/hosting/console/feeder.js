@@ -42,9 +42,9 @@ const relayMarks = (watch, index, planned) => (x, y) => {
   const word = trouble || (relay.held || watch.zone.held) && 'held' || relay.assigned !== relay.group && `→ ${relay.assigned}`;
   return svg('g', { class: 'marks' },
     svg('rect', { x: x - 9, y: y + 12, height: 3, width: leased(relay) ? 18 * leaseShare(relay, planned) : 0, fill: colours.good }),
-    label(x + 14, y - 3, word || (relay.fuse ? 'fuse' : `e${relay.epoch}`), { class: trouble ? 'trouble' : word ? 'word' : 'note' }),
+    label(x + 16, y - 3, word || (relay.fuse ? 'fuse' : `e${relay.epoch}`), { class: trouble ? 'trouble' : word ? 'word' : 'note' }),
     turn >= 0 && svg('g', { class: 'moved', 'data-key': watch.movedAt, style: `animation-delay:${Math.min(turn, 10) * replayStepMs}ms` },
-      svg('circle', { cx: x, cy: y, r: 16 }), label(x + 14, y + 15, `+${watch.moves[turn].afterMs} ms`, { class: 'halo' })));
+      svg('rect', { x: x - 12.5, y: y - 12.5, width: 25, height: 29, rx: 5 }), label(x + 16, y + 15, `+${watch.moves[turn].afterMs} ms`, { class: 'halo' })));
 };
 
 /**
@@ -138,9 +138,11 @@ function feederView(watch, { holdButton, drills, lastDrill, events, redraw }) {
   const heading = html('div', { class: 'heading' }, html('h1', {}, zone.name), html('span', { id: 'epoch' }, `epoch ${zone.epoch} · term ${zone.term}`),
     zone.agents.map(a => chip(a.leads ? 'good' : a.health === 'ready' ? '' : 'warning', `${a.node} ${a.leads ? 'leads' : a.health.replace('_', ' ')}`)),
     html('span', { class: 'actions' }, drills, holdButton('zones', zone.name, zone.held)));
+  const troubled = zone.relays.filter(r => r.silent || r.group === 0).map(r => r.name);
   const notices = html('div', { class: 'notices' }, zone.attention.map(n => chip(n.severity, n.text)),
+    live && troubled.length > 0 && chip('warning', shorten(troubled.join(', '), 80)),
     zone.held && chip('note', 'the whole feeder is held on its defaults'), zone.attention.length === 0 && chip('good', 'nothing needs attention'),
-    !live && zone.epoch > 0 && chip('alarm', `what follows is ${age(zone.age_s)} old`), lastDrill && chip('drill', `drill: ${lastDrill}`));
+    !live && zone.epoch > 0 && chip('alarm', `what follows is ${age(zone.age_s)} old`), lastDrill && chip('drill', lastDrill));
   if (zone.relays.length === 0) return [heading, notices, events];
   /** @param {Child[]} children */
   const heard = (...children) => html('div', { class: !live && 'stale' }, children);

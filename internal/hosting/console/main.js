@@ -6,6 +6,7 @@ const now = {
   /** @type {Utility | undefined} */ utility: undefined,
   /** @type {Watch | undefined} */ watch: undefined,
   /** @type {ZoneEvent[]} */ events: [],
+  /** @type {ZoneEvent | undefined} */ drill: undefined,
   /** @type {Error | undefined} */ failure: undefined,
   // When the last request that was answered left.
   heardAt: performance.now(),
@@ -80,9 +81,10 @@ function content() {
   };
   const events = panel(['Events', html('label', {}, html('input', { type: 'checkbox', checked: now.notableOnly[view] && '', onclick }), 'notable only')], eventList(now.events, !watch));
   if (!watch) return overview(utility.zones, now.search, events);
+  now.drill = now.events.findLast(e => e.kind === 'drill') ?? (now.drill?.zone === watch.zone.name ? now.drill : undefined);
   const drills = utility.access === 'operate' && utility.drills.map(name => html('button',
     { class: 'drill', onclick: () => order(name, ['zones', watch.zone.name, 'drills', name], {}, 'POST') }, name.replaceAll('-', ' ')));
-  return feederView(watch, { holdButton, drills, lastDrill: now.events.findLast(e => e.kind === 'drill')?.text, events, redraw: draw });
+  return feederView(watch, { holdButton, drills, lastDrill: now.drill && `${clock(now.drill.at).slice(0, -4)} ${now.drill.text}`, events, redraw: draw });
 }
 
 const isStale = () => performance.now() - now.heardAt > staleMs;

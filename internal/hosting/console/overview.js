@@ -1,6 +1,6 @@
 // The utility at a glance.
 
-const listedNotices = 12;
+const listedNotices = 100;
 const severities = ['alarm', 'warning', 'note'];
 
 /** @param {Summary} zone */
@@ -28,10 +28,10 @@ function attention(zones) {
   const troubled = zones.filter(z => z.attention.length > 0).sort((a, b) => gravity(a) - gravity(b));
   if (troubled.length === 0) return html('p', { class: 'verdict true' }, 'Nothing needs attention.');
   return panel(`Needs attention (${number(troubled.length)})`,
-    html('table', { id: 'attention' }, troubled.slice(0, listedNotices).map(z => html('tr', { 'data-key': z.name },
+    html('div', { id: 'attention' }, html('table', {}, troubled.slice(0, listedNotices).map(z => html('tr', { 'data-key': z.name },
       html('td', {}, chip(z.attention[0].severity, z.attention[0].severity)),
       html('td', {}, html('a', { href: linkTo(z.name) }, z.name)),
-      html('td', {}, z.attention.map(notice => notice.text).join('; '), z.state !== 'live' && ` (for ${age(z.age_s)})`)))),
+      html('td', {}, z.attention.map(notice => notice.text).join('; '), z.state !== 'live' && ` (for ${age(z.age_s)})`))))),
     troubled.length > listedNotices && html('p', { class: 'note' }, `${number(troubled.length - listedNotices)} more are marked below.`));
 }
 

@@ -95,7 +95,7 @@ func (z *zone) hear(now time.Time, from int, view *wire.View) {
 	before := z.view
 	// A deposed leader may still answer for a moment. Terms start again only if every disk was lost.
 	if view.Certificate == nil || before != nil && view.Term < before.Term && now.Sub(z.heard) <= absentAfter ||
-		len(view.Relays) != len(z.plan.Relays) || len(view.Sites) != len(z.plan.Sites) {
+		len(view.Relays) != len(z.plan.Relays) || len(view.Certificate.Groups) != len(view.Relays) || len(view.Sites) != len(z.plan.Sites) {
 		return
 	}
 	if z.stale {

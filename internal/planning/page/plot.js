@@ -86,13 +86,14 @@ function timeCurrent(title, relays, shapes, faults) {
   if (faults.length > 0) plot.add(svg('path', { d: `M${beyond} ${plot.top}H${plot.right}V${plot.bottom}H${beyond}z`, fill: '#eceff3', opacity: 0.7 }));
   for (const { name, primary, backup } of faults) {
     const x = plot.x(primary[0]);
+    // The fault with less current is the slower one, so its name goes below its times.
+    const side = faults.some(other => other.primary[0] > primary[0]) ? -1 : 1;
     plot.add(svg('path', { d: `M${x} ${plot.top}V${plot.bottom}`, stroke: colours.line, 'stroke-dasharray': '2 3' }),
-      label(-plot.top - 5, x - 4, `${name} ${amps(primary[0])}`, { class: 'halo', transform: 'rotate(-90)', 'text-anchor': 'end' }),
+      label(side < 0 ? 5 - plot.bottom : -plot.top - 5, x - 4, `${name} ${amps(primary[0])}`, { class: 'halo', transform: 'rotate(-90)', 'text-anchor': side > 0 && 'end' }),
       [primary, backup].map(([current, seconds], i) => seconds !== null &&
         svg('circle', { cx: plot.x(current), cy: plot.y(seconds), r: 4, fill: relays[i].colour, stroke: '#fff' })));
     if (primary[1] === null || backup[1] === null) continue;
     const margin = backup[1] - primary[1], low = plot.y(primary[1]), high = plot.y(backup[1]);
-    const side = faults.some(other => other.primary[0] > primary[0]) ? -1 : 1;
     const colour = margin < 0.3 - 1e-9 ? colours.bad : colours.good;
     plot.add(svg('path', { d: `M${x - 4} ${low}h8m-4 0V${high}m-4 0H${Math.max(x + 4, plot.x(backup[0]))}`, stroke: colour, 'stroke-width': 2, fill: 'none' }),
       label(x + 6 * side, (low + high) / 2 + 4, `${margin.toFixed(3)} s`,

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+)
+
+func TestATrainingClusterStaysUpAndTakesDrills(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, "train", smallScenario(t, 3), "--listen", "127.0.0.1:0")
+	cluster.await("Ctrl-C")
+	found := regexp.MustCompile(`EPOCHRELAY_API=(\S+) EPOCHRELAY_TOKEN_FILE=(\S+)`).FindStringSubmatch(cluster.output())
+	folder := filepath.Dir(found[2])
+	ctl := func(args ...string) *program {
+		return start(t, append([]string{"ctl", "--api", found[1], "--token-file", found[2]}, args...)...)
+	}
+	token, err := api.ReadToken(found[2])
+	require.NoError(t, err)
+	client, err := api.NewClient(found[1], token, "")
+	require.NoError(t, err)
+	events := ctl("events")
+	events.await(`"kind"`)
+	drill := func(zone, name string, outcomes ...string) {
+		answer, err := client.Do(t.Context(), "POST", "/v1/zones/"+zone+"/drills/"+name, nil)
+		require.NoError(t, err)
+		require.NoError(t, answer.Close())
+		for _, outcome := range outcomes {
+			events.await(outcome)
+		}
+	}
+
+	var held control.Holding
+	require.NoError(t, json.Unmarshal([]byte(ctl("hold", "zone", "F1", "--wait", "30s", "--reason", "a test").exits(0)), &held))
+	require.True(t, held.Held)
+	var zone control.Zone
+	require.NoError(t, json.Unmarshal([]byte(ctl("show", "zone", "F1").exits(0)), &zone))
+	require.True(t, zone.Held)
+	require.Contains(t, ctl("release", "zone", "F1", "--wait", "30s").exits(0), `"held": false`)
+	require.Contains(t, ctl("show", "relay", "nobody").exits(2), "not_found")
+	require.Contains(t, ctl("report", zone.Sites[0].Name, "0.5").exits(2), "has_device")
+	require.Contains(t, ctl("permit", zone.Sites[0].Name, "50%").exits(2), "share of nameplate")
+	require.Contains(t, ctl("record", "F1.R1", "2001-01-01T00:00:00Z").exits(2), "not_recorded")
+
+	time.Sleep(3 * time.Second) // to outlast the scenario
+	drill("F2", "fault", "fault on F2.", "cleared by its primary F2.")
+	seen := len(events.output())
+	drill("F1", "cloud-front", "a cloud front crosses")
+	require.Eventually(t, func() bool { return regexp.MustCompile(`solar\d+ offers`).MatchString(events.output()[seen:]) }, time.Minute, 10*time.Millisecond)
+	drill("F1", "cut-off-relay", `"kind":"silent"`)
+	drill("F1", "kill-leader", `"kind":"elected","notable":true,"zone":"F1"`)
+	drill("F2", "partition", `"kind":"stale","notable":true,"zone":"F2"`)
+
+	require.NotEmpty(t, children(folder))
+	require.NoError(t, cluster.Process.Signal(os.Interrupt))
+	cluster.exits(0)
+	require.Empty(t, children(folder))
+	require.NoDirExists(t, folder)
+	events.exits(3)
+}
