@@ -31,7 +31,13 @@ gave a head pickup of 1,576 A for 520 A of load. Peak current divided by the sag
 
 ## What the search found
 
-Generated grids passed at once. Imported ones did not:
+A million faults on large generated grids found nothing. Then 1.2 million on 3,000 grids of random shapes found one:
+a battery's reactive current turned the leading phase of a 61 ohm fault backwards at a primary, and its backup picked
+up alone. We had bounded magnitudes and assumed the direction. With half the sites made batteries, 21 of 1,500 grids
+showed it in 7.5 million faults. The batteries below a primary now count in the pair's excess, and the same search
+finds none. The cost: on the large grids 7.6 transfers in 120 are refused, not 5.6, and 6 of those 1,500 have no plan.
+
+Imported grids showed more:
 
 - In `mv_oberrhein`, healthy cables picked up 977 times in 5,001 faults at one substation. Their capacitive residual
   current lies in the forward sector. It is now part of the standing current.
@@ -42,6 +48,7 @@ Generated grids passed at once. Imported ones did not:
 
 With grounded-wye loads, the generator's trunk ends fed back 200 to 300 A of residual in upstream ground faults,
 more than a 20 ohm fault gives, and 3 of 8 transfers had no reverse ground setting. Its loads are now delta.
+That was done to make transfers possible, but it also doubles the gain, so `docs/gain.md` gives both.
 
 ## Machines
 

@@ -2,6 +2,7 @@
 
 The schemes differ only in the plan. Each was run with `sim` on 24 feeders (grid seed 201), with the events of
 `scenarios/day.toml` and `scenarios/storm.toml`. The day has 1,906 faults, the same for each.
+The runs were made before batteries below a primary counted in its excess, which cost `leases` 0.1 point on larger grids.
 
 | Scheme | Day: clearing time | Gain | Group changes | Storm: least margin | Storm: energy held back |
 |---|---|---|---|---|---|

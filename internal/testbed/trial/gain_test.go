@@ -74,14 +74,18 @@ var variants = []struct {
 	name   string
 	scheme planner.Scheme
 	change func(*generate.Shape)
+	// wyeReachOhm, if set, grounds the loads' star points, and is the stated ground fault resistance.
+	wyeReachOhm float64
 }{
-	{"ties", planner.Leases, func(*generate.Shape) {}},
-	{"ties-independent", planner.Independent, func(*generate.Shape) {}},
-	{"ties-4-groups", planner.Leases, func(s *generate.Shape) { s.Groups = 4 }},
-	{"ties-1s-switch", planner.Leases, func(s *generate.Shape) { s.SwitchTime = time.Second }},
-	{"no-ties", planner.Leases, func(s *generate.Shape) { s.NoTies = true }},
-	{"no-ties-independent", planner.Independent, func(s *generate.Shape) { s.NoTies = true }},
-	{"no-ties-4-groups", planner.Leases, func(s *generate.Shape) { s.NoTies, s.Groups = true, 4 }},
+	{"ties", planner.Leases, func(*generate.Shape) {}, 0},
+	{"ties-independent", planner.Independent, func(*generate.Shape) {}, 0},
+	{"ties-4-groups", planner.Leases, func(s *generate.Shape) { s.Groups = 4 }, 0},
+	{"ties-1s-switch", planner.Leases, func(s *generate.Shape) { s.SwitchTime = time.Second }, 0},
+	{"no-ties", planner.Leases, func(s *generate.Shape) { s.NoTies = true }, 0},
+	{"no-ties-independent", planner.Independent, func(s *generate.Shape) { s.NoTies = true }, 0},
+	{"no-ties-4-groups", planner.Leases, func(s *generate.Shape) { s.NoTies, s.Groups = true, 4 }, 0},
+	{"wye-20-ohm", planner.Leases, func(*generate.Shape) {}, 20},
+	{"wye-10-ohm", planner.Leases, func(*generate.Shape) {}, 10},
 }
 
 func eachVariant(b *testing.B, measure func(*testing.B, *grid.Grid, planner.Scheme)) {
@@ -90,7 +94,12 @@ func eachVariant(b *testing.B, measure func(*testing.B, *grid.Grid, planner.Sche
 			b.Run(fmt.Sprintf("%s/seed=%d", variant.name, seed), func(b *testing.B) {
 				shape := larkspur(seed)
 				variant.change(&shape)
-				measure(b, utility(b, shape), variant.scheme)
+				g := utility(b, shape)
+				for i := 0; i < len(g.Loads) && variant.wyeReachOhm > 0; i++ {
+					g.Loads[i].Legs, g.Loads[i].LegKV = grid.Wye(grid.Ground), g.Loads[i].LegKV/math.Sqrt(3)
+					g.Limits.GroundFaultOhm = variant.wyeReachOhm
+				}
+				measure(b, g, variant.scheme)
 			})
 		}
 	}
