@@ -109,17 +109,23 @@ func TestRelaysThatMustNotSwitchHaveOnlyTheirDefault(t *testing.T) {
 
 func TestATransferThatBreaksTheLimitIsRefusedAlone(t *testing.T) {
 	g := utility(t, substation)
-	tie := g.Transfers[0].Close
+	before, tie := planned(t, g, ""), g.Transfers[0].Close
 	g.Lines[tie].LengthKm = 200
-	p := planned(t, g, "")
-	for i, transfer := range g.Transfers {
-		site := &p.Sites[len(g.Sites)+i]
-		moved := site.Limited(plan.Status{Connected: true, Output: plan.FullOutput}, 1).Connected
-		require.Equal(t, transfer.Close != tie, moved, site.Refused)
-		if !moved {
-			require.Contains(t, site.Refused, "transfer "+transfer.Name+" in force")
-		}
+	after := planned(t, g, "")
+	moves := func(site *plan.Site) bool {
+		return site.Limited(plan.Status{Connected: true, Output: plan.FullOutput}, 1).Connected
 	}
+	for i, transfer := range g.Transfers {
+		was, site := &before.Sites[len(g.Sites)+i], &after.Sites[len(g.Sites)+i]
+		if transfer.Close != tie {
+			require.Equal(t, was, site)
+			continue
+		}
+		require.True(t, moves(was))
+		require.False(t, moves(site))
+		require.Contains(t, site.Refused, "transfer "+transfer.Name+" in force")
+	}
+	require.Less(t, len(figures.Count(after).Refused), len(g.Transfers))
 }
 
 func TestARefusalSaysWhatWouldHelp(t *testing.T) {
