@@ -16,6 +16,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/rig"
 )
 
 // Usage is what each kind of process used: agent, relay, site, packed and grid.
@@ -88,12 +89,12 @@ func (l *launcher) stopMeter() history.Cost {
 	cost, elapsed := l.traffic(), host.Now()-l.meter.since
 	cost.Messages -= l.meter.before.Messages
 	cost.RelayBytes -= l.meter.before.RelayBytes
-	var starved int64
+	var late int64
 	for i := range l.tallies.Slots {
-		starved += l.tallies.Slots[i].Starved.Load()
+		late += l.tallies.Slots[i].Late.Load()
 	}
-	if starved > 0 {
-		l.Say("this machine was overloaded: %d times a relay got no core at its deadline, and is recorded as frozen", starved)
+	if late > 0 {
+		l.Say("relays missed %d deadlines by more than %v; is this machine overloaded?", late, rig.Late)
 	}
 	cost.Machines, cost.Processes = 1, len(l.processes)
 	for i, p := range l.processes {

@@ -12,11 +12,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
 	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
-	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
-// starved is how long past its deadline a relay may wait for a core before it is recorded as frozen.
-const starved = 100 * time.Millisecond
+// Late is how long past its deadline a relay's step must be to be counted. That explains a broken
+// promise, and excuses none.
+const Late = 100 * time.Millisecond
 
 func modelFile(id node.ID) string { return filepath.Join(NodeFolder, id.String()+".model.json") }
 
@@ -85,30 +85,21 @@ func (k timedKeys) Verify(agent node.ID, message []byte, signature node.Signatur
 }
 
 // advance runs the model up to now. A relay's protection does not wait for a core, so the model goes
-// through whatever fell due meanwhile, as of its time. It freezes only in a pause, or with a node that
-// is kept from acting on its deadline: the design counts on a frozen relay tripping nothing.
+// through whatever fell due meanwhile, as of its time. Only a pause freezes it.
 func (r *modelRelay) advance() {
-	now := host.Now()
+	now, tally := host.Now(), r.member.tally
 	r.member.process.readFeeds(now)
-	resumed, missed := time.Duration(r.member.tally.Resumed.Load()), max(r.looked, r.deadline)
-	switch {
-	case r.looked < resumed && resumed <= now:
-	case now-missed > starved:
-		r.runUntil(missed)
-		r.member.process.Add(&history.Record{At: missed + 1, Kind: history.Pause, Node: r.member.id, Text: "it got no core at its deadline"})
-		r.member.process.Add(&history.Record{At: now, Kind: history.Resume, Node: r.member.id})
-		r.member.tally.Starved.Add(1)
-	default:
-		r.runUntil(now)
+	resumed := time.Duration(tally.Resumed.Load())
+	if paused := r.looked < resumed && resumed <= now; !paused {
+		for r.Due() < now {
+			r.Advance(r.Due())
+		}
+		if now-max(r.looked, r.deadline) > Late {
+			tally.Late.Add(1)
+		}
 	}
 	r.looked = now
 	r.Advance(now)
-}
-
-func (r *modelRelay) runUntil(until time.Duration) {
-	for r.Due() < until {
-		r.Advance(r.Due())
-	}
 }
 
 // State runs the model up to this instant, as a real relay runs by itself.

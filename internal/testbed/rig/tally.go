@@ -18,8 +18,8 @@ type Tally struct {
 	// Resumed is when the launcher last ended a pause, which a process cannot tell from a long wait
 	// for a core.
 	Resumed atomic.Int64
-	// Starved counts the deadlines that a relay missed for want of a core.
-	Starved atomic.Int64
+	// Late counts the deadlines that a relay missed by more than Late.
+	Late atomic.Int64
 	// A cache line each.
 	_ [24]byte
 }
