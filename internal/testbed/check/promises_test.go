@@ -153,6 +153,10 @@ func TestFaultsOnTheTrueGrid(t *testing.T) {
 			s.header.Virtual = false
 			s.strike(900, 900).wait(100*ms).do(history.Trip, tail).wait(50*ms).do(history.Trip, head).clear()
 		}},
+		{name: "the backup runs ahead of its curve behind a slow breaker", breaks: "P1", says: "was nearer", play: func(s *story) {
+			s.header.Virtual = false
+			s.strike(900, 900).wait(100*ms).do(history.Trip, tail).wait(70*ms).do(history.Trip, head).clear()
+		}},
 		{name: "a breaker is slow in virtual time", breaks: "P1", says: "was nearer", play: func(s *story) {
 			s.strike(900, 900).wait(100*ms).do(history.Trip, tail).wait(320*ms).do(history.Trip, head).clear()
 		}},
