@@ -71,22 +71,24 @@ func (b *bench) catch(ctx context.Context, driver, control string) error {
 	return err
 }
 
-// all runs the live audit beside the rest, which take their turns.
+// all runs the three small clusters side by side, and then the large simulation.
 func all(ctx context.Context, out io.Writer, dir string) error {
 	b, err := newBench(ctx, dir)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(out, "This takes about five minutes.")
-	var liveErr error
+	fmt.Fprintln(out, "This takes about four minutes.")
+	var liveErr, controlErr error
 	var alongside sync.WaitGroup
 	alongside.Go(func() { liveErr = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, "live")}.Run(ctx) })
+	alongside.Go(func() {
+		for control := range controls {
+			controlErr = errors.Join(controlErr, b.catch(ctx, "run", control))
+		}
+	})
 	errs := []error{b.play(ctx, "failures", "run", "failures.toml")}
-	for control := range controls {
-		errs = append(errs, b.catch(ctx, "run", control))
-	}
 	alongside.Wait()
-	errs = append(errs, liveErr, b.play(ctx, "chaos", "sim", "chaos"))
+	errs = append(errs, liveErr, controlErr, b.play(ctx, "chaos", "sim", "chaos"))
 	for _, name := range []string{"live", "failures", "chaos"} {
 		errs = append(errs, show(out, filepath.Join(b.dir, name)))
 	}

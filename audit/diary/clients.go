@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/spec"
@@ -91,7 +92,7 @@ func (j *judge) reply(e Entry) {
 	if j.late[e.ID] && call.Op != "record" && call.Op != "transfer" {
 		j.check("convergence", e.Code == http.StatusOK, "%s of %s gets %d, long after the last failure: %s", call.Op, call.Node, e.Code, e.Body)
 	}
-	if site := j.site(call.Node); call.Op == "permit" && call.T-j.abandoned(site) > spec.Release {
+	if site := j.site(call.Node); call.Op == "permit" && !strings.HasSuffix(call.Path, Hasty) && call.T-j.abandoned(site) > spec.Release {
 		j.check("P6 permits", e.Code == http.StatusOK, "%s is refused, with no coordinator since t=%v: %s", call.Node, j.abandoned(site), e.Body)
 	}
 	if e.Code == 0 {

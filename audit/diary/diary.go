@@ -40,6 +40,9 @@ const (
 	Settled = "settled" // nothing has failed for spec.Patience
 )
 
+// Hasty ends the path of a request that gives up before any answer can be expected.
+const Hasty = "?wait=1ms"
+
 // Off is the status or cap of a disconnected site. Any other is in thousandths of nameplate.
 const Off = -1
 

@@ -63,7 +63,7 @@ func (c *cluster) exchange(request *http.Request) (code int, body []byte) {
 // some take effect after their client has moved on.
 func (c *cluster) wait() string {
 	if c.stormy.Load() {
-		return []string{"?wait=1ms", "?wait=1s", "?wait=1s", "?wait=3s"}[rand.N(4)]
+		return []string{diary.Hasty, "?wait=1s", "?wait=1s", "?wait=3s"}[rand.N(4)]
 	}
 	return ""
 }

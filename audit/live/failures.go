@@ -24,7 +24,7 @@ type failure struct {
 
 // short is what fits in a test.
 func short() []failure {
-	return []failure{{"kill", "leaders", time.Second}, {"wipe", "leaders", time.Second}, {"kill", "sites", time.Second}, {"rough", "", 2 * time.Second}}
+	return []failure{{"kill", "leaders", time.Second}, {"strand", "", 2 * time.Second}, {"kill", "sites", time.Second}, {"rough", "", 2 * time.Second}}
 }
 
 func full() []failure {
@@ -34,7 +34,8 @@ func full() []failure {
 		{"rough", "", 6 * s}, {"kill", "relays", s}, {"roll back", "leaders", s}, {"deafen", "leaders", 4 * s},
 		{"kill", "plants", s}, {"pause", "relays", 6 * s}, {"mute", "leaders", 4 * s}, {"kill", "api", s},
 		{"kill", "everything", s}, {"mute", "relays", 6 * s}, {"cut", "sites", spec.Release + s}, {"pause", "api", 2 * s},
-		{"kill", "majorities", 6 * s}, {"pause", "sites", 3 * s}, {"deafen", "relays", 6 * s}, {"kill", "agents", spec.Release + 4*s},
+		{"strand", "", 3 * s}, {"strand", "", 3 * s}, {"strand", "", 3 * s},
+		{"kill", "majorities", 6 * s}, {"pause", "sites", 3 * s}, {"deafen", "relays", 6 * s}, {"kill", "agents", spec.Release + 6*s},
 	}
 }
 
@@ -64,13 +65,16 @@ func (c *cluster) targets(whom string) []string {
 
 // inflict writes a failure down once it has taken hold, and its end before that comes.
 func (c *cluster) inflict(ctx context.Context, f failure) error {
-	nodes := c.targets(f.whom)
-	if f.how == "wipe" || f.how == "roll back" {
+	if f.how == "wipe" || f.how == "roll back" || f.how == "strand" {
 		// Only a minority of disks may be lost at once.
 		if err := c.awaitAgents(ctx); err != nil {
 			return err
 		}
 	}
+	if f.how == "strand" {
+		return c.strand(ctx, f.length)
+	}
+	nodes := c.targets(f.whom)
 	for _, node := range nodes {
 		if err := c.begin(f.how, node); err != nil {
 			return err
@@ -87,6 +91,28 @@ func (c *cluster) inflict(ctx context.Context, f failure) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// strand leaves the newest epochs on one disk of each zone: agent 0 falls behind, all lose power,
+// and agent 1 returns with nothing.
+func (c *cluster) strand(ctx context.Context, length time.Duration) (err error) {
+	agents := c.targets("agents")
+	for _, node := range agents {
+		if strings.HasSuffix(node, ".0") {
+			c.network.deaf.Store(node, true)
+		}
+	}
+	sleep(ctx, length)
+	for _, node := range agents {
+		c.processes[node].kill()
+	}
+	for _, node := range agents {
+		if strings.HasSuffix(node, ".1") {
+			err = errors.Join(err, c.begin("wipe", node))
+		}
+		err = errors.Join(err, c.end("kill", node))
+	}
+	return err
 }
 
 func (c *cluster) begin(how, node string) error {

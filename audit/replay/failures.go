@@ -93,7 +93,7 @@ func (p *part) targets(f *failure) (nodes []*process) {
 }
 
 func (p *part) inject(id int, f *failure) {
-	p.failures[id] = f
+	p.failures[id] = append(p.failures[id], f)
 	for _, n := range p.targets(f) {
 		if f.Kind == "partition" {
 			n.outage[fmt.Sprint(id)] = p.now
@@ -104,11 +104,14 @@ func (p *part) inject(id int, f *failure) {
 	}
 }
 
+// heal takes the first word of it, since every machine of a run writes one.
 func (p *part) heal(id int) {
-	for _, n := range p.targets(p.failures[id]) {
-		delete(n.outage, fmt.Sprint(id))
-		for _, z := range n.zones {
-			z.troubles, z.calmAt = z.troubles-1, p.now
+	for _, f := range p.failures[id] {
+		for _, n := range p.targets(f) {
+			delete(n.outage, fmt.Sprint(id))
+			for _, z := range n.zones {
+				z.troubles, z.calmAt = z.troubles-1, p.now
+			}
 		}
 	}
 	delete(p.failures, id)

@@ -86,6 +86,12 @@ func (p *part) takeFault(r *record) error {
 	return nil
 }
 
+// answers reports whether a relay must be left to clear the fault: it was in service at inception,
+// and it sees the fault or is its primary.
+func (f *fault) answers(w *witness) bool {
+	return w.awake && w.group != 0 && w.disturbed <= f.at && (!math.IsInf(w.operateS(), 1) || len(f.Path) > 0 && w.name == f.Path[0])
+}
+
 // judgeMargins treats each moment of a fault, until something trips, as the inception of another.
 func (p *part) judgeMargins(f *fault) {
 	if f.judged || f.tripped || f.exposed {
@@ -100,7 +106,7 @@ func (p *part) judgeMargins(f *fault) {
 		}
 		primary := backup.ahead
 		for range f.witnesses {
-			if primary == nil || primary.awake && primary.group != 0 && (primary.ahead == nil && len(f.Path) > 0 && primary.name == f.Path[0] || !math.IsInf(primary.operateS(), 1)) {
+			if primary == nil || f.answers(primary) {
 				break
 			}
 			primary = primary.ahead
@@ -180,7 +186,6 @@ func (p *part) trip(r *relay) {
 	if nearer := w.ahead; nearer != nil && nearer.trippedAt != 0 {
 		p.sheet.Note("s from a primary's trip to its backup's, breaker late", (p.now - nearer.trippedAt).Seconds())
 	} else {
-		working := nearer != nil && nearer.awake && !math.IsInf(nearer.operateS(), 1) && nearer.disturbed < f.at
-		p.check("P1 nearest trips", !working, "%s: %s trips while a nearer relay is timing", f, r.name)
+		p.check("P1 nearest trips", nearer == nil || !f.answers(nearer), "%s: %s trips while a nearer relay is timing", f, r.name)
 	}
 }

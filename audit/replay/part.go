@@ -22,7 +22,7 @@ type part struct {
 	sites       map[string]*site
 	zones       map[int]*zone
 	siteByIndex map[int]*site
-	failures    map[int]*failure
+	failures    map[int][]*failure
 	faults      map[int]*fault
 	// waiting holds checks that need what another machine may have stamped a little later.
 	waiting []deferred
@@ -56,7 +56,7 @@ type zone struct {
 func newPart(run *Run, indexes []int, sheet *verdict.Sheet) *part {
 	p := &part{
 		Run: run, sheet: sheet, processes: map[string]*process{}, agents: map[string]*agent{}, relays: map[string]*relay{},
-		sites: map[string]*site{}, zones: map[int]*zone{}, siteByIndex: map[int]*site{}, failures: map[int]*failure{}, faults: map[int]*fault{},
+		sites: map[string]*site{}, zones: map[int]*zone{}, siteByIndex: map[int]*site{}, failures: map[int][]*failure{}, faults: map[int]*fault{},
 		now: -spec.Never,
 	}
 	for _, index := range indexes {
@@ -118,7 +118,7 @@ func (p *part) take(r *record) error {
 		p.begun = true
 	case r.K == "inject" && r.Failure != nil:
 		p.inject(r.ID, r.Failure)
-	case r.K == "heal" && p.failures[r.ID] != nil:
+	case r.K == "heal":
 		p.heal(r.ID)
 	case (r.K == "fault" || r.K == "currents") && r.Fault != nil || r.K == "cleared":
 		return p.takeFault(r)
@@ -154,6 +154,7 @@ func (p *part) advance(to time.Duration) {
 		for _, z := range p.zones {
 			if p.sweep(z); to/time.Second != p.swept/time.Second {
 				p.judgeBacklog(z)
+				p.noteIdle(z)
 			}
 		}
 		p.swept = to
@@ -193,6 +194,8 @@ func (p *part) Level(index int) int {
 	switch {
 	case s.Transfer:
 		return max(s.position, s.limit)
+	case s.Control == "nameplate":
+		return len(s.Bands)
 	case s.Control == "report":
 		return min(s.limit, s.wish)
 	}

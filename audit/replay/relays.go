@@ -17,7 +17,7 @@ type relay struct {
 	index, group int
 	epoch        uint64
 	picked       bool
-	// disturbed is when it was last killed, started, frozen or thawed.
+	// disturbed is when it was last killed, frozen or thawed, or came into service.
 	blindUntil, droppedAt, faultedAt, disturbed time.Duration
 }
 
@@ -29,8 +29,9 @@ type move struct {
 }
 
 const (
-	followCalm = "ms to follow a change, calm zones"
-	followAny  = "ms to follow a change, nothing left out"
+	followCalm  = "ms to follow a change, calm zones"
+	idleSeconds = "zone-seconds with a relay needlessly on its default"
+	followAny   = "ms to follow a change, nothing left out"
 )
 
 func (p *part) takeRelay(r *relay, rec *record) bool {
@@ -75,6 +76,9 @@ func (p *part) switchGroup(r *relay, rec *record) {
 	if since := min(spec.Leaderless(z.outages), r.outage.Since()); since != spec.Never && rec.Group == len(r.Ladder) && r.group != 0 && r.awake {
 		p.sheet.Note("s from losing contact to the default", (p.now - since).Seconds())
 	}
+	if r.group == 0 {
+		r.disturbed = p.now + r.SwitchTime
+	}
 	r.group, r.blindUntil = min(rec.Group, len(r.Ladder)), p.now+r.SwitchTime
 	for _, f := range p.faults {
 		if w := f.witnesses[r]; w != nil {
@@ -111,9 +115,24 @@ func (p *part) sweepMoves(z *zone) {
 	})
 }
 
+// noteIdle counts a second in which a relay of a calm zone is on its default and need not be.
+func (p *part) noteIdle(z *zone) {
+	for _, r := range z.relays {
+		if p.begun && p.calm(z, p.now-spec.Fallback) && r.awake && r.group == len(r.Ladder) && r.group > 1 {
+			r.group--
+			idle := z.Conflict(p) == ""
+			if r.group++; idle {
+				p.sheet.Note(idleSeconds, 1)
+				return
+			}
+		}
+	}
+}
+
 // Conclude makes the checks that need every stream.
 func Conclude(sheet *verdict.Sheet) {
-	sheet.Check("adapts", sheet.Score("P3 group named").Made > 0, "no relay ever left its default")
+	adapted, idle := sheet.Score("P3 group named").Made > 0, len(sheet.Samples(idleSeconds))
+	sheet.Check("adapts", adapted || idle < 10, "no relay ever left its default, in %d zone-seconds in which one could", idle)
 	if all := sheet.Samples(followCalm); len(all) >= 100 {
 		p99 := all[len(all)*99/100]
 		sheet.Check("P4 500 ms", p99 <= 1000*spec.Follow.Seconds(), "the 99th percentile of %d moves in calm zones is %.0f ms", len(all), p99)
