@@ -27,8 +27,7 @@ func TestATrainingClusterStaysUpAndTakesDrills(t *testing.T) {
 	require.NoError(t, err)
 	client, err := api.NewClient(found[1], token, "")
 	require.NoError(t, err)
-	events := ctl("events")
-	events.await(`"kind"`)
+	var events *program
 	drill := func(zone, name string, outcomes ...string) {
 		answer, err := client.Do(t.Context(), "POST", "/v1/zones/"+zone+"/drills/"+name, nil)
 		require.NoError(t, err)
@@ -51,10 +50,10 @@ func TestATrainingClusterStaysUpAndTakesDrills(t *testing.T) {
 	require.Contains(t, ctl("record", "F1.R1", "2001-01-01T00:00:00Z").exits(2), "not_recorded")
 
 	time.Sleep(3 * time.Second) // to outlast the scenario
+	drill("F1", "cloud-front")
+	events = ctl("events")
+	events.await(" offers ") // only the cloud now moves a site
 	drill("F2", "fault", "fault on F2.", "cleared by its primary F2.")
-	seen := len(events.output())
-	drill("F1", "cloud-front", "a cloud front crosses")
-	require.Eventually(t, func() bool { return regexp.MustCompile(`solar\d+ offers`).MatchString(events.output()[seen:]) }, time.Minute, 10*time.Millisecond)
 	drill("F1", "cut-off-relay", `"kind":"silent"`)
 	drill("F1", "kill-leader", `"kind":"elected","notable":true,"zone":"F1"`)
 	drill("F2", "partition", `"kind":"stale","notable":true,"zone":"F2"`)

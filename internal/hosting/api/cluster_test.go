@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -244,11 +245,11 @@ func (c *cluster) await(what string, done func() bool) {
 
 func (c *cluster) awaitGroups(want []plan.Group) {
 	c.t.Helper()
-	c.await(fmt.Sprint("groups ", want), func() bool {
+	c.await(fmt.Sprintf("groups %d", want), func() bool {
 		var shown []plan.Group
 		for _, relay := range decoded[control.Zone](c, "GET", c.zone, "").Relays {
 			shown = append(shown, relay.Group)
 		}
-		return fmt.Sprint(c.groups()) == fmt.Sprint(want) && fmt.Sprint(shown) == fmt.Sprint(want)
+		return slices.Equal(c.groups(), want) && slices.Equal(shown, want)
 	})
 }

@@ -56,7 +56,7 @@ func (s *standIn) Receive(now node.Time, datagram []byte) {
 		c.Epoch, s.view.Now = c.Epoch+1, now
 		for r, group := range c.Groups {
 			if relay := &s.view.Relays[r]; relay.Group != group {
-				*relay = wire.RelayView{Group: group, Epoch: c.Epoch, Moved: now, Lease: time.Second, RoundTrip: time.Millisecond}
+				*relay = wire.RelayView{Group: group, Epoch: c.Epoch, Moved: now, Settled: true, Lease: time.Second, RoundTrip: time.Millisecond}
 			}
 		}
 	}

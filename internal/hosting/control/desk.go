@@ -104,35 +104,30 @@ func (d *Desk) Note(zone int, kind, text string) {
 	d.zones[zone].notable(Event{At: time.Now(), Kind: kind, Text: text})
 }
 
-// ask repeats a message until a reply of type T satisfies done, and reports whether one did before
-// the context ended. done is never called after ask returns.
-func ask[T any](ctx context.Context, d *Desk, message codec.Value, done func(*T) bool, to ...node.ID) bool {
-	var (
-		mu        sync.Mutex
-		satisfied bool
-	)
+// ask repeats a message until a reply of type T satisfies done, or the context ends.
+// done is never called after ask returns.
+func ask[T any](ctx context.Context, d *Desk, message codec.Value, done func(*T) bool, to ...node.ID) {
+	var replying sync.Mutex
 	ctx, finish := context.WithCancel(ctx)
 	defer finish()
 	request := &operator.Request{To: to, Message: message, Until: node.Never, Reply: func(_ node.ID, body codec.Value) bool {
-		mu.Lock()
-		defer mu.Unlock()
+		replying.Lock()
+		defer replying.Unlock()
 		if reply, ok := any(body).(*T); ok && ctx.Err() == nil && done(reply) {
-			satisfied = true
 			finish()
 		}
 		return ctx.Err() != nil
 	}}
 	d.node.Post(func(node.Time) { d.operator.Start(request) })
 	<-ctx.Done()
+	replying.Lock() // waits for a call of done that is under way
+	defer replying.Unlock()
 	d.node.Post(func(node.Time) { request.Until = 0 })
-	mu.Lock()
-	defer mu.Unlock()
-	return satisfied
 }
 
 // askLeader is ask for the views of a zone's newest leader.
-func (d *Desk) askLeader(ctx context.Context, z *zone, message *wire.Ask, done func(*wire.View) bool) bool {
-	return ask(ctx, d, message, func(view *wire.View) bool {
+func (d *Desk) askLeader(ctx context.Context, z *zone, message *wire.Ask, done func(*wire.View) bool) {
+	ask(ctx, d, message, func(view *wire.View) bool {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		return view == z.view && done(view)

@@ -72,7 +72,8 @@ func (z *zone) offDefault(hold wire.Hold) (names []string, moving bool) {
 	names = []string{}
 	for r := range z.plan.Relays {
 		relay := z.relay(z.heard, r)
-		if (hold.Subject == wire.WholeZone || hold.Index == r) && (relay.Silent || relay.Group != relay.Default) {
+		sure := relay.Fuse || !relay.Silent && z.view.Relays[r].Settled && relay.Group == relay.Default
+		if !sure && (hold.Subject == wire.WholeZone || hold.Index == r) {
 			names, moving = append(names, relay.Name), moving || !relay.Silent
 		}
 	}

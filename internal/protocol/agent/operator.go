@@ -76,7 +76,7 @@ func (l *leader) describe(now node.Time, view *wire.View) {
 		view.Relays = append(view.Relays, wire.RelayView{
 			Group: relay.report.Group, Epoch: relay.report.Epoch, Moved: relay.movedAt,
 			Lease: max(0, earliest-now), RoundTrip: l.link.RoundTrip(relay.id),
-			Silent: relay.lost || !relay.answered, Busy: relay.report.Busy,
+			Silent: relay.lost || !relay.answered, Busy: relay.report.Busy, Settled: l.known.Only(r, relay.report.Group),
 			Pinned: l.saved.Floors[r] == l.zone.Relays[r].Default(),
 		})
 	}

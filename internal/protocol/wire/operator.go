@@ -68,6 +68,8 @@ type RelayView struct {
 	Epoch                uint64
 	Lease, RoundTrip     time.Duration
 	Silent, Busy, Pinned bool
+	// Settled says that no grant on its way can have moved it since.
+	Settled bool
 	// Moved is when it came onto the group, by the leader's clock.
 	Moved node.Time
 }
@@ -94,7 +96,7 @@ func (m *View) Fields(c *codec.Codec) {
 		codec.Whole(c, &r.Lease)
 		codec.Whole(c, &r.RoundTrip)
 		codec.Whole(c, &r.Moved)
-		codec.Flags(c, &r.Silent, &r.Busy, &r.Pinned)
+		codec.Flags(c, &r.Silent, &r.Busy, &r.Pinned, &r.Settled)
 	})
 	codec.List(c, &m.Sites, func(c *codec.Codec, s *SiteView) {
 		Change(c, &s.Saved)
