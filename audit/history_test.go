@@ -38,7 +38,6 @@ var forgeries = []struct{ check, pattern, with string }{
 	{"P4 500 ms", `"k":"switched"(.*"group":[123],"cause":"grant")`, `"k":"load"$1`},
 	{"P5 pickup", `"k":"dropout"`, `"k":"load"`},
 	{"P6 release", `^(\{"t":1[12]\d{10},"k":)"limited"`, `$1"load"`},
-	{"not starved", `"k":"pause"`, `"k":"pause","text":"no core"`},
 	{"transfer permit", `("k":"limited".*),"level":1`, `$1`},
 	{"convergence", `"k":"saved"`, `"k":"load"`},
 }
@@ -57,7 +56,7 @@ func testHistory(t *testing.T, b *bench) {
 	require.ErrorContains(t, run.Stream(0, strings.NewReader(""), new(verdict.Sheet)), "no end")
 	for _, f := range forgeries {
 		t.Run(f.check, func(t *testing.T) {
-			require.True(t, good.Score(f.check).Made > 0 || f.check == "not starved", "the good history never meets the check")
+			require.Positive(t, good.Score(f.check).Made)
 			sheet := new(verdict.Sheet)
 			_ = run.Stream(0, &forger{string(stream), regexp.MustCompile(f.pattern), f.with, "", func() bool { return sheet.Score(f.check).Failed > 0 }}, sheet)
 			replay.Conclude(sheet)

@@ -120,7 +120,8 @@ func (c *cluster) tie(ctx context.Context, site spec.Site) {
 }
 
 func (c *cluster) holder(ctx context.Context, node, path string, longest time.Duration) {
-	for sleep(ctx, rand.N(12*time.Second)) {
+	// One hold in two follows its release at once, while the grants of that are on their way.
+	for sleep(ctx, rand.N(12*time.Second)*rand.N[time.Duration](2)) {
 		c.request(diary.Entry{Op: "hold", Node: node, Path: "PUT " + path + "/hold" + c.wait()}, "")
 		sleep(ctx, rand.N(longest))
 		for c.request(diary.Entry{Op: "release", Node: node, Path: "DELETE " + path + "/hold" + c.wait()}, "") == nil && sleep(ctx, 200*time.Millisecond) {

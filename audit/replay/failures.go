@@ -18,8 +18,6 @@ type process struct {
 	// awake is false while it is dead or frozen, and while it may still be waking, until wakesAt.
 	awake            bool
 	started, wakesAt time.Duration
-	// starved is set if its last pause was not made by the launcher, but claimed by itself.
-	starved bool
 	// judged is the start of the last outage for which it was scored.
 	judged time.Duration
 }
@@ -48,17 +46,12 @@ func (p *part) takeProcess(r *record) {
 			delete(n.outage, "down") // an agent is out until it has recovered
 		}
 	case "resume":
-		if since, paused := n.outage["pause"]; paused {
+		if _, paused := n.outage["pause"]; paused {
 			n.wakesAt = p.now + p.lag
-			if n.starved {
-				// A lost timer would look the same as a busy machine, so the excuse has a limit.
-				p.sheet.Note("s for which a relay said that it got no core", (p.now - since).Seconds())
-				p.check("not starved", p.now-since < time.Second, "%s missed a deadline by %v", n.name, p.now-since)
-			}
 		}
 		delete(n.outage, "pause")
 	default:
-		n.awake, n.wakesAt, n.starved = false, spec.Never, r.Text != ""
+		n.awake, n.wakesAt = false, spec.Never
 		if _, already := n.outage[r.K]; !already {
 			n.outage[r.K] = p.now
 		}

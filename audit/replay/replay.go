@@ -51,16 +51,16 @@ type status struct {
 }
 
 type record struct {
-	T                       time.Duration
-	K, N, Entry, Boot, Text string
-	Epoch, Term, Seq        uint64
-	Group, Zone, Level, ID  int
-	Status                  status
-	ByHand                  bool    `json:"by_hand"`
-	OperateS                float64 `json:"operate_s"`
-	Certificate             *certificate
-	Fault                   *fault
-	Failure                 *failure
+	T                      time.Duration
+	K, N, Entry, Boot      string
+	Epoch, Term, Seq       uint64
+	Group, Zone, Level, ID int
+	Status                 status
+	ByHand                 bool    `json:"by_hand"`
+	OperateS               float64 `json:"operate_s"`
+	Certificate            *certificate
+	Fault                  *fault
+	Failure                *failure
 }
 
 // Open reads a run's plan and header.

@@ -46,6 +46,31 @@ func TestAHoldOutlivesItsLeader(t *testing.T) {
 	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
 }
 
+func TestARelayIsUnsettledWhileAGrantMayStillMoveIt(t *testing.T) {
+	w := newWorld(3)
+	hold, tail := []wire.Hold{{Subject: wire.WholeZone}}, w.members[node.Relay(0, 2)]
+	order := func(a *wire.Ask) (relay wire.RelayView) {
+		for range 2 { // once to give the order, and once to see what came of it
+			ask(t, w, a, func(v *wire.View) bool {
+				if v.Certificate != nil {
+					relay = v.Relays[2]
+				}
+				return v.Certificate != nil && !v.Changing
+			}, w.leader)
+			w.run(30 * tick)
+		}
+		return relay
+	}
+	require.True(t, order(&wire.Ask{Place: hold}).Settled)
+	tail.cut = true
+	order(&wire.Ask{Release: hold})
+	relay := order(&wire.Ask{Place: hold})
+	require.Equal(t, []any{plan.Group(3), false, false}, []any{relay.Group, relay.Silent, relay.Settled})
+	tail.cut = false
+	w.run(time.Second)
+	require.True(t, order(&wire.Ask{Place: hold}).Settled)
+}
+
 func TestARestartedRemoteSiteIsNeverTakenToBeOff(t *testing.T) {
 	w := newWorld(3)
 	m := w.members[node.Site(0)]

@@ -95,7 +95,7 @@ func (l *Link) RoundTrip(to node.ID) time.Duration {
 // It is bounded because a datagram that waited out a pause measures a trip that only asking
 // again corrects.
 func (l *Link) Patience(to node.ID) time.Duration {
-	return min(longestPatience, 2*l.RoundTrip(to) + 25*time.Millisecond)
+	return min(longestPatience, 2*l.RoundTrip(to)+25*time.Millisecond)
 }
 
 // Send sends a message, or a greeting if v is nil. A peer not yet heard from is only greeted.
