@@ -33,6 +33,16 @@ Removing eight guards one at a time, six were caught by the tests. The other two
 time, since the checker goes by a site's last report, and rotation with no second key, since the test
 rotated within one lease. Both tests were made stricter and now catch them.
 
+The storm on emulators failed in two of its first twelve seeds, both through the test. In one, writing
+keys held up the scenario for half a second, so a connection came back before the history said so; the
+port now stays down until the record is written. In the other, a site was on for 3 ms between two
+polls and the checker wanted an epoch for it. It now excuses only a status that is back to the reported
+one within 150 ms, and only in a history that says its sites are polled.
+
+Runs with no mishap then missed P4's 500 ms on a busy machine. From change to report took 0.20 to 0.22 s
+at p99, and from report to saved 0.50 to 0.56 s. With the disks in memory the
+second fell to 0.05 to 0.08 s.
+
 ## Libraries
 
 BER is `go-asn1-ber`: `encoding/asn1` takes only DER, and BER allows a peer other lengths. The
