@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -17,6 +18,9 @@ import (
 
 // restartAfter is how long a process stays dead if something other than the scenario kills it.
 const restartAfter = time.Second
+
+// crowded is the number of processes for each core above which packs go ahead of agents.
+const crowded = 40
 
 // process is a place for a child: a grid process with its stations, or a process of nodes.
 type process struct {
@@ -122,7 +126,13 @@ func (l *launcher) spawnFrom(i int) {
 }
 
 func (l *launcher) spawnNodes(p *process) error {
-	return l.spawn(p, rig.Brief{Control: l.Control, Packed: p.packed()})
+	err := l.spawn(p, rig.Brief{Control: l.Control, Packed: p.packed()})
+	if err == nil && p.role == "agent" && l.Pack > 1 && len(l.processes) > crowded*runtime.NumCPU() {
+		// The kernel shares cores out by process, so hundreds of agents would starve a pack of hundreds
+		// of relays, take them for silent, and work all the harder.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.pid, 19)
+	}
+	return err
 }
 
 func (l *launcher) launchFrom(i int) {
