@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,15 +8,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.uber.org/zap"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
@@ -35,6 +32,7 @@ type member struct {
 type cluster struct {
 	dir     string
 	members [members]member
+	reign   atomic.Pointer[reign]
 }
 
 func urls(address string) []url.URL { return []url.URL{{Scheme: "http", Host: address}} }
@@ -50,6 +48,9 @@ func serve(description string) error {
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = urls(m.Peer), urls(m.AdvertisedPeer)
 	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = urls(m.Client), urls(m.AdvertisedClient)
 	cfg.TickMs, cfg.ElectionMs = 20, 100 // the same silence as epochrelay waits for
+	// The log is what makes a write durable; each commit of the database only stalls the watchers.
+	cfg.BackendBatchInterval = 5 * time.Second
+	debug.SetGCPercent(400)
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModeRevision, "100000"
 	server, err := embed.StartEtcd(cfg)
 	if err != nil {
@@ -107,60 +108,22 @@ func (c *cluster) stop() {
 	_ = os.RemoveAll(c.dir)
 }
 
-func (c *cluster) connect(ctx context.Context) (*clientv3.Client, error) {
-	cfg := clientv3.Config{Context: ctx, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second},
-			MinConnectTimeout: time.Second,
-		}),
-	}}
-	for i := range c.members {
-		cfg.Endpoints = append(cfg.Endpoints, c.members[i].AdvertisedClient)
-	}
-	return clientv3.New(cfg)
-}
-
 // killLeaders plays the scenario's first kill of leaders, of which etcd has one.
-func (c *cluster) killLeaders(ctx context.Context, s *scenario.Scenario, start time.Time) error {
+func (c *cluster) killLeaders(s *scenario.Scenario, start time.Time) error {
 	for _, event := range s.Events {
 		if event.Kind != scenario.Kill || event.Target != scenario.Leader {
 			continue
 		}
-		client, err := c.connect(ctx)
-		for at := event.At; err == nil && at < s.Duration; at += event.Every {
+		for at := event.At; at < s.Duration; at += event.Every {
 			time.Sleep(time.Until(start.Add(at)))
-			if err = c.killLeader(ctx, client, event.For); event.Every == 0 {
-				break
+			leader := &c.members[c.reign.Load().member]
+			leader.kill()
+			time.Sleep(event.For)
+			if err := leader.start(); err != nil || event.Every == 0 {
+				return err
 			}
 		}
-		return err
+		break
 	}
 	return nil
-}
-
-func (c *cluster) killLeader(ctx context.Context, client *clientv3.Client, down time.Duration) error {
-	for i := range c.members {
-		m := &c.members[i]
-		status, err := client.Status(ctx, m.Client)
-		if err == nil && status.Leader == status.Header.MemberId {
-			m.kill()
-			time.Sleep(down)
-			return m.start()
-		}
-	}
-	return errors.New("no leader to kill")
-}
-
-// write repeats a write until it succeeds. One sent to a dying leader would otherwise hang for
-// seconds, so the first tries are short; a late twin is harmless, since values are numbered.
-func write(ctx context.Context, client *clientv3.Client, ops ...clientv3.Op) {
-	for try := 0; ctx.Err() == nil; try++ {
-		attempt, cancel := context.WithTimeout(ctx, 75*time.Millisecond<<min(try/3, 5))
-		_, err := client.Txn(attempt).Then(ops...).Commit()
-		cancel()
-		if err == nil {
-			return
-		}
-		time.Sleep(5 * time.Millisecond)
-	}
 }

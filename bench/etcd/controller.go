@@ -72,7 +72,7 @@ func (f *feeder) release() {
 }
 
 // control runs one substation. It keeps one write in flight and merges what comes meanwhile.
-func control(ctx context.Context, client *clientv3.Client, station int, assignments []*assignment) {
+func control(ctx context.Context, client *client, station int, assignments []*assignment) {
 	var feeders []*feeder
 	for _, a := range assignments {
 		feeders = append(feeders, &feeder{
@@ -81,16 +81,15 @@ func control(ctx context.Context, client *clientv3.Client, station int, assignme
 		})
 	}
 	newest := map[node.ID]uint64{}
-	reports := client.Watch(ctx, reportsKey(station), clientv3.WithPrefix(), clientv3.WithRev(1))
+	reports := client.watchAll(ctx, reportsKey(station))
 	written, writing := make(chan struct{}, 1), false
 	for {
 		select {
 		case <-written:
 			writing = false
-		case response, open := <-reports:
-			if !open {
-				return
-			}
+		case <-ctx.Done():
+			return
+		case response := <-reports:
 			for _, event := range response.Events {
 				if r := new(report); codec.Decode(event.Kv.Value, r) == nil && r.seq > newest[r.from] {
 					newest[r.from] = r.seq
@@ -109,7 +108,7 @@ func control(ctx context.Context, client *clientv3.Client, station int, assignme
 		if len(ops) > 0 {
 			writing = true
 			go func() {
-				write(ctx, client, ops...)
+				client.write(ctx, ops...)
 				written <- struct{}{}
 			}()
 		}

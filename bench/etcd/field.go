@@ -16,7 +16,7 @@ import (
 type substation struct {
 	station *timeline.Station
 	stream  *timeline.Stream
-	client  *clientv3.Client
+	client  *client
 	wishes  map[int]plan.Level
 	judges  []*judge
 }
@@ -29,10 +29,14 @@ func newSubstation(ctx context.Context, c *cluster, station *timeline.Station, s
 			s.wish(action.Site)
 		}
 	}
+	var err error
+	if s.client, err = c.connect(ctx); err != nil {
+		return nil, err
+	}
 	var controlled []*assignment
 	for _, z := range station.Part.Feeders {
 		zone := station.Plan.Zones[z]
-		client, err := c.connect(ctx)
+		client, err := c.connectToAny(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -47,8 +51,7 @@ func newSubstation(ctx context.Context, c *cluster, station *timeline.Station, s
 		return nil, err
 	}
 	go control(ctx, client, station.Index, controlled)
-	s.client, err = c.connect(ctx)
-	return s, err
+	return s, nil
 }
 
 func (s *substation) wish(change *timeline.SiteChange) plan.Level {
@@ -56,8 +59,8 @@ func (s *substation) wish(change *timeline.SiteChange) plan.Level {
 	return s.wishes[change.Site]
 }
 
-func (s *substation) send(ctx context.Context, client *clientv3.Client, r *report) {
-	go write(ctx, client, put(reportsKey(s.station.Index)+r.from.String(), r))
+func (s *substation) send(ctx context.Context, r *report) {
+	go s.client.write(ctx, put(reportsKey(s.station.Index)+r.from.String(), r))
 }
 
 func (s *substation) play(ctx context.Context, start time.Time) {
@@ -72,7 +75,7 @@ func (s *substation) play(ctx context.Context, start time.Time) {
 		for _, j := range s.judges {
 			j.changed(at, action.Site.Site, seq, wish)
 		}
-		s.send(ctx, s.client, &report{node.Site(action.Site.Site), seq, uint8(wish)})
+		s.send(ctx, &report{node.Site(action.Site.Site), seq, uint8(wish)})
 	}
 }
 
@@ -87,7 +90,7 @@ func (s *substation) relay(ctx context.Context, client *clientv3.Client, j *judg
 			}
 			if held = o.number; o.released[r] != group {
 				group = o.released[r]
-				s.send(ctx, client, &report{node.Relay(zone, r), held, uint8(group)})
+				s.send(ctx, &report{node.Relay(zone, r), held, uint8(group)})
 			}
 			j.reached(time.Now(), r, o)
 		}

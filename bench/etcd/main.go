@@ -3,7 +3,7 @@
 // controller releases the same waves as acknowledgements return.
 //
 // Where it does less, that is in its favour: it has no certificates, leases, permits or
-// faults, and the relays of a feeder share one connection.
+// faults, relays and sites share connections, and clients learn of a new leader for free.
 package main
 
 import (
@@ -13,6 +13,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -48,6 +49,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
+	debug.SetGCPercent(400)
 	c, err := startCluster(s.Network)
 	if err != nil {
 		return err
@@ -64,6 +66,9 @@ func run() error {
 func play(t *timeline.Timeline, c *cluster) (*result, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	if err := c.followLeader(ctx); err != nil {
+		return nil, err
+	}
 	var stations []*substation
 	for _, station := range t.Stations {
 		s, err := newSubstation(ctx, c, station, t.Stream(station))
@@ -79,7 +84,7 @@ func play(t *timeline.Timeline, c *cluster) (*result, error) {
 		playing.Go(func() { s.play(ctx, start) })
 	}
 	var killed error
-	playing.Go(func() { killed = c.killLeaders(ctx, t.Scenario, start) })
+	playing.Go(func() { killed = c.killLeaders(t.Scenario, start) })
 	playing.Wait()
 	time.Sleep(time.Until(start.Add(t.Scenario.Duration)))
 	return summarise(stations), killed
