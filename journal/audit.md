@@ -1,0 +1,32 @@
+# The audit
+
+## Its own devices
+
+Polling the shipped emulators would read a primary and its backup at different moments, and a wrong
+order of two switches lasts about a millisecond. So the audit is the relays and inverters itself, and
+writes every change under one lock. The cost is that it shares their fate on a busy machine, which is
+why it records its own stalls.
+
+## Can it fail?
+
+Four of the search's planted bugs were built into the program, two at a time, and deployed. Three were
+caught at once: a primary that slows first, one zone that permits alone, and a restarted site taken for
+a duplicate. An agent that keeps its own log on recovery was not, since random wipes never left an epoch
+on one disk. The `strand` failure does that, and then two contents for one epoch appeared.
+
+## What it found
+
+| Finding | Outcome |
+|---|---|
+| A hold was confirmed while a grant was on its way, and two relays then left their defaults for up to 3 ms. One live run in about six showed it | The leader now says whether a relay is settled. A protocol test covers that; the live audit meets the race only by luck |
+| A relay that was 100 ms late recorded its own pause, which excused it and took its samples out of the percentiles | Removed |
+| Behind a late breaker, a backup could trip far ahead of its curve and pass | The excuse needs a trip no earlier than its settings give |
+| With loads in grounded wye, on three utilities of 8 feeders, 16 of 24 transfers were refused and the gain fell from 6.0-7.2% to 0.4-2.4% | The figures for such loads stand beside the others |
+| Samples held up by a pickup are left out of the percentiles. In a simulated storm the 99th was 17 ms without them and 409 ms with them | The audit shows both |
+
+## Its own false alarms
+
+On 1,400 seeds of the search it differed from the checker only where it was wrong itself. It took a
+relay that came into service in mid-fault for a working primary, and asked for adaptation where the
+table allowed none. Elsewhere it expected a released site's limit to be its nameplate, where it is its
+wish, and an answer to a request that waited 1 ms.
