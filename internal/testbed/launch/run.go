@@ -31,8 +31,8 @@ func Run(ctx context.Context, t *timeline.Timeline, dir string, options Options)
 	}
 	defer work.Close()
 	dir = filepath.Dir(work.Dir)
-	// An earlier run's verdict must not pass for this one's.
-	for _, stale := range []string{history.ReportFile, history.PageFile, history.HeaderFile, UsageFile} {
+	// An earlier run's history must not pass for this one's.
+	for _, stale := range []string{history.HeaderFile, UsageFile} {
 		_ = os.Remove(filepath.Join(dir, stale))
 	}
 	if err := t.Save(dir); err != nil {

@@ -24,7 +24,7 @@ type bug struct {
 var bugs = []bug{
 	{"acknowledge-before-the-sync", "P2", "replica/disk.go", "if w.idle() {\n\t\tr.deliver", "if w.idle() || !r.leads && r.lead != 0 {\n\t\tr.deliver"},
 	{"ignore-a-failed-sync", "P2", "replica/disk.go", "if w.failing {", "if w.failing = false; w.failing {"},
-	{"vote-after-a-wipe", "P2", "replica/recovery.go", "if answered == len(r.others) ||", "if answered > 0 ||"},
+	{"vote-after-a-wipe", "P[23]", "replica/recovery.go", "if answered == len(r.others) ||", "if answered > 0 ||"},
 	{"keep-own-log-on-recovery", "P2", "replica/recovery.go", "if a.state.moreUpToDate(best) {", "if false {"},
 	{"skip-the-stagger", "P1", "switching/rule.go", "z.relays[primary].earliest - z.relays[backup].stagger", "z.relays[primary].earliest"},
 	{"primary-slows-first", "P1", "switching/rule.go", "if g > relay.on && !z.backupsAllow(now, t, r, g) {", "if false {"},

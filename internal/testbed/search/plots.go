@@ -126,12 +126,17 @@ func (s *script) cutInTurn(at time.Duration) {
 	s.event(at+time.Second, 5*time.Second, "short_circuit", "rate = 2")
 }
 
-// promiseRunsOut cuts the relays off just before sites that wait for a permit are released.
+// promiseRunsOut keeps the zone from moving its relays while sites that wait for a permit are
+// released: by cutting them off, or by stalling every disk, which leaves it able to renew.
 func (s *script) promiseRunsOut(at time.Duration) {
 	at /= 3
 	s.event(max(0, at-time.Second), 3*time.Second, "mass_trip", "fraction = 1")
 	s.event(at, 18*time.Second, "partition", "target = \"site\"\ncount = %d", s.count())
-	s.cut(at+s.span(5*time.Second, 13*time.Second), 8*time.Second, oneOf(s.Rand, "relay", "zone"))
+	if s.chance(0.5) {
+		s.cut(at+s.span(5*time.Second, 13*time.Second), 8*time.Second, oneOf(s.Rand, "relay", "zone"))
+	} else {
+		s.event(at+s.span(time.Second, 6*time.Second), 12*time.Second, "slow_disk", "target = \"agent\"\ncount = 100\ndelay = \"12s\"")
+	}
 }
 
 // overtakingGrants retargets relays faster than a jittery network delivers their grants.
