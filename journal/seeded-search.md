@@ -18,7 +18,7 @@ replays the seed without the bug.
 | Missed in 3,000 to 4,000 seeds | What it takes | Added |
 |---|---|---|
 | Skipping the stagger | Leases out of step, and a pickup at the deadline | Relays cut off in turn, under faults |
-| Trusting a promise that is about to lapse | A site cut off for 13 s, and its relays just before the end | That sequence |
+| Trusting a promise that is about to lapse | A site cut off for 13 s, and its relays just before the end | That sequence found it once in 14,000 seeds. Stalling every disk instead, so that leases are renewed but no epoch is certified, finds it at once. |
 | Obeying an older grant | Jitter small enough to keep the leader, and quick retargeting | Jitter of 5 to 80 ms with a burst of churn |
 | Renewing without a majority | A leader that reaches its relays but not its fellows | A new partition, `agents_only` |
 
@@ -26,6 +26,9 @@ Two bugs were replaced, not found. A restarted transfer that reports a cap of 0 
 and 3,000 seeds showed no harm. Dropping the 2% allowance for drift between clocks gave no break of P1 in
 2,000 seeds; we think that the stagger's slack hides it unless a pickup runs to its very end. **The search is
 not known to find either.** A hold of a full 5 s on a slow clock, and a permit from one zone alone, took their places.
+
+The stalled disks failed 1% of seeds without any bug: a write that began under a 12 s delay kept it after
+the heal, so the healed phase was not healed. A heal now ends the write under way too.
 
 Two recovery bugs made agents flood each other, and one search took 7 minutes. A run now fails at a
 million datagrams.

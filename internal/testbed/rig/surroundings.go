@@ -39,8 +39,11 @@ func (s *surroundings) Host(local node.Time) time.Duration { return s.clock.When
 func (s *surroundings) WallStep() time.Duration { return s.impairment.Load().WallStep }
 
 func (s *surroundings) Write(write func() error) error {
-	m := s.impairment.Load()
-	if time.Sleep(m.SyncDelay); m.DiskFull {
+	// A slow disk that is healed is not slow for the write under way either.
+	for start := time.Now(); time.Since(start) < s.impairment.Load().SyncDelay; {
+		time.Sleep(min(50*time.Millisecond, s.impairment.Load().SyncDelay-time.Since(start)))
+	}
+	if s.impairment.Load().DiskFull {
 		return unix.ENOSPC
 	}
 	return write()

@@ -109,6 +109,10 @@ func (p *process) obey(verb timeline.Verb) {
 
 func (p *process) impair() {
 	p.impairment = p.station.director.Impairment(p.id)
+	if p.disk != nil {
+		// A slow disk that is healed is not slow for the write under way either.
+		p.disk.syncAt = min(p.disk.syncAt, p.station.now+p.impairment.SyncDelay+slowestSync)
+	}
 	if p.impairment.Drift != 0 {
 		p.clock.SetDrift(p.station.now, p.impairment.Drift)
 	} else {
