@@ -226,6 +226,9 @@ func (o *Object) freeze() *Object {
 	return o.frozen
 }
 
+// cursors name, for each class, the property that says which part later ones apply to.
+var cursors = map[string]string{"transformer": "wdg", "autotrans": "wdg", "xfmrcode": "wdg", "linegeometry": "cond"}
+
 // copyFrom gives an object everything of another but its connections.
 func (s *Script) copyFrom(other *Object, like Property) {
 	isOwn := func(p Property) bool { return listed(p.Name, "bus1 bus2 bus buses enabled") }
@@ -236,6 +239,10 @@ func (s *Script) copyFrom(other *Object, like Property) {
 			p.owner = object
 			merged = append(merged, p)
 		}
+	}
+	// Which winding or conductor the other was last at is not copied.
+	if cursor := cursors[object.Class]; cursor != "" {
+		merged = append(merged, Property{Place: like.Place, Name: cursor, Text: "1", owner: object})
 	}
 	for _, p := range object.Properties {
 		if isOwn(p) || p.Name == "wdg" { // a bus belongs to the winding named before it
