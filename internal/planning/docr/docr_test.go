@@ -129,8 +129,8 @@ func bruteForce(p *Problem, plugs []float64) float64 {
 
 func TestAgreesWithSimplexOverEveryChoiceOfPlugs(t *testing.T) {
 	branched, infeasible := 0, 0
-	for seed := range uint64(36) {
-		p := mesh(seed, 4+int(seed%5)/2, 0.8, 2, 4)
+	for seed := range uint64(60) {
+		p := mesh(seed, 4+int(seed%3), 0.8, 2, 4)
 		if seed%4 == 0 {
 			p.MaxTMS = 0.2
 		}

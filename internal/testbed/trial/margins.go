@@ -86,6 +86,10 @@ func (b *Bench) drawState() error {
 	if len(b.state.Tripped) == 0 && len(b.switches) > 0 && r.IntN(6) == 0 {
 		b.state.Opened = []int{b.switches[r.IntN(len(b.switches))]}
 	}
+	// Any line that has all its phases may be open too, even beside tripped breakers.
+	if line := b.part.Lines[b.openings.IntN(len(b.part.Lines))]; b.openings.IntN(8) == 0 && len(b.g.Lines[line].Nodes) >= 3 {
+		b.state.Opened = []int{line}
+	}
 	return b.apply()
 }
 
@@ -106,16 +110,18 @@ func (b *Bench) checkFault(v *Verdict) {
 		path = append(path, b.tree.Sections[s].Relay)
 	}
 	result := b.solver.Solve(f)
-	if cmplx.Abs(result.Fault[0])+cmplx.Abs(result.Fault[1])+cmplx.Abs(result.Fault[2]) < 1 || slices.ContainsFunc(path, b.open) {
-		return // dead, or an island, which its machines' own protection must clear
+	if cmplx.Abs(result.Fault[0])+cmplx.Abs(result.Fault[1])+cmplx.Abs(result.Fault[2]) < 1 {
+		return // behind an open breaker or switch
 	}
+	// An island's machines must clear its faults themselves, but no relay in it may trip out of turn.
+	island := slices.ContainsFunc(path, b.open)
 	v.Faults++
 	b.checkQuiet(v, result, path, f)
 	for i, primary := range path {
 		if i+1 < len(path) {
 			b.checkPair(v, result, [2]int{primary, path[i+1]}, f)
 		}
-		if limitS := [...]float64{b.g.Limits.PrimaryS, b.g.Limits.BackupS}; i < len(limitS) && f.Ohm <= b.reachOhm(f.Type) {
+		if limitS := [...]float64{b.g.Limits.PrimaryS, b.g.Limits.BackupS}; !island && i < len(limitS) && f.Ohm <= b.reachOhm(f.Type) {
 			relay := b.relay(primary)
 			if seconds := relay.Ladder[relay.Default()-1].Time(result.Relay(primary)); seconds > limitS[i] {
 				b.found(v, f, "%s takes %.2f s on its default", relay.Name, seconds)

@@ -18,7 +18,9 @@ type Bench struct {
 	part   *grid.Part
 	plan   *plan.Plan
 	random *rand.Rand
-	solver *fault.Solver
+	// openings is a stream apart, so that a seed keeps the rest of its states.
+	openings *rand.Rand
+	solver   *fault.Solver
 	// slots gives each relay its place in its zone, and caps each of the plan's sites its cap.
 	slots  map[int]int
 	caps   []plan.Level
@@ -43,7 +45,8 @@ func New(part *grid.Part, p *plan.Plan, seed uint64) *Bench {
 	g := part.Grid
 	b := &Bench{
 		g: g, part: part, plan: p, random: rand.New(rand.NewPCG(seed, uint64(part.Buses[0]))),
-		solver: fault.NewNetwork(part).NewSolver(), slots: map[int]int{},
+		openings: rand.New(rand.NewPCG(^seed, uint64(part.Buses[0]))),
+		solver:   fault.NewNetwork(part).NewSolver(), slots: map[int]int{},
 		caps: make([]plan.Level, len(p.Sites)), tables: map[int]*plan.Table{},
 		state: fault.State{Sites: make([]fault.SiteState, len(g.Sites))},
 	}
