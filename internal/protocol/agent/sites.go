@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	promisePeriod = time.Second
+	leastPromisePeriod = time.Second
 	// promiseWarning is how long before a promise stops covering new leases that the zone
 	// starts to move its relays out of the way.
 	promiseWarning = 500 * time.Millisecond
@@ -157,6 +157,8 @@ func (l *leader) permit(now node.Time) {
 
 // answerSites sends acknowledgements and permits, and renews promises when due.
 func (l *leader) answerSites(now node.Time) {
+	// A stamp is a period old when it is used, and must last another; the rest is for losses.
+	promisePeriod := max(leastPromisePeriod, (node.AtLeast(plan.Promise)-l.horizon-promiseWarning)*2/7-l.relayTrip)
 	for i := range l.sites {
 		s := &l.sites[i]
 		renew := s.usable.set && s.usable != s.renewed && l.reached(now, s.renewAt)

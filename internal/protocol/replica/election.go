@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 const (
@@ -31,7 +32,9 @@ type election struct {
 	campaigned, greeted node.Time
 	lostVotes           int
 
+	// beaten is the time of the last heartbeat that asked for answers.
 	elected, beatAt, beaten node.Time
+	hurried                 bool
 	// inTerm[i] is a time at or after which agent i was still in this leader's term.
 	inTerm    []node.Time
 	confirmed node.Time
@@ -59,7 +62,7 @@ func (r *Replica) Confirmed() node.Time { return r.election.confirmed }
 // Reconfirm hurries the next confirmation, for a stamp that arrived at the given time.
 func (r *Replica) Reconfirm(since node.Time) {
 	if e := &r.election; e.beaten < since {
-		e.beatAt = min(e.beatAt, e.beaten+time.Millisecond)
+		e.beatAt, e.hurried = min(e.beatAt, e.beaten+time.Millisecond), true
 	}
 }
 
@@ -113,8 +116,7 @@ func (r *Replica) keepTime(now node.Time) node.Time {
 	}
 	switch {
 	case r.leads && now >= e.beatAt:
-		e.beaten, e.beatAt = now, now+min(longestHeartbeat, max(leastHeartbeat, r.RoundTrip()/2))
-		r.raft.Tick()
+		r.beat(now)
 	case !r.leads && now >= r.campaignAt():
 		if r.writer.idle() {
 			if r.raft.BasicStatus().RaftState == raft.StateCandidate {
@@ -136,6 +138,27 @@ func (r *Replica) keepTime(now node.Time) node.Time {
 		}
 	}
 	return min(r.campaignAt(), max(e.heard, e.greeted)+longestHeartbeat)
+}
+
+// beat tells the followers that the leader lives. While there is nothing to repair or confirm,
+// two beats in three are pulses, which need no answer.
+func (r *Replica) beat(now node.Time) {
+	e := &r.election
+	e.beatAt = now + min(longestHeartbeat, max(leastHeartbeat, r.RoundTrip()/2))
+	if r.flight != nil || e.hurried || e.confirmed < e.beaten || now-e.beaten > 5*leastHeartbeat/2 {
+		e.beaten, e.hurried = now, false
+		r.raft.Tick()
+		return
+	}
+	for _, id := range r.others {
+		r.link.Send(now, id, &wire.Raft{Term: r.log.term})
+	}
+}
+
+// hearLeader starts the wait for the leader's next word.
+func (r *Replica) hearLeader(now node.Time) {
+	r.election.heard, r.election.lostVotes = now, 0
+	r.postpone(now, agentIndex(r.lead))
 }
 
 // unfit reports whether this leader is only in the way: it cannot hear a majority, or it

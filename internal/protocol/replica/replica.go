@@ -123,6 +123,10 @@ func (r *Replica) Step(now node.Time) node.Time {
 func (r *Replica) takeRaft(now node.Time, from *link.Message, body *wire.Raft) {
 	m := new(pb.Message)
 	sender := from.From.Index()
+	if len(body.Message) == 0 && r.lead == raftID(sender) && body.Term == r.log.term {
+		r.hearLeader(now)
+		return
+	}
 	if proto.Unmarshal(body.Message, m) != nil || m.GetFrom() != raftID(sender) || m.GetTo() != r.id || !r.acceptable(now, m) {
 		return
 	}
@@ -135,8 +139,7 @@ func (r *Replica) takeRaft(now node.Time, from *link.Message, body *wire.Raft) {
 	case r.leads && body.Term == r.log.term:
 		r.confirm(sender, from.SentAfter)
 	case r.lead == m.GetFrom() && m.GetTerm() == r.log.term && m.GetType() != pb.MsgPreVote:
-		r.election.heard, r.election.lostVotes = now, 0
-		r.postpone(now, sender)
+		r.hearLeader(now)
 	case m.GetType() == pb.MsgVote && r.log.vote == m.GetFrom():
 		r.standBy(now)
 	}

@@ -8,7 +8,8 @@ import (
 // Raft carries one Raft message between agents.
 type Raft struct {
 	// Term is the sender's at the moment of sending, which may be later than the message's own.
-	Term    uint64
+	Term uint64
+	// Message is empty in a pulse, which only says that the leader lives.
 	Message []byte
 	// Signature is on the entry that the message acknowledges.
 	Signature *node.Signature
