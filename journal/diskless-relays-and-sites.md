@@ -15,7 +15,7 @@ model in `models/` has this as a variant that fails.
 |---|---|---|---|
 | Stored mark | None if the mark is set | Until the first grant | Breaks P1 |
 | Stored mark with a hardware counter | None if the mark is set | The same | Safe, but gateways have no such counter |
-| **Nothing stored; assume the worst** | Its hold (under 5 s); a site 13 s | 69 ms in the `relay-restart` story, at 1 ms a hop | Safe |
+| **Nothing stored; assume the worst** | Its hold (under 5 s); a site 13 s | 127 ms in the `relay-restart` story, at 1 ms a hop | Safe |
 
 ## What went wrong on the way
 
@@ -24,7 +24,7 @@ model in `models/` has this as a variant that fails.
   a real deadline, one hold after the start, keeps "deadlines only move later" true across lives.
 - That deadline is later than any ordinary lease of the same relay, so the first grant had to wait
   for two rounds of its primaries' renewals: 618 ms inactive. The leader now hurries its renewals
-  while any relay is inactive, which gave the 69 ms.
+  while any relay is inactive, which gave 69 to 127 ms, by the phase of the renewals.
 - An epoch on disk seemed necessary for "never falls". It is not: the first grant of a boot needs a
   stamp confirmed after that boot, so it comes from the newest leader.
 

@@ -60,7 +60,17 @@ func TestPlacementKeepsAgentsApartAndSharesSmall(t *testing.T) {
 		require.Len(t, agents, 3600)
 		require.Len(t, dealsWith, count)
 		for _, substations := range dealsWith {
-			require.LessOrEqual(t, len(substations), 4*300/count+3)
+			// A substation takes one machine for its field and one for each of its twelve agents.
+			require.LessOrEqual(t, len(substations), 13*300/count+3)
+		}
+		for s := 0; count >= 300 && s < len(nodes); s++ {
+			hosts := map[int]bool{}
+			for _, id := range nodes[s] {
+				if id.Role() == node.RoleAgent {
+					hosts[placement[id].Machine] = true
+				}
+			}
+			require.Len(t, hosts, 12, "zones that are busy together must not share machines")
 		}
 	}
 }

@@ -136,7 +136,6 @@ func (l *leader) watchRelays(now node.Time) {
 		if relay.answered && !lost && relay.report.Group == plan.Inactive {
 			// It protects nothing until its primaries' leases have moved past its own deadline.
 			l.sweepAt = min(l.sweepAt, l.swept+2*l.link.Patience(relay.id))
-			l.replica.Reconfirm(relay.newest.arrived)
 		}
 		switch {
 		case lost || relay.reach == none || now < relay.restUntil || l.cfg.Control == node.AlwaysDefault ||
