@@ -15,4 +15,4 @@ any plan existed. One was changed afterwards; it is the last below.
   current backwards through the trunk, more than the 230 A of a 20 Ω fault. No reverse ground element
   could be set, and the planner refused transfers. They are now deltas, as behind the delta-wye
   transformers of three-phase customers. This is kinder to ground elements than a four-wire feeder
-  with single-phase customers, for fixed and adaptive settings alike. The imported IEEE feeders have such loads.
+  with single-phase customers, such as the IEEE feeders, and it doubles the gain. `docs/gain.md` gives both.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -145,7 +146,7 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 	if err := d.evict(before); err != nil {
 		return nil, err
 	}
-	if err := writeJSON(filepath.Join(dir, manifestFile), d); err != nil {
+	if err := files.ReplaceJSON(filepath.Join(dir, manifestFile), d); err != nil {
 		return nil, err
 	}
 	for machine, nodes := range d.Machines {
@@ -184,20 +185,4 @@ func (d *Deployment) evict(before *Deployment) error {
 		_ = os.Remove(d.Folder(machine)) // only if nothing is left in it
 	}
 	return nil
-}
-
-func writeJSON(file string, value any) error {
-	text, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return writeFile(file, append(text, '\n'), 0o644)
-}
-
-// writeFile replaces a file whole, since a node may read it at any moment.
-func writeFile(file string, content []byte, mode fs.FileMode) error {
-	if err := os.WriteFile(file+".new", content, mode); err != nil {
-		return err
-	}
-	return os.Rename(file+".new", file)
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -159,7 +160,7 @@ func (d *Deployment) issue(machines map[string][]*service.Config) error {
 			if err != nil {
 				return err
 			}
-			err = errors.Join(writeFile(keyFile(d.Folder(machine), c.Node), key, 0o600), writeJSON(d.ConfigFile(machine, c.Node), c))
+			err = errors.Join(files.Replace(keyFile(d.Folder(machine), c.Node), key, files.Secret), files.ReplaceJSON(d.ConfigFile(machine, c.Node), c))
 			if err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -71,7 +72,7 @@ func writeUnits(folder string, nodes []node.ID) error {
 		return err
 	}
 	for name, text := range units {
-		if err := writeFile(filepath.Join(folder, unitsFolder, name), []byte(text), 0o644); err != nil {
+		if err := files.Replace(filepath.Join(folder, unitsFolder, name), []byte(text), files.Public); err != nil {
 			return err
 		}
 	}

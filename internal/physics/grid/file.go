@@ -2,13 +2,12 @@ package grid
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
@@ -102,13 +101,16 @@ func ReadFile(path string) (*Grid, error) {
 // Parse reads and validates a grid file's text. Path names it in errors.
 func Parse(path, text string) (*Grid, error) {
 	f := file{Limits: DefaultLimits()}
-	err := toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&f)
+	err := files.DecodeTOML(path, text, &f)
 	// Another version's keys are not mistakes, so the version is named first.
-	if f.Version != Version && (f.Version != 0 || err == nil) {
+	if f.Version == 0 && err == nil {
+		return nil, fmt.Errorf("%s: version: missing; a grid file starts with version = %d, and a scenario has a [grid]", path, Version)
+	}
+	if f.Version != Version && f.Version != 0 {
 		return nil, fmt.Errorf("%s: version: must be %d, not %d", path, Version, f.Version)
 	}
 	if err != nil {
-		return nil, describe(path, err)
+		return nil, err
 	}
 	g, err := f.grid()
 	if err == nil {
@@ -120,27 +122,11 @@ func Parse(path, text string) (*Grid, error) {
 	return g, nil
 }
 
-func describe(path string, err error) error {
-	located, ok := errors.AsType[*toml.DecodeError](err)
-	if !ok {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	line, _ := located.Position()
-	cause := strings.TrimPrefix(located.Error(), "toml: ")
-	if _, unknown := errors.AsType[*toml.StrictMissingError](err); unknown {
-		cause = "unknown key"
-	}
-	if key := located.Key(); len(key) > 0 {
-		cause = strings.Join(key, ".") + ": " + cause
-	}
-	return fmt.Errorf("%s:%d: %s", path, line, cause)
-}
-
 // WriteFile stores a valid grid.
 func (g *Grid) WriteFile(path string) error {
 	var text bytes.Buffer
 	if err := toml.NewEncoder(&text).Encode(g.file()); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return os.WriteFile(path, text.Bytes(), 0o644) //nolint:gosec // a grid is no secret
+	return os.WriteFile(path, text.Bytes(), files.Public)
 }

@@ -52,7 +52,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	require.NoError(t, err)
 	for _, c := range []struct{ old, new, want string }{
 		{"version = 1", "version = 2\nfuture = 1", "version: must be 1, not 2"},
-		{"version = 1", "", "version: must be 1, not 0"},
+		{"version = 1", "", "version: missing; a grid file starts with version = 1"},
 		{"outage_factor", "outage", "g.toml:40: source.outage: unknown key"},
 		{"length_km = 1.5", "length_mi = 1.5", "length_mi: unknown key"},
 		{"kva = 25", `kva = "25"`, "g.toml:55: transformer.kva: "},

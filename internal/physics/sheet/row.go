@@ -84,7 +84,7 @@ func (r Row) Choice(column string, choices ...string) string {
 	text := r.Text(column)
 	i := slices.IndexFunc(choices, func(choice string) bool { return key(choice) == key(text) })
 	if i < 0 && text != "" {
-		r.Failf(column, "%q is not one of %s", text, strings.Join(choices, ", "))
+		r.Failf(column, "%q is not one of %s", text, strings.TrimPrefix(strings.Join(choices, ", "), ", "))
 	}
 	return choices[max(i, 0)]
 }

@@ -33,11 +33,15 @@ func parseSeries(path, text, column string) (*Table, error) {
 		return nil, err
 	}
 	table := &Table{Path: path, columns: map[string]int{key(column): 0}}
-	number := 0
+	number, title := 0, ""
 	for line := range strings.Lines(text) {
 		number++
 		cell := strings.Trim(strings.TrimRight(line, separators+" \n"), "\" \t`")
-		if cell == "" || len(table.Rows) == 0 && number <= maxTitleLines && isTitle(cell) {
+		if cell == "" {
+			continue
+		}
+		if len(table.Rows) == 0 && number <= maxTitleLines && key(title) != key(column) && isTitle(cell) {
+			title = cell
 			continue
 		}
 		if strings.ContainsAny(cell, ";\t|") || strings.Contains(cell, ",") && strings.Contains(cell, ".") {
@@ -48,6 +52,9 @@ func parseSeries(path, text, column string) (*Table, error) {
 	if len(table.Rows) == 0 {
 		return nil, fmt.Errorf("%s: no data rows", path)
 	}
+	if slices.Contains([]string{"time", "timestamp", "seconds", "hour"}, key(title)) {
+		return nil, fmt.Errorf("%s: the only column is %q; name a column %q", path, title, column)
+	}
 	return table, nil
 }
 
@@ -55,6 +62,10 @@ func parseSeries(path, text, column string) (*Table, error) {
 func isTitle(cell string) bool {
 	missing := []string{"nan", "inf", "infinity", "na", "null", "none", "div0", "ref", "num"}
 	isError := slices.Contains(missing, key(cell)) || cell == "#VALUE!"
+	words := strings.Fields(cell)
 	_, isNumber := plainNumber(cell)
+	if len(words) == 2 && strings.ContainsAny(cell, ".,") { // such as "about 0.9" or "0.9 pu"
+		isNumber = slices.ContainsFunc(words, func(word string) bool { _, ok := plainNumber(word); return ok })
+	}
 	return !isNumber && !isError && strings.ContainsFunc(cell, unicode.IsLetter)
 }

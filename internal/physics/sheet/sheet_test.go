@@ -84,6 +84,7 @@ func TestSeries(t *testing.T) {
 	}
 	for text, want := range map[string]string{
 		"NaN\n1\n": ":1: column output", "0,0.5\n": "not one number", "pu\n": "no data rows",
+		"output\nlow\n1\n": ":2: column output", "about 0.9\n1\n": ":1: column output", "time\n0\n1\n": "the only column",
 	} {
 		_, err := ReadSeries(saved(t, text), "output")
 		require.ErrorContains(t, err, want)

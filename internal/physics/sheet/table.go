@@ -166,12 +166,6 @@ func key(name string) string {
 	}, name)
 }
 
-// Has reports whether the header names the column.
-func (t *Table) Has(column string) bool {
-	_, ok := t.columns[key(column)]
-	return ok
-}
-
 // Others lists the header's names that are none of the known columns.
 func (t *Table) Others(known ...string) []string {
 	return slices.DeleteFunc(slices.Clone(t.header), func(name string) bool {

@@ -19,7 +19,7 @@ func ReadText(path string) (string, error) { return ReadTextUpTo(path, MaxBytes)
 
 // ReadTextUpTo is ReadText with another limit.
 func ReadTextUpTo(path string, maxBytes int64) (string, error) {
-	file, err := os.Open(path) //nolint:gosec // the user names the file
+	file, err := os.Open(path)
 	if err != nil {
 		return "", err
 	}

@@ -29,9 +29,6 @@ var (
 	timelineJS string
 )
 
-// Style is the style sheet that the drawings need.
-func Style() string { return style }
-
 // Script defines the drawing functions, for any page that has data to draw.
 func Script() string { return drawJS + plotJS + onelineJS + timelineJS }
 
@@ -106,7 +103,7 @@ func (p *Page) Data(id string, value Packed) {
 // The page may run nothing else, and fetch nothing.
 func (p *Page) Save(path, script string) error {
 	document, _ := assemble(p.title, "", p.body.String(), script, "'none'")
-	return os.WriteFile(path, document, 0o600)
+	return os.WriteFile(path, document, 0o644)
 }
 
 // Live returns an empty page whose script may fetch from the page's own origin, and its content

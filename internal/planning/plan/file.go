@@ -14,6 +14,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 // FileName is what a plan is called in an output directory.
@@ -105,10 +107,7 @@ func (p *Plan) Save(path string) error {
 	}
 	line, _ := json.Marshal(h) // strings and integers cannot fail
 	members[0] = compress(append(line, '\n'))
-	if err := os.WriteFile(path+".new", bytes.Join(members, nil), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return files.Replace(path, bytes.Join(members, nil), files.Public)
 }
 
 // Load reads a whole plan, and checks its version, digest and indices.

@@ -71,7 +71,11 @@ func begin(t *testing.T, edits ...func(*plan.Plan)) *story {
 		edit(s.plan)
 	}
 	require.NoError(t, s.plan.Seal())
-	s.header = history.Header{Scenario: "story", Virtual: true, Plan: s.plan.Digest, Breaker: 60 * ms, Parts: history.Parts(s.plan), Keys: map[node.ID]history.Hash{}}
+	var zones []int
+	for z := range s.plan.Zones {
+		zones = append(zones, z)
+	}
+	s.header = history.Header{Scenario: "story", Virtual: true, Plan: s.plan.Digest, Breaker: 60 * ms, Parts: [][]int{zones}, Keys: map[node.ID]history.Hash{}}
 	for i, id := range agents {
 		s.keys = append(s.keys, ed25519.NewKeyFromSeed(slices.Repeat([]byte{byte(i)}, ed25519.SeedSize)))
 		s.header.Keys[id] = history.Hash(s.keys[i][ed25519.SeedSize:])

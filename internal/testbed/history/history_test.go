@@ -44,17 +44,9 @@ func threeZones() *plan.Plan {
 	return &plan.Plan{Sites: []plan.Site{{Zones: []int{2, 0}}}, Zones: []*plan.Zone{{}, {Index: 1}, {Index: 2}}}
 }
 
-func TestPartsJoinWhatIsShared(t *testing.T) {
-	p := threeZones()
-	assert.Equal(t, [][]int{{0, 2}, {1}}, history.Parts(p))
-	assert.Equal(t, [][]int{{0, 1, 2}}, history.Parts(p, []int{1, 2}))
-	p.Zones[1].Pairs = []plan.Pair{{PrimaryZone: 2}}
-	assert.Equal(t, [][]int{{0, 1, 2}}, history.Parts(p))
-}
-
 func TestMergeOrdersTwoMachinesAndSplitsByPart(t *testing.T) {
 	dir, p := t.TempDir(), threeZones()
-	h := &history.Header{Parts: history.Parts(p), Machines: []history.Machine{{}, {Origin: time.Hour}}}
+	h := &history.Header{Parts: [][]int{{0, 2}, {1}}, Machines: []history.Machine{{}, {Origin: time.Hour}}}
 	require.NoError(t, history.Merge(dir, h, p, []history.Raw{
 		{Path: write(t,
 			`{"t":25000000000,"k":"end"}`,
@@ -85,7 +77,7 @@ func TestMergeOrdersTwoMachinesAndSplitsByPart(t *testing.T) {
 
 func TestMergeRefusesAnUnmeasuredClock(t *testing.T) {
 	p := threeZones()
-	err := history.Merge(t.TempDir(), &history.Header{Parts: history.Parts(p)}, p, []history.Raw{{Machine: 1, Path: write(t)}})
+	err := history.Merge(t.TempDir(), &history.Header{Parts: [][]int{{0, 2}, {1}}}, p, []history.Raw{{Machine: 1, Path: write(t)}})
 	require.ErrorContains(t, err, "no measured clock error")
 }
 

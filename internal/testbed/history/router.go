@@ -8,48 +8,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// Parts splits a plan's zones into the smallest sets that share no site, transfer or pair.
-// Each list of together, such as the feeders of one busbar, is kept in one set too.
-func Parts(p *plan.Plan, together ...[]int) [][]int {
-	first := make([]int, len(p.Zones))
-	for z := range first {
-		first[z] = z
-	}
-	root := func(z int) int {
-		for first[z] != z {
-			first[z], z = first[first[z]], first[z]
-		}
-		return z
-	}
-	join := func(zones ...int) {
-		for _, z := range zones {
-			a, b := root(zones[0]), root(z)
-			first[max(a, b)] = min(a, b)
-		}
-	}
-	for _, zones := range together {
-		join(zones...)
-	}
-	for i := range p.Sites {
-		join(p.Sites[i].Zones...)
-	}
-	for z, zone := range p.Zones {
-		for i := range zone.Pairs {
-			join(z, zone.Pairs[i].PrimaryZone)
-		}
-	}
-	var parts [][]int
-	partOf := make([]int, len(first))
-	for z := range first {
-		if root(z) == z {
-			partOf[z], parts = len(parts), append(parts, nil)
-		}
-		part := partOf[root(z)]
-		parts[part] = append(parts[part], z)
-	}
-	return parts
-}
-
 // Router finds the streams in which a record belongs.
 type Router struct {
 	plan   *plan.Plan
