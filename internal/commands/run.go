@@ -72,6 +72,9 @@ func timelineFlags(cmd *cobra.Command, options *launch.Options) func(path string
 			return nil, err
 		}
 		cmd.PrintErrf("%s: building the grid and its plan\n", s.Name)
+		if err := s.InRealTime(); err != nil {
+			return nil, err
+		}
 		g, p, err := s.Build()
 		if err != nil {
 			return nil, err

@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/search"
 )
 
@@ -32,6 +34,9 @@ func newSearch() *cobra.Command {
 			if err := checkSeeds(sweep.First, sweep.Count); err != nil {
 				return err
 			}
+			if known := scenario.Procedures(); seeds.Procedure != "" && !slices.Contains(known, seeds.Procedure) {
+				return fmt.Errorf("--operation: %q is not one of %v", seeds.Procedure, known)
+			}
 			debug.SetGCPercent(searchGCPercent)
 			shown, err := runSweep(cmd, sweep, dir)
 			if err != nil {
@@ -45,6 +50,7 @@ func newSearch() *cobra.Command {
 	cmd.Flags().Uint64Var(&sweep.First, "seed", 0, "the first seed")
 	cmd.Flags().Uint64Var(&sweep.Count, "seeds", 1000, "how many seeds")
 	cmd.Flags().IntVar(&sweep.MostFailures, "most-failures", 20, "stop after this many; 0 is no limit")
+	cmd.Flags().StringVar((*string)(&seeds.Procedure), "operation", "", fmt.Sprint("carry out one of ", scenario.Procedures(), " in each scenario"))
 	_ = cmd.MarkFlagRequired("out") // it fails only for a flag that does not exist
 	return cmd
 }

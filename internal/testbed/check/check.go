@@ -51,6 +51,8 @@ type Options struct {
 	Timelines bool
 	// SlowRelays leaves the 500 ms of P4 unjudged, for a search on relays that take most of that to switch.
 	SlowRelays bool
+	// Next is the plan that the header says is rolled out.
+	Next *plan.Plan
 	// Verify, if set, stands in for Ed25519 with the header's keys.
 	Verify func(agent node.ID, message, signature []byte) bool
 }
@@ -107,6 +109,11 @@ func Dir(dir string, options Options) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if h.NextPlan != "" {
+		if options.Next, err = plan.Load(filepath.Join(dir, history.NextPlanFile)); err != nil {
+			return nil, err
+		}
+	}
 	options.Timelines = true
 	c := New(h, p, options)
 	if c.err != nil {
@@ -132,6 +139,9 @@ func Dir(dir string, options Options) (*report.Report, error) {
 func (c *Checker) build() error {
 	if c.header.Plan != c.plan.Digest {
 		return fmt.Errorf("the history is of plan %s, not of %s", c.header.Plan, c.plan.Digest)
+	}
+	if err := c.fitsNext(); err != nil {
+		return err
 	}
 	c.zones = make([]*zone, len(c.plan.Zones))
 	for i, zones := range c.header.Parts {

@@ -33,6 +33,7 @@ type epoch struct {
 	entry
 	*history.Certificate
 	at               time.Duration
+	digest           string
 	verified, signed bool
 }
 
@@ -46,7 +47,7 @@ func (a *agent) take(r *history.Record) {
 			p.unexpected(r)
 			return
 		}
-		z.certify(&epoch{entry: entry{r.Epoch, r.Term, r.Entry}, Certificate: r.Certificate, at: p.now})
+		z.certify(&epoch{entry: entry{r.Epoch, r.Term, r.Entry}, Certificate: r.Certificate, at: p.now, digest: p.digest()})
 	case history.Elected:
 		if z.covers(p.now) {
 			p.figures.activity.Elections++
@@ -181,7 +182,7 @@ func (z *zone) signed(e *epoch) bool {
 		return e.signed
 	}
 	// New has compared the digest with the plan's.
-	statement, _ := hex.AppendDecode([]byte("epochrelay epoch v1\n"), []byte(z.part.header.Plan))
+	statement, _ := hex.AppendDecode([]byte("epochrelay epoch v1\n"), []byte(e.digest))
 	for _, n := range [...]uint64{uint64(z.Index), e.number, e.term, uint64(e.Leader)} {
 		statement = binary.BigEndian.AppendUint64(statement, n)
 	}

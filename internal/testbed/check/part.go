@@ -21,6 +21,8 @@ type part struct {
 	began, ended bool
 	nextSweep    time.Duration
 	malformed    error
+	// replanned is set once every relay has the next plan.
+	replanned bool
 
 	// transit is the longest that a datagram can have taken so far.
 	transit  time.Duration

@@ -17,6 +17,8 @@ type relay struct {
 	index int
 	top   plan.Group
 	rules []*rule
+	// replanned is set once it has the next plan's groups.
+	replanned bool
 	// primaries and backups are its partners in ordered pairs.
 	primaries, backups []*relay
 
@@ -74,6 +76,8 @@ func (r *relay) take(rec *history.Record) {
 	switch rec.Kind {
 	case history.Switched:
 		r.switchTo(rec)
+	case history.Replanned:
+		r.replan()
 	case history.Pickup:
 		r.pickUp(rec.OperateS)
 	case history.Trip:

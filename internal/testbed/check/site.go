@@ -106,6 +106,8 @@ func (s *site) take(r *history.Record) {
 			return
 		}
 		s.limit = r.Level
+	case history.Replanned:
+		s.replan()
 	case history.Moved:
 		s.move(r)
 	default:

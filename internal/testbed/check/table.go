@@ -61,6 +61,10 @@ func (r *rule) conditions() (plan.Conditions, bool) {
 }
 
 func (r *rule) judge() {
+	if r.between() {
+		r.judgeBetween()
+		return
+	}
 	z := r.backup.zone
 	conditions, binds := r.conditions()
 	if binds {

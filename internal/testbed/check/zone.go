@@ -79,6 +79,15 @@ func (z *zone) connect() error {
 		s.chosen = s.chosen || z.chosen
 		z.wished.Set(i, s.counted())
 	}
+	z.wished.Fastest(z.fastest)
+	for i := range z.relays {
+		z.relays[i].oracle = z.fastest[i]
+	}
+	return z.addRules()
+}
+
+func (z *zone) addRules() error {
+	p := z.part
 	z.rules = make([]rule, 0, len(z.relays)+len(z.Pairs))
 	for i := range z.relays {
 		z.addRule(rule{backup: &z.relays[i]})
@@ -90,10 +99,6 @@ func (z *zone) connect() error {
 			return fmt.Errorf("the header splits a pair between %s and %s", z.Name, other.Name)
 		}
 		z.addRule(rule{pair: pair, primary: &other.relays[pair.Primary], backup: &z.relays[pair.Backup]})
-	}
-	z.wished.Fastest(z.fastest)
-	for i := range z.relays {
-		z.relays[i].oracle = z.fastest[i]
 	}
 	return nil
 }

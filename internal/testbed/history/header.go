@@ -16,11 +16,12 @@ const Version = 1
 
 // The files of a run directory.
 const (
-	GridFile   = "grid.toml"
-	PlanFile   = plan.FileName
-	HeaderFile = "history/header.json"
-	ReportFile = "report.json"
-	PageFile   = "report.html"
+	GridFile     = "grid.toml"
+	PlanFile     = plan.FileName
+	NextPlanFile = "next-" + plan.FileName
+	HeaderFile   = "history/header.json"
+	ReportFile   = "report.json"
+	PageFile     = "report.html"
 )
 
 // StreamFile is the path of a part's stream.
@@ -38,6 +39,8 @@ type Header struct {
 	Virtual bool `json:"virtual"`
 	// Plan is the plan's digest.
 	Plan string `json:"plan"`
+	// NextPlan is that of the plan that is rolled out, if any.
+	NextPlan string `json:"next_plan,omitempty"`
 	// Network holds while no failure replaces it.
 	Network Network `json:"network"`
 	// Breaker is the time from a trip until the current stops.

@@ -40,6 +40,8 @@ const (
 	Start Kind = "start"
 	// Down is a process about to be killed, or found dead. A dead site gives nothing.
 	Down Kind = "down"
+	// Replanned gives the next plan to a relay that is down, or to a site, which keeps its limit.
+	Replanned Kind = "replanned"
 	// Pause and Resume are stamped before the signal. A paused site keeps its limit.
 	Pause  Kind = "pause"
 	Resume Kind = "resume"

@@ -18,8 +18,20 @@ func (s *Scenario) Build() (*grid.Grid, *plan.Plan, error) {
 	return g, p, err
 }
 
-// BuildPlan plans the scenario's grid, or reads the ready plan that it names.
+// BuildPlan plans the scenario's grid, or reads the ready plan that it names. For a rollout it
+// also completes the Operation.
 func (s *Scenario) BuildPlan(g *grid.Grid) (*plan.Plan, error) {
+	p, err := s.ownPlan(g)
+	if err != nil || s.Operation.Kind != Rollout {
+		return p, err
+	}
+	if p, err = s.Operation.prepareRollout(g, p); err != nil {
+		return nil, fmt.Errorf("%s: [operation]: %w", s.Path, err)
+	}
+	return p, nil
+}
+
+func (s *Scenario) ownPlan(g *grid.Grid) (*plan.Plan, error) {
 	if s.Grid.Plan == "" {
 		p, err := planner.Plan(g, planner.Options{Scheme: s.Grid.Scheme})
 		if err != nil {

@@ -89,7 +89,7 @@ func (s *Scenario) read(t *table) error {
 	s.Name = cmp.Or(t.text("name"), strings.TrimSuffix(filepath.Base(s.Path), ".toml"))
 	s.Seed = t.seed()
 	s.Duration = t.duration("duration", time.Millisecond, longestRun)
-	grid, network := t.child("grid"), t.child("network")
+	grid, network, operation := t.child("grid"), t.child("network"), t.child("operation")
 	events, _ := typed[[]any](t, "event", "a list of tables, each written [[event]]")
 	t.require("duration", "grid")
 	if len(events) > mostEvents {
@@ -97,7 +97,8 @@ func (s *Scenario) read(t *table) error {
 	}
 	s.readGrid(grid)
 	s.Network = readNetwork(network)
-	if err := cmp.Or(t.close(), grid.close(), network.close()); err != nil {
+	s.readOperation(operation)
+	if err := cmp.Or(t.close(), grid.close(), network.close(), operation.close()); err != nil {
 		return err
 	}
 	for i, values := range events {

@@ -12,13 +12,14 @@ import (
 // its first epoch.
 type Scenario struct {
 	// Path is the file that it came from.
-	Path     string
-	Name     string
-	Seed     uint64
-	Duration time.Duration
-	Grid     Grid
-	Network  Network
-	Events   []Event
+	Path      string
+	Name      string
+	Seed      uint64
+	Duration  time.Duration
+	Grid      Grid
+	Network   Network
+	Events    []Event
+	Operation Operation
 }
 
 // Grid names a grid file or gives the shape of a generated utility. A zero setting leaves

@@ -26,7 +26,9 @@ const mostMessages = 1_000_000
 
 // Search plays seeds, from any number of goroutines. The zero Search is ready.
 type Search struct {
-	pool [poolSize]utility
+	// Procedure, if set, is carried out in each scenario.
+	Procedure scenario.Procedure
+	pool      [poolSize]utility
 }
 
 // utility is a grid of the pool, planned when a seed first needs it.
@@ -34,12 +36,21 @@ type utility struct {
 	once sync.Once
 	grid *grid.Grid
 	plan *plan.Plan
-	err  error
+	// prepared has the plan that a rollout goes on to.
+	prepared scenario.Operation
+	err      error
+}
+
+func (s *Search) scenario(seed uint64) string {
+	if s.Procedure != "" {
+		return Operating(s.Procedure, seed)
+	}
+	return Scenario(seed)
 }
 
 // Play simulates one seed.
 func (s *Search) Play(ctx context.Context, seed uint64) (*report.Report, error) {
-	return s.play(ctx, Scenario(seed), sim.Options{Quick: true})
+	return s.play(ctx, s.scenario(seed), sim.Options{Quick: true})
 }
 
 // Replay simulates one seed into a directory, with real signatures. They change nothing else.
@@ -47,10 +58,10 @@ func (s *Search) Replay(ctx context.Context, seed uint64, dir string) (*report.R
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return nil, err
 	}
-	if err := os.WriteFile(filepath.Join(dir, ScenarioFile), []byte(Scenario(seed)), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, ScenarioFile), []byte(s.scenario(seed)), 0o600); err != nil {
 		return nil, err
 	}
-	return s.play(ctx, Scenario(seed), sim.Options{Dir: dir})
+	return s.play(ctx, s.scenario(seed), sim.Options{Dir: dir})
 }
 
 func (s *Search) play(ctx context.Context, text string, options sim.Options) (*report.Report, error) {
@@ -59,7 +70,11 @@ func (s *Search) play(ctx context.Context, text string, options sim.Options) (*r
 		return nil, err
 	}
 	u := &s.pool[drawn.Grid.Seed]
-	u.once.Do(func() { u.grid, u.plan, u.err = drawn.Build() })
+	u.once.Do(func() {
+		u.grid, u.plan, u.err = drawn.Build()
+		u.prepared = drawn.Operation
+	})
+	drawn.Operation.Next, drawn.Operation.Waves = u.prepared.Next, u.prepared.Waves
 	if u.err != nil {
 		return nil, u.err
 	}

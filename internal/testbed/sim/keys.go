@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -12,38 +13,55 @@ import (
 // rememberedSignatures covers the epochs that one substation can have in flight.
 const rememberedSignatures = 1024
 
+// keyName is a node's first key, or the one that it changes to.
+type keyName struct {
+	id    node.ID
+	later bool
+}
+
 // keyring holds one station's keys, all derived from the seed. Signatures are real unless
 // the run is Quick. Shared secrets skip the key exchange, whose outcome is all that nodes see.
 type keyring struct {
 	run      *run
-	signers  map[node.ID]*keys.Ring
-	public   map[node.ID]keys.Point
+	signers  map[keyName]*keys.Ring
+	public   map[keyName]keys.Point
 	verifier *keys.Verifier
 }
 
 func (r *run) newKeyring(at *timeline.Station) *keyring {
-	k := &keyring{run: r, signers: map[node.ID]*keys.Ring{}, public: map[node.ID]keys.Point{}}
+	k := &keyring{run: r, signers: map[keyName]*keys.Ring{}, public: map[keyName]keys.Point{}}
 	if !r.Quick {
 		k.verifier = keys.NewVerifier(rememberedSignatures)
 	}
 	for _, id := range at.Nodes() {
-		switch {
-		case id.Role() != node.RoleAgent:
-		case r.Quick:
-			k.public[id] = r.secret(id, id)
-		default:
-			private := keys.FromSeed(id, r.secret(id, id))
-			k.signers[id], k.public[id] = keys.NewRing(private, nil, k.verifier), private.Public().Signing
+		for _, name := range [...]keyName{{id, false}, {id, true}} {
+			switch {
+			case id.Role() != node.RoleAgent || name.later && r.timeline.Scenario.Operation.Kind == "":
+			case r.Quick:
+				k.public[name] = r.secret(name, name)
+			default:
+				private := keys.FromSeed(id, r.secret(name, name))
+				k.signers[name], k.public[name] = keys.NewRing(private, nil, k.verifier), private.Public().Signing
+			}
 		}
 	}
 	return k
 }
 
-func (r *run) secret(a, b node.ID) [32]byte {
-	var input [16]byte
-	binary.BigEndian.PutUint64(input[:], uint64(r.dice))
-	binary.BigEndian.PutUint64(input[8:], uint64(min(a, b))<<32|uint64(max(a, b)))
-	return sha256.Sum256(input[:])
+func (r *run) secret(a, b keyName) [32]byte {
+	if a.id > b.id {
+		a, b = b, a
+	}
+	input := make([]byte, 16, 18)
+	binary.BigEndian.PutUint64(input, uint64(r.dice))
+	binary.BigEndian.PutUint64(input[8:], uint64(a.id)<<32|uint64(b.id))
+	if a.later {
+		input = append(input, 'a')
+	}
+	if b.later {
+		input = append(input, 'b')
+	}
+	return sha256.Sum256(input)
 }
 
 // quickSignature binds a message to a key as a signature does, though anyone could forge it.
@@ -53,23 +71,58 @@ func quickSignature(key [32]byte, message []byte) (signature node.Signature) {
 	return signature
 }
 
-// nodeKeys is one node's view of the keyring.
+// keyFolder says which keys a node has been given. The zero value has everyone's first.
+type keyFolder struct {
+	// changing lists the nodes that get a later key.
+	changing []node.ID
+	// switched says that those are in use, and overlap that both are accepted.
+	switched, overlap bool
+}
+
+func (f *keyFolder) inUse(id node.ID) keyName {
+	return keyName{id, f.switched && slices.Contains(f.changing, id)}
+}
+
+func (f *keyFolder) also(id node.ID) (keyName, bool) {
+	return keyName{id, !f.switched}, f.overlap && slices.Contains(f.changing, id)
+}
+
+// nodeKeys is one node's view of the keyring. It is node.Rotating.
 type nodeKeys struct {
 	*keyring
-	own node.ID
+	keyFolder
+	own        node.ID
+	generation uint64
 }
 
-func (k nodeKeys) Shared(peer node.ID) ([32]byte, bool) { return k.run.secret(k.own, peer), true }
+func (k *nodeKeys) Generation() uint64 { return k.generation }
 
-func (k nodeKeys) Sign(message []byte) node.Signature {
-	if k.run.Quick {
-		return quickSignature(k.public[k.own], message)
+func (k *nodeKeys) Shared(peer node.ID) ([32]byte, bool) {
+	return k.run.secret(k.inUse(k.own), k.inUse(peer)), true
+}
+
+func (k *nodeKeys) AlsoShared(peer node.ID) (secret [32]byte, ok bool) {
+	name, ok := k.also(peer)
+	if ok {
+		secret = k.run.secret(k.inUse(k.own), name)
 	}
-	return k.signers[k.own].Sign(message)
+	return secret, ok
 }
 
-func (k nodeKeys) Verify(agent node.ID, message []byte, signature node.Signature) bool {
-	key, known := k.public[agent]
+func (k *nodeKeys) Sign(message []byte) node.Signature {
+	if k.run.Quick {
+		return quickSignature(k.public[k.inUse(k.own)], message)
+	}
+	return k.signers[k.inUse(k.own)].Sign(message)
+}
+
+func (k *nodeKeys) Verify(agent node.ID, message []byte, signature node.Signature) bool {
+	second, overlap := k.also(agent)
+	return k.signed(k.inUse(agent), message, signature) || overlap && k.signed(second, message, signature)
+}
+
+func (k *keyring) signed(by keyName, message []byte, signature node.Signature) bool {
+	key, known := k.public[by]
 	if k.run.Quick {
 		return known && quickSignature(key, message) == signature
 	}

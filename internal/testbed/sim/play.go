@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/check"
@@ -20,11 +21,14 @@ func Play(ctx context.Context, t *timeline.Timeline, options Options) (*report.R
 		return nil, err
 	}
 	header := r.header()
-	checking := check.Options{Timelines: options.Dir != "", SlowRelays: options.SlowRelays}
+	checking := check.Options{Timelines: options.Dir != "", SlowRelays: options.SlowRelays, Next: t.Scenario.Operation.Next}
 	if options.Quick {
 		checking.Verify = func(agent node.ID, message, signature []byte) bool {
-			want := quickSignature(header.Keys[agent], message)
-			return bytes.Equal(want[:], signature)
+			signs := func(key history.Hash) bool {
+				want := quickSignature(key, message)
+				return bytes.Equal(want[:], signature)
+			}
+			return signs(header.Keys[agent]) || slices.ContainsFunc(header.LaterKeys[agent], signs)
 		}
 	}
 	checker := check.New(header, t.Plan, checking)

@@ -43,10 +43,15 @@ type process struct {
 	due, alarm time.Duration
 	spins      int
 	adopted    bool
+
+	keys nodeKeys
+	// replanned is set once it has the next plan, and recovered once this life has caught up.
+	replanned, recovered bool
 }
 
 func (s *station) newProcess(id node.ID) *process {
 	p := &process{id: id, station: s, alarm: node.Never, crystal: crystalDrift * (2*s.random.Float64() - 1)}
+	p.keys = nodeKeys{keyring: s.keys, own: id}
 	switch id.Role() {
 	case node.RoleAgent:
 		p.disk = &disk{process: p}
@@ -58,26 +63,41 @@ func (s *station) newProcess(id node.ID) *process {
 }
 
 func (p *process) start() {
+	p.station.note(history.Start, p.id)
+	p.boot(false)
+}
+
+// boot makes the node. One that is handed over finds its relay on the default, or its site at
+// the last life's limit.
+func (p *process) boot(handedOver bool) {
 	s := p.station
-	s.note(history.Start, p.id)
+	planned, digest := s.Plan, s.run.digests[0]
+	if p.recovered = false; p.replanned {
+		planned, digest = s.Next, s.run.digests[1]
+	}
 	p.clock = equipment.NewClock(s.now, s.within(longestUptime))
 	p.impair()
 	now := p.clock.Read(s.now)
 	config := node.Config{
-		ID: p.id, Boot: s.random.Uint64() | 1, Plan: s.run.digest,
-		Keys: nodeKeys{s.keys, p.id}, Outside: p, Control: s.run.Control,
+		ID: p.id, Boot: s.random.Uint64() | 1, Plan: digest,
+		Keys: &p.keys, Outside: p, Control: s.run.Control,
 	}
 	switch p.id.Role() {
 	case node.RoleAgent:
-		p.agent = agent.New(now, config, s.Plan.Zones[p.id.Zone()], p.disk, p.disk.load())
+		p.agent = agent.New(now, config, planned.Zones[p.id.Zone()], p.disk, p.disk.load())
 		p.machine = p.agent
 	case node.RoleRelay:
-		zone := s.Plan.Zones[p.id.Zone()]
+		zone := planned.Zones[p.id.Zone()]
 		own := &zone.Relays[p.id.Index()]
 		p.device = equipment.NewRelay(s.now, equipment.RelaySpec{ID: p.id, Ladder: own.Ladder, SwitchTime: own.SwitchTime}, s)
-		p.machine = relay.New(now, config, relay.SpecOf(zone, p.id.Index()), p.device)
+		spec := relay.SpecOf(zone, p.id.Index())
+		spec.Primary = spec.Primary && !handedOver
+		p.machine = relay.New(now, config, spec, p.device)
 	default:
-		governor := site.New(now, config, site.SpecOf(s.Plan, p.id.Index()))
+		governor := site.New(now, config, site.SpecOf(planned, p.id.Index()))
+		if handedOver {
+			governor.Inherit(now, p.machine.(*site.Site).Limit())
+		}
 		p.machine, p.plant = governor, equipment.NewPlant(s.now, p.id, governor, s)
 	}
 	p.due = node.Never
@@ -198,6 +218,9 @@ func (p *process) Emit(event node.Event) {
 	if _, adopted := event.(node.Adopted); adopted && !p.adopted {
 		p.adopted = true
 		s.waiting--
+	}
+	if _, recovered := event.(node.Recovered); recovered {
+		p.recovered = true
 	}
 	s.director.Observe(p.id, event)
 	var kept bool

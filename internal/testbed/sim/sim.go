@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
@@ -49,7 +51,8 @@ type run struct {
 	Options
 	timeline *timeline.Timeline
 	dice     timeline.Dice
-	digest   node.Digest
+	// digests are those of the plan and of the next.
+	digests  [2]node.Digest
 	keyrings []*keyring
 	stations []*station
 }
@@ -62,8 +65,10 @@ func newRun(t *timeline.Timeline, options Options) (*run, error) {
 		Options: options, timeline: t, dice: timeline.Dice(t.Scenario.Seed).For(-10),
 		keyrings: make([]*keyring, len(t.Stations)), stations: make([]*station, len(t.Stations)),
 	}
-	if _, err := hex.Decode(r.digest[:], []byte(t.Plan.Digest)); err != nil {
-		return nil, fmt.Errorf("the plan's digest: %w", err)
+	for i, p := range [...]*plan.Plan{t.Plan, cmp.Or(t.Scenario.Operation.Next, t.Plan)} {
+		if _, err := hex.Decode(r.digests[i][:], []byte(p.Digest)); err != nil {
+			return nil, fmt.Errorf("the plan's digest: %w", err)
+		}
 	}
 	return r, r.each(func(i int) error {
 		r.keyrings[i] = r.newKeyring(t.Stations[i])
@@ -73,10 +78,14 @@ func newRun(t *timeline.Timeline, options Options) (*run, error) {
 
 func (r *run) header() *history.Header {
 	h := r.timeline.Header(r.Control)
-	h.Virtual, h.Breaker = true, truegrid.Breaker
+	h.Virtual, h.Breaker, h.LaterKeys = true, truegrid.Breaker, map[node.ID][]history.Hash{}
 	for _, keyring := range r.keyrings {
-		for id, key := range keyring.public {
-			h.Keys[id] = history.Hash(key)
+		for name, key := range keyring.public {
+			if name.later {
+				h.LaterKeys[name.id] = []history.Hash{history.Hash(key)}
+			} else {
+				h.Keys[name.id] = history.Hash(key)
+			}
 		}
 	}
 	return h
@@ -112,6 +121,9 @@ func (r *run) play(ctx context.Context, sinks []history.Sink) error {
 	}
 	for _, s := range r.stations {
 		s.close()
+		if err := s.operator.unfinished(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -37,6 +37,7 @@ type station struct {
 	director *timeline.Director
 	upsets   *timeline.Stream
 	upsetDue time.Duration
+	operator *operator
 	// record is lent to the sink, which saves an allocation for each event.
 	record history.Record
 }
@@ -61,6 +62,7 @@ func (r *run) newStation(at *timeline.Station, sink history.Sink) (s *station, e
 		s.processes[id] = s.newProcess(id)
 		s.processes[id].start()
 	}
+	s.operator = s.newOperator()
 	return s, nil
 }
 
@@ -80,7 +82,7 @@ func (s *station) advance(until time.Duration, stop func() bool) (err error) {
 			s.gridDue = s.now
 		}
 		s.signals = s.signals[:0]
-		due := min(s.gridDue, s.upsetDue, s.agenda.Due())
+		due := min(s.gridDue, s.upsetDue, s.operator.chores.Due(), s.agenda.Due())
 		if due >= until {
 			s.now = until
 			return nil
@@ -89,7 +91,10 @@ func (s *station) advance(until time.Duration, stop func() bool) (err error) {
 		case s.gridDue:
 			s.gridDue = s.grid.Step(due)
 		case s.upsetDue:
-			s.upset(s.upsets.Take().Upset)
+			s.direct(*s.upsets.Take().Upset)
+			s.awaitUpset()
+		case s.operator.chores.Due():
+			s.operator.chores.Take()()
 		default:
 			if t := s.agenda.Take(); t.packet != nil {
 				t.process.arrive(t.packet)
@@ -106,6 +111,7 @@ func (s *station) open() {
 	s.begin, s.gridDue, s.cost = s.now, s.now, history.Cost{}
 	s.note(history.Begin, 0)
 	s.grid.Begin(s.now)
+	s.operator.chores.Add(s.now+s.operator.At, s.operator.proceed)
 	s.awaitUpset()
 }
 
@@ -120,14 +126,14 @@ func (s *station) awaitUpset() {
 	}
 }
 
-func (s *station) upset(u *timeline.Upset) {
-	record, orders := s.director.Apply(*u)
+// direct begins or ends an upset.
+func (s *station) direct(u timeline.Upset) {
+	record, orders := s.director.Apply(u)
 	record.At = s.now
 	s.Add(&record)
 	for _, order := range orders {
 		s.processes[order.Node].obey(order.Verb)
 	}
-	s.awaitUpset()
 }
 
 func (s *station) note(kind history.Kind, id node.ID) {

@@ -122,13 +122,7 @@ func (d *Director) resolve(u Upset) Upset {
 	if !losesDisk(u.Event.Kind) {
 		return u
 	}
-	agents, sound := d.station.Plan.Zones[u.Node.Zone()].Agents, 0
-	for i := range agents {
-		if other := node.Agent(u.Node.Zone(), i); other != u.Node && !d.amnesic[other] {
-			sound++
-		}
-	}
-	if sound >= node.Majority(agents) || u.Reckless {
+	if d.CanLoseDisk(u.Node) || u.Reckless {
 		d.amnesic[u.Node] = true
 		return u
 	}
@@ -136,6 +130,17 @@ func (d *Director) resolve(u Upset) Upset {
 	spared.Kind = scenario.Kill
 	u.Event = &spared
 	return u
+}
+
+// CanLoseDisk reports whether an agent's zone has a majority of sound disks without it.
+func (d *Director) CanLoseDisk(id node.ID) bool {
+	agents, sound := d.station.Plan.Zones[id.Zone()].Agents, 0
+	for i := range agents {
+		if other := node.Agent(id.Zone(), i); other != id && !d.amnesic[other] {
+			sound++
+		}
+	}
+	return sound >= node.Majority(agents)
 }
 
 func losesDisk(kind scenario.Kind) bool { return kind == scenario.Wipe || kind == scenario.StaleDisk }

@@ -16,6 +16,9 @@ func (t *Timeline) Header(control node.Control) *history.Header {
 		Version: history.Version, Scenario: s.Name, Seed: int64(s.Seed), Control: control, Plan: t.Plan.Digest,
 		Network: history.Network(s.Network), Parts: t.Parts(), Keys: map[node.ID]history.Hash{},
 	}
+	if next := s.Operation.Next; next != nil {
+		h.NextPlan = next.Digest
+	}
 	for i := range t.grid.Sites {
 		h.SiteKW = append(h.SiteKW, t.grid.Sites[i].KVA)
 	}
@@ -35,6 +38,11 @@ func (t *Timeline) Save(dir string) error {
 	}
 	if err := t.grid.WriteFile(filepath.Join(dir, history.GridFile)); err != nil {
 		return err
+	}
+	if next := t.Scenario.Operation.Next; next != nil {
+		if err := next.Save(filepath.Join(dir, history.NextPlanFile)); err != nil {
+			return err
+		}
 	}
 	return t.Plan.Save(filepath.Join(dir, history.PlanFile))
 }

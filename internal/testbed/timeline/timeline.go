@@ -37,6 +37,8 @@ type Station struct {
 	Part  *grid.Part
 	// Plan needs only this station's zones.
 	Plan *plan.Plan
+	// Next is the plan that is rolled out, if any.
+	Next *plan.Plan
 }
 
 // Stations splits a grid, in order of each station's first feeder. A part with no feeder
@@ -88,6 +90,9 @@ func New(s *scenario.Scenario, g *grid.Grid, p *plan.Plan) *Timeline {
 	t := &Timeline{
 		Scenario: s, Plan: p, Stations: Stations(g, p), grid: g, dice: Dice(s.Seed), zipfSum: map[int]float64{},
 		firstRelay: make([]int, len(g.Feeders)+1), firstAgent: make([]int, len(g.Feeders)+1),
+	}
+	for _, station := range t.Stations {
+		station.Next = s.Operation.Next
 	}
 	for i := range g.Relays {
 		t.firstRelay[g.Relays[i].Feeder+1]++

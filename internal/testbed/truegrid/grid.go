@@ -55,7 +55,7 @@ func New(now time.Duration, station *timeline.Station, stream *timeline.Stream, 
 		part: station.Part, stream: stream, out: out, solver: fault.NewNetwork(station.Part).NewSolver(),
 		now: now, begin: node.Never, tree: tree, stale: true,
 	}
-	g.addRelays(station.Plan)
+	g.addRelays(station.Plan, station.Next)
 	if err := g.addSites(station); err != nil {
 		return nil, err
 	}

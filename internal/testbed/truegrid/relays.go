@@ -2,6 +2,7 @@ package truegrid
 
 import (
 	"math"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -22,12 +23,16 @@ type relay struct {
 	fed protection.Currents
 }
 
-func (g *Grid) addRelays(p *plan.Plan) {
+func (g *Grid) addRelays(p, next *plan.Plan) {
 	g.relays, g.relayOf = make([]relay, len(g.part.Relays)), map[node.ID]*relay{}
 	counted := map[int]int{}
 	for i, index := range g.part.Relays {
 		zone := g.part.Grid.Relays[index].Feeder
-		g.relays[i] = relay{id: node.Relay(zone, counted[zone]), index: index, floor: floorOf(p.Zones[zone].Relays[counted[zone]].Ladder)}
+		ladder := p.Zones[zone].Relays[counted[zone]].Ladder
+		if next != nil {
+			ladder = slices.Concat(ladder, next.Zones[zone].Relays[counted[zone]].Ladder)
+		}
+		g.relays[i] = relay{id: node.Relay(zone, counted[zone]), index: index, floor: floorOf(ladder)}
 		g.relayOf[g.relays[i].id] = &g.relays[i]
 		counted[zone]++
 	}

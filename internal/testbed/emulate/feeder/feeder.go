@@ -94,6 +94,9 @@ type yard struct {
 
 // Prepare plans a scenario's grid for real devices. Its errors are the scenario's.
 func Prepare(s *scenario.Scenario) (*timeline.Timeline, error) {
+	if err := s.InRealTime(); err != nil {
+		return nil, err
+	}
 	g, err := s.BuildGrid()
 	if err != nil {
 		return nil, err

@@ -1,0 +1,111 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/check/oracle"
+)
+
+// This file follows a part from one plan to the next. No table covers a pair with a relay on
+// each, so both must then be on their defaults, and only the true grid's faults judge the margin.
+
+// replan follows a relay that has been loaded with the next plan's groups, while it was down.
+func (r *relay) replan() {
+	z, p := r.zone, r.zone.part
+	if p.options.Next == nil || r.replanned || r.armed() {
+		p.reject("%s cannot take a next plan: there is none, or it has it already, or it is in service", r)
+		return
+	}
+	r.Relay, r.replanned = &p.options.Next.Zones[z.Index].Relays[r.index], true
+	r.top, r.moves = plan.Group(len(r.Ladder)), nil
+	for len(r.lastRight) <= len(r.Ladder) {
+		r.lastRight = append(r.lastRight, longAgo)
+	}
+	for _, rule := range r.rules {
+		rule.lapses = nil
+	}
+	behind := func(z *zone) bool {
+		return slices.ContainsFunc(z.relays, func(r relay) bool { return !r.replanned })
+	}
+	if !slices.ContainsFunc(p.ownZones, behind) {
+		p.replan()
+	}
+}
+
+// replan takes up the next plan's table, once every relay has its groups.
+func (p *part) replan() {
+	p.replanned = true
+	for _, z := range p.ownZones {
+		for i := range z.rules {
+			z.rules[i].close()
+		}
+		for i := range z.relays {
+			r := &z.relays[i]
+			r.rules, r.primaries, r.backups = nil, nil, nil
+		}
+		z.Zone = p.options.Next.Zones[z.Index]
+		for _, envelope := range []**oracle.Envelope{&z.allowed, &z.wished} {
+			next := oracle.NewEnvelope(z.Zone)
+			for site := range z.Sites {
+				next.Set(site, (*envelope).Cap(site))
+			}
+			*envelope = next
+		}
+	}
+	for _, z := range p.ownZones {
+		if err := z.addRules(); err != nil {
+			p.reject("%v", err)
+		}
+		z.consult(nil)
+	}
+}
+
+// digest is that of the plan whose table is in force.
+func (p *part) digest() string {
+	if p.replanned {
+		return p.options.Next.Digest
+	}
+	return p.header.Plan
+}
+
+// between reports whether one of the rule's relays has groups that the table knows nothing of.
+func (r *rule) between() bool {
+	return !r.backup.zone.part.replanned && (r.backup.replanned || r.primary != nil && r.primary.replanned)
+}
+
+func (r *rule) judgeBetween() {
+	z := r.backup.zone
+	if r.close(); !r.backup.armed() || r.primary != nil && !r.primary.armed() {
+		return
+	}
+	z.part.verdicts[p1].Checked++
+	for _, relay := range [...]*relay{r.backup, r.primary} {
+		if relay != nil && relay.group != relay.top {
+			z.violate(p1, z.part.now, "%s was on group %d, not its default, while it or its neighbour had the next plan", relay, relay.group)
+		}
+	}
+}
+
+// replan follows a site whose node has started on the next plan, with the level in force.
+func (s *site) replan() {
+	s.awoke = s.part.now
+	s.want(oracle.Band(s.Site, s.limit, s.status), nil)
+}
+
+// fitsNext says why the checker cannot follow a run to its next plan.
+func (c *Checker) fitsNext() error {
+	next := c.options.Next
+	if next == nil && c.header.NextPlan == "" {
+		return nil
+	}
+	alike := func(a, b *plan.Zone) bool {
+		return len(a.Relays) == len(b.Relays) && a.Agents == b.Agents &&
+			slices.EqualFunc(a.Sites, b.Sites, func(x, y plan.Site) bool { return x.Index == y.Index && slices.Equal(x.Bands, y.Bands) })
+	}
+	if next == nil || next.Digest != c.header.NextPlan || !slices.EqualFunc(c.plan.Zones, next.Zones, alike) {
+		return fmt.Errorf("the history goes on to plan %s, which is missing or has other nodes", c.header.NextPlan)
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+)
+
+// Procedure is a change that operators make to a running system.
+type Procedure string
+
+// The procedures.
+const (
+	Rollout       Procedure = "rollout"
+	RotateKeys    Procedure = "rotate_keys"
+	ReplaceAgent  Procedure = "replace_agent"
+	RestartAgents Procedure = "restart_agents"
+)
+
+// Procedures lists them all.
+func Procedures() []Procedure { return []Procedure{Rollout, RotateKeys, ReplaceAgent, RestartAgents} }
+
+// Blunder is a wrong way of carrying out a procedure, there to show that the checks can fail.
+type Blunder string
+
+// The blunders.
+const (
+	// AgentsRunning loads the relays without first stopping the agents.
+	AgentsRunning Blunder = "agents_running"
+	// WrongOrder loads the waves of relays last to first.
+	WrongOrder Blunder = "wrong_order"
+	// NoOverlap replaces keys in one step.
+	NoOverlap Blunder = "no_overlap"
+)
+
+// Operation is the [operation] table. Its Kind is empty if there is none.
+type Operation struct {
+	Kind Procedure
+	// Pace is how long a step takes to reach every node that is not cut off.
+	At, Pace time.Duration
+	Blunder  Blunder
+	// A rollout's new plan has this Scheme, and allows for this much more load. Backwards
+	// starts on that plan, and rolls out the grid's own.
+	LoadGrowth float64
+	Scheme     planner.Scheme
+	Backwards  bool
+	// BuildPlan sets the plan to roll out, and the order of its relays.
+	Next  *plan.Plan
+	Waves [][]planner.Place
+}
+
+func (s *Scenario) readOperation(t *table) {
+	if len(t.values) == 0 {
+		return
+	}
+	t.require("kind")
+	o := &s.Operation
+	o.Kind = choice(t, "kind", Procedures()...)
+	o.At, o.Pace = t.duration("at", 0, s.Duration), cmp.Or(t.duration("pace", time.Millisecond, longestRun), time.Second)
+	switch o.Kind {
+	case Rollout:
+		o.LoadGrowth, o.Scheme, o.Backwards = t.share("load_growth"), choice(t, "scheme", planner.Leases, planner.Independent, planner.Fixed), t.flag("backwards")
+		o.Blunder = choice(t, "blunder", AgentsRunning, WrongOrder)
+	case RotateKeys:
+		o.Blunder = choice(t, "blunder", NoOverlap)
+	default:
+	}
+}
+
+// InRealTime refuses a scenario that only the simulator can play.
+func (s *Scenario) InRealTime() error {
+	if s.Operation.Kind != "" {
+		return fmt.Errorf("%s: [operation] is played only by sim", s.Path)
+	}
+	return nil
+}
+
+// prepareRollout makes the other plan, and returns the one to start on. The load growth is
+// halved until the plans have the same sites and a safe order of change. The last resort is none,
+// with fixed settings.
+func (o *Operation) prepareRollout(g *grid.Grid, own *plan.Plan) (*plan.Plan, error) {
+	var failure error
+	for _, share := range [...]float64{1, 0.5, 0.25, 0.125, 0.0625, 0} {
+		grown, scheme := *g, o.Scheme
+		if share == 0 && o.LoadGrowth > 0 {
+			scheme = planner.Fixed
+		}
+		grown.Limits.MaxLoad *= 1 + share*o.LoadGrowth
+		other, err := planner.Plan(&grown, planner.Options{Scheme: scheme})
+		switch {
+		case err != nil:
+			failure = err
+			continue
+		case other.Digest == own.Digest || !reflect.DeepEqual(other.Sites, own.Sites):
+			failure = errors.New("the other plan must differ, but not in its sites or transfers")
+			continue
+		}
+		first := own
+		if o.Next = other; o.Backwards {
+			first, o.Next = other, own
+		}
+		if o.Waves, failure = planner.Changeover(g, first, o.Next); failure == nil {
+			return first, nil
+		}
+	}
+	return nil, failure
+}

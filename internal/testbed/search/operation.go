@@ -1,0 +1,40 @@
+package search
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
+
+// lateOperation is long enough for a procedure that the failures have held up from its start.
+const lateOperation = 30 * time.Second
+
+// Operating returns the scenario file that a seed stands for in a search of one procedure: a
+// storm, with kills and partitions from the moment that the procedure starts, and other failures.
+func Operating(procedure scenario.Procedure, seed uint64) string {
+	s := &script{Rand: timeline.Dice(seed).For(4).Rand()}
+	s.rough = s.span(20*time.Second, 40*time.Second)
+	s.line("name = \"%s-%d\"\nseed = %d\nduration = %q", procedure, seed, seed, s.rough+lateOperation+healed)
+	s.grid(gridOf(seed))
+	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
+	at, pace := s.span(100*time.Millisecond, 4*time.Second), s.span(50*time.Millisecond, 2*time.Second)
+	s.line("\n[operation]\nkind = %q\nat = %q\npace = %q", procedure, at, pace)
+	if procedure == scenario.Rollout {
+		// Seeds that share a grid share its plans.
+		random := timeline.Dice(gridOf(seed)).For(5).Rand()
+		s.line("load_growth = %v\nbackwards = %t", oneOf(random, 0.1, 0.3, 0.5), random.IntN(2) == 0)
+		s.line("scheme = %q", oneOf(random, "leases", "leases", "independent"))
+	}
+	s.workload()
+	s.event(at, s.rough, "short_circuit", "rate = 1")
+	s.hit(at+s.span(time.Millisecond, 2*pace), s.length(), "kill", s.anyone())
+	s.cut(at+s.span(time.Millisecond, 2*pace), s.length(), oneOf(s.Rand, "leader", "agent", "relay", "site", "zone"))
+	for range s.IntN(4) {
+		s.hit(s.moment(), s.length(), oneOf(s.Rand, "kill", "partition"), s.anyone())
+	}
+	for range s.IntN(3) {
+		plots[s.IntN(len(plots))](s, s.moment())
+	}
+	return s.text.String()
+}
