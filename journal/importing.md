@@ -16,6 +16,10 @@ taken from the engine's source, and then compared with the engine on 258 public 
 - Real mistakes: variables inside arithmetic, `model=ideal`, a NUL after `reduce=y`, and a floor on switch
   impedance that cost 4.3% on a 208 V network.
 
+Public circuits use only the common orders of assignment. Another 68 small edits of one circuit, each in an odd order,
+found three more mistakes: the winding or conductor that follows `like` (up to 9%), one `kvar` for several steps (7%),
+and load growth, which was passed over.
+
 **Regulators.** Leaving them on the file's neutral tap is simpler, but the 13-node feeder's settle at +9, +7 and +9,
 which is about 5% more voltage behind every fault. They are settled at peak load, nearest the source first.
 

@@ -114,7 +114,7 @@ func (z *zone) relay(now time.Time, r int) Relay {
 		Name: planned.Name, Node: node.Relay(z.plan.Index, r), Zone: z.plan.Name,
 		Group: heard.Group, Assigned: z.view.Certificate.Groups[r], Default: planned.Default(), Epoch: heard.Epoch, Since: z.moved[r].UTC(),
 		LeaseS: seconds(max(0, heard.Lease-now.Sub(z.heard))), RoundTripS: seconds(heard.RoundTrip),
-		Silent: heard.Silent, Busy: heard.Busy, Pinned: heard.Pinned, Held: z.held(wire.OneRelay, r), Fuse: isFuse(planned),
+		Silent: heard.Silent, Busy: heard.Busy, Pinned: heard.Pinned, Held: z.held(wire.OneRelay, r), Fuse: planned.IsFuse(),
 	}
 	if relay.Fuse { // it has no node to hear from
 		relay.Group, relay.Silent, relay.Pinned = relay.Default, false, false

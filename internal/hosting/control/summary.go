@@ -111,8 +111,6 @@ func (z *zone) state(now time.Time) string {
 	return Unheard
 }
 
-func isFuse(relay *plan.Relay) bool { return relay.Ladder[0].Fuse }
-
 func (z *zone) count(now time.Time) Counts {
 	c := Counts{Agents: len(z.agents), Switches: z.switches, Elections: z.elections}
 	for i := range z.agents {
@@ -125,7 +123,7 @@ func (z *zone) count(now time.Time) Counts {
 	}
 	for r := range z.plan.Relays {
 		planned := &z.plan.Relays[r]
-		if isFuse(planned) {
+		if planned.IsFuse() {
 			continue
 		}
 		switch c.Relays++; {

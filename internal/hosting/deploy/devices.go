@@ -57,15 +57,11 @@ func devicesOf(p *plan.Plan, inv *inventory.Inventory) (map[node.ID]*gateway.Dev
 		}
 	}
 	for _, id := range field {
-		if id.Role() == node.RoleRelay && devices[id] == nil && !isFuse(p, id) {
+		if id.Role() == node.RoleRelay && devices[id] == nil && !p.Zones[id.Zone()].Relays[id.Index()].IsFuse() {
 			return nil, fmt.Errorf("relay %s (%s) has no [[device]]", nameOf(p, id), id)
 		}
 	}
 	return devices, nil
-}
-
-func isFuse(p *plan.Plan, id node.ID) bool {
-	return p.Zones[id.Zone()].Relays[id.Index()].Ladder[0].Fuse
 }
 
 func withProfile(entry inventory.Device, profiles map[string]gateway.Device) (gateway.Device, error) {

@@ -35,7 +35,7 @@ func utility(substations int) [][]node.ID {
 }
 
 func TestPlacementKeepsAgentsApartAndSharesSmall(t *testing.T) {
-	for _, count := range []int{3, 7, 300, 1000} {
+	for _, count := range []int{3, 7, 20, 60, 300, 1000} {
 		inv, err := parse(t, "version = 1; "+machines(count))
 		require.NoError(t, err)
 		nodes := utility(300)

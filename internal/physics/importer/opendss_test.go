@@ -60,6 +60,11 @@ func TestLoadMultiplierSparesFixedLoads(t *testing.T) {
 	require.Equal(t, []float64{50, 100}, []float64{g.Loads[0].KW, g.Loads[1].KW})
 }
 
+func TestLoadsGrowWithTheYears(t *testing.T) {
+	g, _ := read(t, save(t, "m.dss", stiff+"new load.a 3 s kw=100 status=fixed\nset year=3 %growth=10"), Options{})
+	require.InDelta(t, 121, g.Loads[0].KW, 1e-6)
+}
+
 func TestGeneratorsBecomeSites(t *testing.T) {
 	g, _ := read(t, save(t, "m.dss", stiff+`new generator.hydro bus1=s kw=1000 xdpp=0.15
 		new generator.inverter bus1=s kva=300 model=7 conn=delta

@@ -66,6 +66,9 @@ type Relay struct {
 // Default is the top of the ladder: the best fixed setting.
 func (r *Relay) Default() Group { return Group(len(r.Ladder)) }
 
+// IsFuse reports whether the device is a fuse.
+func (r *Relay) IsFuse() bool { return r.Ladder[0].Fuse }
+
 // Pair is a primary and its backup.
 type Pair struct {
 	// PrimaryZone differs from the backup's zone only across a tie or a busbar.

@@ -46,6 +46,13 @@ func (b *builder) addLoad(o *script.Object) {
 	if status := o.Word("status", "v"); status == "" || status[0] == 'v' {
 		kw, kvar = kw*b.script.LoadMultiplier, kvar*b.script.LoadMultiplier
 	}
+	if year := b.script.Year; year > 0 {
+		if p, given := o.Last("growth"); given && p.Word() != "" {
+			p.Failf("growth shapes are not supported; set year=0, and scale the loads with loadmult")
+		}
+		growth := math.Pow(1+b.script.GrowthPercent/100, float64(year-1))
+		kw, kvar = kw*growth, kvar*growth
+	}
 	if !c.delta {
 		b.groundNeutral(o, c.bus, c.legs[0][1], complex(o.Number("rneut", -1), o.Number("xneut", 0)))
 	}

@@ -108,6 +108,9 @@ func capacitorSteps(o *script.Object) []step {
 			continue
 		}
 		values := p.Numbers()
+		if p.Name == "kvar" && len(values) == 1 { // one rating is every step's
+			values = slices.Repeat(values, len(steps))
+		}
 		for i := range min(len(values), len(steps)) {
 			s := &steps[i]
 			*map[string]*float64{"kvar": &s.kvar, "cuf": &s.microfarads, "r": &s.r, "xl": &s.x, "harm": &s.harmonic, "states": &s.on}[p.Name] = values[i]

@@ -207,6 +207,10 @@ func (s *Script) setOption(p Property) {
 		s.FrequencyHz = p.Positive()
 	case "loadmult":
 		s.LoadMultiplier = p.Number()
+	case "year":
+		s.Year = p.Int(0, 10_000)
+	case "%growth":
+		s.GrowthPercent = p.Number()
 	case "voltagebases":
 		s.VoltageBasesKV = p.Numbers()
 	case "controlmode":

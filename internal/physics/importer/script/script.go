@@ -89,6 +89,10 @@ type Script struct {
 	Coordinates map[string][2]float64
 	Notes       []string
 
+	// Loads grow by GrowthPercent in each Year after the first.
+	Year          int
+	GrowthPercent float64
+
 	FrequencyHz, LoadMultiplier float64
 	VoltageBasesKV              []float64
 	ControlsOff                 bool
@@ -134,7 +138,7 @@ func (s *Script) failf(at Place, format string, args ...any) {
 func (s *Script) clear() {
 	s.Circuit, s.Objects, s.active, s.VoltageBasesKV, s.ControlsOff = "", nil, nil, nil, false
 	s.Coordinates, s.byName, s.variables = map[string][2]float64{}, map[[2]string]*Object{}, map[string]string{}
-	s.LoadMultiplier, s.earthModel = 1, Deri
+	s.LoadMultiplier, s.Year, s.GrowthPercent, s.earthModel = 1, 0, 2.5, Deri
 }
 
 func (s *Script) spend(at Place, steps int) {
