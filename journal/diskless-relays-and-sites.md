@@ -3,9 +3,9 @@
 ## Problem
 
 A restarted primary must not come up on its default while a backup still relies on its old
-lease, and a restarted site must not rise past a cap that it promised. The starting design had
-each save a mark, "no promise outstanding", so that it could skip the wait. It also asks that
-relays and sites survive a rolled-back disk. Writing the restart path showed the two to conflict:
+lease, and a restarted site must not rise past a cap that it promised. The first design had
+each save a mark, "no promise outstanding", so that it could skip the wait. But relays
+and sites must also survive a rolled-back disk. Writing the restart path showed the two to conflict:
 a copy taken while the mark was set, restored after a new promise, releases that promise. The
 model in `models/` has this as a variant that fails.
 

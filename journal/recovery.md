@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design lets a restarted agent rejoin on answers from a recovered majority. Going
+The first design let a restarted agent rejoin on answers from a recovered majority. Going
 through messages still in flight showed two holes with five agents, A to E.
 
 - A acknowledges an entry to leader L, loses its disk, and recovers from three agents that lack

@@ -78,6 +78,21 @@ func (t *Type) UnmarshalText(text []byte) (err error) {
 // Grounded says whether the fault reaches ground.
 func (t Type) Grounded() bool { return t >= ABG }
 
+// Likelihood is the type's usual share of a three-phase line's faults: 60% are from one phase
+// to ground, 10% from two, 20% between two phases and 10% between three.
+func (t Type) Likelihood() float64 {
+	switch t {
+	case AG, BG, CG:
+		return 0.6 / 3
+	case ABG, BCG, CAG:
+		return 0.1 / 3
+	case AB, BC, CA:
+		return 0.2 / 3
+	default:
+		return 0.1
+	}
+}
+
 // Joins says whether the fault involves a phase, from 0 for A.
 func (t Type) Joins(phase int) bool {
 	if t == ABC || t == AllPhase {

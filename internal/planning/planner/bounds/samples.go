@@ -11,19 +11,6 @@ import (
 // samplesPerSection is how many faults stand for a section in the objective.
 const samplesPerSection = 60
 
-// likelihood is a type's share of faults: 70% reach ground.
-func likelihood(t fault.Type) float64 {
-	switch {
-	case t == fault.ABC:
-		return 0.1
-	case t >= fault.AG:
-		return 0.6 / 3
-	case t.Grounded():
-		return 0.1 / 3
-	}
-	return 0.2 / 3
-}
-
 // pick lays weights end to end, and returns the one that a share of their total falls in.
 func pick(upTo []float64, share float64) (index int, along float64) {
 	at := share * upTo[len(upTo)-1]
@@ -53,7 +40,7 @@ func (t *topology) samples(section int) []study.Sample {
 		if line != last {
 			last, types, shareUpTo = line, fault.TypesOn(&t.g.Lines[lines[line]]), append(shareUpTo[:0], 0)
 			for j, kind := range types {
-				shareUpTo = append(shareUpTo, shareUpTo[j]+likelihood(kind))
+				shareUpTo = append(shareUpTo, shareUpTo[j]+kind.Likelihood())
 			}
 		}
 		kind, _ := pick(shareUpTo, typeDraw)
