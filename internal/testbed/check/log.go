@@ -19,6 +19,8 @@ type agent struct {
 	process
 	zone       *zone
 	recovering bool
+	// pastTerm is the newest term that had an epoch before the agent recovered. It cannot lead in that.
+	pastTerm uint64
 	// stored holds the last entry that reached its disk in each recent term.
 	stored []entry
 }
@@ -47,6 +49,10 @@ func (a *agent) take(r *history.Record) {
 			p.unexpected(r)
 			return
 		}
+		if r.Term <= a.pastTerm {
+			z.violate(p2, p.now, "the log was lost: %s certified epoch %d in term %d, though it recovered after an epoch of term %d",
+				r.Node, r.Epoch, r.Term, a.pastTerm)
+		}
 		z.certify(&epoch{entry: entry{r.Epoch, r.Term, r.Entry}, Certificate: r.Certificate, at: p.now, digest: p.digest()})
 	case history.Elected:
 		if z.covers(p.now) {
@@ -54,7 +60,7 @@ func (a *agent) take(r *history.Record) {
 		}
 	case history.Deposed:
 	case history.Recovered:
-		a.recovering = false
+		a.recovering, a.pastTerm = false, z.termBefore(p.now-p.slack)
 		z.review()
 	default:
 		if !a.follow(r) {
@@ -112,6 +118,16 @@ func (z *zone) latest() uint64 {
 		return 0
 	}
 	return z.epochs[len(z.epochs)-1].number
+}
+
+// termBefore is the term of the newest epoch certified before a moment, or 0.
+func (z *zone) termBefore(moment time.Duration) uint64 {
+	for _, e := range slices.Backward(z.epochs) {
+		if e.at < moment {
+			return e.term
+		}
+	}
+	return 0
 }
 
 // certify checks that an epoch has one content (P3), and that the log loses nothing (P2).
