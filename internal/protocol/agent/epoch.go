@@ -31,6 +31,10 @@ func (l *leader) propose(now node.Time) {
 	for r := range l.relays {
 		due = due || l.relays[r].floor != l.saved.Floors[r]
 	}
+	// Only a certificate under the keys of today can win over a relay or a site.
+	if keys, ok := l.cfg.Keys.(node.Rotating); ok && keys.Generation() != l.keyGeneration {
+		l.keyGeneration, due = keys.Generation(), true
+	}
 	if !due {
 		return
 	}

@@ -26,6 +26,8 @@ type leader struct {
 	saved, flight *ledger.Entry
 	certificate   *node.Certificate
 	holds         []wire.Hold
+	// keyGeneration is that of the keys when the last epoch was proposed.
+	keyGeneration uint64
 	// noticed is the last epoch that went out in notices.
 	noticed uint64
 	notices pace
