@@ -74,6 +74,9 @@ type Checker struct {
 // New returns a checker for a run. Finish reports whatever is wrong with the arguments.
 func New(h *history.Header, p *plan.Plan, options Options) *Checker {
 	c := &Checker{header: h, plan: p, options: options, lag: realLag}
+	if h.Duration > 0 && (options.To == 0 || options.To > h.Duration) {
+		c.options.To = h.Duration
+	}
 	if h.Virtual {
 		c.lag = virtualLag
 	}

@@ -87,6 +87,9 @@ func (c *Checker) Finish() (*report.Report, error) {
 		total.merge(&p.figures)
 		duration = max(duration, p.now-p.zero)
 	}
+	if c.header.Duration > 0 {
+		duration = min(duration, c.header.Duration)
+	}
 	if !c.options.SlowRelays {
 		total.promptness.judge(c.parts[0])
 	}

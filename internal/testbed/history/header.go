@@ -37,6 +37,9 @@ type Header struct {
 	Control  node.Control `json:"control,omitzero"`
 	// Virtual is set if time was simulated, so that stamps are exact.
 	Virtual bool `json:"virtual"`
+	// Duration, if set, is the scenario's. The history may go on beyond it, so that what was under
+	// way can finish.
+	Duration time.Duration `json:"duration_ns,omitzero"`
 	// Plan is the plan's digest.
 	Plan string `json:"plan"`
 	// NextPlan is that of the plan that is rolled out, if any.

@@ -79,7 +79,7 @@ type Recording struct {
 // Judge merges the history into dir, which has the grid and the plan, and checks it from there.
 func (r *Recording) Judge(dir, scratch string) (*report.Report, error) {
 	first, _ := history.Append(nil, &history.Record{At: r.Zero, Kind: history.Begin})
-	marks, _ := history.Append(first, &history.Record{At: r.Zero + r.Length, Kind: history.End})
+	marks, _ := history.Append(first, &history.Record{At: r.Zero + r.Length + timeline.RunOut, Kind: history.End})
 	path := filepath.Join(scratch, "marks.jsonl")
 	if err := errors.Join(os.WriteFile(path, marks, 0o600), rig.SaveJSON(filepath.Join(dir, UsageFile), r.Usage)); err != nil {
 		return nil, err

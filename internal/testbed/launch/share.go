@@ -206,7 +206,7 @@ func (l *launcher) begin(zero time.Duration) {
 	}
 	l.loop.At(zero+length, func() {
 		cost := l.stopMeter()
-		l.loop.At(host.Now()+linger, func() {
+		l.loop.At(host.Now()+timeline.RunOut+linger, func() {
 			l.weigh(&cost)
 			l.log.Add(&history.Record{At: host.Now(), Kind: history.Spent, Cost: &cost})
 			l.loop.Stop(nil)

@@ -120,6 +120,12 @@ func (r *run) play(ctx context.Context, sinks []history.Sink) error {
 		}
 	}
 	for _, s := range r.stations {
+		s.spent = s.cost
+	}
+	if err := r.advance(begin + length + timeline.RunOut); err != nil {
+		return err
+	}
+	for _, s := range r.stations {
 		s.close()
 		if err := s.operator.unfinished(); err != nil {
 			return err

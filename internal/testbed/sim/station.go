@@ -28,7 +28,8 @@ type station struct {
 	spare      []*packet
 	// waiting counts the relays that have yet to hold an epoch.
 	waiting int
-	cost    history.Cost
+	// spent is the cost at the end of the scenario.
+	cost, spent history.Cost
 
 	grid    *truegrid.Grid
 	gridDue time.Duration
@@ -117,7 +118,7 @@ func (s *station) open() {
 
 func (s *station) close() {
 	s.note(history.End, 0)
-	s.Add(&history.Record{At: s.now, Kind: history.Spent, Cost: &s.cost})
+	s.Add(&history.Record{At: s.now, Kind: history.Spent, Cost: &s.spent})
 }
 
 func (s *station) awaitUpset() {

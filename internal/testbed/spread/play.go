@@ -12,6 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 	"github.com/epochrelay/epochrelay/internal/testbed/rig"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
 // A finished share is two files, named after its machine.
@@ -52,7 +53,7 @@ func (r *Run) Play(ctx context.Context, index int, folders Folders, options laun
 	if share.Data, err = filepath.Abs(folders.Data); err != nil {
 		return err
 	}
-	if d.Zero != 0 && host.Now() >= d.Zero+r.Scenario.Duration {
+	if d.Zero != 0 && host.Now() >= d.Zero+r.Scenario.Duration+timeline.RunOut {
 		err = launch.Abandon(work)
 	} else {
 		d.Usage, err = r.play(ctx, index, share, d)
@@ -60,7 +61,7 @@ func (r *Run) Play(ctx context.Context, index int, folders Folders, options laun
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(d.measure(d.Zero+r.Scenario.Duration), packHistory(work, result+historySuffix)); err != nil {
+	if err := errors.Join(d.measure(d.Zero+r.Scenario.Duration+timeline.RunOut), packHistory(work, result+historySuffix)); err != nil {
 		return err
 	}
 	if err := rig.SaveJSON(result+summarySuffix, d.Summary); err != nil {

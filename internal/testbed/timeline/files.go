@@ -14,7 +14,7 @@ func (t *Timeline) Header(control node.Control) *history.Header {
 	s := t.Scenario
 	h := &history.Header{
 		Version: history.Version, Scenario: s.Name, Seed: int64(s.Seed), Control: control, Plan: t.Plan.Digest,
-		Network: history.Network(s.Network), Parts: t.Parts(), Keys: map[node.ID]history.Hash{},
+		Network: history.Network(s.Network), Duration: s.Duration, Parts: t.Parts(), Keys: map[node.ID]history.Hash{},
 	}
 	if next := s.Operation.Next; next != nil {
 		h.NextPlan = next.Digest

@@ -4,12 +4,17 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
+
+// RunOut is how long a run goes on after its scenario, with nothing new scheduled, so that a change
+// at the last moment has time to settle.
+const RunOut = 2 * time.Second
 
 // Timeline is a scenario played on one grid. It is safe for concurrent use.
 type Timeline struct {
