@@ -1,7 +1,7 @@
 # The shape of generated utilities
 
 Every figure for gain rests on the generator, so its choices came from practice and were fixed before
-any plan existed. One was changed afterwards; it is the last below.
+any plan existed. Two were changed afterwards; they are the last below.
 
 - **Sites** total the feeder's peak load, whatever their number. A fixed size for each site would give a
   feeder with 100 sites nine times the infeed of one with 11, and inflate the gain from adapting.
@@ -16,3 +16,8 @@ any plan existed. One was changed afterwards; it is the last below.
   could be set, and the planner refused transfers. They are now deltas, as behind the delta-wye
   transformers of three-phase customers. This is kinder to ground elements than a four-wire feeder
   with single-phase customers, such as the IEEE feeders, and it doubles the gain. `docs/gain.md` gives both.
+- **Batteries** had no limit, and a utility of 5,000 feeders with two sites each was refused for one feeder.
+  Among small grids whose largest storage on a feeder was over 4 MVA, 29 of 2,383 had no plan; from 3 to
+  4 MVA, 3 of 5,031; from 2.2 to 3 MVA, none of 7,290. The refusals are right, so the generator now stops at
+  2.5 MVA, and a further battery becomes solar. Lowering the fault resistance instead would have weakened
+  every plan. Larkspur is unchanged; in ten times Larkspur, 8 of 13,000 sites differ.

@@ -16,6 +16,9 @@ const (
 	keptSections = 2
 	powerFactor  = 0.97
 	largestKVA   = 2500
+	// storageKVA is the most that a feeder's batteries add up to. From about 3,300 kVA, their
+	// charging and support can leave no pickup between the load and the weakest fault.
+	storageKVA = 2500
 )
 
 // route is where a trunk runs. It bows to one side of its heading: 1 is left, -1 right.
@@ -146,17 +149,19 @@ func (f *feeder) sites(count int, totalKVA float64) {
 			weights[i] = 3 // large sites connect where the wire is heavy
 		}
 	}
+	storedKVA := 0.0
 	for i, kva := range f.split(totalKVA, weights) {
+		kva = math.Ceil(min(kva, largestKVA))
 		kind := grid.Solar
 		switch draw := f.random.Float64(); {
 		case draw < 0.10:
 			kind = grid.Wind
-		case draw < 0.25:
-			kind = grid.Battery
+		case draw < 0.25 && storedKVA+kva <= storageKVA:
+			kind, storedKVA = grid.Battery, storedKVA+kva
 		}
 		f.grid.Sites = append(f.grid.Sites, grid.Site{
 			Name: fmt.Sprintf("%s.%s%d", f.name, kind, i+1), Kind: kind, Bus: buses[i],
-			KVA: math.Ceil(min(kva, largestKVA)), KV: nominalKV, Control: f.shape.Control,
+			KVA: kva, KV: nominalKV, Control: f.shape.Control,
 			LimitPU: grid.InverterLimitPU, Support: kind == grid.Battery,
 		})
 	}

@@ -60,6 +60,16 @@ func TestEveryShapeHasAPlan(t *testing.T) {
 	}
 }
 
+// These draw over 3 MVA of batteries for one feeder, which no settings could cover.
+func TestShapesRichInBatteriesHaveAPlan(t *testing.T) {
+	for _, shape := range []generate.Shape{
+		{Feeders: 2, Relays: 12, Sites: 4, Seed: 28121},
+		{Feeders: 2, Relays: 16, Sites: 6, Seed: 273392},
+	} {
+		require.Len(t, planned(t, utility(t, shape), planner.Leases).Zones, shape.Feeders)
+	}
+}
+
 func TestRaisingACapNeverLowersAGroup(t *testing.T) {
 	random, moves := rand.New(rand.NewPCG(1, 1)), 0
 	for _, zone := range planned(t, utility(t, substation), "").Zones {
