@@ -49,7 +49,8 @@ type leader struct {
 	// period is the time between renewals; sweepAt is when the next are due.
 	period         time.Duration
 	swept, sweepAt node.Time
-	// relayTrip is the median round trip to the relays, as of the last sweep.
+	// relayTrip is the median round trip to the relays, as of the last sweep. It rises slowly
+	// and falls at once.
 	relayTrip time.Duration
 	// wake is the earliest time that anything in this step asked to be looked at again.
 	wake node.Time

@@ -33,7 +33,7 @@ func (l *leader) sweep(now node.Time) {
 	for r := range l.relays {
 		relay, planned := &l.relays[r], &l.zone.Relays[r]
 		relay.period = longestPeriod
-		trips = append(trips, l.link.RoundTrip(relay.id))
+		trips = append(trips, min(l.link.RoundTrip(relay.id), l.link.LastTrip(relay.id)))
 		if planned.Default() == 1 {
 			continue
 		}

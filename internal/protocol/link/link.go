@@ -91,6 +91,14 @@ func (l *Link) RoundTrip(to node.ID) time.Duration {
 	return 0
 }
 
+// LastTrip is the newest round trip measured to a peer, or 0 before any.
+func (l *Link) LastTrip(to node.ID) time.Duration {
+	if p := l.peers[to]; p != nil && p.trips.count > 0 {
+		return p.trips.last[(p.trips.count-1)%len(p.trips.last)]
+	}
+	return 0
+}
+
 // Patience is how long to wait for an answer before asking again.
 // It is bounded because a datagram that waited out a pause measures a trip that only asking
 // again corrects.
