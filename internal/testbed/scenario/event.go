@@ -65,11 +65,7 @@ func (e *Event) readRate(t *table) {
 	case Switching:
 		e.ByHand = t.flag("by_hand")
 	case ShortCircuit:
-		if _, isFlag := t.values["during_switch"].(bool); !isFlag {
-			e.DuringSwitch = t.share("during_switch")
-		} else if t.flag("during_switch") {
-			e.DuringSwitch = 1
-		}
+		e.DuringSwitch = t.shareOrFlag("during_switch")
 	default:
 	}
 }

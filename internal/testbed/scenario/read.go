@@ -149,7 +149,7 @@ func readNetwork(t *table) Network {
 		Jitter:    t.duration("jitter", 0, longestDelay),
 		Loss:      t.share("loss"),
 		Duplicate: t.share("duplicate"),
-		Reorder:   t.share("reorder"),
+		Reorder:   t.shareOrFlag("reorder"),
 	}
 }
 

@@ -119,3 +119,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestReorderIsAShareOrAFlag(t *testing.T) {
+	for value, share := range map[string]float64{"true": 1, "false": 0, "0.25": 0.25} {
+		s, err := scenario.Parse("s.toml", "duration = '1s'\ngrid = {file = 'g.toml'}\nnetwork = {reorder = "+value+"}")
+		require.NoError(t, err)
+		require.InDelta(t, share, s.Network.Reorder, 0)
+	}
+}

@@ -109,6 +109,17 @@ func (t *table) number(key string, least, most float64) float64 {
 
 func (t *table) share(key string) float64 { return t.number(key, 0, 1) }
 
+// shareOrFlag reads a share, for which true stands for all and false for none.
+func (t *table) shareOrFlag(key string) float64 {
+	if _, isFlag := t.values[key].(bool); !isFlag {
+		return t.share(key)
+	}
+	if t.flag(key) {
+		return 1
+	}
+	return 0
+}
+
 func (t *table) duration(key string, least, most time.Duration) time.Duration {
 	const want = `a duration in quotes, such as "20s" or "2ms"`
 	text, ok := typed[string](t, key, want)
