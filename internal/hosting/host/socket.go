@@ -44,12 +44,7 @@ func NewAddress(to, local netip.AddrPort) (Address, error) {
 	return append(append(append(head, 0, 0, 0, 0), raw[:]...), 0, 0, 0, 0), nil
 }
 
-// LocalAddress returns the address of a Unix socket.
-func LocalAddress(path string) Address {
-	return append(append(binary.NativeEndian.AppendUint16(nil, unix.AF_UNIX), path...), 0)
-}
-
-// Bind opens a UDP or Unix datagram socket.
+// Bind opens a UDP socket.
 func Bind(address Address) (Socket, error) {
 	fd, err := unix.Socket(int(binary.NativeEndian.Uint16(address)), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
