@@ -89,5 +89,5 @@ func runSweep(cmd *cobra.Command, sweep search.Sweep, dir string) (uint64, error
 	if err != nil {
 		return 0, failed(err)
 	}
-	return shown, failed(os.WriteFile(filepath.Join(dir, "seeds.json"), append(tally, '\n'), 0o600))
+	return shown, failed(os.WriteFile(filepath.Join(dir, "seeds.json"), append(tally, '\n'), 0o644))
 }

@@ -22,11 +22,11 @@ func Replace(path string, content []byte, mode fs.FileMode) error {
 	return os.Rename(path+".new", path)
 }
 
-// ReplaceJSON is Replace for a value that is no secret, as one line of JSON.
-func ReplaceJSON(path string, value any) error {
+// ReplaceJSON is Replace for a value, as one line of JSON.
+func ReplaceJSON(path string, value any, mode fs.FileMode) error {
 	text, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return Replace(path, append(text, '\n'), Public)
+	return Replace(path, append(text, '\n'), mode)
 }

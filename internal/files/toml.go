@@ -26,9 +26,9 @@ func DecodeTOML(path, text string, into any) error {
 	} else if found := regexp.MustCompile(`^cannot decode TOML (.+) into `).FindStringSubmatch(cause); found != nil {
 		cause = "cannot be a TOML " + found[1] // the rest names Go's types
 	}
+	line, column := located.Position()
 	if key := located.Key(); len(key) > 0 {
-		cause = strings.Join(key, ".") + ": " + cause
+		return fmt.Errorf("%s:%d: %s: %s", path, line, strings.Join(key, "."), cause)
 	}
-	line, _ := located.Position()
-	return fmt.Errorf("%s:%d: %s", path, line, cause)
+	return fmt.Errorf("%s:%d:%d: %s", path, line, column, cause)
 }

@@ -146,7 +146,7 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 	if err := d.evict(before); err != nil {
 		return nil, err
 	}
-	if err := files.ReplaceJSON(filepath.Join(dir, manifestFile), d); err != nil {
+	if err := files.ReplaceJSON(filepath.Join(dir, manifestFile), d, files.Public); err != nil {
 		return nil, err
 	}
 	for machine, nodes := range d.Machines {

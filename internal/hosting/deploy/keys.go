@@ -160,7 +160,7 @@ func (d *Deployment) issue(machines map[string][]*service.Config) error {
 			if err != nil {
 				return err
 			}
-			err = errors.Join(files.Replace(keyFile(d.Folder(machine), c.Node), key, files.Secret), files.ReplaceJSON(d.ConfigFile(machine, c.Node), c))
+			err = errors.Join(files.Replace(keyFile(d.Folder(machine), c.Node), key, files.Secret), files.ReplaceJSON(d.ConfigFile(machine, c.Node), c, files.Public))
 			if err != nil {
 				return err
 			}

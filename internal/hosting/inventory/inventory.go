@@ -10,10 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
-	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
 const (
@@ -77,24 +75,15 @@ type Machine struct {
 
 // Read reads and checks an inventory file.
 func Read(file string) (*Inventory, error) {
-	text, err := sheet.ReadText(file)
+	text, err := files.ReadText(file)
 	if err != nil {
 		return nil, err
 	}
 	inv := new(Inventory)
-	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(inv)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return nil, fmt.Errorf("%s:%d: unknown key %q", file, line, strings.Join(unknown.Errors[0].Key(), "."))
+	if err := files.DecodeTOML(file, text, inv); err != nil {
+		return nil, err
 	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return nil, fmt.Errorf("%s:%d: %w", file, line, err)
-	}
-	if err == nil {
-		err = inv.complete()
-	}
-	if err != nil {
+	if err := inv.complete(); err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}
 	return inv, nil

@@ -91,19 +91,19 @@ func TestNamedNodesAndSettings(t *testing.T) {
 func TestBadInventories(t *testing.T) {
 	three := "version = 1; " + machines(3)
 	for cause, text := range map[string]string{
-		"version must be 1":     machines(3),
-		"no [[machine]]":        "version = 1",
-		":8: unknown key":       three + "hots = 'x'",
-		"with no port":          three + "[[machine]]; host = 'm4:7000'",
-		"name may hold only":    three + "name = '../x'",
-		"has that name":         three + machines(1),
-		"shares its host":       three + "[[machine]]; host = 'm0'; name = 'twin'",
-		`runs has "relays"`:     three + "runs = ['relays']",
-		"2 machines run":        three + "runs = ['field']",
-		"has no such node":      three + "nodes = ['r9.*']",
-		"must be apart":         three + "nodes = ['a0.*']",
-		"both name s0":          three + "nodes = ['s0']; [[machine]]; host = 'x'; nodes = ['s*']",
-		"more nodes than its p": three + "last_port = 7002",
+		"version must be 1":             machines(3),
+		"no [[machine]]":                "version = 1",
+		":8: machine.hots: unknown key": three + "hots = 'x'",
+		"with no port":                  three + "[[machine]]; host = 'm4:7000'",
+		"name may hold only":            three + "name = '../x'",
+		"has that name":                 three + machines(1),
+		"shares its host":               three + "[[machine]]; host = 'm0'; name = 'twin'",
+		`runs has "relays"`:             three + "runs = ['relays']",
+		"2 machines run":                three + "runs = ['field']",
+		"has no such node":              three + "nodes = ['r9.*']",
+		"must be apart":                 three + "nodes = ['a0.*']",
+		"both name s0":                  three + "nodes = ['s0']; [[machine]]; host = 'x'; nodes = ['s*']",
+		"more nodes than its p":         three + "last_port = 7002",
 	} {
 		inv, err := parse(t, text)
 		if err == nil {

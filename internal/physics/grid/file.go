@@ -8,7 +8,6 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
 // Version is the version of the grid file's format.
@@ -91,7 +90,7 @@ type shuntEntry struct {
 
 // ReadFile reads and validates a grid file.
 func ReadFile(path string) (*Grid, error) {
-	text, err := sheet.ReadTextUpTo(path, MaxBytes)
+	text, err := files.ReadTextUpTo(path, MaxBytes)
 	if err != nil {
 		return nil, err
 	}

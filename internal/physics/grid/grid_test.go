@@ -58,7 +58,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"kva = 25", `kva = "25"`, "g.toml:55: transformer.kva: "},
 		{"kva = 25", "kva = nan", `[[transformer]] "pole": kva: must be given, and above 0`},
 		{"kva = 25", "kva = inf", `[[transformer]] "pole": kva: must be from`},
-		{"[limits]", "[limits", "g.toml:28: "},
+		{"[limits]", "[limits", "g.toml:28:8: "},
 		{"ground_fault_ohm = 10", "max_load = 0.1", "limits.max_load: must be from 0.3"},
 		{`to = "farm"`, `to = "farms"`, `[[line]] "lane": to: there is no bus named "farms"`},
 		{`name = "store"`, `name = "roof"`, `[[site]] "roof": name: is used twice`},

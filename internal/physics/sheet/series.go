@@ -5,12 +5,14 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 // ReadSeries reads one column of numbers: the named column of a table, or else a file with one
 // value on each line, below any title or header.
 func ReadSeries(path, column string) ([]float64, error) {
-	text, err := ReadText(path)
+	text, err := files.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

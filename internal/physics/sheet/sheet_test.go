@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 func saved(t *testing.T, text string) string {
@@ -71,8 +73,8 @@ func TestErrorsNameThePlaceAndCause(t *testing.T) {
 
 func TestOversizedFileIsRefusedUnread(t *testing.T) {
 	path := saved(t, "")
-	require.NoError(t, os.Truncate(path, MaxBytes+1))
-	_, err := ReadText(path)
+	require.NoError(t, os.Truncate(path, files.MaxBytes+1))
+	_, err := files.ReadText(path)
 	require.ErrorContains(t, err, "larger than the limit")
 }
 

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 const (
@@ -40,14 +42,14 @@ type Table struct {
 
 // Read reads the table whose header holds the required columns. It has at least one row.
 func Read(path string, required ...string) (*Table, error) {
-	text, err := ReadText(path)
+	text, err := files.ReadText(path)
 	if err != nil {
 		return nil, err
 	}
 	return Parse(path, text, required...)
 }
 
-// Parse is Read for text from ReadText.
+// Parse is Read for text from files.ReadText.
 func Parse(path, text string, required ...string) (*Table, error) {
 	if err := checkText(path, text); err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/testbed/cable"
 	"github.com/epochrelay/epochrelay/internal/testbed/rig"
@@ -97,7 +98,7 @@ func (l *launcher) startGrids() {
 			brief.Stations, brief.Zones = append(brief.Stations, s.Index), append(brief.Zones, s.Part.Feeders...)
 		}
 		file := p.socket + ".json"
-		if err := rig.SaveJSON(filepath.Join(l.Work.Dir, file), brief); err != nil {
+		if err := files.ReplaceJSON(filepath.Join(l.Work.Dir, file), brief, files.Secret); err != nil {
 			l.loop.Stop(err)
 			return
 		}

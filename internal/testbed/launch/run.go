@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -21,6 +22,11 @@ import (
 
 // UsageFile holds a run's Usage.
 const UsageFile = "usage.json"
+
+type storedUsage struct {
+	Version int   `json:"version"`
+	Kinds   Usage `json:"kinds"`
+}
 
 // Run plays a whole timeline on this machine, and checks it. An error means that the run itself
 // failed; a broken promise is in the report.
@@ -81,7 +87,7 @@ func (r *Recording) Judge(dir, scratch string) (*report.Report, error) {
 	first, _ := history.Append(nil, &history.Record{At: r.Zero, Kind: history.Begin})
 	marks, _ := history.Append(first, &history.Record{At: r.Zero + r.Length + timeline.RunOut, Kind: history.End})
 	path := filepath.Join(scratch, "marks.jsonl")
-	if err := errors.Join(os.WriteFile(path, marks, 0o600), rig.SaveJSON(filepath.Join(dir, UsageFile), r.Usage)); err != nil {
+	if err := errors.Join(os.WriteFile(path, marks, 0o600), files.ReplaceJSON(filepath.Join(dir, UsageFile), storedUsage{1, r.Usage}, files.Public)); err != nil {
 		return nil, err
 	}
 	if err := history.Merge(dir, r.Header, r.Plan, append([]history.Raw{{Path: path}}, r.Files...)); err != nil {

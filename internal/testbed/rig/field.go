@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -22,22 +23,10 @@ func modelFile(id node.ID) string { return filepath.Join(NodeFolder, id.String()
 
 // SaveModel writes what a relay's model is built from into the work folder.
 func SaveModel(work string, id node.ID, r *plan.Relay) error {
-	return SaveJSON(filepath.Join(work, modelFile(id)), equipment.RelaySpec{ID: id, Ladder: r.Ladder, SwitchTime: r.SwitchTime})
+	return files.ReplaceJSON(filepath.Join(work, modelFile(id)), equipment.RelaySpec{ID: id, Ladder: r.Ladder, SwitchTime: r.SwitchTime}, files.Public)
 }
 
-// SaveJSON replaces a file in one step, so that a kill leaves the old one or the new.
-func SaveJSON(path string, value any) error {
-	text, err := json.Marshal(value)
-	if err == nil {
-		err = os.WriteFile(path+".new", append(text, '\n'), 0o600)
-	}
-	if err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
-}
-
-// LoadJSON reads what SaveJSON wrote.
+// LoadJSON reads what files.ReplaceJSON wrote.
 func LoadJSON(path string, value any) error {
 	text, err := os.ReadFile(path)
 	if err != nil {

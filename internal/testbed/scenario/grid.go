@@ -5,15 +5,15 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
 // LoadGrid takes a scenario file, or a grid file, for which it makes up a scenario with no events.
 func LoadGrid(path string) (*Scenario, error) {
 	bare := &Scenario{Path: path, Grid: Grid{File: path}}
-	if info, err := os.Stat(path); err == nil && info.Size() > sheet.MaxBytes {
+	if info, err := os.Stat(path); err == nil && info.Size() > files.MaxBytes {
 		return bare, nil // only a grid may be so large
 	}
 	text, err := readText(path)

@@ -10,10 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/scenarios"
 )
@@ -44,7 +42,7 @@ func Load(path string) (*Scenario, error) {
 }
 
 func readText(path string) (string, error) {
-	text, err := sheet.ReadText(path)
+	text, err := files.ReadText(path)
 	// A directory of that name is most likely the output of an earlier run.
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EISDIR) {
 		if shipped, missing := scenarios.Files.ReadFile(path + ".toml"); missing == nil {
@@ -74,14 +72,8 @@ func fromValues(path string, values map[string]any) (*Scenario, error) {
 
 func decode(path, text string) (map[string]any, error) {
 	var values map[string]any
-	err := toml.Unmarshal([]byte(text), &values)
-	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, column := syntax.Position()
-		return nil, fmt.Errorf("%s:%d:%d: %w", path, line, column, err)
-	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return values, nil
+	err := files.DecodeTOML(path, text, &values)
+	return values, err
 }
 
 func (s *Scenario) read(t *table) error {

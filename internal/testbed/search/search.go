@@ -58,7 +58,7 @@ func (s *Search) Replay(ctx context.Context, seed uint64, dir string) (*report.R
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return nil, err
 	}
-	if err := os.WriteFile(filepath.Join(dir, ScenarioFile), []byte(s.scenario(seed)), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, ScenarioFile), []byte(s.scenario(seed)), 0o644); err != nil {
 		return nil, err
 	}
 	return s.play(ctx, s.scenario(seed), sim.Options{Dir: dir})

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 	"github.com/epochrelay/epochrelay/internal/testbed/rig"
@@ -73,7 +74,9 @@ func openDiary(dir string, s Summary, earlier bool) (d *diary, err error) {
 	return d, d.save()
 }
 
-func (d *diary) save() error { return rig.SaveJSON(filepath.Join(d.dir, diaryFile), d.Summary) }
+func (d *diary) save() error {
+	return files.ReplaceJSON(filepath.Join(d.dir, diaryFile), d.Summary, files.Public)
+}
 
 func (d *diary) note(r reading) error { return binary.Write(d.readings, binary.BigEndian, r) }
 

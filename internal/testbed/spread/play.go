@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 	"github.com/epochrelay/epochrelay/internal/testbed/rig"
@@ -64,7 +65,7 @@ func (r *Run) Play(ctx context.Context, index int, folders Folders, options laun
 	if err := errors.Join(d.measure(d.Zero+r.Scenario.Duration+timeline.RunOut), packHistory(work, result+historySuffix)); err != nil {
 		return err
 	}
-	if err := rig.SaveJSON(result+summarySuffix, d.Summary); err != nil {
+	if err := files.ReplaceJSON(result+summarySuffix, d.Summary, files.Public); err != nil {
 		return err
 	}
 	options.Say("%s: done; its clock was within %v of its parent's", name, d.Error)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
@@ -49,7 +50,7 @@ func Prepare(t *timeline.Timeline, inv *inventory.Inventory, dir string, options
 	if err := t.Save(dir); err != nil {
 		return err
 	}
-	return rig.SaveJSON(filepath.Join(dir, runFile), r)
+	return files.ReplaceJSON(filepath.Join(dir, runFile), r, files.Secret)
 }
 
 // Load reads a prepared run.

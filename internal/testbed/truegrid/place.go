@@ -37,7 +37,7 @@ func (g *Grid) place(w *waitingFault) *burningFault {
 	types := fault.TypesOn(&model.Lines[f.Line])
 	shares := make([]float64, len(types))
 	for i, t := range types {
-		shares[i] = likelihood(t)
+		shares[i] = t.Likelihood()
 	}
 	chosen, _ := pick(shares, w.Type)
 	f.At, f.Type, f.Ohm = along, types[chosen], w.Resistance*model.Limits.PhaseFaultOhm
@@ -54,21 +54,6 @@ func (g *Grid) behind(section int, r *relay) bool {
 		}
 	}
 	return false
-}
-
-// likelihood gives a three-phase line 60% of faults from one phase to ground, 10% from two,
-// 20% between two phases and 10% between three.
-func likelihood(t fault.Type) float64 {
-	switch t {
-	case fault.AG, fault.BG, fault.CG:
-		return 0.6 / 3
-	case fault.ABG, fault.BCG, fault.CAG:
-		return 0.1 / 3
-	case fault.AB, fault.BC, fault.CA:
-		return 0.2 / 3
-	default:
-		return 0.1
-	}
 }
 
 // pick lays positive weights end to end, and returns which one a draw from 0 to 1 falls

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
-	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
 type builder struct {
@@ -35,7 +35,7 @@ type builder struct {
 
 // Read builds the network in a file. It fails with a list of all the data that fault currents need and it lacks.
 func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
-	text, err := sheet.ReadText(path)
+	text, err := files.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

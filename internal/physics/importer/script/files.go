@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 // Limits on a whole model. A file counts each time that it is read, so files that redirect to each other
@@ -18,17 +18,17 @@ const (
 	maxLineBytes = 1 << 20
 )
 
-type files struct {
+type reading struct {
 	folder       string
 	open         []os.FileInfo
 	count, bytes int
 }
 
-func (f *files) read(path string) (string, error) {
-	text, err := sheet.ReadText(path)
+func (f *reading) read(path string) (string, error) {
+	text, err := files.ReadText(path)
 	f.count, f.bytes = f.count+1, f.bytes+len(text)
-	if f.count > maxFiles || f.bytes > sheet.MaxBytes {
-		return "", fmt.Errorf("the model is larger than the limit of %d files or %d MiB", maxFiles, sheet.MaxBytes>>20)
+	if f.count > maxFiles || f.bytes > files.MaxBytes {
+		return "", fmt.Errorf("the model is larger than the limit of %d files or %d MiB", maxFiles, files.MaxBytes>>20)
 	}
 	return text, err
 }
@@ -100,7 +100,7 @@ func (s *Script) changeFolder(at Place, name string) {
 }
 
 // find resolves a path as Windows would, where most models are written: in any case, with either slash.
-func (f *files) find(name string) (string, error) {
+func (f *reading) find(name string) (string, error) {
 	name = strings.ReplaceAll(strings.TrimSpace(name), `\`, "/")
 	path := f.folder
 	if filepath.IsAbs(name) {

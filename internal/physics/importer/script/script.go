@@ -103,7 +103,7 @@ type Script struct {
 	active     *Object
 	earthModel int
 	steps      int
-	files      files
+	files      reading
 	quit       bool
 	err        error
 }
