@@ -50,6 +50,11 @@ func newEmulateFeeder() *cobra.Command {
 			if err := checkSeeds(s.Seed, 1); err != nil {
 				return err
 			}
+			self, err := os.Executable()
+			if err != nil {
+				return failed(err)
+			}
+			options.Program = []string{self, "emulate", "feeder", "node"}
 			t, err := feeder.Prepare(s)
 			if err != nil {
 				return err
@@ -62,6 +67,12 @@ func newEmulateFeeder() *cobra.Command {
 	cmd.Flags().StringSliceVar(&names, "mishaps", nil, "the mishaps, in turn; \"\" for none (default: all but careless-panel)")
 	cmd.Flags().DurationVar(&options.Gap, "gap", 1500*time.Millisecond, "time between mishaps")
 	cmd.MarkFlagsOneRequired("out")
+	cmd.AddCommand(&cobra.Command{
+		Use: "node CONFIG DISK", Hidden: true, Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return failed(feeder.Serve(cmd.Context(), args[0], args[1]))
+		},
+	})
 	return cmd
 }
 

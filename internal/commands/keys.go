@@ -27,6 +27,9 @@ func newKeys() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := d.Idle(); err != nil {
+				return err
+			}
 			nodes, err := d.Select(args[1:])
 			if err != nil {
 				return err

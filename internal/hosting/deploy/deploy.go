@@ -39,6 +39,8 @@ type Deployment struct {
 	Plan string `json:"plan"`
 	// Machines lists the nodes of each machine that has any.
 	Machines map[string][]node.ID `json:"machines"`
+	// Rollout is set while the plan is being changed.
+	Rollout *Rollout `json:"rollout,omitempty"`
 
 	dir string
 }
@@ -134,6 +136,9 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 		before, err = &Deployment{}, os.MkdirAll(dir, 0o700)
 	}
 	if err != nil {
+		return nil, err
+	}
+	if err := before.Idle(); err != nil {
 		return nil, err
 	}
 	d := &Deployment{Version: version, Plan: l.digest, Machines: map[string][]node.ID{}, dir: dir}

@@ -56,5 +56,5 @@ func Steps(from, to *plan.Plan, waves [][]planner.Place) []Step {
 		steps = append(steps, step)
 	}
 	steps = append(steps, Step{ChangeSites, sites}, Step{StartAgents, agents})
-	return slices.DeleteFunc(steps, func(s Step) bool { return len(s.Nodes) == 0 })
+	return slices.DeleteFunc(steps, func(s Step) bool { return s.Action == Withdraw && len(s.Nodes) == 0 })
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -36,11 +37,13 @@ func (r *relay) replan() {
 
 // replan takes up the next plan's table, once every relay has its groups.
 func (p *part) replan() {
-	p.replanned = true
 	for _, z := range p.ownZones {
 		for i := range z.rules {
 			z.rules[i].close()
 		}
+	}
+	p.replanned = true
+	for _, z := range p.ownZones {
 		for i := range z.relays {
 			r := &z.relays[i]
 			r.rules, r.primaries, r.backups = nil, nil, nil
@@ -59,6 +62,9 @@ func (p *part) replan() {
 			p.reject("%v", err)
 		}
 		z.consult(nil)
+		for i := range z.rules {
+			z.rules[i].judge()
+		}
 	}
 }
 
@@ -76,15 +82,18 @@ func (r *rule) between() bool {
 }
 
 func (r *rule) judgeBetween() {
-	z := r.backup.zone
-	if r.close(); !r.backup.armed() || r.primary != nil && !r.primary.armed() {
-		return
+	z, relays := r.backup.zone, []*relay{r.backup, cmp.Or(r.primary, r.backup)}
+	binds := relays[0].armed() && relays[1].armed()
+	if binds {
+		z.part.verdicts[p1].Checked++
 	}
-	z.part.verdicts[p1].Checked++
-	for _, relay := range [...]*relay{r.backup, r.primary} {
-		if relay != nil && relay.group != relay.top {
-			z.violate(p1, z.part.now, "%s was on group %d, not its default, while it or its neighbour had the next plan", relay, relay.group)
-		}
+	switch off := slices.IndexFunc(relays, func(r *relay) bool { return r.group != r.top }); {
+	case !binds || off < 0:
+		r.close()
+	case r.breach == "":
+		z.breaches++
+		r.lapse = lapse{at: z.part.now}
+		r.breach = fmt.Sprintf("%s was on group %d, not its default, while it or its neighbour had the next plan", relays[off], relays[off].group)
 	}
 }
 

@@ -49,7 +49,7 @@ func (f *fault) notePassages() {
 
 func (r *rule) noteLapse() {
 	same := func(l lapse) bool { return l.primary == r.lapse.primary && l.backup == r.lapse.backup }
-	if r.primary != nil && r.backup.zone.covers(r.lapse.at) && !slices.ContainsFunc(r.lapses, same) {
+	if r.primary != nil && !r.between() && r.backup.zone.covers(r.lapse.at) && !slices.ContainsFunc(r.lapses, same) {
 		r.lapses = append(r.lapses, r.lapse)
 	}
 }

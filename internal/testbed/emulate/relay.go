@@ -148,6 +148,17 @@ func (r *Relay) display() (d display) {
 // Group is the group in force.
 func (r *Relay) Group() plan.Group { return r.display().active }
 
+// Load replaces the relay's groups, with the last active and the default, if swap gives its
+// elements their new settings. No client may be connected.
+func (r *Relay) Load(groups plan.Group, swap func() bool) (done bool) {
+	r.do(func() {
+		if done = swap(); done {
+			r.spec.Groups, r.spec.Default, r.active, r.selected = groups, groups, groups, groups
+		}
+	})
+	return done
+}
+
 // Refuse makes the relay turn down every selection, or stop doing so.
 func (r *Relay) Refuse(refusing bool) { r.do(func() { r.refusing = refusing }) }
 

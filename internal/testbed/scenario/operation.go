@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -73,26 +74,29 @@ func (s *Scenario) readOperation(t *table) {
 	}
 }
 
-// InRealTime refuses a scenario that only the simulator can play.
+// InRealTime refuses a scenario whose operation the launcher would leave out.
 func (s *Scenario) InRealTime() error {
 	if s.Operation.Kind != "" {
-		return fmt.Errorf("%s: [operation] is played only by sim", s.Path)
+		return fmt.Errorf("%s: [operation] is played only by sim and by emulate feeder", s.Path)
 	}
 	return nil
 }
 
 // prepareRollout makes the other plan, and returns the one to start on. The load growth is
 // halved until the plans have the same sites and a safe order of change. The last resort is none,
-// with fixed settings.
+// and a switch budget, so that even plans with the same groups differ.
 func (o *Operation) prepareRollout(g *grid.Grid, own *plan.Plan) (*plan.Plan, error) {
+	const amplePerDay = 100_000
 	var failure error
 	for _, share := range [...]float64{1, 0.5, 0.25, 0.125, 0.0625, 0} {
-		grown, scheme := *g, o.Scheme
-		if share == 0 && o.LoadGrowth > 0 {
-			scheme = planner.Fixed
+		grown := *g
+		if grown.Limits.MaxLoad *= 1 + share*o.LoadGrowth; share == 0 {
+			grown.Relays = slices.Clone(g.Relays)
+			for i := range grown.Relays {
+				grown.Relays[i].DailySwitches = amplePerDay
+			}
 		}
-		grown.Limits.MaxLoad *= 1 + share*o.LoadGrowth
-		other, err := planner.Plan(&grown, planner.Options{Scheme: scheme})
+		other, err := planner.Plan(&grown, planner.Options{Scheme: o.Scheme})
 		switch {
 		case err != nil:
 			failure = err

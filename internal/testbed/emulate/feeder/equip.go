@@ -97,13 +97,15 @@ func newInventory(p *plan.Plan) *inventory.Inventory {
 	return inv
 }
 
+func (y *yard) inventoryFile() string { return filepath.Join(y.scratch, "inventory.toml") }
+
 // deploy does what the deploy command does, from the same kind of file.
 func (y *yard) deploy() error {
 	text, err := toml.Marshal(y.inventory)
 	if err != nil {
 		return err
 	}
-	file := filepath.Join(y.scratch, "inventory.toml")
+	file := y.inventoryFile()
 	if err := os.WriteFile(file, text, 0o600); err != nil {
 		return err
 	}

@@ -46,6 +46,9 @@ type Options struct {
 	// Mishaps happen in turn, one every Gap, and then start over.
 	Mishaps []Mishap
 	Gap     time.Duration
+	// Program, given a configuration and a folder, calls Serve. A scenario with an [operation]
+	// needs it: every node but the transfers is then a process, and there are no Mishaps.
+	Program []string
 }
 
 // Result is the checker's report, and what came of each mishap.
@@ -69,13 +72,15 @@ func (r *Result) Broken() error {
 // yard is a run. Apart from the world, it belongs to the goroutine that called Play.
 type yard struct {
 	Options
-	plan    *plan.Plan
-	header  *history.Header
-	world   *world
-	log     *slog.Logger
-	random  *rand.Rand
-	fail    func(error)
-	scratch string
+	plan     *plan.Plan
+	header   *history.Header
+	world    *world
+	log      *slog.Logger
+	logFile  *os.File
+	timeline *timeline.Timeline
+	random   *rand.Rand
+	fail     func(error)
+	scratch  string
 
 	inventory  *inventory.Inventory
 	deployment *deploy.Deployment
@@ -90,12 +95,14 @@ type yard struct {
 	// operating is set while keys are being changed.
 	operating bool
 	rewriting sync.WaitGroup
+	// chores are what is left of the scenario's operation.
+	chores []chore
 }
 
 // Prepare plans a scenario's grid for real devices. Its errors are the scenario's.
 func Prepare(s *scenario.Scenario) (*timeline.Timeline, error) {
-	if err := s.InRealTime(); err != nil {
-		return nil, err
+	if s.Operation.Blunder != "" {
+		return nil, fmt.Errorf("%s: [operation]: a blunder is played only by sim", s.Path)
 	}
 	g, err := s.BuildGrid()
 	if err != nil {
@@ -124,7 +131,12 @@ func Play(ctx context.Context, t *timeline.Timeline, options Options) (*Result, 
 	header := t.Header("")
 	header.Breaker, header.LaterKeys = truegrid.Breaker, map[node.ID][]history.Hash{}
 	header.Polled = polled
-	y := &yard{Options: options, header: header, plan: t.Plan, random: rand.New(rand.NewPCG(t.Scenario.Seed, 0)), members: map[node.ID]*member{}}
+	if t.Scenario.Operation.Kind == "" {
+		options.Program = nil
+	} else {
+		options.Mishaps = nil
+	}
+	y := &yard{Options: options, timeline: t, header: header, plan: t.Plan, random: rand.New(rand.NewPCG(t.Scenario.Seed, 0)), members: map[node.ID]*member{}}
 	if err := history.WriteHeader(options.Dir, header); err != nil {
 		return nil, err
 	}
@@ -156,6 +168,7 @@ func (y *yard) record(ctx context.Context, t *timeline.Timeline) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, logFile.Close()) }()
+	y.logFile = logFile
 	y.log = slog.New(slog.NewJSONHandler(logFile, nil))
 	writer, err := history.Create(y.Dir, 0)
 	if err != nil {
@@ -216,6 +229,7 @@ func (y *yard) play(ctx context.Context, duration time.Duration) error {
 				w.grid.Begin(w.now)
 				w.gridDue, end = w.now, w.now+duration
 				y.schedule(end)
+				y.operate(y.timeline)
 			}
 		})
 		if end == node.Never && y.now > longestStart {
@@ -229,6 +243,9 @@ func (y *yard) play(ctx context.Context, duration time.Duration) error {
 		}
 	}
 	y.note(history.Record{Kind: history.End})
+	if len(y.chores) > 0 {
+		return fmt.Errorf("the run ended before its %s did", y.timeline.Scenario.Operation.Kind)
+	}
 	return nil
 }
 

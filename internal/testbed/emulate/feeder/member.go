@@ -32,12 +32,18 @@ type member struct {
 	stop func()
 	// struck is set while a mishap has it.
 	struck bool
-	// adopted belongs to the world.
-	adopted bool
+	// adopted and recovered belong to the world.
+	adopted, recovered bool
+	// A process has these.
+	disk  string
+	order func(byte)
 }
 
 // start runs a node from its machine's folder. An agent gets an empty disk.
 func (y *yard) start(m *member) error {
+	if y.Program != nil && (m.source == nil || m.inverter != nil) {
+		return y.spawn(m)
+	}
 	c, err := service.Load(m.file)
 	if err != nil {
 		return err
@@ -101,7 +107,11 @@ func (y *yard) offer(f equipment.Feed) {
 // reload has every running node take its new keys and peers.
 func (y *yard) reload(members ...*member) {
 	for _, m := range members {
-		if m.stop != nil {
+		switch {
+		case m.stop == nil:
+		case m.order != nil:
+			m.order(orderReload)
+		default:
 			m.daemon.Reload(m.file)
 		}
 	}

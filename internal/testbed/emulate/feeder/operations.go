@@ -55,7 +55,10 @@ func (y *yard) replaceMachine(victim *member) {
 		if !slices.Contains(nodes, victim.id) {
 			continue
 		}
-		y.each(nodes, history.Down, func(m *member) { m.stop() })
+		y.each(nodes, history.Down, func(m *member) {
+			m.stop()
+			m.disk = ""
+		})
 		y.lasts(victim, ReplaceMachine, 2*rollOut, func() {})
 		machine.Host = loopbackHost()
 		y.change(func() error {

@@ -1,0 +1,69 @@
+package commands_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/check"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
+)
+
+const operationStorm = `seed = 3
+duration = "22s"
+grid = {feeders = 2, relays = 14, sites = 6, seed = 4}
+event = [
+  {kind = "churn", rate = 8, for = "21s"},
+  {kind = "switching", rate = 0.3, for = "21s"},
+  {kind = "mass_trip", at = "2s", every = "5s", for = "2s", fraction = 0.8},
+  {kind = "short_circuit", rate = 1.5, for = "21s"},
+]
+[operation]
+kind = %q
+at = "1s"
+`
+
+// Each node is a process, and the relays and inverters are emulators whose acts are checked.
+func TestOperationsOnRealProcesses(t *testing.T) {
+	t.Parallel()
+	program := filepath.Join(t.TempDir(), "epochrelay")
+	built, err := exec.Command("go", "build", "-o", program, "../../cmd/epochrelay").CombinedOutput()
+	require.NoError(t, err, "%s", built)
+	var runs []func()
+	for _, procedure := range scenario.Procedures() {
+		dir := t.TempDir()
+		text := fmt.Sprintf(operationStorm, procedure)
+		if procedure == scenario.Rollout {
+			text += "load_growth = 0.3\npace = '500ms'\n"
+		} else {
+			text += "pace = '8s'\n"
+		}
+		file := filepath.Join(dir, "storm.toml")
+		require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
+		done := make(chan struct{})
+		var said []byte
+		var failure error
+		go func() {
+			defer close(done)
+			said, failure = exec.CommandContext(t.Context(), program, "emulate", "feeder", file, "--out", dir).CombinedOutput()
+		}()
+		runs = append(runs, func() {
+			<-done
+			require.NoError(t, failure, "%s: %s", procedure, said)
+			require.Regexp(t, `(?m)^kill +a`, string(said), procedure)
+			require.Regexp(t, `(?m)^partition +a`, string(said), procedure)
+			r, err := check.Dir(dir, check.Options{})
+			require.NoError(t, err)
+			require.Greater(t, r.Faults.Margins, 5, procedure)
+			require.Greater(t, r.GroupChanges.System, 10, procedure)
+			t.Logf("%s: %s", procedure, said)
+		})
+	}
+	for _, judge := range runs {
+		judge()
+	}
+}
