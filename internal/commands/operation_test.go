@@ -9,23 +9,33 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/check"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
 const operationStorm = `seed = 3
-duration = "22s"
+duration = "%[2]ds"
 grid = {feeders = 2, relays = 14, sites = 6, seed = 4}
 event = [
-  {kind = "churn", rate = 8, for = "21s"},
-  {kind = "switching", rate = 0.3, for = "21s"},
+  {kind = "churn", rate = 8, for = "%[2]ds"},
+  {kind = "switching", rate = 0.3, for = "%[2]ds"},
   {kind = "mass_trip", at = "2s", every = "5s", for = "2s", fraction = 0.8},
-  {kind = "short_circuit", rate = 1.5, for = "21s"},
+  {kind = "short_circuit", rate = 1.5, for = "%[2]ds"},
 ]
 [operation]
-kind = %q
+kind = %[1]q
 at = "1s"
 `
+
+func headDefault(t *testing.T, dir, file string) protection.Settings {
+	p, err := plan.Load(filepath.Join(dir, file))
+	require.NoError(t, err)
+	head := &p.Zones[0].Relays[0]
+	return head.Ladder[head.Default()-1]
+}
 
 // Each node is a process, and the relays and inverters are emulators whose acts are checked.
 func TestOperationsOnRealProcesses(t *testing.T) {
@@ -36,11 +46,9 @@ func TestOperationsOnRealProcesses(t *testing.T) {
 	var runs []func()
 	for _, procedure := range scenario.Procedures() {
 		dir := t.TempDir()
-		text := fmt.Sprintf(operationStorm, procedure)
+		text := fmt.Sprintf(operationStorm, procedure, 22) + "pace = '8s'\n"
 		if procedure == scenario.Rollout {
-			text += "load_growth = 0.3\npace = '500ms'\n"
-		} else {
-			text += "pace = '8s'\n"
+			text = fmt.Sprintf(operationStorm, procedure, 30) + "pace = '500ms'\nload_growth = 0.3\n"
 		}
 		file := filepath.Join(dir, "storm.toml")
 		require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
@@ -60,7 +68,9 @@ func TestOperationsOnRealProcesses(t *testing.T) {
 			require.NoError(t, err)
 			require.Greater(t, r.Faults.Margins, 5, procedure)
 			require.Greater(t, r.GroupChanges.System, 10, procedure)
-			t.Logf("%s: %s", procedure, said)
+			if procedure == scenario.Rollout {
+				require.NotEqual(t, headDefault(t, dir, history.PlanFile), headDefault(t, dir, history.NextPlanFile))
+			}
 		})
 	}
 	for _, judge := range runs {

@@ -138,7 +138,7 @@ func printRollout(w io.Writer, d *deploy.Deployment, r *deploy.Rollout) error {
 func instruction(action deploy.Action) string {
 	return map[deploy.Action]string{
 		deploy.Withdraw:   "The new plan refuses these transfers. Return each to its normal position, and then restart its node:",
-		deploy.StopAgents: fmt.Sprintf("Stop every agent. Then wait %v, and see that every relay is on its default.", deploy.LastLease),
+		deploy.StopAgents: fmt.Sprintf("Stop every agent. Then wait %v, and see that every relay is on its default.", deploy.Quiet),
 		deploy.LoadRelays: "For each of these relays, in any order: stop its gateway, and then load its groups from the new groups.csv\n" +
 			"in one change, with the default both active and the watchdog's fallback. Leave the gateway stopped.",
 		deploy.ChangeSites: "Start every relay's gateway, and restart the API and every site. Give any site that has no device\nits status again.",

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -16,15 +17,16 @@ type Action string
 const (
 	// Withdraw gives the new plan to the transfers that it refuses, once they are not in force.
 	Withdraw Action = "withdraw"
-	// StopAgents ends only when the last lease has: see LastLease.
+	// StopAgents ends only when the last lease and promise have: see Quiet.
 	StopAgents  Action = "stop-agents"
 	LoadRelays  Action = "load-relays"
 	ChangeSites Action = "change-sites"
 	StartAgents Action = "start-agents"
 )
 
-// LastLease is how long after the last agent has stopped a relay may be off its default.
-const LastLease = plan.LongestLease + plan.LongestLease/8
+// Quiet is how long after the last agent has stopped a lease or a promise may still run. A site
+// that restarted within its promise would be bound anew.
+const Quiet = plan.Promise + 2*time.Second
 
 // Step is one step of a rollout. Its nodes may take it in any order and at any pace.
 type Step struct {

@@ -110,6 +110,7 @@ func (f *fault) judge() {
 	}
 	f.judgeMargins()
 	f.notePassages()
+	f.keepPassages()
 	if len(f.path) > 0 {
 		f.judgeClearing()
 		f.judgeBackup()

@@ -23,6 +23,8 @@ type part struct {
 	malformed    error
 	// replanned is set once every relay has the next plan.
 	replanned bool
+	mixtures  []mixture
+	passages  map[couple][]passage
 
 	// transit is the longest that a datagram can have taken so far.
 	transit  time.Duration
@@ -123,6 +125,7 @@ func (p *part) end() {
 	for len(p.faults) > 0 {
 		p.clear(p.faults[0].id)
 	}
+	p.judgeMixtures()
 	p.ended = true
 	for _, z := range p.ownZones {
 		z.end()

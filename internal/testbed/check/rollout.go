@@ -27,6 +27,7 @@ func (r *relay) replan() {
 	for _, rule := range r.rules {
 		rule.lapses = nil
 	}
+	r.noteMixtures()
 	behind := func(z *zone) bool {
 		return slices.ContainsFunc(z.relays, func(r relay) bool { return !r.replanned })
 	}

@@ -26,7 +26,6 @@ func TestOperations(t *testing.T) {
 }
 
 const slowOperation = `duration = "150s"
-grid = {feeders = 2, relays = 14, sites = 6, seed = 4}
 event = [{kind = "churn", rate = 8, for = "120s"}, {kind = "short_circuit", rate = 3, for = "120s"}]
 [operation]
 at = "1s"
@@ -35,7 +34,10 @@ pace = "10s"
 
 // Each blunder breaks a promise in a scenario that holds without it.
 func TestBlundersAreCaught(t *testing.T) {
-	const rollout = "kind = 'rollout'\nload_growth = 0.3\n"
+	const (
+		rollout  = "kind = 'rollout'\nload_growth = 0.5\n%s\n[grid]\nfeeders = 1\nrelays = 8\nsites = 3\nseed = 20"
+		rotation = "kind = 'rotate_keys'\n%s\n[grid]\nfeeders = 2\nrelays = 14\nsites = 6\nseed = 4"
+	)
 	for _, c := range []struct {
 		operation string
 		blunder   scenario.Blunder
@@ -43,14 +45,15 @@ func TestBlundersAreCaught(t *testing.T) {
 	}{
 		{rollout, scenario.AgentsRunning, "P1 broken.*not its default"},
 		{rollout, scenario.WrongOrder, "P1 broken.* fault on "},
-		{"kind = 'rotate_keys'\n", scenario.NoOverlap, "P4 broken"},
+		{rotation, scenario.NoOverlap, "P4 broken"},
 	} {
-		play := func(text string) error {
+		play := func(line string) error {
+			text := slowOperation + fmt.Sprintf(c.operation, line)
 			r, err := new(Search).play(t.Context(), text, sim.Options{Quick: true})
 			require.NoError(t, err, c.blunder)
 			return r.Broken()
 		}
-		require.NoError(t, play(slowOperation+c.operation), c.blunder)
-		require.Regexp(t, c.breaks, fmt.Sprint(play(fmt.Sprintf("%s%sblunder = %q", slowOperation, c.operation, c.blunder))))
+		require.NoError(t, play(""), c.blunder)
+		require.Regexp(t, c.breaks, fmt.Sprint(play(fmt.Sprintf("blunder = %q", c.blunder))))
 	}
 }

@@ -116,7 +116,7 @@ func (o *operator) rollOut() {
 		switch step.Action {
 		case deploy.StopAgents:
 			if o.Blunder != scenario.AgentsRunning {
-				o.add(step.Nodes, o.stop, deploy.LastLease)
+				o.add(step.Nodes, o.stop, deploy.Quiet)
 			}
 		case deploy.LoadRelays:
 			o.add(step.Nodes, o.loadRelay, 0)

@@ -116,15 +116,23 @@ func (y *yard) interrupt(agents []*member, count int) {
 	})
 }
 
-// halt kills a node. The history does not hear of a gateway, whose device works on.
+// noteProcess records a death or a start. A relay works on without its gateway. An inverter keeps
+// its limit, as a paused site does, and as for any site P6 counts from the restart.
+func (y *yard) noteProcess(m *member, kind, atInverter history.Kind) {
+	if m.inverter != nil {
+		kind = atInverter
+	}
+	if m.relay == nil {
+		y.note(history.Record{Kind: kind, Node: m.id})
+	}
+}
+
 func (y *yard) halt(m *member) chore {
 	return func() bool {
 		if m.struck {
 			return false
 		}
-		if m.relay == nil && m.inverter == nil {
-			y.note(history.Record{Kind: history.Down, Node: m.id})
-		}
+		y.noteProcess(m, history.Down, history.Pause)
 		m.stop()
 		return true
 	}
@@ -132,9 +140,7 @@ func (y *yard) halt(m *member) chore {
 
 func (y *yard) resume(m *member) chore {
 	return once(func() {
-		if m.relay == nil && m.inverter == nil {
-			y.note(history.Record{Kind: history.Start, Node: m.id})
-		}
+		y.noteProcess(m, history.Start, history.Resume)
 		if m.source != nil && m.inverter == nil {
 			y.world.enter(func() {
 				m.source.limit = 0
@@ -202,7 +208,7 @@ func (y *yard) planRollout(at *timeline.Station, o *scenario.Operation) {
 		}
 		if step.Action == deploy.StopAgents {
 			var until time.Duration
-			y.chores = append(y.chores, once(func() { until = y.now + deploy.LastLease }), func() bool { return y.now >= until })
+			y.chores = append(y.chores, once(func() { until = y.now + deploy.Quiet }), func() bool { return y.now >= until })
 		}
 	}
 }

@@ -1,0 +1,61 @@
+package check
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+)
+
+// A pair may spend only a moment with one default from each plan, and meet no fault then.
+// Defaults must suit every state, so such a mixture is tried on the faults of the whole run.
+
+// keptPassages bounds the faults that are kept for each pair.
+const keptPassages = 256
+
+// couple is a primary and its backup.
+type couple [2]*relay
+
+// mixture is a couple's defaults when the first of the two took the next plan.
+type mixture struct {
+	couple
+	defaults [2]*protection.Settings
+	at       time.Duration
+}
+
+func (r *relay) noteMixtures() {
+	p := r.zone.part
+	for _, rule := range r.rules {
+		if a, b := rule.primary, rule.backup; a != nil && a.replanned != b.replanned {
+			p.mixtures = append(p.mixtures, mixture{couple{a, b}, [2]*protection.Settings{&a.Ladder[a.top-1], &b.Ladder[b.top-1]}, p.now})
+		}
+	}
+}
+
+func (f *fault) keepPassages() {
+	p := f.zone.part
+	if p.options.Next == nil || f.exposed {
+		return
+	}
+	if p.passages == nil {
+		p.passages = map[couple][]passage{}
+	}
+	for i := 1; i < len(f.path); i++ {
+		primary, backup := f.path[i-1], f.path[i]
+		if c := (couple{primary.relay, backup.relay}); len(p.passages[c]) < keptPassages {
+			p.passages[c] = append(p.passages[c], passage{f.String(), primary.currents, backup.currents})
+		}
+	}
+}
+
+func (p *part) judgeMixtures() {
+	for _, m := range p.mixtures {
+		for _, through := range p.passages[m.couple] {
+			p.verdicts[p1].Checked++
+			// Where neither operates, the difference is not a number, and so not too small.
+			if margin := m.defaults[1].Time(through.backup) - m.defaults[0].Time(through.primary); margin < marginS-roundingS {
+				m.couple[1].zone.violate(p1, m.at, "with a default from each plan, %s would trail %s by %.3f s in the %s", m.couple[1], m.couple[0], margin, through.fault)
+				break
+			}
+		}
+	}
+}
