@@ -69,7 +69,7 @@ func (d *Deployment) Begin(l *Layout, g *grid.Grid, to *plan.Plan, steps []Step)
 	if err := d.save(); err != nil {
 		return err
 	}
-	err := errors.Join(to.Save(d.staged(plan.FileName)), g.WriteFile(d.staged(stagedGrid)), files.ReplaceJSON(d.staged(stagedConfigs), l.machines))
+	err := errors.Join(to.Save(d.staged(plan.FileName)), g.WriteFile(d.staged(stagedGrid)), files.ReplaceJSON(d.staged(stagedConfigs), l.machines, files.Public))
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (d *Deployment) Begin(l *Layout, g *grid.Grid, to *plan.Plan, steps []Step)
 }
 
 func (d *Deployment) save() error {
-	return errors.Join(keys.Sync(d.dir), files.ReplaceJSON(filepath.Join(d.dir, manifestFile), d), keys.Sync(d.dir))
+	return errors.Join(keys.Sync(d.dir), files.ReplaceJSON(filepath.Join(d.dir, manifestFile), d, files.Public), keys.Sync(d.dir))
 }
 
 // Take brings the machines' folders to a step, counted from 1: the next, or the last again. A
