@@ -12,7 +12,7 @@ type line struct {
 	// rate is the churn, in changes a second; more holds any other events.
 	rate int
 	more string
-	// pack is how many relays and sites share a process; 0 is one each.
+	// pack is how many relays and sites share a process; 0 leaves it to the flag.
 	pack int
 	// rival runs it on etcd as well.
 	rival bool

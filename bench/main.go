@@ -20,6 +20,7 @@ var (
 	only     = flag.String("only", "", "the lines to run, separated by commas; all by default")
 	ours     = flag.Bool("epochrelay", true, "run epochrelay")
 	rival    = flag.Bool("rival", true, "run etcd, on the lines that have a rival")
+	pack     = flag.Int("pack", 1, "the most relays and sites in one process")
 	source   = flag.String("source", ".", "the checkout to time, such as one of the baseline tag")
 )
 

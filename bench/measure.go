@@ -57,7 +57,7 @@ func (l line) onEpochrelay(dir, file string) error {
 	if err := os.RemoveAll(out); err != nil {
 		return err
 	}
-	said, verdict := exec.Command(filepath.Join(dir, "epochrelay"), "run", file, "--out", out, "--pack", strconv.Itoa(max(1, l.pack))).CombinedOutput()
+	said, verdict := exec.Command(filepath.Join(dir, "epochrelay"), "run", file, "--out", out, "--pack", strconv.Itoa(max(*pack, l.pack))).CombinedOutput()
 	said = said[max(0, len(said)-300):]
 	var r report
 	text, err := os.ReadFile(filepath.Join(out, "report.json"))
