@@ -41,7 +41,8 @@ Of the search's 400 grids, 318 change defaults, in up to seven waves. The rest k
   seeds of each. Its leader's last certificate had a signature under a retired key, so no relay that had yet to
   meet that leader would follow it, and nothing caused a new epoch. A leader now starts one when its keys change.
 - The wait after stopping the agents was first 9 s, for the leases. Site gateways that restarted within their
-  promise sat it out again, and relays were late to follow. It is now 15 s.
+  promise sat it out again, and relays were late to follow. It is now 15 s. A gateway killed in that time leaves
+  its inverter limited for 14 s more, so each site is restarted only once it is free.
 
 ## The checks can fail
 

@@ -48,7 +48,7 @@ func TestOperationsOnRealProcesses(t *testing.T) {
 		dir := t.TempDir()
 		text := fmt.Sprintf(operationStorm, procedure, 22) + "pace = '8s'\n"
 		if procedure == scenario.Rollout {
-			text = fmt.Sprintf(operationStorm, procedure, 30) + "pace = '500ms'\nload_growth = 0.3\n"
+			text = fmt.Sprintf(operationStorm, procedure, 40) + "pace = '500ms'\nload_growth = 0.3\n"
 		}
 		file := filepath.Join(dir, "storm.toml")
 		require.NoError(t, os.WriteFile(file, []byte(text), 0o600))

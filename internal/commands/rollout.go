@@ -141,7 +141,7 @@ func instruction(action deploy.Action) string {
 		deploy.StopAgents: fmt.Sprintf("Stop every agent. Then wait %v, and see that every relay is on its default.", deploy.Quiet),
 		deploy.LoadRelays: "For each of these relays, in any order: stop its gateway, and then load its groups from the new groups.csv\n" +
 			"in one change, with the default both active and the watchdog's fallback. Leave the gateway stopped.",
-		deploy.ChangeSites: "Start every relay's gateway, and restart the API and every site. Give any site that has no device\nits status again.",
+		deploy.ChangeSites: "Start every relay's gateway, and restart the API. Restart each site, once its inverter is no longer\nlimited. Give any site that has no device its status again.",
 		deploy.StartAgents: "Start every agent, on the disk that it had. That is the last step.",
 	}[action]
 }

@@ -82,7 +82,7 @@ func (r *relay) progress() {
 	held := z.epoch(r.held)
 	obeys := held != nil && held.Groups[r.index] == int(r.group)
 	r.moves = slices.DeleteFunc(r.moves, func(m move) bool {
-		met := r.group == m.to || m.superseded && obeys && m.epoch != nil && m.epoch.number <= r.held
+		met := r.group == m.to || m.superseded && obeys && (m.unseen || m.epoch != nil && m.epoch.number <= r.held)
 		if met {
 			r.moveEnds(m, false)
 		}

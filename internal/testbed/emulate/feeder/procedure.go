@@ -201,7 +201,11 @@ func (y *yard) planRollout(at *timeline.Station, o *scenario.Operation) {
 				y.chores = append(y.chores, y.load(m, &o.Next.Zones[id.Zone()].Relays[id.Index()]))
 				gateways = append(gateways, y.resume(m))
 			case deploy.Withdraw, deploy.ChangeSites:
-				y.chores = append(y.chores, func() bool { return y.halt(m)() && y.resume(m)() })
+				y.chores = append(y.chores, func() bool {
+					// A gateway that finds its inverter limited would sit that out, into the agents' return.
+					free := m.inverter == nil || m.inverter.State().Limit == plan.FullOutput
+					return free && y.halt(m)() && y.resume(m)()
+				})
 			case deploy.StartAgents:
 				y.chores = append(y.chores, y.resume(m))
 			}
