@@ -79,7 +79,7 @@ func (r *relay) trip() {
 			return
 		}
 	}
-	if f.changed && len(f.path) > 0 && w == f.path[0] && !f.exposed && z.covers(f.at) {
+	if f.changed && w.steady && len(f.path) > 0 && w == f.path[0] && !f.exposed && z.covers(f.at) {
 		f.advance()
 		for _, backup := range f.path[1:] {
 			if left := backup.timer.Remaining(); backup.steady && !math.IsInf(left, 1) {
