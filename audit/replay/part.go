@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -139,17 +140,21 @@ func (p *part) advance(to time.Duration) {
 		if z.dirty {
 			p.judgeTable(z)
 		}
+		p.sweepMoves(z) // now, or a move would last until the next record
 	}
 	for _, f := range p.faults {
 		p.judgeMargins(f)
 	}
-	p.now = to
+	// Each at its own time, however long until the next record: one may rely on another.
+	slices.SortStableFunc(p.waiting, func(a, b deferred) int { return cmp.Compare(a.due, b.due) })
 	p.waiting = slices.DeleteFunc(p.waiting, func(d deferred) bool {
 		if d.due < to {
+			p.now = d.due
 			d.check()
 		}
 		return d.due < to
 	})
+	p.now = to
 	if to-p.swept >= sweepEvery {
 		for _, z := range p.zones {
 			if p.sweep(z); to/time.Second != p.swept/time.Second {

@@ -95,6 +95,7 @@ func (p *part) expectMoves(z *zone, c *certificate, before *epoch, cause report)
 			z.moves = append(z.moves, move{r, c.Epoch, cause.at})
 		}
 	}
+	p.sweepMoves(z) // across machines this comes late, and a relay may have moved already
 }
 
 // sweepMoves ends each move once the relay is on the group of that epoch or a later one.
