@@ -1,0 +1,57 @@
+# Ten times Larkspur on a thousand machines
+
+The aim: 48,000 relays at 5,000 changes a second, with a p99 of 100 ms. [docs/scale.md](../docs/scale.md)
+has the method and the present figures. Zones share nothing, so size alone adds no work to any
+machine. Skew does: the busiest site makes about a seventh of all changes, and each of them is an epoch
+in all four zones of its substation. Every bottleneck below was in the busiest few substations.
+
+All rows are Larkspur at 500 changes a second, on one-core machines. Times are p99, in ms.
+
+| Step | Machines | `switching` | `all` |
+|---|---|---|---|
+| First run | 30 | 1,106 (the collapse) | |
+| Neighbouring zones' agents apart, and notices paced by the round trip | 30 | 41 | 89 |
+| Machines of their own for agents | 96 | 36 | 230 |
+| The pace forgets a longer interval | 96 | 34 | 37 |
+
+## The collapse
+
+Three leaders of the busiest substation shared a machine, and a queue of 3 s stood in its tunnel.
+Most of their traffic was notices: a datagram to each of 40 relays that need not move, for each epoch.
+Placement now keeps neighbouring zones' agents apart, and notices go out no oftener than every two
+round trips, so they give way when a queue builds.
+
+## The cure that stalled
+
+Three times the machines made `all` worse, with the busiest machine only 59% loaded. The first guess
+was lost notices, since nothing repeats one before the next renewal. But the machines' UDP counters
+showed no loss, and the history put nearly every late adoption in the first 3 s, on all the
+relays of a zone at once.
+
+The pace is a token bucket, kept as the time at which it is full again. Twelve tokens spent at a long
+interval, such as a slow first round trip gives, put that time seconds ahead, and it stayed there when
+the interval shrank. Until then relays heard of epochs only with their renewals, up to a second apart.
+Now the next token is never more than one interval after the last, and the interval falls with the newest
+round trip instead of waiting for the median of five. The two were made together and not timed apart.
+Relay adoptions more than 100 ms behind their certificate fell from 19,130 to 7.
+
+Before that change, Larkspur at 3,000 changes a second on the same 96 machines gave 141 and 340 ms,
+with a worst zone of 526 ms and one needless election. The busiest agents' machines were 89% loaded,
+of which about 20 points were taken by the host and 20 by the tunnel. It was not run again.
+
+## At ten times
+
+No further change was needed: all three runs on 960 machines met the aim. They were built from the tree as
+it stood at the pacing change. The next limit is the core of the busiest substation's leader, which sends
+7,000 datagrams a second, and that of the machine that takes them. One run had a save and an adoption of
+840 ms, whose cause was not traced.
+
+Memory for each relay rose by 54% from one Larkspur to ten, against an aim of 25%. All of the rise is in
+the simulated grid's processes, which read the whole utility's file; the nodes' share is flat. A grid file
+for each substation should cure it, and was not built.
+
+## Not built
+
+- **One notice for all the relays behind one address.** It would remove most of a busy zone's
+  datagrams here, but only because the test bed packs relays; real ones have an address each.
+- **Moving leaders off busy machines.** It needs load figures that agents do not exchange.
