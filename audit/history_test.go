@@ -63,6 +63,7 @@ func testHistory(t *testing.T, b *bench) {
 			require.Contains(t, sheet.Failed(), f.check)
 		})
 	}
+	t.Run("machines", func(t *testing.T) { testMachines(t, dir, string(stream)) })
 }
 
 // forger substitutes line by line, and ends the stream once the forgery has been caught.

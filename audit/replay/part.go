@@ -14,17 +14,17 @@ import (
 // part is the state of one stream's nodes, as far as it has been read.
 type part struct {
 	*Run
-	sheet       *verdict.Sheet
-	now, swept  time.Duration
-	begun       bool
-	processes   map[string]*process
-	agents      map[string]*agent
-	relays      map[string]*relay
-	sites       map[string]*site
-	zones       map[int]*zone
-	siteByIndex map[int]*site
-	failures    map[int][]*failure
-	faults      map[int]*fault
+	sheet        *verdict.Sheet
+	now, swept   time.Duration
+	begun, ended bool
+	processes    map[string]*process
+	agents       map[string]*agent
+	relays       map[string]*relay
+	sites        map[string]*site
+	zones        map[int]*zone
+	siteByIndex  map[int]*site
+	failures     map[int][]*failure
+	faults       map[int]*fault
 	// waiting holds checks that need what another machine may have stamped a little later.
 	waiting []deferred
 }
@@ -125,7 +125,12 @@ func (p *part) take(r *record) error {
 		return p.takeFault(r)
 	case slices.Contains([]string{"start", "down", "pause", "resume"}, r.K) && p.processes[r.N] != nil:
 		p.takeProcess(r)
-	case slices.Contains([]string{"end", "load", "cost", "refused"}, r.K):
+	case r.K == "end":
+		p.ended = true
+		for _, z := range p.zones {
+			p.sweepMoves(z)
+		}
+	case slices.Contains([]string{"load", "cost", "refused"}, r.K):
 	case agent != nil && p.takeAgent(agent, r), relay != nil && p.takeRelay(relay, r), site != nil && p.takeSite(site, r):
 	default:
 		return fmt.Errorf("a record of kind %q about %q is not in the documents", r.K, r.N)

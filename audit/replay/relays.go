@@ -99,11 +99,12 @@ func (p *part) expectMoves(z *zone, c *certificate, before *epoch, cause report)
 }
 
 // sweepMoves ends each move once the relay is on the group of that epoch or a later one.
+// One that is given up on, or is already late when the history ends, took for ever.
 func (p *part) sweepMoves(z *zone) {
 	z.moves = slices.DeleteFunc(z.moves, func(m move) bool {
 		r, tookMS := m.relay, 1000*(p.now-m.from).Seconds()
 		if e := z.epochs[r.epoch]; e == nil || !e.signed || r.epoch < m.epoch || int(e.groups[r.index]) != r.group {
-			if p.now-m.from < 2*spec.Release {
+			if age := p.now - m.from; age < 2*spec.Release && (!p.ended || age <= spec.Follow) {
 				return false
 			}
 			tookMS = math.Inf(1)
