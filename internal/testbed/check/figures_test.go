@@ -92,6 +92,19 @@ func TestMarginWhenCurrentsChange(t *testing.T) {
 	assert.Nil(t, r.Faults.MinMarginS)
 }
 
+func TestOnlyAFrozenPrimaryMayTripAfterItsBackup(t *testing.T) {
+	s := begin(t).strike(900, 250).wait(50*ms).currents(800, 800).do(history.Pause, tail)
+	r := s.wait(420*ms).do(history.Trip, head).wait(30*ms).do(history.Resume, tail).do(history.Trip, tail).clear().end()
+	assert.True(t, r.Promises.P1.Held)
+	assert.Nil(t, r.Faults.MidFaultMinMarginS)
+
+	s = begin(t).strike(900, 250).wait(50*ms).currents(800, 800)
+	r = s.wait(420*ms).do(history.Trip, head).wait(30*ms).do(history.Trip, tail).clear().end()
+	assert.False(t, r.Promises.P1.Held)
+	require.NotNil(t, r.Faults.MidFaultMinMarginS)
+	assert.LessOrEqual(t, *r.Faults.MidFaultMinMarginS, 0.0)
+}
+
 func TestABelievedSiteExposesOnlyAfterItRises(t *testing.T) {
 	s := begin(t, believed, tightHead).wait(16*second).do(history.Load).change(high).emit(farm, node.Limited{Level: 2})
 	r := s.fault(tail, 100*ms).end()

@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
 func TestOnlyAFlickerBetweenPollsMayGoUnreported(t *testing.T) {
@@ -22,4 +25,20 @@ func TestOnlyAFlickerBetweenPollsMayGoUnreported(t *testing.T) {
 		{name: "to another status", breaks: "Convergence", says: "in no epoch", play: flicker(100*ms, 3*ms, plan.Status{Connected: true, Output: 201})},
 		{name: "with no polling", breaks: "Convergence", says: "in no epoch", play: flicker(0, 0, low)},
 	})
+}
+
+func TestOnlyAFlickerBetweenPollsEndsItsMovesWithoutAnEpoch(t *testing.T) {
+	flicker := func(s *story, polled, lasting time.Duration) *report.Report {
+		s.header.Polled = polled
+		s.add(history.Record{Kind: history.Change, Node: farm, Status: high}).wait(lasting)
+		return s.add(history.Record{Kind: history.Change, Node: farm, Status: low}).wait(5 * time.Second).end()
+	}
+	between := flicker(begin(t), 100*ms, 3*ms).SettleMs.Switching
+	assert.Zero(t, between.Unfinished)
+	assert.InDelta(t, 3, between.Max, 0)
+	assert.Equal(t, 2, flicker(begin(t), 100*ms, 100*ms).SettleMs.Switching.Unfinished, "longer than a poll")
+	assert.Equal(t, 2, flicker(begin(t), 0, 3*ms).SettleMs.Switching.Unfinished, "with no polling")
+
+	owed := begin(t).rise(ms).change(low).commit(1, 1).wait(ms)
+	assert.False(t, flicker(owed, 100*ms, 3*ms).Promises.P4.Held, "a move that was owed before it is still owed")
 }
