@@ -1,0 +1,39 @@
+# Speed: the limit is messages, not hops
+
+Current figures are in [performance](../docs/performance.md).
+
+## Hops
+
+In `sim`, with 2 ms links, the storm settles in four hops and a sync: a median of 10.5 ms, against a
+target of 50. So three ideas were costed and not built: followers signing straight to the relays (one hop
+saved, for twice the notices), relays releasing their neighbours, and a sync shared by the agents on one
+disk. Latency has therefore not moved since the [baseline](baseline.md).
+
+## Messages
+
+| Change | Result |
+|---|---|
+| Relays outside ordered pairs renew once a second | Idle: 50,500 to 37,000 messages a second; 38.9 to 18.1 MB a relay a day |
+| Pulses between agents, and slower promises to sites | Idle: 37,000 to 27,500 a second; packed, 3.0-3.3 cores to 2.2. The target of 1 is missed |
+| Notices paced to 40 a second | Less traffic in a busy zone, but in `sim` the switching p99 at 500 changes a second rose to 30 ms |
+
+With a process for each node, one 32-core machine stops at about 100,000 messages a second, and etcd won
+every line from 500 changes a second up. The rival's relays share one process, so we packed ours too: the
+same lines then ran several times faster, and held 32,000 changes a second. The packed runs also had the
+idle cut and a fix to pacing, whose shares were not measured apart. Likewise `chaos` saturates an 8-core
+machine (load 685) with a process each, and runs there with `--pack 10`.
+
+Even packed, a leader kill is only 1.4 to 2.1 times better than etcd's, short of the aim of 2 in every run.
+
+## Slow links
+
+- LTE had 12 fallbacks a minute, until a backup's renewal was repeated after its primary's answer.
+- On radio, the needless share of time on the default went from 5.5% to 4.7% with the three-level lease
+  reach in `agent/sweep.go`.
+- After long delays, a stale round trip left a zone leaderless for 10 s, until elections followed fresh
+  greetings.
+
+## Planning
+
+Planning is three quarters of `sim storm` on 32 cores. It spends 72 to 82 s of CPU in the kernel there,
+against 1 s for the whole command on 2 cores. The cause has not been found.
