@@ -9,10 +9,11 @@ Larkspur with a process for each node, p99 in ms, switching/all. Every promise h
 |---|---|---|---|
 | `storm` | 21.5/19.8, 22.1/18.4, 22.7/19.8 | 10.0 to 10.9 | 83 to 85 |
 | `loopback` | 5.7/6.1, 6.0/6.4, 5.4/6.1 | 5.2 to 5.7 | 80 to 86 |
-| `loopback`, an hour earlier | 7.4/7.0, 6.0/6.2, 5.9/6.2 | | |
+| `loopback`, an earlier series | 7.4/7.0, 6.0/6.2, 5.9/6.2 | | |
 
 The shipped `storm`, seed 6457: 21.9/19.1 ms on 1,755 switching samples, none unfinished; 1,144 faults,
 263 in mid-switch; least margin 0.303 s; 10.9 cores. A relay had 2.0 MiB (3.3 at most) and up to 4 threads.
 
-Commit 37b8482, run alternately with it, settles no faster: the switching p99's ratio is about 1.0 in the
+Commit 37b8482, run alternately with it (its third run came minutes later), settles no faster:
+the switching p99's ratio is about 1.0 in the
 storm, and 1.1 (slower) on loopback. It takes 0.6 of the CPU in the storm, and 0.7 of the traffic.
