@@ -49,3 +49,45 @@ A substation's relays, sites and grid stay on one machine. Then a change, the sw
 and every trip are timed by one clock, and the measured clock error touches only what agents record.
 A share that starts again reads its own raw history to learn what died with it, which needs no
 heartbeat; its nodes count as down from its last record, slightly before the truth.
+
+## The first full-size runs
+
+`epochrelay run NAME --out out`, at Larkspur's size with a process for each node: 6,588 in all. The
+machine was a 32-core virtual Xeon with ext4, shared with other work over which the run had priority.
+Links take 2 to 3 ms unless the scenario says otherwise. Each line is one run, in which every promise
+held.
+
+| Scenario | Switching p99, ms | Samples | All relays p99, ms | Faults (in mid-switch) | Least margin, s | Cores |
+|---|---|---|---|---|---|---|
+| `storm` | 21 | 1,916 | 18 | 1,190 (353) | 0.303 | 4.9 |
+| `cloud-front` | 24 | 321 | 21 | 444 (43) | 0.304 | 5.6 |
+| `loopback-storm` | 6.5 | 2,123 | 6.9 | 118 (1) | 0.304 | 3.0 |
+| `fast-storm` | 39 | 8,528 | 41 | 50 (0) | 0.305 | 16.4 |
+| `leader-kill` | 42 | 18,053 | 48 | none | | 17.8 |
+| `mass-trip` | 111 | 2,024 | 109 | none | | 4.2 |
+| `transfers` | 25 | 3,147 | 17 | 551 (154) | 0.303 | 4.2 |
+| `day` | 71 | 3,819 | 62 | 1,971 (1) | 0.304 | 10.1 |
+| `lte` | 371 | 1,797 | 365 | 118 (3) | 0.304 | 4.8 |
+| `radio-mesh` | never: 191 samples did not end | 2,815 | 2,212 | 242 (10) | 0.304 | 6.5 |
+| `partial-switch-partition` | 236 | 15,528 | 218 | 663 (468) | 0.302 | 6.7 |
+| `partial-switch-pause` | 897 | 18,619 | 795 | 685 (482) | 0.303 | 7.4 |
+| `mid-switch-faults` | 6,357 | 6,216 | 6,423 | 834 (691) | 0.303 | 7.0 |
+| `chaos` | 995 | 7,828 | 1,032 | 1,201 (399) | 0.302 | 5.3 |
+
+These depend on having the cores. Without priority, the storm's p99 was 37 to 110 ms as the other
+work varied, and `partial-switch-partition` broke P4's 500 ms. A second `loopback-storm` gave 17 ms.
+
+| Process | Memory (PSS) | Threads |
+|---|---|---|
+| A relay | 2.2 MiB on average after the storm; 3.5 after `day`, and 3.9 at most | 3 or 4; in about half of the runs, some had 5 |
+| An agent | 6 to 7 MiB | Up to 5 |
+
+| With `--pack 250` | Cores | Result |
+|---|---|---|
+| `idle`, on loopback | 0.8 to 1.0 | |
+| `idle`, with 2 ms links | 1.7 | The simulated delay doubles the wake-ups |
+| `storm` for 20 s, on 4 cores | 2.1 | p99 22 ms |
+| The same at half the size, on 2 cores | 0.9 | p99 34 ms |
+| The same at full size, on 2 cores | All | Too much: p99 0.9 to 3.6 s, which breaks P4 |
+
+A minute of the storm leaves 8.7 MB of packed history across all machines.
