@@ -112,8 +112,9 @@ func (p *point) transfer(row int32, phase int) complex128 {
 	return scale(p.response[0][phase][row], p.share[0]) + scale(p.response[1][phase][row], p.share[1])
 }
 
-// responseBudget bounds the voltages that a solver keeps for single rows: 8 MiB.
-const responseBudget = 1 << 19
+// mostRowsKept bounds the responses to single rows that a solver keeps. Callers work through one
+// place at a time, so more are seldom used again, and many cores fill fresh memory slowly.
+const mostRowsKept = 12
 
 // responses keeps, until the matrix changes, the voltages that one amp causes everywhere.
 type responses struct {
@@ -162,7 +163,7 @@ func (r *responses) forget() {
 }
 
 func (r *responses) trim() {
-	if r.rowsKept*len(r.ofRow) > responseBudget {
+	if r.rowsKept > mostRowsKept {
 		r.release(r.ofRow)
 		r.rowsKept = 0
 	}
