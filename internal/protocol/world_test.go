@@ -97,6 +97,8 @@ type member struct {
 	stored, writing []byte
 	device          relay.State
 	digest          node.Digest
+	// epoch is the last that a relay adopted.
+	epoch uint64
 }
 
 // newWorld returns a zone that has settled with its site off.
@@ -153,6 +155,9 @@ func (m *member) Emit(event node.Event) {
 	switch e := event.(type) {
 	case node.Switched:
 		text = fmt.Sprintf("on group %d by %s, epoch %d", e.Group, e.Cause, e.Epoch)
+	case node.Adopted:
+		m.epoch = e.Epoch
+		return
 	case node.Limited:
 		text = fmt.Sprintf("may give level %d", e.Level)
 	case node.Saved:

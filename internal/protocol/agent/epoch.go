@@ -77,11 +77,11 @@ func (l *leader) assign(entry *ledger.Entry) {
 
 // certify takes up the entry in flight if its certificate is complete.
 func (l *leader) certify() {
-	certificate := l.replica.Certified()
-	if certificate == nil {
+	proof := l.replica.Certified()
+	if proof == nil {
 		return
 	}
-	event := node.Certified{Certificate: *certificate, Changes: l.flight.Changes, Whole: l.certificate == nil}
+	event := node.Certified{Certificate: proof.Certificate, Changes: l.flight.Changes, Whole: l.certificate == nil}
 	l.saved.Fold(l.flight)
 	for _, change := range l.flight.Changes {
 		s := &l.sites[l.siteAt[change.Site]]
@@ -96,7 +96,7 @@ func (l *leader) certify() {
 		}
 	}
 	l.listHolds(&event)
-	l.certificate, l.flight = certificate, nil
+	l.proof, l.certificate, l.flight = proof, &proof.Certificate, nil
 	l.cfg.Outside.Emit(event)
 }
 
@@ -114,7 +114,8 @@ func (l *leader) notify(now node.Time) {
 		if relay := &l.relays[r]; relay.answered && !relay.lost && relay.told < l.certificate.Epoch &&
 			l.known.Only(r, l.certificate.Groups[r]) {
 			relay.told = l.certificate.Epoch
-			l.link.Send(now, relay.id, (*wire.Notice)(l.certificate))
+			l.proof.Notice(r, &l.notice)
+			l.link.Send(now, relay.id, &l.notice)
 		}
 	}
 }

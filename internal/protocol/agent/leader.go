@@ -25,12 +25,16 @@ type leader struct {
 	// saved is the state as certified; flight is the entry on its way, if any.
 	saved, flight *ledger.Entry
 	certificate   *node.Certificate
-	holds         []wire.Hold
+	// proof has the certificate, and the vouchers for its notices.
+	proof *replica.Proof
+	holds []wire.Hold
 	// keyGeneration is that of the keys when the last epoch was proposed.
 	keyGeneration uint64
 	// noticed is the last epoch that went out in notices.
 	noticed uint64
 	notices pace
+	// notice is kept here so that sending one costs no allocation.
+	notice wire.Notice
 	// queue holds every change under the per-change control.
 	queue []node.Change
 

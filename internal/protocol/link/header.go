@@ -9,7 +9,7 @@ import (
 
 const (
 	// version covers the header and every message body.
-	version   = 1
+	version   = 2
 	tagSize   = 16
 	planBytes = 6
 	maxHeader = 84

@@ -46,6 +46,7 @@ type Link struct {
 	peers    map[node.ID]*peer
 	body     []byte
 	datagram []byte
+	claim    []byte
 	// in and out are kept here so that a datagram costs no allocation.
 	in, out header
 }

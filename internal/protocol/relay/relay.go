@@ -33,9 +33,7 @@ type Relay struct {
 
 	// answered is the newest grant dealt with, in the leader's term.
 	answered uint64
-	// epoch is the one held, and named is the group that it gives this relay.
 	epoch    uint64
-	named    plan.Group
 	deadline node.Time
 	// lone replaces the deadline under the lone-fallback control.
 	lone node.Time
@@ -81,8 +79,8 @@ func (r *Relay) Receive(now node.Time, datagram []byte) {
 		}
 	case *wire.Notice:
 		// Only a grant shows that an epoch is no older than one held before the start.
-		if m.From == r.leader.Leader && r.epoch != 0 && r.on == r.wanted && r.names((*node.Certificate)(body), r.on) {
-			r.adopt(body.Epoch, r.on)
+		if m.From == r.leader.Leader && r.epoch != 0 && r.on == r.wanted && body.Group == r.on && r.witnessed(body) {
+			r.adopt(body.Epoch)
 		}
 	}
 }
@@ -97,8 +95,8 @@ func (r *Relay) obey(now node.Time, g *wire.Grant) {
 		return
 	}
 	// Signatures take a while to check, so that comes first: a pickup could begin meanwhile.
-	named := r.names(g.Certificate, g.Group)
-	moving := g.Group != r.wanted
+	c, moving := g.Certificate, g.Group != r.wanted
+	named := c != nil && (c.Epoch > r.epoch || moving && c.Epoch == r.epoch) && r.names(c, g.Group)
 	if moving {
 		state := r.device.State(now)
 		if !named || state.Busy || state.Pending || g.Group < r.wanted && r.wear.resting(now, r.since, &r.spec) {
@@ -106,7 +104,7 @@ func (r *Relay) obey(now node.Time, g *wire.Grant) {
 		}
 	}
 	if named {
-		r.adopt(g.Certificate.Epoch, g.Group)
+		r.adopt(c.Epoch)
 	}
 	if moving {
 		r.choose(now, g.Group, node.CauseGrant)
@@ -114,20 +112,32 @@ func (r *Relay) obey(now node.Time, g *wire.Grant) {
 	r.deadline, r.lone = deadline, now+loneHold
 }
 
-// names reports whether a certificate gives the relay this group, in the epoch that it holds or
-// in a newer one.
+// names reports whether a certificate gives the relay this group.
 func (r *Relay) names(c *node.Certificate, group plan.Group) bool {
 	index := r.cfg.ID.Index()
-	if c == nil || c.Epoch <= r.epoch {
-		return c != nil && c.Epoch == r.epoch && r.named == group
-	}
 	return index < len(c.Groups) && c.Groups[index] == group && c.Verify(r.cfg.Keys, r.cfg.Plan, r.leader.Zone, r.spec.Agents)
 }
 
-// adopt takes up an epoch that names a group.
-func (r *Relay) adopt(epoch uint64, group plan.Group) {
+// witnessed reports whether a majority is behind a notice that the leader has sent in its term.
+func (r *Relay) witnessed(n *wire.Notice) bool {
+	if n.Term != r.leader.Term || n.Leader != r.leader.Leader.Index() {
+		return false
+	}
+	last := -1
+	for _, w := range n.Witnesses {
+		// Ascending order shows that no agent counts twice.
+		if w.Agent <= last || w.Agent >= r.spec.Agents || w.Agent == n.Leader ||
+			!r.link.Vouched(node.Agent(r.leader.Zone, w.Agent), n.Claim, w.Voucher) {
+			return false
+		}
+		last = w.Agent
+	}
+	return 1+len(n.Witnesses) >= node.Majority(r.spec.Agents)
+}
+
+func (r *Relay) adopt(epoch uint64) {
 	if epoch > r.epoch {
-		r.epoch, r.named = epoch, group
+		r.epoch = epoch
 		r.cfg.Outside.Emit(node.Adopted{Epoch: epoch})
 	}
 }

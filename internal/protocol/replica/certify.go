@@ -5,21 +5,43 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
+
+// Proof shows that an epoch is committed: to anyone by its certificate, and more cheaply to each
+// relay by the vouchers of the followers that signed it.
+type Proof struct {
+	Certificate node.Certificate
+	followers   []follower
+}
+
+type follower struct {
+	agent    int
+	vouchers []link.Voucher
+}
+
+// Notice fills in the notice for one relay.
+func (p *Proof) Notice(relay int, n *wire.Notice) {
+	n.Claim, n.Witnesses = link.ClaimOf(&p.Certificate, relay), n.Witnesses[:0]
+	for _, f := range p.followers {
+		n.Witnesses = append(n.Witnesses, wire.Witness{Agent: f.agent, Voucher: f.vouchers[relay]})
+	}
+}
 
 // flight is the one entry that a leader is gathering signatures for.
 type flight struct {
-	certificate node.Certificate
-	statement   []byte
+	Proof
+	statement []byte
 	// outvoted is when a majority had signed without the leader.
 	outvoted node.Time
 }
 
-// signed is an agent's latest signature, kept in case the acknowledgement is repeated.
+// signed is an agent's latest assent, kept in case the acknowledgement is repeated.
 type signed struct {
 	index, term uint64
-	signature   *node.Signature
+	assent      *wire.Assent
 }
 
 // Head is the state with every entry in the log, committed or not. All of it is committed
@@ -38,27 +60,28 @@ func (r *Replica) Propose(now node.Time, entry *ledger.Entry) {
 	must(r.raft.Propose(codec.Append(nil, entry)))
 	r.drain(now)
 	c, _ := r.unsigned(r.log.last())
-	r.flight = &flight{certificate: c, statement: c.Statement(r.cfg.Plan, r.cfg.ID.Zone()), outvoted: node.Never}
+	r.flight = &flight{Proof: Proof{Certificate: c}, statement: c.Statement(r.cfg.Plan, r.cfg.ID.Zone()), outvoted: node.Never}
 }
 
-// Certified returns the certificate of the entry in flight, once, when it is complete.
+// Certified returns the proof of the entry in flight, once, when it is complete.
 // Signatures are given only in the entry's own term, so it shows that the entry is committed.
-func (r *Replica) Certified() *node.Certificate {
+func (r *Replica) Certified() *Proof {
 	f := r.flight
 	if f == nil || !f.complete(r.agents) {
 		return nil
 	}
 	r.flight = nil
-	slices.SortFunc(f.certificate.Signatures, func(a, b node.Endorsement) int { return a.Agent - b.Agent })
-	return &f.certificate
+	slices.SortFunc(f.Certificate.Signatures, func(a, b node.Endorsement) int { return a.Agent - b.Agent })
+	slices.SortFunc(f.followers, func(a, b follower) int { return a.agent - b.agent })
+	return &f.Proof
 }
 
 func (f *flight) signedBy(agent int) bool {
-	return slices.ContainsFunc(f.certificate.Signatures, func(e node.Endorsement) bool { return e.Agent == agent })
+	return slices.ContainsFunc(f.Certificate.Signatures, func(e node.Endorsement) bool { return e.Agent == agent })
 }
 
 func (f *flight) complete(agents int) bool {
-	return len(f.certificate.Signatures) >= node.Majority(agents) && f.signedBy(f.certificate.Leader)
+	return len(f.Certificate.Signatures) >= node.Majority(agents) && f.signedBy(f.Certificate.Leader)
 }
 
 // unsigned returns the certificate for an epoch of the current term.
@@ -76,9 +99,9 @@ func (r *Replica) unsigned(index uint64) (node.Certificate, bool) {
 	}, true
 }
 
-// sign signs an entry that the disk has and this agent is acknowledging, if both the entry
-// and the acknowledgement are of its current term.
-func (r *Replica) sign(index, term uint64) *node.Signature {
+// sign signs and vouches for an entry that the disk has and this agent is acknowledging, if both
+// the entry and the acknowledgement are of its current term.
+func (r *Replica) sign(index, term uint64) *wire.Assent {
 	if term != r.log.term {
 		return nil
 	}
@@ -87,19 +110,32 @@ func (r *Replica) sign(index, term uint64) *node.Signature {
 		if !ok {
 			return nil
 		}
-		r.signed = signed{index, term, new(r.cfg.Keys.Sign(c.Statement(r.cfg.Plan, r.cfg.ID.Zone())))}
+		zone := r.cfg.ID.Zone()
+		assent := &wire.Assent{Signature: r.cfg.Keys.Sign(c.Statement(r.cfg.Plan, zone))}
+		if !r.leads {
+			assent.Vouchers = make([]link.Voucher, len(c.Groups))
+			for i := range assent.Vouchers {
+				assent.Vouchers[i] = r.link.Vouch(node.Relay(zone, i), link.ClaimOf(&c, i))
+			}
+		}
+		r.signed = signed{index, term, assent}
 	}
-	return r.signed.signature
+	return r.signed.assent
 }
 
-func (r *Replica) collect(now node.Time, from node.ID, index uint64, signature *node.Signature) {
+func (r *Replica) collect(now node.Time, from node.ID, index uint64, assent *wire.Assent) {
 	f := r.flight
-	if f == nil || signature == nil || index != f.certificate.Epoch || f.complete(r.agents) || f.signedBy(from.Index()) ||
-		from != r.cfg.ID && !r.cfg.Keys.Verify(from, f.statement, *signature) {
+	if f == nil || assent == nil || index != f.Certificate.Epoch || f.complete(r.agents) || f.signedBy(from.Index()) {
 		return
 	}
-	f.certificate.Signatures = append(f.certificate.Signatures, node.Endorsement{Agent: from.Index(), Signature: *signature})
-	if len(f.certificate.Signatures) == node.Majority(r.agents) {
+	if from != r.cfg.ID {
+		if len(assent.Vouchers) != len(f.Certificate.Groups) || !r.cfg.Keys.Verify(from, f.statement, assent.Signature) {
+			return
+		}
+		f.followers = append(f.followers, follower{from.Index(), assent.Vouchers})
+	}
+	f.Certificate.Signatures = append(f.Certificate.Signatures, node.Endorsement{Agent: from.Index(), Signature: assent.Signature})
+	if len(f.Certificate.Signatures) == node.Majority(r.agents) {
 		f.outvoted = now
 	}
 }

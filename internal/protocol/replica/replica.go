@@ -133,7 +133,7 @@ func (r *Replica) takeRaft(now node.Time, from *link.Message, body *wire.Raft) {
 	if m.GetType() == pb.MsgVoteResp && from.SentAfter < r.election.campaigned {
 		return // it answers a campaign of this agent's previous life, in the same term
 	}
-	r.step(now, m, body.Signature)
+	r.step(now, m, body.Assent)
 	r.drain(now)
 	switch {
 	case r.leads && body.Term == r.log.term:
@@ -171,13 +171,13 @@ func (r *Replica) acceptable(now node.Time, m *pb.Message) bool {
 	}
 }
 
-func (r *Replica) step(now node.Time, m *pb.Message, signature *node.Signature) {
+func (r *Replica) step(now node.Time, m *pb.Message, assent *wire.Assent) {
 	if m.GetType() == pb.MsgVoteResp && now > r.election.campaigned+campaignWindow {
 		return
 	}
 	if m.GetType() == pb.MsgAppResp && !m.GetReject() {
 		r.acknowledged = true
-		r.collect(now, node.Agent(r.cfg.ID.Zone(), agentIndex(m.GetFrom())), m.GetIndex(), signature)
+		r.collect(now, node.Agent(r.cfg.ID.Zone(), agentIndex(m.GetFrom())), m.GetIndex(), assent)
 	}
 	_ = r.raft.Step(m) // it fails only for proposals and strangers
 }
@@ -243,18 +243,18 @@ func (r *Replica) store(m *pb.Message) {
 
 func (r *Replica) deliver(now node.Time, messages []*pb.Message) {
 	for _, m := range messages {
-		var signature *node.Signature
+		var assent *wire.Assent
 		if m.GetType() == pb.MsgAppResp && !m.GetReject() {
-			signature = r.sign(m.GetIndex(), m.GetTerm())
+			assent = r.sign(m.GetIndex(), m.GetTerm())
 		}
 		if m.GetTo() == r.id {
-			r.step(now, m, signature)
+			r.step(now, m, assent)
 			continue
 		}
 		encoded, err := proto.Marshal(m)
 		must(err)
 		to := node.Agent(r.cfg.ID.Zone(), agentIndex(m.GetTo()))
-		r.link.Send(now, to, &wire.Raft{Term: r.log.term, Message: encoded, Signature: signature})
+		r.link.Send(now, to, &wire.Raft{Term: r.log.term, Message: encoded, Assent: assent})
 		if m.GetType() == pb.MsgSnap {
 			// If it is lost, the follower's next refusal brings another.
 			r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // Raft carries one Raft message between agents.
@@ -11,8 +10,8 @@ type Raft struct {
 	Term uint64
 	// Message is empty in a pulse, which only says that the leader lives.
 	Message []byte
-	// Signature is on the entry that the message acknowledges.
-	Signature *node.Signature
+	// Assent is to the entry that the message acknowledges.
+	Assent *Assent
 }
 
 // Fields implements codec.Value.
@@ -20,7 +19,7 @@ func (m *Raft) Fields(c *codec.Codec) {
 	kindRaft.fields(c)
 	codec.Whole(c, &m.Term)
 	codec.Bytes(c, &m.Message)
-	codec.Optional(c, &m.Signature, func(c *codec.Codec, s *node.Signature) { codec.Fixed(c, s[:]) })
+	codec.Optional(c, &m.Assent, assent)
 }
 
 // Recover asks another agent for its log. The asker's boot id is the nonce.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -32,12 +33,29 @@ func (m *Grant) Fields(c *codec.Codec) {
 }
 
 // Notice tells a relay of an epoch that leaves it where it is. It is not answered.
-type Notice node.Certificate
+type Notice struct {
+	link.Claim
+	// Witnesses are the followers that make a majority with the leader, who sends it.
+	Witnesses []Witness
+}
+
+// Witness is a follower's voucher for the claim of a notice.
+type Witness struct {
+	Agent   int
+	Voucher link.Voucher
+}
 
 // Fields implements codec.Value.
 func (m *Notice) Fields(c *codec.Codec) {
 	kindNotice.fields(c)
-	certificate(c, (*node.Certificate)(m))
+	codec.Whole(c, &m.Epoch)
+	codec.Whole(c, &m.Term)
+	codec.Whole(c, &m.Leader)
+	codec.Whole(c, &m.Group)
+	codec.List(c, &m.Witnesses, func(c *codec.Codec, w *Witness) {
+		codec.Whole(c, &w.Agent)
+		voucher(c, &w.Voucher)
+	})
 }
 
 // RelayReport is a relay's state once it has dealt with the grant (Term, Answered).

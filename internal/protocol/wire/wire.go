@@ -5,6 +5,7 @@ package wire
 import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -85,6 +86,23 @@ func certificate(c *codec.Codec, v *node.Certificate) {
 		codec.Whole(c, &e.Agent)
 		codec.Fixed(c, e.Signature[:])
 	})
+}
+
+// Assent is an agent's word on an epoch, in both forms.
+type Assent struct {
+	Signature node.Signature
+	// Vouchers has one for each relay. A leader needs none of its own.
+	Vouchers []link.Voucher
+}
+
+func assent(c *codec.Codec, v *Assent) {
+	codec.Fixed(c, v.Signature[:])
+	codec.List(c, &v.Vouchers, voucher)
+}
+
+func voucher(c *codec.Codec, v *link.Voucher) {
+	codec.Whole(c, &v[0])
+	codec.Whole(c, &v[1])
 }
 
 func status(c *codec.Codec, v *plan.Status) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -19,11 +20,11 @@ func samples() []codec.Value {
 	charging := plan.Status{Connected: true, Output: -400}
 	return []codec.Value{
 		&wire.Grant{Term: 2, Number: 3, Group: 4, Stamp: 5, Hold: 6, Certificate: c},
-		(*wire.Notice)(c),
+		&wire.Notice{Claim: link.ClaimOf(c, 1), Witnesses: []wire.Witness{{Agent: 2, Voucher: link.Voucher{1 << 63, 5}}}},
 		&wire.RelayReport{Term: 1, Answered: 2, Epoch: 3, Group: 4, Since: 5, Remaining: 6, Busy: true, Unsure: true},
 		&wire.SiteGrant{Term: 1, Saved: 2, Epoch: 3, WishNumber: 4, Permit: 5, Renew: true, Stamp: 6},
 		&wire.SiteReport{Term: 1, Seq: 2, Saved: 3, Status: charging, WishNumber: 4, Wish: 5, Cap: 6, Remaining: 7},
-		&wire.Raft{Term: 1, Message: []byte{2}, Signature: &node.Signature{3}},
+		&wire.Raft{Term: 1, Message: []byte{2}, Assent: &wire.Assent{Signature: node.Signature{3}, Vouchers: []link.Voucher{{4}, {5, 6}}}},
 		&wire.Recover{},
 		&wire.Tell{Number: 1, Status: &charging},
 		&wire.Told{Number: 1, Seq: 2, Remote: true, Status: charging, Wish: 3, Limit: 2, Epochs: []uint64{0, 4}},
