@@ -51,6 +51,9 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 	case role == node.RoleOperator:
 		a.hearOperator(now, &m, body)
 	case a.leader == nil:
+		if _, waiting := body.(*wire.Waiting); waiting {
+			a.replica.ExpectLeader(now)
+		}
 	case role == node.RoleRelay:
 		a.leader.hearRelay(&m, body)
 	case role == node.RoleSite:

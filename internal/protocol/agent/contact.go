@@ -57,7 +57,7 @@ func (c *contact) heard(m *link.Message) {
 }
 
 // confirm makes usable the newest stamp that it can.
-func (l *leader) confirm(c *contact) {
+func (l *leader) confirm(now node.Time, c *contact) {
 	confirmed := l.replica.Confirmed()
 	switch {
 	case !c.oldest.set:
@@ -65,7 +65,7 @@ func (l *leader) confirm(c *contact) {
 		c.usable, c.oldest = c.newest, stamp{}
 	case c.oldest.arrived <= confirmed:
 		c.usable, c.oldest = c.oldest, c.newest
-	case !c.usable.set:
+	case !c.usable.set || l.reached(now, c.oldest.arrived+(l.sweepAt-l.swept)/2): // in time for the next renewal
 		l.replica.Reconfirm(c.oldest.arrived)
 	}
 }

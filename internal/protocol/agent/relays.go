@@ -124,7 +124,7 @@ func (l *leader) watchRelays(now node.Time) {
 	}
 	for r := range l.relays {
 		relay := &l.relays[r]
-		l.confirm(&relay.contact)
+		l.confirm(now, &relay.contact)
 		lost := l.silent(now, &relay.contact) || relay.report.Unsure && now > relay.sureAt+unsureLimit
 		if lost && !relay.lost {
 			if now-relay.lostAt[0] < flapMemory {

@@ -15,6 +15,8 @@ const (
 	// promiseWarning is how long before a promise stops covering new leases that the zone
 	// starts to move its relays out of the way.
 	promiseWarning = 500 * time.Millisecond
+	// promiseReserve is what a renewal leaves for losses and an election.
+	promiseReserve = time.Second
 	// floodInterval is how often one site can start an epoch, after a burst.
 	floodInterval = 10 * time.Millisecond
 )
@@ -129,7 +131,7 @@ func (l *leader) cap(now node.Time, s *siteState) plan.Level {
 func (l *leader) watchSites(now node.Time) {
 	for i := range l.sites {
 		s := &l.sites[i]
-		l.confirm(&s.contact)
+		l.confirm(now, &s.contact)
 		if status := s.status; status.Incarnation > 0 {
 			status.Unbound = l.unbound(now, s)
 			l.update(s, status)
@@ -157,8 +159,8 @@ func (l *leader) permit(now node.Time) {
 
 // answerSites sends acknowledgements and permits, and renews promises when due.
 func (l *leader) answerSites(now node.Time) {
-	// A stamp is a period old when it is used, and must last another; the rest is for losses.
-	promisePeriod := max(leastPromisePeriod, (node.AtLeast(plan.Promise)-l.horizon-promiseWarning)*2/7-l.relayTrip)
+	// A stamp is a period old when it is used, and must last another.
+	promisePeriod := max(leastPromisePeriod, (node.AtLeast(plan.Promise)-l.horizon-promiseWarning-promiseReserve)/2-2*l.relayTrip)
 	for i := range l.sites {
 		s := &l.sites[i]
 		renew := s.usable.set && s.usable != s.renewed && l.reached(now, s.renewAt)

@@ -11,6 +11,8 @@ import (
 const (
 	leastPeriod   = 100 * time.Millisecond
 	longestPeriod = time.Second
+	// idlePeriod is for a relay that has one group and the newest epoch: it only shows that it lives.
+	idlePeriod = 3 * time.Second
 	// renewalsPerLease leaves room for a stamp one period old, the next renewal, and losses.
 	renewalsPerLease = 5
 )
@@ -35,6 +37,9 @@ func (l *leader) sweep(now node.Time) {
 		relay.period = longestPeriod
 		trips = append(trips, min(l.link.RoundTrip(relay.id), l.link.LastTrip(relay.id)))
 		if planned.Default() == 1 {
+			if relay.report.Epoch == l.certificate.Epoch && !relay.lost {
+				relay.period = idlePeriod
+			}
 			continue
 		}
 		trip, before := max(quorumTrip, l.link.RoundTrip(relay.id)), relay.reach

@@ -58,6 +58,7 @@ func (r *Replica) Head() *ledger.Entry {
 // Propose starts to certify an entry. The replica must lead, with no other entry in flight.
 func (r *Replica) Propose(now node.Time, entry *ledger.Entry) {
 	must(r.raft.Propose(codec.Append(nil, entry)))
+	r.hasten(now)
 	r.drain(now)
 	c, _ := r.unsigned(r.log.last())
 	r.flight = &flight{Proof: Proof{Certificate: c}, statement: c.Statement(r.cfg.Plan, r.cfg.ID.Zone()), outvoted: node.Never}

@@ -38,6 +38,8 @@ type Replica struct {
 	writer   writer
 	recovery recovery
 	election election
+	doubt    doubt
+	reign    reign
 	flight   *flight
 	signed   signed
 }
@@ -56,7 +58,7 @@ func New(now node.Time, cfg node.Config, l *link.Link, agents int, disk Disk, st
 		cfg: cfg, link: l, id: raftID(cfg.ID.Index()), agents: agents, log: newLog(d, agents),
 		writer:   writer{disk: disk},
 		recovery: recovery{started: now, answers: make([]*answer, agents)},
-		election: election{jitter: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))), heard: now - campaignWindow},
+		election: election{jitter: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID)))},
 	}
 	for i := range agents {
 		if i != cfg.ID.Index() {
@@ -100,7 +102,10 @@ func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
 	if m.NewBoot {
 		r.recovery.startOver(now)
 	}
+	r.doubt.hear(now, m)
 	switch body := body.(type) {
+	case *wire.Probe:
+		r.Reconfirm(now)
 	case *wire.Recover:
 		r.answerRecovery(now, m.From)
 	case *wire.Recovery:
@@ -117,17 +122,20 @@ func (r *Replica) Step(now node.Time) node.Time {
 	if !r.Recovered() {
 		return min(r.recover(now), r.write(now))
 	}
-	return min(r.keepTime(now), r.write(now))
+	if r.leads && r.unfit(now) {
+		r.startRaft(now) // Raft has no call to resign, but a restarted node is a follower
+	}
+	r.drain(now)
+	if r.leads {
+		return min(r.beat(now), r.write(now))
+	}
+	return min(r.follow(now), r.write(now))
 }
 
 func (r *Replica) takeRaft(now node.Time, from *link.Message, body *wire.Raft) {
 	m := new(pb.Message)
 	sender := from.From.Index()
-	if len(body.Message) == 0 && r.lead == raftID(sender) && body.Term == r.log.term {
-		r.hearLeader(now)
-		return
-	}
-	if proto.Unmarshal(body.Message, m) != nil || m.GetFrom() != raftID(sender) || m.GetTo() != r.id || !r.acceptable(now, m) {
+	if proto.Unmarshal(body.Message, m) != nil || m.GetFrom() != raftID(sender) || m.GetTo() != r.id || !r.acceptable(m) {
 		return
 	}
 	if m.GetType() == pb.MsgVoteResp && from.SentAfter < r.election.campaigned {
@@ -147,7 +155,7 @@ func (r *Replica) takeRaft(now node.Time, from *link.Message, body *wire.Raft) {
 
 // acceptable keeps out what Raft must not see: kinds that agents never send, content that it
 // would stop on, and work that a stalled disk would let pile up.
-func (r *Replica) acceptable(now node.Time, m *pb.Message) bool {
+func (r *Replica) acceptable(m *pb.Message) bool {
 	room := len(r.writer.held) < maxHeld
 	switch m.GetType() {
 	case pb.MsgHeartbeat:
@@ -157,7 +165,7 @@ func (r *Replica) acceptable(now node.Time, m *pb.Message) bool {
 	case pb.MsgVote:
 		return room && m.GetTerm() > 0
 	case pb.MsgPreVote:
-		return room && m.GetTerm() > 0 && !r.hasLeader(now)
+		return room && m.GetTerm() > 0 && !r.hasLeader()
 	case pb.MsgApp:
 		for i, e := range m.GetEntries() {
 			room = room && e.GetType() == pb.EntryNormal && e.GetIndex() == m.GetIndex()+1+uint64(i) &&
@@ -215,13 +223,12 @@ func (r *Replica) drain(now node.Time) {
 func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 	leads := state.RaftState == raft.StateLeader
 	if leads && !r.leads {
-		e := &r.election
-		e.elected, e.beatAt, e.confirmed, e.lostVotes = now, now, 0, 0
-		e.inTerm = make([]node.Time, r.agents)
+		r.reign = reign{elected: now, beaten: now, inTerm: make([]node.Time, r.agents)}
+		r.election.lostVotes = 0
 	} else if state.RaftState == raft.StateCandidate {
 		r.election.campaigned = now
 		r.standBy(now)
-	} else if r.leads && !leads {
+	} else if !leads && (r.leads || state.Lead == raft.None && !r.election.electing) {
 		r.standBy(now)
 	}
 	r.lead, r.leads, r.flight = state.Lead, leads, nil

@@ -20,6 +20,8 @@ const (
 	// longestWait is how long a site waits for a permit before it stops renewing its promise.
 	longestWait  = 2 * time.Second
 	longestRetry = time.Second
+	// alertInterval is how often a restless site alerts the followers.
+	alertInterval = 20 * time.Millisecond
 )
 
 // Spec is all that a site node needs of the plan.
@@ -68,9 +70,9 @@ type promise struct {
 	// doubtful is set while a remote site may be above cap on a permit from its previous life.
 	doubtful bool
 
-	reportDue bool
-	retryAt   node.Time
-	retries   int
+	reportDue        bool
+	retryAt, alertAt node.Time
+	retries          int
 }
 
 // New returns a site that has just started, and is off.
@@ -194,6 +196,9 @@ func (s *Site) Step(now node.Time) node.Time {
 		waiting := p.saved < s.seq || p.cap < s.wish
 		if p.reportDue || waiting && now >= p.retryAt {
 			s.report(now, p)
+			if waiting {
+				s.alert(now, p)
+			}
 		}
 		if waiting {
 			next = min(next, p.retryAt)
@@ -215,4 +220,17 @@ func (s *Site) report(now node.Time, p *promise) {
 	p.reportDue = false
 	p.retryAt = now + min(longestRetry, s.link.Patience(p.leader.Leader)<<(p.retries/2))
 	p.retries = min(p.retries+1, 12)
+}
+
+// alert lets the followers notice at once if the leader that has just been told is dead.
+func (s *Site) alert(now node.Time, p *promise) {
+	if now < p.alertAt {
+		return
+	}
+	p.alertAt = now + alertInterval
+	for a := range p.leader.Agents {
+		if id := node.Agent(p.leader.Zone, a); id != p.leader.Leader {
+			s.link.Send(now, id, &wire.Waiting{})
+		}
+	}
 }

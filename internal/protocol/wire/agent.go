@@ -7,8 +7,7 @@ import (
 // Raft carries one Raft message between agents.
 type Raft struct {
 	// Term is the sender's at the moment of sending, which may be later than the message's own.
-	Term uint64
-	// Message is empty in a pulse, which only says that the leader lives.
+	Term    uint64
 	Message []byte
 	// Assent is to the entry that the message acknowledges.
 	Assent *Assent
@@ -21,6 +20,18 @@ func (m *Raft) Fields(c *codec.Codec) {
 	codec.Bytes(c, &m.Message)
 	codec.Optional(c, &m.Assent, assent)
 }
+
+// Probe asks the leader for a heartbeat.
+type Probe struct{}
+
+// Fields implements codec.Value.
+func (*Probe) Fields(c *codec.Codec) { kindProbe.fields(c) }
+
+// Waiting tells a zone's other agents that a site has given the leader work.
+type Waiting struct{}
+
+// Fields implements codec.Value.
+func (*Waiting) Fields(c *codec.Codec) { kindWaiting.fields(c) }
 
 // Recover asks another agent for its log. The asker's boot id is the nonce.
 type Recover struct{}

@@ -27,6 +27,8 @@ const (
 	kindTold
 	kindQuestion
 	kindAnswer
+	kindProbe
+	kindWaiting
 )
 
 func (k kind) fields(c *codec.Codec) { codec.Whole(c, &k) }
@@ -66,6 +68,10 @@ func Decode(body []byte) codec.Value {
 		m = new(Question)
 	case kindAnswer:
 		m = new(Answer)
+	case kindProbe:
+		m = new(Probe)
+	case kindWaiting:
+		m = new(Waiting)
 	}
 	if m == nil || codec.Decode(body, m) != nil {
 		return nil
