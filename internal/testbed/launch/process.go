@@ -169,11 +169,9 @@ func (l *launcher) carryOut(m *member, verb timeline.Verb) {
 	if verb != timeline.Start && (p.pid == 0 || p.dying) {
 		return
 	}
-	if verb == timeline.Resume {
-		l.tallies.Slots[m.slot].Resumed.Store(int64(host.Now()))
-	}
 	if !p.packed() {
 		l.log.Note(verb, m.id)
+		l.tallies.Slots[m.slot].Note(verb)
 		signals := map[timeline.Verb]syscall.Signal{timeline.Kill: syscall.SIGKILL, timeline.Pause: syscall.SIGSTOP, timeline.Resume: syscall.SIGCONT}
 		if signal, ok := signals[verb]; ok {
 			p.dying = verb == timeline.Kill

@@ -38,6 +38,8 @@ type member struct {
 	feed func(equipment.Feed)
 	// stamp gives the time of an event that the machine emits.
 	stamp func(node.Event) time.Duration
+	// catchUp goes through what fell due while the process waited for a core. Only relays have one.
+	catchUp func()
 }
 
 func (p *process) becomeNodes() (err error) {
@@ -56,10 +58,15 @@ func (p *process) becomeNodes() (err error) {
 }
 
 func (n *nodes) obey(o *Order) error {
+	m := n.members[o.Node]
+	if m != nil && m.catchUp != nil && !m.tally.Frozen() {
+		m.catchUp()
+	}
 	if n.brief.Packed {
 		n.log.Note(o.Verb, o.Node)
+		n.tallies.Slots[o.Slot].Note(o.Verb)
 	}
-	switch m := n.members[o.Node]; {
+	switch {
 	case o.Verb == timeline.Start:
 		return n.start(o)
 	case m == nil:

@@ -6,6 +6,9 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
 // Tally is a node's counters. They lie in memory that it shares with the launcher, so they
@@ -15,14 +18,30 @@ type Tally struct {
 	Messages, RelayBytes atomic.Int64
 	// Epoch is the last that a relay adopted.
 	Epoch atomic.Uint64
-	// Resumed is when the launcher last ended a pause, which a process cannot tell from a long wait
-	// for a core.
-	Resumed atomic.Int64
+	// Paused and Resumed are when the last pause began and ended, since a process cannot tell one
+	// from a long wait for a core.
+	Paused, Resumed atomic.Int64
 	// Late counts the deadlines that a relay missed by more than Late.
 	Late atomic.Int64
 	// A cache line each.
-	_ [24]byte
+	_ [16]byte
 }
+
+// Note follows Log.Note of the same order.
+func (t *Tally) Note(verb timeline.Verb) {
+	switch verb {
+	case timeline.Pause:
+		if !t.Frozen() {
+			t.Paused.Store(int64(host.Now()))
+		}
+	case timeline.Resume, timeline.Start:
+		t.Resumed.Store(int64(host.Now()))
+	default:
+	}
+}
+
+// Frozen reports whether the node is in a pause.
+func (t *Tally) Frozen() bool { return t.Paused.Load() > t.Resumed.Load() }
 
 // Tallies has a Tally for each of a machine's nodes.
 type Tallies struct {
