@@ -89,7 +89,11 @@ func all(ctx context.Context, out io.Writer, dir string) error {
 	errs := []error{b.play(ctx, "failures", "run", "failures.toml")}
 	alongside.Wait()
 	errs = append(errs, liveErr, controlErr, b.play(ctx, "chaos", "sim", "chaos"))
-	for _, name := range []string{"live", "failures", "chaos"} {
+	errs = append(errs, b.play(ctx, "rollout", "sim", "rollout.toml"))
+	for blunder := range blunders {
+		errs = append(errs, b.catchBlunder(ctx, blunder))
+	}
+	for _, name := range []string{"live", "failures", "chaos", "rollout"} {
 		errs = append(errs, show(out, filepath.Join(b.dir, name)))
 	}
 	if err = errors.Join(errs...); err == nil {

@@ -22,6 +22,10 @@ func TestAudit(t *testing.T) {
 		t.Parallel()
 		testHistory(t, b)
 	})
+	t.Run("rollout", func(t *testing.T) {
+		t.Parallel()
+		testRolloutHistory(t, b)
+	})
 	for control := range controls {
 		t.Run(control, func(t *testing.T) {
 			t.Parallel()

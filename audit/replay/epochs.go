@@ -65,7 +65,7 @@ func (p *part) takeAgent(a *agent, r *record) bool {
 }
 
 func (p *part) certify(z *zone, c *certificate) {
-	e := &epoch{term: c.Term, entry: c.Entry, signed: c.Verify(p.Plan, z.Index, p.keys)}
+	e := &epoch{term: c.Term, entry: c.Entry, signed: c.Verify(p.plan, z.Index, p.keys)}
 	for _, group := range c.Groups {
 		e.groups = append(e.groups, byte(group))
 	}

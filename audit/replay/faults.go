@@ -80,6 +80,7 @@ func (p *part) takeFault(r *record) error {
 		f.witnesses[p.relays[seen.Relay]].ahead = f.witnesses[p.relays[seen.Ahead]]
 	}
 	if r.K == "fault" {
+		p.observe(f)
 		p.judgeReach(f)
 		p.judgeMargins(f)
 	}

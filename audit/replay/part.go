@@ -14,6 +14,7 @@ import (
 // part is the state of one stream's nodes, as far as it has been read.
 type part struct {
 	*Run
+	rollout
 	sheet        *verdict.Sheet
 	now, swept   time.Duration
 	begun, ended bool
@@ -58,7 +59,10 @@ func newPart(run *Run, indexes []int, sheet *verdict.Sheet) *part {
 	p := &part{
 		Run: run, sheet: sheet, processes: map[string]*process{}, agents: map[string]*agent{}, relays: map[string]*relay{},
 		sites: map[string]*site{}, zones: map[int]*zone{}, siteByIndex: map[int]*site{}, failures: map[int][]*failure{}, faults: map[int]*fault{},
-		now: -spec.Never,
+		now: -spec.Never, rollout: rollout{plan: run.Plan, grading: run.currents},
+	}
+	if run.Next != nil {
+		p.grading = spec.Grading{}
 	}
 	for _, index := range indexes {
 		z := &zone{Zone: run.Plan.Zones[index], epochs: map[uint64]*epoch{}, leaders: map[uint64]string{}, held: map[int][]holding{}}
@@ -125,8 +129,11 @@ func (p *part) take(r *record) error {
 		return p.takeFault(r)
 	case slices.Contains([]string{"start", "down", "pause", "resume"}, r.K) && p.processes[r.N] != nil:
 		p.takeProcess(r)
+	case r.K == "replanned":
+		return p.replan(r.N)
 	case r.K == "end":
 		p.ended = true
+		p.judgeChangeover()
 		for _, z := range p.zones {
 			p.sweepMoves(z)
 		}
@@ -173,7 +180,10 @@ func (p *part) advance(to time.Duration) {
 
 // judgeTable has no allowance for clocks: a substation's relays and sites share a machine.
 func (p *part) judgeTable(z *zone) {
-	z.dirty = false
+	if z.dirty = false; p.mixed() {
+		p.judgeDefaults(z)
+		return
+	}
 	if conflict := z.Conflict(p); conflict == "" || z.conflict == "" {
 		z.conflict = conflict
 		if conflict != "" && p.exposed(z) {

@@ -120,7 +120,7 @@ func (p *part) sweepMoves(z *zone) {
 // noteIdle counts a second in which a relay of a calm zone is on its default and need not be.
 func (p *part) noteIdle(z *zone) {
 	for _, r := range z.relays {
-		if p.begun && p.calm(z, p.now-spec.Fallback) && r.awake && r.group == len(r.Ladder) && r.group > 1 {
+		if p.begun && p.calm(z, p.now-spec.Fallback) && r.awake && r.group == len(r.Ladder) && r.group > 1 && !p.mixed() {
 			r.group--
 			idle := z.Conflict(p) == ""
 			if r.group++; idle {

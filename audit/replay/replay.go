@@ -20,11 +20,13 @@ import (
 
 // Run is a recorded run, without its streams.
 type Run struct {
-	Plan   *spec.Plan
-	header struct {
+	// Next is the plan that is rolled out, if any.
+	Plan, Next *spec.Plan
+	header     struct {
 		Version   int
 		Virtual   bool
 		Plan      string
+		NextPlan  string `json:"next_plan"`
 		Parts     [][]int
 		Keys      map[string]string
 		LaterKeys map[string][]string `json:"later_keys"`
@@ -34,6 +36,8 @@ type Run struct {
 		}
 	}
 	keys spec.Keys
+	// currents, if set, takes those of the faults.
+	currents spec.Grading
 	// lag is the documented time that a process has to notice something, and skew the most by
 	// which two machines' stamps can be out of order.
 	lag, skew time.Duration
@@ -81,6 +85,11 @@ func Open(dir string) (*Run, error) {
 	if h.Version != 1 || h.Plan != p.Digest {
 		return nil, fmt.Errorf("%s: the header is of another version or plan", dir)
 	}
+	if h.NextPlan != "" {
+		if run.Next, err = spec.ReadPlan(filepath.Join(dir, "next-plan.jsonl.gz")); err != nil {
+			return nil, err
+		}
+	}
 	for agent, key := range h.Keys {
 		run.keys[agent] = append(h.LaterKeys[agent], key)
 	}
@@ -103,21 +112,23 @@ func Dir(dir string) (*verdict.Sheet, error) {
 	var parts errgroup.Group
 	parts.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range run.header.Parts {
-		parts.Go(func() error {
-			file, err := os.Open(filepath.Join(dir, "history", fmt.Sprintf("part-%04d.jsonl", index)))
-			if err != nil {
-				return err
-			}
-			defer func() { _ = file.Close() }()
-			if err := run.Stream(index, file, sheet); err != nil {
-				return fmt.Errorf("%s: %w", file.Name(), err)
-			}
-			return nil
-		})
+		parts.Go(func() error { return run.file(dir, index, sheet) })
 	}
 	err = parts.Wait()
 	Conclude(sheet)
 	return sheet, err
+}
+
+func (run *Run) file(dir string, index int, sheet *verdict.Sheet) error {
+	file, err := os.Open(filepath.Join(dir, "history", fmt.Sprintf("part-%04d.jsonl", index)))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	if err := run.Stream(index, file, sheet); err != nil {
+		return fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	return nil
 }
 
 // Stream checks one part.

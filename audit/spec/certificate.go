@@ -28,7 +28,11 @@ type Keys map[string][]string
 
 // Verify reports whether a majority of distinct agents signed, the leader among them.
 func (c *Certificate) Verify(p *Plan, zone int, keys Keys) bool {
-	message := append([]byte("epochrelay epoch v1\n"), unhex(p.Digest)...)
+	return c.signed(p, p.Digest, zone, keys) || p.Former != "" && c.signed(p, p.Former, zone, keys)
+}
+
+func (c *Certificate) signed(p *Plan, digest string, zone int, keys Keys) bool {
+	message := append([]byte("epochrelay epoch v1\n"), unhex(digest)...)
 	for _, number := range []uint64{uint64(zone), c.Epoch, c.Term, uint64(c.Leader)} {
 		message = binary.BigEndian.AppendUint64(message, number)
 	}

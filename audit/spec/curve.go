@@ -23,10 +23,12 @@ type element struct {
 	PickupA   float64 `json:"pickup_a"`
 	TMS       float64
 	BackstopS float64 `json:"backstop_s"`
-	Stages    []struct {
-		PickupA float64 `json:"pickup_a"`
-		DelayS  float64 `json:"delay_s"`
-	}
+	Stages    []stage
+}
+
+type stage struct {
+	PickupA float64 `json:"pickup_a"`
+	DelayS  float64 `json:"delay_s"`
 }
 
 // OperateS is when a group would trip at steady currents, or +Inf. It is NaN for an unknown curve.

@@ -16,6 +16,8 @@ type Plan struct {
 	Digest  string
 	Sites   []Site
 	Zones   []*Zone `json:"-"`
+	// Former is the digest before a rollout, under which the older epochs are signed.
+	Former string `json:"-"`
 }
 
 // Site is a source or a transfer.
@@ -48,13 +50,13 @@ type Zone struct {
 
 // Relay is a ladder of groups. The last is the default.
 type Relay struct {
-	Name       string
-	Ladder     []Settings
-	Valid      [][]condition
-	SwitchTime time.Duration `json:"switch_time_ns"`
-	Stagger    time.Duration `json:"stagger_ns"`
-	Dwell      time.Duration `json:"dwell_ns"`
-	Budget     int           `json:"daily_switches"`
+	Name, Gateway string
+	Ladder        []Settings
+	Valid         [][]condition
+	SwitchTime    time.Duration `json:"switch_time_ns"`
+	Stagger       time.Duration `json:"stagger_ns"`
+	Dwell         time.Duration `json:"dwell_ns"`
+	Budget        int           `json:"daily_switches"`
 }
 
 // Pair is a primary and its backup, listed in the backup's zone.
@@ -143,4 +145,15 @@ func (z *Zone) meets(conditions []condition, s State) bool {
 		}
 	}
 	return true
+}
+
+// Defaults returns each relay's top group, by node.
+func (p *Plan) Defaults() map[string]*Settings {
+	defaults := map[string]*Settings{}
+	for _, z := range p.Zones {
+		for i, r := range z.Relays {
+			defaults[fmt.Sprintf("r%d.%d", z.Index, i)] = &r.Ladder[len(r.Ladder)-1]
+		}
+	}
+	return defaults
 }
