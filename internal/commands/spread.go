@@ -35,7 +35,7 @@ func newSpreadPrepare() *cobra.Command {
 	var file, out string
 	cmd := &cobra.Command{
 		Use:   "prepare SCENARIO --inventory FILE --out PREPARED",
-		Short: "Plan a scenario and place its nodes; copy PREPARED to every machine",
+		Short: "Plan a scenario and place its nodes; copy PREPARED/play to every machine",
 		Args:  cobra.ExactArgs(1),
 	}
 	draw := timelineFlags(cmd, &options)
@@ -63,11 +63,7 @@ func newSpreadPlay() *cobra.Command {
 		Short: "Play this machine's share; after a loss of power, give the same command again",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			run, err := spread.Load(args[0])
-			if err != nil {
-				return err
-			}
-			index, err := run.Inventory.Find(name)
+			share, err := spread.LoadShare(args[0], name)
 			if err != nil {
 				return err
 			}
@@ -78,7 +74,7 @@ func newSpreadPlay() *cobra.Command {
 			}
 			defer stop()
 			folders.Data = cmp.Or(folders.Data, folders.Out)
-			return failed(run.Play(ctx, index, folders, options))
+			return failed(share.Play(ctx, folders, options))
 		},
 	}
 	requiredText(cmd, &name, "machine", "this machine's name in the inventory")

@@ -1,7 +1,6 @@
 package grid
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 
@@ -121,11 +120,14 @@ func Parse(path, text string) (*Grid, error) {
 	return g, nil
 }
 
+// Text returns the file of a valid grid.
+func (g *Grid) Text() ([]byte, error) { return toml.Marshal(g.file()) }
+
 // WriteFile stores a valid grid.
 func (g *Grid) WriteFile(path string) error {
-	var text bytes.Buffer
-	if err := toml.NewEncoder(&text).Encode(g.file()); err != nil {
+	text, err := g.Text()
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return os.WriteFile(path, text.Bytes(), files.Public)
+	return os.WriteFile(path, text, files.Public)
 }

@@ -55,7 +55,7 @@ func Header(t *timeline.Timeline, control node.Control, secret Secret) *history.
 // arrange deals this machine's nodes and substations out to processes, in the order of their start.
 func (l *launcher) arrange() {
 	var homes []*station
-	for _, at := range l.Stations {
+	for _, at := range l.Timeline.Stations {
 		s := newStation(l, at)
 		if l.stations = append(l.stations, s); s.home {
 			homes = append(homes, s)
@@ -119,6 +119,7 @@ func (l *launcher) furnish(ctx context.Context) error {
 		}
 		return found.(service.Peer)
 	}
+	planned := l.Timeline.PartialPlan()
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(min(8, runtime.GOMAXPROCS(0)))
 	for id := range l.members {
@@ -126,7 +127,7 @@ func (l *launcher) furnish(ctx context.Context) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			c := service.Configure(l.Timeline.Plan, id, l.Machine.Listen(id), peer)
+			c := service.Configure(planned, id, l.Machine.Listen(id), peer)
 			if l.trainer != nil {
 				c.Admit(peer(node.Operator(0)))
 			}
@@ -147,7 +148,7 @@ func (l *launcher) furnishNode(folder string, c *service.Config) (err error) {
 			err = os.RemoveAll(c.Data)
 		}
 	case node.RoleRelay:
-		err = rig.SaveModel(l.Work.Dir, id, &l.Timeline.Plan.Zones[id.Zone()].Relays[id.Index()])
+		err = rig.SaveModel(l.Work.Dir, id, &l.members[id].station.Zone(id.Zone()).Relays[id.Index()])
 	default:
 	}
 	if err != nil {

@@ -57,7 +57,7 @@ func (t *trainer) Start(name string, zone int) {
 	}
 	d := drills[slices.Index(t.Names(), name)]
 	l.loop.Post(func() {
-		s := l.stations[slices.IndexFunc(l.stations, func(s *station) bool { return slices.Contains(s.Part.Feeders, zone) })]
+		s := l.stations[slices.IndexFunc(l.stations, func(s *station) bool { return s.Zone(zone) != nil })]
 		if d.target == "" {
 			s.grid.cable.Send(&rig.Order{Drill: &rig.Drill{Kind: d.kind, Zone: zone, For: drillTime}})
 		} else {
@@ -72,7 +72,7 @@ func (t *trainer) upset(s *station, d drill, zone int) {
 	t.upsets--
 	u := timeline.Upset{Number: t.upsets, Event: &scenario.Event{Kind: d.kind, Target: d.target}, Node: node.Agent(zone, 0)}
 	text := "the leader is killed"
-	switch relays := s.Plan.Zones[zone].Relays; d.target {
+	switch relays := s.Zone(zone).Relays; d.target {
 	case scenario.Relay:
 		u.Node = node.Relay(zone, rand.IntN(len(relays)))
 		text = relays[u.Node.Index()].Name + " is cut off"

@@ -95,7 +95,7 @@ func (l *launcher) startGrids() {
 			brief.Outage = &rig.Outage{Zero: l.zero, Since: l.past.last, LastFault: l.past.lastFault}
 		}
 		for _, s := range p.stations {
-			brief.Stations, brief.Zones = append(brief.Stations, s.Index), append(brief.Zones, s.Part.Feeders...)
+			brief.Stations = append(brief.Stations, s.Index)
 		}
 		file := p.socket + ".json"
 		if err := files.ReplaceJSON(filepath.Join(l.Work.Dir, file), brief, files.Secret); err != nil {

@@ -54,12 +54,11 @@ type Machine interface {
 // Share is one machine's part in a run.
 type Share struct {
 	Options
-	Machine  Machine
+	Machine Machine
+	// Timeline has the stations with a node on this machine.
 	Timeline *timeline.Timeline
-	// Stations are those with a node on this machine.
-	Stations []*timeline.Station
 	Secret   Secret
-	// Dir holds the grid and the plan, and Data the agents' disks.
+	// Dir holds the stations' files, and Data the agents' disks.
 	Dir, Data string
 	Work      *Work
 	// Zero is set if the scenario began in an earlier life of this share.

@@ -37,25 +37,17 @@ func Train(ctx context.Context, t *timeline.Timeline, options Options, training 
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	work, err := OpenWork(dir, true)
+	share, machine, err := openWhole(t.Lasting(forEver), dir, options)
 	if err != nil {
 		return err
 	}
-	defer work.Close()
-	dir = filepath.Dir(work.Dir)
-	machine, err := claimLoopback(t)
-	if err != nil {
-		return err
-	}
-	defer machine.claim.Close()
+	defer machine.close(share)
 	machine.number[node.Operator(0)] = len(machine.number) + 1
-	t.Scenario.Duration = forEver
-	share := &Share{Options: options, Machine: machine, Timeline: t, Stations: t.Stations, Secret: NewSecret(), Dir: dir, Data: dir, Work: work}
 	operator, err := share.openOperator(&training)
 	if err != nil {
 		return err
 	}
-	share.trainer = &trainer{desk: operator.API.Desk, ready: func() { training.Ready(operator.API.URL(), dir) }}
+	share.trainer = &trainer{desk: operator.API.Desk, ready: func() { training.Ready(operator.API.URL(), share.Data) }}
 	operator.API.Drills = share.trainer
 
 	both, running := errgroup.WithContext(ctx)
@@ -67,12 +59,12 @@ func Train(ctx context.Context, t *timeline.Timeline, options Options, training 
 	return nil
 }
 
-// openOperator furnishes the share's folder as the API's. The grid processes read its plan and grid too.
+// openOperator furnishes the share's data folder as the API's.
 func (s *Share) openOperator(training *Training) (*daemon.Daemon, error) {
 	id, t := node.Operator(0), s.Timeline
 	c := service.Configure(t.Plan, id, s.Machine.Listen(id), s.peer)
-	c.API, c.Dir, c.Key = &training.API, s.Dir, filepath.Join(s.Dir, c.Key)
-	if err := errors.Join(api.Furnish(s.Dir, t.Stations[0].Part.Grid, t.Plan), s.Secret.key(id).Save(c.Key)); err != nil {
+	c.API, c.Dir, c.Key = &training.API, s.Data, filepath.Join(s.Data, c.Key)
+	if err := errors.Join(api.Furnish(s.Data, t.Stations[0].Part.Grid, t.Plan), s.Secret.key(id).Save(c.Key)); err != nil {
 		return nil, err
 	}
 	return daemon.Open(c, training.Log)

@@ -44,7 +44,7 @@ type station struct {
 func newStation(l *launcher, at *timeline.Station) *station {
 	return &station{
 		Station: at, launcher: l, director: timeline.NewDirector(at, l.Timeline.Scenario.Network),
-		home: l.Machine.Hosts(node.Relay(at.Part.Feeders[0], 0)),
+		home: l.Machine.Hosts(node.Relay(at.Zones[0].Index, 0)),
 	}
 }
 
@@ -67,10 +67,8 @@ func (l *launcher) observe(news *rig.News) {
 		event = node.Recovered{}
 	}
 	for _, s := range l.stations {
-		for _, zone := range s.Part.Feeders {
-			if zone == news.Node.Zone() {
-				s.director.Observe(news.Node, event)
-			}
+		if s.Zone(news.Node.Zone()) != nil {
+			s.director.Observe(news.Node, event)
 		}
 	}
 }
@@ -141,7 +139,7 @@ func (s *station) agentsOf(id node.ID) int {
 	if id.Role() != node.RoleAgent {
 		return 0
 	}
-	return s.Plan.Zones[id.Zone()].Agents
+	return s.Zone(id.Zone()).Agents
 }
 
 // copyDisks copies the whole zone's, since who will lead is not yet known. If it is too late for a

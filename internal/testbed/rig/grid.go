@@ -1,12 +1,9 @@
 package rig
 
 import (
-	"path/filepath"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/cable"
 	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
@@ -22,11 +19,10 @@ const lead = 2 * time.Millisecond
 
 // GridBrief is what a grid process simulates.
 type GridBrief struct {
-	// Dir holds the grid and the plan.
+	// Dir holds the stations' files.
 	Dir      string             `json:"dir"`
 	Scenario *scenario.Scenario `json:"scenario"`
 	Stations []int              `json:"stations"`
-	Zones    []int              `json:"zones"`
 	// Outage is set if the machine has lost power since the scenario began.
 	Outage *Outage `json:"outage,omitempty"`
 }
@@ -38,19 +34,6 @@ type Outage struct {
 	Since time.Duration `json:"since"`
 	// LastFault is the highest number that it gave a fault.
 	LastFault int `json:"last_fault"`
-}
-
-// LoadTimeline reads the grid and some zones of the plan from a run's folder.
-func LoadTimeline(dir string, s *scenario.Scenario, zones []int) (*timeline.Timeline, error) {
-	g, err := grid.ReadFile(filepath.Join(dir, history.GridFile))
-	if err != nil {
-		return nil, err
-	}
-	p, err := plan.LoadZones(filepath.Join(dir, history.PlanFile), zones...)
-	if err != nil {
-		return nil, err
-	}
-	return timeline.New(s, g, p), nil
 }
 
 // grids is a process that simulates some substations.
@@ -73,13 +56,13 @@ func (p *process) becomeGrid() error {
 	if err := LoadJSON(p.brief.Grid, &brief); err != nil {
 		return err
 	}
-	t, err := LoadTimeline(brief.Dir, brief.Scenario, brief.Zones)
+	t, err := timeline.LoadStations(brief.Dir, brief.Scenario, brief.Stations)
 	if err != nil {
 		return err
 	}
 	g := &grids{process: p, stationOf: map[node.ID]*station{}, cables: map[node.ID]*cable.Cable{}}
-	for _, index := range brief.Stations {
-		if err := g.add(t, t.Stations[index], brief.Outage); err != nil {
+	for _, at := range t.Stations {
+		if err := g.add(t, at, brief.Outage); err != nil {
 			return err
 		}
 	}

@@ -43,12 +43,12 @@ type diary struct {
 }
 
 // recall returns the summary of an earlier life of this share, or a new one.
-func (r *Run) recall(out, machine string) (s Summary, earlier bool, err error) {
+func (t *terms) recall(out, machine string) (s Summary, earlier bool, err error) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return s, false, err
 	}
-	fresh := Summary{Version: version, Run: r.name(), Machine: machine, Boot: string(bytes.TrimSpace(boot)), Launched: host.Now()}
+	fresh := Summary{Version: version, Run: t.name(), Machine: machine, Boot: string(bytes.TrimSpace(boot)), Launched: host.Now()}
 	switch err := rig.LoadJSON(filepath.Join(out, launch.WorkFolder, diaryFile), &s); {
 	case errors.Is(err, fs.ErrNotExist) || err == nil && s.Run != fresh.Run:
 		return fresh, false, nil

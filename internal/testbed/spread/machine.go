@@ -41,7 +41,7 @@ type note struct {
 
 // machine is a launch.Machine among others.
 type machine struct {
-	run   *Run
+	share *Share
 	index int
 	diary *diary
 	// ips has the machines that this one deals with.
@@ -63,27 +63,19 @@ type machine struct {
 	answered time.Duration
 }
 
-func (r *Run) newMachine(index int, stations []int, d *diary) (m *machine, err error) {
-	m = &machine{run: r, index: index, diary: d, ips: map[int]netip.Addr{}, key: r.Secret.Derive("launchers"), children: map[int]bool{}}
-	others := []int{index, parentOf(index)}
-	for child := index*fanOut + 1; parentOf(child) == index && child < len(r.Inventory.Machines); child++ {
-		others, m.children[child] = append(others, child), false
+func (s *Share) newMachine(d *diary) (m *machine, err error) {
+	m = &machine{share: s, index: s.Index, diary: d, ips: map[int]netip.Addr{}, key: s.Secret.Derive("launchers"), children: map[int]bool{}}
+	for _, child := range s.children() {
+		m.children[child] = false
 	}
-	for _, s := range stations {
-		for _, id := range r.Stations[s] {
-			others = append(others, r.placement[id].Machine)
+	for index, other := range s.Machines {
+		address, err := service.Resolve(other.Address(0))
+		if err != nil {
+			return nil, fmt.Errorf("machine %s: %w", other.Name, err)
 		}
+		m.ips[index] = address.Addr()
 	}
-	for _, other := range others {
-		if _, known := m.ips[other]; !known {
-			address, err := service.Resolve(r.Inventory.Machines[other].Address(0))
-			if err != nil {
-				return nil, fmt.Errorf("machine %s: %w", r.Inventory.Machines[other].Name, err)
-			}
-			m.ips[other] = address.Addr()
-		}
-	}
-	own := &r.Inventory.Machines[index]
+	own := s.Machines[s.Index]
 	listen, err := service.Resolve(own.ListenAddress(own.FirstPort))
 	if err != nil {
 		return nil, err
@@ -96,14 +88,14 @@ func (r *Run) newMachine(index int, stations []int, d *diary) (m *machine, err e
 	return m, nil
 }
 
-func (m *machine) Hosts(id node.ID) bool { return m.run.placement[id].Machine == m.index }
+func (m *machine) Hosts(id node.ID) bool { return m.share.Placement[id].Machine == m.index }
 
 func (m *machine) Listen(id node.ID) string {
-	return netip.AddrPortFrom(m.listen, uint16(m.run.placement[id].Port)).String()
+	return netip.AddrPortFrom(m.listen, uint16(m.share.Placement[id].Port)).String()
 }
 
 func (m *machine) Address(id node.ID) string {
-	place := m.run.placement[id]
+	place := m.share.Placement[id]
 	return netip.AddrPortFrom(m.ips[place.Machine], uint16(place.Port)).String()
 }
 
@@ -124,7 +116,7 @@ func (m *machine) Ready() {
 func (m *machine) Tell(news *rig.News) {
 	tell := func() {
 		for i := 0; ; i++ {
-			place, ok := m.run.placement[node.Agent(news.Node.Zone(), i)]
+			place, ok := m.share.Placement[node.Agent(news.Node.Zone(), i)]
 			if !ok {
 				return
 			}
@@ -152,7 +144,7 @@ func (m *machine) decide() {
 		return
 	}
 	zero := host.Now() + noticePerLevel
-	for last := len(m.run.Inventory.Machines) - 1; last > 0; last = parentOf(last) {
+	for last := m.share.Count - 1; last > 0; last = parentOf(last) {
 		zero += noticePerLevel
 	}
 	m.setZero(zero, zero)
@@ -209,7 +201,7 @@ func (m *machine) tag(text []byte) []byte {
 func (m *machine) send(to int, n note) {
 	n.Version, n.From = version, m.index
 	text, _ := json.Marshal(n) // numbers and a node's name cannot fail
-	port := uint16(m.run.Inventory.Machines[to].FirstPort)
+	port := uint16(m.share.Machines[to].FirstPort)
 	address, err := host.NewAddress(netip.AddrPortFrom(m.ips[to], port), netip.AddrPortFrom(m.listen, 0))
 	if err != nil {
 		m.loop.Stop(err)

@@ -14,10 +14,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 	"github.com/epochrelay/epochrelay/internal/testbed/rig"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
 // Finished is a share that has been played.
@@ -49,11 +52,11 @@ func (r *Run) Find(folders []string) ([]Finished, error) {
 			return nil, err
 		}
 	}
-	shares := make([]Finished, len(r.Inventory.Machines))
-	for i, m := range r.Inventory.Machines {
+	shares := make([]Finished, len(r.Machines))
+	for i, name := range r.Machines {
 		var ok bool
-		if shares[i], ok = found[m.Name]; !ok {
-			return nil, fmt.Errorf("no %s of this run was found; %d of %d shares were", m.Name+summarySuffix, len(found), len(shares))
+		if shares[i], ok = found[name]; !ok {
+			return nil, fmt.Errorf("no %s of this run was found; %d of %d shares were", name+summarySuffix, len(found), len(shares))
 		}
 		if i > 0 && shares[i].ParentZero != shares[parentOf(i)].Zero {
 			return nil, fmt.Errorf("%s and %s are from two different plays of this run", shares[parentOf(i)].history, shares[i].history)
@@ -80,15 +83,15 @@ func clocks(shares []Finished) []history.Machine {
 
 // Merge makes a run's directory from its shares, as if it had been played on one machine, and checks it.
 func (r *Run) Merge(shares []Finished, out string) (*report.Report, *launch.Recording, error) {
-	var zones []int
-	for machine := range shares {
-		_, own := r.shareOf(machine)
-		zones = append(zones, own...)
-	}
-	t, err := rig.LoadTimeline(r.dir, r.Scenario, zones)
+	g, err := grid.ReadFile(filepath.Join(r.dir, history.GridFile))
 	if err != nil {
 		return nil, nil, err
 	}
+	p, err := plan.Load(filepath.Join(r.dir, history.PlanFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	t := timeline.New(r.Scenario, g, p)
 	work, err := launch.OpenWork(out, true)
 	if err != nil {
 		return nil, nil, err

@@ -28,13 +28,13 @@ type Folders struct{ Out, Data string }
 
 // Play runs a machine's share, and leaves its history in two files. Started again after the machine
 // lost power, it joins the scenario where that has got to or, if it is over, just writes those files.
-func (r *Run) Play(ctx context.Context, index int, folders Folders, options launch.Options) error {
-	name := r.Inventory.Machines[index].Name
+func (s *Share) Play(ctx context.Context, folders Folders, options launch.Options) error {
+	name := s.Machines[s.Index].Name
 	result := filepath.Join(folders.Out, name)
-	if done := new(Summary); rig.LoadJSON(result+summarySuffix, done) == nil && done.Run == r.name() {
+	if done := new(Summary); rig.LoadJSON(result+summarySuffix, done) == nil && done.Run == s.name() {
 		return fmt.Errorf("%s has already played its share into %s; another run needs a new --out", name, folders.Out)
 	}
-	summary, earlier, err := r.recall(folders.Out, name)
+	summary, earlier, err := s.recall(folders.Out, name)
 	if err != nil {
 		return err
 	}
@@ -49,20 +49,20 @@ func (r *Run) Play(ctx context.Context, index int, folders Folders, options laun
 	}
 	defer func() { _ = d.readings.Close() }()
 
-	options.Control, options.Pack = r.Options.Control, r.Options.Pack
-	share := &launch.Share{Options: options, Secret: r.Secret, Dir: r.dir, Work: work, Zero: d.Zero}
+	options.Control, options.Pack = s.Options.Control, s.Options.Pack
+	share := &launch.Share{Options: options, Secret: s.Secret, Dir: s.dir, Work: work, Zero: d.Zero}
 	if share.Data, err = filepath.Abs(folders.Data); err != nil {
 		return err
 	}
-	if d.Zero != 0 && host.Now() >= d.Zero+r.Scenario.Duration+timeline.RunOut {
+	if d.Zero != 0 && host.Now() >= d.Zero+s.Scenario.Duration+timeline.RunOut {
 		err = launch.Abandon(work)
 	} else {
-		d.Usage, err = r.play(ctx, index, share, d)
+		d.Usage, err = s.play(ctx, share, d)
 	}
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(d.measure(d.Zero+r.Scenario.Duration+timeline.RunOut), packHistory(work, result+historySuffix)); err != nil {
+	if err := errors.Join(d.measure(d.Zero+s.Scenario.Duration+timeline.RunOut), packHistory(work, result+historySuffix)); err != nil {
 		return err
 	}
 	if err := files.ReplaceJSON(result+summarySuffix, d.Summary, files.Public); err != nil {
@@ -72,18 +72,14 @@ func (r *Run) Play(ctx context.Context, index int, folders Folders, options laun
 	return work.Remove()
 }
 
-func (r *Run) play(ctx context.Context, index int, share *launch.Share, d *diary) (launch.Usage, error) {
-	stations, zones := r.shareOf(index)
-	m, err := r.newMachine(index, stations, d)
+func (s *Share) play(ctx context.Context, share *launch.Share, d *diary) (launch.Usage, error) {
+	m, err := s.newMachine(d)
 	if err != nil {
 		return nil, err
 	}
 	defer m.socket.Close()
-	if share.Timeline, err = rig.LoadTimeline(r.dir, r.Scenario, zones); err != nil {
+	if share.Timeline, err = timeline.LoadStations(s.dir, s.Scenario, s.Stations); err != nil {
 		return nil, err
-	}
-	for _, s := range stations {
-		share.Stations = append(share.Stations, share.Timeline.Stations[s])
 	}
 	share.Machine = m
 	return share.Play(ctx)

@@ -6,6 +6,7 @@ package spread
 import (
 	"encoding/hex"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/files"
@@ -19,95 +20,123 @@ import (
 
 const (
 	// version covers the prepared run, a share's files and what launchers send each other.
-	version = 1
-	// runFile lies beside the grid and the plan.
+	version = 2
+	// runFile lies beside the grid and the plan. Only a merge reads those three.
 	runFile = "run.json"
+	// playFolder holds all that the machines read: a file for each, and one for each substation.
+	playFolder = "play"
 )
 
-// Run is a prepared run.
-type Run struct {
-	Version   int                  `json:"version"`
-	Secret    launch.Secret        `json:"secret"`
-	Options   launch.Options       `json:"options"`
-	Scenario  *scenario.Scenario   `json:"scenario"`
-	Inventory *inventory.Inventory `json:"inventory"`
-	// Stations lists each substation's nodes.
-	Stations [][]node.ID `json:"stations"`
-
-	dir       string
-	placement inventory.Placement
+// terms are what the whole run and each of its shares hold.
+type terms struct {
+	Version  int                `json:"version"`
+	Secret   launch.Secret      `json:"secret"`
+	Options  launch.Options     `json:"options"`
+	Scenario *scenario.Scenario `json:"scenario"`
 }
 
-// Prepare writes into dir all that the machines of an inventory need to play a timeline.
-func Prepare(t *timeline.Timeline, inv *inventory.Inventory, dir string, options launch.Options) error {
-	r := &Run{Version: version, Secret: launch.NewSecret(), Options: options, Scenario: t.Scenario, Inventory: inv}
-	for _, station := range t.Stations {
-		r.Stations = append(r.Stations, station.Nodes())
-	}
-	if err := r.place(); err != nil {
-		return err
-	}
-	if err := t.Save(dir); err != nil {
-		return err
-	}
-	return files.ReplaceJSON(filepath.Join(dir, runFile), r, files.Secret)
-}
-
-// Load reads a prepared run.
-func Load(dir string) (r *Run, err error) {
-	r = new(Run)
-	if r.dir, err = filepath.Abs(dir); err != nil {
-		return nil, err
-	}
-	path := filepath.Join(dir, runFile)
-	if err := rig.LoadJSON(path, r); err != nil {
-		return nil, fmt.Errorf("%s holds no prepared run: %w", dir, err)
-	}
-	if r.Version != version || r.Scenario == nil || r.Inventory == nil || r.Options.Pack < 1 {
-		return nil, fmt.Errorf("%s: not a whole run of version %d: prepare it again", path, version)
-	}
-	return r, r.place()
-}
-
-func (r *Run) place() (err error) {
-	if r.placement, err = r.Inventory.Place(r.Stations); err != nil {
-		return err
-	}
-	for _, nodes := range r.Stations {
-		var first node.ID
-		for _, id := range nodes {
-			switch {
-			case id.Role() == node.RoleAgent:
-			case first == 0:
-				first = id
-			case r.placement[id].Machine != r.placement[first].Machine:
-				return fmt.Errorf("%s and %s are on different machines; a substation's relays and sites must be with its simulated grid", first, id)
-			}
-		}
+func (t *terms) validate(path string) error {
+	if t.Version != version || t.Scenario == nil || t.Options.Pack < 1 {
+		return fmt.Errorf("%s: not a whole run of version %d: prepare it again", path, version)
 	}
 	return nil
 }
 
 // name tells this run's files from those of another.
-func (r *Run) name() string {
-	name := r.Secret.Derive("name")
+func (t *terms) name() string {
+	name := t.Secret.Derive("name")
 	return hex.EncodeToString(name[:8])
 }
 
-// shareOf lists the substations that have a node on a machine, and their zones.
-func (r *Run) shareOf(machine int) (stations, zones []int) {
-	for s, nodes := range r.Stations {
-		var own []int
-		here := false
-		for _, id := range nodes {
-			here = here || r.placement[id].Machine == machine
-			if id.Role() == node.RoleAgent && id.Index() == 0 {
-				own = append(own, id.Zone())
-			}
-		}
-		if here {
-			stations, zones = append(stations, s), append(zones, own...)
+// Run is a prepared run.
+type Run struct {
+	terms
+	// Machines are named in the inventory's order.
+	Machines []string `json:"machines"`
+
+	dir string
+}
+
+// Prepare writes into dir all that the machines of an inventory need to play a timeline.
+func Prepare(t *timeline.Timeline, inv *inventory.Inventory, dir string, options launch.Options) error {
+	r := &Run{terms: terms{Version: version, Secret: launch.NewSecret(), Options: options, Scenario: t.Scenario}}
+	shares, err := deal(t, inv, r.terms)
+	if err != nil {
+		return err
+	}
+	play := filepath.Join(dir, playFolder)
+	if err := t.Save(dir); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(play, 0o750); err != nil {
+		return err
+	}
+	if err := t.SaveStations(play); err != nil {
+		return err
+	}
+	for i, share := range shares {
+		r.Machines = append(r.Machines, inv.Machines[i].Name)
+		if err := files.ReplacePacked(shareFile(dir, r.Machines[i]), share, files.Secret); err != nil {
+			return err
 		}
 	}
-	return stations, zones
+	return files.ReplaceJSON(filepath.Join(dir, runFile), r, files.Secret)
+}
+
+// Load reads a prepared run.
+func Load(dir string) (*Run, error) {
+	r, path := &Run{dir: dir}, filepath.Join(dir, runFile)
+	if err := rig.LoadJSON(path, r); err != nil {
+		return nil, fmt.Errorf("%s holds no prepared run: %w", dir, err)
+	}
+	return r, r.validate(path)
+}
+
+// deal places the nodes, and gives each machine its share.
+func deal(t *timeline.Timeline, inv *inventory.Inventory, common terms) ([]*Share, error) {
+	var stations [][]node.ID
+	for _, station := range t.Stations {
+		stations = append(stations, station.Nodes())
+	}
+	placement, err := inv.Place(stations)
+	if err != nil {
+		return nil, err
+	}
+	shares := make([]*Share, len(inv.Machines))
+	for i := range shares {
+		shares[i] = newShare(common, inv, i)
+	}
+	for s, nodes := range stations {
+		if err := together(nodes, placement); err != nil {
+			return nil, err
+		}
+		hosts := map[int]bool{}
+		for _, id := range nodes {
+			hosts[placement[id].Machine] = true
+		}
+		for host := range hosts {
+			share := shares[host]
+			share.Stations = append(share.Stations, s)
+			for _, id := range nodes {
+				place := placement[id]
+				share.Placement[id], share.Machines[place.Machine] = place, &inv.Machines[place.Machine]
+			}
+		}
+	}
+	return shares, nil
+}
+
+// together checks that one machine has all of a substation's relays and sites.
+func together(nodes []node.ID, placement inventory.Placement) error {
+	var first node.ID
+	for _, id := range nodes {
+		switch {
+		case id.Role() == node.RoleAgent:
+		case first == 0:
+			first = id
+		case placement[id].Machine != placement[first].Machine:
+			return fmt.Errorf("%s and %s are on different machines; a substation's relays and sites must be with its simulated grid", first, id)
+		}
+	}
+	return nil
 }

@@ -53,7 +53,7 @@ func (s *Stream) throughDay(o *occurrence, task func(hour float64)) {
 
 func (s *Stream) setLoad(hour float64) {
 	whole, part := math.Modf(hour)
-	limits := &s.timeline.grid.Limits
+	limits := &s.station.Part.Grid.Limits
 	level := between(loadByHour[int(whole)%24], loadByHour[(int(whole)+1)%24], part)
 	if share := between(limits.MinLoad, limits.MaxLoad, level); hour == 0 || math.Abs(share-s.load.Share) >= deadband/2 {
 		s.load.Share = share
@@ -69,7 +69,7 @@ func (s *Stream) setOutput(local int, output float64) {
 
 // outputAt is a site's output on a clear day near the equinox.
 func (s *Stream) outputAt(o *occurrence, local int, hour float64) float64 {
-	own := o.dice.For(-3).For(s.station.Part.Sites[local])
+	own := o.dice.For(-3).For(s.station.Sites[local].Index)
 	// hump rises from 0 to 1 and back between two hours, which differ a little by site.
 	hump := func(from, to float64) float64 {
 		if share := (hour + between(-0.5, 0.5, own.For(0).share()) - from) / (to - from); share > 0 && share < 1 {

@@ -104,7 +104,7 @@ func (d *Director) record(u Upset) history.Record {
 	case u.Node == 0:
 		failure.Nodes = d.station.Nodes()
 	case u.Event.Target == scenario.Zone:
-		failure.Nodes = d.station.agents(u.Node.Zone())
+		failure.Nodes = agents(d.station.Zone(u.Node.Zone()))
 	}
 	if u.End {
 		return history.Record{Kind: history.Heal, ID: u.Number, Failure: failure}
@@ -134,7 +134,7 @@ func (d *Director) resolve(u Upset) Upset {
 
 // CanLoseDisk reports whether an agent's zone has a majority of sound disks without it.
 func (d *Director) CanLoseDisk(id node.ID) bool {
-	agents, sound := d.station.Plan.Zones[id.Zone()].Agents, 0
+	agents, sound := d.station.Zone(id.Zone()).Agents, 0
 	for i := range agents {
 		if other := node.Agent(id.Zone(), i); other != id && !d.amnesic[other] {
 			sound++

@@ -52,9 +52,9 @@ type occurrence struct {
 // Stream starts a station's actions from the beginning.
 func (t *Timeline) Stream(station *Station) *Stream {
 	s := &Stream{timeline: t, station: station, sites: make([]weather, len(station.Part.Sites))}
-	dice, limits := t.dice.For(-2), &t.grid.Limits
-	for i, site := range station.Part.Sites {
-		s.sites[i] = weather{connected: true, shade: 1, output: usualOutput(t.grid.Sites[site].Kind, dice.For(site).share())}
+	dice, limits := t.dice.For(-2), &station.Part.Grid.Limits
+	for i, site := range station.sources() {
+		s.sites[i] = weather{connected: true, shade: 1, output: usualOutput(s.kind(i), dice.For(site.Index).share())}
 	}
 	dice = t.dice.For(-3).For(station.Index)
 	s.load = LoadChange{
@@ -69,9 +69,9 @@ func (t *Timeline) Stream(station *Station) *Stream {
 	}
 	s.ready = nil
 	s.Initial = append(s.Initial, Action{Load: new(s.load)})
-	for i, site := range station.Part.Sites {
+	for i, site := range station.sources() {
 		s.sites[i].status = s.sites[i].current()
-		s.Initial = append(s.Initial, Action{Site: &SiteChange{site, s.sites[i].status}})
+		s.Initial = append(s.Initial, Action{Site: &SiteChange{site.Index, s.sites[i].status}})
 	}
 	return s
 }
@@ -124,7 +124,7 @@ func (s *Stream) repeat(index, number int) {
 		case scenario.Churn:
 			s.churn(o)
 		case scenario.CloudFront:
-			s.cloudFront(o)
+			s.cloudFront(o, number)
 		case scenario.Day:
 			s.day(o)
 		case scenario.MassTrip:
@@ -166,7 +166,7 @@ func (s *Stream) poisson(o *occurrence, share float64, task func()) {
 func (s *Stream) update(local int) {
 	if w := &s.sites[local]; w.current() != w.status {
 		w.status = w.current()
-		s.emit(Action{Site: &SiteChange{s.station.Part.Sites[local], w.status}})
+		s.emit(Action{Site: &SiteChange{s.station.Sites[local].Index, w.status}})
 	}
 }
 
@@ -178,7 +178,7 @@ func (w *weather) current() plan.Status {
 }
 
 func (s *Stream) kind(local int) grid.Kind {
-	return s.timeline.grid.Sites[s.station.Part.Sites[local]].Kind
+	return s.station.Part.Grid.Sites[s.station.Part.Sites[local]].Kind
 }
 
 // usualOutput is a site's output on a bright, breezy day.

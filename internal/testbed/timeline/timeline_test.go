@@ -27,8 +27,11 @@ func draw(t *testing.T, events ...string) *timeline.Timeline {
 	g, err := s.BuildGrid()
 	require.NoError(t, err)
 	p := &plan.Plan{Sites: make([]plan.Site, len(g.Sites))}
-	for range g.Feeders {
-		p.Zones = append(p.Zones, &plan.Zone{Agents: 3, Relays: make([]plan.Relay, 10)})
+	for i := range p.Sites {
+		p.Sites[i].Index = i
+	}
+	for i := range g.Feeders {
+		p.Zones = append(p.Zones, &plan.Zone{Index: i, Agents: 3, Relays: make([]plan.Relay, 10)})
 	}
 	return timeline.New(s, g, p)
 }

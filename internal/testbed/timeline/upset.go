@@ -26,27 +26,27 @@ func (s *Stream) reckless(o *occurrence, id node.ID) bool {
 	if o.Target != scenario.Agent {
 		return false
 	}
-	if agents := s.timeline.grid.Feeders[id.Zone()].Agents; o.SameFeeder {
+	if agents := s.station.Zone(id.Zone()).Agents; o.SameFeeder {
 		return o.Count > agents-node.Majority(agents)
 	}
-	return o.Count > s.timeline.spareDisks
+	return o.Count > s.timeline.utility.SpareDisks
 }
 
 // targets returns those of an occurrence's nodes that are at this station: the ones that
 // come first in a shuffle of the whole population.
 func (s *Stream) targets(o *occurrence) (targets []node.ID) {
 	if o.Target == scenario.Site && !o.SameFeeder {
-		for _, site := range s.station.Sites() {
-			if o.dice.rank(site, len(s.station.Plan.Sites)) < o.Count {
-				targets = append(targets, node.Site(site))
+		for _, site := range sites(s.station.Sites) {
+			if o.dice.rank(site.Index(), s.timeline.utility.Sources+s.timeline.utility.Transfers) < o.Count {
+				targets = append(targets, site)
 			}
 		}
 		return targets
 	}
-	zones := len(s.timeline.grid.Feeders)
-	for _, zone := range s.station.Part.Feeders {
-		zoneRank, own := o.dice.rank(zone, zones), o.dice.For(-4).For(zone)
-		members, first := s.members(o.Target, zone)
+	zones := s.timeline.utility.Zones
+	for local, zone := range s.station.Zones {
+		zoneRank, own := o.dice.rank(zone.Index, zones), o.dice.For(-4).For(zone.Index)
+		members, first, all := s.members(o.Target, local)
 		for i, id := range members {
 			var rank int
 			switch {
@@ -54,11 +54,11 @@ func (s *Stream) targets(o *occurrence) (targets []node.ID) {
 				continue
 			case o.SameFeeder:
 				rank = own.rank(i, len(members))
-			case first == nil || o.Target == scenario.Agent && losesDisk(o.Kind):
+			case all == 0 || o.Target == scenario.Agent && losesDisk(o.Kind):
 				// No zone is hit twice before every zone is hit once.
 				rank = own.rank(i, len(members))*zones + zoneRank
 			default:
-				rank = o.dice.rank(first[zone]+i, first[zones])
+				rank = o.dice.rank(first+i, all)
 			}
 			if rank < o.Count {
 				targets = append(targets, id)
@@ -68,23 +68,17 @@ func (s *Stream) targets(o *occurrence) (targets []node.ID) {
 	return targets
 }
 
-// members lists a zone's share of a population. First, if there is one, numbers the
-// population by zone.
-func (s *Stream) members(target scenario.Target, zone int) (members []node.ID, first []int) {
-	switch target {
+// members lists the share of a population in one of the station's zones. If the population is
+// numbered by zone, it also gives the number of the first, and the size of it all.
+func (s *Stream) members(target scenario.Target, local int) (members []node.ID, first, all int) {
+	switch zone := s.station.Zones[local]; target {
 	case scenario.Agent:
-		return s.station.agents(zone), s.timeline.firstAgent
+		return agents(zone), s.station.FirstAgent[local], s.timeline.utility.Agents
 	case scenario.Relay:
-		for i := range s.station.Plan.Zones[zone].Relays {
-			members = append(members, node.Relay(zone, i))
-		}
-		return members, s.timeline.firstRelay
+		return relays(zone), s.station.FirstRelay[local], s.timeline.utility.Relays
 	case scenario.Site:
-		for _, site := range s.station.Plan.Zones[zone].Sites {
-			members = append(members, node.Site(site.Index))
-		}
-		return members, nil
+		return sites(zone.Sites), 0, 0
 	default:
-		return []node.ID{node.Agent(zone, 0)}, nil
+		return []node.ID{node.Agent(zone.Index, 0)}, 0, 0
 	}
 }

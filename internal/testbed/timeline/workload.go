@@ -19,16 +19,16 @@ const (
 )
 
 func (s *Stream) churn(o *occurrence) {
-	sites := s.station.Part.Sites
+	sites := s.station.sources()
 	if len(sites) == 0 {
 		return
 	}
 	upTo, sum := make([]float64, len(sites)), 0.0
 	for i, site := range sites {
-		sum += zipfWeight(o.dice.rank(site, len(s.timeline.grid.Sites)), o.Skew)
+		sum += zipfWeight(o.dice.rank(site.Index, s.timeline.utility.Sources), o.Skew)
 		upTo[i] = sum
 	}
-	s.poisson(o, sum/s.timeline.zipfSum[o.index], func() {
+	s.poisson(o, sum/s.timeline.utility.ZipfSum[o.index], func() {
 		local, _ := slices.BinarySearch(upTo, sum*(1-o.random.Float64()))
 		w := &s.sites[local]
 		w.connected = !w.connected || o.random.Float64() >= disconnectShare
@@ -40,9 +40,9 @@ func (s *Stream) churn(o *occurrence) {
 }
 
 func (s *Stream) massTrip(o *occurrence) {
-	all := len(s.timeline.grid.Sites)
-	for local, site := range s.station.Part.Sites {
-		if o.dice.rank(site, all) >= int(math.Round(o.Fraction*float64(all))) {
+	all := s.timeline.utility.Sources
+	for local, site := range s.station.sources() {
+		if o.dice.rank(site.Index, all) >= int(math.Round(o.Fraction*float64(all))) {
 			continue
 		}
 		s.sites[local].tripped++
@@ -56,14 +56,14 @@ func (s *Stream) massTrip(o *occurrence) {
 
 func (s *Stream) switching(o *occurrence) {
 	if own := len(s.station.Part.Transfers); own > 0 {
-		s.poisson(o, float64(own)/float64(len(s.timeline.grid.Transfers)), func() {
+		s.poisson(o, float64(own)/float64(s.timeline.utility.Transfers), func() {
 			s.emit(Action{Transfer: &Transfer{Pick: o.random.Float64(), For: s.untilUndone(o), ByHand: o.ByHand}})
 		})
 	}
 }
 
 func (s *Stream) openSwitches(o *occurrence) {
-	s.poisson(o, float64(len(s.station.Part.Relays))/float64(len(s.timeline.grid.Relays)), func() {
+	s.poisson(o, float64(len(s.station.Part.Relays))/float64(s.timeline.utility.Relays), func() {
 		s.emit(Action{Opening: &Opening{Pick: o.random.Float64(), For: s.untilUndone(o)}})
 	})
 }
@@ -73,7 +73,7 @@ func (s *Stream) untilUndone(o *occurrence) time.Duration {
 }
 
 func (s *Stream) outage(o *occurrence) {
-	all := len(s.timeline.Stations)
+	all := s.timeline.utility.Stations
 	if o.dice.rank(s.station.Index, all) >= int(math.Ceil(o.Fraction*float64(all))) {
 		return
 	}
@@ -88,13 +88,13 @@ func (s *Stream) outage(o *occurrence) {
 func (s *Stream) shortCircuits(o *occurrence) {
 	var km float64
 	for _, line := range s.station.Part.Lines {
-		km += s.timeline.grid.Lines[line].LengthKm
+		km += s.station.Part.Grid.Lines[line].LengthKm
 	}
 	if km == 0 {
 		return
 	}
 	draw := o.random.Float64
-	s.poisson(o, km/s.timeline.lineKm, func() {
+	s.poisson(o, km/s.timeline.utility.LineKm, func() {
 		fault := &Fault{Place: draw(), Type: draw(), Resistance: draw(), Lag: draw()}
 		if draw() < o.DuringSwitch {
 			fault.Patience = min(longestAim, o.end-s.now)

@@ -8,17 +8,16 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
 // Shade plays a cloud front over the substation's solar sites, one after another, on top of
 // whatever the scenario does to them. It returns their number.
 func (g *Grid) Shade(now, length time.Duration) int {
-	solar := slices.DeleteFunc(slices.Clone(g.part.Sites), func(i int) bool { return g.part.Grid.Sites[i].Kind != grid.Solar })
+	solar := slices.DeleteFunc(slices.Clone(g.sources), func(s *site) bool { return g.part.Grid.Sites[s.inGrid].Kind != grid.Solar })
 	light := append(timeline.PlainCloud(), 1)
-	for i, index := range solar {
-		s, start := g.sites[node.Site(index)], now+length/4*time.Duration(i)/time.Duration(len(solar))
+	for i, s := range solar {
+		start := now + length/4*time.Duration(i)/time.Duration(len(solar))
 		for sample, share := range light {
 			g.timers.Add(start+length*3/4*time.Duration(sample)/time.Duration(len(light)-1), func() {
 				if s.shade = 1 - share; s.shaded() != s.status {

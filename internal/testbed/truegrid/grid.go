@@ -24,10 +24,11 @@ type Output interface {
 // Grid is one substation. A driver in real time runs it a little ahead of the clock, so
 // that each feed arrives before it comes into force.
 type Grid struct {
-	part   *grid.Part
-	stream *timeline.Stream
-	out    Output
-	solver *fault.Solver
+	part      *grid.Part
+	firstZone int
+	stream    *timeline.Stream
+	out       Output
+	solver    *fault.Solver
 
 	now, begin time.Duration
 	timers     timeline.Agenda[func()]
@@ -39,6 +40,7 @@ type Grid struct {
 	relays    []relay
 	relayOf   map[node.ID]*relay
 	sites     map[node.ID]*site
+	sources   []*site
 	transfers []*transfer
 	faults    faults
 	// The relays whose breakers are open, by their own trip or by hand.
@@ -52,10 +54,10 @@ func New(now time.Duration, station *timeline.Station, stream *timeline.Stream, 
 		return nil, err
 	}
 	g := &Grid{
-		part: station.Part, stream: stream, out: out, solver: fault.NewNetwork(station.Part).NewSolver(),
+		part: station.Part, firstZone: station.Zones[0].Index, stream: stream, out: out, solver: fault.NewNetwork(station.Part).NewSolver(),
 		now: now, begin: node.Never, tree: tree, stale: true,
 	}
-	g.addRelays(station.Plan, station.Next)
+	g.addRelays(station)
 	if err := g.addSites(station); err != nil {
 		return nil, err
 	}
@@ -134,7 +136,7 @@ func (g *Grid) recordLoad(text string) {
 	if g.stale = true; text == "" && g.state.Outage {
 		text = "a transformer is out"
 	}
-	g.out.Add(&history.Record{At: g.now, Kind: history.Load, Zone: g.part.Feeders[0], Share: g.state.Load, Text: text})
+	g.out.Add(&history.Record{At: g.now, Kind: history.Load, Zone: g.firstZone, Share: g.state.Load, Text: text})
 }
 
 // solve brings the relays' currents up to date.

@@ -35,7 +35,7 @@ func newRig(t *testing.T, pickupA float64) *rig {
 	require.NoError(t, err)
 	g, err := s.BuildGrid()
 	require.NoError(t, err)
-	p := &plan.Plan{Zones: []*plan.Zone{{}, {}}}
+	p := &plan.Plan{Zones: []*plan.Zone{{}, {Index: 1}}}
 	element := protection.Element{PickupA: pickupA}
 	for _, r := range g.Relays {
 		zone := p.Zones[r.Feeder]

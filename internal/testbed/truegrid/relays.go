@@ -5,10 +5,12 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
 type relay struct {
@@ -23,16 +25,16 @@ type relay struct {
 	fed protection.Currents
 }
 
-func (g *Grid) addRelays(p, next *plan.Plan) {
+func (g *Grid) addRelays(station *timeline.Station) {
 	g.relays, g.relayOf = make([]relay, len(g.part.Relays)), map[node.ID]*relay{}
-	counted := map[int]int{}
+	counted := map[*plan.Zone]int{}
 	for i, index := range g.part.Relays {
-		zone := g.part.Grid.Relays[index].Feeder
-		ladder := p.Zones[zone].Relays[counted[zone]].Ladder
-		if next != nil {
-			ladder = slices.Concat(ladder, next.Zones[zone].Relays[counted[zone]].Ladder)
+		zone := station.Zones[grid.Local(g.part.Feeders, g.part.Grid.Relays[index].Feeder)]
+		ladder := zone.Relays[counted[zone]].Ladder
+		if station.Next != nil {
+			ladder = slices.Concat(ladder, station.Next.Zones[zone.Index].Relays[counted[zone]].Ladder)
 		}
-		g.relays[i] = relay{id: node.Relay(zone, counted[zone]), index: index, floor: floorOf(ladder)}
+		g.relays[i] = relay{id: node.Relay(zone.Index, counted[zone]), index: index, floor: floorOf(ladder)}
 		g.relayOf[g.relays[i].id] = &g.relays[i]
 		counted[zone]++
 	}

@@ -1,6 +1,7 @@
 package truegrid
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
@@ -14,6 +15,8 @@ import (
 // site is a source or a transfer, and what its node last said.
 type site struct {
 	*plan.Site
+	// inGrid is its index among the grid's sites, or its transfers.
+	inGrid int
 	// status is what it would do, and seq counts those.
 	status plan.Status
 	seq    uint64
@@ -30,10 +33,11 @@ type site struct {
 
 func (g *Grid) addSites(station *timeline.Station) error {
 	g.sites = map[node.ID]*site{}
-	for _, index := range station.Sites() {
-		s := &site{Site: &station.Plan.Sites[index], seq: 1}
-		g.sites[node.Site(index)] = s
+	for i, index := range slices.Concat(g.part.Sites, g.part.Transfers) {
+		s := &site{Site: &station.Sites[i], inGrid: index, seq: 1}
+		g.sites[node.Site(s.Index)] = s
 		if !s.Transfer {
+			g.sources = append(g.sources, s)
 			g.state.Sites = append(g.state.Sites, make([]fault.SiteState, index+1-len(g.state.Sites))...)
 		} else if err := g.addTransfer(s); err != nil {
 			return err
@@ -94,6 +98,6 @@ func (g *Grid) give(s *site) {
 	}
 	if giving != s.giving {
 		s.giving, g.stale = giving, true
-		g.state.Sites[s.Index] = fault.SiteState{Connected: giving.Connected, Output: float64(giving.Output) / plan.FullOutput}
+		g.state.Sites[s.inGrid] = fault.SiteState{Connected: giving.Connected, Output: float64(giving.Output) / plan.FullOutput}
 	}
 }

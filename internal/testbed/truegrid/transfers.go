@@ -15,9 +15,7 @@ import (
 // transfer is the operator's side of a load transfer. The switches move, either way, only
 // while the site's limit is 1, and the wish is dropped only once they are back.
 type transfer struct {
-	site *site
-	// index is the grid's.
-	index                 int
+	site                  *site
 	feeders               [2]int
 	wanted, moved, byHand bool
 }
@@ -26,12 +24,11 @@ func (g *Grid) addTransfer(s *site) error {
 	if s.Refused != "" {
 		return nil
 	}
-	index := s.Index - len(g.part.Grid.Sites)
-	t := &g.part.Grid.Transfers[index]
-	if _, err := g.part.Tree(index); err != nil {
+	t := &g.part.Grid.Transfers[s.inGrid]
+	if _, err := g.part.Tree(s.inGrid); err != nil {
 		return fmt.Errorf("transfer %s: %w", t.Name, err)
 	}
-	g.transfers = append(g.transfers, &transfer{site: s, index: index, feeders: [2]int{t.From, t.To}})
+	g.transfers = append(g.transfers, &transfer{site: s, feeders: [2]int{t.From, t.To}})
 	return nil
 }
 
@@ -69,9 +66,9 @@ func (g *Grid) moveTransfers() {
 		if t.moved && !t.byHand {
 			t.site.inForce = 1
 		}
-		g.state.Transfers = slices.DeleteFunc(slices.Clone(g.state.Transfers), func(other int) bool { return other == t.index })
+		g.state.Transfers = slices.DeleteFunc(slices.Clone(g.state.Transfers), func(other int) bool { return other == t.site.inGrid })
 		if t.moved {
-			g.state.Transfers = append(g.state.Transfers, t.index)
+			g.state.Transfers = append(g.state.Transfers, t.site.inGrid)
 			g.out.Add(&history.Record{At: g.now, Kind: history.Moved, Node: node.Site(t.site.Index), Level: 1, ByHand: t.byHand})
 		} else {
 			g.end(t, "finished")

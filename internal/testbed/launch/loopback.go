@@ -1,0 +1,92 @@
+package launch
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/rig"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
+
+// loopback is a machine with all the nodes. Each run claims addresses of its own, 127.a.b.*, so
+// runs do not clash, and a dead node's port stays free for it.
+type loopback struct {
+	claim  host.Socket
+	prefix [4]byte
+	number map[node.ID]int
+	begin  func(time.Duration)
+	zero   time.Duration
+}
+
+const (
+	// These ports lie above those of deployments, and below those that Linux hands out to clients.
+	firstPort, portsPerAddress = 24000, 2048
+	// notice is the time from the last relay's first epoch to time zero, for the grid to hear of it.
+	notice = 100 * time.Millisecond
+)
+
+// openWhole sets up a share that has all of a timeline's nodes, and works under dir.
+func openWhole(t *timeline.Timeline, dir string, options Options) (*Share, *loopback, error) {
+	work, err := OpenWork(dir, true)
+	if err != nil {
+		return nil, nil, err
+	}
+	var m *loopback
+	if err = t.SaveStations(work.Dir); err == nil {
+		m, err = claimLoopback(t)
+	}
+	if err != nil {
+		work.Close()
+		return nil, nil, err
+	}
+	return &Share{Options: options, Machine: m, Timeline: t, Secret: NewSecret(), Dir: work.Dir, Data: filepath.Dir(work.Dir), Work: work}, m, nil
+}
+
+// close gives up what openWhole took.
+func (m *loopback) close(s *Share) {
+	m.claim.Close()
+	s.Work.Close()
+}
+
+func claimLoopback(t *timeline.Timeline) (m *loopback, err error) {
+	m = &loopback{number: map[node.ID]int{}}
+	for _, station := range t.Stations {
+		for _, id := range station.Nodes() {
+			m.number[id] = len(m.number) + 1
+		}
+	}
+	for range 100 {
+		m.prefix = [4]byte{127, byte(64 + rand.IntN(128)), byte(rand.IntN(256))}
+		address, _ := host.NewAddress(m.address(0), m.address(0))
+		if m.claim, err = host.Bind(address); err == nil {
+			return m, nil
+		}
+	}
+	return nil, os.NewSyscallError("bind on loopback", err)
+}
+
+func (m *loopback) address(number int) netip.AddrPort {
+	ip := m.prefix
+	ip[3] = byte(1 + number/portsPerAddress)
+	return netip.AddrPortFrom(netip.AddrFrom4(ip), uint16(firstPort+number%portsPerAddress))
+}
+
+func (m *loopback) Hosts(node.ID) bool        { return true }
+func (m *loopback) Listen(id node.ID) string  { return m.Address(id) }
+func (m *loopback) Address(id node.ID) string { return m.address(m.number[id]).String() }
+func (m *loopback) Tell(*rig.News)            {}
+
+func (m *loopback) Join(_ *host.Loop, begin func(time.Duration), _ func(*rig.News)) error {
+	m.begin = begin
+	return nil
+}
+
+func (m *loopback) Ready() {
+	m.zero = host.Now() + notice
+	m.begin(m.zero)
+}
