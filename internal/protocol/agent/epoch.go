@@ -15,7 +15,7 @@ const (
 	maxQueue = 1 << 16
 	// noticeInterval is how often, after a burst, relays that need not move hear of epochs.
 	// They are most of a busy zone's traffic, and would otherwise delay the relays that must.
-	noticeInterval = 25 * time.Millisecond
+	noticeInterval = 10 * time.Millisecond
 )
 
 // propose starts the next epoch if anything has changed. While one is in flight, changes
