@@ -12,7 +12,7 @@ import (
 
 const (
 	// electionWait is the least time that an election is given before the next.
-	electionWait     = 100 * time.Millisecond
+	electionWait     = 50 * time.Millisecond
 	greetingInterval = 200 * time.Millisecond
 	// campaignWindow is how long a candidate counts votes. Recovery relies on it.
 	campaignWindow = 5 * time.Second
@@ -30,6 +30,8 @@ type election struct {
 	// campaigned is when it last asked for real votes.
 	campaigned, greetAt node.Time
 	lostVotes           int
+	// yielded is set once it has backed a rival's campaign in place of its own.
+	yielded bool
 }
 
 // RoundTrip is the round trip to the nearest majority.
@@ -61,6 +63,15 @@ func (r *Replica) standBy(now node.Time) {
 	e.electing, e.waiting, e.turn = true, now, float64(e.jitter.IntN(r.agents))+e.jitter.Float64()/3
 }
 
+// back notes a pre-vote given, and keeps out of that candidate's way. Of two that back each
+// other, the one with the lower number goes on; otherwise they would split the vote.
+func (r *Replica) back(now node.Time, candidate uint64) {
+	r.election.yielded = r.election.yielded || candidate < r.id
+	if !r.election.electing { // only once, or a candidate that cannot hear would stop all others
+		r.standBy(now)
+	}
+}
+
 // campaignAt is when the wait ends. It follows the round trip as that changes.
 func (r *Replica) campaignAt(now node.Time) node.Time {
 	e := &r.election
@@ -90,6 +101,7 @@ func (r *Replica) follow(now node.Time) node.Time {
 			if r.raft.BasicStatus().RaftState == raft.StateCandidate {
 				e.lostVotes = min(e.lostVotes+1, 6)
 			}
+			e.yielded = false
 			must(r.raft.Campaign())
 		}
 		r.standBy(now)

@@ -160,8 +160,10 @@ func (r *Replica) acceptable(m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgHeartbeat:
 		return m.GetCommit() <= r.log.last() && m.GetTerm() > 0
-	case pb.MsgHeartbeatResp, pb.MsgAppResp, pb.MsgVoteResp, pb.MsgPreVoteResp:
+	case pb.MsgHeartbeatResp, pb.MsgAppResp, pb.MsgVoteResp:
 		return len(m.GetContext()) == 0
+	case pb.MsgPreVoteResp:
+		return m.GetReject() || !r.election.yielded
 	case pb.MsgVote:
 		return room && m.GetTerm() > 0
 	case pb.MsgPreVote:
@@ -257,6 +259,9 @@ func (r *Replica) deliver(now node.Time, messages []*pb.Message) {
 		if m.GetTo() == r.id {
 			r.step(now, m, assent)
 			continue
+		}
+		if m.GetType() == pb.MsgPreVoteResp && !m.GetReject() {
+			r.back(now, m.GetTo())
 		}
 		encoded, err := proto.Marshal(m)
 		must(err)

@@ -20,8 +20,8 @@ const (
 	// longestWait is how long a site waits for a permit before it stops renewing its promise.
 	longestWait  = 2 * time.Second
 	longestRetry = time.Second
-	// alertInterval is how often a restless site alerts the followers.
-	alertInterval = 20 * time.Millisecond
+	// alertInterval is the least time between alerts to the followers, round trips apart.
+	alertInterval = 10 * time.Millisecond
 )
 
 // Spec is all that a site node needs of the plan.
@@ -71,7 +71,7 @@ type promise struct {
 	doubtful bool
 
 	reportDue        bool
-	retryAt, alertAt node.Time
+	retryAt, alerted node.Time
 	retries          int
 }
 
@@ -196,12 +196,9 @@ func (s *Site) Step(now node.Time) node.Time {
 		waiting := p.saved < s.seq || p.cap < s.wish
 		if p.reportDue || waiting && now >= p.retryAt {
 			s.report(now, p)
-			if waiting {
-				s.alert(now, p)
-			}
 		}
 		if waiting {
-			next = min(next, p.retryAt)
+			next = min(next, p.retryAt, s.alert(now, p))
 		}
 	}
 	s.greeted = true
@@ -218,19 +215,26 @@ func (s *Site) report(now node.Time, p *promise) {
 	}
 	s.link.Send(now, p.leader.Leader, report)
 	p.reportDue = false
-	p.retryAt = now + min(longestRetry, s.link.Patience(p.leader.Leader)<<(p.retries/2))
+	p.retryAt = now + p.backOff(s.link.Patience(p.leader.Leader))
 	p.retries = min(p.retries+1, 12)
 }
 
-// alert lets the followers notice at once if the leader that has just been told is dead.
-func (s *Site) alert(now node.Time, p *promise) {
-	if now < p.alertAt {
-		return
-	}
-	p.alertAt = now + alertInterval
-	for a := range p.leader.Agents {
-		if id := node.Agent(p.leader.Zone, a); id != p.leader.Leader {
-			s.link.Send(now, id, &wire.Waiting{})
+// alert lets the followers notice at once if the leader that the site waits for is dead. It
+// returns when the wait will again have lasted longer than a save should.
+func (s *Site) alert(now node.Time, p *promise) node.Time {
+	interval := p.backOff(alertInterval + 2*s.link.RoundTrip(p.leader.Leader))
+	if now >= p.alerted+interval {
+		p.alerted = now
+		for a := range p.leader.Agents {
+			if id := node.Agent(p.leader.Zone, a); id != p.leader.Leader {
+				s.link.Send(now, id, &wire.Waiting{})
+			}
 		}
 	}
+	return p.alerted + interval
+}
+
+// backOff lengthens a wait as the retries mount.
+func (p *promise) backOff(wait time.Duration) time.Duration {
+	return min(longestRetry, wait<<(p.retries/2))
 }
