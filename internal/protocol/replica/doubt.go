@@ -21,6 +21,8 @@ const (
 	// A leader that was slow but alive earns its successors patience, up to longestLag.
 	longestLag  = 100 * time.Millisecond
 	lagHalfLife = 10 * time.Second
+	// outage is a silence too long to be put down to load.
+	outage = 500 * time.Millisecond
 )
 
 // doubt is a follower's watch on its leader.
@@ -47,8 +49,8 @@ func (d *doubt) hear(now node.Time, m *link.Message) {
 		return
 	}
 	d.suspect = 0
-	if lag := min(longestLag, now-d.since); !m.NewBoot && lag > d.recentLag(now) {
-		d.lag, d.lagAt = lag, now
+	if took := now - d.since; !m.NewBoot && took < outage && took > d.recentLag(now) {
+		d.lag, d.lagAt = min(longestLag, took), now
 	}
 }
 
