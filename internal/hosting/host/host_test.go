@@ -137,7 +137,13 @@ type fastAndDeaf struct{}
 
 func (fastAndDeaf) Local(host time.Duration) node.Time { return 2 * host }
 func (fastAndDeaf) Host(local node.Time) time.Duration { return (local + 1) / 2 }
-func (fastAndDeaf) Receiving(datagram []byte) bool     { return string(datagram) == "kept" }
+
+func (fastAndDeaf) Receiving(datagram []byte, _ time.Duration) []byte {
+	if string(datagram) != "kept" {
+		return nil
+	}
+	return datagram
+}
 
 func TestFaultsRuleClockAndNetwork(t *testing.T) {
 	loop := newLoop(t)

@@ -76,6 +76,15 @@ func (l *Loop) watch(fd int, events uint32, ready func()) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)}))
 }
 
+// mute stops a watched descriptor from waking the loop, or lets it again.
+func (l *Loop) mute(fd int, muted bool) {
+	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}
+	if muted {
+		event.Events = 0
+	}
+	_ = unix.EpollCtl(l.epoll, unix.EPOLL_CTL_MOD, fd, &event)
+}
+
 // Unwatch undoes Watch.
 func (l *Loop) Unwatch(fd int) {
 	delete(l.handlers, int32(fd))

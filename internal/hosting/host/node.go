@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"time"
@@ -23,8 +24,8 @@ type Node struct {
 	timer   *Timer
 	machine node.Machine
 	// held keeps the work that arrives while the node is not running.
-	held                   []func(node.Time)
-	running, woken, closed bool
+	held                           []func(node.Time)
+	running, woken, closed, dozing bool
 }
 
 // Faults is how the test bed comes between a node and the world. A deployed node has none.
@@ -32,8 +33,9 @@ type Faults interface {
 	// Local gives the node's time at a time of the machine's clock, and Host is its inverse.
 	Local(host time.Duration) node.Time
 	Host(local node.Time) time.Duration
-	// Receiving says whether a datagram arrives now. It may keep a copy to Deliver later.
-	Receiving(datagram []byte) bool
+	// Receiving returns what arrives now of a datagram that reached the socket at a time of the
+	// machine's clock. It may return nil, and keep a copy to Deliver later.
+	Receiving(datagram []byte, reached time.Duration) []byte
 }
 
 // Listen opens a node's socket. faults may be nil.
@@ -49,6 +51,9 @@ func (l *Loop) Listen(address netip.AddrPort, peers map[node.ID]netip.AddrPort, 
 	}
 	if n.socket, err = Bind(own); err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", address, err)
+	}
+	if faults != nil {
+		n.socket.stampArrivals()
 	}
 	return n, nil
 }
@@ -109,7 +114,8 @@ func (n *Node) Post(input func(now node.Time)) { n.loop.Post(func() { n.Do(input
 // Deliver hands over a datagram that Faults held back. Those of one instant share a step.
 func (n *Node) Deliver(datagram []byte) {
 	if !n.running {
-		n.Do(func(now node.Time) { n.machine.Receive(now, datagram) })
+		kept := bytes.Clone(datagram)
+		n.Do(func(now node.Time) { n.machine.Receive(now, kept) })
 		return
 	}
 	n.machine.Receive(n.Now(), datagram)
@@ -124,17 +130,30 @@ func (n *Node) Wake() {
 	}
 }
 
+// Doze says whether a datagram may wait in the socket without waking the loop. Faults that would
+// hold it back anyway can save a wake-up so, and Collect it later.
+func (n *Node) Doze(dozing bool) {
+	if n.running && dozing != n.dozing {
+		n.dozing = dozing
+		n.loop.mute(int(n.socket), dozing)
+	}
+}
+
+// Collect takes in what has reached the socket of a dozing node.
+func (n *Node) Collect() {
+	if n.dozing {
+		n.receive()
+	}
+}
+
 func (n *Node) receive() {
 	inbox, received := n.loop.inbox, false
 	for range batchesPerStep {
 		count := inbox.Fill(n.socket)
-		now := n.Now()
-		for i := range count {
-			if datagram := inbox.Datagram(i); len(datagram) > 0 && (n.faults == nil || n.faults.Receiving(datagram)) {
-				n.machine.Receive(now, datagram)
-				received = true
-			}
+		if count == 0 {
+			break
 		}
+		received = n.take(count) || received
 		if count < batch {
 			break
 		}
@@ -142,6 +161,27 @@ func (n *Node) receive() {
 	if received {
 		n.step()
 	}
+}
+
+// take gives the machine the inbox's datagrams, and reports whether any got through.
+func (n *Node) take(count int) (received bool) {
+	// In this order, so that no datagram seems older than it is.
+	inbox, wall, host := n.loop.inbox, time.Now(), Now()
+	now := host
+	if n.faults != nil {
+		now = n.faults.Local(host)
+	}
+	for i := range count {
+		datagram := inbox.Datagram(i)
+		if len(datagram) > 0 && n.faults != nil {
+			datagram = n.faults.Receiving(datagram, host-inbox.age(i, wall))
+		}
+		if len(datagram) > 0 {
+			n.machine.Receive(now, datagram)
+			received = true
+		}
+	}
+	return received
 }
 
 func (n *Node) step() {
@@ -158,7 +198,7 @@ func (n *Node) step() {
 // Suspend freezes the node as SIGSTOP does a process: its inputs queue, and its clock runs on.
 func (n *Node) Suspend() {
 	if n.running {
-		n.running = false
+		n.running, n.dozing = false, false
 		n.loop.Unwatch(int(n.socket))
 		n.timer.Set(node.Never)
 	}

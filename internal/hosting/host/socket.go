@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -69,6 +70,11 @@ func (s Socket) Send(to Address, datagram []byte) error {
 	return nil
 }
 
+// stampArrivals has the kernel note when each datagram reaches the socket.
+func (s Socket) stampArrivals() {
+	_ = unix.SetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+}
+
 // Close closes the socket.
 func (s Socket) Close() { _ = unix.Close(int(s)) }
 
@@ -81,27 +87,45 @@ type Inbox struct {
 		unix.Msghdr
 		length uint32
 	}
+	stamps [batch]struct {
+		unix.Cmsghdr
+		wall unix.Timespec
+	}
+	// filled is the size of the last batch.
+	filled int
 }
 
 // NewInbox returns an inbox for datagrams of up to room bytes.
 func NewInbox(room int) *Inbox {
-	in := &Inbox{room: room, bytes: make([]byte, batch*room)}
+	in := &Inbox{room: room, bytes: make([]byte, batch*room), filled: batch}
 	for i := range batch {
 		in.vectors[i].Base = &in.bytes[i*room]
 		in.vectors[i].SetLen(room)
 		in.headers[i].Iov = &in.vectors[i]
 		in.headers[i].SetIovlen(1)
+		in.headers[i].Control = (*byte)(unsafe.Pointer(&in.stamps[i]))
 	}
 	return in
 }
 
 // Fill takes in a batch from a socket and returns its size.
 func (in *Inbox) Fill(s Socket) int {
+	for i := range in.filled {
+		in.headers[i].SetControllen(int(unsafe.Sizeof(in.stamps[i])))
+	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s), uintptr(unsafe.Pointer(&in.headers)), batch, 0, 0, 0)
-	if errno != 0 {
+	if in.filled = int(n); errno != 0 {
+		in.filled = 0
+	}
+	return in.filled
+}
+
+// age is how long one of the last batch had waited by a time, or 0 if its socket does not say.
+func (in *Inbox) age(i int, wall time.Time) time.Duration {
+	if in.headers[i].Controllen == 0 {
 		return 0
 	}
-	return int(n)
+	return max(0, time.Duration(wall.UnixNano()-in.stamps[i].wall.Nano()))
 }
 
 // Datagram returns one of the last batch, or nothing if it was too long.

@@ -34,6 +34,7 @@ type member struct {
 	surroundings
 	id      node.ID
 	process *nodes
+	transit transit
 	// feed takes in what the grid sends. Agents have none.
 	feed func(equipment.Feed)
 	// stamp gives the time of an event that the machine emits.
@@ -92,6 +93,7 @@ func (n *nodes) start(o *Order) error {
 	}
 	m := &member{id: o.Node, process: n, stamp: func(node.Event) time.Duration { return host.Now() }}
 	m.tally = &n.tallies.Slots[o.Slot]
+	m.transit.timer = n.NewTimer(m.release)
 	m.impair(o.Impairment)
 	if m.Node, err = n.Open(config, m); err != nil {
 		return err

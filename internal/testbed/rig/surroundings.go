@@ -1,14 +1,12 @@
 package rig
 
 import (
-	"bytes"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
 )
@@ -47,42 +45,4 @@ func (s *surroundings) Write(write func() error) error {
 		return unix.ENOSPC
 	}
 	return write()
-}
-
-// Send counts a datagram, and loses it if the node is cut off.
-func (m *member) Send(to node.ID, datagram []byte) {
-	m.tally.Messages.Add(1)
-	m.countBytes(datagram)
-	cut := equipment.Impairment{Out: m.impairment.Load().Out}
-	if _, copies := cut.Transit(to, m.process.random); copies > 0 {
-		m.Node.Send(to, datagram)
-	}
-}
-
-// Receiving plays the network at the receiver, so that what is on its way still arrives after its
-// sender has been killed or paused. Both ends of a link always have the same network.
-func (m *member) Receiving(datagram []byte) bool {
-	impairment := m.impairment.Load()
-	if impairment.In != equipment.Uncut {
-		if from, _ := link.Sender(datagram); !impairment.Accepts(from) {
-			return false
-		}
-	}
-	m.countBytes(datagram)
-	network := equipment.Impairment{Network: impairment.Network}
-	delays, copies := network.Transit(m.id, m.process.random)
-	if copies == 1 && delays[0] == 0 {
-		return true
-	}
-	now, kept := host.Now(), bytes.Clone(datagram)
-	for _, delay := range delays[:copies] {
-		m.process.At(now+delay, func() { m.Deliver(kept) })
-	}
-	return false
-}
-
-func (m *member) countBytes(datagram []byte) {
-	if m.id.Role() == node.RoleRelay {
-		m.tally.RelayBytes.Add(int64(len(datagram)))
-	}
 }
