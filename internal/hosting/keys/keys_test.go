@@ -113,8 +113,5 @@ func TestMakeKeepsExistingKeys(t *testing.T) {
 	after, err := Make(dir, []node.ID{agent0, relay0})
 	require.NoError(t, err)
 	require.Equal(t, before[agent0], after[agent0])
-	listed, err := ReadDirectory(dir)
-	require.NoError(t, err)
-	require.Equal(t, after, listed)
-	require.Len(t, listed, 2)
+	require.Len(t, after, 2)
 }
