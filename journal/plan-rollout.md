@@ -33,6 +33,28 @@ optimiser leaves no slack, and trades curves against pickups. A bridge would alw
 primaries first, run the new elements beside the old; then, backups first, take the old away. It needs two
 elements of each kind in a relay, which the model lacks.
 
+## Planning for the rollout
+
+Refusing most large plans left the engineer to edit settings by hand. Most refusals were spurious: the current
+bounds are not monotone in the load by about an amp, and the optimiser leaves no slack. So `plan --after` adds the
+running grid's duties to each default's needs, with the primaries' old defaults as well as their new. Backups can
+then always go first in the normal topology. A transfer reverses some pairs, which can make a ring, so
+`rollout begin` withholds a substation's transfers if it must.
+
+Seeds 100 to 129, which the code was not tuned on. "Withheld" orders are among those counted.
+
+| Relays | More load | Ordered, planned afresh | With `--after` | Transfers withheld | Mean operate time, adaptive and fixed |
+|---|---|---|---|---|---|
+| 14 | 2% | 23 | 30 | 0 | -0.01%, +0.05% |
+| 14 | 10% | 19 | 30 | 3 | +0.01%, +0.06% |
+| 14 | 30% | 15 | 30 | 2 | 0.00%, +0.03% |
+| 80 | 2% | 6 | 30 | 6 | +0.10%, +0.27% |
+| 80 | 10% | 0 | 30 | 15 | +0.07%, +0.25% |
+| 80 | 30% | 1 | 30 | 18 | +0.16%, +0.48% |
+
+The last column is the cost against the plan made afresh. A scenario's rollout still plans afresh and withholds
+nothing, so a withheld transfer rests on the proof and its test, and has not been played.
+
 Of the search's 400 grids, 318 change defaults, in up to seven waves. The rest keep theirs.
 
 ## What the search and the processes found

@@ -77,7 +77,7 @@ func deployError(err error) error {
 	if errors.Is(err, deploy.ErrNoGrid) {
 		return fmt.Errorf("%w: give it with --grid", err)
 	}
-	if errors.Is(err, deploy.ErrOccupied) || errors.Is(err, deploy.ErrOutOfTurn) || errors.Is(err, deploy.ErrRollout) {
+	if errors.Is(err, deploy.ErrOccupied) || errors.Is(err, deploy.ErrOtherPlan) || errors.Is(err, deploy.ErrOutOfTurn) || errors.Is(err, deploy.ErrRollout) {
 		return err
 	}
 	return failed(err)

@@ -22,7 +22,7 @@ import (
 func init() { subcommands = append(subcommands, newPlan) }
 
 func newPlan() *cobra.Command {
-	var dir, scheme string
+	var dir, scheme, afterPlan, afterGrid string
 	cmd := &cobra.Command{
 		Use:   "plan GRID --out DIR",
 		Short: "Compute setting groups and prove their coordination table",
@@ -33,8 +33,12 @@ func newPlan() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		after, err := readRunning(afterPlan, afterGrid)
+		if err != nil {
+			return err
+		}
 		table, collector := groups.New(g), figures.NewCollector(g)
-		p, err := planner.Plan(g, planner.Options{Scheme: planner.Scheme(scheme), Inspect: func(s *study.Study, ladders []study.Ladder) {
+		p, err := planner.Plan(g, planner.Options{Scheme: planner.Scheme(scheme), After: after, Inspect: func(s *study.Study, ladders []study.Ladder) {
 			table.Add(s, ladders)
 			collector.Add(s, ladders)
 		}})
@@ -58,8 +62,20 @@ func newPlan() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&dir, "out", "", "the directory to write into")
 	cmd.Flags().StringVar(&scheme, "scheme", string(planner.Leases), fmt.Sprintf("how to adapt: one of %v", planner.Schemes()))
+	cmd.Flags().StringVar(&afterPlan, "after", "", "the plan `file` that is running, so that the new one can be rolled out from it")
+	cmd.Flags().StringVar(&afterGrid, "after-grid", "", "with --after, the grid `file` as the grid will be during the rollout")
+	cmd.MarkFlagsRequiredTogether("after", "after-grid")
 	_ = cmd.MarkFlagRequired("out")
 	return cmd
+}
+
+func readRunning(planFile, gridFile string) (*planner.Running, error) {
+	if planFile == "" {
+		return nil, nil
+	}
+	p, planErr := plan.Load(planFile)
+	g, gridErr := scenario.ReadGrid(gridFile)
+	return &planner.Running{Grid: g, Plan: p}, errors.Join(planErr, gridErr)
 }
 
 // unproven names the file, and gives a refusal the status of a failed proof.

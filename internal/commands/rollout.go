@@ -63,9 +63,9 @@ func newRolloutBegin() *cobra.Command {
 		case to.Digest == d.Plan:
 			return fmt.Errorf("%s runs %s already", args[0], toFile)
 		}
-		waves, err := planner.Changeover(g, from, to)
+		route, err := planner.Changeover(g, from, to)
 		if errors.Is(err, planner.ErrNoOrder) {
-			return broken(err)
+			return broken(fmt.Errorf("%w\nFor a plan that has one, give plan these flags too: --after %s --after-grid %s", err, fromFile, gridFile))
 		} else if err != nil {
 			return err
 		}
@@ -73,7 +73,7 @@ func newRolloutBegin() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", inventoryFile, err)
 		}
-		if err := d.Begin(layout, g, to, deploy.Steps(from, to, waves)); err != nil {
+		if err := d.Begin(layout, g, to, deploy.Steps(from, to, route)); err != nil {
 			return deployError(err)
 		}
 		return printRollout(cmd.OutOrStdout(), d, d.Rollout)
@@ -137,7 +137,7 @@ func printRollout(w io.Writer, d *deploy.Deployment, r *deploy.Rollout) error {
 
 func instruction(action deploy.Action) string {
 	return map[deploy.Action]string{
-		deploy.Withdraw:   "The new plan refuses these transfers. Return each to its normal position, and then restart its node:",
+		deploy.Withdraw:   "These transfers must not be in force during the rollout. Return each to its normal position, and then restart its node:",
 		deploy.StopAgents: fmt.Sprintf("Stop every agent. Then wait %v, and see that every relay is on its default.", deploy.Quiet),
 		deploy.LoadRelays: "For each of these relays, in any order: stop its gateway, and then load its groups from the new groups.csv\n" +
 			"in one change, with the default both active and the watchdog's fallback. Leave the gateway stopped.",

@@ -33,8 +33,9 @@ func TestARolloutIsTakenInOrderAndCanBeRepeated(t *testing.T) {
 	}
 	deployOld := append([]string{"deploy", old, "--out", site}, where...)
 	run(0, "plan", example+"grid.toml", "--out", filepath.Dir(old))
-	run(0, "plan", example+"grid.toml", "--out", filepath.Dir(next), "--scheme", "fixed")
+	run(0, "plan", example+"grid.toml", "--out", filepath.Dir(next), "--scheme", "fixed", "--after", old, "--after-grid", example+"grid.toml")
 	run(0, deployOld...)
+	require.Contains(t, run(2, append([]string{"deploy", next, "--out", site}, where...)...), "it holds another plan")
 	require.Contains(t, begin(2, next, old), "is not the plan that")
 	require.Contains(t, run(2, "rollout", "step", site, "1"), "no rollout under way")
 

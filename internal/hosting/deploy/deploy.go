@@ -123,6 +123,9 @@ func Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) {
 // ErrOccupied says that a folder holds something other than a deployment.
 var ErrOccupied = errors.New("it is not empty, and holds no deployment")
 
+// ErrOtherPlan keeps two plans' settings from meeting on one feeder with no proof.
+var ErrOtherPlan = errors.New("it holds another plan: change that with epochrelay rollout, or deploy into a new folder and install afresh")
+
 // Write makes a deployment, or brings one up to date. Nodes keep the keys that they have.
 func (l *Layout) Write(dir string) (*Deployment, error) {
 	if l.api != nil && l.api.grid == nil {
@@ -140,6 +143,9 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 	}
 	if err := before.Idle(); err != nil {
 		return nil, err
+	}
+	if before.Plan != "" && before.Plan != l.digest {
+		return nil, fmt.Errorf("%s: %w", dir, ErrOtherPlan)
 	}
 	d := &Deployment{Version: version, Plan: l.digest, Machines: map[string][]node.ID{}, dir: dir}
 	for machine, configs := range l.machines {

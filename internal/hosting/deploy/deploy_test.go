@@ -12,12 +12,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/filestest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -216,4 +218,25 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	complaints, err := exec.Command("systemd-analyze", "verify", filepath.Join(units, "epochrelay.target"), filepath.Join(units, "epochrelay-relay@r0.0.service")).CombinedOutput()
 	require.NoError(t, err, "%s", complaints)
 	require.NotContains(t, string(complaints), "epochrelay")
+}
+
+func TestAWithheldTransferIsWithdrawnFirst(t *testing.T) {
+	p := smallPlan()
+	require.Equal(t, deploy.StopAgents, deploy.Steps(p, p, planner.Route{})[0].Action)
+	require.Equal(t, deploy.Step{Action: deploy.Withdraw, Nodes: []node.ID{node.Site(1)}}, deploy.Steps(p, p, planner.Route{Withheld: []int{1}})[0])
+}
+
+func TestARolloutOfTheFirstFormatCanBeFinished(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/midway")))
+	filestest.KeepsJSON(t, filepath.Join(dir, "deployment.json"), new(deploy.Deployment))
+	filestest.KeepsJSON(t, filepath.Join(dir, "rollout/nodes.json"), new(map[string][]service.Config))
+	d, err := deploy.Open(dir)
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(d.Folder("one"), 0o700))
+	require.NoError(t, d.Take(2))
+	c, err := service.Load(d.ConfigFile("one", node.Agent(0, 0)))
+	require.NoError(t, err)
+	require.Equal(t, d.Plan, c.Plan)
+	require.NoError(t, d.Idle())
 }

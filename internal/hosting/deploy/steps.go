@@ -15,7 +15,8 @@ type Action string
 // The actions, in their order. With no agent running, every relay goes to its default, which
 // needs nothing of any site, and nothing can take it off again until the last step.
 const (
-	// Withdraw gives the new plan to the transfers that it refuses, once they are not in force.
+	// Withdraw gives the new plan to the transfers that it refuses or the route withholds, once they
+	// are not in force. The API cannot reach them, and so permits none, until it has that plan too.
 	Withdraw Action = "withdraw"
 	// StopAgents ends only when the last lease and promise have: see Quiet.
 	StopAgents  Action = "stop-agents"
@@ -34,8 +35,8 @@ type Step struct {
 	Nodes  []node.ID `json:"nodes"`
 }
 
-// Steps lists the steps from one plan to another, given the waves of planner.Changeover.
-func Steps(from, to *plan.Plan, waves [][]planner.Place) []Step {
+// Steps lists the steps from one plan to another, given the route of planner.Changeover.
+func Steps(from, to *plan.Plan, route planner.Route) []Step {
 	var agents, withdrawn, sites []node.ID
 	for _, zone := range to.Zones {
 		for i := range zone.Agents {
@@ -43,14 +44,14 @@ func Steps(from, to *plan.Plan, waves [][]planner.Place) []Step {
 		}
 	}
 	for i := range to.Sites {
-		if to.Sites[i].Refused != "" && from.Sites[i].Refused == "" {
+		if to.Sites[i].Refused != "" && from.Sites[i].Refused == "" || slices.Contains(route.Withheld, i) {
 			withdrawn = append(withdrawn, node.Site(i))
 		} else {
 			sites = append(sites, node.Site(i))
 		}
 	}
 	steps := []Step{{Withdraw, withdrawn}, {StopAgents, agents}}
-	for _, wave := range waves {
+	for _, wave := range route.Waves {
 		step := Step{Action: LoadRelays}
 		for _, place := range wave {
 			step.Nodes = append(step.Nodes, node.Relay(place.Zone, place.Relay))

@@ -19,41 +19,63 @@ var ErrNoOrder = errors.New("no safe order of change")
 // Place is a relay's zone, and its index there.
 type Place struct{ Zone, Relay int }
 
-// Changeover returns waves in which relays can go from their defaults under one plan to those
-// under another. Every pair is coordinated in every state of the grid, with any transfer that
-// both plans allow, so long as no relay changes before all those of earlier waves have.
-func Changeover(g *grid.Grid, from, to *plan.Plan) ([][]Place, error) {
+// Route is a way from one plan's defaults to another's. Every pair is coordinated in every state
+// of the grid, so long as no relay changes before all those of earlier waves have.
+type Route struct {
+	Waves [][]Place
+	// Withheld lists, by their places in Plan.Sites, transfers that both plans allow but that must
+	// not be in force on the way.
+	Withheld []int
+}
+
+// Changeover finds a route. A transfer can make a relay the backup of its own backup, so where
+// there is no order with a substation's transfers, it tries without them.
+func Changeover(g *grid.Grid, from, to *plan.Plan) (route Route, err error) {
 	if err := errors.Join(from.Fits(g), to.Fits(g)); err != nil {
-		return nil, fmt.Errorf("both plans must have the grid's relays, sites and agents: %w", err)
+		return Route{}, fmt.Errorf("both plans must have the grid's relays, sites and agents: %w", err)
 	}
+	refused := func(transfer int) bool {
+		return (&Running{g, from}).refuses(transfer) || (&Running{g, to}).refuses(transfer)
+	}
+	places, waveOf := placesOf(g), make([]int, len(g.Relays))
+	for _, part := range g.Parts() {
+		s, err := bounds.Study(part)
+		if err != nil {
+			return Route{}, err
+		}
+		old, next := laddersOf(from, part, places), laddersOf(to, part, places)
+		crossings, failures := proof.Cross(s.Without(refused), old, next)
+		if len(failures) > 0 {
+			return Route{}, fmt.Errorf("%w: the defaults of both plans must suit this grid, but %v", ErrNoOrder, &failures[0])
+		}
+		if arrange(part, crossings, waveOf) == nil {
+			continue
+		}
+		crossings, _ = proof.Cross(s.Without(func(int) bool { return true }), old, next) // fewer duties, so still no failure
+		if err := arrange(part, crossings, waveOf); err != nil {
+			return Route{}, err
+		}
+		for _, transfer := range part.Transfers {
+			if !refused(transfer) {
+				route.Withheld = append(route.Withheld, len(g.Sites)+transfer)
+			}
+		}
+	}
+	route.Waves = make([][]Place, slices.Max(waveOf)+1)
+	for i, wave := range waveOf {
+		route.Waves[wave] = append(route.Waves[wave], places[i])
+	}
+	return route, nil
+}
+
+func placesOf(g *grid.Grid) []Place {
 	places, counted := make([]Place, len(g.Relays)), make([]int, len(g.Feeders))
 	for i := range g.Relays {
 		zone := g.Relays[i].Feeder
 		places[i] = Place{zone, counted[zone]}
 		counted[zone]++
 	}
-	refused := func(transfer int) bool {
-		return from.Sites[len(g.Sites)+transfer].Refused != "" || to.Sites[len(g.Sites)+transfer].Refused != ""
-	}
-	waveOf := make([]int, len(g.Relays))
-	for _, part := range g.Parts() {
-		s, err := bounds.Study(part)
-		if err != nil {
-			return nil, err
-		}
-		crossings, failures := proof.Cross(s.Without(refused), laddersOf(from, part, places), laddersOf(to, part, places))
-		if len(failures) > 0 {
-			return nil, fmt.Errorf("%w: the defaults of both plans must suit this grid, but %v", ErrNoOrder, &failures[0])
-		}
-		if err := arrange(part, crossings, waveOf); err != nil {
-			return nil, err
-		}
-	}
-	waves := make([][]Place, slices.Max(waveOf)+1)
-	for i, wave := range waveOf {
-		waves[wave] = append(waves[wave], places[i])
-	}
-	return waves, nil
+	return places
 }
 
 func laddersOf(p *plan.Plan, part *grid.Part, places []Place) []study.Ladder {
@@ -80,6 +102,9 @@ func arrange(part *grid.Part, crossings []proof.Crossing, waveOf []int) error {
 			return fmt.Errorf("%w: neither %s nor its primary %s can change first\n  with the backup first: %v\n  with the primary first: %v",
 				ErrNoOrder, c.BackupFirst.Relay, c.BackupFirst.Primary, c.BackupFirst, c.PrimaryFirst)
 		}
+	}
+	for _, relay := range part.Relays {
+		waveOf[relay] = 0
 	}
 	placed := map[int]bool{}
 	var place func(relay int, waiting []string) error

@@ -16,18 +16,26 @@ import (
 )
 
 // provenThroughout changes relays one at a time, and proves the whole grid afresh after each.
-func provenThroughout(g *grid.Grid, from, to *plan.Plan, order []planner.Place) bool {
+func provenThroughout(g *grid.Grid, from, to *plan.Plan, order []planner.Place, withheld ...int) bool {
+	var leaveOut []int
+	for transfer := range g.Transfers {
+		if site := len(g.Sites) + transfer; slices.Contains(withheld, site) || to.Sites[site].Refused != "" {
+			leaveOut = append(leaveOut, transfer)
+		}
+	}
 	for changed := range order {
 		_, err := planner.Verify(g, func(s *study.Study) (ladders []study.Ladder, _ error) {
 			for _, index := range s.Part.Relays {
-				r := &from.Zones[0].Relays[index]
-				if slices.Contains(order[:changed], planner.Place{Relay: index}) {
-					r = &to.Zones[0].Relays[index]
+				zone := g.Relays[index].Feeder
+				place := planner.Place{Zone: zone, Relay: slices.IndexFunc(from.Zones[zone].Relays, func(r plan.Relay) bool { return r.Name == g.Relays[index].Name })}
+				r := &from.Zones[zone].Relays[place.Relay]
+				if slices.Contains(order[:changed], place) {
+					r = &to.Zones[zone].Relays[place.Relay]
 				}
 				ladders = append(ladders, study.Ladder{{Settings: r.Ladder[r.Default()-1], Anchor: study.Unstated}})
 			}
 			return ladders, nil
-		}, nil)
+		}, leaveOut)
 		if err != nil {
 			return false
 		}
@@ -46,14 +54,14 @@ func TestAChangeoverIsProvenAtEveryStepAndItsReverseIsNot(t *testing.T) {
 		require.NoError(t, err)
 		to, err := planner.Plan(&grown, planner.Options{})
 		require.NoError(t, err)
-		waves, err := planner.Changeover(g, from, to)
+		route, err := planner.Changeover(g, from, to)
 		if errors.Is(err, planner.ErrNoOrder) {
 			require.ErrorContains(t, err, "F1.R")
 			refused++
 			continue
 		}
 		require.NoError(t, err)
-		random := rand.New(rand.NewPCG(seed, 0))
+		waves, random := route.Waves, rand.New(rand.NewPCG(seed, 0))
 		for _, wave := range waves {
 			random.Shuffle(len(wave), func(i, j int) { wave[i], wave[j] = wave[j], wave[i] })
 		}
@@ -68,4 +76,32 @@ func TestAChangeoverIsProvenAtEveryStepAndItsReverseIsNot(t *testing.T) {
 	t.Log(ordered, reverseFails, refused)
 	require.Positive(t, refused)
 	require.Greater(t, 2*reverseFails, ordered)
+}
+
+func TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt(t *testing.T) {
+	freshRefused, withheld := 0, 0
+	for seed := uint64(100); seed < 130; seed++ {
+		g, err := generate.Utility(generate.Shape{Feeders: 2, Relays: 14, Sites: 3, Seed: seed})
+		require.NoError(t, err)
+		grown := *g
+		grown.Limits.MaxLoad *= 1.3
+		from, err := planner.Plan(g, planner.Options{})
+		require.NoError(t, err)
+		fresh, err := planner.Plan(&grown, planner.Options{})
+		require.NoError(t, err)
+		if _, err := planner.Changeover(g, from, fresh); err != nil {
+			freshRefused++
+		}
+		to, err := planner.Plan(&grown, planner.Options{After: &planner.Running{Grid: g, Plan: from}})
+		require.NoError(t, err, seed)
+		route, err := planner.Changeover(g, from, to)
+		require.NoError(t, err, seed)
+		require.True(t, provenThroughout(g, from, to, slices.Concat(route.Waves...), route.Withheld...), seed)
+		if len(route.Withheld) > 0 {
+			withheld++
+			require.False(t, provenThroughout(g, from, to, slices.Concat(route.Waves...)), "seed %d withholds transfers for nothing", seed)
+		}
+	}
+	require.Positive(t, freshRefused)
+	require.Positive(t, withheld)
 }

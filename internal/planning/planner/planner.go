@@ -41,6 +41,8 @@ func Schemes() []Scheme { return []Scheme{Leases, Independent, Fixed, Trust} }
 // Options has the usual choices as its zero value.
 type Options struct {
 	Scheme Scheme
+	// After, if set, makes defaults that a Changeover can reach from those that are running.
+	After *Running
 	// Inspect, if set, is given each part's study and proven ladders, from several goroutines at once.
 	Inspect func(*study.Study, []study.Ladder)
 }
@@ -52,8 +54,15 @@ func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 		return nil, fmt.Errorf("scheme %q is none of %v", options.Scheme, Schemes())
 	}
 	choices := optimiser.Options{Independent: options.Scheme == Independent, FixedOnly: options.Scheme == Fixed}
-	p, err := build(g, options, func(s *study.Study) outcome { return admit(s, choices) })
-	if refusal, refused := errors.AsType[*Refusal](err); refused {
+	solve := func(s *study.Study) outcome { return admit(s, choices) }
+	if options.After != nil {
+		var err error
+		if solve, err = options.After.solver(g, choices); err != nil {
+			return nil, err
+		}
+	}
+	p, err := build(g, options, solve)
+	if refusal, refused := errors.AsType[*Refusal](err); refused && options.After == nil {
 		refusal.Attainable = attainable(g)
 	}
 	return p, err
@@ -111,7 +120,7 @@ func admit(s *study.Study, choices optimiser.Options) outcome {
 	upTo := func(last int) *study.Study {
 		return s.Without(func(transfer int) bool { return transfer > last || refused[transfer] != "" })
 	}
-	fixed := optimiser.Options{FixedOnly: true}
+	fixed := optimiser.Options{FixedOnly: true, Running: choices.Running}
 	if o := attempt(upTo(study.Normal), fixed); o.err != nil {
 		return o
 	}

@@ -109,9 +109,11 @@ func (o *Operation) prepareRollout(g *grid.Grid, own *plan.Plan) (*plan.Plan, er
 		if o.Next = other; o.Backwards {
 			first, o.Next = other, own
 		}
-		if o.Waves, failure = planner.Changeover(g, first, o.Next); failure == nil {
+		route, err := planner.Changeover(g, first, o.Next)
+		if o.Waves = route.Waves; err == nil && len(route.Withheld) == 0 {
 			return first, nil
 		}
+		failure = cmp.Or(err, errors.New("the only safe order withholds transfers, which a scenario goes on making"))
 	}
 	return nil, failure
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
@@ -112,7 +113,7 @@ func (o *operator) rollOut() {
 	if o.Blunder == scenario.WrongOrder {
 		slices.Reverse(waves)
 	}
-	for _, step := range deploy.Steps(o.Plan, o.station.Next, waves) {
+	for _, step := range deploy.Steps(o.Plan, o.station.Next, planner.Route{Waves: waves}) {
 		switch step.Action {
 		case deploy.StopAgents:
 			if o.Blunder != scenario.AgentsRunning {

@@ -20,6 +20,8 @@ type Options struct {
 	// Uncut lets chains of ordered pairs be of any length, which no lease could keep.
 	// It is for measuring what the cuts cost.
 	Uncut bool
+	// Running, if set, is what the new defaults must be able to replace, backups first.
+	Running *Running
 }
 
 type optimiser struct {

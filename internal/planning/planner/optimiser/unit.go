@@ -77,6 +77,9 @@ func (o *optimiser) listNeeds(t *task, kind study.Kind) (standingA float64) {
 			}
 		}
 	}
+	if t.everywhere && o.Running != nil {
+		standingA = max(standingA, o.addRunningNeeds(t, kind))
+	}
 	return standingA
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
@@ -171,7 +172,7 @@ func (y *yard) aside(write func() error) {
 }
 
 func (y *yard) planRollout(at *timeline.Station, o *scenario.Operation) {
-	steps := deploy.Steps(y.plan, o.Next, o.Waves)
+	steps := deploy.Steps(y.plan, o.Next, planner.Route{Waves: o.Waves})
 	y.aside(func() error {
 		inv, err := inventory.Read(y.inventoryFile())
 		if err != nil {
