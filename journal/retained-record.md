@@ -21,6 +21,20 @@ certificates are left out.
 
 ## What it gives up
 
-A lost disk takes the terms that its agent led, so the folders are worth backing up. A query reads
+A query reads
 all of a zone's agents. Where the record cannot know, as for a silent relay or a zone with no
 leader, the answer says so and does not guess.
+
+## Copies
+
+At first a lost disk took the terms that its agent had led, and the advice was to back the folders up. But
+replacing a machine is routine, and took up to 90 days of evidence with it. These were reasoned, and the last built.
+
+| Option | Trouble |
+|---|---|
+| The leader sends each entry to the others | A lost datagram leaves a copy that is wrong and does not know it |
+| The API keeps a copy | It is optional, and keeps nothing |
+| **Each agent asks the others for the bytes that follow its copy** | Three times the disk, and about ten datagrams a zone every 10 s |
+
+A copy is a prefix, so the query's rule for doubt holds for it unchanged. A term is lost only if the disks of all
+of its zone's agents are replaced within the retention.

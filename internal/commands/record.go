@@ -19,7 +19,7 @@ func newRecord() *cobra.Command {
 	return &cobra.Command{
 		Use:   "record RELAY TIME DATA...",
 		Short: "Say which group a relay was on at a time, and under which certificate",
-		Long: "Read the retained record from the data folders, or copies, of all the agents of the relay's zone.\n" +
+		Long: "Read the retained record from the data folders, or copies, of the agents of the relay's zone.\n" +
 			"RELAY is a name such as r3.7, and TIME is like 2030-05-01T12:00:00Z. The answer is JSON.",
 		Args: cobra.MinimumNArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {

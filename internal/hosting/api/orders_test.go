@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -165,6 +167,25 @@ func TestHoldsAreCertifiedAndRecorded(t *testing.T) {
 	c.awaitGroups(c.assigned(0))
 	c.must("DELETE", c.site+"/hold", "")
 	c.awaitGroups(c.fastest())
+}
+
+func TestTheRecordOutlivesItsLeadersDisk(t *testing.T) {
+	t.Parallel()
+	c := running(t)
+	first, path := c.leader(), c.relay+"/record?at="+url.QueryEscape(time.Now().Format(time.RFC3339Nano))
+	asked := time.Now()
+	c.must("PUT", c.zone+"/hold"+longWait, "")
+	heir := filepath.Join(c.data, node.Agent(0, (first.Index()+1)%3).String(), record.Folder)
+	c.await("a copy", func() bool {
+		stay, err := record.Query([]string{heir}, node.Relay(0, 0), asked)
+		return err == nil && stay.Doubt == ""
+	})
+	c.stops[first]()
+	require.NoError(t, os.RemoveAll(filepath.Join(c.data, first.String())))
+	c.start(first)
+	c.leader()
+	stay := decoded[record.Stay](c, "GET", path+"&wait=30s", "")
+	require.Equal(t, []any{c.fastest()[0], ""}, []any{stay.Group, stay.Doubt})
 }
 
 func TestAHoldNamesTheRelaysThatItCouldNotConfirm(t *testing.T) {

@@ -1,6 +1,6 @@
 // Package record keeps which relay was on which group, when, and under which certificate, long
 // after the log has been compacted. Each agent writes what it learns while it leads, off the
-// switching path, and a query reads the records of all of a zone's agents.
+// switching path, and the zone's other agents copy it. A query reads the folders of them all.
 package record
 
 import (

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ type Stay struct {
 }
 
 // Query says which group a relay was on at a time, from the record folders of its zone's agents.
-// A folder that does not exist belongs to an agent that has never led.
+// A folder that does not exist belongs to an agent that has yet to record or copy anything.
 func Query(dirs []string, relay node.ID, at time.Time) (Stay, error) {
 	return Gather(relay, at, func(search []byte) (_ []byte, err error) {
 		for i := 0; err == nil && i < len(dirs); i++ {
@@ -78,9 +79,24 @@ func Advance(search []byte, dir string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := q.search(dir); err != nil {
+		return nil, err
+	}
+	copies, _ := os.ReadDir(filepath.Join(dir, copiesFolder))
+	for _, of := range copies {
+		// A damaged copy ends at the damage, and the answer is then in doubt unless another reaches further.
+		_ = q.search(filepath.Join(dir, copiesFolder, of.Name()))
+	}
+	// Whatever has a later word of another term also has that term's reach.
+	maps.DeleteFunc(q.Reach, func(term uint64, _ time.Time) bool { return q.Latest == nil || term != q.Latest.Term })
+	return json.Marshal(q)
+}
+
+// search reads one agent's record, or a copy of it.
+func (q *query) search(dir string) error {
 	names, err := days(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return err
 	}
 	take := q.findStay
 	if q.Second {
@@ -89,13 +105,19 @@ func Advance(search []byte, dir string) ([]byte, error) {
 	// The day before may have the state, and the day after a report that came late.
 	i, _ := slices.BinarySearch(names, q.At.UTC().Format(fileLayout))
 	for _, name := range names[max(0, i-1):min(len(names), i+2)] {
-		if err := read(filepath.Join(dir, name), q.Relay.Zone(), take); err != nil {
-			return nil, err
+		for _, path := range versions(filepath.Join(dir, name)) {
+			if err := read(path, q.Relay.Zone(), func(e *entry, line int) { take(e, place{name, line}) }); err != nil {
+				return err
+			}
 		}
 	}
-	// A term is in one agent's record only, so the others' reach will not be needed.
-	maps.DeleteFunc(q.Reach, func(term uint64, _ time.Time) bool { return q.Latest == nil || term != q.Latest.Term })
-	return json.Marshal(q)
+	return nil
+}
+
+// place is where an entry stands, in the original and in every copy.
+type place struct {
+	File string
+	Line int
 }
 
 // query is a search under way.
@@ -108,6 +130,7 @@ type query struct {
 
 	// Latest is the last word from the relay about a stay that began by then.
 	Latest *entry
+	Place  place
 	// Reach is how far each term's entries go.
 	Reach                map[uint64]time.Time `json:",omitempty"`
 	Lost                 bool
@@ -123,15 +146,15 @@ func parseSearch(search []byte) (*query, error) {
 	return q, nil
 }
 
-func (q *query) findStay(e *entry) {
+func (q *query) findStay(e *entry, at place) {
 	if e.At.After(q.Reach[e.Term]) {
 		q.Reach[e.Term] = e.At
 	}
 	switch c := e.Confirmed; {
 	case c != nil && c.Relay == q.Relay.Index() && !c.Since.After(q.At):
 		// Terms order what clocks cannot, and within one the file does.
-		if q.Latest == nil || e.Term >= q.Latest.Term {
-			q.Latest = e
+		if q.Latest == nil || cmp.Or(cmp.Compare(e.Term, q.Latest.Term), cmp.Compare(at.File, q.Place.File), at.Line-q.Place.Line) > 0 {
+			q.Latest, q.Place = e, at
 		}
 	case e.Certified != nil && !e.At.After(q.At):
 		if q.InForce == nil || e.Certified.Epoch > q.InForce.Epoch {
@@ -144,7 +167,7 @@ func (q *query) findStay(e *entry) {
 
 // findCertificate takes the one that the relay moved under or, failing that, the newest by then
 // that named its group.
-func (q *query) findCertificate(e *entry) {
+func (q *query) findCertificate(e *entry, _ place) {
 	c, stay, index := e.Certified, q.Latest.Confirmed, q.Relay.Index()
 	if c == nil || index >= len(c.Groups) || c.Groups[index] != int(stay.Group) {
 		return
@@ -172,7 +195,7 @@ func (q *query) doubt() string {
 
 // read calls take with each entry of a file but its headers. A line that a crash tore is followed by
 // a header or by nothing; any other that cannot be read is an error.
-func read(path string, zone int, take func(*entry)) error {
+func read(path string, zone int, take func(e *entry, line int)) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -189,7 +212,7 @@ func read(path string, zone int, take func(*entry)) error {
 		case e.Header == nil && (torn > 0 || !headed):
 			return fmt.Errorf("%s:%d: the record is damaged", path, max(1, torn))
 		case e.Header == nil:
-			take(e)
+			take(e, number)
 		case e.Header.Version != version:
 			return fmt.Errorf("%s:%d: version is %d, and this build reads %d", path, number, e.Header.Version, version)
 		case e.Header.Zone != zone:

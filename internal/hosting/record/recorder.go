@@ -151,25 +151,32 @@ func (s Settings) write(name string, entries []entry, sync bool) error {
 	if err = errors.Join(err, file.Close()); err != nil || !opening {
 		return err
 	}
-	return errors.Join(s.prune(name), disk.SyncFolder(s.Dir))
+	return errors.Join(prune(s.Dir, s.Days, name), disk.SyncFolder(s.Dir))
 }
 
 // prune counts files and not dates, so that a wall clock that jumps ahead cannot empty the record.
-func (s Settings) prune(current string) error {
-	names, err := days(s.Dir)
-	for _, name := range names[:max(0, len(names)-s.Days-1)] {
+func prune(dir string, keep int, current string) error {
+	names, err := days(dir)
+	for _, name := range names[:max(0, len(names)-keep-1)] {
 		if name != current {
-			err = errors.Join(err, os.Remove(filepath.Join(s.Dir, name)))
+			for _, path := range versions(filepath.Join(dir, name)) {
+				err = errors.Join(err, os.Remove(path))
+			}
 		}
 	}
 	return err
+}
+
+func isDay(name string) bool {
+	_, err := time.Parse(fileLayout, name)
+	return err == nil
 }
 
 // days lists a record's files, oldest first.
 func days(dir string) (names []string, err error) {
 	files, err := os.ReadDir(dir)
 	for _, file := range files {
-		if _, err := time.Parse(fileLayout, file.Name()); err == nil {
+		if isDay(file.Name()) {
 			names = append(names, file.Name())
 		}
 	}

@@ -34,6 +34,8 @@ type Agent struct {
 	flusher  *host.Timer
 	flushing bool
 	lookup   lookup
+
+	stopCopying func()
 }
 
 // StartAgent opens an agent's data folder and starts it. faults may be nil.
@@ -44,13 +46,15 @@ func (n *Node) StartAgent(faults AgentFaults) (*Agent, error) {
 	}
 	a := &Agent{node: n, store: store, faults: faults}
 	c := n.Config
-	a.recorder = record.NewRecorder(record.Settings{
+	settings := record.Settings{
 		Dir: filepath.Join(c.Data, record.Folder), Zone: c.Node.Zone(), Plan: c.Plan, Days: cmp.Or(c.RecordDays, record.DefaultDays),
-	})
+	}
+	a.recorder = record.NewRecorder(settings)
 	a.flusher = n.Loop().NewTimer(a.flush)
 	n.Observe(a.record)
 	n.Observe(a.answer)
 	a.machine = agent.New(n.Now(), n.Setup, n.Config.Zone, a, stored)
+	a.stopCopying = a.startCopying(settings)
 	return a, n.Start(a.machine)
 }
 
@@ -103,6 +107,7 @@ func (a *Agent) flush() {
 
 // Close ends the agent and unlocks its folder. A process that is about to exit need not call it.
 func (a *Agent) Close() error {
+	a.stopCopying()
 	a.node.Close()
 	a.flusher.Set(node.Never)
 	return errors.Join(a.recorder.Close(a.wall()), a.store.Close())

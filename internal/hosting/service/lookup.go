@@ -21,7 +21,7 @@ type lookup struct {
 func (a *Agent) answer(event node.Event) {
 	asked, ok := event.(node.Asked)
 	last := &a.lookup
-	if !ok || last.reading {
+	if !ok || asked.By.Role() != node.RoleOperator || last.reading {
 		return
 	}
 	reply := func(now node.Time) { a.machine.Answer(now, last.asked, last.answer) }

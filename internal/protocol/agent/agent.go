@@ -46,6 +46,7 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 	body := wire.Decode(m.Body)
 	switch role := m.From.Role(); {
 	case role == node.RoleAgent:
+		a.hearQuestion(&m, body)
 		a.replica.Receive(now, &m, body)
 		a.followRole(now)
 	case role == node.RoleOperator:

@@ -10,14 +10,21 @@ import (
 )
 
 func (a *Agent) hearOperator(now node.Time, m *link.Message, body codec.Value) {
-	switch body := body.(type) {
-	case *wire.Ask:
-		if m.Newest { // an overtaken request must not undo a later one
-			a.show(now, m.From, body)
-		}
-	case *wire.Question:
-		a.cfg.Outside.Emit(node.Asked{By: m.From, Number: body.Number, Question: body.Text})
+	if ask, ok := body.(*wire.Ask); ok && m.Newest { // an overtaken request must not undo a later one
+		a.show(now, m.From, ask)
 	}
+	a.hearQuestion(m, body)
+}
+
+func (a *Agent) hearQuestion(m *link.Message, body codec.Value) {
+	if question, ok := body.(*wire.Question); ok {
+		a.cfg.Outside.Emit(node.Asked{By: m.From, Number: question.Number, Question: question.Text})
+	}
+}
+
+// Question sends the driver's text about the retained record to another agent's driver.
+func (a *Agent) Question(now node.Time, to node.ID, text []byte) {
+	a.link.Send(now, to, &wire.Question{Text: text})
 }
 
 // Answer replies to a question that the driver has looked up.
