@@ -37,6 +37,12 @@ type stamp struct {
 	value, sentAfter, arrived node.Time
 }
 
+// asOf winds a stamp back to a reading that the node's clock had reached by t on the leader's.
+func (s stamp) asOf(t node.Time) stamp {
+	back := node.AtMost(s.arrived - t)
+	return stamp{true, s.value - back, s.sentAfter - node.AtMost(back), t}
+}
+
 // meet reports whether a message is from a boot that is new to this leader, and if so forgets
 // the last one.
 func (c *contact) meet(m *link.Message) bool {
@@ -67,6 +73,12 @@ func (l *leader) confirm(now node.Time, c *contact) {
 		c.usable, c.oldest = c.oldest, c.newest
 	case !c.usable.set || l.reached(now, c.oldest.arrived+(l.sweepAt-l.swept)/2): // in time for the next renewal
 		l.replica.Reconfirm(c.oldest.arrived)
+	}
+	// On a slow link several stamps wait at once, and the newest gives the longest lease.
+	if c.usable.set && c.oldest.set {
+		if early := c.newest.asOf(confirmed); early.value > c.usable.value {
+			c.usable = early
+		}
 	}
 }
 

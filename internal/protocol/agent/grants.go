@@ -46,7 +46,9 @@ func (l *leader) move(now node.Time, r int) offer {
 	// A move down must not delay a waiting permit, nor start on a lease that is about to end.
 	down := l.offer(now, l.wished.get(), r, target)
 	earliest, _ := l.known.Deadline(r)
-	if relay.report.Resting || max(earliest, relay.usable.sentAfter+down.hold) < now+2*relay.period+l.link.RoundTrip(relay.id) {
+	trip := l.link.RoundTrip(relay.id)
+	stamped := min(relay.usable.arrived, relay.usable.sentAfter+trip)
+	if relay.report.Resting || max(earliest, stamped+down.hold) < now+2*relay.period+trip {
 		return offer{}
 	}
 	return down

@@ -45,6 +45,8 @@ type relayState struct {
 
 	lost  bool
 	reach reach
+	// trip is the round trip that its reach is judged by.
+	trip time.Duration
 	// lostAt holds the two times before that it fell silent, oldest first.
 	lostAt    [2]node.Time
 	restUntil node.Time

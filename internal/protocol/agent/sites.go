@@ -180,8 +180,8 @@ func (l *leader) answerSites(now node.Time) {
 		l.link.Send(now, s.id, grant)
 		s.replyDue = false
 		if renew {
-			// A stamp from before a silence renews little, so the next one is used at once.
-			s.renewed, s.renewAt = s.usable, min(now, s.usable.sentAfter+2*promisePeriod)+promisePeriod
+			// A stamp from before a silence renews little, so the next one is used soon.
+			s.renewed, s.renewAt = s.usable, max(now+l.relayTrip/2, min(now, s.usable.sentAfter+2*promisePeriod)+promisePeriod)
 			l.reached(now, s.renewAt)
 		}
 		if ask {

@@ -15,6 +15,8 @@ const (
 	idlePeriod = 3 * time.Second
 	// renewalsPerLease leaves room for a stamp one period old, the next renewal, and losses.
 	renewalsPerLease = 5
+	// tripSmoothing is the number of sweeps over which a relay's round trip is averaged.
+	tripSmoothing = 16
 )
 
 // reach says which leases a relay can keep at the measured round trip. It is assigned no
@@ -42,27 +44,42 @@ func (l *leader) sweep(now node.Time) {
 			}
 			continue
 		}
-		trip, before := max(quorumTrip, l.link.RoundTrip(relay.id)), relay.reach
-		for relay.reach = ordered; relay.reach < none; relay.reach++ {
-			needed := 3
-			if relay.reach == ordered {
-				needed += 2 * relay.depth // the doubt about each deadline below it
-			}
-			period := (planned.Hold - time.Duration(needed)*trip) / renewalsPerLease
-			if period >= 2*leastPeriod || period >= leastPeriod && relay.reach >= before {
-				relay.period, l.period = min(relay.period, period), min(l.period, period)
-				break
-			}
-		}
+		relay.fitLease(planned.Hold, max(quorumTrip, l.link.RoundTrip(relay.id)))
+		l.period = min(l.period, relay.period)
 	}
 	for r := range l.relays {
 		// A relay outside every ordered pair is renewed only as often as its own lease needs.
 		relay := &l.relays[r]
-		relay.renewDue = relay.renewDue || relay.chained || now+l.period/2 >= relay.renewed+relay.period
+		relay.renewDue = relay.renewDue || relay.chained && relay.reach != none || now+l.period/2 >= relay.renewed+relay.period
 	}
 	slices.Sort(trips)
 	l.relayTrip = trips[len(trips)/2]
 	l.swept, l.sweepAt = now, now+l.period
+}
+
+// fitLease sets a relay's reach, and shortens its period to what that needs.
+func (relay *relayState) fitLease(hold, trip time.Duration) {
+	// Jitter must not move it between groups, but another network must, and at once.
+	if trip > 2*relay.trip || trip < relay.trip/2 {
+		relay.trip = trip
+	}
+	relay.trip += (trip - relay.trip) / tripSmoothing
+	before := relay.reach
+	for relay.reach = ordered; relay.reach < none; relay.reach++ {
+		trips := 2 // a stamp comes, is confirmed, and goes back
+		if relay.reach == ordered {
+			trips += 2 * relay.depth // each primary below must answer, and its deadline is in doubt
+		}
+		period := (hold - time.Duration(trips)*relay.trip) / renewalsPerLease
+		least := max(leastPeriod, relay.trip/renewalsPerLease) // one more trip is kept for jitter
+		if relay.reach < before {
+			least += least / 5
+		}
+		if period >= least {
+			relay.period = min(relay.period, period)
+			return
+		}
+	}
 }
 
 // withinReach is the lowest group whose lease a relay can keep, or 0 for any.
