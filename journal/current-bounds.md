@@ -60,3 +60,5 @@ search for an attainable reach, 6 min 41 s. With the work queued by set of machi
 
 Sites count at nameplate, so each condition becomes "not while this transfer is permitted". Bounds with terms for each
 topology would make a zone about three times larger, to gain a fraction of a per cent for the minutes that a transfer lasts.
+
+The variants that lost here were trial edits, and were never committed.

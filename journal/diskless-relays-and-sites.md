@@ -32,3 +32,7 @@ model in `models/` has this as a variant that fails.
 
 Nothing stored. It removes a format, a write and a failure mode, and costs a wait only when the
 coordinator is gone as well.
+
+That wait can outlast P6's 15 s, if the site restarts in an outage. It stays, because P6 and P1 conflict there: a
+site that hears no agent cannot tell a dead zone from a partition, behind which relays may rely on a promise that it
+made just before it died. A stored deadline would shorten the wait, and a rolled-back disk would then break P1.

@@ -33,7 +33,8 @@ Run side by side on 24 feeders each, with three seeds, the switching p99 on loop
 | 0.5 ms for agents and 1.5 ms for relays | 30, 17, 15 |
 | `GOMAXPROCS=2` for agents | 21, 13, 16 |
 
-The machine was busy with other work, and no variant stands out from that. None was kept.
+The machine was busy with other work, and no variant stands out from that. None was committed. The
+`net.UDPConn` loop is kept in that benchmark.
 
 `GOGC=12` in place of 25 saved 0.1 of a relay's 3.3 MiB. A relay takes 1.9 MiB until its first
 collection, which adds 1.2 MiB outside the heap for good.

@@ -48,3 +48,15 @@ second fell to 0.05 to 0.08 s.
 BER is `go-asn1-ber`: `encoding/asn1` takes only DER, and BER allows a peer other lengths. The
 emulators' Modbus server is our own 100 lines, since the library's cannot drop a connection or say
 which port it bound, and so the gateway's client is checked against other code.
+
+## The front panel
+
+A wrong group chosen at the relay breaks P1 until the gateway undoes it. No default can prevent that.
+
+| Option | Why not |
+|---|---|
+| Plan so that any group is safe with any other | That is the `fixed` scheme, which gains nothing |
+| Send the rest of the zone to its defaults | The gateway's own write is quicker than any epoch, and a primary that slowed down would still break its pair |
+| Refuse a relay whose panel is not locked | No point for that is common to makers, so it would rest on the installer's word anyway |
+
+None was built. Locking the panel is a step of the installation, and an assumption of the promises.

@@ -15,7 +15,8 @@ any plan existed. Two were changed afterwards; they are the last below.
   current backwards through the trunk, more than the 230 A of a 20 Ω fault. No reverse ground element
   could be set, and the planner refused transfers. They are now deltas, as behind the delta-wye
   transformers of three-phase customers. This is kinder to ground elements than a four-wire feeder
-  with single-phase customers, such as the IEEE feeders, and it doubles the gain. `docs/gain.md` gives both.
+  with single-phase customers, such as the IEEE feeders, and it doubles the gain. `docs/gain.md` gives both, and the parent of
+  commit b41c212 generates the first.
 - **Batteries** had no limit, and a utility of 5,000 feeders with two sites each was refused for one feeder.
   Among small grids whose largest storage on a feeder was over 4 MVA, 29 of 2,383 had no plan; from 3 to
   4 MVA, 3 of 5,031; from 2.2 to 3 MVA, none of 7,290. The refusals are right, so the generator now stops at

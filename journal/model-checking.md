@@ -47,3 +47,5 @@ The searches found no further fault.
 | Breadth-first search, for short counterexamples | It queues the states inside atomic steps: 4 GB in 30 s |
 | Stack cycling (`-DSC`), for less memory | Crashed on three configurations of eight, and called a fourth complete after 225,968 of its more than 22 million states |
 | Two leaders, a site, and restarts of everything | Over 22 million, unfinished; hence several configurations |
+
+The searches that did not finish were trial edits, and were never committed.

@@ -20,3 +20,5 @@ and 0, and two 400-relay meshes went from 8.7% and 4.8% to 1.8% and 1.7%.
 Three of the six largest meshes give no settings in 2 s. A first guess with each relay on the plug that delays its
 backups least found none for them either, and failed on a feasible 40-relay mesh, so it was removed. Whether those
 three have any solution is unknown.
+
+The search without patches is the parent of commit 3c51275. That first guess was never committed.

@@ -24,3 +24,6 @@ of 4 was tuned on that feeder and on EPRI's J1, which is also refused. On the 13
 line, and the mean operate time went from 325 to 495 ms. So 2.5 is tried first, and 4 only if that needs 20 relays.
 
 EPRI's ckt5, ckt7, K1 and M1, and the European low-voltage feeder, were not tuned to, and have plans.
+
+Placement by load alone is the parent of commit cde46dc, and the greedy one that of 4b004a2. The other rows changed a
+constant, and were never committed.

@@ -36,7 +36,7 @@ switched. It now checks the signatures first.
 On two overloaded cores a backup's process missed its deadline by seconds, and P1 broke. The design
 assumes that a frozen relay trips nothing, so for a while a relay that ran 100 ms late recorded a
 pause for itself. That would have excused a lost timer just as well, and taken slow samples out of
-the p99. It was removed. Missed deadlines are counted and printed, and excuse nothing.
+the p99. It was removed in commit 6ba93fe. Missed deadlines are counted and printed, and excuse nothing.
 
 ## Across machines
 

@@ -27,7 +27,7 @@ func newEmulateFeeder() *cobra.Command {
 		Short: "Play a scenario on emulated relays and inverters, and check what they did",
 		Long: "Deploy one substation on this machine, attach it to emulators by MMS, Modbus and SunSpec, and play\n" +
 			"a scenario, such as the shipped \"devices\", in real time with mishaps. They are:\n" + fmt.Sprint(known),
-		Args: cobra.ExactArgs(1),
+		Args: cobra.ExactArgs(1), ValidArgsFunction: completeScenario,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !cmd.Flags().Changed("mishaps") {
 				options.Mishaps = feeder.Survivable()

@@ -54,6 +54,7 @@ func newRun() *cobra.Command {
 // timelineFlags adds the flags that shape a run, and returns what reads and plans a scenario under them.
 func timelineFlags(cmd *cobra.Command, options *launch.Options) func(path string) (*timeline.Timeline, error) {
 	var seed uint64
+	cmd.ValidArgsFunction = completeScenario
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "replaces the scenario's seed")
 	cmd.Flags().IntVar(&options.Pack, "pack", 1, "the most relays and sites in one process")
 	controlFlag(cmd, &options.Control)

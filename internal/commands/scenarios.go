@@ -16,7 +16,7 @@ func newScenarios() *cobra.Command {
 	return &cobra.Command{
 		Use:   "scenarios [NAME]",
 		Short: "List the shipped scenarios, or print one",
-		Args:  cobra.MaximumNArgs(1),
+		Args:  cobra.MaximumNArgs(1), ValidArgsFunction: completeScenario,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 1 {
 				text, err := scenarios.Files.ReadFile(args[0] + ".toml")
@@ -37,4 +37,15 @@ func newScenarios() *cobra.Command {
 			return failed(table.Flush())
 		},
 	}
+}
+
+// completeScenario offers the shipped scenarios by name. The shell falls back on files if none matches.
+func completeScenario(_ *cobra.Command, args []string, typed string) (names []cobra.Completion, _ cobra.ShellCompDirective) {
+	files, _ := scenarios.Files.ReadDir(".")
+	for _, file := range files {
+		if name := strings.TrimSuffix(file.Name(), ".toml"); len(args) == 0 && strings.HasPrefix(name, typed) {
+			names = append(names, name)
+		}
+	}
+	return names, cobra.ShellCompDirectiveDefault
 }

@@ -28,7 +28,7 @@ func newSim() *cobra.Command {
 		Short: "Play a scenario in virtual time, and check it",
 		Long: "Play a scenario file, or a shipped scenario by name, in virtual time. A seed replays byte for byte.\n" +
 			"With --seeds, DIR gets seeds.json and the whole run of the first seed that fails, or else of the first.",
-		Args: cobra.ExactArgs(1),
+		Args: cobra.ExactArgs(1), ValidArgsFunction: completeScenario,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			s, err := scenario.Load(args[0])
 			if err != nil {
