@@ -40,6 +40,7 @@ func TestATableReadsTheSameHoweverItWasSaved(t *testing.T) {
 	header, rows, _ := strings.Cut(clean, "\n")
 	for _, text := range []string{
 		clean,
+		strings.NewReplacer(",version\n", "\n", ",1\n", "\n").Replace(clean),
 		"\ufeffApproved settings\r\n\r\n" + strings.ReplaceAll(clean, "\n", "\r\n"),
 		strings.ToUpper(header) + "\n" + strings.NewReplacer("phase", "Phase", "iec", "IEC").Replace(rows),
 		strings.ReplaceAll(clean, ",", "\t"),
@@ -60,6 +61,8 @@ func TestANameStaysText(t *testing.T) {
 }
 
 func TestBadRowsAreNamed(t *testing.T) {
+	_, err := rewrite(t, utility(t), "relay,group,element,curve,tms,pickup_a,version\nF1.R1,1,phase,iec-si,0.1,600,2\n")
+	require.ErrorContains(t, err, "this build reads 1")
 	const header = "relay,group,element,curve,tms,pickup_a,pickup_secondary_a,stage1_a,stage1_s,envelope\n"
 	for rows, message := range map[string]string{
 		"F9.R1,1,phase,iec-si,0.1,600,,,,":                                 `no relay "F9.R1"`,

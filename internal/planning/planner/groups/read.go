@@ -23,6 +23,8 @@ func Read(path string, g *grid.Grid) (*Table, error) {
 	}
 	for _, row := range rows.Rows {
 		switch index, known := byName[row.Name("relay")]; {
+		case row.NumberOr("version", version) != version:
+			row.Failf("version", "this build reads %d", version)
 		case !known:
 			row.Failf("relay", "the grid has no relay %q", row.Text("relay"))
 		case g.Relays[index].Fixed != nil:

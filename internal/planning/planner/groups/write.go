@@ -15,6 +15,9 @@ import (
 // FileName is what the table is called in an output directory.
 const FileName = "groups.csv"
 
+// version is in every row, since a spreadsheet keeps nothing else. A table typed by hand needs none.
+const version = 1
+
 // everywhere is the envelope of a default: every grid state and every transfer.
 const everywhere = "default"
 
@@ -62,7 +65,7 @@ func (t *Table) Add(s *study.Study, ladders []study.Ladder) {
 // Write writes the table, in primary and in secondary amps.
 func (t *Table) Write(out io.Writer) error {
 	w := sheet.NewWriter(out, "feeder", "relay", "group", "envelope", "element", "curve", "tms", "backstop_s", "ct_ratio",
-		"pickup_a", "pickup_secondary_a", "stage1_a", "stage1_secondary_a", "stage1_s", "stage2_a", "stage2_secondary_a", "stage2_s")
+		"pickup_a", "pickup_secondary_a", "stage1_a", "stage1_secondary_a", "stage1_s", "stage2_a", "stage2_secondary_a", "stage2_s", "version")
 	for index, ladder := range t.relays {
 		relay := &t.g.Relays[index]
 		secondary := func(amps float64) float64 { return math.Round(amps/relay.CTRatio*1e4) / 1e4 }
@@ -81,7 +84,7 @@ func (t *Table) Write(out io.Writer) error {
 				for range stageCount - len(e.Stages) {
 					row = append(row, "", "", "")
 				}
-				w.Row(row...)
+				w.Row(append(row, version)...)
 			}
 		}
 	}
