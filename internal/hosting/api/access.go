@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 )
 
@@ -39,7 +40,11 @@ func makeToken(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return os.WriteFile(path, []byte(rand.Text()+"\n"), 0o600)
+	return writeToken(path)
+}
+
+func writeToken(path string) error {
+	return files.Replace(path, []byte(rand.Text()+"\n"), files.Secret)
 }
 
 // ReadToken reads a token's file, and refuses one that others could read.

@@ -24,6 +24,11 @@ func Furnish(dir string, g *grid.Grid, p *plan.Plan) error {
 	)
 }
 
+// ReplaceTokens gives the API's folder new tokens.
+func ReplaceTokens(dir string) error {
+	return errors.Join(writeToken(filepath.Join(dir, Read.TokenFile())), writeToken(filepath.Join(dir, Operate.TokenFile())))
+}
+
 func readUtility(dir, digest string) (*grid.Grid, *plan.Plan, error) {
 	planFile := filepath.Join(dir, plan.FileName)
 	p, err := plan.Load(planFile)

@@ -42,7 +42,11 @@ func TestTheAPIKeepsItsTokensOnItsOwnMachine(t *testing.T) {
 	}
 	d := again()
 	token := contents(t, d.Folder("control"))["operate.token"]
+	require.NoError(t, d.Revoke([]node.ID{node.Agent(0, 0)}))
+	require.Equal(t, token, contents(t, d.Folder("control"))["operate.token"])
 	require.NoError(t, d.Revoke([]node.ID{node.Operator(0)}))
+	require.NotEqual(t, token, contents(t, d.Folder("control"))["operate.token"])
+	token = contents(t, d.Folder("control"))["operate.token"]
 	c, err := service.Load(d.ConfigFile("control", node.Operator(0)))
 	require.NoError(t, err)
 	require.Equal(t, inventory.DefaultAPIAddress, c.API.Listen)

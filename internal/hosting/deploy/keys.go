@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -106,8 +107,15 @@ func (d *Deployment) Retire() error {
 }
 
 // Revoke replaces every key of some nodes at once. Each is cut off from a peer from when one
-// of the two has its new files until both have.
+// of the two has its new files until both have. Whoever has the API's key has its tokens, so they go too.
 func (d *Deployment) Revoke(nodes []node.ID) error {
+	for machine, own := range d.Machines {
+		if operator := node.Operator(0); slices.Contains(own, operator) && slices.Contains(nodes, operator) {
+			if err := api.ReplaceTokens(d.Folder(machine)); err != nil {
+				return err
+			}
+		}
+	}
 	for _, id := range nodes {
 		for _, state := range []string{next, old, inUse} {
 			if err := os.RemoveAll(d.key(state, id)); err != nil {
