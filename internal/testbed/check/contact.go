@@ -37,7 +37,7 @@ func (z *zone) reviewVoice() {
 	for i := range z.agents {
 		a := &z.agents[i]
 		// What is sent to a frozen agent waits for it.
-		z.hears = z.hears || !a.down && a.cuts.in == 0 && !blackout
+		z.hears = z.hears || !a.down && a.cuts.in == a.amongAgents.in && !blackout
 		if a.running() && a.cuts == z.fences {
 			backing++
 		}

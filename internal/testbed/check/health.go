@@ -35,7 +35,9 @@ func (s *spell) since(at time.Duration) bool { return s.on || s.ever && s.edge >
 type process struct {
 	down, paused bool
 	cuts         cuts
-	fullDisks    int
+	// amongAgents are those of the cuts that leave an agent its relays and sites.
+	amongAgents cuts
+	fullDisks   int
 	// awoke is when it last started or resumed.
 	awoke time.Duration
 	// away holds while it is dead, frozen or cut off.
@@ -133,7 +135,9 @@ func (p *part) apply(f failure, count int) {
 		target, zones := p.target(id)
 		switch f.Kind {
 		case "partition":
-			target.cuts.add(f.Direction, count)
+			if target.cuts.add(f.Direction, count); f.AgentsOnly {
+				target.amongAgents.add(f.Direction, count)
+			}
 		case "full_disk":
 			target.fullDisks += count
 		}

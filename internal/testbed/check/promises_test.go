@@ -258,6 +258,15 @@ func TestFallbackAndRelease(t *testing.T) {
 		{name: "but only from when it was last heard", breaks: "P4", says: "after 5.1s", play: func(s *story) {
 			s.oneWay(1, "in", head).wait(3*second).oneWay(2, "out", head).wait(second).heal().wait(4100 * ms).fallBack(head)
 		}},
+		{name: "agents that cannot reach each other", breaks: "P4", says: "after 5.001s", play: func(s *story) {
+			s.estrange().wait(5001 * ms).fallBack(head)
+		}},
+		{name: "heard while they could not, answered when they can", play: func(s *story) {
+			s.estrange().wait(second).oneWay(2, "out", head).wait(second).reconcile().wait(4 * second).fallBack(head)
+		}},
+		{name: "and again only from when it was last heard", breaks: "P4", says: "after 5.1s", play: func(s *story) {
+			s.estrange().wait(second).oneWay(2, "out", head).wait(second).reconcile().wait(4100 * ms).fallBack(head)
+		}},
 		{name: "a dwell time puts a move down off", edit: dwell, play: func(s *story) { s.rise(ms).sink(2 * second) }},
 		{name: "a dwell time that is over does not", edit: dwell, breaks: "P4", says: "2 of 4", play: func(s *story) {
 			s.rise(ms).wait(3 * second).sink(2 * second)

@@ -163,6 +163,22 @@ func (s *story) oneWay(id int, direction string, nodes ...node.ID) *story {
 	return s.add(history.Record{Kind: history.Inject, ID: id, Failure: &history.Failure{Kind: "partition", Direction: direction, Nodes: nodes}})
 }
 
+// estrange cuts each agent off from the others, and leaves it its relays and sites.
+func (s *story) estrange() *story {
+	for _, agent := range agents {
+		failure := &history.Failure{Kind: "partition", Nodes: []node.ID{agent}, AgentsOnly: true}
+		s.add(history.Record{Kind: history.Inject, ID: 10 + agent.Index(), Failure: failure})
+	}
+	return s
+}
+
+func (s *story) reconcile() *story {
+	for _, agent := range agents {
+		s.add(history.Record{Kind: history.Heal, ID: 10 + agent.Index()})
+	}
+	return s
+}
+
 func (s *story) heal() *story { return s.add(history.Record{Kind: history.Heal, ID: 1}) }
 
 // strike starts a fault behind the tail, within the plan's reach.
