@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
@@ -19,9 +18,7 @@ type figures struct {
 	faults     report.Faults
 	changes    report.GroupChanges
 	activity   report.Activity
-	// failures holds the ids of those injected.
-	failures []int
-	costs    []history.Cost
+	costs      []history.Cost
 
 	// Relay-seconds.
 	runningS, fallbackS, reachableS, switchableS, wrongS, switchableWrongS float64
@@ -37,7 +34,7 @@ func (f *figures) counts() []*int {
 	return []*int{
 		&f.deferred, &f.faults.Count, &f.faults.DuringSwitch, &f.faults.Exposure, &f.faults.Margins, &f.faults.Unseen,
 		&f.faults.Overlapping, &f.faults.BelowMargin, &f.changes.System, &f.changes.Oracle, &f.changes.Fallbacks, &f.activity.Changes,
-		&f.activity.Epochs, &f.activity.Elections, &f.activity.Transfers, &f.activity.Refusals,
+		&f.activity.Epochs, &f.activity.Elections, &f.activity.Transfers, &f.activity.Refusals, &f.activity.Failures,
 	}
 }
 
@@ -65,7 +62,7 @@ func (f *figures) merge(other *figures) {
 	f.faults.Undercuts = tightestOf(append(f.faults.Undercuts, other.faults.Undercuts...))
 	f.faults.MidFaultMinMarginS = least(f.faults.MidFaultMinMarginS, other.faults.MidFaultMinMarginS)
 	f.changes.BusiestRelay = max(f.changes.BusiestRelay, other.changes.BusiestRelay)
-	f.failures, f.costs = append(f.failures, other.failures...), append(f.costs, other.costs...)
+	f.costs = append(f.costs, other.costs...)
 }
 
 // Finish returns the report, once every stream has been fed. An error means that the history
@@ -127,8 +124,6 @@ func (f *figures) fill(r *report.Report, breaker time.Duration) {
 	if len(f.faults.Tightest) > 0 {
 		r.Faults.MinMarginS = &r.Faults.Tightest[0].MarginS
 	}
-	slices.Sort(f.failures)
-	r.Activity.Failures = len(slices.Compact(f.failures))
 	r.RightGroupShare = share(f.reachableS-f.wrongS, f.reachableS)
 	r.SwitchableRightShare = share(f.switchableS-f.switchableWrongS, f.switchableS)
 	r.FallbackShare, r.CurtailedShare = share(f.fallbackS, f.runningS), share(f.withheld, f.available)

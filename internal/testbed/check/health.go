@@ -103,8 +103,9 @@ func (p *part) inject(r *history.Record) {
 		return
 	}
 	f := failure{r.Failure, r.ID, p.now}
-	if p.covers(p.now) {
-		p.figures.failures = append(p.figures.failures, f.id)
+	// Every stream has its own record of a failure of the whole network.
+	if whole := f.Kind == "network" || len(f.Nodes) == 0; p.covers(p.now) && (!whole || p == p.parts[0]) {
+		p.figures.activity.Failures++
 	}
 	if f.Kind == "network" {
 		p.transit = max(p.transit, transit(f.Network))

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +11,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/check/oracle"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
+
+// keptBoots bounds the memory of a site that keeps restarting. An older boot id would pass for a new
+// one, and the site's next status would then break P2.
+const keptBoots = 256
 
 // site is a source or a transfer as the history has shown it so far.
 type site struct {
@@ -27,8 +32,9 @@ type site struct {
 	// reported is the last status that the site took in.
 	reported   plan.Status
 	unreported []*change
-	// boots numbers its boot ids in order of appearance.
+	// boots numbers its boot ids in order of appearance, and lives counts them.
 	boots map[uint64]serial
+	lives serial
 
 	limit plan.Level
 	// position is a transfer's true one, and byHand set if it got there without a permit and has none yet.
@@ -72,9 +78,22 @@ func (s *site) serial(boot, seq uint64) serial {
 		return 0
 	}
 	if s.boots[boot] == 0 {
-		s.boots[boot] = serial(len(s.boots)+1) << seqBits
+		s.lives++
+		s.boots[boot] = s.lives << seqBits
+		s.forgetBoots()
 	}
 	return s.boots[boot] + serial(seq)
+}
+
+// forgetBoots keeps the latest boots, and any whose status a zone's log still has.
+func (s *site) forgetBoots() {
+	if s.lives%keptBoots != 0 {
+		return
+	}
+	maps.DeleteFunc(s.boots, func(_ uint64, first serial) bool {
+		life := first >> seqBits
+		return life+keptBoots <= s.lives && !slices.ContainsFunc(s.links, func(l *link) bool { return l.logged>>seqBits == life })
+	})
 }
 
 // counted is the level at which an oracle would count the site.

@@ -117,3 +117,9 @@ func TestLosingEveryDiskOfAZoneIsCaught(t *testing.T) {
 		`kind = "wipe"; at = "3s"; for = "1s"; target = "agent"; count = 3`), sim.Options{Quick: true})
 	require.False(t, r.Promises.P2.Held && r.Promises.P3.Held)
 }
+
+func TestFailuresAreCountedAcrossSubstations(t *testing.T) {
+	r := play(t, prepare(t, "4s", "feeders = 12; relays = 48; sites = 12",
+		"kind = 'kill'; target = 'leader'; count = 12; at = '1s'; for = '1s'", "kind = 'network'; delay = '3ms'; for = '1s'"), sim.Options{Quick: true})
+	require.Equal(t, 12+1, r.Activity.Failures)
+}
