@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,10 +23,8 @@ import (
 const (
 	// longestLaunch is how long relays may take to hold their first epoch.
 	longestLaunch = 3 * time.Minute
-	// The stations meet about meetings times in a run, and at least every longestLeg, to
-	// report progress and look for a cancellation.
-	meetings   = 20
-	longestLeg = time.Minute
+	// A station reports progress, and looks for a cancellation, after each leg.
+	leg = 5 * time.Second
 )
 
 // Options are the ways in which a run may differ from its scenario.
@@ -42,11 +41,11 @@ type Options struct {
 	Sluggishness time.Duration
 	// MostMessages, if set, fails a run in which one substation's nodes send more.
 	MostMessages int64
-	// Progress, if set, is called now and then, while nothing runs.
+	// Progress, if set, is called now and then with the stations' mean, from one goroutine at a time.
 	Progress func(played time.Duration)
 }
 
-// run is what the stations share. None of it changes while they run.
+// run is what the stations share. Only played changes while they run.
 type run struct {
 	Options
 	timeline *timeline.Timeline
@@ -55,6 +54,10 @@ type run struct {
 	digests  [2]node.Digest
 	keyrings []*keyring
 	stations []*station
+
+	progress sync.Mutex
+	// played is the sum over the stations.
+	played time.Duration
 }
 
 func newRun(t *timeline.Timeline, options Options) (*run, error) {
@@ -100,29 +103,13 @@ func (r *run) play(ctx context.Context, sinks []history.Sink) error {
 	for _, s := range r.stations {
 		begin = max(begin, s.now)
 	}
-	if err := r.advance(begin); err != nil {
+	if err := r.each(func(i int) error { return r.stations[i].advance(begin, nil) }); err != nil {
 		return err
 	}
 	for _, s := range r.stations {
 		s.open()
 	}
-	length := r.timeline.Scenario.Duration
-	for played := time.Duration(0); played < length; {
-		played = min(length, played+min(length/meetings, longestLeg))
-		if err := r.advance(begin + played); err != nil {
-			return err
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if r.Progress != nil {
-			r.Progress(played)
-		}
-	}
-	for _, s := range r.stations {
-		s.spent = s.cost
-	}
-	if err := r.advance(begin + length + timeline.RunOut); err != nil {
+	if err := r.each(func(i int) error { return r.playOut(ctx, r.stations[i]) }); err != nil {
 		return err
 	}
 	for _, s := range r.stations {
@@ -147,8 +134,22 @@ func (r *run) launch(i int, sink history.Sink) error {
 	return err
 }
 
-func (r *run) advance(until time.Duration) error {
-	return r.each(func(i int) error { return r.stations[i].advance(until, nil) })
+// playOut takes a station to the run's end. It waits for no other, since the busiest changes.
+func (r *run) playOut(ctx context.Context, s *station) error {
+	end := s.begin + r.timeline.Scenario.Duration
+	for s.now < end {
+		length := min(leg, end-s.now)
+		if err := cmp.Or(s.advance(s.now+length, nil), ctx.Err()); err != nil {
+			return err
+		}
+		r.progress.Lock()
+		if r.played += length; r.Progress != nil {
+			r.Progress(r.played / time.Duration(len(r.stations)))
+		}
+		r.progress.Unlock()
+	}
+	s.spent = s.cost
+	return s.advance(end+timeline.RunOut, nil)
 }
 
 // each does something for every station, on all cores.
