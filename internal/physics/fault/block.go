@@ -1,8 +1,6 @@
 package fault
 
 import (
-	"math"
-
 	"github.com/epochrelay/epochrelay/internal/physics/sparse"
 )
 
@@ -71,5 +69,3 @@ func positiveSequence() [3]complex128 {
 func scale(z complex128, by float64) complex128 { return complex(real(z)*by, imag(z)*by) }
 
 func squared(z complex128) float64 { return real(z)*real(z) + imag(z)*imag(z) }
-
-func magnitude(z complex128) float64 { return math.Sqrt(squared(z)) }

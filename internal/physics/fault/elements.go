@@ -5,6 +5,7 @@ import (
 	"math/cmplx"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
 // At medium voltage a closed switch has switchOhm, and every node leaks to ground through
@@ -88,7 +89,7 @@ func (n *Network) line(from *grid.Line) line {
 				l.charging[i][j] = complex(0, conductor.BMicroSPerKm[i][j]*1e-6*from.LengthKm/2)
 			}
 		}
-		if least := switchOhm * n.ohmScale(from.From); magnitude(l.z[i][i]) < least/10 {
+		if least := switchOhm * n.ohmScale(from.From); protection.Magnitude(l.z[i][i]) < least/10 {
 			l.z[i][i] += complex(least, 0)
 		}
 	}

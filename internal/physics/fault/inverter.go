@@ -1,6 +1,9 @@
 package fault
 
-import "github.com/epochrelay/epochrelay/internal/physics/grid"
+import (
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+)
 
 const (
 	// livePU is the least voltage from the grid or a machine that an inverter can lock on to.
@@ -29,7 +32,7 @@ func (s *Solver) settle(r *Result, ask control) {
 			along += real(since)*real(s.change[i]) + imag(since)*imag(s.change[i])
 			moved += squared(since)
 			s.change[i] = change
-			worst = max(worst, magnitude(change)/s.siteAt(i).RatedA())
+			worst = max(worst, protection.Magnitude(change)/s.siteAt(i).RatedA())
 		}
 		if worst < tolerance {
 			return
@@ -58,8 +61,8 @@ func (s *Solver) holdPower(i int, pu, reference complex128) complex128 {
 	if output == 0 {
 		return 0
 	}
-	multiple := max(-site.LimitPU, min(site.LimitPU, output/magnitude(pu)))
-	return scale(reference, multiple*site.RatedA()/magnitude(reference))
+	multiple := max(-site.LimitPU, min(site.LimitPU, output/protection.Magnitude(pu)))
+	return scale(reference, multiple*site.RatedA()/protection.Magnitude(reference))
 }
 
 func (s *Solver) beforeFault(i int, pu complex128) complex128 { return s.holdPower(i, pu, pu) }
@@ -69,7 +72,7 @@ func (s *Solver) beforeFault(i int, pu complex128) complex128 { return s.holdPow
 func (s *Solver) inFault(i int, pu complex128) complex128 {
 	before := s.flow.terminalPU(i)
 	if site := s.siteAt(i); site.Support {
-		return scale(-1i*before, site.LimitPU*site.RatedA()/magnitude(before))
+		return scale(-1i*before, site.LimitPU*site.RatedA()/protection.Magnitude(before))
 	}
 	return s.holdPower(i, pu, before)
 }

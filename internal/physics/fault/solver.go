@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/physics/sparse"
 )
 
@@ -107,7 +108,7 @@ func (s *Solver) Set(state State) {
 		s.machineA[i] = 0
 		if idle := s.idlePU[i]; running && idle != 0 {
 			outputA := s.sites[i].Output * g.Sites[s.part.Sites[i]].RatedA()
-			s.machineA[i] = s.plants[i].shortCircuitA*scale(idle, state.SourcePU) + scale(idle, outputA/magnitude(idle))
+			s.machineA[i] = s.plants[i].shortCircuitA*scale(idle, state.SourcePU) + scale(idle, outputA/protection.Magnitude(idle))
 		}
 	}
 	s.energise(&s.silent)

@@ -27,9 +27,9 @@ func (p Phasors) Currents() Currents {
 	var c Currents
 	for phase, current := range p.I {
 		if Forward(current, p.Prefault[phase]) {
-			c.Phase = max(c.Phase, magnitude(current))
+			c.Phase = max(c.Phase, Magnitude(current))
 		} else {
-			c.ReversePhase = max(c.ReversePhase, magnitude(current))
+			c.ReversePhase = max(c.ReversePhase, Magnitude(current))
 		}
 	}
 	residual := p.I[0] + p.I[1] + p.I[2]
@@ -41,9 +41,9 @@ func (p Phasors) Currents() Currents {
 		polarising = p.heaviestPhaseVoltage()
 	}
 	if Forward(residual, polarising) {
-		c.Ground = magnitude(residual)
+		c.Ground = Magnitude(residual)
 	} else {
-		c.ReverseGround = magnitude(residual)
+		c.ReverseGround = Magnitude(residual)
 	}
 	return c
 }
@@ -52,7 +52,7 @@ func (p Phasors) Currents() Currents {
 func (p Phasors) heaviestPhaseVoltage() complex128 {
 	heaviest := 0
 	for phase, current := range p.I {
-		if magnitude(current) > magnitude(p.I[heaviest]) {
+		if Magnitude(current) > Magnitude(p.I[heaviest]) {
 			heaviest = phase
 		}
 	}
@@ -66,4 +66,5 @@ func Forward(current, polarising complex128) bool {
 	return real(relative) >= imag(relative)
 }
 
-func magnitude(z complex128) float64 { return math.Sqrt(real(z)*real(z) + imag(z)*imag(z)) }
+// Magnitude is a phasor's size, without cmplx.Abs's cost of guarding against overflow.
+func Magnitude(z complex128) float64 { return math.Sqrt(real(z)*real(z) + imag(z)*imag(z)) }

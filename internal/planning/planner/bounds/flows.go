@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -15,22 +16,22 @@ type phases [3]complex128
 
 func (p phases) minus(q phases) phases { return phases{p[0] - q[0], p[1] - q[1], p[2] - q[2]} }
 
-func (p phases) largest() float64 { return max(abs(p[0]), abs(p[1]), abs(p[2])) }
+func (p phases) largest() float64 {
+	return max(protection.Magnitude(p[0]), protection.Magnitude(p[1]), protection.Magnitude(p[2]))
+}
 
 // imbalance bounds the residual current of an unbalanced load at any voltages up to normal.
 // The part that all phases share only shunts a ground fault's current away from the source.
 func (p phases) imbalance() float64 {
 	least := math.Inf(1)
 	for _, common := range p {
-		least = min(least, abs(p[0]-common)+abs(p[1]-common)+abs(p[2]-common))
+		least = min(least, protection.Magnitude(p[0]-common)+protection.Magnitude(p[1]-common)+protection.Magnitude(p[2]-common))
 	}
 	return least
 }
 
-func abs(z complex128) float64 { return math.Sqrt(real(z)*real(z) + imag(z)*imag(z)) }
-
 func direction(z complex128) complex128 {
-	if size := abs(z); size > 0 {
+	if size := protection.Magnitude(z); size > 0 {
 		return z * complex(1/size, 0)
 	}
 	return 0
@@ -149,7 +150,7 @@ func isSwitch(line *grid.Line, idle *fault.Result) bool {
 	const longestKm = 0.001
 	from, to := phases(idle.Voltage(line.From)), phases(idle.Voltage(line.To))
 	for phase := range from {
-		if !slices.Contains(line.Nodes, grid.A+grid.Node(phase)) && min(abs(from[phase]), abs(to[phase])) > from.largest()/2 {
+		if !slices.Contains(line.Nodes, grid.A+grid.Node(phase)) && min(protection.Magnitude(from[phase]), protection.Magnitude(to[phase])) > from.largest()/2 {
 			return false
 		}
 	}
@@ -160,8 +161,8 @@ func isSwitch(line *grid.Line, idle *fault.Result) bool {
 func sag(idle, loaded phases) float64 {
 	least := 1.0
 	for phase := range idle {
-		if volts := abs(idle[phase]); volts > idle.largest()/2 {
-			least = min(least, abs(loaded[phase])/volts)
+		if volts := protection.Magnitude(idle[phase]); volts > idle.largest()/2 {
+			least = min(least, protection.Magnitude(loaded[phase])/volts)
 		}
 	}
 	return least
@@ -184,7 +185,7 @@ func (t *topology) measureResidualVoltage() {
 			at := t.strong.Linear(f).Phasors(section.Relay)
 			before := phases(at.Prefault)
 			change := phases(at.V).minus(before)
-			sub.residualPU = max(sub.residualPU, guard*abs(change[0]+change[1]+change[2])/3/before.largest())
+			sub.residualPU = max(sub.residualPU, guard*protection.Magnitude(change[0]+change[1]+change[2])/3/before.largest())
 		}
 	}
 }

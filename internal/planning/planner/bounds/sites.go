@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -41,12 +42,12 @@ func (t *topology) measureSites() {
 		if t.heading[i] = direction(volts); volts == 0 {
 			continue
 		}
-		t.sagPU[i] = min(1, abs(loaded.SiteVoltage(site))/abs(volts))
+		t.sagPU[i] = min(1, protection.Magnitude(loaded.SiteVoltage(site))/protection.Magnitude(volts))
 		if t.transfer != study.Normal {
 			continue // all count at nameplate
 		}
 		for _, from := range t.inverters {
-			t.swingPU[i] += abs(idle.VoltageGain(site, t.Part.Sites[from])) * t.site(from).RatedA() * t.site(from).LimitPU
+			t.swingPU[i] += protection.Magnitude(idle.VoltageGain(site, t.Part.Sites[from])) * t.site(from).RatedA() * t.site(from).LimitPU
 		}
 	}
 }
@@ -59,7 +60,7 @@ func (t *topology) siteAmps(linear *fault.Linear, i int) [study.Levels]float64 {
 	if site.Support || t.transfer != study.Normal {
 		return amps
 	}
-	leastPU := abs(linear.SiteVoltage(t.Part.Sites[i]))*t.sagPU[i] - t.swingPU[i]
+	leastPU := protection.Magnitude(linear.SiteVoltage(t.Part.Sites[i]))*t.sagPU[i] - t.swingPU[i]
 	for level, band := range study.Bands() {
 		if output := float64(band) / plan.FullOutput; output < leastPU*site.LimitPU {
 			amps[level] = site.RatedA() * output / leastPU
@@ -77,7 +78,7 @@ func newCone(centre complex128, slack float64) cone {
 
 // push is the most that one amp from an inverter adds along any direction in the cone.
 func (t *topology) push(i int, gain complex128, along cone) float64 {
-	size := abs(gain)
+	size := protection.Magnitude(gain)
 	if !follows(t.site(i)) {
 		return size
 	}

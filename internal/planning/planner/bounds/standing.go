@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -36,7 +37,7 @@ func (t *topology) standingSums(section int) (phase, ground *sum) {
 	sub := t.sections[section]
 	phase, ground = t.drawn(&sub, t.swell, t.kv(section))
 	// The residual that capacitance draws in a ground fault elsewhere can look forward.
-	ground.base += 3 * sub.residualPU * t.rise(&sub) * min(abs(sub.shunt[0]), abs(sub.shunt[1]), abs(sub.shunt[2]))
+	ground.base += 3 * sub.residualPU * t.rise(&sub) * min(protection.Magnitude(sub.shunt[0]), protection.Magnitude(sub.shunt[1]), protection.Magnitude(sub.shunt[2]))
 	ground.base = max(ground.base, leastGroundShare*sub.load.largest()/study.Security)
 	return phase, ground
 }
@@ -116,7 +117,7 @@ func (t *topology) drawn(sub *subtree, factor, kv float64) (phase, ground *sum) 
 	var loadA float64
 	for i, load := range sub.load {
 		// Capacitors offset the lag of loads, and either may be lost without the other.
-		loadA = max(loadA, factor*t.rise(sub)*math.Hypot(real(load), max(math.Abs(imag(load)), abs(sub.shunt[i]))))
+		loadA = max(loadA, factor*t.rise(sub)*math.Hypot(real(load), max(math.Abs(imag(load)), protection.Magnitude(sub.shunt[i]))))
 	}
 	phase, ground = t.newSum(loadA), t.newSum(factor*t.imbalanceA(sub))
 	var exportA float64

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -133,8 +134,8 @@ func (t *topology) addFault(peaks *[2]peak, primary int, f fault.Fault) (ohm flo
 		}
 		for phase, phasor := range amps {
 			// A phase that carries no fault current stays below pickup.
-			if size := abs(phasor); size > most/2 || phase == 0 && p.kind == study.Ground {
-				s := t.newSum(guard * max(size, abs(seen(p.kind, loaded)[phase])/t.sections[backup].strongSag))
+			if size := protection.Magnitude(phasor); size > most/2 || phase == 0 && p.kind == study.Ground {
+				s := t.newSum(guard * max(size, protection.Magnitude(seen(p.kind, loaded)[phase])/t.sections[backup].strongSag))
 				t.addInfeed(s, phasor, func(i int) complex128 { return seen(p.kind, gains[i])[phase] }, siteA)
 				p.sums = append(p.sums, s)
 			}
@@ -156,11 +157,11 @@ func (t *topology) gains(linear *fault.Linear, relay int) [][3]complex128 {
 func (t *topology) addInfeed(s *sum, base complex128, gain func(site int) complex128, siteA [][study.Levels]float64) {
 	var total float64
 	for _, i := range t.inverters {
-		total += abs(gain(i)) * siteA[i][study.Levels-1]
+		total += protection.Magnitude(gain(i)) * siteA[i][study.Levels-1]
 	}
 	slack := math.Pi
-	if total < abs(base) {
-		slack = math.Asin(total / abs(base))
+	if total < protection.Magnitude(base) {
+		slack = math.Asin(total / protection.Magnitude(base))
 	}
 	along := newCone(base, slack)
 	for _, i := range t.inverters {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -87,7 +88,7 @@ func (t *topology) addLeast(section int, duty *study.Duty, faults []fault.Fault,
 			for _, kind := range study.Kinds() {
 				var most float64
 				for phase, phasor := range seen(kind, base) {
-					amps := min(abs(phasor)*sub.weakSag, abs(seen(kind, loaded)[phase]))/guard - opposedA[kind]
+					amps := min(protection.Magnitude(phasor)*sub.weakSag, protection.Magnitude(seen(kind, loaded)[phase]))/guard - opposedA[kind]
 					against := newCone(-phasor, 0)
 					for _, i := range t.inverters {
 						if amps <= most {
