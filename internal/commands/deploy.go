@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -44,7 +45,7 @@ func newDeploy() *cobra.Command {
 			}
 			for _, machine := range inv.Machines {
 				if nodes := d.Machines[machine.Name]; len(nodes) > 0 {
-					fmt.Fprintf(cmd.OutOrStdout(), "%s\t%d nodes\n", d.Folder(machine.Name), len(nodes))
+					fmt.Fprintf(cmd.OutOrStdout(), "%s\t%s\n", d.Folder(machine.Name), words.Count(len(nodes), "node"))
 				}
 			}
 			return nil

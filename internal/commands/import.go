@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/importer"
 )
 
@@ -43,8 +44,9 @@ func newImport() *cobra.Command {
 		if err := g.WriteFile(*out); err != nil {
 			return failed(err)
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %d buses, %d lines, %d transformers, %d feeders, %d relays and fuses, %d sites, %d transfers\n",
-			*out, len(g.Buses), len(g.Lines), len(g.Transformers), len(g.Feeders), len(g.Relays), len(g.Sites), len(g.Transfers))
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %s, %s, %s, %s, %d relays and fuses, %s, %s\n", *out,
+			words.Count(len(g.Buses), "bus"), words.Count(len(g.Lines), "line"), words.Count(len(g.Transformers), "transformer"),
+			words.Count(len(g.Feeders), "feeder"), len(g.Relays), words.Count(len(g.Sites), "site"), words.Count(len(g.Transfers), "transfer"))
 		return failed(err)
 	}
 	return cmd

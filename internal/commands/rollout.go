@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -110,7 +111,7 @@ func printRollout(w io.Writer, d *deploy.Deployment, r *deploy.Rollout) error {
 		return nil
 	}
 	for i, step := range r.Steps {
-		fmt.Fprintf(w, "%d. %s, %d nodes\n", i+1, step.Action, len(step.Nodes))
+		fmt.Fprintf(w, "%d. %s, %s\n", i+1, step.Action, words.Count(len(step.Nodes), "node"))
 	}
 	if r.Taken == 0 {
 		fmt.Fprintln(w, "No step has been taken.")

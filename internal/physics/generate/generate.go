@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
 
@@ -75,9 +76,9 @@ func (s *Shape) validate() error {
 	case s.Feeders < 1 || s.Feeders > 5000:
 		return fmt.Errorf("feeders: %d is outside 1 to 5000", s.Feeders)
 	case s.Relays < 3*s.Feeders || s.Relays > 60*s.Feeders:
-		return fmt.Errorf("relays: %d is outside 3 to 60 for each of %d feeders", s.Relays, s.Feeders)
+		return fmt.Errorf("relays: %d is outside 3 to 60 a feeder, for %s", s.Relays, words.Count(s.Feeders, "feeder"))
 	case s.Sites < 0 || s.Sites > 100*s.Feeders:
-		return fmt.Errorf("sites: %d is outside 0 to 100 for each of %d feeders", s.Sites, s.Feeders)
+		return fmt.Errorf("sites: %d is outside 0 to 100 a feeder, for %s", s.Sites, words.Count(s.Feeders, "feeder"))
 	case s.Groups < 1 || s.Groups > grid.MaxGroups:
 		return fmt.Errorf("groups: %d is outside 1 to %d", s.Groups, grid.MaxGroups)
 	case s.Agents != 3 && s.Agents != 5:

@@ -3,13 +3,14 @@ package plan
 import (
 	"fmt"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
 
 // Fits reports whether a plan has the grid's nodes. It does not judge the settings.
 func (p *Plan) Fits(g *grid.Grid) error {
 	if sites := len(g.Sites) + len(g.Transfers); len(p.Zones) != len(g.Feeders) || len(p.Sites) != sites {
-		return fmt.Errorf("it has %d feeders and %d sites and transfers, and the grid has %d and %d", len(p.Zones), len(p.Sites), len(g.Feeders), sites)
+		return fmt.Errorf("it has %s and %d sites and transfers, and the grid has %d and %d", words.Count(len(p.Zones), "feeder"), len(p.Sites), len(g.Feeders), sites)
 	}
 	for i := range p.Sites {
 		if p.Sites[i].Transfer != (i >= len(g.Sites)) || i < len(g.Sites) && p.Sites[i].Name != g.Sites[i].Name {

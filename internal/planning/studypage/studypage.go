@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/page"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -65,8 +66,8 @@ func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 	}
 
 	doc := page.New("Coordination study: " + g.Name)
-	doc.Text(fmt.Sprintf("%d feeders, %d relays, %d sites and %d load transfers. Plan %s.",
-		len(g.Feeders), len(g.Relays), len(g.Sites), len(g.Transfers), p.Digest))
+	doc.Text(fmt.Sprintf("%s, %s, %s and %s. Plan %s.", words.Count(len(g.Feeders), "feeder"), words.Count(len(g.Relays), "relay"),
+		words.Count(len(g.Sites), "site"), words.Count(len(g.Transfers), "load transfer"), p.Digest))
 	if all.count > 0 {
 		doc.Verdict(all.leastS >= 0.3-1e-9, all.String())
 	}

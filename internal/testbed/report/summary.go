@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
@@ -65,8 +66,8 @@ func (r *Report) heading() string {
 	if r.Virtual {
 		clock = "virtual"
 	}
-	text := fmt.Sprintf("%s, seed %d: %d feeders, %d relays, %d sites, %.1f s of %s time",
-		r.Scenario, r.Seed, r.Size.Zones, r.Size.Relays, r.Size.Sites, r.DurationS, clock)
+	text := fmt.Sprintf("%s, seed %d: %s, %s, %s, %.1f s of %s time", r.Scenario, r.Seed,
+		words.Count(r.Size.Zones, "feeder"), words.Count(r.Size.Relays, "relay"), words.Count(r.Size.Sites, "site"), r.DurationS, clock)
 	if r.Control != "" {
 		text += ", with the deliberately wrong control " + r.Control
 	}
@@ -176,7 +177,8 @@ func (r *Report) factRows() [][]string {
 		100*r.RightGroupShare, 100*r.SwitchableRightShare, 100*r.FallbackShare)
 	add("Group changes", "%d (oracle %d), %d of them fallbacks; busiest relay %d", g.System, g.Oracle, g.Fallbacks, g.BusiestRelay)
 	add("Energy held back", "%.4f%%", 100*r.CurtailedShare)
-	add("Activity", "%d changes, %d transfers, %d epochs, %d elections, %d injected failures", a.Changes, a.Transfers, a.Epochs, a.Elections, a.Failures)
+	add("Activity", "%s, %s, %s, %s, %s", words.Count(a.Changes, "change"), words.Count(a.Transfers, "transfer"),
+		words.Count(a.Epochs, "epoch"), words.Count(a.Elections, "election"), words.Count(a.Failures, "injected failure"))
 	if c.MessagesPerS > 0 {
 		add("Traffic", "%.0f messages a second; %.1f MB a day for each relay", c.MessagesPerS, c.BytesPerRelayPerDay/1e6)
 	}

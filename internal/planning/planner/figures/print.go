@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/epochrelay/epochrelay/internal/files/words"
 )
 
 // Print says what was proven, and which transfers were refused.
 func (c *Counts) Print(w io.Writer) {
-	fmt.Fprintf(w, "Proven: %d groups on %d relays (%d have only their default), in %d feeders with %d sites.\n",
-		c.Groups, c.Relays, c.PinnedRelays, c.Feeders, c.Sites)
+	fmt.Fprintf(w, "Proven: %s on %s (%d have only their default), in %s with %s.\n",
+		words.Count(c.Groups, "group"), words.Count(c.Relays, "relay"), c.PinnedRelays, words.Count(c.Feeders, "feeder"), words.Count(c.Sites, "site"))
 	fmt.Fprintf(w, "Pairs: %d, of which %d switch in order. Transfers: %d, of which %d are refused.\n",
 		c.Pairs, c.OrderedPairs, c.Transfers, len(c.Refused))
 	for _, name := range slices.Sorted(maps.Keys(c.Refused)) {
