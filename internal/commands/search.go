@@ -1,16 +1,15 @@
 package commands
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/search"
 )
@@ -71,9 +70,9 @@ func runSweep(cmd *cobra.Command, sweep search.Sweep, dir string) (uint64, error
 		what, _, _ := strings.Cut(f.What, "\ngoroutine ") // the replay prints a crash's stack
 		fmt.Fprintf(&text, "seed %d: %s\n", f.Seed, strings.ReplaceAll(what, "\n", "; "))
 	}
-	fmt.Fprintf(&text, "%d seeds, %d failed. %.1f simulated hours: %d changes, %d transfers, %d injected failures, "+
+	fmt.Fprintf(&text, "%s, %d failed. %.1f simulated hours: %d changes, %d transfers, %d injected failures, "+
 		"%d elections, %d group changes, %d fallbacks, %d faults (%d in mid-switch).\n\n",
-		t.Seeds, len(t.Failures), t.Simulated.Hours(), t.Changes, t.Transfers, t.Injected,
+		words.Count(t.Seeds, "seed"), len(t.Failures), t.Simulated.Hours(), t.Changes, t.Transfers, t.Injected,
 		t.Elections, t.GroupChanges, t.Fallbacks, t.Faults, t.DuringSwitch)
 	if _, err := fmt.Fprint(cmd.OutOrStdout(), text.String()); err != nil {
 		return 0, failed(err)
@@ -82,12 +81,5 @@ func runSweep(cmd *cobra.Command, sweep search.Sweep, dir string) (uint64, error
 	if len(t.Failures) > 0 {
 		shown = t.Failures[0].Seed
 	}
-	tally, err := json.MarshalIndent(struct {
-		Version int `json:"version"`
-		*search.Tally
-	}{1, t}, "", "  ")
-	if err != nil {
-		return 0, failed(err)
-	}
-	return shown, failed(os.WriteFile(filepath.Join(dir, "seeds.json"), append(tally, '\n'), 0o644))
+	return shown, failed(t.Save(dir))
 }

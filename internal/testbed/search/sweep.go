@@ -3,6 +3,8 @@ package search
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -10,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
@@ -23,8 +26,11 @@ type Sweep struct {
 	Progress func(*Tally)
 }
 
+const tallyVersion = 1
+
 // Tally sums up a sweep.
 type Tally struct {
+	Version   int           `json:"version"`
 	Seeds     int           `json:"seeds"`
 	Simulated time.Duration `json:"simulated_ns"`
 	// These show what the seeds put the system through.
@@ -41,6 +47,15 @@ type Tally struct {
 	Failures []Failure `json:"failures"`
 }
 
+// Save writes seeds.json.
+func (t *Tally) Save(dir string) error {
+	text, err := json.MarshalIndent(t, "", "  ")
+	if err != nil {
+		return err
+	}
+	return files.Replace(filepath.Join(dir, "seeds.json"), append(text, '\n'), files.Public)
+}
+
 // Failure is a seed that broke a promise, did not converge, or crashed a node.
 type Failure struct {
 	Seed uint64 `json:"seed"`
@@ -49,7 +64,7 @@ type Failure struct {
 
 // Run returns an error only if it is cancelled.
 func (s *Sweep) Run(ctx context.Context) (*Tally, error) {
-	tally := &Tally{Failures: []Failure{}}
+	tally := &Tally{Version: tallyVersion, Failures: []Failure{}}
 	var lock sync.Mutex
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))

@@ -1,0 +1,11 @@
+package launch
+
+import (
+	"testing"
+
+	"github.com/epochrelay/epochrelay/internal/files/filestest"
+)
+
+func TestUsageVersion1KeepsItsKeys(t *testing.T) {
+	filestest.KeepsJSON(t, "testdata/usage-v1.json", new(storedUsage))
+}

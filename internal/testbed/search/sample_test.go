@@ -1,0 +1,11 @@
+package search
+
+import (
+	"testing"
+
+	"github.com/epochrelay/epochrelay/internal/files/filestest"
+)
+
+func TestSeedsVersion1KeepsItsKeys(t *testing.T) {
+	filestest.KeepsJSON(t, "testdata/seeds-v1.json", new(Tally))
+}
