@@ -1,10 +1,12 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +19,7 @@ import (
 
 // timed checks rest on a gateway or a device acting promptly, which a busy machine can prevent.
 // The whole audit judges them; here the history's checks do, in virtual time.
-var timed = []string{"P1 table", "P4 fallback", "record true"}
+var timed = []string{"P1 table", "P4 fallback", "record true", "readings true", "events true", "metrics true"}
 
 func testLive(t *testing.T, b *bench) {
 	dir := filepath.Join(b.dir, "live")
@@ -28,9 +30,13 @@ func testLive(t *testing.T, b *bench) {
 	for _, name := range sheet.Failed() {
 		require.Contains(t, timed, name, "%q", sheet.Score(name).Examples)
 	}
-	for name, forged := range forgedDiaries(p, entries) {
-		require.Greater(t, diary.Check(p, forged).Score(name).Failed, sheet.Score(name).Failed, name)
+	var shown []string
+	for title, forged := range forgedDiaries(p, entries) {
+		name, _, _ := strings.Cut(title, ":")
+		shown = append(shown, name)
+		require.Greater(t, diary.Check(p, forged).Score(name).Failed, sheet.Score(name).Failed, title)
 	}
+	require.Subset(t, shown, diary.Checks)
 	idle := slices.DeleteFunc(slices.Clone(entries), func(e diary.Entry) bool { return e.Kind == diary.Group })
 	require.Contains(t, diary.Check(p, idle).Failed(), "adapts")
 }
@@ -38,14 +44,16 @@ func testLive(t *testing.T, b *bench) {
 // forgedDiaries gives, for each check, a good diary with an ending that must fail it.
 func forgedDiaries(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 	type entries = []diary.Entry
-	var picture string
+	var picture, metrics string
 	for _, e := range good {
 		if regexp.MustCompile(`^\{"name":"F1",.*"certificate"`).Match(e.Body) {
 			picture = string(e.Body)
+		} else if strings.Contains(string(e.Body), `zone_live{zone=\"F1\"} 1`) {
+			metrics = string(e.Body)
 		}
 	}
 	exchange := func(op, node string, code int, body string) entries {
-		return entries{{Kind: diary.Call, ID: -1, Op: op, Node: node, Value: 778, Code: 401}, {Kind: diary.Reply, ID: -1, Code: code, Body: []byte(body)}}
+		return entries{{Kind: diary.Call, ID: -1, Op: op, Node: node, Value: 778}, {Kind: diary.Reply, ID: -1, Code: code, Body: []byte(body)}}
 	}
 	read := func(pattern, with string) entries {
 		return exchange("zone", "", 200, regexp.MustCompile(pattern).ReplaceAllString(picture, with))
@@ -60,27 +68,64 @@ func forgedDiaries(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		moved = append(moved, diary.Entry{Kind: diary.Cap, Node: fmt.Sprint("s", i), Value: 1000})
 	}
 	lost = append(lost, diary.Entry{T: time.Minute, Kind: diary.Settled})
+	event := func(body string) diary.Entry { return diary.Entry{Kind: diary.Event, Body: []byte(body)} }
+	under := func(how, line string) entries {
+		return entries{{Kind: diary.Fail, Op: how, Node: "s1"}, {Kind: diary.Line, Node: "s1", Body: []byte(line)}}
+	}
+	const certified, far = `{"epochs":[{"zone":"F1","epoch":1}],"unconfirmed":["F1.R3"]}`, `{"id":9000000000000000%d}`
+	held := append(exchange("hold", "r0.2", 200, certified), diary.Entry{T: time.Minute})
+	now := int((good[len(good)-1].T + time.Second).Milliseconds())
+	var tops []int
+	for _, r := range p.Zones[0].Relays {
+		tops = append(tops, len(r.Ladder))
+	}
+	defaults, _ := json.Marshal(tops)
 	endings := map[string]entries{
-		"P1 table":             slices.Concat(fast, moved),
-		"P2 every zone":        saved,
-		"P2 one log":           slices.Concat(saved, saved),
-		"P2 never lost":        slices.Concat(saved, read(`"output":[\d.]+`, `"output":0.777`)),
-		"P3 signatures":        read(`"groups":\[\d`, `"groups":[7`),
-		"P3 one content":       read(`"groups":\[\d`, `"groups":[7`),
-		"P3 epoch rises":       slices.Concat(read(`("default":\d+,"epoch":)\d+`, `${1}99999`), read(`("default":\d+,"epoch":)\d+`, `${1}1`)),
-		"P3 group named":       exchange("record", "r0.0", 200, `{"group":1,"certificate":{"groups":[2]}}`),
-		"P4 fallback":          slices.Concat(fast, lost),
-		"P5 pickup":            {{Kind: diary.Select, Node: "r0.0", Value: 1}},
-		"P6 release":           slices.Concat(moved, lost),
-		"P6 permits":           slices.Concat(lost, exchange("permit", "s1", 504, "{}")),
-		"convergence":          slices.Concat(lost, exchange("status", "s1", 504, "{}")),
-		"hold kept":            slices.Concat(exchange("hold", "z0", 200, "{}"), fast),
-		"one transfer":         moved,
-		"record true":          slices.Concat(entries{{Kind: diary.Call, ID: -1, Op: "record", Node: "r0.0", Value: 1 << 30}}, exchange("", "", 200, `{"group":9}`)[1:]),
-		"bad requests refused": exchange("bad", "", 200, "{}"),
-		"answers readable":     exchange("zone", "", 500, "{}"),
-		"secrets":              {{Kind: diary.Secret, Value: 1}},
-		"no crash":             {{Kind: diary.Exited, Node: "a0.0"}},
+		"P1 table":                   slices.Concat(fast, moved),
+		"P2 every zone":              saved,
+		"P2 one log":                 slices.Concat(saved, saved),
+		"P2 never lost":              slices.Concat(saved, read(`"output":[\d.]+`, `"output":0.777`)),
+		"P3 signatures":              read(`"groups":\[\d`, `"groups":[7`),
+		"P3 one content":             read(`"groups":\[\d`, `"groups":[7`),
+		"P3 epoch rises":             slices.Concat(read(`("default":\d+,"epoch":)\d+`, `${1}99999`), read(`("default":\d+,"epoch":)\d+`, `${1}1`)),
+		"P3 group named":             exchange("record", "r0.0", 200, `{"group":1,"certificate":{"groups":[2]}}`),
+		"P4 fallback":                slices.Concat(fast, lost),
+		"P5 pickup":                  {{Kind: diary.Select, Node: "r0.0", Value: 1}},
+		"P6 release":                 slices.Concat(moved, lost),
+		"P6 permits":                 slices.Concat(lost, exchange("permit", "s1", 504, "{}")),
+		"convergence":                slices.Concat(lost, exchange("status", "s1", 504, "{}")),
+		"hold kept":                  slices.Concat(exchange("hold", "z0", 200, "{}"), fast),
+		"one transfer":               moved,
+		"record true":                slices.Concat(entries{{Kind: diary.Call, ID: -1, Op: "record", Node: "r0.0", Value: 1 << 30}}, exchange("", "", 200, `{"group":9}`)[1:]),
+		"bad requests refused":       exchange("bad", "", 200, "{}"),
+		"P2 majority":                slices.Concat(lost, saved),
+		"five agents":                {{Kind: diary.Call, ID: -1, Code: 200}, {Kind: diary.Reply, ID: -1, Code: 504}},
+		"fastest allowed: too slow":  read(`"groups":\[[\d,]*\](.*?"pinned":)\w+(.*"sites":).*`, `"groups":`+string(defaults)+`${1}false${2}[]}`),
+		"fastest allowed: too fast":  read(`"groups":\[\d(.*"sites":).*`, `"groups":[1${1}[{"node":"s12","held":true}]}`),
+		"hold shown":                 slices.Concat(held, read("^", "")),
+		"record held":                slices.Concat(held, entries{{Kind: diary.Call, ID: -1, Op: "record", Node: "r0.2", Value: now}}, exchange("", "", 200, "{}")[1:]),
+		"retention":                  {{Kind: diary.Days, Body: []byte(`["2001-04-10.jsonl","2030-01-01.jsonl"]`)}},
+		"readings true":              slices.Concat(lost, read(`"stale":true`, `"stale":false`)),
+		"metrics true: lost":         slices.Concat(lost, exchange("metrics", "", 200, metrics)),
+		"metrics true: held":         slices.Concat(held, exchange("metrics", "", 200, strings.ReplaceAll(metrics, `holds{zone=\"F1\"} `, `holds{zone=\"F1\"} -`))),
+		"health true":                slices.Concat(lost, exchange("readyz", "", 200, "{}")),
+		"events true":                exchange("events", "", 200, `{"events":[{"kind":"switched","relay":"F1.R1","group":9}]}`),
+		"events whole: repeated":     {event(`{"id":1}`)},
+		"events whole: false gap":    {event(`{"kind":"gap"}`), event(fmt.Sprintf(far, 1))},
+		"events whole: skipped":      append(exchange("events", "", 200, `{"events":[`+fmt.Sprintf(far, 1)+`]}`), event(fmt.Sprintf(far, 2))),
+		"events told: hold":          slices.Concat(exchange("release", "r0.2", 200, certified), held),
+		"events told: switch":        slices.Concat(lost, entries{{T: time.Second}}, fast, lost),
+		"orders logged":              {{Kind: diary.Call, ID: -1, Path: "PUT /"}, {Kind: diary.Reply, ID: -1, Code: 404, Body: []byte("{}")}},
+		"tls and tokens":             {{Kind: diary.Ran, Op: "tls and tokens", Code: 2}},
+		"ctl":                        {{Kind: diary.Ran, Op: "ctl", Code: 2, Value: 3}},
+		"start refused":              {{Kind: diary.Ran, Op: "start refused", Says: "mode", Body: []byte(`"panic"`)}},
+		"replay ignored":             under(diary.Replay, `{"msg":"reported"}`),
+		"other plan refused: heard":  under(diary.OtherPlan, `{"msg":"saved"}`),
+		"other plan refused: untold": {{Kind: diary.Heal, Op: diary.OtherPlan, Node: "s1"}},
+		"every check made":           {{Kind: diary.Whole}},
+		"answers readable":           exchange("zone", "", 500, "{}"),
+		"secrets":                    {{Kind: diary.Secret, Value: 1}},
+		"no crash":                   {{Kind: diary.Exited, Node: "a0.0"}},
 	}
 	for name, ending := range endings {
 		forged := slices.Clone(good)

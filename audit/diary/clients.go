@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/epochrelay/epochrelay/audit/spec"
 )
@@ -27,6 +26,8 @@ type clients struct {
 	epochs   map[string]uint64
 	// late are the calls made once the cluster had settled.
 	late map[int]bool
+	// orders has the holds and releases of each subject, in order; a subject has one client.
+	orders map[string][]*order
 }
 
 type receipt struct {
@@ -38,7 +39,7 @@ type receipt struct {
 func newClients() clients {
 	return clients{
 		calls: map[int]Entry{}, sent: map[string][]Entry{}, saved: map[[2]string][]receipt{}, holds: map[string]bool{},
-		contents: map[string]string{}, epochs: map[string]uint64{}, late: map[int]bool{},
+		contents: map[string]string{}, epochs: map[string]uint64{}, late: map[int]bool{}, orders: map[string][]*order{},
 	}
 }
 
@@ -53,16 +54,22 @@ type Answer struct {
 	Name, State string
 	Certificate *certificate
 	Relays      []struct {
-		Node  string
-		Epoch uint64
+		Node                string
+		Epoch               uint64
+		Group               int
+		Stale, Pinned, Held bool
 	}
 	Sites []struct {
-		Node      string
-		Connected bool
-		Output    float64
+		Node                     string
+		Connected, Unbound, Held bool
+		Output, Wish             float64
 	}
-	Group int
-	Doubt string
+	Group     int
+	Doubt     string
+	Held, Gap bool
+	Events    []Happening
+	Last      int64
+	Error     struct{ Code string }
 }
 
 type certificate struct {
@@ -75,21 +82,32 @@ func (j *judge) call(e Entry) {
 	switch e.Op {
 	case "status", "permit", "transfer", "withdraw":
 		j.sent[e.Node] = append(j.sent[e.Node], e)
-	case "release":
-		delete(j.holds, e.Node)
+	case "hold", "release":
+		j.orders[e.Node] = append(j.orders[e.Node], &order{held: e.Op == "hold", called: e.T})
+		if e.Op == "release" {
+			delete(j.holds, e.Node)
+		}
 	}
 }
 
 func (j *judge) reply(e Entry) {
 	call := j.calls[e.ID]
 	var answer Answer
-	if call.Op == "bad" {
+	j.expectLine(call, e)
+	switch {
+	case call.Op == "metrics" || call.Op == "alerts" || call.Op == "healthz" || call.Op == "readyz":
+		j.readMonitor(call, e)
+		return
+	case call.Op == "bad":
 		if e.Code != 0 {
-			j.check("bad requests refused", e.Code == call.Code, "%s gets %d, not %d: %s", call.Path, e.Code, call.Code, e.Body)
+			_ = json.Unmarshal(e.Body, &answer) // it then has no code
+			j.check("bad requests refused", e.Code == call.Code && answer.Error.Code == call.Says, "%s gets %d, not %d %s: %s", call.Path, e.Code, call.Code, call.Says, e.Body)
 		}
 		return
+	case call.Code != 0:
+		j.check("five agents", e.Code == call.Code, "%s gets %d while three of five agents work: %s", call.Path, e.Code, e.Body)
 	}
-	if j.late[e.ID] && call.Op != "record" && call.Op != "transfer" {
+	if j.late[e.ID] && call.Op != "record" && call.Op != "folders" && call.Op != "transfer" {
 		j.check("convergence", e.Code == http.StatusOK, "%s of %s gets %d, long after the last failure: %s", call.Op, call.Node, e.Code, e.Body)
 	}
 	if site := j.site(call.Node); call.Op == "permit" && !strings.HasSuffix(call.Path, Hasty) && call.T-j.abandoned(site) > spec.Release {
@@ -106,16 +124,19 @@ func (j *judge) reply(e Entry) {
 	switch call.Op {
 	case "status", "permit", "transfer", "withdraw":
 		j.acknowledge(call, &answer)
-	case "hold":
-		if len(answer.Unconfirmed) == 0 {
-			j.holds[call.Node] = true
-			j.judgeHolds()
-		}
+	case "hold", "release":
+		j.confirm(call, &answer)
 	case "zone":
-		j.readZone(&answer)
-	case "record":
+		j.readZone(call, &answer)
+	case "events":
+		j.listed = append(j.listed, answer.Events...)
+	case "record", "folders":
 		j.readRecord(call, &answer)
 	}
+}
+
+func (j *judge) zone(name string) *spec.Zone {
+	return j.plan.Zones[slices.IndexFunc(j.plan.Zones, func(z *spec.Zone) bool { return z.Name == name })]
 }
 
 func (j *judge) site(node string) *spec.Site {
@@ -133,6 +154,7 @@ func (j *judge) acknowledge(call Entry, answer *Answer) {
 	index := slices.IndexFunc(j.sent[call.Node], func(e Entry) bool { return e.ID == call.ID })
 	for _, in := range answer.Epochs {
 		key := [2]string{in.Zone, call.Node}
+		j.check("P2 majority", j.diskless(j.zone(in.Zone)) > call.T, "%s is saved in %s, where no majority can write", call.Node, in.Zone)
 		if all := j.saved[key]; len(all) > 0 {
 			before := all[len(all)-1].epoch
 			j.check("P2 one log", in.Epoch > before, "%s is saved in epoch %d of %s, after %d", call.Node, in.Epoch, in.Zone, before)
@@ -152,12 +174,16 @@ func (j *judge) verify(zone int, c *certificate) {
 	j.contents[key] = c.Content()
 }
 
-func (j *judge) readZone(answer *Answer) {
+func (j *judge) readZone(call Entry, answer *Answer) {
 	c := answer.Certificate
 	if c == nil {
 		return
 	}
-	j.verify(slices.IndexFunc(j.plan.Zones, func(z *spec.Zone) bool { return z.Name == answer.Name }), c)
+	z := j.zone(answer.Name)
+	j.verify(z.Index, c)
+	j.judgeAssignment(z, answer)
+	j.judgeShownHolds(z, answer)
+	j.judgeShownGroups(call, answer)
 	for _, r := range answer.Relays {
 		// A deposed leader may be the first that a restarted API hears, with its old picture.
 		if r.Epoch > 0 && c.Epoch >= j.epochs[answer.Name] {
@@ -179,28 +205,5 @@ func (j *judge) readZone(answer *Answer) {
 				break
 			}
 		}
-	}
-}
-
-// readRecord compares the retained record with the relay, away from its switches.
-func (j *judge) readRecord(call Entry, answer *Answer) {
-	const around = 500 * time.Millisecond
-	var zone, relay int
-	_, _ = fmt.Sscanf(call.Node, "r%d.%d", &zone, &relay) // the audit wrote the name
-	at, top := time.Duration(call.Value)*time.Millisecond, len(j.plan.Zones[zone].Relays[relay].Ladder)
-	if c := answer.Certificate; c != nil {
-		j.verify(zone, c)
-		j.check("P3 group named", relay < len(c.Groups) && c.Groups[relay] == answer.Group, "the record has %s on group %d under %v", call.Node, answer.Group, c.Groups)
-	}
-	group := top
-	for _, e := range j.values[call.Node] {
-		if (e.T - at).Abs() < around {
-			return
-		} else if e.T < at {
-			group = e.Value
-		}
-	}
-	if answer.Doubt == "" {
-		j.check("record true", answer.Group == group, "the record has %s on group %d at t=%v with no doubt, and it was on %d", call.Node, answer.Group, at, group)
 	}
 }

@@ -23,14 +23,29 @@ type judge struct {
 	judged    map[string]time.Duration
 	lastStall Entry
 	settled   bool
+	settledAt time.Duration
+	whole     bool
+	// alerted are the series that the alert rules name.
+	alerted []string
 	clients
+	lives
+	events
+}
+
+// Checks are those that a whole audit must have made, besides those that count only failures.
+var Checks = []string{
+	"P1 table", "P2 every zone", "P2 one log", "P2 never lost", "P2 majority", "P3 signatures", "P3 one content", "P3 epoch rises",
+	"P3 group named", "P4 fallback", "P5 pickup", "P6 release", "P6 permits", "convergence", "five agents", "fastest allowed",
+	"hold kept", "hold shown", "one transfer", "record true", "record held", "retention", "readings true", "metrics true",
+	"health true", "events true", "events whole", "events told", "orders logged", "bad requests refused", "answers readable",
+	"tls and tokens", "ctl", "start refused", "replay ignored", "other plan refused", "secrets",
 }
 
 // Check judges a diary.
 func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 	j := &judge{
 		plan: p, sheet: new(verdict.Sheet), values: map[string][]Entry{}, picked: map[string]bool{},
-		outages: map[string]spec.Outage{}, judged: map[string]time.Duration{}, clients: newClients(),
+		outages: map[string]spec.Outage{}, judged: map[string]time.Duration{}, clients: newClients(), lives: newLives(),
 	}
 	for _, e := range entries {
 		j.now = e.T
@@ -59,7 +74,14 @@ func (j *judge) outage(node string) spec.Outage {
 }
 
 func (j *judge) take(e Entry) {
+	j.follow(e)
 	switch e.Kind {
+	case Event:
+		j.streamed(e)
+	case Days:
+		j.judgeRetention(e)
+	case Whole:
+		j.whole = true
 	case Keys:
 		j.keys = e.Keys
 	case Call:
@@ -79,7 +101,9 @@ func (j *judge) take(e Entry) {
 	case Select:
 		j.check("P5 pickup", e.Value == 0, "the gateway of %s read a pickup, and then wrote a group", e.Node)
 	case Fail:
-		j.outage(e.Node)[e.Op] = e.T
+		if e.Op != failDisk {
+			j.outage(e.Node)[e.Op] = e.T
+		}
 	case Heal:
 		delete(j.outage(e.Node), e.Op)
 	case Secret:
@@ -90,7 +114,7 @@ func (j *judge) take(e Entry) {
 		j.lastStall = e
 		j.sheet.Note("ms for which the audit was starved", float64(e.Value))
 	case Settled:
-		j.settled = true
+		j.settled, j.settledAt = true, e.T
 	}
 }
 
@@ -154,18 +178,6 @@ func (j *judge) sweep() {
 	}
 }
 
-func (j *judge) judgeHolds() {
-	for subject := range j.holds {
-		for _, z := range j.plan.Zones {
-			for i := range z.Relays {
-				if node := fmt.Sprintf("r%d.%d", z.Index, i); node == subject || subject == fmt.Sprint("z", z.Index) {
-					j.check("hold kept", j.Group(z.Index, i) == len(z.Relays[i].Ladder), "%s is held, and %s is off its default", subject, node)
-				}
-			}
-		}
-	}
-}
-
 // judgeInterlock allows one transfer at a time, since the audit's two feeders share them all.
 func (j *judge) judgeInterlock() {
 	var moved []string
@@ -192,4 +204,11 @@ func (j *judge) finish() {
 		}
 	}
 	j.check("adapts", adapted > 0, "no relay ever left its default")
+	j.judgeEvents()
+	j.judgeOrderLog()
+	for _, name := range Checks {
+		if j.whole {
+			j.check("every check made", j.sheet.Score(name).Made > 0, "nothing put %q to the test", name)
+		}
+	}
 }

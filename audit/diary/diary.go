@@ -20,13 +20,13 @@ const (
 )
 
 // Version is that of the diary's format.
-const Version = 1
+const Version = 2
 
 // The kinds of entry.
 const (
-	Header  = "header"  // Value is the version
+	Header  = "header"  // Value is the version, and Path the wall clock at time 0
 	Keys    = "keys"    // the agents' public Keys
-	Call    = "call"    // ID, Op, Node, Path; Value is a status; Code is the refusal due to a bad request
+	Call    = "call"    // ID, Op, Node, Path; Value is a status; Code is the answer due, if only one is right, and Says its error code
 	Reply   = "reply"   // ID, Code (0 if there was none), Body
 	Group   = "group"   // the relay Node is on group Value
 	Pickup  = "pickup"  // Value is 1 at pickup and 0 at dropout
@@ -38,10 +38,24 @@ const (
 	Stall   = "stall"   // the audit itself was kept from running for Value ms
 	Exited  = "exited"  // Node's process ended by itself
 	Settled = "settled" // nothing has failed for spec.Patience
+	Started = "started" // Node's process is about to start
+	Killed  = "killed"  // and has been killed
+	Wiped   = "wiped"   // the agent Node loses its record
+	Ran     = "ran"     // the command Path ended with Value and Body; the check Op needs Code and Says
+	Line    = "line"    // Body is from Node's log, and may be much older
+	Event   = "event"   // the stream gave Body
+	Days    = "days"    // Body lists the files of Node's record, which began with OldDays empty ones
+	Whole   = "whole"   // the audit was not a short one, so every check is due
 )
 
 // Hasty ends the path of a request that gives up before any answer can be expected.
 const Hasty = "?wait=1ms"
+
+// The failures in which a node must achieve nothing. Under the second, its plan's digest starts with OtherDigest.
+const Replay, OtherPlan, OtherDigest = "replay", "other plan", "0123456789ab"
+
+// OldDays is how many days an agent's record has at first, from FirstDay on.
+const OldDays, FirstDay = 100, "2001-01-01"
 
 // Off is the status or cap of a disconnected site. Any other is in thousandths of nameplate.
 const Off = -1
@@ -59,6 +73,7 @@ type Entry struct {
 	ID    int             `json:"id,omitzero"`
 	Value int             `json:"value,omitzero"`
 	Code  int             `json:"code,omitzero"`
+	Says  string          `json:"says,omitzero"`
 	Body  json.RawMessage `json:"body,omitzero"`
 	Keys  spec.Keys       `json:"keys,omitzero"`
 }

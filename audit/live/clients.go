@@ -2,12 +2,8 @@ package live
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
-	"strings"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
@@ -21,42 +17,6 @@ func sleep(ctx context.Context, length time.Duration) bool {
 	case <-time.After(length):
 	}
 	return ctx.Err() == nil
-}
-
-// request writes a call and its reply in the diary, and returns the answer if it was a good one.
-func (c *cluster) request(call diary.Entry, body string, header ...string) *diary.Answer {
-	call.Kind, call.ID = diary.Call, int(c.calls.Add(1))
-	c.note(call)
-	reply := diary.Entry{Kind: diary.Reply, ID: call.ID}
-	method, path, _ := strings.Cut(call.Path, " ")
-	if request, err := http.NewRequest(method, "http://"+c.subnet+"1:6470/v1"+path, strings.NewReader(body)); err == nil {
-		request.Header.Set("Authorization", c.tokens["operate"])
-		if len(header) == 2 {
-			request.Header.Set(header[0], header[1])
-		}
-		reply.Code, reply.Body = c.exchange(request)
-	}
-	c.note(reply)
-	answer := new(diary.Answer)
-	if reply.Code != http.StatusOK || json.Unmarshal(reply.Body, answer) != nil {
-		return nil
-	}
-	return answer
-}
-
-func (c *cluster) exchange(request *http.Request) (code int, body []byte) {
-	response, err := c.client.Do(request)
-	if err != nil {
-		return 0, nil
-	}
-	defer func() { _ = response.Body.Close() }()
-	if body, err = io.ReadAll(response.Body); err != nil {
-		return 0, nil
-	}
-	if !json.Valid(body) {
-		body = nil
-	}
-	return response.StatusCode, body
 }
 
 // wait gives up on one request in four almost at once, while failures are being made, so that
@@ -130,37 +90,22 @@ func (c *cluster) holder(ctx context.Context, node, path string, longest time.Du
 	}
 }
 
+// siteHolder does the same for a site, with ctl.
+func (c *cluster) siteHolder(ctx context.Context, site spec.Site) {
+	for ops := [2]string{"hold", "release"}; sleep(ctx, rand.N(4*time.Second)); ops[0], ops[1] = ops[1], ops[0] {
+		call := diary.Entry{Op: ops[0], Node: fmt.Sprint("s", site.Index)}
+		c.replacing.RLock()
+		c.byCommand(ctx, call, c.ctl(ops[0], "site", site.Name)...)
+		c.replacing.RUnlock()
+	}
+}
+
 // reader watches a zone.
 func (c *cluster) reader(ctx context.Context, z *spec.Zone) {
 	for sleep(ctx, 100*time.Millisecond) {
 		if answer := c.request(diary.Entry{Op: "zone", Path: "GET /zones/" + z.Name}, ""); answer != nil && answer.Certificate != nil {
 			c.leaders.Store(z.Index, fmt.Sprintf("a%d.%d", z.Index, answer.Certificate.Leader))
 		}
-	}
-}
-
-func (c *cluster) historian(ctx context.Context, z *spec.Zone) {
-	for sleep(ctx, 2*time.Second); sleep(ctx, 100*time.Millisecond); {
-		relay, at := rand.N(len(z.Relays)), rand.N(time.Since(c.start)-time.Second).Truncate(time.Millisecond)
-		path := fmt.Sprintf("GET /relays/%s/record?at=%s", z.Relays[relay].Name, c.start.Add(at).UTC().Format(time.RFC3339Nano))
-		c.request(diary.Entry{Op: "record", Node: fmt.Sprintf("r%d.%d", z.Index, relay), Value: int(at.Milliseconds()), Path: path}, "")
-	}
-}
-
-// blunderer makes requests that must be refused. If one took effect, a reading would show forbidden.
-func (c *cluster) blunderer(ctx context.Context, site spec.Site) {
-	good := fmt.Sprintf(`{"connected":true,"output":0.%d}`, forbidden)
-	for sleep(ctx, time.Second) {
-		send := func(code int, body string, header ...string) {
-			c.request(diary.Entry{Op: "bad", Code: code, Path: "PUT /sites/" + site.Name + "/status"}, body, header...)
-		}
-		send(http.StatusUnauthorized, good, "Authorization", "")
-		send(http.StatusUnauthorized, good, "Authorization", c.tokens["operate"]+"X")
-		send(http.StatusForbidden, good, "Authorization", c.tokens["read"])
-		send(http.StatusForbidden, good, "Origin", "http://elsewhere.invalid")
-		send(http.StatusRequestEntityTooLarge, good+strings.Repeat(" ", 10_000))
-		send(http.StatusBadRequest, good[:len(good)-1])
-		send(http.StatusBadRequest, `{"connected":true,"output":7.77}`)
 	}
 }
 

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,9 +9,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
 	"github.com/epochrelay/epochrelay/audit/spec"
@@ -24,7 +26,10 @@ type failure struct {
 
 // short is what fits in a test.
 func short() []failure {
-	return []failure{{"kill", "leaders", time.Second}, {"strand", "", 2 * time.Second}, {"kill", "sites", time.Second}, {"rough", "", 2 * time.Second}}
+	return []failure{
+		{"kill", "leaders", time.Second}, {"strand", "", 2 * time.Second}, {"kill", "sites", time.Second}, {"rough", "", 2 * time.Second},
+		{"new tokens", "", 0}, {"late order", "", time.Second}, {"replay", "", time.Second}, {"other plan", "", 0},
+	}
 }
 
 func full() []failure {
@@ -35,9 +40,14 @@ func full() []failure {
 		{"kill", "plants", s}, {"pause", "relays", 6 * s}, {"mute", "leaders", 4 * s}, {"kill", "api", s},
 		{"kill", "everything", s}, {"mute", "relays", 6 * s}, {"cut", "sites", spec.Release + s}, {"pause", "api", 2 * s},
 		{"strand", "", 3 * s}, {"strand", "", 3 * s}, {"strand", "", 3 * s},
+		{"new tokens", "", 0}, {"late order", "", 2 * s}, {"garble", "minorities", s}, {"fail disk", "majorities", 6 * s},
+		{"replay", "", 2 * s}, {"other plan", "", 6 * s}, {"two of five", "", 0},
 		{"kill", "majorities", 6 * s}, {"pause", "sites", 3 * s}, {"deafen", "relays", 6 * s}, {"kill", "agents", spec.Release + 6*s},
 	}
 }
+
+// third splits a zone's agents in three. Of three agents or five, parts 0 and 1 are each the largest minority.
+func third(agent string) byte { return (agent[len(agent)-1] - '0') % 3 }
 
 func (c *cluster) targets(whom string) []string {
 	nodes := slices.Sorted(maps.Keys(c.processes))
@@ -49,7 +59,9 @@ func (c *cluster) targets(whom string) []string {
 				return leader == node
 			})
 		case "majorities":
-			return node[0] != 'a' || strings.HasSuffix(node, ".0")
+			return node[0] != 'a' || third(node) == 0
+		case "minorities":
+			return node[0] != 'a' || third(node) != 0
 		case "agents":
 			return node[0] != 'a'
 		case "plants":
@@ -65,14 +77,17 @@ func (c *cluster) targets(whom string) []string {
 
 // inflict writes a failure down once it has taken hold, and its end before that comes.
 func (c *cluster) inflict(ctx context.Context, f failure) error {
-	if f.how == "wipe" || f.how == "roll back" || f.how == "strand" {
-		// Only a minority of disks may be lost at once.
+	if slices.Contains([]string{"wipe", "garble", "roll back", "strand", "late order", "two of five"}, f.how) {
+		// Only a minority of agents may be lost at once.
 		if err := c.awaitAgents(ctx); err != nil {
 			return err
 		}
 	}
-	if f.how == "strand" {
-		return c.strand(ctx, f.length)
+	if step := map[string]func(context.Context, time.Duration) error{
+		"strand": c.strand, "two of five": c.twoOfFive, "late order": c.lateOrder,
+		"new tokens": c.replaceTokens, "replay": c.replay, "other plan": c.otherPlan,
+	}[f.how]; step != nil {
+		return step(ctx, f.length)
 	}
 	nodes := c.targets(f.whom)
 	for _, node := range nodes {
@@ -93,30 +108,11 @@ func (c *cluster) inflict(ctx context.Context, f failure) error {
 	return ctx.Err()
 }
 
-// strand leaves the newest epochs on one disk of each zone: agent 0 falls behind, all lose power,
-// and agent 1 returns with nothing.
-func (c *cluster) strand(ctx context.Context, length time.Duration) (err error) {
-	agents := c.targets("agents")
-	for _, node := range agents {
-		if strings.HasSuffix(node, ".0") {
-			c.network.deaf.Store(node, true)
-		}
-	}
-	sleep(ctx, length)
-	for _, node := range agents {
-		c.processes[node].kill()
-	}
-	for _, node := range agents {
-		if strings.HasSuffix(node, ".1") {
-			err = errors.Join(err, c.begin("wipe", node))
-		}
-		err = errors.Join(err, c.end("kill", node))
-	}
-	return err
-}
-
 func (c *cluster) begin(how, node string) error {
 	p, disk := c.processes[node], c.path("disks", node)
+	if how == "wipe" || how == "roll back" {
+		c.note(diary.Entry{Kind: diary.Wiped, Node: node})
+	}
 	switch how {
 	case "pause":
 		return p.cmd.Process.Signal(syscall.SIGSTOP)
@@ -125,6 +121,12 @@ func (c *cluster) begin(how, node string) error {
 	case "wipe":
 		p.kill()
 		return os.RemoveAll(disk)
+	case "garble":
+		p.kill()
+		junk := bytes.Repeat([]byte("junk"), 1<<14)
+		return errors.Join(os.WriteFile(disk+"/state.0", junk, 0o600), os.WriteFile(disk+"/state.1", junk, 0o600))
+	case "fail disk":
+		return p.limitFiles(0)
 	case "roll back":
 		p.kill()
 		return errors.Join(os.RemoveAll(disk), os.CopyFS(disk, os.DirFS(c.path("old-disks", node))))
@@ -145,6 +147,8 @@ func (c *cluster) end(how, node string) error {
 		return c.launch(node)
 	} else if how == "pause" {
 		return p.cmd.Process.Signal(syscall.SIGCONT)
+	} else if how == "fail disk" {
+		return p.limitFiles(unix.RLIM_INFINITY)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package live
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -25,6 +26,7 @@ seed = 1
 duration = "1s"
 [grid]
 feeders = 2
+agents = 5
 relays = 16
 sites = 12
 seed = 7
@@ -37,9 +39,11 @@ machine = [
   {name = "one", host = "%[1]s1", runs = ["agents"]},
   {name = "two", host = "%[1]s2", runs = ["agents"]},
   {name = "three", host = "%[1]s3", runs = ["agents"]},
+  {name = "four", host = "%[1]s14", runs = ["agents"]},
+  {name = "five", host = "%[1]s15", runs = ["agents"]},
   {name = "field", host = "%[1]s4", runs = ["field"]},
 ]
-api = {listen = "%[1]s1:6470"}
+api = {listen = "%[1]s1:6470", certificate = "api.crt", key = "api.key"}
 profile.relay = {protocol = "modbus", select = "holding:0", active = "input:0", pickup = ["discrete:0"], watchdog = "holding:1"}
 profile.inverter = {protocol = "sunspec", switch_ms = 100}
 `
@@ -53,7 +57,7 @@ func (c *cluster) command(args ...string) error {
 	return nil
 }
 
-// makePlan takes a generated grid, and gives every relay a watchdog.
+// makePlan takes a generated grid, gives every relay a watchdog, and leaves only the second feeder five agents.
 func (c *cluster) makePlan() error {
 	if err := os.WriteFile(c.path("scenario.toml"), []byte(scenario), 0o644); err != nil {
 		return err
@@ -66,6 +70,7 @@ func (c *cluster) makePlan() error {
 		return err
 	}
 	grid = bytes.ReplaceAll(grid, []byte("[[relay]]\n"), []byte("[[relay]]\ngateway = 'watchdog'\n"))
+	grid = bytes.Replace(grid, []byte("agents = 5"), []byte("agents = 3"), 1)
 	if err := os.WriteFile(c.path("grid.toml"), grid, 0o644); err != nil {
 		return err
 	}
@@ -107,6 +112,10 @@ func (c *cluster) deploy() error {
 	if err := os.WriteFile(c.path("inventory.toml"), []byte(text), 0o644); err != nil {
 		return err
 	}
+	return c.deployAgain()
+}
+
+func (c *cluster) deployAgain() error {
 	return c.command("deploy", c.path(diary.PlanFile), "--grid", c.path("grid.toml"), "--inventory", c.path("inventory.toml"), "--out", c.path("deployed"))
 }
 
@@ -149,9 +158,27 @@ func (c *cluster) rewire(node, path string, keys spec.Keys) error {
 	return os.WriteFile(path, text, 0o644)
 }
 
+// rollOut has nodes reload the files that deploy or keys has just written.
+func (c *cluster) rollOut(ctx context.Context, nodes ...string) error {
+	for node, config := range c.configs() {
+		if err := c.rewire(node, config, spec.Keys{}); err != nil {
+			return err
+		}
+	}
+	for _, node := range nodes {
+		if err := c.hangUp(ctx, node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // inspectSecrets looks at the mode of each key and token, and for its text in the logs.
 func (c *cluster) inspectSecrets() error {
-	var logs []byte
+	logs, err := os.ReadFile(c.path(diary.File)) // it has what commands and the API have said
+	if err != nil {
+		return err
+	}
 	for node := range c.processes {
 		text, err := os.ReadFile(c.path(node + ".log"))
 		if err != nil {
@@ -171,7 +198,7 @@ func (c *cluster) inspectSecrets() error {
 		}
 		open := info.Mode().Perm()&0o077 != 0
 		for word := range bytes.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune("\"' \n", r) }) {
-			open = open || len(word) > 20 && bytes.Contains(logs, word)
+			open = open || len(word) > 20 && !bytes.HasPrefix(word, []byte("epochrelay-")) && bytes.Contains(logs, word)
 		}
 		c.note(diary.Entry{Kind: diary.Secret, Path: path, Value: bit(open)})
 	}

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +39,9 @@ type cluster struct {
 	servers   []*modbus.ModbusServer
 	processes map[string]*process
 	client    http.Client
-	tokens    map[string]string
+	// tokens has each level's header. replacing keeps out those who cannot bear a change of them.
+	tokens    sync.Map
+	replacing sync.RWMutex
 	calls     atomic.Int64
 	stormy    atomic.Bool
 	leaders   sync.Map
@@ -53,8 +54,7 @@ func (a Audit) Run(ctx context.Context) error {
 	}
 	c := &cluster{
 		Audit: a, subnet: fmt.Sprintf("127.%d.%d.", 100+rand.N(100), rand.N(256)),
-		inverters: map[string]*inverter{}, processes: map[string]*process{}, tokens: map[string]string{},
-		client: http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
+		inverters: map[string]*inverter{}, processes: map[string]*process{},
 	}
 	file, err := os.Create(c.path(diary.File))
 	if err != nil {
@@ -62,7 +62,7 @@ func (a Audit) Run(ctx context.Context) error {
 	}
 	buffer := bufio.NewWriter(file)
 	c.world = &world{start: time.Now(), out: json.NewEncoder(buffer)}
-	c.note(diary.Entry{Kind: diary.Header, Value: diary.Version})
+	c.note(diary.Entry{Kind: diary.Header, Value: diary.Version, Path: c.start.Format(time.RFC3339Nano)})
 	if err = c.install(); err == nil {
 		err = c.play(ctx)
 	}
@@ -86,12 +86,8 @@ func (c *cluster) install() error {
 		}
 	}
 	c.note(diary.Entry{Kind: diary.Keys, Keys: keys})
-	for _, access := range []string{"read", "operate"} {
-		token, err := os.ReadFile(c.path("deployed", "machines", "one", access+".token"))
-		if err != nil {
-			return err
-		}
-		c.tokens[access] = "Bearer " + strings.TrimSpace(string(token))
+	if err := errors.Join(c.readTokens(), c.serveCertificate()); err != nil {
+		return err
 	}
 	for node := range c.processes {
 		if err := c.launch(node); err != nil {
@@ -107,6 +103,10 @@ func (c *cluster) startClients(ctx context.Context, clients *sync.WaitGroup) {
 	clients.Go(func() { c.blunderer(ctx, c.plan.Sites[1]) })
 	clients.Go(func() { c.holder(ctx, "z1", "/zones/"+c.plan.Zones[1].Name, 6*time.Second) })
 	clients.Go(func() { c.holder(ctx, "r0.1", "/relays/"+c.plan.Zones[0].Relays[1].Name, time.Minute) })
+	clients.Go(func() { c.siteHolder(ctx, c.plan.Sites[2]) })
+	clients.Go(func() { c.monitor(ctx) })
+	clients.Go(func() { c.lister(ctx) })
+	clients.Go(func() { c.streamer(ctx) })
 	for _, z := range c.plan.Zones {
 		clients.Go(func() { c.reader(ctx, z) })
 		clients.Go(func() { c.historian(ctx, z) })
@@ -138,6 +138,9 @@ func (c *cluster) play(ctx context.Context) error {
 	if err == nil {
 		err = os.CopyFS(c.path("old-disks"), os.DirFS(c.path("disks")))
 	}
+	if err == nil {
+		err = c.startWrongly(ctx)
+	}
 	failures, rest := full(), 3*time.Second
 	if c.Short {
 		failures, rest = short(), time.Second
@@ -151,6 +154,15 @@ func (c *cluster) play(ctx context.Context) error {
 	if err == nil && !c.Short && sleep(ctx, spec.Patience) {
 		c.note(diary.Entry{Kind: diary.Settled})
 		sleep(ctx, spec.Patience)
+	}
+	if err == nil {
+		err = c.inspectRecords(ctx)
+	}
+	cancel()
+	clients.Wait()
+	err = errors.Join(err, c.copyLog("o0", 0, `"(INFO|WARN)","msg":"request"`))
+	if err == nil && !c.Short {
+		c.note(diary.Entry{Kind: diary.Whole})
 	}
 	return errors.Join(err, c.inspectSecrets())
 }

@@ -13,44 +13,100 @@ import (
 // network carries every datagram between nodes, over one loopback socket for each direction of
 // each pair.
 type network struct {
-	sockets []*net.UDPConn
+	wires []*wire
 	// deaf and mute hold the nodes that receive nothing, and that send nothing.
 	deaf, mute sync.Map
 	// rough loses, delays and damages datagrams, and repeats some much later.
 	rough atomic.Bool
 }
 
-// link returns the address at which one node is to reach another.
+// wire is one direction of one pair.
+type wire struct {
+	from, to string
+	address  netip.AddrPort
+	socket   *net.UDPConn
+	down     atomic.Bool
+	mu       sync.Mutex
+	// tape has the first datagrams that were put on it, greetings among them, and the latest.
+	tape [][]byte
+}
+
+const tapeStart, tapeLength = 20, 100
+
+// link returns the address at which one node is to reach another, the same if it is asked again.
 func (n *network) link(host netip.Addr, from, to string, address netip.AddrPort) (string, error) {
+	for _, w := range n.wires {
+		if own := w.socket.LocalAddr().String(); w.from == from && w.to == to && (w.address == address || own == address.String()) {
+			return own, nil
+		}
+	}
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: host.AsSlice()})
 	if err != nil {
 		return "", err
 	}
-	n.sockets = append(n.sockets, socket)
+	w := &wire{from: from, to: to, address: address, socket: socket}
+	n.wires = append(n.wires, w)
+	go n.carry(w)
+	return socket.LocalAddr().String(), nil
+}
+
+func (n *network) carry(w *wire) {
 	cut := func() bool {
-		_, mute := n.mute.Load(from)
-		_, deaf := n.deaf.Load(to)
-		return mute || deaf
+		_, mute := n.mute.Load(w.from)
+		_, deaf := n.deaf.Load(w.to)
+		return mute || deaf || w.down.Load()
 	}
 	send := func(datagram []byte) {
 		if !cut() {
-			_, _ = socket.WriteToUDPAddrPort(datagram, address) // a loss like any other
+			w.deliver(datagram)
 		}
 	}
-	go func() {
-		for buffer := make([]byte, 2048); ; {
-			size, err := socket.Read(buffer)
-			switch {
-			case err != nil:
-				return
-			case !n.rough.Load():
-				send(buffer[:size])
-			case !cut() && size > 0:
-				mangle(slices.Clone(buffer[:size]), send)
-			}
+	for buffer := make([]byte, 2048); ; {
+		size, err := w.socket.Read(buffer)
+		if err != nil {
+			return
 		}
-	}()
-	return socket.LocalAddr().String(), nil
+		w.record(buffer[:size])
+		if !n.rough.Load() {
+			send(buffer[:size])
+		} else if !cut() && size > 0 {
+			mangle(slices.Clone(buffer[:size]), send)
+		}
+	}
+}
+
+func (w *wire) deliver(datagrams ...[]byte) {
+	for _, datagram := range datagrams {
+		_, _ = w.socket.WriteToUDPAddrPort(datagram, w.address) // a loss like any other
+	}
+}
+
+func (w *wire) record(datagram []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.tape = append(w.tape, slices.Clone(datagram)); len(w.tape) > tapeLength {
+		w.tape = slices.Delete(w.tape, tapeStart, tapeStart+1)
+	}
+}
+
+// copyTapes returns a function that delivers again what some wires have had so far, cut or not.
+func copyTapes(wires []*wire) (play func()) {
+	tapes := map[*wire][][]byte{}
+	for _, w := range wires {
+		w.mu.Lock()
+		tapes[w] = slices.Clone(w.tape)
+		w.mu.Unlock()
+	}
+	return func() {
+		for w, tape := range tapes {
+			w.deliver(tape...)
+			time.Sleep(2 * time.Millisecond) // so that the receiver's buffer keeps up
+		}
+	}
+}
+
+func (n *network) choose(chosen func(*wire) bool) []*wire {
+	return slices.DeleteFunc(slices.Clone(n.wires), func(w *wire) bool { return !chosen(w) })
 }
 
 func mangle(datagram []byte, send func([]byte)) {
@@ -68,7 +124,7 @@ func mangle(datagram []byte, send func([]byte)) {
 }
 
 func (n *network) close() {
-	for _, socket := range n.sockets {
-		_ = socket.Close()
+	for _, w := range n.wires {
+		_ = w.socket.Close()
 	}
 }

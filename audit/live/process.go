@@ -2,9 +2,16 @@ package live
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"os"
 	"os/exec"
+	"regexp"
+	"strings"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
 )
@@ -18,6 +25,15 @@ type process struct {
 	killed, gone chan struct{}
 }
 
+func (c *cluster) arguments(node, config string) []string {
+	role := map[byte]string{'a': "agent", 'r': "relay", 's': "site", 'o': "api"}[node[0]]
+	args := []string{role, config, "--log-level", "debug"}
+	if role == "agent" {
+		args = append(args, "--data", c.path("disks", node))
+	}
+	return args
+}
+
 func (c *cluster) launch(node string) error {
 	p := c.processes[node]
 	log, err := os.OpenFile(c.path(node+".log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
@@ -29,13 +45,13 @@ func (c *cluster) launch(node string) error {
 	if err != nil {
 		return err
 	}
-	role := map[byte]string{'a': "agent", 'r': "relay", 's': "site", 'o': "api"}[node[0]]
-	cmd := exec.Command(c.Program, role, p.config, "--log-level", "debug")
-	if role == "agent" {
-		cmd.Args = append(cmd.Args, "--data", c.path("disks", node))
+	if err := c.seedRecord(node); err != nil {
+		return err
 	}
+	cmd := exec.Command(c.Program, c.arguments(node, p.config)...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=2"), log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	c.note(diary.Entry{Kind: diary.Started, Node: node})
 	if err := cmd.Start(); err != nil {
 		return err
 	}
@@ -46,6 +62,7 @@ func (c *cluster) launch(node string) error {
 		_ = cmd.Wait() // no end is a good one
 		select {
 		case <-killed:
+			c.note(diary.Entry{Kind: diary.Killed, Node: node})
 		default:
 			c.note(diary.Entry{Kind: diary.Exited, Node: node})
 		}
@@ -62,8 +79,87 @@ func (p *process) kill() {
 	}
 }
 
+// limitFiles makes every write past a size fail.
+func (p *process) limitFiles(size uint64) error {
+	var limit unix.Rlimit
+	if err := unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, nil, &limit); err != nil {
+		return err
+	}
+	limit.Cur = min(size, limit.Max)
+	return unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &limit, nil)
+}
+
 // logged reports whether a node's present life has logged a message.
 func (c *cluster) logged(node, message string) bool {
+	return c.timesInLog(node, `"msg":"`+message+`"`) > 0
+}
+
+// timesInLog counts the matches of a pattern in what a node's present life has logged.
+func (c *cluster) timesInLog(node, pattern string) int {
 	text, err := os.ReadFile(c.path(node + ".log"))
-	return err == nil && bytes.Contains(text[c.processes[node].logFrom:], []byte(`"msg":"`+message+`"`))
+	if err != nil {
+		return 0
+	}
+	return len(regexp.MustCompile(pattern).FindAllIndex(text[c.processes[node].logFrom:], -1))
+}
+
+func (c *cluster) awaitLine(ctx context.Context, node, message string) error {
+	return await(ctx, node+" to log "+message, func() bool { return c.logged(node, message) })
+}
+
+// hangUp sends SIGHUP, and waits until the node has taken its files or refused them.
+func (c *cluster) hangUp(ctx context.Context, node string) error {
+	reloads := func() int { return c.timesInLog(node, `"msg":"(not )?reloaded"`) }
+	if err := c.awaitLine(ctx, node, "started"); err != nil {
+		return err
+	}
+	before := reloads()
+	if err := c.processes[node].cmd.Process.Signal(syscall.SIGHUP); err != nil {
+		return err
+	}
+	return await(ctx, node+" to reload", func() bool { return reloads() > before })
+}
+
+// copyLog puts into the diary the lines of a node's log that match a pattern, from an offset on.
+func (c *cluster) copyLog(node string, from int64, pattern string) error {
+	text, err := os.ReadFile(c.path(node + ".log"))
+	if err != nil {
+		return err
+	}
+	wanted := regexp.MustCompile(pattern)
+	for line := range bytes.Lines(text[from:]) {
+		if wanted.Match(line) && json.Valid(line) {
+			c.note(diary.Entry{Kind: diary.Line, Node: node, Body: line})
+		}
+	}
+	return nil
+}
+
+// run gives a command's exit status and output. One that will not end is killed, with the status -1.
+func (c *cluster) run(ctx context.Context, args ...string) (status int, output []byte) {
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, c.Program, args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	output, _ = cmd.CombinedOutput() // the status tells
+	return cmd.ProcessState.ExitCode(), output
+}
+
+// outcome is how a command is due to end, and the check that rests on it.
+type outcome struct {
+	check  string
+	status int
+	says   string
+}
+
+// ran runs a command, and writes down how it ended beside how it was due to.
+func (c *cluster) ran(ctx context.Context, due outcome, args ...string) {
+	if status, output := c.run(ctx, args...); ctx.Err() == nil {
+		c.note(diary.Entry{Kind: diary.Ran, Op: due.check, Path: strings.Join(args, " "), Code: due.status, Says: due.says, Value: status, Body: quoted(output)})
+	}
+}
+
+func quoted(text []byte) json.RawMessage {
+	body, _ := json.Marshal(string(text)) // any string can be written
+	return body
 }

@@ -1,0 +1,107 @@
+package live
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/audit/diary"
+)
+
+// This file has the failures that need their steps in order, and would never come by chance.
+
+// strand leaves the newest epochs on one disk of each zone: a minority falls behind, all lose power,
+// and another minority returns with nothing.
+func (c *cluster) strand(ctx context.Context, length time.Duration) (err error) {
+	agents := c.targets("agents")
+	for _, node := range agents {
+		if third(node) == 0 {
+			c.network.deaf.Store(node, true)
+		}
+	}
+	sleep(ctx, length)
+	for _, node := range agents {
+		c.processes[node].kill()
+	}
+	for _, node := range agents {
+		if third(node) == 1 {
+			err = errors.Join(err, c.begin("wipe", node))
+		}
+		err = errors.Join(err, c.end("kill", node))
+	}
+	return err
+}
+
+// order holds or releases a zone's first relay, and waits long.
+func (c *cluster) order(op string, zone, due int) *diary.Answer {
+	method, z := map[string]string{"hold": "PUT", "release": "DELETE"}[op], c.plan.Zones[zone]
+	return c.request(diary.Entry{Op: op, Node: fmt.Sprintf("r%d.0", zone), Code: due, Path: method + " /relays/" + z.Relays[0].Name + "/hold?wait=15s"}, "")
+}
+
+// twoOfFive restarts one of five agents while another is dead, and then needs it for the majority.
+func (c *cluster) twoOfFive(ctx context.Context, _ time.Duration) error {
+	kill := func(node string) {
+		c.processes[node].kill()
+		c.note(diary.Entry{Kind: diary.Fail, Op: "kill", Node: node})
+	}
+	start := func(node string) error {
+		c.note(diary.Entry{Kind: diary.Heal, Op: "kill", Node: node})
+		return c.launch(node)
+	}
+	kill("a1.0")
+	kill("a1.1")
+	if err := start("a1.1"); err != nil {
+		return err
+	}
+	c.order("hold", 1, http.StatusOK)
+	_ = c.awaitLine(ctx, "a1.1", "recovered") // if it never does, the next order fails
+	kill("a1.2")
+	c.order("release", 1, http.StatusOK)
+	return errors.Join(start("a1.0"), start("a1.2"))
+}
+
+// lateOrder delays a release on its way to the agents that do not lead, and loses the hold that
+// follows it. The leader confirms both and dies, and its successor then hears the release.
+func (c *cluster) lateOrder(ctx context.Context, length time.Duration) error {
+	zone, leader := c.plan.Zones[0], ""
+	err := await(ctx, "a leader of "+zone.Name, func() bool {
+		answer := c.request(diary.Entry{Op: "zone", Path: "GET /zones/" + zone.Name}, "")
+		if answer != nil && answer.State == "live" {
+			leader = fmt.Sprint("a0.", answer.Certificate.Leader)
+		}
+		return leader != ""
+	})
+	if err != nil {
+		return err
+	}
+	slow := c.network.choose(func(w *wire) bool { return w.from == "o0" && strings.HasPrefix(w.to, "a0.") && w.to != leader })
+	elections := func() (count int) {
+		for _, w := range slow {
+			count += c.timesInLog(w.to, `"msg":"elected"`)
+		}
+		return count
+	}
+	before := elections()
+	for _, w := range slow {
+		w.down.Store(true)
+	}
+	c.order("release", 0, 0)
+	play := copyTapes(slow)
+	c.order("hold", 0, 0)
+	c.processes[leader].kill()
+	err = await(ctx, "a new leader", func() bool { return elections() > before })
+	sleep(ctx, 200*time.Millisecond)
+	play()
+	sleep(ctx, 200*time.Millisecond)
+	for _, w := range slow {
+		w.down.Store(false)
+	}
+	err = cmp.Or(err, c.launch(leader))
+	sleep(ctx, length)
+	c.order("release", 0, 0)
+	return err
+}

@@ -1,0 +1,71 @@
+package live
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// This file questions the retained record.
+
+// question draws one of a zone's relays, and a time that is past.
+func (c *cluster) question(op string, z *spec.Zone) (call diary.Entry, relay, when string) {
+	i, at := rand.N(len(z.Relays)), rand.N(time.Since(c.start)-time.Second).Truncate(time.Millisecond)
+	call = diary.Entry{Op: op, Node: fmt.Sprintf("r%d.%d", z.Index, i), Value: int(at.Milliseconds())}
+	return call, z.Relays[i].Name, c.start.Add(at).UTC().Format(time.RFC3339Nano)
+}
+
+func (c *cluster) historian(ctx context.Context, z *spec.Zone) {
+	for sleep(ctx, 2*time.Second); sleep(ctx, 100*time.Millisecond); {
+		call, relay, when := c.question("record", z)
+		call.Path = fmt.Sprintf("GET /relays/%s/record?at=%s", relay, when)
+		c.request(call, "")
+	}
+}
+
+// seedRecord gives an agent that has no record more days of one than it is to keep.
+func (c *cluster) seedRecord(node string) error {
+	dir := c.path("disks", node, "record")
+	if _, err := os.Stat(dir); node[0] != 'a' || err == nil {
+		return nil
+	}
+	first, err := time.Parse(time.DateOnly, diary.FirstDay)
+	if err == nil {
+		err = os.MkdirAll(dir, 0o700)
+	}
+	for day := 0; err == nil && day < diary.OldDays; day++ {
+		err = os.WriteFile(filepath.Join(dir, first.AddDate(0, 0, day).Format(time.DateOnly)+".jsonl"), nil, 0o600)
+	}
+	return err
+}
+
+// inspectRecords reads the record from the agents' folders, and lists the days that the leaders keep.
+func (c *cluster) inspectRecords(ctx context.Context) error {
+	for _, z := range c.plan.Zones {
+		folders, _ := filepath.Glob(c.path("disks", fmt.Sprintf("a%d.*", z.Index))) // the pattern is sound
+		for range 15 {
+			call, _, when := c.question("folders", z)
+			c.byCommand(ctx, call, append([]string{"record", call.Node, when}, folders...)...)
+		}
+	}
+	for _, node := range c.targets("leaders") {
+		files, err := os.ReadDir(c.path("disks", node, "record"))
+		if err != nil {
+			return err
+		}
+		var names []string
+		for _, file := range files {
+			names = append(names, file.Name())
+		}
+		body, _ := json.Marshal(names) // strings can be written
+		c.note(diary.Entry{Kind: diary.Days, Node: node, Body: body})
+	}
+	return nil
+}
