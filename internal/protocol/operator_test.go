@@ -46,6 +46,48 @@ func TestAHoldOutlivesItsLeader(t *testing.T) {
 	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
 }
 
+func TestALateReleaseDoesNotUndoALaterHold(t *testing.T) {
+	w := newWorld(3)
+	hold, first := []wire.Hold{{Subject: wire.WholeZone}}, w.leader
+	m, ordered := &member{w: w, id: node.Operator(0)}, []uint64{}
+	o := operator.New(m.config(), func(_ node.Time, from node.ID, body codec.Value) {
+		if from == first {
+			ordered = append(ordered, body.(*wire.View).Ordered)
+		}
+	})
+	m.machine, w.members[m.id] = o, m
+	followers := []node.ID{w.aliases["follower1"], w.aliases["follower2"]}
+	send := func(a *wire.Ask, to ...node.ID) {
+		for _, id := range to {
+			o.Send(w.now, id, a)
+		}
+	}
+	for range 2 {
+		send(&wire.Ask{}, append(followers, first)...)
+		w.run(10 * tick)
+	}
+	flying := len(w.flying)
+	send(&wire.Ask{Number: 1, Release: hold}, followers...)
+	late := slices.Clone(w.flying[flying:])
+	w.flying, ordered = w.flying[:flying], nil
+
+	// Even an order that changes nothing is confirmed only by an epoch of its own.
+	for _, a := range []*wire.Ask{{Number: 2, Place: hold}, {Number: 3, Place: hold}} {
+		for range 2 {
+			send(a, first)
+			w.run(30 * tick)
+		}
+	}
+	require.Equal(t, []uint64{0, 2, 0, 3}, ordered)
+
+	w.members[first].machine = nil
+	w.run(2 * time.Second)
+	require.NotEqual(t, first, w.leader)
+	w.flying = append(w.flying, late...)
+	w.run(time.Second)
+	require.Equal(t, []plan.Group{3, 3, 3}, w.groups())
+}
+
 func TestARelayIsUnsettledWhileAGrantMayStillMoveIt(t *testing.T) {
 	w := newWorld(3)
 	hold, tail := []wire.Hold{{Subject: wire.WholeZone}}, w.members[node.Relay(0, 2)]

@@ -33,9 +33,9 @@ func (d *Desk) HoldSite(ctx context.Context, site int, held bool) (Holding, erro
 }
 
 func (d *Desk) hold(ctx context.Context, hold wire.Hold, held bool, zones ...int) (Holding, error) {
-	message := &wire.Ask{Release: []wire.Hold{hold}}
+	message := &wire.Ask{Number: d.number.Add(1), Release: []wire.Hold{hold}}
 	if held {
-		message = &wire.Ask{Place: message.Release}
+		message.Place, message.Release = message.Release, nil
 	}
 	result := Holding{Held: held, Epochs: make([]Epoch, len(zones)), Unconfirmed: []string{}}
 	var asking sync.WaitGroup
@@ -44,7 +44,7 @@ func (d *Desk) hold(ctx context.Context, hold wire.Hold, held bool, zones ...int
 		result.Epochs[i].Zone = z.plan.Name
 		asking.Go(func() {
 			d.askLeader(ctx, z, message, func(view *wire.View) bool {
-				if view.Changing || slices.Contains(view.Holds, hold) != held {
+				if view.Ordered < message.Number || view.Changing || slices.Contains(view.Holds, hold) != held {
 					return false
 				}
 				if result.Epochs[i].Epoch == 0 {

@@ -24,7 +24,7 @@ func (l *leader) propose(now node.Time) {
 	if l.flight != nil {
 		return
 	}
-	due := l.certificate == nil || !slices.Equal(l.holds, l.saved.Holds) || len(l.queue) > 0
+	due := l.certificate == nil || l.certificate.Epoch < l.orders.epoch || !slices.Equal(l.holds, l.saved.Holds) || len(l.queue) > 0
 	for i := range l.sites {
 		due = due || l.siteDue(now, &l.sites[i])
 	}

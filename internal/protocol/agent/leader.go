@@ -26,8 +26,9 @@ type leader struct {
 	saved, flight *ledger.Entry
 	certificate   *node.Certificate
 	// proof has the certificate, and the vouchers for its notices.
-	proof *replica.Proof
-	holds []wire.Hold
+	proof  *replica.Proof
+	holds  []wire.Hold
+	orders orders
 	// keyGeneration is that of the keys when the last epoch was proposed.
 	keyGeneration uint64
 	// noticed is the last epoch that went out in notices.
@@ -85,7 +86,7 @@ func newLeader(now node.Time, a *Agent) *leader {
 		saved: a.replica.Head(), known: switching.New(now, zone),
 		permitted: newTable(zone), wished: newTable(zone), trial: newTable(zone), target: newTable(zone),
 	}
-	l.holds = l.saved.Holds
+	l.holds, l.orders.elected = l.saved.Holds, now
 	l.meetRelays()
 	l.meetSites()
 	return l

@@ -11,7 +11,7 @@ import (
 
 func (a *Agent) hearOperator(now node.Time, m *link.Message, body codec.Value) {
 	if ask, ok := body.(*wire.Ask); ok && m.Newest { // an overtaken request must not undo a later one
-		a.show(now, m.From, ask)
+		a.show(now, m, ask)
 	}
 	a.hearQuestion(m, body)
 }
@@ -33,13 +33,13 @@ func (a *Agent) Answer(now node.Time, asked node.Asked, text []byte) {
 }
 
 // show takes in an operator's holds, and replies with a view of the zone.
-func (a *Agent) show(now node.Time, to node.ID, ask *wire.Ask) {
+func (a *Agent) show(now node.Time, m *link.Message, ask *wire.Ask) {
 	view := &wire.View{Term: a.replica.Term(), Recovered: a.replica.Recovered(), DiskFailing: a.replica.DiskFailing()}
 	if l := a.leader; l != nil && l.certificate != nil {
-		l.changeHolds(ask)
+		l.takeOrder(m, ask)
 		l.describe(now, view)
 	}
-	a.link.Send(now, to, view)
+	a.link.Send(now, m.From, view)
 }
 
 func (l *leader) held(subject wire.Subject, index int) bool {
@@ -60,7 +60,28 @@ func (l *leader) listHolds(event *node.Certified) {
 	}
 }
 
-func (l *leader) changeHolds(ask *wire.Ask) {
+// orders keeps a late order from undoing one that was confirmed after it. An order counts only if
+// it was sent in this term, and is confirmed only by an epoch proposed after it came. So whoever
+// confirmed the later order has heard it, and the earlier is no longer the link's newest.
+type orders struct {
+	elected node.Time
+	// boot and number are those of the latest order, and epoch is the one that confirms it.
+	boot, number, epoch uint64
+}
+
+func (l *leader) takeOrder(m *link.Message, ask *wire.Ask) {
+	o := &l.orders
+	if m.Boot != o.boot {
+		o.boot, o.number = m.Boot, 0
+	}
+	if m.SentAfter < o.elected {
+		return // if it is still meant, it will be repeated
+	}
+	if ask.Number > o.number {
+		if o.number, o.epoch = ask.Number, l.certificate.Epoch+1; l.flight != nil {
+			o.epoch++
+		}
+	}
 	// The old list may belong to an entry, so it is not changed in place.
 	l.holds = slices.DeleteFunc(slices.Clone(l.holds), func(h wire.Hold) bool { return slices.Contains(ask.Release, h) })
 	for _, h := range ask.Place {
@@ -76,6 +97,9 @@ func (l *leader) changeHolds(ask *wire.Ask) {
 func (l *leader) describe(now node.Time, view *wire.View) {
 	view.Certificate, view.Holds = l.certificate, l.saved.Holds
 	view.Now = now
+	if l.certificate.Epoch >= l.orders.epoch {
+		view.Ordered = l.orders.number
+	}
 	view.Changing = !slices.Equal(l.holds, l.saved.Holds) || l.flight != nil && !slices.Equal(l.flight.Holds, l.saved.Holds)
 	for r := range l.relays {
 		relay := &l.relays[r]

@@ -36,12 +36,17 @@ func Holds(c *codec.Codec, holds *[]Hold) {
 }
 
 // Ask is an operator's request for a View, with any holds to place or release. It is
-// repeated until a view shows them.
-type Ask struct{ Place, Release []Hold }
+// repeated until a view confirms them.
+type Ask struct {
+	// Number rises with each order of an operator's boot, and is 0 in a mere question.
+	Number         uint64
+	Place, Release []Hold
+}
 
 // Fields implements codec.Value.
 func (m *Ask) Fields(c *codec.Codec) {
 	kindAsk.fields(c)
+	codec.Whole(c, &m.Number)
 	Holds(c, &m.Place)
 	Holds(c, &m.Release)
 }
@@ -56,6 +61,8 @@ type View struct {
 	Holds []Hold
 	// Changing says that other holds are on their way to being certified.
 	Changing bool
+	// Ordered is the Number of the asker's latest order, once an epoch proposed after it is certified.
+	Ordered uint64
 	// Now is the leader's clock.
 	Now    node.Time
 	Relays []RelayView
@@ -90,6 +97,7 @@ func (m *View) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Now)
 	codec.Optional(c, &m.Certificate, certificate)
 	Holds(c, &m.Holds)
+	codec.Whole(c, &m.Ordered)
 	codec.List(c, &m.Relays, func(c *codec.Codec, r *RelayView) {
 		codec.Whole(c, &r.Group)
 		codec.Whole(c, &r.Epoch)

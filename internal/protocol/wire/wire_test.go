@@ -31,7 +31,7 @@ func samples() []codec.Value {
 		&wire.Question{Number: 1, Text: []byte("?")},
 		&wire.Answer{Number: 1, Text: []byte("!")},
 		&wire.Recovery{Leads: true, State: []byte{1}},
-		&wire.Ask{Place: []wire.Hold{{Subject: wire.OneRelay, Index: 3}}},
+		&wire.Ask{Number: 7, Place: []wire.Hold{{Subject: wire.OneRelay, Index: 3}}},
 		&wire.View{Term: 1, Certificate: c, Relays: []wire.RelayView{{Group: 2}}, Sites: []wire.SiteView{{Saved: node.Change{Status: charging}}}},
 	}
 }
