@@ -1,6 +1,7 @@
 package diary
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -28,6 +29,8 @@ type clients struct {
 	late map[int]bool
 	// orders has the holds and releases of each subject, in order; a subject has one client.
 	orders map[string][]*order
+	// fromFolders is the last answer from all of a zone's folders.
+	fromFolders []byte
 }
 
 type receipt struct {
@@ -98,6 +101,11 @@ func (j *judge) reply(e Entry) {
 	case call.Op == "metrics" || call.Op == "alerts" || call.Op == "healthz" || call.Op == "readyz":
 		j.readMonitor(call, e)
 		return
+	case call.Op == "copies":
+		j.check("record copied", bytes.Equal(e.Body, j.fromFolders), "without the leader's folder, %s gives %s, and with it %s", call.Node, e.Body, j.fromFolders)
+		return
+	case call.Op == "folders":
+		j.fromFolders = e.Body
 	case call.Op == "bad":
 		if e.Code != 0 {
 			_ = json.Unmarshal(e.Body, &answer) // it then has no code

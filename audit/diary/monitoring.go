@@ -3,6 +3,7 @@ package diary
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"regexp"
 	"slices"
@@ -18,10 +19,17 @@ import (
 // notice is how long the API has to show a failure or a switch. No alert waits for less.
 const notice = 5 * time.Second
 
+// unheard is since when a relay's reports have not got out. A deaf one still tells of its fallback.
+func (j *judge) unheard(node string) time.Duration {
+	outage := maps.Clone(j.outage(node))
+	delete(outage, "deafen")
+	return outage.Since()
+}
+
 func (j *judge) judgeShownGroups(call Entry, answer *Answer) {
 	for _, r := range answer.Relays {
 		if !r.Stale && r.Group > 0 {
-			fresh := j.outage(r.Node).Since() > call.T-notice && j.leaderless(j.zone(answer.Name)) > call.T-notice
+			fresh := j.unheard(r.Node) > call.T-notice && j.leaderless(j.zone(answer.Name)) > call.T-notice
 			j.check("readings true", fresh && slices.Contains(j.groupsBetween(r.Node, call.T-notice, j.now), r.Group), "%s is shown on group %d, and not as stale", r.Node, r.Group)
 		}
 	}
@@ -130,7 +138,7 @@ func (j *judge) tally(z *spec.Zone, at time.Duration) (t tally) {
 		groups := j.groupsBetween(node, at-notice, j.now)
 		count(&t.keptAdapted, slices.Max(groups) < len(z.Relays[i].Ladder))
 		count(&t.everAdapted, slices.Min(groups) < len(z.Relays[i].Ladder))
-		count(&t.relaysOut, j.outage(node).Since() < at-notice)
+		count(&t.relaysOut, j.unheard(node) < at-notice)
 		free(node)
 	}
 	for _, site := range z.Sites {

@@ -124,10 +124,13 @@ func (c *cluster) otherPlan(ctx context.Context, length time.Duration) error {
 	var logErr error
 	err := c.relive(ctx, diary.OtherPlan, func(node string) error { return swap(node, ours, other) }, func() {
 		sleep(ctx, length)
-		for _, node := range suspects {
-			_ = c.awaitLine(ctx, node, "peer refused") // the diary will show that it never came
-		}
-		for _, peer := range []string{"a0.0", "a0.1", "a0.2", "a1.0", "a1.1", "a1.2", "a1.3"} {
+		peers := slices.DeleteFunc(c.targets("agents"), func(node string) bool { return slices.Contains(suspects, node) })
+		_ = await(ctx, "refusals", func() bool { // the diary will show any that never came
+			return !slices.ContainsFunc(suspects, func(node string) bool {
+				return !c.logged(node, "peer refused") || !slices.ContainsFunc(peers, func(peer string) bool { return c.timesInLog(peer, `"peer":"`+node+`"`) > 0 })
+			})
+		})
+		for _, peer := range peers {
 			logErr = errors.Join(logErr, c.copyLog(peer, c.processes[peer].logFrom, "peer refused"))
 		}
 	})

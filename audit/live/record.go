@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
@@ -46,6 +47,20 @@ func (c *cluster) seedRecord(node string) error {
 	return err
 }
 
+// inspectCopies asks about a calm time that is old enough to have been copied, with the leader's folder and without.
+func (c *cluster) inspectCopies(ctx context.Context, z *spec.Zone, folders []string) {
+	leader, _ := c.leaders.Load(z.Index)
+	others := slices.DeleteFunc(slices.Clone(folders), func(folder string) bool { return filepath.Base(folder) == leader })
+	when := time.Now().Add(-17 * time.Second)
+	for i := range z.Relays {
+		call := diary.Entry{Op: "folders", Node: fmt.Sprintf("r%d.%d", z.Index, i), Value: int(when.Sub(c.start).Milliseconds())}
+		args := []string{"record", call.Node, when.UTC().Format(time.RFC3339Nano)}
+		c.byCommand(ctx, call, slices.Concat(args, folders)...)
+		call.Op = "copies"
+		c.byCommand(ctx, call, slices.Concat(args, others)...)
+	}
+}
+
 // inspectRecords reads the record from the agents' folders, and lists the days that the leaders keep.
 func (c *cluster) inspectRecords(ctx context.Context) error {
 	for _, z := range c.plan.Zones {
@@ -53,6 +68,9 @@ func (c *cluster) inspectRecords(ctx context.Context) error {
 		for range 15 {
 			call, _, when := c.question("folders", z)
 			c.byCommand(ctx, call, append([]string{"record", call.Node, when}, folders...)...)
+		}
+		if !c.Short {
+			c.inspectCopies(ctx, z, folders)
 		}
 	}
 	for _, node := range c.targets("leaders") {
@@ -62,7 +80,9 @@ func (c *cluster) inspectRecords(ctx context.Context) error {
 		}
 		var names []string
 		for _, file := range files {
-			names = append(names, file.Name())
+			if !file.IsDir() {
+				names = append(names, file.Name())
+			}
 		}
 		body, _ := json.Marshal(names) // strings can be written
 		c.note(diary.Entry{Kind: diary.Days, Node: node, Body: body})
