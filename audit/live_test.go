@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
@@ -31,18 +32,26 @@ func testLive(t *testing.T, b *bench) {
 		require.Contains(t, timed, name, "%q", sheet.Score(name).Examples)
 	}
 	var shown []string
-	for title, forged := range forgedDiaries(p, entries) {
+	// Long answers take most of the checker's time, and the forgeries bring their own.
+	brief := slices.DeleteFunc(slices.Clone(entries), func(e diary.Entry) bool { return len(e.Body) > 500 })
+	sheet = diary.Check(p, brief)
+	for title, ending := range forgedEndings(p, entries) {
+		forged := slices.Clone(brief)
+		for _, e := range ending {
+			e.T += forged[len(forged)-1].T
+			forged = append(forged, e)
+		}
 		name, _, _ := strings.Cut(title, ":")
 		shown = append(shown, name)
-		require.Greater(t, diary.Check(p, forged).Score(name).Failed, sheet.Score(name).Failed, title)
+		assert.Greater(t, diary.Check(p, forged).Score(name).Failed, sheet.Score(name).Failed, title)
 	}
 	require.Subset(t, shown, diary.Checks)
-	idle := slices.DeleteFunc(slices.Clone(entries), func(e diary.Entry) bool { return e.Kind == diary.Group })
+	idle := slices.DeleteFunc(brief, func(e diary.Entry) bool { return e.Kind == diary.Group })
 	require.Contains(t, diary.Check(p, idle).Failed(), "adapts")
 }
 
-// forgedDiaries gives, for each check, a good diary with an ending that must fail it.
-func forgedDiaries(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
+// forgedEndings gives, for each check, endings for a good diary that must fail it. Their times are steps.
+func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 	type entries = []diary.Entry
 	var picture, metrics string
 	for _, e := range good {
@@ -61,7 +70,7 @@ func forgedDiaries(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 	saved := exchange("status", "s1", 200, `{"epochs":[{"zone":"F1","epoch":1}]}`)
 	fast := entries{{Kind: diary.Pickup, Node: "r0.0"}, {Kind: diary.Group, Node: "r0.0", Value: 1}}
 	var lost, moved entries
-	for _, agent := range []string{"a0.0", "a0.1", "a1.0", "a1.1"} {
+	for _, agent := range []string{"a0.0", "a0.1", "a1.0", "a1.1", "a1.2"} {
 		lost = append(lost, diary.Entry{Kind: diary.Fail, Op: "kill", Node: agent})
 	}
 	for i := range p.Sites {
@@ -73,14 +82,15 @@ func forgedDiaries(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		return entries{{Kind: diary.Fail, Op: how, Node: "s1"}, {Kind: diary.Line, Node: "s1", Body: []byte(line)}}
 	}
 	const certified, far = `{"epochs":[{"zone":"F1","epoch":1}],"unconfirmed":["F1.R3"]}`, `{"id":9000000000000000%d}`
-	held := append(exchange("hold", "r0.2", 200, certified), diary.Entry{T: time.Minute})
-	now := int((good[len(good)-1].T + time.Second).Milliseconds())
+	later := entries{{T: time.Minute}}
+	held := slices.Concat(later, exchange("hold", "r0.2", 200, certified), later)
+	now := int((good[len(good)-1].T + time.Minute + time.Second).Milliseconds())
 	var tops []int
 	for _, r := range p.Zones[0].Relays {
 		tops = append(tops, len(r.Ladder))
 	}
 	defaults, _ := json.Marshal(tops)
-	endings := map[string]entries{
+	return map[string]entries{
 		"P1 table":                   slices.Concat(fast, moved),
 		"P2 every zone":              saved,
 		"P2 one log":                 slices.Concat(saved, saved),
@@ -114,8 +124,8 @@ func forgedDiaries(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"events whole: repeated":     {event(`{"id":1}`)},
 		"events whole: false gap":    {event(`{"kind":"gap"}`), event(fmt.Sprintf(far, 1))},
 		"events whole: skipped":      append(exchange("events", "", 200, `{"events":[`+fmt.Sprintf(far, 1)+`]}`), event(fmt.Sprintf(far, 2))),
-		"events told: hold":          slices.Concat(exchange("release", "r0.2", 200, certified), held),
-		"events told: switch":        slices.Concat(lost, entries{{T: time.Second}}, fast, entries{{T: time.Minute}}),
+		"events told: hold":          slices.Concat(later, exchange("release", "r0.2", 200, certified), held),
+		"events told: switch":        slices.Concat(lost, entries{{T: time.Second}}, fast, later),
 		"orders logged":              {{Kind: diary.Call, ID: -1, Path: "PUT /"}, {Kind: diary.Reply, ID: -1, Code: 404, Body: []byte("{}")}},
 		"tls and tokens":             {{Kind: diary.Ran, Op: "tls and tokens", Code: 2}},
 		"ctl":                        {{Kind: diary.Ran, Op: "ctl", Code: 2, Value: 3}},
@@ -128,13 +138,4 @@ func forgedDiaries(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"secrets":                    {{Kind: diary.Secret, Value: 1}},
 		"no crash":                   {{Kind: diary.Exited, Node: "a0.0"}},
 	}
-	for name, ending := range endings {
-		forged := slices.Clone(good)
-		for _, e := range ending {
-			e.T += forged[len(forged)-1].T
-			forged = append(forged, e)
-		}
-		endings[name] = forged
-	}
-	return endings
 }

@@ -52,10 +52,17 @@ const (
 const Hasty = "?wait=1ms"
 
 // The failures in which a node must achieve nothing. Under the second, its plan's digest starts with OtherDigest.
-const Replay, OtherPlan, OtherDigest = "replay", "other plan", "0123456789ab"
+const (
+	Replay      = "replay"
+	OtherPlan   = "other plan"
+	OtherDigest = "0123456789ab"
+)
 
-// OldDays is how many days an agent's record has at first, from FirstDay on.
-const OldDays, FirstDay = 100, "2001-01-01"
+// An agent's record has OldDays days at first, from FirstDay on.
+const (
+	OldDays  = 100
+	FirstDay = "2001-01-01"
+)
 
 // Off is the status or cap of a disconnected site. Any other is in thousandths of nameplate.
 const Off = -1

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/spec"
@@ -42,15 +43,18 @@ func (j *judge) readRecord(call Entry, answer *Answer) {
 		j.check("record true", answer.Group == groups[0], "the record has %s on group %d at t=%v with no doubt, and it was on %d", call.Node, answer.Group, at, groups[0])
 	}
 	own, whole := j.inForce(call.Node, at, at), j.inForce(fmt.Sprint("z", zone), at, at)
-	if z := j.plan.Zones[zone]; j.recorded(z, call, own) && j.recorded(z, call, whole) {
+	if z := j.plan.Zones[zone]; !strings.Contains(answer.Doubt, "could not be read") && j.recorded(z, call, own) && j.recorded(z, call, whole) {
 		j.check("record held", answer.Held == (own.held || whole.held), "the record has held=%t for %s at t=%v", answer.Held, call.Node, at)
 	}
 }
 
 // recorded reports whether an order must be in the records that a call has read: it has had time
-// to be written, no agent has lost its record since, and all of them could be asked.
+// to be written, and no agent has lost its record since.
 func (j *judge) recorded(z *spec.Zone, call Entry, o *order) bool {
 	const written = 2 * time.Second
+	if o != nil && o.epochs == nil {
+		return true // there was none
+	}
 	return o != nil && o.confirmed+written < call.T && !slices.ContainsFunc(agentsOf(z), func(node string) bool {
 		_, bad := j.badDisks[node]
 		return bad || j.wipes[node] > o.called || j.interrupted(node, o.called-written, o.confirmed+written)

@@ -37,9 +37,9 @@ func (c *cluster) strand(ctx context.Context, length time.Duration) (err error) 
 }
 
 // order holds or releases a zone's first relay, and waits long.
-func (c *cluster) order(op string, zone, due int) *diary.Answer {
+func (c *cluster) order(op string, zone, due int) {
 	method, z := map[string]string{"hold": "PUT", "release": "DELETE"}[op], c.plan.Zones[zone]
-	return c.request(diary.Entry{Op: op, Node: fmt.Sprintf("r%d.0", zone), Code: due, Path: method + " /relays/" + z.Relays[0].Name + "/hold?wait=15s"}, "")
+	c.request(diary.Entry{Op: op, Node: fmt.Sprintf("r%d.0", zone), Code: due, Path: method + " /relays/" + z.Relays[0].Name + "/hold?wait=15s"}, "")
 }
 
 // twoOfFive restarts one of five agents while another is dead, and then needs it for the majority.
