@@ -96,7 +96,7 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"P2 one log":                 slices.Concat(saved, saved),
 		"P2 never lost":              slices.Concat(saved, read(`"output":[\d.]+`, `"output":0.777`)),
 		"P3 signatures":              read(`"groups":\[\d`, `"groups":[7`),
-		"P3 one content":             read(`"groups":\[\d`, `"groups":[7`),
+		"P3 one content":             slices.Concat(read("^", ""), read(`"groups":\[\d`, `"groups":[7`)),
 		"P3 epoch rises":             slices.Concat(read(`("default":\d+,"epoch":)\d+`, `${1}99999`), read(`("default":\d+,"epoch":)\d+`, `${1}1`)),
 		"P3 group named":             exchange("record", "r0.0", 200, `{"group":1,"certificate":{"groups":[2]}}`),
 		"P4 fallback":                slices.Concat(fast, lost),
