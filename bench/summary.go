@@ -14,6 +14,8 @@ const (
 	floorHops = 4
 	// promised is the p99 within which a rate counts as held.
 	promised = 500
+	// lowestClimb is a line in its own right, so holding it alone is not news.
+	lowestClimb = 500
 )
 
 // figure is one number of a result.
@@ -125,7 +127,7 @@ func summarise(w io.Writer, chosen []line, systems []*system, sync time.Duration
 		}
 	}
 	for _, s := range systems {
-		if rate, failed := s.highestRate(); rate > 0 || failed {
+		if rate, failed := s.highestRate(); rate > lowestClimb || failed {
 			fmt.Fprintf(w, "%s holds %d/s within %d ms%s\n", s.name, rate, promised, map[bool]string{false: "; no more was tried"}[failed])
 		}
 	}
@@ -143,13 +145,14 @@ func (l line) figures(results []result, etcd bool) string {
 	most := func(f figure) string { return short(worst(results, f)) }
 	settling := fmt.Sprintf("p99 switching %s all %s, p50 %s", spread(results, switchingP99), spread(results, allP99),
 		most(func(r *result) float64 { return float64(r.Settle.Switching.P50) }))
+	elections := most(func(r *result) float64 { return float64(r.Activity.Elections) }) + " elections"
 	traffic := most(func(r *result) float64 { return r.Cost.Messages / 1000 }) + "k msg/s"
 	if l.idle() || l.network.delay > fibre.delay {
 		traffic += ", " + most(func(r *result) float64 { return r.Cost.Bytes / 1e6 }) + " MB/relay/day"
 	}
 	switch {
 	case etcd:
-		return settling
+		return settling + ", " + elections
 	case l.sim != "":
 		return fmt.Sprintf("%s s, %s times real time, %s MiB; check %s s, %s MiB", spread(results, seconds),
 			short(results[0].DurationS/worst(results, seconds)), most(func(r *result) float64 { return r.played.peakMiB }),
@@ -159,8 +162,8 @@ func (l line) figures(results []result, etcd bool) string {
 		return fmt.Sprintf("%s cores, %s MiB (%s, %s per 1,000 relays), %s", spread(results, cores), short(mib),
 			short(worst(results, cores)/thousands), short(mib/thousands), traffic)
 	}
-	return fmt.Sprintf("%s, zone %s, %s fallbacks (%s%%), %s elections, %s cores, %s", settling,
+	return fmt.Sprintf("%s, zone %s, %s fallbacks (%s%%), %s, %s cores, %s", settling,
 		most(func(r *result) float64 { return float64(r.Settle.WorstZone) }),
 		most(func(r *result) float64 { return float64(r.Changes.Fallbacks) }), most(func(r *result) float64 { return r.Fallback * 100 }),
-		most(func(r *result) float64 { return float64(r.Activity.Elections) }), most(cores), traffic)
+		elections, most(cores), traffic)
 }

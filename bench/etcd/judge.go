@@ -76,6 +76,9 @@ type result struct {
 		All        figures `json:"all"`
 		Unfinished int     `json:"unfinished"`
 	} `json:"settle_ms"`
+	Activity struct {
+		Elections uint64 `json:"elections"`
+	} `json:"activity"`
 }
 
 type figures struct {

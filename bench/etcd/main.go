@@ -78,7 +78,7 @@ func play(t *timeline.Timeline, c *cluster) (*result, error) {
 		stations = append(stations, s)
 	}
 	time.Sleep(3 * time.Second) // for connections and watches
-	start := time.Now()
+	start, firstTerm := time.Now(), c.reign.Load().term
 	var playing sync.WaitGroup
 	for _, s := range stations {
 		playing.Go(func() { s.play(ctx, start) })
@@ -87,5 +87,7 @@ func play(t *timeline.Timeline, c *cluster) (*result, error) {
 	playing.Go(func() { killed = c.killLeaders(t.Scenario, start) })
 	playing.Wait()
 	time.Sleep(time.Until(start.Add(t.Scenario.Duration)))
-	return summarise(stations), killed
+	r := summarise(stations)
+	r.Activity.Elections = c.reign.Load().term - firstTerm
+	return r, killed
 }
