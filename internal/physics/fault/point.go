@@ -114,7 +114,7 @@ func (p *point) transfer(row int32, phase int) complex128 {
 
 // mostRowsKept bounds the responses to single rows that a solver keeps. Callers work through one
 // place at a time, so more are seldom used again, and many cores fill fresh memory slowly.
-const mostRowsKept = 12
+const mostRowsKept = 48
 
 // responses keeps, until the matrix changes, the voltages that one amp causes everywhere.
 type responses struct {
@@ -148,7 +148,8 @@ func (s *Solver) siteResponse(site int) []complex128 {
 
 func (s *Solver) zeroVector() []complex128 {
 	if len(s.spare) == 0 {
-		return s.vector()
+		// A fresh page that is read before it is written faults twice, and interrupts every other core.
+		s.spare = append(s.spare, s.vector())
 	}
 	v := s.spare[len(s.spare)-1]
 	s.spare = s.spare[:len(s.spare)-1]

@@ -37,24 +37,26 @@ func (m *Matrix) Factor() {
 
 // Solve turns a right-hand side into the solution, using the factors.
 func (m *Matrix) Solve(x []complex128) {
-	for j := range m.Size() {
-		xj := x[j]
+	// Columns hold two or three entries, so slicing each would cost as much as its arithmetic.
+	start, row := m.start, m.row
+	values := m.Values[:len(row)]
+	x = x[:len(start)-1]
+	for j, xj := range x {
 		if xj == 0 {
 			continue
 		}
-		rows, values := m.below(j)
-		for a, i := range rows {
-			x[i] -= values[a] * xj
+		for e := start[j] + 1; e < start[j+1]; e++ {
+			x[row[e]] -= values[e] * xj
 		}
-		x[j] = xj * m.Values[m.start[j]]
+		x[j] = xj * values[start[j]]
 	}
-	for j := m.Size() - 1; j >= 0; j-- {
-		xj := x[j]
-		rows, values := m.below(j)
-		for a, i := range rows {
-			xj -= values[a] * x[i]
+	end := len(row)
+	for j := len(x) - 1; j >= 0; j-- {
+		xj, diagonal := x[j], int(start[j])
+		for e := diagonal + 1; e < end; e++ {
+			xj -= values[e] * x[row[e]]
 		}
-		x[j] = xj
+		x[j], end = xj, diagonal
 	}
 }
 
