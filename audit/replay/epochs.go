@@ -52,10 +52,9 @@ func (p *part) takeAgent(a *agent, r *record) bool {
 	case "recovered":
 		delete(a.outage, "down")
 	case "certified":
-		if r.Certificate == nil {
+		if !p.takeCertificate(z, r) {
 			return false
 		}
-		r.Certificate.Epoch, r.Certificate.Term, r.Certificate.Entry = r.Epoch, r.Term, r.Entry
 		p.certify(z, r.Certificate)
 	case "deposed":
 	default:
@@ -64,7 +63,13 @@ func (p *part) takeAgent(a *agent, r *record) bool {
 	return true
 }
 
-func (p *part) certify(z *zone, c *certificate) {
+// takeCertificate checks a certificate that a leader or a relay holds, if the record has one.
+func (p *part) takeCertificate(z *zone, r *record) bool {
+	c := r.Certificate
+	if c == nil {
+		return false
+	}
+	c.Epoch, c.Term, c.Entry = r.Epoch, r.Term, r.Entry
 	e := &epoch{term: c.Term, entry: c.Entry, signed: c.Verify(p.plan, z.Index, p.keys)}
 	for _, group := range c.Groups {
 		e.groups = append(e.groups, byte(group))
@@ -73,10 +78,7 @@ func (p *part) certify(z *zone, c *certificate) {
 	old := z.epochs[c.Epoch]
 	p.check("P3 one content", old == nil || old.term == e.term && old.entry == e.entry && slices.Equal(old.groups, e.groups),
 		"epoch %d of zone %d has two contents", c.Epoch, z.Index)
-	before := z.epochs[z.latest]
-	p.check("P2 one log", before == nil || e.term <= before.term || c.Epoch > z.latest,
-		"zone %d: term %d certifies epoch %d, though an earlier term reached %d", z.Index, e.term, c.Epoch, z.latest)
-	z.epochs[c.Epoch], z.latest = e, max(z.latest, c.Epoch)
+	z.epochs[c.Epoch] = e
 	p.after(1, func() {
 		stored := 0
 		for _, a := range z.agents {
@@ -85,8 +87,17 @@ func (p *part) certify(z *zone, c *certificate) {
 			}
 		}
 		p.check("P2 on disk", 2*stored > z.Agents, "epoch %d of zone %d is certified, and on %d disks", c.Epoch, z.Index, stored)
-		p.include(z, c, before)
 	})
+	return true
+}
+
+// certify adds a leader's epoch to the log.
+func (p *part) certify(z *zone, c *certificate) {
+	before := z.epochs[z.latest]
+	p.check("P2 one log", before == nil || c.Term <= before.term || c.Epoch > z.latest,
+		"zone %d: term %d certifies epoch %d, though an earlier term reached %d", z.Index, c.Term, c.Epoch, z.latest)
+	z.latest = max(z.latest, c.Epoch)
+	p.after(1, func() { p.include(z, c, before) })
 }
 
 // include puts an epoch's changes into the zone's record of each site, which must only move forward.

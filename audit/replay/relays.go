@@ -43,6 +43,8 @@ func (p *part) takeRelay(r *relay, rec *record) bool {
 		p.after(1, func() {
 			p.check("P3 certified", z.epochs[rec.Epoch] != nil, "%s holds epoch %d, which nobody certified", r.name, rec.Epoch)
 		})
+	case "completed":
+		return p.takeCertificate(z, rec)
 	case "switched":
 		p.switchGroup(r, rec)
 	case "pickup":

@@ -97,6 +97,7 @@ func (l *leader) certify() {
 	}
 	l.listHolds(&event)
 	l.proof, l.certificate, l.flight = proof, &proof.Certificate, nil
+	l.catchUp()
 	l.cfg.Outside.Emit(event)
 }
 

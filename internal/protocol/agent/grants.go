@@ -18,7 +18,13 @@ type offer struct {
 func (l *leader) grant(now node.Time) {
 	for r := range l.relays {
 		relay := &l.relays[r]
-		move, retry := l.move(now, r), l.overdue(now, &relay.contact)
+		var move offer
+		if !relay.ahead {
+			move = l.move(now, r, l.certificate.Groups[r])
+		} else if !l.reached(now, relay.sent+l.link.Patience(relay.id)) {
+			continue // a newer grant would void the one that it holds
+		}
+		retry := l.overdue(now, &relay.contact)
 		switch {
 		case move.group != plan.Inactive && (move.group != relay.granted || retry || relay.sent < l.swept):
 			l.send(now, r, move)
@@ -33,9 +39,9 @@ func (l *leader) grant(now node.Time) {
 	}
 }
 
-// move returns the grant that takes a relay to its certified group, if it may go now.
-func (l *leader) move(now node.Time, r int) offer {
-	relay, target := &l.relays[r], l.certificate.Groups[r]
+// move returns the grant that takes a relay to a group, if it may go now.
+func (l *leader) move(now node.Time, r int, target plan.Group) offer {
+	relay := &l.relays[r]
 	arrived := relay.report.Group == target && relay.granted == plan.Inactive && relay.report.Epoch != 0
 	if arrived || relay.report.Busy && relay.report.Group != target || relay.report.Unsure || !l.reached(now, relay.moveAfter) {
 		return offer{}
@@ -97,7 +103,8 @@ func (l *leader) timely(r int, renewal offer) bool {
 	return renewal.hold > 0 && relay.usable.sentAfter+renewal.hold > earliest
 }
 
-func (l *leader) send(now node.Time, r int, o offer) {
+// number makes an offer the next grant to a relay, and notes what it may lead to.
+func (l *leader) number(now node.Time, r int, o offer) *wire.Grant {
 	relay := &l.relays[r]
 	relay.number++
 	relay.sent = now
@@ -107,7 +114,13 @@ func (l *leader) send(now node.Time, r int, o offer) {
 		l.known.Granted(now, r, relay.number, o.group, relay.usable.arrived+node.AtMost(o.hold))
 		relay.granted, relay.renewed = o.group, now
 	}
-	named := o.group == l.certificate.Groups[r]
+	return grant
+}
+
+func (l *leader) send(now node.Time, r int, o offer) {
+	relay, grant := &l.relays[r], l.number(now, r, o)
+	// A relay that restarts must not be given an older epoch than it may have held.
+	named := o.group == l.certificate.Groups[r] && !relay.ahead
 	if !relay.answered || named && (o.group != relay.report.Group || relay.report.Epoch < l.certificate.Epoch || !l.known.Only(r, o.group)) {
 		grant.Certificate = l.certificate
 	}

@@ -100,6 +100,7 @@ func (l *leader) step(now node.Time) node.Time {
 		l.watchRelays(now)
 		l.permit(now)
 		l.grant(now)
+		l.grantAhead(now)
 		l.answerSites(now)
 	}
 	l.propose(now)

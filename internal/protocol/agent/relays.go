@@ -37,6 +37,8 @@ type relayState struct {
 	granted plan.Group
 	told    uint64
 	sent    node.Time
+	// ahead is set once it has a grant for the epoch in flight, and so may hold that epoch.
+	ahead bool
 	// renewed is when a grant last gave it a lease, which it needs once a period.
 	renewed   node.Time
 	period    time.Duration

@@ -81,6 +81,10 @@ type Certified struct {
 	ZoneHeld bool
 }
 
+// Completed says that a relay has put a certificate together from the agents' signatures. The
+// leader may not have it yet, and if it fails then, never will.
+type Completed struct{ Certificate Certificate }
+
 // Confirmed says that the leader learned of a relay's group, for the retained record.
 type Confirmed struct {
 	Relay int
@@ -120,6 +124,7 @@ func (Saved) event()     {}
 func (Limited) event()   {}
 func (Stored) event()    {}
 func (Certified) event() {}
+func (Completed) event() {}
 func (Confirmed) event() {}
 func (Elected) event()   {}
 func (Deposed) event()   {}

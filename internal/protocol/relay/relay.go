@@ -30,6 +30,7 @@ type Relay struct {
 	link   *link.Link
 	device Device
 	leader node.Allegiance
+	ahead  ahead
 
 	// answered is the newest grant dealt with, in the leader's term.
 	answered uint64
@@ -52,7 +53,7 @@ type Relay struct {
 func New(now node.Time, cfg node.Config, spec Spec, device Device) *Relay {
 	r := &Relay{
 		cfg: cfg, spec: spec, link: link.New(cfg), device: device, deadline: now, cause: node.CauseStart,
-		leader: node.Allegiance{Zone: cfg.ID.Zone(), Agents: spec.Agents},
+		leader: node.Allegiance{Zone: cfg.ID.Zone(), Agents: spec.Agents}, ahead: ahead{signed: map[int]*wire.Signed{}},
 	}
 	if spec.Primary {
 		r.deadline += spec.Hold
@@ -72,16 +73,33 @@ func (r *Relay) Receive(now node.Time, datagram []byte) {
 	r.govern(now) // a woken relay looks at its deadline before anything else
 	switch body := wire.Decode(m.Body).(type) {
 	case *wire.Grant:
-		term := r.leader.Term
-		if r.leader.Admit(&r.cfg, m.From, body.Term, body.Certificate) && (body.Term > term || body.Number > r.answered) {
-			r.answered, r.reportDue = body.Number, true
-			r.obey(now, body)
+		if c := body.Certificate; c == nil || len(c.Signatures) >= node.Majority(r.spec.Agents) {
+			r.take(now, m.From, body)
+		} else if m.From == r.leader.Leader {
+			r.ahead.grant = body
+		}
+	case *wire.Signed:
+		if m.From == node.Agent(r.leader.Zone, m.From.Index()) {
+			r.ahead.signed[m.From.Index()] = body
 		}
 	case *wire.Notice:
 		// Only a grant shows that an epoch is no older than one held before the start.
 		if m.From == r.leader.Leader && r.epoch != 0 && r.on == r.wanted && body.Group == r.on && r.witnessed(body) {
 			r.adopt(body.Epoch)
 		}
+	}
+	if g := r.ahead.complete(r.spec.Agents); g != nil && r.names(g.Certificate, g.Group) {
+		r.cfg.Outside.Emit(node.Completed{Certificate: *g.Certificate})
+		r.take(now, node.Agent(r.leader.Zone, g.Certificate.Leader), g)
+	}
+}
+
+// take deals with a grant if it is the leader's newest.
+func (r *Relay) take(now node.Time, from node.ID, body *wire.Grant) {
+	term := r.leader.Term
+	if r.leader.Admit(&r.cfg, from, body.Term, body.Certificate) && (body.Term > term || body.Number > r.answered) {
+		r.answered, r.reportDue = body.Number, true
+		r.obey(now, body)
 	}
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
@@ -41,6 +42,7 @@ type flight struct {
 // signed is an agent's latest assent, kept in case the acknowledgement is repeated.
 type signed struct {
 	index, term uint64
+	groups      []plan.Group
 	assent      *wire.Assent
 }
 
@@ -102,7 +104,7 @@ func (r *Replica) unsigned(index uint64) (node.Certificate, bool) {
 
 // sign signs and vouches for an entry that the disk has and this agent is acknowledging, if both
 // the entry and the acknowledgement are of its current term.
-func (r *Replica) sign(index, term uint64) *wire.Assent {
+func (r *Replica) sign(now node.Time, index, term uint64) *wire.Assent {
 	if term != r.log.term {
 		return nil
 	}
@@ -114,12 +116,13 @@ func (r *Replica) sign(index, term uint64) *wire.Assent {
 		zone := r.cfg.ID.Zone()
 		assent := &wire.Assent{Signature: r.cfg.Keys.Sign(c.Statement(r.cfg.Plan, zone))}
 		if !r.leads {
+			r.tellMovers(now, &c, assent.Signature)
 			assent.Vouchers = make([]link.Voucher, len(c.Groups))
 			for i := range assent.Vouchers {
 				assent.Vouchers[i] = r.link.Vouch(node.Relay(zone, i), link.ClaimOf(&c, i))
 			}
 		}
-		r.signed = signed{index, term, assent}
+		r.signed = signed{index, term, c.Groups, assent}
 	}
 	return r.signed.assent
 }
@@ -138,5 +141,23 @@ func (r *Replica) collect(now node.Time, from node.ID, index uint64, assent *wir
 	f.Certificate.Signatures = append(f.Certificate.Signatures, node.Endorsement{Agent: from.Index(), Signature: assent.Signature})
 	if len(f.Certificate.Signatures) == node.Majority(r.agents) {
 		f.outvoted = now
+	}
+}
+
+// Ahead returns the certificate in flight while the leader alone has signed it.
+func (r *Replica) Ahead() *node.Certificate {
+	if f := r.flight; f != nil && len(f.Certificate.Signatures) == 1 && f.signedBy(f.Certificate.Leader) {
+		return &f.Certificate
+	}
+	return nil
+}
+
+// tellMovers sends a follower's signature to each relay whose group differs from the last epoch
+// that it signed.
+func (r *Replica) tellMovers(now node.Time, c *node.Certificate, signature node.Signature) {
+	for i, group := range c.Groups {
+		if i < len(r.signed.groups) && group != r.signed.groups[i] {
+			r.link.Send(now, node.Relay(r.cfg.ID.Zone(), i), &wire.Signed{Epoch: c.Epoch, Term: c.Term, Signature: signature})
+		}
 	}
 }

@@ -254,7 +254,7 @@ func (r *Replica) deliver(now node.Time, messages []*pb.Message) {
 	for _, m := range messages {
 		var assent *wire.Assent
 		if m.GetType() == pb.MsgAppResp && !m.GetReject() {
-			assent = r.sign(m.GetIndex(), m.GetTerm())
+			assent = r.sign(now, m.GetIndex(), m.GetTerm())
 		}
 		if m.GetTo() == r.id {
 			r.step(now, m, assent)

@@ -17,7 +17,8 @@ type Grant struct {
 	// The lease runs for Hold from Stamp, a reading of the relay's own clock.
 	Stamp node.Time
 	Hold  time.Duration
-	// Certificate is left out when the relay needs none.
+	// Certificate is left out when the relay needs none. In a grant sent ahead it has only the
+	// leader's signature, and the relay waits for the followers'.
 	Certificate *node.Certificate
 }
 
@@ -80,4 +81,18 @@ func (m *RelayReport) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Since)
 	codec.Whole(c, &m.Remaining)
 	codec.Flags(c, &m.Busy, &m.Resting, &m.Unsure)
+}
+
+// Signed is a follower's signature on an epoch, sent straight to a relay that the epoch moves.
+type Signed struct {
+	Epoch, Term uint64
+	Signature   node.Signature
+}
+
+// Fields implements codec.Value.
+func (m *Signed) Fields(c *codec.Codec) {
+	kindSigned.fields(c)
+	codec.Whole(c, &m.Epoch)
+	codec.Whole(c, &m.Term)
+	codec.Fixed(c, m.Signature[:])
 }

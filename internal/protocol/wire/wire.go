@@ -29,6 +29,7 @@ const (
 	kindAnswer
 	kindProbe
 	kindWaiting
+	kindSigned
 )
 
 func (k kind) fields(c *codec.Codec) { codec.Whole(c, &k) }
@@ -44,6 +45,8 @@ func Decode(body []byte) codec.Value {
 		m = new(Grant)
 	case kindNotice:
 		m = new(Notice)
+	case kindSigned:
+		m = new(Signed)
 	case kindRelayReport:
 		m = new(RelayReport)
 	case kindSiteGrant:

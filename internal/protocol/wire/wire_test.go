@@ -21,6 +21,7 @@ func samples() []codec.Value {
 	return []codec.Value{
 		&wire.Grant{Term: 2, Number: 3, Group: 4, Stamp: 5, Hold: 6, Certificate: c},
 		&wire.Notice{Claim: link.ClaimOf(c, 1), Witnesses: []wire.Witness{{Agent: 2, Voucher: link.Voucher{1 << 63, 5}}}},
+		&wire.Signed{Epoch: 7, Term: 2, Signature: node.Signature{3}},
 		&wire.RelayReport{Term: 1, Answered: 2, Epoch: 3, Group: 4, Since: 5, Remaining: 6, Busy: true, Unsure: true},
 		&wire.SiteGrant{Term: 1, Saved: 2, Epoch: 3, WishNumber: 4, Permit: 5, Renew: true, Stamp: 6},
 		&wire.SiteReport{Term: 1, Seq: 2, Saved: 3, Status: charging, WishNumber: 4, Wish: 5, Cap: 6, Remaining: 7},

@@ -45,15 +45,15 @@ func (a *agent) take(r *history.Record) {
 	case history.Stored:
 		a.store(entry{r.Epoch, r.Term, r.Entry})
 	case history.Certified:
-		if r.Certificate == nil || len(r.Certificate.Groups) != len(z.relays) {
-			p.unexpected(r)
+		e := z.readEpoch(r)
+		if e == nil {
 			return
 		}
 		if r.Term <= a.pastTerm {
 			z.violate(p2, p.now, "the log was lost: %s certified epoch %d in term %d, though it recovered after an epoch of term %d",
 				r.Node, r.Epoch, r.Term, a.pastTerm)
 		}
-		z.certify(&epoch{entry: entry{r.Epoch, r.Term, r.Entry}, Certificate: r.Certificate, at: p.now, digest: p.digest()})
+		z.certify(e)
 	case history.Elected:
 		if z.covers(p.now) {
 			p.figures.activity.Elections++
@@ -69,6 +69,15 @@ func (a *agent) take(r *history.Record) {
 		a.recovering = a.recovering || r.Kind == history.Start
 		z.review()
 	}
+}
+
+// readEpoch returns a record's certificate, or nil if it is malformed.
+func (z *zone) readEpoch(r *history.Record) *epoch {
+	if r.Certificate == nil || len(r.Certificate.Groups) != len(z.relays) {
+		z.part.unexpected(r)
+		return nil
+	}
+	return &epoch{entry: entry{r.Epoch, r.Term, r.Entry}, Certificate: r.Certificate, at: z.part.now, digest: z.part.digest()}
 }
 
 func (a *agent) store(e entry) {
@@ -134,11 +143,9 @@ func (z *zone) termBefore(moment time.Duration) uint64 {
 func (z *zone) certify(e *epoch) {
 	p := z.part
 	at, found := z.search(e.number)
-	p.verdicts[p3].Checked++
+	z.oneContent(e)
+	delete(z.completed, e.number)
 	if found {
-		if first := z.epochs[at]; first.entry != e.entry || !slices.Equal(first.Groups, e.Groups) {
-			z.violate(p3, p.now, "epoch %d was certified with two contents, in terms %d and %d", e.number, first.term, e.term)
-		}
 		return
 	}
 	z.epochs = slices.Insert(z.epochs, at, e)

@@ -231,6 +231,18 @@ func TestGroupsAreCertified(t *testing.T) {
 			s.do(history.Start, head).emit(head, node.Switched{Group: 1})
 		}},
 		{name: "an epoch that nobody certified", breaks: "P3", says: "no leader", play: func(s *story) { s.emit(head, node.Adopted{Epoch: 9}) }},
+		{name: "a relay completes a certificate", play: func(s *story) { s.complete(s.next(1, 1), agents[:2]...).grant(head, 1) }},
+		{name: "it does so with one signature", breaks: "P3", says: "signatures", play: func(s *story) {
+			e := s.next(1, 1)
+			e.Certificate.Signatures = e.Certificate.Signatures[:1]
+			s.complete(e, agents[:2]...)
+		}},
+		{name: "it does so from one disk", breaks: "P2", says: "on disk", play: func(s *story) { s.complete(s.next(1, 1), agents[0]) }},
+		{name: "a leader then certifies another", breaks: "P3", says: "two contents", play: func(s *story) {
+			s.complete(s.next(1, 1), agents[:2]...)
+			s.epoch, s.term = s.epoch-1, 2
+			s.certify(s.next(1, 1))
+		}},
 		{name: "an epoch falls across a restart", breaks: "P3", says: "from epoch 2 to 1", play: func(s *story) {
 			s.commit(1, 1).grant(head, 1).do(history.Down, head).do(history.Start, head).emit(head, node.Adopted{Epoch: 1})
 		}},

@@ -68,8 +68,12 @@ func (r *relay) armed() bool { return r.running() && r.group != plan.Inactive &&
 func (r *relay) waking() bool { return r.unheard && r.zone.part.now-r.awoke <= r.zone.part.lag }
 
 func (r *relay) take(rec *history.Record) {
-	if rec.Kind == history.Adopted {
+	switch rec.Kind {
+	case history.Adopted:
 		r.adopt(rec.Epoch)
+		return
+	case history.Completed:
+		r.complete(rec)
 		return
 	}
 	r.catchUp()
@@ -133,13 +137,13 @@ func (r *relay) adopt(number uint64) {
 	}
 	r.held, r.highest = number, max(r.highest, number)
 	switch {
-	case z.epoch(number) != nil:
+	case z.certificate(number) != nil:
 		p.verdicts[p3].Checked++
 	case number <= z.forgotten:
 		p.verdicts[p3].Undecided++
 	default:
 		p.require(p3, z, func() string {
-			if z.epoch(number) == nil {
+			if z.certificate(number) == nil {
 				return fmt.Sprintf("%s took epoch %d, which no leader had certified", r, number)
 			}
 			return ""
@@ -193,7 +197,7 @@ func (r *relay) judgeSwitch(rec *history.Record) {
 		return
 	}
 	p.require(p3, z, func() string {
-		e := z.epoch(held)
+		e := z.certificate(held)
 		switch {
 		case e == nil:
 			return fmt.Sprintf("%s went to group %d with no certificate", r, group)

@@ -133,6 +133,10 @@ func (s *story) store(e node.Certified, by ...node.ID) *story {
 
 func (s *story) certify(e node.Certified) *story { return s.store(e, agents[:2]...).emit(agents[0], e) }
 
+func (s *story) complete(e node.Certified, storedBy ...node.ID) *story {
+	return s.store(e, storedBy...).emit(head, node.Completed{Certificate: e.Certificate})
+}
+
 func (s *story) saved() *story {
 	return s.emit(farm, node.Saved{Boot: s.boot, Seq: s.seq, Epoch: s.epoch})
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type zone struct {
 	// A node that wakes from a long freeze may still find word of an older one in its socket.
 	epochs    []*epoch
 	forgotten uint64
+	// completed holds those that so far only a relay has had.
+	completed map[uint64]*epoch
 	// spreading holds the certified changes that some relay has not reached, by epoch;
 	// spread counts those before them.
 	spreading []*delivery
@@ -126,6 +129,7 @@ func (z *zone) sweep() {
 	if old > 1 {
 		z.forgotten = z.epochs[old-2].number
 		z.epochs = slices.Delete(z.epochs, 0, old-1)
+		maps.DeleteFunc(z.completed, func(number uint64, _ *epoch) bool { return number <= z.forgotten })
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// Certificate is the rest of a Certified record.
+// Certificate is the rest of a Certified or Completed record.
 type Certificate struct {
 	Leader     int         `json:"leader"`
 	Groups     []int       `json:"groups"`
@@ -72,6 +72,9 @@ func FromEvent(at time.Duration, who node.ID, event node.Event) (Record, bool) {
 	case node.Certified:
 		r.Kind, r.Certificate = Certified, certificateOf(&e)
 		r.Epoch, r.Term, r.Entry = e.Certificate.Epoch, e.Certificate.Term, Hash(e.Certificate.Entry)
+	case node.Completed:
+		r, _ = FromEvent(at, who, node.Certified{Certificate: e.Certificate})
+		r.Kind = Completed
 	case node.Elected:
 		r.Kind, r.Term = Elected, e.Term
 	case node.Deposed:

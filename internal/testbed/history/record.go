@@ -21,6 +21,7 @@ const (
 	Limited   Kind = "limited"   // Level
 	Stored    Kind = "stored"    // Epoch, Term, Entry
 	Certified Kind = "certified" // Epoch, Term, Entry, Certificate
+	Completed Kind = "completed" // Epoch, Term, Entry, Certificate (without changes)
 	Elected   Kind = "elected"   // Term
 	Deposed   Kind = "deposed"   // Term
 	Recovered Kind = "recovered" // Term, Epoch (the last index)

@@ -1,0 +1,101 @@
+package protocol_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// runWithout runs while losing some datagrams.
+func (w *world) runWithout(d time.Duration, lost func(datagram) bool) {
+	for range d / tick {
+		w.flying = slices.DeleteFunc(w.flying, lost)
+		w.run(tick)
+	}
+}
+
+func TestLostSignaturesCostOneHop(t *testing.T) {
+	took := func(agents int, lose bool) time.Duration {
+		w := newWorld(agents)
+		start := w.now
+		for w.setOutput(400); w.groups()[0] == 1 && w.now < start+time.Second; {
+			w.runWithout(tick, func(d datagram) bool { return lose && d.to.Role() == node.RoleRelay && d.from != w.leader })
+		}
+		return w.now - start
+	}
+	for _, agents := range []int{3, 5} {
+		require.Equal(t, took(agents, false)+tick, took(agents, true))
+	}
+}
+
+func TestAGrantSentAheadWaitsForAMajority(t *testing.T) {
+	w := newWorld(5)
+	head, leader := node.Relay(0, 0), w.leader
+	c := node.Certificate{Epoch: 99, Term: w.latest.Term, Leader: leader.Index(), Groups: []plan.Group{2, 2, 2}}
+	sign := func(by node.ID) node.Signature { return testKeys(by).Sign(c.Statement(node.Digest{}, 0)) }
+	c.Signatures = []node.Endorsement{{Agent: c.Leader, Signature: sign(leader)}}
+	thieves := map[node.ID]*thief{}
+	first, second := w.aliases["follower1"], w.aliases["follower2"]
+	for _, id := range []node.ID{leader, first, second, node.Relay(0, 1)} {
+		thieves[id] = w.steal(id)
+		thieves[id].meet(head)
+	}
+	grant := func(number uint64) {
+		thieves[leader].say(head, &wire.Grant{Term: c.Term, Number: number, Group: 2, Stamp: thieves[leader].stamps[head], Hold: time.Second, Certificate: &c})
+	}
+	tell := func(from, signer node.ID) {
+		thieves[from].say(head, &wire.Signed{Epoch: c.Epoch, Term: c.Term, Signature: sign(signer)})
+	}
+
+	grant(1000)
+	tell(leader, leader)
+	tell(first, first)
+	tell(first, first)
+	tell(node.Relay(0, 1), node.Agent(0, 1))
+	tell(second, leader)
+	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
+	tell(second, second)
+	grant(1001)
+	require.Equal(t, []plan.Group{2, 1, 1}, w.groups(), "a true majority must do, or this tests nothing")
+}
+
+// withhold keeps the followers' signatures from the leader, and lets their heartbeats through.
+func (w *world) withhold(d datagram) bool {
+	return d.to == w.leader && d.from.Role() == node.RoleAgent && len(d.bytes) > 140
+}
+
+func TestARelayThatIsAheadOfItsLeaderIsRenewed(t *testing.T) {
+	w := newWorld(3)
+	certified := w.latest.Epoch
+	w.setOutput(400)
+	w.runWithout(1900*tick, w.withhold)
+	require.Equal(t, certified, w.latest.Epoch)
+	require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
+	require.Greater(t, w.members[node.Relay(0, 0)].machine.(interface{ Deadline() node.Time }).Deadline(), w.now+time.Second)
+}
+
+func TestARelayThatIsAheadGetsNoOlderEpochAfterARestart(t *testing.T) {
+	// The older epoch would move it off its default in one case, and renew that in the other.
+	for _, output := range []int{0, 900} {
+		w := newWorld(3)
+		head := w.members[node.Relay(0, 0)]
+		w.setOutput(output)
+		w.run(100 * tick)
+		w.setOutput(400)
+		w.runWithout(50*tick, w.withhold)
+		held := head.epoch
+		require.Greater(t, held, w.latest.Epoch)
+
+		head.start()
+		w.runWithout(1500*tick, w.withhold)
+		require.Equal(t, held, head.epoch)
+		w.run(time.Second)
+		require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
+	}
+}
