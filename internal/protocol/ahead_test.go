@@ -99,3 +99,14 @@ func TestARelayThatIsAheadGetsNoOlderEpochAfterARestart(t *testing.T) {
 		require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
 	}
 }
+
+func TestAMoveIsNotPutOffWhenTheReportOfAPickupIsLost(t *testing.T) {
+	w := newWorld(3)
+	head := w.members[node.Relay(0, 0)]
+	head.device.Busy = true
+	w.setOutput(400)
+	w.runWithout(10*tick, func(d datagram) bool { return d.from == head.id })
+	head.device.Busy, head.due = false, 0
+	w.run(10 * tick)
+	require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
+}

@@ -44,6 +44,8 @@ type relayState struct {
 	period    time.Duration
 	renewDue  bool
 	moveAfter node.Time
+	// refused is set from a refusal that gave no reason until a grant is accepted.
+	refused bool
 
 	lost  bool
 	reach reach
@@ -114,10 +116,14 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	case report.Answered < relay.number:
 		relay.awaited, relay.askedAt = true, m.Arrived
 	case relay.granted != plan.Inactive && relay.granted != report.Group && !report.Busy:
-		// It refused for a reason that asking again at once would not cure.
-		relay.granted, relay.moveAfter = plan.Inactive, m.Arrived+l.period/4
+		// The report that it was busy may have been lost or overtaken. A second refusal has a
+		// reason that asking again at once would not cure.
+		if relay.refused {
+			relay.moveAfter = m.Arrived + l.period/4
+		}
+		relay.granted, relay.refused = plan.Inactive, true
 	default:
-		relay.granted = plan.Inactive
+		relay.granted, relay.refused = plan.Inactive, relay.refused && relay.granted != report.Group
 	}
 }
 
