@@ -29,31 +29,34 @@ const slowOperation = `duration = "150s"
 event = [{kind = "churn", rate = 8, for = "120s"}, {kind = "short_circuit", rate = 3, for = "120s"}]
 [operation]
 at = "1s"
-pace = "10s"
 `
 
 // Each blunder breaks a promise in a scenario that holds without it.
 func TestBlundersAreCaught(t *testing.T) {
 	const (
-		rollout  = "kind = 'rollout'\nload_growth = 0.5\n%s\n[grid]\nfeeders = 1\nrelays = 8\nsites = 3\nseed = 20"
-		rotation = "kind = 'rotate_keys'\n%s\n[grid]\nfeeders = 2\nrelays = 14\nsites = 6\nseed = 4"
+		rollout = "kind = 'rollout'\npace = '10s'\nload_growth = 0.5\n%s\n[grid]\nfeeders = 1\nrelays = 8\nsites = 3\nseed = 20"
+		// The links must be down for long enough to hold up well over 1% of the moves.
+		rotation = "kind = 'rotate_keys'\npace = '40s'\n%s\n[grid]\nfeeders = 2\nrelays = 14\nsites = 6\nseed = 4"
 	)
 	for _, c := range []struct {
 		operation string
 		blunder   scenario.Blunder
 		breaks    string
+		seeds     int
 	}{
-		{rollout, scenario.AgentsRunning, "P1 broken.*not its default"},
-		{rollout, scenario.WrongOrder, "P1 broken.* fault on "},
-		{rotation, scenario.NoOverlap, "P4 broken"},
+		{rollout, scenario.AgentsRunning, "P1 broken.*not its default", 1},
+		{rollout, scenario.WrongOrder, "P1 broken.* fault on ", 1},
+		{rotation, scenario.NoOverlap, "P4 broken", 4},
 	} {
-		play := func(line string) error {
-			text := slowOperation + fmt.Sprintf(c.operation, line)
+		play := func(seed int, line string) error {
+			text := fmt.Sprintln("seed =", seed) + slowOperation + fmt.Sprintf(c.operation, line)
 			r, err := new(Search).play(t.Context(), text, sim.Options{Quick: true})
 			require.NoError(t, err, c.blunder)
 			return r.Broken()
 		}
-		require.NoError(t, play(""), c.blunder)
-		require.Regexp(t, c.breaks, fmt.Sprint(play(fmt.Sprintf("blunder = %q", c.blunder))))
+		for seed := range c.seeds {
+			require.NoError(t, play(seed, ""), c.blunder)
+			require.Regexp(t, c.breaks, fmt.Sprint(play(seed, fmt.Sprintf("blunder = %q", c.blunder))))
+		}
 	}
 }
