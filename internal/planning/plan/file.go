@@ -21,7 +21,7 @@ import (
 // FileName is what a plan is called in an output directory.
 //
 // The file is gzipped JSON Lines: a header, then a line for each zone. Each line is a gzip
-// member of its own and the header gives their sizes, so one zone can be read without the rest.
+// member of its own and the header gives their sizes, so zones can be read side by side.
 const FileName = "plan.jsonl.gz"
 
 // longestLine refuses a line that no real zone comes near, before it fills memory.
@@ -112,34 +112,12 @@ func (p *Plan) Save(path string) error {
 
 // Load reads a whole plan, and checks its version, digest and indices.
 func Load(path string) (*Plan, error) {
-	return load(path, func(int) bool { return true })
-}
-
-// LoadZones reads the digest, the sites and only the given zones. Other zones are nil.
-func LoadZones(path string, zones ...int) (*Plan, error) {
-	wanted := make(map[int]bool, len(zones))
-	for _, zone := range zones {
-		wanted[zone] = true
-	}
-	p, err := load(path, func(zone int) bool { return wanted[zone] })
-	if err != nil {
-		return nil, err
-	}
-	for _, zone := range zones {
-		if zone < 0 || zone >= len(p.Zones) {
-			return nil, fmt.Errorf("%s: no zone %d among its %d", path, zone, len(p.Zones))
-		}
-	}
-	return p, nil
-}
-
-func load(path string, wanted func(zone int) bool) (*Plan, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	p, err := read(file, wanted)
+	p, err := read(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -174,7 +152,7 @@ func readHeader(file *os.File) (h header, end int64, err error) {
 	return h, end - int64(buffered.Buffered()), err
 }
 
-func read(file *os.File, wanted func(zone int) bool) (*Plan, error) {
+func read(file *os.File) (*Plan, error) {
 	h, offset, err := readHeader(file)
 	if err != nil {
 		return nil, err
@@ -186,9 +164,6 @@ func read(file *os.File, wanted func(zone int) bool) (*Plan, error) {
 	}
 	p := &Plan{Version: h.Version, Digest: h.Digest, Sites: h.Sites, Zones: make([]*Zone, len(members))}
 	err = eachZone(len(members), func(zone int) error {
-		if !wanted(zone) {
-			return nil
-		}
 		line, err := inflate(bufio.NewReader(members[zone]))
 		if err != nil {
 			return fmt.Errorf("zone %d: %w", zone, err)

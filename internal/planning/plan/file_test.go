@@ -35,14 +35,6 @@ func TestAStoredPlanKeepsItsDigest(t *testing.T) {
 	require.NotEqual(t, again.Digest, p.Digest)
 }
 
-func TestAZoneLoadsAlone(t *testing.T) {
-	p, err := plan.LoadZones(sample, 1)
-	require.NoError(t, err)
-	require.Equal(t, []*plan.Zone{nil, load(t).Zones[1]}, p.Zones)
-	_, err = plan.LoadZones(sample, 2)
-	require.ErrorContains(t, err, "no zone 2")
-}
-
 func TestADamagedFileIsRefused(t *testing.T) {
 	whole, err := os.ReadFile(sample)
 	require.NoError(t, err)
