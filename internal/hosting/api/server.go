@@ -41,9 +41,11 @@ type Server struct {
 // Open reads the files beside a node's configuration, and starts to listen.
 func Open(n *service.Node, log *slog.Logger) (*Server, error) {
 	c, s := n.Config, &Server{log: log}
-	if err := s.Reload(c); err != nil {
+	adopt, err := s.Prepare(c)
+	if err != nil {
 		return nil, err
 	}
+	adopt()
 	g, p, err := readUtility(c.Dir, c.Plan)
 	if err != nil {
 		return nil, err
@@ -55,17 +57,16 @@ func Open(n *service.Node, log *slog.Logger) (*Server, error) {
 	return s, nil
 }
 
-// Reload takes new tokens and a new certificate. An error changes nothing.
-func (s *Server) Reload(c *service.Config) error {
+// Prepare reads new tokens and a new certificate. Nothing changes until adopt is called.
+func (s *Server) Prepare(c *service.Config) (adopt func(), err error) {
 	next, err := loadCredentials(c)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if old := s.credentials.Load(); old != nil && (old.certificate == nil) != (next.certificate == nil) {
-		return errors.New("turning TLS on or off takes a restart")
+		return nil, errors.New("turning TLS on or off takes a restart")
 	}
-	s.credentials.Store(next)
-	return nil
+	return func() { s.credentials.Store(next) }, nil
 }
 
 // URL is where the server listens.

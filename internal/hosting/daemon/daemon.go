@@ -125,16 +125,18 @@ func (d *Daemon) close() {
 func (d *Daemon) Reload(path string) {
 	c, err := service.Load(path)
 	d.Node.Post(func(node.Time) {
+		adopt := func() {}
+		if err == nil && d.API != nil {
+			adopt, err = d.API.Prepare(c)
+		}
 		if err == nil {
 			err = d.Node.Reload(c)
-		}
-		if err == nil && d.API != nil {
-			err = d.API.Reload(c)
 		}
 		if err != nil {
 			d.log.Error("not reloaded", "error", err)
 			return
 		}
+		adopt()
 		d.log.Info("reloaded")
 		if old := d.Node.Config; c.Listen != old.Listen || c.API != nil && c.API.Listen != old.API.Listen || !reflect.DeepEqual(c.Device, old.Device) {
 			d.log.Warn("its own address or its device has changed, which takes a restart")
