@@ -115,6 +115,8 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"hold shown":                 slices.Concat(held, read("^", "")),
 		"record held":                slices.Concat(held, entries{{Kind: diary.Call, ID: -1, Op: "record", Node: "r0.2", Value: now}}, exchange("", "", 200, "{}")[1:]),
 		"record copied":              exchange("copies", "r0.0", 200, `{"group":9}`),
+		"dwell":                      {{Kind: diary.Group, Node: "r1.2", Value: 2}, {Kind: diary.Group, Node: "r1.2", Value: 1}},
+		"daily switches":             slices.Repeat(entries{{Kind: diary.Group, Node: "r1.3", Value: 1}}, 31),
 		"retention":                  {{Kind: diary.Days, Body: []byte(`["2001-04-10.jsonl","2030-01-01.jsonl"]`)}},
 		"readings true":              slices.Concat(lost, read(`"stale":true`, `"stale":false`)),
 		"metrics true: lost":         slices.Concat(lost, exchange("metrics", "", 200, metrics)),

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochrelay/epochrelay/audit/spec"
 )
@@ -29,6 +30,8 @@ type clients struct {
 	late map[int]bool
 	// orders has the holds and releases of each subject, in order; a subject has one client.
 	orders map[string][]*order
+	// slowUntil has, by zone, until when its links count as slow.
+	slowUntil map[int]time.Duration
 	// fromFolders is the last answer from all of a zone's folders.
 	fromFolders []byte
 }
@@ -42,7 +45,7 @@ type receipt struct {
 func newClients() clients {
 	return clients{
 		calls: map[int]Entry{}, sent: map[string][]Entry{}, saved: map[[2]string][]receipt{}, holds: map[string]bool{},
-		contents: map[string]string{}, epochs: map[string]uint64{}, late: map[int]bool{}, orders: map[string][]*order{},
+		contents: map[string]string{}, epochs: map[string]uint64{}, late: map[int]bool{}, slowUntil: map[int]time.Duration{}, orders: map[string][]*order{},
 	}
 }
 
@@ -61,6 +64,7 @@ type Answer struct {
 		Epoch               uint64
 		Group               int
 		Stale, Pinned, Held bool
+		RoundTripS          float64 `json:"round_trip_s"`
 	}
 	Sites []struct {
 		Node                     string

@@ -35,7 +35,7 @@ type judge struct {
 // Checks are those that a whole audit must have made, besides those that count only failures.
 var Checks = []string{
 	"P1 table", "P2 every zone", "P2 one log", "P2 never lost", "P2 majority", "P3 signatures", "P3 one content", "P3 epoch rises",
-	"P3 group named", "P4 fallback", "P5 pickup", "P6 release", "P6 permits", "convergence", "five agents", "fastest allowed",
+	"P3 group named", "P4 fallback", "P5 pickup", "P6 release", "P6 permits", "convergence", "five agents", "fastest allowed", "dwell", "daily switches",
 	"hold kept", "hold shown", "one transfer", "record true", "record held", "record copied", "retention", "readings true", "metrics true",
 	"health true", "events true", "events whole", "events told", "orders logged", "bad requests refused", "answers readable",
 	"tls and tokens", "ctl", "start refused", "replay ignored", "other plan refused", "secrets",
@@ -89,6 +89,9 @@ func (j *judge) take(e Entry) {
 	case Reply:
 		j.reply(e)
 	case Group, Cap:
+		if e.Kind == Group {
+			j.judgeWear(e)
+		}
 		j.values[e.Node] = append(j.values[e.Node], e)
 		for _, z := range j.plan.Zones {
 			conflict := z.Conflict(j)
@@ -176,6 +179,24 @@ func (j *judge) sweep() {
 			due("P6 release", node, min(j.abandoned(&j.plan.Sites[i]), j.outage(node).Since()), spec.Release, j.value(node, Off) == Unrestricted)
 		}
 	}
+}
+
+// judgeWear lets a relay speed up only after its dwell time, and counts its switches since its gateway started.
+func (j *judge) judgeWear(e Entry) {
+	_, _, relay := j.relay(e.Node)
+	if before := j.values[e.Node]; relay.Dwell > 0 && len(before) > 0 && e.Value < before[len(before)-1].Value {
+		stay := e.T - before[len(before)-1].T
+		j.check("dwell", stay >= relay.Dwell, "%s speeds up after %v", e.Node, stay)
+	}
+	if relay.Budget > 0 {
+		switches := len(j.groupsBetween(e.Node, j.starts[e.Node], e.T))
+		j.check("daily switches", switches <= relay.Budget, "%s makes switch %d", e.Node, switches)
+	}
+}
+
+func (j *judge) relay(node string) (zone, index int, planned *spec.Relay) {
+	_, _ = fmt.Sscanf(node, "r%d.%d", &zone, &index) // the audit wrote the name
+	return zone, index, &j.plan.Zones[zone].Relays[index]
 }
 
 // judgeInterlock allows one transfer at a time, since the audit's two feeders share them all.

@@ -88,6 +88,9 @@ func (a *assignment) Group(zone, relay int) int {
 	return len(a.plan.Zones[zone].Relays[relay].Ladder)
 }
 
+// slowTripS is a round trip above which a group may be withheld, since its lease could not be kept.
+const slowTripS = 0.05
+
 // judgeAssignment wants groups that fit every wish, and the nameplate of a site that is held or
 // unbound. No relay that is free to move may fit one group faster.
 func (j *judge) judgeAssignment(z *spec.Zone, answer *Answer) {
@@ -103,8 +106,14 @@ func (j *judge) judgeAssignment(z *spec.Zone, answer *Answer) {
 		}
 	}
 	fault := z.Conflict(a)
+	for _, r := range answer.Relays {
+		if r.RoundTripS > slowTripS {
+			j.slowUntil[z.Index] = j.now + notice
+		}
+	}
 	for i, r := range answer.Relays {
-		if a.groups[i]--; !r.Pinned && a.groups[i] > 0 && z.Conflict(a) == "" {
+		free := !r.Pinned && z.Relays[i].Dwell == 0 && z.Relays[i].Budget == 0 && j.now > j.slowUntil[z.Index]
+		if a.groups[i]--; free && a.groups[i] > 0 && z.Conflict(a) == "" {
 			fault = fmt.Sprintf("%s could be on group %d", r.Node, a.groups[i])
 		}
 		a.groups[i]++

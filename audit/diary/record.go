@@ -17,9 +17,8 @@ const around = 500 * time.Millisecond
 
 // groupsBetween lists the groups that a relay was on in a span.
 func (j *judge) groupsBetween(node string, from, to time.Duration) []int {
-	var zone, relay int
-	_, _ = fmt.Sscanf(node, "r%d.%d", &zone, &relay) // the audit wrote the name
-	groups := []int{len(j.plan.Zones[zone].Relays[relay].Ladder)}
+	_, _, relay := j.relay(node)
+	groups := []int{len(relay.Ladder)}
 	for _, e := range j.values[node] {
 		if e.T < from {
 			groups[0] = e.Value
@@ -32,8 +31,7 @@ func (j *judge) groupsBetween(node string, from, to time.Duration) []int {
 
 // readRecord compares the retained record with the relay, away from its switches.
 func (j *judge) readRecord(call Entry, answer *Answer) {
-	var zone, relay int
-	_, _ = fmt.Sscanf(call.Node, "r%d.%d", &zone, &relay) // the audit wrote the name
+	zone, relay, _ := j.relay(call.Node)
 	at := time.Duration(call.Value) * time.Millisecond
 	if c := answer.Certificate; c != nil {
 		j.verify(zone, c)

@@ -179,5 +179,10 @@ func (c *cluster) replaceTokens(ctx context.Context, _ time.Duration) error {
 	c.ran(ctx, outcome{"ctl", 2, "only read"}, c.ctl("hold", "zone", zone.Name, reading)...)
 	c.ran(ctx, outcome{"ctl", 0, zone.Relays[0].Name}, c.ctl("show", "zone", zone.Name)...)
 	c.ran(ctx, outcome{"ctl", 2, "a/b c"}, c.ctl("show", "relay", "a/b c")...)
+	for _, site := range c.plan.Sites {
+		if c.inverters[fmt.Sprint("s", site.Index)] != nil {
+			c.ran(ctx, outcome{"ctl", 2, "own equipment"}, c.ctl("report", site.Name, "off", "--wait", "15s")...)
+		}
+	}
 	return nil
 }

@@ -57,7 +57,8 @@ func (c *cluster) command(args ...string) error {
 	return nil
 }
 
-// makePlan takes a generated grid, gives every relay a watchdog, and leaves only the second feeder five agents.
+// makePlan takes a generated grid, and gives every relay a watchdog and two a limit on wear. Only the second
+// feeder keeps five agents.
 func (c *cluster) makePlan() error {
 	if err := os.WriteFile(c.path("scenario.toml"), []byte(scenario), 0o644); err != nil {
 		return err
@@ -71,6 +72,10 @@ func (c *cluster) makePlan() error {
 	}
 	grid = bytes.ReplaceAll(grid, []byte("[[relay]]\n"), []byte("[[relay]]\ngateway = 'watchdog'\n"))
 	grid = bytes.Replace(grid, []byte("agents = 5"), []byte("agents = 3"), 1)
+	for relay, wear := range map[string]string{"F2.R3": "dwell = '1s'", "F2.R4": "daily_switches = 30"} {
+		name := "\nname = '" + relay + "'\n"
+		grid = bytes.Replace(grid, []byte(name), []byte(name+wear+"\n"), 1)
+	}
 	if err := os.WriteFile(c.path("grid.toml"), grid, 0o644); err != nil {
 		return err
 	}
