@@ -66,7 +66,7 @@ func newRolloutBegin() *cobra.Command {
 		}
 		route, err := planner.Changeover(g, from, to)
 		if errors.Is(err, planner.ErrNoOrder) {
-			return broken(fmt.Errorf("%w\nFor a plan that has one, give plan these flags too: --after %s --after-grid %s", err, fromFile, gridFile))
+			return broken(fmt.Errorf("%w\nTo choose settings for a safe order, run plan again with --after %s --after-grid %s", err, fromFile, gridFile))
 		} else if err != nil {
 			return err
 		}

@@ -46,7 +46,9 @@ func TestARolloutIsTakenInOrderAndCanBeRepeated(t *testing.T) {
 	primary.Ladder[0].Phase.PickupA *= 10
 	require.NoError(t, slow.Seal())
 	require.NoError(t, slow.Save(filepath.Join(dir, plan.FileName)))
-	require.Contains(t, begin(1, old, filepath.Join(dir, plan.FileName)), primary.Name)
+	refusal := begin(1, old, filepath.Join(dir, plan.FileName))
+	require.Contains(t, refusal, primary.Name)
+	require.Contains(t, refusal, "--after "+old)
 
 	begin(0, old, next)
 	d, err := deploy.Open(site)

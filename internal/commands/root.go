@@ -1,4 +1,4 @@
-// Package commands is the command line: one file for each subcommand.
+// Package commands is the command line: a file for each subcommand.
 package commands
 
 import (
