@@ -11,9 +11,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// waveWorth is the share of a relay's operate time that waiting for its primaries must save.
-const waveWorth = 0.02
-
 // ladder is a forward unit's groups for the normal topology.
 type ladder struct {
 	// rungs[a] is the group for anchor a. Anchors may share one, or have the default.
@@ -125,10 +122,16 @@ func (o *optimiser) climb(u study.Unit, l *ladder, ladders []ladder, a attempt, 
 	l.rungs = make([]*pair, len(o.Anchors))
 	wanted := o.wanted(u, a, groups)
 	t := task{unit: u, upper: &o.defaults[u], style: a.style}
+	t.primary = func(p study.Unit) *pair {
+		if slices.Contains(l.ordered, p) {
+			return ladders[p].rungs[t.anchor]
+		}
+		return &o.defaults[p]
+	}
 	pickupS := 0.0
 	for t.anchor = o.Top(); t.anchor >= 0; t.anchor-- {
 		if slices.Contains(wanted, t.anchor) {
-			if rung := o.designRung(&t, l.ordered, ladders, a); o.worthAGroup(u, &rung, t.upper) {
+			if rung := o.design(&t); o.worthAGroup(u, &rung, t.upper) {
 				t.upper = &rung
 				pickupS = max(pickupS, grading.LongestPickupS(new(o.settings(u, &rung))))
 			}
@@ -144,29 +147,6 @@ func (o *optimiser) climb(u study.Unit, l *ladder, ladders []ladder, a attempt, 
 	if l.rungs[0] == &o.defaults[u] {
 		l.hold = plan.LongestHold
 	}
-}
-
-// designRung designs a group for the task's anchor. Where it costs little, the group trails all
-// that its ordered primaries are on outside a transfer, so that they can switch at the same time.
-func (o *optimiser) designRung(t *task, ordered []study.Unit, ladders []ladder, a attempt) pair {
-	behind := func(anchor int) pair {
-		t.primary = func(p study.Unit) *pair {
-			if slices.Contains(ordered, p) {
-				return ladders[p].rungs[anchor]
-			}
-			return &o.defaults[p]
-		}
-		return o.design(t)
-	}
-	tight := behind(t.anchor)
-	moves := func(p study.Unit) bool { return ladders[p].rungs[t.anchor] != ladders[p].rungs[o.Top()] }
-	if a.only >= 0 || !slices.ContainsFunc(ordered, moves) {
-		return tight
-	}
-	if slack := behind(o.Top()); o.costOf(t.unit, &slack) <= (1+waveWorth)*o.costOf(t.unit, &tight) {
-		return slack
-	}
-	return tight
 }
 
 // worthAGroup says whether a rung is faster or more sensitive than the one above it. Another
