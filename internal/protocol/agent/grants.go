@@ -118,6 +118,11 @@ func (l *leader) number(now node.Time, r int, o offer) *wire.Grant {
 }
 
 func (l *leader) send(now node.Time, r int, o offer) {
+	l.link.Send(now, l.relays[r].id, l.issue(now, r, o))
+}
+
+// issue makes a grant under the newest certificate, and counts it as sent.
+func (l *leader) issue(now node.Time, r int, o offer) *wire.Grant {
 	relay, grant := &l.relays[r], l.number(now, r, o)
 	// A relay that restarts must not be given an older epoch than it may have held.
 	named := o.group == l.certificate.Groups[r] && !relay.ahead
@@ -127,6 +132,9 @@ func (l *leader) send(now node.Time, r int, o offer) {
 	if named {
 		relay.told = l.certificate.Epoch
 	}
-	l.link.Send(now, relay.id, grant)
+	if named {
+		grant.Releases = l.releases(now, r, l.certificate, l.issue)
+	}
 	l.asked(now, &relay.contact)
+	return grant
 }
