@@ -3,7 +3,6 @@ package agent
 import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // grantAhead sends the moves of the epoch in flight that may go now, with only the leader's
@@ -13,13 +12,6 @@ func (l *leader) grantAhead(now node.Time) {
 	c := l.replica.Ahead()
 	if c == nil {
 		return
-	}
-	var issue issuer
-	issue = func(now node.Time, r int, move offer) *wire.Grant {
-		grant := l.number(now, r, move)
-		grant.Certificate, l.relays[r].ahead = c, true
-		grant.Releases = l.releases(now, r, c, issue)
-		return grant
 	}
 	for r := range l.relays {
 		relay, from := &l.relays[r], l.certificate.Groups[r]
@@ -31,7 +23,9 @@ func (l *leader) grantAhead(now node.Time) {
 			continue
 		}
 		if move := l.move(now, r, c.Groups[r]); move.group != plan.Inactive {
-			l.link.Send(now, relay.id, issue(now, r, move))
+			grant := l.number(now, r, move)
+			grant.Certificate, relay.ahead = c, true
+			l.link.Send(now, relay.id, grant)
 		}
 	}
 }

@@ -118,11 +118,6 @@ func (l *leader) number(now node.Time, r int, o offer) *wire.Grant {
 }
 
 func (l *leader) send(now node.Time, r int, o offer) {
-	l.link.Send(now, l.relays[r].id, l.issue(now, r, o))
-}
-
-// issue makes a grant under the newest certificate, and counts it as sent.
-func (l *leader) issue(now node.Time, r int, o offer) *wire.Grant {
 	relay, grant := &l.relays[r], l.number(now, r, o)
 	// A relay that restarts must not be given an older epoch than it may have held.
 	named := o.group == l.certificate.Groups[r] && !relay.ahead
@@ -132,9 +127,6 @@ func (l *leader) issue(now node.Time, r int, o offer) *wire.Grant {
 	if named {
 		relay.told = l.certificate.Epoch
 	}
-	if named {
-		grant.Releases = l.releases(now, r, l.certificate, l.issue)
-	}
+	l.link.Send(now, relay.id, grant)
 	l.asked(now, &relay.contact)
-	return grant
 }

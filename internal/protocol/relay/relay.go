@@ -128,11 +128,6 @@ func (r *Relay) obey(now node.Time, g *wire.Grant) {
 		r.choose(now, g.Group, node.CauseGrant)
 	}
 	r.deadline, r.lone = deadline, now+loneHold
-	if state := r.device.State(now); state.Group == g.Group && !state.Pending {
-		for _, release := range g.Releases {
-			r.cfg.Outside.Send(node.Relay(r.leader.Zone, release.Relay), release.Datagram)
-		}
-	}
 }
 
 // names reports whether a certificate gives the relay this group.

@@ -12,7 +12,7 @@ import (
 // deadline may then be. A limit in the past allows the group but no longer lease.
 func (z *Zone) MayGrant(now node.Time, t *plan.Table, r int, g plan.Group) (limit node.Time, ok bool) {
 	relay := &z.relays[r]
-	if (g > relay.on || relay.reliedOn) && !z.backupsAllow(now, t, r, g) {
+	if g > relay.on && !z.backupsAllow(now, t, r, g) {
 		return 0, false
 	}
 	limit, ok = z.primariesAllow(t, r, g)

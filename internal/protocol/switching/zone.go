@@ -45,8 +45,6 @@ type relay struct {
 	on         plan.Group
 	may        span
 	unanswered []grant
-	// reliedOn is set once a backup has been given a group that waits for this relay to move.
-	reliedOn bool
 	// Its deadline lies between earliest and latest.
 	earliest, latest node.Time
 }

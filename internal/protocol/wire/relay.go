@@ -20,14 +20,6 @@ type Grant struct {
 	// Certificate is left out when the relay needs none. In a grant sent ahead it has only the
 	// leader's signature, and the relay waits for the followers'.
 	Certificate *node.Certificate
-	// Releases are passed on by a relay that this grant has put on Group.
-	Releases []Release
-}
-
-// Release is a datagram of the leader's grant to a neighbour, sealed for that neighbour.
-type Release struct {
-	Relay    int
-	Datagram []byte
 }
 
 // Fields implements codec.Value.
@@ -39,10 +31,6 @@ func (m *Grant) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Stamp)
 	codec.Whole(c, &m.Hold)
 	codec.Optional(c, &m.Certificate, certificate)
-	codec.List(c, &m.Releases, func(c *codec.Codec, r *Release) {
-		codec.Whole(c, &r.Relay)
-		codec.Bytes(c, &r.Datagram)
-	})
 }
 
 // Notice tells a relay of an epoch that leaves it where it is. It is not answered.
