@@ -50,3 +50,13 @@ timer out before it read that the fault was gone.
 Under `unordered`, one run had 18,144 breaches of the table and no fault below the margin: a breach lasts
 milliseconds, and neighbouring groups differ only over a narrow range of current. So each breach is also
 tried on the faults that passed through its pair at other times, and reported apart, as an estimate.
+
+## Memory over a long history
+
+The peak rose from 38 MiB for one minute of history to 52 MiB for thirty, which looked like a leak. It is the
+timelines filling their fixed room. Without them, one stream's live heap stayed between 6.5 and 6.8 MB for 30 minutes, and
+another's near 3 MB through three hours of failures. A heap profile still showed two small things that grew: each
+site's boot ids, and a list of failures' numbers. A site now keeps its last 256 boots at least, and any that a log still names.
+
+The list also gave a wrong count. Failures are numbered within a stream, and it counted distinct numbers over all streams,
+so reports gave only the busiest substation's failures. No verdict depended on it.

@@ -46,9 +46,33 @@ it stood at the pacing change. The next limit is the core of the busiest substat
 7,000 datagrams a second, and that of the machine that takes them. One run had a save and an adoption of
 840 ms, whose cause was not traced.
 
-Memory for each relay rose by 54% from one Larkspur to ten, against an aim of 25%. All of the rise is in
-the simulated grid's processes, which read the whole utility's file; the nodes' share is flat. A grid file
-for each substation should cure it, and was not built.
+## Memory that grew with the utility
+
+Memory for each relay rose by 54% from one Larkspur to ten, against an aim of 25%. Each simulated grid read the
+whole utility's file, and held 17 MiB at size 1 and 81 MiB at size 10. That was thought to be all. But each launcher, which
+the cost leaves out, held 74 MiB and placed all 65,000 nodes, and each cloud front made every grid sort all the solar sites.
+
+Now `prepare` writes a file for each substation and one for each machine, and draws the fronts beforehand. A
+substation's file has a grid of its own, its zones, and a few totals from which it works out its share of each event. Keeping
+the whole grid's numbering in mostly empty tables would have changed less code, but still grows. One such table is
+left, about 2 MiB at size 10, while a launcher writes its nodes' files.
+
+One Larkspur's 12 shares were played on one shared machine, on 4 cores each, with even churn: alone, and as a
+tenth of a utility whose other machines were left out. One run each:
+
+| Size | Nodes and grids | Of which the 12 grids | Each launcher |
+|---|---|---|---|
+| 1 | 5.3 cores, 2,614 MiB | 0.16 cores, 119 MiB | 34 MiB |
+| 10 | 6.2 cores, 2,642 MiB | 0.17 cores, 118 MiB | 33 MiB |
+
+The difference in cores is nearly all in agents and packs, which see nothing of the size; the machine's other load varied.
+What the machines need at size 10 fell from 31 MiB to 12.
+
+All 120 shares of size 10 were also played on that one machine, with other work on it. They wanted more cores than it had,
+and broke P4 and convergence. P5 broke once too: a starved grid opened a breaker 0.56 s late, so a pickup outlasted its relay's stagger.
+
+A Larkspur's histories come to 21 to 24 MB. Over a third of that is certificates,
+which are mostly random bytes. `gzip -9` saves 4%, and `xz -6` 29% for a new dependency, so the format stayed.
 
 ## Not built
 

@@ -35,5 +35,27 @@ Even packed, a leader kill is only 1.4 to 2.1 times better than etcd's, short of
 
 ## Planning
 
-Planning is three quarters of `sim storm` on 32 cores. It spends 72 to 82 s of CPU in the kernel there,
-against 1 s for the whole command on 2 cores. The cause has not been found.
+Planning was three quarters of `sim storm` on 32 cores, and spent up to 107 s of CPU in the kernel, against
+1 s on 2 cores. The suspects were the collector, its scavenger and futexes, and it was none of them. `perf` put
+the time in page faults under `rowResponse`, mostly waiting for page-table locks. Each solver kept up to 8 MiB
+of responses, a substation has four solvers, and 30 substations ran at once: a gigabyte of fresh memory.
+`Solve` also read each page before writing it, so the page faulted twice, and the second fault interrupted
+every other core.
+
+The machine was shared, so the kernel's time says more here than the wall clock.
+
+| Responses kept | Kernel time in `sim storm` | Solves, against 8 MiB: Larkspur's feeders, feeders of 60 relays, IEEE 8500 |
+|---|---|---|
+| 8 MiB | 22 to 62 s | |
+| 12 | 3.6 to 4.7 s | +33%, +21%, +28% |
+| 48, each written before it is read | 2.8 to 3.4 s | +20%, +10%, +3% |
+
+Twelve came first, since Larkspur's timings hid the cost; the other two grids showed it. A tighter loop in
+`Solve` took its share of planning from 42% to 37%, which about pays for the extra solves. Plans are byte for
+byte the same. On three fresh seeds, in turn and under a load of 25 from other work, `sim storm` went from
+6.1-6.4 s to 3.5-4.0 s.
+
+Next, the substations met 20 times a run and waited for the busiest, so playing used about 11 cores. They no longer meet. It
+now starts on 17 and ends with the busiest substation alone for half a second; the gain in time was within the
+noise. Writing the grid and the plan beside the play gained nothing measurable, and was dropped. The seeded
+search was left alone: no function takes more than 8% of it.
