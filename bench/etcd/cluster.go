@@ -47,7 +47,7 @@ func serve(description string) error {
 	cfg.Name, cfg.Dir, cfg.InitialCluster, cfg.LogLevel = m.Name, m.Dir, m.Cluster, "fatal"
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = urls(m.Peer), urls(m.AdvertisedPeer)
 	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = urls(m.Client), urls(m.AdvertisedClient)
-	cfg.TickMs, cfg.ElectionMs = 20, 100 // the same silence as epochrelay waits for
+	cfg.TickMs, cfg.ElectionMs = 5, 50 // any shorter, and it deposes its leader under load
 	// The log is what makes a write durable; each commit of the database only stalls the watchers.
 	cfg.BackendBatchInterval = 5 * time.Second
 	debug.SetGCPercent(400)
