@@ -19,10 +19,8 @@ func (l *leader) grant(now node.Time) {
 	for r := range l.relays {
 		relay := &l.relays[r]
 		var move offer
-		if !relay.ahead {
+		if !relay.ahead { // its next move is that of the epoch in flight, but it is still renewed
 			move = l.move(now, r, l.certificate.Groups[r])
-		} else if !l.reached(now, relay.sent+l.link.Patience(relay.id)) {
-			continue // a newer grant would void the one that it holds
 		}
 		retry := l.overdue(now, &relay.contact)
 		switch {
