@@ -29,7 +29,7 @@ Even packed, a leader kill is only 1.4 to 2.1 times better than etcd's, short of
 
 - LTE had 12 fallbacks a minute, until a backup's renewal was repeated after its primary's answer.
 - On radio, the needless share of time on the default went from 5.5% to 4.7% with the three-level lease
-  reach in `agent/sweep.go`.
+  reach in `agent/sweep.go`. [Waves](waves.md) has what followed.
 - After long delays, a stale round trip left a zone leaderless for 10 s, until elections followed fresh
   greetings.
 
