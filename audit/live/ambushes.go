@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
@@ -32,6 +33,18 @@ func (c *cluster) strand(ctx context.Context, length time.Duration) (err error) 
 			err = errors.Join(err, c.begin("wipe", node))
 		}
 		err = errors.Join(err, c.end("kill", node))
+	}
+	return err
+}
+
+// gale piles short failures on a rough network, so that late datagrams meet new lives and new leaders.
+func (c *cluster) gale(ctx context.Context, length time.Duration) (err error) {
+	c.network.rough.Store(true)
+	defer c.network.rough.Store(false)
+	gusts := [][2]string{{"kill", "leaders"}, {"pause", "leaders"}, {"mute", "leaders"}, {"kill", "api"}, {"pause", "api"}, {"kill", "sites"}, {"kill", "relays"}}
+	for end := time.Now().Add(length); err == nil && time.Now().Before(end) && sleep(ctx, rand.N(time.Second)); {
+		gust := gusts[rand.N(len(gusts))]
+		err = c.inflict(ctx, failure{gust[0], gust[1], rand.N(time.Second)})
 	}
 	return err
 }

@@ -41,7 +41,7 @@ func full() []failure {
 		{"kill", "everything", s}, {"mute", "relays", 6 * s}, {"cut", "sites", spec.Release + s}, {"pause", "api", 2 * s},
 		{"strand", "", 3 * s}, {"strand", "", 3 * s}, {"strand", "", 3 * s},
 		{"new tokens", "", 0}, {"late order", "", 2 * s}, {"garble", "minorities", s}, {"fail disk", "majorities", 6 * s},
-		{"replay", "", 2 * s}, {"other plan", "", 6 * s}, {"two of five", "", 0},
+		{"replay", "", 2 * s}, {"other plan", "", 6 * s}, {"two of five", "", 0}, {"gale", "", 12 * s},
 		{"kill", "majorities", 6 * s}, {"pause", "sites", 3 * s}, {"deafen", "relays", 6 * s}, {"kill", "agents", spec.Release + 6*s},
 	}
 }
@@ -84,7 +84,7 @@ func (c *cluster) inflict(ctx context.Context, f failure) error {
 		}
 	}
 	if step := map[string]func(context.Context, time.Duration) error{
-		"strand": c.strand, "two of five": c.twoOfFive, "late order": c.lateOrder,
+		"strand": c.strand, "gale": c.gale, "two of five": c.twoOfFive, "late order": c.lateOrder,
 		"new tokens": c.replaceTokens, "replay": c.replay, "other plan": c.otherPlan,
 	}[f.how]; step != nil {
 		return step(ctx, f.length)
@@ -96,9 +96,10 @@ func (c *cluster) inflict(ctx context.Context, f failure) error {
 		}
 		c.note(diary.Entry{Kind: diary.Fail, Op: f.how, Node: node})
 	}
-	c.network.rough.Store(f.how == "rough")
+	rough := c.network.rough.Load()
+	c.network.rough.Store(rough || f.how == "rough")
 	sleep(ctx, f.length)
-	c.network.rough.Store(false)
+	c.network.rough.Store(rough)
 	for _, node := range nodes {
 		c.note(diary.Entry{Kind: diary.Heal, Op: f.how, Node: node})
 		if err := c.end(f.how, node); err != nil {
