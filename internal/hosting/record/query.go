@@ -100,7 +100,10 @@ func (q *query) search(dir string) error {
 	}
 	take := q.findStay
 	if q.Second {
-		take = q.findCertificate
+		take = func(e *entry, at place) {
+			q.findCertificate(e)
+			q.findMoves(e, at)
+		}
 	}
 	// The day before may have the state, and the day after a report that came late.
 	i, _ := slices.BinarySearch(names, q.At.UTC().Format(fileLayout))
@@ -120,6 +123,10 @@ type place struct {
 	Line int
 }
 
+func (p place) compare(other place) int {
+	return cmp.Or(cmp.Compare(p.File, other.File), p.Line-other.Line)
+}
+
 // query is a search under way.
 type query struct {
 	Version int
@@ -135,6 +142,7 @@ type query struct {
 	Reach                map[uint64]time.Time `json:",omitempty"`
 	Lost                 bool
 	InForce, Certificate *Certificate
+	Moves                moves
 }
 
 func parseSearch(search []byte) (*query, error) {
@@ -153,7 +161,7 @@ func (q *query) findStay(e *entry, at place) {
 	switch c := e.Confirmed; {
 	case c != nil && c.Relay == q.Relay.Index() && !c.Since.After(q.At):
 		// Terms order what clocks cannot, and within one the file does.
-		if q.Latest == nil || cmp.Or(cmp.Compare(e.Term, q.Latest.Term), cmp.Compare(at.File, q.Place.File), at.Line-q.Place.Line) > 0 {
+		if q.Latest == nil || cmp.Or(cmp.Compare(e.Term, q.Latest.Term), at.compare(q.Place)) > 0 {
 			q.Latest, q.Place = e, at
 		}
 	case e.Certified != nil && !e.At.After(q.At):
@@ -167,7 +175,7 @@ func (q *query) findStay(e *entry, at place) {
 
 // findCertificate takes the one that the relay moved under or, failing that, the newest by then
 // that named its group.
-func (q *query) findCertificate(e *entry, _ place) {
+func (q *query) findCertificate(e *entry) {
 	c, stay, index := e.Certified, q.Latest.Confirmed, q.Relay.Index()
 	if c == nil || index >= len(c.Groups) || c.Groups[index] != int(stay.Group) {
 		return
@@ -188,6 +196,8 @@ func (q *query) doubt() string {
 		return "no leader's record of this relay reaches that time; without a leader it was on its default within 5 s"
 	case q.InForce != nil && slices.Contains(q.InForce.Pinned, q.Relay.Index()):
 		return "the relay was silent, slow or held, and so assigned its default"
+	case q.Moves.unreported(int(q.Latest.Confirmed.Group)):
+		return "another group had been assigned, and the relay may have taken it without its report arriving"
 	default:
 		return ""
 	}

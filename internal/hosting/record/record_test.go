@@ -106,6 +106,24 @@ func TestQueryAcrossSilenceAndFailover(t *testing.T) {
 	require.ErrorContains(t, err, "record of zone 4")
 }
 
+func TestAMoveWhoseReportWasLostIsInDoubt(t *testing.T) {
+	const s = time.Second
+	l := elect(t, 1, 0)
+	l.certify(1*s, 10, 6)
+	l.confirm(2*s, 0, 10, 6)
+	l.certify(10*s, 11, 5) // it moves, and its gateway dies before the report gets through
+	l.certify(12*s, 12, 6, 1)
+	l.confirm(20*s, 1*s, 0, 6)
+	l.certify(21*s, 13, 6)
+	l.certify(30*s, 14, 4) // withdrawn before it could move
+	l.certify(31*s, 15, 6)
+	l.flush(60 * s)
+	for at, want := range map[time.Duration]bool{9 * s: false, 11 * s: true, 25 * s: false, 32 * s: true, 40 * s: false} {
+		group, _, doubt := ask(t, at, l)
+		require.Equal(t, []any{plan.Group(6), want}, []any{group, doubt != ""}, "at %v", at)
+	}
+}
+
 func TestRetentionKeepsTheStateAndOutlastsAClockJump(t *testing.T) {
 	l := elect(t, 1, 0)
 	l.certify(0, 10, 2)
@@ -132,7 +150,8 @@ func TestFailingDiskLosesABoundedSpanAndSaysSo(t *testing.T) {
 	for i := range mostPending + 1 {
 		l.confirm(time.Minute+time.Duration(i), 0, 10, plan.Group(2+i%2))
 	}
-	l.confirm(2*time.Minute, 0, 10, 5)
+	l.certify(2*time.Minute, 11, 5)
+	l.confirm(2*time.Minute, 0, 11, 5)
 	l.flush(3 * time.Minute)
 	l.flush(4 * time.Minute)
 
