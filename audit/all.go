@@ -71,16 +71,19 @@ func (b *bench) catch(ctx context.Context, driver, control string) error {
 	return err
 }
 
-// all runs the three small clusters side by side, and then the large simulation.
+// all runs the four small clusters side by side, and then the large simulation.
 func all(ctx context.Context, out io.Writer, dir string) error {
 	b, err := newBench(ctx, dir)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintln(out, "This takes about six minutes.")
-	var liveErr, controlErr error
+	var liveErr, operationsErr, controlErr error
 	var alongside sync.WaitGroup
 	alongside.Go(func() { liveErr = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, "live")}.Run(ctx) })
+	alongside.Go(func() {
+		operationsErr = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, "operations"), Operations: true}.Run(ctx)
+	})
 	alongside.Go(func() {
 		for control := range controls {
 			controlErr = errors.Join(controlErr, b.catch(ctx, "run", control))
@@ -88,12 +91,12 @@ func all(ctx context.Context, out io.Writer, dir string) error {
 	})
 	errs := []error{b.play(ctx, "failures", "run", "failures.toml")}
 	alongside.Wait()
-	errs = append(errs, liveErr, controlErr, b.play(ctx, "chaos", "sim", "chaos"))
+	errs = append(errs, liveErr, operationsErr, controlErr, b.play(ctx, "chaos", "sim", "chaos"))
 	errs = append(errs, b.play(ctx, "rollout", "sim", "rollout.toml"))
 	for blunder := range blunders {
 		errs = append(errs, b.catchBlunder(ctx, blunder))
 	}
-	for _, name := range []string{"live", "failures", "chaos", "rollout"} {
+	for _, name := range []string{"live", "operations", "failures", "chaos", "rollout"} {
 		errs = append(errs, show(out, filepath.Join(b.dir, name)))
 	}
 	if err = errors.Join(errs...); err == nil {

@@ -18,6 +18,10 @@ func TestAudit(t *testing.T) {
 		t.Parallel()
 		testLive(t, b)
 	})
+	t.Run("operations", func(t *testing.T) {
+		t.Parallel()
+		testOperations(t, b)
+	})
 	t.Run("history", func(t *testing.T) {
 		t.Parallel()
 		testHistory(t, b)

@@ -31,11 +31,18 @@ func testLive(t *testing.T, b *bench) {
 	for _, name := range sheet.Failed() {
 		require.Contains(t, timed, name, "%q", sheet.Score(name).Examples)
 	}
+	brief := requireForgeriesFail(t, p, entries, forgedEndings(p, entries), diary.Checks)
+	idle := slices.DeleteFunc(brief, func(e diary.Entry) bool { return e.Kind == diary.Group })
+	require.Contains(t, diary.Check(p, idle).Failed(), "adapts")
+}
+
+// requireForgeriesFail adds each ending to a diary, which it returns in brief, and wants one for every check listed.
+func requireForgeriesFail(t *testing.T, p *spec.Plan, entries []diary.Entry, endings map[string][]diary.Entry, checks []string) []diary.Entry {
 	var shown []string
 	// Long answers take most of the checker's time, and the forgeries bring their own.
-	brief := slices.DeleteFunc(slices.Clone(entries), func(e diary.Entry) bool { return len(e.Body) > 500 })
-	sheet = diary.Check(p, brief)
-	for title, ending := range forgedEndings(p, entries) {
+	brief := slices.DeleteFunc(slices.Clone(entries), func(e diary.Entry) bool { return e.Kind == diary.Reply && len(e.Body) > 500 })
+	sheet := diary.Check(p, brief)
+	for title, ending := range endings {
 		forged := slices.Clone(brief)
 		for _, e := range ending {
 			e.T += forged[len(forged)-1].T
@@ -45,9 +52,8 @@ func testLive(t *testing.T, b *bench) {
 		shown = append(shown, name)
 		assert.Greater(t, diary.Check(p, forged).Score(name).Failed, sheet.Score(name).Failed, title)
 	}
-	require.Subset(t, shown, diary.Checks)
-	idle := slices.DeleteFunc(brief, func(e diary.Entry) bool { return e.Kind == diary.Group })
-	require.Contains(t, diary.Check(p, idle).Failed(), "adapts")
+	require.Subset(t, shown, checks)
+	return brief
 }
 
 // forgedEndings gives, for each check, endings for a good diary that must fail it. Their times are steps.

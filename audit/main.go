@@ -38,18 +38,23 @@ func newRoot() *cobra.Command {
 		Use: "all DIR", Short: "Build epochrelay and repeat the whole audit, in a new folder", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return all(cmd.Context(), cmd.OutOrStdout(), args[0]) },
 	}, &cobra.Command{
-		Use: "live PROGRAM DIR", Short: "Be the clients, devices and failures of a deployed cluster", Args: cobra.ExactArgs(2),
+		Use: "check DIR", Short: "Check what run, sim, spread merge, live or operations left", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return show(cmd.OutOrStdout(), args[0]) },
+	}, newLive("live", "Be the clients, devices and failures of a deployed cluster"),
+		newLive("operations", "Follow the manual's procedures on one, with devices that misbehave"))
+	return root
+}
+
+func newLive(name, short string) *cobra.Command {
+	return &cobra.Command{
+		Use: name + " PROGRAM DIR", Short: short, Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := (live.Audit{Program: args[0], Dir: args[1]}).Run(cmd.Context()); err != nil {
+			if err := (live.Audit{Program: args[0], Dir: args[1], Operations: name == "operations"}).Run(cmd.Context()); err != nil {
 				return err
 			}
 			return show(cmd.OutOrStdout(), args[1])
 		},
-	}, &cobra.Command{
-		Use: "check DIR", Short: "Check what run, sim, spread merge or live left", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return show(cmd.OutOrStdout(), args[0]) },
-	})
-	return root
+	}
 }
 
 func judge(dir string) (*verdict.Sheet, error) {

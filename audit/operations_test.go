@@ -2,10 +2,82 @@ package main
 
 import (
 	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/live"
+	"github.com/epochrelay/epochrelay/audit/spec"
 )
+
+// timedOperations are the operator's checks that a busy machine can break. The whole audit judges them.
+var timedOperations = []string{"undisturbed", "panel undone", "new keys sign", "service resumes", "inverters follow"}
+
+func testOperations(t *testing.T, b *bench) {
+	dir := filepath.Join(b.dir, "operations")
+	require.NoError(t, live.Audit{Program: b.program, Dir: dir, Short: true, Operations: true}.Run(t.Context()))
+	p, entries, err := diary.Read(dir)
+	require.NoError(t, err)
+	sheet := diary.Check(p, entries)
+	for _, name := range sheet.Failed() {
+		require.Contains(t, slices.Concat(timed, timedOperations), name, "%q", sheet.Score(name).Examples)
+	}
+
+	// The same relays, loaded in the opposite order.
+	begun := slices.IndexFunc(entries, func(e diary.Entry) bool { return e.Kind == diary.Rollout })
+	var loads []diary.Entry
+	for _, e := range slices.Backward(entries[begun:]) {
+		if e.Kind == diary.Load {
+			loads = append(loads, diary.Entry{Kind: e.Kind, Node: e.Node, Body: e.Body})
+		}
+	}
+	require.Positive(t, sheet.Score("rollout margin").Made)
+	endings := forgedOperations(p, entries[:begun], entries[begun])
+	endings["rollout margin"] = append([]diary.Entry{{Kind: diary.Rollout, Body: entries[begun].Body}}, loads...)
+	requireForgeriesFail(t, p, entries[:begun], endings, diary.OperationChecks)
+}
+
+// forgedOperations gives endings for a good diary that stops short of its rollout.
+func forgedOperations(p *spec.Plan, good []diary.Entry, rollout diary.Entry) map[string][]diary.Entry {
+	type entries = []diary.Entry
+	var picture []byte
+	for _, e := range good {
+		if regexp.MustCompile(`^\{"name":"F1",.*"certificate"`).Match(e.Body) {
+			picture = e.Body
+		}
+	}
+	exchange := func(op string, code int, body []byte) entries {
+		return entries{{T: time.Minute, Kind: diary.Call, ID: -1, Op: op, Node: "s1"}, {Kind: diary.Reply, ID: -1, Code: code, Body: body}}
+	}
+	load := good[slices.IndexFunc(good, func(e diary.Entry) bool { return e.Kind == diary.Load })]
+	load.T, rollout.T = 0, 0
+	mistyped := load
+	mistyped.Body = regexp.MustCompile(`"TMS":`).ReplaceAll(load.Body, []byte(`"TMS":-`))
+	fast, steady := diary.Entry{Kind: diary.Group, Node: "r0.1", Value: 1}, diary.Entry{Kind: diary.Steady, Value: 1}
+	spare := diary.Entry{Kind: diary.Panel, Node: "r0.0", Value: 1 + len(p.Zones[0].Relays[0].Ladder)}
+	endings := map[string]entries{
+		"undisturbed: lease":          {steady, {Kind: diary.Lapse, Node: "r0.0"}},
+		"undisturbed: status":         append(entries{steady}, exchange("status", 504, nil)...),
+		"undisturbed: no lease":       {steady, {Kind: diary.Steady}},
+		"new keys sign":               append(entries{{Kind: diary.Signers, Keys: spec.Keys{"a0.0": nil}}}, exchange("zone", 200, picture)...),
+		"old keys refused":            append(entries{{Kind: diary.Fail, Op: diary.Banned, Node: "s1"}}, exchange("status", 200, nil)...),
+		"panel undone":                {{Kind: diary.Pickup, Node: "r0.0"}, spare, {T: 2 * time.Second}},
+		"plant left alone":            {{Kind: diary.Cap, Node: "s0", Value: 300}, {T: 1, Kind: diary.Started, Node: "s0"}, {T: time.Second, Kind: diary.Cap, Node: "s0", Value: diary.Off}},
+		"groups.csv":                  {mistyped},
+		"rollout on defaults: before": {fast, rollout, load},
+		"rollout on defaults: during": {rollout, load, {Kind: diary.Group, Node: "r0.0", Value: 1}},
+		"rollout withdraws":           exchange(diary.Withdrawn, 200, nil),
+		"rollout finished":            {rollout, {Kind: diary.Settled}},
+	}
+	for _, name := range []string{"reloads", "service resumes", "stops cleanly", "missteps refused", "log format", "inverters follow"} {
+		endings[name] = entries{{Kind: diary.Outcome, Op: name, Value: 1}}
+	}
+	return endings
+}
 
 func testRolloutHistory(t *testing.T, b *bench) {
 	require.NoError(t, b.play(t.Context(), "rollout", "sim", "rollout.toml"))

@@ -175,12 +175,16 @@ func (j *judge) acknowledge(call Entry, answer *Answer) {
 	}
 }
 
-func (j *judge) verify(zone int, c *certificate) {
+func (c *certificate) decoded() *spec.Certificate {
 	for agent, text := range c.Signatures {
 		signature, _ := hex.DecodeString(text) // bad text verifies nothing
 		c.Certificate.Signatures = append(c.Certificate.Signatures, spec.Signature{Agent: agent, Base64: signature})
 	}
-	j.check("P3 signatures", c.Verify(j.plan, zone, j.keys), "epoch %d of zone %d has no majority of good signatures", c.Epoch, zone)
+	return &c.Certificate
+}
+
+func (j *judge) verify(zone int, c *certificate) {
+	j.check("P3 signatures", c.decoded().Verify(j.plan, zone, j.keys), "epoch %d of zone %d has no majority of good signatures", c.Epoch, zone)
 	key := fmt.Sprint(zone, c.Epoch)
 	j.check("P3 one content", j.contents[key] == "" || j.contents[key] == c.Content(), "epoch %d of zone %d has two contents", c.Epoch, zone)
 	j.contents[key] = c.Content()

@@ -30,6 +30,7 @@ type judge struct {
 	clients
 	lives
 	events
+	operations
 }
 
 // Checks are those that a whole audit must have made, besides those that count only failures.
@@ -50,6 +51,7 @@ func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 	for _, e := range entries {
 		j.now = e.T
 		j.sweep()
+		j.operate(e)
 		j.take(e)
 	}
 	j.finish()
@@ -57,6 +59,9 @@ func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 }
 
 func (j *judge) check(name string, held bool, format string, args ...any) {
+	if j.waived(name) {
+		return
+	}
 	if !held {
 		format = fmt.Sprintf("t=%.3f s: %s", j.now.Seconds(), format)
 		if stall := j.lastStall; stall.Value > 0 && j.now-stall.T < spec.Release {

@@ -19,10 +19,12 @@ import (
 // notice is how long the API has to show a failure or a switch. No alert waits for less.
 const notice = 5 * time.Second
 
-// unheard is since when a relay's reports have not got out. A deaf one still tells of its fallback.
+// unheard is since when a relay's reports have not got out. A deaf one still tells of its fallback,
+// and one that takes no write can still be read.
 func (j *judge) unheard(node string) time.Duration {
 	outage := maps.Clone(j.outage(node))
 	delete(outage, "deafen")
+	delete(outage, "deny")
 	return outage.Since()
 }
 

@@ -71,11 +71,13 @@ func (c *cluster) tie(ctx context.Context, site spec.Site) {
 		if !sleep(ctx, rand.N(time.Second)) || !withdrawn || rand.N(8) > 0 {
 			continue
 		}
+		c.transferring.RLock()
 		if answer := c.request(diary.Entry{Op: "transfer", Node: node, Value: 1000, Path: "PUT" + path + c.wait()}, ""); answer != nil && answer.Permitted {
 			c.note(diary.Entry{Kind: diary.Cap, Node: node, Value: 1000})
 			sleep(ctx, rand.N(4*time.Second))
 			c.note(diary.Entry{Kind: diary.Cap, Node: node, Value: diary.Off})
 		}
+		c.transferring.RUnlock()
 	}
 }
 

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -20,6 +21,7 @@ type device struct {
 	holding func(*modbus.HoldingRegistersRequest) ([]uint16, error)
 	input   func() uint16
 	flag    func() bool
+	mishap
 }
 
 func (d *device) HandleCoils(*modbus.CoilsRequest) ([]bool, error) {
@@ -37,13 +39,19 @@ func (d *device) HandleInputRegisters(*modbus.InputRegistersRequest) (values []u
 }
 
 func (d *device) HandleHoldingRegisters(r *modbus.HoldingRegistersRequest) (values []uint16, err error) {
-	d.do(func() { values, err = d.holding(r) })
+	d.do(func() {
+		if err = modbus.ErrServerDeviceFailure; !r.IsWrite || d.fault != deny {
+			values, err = d.holding(r)
+		}
+	})
 	return values, err
 }
 
 // relay is on its default while its watchdog is at zero, and keeps its group in a pickup.
+// A plain one has no watchdog.
 type relay struct {
 	device
+	plain              bool
 	group, top         int
 	longestPickup      time.Duration
 	picked, readPickup bool
@@ -51,14 +59,19 @@ type relay struct {
 }
 
 func newRelay(w *world, name string, planned *spec.Relay) *relay {
-	// The rest of the stagger is for the breaker, the switch and the gateway.
-	r := &relay{group: len(planned.Ladder), top: len(planned.Ladder), longestPickup: max(planned.Stagger-300*time.Millisecond, time.Millisecond)}
+	r := &relay{plain: planned.Gateway == "plain"}
+	r.load(planned)
 	r.device = device{world: w, name: name, holding: r.set, input: func() uint16 { return uint16(r.group) }}
 	r.flag = func() bool {
 		r.readPickup = r.picked
 		return r.picked
 	}
-	r.watchdog = w.newTimer(func() { r.move(r.group) })
+	r.watchdog = w.newTimer(func() {
+		if r.group != r.top {
+			w.write(diary.Entry{Kind: diary.Lapse, Node: name})
+		}
+		r.move(r.group)
+	})
 	r.dropout = w.newTimer(func() {
 		r.picked = false
 		r.move(r.group)
@@ -67,9 +80,14 @@ func newRelay(w *world, name string, planned *spec.Relay) *relay {
 	return r
 }
 
+func (r *relay) load(planned *spec.Relay) {
+	// The rest of the stagger is for the breaker, the switch and the gateway.
+	r.group, r.top, r.longestPickup = len(planned.Ladder), len(planned.Ladder), max(planned.Stagger-300*time.Millisecond, time.Millisecond)
+}
+
 func (r *relay) move(group int) {
-	if r.watchdog.due == 0 {
-		group = r.top
+	if r.watchdog.due == 0 && !r.plain && !r.picked {
+		group, r.pending = r.top, nil
 	}
 	if !r.picked && group != r.group {
 		r.group = group
@@ -78,7 +96,7 @@ func (r *relay) move(group int) {
 }
 
 func (r *relay) set(request *modbus.HoldingRegistersRequest) ([]uint16, error) {
-	if !request.IsWrite || len(request.Args) != 1 {
+	if !request.IsWrite || len(request.Args) != 1 || r.plain && request.Addr == 1 {
 		return nil, modbus.ErrIllegalDataAddress
 	}
 	value := int(request.Args[0])
@@ -87,10 +105,10 @@ func (r *relay) set(request *modbus.HoldingRegistersRequest) ([]uint16, error) {
 		r.move(r.group)
 		return request.Args, nil
 	}
-	if r.write(diary.Entry{Kind: diary.Select, Node: r.name, Value: bit(r.readPickup)}); r.picked {
+	if r.write(diary.Entry{Kind: diary.Select, Node: r.name, Value: bit(r.readPickup)}); r.picked || r.fault == refuse {
 		return nil, modbus.ErrServerDeviceBusy
 	}
-	r.move(value)
+	r.act(func() { r.move(value) })
 	return request.Args, nil
 }
 
@@ -113,7 +131,8 @@ const (
 // inverter gives 1,000 W at most, so that watts and tenths of a percent are thousandths.
 type inverter struct {
 	device
-	sun, cap           int
+	// fixedSun, if set, overrides the weather.
+	sun, fixedSun, cap int
 	controls           []uint16
 	reconnect, release *timer
 }
@@ -129,19 +148,19 @@ func model(id, length uint16, points map[int]int) []uint16 {
 func newInverter(w *world, name string) *inverter {
 	v := &inverter{controls: model(123, controlsSize-2, map[int]int{conn: 1, 23: -1})}
 	v.device = device{world: w, name: name, holding: v.access}
-	v.reconnect = w.newTimer(func() { v.controls[conn] = 1; v.obey() })
-	v.release = w.newTimer(func() { v.controls[limitOn] = 0; v.obey() })
-	w.do(v.obey)
+	v.reconnect = w.newTimer(func() { v.controls[conn] = 1; v.obey(v.controls) })
+	v.release = w.newTimer(func() { v.controls[limitOn] = 0; v.obey(v.controls) })
+	w.do(func() { v.obey(v.controls) })
 	return v
 }
 
-func (v *inverter) obey() {
+func (v *inverter) obey(controls []uint16) {
 	before := v.cap
 	switch v.cap = diary.Unrestricted; {
-	case v.controls[conn] == 0:
+	case controls[conn] == 0:
 		v.cap = diary.Off
-	case v.controls[limitOn] == 1:
-		v.cap = int(v.controls[limit])
+	case controls[limitOn] == 1:
+		v.cap = int(controls[limit])
 	}
 	if v.cap != before {
 		v.write(diary.Entry{Kind: diary.Cap, Op: "inverter", Node: v.name, Value: v.cap})
@@ -150,6 +169,7 @@ func (v *inverter) obey() {
 
 func (v *inverter) registers() []uint16 {
 	const off, tracking, throttled, standby = 1, 4, 5, 8
+	v.sun = cmp.Or(v.fixedSun, v.sun)
 	output, state := min(v.sun, v.cap), tracking
 	switch {
 	case v.sun == diary.Off:
@@ -173,14 +193,15 @@ func (v *inverter) access(r *modbus.HoldingRegistersRequest) ([]uint16, error) {
 	if from < 0 || to > len(all) || r.IsWrite && (from < controls+2 || to > controls+controlsSize) {
 		return nil, modbus.ErrIllegalDataAddress
 	}
-	if r.IsWrite {
+	if r.IsWrite && v.fault != forget {
 		copy(v.controls[from-controls:], r.Args)
 		for point, t := range map[int]*timer{connRevert: v.reconnect, limitRevert: v.release} {
 			if t.due = 0; v.controls[point] > 0 {
 				t.due = v.now + time.Duration(v.controls[point])*time.Second
 			}
 		}
-		v.obey()
+		written := slices.Clone(v.controls)
+		v.act(func() { v.obey(written) })
 	}
 	return all[from:to], nil
 }

@@ -5,15 +5,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
-	"log"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-
-	"github.com/simonvetter/modbus"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
 	"github.com/epochrelay/epochrelay/audit/spec"
@@ -44,8 +40,6 @@ machine = [
   {name = "field", host = "%[1]s4", runs = ["field"]},
 ]
 api = {listen = "%[1]s1:6470", certificate = "api.crt", key = "api.key"}
-profile.relay = {protocol = "modbus", select = "holding:0", active = "input:0", pickup = ["discrete:0"], watchdog = "holding:1"}
-profile.inverter = {protocol = "sunspec", switch_ms = 100}
 `
 
 func (c *cluster) path(parts ...string) string { return filepath.Join(c.Dir, filepath.Join(parts...)) }
@@ -57,7 +51,7 @@ func (c *cluster) command(args ...string) error {
 	return nil
 }
 
-// makePlan takes a generated grid, and gives every relay a watchdog and two a limit on wear. Only the second
+// makePlan takes a generated grid, and gives every relay a gateway and two a limit on wear. Only the second
 // feeder keeps five agents.
 func (c *cluster) makePlan() error {
 	if err := os.WriteFile(c.path("scenario.toml"), []byte(scenario), 0o644); err != nil {
@@ -70,8 +64,7 @@ func (c *cluster) makePlan() error {
 	if err != nil {
 		return err
 	}
-	grid = bytes.ReplaceAll(grid, []byte("[[relay]]\n"), []byte("[[relay]]\ngateway = 'watchdog'\n"))
-	grid = bytes.Replace(grid, []byte("agents = 5"), []byte("agents = 3"), 1)
+	grid = bytes.Replace(withGateways(grid), []byte("agents = 5"), []byte("agents = 3"), 1)
 	for relay, wear := range map[string]string{"F2.R3": "dwell = '1s'", "F2.R4": "daily_switches = 30"} {
 		name := "\nname = '" + relay + "'\n"
 		grid = bytes.Replace(grid, []byte(name), []byte(name+wear+"\n"), 1)
@@ -86,33 +79,11 @@ func (c *cluster) makePlan() error {
 	return err
 }
 
-// deploy attaches a device to every relay and to every third solar site. Clients speak for the rest.
 func (c *cluster) deploy() error {
 	text := fmt.Sprintf(inventory, c.subnet)
-	var devices []*device
-	for _, z := range c.plan.Zones {
-		for i := range z.Relays {
-			r := newRelay(c.world, fmt.Sprintf("r%d.%d", z.Index, i), &z.Relays[i])
-			c.relays, devices = append(c.relays, r), append(devices, &r.device)
-		}
-	}
-	for i, site := range c.plan.Sites {
-		if name := fmt.Sprint("s", i); i%3 == 0 && strings.Contains(site.Name, "solar") {
-			c.inverters[name] = newInverter(c.world, name)
-			devices = append(devices, &c.inverters[name].device)
-		}
-	}
-	for i, d := range devices {
-		address, profile := fmt.Sprintf("%s5:%d", c.subnet, 20000+i), map[byte]string{'r': "relay", 's': "inverter"}[d.name[0]]
-		server, err := modbus.NewServer(&modbus.ServerConfiguration{URL: "tcp://" + address, Logger: log.New(io.Discard, "", 0)}, d)
-		if err == nil {
-			err = server.Start()
-		}
-		if err != nil {
-			return err
-		}
-		c.servers = append(c.servers, server)
-		text += fmt.Sprintf("[[device]]\nnode = %q\nprofile = %q\naddress = %q\n", d.name, profile, address)
+	devices, err := c.attach()
+	if text += devices; err != nil {
+		return err
 	}
 	if err := os.WriteFile(c.path("inventory.toml"), []byte(text), 0o644); err != nil {
 		return err
@@ -121,7 +92,12 @@ func (c *cluster) deploy() error {
 }
 
 func (c *cluster) deployAgain() error {
-	return c.command("deploy", c.path(diary.PlanFile), "--grid", c.path("grid.toml"), "--inventory", c.path("inventory.toml"), "--out", c.path("deployed"))
+	return c.command(c.deployment("deployed")...)
+}
+
+// deployment gives the arguments that deploy the first plan into a folder.
+func (c *cluster) deployment(folder string) []string {
+	return []string{"deploy", c.path(diary.PlanFile), "--grid", c.path("grid.toml"), "--inventory", c.path("inventory.toml"), "--out", c.path(folder)}
 }
 
 // configs lists the nodes' configuration files, by node.
@@ -141,18 +117,19 @@ func (c *cluster) rewire(node, path string, keys spec.Keys) error {
 		return err
 	}
 	var config map[string]json.RawMessage
-	var peers []map[string]string
+	var peers []map[string]any
 	if err = json.Unmarshal(text, &config); err == nil {
 		err = json.Unmarshal(config["peers"], &peers)
 	}
 	for i := 0; err == nil && i < len(peers); i++ {
 		peer := peers[i]
-		if key := peer["signing"]; key != "" {
-			keys[peer["node"]] = []string{key}
+		name, _ := peer["node"].(string)
+		if key, _ := peer["signing"].(string); key != "" {
+			keys[name] = []string{key}
 		}
 		var address netip.AddrPort
-		if address, err = netip.ParseAddrPort(peer["address"]); err == nil {
-			peer["address"], err = c.network.link(netip.MustParseAddr(c.subnet+"6"), node, peer["node"], address)
+		if address, err = netip.ParseAddrPort(fmt.Sprint(peer["address"])); err == nil {
+			peer["address"], err = c.network.link(netip.MustParseAddr(c.subnet+"6"), node, name, address)
 		}
 	}
 	if err != nil {

@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/simonvetter/modbus"
-
 	"github.com/epochrelay/epochrelay/audit/diary"
 	"github.com/epochrelay/epochrelay/audit/spec"
 )
@@ -25,6 +23,8 @@ type Audit struct {
 	Program, Dir string
 	// Short makes a few failures, and does not wait for the cluster to settle.
 	Short bool
+	// Operations follows the manual's procedures, and has devices misbehave, in place of the usual failures.
+	Operations bool
 }
 
 type cluster struct {
@@ -36,7 +36,7 @@ type cluster struct {
 	network   network
 	relays    []*relay
 	inverters map[string]*inverter
-	servers   []*modbus.ModbusServer
+	servers   []server
 	processes map[string]*process
 	client    http.Client
 	// tokens has each level's header. replacing keeps out those who cannot bear a change of them.
@@ -45,6 +45,8 @@ type cluster struct {
 	calls     atomic.Int64
 	stormy    atomic.Bool
 	leaders   sync.Map
+	// transferring is read-locked from asking for a transfer until the tie is back.
+	transferring sync.RWMutex
 }
 
 // Run leaves a diary in the folder, and no process behind.
@@ -63,7 +65,9 @@ func (a Audit) Run(ctx context.Context) error {
 	buffer := bufio.NewWriter(file)
 	c.world = &world{start: time.Now(), out: json.NewEncoder(buffer)}
 	c.note(diary.Entry{Kind: diary.Header, Value: diary.Version, Path: c.start.Format(time.RFC3339Nano)})
-	if err = c.install(); err == nil {
+	if err = c.install(); err == nil && a.Operations {
+		err = c.operate(ctx)
+	} else if err == nil {
 		err = c.play(ctx)
 	}
 	c.stop()

@@ -3,6 +3,7 @@ package replay
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/audit/spec"
@@ -13,9 +14,18 @@ import (
 
 type rollout struct {
 	// plan is the one whose table and digest hold.
-	plan    *spec.Plan
-	loaded  []string
-	grading spec.Grading
+	plan   *spec.Plan
+	loaded []string
+	// withdrawn are the transfers that took the next plan ahead of the relays, and are not made meanwhile.
+	withdrawn []*site
+	sightings []sighting
+}
+
+// sighting is what a pair measured as a fault began, and the transfers then in force.
+type sighting struct {
+	primary, backup string
+	amps            [2]spec.Amps
+	moved           []*site
 }
 
 func (p *part) mixed() bool { return len(p.loaded) > 0 && p.plan != p.Next }
@@ -26,6 +36,9 @@ func (p *part) replan(name string) error {
 	}
 	if s := p.sites[name]; s != nil {
 		s.Site, s.started = &p.Next.Sites[s.Index], p.now // it is a new life
+		if len(p.loaded) == 0 {
+			p.withdrawn = append(p.withdrawn, s)
+		}
 		return nil
 	}
 	r := p.relays[name]
@@ -48,36 +61,47 @@ func (p *part) judgeDefaults(z *zone) {
 	}
 }
 
-// observe keeps a fault's currents at inception, if both plans must cover them.
 func (p *part) observe(f *fault) {
-	if p.grading == nil || f.exposed {
+	if p.Next == nil && p.currents == nil || f.exposed {
 		return
 	}
-	for _, s := range p.sites {
-		if s.position > 0 && p.Next != nil && p.Plan.Sites[s.Index].Refused+p.Next.Sites[s.Index].Refused != "" {
-			return
-		}
-	}
+	moved := slices.DeleteFunc(slices.Collect(maps.Values(p.sites)), func(s *site) bool { return s.position == 0 })
 	for _, w := range f.witnesses {
 		if w.ahead != nil {
-			p.grading.Observe(w.ahead.name, w.name, [2]spec.Amps{w.ahead.amps, w.amps})
+			p.sightings = append(p.sightings, sighting{w.ahead.name, w.name, [2]spec.Amps{w.ahead.amps, w.amps}, moved})
 		}
 	}
 }
 
-// judgeChangeover waits for the end, so that every fault of the run bears on every state.
+// judgeChangeover waits for the end, so that every fault of the run bears on every state. It
+// leaves out those under a transfer that the rollout does without.
 func (p *part) judgeChangeover() {
-	if p.Next != nil {
-		p.grading.Judge(&spec.Changeover{Before: p.Plan.Defaults(), After: p.Next.Defaults(), Order: p.loaded}, p.sheet)
+	currents := p.currents
+	if currents == nil {
+		currents = spec.Grading{}
+	}
+	barred := func(s *site) bool { return slices.Contains(p.withdrawn, s) || p.Plan.Sites[s.Index].Refused != "" }
+	for _, seen := range p.sightings {
+		if !slices.ContainsFunc(seen.moved, barred) {
+			currents.Observe(seen.primary, seen.backup, seen.amps)
+		}
+	}
+	if p.Next == nil {
+		return
+	}
+	settings, next := p.Plan.Defaults(), p.Next.Defaults()
+	for _, relay := range p.loaded {
+		settings[relay] = next[relay]
+		currents.Judge(relay, settings, p.sheet)
 	}
 }
 
-// Currents returns those of the faults in a run of one part.
-func Currents(dir string) (spec.Grading, error) {
+// Observe adds the currents of the faults in a run of one part.
+func Observe(dir string, currents spec.Grading) error {
 	run, err := Open(dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	run.currents = spec.Grading{}
-	return run.currents, run.file(dir, 0, new(verdict.Sheet))
+	run.currents = currents
+	return run.file(dir, 0, new(verdict.Sheet))
 }

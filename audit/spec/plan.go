@@ -118,7 +118,7 @@ func (z *Zone) Conflict(s State) string {
 	}
 	for _, pair := range z.Pairs {
 		p, b := s.Group(pair.PrimaryZone, pair.Primary), s.Group(z.Index, pair.Backup)
-		if p > 0 && b > 0 && p <= len(pair.Compatible) && !z.meets(pair.Compatible[p-1][b-1], s) {
+		if p > 0 && b > 0 && p <= len(pair.Compatible) && b <= len(pair.Compatible[p-1]) && !z.meets(pair.Compatible[p-1][b-1], s) {
 			return fmt.Sprintf("backup r%d.%d on group %d does not trail r%d.%d on group %d", z.Index, pair.Backup, b, pair.PrimaryZone, pair.Primary, p)
 		}
 	}

@@ -1,0 +1,291 @@
+package live
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// operator follows the manual on a cluster under load. Its commands change the folder "site",
+// and a machine sees that only once its part has been shipped.
+type operator struct {
+	*cluster
+	// err is the first thing that went wrong. Every later act does nothing.
+	err error
+	// keys are all that the agents have had.
+	keys spec.Keys
+	// withdrawn are the transfers that the rollout has taken away.
+	withdrawn []string
+}
+
+// operate is what Run plays if Operations is set.
+func (c *cluster) operate(ctx context.Context) error {
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	o := &operator{cluster: c, keys: spec.Keys{}}
+	o.try(mirror(c.path("deployed"), c.path("site")))
+	o.give(ctx, c.deployment("site")...) // the copy had the audit's addresses
+	o.learnKeys()
+	for _, r := range c.relays {
+		o.load(ctx, r.name, "plan", c.plan)
+	}
+	c.startClients(ctx, &clients)
+	o.recover(ctx, c.targets("agents")...)
+	o.awaitLease(ctx)
+	for i, chapter := range []func(context.Context) error{
+		o.rotateCalmly, o.meddle, o.misbehave, o.rotateBadly, o.revoke, o.replace, o.restartAgents, o.shine, o.abandon,
+		o.changePlan, o.shine,
+	} {
+		if c.stormy.Store(i > 0); o.err == nil {
+			o.try(chapter(ctx))
+		}
+	}
+	c.stormy.Store(false)
+	o.inspectLogs()
+	if o.err == nil && !c.Short && sleep(ctx, spec.Patience) {
+		c.note(diary.Entry{Kind: diary.Settled})
+		sleep(ctx, spec.Fallback)
+	}
+	return errors.Join(o.err, c.inspectSecrets())
+}
+
+// awaitLease waits until there is something to lose.
+func (o *operator) awaitLease(ctx context.Context) {
+	o.try(await(ctx, "a relay to leave its default", func() (leased bool) {
+		o.do(func() { leased = slices.ContainsFunc(o.relays, func(r *relay) bool { return r.group < r.top }) })
+		return leased || o.err != nil
+	}))
+}
+
+func (o *operator) try(err error) {
+	if o.err == nil {
+		o.err = err
+	}
+}
+
+// scale shortens a spell for the short audit.
+func (o *operator) scale(length time.Duration) time.Duration {
+	if o.Short {
+		return length / 12
+	}
+	return length
+}
+
+func (o *operator) outcome(check string, got, due int, format string, args ...any) {
+	o.note(diary.Entry{Kind: diary.Outcome, Op: check, Value: got, Code: due, Path: fmt.Sprintf(format, args...)})
+}
+
+// give returns the output of a command that must succeed.
+func (o *operator) give(ctx context.Context, args ...string) string {
+	if o.err != nil {
+		return ""
+	}
+	status, output := o.run(ctx, args...)
+	if status != 0 {
+		o.err = fmt.Errorf("epochrelay %s ends with %d: %s", strings.Join(args, " "), status, output)
+	}
+	return string(output)
+}
+
+// refused gives a command that must fail for a stated reason, and leave every machine's folder as it is.
+func (o *operator) refused(ctx context.Context, reason string, args ...string) {
+	before := o.contents()
+	o.ran(ctx, outcome{"missteps refused", 2, reason}, args...)
+	o.outcome("missteps refused", bit(!maps.Equal(before, o.contents())), 0, "changes made by %q", args)
+}
+
+func (o *operator) contents() map[string]string {
+	all := map[string]string{}
+	paths, _ := filepath.Glob(o.path("site", "machines", "*", "*.*")) // the pattern is sound
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		all[path] = string(text)
+		o.try(err)
+	}
+	return all
+}
+
+// mirror is rsync -a --delete.
+func mirror(from, to string) error {
+	info, err := os.Stat(from)
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.RemoveAll(to)
+	} else if err != nil {
+		return err
+	} else if !info.IsDir() {
+		text, err := os.ReadFile(from)
+		return cmp.Or(err, os.WriteFile(to+"~", text, info.Mode()), os.Rename(to+"~", to))
+	}
+	err = os.MkdirAll(to, info.Mode())
+	for _, dir := range []string{to, from} {
+		entries, readErr := os.ReadDir(dir)
+		for _, entry := range entries {
+			err = cmp.Or(err, readErr, mirror(filepath.Join(from, entry.Name()), filepath.Join(to, entry.Name())))
+		}
+	}
+	return err
+}
+
+func (o *operator) machineOf(node string) string {
+	return filepath.Base(filepath.Dir(o.processes[node].config))
+}
+
+// nodes lists those of some machines.
+func (o *operator) nodes(machines ...string) []string {
+	return slices.DeleteFunc(o.targets("everything"), func(node string) bool { return !slices.Contains(machines, o.machineOf(node)) })
+}
+
+// machines lists all but some.
+func (o *operator) machines(except ...string) (names []string) {
+	for node := range o.processes {
+		names = append(names, o.machineOf(node))
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return slices.Contains(except, name) })
+}
+
+func (o *operator) installed(node string) bool {
+	_, err := os.Stat(o.processes[node].config)
+	return err == nil
+}
+
+// ship copies machines' folders to them.
+func (o *operator) ship(machines ...string) {
+	for _, machine := range machines {
+		o.try(mirror(o.path("site", "machines", machine), o.path("deployed", "machines", machine)))
+	}
+	for _, node := range o.nodes(machines...) {
+		if o.installed(node) {
+			o.try(o.rewire(node, o.processes[node].config, spec.Keys{}))
+		}
+	}
+}
+
+// reload sends SIGHUP, and scores what the nodes then log.
+func (o *operator) reload(ctx context.Context, message string, nodes ...string) {
+	if o.err != nil {
+		return
+	}
+	var all errgroup.Group
+	for _, node := range nodes {
+		all.Go(func() error {
+			before := o.count(node, message)
+			err := o.hangUp(ctx, node)
+			o.outcome("reloads", o.count(node, message)-before, 1, "times that %s logs %q", node, message)
+			return err
+		})
+	}
+	o.try(all.Wait())
+}
+
+func (o *operator) count(node, message string) int { return o.timesInLog(node, `"msg":"`+message+`"`) }
+
+// expect scores whether something comes about in the time that a zone has to catch up.
+func (o *operator) expect(ctx context.Context, check string, done func() bool, format string, args ...any) {
+	patient, cancel := context.WithTimeout(ctx, spec.Patience)
+	defer cancel()
+	for !done() && sleep(patient, 50*time.Millisecond) {
+		continue
+	}
+	o.outcome(check, bit(done()), 1, format, args...)
+}
+
+// rollOutTo ships to each machine in turn, and reloads its nodes.
+func (o *operator) rollOutTo(ctx context.Context, machines ...string) {
+	for _, machine := range machines {
+		o.ship(machine)
+		o.reload(ctx, "reloaded", o.nodes(machine)...)
+	}
+}
+
+// halt stops a node as systemd does.
+func (o *operator) halt(ctx context.Context, node string) {
+	p := o.processes[node]
+	if p.cmd == nil || o.err != nil {
+		return
+	}
+	o.try(o.awaitLine(ctx, node, "started"))
+	close(p.killed)
+	o.try(p.cmd.Process.Signal(syscall.SIGTERM))
+	late := time.AfterFunc(spec.Patience, func() { _ = p.cmd.Process.Kill() })
+	<-p.gone
+	late.Stop()
+	o.outcome("stops cleanly", p.cmd.ProcessState.ExitCode(), 0, "the status of %s after SIGTERM", node)
+	p.cmd = nil
+	o.note(diary.Entry{Kind: diary.Fail, Op: "kill", Node: node})
+}
+
+// boot starts those of some nodes that have a file, as systemd does.
+func (o *operator) boot(nodes ...string) {
+	for _, node := range nodes {
+		if o.err == nil && o.processes[node].cmd == nil && o.installed(node) {
+			o.note(diary.Entry{Kind: diary.Heal, Op: "kill", Node: node})
+			o.try(o.launch(node))
+		}
+	}
+}
+
+// unplug kills a machine's nodes.
+func (o *operator) unplug(machine string) {
+	for _, node := range o.nodes(machine) {
+		if p := o.processes[node]; p.cmd != nil {
+			p.kill()
+			o.note(diary.Entry{Kind: diary.Fail, Op: "kill", Node: node})
+		}
+	}
+}
+
+// meanwhile makes failures of a second or two, with a rest before each.
+func (o *operator) meanwhile(ctx context.Context, rest time.Duration, failures ...failure) (err error) {
+	for i := 0; err == nil && i < len(failures); i++ {
+		sleep(ctx, o.scale(rest))
+		failures[i].length = o.scale(1500 * time.Millisecond)
+		err = o.inflict(ctx, failures[i])
+	}
+	return err
+}
+
+// levels are those of the messages in docs/deploy.md that have only one.
+var levels = map[string]string{
+	"device lost": "error", "peer refused": "error", "not reloaded": "error", "relay refused a group": "warn",
+	"started": "info", "reloaded": "info", "device reached": "info", "elected": "info", "deposed": "info", "recovered": "info",
+	"reported": "debug", "saved": "debug", "limited": "debug", "certified": "debug",
+}
+
+func (o *operator) inspectLogs() {
+	for node := range o.processes {
+		text, err := os.ReadFile(o.path(node + ".log"))
+		o.try(err)
+		odd, example := 0, ""
+		for line := range strings.Lines(string(text)) {
+			var l struct {
+				Time             time.Time
+				Level, Msg, Node string
+			}
+			err := json.Unmarshal([]byte(line), &l)
+			sound := err == nil && !l.Time.IsZero() && l.Msg != "" && l.Node == node && l.Level == cmp.Or(strings.ToUpper(levels[l.Msg]), l.Level)
+			if !sound && strings.HasSuffix(line, "\n") {
+				odd, example = odd+1, line
+			}
+		}
+		o.outcome("log format", odd, 0, "lines of %s such as %q", node, example)
+	}
+}

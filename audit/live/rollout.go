@@ -1,0 +1,165 @@
+package live
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/replay"
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// This file changes the plan, by docs/rollout.md and by what each step prints.
+
+const nextPlan = "next/plan.jsonl.gz"
+
+// faults gives the true currents by which mixed pairs are judged. Each seed has its own load.
+const faults = `duration = "120s"
+grid = {file = "grid.toml", plan = "plan/plan.jsonl.gz"}
+event = [{kind = "short_circuit", rate = 1}, {kind = "churn", rate = 1}]
+`
+
+// revise plans for more load, and for fewer groups, so that the defaults' numbers change.
+func (o *operator) revise(ctx context.Context) {
+	grid, err := os.ReadFile(o.path("grid.toml"))
+	next := strings.NewReplacer("max_load = 1.0", "max_load = 1.3", "groups = 6", "groups = 4").Replace(string(grid))
+	o.try(errors.Join(err, os.WriteFile(o.path("next.toml"), []byte(next), 0o644)))
+	o.give(ctx, "plan", o.path("next.toml"), "--out", o.path("next"), "--after", o.path(diary.PlanFile), "--after-grid", o.path("grid.toml"))
+}
+
+func (o *operator) study(ctx context.Context) (change diary.Change) {
+	change.Currents = spec.Grading{}
+	o.try(os.WriteFile(o.path("faults.toml"), []byte(faults), 0o644))
+	for seed := range 1 + 5*bit(!o.Short) {
+		dir := o.path(fmt.Sprint("faults-", seed))
+		o.give(ctx, "sim", o.path("faults.toml"), "--seed", strconv.Itoa(seed), "--out", dir)
+		o.try(replay.Observe(dir, change.Currents))
+	}
+	var err error
+	if change.Plan, err = spec.ReadPlan(o.path(nextPlan)); err == nil {
+		change.Zones = change.Plan.Zones
+	}
+	o.try(err)
+	return change
+}
+
+// load gives a relay its groups from a plan's groups.csv, once it is not picked up.
+func (o *operator) load(ctx context.Context, node, dir string, p *spec.Plan) {
+	var zone, index int
+	_, err := fmt.Sscanf(node, "r%d.%d", &zone, &index)
+	groups, readErr := spec.ReadGroups(o.path(dir, "groups.csv"))
+	if o.try(errors.Join(err, readErr)); o.err != nil {
+		return
+	}
+	r, planned := o.relays[slices.IndexFunc(o.relays, func(r *relay) bool { return r.name == node })], &p.Zones[zone].Relays[index]
+	ladder, _ := json.Marshal(groups.Ladder(planned.Name)) // numbers and names
+	o.try(await(ctx, "a dropout", func() (done bool) {
+		o.do(func() {
+			if done = !r.picked; done {
+				o.write(diary.Entry{Kind: diary.Load, Node: node, Body: ladder})
+				r.load(planned)
+			}
+		})
+		return done
+	}))
+}
+
+func (o *operator) changePlan(ctx context.Context) error {
+	site := o.path("site")
+	o.revise(ctx)
+	change := o.study(ctx)
+	body, err := json.Marshal(change)
+	o.try(err)
+	o.note(diary.Entry{Kind: diary.Rollout, Body: body})
+	// The hold must outlast the change.
+	o.request(diary.Entry{Op: "hold", Node: "r0.0", Path: "PUT /relays/" + o.plan.Zones[0].Relays[0].Name + "/hold"}, "")
+	begin := func(from, to string) []string {
+		return []string{"rollout", "begin", site, "--from", o.path(from), "--to", o.path(to), "--grid", o.path("grid.toml"), "--inventory", o.path("inventory.toml")}
+	}
+	o.refused(ctx, "is not the plan", begin(nextPlan, diary.PlanFile)...)
+	steps := regexp.MustCompile(`(?m)^(\d+)\. ([a-z-]+),`).FindAllStringSubmatch(o.give(ctx, begin(diary.PlanFile, nextPlan)...), -1)
+	o.refused(ctx, "step 1 is next", "rollout", "step", site, "2")
+	o.awaitLease(ctx)
+	for i, step := range steps {
+		o.give(ctx, "rollout", "step", site, step[1])
+		var nodes []string
+		if i+1 < len(steps) {
+			// A step can be given again, and status repeats it.
+			o.give(ctx, "rollout", "step", site, step[1])
+			for _, line := range regexp.MustCompile(`(?m)^  (\S+)\t`).FindAllStringSubmatch(o.give(ctx, "rollout", "status", site), -1) {
+				nodes = append(nodes, line[1])
+			}
+			o.refused(ctx, "middle of a rollout", "keys", "announce", site, "*")
+			o.refused(ctx, "middle of a rollout", o.deployment("site")...)
+			o.refused(ctx, "middle of a rollout", begin(diary.PlanFile, nextPlan)...)
+		}
+		rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+		if o.ship(o.machines()...); o.err == nil {
+			o.follow(ctx, step[2], nodes, change.Plan)
+		}
+	}
+	o.awaitLease(ctx)
+	return ctx.Err()
+}
+
+// follow does what a step asks.
+func (o *operator) follow(ctx context.Context, action string, nodes []string, next *spec.Plan) {
+	switch action {
+	case "withdraw":
+		// The ties' clients go on asking afterwards.
+		o.transferring.Lock()
+		defer o.transferring.Unlock()
+		o.restart(ctx, nodes...)
+		o.withdrawn = nodes
+	case "stop-agents":
+		for _, node := range o.targets("agents") {
+			o.halt(ctx, node)
+		}
+		sleep(ctx, spec.Release+o.scale(3*time.Second))
+	case "load-relays":
+		for _, site := range next.Sites {
+			if slices.Contains(o.withdrawn, fmt.Sprint("s", site.Index)) {
+				o.request(diary.Entry{Op: diary.Withdrawn, Path: "PUT /transfers/" + site.Name + "?wait=100ms"}, "")
+			}
+		}
+		for _, node := range nodes {
+			o.halt(ctx, node)
+			o.load(ctx, node, "next", next)
+			sleep(ctx, o.scale(100*time.Millisecond))
+		}
+		// No reboot may bring back an agent, or a loaded relay's gateway.
+		for _, machine := range o.machines() {
+			o.unplug(machine)
+			o.boot(o.nodes(machine)...)
+		}
+		for _, node := range append(nodes, o.targets("agents")...) {
+			o.outcome("rollout withdraws", bit(o.processes[node].cmd != nil), 0, "processes of %s after a reboot", node)
+		}
+		sleep(ctx, o.scale(1500*time.Millisecond))
+	case "change-sites":
+		o.restart(ctx, append(nodes, o.targets("api")...)...)
+		o.boot(o.targets("everything")...)
+	case "start-agents":
+		o.boot(o.targets("everything")...)
+		o.recover(ctx, o.targets("agents")...)
+		o.try(o.meanwhile(ctx, time.Second, failure{how: "kill", whom: "leaders"}))
+	default:
+		o.try(fmt.Errorf("the step %q is not in the documents", action))
+	}
+}
+
+func (o *operator) restart(ctx context.Context, nodes ...string) {
+	for _, node := range nodes {
+		o.halt(ctx, node)
+		o.boot(node)
+	}
+}

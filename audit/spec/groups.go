@@ -1,0 +1,51 @@
+package spec
+
+import (
+	"encoding/csv"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+)
+
+// Groups is a groups.csv as the program writes it: what an engineer types into the relays.
+type Groups [][]string
+
+// ReadGroups reads a groups.csv.
+func ReadGroups(path string) (Groups, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	return csv.NewReader(file).ReadAll()
+}
+
+func (t Groups) cell(row []string, column string) string { return row[slices.Index(t[0], column)] }
+
+// number is 0 for an empty cell.
+func (t Groups) number(row []string, column string) float64 {
+	value, _ := strconv.ParseFloat(t.cell(row, column), 64) // a bad one then differs from the plan's
+	return value
+}
+
+// Ladder returns a relay's groups.
+func (t Groups) Ladder(relay string) (ladder []Settings) {
+	for _, row := range t[1:] {
+		if t.cell(row, "relay") != relay {
+			continue
+		}
+		for len(ladder) < int(t.number(row, "group")) {
+			ladder = append(ladder, Settings{})
+		}
+		g := &ladder[len(ladder)-1]
+		e := map[string]*element{"phase": &g.Phase, "ground": &g.Ground, "reverse_phase": &g.ReversePhase, "reverse_ground": &g.ReverseGround}[t.cell(row, "element")]
+		*e = element{Curve: t.cell(row, "curve"), PickupA: t.number(row, "pickup_a"), TMS: t.number(row, "tms"), BackstopS: t.number(row, "backstop_s")}
+		for i := 1; i <= 2; i++ {
+			if amps := t.number(row, fmt.Sprintf("stage%d_a", i)); amps > 0 {
+				e.Stages = append(e.Stages, stage{amps, t.number(row, fmt.Sprintf("stage%d_s", i))})
+			}
+		}
+	}
+	return ladder
+}
