@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,26 @@ func TestAHoldOutlivesItsLeader(t *testing.T) {
 	ask(t, w, &wire.Ask{Release: hold}, func(v *wire.View) bool { return v.Certificate != nil && len(v.Holds) == 0 }, agents...)
 	w.run(100 * tick)
 	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
+}
+
+func TestAHoldFollowsItsRelayToALongerLadder(t *testing.T) {
+	w := newWorld(3)
+	hold := []wire.Hold{{Subject: wire.OneRelay}}
+	ask(t, w, &wire.Ask{Place: hold}, func(v *wire.View) bool { return slices.Equal(v.Holds, hold) }, w.leader)
+	w.run(time.Second)
+	head, pair := &w.plan.Zones[0].Relays[0], &w.plan.Zones[0].Pairs[0]
+	head.Ladder, head.Valid = append(head.Ladder, head.Ladder[0]), append(head.Valid, nil)
+	for i := range pair.Compatible {
+		pair.Compatible[i] = append(pair.Compatible[i], nil)
+	}
+	delete(w.members, node.Operator(0))
+	for _, m := range w.members {
+		m.start()
+	}
+	w.events = nil
+	w.run(6 * time.Second)
+	require.Equal(t, []plan.Group{4, 1, 1}, w.groups())
+	require.NotRegexp(t, `r0.0 on group [123]|certified epoch \d+: \[[123]`, strings.Join(w.events, ""))
 }
 
 func TestALateReleaseDoesNotUndoALaterHold(t *testing.T) {

@@ -46,6 +46,8 @@ func (l *leader) held(subject wire.Subject, index int) bool {
 	return slices.Contains(l.holds, wire.Hold{Subject: subject, Index: index})
 }
 
+func (l *leader) relayHeld(r int) bool { return l.held(wire.WholeZone, 0) || l.held(wire.OneRelay, r) }
+
 // listHolds puts the certified holds into an event.
 func (l *leader) listHolds(event *node.Certified) {
 	for _, h := range l.saved.Holds {

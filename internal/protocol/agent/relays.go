@@ -65,7 +65,10 @@ func (l *leader) meetRelays() {
 		relay.id = node.Relay(l.zone.Index, r)
 		relay.renewDue = true
 		relay.lostAt = [2]node.Time{-flapMemory, -flapMemory}
-		if len(l.saved.Floors) == len(l.relays) {
+		// The log may be from an earlier plan, in which the default had another number.
+		if l.relayHeld(r) {
+			relay.floor = planned.Default()
+		} else if len(l.saved.Floors) == len(l.relays) {
 			relay.floor = min(l.saved.Floors[r], planned.Default())
 		}
 		l.horizon = max(l.horizon, node.AtMost(planned.Hold+planned.Stagger))
@@ -148,8 +151,7 @@ func (l *leader) watchRelays(now node.Time) {
 			l.sweepAt = min(l.sweepAt, l.swept+2*l.link.Patience(relay.id))
 		}
 		switch {
-		case lost || relay.reach == none || now < relay.restUntil || l.cfg.Control == node.AlwaysDefault ||
-			l.held(wire.WholeZone, 0) || l.held(wire.OneRelay, r):
+		case lost || relay.reach == none || now < relay.restUntil || l.cfg.Control == node.AlwaysDefault || l.relayHeld(r):
 			relay.floor = l.zone.Relays[r].Default()
 		case !relay.answered: // keep what the last epoch had until it is heard, or given up
 		case relay.report.Resting:
