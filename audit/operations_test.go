@@ -67,6 +67,7 @@ func forgedOperations(p *spec.Plan, good []diary.Entry, rollout diary.Entry) map
 		"old keys refused":            append(entries{{Kind: diary.Fail, Op: diary.Banned, Node: "s1"}}, exchange("status", 200, nil)...),
 		"panel undone":                {{Kind: diary.Pickup, Node: "r0.0"}, spare, {T: 2 * time.Second}},
 		"plant left alone":            {{Kind: diary.Cap, Node: "s0", Value: 300}, {T: 1, Kind: diary.Started, Node: "s0"}, {T: time.Second, Kind: diary.Cap, Node: "s0", Value: diary.Off}},
+		"hold assigned":               exchange("zone", 200, regexp.MustCompile(`"held":\w+(,"certificate".*"groups":\[)\d`).ReplaceAll(picture, []byte(`"held":true${1}1`))),
 		"groups.csv":                  {mistyped},
 		"rollout on defaults: before": {fast, rollout, load},
 		"rollout on defaults: during": {rollout, load, {Kind: diary.Group, Node: "r0.0", Value: 1}},

@@ -64,7 +64,10 @@ func (j *judge) judgeShownHolds(z *spec.Zone, answer *Answer) {
 	}
 	judge(fmt.Sprint("z", z.Index), answer.Held)
 	for _, r := range answer.Relays {
-		judge(r.Node, r.Held)
+		if judge(r.Node, r.Held); r.Held || answer.Held {
+			_, i, planned := j.relay(r.Node)
+			j.check("hold assigned", answer.Certificate.Groups[i] == len(planned.Ladder), "epoch %d of %s holds %s, and assigns %v", answer.Certificate.Epoch, z.Name, r.Node, answer.Certificate.Groups)
+		}
 	}
 	for _, s := range answer.Sites {
 		judge(s.Node, s.Held)

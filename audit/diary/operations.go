@@ -3,7 +3,6 @@ package diary
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"reflect"
 	"slices"
@@ -35,7 +34,7 @@ const Withdrawn = "withdrawn"
 // OperationChecks are those that a whole run of the operator must have made.
 var OperationChecks = []string{
 	"undisturbed", "reloads", "new keys sign", "old keys refused", "service resumes", "stops cleanly", "missteps refused", "log format",
-	"groups.csv", "rollout margin", "rollout on defaults", "rollout withdraws", "rollout finished", "panel undone", "inverters follow",
+	"groups.csv", "rollout margin", "rollout on defaults", "rollout withdraws", "rollout finished", "hold assigned", "panel undone", "inverters follow",
 	"plant left alone",
 }
 
@@ -71,7 +70,7 @@ func (j *judge) waived(check string) bool {
 	switch check {
 	case "P1 table":
 		return len(j.byHand) > 0 || j.mixed()
-	case "fastest allowed":
+	case "fastest allowed", "hold assigned":
 		// Until it restarts, the API shows what it last heard under the old plan.
 		return j.mixed() || j.starts["o0"] < j.replanned
 	case "hold kept":
@@ -83,14 +82,9 @@ func (j *judge) waived(check string) bool {
 	return false
 }
 
-func (j *judge) planned(node string) (zone, index int) {
-	_, _ = fmt.Sscanf(node, "r%d.%d", &zone, &index) // the audit wrote the name
-	return zone, index
-}
-
 func (j *judge) onDefault(node string, group int) bool {
-	zone, index := j.planned(node)
-	return group == len(j.plan.Zones[zone].Relays[index].Ladder)
+	_, _, relay := j.relay(node)
+	return group == len(relay.Ladder)
 }
 
 // operate sees each entry before the other checks do.
@@ -162,7 +156,7 @@ func (j *judge) judgePanels(e Entry) {
 			j.byHand[node] = j.now
 		case j.now-since > undoing:
 			delete(j.byHand, node)
-			zone, _ := j.planned(node)
+			zone, _, _ := j.relay(node)
 			conflict := j.plan.Zones[zone].Conflict(j)
 			j.check("panel undone", conflict == "", "%s, %v after a change at the panel of %s", conflict, j.now-since, node)
 		case e.Kind == Group && e.Node == node:
@@ -206,7 +200,7 @@ func (j *judge) judgeReply(call, reply Entry) {
 func (j *judge) load(e Entry) {
 	var ladder []spec.Settings
 	_ = json.Unmarshal(e.Body, &ladder) // an empty one differs from the plan's
-	zone, index := j.planned(e.Node)
+	zone, index, _ := j.relay(e.Node)
 	meant := cmp.Or(j.change, &Change{Zones: j.plan.Zones}).Zones[zone].Relays[index]
 	same := reflect.DeepEqual(ladder, meant.Ladder)
 	if j.check("groups.csv", same, "%s has other settings in groups.csv than in the plan", e.Node); len(ladder) == 0 {
@@ -214,7 +208,7 @@ func (j *judge) load(e Entry) {
 	}
 	if j.change != nil {
 		for node := range j.settings {
-			group := j.Group(j.planned(node))
+			group := j.groupsBetween(node, j.now+1, j.now)[0]
 			j.check("rollout on defaults", j.onDefault(node, group), "%s is on group %d as %s is loaded", node, group, e.Node)
 		}
 		j.settings[e.Node] = &ladder[len(ladder)-1]

@@ -80,8 +80,14 @@ func (o *operator) changePlan(ctx context.Context) error {
 	body, err := json.Marshal(change)
 	o.try(err)
 	o.note(diary.Entry{Kind: diary.Rollout, Body: body})
-	// The hold must outlast the change.
-	o.request(diary.Entry{Op: "hold", Node: "r0.0", Path: "PUT /relays/" + o.plan.Zones[0].Relays[0].Name + "/hold"}, "")
+	// Holds must outlast the change, whichever way the default's number moves.
+	for zone, z := range change.Zones {
+		for i, r := range z.Relays {
+			if i == 0 && zone == 0 || len(r.Ladder) > len(o.plan.Zones[zone].Relays[i].Ladder) {
+				o.request(diary.Entry{Op: "hold", Node: fmt.Sprintf("r%d.%d", zone, i), Path: "PUT /relays/" + r.Name + "/hold"}, "")
+			}
+		}
+	}
 	begin := func(from, to string) []string {
 		return []string{"rollout", "begin", site, "--from", o.path(from), "--to", o.path(to), "--grid", o.path("grid.toml"), "--inventory", o.path("inventory.toml")}
 	}
