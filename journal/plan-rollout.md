@@ -79,3 +79,4 @@ Twenty grids of 14 relays, each step taking 10 s:
 A wrong order mostly miscoordinates a pair in a narrow band of current, which random faults seldom meet, even
 though the checker tries each mixed pair on all faults of the run. The test uses a grid on which they do. So
 the order rests on the proof, and a second test proves the whole grid afresh after each relay.
+The audit sweeps the curves, and [catches more](audit-of-operations.md).

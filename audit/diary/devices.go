@@ -187,14 +187,24 @@ func (j *judge) sweep() {
 }
 
 // judgeWear lets a relay speed up only after its dwell time, and counts its switches since its gateway started.
+// A change at the panel is undone regardless, and neither it nor its undoing is the zone's switch.
 func (j *judge) judgeWear(e Entry) {
 	_, _, relay := j.relay(e.Node)
-	if before := j.values[e.Node]; relay.Dwell > 0 && len(before) > 0 && e.Value < before[len(before)-1].Value {
+	before := j.values[e.Node]
+	if len(before) > 0 && before[len(before)-1].Kind == Panel {
+		return
+	}
+	if relay.Dwell > 0 && len(before) > 0 && e.Value < before[len(before)-1].Value {
 		stay := e.T - before[len(before)-1].T
 		j.check("dwell", stay >= relay.Dwell, "%s speeds up after %v", e.Node, stay)
 	}
 	if relay.Budget > 0 {
 		switches := len(j.groupsBetween(e.Node, j.starts[e.Node], e.T))
+		for _, earlier := range before {
+			if earlier.Kind == Panel && earlier.T >= j.starts[e.Node] {
+				switches -= 2
+			}
+		}
 		j.check("daily switches", switches <= relay.Budget, "%s makes switch %d", e.Node, switches)
 	}
 }
