@@ -18,10 +18,6 @@ func (l *leader) grantAhead(now node.Time) {
 		if c.Groups[r] == from || relay.ahead || relay.report.Epoch == 0 || !l.known.Only(r, from) {
 			continue
 		}
-		// Its renewals stop while it waits, which a chain on a slow link cannot afford.
-		if relay.chained && l.period < l.relayTrip {
-			continue
-		}
 		if move := l.move(now, r, c.Groups[r]); move.group != plan.Inactive {
 			grant := l.number(now, r, move)
 			grant.Certificate, relay.ahead = c, true
