@@ -66,9 +66,6 @@ func TestStoreAcrossRestarts(t *testing.T) {
 	require.NoError(t, store.Write([]byte("lost")))
 	require.NoError(t, store.Close())
 	require.NoError(t, os.Truncate(filepath.Join(dir, SlotFile(SlotOf(3))), int64(blobAt+1)))
-	require.NoError(t, reopen([]byte("lost")).Close(), "the shared log has it")
-	require.NoError(t, os.Truncate(filepath.Join(dir, SlotFile(SlotOf(3))), int64(blobAt+1)))
-	require.NoError(t, os.Remove(filepath.Join(dir, "owner")))
 
 	store = reopen(large)
 	require.NoError(t, store.slots[SlotOf(3)].Close())

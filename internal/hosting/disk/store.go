@@ -23,7 +23,6 @@ func SlotFile(slot int) string { return fmt.Sprintf("state.%d", slot) }
 type Store struct {
 	folder *os.File
 	slots  [2]*os.File
-	shared *shared
 	number uint64
 }
 
@@ -58,25 +57,11 @@ func (s *Store) load() (blob []byte, err error) {
 			return nil, err
 		}
 	}
-	var logged []byte
-	if s.shared, logged, err = openShared(s.folder.Name()); err != nil {
-		return nil, err
-	}
 	if err := errors.Join(s.folder.Sync(), SyncFolder(filepath.Dir(s.folder.Name()))); err != nil {
 		return nil, err
 	}
-	if blob, s.number, err = Newest(contents); err != nil {
-		return nil, err
-	}
-	later, number, err := Newest([2][]byte{logged, logged})
-	if err != nil || number <= s.number {
-		return blob, err
-	}
-	// The log may start again before the next write.
-	file := s.slots[SlotOf(number)]
-	_, err = file.WriteAt(logged, 0)
-	s.number = number
-	return later, errors.Join(err, file.Sync())
+	blob, s.number, err = Newest(contents)
+	return blob, err
 }
 
 // readSlot returns what the disk holds, which the cache may not: the last process can have died
@@ -106,14 +91,13 @@ func readSlot(file *os.File) ([]byte, error) {
 func (s *Store) Write(blob []byte) error {
 	file := s.slots[SlotOf(s.number+1)]
 	content := Encode(s.number+1, blob)
-	size := len(content)
 	// Whole pages, so that none has to be read first.
 	content = append(content, make([]byte, -len(content)&(os.Getpagesize()-1))...)
 	if _, err := file.WriteAt(content, 0); err != nil {
 		return err
 	}
-	if err := s.shared.write(content[:size]); err != nil {
-		return &os.PathError{Op: "append", Path: s.shared.log.Name(), Err: err}
+	if err := unix.Fdatasync(int(file.Fd())); err != nil {
+		return &os.PathError{Op: "fdatasync", Path: file.Name(), Err: err}
 	}
 	s.number++
 	return nil
@@ -121,7 +105,7 @@ func (s *Store) Write(blob []byte) error {
 
 // Close unlocks the store.
 func (s *Store) Close() error {
-	return errors.Join(s.shared.close(), s.slots[0].Close(), s.slots[1].Close(), s.folder.Close())
+	return errors.Join(s.slots[0].Close(), s.slots[1].Close(), s.folder.Close())
 }
 
 // SyncFolder puts a folder's list of files on disk.
