@@ -14,11 +14,26 @@ caught at once: a primary that slows first, one zone that permits alone, and a r
 a duplicate. An agent that keeps its own log on recovery was not, since random wipes never left an epoch
 on one disk. The `strand` failure does that, and then two contents for one epoch appeared.
 
+Thirteen more were planted, in two builds, for the checks of the API, monitoring, replays and the record:
+among them a site's hold ignored, `Last-Event-ID` ignored, one day too few kept, a failed write
+acknowledged, and a link that ignores the receiver's boot. One whole live run caught each.
+
+## One wider cluster
+
+Five agents, TLS and `ctl` could each have had a run of their own. They were put into the one live cluster
+instead, so every old check covers them too, and the run grew from 3 min 30 s to about 4 min 50 s. Stolen keys
+stay with the protocol's tests: speaking as a node needs the wire format, and a second copy of that would
+be longer than the rest of the audit. Failures one at a time found nothing new. Both wrong answers below
+needed two at once, which is why `late order` and `gale` exist.
+
 ## What it found
 
 | Finding | Outcome |
 |---|---|
 | A hold was confirmed while a grant was on its way, and two relays then left their defaults for up to 3 ms. One live run in about six showed it | The leader now says whether a relay is settled. A protocol test covers that; the live audit meets the race only by luck |
+| A release that was delayed on its way to a follower undid a later, confirmed hold once that agent led. The relay left its default within 0.1 s. The link's rule that only the newest message counts was not enough, since that agent never heard the hold | An order counts only if sent in the leader's term, and needs an epoch of its own. Numbering orders in the log would also do, but boots of the API have no order |
+| A gateway died just after a move, with its report lost. The record gave the old group with no doubt until the relay was pinned. It showed once in 1,100 answers under `gale` | The query doubts a group that was assigned and never reported. Doubting every assigned move was simpler, but would doubt each pickup, which is when the record is asked |
+| A reload with a bad token file took the new keys, and logged `not reloaded`. `RelayInactive` was said to cover a relay that cannot be read, which is silent instead. Nothing tested dwell times or budgets. These were found by reading | Fixed; corrected; now audited, and they held |
 | A relay that was 100 ms late recorded its own pause, which excused it and took its samples out of the percentiles | Removed |
 | Behind a late breaker, a backup could trip far ahead of its curve and pass | The excuse needs a trip no earlier than its settings give |
 | With loads in grounded wye, on three utilities of 8 feeders, 16 of 24 transfers were refused and the gain fell from 6.0-7.2% to 0.4-2.4% | The figures for such loads stand beside the others |
@@ -29,4 +44,5 @@ on one disk. The `strand` failure does that, and then two contents for one epoch
 On 1,400 seeds of the search it differed from the checker only where it was wrong itself. It took a
 relay that came into service in mid-fault for a working primary, and asked for adaptation where the
 table allowed none. Elsewhere it expected a released site's limit to be its nameplate, where it is its
-wish, and an answer to a request that waited 1 ms.
+wish, and an answer to a request that waited 1 ms. It also wanted a deaf relay shown as silent, though such
+a relay still reports its own fallback, truly.
