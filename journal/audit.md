@@ -33,6 +33,7 @@ needed two at once, which is why `late order` and `gale` exist.
 | A hold was confirmed while a grant was on its way, and two relays then left their defaults for up to 3 ms. One live run in about six showed it | The leader now says whether a relay is settled. A protocol test covers that; the live audit meets the race only by luck |
 | A release that was delayed on its way to a follower undid a later, confirmed hold once that agent led. The relay left its default within 0.1 s. The link's rule that only the newest message counts was not enough, since that agent never heard the hold | An order counts only if sent in the leader's term, and needs an epoch of its own. Numbering orders in the log would also do, but boots of the API have no order |
 | A gateway died just after a move, with its report lost. The record gave the old group with no doubt until the relay was pinned. It showed once in 1,100 answers under `gale` | The query doubts a group that was assigned and never reported. Doubting every assigned move was simpler, but would doubt each pickup, which is when the record is asked |
+| A view that waited 0.7 s for a paused API put a switch's event 0.7 s late | The API keeps the leader's clock by its least delayed view |
 | A reload with a bad token file took the new keys, and logged `not reloaded`. `RelayInactive` was said to cover a relay that cannot be read, which is silent instead. Nothing tested dwell times or budgets. These were found by reading | Fixed; corrected; now audited, and they held |
 | A relay that was 100 ms late recorded its own pause, which excused it and took its samples out of the percentiles | Removed |
 | Behind a late breaker, a backup could trip far ahead of its curve and pass | The excuse needs a trip no earlier than its settings give |
@@ -45,4 +46,5 @@ On 1,400 seeds of the search it differed from the checker only where it was wron
 relay that came into service in mid-fault for a working primary, and asked for adaptation where the
 table allowed none. Elsewhere it expected a released site's limit to be its nameplate, where it is its
 wish, and an answer to a request that waited 1 ms. It also wanted a deaf relay shown as silent, though such
-a relay still reports its own fallback, truly.
+a relay still reports its own fallback, truly, and no silent relay in a calm zone, though a gateway is silent
+through a pickup that comes between a grant and its write.

@@ -19,6 +19,7 @@ type judge struct {
 	// values has each relay's groups and each site's caps so far.
 	values    map[string][]Entry
 	picked    map[string]bool
+	pickedAt  map[string]time.Duration
 	outages   map[string]spec.Outage
 	judged    map[string]time.Duration
 	lastStall Entry
@@ -45,7 +46,7 @@ var Checks = []string{
 // Check judges a diary.
 func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 	j := &judge{
-		plan: p, sheet: new(verdict.Sheet), values: map[string][]Entry{}, picked: map[string]bool{},
+		plan: p, sheet: new(verdict.Sheet), values: map[string][]Entry{}, picked: map[string]bool{}, pickedAt: map[string]time.Duration{},
 		outages: map[string]spec.Outage{}, judged: map[string]time.Duration{}, clients: newClients(), lives: newLives(),
 	}
 	for _, e := range entries {
@@ -105,7 +106,7 @@ func (j *judge) take(e Entry) {
 		j.judgeHolds()
 		j.judgeInterlock()
 	case Pickup:
-		j.picked[e.Node] = e.Value == 1
+		j.picked[e.Node], j.pickedAt[e.Node] = e.Value == 1, e.T
 	case Select:
 		j.check("P5 pickup", e.Value == 0, "the gateway of %s read a pickup, and then wrote a group", e.Node)
 	case Fail:

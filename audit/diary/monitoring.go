@@ -28,8 +28,17 @@ func (j *judge) unheard(node string) time.Duration {
 	return outage.Since()
 }
 
+// hushed reports whether a relay is in a pickup, or just was. Its gateway keeps silent through one
+// that has come between a grant and its write.
+func (j *judge) hushed(node string, at time.Duration) bool {
+	return j.picked[node] || j.pickedAt[node] > at-around
+}
+
 func (j *judge) judgeShownGroups(call Entry, answer *Answer) {
 	for _, r := range answer.Relays {
+		if r.Stale && j.late[call.ID] {
+			j.check("readings true", j.hushed(r.Node, call.T), "%s is shown as stale, long after the last failure", r.Node)
+		}
 		if !r.Stale && r.Group > 0 {
 			fresh := j.unheard(r.Node) > call.T-notice && j.leaderless(j.zone(answer.Name)) > call.T-notice
 			j.check("readings true", fresh && slices.Contains(j.groupsBetween(r.Node, call.T-notice, j.now), r.Group), "%s is shown on group %d, and not as stale", r.Node, r.Group)
@@ -101,16 +110,16 @@ func (j *judge) judgeMetrics(call Entry, z *spec.Zone, text string) {
 		j.check("metrics true", !given, "%s is not live, and its leader's old figures are given", z.Name)
 		return
 	}
-	within("relays_silent", t.relaysOut, upTo(len(z.Relays)))
+	within("relays_silent", t.relaysOut, max(t.hushed, upTo(len(z.Relays))))
 	within("relays_inactive", 0, upTo(len(z.Relays)))
-	within("relays_adapted", t.keptAdapted-upTo(t.keptAdapted), t.everAdapted)
+	within("relays_adapted", t.keptAdapted-max(t.hushed, upTo(t.keptAdapted)), t.everAdapted)
 	within("sites_unbound", t.sitesOut, len(z.Sites))
 	within("zone_holds", t.holds, t.holds+t.unsureHolds)
 }
 
 // tally counts what has been so in a zone for long enough to be noticed.
 type tally struct {
-	agentsOut, badDisks, relaysOut, sitesOut int
+	agentsOut, badDisks, relaysOut, sitesOut, hushed int
 	// keptAdapted were off their defaults all that time, and everAdapted for some of it.
 	keptAdapted, everAdapted int
 	holds, unsureHolds       int
@@ -141,6 +150,7 @@ func (j *judge) tally(z *spec.Zone, at time.Duration) (t tally) {
 		count(&t.keptAdapted, slices.Max(groups) < len(z.Relays[i].Ladder))
 		count(&t.everAdapted, slices.Min(groups) < len(z.Relays[i].Ladder))
 		count(&t.relaysOut, j.unheard(node) < at-notice)
+		count(&t.hushed, j.hushed(node, at))
 		free(node)
 	}
 	for _, site := range z.Sites {

@@ -19,6 +19,8 @@ type zone struct {
 	view  *wire.View
 	heard time.Time
 	stale bool
+	// origin is when the leader's clock read 0, by the least delayed of its views.
+	origin time.Time
 	// moved is when each relay came onto its group.
 	moved               []time.Time
 	agents              []agent
@@ -101,7 +103,11 @@ func (z *zone) hear(now time.Time, from int, view *wire.View) {
 	if z.stale {
 		z.notable(Event{At: now, Kind: "live", Epoch: view.Certificate.Epoch, Text: "a leader answers"})
 	}
-	z.view, z.heard, z.stale = view, now, false
+	origin := now.Add(-view.Now)
+	if drifted := z.origin.Add(now.Sub(z.heard) / 50); before != nil && view.Term == before.Term && drifted.Before(origin) {
+		origin = drifted
+	}
+	z.view, z.heard, z.origin, z.stale = view, now, origin, false
 	if before == nil {
 		before = view
 	}
@@ -175,7 +181,7 @@ func (z *zone) compareRelays(now time.Time, before *wire.View) (switched []Event
 			// A new leader has yet to hear it, so the last word stands.
 			is.Group, is.Epoch, is.Silent = was.Group, was.Epoch, was.Silent || is.Pinned
 		} else if moved := is.Group != was.Group || was.Moved != 0 && is.Moved != was.Moved && before.Term == z.view.Term; moved || z.moved[r].IsZero() && !is.Silent {
-			z.moved[r] = now.Add(is.Moved - z.view.Now)
+			z.moved[r] = z.origin.Add(is.Moved)
 			if e := tell("switched", "is on "+groupName(planned, is.Group)); moved {
 				e.At, e.Group = z.moved[r], new(int(is.Group))
 				switched = append(switched, e)
