@@ -23,8 +23,8 @@ acknowledged, and a link that ignores the receiver's boot. One whole live run ca
 Five agents, TLS and `ctl` could each have had a run of their own. They were put into the one live cluster
 instead, so every old check covers them too, and the run grew from 3 min 30 s to about 4 min 50 s. Stolen keys
 stay with the protocol's tests: speaking as a node needs the wire format, and a second copy of that would
-be longer than the rest of the audit. Failures one at a time found nothing new. Both wrong answers below
-needed two at once, which is why `late order` and `gale` exist.
+be longer than the rest of the audit. Failures one at a time found nothing new. The hold, the record,
+the late event and the 504 below each needed two at once, which is why `late order` and `gale` exist.
 
 ## What it found
 
@@ -34,6 +34,7 @@ needed two at once, which is why `late order` and `gale` exist.
 | A release that was delayed on its way to a follower undid a later, confirmed hold once that agent led. The relay left its default within 0.1 s. The link's rule that only the newest message counts was not enough, since that agent never heard the hold | An order counts only if sent in the leader's term, and needs an epoch of its own. Numbering orders in the log would also do, but boots of the API have no order |
 | A gateway died just after a move, with its report lost. The record gave the old group with no doubt until the relay was pinned. It showed once in 1,100 answers under `gale` | The query doubts a group that was assigned and never reported. Doubting every assigned move was simpler, but would doubt each pickup, which is when the record is asked |
 | A view that waited 0.7 s for a paused API put a switch's event 0.7 s late | The API keeps the leader's clock by its least delayed view |
+| After a stall, the API measured a round trip of over 5 s to two sites and repeated nothing for that long. Statuses that were saved in 2 ms got 504, 16 s after the last failure | Repeats are at most 250 ms apart |
 | A reload with a bad token file took the new keys, and logged `not reloaded`. `RelayInactive` was said to cover a relay that cannot be read, which is silent instead. Nothing tested dwell times or budgets. These were found by reading | Fixed; corrected; now audited, and they held |
 | A relay that was 100 ms late recorded its own pause, which excused it and took its samples out of the percentiles | Removed |
 | Behind a late breaker, a backup could trip far ahead of its curve and pass | The excuse needs a trip no earlier than its settings give |

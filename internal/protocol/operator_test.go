@@ -151,6 +151,29 @@ func TestARestartedRemoteSiteIsNeverTakenToBeOff(t *testing.T) {
 	}
 }
 
+func TestAStallDoesNotStopAnOperatorRepeatingItself(t *testing.T) {
+	w := newWorld(3)
+	m, replies := &member{w: w, id: node.Operator(0)}, 0
+	o := operator.New(m.config(), func(node.Time, node.ID, codec.Value) {})
+	m.machine, w.members[m.id] = o, m
+	for range 4 {
+		flying := len(w.flying)
+		o.Send(w.now, node.Site(0), &wire.Tell{})
+		stalled := slices.Clone(w.flying[flying:])
+		w.flying = w.flying[:flying]
+		w.run(6 * time.Second)
+		w.flying = append(w.flying, stalled...)
+		w.run(10 * tick)
+	}
+	o.Start(&operator.Request{To: []node.ID{node.Site(0)}, Message: &wire.Tell{}, Until: node.Never, Reply: func(node.ID, codec.Value) bool {
+		replies++
+		return false
+	}})
+	m.due = 0
+	w.run(time.Second)
+	require.Greater(t, replies, 2)
+}
+
 func TestASiteWithADeviceIgnoresOperators(t *testing.T) {
 	w := newWorld(3)
 	ask(t, w, &wire.Tell{Number: 1, Status: &plan.Status{Connected: true}},

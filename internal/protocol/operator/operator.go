@@ -81,8 +81,9 @@ func (o *Operator) Step(now node.Time) node.Time {
 				trip = max(trip, o.link.RoundTrip(to))
 			}
 			// Most requests finish within a few round trips, so the first repeats come quickly.
+			// A trip that was measured across a stall is corrected only by asking again.
 			r.repeats++
-			r.repeatAt = now + trip + min(longestRetry, time.Duration(r.repeats)*2*time.Millisecond)
+			r.repeatAt = now + min(longestRetry, trip+time.Duration(r.repeats)*2*time.Millisecond)
 		}
 		next = min(next, r.repeatAt)
 	}
