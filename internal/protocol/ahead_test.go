@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,4 +110,40 @@ func TestAMoveIsNotPutOffWhenTheReportOfAPickupIsLost(t *testing.T) {
 	head.device.Busy, head.due = false, 0
 	w.run(10 * tick)
 	require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
+}
+
+// The leader must count on a grant that went ahead until a later one is answered, so it has to send one.
+func TestAnOvertakenGrantAheadHoldsNothingUp(t *testing.T) {
+	signatures := func(w *world) func(datagram) bool {
+		return func(d datagram) bool { return d.to.Role() == node.RoleRelay && d.from != w.leader }
+	}
+	// The site comes back at each moment of the epoch that took note of its trip.
+	for gap := range time.Duration(8) {
+		w := newWorld(3)
+		w.setOutput(400)
+		w.run(time.Second)
+		w.setOutput(0)
+		w.runWithout(gap*tick, signatures(w))
+		w.setOutput(400)
+		w.events = nil
+		w.runWithout(40*tick, signatures(w))
+		require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
+		require.Equal(t, w.latest.Epoch, w.members[node.Relay(0, 2)].epoch, "%v\n%v", gap*tick, w.events)
+		if gap > 0 {
+			require.Contains(t, strings.Join(w.events, ""), "may give level 1", gap*tick)
+		}
+	}
+}
+
+func TestOnlyItsLeaderCanSendAGrantAhead(t *testing.T) {
+	w := newWorld(3)
+	head, old, next := node.Relay(0, 0), w.leader, w.aliases["follower1"]
+	c := node.Certificate{Epoch: 99, Term: w.latest.Term + 1, Leader: next.Index(), Groups: []plan.Group{2, 2, 2}}
+	statement := c.Statement(node.Digest{}, 0)
+	c.Signatures = []node.Endorsement{{Agent: c.Leader, Signature: testKeys(next).Sign(statement)}}
+	thief := w.steal(old)
+	thief.meet(head)
+	thief.say(head, &wire.Signed{Epoch: c.Epoch, Term: c.Term, Signature: testKeys(old).Sign(statement)})
+	thief.say(head, &wire.Grant{Term: c.Term, Number: 1 << 60, Group: 2, Stamp: thief.stamps[head], Hold: time.Second, Certificate: &c})
+	require.Equal(t, []plan.Group{1, 1, 1}, w.groups(), "the old leader spoke in its successor's name")
 }

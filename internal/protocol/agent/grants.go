@@ -40,7 +40,8 @@ func (l *leader) grant(now node.Time) {
 // move returns the grant that takes a relay to a group, if it may go now.
 func (l *leader) move(now node.Time, r int, target plan.Group) offer {
 	relay := &l.relays[r]
-	arrived := relay.report.Group == target && relay.granted == plan.Inactive && relay.report.Epoch != 0
+	// A grant that went ahead to another group stands until a later one is answered.
+	arrived := relay.report.Group == target && relay.granted == plan.Inactive && relay.report.Epoch != 0 && l.known.Only(r, target)
 	if arrived || relay.report.Busy && relay.report.Group != target || relay.report.Unsure || !l.reached(now, relay.moveAfter) {
 		return offer{}
 	}

@@ -75,7 +75,7 @@ func (r *Relay) Receive(now node.Time, datagram []byte) {
 	case *wire.Grant:
 		if c := body.Certificate; c == nil || len(c.Signatures) >= node.Majority(r.spec.Agents) {
 			r.take(now, m.From, body)
-		} else if m.From == r.leader.Leader {
+		} else if m.From == r.leader.Leader && c.Leader == m.From.Index() {
 			r.ahead.grant = body
 		}
 	case *wire.Signed:
