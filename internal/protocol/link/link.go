@@ -100,6 +100,14 @@ func (l *Link) LastTrip(to node.ID) time.Duration {
 	return 0
 }
 
+// Echoed is when this node sent the last datagram that a peer is known to have had, or 0.
+func (l *Link) Echoed(to node.ID) node.Time {
+	if p := l.peers[to]; p != nil {
+		return p.echoed
+	}
+	return 0
+}
+
 // Patience is how long to wait for an answer before asking again.
 // It is bounded because a datagram that waited out a pause measures a trip that only asking
 // again corrects.
@@ -189,6 +197,7 @@ func (l *Link) Open(now node.Time, datagram []byte) (Message, bool) {
 	if newest {
 		p.stamp, p.stampArrived = h.stamp, now
 	}
+	p.echoed = max(p.echoed, min(now, h.echo))
 	p.trips.sample(now-h.echo, h.held)
 	if newBoot {
 		l.Send(now, p.id, nil) // the peer may not know this boot yet

@@ -27,7 +27,8 @@ type peer struct {
 	seen                window
 	parts               assembly
 	trips               roundTrips
-	nextRefusal         node.Time
+	// echoed is the latest of this node's stamps that it has sent back.
+	echoed, nextRefusal node.Time
 }
 
 func (p *peer) tag(mac hash.Hash, sealed []byte) []byte {

@@ -32,13 +32,21 @@ type election struct {
 	lostVotes           int
 	// yielded is set once it has backed a rival's campaign in place of its own.
 	yielded bool
+	// backed has the last term in which it backed each candidate.
+	backed map[uint64]uint64
 }
 
-// RoundTrip is the round trip to the nearest majority.
+// RoundTrip is the round trip to the nearest majority. It leaves out an agent that has stopped
+// answering while another goes on, or a dead neighbour would set the pace for a distant majority.
 func (r *Replica) RoundTrip() time.Duration {
+	var freshest node.Time
+	for _, id := range r.others {
+		freshest = max(freshest, r.link.Echoed(id))
+	}
 	trips := make([]time.Duration, 0, 8)
 	for _, id := range r.others {
-		if trip := r.link.RoundTrip(id); trip > 0 {
+		// Followers say nothing to each other while they hear a leader.
+		if trip := r.link.RoundTrip(id); trip > 0 && max(r.link.Echoed(id), r.doubt.expected) >= freshest-outage {
 			trips = append(trips, trip)
 		}
 	}
@@ -65,9 +73,12 @@ func (r *Replica) standBy(now node.Time) {
 
 // back notes a pre-vote given, and keeps out of that candidate's way. Of two that back each
 // other, the one with the lower number goes on; otherwise they would split the vote.
-func (r *Replica) back(now node.Time, candidate uint64) {
-	r.election.yielded = r.election.yielded || candidate < r.id
-	if !r.election.electing { // only once, or a candidate that cannot hear would stop all others
+// Each is done only once, or a candidate that cannot hear would stop all others.
+func (r *Replica) back(now node.Time, candidate, term uint64) {
+	e := &r.election
+	e.yielded = e.yielded || candidate < r.id && e.backed[candidate] != term
+	e.backed[candidate] = term
+	if !e.electing {
 		r.standBy(now)
 	}
 }

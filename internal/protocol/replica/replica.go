@@ -58,7 +58,7 @@ func New(now node.Time, cfg node.Config, l *link.Link, agents int, disk Disk, st
 		cfg: cfg, link: l, id: raftID(cfg.ID.Index()), agents: agents, log: newLog(d, agents),
 		writer:   writer{disk: disk},
 		recovery: recovery{started: now, answers: make([]*answer, agents)},
-		election: election{jitter: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID)))},
+		election: election{jitter: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))), backed: map[uint64]uint64{}},
 	}
 	for i := range agents {
 		if i != cfg.ID.Index() {
@@ -261,7 +261,7 @@ func (r *Replica) deliver(now node.Time, messages []*pb.Message) {
 			continue
 		}
 		if m.GetType() == pb.MsgPreVoteResp && !m.GetReject() {
-			r.back(now, m.GetTo())
+			r.back(now, m.GetTo(), m.GetTerm())
 		}
 		encoded, err := proto.Marshal(m)
 		must(err)

@@ -1,0 +1,50 @@
+package protocol_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// runFar runs with one node's datagrams, both ways, taking longer, and with some datagrams lost.
+func (w *world) runFar(d time.Duration, far node.ID, delay time.Duration, lost func(datagram) bool) {
+	due := map[node.Time][]datagram{}
+	for range d / tick {
+		w.flying = slices.DeleteFunc(w.flying, func(d datagram) bool {
+			if d.from == far || d.to == far {
+				due[w.now+delay] = append(due[w.now+delay], d)
+				return true
+			}
+			return false
+		})
+		w.flying = append(w.flying, due[w.now]...)
+		w.runWithout(tick, lost)
+	}
+}
+
+// A deaf agent campaigns for ever, and faster than the other two can answer each other. Deaf or
+// dead, it leaves them a round trip on record that is much shorter than their own.
+func TestADistantMajorityReplacesANearLeader(t *testing.T) {
+	for _, delay := range []time.Duration{20 * tick, 100 * tick, 400 * tick} {
+		for _, dead := range []bool{false, true} {
+			w := newWorld(3)
+			near := node.Agent(0, 0)
+			for w.leader != near {
+				w.members[w.leader].start()
+				w.run(2 * time.Second)
+			}
+			term := w.latest.Term
+			w.members[near].cut, w.events = dead, nil
+			w.runFar(15*time.Second, node.Agent(0, 2), delay, func(d datagram) bool { return d.to == near })
+			story := fmt.Sprintf("%v each way, dead: %t\n%s", delay, dead, strings.Join(w.events, ""))
+			require.Greater(t, w.latest.Term, term, story)
+			require.Equal(t, 1, strings.Count(story, "leads term"), story)
+		}
+	}
+}
