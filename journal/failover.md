@@ -41,7 +41,10 @@ which kept 2.3 s in reserve and now keep 1 s.
 
 LTE (seeds 11 to 13, 60 s each) and radio (seed 12) had no election.
 
-## What is left
+## After the vote
 
-After the vote come three round trips before the first grant: the first certificate, the relays' reports, and
-their confirmation. Stamps gathered during the campaign would save one of them, about 5 ms.
+Tuned again to match (5 ms ticks, 50 ms elections), etcd took 134 to 162 ms, so the margin was thin. Three
+round trips lay between the vote and the first move: the first certificate, the relays' reports, and a second
+epoch together with the confirmation of their stamps. Now the alert carries the status into the first epoch,
+that certificate serves as its notice, and a move needs no stamp if it gives no longer lease. On seeds 21 to
+23, with direct signatures, the p99 went from 26/32, 26/30 and 21/36 to 20/25, 22/22 and 20/29.

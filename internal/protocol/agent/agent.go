@@ -23,12 +23,17 @@ type Agent struct {
 	// leader is nil unless this agent leads. Nothing in it outlives its term.
 	leader  *leader
 	greeted bool
+	// overheard has the status that each site last waited with, for this agent's first epoch.
+	overheard map[int]node.Change
 }
 
 // New returns an agent that has just started, with the last blob that its disk has, if any.
 func New(now node.Time, cfg node.Config, zone *plan.Zone, disk Disk, stored []byte) *Agent {
 	l := link.New(cfg)
-	return &Agent{cfg: cfg, zone: zone, link: l, replica: replica.New(now, cfg, l, zone.Agents, disk, stored)}
+	return &Agent{
+		cfg: cfg, zone: zone, link: l, replica: replica.New(now, cfg, l, zone.Agents, disk, stored),
+		overheard: map[int]node.Change{},
+	}
 }
 
 // Written takes in the outcome of the write under way.
@@ -52,7 +57,8 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 	case role == node.RoleOperator:
 		a.hearOperator(now, &m, body)
 	case a.leader == nil:
-		if _, waiting := body.(*wire.Waiting); waiting {
+		if w, ok := body.(*wire.Waiting); ok && role == node.RoleSite {
+			a.overheard[m.From.Index()] = node.Change{Boot: m.Boot, Seq: w.Seq, Status: w.Status, Wish: w.Wish}
 			a.replica.ExpectLeader(now)
 		}
 	case role == node.RoleRelay:

@@ -62,10 +62,13 @@ func (l *leader) move(now node.Time, r int, target plan.Group) offer {
 // offer returns the grant of a group with the longest lease that the rule allows.
 func (l *leader) offer(now node.Time, t *plan.Table, r int, group plan.Group) offer {
 	relay := &l.relays[r]
-	if group == plan.Inactive || !relay.usable.set {
+	hold := l.zone.Relays[r].Hold
+	if !relay.usable.set {
+		hold = 0 // it can still move within the lease that it has, unless it has just started
+	}
+	if group == plan.Inactive || !relay.usable.set && relay.report.Epoch == 0 {
 		return offer{}
 	}
-	hold := l.zone.Relays[r].Hold
 	if l.cfg.Control == node.Unordered {
 		return offer{group, hold}
 	}

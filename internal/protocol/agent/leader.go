@@ -88,7 +88,7 @@ func newLeader(now node.Time, a *Agent) *leader {
 	}
 	l.holds, l.orders.elected = l.saved.Holds, now
 	l.meetRelays()
-	l.meetSites()
+	l.meetSites(a.overheard)
 	return l
 }
 

@@ -39,7 +39,7 @@ type siteState struct {
 	flood    pace
 }
 
-func (l *leader) meetSites() {
+func (l *leader) meetSites(overheard map[int]node.Change) {
 	l.sites, l.siteAt = make([]siteState, len(l.zone.Sites)), map[int]int{}
 	for i := range l.sites {
 		s := &l.sites[i]
@@ -47,6 +47,11 @@ func (l *leader) meetSites() {
 		s.id, s.saved = node.Site(s.plan.Index), l.saved.Site(s.plan.Index)
 		s.saved.Wish = min(s.saved.Wish, s.plan.Top()) // the log may be from an earlier plan
 		s.status = s.saved
+		// Only within one boot can it be told which status is the newer.
+		if o, status := overheard[s.plan.Index], s.saved; o.Boot == status.Boot && o.Seq > status.Seq && o.Wish <= s.plan.Top() {
+			status.Seq, status.Status, status.Wish = o.Seq, o.Status, o.Wish
+			l.update(s, status)
+		}
 		l.siteAt[s.plan.Index] = i
 	}
 }

@@ -83,8 +83,7 @@ func (r *Relay) Receive(now node.Time, datagram []byte) {
 			r.ahead.signed[m.From.Index()] = body
 		}
 	case *wire.Notice:
-		// Only a grant shows that an epoch is no older than one held before the start.
-		if m.From == r.leader.Leader && r.epoch != 0 && r.on == r.wanted && body.Group == r.on && r.witnessed(body) {
+		if m.From == r.leader.Leader && r.stays(body.Group) && r.witnessed(body) {
 			r.adopt(body.Epoch)
 		}
 	}
@@ -99,8 +98,18 @@ func (r *Relay) take(now node.Time, from node.ID, body *wire.Grant) {
 	term := r.leader.Term
 	if r.leader.Admit(&r.cfg, from, body.Term, body.Certificate) && (body.Term > term || body.Number > r.answered) {
 		r.answered, r.reportDue = body.Number, true
+		// The certificate that has just shown a new leader also serves as its first notice.
+		if c, i := body.Certificate, r.cfg.ID.Index(); body.Term > term && i < len(c.Groups) && r.stays(c.Groups[i]) {
+			r.adopt(c.Epoch)
+		}
 		r.obey(now, body)
 	}
+}
+
+// stays reports whether an epoch that names this group can be taken up without a grant. After a
+// start, only a grant shows that an epoch is no older than one held before.
+func (r *Relay) stays(group plan.Group) bool {
+	return r.epoch != 0 && r.on == r.wanted && group == r.on
 }
 
 // obey accepts a grant whole, or refuses it for good.

@@ -227,7 +227,7 @@ func (s *Site) alert(now node.Time, p *promise) node.Time {
 		p.alerted = now
 		for a := range p.leader.Agents {
 			if id := node.Agent(p.leader.Zone, a); id != p.leader.Leader {
-				s.link.Send(now, id, &wire.Waiting{})
+				s.link.Send(now, id, &wire.Waiting{Seq: s.seq, Status: s.status, Wish: s.wish})
 			}
 		}
 	}

@@ -27,12 +27,6 @@ type Probe struct{}
 // Fields implements codec.Value.
 func (*Probe) Fields(c *codec.Codec) { kindProbe.fields(c) }
 
-// Waiting tells a zone's other agents that a site has given the leader work.
-type Waiting struct{}
-
-// Fields implements codec.Value.
-func (*Waiting) Fields(c *codec.Codec) { kindWaiting.fields(c) }
-
 // Recover asks another agent for its log. The asker's boot id is the nonce.
 type Recover struct{}
 

@@ -64,3 +64,18 @@ func (m *SiteReport) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Cap)
 	codec.Whole(c, &m.Remaining)
 }
+
+// Waiting tells a zone's other agents what a site has asked the leader for.
+type Waiting struct {
+	Seq    uint64
+	Status plan.Status
+	Wish   plan.Level
+}
+
+// Fields implements codec.Value.
+func (m *Waiting) Fields(c *codec.Codec) {
+	kindWaiting.fields(c)
+	codec.Whole(c, &m.Seq)
+	status(c, &m.Status)
+	codec.Whole(c, &m.Wish)
+}
