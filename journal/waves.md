@@ -96,6 +96,12 @@ pair. Its messages need only two: the third covered a usable stamp that was repl
 | Both, judged by a smoothed round trip (96e1286) | 2.7-2.8% | 0 |
 | The same, with moves sent ahead of their certificate | 2.7% | 1 or 2: a relay is not renewed while it waits |
 | None sent ahead where the period is shorter than the trip (fceb4ea) | 2.7% | 0 in four runs |
+| **A queue of real stamps in place of winding back**, no loss | 2.7% | 2 to 3, against 0 |
+
+Winding back was wrong, and search seed 524335 showed it. A site cut off for 18 s reached a leader that had just lost
+its majority. Its stamp was wound back to that leader's last confirmation, a moment at which the site had had no
+contact, and it was held back, against P6. A relay could have broken P4 in the same way. The figures below are from
+before that fix.
 
 Without loss, seeds 9401 to 9403 gave 2.7%, with one fallback in all. Keeping more leases costs traffic: a relay's
 rose by a sixth, to about 145 MB a day. On a grid of 32 feeders, one run each:

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
@@ -11,6 +12,8 @@ const (
 	leastSilence = 300 * time.Millisecond
 	// longestRetry bounds the time to find a node that has come back.
 	longestRetry = 500 * time.Millisecond
+	// maxUnconfirmed is more than the renewals in one round trip of the slowest link.
+	maxUnconfirmed = 12
 )
 
 // contact is the leader's conversation with one relay or site.
@@ -21,8 +24,8 @@ type contact struct {
 	answered bool
 
 	// A stamp becomes usable once a majority has confirmed the leader after its arrival.
-	// oldest keeps a stream of newer stamps from putting that off for ever.
-	usable, oldest, newest stamp
+	usable      stamp
+	unconfirmed []stamp
 
 	// The node has owed an answer since askedAt, if awaited.
 	awaited          bool
@@ -35,12 +38,6 @@ type contact struct {
 type stamp struct {
 	set                       bool
 	value, sentAfter, arrived node.Time
-}
-
-// asOf winds a stamp back to a reading that the node's clock had reached by t on the leader's.
-func (s stamp) asOf(t node.Time) stamp {
-	back := node.AtMost(s.arrived - t)
-	return stamp{true, s.value - back, s.sentAfter - node.AtMost(back), t}
 }
 
 // meet reports whether a message is from a boot that is new to this leader, and if so forgets
@@ -56,29 +53,20 @@ func (c *contact) meet(m *link.Message) bool {
 // heard notes a report of this term.
 func (c *contact) heard(m *link.Message) {
 	c.answered, c.awaited, c.retries = true, false, 0
-	c.newest = stamp{true, m.Stamp, m.SentAfter, m.Arrived}
-	if !c.oldest.set {
-		c.oldest = c.newest
-	}
+	// The oldest stay, so that a stream of newer stamps cannot put confirmation off for ever.
+	c.unconfirmed = append(c.unconfirmed[:min(len(c.unconfirmed), maxUnconfirmed-1)], stamp{true, m.Stamp, m.SentAfter, m.Arrived})
 }
 
 // confirm makes usable the newest stamp that it can.
 func (l *leader) confirm(now node.Time, c *contact) {
 	confirmed := l.replica.Confirmed()
-	switch {
-	case !c.oldest.set:
-	case c.newest.arrived <= confirmed:
-		c.usable, c.oldest = c.newest, stamp{}
-	case c.oldest.arrived <= confirmed:
-		c.usable, c.oldest = c.oldest, c.newest
-	case !c.usable.set || l.reached(now, c.oldest.arrived+(l.sweepAt-l.swept)/2): // in time for the next renewal
-		l.replica.Reconfirm(c.oldest.arrived)
+	for len(c.unconfirmed) > 0 && c.unconfirmed[0].arrived <= confirmed {
+		c.usable = c.unconfirmed[0]
+		c.unconfirmed = slices.Delete(c.unconfirmed, 0, 1)
 	}
-	// On a slow link several stamps wait at once, and the newest gives the longest lease.
-	if c.usable.set && c.oldest.set {
-		if early := c.newest.asOf(confirmed); early.value > c.usable.value {
-			c.usable = early
-		}
+	// One is needed at once, and the next in time for the next renewal.
+	if len(c.unconfirmed) > 0 && (!c.usable.set || l.reached(now, c.unconfirmed[0].arrived+(l.sweepAt-l.swept)/2)) {
+		l.replica.Reconfirm(c.unconfirmed[0].arrived)
 	}
 }
 
