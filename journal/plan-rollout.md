@@ -52,8 +52,11 @@ Seeds 100 to 129, which the code was not tuned on. "Withheld" orders are among t
 | 80 | 10% | 0 | 30 | 15 | +0.07%, +0.25% |
 | 80 | 30% | 1 | 30 | 18 | +0.16%, +0.48% |
 
-The last column is the cost against the plan made afresh. A scenario's rollout still plans afresh and withholds
-nothing, so a withheld transfer rests on the proof and its test, and has not been played.
+The last column is the cost against the plan made afresh. In `sim`, with 24 relays, half as much load again
+and `after = true`, 16 of grids 100 to 129 withheld transfers, and no promise was broken. Going on with those
+transfers broke P1 on one grid (104), which the test uses. At first nine broke P4: a withdrawn transfer's node has
+the next plan, so its zones cannot hear it, while the checker took the network for healthy. The history now shows
+that time as a partition of that node.
 
 Of the search's 400 grids, 318 change defaults, in up to seven waves. The rest keep theirs.
 

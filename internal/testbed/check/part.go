@@ -24,7 +24,7 @@ type part struct {
 	// replanned is set once every relay has the next plan.
 	replanned bool
 	mixtures  []mixture
-	passages  map[couple][]passage
+	passages  map[couple][]keptPassage
 
 	// transit is the longest that a datagram can have taken so far.
 	transit  time.Duration

@@ -100,7 +100,8 @@ func (r *rule) judgeBetween() {
 
 // replan follows a site whose node has started on the next plan, with the level in force.
 func (s *site) replan() {
-	s.awoke = s.part.now
+	s.awoke, s.replanned = s.part.now, true
+	s.judgeWithdrawal()
 	s.want(oracle.Band(s.Site, s.limit, s.status), nil)
 }
 

@@ -23,6 +23,8 @@ type site struct {
 	part   *part
 	links  []*link
 	chosen bool
+	// replanned is set once its node has the next plan.
+	replanned bool
 
 	// status is the last one scheduled, and wish the level that it needs.
 	status plan.Status
@@ -222,6 +224,7 @@ func (s *site) move(r *history.Record) {
 		p.figures.activity.Transfers++
 	}
 	s.position, s.byHand = min(r.Level, 1), r.ByHand && r.Level > 0
+	s.judgeWithdrawal()
 }
 
 // publish puts what the site may now give into its zones' envelopes.

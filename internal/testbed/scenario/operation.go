@@ -36,6 +36,8 @@ const (
 	AgentsRunning Blunder = "agents_running"
 	// WrongOrder loads the waves of relays last to first.
 	WrongOrder Blunder = "wrong_order"
+	// NoWithdrawal goes on making the transfers that the route withholds.
+	NoWithdrawal Blunder = "no_withdrawal"
 	// NoOverlap replaces keys in one step.
 	NoOverlap Blunder = "no_overlap"
 )
@@ -51,9 +53,11 @@ type Operation struct {
 	LoadGrowth float64
 	Scheme     planner.Scheme
 	Backwards  bool
-	// BuildPlan sets the plan to roll out, and the order of its relays.
-	Next  *plan.Plan
-	Waves [][]planner.Place
+	// After makes the new plan to follow the running one. Only then may the route withhold transfers.
+	After bool
+	// BuildPlan sets the plan to roll out, and the route to it.
+	Next *plan.Plan
+	planner.Route
 }
 
 func (s *Scenario) readOperation(t *table) {
@@ -67,7 +71,7 @@ func (s *Scenario) readOperation(t *table) {
 	switch o.Kind {
 	case Rollout:
 		o.LoadGrowth, o.Scheme, o.Backwards = t.share("load_growth"), choice(t, "scheme", planner.Leases, planner.Independent, planner.Fixed), t.flag("backwards")
-		o.Blunder = choice(t, "blunder", AgentsRunning, WrongOrder)
+		o.After, o.Blunder = t.flag("after"), choice(t, "blunder", AgentsRunning, WrongOrder, NoWithdrawal)
 	case RotateKeys:
 		o.Blunder = choice(t, "blunder", NoOverlap)
 	default:
@@ -87,6 +91,13 @@ func (s *Scenario) InRealTime() error {
 // and a switch budget, so that even plans with the same groups differ.
 func (o *Operation) prepareRollout(g *grid.Grid, own *plan.Plan) (*plan.Plan, error) {
 	const amplePerDay = 100_000
+	options := planner.Options{Scheme: o.Scheme}
+	if o.After {
+		if o.Backwards {
+			return nil, errors.New("after and backwards cannot both be set")
+		}
+		options.After = &planner.Running{Grid: g, Plan: own}
+	}
 	var failure error
 	for _, share := range [...]float64{1, 0.5, 0.25, 0.125, 0.0625, 0} {
 		grown := *g
@@ -96,7 +107,7 @@ func (o *Operation) prepareRollout(g *grid.Grid, own *plan.Plan) (*plan.Plan, er
 				grown.Relays[i].DailySwitches = amplePerDay
 			}
 		}
-		other, err := planner.Plan(&grown, planner.Options{Scheme: o.Scheme})
+		other, err := planner.Plan(&grown, options)
 		switch {
 		case err != nil:
 			failure = err
@@ -109,11 +120,10 @@ func (o *Operation) prepareRollout(g *grid.Grid, own *plan.Plan) (*plan.Plan, er
 		if o.Next = other; o.Backwards {
 			first, o.Next = other, own
 		}
-		route, err := planner.Changeover(g, first, o.Next)
-		if o.Waves = route.Waves; err == nil && len(route.Withheld) == 0 {
+		if o.Route, err = planner.Changeover(g, first, o.Next); err == nil && (o.After || len(o.Withheld) == 0) {
 			return first, nil
 		}
-		failure = cmp.Or(err, errors.New("the only safe order withholds transfers, which a scenario goes on making"))
+		failure = cmp.Or(err, errors.New("the only safe order withholds transfers, which needs after = true"))
 	}
 	return nil, failure
 }

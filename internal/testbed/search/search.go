@@ -74,7 +74,7 @@ func (s *Search) play(ctx context.Context, text string, options sim.Options) (*r
 		u.grid, u.plan, u.err = drawn.Build()
 		u.prepared = drawn.Operation
 	})
-	drawn.Operation.Next, drawn.Operation.Waves = u.prepared.Next, u.prepared.Waves
+	drawn.Operation.Next, drawn.Operation.Route = u.prepared.Next, u.prepared.Route
 	if u.err != nil {
 		return nil, u.err
 	}

@@ -34,7 +34,7 @@ type operator struct {
 	*scenario.Operation
 	stages []stage
 	chores timeline.Agenda[func()]
-	// stopped numbers the upset that keeps each stopped agent down.
+	// stopped numbers the upset that keeps each stopped agent down, or each withdrawn transfer apart.
 	stopped map[node.ID]int
 	made    int
 }
@@ -109,11 +109,16 @@ func (o *operator) start(p *process) bool {
 func recovered(p *process) bool { return p.machine != nil && p.recovered }
 
 func (o *operator) rollOut() {
-	waves := slices.Clone(o.Waves)
-	if o.Blunder == scenario.WrongOrder {
-		slices.Reverse(waves)
+	route := planner.Route{Waves: slices.Clone(o.Waves), Withheld: o.Withheld}
+	switch o.Blunder {
+	case scenario.WrongOrder:
+		slices.Reverse(route.Waves)
+	case scenario.NoWithdrawal:
+		route.Withheld = nil
+	default:
 	}
-	for _, step := range deploy.Steps(o.Plan, o.station.Next, planner.Route{Waves: waves}) {
+	var withdrawn []node.ID
+	for _, step := range deploy.Steps(o.Plan, o.station.Next, route) {
 		switch step.Action {
 		case deploy.StopAgents:
 			if o.Blunder != scenario.AgentsRunning {
@@ -121,8 +126,12 @@ func (o *operator) rollOut() {
 			}
 		case deploy.LoadRelays:
 			o.add(step.Nodes, o.loadRelay, 0)
-		case deploy.Withdraw, deploy.ChangeSites:
+		case deploy.Withdraw:
+			withdrawn = step.Nodes
+			o.add(withdrawn, o.withdraw, 0)
+		case deploy.ChangeSites:
 			o.add(step.Nodes, o.changeSite, 0)
+			o.add(withdrawn, o.restore, 0)
 		case deploy.StartAgents:
 			if o.Blunder == scenario.AgentsRunning {
 				o.add(step.Nodes, o.stop, 0)
@@ -161,6 +170,29 @@ func (o *operator) changeSite(p *process) bool {
 	p.replanned = true
 	p.boot(true)
 	return true
+}
+
+// withdraw gives a transfer's node the next plan once it is back to normal. Its zones then refuse
+// all that it sends, which the history shows as a partition.
+func (o *operator) withdraw(p *process) bool {
+	if !o.grid.Withhold(p.id, true) || !o.changeSite(p) {
+		return false
+	}
+	o.made++
+	o.stopped[p.id] = o.made
+	o.noteRefusal(history.Inject, p)
+	return true
+}
+
+func (o *operator) restore(p *process) bool {
+	o.grid.Withhold(p.id, false)
+	o.noteRefusal(history.Heal, p)
+	return true
+}
+
+func (o *operator) noteRefusal(kind history.Kind, p *process) {
+	failure := &history.Failure{Kind: string(scenario.Partition), Nodes: []node.ID{p.id}}
+	o.Add(&history.Record{At: o.now, Kind: kind, ID: o.stopped[p.id], Failure: failure})
 }
 
 // reload has nodes take a new set of keys. A dead one finds them when it starts.

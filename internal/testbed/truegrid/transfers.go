@@ -18,6 +18,7 @@ type transfer struct {
 	site                  *site
 	feeders               [2]int
 	wanted, moved, byHand bool
+	withheld              bool
 }
 
 func (g *Grid) addTransfer(s *site) error {
@@ -41,7 +42,7 @@ func (g *Grid) askTransfer(request *timeline.Transfer, scheduled time.Duration) 
 		}
 	}
 	free := slices.DeleteFunc(slices.Clone(g.transfers), func(t *transfer) bool {
-		return slices.Contains(busy, t.feeders[0]) || slices.Contains(busy, t.feeders[1])
+		return t.withheld || slices.Contains(busy, t.feeders[0]) || slices.Contains(busy, t.feeders[1])
 	})
 	if len(free) == 0 {
 		return
@@ -54,6 +55,18 @@ func (g *Grid) askTransfer(request *timeline.Transfer, scheduled time.Duration) 
 			g.end(t, "withdrawn: not permitted in time")
 		}
 	})
+}
+
+// Withhold has the operator stop asking for a transfer, or start again. It reports whether the
+// transfer is back to normal and not asked for.
+func (g *Grid) Withhold(id node.ID, withheld bool) bool {
+	for _, t := range g.transfers {
+		if t.site.Index == id.Index() {
+			t.withheld = withheld
+			return !t.site.status.Connected
+		}
+	}
+	return true
 }
 
 // moveTransfers moves whatever may move. Nobody switches while a fault is being cleared.

@@ -1,6 +1,7 @@
 package feeder
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -174,6 +175,9 @@ func (y *yard) aside(write func() error) {
 func (y *yard) planRollout(at *timeline.Station, o *scenario.Operation) {
 	steps := deploy.Steps(y.plan, o.Next, planner.Route{Waves: o.Waves})
 	y.aside(func() error {
+		if len(o.Withheld) > 0 {
+			return errors.New("this rollout withholds transfers, which only sim plays")
+		}
 		inv, err := inventory.Read(y.inventoryFile())
 		if err != nil {
 			return err
