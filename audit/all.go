@@ -77,7 +77,7 @@ func all(ctx context.Context, out io.Writer, dir string) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(out, "This takes about six minutes.")
+	fmt.Fprintln(out, "This takes about five minutes.")
 	var liveErr, operationsErr, controlErr error
 	var alongside sync.WaitGroup
 	alongside.Go(func() { liveErr = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, "live")}.Run(ctx) })
