@@ -104,7 +104,8 @@ func (l *leader) certify() {
 // notify tells each relay that is already on its group of the newest epoch.
 func (l *leader) notify(now node.Time) {
 	if l.noticed < l.certificate.Epoch {
-		interval := max(noticeInterval, 2*l.relayTrip) // so that they give way when a queue builds
+		// They give way when a queue builds, which a round trip within the interval does not show.
+		interval := noticeInterval + 2*max(0, l.relayTrip-noticeInterval)
 		if !l.reached(now, l.notices.ready(interval)) {
 			return
 		}
