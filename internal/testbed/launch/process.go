@@ -20,9 +20,6 @@ import (
 // restartAfter is how long a process stays dead if something other than the scenario kills it.
 const restartAfter = time.Second
 
-// crowded is the number of processes for each core above which packs go ahead of agents.
-const crowded = 40
-
 // process is a place for a child: a grid process with its stations, or a process of nodes.
 type process struct {
 	role     string
@@ -48,19 +45,6 @@ func (p *process) title() []string {
 		title = append(title, m.id.String())
 	}
 	return title
-}
-
-// environment tunes Go's runtime as a deployment would. One processor keeps a node to three or four
-// threads, and a low collection threshold keeps a lone relay's heap under a megabyte.
-func (p *process) environment() []string {
-	switch p.role {
-	case "grid":
-		return []string{"GOMAXPROCS=2"}
-	case "relay", "site":
-		return []string{"GOMAXPROCS=1", "GOGC=25"}
-	default:
-		return []string{"GOMAXPROCS=1"}
-	}
 }
 
 // spawn starts a child and briefs it. The kernel kills the child, even a stopped one, when the
@@ -128,10 +112,8 @@ func (l *launcher) spawnFrom(i int) {
 
 func (l *launcher) spawnNodes(p *process) error {
 	err := l.spawn(p, rig.Brief{Control: l.Control, Packed: p.packed()})
-	if err == nil && p.role == "agent" && l.Pack > 1 && len(l.processes) > crowded*runtime.NumCPU() {
-		// The kernel shares cores out by process, so hundreds of agents would starve a pack of hundreds
-		// of relays, take them for silent, and work all the harder.
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.pid, 19)
+	if err == nil && len(l.processes) > crowded*runtime.NumCPU() {
+		p.rank(l.Pack > 1)
 	}
 	return err
 }

@@ -1,0 +1,39 @@
+package launch
+
+import "golang.org/x/sys/unix"
+
+// crowded is the number of processes for each core above which they are ranked.
+const crowded = 40
+
+// environment tunes Go's runtime as a deployment would. One processor keeps a node to three or four
+// threads, and a low collection threshold keeps a lone relay's heap under a megabyte.
+func (p *process) environment() []string {
+	switch p.role {
+	case "grid":
+		return []string{"GOMAXPROCS=2"}
+	case "relay", "site":
+		return []string{"GOMAXPROCS=1", "GOGC=25"}
+	default:
+		return []string{"GOMAXPROCS=1"}
+	}
+}
+
+// rank sets a new child's claim on the cores of a crowded machine. The kernel shares them out by
+// process, whatever each stands for. Whatever it refuses costs only time.
+func (p *process) rank(amongPacks bool) {
+	switch {
+	case p.role == "agent" && amongPacks:
+		// Hundreds of agents would starve a pack of hundreds of relays, take them for silent, and
+		// work all the harder.
+		_ = unix.Setpriority(unix.PRIO_PGRP, p.pid, 19)
+	case p.role == "agent":
+		// A leader that waits behind its own relays is deposed.
+		_ = unix.Setpriority(unix.PRIO_PGRP, p.pid, -10)
+	case !amongPacks:
+		// So that a relay does not take the core from the leader that is waking it and forty more.
+		if attr, err := unix.SchedGetAttr(p.pid, 0); err == nil {
+			attr.Policy = unix.SCHED_BATCH
+			_ = unix.SchedSetAttr(p.pid, attr, 0)
+		}
+	}
+}
