@@ -25,7 +25,7 @@ const nextPlan = "next/plan.jsonl.gz"
 // faults gives the true currents by which mixed pairs are judged. Each seed has its own load.
 const faults = `duration = "120s"
 grid = {file = "grid.toml", plan = "plan/plan.jsonl.gz"}
-event = [{kind = "short_circuit", rate = 1}, {kind = "churn", rate = 1}]
+event = [{kind = "short_circuit", rate = 1}, {kind = "churn", rate = 1}, {kind = "switching", rate = 0.1}]
 `
 
 // revise plans for more load, and for fewer groups, so that the defaults' numbers change.
@@ -36,20 +36,18 @@ func (o *operator) revise(ctx context.Context) {
 	o.give(ctx, "plan", o.path("next.toml"), "--out", o.path("next"), "--after", o.path(diary.PlanFile), "--after-grid", o.path("grid.toml"))
 }
 
-func (o *operator) study(ctx context.Context) (change diary.Change) {
-	change.Currents = spec.Grading{}
+// study gives the checker the next plan, and faults under every transfer that has not been withdrawn.
+func (o *operator) study(ctx context.Context, next *spec.Plan) {
+	change := diary.Change{Plan: next, Zones: next.Zones, Currents: spec.Grading{}}
 	o.try(os.WriteFile(o.path("faults.toml"), []byte(faults), 0o644))
 	for seed := range 1 + 5*bit(!o.Short) {
 		dir := o.path(fmt.Sprint("faults-", seed))
 		o.give(ctx, "sim", o.path("faults.toml"), "--seed", strconv.Itoa(seed), "--out", dir)
-		o.try(replay.Observe(dir, change.Currents))
+		o.try(replay.Observe(dir, change.Currents, o.withdrawn))
 	}
-	var err error
-	if change.Plan, err = spec.ReadPlan(o.path(nextPlan)); err == nil {
-		change.Zones = change.Plan.Zones
-	}
+	body, err := json.Marshal(change)
 	o.try(err)
-	return change
+	o.note(diary.Entry{Kind: diary.Rollout, Body: body})
 }
 
 // load gives a relay its groups from a plan's groups.csv, once it is not picked up.
@@ -76,12 +74,12 @@ func (o *operator) load(ctx context.Context, node, dir string, p *spec.Plan) {
 func (o *operator) changePlan(ctx context.Context) error {
 	site := o.path("site")
 	o.revise(ctx)
-	change := o.study(ctx)
-	body, err := json.Marshal(change)
-	o.try(err)
-	o.note(diary.Entry{Kind: diary.Rollout, Body: body})
+	next, err := spec.ReadPlan(o.path(nextPlan))
+	if err != nil {
+		return err
+	}
 	// Holds must outlast the change, whichever way the default's number moves.
-	for zone, z := range change.Zones {
+	for zone, z := range next.Zones {
 		for i, r := range z.Relays {
 			if i == 0 && zone == 0 || len(r.Ladder) > len(o.plan.Zones[zone].Relays[i].Ladder) {
 				o.request(diary.Entry{Op: "hold", Node: fmt.Sprintf("r%d.%d", zone, i), Path: "PUT /relays/" + r.Name + "/hold"}, "")
@@ -110,7 +108,7 @@ func (o *operator) changePlan(ctx context.Context) error {
 		}
 		rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 		if o.ship(o.machines()...); o.err == nil {
-			o.follow(ctx, step[2], nodes, change.Plan)
+			o.follow(ctx, step[2], nodes, next)
 		}
 	}
 	o.awaitLease(ctx)
@@ -130,7 +128,9 @@ func (o *operator) follow(ctx context.Context, action string, nodes []string, ne
 		for _, node := range o.targets("agents") {
 			o.halt(ctx, node)
 		}
-		sleep(ctx, spec.Release+o.scale(3*time.Second))
+		quiet := time.Now().Add(spec.Release + o.scale(3*time.Second))
+		o.study(ctx, next)
+		sleep(ctx, time.Until(quiet))
 	case "load-relays":
 		for _, site := range next.Sites {
 			if slices.Contains(o.withdrawn, fmt.Sprint("s", site.Index)) {

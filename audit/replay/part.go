@@ -59,7 +59,7 @@ func newPart(run *Run, indexes []int, sheet *verdict.Sheet) *part {
 	p := &part{
 		Run: run, sheet: sheet, processes: map[string]*process{}, agents: map[string]*agent{}, relays: map[string]*relay{},
 		sites: map[string]*site{}, zones: map[int]*zone{}, siteByIndex: map[int]*site{}, failures: map[int][]*failure{}, faults: map[int]*fault{},
-		now: -spec.Never, rollout: rollout{plan: run.Plan},
+		now: -spec.Never, rollout: rollout{plan: run.Plan, withdrawn: run.without},
 	}
 	for _, index := range indexes {
 		z := &zone{Zone: run.Plan.Zones[index], epochs: map[uint64]*epoch{}, leaders: map[uint64]string{}, held: map[int][]holding{}}

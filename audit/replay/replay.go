@@ -36,8 +36,9 @@ type Run struct {
 		}
 	}
 	keys spec.Keys
-	// currents, if set, takes those of the faults.
+	// currents, if set, takes those of the faults under no transfer in without.
 	currents spec.Grading
+	without  []string
 	// lag is the documented time that a process has to notice something, and skew the most by
 	// which two machines' stamps can be out of order.
 	lag, skew time.Duration

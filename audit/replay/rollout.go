@@ -17,7 +17,7 @@ type rollout struct {
 	plan   *spec.Plan
 	loaded []string
 	// withdrawn are the transfers that took the next plan ahead of the relays, and are not made meanwhile.
-	withdrawn []*site
+	withdrawn []string
 	sightings []sighting
 }
 
@@ -37,7 +37,7 @@ func (p *part) replan(name string) error {
 	if s := p.sites[name]; s != nil {
 		s.Site, s.started = &p.Next.Sites[s.Index], p.now // it is a new life
 		if len(p.loaded) == 0 {
-			p.withdrawn = append(p.withdrawn, s)
+			p.withdrawn = append(p.withdrawn, name)
 		}
 		return nil
 	}
@@ -80,7 +80,7 @@ func (p *part) judgeChangeover() {
 	if currents == nil {
 		currents = spec.Grading{}
 	}
-	barred := func(s *site) bool { return slices.Contains(p.withdrawn, s) || p.Plan.Sites[s.Index].Refused != "" }
+	barred := func(s *site) bool { return slices.Contains(p.withdrawn, s.name) || p.Plan.Sites[s.Index].Refused != "" }
 	for _, seen := range p.sightings {
 		if !slices.ContainsFunc(seen.moved, barred) {
 			currents.Observe(seen.primary, seen.backup, seen.amps)
@@ -96,12 +96,12 @@ func (p *part) judgeChangeover() {
 	}
 }
 
-// Observe adds the currents of the faults in a run of one part.
-func Observe(dir string, currents spec.Grading) error {
+// Observe adds the currents of the faults in a run of one part, but for those under some transfers.
+func Observe(dir string, currents spec.Grading, without []string) error {
 	run, err := Open(dir)
 	if err != nil {
 		return err
 	}
-	run.currents = currents
+	run.currents, run.without = currents, without
 	return run.file(dir, 0, new(verdict.Sheet))
 }
