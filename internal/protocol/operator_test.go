@@ -179,3 +179,13 @@ func TestASiteWithADeviceIgnoresOperators(t *testing.T) {
 	ask(t, w, &wire.Tell{Number: 1, Status: &plan.Status{Connected: true}},
 		func(told *wire.Told) bool { return !told.Remote && !told.Status.Connected }, node.Site(0))
 }
+
+func TestTheRecordHasAGroupBeyondTheLadder(t *testing.T) {
+	w := newWorld(3)
+	m := w.members[node.Relay(0, 0)]
+	m.device.Group, m.device.Busy, m.due, w.confirmed = 5, true, 0, nil
+	w.run(200 * tick)
+	m.device.Busy, m.due = false, 0
+	w.run(200 * tick)
+	require.Equal(t, []plan.Group{5, 1}, w.confirmed)
+}

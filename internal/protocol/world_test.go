@@ -82,6 +82,8 @@ type world struct {
 	events []string
 	leader node.ID
 	latest node.Certificate
+	// confirmed has the groups that leaders have given to the record.
+	confirmed []plan.Group
 	// aliases name the agents by the parts that they had at first.
 	aliases map[string]node.ID
 }
@@ -155,6 +157,9 @@ func (m *member) Emit(event node.Event) {
 	switch e := event.(type) {
 	case node.Switched:
 		text = fmt.Sprintf("on group %d by %s, epoch %d", e.Group, e.Cause, e.Epoch)
+	case node.Confirmed:
+		m.w.confirmed = append(m.w.confirmed, e.Group)
+		return
 	case node.Adopted:
 		m.epoch = e.Epoch
 		return

@@ -30,6 +30,8 @@ type relayState struct {
 	chained bool
 
 	report wire.RelayReport
+	// confirmed is the group last given to the record.
+	confirmed plan.Group
 	// movedAt is when it came onto the group of its report. Only operators are shown it.
 	sureAt, movedAt node.Time
 	// number and granted are those of the last grant; told is the last epoch sent that names its group.
@@ -96,17 +98,24 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	if m.From.Zone() != l.zone.Index || r >= len(l.relays) {
 		return
 	}
-	relay := &l.relays[r]
+	relay, top := &l.relays[r], l.zone.Relays[r].Default()
 	if relay.meet(m) {
 		relay.report, relay.granted, relay.told = wire.RelayReport{}, plan.Inactive, 0
 		l.known.Restarted(r)
 	}
 	report, ok := body.(*wire.RelayReport)
-	if !ok || !m.Newest || report.Term != l.term || report.Answered > relay.number || report.Group > l.zone.Relays[r].Default() {
+	if !ok || !m.Newest || report.Term != l.term || report.Answered > relay.number {
+		return
+	}
+	if !relay.answered && report.Group <= top || report.Group != relay.confirmed {
+		relay.confirmed = report.Group
+		l.cfg.Outside.Emit(node.Confirmed{Relay: r, Group: report.Group, Epoch: report.Epoch, Ago: report.Since})
+	}
+	// A group beyond the ladder was chosen at the panel. The record has it, and to the rule it is silence.
+	if report.Group > top {
 		return
 	}
 	if !relay.answered || report.Group != relay.report.Group {
-		l.cfg.Outside.Emit(node.Confirmed{Relay: r, Group: report.Group, Epoch: report.Epoch, Ago: report.Since})
 		relay.movedAt = max(0, m.Arrived-report.Since)
 	}
 	if !report.Unsure || !relay.answered {
