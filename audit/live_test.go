@@ -62,7 +62,8 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 	var picture, metrics string
 	for _, e := range good {
 		if regexp.MustCompile(`^\{"name":"F1",.*"certificate"`).Match(e.Body) {
-			picture = string(e.Body)
+			// Nothing is asked of a zone's speed while its links are slow.
+			picture = regexp.MustCompile(`"round_trip_s":[^,]*`).ReplaceAllString(string(e.Body), `"round_trip_s":0`)
 		} else if strings.Contains(string(e.Body), `zone_live{zone=\"F1\"} 1`) {
 			metrics = string(e.Body)
 		}

@@ -150,11 +150,29 @@ func (o *operator) abandon(ctx context.Context) error {
 
 // meddle changes groups at the relays' panels.
 func (o *operator) meddle(ctx context.Context) error {
+	defer o.strayInFault()()
 	for end := time.Now().Add(o.scale(6 * time.Second)); time.Now().Before(end) && sleep(ctx, 100*time.Millisecond); {
 		o.relays[rand.N(len(o.relays))].panel()
 	}
 	sleep(ctx, o.scale(3*time.Second)) // one may wait for a dropout
 	return ctx.Err()
+}
+
+// strayInFault puts a plain relay on a spare group just before a long pickup, which keeps it there.
+// The function that it returns asks the record about that time.
+func (o *operator) strayInFault() (ask func()) {
+	const pickup = 1400 * time.Millisecond
+	index := slices.IndexFunc(o.relays, func(r *relay) bool { return r.plain })
+	r, at := o.relays[index], time.Duration(0)
+	o.do(func() {
+		r.group, r.picked, r.dropout.due, at = r.top+1, true, o.now+pickup, (o.now + pickup/2).Truncate(time.Millisecond)
+		o.write(diary.Entry{Kind: diary.Panel, Node: r.name, Value: r.group})
+		o.write(diary.Entry{Kind: diary.Pickup, Node: r.name, Value: 1})
+	})
+	path := fmt.Sprintf("GET /relays/%s/record?at=%s", o.plan.Zones[0].Relays[index].Name, o.start.Add(at).UTC().Format(time.RFC3339Nano))
+	return func() {
+		o.request(diary.Entry{Op: "record", Node: r.name, Value: int(at.Milliseconds()), Path: path}, "")
+	}
 }
 
 // shine holds the sun low, and then leaves it higher. Each inverter's status must be saved, and its limit must follow.
