@@ -29,6 +29,8 @@ type modelRelay struct {
 	horizon time.Duration
 	// deadline is the true time at which the node last asked to be stepped.
 	deadline time.Duration
+	// notBefore keeps the watchdog from covering for a node that did not ask to be stepped in time.
+	notBefore time.Duration
 }
 
 func (m *member) startRelay() error {
@@ -86,7 +88,7 @@ func (r *modelRelay) expiry() time.Duration {
 // watch is the watchdog. It runs the model up to a time, and from the lease's end until the relay
 // is on its default it steps the node at each time that the node asks for.
 func (r *modelRelay) watch(until time.Duration) {
-	for at := max(r.looked, r.expiry()); at < until; at = max(at+1, r.step(), r.expiry()) {
+	for at := max(r.looked, r.expiry(), r.notBefore); at < until; at = max(at+1, r.step(), r.expiry()) {
 		r.runTo(at)
 		r.horizon = at
 	}
@@ -136,6 +138,7 @@ func (r *modelRelay) stamp(event node.Event) time.Duration {
 func (r *modelRelay) Receive(_ node.Time, datagram []byte) {
 	r.catchUp()
 	r.machine.Receive(r.member.Local(r.looked), datagram)
+	r.notBefore = 0 // a step is due
 }
 
 func (r *modelRelay) Step(node.Time) node.Time {
@@ -146,5 +149,8 @@ func (r *modelRelay) Step(node.Time) node.Time {
 // step steps the node as of the model's time, and returns the true time at which either is next due.
 func (r *modelRelay) step() time.Duration {
 	r.deadline = r.member.Host(r.machine.Step(r.member.Local(r.looked)))
+	if r.notBefore = 0; r.looked < r.expiry() && r.expiry() != node.Never {
+		r.notBefore = r.deadline
+	}
 	return min(r.deadline, r.Due())
 }
