@@ -44,6 +44,12 @@ What is new is that a relay can hold an epoch that its leader does not. If it th
 certificate is older than the epoch of its last life. The leader therefore names no epoch to such a relay
 until it has caught up; `ahead_test.go` fails without that.
 
+The recovery model did need a change, since it counted signatures only while their leader led. A relay goes on
+counting after the leader has restarted. With three agents the entry is still never lost, but only because the
+link drops what an earlier boot sent. With five it can be: the leader and one follower sign and lose their
+disks, that follower recovers, and only then does the entry reach a third. Nothing was acknowledged, and the
+next leader's empty entry takes that number, so no promise is broken. `ahead_test.go` plays it.
+
 ## What it costs
 
 - The history needed a `completed` record. Without it, 66 seeds of 3,000 failed P3: the leader had failed
@@ -54,6 +60,8 @@ until it has caught up; `ahead_test.go` fails without that.
 
 ## Wrong guesses
 
+- A grant that went ahead was taken to be either answered or repeated. If the signatures were lost and a new
+  wish barred the move, it was neither, and the relay counted as possibly moved until its next renewal.
 - A renewal voids a grant that waits, so at first renewals were held back meanwhile. On radio that caused
   13 fallbacks in 30 runs of a minute, against none before. Renewing regardless costs one hop now and then,
   and no fallback; it also made an exception for slow chains (fceb4ea) unnecessary.

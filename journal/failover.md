@@ -38,6 +38,10 @@ which kept 2.3 s in reserve and now keep 1 s.
 - A follower that had been cut off took its own second of silence for the leader's slowness, and became
   patient. Silences over 500 ms now teach nothing.
 - Raft held a new leader's first epoch back for a round trip, behind its own empty entry.
+- With two agents side by side and the third on radio, losing one of the two left the zone without a lasting
+  leader: the other kept the dead one's round trip, and stepped down 0.5 s after each election. If that one was
+  only deaf, its pre-votes also came faster than the others' answers, so they yielded for ever. An agent that has
+  stopped answering is now left out of the round trip, and is yielded to once a term.
 
 LTE (seeds 11 to 13, 60 s each) and radio (seed 12) had no election.
 

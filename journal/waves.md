@@ -78,8 +78,9 @@ once it has switched. That needs no new keys, and the leader counts them as sent
 - The hop is saved only if relays reach each other as quickly as they reach an agent, as they do in `sim`.
   Through a carrier's core or a head end it is two hops again, and each relay needs new routes and firewall rules.
 - The rule gains a case. A primary that has released a backup may no longer be renewed on its old group unchecked.
-- One of 3,000 search seeds (7300562) broke P4 with it, and passes without: a move waited 0.8 s, for the next
-  renewals. The cause was not pursued, and the models were not extended.
+- One of 3,000 search seeds (7300562) broke P4 with it, and passes without: a primary's move down waited
+  0.8 s for its backup to drop out. That is the new case of the rule, whose flag was never cleared, so it went
+  with the revert. The models were not extended.
 
 ## Radio
 

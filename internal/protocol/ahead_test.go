@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -146,4 +147,41 @@ func TestOnlyItsLeaderCanSendAGrantAhead(t *testing.T) {
 	thief.say(head, &wire.Signed{Epoch: c.Epoch, Term: c.Term, Signature: testKeys(old).Sign(statement)})
 	thief.say(head, &wire.Grant{Term: c.Term, Number: 1 << 60, Group: 2, Stamp: thief.stamps[head], Hold: time.Second, Certificate: &c})
 	require.Equal(t, []plan.Group{1, 1, 1}, w.groups(), "the old leader spoke in its successor's name")
+}
+
+// Nothing was acknowledged, so the entry may go. Its number must not be used again.
+func TestAnEpochThatOnlyARelayHadIsNotReused(t *testing.T) {
+	w := newWorld(5)
+	head, old := w.members[node.Relay(0, 0)], w.leader
+	prompt, late := w.aliases["follower1"], w.aliases["follower2"]
+	before := w.latest
+	var delayed []datagram
+	w.setOutput(400)
+	w.runWithout(6*tick, func(d datagram) bool {
+		if d.from == old && d.to == late {
+			delayed = append(delayed, d)
+		}
+		return d.from == old && d.to.Role() == node.RoleAgent && d.to != prompt
+	})
+
+	// Both that signed lose their disks, and one recovers before the entry reaches a third.
+	for _, id := range []node.ID{old, prompt} {
+		w.members[id].stored = nil
+		w.members[id].start()
+	}
+	w.runWithout(8*tick, func(d datagram) bool { return d.from == old && d.to == late })
+	require.Contains(t, strings.Join(w.events, ""), fmt.Sprint(prompt, " recovered up to index ", before.Epoch))
+	w.members[old].cut, w.flying = true, delayed
+	w.runWithout(4*tick, func(d datagram) bool { return d.from == late && d.to.Role() == node.RoleAgent })
+	require.Equal(t, before.Epoch+1, head.epoch)
+	require.Equal(t, before.Epoch, w.latest.Epoch)
+
+	w.members[late].cut = true
+	for end := w.now + time.Second; w.latest.Term == before.Term && w.now < end; {
+		w.runWithout(tick, func(d datagram) bool { return d.from == late })
+	}
+	require.Equal(t, before.Epoch+2, w.latest.Epoch, "the next number, so the new leader lacks the entry:\n%v", w.events)
+	w.run(time.Second)
+	require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
+	require.Equal(t, w.latest.Epoch, head.epoch)
 }
