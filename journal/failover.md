@@ -37,6 +37,8 @@ which kept 2.3 s in reserve and now keep 1 s.
   entry was then found only at the site's retry, 35 ms later. A site now alerts again for as long as it waits.
 - A follower that had been cut off took its own second of silence for the leader's slowness, and became
   patient. Silences over 500 ms now teach nothing.
+- A leader woken from a pause renewed a site's promise before it noticed that it had no majority, and so
+  broke P6 (search seed 1172297, one in 200,000). The order was as old as the agent. It now resigns first.
 - Raft held a new leader's first epoch back for a round trip, behind its own empty entry.
 - With two agents side by side and the third on radio, losing one of the two left the zone without a lasting
   leader: the other kept the dead one's round trip, and stepped down 0.5 s after each election. If that one was

@@ -80,6 +80,9 @@ func (a *Agent) Step(now node.Time) node.Time {
 			a.link.Send(now, node.Site(a.zone.Sites[i].Index), nil)
 		}
 	}
+	// First, or a leader that wakes from a pause would renew promises that it can no longer serve.
+	a.replica.ResignIfUnfit(now)
+	a.followRole(now)
 	next := node.Never
 	if a.leader != nil {
 		next = a.leader.step(now)

@@ -81,10 +81,12 @@ func (r *Replica) hasten(now node.Time) {
 	r.reign.proposed = now
 }
 
-// unfit reports whether this leader is only in the way: it cannot hear a majority, or it
-// cannot write.
-func (r *Replica) unfit(now node.Time) bool {
+// ResignIfUnfit ends the reign of a leader that is only in the way: it cannot hear a majority,
+// or it cannot write.
+func (r *Replica) ResignIfUnfit(now node.Time) {
 	g, w := &r.reign, &r.writer
-	return now-max(g.elected, g.confirmed) > 3*heartbeat+9*r.RoundTrip()/2 || w.failing ||
-		w.writing && r.flight != nil && now-r.flight.outvoted > slowDisk
+	if r.leads && (now-max(g.elected, g.confirmed) > 3*heartbeat+9*r.RoundTrip()/2 || w.failing ||
+		w.writing && r.flight != nil && now-r.flight.outvoted > slowDisk) {
+		r.startRaft(now) // Raft has no call to resign, but a restarted node is a follower
+	}
 }

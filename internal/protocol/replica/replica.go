@@ -122,9 +122,6 @@ func (r *Replica) Step(now node.Time) node.Time {
 	if !r.Recovered() {
 		return min(r.recover(now), r.write(now))
 	}
-	if r.leads && r.unfit(now) {
-		r.startRaft(now) // Raft has no call to resign, but a restarted node is a follower
-	}
 	r.drain(now)
 	if r.leads {
 		return min(r.beat(now), r.write(now))
