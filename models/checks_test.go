@@ -13,6 +13,7 @@ var (
 	chain         = configuration{"chain", "switching", "LATE=0 RELAYS=3"}
 	succession    = configuration{"succession", "switching", "LATE=0 TERMS=2 RELAY_RESTARTS=2"}
 	lateGrants    = configuration{"succession-late", "switching", "LATE=1 ANY_LATE=0 TERMS=2" + noRestarts}
+	stampless     = configuration{"succession-stampless", "switching", "LATE=0 TERMS=2 RELAY_RESTARTS=2 STAMPLESS=1"}
 	source        = configuration{"source", "switching", "LATE=1 RELAYS=1 SITE=SOURCE"}
 	sourcePair    = configuration{"source-pair", "switching", "LATE=0 SITE=SOURCE RELAY_RESTARTS=2 SITE_RESTARTS=0"}
 	sourceLeaders = configuration{"source-succession", "switching", "LATE=0 RELAYS=1 SITE=SOURCE TERMS=2 RELAY_RESTARTS=0"}
@@ -27,15 +28,19 @@ var (
 	fiveRivals    = configuration{"five-rivals", "recovery", "AGENTS=5 WORST_CASE=1 ENTRIES=2 RESTARTS=1"}
 	fiveVotes     = configuration{"five-votes", "recovery", fiveAgents + " ENTRIES=0 CAMPAIGNS=3 ORPHANS=1"}
 	fiveBlackout  = configuration{"five-blackout", "recovery", "AGENTS=5 WORST_CASE=1 BLACKOUT=1"}
+	threeAhead    = configuration{"three-ahead", "recovery", "RESTARTS=3 WORST_CASE=1 AHEAD=1"}
+	secondAhead   = configuration{"three-ahead-second", "recovery", "RESTARTS=3 WORST_CASE=1 AHEAD=2"}
+	fiveAhead     = configuration{"five-ahead", "recovery", fiveAgents + " ENTRIES=1 CAMPAIGNS=1 RESTARTS=1 AHEAD=1"}
 )
 
 // checks lists every search. Each change is made to a configuration that holds without it.
 func checks() []check {
 	var all []check
 	for _, c := range []configuration{
-		pair, pairLossy, pairTwoLate, threeGroups, chain, succession, lateGrants,
+		pair, pairLossy, pairTwoLate, threeGroups, chain, succession, lateGrants, stampless,
 		source, sourcePair, sourceLeaders, latePermits, tie, twoZones,
 		three, threeRestarts, threeBlackout, fiveEntries, fiveRivals, fiveVotes, fiveBlackout,
+		threeAhead, secondAhead, fiveAhead,
 	} {
 		all = append(all, check{c, "", holds})
 	}
@@ -53,6 +58,7 @@ func checks() []check {
 		{three, "WITHOUT=SYNC_FIRST", entryLost},
 		{three, "WITHOUT=SIGN_IN_TERM", entryLost},
 		{three, "WITHOUT=MINORITY_LOST CONFIRMATION=0", entryLost},
+		{threeAhead, "WITHOUT=DROP_OLD_BOOT", entryLost},
 
 		{source, "WITHOUT=VALID_GROUP", invalid},
 		{pair, "WITHOUT=TRAIL_PRIMARIES", uncoordinated},
@@ -76,6 +82,7 @@ func checks() []check {
 		{succession, "WITHOUT=ELECTION_WAITS_HOLD", uncoordinated},
 		{succession, "WITHOUT=CONFIRM_STAMPS", uncoordinated},
 		{succession, "WITHOUT=RELAY_FOLLOWS_TERM", uncoordinated},
+		{stampless, "WITHOUT=FIRST_GRANT_NEEDS_STAMP", uncoordinated},
 		{source, "WITHOUT=PERMIT_VALID", invalid},
 		{sourcePair, "WITHOUT=PERMIT_LEASE_ORDER", uncoordinated},
 		{source, "WITHOUT=COUNT_PERMIT", invalid},
@@ -90,6 +97,9 @@ func checks() []check {
 		// The leader's signature shows relays who leads. The log does not need it.
 		{three, "LEADER_SIGNS=0", holds},
 
+		// Five agents that lose two disks can lose an entry that only a relay has seen certified.
+		{fiveEntries, "AHEAD=1", entryLost},
+
 		// Designs that were turned down.
 		{pair, "MARK=CURRENT_DISK", holds},
 		{pair, "MARK=ROLLED_BACK_DISK", uncoordinated},
@@ -102,6 +112,7 @@ func checks() []check {
 		{pair, "REACH=INACTIVE_UNDER_FAST_BACKUP", reached},
 		{succession, "REACH=DEPOSED_LEADER_MOVES", reached},
 		{succession, "REACH=SUCCESSOR_MOVES", reached},
+		{stampless, "REACH=GRANT_WITHOUT_STAMP", reached},
 		{sourcePair, "REACH=PERMITTED_RISE", reached},
 		{source, "REACH=PROMISE_RUNS_OUT", reached},
 		{twoZones, "REACH=PERMITTED_BY_ONE_ZONE", reached},
@@ -113,5 +124,7 @@ func checks() []check {
 		{fiveBlackout, "REACH=WHOLE_ZONE_RETURNS", reached},
 		{fiveEntries, "REACH=OLD_VOTE_COUNTS", reached},
 		{fiveEntries, "REACH=OLD_SIGNATURE_COUNTS", reached},
+		{threeAhead, "REACH=COMPLETED_WITHOUT_LEADER", reached},
+		{fiveAhead, "REACH=COMPLETED_WITHOUT_LEADER", reached},
 	}...)
 }

@@ -29,7 +29,7 @@ inline takePart() {
 		fi
 	:: choose(t, 1, ENTRIES);
 		if
-		:: HAS(logOf[t], t) && (t >= agent[a].term || !RULE(SIGN_IN_TERM)) ->
+		:: HAS(logOf[t], t) && (t >= agent[a].term || !RULE(SIGN_IN_TERM)) && (t != AHEAD || !HAS(relay.refusers, a)) ->
 			d_step { append() }
 			if
 			:: d_step { sign(); skip }
@@ -85,6 +85,7 @@ inline tidy() {
 		when(b != NOBODY && agent[b].role != CANDIDATE && (orphan.term == 0 || orphan.from != b), agent[a].vote = a)
 	}
 	when(restarts == RESTARTS && !REACH, lost = 0);
+	when(HAS(certified, AHEAD), relay.leader = 0; relay.signers = 0; relay.refusers = 0; relay.leaderRestarted = 0);
 	when(SORTED, sort());
 	a = 0; b = 0; t = 0; i = 0; n = 0
 }

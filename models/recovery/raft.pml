@@ -40,6 +40,7 @@ inline win() {
 	n = SIZE(wiped);
 	reach(WHOLE_ZONE_RETURNS, certified && restarted == EVERYONE && n == MAJORITY - 1);
 	become(b, LEADER);
+	when(t == AHEAD, relay.leader = BIT(b));
 	when(t <= ENTRIES, agent[b].log = agent[b].log | BIT(t));
 	logOf[t] = agent[b].log
 }
@@ -64,10 +65,22 @@ inline certify() {
 	agent[b].backers = 0
 }
 
+inline complete() {
+	printf("a relay completes the certificate of term %d\n", t);
+	reach(COMPLETED_WITHOUT_LEADER, relay.leaderRestarted && !HAS(certified, t));
+	certified = certified | BIT(t)
+}
+
+inline gather() {
+	relay.signers = relay.signers | BIT(a);
+	when(SIZE(relay.signers) >= MAJORITY && relay.signers & relay.leader, complete())
+}
+
 inline sign() {
 	printf("agent %d signs the entry of term %d\n", a, t);
 	when(RULE(SYNC_FIRST), sync(a));
 	for (b : 0 .. AGENTS - 1) {
 		when(agent[b].role == LEADER && agent[b].term == t && !HAS(certified, t), back(b); when(MAY_CERTIFY, certify()))
 	}
+	when(t == AHEAD, gather())
 }

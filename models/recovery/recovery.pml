@@ -17,6 +17,8 @@ inline restart() {
 	/* A vote sent before the campaign that receives it began is dropped. */
 	when(RULE(FRESH_VOTES), orphan.votes = orphan.votes & ~BIT(a));
 	when(orphan.term != 0, orphan.refusers = orphan.refusers | BIT(a));
+	when(HAS(relay.leader, a), relay.leaderRestarted = 1);
+	when(relay.leaderRestarted, relay.refusers = relay.refusers | BIT(a));
 	become(a, (RULE(RECOVER_AT_START) -> ASKING : FOLLOWER));
 	forgetAnswers(a);
 	agent[a].term = agent[a].diskTerm; agent[a].log = agent[a].diskLog; agent[a].vote = a; agent[a].campaigns = 0;
@@ -54,6 +56,7 @@ inline answer() {
 	when(agent[a].way == BY_MAJORITY && agent[b].role == LEADER, agent[a].leaderTerm = MAX(agent[a].leaderTerm, agent[b].term));
 	/* Each has met the other's boot, so the link drops what an earlier one sent. */
 	when(orphan.term != 0 && orphan.from == a, orphan.refusers = orphan.refusers | BIT(b));
+	when(HAS(relay.leader, a) && RULE(DROP_OLD_BOOT), relay.refusers = relay.refusers | BIT(b));
 	when(orphan.from == b, orphan.votes = orphan.votes & ~BIT(a));
 	when(orphan.from == a && !RECOVERED(b), orphan.votes = orphan.votes & ~BIT(b))
 }

@@ -33,6 +33,9 @@
 #ifndef ORPHANS
 #define ORPHANS 0 /* 1: a candidate's request outlives its restart */
 #endif
+#ifndef AHEAD
+#define AHEAD 0 /* the term, if any, whose signatures a relay gathers too */
+#endif
 
 /* Rules. */
 #define RECOVER_AT_START 1
@@ -49,6 +52,7 @@
 #define SYNC_FIRST 12
 #define SIGN_IN_TERM 13
 #define MINORITY_LOST 14 /* an assumption */
+#define DROP_OLD_BOOT 15
 
 /* Situations. */
 #define SURVIVES_LOST_DISK 1
@@ -56,6 +60,7 @@
 #define WHOLE_ZONE_RETURNS 3
 #define OLD_VOTE_COUNTS 4
 #define OLD_SIGNATURE_COUNTS 5
+#define COMPLETED_WITHOUT_LEADER 6
 
 /* Verdicts: two leaders in one term, a leader without a certified entry, and a majority that
  * would confirm a leader after its successor's election. */
@@ -98,6 +103,11 @@ byte won, certified; /* sets of terms */
  * is then sealed to the candidate's new boot. */
 typedef Request { byte from, term, log, votes, refusers }
 Request orphan;
+
+/* What a relay gathers. Unlike a leader, it goes on counting after that leader is deposed or
+ * has restarted. The refusers are those that the leader's earlier boot can no longer reach. */
+typedef Gathering { byte leader, signers, refusers; bit leaderRestarted }
+Gathering relay;
 
 byte restarts, campaigns;
 

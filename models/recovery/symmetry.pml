@@ -22,12 +22,14 @@ inline exchange() {
 		IN_SET(agent[i].backers); IN_SET(agent[i].answered); IN_SET(agent[i].rebooted); IN_SET(agent[i].campaigns)
 	}
 	IN_SET(lost); IN_SET(restarted); IN_SET(wiped); IN_SET(orphan.votes); IN_SET(orphan.refusers);
+	IN_SET(relay.leader); IN_SET(relay.signers); IN_SET(relay.refusers);
 	when(orphan.term != 0, IN_NAME(orphan.from))
 }
 
 inline sort() {
 	for (a : 0 .. AGENTS - 1) {
-		spare = HAS(orphan.votes, a) * 5 + HAS(orphan.refusers, a) * 11 + (agent[a].vote == NOBODY) * 23;
+		spare = HAS(orphan.votes, a) * 5 + HAS(orphan.refusers, a) * 11 + (agent[a].vote == NOBODY) * 23 +
+			HAS(relay.leader, a) * 47 + HAS(relay.signers, a) * 97 + HAS(relay.refusers, a) * 197;
 		for (i : 0 .. AGENTS - 1) {
 			spare = spare + (HAS(agent[i].backers, a) * 16 << agent[i].term) +
 				HAS(agent[i].answered, a) * (SIZE(agent[i].answered) + agent[i].way * 4 + agent[i].bestLog)

@@ -49,8 +49,8 @@ inline mayGrant() {
 		limit = (RULE(SLOWER_KEEPS_LEASE) -> PAST : NEVER)
 	fi;
 	when(HAS_BACKUP(r) && g > KNOWN(r).on && RULE(BACKUPS_FIRST), ok = ok && LOWEST(r - 1) >= LEAST(level, g));
-	ok = ok && KNOWN(r).usable;
-	limit = MIN(limit, STAMP + HOLD(r))
+	reach(GRANT_WITHOUT_STAMP, ok && !KNOWN(r).usable && g < KNOWN(r).on);
+	limit = (KNOWN(r).usable -> MIN(limit, STAMP + HOLD(r)) : PAST)
 }
 
 inline grant() {
@@ -68,7 +68,7 @@ inline grant() {
 }
 
 inline meetRelay() {
-	KNOWN(r).met = true; KNOWN(r).usable = false; KNOWN(r).reported = INACTIVE;
+	KNOWN(r).met = true; KNOWN(r).usable = false; KNOWN(r).hasEpoch = false; KNOWN(r).reported = INACTIVE;
 	when(RULE(FORGET_GROUP_AT_BOOT), KNOWN(r).on = INACTIVE);
 	drop(count, IS(REPORT, r) && OURS)
 }
@@ -83,6 +83,7 @@ inline takeReport() {
 	KNOWN(r).on = m.group;
 	when(SITE == TRANSFER && ZONES == 1, KNOWN(r).reported = m.group);
 	KNOWN(r).usable = KNOWN(r).usable || CONFIRMABLE;
+	KNOWN(r).hasEpoch = !KNOWN(r).usable && (m.hasEpoch || !RULE(FIRST_GRANT_NEEDS_STAMP));
 	set(KNOWN(r).may, m.group, m.group, limit);
 	when(RULE(KEEP_UNANSWERED), widen(KNOWN(r).may, m.later.low, m.later.high, m.later.latest))
 }

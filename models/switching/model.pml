@@ -53,7 +53,7 @@ inline leaderTurnsToRelay() {
 	if
 	:: d_step { !KNOWN(r).met -> meetRelay(); skip }
 	:: d_step { KNOWN(r).met -> send(GRANT, r) } /* only asks for a report */
-	:: KNOWN(r).usable && (KNOWN(r).met || LOSSY) ->
+	:: (KNOWN(r).usable || KNOWN(r).hasEpoch) && (KNOWN(r).met || LOSSY) ->
 		choose(g, 1, GROUPS);
 		d_step { mayGrant() }
 		when(ok, choose(until, NOW, limit); d_step { grant() })
@@ -103,7 +103,10 @@ inline check() {
 
 active proctype world() {
 	d_step {
-		for (r : 0 .. RELAYS - 1) { fallBack(); relay[r].follows = ZONE(r) + 1 }
+		for (r : 0 .. RELAYS - 1) {
+			fallBack(); relay[r].follows = ZONE(r) + 1;
+			when(STAMPLESS, relay[r].hasEpoch = true; relay[r].deadline = NOW + HOLD(r)) /* from an earlier leader */
+		}
 		for (l : 0 .. ZONES - 1) { elect(); promise[l].follows = l + 1 }
 		skip
 	}

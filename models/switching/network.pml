@@ -3,7 +3,7 @@
 inline copy(to, from) {
 	to.kind = from.kind; to.leader = from.leader; to.node = from.node;
 	to.group = from.group; to.deadline = from.deadline; to.span = from.span;
-	to.wish = from.wish; to.cap = from.cap; to.outdated = from.outdated;
+	to.wish = from.wish; to.cap = from.cap; to.outdated = from.outdated; to.hasEpoch = from.hasEpoch;
 	set(to.later, from.later.low, from.later.high, from.later.latest)
 }
 

@@ -5,6 +5,7 @@ inline report() {
 	l = relay[r].follows - 1;
 	m.group = relay[r].group; m.deadline = SINCE(relay[r].deadline, NOW); m.span = MAX(relay[r].deadline, NOW) - NOW;
 	set(m.later, relay[r].later.low, relay[r].later.high, relay[r].later.latest);
+	m.hasEpoch = relay[r].hasEpoch;
 	send(REPORT, r)
 }
 
@@ -16,7 +17,7 @@ inline obey() {
 		reach(DEPOSED_LEADER_MOVES, DEPOSED(l) && m.group < relay[r].group && relay[RELAYS - 1].follows == 2);
 		reach(SUCCESSOR_MOVES, l == 1 && r == 0 && m.group < relay[r].group);
 		printf("relay %d takes group %d from leader %d, for %d\n", r, m.group, l, MAX(limit, NOW) - NOW);
-		relay[r].group = m.group;
+		relay[r].group = m.group; relay[r].hasEpoch = STAMPLESS;
 		relay[r].deadline = SINCE(limit, NOW)
 	:: else
 	fi
@@ -49,7 +50,7 @@ inline restartRelay() {
 		relay[r].group = INACTIVE; relay[r].deadline = NOW + HOLD(r)
 	:: else -> fallBack()
 	fi;
-	relay[r].follows = 0;
+	relay[r].follows = 0; relay[r].hasEpoch = false;
 	set(relay[r].later, 0, 0, PAST);
 	for (l : 0 .. LEADERS - 1) { KNOWN(r).met = false }
 	if

@@ -29,6 +29,9 @@
 #ifndef SITE_RESTARTS
 #define SITE_RESTARTS 1
 #endif
+#ifndef STAMPLESS
+#define STAMPLESS 0 /* 1: a leader with no usable stamp may move a relay within its lease */
+#endif
 #ifndef LEAST_HOLD
 #define LEAST_HOLD 1
 #endif
@@ -80,6 +83,7 @@
 #define SITE_FOLLOWS_TERM 30
 #define EVERY_ZONE 31
 #define TRANSFER_KEEPS_CAP 32
+#define FIRST_GRANT_NEEDS_STAMP 33
 
 /* Situations. */
 #define ALL_FASTEST 1
@@ -91,6 +95,7 @@
 #define PROMISE_RUNS_OUT 7
 #define PERMITTED_BY_ONE_ZONE 8
 #define PERMITTED_TRANSFER 9
+#define GRANT_WITHOUT_STAMP 10
 
 /* Verdicts: a backup too fast for its primary, and a group that the grid has outgrown. */
 byte Uncoordinated, Invalid;
@@ -140,11 +145,13 @@ inline set(grants, fastest, slowest, time) { grants.low = fastest; grants.high =
 typedef Relay {
 	byte group, deadline;
 	byte follows; /* a leader plus 1, or 0 */
+	bit hasEpoch; /* it has obeyed a grant since it started */
 	Grants later
 }
 
 typedef KnownRelay {
 	bit met, usable; /* the present boot has been met; a stamp has been confirmed */
+	bit hasEpoch;
 	byte on, earliest;
 	byte reported; /* kept only for a tie in one zone; elsewhere a wish holds back no move down */
 	Grants may
@@ -166,7 +173,7 @@ typedef KnownSite {
 typedef Message {
 	byte kind, leader, node;
 	byte group, deadline, span; /* a deadline as a time, and as the time left when it was sent */
-	bit wish, cap, outdated;
+	bit wish, cap, outdated, hasEpoch;
 	Grants later
 }
 
