@@ -57,3 +57,6 @@ Faults were built into the program, up to four at a time.
 It expected a site that takes a new plan to be free at once, where a new life waits 13 s. It took a relay that can
 be read but not written for a silent one, a hold on a banned site for an answer from that site, and the undoing of a
 change at the panel for a breach of the dwell time.
+
+`P6 release` once looked at a free site in the 16 µs between its new wish and its new limit. A new wish now has the
+time that a process has to notice anything, and the wish before it must be met meanwhile.

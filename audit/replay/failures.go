@@ -135,7 +135,8 @@ func (p *part) sweep(z *zone) {
 			since = max(since, min(spec.Leaderless(other.outages), s.outage.Since()))
 		}
 		if s.awake {
-			p.due("P6 release", s.process, since, spec.Release, s.limit >= s.wish)
+			// A wish and the limit that answers it are two records, and a sweep can fall between them.
+			p.due("P6 release", s.process, since, spec.Release, s.limit >= s.wish || s.limit >= s.wishedBefore && p.now-s.roseAt <= p.lag)
 		}
 	}
 	p.sweepMoves(z)

@@ -11,8 +11,10 @@ type site struct {
 	*process
 	*spec.Site
 	limit, wish, position int
-	byHand                bool
-	roseAt                time.Duration
+	// wishedBefore is the wish that its last rise replaced.
+	wishedBefore int
+	byHand       bool
+	roseAt       time.Duration
 	// boots numbers its lives in the order in which they appeared.
 	boots   map[string]int
 	reports map[version]report
@@ -65,7 +67,7 @@ func (p *part) takeSite(s *site, r *record) bool {
 			sent.at = s.changes[0]
 		}
 		if r.Level > s.wish {
-			s.roseAt = p.now
+			s.roseAt, s.wishedBefore = p.now, s.wish
 		}
 		s.reports[s.version(r.Boot, r.Seq)], s.wish, s.changes = sent, r.Level, nil
 	case "limited":
