@@ -24,7 +24,6 @@ type Store struct {
 	folder *os.File
 	slots  [2]*os.File
 	number uint64
-	buf    []byte
 }
 
 // Open locks the store in dir, making it if need be, and returns the last good blob or nil.
@@ -55,11 +54,6 @@ func (s *Store) load() (blob []byte, err error) {
 			return nil, err
 		}
 		if contents[i], err = readSlot(s.slots[i]); err != nil {
-			return nil, err
-		}
-	}
-	for _, f := range s.slots {
-		if _, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
 			return nil, err
 		}
 	}
@@ -99,10 +93,7 @@ func (s *Store) Write(blob []byte) error {
 	content := Encode(s.number+1, blob)
 	// Whole pages, so that none has to be read first.
 	content = append(content, make([]byte, -len(content)&(os.Getpagesize()-1))...)
-	if len(s.buf) < len(content) {
-		s.buf, _ = unix.Mmap(-1, 0, len(content), 3, unix.MAP_ANON|unix.MAP_PRIVATE)
-	}
-	if _, err := file.WriteAt(s.buf[:copy(s.buf, content)], 0); err != nil {
+	if _, err := file.WriteAt(content, 0); err != nil {
 		return err
 	}
 	if err := unix.Fdatasync(int(file.Fd())); err != nil {
