@@ -9,7 +9,6 @@ package host
 import (
 	"errors"
 	"os"
-	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -28,8 +27,6 @@ type Loop struct {
 	epoll    int
 	handlers map[int32]func()
 	events   [64]unix.EpollEvent
-	polled   time.Duration
-	ready    []unix.EpollEvent
 	timers   timers
 	inbox    *Inbox
 	stopped  bool
@@ -77,15 +74,6 @@ func (l *Loop) Watch(fd int, ready func()) error { return l.watch(fd, unix.EPOLL
 func (l *Loop) watch(fd int, events uint32, ready func()) error {
 	l.handlers[int32(fd)] = ready
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)}))
-}
-
-// EmptyAt returns the last time at which a watched descriptor was seen to have nothing to read,
-// or 0 if that is not known.
-func (l *Loop) EmptyAt(fd int) time.Duration {
-	if len(l.ready) == len(l.events) || slices.ContainsFunc(l.ready, func(e unix.EpollEvent) bool { return int(e.Fd) == fd }) {
-		return 0
-	}
-	return l.polled
 }
 
 // mute stops a watched descriptor from waking the loop, or lets it again.
@@ -145,9 +133,7 @@ func (l *Loop) Run() error {
 // drain does all that is ready, and reports whether the loop has stopped.
 func (l *Loop) drain(uintptr) bool {
 	for polls := 0; !l.stopped; polls++ {
-		l.polled = Now()
 		ready := l.poll(polls < rawPolls)
-		l.ready = ready
 		if len(ready) == 0 && !l.timers.overdue() {
 			// Only now, since setting the kernel's timer is dear in a virtual machine.
 			l.timers.arm()
@@ -159,9 +145,7 @@ func (l *Loop) drain(uintptr) bool {
 			}
 		}
 		// After the inputs, so that a node is not told that a peer is late while its message waits.
-		if l.timers.due(l.polled) {
-			l.timers.fire()
-		}
+		l.timers.fire()
 	}
 	return true
 }

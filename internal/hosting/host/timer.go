@@ -57,10 +57,6 @@ func (ts *timers) expired() { ts.armed = 0 }
 // overdue reports whether a timer is known to be due, without a look at the clock.
 func (ts *timers) overdue() bool { return len(ts.heap) > 0 && ts.heap[0].at <= ts.fired }
 
-func (ts *timers) due(now time.Duration) bool {
-	return len(ts.heap) > 0 && (ts.heap[0].at <= now || ts.armed == 0)
-}
-
 func (ts *timers) arm() {
 	var at time.Duration
 	if len(ts.heap) > 0 {

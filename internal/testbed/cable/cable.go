@@ -78,9 +78,6 @@ func (c *Cable) Drain() {
 	}
 }
 
-// EmptyAt is host.Loop.EmptyAt for this end.
-func (c *Cable) EmptyAt() time.Duration { return c.loop.EmptyAt(c.fd) }
-
 // read takes in one buffer, and reports whether it was full.
 func (c *Cable) read() bool {
 	var buffer [2048]byte

@@ -121,7 +121,7 @@ func (n *nodes) feed(f *equipment.Feed) {
 
 // readFeeds takes in the feeds that are in force by now, ahead of the loop's turn to read them.
 func (n *nodes) readFeeds(now time.Duration) {
-	if now-max(n.fed, n.grid.EmptyAt()) > lead/4 {
+	if now-n.fed > lead/4 {
 		n.fed = now
 		n.grid.Drain()
 	}
