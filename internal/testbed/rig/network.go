@@ -20,17 +20,20 @@ const (
 	shortLink = 5 * time.Millisecond
 	// played goes before a datagram whose sender has played the network. No link header starts so.
 	played = 0
-	// leastGap is the least time between two wake-ups for held datagrams, so that a burst shares a
-	// few. A datagram may be late by as much.
-	leastGap = 500 * time.Microsecond
+	// slack is how late a held datagram may be, so that those of a burst share a few wake-ups.
+	slack = 500 * time.Microsecond
 )
 
 // transit holds a node's datagrams that are on their way, in or out.
 type transit struct {
 	// held is in order of time. Past its length lie buffers to use again.
-	held     []parcel
-	timer    *host.Timer
-	released time.Duration
+	held  []parcel
+	timer *host.Timer
+}
+
+// dueBy counts the datagrams that are due by a time.
+func (t *transit) dueBy(at time.Duration) int {
+	return sort.Search(len(t.held), func(i int) bool { return t.held[i].due > at })
 }
 
 type parcel struct {
@@ -92,31 +95,28 @@ func (m *member) hold(to node.ID, datagram []byte, since time.Duration, delays [
 			p.bytes = append(p.bytes, played)
 		}
 		p.bytes = append(p.bytes, datagram...)
-		place := sort.Search(len(t.held), func(i int) bool { return t.held[i].due > p.due })
-		if t.held = slices.Insert(t.held, place, p); place == 0 {
-			m.awaitNext(since)
-		}
+		t.held = slices.Insert(t.held, t.dueBy(p.due), p)
 	}
+	m.awaitNext(since)
 }
 
-// awaitNext sets the timer for the first held datagram. If that comes before anything that reaches
-// an agent from now on can be due, its socket need not wake it meanwhile.
+// awaitNext sets the timer for the last datagram that the first can wait for. If that comes before
+// anything that reaches an agent from now on can be due, its socket need not wake it meanwhile.
 func (m *member) awaitNext(now time.Duration) {
 	t, next := &m.transit, node.Never
 	if len(t.held) > 0 {
-		next = max(t.held[0].due, t.released+leastGap)
+		next = t.held[t.dueBy(t.held[0].due+slack)-1].due
 	}
 	t.timer.Set(next)
 	delay := m.impairment.Load().Network.Delay
-	m.Doze(m.id.Role() == node.RoleAgent && delay > 0 && next <= now+delay+leastGap)
+	m.Doze(m.id.Role() == node.RoleAgent && delay > 0 && next <= now+delay+slack)
 }
 
 // release passes on the held datagrams that are due.
 func (m *member) release() {
 	m.Collect()
-	t := &m.transit
-	t.released = host.Now()
-	for len(t.held) > 0 && t.held[0].due <= t.released {
+	t, now := &m.transit, host.Now()
+	for len(t.held) > 0 && t.held[0].due <= now {
 		// The node may answer at once, and so add to those held.
 		p, last := t.held[0], len(t.held)-1
 		copy(t.held, t.held[1:])
@@ -128,7 +128,7 @@ func (m *member) release() {
 		}
 		t.held = append(t.held, p)[:len(t.held)]
 	}
-	m.awaitNext(t.released)
+	m.awaitNext(now)
 }
 
 func (m *member) countBytes(datagram []byte) {
