@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// floorHops lead from a site to its leader, to a follower and back, and to a relay.
-	floorHops = 4
+	// floorHops lead from a site to its leader, to a follower, and to a relay that moves. One that
+	// stays hears through the leader, a hop later.
+	floorHops = 3
 	// promised is the p99 within which a rate counts as held.
 	promised = 500
 	// lowestClimb is a line in its own right, so holding it alone is not news.

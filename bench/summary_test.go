@@ -40,7 +40,7 @@ func TestSummaryGivesTheWorstRunAndEndsTheClimb(t *testing.T) {
 	var text strings.Builder
 	summarise(&text, chosen, []*system{this, etcd}, 100*time.Microsecond)
 	for _, part := range []string{
-		"rate-500 (floor 8.1)\n this p99 switching 25/40 all 30/30", " x2.5 x1\n", "switching 90/never",
+		"rate-500 (floor 6.1)\n this p99 switching 25/40 all 30/30", " x2.5 x1\n", "switching 90/never",
 		"this holds 1000/s within 500 ms; no more was tried\n", "etcd holds 500/s within 500 ms\n",
 	} {
 		require.Contains(t, text.String(), part)

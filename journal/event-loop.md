@@ -48,10 +48,8 @@ only halved the extra threads. Linking the C library adds one to all.
 A timer set to a time long past stayed at the top of the heap, and no later timer ever fired. Times
 are now raised to that of the last firing; `TestBusyNodeStarvesNoOne` keeps it so.
 
-## What is left
+## On two cores
 
-Packed, the Larkspur storm takes 2.1 cores, three quarters of it in the 360 agents, with a flat
-profile: it is the count of datagrams. On two cores it does not fit. There the agents at first
-starved the 30 packs, took their relays for silent, and never recovered (p99 unbounded, 27 s to
-launch). With agents at a lower priority it launches in 10 s and stays live, but the switching p99 is
-0.9 to 3.6 s.
+Packed on two cores, the 360 agents at first starved the 30 packs, took their relays for silent, and
+never recovered (p99 unbounded, 27 s to launch). With agents at a lower priority it launched in 10 s
+and stayed live. [The cost of a message](message-cost.md) follows the bottleneck from there.

@@ -38,6 +38,21 @@ assumes that a frozen relay trips nothing, so for a while a relay that ran 100 m
 pause for itself. That would have excused a lost timer just as well, and taken slow samples out of
 the p99. It was removed in commit 6ba93fe. Missed deadlines are counted and printed, and excuse nothing.
 
+That left a false alarm: the model went on protecting on a stale group, which no deployed relay does,
+since it has a watchdog. Twelve relays that were stopped from outside for 6 s, in cut-off zones, broke
+P1 and P4 six times each. `TestStarvedRelaysFallBackOnTime` plays that.
+
+| Option | Why, or why not |
+|---|---|
+| Record a pause | As above |
+| A countdown in the model, armed with the node's deadline | It would hide a node that falls back at the wrong time, and defeat the `lone-fallback` control |
+| Run every late timer of the node as of its time | Any work that a node defers would be recorded sooner than it happened |
+| **Step the node as of its time, only from its lease's end until it is on its default** | The node's code still decides, no grant is taken in any sooner, and the checker is unchanged |
+
+The test now passes, and `lone-fallback` still breaks P1 and P4 on real processes. The price is that a
+late timer of the event loop no longer shows as a late fallback, only in the count of missed deadlines.
+A process that is killed before it has caught up still leaves its stale group in the history.
+
 ## Across machines
 
 | Option | Why, or why not |
