@@ -33,7 +33,7 @@ the late event and the 504 below each needed two at once, which is why `late ord
 | A hold was confirmed while a grant was on its way, and two relays then left their defaults for up to 3 ms. One live run in about six showed it | The leader now says whether a relay is settled. A protocol test covers that; the live audit meets the race only by luck |
 | A release that was delayed on its way to a follower undid a later, confirmed hold once that agent led. The relay left its default within 0.1 s. The link's rule that only the newest message counts was not enough, since that agent never heard the hold | An order counts only if sent in the leader's term, and needs an epoch of its own. Numbering orders in the log would also do, but boots of the API have no order |
 | A gateway died just after a move, with its report lost. The record gave the old group with no doubt until the relay was pinned. It showed once in 1,100 answers under `gale` | The query doubts a group that was assigned and never reported. Doubting every assigned move was simpler, but would doubt each pickup, which is when the record is asked |
-| A view that waited 0.7 s for a paused API put a switch's event 0.7 s late | The API keeps the leader's clock by its least delayed view |
+| A view that waited 0.7 s for a paused API put a switch's event 0.7 s late | The API keeps each agent's clock by its least delayed view. Keeping only the leader's failed again when a new leader's first two views were both late |
 | After a stall, the API measured a round trip of over 5 s to two sites and repeated nothing for that long. Statuses that were saved in 2 ms got 504, 16 s after the last failure | Repeats are at most 250 ms apart |
 | A reload with a bad token file took the new keys, and logged `not reloaded`. `RelayInactive` was said to cover a relay that cannot be read, which is silent instead. Nothing tested dwell times or budgets. These were found by reading | Fixed; corrected; now audited, and they held |
 | A relay that was 100 ms late recorded its own pause, which excused it and took its samples out of the percentiles | Removed |

@@ -19,7 +19,7 @@ import (
 // ask plays one request from a new operator, which must be satisfied within a second.
 func ask[T any](t *testing.T, w *world, message codec.Value, done func(*T) bool, to ...node.ID) {
 	m := &member{w: w, id: node.Operator(0)}
-	o := operator.New(m.config(), func(node.Time, node.ID, codec.Value) {})
+	o := operator.New(m.config(), func(node.ID, time.Duration, codec.Value) {})
 	m.machine, w.members[m.id] = o, m
 	finished := false
 	o.Start(&operator.Request{To: to, Message: message, Until: w.now + time.Second, Reply: func(_ node.ID, body codec.Value) bool {
@@ -71,7 +71,7 @@ func TestALateReleaseDoesNotUndoALaterHold(t *testing.T) {
 	w := newWorld(3)
 	hold, first := []wire.Hold{{Subject: wire.WholeZone}}, w.leader
 	m, ordered := &member{w: w, id: node.Operator(0)}, []uint64{}
-	o := operator.New(m.config(), func(_ node.Time, from node.ID, body codec.Value) {
+	o := operator.New(m.config(), func(from node.ID, _ time.Duration, body codec.Value) {
 		if from == first {
 			ordered = append(ordered, body.(*wire.View).Ordered)
 		}
@@ -154,7 +154,7 @@ func TestARestartedRemoteSiteIsNeverTakenToBeOff(t *testing.T) {
 func TestAStallDoesNotStopAnOperatorRepeatingItself(t *testing.T) {
 	w := newWorld(3)
 	m, replies := &member{w: w, id: node.Operator(0)}, 0
-	o := operator.New(m.config(), func(node.Time, node.ID, codec.Value) {})
+	o := operator.New(m.config(), func(node.ID, time.Duration, codec.Value) {})
 	m.machine, w.members[m.id] = o, m
 	for range 4 {
 		flying := len(w.flying)

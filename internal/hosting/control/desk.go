@@ -91,11 +91,11 @@ func (d *Desk) poll(now node.Time) {
 	d.slot++
 }
 
-func (d *Desk) observe(_ node.Time, from node.ID, body codec.Value) {
+func (d *Desk) observe(from node.ID, delay time.Duration, body codec.Value) {
 	if view, ok := body.(*wire.View); ok && from.Role() == node.RoleAgent {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.zones[from.Zone()].hear(time.Now(), from.Index(), view)
+		d.zones[from.Zone()].hear(time.Now(), delay, from.Index(), view)
 	}
 }
 

@@ -19,8 +19,6 @@ type zone struct {
 	view  *wire.View
 	heard time.Time
 	stale bool
-	// origin is when the leader's clock read 0, by the least delayed of its views.
-	origin time.Time
 	// moved is when each relay came onto its group.
 	moved               []time.Time
 	agents              []agent
@@ -32,6 +30,8 @@ type zone struct {
 type agent struct {
 	heard                  time.Time
 	recovered, diskFailing bool
+	// origin is when its clock read 0, by the least delayed of its views.
+	origin time.Time
 	// health is as last announced.
 	health string
 }
@@ -74,6 +74,14 @@ func (a *agent) healthAt(now time.Time) string {
 	return agentReady
 }
 
+// readClock keeps the old origin, with 2% for drift, if a reading that was delayed can explain it.
+func (a *agent) readClock(now time.Time, delay time.Duration, reading node.Time) {
+	latest, drifted := now.Add(-reading), a.origin.Add(now.Sub(a.heard)/50)
+	if a.origin = drifted; drifted.After(latest) || drifted.Before(latest.Add(-delay)) {
+		a.origin = latest
+	}
+}
+
 // age announces what follows from the passing of time.
 func (z *zone) age(now time.Time) {
 	if !z.stale && now.Sub(z.heard) > staleAfter {
@@ -91,23 +99,20 @@ func (z *zone) age(now time.Time) {
 	}
 }
 
-func (z *zone) hear(now time.Time, from int, view *wire.View) {
+func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.View) {
 	a := &z.agents[from]
+	a.readClock(now, delay, view.Now)
 	a.heard, a.recovered, a.diskFailing = now, view.Recovered, view.DiskFailing
 	before := z.view
 	// A deposed leader may still answer for a moment. Terms start again only if every disk was lost.
 	if view.Certificate == nil || before != nil && view.Term < before.Term && now.Sub(z.heard) <= absentAfter ||
-		len(view.Relays) != len(z.plan.Relays) || len(view.Certificate.Groups) != len(view.Relays) || len(view.Sites) != len(z.plan.Sites) {
+		len(view.Relays) != len(z.plan.Relays) || len(view.Certificate.Groups) != len(view.Relays) || len(view.Sites) != len(z.plan.Sites) || view.Certificate.Leader != from {
 		return
 	}
 	if z.stale {
 		z.notable(Event{At: now, Kind: "live", Epoch: view.Certificate.Epoch, Text: "a leader answers"})
 	}
-	origin := now.Add(-view.Now)
-	if drifted := z.origin.Add(now.Sub(z.heard) / 50); before != nil && view.Term == before.Term && drifted.Before(origin) {
-		origin = drifted
-	}
-	z.view, z.heard, z.origin, z.stale = view, now, origin, false
+	z.view, z.heard, z.stale = view, now, false
 	if before == nil {
 		before = view
 	}
@@ -181,7 +186,7 @@ func (z *zone) compareRelays(now time.Time, before *wire.View) (switched []Event
 			// A new leader has yet to hear it, so the last word stands.
 			is.Group, is.Epoch, is.Silent = was.Group, was.Epoch, was.Silent || is.Pinned
 		} else if moved := is.Group != was.Group || was.Moved != 0 && is.Moved != was.Moved && before.Term == z.view.Term; moved || z.moved[r].IsZero() && !is.Silent {
-			z.moved[r] = z.origin.Add(is.Moved)
+			z.moved[r] = z.agents[z.view.Certificate.Leader].origin.Add(is.Moved)
 			if e := tell("switched", "is on "+groupName(planned, is.Group)); moved {
 				e.At, e.Group = z.moved[r], new(int(is.Group))
 				switched = append(switched, e)

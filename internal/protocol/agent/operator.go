@@ -34,7 +34,7 @@ func (a *Agent) Answer(now node.Time, asked node.Asked, text []byte) {
 
 // show takes in an operator's holds, and replies with a view of the zone.
 func (a *Agent) show(now node.Time, m *link.Message, ask *wire.Ask) {
-	view := &wire.View{Term: a.replica.Term(), Recovered: a.replica.Recovered(), DiskFailing: a.replica.DiskFailing()}
+	view := &wire.View{Now: now, Term: a.replica.Term(), Recovered: a.replica.Recovered(), DiskFailing: a.replica.DiskFailing()}
 	if l := a.leader; l != nil && l.certificate != nil {
 		l.takeOrder(m, ask)
 		l.describe(now, view)
@@ -98,7 +98,6 @@ func (l *leader) takeOrder(m *link.Message, ask *wire.Ask) {
 
 func (l *leader) describe(now node.Time, view *wire.View) {
 	view.Certificate, view.Holds = l.certificate, l.saved.Holds
-	view.Now = now
 	if l.certificate.Epoch >= l.orders.epoch {
 		view.Ordered = l.orders.number
 	}

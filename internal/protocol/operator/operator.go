@@ -31,12 +31,13 @@ type Request struct {
 // Operator is a node.Machine.
 type Operator struct {
 	link     *link.Link
-	observe  func(now node.Time, from node.ID, body codec.Value)
+	observe  func(from node.ID, delay time.Duration, body codec.Value)
 	requests []*Request
 }
 
-// New returns an operator that shows observe every message that it gets.
-func New(cfg node.Config, observe func(now node.Time, from node.ID, body codec.Value)) *Operator {
+// New returns an operator that shows observe every message that it gets, with the most that it
+// can have been delayed.
+func New(cfg node.Config, observe func(from node.ID, delay time.Duration, body codec.Value)) *Operator {
 	return &Operator{link: link.New(cfg), observe: observe}
 }
 
@@ -56,7 +57,7 @@ func (o *Operator) Receive(now node.Time, datagram []byte) {
 	}
 	body := wire.Decode(m.Body)
 	if body != nil && m.Newest {
-		o.observe(now, m.From, body)
+		o.observe(m.From, m.Arrived-m.SentAfter, body)
 	}
 	o.requests = slices.DeleteFunc(o.requests, func(r *Request) bool {
 		if !slices.Contains(r.To, m.From) {

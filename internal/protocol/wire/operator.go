@@ -63,7 +63,7 @@ type View struct {
 	Changing bool
 	// Ordered is the Number of the asker's latest order, once an epoch proposed after it is certified.
 	Ordered uint64
-	// Now is the leader's clock.
+	// Now is the agent's clock.
 	Now    node.Time
 	Relays []RelayView
 	Sites  []SiteView
