@@ -21,7 +21,7 @@ acknowledged, and a link that ignores the receiver's boot. One whole live run ca
 ## One wider cluster
 
 Five agents, TLS and `ctl` could each have had a run of their own. They were put into the one live cluster
-instead, so every old check covers them too, and the run grew from 3 min 30 s to about 4 min 50 s. Stolen keys
+instead, so every old check covers them too, and `all` grew from 3 min 45 s to 4 min 53 s. Stolen keys
 stay with the protocol's tests: speaking as a node needs the wire format, and a second copy of that would
 be longer than the rest of the audit. Failures one at a time found nothing new. The hold, the record,
 the late event and the 504 below each needed two at once, which is why `late order` and `gale` exist.
