@@ -53,7 +53,8 @@ Leaders are still deposed needlessly at 2,000 changes a second.
 
 ## What is left
 
-Idle and packed is still 5 to 14% over one core on 32 mostly idle ones. Confined to two, it took 0.98.
+Idle and packed misses its one core: three more runs took 1.33, 1.08 and 1.17 of 32, against the
+baseline's 4.2 to 4.5. Confined to two cores, one run took 0.98.
 Each second a leader wakes about 89 times, a follower 20 and a pack 73. An eighth of the agents'
 wake-ups are of the runtime's monitor thread, probably roused by writing and copying the retained record.
 
