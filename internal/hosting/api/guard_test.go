@@ -22,7 +22,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
 )
 
@@ -139,6 +142,27 @@ func TestTLSAndNewTokens(t *testing.T) {
 	c.must("GET", "/v1/utility", "")
 	c.url = strings.Replace(c.url, "https", "http", 1)
 	require.Equal(t, http.StatusBadRequest, c.call("GET", "/v1/utility", "").status)
+}
+
+func TestAReloadWithABadTokenChangesNoKey(t *testing.T) {
+	t.Parallel()
+	c := running(t)
+	config, err := service.Load(c.files[operator])
+	require.NoError(t, err)
+	// No peer knows this key, so the API is cut off as soon as it takes it.
+	require.NoError(t, os.Remove(config.Key))
+	require.NoError(t, keys.Generate(operator).Save(config.Key))
+	reloadWith := func(token string) {
+		require.NoError(t, os.WriteFile(filepath.Join(c.folder, api.Read.TokenFile()), []byte(token), 0o600))
+		c.operator.Reload(c.files[operator])
+		done := make(chan struct{})
+		c.operator.Node.Post(func(node.Time) { close(done) })
+		<-done
+	}
+	reloadWith("short")
+	c.must("PUT", c.site+"/status?wait=30s", `{"connected": true, "output": 0.1}`)
+	reloadWith(rand.Text())
+	require.Equal(t, control.Code("unreachable"), c.call("PUT", c.site+"/status?wait=1s", `{"connected": false}`).code)
 }
 
 func TestPrometheusAcceptsTheMetricsAndRules(t *testing.T) {
