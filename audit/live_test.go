@@ -97,6 +97,10 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		tops = append(tops, len(r.Ladder))
 	}
 	defaults, _ := json.Marshal(tops)
+	afterPanel := func(node string, group int) entries {
+		return entries{{Kind: diary.Panel, Node: node, Value: 3}, {Kind: diary.Group, Node: node, Value: group}}
+	}
+	pickedOnDefault := entries{{Kind: diary.Group, Node: "r0.0", Value: tops[0]}, {T: time.Minute, Kind: diary.Settled}, {Kind: diary.Pickup, Node: "r0.0", Value: 1}}
 	return map[string]entries{
 		"P1 table":                   slices.Concat(fast, moved),
 		"P2 every zone":              saved,
@@ -124,6 +128,9 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"record copied":              exchange("copies", "r0.0", 200, `{"group":9}`),
 		"dwell":                      {{Kind: diary.Group, Node: "r1.2", Value: 2}, {Kind: diary.Group, Node: "r1.2", Value: 1}},
 		"daily switches":             slices.Repeat(entries{{Kind: diary.Group, Node: "r1.3", Value: 1}}, 31),
+		"dwell: panel":               append(entries{{T: time.Minute, Kind: diary.Group, Node: "r1.2", Value: 2}}, afterPanel("r1.2", 1)...),
+		"daily switches: panel":      slices.Repeat(append(afterPanel("r1.3", 1), afterPanel("r1.3", 2)...), 16),
+		"readings true: picked up":   slices.Concat(pickedOnDefault, read(`\}$`, `,"relays":[{"node":"r0.0","stale":true}]}`)),
 		"retention":                  {{Kind: diary.Days, Body: []byte(`["2001-04-10.jsonl","2030-01-01.jsonl"]`)}},
 		"readings true":              slices.Concat(lost, read(`"stale":true`, `"stale":false`)),
 		"metrics true: lost":         slices.Concat(lost, exchange("metrics", "", 200, metrics)),

@@ -188,25 +188,27 @@ func (j *judge) sweep() {
 }
 
 // judgeWear lets a relay speed up only after its dwell time, and counts its switches since its gateway started.
-// A change at the panel is undone regardless, and neither it nor its undoing is the zone's switch.
+// Neither a change at the panel nor a return to the group before it is the zone's switch.
 func (j *judge) judgeWear(e Entry) {
 	_, _, relay := j.relay(e.Node)
-	before := j.values[e.Node]
-	if len(before) > 0 && before[len(before)-1].Kind == Panel {
+	last, byHand, switches := Entry{T: -relay.Dwell, Value: len(relay.Ladder)}, false, 0
+	for _, earlier := range j.values[e.Node] {
+		undone := byHand && earlier.Value == last.Value
+		if byHand = earlier.Kind == Panel; byHand {
+			continue
+		}
+		if last = earlier; !undone && earlier.T >= j.starts[e.Node] {
+			switches++
+		}
+	}
+	if byHand && e.Value == last.Value {
 		return
 	}
-	if relay.Dwell > 0 && len(before) > 0 && e.Value < before[len(before)-1].Value {
-		stay := e.T - before[len(before)-1].T
+	if stay := e.T - last.T; relay.Dwell > 0 && e.Value < last.Value {
 		j.check("dwell", stay >= relay.Dwell, "%s speeds up after %v", e.Node, stay)
 	}
 	if relay.Budget > 0 {
-		switches := len(j.groupsBetween(e.Node, j.starts[e.Node], e.T))
-		for _, earlier := range before {
-			if earlier.Kind == Panel && earlier.T >= j.starts[e.Node] {
-				switches -= 2
-			}
-		}
-		j.check("daily switches", switches <= relay.Budget, "%s makes switch %d", e.Node, switches)
+		j.check("daily switches", switches < relay.Budget, "%s makes switch %d", e.Node, switches+1)
 	}
 }
 

@@ -28,10 +28,10 @@ func (j *judge) unheard(node string) time.Duration {
 	return outage.Since()
 }
 
-// hushed reports whether a relay is in a pickup, or just was. Its gateway keeps silent through one
-// that has come between a grant and its write.
+// hushed reports whether a relay is in a pickup, or just was, on a group from which it could move up.
+// Its gateway keeps silent through one that has come between such a grant and its write.
 func (j *judge) hushed(node string, at time.Duration) bool {
-	return j.picked[node] || j.pickedAt[node] > at-around
+	return (j.picked[node] || j.pickedAt[node] > at-around) && !j.onDefault(node, slices.Min(j.groupsBetween(node, at-notice, j.now)))
 }
 
 func (j *judge) judgeShownGroups(call Entry, answer *Answer) {
