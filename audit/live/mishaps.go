@@ -175,18 +175,23 @@ func (o *operator) strayInFault() (ask func()) {
 	}
 }
 
-// shine holds the sun low, and then leaves it higher. Each inverter's status must be saved, and its limit must follow.
+// shine holds the sun at three heights in turn. Each inverter's status must be saved, and its limit must follow.
 func (o *operator) shine(ctx context.Context) error {
-	for _, sun := range []int{200, 600} {
+	const deadband = 10
+	// Only the first step can be too small to report, since it starts from the weather.
+	slack := deadband - 1
+	for _, sun := range []int{450, 200, 600} {
 		o.fixSun(sun)
 		for i, site := range o.plan.Sites {
 			if v := o.inverters[fmt.Sprint("s", i)]; v != nil {
 				o.expect(ctx, "inverters follow", func() (bound bool) {
 					o.do(func() { bound = v.cap >= sun && site.Level(v.cap) == site.Level(sun) })
-					return bound && o.saved(v.name, site.Zones[0]) == sun
+					off := o.saved(v.name, site.Zones[0]) - sun
+					return bound && max(off, -off) <= slack
 				}, "%s is saved at %d, and limited to that band", v.name, sun)
 			}
 		}
+		slack = 0
 	}
 	return ctx.Err()
 }
