@@ -101,6 +101,9 @@ func (p *part) judgeBacklog(z *zone) {
 		return
 	}
 	for _, s := range z.sites {
+		if _, dead := s.outage["down"]; dead {
+			continue // with a machine lost for good, and so beyond any acknowledgement
+		}
 		next := version{len(s.boots), 1}
 		if saved := s.saved[z.Index]; saved.life == next.life {
 			next.seq = saved.seq + 1
