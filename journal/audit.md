@@ -49,3 +49,7 @@ table allowed none. Elsewhere it expected a released site's limit to be its name
 wish, and an answer to a request that waited 1 ms. It also wanted a deaf relay shown as silent, though such
 a relay still reports its own fallback, truly, and no silent relay in a calm zone, though a gateway is silent
 through a pickup that comes between a grant and its write.
+
+The last audit raised two more. It wanted a change of 3 thousandths reported, inside the documented deadband. And on
+240 machines it wanted the last report of a site acknowledged, though the site's machine was lost for good
+in that instant. Each check was corrected, and then read by someone else.

@@ -42,9 +42,20 @@ of which about 20 points were taken by the host and 20 by the tunnel. It was not
 ## At ten times
 
 No further change was needed: all three runs on 960 machines met the aim. They were built from the tree as
-it stood at the pacing change. The next limit is the core of the busiest substation's leader, which sends
-7,000 datagrams a second, and that of the machine that takes them. One run had a save and an adoption of
-840 ms, whose cause was not traced.
+it stood at the pacing change, before vouchers, direct signatures and the new failover.
+
+| Size | One-core machines | `switching` | `all` | Worst zone | Cores for each 1,000 relays |
+|---|---|---|---|---|---|
+| 1 | 96 | 34 | 37 | 54 | 2.01 |
+| 3 | 288 | 34 | 40 | 75 | 1.85 |
+| 10 | 960 | 47, 51 | 57, 56 | 95, 86 | 1.86 |
+| 10, with 31 machines lost | 960 | 48 | 61 | 147 | |
+
+The next limit was the core of the busiest substation's leader, which sent 7,000 datagrams a second, and that of
+the machine that took them. One run had a save and an adoption of 840 ms, whose cause was not traced.
+
+Those runs used most of the machine time that we had, so the curve was repeated on half the cores, as 240
+machines of two. It is faster there, but not like for like, and it has needless elections now: 3 to 9 for each 100 zones in 20 s. Virtual machines stall for 25 ms now and then.
 
 ## Memory that grew with the utility
 
