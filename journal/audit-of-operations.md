@@ -65,6 +65,6 @@ time that a process has to notice anything, and the wish before it must be met m
 gateway rightly reports no change below its deadband of 10. Allowing that much at every step would have hidden a wrong
 scale factor. So the sun now goes to 450 first, which alone may be off by the deadband, and the other steps stay exact.
 
-Two of these corrections had gone too far. Any switch that followed a change at the panel escaped `dwell` and
+Two corrections had gone too far. Any switch that followed a change at the panel escaped `dwell` and
 `daily switches`; now only a return to the group before it does. Any relay in a pickup could be silent; now only
 one that was off its default, and so could have been granted a move up.

@@ -21,14 +21,13 @@ certificates are left out.
 
 ## What it gives up
 
-A query reads
-all of a zone's agents. Where the record cannot know, as for a silent relay or a zone with no
+A query reads all of a zone's agents. Where the record cannot know, as for a silent relay or a zone with no
 leader, the answer says so and does not guess.
 
 ## Copies
 
 At first a lost disk took the terms that its agent had led, and the advice was to back the folders up. But
-replacing a machine is routine, and took up to 90 days of evidence with it. These were reasoned, and the last built.
+replacing a machine is routine, and took up to 90 days of evidence with it. Only the last option was built.
 
 | Option | Trouble |
 |---|---|

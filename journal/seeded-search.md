@@ -1,7 +1,7 @@
 # Making the search find things
 
 **Problem.** A search that passes proves little until it is known to fail. We planted 20 bugs and changed the
-search until it found them.
+search until it found them. [Simulation](../docs/simulation.md#planted-bugs) has today's list.
 
 ## Shape
 

@@ -29,7 +29,7 @@ So the rule finds little slack: the planner fits each group tightly to its prima
 (0.8% in the mass trip). An intermediate group could shorten only those, and would need an epoch of its own,
 so it was not built.
 
-Two designs were, and were measured against fb6a940, where a move takes three hops. Seeds 9201 to 9203, in ms:
+Two designs were built, and measured against fb6a940, where a move takes three hops. Seeds 9201 to 9203, in ms:
 
 | Line | | As it is | Slack in the plan (9a16778) | Relays release neighbours (b24c4a2) |
 |---|---|---|---|---|
@@ -96,7 +96,7 @@ pair. Its messages need only two: the third covered a usable stamp that was repl
 | Both | 2.8% | 0; but 3 on another grid of 32 feeders, where jitter moved relays in and out of reach |
 | Both, judged by a smoothed round trip (96e1286) | 2.7-2.8% | 0 |
 | The same, with moves sent ahead of their certificate | 2.7% | 1 or 2: a relay is not renewed while it waits |
-| None sent ahead where the period is shorter than the trip (fceb4ea) | 2.7% | 0 in four runs |
+| None sent ahead where the period is shorter than the trip (fceb4ea; [since replaced](direct-signatures.md#wrong-guesses)) | 2.7% | 0 in four runs |
 | **A queue of real stamps in place of winding back**, no loss | 2.7% | 2 to 3, against 0 |
 
 Winding back was wrong, and search seed 524335 showed it. A site cut off for 18 s reached a leader that had just lost
