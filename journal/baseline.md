@@ -14,6 +14,5 @@ Larkspur with a process for each node, p99 in ms, switching/all. Every promise h
 The shipped `storm`, seed 6457: 21.9/19.1 ms on 1,755 switching samples, none unfinished; 1,144 faults,
 263 in mid-switch; least margin 0.303 s; 10.9 cores. A relay had 2.0 MiB (3.3 at most) and up to 4 threads.
 
-Commit 37b8482, run alternately with it (its third run came minutes later), settles no faster:
-the switching p99's ratio is about 1.0 in the
-storm, and 1.1 (slower) on loopback. It takes 0.6 of the CPU in the storm, and 0.7 of the traffic.
+Commit 37b8482 settled no faster than it, on 0.6 of the CPU. The present ratios are in
+[performance](../docs/performance.md#against-the-baseline).

@@ -32,6 +32,18 @@ That ceiling was not the count of messages after all, but their price: [two sign
 notice](notices.md), and [a second wake-up in the test bed](message-cost.md). Without them, the same 100,000 a second
 take half the cores.
 
+## What is still short
+
+- **The highest rate** looked twice etcd's while the rates only doubled: 32,000 against 16,000. Steps between them
+  showed etcd holding 24,000, and us missing 48,000 in one run of three. At that load most of the work is probably notices and
+  their wake-ups. Pacing them by the machine's load, and not only by the round trip, is the next thing to try.
+- **Idle** sits on its one core, a little over as often as under. Most of it is in the agents. A site's
+  promise is renewed by each of its four zones apart; one renewal for the substation would cut a quarter of the messages.
+- **One 30-minute `chaos` broke P4's 500 ms**, on 8 cores of which the host took 28%. Its median move took 29 ms, against 11
+  on its twin, which lost 3% and held. The first late moves were at a mass trip. To tell a regression from a lack of cores, 100 s of
+  `chaos` was run on 4 cores with two seeds: e225a73 was late in 8.5% of moves both times, and 19406e2 in 11.6% and 8.7%. In `sim` both seeds
+  hold, as does one on 32 real cores. The run was not repeated, and nothing was changed for it.
+
 ## Slow links
 
 - LTE had 12 fallbacks a minute, until a backup's renewal was repeated after its primary's answer.
