@@ -30,3 +30,15 @@ func ReplaceJSON(path string, value any, mode fs.FileMode) error {
 	}
 	return Replace(path, append(text, '\n'), mode)
 }
+
+// ReadJSON reads what ReplaceJSON wrote.
+func ReadJSON(path string, value any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, value); err != nil {
+		return &fs.PathError{Op: "read", Path: path, Err: err}
+	}
+	return nil
+}

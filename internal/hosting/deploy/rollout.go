@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -125,13 +124,9 @@ func (d *Deployment) withhold(nodes []node.ID) error {
 
 // handOut gives some nodes their configurations under the new plan.
 func (d *Deployment) handOut(wanted func(node.ID) bool) error {
-	text, err := os.ReadFile(d.staged(stagedConfigs))
-	if err != nil {
-		return err
-	}
 	var machines map[string][]*service.Config
-	if err := json.Unmarshal(text, &machines); err != nil {
-		return fmt.Errorf("%s: %w", d.staged(stagedConfigs), err)
+	if err := files.ReadJSON(d.staged(stagedConfigs), &machines); err != nil {
+		return err
 	}
 	for machine, configs := range machines {
 		machines[machine] = slices.DeleteFunc(configs, func(c *service.Config) bool { return !wanted(c.Node) })

@@ -1,8 +1,6 @@
 package rig
 
 import (
-	"encoding/json"
-	"os"
 	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/files"
@@ -18,18 +16,6 @@ func modelFile(id node.ID) string { return filepath.Join(NodeFolder, id.String()
 // SaveModel writes what a relay's model is built from into the work folder.
 func SaveModel(work string, id node.ID, r *plan.Relay) error {
 	return files.ReplaceJSON(filepath.Join(work, modelFile(id)), equipment.RelaySpec{ID: id, Ladder: r.Ladder, SwitchTime: r.SwitchTime}, files.Public)
-}
-
-// LoadJSON reads what files.ReplaceJSON wrote.
-func LoadJSON(path string, value any) error {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(text, value); err != nil {
-		return &os.PathError{Op: "read", Path: path, Err: err}
-	}
-	return nil
 }
 
 // modelSite is a site node with its plant, as one machine.

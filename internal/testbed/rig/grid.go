@@ -3,6 +3,7 @@ package rig
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/cable"
@@ -53,7 +54,7 @@ type station struct {
 
 func (p *process) becomeGrid() error {
 	var brief GridBrief
-	if err := LoadJSON(p.brief.Grid, &brief); err != nil {
+	if err := files.ReadJSON(p.brief.Grid, &brief); err != nil {
 		return err
 	}
 	t, err := timeline.LoadStations(brief.Dir, brief.Scenario, brief.Stations)

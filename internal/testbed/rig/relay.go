@@ -3,6 +3,7 @@ package rig
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -35,7 +36,7 @@ type modelRelay struct {
 
 func (m *member) startRelay() error {
 	var spec equipment.RelaySpec
-	if err := LoadJSON(modelFile(m.id), &spec); err != nil {
+	if err := files.ReadJSON(modelFile(m.id), &spec); err != nil {
 		return err
 	}
 	r := &modelRelay{member: m, looked: host.Now(), deadline: node.Never}

@@ -12,7 +12,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
-	"github.com/epochrelay/epochrelay/internal/testbed/rig"
 )
 
 const (
@@ -49,7 +48,7 @@ func (t *terms) recall(out, machine string) (s Summary, earlier bool, err error)
 		return s, false, err
 	}
 	fresh := Summary{Version: version, Run: t.name(), Machine: machine, Boot: string(bytes.TrimSpace(boot)), Launched: host.Now()}
-	switch err := rig.LoadJSON(filepath.Join(out, launch.WorkFolder, diaryFile), &s); {
+	switch err := files.ReadJSON(filepath.Join(out, launch.WorkFolder, diaryFile), &s); {
 	case errors.Is(err, fs.ErrNotExist) || err == nil && s.Run != fresh.Run:
 		return fresh, false, nil
 	case err != nil:

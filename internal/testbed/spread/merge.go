@@ -14,12 +14,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
-	"github.com/epochrelay/epochrelay/internal/testbed/rig"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
@@ -38,7 +38,7 @@ func (r *Run) Find(folders []string) ([]Finished, error) {
 			return err
 		}
 		share := Finished{history: stem + historySuffix}
-		if err := rig.LoadJSON(path, &share.Summary); err != nil || share.Run != r.name() {
+		if err := files.ReadJSON(path, &share.Summary); err != nil || share.Run != r.name() {
 			return err
 		}
 		if other, twice := found[share.Machine]; twice && other.Zero != share.Zero {

@@ -12,7 +12,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
-	"github.com/epochrelay/epochrelay/internal/testbed/rig"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
@@ -31,7 +30,7 @@ type Folders struct{ Out, Data string }
 func (s *Share) Play(ctx context.Context, folders Folders, options launch.Options) error {
 	name := s.Machines[s.Index].Name
 	result := filepath.Join(folders.Out, name)
-	if done := new(Summary); rig.LoadJSON(result+summarySuffix, done) == nil && done.Run == s.name() {
+	if done := new(Summary); files.ReadJSON(result+summarySuffix, done) == nil && done.Run == s.name() {
 		return fmt.Errorf("%s has already played its share into %s; another run needs a new --out", name, folders.Out)
 	}
 	summary, earlier, err := s.recall(folders.Out, name)

@@ -13,7 +13,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
-	"github.com/epochrelay/epochrelay/internal/testbed/rig"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
@@ -86,7 +85,7 @@ func Prepare(t *timeline.Timeline, inv *inventory.Inventory, dir string, options
 // Load reads a prepared run.
 func Load(dir string) (*Run, error) {
 	r, path := &Run{dir: dir}, filepath.Join(dir, runFile)
-	if err := rig.LoadJSON(path, r); err != nil {
+	if err := files.ReadJSON(path, r); err != nil {
 		return nil, fmt.Errorf("%s holds no prepared run: %w", dir, err)
 	}
 	return r, r.validate(path)
