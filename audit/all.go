@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -22,6 +23,7 @@ var scenarios embed.FS
 // controls gives the check that each deliberately wrong behaviour must fail.
 var controls = map[string]string{
 	"unordered": "P1 table", "lone-fallback": "P1 table", "per-change": "convergence", "always-default": "adapts",
+	"early-close": "mode order",
 }
 
 // bench is a folder with the program and the scenarios in it.
@@ -61,7 +63,11 @@ func (b *bench) play(ctx context.Context, name, driver, scenario string, flags .
 // catch plays a control, and requires that the audit notices.
 func (b *bench) catch(ctx context.Context, driver, control string) error {
 	name := driver + "-" + control
-	if err := b.play(ctx, name, driver, "controls.toml", "--control", control); err != nil {
+	scenario := "controls.toml"
+	if control == "early-close" {
+		scenario = "ties.toml"
+	}
+	if err := b.play(ctx, name, driver, scenario, "--control", control); err != nil {
 		return err
 	}
 	sheet, err := judge(filepath.Join(b.dir, name))
@@ -71,32 +77,40 @@ func (b *bench) catch(ctx context.Context, driver, control string) error {
 	return err
 }
 
-// all runs the four small clusters side by side, and then the large simulation.
+// all runs the small clusters side by side, and then the simulations.
 func all(ctx context.Context, out io.Writer, dir string) error {
 	b, err := newBench(ctx, dir)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(out, "This takes about five minutes.")
-	var liveErr, operationsErr, controlErr error
+	fmt.Fprintln(out, "This takes about eight minutes.")
+	parts := []live.Part{live.Failures, live.Operations, live.Modes, live.Switchgear, live.Amendments}
+	var names []string
+	errs := make([]error, len(parts)+1)
 	var alongside sync.WaitGroup
-	alongside.Go(func() { liveErr = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, "live")}.Run(ctx) })
+	for i, part := range parts {
+		names = append(names, string(part))
+		alongside.Go(func() {
+			errs[i] = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, string(part)), Part: part}.Run(ctx)
+		})
+	}
 	alongside.Go(func() {
-		operationsErr = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, "operations"), Operations: true}.Run(ctx)
+		errs[len(parts)] = b.play(ctx, "run-modes", "run", "modes.toml", "--devices", "dnp3,mms,modbus")
 	})
-	alongside.Go(func() {
-		for control := range controls {
-			controlErr = errors.Join(controlErr, b.catch(ctx, "run", control))
-		}
-	})
-	errs := []error{b.play(ctx, "failures", "run", "failures.toml")}
+	runErr := b.play(ctx, "run-failures", "run", "failures.toml")
+	for control := range controls {
+		runErr = errors.Join(runErr, b.catch(ctx, "run", control))
+	}
 	alongside.Wait()
-	errs = append(errs, liveErr, operationsErr, controlErr, b.play(ctx, "chaos", "sim", "chaos"))
-	errs = append(errs, b.play(ctx, "rollout", "sim", "rollout.toml"))
+	errs, names = append(errs, runErr), append(names, "run-failures", "run-modes")
+	for _, scenario := range []string{"rollout.toml", "bypass.toml", "chaos", "device-restarts", "partial-switch-partition", "restoration", "islands", "add-site"} {
+		name := "sim-" + strings.TrimSuffix(scenario, ".toml")
+		errs, names = append(errs, b.play(ctx, name, "sim", scenario)), append(names, name)
+	}
 	for blunder := range blunders {
 		errs = append(errs, b.catchBlunder(ctx, blunder))
 	}
-	for _, name := range []string{"live", "operations", "failures", "chaos", "rollout"} {
+	for _, name := range names {
 		errs = append(errs, show(out, filepath.Join(b.dir, name)))
 	}
 	if err = errors.Join(errs...); err == nil {

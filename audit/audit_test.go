@@ -22,6 +22,31 @@ func TestAudit(t *testing.T) {
 		t.Parallel()
 		testOperations(t, b)
 	})
+	t.Run("modes", func(t *testing.T) {
+		t.Parallel()
+		testModes(t, b)
+	})
+	t.Run("switchgear", func(t *testing.T) {
+		t.Parallel()
+		testSwitchgear(t, b)
+	})
+	t.Run("amendments", func(t *testing.T) {
+		t.Parallel()
+		testAmendments(t, b)
+	})
+	t.Run("history of modes", func(t *testing.T) {
+		t.Parallel()
+		dir, stream := forgeHistory(t, b, "modes", modeForgeries)
+		testLateOrders(t, dir, stream)
+	})
+	t.Run("history of bypasses", func(t *testing.T) {
+		t.Parallel()
+		forgeHistory(t, b, "bypass", []forgery{{"mode order", `"k":"bypassed"`, `"k":"load"`}})
+	})
+	t.Run("history of an amendment", func(t *testing.T) {
+		t.Parallel()
+		forgeHistory(t, b, "amendment", []forgery{{"P2 acknowledged", `("k":"saved","n":"s2".*"seq":)`, `${1}9`}})
+	})
 	t.Run("history", func(t *testing.T) {
 		t.Parallel()
 		testHistory(t, b)

@@ -13,9 +13,14 @@ import (
 	"github.com/epochrelay/epochrelay/audit/verdict"
 )
 
+type forgery struct{ check, pattern, with string }
+
+// later opens a group that matches a record from 10 s on, when the first leaders are killed.
+const later = `^(\{"t":\d{11,},`
+
 // forgeries give, for each check, a substitution in a good history that must fail it.
-var forgeries = []struct{ check, pattern, with string }{
-	{"P1 table", `("k":"switched".*"group":)\d`, `${1}1`},
+var forgeries = []forgery{
+	{"P1 table", `("k":"active".*"group":)\d`, `${1}1`},
 	{"P1 margin", `("ahead":"[^"]*","phase_a":)`, `${1}9`},
 	{"P1 reach", `"limit_s":\d`, `"limit_s":0.01`},
 	{"P1 curve", `"operate_s":`, `"operate_s":1`},
@@ -26,25 +31,50 @@ var forgeries = []struct{ check, pattern, with string }{
 	{"P2 acknowledged", `("k":"saved".*"seq":)`, `${1}9`},
 	{"P2 as reported", `("k":"reported".*"output":)\d+`, `${1}1`},
 	{"P2 never older", `("k":"certified".*"seq":)\d\d`, `${1}1`},
-	{"P2 never lost", `("term":[3-9].*)"changes":\[.*\]`, `$1"whole":true`},
-	{"P2 one log", `("k":"certified".*"epoch":)\d+(,"term":[3-9])`, `${1}4${2}`},
+	{"P2 never lost", later + `"k":"certified".*)"changes":\[.*\]`, `$1"whole":true`},
+	{"P2 one log", later + `"k":"certified".*?"epoch":)\d+`, `${1}4`},
 	{"P3 signatures", `"groups":\[\d`, `"groups":[7`},
 	{"P3 one content", `("k":"certified".*"epoch":)\d+`, `${1}4`},
 	{"P3 one leader", `("k":"elected".*"term":)\d+`, `${1}2`},
-	{"P3 epoch rises", `("k":"adopted".*"epoch":)\d\d\d`, `${1}4`},
+	{"P3 epoch rises", later + `"k":"adopted".*"epoch":)\d+`, `${1}4`},
 	{"P3 certified", `("k":"adopted".*"epoch":)`, `${1}9999`},
-	{"P3 group named", `("k":"switched".*"group":)2`, `${1}1`},
-	{"P4 fallback", `"k":"switched"(.*"cause":"fallback")`, `"k":"load"$1`},
-	{"P4 500 ms", `"k":"switched"(.*"group":[123],"cause":"grant")`, `"k":"load"$1`},
+	{"P3 group named", `("k":"active".*"group":)2`, `${1}1`},
+	{"P3 group named", `("k":"adopted".*"epoch":)\d+`, `${1}4`},
+	{"P4 own fallback", `"cause":"grant"`, `"cause":"fallback"`},
+	{"commissioned", `"k":"commissioned"`, `"k":"load"`},
+	{"P4 fallback", `"k":"active"(.*"cause":"fallback")`, `"k":"load"$1`},
+	{"P4 500 ms", `"k":"active"(.*"group":[123],"cause":"grant")`, `"k":"load"$1`},
 	{"P5 pickup", `"k":"dropout"`, `"k":"load"`},
 	{"P6 release", `^(\{"t":1[12]\d{10},"k":)"limited"`, `$1"load"`},
 	{"transfer permit", `("k":"limited".*),"level":1`, `$1`},
+	{"epoch learned", later + `"k":)"adopted"`, `$1"load"`},
 	{"convergence", `"k":"saved"`, `"k":"load"`},
+	{"convergence", `^(\{"t":1[2-4]\d{10},"k":)"(saved|recovered)"`, `$1"load"`},
+}
+
+var modeForgeries = []forgery{
+	{"mode order", `"k":"active"(,"n":"r0\.[4-9]".*"cause":"grant")`, `"k":"load"$1`},
+	{"mode order", `("k":"moved".*"position":)1`, `${1}2`},
+	{"mode order", `("k":"moved".*"position":)1`, `${1}0`},
+	{"mode reached", `("k":"ordered".*"text":")normal`, `${1}fast-trip`},
+	{"switch permit", `,"away":true`, ``},
+	{"P3 group named", `("k":"adopted".*"epoch":)\d+`, `${1}4`},
+	{"P4 own fallback", later + `"k":"active".*"group":)\d(,"cause":"start")`, `${1}1$2`},
+	{"P1 margin", `("ahead":"[^"]*","phase_a":)`, `${1}9`},
+	{"person wins", `"k":"released"`, `"k":"load"`},
+	{"person wins", `"k":"local"`, `"k":"load"`},
+	{"P2 one log", `^(\{"t":1[5-9]\d{10},"k":"certified".*?"epoch":)\d+`, `${1}4`},
 }
 
 func testHistory(t *testing.T, b *bench) {
-	require.NoError(t, b.play(t.Context(), "failures", "sim", "failures.toml"))
-	dir := filepath.Join(b.dir, "failures")
+	dir, stream := forgeHistory(t, b, "failures", forgeries)
+	t.Run("machines", func(t *testing.T) { testMachines(t, dir, stream) })
+}
+
+// forgeHistory plays a scenario, which must pass, and then each forgery of its history, which must not.
+func forgeHistory(t *testing.T, b *bench, name string, forgeries []forgery) (dir, text string) {
+	dir = filepath.Join(b.dir, "sim-"+name)
+	require.NoError(t, b.play(t.Context(), "sim-"+name, "sim", name+".toml"))
 	good, err := replay.Dir(dir)
 	require.NoError(t, err)
 	require.Empty(t, good.Failed())
@@ -63,7 +93,7 @@ func testHistory(t *testing.T, b *bench) {
 			require.Contains(t, sheet.Failed(), f.check)
 		})
 	}
-	t.Run("machines", func(t *testing.T) { testMachines(t, dir, string(stream)) })
+	return dir, string(stream)
 }
 
 // forger substitutes line by line, and ends the stream once the forgery has been caught.

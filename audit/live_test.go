@@ -20,17 +20,23 @@ import (
 
 // timed checks rest on a gateway or a device acting promptly, which a busy machine can prevent.
 // The whole audit judges them; here the history's checks do, in virtual time.
-var timed = []string{"P1 table", "P4 fallback", "record true", "readings true", "events true", "metrics true"}
+var timed = []string{"P1 table", "P4 fallback", "record true", "readings true", "events true", "metrics true", "sound relay passes"}
 
-func testLive(t *testing.T, b *bench) {
-	dir := filepath.Join(b.dir, "live")
-	require.NoError(t, live.Audit{Program: b.program, Dir: dir, Short: true}.Run(t.Context()))
+// playShort wants no check to fail but those that a busy machine excuses.
+func playShort(t *testing.T, b *bench, part live.Part, excused []string) (*spec.Plan, []diary.Entry) {
+	dir := filepath.Join(b.dir, string(part))
+	require.NoError(t, live.Audit{Program: b.program, Dir: dir, Short: true, Part: part}.Run(t.Context()))
 	p, entries, err := diary.Read(dir)
 	require.NoError(t, err)
 	sheet := diary.Check(p, entries)
 	for _, name := range sheet.Failed() {
-		require.Contains(t, timed, name, "%q", sheet.Score(name).Examples)
+		require.Contains(t, excused, name, "%q", sheet.Score(name).Examples)
 	}
+	return p, entries
+}
+
+func testLive(t *testing.T, b *bench) {
+	p, entries := playShort(t, b, live.Failures, timed)
 	brief := requireForgeriesFail(t, p, entries, forgedEndings(p, entries), diary.Checks)
 	idle := slices.DeleteFunc(brief, func(e diary.Entry) bool { return e.Kind == diary.Group })
 	require.Contains(t, diary.Check(p, idle).Failed(), "adapts")
@@ -56,12 +62,20 @@ func requireForgeriesFail(t *testing.T, p *spec.Plan, entries []diary.Entry, end
 	return brief
 }
 
+// withOutcomes adds, for each of some checks, an outcome that was not the one due.
+func withOutcomes(endings map[string][]diary.Entry, checks ...string) map[string][]diary.Entry {
+	for _, name := range checks {
+		endings[name] = []diary.Entry{{Kind: diary.Outcome, Op: name, Value: 1}}
+	}
+	return endings
+}
+
 // forgedEndings gives, for each check, endings for a good diary that must fail it. Their times are steps.
 func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 	type entries = []diary.Entry
 	var picture, metrics string
 	for _, e := range good {
-		if regexp.MustCompile(`^\{"name":"F1",.*"certificate"`).Match(e.Body) {
+		if regexp.MustCompile(`^\{"name":"F1",.*"state":"live".*"certificate"`).Match(e.Body) {
 			// Nothing is asked of a zone's speed while its links are slow.
 			picture = regexp.MustCompile(`"round_trip_s":[^,]*`).ReplaceAllString(string(e.Body), `"round_trip_s":0`)
 		} else if strings.Contains(string(e.Body), `zone_live{zone=\"F1\"} 1`) {
@@ -108,8 +122,17 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"P2 never lost":              slices.Concat(saved, read(`"output":[\d.]+`, `"output":0.777`)),
 		"P3 signatures":              read(`"groups":\[\d`, `"groups":[7`),
 		"P3 one content":             slices.Concat(read("^", ""), read(`"groups":\[\d`, `"groups":[7`)),
-		"P3 epoch rises":             slices.Concat(read(`("default":\d+,"epoch":)\d+`, `${1}99999`), read(`("default":\d+,"epoch":)\d+`, `${1}1`)),
+		"P3 epoch rises":             slices.Concat(read(`"epoch":\d+`, `"epoch":9`), later, read(`"epoch":\d+`, `"epoch":1`)),
 		"P3 group named":             exchange("record", "r0.0", 200, `{"group":1,"certificate":{"groups":[2]}}`),
+		"P7 current: old":            slices.Concat(exchange("hold", "z0", 200, `{"epochs":[{"zone":"F1","epoch":9000000000000000}]}`), later, read("^", "")),
+		"P7 current: deposed":        slices.Concat(lost, read("^", "")),
+		"P7 unknown":                 read(`"group":\w+`, `"group":0`),
+		"commissioned: leased":       {{Kind: diary.Group, Node: "r0.2", Value: 1}},
+		"commissioned: left fast":    {{Kind: diary.Commissioned, Node: "r0.0", ID: 1}},
+		"broken relay fails":         {{Kind: diary.Commissioned, Node: "r0.0", Code: 1}},
+		"sound relay passes":         {{Kind: diary.Commissioned, Node: "r0.0", Value: 1}},
+		"waits to be begun":          exchange(diary.Early, "", 200, "{}"),
+		"begins held":                exchange("begin", "", 200, `{"zones":[{"zone":"F1","held":true}]}`),
 		"P4 fallback":                slices.Concat(fast, lost),
 		"P5 pickup":                  {{Kind: diary.Select, Node: "r0.0", Value: 1}},
 		"P6 release":                 slices.Concat(moved, lost),
@@ -131,6 +154,7 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"dwell: panel":               append(entries{{T: time.Minute, Kind: diary.Group, Node: "r1.2", Value: 2}}, afterPanel("r1.2", 1)...),
 		"daily switches: panel":      slices.Repeat(append(afterPanel("r1.3", 1), afterPanel("r1.3", 2)...), 16),
 		"readings true: picked up":   slices.Concat(pickedOnDefault, read(`\}$`, `,"relays":[{"node":"r0.0","stale":true}]}`)),
+		"epoch learned":              slices.Concat(read("^", ""), pickedOnDefault, read(`\}$`, `,"relays":[{"node":"r0.0","epoch":1}]}`)),
 		"retention":                  {{Kind: diary.Days, Body: []byte(`["2001-04-10.jsonl","2030-01-01.jsonl"]`)}},
 		"readings true":              slices.Concat(lost, read(`"stale":true`, `"stale":false`)),
 		"metrics true: lost":         slices.Concat(lost, exchange("metrics", "", 200, metrics)),

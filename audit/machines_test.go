@@ -51,7 +51,7 @@ func testMachines(t *testing.T, dir, stream string) {
 	require.Subset(t, judge(func(r *stamped) {
 		if r.is("saved") {
 			r.at -= 40 * time.Millisecond
-		} else if r.is("switched") {
+		} else if r.is("active") {
 			r.at += 500 * time.Millisecond
 		}
 	}).Failed(), []string{"P2 acknowledged", "P4 500 ms"})

@@ -1,4 +1,4 @@
-// Command audit checks epochrelay's promises from outside. See README.md.
+// Command audit checks epochrelay's promises from outside. See docs/audit.md.
 package main
 
 import (
@@ -38,23 +38,29 @@ func newRoot() *cobra.Command {
 		Use: "all DIR", Short: "Build epochrelay and repeat the whole audit, in a new folder", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return all(cmd.Context(), cmd.OutOrStdout(), args[0]) },
 	}, &cobra.Command{
-		Use: "check DIR", Short: "Check what run, sim, spread merge, live or operations left", Args: cobra.ExactArgs(1),
+		Use: "check DIR", Short: "Check what run, sim, spread merge or another of these commands left", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return show(cmd.OutOrStdout(), args[0]) },
 	}, newLive("live", "Be the clients, devices and failures of a deployed cluster"),
-		newLive("operations", "Follow the manual's procedures on one, with devices that misbehave"))
+		newLive("operations", "Follow the manual's procedures on one, with devices that misbehave"),
+		newLive("modes", "Take one through fast trip, restorations and islands, and interrupt the changes"),
+		newLive("switchgear", "Be the controllers of its ties and its island, while their gateways drive them"),
+		newLive("amendments", "Add and remove a site and a relay, while another substation runs on"), newPrepare(), newAttend())
 	return root
 }
 
 func newLive(name, short string) *cobra.Command {
-	return &cobra.Command{
+	var brief bool
+	command := &cobra.Command{
 		Use: name + " PROGRAM DIR", Short: short, Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := (live.Audit{Program: args[0], Dir: args[1], Operations: name == "operations"}).Run(cmd.Context()); err != nil {
+			if err := (live.Audit{Program: args[0], Dir: args[1], Short: brief, Part: live.Part(name)}).Run(cmd.Context()); err != nil {
 				return err
 			}
 			return show(cmd.OutOrStdout(), args[1])
 		},
 	}
+	command.Flags().BoolVar(&brief, "short", false, "play only what go test does")
+	return command
 }
 
 func judge(dir string) (*verdict.Sheet, error) {

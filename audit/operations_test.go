@@ -15,17 +15,10 @@ import (
 )
 
 // timedOperations are the operator's checks that a busy machine can break. The whole audit judges them.
-var timedOperations = []string{"undisturbed", "panel undone", "new keys sign", "service resumes", "inverters follow"}
+var timedOperations = []string{"undisturbed", "leases end", "local shown", "new keys sign", "service resumes", "inverters follow"}
 
 func testOperations(t *testing.T, b *bench) {
-	dir := filepath.Join(b.dir, "operations")
-	require.NoError(t, live.Audit{Program: b.program, Dir: dir, Short: true, Operations: true}.Run(t.Context()))
-	p, entries, err := diary.Read(dir)
-	require.NoError(t, err)
-	sheet := diary.Check(p, entries)
-	for _, name := range sheet.Failed() {
-		require.Contains(t, slices.Concat(timed, timedOperations), name, "%q", sheet.Score(name).Examples)
-	}
+	p, entries := playShort(t, b, live.Operations, slices.Concat(timed, timedOperations))
 
 	// The same relays, loaded in the opposite order.
 	begun := slices.IndexFunc(entries, func(e diary.Entry) bool { return e.Kind == diary.Rollout })
@@ -35,14 +28,14 @@ func testOperations(t *testing.T, b *bench) {
 			loads = append(loads, diary.Entry{Kind: e.Kind, Node: e.Node, Body: e.Body})
 		}
 	}
-	require.Positive(t, sheet.Score("rollout margin").Made)
-	endings := forgedOperations(p, entries[:begun], entries[begun])
+	require.Positive(t, diary.Check(p, entries).Score("rollout margin").Made)
+	endings := forgedOperations(entries[:begun], entries[begun])
 	endings["rollout margin"] = append([]diary.Entry{{Kind: diary.Rollout, Body: entries[begun].Body}}, loads...)
 	requireForgeriesFail(t, p, entries[:begun], endings, diary.OperationChecks)
 }
 
 // forgedOperations gives endings for a good diary that stops short of its rollout.
-func forgedOperations(p *spec.Plan, good []diary.Entry, rollout diary.Entry) map[string][]diary.Entry {
+func forgedOperations(good []diary.Entry, rollout diary.Entry) map[string][]diary.Entry {
 	type entries = []diary.Entry
 	var picture []byte
 	for _, e := range good {
@@ -58,15 +51,18 @@ func forgedOperations(p *spec.Plan, good []diary.Entry, rollout diary.Entry) map
 	mistyped := load
 	mistyped.Body = regexp.MustCompile(`"TMS":`).ReplaceAll(load.Body, []byte(`"TMS":-`))
 	fast, steady := diary.Entry{Kind: diary.Group, Node: "r0.1", Value: 1}, diary.Entry{Kind: diary.Steady, Value: 1}
-	spare := diary.Entry{Kind: diary.Panel, Node: "r0.0", Value: 1 + len(p.Zones[0].Relays[0].Ladder)}
+	person := entries{{Kind: diary.Local, Node: "r0.0", Value: 1}, {Kind: diary.Panel, Node: "r0.0", Value: 1}}
 	endings := map[string]entries{
 		"undisturbed: lease":          {steady, {Kind: diary.Lapse, Node: "r0.0"}},
 		"undisturbed: status":         append(entries{steady}, exchange("status", 504, nil)...),
 		"undisturbed: no lease":       {steady, {Kind: diary.Steady}},
 		"new keys sign":               append(entries{{Kind: diary.Signers, Keys: spec.Keys{"a0.0": nil}}}, exchange("zone", 200, picture)...),
 		"old keys refused":            append(entries{{Kind: diary.Fail, Op: diary.Banned, Node: "s1"}}, exchange("status", 200, nil)...),
-		"panel undone":                {{Kind: diary.Pickup, Node: "r0.0"}, spare, {T: 2 * time.Second}},
-		"plant left alone":            {{Kind: diary.Cap, Node: "s0", Value: 300}, {T: 1, Kind: diary.Started, Node: "s0"}, {T: time.Second, Kind: diary.Cap, Node: "s0", Value: diary.Off}},
+		"person wins: in control":     append(person, diary.Entry{Kind: diary.Select, Node: "r0.0", Code: 1}),
+		"person wins: afterwards":     append(person, diary.Entry{Kind: diary.Local, Node: "r0.0"}, diary.Entry{Kind: diary.Group, Op: "grant", Node: "r0.0", Value: 9}),
+		"leases end":                  slices.Concat(entries{{T: time.Minute, Kind: diary.Pickup, Node: "r0.1"}}, person, entries{fast, {T: time.Minute}}),
+		"local shown":                 slices.Concat(entries{{T: time.Minute}}, person, exchange("zone", 200, []byte(`{"name":"F1","state":"live","relays":[{"node":"r0.0"}]}`))),
+		"plant left alone":            {{Kind: diary.Sun, Node: "s0", Value: 200}, {Kind: diary.Cap, Node: "s0", Value: 300}, {T: 1, Kind: diary.Started, Node: "s0"}, {T: time.Second, Kind: diary.Cap, Node: "s0", Value: diary.Off}},
 		"hold assigned":               exchange("zone", 200, regexp.MustCompile(`"held":\w+(,"certificate".*"groups":\[)\d`).ReplaceAll(picture, []byte(`"held":true${1}1`))),
 		"groups.csv":                  {mistyped},
 		"rollout on defaults: before": {fast, rollout, load},
@@ -74,10 +70,7 @@ func forgedOperations(p *spec.Plan, good []diary.Entry, rollout diary.Entry) map
 		"rollout withdraws":           exchange(diary.Withdrawn, 200, nil),
 		"rollout finished":            {rollout, {Kind: diary.Settled}},
 	}
-	for _, name := range []string{"reloads", "service resumes", "stops cleanly", "missteps refused", "log format", "inverters follow"} {
-		endings[name] = entries{{Kind: diary.Outcome, Op: name, Value: 1}}
-	}
-	return endings
+	return withOutcomes(endings, "reloads", "service resumes", "stops cleanly", "missteps refused", "log format", "inverters follow", "owner wins", "pass revoked", "unwritable freed")
 }
 
 func testRolloutHistory(t *testing.T, b *bench) {

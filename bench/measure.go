@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,27 +18,39 @@ import (
 
 // result is what one run gave: a part of report.json, and the times of its commands.
 type result struct {
-	DurationS float64 `json:"duration_s"`
-	Size      struct{ Relays int }
-	Promises  map[string]struct{ Violations int }
-	Settle    struct {
-		Switching, All struct {
-			Count    int
-			P50, P99 wait
-		}
-		WorstZone wait `json:"worst_zone_p99"`
+	Promises                map[string]verdict
+	Convergence, Invariants verdict
+	Settle                  struct {
+		Switching, All, Feeder samples
+		WithBlocked            samples `json:"with_blocked"`
+		Forced                 samples `json:"forced_by_pickups"`
+		FeederWithBlocked      samples `json:"feeder_with_blocked"`
+		WorstZone              wait    `json:"worst_zone_p99"`
 	} `json:"settle_ms"`
+	Permit   samples `json:"transfer_permit_ms"`
+	Switches struct {
+		ByCause map[string]struct {
+			Waves      int `json:"waves_max"`
+			LeaseWaves int `json:"lease_waves"`
+		} `json:"by_cause"`
+	}
 	Changes  struct{ Fallbacks int } `json:"group_changes"`
 	Activity struct{ Elections int }
-	Fallback float64 `json:"fallback_share"`
 	Cost     struct {
-		Cores    float64 `json:"cpu_cores"`
-		MiB      float64 `json:"pss_mib"`
-		Messages float64 `json:"messages_per_s"`
-		Bytes    float64 `json:"bytes_per_relay_per_day"`
+		Cores     float64 `json:"cpu_cores"`
+		MiB       float64 `json:"pss_mib"`
+		Bytes     float64 `json:"bytes_per_relay_per_day"`
+		MostBytes float64 `json:"busiest_relay_bytes_per_day"`
 	}
 	// played is the command that made the report, and checked a later check of its folder.
 	played, checked usage
+}
+
+type verdict struct{ Violations int }
+
+type samples struct {
+	Count, Blocked, Unfinished int
+	P50, P99                   wait
 }
 
 type usage struct{ seconds, peakMiB float64 }
@@ -56,21 +69,34 @@ func (w *wait) UnmarshalJSON(text []byte) error {
 }
 
 func (r *result) broken() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.Promises)), func(p string) bool { return r.Promises[p].Violations == 0 })
+	all := map[string]verdict{"convergence": r.Convergence, "invariants": r.Invariants}
+	maps.Copy(all, r.Promises)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(p string) bool { return all[p].Violations == 0 })
+}
+
+// plan returns the file of the line's plan, and makes it if it is not there yet.
+func (l line) plan(dir string) (string, error) {
+	folder, err := filepath.Abs(filepath.Join(cmp.Or(*plans, dir), fmt.Sprintf("mixed-%t-every-%t", l.mixed, l.everyGroup)))
+	file, scenario := filepath.Join(folder, "plan.jsonl.gz"), filepath.Join(dir, "scenario.toml")
+	if _, missing := os.Stat(file); err != nil || missing == nil {
+		return file, err
+	}
+	if err := os.WriteFile(scenario, []byte(l.scenario(1, *duration, "")), 0o600); err != nil {
+		return "", err
+	}
+	return file, new(usage).of("go", "run", "./cmd/epochrelay", "plan", scenario, "--out", folder, fmt.Sprint("--every-group=", l.everyGroup))
 }
 
 // measure plays the line once on each system, on one seed, and prints each p99.
-func (l line) measure(dir string, seed uint64, systems []*system) (failures error) {
-	if len(systems) == 0 {
-		return nil
-	}
+func (l line) measure(dir, plan string, seed uint64, systems []*system) (failures error) {
 	file := filepath.Join(dir, "scenario.toml")
-	if err := os.WriteFile(file, []byte(l.scenario(seed, *duration)), 0o600); err != nil {
-		return err
-	}
 	fmt.Printf("%s %d:", l.name, seed)
 	defer fmt.Println()
 	for _, s := range systems {
+		// An older checkout cannot read this one's plan.
+		if err := os.WriteFile(file, []byte(l.scenario(seed, *duration, map[bool]string{false: plan}[s.older()])), 0o600); err != nil {
+			return err
+		}
 		r, err := l.play(s, file, seed)
 		if r != nil {
 			s.results[l.name] = append(s.results[l.name], *r)
@@ -100,22 +126,25 @@ func (l line) play(s *system, file string, seed uint64) (*result, error) {
 	if err := os.RemoveAll(out); err != nil {
 		return nil, err
 	}
-	args := []string{"run", file, "--pack", strconv.Itoa(max(*pack, l.pack))}
+	args := []string{"run", file, "--pack", strconv.Itoa(*pack)}
+	if l.emulated {
+		args = append(args, "--devices", "mms,dnp3")
+	}
 	if l.sim != "" {
 		args = []string{"sim", l.sim, "--seed", fmt.Sprint(seed)}
 	}
-	verdict := r.played.of(s.program, append(args, "--out", out)...)
+	failure := r.played.of(s.program, append(args, "--out", out)...)
 	text, err := os.ReadFile(filepath.Join(out, "report.json"))
 	if err != nil || json.Unmarshal(text, r) != nil {
-		return nil, errors.Join(errors.New("no report"), verdict)
+		return nil, errors.Join(errors.New("no report"), failure)
 	}
 	switch {
 	case l.climb && slices.Equal(r.broken(), []string{"P4"}):
 		return r, nil // The climb is there to find where that happens.
-	case l.sim != "" && verdict == nil:
+	case l.about == speed && failure == nil:
 		return r, r.checked.of(s.program, "check", out)
 	}
-	return r, verdict
+	return r, failure
 }
 
 // of runs a command, and takes its time and memory. An error has the end of its output.

@@ -7,16 +7,18 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
 const (
 	// floorHops lead from a site to its leader, to a follower, and to a relay that moves. One that
 	// stays hears through the leader, a hop later.
 	floorHops = 3
+	// waveHops lead from a relay that has moved to one that waits for it.
+	waveHops = 2
 	// promised is the p99 within which a rate counts as held.
 	promised = 500
-	// lowestClimb is a line in its own right, so holding it alone is not news.
-	lowestClimb = 500
 )
 
 // figure is one number of a result.
@@ -24,7 +26,9 @@ type figure func(r *result) float64
 
 func switchingP99(r *result) float64 { return float64(r.Settle.Switching.P99) }
 func allP99(r *result) float64       { return float64(r.Settle.All.P99) }
+func forcedP99(r *result) float64    { return float64(r.Settle.Forced.P99) }
 func cores(r *result) float64        { return r.Cost.Cores }
+func megabytes(r *result) float64    { return r.Cost.Bytes / 1e6 }
 func seconds(r *result) float64      { return r.played.seconds }
 
 func (f figure) sorted(results []result) (values []float64) {
@@ -49,6 +53,8 @@ func spread(results []result, f figure) string {
 // short keeps two or three digits.
 func short(value float64) string {
 	switch {
+	case math.IsNaN(value):
+		return "-"
 	case math.IsInf(value, 1):
 		return "never"
 	case value >= 20 || value == math.Trunc(value):
@@ -59,17 +65,17 @@ func short(value float64) string {
 	return fmt.Sprintf("%.2f", value)
 }
 
-func (l line) idle() bool { return l.sim == "" && l.rate == 0 && l.more == "" }
-
 // compared returns the figures by which systems are compared on the line.
 func (l line) compared() []figure {
-	switch {
-	case l.sim != "":
+	switch l.about {
+	case speed:
 		return []figure{seconds}
-	case l.idle():
-		return []figure{cores}
+	case cost:
+		return []figure{megabytes}
+	case relays:
+		return []figure{switchingP99, allP99}
 	}
-	return []figure{switchingP99, allP99}
+	return []figure{func(r *result) float64 { return float64(l.samples(r).P99) }}
 }
 
 func (l line) headline(r *result) string {
@@ -91,21 +97,19 @@ func brokenIn(results ...result) string {
 	return ""
 }
 
-// highestRate is the highest that every run held, with all the lower ones that were tried.
-func (s *system) highestRate() (rate int, failedAbove bool) {
-	for _, l := range lines {
-		if results := s.results[l.name]; l.climb && len(results) > 0 {
-			if max(worst(results, switchingP99), worst(results, allP99)) > promised || brokenIn(results...) != "" {
-				return rate, true
-			}
-			rate = l.rate
-		}
+// noteRate takes a line's runs so far into the climb. A run that gave no result has not held its rate.
+func (s *system) noteRate(l line, made int) {
+	switch results := s.results[l.name]; {
+	case !l.climb:
+	case len(results) < made || max(worst(results, switchingP99), worst(results, allP99)) > promised || brokenIn(results...) != "":
+		s.failed = l.rate
+	case made == *runs:
+		s.held = l.rate
 	}
-	return rate, false
 }
 
 func summarise(w io.Writer, chosen []line, systems []*system, sync time.Duration) {
-	fmt.Fprintln(w, "\nmedian/worst run, or else the worst; times in ms; x: its worst over the first system's")
+	fmt.Fprintln(w, "\np99 in ms of the median/worst run, or else the worst; x: its worst over the first system's")
 	for _, l := range chosen {
 		var first []result
 		for _, s := range systems {
@@ -114,7 +118,7 @@ func summarise(w io.Writer, chosen []line, systems []*system, sync time.Duration
 				continue
 			}
 			if first == nil {
-				fmt.Fprintln(w, l.title(sync))
+				fmt.Fprintln(w, l.title(sync, &results[0]))
 			}
 			fmt.Fprintf(w, " %s %s%s", s.name, l.figures(results, s.etcd), brokenIn(results...))
 			if first == nil {
@@ -128,43 +132,73 @@ func summarise(w io.Writer, chosen []line, systems []*system, sync time.Duration
 		}
 	}
 	for _, s := range systems {
-		if rate, failed := s.highestRate(); rate > lowestClimb || failed {
-			fmt.Fprintf(w, "%s holds %d/s within %d ms%s\n", s.name, rate, promised, map[bool]string{false: "; no more was tried"}[failed])
+		if s.held+s.failed > 0 {
+			above := map[bool]string{false: "; no more was tried", true: fmt.Sprintf(", and not %d/s", s.failed)}
+			fmt.Fprintf(w, "%s holds %d/s within %d ms%s\n", s.name, s.held, promised, above[s.failed > 0])
 		}
 	}
 }
 
-func (l line) title(sync time.Duration) string {
-	if l.sim != "" || l.idle() {
-		return l.name
+// title gives the floor: three hops and a sync to the first relay, the device's write, and in a
+// change of mode the hops and the write of each further wave.
+func (l line) title(sync time.Duration, first *result) string {
+	hop, write := l.network.delay+l.network.jitter, model.WriteTime+model.ReportTime
+	floor := floorHops*hop + sync + write
+	switch order := first.Switches.ByCause["order"]; l.about {
+	case relays:
+		return fmt.Sprintf("%s (floor %s)", l.name, short(floor.Seconds()*1000))
+	case wholeFeeders:
+		floor += time.Duration(order.Waves+order.LeaseWaves-1) * (waveHops*hop + write)
+		return fmt.Sprintf("%s (%d+%d waves, floor %s)", l.name, order.LeaseWaves, order.Waves, short(floor.Seconds()*1000))
 	}
-	floor := floorHops*l.network.delay + sync
-	return fmt.Sprintf("%s (floor %s)", l.name, short(floor.Seconds()*1000))
+	return l.name
 }
 
 func (l line) figures(results []result, etcd bool) string {
 	most := func(f figure) string { return short(worst(results, f)) }
-	settling := fmt.Sprintf("p99 switching %s all %s, p50 %s", spread(results, switchingP99), spread(results, allP99),
-		most(func(r *result) float64 { return float64(r.Settle.Switching.P50) }))
-	elections := most(func(r *result) float64 { return float64(r.Activity.Elections) }) + " elections"
-	traffic := most(func(r *result) float64 { return r.Cost.Messages / 1000 }) + "k msg/s"
-	if l.idle() || l.network.delay > fibre.delay {
-		traffic += ", " + most(func(r *result) float64 { return r.Cost.Bytes / 1e6 }) + " MB/relay/day"
-	}
-	switch {
-	case etcd:
-		return settling + ", " + elections
-	case l.sim != "":
-		return fmt.Sprintf("%s s, %s times real time, %s MiB; check %s s, %s MiB", spread(results, seconds),
-			short(results[0].DurationS/worst(results, seconds)), most(func(r *result) float64 { return r.played.peakMiB }),
+	if l.about == speed {
+		return fmt.Sprintf("%s s, %s MiB; check %s s, %s MiB", spread(results, seconds), most(func(r *result) float64 { return r.played.peakMiB }),
 			most(func(r *result) float64 { return r.checked.seconds }), most(func(r *result) float64 { return r.checked.peakMiB }))
-	case l.idle():
-		thousands, mib := float64(results[0].Size.Relays)/1000, worst(results, func(r *result) float64 { return r.Cost.MiB })
-		return fmt.Sprintf("%s cores, %s MiB (%s, %s per 1,000 relays), %s", spread(results, cores), short(mib),
-			short(worst(results, cores)/thousands), short(mib/thousands), traffic)
 	}
-	return fmt.Sprintf("%s, zone %s, %s fallbacks (%s%%), %s, %s cores, %s", settling,
-		most(func(r *result) float64 { return float64(r.Settle.WorstZone) }),
-		most(func(r *result) float64 { return float64(r.Changes.Fallbacks) }), most(func(r *result) float64 { return r.Fallback * 100 }),
-		elections, most(cores), traffic)
+	var parts []string
+	add := func(name string, of func(r *result) samples) {
+		if worst(results, func(r *result) float64 { return float64(of(r).Count) }) > 0 {
+			parts = append(parts, name+" "+spread(results, func(r *result) float64 { return float64(of(r).P99) }))
+		}
+	}
+	main := l.samples
+	add([...]string{relays: "switching", wholeFeeders: "feeder", permits: "permit", cost: ""}[l.about], main)
+	add("with_blocked", func(r *result) samples {
+		if l.about == wholeFeeders {
+			return r.Settle.FeederWithBlocked
+		}
+		return r.Settle.WithBlocked
+	})
+	if l.about == relays && worst(results, forcedP99) > 0 {
+		parts = append(parts, "forced "+spread(results, forcedP99), "beyond it "+most(func(r *result) float64 { return float64(r.Settle.WithBlocked.P99) - forcedP99(r) }))
+	}
+	add("all", func(r *result) samples { return r.Settle.All })
+	if l.about != cost {
+		parts = append(parts, fmt.Sprintf("p50 %s, n %s, unfinished %s", most(func(r *result) float64 { return float64(main(r).P50) }),
+			most(func(r *result) float64 { return float64(main(r).Count) }), most(func(r *result) float64 { return float64(main(r).Unfinished) })))
+	}
+	parts = append(parts, most(func(r *result) float64 { return float64(r.Activity.Elections) })+" elections")
+	if !etcd {
+		parts = append(parts, "zone "+most(func(r *result) float64 { return float64(r.Settle.WorstZone) }),
+			most(func(r *result) float64 { return float64(r.Changes.Fallbacks) })+" fallbacks", most(cores)+" cores",
+			most(func(r *result) float64 { return r.Cost.MiB })+" MiB", most(megabytes)+" MB/relay/day",
+			"busiest "+most(func(r *result) float64 { return r.Cost.MostBytes / 1e6 }))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// samples returns those that the line is about.
+func (l line) samples(r *result) samples {
+	switch l.about {
+	case wholeFeeders:
+		return r.Settle.Feeder
+	case permits:
+		return r.Permit
+	}
+	return r.Settle.Switching
 }

@@ -53,3 +53,35 @@ through a pickup that comes between a grant and its write.
 The last audit raised two more. It wanted a change of 3 thousandths reported, inside the documented deadband. And on
 240 machines it wanted the last report of a site acknowledged, though the site's machine was lost for good
 in that instant. Each check was corrected, and then read by someone else.
+
+## Devices, modes and a third cluster
+
+The audit's relays lost their countdown, and took the five rules of the manual instead. They are commissioned by the real command,
+which costs 37 s with six groups. Handing the gateways a pass would have been free, but its digest is known only to the product, and
+the first attempt at the real thing failed usefully: the audit's relay booted in 0.3 s, and `commission` refused every ordered primary.
+The short audit uses three groups, and commissions only the relays with a timer under 2 s.
+
+A change of mode takes about 20 ms, so a failure at a random time would almost never fall inside one. The audit's relay therefore
+silences the agents from within its own k-th move, and they are killed afterwards. The state is judged against the plan's partial order,
+and not the curves, since the live clusters have no currents; histories are judged both ways.
+
+| Finding | Outcome |
+|---|---|
+| 56 ms after a person handed a relay back, its node selected the old default over theirs | Their group now stays until an operator releases the relay |
+| The record gave a restoration as the mode 0.4 s after it had ended, with no doubt. Two leaders had died within a second. It showed once in 383 answers | The record says where no leader's lines reach. The audit then dropped its own excuse for holds near a kill |
+| A fallback that a pickup put off by 0.84 s, while the connection was down, was dated by the timer with no doubt. A relay was announced as heard while it could not be read | The event has a doubt; no such event |
+| `groups.csv` lacked the modes' groups | Written, and compared with the plan |
+| In 600 random scenarios the test bed's checker called three runs broken that were not: a tie that waited for a fault in the other zone, and a head in local control that opened first | The checker was corrected |
+| In a restoration a bolted fault of 1,115 A had no backup, whose pickup was 1,165 A | The plan names this. The audit counts such faults, and does not fail them |
+
+Checks that were wrong for the new product, and what replaced them:
+
+| Check | Why it was wrong | Now |
+|---|---|---|
+| `panel undone` | The opposite is promised | `person wins`, `leases end`, `local shown` |
+| `P5 pickup`, live | Node and driver run side by side, so a write can follow the read that first shows a pickup. The relay refuses it | No write over W after that read. This is looser by W |
+| `plant left alone` | A new gateway adopts the limit, and follows the sun down | No cut below the least sun since its start |
+| `P3 epoch rises`, live | It compared answers whose requests overlapped | Each is compared with those that ended before it began, and every live one counts |
+| `events told` | An event has the epoch at which the API saw it | That epoch, if before the next order's and within 0.5 s |
+| `metrics true` | A leader's series are left out until one answers; an inverter that takes no write promises its nameplate | Wanted once a zone is live; not counted as unbound |
+| The rollout's grid seed | The new planner's settings for it cross nowhere, so `wrong_order` was no blunder | The next seed |

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit a2e7ce1, the first whole version. Later versions are timed against it with
+The baseline is commit a2e7ce1, the first whole version. Later versions are timed against it with
 `go run ./bench -source CHECKOUT`; [performance](../docs/performance.md) gives the method and the machine.
 
 Larkspur with a process for each node, p99 in ms, switching/all. Every promise held.
@@ -14,5 +14,5 @@ Larkspur with a process for each node, p99 in ms, switching/all. Every promise h
 The shipped `storm`, seed 6457: 21.9/19.1 ms on 1,755 switching samples, none unfinished; 1,144 faults,
 263 in mid-switch; least margin 0.303 s; 10.9 cores. A relay had 2.0 MiB (3.3 at most) and up to 4 threads.
 
-Commit 37b8482 settled no faster than it, on 0.6 of the CPU. The present ratios are in
-[performance](../docs/performance.md#against-the-baseline).
+Commit 37b8482 settled no faster than it, on 0.6 of the CPU. Ratios to later commits are in
+[performance](../docs/performance.md).

@@ -45,6 +45,18 @@ the groups that the history shows. Each relay's own operate time must agree with
 Pauses with faults on real processes also found a true bug, in the test bed: a woken model relay ran its
 timer out before it read that the fault was gone.
 
+## Modes are judged without the log
+
+The log says which mode a zone is in, but a checker that believed it would pass a leader that logs one mode and grants another.
+It asks instead whether any mode's order reaches the groups that the devices are on. Only the target of a sample comes
+from the orders and requests, and from the refusals that the system gives.
+
+## When a person's relay is the zone's again
+
+Ending the exception at the handover gave false alarms: a primary left on its default is under fast backups until their leases
+end. A fixed wait would hide real breaches. So it ends when the relay suits its neighbours and the zone can know it. One attempt
+also took back a relay that happened to be on the group that the zone wanted; its node did not agree, and moved it.
+
 ## Saying by how much
 
 Under `unordered`, one run had 18,144 breaches of the table and no fault below the margin: a breach lasts
@@ -52,6 +64,14 @@ milliseconds, and neighbouring groups differ only over a narrow range of current
 tried on the faults that passed through its pair at other times, and reported apart, as an estimate.
 
 ## Memory over a long history
+
+For 24 feeders at 50 changes and 2 faults a second, with kills and partitions, and `GOMAXPROCS=2`:
+
+| History | Records | Size | Time | Peak memory |
+|---|---|---|---|---|
+| 1 minute | 0.57 million | 42 MiB | 1.0 s | 38 MiB |
+| 10 minutes | 5.6 million | 413 MiB | 8.4 s | 47 MiB |
+| 30 minutes | 16.7 million | 1,256 MiB | 24 s | 52 MiB |
 
 The peak rose from 38 MiB for one minute of history to 52 MiB for thirty, which looked like a leak. It is the
 timelines filling their fixed room. Without them, one stream's live heap stayed between 6.5 and 6.8 MB for 30 minutes, and

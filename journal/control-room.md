@@ -18,8 +18,8 @@ also show a switch, which is over in about 10 ms, and refuse a second transfer o
 | | **Ask the other ties each time** | A dead or restarted tie's node blocks its feeders' transfers until it is told its position |
 | The record | Copy it to the API | A second store to keep |
 | | **Take the search to each agent in turn, twice** | Six round trips, and the same code as for local folders |
-| Metrics | Prometheus's client library | Set up in every relay's process. Not measured |
-| | **Write the text format** | 20 lines, checked by promtool |
+| Metrics | **Prometheus's client library** | Has the histograms. Substations' program does not link the API |
+| | Write the text format | 20 lines, and the first choice |
 
 ## What was found
 
@@ -32,3 +32,16 @@ also show a switch, which is over in about 10 ms, and refuse a second transfer o
 - Rebuilding the page four times a second would swallow clicks, so the console patches the elements in place.
 - The browser test first looked for text in the whole body, which holds the script's source, and so found
   whatever it looked for. It now reads only what is drawn.
+
+## An order for 1,200 feeders
+
+The first figure, 798 ms until all were shown, came from stand-ins that certified at once. With 12 ms for that it was 1,914 ms: 32 zones were
+ordered at a time, and each sent about six whole views. Medians of three runs on an idle 32-core machine, in ms:
+
+| | Median | Longest |
+|---|---|---|
+| Before | 1,914 | 2,450 |
+| 120 at a time, asking only the leader and less often; an order's answer is its reading; no fixed pause between polls | 844 | 1,054 |
+| Readers wait for an order's answer in place of asking; the page asks again while it draws; stand-ins on four loops | 794 | 918 |
+
+Leaders could push the certificate and save one more view. That is a change to the agents, and was not built.

@@ -50,6 +50,27 @@ With grounded-wye loads, the generator's trunk ends fed back 200 to 300 A of res
 more than a 20 ohm fault gives, and 3 of 8 transfers had no reverse ground setting. Its loads are now delta.
 That was done to make transfers possible, but it also doubles the gain, so `docs/gain.md` gives both.
 
+## Solving instead of summing
+
+With cold load, links and grounded loads, sums of magnitudes left no plan for at least 8 of 120 mixed feeders, and none for
+most long public ones. The search of the true grid stayed clean after each step below.
+
+| Was | Now | Seen |
+|---|---|---|
+| Imbalance as a sum over phases, times 1.25 | Solved faults just behind the relay, with each branch open in turn | Loads between phases no longer count as residual |
+| Batteries' turning added at every current, at every level | A second link, only up to √2 times the most leading current | An urban head at 1,248 A for 260 A of load |
+| All export added to a forward pickup | At most 1.5 times load, or twice with support | 4,776 A on a 600 A feeder |
+| Export projected on a machine's healthy-phase current | Added only until the sum leaves the forward sector | 221 A became 48 A, with 129 A to outwait |
+| A machine's output at 30 degrees and 1.2 times rated | 10 degrees, and 1.05 | Rural feeders with 4 to 5 MVA at the end |
+
+We guessed that the 110 A which each level adds to a ground pickup on the 8500-node feeder was caution too. It is
+that feeder's own imbalance, 60 to 120 A, and one open lateral.
+
+The same work found bounds that were too low. A feeder's head had no infeed from behind, since no line lies there. A
+machine's healthy phases can look forward in a neighbour's ground fault. Its output was missing from the weakest
+fault. Single-phase sites behind service transformers gave no residual. A ground fault counted as seen by its size,
+although with an isolated star point it looks reverse. And the nearest fault is not the largest beyond a series capacitor.
+
 ## Machines
 
 A machine is part of the network's matrix, so each relay is solved with the machines below it and the others each
@@ -62,3 +83,40 @@ Sites count at nameplate, so each condition becomes "not while this transfer is 
 topology would make a zone about three times larger, to gain a fraction of a per cent for the minutes that a transfer lasts.
 
 The variants that lost here were trial edits, and were never committed.
+
+## Grids that the generator does not make
+
+Variations on generated feeders had gone quiet: 3,000 of them gave two findings, both in islands. They share one skeleton, so
+we grew feeders at random from the parts that public models have. About one proven grid in 300 then failed.
+
+| Cause | Fix | Option not taken |
+|---|---|---|
+| Behind an open wye the residual is twice the phase current, and a ground element was graded only against a phase element | It trails that link itself | Doing so for every service: more solves, and no case needs it |
+| Behind a delta, a weak source raises the residual's share | The ratio is solved with both sources | |
+| An open branch's residual was carried through a regulator at nominal ratio | Each unit's tap | |
+| A grounding bank feeds twice as much without the capacitor beside it | Solved without, for the residual | For phase currents too: a 123-node model lost its plan |
+| Export between two phases lies 30 or 60 degrees from their voltages, and looked forward | Such a site takes any angle | |
+| A site behind a delta turned a fault's smaller phase current reverse | 15 degrees of slack behind banks | Everywhere: not tried, since it would bear on every restoration |
+| Unequal taps drive a residual through a grounded machine | Imbalance is solved with those running too | |
+| They also give a fault between phases a residual, which tripped a reverse element | Faults beyond each such regulator are solved | |
+
+We guessed that 3,000 faults on a grid would miss the rare corners. But 80,000 on each of 263 grids found nothing more, so more grids
+is the better use of the time. One finding was the trial's own: a relay that would trip after 10 s, in an island whose battery trips in 1 s.
+
+## Rural feeders with a large machine
+
+The seeds that we reported on all had plans, but 4 of seeds 0 to 11 did not. Each had a rural feeder with 4 to 5 MVA, whose backup had
+to see about 260 A by the bound, 380 A in truth, and stay quiet up to about 280 A for faults behind service transformers.
+
+| Step | Without a plan |
+|---|---|
+| Before | 4 of seeds 0 to 11 |
+| Such feeders solved closely, as restorations are | 1 of those 4 |
+| The mean of two faulted phases, since export takes from one what it adds to the other | 0 of those 4; 9 of seeds 0 to 99 |
+| Support never absorbs in a sag; output cancels active current before it turns a service's fault | 1 of seeds 0 to 99; 6 of seeds 500 to 699 |
+| Three weightings of that mean | 4 of those 6 |
+| Solar leading by 10 degrees, not 30, in weak faults. A trial edit, not kept | No fewer |
+
+Of the 95 A still between bound and truth on two of those, 30 A is the inverters' 30 degrees, and 23 A is peak load everywhere but
+below the relay. The pickup has 47 A for a machine's 10 degrees, and 80 to 130 A for what it absorbs at no output while the busbar's
+other sites export. The trial could not object to narrower angles, since the solver's sites keep theirs exactly. Real ones do not, so we kept them.

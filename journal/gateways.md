@@ -60,3 +60,18 @@ A wrong group chosen at the relay breaks P1 until the gateway undoes it. No defa
 | Refuse a relay whose panel is not locked | No point for that is common to makers, so it would rest on the installer's word anyway |
 
 None was built. Locking the panel is a step of the installation, and an assumption of the promises.
+
+## Restarts over each protocol
+
+`device-restarts` was played once over each protocol with seed 9201, side by side on a shared machine of 32 cores at a load
+of 25 to 90. The counts are from the histories.
+
+| | MMS | Modbus | DNP3 |
+|---|---|---|---|
+| Promises broken; P6 and P4's fallback were not tested | 0 | 0 | 0 |
+| Restarts of relays, and those from a leased group | 214, 99 | 214, 99 | 214, 97 |
+| Faults, and those in mid-switch | 307, 171 | 303, 172 | 304, 176 |
+| Leases of the 4 relays with a dead watchdog | 0 | 0 | 0 |
+| Groups undone in 13 spells of local control | 0 | 0 | 0 |
+
+The relays were commissioned on the model, and not through the protocol.

@@ -22,3 +22,17 @@ any plan existed. Two were changed afterwards; they are the last below.
   4 MVA, 3 of 5,031; from 2.2 to 3 MVA, none of 7,290. The refusals are right, so the generator now stops at
   2.5 MVA, and a further battery becomes solar. Lowering the fault resistance instead would have weakened
   every plan. Larkspur is unchanged; in ten times Larkspur, 8 of 13,000 sites differ.
+
+## The mixed utility
+
+Its shares were fixed in advance. These choices were left open, and were made before any plan of it existed.
+
+- **Shares are quotas,** not a coin for each feeder. With a coin, 5% of 120 feeders is 6 ± 2.4 islands, and the worst of
+  five seeds would measure the draw.
+- **Service transformers are real ones,** with the load behind them. A rating on each load would have halved the buses,
+  but then no checker could put a fault behind one, and imported feeders would need a second code path.
+- **Substations are paired off** for the ties between them. Drawn freely, 11 such ties among 31 substations would chain
+  several into one network, and planning would no longer grow linearly.
+- **An island's battery stands by on the grid.** As a site, 9 MVA would double a feeder's sites, which are to be "as today, in total",
+  and is nearly four times the storage at which the plain utility stopped having plans. This is kinder to the normal
+  groups of those 5% of feeders than a battery that trades. `site` on an island describes one that does.

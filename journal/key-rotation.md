@@ -21,3 +21,8 @@ agents and relay are one step apart. With it, the relay stays on its group.
 
 Replacing a machine revokes its keys, because two live agents with one name could each vote. The new
 one cannot recover until the peers that it asks have dropped the old key.
+
+## Size
+
+For 4,800 relays and 1,300 sites on 33 machines, `deploy` takes 4.1 s and writes 103 MB, and announcing
+every key takes 6.9 s (one run each, on a busy 32-core virtual machine).

@@ -40,6 +40,28 @@ Each row is a change of one or two lines, and none is kept as an option. `Option
   6.3%: the rung for "every site off" ordered more pairs and forced a cut nearer the source. Cuts are now compared on
   whole ladders, and the published figures use fresh seeds.
 
+## When the fit fails
+
+`verify` proved settings for a grid with a 100T link on which `plan` found none. The fit takes each element's lowest
+pickup and its best mean time, and neither need meet a limit.
+
+| Tried | Result |
+|---|---|
+| Weigh late faults in the objective, down the chain | Cheap, and rescues many. It left the 8500-node feeder with 6 late faults, as before |
+| A search from the leaves up that kept six settings, and others only for a lower pickup | Complete for curves alone (450 of 450). With a stage it missed 7 of 120, and 3 mixed feeders with machines |
+| The same, keeping whatever no other beats at the currents that bear on some limit | 0 of 120, those feeders, and the 8500-node feeder once one backup is waived |
+
+We keep the first and the last. An ideal relay's bound comes before the search, so a grid that no settings could
+protect costs none. What the search finds is only safe: it gave backstops of 0.01 s, and pickups just over a link's
+largest current. So each relay then has its usual setting back wherever its backups allow. HiGHS was not used: with
+stages and shared primaries the choices are discrete, and a small exhaustive search is exact and needs no other program.
+
+## Groups that are not worth their changes
+
+Two in five steps of the ladders differed by under 5% in every setting. Mean time alone is a poor judge of a step, since it
+would drop those that buy only sensitivity. So a step must buy 5% of any one thing, and 2.5% for each daily change that it
+adds. That halves the steps, and costs a tenth of a point of gain. The daily changes are estimates. `--every-group` is the other side, kept for measuring.
+
 ## The aim that was missed
 
 The aims were 25% with ties and 5% without. The results are in `docs/gain.md`, with the bound: even ideal adaptive

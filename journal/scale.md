@@ -90,3 +90,75 @@ which are mostly random bytes. `gzip -9` saves 4%, and `xz -6` 29% for a new dep
 - **One notice for all the relays behind one address.** It would remove most of a busy zone's
   datagrams here, but only because the test bed packs relays; real ones have an address each.
 - **Moving leaders off busy machines.** It needs load figures that agents do not exchange.
+
+## The figures of 19406e2, with the idealised relay
+
+### Method
+
+Each run is played at commit 19406e2 with [`spread`](../docs/running.md#across-machines) and `--pack 250`, from a fresh
+seed. It lasts 20 s: 17 s of churn with a skew of 1.1, and 14 s of faults. No delay is injected. For each Larkspur
+there are 500 changes and 2 faults a second, and 24 machines. Each machine runs about 15 agents, and the relays, sites
+and simulated grid of one or two substations. The `tenfold` scenario is the same load, for longer and with 2 ms links.
+
+The machines are virtual: two AMD EPYC cores and 8 GiB each, with a sync under 1 ms. They are joined by
+tunnels with an MTU of 1,500 and a round trip of about 2 ms, which run on those same cores. Machines differ in
+speed by up to a factor of two, and tunnels vary from run to run. Each row is one run.
+
+### Settle times
+
+In ms; the [report](../docs/report.md) defines each figure.
+
+| Size | Machines | Seed | `switching` median, p99 | `all` median, p99 | Worst zone | Longest, of both | Elections |
+|---|---|---|---|---|---|---|---|
+| 1 | 24 | 9201 | 6, 25 | 8, 29 | 75 | 119 | 11 |
+| 3 | 72 | 9202 | 6, 28 | 9, 32 | 94 | 149 | 25 |
+| 10 | 240 | 9203 | 6, 35 | 10, 46 | 102 | 183 | 38 |
+| 10 | 240 | 9204 | 7, 29 | 9, 34 | 114 | 196 | 47 |
+| 10, with 11 machines lost | 240 | 9205 | 7, 38 | 10, 47 | 93 | 179 | 85 |
+
+P1 to P5 held in every run, no relay fell back, and the [audit](../docs/audit.md#results) passes all five. P6 was not put to
+the test, since no zone lost its majority. At most 0.4% of `switching` samples were blocked, and are not in these times;
+the longest took 1.06 s. Clocks agreed to within 14 ms. That does not enter the settle times, since one
+clock stamps both a change and its switches.
+
+The busiest site makes about a seventh of all changes, so its zones work harder as the utility grows. Where no
+machine was lost, every election was needless: a leader that [keeps work waiting](../docs/design.md#replacing-a-leader) for 25 ms is replaced.
+
+### Cost for each 1,000 relays
+
+For the nodes and the simulated grid, without the tunnels. Memory is PSS.
+
+| Size | Cores | Datagrams a second | MiB |
+|---|---|---|---|
+| 1 | 1.45 | 21,200 | 584 |
+| 3 | 1.30 | 19,400 | 573 |
+| 10, both runs | 1.21, 1.15 | 17,400 | 553 |
+
+Cost falls with size, since a busier zone merges more changes into each epoch.
+
+### Machines lost
+
+At 8 s, 11 machines had all their processes killed with SIGKILL, for good. That took 1,920 relays with their sites, and one agent
+from each of 172 zones, among them all four of the busiest substation. The 47 zones that lost their leader had
+another after 26 to 214 ms, with a median of 77 ms; an idle zone takes longer to notice. The 401 samples that the dead
+nodes left unfinished count as blocked. The machines themselves stayed on the network.
+
+### Checking
+
+A run of size 10 leaves 1,000 MiB of history, with 258,000 epochs. `check` takes 5.9 s and 661 MiB for it on 8 cores.
+That memory goes with the size of the grid, [not the length of the run](checker.md#memory-over-a-long-history).
+
+### Long runs and power loss
+
+| Run | Machines | Extent | Result |
+|---|---|---|---|
+| `chaos` for 30 minutes, `--pack 20`, seed 9312 | One, 8 cores | 122,618 changes, 3,315 transfers, 105,050 failures, 17,894 faults | P1 to P6 held; least margin 0.301 s |
+| The same, `--pack 10`, seed 9311 | One, 8 cores, of which its host took 28% | 122,547 changes, 3,353 transfers, 105,050 failures, 17,966 faults | **P4's 500 ms was broken:** 2.2% of moves on a healthy network were late. All else held; least margin 0.300 s |
+| 24 feeders for 330 s with `spread`, `--pack 50`, seed 55579 | Six, 2 cores each | 24 power losses, 12 of them of all six at once; 13,531 changes, 229 transfers, 1,427 faults, and the scenario's kills, pauses and partitions | P1 to P6 held; none of 59,359 acknowledgements lost; least margin 0.302 s |
+
+All ran the code of commit 19406e2. The machines are virtual, and a power loss drops their unsynced writes. The
+[audit](../docs/audit.md) passes all three histories, but finds `chaos` too seldom calm to judge its 500 ms.
+The six machines' clocks were known to within 29 ms, which left 6% of the checks of P2 and 8% of those of P3 [undecided](../docs/report.md).
+Seed 9311 was played again on commit e60e09b, on 8 real cores, of which it used 4.9. It had 122,555 changes, 3,373 transfers, 105,050 failures and 17,952 faults.
+P1 to P6 held, with a least margin of 0.300 s.
+`chaos` wants 8 real cores when packed, and more with a process for each node. On 4, about a tenth of moves are late.

@@ -22,10 +22,8 @@ replays the seed without the bug.
 | Obeying an older grant | Jitter small enough to keep the leader, and quick retargeting | Jitter of 5 to 80 ms with a burst of churn |
 | Renewing without a majority | A leader that reaches its relays but not its fellows | A new partition, `agents_only` |
 
-Two bugs were replaced, not found. A restarted transfer that reports a cap of 0 is permitted again at once,
-and 3,000 seeds showed no harm. Dropping the 2% allowance for drift between clocks gave no break of P1 in
-2,000 seeds; we think that the stagger's slack hides it unless a pickup runs to its very end. **The search is
-not known to find either.** A hold of a full 5 s on a slow clock, and a permit from one zone alone, took their places.
+Two bugs were at first replaced, not found: a restarted transfer that reports a cap of 0, and no allowance for
+drift between clocks. [Aims and invariants](aims-and-invariants.md) tells how they were found in the end.
 
 The stalled disks failed 1% of seeds without any bug: a write that began under a 12 s delay kept it after
 the heal, so the healed phase was not healed. A heal now ends the write under way too.

@@ -1,5 +1,7 @@
 package models_test
 
+import "slices"
+
 const (
 	noRestarts = " RELAY_RESTARTS=0 SITE_RESTARTS=0"
 	fiveAgents = "AGENTS=5 WORST_CASE=1 TERMS=2"
@@ -35,7 +37,7 @@ var (
 
 // checks lists every search. Each change is made to a configuration that holds without it.
 func checks() []check {
-	var all []check
+	all := slices.Concat(deviceChecks(), personChecks(), modesChecks())
 	for _, c := range []configuration{
 		pair, pairLossy, pairTwoLate, threeGroups, chain, succession, lateGrants, stampless,
 		source, sourcePair, sourceLeaders, latePermits, tie, twoZones,

@@ -1,4 +1,4 @@
-/* What both models share.
+/* What the models share.
  *
  * -DWITHOUT=NAME takes out one rule. -DREACH=NAME turns one situation into a failed
  * assertion, to show that the model gets there. */
@@ -29,6 +29,8 @@ inline require(condition, verdict) {
 
 /* when does something only if a condition holds, and never blocks. */
 #define when(condition, action) if :: condition -> action :: else fi
+
+#define DOWN(ticks) when(ticks > 0, ticks--)
 
 inline choose(variable, first, last) {
 	variable = first;

@@ -19,6 +19,12 @@ const (
 	reached          = "Reached"
 	uncoordinated    = "Uncoordinated"
 	invalid          = "Invalid"
+	early            = "Early"
+	unforeseen       = "Unforeseen"
+	overstayed       = "Overstayed"
+	undone           = "Undone"
+	unproven         = "Unproven"
+	uncovered        = "Uncovered"
 	twoLeaders       = "TwoLeaders"
 	entryLost        = "EntryLost"
 	deposedConfirmed = "DeposedConfirmed"
@@ -54,7 +60,7 @@ func TestModels(t *testing.T) {
 
 // TestEveryRuleIsTakenOut keeps a rule or a situation from being added to a model with no check.
 func TestEveryRuleIsTakenOut(t *testing.T) {
-	for _, model := range []string{"switching", "recovery"} {
+	for _, model := range []string{"switching", "device", "modes", "recovery"} {
 		source, err := os.ReadFile(filepath.Join(model, "state.pml"))
 		require.NoError(t, err)
 		for heading, key := range map[string]string{"Rules": "WITHOUT", "Situations": "REACH"} {

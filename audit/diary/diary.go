@@ -20,18 +20,20 @@ const (
 )
 
 // Version is that of the diary's format.
-const Version = 2
+const Version = 3
 
 // The kinds of entry.
 const (
-	Header  = "header"  // Value is the version, and Path the wall clock at time 0
+	Header  = "header"  // Value is the version, Op the part of the audit, and Path the wall clock at time 0
 	Keys    = "keys"    // the agents' public Keys
 	Call    = "call"    // ID, Op, Node, Path; Value is a status; Code is the answer due, if only one is right, and Says its error code
 	Reply   = "reply"   // ID, Code (0 if there was none), Body
-	Group   = "group"   // the relay Node is on group Value
+	Group   = "group"   // the relay Node is on group Value; Op is "grant" or "fallback"
+	Power   = "power"   // the relay Node has booted on group Value, or with 0 has lost its power
 	Pickup  = "pickup"  // Value is 1 at pickup and 0 at dropout
-	Select  = "select"  // a gateway wrote a group; Value is 1 if it had just read a pickup
+	Select  = "select"  // a gateway wrote a group; Value is 1 if it did so knowing of a pickup, and Code if of local control
 	Cap     = "cap"     // the site Node may give Value
+	Sun     = "sun"     // the inverter Node now shows that it could give Value
 	Fail    = "fail"    // Op begins for Node
 	Heal    = "heal"    // and ends
 	Secret  = "secret"  // the file Path; Value is 1 if others can read it or a log has its content
@@ -40,7 +42,6 @@ const (
 	Settled = "settled" // nothing has failed for spec.Patience
 	Started = "started" // Node's process is about to start
 	Killed  = "killed"  // and has been killed
-	Wiped   = "wiped"   // the agent Node loses its record
 	Ran     = "ran"     // the command Path ended with Value and Body; the check Op needs Code and Says
 	Line    = "line"    // Body is from Node's log, and may be much older
 	Event   = "event"   // the stream gave Body
@@ -83,6 +84,9 @@ type Entry struct {
 	Says  string          `json:"says,omitzero"`
 	Body  json.RawMessage `json:"body,omitzero"`
 	Keys  spec.Keys       `json:"keys,omitzero"`
+
+	// dark is when a relay that boots had lost its power.
+	dark time.Duration
 }
 
 // Read returns the plan and the diary that a live audit left.

@@ -11,11 +11,11 @@ import (
 
 // Happening is one of the API's events.
 type Happening struct {
-	ID                      int64
-	At                      time.Time
-	Kind, Zone, Relay, Site string
-	Group                   int
-	Epoch                   uint64
+	ID                             int64
+	At                             time.Time
+	Kind, Zone, Relay, Site, Doubt string
+	Group                          int
+	Epoch                          uint64
 
 	// life is the start of the API that streamed it.
 	arrived, life time.Duration
@@ -47,7 +47,9 @@ func (j *judge) judgeEvents() {
 			was, is := orders[i-1], orders[i]
 			if kind := map[bool]string{true: "held", false: "released"}[is.held]; was.held != is.held && watched(was.called, is.confirmed) {
 				told(func(h Happening) bool {
-					return h.Kind == kind && h.Relay+h.Site == names[subject] && was.epochs[h.Zone] < h.Epoch && h.Epoch <= is.epochs[h.Zone]
+					// Its epoch is the one in which the API saw it, which comes before that of the next order.
+					inTime := h.Epoch <= is.epochs[h.Zone] || h.At.Sub(j.zero) < is.confirmed+around && (i+1 == len(orders) || h.Epoch < orders[i+1].epochs[h.Zone])
+					return h.Kind == kind && h.Relay+h.Site == names[subject] && was.epochs[h.Zone] < h.Epoch && is.epochs[h.Zone] > 0 && inTime
 				}, "%s was %s at t=%v", subject, kind, is.confirmed)
 			}
 		}
@@ -58,7 +60,12 @@ func (j *judge) judgeEvents() {
 		}
 		for _, h := range j.listed {
 			if at := h.At.Sub(j.zero); h.Kind == "switched" && h.Relay == name && h.Group > 0 {
-				j.check("events true", slices.Contains(j.groupsBetween(node, at-around, at+around), h.Group), "an event has %s go to group %d at t=%v", node, h.Group, at)
+				// A fallback that its node did not see is dated by the relay's timer, whatever pickup held it up, and must say so.
+				lapsed := h.Doubt != "" && j.onDefault(node, h.Group) && slices.ContainsFunc(j.lapses[node], func(t time.Duration) bool { return (t - at).Abs() < around })
+				// So is one of a relay that had no power, and then booted on that group.
+				next := slices.IndexFunc(j.values[node], func(e Entry) bool { return e.T > at })
+				booted := h.Doubt != "" && next >= 0 && j.values[node][next].dark < at+around && j.values[node][next].Kind == Power && j.values[node][next].Value == h.Group
+				j.check("events true", lapsed || booted || slices.Contains(j.groupsBetween(node, at-around, at+around), h.Group), "an event has %s go to group %d at t=%v", node, h.Group, at)
 			}
 		}
 		for _, e := range j.values[node] {
@@ -76,7 +83,7 @@ func (j *judge) names() map[string]string {
 	names := map[string]string{}
 	for _, z := range j.plan.Zones {
 		for i := range z.Relays {
-			names[fmt.Sprintf("r%d.%d", z.Index, i)] = z.Relays[i].Name
+			names[relayNode(z.Index, i)] = z.Relays[i].Name
 		}
 	}
 	for i := range j.plan.Sites {

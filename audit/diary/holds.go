@@ -26,7 +26,7 @@ func (j *judge) confirm(call Entry, answer *Answer) {
 	}
 	if o.held && len(answer.Unconfirmed) == 0 {
 		j.holds[call.Node] = true
-		j.judgeHolds()
+		j.judgeHolds(j.plan.Zones)
 	}
 }
 
@@ -44,13 +44,12 @@ func (j *judge) inForce(subject string, from, to time.Duration) *order {
 	return new(order)
 }
 
-func (j *judge) judgeHolds() {
-	for subject := range j.holds {
-		for _, z := range j.plan.Zones {
-			for i := range z.Relays {
-				if node := fmt.Sprintf("r%d.%d", z.Index, i); node == subject || subject == fmt.Sprint("z", z.Index) {
-					j.check("hold kept", j.Group(z.Index, i) == len(z.Relays[i].Ladder), "%s is held, and %s is off its default", subject, node)
-				}
+func (j *judge) judgeHolds(zones []*spec.Zone) {
+	for _, z := range zones {
+		whole := j.holds[fmt.Sprint("z", z.Index)]
+		for i := range z.Relays {
+			if node := relayNode(z.Index, i); whole || j.holds[node] {
+				j.check("hold kept", !z.Relays[i].Leased(j.Group(z.Index, i)), "%s is held, and off its default", node)
 			}
 		}
 	}
@@ -64,9 +63,9 @@ func (j *judge) judgeShownHolds(z *spec.Zone, answer *Answer) {
 	}
 	judge(fmt.Sprint("z", z.Index), answer.Held)
 	for _, r := range answer.Relays {
-		if judge(r.Node, r.Held); r.Held || answer.Held {
+		if judge(r.Node, r.Held); (r.Held || answer.Held) && !j.former(z, answer) {
 			_, i, planned := j.relay(r.Node)
-			j.check("hold assigned", answer.Certificate.Groups[i] == len(planned.Ladder), "epoch %d of %s holds %s, and assigns %v", answer.Certificate.Epoch, z.Name, r.Node, answer.Certificate.Groups)
+			j.check("hold assigned", !planned.Leased(answer.Certificate.Groups[i]), "epoch %d of %s holds %s, and assigns %v", answer.Certificate.Epoch, z.Name, r.Node, answer.Certificate.Groups)
 		}
 	}
 	for _, s := range answer.Sites {
@@ -91,12 +90,32 @@ func (a *assignment) Group(zone, relay int) int {
 	return len(a.plan.Zones[zone].Relays[relay].Ladder)
 }
 
+// former reports whether an answer has a certificate from before a relay was added.
+func (j *judge) former(z *spec.Zone, answer *Answer) bool {
+	return j.plan.Former != nil && len(answer.Certificate.Groups) < len(z.Relays)
+}
+
 // slowTripS is a round trip above which a group may be withheld, since its lease could not be kept.
 const slowTripS = 0.05
+
+// justWithdrawn reports whether a request for a switch has ended in the last moments.
+func (j *judge) justWithdrawn(node string) bool {
+	sent := j.sent[node]
+	for i := len(sent) - 1; i > 0 && sent[i].T > j.now-around; i-- {
+		if sent[i].Value == Off && sent[i-1].Value != Off {
+			return true
+		}
+	}
+	return false
+}
 
 // judgeAssignment wants groups that fit every wish, and the nameplate of a site that is held or
 // unbound. No relay that is free to move may fit one group faster.
 func (j *judge) judgeAssignment(z *spec.Zone, answer *Answer) {
+	// While relays are being loaded, no one table has all of their groups.
+	if len(z.Modes) > 0 && answer.Mode != spec.Normal || j.former(z, answer) || j.mixed() {
+		return
+	}
 	c := answer.Certificate
 	a := &assignment{j.plan, z.Index, map[int]int{}, slices.Clone(c.Groups)}
 	for _, s := range answer.Sites {
@@ -106,6 +125,9 @@ func (j *judge) judgeAssignment(z *spec.Zone, answer *Answer) {
 			a.levels[site.Index] = len(site.Bands)
 		case s.Connected:
 			a.levels[site.Index] = site.Level(int(math.Round(1000 * max(s.Wish, math.Abs(s.Output)))))
+		case site.Control == spec.Switched && len(z.Serving(site.Index).Moves) == 0 && j.justWithdrawn(s.Node):
+			// Its end is logged one epoch before the zone stops allowing for it.
+			j.slowUntil[z.Index] = j.now + 1
 		}
 	}
 	fault := z.Conflict(a)
@@ -114,7 +136,8 @@ func (j *judge) judgeAssignment(z *spec.Zone, answer *Answer) {
 			j.slowUntil[z.Index] = j.now + notice
 		}
 	}
-	for i, r := range answer.Relays {
+	for _, r := range answer.Relays {
+		_, i, _ := j.relay(r.Node)
 		free := !r.Pinned && z.Relays[i].Dwell == 0 && z.Relays[i].Budget == 0 && j.now > j.slowUntil[z.Index]
 		if a.groups[i]--; free && a.groups[i] > 0 && z.Conflict(a) == "" {
 			fault = fmt.Sprintf("%s could be on group %d", r.Node, a.groups[i])

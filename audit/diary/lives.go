@@ -19,9 +19,10 @@ const failDisk = "fail disk"
 type lives struct {
 	// zero is the wall clock at time 0.
 	zero time.Time
-	// ends has when each node was killed or paused, starts its last start, and wipes each zone's last lost record.
-	ends          map[string][]time.Duration
-	starts, wipes map[string]time.Duration
+	part string
+	// ends has when each node was killed or paused, and starts its last start.
+	ends   map[string][]time.Duration
+	starts map[string]time.Duration
 	// badDisks has since when an agent's writes fail.
 	badDisks map[string]time.Duration
 	// refusals has, for each node, those that have logged refusing it or being refused.
@@ -33,7 +34,7 @@ type lives struct {
 
 func newLives() lives {
 	return lives{
-		ends: map[string][]time.Duration{}, starts: map[string]time.Duration{}, wipes: map[string]time.Duration{},
+		ends: map[string][]time.Duration{}, starts: map[string]time.Duration{},
 		badDisks: map[string]time.Duration{}, refusals: map[string][]string{}, unlogged: map[int]Entry{},
 	}
 }
@@ -41,11 +42,10 @@ func newLives() lives {
 func (j *judge) follow(e Entry) {
 	switch {
 	case e.Kind == Header:
+		j.part = e.Op
 		j.zero, _ = time.Parse(time.RFC3339Nano, e.Path) // the audit wrote it
 	case e.Kind == Started:
 		j.starts[e.Node] = e.T
-	case e.Kind == Wiped:
-		j.wipes[e.Node] = e.T
 	case e.Kind == Killed, e.Kind == Fail && e.Op == "pause":
 		j.ends[e.Node] = append(j.ends[e.Node], e.T)
 	case e.Kind == Fail && e.Op == failDisk:

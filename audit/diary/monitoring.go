@@ -39,6 +39,9 @@ func (j *judge) judgeShownGroups(call Entry, answer *Answer) {
 		if r.Stale && j.late[call.ID] {
 			j.check("readings true", j.hushed(r.Node, call.T), "%s is shown as stale, long after the last failure", r.Node)
 		}
+		if due := j.toldBy(answer.Name, call.T-spec.Patience); j.late[call.ID] && !r.Stale {
+			j.check("epoch learned", r.Epoch >= due, "%s has epoch %d, long after %d", r.Node, r.Epoch, due)
+		}
 		if !r.Stale && r.Group > 0 {
 			fresh := j.unheard(r.Node) > call.T-notice && j.leaderless(j.zone(answer.Name)) > call.T-notice
 			j.check("readings true", fresh && slices.Contains(j.groupsBetween(r.Node, call.T-notice, j.now), r.Group), "%s is shown on group %d, and not as stale", r.Node, r.Group)
@@ -65,7 +68,7 @@ func (j *judge) readMonitor(call, reply Entry) {
 		j.check("metrics true", len(j.alerted) > 0, "the alerts rest on no series")
 	case reply.Code == http.StatusOK:
 		for _, name := range j.alerted {
-			j.check("metrics true", strings.Contains(text, "# HELP "+name+" "), "an alert rests on %s, which is not explained", name)
+			j.check("metrics true", strings.Contains(text, "# HELP "+name+" ") || !anyLive.MatchString(text), "an alert rests on %s, which is not explained", name)
 		}
 		for _, z := range j.plan.Zones {
 			j.judgeMetrics(call, z, text)
@@ -75,6 +78,8 @@ func (j *judge) readMonitor(call, reply Entry) {
 
 var (
 	seriesName = regexp.MustCompile(`epochrelay_\w+`)
+	// What only a leader knows is left out until one has answered.
+	anyLive    = regexp.MustCompile(`(?m)^epochrelay_zone_live\S* 1$`)
 	zoneSample = regexp.MustCompile(`(?m)^epochrelay_(\w+)\{zone="([^"]*)"\} (.*)$`)
 )
 
@@ -145,7 +150,7 @@ func (j *judge) tally(z *spec.Zone, at time.Duration) (t tally) {
 		count(&t.agentsOut, j.outage(node).Since() < at-notice)
 	}
 	for i := range z.Relays {
-		node := fmt.Sprintf("r%d.%d", z.Index, i)
+		node := relayNode(z.Index, i)
 		groups := j.groupsBetween(node, at-notice, j.now)
 		count(&t.keptAdapted, slices.Max(groups) < len(z.Relays[i].Ladder))
 		count(&t.everAdapted, slices.Min(groups) < len(z.Relays[i].Ladder))
@@ -155,7 +160,9 @@ func (j *judge) tally(z *spec.Zone, at time.Duration) (t tally) {
 	}
 	for _, site := range z.Sites {
 		node := fmt.Sprint("s", site.Index)
-		count(&t.sitesOut, free(node) && site.Refused == "" && j.outage(node).Since() < at-spec.Release)
+		outage := maps.Clone(j.outage(node))
+		delete(outage, "deny") // its node then promises its nameplate
+		count(&t.sitesOut, free(node) && site.Refused == "" && outage.Since() < at-spec.Release)
 	}
 	return t
 }

@@ -16,13 +16,14 @@ import (
 
 // The kinds of entry that an operator's run adds.
 const (
-	Lapse   = "lapse"   // the watchdog of the relay Node ran out while it was off its default
-	Panel   = "panel"   // somebody put the relay Node on group Value by hand
-	Steady  = "steady"  // Value is 1 from when nothing is to be disturbed by Op, and then 0
-	Signers = "signers" // from now on, the agents' only public Keys; with none, they are changing
-	Rollout = "rollout" // Body is a Change
-	Load    = "load"    // the relay Node is given the ladder in Body, from groups.csv, with the default active
-	Outcome = "outcome" // for the check Op, Path gave Value, and Code was due
+	Lapse    = "lapse"    // the watchdog of the relay Node ran out while it was off its default
+	Steady   = "steady"   // Value is 1 from when nothing is to be disturbed by Op, and then 0
+	Signers  = "signers"  // from now on, the agents' only public Keys; with none, they are changing
+	Rollout  = "rollout"  // Body is a Change
+	Load     = "load"     // the relay Node is given the ladder in Body, from groups.csv, with the default active
+	Amended  = "amended"  // the grid becomes that of the Change
+	Finished = "finished" // the last step of an amendment is done
+	Outcome  = "outcome"  // for the check Op, Path gave Value, and Code was due
 )
 
 // Banned is the failure of a node whose peers should no longer accept its key.
@@ -34,28 +35,34 @@ const Withdrawn = "withdrawn"
 // OperationChecks are those that a whole run of the operator must have made.
 var OperationChecks = []string{
 	"undisturbed", "reloads", "new keys sign", "old keys refused", "service resumes", "stops cleanly", "missteps refused", "log format",
-	"groups.csv", "rollout margin", "rollout on defaults", "rollout withdraws", "rollout finished", "hold assigned", "panel undone", "inverters follow",
-	"plant left alone",
+	"groups.csv", "rollout margin", "rollout on defaults", "rollout withdraws", "rollout finished", "hold assigned", "person wins", "leases end", "local shown", "inverters follow",
+	"plant left alone", "owner wins", "pass revoked", "unwritable freed",
 }
 
-// undoing is the time that a gateway has to undo a change at the panel, with no pickup in its way.
-const undoing = time.Second
+// AmendmentChecks are those that a whole run of an amendment must have made.
+var AmendmentChecks = []string{"amend lists", "others left alone", "others run on", "amendment finished", "rollout margin", "rollout on defaults", "rollout finished", "missteps refused"}
 
 // Change is the plan that is rolled out, and the currents by which mixed pairs are judged.
 type Change struct {
 	Plan     *spec.Plan
 	Zones    []*spec.Zone
 	Currents spec.Grading
+	// Concerned are the zones of an amendment. The others run on.
+	Concerned []int
 }
 
 type operations struct {
-	// byHand has, for each relay that is on a group from its panel, since when it could have been moved.
-	byHand map[string]time.Duration
-	steady Entry
+	// sun is what each inverter could give, and dimmest the least of that since its gateway started.
+	sun, dimmest map[string]int
+	steady       Entry
+	// lapses has when each relay's timer ran out while its node was failing.
+	lapses map[string][]time.Duration
 	// leased is set once a relay is off its default: in a steady spell, or under the new plan.
-	leased  bool
-	signers Entry
-	change  *Change
+	leased bool
+	// amending lasts from the stop of some zones' agents to the last step. adapting is set if another zone gives a lease meanwhile.
+	amending, adapting bool
+	signers            Entry
+	change             *Change
 	// settings are the defaults that the relays really have, and waiting counts those still to be loaded.
 	settings map[string]*spec.Settings
 	waiting  int
@@ -65,16 +72,33 @@ type operations struct {
 
 func (j *judge) mixed() bool { return j.waiting > 0 && j.waiting < len(j.settings) }
 
+// changing reports whether a zone takes part in the change of plan.
+func (j *judge) changing(zone int) bool {
+	return j.change == nil || j.change.Concerned == nil || slices.Contains(j.change.Concerned, zone)
+}
+
+// judgeOthers wants an amendment to cost no lease outside its zones.
+func (j *judge) judgeOthers(e Entry) {
+	switch e.Kind {
+	case Group, Lapse:
+		if zone, _, _ := j.relay(e.Node); j.amending && !j.changing(zone) {
+			j.adapting = j.adapting || e.Kind == Group && !j.onDefault(e.Node, e.Value)
+			j.check("others run on", e.Kind == Group, "%s loses its lease during an amendment elsewhere", e.Node)
+		}
+	case Finished:
+		j.amending = false
+		j.check("others run on", j.adapting, "no other zone gave a lease during the amendment")
+	}
+}
+
 // waived reports whether the documents suspend a check's promise just now.
 func (j *judge) waived(check string) bool {
 	switch check {
 	case "P1 table":
-		return len(j.byHand) > 0 || j.mixed()
+		return j.unasked()
 	case "fastest allowed", "hold assigned":
 		// Until it restarts, the API shows what it last heard under the old plan.
 		return j.mixed() || j.starts["o0"] < j.replanned
-	case "hold kept":
-		return len(j.byHand) > 0
 	case "P6 permits":
 		// A new life honours what the last may have promised.
 		return j.change != nil && j.now-j.restarted < spec.Release
@@ -84,21 +108,23 @@ func (j *judge) waived(check string) bool {
 
 func (j *judge) onDefault(node string, group int) bool {
 	_, _, relay := j.relay(node)
-	return group == len(relay.Ladder)
+	return !relay.Leased(group)
 }
 
 // operate sees each entry before the other checks do.
 func (j *judge) operate(e Entry) {
-	j.judgePanels(e)
-	switch e.Kind {
+	switch j.judgeOthers(e); e.Kind {
 	case Group:
-		j.leased = j.leased || !j.onDefault(e.Node, e.Value)
-		if j.mixed() {
+		zone, _, _ := j.relay(e.Node)
+		if j.leased = j.leased || j.changing(zone) && !j.onDefault(e.Node, e.Value); j.mixed() && j.changing(zone) {
 			j.check("rollout on defaults", j.onDefault(e.Node, e.Value), "%s goes to group %d while relays are being loaded", e.Node, e.Value)
 		}
-	case Cap, Started:
+	case Cap, Started, Sun:
 		j.judgeRestart(e)
 	case Lapse:
+		if len(j.outage(e.Node)) > 0 {
+			j.lapses[e.Node] = append(j.lapses[e.Node], e.T)
+		}
 		if j.steady.Value == 1 {
 			j.check("undisturbed", false, "%s loses its lease during %s", e.Node, j.steady.Op)
 		}
@@ -118,9 +144,11 @@ func (j *judge) operate(e Entry) {
 	case Rollout:
 		j.change = new(Change)
 		_ = json.Unmarshal(e.Body, j.change) // the audit wrote it
-		j.change.Plan.Zones, j.change.Plan.Former = j.change.Zones, j.plan.Digest
+		j.change.Plan.Zones, j.change.Plan.Former = j.change.Zones, j.plan
 		j.settings = j.plan.Defaults()
-		j.waiting = len(j.settings)
+		j.waiting, j.amending = len(j.settings), j.change.Concerned != nil
+	case Amended:
+		j.finishLoading()
 	case Load:
 		j.load(e)
 	case Outcome:
@@ -128,50 +156,30 @@ func (j *judge) operate(e Entry) {
 	case Settled:
 		if j.change != nil {
 			j.check("rollout finished", j.waiting == 0 && j.leased, "no relay has left its default under the new plan")
-			for _, name := range OperationChecks {
-				j.check("every check made", j.sheet.Score(name).Made > 0, "nothing put %q to the test", name)
-			}
+			j.due = OperationChecks
 		}
 	}
 }
 
-// judgeRestart wants a gateway that starts to leave the limit that it finds for as long as a promise lasts.
+// judgeRestart wants a gateway that starts to leave the limit that it finds for as long as a promise lasts,
+// but for following a sun that has been lower.
 func (j *judge) judgeRestart(e Entry) {
 	const promise, inFlight = 12800 * time.Millisecond, 600 * time.Millisecond
 	all := j.values[e.Node]
-	if len(all) == 0 || all[0].Op != "inverter" || all[len(all)-1].Value == Unrestricted {
+	if len(all) == 0 || all[0].Op != "inverter" {
 		return
 	}
 	found, age := all[len(all)-1], e.T-j.starts[e.Node]
-	if e.Kind == Started || found.T < j.starts[e.Node] && inFlight < age && age < promise {
-		j.check("plant left alone", e.Kind == Started || e.Value > found.Value, "%s is cut from %d to %d, %v after its gateway started", e.Node, found.Value, e.Value, age)
-	}
-}
-
-// judgePanels lets a group stand only if the table allows it, since the zone may have come to want it.
-func (j *judge) judgePanels(e Entry) {
-	for node, since := range j.byHand {
-		switch {
-		case j.picked[node]:
-			j.byHand[node] = j.now
-		case j.now-since > undoing:
-			delete(j.byHand, node)
-			zone, _, _ := j.relay(node)
-			conflict := j.plan.Zones[zone].Conflict(j)
-			j.check("panel undone", conflict == "", "%s, %v after a change at the panel of %s", conflict, j.now-since, node)
-		case e.Kind == Group && e.Node == node:
-			j.check("panel undone", true, "")
-			j.sheet.Note("ms to undo a change at the panel", 1000*(j.now-since).Seconds())
+	switch {
+	case e.Kind == Sun:
+		j.sun[e.Node], j.dimmest[e.Node] = e.Value, min(j.dimmest[e.Node], e.Value)
+	case e.Kind == Started:
+		j.dimmest[e.Node] = j.sun[e.Node]
+		if found.Value != Unrestricted {
+			j.check("plant left alone", true, "")
 		}
-	}
-	switch e.Kind {
-	case Group:
-		delete(j.byHand, e.Node)
-	case Panel:
-		if j.byHand == nil {
-			j.byHand = map[string]time.Duration{}
-		}
-		j.byHand[e.Node], j.values[e.Node] = j.now, append(j.values[e.Node], e)
+	case found.Value != Unrestricted && found.T < j.starts[e.Node] && inFlight < age && age < promise:
+		j.check("plant left alone", e.Value >= min(found.Value, j.dimmest[e.Node]), "%s is cut from %d to %d, %v after its gateway started", e.Node, found.Value, e.Value, age)
 	}
 }
 
@@ -200,22 +208,27 @@ func (j *judge) judgeReply(call, reply Entry) {
 func (j *judge) load(e Entry) {
 	var ladder []spec.Settings
 	_ = json.Unmarshal(e.Body, &ladder) // an empty one differs from the plan's
-	zone, index, _ := j.relay(e.Node)
+	zone, index, was := j.relay(e.Node)
 	meant := cmp.Or(j.change, &Change{Zones: j.plan.Zones}).Zones[zone].Relays[index]
-	same := reflect.DeepEqual(ladder, meant.Ladder)
+	same := reflect.DeepEqual(ladder, spec.Typed(meant.Groups()))
 	if j.check("groups.csv", same, "%s has other settings in groups.csv than in the plan", e.Node); len(ladder) == 0 {
 		return
 	}
-	if j.change != nil {
+	if j.waiting > 0 {
 		for node := range j.settings {
-			group := j.groupsBetween(node, j.now+1, j.now)[0]
-			j.check("rollout on defaults", j.onDefault(node, group), "%s is on group %d as %s is loaded", node, group, e.Node)
+			if zone, _, _ := j.relay(node); j.changing(zone) {
+				group := j.groupsBetween(node, j.now+1, j.now)[0]
+				j.check("rollout on defaults", j.onDefault(node, group), "%s is on group %d as %s is loaded", node, group, e.Node)
+			}
 		}
-		j.settings[e.Node] = &ladder[len(ladder)-1]
+		if !was.SetLike(&meant) {
+			delete(j.passed, e.Node)
+		}
+		j.settings[e.Node] = ladder[min(len(ladder), len(meant.Ladder))-1].On(&meant.Ladder[0])
 		j.change.Currents.Judge(e.Node, j.settings, j.sheet)
 		j.replan(zone, index, meant)
+		j.values[e.Node] = append(j.values[e.Node], Entry{T: e.T, Value: len(meant.Ladder)})
 	}
-	j.values[e.Node] = append(j.values[e.Node], Entry{T: e.T, Value: len(ladder)})
 }
 
 // replan copies what it changes, since the caller's plan may serve again.
@@ -224,6 +237,10 @@ func (j *judge) replan(zone, index int, relay spec.Relay) {
 	plan.Zones, z.Relays = slices.Clone(plan.Zones), slices.Clone(z.Relays)
 	j.plan, plan.Zones[zone], z.Relays[index] = &plan, &z, relay
 	if j.waiting--; j.waiting == 0 {
-		j.plan, j.leased, j.replanned = j.change.Plan, false, j.now
+		j.finishLoading()
 	}
+}
+
+func (j *judge) finishLoading() {
+	j.plan, j.waiting, j.leased, j.replanned = j.change.Plan, 0, false, j.now
 }

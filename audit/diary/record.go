@@ -4,10 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
-
-	"github.com/epochrelay/epochrelay/audit/spec"
 )
 
 // This file checks the retained record.
@@ -15,11 +14,14 @@ import (
 // around is how far the time that is given for a switch may be from the relay's own.
 const around = 500 * time.Millisecond
 
+// clocksApart is allowed between the audit's clock and that of a leader on another machine, which dates the record.
+const clocksApart = 150 * time.Millisecond
+
 // groupsBetween lists the groups that a relay was on in a span.
 func (j *judge) groupsBetween(node string, from, to time.Duration) []int {
 	_, _, relay := j.relay(node)
-	groups := []int{len(relay.Ladder)}
-	for _, e := range j.values[node] {
+	groups, all := []int{len(relay.Ladder)}, j.values[node]
+	for _, e := range all[max(0, sort.Search(len(all), func(i int) bool { return all[i].T >= from })-1):] {
 		if e.T < from {
 			groups[0] = e.Value
 		} else if e.T <= to {
@@ -40,23 +42,19 @@ func (j *judge) readRecord(call Entry, answer *Answer) {
 	if groups := j.groupsBetween(call.Node, at-around, at+around); len(groups) == 1 && answer.Doubt == "" {
 		j.check("record true", answer.Group == groups[0], "the record has %s on group %d at t=%v with no doubt, and it was on %d", call.Node, answer.Group, at, groups[0])
 	}
-	own, whole := j.inForce(call.Node, at, at), j.inForce(fmt.Sprint("z", zone), at, at)
-	if z := j.plan.Zones[zone]; !strings.Contains(answer.Doubt, "could not be read") && j.recorded(z, call, own) && j.recorded(z, call, whole) {
-		j.check("record held", answer.Held == (own.held || whole.held), "the record has held=%t for %s at t=%v", answer.Held, call.Node, at)
+	var skew time.Duration
+	if j.part == "machines" {
+		skew = clocksApart
 	}
-}
-
-// recorded reports whether an order must be in the records that a call has read: it has had time
-// to be written, and no agent has lost its record since.
-func (j *judge) recorded(z *spec.Zone, call Entry, o *order) bool {
-	const written = 2 * time.Second
-	if o != nil && o.epochs == nil {
-		return true // there was none
+	own, whole := j.inForce(call.Node, at-skew, at+skew), j.inForce(fmt.Sprint("z", zone), at-skew, at+skew)
+	j.judgeRecordedMode(j.plan.Zones[zone], at, answer)
+	switch {
+	case answer.HeldUnknown || strings.Contains(answer.Doubt, "could not be read"):
+	case own != nil && own.held, whole != nil && whole.held:
+		j.check("record held", answer.Held, "the record has no hold for %s at t=%v", call.Node, at)
+	case own != nil && whole != nil:
+		j.check("record held", !answer.Held, "the record has a hold for %s at t=%v", call.Node, at)
 	}
-	return o != nil && o.confirmed+written < call.T && !slices.ContainsFunc(agentsOf(z), func(node string) bool {
-		_, bad := j.badDisks[node]
-		return bad || j.wipes[node] > o.called || j.interrupted(node, o.called-written, o.confirmed+written)
-	})
 }
 
 // judgeRetention wants 91 files, with no day kept that is older than one removed.

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/epochrelay/epochrelay/audit/diary"
 )
 
@@ -117,4 +119,21 @@ func (c *cluster) lateOrder(ctx context.Context, length time.Duration) error {
 	sleep(ctx, length)
 	c.order("release", 0, 0)
 	return err
+}
+
+// restartRelays cuts the power of a third of the relays, each at its own moment. Their nodes run on.
+func (c *cluster) restartRelays(ctx context.Context, length time.Duration) error {
+	var all errgroup.Group
+	for _, i := range rand.Perm(len(c.relays))[:len(c.relays)/3] {
+		r := c.relays[i]
+		boot := r.planned.Boot
+		if r.planned.Timeout == 0 && c.Short {
+			boot /= 10 // nothing relies on it
+		}
+		all.Go(func() error {
+			sleep(ctx, rand.N(time.Second))
+			return r.restart(ctx, length+boot)
+		})
+	}
+	return all.Wait()
 }

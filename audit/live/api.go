@@ -26,7 +26,16 @@ import (
 
 func (c *cluster) apiFile(name string) string { return c.path("deployed", "machines", "one", name) }
 
-func (c *cluster) apiAddress() string { return "https://" + c.subnet + "1:6470" }
+const apiPort = 6470
+
+func (c *cluster) apiHost() string {
+	if c.Part == Machines {
+		return c.fleet.API
+	}
+	return c.subnet + "1"
+}
+
+func (c *cluster) apiAddress() string { return fmt.Sprintf("https://%s:%d", c.apiHost(), apiPort) }
 
 func (c *cluster) token(access string) string {
 	header, _ := c.tokens.Load(access)
@@ -44,18 +53,33 @@ func (c *cluster) readTokens() error {
 	return nil
 }
 
-// serveCertificate gives the API its certificate, and keeps another for later. The client trusts both.
-func (c *cluster) serveCertificate() error {
+// certificates are the API's, and another for later.
+var certificates = []string{"api", "next"}
+
+func (c *cluster) trustCertificates() error {
 	trusted := x509.NewCertPool()
 	c.client = http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 64, TLSClientConfig: &tls.Config{RootCAs: trusted}}}
-	for _, name := range []string{"api", "next"} {
+	for _, name := range certificates {
+		text, err := os.ReadFile(c.apiFile(name + ".crt"))
+		if err != nil {
+			return err
+		}
+		trusted.AppendCertsFromPEM(text)
+	}
+	return nil
+}
+
+func (c *cluster) writeCertificates() error {
+	for _, name := range certificates {
 		public, private, _ := ed25519.GenerateKey(nil) // the system's source does not fail
-		template := &x509.Certificate{NotAfter: c.start.Add(time.Hour), IPAddresses: []net.IP{net.ParseIP(c.subnet + "1")}}
+		template := &x509.Certificate{NotAfter: c.start.Add(24 * time.Hour), DNSNames: []string{c.apiHost()}}
+		if ip := net.ParseIP(c.apiHost()); ip != nil {
+			template.DNSNames, template.IPAddresses = nil, []net.IP{ip}
+		}
 		template.Subject.CommonName = name
 		certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
 		key, keyErr := x509.MarshalPKCS8PrivateKey(private)
 		text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
-		trusted.AppendCertsFromPEM(text)
 		if err = errors.Join(err, keyErr, os.WriteFile(c.apiFile(name+".crt"), text, 0o644),
 			os.WriteFile(c.apiFile(name+".key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600)); err != nil {
 			return err
@@ -96,9 +120,9 @@ func (c *cluster) request(call diary.Entry, body string, header ...string) *diar
 }
 
 // byCommand is request for a command that prints what the API would answer. Its failure counts as no answer.
-func (c *cluster) byCommand(ctx context.Context, call diary.Entry, args ...string) {
+func (c *cluster) byCommand(ctx context.Context, call diary.Entry, args ...string) *diary.Answer {
 	call.Path = strings.Join(args, " ")
-	c.converse(call, func(int) (int, []byte) {
+	return c.converse(call, func(int) (int, []byte) {
 		if status, output := c.run(context.WithoutCancel(ctx), args...); status == 0 {
 			return http.StatusOK, output
 		}

@@ -66,9 +66,14 @@ func (c *cluster) plant(ctx context.Context, site spec.Site) {
 // tie moves on a permit, and is back before it withdraws.
 func (c *cluster) tie(ctx context.Context, site spec.Site) {
 	node, path := fmt.Sprint("s", site.Index), " /transfers/"+site.Name
-	for ctx.Err() == nil {
-		withdrawn := c.request(diary.Entry{Op: "withdraw", Node: node, Value: diary.Off, Path: "DELETE" + path + c.wait()}, "") != nil
-		if !sleep(ctx, rand.N(time.Second)) || !withdrawn || rand.N(8) > 0 {
+	withdraw := func() {
+		for c.request(diary.Entry{Op: "withdraw", Node: node, Value: diary.Off, Path: "DELETE" + path + c.wait()}, "") == nil && sleep(ctx, rand.N(time.Second)) {
+			continue
+		}
+	}
+	for withdraw(); sleep(ctx, rand.N(time.Second)); {
+		if rand.N(8) > 0 {
+			withdraw()
 			continue
 		}
 		c.transferring.RLock()
@@ -77,6 +82,7 @@ func (c *cluster) tie(ctx context.Context, site spec.Site) {
 			sleep(ctx, rand.N(4*time.Second))
 			c.note(diary.Entry{Kind: diary.Cap, Node: node, Value: diary.Off})
 		}
+		withdraw()
 		c.transferring.RUnlock()
 	}
 }
@@ -119,7 +125,7 @@ func (c *cluster) weather(ctx context.Context) {
 				c.do(func() { v.sun = randomOutput() })
 			}
 		}
-		c.relays[rand.N(len(c.relays))].pickUp()
+		c.do(func() { c.relays[rand.N(len(c.relays))].pickUp() })
 	}
 }
 

@@ -1,207 +1,299 @@
 package live
 
 import (
-	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/simonvetter/modbus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
 	"github.com/epochrelay/epochrelay/audit/spec"
 )
 
-// This file has a relay and an inverter, built from docs/devices.md.
+// This file makes devices misbehave in the ways that docs/devices.md allows for.
 
-// device answers on Modbus with whatever its functions give.
-type device struct {
-	*world
-	name    string
-	holding func(*modbus.HoldingRegistersRequest) ([]uint16, error)
-	input   func() uint16
-	flag    func() bool
-	mishap
-}
-
-func (d *device) HandleCoils(*modbus.CoilsRequest) ([]bool, error) {
-	return nil, modbus.ErrIllegalFunction
-}
-
-func (d *device) HandleDiscreteInputs(*modbus.DiscreteInputsRequest) (values []bool, _ error) {
-	d.do(func() { values = []bool{d.flag()} })
-	return values, nil
-}
-
-func (d *device) HandleInputRegisters(*modbus.InputRegistersRequest) (values []uint16, _ error) {
-	d.do(func() { values = []uint16{d.input()} })
-	return values, nil
-}
-
-func (d *device) HandleHoldingRegisters(r *modbus.HoldingRegistersRequest) (values []uint16, err error) {
-	d.do(func() {
-		if err = modbus.ErrServerDeviceFailure; !r.IsWrite || d.fault != deny {
-			values, err = d.holding(r)
-		}
-	})
-	return values, err
-}
-
-// relay is on its default while its watchdog is at zero, and keeps its group in a pickup.
-// A plain one has no watchdog.
-type relay struct {
-	device
-	plain              bool
-	group, top         int
-	longestPickup      time.Duration
-	picked, readPickup bool
-	watchdog, dropout  *timer
-}
-
-func newRelay(w *world, name string, planned *spec.Relay) *relay {
-	r := &relay{plain: planned.Gateway == "plain"}
-	r.load(planned)
-	r.device = device{world: w, name: name, holding: r.set, input: func() uint16 { return uint16(r.group) }}
-	r.flag = func() bool {
-		r.readPickup = r.picked
-		return r.picked
-	}
-	r.watchdog = w.newTimer(func() {
-		if r.group != r.top {
-			w.write(diary.Entry{Kind: diary.Lapse, Node: name})
-		}
-		r.move(r.group)
-	})
-	r.dropout = w.newTimer(func() {
-		r.picked = false
-		r.move(r.group)
-		w.write(diary.Entry{Kind: diary.Pickup, Node: name})
-	})
-	return r
-}
-
-func (r *relay) load(planned *spec.Relay) {
-	// The rest of the stagger is for the breaker, the switch and the gateway.
-	r.group, r.top, r.longestPickup = len(planned.Ladder), len(planned.Ladder), max(planned.Stagger-300*time.Millisecond, time.Millisecond)
-}
-
-func (r *relay) move(group int) {
-	if r.watchdog.due == 0 && !r.plain && !r.picked {
-		group, r.pending = r.top, nil
-	}
-	if !r.picked && group != r.group {
-		r.group = group
-		r.write(diary.Entry{Kind: diary.Group, Node: r.name, Value: group})
-	}
-}
-
-func (r *relay) set(request *modbus.HoldingRegistersRequest) ([]uint16, error) {
-	if !request.IsWrite || len(request.Args) != 1 || r.plain && request.Addr == 1 {
-		return nil, modbus.ErrIllegalDataAddress
-	}
-	value := int(request.Args[0])
-	if request.Addr == 1 {
-		r.watchdog.due = (r.now + time.Duration(value)*time.Millisecond) * time.Duration(bit(value > 0))
-		r.move(r.group)
-		return request.Args, nil
-	}
-	if r.write(diary.Entry{Kind: diary.Select, Node: r.name, Value: bit(r.readPickup)}); r.picked || r.fault == refuse {
-		return nil, modbus.ErrServerDeviceBusy
-	}
-	r.act(func() { r.move(value) })
-	return request.Args, nil
-}
-
-// pickUp starts a pickup, unless the last is still on.
-func (r *relay) pickUp() {
-	r.do(func() {
-		if !r.picked {
-			r.picked, r.dropout.due = true, r.now+rand.N(r.longestPickup)+1
-			r.write(diary.Entry{Kind: diary.Pickup, Node: r.name, Value: 1})
-		}
-	})
-}
-
-// Offsets in SunSpec model 123, counted from its header.
+// What can be wrong with a device.
 const (
-	connRevert, conn, limit, limitRevert, limitOn = 3, 4, 5, 7, 9
-	base, controlsSize                            = 40000, 26
+	refuse = "refuse" // a relay turns down each selection, and takes its pulses
+	deny   = "deny"   // it turns down every write
+	forget = "forget" // it accepts a selection or a limit, and does nothing
+	slow   = "slow"   // it acts that much later, within its bound
+	drop   = "drop"   // its connection is cut
+
+	// slowness is an inverter's.
+	slowness = 450 * time.Millisecond
 )
 
-// inverter gives 1,000 W at most, so that watts and tenths of a percent are thousandths.
-type inverter struct {
-	device
-	// fixedSun, if set, overrides the weather.
-	sun, fixedSun, cap int
-	controls           []uint16
-	reconnect, release *timer
+type device struct {
+	*world
+	name string
+	failing
 }
 
-func model(id, length uint16, points map[int]int) []uint16 {
-	registers := append([]uint16{id, length}, make([]uint16, length)...)
-	for offset, value := range points {
-		registers[offset] = uint16(value)
-	}
-	return registers
+// failing is the part of a device that can go wrong.
+type failing struct {
+	port     server
+	fault    string
+	slowness time.Duration
+	// pending are the writes that it has accepted and not yet acted on, and worker is for the first.
+	pending []timer
+	worker  *timer
 }
 
-func newInverter(w *world, name string) *inverter {
-	v := &inverter{controls: model(123, controlsSize-2, map[int]int{conn: 1, 23: -1})}
-	v.device = device{world: w, name: name, holding: v.access}
-	v.reconnect = w.newTimer(func() { v.controls[conn] = 1; v.obey(v.controls) })
-	v.release = w.newTimer(func() { v.controls[limitOn] = 0; v.obey(v.controls) })
-	w.do(func() { v.obey(v.controls) })
-	return v
-}
-
-func (v *inverter) obey(controls []uint16) {
-	before := v.cap
-	switch v.cap = diary.Unrestricted; {
-	case controls[conn] == 0:
-		v.cap = diary.Off
-	case controls[limitOn] == 1:
-		v.cap = int(controls[limit])
-	}
-	if v.cap != before {
-		v.write(diary.Entry{Kind: diary.Cap, Op: "inverter", Node: v.name, Value: v.cap})
-	}
-}
-
-func (v *inverter) registers() []uint16 {
-	const off, tracking, throttled, standby = 1, 4, 5, 8
-	v.sun = cmp.Or(v.fixedSun, v.sun)
-	output, state := min(v.sun, v.cap), tracking
+// act carries out an accepted write, after any before it.
+func (d *device) act(change func()) {
 	switch {
-	case v.sun == diary.Off:
-		state = off
-	case v.cap == diary.Off:
-		state = standby
-	case v.cap < v.sun:
-		state = throttled
+	case d.fault != slow && len(d.pending) == 0:
+		change()
+	default:
+		if d.worker == nil {
+			d.worker = &timer{fire: d.work}
+			d.timers = append(d.timers, d.worker)
+		}
+		d.pending = append(d.pending, timer{d.now + d.slowness, change})
+		d.set(d.worker, d.pending[0].due)
 	}
-	return slices.Concat(
-		[]uint16{0x5375, 0x6e53}, model(1, 66, nil),
-		model(103, 50, map[int]int{14: max(0, output), 38: state}),
-		model(121, 30, map[int]int{2: 1000}),
-		model(122, 44, map[int]int{2: 2*bit(v.sun != diary.Off) + 5*bit(output != diary.Off), 31: max(0, v.sun)}),
-		v.controls, model(0xffff, 0, nil))
 }
 
-func (v *inverter) access(r *modbus.HoldingRegistersRequest) ([]uint16, error) {
-	all := v.registers()
-	from, to, controls := int(r.Addr)-base, int(r.Addr)-base+int(r.Quantity), len(all)-2-controlsSize
-	if from < 0 || to > len(all) || r.IsWrite && (from < controls+2 || to > controls+controlsSize) {
-		return nil, modbus.ErrIllegalDataAddress
+func (d *device) work() {
+	if len(d.pending) == 0 {
+		return
 	}
-	if r.IsWrite && v.fault != forget {
-		copy(v.controls[from-controls:], r.Args)
-		for point, t := range map[int]*timer{connRevert: v.reconnect, limitRevert: v.release} {
-			if t.due = 0; v.controls[point] > 0 {
-				t.due = v.now + time.Duration(v.controls[point])*time.Second
+	first := d.pending[0]
+	if d.pending = d.pending[1:]; len(d.pending) > 0 {
+		d.set(d.worker, d.pending[0].due)
+	}
+	first.fire()
+}
+
+// suffer gives a device a fault for a time. One that its gateway cannot write is out of contact.
+func (d *device) suffer(ctx context.Context, fault string, length time.Duration) (err error) {
+	if fault == drop {
+		err = d.port.Stop()
+	}
+	mark := func(kind, now string) {
+		d.do(func() {
+			if d.fault = now; fault == deny || fault == drop {
+				d.write(diary.Entry{Kind: kind, Op: fault, Node: d.name})
+			}
+		})
+	}
+	mark(diary.Fail, fault)
+	sleep(ctx, length)
+	mark(diary.Heal, "")
+	if fault == drop {
+		err = errors.Join(err, d.port.Start())
+	}
+	return err
+}
+
+// misbehave takes the devices through their faults, each by itself, while nodes fail too.
+func (o *operator) misbehave(ctx context.Context) error {
+	var all errgroup.Group
+	plague := func(d *device, faults ...string) {
+		all.Go(func() (err error) {
+			for _, i := range rand.Perm(len(faults)) {
+				// Most are sound at any time, so that the zone keeps moving.
+				sleep(ctx, rand.N(o.scale(8*time.Second)))
+				err = errors.Join(err, d.suffer(ctx, faults[i], rand.N(o.scale(3*time.Second))))
+			}
+			return err
+		})
+	}
+	for _, r := range o.relays {
+		plague(&r.device, refuse, deny, forget, slow, slow, drop)
+	}
+	for _, v := range o.inverters {
+		plague(&v.device, deny, forget, slow, slow, drop)
+	}
+	all.Go(func() error {
+		return o.meanwhile(ctx, 6*time.Second, failure{how: "kill", whom: "leaders"}, failure{how: "pause", whom: "relays"},
+			failure{how: "kill", whom: "relays"}, failure{how: "deafen", whom: "leaders"})
+	})
+	return all.Wait()
+}
+
+// abandon leaves devices unwritable until their own timers must have acted. One inverter has
+// its gateway restarted instead.
+func (o *operator) abandon(ctx context.Context) error {
+	var all errgroup.Group
+	inverters := slices.Sorted(maps.Keys(o.inverters))
+	o.restart(ctx, inverters[:bit(!o.Short)]...)
+	defer o.fixSun(0)
+	for i, name := range inverters[1:] {
+		all.Go(func() error {
+			return o.inverters[name].suffer(ctx, []string{deny, drop}[i%2], o.scale(spec.Release+time.Second))
+		})
+	}
+	for i, r := range o.relays {
+		all.Go(func() error { return r.suffer(ctx, []string{deny, drop}[i%2], o.scale(spec.Fallback+time.Second)) })
+	}
+	return all.Wait()
+}
+
+// jam has limited inverters take no write, while the gateways' own requests would keep the limits in force. Then the agents go.
+func (o *operator) jam(ctx context.Context) error {
+	if o.Short {
+		return nil
+	}
+	count := func(jammed bool) (limited int) {
+		o.do(func() {
+			for _, v := range o.inverters {
+				v.jammed, limited = jammed, limited+bit(v.cap != diary.Unrestricted)
+			}
+		})
+		return limited
+	}
+	o.fixSun(200)
+	defer o.fixSun(0)
+	o.try(await(ctx, "every inverter to be limited", func() bool { return count(false) == len(o.inverters) }))
+	count(true)
+	sleep(ctx, spec.Fallback)
+	o.outcome("unwritable freed", bit(count(true) > 0), 1, "some inverter is still limited when the agents go")
+	agents := o.targets("agents")
+	o.unplug(agents...)
+	sleep(ctx, spec.Release)
+	o.outcome("unwritable freed", count(false), 0, "inverters that are still limited, %v after the agents went", spec.Release)
+	o.boot(agents...)
+	o.recover(ctx, agents...)
+	return ctx.Err()
+}
+
+// meddle has people take control of relays: one for long, and then all in haste. Owners limit their inverters.
+func (o *operator) meddle(ctx context.Context) error {
+	defer o.stray(ctx)()
+	var people sync.WaitGroup
+	for _, v := range o.inverters {
+		people.Go(func() {
+			v.own(120)
+			sleep(ctx, o.scale(spec.Fallback)+time.Second)
+			o.outcome("owner wins", v.own(0), 0, "writes to %s over its owner's limit", v.name)
+		})
+	}
+	for _, r := range o.relays {
+		people.Go(func() {
+			sleep(ctx, rand.N(o.scale(6*time.Second)))
+			r.visit(ctx, 1+rand.N(len(r.planned.Ladder)), rand.N(o.scale(time.Second)))
+		})
+	}
+	people.Wait()
+	sleep(ctx, o.scale(spec.Fallback)) // until their groups have lapsed
+	o.slipBy(ctx)
+	return ctx.Err()
+}
+
+// slipBy has a person leave the relay with no heartbeat on a leased group, between two of its gateway's readings.
+// Nothing then takes it off that group but an operator's release, for which the API must call.
+func (o *operator) slipBy(ctx context.Context) {
+	r := o.relays[slices.IndexFunc(o.relays, func(r *relay) bool { return r.broken })]
+	var stranded bool
+	// Two reads of its signal have one of its group between them.
+	look := func() { o.do(func() { stranded = r.leased() && r.witnessed < 2 }) }
+	if look(); !stranded {
+		r.visit(ctx, 1, 0)
+	}
+	o.try(await(ctx, r.name+" to be shown as a person's", func() bool {
+		answer := o.request(diary.Entry{Op: "relay", Path: "GET /relays/" + r.planned.Name}, "")
+		look()
+		return !stranded || answer != nil && answer.Local
+	}))
+	o.try(await(ctx, "the release of "+r.name, func() bool {
+		if look(); stranded {
+			o.request(diary.Entry{Op: "release", Node: r.name, Path: "DELETE /relays/" + r.planned.Name + "/hold"}, "")
+		}
+		return !stranded
+	}))
+}
+
+// stray has a person keep a plain relay on a spare group for longer than any lease, and then put it back.
+// The function that it returns asks the record about that time.
+func (o *operator) stray(ctx context.Context) (ask func()) {
+	index := slices.IndexFunc(o.relays, func(r *relay) bool { return r.planned.Timeout == 0 })
+	r, length := o.relays[index], o.scale(spec.Fallback)+1500*time.Millisecond
+	at := (time.Since(o.start) + length/2).Truncate(time.Millisecond)
+	r.visit(ctx, len(r.planned.Ladder)+1, length)
+	sleep(ctx, o.scale(2*time.Second))
+	r.visit(ctx, len(r.planned.Ladder), 100*time.Millisecond)
+	o.awaitLease(ctx)
+	path := fmt.Sprintf("GET /relays/%s/record?at=%s", r.planned.Name, o.start.Add(at).UTC().Format(time.RFC3339Nano))
+	return func() {
+		o.request(diary.Entry{Op: "record", Node: r.name, Value: int(at.Milliseconds()), Path: path}, "")
+	}
+}
+
+// shine holds the sun at three heights in turn. Each inverter's status must be saved, and its limit must follow.
+func (o *operator) shine(ctx context.Context) error {
+	const deadband = 10
+	// Only the first step can be too small to report, since it starts from the weather.
+	slack := deadband - 1
+	for _, sun := range []int{450, 200, 600} {
+		o.fixSun(sun)
+		for i, site := range o.plan.Sites {
+			if v := o.inverters[fmt.Sprint("s", i)]; v != nil {
+				o.expect(ctx, "inverters follow", func() (bound bool) {
+					o.do(func() { bound = v.cap >= sun && site.Level(v.cap) == site.Level(sun) })
+					off := o.saved(v.name, site.Zones[0]) - sun
+					return bound && max(off, -off) <= slack
+				}, "%s is saved at %d, and limited to that band", v.name, sun)
 			}
 		}
-		written := slices.Clone(v.controls)
-		v.act(func() { v.obey(written) })
+		slack = 0
 	}
-	return all[from:to], nil
+	return ctx.Err()
+}
+
+func (o *operator) fixSun(sun int) {
+	for _, v := range o.inverters {
+		o.do(func() { v.fixedSun = sun })
+	}
+}
+
+// saved is a site's output in a zone's latest epoch.
+func (o *operator) saved(node string, zone int) int {
+	if answer := o.request(diary.Entry{Op: "zone", Path: "GET /zones/" + o.plan.Zones[zone].Name}, ""); answer != nil {
+		for _, s := range answer.Sites {
+			if s.Node == node && s.Connected {
+				return int(math.Round(1000 * s.Output))
+			}
+		}
+	}
+	return diary.Off
+}
+
+// betray breaks the heartbeat logic of a relay that has passed, and cuts it off under a lease.
+// A pickup would excuse the missed fallback, so it has none.
+func (o *operator) betray(ctx context.Context) error {
+	if o.Short {
+		return nil
+	}
+	var r *relay
+	err := await(ctx, "a relay with a lease", func() bool {
+		o.do(func() {
+			if i := slices.IndexFunc(o.relays, func(r *relay) bool { return r.leased() && !r.picked }); i >= 0 {
+				r, o.relays[i].broken, o.relays[i].quiet = o.relays[i], true, true
+				o.try(o.begin("cut", r.name))
+				o.write(diary.Entry{Kind: diary.Fail, Op: "cut", Node: r.name})
+			}
+		})
+		return r != nil
+	})
+	if err != nil {
+		return err
+	}
+	sleep(ctx, spec.Patience)
+	o.note(diary.Entry{Kind: diary.Revoked, Node: r.name})
+	o.note(diary.Entry{Kind: diary.Heal, Op: "cut", Node: r.name})
+	err = o.end("cut", r.name)
+	o.expect(ctx, "pass revoked", func() bool {
+		answer := o.request(diary.Entry{Op: "relay", Path: "GET /relays/" + r.planned.Name}, "")
+		return answer != nil && answer.Commissioning == "revoked"
+	}, "%s is shown to have lost its pass", r.name)
+	return err
 }

@@ -26,6 +26,7 @@ agents = 5
 relays = 16
 sites = 12
 seed = 7
+groups = %d
 `
 
 const inventory = `version = 1
@@ -51,10 +52,23 @@ func (c *cluster) command(args ...string) error {
 	return nil
 }
 
-// makePlan takes a generated grid, and gives every relay a gateway and two a limit on wear. Only the second
+// groups is how many each relay has. Commissioning takes seconds for each.
+func (c *cluster) groups() int { return 6 - 3*bit(c.Short) }
+
+// makePlan takes a generated grid, and makes two relays plain and gives two a limit on wear. Only the second
 // feeder keeps five agents.
 func (c *cluster) makePlan() error {
-	if err := os.WriteFile(c.path("scenario.toml"), []byte(scenario), 0o644); err != nil {
+	text := fmt.Sprintf(scenario, c.groups())
+	switch c.Part {
+	case Modes, Switchgear:
+		text = fmt.Sprintf(modesScenario, c.Short)
+	case Amendments:
+		text = fmt.Sprintf(amendmentScenario, c.groups())
+	case Machines:
+		text = c.fleet.scenario()
+	default:
+	}
+	if err := os.WriteFile(c.path("scenario.toml"), []byte(text), 0o644); err != nil {
 		return err
 	}
 	if err := c.command("sim", c.path("scenario.toml"), "--out", c.path("generated")); err != nil {
@@ -64,15 +78,21 @@ func (c *cluster) makePlan() error {
 	if err != nil {
 		return err
 	}
-	grid = bytes.Replace(withGateways(grid), []byte("agents = 5"), []byte("agents = 3"), 1)
-	for relay, wear := range map[string]string{"F2.R3": "dwell = '1s'", "F2.R4": "daily_switches = 30"} {
+	grid = bytes.Replace(grid, []byte("agents = 5"), []byte("agents = 3"), 1)
+	if c.Part == Amendments {
+		grid = without(grid, addedSite, addedRelay)
+	}
+	const plain = "gateway = 'plain'"
+	for relay, wear := range map[string]string{"F2.R3": "dwell = '1s'", "F2.R4": "daily_switches = 30", "F1.R7": plain, "F2.R8": plain} {
 		name := "\nname = '" + relay + "'\n"
-		grid = bytes.Replace(grid, []byte(name), []byte(name+wear+"\n"), 1)
+		if c.Part == Failures || c.Part == Operations {
+			grid = bytes.Replace(grid, []byte(name), []byte(name+wear+"\n"), 1)
+		}
 	}
 	if err := os.WriteFile(c.path("grid.toml"), grid, 0o644); err != nil {
 		return err
 	}
-	if err := c.command("plan", c.path("grid.toml"), "--out", c.path("plan")); err != nil {
+	if err := c.command("plan", c.path("grid.toml"), fmt.Sprint("--every-group=", c.Part != Machines), "--out", c.path("plan")); err != nil {
 		return err
 	}
 	c.plan, err = spec.ReadPlan(c.path(diary.PlanFile))
@@ -81,11 +101,10 @@ func (c *cluster) makePlan() error {
 
 func (c *cluster) deploy() error {
 	text := fmt.Sprintf(inventory, c.subnet)
-	devices, err := c.attach()
-	if text += devices; err != nil {
-		return err
+	if c.Part == Machines {
+		text = c.fleet.inventory()
 	}
-	if err := os.WriteFile(c.path("inventory.toml"), []byte(text), 0o644); err != nil {
+	if err := os.WriteFile(c.path("inventory.toml"), []byte(text+c.attach()), 0o644); err != nil {
 		return err
 	}
 	return c.deployAgain()

@@ -1,7 +1,6 @@
 package live
 
 import (
-	"context"
 	"encoding/asn1"
 	"encoding/binary"
 	"io"
@@ -9,44 +8,20 @@ import (
 	"net"
 	"slices"
 	"strings"
-
-	"github.com/simonvetter/modbus"
 )
 
-// mmsPort puts one of the audit's relays on IEC 61850 MMS. It accepts any association, and
-// answers reads and writes of the three points in its profile.
-type mmsPort struct {
-	*relay
-	address string
-	stop    context.CancelFunc
-}
+// mmsPort puts one of the audit's devices on IEC 61850 MMS. It accepts any association, and
+// answers reads and writes of the points in its profile.
+type mmsPort struct{ points }
 
-func (m *mmsPort) Start() error {
-	listener, err := net.Listen("tcp", m.address)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	m.stop = func() { cancel(); _ = listener.Close() }
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			context.AfterFunc(ctx, func() { _ = conn.Close() })
-			go m.serve(conn)
-		}
-	}()
-	return nil
-}
-
-func (m *mmsPort) Stop() error {
-	if m.stop != nil {
-		m.stop()
-	}
-	return nil
-}
+// mmsSignals and mmsBits name the points, in the order of their numbers.
+var (
+	mmsSignals = []string{"PTOC1$ST$Str$general", "LLN0$ST$Loc$stVal", "GGIO1$ST$Ind1$stVal", "GGIO1$ST$Ind2$stVal", "GGIO1$ST$Ind3$stVal"}
+	mmsBits    = []string{"GAPC1$CO$SPCSO1$Oper", "GGIO1$CO$SPCSO1$Oper", "GGIO1$CO$SPCSO2$Oper", "GGIO1$CO$SPCSO3$Oper", "GGIO1$CO$SPCSO4$Oper", "GGIO1$CO$SPCSO5$Oper"}
+)
 
 // serve takes RFC 1006 packets, each with a whole transport unit.
-func (m *mmsPort) serve(conn net.Conn) {
-	defer func() { _ = conn.Close() }()
+func (m mmsPort) serve(conn net.Conn) {
 	const connectRequest, connectConfirm, data, last, sessionConnect = 0xe0, 0xd0, 0xf0, 0x80, 13
 	for header := make([]byte, 4); ; {
 		if _, err := io.ReadFull(conn, header); err != nil {
@@ -87,33 +62,36 @@ func userData(context, unit []byte) []byte {
 }
 
 // answer takes a request's values: its context, its number, its points' names, and for a write the value.
-func (m *mmsPort) answer(values []asn1.RawValue) []byte {
+func (m mmsPort) answer(values []asn1.RawValue) []byte {
 	const denied, missing = 3, 10
 	if len(values) < 4 {
 		return nil
 	}
 	var results [][]byte
-	written := values[len(values)-1]
-	writes := written.Class == asn1.ClassContextSpecific
+	last := values[len(values)-1]
+	writes := last.Class == asn1.ClassContextSpecific
+	outcome := map[bool][]byte{true: tlv(0x81), false: tlv(0x80, []byte{denied})}
+	var wanted []int
 	for _, value := range values[2:] {
-		point := string(value.Bytes)
-		register := slices.Index([]string{"LLN0$SP$SGCB$ActSG", "GAPC1$SP$OpDlTmms$setVal", "PTOC1$ST$Str$general"}, point)
+		if number := slices.Index(mmsSignals[:m.inputs()], string(value.Bytes)); number >= 0 && !writes {
+			wanted = append(wanted, number)
+		}
+	}
+	signals := m.signals(wanted...)
+	for _, value := range values[2:] {
 		result := tlv(0x80, []byte{missing})
-		switch {
-		case !strings.Contains(point, "$"):
+		switch point := string(value.Bytes); {
+		case value.Class != asn1.ClassUniversal || !strings.Contains(point, "$"):
 			continue
-		case writes && (register == 0 || register == 1):
-			number := uint16(new(big.Int).SetBytes(written.Bytes).Uint64())
-			result = tlv(0x81)
-			if _, err := m.HandleHoldingRegisters(&modbus.HoldingRegistersRequest{IsWrite: true, Addr: uint16(register), Args: []uint16{number}}); err != nil {
-				result = tlv(0x80, []byte{denied})
-			}
-		case register == 0:
-			m.do(func() { result = tlv(0x86, []byte{byte(m.group)}) })
-		case register == 1:
-			result = tlv(0x85, []byte{0})
-		case register == 2 && !writes:
-			m.do(func() { result = tlv(0x83, []byte{byte(bit(m.flag()))}) })
+		case point == "LLN0$SP$SGCB$ActSG" && writes:
+			result = outcome[m.choose(int(new(big.Int).SetBytes(last.Bytes).Int64()))]
+		case slices.Contains(mmsBits, point) && writes:
+			result = outcome[m.pulse(slices.Index(mmsBits, point))]
+		case writes:
+		case point == "LLN0$SP$SGCB$ActSG":
+			result = tlv(0x86, []byte{byte(m.active())})
+		case slices.Contains(mmsSignals[:m.inputs()], point):
+			result, signals = tlv(0x83, []byte{byte(bit(signals[0]))}), signals[1:]
 		}
 		results = append(results, result)
 	}

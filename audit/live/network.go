@@ -1,6 +1,7 @@
 package live
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -18,6 +19,9 @@ type network struct {
 	deaf, mute sync.Map
 	// rough loses, delays and damages datagrams, and repeats some much later.
 	rough atomic.Bool
+	// word is what a listener looks for, and heard counts the datagrams that had it.
+	word  atomic.Pointer[[]byte]
+	heard atomic.Int64
 }
 
 // wire is one direction of one pair.
@@ -67,11 +71,24 @@ func (n *network) carry(w *wire) {
 			return
 		}
 		w.record(buffer[:size])
+		if word := n.word.Load(); word != nil && bytes.Contains(buffer[:size], *word) {
+			n.heard.Add(1)
+		}
 		if !n.rough.Load() {
 			send(buffer[:size])
 		} else if !cut() && size > 0 {
 			mangle(slices.Clone(buffer[:size]), send)
 		}
+	}
+}
+
+// listen looks for a word in every datagram, until the function that it returns is asked how many had it.
+func (n *network) listen(word string) (heard func() int) {
+	text := []byte(word)
+	n.word.Store(&text)
+	return func() int {
+		n.word.Store(nil)
+		return int(n.heard.Swap(0))
 	}
 }
 

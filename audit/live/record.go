@@ -34,7 +34,7 @@ func (c *cluster) historian(ctx context.Context, z *spec.Zone) {
 // seedRecord gives an agent that has no record more days of one than it is to keep.
 func (c *cluster) seedRecord(node string) error {
 	dir := c.path("disks", node, "record")
-	if _, err := os.Stat(dir); node[0] != 'a' || err == nil {
+	if _, err := os.Stat(dir); node[0] != 'a' || err == nil || c.mixed() {
 		return nil
 	}
 	first, err := time.Parse(time.DateOnly, diary.FirstDay)

@@ -31,14 +31,14 @@ event = [{kind = "short_circuit", rate = 1}, {kind = "churn", rate = 1}, {kind =
 // revise plans for more load, and for fewer groups, so that the defaults' numbers change.
 func (o *operator) revise(ctx context.Context) {
 	grid, err := os.ReadFile(o.path("grid.toml"))
-	next := strings.NewReplacer("max_load = 1.0", "max_load = 1.3", "groups = 6", "groups = 4").Replace(string(grid))
+	next := strings.NewReplacer("max_load = 1.0", "max_load = 1.3", fmt.Sprint("groups = ", o.groups()), fmt.Sprint("groups = ", 2*o.groups()/3)).Replace(string(grid))
 	o.try(errors.Join(err, os.WriteFile(o.path("next.toml"), []byte(next), 0o644)))
-	o.give(ctx, "plan", o.path("next.toml"), "--out", o.path("next"), "--after", o.path(diary.PlanFile), "--after-grid", o.path("grid.toml"))
+	o.give(ctx, "plan", o.path("next.toml"), "--every-group", "--out", o.path("next"), "--after", o.path(diary.PlanFile), "--after-grid", o.path("grid.toml"))
 }
 
 // study gives the checker the next plan, and faults under every transfer that has not been withdrawn.
-func (o *operator) study(ctx context.Context, next *spec.Plan) {
-	change := diary.Change{Plan: next, Zones: next.Zones, Currents: spec.Grading{}}
+func (o *operator) study(ctx context.Context, next *spec.Plan, concerned []int) {
+	change := diary.Change{Plan: next, Zones: next.Zones, Concerned: concerned, Currents: spec.Grading{}}
 	o.try(os.WriteFile(o.path("faults.toml"), []byte(faults), 0o644))
 	for seed := range 1 + 5*bit(!o.Short) {
 		dir := o.path(fmt.Sprint("faults-", seed))
@@ -59,7 +59,7 @@ func (o *operator) load(ctx context.Context, node, dir string, p *spec.Plan) {
 		return
 	}
 	r, planned := o.relays[slices.IndexFunc(o.relays, func(r *relay) bool { return r.name == node })], &p.Zones[zone].Relays[index]
-	ladder, _ := json.Marshal(groups.Ladder(planned.Name)) // numbers and names
+	ladder, _ := json.Marshal(groups.Of(planned.Name)) // numbers and names
 	o.try(await(ctx, "a dropout", func() (done bool) {
 		o.do(func() {
 			if done = !r.picked; done {
@@ -90,47 +90,58 @@ func (o *operator) changePlan(ctx context.Context) error {
 		return []string{"rollout", "begin", site, "--from", o.path(from), "--to", o.path(to), "--grid", o.path("grid.toml"), "--inventory", o.path("inventory.toml")}
 	}
 	o.refused(ctx, "is not the plan", begin(nextPlan, diary.PlanFile)...)
-	steps := regexp.MustCompile(`(?m)^(\d+)\. ([a-z-]+),`).FindAllStringSubmatch(o.give(ctx, begin(diary.PlanFile, nextPlan)...), -1)
-	o.refused(ctx, "step 1 is next", "rollout", "step", site, "2")
+	o.takeSteps(ctx, o.give(ctx, begin(diary.PlanFile, nextPlan)...), func(ctx context.Context, action string, nodes []string) {
+		if action != "start-agents" {
+			o.refused(ctx, "middle of a rollout", begin(diary.PlanFile, nextPlan)...)
+		}
+		o.follow(ctx, action, nodes, next)
+	})
+	return ctx.Err()
+}
+
+// takeSteps takes those that a command has listed, and has each followed once the machines have their folders.
+func (o *operator) takeSteps(ctx context.Context, list string, follow func(ctx context.Context, action string, nodes []string)) {
+	site := o.path("site")
+	steps := regexp.MustCompile(`(?m)^(\d+)\. ([a-z-]+),`).FindAllStringSubmatch(list, -1)
+	take := func(number, wait string) []string {
+		return []string{"rollout", "step", site, number, "--ca", o.apiFile("api.crt"), "--wait", wait}
+	}
+	o.refused(ctx, "step 1 is next", take("2", "0s")...)
 	o.awaitLease(ctx)
 	for i, step := range steps {
-		o.give(ctx, "rollout", "step", site, step[1])
-		var nodes []string
+		said := o.give(ctx, take(step[1], "30s")...)
 		if i+1 < len(steps) {
 			// A step can be given again, and status repeats it.
-			o.give(ctx, "rollout", "step", site, step[1])
-			for _, line := range regexp.MustCompile(`(?m)^  (\S+)\t`).FindAllStringSubmatch(o.give(ctx, "rollout", "status", site), -1) {
-				nodes = append(nodes, line[1])
-			}
+			o.give(ctx, take(step[1], "30s")...)
+			said = o.give(ctx, "rollout", "status", site)
 			o.refused(ctx, "middle of a rollout", "keys", "announce", site, "*")
 			o.refused(ctx, "middle of a rollout", o.deployment("site")...)
-			o.refused(ctx, "middle of a rollout", begin(diary.PlanFile, nextPlan)...)
+		}
+		var nodes []string
+		for _, line := range regexp.MustCompile(`(?m)^  (\S+)\t`).FindAllStringSubmatch(said, -1) {
+			nodes = append(nodes, line[1])
+		}
+		if step[2] == "stop-agents" {
+			o.refused(ctx, "still runs", take(steps[i+1][1], "0s")...)
 		}
 		rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 		if o.ship(o.machines()...); o.err == nil {
-			o.follow(ctx, step[2], nodes, next)
+			follow(ctx, step[2], nodes)
 		}
 	}
 	o.awaitLease(ctx)
-	return ctx.Err()
 }
 
 // follow does what a step asks.
 func (o *operator) follow(ctx context.Context, action string, nodes []string, next *spec.Plan) {
 	switch action {
 	case "withdraw":
-		// The ties' clients go on asking afterwards.
-		o.transferring.Lock()
-		defer o.transferring.Unlock()
-		o.restart(ctx, nodes...)
-		o.withdrawn = nodes
+		o.withdraw(ctx, nodes)
 	case "stop-agents":
 		for _, node := range o.targets("agents") {
 			o.halt(ctx, node)
 		}
-		quiet := time.Now().Add(spec.Release + o.scale(3*time.Second))
-		o.study(ctx, next)
-		sleep(ctx, time.Until(quiet))
+		o.study(ctx, next, nil) // the next step waits for leases and promises to end
 	case "load-relays":
 		for _, site := range next.Sites {
 			if slices.Contains(o.withdrawn, fmt.Sprint("s", site.Index)) {
@@ -144,9 +155,15 @@ func (o *operator) follow(ctx context.Context, action string, nodes []string, ne
 		}
 		// No reboot may bring back an agent, or a loaded relay's gateway.
 		for _, machine := range o.machines() {
-			o.unplug(machine)
+			for _, node := range o.nodes(machine) {
+				// A restart of the API has the next step wait again for promises to end, so the whole audit makes only one.
+				if node[0] != 'o' || !o.Short && o.waves == 0 {
+					o.unplug(node)
+				}
+			}
 			o.boot(o.nodes(machine)...)
 		}
+		o.waves++
 		for _, node := range append(nodes, o.targets("agents")...) {
 			o.outcome("rollout withdraws", bit(o.processes[node].cmd != nil), 0, "processes of %s after a reboot", node)
 		}
@@ -157,10 +174,19 @@ func (o *operator) follow(ctx context.Context, action string, nodes []string, ne
 	case "start-agents":
 		o.boot(o.targets("everything")...)
 		o.recover(ctx, o.targets("agents")...)
+		o.recommission(ctx, o.toCommission())
 		o.try(o.meanwhile(ctx, time.Second, failure{how: "kill", whom: "leaders"}))
 	default:
 		o.try(fmt.Errorf("the step %q is not in the documents", action))
 	}
+}
+
+// withdraw leaves the ties' clients to go on asking afterwards.
+func (o *operator) withdraw(ctx context.Context, nodes []string) {
+	o.transferring.Lock()
+	defer o.transferring.Unlock()
+	o.restart(ctx, nodes...)
+	o.withdrawn = nodes
 }
 
 func (o *operator) restart(ctx context.Context, nodes ...string) {
@@ -168,4 +194,17 @@ func (o *operator) restart(ctx context.Context, nodes ...string) {
 		o.halt(ctx, node)
 		o.boot(node)
 	}
+}
+
+// recommission is due for each relay whose settings have changed, and does no harm to the rest.
+func (o *operator) recommission(ctx context.Context, relays []*relay) {
+	var nodes []string
+	for _, r := range relays {
+		o.halt(ctx, r.name)
+		nodes = append(nodes, r.name)
+	}
+	if sleep(ctx, o.scale(spec.Fallback)); o.err == nil {
+		o.try(o.commission(ctx, relays))
+	}
+	o.boot(nodes...)
 }

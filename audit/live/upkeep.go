@@ -29,6 +29,7 @@ func (o *operator) keysCommand(ctx context.Context, step string, nodes ...string
 // rotateCalmly has no failure in it, so nothing at all may be disturbed. The field is a step behind
 // for longer than any lease.
 func (o *operator) rotateCalmly(ctx context.Context) error {
+	defer o.quieten(ctx, o.relays)()
 	o.note(diary.Entry{Kind: diary.Steady, Op: "a rotation of keys", Value: 1})
 	o.spoil(ctx)
 	for _, step := range [][]string{{"announce", "*"}, {"switch"}, {"retire"}} {
@@ -42,6 +43,22 @@ func (o *operator) rotateCalmly(ctx context.Context) error {
 	sleep(ctx, o.scale(3*time.Second))
 	o.note(diary.Entry{Kind: diary.Steady, Op: "a rotation of keys"})
 	return ctx.Err()
+}
+
+// quieten spares relays any pickup until the function that it returns is called. One that holds up a move ends
+// a lease at any time, so only without them does a lost lease show what an operation costs.
+func (o *operator) quieten(ctx context.Context, relays []*relay) (end func()) {
+	set := func(quiet bool) (picked bool) {
+		o.do(func() {
+			for _, r := range relays {
+				r.quiet, picked = quiet, picked || r.picked
+			}
+		})
+		return picked
+	}
+	o.try(await(ctx, "the last dropout", func() bool { return !set(true) }))
+	sleep(ctx, o.scale(spec.Fallback)) // by when a lease that was ending has ended
+	return func() { set(false) }
 }
 
 // spoil has every node reload a file that is cut short, and then one whose key is missing.
@@ -104,10 +121,9 @@ func (o *operator) replace(ctx context.Context) error {
 	// Both have an agent of the zone that has three, and neither has the API.
 	hosts := slices.DeleteFunc([]string{o.machineOf("a0.0"), o.machineOf("a0.1"), o.machineOf("a0.2")}, func(name string) bool { return name == o.machineOf("o0") })
 	dead, other := hosts[0], hosts[1]
-	o.unplug(dead)
+	o.unplug(o.nodes(dead)...)
 	o.try(mirror(o.path("deployed", "machines", dead), o.path("ghost")))
 	for _, node := range o.nodes(dead) {
-		o.note(diary.Entry{Kind: diary.Wiped, Node: node})
 		o.try(os.Rename(o.path("disks", node), o.path("disks", ghost(node))))
 	}
 	text, err := os.ReadFile(o.path("inventory.toml"))
@@ -124,8 +140,8 @@ func (o *operator) replace(ctx context.Context) error {
 	o.boot(o.nodes(dead)...)
 	o.recover(ctx, o.nodes(dead)...)
 	o.noteSigners()
-	o.unplug(other)
-	o.awaitEpochs(ctx, "its successor alone makes a majority")
+	o.unplug(o.nodes(other)...)
+	o.awaitEpochs(ctx, "its successor alone makes a majority", o.plan.Zones)
 	sleep(ctx, o.scale(3*time.Second))
 	o.boot(o.nodes(other)...)
 	o.recover(ctx, o.nodes(other)...)
@@ -149,7 +165,7 @@ func (o *operator) restartAgents(ctx context.Context) error {
 		o.boot(agents...)
 		o.recover(ctx, agents...)
 	}
-	o.awaitEpochs(ctx, "its agents have restarted in turn")
+	o.awaitEpochs(ctx, "its agents have restarted in turn", o.plan.Zones)
 	return ctx.Err()
 }
 
@@ -161,9 +177,9 @@ func (o *operator) recover(ctx context.Context, agents ...string) {
 	}
 }
 
-// awaitEpochs requires that every zone certifies something new.
-func (o *operator) awaitEpochs(ctx context.Context, when string) {
-	for _, z := range o.plan.Zones {
+// awaitEpochs requires that each of some zones certifies something new.
+func (o *operator) awaitEpochs(ctx context.Context, when string, zones []*spec.Zone) {
+	for _, z := range zones {
 		certified := func() (epochs int) {
 			for i := range z.Agents {
 				epochs += o.count(fmt.Sprintf("a%d.%d", z.Index, i), "certified")
@@ -182,18 +198,24 @@ func (o *operator) learnKeys() spec.Keys {
 	keys := spec.Keys{}
 	paths, _ := filepath.Glob(o.path("site", "machines", "field", "r*.json")) // the pattern is sound
 	for _, path := range paths {
-		var config struct {
-			Peers []struct{ Node, Signing string }
-		}
-		text, err := os.ReadFile(path)
-		o.try(errors.Join(err, json.Unmarshal(text, &config)))
-		for _, peer := range config.Peers {
-			keys[peer.Node] = []string{peer.Signing}
-		}
+		o.try(readSigners(path, keys))
 	}
 	for agent, key := range keys {
 		o.keys[agent] = slices.Compact(append(o.keys[agent], key...))
 	}
 	o.note(diary.Entry{Kind: diary.Keys, Keys: o.keys})
 	return keys
+}
+
+// readSigners adds the keys that a relay's configuration gives its agents.
+func readSigners(path string, keys spec.Keys) error {
+	var config struct {
+		Peers []struct{ Node, Signing string }
+	}
+	text, err := os.ReadFile(path)
+	err = errors.Join(err, json.Unmarshal(text, &config))
+	for _, peer := range config.Peers {
+		keys[peer.Node] = []string{peer.Signing}
+	}
+	return err
 }

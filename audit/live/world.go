@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/spec"
 )
 
 // world puts all that happens into one order. Devices' timers are worked out when anything is
@@ -17,8 +18,10 @@ type world struct {
 	start  time.Time
 	now    time.Duration
 	timers []*timer
-	out    *json.Encoder
-	err    error
+	// soonest is no later than any timer is due.
+	soonest time.Duration
+	out     *json.Encoder
+	err     error
 }
 
 // timer runs while due is above 0.
@@ -32,22 +35,24 @@ func (w *world) do(act func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Since(w.start)
-	for {
-		var next *timer
+	for w.soonest <= now {
+		next := &timer{due: spec.Never}
 		for _, t := range w.timers {
-			if t.due > 0 && t.due <= now && (next == nil || t.due < next.due) {
+			if t.due > 0 && t.due < next.due {
 				next = t
 			}
 		}
-		if next == nil {
-			break
+		if w.soonest = next.due; next.due <= now {
+			w.now, next.due = next.due, 0
+			next.fire()
 		}
-		w.now, next.due = next.due, 0
-		next.fire()
 	}
 	w.now = now
 	act()
 }
+
+// set starts a timer, inside do.
+func (w *world) set(t *timer, due time.Duration) { t.due, w.soonest = due, min(w.soonest, due) }
 
 // write is for use inside do.
 func (w *world) write(e diary.Entry) {

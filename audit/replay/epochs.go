@@ -2,6 +2,7 @@ package replay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/audit/spec"
 )
@@ -17,6 +18,7 @@ type agent struct {
 type certificate struct {
 	spec.Certificate
 	Whole   bool
+	Modes   logged
 	Changes []struct {
 		Site   int
 		Boot   string
@@ -30,6 +32,11 @@ type epoch struct {
 	entry  string
 	groups []byte
 	signed bool
+}
+
+type dated struct {
+	epoch uint64
+	at    time.Duration
 }
 
 // holding says that a zone had a site's report from an epoch on.
@@ -79,6 +86,7 @@ func (p *part) takeCertificate(z *zone, r *record) bool {
 	p.check("P3 one content", old == nil || old.term == e.term && old.entry == e.entry && slices.Equal(old.groups, e.groups),
 		"epoch %d of zone %d has two contents", c.Epoch, z.Index)
 	z.epochs[c.Epoch] = e
+	z.follow(c)
 	p.after(1, func() {
 		stored := 0
 		for _, a := range z.agents {
@@ -97,6 +105,7 @@ func (p *part) certify(z *zone, c *certificate) {
 	p.check("P2 one log", before == nil || c.Term <= before.term || c.Epoch > z.latest,
 		"zone %d: term %d certifies epoch %d, though an earlier term reached %d", z.Index, c.Term, c.Epoch, z.latest)
 	z.latest = max(z.latest, c.Epoch)
+	z.certified = append(z.certified, dated{z.latest, p.now})
 	p.after(1, func() { p.include(z, c, before) })
 }
 
@@ -121,7 +130,7 @@ func (p *part) include(z *zone, c *certificate, before *epoch) {
 		ordered := (at == 0 || held[at-1].compare(v) <= 0) && (at == len(held) || v.compare(held[at].version) <= 0)
 		p.check("P2 never older", ordered, "epoch %d of zone %d puts report %v of %s out of order", c.Epoch, z.Index, v, s.name)
 		if at == len(held) && at > 0 && !c.Whole && held[at-1].compare(v) < 0 && before != nil {
-			p.expectMoves(z, c, before, s.reports[version{v.life, held[at-1].seq + 1}])
+			p.expectMoves(z, c, before, s.reports[version{v.life, held[at-1].seq + 1}], s.Control == spec.Switched)
 		}
 		z.held[s.Index] = slices.Insert(held, at, holding{c.Epoch, v})
 	}

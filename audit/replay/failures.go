@@ -56,20 +56,14 @@ func (p *part) takeProcess(r *record) {
 			n.outage[r.K] = p.now
 		}
 	}
-	if relay := p.relays[r.N]; relay != nil {
-		relay.disturbed = p.now
-	}
 	for _, z := range n.zones {
 		z.calmAt = p.now
 		z.touch()
 	}
-	if r.K != "down" && r.K != "start" {
-		return
-	}
-	if relay := p.relays[r.N]; relay != nil {
-		relay.group, relay.picked = 0, false
-	} else if site := p.sites[r.N]; site != nil {
-		site.limit, site.changes = 0, nil
+	if site := p.sites[r.N]; site != nil && (r.K == "down" || r.K == "start") {
+		if site.changes = nil; site.remote {
+			site.limit = 0
+		}
 	}
 }
 
@@ -88,7 +82,7 @@ func (p *part) targets(f *failure) (nodes []*process) {
 func (p *part) inject(id int, f *failure) {
 	p.failures[id] = append(p.failures[id], f)
 	for _, n := range p.targets(f) {
-		if f.Kind == "partition" {
+		if f.Kind == "partition" || f.Kind == "drop_connection" || f.Kind == "bypass" {
 			n.outage[fmt.Sprint(id)] = p.now
 		}
 		for _, z := range n.zones {
@@ -113,30 +107,33 @@ func (p *part) heal(id int) {
 // calm reports whether the network is healthy and the zone has been free of failures since a time.
 func (p *part) calm(z *zone, since time.Duration) bool {
 	n := p.header.Network
-	return z.troubles == 0 && z.calmAt <= max(since, 0) && n.Delay+n.Jitter <= 15*time.Millisecond && n.Loss <= 0.001
+	// An agent that is dead can keep the rest from a majority. With all of them running, the zone has no excuse.
+	able := spec.Leaderless(z.outages) == spec.Never || !slices.ContainsFunc(z.agents, func(a *agent) bool { return !a.awake })
+	return able && z.troubles == 0 && z.calmAt <= max(since, 0) && n.Delay+n.Jitter <= 15*time.Millisecond && n.Loss <= 0.001
 }
 
 func (p *part) sweep(z *zone) {
 	leaderless := spec.Leaderless(z.outages)
 	for _, r := range z.relays {
-		p.wake(r.process)
 		since := min(leaderless, r.outage.Since())
-		if r.awake && !r.picked && r.group != 0 && p.now-r.droppedAt > p.lag && len(r.Ladder) > 1 {
-			p.due("P4 fallback", r.process, since, spec.Fallback, r.group == len(r.Ladder))
+		if !r.picked && r.group != 0 && p.now-r.droppedAt > p.lag && len(r.Ladder) > 1 && !p.excused(r) {
+			p.due("P4 fallback", r.process, since, spec.Fallback, !r.Leased(r.group))
 		}
 	}
 	for _, s := range z.sites {
-		if s.zones[0] != z {
+		if s.zones[0] != z || s.Control == spec.Switched {
 			continue
 		}
 		p.wake(s.process)
-		since := s.started // a new life honours what the last may have promised
+		var since time.Duration
 		for _, other := range s.zones {
 			since = max(since, min(spec.Leaderless(other.outages), s.outage.Since()))
 		}
-		if s.awake {
-			// A wish and the limit that answers it are two records, and a sweep can fall between them.
-			p.due("P6 release", s.process, since, spec.Release, s.limit >= s.wish || s.limit >= s.wishedBefore && p.now-s.roseAt <= p.lag)
+		if !s.remote && !s.owned {
+			p.due("P6 release", s.process, max(since, s.powered), spec.Release, s.limit == len(s.Bands))
+		} else if s.remote && s.awake {
+			// A new life honours what the last may have promised. A wish and the limit that answers it are two records.
+			p.due("P6 release", s.process, max(since, s.started), spec.Release, s.limit >= s.wish || s.limit >= s.wishedBefore && p.now-s.roseAt <= p.lag)
 		}
 	}
 	p.sweepMoves(z)

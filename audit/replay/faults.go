@@ -3,6 +3,7 @@ package replay
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/spec"
@@ -23,7 +24,9 @@ type fault struct {
 	at, changedAt time.Duration
 	// judged is cleared by new currents, or by a change of group. tripped is set by the first trip.
 	judged, tripped, exposed bool
-	witnesses                map[*relay]*witness
+	// bypassed is set if a relay on its path is, and so no backup is promised.
+	bypassed  bool
+	witnesses map[*relay]*witness
 }
 
 // witness is a relay in a fault.
@@ -39,14 +42,16 @@ type witness struct {
 
 func (f *fault) String() string { return fmt.Sprintf("%s fault on %s", f.Type, f.Line) }
 
-func (w *witness) operateS() float64 {
-	if w.group == 0 {
+func (w *witness) operateS(edge spec.Edge) float64 {
+	if w.group == 0 || w.bypassed {
 		return math.Inf(1)
 	}
-	return w.Ladder[w.group-1].OperateS(w.amps)
+	return w.Settings(w.group).OperateS(w.amps, edge)
 }
 
-func (p *part) quicken(w *witness) { w.soonestS = min(w.soonestS, w.operateS()) }
+func (w *witness) sees() bool { return !math.IsInf(w.operateS(spec.Fast), 1) }
+
+func (p *part) quicken(w *witness) { w.soonestS = min(w.soonestS, w.operateS(spec.Fast)) }
 
 func (p *part) takeFault(r *record) error {
 	if r.K == "fault" {
@@ -80,6 +85,12 @@ func (p *part) takeFault(r *record) error {
 		f.witnesses[p.relays[seen.Relay]].ahead = f.witnesses[p.relays[seen.Ahead]]
 	}
 	if r.K == "fault" {
+		f.bypassed = slices.ContainsFunc(f.Path, func(name string) bool { return p.relays[name] != nil && p.relays[name].bypassed })
+		// A relay that is set not to trip, or bypassed, is only a switch.
+		f.Path = slices.DeleteFunc(f.Path, func(name string) bool {
+			relay := p.relays[name]
+			return relay != nil && (relay.bypassed || relay.kept > 0 && !relay.Settings(relay.kept).Trips())
+		})
 		p.observe(f)
 		p.judgeReach(f)
 		p.judgeMargins(f)
@@ -90,7 +101,7 @@ func (p *part) takeFault(r *record) error {
 // answers reports whether a relay must be left to clear the fault: it was in service at inception,
 // and it sees the fault or is its primary.
 func (f *fault) answers(w *witness) bool {
-	return w.awake && w.group != 0 && w.disturbed <= f.at && (!math.IsInf(w.operateS(), 1) || len(f.Path) > 0 && w.name == f.Path[0])
+	return w.group != 0 && !w.bypassed && w.disturbed <= f.at && (w.sees() || len(f.Path) > 0 && w.name == f.Path[0])
 }
 
 // judgeMargins treats each moment of a fault, until something trips, as the inception of another.
@@ -99,10 +110,12 @@ func (p *part) judgeMargins(f *fault) {
 		return
 	}
 	f.judged = true
-	dueS := func(w *witness) float64 { return max(0, w.blindUntil-p.now).Seconds() + w.operateS() }
+	dueS := func(w *witness, edge spec.Edge) float64 {
+		return max(0, w.blindUntil-p.now).Seconds() + w.operateS(edge)
+	}
 	least := math.Inf(1)
 	for _, backup := range f.witnesses {
-		if !backup.awake || math.IsInf(backup.operateS(), 1) {
+		if !backup.sees() || p.excused(backup.relay) {
 			continue
 		}
 		primary := backup.ahead
@@ -112,10 +125,10 @@ func (p *part) judgeMargins(f *fault) {
 			}
 			primary = primary.ahead
 		}
-		if primary != nil {
-			margin := dueS(backup) - dueS(primary)
+		if primary != nil && !p.excused(primary.relay) {
+			margin := dueS(backup, spec.Fast) - dueS(primary, spec.Slow)
 			least = min(least, margin)
-			p.check("P1 margin", margin >= spec.MarginS-1e-9, "%s: %s on group %d trails %s on group %d by %.4f s", f, backup.name, backup.group, primary.name, primary.group, margin)
+			p.check("P1 margin", margin >= spec.DueMarginS(primary.Settings(primary.group), backup.Settings(backup.group), backup.operateS(spec.Fast))-1e-9, "%s: %s on group %d trails %s on group %d by %.4f s", f, backup.name, backup.group, primary.name, primary.group, margin)
 		}
 	}
 	if !math.IsInf(least, 1) && p.now == f.at {
@@ -129,14 +142,18 @@ func (p *part) judgeReach(f *fault) {
 			return
 		}
 		w := f.witnesses[p.relays[f.Path[i]]]
-		if w == nil || !w.awake || w.group == 0 {
+		if w == nil || w.group == 0 || p.excused(w.relay) {
 			continue
 		}
-		if limitS > 0 {
-			p.check("P1 reach", w.operateS() <= limitS+1e-9, "%s: %s needs %.3f s, and the limit is %g s", f, w.name, w.operateS(), limitS)
+		if primary := p.relays[f.Path[0]]; i > 0 && (f.bypassed || primary.zones[0].Unbacked(primary.index, primary.zones[0].groups())) {
+			if !w.sees() {
+				p.sheet.Note("faults that a mode leaves with no backup", 1)
+			}
+		} else if limitS > 0 {
+			p.check("P1 reach", w.operateS(spec.Slow) <= limitS+1e-9, "%s: %s on group %d needs %.3f s, and the limit is %g s", f, w.name, w.group, w.operateS(spec.Slow), limitS)
 		}
-		if fixedS := w.Ladder[len(w.Ladder)-1].OperateS(w.amps); i == 0 && !math.IsInf(fixedS, 1) {
-			p.sheet.Note("ms for the primary, adaptive", 1000*w.operateS())
+		if fixedS := w.Ladder[len(w.Ladder)-1].OperateS(w.amps, spec.Slow); i == 0 && !math.IsInf(fixedS, 1) {
+			p.sheet.Note("ms for the primary, adaptive", 1000*w.operateS(spec.Slow))
 			p.sheet.Note("ms for the primary, fixed", 1000*fixedS)
 		}
 	}
@@ -154,13 +171,13 @@ func (p *part) witness(r *relay) (*fault, *witness) {
 // heldUp reports whether the true current still holds up a relay that picked up, whatever it says.
 func (p *part) heldUp(r *relay) bool {
 	f, w := p.witness(r)
-	return w != nil && w.pickedUp && r.disturbed < f.at-p.lag && p.now-f.changedAt > p.lag && !math.IsInf(w.operateS(), 1)
+	return w != nil && w.pickedUp && r.disturbed < f.at-p.lag && p.now-f.changedAt > p.lag && w.sees()
 }
 
 // caused checks that a fault explains a pickup or a trip.
 func (p *part) caused(r *relay, w *witness) {
 	late := r.faultedAt > 0 && p.now-max(r.faultedAt, r.disturbed) <= p.lag
-	p.check("P1 no fault, no trip", w != nil || late || p.exposed(r.zones[0]), "%s acts, and its last fault ended %v ago", r.name, p.now-r.faultedAt)
+	p.check("P1 no fault, no trip", w != nil || late || p.exposed(r.zones[0]) || p.excused(r), "%s acts, and its last fault ended %v ago", r.name, p.now-r.faultedAt)
 }
 
 func (p *part) pickUp(r *relay, operateS float64) {
@@ -169,7 +186,8 @@ func (p *part) pickUp(r *relay, operateS float64) {
 		return
 	}
 	if !w.pickedUp && f.changedAt == f.at && r.faultedAt < f.at-p.lag && r.disturbed < f.at-p.lag {
-		p.check("P1 curve", math.Abs(operateS-w.operateS()) <= 1e-3*operateS+r.SwitchTime.Seconds(), "%s: %s times %.4f s, and its group gives %.4f s", f, r.name, operateS, w.operateS())
+		fastS, slowS, slack := w.operateS(spec.Fast), w.operateS(spec.Slow), 1e-3*operateS+r.SwitchTime.Seconds()
+		p.check("P1 curve", fastS-slack <= operateS && operateS <= slowS+slack, "%s: %s times %.4f s, and its group gives %.4f to %.4f s", f, r.name, operateS, fastS, slowS)
 	}
 	w.pickedUp = true
 }
@@ -181,12 +199,12 @@ func (p *part) trip(r *relay) {
 		return
 	}
 	f.tripped, w.trippedAt = true, p.now
-	if r.disturbed < f.at {
+	if r.disturbed < f.at && !p.excused(r) {
 		p.check("P1 not early", (p.now-f.at).Seconds() >= w.soonestS-1e-3, "%s: %s trips after %v, and its curve gives %.4f s", f, r.name, p.now-f.at, w.soonestS)
 	}
 	if nearer := w.ahead; nearer != nil && nearer.trippedAt != 0 {
 		p.sheet.Note("s from a primary's trip to its backup's, breaker late", (p.now - nearer.trippedAt).Seconds())
 	} else {
-		p.check("P1 nearest trips", nearer == nil || !f.answers(nearer), "%s: %s trips while a nearer relay is timing", f, r.name)
+		p.check("P1 nearest trips", nearer == nil || !f.answers(nearer) || p.excused(nearer.relay) || p.excused(r), "%s: %s trips while a nearer relay is timing", f, r.name)
 	}
 }

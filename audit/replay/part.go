@@ -37,6 +37,7 @@ type deferred struct {
 
 type zone struct {
 	*spec.Zone
+	modes
 	agents  []*agent
 	outages []spec.Outage
 	relays  []*relay
@@ -50,6 +51,7 @@ type zone struct {
 	calmAt, faultAt time.Duration
 	epochs          map[uint64]*epoch
 	latest          uint64
+	certified       []dated
 	leaders         map[uint64]string
 	held            map[int][]holding
 	moves           []move
@@ -72,13 +74,14 @@ func newPart(run *Run, indexes []int, sheet *verdict.Sheet) *part {
 			r := &relay{process: p.enrol(fmt.Sprintf("r%d.%d", index, i), z), Relay: &z.Relays[i], index: i}
 			p.relays[r.name], z.relays = r, append(z.relays, r)
 		}
-		for i, planned := range z.Sites {
-			member := p.enrol(fmt.Sprintf("s%d", planned.Index), z)
-			if p.sites[member.name] == nil {
-				s := &site{process: member, Site: &z.Sites[i], boots: map[string]int{}, reports: map[version]report{}, saved: map[int]version{}}
-				p.sites[s.name], p.siteByIndex[s.Index] = s, s
+		for i := range z.Sites {
+			z.sites = append(z.sites, p.enrolSite(&z.Sites[i], z))
+		}
+		// One that an amendment adds has records from the start, and counts once it has the next plan.
+		for i := 0; run.Next != nil && i < len(run.Next.Zones[index].Sites); i++ {
+			if planned := &run.Next.Zones[index].Sites[i]; len(run.Plan.Sites[planned.Index].Zones) == 0 {
+				p.enrolSite(planned, z)
 			}
-			z.sites = append(z.sites, p.sites[member.name])
 		}
 	}
 	for _, z := range p.zones {
@@ -89,6 +92,16 @@ func newPart(run *Run, indexes []int, sheet *verdict.Sheet) *part {
 		}
 	}
 	return p
+}
+
+func (p *part) enrolSite(planned *spec.Site, z *zone) *site {
+	member := p.enrol(fmt.Sprintf("s%d", planned.Index), z)
+	if p.sites[member.name] == nil {
+		s := &site{process: member, Site: planned, boots: map[string]int{}, reports: map[version]report{}, saved: map[int]version{}}
+		s.remote = slices.Contains(p.header.Remote, s.name) || s.Transfer && s.Control != spec.Switched
+		p.sites[s.name], p.siteByIndex[s.Index] = s, s
+	}
+	return p.sites[member.name]
 }
 
 func (p *part) check(name string, held bool, format string, args ...any) bool {
@@ -126,6 +139,8 @@ func (p *part) take(r *record) error {
 		return p.takeFault(r)
 	case slices.Contains([]string{"start", "down", "pause", "resume"}, r.K) && p.processes[r.N] != nil:
 		p.takeProcess(r)
+	case slices.Contains([]string{"begun", "ordered", "declined"}, r.K) && p.zones[r.Zone] != nil:
+		p.takeOrder(p.zones[r.Zone], r)
 	case r.K == "replanned":
 		return p.replan(r.N)
 	case r.K == "end":
@@ -133,8 +148,9 @@ func (p *part) take(r *record) error {
 		p.judgeChangeover()
 		for _, z := range p.zones {
 			p.sweepMoves(z)
+			p.giveUp(z)
 		}
-	case slices.Contains([]string{"load", "cost", "refused"}, r.K):
+	case slices.Contains([]string{"load", "cost", "refused", "late"}, r.K):
 	case agent != nil && p.takeAgent(agent, r), relay != nil && p.takeRelay(relay, r), site != nil && p.takeSite(site, r):
 	default:
 		return fmt.Errorf("a record of kind %q about %q is not in the documents", r.K, r.N)
@@ -168,7 +184,9 @@ func (p *part) advance(to time.Duration) {
 		for _, z := range p.zones {
 			if p.sweep(z); to/time.Second != p.swept/time.Second {
 				p.judgeBacklog(z)
+				p.judgeLearning(z)
 				p.noteIdle(z)
+				p.judgeFinish(z)
 			}
 		}
 		p.swept = to
@@ -181,6 +199,7 @@ func (p *part) judgeTable(z *zone) {
 		p.judgeDefaults(z)
 		return
 	}
+	p.judgeMode(z)
 	if conflict := z.Conflict(p); conflict == "" || z.conflict == "" {
 		z.conflict = conflict
 		if conflict != "" && p.exposed(z) {
@@ -194,7 +213,7 @@ func (p *part) judgeTable(z *zone) {
 // exposed reports whether something that asks no permit may be outside the envelope.
 func (p *part) exposed(z *zone) bool {
 	return slices.ContainsFunc(z.sites, func(s *site) bool {
-		return s.byHand || s.Control == "report" && (p.now-s.roseAt < spec.Release || s.outage.Since() != spec.Never || z.troubles > 0)
+		return s.byHand && (s.Control != spec.Switched || !z.In(z.Serving(s.Index), z.groups())) || s.Control == "report" && (p.now-s.roseAt < spec.Release || s.outage.Since() != spec.Never || z.troubles > 0)
 	})
 }
 
@@ -219,9 +238,9 @@ func (p *part) Level(index int) int {
 	return s.limit
 }
 
-// Group is a relay's group, if it can trip.
+// Group is a relay's group, if it can trip and the promises hold for it.
 func (p *part) Group(zone, index int) int {
-	if r := p.zones[zone].relays[index]; r.awake {
+	if r := p.zones[zone].relays[index]; !p.excused(r) && !r.bypassed {
 		return r.group
 	}
 	return 0

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -11,14 +12,24 @@ import (
 
 // This file checks what relays switch to and when: P3, P5 and the 500 ms of P4.
 
+// relay is a device, with the process of its node.
 type relay struct {
 	*process
 	*spec.Relay
-	index, group int
-	epoch        uint64
-	picked       bool
-	// disturbed is when it was last killed, frozen or thawed, or came into service.
-	blindUntil, droppedAt, faultedAt, disturbed time.Duration
+	person
+	// group is 0 while it has no power, and kept is the last that it had.
+	index, group, kept int
+	epoch              uint64
+	// former are the epochs under which a write may still be on its way.
+	former                                   []heldUntil
+	picked, operated, commissioned, bypassed bool
+	// disturbed is when it last lost power, or came into service.
+	adoptedAt, blindUntil, pickedAt, droppedAt, faultedAt, disturbed time.Duration
+}
+
+type heldUntil struct {
+	epoch uint64
+	until time.Duration
 }
 
 // move is a relay that an epoch sends to another group, because of a change scheduled at a time.
@@ -26,6 +37,8 @@ type move struct {
 	relay *relay
 	epoch uint64
 	from  time.Duration
+	// switched is set if a switch had to move first, which the simulated ones do not while their substation has a fault.
+	switched bool
 }
 
 const (
@@ -39,49 +52,95 @@ func (p *part) takeRelay(r *relay, rec *record) bool {
 	switch rec.K {
 	case "adopted":
 		p.check("P3 epoch rises", rec.Epoch >= r.epoch, "%s goes from epoch %d to %d", r.name, r.epoch, rec.Epoch)
-		r.epoch = rec.Epoch
+		r.former = slices.DeleteFunc(append(r.former, heldUntil{r.epoch, p.now + r.WriteBound + p.lag}), func(h heldUntil) bool { return h.until < p.now })
+		if r.epoch = rec.Epoch; r.adoptedAt <= r.started && p.begun && r.started > 0 && p.calm(z, r.started+p.lag) {
+			p.sheet.Note("s from a gateway's start to its first epoch, calm zones", (p.now - r.started).Seconds())
+		}
+		r.adoptedAt = p.now
 		p.after(1, func() {
 			p.check("P3 certified", z.epochs[rec.Epoch] != nil, "%s holds epoch %d, which nobody certified", r.name, rec.Epoch)
 		})
 	case "completed":
 		return p.takeCertificate(z, rec)
-	case "switched":
+	case "active":
 		p.switchGroup(r, rec)
+	case "power_off":
+		r.group, r.picked, r.operated, r.disturbed, z.calmAt = 0, false, false, p.now, p.now
+		z.touch()
+	case "bypassed", "in_service":
+		r.bypassed, r.picked, r.disturbed, z.calmAt = rec.K == "bypassed", false, p.now, p.now
+		z.touch()
+	case "commissioned":
+		r.commissioned = true
+	case "released":
+		r.released = true
+	case "local", "remote":
+		p.takePerson(r, rec)
 	case "pickup":
-		r.picked = true
+		if !r.picked {
+			r.picked, r.pickedAt = true, p.now
+		}
 		p.pickUp(r, rec.OperateS)
 	case "trip":
+		r.operated = true
 		p.trip(r)
 	case "dropout":
-		r.picked, r.droppedAt = false, p.now
+		r.picked, r.operated, r.droppedAt = false, false, p.now
+	case "leased":
 	default:
 		return false
 	}
-	if rec.K == "adopted" || rec.K == "switched" {
+	if rec.K == "adopted" || rec.K == "active" {
 		p.sweepMoves(z)
 	}
 	return true
 }
 
+// judgeCause allows without a certificate only the fallback of the last group.
+func (p *part) judgeCause(r *relay, rec *record) {
+	z := r.zones[0]
+	switch {
+	case rec.Cause == "outside":
+		p.check("person wins", r.local, "%s is changed from outside, with nobody in control of it", r.name)
+	case (r.chosen || r.local) && rec.Cause == "start" && rec.Group == r.kept, r.chosen && rec.Cause == "grant" && rec.Group == r.found:
+	case rec.Cause != "grant":
+		p.check("P4 own fallback", rec.Group == r.Fallback(r.kept), "%s goes from group %d to %d by %s", r.name, r.kept, rec.Group, rec.Cause)
+	case rec.Group != r.Fallback(r.kept):
+		held := append(slices.Clone(r.former), heldUntil{r.epoch, p.now})
+		held = slices.DeleteFunc(held, func(h heldUntil) bool { return h.until < p.now })
+		p.after(1, func() {
+			named := slices.ContainsFunc(held, func(h heldUntil) bool {
+				e := z.epochs[h.epoch]
+				return e != nil && e.signed && int(e.groups[r.index]) == rec.Group
+			})
+			p.check("P3 group named", named, "%s is on group %d, which epoch %d does not certify", r.name, rec.Group, held[len(held)-1].epoch)
+		})
+		if r.Leased(rec.Group) {
+			p.check("commissioned", r.commissioned, "%s is leased, and has never passed", r.name)
+		}
+	}
+}
+
 func (p *part) switchGroup(r *relay, rec *record) {
 	z := r.zones[0]
-	if rec.Group != 0 && rec.Group != len(r.Ladder) {
-		p.check("P3 epoch rises", rec.Epoch >= r.epoch, "%s holds epoch %d, and switches under %d", r.name, r.epoch, rec.Epoch)
-		p.after(1, func() {
-			e := z.epochs[rec.Epoch]
-			p.check("P3 group named", e != nil && e.signed && int(e.groups[r.index]) == rec.Group, "%s is on group %d, which epoch %d does not certify", r.name, rec.Group, rec.Epoch)
-		})
+	p.judgeCause(r, rec)
+	p.judgePerson(r, rec)
+	if r.group != 0 && rec.Group != r.group && rec.Cause != "start" {
+		// Its timer cannot have run out before the pickup, so a whole stagger must have passed.
+		overdue := r.operated && rec.Cause == "fallback" && p.now-r.pickedAt >= r.Stagger*99/100
+		p.check("P5 pickup", overdue || !r.picked && !p.heldUp(r), "%s changes group during a pickup", r.name)
 	}
-	if r.group != 0 && rec.Group != r.group {
-		p.check("P5 pickup", !r.picked && !p.heldUp(r), "%s changes group during a pickup", r.name)
-	}
-	if since := min(spec.Leaderless(z.outages), r.outage.Since()); since != spec.Never && rec.Group == len(r.Ladder) && r.group != 0 && r.awake {
+	if since := min(spec.Leaderless(z.outages), r.outage.Since()); since != spec.Never && r.group != 0 && r.Leased(r.kept) && !r.Leased(rec.Group) && !r.chosen {
 		p.sheet.Note("s from losing contact to the default", (p.now - since).Seconds())
 	}
 	if r.group == 0 {
-		r.disturbed = p.now + r.SwitchTime
+		r.disturbed, z.calmAt = p.now+r.SwitchTime, p.now
 	}
-	r.group, r.blindUntil = min(rec.Group, len(r.Ladder)), p.now+r.SwitchTime
+	if r.kept > 0 && !r.Settings(r.kept).Trips() {
+		r.disturbed = p.now + r.SwitchTime // it was no primary in a fault that is already on
+	}
+	r.group, r.blindUntil = min(rec.Group, len(r.Ladder)+len(r.Others)), p.now+r.SwitchTime
+	r.kept = r.group
 	for _, f := range p.faults {
 		if w := f.witnesses[r]; w != nil {
 			f.judged = false
@@ -91,10 +150,10 @@ func (p *part) switchGroup(r *relay, rec *record) {
 	z.touch()
 }
 
-func (p *part) expectMoves(z *zone, c *certificate, before *epoch, cause report) {
+func (p *part) expectMoves(z *zone, c *certificate, before *epoch, cause report, switched bool) {
 	for i, r := range z.relays {
 		if p.begun && cause.at > 0 && len(before.groups) == len(c.Groups) && i < len(c.Groups) && c.Groups[i] != int(before.groups[i]) && r.Dwell == 0 && r.Budget == 0 {
-			z.moves = append(z.moves, move{r, c.Epoch, cause.at})
+			z.moves = append(z.moves, move{r, c.Epoch, cause.at, switched})
 		}
 	}
 	p.sweepMoves(z) // across machines this comes late, and a relay may have moved already
@@ -112,17 +171,35 @@ func (p *part) sweepMoves(z *zone) {
 			tookMS = math.Inf(1)
 		}
 		p.sheet.Note(followAny, tookMS)
-		if p.calm(z, m.from-spec.Fallback) && z.faultAt < m.from-p.lag {
+		faulted := func(other *zone) bool { return (other == z || m.switched) && other.faultAt >= m.from-p.lag }
+		if p.calm(z, m.from-spec.Fallback) && !slices.ContainsFunc(slices.Collect(maps.Values(p.zones)), faulted) {
 			p.sheet.Note(followCalm, tookMS)
 		}
 		return true
 	})
 }
 
+// judgeLearning wants each relay of a calm zone to have heard of every epoch that is not recent, though it need not move.
+// A gateway that has restarted must have been told again.
+func (p *part) judgeLearning(z *zone) {
+	since := p.now - spec.Fallback
+	for len(z.certified) > 1 && z.certified[1].at <= since {
+		z.certified = z.certified[1:]
+	}
+	if !p.begun || !p.calm(z, since) || len(z.certified) == 0 || z.certified[0].at > since {
+		return
+	}
+	for _, r := range z.relays {
+		if due := z.certified[0].epoch; r.awake && r.group != 0 && !p.excused(r) {
+			p.check("epoch learned", r.epoch >= due && r.adoptedAt >= r.started, "%s, which started at %v, has not heard of epoch %d or a later one", r.name, r.started, due)
+		}
+	}
+}
+
 // noteIdle counts a second in which a relay of a calm zone is on its default and need not be.
 func (p *part) noteIdle(z *zone) {
 	for _, r := range z.relays {
-		if p.begun && p.calm(z, p.now-spec.Fallback) && r.awake && r.group == len(r.Ladder) && r.group > 1 && !p.mixed() {
+		if p.begun && p.calm(z, p.now-spec.Fallback) && r.group == len(r.Ladder) && r.group > 1 && !p.mixed() && z.In(z.Mode(spec.Normal), z.groups()) {
 			r.group--
 			idle := z.Conflict(p) == ""
 			if r.group++; idle {
@@ -137,8 +214,10 @@ func (p *part) noteIdle(z *zone) {
 func Conclude(sheet *verdict.Sheet) {
 	adapted, idle := sheet.Score("P3 group named").Made > 0, len(sheet.Samples(idleSeconds))
 	sheet.Check("adapts", adapted || idle < 10, "no relay ever left its default, in %d zone-seconds in which one could", idle)
-	if all := sheet.Samples(followCalm); len(all) >= 100 {
-		p99 := all[len(all)*99/100]
-		sheet.Check("P4 500 ms", p99 <= 1000*spec.Follow.Seconds(), "the 99th percentile of %d moves in calm zones is %.0f ms", len(all), p99)
+	for name, figure := range map[string]string{"P4 500 ms": followCalm, "P4 500 ms, modes": followOrder} {
+		if all := sheet.Samples(figure); len(all) >= 100 {
+			p99 := all[len(all)*99/100]
+			sheet.Check(name, p99 <= 1000*spec.Follow.Seconds(), "the 99th percentile of %d moves in calm zones is %.0f ms", len(all), p99)
+		}
 	}
 }

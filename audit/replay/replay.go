@@ -31,6 +31,8 @@ type Run struct {
 		Keys      map[string]string
 		LaterKeys map[string][]string `json:"later_keys"`
 		Network   network
+		Remote    []string
+		Polled    time.Duration `json:"polled_ns"`
 		Machines  []struct {
 			Error time.Duration `json:"error_ns"`
 		}
@@ -56,16 +58,16 @@ type status struct {
 }
 
 type record struct {
-	T                      time.Duration
-	K, N, Entry, Boot      string
-	Epoch, Term, Seq       uint64
-	Group, Zone, Level, ID int
-	Status                 status
-	ByHand                 bool    `json:"by_hand"`
-	OperateS               float64 `json:"operate_s"`
-	Certificate            *certificate
-	Fault                  *fault
-	Failure                *failure
+	T                                time.Duration
+	K, N, Entry, Boot, Cause, Text   string
+	Epoch, Term, Seq                 uint64
+	Group, Zone, Level, ID, Position int
+	Status                           status
+	ByHand                           bool    `json:"by_hand"`
+	OperateS                         float64 `json:"operate_s"`
+	Certificate                      *certificate
+	Fault                            *fault
+	Failure                          *failure
 }
 
 // Open reads a run's plan and header.
@@ -83,7 +85,7 @@ func Open(dir string) (*Run, error) {
 	if err := json.Unmarshal(text, h); err != nil {
 		return nil, fmt.Errorf("%s: the header: %w", dir, err)
 	}
-	if h.Version != 1 || h.Plan != p.Digest {
+	if h.Version != 2 || h.Plan != p.Digest {
 		return nil, fmt.Errorf("%s: the header is of another version or plan", dir)
 	}
 	if h.NextPlan != "" {

@@ -36,6 +36,11 @@ func (p *part) replan(name string) error {
 	}
 	if s := p.sites[name]; s != nil {
 		s.Site, s.started = &p.Next.Sites[s.Index], p.now // it is a new life
+		for _, z := range s.zones {
+			if !slices.Contains(z.sites, s) {
+				z.sites = append(z.sites, s)
+			}
+		}
 		if len(p.loaded) == 0 {
 			p.withdrawn = append(p.withdrawn, name)
 		}
@@ -46,6 +51,7 @@ func (p *part) replan(name string) error {
 		return fmt.Errorf("%s cannot take the next plan", name)
 	}
 	r.Relay, p.loaded = &p.Next.Zones[r.zones[0].Index].Relays[r.index], append(p.loaded, name)
+	r.kept = 0 // its next record gives the new default
 	for _, z := range p.zones {
 		if z.dirty = true; len(p.loaded) == len(p.relays) {
 			z.Zone, p.plan = p.Next.Zones[z.Index], p.Next
@@ -57,7 +63,7 @@ func (p *part) replan(name string) error {
 // judgeDefaults stands in for the table while the plans are mixed.
 func (p *part) judgeDefaults(z *zone) {
 	for _, r := range z.relays {
-		p.check("rollout on defaults", !r.awake || r.group == 0 || r.group == len(r.Ladder), "%s is on group %d while relays are being loaded", r.name, r.group)
+		p.check("rollout on defaults", r.group == 0 || r.group == len(r.Ladder), "%s is on group %d while relays are being loaded", r.name, r.group)
 	}
 }
 

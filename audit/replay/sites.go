@@ -9,12 +9,16 @@ import (
 
 type site struct {
 	*process
+	// powered is when its inverter last started. It then stays off for a while, by itself.
+	powered time.Duration
 	*spec.Site
 	limit, wish, position int
 	// wishedBefore is the wish that its last rise replaced.
 	wishedBefore int
-	byHand       bool
-	roseAt       time.Duration
+	// A remote site has no inverter, and an owned one is under its owner's control.
+	byHand, remote, owned bool
+	stands                int
+	roseAt, movedAt       time.Duration
 	// boots numbers its lives in the order in which they appeared.
 	boots   map[string]int
 	reports map[version]report
@@ -63,7 +67,7 @@ func (p *part) takeSite(s *site, r *record) bool {
 		return true
 	case "reported":
 		sent := report{r.Status, p.now}
-		if len(s.changes) > 0 {
+		if len(s.changes) > 0 && (p.header.Polled == 0 || s.remote) {
 			sent.at = s.changes[0]
 		}
 		if r.Level > s.wish {
@@ -71,9 +75,16 @@ func (p *part) takeSite(s *site, r *record) bool {
 		}
 		s.reports[s.version(r.Boot, r.Seq)], s.wish, s.changes = sent, r.Level, nil
 	case "limited":
+		if r.Level == len(s.Bands) && s.limit == r.Level { // only a loss of power, or its end, repeats that
+			s.powered = p.now
+		}
 		s.limit, s.byHand = r.Level, s.byHand && r.Level == 0
+	case "local", "remote":
+		s.owned = r.K == "local"
 	case "moved":
-		if r.Level > s.position && !r.ByHand {
+		if s.stands, s.movedAt = r.Position, p.now; s.Control == spec.Switched {
+			p.judgePermit(s, r)
+		} else if r.Level > s.position && !r.ByHand {
 			p.check("transfer permit", s.limit > 0 && s.Refused == "", "%s moved without a permit", s.name)
 		}
 		s.position, s.byHand = r.Level, r.ByHand && r.Level > 0 && s.limit == 0

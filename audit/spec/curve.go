@@ -1,6 +1,9 @@
 package spec
 
-import "math"
+import (
+	"math"
+	"strings"
+)
 
 // Settings is one group.
 type Settings struct {
@@ -23,7 +26,11 @@ type element struct {
 	PickupA   float64 `json:"pickup_a"`
 	TMS       float64
 	BackstopS float64 `json:"backstop_s"`
-	Stages    []stage
+	AdderS    float64 `json:"adder_s"`
+	// The curve goes flat somewhere between these multiples of pickup.
+	FlatAt   float64 `json:"flat_at"`
+	FlatUpTo float64 `json:"flat_up_to"`
+	Stages   []stage
 }
 
 type stage struct {
@@ -31,20 +38,54 @@ type stage struct {
 	DelayS  float64 `json:"delay_s"`
 }
 
+// Edge is a side of the band that a group's settings leave open.
+type Edge bool
+
+// A primary is judged by its slow edge, and a backup by its fast one.
+const (
+	Fast Edge = false
+	Slow Edge = true
+)
+
+// Trips reports whether the group has any element.
+func (s *Settings) Trips() bool {
+	return s.Phase.PickupA+s.Ground.PickupA+s.ReversePhase.PickupA+s.ReverseGround.PickupA > 0
+}
+
 // OperateS is when a group would trip at steady currents, or +Inf. It is NaN for an unknown curve.
-func (s *Settings) OperateS(a Amps) float64 {
+func (s *Settings) OperateS(a Amps, edge Edge) float64 {
 	if s.Fuse {
 		a = Amps{Phase: max(a.Phase, a.ReversePhase), Ground: max(a.Ground, a.ReverseGround)}
 	}
-	return min(s.Phase.operateS(a.Phase), s.Ground.operateS(a.Ground),
-		s.ReversePhase.operateS(a.ReversePhase), s.ReverseGround.operateS(a.ReverseGround))
+	return min(s.Phase.operateS(a.Phase, edge), s.Ground.operateS(a.Ground, edge),
+		s.ReversePhase.operateS(a.ReversePhase, edge), s.ReverseGround.operateS(a.ReverseGround, edge))
 }
 
-func (e *element) operateS(amps float64) float64 {
+// curves gives A, B and p of docs/relays.md.
+var curves = map[string][3]float64{
+	"iec-si": {0.14, 0, 0.02}, "iec-vi": {13.5, 0, 1}, "iec-ei": {80, 0, 2}, "iec-lti": {120, 0, 1},
+	"ieee-mi": {0.0515, 0.114, 0.02}, "ieee-vi": {19.61, 0.491, 2}, "ieee-ei": {28.2, 0.1217, 2},
+	"u1": {0.0104, 0.0226, 0.02}, "u2": {5.95, 0.18, 2}, "u3": {3.88, 0.0963, 2}, "u4": {5.67, 0.0352, 2}, "u5": {0.00342, 0.00262, 0.02},
+	"definite": {0, 1, 0}, "fuse-k": {4.8, 0, 2}, "fuse-t": {13.125, 0, 2},
+}
+
+func (e *element) operateS(amps float64, edge Edge) float64 {
 	if e.PickupA == 0 || amps < e.PickupA {
 		return math.Inf(1)
 	}
-	seconds := e.TMS * unitS(e.Curve, amps/e.PickupA)
+	c, known := curves[e.Curve]
+	if !known {
+		return math.NaN()
+	}
+	if e.melts() && edge == Slow {
+		const spread, arcingS = 1.2, 0.013
+		return e.operateS(amps/spread, Fast) + arcingS
+	}
+	unitS := c[1]
+	if c[0] > 0 {
+		unitS += c[0] / (math.Pow(min(amps/e.PickupA, e.flat(edge)), c[2]) - 1)
+	}
+	seconds := e.TMS*unitS + e.AdderS
 	if e.BackstopS > 0 {
 		seconds = min(seconds, e.BackstopS)
 	}
@@ -56,30 +97,28 @@ func (e *element) operateS(amps float64) float64 {
 	return seconds
 }
 
-// unitS has the IEC 60255 and IEEE C37.112 curves, flat above 30 times pickup, and the two fuses.
-func unitS(curve string, multiple float64) float64 {
-	m := min(multiple, 30)
-	switch curve {
-	case "iec-si":
-		return 0.14 / (math.Pow(m, 0.02) - 1)
-	case "iec-vi":
-		return 13.5 / (m - 1)
-	case "iec-ei":
-		return 80 / (m*m - 1)
-	case "iec-lti":
-		return 120 / (m - 1)
-	case "ieee-mi":
-		return 0.0515/(math.Pow(m, 0.02)-1) + 0.114
-	case "ieee-vi":
-		return 19.61/(m*m-1) + 0.491
-	case "ieee-ei":
-		return 28.2/(m*m-1) + 0.1217
-	case "definite":
-		return 1
-	case "fuse-k":
-		return 0.1 * (7*7 - 1) / (multiple*multiple - 1)
-	case "fuse-t":
-		return 0.1 * (11.5*11.5 - 1) / (multiple*multiple - 1)
+// flat is the multiple of pickup from which the curve falls no further.
+func (e *element) flat(edge Edge) float64 {
+	switch {
+	case e.melts():
+		return math.Inf(1)
+	case e.FlatAt == 0:
+		return 30
+	case edge == Fast:
+		return max(e.FlatAt, e.FlatUpTo)
 	}
-	return math.NaN()
+	return e.FlatAt
+}
+
+func (e *element) melts() bool { return strings.HasPrefix(e.Curve, "fuse") }
+
+// DueMarginS is how far a backup that takes so long must trail a primary.
+func DueMarginS(primary, backup *Settings, backupS float64) float64 {
+	switch {
+	case !primary.Phase.melts():
+		return MarginS
+	case backup.Phase.melts():
+		return 0.25 * backupS
+	}
+	return 0.12
 }

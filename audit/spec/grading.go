@@ -26,11 +26,11 @@ func least(faults [][2]Amps, primary, backup *Settings) (marginS float64, worst 
 	for _, amps := range faults {
 		for share := 1.0; share > 0.001; share *= step {
 			ahead, behind := weaken(amps[0], amps[1], share)
-			backupS := backup.OperateS(behind)
+			backupS := backup.OperateS(behind, Fast)
 			if math.IsInf(backupS, 1) {
 				break
 			}
-			if margin := backupS - primary.OperateS(ahead); !(margin >= marginS) {
+			if margin := backupS - primary.OperateS(ahead, Slow); !(margin >= marginS) {
 				marginS, worst = margin, behind
 			}
 		}

@@ -29,8 +29,8 @@ func (t Groups) number(row []string, column string) float64 {
 	return value
 }
 
-// Ladder returns a relay's groups.
-func (t Groups) Ladder(relay string) (ladder []Settings) {
+// Of returns a relay's groups.
+func (t Groups) Of(relay string) (ladder []Settings) {
 	for _, row := range t[1:] {
 		if t.cell(row, "relay") != relay {
 			continue
@@ -40,6 +40,9 @@ func (t Groups) Ladder(relay string) (ladder []Settings) {
 		}
 		g := &ladder[len(ladder)-1]
 		e := map[string]*element{"phase": &g.Phase, "ground": &g.Ground, "reverse_phase": &g.ReversePhase, "reverse_ground": &g.ReverseGround}[t.cell(row, "element")]
+		if e == nil {
+			continue // a group that does not trip
+		}
 		*e = element{Curve: t.cell(row, "curve"), PickupA: t.number(row, "pickup_a"), TMS: t.number(row, "tms"), BackstopS: t.number(row, "backstop_s")}
 		for i := 1; i <= 2; i++ {
 			if amps := t.number(row, fmt.Sprintf("stage%d_a", i)); amps > 0 {
@@ -48,4 +51,21 @@ func (t Groups) Ladder(relay string) (ladder []Settings) {
 		}
 	}
 	return ladder
+}
+
+// Typed leaves out of some groups what is the relay's own, and no setting: where its curves go flat.
+func Typed(groups []Settings) (typed []Settings) {
+	for _, g := range groups {
+		typed = append(typed, *g.On(new(Settings)))
+	}
+	return typed
+}
+
+// On gives the group as it would be on the relay that has another.
+func (s Settings) On(other *Settings) *Settings {
+	for _, e := range []*element{&s.Phase, &s.Ground, &s.ReversePhase, &s.ReverseGround} {
+		e.FlatAt, e.FlatUpTo = other.Phase.FlatAt, other.Phase.FlatUpTo
+	}
+	s.Fuse = other.Fuse
+	return &s
 }

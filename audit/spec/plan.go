@@ -7,6 +7,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"reflect"
+	"slices"
 	"time"
 )
 
@@ -16,15 +18,15 @@ type Plan struct {
 	Digest  string
 	Sites   []Site
 	Zones   []*Zone `json:"-"`
-	// Former is the digest before a rollout, under which the older epochs are signed.
-	Former string `json:"-"`
+	// Former is the plan before a rollout, under which the older epochs are signed.
+	Former *Plan `json:"-"`
 }
 
 // Site is a source or a transfer.
 type Site struct {
 	Index                  int
 	Name, Control, Refused string
-	Transfer               bool
+	Transfer, Island       bool
 	Bands, Zones           []int
 }
 
@@ -46,18 +48,44 @@ type Zone struct {
 	Sites         []Site
 	Bounds        []bound
 	Pairs         []Pair
+	Modes         []Mode
 }
 
-// Relay is a ladder of groups. The last is the default.
+// Relay is a ladder of groups, whose last is normal's default, and the other modes' defaults.
 type Relay struct {
-	Name, Gateway string
-	Ladder        []Settings
-	Valid         [][]condition
-	SwitchTime    time.Duration `json:"switch_time_ns"`
-	Stagger       time.Duration `json:"stagger_ns"`
-	Dwell         time.Duration `json:"dwell_ns"`
-	Budget        int           `json:"daily_switches"`
+	Name           string
+	Ladder, Others []Settings
+	Timeout        time.Duration `json:"timeout_ns"`
+	WriteBound     time.Duration `json:"write_bound_ns"`
+	Boot           time.Duration `json:"boot_ns"`
+	Valid          [][]condition
+	SwitchTime     time.Duration `json:"switch_time_ns"`
+	Stagger        time.Duration `json:"stagger_ns"`
+	Dwell          time.Duration `json:"dwell_ns"`
+	Budget         int           `json:"daily_switches"`
 }
+
+// Groups are all that the relay has, in order.
+func (r *Relay) Groups() []Settings { return slices.Concat(r.Ladder, r.Others) }
+
+// SetLike reports whether a relay needs nothing entered to become another.
+func (r *Relay) SetLike(other *Relay) bool {
+	return reflect.DeepEqual(r.Groups(), other.Groups()) && r.Timeout == other.Timeout && r.Stagger == other.Stagger
+}
+
+// Settings are those of a group, which the relay must have.
+func (r *Relay) Settings(group int) *Settings {
+	if group > len(r.Ladder) {
+		return &r.Others[group-len(r.Ladder)-1]
+	}
+	return &r.Ladder[group-1]
+}
+
+// Leased reports whether a group needs a lease.
+func (r *Relay) Leased(group int) bool { return 0 < group && group < len(r.Ladder) }
+
+// Fallback is where a group leads without one.
+func (r *Relay) Fallback(group int) int { return max(group, len(r.Ladder)) }
 
 // Pair is a primary and its backup, listed in the backup's zone.
 type Pair struct {
@@ -110,9 +138,10 @@ type State interface {
 }
 
 // Conflict describes the first thing in a state that the zone's table forbids, or is empty.
+// Other modes' groups are left to Disorder.
 func (z *Zone) Conflict(s State) string {
 	for r := range z.Relays {
-		if g := s.Group(z.Index, r); g > len(z.Relays[r].Ladder) || g > 0 && !z.meets(z.Relays[r].Valid[g-1], s) {
+		if g := s.Group(z.Index, r); g > len(z.Relays[r].Ladder)+len(z.Relays[r].Others) || g > 0 && g <= len(z.Relays[r].Ladder) && !z.meets(z.Relays[r].Valid[g-1], s) {
 			return fmt.Sprintf("r%d.%d is on group %d, which is not valid", z.Index, r, g)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
@@ -65,34 +66,50 @@ func (s *substation) send(ctx context.Context, r *report) {
 
 func (s *substation) play(ctx context.Context, start time.Time) {
 	for seq := uint64(1); s.stream.Due() != node.Never; seq++ {
+		var news *report
 		action := s.stream.Take()
-		if action.Site == nil {
+		switch {
+		case action.Site != nil:
+			news = &report{node.Site(action.Site.Site), seq, uint8(s.wish(action.Site))}
+		case action.Order != nil:
+			mode, _ := s.station.Plan.Zones[action.Order.Zone].ModeNamed(action.Order.Mode)
+			news = &report{node.Operator(action.Order.Zone), seq, uint8(mode)}
+		default:
 			continue
 		}
 		at := start.Add(action.At)
 		sleepUntil(at)
-		wish := s.wish(action.Site)
 		for _, j := range s.judges {
-			j.changed(at, action.Site.Site, seq, wish)
+			j.changed(at, news)
 		}
-		s.send(ctx, &report{node.Site(action.Site.Site), seq, uint8(wish)})
+		s.send(ctx, news)
 	}
 }
 
+// relay drives a device as slow as the test bed's. Orders that come during a write are merged.
 func (s *substation) relay(ctx context.Context, client *clientv3.Client, j *judge, r int, group plan.Group) {
-	zone := j.oracle.zone.Index
-	var held uint64
-	for response := range client.Watch(ctx, orderKey(zone), clientv3.WithRev(1)) {
+	zone, held := j.oracle.zone.Index, new(order)
+	watch := client.Watch(ctx, orderKey(zone), clientv3.WithRev(1))
+	for response := range watch {
+		for len(watch) > 0 {
+			response.Events = append(response.Events, (<-watch).Events...)
+		}
 		for _, event := range response.Events {
-			o := new(order)
-			if codec.Decode(event.Kv.Value, o) != nil || o.number <= held {
-				continue
+			if o := new(order); codec.Decode(event.Kv.Value, o) == nil && o.number > held.number {
+				held = o
 			}
-			if held = o.number; o.released[r] != group {
-				group = o.released[r]
-				s.send(ctx, &report{node.Relay(zone, r), held, uint8(group)})
-			}
-			j.reached(time.Now(), r, o)
+		}
+		switch {
+		case held.number == 0:
+		case held.released[r] == group:
+			j.reached(time.Now(), r, held)
+		default:
+			group = held.released[r]
+			// Precise sleeps would take a thread for each relay. This one's lateness stands for the device's answer.
+			applied := time.Now().Add(model.WriteTime)
+			time.Sleep(model.WriteTime)
+			j.reached(applied, r, held)
+			s.send(ctx, &report{node.Relay(zone, r), held.number, uint8(group)})
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Command etcd is the rival in the benchmarks: the same job done on a tuned etcd cluster.
-// Sites put their status, a controller computes the same assignment, relays watch, and the
-// controller releases the same waves as acknowledgements return.
+// Sites put their status, a controller computes the same assignment, relays watch and write to the same
+// devices, and the controller releases the same waves, a mode's too, as acknowledgements return.
 //
 // Where it does less, that is in its favour: it has no certificates, leases, permits or
 // faults, relays and sites share connections, and clients learn of a new leader for free.
@@ -86,7 +86,7 @@ func play(t *timeline.Timeline, c *cluster) (*result, error) {
 	var killed error
 	playing.Go(func() { killed = c.killLeaders(t.Scenario, start) })
 	playing.Wait()
-	time.Sleep(time.Until(start.Add(t.Scenario.Duration)))
+	time.Sleep(time.Until(start.Add(t.Scenario.Duration + 2*time.Second)))
 	r := summarise(stations)
 	r.Activity.Elections = c.reign.Load().term - firstTerm
 	return r, killed

@@ -11,7 +11,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// report is a site's wish or a relay's group, numbered by its sender.
+// report is a site's wish, an operator's mode or a relay's group, numbered by its sender.
 type report struct {
 	from  node.ID
 	seq   uint64
@@ -28,7 +28,7 @@ func (r *report) Fields(c *codec.Codec) {
 type order struct {
 	number           uint64
 	target, released []plan.Group
-	// includes has the newest status of each of the zone's sites that it takes into account.
+	// includes has the newest status of each of the zone's sites, and the newest order, that it takes into account.
 	includes []uint64
 }
 

@@ -1,24 +1,42 @@
 #!/usr/bin/env bash
 # Runs one machine's nodes without systemd, with an emulator in place of each relay, until Ctrl-C.
+# It commissions each relay once, which takes up to a minute, and leaves the result for begin.sh.
 # Usage: start.sh MACHINE_FOLDER STATE_FOLDER
 set -euo pipefail
 folder=${1:?the folder that deploy wrote for this machine} state=${2:?a folder for state and logs}
 mkdir -p "$state"
 trap 'jobs -p | xargs -r kill' EXIT
 
+# Commissions the relay of $config, and then becomes its gateway.
+gateway() {
+	if [[ ! -e $state/$node.pass ]] && grep -q '"timeout_ns"' "$config"; then
+		epochrelay commission "$config" --bypassed --offline 2>>"$state/$node.log" | while read -r line; do
+			case $line in
+			"Cut the relay's power"*) echo "restart 100ms" >"$state/$node.knobs" ;;
+			*" passed with digest "*) echo "$line" >"$state/$node.pass" ;;
+			esac
+		done || echo "$node failed commissioning, and stays on its default: see $state/$node.log" >&2
+	fi
+	touch "$state/$node.pass"
+	exec epochrelay relay "$config" 2>>"$state/$node.log"
+}
+
 for config in "$folder"/*.json; do
 	node=$(basename "$config" .json)
 	case $node in
-	a*) command=(agent --data "$state/$node") ;;
-	s*) command=(site) ;;
-	o*) command=(api) ;;
+	a*) epochrelay agent --data "$state/$node" "$config" 2>>"$state/$node.log" & ;;
+	s*) epochrelay site "$config" 2>>"$state/$node.log" & ;;
+	o*) epochrelay api "$config" 2>>"$state/$node.log" & ;;
 	r*)
-		command=(relay)
-		groups=$(grep -oP '"default":\K\d+' "$config")
-		address=$(grep -oP '"protocol":"modbus","address":"\K[^"]+' "$config")
-		epochrelay emulate relay --groups "$groups" --modbus "$address" </dev/null >>"$state/$node.emulator.log" 2>&1 &
+		# A line written to this pipe turns one of the emulator's knobs.
+		[[ -p $state/$node.knobs ]] || mkfifo "$state/$node.knobs"
+		epochrelay emulate relay --config "$config" <>"$state/$node.knobs" >>"$state/$node.emulator.log" 2>&1 &
+		(
+			trap - EXIT
+			sleep 1
+			gateway
+		) &
 		;;
 	esac
-	epochrelay "${command[@]}" "$config" 2>>"$state/$node.log" &
 done
 wait

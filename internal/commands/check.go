@@ -1,7 +1,7 @@
 package commands
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -32,14 +32,9 @@ func newCheck() *cobra.Command {
 				return fmt.Errorf("--from %v is after the end of the run, at %.1fs", options.From, r.DurationS)
 			}
 			if !asJSON {
-				r.Summary(cmd.OutOrStdout())
-			} else if err := r.JSON(cmd.OutOrStdout()); err != nil {
-				return failed(err)
+				return conclude(cmd, r, nil)
 			}
-			if r.Broken() != nil {
-				return broken(errors.New("a promise was broken"))
-			}
-			return nil
+			return cmp.Or(failed(r.JSON(cmd.OutOrStdout())), brokenIn(r))
 		},
 	}
 	cmd.Flags().DurationVar(&options.From, "from", 0, "start of the window, in the scenario's time, such as 10s")

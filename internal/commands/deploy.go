@@ -32,7 +32,11 @@ func newDeploy() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			layout, err := deploy.Lay(p, inv)
+			lay := deploy.Lay
+			if d, err := deploy.Open(out); err == nil && d.Plan == p.Digest {
+				lay = d.Lay
+			}
+			layout, err := lay(p, inv)
 			if err != nil {
 				return fmt.Errorf("%s: %w", inventoryFile, err)
 			}
@@ -48,14 +52,14 @@ func newDeploy() *cobra.Command {
 					fmt.Fprintf(cmd.OutOrStdout(), "%s\t%s\n", d.Folder(machine.Name), words.Count(len(nodes), "node"))
 				}
 			}
+			printNotes(cmd, append(layout.Notes(), "new zones wait for `epochrelay ctl begin --all`, and new relays for `epochrelay commission`"))
 			return nil
 		},
 	}
 	cmd.Flags().StringVar(&inventoryFile, "inventory", "", "the `file` that lists machines and devices")
 	cmd.Flags().StringVar(&gridFile, "grid", "", "the grid `file` that was planned; the API needs it")
 	cmd.Flags().StringVar(&out, "out", "", "the deployment's `folder`")
-	cmd.MarkFlagsOneRequired("inventory")
-	cmd.MarkFlagsOneRequired("out")
+	requireFlags(cmd, "inventory", "out")
 	return cmd
 }
 

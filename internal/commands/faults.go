@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -34,6 +35,9 @@ func newFaults() *cobra.Command {
 		if request.Type, err = fault.ParseType(kind); err != nil {
 			return fmt.Errorf("--type: %w", err)
 		}
+		if cmd.Flags().Changed("at") && request.Line == "" {
+			return errors.New("--at: applies only with --line")
+		}
 		g, err := readNetwork(cmd, args[0], *supplied)
 		if err != nil {
 			return err
@@ -63,10 +67,11 @@ func newFaults() *cobra.Command {
 	flags.StringVar(&show, "show", "buses", "the table: buses, relays, lines or sources")
 	flags.Float64Var(&request.Load, "load", 1, "load as a share of peak")
 	flags.Float64Var(&request.SourcePU, "source-pu", 1, "factor on the sources' voltages")
-	flags.BoolVar(&request.Outage, "outage", false, "take a transformer from each source that has a spare")
+	flags.BoolVar(&request.Outage, "outage", false, "the weakest case: each source loses its spare transformer, and conductors are hot")
 	flags.Float64Var(&request.Output, "output", 1, "every site's output as a share of its rating")
 	flags.BoolVar(&request.NoSites, "no-sites", false, "disconnect every site")
 	flags.StringArrayVar(&request.Transfers, "transfer", nil, "put this transfer in force; may be repeated")
+	flags.StringArrayVar(&request.Islands, "island", nil, "form this island; may be repeated")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
 	cmd.MarkFlagsMutuallyExclusive("bus", "line")
 	cmd.MarkFlagsMutuallyExclusive("no-sites", "output")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/csv"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -61,6 +62,7 @@ func TestFaultsNamesABadOption(t *testing.T) {
 		"--type abx":        `--type: fault type "abx" is none of`,
 		"--bus nowhere":     `--bus: the grid has none named "nowhere"`,
 		"--line tie":        `--line: "tie" is open`,
+		"--at 0.2":          "--at: applies only with --line",
 		"--ohm -1":          "--ohm: must be from 0",
 		"--load NaN":        "--load: must be from 0",
 		"--show everything": `--show: "everything" is none of`,
@@ -93,4 +95,22 @@ func TestFaultsMatchesThePublishedIEEE123Currents(t *testing.T) {
 			require.InDelta(t, want, table[row[0]][phase], 0.015*want, "node %s", row[0])
 		}
 	}
+}
+
+func TestFaultsInAnIslandAreHeldToTheBatterysLimit(t *testing.T) {
+	const typed, place = "../physics/grid/testdata/v1-types.toml", "--island hill --no-sites --bus h1 --type abc "
+	_, total := faultsTable(t, typed, place)
+	require.InEpsilon(t, 111.1, total["h1"][0], 1e-3, "1.2 times 2 MVA at 12.47 kV")
+	_, sources := faultsTable(t, typed, place+"--show sources")
+	require.InEpsilon(t, total["h1"][0], sources["h1 hill grid-forming"][3], 1e-3)
+}
+
+func TestFaultsRefusesVoltsForKilovolts(t *testing.T) {
+	text, err := os.ReadFile(sampleGrid)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "g.toml")
+	require.NoError(t, os.WriteFile(path, bytes.Replace(text, []byte("leg_kv = 12.47"), []byte("leg_kv = 12470"), 1), 0o600))
+	var stdout, stderr strings.Builder
+	require.Equal(t, exitBadInput, Main([]string{"faults", path}, &stdout, &stderr))
+	require.Contains(t, stderr.String(), `g.toml: [[load]] "town": leg_kv: 12470 kV does not suit bus "n2", which is at 12.47 kV`)
 }

@@ -2,7 +2,9 @@ package commands
 
 import (
 	"encoding/json"
+	"flag"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -12,7 +14,7 @@ import (
 )
 
 // feederStorm puts every promise to the test: churn, faults, a lost leader, and then a lost zone.
-const feederStorm = `duration = "50s"
+const feederStorm = `duration = "62s"
 grid = { file = "grid.toml", control = "permit" }
 network = { delay = "2ms", jitter = "1ms" }
 event = [
@@ -24,19 +26,22 @@ event = [
 ]
 `
 
+var onProcesses = flag.Bool("processes", false, "take the public feeders through their storm on real processes, in real time")
+
 func TestPublicFeedersHoldEveryPromiseInAStorm(t *testing.T) {
 	const data = "../../../shared/data/"
 	if _, err := os.Stat(data); err != nil {
 		t.Skip("needs ../shared/data")
 	}
-	for _, c := range []struct {
-		model, sites string
-		// boltedOnly is for a feeder that has a plan only for ground faults with no resistance.
-		boltedOnly bool
-	}{
+	program := filepath.Join(t.TempDir(), "epochrelay")
+	if *onProcesses {
+		built, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../../cmd/epochrelay").CombinedOutput()
+		require.NoError(t, err, "%s", built)
+	}
+	for _, c := range []struct{ model, sites string }{
 		{model: "opendss/13Bus/IEEE13Nodeckt.dss --source-mva 60", sites: "675 680 633"},
 		{model: "opendss/123Bus/IEEE123Master.dss --source-mva 60", sites: "48 65 83 30"},
-		{model: "opendss/8500-Node/Master.dss", sites: "l3029502", boltedOnly: true},
+		{model: "opendss/8500-Node/Master.dss", sites: "l3029502"},
 		{model: "pandapower/mv_oberrhein.json --source-mva 1000 --line-z0z1 3 --vector-group Dyn --inverter-limit 1.2 --propose-transfers"},
 	} {
 		t.Run(filepath.Dir(strings.Fields(c.model)[0]), func(t *testing.T) {
@@ -49,19 +54,22 @@ func TestPublicFeedersHoldEveryPromiseInAStorm(t *testing.T) {
 				command = append(command, "--sites", savedAs(t, "sites.csv", list))
 			}
 			exitsWith(t, 0, command...)
-			if c.boltedOnly {
-				text, err := os.ReadFile(gridFile)
-				require.NoError(t, err)
-				require.NoError(t, os.WriteFile(gridFile, regexp.MustCompile("ground_fault_ohm = .*").ReplaceAll(text, []byte("ground_fault_ohm = 0")), 0o600))
+			require.Contains(t, exitsWith(t, 0, "plan", gridFile, "--out", t.TempDir()), "Proven")
+			if *onProcesses {
+				said, err := exec.CommandContext(t.Context(), program, "run", scenario, "--out", out).CombinedOutput()
+				require.NoError(t, err, "%s", said)
+			} else {
+				exitsWith(t, 0, "sim", scenario, "--out", out)
 			}
-			exitsWith(t, 0, "sim", scenario, "--out", out)
 
 			var report struct {
 				Promises map[string]struct{ Checked int }
+				Untested []string
 			}
 			text, err := os.ReadFile(filepath.Join(out, "report.json"))
 			require.NoError(t, err)
 			require.NoError(t, json.Unmarshal(text, &report))
+			require.Empty(t, report.Untested)
 			for _, promise := range strings.Fields("P1 P2 P3 P4 P5 P6") {
 				require.Positive(t, report.Promises[promise].Checked, promise)
 			}

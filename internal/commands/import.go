@@ -2,7 +2,6 @@ package commands
 
 import (
 	"fmt"
-	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -20,22 +19,19 @@ func newImport() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	options, flags := networkFlags(cmd), cmd.Flags()
+	options.Planner = proposalJudge{}
 	out := flags.String("out", "", "the grid file to write")
-	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	requireFlags(cmd, "out")
 	flags.StringVar(&options.TransferList, "transfers", "", "CSV list of allowed transfers: transfer, open, close")
 	flags.BoolVar(&options.ProposeTransfers, "propose-transfers", false, "allow a transfer each way over each tie between feeders")
 	flags.BoolVar(&options.KeepSettings, "keep-settings", false, "keep the model's relays and reclosers on their settings, as fixed devices")
+	flags.StringVar(&options.Fuses, "fuses", "", "save, or blow (the default): whether reclosers' fast shots may open before the fuses beyond them")
 	flags.IntVar(&options.MaxDepth, "max-depth", 0, "most proposed relays in series (4, or up to 6 where faults would be out of reach)")
 	flags.IntVar(&options.MaxRelays, "max-relays", 0, "most proposed relays on a feeder (20, or up to 60 likewise)")
 	flags.Func("phase-fault-ohm", "highest resistance of a phase fault that must be cleared (2, or less under heavy load)", optional(&options.PhaseFaultOhm))
 	flags.Func("ground-fault-ohm", "the same for a ground fault (20, or less under heavy load)", optional(&options.GroundFaultOhm))
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		for _, input := range []string{args[0], options.RelayList, options.SiteList, options.TransferList} {
-			if sameFile(input, *out) {
-				return fmt.Errorf("--out %s would overwrite an input", *out)
-			}
-		}
 		g, notes, err := importer.Read(args[0], *options)
 		if err != nil {
 			return err
@@ -64,6 +60,7 @@ func networkFlags(cmd *cobra.Command) *importer.Options {
 	flags.Float64Var(&options.MachineXPU, "machine-reactance", 0, "subtransient reactance per unit of machines that have none, such as 0.2")
 	flags.BoolVar(&options.FixedTaps, "fixed-taps", false, "leave regulators on the model's taps, not those for peak load")
 	flags.StringVar(&options.RelayList, "relays", "", "CSV list of relays and fuses: relay, line, ...")
+	flags.StringVar(&options.TypeFile, "types", "", "TOML file of relay types and curves, which the list of relays can name")
 	flags.StringVar(&options.SiteList, "sites", "", "CSV list of sites: site, bus, kind, kva, ...")
 	return options
 }
@@ -72,12 +69,6 @@ func printNotes(cmd *cobra.Command, notes []string) {
 	for _, note := range notes {
 		cmd.PrintErrln("note:", note)
 	}
-}
-
-func sameFile(a, b string) bool {
-	first, err := os.Stat(a)
-	second, also := os.Stat(b)
-	return err == nil && also == nil && os.SameFile(first, second)
 }
 
 // optional parses a flag whose absence differs from any number.

@@ -19,15 +19,12 @@ func newKeys() *cobra.Command {
 			"After each step, copy every machine's folder to it and reload its nodes.\n" +
 			"NODES are names such as a3.0, patterns such as 'r3.*' or '*', or machines' names.",
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		RunE: showHelp,
 	}
 	step := func(use, short string, args cobra.PositionalArgs, do func(*deploy.Deployment, []node.ID) error) {
 		cmd.AddCommand(&cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
 			d, err := deploy.Open(args[0])
 			if err != nil {
-				return err
-			}
-			if err := d.Idle(); err != nil {
 				return err
 			}
 			nodes, err := d.Select(args[1:])

@@ -61,9 +61,7 @@ func newOptimise() *cobra.Command {
 	flags.StringVar((*string)(&problem.Curve), "curve", string(protection.IECStandard), "the relays' curve")
 	flags.DurationVar(&limit, "time-limit", 10*time.Second, "stop searching and report the gap after this long")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
-	for _, name := range []string{"relays", "pairs", "plugs"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
-	}
+	requireFlags(cmd, "relays", "pairs", "plugs")
 	return cmd
 }
 

@@ -1,19 +1,23 @@
 package commands
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"path/filepath"
+	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/figures"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/groups"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 	"github.com/epochrelay/epochrelay/internal/planning/studypage"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
@@ -21,8 +25,12 @@ import (
 
 func init() { subcommands = append(subcommands, newPlan) }
 
+// planGCPercent takes half as much memory again, and a fifteenth less time.
+const planGCPercent = 200
+
 func newPlan() *cobra.Command {
 	var dir, scheme, afterPlan, afterGrid string
+	var everyGroup bool
 	cmd := &cobra.Command{
 		Use:   "plan GRID --out DIR",
 		Short: "Compute setting groups and prove their coordination table",
@@ -37,36 +45,43 @@ func newPlan() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		table, collector := groups.New(g), figures.NewCollector(g)
-		p, err := planner.Plan(g, planner.Options{Scheme: planner.Scheme(scheme), After: after, Inspect: func(s *study.Study, ladders []study.Ladder) {
-			table.Add(s, ladders)
-			collector.Add(s, ladders)
-		}})
+		debug.SetGCPercent(planGCPercent)
+		out := newPlanOutput(g)
+		err = out.save(dir, planFiles(), func() (*plan.Plan, error) {
+			p, err := planner.Plan(g, planner.Options{Scheme: planner.Scheme(scheme), EveryGroup: everyGroup, After: after, Inspect: out.inspect})
+			if refusal, refused := errors.AsType[*planner.Refusal](err); refused && after == nil {
+				advise(cmd.ErrOrStderr(), g, refusal)
+			}
+			return p, unproven(args[0], err)
+		})
 		if err != nil {
-			return unproven(args[0], err)
-		}
-		summary := collector.Summary(p)
-		if err := savePlan(dir, p); err != nil {
 			return err
 		}
-		if err := saveTables(dir, table, summary); err != nil {
-			return failed(err)
+		out.summary.Print(cmd.OutOrStdout())
+		for _, sentence := range out.modes {
+			fmt.Fprintln(cmd.OutOrStdout(), sentence)
 		}
-		gain := studypage.Section{Heading: "Gain and sensitivity", Text: summary.Verdict(), Rows: summary.Rows()}
-		if err := studypage.Write(filepath.Join(dir, studypage.FileName), g, p, gain); err != nil {
-			return failed(err)
-		}
-		summary.Print(cmd.OutOrStdout())
 		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, %s, %s and %s in %s.\n", studypage.FileName, plan.FileName, groups.FileName, figures.FileName, dir)
 		return nil
 	}
-	cmd.Flags().StringVar(&dir, "out", "", "the directory to write into")
+	requiredText(cmd, &dir, "out", "the directory to write into")
 	cmd.Flags().StringVar(&scheme, "scheme", string(planner.Leases), fmt.Sprintf("how to adapt: one of %v", planner.Schemes()))
+	cmd.Flags().BoolVar(&everyGroup, "every-group", false, "keep groups that buy too little to be worth their changes")
 	cmd.Flags().StringVar(&afterPlan, "after", "", "the plan `file` that is running, so that the new one can be rolled out from it")
 	cmd.Flags().StringVar(&afterGrid, "after-grid", "", "with --after, the grid `file` as the grid will be during the rollout")
 	cmd.MarkFlagsRequiredTogether("after", "after-grid")
-	_ = cmd.MarkFlagRequired("out")
 	return cmd
+}
+
+// advise adds the changes that would give a plan. On a large grid that takes minutes, so the refusal is shown first.
+func advise(w io.Writer, g *grid.Grid, refusal *planner.Refusal) {
+	const largeBuses = 1000
+	if len(g.Buses) > largeBuses {
+		fmt.Fprintf(w, "%v\nLooking for changes that would give a plan. That can take many minutes, and may be interrupted.\n", refusal)
+	}
+	if changes, found := planner.Remedy(g, nil); found {
+		refusal.Changes = changes
+	}
 }
 
 func readRunning(planFile, gridFile string) (*planner.Running, error) {
@@ -80,6 +95,9 @@ func readRunning(planFile, gridFile string) (*planner.Running, error) {
 
 // unproven names the file, and gives a refusal the status of a failed proof.
 func unproven(path string, err error) error {
+	if err == nil {
+		return nil
+	}
 	err = fmt.Errorf("%s: %w", path, err)
 	if _, refused := errors.AsType[*planner.Refusal](err); refused {
 		return broken(err)
@@ -87,24 +105,71 @@ func unproven(path string, err error) error {
 	return err
 }
 
-func savePlan(dir string, p *plan.Plan) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return fmt.Errorf("--out: %w", err)
-	}
-	return failed(p.Save(filepath.Join(dir, plan.FileName)))
+// planFiles describe one plan, so they are replaced together.
+func planFiles() []string {
+	return []string{plan.FileName, groups.FileName, figures.FileName, studypage.FileName}
 }
 
-func saveTables(dir string, table *groups.Table, summary *figures.Summary) error {
-	var rows bytes.Buffer
-	if err := table.Write(&rows); err != nil {
-		return err
+// planOutput gathers what plan and verify say of a proven plan.
+type planOutput struct {
+	g         *grid.Grid
+	table     *groups.Table
+	collector *figures.Collector
+	summary   *figures.Summary
+	modes     []string
+	// partial says that only some substations were planned, so that the figures would mislead.
+	partial bool
+}
+
+func newPlanOutput(g *grid.Grid) *planOutput {
+	return &planOutput{g: g, table: groups.New(g), collector: figures.NewCollector(g)}
+}
+
+func (o *planOutput) inspect(s *study.Study, ladders []study.Ladder) {
+	o.table.Add(s, ladders)
+	o.collector.Add(s, ladders)
+}
+
+// save writes some of planFiles. It makes the plan only once it knows that none of them is an input.
+func (o *planOutput) save(dir string, names []string, makePlan func() (*plan.Plan, error)) error {
+	var unplanned error
+	err := files.ReplaceSet(dir, names, func(stage string) error {
+		var p *plan.Plan
+		if p, unplanned = makePlan(); unplanned != nil {
+			return unplanned
+		}
+		o.summary, o.modes = o.collector.Summary(p), modes.Summary(p)
+		var writers errgroup.Group
+		for _, name := range names {
+			if !o.partial || name == plan.FileName || name == groups.FileName {
+				writers.Go(func() error { return o.write(filepath.Join(stage, name), p) })
+			}
+		}
+		return writers.Wait()
+	})
+	switch {
+	case unplanned != nil:
+		return unplanned
+	case errors.Is(err, files.ErrInput):
+		return fmt.Errorf("--out: %w", err)
 	}
-	text, err := json.MarshalIndent(summary, "", "  ")
-	if err != nil {
-		return err
+	return failed(err)
+}
+
+func (o *planOutput) write(path string, p *plan.Plan) error {
+	switch filepath.Base(path) {
+	case plan.FileName:
+		return p.Save(path)
+	case groups.FileName:
+		return files.Stream(path, files.Public, func(w io.Writer) error { return o.table.Write(w, p) })
+	case figures.FileName:
+		return files.Stream(path, files.Public, func(w io.Writer) error { return files.WriteIndented(w, o.summary) })
 	}
-	return errors.Join(
-		os.WriteFile(filepath.Join(dir, groups.FileName), rows.Bytes(), 0o644),
-		os.WriteFile(filepath.Join(dir, figures.FileName), append(text, '\n'), 0o644),
-	)
+	gain := studypage.Section{Heading: "Gain and sensitivity", Text: o.summary.Verdict() + " What the proof leaves out follows the feeders.", Rows: o.summary.Rows()}
+	leftOut := studypage.Section{Heading: "What is left out", Text: o.summary.Coverage.Sentence(&o.g.Limits), Rows: [][]string{{"Left out", "Names"}}}
+	for _, omission := range o.summary.Coverage.LeftOut {
+		leftOut.Rows = append(leftOut.Rows, []string{omission.What, strings.Join(omission.Names, ", ")})
+	}
+	changes := studypage.Section{Heading: "Modes, and the way to each", Text: strings.Join(o.modes, " "), Rows: modes.Rows(p)}
+	return studypage.Write(path, o.g, p, gain, leftOut, changes)
 }

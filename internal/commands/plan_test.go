@@ -140,3 +140,63 @@ func TestVerifyRefusesAReverseElementThatNothingGrades(t *testing.T) {
 	require.Equal(t, exitBroken, status)
 	require.Contains(t, v.Failures[0].Problem, "reverse element")
 }
+
+func (p *planned) read(name string) string {
+	text, err := os.ReadFile(filepath.Join(p.dir, name))
+	require.NoError(p, err)
+	return string(text)
+}
+
+func TestVerifyRefusesAColumnThatItWouldNotRead(t *testing.T) {
+	p := planSmallUtility(t)
+	for row := range p.rows {
+		p.rows[row] = append(p.rows[row], "")
+	}
+	*p.cell(0, "") = "highset_a"
+	status, _ := p.verify()
+	require.Zero(t, status)
+	*p.cell(1, "highset_a") = "500"
+	status, _ = p.verify()
+	require.Equal(t, exitBadInput, status)
+}
+
+func TestVerifyLeavesNoOlderFileBesideItsPlan(t *testing.T) {
+	p := planSmallUtility(t)
+	before, old := p.read(groups.FileName), p.read(figures.FileName)
+	p.rows = slices.DeleteFunc(p.rows, func(row []string) bool { return row[3] != "default" && row[3] != "envelope" })
+	for row := range p.rows[1:] {
+		*p.cell(row+1, "group") = "1"
+	}
+	status, v := p.verify("--out", p.dir)
+	require.Zero(t, status)
+	require.Equal(t, v.Relays, v.Groups)
+	require.Less(t, len(p.read(groups.FileName)), len(before))
+	require.NotEqual(t, old, p.read(figures.FileName))
+
+	// The table that it reads stays as it is, notes and all.
+	own, table := "Approved\n"+before, filepath.Join(p.dir, groups.FileName)
+	require.NoError(t, os.WriteFile(table, []byte(own), 0o600))
+	exitsWith(t, 0, "verify", p.grid, "--groups", table, "--out", p.dir)
+	require.Equal(t, own, p.read(groups.FileName))
+	require.Equal(t, old, p.read(figures.FileName))
+}
+
+func TestPlanSparesThePlanThatIsRunning(t *testing.T) {
+	p := planSmallUtility(t)
+	running := p.read(plan.FileName)
+	exitsWith(t, exitBadInput, "plan", p.grid, "--scheme", "fixed", "--after", filepath.Join(p.dir, plan.FileName), "--after-grid", p.grid, "--out", p.dir)
+	require.Equal(t, running, p.read(plan.FileName))
+}
+
+func TestEveryResultNamesWhatItLeavesOut(t *testing.T) {
+	p := &planned{T: t, dir: t.TempDir()}
+	p.grid = filepath.Join(p.dir, "grid.toml")
+	require.NoError(t, os.WriteFile(p.grid, []byte("[grid]\nprofile = 'mixed'\nfeeders = 1\nrelays = 5\nsites = 1\n"), 0o600))
+	var planned, verified strings.Builder
+	require.Zero(t, Main([]string{"plan", p.grid, "--scheme", "trust", "--out", p.dir}, &planned, &planned))
+	require.Zero(t, Main([]string{"verify", p.grid, "--groups", filepath.Join(p.dir, groups.FileName), "--json"}, &verified, &verified))
+	for _, text := range []string{planned.String(), verified.String(), p.read(figures.FileName), p.read("study.html")} {
+		require.Regexp(t, `(?s)behind service transformers.*F1\.B1\.T1`, text)
+	}
+	require.Contains(t, planned.String(), "sites that do not wait for permits")
+}

@@ -44,6 +44,7 @@ func TestARolloutIsTakenInOrderAndCanBeRepeated(t *testing.T) {
 	require.NoError(t, err)
 	primary := &slow.Zones[0].Relays[slow.Zones[0].Pairs[0].Primary]
 	primary.Ladder[0].Phase.PickupA *= 10
+	primary.Ladder[0].Phase.Stages = nil
 	require.NoError(t, slow.Seal())
 	require.NoError(t, slow.Save(filepath.Join(dir, plan.FileName)))
 	refusal := begin(1, old, filepath.Join(dir, plan.FileName))
@@ -71,7 +72,7 @@ func TestARolloutIsTakenInOrderAndCanBeRepeated(t *testing.T) {
 	}
 	for i, want := range []string{"none old old old\n", "none none old old\n", "none new new new\n"} {
 		require.Contains(t, run(2, "rollout", "step", site, strconv.Itoa(i+2)), "is next")
-		said := run(0, "rollout", "step", site, strconv.Itoa(i+1))
+		said := run(0, "rollout", "step", site, strconv.Itoa(i+1), "--unchecked")
 		require.Equal(t, said, run(0, "rollout", "step", site, strconv.Itoa(i+1)))
 		require.Equal(t, said, run(0, "rollout", "status", site))
 		require.Equal(t, want, plans())
@@ -79,7 +80,7 @@ func TestARolloutIsTakenInOrderAndCanBeRepeated(t *testing.T) {
 		run(2, "keys", "announce", site, "*")
 		begin(2, old, next)
 	}
-	run(0, "rollout", "step", site, "4")
+	require.Equal(t, run(0, "rollout", "step", site, "4", "--unchecked"), run(0, "rollout", "step", site, "4"))
 	require.Equal(t, "new new new new\n", plans())
 	require.Contains(t, run(0, "rollout", "status", site), d.Rollout.Plan)
 	run(0, "keys", "announce", site, "*")

@@ -2,71 +2,51 @@
 package commands
 
 import (
-	"errors"
-	"fmt"
 	"io"
-	"runtime/debug"
+	"os"
 
 	"github.com/spf13/cobra"
+
+	"github.com/epochrelay/epochrelay/internal/commands/cli"
 )
 
-// Exit statuses.
 const (
-	exitBroken   = 1 // a promise was broken, or a proof failed
-	exitBadInput = 2
-	exitFailed   = 3 // the run itself failed
+	exitBroken   = cli.ExitBroken
+	exitBadInput = cli.ExitBadInput
+	exitFailed   = cli.ExitFailed
 )
+
+var broken, failed = cli.Broken, cli.Failed
 
 // subcommands is filled by each command's file. Commands are built on demand, so that
 // thousands of node processes do not each hold them.
 var subcommands []func() *cobra.Command
 
-// statusError gives an error its exit status. Any other error is bad input.
-type statusError struct {
-	status int
-	error
-}
-
-func (e statusError) Unwrap() error { return e.error }
-
-// broken marks err as a broken promise or a failed proof.
-func broken(err error) error { return statusError{exitBroken, err} }
-
-// failed marks err, if there is one, as a failure of the run itself.
-func failed(err error) error {
-	if err == nil {
-		return nil
-	}
-	return statusError{exitFailed, err}
-}
-
 // Main runs the command line and returns the exit status.
 func Main(args []string, stdout, stderr io.Writer) int {
-	root := &cobra.Command{
-		Use:           "epochrelay",
-		Short:         "Keep protection relays on safe, mutually consistent setting groups",
-		Version:       version(),
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
+	return Converse(args, os.Stdin, stdout, stderr)
+}
+
+// Converse is Main with another standard input.
+func Converse(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := &cobra.Command{Use: "epochrelay", Short: "Keep protection relays on safe, mutually consistent setting groups"}
 	for _, build := range subcommands {
 		root.AddCommand(build())
 	}
-	root.SetArgs(args)
-	root.SetOut(stdout)
-	root.SetErr(stderr)
-	err := root.Execute()
-	if err == nil {
-		return 0
-	}
-	_, _ = fmt.Fprintln(stderr, "epochrelay:", err)
-	if known, ok := errors.AsType[statusError](err); ok {
-		return known.status
-	}
-	return exitBadInput
+	root.SetIn(stdin)
+	return cli.Main(root, args, stdout, stderr)
 }
 
-func version() string {
-	info, _ := debug.ReadBuildInfo()
-	return info.Main.Version
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
 }
+
+func requiredText(cmd *cobra.Command, value *string, name, usage string) {
+	cmd.Flags().StringVar(value, name, "", usage)
+	requireFlags(cmd, name)
+}
+
+// showHelp runs a command that only groups others. Without it, cobra would accept a misspelt one.
+func showHelp(cmd *cobra.Command, _ []string) error { return cmd.Help() }

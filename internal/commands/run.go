@@ -4,6 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
 func init() { subcommands = append(subcommands, newRun) }
@@ -24,18 +26,23 @@ func newRun() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ctx, stop, err := launching(cmd, &options)
-		if err != nil {
-			return failed(err)
-		}
-		defer stop()
-		r, usage, err := launch.Run(ctx, t, out, options)
+		return runProcesses(cmd, t, out, options)
+	}
+	requiredText(cmd, &out, "out", "directory for the grid, the plan, the history and the report")
+	return cmd
+}
+
+func runProcesses(cmd *cobra.Command, t *timeline.Timeline, out string, options launch.Options) error {
+	ctx, stop, err := launching(cmd, &options)
+	if err != nil {
+		return failed(err)
+	}
+	defer stop()
+	return intoRun(cmd, out, func(stage string) (*report.Report, error) {
+		r, usage, err := launch.Run(ctx, t, out, stage, options)
 		if err == nil {
 			usage.Print(cmd.ErrOrStderr())
 		}
-		return conclude(cmd, r, err)
-	}
-	cmd.Flags().StringVar(&out, "out", "", "directory for the grid, the plan, the history and the report")
-	_ = cmd.MarkFlagRequired("out") // it fails only for a flag that does not exist
-	return cmd
+		return r, err
+	}, launch.DisksFolder)
 }

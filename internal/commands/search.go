@@ -2,7 +2,6 @@ package commands
 
 import (
 	"fmt"
-	"os"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/search"
 )
@@ -37,28 +37,25 @@ func newSearch() *cobra.Command {
 				return fmt.Errorf("--operation: %q is not one of %v", seeds.Procedure, known)
 			}
 			debug.SetGCPercent(searchGCPercent)
-			shown, err := runSweep(cmd, sweep, dir)
-			if err != nil {
-				return err
-			}
-			r, err := seeds.Replay(cmd.Context(), shown, dir)
-			return conclude(cmd, r, err)
+			return intoRun(cmd, dir, func(stage string) (*report.Report, error) {
+				shown, err := runSweep(cmd, sweep, stage)
+				if err != nil {
+					return nil, err
+				}
+				return seeds.Replay(cmd.Context(), shown, stage)
+			}, search.ScenarioFile)
 		},
 	}
-	cmd.Flags().StringVar(&dir, "out", "", "directory for the results")
+	requiredText(cmd, &dir, "out", "directory for the results")
 	cmd.Flags().Uint64Var(&sweep.First, "seed", 0, "the first seed")
 	cmd.Flags().Uint64Var(&sweep.Count, "seeds", 1000, "how many seeds")
 	cmd.Flags().IntVar(&sweep.MostFailures, "most-failures", 20, "stop after this many; 0 is no limit")
 	cmd.Flags().StringVar((*string)(&seeds.Procedure), "operation", "", fmt.Sprint("carry out one of ", scenario.Procedures(), " in each scenario"))
-	_ = cmd.MarkFlagRequired("out") // it fails only for a flag that does not exist
 	return cmd
 }
 
 // runSweep plays many seeds and reports on them. It returns the seed most worth a look.
 func runSweep(cmd *cobra.Command, sweep search.Sweep, dir string) (uint64, error) {
-	if err := os.MkdirAll(dir, 0o750); err != nil {
-		return 0, failed(err)
-	}
 	say := everySecond(cmd)
 	sweep.Progress = func(t *search.Tally) { say("%d of %d seeds, %d failed", t.Seeds, sweep.Count, len(t.Failures)) }
 	t, err := sweep.Run(cmd.Context())

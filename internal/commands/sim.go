@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/search"
@@ -40,7 +41,7 @@ func newSim() *cobra.Command {
 			if err := checkSeeds(s.Seed, seeds); err != nil {
 				return err
 			}
-			g, p, err := s.Build()
+			g, p, err := s.BuildToPlay()
 			if err != nil {
 				return err
 			}
@@ -49,26 +50,27 @@ func newSim() *cobra.Command {
 				seeded.Seed = seed
 				return sim.Play(ctx, timeline.New(&seeded, g, p), options)
 			}
-			shown := s.Seed
-			if seeds > 1 {
-				sweep := search.Sweep{First: s.Seed, Count: seeds, Play: func(ctx context.Context, seed uint64) (*report.Report, error) {
-					return play(ctx, seed, sim.Options{Control: options.Control, Quick: true})
-				}}
-				if shown, err = runSweep(cmd, sweep, options.Dir); err != nil {
-					return err
+			return intoRun(cmd, options.Dir, func(stage string) (*report.Report, error) {
+				shown := s.Seed
+				if seeds > 1 {
+					sweep := search.Sweep{First: s.Seed, Count: seeds, Play: func(ctx context.Context, seed uint64) (*report.Report, error) {
+						return play(ctx, seed, sim.Options{Control: options.Control, Quick: true})
+					}}
+					if shown, err = runSweep(cmd, sweep, stage); err != nil {
+						return nil, err
+					}
 				}
-			}
-			say := everySecond(cmd)
-			options.Progress = func(played time.Duration) { say("%s: %v of %v played", s.Name, played.Round(time.Second), s.Duration) }
-			r, err := play(cmd.Context(), shown, options)
-			return conclude(cmd, r, err)
+				say := everySecond(cmd)
+				options.Progress = func(played time.Duration) { say("%s: %v of %v played", s.Name, played.Round(time.Second), s.Duration) }
+				options.Dir = stage
+				return play(cmd.Context(), shown, options)
+			})
 		},
 	}
-	cmd.Flags().StringVar(&options.Dir, "out", "", "directory for the grid, the plan, the history and the report")
+	requiredText(cmd, &options.Dir, "out", "directory for the grid, the plan, the history and the report")
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "replaces the scenario's seed")
 	cmd.Flags().Uint64Var(&seeds, "seeds", 1, "play this many seeds, counting up")
 	controlFlag(cmd, &options.Control)
-	_ = cmd.MarkFlagRequired("out") // it fails only for a flag that does not exist
 	return cmd
 }
 
@@ -79,12 +81,34 @@ func checkSeeds(first, count uint64) error {
 	return nil
 }
 
+// intoRun has play write a run, which then replaces the one in dir, and concludes. A simulation that a
+// node's failure cut short is kept, as the evidence. After any other error the old run stays.
+func intoRun(cmd *cobra.Command, dir string, play func(stage string) (*report.Report, error), more ...string) error {
+	var r *report.Report
+	var cutShort error
+	err := history.Replace(dir, func(stage string) (err error) {
+		if r, err = play(stage); errors.Is(err, sim.ErrCutShort) {
+			cutShort, err = err, nil
+		}
+		return err
+	}, more...)
+	if errors.Is(err, history.ErrInTheWay) {
+		return err
+	}
+	return conclude(cmd, r, cmp.Or(err, cutShort))
+}
+
 // conclude prints a run's summary and gives its exit status.
 func conclude(cmd *cobra.Command, r *report.Report, err error) error {
 	if err != nil {
 		return failed(err)
 	}
-	if r.Summary(cmd.OutOrStdout()); r.Broken() != nil {
+	r.Summary(cmd.OutOrStdout())
+	return brokenIn(r)
+}
+
+func brokenIn(r *report.Report) error {
+	if r.Broken() != nil {
 		return broken(errors.New("a promise was broken"))
 	}
 	return nil
@@ -101,10 +125,10 @@ func everySecond(cmd *cobra.Command) func(format string, args ...any) {
 	}
 }
 
-func controlFlag(cmd *cobra.Command, control *node.Control) {
-	controls := []node.Control{node.Unordered, node.LoneFallback, node.PerChange, node.AlwaysDefault}
+func controlFlag(cmd *cobra.Command, control *history.Control) {
+	controls := []history.Control{history.Unordered, history.LoneFallback, history.PerChange, history.AlwaysDefault, history.EarlyClose}
 	cmd.Flags().Func("control", fmt.Sprintf("`NAME` of a deliberately wrong behaviour, one of %v", controls), func(name string) error {
-		if *control = node.Control(name); !slices.Contains(controls, *control) {
+		if *control = history.Control(name); !slices.Contains(controls, *control) {
 			return fmt.Errorf("it is not one of %v", controls)
 		}
 		return nil

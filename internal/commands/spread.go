@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
 	"github.com/epochrelay/epochrelay/internal/testbed/spread"
 )
 
@@ -19,15 +20,10 @@ func newSpread() *cobra.Command {
 		Use:   "spread",
 		Short: "Play a scenario across several machines: prepare, play on each, then merge",
 		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		RunE:  showHelp,
 	}
 	cmd.AddCommand(newSpreadPrepare(), newSpreadPlay(), newSpreadMerge())
 	return cmd
-}
-
-func requiredText(cmd *cobra.Command, value *string, name, usage string) {
-	cmd.Flags().StringVar(value, name, "", usage)
-	_ = cmd.MarkFlagRequired(name) // it fails only for a flag that does not exist
 }
 
 func newSpreadPrepare() *cobra.Command {
@@ -48,7 +44,7 @@ func newSpreadPrepare() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return spread.Prepare(t, inv, out, options)
+		return history.Replace(out, func(stage string) error { return spread.Prepare(t, inv, stage, options) }, history.PreparedFile, spread.PlayFolder)
 	}
 	requiredText(cmd, &file, "inventory", "TOML file that lists the machines")
 	requiredText(cmd, &out, "out", "directory for the prepared run")
@@ -98,13 +94,15 @@ func newSpreadMerge() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			r, recording, err := run.Merge(shares, out)
-			if err == nil {
-				recording.Usage.Print(cmd.ErrOrStderr())
-				worst := slices.MaxFunc(recording.Header.Machines, func(a, b history.Machine) int { return cmp.Compare(a.Error, b.Error) })
-				cmd.PrintErrf("every clock was within %v of the first machine's\n", worst.Error)
-			}
-			return conclude(cmd, r, err)
+			return intoRun(cmd, out, func(stage string) (*report.Report, error) {
+				r, recording, err := run.Merge(shares, stage)
+				if err == nil {
+					recording.Usage.Print(cmd.ErrOrStderr())
+					worst := slices.MaxFunc(recording.Header.Machines, func(a, b history.Machine) int { return cmp.Compare(a.Error, b.Error) })
+					cmd.PrintErrf("every clock was within %v of the first machine's\n", worst.Error)
+				}
+				return r, err
+			})
 		},
 	}
 	requiredText(cmd, &out, "out", "directory for the grid, the plan, the history and the report")

@@ -1,19 +1,23 @@
 package commands
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/coverage"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/figures"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/groups"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
@@ -44,26 +48,44 @@ func newVerify() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		p, err := planner.Verify(g, table.Ladders, leaveOut)
+		out := newPlanOutput(g)
+		p, err := planner.Verify(g, table, leaveOut, out.inspect)
 		if refusal, refused := errors.AsType[*planner.Refusal](err); refused {
-			printVerdict(cmd.OutOrStdout(), verdict{Failures: refusal.Failures}, asJSON)
+			printVerdict(cmd.OutOrStdout(), verdict{Failures: refusal.Failures, Lines: refusal.Lines}, nil, asJSON)
 			return broken(fmt.Errorf("%s: not proven; failures: %d", path, len(refusal.Failures)))
 		} else if err != nil {
 			return fmt.Errorf("%s with %s: %w", args[0], path, err)
 		}
-		printVerdict(cmd.OutOrStdout(), verdict{Proven: true, Counts: new(figures.Count(p)), Transitions: figures.Transitions(p)}, asJSON)
-		if dir == "" {
-			return nil
+		if dir != "" {
+			if err := table.Runnable(); err != nil {
+				return fmt.Errorf("--out: %s: %w", path, err)
+			}
+			if err := out.save(dir, verifiedFiles(dir, path), func() (*plan.Plan, error) { return p, nil }); err != nil {
+				return err
+			}
 		}
-		return savePlan(dir, p)
+		var changes []modes.Step
+		if table.Runnable() == nil { // or else the plan's numbers are not the table's
+			changes = modes.Steps(p)
+		}
+		summary := out.collector.Summary(p)
+		printVerdict(cmd.OutOrStdout(), verdict{Proven: true, Counts: &summary.Counts, Coverage: &summary.Coverage, Transitions: figures.Transitions(p), Changes: changes, Modes: modes.Summary(p)}, summary, asJSON)
+		return nil
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&path, "groups", "", "the table of groups")
-	flags.StringVar(&dir, "out", "", "if they pass, write "+plan.FileName+" into this directory, ready to run")
+	flags.StringVar(&dir, "out", "", "if they pass, write what plan would into this directory, ready to run")
 	flags.StringArrayVar(&without, "without-transfer", nil, "refuse this transfer instead of proving it; may be repeated")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
-	_ = cmd.MarkFlagRequired("groups")
+	requireFlags(cmd, "groups")
 	return cmd
+}
+
+// verifiedFiles are planFiles, less the table if it is the very one that was verified.
+func verifiedFiles(dir, table string) []string {
+	read, _ := os.Stat(table)
+	there, _ := os.Stat(filepath.Join(dir, groups.FileName))
+	return slices.DeleteFunc(planFiles(), func(name string) bool { return name == groups.FileName && os.SameFile(read, there) })
 }
 
 func transfersNamed(g *grid.Grid, names []string) (transfers []int, err error) {
@@ -80,24 +102,35 @@ func transfersNamed(g *grid.Grid, names []string) (transfers []int, err error) {
 type verdict struct {
 	Proven bool `json:"proven"`
 	*figures.Counts
+	Coverage    *coverage.Account    `json:"coverage,omitempty"`
 	Transitions []figures.Transition `json:"ordered,omitempty"`
+	Changes     []modes.Step         `json:"changes,omitempty"`
+	Modes       []string             `json:"modes,omitempty"`
 	Failures    []proof.Failure      `json:"failures,omitempty"`
+	Lines       []planner.Reach      `json:"lines,omitempty"`
 }
 
-func printVerdict(w io.Writer, v verdict, asJSON bool) {
+func printVerdict(w io.Writer, v verdict, summary *figures.Summary, asJSON bool) {
 	if asJSON {
-		encoder := json.NewEncoder(w)
-		encoder.SetIndent("", "  ")
-		_ = encoder.Encode(v)
+		_ = files.WriteIndented(w, v) // Main sees a failed write
 		return
 	}
 	for i := range v.Failures {
 		fmt.Fprintln(w, &v.Failures[i])
 	}
+	for _, sentence := range planner.DescribeReaches(v.Lines) {
+		fmt.Fprintln(w, sentence)
+	}
 	for _, transition := range v.Transitions {
 		fmt.Fprintln(w, transition)
 	}
+	for _, step := range v.Changes {
+		fmt.Fprintln(w, step)
+	}
 	if v.Proven {
-		v.Print(w)
+		summary.PrintProof(w)
+	}
+	for _, sentence := range v.Modes {
+		fmt.Fprintln(w, sentence)
 	}
 }

@@ -25,6 +25,10 @@ func (w *world) runWithout(d time.Duration, lost func(datagram) bool) {
 func TestLostSignaturesCostOneHop(t *testing.T) {
 	took := func(agents int, lose bool) time.Duration {
 		w := newWorld(agents)
+		// Just after a pulse, so that the next cannot be in the way.
+		for head := w.members[node.Relay(0, 0)]; w.now != head.pulsed+2*deviceTime; {
+			w.run(tick)
+		}
 		start := w.now
 		for w.setOutput(400); w.groups()[0] == 1 && w.now < start+time.Second; {
 			w.runWithout(tick, func(d datagram) bool { return lose && d.to.Role() == node.RoleRelay && d.from != w.leader })
@@ -41,7 +45,7 @@ func TestAGrantSentAheadWaitsForAMajority(t *testing.T) {
 	head, leader := node.Relay(0, 0), w.leader
 	c := node.Certificate{Epoch: 99, Term: w.latest.Term, Leader: leader.Index(), Groups: []plan.Group{2, 2, 2}}
 	sign := func(by node.ID) node.Signature { return testKeys(by).Sign(c.Statement(node.Digest{}, 0)) }
-	c.Signatures = []node.Endorsement{{Agent: c.Leader, Signature: sign(leader)}}
+	c.Signatures = []node.AgentSignature{{Agent: c.Leader, Signature: sign(leader)}}
 	thieves := map[node.ID]*thief{}
 	first, second := w.aliases["follower1"], w.aliases["follower2"]
 	for _, id := range []node.ID{leader, first, second, node.Relay(0, 1)} {
@@ -49,7 +53,7 @@ func TestAGrantSentAheadWaitsForAMajority(t *testing.T) {
 		thieves[id].meet(head)
 	}
 	grant := func(number uint64) {
-		thieves[leader].say(head, &wire.Grant{Term: c.Term, Number: number, Group: 2, Stamp: thieves[leader].stamps[head], Hold: time.Second, Certificate: &c})
+		thieves[leader].say(head, &wire.Grant{Term: c.Term, Number: number, Group: 2, Stamp: thieves[leader].stamps[head], Lease: time.Second, Certificate: &c})
 	}
 	tell := func(from, signer node.ID) {
 		thieves[from].say(head, &wire.Signed{Epoch: c.Epoch, Term: c.Term, Signature: sign(signer)})
@@ -79,7 +83,7 @@ func TestARelayThatIsAheadOfItsLeaderIsRenewed(t *testing.T) {
 	w.runWithout(1900*tick, w.withhold)
 	require.Equal(t, certified, w.latest.Epoch)
 	require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
-	require.Greater(t, w.members[node.Relay(0, 0)].machine.(interface{ Deadline() node.Time }).Deadline(), w.now+time.Second)
+	require.Less(t, w.plan.Zones[0].Relays[0].Lease, 1800*tick, "its first lease must have run out, or this tests nothing")
 }
 
 func TestARelayThatIsAheadGetsNoOlderEpochAfterARestart(t *testing.T) {
@@ -105,11 +109,11 @@ func TestARelayThatIsAheadGetsNoOlderEpochAfterARestart(t *testing.T) {
 func TestAMoveIsNotPutOffWhenTheReportOfAPickupIsLost(t *testing.T) {
 	w := newWorld(3)
 	head := w.members[node.Relay(0, 0)]
-	head.device.Busy = true
+	head.device.SetPickup(true)
 	w.setOutput(400)
 	w.runWithout(10*tick, func(d datagram) bool { return d.from == head.id })
-	head.device.Busy, head.due = false, 0
-	w.run(10 * tick)
+	head.device.SetPickup(false)
+	w.run(10*tick + 3*deviceTime)
 	require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
 }
 
@@ -141,11 +145,11 @@ func TestOnlyItsLeaderCanSendAGrantAhead(t *testing.T) {
 	head, old, next := node.Relay(0, 0), w.leader, w.aliases["follower1"]
 	c := node.Certificate{Epoch: 99, Term: w.latest.Term + 1, Leader: next.Index(), Groups: []plan.Group{2, 2, 2}}
 	statement := c.Statement(node.Digest{}, 0)
-	c.Signatures = []node.Endorsement{{Agent: c.Leader, Signature: testKeys(next).Sign(statement)}}
+	c.Signatures = []node.AgentSignature{{Agent: c.Leader, Signature: testKeys(next).Sign(statement)}}
 	thief := w.steal(old)
 	thief.meet(head)
 	thief.say(head, &wire.Signed{Epoch: c.Epoch, Term: c.Term, Signature: testKeys(old).Sign(statement)})
-	thief.say(head, &wire.Grant{Term: c.Term, Number: 1 << 60, Group: 2, Stamp: thief.stamps[head], Hold: time.Second, Certificate: &c})
+	thief.say(head, &wire.Grant{Term: c.Term, Number: 1 << 60, Group: 2, Stamp: thief.stamps[head], Lease: time.Second, Certificate: &c})
 	require.Equal(t, []plan.Group{1, 1, 1}, w.groups(), "the old leader spoke in its successor's name")
 }
 

@@ -14,15 +14,15 @@ import (
 )
 
 // witness returns an agent's genuine voucher for a relay.
-func witness(agent, relay node.ID, claim link.Claim) wire.Witness {
+func witness(agent, relay node.ID, claim link.Claim) wire.AgentVoucher {
 	l := link.New(node.Config{ID: agent, Keys: testKeys(agent)})
-	return wire.Witness{Agent: agent.Index(), Voucher: l.Vouch(relay, claim)}
+	return wire.AgentVoucher{Agent: agent.Index(), Voucher: l.Vouch(relay, claim)}
 }
 
-func notice(claim link.Claim, witnesses ...wire.Witness) *wire.Notice {
+func notice(claim link.Claim, witnesses ...wire.AgentVoucher) *wire.Notice {
 	witnesses = slices.Clone(witnesses)
-	slices.SortFunc(witnesses, func(a, b wire.Witness) int { return a.Agent - b.Agent })
-	return &wire.Notice{Claim: claim, Witnesses: witnesses}
+	slices.SortFunc(witnesses, func(a, b wire.AgentVoucher) int { return a.Agent - b.Agent })
+	return &wire.Notice{Claim: claim, Vouchers: witnesses}
 }
 
 func TestRelaysThatStayHoldAnEpochOneHopAfterItIsCertified(t *testing.T) {
@@ -79,8 +79,8 @@ func TestANoticeNeedsAMajoritysVouchers(t *testing.T) {
 		"one follower twice":        notice(claim, one, one),
 		"the leader twice":          notice(claim, one, witness(leader, head, claim)),
 		"a sixth agent":             notice(claim, one, witness(node.Agent(0, 5), head, claim)),
-		"a blank voucher":           notice(claim, one, wire.Witness{Agent: two.Agent}),
-		"made by the leader":        notice(claim, one, wire.Witness{Agent: two.Agent, Voucher: witness(leader, head, claim).Voucher}),
+		"a blank voucher":           notice(claim, one, wire.AgentVoucher{Agent: two.Agent}),
+		"made by the leader":        notice(claim, one, wire.AgentVoucher{Agent: two.Agent, Voucher: witness(leader, head, claim).Voucher}),
 		"from another zone":         notice(claim, one, witness(node.Agent(1, two.Agent), head, claim)),
 		"for another relay":         notice(claim, one, witness(second, node.Relay(0, 1), claim)),
 		"for another epoch":         notice(claim, one, witness(second, head, earlier)),
@@ -99,6 +99,27 @@ func TestANoticeNeedsAMajoritysVouchers(t *testing.T) {
 
 	// Vouchers move nothing, even in the epoch that they brought.
 	unsigned := &node.Certificate{Epoch: claim.Epoch, Term: claim.Term, Leader: claim.Leader, Groups: []plan.Group{2, 2, 2}}
-	thief.say(head, &wire.Grant{Term: claim.Term, Number: 1000, Group: 2, Stamp: thief.stamps[head], Hold: 1000 * tick, Certificate: unsigned})
+	thief.say(head, &wire.Grant{Term: claim.Term, Number: 1000, Group: 2, Stamp: thief.stamps[head], Lease: 1000 * tick, Certificate: unsigned})
 	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
+}
+
+func TestAChangeOfModeCostsARelayAGrantAReportAndOneNotice(t *testing.T) {
+	w := worldOf(chainWithModes(3))
+	w.order(t, "hold")
+	w.run(1500 * tick)
+	w.tape = nil
+	w.order(t, plan.FastTrip)
+	w.run(100 * tick)
+	middle := node.Relay(0, 1)
+	var in, out int
+	for _, d := range w.tape {
+		if d.from == middle {
+			out++
+		} else if d.to == middle && d.from == w.leader {
+			in++
+		}
+	}
+	require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
+	require.Equal(t, w.latest.Epoch, w.members[middle].epoch)
+	require.Equal(t, [2]int{2, 1}, [2]int{in, out})
 }

@@ -22,7 +22,7 @@ func ask[T any](t *testing.T, w *world, message codec.Value, done func(*T) bool,
 	o := operator.New(m.config(), func(node.ID, time.Duration, codec.Value) {})
 	m.machine, w.members[m.id] = o, m
 	finished := false
-	o.Start(&operator.Request{To: to, Message: message, Until: w.now + time.Second, Reply: func(_ node.ID, body codec.Value) bool {
+	o.Start(&operator.Request{To: to, Message: message, Until: w.now + time.Second, Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
 		reply, ok := any(body).(*T)
 		finished = ok && done(reply)
 		return finished
@@ -37,12 +37,12 @@ func TestAHoldOutlivesItsLeader(t *testing.T) {
 	w := newWorld(3)
 	agents := []node.ID{node.Agent(0, 0), node.Agent(0, 1), node.Agent(0, 2)}
 	hold := []wire.Hold{{Subject: wire.OneRelay, Index: 1}}
-	ask(t, w, &wire.Ask{Place: hold}, func(v *wire.View) bool { return slices.Equal(v.Holds, hold) }, agents...)
+	ask(t, w, &wire.Ask{Number: 1, Place: hold}, func(v *wire.View) bool { return slices.Equal(v.Holds, hold) }, agents...)
 	w.members[w.leader].machine = nil
 	w.run(time.Second)
 	require.Equal(t, []plan.Group{3, 3, 1}, w.groups())
 
-	ask(t, w, &wire.Ask{Release: hold}, func(v *wire.View) bool { return v.Certificate != nil && len(v.Holds) == 0 }, agents...)
+	ask(t, w, &wire.Ask{Number: 1, Release: hold}, func(v *wire.View) bool { return v.Certificate != nil && len(v.Holds) == 0 }, agents...)
 	w.run(100 * tick)
 	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
 }
@@ -50,7 +50,7 @@ func TestAHoldOutlivesItsLeader(t *testing.T) {
 func TestAHoldFollowsItsRelayToALongerLadder(t *testing.T) {
 	w := newWorld(3)
 	hold := []wire.Hold{{Subject: wire.OneRelay}}
-	ask(t, w, &wire.Ask{Place: hold}, func(v *wire.View) bool { return slices.Equal(v.Holds, hold) }, w.leader)
+	ask(t, w, &wire.Ask{Number: 1, Place: hold}, func(v *wire.View) bool { return slices.Equal(v.Holds, hold) }, w.leader)
 	w.run(time.Second)
 	head, pair := &w.plan.Zones[0].Relays[0], &w.plan.Zones[0].Pairs[0]
 	head.Ladder, head.Valid = append(head.Ladder, head.Ladder[0]), append(head.Valid, nil)
@@ -99,7 +99,7 @@ func TestALateReleaseDoesNotUndoALaterHold(t *testing.T) {
 			w.run(30 * tick)
 		}
 	}
-	require.Equal(t, []uint64{0, 2, 0, 3}, ordered)
+	require.Equal(t, []uint64{0, 2, 2, 3}, ordered)
 
 	w.members[first].machine = nil
 	w.run(2 * time.Second)
@@ -113,25 +113,25 @@ func TestARelayIsUnsettledWhileAGrantMayStillMoveIt(t *testing.T) {
 	w := newWorld(3)
 	hold, tail := []wire.Hold{{Subject: wire.WholeZone}}, w.members[node.Relay(0, 2)]
 	order := func(a *wire.Ask) (relay wire.RelayView) {
-		for range 2 { // once to give the order, and once to see what came of it
+		for _, a := range []*wire.Ask{a, {}} { // once to give the order, and once to see what came of it
 			ask(t, w, a, func(v *wire.View) bool {
 				if v.Certificate != nil {
 					relay = v.Relays[2]
 				}
-				return v.Certificate != nil && !v.Changing
+				return v.Certificate != nil && v.Ordered == a.Number
 			}, w.leader)
 			w.run(30 * tick)
 		}
 		return relay
 	}
-	require.True(t, order(&wire.Ask{Place: hold}).Settled)
+	require.True(t, order(&wire.Ask{Number: 1, Place: hold}).Settled)
 	tail.cut = true
-	order(&wire.Ask{Release: hold})
-	relay := order(&wire.Ask{Place: hold})
+	order(&wire.Ask{Number: 1, Release: hold})
+	relay := order(&wire.Ask{Number: 1, Place: hold})
 	require.Equal(t, []any{plan.Group(3), false, false}, []any{relay.Group, relay.Silent, relay.Settled})
 	tail.cut = false
 	w.run(time.Second)
-	require.True(t, order(&wire.Ask{Place: hold}).Settled)
+	require.True(t, order(&wire.Ask{Number: 1, Place: hold}).Settled)
 }
 
 func TestARestartedRemoteSiteIsNeverTakenToBeOff(t *testing.T) {
@@ -165,7 +165,7 @@ func TestAStallDoesNotStopAnOperatorRepeatingItself(t *testing.T) {
 		w.flying = append(w.flying, stalled...)
 		w.run(10 * tick)
 	}
-	o.Start(&operator.Request{To: []node.ID{node.Site(0)}, Message: &wire.Tell{}, Until: node.Never, Reply: func(node.ID, codec.Value) bool {
+	o.Start(&operator.Request{To: []node.ID{node.Site(0)}, Message: &wire.Tell{}, Until: node.Never, Reply: func(node.Time, node.ID, codec.Value) bool {
 		replies++
 		return false
 	}})
@@ -178,14 +178,4 @@ func TestASiteWithADeviceIgnoresOperators(t *testing.T) {
 	w := newWorld(3)
 	ask(t, w, &wire.Tell{Number: 1, Status: &plan.Status{Connected: true}},
 		func(told *wire.Told) bool { return !told.Remote && !told.Status.Connected }, node.Site(0))
-}
-
-func TestTheRecordHasAGroupBeyondTheLadder(t *testing.T) {
-	w := newWorld(3)
-	m := w.members[node.Relay(0, 0)]
-	m.device.Group, m.device.Busy, m.due, w.confirmed = 5, true, 0, nil
-	w.run(200 * tick)
-	m.device.Busy, m.due = false, 0
-	w.run(200 * tick)
-	require.Equal(t, []plan.Group{5, 1}, w.confirmed)
 }

@@ -46,6 +46,9 @@ func (t *thief) meet(id node.ID) {
 func (t *thief) say(to node.ID, v codec.Value) {
 	t.link.Send(t.w.now, to, v)
 	t.w.run(3 * tick)
+	if _, moves := v.(*wire.Grant); moves {
+		t.w.run(2 * deviceTime) // a renewal may be ahead of it
+	}
 }
 
 func TestOneAgentsKeyMovesNoRelay(t *testing.T) {
@@ -60,7 +63,7 @@ func TestOneAgentsKeyMovesNoRelay(t *testing.T) {
 		forge := func(term uint64, group plan.Group, signers ...int) *node.Certificate {
 			c := &node.Certificate{Epoch: 99, Term: term, Leader: id.Index(), Groups: []plan.Group{group, group, group}}
 			for _, signer := range signers {
-				c.Signatures = append(c.Signatures, node.Endorsement{Agent: signer, Signature: testKeys(id).Sign(c.Statement(node.Digest{}, 0))})
+				c.Signatures = append(c.Signatures, node.AgentSignature{Agent: signer, Signature: testKeys(id).Sign(c.Statement(node.Digest{}, 0))})
 			}
 			return c
 		}
@@ -74,7 +77,7 @@ func TestOneAgentsKeyMovesNoRelay(t *testing.T) {
 					forge(term, group, id.Index(), id.Index()), forge(term, group, 0, 1, 2),
 				} {
 					number++
-					thief.say(head, &wire.Grant{Term: term, Number: number, Group: group, Stamp: thief.stamps[head], Hold: time.Second, Certificate: c})
+					thief.say(head, &wire.Grant{Term: term, Number: number, Group: group, Stamp: thief.stamps[head], Lease: time.Second, Certificate: c})
 					require.Equal(t, []plan.Group{1, 1, 1}, w.groups(), "%s, group %d, term %d, %+v", whose, group, term, c)
 				}
 			}
@@ -107,7 +110,7 @@ func TestRecordedAndDamagedDatagramsChangeNothing(t *testing.T) {
 	w.members[node.Site(0)].start()
 	w.members[node.Relay(0, 0)].start()
 	w.run(time.Second)
-	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
+	require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
 
 	w.events = nil
 	random := rand.New(rand.NewPCG(1, 2))
@@ -154,7 +157,7 @@ func FuzzAuthenticatedBody(f *testing.F) {
 		&wire.Grant{Term: 2, Number: 99, Group: 2}, &wire.RelayReport{Term: 2, Group: 200},
 		&wire.SiteReport{Term: 2, Wish: 9}, &wire.SiteGrant{Term: 2, Permit: 200}, &wire.Notice{},
 	} {
-		f.Add(codec.Append(nil, v))
+		f.Add(codec.AppendMessage(nil, v))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		for _, stolen := range []node.ID{node.Relay(0, 0), node.Site(0), 0} {

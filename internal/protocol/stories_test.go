@@ -9,6 +9,9 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
 // TestStories plays the scripts in testdata/stories. Each starts with "zone AGENTS", which
@@ -22,7 +25,11 @@ func TestStories(t *testing.T) {
 				if words[0] == "zone" {
 					agents, err := strconv.Atoi(words[1])
 					require.NoError(t, err)
-					w = newWorld(agents)
+					if w = newWorld(agents); len(words) > 2 {
+						p := chainWithModes(agents)
+						p.Zones[0].Modes[1].Isolated = words[2] != "live"
+						w = worldOf(p)
+					}
 				} else {
 					w.do(t, words[0], words[1:])
 				}
@@ -41,6 +48,10 @@ func (w *world) do(t *testing.T, verb string, arguments []string) {
 			d, err := time.ParseDuration(argument)
 			require.NoError(t, err)
 			w.run(d)
+		case "order":
+			w.order(t, argument)
+		case "begin":
+			w.begin()
 		case "output":
 			output, err := strconv.Atoi(argument)
 			require.NoError(t, err)
@@ -61,11 +72,27 @@ func (m *member) do(t *testing.T, verb string) {
 	case "cut", "heal":
 		m.cut = verb == "cut"
 	case "pickup", "dropout":
-		m.device.Busy = verb == "pickup"
+		m.device.SetPickup(verb == "pickup")
+	case "power-off":
+		m.device.PowerOff()
+	case "power-on":
+		m.device.PowerOn()
+	case "panel-1", "panel-2", "panel-3", "panel-4", "panel-5":
+		m.device.TakeControl(plan.Group(verb[len(verb)-1] - '0'))
+	case "owner-off", "owner-on":
+		m.inverter.Own(map[string]plan.Level{"owner-on": 2}[verb])
+	case "ask", "withdraw", "form":
+		m.request(verb)
+	case "hand-back":
+		m.device.ReturnControl()
+	case "writes-", "writes-slow", "writes-late", "writes-lost", "writes-refused", "writes-ignored":
+		m.device.Fail(model.Failures{Writes: model.Writes(strings.TrimPrefix(verb, "writes-"))})
+	case "dead-watchdog":
+		m.device.Fail(model.Failures{NeverFallsBack: true})
 	case "fill-disk", "free-disk":
 		m.diskFull = verb == "fill-disk"
 	case "kill":
-		m.machine, m.device.Group = nil, 0
+		m.machine = nil
 	case "wipe":
 		m.stored = nil
 	case "other-plan":

@@ -13,12 +13,21 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
-const tick = time.Millisecond
+const (
+	tick = time.Millisecond
+	// deviceTime is how long a relay takes to confirm a write.
+	deviceTime = model.WriteTime + model.ReportTime
+)
 
 // chain is a zone of three relays in series, r0.0 at the head, with three groups each. A backup
 // must be on its primary's group or higher, and r0.2 one group above the site's cap.
@@ -28,10 +37,10 @@ func chain(agents int) *plan.Plan {
 		Agents: agents, Sites: []plan.Site{solar},
 		Bounds: []plan.Bound{{Terms: []plan.Term{{Amps: []int32{1, 2}}}}},
 	}
-	for _, hold := range []time.Duration{2500, 3700, 4900} {
+	for range 3 {
 		zone.Relays = append(zone.Relays, plan.Relay{
 			Ladder: make([]protection.Settings, 3), Valid: make([]plan.Conditions, 3),
-			Hold: hold * time.Millisecond, Stagger: time.Second,
+			Stagger: time.Second, WriteBound: 50 * tick, Boot: 5 * time.Second,
 		})
 	}
 	zone.Relays[2].Valid = []plan.Conditions{{{AtMost: 0}}, {{AtMost: 1}}, nil}
@@ -42,6 +51,7 @@ func chain(agents int) *plan.Plan {
 			Compatible: [][]plan.Conditions{{nil, nil, nil}, {never, nil, nil}, {never, never, nil}},
 		})
 	}
+	zone.TimeLeases()
 	return &plan.Plan{Sites: zone.Sites, Zones: []*plan.Zone{zone}}
 }
 
@@ -70,7 +80,7 @@ type datagram struct {
 	bytes    []byte
 }
 
-// world runs one zone in steps of a millisecond, which is what each hop and each write takes.
+// world runs one zone in steps of a millisecond, which is what each hop and each sync takes.
 type world struct {
 	plan    *plan.Plan
 	now     node.Time
@@ -97,16 +107,25 @@ type member struct {
 
 	cut, diskFull   bool
 	stored, writing []byte
-	device          relay.State
+	device          *model.Relay
+	gear            gear
+	inverter        *model.Inverter
+	limit           plan.Level
 	digest          node.Digest
 	// epoch is the last that a relay adopted.
-	epoch uint64
+	epoch  uint64
+	pulsed node.Time
 }
 
 // newWorld returns a zone that has settled with its site off.
-func newWorld(agents int) *world {
-	w := &world{plan: chain(agents), members: map[node.ID]*member{}}
-	ids := []node.ID{node.Site(0), node.Relay(0, 0), node.Relay(0, 1), node.Relay(0, 2)}
+func newWorld(agents int) *world { return worldOf(chain(agents)) }
+
+func worldOf(p *plan.Plan) *world {
+	w, agents := &world{plan: p, members: map[node.ID]*member{}}, p.Zones[0].Agents
+	ids := []node.ID{node.Relay(0, 0), node.Relay(0, 1), node.Relay(0, 2)}
+	for i := range p.Sites {
+		ids = slices.Insert(ids, i, node.Site(i))
+	}
 	for i := range agents {
 		ids = append(ids, node.Agent(0, i))
 	}
@@ -114,12 +133,25 @@ func newWorld(agents int) *world {
 		w.members[id] = &member{w: w, id: id}
 		w.members[id].start()
 	}
-	w.run(2 * time.Second)
+	w.begin()
 	w.events, w.aliases = nil, map[string]node.ID{"leader": w.leader}
 	for i := 1; i < agents; i++ {
 		w.aliases[fmt.Sprint("follower", i)] = node.Agent(0, (w.leader.Index()+i)%agents)
 	}
 	return w
+}
+
+// begin begins the zone, logs its relays' passes, and lets it settle.
+func (w *world) begin() {
+	zone := operator.Zone{Agents: w.plan.Zones[0].Agents}
+	for r := range w.plan.Zones[0].Relays {
+		spec := relay.SpecOf(w.plan.Zones[0], r)
+		zone.Passes = append(zone.Passes, wire.Pass{Relay: r, Digest: spec.Pass(node.Relay(0, r).String())})
+	}
+	m := &member{w: w, id: node.Operator(1)}
+	m.machine, w.members[m.id] = operator.NewStarter(m.config(), time.UnixMicro(-11000), []operator.Zone{zone}), m
+	w.run(2 * time.Second)
+	delete(w.members, m.id)
 }
 
 func (m *member) config() node.Config {
@@ -129,16 +161,35 @@ func (m *member) config() node.Config {
 
 func (m *member) start() {
 	w, zone := m.w, m.w.plan.Zones[0]
-	m.due, m.writing, m.device = 0, nil, relay.State{}
+	m.due, m.writing = 0, nil
 	switch m.id.Role() {
 	case node.RoleAgent:
-		m.machine = agent.New(w.now, m.config(), zone, m, m.stored)
+		a, err := agent.Open(w.now, m.config(), zone, m, m.stored)
+		if m.machine = a; err != nil {
+			panic(err)
+		}
 	case node.RoleRelay:
-		m.machine = relay.New(w.now, m.config(), relay.SpecOf(zone, m.id.Index()), m)
+		spec := relay.SpecOf(zone, m.id.Index())
+		if m.device == nil {
+			m.install(spec)
+		}
+		m.machine = relay.Start(w.now, m.config(), spec, spec.Pass(m.id.String()), m)
 	default:
-		s := site.New(w.now, m.config(), site.SpecOf(w.plan, 0))
-		s.Set(w.now, plan.Status{})
-		m.machine = s
+		if m.id.Index() > 0 {
+			m.startSwitch()
+			return
+		}
+		if m.inverter == nil {
+			m.inverter = model.NewInverter(w.now, &w.plan.Sites[0], inverterSpec)
+			m.inverter.Flow = func(_ plan.Status, limit plan.Level) { m.flows(limit) }
+		}
+		s := site.Start(w.now, m.config(), site.SpecOf(w.plan, 0), inverterSpec, plant{m})
+		m.machine, m.inverter.Report = s, func(r *device.SiteReading) {
+			if m.machine == s {
+				s.Changed(w.now, r)
+				m.due = 0
+			}
+		}
 	}
 }
 
@@ -148,28 +199,85 @@ func (m *member) Send(to node.ID, b []byte) {
 	}
 }
 
-func (m *member) Write(blob []byte)                    { m.writing = blob }
-func (m *member) State(node.Time) relay.State          { return m.device }
-func (m *member) Select(_ node.Time, group plan.Group) { m.device.Group = group }
+func (m *member) Write(blob []byte) { m.writing = blob }
+
+// install puts a relay beside the node, on its default.
+func (m *member) install(spec relay.Spec) {
+	m.device = model.NewRelay(m.w.now, model.RelaySpec{
+		ID: m.id, Groups: []model.Group{{Fallback: 3}, {Fallback: 3}, {}, {}, {}}, Start: 3,
+		Heartbeat: spec.Timeout, FallbackDelay: spec.Stagger, WriteBound: spec.WriteBound, Boot: 5 * time.Second,
+	}, m)
+	m.device.Report = func() {
+		if n, ok := m.machine.(*relay.Node); ok {
+			n.Changed(m.w.now)
+			m.due = 0
+		}
+	}
+}
+
+// Do passes a command to the device, and its answer to the life of the node that gave it.
+func (m *member) Do(command device.Command) {
+	n := m.machine.(*relay.Node)
+	if command.Op == device.Pulse {
+		m.pulsed = m.w.now
+	}
+	m.device.Do(command, func(a device.Answer) {
+		if m.machine == n {
+			n.Answered(m.w.now, a)
+			m.due = 0
+		}
+	})
+}
+
+var inverterSpec = device.SiteSpec{WriteBound: 50 * tick, ReadsRestart: true}
+
+// plant is Do for a site.
+type plant struct{ *member }
+
+func (p plant) Do(command device.SiteCommand) {
+	s := p.machine.(*site.Site)
+	p.inverter.Do(command, func(a device.SiteAnswer) {
+		if p.machine == s {
+			s.Answered(p.w.now, a)
+			p.due = 0
+		}
+	})
+}
+
+func (m *member) flows(limit plan.Level) {
+	if limit != m.limit {
+		m.limit = limit
+		m.tell(fmt.Sprintf("may give level %d", limit))
+	}
+}
+
+// Add tells the story of the device.
+func (m *member) Add(r *history.Record) {
+	if r.Kind == history.Active {
+		m.tell(fmt.Sprintf("on group %d by %s, epoch %d", r.Group, r.Cause, m.epoch))
+	}
+}
+
+func (m *member) tell(text string) {
+	m.w.events = append(m.w.events, fmt.Sprintf("%6.3f %-4s %s\n", m.w.now.Seconds(), m.id, text))
+}
 
 func (m *member) Emit(event node.Event) {
 	var text string
 	switch e := event.(type) {
-	case node.Switched:
-		text = fmt.Sprintf("on group %d by %s, epoch %d", e.Group, e.Cause, e.Epoch)
-	case node.Confirmed:
+	case node.Stayed:
 		m.w.confirmed = append(m.w.confirmed, e.Group)
 		return
 	case node.Adopted:
 		m.epoch = e.Epoch
 		return
-	case node.Limited:
-		text = fmt.Sprintf("may give level %d", e.Level)
 	case node.Saved:
 		text = fmt.Sprintf("status %d saved in epoch %d", e.Seq, e.Epoch)
 	case node.Certified:
 		m.w.latest = e.Certificate
-		text = fmt.Sprintf("certified epoch %d: %v", e.Certificate.Epoch, e.Certificate.Groups)
+		text = fmt.Sprintf("certified epoch %d: %v", e.Certificate.Epoch, e.Certificate.Groups) + m.w.describe(e.Modes)
+	case node.Declined:
+		text = "is refused: " + e.Reason.String()
 	case node.Elected:
 		m.w.leader = m.id
 		text = fmt.Sprintf("leads term %d", e.Term)
@@ -182,7 +290,7 @@ func (m *member) Emit(event node.Event) {
 	default:
 		return
 	}
-	m.w.events = append(m.w.events, fmt.Sprintf("%6.3f %-4s %s\n", m.w.now.Seconds(), m.id, text))
+	m.tell(text)
 }
 
 func (w *world) run(d time.Duration) {
@@ -192,7 +300,14 @@ func (w *world) run(d time.Duration) {
 		arriving := w.flying
 		w.flying = nil
 		for _, id := range ids {
-			if m := w.members[id]; m.machine != nil {
+			m := w.members[id]
+			if m.device != nil {
+				m.device.Advance(w.now)
+			}
+			if m.inverter != nil {
+				m.inverter.Advance(w.now)
+			}
+			if m.machine != nil {
 				m.advance(arriving)
 			}
 		}
@@ -209,6 +324,7 @@ func (m *member) advance(arriving []datagram) {
 		m.writing, m.due = nil, 0
 		m.machine.(*agent.Agent).Written(now, err)
 	}
+	m.advanceSwitch()
 	for _, d := range arriving {
 		if d.to == m.id && !m.cut {
 			m.machine.Receive(now, d.bytes)
@@ -222,14 +338,12 @@ func (m *member) advance(arriving []datagram) {
 
 // setOutput sets the site's output; 0 disconnects it.
 func (w *world) setOutput(output int) {
-	m := w.members[node.Site(0)]
-	m.machine.(*site.Site).Set(w.now, plan.Status{Connected: output != 0, Output: int16(output)})
-	m.due = 0
+	w.members[node.Site(0)].inverter.Offer(plan.Status{Connected: output != 0, Output: int16(output)})
 }
 
 func (w *world) groups() (groups []plan.Group) {
 	for r := range 3 {
-		groups = append(groups, w.members[node.Relay(0, r)].device.Group)
+		groups = append(groups, w.members[node.Relay(0, r)].device.Read().Group)
 	}
 	return groups
 }

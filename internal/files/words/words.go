@@ -17,3 +17,19 @@ func Count(number int, noun string) string {
 	}
 	return fmt.Sprint(number, " ", noun)
 }
+
+// First returns the first few items, and then how many more there are.
+func First(items []string, most int) []string {
+	if len(items) <= most {
+		return items
+	}
+	return append(items[:most:most], fmt.Sprintf("and %d more", len(items)-most))
+}
+
+// List joins the first few names, and counts the rest: "a, b and 2 more".
+func List(names []string, most int) string {
+	if len(names) <= most {
+		return strings.Join(names, ", ")
+	}
+	return strings.Join(names[:most], ", ") + " " + First(names, most)[most]
+}

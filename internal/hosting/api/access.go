@@ -49,18 +49,10 @@ func writeToken(path string) error {
 
 // ReadToken reads a token's file, and refuses one that others could read.
 func ReadToken(path string) (string, error) {
-	info, err := os.Stat(path)
+	words, err := files.ReadSecret(path, "token")
 	if err != nil {
 		return "", err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return "", fmt.Errorf("%s: mode %04o lets other users at the token; it must be 0600 or 0400", path, mode)
-	}
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return "", err
-	}
-	words := strings.Fields(string(text))
 	if len(words) != 1 || len(words[0]) < shortestToken {
 		return "", fmt.Errorf("%s: a token is one word of at least %d characters", path, shortestToken)
 	}

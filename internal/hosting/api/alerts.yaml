@@ -13,6 +13,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No leader of {{ $labels.zone }} answers. Without one, its relays are on their defaults."
+      - alert: EpochrelayZoneUnbegun
+        expr: epochrelay_zone_unbegun > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.zone }} has no log, and grants nothing until it is begun."
       - alert: EpochrelayRelayInactive
         expr: epochrelay_relays_inactive > 0
         for: 15s
@@ -25,6 +30,52 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} relays of {{ $labels.zone }} are silent, and keep their backups slow."
+      - alert: EpochrelayChangeStalled
+        expr: epochrelay_zone_change_stalled > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A change of mode in {{ $labels.zone }} is stalled. It is coordinated, but may be slower than either mode."
+      - alert: EpochrelayExposure
+        expr: epochrelay_zone_exposures > epochrelay_relays_local
+        labels: {severity: critical}
+        annotations:
+          summary: "A tie or an island of {{ $labels.zone }} is closed without its settings."
+      - alert: EpochrelayRelayBypassed
+        expr: epochrelay_relays_bypassed > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A relay of {{ $labels.zone }} is declared out. It must stay bypassed until it is reinstated."
+      - alert: EpochrelayRelayAstray
+        expr: epochrelay_relays_astray > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A relay of {{ $labels.zone }} is on a group that it was not given. Release the relay to put it back."
+      - alert: EpochrelayNoSpareAgent
+        expr: epochrelay_agents_spare == 0
+        labels: {severity: warning}
+        annotations:
+          summary: "One more agent's restart would stop {{ $labels.zone }}."
+      - alert: EpochrelayRelayLocal
+        expr: epochrelay_relays_local > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A relay of {{ $labels.zone }} is in local control. Its pairs may not be coordinated, and the feeder has no leases."
+      - alert: EpochrelayPassRevoked
+        expr: epochrelay_relays_revoked > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A relay of {{ $labels.zone }} did not fall back as it should, and has lost its pass."
+      - alert: EpochrelayRelayUnwritable
+        expr: epochrelay_relays_unwritable > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} relays of {{ $labels.zone }} can be read but not written."
+      - alert: EpochrelayRelayUncommissioned
+        expr: epochrelay_relays_uncommissioned > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} relays of {{ $labels.zone }} are not commissioned, and stay on their defaults."
       - alert: EpochrelayAgentDown
         expr: epochrelay_agents_ready < epochrelay_agents
         for: 1m

@@ -4,7 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
+	"strconv"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -17,7 +17,7 @@ type health struct {
 }
 
 func (s *Server) ready(*call) (any, error) {
-	if !slices.ContainsFunc(s.Desk.Summaries(), func(z control.Summary) bool { return z.State == control.Live }) {
+	if !s.Client.Hearing() {
 		return nil, control.Refuse(notReady, "no zone's leader answers")
 	}
 	return health{"ok"}, nil
@@ -34,7 +34,7 @@ type Utility struct {
 }
 
 func (s *Server) utility(c *call) (any, error) {
-	return Utility{s.Desk.Grid.Name, s.Desk.Plan.Digest, c.access.String(), s.drills(), s.Desk.Summaries()}, nil
+	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, c.access.String(), s.drills(), s.Client.Summaries(c)}, nil
 }
 
 func (s *Server) drills() []string {
@@ -53,33 +53,62 @@ func (s *Server) drill(c *call, zone int) (any, error) {
 	return health{"started"}, nil
 }
 
-func (s *Server) zone(c *call, zone int) (any, error) { return s.Desk.Zone(c, zone), nil }
+func (s *Server) zone(c *call, zone int) (any, error) { return s.Client.Zone(c, zone), nil }
 
 func (s *Server) study(_ *call, zone int) (any, error) { return s.atlas.Feeder(zone) }
 
 // faults solves the study's faults for the groups and caps that a zone has now.
 func (s *Server) faults(c *call, zone int) (any, error) {
-	picture := s.Desk.Zone(c, zone)
+	picture := s.Client.Zone(c, zone)
 	now := studypage.Moment{Caps: map[int]float64{}}
-	for _, relay := range picture.Relays {
-		if relay.Stale && relay.LeaseS == 0 {
-			relay.Group = relay.Default
+	planned := s.planned.Zones[zone]
+	for i := 0; i < len(planned.Relays) && len(picture.Relays) > 0; i++ {
+		relay := picture.Relays[slices.IndexFunc(picture.Relays, func(r control.Relay) bool { return r.Name == planned.Relays[i].Name })]
+		if relay.Group == nil || relay.Stale && relay.LeaseS == 0 && *relay.Group < relay.Default {
+			relay.Group = &relay.Default
 		}
-		now.Groups = append(now.Groups, relay.Group)
+		now.Groups = append(now.Groups, *relay.Group)
 	}
-	for _, site := range picture.Sites {
-		now.Caps[site.Node.Index()] = site.Cap
+	for i, site := range picture.Sites {
+		now.Caps[planned.Sites[i].Index] = site.Cap
 	}
 	return s.atlas.Solve(zone, now)
 }
 
 func (s *Server) recorded(c *call, relay node.ID) (any, error) {
-	at, err := time.Parse(time.RFC3339, c.query.Get("at"))
+	at, err := c.time("at")
 	if err != nil {
-		return nil, control.Refuse(badRequest, "at must be a time with its zone, such as 2030-05-01T12:00:00Z; write + as %%2B")
+		return nil, err
 	}
-	return s.Desk.Recorded(c, relay, at)
+	return s.Client.Recorded(c, relay, at)
 }
+
+func (s *Server) search(c *call) (any, error) {
+	if c.query.Get("q") == "" {
+		return nil, control.Refuse(badRequest, "q must be part of a name")
+	}
+	return s.Client.Search(c.query.Get("q")), nil
+}
+
+// Pass is the body that logs a relay's pass.
+type Pass struct {
+	// Digest is that of its device and settings, as 16 hexadecimal digits.
+	Digest string `json:"digest"`
+}
+
+func (s *Server) pass(c *call, relay node.ID) (any, error) {
+	var body Pass
+	if err := c.decode(&body); err != nil {
+		return nil, err
+	}
+	digest, err := strconv.ParseUint(body.Digest, 16, 64)
+	if err != nil || digest == 0 || len(body.Digest) != 16 {
+		return nil, control.Refuse(badRequest, "digest must be 16 hexadecimal digits, not all of them 0")
+	}
+	return s.Client.Pass(c, relay, digest)
+}
+
+func (s *Server) removePass(c *call, relay node.ID) (any, error) { return s.Client.Pass(c, relay, 0) }
 
 // Status is the body that gives a site its status. Output is a share of nameplate.
 type Status struct {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,22 +11,29 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 const (
 	longestBody = 4 << 10
-	longestURL  = 2 << 10
+	// longestList is for the bodies that list zones.
+	longestList = 256 << 10
+	// longestName and longestReason are what a zone's log keeps of an order. The API's own has the whole reason.
+	longestName, longestReason = 60, 200
+	longestURL                 = 2 << 10
 	// defaultWait and longestWait bound how long a request waits for the nodes.
 	defaultWait, longestWait = 5 * time.Second, 30 * time.Second
-	// patience is how long a client may take to send a body, or to take an answer.
+	// patience is how long a client may take to send a request, to take an answer, or to send the next.
 	patience = 10 * time.Second
 )
 
-// The codes of errors that arise before a request reaches the desk.
+// The codes of errors that arise before a request reaches the zones.
 const (
 	badRequest       control.Code = "bad_request"
 	unauthenticated  control.Code = "unauthenticated"
@@ -42,9 +50,11 @@ func statuses() map[control.Code]int {
 		badRequest: 400, unauthenticated: 401, forbidden: 403, crossOrigin: 403,
 		control.NotFound: 404, control.NotRecorded: 404, methodNotAllowed: 405,
 		control.NotGoverned: 409, control.HasDevice: 409, control.Superseded: 409,
-		control.TransferRefused: 409, control.TransferConflict: 409, control.TransferUnknown: 409,
+		control.TransferRefused: 409, control.TransferConflict: 409, control.TransferUnknown: 409, control.ClockBehind: 409,
+		control.TransferDeclined: 409, control.ModeRefused: 409, control.BypassRefused: 409, control.TooManyHolds: 409, control.NoSuchMode: 404, control.NotFinished: 504,
 		tooLarge: 413, internal: 500, notReady: 503,
-		control.Unreachable: 504, control.NotSaved: 504, control.NotPermitted: 504, control.NotCertified: 504,
+		control.Unreachable: 504, control.NotSaved: 504, control.NotPermitted: 504, control.NotCertified: 504, control.NotBegun: 504,
+		control.NotTaken: 504,
 	}
 }
 
@@ -63,9 +73,10 @@ type call struct {
 	request *http.Request
 	access  Access
 	// name is the one in the path.
-	name  string
-	query url.Values
-	body  []byte
+	name   string
+	query  url.Values
+	body   []byte
+	author wire.Author
 }
 
 func (s *Server) handler() http.Handler {
@@ -120,7 +131,7 @@ func (c *call) admit(w http.ResponseWriter, rt route) (wait time.Duration, err e
 		return 0, control.Refuse(badRequest, "the query: %v", err)
 	}
 	for key, values := range c.query {
-		if !slices.Contains(rt.query, key) || len(values) > 1 {
+		if !slices.Contains(rt.query, key) || len(values) > 1 && (key != "zone" || rt.path != "/v1/mode") {
 			return 0, control.Refuse(badRequest, "the query has %q; this path takes %v, once each", key, rt.query)
 		}
 	}
@@ -129,25 +140,43 @@ func (c *call) admit(w http.ResponseWriter, rt route) (wait time.Duration, err e
 			return 0, control.Refuse(badRequest, "wait must be a time such as 2s, from 1ms to %v", longestWait)
 		}
 	}
+	by, reason := strings.TrimSpace(c.query.Get("by")), c.query.Get("reason")
+	if len(by) > longestName || !utf8.ValidString(by) {
+		return 0, control.Refuse(badRequest, "by must be a name of at most %d bytes", longestName)
+	}
+	c.author = wire.Author{By: by, Reason: strings.ToValidUTF8(reason[:min(len(reason), longestReason)], ""), At: max(1, time.Now().Unix())}
 	return wait, c.readBody(w, rt)
+}
+
+func (c *call) flag(name string) (bool, error) {
+	set, err := strconv.ParseBool(cmp.Or(c.query.Get(name), "false"))
+	if err != nil {
+		return false, control.Refuse(badRequest, "%s must be true or false", name)
+	}
+	return set, nil
+}
+
+func (c *call) time(name string) (time.Time, error) {
+	at, err := time.Parse(time.RFC3339, c.query.Get(name))
+	if err != nil {
+		return at, control.Refuse(badRequest, "%s must be a time with its zone, such as 2030-05-01T12:00:00Z; write + as %%2B", name)
+	}
+	return at, nil
 }
 
 func (c *call) readBody(w http.ResponseWriter, rt route) (err error) {
 	if c.request.ContentLength == 0 {
 		return nil
 	}
-	// The deadline is lifted again, since its passing would end the request.
-	controller := http.NewResponseController(w)
-	_ = controller.SetReadDeadline(time.Now().Add(patience))
-	c.body, err = io.ReadAll(http.MaxBytesReader(w, c.request.Body, longestBody))
+	longest := cmp.Or(rt.body, longestBody)
+	c.body, err = io.ReadAll(http.MaxBytesReader(w, c.request.Body, longest))
 	if _, over := errors.AsType[*http.MaxBytesError](err); over {
-		return control.Refuse(tooLarge, "the body is over %d bytes", longestBody)
+		return control.Refuse(tooLarge, "the body is over %d bytes", longest)
 	}
 	if err != nil {
 		return control.Refuse(badRequest, "the body: %v", err)
 	}
-	_ = controller.SetReadDeadline(time.Time{})
-	if len(c.body) > 0 && !rt.body {
+	if len(c.body) > 0 && rt.body == 0 {
 		return control.Refuse(badRequest, "this request takes no body")
 	}
 	return nil
@@ -180,7 +209,10 @@ func (s *Server) finish(w http.ResponseWriter, c *call, answer any, err error) {
 		}
 		code, status, answer = refusal.Code, StatusOf(refusal.Code), Failure{refusal}
 	}
-	s.answers.add(code)
+	if c.request.ContentLength != 0 && c.body == nil && c.request.ProtoMajor == 1 {
+		w.Header().Set("Connection", "close") // or the answer would wait for the body
+	}
+	s.answers.WithLabelValues(string(code)).Inc()
 	s.logCall(c, code, answer)
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -201,7 +233,7 @@ func (s *Server) logCall(c *call, code control.Code, answer any) {
 	case code == unauthenticated || code == forbidden || code == crossOrigin || code == internal:
 		level, fields = slog.LevelWarn, append(fields, "answer", answer)
 	case r.Method != http.MethodGet && c.access == Operate:
-		level, fields = slog.LevelInfo, append(fields, "reason", c.query.Get("reason"), "body", string(c.body), "answer", answer)
+		level, fields = slog.LevelInfo, append(fields, "by", c.author.By, "reason", c.query.Get("reason"), "body", string(c.body), "answer", answer)
 	}
 	s.log.Log(r.Context(), level, "request", fields...)
 }

@@ -92,7 +92,13 @@ func conform(t testing.TB, request *http.Request, a answer) {
 func match(t testing.TB, where string, schema object, value any) {
 	t.Helper()
 	kind := map[string]string{"object": "map[string]interface {}", "array": "[]interface {}", "string": "string", "boolean": "bool", "number": "float64", "integer": "float64"}
-	require.Equal(t, kind[fmt.Sprint(schema["type"])], fmt.Sprintf("%T", value), where)
+	name := schema["type"]
+	if nullable := list(name); nullable != nil {
+		if name = nullable[0]; value == nil {
+			return
+		}
+	}
+	require.Equal(t, kind[fmt.Sprint(name)], fmt.Sprintf("%T", value), where)
 	if options := list(schema["enum"]); options != nil {
 		require.Contains(t, options, value, where)
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
 const (
@@ -27,14 +29,14 @@ func whole(name, text string) (int64, error) {
 
 func (s *Server) filter(c *call) (f control.Filter, err error) {
 	if c.query.Has("zone") {
-		zone, err := s.Desk.FindZone(c.query.Get("zone"))
+		zone, err := s.Client.FindZone(c.query.Get("zone"))
 		if err != nil {
 			return f, err
 		}
 		f.Zone = &zone
 	}
-	if f.Notable, err = strconv.ParseBool(cmp.Or(c.query.Get("notable"), "false")); err != nil {
-		return f, control.Refuse(badRequest, "notable must be true or false")
+	if f.Notable, err = c.flag("notable"); err != nil {
+		return f, err
 	}
 	f.After, err = whole("after", cmp.Or(c.request.Header.Get("Last-Event-ID"), c.query.Get("after"), "0"))
 	return f, err
@@ -49,11 +51,45 @@ func (s *Server) events(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	page, _ := s.Desk.Events.Read(f)
+	page, _ := s.Client.Events.Read(f)
 	if over := int64(len(page.Events)) - limit; over > 0 {
 		page.Events, page.Gap = page.Events[over:], f.After > 0
 	}
 	return page, nil
+}
+
+// export writes the events around a time as CSV. If some may be missing, its first row says so.
+func (s *Server) export(c *call) (any, error) {
+	f, err := s.filter(c)
+	if err != nil {
+		return nil, err
+	}
+	around, err := c.time("around")
+	if err != nil {
+		return nil, err
+	}
+	span, err := time.ParseDuration(cmp.Or(c.query.Get("span"), "1m"))
+	if err != nil || span <= 0 {
+		return nil, control.Refuse(badRequest, "span must be a time such as 30s")
+	}
+	events, whole := s.Client.Events.Between(f.Zone, around.Add(-span), around.Add(span))
+	if whole.After(around.Add(-span)) {
+		events = append([]*control.Event{{At: whole, Kind: "gap", Text: "events before this time may be missing; the record has each relay's group"}}, events...)
+	}
+	var out bytes.Buffer
+	table := sheet.NewWriter(&out, "time", "zone", "kind", "relay", "site", "group", "epoch", "text", "by", "reason", "doubt")
+	for _, e := range events {
+		var group, epoch any = "", ""
+		if e.Group != nil {
+			group = *e.Group
+		}
+		if e.Epoch != 0 {
+			epoch = fmt.Sprint("e", e.Epoch) // a spreadsheet would round a number of 16 digits
+		}
+		table.Row(e.At.UTC().Format("2006-01-02T15:04:05.000Z"), e.Zone, e.Kind, e.Relay, e.Site, group, epoch, e.Text, e.By, e.Reason, e.Doubt)
+	}
+	err = table.Flush()
+	return document("text/csv; charset=utf-8", out.Bytes()), err
 }
 
 // stream sends server-sent events, for as long as the client keeps up and its token is good.
@@ -63,7 +99,7 @@ func (s *Server) stream(c *call) (any, error) {
 		return nil, err
 	}
 	if f.After == 0 {
-		page, _ := s.Desk.Events.Read(f)
+		page, _ := s.Client.Events.Read(f)
 		f.After = page.Last
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -71,7 +107,7 @@ func (s *Server) stream(c *call) (any, error) {
 		out, beat := http.NewResponseController(w), time.NewTicker(heartbeat)
 		defer beat.Stop()
 		for s.credentials.Load().accessOf(r) >= Read {
-			page, grown := s.Desk.Events.Read(f)
+			page, grown := s.Client.Events.Read(f)
 			_ = out.SetWriteDeadline(time.Now().Add(heartbeat + patience))
 			if f.After = page.Last; page.Gap {
 				fmt.Fprint(w, "event: gap\ndata: {\"kind\":\"gap\",\"text\":\"some events were missed\"}\n\n")

@@ -17,8 +17,8 @@ func Codes() []control.Code { return slices.Collect(maps.Keys(statuses())) }
 
 // Routes describes each route in a line.
 func Routes() (lines []string) {
-	for _, rt := range (&Server{Desk: new(control.Desk)}).routes() {
-		lines = append(lines, fmt.Sprint(rt.method, " ", strings.TrimSuffix(rt.path, "{$}"), " ", rt.access, " ", slices.Sorted(slices.Values(rt.query)), " ", rt.body))
+	for _, rt := range (&Server{Client: new(control.Client)}).routes() {
+		lines = append(lines, fmt.Sprint(rt.method, " ", strings.TrimSuffix(rt.path, "{$}"), " ", rt.access, " ", slices.Sorted(slices.Values(rt.query)), " ", rt.body > 0))
 	}
 	return lines
 }

@@ -13,7 +13,7 @@ const gridFile = "grid.toml"
 
 // Files lists what the API keeps beside its configuration.
 func Files() []string {
-	return []string{plan.FileName, gridFile, Read.TokenFile(), Operate.TokenFile()}
+	return []string{plan.FileName, gridFile, rolloutFile, gateFile, Read.TokenFile(), Operate.TokenFile()}
 }
 
 // Furnish writes those files. Tokens that are there already are kept.
@@ -29,7 +29,8 @@ func ReplaceTokens(dir string) error {
 	return errors.Join(writeToken(filepath.Join(dir, Read.TokenFile())), writeToken(filepath.Join(dir, Operate.TokenFile())))
 }
 
-func readUtility(dir, digest string) (*grid.Grid, *plan.Plan, error) {
+// ReadUtility reads the grid and the plan of the API's folder, which must have that digest.
+func ReadUtility(dir, digest string) (*grid.Grid, *plan.Plan, error) {
 	planFile := filepath.Join(dir, plan.FileName)
 	p, err := plan.Load(planFile)
 	if err != nil {

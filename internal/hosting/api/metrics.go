@@ -1,35 +1,21 @@
 package api
 
 import (
-	"bytes"
-	"fmt"
-	"maps"
-	"slices"
-	"strings"
-	"sync"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// tally counts answers by their code.
-type tally struct {
-	mu     sync.Mutex
-	counts map[control.Code]int
-}
-
-func (t *tally) add(code control.Code) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.counts == nil {
-		t.counts = map[control.Code]int{}
+// newAnswers returns the count of answers by their code, with a 0 for each so that a rate can see the first.
+func newAnswers() *prometheus.CounterVec {
+	answers := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "epochrelay_api_requests_total", Help: "Requests, by ok or the error's code."}, []string{"code"})
+	answers.WithLabelValues("ok")
+	for code := range statuses() {
+		answers.WithLabelValues(string(code))
 	}
-	t.counts[code]++
-}
-
-func (t *tally) get(code control.Code) int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.counts[code]
+	return answers
 }
 
 // zoneMetric is a series for each zone.
@@ -37,52 +23,89 @@ type zoneMetric struct {
 	name, help string
 	// fresh series are left out while their zone is not live, so that no alert rests on old data.
 	fresh bool
-	value func(*control.Summary) any
+	value func(*control.Summary) int
 }
+
+func one(set bool) int { return map[bool]int{true: 1}[set] }
 
 func zoneMetrics() []zoneMetric {
 	type z = *control.Summary
 	return []zoneMetric{
-		{"zone_live", "1 if the zone's leader answers.", false, func(s z) any { return map[bool]int{true: 1}[s.State == control.Live] }},
-		{"zone_age_seconds", "Time since the leader's last answer.", false, func(s z) any { return s.AgeS }},
-		{"zone_epoch", "The newest certified epoch.", true, func(s z) any { return s.Epoch }},
-		{"zone_holds", "Operators' holds in force.", true, func(s z) any { return s.Holds }},
-		{"relays", "Relays, without fuses.", false, func(s z) any { return s.Relays }},
-		{"relays_adapted", "Relays on a group faster than their default.", true, func(s z) any { return s.Adapted }},
-		{"relays_silent", "Relays that the leader does not hear.", true, func(s z) any { return s.Silent }},
-		{"relays_inactive", "Relays that are on no group.", true, func(s z) any { return s.Inactive }},
-		{"sites_unbound", "Sites and ties with no known status, which count at nameplate.", true, func(s z) any { return s.Unbound }},
-		{"agents", "Agents in the plan.", false, func(s z) any { return s.Agents }},
-		{"agents_ready", "Agents that answer, have recovered and can write.", false, func(s z) any { return s.AgentsReady }},
-		{"agents_disk_failing", "Agents whose disk fails.", false, func(s z) any { return s.DisksFailing }},
-		{"switches_total", "Changes of group that were seen.", false, func(s z) any { return s.Switches }},
-		{"elections_total", "Changes of leader that were seen.", false, func(s z) any { return s.Elections }},
+		{"zone_live", "1 if the zone's leader answers.", false, func(s z) int { return one(s.State == control.Live) }},
+		{"zone_unbegun", "1 if the zone has no log, and waits to be begun.", false, func(s z) int { return one(s.State == control.Unbegun) }},
+		{"zone_epoch", "The newest certified epoch.", true, func(s z) int { return int(*s.Epoch) }},
+		{"zone_holds", "Operators' holds in force.", true, func(s z) int { return s.Holds }},
+		{"zone_change_stalled", "1 if a change of mode is stalled.", true, func(s z) int { return one(s.Change != nil && s.Change.Stalled) }},
+		{"zone_exposures", "Relays in local control, and switches in force without their settings.", true, func(s z) int { return s.Exposed }},
+		{"relays", "Relays, without fuses.", false, func(s z) int { return s.Relays }},
+		{"relays_adapted", "Relays on a group faster than their default.", true, func(s z) int { return s.Adapted }},
+		{"relays_silent", "Relays that the leader does not hear.", true, func(s z) int { return s.Silent }},
+		{"relays_inactive", "Relays that are on no group.", true, func(s z) int { return s.Inactive }},
+		{"relays_local", "Relays of which a person has taken local control.", true, func(s z) int { return s.Local }},
+		{"relays_bypassed", "Relays that are declared out.", true, func(s z) int { return one(s.Bypassed != "") }},
+		{"relays_astray", "Relays on a default that no leader gave them.", true, func(s z) int { return s.Astray }},
+		{"relays_unwritable", "Relays that can be read but not written.", true, func(s z) int { return s.Unwritable }},
+		{"relays_uncommissioned", "Relays with no pass for their present device and settings.", true, func(s z) int { return s.Uncommissioned }},
+		{"relays_revoked", "Relays that have lost their pass, since they did not fall back as they should.", true, func(s z) int { return s.Revoked }},
+		{"sites_unbound", "Sites and ties with no known status, which count at nameplate.", true, func(s z) int { return s.Unbound }},
+		{"agents", "Agents in the plan.", false, func(s z) int { return s.Agents }},
+		{"agents_ready", "Agents that answer, have recovered and can write.", false, func(s z) int { return s.AgentsReady }},
+		{"agents_spare", "How many more agents the zone can be without.", true, func(s z) int { return s.Spare() }},
+		{"agents_disk_failing", "Agents whose disk fails.", false, func(s z) int { return s.DisksFailing }},
 	}
 }
 
-// metrics writes Prometheus's text format itself: its client library would be set up in every
-// relay's process too.
-func (s *Server) metrics(*call) (any, error) {
-	var out bytes.Buffer
-	head := func(name, help string) {
-		kind := "gauge"
-		if strings.HasSuffix(name, "_total") {
-			kind = "counter"
-		}
-		fmt.Fprintf(&out, "# HELP epochrelay_%s %s\n# TYPE epochrelay_%[1]s %[3]s\n", name, help, kind)
-	}
-	zones, escape := s.Desk.Summaries(), strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
+// scrape is a prometheus.Collector of one reading.
+type scrape struct {
+	zones            []control.Summary
+	saving, settling wire.Histogram
+}
+
+func (*scrape) Describe(chan<- *prometheus.Desc) {}
+
+func describe(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("epochrelay_"+name, help, labels, nil)
+}
+
+func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	for _, m := range zoneMetrics() {
-		head(m.name, m.help)
-		for i := range zones {
-			if z := &zones[i]; !m.fresh || z.State == control.Live {
-				fmt.Fprintf(&out, "epochrelay_%s{zone=\"%s\"} %v\n", m.name, escape.Replace(z.Name), m.value(z))
+		series := describe(m.name, m.help, "zone")
+		for i := range s.zones {
+			if z := &s.zones[i]; !m.fresh || z.State == control.Live {
+				out <- prometheus.MustNewConstMetric(series, prometheus.GaugeValue, float64(m.value(z)), z.Name)
 			}
 		}
 	}
-	head("api_requests_total", "Requests, by ok or the error's code.")
-	for _, code := range append(slices.Sorted(maps.Keys(statuses())), "ok") {
-		fmt.Fprintf(&out, "epochrelay_api_requests_total{code=%q} %d\n", code, s.answers.get(code))
+	age := describe("zone_age_seconds", "Time since the leader's last answer.", "zone")
+	switches := describe("switches_total", "Changes of group that were seen.", "zone")
+	elections := describe("elections_total", "Changes of leader that were seen.", "zone")
+	mode := describe("zone_mode", "1 for the zone's mode, or for changing.", "zone", "mode")
+	for i := range s.zones {
+		z := &s.zones[i]
+		out <- prometheus.MustNewConstMetric(age, prometheus.GaugeValue, z.AgeS, z.Name)
+		out <- prometheus.MustNewConstMetric(switches, prometheus.CounterValue, float64(z.Switches), z.Name)
+		out <- prometheus.MustNewConstMetric(elections, prometheus.CounterValue, float64(z.Elections), z.Name)
+		if z.State == control.Live && z.Mode != nil {
+			out <- prometheus.MustNewConstMetric(mode, prometheus.GaugeValue, 1, z.Name, *z.Mode)
+		}
 	}
-	return document("text/plain; version=0.0.4; charset=utf-8", out.Bytes()), nil
+	out <- histogram(describe("saving_seconds", "From a site's change reaching a leader to its certificate, once for each epoch."), &s.saving)
+	out <- histogram(describe("settling_seconds", "From the cause of an epoch reaching a leader to each moved relay's report."), &s.settling)
+}
+
+func histogram(series *prometheus.Desc, h *wire.Histogram) prometheus.Metric {
+	var count uint64
+	buckets := map[float64]uint64{}
+	for i, bound := range wire.Bounds {
+		count += h.Counts[i]
+		buckets[bound.Seconds()] = count
+	}
+	return prometheus.MustNewConstHistogram(series, count+h.Counts[len(wire.Bounds)], h.Sum.Seconds(), buckets)
+}
+
+func (s *Server) metrics(c *call) (any, error) {
+	reading, registry := &scrape{zones: s.Client.Summaries(c)}, prometheus.NewRegistry()
+	reading.saving, reading.settling = s.Client.Times()
+	registry.MustRegister(reading, s.answers)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), nil
 }

@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     The control room's API. It is on no switching path. Things are named as in the grid file.
-    Every order can be repeated safely. A body is at most 4096 bytes, and a path with its query 2048.
+    Every order can be repeated safely. A body is at most 4096 bytes (256 KiB if it lists zones), and a path with its query 2048.
     An unknown key or parameter is refused.
 security: [{token: [read]}]
 
@@ -57,8 +57,86 @@ paths:
     get:
       operationId: readUtility
       summary: Every zone at a glance
+      parameters: [$ref: "#/components/parameters/wait"]
       responses:
         "200": {description: The utility, content: {application/json: {schema: {$ref: "#/components/schemas/Utility"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/begin:
+    put:
+      operationId: begin
+      summary: Start the zones that have no log, and wait until each has a leader
+      description: A zone that is known to have run before begins held. One that has a log is left as it is. After a failure, other zones may have begun.
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              description: Either zones or all
+              properties:
+                zones: {type: array, items: {type: string}}
+                all: {type: boolean}
+                mode: {type: string, default: normal, description: "The mode that the operator confirms, in each zone that has it"}
+                bypassed: {type: array, items: {type: string}, description: "Every relay of those zones that is bypassed, one for each at most"}
+      responses:
+        "200": {description: The zones, content: {application/json: {schema: {$ref: "#/components/schemas/Begun"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/mode:
+    get:
+      operationId: previewMode
+      summary: What an order for a mode would move in every feeder that has it, and what would stand in its way
+      parameters:
+        - {name: mode, in: query, required: true, schema: {type: string}}
+        - {name: zone, in: query, schema: {type: array, items: {type: string}}, description: Only these}
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: orderMode
+      summary: Order a mode for every feeder that has it, or those listed, and wait until every relay is on its group for it
+      description: It succeeds only if every zone has finished. Otherwise the error lists each zone's outcome, and an order that was certified stands.
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      requestBody: {$ref: "#/components/requestBodies/Mode"}
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Ordering"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/search:
+    get:
+      operationId: search
+      summary: The first 50 zones, relays, sites, transfers and islands with some text in their names
+      parameters: [{name: q, in: query, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Found"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/rollout:
+    get:
+      operationId: getRollout
+      summary: How far a change of plan had got when the API's folder was last copied
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Progress"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/rollout/next:
+    get:
+      operationId: checkNextStep
+      summary: What the next step of a change of plan waits for, by the check that its command makes. It takes some seconds
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/NextStep"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/events.csv:
+    get:
+      operationId: exportEvents
+      summary: The events around a time, oldest first. A first row of the kind `gap` says that some may be missing
+      parameters:
+        - $ref: "#/components/parameters/zone"
+        - {name: around, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: span, in: query, schema: {type: string, default: 1m}, description: How far to each side}
+      responses:
+        "200": {description: A table, content: {text/csv: {}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/events:
     get:
@@ -91,6 +169,7 @@ paths:
     get:
       operationId: readZone
       summary: A zone as its leader sees it, or last saw it
+      parameters: [$ref: "#/components/parameters/wait"]
       responses:
         "200": {description: The zone, content: {application/json: {schema: {$ref: "#/components/schemas/Zone"}}}}
         default: {$ref: "#/components/responses/Failure"}
@@ -107,6 +186,7 @@ paths:
     get:
       operationId: solveFaults
       summary: Each pair's times for the present groups, with sites at their caps
+      parameters: [$ref: "#/components/parameters/wait"]
       responses:
         "200": {$ref: "#/components/responses/Drawing"}
         default: {$ref: "#/components/responses/Failure"}
@@ -116,7 +196,7 @@ paths:
       operationId: holdZone
       summary: Keep every relay of the feeder on its default
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
         default: {$ref: "#/components/responses/Failure"}
@@ -124,9 +204,37 @@ paths:
       operationId: releaseZone
       summary: Release the feeder. Holds on its relays and sites stay
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/zones/{name}/gateways:
+    parameters: [$ref: "#/components/parameters/name"]
+    get:
+      operationId: askGateways
+      summary: What the nodes of its relays say for themselves, with or without a leader. It waits until all have answered
+      parameters: [$ref: "#/components/parameters/wait"]
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Gateways"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/zones/{name}/mode:
+    parameters: [$ref: "#/components/parameters/name"]
+    get:
+      operationId: previewModeInZone
+      summary: What an order for a mode would move in the feeder, and what would stand in its way
+      parameters: [{name: mode, in: query, required: true, schema: {type: string}}, $ref: "#/components/parameters/wait"]
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: orderModeInZone
+      summary: Order a mode for the feeder, and wait until every relay is on its group for it
+      description: It succeeds only if every zone has finished. Otherwise the error lists each zone's outcome, and an order that was certified stands.
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      requestBody: {$ref: "#/components/requestBodies/Mode"}
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Ordering"}}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/zones/{name}/drills/{drill}:
     parameters:
@@ -136,7 +244,7 @@ paths:
       operationId: startDrill
       summary: Upset the simulated grid of a training cluster
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       responses:
         "200": {$ref: "#/components/responses/Word"}
         default: {$ref: "#/components/responses/Failure"}
@@ -146,6 +254,7 @@ paths:
     get:
       operationId: readRelay
       summary: A relay as its leader last heard it
+      parameters: [$ref: "#/components/parameters/wait"]
       responses:
         "200": {description: The relay, content: {application/json: {schema: {$ref: "#/components/schemas/Relay"}}}}
         default: {$ref: "#/components/responses/Failure"}
@@ -166,17 +275,69 @@ paths:
       operationId: holdRelay
       summary: Take a relay out of adaptive service, onto its default
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: releaseRelay
-      summary: Release a relay
+      summary: Release a relay. Held or not, this also puts it back from a group that a person left it on
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/relays/{name}/bypass:
+    parameters: [$ref: "#/components/parameters/name"]
+    put:
+      operationId: bypassRelay
+      summary: Say that a relay has been bypassed, so that a change of mode goes on without it
+      description: Bypass only one that `waits_for` lists with `may_bypass`. Whatever the answer, keep it bypassed until it is reinstated.
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      responses:
+        "200": {$ref: "#/components/responses/Bypassing"}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: reinstateRelay
+      summary: Put a bypassed relay on the group that it should have, and wait until its bypass may come off
+      security: [{token: [operate]}]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/reason"
+        - $ref: "#/components/parameters/by"
+        - {name: already, in: query, schema: {type: boolean}, description: "It is in service, though a lost log is remembered to have had it out"}
+      responses:
+        "200": {$ref: "#/components/responses/Bypassing"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/relays/{name}/pass:
+    parameters: [$ref: "#/components/parameters/name"]
+    put:
+      operationId: logPass
+      summary: Log that the relay has been seen to fall back, so that it may be leased
+      description: "`epochrelay commission` makes the test, and then this request."
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [digest]
+              properties:
+                digest: {type: string, pattern: "^[0-9a-fA-F]{16}$", description: That of the device and its settings}
+      responses:
+        "200": {$ref: "#/components/responses/Passing"}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: removePass
+      summary: Remove its pass, which keeps it on its default
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      responses:
+        "200": {$ref: "#/components/responses/Passing"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/sites/{name}:
@@ -195,7 +356,7 @@ paths:
       summary: Report a status, and wait until each of the site's zones has saved it
       description: Report a fall only after it has happened. Whatever is reported, the site must keep to `limit`.
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       requestBody: {$ref: "#/components/requestBodies/Status"}
       responses:
         "200": {$ref: "#/components/responses/Standing"}
@@ -206,7 +367,7 @@ paths:
       operationId: askPermit
       summary: Report a status, and wait until the site may give it
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       requestBody: {$ref: "#/components/requestBodies/Status"}
       responses:
         "200": {$ref: "#/components/responses/Standing"}
@@ -217,7 +378,7 @@ paths:
       operationId: holdSite
       summary: Take a site out of adaptive service, so that groups are assigned for its nameplate
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
         default: {$ref: "#/components/responses/Failure"}
@@ -225,7 +386,7 @@ paths:
       operationId: releaseSite
       summary: Release a site
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
         default: {$ref: "#/components/responses/Failure"}
@@ -242,17 +403,46 @@ paths:
     put:
       operationId: askTransfer
       summary: Ask for a transfer, and wait for its permit
-      description: Its switches may move, either way, only while it is permitted.
+      description: Its switches may move, either way, only while it is permitted. If it has a `position`, isolate its section before asking.
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/already"]
       responses:
         "200": {$ref: "#/components/responses/Standing"}
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: withdrawTransfer
       summary: Say that the switches are in their normal position, and give up the permit
+      description: If it has a `position`, this says that its tie is open, and the answer permits the normal position.
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      responses:
+        "200": {$ref: "#/components/responses/Standing"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/islands/{name}:
+    parameters: [$ref: "#/components/parameters/name"]
+    get:
+      operationId: readIsland
+      summary: Whether an island is asked for (`connected`), and permitted
+      parameters: [$ref: "#/components/parameters/wait"]
+      responses:
+        "200": {$ref: "#/components/responses/Standing"}
+        default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: askIsland
+      summary: Ask for an island, and wait for its permit
+      description: Open its boundary before asking, and start its battery only once it is permitted. A `live` one may instead part once it is permitted.
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/already"]
+      responses:
+        "200": {$ref: "#/components/responses/Standing"}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: withdrawIsland
+      summary: Say that its battery is stopped, and wait until its boundary may close
+      description: A `live` island may instead close its boundary first.
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/already"]
       responses:
         "200": {$ref: "#/components/responses/Standing"}
         default: {$ref: "#/components/responses/Failure"}
@@ -264,12 +454,25 @@ components:
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}, description: The name in the grid file}
     wait: {name: wait, in: query, schema: {type: string, default: 5s}, description: "How long to wait for the nodes, from 1ms to 30s"}
-    reason: {name: reason, in: query, schema: {type: string}, description: Free text for the log}
+    reason: {name: reason, in: query, schema: {type: string}, description: "Free text for the log. A hold or a mode keeps its first 200 bytes"}
+    by: {name: by, in: query, schema: {type: string}, description: "Who gives the order, in at most 60 bytes. A release undoes only the hold with the same name"}
+    already: {name: already, in: query, schema: {type: boolean}, description: "It has closed there without a permit, so its feeders must follow"}
     zone: {name: zone, in: query, schema: {type: string}, description: Only this zone's events}
     notable: {name: notable, in: query, schema: {type: boolean}, description: "Leave out switches, pickups and sites' changes"}
     after: {name: after, in: query, schema: {type: integer}, description: Only events with a higher id}
 
   requestBodies:
+    Mode:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [mode]
+            properties:
+              mode: {type: string}
+              zones: {type: array, items: {type: string}, description: Only for /v1/mode}
     Status:
       required: true
       content:
@@ -295,8 +498,24 @@ components:
     Holding:
       description: The order is certified
       content: {application/json: {schema: {$ref: "#/components/schemas/Holding"}}}
+    Bypassing:
+      description: The order is certified
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [relay, out, epochs]
+            properties: {relay: {type: string}, out: {type: boolean}, epochs: {$ref: "#/components/schemas/Epochs"}}
+    Passing:
+      description: The order is certified
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [epochs]
+            properties: {pass: {type: string}, epochs: {$ref: "#/components/schemas/Epochs"}}
     Failure:
-      description: After a 4xx nothing has changed, but for `superseded`. After a 504 the order may have taken effect.
+      description: After a 4xx nothing has changed, but for `superseded`, `clock_behind`, `mode_refused` and a switch that its zone has declined. After a 504 the order may have taken effect.
       content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
 
   schemas:
@@ -312,8 +531,10 @@ components:
             code:
               type: string
               enum: [bad_request, unauthenticated, forbidden, cross_origin, not_found, not_recorded, method_not_allowed,
-                     not_governed, has_device, superseded, transfer_refused, transfer_conflict, transfer_unknown, too_large,
-                     internal, not_ready, unreachable, not_saved, not_permitted, not_certified]
+                     not_governed, has_device, not_taken, superseded, transfer_refused, transfer_conflict, transfer_unknown, too_large,
+                     internal, not_ready, unreachable, not_saved, not_permitted, not_certified, not_begun, clock_behind,
+                     transfer_declined, no_such_mode, mode_refused, bypass_refused, not_finished, too_many_holds]
+            zones: {type: array, items: {$ref: "#/components/schemas/Ordered"}, description: After an order for a mode}
     Epochs:
       type: array
       items: {type: object, required: [zone, epoch], properties: {zone: {type: string}, epoch: {type: integer}}}
@@ -330,13 +551,157 @@ components:
         epochs: {$ref: "#/components/schemas/Epochs"}
         limit: {type: number, description: "The most that it may give, as a share of nameplate. At 0 it stays disconnected"}
         permitted: {type: boolean, description: "It is to be connected, and the limit covers its output"}
+        position: {type: string, enum: [home, open, away], description: "Where a switch of feeders with modes may now be: normal, open on both sides, or in force"}
+        declined: {type: string, description: "Which feeder has turned it down, and why"}
+        driven: {type: boolean, description: "Its node works the switchgear, so position is as read. known is false while that moves or cannot be read"}
+        live: {type: boolean, description: "An island's groups suit the grid too: it may part once it is permitted, and close its boundary at any time"}
+        sheds: {type: array, items: {type: string}, description: The machines that must be kept off while an island is not at home}
     Holding:
       type: object
       required: [held, epochs, unconfirmed]
       properties:
-        held: {type: boolean}
+        held: {type: boolean, description: It stays true after a release if someone else holds it too}
+        hold_list: {$ref: "#/components/schemas/Holds"}
         epochs: {$ref: "#/components/schemas/Epochs"}
-        unconfirmed: {type: array, items: {type: string}, description: Held relays that have not said that they are on their defaults}
+        unconfirmed: {type: array, items: {type: string}, description: Held relays that have not said that they are on their defaults; or a released one that is not back from where a person left it}
+    Hold:
+      type: object
+      required: [by, reason]
+      properties:
+        relay: {type: string}
+        site: {type: string, description: With neither it is the feeder's}
+        by: {type: string}
+        reason: {type: string}
+        at: {type: string, format: date-time}
+    Holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
+    Moves:
+      type: array
+      description: In order of wave. A move waits only for moves of earlier waves
+      items:
+        type: object
+        required: [relay, from, to, wave, made]
+        properties: {relay: {type: string}, from: {type: integer}, to: {type: integer}, wave: {type: integer}, made: {type: boolean}}
+    Preview:
+      type: object
+      required: [mode, zones, unproven]
+      properties:
+        mode: {type: string}
+        unproven: {type: array, items: {type: string}, description: "The feeders that should have had the mode, and why they do not"}
+        zones:
+          type: array
+          items:
+            type: object
+            required: [zone, now, relays, waves, gives_up, obstacles, hold_list]
+            properties:
+              zone: {type: string}
+              now: {type: [string, "null"]}
+              relays: {type: integer, description: How many would move}
+              waves: {type: integer}
+              gives_up: {type: array, items: {type: string}}
+              obstacles: {type: array, items: {type: string}, description: "What would have the order refused, or stall it"}
+              hold_list: {$ref: "#/components/schemas/Holds"}
+              moves: {$ref: "#/components/schemas/Moves"}
+    Ordered:
+      type: object
+      required: [zone, outcome, hold_list]
+      properties:
+        zone: {type: string}
+        outcome: {type: string, enum: [finished, unfinished, not_certified, refused, superseded]}
+        epoch: {type: integer, description: One that has the order}
+        why: {type: string}
+        hold_list: {$ref: "#/components/schemas/Holds"}
+    Ordering:
+      type: object
+      required: [mode, zones]
+      properties:
+        mode: {type: string}
+        zones: {type: array, items: {$ref: "#/components/schemas/Ordered"}}
+    Gateways:
+      type: object
+      required: [gateways]
+      properties:
+        gateways:
+          type: array
+          items:
+            type: object
+            required: [name, node, answers, group, default]
+            properties:
+              name: {type: string}
+              node: {type: string}
+              answers: {type: boolean, description: "It runs, on the API's plan"}
+              group: {type: [integer, "null"], description: Null unless it has read its relay in the last 5 s}
+              default: {type: integer}
+    Found:
+      type: object
+      required: [found, more]
+      properties:
+        more: {type: integer}
+        found:
+          type: array
+          items:
+            type: object
+            required: [kind, name]
+            properties: {kind: {type: string, enum: [zone, relay, site, transfer, island]}, name: {type: string}, zone: {type: string}}
+    Change:
+      type: object
+      description: A change of mode that is asked for and not finished
+      required: [to, step, for_s, wave, waves, made, moves, stalled, waits_for]
+      properties:
+        to: {type: string}
+        step: {type: string, enum: [reading, preparing, moving], description: "Reading the relays after `begin`; ending leases or waiting for a switch to open; moving relays"}
+        for_s: {type: number, description: At least how long it has been at that step}
+        wave: {type: integer, description: "The first with a move that is not made, or 0 before any may be"}
+        waves: {type: integer}
+        made: {type: integer}
+        moves: {type: integer}
+        stalled: {type: boolean}
+        waits_for:
+          type: array
+          items: {type: object, required: [name], properties: {name: {type: string}, why: {type: string}, remedy: {type: string}, may_bypass: {type: boolean}}}
+    Begun:
+      type: object
+      required: [zones]
+      properties:
+        zones:
+          type: array
+          items:
+            type: object
+            required: [zone, epoch, begun, held]
+            properties:
+              zone: {type: string}
+              epoch: {type: integer}
+              begun: {type: boolean, description: False if it already had a log}
+              held: {type: boolean, description: "The whole feeder is held. Place again any hold that was lost, and then release it"}
+    Progress:
+      type: object
+      properties:
+        rollout:
+          type: object
+          description: Left out if none is under way
+          required: [plan, steps, taken, instruction]
+          properties:
+            version: {type: integer}
+            plan: {type: string, description: The new plan's digest}
+            steps: {type: array, items: {type: string, enum: [withdraw, stop-agents, load-relays, change-grid, change-sites, start-agents]}}
+            taken: {type: integer, description: "The step that is being carried out, from 1; 0 before the first"}
+            instruction: {type: string, description: What that step asks for}
+            zones: {type: array, items: {type: string}, description: Those concerned. Left out if all are}
+            nodes:
+              type: array
+              description: That step's first 200 nodes, each with the name of its relay, site or zone
+              items: {type: object, required: [node, name], properties: {node: {type: string}, name: {type: string}}}
+            more_nodes: {type: integer}
+            changes:
+              type: array
+              description: What an amendment adds and removes, and the relays whose settings it changes
+              items: {type: object, required: [name, what], properties: {name: {type: string}, what: {type: string}}}
+    NextStep:
+      type: object
+      required: [step, ready, waits_for]
+      properties:
+        step: {type: integer}
+        ready: {type: boolean, description: "Nothing that can be checked stands in its way. Loading relays and work in the field cannot be"}
+        waits_for: {type: array, items: {type: string}}
     Utility:
       type: object
       required: [name, plan, access, drills, zones]
@@ -352,14 +717,24 @@ components:
       properties:
         name: {type: string}
         substation: {type: string}
-        state: {type: string, enum: [live, leaderless, unheard], description: "Unless it is live, the rest is stale"}
+        state: {type: string, enum: [live, leaderless, unheard, unbegun], description: "If it is live, the rest has all that was confirmed before the request began. Otherwise it is stale"}
         age_s: {type: number, description: Time since the leader's last answer}
-        epoch: {type: integer}
-        term: {type: integer}
+        epoch: {type: [integer, "null"], description: "Null until a leader has answered. The counts that only a leader knows are then left out"}
+        term: {type: [integer, "null"]}
+        mode: {type: [string, "null"], description: "`changing` while a change is open, and null if it is not known"}
+        modes: {type: array, items: {type: string}, description: "Those that can be ordered, if there is a choice"}
+        change: {$ref: "#/components/schemas/Change"}
+        bypassed: {type: string, description: "The relay that is declared out, if any"}
+        exposures: {type: integer, description: "Relays in local control, and switches in force without their settings"}
+        relays_astray: {type: integer}
         relay_count: {type: integer}
         relays_adapted: {type: integer, description: On a group faster than their default}
         relays_silent: {type: integer}
         relays_inactive: {type: integer}
+        relays_local: {type: integer}
+        relays_unwritable: {type: integer}
+        relays_uncommissioned: {type: integer, description: "Their `commissioning` is missing or changed"}
+        relays_revoked: {type: integer}
         sites_unbound: {type: integer}
         holds: {type: integer}
         agent_count: {type: integer}
@@ -379,7 +754,10 @@ components:
       type: object
       required: [held, agents, relays, sites]
       properties:
-        held: {type: boolean}
+        held: {type: [boolean, "null"]}
+        hold_list: {$ref: "#/components/schemas/Holds"}
+        mode_order: {$ref: "#/components/schemas/Hold"}
+        moves: {$ref: "#/components/schemas/Moves"}
         certificate: {$ref: "#/components/schemas/Certificate"}
         agents:
           type: array
@@ -399,19 +777,38 @@ components:
         name: {type: string}
         node: {type: string}
         zone: {type: string}
-        stale: {type: boolean, description: "It is silent or its zone is not live, so it may have left `group`"}
-        group: {type: integer, description: "As it last reported: 1 is the fastest, and 0 is none"}
+        stale: {type: boolean, description: "Its leader does not hear it or its zone is not live, so it may have left `group`"}
+        group: {type: [integer, "null"], description: "As it last reported, or null if that is not known. 1 is the fastest"}
         assigned: {type: integer, description: What the newest epoch names}
-        default: {type: integer}
-        epoch: {type: integer, description: The one that it held at its last report}
+        default: {type: integer, description: That of normal. Higher groups are for other modes}
+        groups: {type: integer}
+        epoch: {type: [integer, "null"], description: "The one that it held at its last report, if any"}
         since: {type: string, format: date-time}
         lease_s: {type: number, description: The least time for which it keeps a group other than its default}
-        round_trip_s: {type: number}
+        round_trip_s: {type: [number, "null"]}
         silent: {type: boolean}
         busy: {type: boolean, description: Picked up or changing group}
-        pinned: {type: boolean, description: "Assigned its default because it is silent, slow or held"}
+        pinned: {type: boolean, description: "Assigned its default whatever the sites do; see `why`"}
         held: {type: boolean}
         fuse: {type: boolean}
+        local: {type: boolean, description: "A person has control of it, or has left it on a group of their choice"}
+        unwritable: {type: boolean, description: "It can be read, but its last writes failed"}
+        commissioning:
+          type: string
+          enum: [passed, missing, changed, revoked]
+          description: "Left out if it is never leased. Changed: the pass is for another device or other settings. Revoked: it did not fall back as it should"
+        astray: {type: boolean, description: It is on a default that no leader gave it}
+        why:
+          type: object
+          description: Why it is assigned no faster group. Left out if it has none
+          required: [code, text]
+          properties:
+            text: {type: string, description: For people}
+            names: {type: array, items: {type: string}}
+            code:
+              type: string
+              enum: [sites, neighbour, mode, bypassed, held, unreadable, silent, local, zone_local, old_plan, unwritable, pass_revoked, not_commissioned, pass_changed, slow_link, resting]
+        pass: {type: string, description: The digest that commissioning logged for it}
     Site:
       type: object
       required: [name, node, transfer, connected, output, wish, cap, promise_s, unbound, held]
@@ -419,13 +816,16 @@ components:
         name: {type: string}
         node: {type: string}
         transfer: {type: boolean}
-        connected: {type: boolean}
-        output: {type: number, description: "What it would give if nothing held it back, as saved"}
-        wish: {type: number, description: The top of the band that this needs}
+        connected: {type: [boolean, "null"], description: "Null, like the next two, if no status is saved"}
+        output: {type: [number, "null"], description: "What it would give if nothing held it back, as saved"}
+        wish: {type: [number, "null"], description: The top of the band that this needs}
         cap: {type: number, description: What the zone is prepared for}
         promise_s: {type: number}
         unbound: {type: boolean, description: "It has no promise or no status, and counts at nameplate"}
         held: {type: boolean}
+        island: {type: boolean}
+        logged: {type: boolean, description: "It is a switch of feeders with modes, whose permits are logged"}
+        position: {type: string, enum: [home, open, away]}
         refused: {type: string, description: Why the plan refuses a transfer}
     Certificate:
       type: object
@@ -440,6 +840,8 @@ components:
         signatures: {type: object, additionalProperties: {type: string}, description: "Ed25519 in hex, by the agent's index"}
         pinned: {type: array, items: {type: integer}, description: In the record only}
         held: {type: array, items: {type: string}, description: In the record only}
+        mode: {type: string, description: "In the record only, and left out for normal"}
+        phase: {type: string, enum: [entering, leaving, unknown], description: In the record only}
         zone_held: {type: boolean, description: In the record only}
     Stay:
       type: object
@@ -449,6 +851,8 @@ components:
         since: {type: string, format: date-time}
         certificate: {$ref: "#/components/schemas/Certificate"}
         held: {type: boolean, description: An operator held the relay or its zone at that time}
+        mode: {type: string, description: "The feeder's at that time, or `changing`, or `unknown`. Left out for normal"}
+        held_unknown: {type: boolean, description: "No leader's record reaches that time, so `held` is only as last recorded"}
         doubt: {type: string, description: Why it may have been on another group}
     Events:
       type: object
@@ -465,11 +869,15 @@ components:
         at: {type: string, format: date-time}
         kind:
           type: string
-          enum: [switched, busy, status, silent, heard, unbound, transfer, held, released, elected, stale, live, agent, refused, drill]
+          enum: [switched, busy, status, silent, heard, unbound, transfer, held, released, lost, begun, local, unwritable, pass, missed, ordered, mode, stalled, astray,
+                 elected, stale, live, agent, refused, drill]
         notable: {type: boolean}
         zone: {type: string}
         relay: {type: string}
         site: {type: string}
         group: {type: integer}
-        epoch: {type: integer}
+        epoch: {type: integer, description: "The relay's own, or else the zone's when the API saw the change, which may be later than the first to have it"}
         text: {type: string}
+        doubt: {type: string, description: Why `at` may be wrong by more than the links' delay}
+        by: {type: string}
+        reason: {type: string}

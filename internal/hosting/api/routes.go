@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/console"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 var (
@@ -21,28 +22,34 @@ type answerer func(*call) (any, error)
 type route struct {
 	method, path string
 	access       Access
-	// query lists the parameters that it takes, and body says whether it takes one.
+	// query lists the parameters that it takes, and body is the longest that it takes.
 	query  []string
-	body   bool
+	body   int64
 	answer answerer
 }
 
 func (s *Server) routes() []route {
-	d := s.Desk
+	d := s.Client
 	public := func(path string, answer answerer) route {
 		return route{method: http.MethodGet, path: path, answer: answer}
 	}
 	read := func(path string, answer answerer, query ...string) route {
-		return route{http.MethodGet, path, Read, query, false, answer}
+		return route{http.MethodGet, path, Read, query, 0, answer}
 	}
-	order := func(method, path string, answer answerer) route {
-		return route{method, path, Operate, []string{"wait", "reason"}, false, answer}
+	order := func(method, path string, answer answerer, query ...string) route {
+		return route{method, path, Operate, append(query, "wait", "reason", "by"), 0, answer}
 	}
-	status := func(path string, give giver) route {
-		rt := order(http.MethodPut, path, named(d.FindSite, give.status))
-		rt.body = true
+	put := func(path string, answer answerer) route {
+		rt := order(http.MethodPut, path, answer)
+		rt.body = longestBody
 		return rt
 	}
+	listing := func(path string, answer answerer) route {
+		rt := put(path, answer)
+		rt.body = longestList
+		return rt
+	}
+	status := func(path string, give giver) route { return put(path, named(d.FindSite, give.status)) }
 	return []route{
 		public("/{$}", fixed(console.Page())),
 		public("/openapi.yaml", fixed(document("application/yaml", description))),
@@ -51,21 +58,35 @@ func (s *Server) routes() []route {
 		public("/readyz", s.ready),
 		read("/metrics", s.metrics),
 
-		read("/v1/utility", s.utility),
+		read("/v1/utility", s.utility, "wait"),
+		read("/v1/search", s.search, "q"),
+		read("/v1/rollout", s.rollout),
+		read("/v1/rollout/next", s.nextStep),
+		listing("/v1/begin", s.begin),
+		read("/v1/mode", s.preview, "mode", "zone", "wait"),
+		listing("/v1/mode", s.orderMode),
+		read("/v1/events.csv", s.export, "zone", "around", "span"),
 		read("/v1/events", s.events, "zone", "notable", "after", "limit"),
 		read("/v1/events/stream", s.stream, "zone", "notable", "after"),
 
-		read("/v1/zones/{name}", named(d.FindZone, s.zone)),
+		read("/v1/zones/{name}", named(d.FindZone, s.zone), "wait"),
 		read("/v1/zones/{name}/study", named(d.FindZone, s.study)),
-		read("/v1/zones/{name}/faults", named(d.FindZone, s.faults)),
+		read("/v1/zones/{name}/faults", named(d.FindZone, s.faults), "wait"),
 		order(http.MethodPut, "/v1/zones/{name}/hold", holding(d.FindZone, d.HoldZone, true)),
 		order(http.MethodDelete, "/v1/zones/{name}/hold", holding(d.FindZone, d.HoldZone, false)),
+		read("/v1/zones/{name}/gateways", asking(d.FindZone, d.Gateways), "wait"),
+		read("/v1/zones/{name}/mode", s.preview, "mode", "wait"),
+		put("/v1/zones/{name}/mode", s.orderMode),
 		order(http.MethodPost, "/v1/zones/{name}/drills/{drill}", named(d.FindZone, s.drill)),
 
-		read("/v1/relays/{name}", asking(d.FindRelay, d.Relay)),
+		read("/v1/relays/{name}", asking(d.FindRelay, d.Relay), "wait"),
 		read("/v1/relays/{name}/record", named(d.FindRelay, s.recorded), "at", "wait"),
 		order(http.MethodPut, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay, true)),
 		order(http.MethodDelete, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay, false)),
+		order(http.MethodPut, "/v1/relays/{name}/bypass", named(d.FindRelay, s.bypass)),
+		order(http.MethodDelete, "/v1/relays/{name}/bypass", named(d.FindRelay, s.reinstate), "already"),
+		put("/v1/relays/{name}/pass", named(d.FindRelay, s.pass)),
+		order(http.MethodDelete, "/v1/relays/{name}/pass", named(d.FindRelay, s.removePass)),
 
 		read("/v1/sites/{name}", asking(d.FindSite, d.Standing), "wait"),
 		status("/v1/sites/{name}/status", d.Report),
@@ -74,8 +95,12 @@ func (s *Server) routes() []route {
 		order(http.MethodDelete, "/v1/sites/{name}/hold", holding(d.FindSite, d.HoldSite, false)),
 
 		read("/v1/transfers/{name}", asking(d.FindTransfer, d.Standing), "wait"),
-		order(http.MethodPut, "/v1/transfers/{name}", asking(d.FindTransfer, d.Transfer)),
-		order(http.MethodDelete, "/v1/transfers/{name}", asking(d.FindTransfer, d.Withdraw)),
+		order(http.MethodPut, "/v1/transfers/{name}", named(d.FindTransfer, s.transfer), "already"),
+		order(http.MethodDelete, "/v1/transfers/{name}", named(d.FindTransfer, s.withdraw)),
+
+		read("/v1/islands/{name}", asking(d.FindIsland, d.Standing), "wait"),
+		order(http.MethodPut, "/v1/islands/{name}", named(d.FindIsland, s.transfer), "already"),
+		order(http.MethodDelete, "/v1/islands/{name}", named(d.FindIsland, s.withdraw), "already"),
 	}
 }
 
@@ -96,6 +121,6 @@ func asking[T, A any](find func(string) (T, error), ask func(context.Context, T)
 	return named(find, func(c *call, found T) (any, error) { return ask(c, found) })
 }
 
-func holding[T any](find func(string) (T, error), hold func(context.Context, T, bool) (control.Holding, error), held bool) answerer {
-	return named(find, func(c *call, found T) (any, error) { return hold(c, found, held) })
+func holding[T any](find func(string) (T, error), hold func(context.Context, T, bool, wire.Author) (control.Holding, error), held bool) answerer {
+	return named(find, func(c *call, found T) (any, error) { return hold(c, found, held, c.author) })
 }

@@ -2,30 +2,57 @@
 
 interface Notice { severity: 'alarm' | 'warning' | 'note'; text: string }
 
+interface Change {
+  to: string; step: 'reading' | 'preparing' | 'moving'; wave: number; waves: number; stalled: boolean; waits_for: { name: string; why?: string; remedy?: string; may_bypass?: boolean }[];
+}
+
+interface ModeMove { relay: string; from: number; to: number; wave: number; made: boolean }
+
+interface Hold { relay?: string; site?: string; by: string; reason: string; at?: string }
+
+interface ZonePreview { zone: string; now: string | null; relays: number; waves: number; gives_up: string[]; obstacles: string[]; hold_list: Hold[]; moves?: ModeMove[] }
+
+interface Preview { zones: ZonePreview[]; unproven: string[] }
+
+interface Found { found: { kind: string; name: string; zone?: string }[]; more: number }
+
+interface Stay {
+  group: number; since: string; held?: boolean; held_unknown?: boolean; mode?: string; doubt?: string; certificate?: { epoch: number; term: number; signatures: object };
+}
+
 interface Summary {
-  name: string; substation: string; state: 'live' | 'leaderless' | 'unheard'; age_s: number; epoch: number; term: number;
-  relay_count: number; relays_adapted: number; relays_silent: number; holds: number; agent_count: number; agents_ready: number;
-  attention: Notice[];
+  name: string; substation: string; state: 'live' | 'leaderless' | 'unheard' | 'unbegun'; age_s: number; epoch: number | null; term: number | null;
+  relay_count: number; relays_adapted?: number; relays_silent?: number; holds?: number; agent_count: number; agents_ready: number;
+  mode: string | null; modes?: string[]; change?: Change; bypassed?: string; attention: Notice[];
 }
 
 interface Utility { name: string; plan: string; access: 'read' | 'operate'; drills: string[]; zones: Summary[] }
 
+interface Rollout {
+  plan: string; steps: string[]; taken: number; instruction: string; zones?: string[];
+  nodes?: { node: string; name: string }[]; more_nodes?: number; changes?: { name: string; what: string }[];
+}
+interface NextStep { step: number; ready: boolean; waits_for: string[] }
+
 interface LiveRelay {
-  name: string; node: string; group: number; assigned: number; default: number; epoch: number; since?: string;
-  lease_s: number; round_trip_s: number; stale: boolean; silent: boolean; busy: boolean; pinned: boolean; held: boolean; fuse: boolean;
+  name: string; node: string; group: number | null; assigned: number; default: number; groups: number; epoch: number | null; since?: string;
+  lease_s: number; round_trip_s: number | null; stale: boolean; silent: boolean; busy: boolean; pinned: boolean; held: boolean; fuse: boolean;
+  local: boolean; astray: boolean; unwritable: boolean; commissioning?: 'passed' | 'missing' | 'changed' | 'revoked'; why?: { code: string; text: string };
 }
 
 interface LiveSite {
-  name: string; transfer: boolean; connected: boolean; output: number; wish: number; cap: number; promise_s: number;
-  unbound: boolean; held: boolean; refused?: string;
+  name: string; transfer: boolean; connected: boolean | null; output: number | null; wish: number | null; cap: number; promise_s: number;
+  unbound: boolean; held: boolean; refused?: string; island?: boolean; logged?: boolean; position?: string;
 }
 
 interface Zone extends Summary {
-  held: boolean; certificate?: { plan: string };
+  held: boolean | null; hold_list: Hold[]; mode_order?: Hold; moves: ModeMove[]; certificate?: { plan: string };
   agents: { node: string; health: string; leads: boolean }[]; relays: LiveRelay[]; sites: LiveSite[];
 }
 
-interface ZoneEvent { id: number; at: string; kind: string; notable: boolean; zone: string; epoch?: number; text: string }
+interface Standing { known: boolean; connected: boolean; permitted: boolean; position?: string; declined?: string; driven?: boolean; live?: boolean; sheds?: string[] }
+
+interface ZoneEvent { id: number; at: string; kind: string; notable: boolean; zone: string; epoch?: number; text: string; doubt?: string; by?: string; reason?: string }
 
 // What the console keeps of the feeder on show.
 
@@ -34,10 +61,13 @@ interface Move { relay: number; from: number; to: number; afterMs: number }
 
 interface Watch {
   zone: Zone; feeder: Feeder;
+  /** What the nodes of the transfers that are asked for or open say, if they answer. */
+  ties: Map<string, Standing | undefined>;
   /** state was solved for the groups and caps in solvedFor. */
   state: State; solvedFor: string;
   /** The last switch, and when the console saw it. */
   moves: Move[]; movedAt: number;
 }
 
-type HoldButton = (kind: 'zones' | 'relays' | 'sites', name: string, held: boolean) => Child;
+/** What has come of an order. */
+interface Outcome { what: string; state: 'waiting' | 'done' | 'partly' | 'failed'; text: string; key: number }

@@ -1,29 +1,37 @@
 // Talking to the API, and keeping the page up to date.
 
-const timeoutMs = 4000, orderTimeoutMs = 12000;
+const timeoutMs = 4000, orderTimeoutMs = 17000, orderWait = '15s';
+// A reading waits this long for the nodes, and then says that it is stale.
+const lookMs = 1000, look = { wait: `${lookMs}ms` };
 
 class Refusal extends Error {
-  /** @param {{code: string, message: string}} failure */
-  constructor(failure) {
+  /**
+   * @param {{code: string, message: string}} failure
+   * @param {number} status
+   */
+  constructor(failure, status) {
     super(failure.message);
     this.code = failure.code;
+    this.status = status;
   }
 }
 
 /**
  * @param {string[]} path
  * @param {Record<string, string>} query
- * @returns {Promise<any>}
+ * @param {object} [body]
  */
-async function request(path, query = {}, method = 'GET') {
+async function send(path, query = {}, method = 'GET', body = undefined, patienceMs = method === 'GET' ? timeoutMs : orderTimeoutMs) {
   const response = await fetch(`v1/${path.map(encodeURIComponent).join('/')}?${new URLSearchParams(query)}`, {
-    method, headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}` },
-    signal: AbortSignal.timeout(method === 'GET' ? timeoutMs : orderTimeoutMs),
+    method, headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}` }, body: JSON.stringify(body),
+    signal: AbortSignal.timeout(patienceMs),
   });
-  const answer = await response.json();
-  if (!response.ok) throw new Refusal(answer.error);
-  return answer;
+  if (!response.ok) throw new Refusal((await response.json()).error, response.status);
+  return response;
 }
+
+/** @type {(...call: Parameters<typeof send>) => Promise<any>} */
+const request = async (...call) => (await send(...call)).json();
 
 /**
  * Makes old's children like fresh's, keeping the elements that are there, so that a redraw loses no
@@ -53,8 +61,13 @@ const number = count => count.toLocaleString('en');
 const percent = share => `${Math.round(100 * share)}%`;
 /** @param {number} s */
 const age = s => s < 120 ? `${Math.floor(s)} s` : s < 7200 ? `${Math.floor(s / 60)} min` : `${Math.floor(s / 3600)} h`;
-/** @param {string} feeder */
-const linkTo = feeder => '#' + new URLSearchParams({ feeder });
+/**
+ * An epoch has 16 digits, of which the last tell it from its neighbours.
+ * @param {number | null} epoch
+ */
+const brief = epoch => epoch === null ? '?' : epoch < 1e5 ? `${epoch}` : `…${String(epoch).slice(-4)}`;
+/** @type {(feeder: string, choice?: Record<string, string>) => string} */
+const linkTo = (feeder, choice) => '#' + new URLSearchParams({ feeder, ...choice });
 /** @type {(kind: string, text: string) => Element} */
 const chip = (kind, text) => html('span', { class: `chip ${kind}` }, text);
 /** @type {(title: Child, ...children: Child[]) => Element} */
@@ -75,5 +88,6 @@ function eventList(events, named) {
   return html('div', { class: 'events' }, table(['Time', ...named ? ['Feeder'] : [], 'Event'], events.toSorted((a, b) => Date.parse(b.at) - Date.parse(a.at) || b.id - a.id).map(e =>
     html('tr', { class: e.notable && `notable ${e.kind}` }, html('td', {}, clock(e.at)),
       named && html('td', {}, html('a', { href: linkTo(e.zone) }, e.zone)),
-      html('td', {}, e.kind === 'drill' && chip('drill', 'drill'), e.text, e.epoch ? html('span', { class: 'note' }, ` · epoch ${e.epoch}`) : '')))));
+      html('td', {}, e.kind === 'drill' && chip('drill', 'drill'), e.text, e.doubt && ` (${e.doubt})`, (e.by || e.reason) && ` (${[e.by, e.reason].filter(part => part).join(': ')})`,
+        e.epoch ? html('span', { class: 'note', title: e.epoch }, ` · epoch ${brief(e.epoch)}`) : '')))));
 }

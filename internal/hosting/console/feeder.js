@@ -11,23 +11,32 @@ const replayStepMs = 250, markedMs = 5000;
  */
 async function watchZone(name, before) {
   /** @type {Zone} */
-  const zone = await request(['zones', name]);
+  const zone = await request(['zones', name], look);
   if (before?.zone.name !== name || before.zone.certificate?.plan !== zone.certificate?.plan) before = undefined;
   const solvedFor = JSON.stringify([zone.relays.map(r => [r.group, r.stale && r.lease_s === 0]), zone.sites.map(s => s.cap)]);
-  const [feeder, state] = await Promise.all([
-    before?.feeder ?? request(['zones', name, 'study']), before?.solvedFor === solvedFor ? before.state : request(['zones', name, 'faults'])]);
+  // A permit needs every zone of the transfer, so only its own node knows of one.
+  const asked = zone.sites.filter(s => s.transfer && (s.connected || s.position && s.position !== 'home'));
+  const [feeder, state, ...standings] = await Promise.all([
+    before?.feeder ?? request(['zones', name, 'study']), before?.solvedFor === solvedFor ? before.state : request(['zones', name, 'faults'], look),
+    ...asked.map(tie => request([tie.island ? 'islands' : 'transfers', tie.name], { wait: `${lookMs / 2}ms` }).catch(() => undefined))]);
+  const ties = new Map(asked.map((tie, i) => [tie.name, standings[i]]));
   const moves = zone.relays.flatMap((r, relay) => {
     const from = before?.zone.relays[relay]?.group ?? r.group;
-    return from === r.group ? [] : [{ relay, from, to: r.group, afterMs: Date.parse(r.since ?? '') || 0 }];
+    return from === null || r.group === null || from === r.group ? [] : [{ relay, from, to: r.group, afterMs: Date.parse(r.since ?? '') || 0 }];
   }).sort((a, b) => a.afterMs - b.afterMs).map((move, _, all) => ({ ...move, afterMs: move.afterMs - all[0].afterMs }));
   const last = moves.length > 0 || !before ? { moves, movedAt: performance.now() } : before;
-  return { zone, feeder, state, solvedFor, moves: last.moves, movedAt: last.movedAt };
+  return { zone, feeder, ties, state, solvedFor, moves: last.moves, movedAt: last.movedAt };
 }
 
 /** @type {(relay: LiveRelay, planned: PlannedRelay) => number} */
 const leaseShare = (relay, planned) => Math.min(1, relay.lease_s * 1e9 / planned.hold_ns) || 0;
 /** @param {LiveRelay} relay */
-const leased = relay => relay.group > 0 && relay.group < relay.default;
+const leased = relay => relay.lease_s > 0;
+/**
+ * The group that a relay can still be said to be on. One that is not heard may have left a leased group once its lease is out.
+ * @param {LiveRelay} relay
+ */
+const standing = relay => relay.group !== null && relay.stale && relay.group < relay.default && !leased(relay) ? null : relay.group;
 
 /**
  * Draws what is live about a relay whose square is centred at x, y.
@@ -38,11 +47,12 @@ const leased = relay => relay.group > 0 && relay.group < relay.default;
  */
 const relayMarks = (watch, index, planned) => (x, y) => {
   const relay = watch.zone.relays[index], turn = performance.now() - watch.movedAt < markedMs ? watch.moves.findIndex(m => m.relay === index) : -1;
-  const trouble = relay.silent ? 'silent' : relay.group === 0 ? 'inactive' : relay.busy && 'busy';
+  const trouble = relay.silent ? 'silent' : relay.local ? 'local' : relay.unwritable ? 'unwritable' : relay.group === 0 ? 'inactive' : relay.busy && 'busy';
   const word = trouble || (relay.held || watch.zone.held) && 'held' || relay.assigned !== relay.group && `→ ${relay.assigned}`;
   return svg('g', { class: 'marks' },
     svg('rect', { x: x - 9, y: y + 12, height: 3, width: leased(relay) ? 18 * leaseShare(relay, planned) : 0, fill: colours.good }),
-    label(x + 16, y - 3, word || (relay.fuse ? 'fuse' : `e${relay.epoch}`), { class: trouble ? 'trouble' : word ? 'word' : 'note' }),
+    (relay.group ?? 0) > relay.default && svg('rect', { x: x - 9, y: y + 12, height: 3, width: 18, fill: '#7b3fb0' }),
+    label(x + 16, y - 3, word || (relay.fuse ? 'fuse' : relay.epoch === null ? '' : `e${brief(relay.epoch)}`), { class: trouble ? 'trouble' : word ? 'word' : 'note' }),
     turn >= 0 && svg('g', { class: 'moved', 'data-key': watch.movedAt, style: `animation-delay:${Math.min(turn, 10) * replayStepMs}ms` },
       svg('rect', { x: x - 12.5, y: y - 12.5, width: 25, height: 29, rx: 5 }), label(x + 16, y + 15, `+${watch.moves[turn].afterMs} ms`, { class: 'halo' })));
 };
@@ -60,7 +70,7 @@ function liveDiagram(watch, pair, choose) {
     const mva = share => (r.sites.reduce((sum, site) => sum + site.kva * share(sources.get(site.name)), 0) / 1000).toFixed(1);
     const unknown = r.sites.some(site => sources.get(site.name)?.unbound ?? true);
     return {
-      ...r, group: live.group, groups: live.default, unsure: live.stale, colour: pairColour(pair, i), marks: relayMarks(watch, index, r),
+      ...r, group: standing(live), groups: (live.group ?? 0) > live.default ? live.groups : live.default, normal: live.default, unsure: live.stale || live.group === null, colour: pairColour(pair, i), marks: relayMarks(watch, index, r),
       caption: `${unknown ? '?' : mva(s => Math.min(Math.abs(s?.output ?? 0), s?.cap ?? 0))} ≤ ${mva(s => s?.cap ?? 1)} MVA`,
       ties: r.ties.map(tie => ({ ...tie, state: zone.sites.some(s => s.transfer && s.connected && tie.transfers.includes(s.name)) ? 'asked-for' : '' })),
     };
@@ -79,55 +89,72 @@ function lastSwitch({ zone, moves, movedAt }) {
  * @param {PairCase | undefined} shown
  */
 function livePair({ zone, feeder, state }, shown) {
+  if (zone.mode !== 'normal' || zone.relays.some(r => (r.group ?? 0) > r.default)) {
+    return panel('Time-current curves', html('p', { class: 'note' }, 'These are drawn only while every relay is on a group for normal. The study has the other modes.'));
+  }
   if (!shown) return panel('Time-current curves', html('p', { class: 'note' }, 'This feeder has no pair of relays.'));
   const pair = feeder.pairs[shown.pair], margin = Math.min(...shown.faults.map(marginOf));
   return panel(['Time-current curves', html('span', { class: 'note' }, zone.relays.some(r => r.stale)
     ? 'a relay that is not heard is taken to be on its default once its lease has ended' : 'with sites at their caps and ties open; click a relay to choose'),
-    Number.isFinite(margin) && chip(margin < 0.2999 ? 'alarm' : 'good', `least margin ${margin.toFixed(3)} s`)],
+    Number.isFinite(margin) && chip(shown.faults.some(f => marginOf(f) < f.needed_s - 2e-4) ? 'alarm' : 'good', `least margin ${margin.toFixed(3)} s`)],
   pairLegend(feeder, state, shown), html('div', { class: 'plots' }, plots(feeder, pair, state, shown)));
 }
+
+/** @type {(cells: Child[], chosen: boolean) => Element} */
+const row = (cells, chosen) => html('tr', { class: chosen && 'chosen' }, cells.map(c => c instanceof HTMLTableCellElement ? c : html('td', {}, c)));
 
 /** @type {(share: number, text: string, limit?: number) => Element} */
 const meter = (share, text, limit) => html('td', {},
   html('span', { class: 'meter', style: `--share:${percent(share)};--limit:${percent(limit ?? 1)}` }), text);
 
-/**
- * @param {Watch} watch
- * @param {HoldButton} holdButton
- */
-function relayTable({ zone, feeder }, holdButton) {
+/** @param {Watch} watch */
+function relayTable({ zone, feeder }) {
   return table(['Relay', 'Group', 'Epoch', 'Lease', 'Round trip', '', ''], zone.relays.map(r => {
     const planned = feeder.relays.find(other => other.name === r.name);
-    return [html('td', { title: r.node }, r.name), `${r.group || 'none'}${r.group === r.default ? ' (default)' : ` of ${r.default}`}`, r.epoch || '',
-      planned && leased(r) ? meter(leaseShare(r, planned), `${r.lease_s.toFixed(1)} s`) : '', r.fuse ? '' : `${(1000 * r.round_trip_s).toFixed(1)} ms`,
-      [r.silent ? chip('warning', 'silent') : r.group === 0 && chip('alarm', 'inactive'), r.held && chip('note', 'held'),
-        r.pinned && !r.silent && !r.held && !zone.held && chip('warning', 'slow or resting')],
-      !r.fuse && holdButton('relays', r.name, r.held)];
-  }));
+    const group = standing(r), why = r.why;
+    return [html('td', { title: r.node }, html('a', { href: linkTo(zone.name, { relay: r.name }) }, r.name)),
+      group === null ? ['not known', r.group !== null && html('span', { class: 'note' }, ` (was ${r.group}; its lease is out)`)]
+        : `${group || 'none'}${r.stale && !r.fuse ? '?' : ''}${group === r.default ? ' (default)' : group > r.default ? ' (not for normal)' : ` of ${r.default}`}`,
+      html('td', { title: r.epoch ?? false }, r.fuse ? '' : brief(r.epoch)),
+      planned && leased(r) ? meter(leaseShare(r, planned), `${r.lease_s.toFixed(1)} s`) : '', r.round_trip_s === null ? '' : `${(1000 * r.round_trip_s).toFixed(1)} ms`,
+      [r.silent ? chip('warning', 'silent') : r.group === 0 && chip('alarm', 'inactive'), r.held && chip('note', 'held'), r.name === zone.bypassed && chip('alarm', 'declared out'),
+        r.local ? chip('alarm', 'local control') : r.astray && chip('alarm', 'on a group that it was not given'), r.unwritable && chip('alarm', 'cannot be written'),
+        r.commissioning === 'revoked' ? chip('alarm', 'lost its pass') : r.commissioning && r.commissioning !== 'passed' && chip('warning', 'not commissioned'),
+        why && html('div', { class: 'note why' }, `Because ${why.text}`)],
+      [!r.fuse && holdButton('relays', r.name), (r.local || r.astray) && putBackButton(r.name), r.name === zone.bypassed && reinstateButton(r.name)]];
+  }).map((cells, i) => row(cells, zone.relays[i].name === choices.get('relay'))));
 }
 
 /**
  * The feeder's own come first.
  * @param {Watch} watch
- * @param {HoldButton} holdButton
  */
-function siteTable({ zone, feeder }, holdButton) {
+function siteTable({ zone, feeder, ties }) {
   const own = new Set(feeder.relays.flatMap(r => [...r.sites.map(s => s.name), ...r.ties.flatMap(t => t.transfers)]));
   const sites = zone.sites.toSorted((a, b) => Number(own.has(b.name)) - Number(own.has(a.name)));
   /** @param {LiveSite} s */
-  const position = s => s.refused ? html('span', { title: s.refused }, 'refused by the plan') : !s.connected ? 'normal' : s.cap > 0 ? 'asked for, and covered' : 'asked for';
+  const position = s => {
+    if (s.refused) return html('span', { title: s.refused }, 'refused by the plan');
+    if (!ties.has(s.name)) return 'not asked for';
+    const tie = ties.get(s.name);
+    if (!tie?.known) return tie?.driven ? 'its switchgear is moving, or cannot be read' : 'its node does not say if it is permitted';
+    if (tie.position === 'away' && zone.change?.to === s.name) return chip('alarm', 'in force without its settings');
+    if (tie.driven && !tie.declined) return `its switchgear is ${tie.position}, and is asked to be ${tie.connected ? 'away' : 'home'}`;
+    if (tie.connected) return tie.permitted ? 'permitted' : tie.declined ? `declined by ${tie.declined}` : 'asked for, NOT permitted';
+    return tie.position === 'open' ? 'withdrawn; it must stay open' : 'withdrawn';
+  };
   return table(['Site or transfer', 'Offers', 'Cap', 'Promise', '', ''], sites.map(s => [s.name,
-    s.unbound ? '?' : s.transfer ? position(s) : meter(Math.abs(s.output), s.connected ? percent(s.output) : 'off', s.cap),
+    s.transfer && (ties.has(s.name) || s.refused || !s.unbound && s.connected !== null) ? position(s) : s.unbound || s.output === null ? '?' : meter(Math.abs(s.output), s.connected ? percent(s.output) : 'off', s.cap),
     s.transfer ? '' : percent(s.cap), s.promise_s > 0 ? `${Math.floor(s.promise_s)} s` : '',
-    [s.unbound && !s.refused && chip('warning', 'no status'), s.held && chip('note', 'held'), s.wish > s.cap && chip('note', 'waiting')],
-    !s.transfer && holdButton('sites', s.name, s.held)]));
+    [s.unbound && !s.refused && chip('warning', 'no status'), s.held && chip('note', 'held'), (s.wish ?? 0) > s.cap && chip('note', 'waiting')],
+    s.transfer ? switchButtons(s, s.logged ?? false) : holdButton('sites', s.name)]).map((cells, i) => row(cells, sites[i].name === choices.get('site'))));
 }
 
 /**
  * @param {Watch} watch
- * @param {{holdButton: HoldButton, drills: Child, lastDrill?: string, events: Child, redraw: () => void}} parts
+ * @param {{drills: Child, lastDrill?: string, events: Child, redraw: () => void}} parts
  */
-function feederView(watch, { holdButton, drills, lastDrill, events, redraw }) {
+function feederView(watch, { drills, lastDrill, events, redraw }) {
   const { zone, feeder, state } = watch, live = zone.state === 'live';
   const shown = caseOf(feeder, state, feeder.relays.findIndex(r => r.name === choices.get('relay')));
   /** @param {number} relay */
@@ -135,21 +162,21 @@ function feederView(watch, { holdButton, drills, lastDrill, events, redraw }) {
     choices.set({ feeder: zone.name, relay: feeder.relays[relay].name });
     redraw();
   };
-  const heading = html('div', { class: 'heading' }, html('h1', {}, zone.name), html('span', { id: 'epoch' }, `epoch ${zone.epoch} · term ${zone.term}`),
+  const heading = html('div', { class: 'heading' }, html('h1', {}, zone.name), html('span', { id: 'epoch' }, zone.epoch === null ? 'epoch not known' : `epoch ${zone.epoch}`),
     zone.agents.map(a => chip(a.leads ? 'good' : a.health === 'ready' ? '' : 'warning', `${a.node} ${a.leads ? 'leads' : a.health.replace('_', ' ')}`)),
-    html('span', { class: 'actions' }, drills, holdButton('zones', zone.name, zone.held)));
+    html('span', { class: 'actions' }, drills, holdButton('zones', zone.name)));
   const troubled = zone.relays.filter(r => r.silent || r.group === 0).map(r => r.name);
   const notices = html('div', { class: 'notices' }, zone.attention.map(n => chip(n.severity, n.text)),
     live && troubled.length > 0 && chip('warning', shorten(troubled.join(', '), 80)),
-    zone.held && chip('note', 'the whole feeder is held on its defaults'), zone.attention.length === 0 && chip('good', 'nothing needs attention'),
-    !live && zone.epoch > 0 && chip('alarm', `what follows is ${age(zone.age_s)} old`), lastDrill && chip('drill', lastDrill));
+    zone.held && chip('note', 'the whole feeder is held'), zone.attention.length === 0 && chip('good', 'nothing needs attention'),
+    !live && zone.epoch !== null && chip('alarm', `what follows is ${age(zone.age_s)} old`), lastDrill && chip('drill', lastDrill));
   if (zone.relays.length === 0) return [heading, notices, events];
   /** @param {Child[]} children */
   const heard = (...children) => html('div', { class: !live && 'stale' }, children);
-  return [heading, notices,
-    heard(panel(['One-line diagram', html('span', { class: 'note' }, 'each square has its group, in grey if that is the default; e is its epoch, and green its lease; sites show output ≤ cap')],
+  return [heading, notices, heard(modePanel(zone)),
+    heard(panel(['One-line diagram', html('span', { class: 'note' }, 'each square has its group, in grey if that is the default; e is its epoch, green its lease, and purple a group of another mode; sites show offer ≤ cap')],
       html('div', { class: 'scroll', id: 'diagram' }, liveDiagram(watch, shown && feeder.pairs[shown.pair], choose)), lastSwitch(watch))),
     html('div', { class: 'columns' },
-      heard(livePair(watch, shown), panel('Relays', html('div', { class: 'scroll', id: 'relays' }, relayTable(watch, holdButton)))),
-      html('div', {}, events, heard(panel('Sites and transfers', html('div', { class: 'scroll' }, siteTable(watch, holdButton))))))];
+      heard(livePair(watch, shown), panel('Relays', html('div', { class: 'scroll', id: 'relays' }, relayTable(watch)))),
+      html('div', {}, heard(holdPanel(zone)), events, pastPanel(zone), heard(panel('Sites and transfers', html('div', { class: 'scroll', id: 'sites' }, siteTable(watch))))))];
 }

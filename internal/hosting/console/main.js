@@ -1,6 +1,7 @@
-// The console's frame: signing in, polling, and orders.
+// The console's frame: signing in, and polling.
 
-const pollMs = 250, staleMs = 1500;
+// While an order is under way, its progress is asked for more often.
+const pollMs = 250, eagerMs = 100, staleMs = 1500;
 
 const now = {
   /** @type {Utility | undefined} */ utility: undefined,
@@ -8,54 +9,31 @@ const now = {
   /** @type {ZoneEvent[]} */ events: [],
   /** @type {ZoneEvent | undefined} */ drill: undefined,
   /** @type {Error | undefined} */ failure: undefined,
-  // When the last request that was answered left.
+  // When the API last answered, as far as a late answer shows.
   heardAt: performance.now(),
   notableOnly: { overview: true, feeder: false },
-  search: '', outcome: '', polls: 0,
+  /** @type {Found | undefined} */ found: undefined,
+  /** @type {Rollout | Error | undefined} */ rollout: undefined,
+  search: '', polls: 0,
 };
 
 async function poll() {
   const started = performance.now(), turn = ++now.polls, feeder = choices.get('feeder');
   try {
-    const [utility, watch, { events }] = await Promise.all([
-      feeder !== null && now.utility || request(['utility']), feeder === null ? undefined : watchZone(feeder, now.watch),
-      request(['events'], { ...feeder !== null && { zone: feeder }, notable: String(now.notableOnly[feeder === null ? 'overview' : 'feeder']) })]);
-    if (turn === now.polls) Object.assign(now, { utility, watch, events, failure: undefined, heardAt: started });
+    const [utility, watch, { events }, { rollout }] = await Promise.all([
+      feeder !== null && now.utility || request(['utility'], look), feeder === null ? undefined : watchZone(feeder, now.watch),
+      request(['events'], { ...feeder !== null && { zone: feeder }, notable: String(now.notableOnly[feeder === null ? 'overview' : 'feeder']) }),
+      request(['rollout']).catch(failure => failure instanceof Refusal ? { rollout: failure } : Promise.reject(failure))]);
+    if (turn === now.polls) Object.assign(now, { utility, watch, events, rollout, failure: undefined, heardAt: Math.max(started, performance.now() - lookMs / 2) });
   } catch (failure) {
     if (turn === now.polls) Object.assign(now, { failure });
     if (failure instanceof Refusal && failure.code === 'unauthenticated') sessionStorage.removeItem('token');
   }
   if (turn !== now.polls) return; // the choice has changed, and another poll has taken over
+  const pause = outcomes.some(o => o.state === 'waiting') ? started + eagerMs - performance.now() : pollMs;
+  if (sessionStorage.getItem('token') && pause <= 0) poll(); // the API then works while this answer is drawn
+  else if (sessionStorage.getItem('token')) setTimeout(() => turn === now.polls && poll(), pause);
   draw();
-  if (sessionStorage.getItem('token')) setTimeout(() => turn === now.polls && poll(), pollMs);
-}
-
-/**
- * @param {string} what
- * @param {Parameters<typeof request>} call
- */
-async function order(what, ...call) {
-  now.outcome = `${what}: waiting`;
-  draw();
-  try {
-    /** @type {{epochs?: {epoch: number}[], unconfirmed?: string[]}} */
-    const { epochs, unconfirmed } = await request(...call);
-    now.outcome = epochs ? `${what}: certified in epoch ${epochs.map(e => e.epoch).join(', ')}` : '';
-    if (unconfirmed?.length) now.outcome += `. NOT confirmed on the default: ${unconfirmed.join(', ')}`;
-  } catch (failure) {
-    now.outcome = `${what} FAILED: ${failure instanceof Refusal ? failure.message : 'the API did not answer; it may yet take effect'}`;
-  }
-  draw();
-}
-
-/** @type {HoldButton} */
-function holdButton(kind, name, held) {
-  const verb = held ? 'Release' : 'Hold';
-  const onclick = () => {
-    const reason = prompt(`${verb} ${name}? Give a reason for the log.`);
-    if (reason !== null) order(`${verb} ${name}`, [kind, name, 'hold'], { reason }, held ? 'DELETE' : 'PUT');
-  };
-  return now.utility?.access === 'operate' && html('button', { onclick, 'aria-label': `${verb} ${name}` }, verb, kind === 'zones' && ' feeder');
 }
 
 function signIn() {
@@ -80,11 +58,11 @@ function content() {
     poll();
   };
   const events = panel(['Events', html('label', {}, html('input', { type: 'checkbox', checked: now.notableOnly[view] && '', onclick }), 'notable only')], eventList(now.events, !watch));
-  if (!watch) return overview(utility.zones, now.search, events);
+  if (!watch) return overview(utility.zones, now.search, now.found, events);
   now.drill = now.events.findLast(e => e.kind === 'drill') ?? (now.drill?.zone === watch.zone.name ? now.drill : undefined);
   const drills = utility.access === 'operate' && utility.drills.map(name => html('button',
-    { class: 'drill', onclick: () => order(name, ['zones', watch.zone.name, 'drills', name], {}, 'POST') }, name.replaceAll('-', ' ')));
-  return feederView(watch, { holdButton, drills, lastDrill: now.drill && `${clock(now.drill.at).slice(0, -4)} ${now.drill.text}`, events, redraw: draw });
+    { class: 'drill', onclick: () => order(name, () => ['done', 'started'], ['zones', watch.zone.name, 'drills', name], {}, 'POST') }, name.replaceAll('-', ' ')));
+  return feederView(watch, { drills, lastDrill: now.drill && `${clock(now.drill.at).slice(0, -4)} ${now.drill.text}`, events, redraw: draw });
 }
 
 const isStale = () => performance.now() - now.heardAt > staleMs;
@@ -96,21 +74,24 @@ function draw() {
     location.reload();
   };
   /** @param {Event} event */
-  const oninput = event => {
-    now.search = /** @type {HTMLInputElement} */(event.target).value;
+  const oninput = async event => {
+    const q = now.search = /** @type {HTMLInputElement} */(event.target).value;
+    draw();
+    const found = q ? await request(['search'], { q }).catch(() => undefined) : undefined;
+    if (q === now.search) now.found = found;
     draw();
   };
   document.title = [stale && signedIn && 'STALE', watch?.zone.name, utility?.name, 'epochrelay'].filter(part => part).join(' · ');
   patch(root, html('div', {},
     html('header', {}, html('a', { href: '#' }, html('b', {}, 'epochrelay'), utility && ` ${utility.name}`), watch && html('a', { href: '#' }, '← all feeders'),
-      signedIn && utility && [!watch && html('input', { type: 'search', placeholder: 'Find a feeder', 'aria-label': 'Find a feeder', value: now.search, oninput }),
+      signedIn && utility && [!watch && html('input', { type: 'search', placeholder: 'Find a feeder, relay or site', 'aria-label': 'Find a feeder, relay or site', value: now.search, oninput }),
         html('span', { class: 'actions' }, utility.drills.length > 0 && chip('drill', 'training: simulated grid'), chip(stale ? 'alarm' : 'good', stale ? 'stale' : 'live'),
           html('button', { onclick: signOut }, utility.access === 'read' ? 'Sign out (reading only)' : 'Sign out'))]),
     html('div', { role: 'alert' },
       signedIn && (stale || failure instanceof Refusal) && html('p', { class: 'verdict' }, failure instanceof Refusal ? failure.message
         : `The API has not answered for ${age((performance.now() - now.heardAt) / 1000)}, so all of this is old. Switching does not depend on it.`),
-      now.outcome && html('p', { class: 'outcome' }, now.outcome, html('button', { onclick: () => { now.outcome = ''; draw(); } }, 'Dismiss'))),
-    html('main', { class: signedIn && stale && 'stale', 'data-key': signedIn ? watch?.zone.name ?? '' : 'sign in' }, signedIn ? content() : signIn())));
+      outcomeList()),
+    html('main', { class: signedIn && stale && 'stale', 'data-key': signedIn ? watch?.zone.name ?? '' : 'sign in' }, signedIn ? [html('div', { class: 'above' }, rolloutPanel(now.rollout, watch?.zone.name)), content()] : signIn())));
 }
 
 // A token in the address is taken out of it at once, so that it stays out of bookmarks.

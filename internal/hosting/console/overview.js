@@ -9,18 +9,24 @@ const gravity = zone => zone.attention.length > 0 ? severities.indexOf(zone.atte
 /** @param {Summary[]} zones */
 function figures(zones) {
   const live = zones.filter(z => z.state === 'live');
-  /** @type {(of: Summary[], count: (zone: Summary) => number) => number} */
-  const sum = (of, count) => of.reduce((total, z) => total + count(z), 0);
-  /** @type {(name: string, value: number, whole?: number, kind?: string | false) => Element} */
-  const figure = (name, value, whole, kind) => html('div', { class: `figure ${kind || ''}` },
-    html('b', {}, number(value)), whole !== undefined && ` of ${number(whole)}`, html('div', { class: 'note' }, name));
+  /** @type {(of: Summary[], count: (zone: Summary) => number | undefined) => number} */
+  const sum = (of, count) => of.reduce((total, z) => total + (count(z) ?? 0), 0);
+  /** @type {(name: string, value: number | undefined, rest: string, kind?: string | false) => Element} */
+  const figure = (name, value, rest, kind) => html('div', { class: `figure ${kind || ''}` },
+    html('b', {}, value === undefined ? '?' : number(value)), rest, html('div', { class: 'note' }, name));
+  /** @param {number} count */
+  const feeders = count => `${number(count)} ${count === 1 ? 'feeder' : 'feeders'}`;
   const silent = sum(live, z => z.relays_silent), ready = sum(zones, z => z.agents_ready), agents = sum(zones, z => z.agent_count);
+  const heard = zones.filter(z => z.holds !== undefined), stale = zones.length - live.length, never = zones.length - heard.length;
+  const unknown = stale > 0 ? `; ${feeders(stale)} unknown` : '', anyLive = live.length > 0;
   return html('div', { class: 'figures' },
-    figure('feeders live', live.length, zones.length, live.length < zones.length && 'alarm'),
-    figure('agents ready', ready, agents, ready < agents && 'warning'),
-    figure('relays faster than their default', sum(live, z => z.relays_adapted), sum(zones, z => z.relay_count)),
-    figure('relays silent', silent, undefined, silent > 0 && 'warning'),
-    figure('holds', sum(live, z => z.holds)));
+    figure('feeders live', live.length, ` of ${number(zones.length)}`, stale > 0 && 'alarm'),
+    figure('agents ready', ready, ` of ${number(agents)}`, ready < agents && 'warning'),
+    figure(`relays faster than their default${unknown}`, anyLive ? sum(live, z => z.relays_adapted) : undefined, ` of ${number(sum(live, z => z.relay_count))}`),
+    figure(`relays silent${unknown}`, anyLive ? silent : undefined, '', silent > 0 && 'warning'),
+    // A hold outlives an outage, so the last that was heard counts.
+    figure(`holds${stale > never ? `; ${feeders(stale - never)} as last heard` : ''}${never > 0 ? `; ${feeders(never)} unknown` : ''}`,
+      heard.length > 0 ? sum(heard, z => z.holds) : undefined, ''));
 }
 
 /** @param {Summary[]} zones */
@@ -39,25 +45,35 @@ function attention(zones) {
 function tile(zone) {
   const live = zone.state === 'live';
   return html('a', {
-    href: linkTo(zone.name), class: `tile ${severities[gravity(zone)] ?? ''} ${live ? '' : 'old'}`,
-    style: `--adapted:${percent(live ? zone.relays_adapted / zone.relay_count || 0 : 0)}`,
-    title: [zone.name, ...zone.attention.map(notice => notice.text)].join('\n'),
-  }, html('b', {}, zone.name), html('span', {}, live ? `${zone.relays_adapted} of ${zone.relay_count} fast · epoch ${zone.epoch}` : `stale for ${age(zone.age_s)}`));
+    href: linkTo(zone.name), class: `tile ${severities[gravity(zone)] ?? ''} ${!live ? 'old' : zone.mode === 'normal' ? '' : 'moded'}`,
+    style: `--adapted:${percent(live ? (zone.relays_adapted ?? 0) / zone.relay_count || 0 : 0)}`,
+    title: [zone.name, modeText(zone), ...zone.attention.map(notice => notice.text)].join('\n'),
+  }, html('b', {}, zone.name), html('span', {}, live && (zone.change || zone.mode !== 'normal') ? modeText(zone) : live ? `${zone.relays_adapted} of ${zone.relay_count} fast`
+    : zone.state === 'unbegun' ? 'not begun' : zone.epoch === null ? 'not heard yet' : `stale for ${age(zone.age_s)}`));
+}
+
+/** @param {Found} found */
+function foundList({ found, more }) {
+  const things = found.filter(thing => thing.kind !== 'zone');
+  return things.length > 0 && panel('Relays, sites and transfers', html('div', { id: 'found', class: 'bar' }, things.map(({ kind, name, zone }) =>
+    zone ? html('a', { class: 'chip', href: linkTo(zone, { [kind === 'relay' ? kind : 'site']: name }) }, `${name} (${kind})`) : chip('', `${name} (in no zone)`)),
+  more > 0 && html('span', { class: 'note' }, `and ${number(more)} more`)));
 }
 
 /**
  * @param {Summary[]} zones
  * @param {string} search
+ * @param {Found | undefined} found
  * @param {Child} events
  */
-function overview(zones, search, events) {
+function overview(zones, search, found, events) {
   /** @type {Map<string, Summary[]>} */
   const substations = new Map();
   for (const zone of zones.filter(z => `${z.name}\n${z.substation}`.toLowerCase().includes(search.toLowerCase()))) {
     substations.set(zone.substation, [...substations.get(zone.substation) ?? [], zone]);
   }
   return [figures(zones), html('div', { class: 'columns' },
-    html('div', {}, html('div', {}, attention(zones)),
+    html('div', {}, html('div', {}, search && found && foundList(found)), html('div', {}, modeSummary([...substations.values()].flat())), html('div', {}, attention(zones)),
       panel(['Feeders', html('span', { class: 'note' }, 'the bar is the share of relays that are faster than their default')],
         substations.size === 0 && html('p', { class: 'note' }, 'No feeder or substation has that in its name.'),
         html('div', { class: `map ${[...substations.values()].flat().length > 48 ? 'dense' : ''}` }, [...substations].map(([name, feeders]) =>

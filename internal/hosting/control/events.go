@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,7 @@ const (
 	keptPerZone = 300
 )
 
-// Event is a change that the desk saw between two looks at a zone.
+// Event is a change that the client saw between two looks at a zone.
 type Event struct {
 	// ID rises, across restarts too unless the wall clock is set back.
 	ID   int64     `json:"id"`
@@ -28,9 +29,15 @@ type Event struct {
 	Group   *int   `json:"group,omitempty"`
 	Epoch   uint64 `json:"epoch,omitempty"`
 	Text    string `json:"text"`
+	// Doubt is set if At may be wrong by more than the links' delay.
+	Doubt string `json:"doubt,omitempty"`
+	// By and Reason are those of the order or the hold that it is about.
+	By     string `json:"by,omitempty"`
+	Reason string `json:"reason,omitempty"`
 
 	// echo marks a site's change in any zone but its first. Only that zone's own list has it.
 	echo bool
+	zone int
 }
 
 // Filter chooses events.
@@ -54,17 +61,22 @@ type Log struct {
 type recent struct {
 	events  []*Event
 	dropped int64
+	// since is the time from which none is missing.
+	since time.Time
 }
 
 func (r *recent) add(e *Event, most int) {
 	if len(r.events) == most {
+		if first := r.events[0]; first.At.After(r.since) {
+			r.since = first.At
+		}
 		r.dropped, r.events = r.events[0].ID, r.events[1:]
 	}
 	r.events = append(r.events, e)
 }
 
 func newLog(zones int) *Log {
-	before := recent{dropped: time.Now().UnixMicro()}
+	before := recent{dropped: time.Now().UnixMicro(), since: time.Now()}
 	return &Log{last: before.dropped, all: before, notable: before, zones: slices.Repeat([]recent{before}, zones)}
 }
 
@@ -72,7 +84,7 @@ func (l *Log) add(zone int, e *Event) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last++
-	e.ID, e.At = l.last, e.At.UTC()
+	e.ID, e.At, e.zone = l.last, e.At.UTC(), zone
 	l.zones[zone].add(e, keptPerZone)
 	if !e.echo {
 		l.all.add(e, keptInAll)
@@ -116,4 +128,24 @@ func (l *Log) Read(f Filter) (Page, <-chan struct{}) {
 		l.grown = make(chan struct{})
 	}
 	return page, l.grown
+}
+
+// Between returns the kept events of a zone, or of all, in a span and in order of time. Some before
+// whole may be missing.
+func (l *Log) Between(zone *int, from, to time.Time) (events []*Event, whole time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	whole, lists := l.all.since, [][]*Event{l.all.events, l.notable.events}
+	if zone != nil {
+		if lists = append(lists, l.zones[*zone].events); l.zones[*zone].since.Before(whole) {
+			whole = l.zones[*zone].since
+		}
+	}
+	for _, e := range slices.Concat(lists...) {
+		if (zone == nil || e.zone == *zone) && !e.At.Before(from) && !e.At.After(to) {
+			events = append(events, e)
+		}
+	}
+	slices.SortFunc(events, func(a, b *Event) int { return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.ID, b.ID)) })
+	return slices.Compact(events), whole
 }

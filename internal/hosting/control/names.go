@@ -1,6 +1,8 @@
 package control
 
 import (
+	"strings"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -8,12 +10,15 @@ import (
 // names finds things by what the grid calls them. Nodes' names are not taken, since one could be
 // the grid's name for something else.
 type names struct {
-	zoneNamed, siteNamed, transferNamed map[string]int
-	relayNamed                          map[string]node.ID
+	zoneNamed, siteNamed, transferNamed, islandNamed map[string]int
+	relayNamed                                       map[string]node.ID
 }
 
 func newNames(p *plan.Plan) names {
-	n := names{zoneNamed: map[string]int{}, siteNamed: map[string]int{}, transferNamed: map[string]int{}, relayNamed: map[string]node.ID{}}
+	n := names{
+		zoneNamed: map[string]int{}, siteNamed: map[string]int{}, transferNamed: map[string]int{},
+		islandNamed: map[string]int{}, relayNamed: map[string]node.ID{},
+	}
 	for z, zone := range p.Zones {
 		n.zoneNamed[zone.Name] = z
 		for r := range zone.Relays {
@@ -21,12 +26,16 @@ func newNames(p *plan.Plan) names {
 		}
 	}
 	for i := range p.Sites {
-		if site := &p.Sites[i]; site.Transfer {
+		if site := &p.Sites[i]; site.Island {
+			n.islandNamed[site.Name] = i
+		} else if site.Transfer {
 			n.transferNamed[site.Name] = i
 		} else {
 			n.siteNamed[site.Name] = i
 		}
 	}
+	delete(n.relayNamed, "") // vacancies
+	delete(n.siteNamed, "")
 	return n
 }
 
@@ -50,4 +59,58 @@ func (n *names) FindSite(name string) (int, error) { return find(n.siteNamed, "s
 // FindTransfer returns a transfer's index among the plan's sites.
 func (n *names) FindTransfer(name string) (int, error) {
 	return find(n.transferNamed, "transfer", name)
+}
+
+// FindIsland returns the index of an island's boundary among the plan's sites.
+func (n *names) FindIsland(name string) (int, error) { return find(n.islandNamed, "island", name) }
+
+// foundAtMost bounds the answer to a search.
+const foundAtMost = 50
+
+// Found is the first things whose names have some text in them.
+type Found struct {
+	Found []Thing `json:"found"`
+	// More counts the rest.
+	More int `json:"more"`
+}
+
+// Thing is a zone, relay, site, transfer or island.
+type Thing struct {
+	Kind string `json:"kind"`
+	Name string `json:"name"`
+	// Zone is one that it belongs to, if any does.
+	Zone string `json:"zone,omitempty"`
+}
+
+// Search finds things by part of their name, in any case. One with just that name comes first.
+func (d *Client) Search(text string) Found {
+	var exact, others []Thing
+	text = strings.ToLower(text)
+	offer := func(thing Thing) {
+		if name := strings.ToLower(thing.Name); name == text {
+			exact = append(exact, thing)
+		} else if strings.Contains(name, text) {
+			others = append(others, thing)
+		}
+	}
+	for _, z := range d.Plan.Zones {
+		offer(Thing{"zone", z.Name, z.Name})
+	}
+	for i := range d.Plan.Sites {
+		site := &d.Plan.Sites[i]
+		thing := Thing{Kind: site.Kind(), Name: site.Name}
+		if site.Transfer {
+			thing.Zone = d.Plan.Zones[d.feeders(site)[0]].Name
+		} else if len(site.Zones) > 0 {
+			thing.Zone = d.Plan.Zones[site.Zones[0]].Name
+		}
+		offer(thing)
+	}
+	for _, z := range d.Plan.Zones {
+		for r := range z.Relays {
+			offer(Thing{"relay", z.Relays[r].Name, z.Name})
+		}
+	}
+	all := append(append([]Thing{}, exact...), others...)
+	return Found{all[:min(len(all), foundAtMost)], max(0, len(all)-foundAtMost)}
 }

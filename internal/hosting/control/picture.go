@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -10,17 +11,19 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// longestLook is how long a reading waits for the leader, before it makes do with the last answer.
-const longestLook = 400 * time.Millisecond
-
 // Zone is all that is known of a zone. Until a leader has answered it has no relays or sites.
 type Zone struct {
 	Summary
-	Held        bool                `json:"held"`
+	Held        *bool               `json:"held"`
 	Certificate *record.Certificate `json:"certificate,omitempty"`
-	Agents      []Agent             `json:"agents"`
-	Relays      []Relay             `json:"relays"`
-	Sites       []Site              `json:"sites"`
+	// HoldList has each person's holds, and Moves those of the change under way.
+	HoldList []Hold `json:"hold_list"`
+	Moves    []Move `json:"moves"`
+	// ModeOrder says who last ordered a mode, and why.
+	ModeOrder *Hold   `json:"mode_order,omitempty"`
+	Agents    []Agent `json:"agents"`
+	Relays    []Relay `json:"relays"`
+	Sites     []Site  `json:"sites"`
 }
 
 // Agent is one agent's health.
@@ -30,105 +33,91 @@ type Agent struct {
 	Leads  bool    `json:"leads"`
 }
 
-// Relay is what a zone's leader last heard from a relay.
-type Relay struct {
-	Name string  `json:"name"`
-	Node node.ID `json:"node"`
-	Zone string  `json:"zone"`
-	// Stale says that the zone is not live or the relay is silent, so it may have left Group.
-	Stale    bool       `json:"stale"`
-	Group    plan.Group `json:"group"`
-	Assigned plan.Group `json:"assigned"`
-	Default  plan.Group `json:"default"`
-	Epoch    uint64     `json:"epoch"`
-	Since    time.Time  `json:"since,omitzero"`
-	// LeaseS is the least time for which it keeps a group other than its default.
-	LeaseS     float64 `json:"lease_s"`
-	RoundTripS float64 `json:"round_trip_s"`
-	Silent     bool    `json:"silent"`
-	Busy       bool    `json:"busy"`
-	Pinned     bool    `json:"pinned"`
-	Held       bool    `json:"held"`
-	Fuse       bool    `json:"fuse"`
-}
-
 // Site is what a zone has saved of a site or a transfer. Output, Wish and Cap are shares of nameplate.
 type Site struct {
-	Name      string  `json:"name"`
-	Node      node.ID `json:"node"`
-	Transfer  bool    `json:"transfer"`
-	Connected bool    `json:"connected"`
-	Output    float64 `json:"output"`
-	Wish      float64 `json:"wish"`
-	Cap       float64 `json:"cap"`
-	PromiseS  float64 `json:"promise_s"`
-	Unbound   bool    `json:"unbound"`
-	Held      bool    `json:"held"`
-	Refused   string  `json:"refused,omitempty"`
+	Name     string  `json:"name"`
+	Node     node.ID `json:"node"`
+	Transfer bool    `json:"transfer"`
+	// Connected, Output and Wish are nil if no status is saved.
+	Connected *bool    `json:"connected"`
+	Output    *float64 `json:"output"`
+	Wish      *float64 `json:"wish"`
+	Cap       float64  `json:"cap"`
+	PromiseS  float64  `json:"promise_s"`
+	Unbound   bool     `json:"unbound"`
+	Held      bool     `json:"held"`
+	// Island is set for an island's boundary. Logged is set for a switch with logged permits, whose Position is as last heard.
+	Island   bool   `json:"island,omitempty"`
+	Logged   bool   `json:"logged,omitempty"`
+	Position string `json:"position,omitempty"`
+	Refused  string `json:"refused,omitempty"`
 }
 
 // Zone asks a zone's leader how it stands.
-func (d *Desk) Zone(ctx context.Context, index int) Zone {
+func (d *Client) Zone(ctx context.Context, index int) Zone {
 	z := d.zones[index]
-	d.mu.Lock()
-	stale := z.stale
-	d.mu.Unlock()
-	if !stale {
-		ctx, cancel := context.WithTimeout(ctx, longestLook)
-		defer cancel()
-		d.askLeader(ctx, z, &wire.Ask{}, func(*wire.View) bool { return true })
+	picture, view := d.picture(z, d.refresh(ctx, z))
+	if view != nil {
+		explain(z.plan, view, picture.Relays) // slow enough to be kept out of the lock
 	}
+	picture.Relays = slices.DeleteFunc(picture.Relays, func(r Relay) bool { return z.plan.Relays[r.Node.Index()].Vacant() })
+	return picture
+}
 
+func (d *Client) picture(z *zone, read uint64) (Zone, *wire.View) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
-	picture := Zone{Summary: d.summary(now, z), Held: z.held(wire.WholeZone, 0), Relays: []Relay{}, Sites: []Site{}}
+	picture := Zone{Summary: d.summary(now, z, read), HoldList: z.holds(), Moves: []Move{}, Relays: []Relay{}, Sites: []Site{}}
 	for a, id := range z.ids {
 		picture.Agents = append(picture.Agents, Agent{id, z.agents[a].healthAt(now), picture.State == Live && z.view.Certificate.Leader == a})
 	}
 	if z.view == nil {
-		return picture
+		return picture, nil
 	}
-	picture.Certificate = record.CertificateOf(&node.Certified{Certificate: *z.view.Certificate}, d.Plan.Digest)
+	if picture.Change != nil {
+		picture.Moves = z.route(z.goal())
+	}
+	if who := modeOrder(z.view); who.At != 0 {
+		picture.ModeOrder = new(z.holdOf(wire.Note{Author: who}))
+	}
+	picture.Held = new(z.held(wire.WholeZone, 0))
+	picture.Certificate = record.CertificateOf(&node.Certified{Certificate: *z.view.Certificate}, d.node.Config.Roster.Digest(d.Plan, z.plan.Index))
 	for r := range z.view.Relays {
-		picture.Relays = append(picture.Relays, z.relay(now, r))
+		picture.Relays = append(picture.Relays, z.relay(now, r, picture.State == Live))
 	}
 	for i := range z.view.Sites {
 		picture.Sites = append(picture.Sites, z.site(now, i))
 	}
-	return picture
+	return picture, z.view
 }
 
-// Relay asks a relay's leader how it stands.
-func (d *Desk) Relay(ctx context.Context, id node.ID) (Relay, error) {
-	picture := d.Zone(ctx, id.Zone())
-	if len(picture.Relays) == 0 {
-		return Relay{}, Refuse(Unreachable, "no leader of %s has answered yet", picture.Name)
+// known is nil for the zero that stands for no value.
+func known[T comparable](value T) *T {
+	var zero T
+	if value == zero {
+		return nil
 	}
-	return picture.Relays[id.Index()], nil
+	return &value
 }
 
-func (z *zone) relay(now time.Time, r int) Relay {
-	heard, planned := &z.view.Relays[r], &z.plan.Relays[r]
-	relay := Relay{
-		Name: planned.Name, Node: node.Relay(z.plan.Index, r), Zone: z.plan.Name,
-		Group: heard.Group, Assigned: z.view.Certificate.Groups[r], Default: planned.Default(), Epoch: heard.Epoch, Since: z.moved[r].UTC(),
-		LeaseS: seconds(max(0, heard.Lease-now.Sub(z.heard))), RoundTripS: seconds(heard.RoundTrip),
-		Silent: heard.Silent, Busy: heard.Busy, Pinned: heard.Pinned, Held: z.held(wire.OneRelay, r), Fuse: planned.IsFuse(),
-	}
-	if relay.Fuse { // it has no node to hear from
-		relay.Group, relay.Silent, relay.Pinned = relay.Default, false, false
-	}
-	relay.Stale = relay.Silent || z.state(now) != Live
-	return relay
+// left is what remains now of a time that the leader gave in its view.
+func (z *zone) left(now time.Time, d time.Duration) float64 {
+	return seconds(max(0, node.AtLeast(d)-z.delay-now.Sub(z.heard)))
 }
 
 func (z *zone) site(now time.Time, i int) Site {
 	heard, planned := &z.view.Sites[i], &z.plan.Sites[i]
-	return Site{
+	site := Site{
 		Name: planned.Name, Node: node.Site(planned.Index), Transfer: planned.Transfer, Refused: planned.Refused,
-		Connected: heard.Saved.Status.Connected, Output: share(heard.Saved.Status.Output),
-		Wish: top(planned, heard.Saved.Wish), Cap: top(planned, heard.Cap), PromiseS: seconds(max(0, heard.Promise-now.Sub(z.heard))),
+		Cap: top(planned, heard.Cap), PromiseS: z.left(now, heard.Promise),
 		Unbound: heard.Saved.Unbound, Held: z.held(wire.OneSite, planned.Index),
 	}
+	if site.Island, site.Logged = planned.Island, planned.Control == plan.Switched; site.Logged && heard.Positioned {
+		site.Position = positions[heard.Position]
+	}
+	if saved := heard.Saved; saved.Seq > 0 {
+		site.Connected, site.Output, site.Wish = &saved.Status.Connected, new(share(saved.Status.Output)), new(top(planned, saved.Wish))
+	}
+	return site
 }

@@ -5,16 +5,25 @@ import "fmt"
 // Code says why a request did not succeed. Programs rely on these, so none is ever renamed.
 type Code string
 
-// The codes. After the last four, an order may or may not have taken effect, and can be repeated.
+// The codes. After the last six, an order may or may not have taken effect, and can be repeated.
 const (
 	NotFound         Code = "not_found"
 	NotRecorded      Code = "not_recorded"
 	NotGoverned      Code = "not_governed"
 	HasDevice        Code = "has_device"
+	NotTaken         Code = "not_taken"
 	Superseded       Code = "superseded"
 	TransferRefused  Code = "transfer_refused"
 	TransferConflict Code = "transfer_conflict"
 	TransferUnknown  Code = "transfer_unknown"
+	TransferDeclined Code = "transfer_declined"
+	NoSuchMode       Code = "no_such_mode"
+	ModeRefused      Code = "mode_refused"
+	BypassRefused    Code = "bypass_refused"
+	TooManyHolds     Code = "too_many_holds"
+	ClockBehind      Code = "clock_behind"
+	NotFinished      Code = "not_finished"
+	NotBegun         Code = "not_begun"
 	Unreachable      Code = "unreachable"
 	NotSaved         Code = "not_saved"
 	NotPermitted     Code = "not_permitted"
@@ -25,6 +34,8 @@ const (
 type Refusal struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// Zones has each zone's outcome of an order for a mode.
+	Zones []Ordered `json:"zones,omitempty"`
 }
 
 func (r *Refusal) Error() string { return r.Message + " (" + string(r.Code) + ")" }

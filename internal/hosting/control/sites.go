@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -24,7 +23,20 @@ type Standing struct {
 	Limit float64 `json:"limit"`
 	// Permitted says that the status is a connected one, and that the limit covers it.
 	Permitted bool `json:"permitted"`
+	// Position is where a switch with logged permits may now be, and Declined which zone has turned it down, and why.
+	Position string `json:"position,omitempty"`
+	Declined string `json:"declined,omitempty"`
+	// Driven says that its node works the switchgear. Position is then as read, and Known is false while it cannot be.
+	Driven bool `json:"driven,omitempty"`
+	// Live says that an island may part and return with no outage.
+	Live bool `json:"live,omitempty"`
+	// Sheds names the machines that must be kept off while an island is not at home.
+	Sheds []string `json:"sheds,omitempty"`
+
+	reason node.Reason
 }
+
+var positions = map[plan.Position]string{plan.Home: "home", plan.Open: "open", plan.Away: "away"}
 
 // Epoch is an epoch of a zone.
 type Epoch struct {
@@ -32,36 +44,60 @@ type Epoch struct {
 	Epoch uint64 `json:"epoch"`
 }
 
-func (d *Desk) standing(site *plan.Site, told *wire.Told) Standing {
+func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 	s := Standing{
-		Name: site.Name, Node: node.Site(site.Index), Known: told.Seq > 0, Connected: told.Status.Connected, Output: share(told.Status.Output),
-		Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish,
+		Name: site.Name, Node: node.Site(site.Index), Known: told.Seq > 0 && !told.Unread, Driven: told.Driven, Connected: told.Status.Connected, Output: share(told.Status.Output),
+		Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread,
 	}
 	for i, epoch := range told.Epochs {
 		if epoch > 0 && s.Known {
 			s.Epochs = append(s.Epochs, Epoch{d.Plan.Zones[site.Zones[i]].Name, epoch})
 		}
 	}
+	if site.Control == plan.Switched && s.Known {
+		s.Position = positions[told.Position]
+	}
+	if s.reason = told.Declined.Reason; s.reason != 0 && told.Declined.Zone < len(d.zones) {
+		s.Declined = d.Plan.Zones[told.Declined.Zone].Name + ": " + s.reason.String()
+	}
+	if site.Island {
+		zone := d.Plan.Zones[d.feeders(site)[0]]
+		s.Live = zone.ModeOf(site.Index) > 0 && !zone.Modes[zone.ModeOf(site.Index)-1].Isolated
+		for _, machine := range zone.Sheds(site.Index) {
+			s.Sheds = append(s.Sheds, d.Plan.Sites[machine].Name)
+		}
+	}
 	s.Saved = len(s.Epochs) == len(site.Zones)
 	return s
 }
 
-// tell gives a site a status, or with nil only asks, until its standing is enough or time is up.
-func (d *Desk) tell(ctx context.Context, index int, status *plan.Status, enough func(Standing) bool) (Standing, error) {
-	site := &d.Plan.Sites[index]
+func governed(site *plan.Site) error {
 	if len(site.Zones) == 0 {
-		return Standing{}, Refuse(NotGoverned, "%s moves no zone's currents, so it has no node", site.Name)
+		return Refuse(NotGoverned, "%s moves no zone's currents, so it has no node", site.Name)
+	}
+	return nil
+}
+
+// tell gives a site a status, or with none only asks, until its standing is enough or time is up.
+func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough func(Standing) bool) (Standing, error) {
+	site := &d.Plan.Sites[index]
+	if err := governed(site); err != nil {
+		return Standing{}, err
 	}
 	var standing Standing
 	err := Refuse(Unreachable, "the node of %s (%s) does not answer", site.Name, node.Site(index))
-	message := &wire.Tell{Number: d.number.Add(1), Status: status}
-	ask(ctx, d, message, func(told *wire.Told) bool {
+	status := message.Status
+	message.Number = d.next()
+	ask(ctx, d, &message, func(told *wire.Told) bool {
 		if told.Number != message.Number || len(told.Epochs) != len(site.Zones) {
 			return false
 		}
 		switch standing, err = d.standing(site, told), nil; {
 		case status != nil && !told.Remote:
 			err = Refuse(HasDevice, "%s takes its status from its own equipment", site.Name)
+		case status != nil && told.Untaken:
+			err = Refuse(NotTaken, "the switchgear of %s does not show the request: it is in local control, locked out or out of reach", site.Name)
+			return false
 		case status != nil && told.Status != *status:
 			err = Refuse(Superseded, "a later request has given %s another status", site.Name)
 		}
@@ -71,13 +107,13 @@ func (d *Desk) tell(ctx context.Context, index int, status *plan.Status, enough 
 }
 
 // Standing asks a site or a transfer how it stands.
-func (d *Desk) Standing(ctx context.Context, site int) (Standing, error) {
-	return d.tell(ctx, site, nil, func(Standing) bool { return true })
+func (d *Client) Standing(ctx context.Context, site int) (Standing, error) {
+	return d.tell(ctx, site, wire.Tell{}, func(Standing) bool { return true })
 }
 
 // Report gives a site its status, and waits until every one of its zones has saved it.
-func (d *Desk) Report(ctx context.Context, site int, status plan.Status) (Standing, error) {
-	s, err := d.tell(ctx, site, &status, func(s Standing) bool { return s.Saved })
+func (d *Client) Report(ctx context.Context, site int, status plan.Status) (Standing, error) {
+	s, err := d.tell(ctx, site, wire.Tell{Status: &status}, func(s Standing) bool { return s.Saved })
 	if err == nil && !s.Saved {
 		err = Refuse(NotSaved, "%s has the status, but not all of its zones have saved it yet", s.Name)
 	}
@@ -86,61 +122,13 @@ func (d *Desk) Report(ctx context.Context, site int, status plan.Status) (Standi
 
 // Permit is Report that also waits until the site may give what it wishes. If time runs out first,
 // the wish stands. While a zone is down, a site is permitted as its promise ends, with nothing saved.
-func (d *Desk) Permit(ctx context.Context, site int, status plan.Status) (Standing, error) {
+func (d *Client) Permit(ctx context.Context, site int, status plan.Status) (Standing, error) {
 	if !status.Connected {
 		return d.Report(ctx, site, status)
 	}
-	s, err := d.tell(ctx, site, &status, func(s Standing) bool { return s.Saved && s.Permitted })
+	s, err := d.tell(ctx, site, wire.Tell{Status: &status}, func(s Standing) bool { return s.Saved && s.Permitted })
 	if err == nil && !s.Permitted {
 		err = Refuse(NotPermitted, "%s has no permit yet, and its wish stands; its limit is %g", s.Name, s.Limit)
 	}
 	return s, err
-}
-
-// Transfer asks for a transfer's permit, if no other transfer is under way on either feeder.
-// It asks the other ties themselves, so the interlock outlives the desk.
-func (d *Desk) Transfer(ctx context.Context, site int) (Standing, error) {
-	planned, first := &d.Plan.Sites[site], len(d.Grid.Sites)
-	if planned.Refused != "" {
-		return Standing{}, Refuse(TransferRefused, "the plan refuses %s: %s", planned.Name, planned.Refused)
-	}
-	feeders := []int{d.Grid.Transfers[site-first].From, d.Grid.Transfers[site-first].To}
-	if !d.claim(feeders, true) {
-		return Standing{}, Refuse(TransferConflict, "another request for a transfer is under way on a feeder of %s", planned.Name)
-	}
-	defer d.claim(feeders, false)
-	for i := range d.Grid.Transfers {
-		t, other := &d.Grid.Transfers[i], &d.Plan.Sites[first+i]
-		if other == planned || other.Refused != "" || !slices.Contains(feeders, t.From) && !slices.Contains(feeders, t.To) {
-			continue
-		}
-		switch s, err := d.Standing(ctx, other.Index); {
-		case err != nil:
-			return Standing{}, Refuse(TransferUnknown, "%s shares a feeder with %s, whose node does not answer", planned.Name, other.Name)
-		case !s.Known:
-			return Standing{}, Refuse(TransferUnknown, "%s shares a feeder with %s, whose position has not been reported since its node started; "+
-				"withdraw that one if it is in its normal position", planned.Name, other.Name)
-		case s.Connected:
-			return Standing{}, Refuse(TransferConflict, "%s shares a feeder with %s, which is asked for or in force", planned.Name, other.Name)
-		}
-	}
-	return d.Permit(ctx, site, plan.Status{Connected: true, Output: plan.FullOutput})
-}
-
-// Withdraw says that a transfer's switches are in their normal position, and gives up its permit.
-func (d *Desk) Withdraw(ctx context.Context, site int) (Standing, error) {
-	return d.Report(ctx, site, plan.Status{})
-}
-
-// claim takes or frees all of some feeders, and reports whether it could.
-func (d *Desk) claim(feeders []int, claimed bool) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if slices.ContainsFunc(feeders, func(f int) bool { return d.zones[f].claimed == claimed }) {
-		return false
-	}
-	for _, f := range feeders {
-		d.zones[f].claimed = claimed
-	}
-	return true
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -12,8 +13,11 @@ import (
 
 // A zone's state.
 const (
-	// Live says that a leader has answered lately. In any other state the figures are stale.
+	// Live says that a leader has answered with all that was confirmed before the reading began.
+	// In any other state the figures are stale.
 	Live = "live"
+	// Unbegun says that most of its agents have no log, and wait for an operator.
+	Unbegun = "unbegun"
 	// Leaderless says that agents answer, but none of them leads.
 	Leaderless = "leaderless"
 	// Unheard says that no agent answers. The zone may be working all the same.
@@ -25,27 +29,46 @@ type Summary struct {
 	Name       string `json:"name"`
 	Substation string `json:"substation"`
 	State      string `json:"state"`
-	// AgeS is how old the leader's last answer is. Epoch is 0 if there has been none.
+	// AgeS is how old the leader's last answer is. Epoch, Term and Tallies are nil if there has been none.
 	AgeS  float64 `json:"age_s"`
-	Epoch uint64  `json:"epoch"`
-	Term  uint64  `json:"term"`
+	Epoch *uint64 `json:"epoch"`
+	Term  *uint64 `json:"term"`
+	// Mode is nil if it is not known. Modes are those that can be ordered, if there is a choice.
+	Mode   *string  `json:"mode"`
+	Modes  []string `json:"modes,omitempty"`
+	Change *Change  `json:"change,omitempty"`
+	// Bypassed names the relay that is declared out, if any.
+	Bypassed string `json:"bypassed,omitempty"`
 	Counts
+	*Tallies
 	// Attention is what an operator should know, the gravest first.
 	Attention []Notice `json:"attention"`
 }
 
-// Counts are a zone's tallies. Fuses are in none of them.
+// Tallies are what only a leader knows. Fuses are in none of them.
+type Tallies struct {
+	Adapted    int `json:"relays_adapted"`
+	Silent     int `json:"relays_silent"`
+	Inactive   int `json:"relays_inactive"`
+	Local      int `json:"relays_local"`
+	Unwritable int `json:"relays_unwritable"`
+	Astray     int `json:"relays_astray"`
+	// Exposed counts the relays in local control, and the switches that are in force without their settings.
+	Exposed int `json:"exposures"`
+	// Uncommissioned relays need a pass that they lack, and Revoked ones have lost theirs.
+	Uncommissioned int `json:"relays_uncommissioned"`
+	Revoked        int `json:"relays_revoked"`
+	Unbound        int `json:"sites_unbound"`
+	Holds          int `json:"holds"`
+}
+
+// Counts are what the client knows by itself.
 type Counts struct {
 	Relays       int `json:"relay_count"`
-	Adapted      int `json:"relays_adapted"`
-	Silent       int `json:"relays_silent"`
-	Inactive     int `json:"relays_inactive"`
-	Unbound      int `json:"sites_unbound"`
-	Holds        int `json:"holds"`
 	Agents       int `json:"agent_count"`
 	AgentsReady  int `json:"agents_ready"`
 	DisksFailing int `json:"disks_failing"`
-	// Switches and Elections are those that the desk has seen.
+	// Switches and Elections are those that the client has seen.
 	Switches  uint64 `json:"switches"`
 	Elections uint64 `json:"elections"`
 }
@@ -56,24 +79,38 @@ type Notice struct {
 	Text     string `json:"text"`
 }
 
-// Summaries returns every zone, in the plan's order.
-func (d *Desk) Summaries() []Summary {
+// Summaries asks every zone's leader how it stands, and returns them in the plan's order.
+func (d *Client) Summaries(ctx context.Context) []Summary {
+	read := d.refresh(ctx, d.zones...)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now, all := time.Now(), make([]Summary, len(d.zones))
 	for i, z := range d.zones {
-		all[i] = d.summary(now, z)
+		all[i] = d.summary(now, z, read)
 	}
 	return all
 }
 
-func (d *Desk) summary(now time.Time, z *zone) Summary {
+// Hearing reports whether any zone's leader has answered lately.
+func (d *Client) Hearing() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(d.zones, func(z *zone) bool { return z.state(time.Now(), 0) == Live })
+}
+
+func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 	s := Summary{
-		Name: z.plan.Name, Substation: d.Grid.Feeders[z.plan.Index].Substation, State: z.state(now),
+		Name: z.plan.Name, Substation: d.Grid.Feeders[z.plan.Index].Substation, State: z.state(now, read),
 		AgeS: seconds(now.Sub(z.heard)), Counts: z.count(now), Attention: []Notice{},
 	}
 	if z.view != nil {
-		s.Epoch, s.Term = z.view.Certificate.Epoch, z.view.Term
+		s.Epoch, s.Term, s.Tallies = &z.view.Certificate.Epoch, &z.view.Term, z.tally()
+		if s.Mode, s.Change = z.mode(), z.change(now); z.out() >= 0 {
+			s.Bypassed = z.plan.Relays[z.out()].Name
+		}
+	}
+	if modes := z.orderables(); len(modes) > 1 {
+		s.Modes = modes
 	}
 	say := func(severity string, count int, one, many string) {
 		if count == 1 {
@@ -86,29 +123,65 @@ func (d *Desk) summary(now time.Time, z *zone) Summary {
 	case Unheard:
 		say("alarm", 1, "no agent answers, so its state is unknown", "")
 		return s
+	case Unbegun:
+		say("alarm", 1, "it has no log, and grants nothing until `ctl begin`", "")
+		return s
 	case Leaderless:
 		say("alarm", 1, "no leader answers; without one its relays go to their defaults", "")
 	default:
+		if s.Bypassed != "" {
+			say("alarm", 1, s.Bypassed+" is declared out, and must stay bypassed until it is reinstated", "")
+		}
+		for _, name := range z.uncovered() {
+			say("alarm", 1, name+" is closed without its settings, so faults may find less than the margin", "")
+		}
+		for _, name := range z.unshed() {
+			say("alarm", 1, name+" is connected in an island, where it could feed a fault for too long: switch it off", "")
+		}
+		if s.Change != nil {
+			s.Attention = append(s.Attention, s.Change.notice())
+		}
+		say("alarm", s.Astray, "1 relay is on a group that it was not given, until it is released",
+			"relays are on groups that they were not given, until they are released")
 		say("alarm", s.Inactive, "1 relay is inactive", "relays are inactive")
+		say("alarm", s.Local, "1 relay is in local control, so faults may find less than the margin", "relays are in local control, so faults may find less than the margin")
+		say("alarm", s.Revoked, "1 relay has lost its pass", "relays have lost their passes")
+		say("alarm", s.Unwritable, "1 relay can be read but not written", "relays can be read but not written")
 		say("warning", s.Silent, "1 relay is silent", "relays are silent")
+		say("warning", s.Uncommissioned, "1 relay is not commissioned", "relays are not commissioned")
 	}
 	say("warning", s.DisksFailing, "1 agent's disk fails", "agents' disks fail")
 	say("warning", s.Agents-s.AgentsReady-s.DisksFailing, "1 agent is down or recovering", "agents are down or recovering")
+	if s.State == Live && s.Spare() == 0 {
+		say("warning", 1, "one more agent's restart would stop it", "")
+	}
 	if s.State == Live {
 		say("warning", s.Unbound, "1 site or tie has no known status", "sites or ties have no known status")
 		say("note", s.Holds, "1 operator's hold", "operators' holds")
 	}
+	gravity := func(n Notice) int { return slices.Index([]string{"alarm", "warning", "note"}, n.Severity) }
+	slices.SortStableFunc(s.Attention, func(a, b Notice) int { return gravity(a) - gravity(b) })
 	return s
 }
 
-func (z *zone) state(now time.Time) string {
+// Spare is how many more agents the zone can be without.
+func (c Counts) Spare() int { return max(0, c.AgentsReady-node.Majority(c.Agents)) }
+
+// state is how the zone stands for a reading with that number.
+func (z *zone) state(now time.Time, read uint64) string {
 	switch {
-	case z.view != nil && now.Sub(z.heard) <= staleAfter:
+	case z.view != nil && z.read >= read && (read > 0 || now.Sub(z.heard) <= staleAfter):
 		return Live
+	case z.unbegun(now):
+		return Unbegun
 	case slices.ContainsFunc(z.agents, func(a agent) bool { return now.Sub(a.heard) <= staleAfter/2 }):
 		return Leaderless
 	}
 	return Unheard
+}
+
+func (z *zone) unbegun(now time.Time) bool {
+	return slices.ContainsFunc(z.agents, func(a agent) bool { return a.unbegun && a.heard.After(z.heard) && now.Sub(a.heard) <= staleAfter })
 }
 
 func (z *zone) count(now time.Time) Counts {
@@ -122,24 +195,44 @@ func (z *zone) count(now time.Time) Counts {
 		}
 	}
 	for r := range z.plan.Relays {
-		planned := &z.plan.Relays[r]
-		if planned.IsFuse() {
-			continue
+		if !z.words[r].fuse {
+			c.Relays++
 		}
-		switch c.Relays++; {
-		case z.view == nil:
-		case z.view.Relays[r].Silent:
+	}
+	return c
+}
+
+func (z *zone) tally() *Tallies {
+	c := &Tallies{Holds: len(z.view.Holds)}
+	for r := range z.plan.Relays {
+		heard, word := &z.view.Relays[r], &z.words[r]
+		switch {
+		case word.fuse:
+		case word.silent:
 			c.Silent++
-		case z.view.Relays[r].Group == plan.Inactive:
+		case heard.Unheard || heard.Unreadable || heard.Local:
+		case heard.Group == plan.Inactive:
 			c.Inactive++
-		case z.view.Relays[r].Group < planned.Default():
+		case heard.Group < word.normal:
 			c.Adapted++
 		}
+		switch z.commissioning(r) {
+		case uncommissioned, changed:
+			c.Uncommissioned++
+		case revoked:
+			c.Revoked++
+		}
+		if heard.Local {
+			c.Local++
+		}
+		if heard.Astray && !heard.Local {
+			c.Astray++
+		}
+		if heard.Unwritable {
+			c.Unwritable++
+		}
 	}
-	if z.view == nil {
-		return c
-	}
-	c.Holds = len(z.view.Holds)
+	c.Exposed = c.Local + len(z.uncovered())
 	for i := range z.view.Sites {
 		if site := &z.plan.Sites[i]; z.view.Sites[i].Saved.Unbound && site.Refused == "" && !z.held(wire.OneSite, site.Index) {
 			c.Unbound++

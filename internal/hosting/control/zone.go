@@ -2,7 +2,6 @@ package control
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -10,19 +9,31 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// zone is what the desk has heard from one zone, and turns the differences into events.
+// zone is what the client has heard from one zone, and turns the differences into events.
 type zone struct {
 	plan *plan.Zone
 	ids  []node.ID
 	log  *Log
-	// view is the leader's last. heard is when it came, or the desk's start.
+	// view is the leader's last. heard is when it came, or the client's start, and delay the most that it took.
 	view  *wire.View
 	heard time.Time
+	delay time.Duration
 	stale bool
-	// moved is when each relay came onto its group.
-	moved               []time.Time
+	reading
+	// ordering is full while the zone is being given an order, and searching while its record has all the searches that it may.
+	ordering, searching chan struct{}
+	words               []lastWord
+	// legs keeps each mode's moves there and back, once they are needed.
+	legs                map[way][]Move
 	agents              []agent
 	switches, elections uint64
+	// saving and settling add up those of every term.
+	saving, settling wire.Histogram
+	// step is the goal, mode and phase that the zone has had since stepped. stall is the last one announced of that step.
+	step    [3]int
+	stepped time.Time
+	stalled bool
+	stall   string
 	// claimed is set while a transfer is being asked for.
 	claimed bool
 }
@@ -30,6 +41,7 @@ type zone struct {
 type agent struct {
 	heard                  time.Time
 	recovered, diskFailing bool
+	unbegun                bool
 	// origin is when its clock read 0, by the least delayed of its views.
 	origin time.Time
 	// health is as last announced.
@@ -45,10 +57,11 @@ const (
 )
 
 func newZone(planned *plan.Zone, log *Log, now time.Time) *zone {
-	z := &zone{plan: planned, log: log, heard: now, moved: make([]time.Time, len(planned.Relays))}
-	for a := range planned.Agents {
-		z.ids, z.agents = append(z.ids, node.Agent(planned.Index, a)), append(z.agents, agent{})
+	z := &zone{plan: planned, log: log, legs: map[way][]Move{}, heard: now, ordering: make(chan struct{}, 1), searching: make(chan struct{}, searchedAtOnce), words: make([]lastWord, len(planned.Relays))}
+	for r := range planned.Relays {
+		z.words[r].fuse, z.words[r].normal = planned.Relays[r].IsFuse(), planned.Relays[r].Default()
 	}
+	z.ids, z.agents = node.Agents(planned), make([]agent, planned.Agents)
 	return z
 }
 
@@ -86,6 +99,7 @@ func (a *agent) readClock(now time.Time, delay time.Duration, reading node.Time)
 func (z *zone) age(now time.Time) {
 	if !z.stale && now.Sub(z.heard) > staleAfter {
 		z.stale = true
+		z.wake()
 		z.notable(Event{At: now, Kind: "stale", Text: "no leader answers"})
 	}
 	for i := range z.agents {
@@ -99,20 +113,24 @@ func (z *zone) age(now time.Time) {
 	}
 }
 
-func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.View) {
+// hear takes in an agent's view. next is a number above that of every read so far.
+func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.View, next uint64) {
 	a := &z.agents[from]
 	a.readClock(now, delay, view.Now)
-	a.heard, a.recovered, a.diskFailing = now, view.Recovered, view.DiskFailing
+	a.heard, a.recovered, a.diskFailing, a.unbegun = now, view.Recovered, view.DiskFailing, view.Unbegun != nil
 	before := z.view
-	// A deposed leader may still answer for a moment. Terms start again only if every disk was lost.
-	if view.Certificate == nil || before != nil && view.Term < before.Term && now.Sub(z.heard) <= absentAfter ||
-		len(view.Relays) != len(z.plan.Relays) || len(view.Certificate.Groups) != len(view.Relays) || len(view.Sites) != len(z.plan.Sites) || view.Certificate.Leader != from {
+	// A view that a majority has confirmed can still come after its successor's.
+	if view.Certificate == nil || view.Read == 0 || before != nil && view.Term < before.Term && view.Read < z.nextRead ||
+		len(view.Relays) != len(z.plan.Relays) || len(view.Certificate.Groups) != len(view.Relays) || len(view.Sites) != len(z.plan.Sites) || view.Certificate.Leader != from || !fits(view.Modes, z.plan) {
 		return
 	}
+	z.read, z.nextRead, z.delay = max(z.read, view.Read), next, delay
+	z.wake()
 	if z.stale {
 		z.notable(Event{At: now, Kind: "live", Epoch: view.Certificate.Epoch, Text: "a leader answers"})
 	}
 	z.view, z.heard, z.stale = view, now, false
+	z.addTimes(before)
 	if before == nil {
 		before = view
 	}
@@ -120,12 +138,19 @@ func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 		z.elections++
 		z.notable(Event{At: now, Kind: "elected", Epoch: view.Certificate.Epoch, Text: fmt.Sprintf("agent %s leads in term %d", z.ids[from], view.Term)})
 	}
-	switched, seen := z.compareRelays(now, before), now
+	switched, seen := z.takeMoves(now, before != view), now
+	z.compareRelays(now, before)
 	if len(switched) > 0 {
 		seen = switched[0].At // causes are not timed, and should not be listed after their effects
 	}
-	z.compareHolds(seen, "held", view.Holds, before.Holds)
-	z.compareHolds(seen, "released", before.Holds, view.Holds)
+	gone := "released"
+	if view.Began != before.Began {
+		gone = "lost"
+		z.notable(Event{At: seen, Kind: "begun", Epoch: view.Certificate.Epoch, Text: "its log was lost, and a new one is begun"})
+	}
+	z.compareHolds(seen, "held", view, before)
+	z.compareHolds(seen, gone, before, view)
+	z.compareModes(now, seen, before)
 	for i := range view.Sites {
 		z.compareSite(seen, i, &before.Sites[i].Saved, &view.Sites[i].Saved)
 	}
@@ -135,35 +160,45 @@ func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 	}
 }
 
-func (z *zone) compareHolds(now time.Time, kind string, these, others []wire.Hold) {
-	for _, h := range these {
-		if slices.Contains(others, h) {
-			continue
-		}
-		e := Event{At: now, Kind: kind, Epoch: z.view.Certificate.Epoch, Text: "the feeder is " + kind}
-		if h.Subject == wire.OneRelay && h.Index < len(z.plan.Relays) {
-			e.Relay = z.plan.Relays[h.Index].Name
-		}
-		if i := slices.IndexFunc(z.plan.Sites, func(s plan.Site) bool { return s.Index == h.Index }); h.Subject == wire.OneSite && i >= 0 {
-			e.Site = z.plan.Sites[i].Name
-		}
-		if h.Subject != wire.WholeZone {
-			e.Text = e.Relay + e.Site + " is " + kind
-		}
-		z.notable(e)
+func (z *zone) addTimes(before *wire.View) {
+	if before == nil || before.Term != z.view.Term {
+		before = new(wire.View)
 	}
+	addTimes(&z.saving, &z.view.Saving, &before.Saving)
+	addTimes(&z.settling, &z.view.Settling, &before.Settling)
+}
+
+// addTimes adds what a histogram has gained.
+func addTimes(sum, is, was *wire.Histogram) {
+	for i := range sum.Counts {
+		sum.Counts[i] += is.Counts[i] - was.Counts[i]
+	}
+	sum.Sum += is.Sum - was.Sum
+}
+
+// Times returns the leaders' times for saving and settling, over all zones.
+func (d *Client) Times() (saving, settling wire.Histogram) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, z := range d.zones {
+		addTimes(&saving, &z.saving, new(wire.Histogram))
+		addTimes(&settling, &z.settling, new(wire.Histogram))
+	}
+	return saving, settling
 }
 
 func (z *zone) compareSite(now time.Time, i int, was, is *node.Change) {
 	site := &z.plan.Sites[i]
 	e := Event{At: now, Kind: "status", Site: site.Name, Epoch: z.view.Certificate.Epoch}
 	switch {
+	case is.Seq == 0: // the log was lost, and the site has yet to report again
+		return
 	case is.Unbound && !was.Unbound:
 		e.Kind, e.Text = "unbound", site.Name+" has no promise, and counts at nameplate"
 	case site.Transfer && is.Status.Connected && !was.Status.Connected:
-		e.Kind, e.Text = "transfer", "transfer "+site.Name+" is asked for"
+		e.Kind, e.Text = "transfer", site.Kind()+" "+site.Name+" is asked for"
 	case site.Transfer && !is.Status.Connected && was.Status.Connected:
-		e.Kind, e.Text = "transfer", "transfer "+site.Name+" is withdrawn"
+		e.Kind, e.Text = "transfer", site.Kind()+" "+site.Name+" is withdrawn"
 	case site.Transfer || is.Status == was.Status && is.Unbound == was.Unbound:
 		return
 	case is.Status.Connected:
@@ -173,46 +208,6 @@ func (z *zone) compareSite(now time.Time, i int, was, is *node.Change) {
 	}
 	e.Notable, e.echo = e.Kind != "status", e.Kind != "unbound" && site.Zones[0] != z.plan.Index
 	z.routine(e)
-}
-
-// compareRelays returns the switches in order of time, and announces the rest.
-func (z *zone) compareRelays(now time.Time, before *wire.View) (switched []Event) {
-	for r := range z.view.Relays {
-		was, is, planned := &before.Relays[r], &z.view.Relays[r], &z.plan.Relays[r]
-		tell := func(kind, text string) Event {
-			return Event{At: now, Kind: kind, Relay: planned.Name, Epoch: is.Epoch, Text: planned.Name + " " + text}
-		}
-		if is.Moved == 0 && is.Silent && !z.moved[r].IsZero() {
-			// A new leader has yet to hear it, so the last word stands.
-			is.Group, is.Epoch, is.Silent = was.Group, was.Epoch, was.Silent || is.Pinned
-		} else if moved := is.Group != was.Group || was.Moved != 0 && is.Moved != was.Moved && before.Term == z.view.Term; moved || z.moved[r].IsZero() && !is.Silent {
-			z.moved[r] = z.agents[z.view.Certificate.Leader].origin.Add(is.Moved)
-			if e := tell("switched", "is on "+groupName(planned, is.Group)); moved {
-				e.At, e.Group = z.moved[r], new(int(is.Group))
-				switched = append(switched, e)
-			}
-		}
-		switch {
-		case is.Silent && !was.Silent:
-			z.notable(tell("silent", "is silent, and falls back to its default"))
-		case was.Silent && !is.Silent:
-			z.notable(tell("heard", "is heard"))
-		case is.Busy && !was.Busy && is.Moved == was.Moved:
-			z.routine(tell("busy", "is picked up"))
-		}
-	}
-	slices.SortStableFunc(switched, func(a, b Event) int { return a.At.Compare(b.At) })
-	return switched
-}
-
-func groupName(relay *plan.Relay, group plan.Group) string {
-	switch group {
-	case plan.Inactive:
-		return "no group, and trips nothing"
-	case relay.Default():
-		return fmt.Sprintf("group %d, its default", group)
-	}
-	return fmt.Sprintf("group %d", group)
 }
 
 func share[T int16 | uint16](thousandths T) float64 { return float64(thousandths) / plan.FullOutput }

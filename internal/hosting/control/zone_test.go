@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,11 +18,49 @@ func TestAViewThatComesLateDoesNotMakeItsSwitchLate(t *testing.T) {
 	zero, log := time.Now(), newLog(1)
 	z := newZone(&plan.Zone{Agents: 3, Relays: []plan.Relay{{Ladder: make([]protection.Settings, 3)}}}, log, zero)
 	view := func(sent, moved node.Time, group plan.Group) *wire.View {
-		return &wire.View{Term: 1, Now: sent, Certificate: &node.Certificate{Groups: []plan.Group{group}}, Relays: []wire.RelayView{{Group: group, Moved: moved}}}
+		return &wire.View{
+			Term: 1, Read: 1, Now: sent, Certificate: &node.Certificate{Groups: []plan.Group{group}},
+			Relays: []wire.RelayView{{Group: group}}, Moves: []wire.Move{{Stay: uint64(moved), Group: group, Seen: moved}},
+		}
 	}
-	z.hear(zero.Add(10*s), 0, 0, view(10*s, 1*s, 3))
-	z.hear(zero.Add(14*s), 3*s, 0, view(12*s, 11*s, 2))
+	z.hear(zero.Add(10*s), 0, 0, view(10*s, 1*s, 3), 2)
+	z.hear(zero.Add(14*s), 3*s, 0, view(12*s, 11*s, 2), 3)
 	page, _ := log.Read(Filter{})
 	require.Len(t, page.Events, 1)
 	require.WithinDuration(t, zero.Add(11*s), page.Events[0].At, s/10)
+}
+
+func TestASiteThatNoZoneGovernsCannotBeHeld(t *testing.T) {
+	d := &Client{Plan: &plan.Plan{Sites: []plan.Site{{Name: "far"}}}}
+	for _, held := range []bool{true, false} {
+		_, err := d.HoldSite(t.Context(), 0, held, wire.Author{})
+		require.ErrorContains(t, err, string(NotGoverned))
+	}
+}
+
+func TestAHoldThatANewLogLacksWasLostAndNotReleased(t *testing.T) {
+	now, log := time.Now(), newLog(1)
+	z := newZone(&plan.Zone{Agents: 3}, log, now)
+	z.hear(now, 0, 0, &wire.View{Term: 5, Read: 1, Began: 4, Certificate: new(node.Certificate), Holds: []wire.Hold{{}}, Notes: []wire.Note{{}}}, 2)
+	z.hear(now, 0, 0, &wire.View{Term: 9, Read: 3, Began: 8, Certificate: new(node.Certificate)}, 4)
+	var kinds []string
+	page, _ := log.Read(Filter{})
+	for _, e := range page.Events {
+		kinds = append(kinds, e.Kind)
+	}
+	require.Equal(t, []string{"elected", "begun", "lost"}, kinds)
+}
+
+func TestAStallIsAnnouncedOnceThoughANewLeaderLosesSightOfIt(t *testing.T) {
+	zero, log := time.Now(), newLog(1)
+	z := newZone(&plan.Zone{Agents: 3, Relays: []plan.Relay{{Ladder: make([]protection.Settings, 1)}}, Modes: []plan.Mode{{Name: plan.FastTrip}}}, log, zero)
+	for i, stuck := range []bool{true, true, false, true} {
+		now := node.Time(i) * 2 * troubledFor / 3
+		z.hear(zero.Add(now), 0, 0, &wire.View{
+			Term: uint64(1 + i/2), Read: uint64(1 + 2*i), Now: now, Phased: 2*troubledFor + now, Certificate: &node.Certificate{Groups: []plan.Group{1}},
+			Modes: node.Modes{Ordered: 1, In: 1, Phase: node.Entering}, Relays: []wire.RelayView{{Group: 1, Awaited: true, Unreadable: stuck}},
+		}, uint64(2+2*i))
+	}
+	page, _ := log.Read(Filter{})
+	require.Len(t, slices.DeleteFunc(page.Events, func(e *Event) bool { return e.Kind != "stalled" }), 1)
 }

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,22 +15,33 @@ import (
 )
 
 // addAPI puts the operator's node on its machine's first port, so that adding it moves no other node.
-func (l *Layout) addAPI(p *plan.Plan, inv *inventory.Inventory, peer func(node.ID) service.Peer) {
+func (l *Layout) addAPI(planned, p *plan.Plan, inv *inventory.Inventory, peer func(node.ID) service.Peer) {
 	if inv.API == nil {
 		return
 	}
 	m := &inv.Machines[slices.IndexFunc(inv.Machines, func(m inventory.Machine) bool { return m.Name == inv.API.Machine })]
 	c := service.Configure(p, node.Operator(0), m.ListenAddress(m.FirstPort), peer)
-	c.API = inv.API
+	c.API, c.Roster = inv.API, l.Roster
 	operator := service.Peer{Address: m.Address(m.FirstPort)}
 	operator.ID = c.Node
+	digests := map[node.ID]string{}
 	for _, configs := range l.machines {
 		for _, other := range configs {
-			other.Admit(operator)
+			if other.Plan != c.Plan {
+				digests[other.Node] = other.Plan
+			}
+			// A gateway only answers it, which lets a rollout look at the relays while no agent runs.
+			if other.Admit(operator); other.Node.Role() == node.RoleRelay {
+				other.Peers, c.Peers = append(other.Peers, operator), append(c.Peers, peer(other.Node))
+			}
 		}
 	}
+	for i := range c.Peers {
+		c.Peers[i].Plan = digests[c.Peers[i].ID]
+	}
+	slices.SortFunc(c.Peers, func(a, b service.Peer) int { return cmp.Compare(a.ID, b.ID) })
 	l.machines[m.Name] = append(l.machines[m.Name], c)
-	l.api = &apiLayout{machine: m.Name, plan: p}
+	l.api = &apiLayout{machine: m.Name, plan: planned}
 }
 
 // apiLayout is what the API's machine gets besides its nodes' files.

@@ -3,13 +3,14 @@
 package deploy
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/files"
@@ -39,8 +40,11 @@ type Deployment struct {
 	Plan string `json:"plan"`
 	// Machines lists the nodes of each machine that has any.
 	Machines map[string][]node.ID `json:"machines"`
+	Numbering
 	// Rollout is set while the plan is being changed.
 	Rollout *Rollout `json:"rollout,omitempty"`
+	// Finished is the rollout that brought Plan, so that its last step can be given again.
+	Finished *Rollout `json:"finished,omitempty"`
 
 	dir string
 }
@@ -48,16 +52,19 @@ type Deployment struct {
 // Open reads a deployment.
 func Open(dir string) (*Deployment, error) {
 	file := filepath.Join(dir, manifestFile)
-	text, err := os.ReadFile(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s holds no deployment: %w", dir, err)
-	}
 	d := &Deployment{dir: dir}
-	if err := json.Unmarshal(text, d); err != nil {
-		return nil, fmt.Errorf("%s: %w", file, err)
-	}
-	if d.Version != version {
+	switch err := files.ReadJSON(file, d); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%s holds no deployment: %w", dir, err)
+	case d.Version != version && (err == nil || d.Version != 0):
 		return nil, fmt.Errorf("%s: version is %d, and this build reads %d", file, d.Version, version)
+	case err != nil:
+		return nil, err
+	}
+	for machine := range d.Machines {
+		if !filepath.IsLocal(machine) {
+			return nil, fmt.Errorf("%s: %q cannot be a machine's folder", file, machine)
+		}
 	}
 	return d, nil
 }
@@ -77,10 +84,24 @@ type Layout struct {
 	digest   string
 	machines map[string][]*service.Config
 	api      *apiLayout
+	Numbering
 }
 
 // Lay places a plan's nodes on an inventory's machines. Its errors are the inventory's.
-func Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) {
+func Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) { return lay(p, inv, Numbering{}) }
+
+// Lay is the function of that name for this deployment, whose nodes keep their names and ports.
+func (d *Deployment) Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) {
+	n := d.Numbering
+	if n.Roster != nil && p.Digest != d.Plan {
+		n.Roster = n.Roster.With(p)
+		n.Roster.Digests = nil
+	}
+	return lay(p, inv, n)
+}
+
+func lay(planned *plan.Plan, inv *inventory.Inventory, n Numbering) (*Layout, error) {
+	p := n.Roster.Number(planned)
 	devices, err := devicesOf(p, inv)
 	if err != nil {
 		return nil, err
@@ -94,7 +115,7 @@ func Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) {
 			byZone[zones[0]] = append(byZone[zones[0]], id)
 		}
 	}
-	placement, err := inv.Place(byZone)
+	placement, err := inv.PlaceAround(byZone, n.Pins)
 	if err != nil {
 		return nil, err
 	}
@@ -102,13 +123,14 @@ func Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) {
 		peer.ID, peer.Address = id, inv.Machines[placement[id].Machine].Address(placement[id].Port)
 		return peer
 	}
-	layout := &Layout{digest: p.Digest, machines: map[string][]*service.Config{}}
+	layout := &Layout{digest: p.Digest, machines: map[string][]*service.Config{}, Numbering: Numbering{Roster: n.Roster}}
 	for _, id := range slices.Concat(byZone...) {
 		if id.Role() == node.RoleRelay && devices[id] == nil {
 			continue // a fuse
 		}
 		machine := &inv.Machines[placement[id].Machine]
 		c := service.Configure(p, id, machine.ListenAddress(placement[id].Port), peer)
+		c.Plan = n.Roster.Digest(p, c.Zones()[0])
 		if c.Device = devices[id]; c.Data != "" {
 			// Apart from the machine's folder, so that copying a new one cannot remove it.
 			c.Data = path.Join(stateFolder, c.Data)
@@ -116,8 +138,40 @@ func Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) {
 		c.Peers = slices.DeleteFunc(c.Peers, func(p service.Peer) bool { return p.ID.Role() == node.RoleRelay && devices[p.ID] == nil })
 		layout.machines[machine.Name] = append(layout.machines[machine.Name], c)
 	}
-	layout.addAPI(p, inv, peer)
+	layout.addAPI(planned, p, inv, peer)
+	if n.Roster != nil {
+		layout.Pins = inventory.Pins{}
+		for id, place := range placement {
+			layout.Pins[id] = inventory.Pin{Machine: inv.Machines[place.Machine].Name, Port: place.Port}
+		}
+	}
 	return layout, nil
+}
+
+func (l *Layout) nodes() map[string][]node.ID {
+	machines := map[string][]node.ID{}
+	for machine, configs := range l.machines {
+		for _, c := range configs {
+			machines[machine] = append(machines[machine], c.Node)
+		}
+	}
+	return machines
+}
+
+// Notes says what in the layout will keep relays on their defaults.
+func (l *Layout) Notes() (notes []string) {
+	if l.api == nil {
+		notes = append(notes, "no relay can leave its default, since zones are begun and relays commissioned through the API: "+
+			"add [api] to the inventory, and deploy again with --grid")
+	}
+	for _, machine := range slices.Sorted(maps.Keys(l.machines)) {
+		for _, c := range l.machines[machine] {
+			if why := c.Unleased(); why != "" {
+				notes = append(notes, fmt.Sprintf("relay %s (%s) stays on its default, because %s", c.Name, c.Node, why))
+			}
+		}
+	}
+	return notes
 }
 
 // ErrOccupied says that a folder holds something other than a deployment.
@@ -131,44 +185,67 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 	if l.api != nil && l.api.grid == nil {
 		return nil, ErrNoGrid
 	}
-	before, err := Open(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		if entries, _ := os.ReadDir(dir); len(entries) > 0 {
-			return nil, fmt.Errorf("%s: %w", dir, ErrOccupied)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	d := &Deployment{dir: dir}
+	return d, d.change(func(draft *Deployment) error {
+		before := *draft
+		entries, _ := os.ReadDir(dir)
+		switch {
+		case before.Version == 0 && slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != files.Staging }):
+			return fmt.Errorf("%s: %w", dir, ErrOccupied)
+		case before.Rollout != nil:
+			return d.Idle()
+		case before.Plan != "" && before.Plan != l.digest, !reflect.DeepEqual(before.Roster, l.Roster):
+			return fmt.Errorf("%s: %w", dir, ErrOtherPlan)
 		}
-		before, err = &Deployment{}, os.MkdirAll(dir, 0o700)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := before.Idle(); err != nil {
-		return nil, err
-	}
-	if before.Plan != "" && before.Plan != l.digest {
-		return nil, fmt.Errorf("%s: %w", dir, ErrOtherPlan)
-	}
-	d := &Deployment{Version: version, Plan: l.digest, Machines: map[string][]node.ID{}, dir: dir}
-	for machine, configs := range l.machines {
-		for _, c := range configs {
-			d.Machines[machine] = append(d.Machines[machine], c.Node)
+		*draft = Deployment{Version: version, Plan: l.digest, Machines: l.nodes(), Numbering: l.Numbering, dir: draft.dir}
+		if err := draft.populate(&before); err != nil {
+			return err
 		}
+		if err := l.api.furnish(draft); err != nil {
+			return err
+		}
+		return draft.issue(l.machines)
+	})
+}
+
+// change brings d up to date, lets edit work on a draft of its folder, and puts the draft in place
+// in one step. So the machines' folders always agree with each other, and with the manifest.
+func (d *Deployment) change(edit func(draft *Deployment) error) error {
+	members := []string{manifestFile, inUse, stagingFolder}
+	for _, name := range append(api.Files(), unitsFolder, "[a-z][0-9]*.json", "[a-z][0-9]*.key") {
+		members = append(members, path.Join(machinesFolder, "*", name))
 	}
-	// The manifest names what is on disk at every step, so an interrupted run can be repeated.
-	if err := d.evict(before); err != nil {
-		return nil, err
+	var draft Deployment
+	err := files.EditSet(d.dir, members, func(stage string) error {
+		if now, err := Open(d.dir); err == nil {
+			*d = *now
+		} else if d.Version != 0 || !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		draft = *d
+		draft.dir = stage
+		if err := edit(&draft); err != nil {
+			return err
+		}
+		return files.ReplaceJSON(filepath.Join(stage, manifestFile), &draft, files.Public)
+	})
+	if err == nil {
+		draft.dir = d.dir
+		*d = draft
 	}
-	if err := files.ReplaceJSON(filepath.Join(dir, manifestFile), d, files.Public); err != nil {
-		return nil, err
-	}
+	return err
+}
+
+// populate gives each machine its units, and takes away what it no longer runs.
+func (d *Deployment) populate(before *Deployment) error {
+	err := d.evict(before)
 	for machine, nodes := range d.Machines {
-		if err := writeUnits(d.Folder(machine), nodes); err != nil {
-			return nil, err
-		}
+		err = errors.Join(err, writeUnits(d.Folder(machine), nodes))
 	}
-	if err := l.api.furnish(d); err != nil {
-		return nil, err
-	}
-	return d, d.issue(l.machines)
+	return err
 }
 
 // evict removes the files of nodes that have left their machines.
@@ -193,7 +270,6 @@ func (d *Deployment) evict(before *Deployment) error {
 				return err
 			}
 		}
-		_ = os.Remove(d.Folder(machine)) // only if nothing is left in it
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,7 +30,7 @@ func smallPlan() *plan.Plan {
 		{Index: 1, Name: "tie", Transfer: true, Control: plan.Permit, Bands: []uint16{1000}, Zones: []int{0}},
 	}
 	return &plan.Plan{Digest: strings.Repeat("ab", 32), Sites: sites, Zones: []*plan.Zone{{Agents: 3, Sites: sites, Relays: []plan.Relay{
-		{Name: "head", Gateway: "watchdog", Ladder: make([]protection.Settings, 3)},
+		{Name: "head", Gateway: "watchdog", Timeout: time.Second, Ladder: make([]protection.Settings, 3)},
 		{Name: "spur", Gateway: "plain", Ladder: make([]protection.Settings, 1)},
 		{Name: "fuse", Ladder: []protection.Settings{{Fuse: true}}},
 	}}}}
@@ -122,7 +123,7 @@ func TestBadInventories(t *testing.T) {
 		"relay spur (r0.1) has no [[device]]":             {`"spur"`, `"fuse"`},
 		"there is no [profile.older]":                     {`profile = "old"`, `profile = "older"`},
 		"so it needs ied":                                 {`ied = "HEAD"`, ``},
-		"a dead gateway would strand the relay":           {`watchdog = `, `# `},
+		"pulse: none is given":                            {`watchdog = `, `# `},
 		"active: \"input:70000\" is not a Modbus point":   {`input:0`, `input:70000`},
 		"must be a whole holding register":                {`holding:2300`, `coil:1`},
 		"is not an MMS name":                              {`PTOC1$ST$Str$general`, `PTOC1.Str.general`},
@@ -130,15 +131,12 @@ func TestBadInventories(t *testing.T) {
 		"switch_ms: give the longest":                     {`switch_ms = 500`, ``},
 		"a site speaks \"sunspec\"":                       {`profile = "solar"`, `profile = "old"`},
 		"a transfer takes no device":                      {`node = "barn"`, `node = "tie"`},
+		"ied: its profile has no {ied}":                   {`profile = "old"`, "profile = 'old'\nied = 'SPUR'"},
 		"unknown key":                                     {`pickup =`, `pick_up =`},
 	} {
 		_, err := lay(t, smallPlan(), change...)
 		require.ErrorContains(t, err, want)
 	}
-	unready := smallPlan()
-	unready.Zones[0].Relays[0].Gateway = ""
-	_, err := lay(t, unready)
-	require.ErrorContains(t, err, `gateway = "watchdog"`)
 }
 
 // holding is what one machine's files say of its agent and of the relay r0.0.
@@ -212,7 +210,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	d, units := write(t, t.TempDir()), t.TempDir()
 	for name, text := range contents(t, filepath.Join(d.Folder("yard"), "systemd")) {
 		// It insists that the programs are installed.
-		text = strings.NewReplacer("/usr/local/bin/epochrelay", "/bin/true", "/bin/kill", "/bin/true").Replace(text)
+		text = strings.NewReplacer("/usr/local/bin/epochrelay-node", "/bin/true", "/bin/kill", "/bin/true").Replace(text)
 		require.NoError(t, os.WriteFile(filepath.Join(units, name), []byte(text), 0o644))
 	}
 	complaints, err := exec.Command("systemd-analyze", "verify", filepath.Join(units, "epochrelay.target"), filepath.Join(units, "epochrelay-relay@r0.0.service")).CombinedOutput()
@@ -222,8 +220,8 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 
 func TestAWithheldTransferIsWithdrawnFirst(t *testing.T) {
 	p := smallPlan()
-	require.Equal(t, deploy.StopAgents, deploy.Steps(p, p, planner.Route{})[0].Action)
-	require.Equal(t, deploy.Step{Action: deploy.Withdraw, Nodes: []node.ID{node.Site(1)}}, deploy.Steps(p, p, planner.Route{Withheld: []int{1}})[0])
+	require.Equal(t, deploy.StopAgents, deploy.Steps(p, p, planner.Route{}, nil)[0].Action)
+	require.Equal(t, deploy.Step{Action: deploy.Withdraw, Nodes: []node.ID{node.Site(1)}}, deploy.Steps(p, p, planner.Route{Withheld: []int{1}}, nil)[0])
 }
 
 func TestARolloutOfTheFirstFormatCanBeFinished(t *testing.T) {

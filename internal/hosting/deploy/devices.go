@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,7 +27,7 @@ func nameOf(p *plan.Plan, id node.ID) string {
 
 // devicesOf matches the inventory's devices to the plan. Every relay needs one.
 func devicesOf(p *plan.Plan, inv *inventory.Inventory) (map[node.ID]*gateway.Device, error) {
-	field := slices.DeleteFunc(service.Nodes(p), func(id node.ID) bool { return id.Role() == node.RoleAgent })
+	field := slices.DeleteFunc(service.Nodes(p), func(id node.ID) bool { return id.Role() == node.RoleAgent || nameOf(p, id) == "" })
 	named := map[string][]node.ID{}
 	for _, id := range field {
 		for _, name := range slices.Compact([]string{id.String(), nameOf(p, id)}) {
@@ -37,7 +38,7 @@ func devicesOf(p *plan.Plan, inv *inventory.Inventory) (map[node.ID]*gateway.Dev
 	for i, entry := range inv.Devices {
 		device, err := withProfile(entry, inv.Profiles)
 		// Two gateways would fight over one relay, and leave another ungoverned.
-		place := fmt.Sprint(device.Address, " ", max(1, device.Unit), " ", device.Select)
+		place := device.Place()
 		switch ids := named[entry.Node]; {
 		case err != nil:
 		case len(ids) == 0:
@@ -69,36 +70,34 @@ func withProfile(entry inventory.Device, profiles map[string]gateway.Device) (ga
 	if !known {
 		return device, fmt.Errorf("there is no [profile.%s]", entry.Profile)
 	}
-	device.Address, device.Pickup = entry.Address, slices.Clone(device.Pickup)
-	if entry.Unit != 0 {
-		device.Unit = entry.Unit
+	if device.Address != "" && device.Address != entry.Address {
+		return device, fmt.Errorf("profile %s has an address of its own; give it only in [[device]]", entry.Profile)
 	}
-	points := []*string{&device.Select, &device.Active, &device.Watchdog}
-	for i := range device.Pickup {
-		points = append(points, &device.Pickup[i])
-	}
-	for _, point := range points {
-		if entry.IED == "" && strings.Contains(*point, iedMark) {
-			return device, fmt.Errorf("its profile has %s, so it needs ied", iedMark)
-		}
-		*point = strings.ReplaceAll(*point, iedMark, entry.IED)
+	device.Address, device.Unit = entry.Address, cmp.Or(entry.Unit, device.Unit)
+	marked := false
+	device = device.MapPoints(func(point string) string {
+		marked = marked || strings.Contains(point, iedMark)
+		return strings.ReplaceAll(point, iedMark, entry.IED)
+	})
+	switch {
+	case marked && entry.IED == "":
+		return device, fmt.Errorf("its profile has %s, so it needs ied", iedMark)
+	case !marked && entry.IED != "":
+		return device, fmt.Errorf("ied: its profile has no %s to replace", iedMark)
 	}
 	return device, nil
 }
 
 func checkDevice(p *plan.Plan, id node.ID, device gateway.Device) error {
 	if id.Role() == node.RoleSite {
-		if p.Sites[id.Index()].Transfer {
-			return errors.New("a transfer takes no device")
+		site := &p.Sites[id.Index()]
+		switch {
+		case site.Control == plan.Switched:
+			return device.CheckSwitch()
+		case site.Transfer:
+			return errors.New("a transfer takes no device unless one of its feeders has modes")
 		}
-		return device.CheckSite(p.Sites[id.Index()].Control)
+		return device.CheckSite(site.Control)
 	}
-	relay := &p.Zones[id.Zone()].Relays[id.Index()]
-	if err := device.CheckRelay(len(relay.Ladder)); err != nil {
-		return err
-	}
-	if len(relay.Ladder) > 1 && relay.Gateway == "" {
-		return errors.New(`the plan leaves no time for a gateway's commands; plan the relay with gateway = "watchdog"`)
-	}
-	return nil
+	return device.CheckRelay(&p.Zones[id.Zone()].Relays[id.Index()])
 }

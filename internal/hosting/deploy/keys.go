@@ -8,7 +8,10 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
@@ -65,17 +68,21 @@ func (d *Deployment) Select(patterns []string) ([]node.ID, error) {
 
 // Announce makes new keys for nodes, and has their peers accept them beside those in use.
 func (d *Deployment) Announce(nodes []node.ID) error {
+	return d.rekey(func(draft *Deployment) error { return draft.announce(nodes) })
+}
+
+func (d *Deployment) announce(nodes []node.ID) error {
 	if waiting := d.having(old); len(waiting) > 0 {
 		return fmt.Errorf("the old key of %s has not been retired: %w", waiting[0], ErrOutOfTurn)
 	}
-	if _, err := keys.Make(filepath.Join(d.dir, next), nodes); err != nil {
-		return err
-	}
-	return d.reissue()
+	_, err := keys.Make(filepath.Join(d.dir, next), nodes)
+	return err
 }
 
 // Switch puts the announced keys into use. Peers still accept the old ones.
-func (d *Deployment) Switch() error {
+func (d *Deployment) Switch() error { return d.rekey((*Deployment).switchKeys) }
+
+func (d *Deployment) switchKeys() error {
 	announced := d.having(next)
 	if len(announced)+len(d.having(old)) == 0 {
 		return fmt.Errorf("no key has been announced: %w", ErrOutOfTurn)
@@ -84,7 +91,7 @@ func (d *Deployment) Switch() error {
 		return err
 	}
 	for _, id := range announced {
-		// The link is already there if an earlier run was interrupted.
+		// The link is already there if the first release was interrupted here.
 		if err := os.Link(d.key(inUse, id), d.key(old, id)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
@@ -92,23 +99,26 @@ func (d *Deployment) Switch() error {
 			return err
 		}
 	}
-	return d.reissue()
+	return nil
 }
 
 // Retire has peers refuse the keys that were switched from.
-func (d *Deployment) Retire() error {
+func (d *Deployment) Retire() error { return d.rekey((*Deployment).retire) }
+
+func (d *Deployment) retire() error {
 	if waiting := d.having(next); len(waiting) > 0 {
 		return fmt.Errorf("the new key of %s is not yet in use: %w", waiting[0], ErrOutOfTurn)
 	}
-	if err := os.RemoveAll(filepath.Join(d.dir, old)); err != nil {
-		return err
-	}
-	return d.reissue()
+	return os.RemoveAll(filepath.Join(d.dir, old))
 }
 
 // Revoke replaces every key of some nodes at once. Each is cut off from a peer from when one
 // of the two has its new files until both have. Whoever has the API's key has its tokens, so they go too.
 func (d *Deployment) Revoke(nodes []node.ID) error {
+	return d.rekey(func(draft *Deployment) error { return draft.revoke(nodes) })
+}
+
+func (d *Deployment) revoke(nodes []node.ID) error {
 	for machine, own := range d.Machines {
 		if operator := node.Operator(0); slices.Contains(own, operator) && slices.Contains(nodes, operator) {
 			if err := api.ReplaceTokens(d.Folder(machine)); err != nil {
@@ -123,7 +133,20 @@ func (d *Deployment) Revoke(nodes []node.ID) error {
 			}
 		}
 	}
-	return d.reissue()
+	return nil
+}
+
+// rekey changes the keys that the deployment holds, and with them those in the machines' folders.
+func (d *Deployment) rekey(step func(draft *Deployment) error) error {
+	return d.change(func(draft *Deployment) error {
+		if err := d.Idle(); err != nil {
+			return err
+		}
+		if err := step(draft); err != nil {
+			return err
+		}
+		return draft.reissue()
+	})
 }
 
 // reissue rewrites the keys in the machines' folders, and nothing else.
@@ -158,21 +181,31 @@ func (d *Deployment) issue(machines map[string][]*service.Config) error {
 			also[id] = new(key.Public())
 		}
 	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for machine, configs := range machines {
 		for _, c := range configs {
 			for i := range c.Peers {
 				peer := &c.Peers[i]
 				peer.Public, peer.Also = public[peer.ID], also[peer.ID]
 			}
-			key, err := os.ReadFile(d.key(inUse, c.Node))
-			if err != nil {
-				return err
-			}
-			err = errors.Join(files.Replace(keyFile(d.Folder(machine), c.Node), key, files.Secret), files.ReplaceJSON(d.ConfigFile(machine, c.Node), c, files.Public))
-			if err != nil {
-				return err
-			}
+			group.Go(func() error { return d.hand(machine, c) })
 		}
 	}
-	return keys.Sync(d.dir)
+	return group.Wait()
+}
+
+// hand writes one node's key and configuration into its machine's folder.
+func (d *Deployment) hand(machine string, c *service.Config) error {
+	key, err := os.ReadFile(d.key(inUse, c.Node))
+	if err == nil {
+		err = os.MkdirAll(d.Folder(machine), 0o700)
+	}
+	if err == nil {
+		err = files.Replace(keyFile(d.Folder(machine), c.Node), key, files.Secret)
+	}
+	if err != nil {
+		return err
+	}
+	return files.ReplaceJSON(d.ConfigFile(machine, c.Node), c, c.Mode())
 }

@@ -1,9 +1,10 @@
 package deploy
 
 import (
+	"fmt"
 	"slices"
-	"time"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/ready"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -18,16 +19,14 @@ const (
 	// Withdraw gives the new plan to the transfers that it refuses or the route withholds, once they
 	// are not in force. The API cannot reach them, and so permits none, until it has that plan too.
 	Withdraw Action = "withdraw"
-	// StopAgents ends only when the last lease and promise have: see Quiet.
-	StopAgents  Action = "stop-agents"
-	LoadRelays  Action = "load-relays"
+	// StopAgents ends only when the last lease and promise have: see ready.Quiet.
+	StopAgents Action = "stop-agents"
+	LoadRelays Action = "load-relays"
+	// ChangeGrid, in an amendment, is the work in the field. Its nodes are those that come and go.
+	ChangeGrid  Action = "change-grid"
 	ChangeSites Action = "change-sites"
 	StartAgents Action = "start-agents"
 )
-
-// Quiet is how long after the last agent has stopped a lease or a promise may still run. A site
-// that restarted within its promise would be bound anew.
-const Quiet = plan.Promise + 2*time.Second
 
 // Step is one step of a rollout. Its nodes may take it in any order and at any pace.
 type Step struct {
@@ -35,29 +34,74 @@ type Step struct {
 	Nodes  []node.ID `json:"nodes"`
 }
 
-// Steps lists the steps from one plan to another, given the route of planner.Changeover.
-func Steps(from, to *plan.Plan, route planner.Route) []Step {
-	var agents, withdrawn, sites []node.ID
-	for _, zone := range to.Zones {
-		for i := range zone.Agents {
-			agents = append(agents, node.Agent(zone.Index, i))
-		}
-	}
-	for i := range to.Sites {
-		if to.Sites[i].Refused != "" && from.Sites[i].Refused == "" || slices.Contains(route.Withheld, i) {
-			withdrawn = append(withdrawn, node.Site(i))
-		} else {
-			sites = append(sites, node.Site(i))
-		}
-	}
-	steps := []Step{{Withdraw, withdrawn}, {StopAgents, agents}}
+// Steps lists the steps from one plan to another, given the planner's route. The roster, if any, must have both plans.
+func Steps(from, to *plan.Plan, route planner.Route, roster *plan.Roster) []Step {
+	var waves []Step
 	for _, wave := range route.Waves {
 		step := Step{Action: LoadRelays}
 		for _, place := range wave {
+			if roster != nil {
+				place.Relay = roster.Relay(place.Zone, from.Zones[place.Zone].Relays[place.Relay].Name)
+			}
 			step.Nodes = append(step.Nodes, node.Relay(place.Zone, place.Relay))
 		}
-		steps = append(steps, step)
+		waves = append(waves, step)
 	}
-	steps = append(steps, Step{ChangeSites, sites}, Step{StartAgents, agents})
-	return slices.DeleteFunc(steps, func(s Step) bool { return s.Action == Withdraw && len(s.Nodes) == 0 })
+	withheld := slices.Clone(route.Withheld)
+	for i := 0; roster != nil && i < len(withheld); i++ {
+		withheld[i] = roster.Site(&from.Sites[withheld[i]])
+	}
+	from, to = roster.Number(from), roster.Number(to)
+	amends := route.Zones != nil
+	var agents, withdrawn, restarted, field []node.ID
+	for _, zone := range to.Zones {
+		if !route.Concerns(zone.Index) {
+			continue
+		}
+		agents = append(agents, node.Agents(zone)...)
+		for i := 0; amends && i < len(zone.Relays); i++ {
+			if zone.Relays[i].Vacant() != from.Zones[zone.Index].Relays[i].Vacant() {
+				field = append(field, node.Relay(zone.Index, i))
+			}
+			if !zone.Relays[i].IsFuse() {
+				restarted = append(restarted, node.Relay(zone.Index, i))
+			}
+		}
+	}
+	for i := range to.Sites {
+		site := &to.Sites[i]
+		if site.Vacant() != from.Sites[i].Vacant() {
+			field = append(field, node.Site(i))
+		}
+		switch {
+		case site.Vacant() || amends && !slices.ContainsFunc(site.Zones, route.Concerns):
+		case site.Refused != "" && from.Sites[i].Refused == "" || from.NormalCovers(i) && !to.NormalCovers(i) || slices.Contains(withheld, i):
+			withdrawn = append(withdrawn, node.Site(i))
+		default:
+			restarted = append(restarted, node.Site(i))
+		}
+	}
+	steps := slices.Concat([]Step{{Withdraw, withdrawn}, {StopAgents, agents}}, waves, []Step{{ChangeGrid, field}, {ChangeSites, restarted}, {StartAgents, agents}})
+	return slices.DeleteFunc(steps, func(s Step) bool {
+		return s.Action == Withdraw && len(s.Nodes) == 0 || s.Action == ChangeGrid && !amends
+	})
+}
+
+// Instruction says what the last step taken asks of its operators.
+func (r *Rollout) Instruction() string {
+	every, each := "every agent", "Start every relay's gateway, and restart the API. Restart each site"
+	if r.Zones != nil {
+		every, each = "these agents, and no others", "Restart the API, and stop any node whose file has gone. Start or restart these nodes and no others: each site"
+	}
+	return map[Action]string{
+		Withdraw:   "These transfers must not be in force during the rollout. Return each to its normal position, and then restart its node:",
+		StopAgents: fmt.Sprintf("Stop %s, and leave the API and the gateways running. The next step waits %v for leases and promises to end.", every, ready.Quiet),
+		LoadRelays: "For each of these relays, in any order: stop its gateway, and then load all of its groups, other modes' too, from the new groups.csv\n" +
+			"in one change, with normal's default active, and as the group that its heartbeat logic falls back to. Leave the gateway stopped.",
+		ChangeGrid: "Make the grid the new one, and stop the nodes that go. Bypass a relay that goes. Load a new relay from the new groups.csv,\n" +
+			"with normal's default active, and then put it in service. Connect a new site last.",
+		ChangeSites: each + ", once its inverter is no longer\nlimited. Give any site that has no device its status again, and each transfer its position.",
+		StartAgents: "Start " + every + ", each on the disk that it had. That is the last step. A relay that is new, or whose settings have changed,\n" +
+			"stays on its default until it is commissioned.",
+	}[r.Steps[r.Taken-1].Action]
 }

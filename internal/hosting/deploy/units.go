@@ -17,6 +17,14 @@ func Command(role node.Role) string {
 	return map[node.Role]string{node.RoleAgent: "agent", node.RoleRelay: "relay", node.RoleSite: "site", node.RoleOperator: "api"}[role]
 }
 
+// program is the smallest that has a role's subcommand.
+func program(role node.Role) string {
+	if role == node.RoleOperator {
+		return "epochrelay"
+	}
+	return "epochrelay-node"
+}
+
 // processors is how many cores a node may use. Only the API has work for more than one.
 func processors(role node.Role) int {
 	if role == node.RoleOperator {
@@ -33,7 +41,7 @@ PartOf=epochrelay.target
 StartLimitIntervalSec=0
 
 [Service]
-ExecStart=/usr/local/bin/epochrelay %[1]s %[2]s/%%i.json
+ExecStart=/usr/local/bin/%[4]s %[1]s %[2]s/%%i.json
 ExecReload=/bin/kill -HUP $MAINPID
 Restart=always
 RestartSec=1
@@ -64,7 +72,7 @@ func writeUnits(folder string, nodes []node.ID) error {
 	var wants strings.Builder
 	for _, id := range nodes {
 		command := Command(id.Role())
-		units["epochrelay-"+command+"@.service"] = fmt.Sprintf(serviceUnit, command, configFolder, processors(id.Role()))
+		units["epochrelay-"+command+"@.service"] = fmt.Sprintf(serviceUnit, command, configFolder, processors(id.Role()), program(id.Role()))
 		fmt.Fprintf(&wants, "Wants=epochrelay-%s@%s.service\n", command, id)
 	}
 	units["epochrelay.target"] = fmt.Sprintf(targetUnit, wants.String())

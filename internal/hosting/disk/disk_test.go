@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -93,4 +94,22 @@ func BenchmarkWrite(b *testing.B) {
 		require.NoError(b, store.Write(blob))
 	}
 	require.NoError(b, store.Close())
+}
+
+// An agent that is stopped in mid-write must not write on under its successor.
+func TestNoWriteOutlastsTheClosing(t *testing.T) {
+	dir := t.TempDir()
+	for round := range 50 {
+		store, _, err := Open(dir)
+		require.NoError(t, err)
+		require.NoError(t, store.Write([]byte("before")))
+		written := make(chan error)
+		go func() { written <- store.Write([]byte("during")) }()
+		time.Sleep(time.Duration(round) * 10 * time.Microsecond)
+		require.NoError(t, store.Close())
+		next, blob, err := Open(dir)
+		require.NoError(t, err)
+		require.Equal(t, <-written == nil, string(blob) == "during")
+		require.NoError(t, next.Close())
+	}
 }

@@ -42,9 +42,9 @@ func newLoop(t *testing.T) *Loop {
 var peer = node.Site(1)
 
 // pair returns a node that can send to another, which runs machine.
-func pair(t *testing.T, loop *Loop, ip string, machine node.Machine, faults Faults) (from, to *Node) {
+func pair(t *testing.T, loop *Loop, ip string, machine node.Machine, failures Failures) (from, to *Node) {
 	anyPort := netip.AddrPortFrom(netip.MustParseAddr(ip), 0)
-	to, err := loop.Listen(anyPort, nil, faults)
+	to, err := loop.Listen(anyPort, nil, failures)
 	if errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.EAFNOSUPPORT) {
 		t.Skip("this machine has no", ip)
 	}

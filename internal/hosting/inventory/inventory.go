@@ -40,14 +40,14 @@ type Inventory struct {
 	API *API `toml:"api,omitempty" json:"-"`
 }
 
-// Device is one real relay or inverter.
+// Device is one real relay, inverter or switchgear.
 type Device struct {
 	// Node is its name in the grid, or its node's.
 	Node    string `toml:"node"`
 	Profile string `toml:"profile"`
 	Address string `toml:"address"`
-	// Unit replaces the profile's Modbus unit ID, and IED each {ied} in the profile's points.
-	Unit uint8  `toml:"unit,omitempty"`
+	// Unit replaces the profile's, and IED each {ied} in the profile's points.
+	Unit *int   `toml:"unit,omitempty"`
 	IED  string `toml:"ied,omitempty"`
 }
 

@@ -20,6 +20,15 @@ type Place struct{ Machine, Port int }
 // Placement says where each node runs.
 type Placement map[node.ID]Place
 
+// Pin is a place that a node has, and should keep.
+type Pin struct {
+	Machine string `json:"machine"`
+	Port    int    `json:"port"`
+}
+
+// Pins has one for each node.
+type Pins map[node.ID]Pin
+
 // Address is where others reach a port of the machine.
 func (m *Machine) Address(port int) string { return net.JoinHostPort(m.Host, strconv.Itoa(port)) }
 
@@ -32,6 +41,11 @@ func (m *Machine) ListenAddress(port int) string {
 // of one substation go together, and its agents to the machines that follow, so each machine deals
 // with few others however large the utility. No two agents of a zone share a machine.
 func (inv *Inventory) Place(substations [][]node.ID) (Placement, error) {
+	return inv.PlaceAround(substations, nil)
+}
+
+// PlaceAround is Place for nodes of which some run already. Those keep their ports while they keep their machines.
+func (inv *Inventory) PlaceAround(substations [][]node.ID, pins Pins) (Placement, error) {
 	all := slices.Concat(substations...)
 	placement, err := inv.named(all)
 	if err != nil {
@@ -41,6 +55,10 @@ func (inv *Inventory) Place(substations [][]node.ID) (Placement, error) {
 		return nil, err
 	}
 	field, taken := inv.running(Field), make([]int, len(inv.Machines))
+	pinned := map[Pin]bool{}
+	for _, pin := range pins {
+		pinned[pin] = true
+	}
 	for s, nodes := range substations {
 		for _, id := range nodes {
 			place, placed := placement[id]
@@ -49,10 +67,20 @@ func (inv *Inventory) Place(substations [][]node.ID) (Placement, error) {
 					return nil, fmt.Errorf("no machine names %s or runs %q", id, Field)
 				}
 				place.Machine = field[s*len(field)/len(substations)]
+				// A site goes with its first zone, which a new plan may change.
+				if i := slices.IndexFunc(field, func(m int) bool { return inv.Machines[m].Name == pins[id].Machine }); i >= 0 && id.Role() == node.RoleSite {
+					place.Machine = field[i]
+				}
 			}
 			m := &inv.Machines[place.Machine]
-			taken[place.Machine]++
-			if place.Port = m.FirstPort + taken[place.Machine]; place.Port > m.LastPort {
+			if pin := pins[id]; pin.Machine == m.Name && pin.Port > m.FirstPort && pin.Port <= m.LastPort {
+				place.Port = pin.Port
+			}
+			for fresh := place.Port == 0; fresh; fresh = pinned[Pin{m.Name, place.Port}] {
+				taken[place.Machine]++
+				place.Port = m.FirstPort + taken[place.Machine]
+			}
+			if place.Port > m.LastPort {
 				return nil, fmt.Errorf("machine %s has more nodes than its ports, %d to %d, can serve", m.Name, m.FirstPort, m.LastPort)
 			}
 			placement[id] = place

@@ -3,10 +3,9 @@ package keys
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -16,7 +15,8 @@ const heading = "epochrelay-private-key-v1"
 // FileName is the name of a node's key file.
 func FileName(id node.ID) string { return id.String() + ".key" }
 
-// Save writes the key to a new file that only its owner can read. It never replaces a file.
+// Save writes the key to a new file that only its owner can read. It never replaces a file, and
+// is not atomic: the folder is to be a staged or a temporary one.
 func (p Private) Save(path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -28,19 +28,7 @@ func (p Private) Save(path string) error {
 
 // Load reads a node's key file, and refuses one that others could read. No error quotes the file.
 func Load(path string, id node.ID) (Private, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return Private{}, err
-	}
-	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
-	if err != nil {
-		return Private{}, err
-	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return Private{}, fmt.Errorf("%s: mode %04o lets other users at the key; it must be 0600 or 0400", path, mode)
-	}
-	text, err := io.ReadAll(io.LimitReader(file, 256))
+	words, err := files.ReadSecret(path, "key")
 	if err != nil {
 		return Private{}, err
 	}
@@ -48,7 +36,6 @@ func Load(path string, id node.ID) (Private, error) {
 		owner node.ID
 		seed  Point
 	)
-	words := strings.Fields(string(text))
 	switch {
 	case len(words) != 3 || words[0] != heading:
 		return Private{}, fmt.Errorf("%s: not a key file: it must be one line of three words, the first %s", path, heading)

@@ -8,7 +8,6 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -38,15 +37,6 @@ func Make(dir string, nodes []node.ID) (Directory, error) {
 		directory[key.ID] = key
 	}
 	return directory, nil
-}
-
-// Sync puts a folder of keys on disk with one call, where thousands of files would each need one.
-func Sync(dir string) error {
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(folder.Fd()))), folder.Close())
 }
 
 func loadOrGenerate(path string, id node.ID) (Private, error) {

@@ -175,3 +175,12 @@ func versions(path string) []string {
 		}
 	}
 }
+
+// copiesIn lists the folders in which a record keeps the other agents'.
+func copiesIn(dir string) (dirs []string) {
+	copies, _ := os.ReadDir(filepath.Join(dir, copiesFolder))
+	for _, of := range copies {
+		dirs = append(dirs, filepath.Join(dir, copiesFolder, of.Name()))
+	}
+	return dirs
+}

@@ -5,6 +5,7 @@ package record
 
 import (
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -30,8 +31,17 @@ type entry struct {
 	Header    *header      `json:"header,omitzero"`
 	Certified *Certificate `json:"certified,omitzero"`
 	Confirmed *confirmed   `json:"confirmed,omitzero"`
+	Heard     *heard       `json:"heard,omitzero"`
 	// LostSince says that the entries from then until At could not be written.
 	LostSince *time.Time `json:"lost_since,omitzero"`
+}
+
+// led is a time until which the entry shows that its agent led. One that was frozen writes on for a moment.
+func (e *entry) led() time.Time {
+	if e.Heard != nil {
+		return e.Heard.Until
+	}
+	return e.At
 }
 
 // header comes first in a file, and after each break in writing.
@@ -40,12 +50,32 @@ type header struct {
 	Zone    int `json:"zone"`
 }
 
-// confirmed is a relay's own word that it was on a group from Since until the entry's time.
+// confirmed is a relay's own word that it came onto a group at about Since. It vouches for that
+// group from From to Until, which later entries of the term extend.
 type confirmed struct {
 	Relay int        `json:"relay"`
 	Group plan.Group `json:"group"`
 	Epoch uint64     `json:"epoch"`
 	Since time.Time  `json:"since"`
+	// From and Until are zero in the first release's entries, which stand until the next.
+	From  time.Time `json:"from,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+	// Left extends the relay's word before this one.
+	Left time.Time `json:"left,omitzero"`
+}
+
+// heard extends the last word of the relay Only or, without one, of every relay that is not in Except.
+type heard struct {
+	Until  time.Time `json:"until,omitzero"`
+	Only   *int      `json:"only,omitempty"`
+	Except []int     `json:"except,omitempty"`
+}
+
+func (h *heard) covers(relay int) bool {
+	if h.Only != nil {
+		return *h.Only == relay
+	}
+	return !slices.Contains(h.Except, relay)
 }
 
 // Certificate is a node.Certificate as the record holds it, with digests and signatures in hex.
@@ -63,6 +93,9 @@ type Certificate struct {
 	// Held lists the relays and sites that an operator held; ZoneHeld is a hold on the whole zone.
 	Held     []node.ID `json:"held,omitempty"`
 	ZoneHeld bool      `json:"zone_held,omitempty"`
+	// Mode is empty in normal. Phase is entering or leaving while a change is open, and unknown until the relays are read.
+	Mode  string `json:"mode,omitempty"`
+	Phase string `json:"phase,omitempty"`
 }
 
 // CertificateOf puts an epoch into the record's form.

@@ -5,20 +5,25 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 const (
 	// recentEpochs is how many certificates are at hand, in case a relay says that it moved under one.
 	recentEpochs = 64
-	// markEvery is how often a leader with nothing else to say notes that it still leads.
-	markEvery = 10 * time.Second
+	// markEvery is how often a leader with nothing else to say notes how far its relays' words reach.
+	markEvery = 5 * time.Second
+	// lagging is how long a relay may go unheard before it is left out of those notes.
+	lagging = 4 * time.Second
 )
 
 // journal turns an agent's events into entries. It leaves out the epochs that move nothing, so the
 // record grows with the switching and not with the churn.
 type journal struct {
 	plan string
+	// modes names the zone's modes, from number 1.
+	modes []plan.Mode
 	// term is 0 unless the agent leads.
 	term    uint64
 	pending []entry
@@ -27,6 +32,8 @@ type journal struct {
 	// assignment and relays are the latest entries of the term, with which each file begins.
 	assignment *entry
 	relays     map[int]entry
+	// behind has the relays that are lagging, once their last word is noted.
+	behind map[int]bool
 }
 
 type epoch struct {
@@ -49,16 +56,23 @@ func (j *journal) observe(now time.Time, event node.Event) {
 		j.term = 0
 	case node.Certified:
 		j.certified(now, e)
-	case node.Confirmed:
+	case node.Stayed:
 		if i := slices.IndexFunc(j.recent, func(r *epoch) bool { return r.Certificate.Epoch == e.Epoch }); i >= 0 && !j.recent[i].kept {
 			j.keep(j.recent[i])
 		}
-		j.relays[e.Relay] = j.add(entry{At: now, Confirmed: &confirmed{Relay: e.Relay, Group: e.Group, Epoch: e.Epoch, Since: now.Add(-e.Ago)}})
+		word := &confirmed{Relay: e.Relay, Group: e.Group, Epoch: e.Epoch, Since: now.Add(-e.Since), From: now.Add(-e.From), Until: now.Add(-e.Until)}
+		// A file that repeats the word may not have the one before it.
+		j.relays[e.Relay] = entry{At: now, Term: j.term, Confirmed: new(*word)}
+		if e.Left != node.Never {
+			word.Left = now.Add(-e.Left)
+		}
+		j.add(entry{At: now, Confirmed: word})
+		delete(j.behind, e.Relay)
 	}
 }
 
 func (j *journal) lead(term uint64) {
-	j.term, j.recent, j.assignment, j.relays = term, nil, nil, map[int]entry{}
+	j.term, j.recent, j.assignment, j.relays, j.behind = term, nil, nil, map[int]entry{}, map[int]bool{}
 }
 
 func (j *journal) certified(now time.Time, e node.Certified) {
@@ -72,18 +86,41 @@ func (j *journal) certified(now time.Time, e node.Certified) {
 
 func differ(a, b *node.Certified) bool {
 	return !slices.Equal(a.Certificate.Groups, b.Certificate.Groups) || !slices.Equal(a.Pinned, b.Pinned) ||
-		!slices.Equal(a.Held, b.Held) || a.ZoneHeld != b.ZoneHeld
+		!slices.Equal(a.Held, b.Held) || a.ZoneHeld != b.ZoneHeld || a.Modes != b.Modes
 }
 
 func (j *journal) keep(e *epoch) entry {
 	e.kept = true
-	return j.add(entry{At: e.at, Certified: CertificateOf(&e.Certified, j.plan)})
+	c, m := CertificateOf(&e.Certified, j.plan), e.Modes
+	if m.In > 0 && m.In <= len(j.modes) {
+		c.Mode = j.modes[m.In-1].Name
+	}
+	if c.Phase = map[node.Phase]string{node.Entering: "entering", node.Leaving: "leaving"}[m.Phase]; m.Unknown {
+		c.Phase = "unknown"
+	}
+	return j.add(entry{At: e.at, Certified: c})
 }
 
-func (j *journal) mark(now time.Time) {
-	if j.term != 0 && now.Sub(j.noted).Abs() >= markEvery {
-		j.add(entry{At: now})
+// mark notes how far the relays' words reach, given how long ago each was heard.
+func (j *journal) mark(now time.Time, ago []node.Time) {
+	oldest := node.Time(-1)
+	all := new(heard)
+	for r, ago := range ago {
+		switch {
+		case ago <= lagging:
+			oldest = max(oldest, ago)
+			delete(j.behind, r)
+		case ago != node.Never: // a relay with no word has none to extend
+			if all.Except = append(all.Except, r); !j.behind[r] {
+				j.behind[r] = true
+				j.add(entry{At: now, Heard: &heard{Until: now.Add(-ago), Only: &r}})
+			}
+		}
 	}
+	if oldest >= 0 {
+		all.Until = now.Add(-oldest)
+	}
+	j.add(entry{At: now, Heard: all})
 }
 
 // state returns the entries that say how things stand.

@@ -8,7 +8,8 @@ import (
 // followWithin is how soon after an epoch a relay has reported, or is pinned for its silence.
 const followWithin = 5 * time.Second
 
-// moves gathers what could have moved a relay after its last word. The report of a move can be
+// moves gathers what could have moved a relay after a word of the first release, which says nothing
+// of how far it reaches. The report of a move can be
 // lost with its gateway or its leader, so a group that was assigned since then may have been taken.
 type moves struct {
 	// Epoch is the one in force when the span began, and First the group that it named.

@@ -1,14 +1,12 @@
 package record
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -29,6 +27,10 @@ type Stay struct {
 	Certificate *Certificate `json:"certificate,omitempty"`
 	// Held says that an operator held the relay, or its whole zone, at that time.
 	Held bool `json:"held,omitempty"`
+	// HeldUnknown says that no leader's record reaches that time, so Held is only as last recorded.
+	HeldUnknown bool `json:"held_unknown,omitempty"`
+	// Mode is the feeder's at that time, or changing, or unknown. It is empty for normal.
+	Mode string `json:"mode,omitempty"`
 	// Doubt says why the relay may have left the group by the time asked for, if it may have.
 	Doubt string `json:"doubt,omitempty"`
 }
@@ -69,6 +71,11 @@ func Gather(relay node.ID, at time.Time, tour func(search []byte) ([]byte, error
 	stay := Stay{Group: q.Latest.Confirmed.Group, Since: q.Latest.Confirmed.Since, Certificate: q.Certificate, Doubt: q.doubt()}
 	if q.InForce != nil {
 		stay.Held = q.InForce.ZoneHeld || slices.Contains(q.InForce.Held, relay)
+		stay.Mode = map[string]string{"": q.InForce.Mode, "entering": "changing", "leaving": "changing", "unknown": "unknown"}[q.InForce.Phase]
+	}
+	// A leader that dies takes its last second with it, and with that perhaps a hold or a change of mode.
+	if q.InForce == nil || q.Lost || q.Led[q.InForce.Term].Before(at) {
+		stay.HeldUnknown, stay.Mode = true, "unknown"
 	}
 	return stay, nil
 }
@@ -79,16 +86,20 @@ func Advance(search []byte, dir string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return q.advance(dir)
+}
+
+func (q *query) advance(dir string) ([]byte, error) {
 	if err := q.search(dir); err != nil {
 		return nil, err
 	}
-	copies, _ := os.ReadDir(filepath.Join(dir, copiesFolder))
-	for _, of := range copies {
+	for _, copied := range copiesIn(dir) {
 		// A damaged copy ends at the damage, and the answer is then in doubt unless another reaches further.
-		_ = q.search(filepath.Join(dir, copiesFolder, of.Name()))
+		_ = q.search(copied)
 	}
 	// Whatever has a later word of another term also has that term's reach.
 	maps.DeleteFunc(q.Reach, func(term uint64, _ time.Time) bool { return q.Latest == nil || term != q.Latest.Term })
+	maps.DeleteFunc(q.Led, func(term uint64, _ time.Time) bool { return q.InForce == nil || term != q.InForce.Term })
 	return json.Marshal(q)
 }
 
@@ -98,18 +109,15 @@ func (q *query) search(dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	take := q.findStay
-	if q.Second {
-		take = func(e *entry, at place) {
-			q.findCertificate(e)
-			q.findMoves(e, at)
-		}
-	}
 	// The day before may have the state, and the day after a report that came late.
-	i, _ := slices.BinarySearch(names, q.At.UTC().Format(fileLayout))
-	for _, name := range names[max(0, i-1):min(len(names), i+2)] {
+	i, found := slices.BinarySearch(names, q.At.UTC().Format(fileLayout))
+	near := names[max(0, i-1):min(len(names), i+2)]
+	if found && i > 0 {
+		near[0], near[1] = near[1], near[0] // the day itself first, since it mostly settles the search
+	}
+	for _, name := range near {
 		for _, path := range versions(filepath.Join(dir, name)) {
-			if err := read(path, q.Relay.Zone(), func(e *entry, line int) { take(e, place{name, line}) }); err != nil {
+			if err := withFile(path, q.Relay.Zone(), func(f *dayFile) error { return q.searchFile(f, name) }); err != nil {
 				return err
 			}
 		}
@@ -117,14 +125,53 @@ func (q *query) search(dir string) error {
 	return nil
 }
 
+func (q *query) searchFile(f *dayFile, name string) error {
+	spans := f.whole()
+	if !q.whole && f.searchable() {
+		spans = q.excerpt(f)
+	}
+	var last word
+	return f.read(spans, func(e *entry, offset int64) {
+		if at := (place{name, offset}); q.Second {
+			q.findCertificate(e)
+			q.findMoves(e, at)
+		} else {
+			q.findWord(e, at, &last)
+			q.findState(e)
+		}
+	})
+}
+
+// nearby is more than the time between two entries of a leader, and than a report lags.
+const nearby = 15 * time.Second
+
+// excerpt picks the lines of a large file that can bear on the answer: those near the time, the last
+// certificate and the relay's last word before them, and its next words, which may tell of a stay that is over.
+func (q *query) excerpt(f *dayFile) []span {
+	now := f.around(q.At.Add(-nearby), q.At.Add(nearby))
+	spans := slices.Concat(head(), f.lastBefore(now.from, []byte(`certified":`)), []span{now})
+	if q.Second {
+		for _, at := range [...]time.Time{q.Latest.Confirmed.Since, q.Latest.At} { // for the epoch that it moved under
+			then := f.around(at.Add(-nearby), at.Add(nearby))
+			spans = slices.Concat(spans, []span{then}, f.lastBefore(then.from, []byte(`certified":`)))
+		}
+		return spans
+	}
+	if best := (word{q.Latest, q.Place, q.Until}); best.entry == nil || !best.vouches(q.At) {
+		relay := fmt.Appendf(nil, `relay":%d,`, q.Relay.Index())
+		spans = slices.Concat(spans, f.lastBefore(now.from, relay), f.firstFrom(now.to, relay, 2))
+	}
+	return spans
+}
+
 // place is where an entry stands, in the original and in every copy.
 type place struct {
-	File string
-	Line int
+	File   string
+	Offset int64
 }
 
 func (p place) compare(other place) int {
-	return cmp.Or(cmp.Compare(p.File, other.File), p.Line-other.Line)
+	return cmp.Or(cmp.Compare(p.File, other.File), cmp.Compare(p.Offset, other.Offset))
 }
 
 // query is a search under way.
@@ -138,32 +185,84 @@ type query struct {
 	// Latest is the last word from the relay about a stay that began by then.
 	Latest *entry
 	Place  place
+	// Until is how far that word reaches. One that vouches for the time comes before any other.
+	Until time.Time `json:",omitzero"`
 	// Reach is how far each term's entries go.
 	Reach                map[uint64]time.Time `json:",omitempty"`
 	Lost                 bool
 	InForce, Certificate *Certificate
 	Moves                moves
+	// Led is how far each term's leader is known to have led.
+	Led map[uint64]time.Time `json:",omitempty"`
+
+	// whole has every line read, for a test of the excerpts.
+	whole bool
 }
 
 func parseSearch(search []byte) (*query, error) {
-	q := &query{Reach: map[uint64]time.Time{}}
+	q := &query{Reach: map[uint64]time.Time{}, Led: map[uint64]time.Time{}}
 	err := json.Unmarshal(search, q)
-	if err != nil || q.Version != version || q.Reach == nil || q.Second && q.Latest == nil || q.Latest != nil && q.Latest.Confirmed == nil {
+	if err != nil || q.Version != version || q.Reach == nil || q.Led == nil || q.Second && q.Latest == nil || q.Latest != nil && q.Latest.Confirmed == nil {
 		return nil, errors.New("the search is not in this build's format")
 	}
 	return q, nil
 }
 
-func (q *query) findStay(e *entry, at place) {
-	if e.At.After(q.Reach[e.Term]) {
+// word is a relay's entry, and how far the entries after it extend it.
+type word struct {
+	*entry
+	place place
+	until time.Time
+}
+
+func (w *word) vouches(at time.Time) bool { return !w.Confirmed.From.After(at) && !w.until.Before(at) }
+
+// findWord follows the relay's words through a file. last is the one that stands.
+func (q *query) findWord(e *entry, at place, last *word) {
+	relay, c := q.Relay.Index(), e.Confirmed
+	if last.entry != nil && e.Term != last.Term { // a header is of no term, and may follow a loss
+		*last = word{}
+	}
+	switch {
+	case c != nil && c.Relay == relay:
+		q.extend(last, c.Left)
+		*last = word{entry: e, place: at}
+		q.extend(last, c.Until)
+	case e.Heard != nil && e.Heard.covers(relay):
+		q.extend(last, e.Heard.Until)
+	}
+}
+
+// extend lets a word reach a time, and takes it if it is the best so far.
+func (q *query) extend(w *word, until time.Time) {
+	if w.entry == nil || w.Confirmed.Since.After(q.At) {
+		return
+	}
+	if until.After(w.until) && !w.Confirmed.From.IsZero() {
+		w.until = until
+	}
+	best := word{q.Latest, q.Place, q.Until}
+	switch {
+	case best.entry == nil:
+	case w.vouches(q.At) != best.vouches(q.At):
+		if best.vouches(q.At) {
+			return
+		}
+	case cmp.Or(cmp.Compare(w.Term, best.Term), w.place.compare(best.place), w.until.Compare(best.until)) <= 0:
+		return // terms order what clocks cannot, and within one the file does
+	}
+	q.Latest, q.Place, q.Until = w.entry, w.place, w.until
+}
+
+// findState looks for the epoch in force, and for how far the record goes.
+func (q *query) findState(e *entry) {
+	if e.Term != 0 && e.At.After(q.Reach[e.Term]) {
 		q.Reach[e.Term] = e.At
 	}
-	switch c := e.Confirmed; {
-	case c != nil && c.Relay == q.Relay.Index() && !c.Since.After(q.At):
-		// Terms order what clocks cannot, and within one the file does.
-		if q.Latest == nil || cmp.Or(cmp.Compare(e.Term, q.Latest.Term), at.compare(q.Place)) > 0 {
-			q.Latest, q.Place = e, at
-		}
+	if led := e.led(); e.Term != 0 && led.After(q.Led[e.Term]) {
+		q.Led[e.Term] = led
+	}
+	switch {
 	case e.Certified != nil && !e.At.After(q.At):
 		if q.InForce == nil || e.Certified.Epoch > q.InForce.Epoch {
 			q.InForce = e.Certified
@@ -187,52 +286,26 @@ func (q *query) findCertificate(e *entry) {
 }
 
 func (q *query) doubt() string {
+	w := word{q.Latest, q.Place, q.Until}
+	vouching := !w.Confirmed.From.IsZero()
 	switch {
-	case !q.At.After(q.Latest.At):
+	case w.vouches(q.At) || !vouching && !q.At.After(w.At):
 		return ""
+	case q.At.Before(w.Confirmed.From):
+		return "it was first seen on that group at " + stamp(w.Confirmed.From) + ", and may have come onto it at any time until then"
 	case q.Lost:
 		return "the leader could not write its record at that time"
-	case q.Reach[q.Latest.Term].Before(q.At):
-		return "no leader's record of this relay reaches that time; without a leader it was on its default within 5 s"
-	case q.InForce != nil && slices.Contains(q.InForce.Pinned, q.Relay.Index()):
+	case q.Reach[w.Term].Before(q.At):
+		return "no leader's record of this relay reaches that time; without a leader it was on a default within 5 s"
+	case q.InForce != nil && q.InForce.Mode == "" && slices.Contains(q.InForce.Pinned, q.Relay.Index()):
 		return "the relay was silent, slow or held, and so assigned its default"
-	case q.Moves.unreported(int(q.Latest.Confirmed.Group)):
+	case vouching:
+		return "the record last has it on that group at " + stamp(w.until) + ", and it may have left it since"
+	case q.Moves.unreported(int(w.Confirmed.Group)):
 		return "another group had been assigned, and the relay may have taken it without its report arriving"
 	default:
 		return ""
 	}
 }
 
-// read calls take with each entry of a file but its headers. A line that a crash tore is followed by
-// a header or by nothing; any other that cannot be read is an error.
-func read(path string, zone int, take func(e *entry, line int)) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	lines, torn, headed := bufio.NewScanner(file), 0, false
-	lines.Buffer(nil, 16<<20)
-	for number := 1; lines.Scan(); number++ {
-		e := new(entry)
-		switch err := json.Unmarshal(lines.Bytes(), e); {
-		case len(lines.Bytes()) == 0:
-		case err != nil:
-			torn = number
-		case e.Header == nil && (torn > 0 || !headed):
-			return fmt.Errorf("%s:%d: the record is damaged", path, max(1, torn))
-		case e.Header == nil:
-			take(e, number)
-		case e.Header.Version != version:
-			return fmt.Errorf("%s:%d: version is %d, and this build reads %d", path, number, e.Header.Version, version)
-		case e.Header.Zone != zone:
-			return fmt.Errorf("%s:%d: this is the record of zone %d, not of zone %d", path, number, e.Header.Zone, zone)
-		default:
-			torn, headed = 0, true
-		}
-	}
-	if err := lines.Err(); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
+func stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }

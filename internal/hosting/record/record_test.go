@@ -33,16 +33,20 @@ func elect(t *testing.T, term uint64, at time.Duration) *leader {
 }
 
 func (l *leader) certify(at time.Duration, epoch uint64, group plan.Group, pinned ...int) {
-	c := node.Certificate{Epoch: epoch, Term: l.term, Groups: []plan.Group{1, group}, Signatures: []node.Endorsement{{Agent: 2}}}
+	c := node.Certificate{Epoch: epoch, Term: l.term, Groups: []plan.Group{1, group}, Signatures: []node.AgentSignature{{Agent: 2}}}
 	l.Observe(noon.Add(at), node.Certified{Certificate: c, Pinned: pinned})
 }
 
+// confirm writes a word as the first release did.
 func (l *leader) confirm(at, ago time.Duration, epoch uint64, group plan.Group) {
-	l.Observe(noon.Add(at), node.Confirmed{Relay: 1, Group: group, Epoch: epoch, Ago: ago})
+	l.Observe(noon.Add(at), node.Stayed{Relay: 1, Group: group, Epoch: epoch, Since: ago, Left: node.Never})
+	for _, e := range []entry{l.journal.relays[1], l.journal.pending[len(l.journal.pending)-1]} {
+		e.Confirmed.From, e.Confirmed.Until = time.Time{}, time.Time{}
+	}
 }
 
-func (l *leader) flush(at time.Duration) {
-	if l.Flush(noon.Add(at)); l.done != nil {
+func (l *leader) flush(at time.Duration, heard ...node.Time) {
+	if l.Flush(noon.Add(at), heard); l.done != nil {
 		l.finish(<-l.done)
 	}
 }
@@ -77,7 +81,7 @@ func TestQueryAcrossSilenceAndFailover(t *testing.T) {
 	first.flush(60 * s)
 	second.certify(101*s, 17, 6)
 	second.confirm(102*s, 37*s, 15, 6)
-	require.NoError(t, second.Close(noon.Add(200*s)))
+	require.NoError(t, second.Close(noon.Add(200*s), nil))
 
 	for _, want := range []struct {
 		at    time.Duration
@@ -161,6 +165,61 @@ func TestFailingDiskLosesABoundedSpanAndSaysSo(t *testing.T) {
 	require.Contains(t, doubt, "could not write")
 	group, _, doubt = ask(t, 200*time.Second, l)
 	require.Equal(t, []any{plan.Group(5), ""}, []any{group, doubt})
+}
+
+func TestARelayIsInDoubtWheneverItsNodeDoesNotVouchForIt(t *testing.T) {
+	const s, never = time.Second, node.Never
+	stayed := func(l *leader, at time.Duration, group plan.Group, since, from, until, left time.Duration) {
+		if left != never {
+			left = at - left
+		}
+		l.Observe(noon.Add(at), node.Stayed{Relay: 1, Group: group, Since: at - since, From: at - from, Until: at - until, Left: left})
+	}
+	first, second := elect(t, 1, 0), elect(t, 2, 50*s)
+	stayed(first, 2*s, 6, 1*s, 1*s, 2*s, never)
+	stayed(first, 10*s, 2, 10*s, 10*s, 10*s, 9*s)
+	first.flush(20*s, 3*s, 1*s)
+	first.flush(30*s, 0, 8*s) // its node is frozen from 22 s to 35 s, and it falls back at 25 s
+	first.flush(35*s, 0, 13*s)
+	stayed(first, 36*s, 6, 25*s, 35*s, 36*s, 22*s)
+	first.flush(41*s, never, 1*s)
+	stayed(second, 52*s, 6, 25*s, 36*s, 51*s, never) // it was cut off, and its node was restarted
+	stayed(second, 70*s, 6, 69*s, 69*s, 70*s, 55*s)
+	second.flush(80*s, 0, 1*s)
+	for at, want := range map[time.Duration]struct {
+		group plan.Group
+		since time.Duration
+		doubt string
+	}{
+		5 * s: {6, 1 * s, ""}, 9*s + s/2: {6, 1 * s, "last has it on that group at 2030-05-01T12:00:09.000Z"},
+		15 * s: {2, 10 * s, ""}, 21 * s: {2, 10 * s, ""}, 24 * s: {2, 10 * s, "12:00:22.000Z"},
+		30 * s: {6, 25 * s, "first seen"}, 35*s + s/2: {6, 25 * s, ""}, 45 * s: {6, 25 * s, ""},
+		60 * s: {6, 25 * s, "12:00:55.000Z"}, 75 * s: {6, 69 * s, ""}, 90 * s: {6, 69 * s, "no leader"},
+	} {
+		stay, err := Query([]string{second.settings.Dir, first.settings.Dir}, relay, noon.Add(at))
+		require.NoError(t, err)
+		require.Equal(t, []any{want.group, want.since, want.doubt == ""}, []any{stay.Group, stay.Since.Sub(noon), stay.Doubt == ""}, "at %v: %s", at, stay.Doubt)
+		require.Contains(t, stay.Doubt, want.doubt)
+	}
+	require.Equal(t, uint64(2), Highest(second.settings.Dir, 4))
+}
+
+func TestHoldsAndModesAreUnknownWhereALeadersRecordIsLost(t *testing.T) {
+	const s = time.Second
+	first, frozen, third := elect(t, 1, 0), elect(t, 2, 20*s), elect(t, 4, 60*s)
+	first.certify(1*s, 10, 6)
+	first.flush(10*s, 0, 0) // it is killed at 14 s
+	frozen.certify(20*s, 20, 6)
+	frozen.flush(25*s, 0, 0)
+	frozen.flush(50*s, 24*s, 24*s) // its successor's record is lost
+	third.certify(60*s, 40, 6)
+	third.Observe(noon.Add(61*s), node.Stayed{Relay: 1, Group: 6, Since: 61 * s, From: 61 * s, Left: node.Never})
+	third.flush(62*s, 0, 0)
+	for at, unknown := range map[time.Duration]bool{5 * s: false, 12 * s: true, 22 * s: false, 40 * s: true, 61 * s: false} {
+		stay, err := Query([]string{first.settings.Dir, frozen.settings.Dir, third.settings.Dir}, relay, noon.Add(at))
+		require.NoError(t, err)
+		require.Equal(t, []any{unknown, unknown, ""}, []any{stay.HeldUnknown, stay.Mode == "unknown", stay.Doubt}, "at %v", at)
+	}
 }
 
 const sample = `

@@ -10,7 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/disk"
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -29,7 +30,8 @@ type Settings struct {
 	Dir  string
 	Zone int
 	// Plan is the plan's digest.
-	Plan string
+	Plan  string
+	Modes []plan.Mode
 	// Days is how many days are kept besides the present one.
 	Days int
 }
@@ -50,17 +52,20 @@ type Recorder struct {
 
 // NewRecorder returns a recorder that has yet to touch the disk.
 func NewRecorder(s Settings) *Recorder {
-	return &Recorder{settings: s, journal: journal{plan: s.Plan, relays: map[int]entry{}}}
+	return &Recorder{settings: s, journal: journal{plan: s.Plan, modes: s.Modes, relays: map[int]entry{}}}
 }
 
 // Observe takes in one of the agent's events.
 func (r *Recorder) Observe(now time.Time, event node.Event) { r.journal.observe(now.UTC(), event) }
 
 // Flush starts to write what has gathered, and reports whether it needs to be called again.
-func (r *Recorder) Flush(now time.Time) bool {
+// heard is what the agent's Heard returns.
+func (r *Recorder) Flush(now time.Time, heard []node.Time) bool {
 	now = now.UTC()
 	j := &r.journal
-	j.mark(now)
+	if j.term != 0 && (len(j.pending) > 0 && !r.failing || now.Sub(j.noted).Abs() >= markEvery) {
+		j.mark(now, heard)
+	}
 	if len(r.done) > 0 {
 		r.finish(<-r.done)
 	}
@@ -106,12 +111,12 @@ func (r *Recorder) finish(err error) {
 }
 
 // Close writes what is left, and waits for it.
-func (r *Recorder) Close(now time.Time) error {
+func (r *Recorder) Close(now time.Time, heard []node.Time) error {
 	if r.done != nil {
 		r.finish(<-r.done)
 	}
 	if r.journal.term != 0 {
-		r.journal.add(entry{At: now.UTC()})
+		r.journal.mark(now.UTC(), heard)
 	}
 	if r.journal.term = 0; len(r.journal.pending) == 0 {
 		return nil
@@ -151,7 +156,7 @@ func (s Settings) write(name string, entries []entry, sync bool) error {
 	if err = errors.Join(err, file.Close()); err != nil || !opening {
 		return err
 	}
-	return errors.Join(prune(s.Dir, s.Days, name), disk.SyncFolder(s.Dir))
+	return errors.Join(prune(s.Dir, s.Days, name), files.Sync(s.Dir))
 }
 
 // prune counts files and not dates, so that a wall clock that jumps ahead cannot empty the record.

@@ -3,13 +3,12 @@
 package service
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
@@ -22,10 +21,13 @@ import (
 // Version is the version of the configuration format.
 const Version = 1
 
-// Config is all that one node needs to know. It holds no secret, and does not grow with the utility.
+// Config is all that one node needs to know. It does not grow with the utility, and holds no
+// secret but a device's password.
 type Config struct {
 	Version int     `json:"version"`
 	Node    node.ID `json:"node"`
+	// Name is a relay's in the grid.
+	Name string `json:"name,omitempty"`
 	// Plan is the plan's digest, in hex.
 	Plan string `json:"plan"`
 	// Listen is host:port.
@@ -42,10 +44,12 @@ type Config struct {
 	Zone  *plan.Zone  `json:"zone,omitempty"`
 	Relay *relay.Spec `json:"relay,omitempty"`
 	Site  *site.Spec  `json:"site,omitempty"`
-	// Device is the real relay or inverter that a deployed node governs.
+	// Device is the real relay, inverter or switchgear that a deployed node governs.
 	Device *gateway.Device `json:"device,omitempty"`
 	// API is set for an operator.
 	API *inventory.API `json:"api,omitempty"`
+	// Roster is set for an operator whose plan does not number the nodes by itself.
+	Roster *plan.Roster `json:"roster,omitempty"`
 
 	// Dir is the folder that the configuration was read from.
 	Dir string `json:"-"`
@@ -58,30 +62,29 @@ type Peer struct {
 	Also *keys.Public `json:"also,omitempty"`
 	// Address is host:port.
 	Address string `json:"address"`
+	// Plan is the peer's digest, if that is not this node's. Only an operator has such peers.
+	Plan string `json:"plan,omitempty"`
+}
+
+// Zones are those that the node works in. An operator has none.
+func (c *Config) Zones() []int {
+	switch {
+	case c.Site != nil:
+		return c.Site.Site.Zones
+	case c.Node.Role() == node.RoleOperator:
+		return nil
+	}
+	return []int{c.Node.Zone()}
 }
 
 // Nodes lists a plan's agents and relays, zone by zone, and then its sites.
 func Nodes(p *plan.Plan) []node.ID {
 	var nodes []node.ID
 	for _, zone := range p.Zones {
-		nodes = appendRelays(appendAgents(nodes, zone), zone)
+		nodes = append(append(nodes, node.Agents(zone)...), node.Relays(zone)...)
 	}
 	for i := range p.Sites {
 		nodes = append(nodes, node.Site(i))
-	}
-	return nodes
-}
-
-func appendAgents(nodes []node.ID, zone *plan.Zone) []node.ID {
-	for i := range zone.Agents {
-		nodes = append(nodes, node.Agent(zone.Index, i))
-	}
-	return nodes
-}
-
-func appendRelays(nodes []node.ID, zone *plan.Zone) []node.ID {
-	for i := range zone.Relays {
-		nodes = append(nodes, node.Relay(zone.Index, i))
 	}
 	return nodes
 }
@@ -95,21 +98,22 @@ func Configure(p *plan.Plan, id node.ID, listen string, peer func(node.ID) Peer)
 	switch id.Role() {
 	case node.RoleAgent:
 		c.Zone, c.Data = p.Zones[id.Zone()], id.String()
-		peers = appendRelays(appendAgents(nil, c.Zone), c.Zone)
+		peers = append(node.Agents(c.Zone), node.Relays(c.Zone)...)
 		for i := range c.Zone.Sites {
 			peers = append(peers, node.Site(c.Zone.Sites[i].Index))
 		}
 	case node.RoleRelay:
+		c.Name = p.Zones[id.Zone()].Relays[id.Index()].Name
 		c.Relay = new(relay.SpecOf(p.Zones[id.Zone()], id.Index()))
-		peers = appendAgents(nil, p.Zones[id.Zone()])
+		peers = node.Agents(p.Zones[id.Zone()])
 	case node.RoleSite:
 		c.Site = new(site.SpecOf(p, id.Index()))
 		for _, zone := range c.Site.Site.Zones {
-			peers = appendAgents(peers, p.Zones[zone])
+			peers = append(peers, node.Agents(p.Zones[zone])...)
 		}
 	case node.RoleOperator:
 		for _, zone := range p.Zones {
-			peers = appendAgents(peers, zone)
+			peers = append(peers, node.Agents(zone)...)
 		}
 		for i := range p.Sites {
 			if len(p.Sites[i].Zones) > 0 {
@@ -136,27 +140,24 @@ func (c *Config) Admit(operator Peer) {
 func FileName(id node.ID) string { return id.String() + ".json" }
 
 // Save writes the configuration.
-func (c *Config) Save(path string) error {
-	text, err := json.Marshal(c)
-	if err != nil {
-		return err
+func (c *Config) Save(path string) error { return files.ReplaceJSON(path, c, c.Mode()) }
+
+// Mode is that of a file which holds the configuration.
+func (c *Config) Mode() fs.FileMode {
+	if c.Device != nil && c.Device.Password != "" {
+		return files.Secret
 	}
-	return os.WriteFile(path, append(text, '\n'), 0o644)
+	return files.Public
 }
 
 // Load reads a configuration, and makes its paths usable from the current folder.
 func Load(path string) (*Config, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
+	c := &Config{Dir: filepath.Dir(path)}
+	// Another version may have other keys, so its number is the error to give.
+	if err := files.ReadJSON(path, c); err != nil && (c.Version == 0 || c.Version == Version) {
 		return nil, err
 	}
-	c := &Config{Dir: filepath.Dir(path)}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(c); err == nil {
-		err = c.validate()
-	}
-	if err != nil {
+	if err := c.validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	c.Key, c.Data = c.Path(c.Key), c.Path(c.Data)

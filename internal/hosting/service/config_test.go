@@ -52,10 +52,10 @@ func TestStoredConfiguration(t *testing.T) {
 	require.EqualValues(t, 6, c.Relay.Default)
 
 	for cause, edit := range map[string][2]string{
-		"version is 2":            {`"version":1`, `"version":2`},
-		`unknown field "control"`: {`"plan"`, `"control":"unordered","plan"`},
-		"needs data":              {`"r0.1"`, `"a0.1"`},
-		"64 hex digits":           {`"09`, `"9`},
+		"version is 2":          {`"version":1`, `"version":2`},
+		`unknown key "control"`: {`"plan"`, `"control":"unordered","plan"`},
+		"needs data":            {`"r0.1"`, `"a0.1"`},
+		"64 hex digits":         {`"09`, `"9`},
 	} {
 		_, err := load(edit[0], edit[1])
 		require.ErrorContains(t, err, cause)

@@ -4,41 +4,63 @@ import (
 	"bytes"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// lookup is an agent's last search of its record. Operators repeat their questions, so one that
-// comes during another search is simply dropped.
+// keptSearches bounds those that wait, and the answers that are kept for a question that is repeated.
+const keptSearches = 32
+
+// lookup is an agent's searches of its record, oldest first. One runs at a time, to leave the processor to the loop.
 type lookup struct {
-	asked   node.Asked
-	answer  []byte
-	reading bool
+	searches []*search
+	// done is how many of them have their answers.
+	done int
+}
+
+type search struct {
+	asked  node.Asked
+	answer []byte
 }
 
 // answer searches the record off the loop. An empty answer says that it could not be read.
 func (a *Agent) answer(event node.Event) {
 	asked, ok := event.(node.Asked)
-	last := &a.lookup
-	if !ok || asked.By.Role() != node.RoleOperator || last.reading {
+	if !ok || asked.By.Role() != node.RoleOperator {
 		return
 	}
-	reply := func(now node.Time) { a.machine.Answer(now, last.asked, last.answer) }
-	if asked.By == last.asked.By && asked.Number == last.asked.Number && bytes.Equal(asked.Question, last.asked.Question) {
-		a.node.Post(reply)
-		return
+	l := &a.lookup
+	switch i := slices.IndexFunc(l.searches, func(s *search) bool {
+		return s.asked.By == asked.By && s.asked.Number == asked.Number && bytes.Equal(s.asked.Question, asked.Question)
+	}); {
+	case i >= 0 && i < l.done:
+		s := l.searches[i]
+		a.node.Post(func(now node.Time) { a.machine.Answer(now, s.asked, s.answer) })
+	case i < 0 && len(l.searches)-l.done < keptSearches:
+		asked.Question = bytes.Clone(asked.Question)
+		if l.searches = append(l.searches, &search{asked: asked}); len(l.searches) == l.done+1 {
+			a.search(l.searches[l.done])
+		}
 	}
-	asked.Question = bytes.Clone(asked.Question)
-	last.reading = true
+}
+
+func (a *Agent) search(s *search) {
 	go func() {
-		answer, err := record.Advance(asked.Question, filepath.Join(a.node.Config.Data, record.Folder))
+		answer, err := record.Advance(s.asked.Question, filepath.Join(a.node.Config.Data, record.Folder))
 		if err != nil {
 			slog.Error("the retained record cannot be searched", "node", a.node.Config.Node, "error", err)
 		}
 		a.node.Post(func(now node.Time) {
-			*last = lookup{asked: asked, answer: answer}
-			reply(now)
+			l := &a.lookup
+			if s.answer, l.done = answer, l.done+1; l.done > keptSearches {
+				l.searches, l.done = l.searches[1:], l.done-1
+			}
+			a.machine.Answer(now, s.asked, answer)
+			if l.done < len(l.searches) {
+				a.search(l.searches[l.done])
+			}
 		})
 	}()
 }

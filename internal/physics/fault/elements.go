@@ -46,10 +46,14 @@ func (n *Network) couple(s *stamp, i, j int32, siemens complex128) {
 // coupleBranches adds the current that flows in one branch for a voltage across another.
 // A branch is a pair of rows.
 func (n *Network) coupleBranches(s *stamp, in, across [2]int32, siemens complex128) {
-	n.couple(s, in[0], across[0], siemens)
-	n.couple(s, in[1], across[1], siemens)
-	n.couple(s, in[0], across[1], -siemens)
-	n.couple(s, in[1], across[0], -siemens)
+	coupler(func(row, column int32, siemens complex128) { n.couple(s, row, column, siemens) }).branches(in, across, siemens)
+}
+
+func (couple coupler) branches(in, across [2]int32, siemens complex128) {
+	couple(in[0], across[0], siemens)
+	couple(in[1], across[1], siemens)
+	couple(in[0], across[1], -siemens)
+	couple(in[1], across[0], -siemens)
 }
 
 func (n *Network) branch(bus int, leg grid.Leg) [2]int32 {
@@ -59,6 +63,16 @@ func (n *Network) branch(bus int, leg grid.Leg) [2]int32 {
 func (n *Network) addLegs(s *stamp, bus int, legs []grid.Leg, siemens complex128) {
 	for _, leg := range legs {
 		n.coupleBranches(s, n.branch(bus, leg), n.branch(bus, leg), siemens)
+	}
+}
+
+// addGrounding has each leg draw the mean of the three legs' voltages over the impedance.
+func (n *Network) addGrounding(bank *grid.Grounding) {
+	legs := grid.Wye(bank.Star)
+	for _, in := range legs {
+		for _, across := range legs {
+			n.coupleBranches(&n.shunts, n.branch(bank.Bus, in), n.branch(bank.Bus, across), 1/scale(complex(bank.R0Ohm, bank.X0Ohm), 3))
+		}
 	}
 }
 
@@ -73,18 +87,18 @@ type line struct {
 	stamp          stamp
 }
 
-func (n *Network) line(from *grid.Line) line {
+func (n *Network) line(from *grid.Line, heat float64) line {
 	conductor := &n.part.Grid.Conductors[from.Conductor]
 	l := line{wires: len(from.Nodes)}
 	for i := range l.wires {
 		for end, t := range [2]terminal{{from.From, from.Nodes[i]}, {from.To, from.NodesAtTo()[i]}} {
 			l.rows[end][i], l.phase[end][i] = n.row(t.bus, t.node), -1
-			if t.node != grid.Neutral {
+			if t.node.IsPhase() {
 				l.phase[end][i] = int8(t.node - grid.A)
 			}
 		}
 		for j := range l.wires {
-			l.z[i][j] = scale(complex(conductor.ROhmPerKm[i][j], conductor.XOhmPerKm[i][j]), from.LengthKm)
+			l.z[i][j] = scale(complex(heat*conductor.ROhmPerKm[i][j], conductor.XOhmPerKm[i][j]), from.LengthKm)
 			if conductor.BMicroSPerKm != nil {
 				l.charging[i][j] = complex(0, conductor.BMicroSPerKm[i][j]*1e-6*from.LengthKm/2)
 			}
@@ -107,53 +121,6 @@ func (n *Network) line(from *grid.Line) line {
 	return l
 }
 
-func (n *Network) addTransformer(t *grid.Transformer) {
-	y := windingAdmittance(t)
-	units := len(t.Windings[0].Legs)
-	unitVA := 1000 * t.KVA / float64(units)
-	for unit := range units {
-		for i, in := range t.Windings {
-			coil := n.branch(in.Bus, in.Legs[unit])
-			for j, across := range t.Windings {
-				base := unitVA / (1e6 * in.CoilKV * across.CoilKV)
-				n.coupleBranches(&n.transformers, coil, n.branch(across.Bus, across.Legs[unit]), scale(y[i][j], base))
-			}
-			// A millionth of the rating to ground keeps an ungrounded winding's voltages centred.
-			for _, row := range coil {
-				n.couple(&n.transformers, row, row, complex(1e-6*unitVA/(1e6*in.CoilKV*in.CoilKV)/2, 0))
-			}
-		}
-	}
-}
-
-// windingAdmittance relates the windings' currents to their voltages, per unit.
-func windingAdmittance(t *grid.Transformer) (y block) {
-	between := func(i, j int) complex128 {
-		if i == j {
-			return 0
-		}
-		return complex(t.Windings[i].RPercent+t.Windings[j].RPercent, t.XPercent[i+j-1]) / 100
-	}
-	// Each loop runs from the first winding to one of the others.
-	loops := len(t.Windings) - 1
-	var m block
-	for i := range loops {
-		for j := range loops {
-			m[i][j] = (between(0, i+1) + between(0, j+1) - between(i+1, j+1)) / 2
-		}
-	}
-	m.invert(loops)
-	for i := range loops {
-		for j := range loops {
-			y[0][0] += m[i][j]
-			y[0][j+1] -= m[i][j]
-			y[i+1][0] -= m[i][j]
-			y[i+1][j+1] = m[i][j]
-		}
-	}
-	return y
-}
-
 // injector is a source or a site: a current in a fixed pattern, beside an admittance.
 // An inverter has no admittance.
 type injector struct {
@@ -170,16 +137,17 @@ type injector struct {
 	shortCircuitA complex128
 }
 
-func (n *Network) source(s *grid.Source) injector {
+func (n *Network) source(s *grid.Source, outage bool) injector {
+	z1, z0 := s.Impedance(outage)
 	in := n.injector(s.Bus, grid.ThreePhase(), s.KV)
-	n.backWith(&in, 1/complex(s.R1Ohm, s.X1Ohm), 1/complex(s.R0Ohm, s.X0Ohm), s.KV)
+	n.backWith(&in, 1/z1, 1/z0, s.KV)
 	in.shortCircuitA *= cmplx.Rect(1, s.AngleDeg*math.Pi/180)
 	return in
 }
 
 func (n *Network) site(s *grid.Site) injector {
 	in := n.injector(s.Bus, s.Nodes(), s.KV)
-	if s.Kind == grid.Machine {
+	if s.Rotating() {
 		baseOhm := 1000 * s.KV * s.KV / s.KVA
 		var y0 complex128
 		if s.X0PU > 0 {
@@ -222,4 +190,8 @@ func (in *injector) inject(into []complex128, amps complex128) {
 	for i, row := range in.rows {
 		into[row] += in.pattern[i] * amps
 	}
+}
+
+func (in *injector) amps(injected complex128) [3]complex128 {
+	return [3]complex128{in.pattern[0] * injected, in.pattern[1] * injected, in.pattern[2] * injected}
 }

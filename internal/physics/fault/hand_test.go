@@ -175,6 +175,7 @@ func TestTransformerConnections(t *testing.T) {
 	requireAmps(t, groundA, r.Fault[0])
 	require.InEpsilon(t, cmplx.Abs(groundA)/ratio/root3, r.Relay(0).Phase, 1e-4)
 	require.InDelta(t, 0, r.Relay(0).Ground, 1e-3, "a delta passes no zero sequence")
+	requireClose(t, r.Line(0), r.Transformer(0), 0.01, "the bank takes all that the line brings")
 
 	for _, ungrounded := range []grid.Winding{
 		{Bus: 2, Legs: grid.Delta(), CoilKV: 0.48},

@@ -9,6 +9,9 @@ const (
 	// livePU is the least voltage from the grid or a machine that an inverter can lock on to.
 	livePU = 0.1
 
+	// A fault that moves an inverter's voltage by less than this is in another network.
+	unmovedPU = 1e-5
+
 	// Iteration stops once no inverter's current would move by this share of its rating.
 	tolerance = 1e-6
 	maxRounds = 100
@@ -25,7 +28,7 @@ func (s *Solver) settle(r *Result, ask control) {
 		var worst, along, moved float64
 		for _, i := range s.inverters {
 			var change complex128
-			if squared(s.silent.terminalPU(i)) > livePU*livePU {
+			if s.locked[i] {
 				change = ask(i, r.terminalPU(i)) - r.inverterA[i]
 			}
 			since := change - s.change[i]
@@ -48,7 +51,6 @@ func (s *Solver) settle(r *Result, ask control) {
 			r.inverterA[i] += scale(s.change[i], step)
 		}
 		s.energise(r)
-		r.draw()
 	}
 }
 
@@ -70,9 +72,17 @@ func (s *Solver) beforeFault(i int, pu complex128) complex128 { return s.holdPow
 // inFault keeps to the angle from before the fault, as a phase-locked loop does at first.
 // Reactive support is at its limit in any fault, as IEC 60909 has it.
 func (s *Solver) inFault(i int, pu complex128) complex128 {
-	before := s.flow.terminalPU(i)
+	before := s.flowPU[i]
 	if site := s.siteAt(i); site.Support {
 		return scale(-1i*before, site.LimitPU*site.RatedA()/protection.Magnitude(before))
 	}
 	return s.holdPower(i, pu, before)
+}
+
+// ifReached is inFault for an inverter whose voltage the fault moves. Any other goes on as before.
+func (s *Solver) ifReached(i int, pu complex128) complex128 {
+	if before := s.flowPU[i]; squared(pu-before) < unmovedPU*unmovedPU {
+		return s.holdPower(i, pu, before)
+	}
+	return s.inFault(i, pu)
 }

@@ -80,12 +80,12 @@ func (n *netlist) wires(from, to []string, r, x [][]float64, length float64) (me
 
 func phaseShift(phase int) complex128 { return cmplx.Rect(1, -2*math.Pi/3*float64(phase)) }
 
-func (n *netlist) generator(bus int, volts, z1, z0 complex128) {
+func (n *netlist) generator(bus int, volts, z1, z0 complex128) (meters []string) {
 	inner := []string{n.fresh(), n.fresh(), n.fresh()}
 	for phase, node := range inner {
 		n.phasor("v", node, "0", volts*phaseShift(phase))
 	}
-	n.wires(inner, spiceNodes(bus, grid.ThreePhase()), grid.Balanced(real(z1), real(z0)), grid.Balanced(imag(z1), imag(z0)), 1)
+	return n.wires(inner, spiceNodes(bus, grid.ThreePhase()), grid.Balanced(real(z1), real(z0)), grid.Balanced(imag(z1), imag(z0)), 1)
 }
 
 // transformer is the star equivalent at 1 kV, with an ideal transformer to each coil.
@@ -127,9 +127,24 @@ func (n *netlist) network(state fault.State, f *fault.Fault) (lines map[int][]st
 			n.impedance(spiceNode(s.Bus, leg[0]), spiceNode(s.Bus, leg[1]), complex(s.ROhm, s.XOhm))
 		}
 	}
+	for _, bank := range n.g.Groundings {
+		// Each leg carries the current of one impedance, across which lies the mean of the phases.
+		mean := "0"
+		for _, node := range spiceNodes(bank.Bus, grid.ThreePhase()) {
+			sum := n.fresh()
+			n.add("e", sum, mean, node, "0", 1.0/3)
+			mean = sum
+		}
+		metered := n.fresh()
+		meter := n.phasor("v", mean, metered, 0)
+		n.impedance(metered, "0", complex(bank.R0Ohm, bank.X0Ohm))
+		for _, node := range spiceNodes(bank.Bus, grid.ThreePhase()) {
+			n.add("f", node, "0", meter, 1)
+		}
+	}
 	lines = map[int][]string{}
 	for i, l := range n.g.Lines {
-		if !n.g.InService(i, state.Transfers) {
+		if !n.g.InService(i, state.Transfers) || n.g.IsBoundary(i, state.Islands) {
 			continue
 		}
 		c := n.g.Conductors[l.Conductor]

@@ -1,6 +1,8 @@
 package fault
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/sparse"
 )
@@ -11,15 +13,21 @@ type Network struct {
 	pattern *sparse.Pattern
 	// rows gives each bus's nodes their rows. Ground and missing nodes have the row after the
 	// last, where every vector of voltages holds zero.
-	rows   [][grid.Neutral + 1]int32
+	rows   [][grid.LastNode + 1]int32
 	ground int32
 
 	// The slices follow the part's lists.
-	lines   []line
-	sources []injector
-	plants  []injector // the sites
+	normal, weak supply
+	plants       []injector // the sites
+	formers      []former   // the islands
 	// Every state has the same transformers and shunts. The loads are at peak.
 	transformers, shunts, loads stamp
+}
+
+// supply is the equipment that differs in the outage case.
+type supply struct {
+	lines   []line
+	sources []injector
 }
 
 // terminal is a node of a bus.
@@ -33,19 +41,34 @@ func NewNetwork(part *grid.Part) *Network {
 	n := &Network{part: part}
 	n.number()
 	g := part.Grid
-	n.lines = make([]line, len(part.Lines))
+	n.normal.lines = make([]line, len(part.Lines))
 	for i, index := range part.Lines {
-		n.lines[i] = n.line(&g.Lines[index])
+		n.normal.lines[i] = n.line(&g.Lines[index], 1)
+	}
+	n.weak.lines = n.normal.lines
+	if heat := func(line int) float64 { return g.Conductors[g.Lines[line].Conductor].OutageRFactor }; slices.ContainsFunc(part.Lines, func(line int) bool { return heat(line) > 0 }) {
+		n.weak.lines = make([]line, len(part.Lines))
+		for i, index := range part.Lines {
+			n.weak.lines[i] = n.line(&g.Lines[index], max(heat(index), 1))
+		}
 	}
 	for _, index := range part.Sources {
-		n.sources = append(n.sources, n.source(&g.Sources[index]))
+		n.normal.sources = append(n.normal.sources, n.source(&g.Sources[index], false))
+		n.weak.sources = append(n.weak.sources, n.source(&g.Sources[index], true))
 	}
 	for _, index := range part.Sites {
 		n.plants = append(n.plants, n.site(&g.Sites[index]))
 	}
+	for _, index := range part.Islands {
+		n.formers = append(n.formers, n.former(&g.Islands[index]))
+	}
 	for _, index := range part.Shunts {
-		shunt := &g.Shunts[index]
-		n.addLegs(&n.shunts, shunt.Bus, shunt.Legs, 1/complex(shunt.ROhm, shunt.XOhm))
+		if shunt := &g.Shunts[index]; !shunt.Open {
+			n.addLegs(&n.shunts, shunt.Bus, shunt.Legs, 1/complex(shunt.ROhm, shunt.XOhm))
+		}
+	}
+	for _, index := range part.Groundings {
+		n.addGrounding(&g.Groundings[index])
 	}
 	for _, index := range part.Loads {
 		load := &g.Loads[index]
@@ -73,7 +96,7 @@ func (n *Network) Retapped() *Network {
 
 // number gives a row to each node that something connects to.
 func (n *Network) number() {
-	n.rows = make([][grid.Neutral + 1]int32, len(n.part.Buses)) // one more than the unknown, until ordered
+	n.rows = make([][grid.LastNode + 1]int32, len(n.part.Buses)) // one more than the unknown, until ordered
 	var cliques [][]int32
 	byBus := make([][]int32, len(n.rows))
 	n.eachCoupling(func(terminals []terminal) {
@@ -133,12 +156,20 @@ func (n *Network) eachCoupling(visit func([]terminal)) {
 		add(g.Sources[i].Bus, grid.ThreePhase()...)
 		flush()
 	}
+	for _, i := range n.part.Islands {
+		add(g.Islands[i].Bus, grid.ThreePhase()...)
+		flush()
+	}
 	for _, i := range n.part.Sites {
 		add(g.Sites[i].Bus, g.Sites[i].Nodes()...)
 		flush()
 	}
 	for _, i := range n.part.Loads {
 		addLegs(g.Loads[i].Bus, g.Loads[i].Legs)
+		flush()
+	}
+	for _, i := range n.part.Groundings {
+		addLegs(g.Groundings[i].Bus, grid.Wye(g.Groundings[i].Star))
 		flush()
 	}
 	for _, i := range n.part.Shunts {

@@ -9,12 +9,19 @@ import (
 type point struct {
 	// line is the faulted line among the part's, or -1.
 	line int
-	// share, rows and response are indexed by end; the last two also by phase.
-	share    [2]float64
-	rows     [2][3]int32
-	response [2][3][]complex128
+	// share and rows are indexed by end, and rows then by phase.
+	share [2]float64
+	rows  [2][3]int32
+	// taps are where the fault draws current: one for each phase that it joins, at each end that has a share.
+	taps []tap
 	// y turns the voltages at the place before the fault into the fault's currents.
 	y [3][3]complex128
+}
+
+type tap struct {
+	phase    int
+	share    float64
+	response *field
 }
 
 func (s *Solver) locate(f Fault) {
@@ -58,11 +65,12 @@ func (s *Solver) locateBus(bus int, t Type, ohm float64) {
 
 // startPoint makes the solver's point one that draws nothing.
 func (s *Solver) startPoint() *point {
-	s.trim()
+	if len(s.rowsKept) > mostRowsKept {
+		s.forgetRows()
+	}
 	none := [3]int32{s.ground, s.ground, s.ground}
-	zero := s.rowResponse(s.ground)
-	zeros := [3][]complex128{zero, zero, zero}
-	s.point = point{line: -1, rows: [2][3]int32{none, none}, response: [2][3][]complex128{zeros, zeros}}
+	s.point = point{line: -1, rows: [2][3]int32{none, none}, taps: s.point.taps[:0]}
+	s.gains.relay = grid.None
 	return &s.point
 }
 
@@ -81,8 +89,9 @@ func (s *Solver) finishPoint(z *[3][3]complex128, t Type, ohm float64) {
 			if share == 0 || !t.Joins(phase) {
 				continue
 			}
-			p.response[end][phase] = s.rowResponse(row)
-			for other, volts := range p.voltages(p.response[end][phase]) {
+			response := s.rowResponse(row)
+			p.taps = append(p.taps, tap{phase, share, response})
+			for other, volts := range p.voltages(response) {
 				z[other][phase] += scale(volts, share)
 			}
 		}
@@ -91,9 +100,11 @@ func (s *Solver) finishPoint(z *[3][3]complex128, t Type, ohm float64) {
 }
 
 // voltages picks the voltages at the place out of the network's.
-func (p *point) voltages(v []complex128) (at [3]complex128) {
-	for phase := range at {
-		at[phase] = scale(v[p.rows[0][phase]], p.share[0]) + scale(v[p.rows[1][phase]], p.share[1])
+func (p *point) voltages(f *field) (at [3]complex128) {
+	for end, share := range &p.share {
+		for phase := 0; phase < len(at) && share != 0; phase++ {
+			at[phase] += scale(f.at(p.rows[end][phase]), share)
+		}
 	}
 	return at
 }
@@ -105,75 +116,4 @@ func (p *point) currents(v [3]complex128) (amps [3]complex128) {
 		amps[phase] = y[0]*v[0] + y[1]*v[1] + y[2]*v[2]
 	}
 	return amps
-}
-
-// transfer is the impedance between a row and one phase of the place.
-func (p *point) transfer(row int32, phase int) complex128 {
-	return scale(p.response[0][phase][row], p.share[0]) + scale(p.response[1][phase][row], p.share[1])
-}
-
-// mostRowsKept bounds the responses to single rows that a solver keeps. Callers work through one
-// place at a time, so more are seldom used again, and many cores fill fresh memory slowly.
-const mostRowsKept = 48
-
-// responses keeps, until the matrix changes, the voltages that one amp causes everywhere.
-type responses struct {
-	ofRow, ofSite [][]complex128
-	rowsKept      int
-	spare         [][]complex128
-}
-
-func (s *Solver) rowResponse(row int32) []complex128 {
-	if s.ofRow[row] == nil {
-		v := s.zeroVector()
-		if row != s.ground {
-			v[row] = 1
-			s.solve(v)
-		}
-		s.ofRow[row] = v
-		s.rowsKept++
-	}
-	return s.ofRow[row]
-}
-
-func (s *Solver) siteResponse(site int) []complex128 {
-	if s.ofSite[site] == nil {
-		v := s.zeroVector()
-		s.plants[site].inject(v, 1)
-		s.solve(v)
-		s.ofSite[site] = v
-	}
-	return s.ofSite[site]
-}
-
-func (s *Solver) zeroVector() []complex128 {
-	if len(s.spare) == 0 {
-		// A fresh page that is read before it is written faults twice, and interrupts every other core.
-		s.spare = append(s.spare, s.vector())
-	}
-	v := s.spare[len(s.spare)-1]
-	s.spare = s.spare[:len(s.spare)-1]
-	clear(v)
-	return v
-}
-
-func (r *responses) forget() {
-	r.release(r.ofRow)
-	r.release(r.ofSite)
-	r.rowsKept = 0
-}
-
-func (r *responses) trim() {
-	if r.rowsKept > mostRowsKept {
-		r.release(r.ofRow)
-		r.rowsKept = 0
-	}
-}
-
-func (r *responses) release(kept [][]complex128) {
-	for i, v := range kept {
-		if v != nil {
-			r.spare, kept[i] = append(r.spare, v), nil
-		}
-	}
 }

@@ -14,8 +14,9 @@ type Result struct {
 
 	solver *Solver
 	// unfaulted is what the voltages would be with the same injections and no fault.
-	unfaulted []complex128
+	unfaulted *field
 	inverterA []complex128
+	held      []held
 	// point is nil if there is no fault.
 	point  *point
 	before *Result
@@ -28,12 +29,17 @@ func (r *Result) draw() {
 	}
 }
 
+func (r *Result) taps() []tap {
+	if r.point == nil {
+		return nil
+	}
+	return r.point.taps
+}
+
 func (r *Result) volts(row int32) complex128 {
-	v := r.unfaulted[row]
-	for phase, amps := range &r.Fault {
-		if amps != 0 {
-			v -= r.point.transfer(row, phase) * amps
-		}
+	v := r.unfaulted.at(row)
+	for _, tap := range r.taps() {
+		v -= tap.response.at(row) * scale(r.Fault[tap.phase], tap.share)
 	}
 	return v
 }
@@ -75,26 +81,22 @@ func (r *Result) into(line, end int) (amps [3]complex128) {
 	if line < 0 {
 		return amps
 	}
-	l := &r.solver.lines[line]
-	var near, drop [maxWires]complex128
+	p, lines := r.point, r.solver.lines
 	if r.solver.connected[line] == (ends{true, true}) {
-		for wire := range l.wires {
-			near[wire] = r.volts(l.rows[end][wire])
-			drop[wire] = near[wire] - r.volts(l.rows[1-end][wire])
+		amps = *r.unfaulted.into(lines, line, end)
+		for _, tap := range r.taps() {
+			perAmp, drawn := tap.response.into(lines, line, end), scale(r.Fault[tap.phase], tap.share)
+			amps[0] -= perAmp[0] * drawn
+			amps[1] -= perAmp[1] * drawn
+			amps[2] -= perAmp[2] * drawn
 		}
 	}
-	for wire, phase := range l.phase[end][:l.wires] {
-		if phase < 0 {
-			continue
+	if l := &lines[line]; p != nil && p.line == line {
+		for wire, phase := range l.phase[end][:l.wires] {
+			if faulted := l.phase[0][wire]; phase >= 0 && faulted >= 0 {
+				amps[phase] += scale(r.Fault[faulted], p.share[end])
+			}
 		}
-		var sum complex128
-		for other := range l.wires {
-			sum += l.y[wire][other]*drop[other] + l.charging[wire][other]*near[other]
-		}
-		if faulted := l.phase[0][wire]; r.point != nil && r.point.line == line && faulted >= 0 {
-			sum += scale(r.Fault[faulted], r.point.share[end])
-		}
-		amps[phase] += sum
 	}
 	return amps
 }
@@ -112,7 +114,7 @@ func (r *Result) Relay(relay int) protection.Currents { return r.Phasors(relay).
 func (r *Result) Source(source int) [3]complex128 {
 	s := r.solver
 	i := grid.Local(s.part.Sources, source)
-	return r.outOf(&s.sources[i], s.sourceA[i], s.strength(i))
+	return r.outOf(&s.sources[i], s.sourceA[i], 1)
 }
 
 // Site gives the currents out of a site.
@@ -127,7 +129,7 @@ func (r *Result) Site(site int) [3]complex128 {
 
 func (r *Result) outOf(in *injector, injected complex128, strength float64) (amps [3]complex128) {
 	for i, node := range in.nodes {
-		if node == grid.Ground || node == grid.Neutral {
+		if !node.IsPhase() {
 			continue
 		}
 		amps[node-grid.A] = in.pattern[i] * injected
@@ -141,22 +143,22 @@ func (r *Result) outOf(in *injector, injected complex128, strength float64) (amp
 // SourceShare is the part of Fault that a source drives. The shares of all sources and sites add up to Fault.
 func (r *Result) SourceShare(source int) [3]complex128 {
 	i := grid.Local(r.solver.part.Sources, source)
-	return r.share(&r.solver.sources[i], r.solver.sourceA[i])
+	return r.share(r.solver.sources[i].rows, r.solver.sources[i].amps(r.solver.sourceA[i]))
 }
 
 // SiteShare is the part of Fault that a site drives.
 func (r *Result) SiteShare(site int) [3]complex128 {
 	i := grid.Local(r.solver.part.Sites, site)
-	return r.share(&r.solver.plants[i], r.solver.machineA[i]+r.inverterA[i])
+	return r.share(r.solver.plants[i].rows, r.solver.plants[i].amps(r.solver.machineA[i]+r.inverterA[i]))
 }
 
-func (r *Result) share(in *injector, injected complex128) (v [3]complex128) {
+func (r *Result) share(rows [3]int32, injected [3]complex128) (v [3]complex128) {
 	if r.point == nil {
 		return v
 	}
-	for phase := range v {
-		for i, row := range in.rows {
-			v[phase] += r.point.transfer(row, phase) * in.pattern[i] * injected
+	for _, tap := range r.point.taps {
+		for i, row := range rows {
+			v[tap.phase] += scale(tap.response.at(row), tap.share) * injected[i]
 		}
 	}
 	return r.point.currents(v)

@@ -12,13 +12,16 @@ import (
 type State struct {
 	// Load is the share of peak load, and SourcePU the factor on the sources' voltages.
 	Load, SourcePU float64
-	// Outage takes a transformer from each source that has a spare.
+	// Outage is the weakest case: each source that has a spare transformer loses it, and conductors are hot.
 	Outage bool
 	// Sites is indexed as the grid's sites are. Nil leaves them all off.
 	Sites []SiteState
 	// Transfers are in force. On top of them, the lines in Opened are isolated and the ties in
 	// Closed are in service.
 	Transfers, Opened, Closed []int
+	// Islands are formed: their boundaries are isolated, and their batteries are running. To stop
+	// a battery, list its boundary in Opened instead.
+	Islands []int
 	// Tripped relays have their breakers open.
 	Tripped []int
 }
@@ -37,6 +40,7 @@ type ends [2]bool
 // Its answers depend on the state alone, never on what it solved before.
 type Solver struct {
 	*Network
+	supply
 	matrix *sparse.Matrix
 
 	// What the matrix was factored for. The slices follow the part's lists.
@@ -44,39 +48,50 @@ type Solver struct {
 	outage    bool
 	connected []ends
 	machines  []bool
+	formed    []bool
+	// fed is what OnGrid has found, or nil.
+	fed []bool
 	// idlePU is each machine's terminal voltage with no machine running and no breaker tripped.
 	idlePU []complex128
 
 	sites []SiteState
 	// inverters lists the sites that are connected inverters.
 	inverters []int
-	// sourceA and machineA are the currents beside the admittances of sources and machines.
-	sourceA, machineA []complex128
+	// These are the currents beside the admittances of sources, machines and islands' batteries.
+	sourceA, machineA, formerA []complex128
 	// silent is the solution with no inverters, and flow that with them, once flowKnown.
 	silent, flow, faulted Result
 	flowKnown             bool
+	// With the flow, locked says which inverters have a voltage to lock on to, and flowPU gives their voltages.
+	locked []bool
+	flowPU []complex128
 
 	responses
-	point         point
-	linear        Linear
-	spareEnds     []ends
-	spareMachines []bool
-	change        []complex128
+	gains                      gains
+	point                      point
+	linear                     Linear
+	spareEnds                  []ends
+	spareMachines, spareFormed []bool
+	change                     []complex128
 }
 
 // NewSolver returns a solver. Call Set before anything else.
 func (n *Network) NewSolver() *Solver {
 	perSite := func() []complex128 { return make([]complex128, len(n.plants)) }
 	s := &Solver{
-		Network: n, matrix: n.pattern.NewMatrix(), load: -1,
-		connected: make([]ends, len(n.lines)), spareEnds: make([]ends, len(n.lines)),
+		Network: n, supply: n.normal, matrix: n.pattern.NewMatrix(), load: -1,
+		connected: make([]ends, len(n.part.Lines)), spareEnds: make([]ends, len(n.part.Lines)),
 		machines: make([]bool, len(n.plants)), spareMachines: make([]bool, len(n.plants)),
-		sites: make([]SiteState, len(n.plants)), sourceA: make([]complex128, len(n.sources)),
-		idlePU: perSite(), machineA: perSite(), change: perSite(),
-		responses: responses{ofRow: make([][]complex128, n.ground+1), ofSite: make([][]complex128, len(n.plants))},
+		sites: make([]SiteState, len(n.plants)), sourceA: make([]complex128, len(n.part.Sources)),
+		formed: make([]bool, len(n.formers)), spareFormed: make([]bool, len(n.formers)), formerA: make([]complex128, len(n.formers)),
+		idlePU: perSite(), machineA: perSite(), change: perSite(), flowPU: perSite(), locked: make([]bool, len(n.plants)),
+		gains: gains{sites: make([]siteGain, len(n.plants))},
+		responses: responses{
+			ofRow: make([]*field, n.ground+1), ofSite: make([]*field, len(n.plants)), ofFormer: make([]*field, 2*len(n.formers)),
+		},
 	}
 	for _, r := range []*Result{&s.silent, &s.flow, &s.faulted} {
-		*r = Result{solver: s, unfaulted: n.vector(), inverterA: perSite(), before: r}
+		*r = Result{solver: s, unfaulted: &field{whole: n.vector()}, inverterA: perSite(), held: make([]held, len(n.formers)), before: r}
 	}
 	s.faulted.before = &s.flow
 	return s
@@ -92,13 +107,20 @@ func (s *Solver) Set(state State) {
 		if state.Sites != nil {
 			s.sites[i] = state.Sites[index]
 		}
-		s.spareMachines[i] = s.sites[i].Connected && g.Sites[index].Kind == grid.Machine
+	}
+	for i, island := range s.part.Islands {
+		if s.spareFormed[i] = slices.Contains(state.Islands, island); s.spareFormed[i] && s.formers[i].site >= 0 {
+			s.sites[s.formers[i].site] = SiteState{}
+		}
+	}
+	for i, index := range s.part.Sites {
+		s.spareMachines[i] = s.sites[i].Connected && g.Sites[index].Rotating()
 		if s.sites[i].Connected && !s.spareMachines[i] {
 			s.inverters = append(s.inverters, i)
 		}
 	}
 	s.connect(s.spareEnds, &state, state.Tripped)
-	if state.Load != s.load || state.Outage != s.outage ||
+	if state.Load != s.load || state.Outage != s.outage || !slices.Equal(s.spareFormed, s.formed) ||
 		!slices.Equal(s.spareEnds, s.connected) || !slices.Equal(s.spareMachines, s.machines) {
 		s.refactor(&state)
 	}
@@ -119,6 +141,7 @@ func (s *Solver) connect(connected []ends, state *State, tripped []int) {
 	g := s.part.Grid
 	for i, index := range s.part.Lines {
 		closed := (g.InService(index, state.Transfers) || slices.Contains(state.Closed, index)) && !slices.Contains(state.Opened, index)
+		closed = closed && !g.IsBoundary(index, state.Islands)
 		connected[i] = ends{closed, closed}
 	}
 	for _, relay := range tripped {
@@ -139,6 +162,11 @@ func (n *Network) seat(relay int) (line, end int) {
 
 func (s *Solver) refactor(state *State) {
 	s.load, s.outage = state.Load, state.Outage
+	copy(s.formed, s.spareFormed)
+	s.fed = nil
+	if s.supply = s.normal; s.outage {
+		s.supply = s.weak
+	}
 	if slices.Contains(s.spareMachines, true) {
 		// A machine is synchronised to the voltage that it finds, and keeps that through a trip.
 		s.connect(s.connected, state, nil)
@@ -168,34 +196,37 @@ func (s *Solver) factor() {
 		}
 	}
 	for i := range s.sources {
-		s.sources[i].stamp.addTo(values, s.strength(i))
+		s.sources[i].stamp.addTo(values, 1)
 	}
 	for i, running := range s.machines {
 		if running {
 			s.plants[i].stamp.addTo(values, 1)
 		}
 	}
+	for i, formed := range s.formed {
+		if formed {
+			s.formers[i].stamp.addTo(values, 1)
+		}
+	}
 	s.matrix.Factor()
 	s.forget()
-}
-
-// strength is the factor on a source's admittance.
-func (s *Solver) strength(source int) float64 {
-	if factor := s.part.Grid.Sources[s.part.Sources[source]].OutageFactor; s.outage && factor > 0 {
-		return 1 / factor
-	}
-	return 1
+	clear(s.gains.sites)
 }
 
 func (s *Solver) driveSources(pu float64) {
 	for i := range s.sources {
-		s.sourceA[i] = scale(s.sources[i].shortCircuitA, pu*s.strength(i))
+		s.sourceA[i] = scale(s.sources[i].shortCircuitA, pu)
+	}
+	for i, formed := range s.formed {
+		if s.formerA[i] = 0; formed {
+			s.formerA[i] = scale(s.formers[i].shortCircuitA, pu)
+		}
 	}
 }
 
-// energise finds a result's voltages without the fault, for its inverters' currents.
+// energise solves a result for its inverters' currents.
 func (s *Solver) energise(r *Result) {
-	v := r.unfaulted
+	v := r.unfaulted.alter()
 	clear(v)
 	for i := range s.sources {
 		s.sources[i].inject(v, s.sourceA[i])
@@ -203,7 +234,12 @@ func (s *Solver) energise(r *Result) {
 	for i := range s.sites {
 		s.plants[i].inject(v, s.machineA[i]+r.inverterA[i])
 	}
+	for i := range s.formers {
+		s.formers[i].inject(v, s.formerA[i])
+	}
 	s.solve(v)
+	r.draw()
+	s.limit(r)
 }
 
 func (s *Solver) solve(v []complex128) {
@@ -215,9 +251,16 @@ func (s *Solver) solve(v []complex128) {
 func (s *Solver) Flow() *Result {
 	if !s.flowKnown {
 		s.flowKnown = true
-		copy(s.flow.unfaulted, s.silent.unfaulted)
+		copy(s.flow.unfaulted.alter(), s.silent.unfaulted.whole)
+		copy(s.flow.held, s.silent.held)
 		clear(s.flow.inverterA)
+		for _, i := range s.inverters {
+			s.locked[i] = squared(s.silent.terminalPU(i)) > livePU*livePU
+		}
 		s.settle(&s.flow, s.beforeFault)
+		for _, i := range s.inverters {
+			s.flowPU[i] = s.flow.terminalPU(i)
+		}
 	}
 	return &s.flow
 }
@@ -238,7 +281,7 @@ func (s *Solver) SolveBus(bus int, t Type, ohm float64) *Result {
 func (s *Solver) solvePoint() *Result {
 	r := s.atInception(&s.point)
 	if r.Fault != [3]complex128{} {
-		s.settle(r, s.inFault)
+		s.settle(r, s.ifReached)
 	}
 	return r
 }
@@ -246,9 +289,18 @@ func (s *Solver) solvePoint() *Result {
 // atInception is the solution with the inverters still giving what they gave before the fault.
 func (s *Solver) atInception(p *point) *Result {
 	r := &s.faulted
-	copy(r.unfaulted, s.Flow().unfaulted)
+	copy(r.unfaulted.alter(), s.Flow().unfaulted.whole)
 	copy(r.inverterA, s.flow.inverterA)
 	r.point, r.Fault = p, [3]complex128{}
-	r.draw()
+	if s.islanded() {
+		s.energise(r)
+	} else {
+		clear(r.held)
+		r.draw()
+	}
 	return r
+}
+
+func (s *Solver) islanded() bool {
+	return slices.Contains(s.formed, true)
 }

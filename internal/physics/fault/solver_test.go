@@ -122,7 +122,7 @@ func TestLinearPiecesAddUpToTheSolution(t *testing.T) {
 		r := s.Solve(f)
 		injected := make([]complex128, len(g.Sites))
 		for i, site := range g.Sites {
-			if site.Kind != grid.Machine {
+			if !site.Rotating() {
 				injected[i] = r.Site(i)[0]
 			}
 		}
@@ -150,7 +150,7 @@ func TestInvertersHoldTheirPowerUpToTheirLimit(t *testing.T) {
 	eachCase(t, 3000, func(g *grid.Grid, s *fault.Solver, state fault.State, f fault.Fault) {
 		r := s.Solve(f)
 		for i, site := range g.Sites {
-			if site.Kind == grid.Machine || site.Support || cmplx.Abs(s.Flow().SiteVoltage(i)) < 0.5 || state.Tripped != nil {
+			if site.Rotating() || site.Support || cmplx.Abs(s.Flow().SiteVoltage(i)) < 0.5 || state.Tripped != nil {
 				continue
 			}
 			want, amps := 0.0, r.Site(i)
@@ -161,6 +161,22 @@ func TestInvertersHoldTheirPowerUpToTheirLimit(t *testing.T) {
 			require.InDelta(t, 0, cmplx.Abs(amps[0]+amps[1]+amps[2]), 1e-9, "zero sequence")
 		}
 	})
+}
+
+func TestAFaultOnTheGridLeavesAnIslandAsItWas(t *testing.T) {
+	g, err := generate.Utility(generate.Shape{Mixed: true, Feeders: 2, Relays: 24, Sites: 8, Seed: 1, Islands: new(1.0), Machines: new(0.0)})
+	require.NoError(t, err)
+	for i := range g.Sites {
+		g.Sites[i].Support = true
+	}
+	s := solverFor(g, fault.State{Load: 1, SourcePU: 1, Islands: []int{0}, Sites: slices.Repeat([]fault.SiteState{{Connected: true, Output: 0.3}}, len(g.Sites))})
+	r := s.Solve(fault.Fault{Type: fault.ABC, Line: g.Islands[1].Boundary, At: 1})
+	require.Greater(t, cmplx.Abs(r.Fault[0]), 1000.0)
+	for i, relay := range g.Relays {
+		if relay.Feeder == g.Islands[0].Feeder {
+			requireClose(t, s.Flow().Line(relay.Line), r.Line(relay.Line), 0.01, i)
+		}
+	}
 }
 
 func TestAnswersDoNotDependOnWhatWasSolvedBefore(t *testing.T) {

@@ -6,7 +6,7 @@ import "slices"
 func (s *Solver) Sweep(t Type, ohm float64) [][3]complex128 {
 	amps := make([][3]complex128, len(s.part.Buses))
 	follows := func(i int) bool { return !s.siteAt(i).Support && s.sites[i].Output != 0 }
-	if slices.ContainsFunc(s.inverters, follows) {
+	if s.islanded() || slices.ContainsFunc(s.inverters, follows) {
 		for i, bus := range s.part.Buses {
 			amps[i] = s.SolveBus(bus, t, ohm).Fault
 		}

@@ -21,6 +21,8 @@ const (
 	storageKVA = 2500
 )
 
+const trunkCT, lateralCT, spurCT = 600 / 5, 200 / 5, 100 / 5
+
 // route is where a trunk runs. It bows to one side of its heading: 1 is left, -1 right.
 type route struct {
 	busbar                  int
@@ -36,26 +38,35 @@ type feeder struct {
 	buses      []int
 	trunkBuses int
 	relays     int
-	// midpoint is the line that a transfer opens.
-	midpoint int
+	// parting is the line that a transfer opens.
+	parting int
+	peakKW  float64
 }
 
 func (f *feeder) end() int { return f.buses[f.trunkBuses-1] }
 
-func (b *builder) feeder(substation string, r route) *feeder {
+func (b *builder) startFeeder(substation string) *feeder {
 	index := len(b.grid.Feeders)
 	f := &feeder{builder: b, index: index, name: fmt.Sprintf("F%d", index+1)}
 	b.grid.Feeders = append(b.grid.Feeders, grid.Feeder{Name: f.name, Substation: substation, Agents: b.shape.Agents})
+	return f
+}
 
-	relays, sections := share(b.shape.Relays, b.shape.Feeders, index), 4
+func (b *builder) feeder(substation string, r route) *feeder {
+	f := b.startFeeder(substation)
+	relays, sections := share(b.shape.Relays, b.shape.Feeders, f.index), 4
 	if relays < 8 || b.random.IntN(4) == 0 {
 		sections = 3
 	}
-	f.trunk(r, sections)
+	spans := f.trunk(r, sections*spansPerSection)
+	for span := 0; span < len(spans); span += spansPerSection {
+		f.protect(spans[span], trunkCT)
+	}
+	f.parting = spans[keptSections*spansPerSection]
 	f.laterals(relays - sections)
-	peakKW := b.between(3500, 5500)
-	f.loads(peakKW)
-	f.sites(share(b.shape.Sites, b.shape.Feeders, index), peakKW*b.between(0.8, 1.2))
+	f.peakKW = b.between(3500, 5500)
+	f.loads()
+	f.sites(f.buses)
 	return f
 }
 
@@ -69,30 +80,30 @@ func (f *feeder) extend(from, conductor int, lengthKm, heading float64) int {
 	})
 }
 
-func (f *feeder) protect(line int, ctRatio float64) {
+func (f *feeder) protect(line int, ctRatio float64) *grid.Relay {
 	f.relays++
 	f.grid.Relays = append(f.grid.Relays, grid.Relay{
 		Name: fmt.Sprintf("%s.R%d", f.name, f.relays), Feeder: f.index, Line: line, CTRatio: ctRatio,
-		Groups: f.shape.Groups, SwitchTime: f.shape.SwitchTime,
+		Type: grid.WideRangeType(), Groups: f.shape.Groups, SwitchTime: f.shape.SwitchTime,
 		Dwell: f.shape.Dwell, DailySwitches: f.shape.DailySwitches,
 	})
+	relay := &f.grid.Relays[len(f.grid.Relays)-1]
+	if f.shape.Mixed {
+		relay.Type = grid.DefaultType()
+	}
+	return relay
 }
 
-func (f *feeder) trunk(r route, sections int) {
-	f.trunkBuses = sections * spansPerSection
+func (f *feeder) trunk(r route, spans int) (lines []int) {
+	f.trunkBuses = spans
 	from := r.busbar
 	for span := range f.trunkBuses {
 		along := (float64(span) + 0.5) / float64(f.trunkBuses)
 		heading := r.heading + r.side*(0.75-1.4*along)
 		line := f.extend(from, trunkWire, r.lengthKm/float64(f.trunkBuses)*f.between(0.7, 1.3), heading)
-		if span%spansPerSection == 0 {
-			f.protect(line, 600/5)
-		}
-		if span == keptSections*spansPerSection {
-			f.midpoint = line
-		}
-		from = f.grid.Lines[line].To
+		from, lines = f.grid.Lines[line].To, append(lines, line)
 	}
+	return lines
 }
 
 // laterals adds protected laterals off the trunk, and protected spurs off those.
@@ -102,7 +113,7 @@ func (f *feeder) laterals(relays int) {
 		heading := f.between(0, 2*math.Pi)
 		if len(vacant) > 0 && f.random.Float64() < 0.65 {
 			pick := f.random.IntN(len(vacant))
-			f.protect(f.extend(vacant[pick], spurWire, f.between(0.3, 1), heading), 100/5)
+			f.protect(f.extend(vacant[pick], spurWire, f.between(0.3, 1), heading), spurCT)
 			vacant = slices.Delete(vacant, pick, pick+1)
 			continue
 		}
@@ -111,7 +122,7 @@ func (f *feeder) laterals(relays int) {
 			tap = f.end() // so that even a small feeder is four relays deep
 		}
 		line := f.extend(tap, lateralWire, f.between(0.4, 1.5), heading)
-		f.protect(line, 200/5)
+		f.protect(line, lateralCT)
 		vacant = append(vacant, slices.Repeat([]int{f.grid.Lines[line].To}, spursPerLateral)...)
 	}
 }
@@ -130,21 +141,25 @@ func (f *feeder) split(total float64, weights []float64) []float64 {
 }
 
 // loads lie behind customers' delta-wye transformers, so they draw no zero sequence.
-func (f *feeder) loads(peakKW float64) {
-	for i, kw := range f.split(peakKW, slices.Repeat([]float64{1}, len(f.buses))) {
+func (f *feeder) loads() {
+	for i, kw := range f.split(f.peakKW, slices.Repeat([]float64{1}, len(f.buses))) {
 		f.grid.Loads = append(f.grid.Loads, grid.Load{
 			Name: f.grid.Buses[f.buses[i]].Name, Bus: f.buses[i], Legs: grid.Delta(),
-			KW: round(kw, 10), KVAr: round(kw*math.Tan(math.Acos(powerFactor)), 10),
+			KW: round(kw, 10), KVAr: kvarOf(kw),
 			LegKV: nominalKV,
 		})
 	}
 }
 
-func (f *feeder) sites(count int, totalKVA float64) {
+func kvarOf(kw float64) float64 { return round(kw*math.Tan(math.Acos(powerFactor)), 10) }
+
+// sites spreads the feeder's sites over some buses, of which the trunk's come first.
+func (f *feeder) sites(among []int) {
+	count, totalKVA := share(f.shape.Sites, f.shape.Feeders, f.index), f.peakKW*f.between(0.8, 1.2)
 	buses, weights := make([]int, count), make([]float64, count)
 	for i := range buses {
-		pick := f.random.IntN(len(f.buses))
-		buses[i], weights[i] = f.buses[pick], 1
+		pick := f.random.IntN(len(among))
+		buses[i], weights[i] = among[pick], 1
 		if pick < f.trunkBuses {
 			weights[i] = 3 // large sites connect where the wire is heavy
 		}

@@ -28,6 +28,10 @@ type Shape struct {
 	Control       string
 	// NoTies leaves out ties and transfers, and changes nothing else.
 	NoTies bool
+
+	// Mixed chooses the mixed utility. FireRisk, Islands and Machines then replace its shares of feeders.
+	Mixed                       bool
+	FireRisk, Islands, Machines *float64
 }
 
 const (
@@ -61,10 +65,15 @@ func Utility(shape Shape) (*grid.Grid, error) {
 			spurWire:    grid.Transposed("1/0 ACSR", 0.696+0.553i, 1.080+1.410i),
 		},
 	}}
+	if shape.Mixed {
+		b.mixed()
+		return b.grid, nil
+	}
+	b.grid.Limits.ColdLoad, b.grid.Limits.Inrush = 1, 0
 	substations := (shape.Feeders + feedersPerSubstation - 1) / feedersPerSubstation
 	columns := int(math.Ceil(math.Sqrt(float64(substations))))
 	for i := range substations {
-		b.random = rand.New(rand.NewPCG(shape.Seed, uint64(i)))
+		b.stream(uint64(i))
 		place := complex(float64(i%columns), float64(i/columns)) * substationSpacingKm
 		b.substation(fmt.Sprintf("S%d", i+1), place, share(shape.Feeders, substations, i))
 	}
@@ -91,6 +100,17 @@ func (s *Shape) validate() error {
 		return fmt.Errorf("daily_switches: %d is negative", s.DailySwitches)
 	case !slices.Contains(grid.Controls(), s.Control):
 		return fmt.Errorf("control: %q is none of %v", s.Control, grid.Controls())
+	case s.Mixed && s.Groups > grid.DefaultType().Groups:
+		return fmt.Errorf("groups: the mixed utility's relays have %d, not %d", grid.DefaultType().Groups, s.Groups)
+	}
+	for i, share := range []*float64{s.FireRisk, s.Islands, s.Machines} {
+		switch key := []string{"fire_risk", "islands", "machines"}[i]; {
+		case share == nil:
+		case !s.Mixed:
+			return fmt.Errorf(`%s: applies only with profile = "mixed"`, key)
+		case !(*share >= 0 && *share <= 1):
+			return fmt.Errorf("%s: %g is outside 0 to 1", key, *share)
+		}
 	}
 	return nil
 }
@@ -124,7 +144,9 @@ func (b *builder) place(bus int) complex128 {
 }
 
 func (b *builder) line(line grid.Line) int {
-	line.Nodes, line.LengthKm = grid.ThreePhase(), round(line.LengthKm, 1000)
+	if line.LengthKm = round(line.LengthKm, 1000); line.Nodes == nil {
+		line.Nodes = grid.ThreePhase()
+	}
 	b.grid.Lines = append(b.grid.Lines, line)
 	return len(b.grid.Lines) - 1
 }

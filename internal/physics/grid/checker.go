@@ -2,8 +2,11 @@ package grid
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
+	"time"
 )
 
 // checker keeps the first mistake, with the entry and the key that it lies in.
@@ -32,6 +35,34 @@ func (c *checker) need(holds bool, key, cause string) {
 	default:
 		c.err = fmt.Errorf("[[%s]] %q: %s: %s", c.table, c.name, key, cause)
 	}
+}
+
+// needf is need with a cause to format.
+func (c *checker) needf(holds bool, key, format string, args ...any) {
+	if !holds {
+		c.need(false, key, fmt.Sprintf(format, args...))
+	}
+}
+
+// passes takes an error that starts with its key.
+func (c *checker) passes(err error) {
+	if err != nil {
+		key, cause, _ := strings.Cut(err.Error(), ": ")
+		c.need(false, key, cause)
+	}
+}
+
+// given says of some keys whether an entry has them.
+type given map[string]bool
+
+func (c *checker) unused(kind string, keys given) {
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		c.need(!keys[key], key, "does not apply to "+kind)
+	}
+}
+
+func (c *checker) lasting(key string, value, least, most time.Duration) {
+	c.needf(value >= least && value <= most, key, "must be from %v to %v, not %v", least, most, value)
 }
 
 // largest keeps every product of a few values finite.
@@ -72,7 +103,7 @@ func (c *checker) oneOf(key, value string, allowed ...string) {
 
 func (c *checker) nodes(key string, nodes []Node) {
 	for i, node := range nodes {
-		c.need(node >= Ground && node <= Neutral, key, "nodes are 0 (ground), 1 to 3 (phases) and 4 (neutral)")
+		c.need(node >= Ground && node <= LastNode, key, "nodes are 0 (ground), 1 to 3 (phases) and 4 to 15 (neutrals)")
 		c.need(!slices.Contains(nodes[:i], node), key, "names a node twice")
 	}
 }

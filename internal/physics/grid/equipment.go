@@ -13,6 +13,10 @@ type Feeder struct {
 	// Substation is a label. What is connected to what follows from the lines.
 	Substation string `toml:"substation,omitempty"`
 	Agents     int    `toml:"agents"`
+	// FireRisk gives it a fast-trip mode.
+	FireRisk bool `toml:"fire_risk,omitempty"`
+	// Rural is a label, by which reports group feeders.
+	Rural bool `toml:"rural,omitempty"`
 }
 
 // MaxGroups is the most setting groups that a relay may have.
@@ -27,20 +31,48 @@ type Relay struct {
 	Line   int    `toml:"-"`
 	// AtTo puts it at the line's To end.
 	AtTo bool `toml:"at_to,omitempty"`
+	// Type is nil if it names none. Spec says what it then offers.
+	Type *RelayType `toml:"-"`
+	// NonDirectional is set if it cannot tell direction although its type could, for want of voltages.
+	NonDirectional bool `toml:"-"`
 	// CTRatio is primary amps for each secondary amp.
 	CTRatio float64 `toml:"ct_ratio"`
 	// Groups is how many setting groups it has. With 1, the planner sets it once.
 	Groups int `toml:"groups"`
 	// SwitchTime is how long it is blind when it changes group.
 	SwitchTime time.Duration `toml:"-"`
+	// AcceptBlind lets it change mode however long that blinds it. A fault meanwhile may find less than the margin.
+	AcceptBlind bool `toml:"accept_blind,omitempty"`
 	// Dwell is the least time on a group, and DailySwitches the most changes in 24 hours; 0 is no limit.
 	Dwell         time.Duration `toml:"-"`
 	DailySwitches int           `toml:"daily_switches,omitempty"`
-	// Gateway is Watchdog or Plain for a relay that a gateway beside it switches.
+	// Gateway is Plain for a relay without its type's heartbeat logic. Watchdog confirms that it has it.
 	Gateway string `toml:"gateway,omitempty"`
 	// Fixed holds the settings of a device that the planner must take as it is, such as a fuse.
 	Fixed *protection.Settings `toml:"fixed,omitempty"`
+
+	// BreakerS is the time from a trip until the current stops, or 0 if it is the usual one.
+	BreakerS float64 `toml:"breaker_s,omitempty"`
+	// OpenS makes it a recloser, with the time that it stays open before each reclosure, and
+	// FastShots of its trips are fast. A fixed device has both in its settings.
+	OpenS     []float64 `toml:"open_s,omitempty"`
+	FastShots int       `toml:"fast_shots,omitempty"`
+	// Fuses is SaveFuses or BlowFuses. It must be stated if there are fast shots.
+	Fuses string `toml:"fuses,omitempty"`
+	// NoBackup, if set, is the reason for accepting that no relay sees all of this one's faults.
+	NoBackup string `toml:"no_backup,omitempty"`
 }
+
+// SlowBreakerS is how much longer the relay's breaker takes than the margin allows for.
+func (r *Relay) SlowBreakerS() float64 { return max(0, r.BreakerS-5.0/60) }
+
+// What a recloser's fast shots do about the fuses beyond it.
+const (
+	// SaveFuses lets them open before a fuse does, so that a passing fault costs no link.
+	SaveFuses = "save"
+	// BlowFuses has every shot wait for the fuses.
+	BlowFuses = "blow"
+)
 
 // What a relay behind a gateway does when the gateway dies.
 const (
@@ -63,7 +95,7 @@ func (g *Grid) Ends(relay int) (near, far int) {
 // Kind is what a site is.
 type Kind string
 
-// The kinds of site. All but Machine are inverters.
+// The kinds of site. All are inverters but Machine, and Wind with an XPU, which is type 3.
 const (
 	Solar   Kind = "solar"
 	Wind    Kind = "wind"
@@ -94,7 +126,7 @@ type Site struct {
 	Control string `toml:"control"`
 	// Leg is set for a single-phase site. Any other is three-phase and gives no zero sequence,
 	// unless it is a machine with X0PU.
-	Leg *Leg `toml:"leg,omitempty"`
+	Leg *Leg `toml:"-"`
 	// KV is the rated voltage: line to line, or across Leg.
 	KV float64 `toml:"kv"`
 
@@ -109,6 +141,47 @@ type Site struct {
 	RPU  float64 `toml:"r_pu,omitempty"`
 	XPU  float64 `toml:"x_pu,omitempty"`
 	X0PU float64 `toml:"x0_pu,omitempty"`
+
+	// Trips is what stops its own infeed.
+	Trips protection.SourceTrips `toml:"trips,omitempty"`
+}
+
+// Rotating says whether the site feeds a fault as a voltage behind an impedance, as a machine
+// and a type-3 wind farm do.
+func (s *Site) Rotating() bool { return s.Kind == Machine || s.Kind == Wind && s.XPU != 0 }
+
+// Island is what a grid-forming battery can supply once the Boundary line is isolated.
+type Island struct {
+	Name     string `toml:"name"`
+	Feeder   int    `toml:"-"`
+	Boundary int    `toml:"-"`
+	// Bus, KVA and KV are the battery's. It is a voltage behind RPU and XPU, to which it adds
+	// impedance until no phase carries more than LimitPU.
+	Bus     int     `toml:"-"`
+	KVA     float64 `toml:"kva"`
+	KV      float64 `toml:"kv"`
+	RPU     float64 `toml:"r_pu,omitempty"`
+	XPU     float64 `toml:"x_pu"`
+	LimitPU float64 `toml:"limit_pu"`
+	// X0PU is its grounding bank, which is connected only in the island.
+	X0PU  float64                `toml:"x0_pu"`
+	Trips protection.SourceTrips `toml:"trips,omitempty"`
+	// Site names the site that the battery is while it follows the grid. With none it stands by, and gives nothing.
+	Site string `toml:"site,omitempty"`
+	// DeadTransfer says that it cannot synchronise with the grid, so it always parts and returns through an outage.
+	DeadTransfer bool `toml:"dead_transfer,omitempty"`
+}
+
+// RatedA is the battery's rated current.
+func (i *Island) RatedA() float64 { return i.KVA / (math.Sqrt(3) * i.KV) }
+
+// NewIsland returns an island whose battery has the usual impedances, limit and trips.
+func NewIsland(name string, feeder, boundary, bus int, kva, kv float64) Island {
+	return Island{
+		Name: name, Feeder: feeder, Boundary: boundary, Bus: bus, KVA: kva, KV: kv,
+		RPU: 0.03, XPU: 0.15, LimitPU: InverterLimitPU, X0PU: 0.6,
+		Trips: protection.SourceTrips{PhasePU: 1.1, PhaseS: 1, ResidualPU: 0.25, ResidualS: 1, UndervoltagePU: 0.8, UndervoltageS: 1},
+	}
 }
 
 // Nodes lists the nodes that the site connects to.
@@ -135,4 +208,6 @@ type Transfer struct {
 	To    int    `toml:"-"`
 	Open  int    `toml:"-"`
 	Close int    `toml:"-"`
+	// Restoration marks one that the normal groups need not cover, since it has a mode of its own.
+	Restoration bool `toml:"restoration,omitempty"`
 }

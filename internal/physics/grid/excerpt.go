@@ -12,14 +12,20 @@ func (p *Part) Excerpt() *Grid {
 	line := func(index *int) { *index = Local(p.Lines, *index) }
 	feeder := func(index *int) { *index = Local(p.Feeders, *index) }
 	return &Grid{
-		Name: g.Name, Limits: g.Limits,
+		Name: g.Name, Limits: g.Limits, LeftOut: g.LeftOut, RelayTypes: g.RelayTypes, Curves: g.Curves,
 		Buses:      pick(g.Buses, p.Buses, func(*Bus) {}),
 		Conductors: pick(g.Conductors, conductors, func(*Conductor) {}),
 		Feeders:    pick(g.Feeders, p.Feeders, func(*Feeder) {}),
 		Sources:    pick(g.Sources, p.Sources, func(s *Source) { bus(&s.Bus) }),
 		Loads:      pick(g.Loads, p.Loads, func(l *Load) { bus(&l.Bus) }),
 		Shunts:     pick(g.Shunts, p.Shunts, func(s *Shunt) { bus(&s.Bus) }),
-		Sites:      pick(g.Sites, p.Sites, func(s *Site) { bus(&s.Bus) }),
+		Groundings: pick(g.Groundings, p.Groundings, func(s *Grounding) { bus(&s.Bus) }),
+		Islands: pick(g.Islands, p.Islands, func(i *Island) {
+			feeder(&i.Feeder)
+			line(&i.Boundary)
+			bus(&i.Bus)
+		}),
+		Sites: pick(g.Sites, p.Sites, func(s *Site) { bus(&s.Bus) }),
 		Lines: pick(g.Lines, p.Lines, func(l *Line) {
 			bus(&l.From)
 			bus(&l.To)

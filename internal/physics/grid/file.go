@@ -2,11 +2,12 @@ package grid
 
 import (
 	"fmt"
-	"os"
+	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
 // Version is the version of the grid file's format.
@@ -16,11 +17,18 @@ const Version = 1
 const MaxBytes = 256 << 20
 
 // file is a grid as it is stored. Each entry adds names to the embedded struct, in place of its indexes.
+// Pairs are read as lists, since the decoder would cut or pad them in silence.
 type file struct {
-	Version int    `toml:"version"`
-	Name    string `toml:"name,omitempty"`
-	Limits  Limits `toml:"limits"`
+	Version int      `toml:"version"`
+	Name    string   `toml:"name,omitempty"`
+	LeftOut []string `toml:"left_out,omitempty,multiline"`
+	// DefaultType is the type of each relay that names none.
+	DefaultType string `toml:"default_type,omitempty"`
+	Limits      Limits `toml:"limits"`
 
+	Curves       []curveEntry       `toml:"curve,omitempty"`
+	RelayTypes   []typeEntry        `toml:"relay_type,omitempty"`
+	Islands      []islandEntry      `toml:"island,omitempty"`
 	Feeders      []Feeder           `toml:"feeder,omitempty"`
 	Sources      []sourceEntry      `toml:"source,omitempty"`
 	Conductors   []Conductor        `toml:"conductor,omitempty"`
@@ -32,6 +40,19 @@ type file struct {
 	Transformers []transformerEntry `toml:"transformer,omitempty"`
 	Loads        []loadEntry        `toml:"load,omitempty"`
 	Shunts       []shuntEntry       `toml:"shunt,omitempty"`
+	Groundings   []groundingEntry   `toml:"grounding,omitempty"`
+}
+
+type islandEntry struct {
+	Island
+	FeederName   string `toml:"feeder"`
+	BoundaryName string `toml:"boundary"`
+	BusName      string `toml:"bus"`
+}
+
+type groundingEntry struct {
+	Grounding
+	BusName string `toml:"bus"`
 }
 
 type sourceEntry struct {
@@ -49,15 +70,19 @@ type transferEntry struct {
 
 type relayEntry struct {
 	Relay
-	FeederName     string `toml:"feeder"`
-	LineName       string `toml:"line"`
-	SwitchTimeText string `toml:"switch_time"`
-	DwellText      string `toml:"dwell,omitempty"`
+	FeederName     string          `toml:"feeder"`
+	LineName       string          `toml:"line"`
+	TypeName       string          `toml:"type,omitempty"`
+	Directional    *bool           `toml:"directional,omitempty"`
+	Link           protection.Link `toml:"link,omitempty"`
+	SwitchTimeText string          `toml:"switch_time,omitempty"`
+	DwellText      string          `toml:"dwell,omitempty"`
 }
 
 type siteEntry struct {
 	Site
-	BusName string `toml:"bus"`
+	LegNodes []Node `toml:"leg,omitempty"`
+	BusName  string `toml:"bus"`
 }
 
 type lineEntry struct {
@@ -74,17 +99,21 @@ type transformerEntry struct {
 
 type windingEntry struct {
 	Winding
-	BusName string `toml:"bus"`
+	LegNodes [][]Node `toml:"legs"`
+	BusName  string   `toml:"bus"`
 }
 
 type loadEntry struct {
 	Load
-	BusName string `toml:"bus"`
+	LegNodes [][]Node `toml:"legs"`
+	GivenKW  *float64 `toml:"kw"`
+	BusName  string   `toml:"bus"`
 }
 
 type shuntEntry struct {
 	Shunt
-	BusName string `toml:"bus"`
+	LegNodes [][]Node `toml:"legs"`
+	BusName  string   `toml:"bus"`
 }
 
 // ReadFile reads and validates a grid file.
@@ -110,7 +139,7 @@ func Parse(path, text string) (*Grid, error) {
 	if err != nil {
 		return nil, err
 	}
-	g, err := f.grid()
+	g, err := f.grid(filepath.Dir(path))
 	if err == nil {
 		err = g.Validate()
 	}
@@ -129,5 +158,31 @@ func (g *Grid) WriteFile(path string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return os.WriteFile(path, text, files.Public)
+	return files.Replace(path, text, files.Public)
+}
+
+// ReadTypes gives the grid the relay types and curves of a file that holds nothing else.
+func (g *Grid) ReadTypes(path string) error {
+	text, err := files.ReadText(path)
+	if err != nil {
+		return err
+	}
+	var f struct {
+		Version    int          `toml:"version"`
+		Curves     []curveEntry `toml:"curve"`
+		RelayTypes []typeEntry  `toml:"relay_type"`
+	}
+	if err := files.DecodeTOML(path, text, &f); err != nil {
+		return err
+	}
+	r := &resolver{}
+	r.needf(f.Version == Version, "version", "must be %d", Version)
+	r.declare(&file{Curves: f.Curves, RelayTypes: f.RelayTypes}, filepath.Dir(path))
+	checkEach(&r.checker, g, r.declared.Curves, (*checker).curve)
+	checkEach(&r.checker, g, r.declared.RelayTypes, (*checker).relayType)
+	if r.err != nil {
+		return fmt.Errorf("%s: %w", path, r.err)
+	}
+	g.Curves, g.RelayTypes = append(g.Curves, r.declared.Curves...), append(g.RelayTypes, r.declared.RelayTypes...)
+	return nil
 }

@@ -6,6 +6,8 @@ package grid
 type Grid struct {
 	Name   string
 	Limits Limits
+	// LeftOut names what the grid's origin held and the grid does not, so that a proof can say so.
+	LeftOut []string
 
 	Buses        []Bus
 	Conductors   []Conductor
@@ -14,11 +16,17 @@ type Grid struct {
 	Sources      []Source
 	Loads        []Load
 	Shunts       []Shunt
+	Groundings   []Grounding
 
 	Feeders   []Feeder
 	Relays    []Relay
 	Sites     []Site
 	Transfers []Transfer
+	Islands   []Island
+
+	// RelayTypes and Curves are those that the file declares. Writing it adds any others that relays use.
+	RelayTypes []*RelayType
+	Curves     []NamedCurve
 }
 
 // Limits are the conditions under which a plan must hold.
@@ -35,6 +43,11 @@ type Limits struct {
 	// MinSourcePU and MaxSourcePU bound the factor on the sources' voltages.
 	MinSourcePU float64 `toml:"min_source_pu"`
 	MaxSourcePU float64 `toml:"max_source_pu"`
+	// ColdLoad is the multiple of MaxLoad that is drawn after an outage. No pickup may see it.
+	ColdLoad float64 `toml:"cold_load"`
+	// Inrush is the multiple of their rated current that transformers draw for InrushS when energised.
+	Inrush  float64 `toml:"inrush"`
+	InrushS float64 `toml:"inrush_s"`
 }
 
 // DefaultLimits are usual for overhead distribution.
@@ -44,5 +57,6 @@ func DefaultLimits() Limits {
 		PrimaryS: 2, BackupS: 3,
 		MinLoad: 0.3, MaxLoad: 1,
 		MinSourcePU: 0.95, MaxSourcePU: 1.05,
+		ColdLoad: 2, Inrush: 12, InrushS: 0.1,
 	}
 }

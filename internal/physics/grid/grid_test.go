@@ -36,9 +36,11 @@ func TestVersion1IsStillRead(t *testing.T) {
 func TestAWrittenGridReadsBackTheSame(t *testing.T) {
 	generated, err := generate.Utility(generate.Shape{Feeders: 7, Relays: 200, Sites: 50, Seed: 3})
 	require.NoError(t, err)
+	mixed, err := generate.Utility(generate.Shape{Feeders: 12, Relays: 200, Sites: 50, Seed: 3, Mixed: true})
+	require.NoError(t, err)
 	odd := sample(t)
 	odd.Buses[1].Name = "a \"bus\"\nwith 'odd' = [text] é"
-	for _, g := range []*grid.Grid{odd, generated} {
+	for _, g := range []*grid.Grid{odd, generated, mixed, typed(t)} {
 		path := filepath.Join(t.TempDir(), "grid.toml")
 		require.NoError(t, g.WriteFile(path))
 		back, err := grid.ReadFile(path)
@@ -53,7 +55,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{"version = 1", "version = 2\nfuture = 1", "version: must be 1, not 2"},
 		{"version = 1", "", "version: missing; a grid file starts with version = 1"},
-		{"outage_factor", "outage", "g.toml:40: source.outage: unknown key"},
+		{"outage_factor", "spare", "g.toml:40: source.spare: unknown key"},
 		{"length_km = 1.5", "length_mi = 1.5", "length_mi: unknown key"},
 		{"kva = 25", `kva = "25"`, "g.toml:55: transformer.kva: "},
 		{"kva = 25", "kva = nan", `[[transformer]] "pole": kva: must be given, and above 0`},
@@ -63,7 +65,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{`to = "farm"`, `to = "farms"`, `[[line]] "lane": to: there is no bus named "farms"`},
 		{`name = "store"`, `name = "roof"`, `[[site]] "roof": name: is used twice`},
 		{"nodes = [2],", "nodes = [1, 2],", `[[line]] "lane": nodes: must give one node for each`},
-		{"nodes = [2],", "nodes = [5],", "nodes: nodes are 0"},
+		{"nodes = [2],", "nodes = [16],", "nodes: nodes are 0"},
 		{"[0.31, 0.65, 0.26]", "[0.30, 0.65, 0.26]", "x_ohm_per_km: must be symmetric"},
 		{"[0.31, 0.65, 0.26]", "[0.31, 0.65]", "x_ohm_per_km: must have a row and a column"},
 		{`dwell = "5m"`, `dwell = "5"`, `dwell: "5" is not a time`},
@@ -101,9 +103,11 @@ func TestATransferTurnsRelaysRound(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	text, err := os.ReadFile("testdata/v1.toml")
-	require.NoError(f, err)
-	f.Add(string(text))
+	for _, path := range []string{"testdata/v1.toml", typedPath} {
+		text, err := os.ReadFile(path)
+		require.NoError(f, err)
+		f.Add(strings.Replace(string(text), `file = "slow.csv"`, "points = [[1, 20], [20, 0.1]]", 1))
+	}
 	f.Fuzz(func(t *testing.T, text string) {
 		if _, err := grid.Parse("g.toml", text); err != nil {
 			require.True(t, strings.HasPrefix(err.Error(), "g.toml:"), err)

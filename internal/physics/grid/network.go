@@ -1,6 +1,10 @@
 package grid
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+)
 
 // Node is one terminal of a bus.
 type Node int
@@ -11,15 +15,23 @@ const (
 	A
 	B
 	C
-	// Neutral is a star point that is not solidly grounded.
+	// Neutral is a star point that is not solidly grounded. The nodes after it, up to LastNode,
+	// are further ones, for equipment on one bus whose star points are not joined.
 	Neutral
+	LastNode Node = 15
 )
+
+// IsPhase says whether the node is A, B or C.
+func (n Node) IsPhase() bool { return n >= A && n <= C }
 
 // ThreePhase returns the nodes A, B and C.
 func ThreePhase() []Node { return []Node{A, B, C} }
 
 // Leg is the two nodes of a bus that a coil or a load lies between.
 type Leg [2]Node
+
+// BetweenPhases says whether neither end of the leg is ground or a star point.
+func (l Leg) BetweenPhases() bool { return l[0].IsPhase() && l[1].IsPhase() }
 
 // Wye returns legs from each phase to a star point, which is Ground or Neutral.
 func Wye(star Node) []Leg { return []Leg{{A, star}, {B, star}, {C, star}} }
@@ -45,6 +57,8 @@ type Conductor struct {
 	XOhmPerKm [][]float64 `toml:"x_ohm_per_km"`
 	// BMicroSPerKm is the charging susceptance, if any.
 	BMicroSPerKm [][]float64 `toml:"b_us_per_km,omitempty"`
+	// OutageRFactor multiplies the resistances in the weakest case, when the wire is hot; 0 stands for 1.
+	OutageRFactor float64 `toml:"outage_r_factor,omitempty"`
 }
 
 // Transposed returns a three-phase conductor with the given sequence impedances in ohms per km.
@@ -75,6 +89,8 @@ type Line struct {
 	ToNodes []Node `toml:"to_nodes,omitempty"`
 	// Open lines are normally isolated at both ends, as ties are.
 	Open bool `toml:"open,omitempty"`
+	// Unprotected, if set, is the reason for accepting that no relay covers it.
+	Unprotected string `toml:"unprotected,omitempty"`
 }
 
 // NodesAtTo gives the node of each wire at the To end.
@@ -102,6 +118,20 @@ type Transformer struct {
 	// XPercent holds the leakage reactance between windings 1-2, then 1-3 and 2-3 if there are three.
 	XPercent []float64 `toml:"x_percent"`
 	Windings []Winding `toml:"-"`
+	// Service says whether it is a service transformer. Part.Services decides if it is nil.
+	Service *bool `toml:"service,omitempty"`
+	// Link is the fuse in each of its primary leads.
+	Link protection.Link `toml:"link,omitempty"`
+	// OwnZero gives a three-phase bank a zero-sequence network of its own, in place of that of its
+	// legs. It is a star: an arm from each winding that has a Zero, and ZeroGround from the centre.
+	OwnZero    bool       `toml:"own_zero,omitempty"`
+	ZeroGround *Impedance `toml:"zero_ground,omitempty"`
+}
+
+// Impedance is an arm of a transformer's star, on the bank's rating. It may be negative.
+type Impedance struct {
+	RPercent float64 `toml:"r_percent"`
+	XPercent float64 `toml:"x_percent"`
 }
 
 // Winding is one side of a transformer. The order and sense of its legs set the vector group:
@@ -109,10 +139,12 @@ type Transformer struct {
 type Winding struct {
 	Bus int `toml:"-"`
 	// Legs has one coil for each unit of the bank.
-	Legs []Leg `toml:"legs"`
+	Legs []Leg `toml:"-"`
 	// CoilKV is the voltage across one coil, tap included.
 	CoilKV   float64 `toml:"coil_kv"`
 	RPercent float64 `toml:"r_percent"`
+	// Zero is the arm from the bus's phases in a bank with OwnZero.
+	Zero *Impedance `toml:"zero,omitempty"`
 }
 
 // Source is the transmission grid seen from a bus: balanced voltages behind an impedance.
@@ -128,17 +160,60 @@ type Source struct {
 	X0Ohm    float64 `toml:"x0_ohm"`
 	// OutageFactor multiplies the impedance while one of its transformers is lost; 0 if it has no spare.
 	OutageFactor float64 `toml:"outage_factor,omitempty"`
+	// Outage gives the impedances of that weakest case, where one factor will not do.
+	Outage *Sequences `toml:"outage,omitempty"`
+}
+
+// Sequences is an impedance in the positive and the zero sequence.
+type Sequences struct {
+	R1Ohm float64 `toml:"r1_ohm"`
+	X1Ohm float64 `toml:"x1_ohm"`
+	R0Ohm float64 `toml:"r0_ohm"`
+	X0Ohm float64 `toml:"x0_ohm"`
+}
+
+// Impedance is the source's, normally or in the outage case.
+func (s *Source) Impedance(outage bool) (z1, z0 complex128) {
+	if o := s.Outage; outage && o != nil {
+		return complex(o.R1Ohm, o.X1Ohm), complex(o.R0Ohm, o.X0Ohm)
+	}
+	z1, z0 = complex(s.R1Ohm, s.X1Ohm), complex(s.R0Ohm, s.X0Ohm)
+	if outage && s.OutageFactor > 0 {
+		return z1 * complex(s.OutageFactor, 0), z0 * complex(s.OutageFactor, 0)
+	}
+	return z1, z0
 }
 
 // Load is a constant impedance, shared evenly by its legs.
 type Load struct {
 	Name string `toml:"name"`
 	Bus  int    `toml:"-"`
-	Legs []Leg  `toml:"legs"`
+	Legs []Leg  `toml:"-"`
 	// KW and KVAr are drawn in all at peak, with LegKV across each leg.
-	KW    float64 `toml:"kw"`
+	KW    float64 `toml:"-"`
 	KVAr  float64 `toml:"kvar"`
 	LegKV float64 `toml:"leg_kv"`
+	// Customers is how many it supplies, or 0 if that is not known.
+	Customers int `toml:"customers,omitempty"`
+}
+
+// Served is the load's customers or, if they are not known, one for every 4 kW.
+func (l *Load) Served() float64 {
+	if l.Customers > 0 {
+		return float64(l.Customers)
+	}
+	return max(l.KW, 0) / 4
+}
+
+// Grounding is a path for zero sequence alone, from a bus's three phases to a node: a zigzag or
+// wye-delta grounding bank, or the core of a three-legged transformer.
+type Grounding struct {
+	Name string `toml:"name"`
+	Bus  int    `toml:"-"`
+	// Star is Ground, or a star point.
+	Star  Node    `toml:"star,omitempty"`
+	R0Ohm float64 `toml:"r0_ohm"`
+	X0Ohm float64 `toml:"x0_ohm"`
 }
 
 // Shunt is a fixed impedance in each leg: a capacitor (negative XOhm), a reactor, a neutral
@@ -146,7 +221,10 @@ type Load struct {
 type Shunt struct {
 	Name string  `toml:"name"`
 	Bus  int     `toml:"-"`
-	Legs []Leg   `toml:"legs"`
+	Legs []Leg   `toml:"-"`
 	ROhm float64 `toml:"r_ohm"`
 	XOhm float64 `toml:"x_ohm"`
+	// Switched says that a control takes it in and out of service, and Open that it is out now.
+	Switched bool `toml:"switched,omitempty"`
+	Open     bool `toml:"open,omitempty"`
 }

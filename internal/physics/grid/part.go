@@ -7,10 +7,10 @@ import "slices"
 type Part struct {
 	Grid *Grid
 
-	Buses, Transformers, Sources, Loads, Shunts []int
+	Buses, Transformers, Sources, Loads, Shunts, Groundings []int
 	// Lines leaves out open lines that no transfer closes, and Relays those on them.
-	Lines                             []int
-	Feeders, Relays, Sites, Transfers []int
+	Lines                                      []int
+	Feeders, Relays, Sites, Transfers, Islands []int
 }
 
 // Parts splits a valid grid, in order of each part's first bus.
@@ -64,6 +64,12 @@ func (g *Grid) Parts() []*Part {
 	for i, s := range g.Shunts {
 		add(&at[s.Bus].Shunts, i)
 	}
+	for i, s := range g.Groundings {
+		add(&at[s.Bus].Groundings, i)
+	}
+	for i, s := range g.Islands {
+		add(&at[s.Bus].Islands, i)
+	}
 	for i, s := range g.Sites {
 		add(&at[s.Bus].Sites, i)
 	}
@@ -90,6 +96,43 @@ func (g *Grid) InService(line int, transfers []int) bool {
 		}
 	}
 	return !g.Lines[line].Open
+}
+
+// IsBoundary says whether a line is isolated while the given islands are formed.
+func (g *Grid) IsBoundary(line int, formed []int) bool {
+	return slices.ContainsFunc(formed, func(island int) bool { return g.Islands[island].Boundary == line })
+}
+
+// Reached says, for each of the part's buses, whether transformers and closed lines join it to
+// one of the roots. Closed is asked about places in the part's list of lines.
+func (p *Part) Reached(roots []int, closed func(place int) bool) []bool {
+	pieces := p.join(closed)
+	reached := make([]bool, len(p.Buses))
+	for _, bus := range roots {
+		reached[pieces.first(Local(p.Buses, bus))] = true
+	}
+	for i := range reached {
+		reached[i] = reached[pieces.first(i)]
+	}
+	return reached
+}
+
+// join puts the buses at the ends of each transformer and each closed line in one set.
+func (p *Part) join(closed func(place int) bool) sets {
+	g := p.Grid
+	pieces := newSets(len(p.Buses))
+	for i, line := range p.Lines {
+		if closed(i) {
+			pieces.join(Local(p.Buses, g.Lines[line].From), Local(p.Buses, g.Lines[line].To))
+		}
+	}
+	for _, transformer := range p.Transformers {
+		windings := g.Transformers[transformer].Windings
+		for _, w := range windings {
+			pieces.join(Local(p.Buses, windings[0].Bus), Local(p.Buses, w.Bus))
+		}
+	}
+	return pieces
 }
 
 // Local returns the place of a grid index in one of a part's lists, or -1.
@@ -128,4 +171,11 @@ func (s sets) first(member int) int {
 func (s sets) join(a, b int) {
 	a, b = s.first(a), s.first(b)
 	s[max(a, b)] = min(a, b)
+}
+
+// HasOutage says whether the outage case differs from the normal one.
+func (p *Part) HasOutage() bool {
+	g := p.Grid
+	return slices.ContainsFunc(p.Sources, func(s int) bool { return g.Sources[s].OutageFactor > 0 || g.Sources[s].Outage != nil }) ||
+		slices.ContainsFunc(p.Lines, func(l int) bool { return g.Conductors[g.Lines[l].Conductor].OutageRFactor > 0 })
 }

@@ -57,6 +57,36 @@ func (c *checker) part(p *Part) {
 		c.table, c.name = "transfer", g.Transfers[transfer].Name
 		c.move(normal, transfer)
 	}
+	for _, island := range p.Islands {
+		c.table, c.name = "island", g.Islands[island].Name
+		c.formed(normal, island)
+	}
+	c.services(p)
+}
+
+func (c *checker) formed(normal *Tree, island int) {
+	p := normal.part
+	i := &p.Grid.Islands[island]
+	sources := each(p.Sources, func(source int) int { return p.Grid.Sources[source].Bus })
+	reached := p.Reached(sources, func(place int) bool { return p.Lines[place] != i.Boundary && p.Grid.InService(p.Lines[place], nil) })
+	c.need(!reached[Local(p.Buses, i.Bus)], "boundary", "does not cut the battery's bus off from the sources")
+	c.need(normal.feederOf(i.Boundary) == i.Feeder, "feeder", "is not the feeder of the boundary")
+}
+
+// services refuses a transformer that is said to be a service transformer, and cannot be one.
+func (c *checker) services(p *Part) {
+	var services []Service
+	for _, index := range p.Transformers {
+		if t := &p.Grid.Transformers[index]; t.Service != nil && *t.Service || t.Link != "" {
+			if services == nil {
+				services = p.Services()
+			}
+			_, found := slices.BinarySearchFunc(services, index, func(s Service, index int) int { return s.Transformer - index })
+			c.table, c.name = "transformer", t.Name
+			c.need(found || t.Service != nil && *t.Service, "link", "applies only to a service transformer; give this one a [[relay]] with a link, on the line before it")
+			c.need(found, "service", "a relay, a tie or a source lies behind it, so its secondary cannot be left out")
+		}
+	}
 }
 
 func (c *checker) move(normal *Tree, transfer int) {

@@ -48,19 +48,29 @@ func (t *Tree) OfRelay(relay int) int {
 
 // Tree returns the topology with the given transfers in force. Loops within a section are
 // fine; it is an error if a relay lies on a loop or between two sources.
-func (p *Part) Tree(transfers ...int) (*Tree, error) {
+func (p *Part) Tree(transfers ...int) (*Tree, error) { return p.TreeWith(transfers, nil) }
+
+// TreeWith is Tree with some islands formed too. Their batteries feed sections that have no relay.
+func (p *Part) TreeWith(transfers, formed []int) (*Tree, error) {
 	g := p.Grid
-	islands, relaysAt := p.cut(transfers)
-	island := func(bus int) int { return islands.first(Local(p.Buses, bus)) }
+	closed := func(line int) bool { return g.InService(line, transfers) && !g.IsBoundary(line, formed) }
+	pieces, relaysAt := p.cut(closed)
+	piece := func(bus int) int { return pieces.first(Local(p.Buses, bus)) }
 	t := &Tree{part: p, ofBus: slices.Repeat([]int{None}, len(p.Buses))}
 
 	var starts []int
 	grow := func(bus int, s Section) {
-		t.ofBus[island(bus)] = len(t.Sections)
-		t.Sections, starts = append(t.Sections, s), append(starts, island(bus))
+		t.ofBus[piece(bus)] = len(t.Sections)
+		t.Sections, starts = append(t.Sections, s), append(starts, piece(bus))
 	}
-	for _, source := range p.Sources {
-		if bus := g.Sources[source].Bus; t.ofBus[island(bus)] == None {
+	roots := each(p.Sources, func(source int) int { return g.Sources[source].Bus })
+	for _, i := range formed {
+		if Local(p.Islands, i) >= 0 {
+			roots = append(roots, g.Islands[i].Bus)
+		}
+	}
+	for _, bus := range roots {
+		if t.ofBus[piece(bus)] == None {
 			grow(bus, Section{Relay: None, Parent: None})
 		}
 	}
@@ -70,11 +80,11 @@ func (p *Part) Tree(transfers ...int) (*Tree, error) {
 				continue
 			}
 			near, beyond := g.Ends(relay)
-			reversed := island(near) != starts[s]
+			reversed := piece(near) != starts[s]
 			if reversed {
 				beyond = near
 			}
-			if t.ofBus[island(beyond)] != None {
+			if t.ofBus[piece(beyond)] != None {
 				return nil, fmt.Errorf("relay %q lies on a loop or between two sources; feeders must be radial", g.Relays[relay].Name)
 			}
 			add(&t.Sections[s].Children, len(t.Sections))
@@ -82,46 +92,35 @@ func (p *Part) Tree(transfers ...int) (*Tree, error) {
 		}
 	}
 	for i := range t.ofBus {
-		t.ofBus[i] = t.ofBus[islands.first(i)]
+		t.ofBus[i] = t.ofBus[pieces.first(i)]
 	}
-	t.fill(transfers)
+	t.fill(closed)
 	return t, nil
 }
 
-// cut joins the buses that no relay separates, and lists the relays around each such island.
-func (p *Part) cut(transfers []int) (islands sets, relaysAt map[int][]int) {
+// cut joins the buses that no relay separates, and lists the relays around each such piece.
+func (p *Part) cut(closed func(line int) bool) (pieces sets, relaysAt map[int][]int) {
 	g := p.Grid
-	islands = newSets(len(p.Buses))
 	guarded := make(map[int]bool, len(p.Relays))
 	for _, relay := range p.Relays {
 		guarded[g.Relays[relay].Line] = true
 	}
-	for _, line := range p.Lines {
-		if !guarded[line] && g.InService(line, transfers) {
-			islands.join(Local(p.Buses, g.Lines[line].From), Local(p.Buses, g.Lines[line].To))
-		}
-	}
-	for _, transformer := range p.Transformers {
-		windings := g.Transformers[transformer].Windings
-		for _, w := range windings {
-			islands.join(Local(p.Buses, windings[0].Bus), Local(p.Buses, w.Bus))
-		}
-	}
+	pieces = p.join(func(i int) bool { return !guarded[p.Lines[i]] && closed(p.Lines[i]) })
 	relaysAt = make(map[int][]int)
 	for _, relay := range p.Relays {
-		if g.InService(g.Relays[relay].Line, transfers) {
+		if closed(g.Relays[relay].Line) {
 			near, far := g.Ends(relay)
 			for _, bus := range []int{near, far} {
-				island := islands.first(Local(p.Buses, bus))
-				relaysAt[island] = append(relaysAt[island], relay)
+				piece := pieces.first(Local(p.Buses, bus))
+				relaysAt[piece] = append(relaysAt[piece], relay)
 			}
 		}
 	}
-	return islands, relaysAt
+	return pieces, relaysAt
 }
 
 // fill lists what each section holds.
-func (t *Tree) fill(transfers []int) {
+func (t *Tree) fill(closed func(line int) bool) {
 	p, g := t.part, t.part.Grid
 	var dead Section
 	at := func(bus int) *Section {
@@ -139,7 +138,7 @@ func (t *Tree) fill(transfers []int) {
 		if !guarded {
 			bus = g.Lines[line].From
 		}
-		if g.InService(line, transfers) {
+		if closed(line) {
 			add(&at(bus).Lines, line)
 		}
 	}

@@ -3,6 +3,9 @@ package grid
 import (
 	"fmt"
 	"math"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
 // Validate names the first thing that would keep the grid from being solved or planned.
@@ -22,11 +25,15 @@ func (g *Grid) Validate() error {
 	checkEach(c, g, g.Sources, (*checker).source)
 	checkEach(c, g, g.Loads, (*checker).load)
 	checkEach(c, g, g.Shunts, (*checker).shunt)
+	checkEach(c, g, g.Groundings, (*checker).grounding)
 	checkEach(c, g, g.Sites, (*checker).site)
 	for _, feeder := range g.Feeders {
 		c.start("feeder", feeder.Name)
 		c.need(feeder.Agents == 3 || feeder.Agents == 5, "agents", "must be 3 or 5")
 	}
+	checkEach(c, g, g.ownCurves(), (*checker).curve)
+	checkEach(c, g, g.ownTypes(), (*checker).relayType)
+	checkEach(c, g, g.Islands, (*checker).island)
 	checkEach(c, g, g.Relays, (*checker).relay)
 	checkEach(c, g, g.Transfers, (*checker).transfer)
 	if c.err == nil {
@@ -50,6 +57,9 @@ func (c *checker) limits(l Limits) {
 	c.within("limits.max_load", l.MaxLoad, l.MinLoad, 10)
 	c.within("limits.min_source_pu", l.MinSourcePU, 0.5, 1.5)
 	c.within("limits.max_source_pu", l.MaxSourcePU, l.MinSourcePU, 1.5)
+	c.within("limits.cold_load", l.ColdLoad, 1, 10)
+	c.within("limits.inrush", l.Inrush, 0, 50)
+	c.within("limits.inrush_s", l.InrushS, 0, 2)
 }
 
 func (c *checker) conductor(_ *Grid, k *Conductor) {
@@ -60,6 +70,9 @@ func (c *checker) conductor(_ *Grid, k *Conductor) {
 	c.symmetric("x_ohm_per_km", k.XOhmPerKm, wires)
 	if k.BMicroSPerKm != nil {
 		c.symmetric("b_us_per_km", k.BMicroSPerKm, wires)
+	}
+	if k.OutageRFactor != 0 {
+		c.within("outage_r_factor", k.OutageRFactor, 1, 10)
 	}
 	size := func(i, j int) float64 { return math.Hypot(k.ROhmPerKm[i][j], k.XOhmPerKm[i][j]) }
 	for i := 0; i < wires && c.err == nil; i++ {
@@ -115,6 +128,29 @@ func (c *checker) transformer(g *Grid, t *Transformer) {
 		c.need(len(w.Legs) == len(t.Windings[0].Legs), "legs", "every winding must have as many")
 		c.positive("coil_kv", w.CoilKV)
 		c.notNegative("r_percent", w.RPercent)
+		c.zeroArm(t, "zero", w.Zero)
+	}
+	c.zeroArm(t, "zero_ground", t.ZeroGround)
+	for _, w := range t.Windings {
+		c.need(!t.OwnZero || isThreePhase(w.Legs), "own_zero", "applies only if each winding is a delta or a wye of three phases")
+	}
+	if _, err := t.Link.Element(); t.Link != "" && err != nil {
+		c.need(false, "link", err.Error())
+	}
+}
+
+func isThreePhase(legs []Leg) bool {
+	lacks := func(phase Node) bool {
+		return !slices.ContainsFunc(legs, func(l Leg) bool { return l[0] == phase || l[1] == phase })
+	}
+	return len(legs) == 3 && !slices.ContainsFunc(ThreePhase(), lacks)
+}
+
+func (c *checker) zeroArm(t *Transformer, key string, z *Impedance) {
+	if z != nil {
+		c.need(t.OwnZero, key, "applies only with own_zero = true")
+		c.finite(key+".r_percent", z.RPercent)
+		c.finite(key+".x_percent", z.XPercent)
 	}
 }
 
@@ -128,6 +164,11 @@ func (c *checker) source(g *Grid, s *Source) {
 	if s.OutageFactor != 0 {
 		c.within("outage_factor", s.OutageFactor, 1, 100)
 	}
+	if o := s.Outage; o != nil {
+		c.need(s.OutageFactor == 0, "outage", "cannot be given with outage_factor")
+		c.impedance("outage.r1_ohm", "outage.x1_ohm", o.R1Ohm, o.X1Ohm)
+		c.impedance("outage.r0_ohm", "outage.x0_ohm", o.R0Ohm, o.X0Ohm)
+	}
 }
 
 func (c *checker) load(g *Grid, l *Load) {
@@ -137,6 +178,7 @@ func (c *checker) load(g *Grid, l *Load) {
 	c.finite("kw", l.KW)
 	c.finite("kvar", l.KVAr)
 	c.positive("leg_kv", l.LegKV)
+	c.within("customers", float64(l.Customers), 0, 1e7)
 }
 
 func (c *checker) shunt(g *Grid, s *Shunt) {
@@ -154,7 +196,8 @@ func (c *checker) site(g *Grid, s *Site) {
 	c.positive("kva", s.KVA)
 	c.positive("kv", s.KV)
 	c.nodes("leg", s.Nodes())
-	if s.Kind == Machine {
+	c.trips(&s.Trips)
+	if s.Rotating() {
 		c.notNegative("r_pu", s.RPU)
 		c.positive("x_pu", s.XPU)
 		c.notNegative("x0_pu", s.X0PU)
@@ -163,23 +206,44 @@ func (c *checker) site(g *Grid, s *Site) {
 	}
 }
 
-func (c *checker) relay(g *Grid, r *Relay) {
-	c.start("relay", r.Name)
-	c.index("feeder", r.Feeder, len(g.Feeders))
-	c.index("line", r.Line, len(g.Lines))
-	c.need(r.SwitchTime >= 0, "switch_time", "must not be negative")
-	c.need(r.Dwell >= 0, "dwell", "must not be negative")
-	c.need(r.DailySwitches >= 0, "daily_switches", "must not be negative")
-	c.oneOf("gateway", r.Gateway, "", Watchdog, Plain)
-	if r.Fixed == nil {
-		c.positive("ct_ratio", r.CTRatio)
-		c.within("groups", float64(r.Groups), 1, MaxGroups)
-		return
+func (c *checker) trips(t *protection.SourceTrips) {
+	for _, element := range []struct {
+		name                 string
+		level, most, seconds float64
+	}{{"phase", t.PhasePU, 100, t.PhaseS}, {"residual", t.ResidualPU, 100, t.ResidualS}, {"undervoltage", t.UndervoltagePU, 1, t.UndervoltageS}} {
+		if key := "trips." + element.name; element.level != 0 || element.seconds != 0 {
+			c.within(key+"_pu", element.level, 0.01, element.most)
+			c.within(key+"_s", element.seconds, 0.001, 600)
+		}
 	}
-	c.notNegative("ct_ratio", r.CTRatio)
-	if err := r.Fixed.Validate(); err != nil {
-		c.need(false, "fixed", err.Error())
+	c.within("trips.islanded_s", t.IslandedS, 0, 600)
+}
+
+func (c *checker) grounding(g *Grid, s *Grounding) {
+	c.start("grounding", s.Name)
+	c.index("bus", s.Bus, len(g.Buses))
+	c.nodes("star", []Node{s.Star})
+	c.need(!s.Star.IsPhase(), "star", "must be ground or a neutral")
+	c.impedance("r0_ohm", "x0_ohm", s.R0Ohm, s.X0Ohm)
+}
+
+func (c *checker) island(g *Grid, i *Island) {
+	c.start("island", i.Name)
+	c.index("feeder", i.Feeder, len(g.Feeders))
+	c.index("bus", i.Bus, len(g.Buses))
+	if c.index("boundary", i.Boundary, len(g.Lines)) {
+		c.needf(!g.Lines[i.Boundary].Open, "boundary", "line %q is open already", g.Lines[i.Boundary].Name)
 	}
+	c.positive("kva", i.KVA)
+	c.positive("kv", i.KV)
+	c.within("r_pu", i.RPU, 0, 5)
+	c.within("x_pu", i.XPU, 0.001, 5)
+	c.within("x0_pu", i.X0PU, 0.001, 1e6)
+	c.within("limit_pu", i.LimitPU, 1, 10)
+	c.trips(&i.Trips)
+	c.need(i.Trips.IslandedS == 0, "trips.islanded_s", "does not apply to the battery that forms the island")
+	c.needf(i.Site == "" || slices.ContainsFunc(g.Sites, func(s Site) bool { return s.Name == i.Site && s.Bus == i.Bus && s.Kind == Battery }),
+		"site", "there is no battery named %q at its bus", i.Site)
 }
 
 func (c *checker) transfer(g *Grid, t *Transfer) {

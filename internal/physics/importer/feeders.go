@@ -5,27 +5,32 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
-	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
-// What a relay is taken to be unless its list says otherwise.
-const (
-	defaultGroups     = 6
-	defaultSwitchTime = 4 * time.Millisecond
-	defaultAgents     = 3
-)
+const defaultAgents = 3
 
-func isFuse(r grid.Relay) bool {
-	return r.Fixed != nil && (r.Fixed.Phase.Curve == protection.FuseK || r.Fixed.Phase.Curve == protection.FuseT)
+func isFuse(r grid.Relay) bool { return r.Fixed != nil && r.Fixed.IsFuse() }
+
+func ampsOf(kva, kv float64) float64 { return kva / (math.Sqrt(3) * kv) }
+
+// complete gives a relay its final name and, where nothing says otherwise, a CT for its load and the default type's groups.
+func complete(d *draft.Draft, relay *grid.Relay, loadA float64) {
+	relay.Name = d.Unique("device", relay.Name)
+	if relay.Fixed == nil || relay.Type != nil {
+		relay.CTRatio = cmp.Or(relay.CTRatio, ctRatio(loadA))
+	}
+	if relay.Fixed == nil && relay.Groups == 0 {
+		relay.Groups, relay.SwitchTime = grid.DefaultType().Groups, grid.DefaultType().Blind
+	}
 }
 
 // formFeeders orders the relays from the source outward, completes them, and makes each tree of them a feeder.
-// labels holds the feeder names that a list gave, by line.
-func formFeeders(d *draft.Draft, t *tree, labels map[int]string) {
+// rows holds a list's rows, by line.
+func formFeeders(d *draft.Draft, t *tree, rows map[int]sheet.Row) error {
 	rank := make([]int, len(d.Buses))
 	for i, bus := range t.order {
 		rank[bus] = i
@@ -36,16 +41,21 @@ func formFeeders(d *draft.Draft, t *tree, labels map[int]string) {
 	for i, relay := range d.Relays {
 		backups[i] = guard[t.upstream(relay)]
 	}
-	heads := zoneHeads(backups)
+	heads, labels := zoneHeads(backups), make([]string, len(backups))
 	for i := range d.Relays {
 		relay := &d.Relays[i]
 		far := t.beyond[relay.Line]
-		relay.Name, relay.AtTo = d.Unique("relay", relay.Name), far == d.Lines[relay.Line].From
-		if relay.Fixed == nil {
-			relay.CTRatio = cmp.Or(relay.CTRatio, ctRatio(kva[far]/(math.Sqrt(3)*d.Buses[far].KV)))
-			if relay.Groups == 0 {
-				relay.Groups, relay.SwitchTime = defaultGroups, defaultSwitchTime
-			}
+		relay.AtTo = far == d.Lines[relay.Line].From
+		complete(d, relay, ampsOf(kva[far], d.Buses[far].KV))
+		label := ""
+		if row, listed := rows[relay.Line]; listed {
+			label = row.Text("feeder")
+		}
+		if backups[i] == grid.None {
+			labels[i] = cmp.Or(label, relay.Name)
+		} else if labels[i] = labels[backups[i]]; label != "" && lookupKey(label) != lookupKey(labels[i]) && !heads[i] {
+			return fmt.Errorf("line %d: column feeder: relay %q is fed through feeder %q, so it cannot be on %q",
+				rows[relay.Line].Line, relay.Name, labels[i], label)
 		}
 		if !heads[i] {
 			relay.Feeder = d.Relays[backups[i]].Feeder
@@ -56,10 +66,11 @@ func formFeeders(d *draft.Draft, t *tree, labels map[int]string) {
 		}
 		relay.Feeder = len(d.Feeders)
 		d.Feeders = append(d.Feeders, grid.Feeder{
-			Name: d.Unique("feeder", cmp.Or(labels[relay.Line], relay.Name)), Substation: d.Buses[t.upstream(*relay)].Name, Agents: defaultAgents,
+			Name: d.Unique("feeder", cmp.Or(label, relay.Name)), Substation: d.Buses[t.upstream(*relay)].Name, Agents: defaultAgents,
 		})
 	}
 	noteUnprotected(d, t, guard)
+	return nil
 }
 
 // zoneHeads marks the relays with no backup, and cuts the largest branches off any tree that is too large.
@@ -91,8 +102,9 @@ func through(g *grid.Grid, t *tree) []float64 {
 }
 
 // ctRatio returns that of the smallest usual 5 A current transformer that carries 1.5 times the load.
+// One under 400 A would keep a relay from being set above the fuses beyond it.
 func ctRatio(loadA float64) float64 {
-	for _, primaryA := range []float64{100, 200, 300, 400, 600, 800, 1200, 2000, 3000} {
+	for _, primaryA := range []float64{400, 600, 800, 1200, 2000, 3000} {
 		if primaryA >= 1.5*loadA {
 			return primaryA / 5
 		}
@@ -101,36 +113,9 @@ func ctRatio(loadA float64) float64 {
 }
 
 func noteUnprotected(d *draft.Draft, t *tree, guard []int) {
-	const couplerKm = 0.005
 	for i, line := range d.Lines {
-		if !line.Open && t.beyond[i] == grid.None && guard[line.From] == grid.None && line.LengthKm > couplerKm {
+		if !line.Open && t.beyond[i] == grid.None && guard[line.From] == grid.None && line.LengthKm > draft.JumperKm {
 			d.Note("no relay protects these lines, which lie on loops (open a tie to make the feeders radial)", line.Name)
 		}
 	}
-}
-
-// proposeTransfers lets the section at each end of each tie be fed from the other end.
-func proposeTransfers(d *draft.Draft, t *tree) {
-	guard := t.protectors(d.Relays)
-	for i, tie := range d.Lines {
-		for _, ends := range [][2]int{{tie.From, tie.To}, {tie.To, tie.From}} {
-			moved, host := guard[ends[0]], guard[ends[1]]
-			if !tie.Open || len(tie.Nodes) < 3 || moved == grid.None || host == grid.None {
-				continue
-			}
-			from, to, relay := t.headFeeder(d, guard, moved), t.headFeeder(d, guard, host), d.Relays[moved]
-			if from != to && guard[t.upstream(relay)] != grid.None {
-				name := d.Unique("transfer", relay.Name+" via "+tie.Name)
-				d.Transfers = append(d.Transfers, grid.Transfer{Name: name, From: from, To: to, Open: relay.Line, Close: i})
-			}
-		}
-	}
-}
-
-// headFeeder returns the feeder of the relay that stands first between the source and the given one.
-func (t *tree) headFeeder(d *draft.Draft, guard []int, relay int) int {
-	for guard[t.upstream(d.Relays[relay])] != grid.None {
-		relay = guard[t.upstream(d.Relays[relay])]
-	}
-	return d.Relays[relay].Feeder
 }

@@ -2,11 +2,14 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/opendss"
@@ -18,6 +21,8 @@ type Options struct {
 	draft.Supplied
 	// The lists are paths of CSV files.
 	RelayList, SiteList, TransferList string
+	// TypeFile is a TOML file of relay types and curves, for the relay list to name.
+	TypeFile string
 	// MaxDepth and MaxRelays bound each feeder's proposed relays; 0 is the default.
 	MaxDepth, MaxRelays int
 	// PhaseFaultOhm and GroundFaultOhm set the grid's limits; nil chooses them from its load.
@@ -28,6 +33,8 @@ type Options struct {
 	FixedTaps bool
 	// CurrentsOnly is for a study of currents: a device's curve need not be readable, and only feeders' heads get proposed relays.
 	CurrentsOnly bool
+	// Planner, if set, has what is proposed altered until there is a plan.
+	Planner Planner
 }
 
 // Handles reports whether a file's extension is that of a model that Read takes.
@@ -60,14 +67,28 @@ func Read(path string, options Options) (g *grid.Grid, notes []string, err error
 	if len(d.Sources) == 0 {
 		return nil, nil, fmt.Errorf("%s: no source or external grid is in service", path)
 	}
+	if options.TypeFile != "" {
+		if err := d.ReadTypes(options.TypeFile); err != nil {
+			return nil, nil, err
+		}
+	}
 	dropDead(d)
 	devices := d.Relays
 	d.Relays = nil // the network must be solved before they are complete
 	if err := validate(path, d); err != nil {
 		return nil, nil, err
 	}
+	for _, wire := range d.DropDeadWires() {
+		d.Note("wires that nothing feeds are left out", wire)
+	}
+	if err := d.Consistent(); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
 	if !options.FixedTaps {
 		settleTaps(d)
+	}
+	for _, name := range fault.Rerate(d.Grid) {
+		d.Note("these are rated for another voltage than they get, and keep the impedance that the rating gives", name)
 	}
 	d.Relays = devices
 	if err := equip(d, options); err != nil {
@@ -75,6 +96,9 @@ func Read(path string, options Options) (g *grid.Grid, notes []string, err error
 	}
 	if err := validate(path, d); err != nil {
 		return nil, nil, err
+	}
+	if err := fault.Check(d.Grid); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	noteIdealSources(d)
 	return d.Grid, d.AllNotes(), nil
@@ -101,35 +125,68 @@ func (o Options) validate() error {
 	if o.MaxDepth < 0 || o.MaxDepth > deepest || o.MaxRelays < 0 || o.MaxRelays > zoneSize {
 		return fmt.Errorf("--max-depth must be from 1 to %d, and --max-relays from 1 to %d", deepest, zoneSize)
 	}
+	if o.RelayList != "" && o.MaxDepth+o.MaxRelays > 0 {
+		return errors.New("--max-depth and --max-relays bound proposed relays, and with --relays none is proposed")
+	}
+	if !slices.Contains([]string{"", grid.SaveFuses, grid.BlowFuses}, o.Fuses) {
+		return fmt.Errorf("--fuses must be %s or %s, not %q", grid.SaveFuses, grid.BlowFuses, o.Fuses)
+	}
 	return nil
 }
 
 // equip adds what the lists give, proposes what is still lacking, and forms the feeders.
 func equip(d *draft.Draft, options Options) error {
 	t := newTree(d.Grid)
-	keepRadialDevices(d, t)
+	if seatDevices(d, t) {
+		t = newTree(d.Grid)
+	}
+	takeServiceLinks(d, t)
+	keepGradable(d, t)
+	modelled := d.Relays
+	d.Relays = nil
 	if err := readSites(d, options); err != nil {
 		return err
 	}
-	labels, err := readRelays(d, t, options.RelayList)
+	d.Relays = modelled
+	rows, err := readRelays(d, t, options)
 	if err != nil {
 		return err
 	}
-	for _, relay := range d.Relays {
-		if _, listed := labels[relay.Line]; d.Unset[relay.Name] != nil && !listed && !options.CurrentsOnly {
-			return d.Unset[relay.Name]
+	var onTies []grid.Relay
+	keep(&d.Relays, func(_ int, r *grid.Relay) bool {
+		if d.Lines[r.Line].Open {
+			onTies = append(onTies, *r)
 		}
-	}
+		return !d.Lines[r.Line].Open
+	})
 	p := newProposal(d, t)
 	if !options.CurrentsOnly {
+		if err := requireSettings(d, d.Relays); err != nil {
+			return err
+		}
 		p.limitReach(options)
 	}
-	if options.RelayList == "" {
-		p.placeRelays(options)
+	t = p.propose(options)
+	if err := formFeeders(d, t, rows); err != nil {
+		return fmt.Errorf("%s: %w", options.RelayList, err)
 	}
-	formFeeders(d, t, labels)
-	if options.ProposeTransfers {
-		proposeTransfers(d, t)
+	proposeTransfers(d, t, func(int) bool { return options.ProposeTransfers })
+	if err := readTransfers(d, t, options.TransferList); err != nil {
+		return err
 	}
-	return readTransfers(d, t, options.TransferList)
+	addIslands(d, t)
+	given := len(d.Relays)
+	if addTieRelays(d, t, onTies, rows); !options.CurrentsOnly {
+		return requireSettings(d, d.Relays[given:])
+	}
+	return nil
+}
+
+func requireSettings(d *draft.Draft, relays []grid.Relay) error {
+	for _, relay := range relays {
+		if err := d.Unset[relay.Name]; err != nil {
+			return err
+		}
+	}
+	return nil
 }

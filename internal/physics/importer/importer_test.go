@@ -80,35 +80,41 @@ func TestListsReplaceTheModelsDevices(t *testing.T) {
 	head := relays["Head N"]
 	require.Equal(t, []any{120.0, 4, 8 * time.Millisecond, "North"}, []any{head.CTRatio, head.Groups, head.SwitchTime, g.Feeders[head.Feeder].Name})
 	require.Equal(t, protection.Element{Curve: protection.IECVery, PickupA: 150, TMS: 0.1}, relays["End N"].Fixed.Phase)
-	require.Equal(t, protection.Element{Curve: protection.FuseT, PickupA: 80, TMS: 1}, relays["Lane"].Fixed.Phase)
+	require.Equal(t, protection.Element{Curve: protection.FuseT, PickupA: 80, TMS: 1.28}, relays["Lane"].Fixed.Phase)
 	require.Len(t, g.Sites, 3)
 	require.Equal(t, []any{750.0, grid.Permit}, []any{g.Sites[0].KVA, g.Sites[0].Control})
 	require.Equal(t, &grid.Leg{grid.B, grid.Ground}, g.Sites[1].Leg)
 	require.Equal(t, []string{"North", "South"}, []string{g.Feeders[g.Transfers[0].From].Name, g.Feeders[g.Transfers[0].To].Name})
 }
 
-func TestUnknownColumnsAreNoted(t *testing.T) {
-	_, notes := read(t, village, Options{RelayList: save(t, "r.csv", "Relay,Line,CT\na,north1,120\n")})
-	require.Contains(t, notes, `columns that are not read: "CT"`)
-}
-
 func TestListErrorsNameTheCell(t *testing.T) {
 	for text, want := range map[string]string{
-		"relay,line\na,nowhere\n":                      `:2: column line: the model has no live line named "nowhere"`,
-		"relay,line\na,tie\n":                          "open or lies on a loop",
-		"relay,line\na,north1\nb,NORTH1\n":             ":3: column line: it already has a relay",
-		"relay,line\na,north1\nA,north2\n":             "already on line 2",
-		"relay,line,pickup_a\na,north1,100\n":          "must be fixed or fuse",
-		"relay,line,kind\na,north1,fixed\n":            "column curve: the cell is empty",
-		"relay,line,groups\na,north1,2.5\n":            "not a whole number",
-		"site,bus,kind,kva\na,n1,machine,100\n":        "--machine-reactance",
-		"site,bus,kind,kva\na,n1,hydro,100\n":          `"hydro" is not one of`,
-		"site,bus,kind,kva\na,farm,solar,100\n":        "column phase: the bus has no phase a",
-		"transfer,open,close\na,north2,south2\n":       "not a normally open line",
-		"transfer,open,close\na,lane,tie\n":            "exactly one end of the tie",
-		"relay,line,ct_ratio\na,north1,600/0\n":        "not a ratio",
-		"site,bus,kind,kva,phase\na,n1,solar,-1,a\n":   "must be above zero",
-		"site,bus,kind,kva,support\na,n1,solar,1,on\n": "column support",
+		"relay,line\na,nowhere\n":                                                     `:2: column line: the model has no live line named "nowhere"`,
+		"relay,Line,CT\na,north1,120\n":                                               `column CT: "120" would have no effect`,
+		"relay,line,kind,rating_a,groups\na,lane,fuse,40,4\n":                         "column groups",
+		"relay,line,kind,rating_a,directional\na,lane,fuse,40,yes\n":                  "a fuse cannot tell direction",
+		"relay,line,highset_a\na,north1,2000\n":                                       "column highset_a",
+		"relay,line,kind,curve,pickup_a,tms,highset_s\na,north1,fixed,u3,200,1,0.1\n": "column highset_s",
+		"relay,line,fast_shots\na,north1,1\n":                                         "column fast_shots",
+		"relay,line,type\na,north1,sel\n":                                             `there is no type named "sel"`,
+		"relay,line,feeder\na,north1,N\nb,north2,S\n":                                 `relay "b" is fed through feeder "N", so it cannot be on "S"`,
+		"relay,line,daily_switches\na,north1,2.5\n":                                   "not a whole number",
+		"site,bus,kind,kva,x_pu\na,n1,solar,100,0.2\n":                                "column x_pu",
+		"site,bus,kind,kva,x_pu,limit_pu\na,n1,machine,100,0.2,2\n":                   "column limit_pu",
+		"transfer,open,close,when\na,north3,tie,nights\n":                             "column when",
+		"relay,line\na,north1\nb,NORTH1\n":                                            ":3: column line: it already has a relay",
+		"relay,line\na,north1\nA,north2\n":                                            "already on line 2",
+		"relay,line,pickup_a\na,north1,100\n":                                         "must be fixed or fuse",
+		"relay,line,kind\na,north1,fixed\n":                                           "column curve: the cell is empty",
+		"relay,line,groups\na,north1,2.5\n":                                           "not a whole number",
+		"site,bus,kind,kva\na,n1,machine,100\n":                                       "--machine-reactance",
+		"site,bus,kind,kva\na,n1,hydro,100\n":                                         `"hydro" is not one of`,
+		"site,bus,kind,kva\na,farm,solar,100\n":                                       "column phase: the bus has no phase a",
+		"transfer,open,close\na,north2,south2\n":                                      "not a normally open line",
+		"transfer,open,close\na,lane,tie\n":                                           "exactly one end of the tie",
+		"relay,line,ct_ratio\na,north1,600/0\n":                                       "not a ratio",
+		"site,bus,kind,kva,phase\na,n1,solar,-1,a\n":                                  "must be above zero",
+		"site,bus,kind,kva,support\na,n1,solar,1,on\n":                                "column support",
 	} {
 		var options Options
 		*map[byte]*string{'r': &options.RelayList, 's': &options.SiteList, 't': &options.TransferList}[text[0]] = save(t, "list.csv", text)

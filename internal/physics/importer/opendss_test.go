@@ -88,42 +88,135 @@ func TestRelaySettings(t *testing.T) {
 	require.Nil(t, g.Relays[0].Fixed)
 
 	keep := Options{Supplied: draft.Supplied{KeepSettings: true}}
-	_, _, err := Read(path, keep)
-	require.ErrorContains(t, err, `m.dss:6: recloser.b: the curve "d" is not a standard one; give its settings with --relays`)
-	keep.RelayList = save(t, "r.csv", "relay,line\nb,b\n")
 	g, _ = read(t, path, keep)
+	mine := &protection.Table{Points: []protection.Point{{1, 13.5}, {2, 4.5}, {5, 1.5}}}
+	phase := protection.Element{Curve: "mine", Table: mine, PickupA: 800, TMS: 0.2}
+	ground := protection.Element{Curve: protection.IEEEVery, PickupA: 80, TMS: 1}
+	first := protection.Shot{Phase: phase, Ground: ground}
+	first.Phase.Stages = []protection.Stage{{PickupA: 3000, DelayS: 0.01}}
 	require.Equal(t, &protection.Settings{
-		Fuse:   true,
-		Phase:  protection.Element{Curve: protection.IECVery, PickupA: 400, TMS: 0.2, Stages: []protection.Stage{{PickupA: 3000, DelayS: 0.01}}},
-		Ground: protection.Element{Curve: protection.IEEEVery, PickupA: 80, TMS: 1},
+		Fuse: true, Phase: phase, Ground: ground, Reclosing: &protection.Reclosing{OpenS: []float64{0.5, 2, 2}, Fast: []protection.Shot{first}},
 	}, g.Relays[0].Fixed)
+	recloser := g.Relays[1].Fixed
+	fast := recloser.Shot(0)
+	require.Equal(t, []float64{0.07, 0.7}, []float64{fast.Phase.Time(500), recloser.Phase.Time(500)}, "curves A and D at 2.5 times pickup")
+}
+
+func TestDevicesThatCannotBeKeptAreErrorsUnlessReplaced(t *testing.T) {
+	for text, want := range map[string]string{
+		"relay.r line.a phasecurve=very_inv":                          "it has no phasetrip",
+		"relay.r line.a phasetrip=100 delay=0.2":                      "it has no groundtrip",
+		"relay.r line.a phasetrip=100":                                "a pickup and no curve",
+		"relay.r line.a phasetrip=100 phasecurve=a phaseinst=50":      "below the pickup",
+		"relay.r line.a phasetrip=100 phasecurve=absent":              `there is no curve "absent"`,
+		"relay.r line.a type=distance":                                "no overcurrent relay",
+		"relay.r line.b switchedobj=line.a phasetrip=9 phasecurve=a":  "opens another that is not next to it",
+		"recloser.r line.a phasetrip=99 grounddelayed=d groundtrip=9": "it has no groundfast curve",
+		"recloser.r line.a phasetrip=99 shots=6":                      "6 shots, and only 3 recloseintervals",
+	} {
+		path := save(t, "m.dss", stiff+"new line.a s a\nnew line.b s b\nnew line.c s c\nnew "+text)
+		keep := Options{Supplied: draft.Supplied{KeepSettings: true}}
+		_, _, err := Read(path, keep)
+		require.ErrorContains(t, err, "m.dss:5: ", text)
+		require.ErrorContains(t, err, want, text)
+		keep.RelayList = save(t, "r.csv", "relay,line\nr,a\n")
+		read(t, path, keep)
+	}
+}
+
+func TestDevicesSitWhereTheModelPutsThem(t *testing.T) {
+	g, _ := read(t, save(t, "m.dss", stiff+`new line.a s a
+		new line.b a b
+		new transformer.t buses=[b c] kvs=[12.47 4.16] xhl=5
+		new load.l bus1=c kv=4.16
+		new relay.far line.a 2
+		new fuse.bank transformer.t ratedcurrent=65
+		new relay.volts line.b type=voltage`), Options{})
+	relays := relaysByName(g)
+	require.Equal(t, "a.switch", g.Lines[relays["far"].Line].Name)
+	require.Equal(t, "a", g.Lines[relays["a"].Line].Name, "the line before it needs a relay of its own")
+	require.Equal(t, "t.switch", g.Lines[relays["bank"].Line].Name)
+	require.Equal(t, []string{"relay.volts: as it is no overcurrent relay"}, g.LeftOut)
+
+	g, _ = read(t, save(t, "m.dss", stiff+"new line.a s a\nnew fuse.far line.a 2"), Options{RelayList: save(t, "r.csv", "relay,line\nnew,a\n")})
+	require.Len(t, g.Relays, 1, "a list replaces a device at either end of its line")
+}
+
+func TestDefaultsThatBearOnCurrentsAreNoted(t *testing.T) {
+	for text, want := range map[string]string{
+		"new line.l s e r1=0.3 x1=0.4":                                      "defaults apply: line.l (r1, x1, r0 and x0)",
+		"new transformer.t buses=[s e] xhl=5":                               "defaults apply: transformer.t (kva)",
+		"new capacitor.c bus1=s":                                            "defaults apply: capacitor.c (kvar)",
+		"new pvsystem.p bus1=s pmpp=900":                                    "defaults apply: pvsystem.p (kva)",
+		"new linecode.k r1=1 x1=1 r0=1 x0=1\nnew line.l s e k 0.3 units=ft": "name no unit",
+	} {
+		_, notes := read(t, save(t, "m.dss", stiff+text), Options{})
+		require.Contains(t, notes, want)
+	}
+	_, notes := read(t, save(t, "m.dss", stiff+"new line.l s e r1=0.3 x1=0.4 r0=1 x0=1"), Options{})
+	require.NotContains(t, notes, "defaults")
+}
+
+func TestRegulatorControls(t *testing.T) {
+	const model = `new circuit.c basekv=12.47 bus1=s pu=0.95
+		new transformer.r buses=[s r] kvs=[12.47 12.47] kvas=[9000 9000] xhl=0.01
+		new line.l r e r1=1 x1=1 r0=1 x0=1
+		new load.l bus1=e kw=5000 pf=1
+		new regcontrol.r transformer=r winding=2 vreg=120 band=2 ptratio=60 `
+	for text, want := range map[string]struct {
+		bus   int
+		volts float64
+	}{
+		"bus=e":                        {2, 120},
+		"bus=e vlimit=121":             {1, 120},
+		"\nsolve\nset controlmode=off": {1, 120},
+		"\nset controlmode=off\nsolve": {1, 114},
+	} {
+		g, _ := read(t, save(t, "m.dss", model+text), Options{})
+		require.InDelta(t, want.volts, cmplx.Abs(atPeak(g.Parts()[0]).Flow().Voltage(want.bus)[0])/60, 1, text)
+	}
 }
 
 func TestWhatIsNotUnderstoodIsAnErrorWithItsLine(t *testing.T) {
 	for text, want := range map[string]string{
-		"frobnicate":                      "is not an OpenDSS command",
-		"new widget.w":                    "is not a class",
-		"new line.l s e colour=red":       `has no property for "colour=red"`,
-		"new line.l s e length=ten":       "is not a number",
-		"new line.l s e length=(1 0 /)":   "no finite result",
-		"new line.l s e nocode":           "no linecode of that name",
-		"new line.l s e rmatrix=[1|2 3]":  "has 2 rows, but there are 3 phases",
-		"new line.l s":                    "needs both bus1 and bus2",
-		"new line.l s.1.4.5 e":            "only three phases and one neutral",
-		"new isource.i bus1=s amps=100":   "changes fault currents and is not supported",
-		"new transformer.t windings=4":    "must be from 2 to 3",
-		"new transformer.t bus=s":         "winding 2 has no bus",
-		"new generator.g usermodel=x.dll": "a model that cannot be read",
-		"vsource.source.z2=[1 1]":         "negative-sequence impedance",
-		"vsource.source.mvasc1=9000":      "under 1.5 times the three-phase",
-		"edit line.absent length=1":       "has not been defined",
-		"open vsource.source 1 2":         "one conductor of several",
-		"set cktmodel=positive":           "not supported",
-		"set nonsense=1":                  "is not an OpenDSS option",
-		"reduce":                          "changes the circuit and is not supported",
-		"redirect absent.dss":             "has no single file or folder named",
-		"redirect M.DSS":                  "redirect loop",
-		"redirect .":                      "not a regular file",
+		"frobnicate":                                    "is not an OpenDSS command",
+		"new widget.w":                                  "is not a class",
+		"new line.l s e colour=red":                     `has no property for "colour=red"`,
+		"new line.l s e length=ten":                     "is not a number",
+		"new line.l s e length=(1 0 /)":                 "no finite result",
+		"new line.l s e nocode":                         "no linecode of that name",
+		"new line.l s e rmatrix=[1|2 3]":                "has 2 rows, but there are 3 phases",
+		"new line.l s":                                  "needs both bus1 and bus2",
+		"new load.l bus1=s kw=1,200":                    "no thousands separator",
+		"new load.l bus1=s kvar=1 200":                  "no thousands separator",
+		"new line.l s e length=1,5":                     "decimal point",
+		"new transformer.t kvas=[1,500 1,500]":          "it has 4 values, but the number of windings is 2",
+		"new load.l bus1=s kv=12470":                    "does not suit bus s at 12.47 kV",
+		"new capacitor.c bus1=s kv=0.48":                "does not suit bus s",
+		"new transformer.t buses=[s e] kvs=[12470 480]": "does not suit bus s",
+		"new load.l bus1=s kw=-100":                     "it is a source",
+		"new pvsystem.p bus1=s pmpp=4000":               "far above the site's rating of 500 kVA",
+		"new load.l bus1=s pf=95":                       "from -1 to 1",
+		"new reactor.r bus1=s bus2=e x=1 rcurve=c":      "rcurve=c: this could change the result",
+		"new capacitor.c bus1=s conn=delta bus2=e":      "bus2=e: this could change the result",
+		"new energymeter.m action=allocate":             "it allocates loads",
+		"edit circuit.c pu=1.05":                        "name Vsource.source",
+		"set frequency=50":                              "the circuit's own frequency is 60 Hz",
+		"new line.l s e phases=2.5":                     "and whole",
+		"new isource.i bus1=s amps=100":                 "changes fault currents and is not supported",
+		"new transformer.t windings=4":                  "must be from 2 to 3",
+		"new transformer.t bus=s":                       "winding 2 has no bus",
+		"new generator.g usermodel=x.dll":               "a model that cannot be read",
+		"vsource.source.z2=[1 1]":                       "negative-sequence impedance",
+		"vsource.source.mvasc1=9000":                    "under 1.5 times the three-phase",
+		"edit line.absent length=1":                     "has not been defined",
+		"open vsource.source 1 2":                       "one conductor of several",
+		"set cktmodel=positive":                         "not supported",
+		"set nonsense=1":                                "is not an OpenDSS option",
+		"reduce":                                        "changes the circuit and is not supported",
+		"redirect absent.dss":                           "has no single file or folder named",
+		"redirect M.DSS":                                "redirect loop",
+		"redirect .":                                    "not a regular file",
 	} {
 		_, _, err := Read(save(t, "m.dss", stiff+text), Options{})
 		require.ErrorContains(t, err, "m.dss:2: ", text)

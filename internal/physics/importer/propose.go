@@ -30,10 +30,26 @@ type proposal struct {
 	// kva is the load beyond each bus. The tree's order lists a bus and all beyond it together: size buses.
 	kva, capacitorKVA, weakestA []float64
 	size                        []int
+	// secondary marks the buses behind service transformers, whose lines are left to their fuses.
+	secondary []bool
 }
 
 func newProposal(d *draft.Draft, t *tree) *proposal {
-	p := &proposal{Draft: d, tree: t, levelKV: feederLevel(d.Grid)}
+	p := &proposal{Draft: d, tree: t, levelKV: feederLevel(d.Grid), secondary: make([]bool, len(d.Buses))}
+	if p.levelKV > grid.LowVoltageKV { // or the low-voltage network is what is studied
+		for _, part := range d.Parts() {
+			for _, service := range part.Services() {
+				for _, bus := range service.Buses {
+					p.secondary[bus] = true
+				}
+			}
+		}
+	}
+	for _, line := range d.Lines {
+		if line.Unprotected != "" {
+			p.secondary[line.From], p.secondary[line.To] = true, true
+		}
+	}
 	// A little weight on length serves a model with no loads.
 	p.kva = t.sumBeyond(func(bus int) float64 { return p.km(bus) / 1000 })
 	for bus, kva := range through(d.Grid, t) {
@@ -42,7 +58,7 @@ func newProposal(d *draft.Draft, t *tree) *proposal {
 	shunts := make([]float64, len(d.Buses))
 	for _, shunt := range d.Shunts {
 		if kv := d.Buses[shunt.Bus].KV; shunt.XOhm < 0 {
-			if slices.Contains(shunt.Legs[0][:], grid.Ground) || slices.Contains(shunt.Legs[0][:], grid.Neutral) {
+			if !shunt.Legs[0].BetweenPhases() {
 				kv /= math.Sqrt(3)
 			}
 			shunts[shunt.Bus] += 1000 * kv * kv * float64(len(shunt.Legs)) / math.Hypot(shunt.ROhm, shunt.XOhm)
@@ -55,38 +71,91 @@ func newProposal(d *draft.Draft, t *tree) *proposal {
 	return p
 }
 
-// placeRelays puts a relay at the head of each feeder that has none, and more along it if the model has only fuses.
-func (p *proposal) placeRelays(options Options) {
-	given, guarded, ohm := len(p.Relays), p.protectors(p.Relays), make([]float64, len(p.Buses))
-	headsOnly := options.CurrentsOnly || slices.ContainsFunc(p.Relays, func(r grid.Relay) bool { return !isFuse(r) })
-	if !headsOnly {
-		network := *p.Grid
-		network.Relays = nil
-		p.weakestA = weakestFaults(&network)
+// propose adds the relays that the model lacks and, with a planner, alters them until it succeeds.
+// It returns the tree of the grid as it leaves it.
+func (p *proposal) propose(options Options) *tree {
+	given := slices.Clone(p.Relays)
+	if options.RelayList == "" {
+		p.placeRelays(options)
 	}
-	for i := 0; i < len(p.order); i++ {
-		bus := p.order[i]
-		if guarded[bus] != grid.None || !p.suits(bus) {
-			continue
-		}
-		if ohm[bus] = ohm[p.parent[bus]] + p.ohm(p.line[bus]); ohm[bus] < busbarOhmPerKV*p.Buses[bus].KV {
-			continue
-		}
-		if p.add(bus); !headsOnly {
-			buses := p.order[i : i+p.size[bus]]
-			needed := p.extendReach(buses, cmp.Or(options.MaxRelays, zoneSize)-1, cmp.Or(options.MaxDepth, deepest))
-			p.cutExposure(buses, cmp.Or(options.MaxRelays, usualRelays)-1-needed, cmp.Or(options.MaxDepth, usualDepth))
-		}
-		i += p.size[bus] - 1
+	if options.Planner != nil && len(p.Relays) > 0 {
+		p = fit(p, given, options)
 	}
-	if added := len(p.Relays) - given; added > 0 {
+	if added := len(p.Relays) - len(given); added > 0 {
 		p.Notes = append(p.Notes, fmt.Sprintf("%d relay positions are proposed, each named after its line (supply --relays to give the real ones)", added))
+	}
+	return p.tree
+}
+
+// placeRelays puts a relay on the first line from each source, and from each transformer to another voltage.
+// If the model has only fuses, it adds more along the feeders that start there.
+func (p *proposal) placeRelays(options Options) {
+	headsOnly := options.CurrentsOnly || slices.ContainsFunc(p.Relays, func(r grid.Relay) bool { return !isFuse(r) && !p.isTransformers(r) })
+	feeders := p.addHeads()
+	if len(p.Relays) == 0 && !options.CurrentsOnly {
+		p.addFirstLines()
+	}
+	if headsOnly {
+		return
+	}
+	p.weakestA = p.weakestFaults(hasGroundedLoad(p.Grid))
+	for _, buses := range feeders {
+		needed := p.extendReach(buses, cmp.Or(options.MaxRelays, zoneSize)-1, cmp.Or(options.MaxDepth, deepest))
+		p.cutExposure(buses, cmp.Or(options.MaxRelays, usualRelays)-1-needed, cmp.Or(options.MaxDepth, usualDepth))
+	}
+}
+
+// isTransformers reports whether a relay sits on a switch that feeds no line.
+func (p *proposal) isTransformers(r grid.Relay) bool {
+	far := p.beyond[r.Line]
+	at := slices.Index(p.order, far)
+	return p.Lines[r.Line].LengthKm <= draft.JumperKm && p.size[far] > 1 &&
+		!slices.ContainsFunc(p.order[at+1:at+p.size[far]], func(bus int) bool { return p.km(bus) > 0 })
+}
+
+// addHeads adds a relay wherever a line has none at its own voltage, and returns the buses beyond the
+// first on each path that is at a feeder's voltage.
+func (p *proposal) addHeads() (feeders [][]int) {
+	guard, ohm := p.protectors(p.Relays), make([]float64, len(p.Buses))
+	guardedKV, inFeeder := make([]float64, len(p.Buses)), make([]bool, len(p.Buses))
+	for i, bus := range p.order {
+		parent, line, kv := p.parent[bus], p.line[bus], p.Buses[bus].KV
+		if parent == grid.None {
+			continue
+		}
+		guardedKV[bus], inFeeder[bus] = guardedKV[parent], inFeeder[parent]
+		switch {
+		case line == grid.None:
+		case guard[bus] != grid.None && p.Relays[guard[bus]].Line == line:
+			guardedKV[bus] = kv
+		case guardedKV[bus] == kv || p.secondary[bus] || p.beyond[line] != bus:
+		case p.suits(bus) && ohm[parent]+p.ohm(line) < busbarOhmPerKV*kv:
+			ohm[bus] = ohm[parent] + p.ohm(line)
+		case p.suits(bus) || p.Lines[line].LengthKm > 2*draft.JumperKm && p.ohm(line) >= busbarOhmPerKV*kv:
+			if p.add(bus); !inFeeder[bus] && p.suits(bus) {
+				feeders, inFeeder[bus] = append(feeders, p.order[i:i+p.size[bus]]), true
+			}
+			guardedKV[bus] = kv
+		}
+	}
+	return feeders
+}
+
+// addFirstLines is for a model whose lines are all short enough to pass for a busbar.
+func (p *proposal) addFirstLines() {
+	for i := 0; i < len(p.order); i++ {
+		if bus := p.order[i]; p.line[bus] != grid.None && p.beyond[p.line[bus]] == bus && !p.secondary[bus] {
+			p.add(bus)
+			i += p.size[bus] - 1
+		}
 	}
 }
 
 // add puts a relay on the line into a bus.
-func (p *proposal) add(bus int) {
-	p.Relays = append(p.Relays, grid.Relay{Name: p.Lines[p.line[bus]].Name, Line: p.line[bus]})
+func (p *proposal) add(bus int) { p.Relays = append(p.Relays, p.relayBefore(bus)) }
+
+func (p *proposal) relayBefore(bus int) grid.Relay {
+	return grid.Relay{Name: p.Lines[p.line[bus]].Name, Line: p.line[bus]}
 }
 
 // feederLevel is the voltage with the most line: a medium voltage if there is any.
@@ -95,8 +164,10 @@ func feederLevel(g *grid.Grid) float64 {
 	medium := func(kv float64) bool { return kv > 1 && kv < 52 }
 	for _, line := range g.Lines {
 		kv := g.Buses[line.From].KV
-		km[kv] += line.LengthKm
-		if medium(kv) && !medium(best) || medium(kv) == medium(best) && km[kv] > km[best] {
+		if km[kv] += line.LengthKm; km[kv] <= draft.JumperKm && best != 0 {
+			continue
+		}
+		if km[best] <= draft.JumperKm && km[kv] > km[best] || medium(kv) && !medium(best) || medium(kv) == medium(best) && km[kv] > km[best] {
 			best = kv
 		}
 	}
@@ -105,7 +176,7 @@ func feederLevel(g *grid.Grid) float64 {
 
 // km is the length of the line into a bus, if it is at a feeder's voltage.
 func (p *proposal) km(bus int) float64 {
-	if p.line[bus] == grid.None || p.Buses[bus].KV < min(p.levelKV, 1) {
+	if p.line[bus] == grid.None || p.secondary[bus] {
 		return 0
 	}
 	return p.Lines[p.line[bus]].LengthKm

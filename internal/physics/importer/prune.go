@@ -44,10 +44,18 @@ func dropDead(d *draft.Draft) {
 	})
 	keep(&d.Sources, func(_ int, s *grid.Source) bool { return follow(&s.Bus, buses) })
 	keep(&d.Loads, func(_ int, l *grid.Load) bool { return follow(&l.Bus, buses) })
+	keep(&d.Groundings, func(_ int, g *grid.Grounding) bool { return follow(&g.Bus, buses) })
 	keep(&d.Shunts, func(_ int, s *grid.Shunt) bool { return follow(&s.Bus, buses) })
-	keep(&d.Sites, func(_ int, s *grid.Site) bool { return follow(&s.Bus, buses) })
+	keep(&d.Sites, func(_ int, s *grid.Site) bool {
+		if !follow(&s.Bus, buses) { // it could keep its own island alive
+			d.LeaveOut("as it is cut off from the grid", "site "+s.Name)
+		}
+		return s.Bus != grid.None
+	})
 	keep(&d.Relays, func(_ int, r *grid.Relay) bool { return follow(&r.Line, lines) })
-	keep(&d.Regulators, func(_ int, r *draft.Regulator) bool { return follow(&r.Transformer, transformers) })
+	keep(&d.Regulators, func(_ int, r *draft.Regulator) bool {
+		return follow(&r.Transformer, transformers) && follow(&r.Bus, buses)
+	})
 
 	used := make([]bool, len(d.Conductors))
 	for _, line := range d.Lines {
@@ -59,15 +67,37 @@ func dropDead(d *draft.Draft) {
 	}
 }
 
-// keepRadialDevices keeps the model's devices that can be graded: one to a line, on a line that alone feeds something.
-func keepRadialDevices(d *draft.Draft, t *tree) {
+// seatDevices gives a switch of its own to each of the model's devices that sits at the far end of its line,
+// since it does not protect that line, and to a second fixed device on one line. It reports whether it added any.
+func seatDevices(d *draft.Draft, t *tree) (added bool) {
+	taken, lines := map[int]bool{}, slices.Clone(d.Lines)
+	for i := range d.Relays {
+		r := &d.Relays[i]
+		line := lines[r.Line]
+		if t.beyond[r.Line] == grid.None {
+			continue
+		}
+		atFarEnd := r.AtTo == (t.beyond[r.Line] == line.To) && line.LengthKm > draft.JumperKm
+		if atFarEnd || taken[r.Line] && (r.Fixed != nil || d.Unset[r.Name] != nil) {
+			moved := d.SplitEnd(r.Line, r.AtTo)
+			if r.Line, r.AtTo, added = moved, false, true; atFarEnd {
+				d.Note("these devices are at the far end of their lines, and protect only what lies beyond", r.Name)
+			}
+		}
+		taken[r.Line] = true
+	}
+	return added
+}
+
+// keepGradable keeps the model's devices that can be graded: one to a line, on a tie or on a line that alone feeds something.
+func keepGradable(d *draft.Draft, t *tree) {
 	taken := map[int]bool{}
 	keep(&d.Relays, func(_ int, r *grid.Relay) bool {
 		switch {
-		case t.beyond[r.Line] == grid.None:
-			d.Note("devices on open lines or on loops are left out", r.Name)
+		case t.beyond[r.Line] == grid.None && !d.Lines[r.Line].Open:
+			d.LeaveOut("as its line lies on a loop", r.Name)
 		case taken[r.Line]:
-			d.Note("only the first device on a line is kept; left out", r.Name)
+			d.LeaveOut("as its line has a device already", r.Name)
 		default:
 			taken[r.Line] = true
 			return true

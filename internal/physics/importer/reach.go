@@ -28,12 +28,14 @@ func (p *proposal) loadA(bus int) float64 { return p.kva[bus] / (math.Sqrt(3) * 
 func (p *proposal) limitReach(options Options) {
 	ohm := math.Inf(1)
 	for _, bus := range p.order {
-		if p.suits(bus) {
+		if p.suits(bus) && p.Buses[bus].KV >= min(p.levelKV, grid.LowVoltageKV) {
 			ohm = min(ohm, math.Floor(1000*p.Buses[bus].KV/math.Sqrt(3)/(faultOverLoad*p.loadA(bus))*100)/100)
 		}
 	}
 	p.setReach("phase", &p.Limits.PhaseFaultOhm, options.PhaseFaultOhm, ohm)
-	if !hasGroundedLoad(p.Grid) {
+	if p.levelKV <= grid.LowVoltageKV { // 20 ohms would draw 11 A
+		ohm = min(ohm, grid.DefaultLimits().PhaseFaultOhm)
+	} else if !hasGroundedLoad(p.Grid) {
 		ohm = math.Inf(1)
 	}
 	p.setReach("ground", &p.Limits.GroundFaultOhm, options.GroundFaultOhm, ohm)
@@ -44,7 +46,7 @@ func (p *proposal) setReach(kind string, limit, given *float64, mostOhm float64)
 		*limit = *given
 	} else if mostOhm < *limit {
 		*limit = mostOhm
-		p.Notes = append(p.Notes, fmt.Sprintf("%s faults must be cleared up to %g ohm, which draws %d times the heaviest feeder's load (supply --%[1]s-fault-ohm)",
+		p.Notes = append(p.Notes, fmt.Sprintf("%s faults must be cleared up to %g ohm, which draws at least %d times the heaviest feeder's load (supply --%[1]s-fault-ohm)",
 			kind, mostOhm, faultOverLoad))
 	}
 }
@@ -54,10 +56,12 @@ func hasGroundedLoad(g *grid.Grid) bool {
 	return slices.ContainsFunc(g.Loads, func(l grid.Load) bool { return slices.Contains(l.Legs[0][:], grid.Ground) })
 }
 
-// weakestFaults returns, for each bus, the least current of the faults that must be told from load.
-func weakestFaults(g *grid.Grid) []float64 {
+// weakestFaults returns, for each bus, the least current of the phase or the ground faults that must be cleared.
+func (p *proposal) weakestFaults(ground bool) []float64 {
+	g := *p.Grid
+	g.Relays = nil
 	kinds, ohm := []fault.Type{fault.AB, fault.BC, fault.CA}, g.Limits.PhaseFaultOhm
-	if hasGroundedLoad(g) {
+	if ground {
 		kinds, ohm = []fault.Type{fault.AG, fault.BG, fault.CG}, g.Limits.GroundFaultOhm
 	}
 	least := slices.Repeat([]float64{math.Inf(1)}, len(g.Buses))

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/cmplx"
@@ -69,12 +70,23 @@ func regulatorLevels(d *draft.Draft, part *grid.Part) (levels [][]draft.Regulato
 // moveTap takes a regulator that is out of its band to the band's near edge, and reports whether it moved.
 func moveTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) bool {
 	windings := g.Transformers[r.Transformer].Windings
-	bus, leg := windings[r.Winding].Bus, windings[r.Winding].Legs[r.Leg]
+	bus, legs := windings[r.Winding].Bus, windings[r.Winding].Legs
 	on := func(phasors [3]complex128, node grid.Node) complex128 {
-		if node < grid.A || node > grid.C {
+		if !node.IsPhase() {
 			return 0
 		}
 		return phasors[node-grid.A]
+	}
+	across := func(bus int, leg grid.Leg) complex128 {
+		return on(flow.Voltage(bus), leg[0]) - on(flow.Voltage(bus), leg[1])
+	}
+	byVoltage := func(a, b grid.Leg) int { return cmp.Compare(cmplx.Abs(across(r.Bus, a)), cmplx.Abs(across(r.Bus, b))) }
+	leg := legs[max(r.Leg, 0)]
+	switch r.Leg {
+	case draft.HighestLeg:
+		leg = slices.MaxFunc(legs, byVoltage)
+	case draft.LowestLeg:
+		leg = slices.MinFunc(legs, byVoltage)
 	}
 	var amps complex128 // out of the regulator, along the lines that leave it
 	for i, line := range g.Lines {
@@ -84,8 +96,15 @@ func moveTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) bool {
 			amps += on(flow.LineAtTo(i), leg[0])
 		}
 	}
-	volts := on(flow.Voltage(bus), leg[0]) - on(flow.Voltage(bus), leg[1])
-	lowV := r.TargetV - cmplx.Abs(volts-amps*r.CompensatorOhm)/r.VTRatio
+	volts := across(r.Bus, leg)
+	seenV := cmplx.Abs(volts - amps*r.CompensatorOhm)
+	if r.CompensatorSizeOhm != 0 {
+		seenV = cmplx.Abs(volts) - cmplx.Abs(amps)*r.CompensatorSizeOhm
+	}
+	lowV := r.TargetV - seenV/r.BusVTRatio
+	if r.MostV > 0 { // its own terminals' limit is the top of a second band
+		lowV = min(lowV, r.MostV-r.BandV/2-cmplx.Abs(across(bus, leg))/r.VTRatio)
+	}
 	if !(math.Abs(lowV) > r.BandV/2) || volts == 0 {
 		return false
 	}

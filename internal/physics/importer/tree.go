@@ -81,7 +81,9 @@ func newTree(g *grid.Grid) *tree {
 func (t *tree) protectors(relays []grid.Relay) []int {
 	nearest := slices.Repeat([]int{grid.None}, len(t.parent))
 	for i, relay := range relays {
-		nearest[t.beyond[relay.Line]] = i
+		if far := t.beyond[relay.Line]; far != grid.None { // not on a tie
+			nearest[far] = i
+		}
 	}
 	for _, bus := range t.order {
 		if nearest[bus] == grid.None && t.parent[bus] != grid.None {

@@ -1,28 +1,11 @@
-// Package protection models overcurrent relays: their curves, settings and timing.
+// Package protection models overcurrent relays, reclosers and fuses: their curves, settings and timing.
 package protection
 
 import (
-	"errors"
 	"fmt"
 	"math"
+	"slices"
 )
-
-// Stage is a definite-time stage: it operates after DelayS at or above PickupA.
-type Stage struct {
-	PickupA float64 `json:"pickup_a" toml:"pickup_a"`
-	DelayS  float64 `json:"delay_s"  toml:"delay_s"`
-}
-
-// Element is one directional overcurrent element, in primary amps. It operates at the
-// earliest of its curve, its stages and its backstop. A zero PickupA turns it off.
-type Element struct {
-	Curve   Curve   `json:"curve"            toml:"curve"`
-	PickupA float64 `json:"pickup_a"         toml:"pickup_a"`
-	TMS     float64 `json:"tms"              toml:"tms"`
-	Stages  []Stage `json:"stages,omitempty" toml:"stages,omitempty"`
-	// BackstopS is the longest that the element stays picked up before it operates; 0 is no limit.
-	BackstopS float64 `json:"backstop_s" toml:"backstop_s,omitempty"`
-}
 
 // Settings is one setting group. Forward is away from the substation in the normal topology.
 type Settings struct {
@@ -30,49 +13,39 @@ type Settings struct {
 	Ground        Element `json:"ground,omitzero"         toml:"ground,omitempty"`
 	ReversePhase  Element `json:"reverse_phase,omitzero"  toml:"reverse_phase,omitempty"`
 	ReverseGround Element `json:"reverse_ground,omitzero" toml:"reverse_ground,omitempty"`
-	// Fuse marks a device with no sense of direction: its forward elements see current either way.
+	// Fuse marks any device with no sense of direction: its forward elements see current either way.
 	Fuse bool `json:"fuse,omitempty" toml:"fuse,omitempty"`
+	// Reclosing is nil for a device that locks out at its first trip.
+	Reclosing *Reclosing `json:"reclosing,omitempty" toml:"reclosing,omitempty"`
 }
 
-// Time is the operate time in seconds at a steady current, or +Inf below pickup.
-func (e *Element) Time(amps float64) float64 {
-	if !e.sees(amps) {
-		return math.Inf(1)
-	}
-	seconds := e.curveTime(amps)
-	if e.BackstopS > 0 {
-		seconds = min(seconds, e.BackstopS)
-	}
-	for _, stage := range e.Stages {
-		if amps >= stage.PickupA {
-			seconds = min(seconds, stage.DelayS)
-		}
-	}
-	return seconds
+// ElementNames are the keys of a group's elements, in the order of Elements.
+func ElementNames() [4]string { return [4]string{"phase", "ground", "reverse_phase", "reverse_ground"} }
+
+// Elements gives the group's own elements, without those of its fast shots.
+func (s *Settings) Elements() [4]*Element {
+	return [4]*Element{&s.Phase, &s.Ground, &s.ReversePhase, &s.ReverseGround}
 }
 
-func (e *Element) sees(amps float64) bool { return e.PickupA > 0 && amps >= e.PickupA }
-
-func (e *Element) curveTime(amps float64) float64 {
-	unit := e.Curve.Time(amps / e.PickupA)
-	if math.IsInf(unit, 1) {
-		return unit
-	}
-	return e.TMS * unit
-}
-
-// Time is the earliest operate time of the group's elements at steady currents, or +Inf.
+// Time is the earliest operate time of the group's own elements at steady currents, or +Inf.
 func (s *Settings) Time(c Currents) float64 {
 	seconds := math.Inf(1)
 	amps := s.seen(c)
-	for i, element := range s.elements() {
+	for i, element := range s.Elements() {
 		seconds = min(seconds, element.Time(amps[i]))
 	}
 	return seconds
 }
 
-func (s *Settings) elements() [4]*Element {
-	return [4]*Element{&s.Phase, &s.Ground, &s.ReversePhase, &s.ReverseGround}
+// Multiple is the most that any of the group's own elements sees, as a multiple of its pickup.
+func (s *Settings) Multiple(c Currents) (most float64) {
+	amps := s.seen(c)
+	for i, element := range s.Elements() {
+		if element.PickupA > 0 {
+			most = max(most, amps[i]/element.PickupA)
+		}
+	}
+	return most
 }
 
 // seen gives the current for each of the elements.
@@ -83,34 +56,37 @@ func (s *Settings) seen(c Currents) [4]float64 {
 	return [4]float64{c.Phase, c.Ground, c.ReversePhase, c.ReverseGround}
 }
 
-// Validate names the first setting that no relay could take.
-func (s *Settings) Validate() error {
-	names := [4]string{"phase", "ground", "reverse_phase", "reverse_ground"}
-	for i, element := range s.elements() {
-		if err := element.validate(); err != nil {
-			return fmt.Errorf("%s: %w", names[i], err)
+// Map returns a copy in which each element that is on, in any shot, has been changed.
+func (s *Settings) Map(change func(Element) Element) Settings {
+	mapped := *s
+	apply := func(e *Element) {
+		if e.PickupA != 0 {
+			*e = change(*e)
 		}
 	}
-	return nil
+	for _, e := range mapped.Elements() {
+		apply(e)
+	}
+	if s.Reclosing != nil {
+		mapped.Reclosing = &Reclosing{OpenS: s.Reclosing.OpenS, Fast: slices.Clone(s.Reclosing.Fast)}
+		for i := range mapped.Reclosing.Fast {
+			apply(&mapped.Reclosing.Fast[i].Phase)
+			apply(&mapped.Reclosing.Fast[i].Ground)
+		}
+	}
+	return mapped
 }
 
-func (e *Element) validate() error {
-	within := func(value, least float64) bool { return value >= least && !math.IsInf(value, 1) }
-	switch {
-	case e.PickupA == 0 && len(e.Stages) == 0:
-		return nil
-	case !within(e.PickupA, math.SmallestNonzeroFloat64):
-		return errors.New("pickup_a must be above 0")
-	case !e.Curve.Known():
-		return fmt.Errorf("curve %q is none of %v", e.Curve, append(Curves(), Definite, FuseK, FuseT))
-	case !within(e.TMS, math.SmallestNonzeroFloat64):
-		return errors.New("tms must be above 0")
-	case !within(e.BackstopS, 0):
-		return errors.New("backstop_s must be 0 or more")
+// Validate names the first setting that no relay could take.
+func (s *Settings) Validate() error {
+	for i, element := range s.Elements() {
+		if err := element.validate(); err != nil {
+			return fmt.Errorf("%s: %w", ElementNames()[i], err)
+		}
 	}
-	for _, stage := range e.Stages {
-		if !within(stage.PickupA, e.PickupA) || !within(stage.DelayS, 0) {
-			return errors.New("each stage needs a pickup_a no lower than the element's, and a delay_s of 0 or more")
+	if s.Reclosing != nil {
+		if err := s.Reclosing.validate(); err != nil {
+			return fmt.Errorf("reclosing: %w", err)
 		}
 	}
 	return nil

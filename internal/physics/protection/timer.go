@@ -5,6 +5,9 @@ import "math"
 // DropoutRatio is the share of its pickup below which an element or a stage resets.
 const DropoutRatio = 0.97
 
+// coolingS is how long a link that has all but melted takes to cool with no current.
+const coolingS = 20
+
 // Timer follows a relay towards a trip while its currents change. The zero value is at rest.
 type Timer struct {
 	elements [4]elementTimer
@@ -27,7 +30,7 @@ type clock struct {
 // Apply sets the currents from now on. The settings must not change while it is picked up.
 func (t *Timer) Apply(s *Settings, c Currents) {
 	amps := s.seen(c)
-	for i, element := range s.elements() {
+	for i, element := range s.Elements() {
 		t.elements[i].apply(element, amps[i])
 	}
 }
@@ -39,16 +42,31 @@ func (t *elementTimer) apply(e *Element, amps float64) {
 	}
 	t.backstop.apply(Stage{PickupA: e.PickupA, DelayS: backstopS}, amps)
 	if e.PickupA <= 0 || !t.backstop.running {
-		*t = elementTimer{}
+		*t = t.runningBack(e, amps)
 		return
 	}
-	t.rate = 1 / e.curveTime(amps)
+	t.rate = 1 / e.CurveTime(amps)
 	if len(t.stages) != len(e.Stages) {
 		t.stages = make([]clock, len(e.Stages))
 	}
 	for i, stage := range e.Stages {
 		t.stages[i].apply(stage, amps)
 	}
+}
+
+// runningBack is what is left below pickup: nothing, or a disk's travel or a fuse's heat.
+func (t *elementTimer) runningBack(e *Element, amps float64) elementTimer {
+	var wholeS float64
+	if e.IsFuse() {
+		wholeS = coolingS
+	} else if e.Reset == Disk || e.Reset == UnknownReset {
+		wholeS = e.TMS * e.Curve.diskS()
+	}
+	if e.PickupA <= 0 || wholeS == 0 || t.travel == 0 {
+		return elementTimer{}
+	}
+	multiple := amps / e.PickupA
+	return elementTimer{travel: min(t.travel, 1), rate: -(1 - multiple*multiple) / wholeS}
 }
 
 func (c *clock) apply(stage Stage, amps float64) {
@@ -67,7 +85,7 @@ func (t *Timer) Advance(seconds float64) {
 	}
 	for i := range t.elements {
 		e := &t.elements[i]
-		e.travel += e.rate * seconds
+		e.travel = max(0, e.travel+e.rate*seconds)
 		e.backstop.leftS -= seconds
 		for s := range e.stages {
 			e.stages[s].leftS -= seconds
@@ -107,5 +125,19 @@ func (t *Timer) Remaining() float64 {
 	return seconds
 }
 
-// Reset abandons any pickup.
+// Reset abandons any pickup, and any travel.
 func (t *Timer) Reset() { *t = Timer{} }
+
+// Stirs says whether currents could pick the group up in any shot, or keep it picked up.
+func (s *Settings) Stirs(c Currents) bool {
+	amps := s.seen(c)
+	for trips := range s.FastShots() + 1 {
+		shot := s.Shot(trips)
+		for i, e := range shot.Elements() {
+			if e.sees(amps[i] / DropoutRatio) {
+				return true
+			}
+		}
+	}
+	return false
+}

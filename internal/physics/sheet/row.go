@@ -12,6 +12,7 @@ type Row struct {
 	Line int
 
 	cells []string
+	used  []bool
 	table *Table
 }
 
@@ -22,12 +23,19 @@ func (r Row) Failf(column, format string, args ...any) {
 	}
 }
 
+// Filled reports whether a cell holds anything. Unlike the readers below, it does not count as using it.
+func (r Row) Filled(column string) bool {
+	i, ok := r.table.columns[key(column)]
+	return ok && i < len(r.cells) && r.cells[i] != ""
+}
+
 // Text returns a cell, or "" if it is empty or its column is absent.
 func (r Row) Text(column string) string {
-	i, ok := r.table.columns[key(column)]
-	if !ok || i >= len(r.cells) {
+	if !r.Filled(column) {
 		return ""
 	}
+	i := r.table.columns[key(column)]
+	r.used[i] = true
 	if rest, guarded := strings.CutPrefix(r.cells[i], "'"); guarded && needsGuard(rest) {
 		return rest
 	}

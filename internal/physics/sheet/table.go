@@ -25,7 +25,9 @@ const (
 	maxTitleLines = 30
 	// maxLineBytes keeps a file that is no table from being split into millions of fields.
 	maxLineBytes = 64 << 10
-	separators   = ",;\t|"
+	// maxCells caps the memory that a table takes.
+	maxCells   = 10_000_000
+	separators = ",;\t|"
 )
 
 // Table is a file's data rows. Reading a cell never fails at once: the first problem is kept for Err.
@@ -60,6 +62,9 @@ func Parse(path, text string, required ...string) (*Table, error) {
 			return nil, fmt.Errorf("%s: no header row with the columns %s", path, strings.Join(required, ", "))
 		}
 		return nil, fmt.Errorf("%s:%d: the header lacks the column %s", path, head.line, strings.Join(head.missing, ", "))
+	}
+	if strings.Count(text, string(head.separator)) > maxCells {
+		return nil, fmt.Errorf("%s: more than the limit of %d cells", path, maxCells)
 	}
 	table := &Table{Path: path, header: head.names, columns: map[string]int{}, separator: head.separator}
 	for i, name := range head.names {
@@ -129,6 +134,7 @@ func newReader(text string, separator rune) *csv.Reader {
 // readRows reads the text that follows the given number of lines.
 func (t *Table) readRows(text string, linesAbove, width int) error {
 	reader := newReader(text, t.separator)
+	t.Rows = make([]Row, 0, strings.Count(text, "\n")+1)
 	for {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -149,6 +155,7 @@ func (t *Table) readRows(text string, linesAbove, width int) error {
 				t.Path, row.Line, len(row.cells), width, t.separator)
 		}
 		if len(row.cells) > 0 && row.cells[0] != "```" {
+			row.used = make([]bool, len(row.cells))
 			t.Rows = append(t.Rows, row)
 		}
 	}
@@ -168,12 +175,5 @@ func key(name string) string {
 	}, name)
 }
 
-// Others lists the header's names that are none of the known columns.
-func (t *Table) Others(known ...string) []string {
-	return slices.DeleteFunc(slices.Clone(t.header), func(name string) bool {
-		return key(name) == "" || slices.ContainsFunc(known, func(column string) bool { return key(column) == key(name) })
-	})
-}
-
-// Err returns the first problem met while reading cells.
+// Err returns the first problem met so far while reading cells. A reader ends with Done.
 func (t *Table) Err() error { return t.err }

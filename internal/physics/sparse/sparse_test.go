@@ -35,11 +35,17 @@ func TestMeshedSystemsAreSolvedAndInverted(t *testing.T) {
 	}
 	m.Factor()
 	inverse := m.Inverse()
+	var column sparse.Column
 
 	for j := range int32(size) {
 		x := make([]complex128, size)
 		x[j] = 1
 		m.Solve(x)
+		column.Solve(m, []int32{j, size}, []complex128{1, 7})
+		for _, i := range random.Perm(size) {
+			require.Less(t, cmplx.Abs(x[i]-column.At(int32(i))), 1e-10)
+		}
+		require.Zero(t, column.At(size))
 		for i := range int32(size) {
 			var residual complex128
 			for k, value := range dense[i] {

@@ -24,9 +24,9 @@ type Request struct {
 	Load, SourcePU float64
 	Outage         bool
 	// Output is every site's share of its rating, unless NoSites disconnects them all.
-	Output    float64
-	NoSites   bool
-	Transfers []string
+	Output             float64
+	NoSites            bool
+	Transfers, Islands []string
 }
 
 // Survey is a request resolved against a grid.
@@ -53,16 +53,50 @@ func New(g *grid.Grid, r Request) (*Survey, error) {
 		}
 		s.state.Transfers = append(s.state.Transfers, transfer)
 	}
+	for _, name := range r.Islands {
+		island, err := find("island", name, g.Islands, func(i grid.Island) string { return i.Name })
+		if err != nil {
+			return nil, err
+		}
+		s.state.Islands = append(s.state.Islands, island)
+	}
+	if err := s.checkIslands(); err != nil {
+		return nil, err
+	}
 	s.bus, s.line = grid.None, grid.None
 	if r.Bus != "" {
 		s.bus, err = find("bus", r.Bus, g.Buses, func(b grid.Bus) string { return b.Name })
 	} else if r.Line != "" {
 		s.line, err = find("line", r.Line, g.Lines, func(l grid.Line) string { return l.Name })
-		if err == nil && !g.InService(s.line, s.state.Transfers) {
+		if err == nil && (!g.InService(s.line, s.state.Transfers) || g.IsBoundary(s.line, s.state.Islands)) {
 			err = fmt.Errorf("line: %q is open, so a fault on it draws nothing", r.Line)
 		}
 	}
 	return s, err
+}
+
+// checkIslands refuses an island that a transfer or another island leaves joined to a source.
+func (s *Survey) checkIslands() error {
+	g := s.grid
+	for _, part := range g.Parts() {
+		for _, island := range s.state.Islands {
+			var others []int
+			for _, source := range part.Sources {
+				others = append(others, g.Sources[source].Bus)
+			}
+			for _, other := range s.state.Islands {
+				if other != island && grid.Local(part.Islands, other) >= 0 {
+					others = append(others, g.Islands[other].Bus)
+				}
+			}
+			if bus := grid.Local(part.Buses, g.Islands[island].Bus); bus >= 0 && part.Reached(others, func(i int) bool {
+				return g.InService(part.Lines[i], s.state.Transfers) && !g.IsBoundary(part.Lines[i], s.state.Islands)
+			})[bus] {
+				return fmt.Errorf("island: %q would still be joined to another source", g.Islands[island].Name)
+			}
+		}
+	}
+	return nil
 }
 
 func (r *Request) validate() error {
@@ -83,8 +117,10 @@ func (r *Request) validate() error {
 // find prefers the exact name, and then takes any letter case, as OpenDSS does.
 func find[T any](kind, name string, list []T, nameOf func(T) string) (int, error) {
 	i := slices.IndexFunc(list, func(item T) bool { return nameOf(item) == name })
-	if i < 0 {
-		i = slices.IndexFunc(list, func(item T) bool { return strings.EqualFold(nameOf(item), name) })
+	if like := func(item T) bool { return strings.EqualFold(nameOf(item), name) }; i < 0 {
+		if i = slices.IndexFunc(list, like); i >= 0 && slices.ContainsFunc(list[i+1:], like) {
+			return i, fmt.Errorf("%s: several are named like %q, so give the exact letter case", kind, name)
+		}
 	}
 	if i < 0 {
 		return i, fmt.Errorf("%s: the grid has none named %q", kind, name)
@@ -96,8 +132,10 @@ func find[T any](kind, name string, list []T, nameOf func(T) string) (int, error
 func (s *Survey) String() string {
 	r := &s.request
 	text := fmt.Sprintf("%v faults through %g ohm; load at %g of peak; sources at %g pu", r.Type, r.Ohm, r.Load, r.SourcePU)
-	if r.Outage {
-		text += ", with a transformer out"
+	if r.Outage && slices.ContainsFunc(s.grid.Parts(), (*grid.Part).HasOutage) {
+		text += ", in the outage case"
+	} else if r.Outage {
+		text += ", with no outage, since the grid describes none"
 	}
 	if r.NoSites || len(s.grid.Sites) == 0 {
 		text += "; no sites connected"
@@ -106,6 +144,9 @@ func (s *Survey) String() string {
 	}
 	if len(r.Transfers) > 0 {
 		text += "; transfers in force: " + strings.Join(r.Transfers, ", ")
+	}
+	if len(r.Islands) > 0 {
+		text += "; islands formed: " + strings.Join(r.Islands, ", ")
 	}
 	return text
 }

@@ -83,6 +83,10 @@ func (s *Survey) sources(row func(...any)) {
 			out, share := f.Source(source), f.SourceShare(source)
 			carrying(row, []any{f.place, s.grid.Sources[source].Name, "grid"}, append(out[:], share[:]...)...)
 		}
+		for _, island := range f.part.Islands {
+			out, share := f.Island(island), f.IslandShare(island)
+			carrying(row, []any{f.place, s.grid.Islands[island].Name, "grid-forming"}, append(out[:], share[:]...)...)
+		}
 		for _, site := range f.part.Sites {
 			out, share := f.Site(site), f.SiteShare(site)
 			carrying(row, []any{f.place, s.grid.Sites[site].Name, s.grid.Sites[site].Kind}, append(out[:], share[:]...)...)

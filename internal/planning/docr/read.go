@@ -29,8 +29,11 @@ func (p *Problem) ReadTables(relaysPath, pairsPath string) error {
 		}
 		index[identity(name)] = i
 		p.Relays = append(p.Relays, Relay{name, row.Ratio("ct_ratio"), row.Positive("own_fault_a")})
+		if relays.Err() != nil {
+			break
+		}
 	}
-	if err := relays.Err(); err != nil {
+	if err := relays.Done("published_plug_a", "published_tms"); err != nil {
 		return err
 	}
 
@@ -52,5 +55,5 @@ func (p *Problem) ReadTables(relaysPath, pairsPath string) error {
 		}
 		p.Pairs = append(p.Pairs, pair)
 	}
-	return pairs.Err()
+	return pairs.Done("configuration") // every pair must hold, whichever network it is from
 }

@@ -39,13 +39,20 @@ function slot(id) {
 }
 
 /**
- * @param {string} id
+ * Replaces an element's children. The keyboard stays at the same control.
+ * @param {Element} element
  * @param {Child[]} children
  */
-function show(id, ...children) {
-  slot(id).replaceChildren();
-  fill(slot(id), {}, children);
+function refill(element, ...children) {
+  const controls = () => /** @type {HTMLElement[]} */([...element.querySelectorAll('select, input, button')]);
+  const focused = controls().findIndex(control => control === document.activeElement);
+  element.replaceChildren();
+  fill(element, {}, children);
+  controls()[focused]?.focus({ preventScroll: true });
 }
+
+/** @type {(id: string, ...children: Child[]) => void} */
+const show = (id, ...children) => refill(slot(id), ...children);
 
 /**
  * Unpacks what Page.Data stored.
@@ -78,9 +85,12 @@ function chooser(name, options, chosen, choose) {
     options.map((text, i) => html('option', { selected: i === chosen && '' }, text))));
 }
 
-/** @param {string[][]} entries each a colour and a text */
+/**
+ * Its colours are drawn, since a print leaves backgrounds out.
+ * @param {string[][]} entries each a colour and a text
+ */
 const legend = entries => html('p', {}, entries.map(([colour, text]) =>
-  html('span', { class: 'key' }, html('i', { style: `background:${colour}` }), text)));
+  html('span', { class: 'key' }, svg('svg', { width: 16, height: 12 }, svg('rect', { x: 0.5, y: 0.5, width: 15, height: 11, fill: colour, stroke: '#98a1ac' })), text)));
 
 /**
  * Grey for the default, white for none, and darker the faster the group.

@@ -14,7 +14,9 @@ interface DrawnRelay {
   name: string;
   /** An index, or -1 at the busbar. Parents come first. */
   parent: number;
-  group: number; groups: number;
+  group: number | null; groups: number;
+  /** Its default, if that is not the last of its groups. */
+  normal?: number;
   sites: DrawnSite[];
   /** state is a word such as "open"; any other than that or none is drawn as in use. */
   ties: { name: string; state: string }[];
@@ -32,15 +34,16 @@ interface DrawnRelay {
 interface Axis { from: number; to: number; title: string; format?: (value: number) => string }
 
 /** An overcurrent element, as in the plan. */
-interface Overcurrent { curve: string; pickup_a: number; tms: number; stages?: { pickup_a: number; delay_s: number }[]; backstop_s: number }
+interface Overcurrent { curve: string; pickup_a: number; tms: number; stages?: { pickup_a: number; delay_s: number }[]; backstop_s: number;
+  adder_s?: number; flat_at?: number; flat_up_to?: number }
 
-/** Each curve's A, B, p and the multiple above which it is flat. */
-type Shapes = Record<string, [number, number, number, number]>;
+/** The fastest and the slowest edge of each curve: multiples of pickup, and seconds with a TMS of 1. */
+type Shapes = Record<string, { points: [number, number][]; adder_s: number }[]>;
 
 /** Amps, and the operate time in seconds or null with no pickup. */
 type Seen = [number, number | null];
 
-interface MarkedFault { name: string; primary: Seen; backup: Seen }
+interface MarkedFault { name: string; primary: Seen; backup: Seen; needed_s: number }
 
 interface Series { colour: string; count: number; steps: { ms: number; share: number }[] }
 

@@ -12,8 +12,9 @@ import (
 	"errors"
 	"fmt"
 	"html"
-	"os"
 	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 var (
@@ -103,7 +104,7 @@ func (p *Page) Data(id string, value Packed) {
 // The page may run nothing else, and fetch nothing.
 func (p *Page) Save(path, script string) error {
 	document, _ := assemble(p.title, "", p.body.String(), script, "'none'")
-	return os.WriteFile(path, document, 0o644)
+	return files.Replace(path, document, files.Public)
 }
 
 // Live returns an empty page whose script may fetch from the page's own origin, and its content

@@ -46,22 +46,29 @@ function logPlot(width, height, across, up) {
 }
 
 /**
- * An element's time in seconds.
+ * An element's time in seconds, on the fastest (0) or the slowest (1) edge of its band.
  * @param {Overcurrent} element
  * @param {Shapes} shapes
+ * @param {number} edge
  * @param {number} current
  */
-function operateTime(element, shapes, current) {
+function operateTime(element, shapes, edge, current) {
   if (current < element.pickup_a) return Infinity;
-  const [a, b, p, flat] = shapes[element.curve], multiple = Math.min(current / element.pickup_a, flat);
+  const { points, adder_s } = shapes[`${element.curve} ${element.flat_at ?? 0} ${element.flat_up_to ?? 0}`][edge];
+  const multiple = current / element.pickup_a, next = points.findIndex(point => point[0] > multiple);
+  let unit = next < 0 ? points[points.length - 1][1] : Infinity;
+  if (next > 0) {
+    const [[m0, t0], [m1, t1]] = points.slice(next - 1);
+    unit = t0 * (t1 / t0) ** (Math.log(multiple / m0) / Math.log(m1 / m0));
+  }
   const times = (element.stages ?? []).filter(stage => current >= stage.pickup_a).map(stage => stage.delay_s);
-  return Math.min(element.tms * ((a && a / (multiple ** p - 1)) + b), element.backstop_s || Infinity, ...times);
+  return Math.min(element.tms * unit + adder_s + (element.adder_s ?? 0), element.backstop_s || Infinity, ...times);
 }
 
 /**
- * Plots a primary and its backup, with faults marked.
+ * Plots a primary's slowest edge and its backup's fastest, with faults marked.
  * @param {string} title
- * @param {{colour: string, ladder: (Overcurrent | undefined)[], group: number}[]} relays
+ * @param {{colour: string, ladder: (Overcurrent | undefined)[], group: number, fast: Overcurrent[]}[]} relays
  * @param {Shapes} shapes
  * @param {MarkedFault[]} faults
  */
@@ -71,20 +78,23 @@ function timeCurrent(title, relays, shapes, faults) {
   const from = 0.7 * Math.min(...working.map(e => e.pickup_a));
   const to = Math.max(20 * from, 1.8 * Math.max(...marked, ...working.map(e => e.pickup_a)));
   const plot = logPlot(570, 420, { from, to, title }, { from: 0.01, to: 10, title: 'Operate time (s)' });
-  /** @param {Overcurrent} element */
-  const curve = element => {
+  /** @type {(element: Overcurrent, edge: number) => number[][]} */
+  const curve = (element, edge) => {
     const corners = [element, ...element.stages ?? []].flatMap(stage => [stage.pickup_a * 0.99999, stage.pickup_a]);
     const steps = Array.from({ length: 161 }, (_, i) => element.pickup_a * (to / element.pickup_a) ** (i / 160));
-    return [...corners, ...steps].sort((a, b) => a - b).map(current => [current, operateTime(element, shapes, current)]);
+    return [...corners, ...steps].sort((a, b) => a - b).map(current => [current, operateTime(element, shapes, edge, current)]);
   };
-  for (const { colour, ladder, group } of relays) {
-    ladder.forEach((element, i) => element && plot.line(curve(element), i + 1 === group
+  relays.forEach(({ colour, ladder, group, fast }, role) => {
+    const edge = 1 - role, active = ladder[group - 1];
+    ladder.forEach((element, i) => element && plot.line(curve(element, edge), i + 1 === group
       ? { stroke: colour, 'stroke-width': 2.5, class: 'active' }
       : { stroke: colour, opacity: 0.35, 'stroke-dasharray': i + 1 === ladder.length && '5 3' }));
-  }
+    if (active) plot.line(curve(active, role), { stroke: colour, class: 'band' });
+    for (const element of fast) plot.line(curve(element, edge), { stroke: colour, 'stroke-width': 2, 'stroke-dasharray': '1 3', class: 'fast' });
+  });
   const beyond = plot.x(Math.max(...marked));
   if (faults.length > 0) plot.add(svg('path', { d: `M${beyond} ${plot.top}H${plot.right}V${plot.bottom}H${beyond}z`, fill: '#eceff3', opacity: 0.7 }));
-  for (const { name, primary, backup } of faults) {
+  for (const { name, primary, backup, needed_s } of faults) {
     const x = plot.x(primary[0]);
     // The fault with less current is the slower one, so its name goes below its times.
     const side = faults.some(other => other.primary[0] > primary[0]) ? -1 : 1;
@@ -94,7 +104,7 @@ function timeCurrent(title, relays, shapes, faults) {
         svg('circle', { cx: plot.x(current), cy: plot.y(seconds), r: 4, fill: relays[i].colour, stroke: '#fff' })));
     if (primary[1] === null || backup[1] === null) continue;
     const margin = backup[1] - primary[1], low = plot.y(primary[1]), high = plot.y(backup[1]);
-    const colour = margin < 0.3 - 1e-9 ? colours.bad : colours.good;
+    const colour = margin < needed_s - 2e-4 ? colours.bad : colours.good;
     plot.add(svg('path', { d: `M${x - 4} ${low}h8m-4 0V${high}m-4 0H${Math.max(x + 4, plot.x(backup[0]))}`, stroke: colour, 'stroke-width': 2, fill: 'none' }),
       label(x + 6 * side, (low + high) / 2 + 4, `${margin.toFixed(3)} s`,
         { class: 'halo margin', 'text-anchor': side < 0 && 'end', style: `fill:${colour};font-weight:600` }));

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"compress/gzip"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -23,9 +24,6 @@ import (
 // The file is gzipped JSON Lines: a header, then a line for each zone. Each line is a gzip
 // member of its own and the header gives their sizes, so zones can be read side by side.
 const FileName = "plan.jsonl.gz"
-
-// longestLine refuses a line that no real zone comes near, before it fills memory.
-const longestLine = 1 << 30
 
 type header struct {
 	Version int    `json:"version"`
@@ -49,9 +47,9 @@ func (h header) digest() string {
 }
 
 func eachZone(count int, do func(zone int) error) error {
-	var workers errgroup.Group
+	workers, failed := errgroup.WithContext(context.Background())
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for zone := range count {
+	for zone := 0; zone < count && failed.Err() == nil; zone++ {
 		workers.Go(func() error { return do(zone) })
 	}
 	return workers.Wait()
@@ -112,7 +110,7 @@ func (p *Plan) Save(path string) error {
 
 // Load reads a whole plan, and checks its version, digest and indices.
 func Load(path string) (*Plan, error) {
-	file, err := os.Open(path)
+	file, err := files.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -126,22 +124,19 @@ func Load(path string) (*Plan, error) {
 
 // inflate reads one gzip member and leaves r just past it.
 func inflate(r *bufio.Reader) ([]byte, error) {
-	member, err := gzip.NewReader(r)
-	if err != nil {
-		return nil, err
-	}
-	member.Multistream(false)
-	return io.ReadAll(io.LimitReader(member, longestLine))
+	var line bytes.Buffer
+	err := files.Unpack(&line, r, files.MaxBytes)
+	return line.Bytes(), err
 }
 
 func readHeader(file *os.File) (h header, end int64, err error) {
 	buffered := bufio.NewReader(file)
 	line, err := inflate(buffered)
 	if err == nil {
-		err = json.Unmarshal(line, &h)
+		err = files.DecodeJSON(line, &h)
 	}
 	switch {
-	case err != nil:
+	case err != nil && (h.Version == 0 || h.Version == Version):
 		return h, 0, fmt.Errorf("not a plan file: %w", err)
 	case h.Version != Version:
 		return h, 0, fmt.Errorf("plan version %d, but this program reads version %d: plan again", h.Version, Version)
@@ -171,7 +166,11 @@ func read(file *os.File) (*Plan, error) {
 		if sum(line) != h.ZoneDigests[zone] {
 			return fmt.Errorf("zone %d does not match its digest", zone)
 		}
-		return json.Unmarshal(line, &p.Zones[zone])
+		p.Zones[zone] = new(Zone)
+		if err := files.DecodeJSON(line, p.Zones[zone]); err != nil {
+			return fmt.Errorf("zone %d: %w", zone, err)
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,16 +65,37 @@ func TestADamagedFileIsRefused(t *testing.T) {
 
 func TestAnInconsistentPlanIsNotSealed(t *testing.T) {
 	for message, spoil := range map[string]func(*plan.Zone){
-		"no bound 999":           func(z *plan.Zone) { z.Relays[1].Valid[0] = plan.Conditions{{Bound: 999}} },
-		"the default has":        func(z *plan.Zone) { z.Relays[1].Valid[z.Relays[1].Default()-1] = plan.Conditions{{}} },
-		"does not fit site":      func(z *plan.Zone) { z.Bounds[0].Terms = []plan.Term{{Site: 999}} },
-		"not fit the primary":    func(z *plan.Zone) { z.Pairs[0].Primary = 999 },
-		"could fall back before": func(z *plan.Zone) { z.Pairs[0].Ordered, z.Relays[z.Pairs[0].Backup].Hold = true, plan.LongestHold },
+		"no bound 999":            func(z *plan.Zone) { z.Relays[1].Valid[0] = plan.Conditions{{Bound: 999}} },
+		"the default has":         func(z *plan.Zone) { z.Relays[1].Valid[z.Relays[1].Default()-1] = plan.Conditions{{}} },
+		"does not fit site":       func(z *plan.Zone) { z.Bounds[0].Terms = []plan.Term{{Site: 999}} },
+		"not fit the primary":     func(z *plan.Zone) { z.Pairs[0].Primary = 999 },
+		"could fall back before":  func(z *plan.Zone) { z.Pairs[0].Ordered, z.Relays[z.Pairs[0].Backup].Lease = true, plan.LongestLease },
+		"differs from the plan's": func(z *plan.Zone) { z.Sites[0].Control = plan.Report },
+		"tms must be above 0":     func(z *plan.Zone) { z.Relays[1].Ladder[0].Phase.TMS = -1 },
+		"allow group 1 and not": func(z *plan.Zone) {
+			z.Relays[1].Valid[0], z.Relays[1].Valid[1] = nil, plan.Conditions{{Bound: plan.Never}}
+		},
+		"allow the primary's group": func(z *plan.Zone) {
+			rows := ladders(z).Compatible
+			rows[0][0], rows[1] = plan.Conditions{{Bound: plan.Never}}, make([]plan.Conditions, len(rows[1]))
+		},
+		"is not ordered, yet": func(z *plan.Zone) {
+			pair := ladders(z)
+			pair.Ordered, z.Relays[pair.Backup].Valid = false, make([]plan.Conditions, len(pair.Compatible[0]))
+			for _, row := range pair.Compatible {
+				row[0] = plan.Conditions{{Bound: plan.Never}}
+			}
+		},
 		"which does not list it": func(z *plan.Zone) { z.Sites = z.Sites[1:] },
-		"are outside the limits": func(z *plan.Zone) { z.Relays[1].Hold = plan.LeastHold / 2 },
+		"are outside the limits": func(z *plan.Zone) { z.Relays[1].Lease = plan.LongestLease / 7 },
 	} {
 		p := load(t)
 		spoil(p.Zones[0])
 		require.ErrorContains(t, p.Seal(), message)
 	}
+}
+
+// ladders finds a pair whose relays both have several groups.
+func ladders(z *plan.Zone) *plan.Pair {
+	return &z.Pairs[slices.IndexFunc(z.Pairs, func(p plan.Pair) bool { return len(p.Compatible) > 1 && len(p.Compatible[0]) > 1 })]
 }

@@ -9,7 +9,7 @@ import (
 
 // Fits reports whether a plan has the grid's nodes. It does not judge the settings.
 func (p *Plan) Fits(g *grid.Grid) error {
-	if sites := len(g.Sites) + len(g.Transfers); len(p.Zones) != len(g.Feeders) || len(p.Sites) != sites {
+	if sites := len(g.Sites) + len(g.Transfers); len(p.Zones) != len(g.Feeders) || len(p.Sites) != sites && len(p.Sites) != sites+len(g.Islands) {
 		return fmt.Errorf("it has %s and %d sites and transfers, and the grid has %d and %d", words.Count(len(p.Zones), "feeder"), len(p.Sites), len(g.Feeders), sites)
 	}
 	for i := range p.Sites {

@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -22,7 +23,7 @@ type Plan struct {
 	Version int `json:"version"`
 	// Digest is the SHA-256 of the rest, in hex. Nodes with different digests do not work together.
 	Digest string `json:"digest"`
-	// Sites lists the grid's sites in order, then its transfers in order.
+	// Sites lists the grid's sites in order, then its transfers, and then the boundaries of its islands.
 	Sites []Site `json:"sites"`
 	// Zones has one zone for each of the grid's feeders, in order.
 	Zones []*Zone `json:"zones"`
@@ -39,6 +40,18 @@ type Zone struct {
 	Bounds []Bound `json:"bounds"`
 	// Pairs are those whose backup is in this zone.
 	Pairs []Pair `json:"pairs"`
+	// Modes are those besides normal.
+	Modes []Mode `json:"modes,omitempty"`
+	// Lacks names each mode that the grid asks for and that could not be proven, with the reason.
+	Lacks []string `json:"lacks,omitempty"`
+}
+
+// RelayNamed returns nil if the zone has no such relay.
+func (z *Zone) RelayNamed(name string) *Relay {
+	if i := slices.IndexFunc(z.Relays, func(r Relay) bool { return r.Name == name }); i >= 0 {
+		return &z.Relays[i]
+	}
+	return nil
 }
 
 // Relay is a relay's ladder and timing.
@@ -47,27 +60,56 @@ type Relay struct {
 	Name string `json:"name"`
 	// Ladder[g-1] is group g. A higher group is nowhere faster or more sensitive than a lower one.
 	Ladder []protection.Settings `json:"ladder"`
+	// Others are the groups numbered after the ladder: the defaults of other modes, and the bridges to them.
+	// One with no element trips nothing.
+	Others []protection.Settings `json:"others,omitempty"`
+	// Baseline is the best fixed setting for all of the feeder's topologies, if that is not the default. Only reports use it.
+	Baseline *protection.Settings `json:"baseline,omitempty"`
 	// Valid[g-1] is what group g needs, whatever its neighbours are on. The default needs nothing.
 	Valid []Conditions `json:"valid"`
-	// Hold is the longest lease that the relay takes.
-	Hold time.Duration `json:"hold_ns"`
+	// Lease is the longest lease that the relay takes.
+	Lease time.Duration `json:"hold_ns"`
 	// Stagger is the longest that a pickup can delay its fallback.
 	Stagger time.Duration `json:"stagger_ns"`
 	// SwitchTime is how long it is blind when it changes group.
 	SwitchTime time.Duration `json:"switch_time_ns"`
+	// BlindExposes says that no mode's margins allow for that time, which the grid accepts.
+	BlindExposes bool `json:"blind_exposes,omitempty"`
 	// Gateway is the grid's key for a relay that a gateway switches. Its Stagger allows for that.
 	Gateway string `json:"gateway,omitempty"`
 	// Dwell is the least time on a group before a move down; 0 is no limit.
 	Dwell time.Duration `json:"dwell_ns,omitempty"`
 	// DailySwitches is the budget of group changes for any 24 hours; 0 is no limit.
 	DailySwitches int `json:"daily_switches,omitempty"`
+	// Timeout is T: with no pulse for this long, the relay's own logic leaves a leased group for
+	// the default. A relay without one is never leased.
+	Timeout time.Duration `json:"timeout_ns,omitempty"`
+	// WriteBound is W: a write takes effect within it, or never.
+	WriteBound time.Duration `json:"write_bound_ns,omitempty"`
+	// Boot is the least time from a loss of power to protecting again.
+	Boot time.Duration `json:"boot_ns,omitempty"`
 }
 
 // Default is the top of the ladder: the best fixed setting.
 func (r *Relay) Default() Group { return Group(len(r.Ladder)) }
 
-// IsFuse reports whether the device is a fuse.
-func (r *Relay) IsFuse() bool { return r.Ladder[0].Fuse }
+// Settings returns those of any group.
+func (r *Relay) Settings(g Group) *protection.Settings {
+	if g > r.Default() {
+		return &r.Others[g-r.Default()-1]
+	}
+	return &r.Ladder[g-1]
+}
+
+// Leased reports whether the relay may leave its default. One with a ladder and no timeout is
+// from a plan made for a countdown, which no relay has.
+func (r *Relay) Leased() bool { return r.Timeout > 0 }
+
+// IsFuse reports whether the device is a fuse. Settings.Fuse alone only says that it has no direction,
+// but in a plan with no write bounds that always meant a fuse.
+func (r *Relay) IsFuse() bool {
+	return r.Ladder[0].IsFuse() || r.Ladder[0].Fuse && r.Groups() == 1 && r.WriteBound == 0
+}
 
 // Pair is a primary and its backup.
 type Pair struct {
@@ -114,3 +156,15 @@ type Condition struct {
 
 // Never in place of a bound makes a condition that never holds.
 const Never = -1
+
+// imply reports whether others hold wherever these do.
+func (these Conditions) imply(others Conditions) bool {
+	for _, other := range others {
+		if !slices.ContainsFunc(these, func(c Condition) bool {
+			return c.Bound == Never || c.Bound == other.Bound && c.AtMost <= other.AtMost
+		}) {
+			return false
+		}
+	}
+	return true
+}

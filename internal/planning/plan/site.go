@@ -15,6 +15,9 @@ const (
 	Nameplate Control = "nameplate"
 	// Report sites cannot wait, and are believed.
 	Report Control = "report"
+	// Switched is for a transfer or an island in a zone that has modes. It closes only on a logged
+	// permit, and never frees itself.
+	Switched Control = "switch"
 )
 
 // FullOutput is a site's nameplate, in the unit of Status.Output.
@@ -30,6 +33,10 @@ type Site struct {
 	Name     string  `json:"name"`
 	Transfer bool    `json:"transfer,omitempty"`
 	Control  Control `json:"control"`
+	// KVA is a source's size, of which outputs are thousandths. Released plans do not say.
+	KVA float64 `json:"kva,omitempty"`
+	// Island marks the Transfer that is an island's boundary.
+	Island bool `json:"island,omitempty"`
 	// Bands[l-1] is the highest output at level l. The last is FullOutput.
 	Bands []uint16 `json:"bands"`
 	// Zones are those that it reports to.
@@ -46,6 +53,9 @@ type Status struct {
 	Output int16 `json:"output"`
 }
 
+// Size is the output's, whether it charges or discharges.
+func (s Status) Size() int { return max(int(s.Output), -int(s.Output)) }
+
 // Top is the level that restricts nothing.
 func (s *Site) Top() Level { return Level(len(s.Bands)) }
 
@@ -54,7 +64,7 @@ func (s *Site) Wish(before Level, status Status) Level {
 	if !status.Connected {
 		return 0
 	}
-	size := max(int(status.Output), -int(status.Output))
+	size := status.Size()
 	for l := Level(1); l < s.Top(); l++ {
 		room := int(s.Bands[l-1]) - size
 		if room >= Hysteresis || room >= 0 && l >= before {

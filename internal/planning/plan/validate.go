@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 )
 
@@ -32,10 +33,13 @@ func (p *Plan) validateSite(index int) error {
 	switch {
 	case s.Index != index:
 		return fmt.Errorf("has index %d in place %d", s.Index, index)
-	case s.Control != Permit && s.Control != Nameplate && s.Control != Report:
+	case s.Control != Permit && s.Control != Nameplate && s.Control != Report && (s.Control != Switched || !s.Transfer):
 		return fmt.Errorf("unknown control %q", s.Control)
 	case !within(len(s.Bands)-1, 255) || !slices.IsSorted(s.Bands) || s.Bands[len(s.Bands)-1] != FullOutput:
 		return fmt.Errorf("bands %v do not rise to %d", s.Bands, FullOutput)
+	}
+	if s.Control == Switched && !slices.IsSorted(s.Zones) {
+		return errors.New("its zones are not in the order in which they are asked")
 	}
 	for _, zone := range s.Zones {
 		if !within(zone, len(p.Zones)) {
@@ -54,9 +58,16 @@ func (p *Plan) validateZone(index int) error {
 		return fmt.Errorf("has index %d in place %d, and %d agents", z.Index, index, z.Agents)
 	}
 	for _, s := range z.Sites {
-		if !within(s.Index, len(p.Sites)) || !slices.Equal(s.Bands, p.Sites[s.Index].Bands) ||
-			!slices.Contains(p.Sites[s.Index].Zones, index) {
+		if !within(s.Index, len(p.Sites)) || !reflect.DeepEqual(s, p.Sites[s.Index]) || !slices.Contains(s.Zones, index) {
 			return fmt.Errorf("site %q differs from the plan's", s.Name)
+		}
+		if s.Transfer && s.Control != Switched && s.Refused == "" && len(z.Modes) > 0 {
+			return fmt.Errorf("transfer %q could close by itself in a mode that does not cover it", s.Name)
+		}
+	}
+	for i := range z.Modes {
+		if err := z.validateMode(i); err != nil {
+			return fmt.Errorf("mode %q: %w", z.Modes[i].Name, err)
 		}
 	}
 	for i := range z.Bounds {
@@ -106,15 +117,29 @@ func (z *Zone) validateConditions(byGroup []Conditions, groups int) error {
 	if len(byGroup[groups-1]) > 0 {
 		return errors.New("the default has conditions")
 	}
+	for g := 1; g < groups; g++ {
+		if !byGroup[g-1].imply(byGroup[g]) {
+			return fmt.Errorf("the table is not monotone: it can allow group %d and not group %d", g, g+1)
+		}
+	}
 	return nil
 }
 
 func (z *Zone) validateRelay(r *Relay) error {
 	switch {
-	case !within(len(r.Ladder)-1, 255):
+	case !within(len(r.Ladder)-1, 255-len(r.Others)):
 		return fmt.Errorf("has %d groups", len(r.Ladder))
-	case len(r.Ladder) > 1 && (r.Hold < LeastHold || r.Hold > LongestHold || r.Hold+r.Stagger > LongestLease):
-		return fmt.Errorf("hold %v and stagger %v are outside the limits", r.Hold, r.Stagger)
+	case min(r.Lease, r.Stagger, r.SwitchTime, r.Dwell, r.Timeout, r.WriteBound, r.Boot) < 0 || r.DailySwitches < 0:
+		return errors.New("has a negative time or budget")
+	case len(r.Ladder) > 1 && (r.Lease < ShortestLease(r.WriteBound) || r.Lease > LongestLease || r.Stagger > LongestFallback-r.Lease):
+		return fmt.Errorf("a lease of %v and a stagger of %v are outside the limits", r.Lease, r.Stagger)
+	case r.Leased() && (r.WriteBound == 0 || r.WriteBound > r.Timeout/2 || r.Timeout > r.Lease-r.WriteBound-leastWindow):
+		return fmt.Errorf("a timeout of %v and a write bound of %v do not fit a lease of %v", r.Timeout, r.WriteBound, r.Lease)
+	}
+	for g := range r.Groups() {
+		if err := r.Settings(g + 1).Validate(); err != nil {
+			return fmt.Errorf("group %d: %w", g+1, err)
+		}
 	}
 	return z.validateConditions(r.Valid, len(r.Ladder))
 }
@@ -124,9 +149,15 @@ func (p *Plan) validatePair(z *Zone, pair *Pair) error {
 		return errors.New("no such zone or backup")
 	}
 	backup := &z.Relays[pair.Backup]
-	for _, row := range pair.Compatible {
+	for g, row := range pair.Compatible {
 		if err := z.validateConditions(row, len(backup.Ladder)); err != nil {
 			return err
+		}
+		if g > 0 && !slices.EqualFunc(row, pair.Compatible[g-1], Conditions.imply) {
+			return fmt.Errorf("the table is not monotone: it can allow the primary's group %d and not its group %d", g+1, g)
+		}
+		if !pair.Ordered && !slices.EqualFunc(backup.Valid, row, Conditions.imply) {
+			return fmt.Errorf("is not ordered, yet a valid group of %q may not suit the primary's group %d", backup.Name, g+1)
 		}
 	}
 	other := p.Zones[pair.PrimaryZone]
@@ -139,9 +170,23 @@ func (p *Plan) validatePair(z *Zone, pair *Pair) error {
 	if !within(pair.Primary, len(other.Relays)) || len(pair.Compatible) != len(other.Relays[pair.Primary].Ladder) {
 		return errors.New("the table does not fit the primary")
 	}
-	// Holds rise along ordered pairs, which also rules out a cycle.
-	if primary := &other.Relays[pair.Primary]; pair.Ordered && primary.Hold < backup.Hold+backup.Stagger+HoldSlack {
+	if pair.Ordered {
+		return validateOrder(&other.Relays[pair.Primary], backup)
+	}
+	return nil
+}
+
+// validateOrder requires leases to lengthen along ordered pairs, which also rules out a cycle.
+func validateOrder(primary, backup *Relay) error {
+	lasts := primary.Lease
+	if primary.Leased() {
+		lasts = primary.Timeout
+	}
+	switch {
+	case lasts < backup.Lease+backup.Stagger+LeaseSlack:
 		return fmt.Errorf("%q could fall back before its backup %q", primary.Name, backup.Name)
+	case primary.Timeout > outlasted(primary.Boot):
+		return fmt.Errorf("%q could restart on its default before its backup %q has fallen back", primary.Name, backup.Name)
 	}
 	return nil
 }

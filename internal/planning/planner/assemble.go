@@ -37,13 +37,13 @@ func newAssembly(g *grid.Grid, parts []*grid.Part, trust bool) (*assembly, error
 		a.plan.Zones = append(a.plan.Zones, &plan.Zone{Index: i, Name: feeder.Name, Agents: feeder.Agents})
 	}
 	for i, relay := range g.Relays {
-		zone := a.plan.Zones[relay.Feeder]
+		zone, spec := a.plan.Zones[relay.Feeder], relay.Spec()
 		a.slots[i] = len(zone.Relays)
 		// A relay on a line that is never closed keeps this empty group.
 		zone.Relays = append(zone.Relays, plan.Relay{
 			Name: relay.Name, Ladder: make([]protection.Settings, 1), Valid: make([]plan.Conditions, 1),
-			Hold: plan.LongestHold, SwitchTime: relay.SwitchTime, Dwell: relay.Dwell, DailySwitches: relay.DailySwitches,
-			Gateway: relay.Gateway,
+			Lease: plan.LongestLease, SwitchTime: relay.SwitchTime, Dwell: relay.Dwell, DailySwitches: relay.DailySwitches,
+			Gateway: relay.Gateway, WriteBound: spec.WriteBound, Boot: spec.Boot,
 		})
 	}
 	bands := study.Bands()
@@ -52,12 +52,18 @@ func newAssembly(g *grid.Grid, parts []*grid.Part, trust bool) (*assembly, error
 		if trust {
 			control = plan.Report
 		}
-		a.plan.Sites = append(a.plan.Sites, plan.Site{Index: i, Name: site.Name, Control: control, Bands: bands[:]})
+		a.plan.Sites = append(a.plan.Sites, plan.Site{Index: i, Name: site.Name, KVA: site.KVA, Control: control, Bands: bands[:]})
 	}
 	for _, transfer := range g.Transfers {
 		a.plan.Sites = append(a.plan.Sites, plan.Site{
 			Index: len(a.plan.Sites), Name: transfer.Name, Transfer: true, Control: plan.Permit, Bands: []uint16{plan.FullOutput},
 			Zones: slices.Compact([]int{min(transfer.From, transfer.To), max(transfer.From, transfer.To)}),
+		})
+	}
+	for _, island := range g.Islands {
+		a.plan.Sites = append(a.plan.Sites, plan.Site{
+			Index: len(a.plan.Sites), Name: island.Name, Transfer: true, Island: true, Control: plan.Switched,
+			Bands: []uint16{plan.FullOutput}, Zones: []int{island.Feeder},
 		})
 	}
 	return a, nil
@@ -75,9 +81,14 @@ func (a *assembly) add(o *outcome) {
 		list(&a.plan.Sites[index])
 	}
 	for _, transfer := range part.Transfers {
-		site := &a.plan.Sites[len(a.g.Sites)+transfer]
-		site.Refused = o.refused[transfer]
-		list(site)
+		a.plan.Sites[len(a.g.Sites)+transfer].Refused = o.refused[transfer]
+	}
+	o.modes.Fill(a.plan, a.slots)
+	for _, transfer := range part.Transfers {
+		list(&a.plan.Sites[len(a.g.Sites)+transfer])
+	}
+	for _, island := range part.Islands {
+		list(&a.plan.Sites[len(a.g.Sites)+len(a.g.Transfers)+island])
 	}
 	o.proof.Fill(a.plan.Zones, a.slots)
 }

@@ -19,14 +19,22 @@ var ErrNoOrder = errors.New("no safe order of change")
 // Place is a relay's zone, and its index there.
 type Place struct{ Zone, Relay int }
 
-// Route is a way from one plan's defaults to another's. Every pair is coordinated in every state
-// of the grid, so long as no relay changes before all those of earlier waves have.
+// Route is a way from one plan's defaults to another's. Every pair in which a relay has changed is coordinated
+// in every state of the grid, so long as no relay changes before all those of earlier waves have.
 type Route struct {
 	Waves [][]Place
 	// Withheld lists, by their places in Plan.Sites, transfers that both plans allow but that must
 	// not be in force on the way.
 	Withheld []int
+	// Inherited are the ways in which the old defaults fail on this grid. They are in force already, and each
+	// ends when a relay that it names changes, so they are a reason to go on and not to refuse.
+	Inherited []proof.Failure
+	// Zones, if set, are the only ones that it concerns. The rest run on.
+	Zones []int
 }
+
+// Concerns reports whether a zone takes part.
+func (r *Route) Concerns(zone int) bool { return r.Zones == nil || slices.Contains(r.Zones, zone) }
 
 // Changeover finds a route. A transfer can make a relay the backup of its own backup, so where
 // there is no order with a substation's transfers, it tries without them.
@@ -34,25 +42,29 @@ func Changeover(g *grid.Grid, from, to *plan.Plan) (route Route, err error) {
 	if err := errors.Join(from.Fits(g), to.Fits(g)); err != nil {
 		return Route{}, fmt.Errorf("both plans must have the grid's relays, sites and agents: %w", err)
 	}
-	refused := func(transfer int) bool {
-		return (&Running{g, from}).refuses(transfer) || (&Running{g, to}).refuses(transfer)
-	}
+	return changeover(g.Parts(), &Running{Grid: g, Plan: from}, &Running{Grid: g, Plan: to})
+}
+
+// changeover goes through some parts of the first grid, and numbers the route as its plan does.
+func changeover(parts []*grid.Part, from, to *Running) (route Route, err error) {
+	refused := func(transfer int) bool { return from.refuses(transfer) || to.refuses(transfer) }
+	g := from.Grid
 	places, waveOf := placesOf(g), make([]int, len(g.Relays))
-	for _, part := range g.Parts() {
+	for _, part := range parts {
 		s, err := bounds.Study(part)
 		if err != nil {
 			return Route{}, err
 		}
-		old, next := laddersOf(from, part, places), laddersOf(to, part, places)
-		crossings, failures := proof.Cross(s.Without(refused), old, next)
-		if len(failures) > 0 {
-			return Route{}, fmt.Errorf("%w: the defaults of both plans must suit this grid, but %v", ErrNoOrder, &failures[0])
+		old, next := laddersOf(part, from.Plan), laddersOf(part, to.Plan, from.Plan)
+		allowed := s.Without(refused)
+		if failures := proof.Defaults(allowed, next); len(failures) > 0 {
+			return Route{}, fmt.Errorf("%w: the new plan's defaults must suit this grid, but %v", ErrNoOrder, &failures[0])
 		}
-		if arrange(part, crossings, waveOf) == nil {
+		route.Inherited = append(route.Inherited, proof.Defaults(allowed, old)...)
+		if arrange(part, proof.Cross(allowed, old, next), waveOf) == nil {
 			continue
 		}
-		crossings, _ = proof.Cross(s.Without(func(int) bool { return true }), old, next) // fewer duties, so still no failure
-		if err := arrange(part, crossings, waveOf); err != nil {
+		if err := arrange(part, proof.Cross(s.Without(func(int) bool { return true }), old, next), waveOf); err != nil {
 			return Route{}, err
 		}
 		for _, transfer := range part.Transfers {
@@ -78,11 +90,17 @@ func placesOf(g *grid.Grid) []Place {
 	return places
 }
 
-func laddersOf(p *plan.Plan, part *grid.Part, places []Place) []study.Ladder {
+// laddersOf gives each of a part's relays its ladder in the first plan that has one, or else nil.
+func laddersOf(part *grid.Part, plans ...*plan.Plan) []study.Ladder {
 	ladders := make([]study.Ladder, len(part.Relays))
 	for r, index := range part.Relays {
-		for _, settings := range p.Zones[places[index].Zone].Relays[places[index].Relay].Ladder {
-			ladders[r] = append(ladders[r], study.Group{Settings: settings, Anchor: study.Unstated})
+		relay := &part.Grid.Relays[index]
+		for _, p := range plans {
+			if planned := p.Zones[relay.Feeder].RelayNamed(relay.Name); planned != nil && ladders[r] == nil {
+				for _, settings := range planned.Ladder {
+					ladders[r] = append(ladders[r], study.Group{Settings: settings, Anchor: study.Unstated})
+				}
+			}
 		}
 	}
 	return ladders

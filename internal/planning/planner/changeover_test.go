@@ -12,6 +12,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -24,7 +26,7 @@ func provenThroughout(g *grid.Grid, from, to *plan.Plan, order []planner.Place, 
 		}
 	}
 	for changed := range order {
-		_, err := planner.Verify(g, func(s *study.Study) (ladders []study.Ladder, _ error) {
+		_, err := verifyLadders(g, func(s *study.Study) (ladders []study.Ladder, _ error) {
 			for _, index := range s.Part.Relays {
 				zone := g.Relays[index].Feeder
 				place := planner.Place{Zone: zone, Relay: slices.IndexFunc(from.Zones[zone].Relays, func(r plan.Relay) bool { return r.Name == g.Relays[index].Name })}
@@ -35,7 +37,7 @@ func provenThroughout(g *grid.Grid, from, to *plan.Plan, order []planner.Place, 
 				ladders = append(ladders, study.Ladder{{Settings: r.Ladder[r.Default()-1], Anchor: study.Unstated}})
 			}
 			return ladders, nil
-		}, leaveOut)
+		}, leaveOut, nil)
 		if err != nil {
 			return false
 		}
@@ -80,11 +82,13 @@ func TestAChangeoverIsProvenAtEveryStepAndItsReverseIsNot(t *testing.T) {
 
 func TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt(t *testing.T) {
 	freshRefused, withheld := 0, 0
-	for seed := uint64(100); seed < 130; seed++ {
+	for seed := uint64(100); seed < 150; seed++ {
 		g, err := generate.Utility(generate.Shape{Feeders: 2, Relays: 14, Sites: 3, Seed: seed})
 		require.NoError(t, err)
 		grown := *g
-		grown.Limits.MaxLoad *= 1.3
+		if grown.Limits.MaxLoad *= 1.3; seed >= 130 {
+			grown.Limits.MaxLoad = 1.6
+		}
 		from, err := planner.Plan(g, planner.Options{})
 		require.NoError(t, err)
 		fresh, err := planner.Plan(&grown, planner.Options{})
@@ -104,4 +108,42 @@ func TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt(t *testing.T) {
 	}
 	require.Positive(t, freshRefused)
 	require.Positive(t, withheld)
+}
+
+func TestLeavingAPlanThatIsNotProvenAddsNoFailure(t *testing.T) {
+	for seed := range uint64(10) {
+		g, err := generate.Utility(generate.Shape{Feeders: 1, Relays: 8, Sites: 3, Seed: seed})
+		require.NoError(t, err)
+		from, err := planner.Plan(g, planner.Options{})
+		require.NoError(t, err)
+		g.Limits.MaxLoad *= 1.3 // the model is corrected
+		for i := range g.Relays {
+			g.Relays[i].Type = grid.DefaultType()
+		}
+		to, err := planner.Plan(g, planner.Options{After: &planner.Running{Grid: g, Plan: from}})
+		require.NoError(t, err, seed)
+		route, err := planner.Changeover(g, from, to)
+		require.NoError(t, err, seed)
+		require.NotEmpty(t, route.Inherited, seed)
+		_, err = planner.Changeover(g, to, from)
+		require.ErrorIs(t, err, planner.ErrNoOrder, "there is no way into such a plan")
+
+		s, err := bounds.Study(g.Parts()[0])
+		require.NoError(t, err)
+		ladderOf := func(r plan.Relay) (ladder study.Ladder) {
+			for _, settings := range r.Ladder {
+				ladder = append(ladder, study.Group{Settings: settings})
+			}
+			return ladder
+		}
+		var ladders []study.Ladder
+		for _, r := range from.Zones[0].Relays {
+			ladders = append(ladders, ladderOf(r))
+		}
+		for _, place := range slices.Concat(route.Waves...) {
+			ladders[place.Relay] = ladderOf(to.Zones[0].Relays[place.Relay])
+			require.Subset(t, route.Inherited, proof.Defaults(s, ladders), seed)
+		}
+		require.Empty(t, proof.Defaults(s, ladders), seed)
+	}
 }

@@ -1,6 +1,6 @@
-// Package planner makes a proven plan for a grid. Each substation goes through three steps,
-// each a package: bounds solves the network, optimiser chooses the settings, and proof checks
-// them and makes the table. Only the first and the last bear on safety.
+// Package planner makes a proven plan for a grid. Each substation goes through four steps,
+// each a package: bounds solves the network, optimiser chooses the settings, proof checks them and
+// makes the table, and coverage accounts for every line and source. The optimiser does not bear on safety.
 package planner
 
 import (
@@ -15,6 +15,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/coverage"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/crew"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
@@ -29,23 +32,32 @@ const (
 	Leases Scheme = "leases"
 	// Independent has permits, and makes every group compatible with its primaries' defaults.
 	Independent Scheme = "independent"
-	// Fixed coordinates every group for every state, which leaves the default alone.
+	// Fixed coordinates every group for every state, which leaves the default alone. It has no modes.
 	Fixed Scheme = "fixed"
 	// Trust believes each site's last report. It does not keep the margin while a report is on its way.
 	Trust Scheme = "trust"
+	// Modes leases nothing, and makes every transfer a mode, so it needs no relay to have a heartbeat.
+	Modes Scheme = "modes"
 )
 
 // Schemes lists them all.
-func Schemes() []Scheme { return []Scheme{Leases, Independent, Fixed, Trust} }
+func Schemes() []Scheme { return []Scheme{Leases, Independent, Fixed, Trust, Modes} }
 
 // Options has the usual choices as its zero value.
 type Options struct {
 	Scheme Scheme
+	// EveryGroup keeps groups that are not worth their changes.
+	EveryGroup bool
 	// After, if set, makes defaults that a Changeover can reach from those that are running.
-	After *Running
-	// Inspect, if set, is given each part's study and proven ladders, from several goroutines at once.
-	Inspect func(*study.Study, []study.Ladder)
+	After   *Running
+	Inspect Inspector
+	crew    *crew.Crew
+	// keep, if set, may fill in a part that is not to be planned, and says whether it has.
+	keep func(*plan.Plan, *grid.Part) bool
 }
+
+// Inspector is given each part's study and proven ladders, from several goroutines at once.
+type Inspector func(*study.Study, []study.Ladder)
 
 // Plan returns a sealed plan for a valid grid, the same on any number of cores, or else a
 // *Refusal. A transfer that no settings can cover is marked as refused, and the rest is planned.
@@ -53,45 +65,90 @@ func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 	if options.Scheme != "" && !slices.Contains(Schemes(), options.Scheme) {
 		return nil, fmt.Errorf("scheme %q is none of %v", options.Scheme, Schemes())
 	}
-	choices := optimiser.Options{Independent: options.Scheme == Independent, FixedOnly: options.Scheme == Fixed}
-	solve := func(s *study.Study) outcome { return admit(s, choices) }
-	if options.After != nil {
-		var err error
-		if solve, err = options.After.solver(g, choices); err != nil {
-			return nil, err
-		}
+	options.crew = crew.New(runtime.GOMAXPROCS(0))
+	if options.Scheme == Modes {
+		g = restoring(g, func(int) bool { return true })
 	}
-	p, err := build(g, options, solve)
+	p, err := build(g, options, func(part *grid.Part) outcome {
+		o := options.solve(part)
+		if o.err != nil || len(o.refused) == 0 || options.Scheme == Fixed {
+			return o
+		}
+		// What the normal groups cannot cover may yet have a mode of its own.
+		uncovered, again := slices.Collect(maps.Keys(o.refused)), *part
+		again.Grid = restoring(g, func(transfer int) bool { return o.refused[transfer] != "" })
+		if restored := options.solve(&again); restored.err == nil && slices.ContainsFunc(uncovered, restored.modes.Restores) {
+			return restored
+		}
+		return o
+	})
 	if refusal, refused := errors.AsType[*Refusal](err); refused && options.After == nil {
-		refusal.Attainable = attainable(g)
+		refusal.Attainable = attainable(g.Limits, refusal.parts)
 	}
 	return p, err
 }
 
-// Verify is Plan for ladders from elsewhere. They must cover every transfer, but for those
-// that are left out on purpose and those that Plan refuses too.
-func Verify(g *grid.Grid, ladders func(*study.Study) ([]study.Ladder, error), leaveOut []int) (*plan.Plan, error) {
-	return build(g, Options{}, func(s *study.Study) (o outcome) {
-		if o.ladders, o.err = ladders(s); o.err != nil {
-			return o
-		}
-		o.refused = map[int]string{}
-		for _, transfer := range leaveOut {
-			o.refused[transfer] = "the groups were not proven for it"
-		}
-		refused := func(transfer int) bool { return o.refused[transfer] != "" }
-		if o.prove(s.Without(refused)); o.err != nil && len(s.Part.Transfers) > 0 {
-			maps.Copy(o.refused, admit(s, optimiser.Options{FixedOnly: true}).refused)
-			o.prove(s.Without(refused))
+// restoring returns a grid in which some more transfers are restorations.
+func restoring(g *grid.Grid, is func(transfer int) bool) *grid.Grid {
+	marked := *g
+	marked.Transfers = slices.Clone(g.Transfers)
+	for i := range marked.Transfers {
+		marked.Transfers[i].Restoration = marked.Transfers[i].Restoration || is(i)
+	}
+	return &marked
+}
+
+// solve plans one part. Most ladders keep their margins in an island that forms by itself as they
+// are. Others are planned again for it, unless that costs a transfer or a mode.
+func (options *Options) solve(part *grid.Part) outcome {
+	choices := optimiser.Options{
+		EveryGroup: options.EveryGroup, Independent: options.Scheme == Independent,
+		FixedOnly: options.Scheme == Fixed || options.Scheme == Modes, Others: modes.Room(part.Grid),
+	}
+	if options.Scheme == Fixed {
+		choices.Others = func(*grid.Relay) int { return 0 }
+	}
+	ahead := modes.Begin(part, choices.Others, options.crew)
+	defer ahead.End()
+	var s *study.Study
+	var err error
+	options.crew.Do(crew.First, func() { s, err = bounds.Study(part) })
+	ladders := func(s *study.Study) outcome { return admit(s, choices) }
+	if err == nil && options.After != nil {
+		ladders, err = options.After.solver(part.Grid, choices)
+	}
+	if err != nil {
+		return outcome{err: err}
+	}
+	solveFor := func(widened *study.Study) (o outcome) {
+		options.crew.Do(crew.First, func() { o = ladders(widened) })
+		if o.err = o.verdict(s); o.err == nil {
+			o.modes, o.err = ahead.Plan(o.proof.Study, o.proof.Ladders())
 		}
 		return o
-	})
+	}
+	o := solveFor(s)
+	if o.err != nil {
+		return o
+	}
+	formed := o.proveFormed()
+	if !formed {
+		if again := solveFor(o.modes.Formed(s)); again.err == nil && len(again.refused) <= len(o.refused) && again.modes.Proven() >= o.modes.Proven() {
+			o = again
+			formed = o.proveFormed()
+		}
+	}
+	o.modes.NameUnformed(formed)
+	// What is left is short, and so is kept for the cores that fall idle at the end.
+	options.crew.Do(crew.Last, func() { o.err = o.modes.SetBaselines() })
+	return o
 }
 
 // outcome is one part's ladders and their proof, or why there are none.
 type outcome struct {
 	ladders []study.Ladder
 	proof   *proof.Proof
+	modes   *modes.Modes
 	// refused gives the reason for each transfer that is not covered.
 	refused map[int]string
 	err     error
@@ -101,6 +158,19 @@ func (o *outcome) prove(s *study.Study) {
 	if o.proof, o.err = proof.Prove(s, o.ladders), nil; len(o.proof.Failures) > 0 {
 		o.err = &Refusal{Failures: o.proof.Failures}
 	}
+}
+
+// proveFormed extends the proof to islands that form by themselves, and reports whether it could.
+func (o *outcome) proveFormed() bool {
+	s := o.modes.Formed(o.proof.Study)
+	if s == nil {
+		return true
+	}
+	wider := proof.Prove(s, o.ladders)
+	if len(wider.Failures) == 0 {
+		o.proof = wider
+	}
+	return len(wider.Failures) == 0
 }
 
 func attempt(s *study.Study, choices optimiser.Options) (o outcome) {
@@ -113,18 +183,23 @@ func attempt(s *study.Study, choices optimiser.Options) (o outcome) {
 // admit plans for every transfer if it can. If not, it takes them in order, and refuses each
 // that the fixed setting cannot cover along with those before it.
 func admit(s *study.Study, choices optimiser.Options) outcome {
-	if o := attempt(s, choices); o.err == nil || len(s.Part.Transfers) == 0 {
+	choices.Hasty = len(s.Transfers) > 0
+	if o := attempt(s, choices); o.err == nil || len(s.Transfers) == 0 {
 		return o
 	}
 	refused := map[int]string{}
 	upTo := func(last int) *study.Study {
 		return s.Without(func(transfer int) bool { return transfer > last || refused[transfer] != "" })
 	}
-	fixed := optimiser.Options{FixedOnly: true, Running: choices.Running}
-	if o := attempt(upTo(study.Normal), fixed); o.err != nil {
-		return o
+	// The slow search is only for a part that has no plan at all without it.
+	fixed := optimiser.Options{FixedOnly: true, Hasty: true, Running: choices.Running, Others: choices.Others}
+	if attempt(upTo(study.Normal), fixed).err != nil {
+		fixed.Hasty, choices.Hasty = false, false
+		if o := attempt(upTo(study.Normal), fixed); o.err != nil {
+			return o
+		}
 	}
-	for _, transfer := range s.Part.Transfers {
+	for _, transfer := range s.Transfers {
 		if err := attempt(upTo(transfer), fixed).err; err != nil {
 			refused[transfer] = err.Error()
 			if refusal, ok := errors.AsType[*Refusal](err); ok {
@@ -137,35 +212,70 @@ func admit(s *study.Study, choices optimiser.Options) outcome {
 	return o
 }
 
-// build runs each part through a way of getting ladders, and assembles the plan.
-func build(g *grid.Grid, options Options, solve func(*study.Study) outcome) (*plan.Plan, error) {
+// build runs each part through a way of getting proven groups, and assembles the plan.
+func build(g *grid.Grid, options Options, solve func(*grid.Part) outcome) (*plan.Plan, error) {
 	parts := g.Parts()
 	a, err := newAssembly(g, parts, options.Scheme == Trust)
 	if err != nil {
 		return nil, err
 	}
 	errs := make([]error, len(parts))
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for i, part := range parts {
-		workers.Go(func() error {
-			s, err := bounds.Study(part)
-			if errs[i] = err; err != nil {
-				return nil
+	inParallel(len(parts), func(i int) {
+		if options.keep != nil && options.keep(a.plan, parts[i]) {
+			return
+		}
+		o := solve(parts[i])
+		if errs[i] = o.err; o.err == nil {
+			a.add(&o)
+			if options.Inspect != nil {
+				options.Inspect(o.proof.Study, o.proof.Ladders())
 			}
-			o := solve(s)
-			if errs[i] = o.err; o.err == nil {
-				a.add(&o)
-				if options.Inspect != nil {
-					options.Inspect(o.proof.Study, o.ladders)
-				}
-			}
-			return nil
-		})
-	}
-	_ = workers.Wait() // errors are kept by part, so that their order is fixed
+		}
+	})
 	if err := gather(errs); err != nil {
 		return nil, err
 	}
 	return a.plan, a.plan.Seal()
+}
+
+// verdict is nil only if the ladders are proven, and the study accounts for the whole part.
+func (o *outcome) verdict(s *study.Study) (err error) {
+	if o.proof == nil {
+		return o.err
+	}
+	refusal := &Refusal{Failures: append(uncovered(o.proof.Study), o.proof.Failures...), parts: []*grid.Part{s.Part}}
+	if len(refusal.Failures) == 0 {
+		return nil
+	}
+	if slices.ContainsFunc(refusal.Failures, func(f proof.Failure) bool { return f.Late != nil && f.Transfer == study.Normal }) {
+		if refusal.Lines, err = reaches(o.proof); err != nil {
+			return err
+		}
+	}
+	return refusal
+}
+
+func uncovered(s *study.Study) (failures []proof.Failure) {
+	_, gaps := coverage.Of(s)
+	for _, gap := range gaps {
+		f := proof.Failure{Problem: gap.Problem, Advice: gap.Advice, Transfer: gap.Transfer}
+		if gap.Line != grid.None {
+			f.Line = s.Part.Grid.Lines[gap.Line].Name
+		}
+		if gap.Transfer != study.Normal {
+			f.State = fmt.Sprintf("transfer %s in force", s.Part.Grid.Transfers[gap.Transfer].Name)
+		}
+		failures = append(failures, f)
+	}
+	return failures
+}
+
+// inParallel does some pieces of work, each of which keeps its own result so that their order is fixed.
+func inParallel(count int, work func(i int)) {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range count {
+		workers.Go(func() error { work(i); return nil })
+	}
+	_ = workers.Wait()
 }

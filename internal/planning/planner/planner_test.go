@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/figures"
@@ -72,7 +73,9 @@ func TestShapesRichInBatteriesHaveAPlan(t *testing.T) {
 
 func TestRaisingACapNeverLowersAGroup(t *testing.T) {
 	random, moves := rand.New(rand.NewPCG(1, 1)), 0
-	for _, zone := range planned(t, utility(t, substation), "").Zones {
+	p, err := planner.Plan(utility(t, substation), planner.Options{EveryGroup: true})
+	require.NoError(t, err)
+	for _, zone := range p.Zones {
 		caps := make(plan.Envelope, len(zone.Sites))
 		before := assignment(zone, caps)
 		require.Equal(t, slices.Repeat([]plan.Group{1}, len(before)), before, "with every site off, each relay is on its fastest group")
@@ -88,6 +91,42 @@ func TestRaisingACapNeverLowersAGroup(t *testing.T) {
 		}
 	}
 	require.Greater(t, moves, 40)
+}
+
+// differs is the most time that a group saves over the next one, even if that one had 4% more current.
+func differs(lower, upper *protection.Settings) (share float64) {
+	for i, e := range lower.Elements() {
+		above := upper.Elements()[i]
+		for amps := e.PickupA; amps > 0 && amps < 2e4; amps *= 1.01 {
+			if seconds := e.Time(amps); seconds < above.Time(amps*1.04) {
+				share = max(share, 1-seconds/above.Time(amps*1.04))
+			}
+		}
+	}
+	return share
+}
+
+func TestEveryGroupIsWorthItsChanges(t *testing.T) {
+	g := utility(t, substation)
+	count := func(options planner.Options) (steps, slight int) {
+		p, err := planner.Plan(g, options)
+		require.NoError(t, err)
+		for _, zone := range p.Zones {
+			for _, relay := range zone.Relays {
+				for i := range relay.Ladder[1:] {
+					if steps++; differs(&relay.Ladder[i], &relay.Ladder[i+1]) == 0 {
+						slight++
+					}
+				}
+			}
+		}
+		return steps, slight
+	}
+	steps, slight := count(planner.Options{})
+	require.Positive(t, steps)
+	require.Zero(t, slight)
+	_, slight = count(planner.Options{EveryGroup: true})
+	require.Positive(t, slight)
 }
 
 func TestSchemes(t *testing.T) {
@@ -157,8 +196,9 @@ func TestARefusalSaysWhatWouldHelp(t *testing.T) {
 func BenchmarkPlan(b *testing.B) {
 	for _, shape := range []generate.Shape{
 		{Feeders: 2, Relays: 20, Sites: 8}, {Feeders: 120, Relays: 4800, Sites: 1300}, {Feeders: 1200, Relays: 48000, Sites: 13000},
+		{Mixed: true, Feeders: 120, Relays: 4800, Sites: 1300}, {Mixed: true, Feeders: 1200, Relays: 48000, Sites: 13000},
 	} {
-		b.Run(fmt.Sprint("feeders=", shape.Feeders), func(b *testing.B) {
+		b.Run(fmt.Sprintf("mixed=%v/feeders=%d", shape.Mixed, shape.Feeders), func(b *testing.B) {
 			shape.Seed = 101
 			g := utility(b, shape)
 			for b.Loop() {

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -15,19 +16,38 @@ import (
 // Refusal says why there is no safe plan.
 type Refusal struct {
 	Failures []proof.Failure
+	// Lines are those that the best settings found protect less far than the limits ask.
+	Lines []Reach
 	// Attainable, if set, are limits with lower fault resistances under which there is one.
 	Attainable *grid.Limits
+	// Changes, if set, would give one within the grid's own limits. Remedy finds them.
+	Changes []Change
+
+	parts []*grid.Part
 }
 
 func (r *Refusal) Error() string {
-	const shown = 10
 	var text strings.Builder
-	fmt.Fprintf(&text, "no safe plan; failures: %d", len(r.Failures))
-	for i := range min(shown, len(r.Failures)) {
-		fmt.Fprintf(&text, "\n  %v", &r.Failures[i])
+	list := func(items []string) {
+		for _, item := range words.First(items, 10) {
+			fmt.Fprintf(&text, "\n  %s", item)
+		}
 	}
-	if len(r.Failures) > shown {
-		fmt.Fprintf(&text, "\n  and %d more", len(r.Failures)-shown)
+	fmt.Fprintf(&text, "no safe plan; failures: %d", len(r.Failures))
+	var failures []string
+	for i := range r.Failures {
+		failures = append(failures, r.Failures[i].String())
+	}
+	list(failures)
+	if len(r.Lines) > 0 {
+		text.WriteString("\nWith the best settings found:")
+		list(DescribeReaches(r.Lines))
+	}
+	if len(r.Changes) > 0 {
+		fmt.Fprintf(&text, "\nThere is a plan after %s, the fewest found:", words.Count(len(r.Changes), "change"))
+		for _, change := range r.Changes {
+			fmt.Fprintf(&text, "\n  %v", change)
+		}
 	}
 	if l := r.Attainable; l != nil {
 		fmt.Fprintf(&text, "\nThere is a plan with phase_fault_ohm = %g and ground_fault_ohm = %g under [limits].", l.PhaseFaultOhm, l.GroundFaultOhm)
@@ -40,7 +60,8 @@ func gather(errs []error) error {
 	var all Refusal
 	for _, err := range errs {
 		if refusal, ok := errors.AsType[*Refusal](err); ok {
-			all.Failures = append(all.Failures, refusal.Failures...)
+			all.Failures, all.Lines = append(all.Failures, refusal.Failures...), append(all.Lines, refusal.Lines...)
+			all.parts = append(all.parts, refusal.parts...)
 		} else if err != nil {
 			return err
 		}
@@ -51,25 +72,32 @@ func gather(errs []error) error {
 	return nil
 }
 
-// attainable looks for the highest fault resistances, up to the grid's own, with which the normal
-// topology has a plan. Each try solves the network again, so it bisects for both at once.
-func attainable(g *grid.Grid) *grid.Limits {
-	trial := *g
+// attainable looks for the highest fault resistances, up to the grid's own, with which the
+// refused parts have a plan. Each try solves the network again, so it bisects for both at once.
+func attainable(stated grid.Limits, parts []*grid.Part) *grid.Limits {
+	limits, excerpts := stated, make([]*grid.Grid, len(parts))
+	for i, part := range parts {
+		excerpts[i] = part.Excerpt()
+	}
 	// try says which kinds of fault are late. Any other failure has nothing to do with resistance.
 	try := func(ohms [2][]float64, at [2]int) (late [2]bool, hopeless bool) {
-		trial.Limits.PhaseFaultOhm, trial.Limits.GroundFaultOhm = ohms[study.Phase][at[study.Phase]], ohms[study.Ground][at[study.Ground]]
-		_, err := build(&trial, Options{}, func(s *study.Study) outcome {
-			return attempt(s.Without(func(int) bool { return true }), optimiser.Options{FixedOnly: true})
+		limits.PhaseFaultOhm, limits.GroundFaultOhm = ohms[study.Phase][at[study.Phase]], ohms[study.Ground][at[study.Ground]]
+		failures := make([][]proof.Failure, len(parts))
+		inParallel(len(parts), func(i int) {
+			excerpts[i].Limits = limits
+			studies, err := studiesOf(excerpts[i])
+			if err == nil {
+				failures[i], err = failuresOf(studies, true)
+			}
+			if err != nil {
+				failures[i] = make([]proof.Failure, 1)
+			}
 		})
-		refusal, refused := errors.AsType[*Refusal](err)
-		if !refused {
-			return late, err != nil
-		}
-		for _, failure := range refusal.Failures {
+		for _, failure := range slices.Concat(failures...) {
 			switch {
 			case failure.Late == nil:
 				hopeless = true
-			case failure.Late.Type.Grounded():
+			case failure.Late.Fault.Type.Grounded():
 				late[study.Ground] = true
 			default:
 				late[study.Phase] = true
@@ -77,12 +105,12 @@ func attainable(g *grid.Grid) *grid.Limits {
 		}
 		return late, hopeless
 	}
-	ohms := [2][]float64{roundOhms(g.Limits.PhaseFaultOhm), roundOhms(g.Limits.GroundFaultOhm)}
+	ohms := [2][]float64{roundOhms(stated.PhaseFaultOhm), roundOhms(stated.GroundFaultOhm)}
 	var best *grid.Limits
 	for good, bad, at := [2]int{}, [2]int{len(ohms[0]), len(ohms[1])}, [2]int{}; ; {
 		late, hopeless := try(ohms, at)
 		if late == [2]bool{} && !hopeless {
-			best = new(trial.Limits)
+			best = new(limits)
 		} else if hopeless || at == good {
 			return best
 		}

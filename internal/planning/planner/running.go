@@ -16,29 +16,69 @@ import (
 type Running struct {
 	Grid *grid.Grid
 	Plan *plan.Plan
+	// amending lets the new grid have other sites and relays. thrifty keeps the settings that still suit it.
+	amending, thrifty bool
 }
 
 // solver returns admit, for defaults that can replace the running ones.
 func (r *Running) solver(g *grid.Grid, choices optimiser.Options) (func(*study.Study) outcome, error) {
-	if err := errors.Join(r.Plan.Fits(g), r.Plan.Fits(r.Grid)); err != nil {
+	if err := errors.Join(r.Plan.Fits(g), r.Plan.Fits(r.Grid)); err != nil && !r.amending {
 		return nil, fmt.Errorf("the running plan must have both grids' relays, sites and agents: %w", err)
 	}
-	parts, places := r.Grid.Parts(), placesOf(r.Grid)
+	parts := r.Grid.Parts()
 	return func(s *study.Study) outcome {
-		i := slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Equal(part.Relays, s.Part.Relays) })
+		i := slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Equal(part.Feeders, s.Part.Feeders) })
 		if i < 0 {
-			return outcome{err: errors.New("both grids must list their relays in the same order, and on the same substations")}
+			return outcome{err: errors.New("both grids must have their feeders on the same substations")}
 		}
 		before, err := bounds.Study(parts[i])
 		if err != nil {
 			return outcome{err: err}
 		}
 		own := choices
-		own.Running = &optimiser.Running{Study: before.Without(r.refuses), Ladders: laddersOf(r.Plan, parts[i], places)}
-		return admit(s, own)
+		own.Running = &optimiser.Running{Study: before.Without(r.refuses), Ladders: laddersOf(parts[i], r.Plan)}
+		o := admit(s, own)
+		if o.err == nil && r.thrifty {
+			return o.keeping(laddersOf(s.Part, r.Plan))
+		}
+		return o
 	}, nil
 }
 
+// keeping starts from the old ladders, and gives relays their new ones only as the proof blames them.
+// Loading a relay takes a crew, and commissioning it again.
+func (o *outcome) keeping(old []study.Ladder) outcome {
+	s, kept, fresh := o.proof.Study, outcome{ladders: old, refused: o.refused}, map[string]bool{}
+	renew := func(name string) (renewed bool) {
+		for r := range kept.ladders {
+			forward := study.UnitOf(r, false)
+			if own := s.Name(forward); !fresh[own] && (name == own || name == s.Name(study.UnitOf(r, true))) {
+				kept.ladders[r], fresh[own], renewed = o.ladders[r], true, true
+			}
+		}
+		return renewed
+	}
+	for r := range old {
+		if relay := s.Relay(study.UnitOf(r, false)); old[r] == nil || relay.Fixed != nil {
+			renew(relay.Name)
+		}
+	}
+	for kept.prove(s); kept.err != nil; kept.prove(s) {
+		progress := false
+		for _, f := range kept.proof.Failures {
+			progress = renew(f.Relay) || progress
+		}
+		for i := 0; !progress && i < len(kept.proof.Failures); i++ {
+			progress = renew(kept.proof.Failures[i].Primary)
+		}
+		if !progress {
+			return *o
+		}
+	}
+	return kept
+}
+
+// refuses says whether the running plan's normal groups do not cover a transfer.
 func (r *Running) refuses(transfer int) bool {
-	return r.Plan.Sites[len(r.Grid.Sites)+transfer].Refused != ""
+	return !r.Plan.NormalCovers(len(r.Grid.Sites) + transfer)
 }

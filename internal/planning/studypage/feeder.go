@@ -16,11 +16,14 @@ type feeder struct {
 	// Relays are the zone's own, parents first, then the other zones' that its pairs name.
 	Relays []relay `json:"relays"`
 	Own    int     `json:"own"`
+	// OnTies are the places of the zone's relays that are out of service in the normal topology.
+	OnTies []int   `json:"on_ties"`
 	Pairs  []pair  `json:"pairs"`
 	Bounds []bound `json:"bounds"`
 	States []view  `json:"states"`
-	// Shapes gives each curve's A, B, p and the multiple above which it is flat.
-	Shapes map[protection.Curve][4]float64 `json:"shapes"`
+	Modes  []mode  `json:"modes"`
+	// Shapes gives the fastest and the slowest edge of each curve, by shapeKey.
+	Shapes map[string][2]edge `json:"shapes"`
 
 	zone *plan.Zone
 	// listed gives the grid's index of each of Relays.
@@ -31,8 +34,11 @@ type relay struct {
 	*plan.Relay
 	Parent  int     `json:"parent"`
 	CTRatio float64 `json:"ct_ratio"`
+	Type    string  `json:"type"`
 	Sites   []site  `json:"sites"`
 	Ties    []tie   `json:"ties"`
+	// Uses says what each of Others is for.
+	Uses []string `json:"uses"`
 }
 
 type site struct {
@@ -108,7 +114,7 @@ func (s *study) describe(part *grid.Part, packed []page.Packed) (spotCheck, erro
 
 func (s *study) newFeeder(part *grid.Part, tree *grid.Tree, zone *plan.Zone) *feeder {
 	g := s.grid
-	f := &feeder{zone: zone, Busbar: g.Feeders[zone.Index].Substation, Pairs: []pair{}, Shapes: map[protection.Curve][4]float64{}}
+	f := &feeder{zone: zone, Busbar: g.Feeders[zone.Index].Substation, OnTies: []int{}, Pairs: []pair{}, Shapes: map[string][2]edge{}}
 	for i, section := range tree.Sections {
 		if section.Relay == grid.None || g.Relays[section.Relay].Feeder != zone.Index {
 			continue
@@ -121,6 +127,12 @@ func (s *study) newFeeder(part *grid.Part, tree *grid.Tree, zone *plan.Zone) *fe
 		r.Ties = s.ties(part, tree, i)
 	}
 	f.Own = len(f.Relays)
+	for _, index := range s.members[zone.Index] {
+		if !slices.Contains(f.listed, index) && grid.Local(part.Relays, index) >= 0 {
+			f.OnTies = append(f.OnTies, s.list(f, index))
+		}
+	}
+	f.Modes = s.modes(f)
 	for _, p := range zone.Pairs {
 		f.Pairs = append(f.Pairs, pair{s.list(f, s.members[p.PrimaryZone][p.Primary]), s.list(f, s.members[zone.Index][p.Backup]), p.Ordered, p.Compatible})
 	}
@@ -138,16 +150,14 @@ func (s *study) list(f *feeder, index int) int {
 	if at := slices.Index(f.listed, index); at >= 0 {
 		return at
 	}
-	r := relay{Relay: s.planned(index), Parent: -1, CTRatio: s.grid.Relays[index].CTRatio, Sites: []site{}, Ties: []tie{}}
-	for _, group := range r.Ladder {
-		for _, e := range []protection.Element{group.Phase, group.Ground, group.ReversePhase, group.ReverseGround} {
-			a, b, p := e.Curve.Constants()
-			flat := float64(protection.MaxMultiple)
-			if e.Curve.Time(2*flat) < e.Curve.Time(flat) {
-				flat = math.MaxFloat64
+	r := relay{Relay: s.planned(index), Parent: -1, CTRatio: s.grid.Relays[index].CTRatio, Type: s.grid.Relays[index].Spec().Name, Sites: []site{}, Ties: []tie{}, Uses: s.uses(index)}
+	for _, group := range slices.Concat(r.Ladder, r.Others) {
+		group.Map(func(e protection.Element) protection.Element {
+			if _, known := f.Shapes[shapeKey(&e)]; !known {
+				f.Shapes[shapeKey(&e)] = shapeOf(e)
 			}
-			f.Shapes[e.Curve] = [4]float64{a, b, p, flat}
-		}
+			return e
+		})
 	}
 	f.listed, f.Relays = append(f.listed, index), append(f.Relays, r)
 	return len(f.Relays) - 1

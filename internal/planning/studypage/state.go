@@ -3,12 +3,16 @@ package studypage
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	rules "github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
 // state is a grid state that the study shows.
@@ -46,33 +50,60 @@ type solved struct {
 	// Primary and Backup are each the current and the operate time, which is null with no pickup.
 	Primary [2]*float64 `json:"primary"`
 	Backup  [2]*float64 `json:"backup"`
+	// ByGroup has the primary's operate time on each of its groups, and then the backup's.
+	ByGroup [2][]*float64 `json:"by_group"`
+	// NeededS is the margin that the rule for these two devices asks.
+	NeededS float64 `json:"needed_s"`
 }
 
 func (s *study) solveStates(part *grid.Part, feeders []*feeder, spots *spotCheck) error {
 	states := []state{{name: "Sites off"}, {name: "Sites in their middle band", share: 0.5}, {name: "Sites at nameplate", share: 1}}
 	for _, t := range part.Transfers {
-		if site := &s.plan.Sites[len(s.grid.Sites)+t]; site.Refused == "" {
+		if site := &s.plan.Sites[len(s.grid.Sites)+t]; site.Refused == "" && s.plan.Zones[site.Zones[0]].ModeOf(site.Index) == 0 {
 			states = append(states, state{"Transfer " + site.Name + ", sites at nameplate", 1, []int{t}})
 		}
 	}
-	solver := fault.NewNetwork(part).NewSolver()
-	for _, st := range states {
-		tree, err := part.Tree(st.transfers...)
-		if err != nil {
+	network, walks, views := fault.NewNetwork(part), make([]walk, len(states)), make([][]*view, len(states))
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, st := range states {
+		workers.Go(func() (err error) {
+			w := &walks[i]
+			*w = walk{study: s, state: st, solver: network.NewSolver(), groups: map[int][]plan.Group{}, spots: &spotCheck{leastS: math.Inf(1)}}
+			views[i], err = w.views(part, feeders)
 			return err
-		}
-		solver.Set(s.physical(part, st))
-		w := &walk{study: s, state: st, tree: tree, solver: solver, groups: map[int][]plan.Group{}, spots: spots}
-		for _, f := range feeders {
-			w.groups[f.zone.Index] = s.assign(f.zone, st)
-		}
-		for _, f := range feeders {
-			if s.concerns(st, f.zone) {
-				f.States = append(f.States, w.view(f))
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	for i := range states {
+		spots.merge(*walks[i].spots)
+		for j, v := range views[i] {
+			if v != nil {
+				feeders[j].States = append(feeders[j].States, *v)
 			}
 		}
 	}
 	return nil
+}
+
+// views has nil for a feeder that the state does not concern.
+func (w *walk) views(part *grid.Part, feeders []*feeder) (_ []*view, err error) {
+	if w.tree, err = part.Tree(w.transfers...); err != nil {
+		return nil, err
+	}
+	w.solver.Set(w.physical(part, w.state))
+	for _, f := range feeders {
+		w.groups[f.zone.Index] = w.assign(f.zone, w.state)
+	}
+	views := make([]*view, len(feeders))
+	for i, f := range feeders {
+		if w.concerns(w.state, f.zone) {
+			views[i] = new(w.view(f))
+		}
+	}
+	return views, nil
 }
 
 func (s *study) concerns(st state, zone *plan.Zone) bool {
@@ -157,7 +188,7 @@ func (w *walk) faults(section, parent *grid.Section) []solved {
 	near, _ := g.Ends(section.Relay)
 	last := grid.None
 	for _, line := range section.Lines {
-		if g.Buses[g.Lines[line].From].KV == g.Buses[near].KV && len(fault.TypesOn(&g.Lines[line])) > 0 {
+		if g.Lines[line].Unprotected == "" && g.Buses[g.Lines[line].From].KV > min(grid.LowVoltageKV, 0.99*g.Buses[near].KV) && len(fault.TypesOn(&g.Lines[line])) > 0 {
 			last = line
 		}
 	}
@@ -200,28 +231,47 @@ func typeOn(line *grid.Line, ground bool) (fault.Type, bool) {
 	return wanted[max(0, i)], i >= 0
 }
 
+// measure takes the primary's slowest shot and edge, and the backup's fastest that must wait for it.
 func (w *walk) measure(f solved, result *fault.Result, section, parent *grid.Section) solved {
-	see := func(s *grid.Section) ([2]*float64, float64) {
-		c := result.Relay(s.Relay)
-		seconds := w.planned(s.Relay).Ladder[w.group(s.Relay)-1].Time(c)
-		point := [2]*float64{new(math.Round(plotted(c, f.Ground, s.Reversed)))}
-		if !math.IsInf(seconds, 1) {
-			point[1] = new(math.Round(seconds*1e4) / 1e4)
+	var ends [2]*protection.Settings
+	var points [2][2]*float64
+	var active [2]float64
+	for end, s := range [...]*grid.Section{section, parent} {
+		relay, currents := w.planned(s.Relay), result.Relay(s.Relay)
+		ends[end] = relay.Settings(w.group(s.Relay))
+		for g := range relay.Groups() {
+			settings, saved := relay.Settings(g+1), 0
+			seconds := settings.Longest(currents)
+			if s == parent {
+				if ends[0].IsFuse() && w.grid.Relays[parent.Relay].Fuses == grid.SaveFuses {
+					saved = settings.FastShots()
+				}
+				seconds = settings.Shortest(currents, saved)
+			}
+			var rounded *float64
+			if !math.IsInf(seconds, 1) {
+				rounded = new(math.Round(seconds*1e4) / 1e4)
+			}
+			if f.ByGroup[end] = append(f.ByGroup[end], rounded); g+1 == w.group(s.Relay) {
+				active[end], points[end] = seconds, [2]*float64{new(math.Round(plotted(currents, f.Ground, s.Reversed, settings.Fuse))), rounded}
+			}
 		}
-		return point, seconds
 	}
-	var primaryS, backupS float64
-	f.Primary, primaryS = see(section)
-	f.Backup, backupS = see(parent)
+	primary, backup, primaryS, backupS := ends[0], ends[1], active[0], active[1]
+	f.Primary, f.Backup = points[0], points[1]
+	finiteS := min(primaryS, 1e6)
+	f.NeededS = math.Round(1e4*(protection.LeastBackupS(finiteS, rules.MarginS, primary.IsFuse(), backup.IsFuse())-finiteS)) / 1e4
 	if f.Backup[1] != nil {
-		w.spots.merge(spotCheck{1, backupS - primaryS, fmt.Sprintf("%s behind %s, fault %s (%s)",
+		w.spots.merge(spotCheck{1, backupS - primaryS, f.NeededS, fmt.Sprintf("%s behind %s, fault %s (%s)",
 			w.grid.Relays[parent.Relay].Name, w.grid.Relays[section.Relay].Name, f.Where, w.name)})
 	}
 	return f
 }
 
-func plotted(c protection.Currents, ground, reversed bool) float64 {
-	if reversed {
+func plotted(c protection.Currents, ground, reversed, eitherWay bool) float64 {
+	if eitherWay {
+		c.Phase, c.Ground = max(c.Phase, c.ReversePhase), max(c.Ground, c.ReverseGround)
+	} else if reversed {
 		c.Phase, c.Ground = c.ReversePhase, c.ReverseGround
 	}
 	if ground {

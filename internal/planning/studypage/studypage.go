@@ -22,6 +22,8 @@ const FileName = "study.html"
 var (
 	//go:embed pair.js
 	pairScript string
+	//go:embed modes.js
+	modesScript string
 	//go:embed study.js
 	script string
 )
@@ -29,7 +31,7 @@ var (
 // PairScript defines the functions that draw a pair from an Atlas's data.
 func PairScript() string { return pairScript }
 
-// Section is a table that goes ahead of the feeders, such as the gain. Its first row holds the headings.
+// Section is a table, such as the gain. Its first row holds the headings.
 type Section struct {
 	Heading, Text string
 	Rows          [][]string
@@ -43,7 +45,7 @@ func (s Section) addTo(doc *page.Page) {
 	}
 }
 
-// Write saves the study of a grid's plan.
+// Write saves the study of a grid's plan. The first section goes ahead of the feeders, and the rest, which may be long, after them.
 func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 	packed := make([]page.Packed, len(p.Zones))
 	parts := g.Parts()
@@ -69,14 +71,18 @@ func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 	doc.Text(fmt.Sprintf("%s, %s, %s and %s. Plan %s.", words.Count(len(g.Feeders), "feeder"), words.Count(len(g.Relays), "relay"),
 		words.Count(len(g.Sites), "site"), words.Count(len(g.Transfers), "load transfer"), p.Digest))
 	if all.count > 0 {
-		doc.Verdict(all.leastS >= 0.3-1e-9, all.String())
+		doc.Verdict(all.leastS >= all.neededS-1e-4, all.String())
 	}
-	for _, section := range sections {
+	ahead := min(1, len(sections))
+	for _, section := range sections[:ahead] {
 		section.addTo(doc)
 	}
 	basis(&g.Limits).addTo(doc)
 	doc.Heading("Feeders")
 	doc.Slot("feeder")
+	for _, section := range sections[ahead:] {
+		section.addTo(doc)
+	}
 	refusals(p).addTo(doc)
 	doc.Heading("Approval")
 	doc.Table([][]string{{"", "Name", "Date", "Signature"}, {"Prepared", blank, blank, blank}, {"Checked"}, {"Approved"}})
@@ -91,7 +97,7 @@ func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 		return err
 	}
 	doc.Data("index", index)
-	return doc.Save(path, pairScript+script)
+	return doc.Save(path, pairScript+modesScript+script)
 }
 
 // blank leaves room to write on paper.
@@ -113,11 +119,12 @@ func basis(l *grid.Limits) Section {
 		Text: "The coordination table is proven for every state in which each site gives anything from nothing up to its cap. " +
 			"A relay's highest group is its default, which holds in every state.",
 		Rows: [][]string{
-			{"Margin", "Longest time as primary", "As backup", "Fault resistance", "Load", "Source voltage"},
+			{"Margin", "Longest time as primary", "As backup", "Fault resistance", "Load", "Source voltage", "Cold load", "Inrush"},
 			{
-				"0.3 s", fmt.Sprintf("%g s", l.PrimaryS), fmt.Sprintf("%g s", l.BackupS),
+				"0.3 s between relays; 0.12 s after a fuse; 75% of melt between fuses", fmt.Sprintf("%g s", l.PrimaryS), fmt.Sprintf("%g s", l.BackupS),
 				fmt.Sprintf("up to %g Ω between phases, %g Ω to ground", l.PhaseFaultOhm, l.GroundFaultOhm),
 				fmt.Sprintf("%.0f%% to %.0f%% of peak", 100*l.MinLoad, 100*l.MaxLoad), fmt.Sprintf("%g to %g pu", l.MinSourcePU, l.MaxSourcePU),
+				fmt.Sprintf("%g times peak", l.ColdLoad), fmt.Sprintf("%g times rated for %g s", l.Inrush, l.InrushS),
 			},
 		},
 	}
@@ -125,17 +132,18 @@ func basis(l *grid.Limits) Section {
 
 // spotCheck sums up the margins of the faults that the plots mark.
 type spotCheck struct {
-	count  int
-	leastS float64
-	where  string
+	count int
+	// leastS is the margin with the least to spare over the neededS of its rule.
+	leastS, neededS float64
+	where           string
 }
 
 func (s *spotCheck) merge(other spotCheck) {
-	if s.count += other.count; other.count > 0 && other.leastS < s.leastS {
-		s.leastS, s.where = other.leastS, other.where
+	if s.count += other.count; other.count > 0 && other.leastS-other.neededS < s.leastS-s.neededS {
+		s.leastS, s.neededS, s.where = other.leastS, other.neededS, other.where
 	}
 }
 
 func (s spotCheck) String() string {
-	return fmt.Sprintf("In the %d solved faults that these plots mark, the least margin is %.3f s: %s.", s.count, s.leastS, s.where)
+	return fmt.Sprintf("In the %d solved faults that these plots mark, the tightest margin is %.3f s, where %.3f s is needed: %s.", s.count, s.leastS, s.neededS, s.where)
 }

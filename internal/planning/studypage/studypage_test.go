@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/planning/studypage"
@@ -61,6 +63,31 @@ func TestTheStudyInABrowser(t *testing.T) {
 			}
 			assert.Less(t, nearest, 3.0, "pixels from the dot to its curve")
 		}
+	}
+}
+
+func TestTheStudyDrawsFusesBandsAndFastShots(t *testing.T) {
+	g, err := generate.Utility(generate.Shape{Mixed: true, Feeders: 1, Relays: 4, Seed: 1})
+	require.NoError(t, err)
+	fuse := &g.Relays[3]
+	link, err := protection.Link("65T").Settings()
+	require.NoError(t, err)
+	*fuse = grid.Relay{Name: fuse.Name, Line: fuse.Line, Fixed: link}
+	for i := range g.Relays[:3] {
+		g.Relays[i].FastShots, g.Relays[i].Fuses = 1, grid.SaveFuses
+	}
+	g.Limits.GroundFaultOhm = 2
+	p, err := planner.Plan(g, planner.Options{})
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), studypage.FileName)
+	require.NoError(t, studypage.Write(path, g, p))
+
+	document := pagetest.Render(t, path, url.Values{"relay": {fuse.Name}})
+	for _, want := range []string{`class="verdict true"`, `class="fast"`, `class="band"`, "Fast shot 1", "Not directional", "Type default"} {
+		assert.Contains(t, document, want)
+	}
+	for _, wrong := range []string{"NaN", "undefined", `class="bad"`} {
+		assert.NotContains(t, document, wrong)
 	}
 }
 

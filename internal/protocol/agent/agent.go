@@ -25,16 +25,25 @@ type Agent struct {
 	greeted bool
 	// overheard has the status that each site last waited with, for this agent's first epoch.
 	overheard map[int]node.Change
+	beginning beginning
+	timings   timings
+	// ordered is the zone whose pairs and moves say what waits for what.
+	ordered *plan.Zone
 }
 
-// New returns an agent that has just started, with the last blob that its disk has, if any.
-func New(now node.Time, cfg node.Config, zone *plan.Zone, disk Disk, stored []byte) *Agent {
+// Open returns an agent that has just started, with the last blob that its disk has, if any.
+// It fails if it cannot read that.
+func Open(now node.Time, cfg node.Config, zone *plan.Zone, disk Disk, stored []byte) (*Agent, error) {
 	l := link.New(cfg)
-	return &Agent{
-		cfg: cfg, zone: zone, link: l, replica: replica.New(now, cfg, l, zone.Agents, disk, stored),
-		overheard: map[int]node.Change{},
+	r, err := replica.Open(now, cfg, l, zone.Agents, disk, stored)
+	if err != nil {
+		return nil, err
 	}
+	return &Agent{cfg: cfg, zone: zone, ordered: zone, link: l, replica: r, overheard: map[int]node.Change{}}, nil
 }
+
+// OrderBy has the agent take the order of moves from another version of its zone. Call it first.
+func (a *Agent) OrderBy(zone *plan.Zone) { a.ordered = zone }
 
 // Written takes in the outcome of the write under way.
 func (a *Agent) Written(now node.Time, err error) {
@@ -44,11 +53,11 @@ func (a *Agent) Written(now node.Time, err error) {
 
 // Receive implements node.Machine.
 func (a *Agent) Receive(now node.Time, datagram []byte) {
-	m, ok := a.link.Open(now, datagram)
+	m, ok := a.link.OpenInTerm(now, a.replica.Term(), datagram)
 	if !ok {
 		return
 	}
-	body := wire.Decode(m.Body)
+	body := wire.Read(&m)
 	switch role := m.From.Role(); {
 	case role == node.RoleAgent:
 		a.hearQuestion(&m, body)
@@ -57,14 +66,21 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 	case role == node.RoleOperator:
 		a.hearOperator(now, &m, body)
 	case a.leader == nil:
+		a.beginning.hear(&m, body)
 		if w, ok := body.(*wire.Waiting); ok && role == node.RoleSite {
 			a.overheard[m.From.Index()] = node.Change{Boot: m.Boot, Seq: w.Seq, Status: w.Status, Wish: w.Wish}
 			a.replica.ExpectLeader(now)
 		}
 	case role == node.RoleRelay:
 		a.leader.hearRelay(&m, body)
+		a.leader.hearStays(&m, body)
+		a.timings.hearRelay(now, a.leader, m.From)
 	case role == node.RoleSite:
+		before := a.leader.status(m.From)
 		a.leader.hearSite(&m, body)
+		if a.leader.status(m.From) != before {
+			a.timings.changed = min(a.timings.changed, now)
+		}
 	}
 }
 
@@ -83,9 +99,13 @@ func (a *Agent) Step(now node.Time) node.Time {
 	// First, or a leader that wakes from a pause would renew promises that it can no longer serve.
 	a.replica.ResignIfUnfit(now)
 	a.followRole(now)
-	next := node.Never
+	var next node.Time
 	if a.leader != nil {
 		next = a.leader.step(now)
+		a.timings.follow(now, a.leader)
+		a.answerReads(now)
+	} else {
+		next = a.begin(now)
 	}
 	next = min(next, a.replica.Step(now))
 	a.followRole(now)
@@ -99,6 +119,7 @@ func (a *Agent) followRole(now node.Time) {
 	}
 	if a.leader == nil && a.replica.Leads() {
 		a.leader = newLeader(now, a)
+		a.timings = timings{changed: node.Never, moves: make([]timedMove, len(a.zone.Relays))}
 		a.cfg.Outside.Emit(node.Elected{Term: a.leader.term})
 	}
 }

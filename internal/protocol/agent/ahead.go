@@ -10,12 +10,12 @@ import (
 // could pass them on. The rule treats these grants as any other.
 func (l *leader) grantAhead(now node.Time) {
 	c := l.replica.Ahead()
-	if c == nil {
+	if c == nil || l.change != nil || l.saved.Modes.In != 0 {
 		return
 	}
 	for r := range l.relays {
 		relay, from := &l.relays[r], l.certificate.Groups[r]
-		if c.Groups[r] == from || relay.ahead || relay.report.Epoch == 0 || !l.known.Only(r, from) {
+		if c.Groups[r] == from || relay.ahead || relay.report.Epoch == 0 || !l.only(r, from) {
 			continue
 		}
 		if move := l.move(now, r, c.Groups[r]); move.group != plan.Inactive {

@@ -12,6 +12,10 @@ const (
 	leastSilence = 300 * time.Millisecond
 	// longestRetry bounds the time to find a node that has come back.
 	longestRetry = 500 * time.Millisecond
+	// queuesToWait is how much longer than the mean an answer may queue.
+	queuesToWait = 4
+	// perAnswer is allowed for each relay that owes one, since so many are seldom all lost.
+	perAnswer = 3 * time.Millisecond
 	// maxUnconfirmed is more than the renewals in one round trip of the slowest link.
 	maxUnconfirmed = 12
 )
@@ -20,6 +24,8 @@ const (
 type contact struct {
 	id   node.ID
 	boot uint64
+	// write is the bound on its device's writes, for which it may keep an answer back.
+	write time.Duration
 	// answered is set once this boot has reported in this term.
 	answered bool
 
@@ -28,10 +34,10 @@ type contact struct {
 	unconfirmed []stamp
 
 	// The node has owed an answer since askedAt, if awaited.
-	awaited          bool
-	askedAt, retryAt node.Time
-	retries          int
-	silence          time.Duration
+	awaited                     bool
+	askedAt, lastAsked, retryAt node.Time
+	retries                     int
+	silence                     time.Duration
 }
 
 // stamp is a reading of a node's clock, and when that was on the leader's.
@@ -46,7 +52,7 @@ func (c *contact) meet(m *link.Message) bool {
 	if m.Boot == c.boot {
 		return false
 	}
-	*c = contact{id: c.id, boot: m.Boot, awaited: c.awaited, askedAt: c.askedAt, silence: c.silence}
+	*c = contact{id: c.id, boot: m.Boot, write: c.write, awaited: c.awaited, askedAt: c.askedAt, silence: c.silence}
 	return true
 }
 
@@ -76,15 +82,17 @@ func (l *leader) asked(now node.Time, c *contact) {
 	if !c.awaited {
 		c.awaited, c.askedAt = true, now
 	}
-	c.silence = max(leastSilence, 3*patience)
+	c.silence = max(leastSilence, 3*patience+3*c.write)
 	c.retryAt = now + max(patience, min(longestRetry, patience<<(c.retries/2)))
-	c.retries = min(c.retries+1, 12)
+	c.lastAsked, c.retries = now, min(c.retries+1, 12)
 	l.reached(now, c.retryAt)
 }
 
-// overdue reports whether it is time to ask, or to ask again.
+// overdue reports whether it is time to ask, or to ask again. An answer that is only in a queue is waited
+// for: asking again would add to that queue, and end in a collapse.
 func (l *leader) overdue(now node.Time, c *contact) bool {
-	return (c.awaited || !c.answered) && l.reached(now, c.retryAt)
+	queued := min(queuesToWait*l.queue.delay, leastSilence) + time.Duration(l.owing)*perAnswer
+	return (c.awaited || !c.answered) && l.reached(now, c.retryAt) && (c.retries == 0 || l.reached(now, c.lastAsked+queued))
 }
 
 // silent reports whether the node has owed an answer for too long.

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"slices"
-	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
@@ -10,56 +9,67 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-const (
-	// maxQueue bounds the backlog of the per-change control.
-	maxQueue = 1 << 16
-	// noticeInterval is how often, after a burst, relays that need not move hear of epochs.
-	// They are most of a busy zone's traffic, and would otherwise delay the relays that must.
-	noticeInterval = 10 * time.Millisecond
-)
-
 // propose starts the next epoch if anything has changed. While one is in flight, changes
-// merge into the next: there is no timer and no queue of rounds.
+// merge into the next. Only sites' changes are kept waiting longer, and only under load.
 func (l *leader) propose(now node.Time) {
 	if l.flight != nil {
 		return
 	}
-	due := l.certificate == nil || l.certificate.Epoch < l.orders.epoch || !slices.Equal(l.holds, l.saved.Holds) || len(l.queue) > 0
+	if l.certificate != nil {
+		l.steer(now)
+	}
+	chosen := l.chosen()
+	due := l.certificate == nil || !slices.Equal(chosen, l.saved.Chosen) || l.order != l.saved.Order || l.modes != l.saved.Modes
+	reported := false
 	for i := range l.sites {
-		due = due || l.siteDue(now, &l.sites[i])
+		reported = reported || l.siteDue(now, &l.sites[i])
 	}
 	for r := range l.relays {
-		due = due || l.relays[r].floor != l.saved.Floors[r]
+		due = due || l.relays[r].floor != l.saved.Floors[r] || l.passes[r] != l.certifiedPasses[r] ||
+			l.modes.In != 0 && l.named(r) != l.saved.Groups[r]
 	}
 	// Only a certificate under the keys of today can win over a relay or a site.
-	if keys, ok := l.cfg.Keys.(node.Rotating); ok && keys.Generation() != l.keyGeneration {
-		l.keyGeneration, due = keys.Generation(), true
+	if generation := l.cfg.KeyGeneration(); generation != l.keyGeneration {
+		l.keyGeneration, due = generation, true
 	}
-	if !due {
+	if !due && (!reported || l.gathers(now) || l.spaces(now)) {
 		return
 	}
-	entry := &ledger.Entry{Holds: l.holds, Floors: make([]plan.Group, len(l.relays))}
+	entry := &ledger.Entry{Holds: l.holds, Modes: l.modes, Chosen: chosen, Floors: make([]plan.Group, len(l.relays))}
 	for r := range l.relays {
 		entry.Floors[r] = l.relays[r].floor
-	}
-	if l.cfg.Control != node.PerChange {
-		for i := range l.sites {
-			if s := &l.sites[i]; s.status != s.saved {
-				entry.Put(s.status)
-				s.flood.spend(now, floodInterval)
-			}
+		if l.passes[r] != l.certifiedPasses[r] {
+			entry.Passes = append(entry.Passes, l.passes[r])
 		}
-	} else if len(l.queue) > 0 {
-		entry.Put(l.queue[0])
-		l.queue = l.queue[1:]
 	}
-	l.assign(entry)
-	l.flight = entry
+	if l.order != l.saved.Order {
+		entry.Order, entry.Notes = l.order, l.notes
+	}
+	for i := range l.sites {
+		if s := &l.sites[i]; s.status != s.saved {
+			entry.Put(s.status)
+		}
+	}
+	if l.assign(entry); !due && slices.Equal(entry.Groups, l.saved.Groups) && l.putsOff(now) {
+		return
+	}
+	for _, change := range entry.Changes {
+		l.sites[l.siteAt[change.Site]].flood.Spend(now, floodInterval)
+	}
+	node.Assert(entry.Follows(l.saved), "an older status never replaces a newer one")
+	l.flight, l.proposed = entry, now
 	l.replica.Propose(now, entry)
 }
 
 // assign gives each relay the lowest group that the table allows once every wish is granted.
 func (l *leader) assign(entry *ledger.Entry) {
+	entry.Groups = slices.Clone(entry.Floors)
+	if l.modes.In != 0 {
+		for r := range entry.Groups {
+			entry.Groups[r] = l.named(r)
+		}
+		return
+	}
 	for i := range l.sites {
 		s := &l.sites[i]
 		status := entry.Site(s.plan.Index)
@@ -67,25 +77,32 @@ func (l *leader) assign(entry *ledger.Entry) {
 			status = s.saved
 		}
 		l.target.caps[i] = status.Wish
-		if status.Unbound || s.plan.Control == plan.Nameplate || l.held(wire.OneSite, s.plan.Index) {
+		if status.Unbound || s.plan.Control == plan.Nameplate || s.plan.Control == plan.Switched && l.mayBeAway(s) ||
+			l.held(wire.OneSite, s.plan.Index) {
 			l.target.caps[i] = s.plan.Top()
 		}
 	}
-	entry.Groups = slices.Clone(entry.Floors)
 	l.target.get().Assign(entry.Groups)
 }
 
 // certify takes up the entry in flight if its certificate is complete.
-func (l *leader) certify() {
+func (l *leader) certify(now node.Time) {
 	proof := l.replica.Certified()
 	if proof == nil {
 		return
 	}
-	event := node.Certified{Certificate: proof.Certificate, Changes: l.flight.Changes, Whole: l.certificate == nil}
+	node.Assert(l.certificate == nil || proof.Certificate.Epoch == l.certificate.Epoch+1, "a leader's epochs follow one another")
+	node.Assert(slices.Equal(proof.Certificate.Groups, l.flight.Groups), "a certificate names the groups that were proposed")
+	event := node.Certified{Certificate: proof.Certificate, Changes: l.flight.Changes, Whole: l.certificate == nil, Modes: l.flight.Modes}
+	before := l.saved.Modes
 	l.saved.Fold(l.flight)
+	l.certifyModes(now, before)
 	for _, change := range l.flight.Changes {
 		s := &l.sites[l.siteAt[change.Site]]
 		s.saved, s.replyDue = change, true
+	}
+	for _, pass := range l.flight.Passes {
+		l.certifiedPasses[pass.Relay] = pass
 	}
 	if event.Whole {
 		event.Changes = slices.Clone(l.saved.Changes)
@@ -97,27 +114,7 @@ func (l *leader) certify() {
 	}
 	l.listHolds(&event)
 	l.proof, l.certificate, l.flight = proof, &proof.Certificate, nil
+	l.measure(now, &l.saving, l.saves.Excess(now-l.proposed))
 	l.catchUp()
 	l.cfg.Outside.Emit(event)
-}
-
-// notify tells each relay that is already on its group of the newest epoch.
-func (l *leader) notify(now node.Time) {
-	if l.noticed < l.certificate.Epoch {
-		// They give way when a queue builds, which a round trip within the interval does not show.
-		interval := noticeInterval + 2*max(0, l.relayTrip-noticeInterval)
-		if !l.reached(now, l.notices.ready(interval)) {
-			return
-		}
-		l.noticed = l.certificate.Epoch
-		l.notices.spend(now, interval)
-	}
-	for r := range l.relays {
-		if relay := &l.relays[r]; relay.answered && !relay.lost && relay.told < l.certificate.Epoch &&
-			l.known.Only(r, l.certificate.Groups[r]) {
-			relay.told = l.certificate.Epoch
-			l.proof.Notice(r, &l.notice)
-			l.link.Send(now, relay.id, &l.notice)
-		}
-	}
 }

@@ -11,7 +11,10 @@ import (
 // offer is a grant that the rule allows. The zero offer only asks for a report.
 type offer struct {
 	group plan.Group
-	hold  time.Duration
+	lease time.Duration
+	// from is the default that a relay must be on or under, and step marks a move of an open change.
+	from plan.Group
+	step bool
 }
 
 // grant moves each relay whose turn has come, and renews the others' leases when due.
@@ -19,13 +22,18 @@ func (l *leader) grant(now node.Time) {
 	for r := range l.relays {
 		relay := &l.relays[r]
 		var move offer
+		relay.cramped = false
 		if !relay.ahead { // its next move is that of the epoch in flight, but it is still renewed
 			move = l.move(now, r, l.certificate.Groups[r])
 		}
-		retry := l.overdue(now, &relay.contact)
+		retry := l.overdue(now, &relay.contact) || relay.toldOut != l.saved.Modes.Out
 		switch {
 		case move.group != plan.Inactive && (move.group != relay.granted || retry || relay.sent < l.swept):
 			l.send(now, r, move)
+		case relay.cramped && len(relay.unconfirmed) > 0 && !retry && !relay.renewDue:
+			l.replica.Reconfirm(relay.unconfirmed[len(relay.unconfirmed)-1].arrived)
+		case relay.cramped && len(relay.unconfirmed) == 0 && !relay.awaited:
+			l.send(now, r, l.offer(now, l.permitted.get(), r, relay.report.Group))
 		case retry || relay.renewDue:
 			renewal := l.offer(now, l.permitted.get(), r, relay.report.Group)
 			// A relay whose primaries are late gets what it can now, and the rest when they answer.
@@ -40,37 +48,51 @@ func (l *leader) grant(now node.Time) {
 // move returns the grant that takes a relay to a group, if it may go now.
 func (l *leader) move(now node.Time, r int, target plan.Group) offer {
 	relay := &l.relays[r]
+	if l.isOut(r) {
+		return l.set(now, r)
+	}
+	if l.change != nil || relay.local || target > l.zone.Relays[r].Default() {
+		return l.shift(now, r)
+	}
 	// A grant that went ahead to another group stands until a later one is answered.
 	arrived := relay.report.Group == target && relay.granted == plan.Inactive && relay.report.Epoch != 0 && l.known.Only(r, target)
 	if arrived || relay.report.Busy && relay.report.Group != target || relay.report.Unsure || !l.reached(now, relay.moveAfter) {
 		return offer{}
 	}
-	if target >= relay.report.Group {
+	planned := &l.zone.Relays[r]
+	if target == planned.Default() {
 		return l.offer(now, l.permitted.get(), r, target)
 	}
-	// A move down must not delay a waiting permit, nor start on a lease that is about to end.
-	down := l.offer(now, l.wished.get(), r, target)
-	earliest, _ := l.known.Deadline(r)
-	trip := l.link.RoundTrip(relay.id)
+	// A leased selection is a renewal, so the lease must have a timeout and a write left in it.
+	t, trip, needs := &l.permitted, l.link.RoundTrip(relay.id), planned.Timeout+planned.WriteBound
+	if target < relay.report.Group {
+		// A move down must not delay a waiting permit, nor start on a lease that is about to end.
+		if relay.report.Resting || !l.leasing() {
+			return offer{}
+		}
+		t, needs = &l.wished, max(needs, 2*relay.period)
+	}
+	move := l.offer(now, t.get(), r, target)
 	stamped := min(relay.usable.arrived, relay.usable.sentAfter+trip)
-	if relay.report.Resting || max(earliest, stamped+down.hold) < now+2*relay.period+trip {
+	if max(relay.leased, stamped+move.lease) < now+needs+trip {
+		relay.cramped = move.lease == planned.Lease
 		return offer{}
 	}
-	return down
+	return move
 }
 
 // offer returns the grant of a group with the longest lease that the rule allows.
 func (l *leader) offer(now node.Time, t *plan.Table, r int, group plan.Group) offer {
 	relay := &l.relays[r]
-	hold := l.zone.Relays[r].Hold
+	lease := l.zone.Relays[r].Lease
 	if !relay.usable.set {
-		hold = 0 // it can still move within the lease that it has, unless it has just started
+		lease = 0 // it can still move within the lease that it has, unless it has just started
 	}
 	if group == plan.Inactive || !relay.usable.set && relay.report.Epoch == 0 {
 		return offer{}
 	}
-	if l.cfg.Control == node.Unordered {
-		return offer{group, hold}
+	if relay.report.Unsure || relay.local || l.isOut(r) || l.change != nil || l.modes.Unknown || group != l.zone.Relays[r].Default() && !l.leasable(r) {
+		return offer{}
 	}
 	limit, ok := l.known.MayGrant(now, t, r, group)
 	if !ok {
@@ -79,16 +101,17 @@ func (l *leader) offer(now node.Time, t *plan.Table, r int, group plan.Group) of
 	// Keeping leases in order even where this group does not need it lets a later move down
 	// go at once.
 	for _, pair := range relay.pairs {
-		if p := l.zone.Pairs[pair].Primary; l.follows(r, p) {
+		if p := l.zone.Pairs[pair].Primary; l.follows(p) {
 			limit = min(limit, l.known.Behind(r, p))
 		}
 	}
-	return offer{group, max(0, min(hold, node.AtLeast(limit-relay.usable.arrived)))}
+	return offer{group: group, lease: max(0, min(lease, node.AtLeast(limit-relay.usable.arrived)))}
 }
 
-// follows reports whether a backup's lease is kept behind its primary's.
-func (l *leader) follows(backup, primary int) bool {
-	return l.relays[backup].reach == ordered && l.relays[primary].reach != none && !l.relays[primary].lost
+// follows reports whether the leases of a primary's backups are kept behind its own.
+func (l *leader) follows(primary int) bool {
+	p := &l.relays[primary]
+	return !p.slow && !p.lost && p.report.Assured > 0
 }
 
 // timely reports whether a renewal is worth sending now: it extends the lease, and the
@@ -97,24 +120,33 @@ func (l *leader) timely(r int, renewal offer) bool {
 	relay := &l.relays[r]
 	for _, pair := range relay.pairs {
 		p := l.zone.Pairs[pair].Primary
-		if primary := &l.relays[p]; l.follows(r, p) && (primary.sent < l.swept || primary.awaited) {
+		if primary := &l.relays[p]; l.follows(p) && (primary.sent < l.swept || primary.awaited) {
 			return false
 		}
 	}
-	earliest, _ := l.known.Deadline(r)
-	return renewal.hold > 0 && relay.usable.sentAfter+renewal.hold > earliest
+	return renewal.lease > 0 && relay.usable.sentAfter+renewal.lease > relay.leased
 }
 
 // number makes an offer the next grant to a relay, and notes what it may lead to.
 func (l *leader) number(now node.Time, r int, o offer) *wire.Grant {
 	relay := &l.relays[r]
 	relay.number++
-	relay.sent = now
-	grant := &wire.Grant{Term: l.term, Number: relay.number}
+	relay.sent, relay.toldOut = now, l.saved.Modes.Out
+	grant := &wire.Grant{Term: l.term, Number: relay.number, Out: l.saved.Modes.Out, Unknown: l.saved.Modes.Unknown}
 	if o.group != plan.Inactive {
-		grant.Group, grant.Stamp, grant.Hold = o.group, relay.usable.value, o.hold
-		l.known.Granted(now, r, relay.number, o.group, relay.usable.arrived+node.AtMost(o.hold))
-		relay.granted, relay.renewed = o.group, now
+		grant.Group, grant.From, grant.Stamp, grant.Lease = o.group, o.from, relay.usable.value, o.lease
+		relay.granted, relay.moved = o.group, relay.number
+		grant.Restore, grant.Choices = relay.local, relay.report.Choices
+	}
+	if o.step {
+		l.change.Granted(r, relay.number, l.direction())
+	} else if o.group != plan.Inactive && o.from == plan.Inactive {
+		l.known.Granted(now, r, relay.number, o.group, relay.usable.arrived+node.AtMost(o.lease))
+	}
+	// A move renews nothing until it is made. A repeat has no newer stamp, so it must not put off the
+	// renewal that the late answer will allow.
+	if repeat := relay.awaited && o.lease > 0; o.group != plan.Inactive && o.group == relay.report.Group && !repeat || l.change != nil {
+		relay.renewed = now
 	}
 	return grant
 }
@@ -123,12 +155,22 @@ func (l *leader) send(now node.Time, r int, o offer) {
 	relay, grant := &l.relays[r], l.number(now, r, o)
 	// A relay that restarts must not be given an older epoch than it may have held.
 	named := o.group == l.certificate.Groups[r] && !relay.ahead
-	if !relay.answered || named && (o.group != relay.report.Group || relay.report.Epoch < l.certificate.Epoch || !l.known.Only(r, o.group)) {
+	node.Assert(o.group == plan.Inactive || o.group == relay.report.Group || named, "a relay is moved only to its certified group")
+	if !relay.answered || named && (o.group != relay.report.Group || relay.misses > 1 || relay.report.Epoch == 0 || !l.only(r, o.group)) {
 		grant.Certificate = l.certificate
+		if named {
+			relay.told = l.certificate.Epoch
+		}
 	}
-	if named {
-		relay.told = l.certificate.Epoch
+	relay.owed = relay.told
+	// A relay whose answer is late may have restarted, and could then not read a brief grant.
+	if late := relay.awaited && now >= relay.askedAt+l.link.Patience(relay.id); grant.Certificate == nil && !grant.Restore && grant.Out == 0 && !grant.Unknown && !late {
+		grant.Stay = l.datedStay(r)
+		l.link.SendBrief(now, relay.id, l.term, grant)
+	} else if o.step {
+		l.link.Insist(now, relay.id, grant)
+	} else {
+		l.link.Send(now, relay.id, grant)
 	}
-	l.link.Send(now, relay.id, grant)
 	l.asked(now, &relay.contact)
 }

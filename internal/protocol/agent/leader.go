@@ -16,31 +16,48 @@ import (
 // leader coordinates a zone for one term. Each step looks at the whole zone afresh and does
 // whatever the rule allows, so a newer epoch simply retargets a switch in progress.
 type leader struct {
-	cfg     *node.Config
-	zone    *plan.Zone
-	link    *link.Link
-	replica *replica.Replica
-	term    uint64
+	cfg           *node.Config
+	zone, ordered *plan.Zone
+	link          *link.Link
+	replica       *replica.Replica
+	term          uint64
 
 	// saved is the state as certified; flight is the entry on its way, if any.
 	saved, flight *ledger.Entry
 	certificate   *node.Certificate
 	// proof has the certificate, and the vouchers for its notices.
-	proof  *replica.Proof
+	proof   *replica.Proof
+	elected node.Time
+	// holds, passes and order are as the next epoch will have them.
 	holds  []wire.Hold
-	orders orders
+	notes  []wire.Note
+	passes []wire.Pass
+	order  ledger.Order
+	// certifiedPasses has those of saved, by relay.
+	certifiedPasses []wire.Pass
+	reads           []read
 	// keyGeneration is that of the keys when the last epoch was proposed.
 	keyGeneration uint64
-	// noticed is the last epoch that went out in notices.
-	noticed uint64
-	notices pace
-	// notice is kept here so that sending one costs no allocation.
-	notice wire.Notice
-	// queue holds every change under the per-change control.
-	queue []node.Change
+	notices       notices
+	rush          rush
+	// queue is on the way to the relays and sites, and saving on that from a proposal to its certificate.
+	queue, saving queue
+	saves         link.Shortest
+	proposed      node.Time
+	// owing counts the relays that have yet to answer, and are not given up.
+	owing int
+
+	// modes is as the next epoch will have it. change is nil while the relays are on their ladders.
+	modes  node.Modes
+	change *switching.Change
+	// phased is when this leader last certified another phase, or was elected.
+	phased node.Time
+	// changing is set while the log has the zone anywhere but in the mode that it is making for.
+	changing bool
 
 	known  *switching.Zone
 	relays []relayState
+	stays  stays
 	sites  []siteState
 	// siteAt maps a site's index in the plan to its place in sites.
 	siteAt map[int]int
@@ -50,6 +67,9 @@ type leader struct {
 	// permitted covers all that the sites may do within the horizon; wished adds what they
 	// are waiting for. The other two are for trying a permit and for assigning.
 	permitted, wished, trial, target table
+
+	// relaysTurn is set while permits wait for relays to move down.
+	relaysTurn bool
 
 	// period is the time between renewals; sweepAt is when the next are due.
 	period         time.Duration
@@ -82,22 +102,31 @@ func (t *table) get() *plan.Table {
 func newLeader(now node.Time, a *Agent) *leader {
 	zone := a.zone
 	l := &leader{
-		cfg: &a.cfg, zone: zone, link: a.link, replica: a.replica, term: a.replica.Term(),
-		saved: a.replica.Head(), known: switching.New(now, zone),
+		cfg: &a.cfg, zone: zone, ordered: a.ordered, link: a.link, replica: a.replica, term: a.replica.Term(),
+		saved: a.replica.Head(), known: switching.New(now, a.ordered),
 		permitted: newTable(zone), wished: newTable(zone), trial: newTable(zone), target: newTable(zone),
 	}
-	l.holds, l.orders.elected = l.saved.Holds, now
+	l.holds, l.notes, l.order, l.elected = l.saved.Holds, l.saved.Notes, l.saved.Order, now
+	for r := range zone.Relays {
+		l.passes = append(l.passes, l.saved.Pass(r))
+	}
+	l.certifiedPasses = slices.Clone(l.passes)
+	l.stays.present = make([]stay, len(zone.Relays))
 	l.meetRelays()
 	l.meetSites(a.overheard)
+	l.meetModes(now)
 	return l
 }
 
 func (l *leader) step(now node.Time) node.Time {
 	l.wake = node.Never
-	l.certify()
+	l.certify(now)
 	if l.certificate != nil {
 		l.watchSites(now)
+		l.watchRush(now)
+		l.watchSwitches(now)
 		l.watchRelays(now)
+		l.watchChange(now)
 		l.permit(now)
 		l.grant(now)
 		l.grantAhead(now)

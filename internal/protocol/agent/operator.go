@@ -3,15 +3,23 @@ package agent
 import (
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
+// maxNotes keeps the notes of a zone within one message.
+const maxNotes = 100
+
 func (a *Agent) hearOperator(now node.Time, m *link.Message, body codec.Value) {
-	if ask, ok := body.(*wire.Ask); ok && m.Newest { // an overtaken request must not undo a later one
-		a.show(now, m, ask)
+	if l := a.leader; l != nil && m.NewBoot {
+		l.reads = slices.DeleteFunc(l.reads, func(r read) bool { return r.by == m.From })
+	}
+	if ask, ok := body.(*wire.Ask); ok {
+		a.hearAsk(now, m, ask)
 	}
 	a.hearQuestion(m, body)
 }
@@ -32,14 +40,21 @@ func (a *Agent) Answer(now node.Time, asked node.Asked, text []byte) {
 	a.link.Send(now, asked.By, &wire.Answer{Number: asked.Number, Text: text})
 }
 
-// show takes in an operator's holds, and replies with a view of the zone.
-func (a *Agent) show(now node.Time, m *link.Message, ask *wire.Ask) {
-	view := &wire.View{Now: now, Term: a.replica.Term(), Recovered: a.replica.Recovered(), DiskFailing: a.replica.DiskFailing()}
+// hearAsk takes in an operator's order, and replies with a view of the zone.
+func (a *Agent) hearAsk(now node.Time, m *link.Message, ask *wire.Ask) {
+	if ask.Begin != nil {
+		a.hearBegin(now, ask.Begin)
+	}
 	if l := a.leader; l != nil && l.certificate != nil {
 		l.takeOrder(m, ask)
-		l.describe(now, view)
+		if ask.Read != 0 {
+			l.putOff(m, ask)
+			return
+		}
+	} else if l == nil && ask.Mode != nil {
+		a.replica.ExpectLeader(now)
 	}
-	a.link.Send(now, m.From, view)
+	a.show(now, read{by: m.From, boot: m.Boot})
 }
 
 func (l *leader) held(subject wire.Subject, index int) bool {
@@ -62,58 +77,62 @@ func (l *leader) listHolds(event *node.Certified) {
 	}
 }
 
-// orders keeps a late order from undoing one that was confirmed after it. An order counts only if
-// it was sent in this term, and is confirmed only by an epoch proposed after it came. So whoever
-// confirmed the later order has heard it, and the earlier is no longer the link's newest.
-type orders struct {
-	elected node.Time
-	// boot and number are those of the latest order, and epoch is the one that confirms it.
-	boot, number, epoch uint64
-}
-
+// takeOrder carries out an order once. The log has the last one's number, so neither a repeat nor
+// a late copy can undo a later order, under any leader. Only an order sent in this term counts,
+// which keeps out those of an operator's earlier boot.
 func (l *leader) takeOrder(m *link.Message, ask *wire.Ask) {
-	o := &l.orders
-	if m.Boot != o.boot {
-		o.boot, o.number = m.Boot, 0
+	if ask.Number == 0 || m.SentAfter < l.elected || m.Boot == l.order.Boot && ask.Number <= l.order.Number {
+		return
 	}
-	if m.SentAfter < o.elected {
-		return // if it is still meant, it will be repeated
-	}
-	if ask.Number > o.number {
-		if o.number, o.epoch = ask.Number, l.certificate.Epoch+1; l.flight != nil {
-			o.epoch++
+	l.order = ledger.Order{Boot: m.Boot, Number: ask.Number}
+	notes := ledger.Annotated(l.holds, l.notes) // a copy, since the old list may belong to an entry
+	l.restore(m, ask)
+	if ask.Mode != nil {
+		if l.order.Declined = !l.orderMode(*ask.Mode); !l.order.Declined {
+			notes = slices.DeleteFunc(notes, func(n wire.Note) bool { return n.Subject == wire.ModeOrder })
+			notes = append(notes, wire.Note{Hold: wire.Hold{Subject: wire.ModeOrder}, Author: ask.Author})
 		}
 	}
-	// The old list may belong to an entry, so it is not changed in place.
-	l.holds = slices.DeleteFunc(slices.Clone(l.holds), func(h wire.Hold) bool { return slices.Contains(ask.Release, h) })
+	if ask.Bypass != nil && !l.orderBypass(m.Arrived, ask.Bypass) {
+		l.order.Declined = true
+	}
+	for _, h := range ask.Release {
+		notes = ledger.Without(notes, h, ask.Author.By)
+	}
 	for _, h := range ask.Place {
-		_, isSite := l.siteAt[h.Index]
-		exists := h.Subject == wire.WholeZone && h.Index == 0 || h.Subject == wire.OneRelay && h.Index < len(l.relays) ||
-			h.Subject == wire.OneSite && isSite
-		if exists && !slices.Contains(l.holds, h) {
-			l.holds = append(l.holds, h)
+		// A nameless hold always has room.
+		more := ledger.With(notes, wire.Note{Hold: h, Author: ask.Author})
+		if !holdable(l.zone, h) || len(more) > max(len(notes), maxNotes) && ask.Author.By != "" {
+			l.order.Declined = true
+		} else {
+			notes = more
+		}
+	}
+	l.notes, l.holds = notes, ledger.HoldsOf(notes)
+	for _, p := range ask.Passes {
+		if p.Relay < len(l.passes) {
+			l.passes[p.Relay] = wire.Pass{Relay: p.Relay, Digest: p.Digest}
 		}
 	}
 }
 
-func (l *leader) describe(now node.Time, view *wire.View) {
-	view.Certificate, view.Holds = l.certificate, l.saved.Holds
-	if l.certificate.Epoch >= l.orders.epoch {
-		view.Ordered = l.orders.number
+// holdable reports whether a hold is on something that the zone has.
+func holdable(zone *plan.Zone, h wire.Hold) bool {
+	return h.Subject == wire.WholeZone && h.Index == 0 || h.Subject == wire.OneRelay && h.Index < len(zone.Relays) ||
+		h.Subject == wire.OneSite && slices.ContainsFunc(zone.Sites, func(s plan.Site) bool { return s.Index == h.Index })
+}
+
+// pass is the digest of a relay's certified pass. It is 0 if there is none, or another is on its way.
+func (l *leader) pass(r int) uint64 {
+	if l.passes[r] != l.certifiedPasses[r] {
+		return 0
 	}
-	view.Changing = !slices.Equal(l.holds, l.saved.Holds) || l.flight != nil && !slices.Equal(l.flight.Holds, l.saved.Holds)
-	for r := range l.relays {
-		relay := &l.relays[r]
-		earliest, _ := l.known.Deadline(r)
-		view.Relays = append(view.Relays, wire.RelayView{
-			Group: relay.report.Group, Epoch: relay.report.Epoch, Moved: relay.movedAt,
-			Lease: max(0, earliest-now), RoundTrip: l.link.RoundTrip(relay.id),
-			Silent: relay.lost || !relay.answered, Busy: relay.report.Busy, Settled: l.known.Only(r, relay.report.Group),
-			Pinned: l.saved.Floors[r] == l.zone.Relays[r].Default(),
-		})
-	}
-	for i := range l.sites {
-		s := &l.sites[i]
-		view.Sites = append(view.Sites, wire.SiteView{Saved: s.saved, Cap: l.cap(now, s), Promise: max(0, s.promised-now)})
+	return l.passes[r].Digest
+}
+
+// revoke takes away a relay's pass, at once and in the next epoch.
+func (l *leader) revoke(r int) {
+	if l.passes[r].Digest != 0 {
+		l.passes[r] = wire.Pass{Relay: r, Revoked: true}
 	}
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -15,8 +16,6 @@ const (
 	// flapRest at least, so that it cannot keep its backups switching.
 	flapMemory = 20 * time.Second
 	flapRest   = 5 * time.Second
-	// unsureLimit is how long a device may stay off the group that it was given.
-	unsureLimit = 2 * time.Second
 )
 
 // relayState is what the leader keeps for one relay, beyond what the rule needs.
@@ -24,21 +23,38 @@ type relayState struct {
 	contact
 	// pairs are the ordered pairs in which it is the backup.
 	pairs []int
-	// depth is the longest chain of ordered pairs below it.
-	depth int
 	// chained is set if it is in any ordered pair.
 	chained bool
 
-	report wire.RelayReport
-	// confirmed is the group last given to the record.
-	confirmed plan.Group
-	// movedAt is when it came onto the group of its report. Only operators are shown it.
-	sureAt, movedAt node.Time
+	// report is the newest, which came at heardAt.
+	report  wire.RelayReport
+	heardAt node.Time
+	// pass names its device and settings, or is 0 until this boot has said.
+	pass uint64
+	person
+	// inService is set once an operator has said that it is not bypassed, whatever nodes remember.
+	inService bool
+	// toldOut is the relay that its last grant said was out.
+	toldOut node.ID
+	// leased is about the earliest that its grants let its device stay on a leased group.
+	leased node.Time
+	// behind, unless it is 0, is when it began to wait for a move down. It has been told of no epoch since.
+	behind node.Time
+	// cramped is set while a move waits for a fresher stamp.
+	cramped bool
+	// sureAt is when it last said that its device could be read.
+	sureAt node.Time
 	// number and granted are those of the last grant; told is the last epoch sent that names its group.
 	number  uint64
 	granted plan.Group
 	told    uint64
-	sent    node.Time
+	// owed is what told was at the last grant. An answer with an older epoch shows that it missed a notice,
+	// which is sent again. After two misses, its vouchers may be at fault, and it gets the certificate.
+	owed   uint64
+	misses int
+	sent   node.Time
+	// moved is the number of the last grant that named a group, or of the first since it was asked back.
+	moved uint64
 	// ahead is set once it has a grant for the epoch in flight, and so may hold that epoch.
 	ahead bool
 	// renewed is when a grant last gave it a lease, which it needs once a period.
@@ -49,9 +65,9 @@ type relayState struct {
 	// refused is set from a refusal that gave no reason until a grant is accepted.
 	refused bool
 
-	lost  bool
-	reach reach
-	// trip is the round trip that its reach is judged by.
+	lost bool
+	// slow is set if it can keep no lease at trip, its round trip lately.
+	slow bool
 	trip time.Duration
 	// lostAt holds the two times before that it fell silent, oldest first.
 	lostAt    [2]node.Time
@@ -64,7 +80,7 @@ func (l *leader) meetRelays() {
 	l.relays = make([]relayState, len(l.zone.Relays))
 	for r := range l.relays {
 		relay, planned := &l.relays[r], &l.zone.Relays[r]
-		relay.id = node.Relay(l.zone.Index, r)
+		relay.id, relay.write = node.Relay(l.zone.Index, r), planned.WriteBound
 		relay.renewDue = true
 		relay.lostAt = [2]node.Time{-flapMemory, -flapMemory}
 		// The log may be from an earlier plan, in which the default had another number.
@@ -73,24 +89,17 @@ func (l *leader) meetRelays() {
 		} else if len(l.saved.Floors) == len(l.relays) {
 			relay.floor = min(l.saved.Floors[r], planned.Default())
 		}
-		l.horizon = max(l.horizon, node.AtMost(planned.Hold+planned.Stagger))
+		if len(l.saved.Chosen) == len(l.relays) {
+			relay.chosen = l.saved.Chosen[r]
+		}
+		l.horizon = max(l.horizon, node.AtMost(planned.Lease+planned.Stagger))
 	}
-	for i := range l.zone.Pairs {
-		if pair := &l.zone.Pairs[i]; pair.Ordered {
+	for i := range l.ordered.Pairs {
+		if pair := &l.ordered.Pairs[i]; pair.Ordered {
 			l.relays[pair.Backup].pairs = append(l.relays[pair.Backup].pairs, i)
 			l.relays[pair.Backup].chained, l.relays[pair.Primary].chained = true, true
 		}
 	}
-	for r := range l.relays {
-		l.relays[r].depth = l.depthOf(r)
-	}
-}
-
-func (l *leader) depthOf(r int) (depth int) {
-	for _, pair := range l.relays[r].pairs {
-		depth = max(depth, 1+l.depthOf(l.zone.Pairs[pair].Primary))
-	}
-	return depth
 }
 
 func (l *leader) hearRelay(m *link.Message, body codec.Value) {
@@ -98,31 +107,35 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	if m.From.Zone() != l.zone.Index || r >= len(l.relays) {
 		return
 	}
-	relay, top := &l.relays[r], l.zone.Relays[r].Default()
+	relay, top := &l.relays[r], l.zone.Relays[r].Groups()
 	if relay.meet(m) {
-		relay.report, relay.granted, relay.told = wire.RelayReport{}, plan.Inactive, 0
+		relay.report, relay.granted, relay.told, relay.pass, relay.leased = wire.RelayReport{}, plan.Inactive, 0, 0, 0
 		l.known.Restarted(r)
 	}
 	report, ok := body.(*wire.RelayReport)
-	if !ok || !m.Newest || report.Term != l.term || report.Answered > relay.number {
+	if !ok || !m.Newest || report.Term != l.term || report.Answered > relay.number || report.Group > top && !report.Local {
 		return
 	}
-	if !relay.answered && report.Group <= top || report.Group != relay.confirmed {
-		relay.confirmed = report.Group
-		l.cfg.Outside.Emit(node.Confirmed{Relay: r, Group: report.Group, Epoch: report.Epoch, Ago: report.Since})
-	}
-	// A group beyond the ladder was chosen at the panel. The record has it, and to the rule it is silence.
-	if report.Group > top {
-		return
-	}
-	if !relay.answered || report.Group != relay.report.Group {
-		relay.movedAt = max(0, m.Arrived-report.Since)
-	}
+	l.hearOfPerson(m.Arrived, r, report)
 	if !report.Unsure || !relay.answered {
 		relay.sureAt = m.Arrived
 	}
+	relay.pass = cmp.Or(report.Pass, relay.pass)
+	if report.WatchdogFailed && relay.pass == l.pass(r) {
+		l.revoke(r)
+	}
+	relay.leased = m.SentAfter + node.AtLeast(min(report.Remaining, l.zone.Relays[r].Lease))
 	relay.heard(m)
-	relay.report = *report
+	l.measure(m.Arrived, &l.queue, m.Queued)
+	if report.Group != relay.report.Group && report.Group == relay.granted {
+		relay.renewed = relay.sent
+	}
+	relay.report, relay.heardAt = *report, m.Arrived
+	if report.Epoch >= relay.owed {
+		relay.misses = 0
+	} else if report.Answered == relay.number {
+		relay.told, relay.owed, relay.misses = report.Epoch, report.Epoch+1, relay.misses+1
+	}
 	l.known.Answered(r, report, m)
 	switch {
 	case report.Answered < relay.number:
@@ -144,30 +157,39 @@ func (l *leader) watchRelays(now node.Time) {
 	if now >= l.sweepAt {
 		l.sweep(now)
 	}
+	leasing := l.leasing()
+	l.owing = 0
 	for r := range l.relays {
 		relay := &l.relays[r]
 		l.confirm(now, &relay.contact)
-		lost := l.silent(now, &relay.contact) || relay.report.Unsure && now > relay.sureAt+unsureLimit
+		if report := &relay.report; report.Settling && l.reached(now, relay.heardAt+node.AtMost(l.zone.Relays[r].SwitchTime)) {
+			report.Busy, report.Settling = false, false
+		}
+		lost := l.silent(now, &relay.contact) || relay.report.Unsure && l.reached(now, relay.sureAt+leastSilence)
 		if lost && !relay.lost {
 			if now-relay.lostAt[0] < flapMemory {
 				relay.restUntil = now + flapRest
 			}
 			relay.lostAt = [2]node.Time{relay.lostAt[1], now}
 		}
-		relay.lost = lost
-		if relay.answered && !lost && relay.report.Group == plan.Inactive {
-			// It protects nothing until its primaries' leases have moved past its own deadline.
-			l.sweepAt = min(l.sweepAt, l.swept+2*l.link.Patience(relay.id))
+		if relay.lost = lost; relay.awaited && !lost {
+			l.owing++
 		}
 		switch {
-		case lost || relay.reach == none || now < relay.restUntil || l.cfg.Control == node.AlwaysDefault || l.relayHeld(r):
+		case lost || !leasing || relay.answered && !l.leasable(r) || relay.slow || now < relay.restUntil || l.relayHeld(r):
 			relay.floor = l.zone.Relays[r].Default()
 		case !relay.answered: // keep what the last epoch had until it is heard, or given up
 		case relay.report.Resting:
-			relay.floor = max(relay.report.Group, l.withinReach(r))
+			relay.floor = min(relay.report.Group, l.zone.Relays[r].Default())
 		default:
-			relay.floor = l.withinReach(r)
+			relay.floor = 0
 		}
 	}
 	l.reached(now, l.sweepAt)
+}
+
+// leasable reports whether a relay's very device has been seen to leave a leased group by itself.
+func (l *leader) leasable(r int) bool {
+	relay := &l.relays[r]
+	return l.zone.Relays[r].Leased() && relay.pass != 0 && relay.pass == l.pass(r) && !relay.report.WatchdogFailed && !relay.report.Unwritable
 }

@@ -36,7 +36,13 @@ type siteState struct {
 	replyDue bool
 	renewed  stamp
 	renewAt  node.Time
-	flood    pace
+	// kept is set if it was waiting for a permit at its last renewal, and so may have refused that.
+	kept  bool
+	flood node.Pace
+	// outran is when a change of its own last added to how far the zone gives way.
+	outran node.Time
+
+	switchState
 }
 
 func (l *leader) meetSites(overheard map[int]node.Change) {
@@ -50,7 +56,7 @@ func (l *leader) meetSites(overheard map[int]node.Change) {
 		// Only within one boot can it be told which status is the newer.
 		if o, status := overheard[s.plan.Index], s.saved; o.Boot == status.Boot && o.Seq > status.Seq && o.Wish <= s.plan.Top() {
 			status.Seq, status.Status, status.Wish = o.Seq, o.Status, o.Wish
-			l.update(s, status)
+			s.status = status
 		}
 		l.siteAt[s.plan.Index] = i
 	}
@@ -63,35 +69,36 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 	}
 	s := &l.sites[i]
 	if s.meet(m) {
-		s.report.Saved, s.report.WishNumber, s.renewAt = 0, 0, 0
+		s.report.Saved, s.report.WishNumber, s.renewAt, s.standing.Answered = 0, 0, 0, 0
 	}
 	report, ok := body.(*wire.SiteReport)
-	if !ok || !m.Newest || report.Term != l.term || max(report.Wish, report.Cap) > s.plan.Top() {
+	if !ok || !m.Newest || report.Term != l.term || max(report.Wish, report.Cap) > s.plan.Top() ||
+		report.Switch != nil && report.Switch.Answered > s.sent.Number {
 		return
 	}
 	if !s.answered || report.WishNumber != s.report.WishNumber {
 		s.permit = 0
 	}
 	s.heard(m)
+	l.measure(m.Arrived, &l.queue, m.Queued)
+	if report.Switch != nil && s.plan.Control == plan.Switched {
+		s.standing, s.awaited, s.askedAt = *report.Switch, report.Switch.Answered < s.owed, m.Arrived
+	}
 	s.report, s.promised = *report, m.SentAfter+node.AtLeast(min(report.Remaining, plan.Promise))
 
 	// The link delivers no boot after a later one, and a boot numbers its own statuses.
 	if status := s.status; report.Seq > 0 && (m.Boot != status.Boot || report.Seq > status.Seq) {
+		if l.rush.heard = m.Arrived; status != s.saved {
+			l.outrun(m.Arrived, s)
+		}
 		if m.Boot != status.Boot {
 			status.Incarnation++
 		}
 		status.Boot, status.Seq, status.Status, status.Wish = m.Boot, report.Seq, report.Status, report.Wish
 		status.Unbound = l.unbound(m.Arrived, s)
-		l.update(s, status)
+		s.status = status
 	}
 	s.replyDue = s.replyDue || report.Saved < s.savedSeq() || report.Cap < s.permit
-}
-
-func (l *leader) update(s *siteState, status node.Change) {
-	if l.cfg.Control == node.PerChange && status != s.status && len(l.queue) < maxQueue {
-		l.queue = append(l.queue, status)
-	}
-	s.status = status
 }
 
 // savedSeq is the newest status of the present boot that is certified.
@@ -105,7 +112,7 @@ func (s *siteState) savedSeq() uint64 {
 // siteDue reports whether a site's change should start an epoch. A site that floods waits
 // its turn, or rides along with another's change.
 func (l *leader) siteDue(now node.Time, s *siteState) bool {
-	return s.status != s.saved && l.cfg.Control != node.PerChange && l.reached(now, s.flood.ready(floodInterval))
+	return s.status != s.saved && l.reached(now, s.flood.Ready(floodInterval))
 }
 
 // unbound reports whether the next epoch must count a site at nameplate.
@@ -125,6 +132,8 @@ func (l *leader) cap(now node.Time, s *siteState) plan.Level {
 	switch {
 	case s.plan.Control == plan.Permit && s.promised >= now+l.horizon:
 		return max(s.report.Cap, s.permit)
+	case s.plan.Control == plan.Switched && !l.mayBeAway(s):
+		return 0
 	case s.plan.Control == plan.Report && s.answered && !s.status.Unbound:
 		return s.report.Wish
 	default:
@@ -139,7 +148,7 @@ func (l *leader) watchSites(now node.Time) {
 		l.confirm(now, &s.contact)
 		if status := s.status; status.Incarnation > 0 {
 			status.Unbound = l.unbound(now, s)
-			l.update(s, status)
+			s.status = status
 		}
 		l.permitted.caps[i] = l.cap(now, s)
 		l.wished.caps[i] = max(l.permitted.caps[i], s.report.Wish)
@@ -149,17 +158,30 @@ func (l *leader) watchSites(now node.Time) {
 // permit grants each wish that the relays are ready for. A permit needs a usable stamp from
 // the site's present boot, or a deposed leader could release a promise made to its successor.
 func (l *leader) permit(now node.Time) {
+	if l.permitsWait(now) {
+		return
+	}
 	for i := range l.sites {
 		s := &l.sites[i]
 		if s.report.Wish <= max(s.report.Cap, s.permit) || !s.usable.set {
 			continue
 		}
-		copy(l.trial.caps, l.permitted.caps)
-		l.trial.caps[i] = l.wished.caps[i]
-		if l.cfg.Control == node.Unordered || l.known.MayPermit(now, l.trial.get()) {
-			s.permit, s.replyDue, l.permitted.caps[i] = s.report.Wish, true, l.wished.caps[i]
+		if l.mayRise(now, i, l.wished.caps[i]) {
+			node.Assert(s.answered, "a permit answers a report of this term")
+			s.permit, s.replyDue = s.report.Wish, true
 		}
 	}
+}
+
+// mayRise reports whether the relays are ready for a site to be at a level, and if so counts it there.
+func (l *leader) mayRise(now node.Time, site int, level plan.Level) bool {
+	copy(l.trial.caps, l.permitted.caps)
+	l.trial.caps[site] = level
+	ready := l.known.MayPermit(now, l.trial.get())
+	if ready {
+		l.permitted.caps[site], l.wished.caps[site] = level, max(level, l.wished.caps[site])
+	}
+	return ready
 }
 
 // answerSites sends acknowledgements and permits, and renews promises when due.
@@ -168,25 +190,35 @@ func (l *leader) answerSites(now node.Time) {
 	promisePeriod := max(leastPromisePeriod, (node.AtLeast(plan.Promise)-l.horizon-promiseWarning-promiseReserve)/2-2*l.relayTrip)
 	for i := range l.sites {
 		s := &l.sites[i]
-		renew := s.usable.set && s.usable != s.renewed && l.reached(now, s.renewAt)
+		waiting := s.report.Wish > max(s.report.Cap, s.permit)
+		renew := s.usable.set && (s.kept && !waiting || s.usable != s.renewed && l.reached(now, s.renewAt))
 		ask := renew || l.overdue(now, &s.contact)
+		var permits wire.Permits
+		if s.plan.Control == plan.Switched {
+			permits = l.permits(s)
+			ask = ask || permits != s.sent.Permits
+		}
 		if !ask && !s.replyDue {
 			continue
 		}
 		grant := &wire.SiteGrant{
 			Term: l.term, Saved: s.savedSeq(), Epoch: l.certificate.Epoch,
-			Renew: ask && s.usable.set, Stamp: s.usable.value, Ask: ask,
+			Renew: ask && s.usable.set, Stamp: s.usable.value, Ask: ask, Backlog: l.backlog(now), Yield: l.relaysTurn,
 		}
 		if s.answered {
 			grant.WishNumber, grant.Permit = s.report.WishNumber, s.permit
 		} else {
 			grant.Certificate = l.certificate
 		}
+		if s.plan.Control == plan.Switched {
+			grant.Switch = s.number(permits)
+		}
 		l.link.Send(now, s.id, grant)
 		s.replyDue = false
 		if renew {
 			// A stamp from before a silence renews little, so the next one is used soon.
 			s.renewed, s.renewAt = s.usable, max(now+l.relayTrip/2, min(now, s.usable.sentAfter+2*promisePeriod)+promisePeriod)
+			s.kept = waiting && s.plan.Control == plan.Permit
 			l.reached(now, s.renewAt)
 		}
 		if ask {

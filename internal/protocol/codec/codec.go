@@ -1,5 +1,9 @@
 // Package codec lays values out as varints. A type lists its fields once, and that one list
 // both writes and reads it, so the two cannot disagree.
+//
+// A stored value is read exactly as it was written. In a message, the whole and each element of a
+// List or an Optional is a record with its length before it. So a field can be added at the end of
+// any of them: an older reader skips it, and a newer one reads zero where it is missing.
 package codec
 
 import (
@@ -18,33 +22,108 @@ type Value interface{ Fields(c *Codec) }
 type Codec struct {
 	buf          []byte
 	reading, bad bool
+	// open is set in a message.
+	open bool
 }
 
 // Append appends the encoding of v.
-func Append(dst []byte, v Value) []byte {
-	c := Codec{buf: dst}
-	v.Fields(&c)
-	return c.buf
-}
+func Append(dst []byte, v Value) []byte { return new(Scratch).Append(dst, v) }
+
+// AppendMessage appends the encoding of v to which fields can be added.
+func AppendMessage(dst []byte, v Value) []byte { return new(Scratch).AppendMessage(dst, v) }
 
 // Decode fills v from the whole of b, and keeps no part of b.
 func Decode(b []byte, v Value) error {
-	rest, err := DecodePrefix(b, v)
+	return whole(new(Scratch).read(Codec{buf: b, reading: true}, v))
+}
+
+// DecodeMessage is Decode for what AppendMessage wrote.
+func DecodeMessage(b []byte, v Value) error { return new(Scratch).DecodeMessage(b, v) }
+
+// Scratch is room for one pass at a time. Whoever keeps one saves an allocation for each.
+type Scratch struct {
+	codec Codec
+	value Value
+}
+
+// Append is the function of that name.
+func (s *Scratch) Append(dst []byte, v Value) []byte {
+	s.codec = Codec{buf: dst}
+	v.Fields(&s.codec)
+	return s.codec.buf
+}
+
+// AppendMessage is the function of that name.
+func (s *Scratch) AppendMessage(dst []byte, v Value) []byte {
+	s.codec, s.value = Codec{buf: dst, open: true}, v
+	record(&s.codec, &s.value, fields)
+	return s.codec.buf
+}
+
+// DecodeMessage is the function of that name.
+func (s *Scratch) DecodeMessage(b []byte, v Value) error { return whole(s.DecodePrefix(b, v)) }
+
+// DecodeRecord fills v from what Append wrote, to which fields can be added since b ends where it does.
+func (s *Scratch) DecodeRecord(b []byte, v Value) error {
+	s.codec = Codec{buf: b, reading: true, open: true}
+	if v.Fields(&s.codec); s.codec.bad {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// DecodePrefix fills v from the message at the start of b, and returns the rest.
+func (s *Scratch) DecodePrefix(b []byte, v Value) ([]byte, error) {
+	return s.read(Codec{buf: b, reading: true, open: true}, v)
+}
+
+func (s *Scratch) read(start Codec, v Value) ([]byte, error) {
+	s.codec, s.value = start, v
+	c := &s.codec
+	c.Require(len(c.buf) > 0)
+	if record(c, &s.value, fields); c.bad {
+		return nil, ErrMalformed
+	}
+	return c.buf, nil
+}
+
+func whole(rest []byte, err error) error {
 	if len(rest) > 0 {
 		return ErrMalformed
 	}
 	return err
 }
 
-// DecodePrefix fills v from the start of b and returns the rest.
-func DecodePrefix(b []byte, v Value) ([]byte, error) {
-	c := Codec{buf: b, reading: true}
-	v.Fields(&c)
-	if c.bad {
-		return nil, ErrMalformed
+func fields(c *Codec, v *Value) { (*v).Fields(c) }
+
+// record lays out a value's fields, in a message with their length before them.
+func record[T any](c *Codec, v *T, fields func(*Codec, *T)) {
+	switch {
+	case !c.open:
+		fields(c, v)
+	case c.reading:
+		var size int
+		Whole(c, &size)
+		if c.Require(size <= len(c.buf)); c.bad {
+			return
+		}
+		rest := c.buf[size:]
+		c.buf = c.buf[:size]
+		fields(c, v)
+		c.buf = rest
+	default:
+		start := len(c.buf)
+		fields(c, v)
+		var size [binary.MaxVarintLen64]byte
+		c.buf = slices.Insert(c.buf, start, size[:binary.PutUvarint(size[:], uint64(len(c.buf)-start))]...)
 	}
-	return c.buf, nil
 }
+
+// absent reports whether the writer of a message did not have the field that comes next.
+func (c *Codec) absent() bool { return c.open && len(c.buf) == 0 }
+
+// Reading reports whether the pass fills the value in.
+func (c *Codec) Reading() bool { return c.reading }
 
 // Require makes the decoding fail unless ok.
 func (c *Codec) Require(ok bool) {
@@ -57,6 +136,9 @@ func (c *Codec) Require(ok bool) {
 func Whole[T ~int | ~int64 | ~uint8 | ~uint32 | ~uint64](c *Codec, v *T) {
 	if !c.reading {
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	if *v = 0; c.absent() {
 		return
 	}
 	u, n := binary.Uvarint(c.buf)
@@ -96,7 +178,8 @@ func Fixed(c *Codec, v []byte) {
 		c.buf = append(c.buf, v...)
 		return
 	}
-	c.Require(len(c.buf) >= len(v))
+	clear(v)
+	c.Require(len(c.buf) >= len(v) || c.absent())
 	c.buf = c.buf[copy(v, c.buf):]
 }
 
@@ -120,8 +203,16 @@ func Bytes(c *Codec, v *[]byte) {
 	Fixed(c, *v)
 }
 
-// List is a list of fields.
+// List is a list of records.
 func List[T any](c *Codec, v *[]T, element func(*Codec, *T)) {
+	length(c, v)
+	for i := range *v {
+		record(c, &(*v)[i], element)
+	}
+}
+
+// Plain is a list of elements that will never gain a field, and so need no lengths.
+func Plain[T any](c *Codec, v *[]T, element func(*Codec, *T)) {
 	length(c, v)
 	for i := range *v {
 		element(c, &(*v)[i])
@@ -138,6 +229,6 @@ func Optional[T any](c *Codec, v **T, fields func(*Codec, *T)) {
 		}
 	}
 	if present {
-		fields(c, *v)
+		record(c, *v, fields)
 	}
 }

@@ -8,19 +8,18 @@ import (
 )
 
 const (
-	// version covers the header and every message body.
-	version   = 2
+	// version is a datagram's first byte. Adding a field, to the header or to a message, does not change it.
+	version   = 4
 	tagSize   = 16
 	planBytes = 6
-	maxHeader = 84
+	maxHeader = 100
 	partSize  = node.MaxDatagram - maxHeader - tagSize
 	// maxParts bounds a message at 80 KB.
 	maxParts = 64
 )
 
-// header starts each datagram. A body and an HMAC-SHA256 tag over both follow it.
+// header starts each datagram. An encrypted body and an HMAC-SHA256 tag over both follow it.
 type header struct {
-	version      uint8
 	from         node.ID
 	plan         [planBytes]byte
 	boot, toBoot uint64
@@ -29,11 +28,11 @@ type header struct {
 	stamp, echo    node.Time
 	held           time.Duration
 	part, lastPart int
+	// challenge marks the answer to a datagram that was not accepted, which may be a replay of any age.
+	challenge bool
 }
 
 func (h *header) Fields(c *codec.Codec) {
-	codec.Whole(c, &h.version)
-	c.Require(h.version == version)
 	codec.Whole(c, &h.from)
 	codec.Fixed(c, h.plan[:])
 	codec.Whole(c, &h.boot)
@@ -44,12 +43,28 @@ func (h *header) Fields(c *codec.Codec) {
 	codec.Whole(c, &h.held)
 	codec.Whole(c, &h.part)
 	codec.Whole(c, &h.lastPart)
+	codec.Flags(c, &h.challenge)
 	c.Require(h.boot != 0 && h.part <= h.lastPart && h.lastPart < maxParts)
+}
+
+func (h *header) append(s *codec.Scratch, dst []byte) []byte {
+	return s.AppendMessage(append(dst, version), h)
+}
+
+// read fills the header from the start of a datagram, and returns the rest.
+func (h *header) read(s *codec.Scratch, datagram []byte) ([]byte, error) {
+	if len(datagram) == 0 || datagram[0] != version {
+		return nil, codec.ErrMalformed
+	}
+	return s.DecodePrefix(datagram[1:], h)
 }
 
 // Sender returns who a datagram claims to be from, without authenticating it.
 func Sender(datagram []byte) (node.ID, bool) {
+	if from, brief := briefSender(datagram); brief {
+		return from, true
+	}
 	var h header
-	_, err := codec.DecodePrefix(datagram, &h)
+	_, err := h.read(new(codec.Scratch), datagram)
 	return h.from, err == nil
 }

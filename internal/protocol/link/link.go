@@ -1,4 +1,4 @@
-// Package link turns an untrusted datagram network into authenticated messages between boots.
+// Package link turns an untrusted datagram network into private, authenticated messages between boots.
 //
 // A message is delivered at most once, only to the boot that it was sealed for, and never
 // after a message from a later boot of its sender. So nothing from a node's previous life
@@ -7,10 +7,7 @@
 package link
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"fmt"
-	"hash"
 	"slices"
 	"time"
 
@@ -20,8 +17,14 @@ import (
 
 const refusalInterval = 10 * time.Second
 
+// slowTrip is longer than any round trip on fibre.
+const slowTrip = 30 * time.Millisecond
+
 // longestPatience exceeds the round trip of the slowest link that a lease can be kept on.
 const longestPatience = 2 * time.Second
+
+// Untimed is for a message that measures no round trip.
+const Untimed time.Duration = -1
 
 // Message is an authenticated message.
 type Message struct {
@@ -37,6 +40,11 @@ type Message struct {
 	Stamp node.Time
 	// SentAfter and Arrived bound that moment on this node's clock.
 	SentAfter, Arrived node.Time
+	// Queued is how much longer than the shortest its round trip took, or Untimed.
+	Queued time.Duration
+	// Brief says that Body is in its brief layout, which counts from Base.
+	Brief bool
+	Base  Base
 }
 
 // Link is one node's end of all its conversations.
@@ -44,11 +52,11 @@ type Link struct {
 	cfg      node.Config
 	rotating node.Rotating
 	peers    map[node.ID]*peer
-	body     []byte
-	datagram []byte
-	claim    []byte
-	// in and out are kept here so that a datagram costs no allocation.
-	in, out header
+	// These are kept here so that a datagram costs no allocation.
+	body, covered, datagram, opened []byte
+	in, out                         header
+	abridged                        Abridged
+	scratch                         codec.Scratch
 }
 
 // New returns a link that has heard from nobody.
@@ -67,18 +75,19 @@ func (l *Link) peer(id node.ID) *peer {
 	if p != nil && p.generation == generation || id == l.cfg.ID {
 		return p
 	}
-	secret, ok := l.cfg.Keys.Shared(id)
+	shared, ok := l.cfg.Keys.Shared(id)
 	if !ok {
 		return nil
 	}
 	if p == nil {
-		p = &peer{id: id}
+		digest := l.cfg.PlanOf(id)
+		p = &peer{id: id, plan: [planBytes]byte(digest[:])}
 		l.peers[id] = p
 	}
-	p.generation, p.macs = generation, []hash.Hash{hmac.New(sha256.New, secret[:])}
+	p.generation, p.secrets = generation, []secret{newSecret(shared)}
 	if l.rotating != nil {
 		if second, ok := l.rotating.AlsoShared(id); ok {
-			p.macs = append(p.macs, hmac.New(sha256.New, second[:]))
+			p.secrets = append(p.secrets, newSecret(second))
 		}
 	}
 	return p
@@ -126,7 +135,7 @@ func (l *Link) Send(now node.Time, to node.ID, v codec.Value) {
 	if p.boot != 0 {
 		h.toBoot, h.echo, h.held = p.boot, p.stamp, now-p.stampArrived
 		if v != nil {
-			l.body = codec.Append(l.body, v)
+			l.body = l.scratch.AppendMessage(l.body, v)
 		}
 	}
 	if len(l.body) <= partSize {
@@ -140,39 +149,60 @@ func (l *Link) Send(now node.Time, to node.ID, v codec.Value) {
 	}
 }
 
+// Insist is Send for a message that a whole feeder waits for. On a slow link, where asking again would cost most, it goes twice.
+func (l *Link) Insist(now node.Time, to node.ID, v codec.Value) {
+	l.Send(now, to, v)
+	if p := l.peers[to]; p != nil && p.trips.shortest.Trip > slowTrip { // a fast one that is full would only fill more
+		l.Send(now, to, v)
+	}
+}
+
 func (l *Link) seal(p *peer, h header, body []byte) {
 	p.sent++
-	h.version, h.from, h.boot, h.counter = version, l.cfg.ID, l.cfg.Boot, p.sent
-	copy(h.plan[:], l.cfg.Plan[:])
+	h.from, h.boot, h.counter = l.cfg.ID, l.cfg.Boot, p.sent
+	h.plan = p.plan
 	l.out = h
-	l.datagram = append(codec.Append(l.datagram[:0], &l.out), body...)
+	l.datagram = l.out.append(&l.scratch, l.datagram[:0])
+	l.transmit(p, l.datagram, body, tagSize)
+}
+
+// transmit sends the header in l.datagram, which stands for head, and then body.
+func (l *Link) transmit(p *peer, head, body []byte, tagSize int) {
 	// Either secret may be the one that the peer has. If it has both, it takes a duplicate.
 	size := len(l.datagram)
-	for _, mac := range p.macs {
-		l.datagram = append(l.datagram[:size], p.tag(mac, l.datagram[:size])...)
+	for i := range p.secrets {
+		l.datagram = p.secrets[i].seal(l.datagram[:size], head, body, tagSize)
 		l.cfg.Outside.Send(p.id, l.datagram)
 	}
 }
 
-// Open checks a datagram and returns the message that it completes, if any.
-func (l *Link) Open(now node.Time, datagram []byte) (Message, bool) {
-	if len(datagram) < tagSize || len(datagram) > node.MaxDatagram {
-		return Message{}, false
+// unseal returns the body of a datagram that p sealed under head.
+func (l *Link) unseal(p *peer, head, sealed []byte, tagSize int) (body []byte, authentic bool) {
+	for i := 0; i < len(p.secrets) && len(sealed) >= tagSize && !authentic; i++ {
+		l.opened, authentic = p.secrets[i].open(l.opened, head, sealed, tagSize)
 	}
-	sealed, tag := datagram[:len(datagram)-tagSize], datagram[len(datagram)-tagSize:]
+	return l.opened, authentic
+}
+
+// Open checks a full datagram and returns the message that it completes, if any.
+func (l *Link) Open(now node.Time, datagram []byte) (Message, bool) {
 	h := &l.in
-	body, err := codec.DecodePrefix(sealed, h)
-	if err != nil {
+	sealed, err := h.read(&l.scratch, datagram)
+	if err != nil || len(datagram) > node.MaxDatagram {
 		return Message{}, false
 	}
 	// The secret is the pair's and the sender is sealed in, so a datagram is good for one
 	// receiver only, and cannot be reflected.
 	p := l.peer(h.from)
-	if p == nil || !p.authentic(sealed, tag) {
+	if p == nil {
 		return Message{}, false
 	}
-	challenge := header{toBoot: h.boot, stamp: now, echo: h.stamp}
-	if ours := [planBytes]byte(l.cfg.Plan[:]); h.plan != ours {
+	body, authentic := l.unseal(p, datagram[:len(datagram)-len(sealed)], sealed, tagSize)
+	if !authentic {
+		return Message{}, false
+	}
+	challenge := header{toBoot: h.boot, stamp: now, echo: h.stamp, challenge: true}
+	if ours := p.plan; h.plan != ours {
 		if now >= p.nextRefusal {
 			p.nextRefusal = now + refusalInterval
 			reason := fmt.Sprintf("its plan digest is %x..., and this node's is %x...", h.plan, ours)
@@ -190,6 +220,11 @@ func (l *Link) Open(now node.Time, datagram []byte) (Message, bool) {
 	if newBoot {
 		p.meet(now, h.boot)
 	}
+	return l.admit(now, p, h, body, newBoot)
+}
+
+// admit takes in an authentic datagram between the two present boots, unless it is a repeat.
+func (l *Link) admit(now node.Time, p *peer, h *header, body []byte, newBoot bool) (Message, bool) {
 	newest := h.counter > p.seen.highest
 	if !p.seen.admit(h.counter) {
 		return Message{}, false
@@ -198,7 +233,10 @@ func (l *Link) Open(now node.Time, datagram []byte) (Message, bool) {
 		p.stamp, p.stampArrived = h.stamp, now
 	}
 	p.echoed = max(p.echoed, min(now, h.echo))
-	p.trips.sample(now-h.echo, h.held)
+	queued := Untimed
+	if !h.challenge || p.trips.count == 0 {
+		queued = p.trips.sample(now-h.echo, h.held)
+	}
 	if newBoot {
 		l.Send(now, p.id, nil) // the peer may not know this boot yet
 	}
@@ -206,6 +244,6 @@ func (l *Link) Open(now node.Time, datagram []byte) (Message, bool) {
 	return Message{
 		From: h.from, Boot: h.boot, Body: body, NewBoot: newBoot,
 		Newest: h.counter-uint64(h.part)+uint64(h.lastPart) >= p.seen.highest,
-		Stamp:  h.stamp, SentAfter: min(now, h.echo+node.AtLeast(h.held)), Arrived: now,
+		Stamp:  h.stamp, SentAfter: min(now, h.echo+node.AtLeast(h.held)), Arrived: now, Queued: queued,
 	}, whole || newBoot
 }

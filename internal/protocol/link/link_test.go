@@ -2,6 +2,7 @@ package link_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +17,11 @@ import (
 type text []byte
 
 func (t text) Fields(c *codec.Codec) { codec.Fixed(c, t) }
+
+func textOf(body []byte) string {
+	_, length := binary.Uvarint(body)
+	return string(body[length:])
+}
 
 type end struct {
 	node.Keys
@@ -46,7 +52,7 @@ func (e *end) take() (sent [][]byte) {
 func (e *end) bodies(now node.Time, datagrams [][]byte) (bodies []string) {
 	for _, d := range datagrams {
 		if m, ok := e.Open(now, d); ok && len(m.Body) > 0 {
-			bodies = append(bodies, string(m.Body))
+			bodies = append(bodies, textOf(m.Body))
 		}
 	}
 	return bodies
@@ -75,7 +81,7 @@ func TestDeliversOnceInAnyOrder(t *testing.T) {
 	late, _ := b.Open(2*time.Second, sent[1])
 	require.True(t, late.Newest)
 	early, _ := b.Open(2*time.Second, sent[0])
-	require.Equal(t, "one", string(early.Body))
+	require.Equal(t, "one", textOf(early.Body))
 	require.False(t, early.Newest)
 	require.Empty(t, b.bodies(2*time.Second, sent))
 }

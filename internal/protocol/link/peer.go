@@ -2,9 +2,6 @@ package link
 
 import (
 	"bytes"
-	"crypto/hmac"
-	"crypto/sha256"
-	"hash"
 	"slices"
 	"time"
 
@@ -13,11 +10,11 @@ import (
 
 // peer is what a link remembers of one other node.
 type peer struct {
-	id node.ID
-	// macs has one entry for each secret shared with it, as of the keys' generation.
-	macs       []hash.Hash
+	plan [planBytes]byte
+	id   node.ID
+	// secrets are those shared with it, as of the keys' generation.
+	secrets    []secret
 	generation uint64
-	sum        [sha256.Size]byte
 	sent       uint64
 
 	// boot was first heard from at met.
@@ -29,16 +26,6 @@ type peer struct {
 	trips               roundTrips
 	// echoed is the latest of this node's stamps that it has sent back.
 	echoed, nextRefusal node.Time
-}
-
-func (p *peer) tag(mac hash.Hash, sealed []byte) []byte {
-	mac.Reset()
-	mac.Write(sealed)
-	return mac.Sum(p.sum[:0])[:tagSize]
-}
-
-func (p *peer) authentic(sealed, tag []byte) bool {
-	return slices.ContainsFunc(p.macs, func(mac hash.Hash) bool { return hmac.Equal(p.tag(mac, sealed), tag) })
 }
 
 func (p *peer) meet(now node.Time, boot uint64) {
@@ -88,18 +75,21 @@ func (a *assembly) add(h *header, body []byte) ([]byte, bool) {
 
 // roundTrips keeps a median, which a peer's pause does not move as it would a mean.
 type roundTrips struct {
-	last   [5]time.Duration
-	count  int
-	median time.Duration
+	last     [5]time.Duration
+	count    int
+	median   time.Duration
+	shortest Shortest
 }
 
-func (r *roundTrips) sample(sinceEcho, held time.Duration) {
+// sample returns how long the trip spent in queues, or Untimed.
+func (r *roundTrips) sample(sinceEcho, held time.Duration) time.Duration {
 	if held > 250*time.Millisecond {
-		return // drift over the wait would swamp the trip
+		return Untimed // drift over the wait would swamp the trip
 	}
 	r.last[r.count%len(r.last)] = max(0, sinceEcho-held)
 	r.count++
 	sorted, n := r.last, min(r.count, len(r.last))
 	slices.Sort(sorted[:n])
 	r.median = sorted[(n-1)/2]
+	return r.shortest.Excess(max(0, sinceEcho-held))
 }

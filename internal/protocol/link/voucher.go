@@ -2,7 +2,6 @@ package link
 
 import (
 	"encoding/binary"
-	"hash"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -34,8 +33,8 @@ type Voucher [2]uint64
 // Vouch returns this agent's voucher for a relay. A stranger's is zero.
 func (l *Link) Vouch(relay node.ID, claim Claim) (v Voucher) {
 	if p := l.peer(relay); p != nil {
-		for i, mac := range p.macs {
-			v[i] = l.vouch(p, mac, l.cfg.ID, relay, claim)
+		for i := range p.secrets {
+			v[i] = l.vouch(&p.secrets[i], l.cfg.ID, relay, claim)
 		}
 	}
 	return v
@@ -44,8 +43,8 @@ func (l *Link) Vouch(relay node.ID, claim Claim) (v Voucher) {
 // Vouched reports whether an agent made this voucher for this relay.
 func (l *Link) Vouched(agent node.ID, claim Claim, v Voucher) bool {
 	if p := l.peer(agent); p != nil {
-		for _, mac := range p.macs {
-			if right := l.vouch(p, mac, agent, l.cfg.ID, claim); v[0] == right || v[1] == right {
+		for i := range p.secrets {
+			if right := l.vouch(&p.secrets[i], agent, l.cfg.ID, claim); v[0] == right || v[1] == right {
 				return true
 			}
 		}
@@ -53,10 +52,10 @@ func (l *Link) Vouched(agent node.ID, claim Claim, v Voucher) bool {
 	return false
 }
 
-func (l *Link) vouch(p *peer, mac hash.Hash, agent, relay node.ID, c Claim) uint64 {
-	l.claim = append(append(l.claim[:0], voucherDomain, version), l.cfg.Plan[:]...)
+func (l *Link) vouch(s *secret, agent, relay node.ID, c Claim) uint64 {
+	l.covered = append(append(l.covered[:0], voucherDomain, version), l.cfg.Plan[:]...)
 	for _, n := range [...]uint64{uint64(agent), uint64(relay), c.Epoch, c.Term, uint64(c.Leader), uint64(c.Group)} {
-		l.claim = binary.AppendUvarint(l.claim, n)
+		l.covered = binary.AppendUvarint(l.covered, n)
 	}
-	return binary.BigEndian.Uint64(p.tag(mac, l.claim))
+	return binary.BigEndian.Uint64(s.tag(l.covered, nil))
 }

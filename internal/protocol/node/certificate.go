@@ -16,11 +16,11 @@ type Certificate struct {
 	Entry Digest
 	// Groups names one group for each of the zone's relays.
 	Groups     []plan.Group
-	Signatures []Endorsement
+	Signatures []AgentSignature
 }
 
-// Endorsement is one agent's signature on an epoch.
-type Endorsement struct {
+// AgentSignature is one agent's signature on an epoch.
+type AgentSignature struct {
 	Agent     int
 	Signature Signature
 }

@@ -79,20 +79,12 @@ type Certified struct {
 	// Held lists the relays and sites that an operator holds; ZoneHeld is a hold on the whole zone.
 	Held     []ID
 	ZoneHeld bool
+	Modes    Modes
 }
 
 // Completed says that a relay has put a certificate together from the agents' signatures. The
 // leader may not have it yet, and if it fails then, never will.
 type Completed struct{ Certificate Certificate }
-
-// Confirmed says that the leader learned of a relay's group, for the retained record.
-type Confirmed struct {
-	Relay int
-	Group plan.Group
-	Epoch uint64
-	// Ago is how long the relay had then been on it.
-	Ago Time
-}
 
 // Elected says that an agent leads.
 type Elected struct{ Term uint64 }
@@ -125,7 +117,6 @@ func (Limited) event()   {}
 func (Stored) event()    {}
 func (Certified) event() {}
 func (Completed) event() {}
-func (Confirmed) event() {}
 func (Elected) event()   {}
 func (Deposed) event()   {}
 func (Recovered) event() {}

@@ -3,6 +3,8 @@ package node
 import (
 	"fmt"
 	"strconv"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // Role is what a node does. Its value is the letter that starts the node's name.
@@ -32,6 +34,20 @@ func id(role Role, number int) ID { return ID(role)<<roleShift | ID(number) }
 
 // Agent is the ID of one of a zone's agents.
 func Agent(zone, index int) ID { return id(RoleAgent, zone<<memberBits|index) }
+
+// Agents lists a zone's agents.
+func Agents(zone *plan.Zone) []ID { return members(Agent, zone.Index, zone.Agents) }
+
+// Relays lists a zone's relays.
+func Relays(zone *plan.Zone) []ID { return members(Relay, zone.Index, len(zone.Relays)) }
+
+func members(name func(zone, index int) ID, zone, count int) []ID {
+	ids := make([]ID, count)
+	for i := range ids {
+		ids[i] = name(zone, i)
+	}
+	return ids
+}
 
 // Relay is the ID of one of a zone's relays.
 func Relay(zone, index int) ID { return id(RoleRelay, zone<<memberBits|index) }

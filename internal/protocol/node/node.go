@@ -63,23 +63,28 @@ type Config struct {
 	// Boot is random, not zero, and new at each start. It also seeds the node's jitter.
 	Boot uint64
 	// Plan is the plan's digest.
-	Plan    Digest
+	Plan Digest
+	// Plans, at an operator, has the digest of each peer whose zone has run on through later plans.
+	Plans   map[ID]Digest
 	Keys    Keys
 	Outside Outside
-	// Control is set only by the test bed.
-	Control Control
 }
 
-// Control is a deliberately wrong behaviour, there to show that the checks can fail.
-type Control string
+// PlanOf is the digest that a peer must have.
+func (c *Config) PlanOf(peer ID) Digest {
+	if digest, other := c.Plans[peer]; other {
+		return digest
+	}
+	return c.Plan
+}
 
-// The controls.
-const (
-	Unordered     Control = "unordered"
-	LoneFallback  Control = "lone-fallback"
-	PerChange     Control = "per-change"
-	AlwaysDefault Control = "always-default"
-)
+// KeyGeneration changes whenever any of the node's keys may have.
+func (c *Config) KeyGeneration() uint64 {
+	if keys, ok := c.Keys.(Rotating); ok {
+		return keys.Generation()
+	}
+	return 0
+}
 
 // AtLeast is the least that d on one clock can be on another; each may drift by 1%.
 func AtLeast(d time.Duration) time.Duration { return d - d/49 }

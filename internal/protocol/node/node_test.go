@@ -17,3 +17,7 @@ func TestBoundsCoverOneFastAndOneSlowClock(t *testing.T) {
 		require.GreaterOrEqual(t, node.AtMost(slow), fast)
 	}
 }
+
+func TestAssertionsAreOnInEveryBuild(t *testing.T) {
+	require.PanicsWithValue(t, "broken invariant: epochs rise", func() { node.Assert(false, "epochs rise") })
+}

@@ -15,12 +15,19 @@ import (
 // longestRetry bounds the time between repeats of a request.
 const longestRetry = 250 * time.Millisecond
 
+// likelyTries covers the time that a leader usually takes to certify an order.
+const likelyTries = 4
+
 // Request is a message that is repeated until its replies satisfy the caller.
 type Request struct {
 	To      []node.ID
 	Message codec.Value
 	// Reply sees every message from those nodes, and reports whether the request is done.
-	Reply func(from node.ID, body codec.Value) bool
+	Reply func(now node.Time, from node.ID, body codec.Value) bool
+	// Likely, if set, is the only one of them that is asked at first.
+	Likely node.ID
+	// Pause is added to the time between repeats.
+	Pause time.Duration
 	// Until is when to give up. The caller keeps its own timer for that.
 	Until node.Time
 
@@ -33,12 +40,19 @@ type Operator struct {
 	link     *link.Link
 	observe  func(from node.ID, delay time.Duration, body codec.Value)
 	requests []*Request
+	numbers  uint64
 }
 
 // New returns an operator that shows observe every message that it gets, with the most that it
 // can have been delayed.
 func New(cfg node.Config, observe func(from node.ID, delay time.Duration, body codec.Value)) *Operator {
 	return &Operator{link: link.New(cfg), observe: observe}
+}
+
+// Next returns a number for an order or a read, higher than any before.
+func (o *Operator) Next() uint64 {
+	o.numbers++
+	return o.numbers
 }
 
 // Send sends a message once.
@@ -55,19 +69,21 @@ func (o *Operator) Receive(now node.Time, datagram []byte) {
 	if !ok {
 		return
 	}
-	body := wire.Decode(m.Body)
+	body := wire.Read(&m)
 	if body != nil && m.Newest {
 		o.observe(m.From, m.Arrived-m.SentAfter, body)
 	}
-	o.requests = slices.DeleteFunc(o.requests, func(r *Request) bool {
-		if !slices.Contains(r.To, m.From) {
-			return false
+	for _, r := range o.requests { // a reply may start another
+		if now >= r.Until || !slices.Contains(r.To, m.From) {
+			continue
 		}
 		if m.NewBoot {
 			r.repeatAt = now
 		}
-		return body != nil && r.Reply(m.From, body)
-	})
+		if body != nil && r.Reply(now, m.From, body) {
+			r.Until = now
+		}
+	}
 }
 
 // Step implements node.Machine.
@@ -78,13 +94,15 @@ func (o *Operator) Step(now node.Time) node.Time {
 		if now >= r.repeatAt {
 			var trip time.Duration
 			for _, to := range r.To {
-				o.link.Send(now, to, r.Message)
+				if r.Likely == 0 || to == r.Likely || r.repeats >= likelyTries {
+					o.link.Send(now, to, r.Message)
+				}
 				trip = max(trip, o.link.RoundTrip(to))
 			}
 			// Most requests finish within a few round trips, so the first repeats come quickly.
 			// A trip that was measured across a stall is corrected only by asking again.
 			r.repeats++
-			r.repeatAt = now + min(longestRetry, trip+time.Duration(r.repeats)*2*time.Millisecond)
+			r.repeatAt = now + min(longestRetry, r.Pause+trip+time.Duration(r.repeats)*2*time.Millisecond)
 		}
 		next = min(next, r.repeatAt)
 	}

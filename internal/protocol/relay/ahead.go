@@ -25,13 +25,13 @@ func (a *ahead) complete(agents int) *wire.Grant {
 	all := slices.Clone(c.Signatures)
 	for agent := range agents {
 		if s := a.signed[agent]; s != nil && agent != c.Leader && s.Epoch == c.Epoch && s.Term == c.Term && len(all) < node.Majority(agents) {
-			all = append(all, node.Endorsement{Agent: agent, Signature: s.Signature})
+			all = append(all, node.AgentSignature{Agent: agent, Signature: s.Signature})
 		}
 	}
 	if len(all) < node.Majority(agents) {
 		return nil
 	}
-	slices.SortFunc(all, func(a, b node.Endorsement) int { return a.Agent - b.Agent })
+	slices.SortFunc(all, func(a, b node.AgentSignature) int { return a.Agent - b.Agent })
 	a.grant, c.Signatures = nil, all
 	return g
 }

@@ -21,8 +21,8 @@ func (w *wear) count(now node.Time, spec *Spec) {
 // resting reports whether a move down must wait. One is allowed only if the budget would
 // also cover climbing back a rung at a time.
 func (w *wear) resting(now, since node.Time, spec *Spec) bool {
-	for len(w.switches) > 0 && now-w.switches[0] > 24*time.Hour {
+	for len(w.switches) > 0 && now-w.switches[0] > node.AtMost(24*time.Hour) {
 		w.switches = w.switches[1:]
 	}
-	return now-since < spec.Dwell || spec.DailySwitches > 0 && len(w.switches)+int(spec.Default) > spec.DailySwitches
+	return now-since < spec.restFor() || spec.DailySwitches > 0 && len(w.switches)+int(spec.Default) > spec.DailySwitches
 }

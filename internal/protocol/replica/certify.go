@@ -25,9 +25,9 @@ type follower struct {
 
 // Notice fills in the notice for one relay.
 func (p *Proof) Notice(relay int, n *wire.Notice) {
-	n.Claim, n.Witnesses = link.ClaimOf(&p.Certificate, relay), n.Witnesses[:0]
+	n.Claim, n.Vouchers = link.ClaimOf(&p.Certificate, relay), n.Vouchers[:0]
 	for _, f := range p.followers {
-		n.Witnesses = append(n.Witnesses, wire.Witness{Agent: f.agent, Voucher: f.vouchers[relay]})
+		n.Vouchers = append(n.Vouchers, wire.AgentVoucher{Agent: f.agent, Voucher: f.vouchers[relay]})
 	}
 }
 
@@ -39,26 +39,22 @@ type flight struct {
 	outvoted node.Time
 }
 
-// signed is an agent's latest assent, kept in case the acknowledgement is repeated.
+// signed is an agent's latest signatures, kept in case the acknowledgement is repeated.
 type signed struct {
-	index, term uint64
-	groups      []plan.Group
-	assent      *wire.Assent
+	index, term, keyGeneration uint64
+	groups                     []plan.Group
+	signatures                 *wire.Signatures
 }
 
 // Head is the state with every entry in the log, committed or not. All of it is committed
 // along with a leader's first entry.
 func (r *Replica) Head() *ledger.Entry {
-	head := r.log.state
-	head.Changes = slices.Clone(head.Changes)
-	for _, e := range r.log.unapplied() {
-		fold(&head, e)
-	}
-	return &head
+	return r.log.durable().head()
 }
 
 // Propose starts to certify an entry. The replica must lead, with no other entry in flight.
 func (r *Replica) Propose(now node.Time, entry *ledger.Entry) {
+	node.Assert(r.leads && r.flight == nil, "only a leader proposes, and one entry at a time")
 	must(r.raft.Propose(codec.Append(nil, entry)))
 	r.hasten(now)
 	r.drain(now)
@@ -73,75 +69,80 @@ func (r *Replica) Certified() *Proof {
 	if f == nil || !f.complete(r.agents) {
 		return nil
 	}
+	node.Assert(r.leads && f.Certificate.Term == r.log.term && f.Certificate.Epoch <= r.log.applied, "a certified epoch is committed, in the leader's term")
 	r.flight = nil
-	slices.SortFunc(f.Certificate.Signatures, func(a, b node.Endorsement) int { return a.Agent - b.Agent })
+	slices.SortFunc(f.Certificate.Signatures, func(a, b node.AgentSignature) int { return a.Agent - b.Agent })
 	slices.SortFunc(f.followers, func(a, b follower) int { return a.agent - b.agent })
 	return &f.Proof
 }
 
 func (f *flight) signedBy(agent int) bool {
-	return slices.ContainsFunc(f.Certificate.Signatures, func(e node.Endorsement) bool { return e.Agent == agent })
+	return slices.ContainsFunc(f.Certificate.Signatures, func(e node.AgentSignature) bool { return e.Agent == agent })
 }
 
 func (f *flight) complete(agents int) bool {
 	return len(f.Certificate.Signatures) >= node.Majority(agents) && f.signedBy(f.Certificate.Leader)
 }
 
-// unsigned returns the certificate for an epoch of the current term.
-func (r *Replica) unsigned(index uint64) (node.Certificate, bool) {
+// unsigned returns the certificate and the entry of an epoch of the current term. Any other has no entry.
+func (r *Replica) unsigned(index uint64) (node.Certificate, *ledger.Entry) {
 	if index > r.log.last() {
-		return node.Certificate{}, false
+		return node.Certificate{}, nil
 	}
 	entries, err := r.log.Entries(index, index+1, 1<<62)
 	if err != nil || entries[0].GetTerm() != r.log.term || len(entries[0].GetData()) == 0 || r.lead == 0 {
-		return node.Certificate{}, false
+		return node.Certificate{}, nil
 	}
 	data := entries[0].GetData()
-	return node.Certificate{
-		Epoch: index, Term: r.log.term, Leader: agentIndex(r.lead), Entry: digest(data), Groups: decodeEntry(data).Groups,
-	}, true
+	entry := decodeEntry(data)
+	return node.Certificate{Epoch: index, Term: r.log.term, Leader: agentIndex(r.lead), Entry: digest(data), Groups: entry.Groups}, entry
 }
 
 // sign signs and vouches for an entry that the disk has and this agent is acknowledging, if both
 // the entry and the acknowledgement are of its current term.
-func (r *Replica) sign(now node.Time, index, term uint64) *wire.Assent {
+func (r *Replica) sign(now node.Time, index, term uint64) *wire.Signatures {
 	if term != r.log.term {
 		return nil
 	}
-	if r.signed.index != index || r.signed.term != term {
-		c, ok := r.unsigned(index)
-		if !ok {
+	if r.signed.index != index || r.signed.term != term || r.signed.keyGeneration != r.cfg.KeyGeneration() {
+		c, entry := r.unsigned(index)
+		if entry == nil {
 			return nil
 		}
 		zone := r.cfg.ID.Zone()
-		assent := &wire.Assent{Signature: r.cfg.Keys.Sign(c.Statement(r.cfg.Plan, zone))}
+		signatures := &wire.Signatures{Signature: r.cfg.Keys.Sign(c.Statement(r.cfg.Plan, zone))}
 		if !r.leads {
-			r.tellMovers(now, &c, assent.Signature)
-			assent.Vouchers = make([]link.Voucher, len(c.Groups))
-			for i := range assent.Vouchers {
-				assent.Vouchers[i] = r.link.Vouch(node.Relay(zone, i), link.ClaimOf(&c, i))
+			if entry.Modes.In == 0 { // in a mode no grant is sent ahead
+				r.tellMovers(now, &c, signatures.Signature)
+			}
+			signatures.Vouchers = make([]link.Voucher, len(c.Groups))
+			for i := range signatures.Vouchers {
+				signatures.Vouchers[i] = r.link.Vouch(node.Relay(zone, i), link.ClaimOf(&c, i))
 			}
 		}
-		r.signed = signed{index, term, c.Groups, assent}
+		r.signed = signed{index, term, r.cfg.KeyGeneration(), c.Groups, signatures}
 	}
-	return r.signed.assent
+	return r.signed.signatures
 }
 
-func (r *Replica) collect(now node.Time, from node.ID, index uint64, assent *wire.Assent) {
+// collect takes in the signatures that came with an acknowledgement, and reports whether that may count. One
+// under a key that has since been retired may not: Raft would never ask for it again.
+func (r *Replica) collect(now node.Time, from node.ID, index uint64, signatures *wire.Signatures) bool {
 	f := r.flight
-	if f == nil || assent == nil || index != f.Certificate.Epoch || f.complete(r.agents) || f.signedBy(from.Index()) {
-		return
+	if f == nil || signatures == nil || index != f.Certificate.Epoch || f.complete(r.agents) || f.signedBy(from.Index()) {
+		return true
 	}
 	if from != r.cfg.ID {
-		if len(assent.Vouchers) != len(f.Certificate.Groups) || !r.cfg.Keys.Verify(from, f.statement, assent.Signature) {
-			return
+		if len(signatures.Vouchers) != len(f.Certificate.Groups) || !r.cfg.Keys.Verify(from, f.statement, signatures.Signature) {
+			return false
 		}
-		f.followers = append(f.followers, follower{from.Index(), assent.Vouchers})
+		f.followers = append(f.followers, follower{from.Index(), signatures.Vouchers})
 	}
-	f.Certificate.Signatures = append(f.Certificate.Signatures, node.Endorsement{Agent: from.Index(), Signature: assent.Signature})
+	f.Certificate.Signatures = append(f.Certificate.Signatures, node.AgentSignature{Agent: from.Index(), Signature: signatures.Signature})
 	if len(f.Certificate.Signatures) == node.Majority(r.agents) {
 		f.outvoted = now
 	}
+	return true
 }
 
 // Ahead returns the certificate in flight while the leader alone has signed it.

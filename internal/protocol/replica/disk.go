@@ -45,6 +45,7 @@ func (r *Replica) write(now node.Time) node.Time {
 	if now < w.retryAt {
 		return w.retryAt
 	}
+	node.Assert(r.recovery.adopted, "nothing is written before recovery")
 	w.dirty, w.writing, w.started, w.covered = false, true, now, len(w.held)
 	w.arriving = nil
 	for _, e := range r.log.unapplied() {
@@ -73,6 +74,7 @@ func (r *Replica) afterWrite(now node.Time, messages []*pb.Message) {
 // so nothing depends on what it left behind.
 func (r *Replica) Written(now node.Time, err error) {
 	w := &r.writer
+	node.Assert(w.writing, "an outcome follows a write")
 	w.writing, w.failing, w.took = false, err != nil, now-w.started
 	if w.failing {
 		w.dirty, w.retryAt = true, now+rewriteInterval

@@ -2,20 +2,15 @@ package replica
 
 import (
 	"cmp"
-	"crypto/sha256"
-
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"encoding/binary"
+	"errors"
+	"fmt"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 )
 
-const (
-	durableVersion = 1
-	// keptEntries is how far a follower may lag and still catch up without a snapshot.
-	keptEntries = 64
-)
+const durableVersion = 2
 
 // durable is everything that an agent keeps: a snapshot and the few entries after it. It is
 // small enough to write whole each time, so the disk needs no compaction.
@@ -31,22 +26,50 @@ type storedEntry struct {
 	data []byte
 }
 
-// blank is what every agent of a new zone starts from.
-func blank() *durable { return &durable{term: 1, index: 1, logTerm: 1} }
+// blank stands for no log at all. It is older than any, and never goes to disk.
+func blank() *durable { return &durable{index: 1} }
+
+func (d *durable) isBlank() bool { return d.logTerm == 0 }
 
 func (d *durable) Fields(c *codec.Codec) {
-	version := uint8(durableVersion)
+	version := uint64(durableVersion)
 	codec.Whole(c, &version)
 	codec.Whole(c, &d.term)
 	codec.Whole(c, &d.vote)
 	codec.Whole(c, &d.index)
 	codec.Whole(c, &d.logTerm)
-	c.Require(version == durableVersion && d.index > 0 && d.index < 1<<62)
-	d.state.Fields(c)
+	c.Require(d.index > 0 && d.index < 1<<62)
+	if version == 1 {
+		(*ledger.First)(&d.state).Fields(c)
+	} else {
+		d.state.Fields(c)
+	}
 	codec.List(c, &d.entries, func(c *codec.Codec, e *storedEntry) {
 		codec.Whole(c, &e.term)
 		codec.Bytes(c, &e.data)
+		if version == 1 && len(e.data) > 0 {
+			// Every agent rewrites an entry in the same way, so their logs still match.
+			var entry ledger.Entry
+			c.Require(codec.Decode(e.data, (*ledger.First)(&entry)) == nil)
+			e.data = codec.Append(nil, &entry)
+		}
 	})
+}
+
+// decodeDurable reads a state of this version or an earlier one.
+func decodeDurable(blob []byte) (*durable, error) {
+	if version, _ := binary.Uvarint(blob); version > durableVersion {
+		return nil, fmt.Errorf("the stored log has version %d, and this build reads up to %d", version, durableVersion)
+	}
+	var d durable
+	ok := codec.Decode(blob, &d) == nil && blob[0] > 0
+	for _, e := range d.entries {
+		ok = ok && (len(e.data) == 0 || wellFormed(e.data))
+	}
+	if !ok {
+		return nil, errors.New("the stored log is whole, but is not one that this build can read")
+	}
+	return &d, nil
 }
 
 func (d *durable) lastIndex() uint64 { return d.index + uint64(len(d.entries)) }
@@ -63,124 +86,11 @@ func (d *durable) moreUpToDate(than *durable) bool {
 	return cmp.Or(cmp.Compare(d.lastTerm(), than.lastTerm()), cmp.Compare(d.lastIndex(), than.lastIndex())) > 0
 }
 
-// log is Raft's storage. It runs ahead of the disk; nothing is acknowledged from it until
-// the disk has caught up.
-type log struct {
-	*raft.MemoryStorage
-	voters     []uint64
-	term, vote uint64
-	// state is the fold of every entry up to applied.
-	state   ledger.Entry
-	applied uint64
-}
-
-func newLog(d *durable, agents int) *log {
-	l := &log{MemoryStorage: raft.NewMemoryStorage()}
-	for i := range agents {
-		l.voters = append(l.voters, raftID(i))
-	}
-	l.restore(l.snapshotOf(d.index, d.logTerm, &d.state))
-	for i, e := range d.entries {
-		must(l.Append([]*pb.Entry{{Index: new(d.index + 1 + uint64(i)), Term: new(e.term), Data: e.data}}))
-	}
-	l.setHardState(d.term, d.vote, d.index)
-	return l
-}
-
-func (l *log) setHardState(term, vote, commit uint64) {
-	l.term, l.vote = term, vote
-	must(l.SetHardState(&pb.HardState{Term: &term, Vote: &vote, Commit: &commit}))
-}
-
-func (l *log) snapshotOf(index, term uint64, state *ledger.Entry) *pb.Snapshot {
-	return &pb.Snapshot{
-		Data:     codec.Append(nil, state),
-		Metadata: &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: &pb.ConfState{Voters: l.voters}},
-	}
-}
-
-// Snapshot implements raft.Storage, making one on demand.
-func (l *log) Snapshot() (*pb.Snapshot, error) {
-	return l.snapshotOf(l.applied, l.termAt(l.applied), &l.state), nil
-}
-
-func (l *log) restore(s *pb.Snapshot) {
-	must(l.ApplySnapshot(s))
-	l.state, l.applied = *decodeEntry(s.GetData()), s.GetMetadata().GetIndex()
-}
-
-func (l *log) apply(entries []*pb.Entry) {
-	for _, e := range entries {
-		if e.GetIndex() > l.applied {
-			fold(&l.state, e)
-			l.applied = e.GetIndex()
-		}
-	}
-	if first, _ := l.FirstIndex(); l.applied > first+2*keptEntries {
-		must(l.Compact(l.applied - keptEntries))
-	}
-}
-
-func (l *log) termAt(index uint64) uint64 {
-	term, err := l.Term(index)
-	must(err)
-	return term
-}
-
-func (l *log) last() uint64 {
-	index, _ := l.LastIndex()
-	return index
-}
-
-// unapplied returns the entries after the state.
-func (l *log) unapplied() []*pb.Entry {
-	if l.last() == l.applied {
-		return nil
-	}
-	entries, err := l.Entries(l.applied+1, l.last()+1, 1<<62)
-	must(err)
-	return entries
-}
-
-// durable returns the log as it goes to disk. It shares the log's memory.
-func (l *log) durable() *durable {
-	d := &durable{term: l.term, vote: l.vote, index: l.applied, logTerm: l.termAt(l.applied), state: l.state}
-	for _, e := range l.unapplied() {
-		d.entries = append(d.entries, storedEntry{e.GetTerm(), e.GetData()})
-	}
-	return d
-}
-
-// fold applies an entry, unless it is the empty one that starts a term.
-func fold(state *ledger.Entry, e *pb.Entry) {
-	if len(e.GetData()) > 0 {
-		state.Fold(decodeEntry(e.GetData()))
-	}
-}
-
-// decodeEntry decodes what was checked when it came in.
-func decodeEntry(data []byte) *ledger.Entry {
-	var e ledger.Entry
-	must(codec.Decode(data, &e))
-	return &e
-}
-
-func wellFormed(data []byte) bool { return codec.Decode(data, new(ledger.Entry)) == nil }
-
-func decodeDurable(blob []byte) (*durable, bool) {
-	var d durable
-	ok := codec.Decode(blob, &d) == nil
+// head is the state with every entry folded in.
+func (d *durable) head() *ledger.Entry {
+	head := d.state.Clone()
 	for _, e := range d.entries {
-		ok = ok && (len(e.data) == 0 || wellFormed(e.data))
+		fold(head, e.data)
 	}
-	return &d, ok
-}
-
-func digest(data []byte) [sha256.Size]byte { return sha256.Sum256(data) }
-
-// must stops the agent on a broken invariant: restarting is always safe, and going on is not.
-func must(err error) {
-	if err != nil {
-		panic(err)
-	}
+	return head
 }

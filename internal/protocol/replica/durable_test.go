@@ -2,12 +2,14 @@ package replica
 
 import (
 	"encoding/hex"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -20,8 +22,8 @@ const versionOne = "01" + "0502" + "0904" + // version; term and vote; snapshot 
 func TestOpensVersionOne(t *testing.T) {
 	blob, err := hex.DecodeString(versionOne)
 	require.NoError(t, err)
-	d, ok := decodeDurable(blob)
-	require.True(t, ok)
+	d, err := decodeDurable(blob)
+	require.NoError(t, err)
 	require.Equal(t, node.Change{
 		Site: 7, Incarnation: 2, Boot: 77, Seq: 3, Status: plan.Status{Connected: true, Output: 400}, Wish: 2,
 	}, d.state.Site(7))
@@ -30,14 +32,48 @@ func TestOpensVersionOne(t *testing.T) {
 	r := Replica{log: newLog(d, 3)}
 	require.Equal(t, uint64(11), r.log.last())
 	require.Equal(t, []plan.Group{1, 2}, r.Head().Groups)
-	require.Equal(t, blob, codec.Append(nil, r.log.durable()))
+	require.False(t, d.isBlank())
+	require.Equal(t, versionTwo, hex.EncodeToString(codec.Append(nil, r.log.durable())))
+}
+
+// versionTwo is the same state as version 2 stores it. Each entry gains a version, passes, an order, a base, modes and notes.
+const versionTwo = "02" + "0502" + "0904" +
+	"02" + "01" + "07024d0301900302" + "00" + "010103" + "020006" + "020106" + "00" + "0000" + "00" + inNormal + "00" +
+	"02" + "0500" + "0514" + "02" + "00000200000201" + "02" + "00" + "0000" + "00" + inNormal + "00"
+
+const inNormal = "00" + "0000000000"
+
+func TestOpensVersionTwo(t *testing.T) {
+	blob, err := hex.DecodeString(strings.Replace(versionTwo, "020106"+"00"+"0000"+"00", "020106"+"01016300"+"0809"+"07", 1))
+	require.NoError(t, err)
+	d, err := decodeDurable(blob)
+	require.NoError(t, err)
+	head := d.head()
+	require.Equal(t, []any{wire.Pass{Relay: 1, Digest: 99}, ledger.Order{Boot: 8, Number: 9}, uint64(7)}, []any{head.Pass(1), head.Order, head.Began})
+	require.Equal(t, blob, codec.Append(nil, d))
+}
+
+func TestAStateThatCannotBeReadIsNeverAnEmptyDisk(t *testing.T) {
+	for text, cause := range map[string]string{
+		"03" + versionTwo[2:]: "version 3",
+		"8002":                "version 256",
+		"00" + versionTwo[2:]: "not one that this build can read",
+		versionTwo + "00":     "not one that this build can read",
+		versionOne[:20]:       "not one that this build can read",
+		strings.Replace(versionTwo, "051402", "051403", 1): "not one that this build can read",
+	} {
+		blob, err := hex.DecodeString(text)
+		require.NoError(t, err)
+		_, err = Open(0, node.Config{}, nil, 3, nil, blob)
+		require.ErrorContains(t, err, cause, text)
+	}
 }
 
 func FuzzStoredState(f *testing.F) {
 	blob, _ := hex.DecodeString(versionOne)
 	f.Add(blob)
 	f.Fuzz(func(t *testing.T, blob []byte) {
-		if d, ok := decodeDurable(blob); ok {
+		if d, err := decodeDurable(blob); err == nil {
 			require.Equal(t, d.lastIndex(), newLog(d, 3).durable().lastIndex())
 		}
 	})

@@ -46,7 +46,7 @@ func (r *Replica) RoundTrip() time.Duration {
 	trips := make([]time.Duration, 0, 8)
 	for _, id := range r.others {
 		// Followers say nothing to each other while they hear a leader.
-		if trip := r.link.RoundTrip(id); trip > 0 && max(r.link.Echoed(id), r.doubt.expected) >= freshest-outage {
+		if trip := r.link.RoundTrip(id); trip > 0 && max(r.link.Echoed(id), r.detector.expected) >= freshest-outage {
 			trips = append(trips, trip)
 		}
 	}
@@ -58,11 +58,13 @@ func (r *Replica) RoundTrip() time.Duration {
 }
 
 // hearLeader starts the wait for the leader's next word. Its successor is the next agent along.
-func (r *Replica) hearLeader(now node.Time) {
+func (r *Replica) hearLeader(now node.Time, brisk bool) {
 	e := &r.election
 	e.electing, e.lostVotes, e.greetAt = false, 0, now+greetingInterval
 	e.turn = float64((r.cfg.ID.Index() - agentIndex(r.lead) - 1 + r.agents) % r.agents)
-	r.doubt.expected, r.doubt.probes = now+heartbeat, 0
+	if r.detector.expected, r.detector.probes = now+heartbeat, 0; brisk {
+		r.detector.expected = now + min(heartbeat, r.repair())
+	}
 }
 
 // standBy waits out an election.
@@ -99,10 +101,7 @@ func (r *Replica) follow(now node.Time) node.Time {
 	e := &r.election
 	// Without heartbeats, only greetings would show that the network has changed.
 	if now >= e.greetAt {
-		e.greetAt = now + greetingInterval
-		for _, id := range r.others {
-			r.link.Send(now, id, nil)
-		}
+		r.greet(now)
 	}
 	if !e.electing && r.probe(now) {
 		return min(r.probeAt(now), e.greetAt)
@@ -119,4 +118,11 @@ func (r *Replica) follow(now node.Time) node.Time {
 		r.drain(now)
 	}
 	return min(r.campaignAt(now), e.greetAt)
+}
+
+func (r *Replica) greet(now node.Time) {
+	r.election.greetAt = now + greetingInterval
+	for _, id := range r.others {
+		r.link.Send(now, id, nil)
+	}
 }

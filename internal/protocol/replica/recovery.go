@@ -21,6 +21,8 @@ import (
 //
 // Either way, every answer must be later than the last new boot met. Otherwise an entry could
 // pass from an agent that then loses its disk to one that has already answered.
+//
+// Neither is enough if most agents have no log. Then the zone waits: see begin.go.
 
 const longestRecoveryRetry = 250 * time.Millisecond
 
@@ -30,12 +32,15 @@ type recovery struct {
 	answers             []*answer
 	// adopted is set once the answers sufficed; the result must then reach the disk.
 	adopted bool
+	// founding is the log that this agent is trying to begin, if any.
+	founding *founding
 }
 
 type answer struct {
 	state *durable
 	// counts is set if it may be part of a majority.
 	counts, leads bool
+	promised      uint64
 }
 
 // recover asks the others again if it is time, and returns when it next is.
@@ -46,7 +51,7 @@ func (r *Replica) recover(now node.Time) node.Time {
 	}
 	if now >= rec.askAt {
 		for _, id := range r.others {
-			r.link.Send(now, id, &wire.Recover{})
+			r.link.Send(now, id, &wire.Recover{Base: rec.founding.base()})
 		}
 		rec.asked++
 		rec.askAt = now + max(r.RoundTrip(), min(longestRecoveryRetry, time.Duration(rec.asked)*25*time.Millisecond))
@@ -61,30 +66,56 @@ func (rec *recovery) startOver(now node.Time) {
 }
 
 func (r *Replica) answerRecovery(now node.Time, to node.ID) {
-	r.link.Send(now, to, &wire.Recovery{
-		Recovered: r.Recovered(), Leads: r.leads, State: codec.Append(nil, r.log.durable()),
-	})
+	reply := &wire.Recovery{Recovered: r.Recovered(), Leads: r.leads, State: codec.Append(nil, r.log.durable())}
+	if r.promise.to == to {
+		reply.Promised = r.promise.base
+	}
+	r.link.Send(now, to, reply)
 }
 
-func (r *Replica) takeRecovery(m *link.Message, body *wire.Recovery) {
+func (r *Replica) takeRecovery(now node.Time, m *link.Message, body *wire.Recovery) {
 	rec := &r.recovery
-	state, ok := decodeDurable(body.State)
-	if rec.adopted || !ok || m.SentAfter < rec.met {
+	state, err := decodeDurable(body.State)
+	if rec.adopted || err != nil || m.SentAfter < rec.met {
 		return
 	}
 	rec.answers[m.From.Index()] = &answer{
-		state: state, leads: body.Leads,
+		state: state, leads: body.Leads, promised: body.Promised,
 		counts: body.Recovered && m.SentAfter > rec.started+node.AtMost(campaignWindow),
 	}
+	switch t := r.tally(); {
+	case t.everyone && !t.unbegun || t.withLeader:
+		r.adopt(t.best, t.term)
+	case t.everyone:
+		r.found(now, &t)
+	}
+}
 
+// tally is what the answers so far come to, with this agent's own log.
+type tally struct {
+	best *durable
+	term uint64
+	// everyone and withLeader are the two sets of answers that are enough.
+	everyone, withLeader bool
+	// unbegun is set if too few agents have a log for one of them to be sure to have every entry.
+	unbegun bool
+}
+
+func (r *Replica) tally() tally {
 	best := r.log.durable()
-	term, answered, counted := best.term, 0, 0
+	term, answered, counted, logs := best.term, 0, 0, 0
+	if !best.isBlank() {
+		logs++
+	}
 	var countedTerm, leaderTerm uint64
-	for _, a := range rec.answers {
+	for _, a := range r.recovery.answers {
 		if a == nil {
 			continue
 		}
 		answered++
+		if !a.state.isBlank() {
+			logs++
+		}
 		term = max(term, a.state.term)
 		if a.state.moreUpToDate(best) {
 			best = a.state
@@ -97,12 +128,20 @@ func (r *Replica) takeRecovery(m *link.Message, body *wire.Recovery) {
 			}
 		}
 	}
-	if answered == len(r.others) || counted >= node.Majority(r.agents) && leaderTerm == countedTerm {
-		// A vote for itself stands for whichever it may have cast in that term.
-		best.term, best.vote = term, r.id
-		r.log = newLog(best, r.agents)
-		rec.adopted, rec.answers, r.writer.dirty = true, nil, true
+	return tally{
+		best: best, term: term, everyone: answered == len(r.others),
+		withLeader: counted >= node.Majority(r.agents) && leaderTerm == countedTerm,
+		unbegun:    logs < node.Majority(r.agents) && !r.promise.awaits(best),
 	}
+}
+
+// adopt makes a log this agent's own. It takes part once that is on disk.
+func (r *Replica) adopt(d *durable, term uint64) {
+	node.Assert(!r.recovery.adopted && term >= r.log.term, "an agent recovers once, and to no earlier term")
+	// A vote for itself stands for whichever it may have cast in that term.
+	d.term, d.vote = term, r.id
+	r.log = newLog(d, r.agents)
+	r.recovery.adopted, r.recovery.answers, r.recovery.founding, r.writer.dirty = true, nil, nil, true
 }
 
 // rejoin starts Raft on the recovered log, which is now on disk.

@@ -35,24 +35,28 @@ type Replica struct {
 	// acknowledged is set while Raft answers an acknowledgement.
 	acknowledged bool
 
-	writer   writer
-	recovery recovery
-	election election
-	doubt    doubt
-	reign    reign
-	flight   *flight
-	signed   signed
+	writer      writer
+	recovery    recovery
+	promise     promise
+	election    election
+	detector    detector
+	leaderState leaderState
+	flight      *flight
+	signed      signed
 }
 
 func raftID(agent int) uint64  { return uint64(agent) + 1 }
 func agentIndex(id uint64) int { return int(id) - 1 }
 
-// New returns a replica that has just started. A blob that does not decode counts as an
-// empty disk, which recovery makes good like any other.
-func New(now node.Time, cfg node.Config, l *link.Link, agents int, disk Disk, stored []byte) *Replica {
-	d, ok := decodeDurable(stored)
-	if !ok {
-		d = blank()
+// Open returns a replica that has just started, with what its disk has, if anything. A blob that
+// does not decode is an error, since starting would overwrite it.
+func Open(now node.Time, cfg node.Config, l *link.Link, agents int, disk Disk, stored []byte) (*Replica, error) {
+	d := blank()
+	if len(stored) > 0 {
+		var err error
+		if d, err = decodeDurable(stored); err != nil {
+			return nil, err
+		}
 	}
 	r := &Replica{
 		cfg: cfg, link: l, id: raftID(cfg.ID.Index()), agents: agents, log: newLog(d, agents),
@@ -65,10 +69,11 @@ func New(now node.Time, cfg node.Config, l *link.Link, agents int, disk Disk, st
 			r.others = append(r.others, node.Agent(cfg.ID.Zone(), i))
 		}
 	}
-	return r
+	return r, nil
 }
 
 func (r *Replica) startRaft(now node.Time) {
+	node.Assert(r.recovery.adopted && !r.log.durable().isBlank(), "only an agent that has recovered a log takes part")
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID: r.id, Storage: r.log, Applied: r.log.applied,
@@ -102,14 +107,15 @@ func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
 	if m.NewBoot {
 		r.recovery.startOver(now)
 	}
-	r.doubt.hear(now, m)
+	r.detector.hear(now, m)
 	switch body := body.(type) {
 	case *wire.Probe:
 		r.Reconfirm(now)
 	case *wire.Recover:
+		r.promiseTo(now, m.From, body.Base)
 		r.answerRecovery(now, m.From)
 	case *wire.Recovery:
-		r.takeRecovery(m, body)
+		r.takeRecovery(now, m, body)
 	case *wire.Raft:
 		if r.Recovered() {
 			r.takeRaft(now, m, body)
@@ -138,13 +144,13 @@ func (r *Replica) takeRaft(now node.Time, from *link.Message, body *wire.Raft) {
 	if m.GetType() == pb.MsgVoteResp && from.SentAfter < r.election.campaigned {
 		return // it answers a campaign of this agent's previous life, in the same term
 	}
-	r.step(now, m, body.Assent)
+	r.step(now, m, body.Signatures)
 	r.drain(now)
 	switch {
 	case r.leads && body.Term == r.log.term:
 		r.confirm(sender, from.SentAfter)
 	case r.lead == m.GetFrom() && m.GetTerm() == r.log.term && m.GetType() != pb.MsgPreVote:
-		r.hearLeader(now)
+		r.hearLeader(now, body.Brisk)
 	case m.GetType() == pb.MsgVote && r.log.vote == m.GetFrom():
 		r.standBy(now)
 	}
@@ -178,13 +184,15 @@ func (r *Replica) acceptable(m *pb.Message) bool {
 	}
 }
 
-func (r *Replica) step(now node.Time, m *pb.Message, assent *wire.Assent) {
+func (r *Replica) step(now node.Time, m *pb.Message, signatures *wire.Signatures) {
 	if m.GetType() == pb.MsgVoteResp && now > r.election.campaigned+campaignWindow {
 		return
 	}
 	if m.GetType() == pb.MsgAppResp && !m.GetReject() {
 		r.acknowledged = true
-		r.collect(now, node.Agent(r.cfg.ID.Zone(), agentIndex(m.GetFrom())), m.GetIndex(), assent)
+		if !r.collect(now, node.Agent(r.cfg.ID.Zone(), agentIndex(m.GetFrom())), m.GetIndex(), signatures) {
+			return
+		}
 	}
 	_ = r.raft.Step(m) // it fails only for proposals and strangers
 }
@@ -222,13 +230,16 @@ func (r *Replica) drain(now node.Time) {
 func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 	leads := state.RaftState == raft.StateLeader
 	if leads && !r.leads {
-		r.reign = reign{elected: now, beaten: now, inTerm: make([]node.Time, r.agents)}
+		r.leaderState = leaderState{elected: now, beaten: now, inTerm: make([]node.Time, r.agents)}
 		r.election.lostVotes = 0
 	} else if state.RaftState == raft.StateCandidate {
 		r.election.campaigned = now
 		r.standBy(now)
 	} else if !leads && (r.leads || state.Lead == raft.None && !r.election.electing) {
 		r.standBy(now)
+	}
+	if r.leads && !leads {
+		r.greet(now) // so that those who gave it up learn how slow a live leader can be
 	}
 	r.lead, r.leads, r.flight = state.Lead, leads, nil
 }
@@ -239,6 +250,7 @@ func (r *Replica) store(m *pb.Message) {
 		r.log.restore(m.GetSnapshot())
 		changed = true
 	}
+	node.Assert(len(m.GetEntries()) == 0 || m.GetEntries()[0].GetIndex() > r.log.applied, "no entry that is applied is replaced")
 	must(r.log.Append(m.GetEntries()))
 	if m.GetTerm() != 0 {
 		changed = changed || m.GetTerm() != r.log.term || m.GetVote() != r.log.vote
@@ -249,12 +261,12 @@ func (r *Replica) store(m *pb.Message) {
 
 func (r *Replica) deliver(now node.Time, messages []*pb.Message) {
 	for _, m := range messages {
-		var assent *wire.Assent
+		var signatures *wire.Signatures
 		if m.GetType() == pb.MsgAppResp && !m.GetReject() {
-			assent = r.sign(now, m.GetIndex(), m.GetTerm())
+			signatures = r.sign(now, m.GetIndex(), m.GetTerm())
 		}
 		if m.GetTo() == r.id {
-			r.step(now, m, assent)
+			r.step(now, m, signatures)
 			continue
 		}
 		if m.GetType() == pb.MsgPreVoteResp && !m.GetReject() {
@@ -263,7 +275,7 @@ func (r *Replica) deliver(now node.Time, messages []*pb.Message) {
 		encoded, err := proto.Marshal(m)
 		must(err)
 		to := node.Agent(r.cfg.ID.Zone(), agentIndex(m.GetTo()))
-		r.link.Send(now, to, &wire.Raft{Term: r.log.term, Message: encoded, Assent: assent})
+		r.link.Send(now, to, &wire.Raft{Term: r.log.term, Message: encoded, Signatures: signatures, Brisk: r.leads && r.announce(now)})
 		if m.GetType() == pb.MsgSnap {
 			// If it is lost, the follower's next refusal brings another.
 			r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)

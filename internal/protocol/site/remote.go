@@ -2,6 +2,7 @@ package site
 
 import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -15,15 +16,31 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 	if !m.Newest {
 		return // a request that was given up must not take effect after a later answer
 	}
-	remote := s.told != nil
+	driven := s.gear != nil && s.gear.equipment != nil
+	remote := s.told != nil && (!driven || !tell.Formed) // switchgear speaks for its own position
 	if last := s.told[m.From]; remote && tell.Status != nil && (m.Boot != last.boot || tell.Number > last.number) &&
-		max(int(tell.Status.Output), -int(tell.Status.Output)) <= plan.FullOutput {
+		tell.Status.Size() <= plan.FullOutput {
 		s.told[m.From] = request{m.Boot, tell.Number}
-		s.Set(now, *tell.Status)
+		if driven {
+			s.gear.ordered = true
+		} else if s.gear != nil {
+			s.tell(now, tell.Status.Connected, tell.Formed)
+		} else {
+			s.Set(now, *tell.Status)
+		}
 	}
 	told := &wire.Told{
 		Number: tell.Number, Remote: remote, Seq: s.seq, Status: s.status, Wish: s.wish, Limit: s.limit,
 		Epochs: make([]uint64, len(s.zones)),
+	}
+	if g := s.gear; g != nil {
+		told.Position, told.Declined = g.Position, g.declined
+	}
+	if g := s.gear; driven {
+		if g.ordered && tell.Status != nil && s.told[m.From] == (request{m.Boot, tell.Number}) {
+			g.pass(tell.Status.Connected)
+		}
+		told.Driven, told.Unread, told.Untaken = true, !g.known, g.ordered
 	}
 	for i, p := range s.zones {
 		if p.saved == s.seq {
@@ -31,4 +48,13 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		}
 	}
 	s.link.Send(now, m.From, told)
+}
+
+// pass hands an operator's request to the switchgear, which keeps it. Each repeat of the request earns
+// one write at most, so none is made long after its operator has given up.
+func (g *gear) pass(asks bool) {
+	g.ordered = !g.known || g.Asks != asks
+	if g.order = (device.SwitchCommand{Ask: g.known && g.ordered, To: plan.Home}); asks {
+		g.order.To = plan.Away
+	}
 }

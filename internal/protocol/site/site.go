@@ -1,34 +1,31 @@
 // Package site is the state machine beside each source and each tie.
 //
-// It may fall at any instant, and rises only as far as every zone that holds its promise has
-// permitted. A promise that is not renewed runs out, and then restricts nothing. A site that
-// starts assumes the strictest promise that its previous life could have made, and so needs
-// no disk.
+// A site may fall at any instant, and rises only as far as every zone that holds its promise has
+// permitted. A promise that is not renewed runs out, and then restricts nothing. The node promises
+// only what its equipment would keep to if the node died, and so needs no disk: a node that starts
+// finds its previous life's promise there.
 package site
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-const (
-	// longestWait is how long a site waits for a permit before it stops renewing its promise.
-	longestWait  = 2 * time.Second
-	longestRetry = time.Second
-	// alertInterval is the least time between alerts to the followers, round trips apart.
-	alertInterval = 10 * time.Millisecond
-)
+// longestWait is how long a site waits for a permit before it stops renewing its promise.
+const longestWait = 2 * time.Second
 
 // Spec is all that a site node needs of the plan.
 type Spec struct {
 	Site plan.Site `json:"site"`
 	// Agents[i] is the number of agents in Site.Zones[i].
 	Agents []int `json:"agents"`
+	// Isolates[i], at a switch, says that its mode in Site.Zones[i] is not proven with it Home.
+	Isolates []bool `json:"isolates,omitempty"`
 	// Remote sites take their status from an operator's gateway, which passes their limit back.
 	Remote bool `json:"remote,omitempty"`
 }
@@ -38,31 +35,40 @@ func SpecOf(p *plan.Plan, index int) Spec {
 	spec := Spec{Site: p.Sites[index]}
 	for _, z := range spec.Site.Zones {
 		spec.Agents = append(spec.Agents, p.Zones[z].Agents)
+		if mode := p.Zones[z].ModeOf(index); spec.Site.Control == plan.Switched {
+			spec.Isolates = append(spec.Isolates, mode > 0 && p.Zones[z].Modes[mode-1].Isolated)
+		}
 	}
 	return spec
 }
 
-// Site is a node.Machine.
+// Site is a node.Machine and a device.SiteNode.
 type Site struct {
 	cfg   node.Config
 	site  plan.Site
 	link  *link.Link
 	zones []promise
+	// driver is nil at a remote site, whose operator keeps it to its limit.
+	driver *driver
+	// gear is set at a switch.
+	gear *gear
 
 	status      plan.Status
 	seq         uint64
 	wish, limit plan.Level
 	wishNumber  uint64
 	greeted     bool
-	// told has each operator's last request, at a remote site; elsewhere it is nil.
+	// told has each operator's last request, at a remote site or a switch; elsewhere it is nil.
 	told map[node.ID]request
 }
 
-// promise is the site's standing with one zone.
+// promise is the site's standing with one zone: until the deadline, it passes cap only on a permit.
 type promise struct {
-	leader   node.Allegiance
+	leader   node.KnownLeader
 	cap      plan.Level
 	deadline node.Time
+	// inherited is set until the zone asks this life for a promise.
+	inherited bool
 	// satisfied is when the cap last covered the wish.
 	satisfied node.Time
 	saved     uint64
@@ -70,47 +76,80 @@ type promise struct {
 	// doubtful is set while a remote site may be above cap on a permit from its previous life.
 	doubtful bool
 
-	reportDue        bool
-	retryAt, alerted node.Time
-	retries          int
+	permits permits
+	reporting
 }
 
-// New returns a site that has just started, and is off.
+// New returns a site with no equipment that has just started. It must stay off until it is permitted.
 func New(now node.Time, cfg node.Config, spec Spec) *Site {
 	s := &Site{cfg: cfg, site: spec.Site, link: link.New(cfg)}
 	if spec.Remote {
 		s.told = map[node.ID]request{}
 	}
 	for i, z := range spec.Site.Zones {
-		p := promise{leader: node.Allegiance{Zone: z, Agents: spec.Agents[i]}, satisfied: now, doubtful: spec.Remote}
+		p := promise{leader: node.KnownLeader{Zone: z, Agents: spec.Agents[i]}, satisfied: now, doubtful: spec.Remote}
 		if s.site.Control == plan.Permit {
 			p.deadline = now + plan.Promise
 		}
+		p.permits.isolates = i >= len(spec.Isolates) || spec.Isolates[i]
 		s.zones = append(s.zones, p)
+	}
+	if s.site.Control == plan.Switched {
+		s.gear = &gear{sent: now - watchInterval}
 	}
 	return s
 }
 
-// Inherit keeps a level that the previous life left in force, such as a tie that is still
-// closed. That life held it, so it needs no permit. Call it first, before any Set or Step.
-func (s *Site) Inherit(now node.Time, level plan.Level) {
-	s.wish = level
+// Start returns a node that has just started beside its equipment. It leaves the limit that it finds alone.
+func Start(now node.Time, cfg node.Config, spec Spec, behaviour device.SiteSpec, equipment device.Site) *Site {
+	spec.Remote = false
+	s := New(now, cfg, spec)
+	s.driver = newDriver(now, &s.site, behaviour, equipment)
 	for i := range s.zones {
-		s.zones[i].cap = level
+		s.zones[i].inherited = true
 	}
-	s.settle(now)
+	return s
 }
 
 // Limit is the highest level that the site may give now.
 func (s *Site) Limit() plan.Level { return s.limit }
 
-// Bound reports whether any promise, of this life or the last, still binds the site.
-func (s *Site) Bound(now node.Time) bool {
-	return slices.ContainsFunc(s.zones, func(p promise) bool { return now < p.deadline })
+// Answered implements device.SiteNode.
+func (s *Site) Answered(now node.Time, answer device.SiteAnswer) {
+	s.driver.answered(now, answer)
+	s.measure(now)
 }
 
-// Set takes in what the site would do if nothing held it back. If that is less than before,
-// the site must already have fallen.
+// Changed implements device.SiteNode.
+func (s *Site) Changed(now node.Time, reading *device.SiteReading) {
+	s.driver.changed(reading)
+	s.measure(now)
+}
+
+// measure takes in the equipment's last reading. A fall is reported at once, so that the zone saves it
+// while the equipment obeys; the cap follows only then.
+func (s *Site) measure(now node.Time) {
+	r := s.driver.reading
+	if r == nil || s.seq == 0 && !s.driver.settled {
+		return
+	}
+	for i := range s.zones {
+		switch p := &s.zones[i]; {
+		case !p.inherited:
+		case r.Level == s.site.Top() && s.driver.written.Revert == 0:
+			p.deadline = min(p.deadline, now) // the timer outlasts any promise, and has run out
+		case s.seq == 0:
+			p.cap = r.Level // the previous life wrote no limit above its caps
+		}
+	}
+	moved := int(r.Offered.Output) - int(s.status.Output)
+	if s.seq == 0 || s.site.Wish(s.wish, r.Offered) != s.wish || moved != 0 && max(moved, -moved) >= s.driver.spec.Deadband {
+		s.Set(now, r.Offered)
+	}
+}
+
+// Set takes in what the site would do if nothing held it back. At a site with no equipment, a fall
+// must already have happened.
 func (s *Site) Set(now node.Time, status plan.Status) {
 	s.settle(now)
 	wish := s.site.Wish(s.wish, status)
@@ -121,20 +160,39 @@ func (s *Site) Set(now node.Time, status plan.Status) {
 	s.seq++
 	s.cfg.Outside.Emit(node.Reported{Boot: s.cfg.Boot, Seq: s.seq, Status: status, Wish: wish})
 	for i := range s.zones {
-		s.zones[i].reportDue, s.zones[i].retries = true, 0
+		p := &s.zones[i]
+		if p.reportDue, p.retries = true, 0; p.saved+1 == s.seq {
+			p.alerted, p.alerts = now, 0 // a new wait, however long that for a permit has been
+		}
 	}
 	s.settle(now)
 }
 
-// settle brings the caps and the limit up to date with the wish and the time.
+// keeps is the level that the site keeps to whatever becomes of its node.
+func (s *Site) keeps(now node.Time) plan.Level {
+	if s.driver == nil {
+		return 0
+	}
+	return s.driver.keeps(now)
+}
+
+// settle brings the caps and the limit up to date with the wish, the equipment and the time.
 func (s *Site) settle(now node.Time) {
-	limit := s.wish
+	limit, needed := s.wish, max(s.wish, s.keeps(now))
 	for i := range s.zones {
 		p := &s.zones[i]
-		if p.cap >= s.wish || now >= p.deadline {
-			p.cap, p.satisfied, p.doubtful = s.wish, now, p.doubtful && s.seq == 0
+		if p.cap >= needed || now >= p.deadline {
+			p.cap = needed
+		}
+		if p.cap >= s.wish {
+			p.satisfied, p.doubtful = now, p.doubtful && s.seq == 0
 		}
 		limit = min(limit, p.cap)
+	}
+	if s.gear != nil {
+		if limit = 0; s.gear.Position == plan.Away {
+			limit = s.site.Top()
+		}
 	}
 	if limit != s.limit {
 		s.limit = limit
@@ -149,11 +207,17 @@ func (s *Site) Receive(now node.Time, datagram []byte) {
 		return
 	}
 	s.settle(now)
-	switch body := wire.Decode(m.Body).(type) {
+	switch body := wire.Read(&m).(type) {
 	case *wire.SiteGrant:
 		for i := range s.zones {
 			if p := &s.zones[i]; p.leader.Admit(&s.cfg, m.From, body.Term, body.Certificate) {
 				s.obey(now, p, body)
+			}
+		}
+	case *wire.Recover:
+		for i := range s.zones {
+			if p := &s.zones[i]; m.From == node.Agent(p.leader.Zone, m.From.Index()) {
+				s.link.Send(now, m.From, &wire.Recovery{Term: p.leader.Term, Epoch: p.epoch})
 			}
 		}
 	case *wire.Tell:
@@ -164,77 +228,71 @@ func (s *Site) Receive(now node.Time, datagram []byte) {
 }
 
 func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
+	p.backlog = min(g.Backlog, longestRetry)
 	if g.Saved > p.saved && g.Saved <= s.seq {
 		p.saved, p.epoch = g.Saved, g.Epoch
+		p.alerted, p.alerts = now, 0 // the leader lives, so the wait for the rest starts afresh
 		s.cfg.Outside.Emit(node.Saved{Zone: p.leader.Zone, Boot: s.cfg.Boot, Seq: g.Saved, Epoch: g.Epoch})
+	}
+	if g.Yield && s.site.Control == plan.Permit {
+		p.cap = min(p.cap, s.wish)
 	}
 	if g.WishNumber == s.wishNumber && g.Permit > p.cap {
 		p.cap = g.Permit
 		s.settle(now)
 	}
+	p.inherited = p.inherited && !g.Renew
+	if g.Renew && s.driver != nil {
+		s.driver.renewed = true
+	}
 	if g.Renew && g.Stamp <= now && s.site.Control == plan.Permit && now-p.satisfied < longestWait {
 		p.deadline = max(p.deadline, g.Stamp+plan.Promise)
 	}
-	p.reportDue = p.reportDue || g.Ask
+	if s.gear != nil && g.Switch != nil {
+		s.permit(p, g)
+	}
+	p.asked = p.asked || g.Ask
 }
 
 // Step implements node.Machine.
 func (s *Site) Step(now node.Time) node.Time {
 	s.settle(now)
-	next := node.Never
+	next := s.restrict(now)
 	for i := range s.zones {
 		p := &s.zones[i]
 		for a := 0; !s.greeted && a < p.leader.Agents; a++ {
 			s.link.Send(now, node.Agent(p.leader.Zone, a), nil)
 		}
-		if p.cap < s.wish {
+		if now < p.deadline && (p.cap < s.wish || s.driver != nil) {
 			next = min(next, p.deadline)
 		}
-		if p.leader.Leader == 0 {
-			continue // each new leader asks
-		}
-		waiting := p.saved < s.seq || p.cap < s.wish
-		if p.reportDue || waiting && now >= p.retryAt {
-			s.report(now, p)
-		}
-		if waiting {
-			next = min(next, p.retryAt, s.alert(now, p))
+		// Each new leader asks. To a zone, equipment that cannot be read is a silent site.
+		if p.leader.Leader != 0 && (s.driver == nil || s.seq > 0 && s.driver.reading != nil) && (s.gear == nil || s.gear.known) {
+			next = min(next, s.inform(now, p))
 		}
 	}
 	s.greeted = true
 	return next
 }
 
-func (s *Site) report(now node.Time, p *promise) {
-	report := &wire.SiteReport{
-		Term: p.leader.Term, Seq: s.seq, Saved: p.saved, Status: s.status,
-		WishNumber: s.wishNumber, Wish: s.wish, Cap: p.cap,
+// restrict keeps the equipment to the limit until the last promise ends. Promises that are all inherited
+// are left to the equipment's timer, which a write could only prolong. If reads prolong it too, writes must shorten it.
+func (s *Site) restrict(now node.Time) node.Time {
+	if s.gear != nil {
+		return s.operate(now)
 	}
-	if !p.doubtful {
-		report.Remaining = max(0, p.deadline-now)
+	if s.driver == nil {
+		return node.Never
 	}
-	s.link.Send(now, p.leader.Leader, report)
-	p.reportDue = false
-	p.retryAt = now + p.backOff(s.link.Patience(p.leader.Leader))
-	p.retries = min(p.retries+1, 12)
-}
-
-// alert lets the followers notice at once if the leader that the site waits for is dead. It
-// returns when the wait will again have lasted longer than a save should.
-func (s *Site) alert(now node.Time, p *promise) node.Time {
-	interval := p.backOff(alertInterval + 2*s.link.RoundTrip(p.leader.Leader))
-	if now >= p.alerted+interval {
-		p.alerted = now
-		for a := range p.leader.Agents {
-			if id := node.Agent(p.leader.Zone, a); id != p.leader.Leader {
-				s.link.Send(now, id, &wire.Waiting{Seq: s.seq, Status: s.status, Wish: s.wish})
-			}
+	level, until, renewed := s.site.Top(), now, false
+	for i := range s.zones {
+		if p := &s.zones[i]; now < p.deadline {
+			node.Assert(s.limit <= p.cap, "a site's limit is within each promise")
+			level, until, renewed = s.limit, max(until, p.deadline), renewed || !p.inherited
 		}
 	}
-	return p.alerted + interval
-}
-
-// backOff lengthens a wait as the retries mount.
-func (p *promise) backOff(wait time.Duration) time.Duration {
-	return min(longestRetry, wait<<(p.retries/2))
+	if s.seq == 0 || s.site.Control != plan.Permit || until > now && !renewed && !s.driver.spec.ReadsRestart {
+		until = 0
+	}
+	return s.driver.step(now, level, until)
 }

@@ -38,7 +38,7 @@ type grant struct {
 
 type relay struct {
 	fallback           plan.Group
-	hold, stagger      time.Duration
+	lease, stagger     time.Duration
 	primaries, backups []neighbour
 
 	// on is the group last confirmed in this term and boot, or Inactive.
@@ -47,11 +47,16 @@ type relay struct {
 	unanswered []grant
 	// Its deadline lies between earliest and latest.
 	earliest, latest node.Time
+	// stuck is set if its device cannot be trusted to fall back.
+	stuck bool
 }
+
+// lapsed reports whether it must have fallen back.
+func (r *relay) lapsed(now node.Time) bool { return !r.stuck && now > r.latest+r.stagger }
 
 // lowest is the fastest group that it may be on.
 func (r *relay) lowest(now node.Time) plan.Group {
-	if now > r.latest+r.stagger {
+	if r.lapsed(now) {
 		return r.fallback
 	}
 	return r.may.low
@@ -67,8 +72,8 @@ func New(now node.Time, zone *plan.Zone) *Zone {
 	for i := range z.relays {
 		r := &zone.Relays[i]
 		z.relays[i] = relay{
-			fallback: r.Default(), hold: r.Hold, stagger: node.AtMost(r.Stagger),
-			may: span{1, r.Default()}, latest: now + node.AtMost(r.Hold),
+			fallback: r.Default(), lease: r.Lease, stagger: node.AtMost(r.Stagger),
+			may: span{1, r.Default()}, latest: now + node.AtMost(r.Lease),
 		}
 	}
 	for i := range zone.Pairs {
@@ -85,18 +90,32 @@ func (z *Zone) Deadline(r int) (earliest, latest node.Time) {
 	return z.relays[r].earliest, z.relays[r].latest
 }
 
+// OnDefault is when a relay is sure to have no lease, if it is granted none.
+func (z *Zone) OnDefault(r int) node.Time {
+	switch relay := &z.relays[r]; {
+	case relay.may.low == relay.fallback:
+		return 0
+	case relay.stuck:
+		return node.Never
+	default:
+		return relay.latest + relay.stagger + 1
+	}
+}
+
 // Only reports whether the relay can be on no other group than g before its deadline.
 func (z *Zone) Only(r int, g plan.Group) bool { return z.relays[r].may == span{g, g} }
 
 // Granted notes a grant about to be sent, and the latest deadline that it can give.
 func (z *Zone) Granted(now node.Time, r int, number uint64, g plan.Group, latest node.Time) {
 	relay := &z.relays[r]
+	node.Assert(g != plan.Inactive && g <= relay.fallback, "a grant names a group of the ladder")
+	node.Assert(latest <= now+node.AtMost(relay.lease), "no lease is longer than the plan's")
 	if u := relay.unanswered; len(u) == maxUnanswered {
 		u[1].groups, u[1].latest = u[1].groups.with(u[0].groups), max(u[1].latest, u[0].latest)
 		relay.unanswered = slices.Delete(u, 0, 1)
 	}
 	relay.unanswered = append(relay.unanswered, grant{number, span{g, g}, latest})
-	if now > relay.latest+relay.stagger {
+	if relay.lapsed(now) {
 		// It has fallen back, and a new lease must not bring its old groups back to life.
 		relay.may = span{relay.fallback, relay.fallback}
 		relay.on = plan.Inactive
@@ -110,25 +129,23 @@ func (z *Zone) Restarted(r int) { z.relays[r].on, z.relays[r].unanswered = plan.
 // Answered takes in a relay's newest report, which answers a grant of this term.
 func (z *Zone) Answered(r int, report *wire.RelayReport, m *link.Message) {
 	relay := &z.relays[r]
-	remaining := min(report.Remaining, relay.hold)
-	if remaining > 0 {
-		relay.earliest = max(relay.earliest, m.SentAfter+node.AtLeast(remaining))
-	}
-	latest := m.Arrived + node.AtMost(remaining)
 	if report.Unsure {
-		if relay.on = plan.Inactive; report.Group != plan.Inactive {
-			relay.may = relay.may.with(span{report.Group, report.Group})
-		}
-		relay.latest = max(relay.latest, latest)
+		relay.on = plan.Inactive // to the rule, this is silence
 		return
 	}
+	if assured := min(report.Assured, relay.lease); assured > 0 {
+		relay.earliest = max(relay.earliest, m.SentAfter+node.AtLeast(assured))
+	}
+	latest := m.Arrived + node.AtMost(min(report.Remaining, relay.lease))
 	if relay.on != plan.Inactive {
 		latest = min(latest, relay.latest) // a late report must not loosen what is known
 	}
-	relay.on, relay.may, relay.latest = report.Group, span{report.Group, report.Group}, latest
-	if report.Group == plan.Inactive {
-		relay.may = span{relay.fallback, 1} // it trips nothing
+	relay.on, relay.latest = report.Group, latest
+	if report.Local || report.Group > relay.fallback {
+		// No lease binds a person or another mode. Its backups make ready for its default, and nothing waits for it.
+		relay.on = relay.fallback
 	}
+	relay.may, relay.stuck = span{relay.on, relay.on}, report.WatchdogFailed
 	relay.unanswered = slices.DeleteFunc(relay.unanswered, func(g grant) bool { return g.number <= report.Answered })
 	for _, g := range relay.unanswered {
 		relay.may, relay.latest = relay.may.with(g.groups), max(relay.latest, g.latest)

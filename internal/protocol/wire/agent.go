@@ -9,8 +9,10 @@ type Raft struct {
 	// Term is the sender's at the moment of sending, which may be later than the message's own.
 	Term    uint64
 	Message []byte
-	// Assent is to the entry that the message acknowledges.
-	Assent *Assent
+	// Signatures are on the entry that the message acknowledges.
+	Signatures *Signatures
+	// Brisk says that the leader has a change of mode in hand, and will be heard again soon.
+	Brisk bool
 }
 
 // Fields implements codec.Value.
@@ -18,7 +20,8 @@ func (m *Raft) Fields(c *codec.Codec) {
 	kindRaft.fields(c)
 	codec.Whole(c, &m.Term)
 	codec.Bytes(c, &m.Message)
-	codec.Optional(c, &m.Assent, assent)
+	codec.Optional(c, &m.Signatures, signatures)
+	codec.Flags(c, &m.Brisk)
 }
 
 // Probe asks the leader for a heartbeat.
@@ -27,17 +30,29 @@ type Probe struct{}
 // Fields implements codec.Value.
 func (*Probe) Fields(c *codec.Codec) { kindProbe.fields(c) }
 
-// Recover asks another agent for its log. The asker's boot id is the nonce.
-type Recover struct{}
+// Recover asks a node what it knows of the zone's log. The asker's boot id is the nonce.
+type Recover struct {
+	// Base, unless it is 0, also asks an agent to leave every term below it, so that a log can begin there.
+	Base uint64
+}
 
 // Fields implements codec.Value.
-func (*Recover) Fields(c *codec.Codec) { kindRecover.fields(c) }
+func (m *Recover) Fields(c *codec.Codec) {
+	kindRecover.fields(c)
+	codec.Whole(c, &m.Base)
+}
 
-// Recovery answers Recover.
+// Recovery answers Recover. An agent gives its log. A relay or a site gives only the fields from Term on.
 type Recovery struct {
 	Recovered, Leads bool
 	// State is in the form that goes to disk.
 	State []byte
+	// Promised is the Base that this boot has last granted to the asker.
+	Promised uint64
+	// Term and Epoch are the highest that it has met, or 0.
+	Term, Epoch uint64
+	// Stays are a relay's, for an operator who has no leader to ask.
+	Stays []Stay
 }
 
 // Fields implements codec.Value.
@@ -45,4 +60,8 @@ func (m *Recovery) Fields(c *codec.Codec) {
 	kindRecovery.fields(c)
 	codec.Flags(c, &m.Recovered, &m.Leads)
 	codec.Bytes(c, &m.State)
+	codec.Whole(c, &m.Promised)
+	codec.Whole(c, &m.Term)
+	codec.Whole(c, &m.Epoch)
+	Stays(c, &m.Stays)
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -19,6 +20,8 @@ const (
 	OneRelay
 	// OneSite counts a site, by its index in the plan, at nameplate whatever it reports.
 	OneSite
+	// ModeOrder is no hold. It is the subject of the note on the last order for a mode.
+	ModeOrder
 )
 
 // Hold takes something out of adaptive service.
@@ -35,12 +38,101 @@ func Holds(c *codec.Codec, holds *[]Hold) {
 	})
 }
 
-// Ask is an operator's request for a View, with any holds to place or release. It is
-// repeated until a view confirms them.
+// Author says who gave an order, why, and when. Each may be empty.
+type Author struct {
+	By, Reason string
+	// At is in seconds since 1970.
+	At int64
+}
+
+// Note is one person's part in a hold, which stands until each of them has released theirs.
+type Note struct {
+	Hold
+	Author
+}
+
+func author(c *codec.Codec, a *Author) {
+	by, reason := []byte(a.By), []byte(a.Reason)
+	codec.Bytes(c, &by)
+	codec.Bytes(c, &reason)
+	if a.By != string(by) || a.Reason != string(reason) { // only a reader may write to it
+		a.By, a.Reason = string(by), string(reason)
+	}
+	codec.Whole(c, &a.At)
+}
+
+// Notes lays out a list of notes.
+func Notes(c *codec.Codec, notes *[]Note) {
+	codec.List(c, notes, func(c *codec.Codec, n *Note) {
+		codec.Whole(c, &n.Subject)
+		codec.Whole(c, &n.Index)
+		author(c, &n.Author)
+	})
+}
+
+// Pass says that commissioning has watched a relay fall back.
+type Pass struct {
+	Relay int
+	// Digest is that of the device and its settings, or 0 for no pass.
+	Digest uint64
+	// Revoked says that it has none because the leader took it away.
+	Revoked bool
+}
+
+// Passes lays out a list of passes.
+func Passes(c *codec.Codec, passes *[]Pass) {
+	codec.List(c, passes, func(c *codec.Codec, p *Pass) {
+		codec.Whole(c, &p.Relay)
+		codec.Whole(c, &p.Digest)
+		codec.Flags(c, &p.Revoked)
+	})
+}
+
+// Ask is an operator's request for a View, with any order. It is repeated until a view satisfies it.
 type Ask struct {
-	// Number rises with each order of an operator's boot, and is 0 in a mere question.
+	// Number rises with each order of an operator's boot, and is 0 in a mere question. A zone
+	// carries out an order once, and never after one with a higher number.
 	Number         uint64
 	Place, Release []Hold
+	Passes         []Pass
+	// Read, unless it is 0, has a leader put off its view until a majority has shown that it still
+	// led when this arrived. Hurry has it ask them at once.
+	Read  uint64
+	Hurry bool
+	// Moved is the number of moves that the asker has seen in the term Term.
+	Term, Moved uint64
+	Begin       *Begin
+	// Mode orders a mode, by its number in the zone.
+	Mode *int
+	// Author's holds are the ones that are placed or released.
+	Author Author
+	Bypass *Bypass
+	// Given is when, on the asker's clock, a release was given. It undoes nothing that a person chose later.
+	Given node.Time
+}
+
+// Bypass declares a relay out, by its index in the zone, or asks it back.
+type Bypass struct {
+	Relay int
+	Out   bool
+	// InService, without Out, says that it is not bypassed, whatever is remembered of a lost log.
+	InService bool
+}
+
+// MaxBase keeps epochs within the whole numbers that every reader of JSON holds exactly.
+const MaxBase = 1<<53 - 1<<48
+
+// Begin asks one boot of one agent to start a log for its zone.
+type Begin struct {
+	Boot uint64
+	// Base is the first term and index of that log.
+	Base uint64
+	// Holds are those that it starts with, besides any that the agents find reason for.
+	Holds []Note
+	// Mode is the number of the mode that the operator confirms.
+	Mode int
+	// Out is the relay that the operator says is bypassed, and Doubted one that the asker last saw out.
+	Out, Doubted node.ID
 }
 
 // Fields implements codec.Value.
@@ -49,6 +141,26 @@ func (m *Ask) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Number)
 	Holds(c, &m.Place)
 	Holds(c, &m.Release)
+	Passes(c, &m.Passes)
+	codec.Whole(c, &m.Read)
+	codec.Flags(c, &m.Hurry)
+	codec.Optional(c, &m.Begin, func(c *codec.Codec, b *Begin) {
+		codec.Whole(c, &b.Boot)
+		codec.Whole(c, &b.Base)
+		Notes(c, &b.Holds)
+		codec.Whole(c, &b.Mode)
+		codec.Whole(c, &b.Out)
+		codec.Whole(c, &b.Doubted)
+	})
+	codec.Optional(c, &m.Mode, codec.Whole)
+	codec.Whole(c, &m.Term)
+	codec.Whole(c, &m.Moved)
+	author(c, &m.Author)
+	codec.Optional(c, &m.Bypass, func(c *codec.Codec, b *Bypass) {
+		codec.Whole(c, &b.Relay)
+		codec.Flags(c, &b.Out, &b.InService)
+	})
+	codec.Whole(c, &m.Given)
 }
 
 // View is an agent's picture of its zone. Only a leader with a certificate fills in more
@@ -56,29 +168,101 @@ func (m *Ask) Fields(c *codec.Codec) {
 type View struct {
 	Term                   uint64
 	Recovered, DiskFailing bool
-	Certificate            *node.Certificate
-	// Holds, and each site's Saved, are as certified.
+	// Unbegun is set while most of the zone's agents have no log.
+	Unbegun     *Unbegun
+	Certificate *node.Certificate
+	// Began is the base of the log, or 0 if it is older than bases are.
+	Began uint64
+	// Holds, Notes and each site's Saved are as certified. Each hold has a note or more.
 	Holds []Hold
-	// Changing says that other holds are on their way to being certified.
-	Changing bool
-	// Ordered is the Number of the asker's latest order, once an epoch proposed after it is certified.
+	Notes []Note
+	// Ordered is the Number of the asker's last order that is certified.
 	Ordered uint64
+	// Declined says that the zone could not take the mode or the bypass that this order asked for, or one more note.
+	Declined bool
+	// Modes are as certified, and have been in their phase for at least Phased.
+	Modes  node.Modes
+	Phased time.Duration
+	// Read is that of an Ask, and says that no other agent had been elected when that arrived.
+	Read uint64
 	// Now is the agent's clock.
 	Now    node.Time
 	Relays []RelayView
 	Sites  []SiteView
+	// Moves, in answer to a Read, are those of the term's Moved that the asker has not seen. Missed
+	// says that some of them are no longer kept.
+	Moves  []Move
+	Moved  uint64
+	Missed bool
+	// Saving and Settling are over the whole term.
+	Saving, Settling Histogram
+}
+
+// Bounds are the upper ends of a Histogram's buckets, of which one more has no end.
+var Bounds = [...]time.Duration{1e6, 2e6, 5e6, 1e7, 2e7, 5e7, 1e8, 2e8, 5e8, 1e9, 2e9, 5e9}
+
+// Histogram counts times.
+type Histogram struct {
+	Counts [len(Bounds) + 1]uint64
+	Sum    time.Duration
+}
+
+// Add counts one.
+func (h *Histogram) Add(d time.Duration) {
+	bucket, _ := slices.BinarySearch(Bounds[:], d)
+	h.Counts[bucket]++
+	h.Sum += d
+}
+
+func (h *Histogram) fields(c *codec.Codec) {
+	for i := range h.Counts {
+		codec.Whole(c, &h.Counts[i])
+	}
+	codec.Whole(c, &h.Sum)
+}
+
+// Move is the start of a relay's stay, which Boot and Stay name.
+type Move struct {
+	Relay      int
+	Boot, Stay uint64
+	Group      plan.Group
+	Epoch      uint64
+	// It began Ago before Seen, by the leader's clock, or up to Unwatched later.
+	Seen           node.Time
+	Ago, Unwatched time.Duration
+}
+
+// Unbegun is what an agent says while it waits for a Begin.
+type Unbegun struct {
+	Boot uint64
+	// Refused is the last Base that it gave up, because the node By knows the number Known.
+	Refused, Known uint64
+	By             node.ID
 }
 
 // RelayView is what the leader last heard from a relay.
 type RelayView struct {
-	Group                plan.Group
-	Epoch                uint64
-	Lease, RoundTrip     time.Duration
-	Silent, Busy, Pinned bool
+	Group            plan.Group
+	Epoch            uint64
+	Lease, RoundTrip time.Duration
+	// Silent: the leader has given it up. Unheard: this boot has yet to answer in this term.
+	Silent, Unheard bool
+	// Busy, Unreadable, Local, Unwritable and WatchdogFailed are as in its report.
+	Busy, Unreadable, Local, Unwritable, WatchdogFailed bool
+	// Pinned: it is assigned its default, whatever the table allows. Slow: it can keep no lease.
+	Pinned, Slow bool
+	// Due: an open change has yet to move it. Awaited: that waits for no other relay.
+	// Astray: it is on a default that no leader gave it.
+	Due, Awaited, Astray bool
+	// Spared says that the zone's mode is unknown, and that it may be declared out.
+	Spared bool
 	// Settled says that no grant on its way can have moved it since.
 	Settled bool
-	// Moved is when it came onto the group, by the leader's clock.
-	Moved node.Time
+	// Pass is the digest of its certified pass, or 0. Revoked says that the leader took it away.
+	Pass    uint64
+	Revoked bool
+	// Digest is the one that its node gives, if that is another.
+	Digest uint64
 }
 
 // SiteView is what the leader knows of a site.
@@ -87,28 +271,59 @@ type SiteView struct {
 	// Cap is the level that the zone is prepared for.
 	Cap     plan.Level
 	Promise time.Duration
+	// Position is a switch's, as last heard, if Positioned.
+	Position   plan.Position
+	Positioned bool
 }
 
 // Fields implements codec.Value.
 func (m *View) Fields(c *codec.Codec) {
 	kindView.fields(c)
 	codec.Whole(c, &m.Term)
-	codec.Flags(c, &m.Recovered, &m.DiskFailing, &m.Changing)
+	codec.Flags(c, &m.Recovered, &m.DiskFailing, &m.Missed, &m.Declined)
+	Modes(c, &m.Modes)
+	codec.Whole(c, &m.Phased)
 	codec.Whole(c, &m.Now)
 	codec.Optional(c, &m.Certificate, certificate)
 	Holds(c, &m.Holds)
 	codec.Whole(c, &m.Ordered)
+	codec.Whole(c, &m.Read)
+	codec.Whole(c, &m.Began)
+	codec.Optional(c, &m.Unbegun, func(c *codec.Codec, u *Unbegun) {
+		codec.Whole(c, &u.Boot)
+		codec.Whole(c, &u.Refused)
+		codec.Whole(c, &u.Known)
+		codec.Whole(c, &u.By)
+	})
 	codec.List(c, &m.Relays, func(c *codec.Codec, r *RelayView) {
 		codec.Whole(c, &r.Group)
 		codec.Whole(c, &r.Epoch)
 		codec.Whole(c, &r.Lease)
 		codec.Whole(c, &r.RoundTrip)
-		codec.Whole(c, &r.Moved)
-		codec.Flags(c, &r.Silent, &r.Busy, &r.Pinned, &r.Settled)
+		codec.Flags(c, &r.Silent, &r.Unheard, &r.Busy, &r.Pinned, &r.Slow, &r.Settled, &r.Revoked)
+		codec.Flags(c, &r.Unreadable, &r.Local, &r.Unwritable, &r.WatchdogFailed, &r.Due, &r.Awaited, &r.Astray, &r.Spared)
+		codec.Whole(c, &r.Pass)
+		codec.Whole(c, &r.Digest)
 	})
 	codec.List(c, &m.Sites, func(c *codec.Codec, s *SiteView) {
 		Change(c, &s.Saved)
 		codec.Whole(c, &s.Cap)
 		codec.Whole(c, &s.Promise)
+		codec.Whole(c, &s.Position)
+		codec.Flags(c, &s.Positioned)
 	})
+	codec.List(c, &m.Moves, func(c *codec.Codec, v *Move) {
+		codec.Whole(c, &v.Relay)
+		codec.Whole(c, &v.Boot)
+		codec.Whole(c, &v.Stay)
+		codec.Whole(c, &v.Group)
+		codec.Whole(c, &v.Epoch)
+		codec.Whole(c, &v.Seen)
+		codec.Whole(c, &v.Ago)
+		codec.Whole(c, &v.Unwatched)
+	})
+	codec.Whole(c, &m.Moved)
+	Notes(c, &m.Notes)
+	m.Saving.fields(c)
+	m.Settling.fields(c)
 }

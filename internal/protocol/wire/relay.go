@@ -14,12 +14,24 @@ type Grant struct {
 	Term, Number uint64
 	// Group is Inactive in a grant that only asks for a report.
 	Group plan.Group
-	// The lease runs for Hold from Stamp, a reading of the relay's own clock.
+	// The lease runs from Stamp, a reading of the relay's own clock.
 	Stamp node.Time
-	Hold  time.Duration
+	Lease time.Duration
 	// Certificate is left out when the relay needs none. In a grant sent ahead it has only the
 	// leader's signature, and the relay waits for the followers'.
 	Certificate *node.Certificate
+	// From is the default that the leader takes the relay to be on or under. Inactive stands for normal's.
+	From plan.Group
+	// Restore says that an operator wants it off the group that a person left it on.
+	Restore bool
+	// Stay, unless it is 0, is the number of a stay that the leader needs no more of than its end.
+	Stay uint64
+	// Out is the relay that the log has out, if any, for the node to remember. Unknown says that the log
+	// has yet to find its mode, and so cannot vouch that none is.
+	Out     node.ID
+	Unknown bool
+	// Choices is that of the report which the operator's word is about.
+	Choices uint64
 }
 
 // Fields implements codec.Value.
@@ -29,19 +41,25 @@ func (m *Grant) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Number)
 	codec.Whole(c, &m.Group)
 	codec.Whole(c, &m.Stamp)
-	codec.Whole(c, &m.Hold)
+	codec.Whole(c, &m.Lease)
 	codec.Optional(c, &m.Certificate, certificate)
+	codec.Whole(c, &m.From)
+	codec.Flags(c, &m.Restore)
+	codec.Whole(c, &m.Stay)
+	codec.Whole(c, &m.Out)
+	codec.Flags(c, &m.Unknown)
+	codec.Whole(c, &m.Choices)
 }
 
 // Notice tells a relay of an epoch that leaves it where it is. It is not answered.
 type Notice struct {
 	link.Claim
-	// Witnesses are the followers that make a majority with the leader, who sends it.
-	Witnesses []Witness
+	// Vouchers are from the followers that make a majority with the leader, who sends it.
+	Vouchers []AgentVoucher
 }
 
-// Witness is a follower's voucher for the claim of a notice.
-type Witness struct {
+// AgentVoucher is a follower's voucher for the claim of a notice.
+type AgentVoucher struct {
 	Agent   int
 	Voucher link.Voucher
 }
@@ -53,10 +71,12 @@ func (m *Notice) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Term)
 	codec.Whole(c, &m.Leader)
 	codec.Whole(c, &m.Group)
-	codec.List(c, &m.Witnesses, func(c *codec.Codec, w *Witness) {
-		codec.Whole(c, &w.Agent)
-		voucher(c, &w.Voucher)
-	})
+	codec.List(c, &m.Vouchers, agentVoucher)
+}
+
+func agentVoucher(c *codec.Codec, w *AgentVoucher) {
+	codec.Whole(c, &w.Agent)
+	voucher(c, &w.Voucher)
 }
 
 // RelayReport is a relay's state once it has dealt with the grant (Term, Answered).
@@ -64,11 +84,31 @@ type RelayReport struct {
 	Term, Answered uint64
 	Epoch          uint64
 	Group          plan.Group
-	// Since is how long it has been on Group, and Remaining how long until its deadline.
-	Since, Remaining time.Duration
+	// Its device keeps a leased group for at least Assured, and without another grant for at most Remaining.
+	Assured, Remaining time.Duration
 	// Busy: it would refuse to move. Resting: it would refuse to move down.
-	// Unsure: its device may not be on Group.
+	// Unsure: its device cannot be read, so Group is only the last that was seen, if any.
 	Busy, Resting, Unsure bool
+	// Settling: it is Busy only for its switching time, and will not report the end of that.
+	Settling bool
+	// Local: a person has control of the device, or has left it on a group of their choice.
+	Local bool
+	// Found: no grant has moved or restored the device since the node started, so it cannot tell who chose the group.
+	Found bool
+	// Unwritable: the device can be read, but its last writes failed.
+	Unwritable bool
+	// WatchdogFailed: the device's heartbeat logic has been seen not to work.
+	WatchdogFailed bool
+	// Pass names the device and its settings, in answer to a grant with a certificate.
+	Pass uint64
+	// Stays are for the retained record. If the grant named the present one, only its number and Until are given.
+	Stays []Stay
+	Stay  uint64
+	Until time.Duration
+	// Out is the relay that the node remembers as out, if any.
+	Out node.ID
+	// Choices counts, with Local, the times that this boot has seen a person take control or choose a group.
+	Choices uint64
 }
 
 // Fields implements codec.Value.
@@ -78,9 +118,19 @@ func (m *RelayReport) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Answered)
 	codec.Whole(c, &m.Epoch)
 	codec.Whole(c, &m.Group)
-	codec.Whole(c, &m.Since)
 	codec.Whole(c, &m.Remaining)
-	codec.Flags(c, &m.Busy, &m.Resting, &m.Unsure)
+	m.flags(c)
+	codec.Whole(c, &m.Assured)
+	codec.Whole(c, &m.Pass)
+	Stays(c, &m.Stays)
+	codec.Whole(c, &m.Stay)
+	codec.Whole(c, &m.Until)
+	codec.Whole(c, &m.Out)
+	codec.Whole(c, &m.Choices)
+}
+
+func (m *RelayReport) flags(c *codec.Codec) {
+	codec.Flags(c, &m.Busy, &m.Resting, &m.Unsure, &m.Local, &m.Unwritable, &m.WatchdogFailed, &m.Found, &m.Settling)
 }
 
 // Signed is a follower's signature on an epoch, sent straight to a relay that the epoch moves.

@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // Tell gives a remote site its status, or with none just asks any site how it stands.
@@ -10,6 +11,8 @@ import (
 type Tell struct {
 	Number uint64
 	Status *plan.Status
+	// Formed says that a switch is where the status asks already, with no permit: an island has formed, or returned, by itself.
+	Formed bool
 }
 
 // Fields implements codec.Value.
@@ -17,6 +20,7 @@ func (m *Tell) Fields(c *codec.Codec) {
 	kindTell.fields(c)
 	codec.Whole(c, &m.Number)
 	codec.Optional(c, &m.Status, status)
+	codec.Flags(c, &m.Formed)
 }
 
 // Told answers Tell with the site's present state, which a later request may have set.
@@ -29,6 +33,12 @@ type Told struct {
 	Wish, Limit plan.Level
 	// Epochs has, for each of the site's zones, an epoch with this status in it, or 0 if none yet.
 	Epochs []uint64
+	// Position is where a switch may now be, and Declined why it may not be Away, if a zone has said.
+	Position plan.Position
+	Declined node.Declined
+	// Driven says that the node works switchgear, so that Position is where that is, unless it is Unread just now.
+	// Untaken says that the switchgear does not show the last request yet.
+	Driven, Unread, Untaken bool
 }
 
 // Fields implements codec.Value.
@@ -41,6 +51,10 @@ func (m *Told) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Wish)
 	codec.Whole(c, &m.Limit)
 	codec.List(c, &m.Epochs, codec.Whole)
+	codec.Whole(c, &m.Position)
+	codec.Whole(c, &m.Declined.Zone)
+	codec.Whole(c, &m.Declined.Reason)
+	codec.Flags(c, &m.Driven, &m.Unread, &m.Untaken)
 }
 
 // Question is for an agent's retained record. Its text means nothing to the protocol.

@@ -23,6 +23,11 @@ type SiteGrant struct {
 	Ask bool
 	// Certificate shows who leads, to a site that does not know yet.
 	Certificate *node.Certificate
+	Switch      *SwitchGrant
+	// Backlog is how long the zone may keep a change that moves no relay waiting for an epoch.
+	Backlog time.Duration
+	// Yield has the site give up any cap above its wish, so that it needs a permit to undo a fall.
+	Yield bool
 }
 
 // Fields implements codec.Value.
@@ -34,8 +39,10 @@ func (m *SiteGrant) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.WishNumber)
 	codec.Whole(c, &m.Permit)
 	codec.Whole(c, &m.Stamp)
-	codec.Flags(c, &m.Renew, &m.Ask)
+	codec.Flags(c, &m.Renew, &m.Ask, &m.Yield)
 	codec.Optional(c, &m.Certificate, certificate)
+	codec.Optional(c, &m.Switch, switchGrant)
+	codec.Whole(c, &m.Backlog)
 }
 
 // SiteReport is a site's status, wish and promise.
@@ -50,6 +57,7 @@ type SiteReport struct {
 	// The site will not pass Cap without a permit for the time Remaining.
 	Cap       plan.Level
 	Remaining time.Duration
+	Switch    *SwitchReport
 }
 
 // Fields implements codec.Value.
@@ -63,6 +71,7 @@ func (m *SiteReport) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Wish)
 	codec.Whole(c, &m.Cap)
 	codec.Whole(c, &m.Remaining)
+	codec.Optional(c, &m.Switch, switchReport)
 }
 
 // Waiting tells a zone's other agents what a site has asked the leader for.

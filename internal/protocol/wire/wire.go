@@ -3,13 +3,15 @@
 package wire
 
 import (
+	"encoding/binary"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// kind is a message's first byte.
+// kind is a message's first field.
 type kind uint8
 
 const (
@@ -34,56 +36,75 @@ const (
 
 func (k kind) fields(c *codec.Codec) { codec.Whole(c, &k) }
 
-// Decode returns a pointer to the message in body, or nil if there is none.
-func Decode(body []byte) codec.Value {
-	if len(body) == 0 {
+// new returns an empty message of this kind, or nil.
+func (k kind) new() codec.Value {
+	switch k {
+	case kindGrant:
+		return new(Grant)
+	case kindNotice:
+		return new(Notice)
+	case kindSigned:
+		return new(Signed)
+	case kindRelayReport:
+		return new(RelayReport)
+	case kindSiteGrant:
+		return new(SiteGrant)
+	case kindSiteReport:
+		return new(SiteReport)
+	case kindRaft:
+		return new(Raft)
+	case kindRecover:
+		return new(Recover)
+	case kindRecovery:
+		return new(Recovery)
+	case kindAsk:
+		return new(Ask)
+	case kindView:
+		return new(View)
+	case kindTell:
+		return new(Tell)
+	case kindTold:
+		return new(Told)
+	case kindQuestion:
+		return new(Question)
+	case kindAnswer:
+		return new(Answer)
+	case kindProbe:
+		return new(Probe)
+	case kindWaiting:
+		return new(Waiting)
+	}
+	return nil
+}
+
+// Read returns a pointer to the message that a link has opened, or nil if there is none.
+func Read(opened *link.Message) codec.Value { return new(Reader).Read(opened) }
+
+// Reader allocates nothing but the messages.
+type Reader struct {
+	scratch  codec.Scratch
+	abridged link.Abridged
+}
+
+// Read is the function of that name.
+func (r *Reader) Read(opened *link.Message) codec.Value {
+	body := opened.Body
+	if opened.Brief {
+		return r.readBrief(body, opened.Base)
+	}
+	_, length := binary.Uvarint(body)
+	if length <= 0 || length == len(body) {
 		return nil
 	}
-	var m codec.Value
-	switch kind(body[0]) {
-	case kindGrant:
-		m = new(Grant)
-	case kindNotice:
-		m = new(Notice)
-	case kindSigned:
-		m = new(Signed)
-	case kindRelayReport:
-		m = new(RelayReport)
-	case kindSiteGrant:
-		m = new(SiteGrant)
-	case kindSiteReport:
-		m = new(SiteReport)
-	case kindRaft:
-		m = new(Raft)
-	case kindRecover:
-		m = new(Recover)
-	case kindRecovery:
-		m = new(Recovery)
-	case kindAsk:
-		m = new(Ask)
-	case kindView:
-		m = new(View)
-	case kindTell:
-		m = new(Tell)
-	case kindTold:
-		m = new(Told)
-	case kindQuestion:
-		m = new(Question)
-	case kindAnswer:
-		m = new(Answer)
-	case kindProbe:
-		m = new(Probe)
-	case kindWaiting:
-		m = new(Waiting)
-	}
-	if m == nil || codec.Decode(body, m) != nil {
+	m := kind(body[length]).new()
+	if m == nil || r.scratch.DecodeMessage(body, m) != nil {
 		return nil
 	}
 	return m
 }
 
 // Groups lays out one group for each relay.
-func Groups(c *codec.Codec, groups *[]plan.Group) { codec.List(c, groups, codec.Whole) }
+func Groups(c *codec.Codec, groups *[]plan.Group) { codec.Plain(c, groups, codec.Whole) }
 
 func certificate(c *codec.Codec, v *node.Certificate) {
 	codec.Whole(c, &v.Epoch)
@@ -91,22 +112,22 @@ func certificate(c *codec.Codec, v *node.Certificate) {
 	codec.Whole(c, &v.Leader)
 	codec.Fixed(c, v.Entry[:])
 	Groups(c, &v.Groups)
-	codec.List(c, &v.Signatures, func(c *codec.Codec, e *node.Endorsement) {
+	codec.List(c, &v.Signatures, func(c *codec.Codec, e *node.AgentSignature) {
 		codec.Whole(c, &e.Agent)
 		codec.Fixed(c, e.Signature[:])
 	})
 }
 
-// Assent is an agent's word on an epoch, in both forms.
-type Assent struct {
+// Signatures are an agent's word on an epoch, in both forms.
+type Signatures struct {
 	Signature node.Signature
 	// Vouchers has one for each relay. A leader needs none of its own.
 	Vouchers []link.Voucher
 }
 
-func assent(c *codec.Codec, v *Assent) {
+func signatures(c *codec.Codec, v *Signatures) {
 	codec.Fixed(c, v.Signature[:])
-	codec.List(c, &v.Vouchers, voucher)
+	codec.Plain(c, &v.Vouchers, voucher)
 }
 
 func voucher(c *codec.Codec, v *link.Voucher) {

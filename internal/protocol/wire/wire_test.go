@@ -15,17 +15,17 @@ import (
 func samples() []codec.Value {
 	c := &node.Certificate{
 		Epoch: 7, Term: 2, Leader: 1, Entry: node.Digest{9}, Groups: []plan.Group{1, 6},
-		Signatures: []node.Endorsement{{Agent: 1, Signature: node.Signature{3}}},
+		Signatures: []node.AgentSignature{{Agent: 1, Signature: node.Signature{3}}},
 	}
 	charging := plan.Status{Connected: true, Output: -400}
 	return []codec.Value{
-		&wire.Grant{Term: 2, Number: 3, Group: 4, Stamp: 5, Hold: 6, Certificate: c},
-		&wire.Notice{Claim: link.ClaimOf(c, 1), Witnesses: []wire.Witness{{Agent: 2, Voucher: link.Voucher{1 << 63, 5}}}},
+		&wire.Grant{Term: 2, Number: 3, Group: 4, Stamp: 5, Lease: 6, Certificate: c},
+		&wire.Notice{Claim: link.ClaimOf(c, 1), Vouchers: []wire.AgentVoucher{{Agent: 2, Voucher: link.Voucher{1 << 63, 5}}}},
 		&wire.Signed{Epoch: 7, Term: 2, Signature: node.Signature{3}},
-		&wire.RelayReport{Term: 1, Answered: 2, Epoch: 3, Group: 4, Since: 5, Remaining: 6, Busy: true, Unsure: true},
+		&wire.RelayReport{Term: 1, Answered: 2, Epoch: 3, Group: 4, Assured: 5, Remaining: 6, Busy: true, Settling: true, Unsure: true},
 		&wire.SiteGrant{Term: 1, Saved: 2, Epoch: 3, WishNumber: 4, Permit: 5, Renew: true, Stamp: 6},
 		&wire.SiteReport{Term: 1, Seq: 2, Saved: 3, Status: charging, WishNumber: 4, Wish: 5, Cap: 6, Remaining: 7},
-		&wire.Raft{Term: 1, Message: []byte{2}, Assent: &wire.Assent{Signature: node.Signature{3}, Vouchers: []link.Voucher{{4}, {5, 6}}}},
+		&wire.Raft{Term: 1, Message: []byte{2}, Signatures: &wire.Signatures{Signature: node.Signature{3}, Vouchers: []link.Voucher{{4}, {5, 6}}}},
 		&wire.Recover{},
 		&wire.Tell{Number: 1, Status: &charging},
 		&wire.Told{Number: 1, Seq: 2, Remote: true, Status: charging, Wish: 3, Limit: 2, Epochs: []uint64{0, 4}},
@@ -39,22 +39,24 @@ func samples() []codec.Value {
 
 func TestMessagesReadBackAndTheirPrefixesDoNot(t *testing.T) {
 	for _, m := range samples() {
-		encoded := codec.Append(nil, m)
-		require.Equal(t, m, wire.Decode(encoded))
-		require.Nil(t, wire.Decode(append(encoded, 0)))
+		encoded := codec.AppendMessage(nil, m)
+		require.Equal(t, m, readFull(encoded))
+		require.Nil(t, readFull(append(encoded, 0)))
 		for n := range encoded {
-			require.Nil(t, wire.Decode(encoded[:n]), "%T cut at %d", m, n)
+			require.Nil(t, readFull(encoded[:n]), "%T cut at %d", m, n)
 		}
 	}
 }
 
 func FuzzDecode(f *testing.F) {
 	for _, m := range samples() {
-		f.Add(codec.Append(nil, m))
+		f.Add(codec.AppendMessage(nil, m))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if m := wire.Decode(body); m != nil {
-			require.Equal(t, m, wire.Decode(codec.Append(nil, m)))
+		if m := readFull(body); m != nil {
+			require.Equal(t, m, readFull(codec.AppendMessage(nil, m)))
 		}
 	})
 }
+
+func readFull(body []byte) codec.Value { return wire.Read(&link.Message{Body: body}) }

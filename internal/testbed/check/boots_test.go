@@ -7,7 +7,7 @@ import (
 )
 
 func TestASiteThatKeepsRestartingKeepsItsOrderInBoundedMemory(t *testing.T) {
-	s := newSite(new(part), nil)
+	s := newSite(&part{Checker: new(Checker)}, nil)
 	stalled := &link{logged: s.serial(1, 7)}
 	s.links = []*link{stalled}
 	for boot := uint64(2); boot < 20*keptBoots; boot++ {

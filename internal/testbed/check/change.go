@@ -16,18 +16,26 @@ type serial uint64
 
 const seqBits = 40
 
-// change is one scheduled status of a site.
+// change is one scheduled status of a site or, with no site, an order for a mode.
 type change struct {
+	// waited is set if a fault kept a switch's operator from opening it, and so from making the request.
+	waited bool
 	site   *site
 	at     time.Duration
 	status plan.Status
 	// serial is that of the first report that covers it; exact, if that report was of this status.
 	serial serial
 	exact  bool
-	// unseen is set if it was undone between two polls, so that no report is owed.
+	// unseen is set if it was undone between two polls, or while its node could not see the inverter, so that no report is owed.
 	unseen bool
 	// unsaved counts the zones that have not acknowledged it.
 	unsaved int
+}
+
+// keptByFault reports, of a change that is only now reported or not yet, whether it is a switch's whose operator had to wait.
+func (c *change) keptByFault() bool {
+	s := c.site
+	return s != nil && s.Control == plan.Switched && s.part.burning.since(c.at) && s.part.now-c.at > settleWithin/5
 }
 
 // delivery is a change on its way through one zone.
@@ -54,6 +62,10 @@ type link struct {
 	logged    serial
 	status    plan.Status
 	mentioned *epoch
+	// holds is the position to which a switch has this zone's permit to close, if the history says.
+	holds *plan.Position
+	// lost is set while the log that had that report is gone with every disk.
+	lost bool
 }
 
 func (l *link) log(logged *history.Logged, e *epoch) {
@@ -66,7 +78,7 @@ func (l *link) log(logged *history.Logged, e *epoch) {
 	case serial == l.logged && serial != 0 && logged.Status != l.status:
 		z.violate(p2, p.now, "epoch %d altered the status of %s", e.number, l.site)
 	}
-	l.logged, l.status, l.mentioned = serial, logged.Status, e
+	l.logged, l.status, l.mentioned, l.lost = serial, logged.Status, e, false
 	l.match()
 }
 
@@ -80,7 +92,7 @@ func (l *link) match() {
 		if d.exact && d.serial == l.logged && d.status != l.status {
 			z.violate(p2, z.part.now, "epoch %d holds a status that %s did not report", l.mentioned.number, l.site)
 		}
-		d.epoch, d.late = l.mentioned, l.site.away.since(d.at)
+		d.epoch, d.late = l.mentioned, l.site.away.since(d.at) || d.waited
 		z.spreading = append(z.spreading, d)
 		done++
 	}
@@ -153,7 +165,8 @@ func (r *relay) deliveryEnds(d *delivery, unfinished bool) {
 
 // cutFrom reports whether a dead or cut-off node has stood between a change and this relay.
 func (r *relay) cutFrom(d *delivery) bool {
-	return r.away.since(d.at) || r.zone.stalled.since(d.at) || d.late || d.epoch == nil && d.site.away.since(d.at)
+	return r.away.since(d.at) || r.zone.stalled.since(d.at) || d.late || d.epoch == nil && d.site != nil && d.site.away.since(d.at) ||
+		d.serial == 0 && d.keptByFault()
 }
 
 // sweepDeliveries drops the changes that every relay has reached, and gives up on stale ones.

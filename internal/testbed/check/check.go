@@ -65,6 +65,8 @@ type Checker struct {
 	parts   []*part
 	zones   []*zone
 	sites   []*site
+	// devices is set unless the history is of version 1, in which a relay is one with its node.
+	devices bool
 	// slack is how far apart two machines' stamps must be for their order to be known.
 	slack time.Duration
 	lag   time.Duration
@@ -73,7 +75,7 @@ type Checker struct {
 
 // New returns a checker for a run. Finish reports whatever is wrong with the arguments.
 func New(h *history.Header, p *plan.Plan, options Options) *Checker {
-	c := &Checker{header: h, plan: p, options: options, lag: realLag}
+	c := &Checker{header: h, plan: p, options: options, devices: h.Version > 1, lag: realLag}
 	if h.Duration > 0 && (options.To == 0 || options.To > h.Duration) {
 		c.options.To = h.Duration
 	}
@@ -163,7 +165,11 @@ func (c *Checker) build() error {
 	}
 	for i := range c.plan.Sites {
 		home := c.parts[0]
-		if zones := c.plan.Sites[i].Zones; len(zones) > 0 {
+		zones := c.plan.Sites[i].Zones
+		if next := c.options.Next; len(zones) == 0 && next != nil {
+			zones = next.Sites[i].Zones
+		}
+		if len(zones) > 0 {
 			home = c.zones[zones[0]].part
 		}
 		c.sites = append(c.sites, newSite(home, &c.plan.Sites[i]))

@@ -33,16 +33,39 @@ func (z *zone) fence(f failure, count int) {
 // leader that a majority backs can answer them.
 func (z *zone) reviewVoice() {
 	backing, blackout := 0, z.part.blackout()
-	z.hears = false
+	z.hears, z.backed = false, longAgo
 	for i := range z.agents {
 		a := &z.agents[i]
 		// What is sent to a frozen agent waits for it.
 		z.hears = z.hears || !a.down && a.cuts.in == a.amongAgents.in && !blackout
+		a.backing.set(a.running() && a.cuts.out == z.fences.out && !blackout, z.part.now)
 		if a.running() && a.cuts == z.fences {
 			backing++
 		}
 	}
+	for i := range z.agents {
+		if a := &z.agents[i]; a.running() && a.cuts.out == a.amongAgents.out && a.cuts.in == 0 && !blackout {
+			z.backed = max(z.backed, z.backedAt(i))
+		}
+	}
 	z.speaks = 2*backing > z.Agents && z.fences.out == 0 && !blackout
+}
+
+// backedAt is the last time that enough of the others can have told an agent that they were in its term.
+// They need not have heard from it lately.
+func (z *zone) backedAt(leader int) time.Duration {
+	var times []time.Duration
+	for i := range z.agents {
+		switch backing := &z.agents[i].backing; {
+		case i == leader:
+		case backing.on:
+			times = append(times, z.part.now)
+		default:
+			times = append(times, backing.edge)
+		}
+	}
+	slices.Sort(times)
+	return times[len(times)-z.Agents/2]
 }
 
 // contact follows the round trip between a node and a zone. Under one-way partitions its two
@@ -68,7 +91,9 @@ func (c *contact) review(n *process, z *zone) {
 	c.nodeSends.set(n.running() && n.cuts.out == 0 && !p.blackout(), p.now)
 	c.zoneSends.set(z.speaks, p.now)
 	c.zoneHears, c.nodeHears = z.hears, n.running() && n.cuts.in == 0
-	c.last(p)
+	if c.last(p); c.nodeHears {
+		c.answered = max(c.answered, min(z.backed, c.heard))
+	}
 }
 
 // last returns when the node last had contact.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
 // This file follows short circuits on the true grid; margin.go judges them when they end.
@@ -19,11 +21,13 @@ type fault struct {
 	id   int
 	zone *zone
 	at   time.Duration
-	// path runs from the primary to the substation.
-	path, witnesses []*witness
-	// exposed is set if something that asks no permit was outside the envelope.
-	// Whatever goes wrong then is exposure, and sets wronged.
-	exposed, wronged bool
+	// mode is the zone's at inception.
+	mode string
+	// passed runs from the fault to the source, and path has those of them that are set to trip, the primary first.
+	passed, path, witnesses []*witness
+	// exposed is what was outside the envelope without asking for a permit, if anything.
+	// Whatever goes wrong then is exposure, and wronged has its cause.
+	exposed, wronged report.Cause
 	overlapping      bool
 	// changed is set once the currents differ from those of inception; timed is when they last did.
 	changed bool
@@ -40,6 +44,10 @@ type witness struct {
 	currents, present protection.Currents
 	// working is set if the relay was armed at inception, and steady while it has stayed so.
 	working, steady bool
+	// exposed is set if it was out of its zone's control.
+	exposed bool
+	// thinned is set if it was set not to trip at inception.
+	thinned bool
 	// on is the group on which it met the fault, and ideal the oracle's at inception.
 	on, ideal plan.Group
 	// operateS is when it would operate at the currents of inception. If it would not, lateS
@@ -62,10 +70,10 @@ func currentsOf(seen history.Seen) protection.Currents {
 
 // timeOn is how long the relay would take on a group, at the currents of inception.
 func (w *witness) timeOn(group plan.Group) float64 {
-	if group == plan.Inactive || group > w.top {
+	if group == plan.Inactive || int(group) > len(w.Ladder)+len(w.Others) { // a rollout may have taken it away
 		return math.Inf(1)
 	}
-	return w.Ladder[group-1].Time(w.currents)
+	return w.curves(group).Time(w.currents)
 }
 
 func (p *part) incept(r *history.Record) {
@@ -74,8 +82,9 @@ func (p *part) incept(r *history.Record) {
 		p.unexpected(r)
 		return
 	}
-	f := &fault{ShortCircuit: r.ShortCircuit, id: r.ID, zone: z, at: p.now, timed: p.now}
+	f := &fault{ShortCircuit: r.ShortCircuit, id: r.ID, zone: z, mode: z.standing(), at: p.now, timed: p.now}
 	p.faults = append(p.faults, f)
+	p.burning.set(true, p.now)
 	f.enrol(f.Relays)
 	for i, id := range f.Path {
 		w := f.witnessOf(p.relay(id))
@@ -84,9 +93,12 @@ func (p *part) incept(r *history.Record) {
 			return
 		}
 		if i > 0 {
-			w.ahead = f.path[i-1]
+			w.ahead = f.passed[i-1]
+			w.exposed = w.exposed || w.ahead.thinned && w.ahead.exposed // a person has left it that relay's lines
 		}
-		f.path = append(f.path, w)
+		if f.passed = append(f.passed, w); !w.thinned {
+			f.path = append(f.path, w)
+		}
 	}
 	f.refuseLoops()
 	if z.covers(p.now) {
@@ -108,9 +120,24 @@ func (z *zone) inMidSwitch() bool {
 	return false
 }
 
-// exposed reports whether something that asks no permit is outside the zone's envelope.
-func (z *zone) exposed() bool {
-	return slices.ContainsFunc(z.links, func(l *link) bool { return l.site.exposed.on || l.site.byHand })
+// exposed returns what is outside the zone's envelope without having asked for a permit, if anything.
+func (z *zone) exposed() report.Cause {
+	if z.formedWithout {
+		return report.IslandFormed
+	}
+	for _, l := range z.links {
+		switch {
+		case l.site.byHand && l.site.Island || l.site.returned:
+			return report.IslandFormed
+		case l.site.byHand:
+			return report.TieByHand
+		case l.site.exposed.on && l.site.Control == plan.Report:
+			return report.ReportSite
+		case l.site.exposed.on:
+			return report.LocalControl
+		}
+	}
+	return ""
 }
 
 func (f *fault) witnessOf(r *relay) *witness {
@@ -157,8 +184,8 @@ func (f *fault) refuseLoops() {
 
 func (f *fault) newWitness(r *relay, seen history.Seen) *witness {
 	z, p := r.zone, r.zone.part
-	w := &witness{relay: r, fault: f, on: r.group, ideal: r.oracle, operateS: math.Inf(1), lateS: math.Inf(1)}
-	w.working = r.armed() && !r.waking() && (!r.booting || p.now >= r.blindUntil)
+	w := &witness{relay: r, fault: f, exposed: r.out.on, thinned: !trips(r.Settings(r.resting)) || r.bypassed.on, on: r.group, ideal: r.oracle, operateS: math.Inf(1), lateS: math.Inf(1)}
+	w.working = r.armed() && !r.bypassed.on && !r.waking() && (!r.booting || p.now >= r.blindUntil)
 	w.steady = w.working
 	if !f.changed {
 		w.currents = currentsOf(seen)
@@ -172,14 +199,22 @@ func (f *fault) newWitness(r *relay, seen history.Seen) *witness {
 	}
 	r.witness, f.witnesses = w, append(f.witnesses, w)
 	z.faulted.set(true, p.now)
-	f.exposed = f.exposed || z.exposed()
+	f.exposed = cmp.Or(f.exposed, z.exposed())
+	w.noteBlindness()
 	return w
+}
+
+// noteBlindness exposes the fault if the relay is blind in a change of mode, for a time that the grid accepts.
+func (w *witness) noteBlindness() {
+	if w.BlindExposes && w.zone.part.now < w.blindUntil && !w.booting && (w.shifting || w.zone.standing() != plan.Normal) {
+		w.fault.exposed = cmp.Or(w.fault.exposed, report.Blind)
+	}
 }
 
 // measure sets the relay's timer going at the present currents.
 func (w *witness) measure() {
 	if w.steady {
-		w.timer.Apply(&w.Ladder[w.group-1], w.present)
+		w.timer.Apply(w.curves(w.group), w.present)
 	}
 }
 
@@ -187,6 +222,7 @@ func (w *witness) measure() {
 func (w *witness) switched() {
 	p := w.zone.part
 	w.fault.advance()
+	w.noteBlindness()
 	w.steady = w.steady && w.armed()
 	w.timer.Reset()
 	w.measure()
@@ -246,6 +282,7 @@ func (p *part) clear(id int) {
 	}
 	f := p.faults[i]
 	p.faults = slices.Delete(p.faults, i, i+1)
+	p.burning.set(len(p.faults) > 0, p.now)
 	f.judge()
 	for _, w := range f.witnesses {
 		w.witness, w.lastFault = nil, p.now

@@ -179,3 +179,18 @@ func TestADirectoryGivesTheSameReport(t *testing.T) {
 		}
 	}
 }
+
+func TestAPickupForcesOnlyTheWaitUntilItsDropout(t *testing.T) {
+	r := begin(t).change(high).commit(2, 2).wait(10*ms).fault(head, 400*ms).wait(30*ms).grant(head, 2).wait(20*ms).grant(tail, 2).end()
+	assert.InDelta(t, 520, r.SettleMs.WithBlocked.Max, 5)
+	assert.Equal(t, 2, r.SettleMs.ForcedByPickups.Count)
+	assert.InDelta(t, 470, r.SettleMs.ForcedByPickups.P50, 5, "the primary waited for its backup's dropout too")
+	assert.InDelta(t, 470, r.SettleMs.ForcedByPickups.Max, 5)
+
+	undone := begin(t).strike(900, 900).do(history.Pickup, head).change(high).commit(2, 2).wait(200*ms).change(low).commit(1, 1)
+	r = undone.emit(head, node.Adopted{Epoch: undone.epoch}).emit(tail, node.Adopted{Epoch: undone.epoch}).end()
+	assert.InDelta(t, 200, r.SettleMs.WithBlocked.P50, 5)
+	assert.InDelta(t, 200, r.SettleMs.ForcedByPickups.P50, 5, "both were still waiting for the dropout")
+
+	assert.Zero(t, begin(t).fault(head, 400*ms).wait(ms).rise(100*ms).end().SettleMs.ForcedByPickups.Max)
+}

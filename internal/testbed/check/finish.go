@@ -10,15 +10,21 @@ import (
 
 // figures is what a part has measured.
 type figures struct {
-	switching, all, save, permit, transfer, fallback, heal waits
-	primary, backup, head                                  schemes
+	switching, all, save, permit, transfer, fallback, heal, feeder, forced waits
+	primary, backup, head                                                  schemes
 
 	promptness promptness
-	deferred   int
-	faults     report.Faults
-	changes    report.GroupChanges
-	activity   report.Activity
-	costs      []history.Cost
+	// margins counts the pairs timed in faults, whatever the window.
+	margins, deferred int
+	faults            report.Faults
+	changes           report.GroupChanges
+	fallbacks         report.Fallbacks
+	activity          report.Activity
+	costs             []history.Cost
+
+	switches map[string]*switchTally
+	modes    map[string]*modeTally
+	tied     modeTally
 
 	// Relay-seconds.
 	runningS, fallbackS, reachableS, switchableS, wrongS, switchableWrongS float64
@@ -27,14 +33,15 @@ type figures struct {
 }
 
 func (f *figures) waits() []*waits {
-	return []*waits{&f.switching, &f.all, &f.save, &f.permit, &f.transfer, &f.fallback, &f.heal}
+	return []*waits{&f.switching, &f.all, &f.save, &f.permit, &f.transfer, &f.fallback, &f.heal, &f.feeder, &f.forced}
 }
 
 func (f *figures) counts() []*int {
 	return []*int{
-		&f.deferred, &f.faults.Count, &f.faults.DuringSwitch, &f.faults.Exposure, &f.faults.Margins, &f.faults.Unseen,
+		&f.margins, &f.deferred, &f.faults.Count, &f.faults.DuringSwitch, &f.changes.InPickup, &f.faults.Margins, &f.faults.Unseen,
 		&f.faults.Overlapping, &f.faults.BelowMargin, &f.changes.System, &f.changes.Oracle, &f.changes.Fallbacks, &f.activity.Changes,
 		&f.activity.Epochs, &f.activity.Elections, &f.activity.Transfers, &f.activity.Refusals, &f.activity.Failures,
+		&f.activity.Restorations.Asked, &f.activity.Restorations.Permitted,
 	}
 }
 
@@ -52,6 +59,17 @@ func (f *figures) merge(other *figures) {
 	for i, w := range other.waits() {
 		f.waits()[i].merge(w)
 	}
+	for cause, count := range other.faults.ExposureByCause {
+		f.faults.Expose(cause, count)
+	}
+	for cause, t := range other.switches {
+		tallyOf(&f.switches, cause).add(t)
+	}
+	for mode, t := range other.modes {
+		tallyOf(&f.modes, mode).add(t)
+	}
+	f.tied.add(&other.tied)
+	mergeFallbacks(&f.fallbacks, other.fallbacks)
 	addEach(f.counts(), other.counts())
 	addEach(f.sums(), other.sums())
 	f.primary.merge(&other.primary)
@@ -99,7 +117,9 @@ func (c *Checker) Finish() (*report.Report, error) {
 		r.Window.ToS = min(duration, c.options.To).Seconds()
 	}
 	c.gather(r)
+	c.listUntested(r, &total)
 	total.fill(r, c.header.Breaker)
+	total.fillModes(r)
 	c.describeZones(r)
 	r.Cost = total.cost(r)
 	return r, nil
@@ -116,16 +136,17 @@ func (f *figures) fill(r *report.Report, breaker time.Duration) {
 	s := &r.SettleMs
 	s.Switching, s.All = f.switching.report(), f.all.report()
 	s.Blocked, s.Unfinished = s.Switching.Blocked+s.All.Blocked, s.Switching.Unfinished+s.All.Unfinished
+	s.WithBlocked, s.ForcedByPickups = f.switching.whole(), f.forced.report()
 	s.BlockedSwitching, s.Deferred = f.switching.blocked.spread(), f.deferred
 	r.SaveMs, r.PermitMs, r.TransferPermitMs = f.save.report(), f.permit.report(), f.transfer.report()
 	r.FallbackMs, r.HealMs = f.fallback.report(), f.heal.report()
 
-	r.Faults, r.GroupChanges, r.Activity = f.faults, f.changes, f.activity
+	r.Faults, r.GroupChanges, r.Fallbacks, r.Activity = f.faults, f.changes, f.fallbacks, f.activity
 	if len(f.faults.Tightest) > 0 {
 		r.Faults.MinMarginS = &r.Faults.Tightest[0].MarginS
 	}
 	r.RightGroupShare = share(f.reachableS-f.wrongS, f.reachableS)
-	r.SwitchableRightShare = share(f.switchableS-f.switchableWrongS, f.switchableS)
+	r.SwitchableRightShare, r.NoneSwitchable = share(f.switchableS-f.switchableWrongS, f.switchableS), f.switchableS == 0
 	r.FallbackShare, r.CurtailedShare = share(f.fallbackS, f.runningS), share(f.withheld, f.available)
 	r.ClearingS = f.primary.mean(breaker, time.Second)
 	r.OperateMs = report.Operate{
@@ -166,6 +187,7 @@ func (f *figures) cost(r *report.Report) (total report.Cost) {
 		total.PSSMiB += c.PSSMiB
 		total.MessagesPerS += share(float64(c.Messages), r.DurationS)
 		total.BytesPerRelayPerDay += share(float64(c.RelayBytes)*dayS, r.DurationS*float64(r.Size.Relays))
+		total.BusiestRelayBytesPerDay = max(total.BusiestRelayBytesPerDay, share(float64(c.MostRelayBytes)*dayS, r.DurationS))
 	}
 	return total
 }

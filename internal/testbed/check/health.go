@@ -38,6 +38,13 @@ type process struct {
 	// amongAgents are those of the cuts that leave an agent its relays and sites.
 	amongAgents cuts
 	fullDisks   int
+	// hobbles counts the failures that keep a site's node from limiting it.
+	hobbles int
+	hobbled spell
+	// backing holds while an agent can count towards a leader's majority.
+	backing spell
+	// wiped is set from the loss of its disk until it has recovered.
+	wiped bool
 	// awoke is when it last started or resumed.
 	awoke time.Duration
 	// away holds while it is dead, frozen or cut off.
@@ -63,9 +70,9 @@ func (n *process) follow(r *history.Record) bool {
 	return true
 }
 
-func (n *process) review(p *part) {
-	n.away.set(!n.running() || n.cuts != cuts{} || p.blackout(), p.now)
-}
+func (n *process) unreachable(p *part) bool { return !n.running() || n.cuts != cuts{} || p.blackout() }
+
+func (n *process) review(p *part) { n.away.set(n.unreachable(p) || n.hobbles > 0, p.now) }
 
 // failure is an injected failure that has not healed.
 type failure struct {
@@ -125,15 +132,31 @@ func (p *part) heal(id int) {
 	}
 }
 
+// inverterFailures cannot befall a site that has none.
+var inverterFailures = []string{"drop_connection", "local_control", "bad_writes"}
+
+// harms reports whether a failure troubles the zones that it touches. Neither a wrong clock nor a good
+// network excuses anything. These of a device excuse only what they touch.
+func (f *failure) harms() bool {
+	return !slices.Contains([]string{"clock", "device_clock", "lost_reports", "local_control", "dead_watchdog"}, f.Kind) && (f.Kind != "network" || !healthy(f.Network))
+}
+
+// spares reports whether a failure cannot befall the site.
+func (s *site) spares(f *failure) bool {
+	return !s.equipped && slices.Contains(inverterFailures, f.Kind)
+}
+
 // apply counts a failure in, or out.
 func (p *part) apply(f failure, count int) {
-	// Neither a wrong clock nor a good network excuses anything.
 	harm := count
-	if f.Kind == "clock" || f.Kind == "network" && healthy(f.Network) {
+	if !f.harms() {
 		harm = 0
 	}
 	for _, id := range f.Nodes {
 		target, zones := p.target(id)
+		if id.Role() == node.RoleSite && zones != nil && p.site(id).spares(&f) {
+			continue
+		}
 		switch f.Kind {
 		case "partition":
 			if target.cuts.add(f.Direction, count); f.AgentsOnly {
@@ -141,6 +164,16 @@ func (p *part) apply(f failure, count int) {
 			}
 		case "full_disk":
 			target.fullDisks += count
+		case "drop_connection", "bypass":
+			target.cuts.add("", count)
+		case "local_control", "bad_writes":
+			target.hobbles += count
+			target.hobbled.set(target.hobbles > 0, p.now)
+		case "wipe":
+			target.wiped = target.wiped || count > 0
+		}
+		if id.Role() == node.RoleRelay && zones != nil {
+			p.relay(id).suffer(f.Kind, count)
 		}
 		for _, z := range zones {
 			z.harms += harm
@@ -200,6 +233,9 @@ func (z *zone) review() {
 			}
 		}
 	}
+	if p.devices && !slices.ContainsFunc(z.agents, func(a agent) bool { return !a.wiped }) {
+		z.empty()
+	}
 	z.reviewVoice()
 	z.gone.set(2*present <= z.Agents, p.now)
 	z.stalled.set(2*able <= z.Agents, p.now)
@@ -212,5 +248,5 @@ func (z *zone) review() {
 		l.contact.review(&l.site.process, z)
 		troubled = troubled || l.site.away.on
 	}
-	z.troubled.set(troubled || present < z.Agents, p.now)
+	z.troubled.set(troubled || z.emptied || present < z.Agents, p.now)
 }

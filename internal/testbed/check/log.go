@@ -53,14 +53,22 @@ func (a *agent) take(r *history.Record) {
 			z.violate(p2, p.now, "the log was lost: %s certified epoch %d in term %d, though it recovered after an epoch of term %d",
 				r.Node, r.Epoch, r.Term, a.pastTerm)
 		}
-		z.certify(e)
+		if z.emptied {
+			z.violate(p2, p.now, "%s certified epoch %d after every disk was lost, though nobody had begun the zone", r.Node, r.Epoch)
+		}
+		if z.certify(e); r.Certificate.Modes.Unknown {
+			z.wiped = p.now
+		} else if e.number == z.latest() {
+			z.judgeLogged(&r.Certificate.Modes)
+		}
 	case history.Elected:
-		if z.covers(p.now) {
+		z.elected = p.now
+		if z.term = max(z.term, r.Term); z.covers(p.now) {
 			p.figures.activity.Elections++
 		}
 	case history.Deposed:
 	case history.Recovered:
-		a.recovering, a.pastTerm = false, z.termBefore(p.now-p.slack)
+		a.recovering, a.wiped, a.pastTerm = false, false, z.termBefore(p.now-p.slack)
 		z.review()
 	default:
 		if !a.follow(r) {
@@ -69,6 +77,25 @@ func (a *agent) take(r *history.Record) {
 		a.recovering = a.recovering || r.Kind == history.Start
 		z.review()
 	}
+}
+
+// empty follows the loss of all of a zone's disks. What was saved is gone, but no epoch may be used again.
+func (z *zone) empty() {
+	z.emptied, z.relearned = true, true
+	for i := range z.agents {
+		z.agents[i].wiped = false
+	}
+}
+
+// begin follows an operator's order to start a zone.
+func (z *zone) begin() {
+	for _, l := range z.links {
+		l.lost = l.lost || z.emptied
+	}
+	if z.emptied {
+		z.emptied, z.wiped = false, z.part.now
+	}
+	z.review()
 }
 
 // readEpoch returns a record's certificate, or nil if it is malformed.
@@ -181,7 +208,7 @@ func (z *zone) enter(e *epoch) {
 		return
 	}
 	for _, l := range z.links {
-		if l.mentioned != e && l.logged != 0 {
+		if l.mentioned != e && l.logged != 0 && !l.lost {
 			z.violate(p2, p.now, "the leader of term %d has lost the status of %s", e.term, l.site)
 		}
 	}

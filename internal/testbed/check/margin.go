@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
@@ -15,29 +17,40 @@ import (
 // roundingS absorbs floating-point error in a margin.
 const roundingS = 1e-9
 
-// breach counts a wrong act during a fault: a violation, unless the fault was exposed.
-func (f *fault) breach(format string, args ...any) {
-	if f.exposed {
-		f.wronged = true
-		return
+// excuse counts a wrong act of some relays as exposure, if it is that.
+func (f *fault) excuse(relays ...*witness) bool {
+	cause := f.exposed
+	if cause == "" && slices.ContainsFunc(relays, func(w *witness) bool { return w.exposed }) {
+		cause = report.LocalControl
 	}
-	f.zone.violate(p1, f.at, "%s: %s", f, fmt.Sprintf(format, args...))
+	f.wronged = cmp.Or(f.wronged, cause)
+	return cause != ""
+}
+
+func (f *fault) breach(by *witness, format string, args ...any) {
+	if !f.excuse(by) {
+		f.zone.violate(p1, f.at, "%s: %s", f, fmt.Sprintf(format, args...))
+	}
 }
 
 // stray reports whether a relay acts on a current that no fault explains.
 func (r *relay) stray() bool {
 	p := r.zone.part
 	// A real process may still be working through currents from before the fault ended or it was frozen.
-	return r.witness == nil && p.now-r.lastFault > p.lag && (p.now-r.awoke > p.lag || r.lastFault == longAgo)
+	return r.witness == nil && !r.out.on && r.zone.exposed() == "" && p.now-r.lastFault > p.lag && (p.devices || p.now-r.awoke > p.lag || r.lastFault == longAgo)
 }
 
 func (r *relay) pickUp(operateS float64) {
 	z, p := r.zone, r.zone.part
+	// A pickup that a new fault finds still lingering goes on: the relay has not dropped out between them.
+	if lingers := !r.picked.on && r.picked.edge == p.now && r.impaired.on; lingers {
+		r.picked = r.lastPickup
+	}
 	if r.picked.set(true, p.now) {
-		r.frozenInPickup = false
+		r.operated, r.frozenInPickup = false, false
 		p.verdicts[p5].Checked++
 	}
-	if r.stray() && !z.exposed() {
+	if r.stray() {
 		z.violate(p1, p.now, "%s picked up on load or export, on group %d", r, r.group)
 	}
 	w := r.witness
@@ -54,9 +67,10 @@ func (r *relay) pickUp(operateS float64) {
 func (r *relay) trip() {
 	z, p := r.zone, r.zone.part
 	p.verdicts[p1].Checked++
+	r.operated = true
 	w := r.witness
 	if w == nil {
-		if r.stray() && !z.exposed() {
+		if r.stray() {
 			z.violate(p1, p.now, "%s tripped with no fault to clear, on group %d", r, r.group)
 		}
 		return
@@ -74,15 +88,15 @@ func (r *relay) trip() {
 			p.verdicts[p1].Undecided++
 			return
 		}
-		if ahead.steady && (ahead.answers() || ahead.pickedUp) {
-			f.breach("%s tripped after %v, though %s was nearer and working", r, (p.now - f.at).Round(time.Millisecond), ahead.relay)
+		if ahead.steady && (ahead.answers() || ahead.pickedUp && !ahead.thinned) && !f.excuse(ahead) {
+			f.breach(w, "%s tripped after %v, though %s was nearer and working", r, (p.now - f.at).Round(time.Millisecond), ahead.relay)
 			return
 		}
 	}
-	if f.changed && w.steady && len(f.path) > 0 && w == f.path[0] && !f.exposed && z.covers(f.at) {
+	if f.changed && w.steady && len(f.path) > 0 && w == f.path[0] && f.exposed == "" && !w.exposed && z.covers(f.at) {
 		f.advance()
 		for _, backup := range f.path[1:] {
-			if left := backup.timer.Remaining(); backup.steady && !math.IsInf(left, 1) {
+			if left := backup.timer.Remaining(); backup.steady && !backup.exposed && !math.IsInf(left, 1) {
 				p.figures.faults.MidFaultMinMarginS = least(p.figures.faults.MidFaultMinMarginS, &left)
 			}
 		}
@@ -93,6 +107,8 @@ func (r *relay) trip() {
 func (w *witness) answers() bool {
 	return w.working && (!math.IsInf(w.operateS, 1) || len(w.fault.path) > 0 && w == w.fault.path[0])
 }
+
+func (r *relay) fuse() bool { return r.Ladder[0].IsFuse() }
 
 func (w *witness) timing(operateS float64) report.Timing {
 	return report.Timing{Relay: w.String(), Group: int(w.on), OperateS: min(operateS, report.Infinite)}
@@ -114,12 +130,17 @@ func (f *fault) judge() {
 	if len(f.path) > 0 {
 		f.judgeClearing()
 		f.judgeBackup()
-		if z.covers(f.at) {
+		if z.covers(f.at) && f.mode == plan.Normal {
 			f.measureClearing()
 		}
+	} else if len(f.passed) > 0 && !z.islanded() && !f.excuse(f.passed...) {
+		z.violate(p1, f.at, "%s: no relay between it and the substation was set to trip", f)
 	}
-	if f.wronged && z.covers(f.at) {
-		p.figures.faults.Exposure++
+	if (len(f.passed) > 0 || z.islanded()) && z.covers(f.at) {
+		f.measureMode()
+	}
+	if f.wronged != "" && z.covers(f.at) {
+		p.figures.faults.Expose(f.wronged, 1)
 	}
 }
 
@@ -137,12 +158,23 @@ func (f *fault) judgeMargins() {
 		if ahead == nil || math.IsInf(operateS, 1) {
 			continue
 		}
-		pairs++
-		if margin := operateS - ahead.operateS; margin < tightest {
+		margin := operateS - ahead.operateS
+		if ahead.fuse() {
+			// A fuse has its own rule, and no part in the least margin.
+			if least := protection.LeastBackupS(ahead.operateS, marginS, true, w.fuse()); operateS < least-roundingS && !f.excuse(w, ahead) {
+				z.violate(p1, f.at, "%s: backup %s is too close behind the fuse %s", f, w.timing(operateS), ahead.timing(ahead.operateS))
+			}
+			continue
+		}
+		if margin < marginS-roundingS && f.excuse(w, ahead) {
+			continue
+		}
+		if pairs++; margin < tightest {
 			tightest, primary, backup = margin, ahead, w
 		}
 	}
 	p.verdicts[p1].Checked += pairs
+	p.figures.margins += pairs
 	if pairs == 0 {
 		return
 	}
@@ -152,10 +184,6 @@ func (f *fault) judgeMargins() {
 	}
 	below := tightest < marginS-roundingS
 	if below {
-		if f.exposed {
-			f.wronged = true
-			return
-		}
 		z.violate(p1, f.at, "%s", m)
 	}
 	if z.covers(f.at) {
@@ -183,8 +211,11 @@ func (f *fault) judgeClearing() {
 	}
 	p.verdicts[p1].Checked++
 	until := p.now
-	if w.tripped {
-		until = w.trippedAt
+	// Any breaker on the way ends its current. Whether that one was entitled to open is judged as it trips.
+	for _, other := range f.passed {
+		if other.tripped {
+			until = min(until, other.trippedAt)
+		}
 	}
 	tookS, dueS := (until - f.at - p.lag - p.slack).Seconds(), w.operateS
 	if f.changed {
@@ -195,21 +226,21 @@ func (f *fault) judgeClearing() {
 	}
 	switch {
 	case f.LimitS > 0 && w.operateS > f.LimitS+w.blindS+roundingS:
-		f.breach("it is within reach, but its primary %s misses the limit of %.3g s", w.timing(w.operateS), f.LimitS)
+		f.breach(w, "it is within reach, but its primary %s misses the limit of %.3g s", w.timing(w.operateS), f.LimitS)
 	case w.steady && tookS > dueS:
-		f.breach("its primary %s had not tripped after %v", w.timing(w.operateS), (until - f.at).Round(time.Millisecond))
+		f.breach(w, "its primary %s had not tripped after %v", w.timing(w.operateS), (until - f.at).Round(time.Millisecond))
 	}
 }
 
 // judgeBackup checks that the backup would clear a fault within reach: one that never trips
 // would keep any margin.
 func (f *fault) judgeBackup() {
-	if len(f.path) < 2 || !f.path[1].working || f.BackupLimitS == 0 {
+	if len(f.path) < 2 || !f.path[1].working || f.BackupLimitS == 0 || f.mode != plan.Normal || slices.ContainsFunc(f.passed, func(w *witness) bool { return w.bypassed.since(f.at) }) {
 		return
 	}
 	f.zone.part.verdicts[p1].Checked++
 	if w := f.path[1]; w.operateS > f.BackupLimitS+w.blindS+roundingS {
-		f.breach("it is within reach, but its backup %s misses the limit of %.3g s", w.timing(w.operateS), f.BackupLimitS)
+		f.breach(w, "it is within reach, but its backup %s misses the limit of %.3g s", w.timing(w.operateS), f.BackupLimitS)
 	}
 }
 

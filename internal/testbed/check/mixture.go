@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // A pair may spend only a moment with one default from each plan, and meet no fault then.
 // Defaults must suit every state, so such a mixture is tried on the faults of the whole run, but
-// for those under a transfer that was withdrawn beforehand.
+// for those under a transfer that was withdrawn beforehand, and those with a site that was built afterwards.
 
 // keptPassages bounds the faults that are kept for each pair.
 const keptPassages = 256
@@ -39,7 +40,7 @@ func (p *part) sitesWith(has func(*site) bool) []*site {
 // judgeWithdrawal checks that a withdrawn transfer is not in force while relays have different plans.
 func (s *site) judgeWithdrawal() {
 	p := s.part
-	if s.replanned && s.position > 0 && !p.replanned && len(s.links) > 0 {
+	if s.replanned && s.position == plan.Away && !p.replanned && len(s.links) > 0 {
 		s.links[0].zone.violate(p1, p.now, "%s was in force after its withdrawal, before every relay had the next plan", s)
 	}
 }
@@ -48,7 +49,7 @@ func (r *relay) noteMixtures() {
 	p := r.zone.part
 	for _, rule := range r.rules {
 		if a, b := rule.primary, rule.backup; a != nil && a.replanned != b.replanned {
-			defaults := [2]*protection.Settings{&a.Ladder[a.top-1], &b.Ladder[b.top-1]}
+			defaults := [2]*protection.Settings{a.curves(a.top), b.curves(b.top)}
 			p.mixtures = append(p.mixtures, mixture{couple{a, b}, defaults, p.now, p.sitesWith(func(s *site) bool { return s.replanned })})
 		}
 	}
@@ -56,15 +57,18 @@ func (r *relay) noteMixtures() {
 
 func (f *fault) keepPassages() {
 	p := f.zone.part
-	if p.options.Next == nil || f.exposed {
+	if p.options.Next == nil || f.exposed != "" || slices.ContainsFunc(p.ownSites, func(s *site) bool { return s.added }) {
 		return
 	}
 	if p.passages == nil {
 		p.passages = map[couple][]keptPassage{}
 	}
-	transfers := p.sitesWith(func(s *site) bool { return s.position > 0 })
+	transfers := p.sitesWith(func(s *site) bool { return s.position == plan.Away })
 	for i := 1; i < len(f.path); i++ {
 		primary, backup := f.path[i-1], f.path[i]
+		if primary.zone.standing() != plan.Normal || backup.zone.standing() != plan.Normal {
+			continue // normal's defaults never meet it
+		}
 		if c := (couple{primary.relay, backup.relay}); len(p.passages[c]) < keptPassages {
 			p.passages[c] = append(p.passages[c], keptPassage{passage{f.String(), primary.currents, backup.currents}, transfers})
 		}

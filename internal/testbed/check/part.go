@@ -30,6 +30,7 @@ type part struct {
 	transit  time.Duration
 	failures []failure
 	faults   []*fault
+	burning  spell
 	retries  []retry
 
 	verdicts verdicts
@@ -69,6 +70,14 @@ func (p *part) Add(r *history.Record) {
 			p.sweep()
 		}
 	}
+	if r.Kind == history.Declined {
+		p.decline(r)
+		return
+	}
+	if r.Kind == history.Late {
+		p.noteLate(r)
+		return
+	}
 	switch r.Node.Role() {
 	case node.RoleRelay:
 		if relay := p.relay(r.Node); relay != nil {
@@ -105,6 +114,14 @@ func (p *part) take(r *history.Record) {
 		p.changeCurrents(r)
 	case history.Cleared:
 		p.clear(r.ID)
+	case history.Begun:
+		if z := p.zone(r.Zone); z != nil {
+			z.begin()
+		}
+	case history.Ordered:
+		if z := p.zone(r.Zone); z != nil {
+			z.order(r.Text)
+		}
 	case history.Load:
 	default:
 		p.unexpected(r)
@@ -129,6 +146,7 @@ func (p *part) end() {
 	p.ended = true
 	for _, z := range p.ownZones {
 		z.end()
+		z.explainFallbacks()
 	}
 	for _, s := range p.ownSites {
 		s.expire()

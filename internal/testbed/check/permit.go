@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // This file measures what waiting for permits costs the sites, and checks that it ends (P6).
@@ -10,7 +12,7 @@ import (
 // catchUp settles the accounts for the time since the site last changed.
 func (s *site) catchUp() {
 	p := s.part
-	if s.chosen && !s.Transfer && !s.down && s.status.Connected && s.status.Output > 0 {
+	if s.chosen && !s.Transfer && s.giving() && !s.owned && s.status.Connected && s.status.Output > 0 {
 		weight := p.covered(s.accounted).Seconds()
 		if s.Index < len(p.header.SiteKW) {
 			weight *= p.header.SiteKW[s.Index]
@@ -32,10 +34,14 @@ func (s *site) reviewContact() {
 
 func (s *site) judgeIsolation() {
 	p := s.part
-	if !s.isolated.on || !s.running() || len(s.links) == 0 {
+	if !s.isolated.on || !s.equipped && !s.running() || len(s.links) == 0 || s.Control == plan.Switched {
 		return
 	}
-	since := max(s.isolated.edge, s.awoke)
+	// A mere read may restart an inverter's timer, and a node that has just started, or cannot write, cannot shorten it.
+	since := max(s.isolated.edge, s.awoke, s.hobbled.edge)
+	if s.hobbled.on {
+		return
+	}
 	for _, l := range s.links {
 		since = max(since, l.contact.last(p))
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
@@ -41,4 +42,19 @@ func TestOnlyAFlickerBetweenPollsEndsItsMovesWithoutAnEpoch(t *testing.T) {
 
 	owed := begin(t).rise(ms).change(low).commit(1, 1).wait(ms)
 	assert.False(t, flicker(owed, 100*ms, 3*ms).Promises.P4.Held, "a move that was owed before it is still owed")
+}
+
+func TestAStatusBetweenPollsDoesNotHoldASiteInItsBand(t *testing.T) {
+	unfinished := func(polled time.Duration, output int16) int {
+		s, last := begin(t), plan.Status{Connected: true, Output: output}
+		s.header.Polled = polled
+		s.add(history.Record{Kind: history.Change, Node: farm, Status: high}).wait(3 * ms).add(history.Record{Kind: history.Change, Node: farm, Status: last})
+		s.seq, s.status = s.seq+1, last
+		s.emit(farm, node.Reported{Boot: s.boot, Seq: s.seq, Status: last, Wish: 1}).commit(1, 1)
+		s.emit(head, node.Adopted{Epoch: s.epoch}).emit(tail, node.Adopted{Epoch: s.epoch})
+		return s.wait(5 * time.Second).end().SettleMs.Switching.Unfinished
+	}
+	assert.Zero(t, unfinished(100*ms, 490), "coming from below, that is the low band")
+	assert.Equal(t, 2, unfinished(0, 490), "a node that sees every status came from above")
+	assert.Equal(t, 2, unfinished(100*ms, 510), "that is the high band either way")
 }

@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
 const second = time.Second
@@ -44,7 +46,8 @@ func neighbour(p *plan.Plan) {
 	p.Zones = append(p.Zones, &plan.Zone{Index: 1, Name: "south", Agents: 3, Relays: []plan.Relay{
 		{Name: "far", Ladder: north.Relays[1].Ladder[:1], Valid: []plan.Conditions{nil}},
 	}})
-	north.Pairs = append(north.Pairs, plan.Pair{PrimaryZone: 1, Compatible: [][]plan.Conditions{{{{Bound: plan.Never}}, nil}}})
+	north.Relays[0].Valid = north.Relays[1].Valid
+	north.Pairs = append(north.Pairs, plan.Pair{PrimaryZone: 1, Compatible: [][]plan.Conditions{north.Relays[0].Valid}})
 }
 
 func (s *story) twoMachines(bound time.Duration) *story {
@@ -58,28 +61,36 @@ type tale struct {
 	play func(*story)
 	// breaks names the one promise that must be found broken, and says how.
 	breaks, says string
+	// joined is set if it needs a relay that stops with its node. Any other is told in both versions of the history.
+	joined bool
 }
 
 func tell(t *testing.T, tales []tale) {
 	t.Helper()
 	for _, c := range tales {
+		edit := c.edit
+		if edit == nil {
+			edit = func(*plan.Plan) {}
+		}
 		t.Run(c.name, func(t *testing.T) {
-			var edits []func(*plan.Plan)
-			if c.edit != nil {
-				edits = append(edits, c.edit)
+			s := begin(t, edit)
+			if c.judge(t, s); s.header.Version == 1 && !c.joined {
+				c.judge(t, begin(t, edit, heartbeats))
 			}
-			s := begin(t, edits...)
-			c.play(s)
-			r := s.wait(ms).end()
-			for _, f := range r.Findings() {
-				require.Equal(t, f.Name != c.breaks, f.Held, "%s: %v", f.Name, f.Examples)
-				if !f.Held {
-					assert.Contains(t, fmt.Sprint(f.Examples), c.says)
-				}
-			}
-			assert.Equal(t, c.breaks == "", r.Broken() == nil)
 		})
 	}
+}
+
+func (c *tale) judge(t *testing.T, s *story) {
+	c.play(s)
+	r := s.wait(ms).end()
+	for _, f := range r.Findings() {
+		require.Equal(t, f.Name != c.breaks, f.Held, "version %d, %s: %v", s.header.Version, f.Name, f.Examples)
+		if !f.Held {
+			assert.Contains(t, fmt.Sprint(f.Examples), c.says)
+		}
+	}
+	assert.Equal(t, c.breaks == "", r.Broken() == nil)
 }
 
 func TestTheTableHoldsAtEveryInstant(t *testing.T) {
@@ -92,11 +103,11 @@ func TestTheTableHoldsAtEveryInstant(t *testing.T) {
 			s.change(high).emit(farm, node.Limited{Level: 2})
 		}},
 		{name: "a primary falls back alone", breaks: "P1", says: "not coordinated", play: func(s *story) { s.fallBack(tail) }},
-		{name: "its backup is dead", play: func(s *story) { s.do(history.Down, head).fallBack(tail) }},
-		{name: "its backup wakes and falls back at once", play: func(s *story) {
+		{name: "its backup is dead", joined: true, play: func(s *story) { s.do(history.Down, head).fallBack(tail) }},
+		{name: "its backup wakes and falls back at once", joined: true, play: func(s *story) {
 			s.do(history.Pause, head).fallBack(tail).wait(second).do(history.Resume, head).wait(ms).fallBack(head)
 		}},
-		{name: "it was frozen while checking a certificate", play: func(s *story) {
+		{name: "it was frozen while checking a certificate", joined: true, play: func(s *story) {
 			s.commit(1, 1).do(history.Pause, head).fallBack(tail).wait(second).do(history.Resume, head).wait(ms).emit(head, node.Adopted{Epoch: 2}).wait(ms).fallBack(head)
 		}},
 		{name: "it picks up before it falls back", breaks: "P1", says: "not coordinated", play: func(s *story) {
@@ -106,7 +117,7 @@ func TestTheTableHoldsAtEveryInstant(t *testing.T) {
 			s.do(history.Pause, head).fallBack(tail).wait(second).do(history.Resume, head).wait(10 * ms).fallBack(head)
 		}},
 		{name: "a pair across zones", edit: neighbour, breaks: "P1", says: "primary far", play: func(s *story) {
-			s.emit(node.Relay(1, 0), node.Switched{Group: 1})
+			s.active(node.Relay(1, 0), 1, node.CauseGrant).change(high).emit(farm, node.Limited{Level: 2})
 		}},
 		{name: "a tie stays open", edit: tie, play: func(*story) {}},
 		{name: "a tie closes unpermitted", edit: tie, breaks: "P1", says: "transferred load", play: func(s *story) {
@@ -160,7 +171,7 @@ func TestFaultsOnTheTrueGrid(t *testing.T) {
 		{name: "a breaker is slow in virtual time", breaks: "P1", says: "was nearer", play: func(s *story) {
 			s.strike(900, 900).wait(100*ms).do(history.Trip, tail).wait(320*ms).do(history.Trip, head).clear()
 		}},
-		{name: "the backup covers for a dead primary", play: func(s *story) { s.do(history.Down, tail).fault(head, 420*ms) }},
+		{name: "the backup covers for a dead primary", joined: true, play: func(s *story) { s.do(history.Down, tail).fault(head, 420*ms) }},
 		{name: "a relay times another group", breaks: "P1", says: "timed 0.6000 s", play: func(s *story) {
 			s.strike(900, 900).add(history.Record{Kind: history.Pickup, Node: tail, OperateS: 0.6}).clear()
 		}},
@@ -227,8 +238,8 @@ func TestGroupsAreCertified(t *testing.T) {
 		{name: "one signature twice", breaks: "P3", says: "signatures", play: speedUp(func(c *node.Certificate) { c.Signatures[1] = c.Signatures[0] })},
 		{name: "a forged signature", breaks: "P3", says: "signatures", play: speedUp(func(c *node.Certificate) { c.Signatures[1].Signature[3]++ })},
 		{name: "it names another group", breaks: "P3", says: "names group 2", play: speedUp(func(c *node.Certificate) { c.Groups[0] = 2 })},
-		{name: "no certificate since the start", breaks: "P3", says: "no certificate", play: func(s *story) {
-			s.do(history.Start, head).emit(head, node.Switched{Group: 1})
+		{name: "no certificate since the start", joined: true, breaks: "P3", says: "no certificate", play: func(s *story) {
+			s.do(history.Start, head).active(head, 1, node.CauseGrant)
 		}},
 		{name: "an epoch that nobody certified", breaks: "P3", says: "no leader", play: func(s *story) { s.emit(head, node.Adopted{Epoch: 9}) }},
 		{name: "a relay completes a certificate", play: func(s *story) { s.complete(s.next(1, 1), agents[:2]...).grant(head, 1) }},
@@ -300,7 +311,7 @@ func TestFallbackAndRelease(t *testing.T) {
 		{name: "a site stays held", breaks: "P6", says: "farm [s0] was still held", play: func(s *story) {
 			s.cut(agents...).fallBack(head).fallBack(tail).change(high).wait(15001*ms).emit(farm, node.Limited{Level: 2})
 		}},
-		{name: "a relay stays inactive", breaks: "P6", says: "group 0", play: func(s *story) {
+		{name: "a relay stays inactive", joined: true, breaks: "P6", says: "group 0", play: func(s *story) {
 			s.cut(agents...).fallBack(head).do(history.Start, tail).wait(16 * second)
 		}},
 	})
@@ -322,4 +333,30 @@ func TestHealedZonesConverge(t *testing.T) {
 			s.change(high).commit(2, 2).grant(head, 2).grant(tail, 2).wait(11 * second)
 		}},
 	})
+}
+
+func TestARunNamesWhatItNeverTested(t *testing.T) {
+	conclusion := func(r *report.Report) string {
+		var text strings.Builder
+		r.Summary(&text)
+		lines := strings.Split(strings.TrimSpace(text.String()), "\n")
+		return lines[len(lines)-1]
+	}
+	quiet := begin(t).rise(ms).end()
+	require.Equal(t, []string{"P5", "P6"}, quiet.Untested)
+	require.Equal(t, "No promise was broken. Not tested: P5, P6, P1's margin in a fault, P4's fallback in 5 s.", conclusion(quiet))
+
+	full := begin(t).fault(tail, 100*ms).rise(ms).cut(agents...).wait(16 * time.Second).end()
+	require.Empty(t, full.Untested)
+	require.Contains(t, conclusion(full), "Every promise held.")
+}
+
+func TestLeasesMustEndInOrder(t *testing.T) {
+	ending := func(headAfter, tailAfter time.Duration) error {
+		s := begin(t, func(p *plan.Plan) { p.Zones[0].Relays[0].Stagger = time.Second })
+		s.add(history.Record{Kind: history.Leased, Node: tail, Until: s.now + tailAfter})
+		return s.add(history.Record{Kind: history.Leased, Node: head, Until: s.now + headAfter}).wait(ms).fallBack(head).end().Broken()
+	}
+	require.NoError(t, ending(2*time.Second, 3*time.Second))
+	require.ErrorContains(t, ending(2*time.Second+ms, 3*time.Second), "lease order: backup head [r0.0] could stay on its group for 1ms")
 }

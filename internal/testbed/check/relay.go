@@ -1,9 +1,12 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
@@ -12,7 +15,9 @@ import (
 // relay is one relay as the history has shown it so far.
 type relay struct {
 	*plan.Relay
+	// process is its node.
 	process
+	device
 	zone  *zone
 	index int
 	top   plan.Group
@@ -22,19 +27,26 @@ type relay struct {
 	// primaries and backups are its partners in ordered pairs.
 	primaries, backups []*relay
 
-	group      plan.Group
-	blindUntil time.Duration
-	// booting is set if it was inactive before it last went blind.
-	booting bool
+	couplings []*coupling
+
+	// resting is the default that it is on, or that it would fall back or power up to.
+	group, resting plan.Group
+	blindUntil     time.Duration
+	timer
+	// booting is set if it was inactive before it last went blind, and shifting if it went to another default.
+	booting, shifting bool
 	// held is the epoch of this boot, and highest that of any.
 	held, highest uint64
-	// unheard is set from a resume until the relay next changes group or acts on a current.
+	// unheard is set from when it wakes from a freeze until it next changes group or acts on a current.
 	unheard bool
 
-	picked spell
-	// frozenInPickup is set if it was paused during this pickup.
-	frozenInPickup bool
-	witness        *witness
+	// lastPickup is picked as it was before the last dropout.
+	picked, lastPickup spell
+	// operated is set if it has tripped during this pickup, and frozenInPickup if it was frozen.
+	operated, frozenInPickup bool
+	witness                  *witness
+	// freed is its last dropout before its last change of group.
+	freed time.Duration
 	// lastFault is when the last fault that it saw ended.
 	lastFault time.Duration
 
@@ -50,7 +62,7 @@ type relay struct {
 func newRelay(z *zone, index int) relay {
 	spec := &z.Relays[index]
 	r := relay{Relay: spec, zone: z, index: index, top: plan.Group(len(spec.Ladder)), contact: inTouch(), lastFault: longAgo, blindUntil: longAgo}
-	r.lastRight = make([]time.Duration, int(r.top)+1)
+	r.resting, r.lastRight = r.top, make([]time.Duration, len(spec.Ladder)+len(spec.Others)+1)
 	for g := range r.lastRight {
 		r.lastRight[g] = longAgo
 	}
@@ -61,8 +73,27 @@ func (r *relay) String() string {
 	return fmt.Sprintf("%s [%s]", r.Name, node.Relay(r.zone.Index, r.index))
 }
 
-// armed reports whether the relay would trip on one of its groups.
-func (r *relay) armed() bool { return r.running() && r.group != plan.Inactive && r.group <= r.top }
+// armed reports whether the relay is working on one of its groups.
+func (r *relay) armed() bool {
+	return r.working() && r.group != plan.Inactive && int(r.group) < len(r.lastRight)
+}
+
+func (r *relay) onLadder() bool { return r.armed() && r.group <= r.top }
+
+func (r *relay) tripping() bool { return r.armed() && trips(r.Settings(r.group)) }
+
+func trips(s *protection.Settings) bool {
+	elements := s.Elements()
+	return slices.ContainsFunc(elements[:], func(e *protection.Element) bool { return e.PickupA > 0 })
+}
+
+// working reports whether the relay has power. In a history without devices it stops and starts with its node.
+func (r *relay) working() bool {
+	if r.zone.part.devices {
+		return r.group != plan.Inactive
+	}
+	return r.running()
+}
 
 // waking reports whether a real process has been told to resume, but may not have seen its lease yet.
 func (r *relay) waking() bool { return r.unheard && r.zone.part.now-r.awoke <= r.zone.part.lag }
@@ -75,11 +106,38 @@ func (r *relay) take(rec *history.Record) {
 	case history.Completed:
 		r.complete(rec)
 		return
+	case history.Released:
+		if r.released = true; r.resting != r.taken {
+			r.owed = r.zone.part.now + settleWithin
+		}
+		return
+	case history.Commissioned:
+		r.reviewRest() // the want of a pass has kept it up until now
+		r.passed, r.passLapsed = true, false
+		return
+	case history.Leased, history.Lower, history.Upper:
+		r.bound(rec)
+		return
+	case history.Idle:
+		// A hidden pickup ended between its node's reading and its write, so the node takes the fallback for its own work.
+		r.doubted = r.doubted || r.group == r.top && r.impaired.since(rec.At-r.WriteBound) && r.picked.since(rec.At-r.WriteBound)
+		return
+	case history.Believed:
+		r.judgeReading(rec)
+		return
 	}
 	r.catchUp()
+	for _, rule := range r.rules {
+		rule.backup.reviewControl()
+		cmp.Or(rule.primary, r).reviewControl()
+	}
 	switch rec.Kind {
-	case history.Switched:
+	case history.Switched, history.Active, history.PowerOff:
 		r.switchTo(rec)
+	case history.Local, history.Remote:
+		r.control(rec.Kind == history.Local)
+	case history.Bypassed, history.InService:
+		r.bypass(rec.Kind == history.Bypassed)
 	case history.Replanned:
 		r.replan()
 	case history.Pickup:
@@ -87,6 +145,7 @@ func (r *relay) take(rec *history.Record) {
 	case history.Trip:
 		r.trip()
 	case history.Dropout:
+		r.lastPickup = r.picked
 		r.picked.set(false, rec.At)
 		return
 	default:
@@ -102,21 +161,33 @@ func (r *relay) take(rec *history.Record) {
 // catchUp settles the accounts for the time since the relay last changed.
 func (r *relay) catchUp() {
 	r.account()
+	r.reviewControl()
 	r.judgeIsolation()
 }
 
+// disturb follows the start, death, freeze or waking of the relay's node.
 func (r *relay) disturb(kind history.Kind) {
-	p := r.zone.part
-	r.unheard = kind == history.Resume
-	r.frozenInPickup = r.frozenInPickup || kind == history.Pause
-	if kind == history.Start || kind == history.Down {
-		r.group, r.held = plan.Inactive, 0
-		r.picked.set(false, p.now)
+	p, restarts := r.zone.part, kind == history.Start || kind == history.Down
+	if restarts {
+		r.held, r.distrusted = 0, r.distrusted && !r.passed
 	}
-	if r.witness != nil {
-		r.witness.steady = false
+	if kind == history.Start && p.devices {
+		r.reviewRest()
+		r.suspect = r.suspect || r.chosen && r.out.on // it adopts the person's group
+		r.dwellFrom(r.WriteBound)                     // its last life may have switched the relay in its last instant
 	}
-	r.moved()
+	if !p.devices {
+		r.unheard = kind == history.Resume
+		r.frozenInPickup = r.frozenInPickup || kind == history.Pause
+		if restarts {
+			r.group = plan.Inactive
+			r.picked.set(false, p.now)
+		}
+		if r.witness != nil {
+			r.witness.steady = false
+		}
+		r.moved()
+	}
 	r.zone.review()
 }
 
@@ -125,6 +196,7 @@ func (r *relay) moved() {
 	for _, rule := range r.rules {
 		rule.judge()
 	}
+	r.zone.judgeMode()
 	r.trace()
 	r.progress()
 }
@@ -159,41 +231,75 @@ func (r *relay) switchTo(rec *history.Record) {
 	if group == before {
 		return
 	}
-	if rec.Cause != node.CauseOutside {
-		r.judgeSwitch(rec)
+	putBack := rec.Cause == node.CauseGrant && r.chosen && r.released && !r.suspect && !r.bypassed.on && min(before, group) >= r.top
+	if p.devices {
+		r.watch(rec)
+		r.judgeEarly(rec)
+		r.judgeBlind(rec)
 	}
-	r.group = group
-	r.rest()
+	if rec.Cause != node.CauseOutside && !r.local.on && rec.Kind != history.PowerOff {
+		r.judgePickup(rec)
+		r.judgeCertificate(rec)
+	}
+	r.leave(before)
+	r.group, r.until, r.overrated = group, 0, spell{}
+	if r.shifting = r.armed() && r.resting != max(group, r.top); r.armed() {
+		r.resting = max(group, r.top)
+	}
+	if !r.chosen {
+		r.taken = r.resting
+	}
+	if putBack {
+		r.judgePutBack()
+	}
+	if r.rest(); r.picked.ever && !r.picked.on {
+		r.freed = r.picked.edge
+	}
 	r.blindUntil, r.booting = p.now+r.SwitchTime, before == plan.Inactive
 	if before != plan.Inactive && group != plan.Inactive {
 		r.countSwitch(rec.Cause)
 	}
-	if r.isolated.on && group == r.top && before != plan.Inactive && z.covers(r.isolated.edge) && r.awoke <= r.isolated.edge {
+	if r.isolated.on && group == r.top && before < r.top && before != plan.Inactive && z.covers(r.isolated.edge) && r.awoke <= r.isolated.edge {
 		p.figures.fallback.add(outcome{took: p.now - r.isolated.edge, blocked: r.picked.since(r.isolated.edge)})
 	}
 	if r.witness != nil {
 		r.witness.switched()
 	}
-	r.moved()
+	if r.moved(); before == plan.Inactive || group == plan.Inactive {
+		z.review()
+	}
 }
 
-// judgeSwitch checks P5, and that a certificate names any group but the default (P3).
-func (r *relay) judgeSwitch(rec *history.Record) {
+// judgePickup checks P5.
+func (r *relay) judgePickup(rec *history.Record) {
+	z, p := r.zone, r.zone.part
+	// A device may drop out as it changes group, so only the true current shows that the pickup was over.
+	if w := r.witness; !r.picked.on && (w == nil || !w.steady || !r.picked.since(p.now-p.lag) || !w.timer.PickedUp()) {
+		return
+	}
+	forced := rec.Cause == node.CauseFallback && r.operated && r.picked.on && p.now-r.picked.edge >= r.Stagger-r.Stagger/100-p.slack
+	switch {
+	case rec.Group == r.top && (r.frozenInPickup || forced && p.devices):
+		r.picked.set(false, p.now)
+		if z.covers(p.now) {
+			p.figures.changes.InPickup++
+		}
+	default:
+		z.violate(p5, p.now, "%s went from group %d to %d while picked up", r, r.group, rec.Group)
+	}
+}
+
+// judgeCertificate checks that a certificate names any group but the fallback (P3).
+func (r *relay) judgeCertificate(rec *history.Record) {
 	z, p := r.zone, r.zone.part
 	group, held := rec.Group, r.held
-	// A device drops out as it changes group, so only the true current shows that the pickup was over.
-	if w := r.witness; r.picked.on || w != nil && w.steady && r.picked.since(p.now-p.lag) && w.timer.PickedUp() {
-		// A freeze past the deadline ends a pickup.
-		if r.frozenInPickup && group == r.top {
-			r.picked.set(false, p.now)
-		} else {
-			z.violate(p5, p.now, "%s went from group %d to %d while picked up", r, r.group, group)
-		}
+	if held == 0 && p.devices && (r.down || p.now-r.awoke <= r.WriteBound) {
+		held = r.highest // A write may outlive the node that sent it.
 	}
 	if rec.Epoch != 0 && rec.Epoch != held {
 		z.violate(p3, p.now, "%s switched under epoch %d while it held %d", r, rec.Epoch, held)
 	}
-	if group == r.top || group == plan.Inactive {
+	if group == r.resting || group == plan.Inactive || r.out.on {
 		return
 	}
 	p.require(p3, z, func() string {
@@ -213,8 +319,10 @@ func (r *relay) judgeSwitch(rec *history.Record) {
 func (r *relay) reviewContact() {
 	z, p := r.zone, r.zone.part
 	r.catchUp()
-	r.review(p)
-	r.contact.review(&r.process, z)
+	r.away.set(r.unreachable(p) || !r.working() && p.began, p.now)
+	own := r.process
+	own.cuts = cuts{own.cuts.in - r.drops, own.cuts.out - r.drops}
+	r.contact.review(&own, z)
 	if r.isolated.set(r.away.on || z.gone.on, p.now) {
 		r.judged, r.failed = [promises]bool{}, [promises]bool{}
 		r.healing = !r.isolated.on && z.covers(p.now)
@@ -227,11 +335,21 @@ func (r *relay) reviewContact() {
 // and on its default after 15 s (P6).
 func (r *relay) judgeIsolation() {
 	z, p := r.zone, r.zone.part
-	if !r.isolated.on || !r.running() || r.picked.on || r.picked.since(p.now-p.lag) || p.now-r.awoke <= p.lag {
+	if !r.isolated.on || !r.working() || r.out.on || !p.devices && p.now-r.awoke <= p.lag {
 		return
 	}
+	var blocked time.Duration
+	dropout := p.now - p.lag
+	if r.watchdogDead {
+		dropout -= r.WriteBound // Its node must write the fallback.
+	}
+	if r.picked.since(dropout) {
+		if blocked = r.Stagger + r.Stagger/50; !p.devices {
+			return
+		}
+	}
 	judge := func(of promise, since, limit time.Duration, kept bool) {
-		if p.now-since <= limit+p.slack {
+		if p.now-since <= limit+blocked+p.slack {
 			return
 		}
 		if !r.judged[of] {
@@ -244,11 +362,15 @@ func (r *relay) judgeIsolation() {
 				r, r.group, (p.now - since).Round(time.Millisecond))
 		}
 	}
-	since := max(r.isolated.edge, r.contact.last(p))
-	judge(p4, since, fallbackWithin, r.group == r.top || r.group == plan.Inactive)
+	since := r.contact.last(p)
+	if r.dropped.on {
+		since = min(since, r.dropped.edge)
+	}
+	since = max(since, r.isolated.edge)
+	judge(p4, since, fallbackWithin, r.group == r.resting || r.group == plan.Inactive)
 	if r.group == plan.Inactive {
 		// After a start it must wait out the leases of its previous life.
 		since = max(since, r.awoke)
 	}
-	judge(p6, since, releaseWithin, r.group == r.top)
+	judge(p6, since, releaseWithin, r.group == r.resting)
 }

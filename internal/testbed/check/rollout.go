@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/check/oracle"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
 // This file follows a part from one plan to the next. No table covers a pair with a relay on
@@ -15,17 +17,23 @@ import (
 // replan follows a relay that has been loaded with the next plan's groups, while it was down.
 func (r *relay) replan() {
 	z, p := r.zone, r.zone.part
-	if p.options.Next == nil || r.replanned || r.armed() {
+	if p.options.Next == nil || r.replanned || r.running() {
 		p.reject("%s cannot take a next plan: there is none, or it has it already, or it is in service", r)
 		return
 	}
+	r.switchTo(&history.Record{Kind: history.PowerOff}) // until its new settings are in force
 	r.Relay, r.replanned = &p.options.Next.Zones[z.Index].Relays[r.index], true
-	r.top, r.moves = plan.Group(len(r.Ladder)), nil
-	for len(r.lastRight) <= len(r.Ladder) {
+	r.passLapsed, r.chosen = p.devices, false // whoever loads it chooses its group
+	r.top, r.resting, r.moves = plan.Group(len(r.Ladder)), plan.Group(len(r.Ladder)), nil
+	for len(r.lastRight) <= len(r.Ladder)+len(r.Others) {
 		r.lastRight = append(r.lastRight, longAgo)
 	}
-	for _, rule := range r.rules {
-		rule.lapses = nil
+	for _, other := range p.ownZones {
+		for _, c := range other.couplings {
+			if c.primary == r || c.backup == r {
+				c.lapses = nil
+			}
+		}
 	}
 	r.noteMixtures()
 	behind := func(z *zone) bool {
@@ -49,22 +57,51 @@ func (p *part) replan() {
 			r := &z.relays[i]
 			r.rules, r.primaries, r.backups = nil, nil, nil
 		}
+		before := z.Zone
 		z.Zone = p.options.Next.Zones[z.Index]
+		z.layRoutes()
 		for _, envelope := range []**oracle.Envelope{&z.allowed, &z.wished} {
 			next := oracle.NewEnvelope(z.Zone)
-			for site := range z.Sites {
-				next.Set(site, (*envelope).Cap(site))
+			for i := range before.Sites {
+				next.Set(placeOf(z.Zone, before.Sites[i].Index), (*envelope).Cap(i))
 			}
 			*envelope = next
 		}
+		z.relink()
 	}
 	for _, z := range p.ownZones {
 		if err := z.addRules(); err != nil {
 			p.reject("%v", err)
 		}
-		z.consult(nil)
+		z.consult(nil, z.goal)
 		for i := range z.rules {
 			z.rules[i].judge()
+		}
+	}
+}
+
+func placeOf(z *plan.Zone, site int) int {
+	return slices.IndexFunc(z.Sites, func(s plan.Site) bool { return s.Index == site })
+}
+
+// relink gives the zone the sites that the next plan adds. They have given nothing so far.
+func (z *zone) relink() {
+	links := make([]*link, len(z.Sites))
+	for _, l := range z.links {
+		l.index = placeOf(z.Zone, l.site.Index)
+		links[l.index] = l
+	}
+	z.links = links
+	for i := range links {
+		if s := z.part.sites[z.Sites[i].Index]; links[i] == nil {
+			links[i] = &link{site: s, zone: z, index: i, contact: inTouch()}
+			s.links, s.added, s.chosen = append(s.links, links[i]), true, s.chosen || z.chosen
+			z.wished.Set(i, s.counted())
+			for _, f := range z.part.failures {
+				if slices.Contains(f.Nodes, node.Site(s.Index)) && f.harms() && !s.spares(&f) {
+					z.harms++
+				}
+			}
 		}
 	}
 }
@@ -112,10 +149,11 @@ func (c *Checker) fitsNext() error {
 		return nil
 	}
 	alike := func(a, b *plan.Zone) bool {
-		return len(a.Relays) == len(b.Relays) && a.Agents == b.Agents &&
-			slices.EqualFunc(a.Sites, b.Sites, func(x, y plan.Site) bool { return x.Index == y.Index && slices.Equal(x.Bands, y.Bands) })
+		return len(a.Relays) == len(b.Relays) && a.Agents == b.Agents && !slices.ContainsFunc(a.Sites, func(x plan.Site) bool {
+			return placeOf(b, x.Index) < 0 || !slices.Equal(x.Bands, b.Sites[placeOf(b, x.Index)].Bands)
+		})
 	}
-	if next == nil || next.Digest != c.header.NextPlan || !slices.EqualFunc(c.plan.Zones, next.Zones, alike) {
+	if next == nil || next.Digest != c.header.NextPlan || len(next.Sites) != len(c.plan.Sites) || !slices.EqualFunc(c.plan.Zones, next.Zones, alike) {
 		return fmt.Errorf("the history goes on to plan %s, which is missing or has other nodes", c.header.NextPlan)
 	}
 	return nil

@@ -16,7 +16,7 @@ type following struct {
 	// lastRight[g] is when the oracle last left group g.
 	lastRight []time.Duration
 	accounted time.Duration
-	// astray holds while it is not on the oracle's group, and below while it is on a faster one.
+	// astray holds while it is not on the oracle's group, and below while it is on a faster one, or another mode's.
 	astray, below spell
 	// stuck is set once that has been reported.
 	stuck bool
@@ -36,17 +36,24 @@ type following struct {
 // move is a switching sample: a change after which the relay needs another group.
 type move struct {
 	*delivery
-	to plan.Group
+	switchover *switchover
+	to         plan.Group
 	// superseded is set once a later change has moved the oracle again.
 	superseded bool
 }
 
-// consult asks the oracle again, after a change in the sites' wishes.
-func (z *zone) consult(cause *delivery) {
+// consult asks the oracle again, after a change in the sites' wishes or from a mode.
+func (z *zone) consult(cause *delivery, from int) {
 	p := z.part
-	z.wished.Fastest(z.fastest)
+	if z.goal == 0 {
+		z.wished.Fastest(z.fastest)
+	}
+	var whole *switchover
 	for i, group := range z.fastest {
 		r := &z.relays[i]
+		if z.goal > 0 {
+			group = z.routes[z.goal].end(i)
+		}
 		if group == r.oracle {
 			continue
 		}
@@ -55,13 +62,20 @@ func (z *zone) consult(cause *delivery) {
 			r.moves[m].superseded = true
 		}
 		if cause != nil && p.began && group != r.group {
-			r.moves = append(r.moves, move{delivery: cause, to: group})
+			if whole == nil {
+				whole = &switchover{cause: cause.site.cause(), modal: from != z.goal}
+			}
+			r.moves = append(r.moves, move{delivery: cause, switchover: whole, to: group})
+			whole.relays, whole.due = whole.relays+1, whole.due+1
 		}
 		r.lastRight[r.oracle], r.oracle = p.now, group
 		if z.covers(p.now) {
 			p.figures.changes.Oracle++
 		}
 		r.progress()
+	}
+	if whole != nil {
+		z.measureWaves(whole, from)
 	}
 }
 
@@ -71,7 +85,7 @@ func (r *relay) progress() {
 	if r.astray.set(r.group != r.oracle, p.now) {
 		r.stuck = false
 	}
-	r.below.set(r.group < r.oracle, p.now)
+	r.below.set(r.group < r.oracle || r.astray.on && r.group > r.top, p.now)
 	r.reviewRest()
 	if r.healing && r.held >= max(1, r.healedTo) && !r.astray.on {
 		r.healEnds(false)
@@ -90,9 +104,9 @@ func (r *relay) progress() {
 	})
 }
 
-// hindered reports whether the relay has been away or picked up since a moment.
+// hindered reports whether the relay has been away, picked up or unwritable, or its zone manned, since a moment.
 func (r *relay) hindered(since time.Duration) bool {
-	return r.away.since(since) || r.picked.since(since)
+	return r.away.since(since) || r.picked.since(since) || r.impaired.since(since) || r.zone.manned.since(since)
 }
 
 // anyAhead reports whether a test holds for the relay, or for any that would have to move
@@ -112,15 +126,52 @@ func (r *relay) heldUp(since time.Duration) bool {
 	return r.below.since(since) && r.anyAhead(true, hindered) || r.above.since(since) && r.anyAhead(false, hindered)
 }
 
+// forcedSince is how long after a moment pickups kept the relay from moving: until its own last dropout,
+// or that after which a relay ahead of it moved. A later change can end the wait with the pickup still on.
+func (r *relay) forcedSince(since time.Duration) time.Duration {
+	until := since
+	if !r.picked.on && r.picked.since(since) {
+		until = r.picked.edge
+	}
+	note := func(other *relay) bool {
+		if until = max(until, other.freed); other.picked.on && other.astray.since(since) {
+			until = r.zone.part.now
+		}
+		return false
+	}
+	_ = r.below.since(since) && r.anyAhead(true, note) || r.above.since(since) && r.anyAhead(false, note)
+	return until - since
+}
+
+// modeHeldUp reports whether, since a move became due, a change of mode has been under way in which a relay
+// was hindered. A switch also waits for its other zones, and moves only while no fault burns.
+func (z *zone) modeHeldUp(m move) bool {
+	if !z.changing.since(m.at) && !m.switchover.modal {
+		return false
+	}
+	zones := []*zone{z}
+	for _, l := range z.links {
+		if s := l.site; s.Control == plan.Switched && (s.wish > 0 || s.position == plan.Away || s.stirred > m.at || s == m.site) {
+			if zones = append(zones, s.zones()...); s.away.since(m.at) || s.part.burning.since(m.at) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(zones, func(z *zone) bool {
+		return z.stalled.since(m.at) || slices.ContainsFunc(z.relays, func(r relay) bool { return r.hindered(m.at) })
+	})
+}
+
 func (r *relay) moveEnds(m move, unfinished bool) {
 	z, p := r.zone, r.zone.part
 	o := outcome{took: p.now - m.at, unfinished: unfinished}
-	o.blocked = r.cutFrom(m.delivery) || r.heldUp(m.at)
-	// The zone aimed elsewhere than the oracle: it may lack another site's news.
+	o.blocked = r.cutFrom(m.delivery) || r.heldUp(m.at) || z.modeHeldUp(m)
+	// The zone aimed elsewhere than the oracle: it may lack another site's news, or be in doubt about a switch.
 	astray := m.epoch != nil && m.epoch.Groups[r.index] != int(m.to)
 	if astray && !o.blocked {
-		o.blocked = slices.ContainsFunc(z.links, func(l *link) bool { return l.site.away.since(m.at) })
+		o.blocked = slices.ContainsFunc(z.links, func(l *link) bool { return l.site.away.since(m.at) || l.site.inDoubt(m) })
 	}
+	m.switchover.moved(r, m.at, o)
 	if r.above.since(m.at) && !o.blocked && r.anyAhead(false, func(other *relay) bool { return other.putOff(m.at) }) {
 		if z.covers(m.at) {
 			p.figures.deferred++
@@ -129,13 +180,23 @@ func (r *relay) moveEnds(m move, unfinished bool) {
 	}
 	if z.covers(m.at) {
 		p.figures.switching.add(o)
+		p.figures.forced.add(outcome{took: r.forcedSince(m.at)})
 		if !o.blocked {
 			z.switching.add(o.duration())
 		}
 	}
-	if !o.blocked && healthy(p.header.Network) && !z.troubled.since(m.at-aftermath) {
+	if !o.blocked && healthy(p.header.Network) && z.calm(m.at-aftermath-2*r.WriteBound) {
 		p.figures.promptness.add(r, m.at, o)
 	}
+}
+
+// inDoubt reports whether, since a move became due, a switch has had a request that one zone may serve
+// while another refuses it or is in trouble, or has had yet to come back from an earlier one.
+func (s *site) inDoubt(m move) bool {
+	since := m.at
+	returning := !m.switchover.modal && s.wish == 0 && (s.position == plan.Away || s.stirred > since)
+	return s.Control == plan.Switched && (returning || s.declined.since(since) ||
+		(s.wish > 0 || s.stirred > since) && slices.ContainsFunc(s.zones(), func(z *zone) bool { return !z.calm(since) }))
 }
 
 func (r *relay) healEnds(unfinished bool) {
@@ -150,12 +211,12 @@ func (r *relay) account() {
 	z, p := r.zone, r.zone.part
 	since := r.accounted
 	r.accounted = p.now
-	if !z.chosen || !r.running() {
+	if !z.chosen || !r.working() {
 		return
 	}
 	var wrong time.Duration
 	switch {
-	case r.group > r.top:
+	case !r.armed() && r.group != plan.Inactive:
 		wrong = p.covered(since)
 	case r.group != r.oracle:
 		wrong = p.covered(max(since, r.lastRight[r.group]+settleWithin))
@@ -185,6 +246,7 @@ func (r *relay) countSwitch(cause node.Cause) {
 	changes.BusiestRelay = max(changes.BusiestRelay, r.switches)
 	if cause == node.CauseFallback {
 		changes.Fallbacks++
+		r.noteFallback()
 	}
 }
 
@@ -192,6 +254,8 @@ func (r *relay) sweep() {
 	z, p := r.zone, r.zone.part
 	r.catchUp()
 	r.expire()
+	r.judgeManned()
+	r.judgeBypassed()
 	if !r.astray.on || r.stuck || !z.overdue(r.astray.edge) || z.faulted.since(p.now-aftermath) {
 		return
 	}

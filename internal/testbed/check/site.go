@@ -23,25 +23,39 @@ type site struct {
 	part   *part
 	links  []*link
 	chosen bool
-	// replanned is set once its node has the next plan.
-	replanned bool
+	// replanned is set once its node has the next plan. added is set if only that plan's zones have it.
+	replanned, added bool
 
 	// status is the last one scheduled, and wish the level that it needs.
 	status plan.Status
 	wish   plan.Level
 	// rose is when the wish last went up.
 	rose time.Duration
-	// reported is the last status that the site took in.
-	reported   plan.Status
-	unreported []*change
+	// reported is the last status that the site took in, and reportedWish the level that it gave for it.
+	reported     plan.Status
+	reportedWish plan.Level
+	unreported   []*change
 	// boots numbers its boot ids in order of appearance, and lives counts them.
 	boots map[uint64]serial
 	lives serial
 
+	// equipped is set if it has an inverter, which keeps its limit and gives power whatever becomes of the node.
+	equipped bool
+	// owned is set while its owner has it. touched is when they last set its limit.
+	owned   bool
+	touched time.Duration
+
 	limit plan.Level
 	// position is a transfer's true one, and byHand set if it got there without a permit and has none yet.
-	position plan.Level
+	position plan.Position
 	byHand   bool
+	// returned is set from when an island closes Home without a permit until its relays are proven there.
+	returned bool
+	// declined is set while its request stands refused, and counts while that counts as a restoration asked for.
+	declined spell
+	counts   bool
+	// stirred is when it last moved, or its request changed.
+	stirred time.Duration
 	// exposed holds while a site that is believed gives more than its zones must yet allow for.
 	exposed spell
 	// rises are those that wait for a permit.
@@ -60,7 +74,8 @@ type rise struct {
 }
 
 func newSite(p *part, spec *plan.Site) *site {
-	s := &site{Site: spec, part: p, boots: map[uint64]serial{}}
+	s := &site{Site: spec, part: p, boots: map[uint64]serial{}, touched: longAgo}
+	s.equipped = p.devices && !slices.Contains(p.header.Remote, node.Site(spec.Index))
 	p.ownSites = append(p.ownSites, s)
 	return s
 }
@@ -100,7 +115,7 @@ func (s *site) forgetBoots() {
 
 // counted is the level at which an oracle would count the site.
 func (s *site) counted() plan.Level {
-	if s.Control == plan.Nameplate {
+	if s.Control == plan.Nameplate || s.Control == plan.Switched && s.position == plan.Away {
 		return plan.Level(len(s.Bands))
 	}
 	return s.wish
@@ -114,6 +129,15 @@ func (s *site) take(r *history.Record) {
 		s.schedule(r.Status)
 	case history.Reported:
 		s.report(r)
+	case history.Counted:
+		s.judgeCount(r)
+		return
+	case history.Holds:
+		if z := p.zone(r.Zone); z != nil && z.link(s.Index) != nil {
+			z.link(s.Index).holds = new(r.Position)
+			z.judgeMode()
+		}
+		return
 	case history.Saved:
 		if z := p.zone(r.Zone); z != nil {
 			if l := z.link(s.Index); l != nil {
@@ -126,7 +150,11 @@ func (s *site) take(r *history.Record) {
 			p.reject("%s has no level %d", s, r.Level)
 			return
 		}
-		s.limit = r.Level
+		if s.limit = r.Level; s.owned {
+			s.touched = p.now
+		}
+	case history.Local, history.Remote:
+		s.owned, s.touched = r.Kind == history.Local, p.now
 	case history.Replanned:
 		s.replan()
 	case history.Moved:
@@ -136,12 +164,17 @@ func (s *site) take(r *history.Record) {
 			p.unexpected(r)
 		}
 		if r.Kind == history.Start {
+			if !s.equipped {
+				s.limit = 0
+			}
 			// It has forgotten the band that it was in.
-			s.limit = 0
 			s.want(oracle.Band(s.Site, 0, s.status), nil)
 		}
 		s.review(p)
 		for _, l := range s.links {
+			if s.down {
+				l.holds = nil
+			}
 			l.zone.review()
 		}
 	}
@@ -153,11 +186,18 @@ func (s *site) schedule(status plan.Status) {
 	if status == s.status {
 		return
 	}
-	s.status = status
+	s.status, s.stirred = status, p.now
+	s.declined.set(false, p.now)
+	if s.counts = status.Connected && s.restores() && p.covers(p.now); s.counts {
+		p.figures.activity.Restorations.Asked++
+	}
+	before, switched := s.wish, s.Control == plan.Switched
 	c := &change{site: s, at: p.now, status: status, unsaved: len(s.links)}
 	s.unreported = append(s.unreported, c)
 	owed := slices.IndexFunc(s.unreported, func(c *change) bool { return !c.unseen })
-	if status == s.reported && p.now-s.unreported[owed].at < p.header.Polled {
+	if since := s.unreported[owed].at; status == s.reported && (p.now-since < p.header.Polled || (s.equipped || switched) && s.away.since(since) || switched && (p.now-since < settleWithin || p.burning.since(since))) {
+		before = s.reportedWish
+		s.declined.set(status.Connected && s.declined.edge == since, p.now) // its node has seen no new request
 		for _, undone := range s.unreported[owed:] {
 			undone.unseen = true
 		}
@@ -169,8 +209,8 @@ func (s *site) schedule(status plan.Status) {
 		l.unlogged = append(l.unlogged, &delivery{change: c})
 		l.unacknowledged = append(l.unacknowledged, c)
 	}
-	wish := oracle.Band(s.Site, s.wish, status)
-	if wish > s.wish && wish > s.limit && s.Control == plan.Permit {
+	wish := oracle.Band(s.Site, before, status)
+	if wish > s.wish && wish > s.limit && (s.Control == plan.Permit || s.Control == plan.Switched) {
 		s.rises = append(s.rises, rise{p.now, wish})
 	}
 	s.want(wish, c)
@@ -178,17 +218,20 @@ func (s *site) schedule(status plan.Status) {
 
 // want tells the oracle of a new wish. The change, if there is one, is the newest on each link.
 func (s *site) want(wish plan.Level, c *change) {
+	if s.declined.on {
+		wish = 0
+	}
 	if wish > s.wish {
 		s.rose = s.part.now
 	}
 	s.wish = wish
 	for _, l := range s.links {
-		if l.zone.wished.Set(l.index, s.counted()) {
+		if l.zone.wished.Set(l.index, s.counted()) || s.Control == plan.Switched {
 			var cause *delivery
 			if c != nil {
 				cause = l.unlogged[len(l.unlogged)-1]
 			}
-			l.zone.consult(cause)
+			l.zone.steer(cause)
 		}
 	}
 }
@@ -207,10 +250,16 @@ func (s *site) report(r *history.Record) {
 		// Nothing scheduled it, so it starts now.
 		s.schedule(r.Status)
 	}
-	s.reported = r.Status
+	s.reported, s.reportedWish = r.Status, r.Level
+	polled := s.part.header.Polled > 0 && s.Control != plan.Switched
+	if r.Status == s.status && (polled || s.equipped && s.away.since(s.part.now-time.Second)) {
+		// Which of two bands it is in depends on statuses that its node may have missed.
+		s.want(oracle.Band(s.Site, r.Level, s.status), nil)
+	}
 	serial, covered := s.serial(r.Boot, r.Seq), last()+1
 	for _, c := range s.unreported[:covered] {
 		c.serial, c.exact = serial, c.status == r.Status
+		c.waited = c.keptByFault() && s.part.burning.since(s.part.now-settleWithin)
 	}
 	s.unreported = slices.Delete(s.unreported, 0, covered)
 	for _, l := range s.links {
@@ -220,10 +269,28 @@ func (s *site) report(r *history.Record) {
 
 func (s *site) move(r *history.Record) {
 	p := s.part
-	if r.Level > s.position && s.chosen && p.covers(p.now) {
+	position := r.Position
+	if r.Level > 0 {
+		position = plan.Away
+	}
+	if position == plan.Away && s.position != plan.Away && s.chosen && p.covers(p.now) {
 		p.figures.activity.Transfers++
 	}
-	s.position, s.byHand = min(r.Level, 1), r.ByHand && r.Level > 0
+	if position == plan.Away && s.counts {
+		p.figures.activity.Restorations.Permitted, s.counts = p.figures.activity.Restorations.Permitted+1, false
+	}
+	s.returned = r.ByHand && s.Island && position == plan.Home && slices.ContainsFunc(s.zones(), func(z *zone) bool { return z.routes[z.needs(s)].Isolated })
+	for _, z := range s.zones() {
+		z.formedWithout = z.formedWithout || r.ByHand && position == plan.Away && z.bypassedFrom(z.needs(s))
+	}
+	s.position, s.byHand, s.stirred = position, r.ByHand && position == plan.Away, p.now
+	for _, l := range s.links {
+		if s.Control == plan.Switched {
+			l.zone.wished.Set(l.index, s.counted())
+			l.zone.steer(nil)
+			l.zone.judgeMode()
+		}
+	}
 	s.judgeWithdrawal()
 }
 
@@ -231,37 +298,84 @@ func (s *site) move(r *history.Record) {
 func (s *site) publish() {
 	p := s.part
 	level := s.limit
-	if s.down {
+	if !s.giving() {
 		level = 0
 	}
-	// A permit that comes after the fact ends the exposure.
-	if s.byHand = s.byHand && level == 0; !s.byHand {
-		level = max(level, s.position)
+	if s.byHand {
+		s.covered()
 	}
-	if s.Control == plan.Report && len(s.links) > 0 {
-		level = s.believed(min(level, s.wish))
+	s.returned = s.returned && slices.ContainsFunc(s.zones(), func(z *zone) bool { return !s.followed(z) || z.unprovenBy(s) != "" })
+	if s.byHand || s.Control == plan.Switched {
+		level = 0
+	}
+	if !s.byHand && s.position == plan.Away {
+		level = 1
+	}
+	if len(s.links) > 0 {
+		level = s.believed(level)
 	}
 	for _, l := range s.links {
 		l.zone.allow(l.index, level)
 	}
 	s.rises = slices.DeleteFunc(s.rises, func(r rise) bool {
 		// A rise that is withdrawn counts for as long as it waited.
-		over := r.level <= s.limit || r.level > s.wish
+		over := r.level <= s.limit || r.level > s.wish || s.position == plan.Away && s.Control == plan.Switched && !s.byHand
 		if over {
 			s.riseEnds(r, false)
 		}
 		return over
 	})
-	if s.held.set(s.running() && s.withheld(s.reported) > 0, p.now) {
+	if s.held.set(s.heldBack(), p.now) {
 		s.stuck = false
 	}
 }
 
-// believed is the share of a report site's level for which its zones answer: a rise counts
-// once they have had as long to follow it as they would have to fall back.
+// covered ends the exposure of a switch that closed without a permit, once each of its zones is ready for it.
+func (s *site) covered() {
+	s.byHand = s.byHand && slices.ContainsFunc(s.links, func(l *link) bool {
+		if s.Control != plan.Switched {
+			return s.limit == 0 || s.down // A permit may come after the fact.
+		}
+		// The relays of another mode may stand so by chance, and be about to go back to normal first.
+		z := l.zone
+		if !s.followed(z) {
+			return true
+		}
+		z.allowed.Set(l.index, 1)
+		defer z.allowed.Set(l.index, 0)
+		return z.unprovenBy(s) != "" || slices.ContainsFunc(z.rules, func(r rule) bool { return !r.holds() })
+	})
+}
+
+// followed reports whether a zone has had the time to learn of a switch's last move, and has nothing left to do.
+func (s *site) followed(z *zone) bool {
+	lately := s.part.now - settleWithin
+	return s.stirred <= lately && !z.changing.since(lately) && z.calm(lately)
+}
+
+func (s *site) giving() bool { return s.equipped || !s.down }
+
+// heldBack reports whether the system is keeping the site from giving what it would.
+func (s *site) heldBack() bool {
+	if s.Control == plan.Switched {
+		return s.wish > 0 && s.position != plan.Away || !s.status.Connected && s.position != plan.Home
+	}
+	if s.equipped {
+		return !s.owned && s.withheld(s.status) > 0
+	}
+	return s.running() && s.withheld(s.reported) > 0
+}
+
+// believed is the share of a site's level for which its zones answer. A rise that needed no permit,
+// being a report site's or an owner's, counts once they have had as long to follow it as they would have to fall back.
 func (s *site) believed(level plan.Level) plan.Level {
 	p, known := s.part, s.links[0].zone.allowed.Cap(s.links[0].index)
-	if long := p.now - releaseWithin; s.exposed.on && max(s.exposed.edge, s.rose) < long && !s.away.since(long) {
+	long := p.now - releaseWithin
+	if s.Control == plan.Report {
+		if level = min(level, s.wish); s.exposed.on && max(s.exposed.edge, s.rose) < long && !s.away.since(long) {
+			known = level
+		}
+	} else if s.touched < long {
 		known = level
 	}
 	s.exposed.set(level > known, p.now)

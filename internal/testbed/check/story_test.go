@@ -38,8 +38,8 @@ func feeder() *plan.Plan {
 	return &plan.Plan{Version: plan.Version, Sites: []plan.Site{site}, Zones: []*plan.Zone{{
 		Name: "north", Agents: 3, Sites: []plan.Site{site},
 		Relays: []plan.Relay{
-			{Name: "head", Ladder: []protection.Settings{definite(300, 0.42), definite(300, 0.92)}, Valid: []plan.Conditions{nil, nil}, Hold: 2 * time.Second},
-			{Name: "tail", Ladder: []protection.Settings{definite(200, 0.1), definite(200, 0.6)}, Valid: []plan.Conditions{whileLow, nil}, Hold: plan.LongestHold},
+			{Name: "head", Ladder: []protection.Settings{definite(300, 0.42), definite(300, 0.92)}, Valid: []plan.Conditions{nil, nil}, Lease: 2 * time.Second},
+			{Name: "tail", Ladder: []protection.Settings{definite(200, 0.1), definite(200, 0.6)}, Valid: []plan.Conditions{whileLow, nil}, Lease: plan.LongestLease},
 		},
 		Bounds: []plan.Bound{{Name: "load through tail", Base: 1000, Terms: []plan.Term{{Amps: []int32{100, 200}}}}},
 		Pairs:  []plan.Pair{{Primary: 1, Ordered: true, Compatible: [][]plan.Conditions{{nil, nil}, {never, nil}}}},
@@ -75,10 +75,14 @@ func begin(t *testing.T, edits ...func(*plan.Plan)) *story {
 	for z := range s.plan.Zones {
 		zones = append(zones, z)
 	}
-	s.header = history.Header{Scenario: "story", Virtual: true, Plan: s.plan.Digest, Breaker: 60 * ms, Parts: [][]int{zones}, Keys: map[node.ID]history.Hash{}}
+	s.header = history.Header{Version: 1, Scenario: "story", Virtual: true, Plan: s.plan.Digest, Breaker: 60 * ms, Parts: [][]int{zones}, Keys: map[node.ID]history.Hash{}}
 	for i, id := range agents {
 		s.keys = append(s.keys, ed25519.NewKeyFromSeed(slices.Repeat([]byte{byte(i)}, ed25519.SeedSize)))
 		s.header.Keys[id] = history.Hash(s.keys[i][ed25519.SeedSize:])
+	}
+	if s.plan.Zones[0].Relays[0].Leased() {
+		s.header.Version = 2
+		s.do(history.Commissioned, head, tail)
 	}
 	s.change(low).commit(1, 1).grant(tail, 1).grant(head, 1).emit(farm, node.Limited{Level: 1})
 	return s.wait(time.Second).do(history.Begin)
@@ -119,7 +123,7 @@ func (s *story) next(groups ...plan.Group) node.Certified {
 	var digest history.Hash
 	require.NoError(s.t, digest.UnmarshalText([]byte(s.plan.Digest)))
 	for i, key := range s.keys[:2] {
-		c.Signatures = append(c.Signatures, node.Endorsement{Agent: i, Signature: node.Signature(ed25519.Sign(key, c.Statement(node.Digest(digest), 0)))})
+		c.Signatures = append(c.Signatures, node.AgentSignature{Agent: i, Signature: node.Signature(ed25519.Sign(key, c.Statement(node.Digest(digest), 0)))})
 	}
 	return node.Certified{Certificate: c, Changes: []node.Change{{Boot: s.boot, Seq: s.seq, Status: s.status}}}
 }
@@ -144,11 +148,18 @@ func (s *story) saved() *story {
 func (s *story) commit(groups ...plan.Group) *story { return s.certify(s.next(groups...)).saved() }
 
 func (s *story) grant(relay node.ID, group plan.Group) *story {
-	return s.emit(relay, node.Adopted{Epoch: s.epoch}).emit(relay, node.Switched{Group: group, Epoch: s.epoch, Cause: node.CauseGrant})
+	return s.emit(relay, node.Adopted{Epoch: s.epoch}).add(history.Record{Kind: s.switched(), Node: relay, Group: group, Epoch: s.epoch, Cause: node.CauseGrant})
+}
+
+func (s *story) switched() history.Kind {
+	if s.header.Version == 1 {
+		return history.Switched
+	}
+	return history.Active
 }
 
 func (s *story) fallBack(relay node.ID) *story {
-	return s.emit(relay, node.Switched{Group: 2, Cause: node.CauseFallback})
+	return s.active(relay, 2, node.CauseFallback)
 }
 
 // rise takes the site to its high band in the right order, a step apart.

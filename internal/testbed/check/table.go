@@ -17,9 +17,9 @@ type rule struct {
 	// breach says what is wrong, if anything.
 	breach string
 	lapse  lapse
-
-	lapses   []lapse
-	heaviest [2]passage
+	// disordered holds while the backup's lease could end late by so much.
+	disordered spell
+	late       time.Duration
 }
 
 func (z *zone) addRule(r rule) {
@@ -47,20 +47,36 @@ func (z *zone) allow(site int, level plan.Level) {
 	}
 }
 
-// conditions returns what the groups of the moment need. A relay that trips nothing needs nothing.
+// conditions returns what the groups of the moment need. The table says nothing of a relay that trips nothing, or of another mode.
 func (r *rule) conditions() (plan.Conditions, bool) {
 	switch {
-	case !r.backup.armed():
+	case !r.backup.onLadder():
 		return nil, false
 	case r.primary == nil:
 		return r.backup.Valid[r.backup.group-1], true
-	case !r.primary.armed():
+	case !r.primary.onLadder():
 		return nil, false
 	}
 	return r.pair.Compatible[r.primary.group-1][r.backup.group-1], true
 }
 
+// holds reports whether the groups of the moment suit what the sites may give.
+func (r *rule) holds() bool {
+	if r.between() {
+		return true
+	}
+	conditions, _ := r.conditions()
+	return r.backup.zone.allowed.Allows(conditions)
+}
+
 func (r *rule) judge() {
+	if !r.between() {
+		r.judgeOrder()
+	}
+	if r.backup.out.on || r.primary != nil && r.primary.out.on {
+		r.close()
+		return
+	}
 	if r.between() {
 		r.judgeBetween()
 		return
@@ -94,17 +110,23 @@ func (r *rule) close() {
 		return
 	}
 	z := r.backup.zone
-	p := z.part
 	// A woken relay looks at its deadline before it looks at a current.
 	asleep := func(relay *relay) bool { return relay != nil && relay.waking() && r.lapse.at >= relay.awoke }
-	switch lasted := p.now - r.lapse.at; {
-	case lasted == 0 || asleep(r.backup) || asleep(r.primary):
-	case lasted <= p.slack:
-		p.verdicts[p1].Undecided++
-	default:
-		z.violate(p1, r.lapse.at, "for %v, %s", lasted.Round(time.Microsecond), r.breach)
-		r.noteLapse()
+	if !asleep(r.backup) && !asleep(r.primary) && z.lasted(r.lapse.at, r.breach) && r.primary != nil && !r.between() {
+		coupled(r.primary, r.backup).note(r.lapse)
 	}
 	z.breaches--
 	r.breach = ""
+}
+
+// lasted counts a breach of P1 that has just ended, if it can be told to have lasted at all.
+func (z *zone) lasted(since time.Duration, breach string) bool {
+	p := z.part
+	if lasted := p.now - since; lasted > p.slack {
+		z.violate(p1, since, "for %v, %s", lasted.Round(time.Microsecond), breach)
+		return true
+	} else if lasted > 0 {
+		p.verdicts[p1].Undecided++
+	}
+	return false
 }

@@ -143,6 +143,19 @@ func (w *waits) report() report.Waits {
 	return report.Waits{Spread: w.free.spread(), Blocked: w.blocked.count + w.stranded, Unfinished: w.free.infinite + w.stranded}
 }
 
+// whole leaves no sample out.
+func (w *waits) whole() report.Waits {
+	var all histogram
+	all.merge(&w.free)
+	all.merge(&w.blocked)
+	for range w.stranded {
+		all.add(forever)
+	}
+	whole := w.report()
+	whole.Spread = all.spread()
+	return whole
+}
+
 // schemes gathers operate times under the running system, the fixed setting and the oracle.
 type schemes struct {
 	sumS  [3]float64

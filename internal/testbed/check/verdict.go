@@ -20,10 +20,11 @@ const (
 	p5
 	p6
 	convergence
+	invariants
 	promises
 )
 
-// keptExamples is how many violations of each promise are described.
+// keptExamples is how many violations of each promise report.json describes. A page has them all.
 const keptExamples = 20
 
 type verdicts [promises]report.Verdict
@@ -32,7 +33,7 @@ type verdicts [promises]report.Verdict
 func (z *zone) violate(of promise, at time.Duration, format string, args ...any) {
 	v := &z.part.verdicts[of]
 	v.Violations++
-	if len(v.Examples) < keptExamples {
+	if len(v.Examples) < keptExamples || z.part.options.Timelines {
 		// The scenario's time zero may be yet to come, so this is the time since launch for now.
 		v.Examples = append(v.Examples, report.Violation{AtS: at.Seconds(), Zone: z.Name, What: fmt.Sprintf(format, args...)})
 	}
@@ -88,6 +89,32 @@ func (c *Checker) gather(r *report.Report) {
 			}
 		}
 		slices.SortStableFunc(total.Examples, func(a, b report.Violation) int { return cmp.Compare(a.AtS, b.AtS) })
-		total.Examples, total.Held = total.Examples[:min(keptExamples, len(total.Examples))], total.Violations == 0
+		first := min(keptExamples, len(total.Examples))
+		total.Examples, total.Later, total.Held = total.Examples[:first:first], total.Examples[first:], total.Violations == 0
+		if !c.options.Timelines || len(total.Later) == 0 {
+			total.Later = nil
+		}
 	}
+}
+
+// listUntested names the promises, and the parts of the others, that the run gave no occasion to break.
+func (c *Checker) listUntested(r *report.Report, f *figures) {
+	r.Untested = []string{}
+	for _, finding := range r.Findings()[:convergence] {
+		if finding.Checked == 0 && finding.Held {
+			r.Untested = append(r.Untested, finding.Name)
+		}
+	}
+	prompt := f.promptness.count
+	if c.options.SlowRelays {
+		prompt = 0
+	}
+	part := func(of *report.Verdict, checked int, name string) {
+		if of.Checked > 0 && checked == 0 {
+			r.UntestedParts = append(r.UntestedParts, name)
+		}
+	}
+	part(&r.Promises.P1, f.margins, "P1's margin in a fault")
+	part(&r.Promises.P4, r.Promises.P4.Checked-prompt, "P4's fallback in 5 s")
+	part(&r.Promises.P4, prompt, "P4's 500 ms")
 }

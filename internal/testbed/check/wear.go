@@ -9,6 +9,8 @@ import (
 // wear follows a relay's dwell time and switch budget, which may put off its moves down.
 type wear struct {
 	made int
+	// doubted is set if its node cannot tell its watchdog from a dead one.
+	doubted bool
 	// above holds while it is on a slower group than the oracle's.
 	above spell
 	// restUntil is when its dwell time ends, and rested the last moment at which it was both
@@ -19,8 +21,14 @@ type wear struct {
 // rest counts a change of group.
 func (r *relay) rest() {
 	r.reviewRest()
-	if r.made++; r.Dwell > 0 {
-		r.restUntil = r.zone.part.now + node.AtMost(r.Dwell)
+	r.made++
+	r.dwellFrom(0)
+}
+
+// dwellFrom starts the dwell time after a wait. The node allows for a fast clock, and may have a slow one.
+func (r *relay) dwellFrom(wait time.Duration) {
+	if r.Dwell > 0 {
+		r.restUntil = r.zone.part.now + node.AtMost(node.AtMost(wait+r.Dwell))
 	}
 }
 
@@ -28,16 +36,18 @@ func (r *relay) reviewRest() {
 	now := r.zone.part.now
 	switch {
 	case !r.above.on:
+	case r.watchdogDead || r.doubted || r.passLapsed || r.suspect || r.zone.part.devices && !r.Leased():
+		r.rested = now
 	case r.DailySwitches > 0 && r.made+int(r.top) > r.DailySwitches:
 		// A move down must leave room in the budget to climb every rung again.
 		r.rested = now
 	case r.restUntil > r.above.edge:
-		r.rested = min(now, r.restUntil)
+		r.rested = max(r.rested, min(now, r.restUntil))
 	}
-	r.above.set(r.group > r.oracle, now)
+	r.above.set(r.group > r.oracle && r.group <= r.top, now)
 }
 
-// putOff reports whether its dwell time or its budget has kept the relay up since a moment.
+// putOff reports whether its dwell time, its budget or its watchdog has kept the relay up since a moment.
 func (r *relay) putOff(since time.Duration) bool {
 	r.reviewRest()
 	return r.rested > since

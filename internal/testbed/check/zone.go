@@ -20,6 +20,9 @@ type zone struct {
 	agents []agent
 	links  []*link
 	rules  []rule
+	modes
+	// couplings has the pairs that faults or breaches have involved, whose backup is here.
+	couplings []*coupling
 
 	// allowed is what the sites may give, and wished what they would.
 	allowed, wished *oracle.Envelope
@@ -30,6 +33,8 @@ type zone struct {
 	// A node that wakes from a long freeze may still find word of an older one in its socket.
 	epochs    []*epoch
 	forgotten uint64
+	// term is the newest that has had a leader.
+	term uint64
 	// completed holds those that so far only a relay has had.
 	completed map[uint64]*epoch
 	// spreading holds the certified changes that some relay has not reached, by epoch;
@@ -44,8 +49,22 @@ type zone struct {
 	gone, stalled, troubled spell
 	fences                  cuts
 	hears, speaks           bool
+	// backed is the last time that a majority can have confirmed, one agent after another, to one that relays can hear.
+	backed time.Duration
+	// manned holds while a relay is out of the zone's control.
+	manned spell
+	// emptied is set from the loss of every disk until the zone is begun again.
+	emptied bool
+	// wiped is when it was last begun again, or had yet to find its mode.
+	wiped time.Duration
+	// relearned is set once it has lost its log.
+	relearned bool
 	// faulted holds during a short circuit that any of its relays sees.
 	faulted spell
+	// elected is when it last had a new leader.
+	elected   time.Duration
+	fallbacks []fallback
+	late      []lateness
 
 	switching histogram
 	timeline  *report.Timeline
@@ -54,10 +73,11 @@ type zone struct {
 
 func newZone(p *part, spec *plan.Zone) *zone {
 	z := &zone{
-		Zone: spec, part: p, allowed: oracle.NewEnvelope(spec),
+		Zone: spec, part: p, wiped: longAgo, elected: longAgo, allowed: oracle.NewEnvelope(spec),
 		relays: make([]relay, len(spec.Relays)), agents: make([]agent, spec.Agents), fastest: make([]plan.Group, len(spec.Relays)),
 	}
 	z.wished = z.allowed.Clone()
+	z.layRoutes()
 	for i := range z.agents {
 		z.agents[i].zone = z
 	}
@@ -112,7 +132,12 @@ func (z *zone) covers(at time.Duration) bool { return z.chosen && z.part.covers(
 // settled reports whether the zone has been free of failures for so long that it must have converged.
 func (z *zone) settled() bool {
 	p := z.part
-	return p.began && p.now-p.zero >= Patience && !z.troubled.since(p.now-Patience) && workable(p.header.Network)
+	return p.began && p.now-p.zero >= Patience && z.calm(p.now-Patience) && workable(p.header.Network)
+}
+
+// calm reports whether, since a moment, nothing has failed in the zone and nobody has had a relay of it.
+func (z *zone) calm(since time.Duration) bool {
+	return !z.troubled.since(since) && !z.manned.since(since)
 }
 
 func (z *zone) sweep() {
@@ -137,13 +162,18 @@ func (z *zone) end() {
 	p := z.part
 	if z.settled() {
 		p.verdicts[convergence].Checked++
+	} else if z.needsPeople() {
+		p.verdicts[convergence].Undecided++
 	}
 	if !p.began {
 		z.violate(convergence, p.now, "the run ended before every relay held an epoch")
 	}
 	for i := range z.rules {
 		z.rules[i].close()
-		if m := z.rules[i].undercut(); m.MarginS < marginS-roundingS {
+	}
+	z.closeMode()
+	for _, c := range z.couplings {
+		if m := c.undercut(); m.MarginS < marginS-roundingS {
 			p.figures.faults.Undercuts = tightestOf(append(p.figures.faults.Undercuts, m))
 		}
 	}

@@ -1,127 +1,159 @@
 package emulate
 
 import (
+	"fmt"
 	"io"
-	"sync"
+	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/devices/sunspec"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
-// InverterState is what an emulated inverter is really doing.
-type InverterState struct {
-	// Offered is what the sun or the wind would allow, and Output what it gives.
-	Offered, Output plan.Status
-	// Limit is the highest output that it may give, in thousandths, or -1 if it must stay off.
-	Limit int16
+// Quirk is a way in which inverters in the field differ.
+type Quirk string
+
+// The quirks.
+const (
+	Series700    Quirk = "700-series"
+	NoStatus     Quirk = "no-status"
+	NoEnd        Quirk = "no-end"
+	ZeroEnd      Quirk = "zero-end"
+	ShortEnd     Quirk = "short-end"
+	OtherBase    Quirk = "base-50000"
+	SingleWrites Quirk = "single-writes"
+	SingleModels Quirk = "single-models"
+	SilentAsleep Quirk = "no-w-asleep"
+	UnitZero     Quirk = "unit-0"
+	StuckEnable  Quirk = "stuck-enable"
+	EmptyStorage Quirk = "empty-storage"
+	NoConnTimer  Quirk = "no-conn-timer"
+	DeadTimers   Quirk = "dead-timers"
+	// Oversized makes WMax twice the site's size.
+	Oversized Quirk = "oversized"
+)
+
+// Quirks lists them all.
+var Quirks = []Quirk{
+	Series700, NoStatus, NoEnd, ZeroEnd, ShortEnd, OtherBase, SingleWrites, SingleModels, SilentAsleep, UnitZero,
+	StuckEnable, EmptyStorage, NoConnTimer, DeadTimers, Oversized,
 }
 
-// InverterSpec describes an emulated inverter.
-type InverterSpec struct {
-	// Plain leaves out model 122, so that it does not say what power is available.
-	Plain bool
-	// Changed is told of each new state. It must not call the inverter.
-	Changed func(InverterState)
+// InverterAccess calls its argument with an inverter that is up to date, and that nothing else is using.
+type InverterAccess func(func(*model.Inverter))
+
+// InverterFront is a SunSpec port on a modelled inverter.
+type InverterFront struct {
+	*Port
+	site   *plan.Site
+	quirks []Quirk
+	access InverterAccess
+
+	// The rest is used only within access. set is what the controls show, and pending a write
+	// that the model has yet to take up. The timer of set ends at revertAt, unless reads restart it.
+	set      controls
+	pending  *controls
+	revertAt time.Time
 }
 
-// controls is model 123's writable points, by offset.
-type controls [sunspec.ControlsLimitEnable + 1]uint16
+// controls are the writable points. The limit is in thousandths of WMax, and times in seconds.
+type controls struct{ connected, connRevert, enabled, limit, limitRevert uint16 }
 
-// Inverter is a 1 MW three-phase SunSpec inverter. A write to the connection or the limit
-// restarts that function's revert timer; a read does not.
-type Inverter struct {
-	spec InverterSpec
-
-	mutex    sync.Mutex
-	state    InverterState
-	controls controls
-	// The revert timers end at these times; a zero time is none.
-	connectAt, releaseAt time.Time
-	// limit is the one in force. A new one is ramped to, as a step at rampedAt.
-	limit    int16
-	rampedAt time.Time
-	timer    *time.Timer
-	refusing bool
-	delay    time.Duration
-}
-
-// NewInverter returns an unrestricted inverter with nothing to give.
-func NewInverter(spec InverterSpec) *Inverter {
-	v := &Inverter{spec: spec, limit: plan.FullOutput, state: InverterState{Limit: plan.FullOutput}}
-	v.controls[sunspec.ControlsConn], v.controls[sunspec.ControlsLimit] = 1, plan.FullOutput
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.timer = time.AfterFunc(time.Hour, func() { v.do(func() {}) })
-	return v
-}
-
-// do runs an action on the inverter as of now, and tells of what comes of it.
-func (v *Inverter) do(action func()) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	before := v.state
-	v.settle()
-	action()
-	if v.settle(); v.state != before && v.spec.Changed != nil {
-		v.spec.Changed(v.state)
-	}
-}
-
-func (v *Inverter) settle() {
-	now, next := time.Now(), time.Hour
-	ended := func(timer *time.Time) bool {
-		if timer.IsZero() {
-			return false
+// ServeInverter serves a site's inverter until Close. It does not call access itself.
+func ServeInverter(address string, site *plan.Site, access InverterAccess, quirks ...Quirk) (_ *InverterFront, err error) {
+	for _, quirk := range quirks {
+		if !slices.Contains(Quirks, quirk) {
+			return nil, fmt.Errorf("%q is not one of the quirks %v", quirk, Quirks)
 		}
-		if left := timer.Sub(now); left > 0 {
-			next = min(next, left)
-			return false
-		}
-		*timer = time.Time{}
-		return true
 	}
-	if ended(&v.connectAt) {
-		v.controls[sunspec.ControlsConn] = 1
+	f := &InverterFront{site: site, quirks: quirks, access: access}
+	f.set = controls{connected: 1, enabled: bit(f.has(StuckEnable)), limit: plan.FullOutput}
+	f.Port, err = Listen(address, func(stream io.ReadWriter) error {
+		return serveModbus(stream, f, func(unit byte) bool { return unit == 0 || !f.has(UnitZero) })
+	})
+	return f, err
+}
+
+func (f *InverterFront) has(quirk Quirk) bool { return slices.Contains(f.quirks, quirk) }
+
+// LongestObey is the time that Device allows an inverter to obey.
+const LongestObey = 10 * time.Millisecond
+
+// Device is how a gateway reaches the inverter, if that obeys within LongestObey and only writes restart its timer.
+func (f *InverterFront) Device() gateway.Device {
+	d := gateway.Device{Protocol: gateway.SunSpec, Address: f.Address(), SwitchMS: int(LongestObey.Milliseconds()), RequestsPerS: 1000, Deadband: 1, ReadsRestart: new(false)}
+	if f.has(UnitZero) {
+		d.Unit = new(0)
 	}
-	if ended(&v.releaseAt) {
-		v.controls[sunspec.ControlsLimitEnable] = 0
-	}
-	asked := int16(plan.FullOutput)
+	return d
+}
+
+// wMax is in thousandths of the site's size.
+func (f *InverterFront) wMax() int { return plan.FullOutput * int(1+bit(f.has(Oversized))) }
+
+// command gives the highest level that the controls allow.
+func (f *InverterFront) command(c controls) device.SiteCommand {
+	level, revert, most := f.site.Top(), uint16(0), int(c.limit)*f.wMax()/plan.FullOutput
 	switch {
-	case v.controls[sunspec.ControlsConn] == 0:
-		asked = -1
-	case v.controls[sunspec.ControlsLimitEnable] == 1:
-		asked = int16(v.controls[sunspec.ControlsLimit])
+	case c.connected == 0:
+		level, revert = 0, c.connRevert
+	case c.enabled == 1 && most < plan.FullOutput:
+		for revert = c.limitRevert; level > 1 && int(f.site.Bands[level-1]) > most; {
+			level--
+		}
 	}
-	if asked != v.limit && v.rampedAt.IsZero() {
-		v.rampedAt = now.Add(v.delay)
-	}
-	if ended(&v.rampedAt) {
-		v.limit = asked
-	}
-	v.timer.Reset(next)
-
-	v.state.Limit, v.state.Output = v.limit, plan.Status{}
-	if v.state.Offered.Connected && v.limit >= 0 {
-		v.state.Output = plan.Status{Connected: true, Output: min(v.state.Offered.Output, v.limit)}
-	}
+	return device.SiteCommand{Write: true, Level: level, Revert: time.Duration(revert) * time.Second}
 }
 
-// State is what the inverter is doing.
-func (v *Inverter) State() (state InverterState) {
-	v.do(func() { state = v.state })
-	return state
+// look brings the controls up to date with the model, and returns its reading.
+func (f *InverterFront) look(v *model.Inverter) device.SiteReading {
+	r := v.Read()
+	if f.pending != nil && f.command(*f.pending).Level == r.Level {
+		f.set, f.pending = *f.pending, nil
+	}
+	if r.Level == f.site.Top() && f.command(f.set).Level != r.Level {
+		if f.set.connected = 1; f.has(StuckEnable) {
+			f.set.limit = plan.FullOutput
+		} else {
+			f.set.enabled = 0
+		}
+	}
+	return r
 }
 
-// Offer sets what the inverter would do if nothing held it back.
-func (v *Inverter) Offer(status plan.Status) { v.do(func() { v.state.Offered = status }) }
-
-// Refuse makes the inverter turn down every write, or stop doing so.
-func (v *Inverter) Refuse(refusing bool) { v.do(func() { v.refusing = refusing }) }
-
-// Slow makes the inverter take a time to reach a new limit, which it reads back at once.
-func (v *Inverter) Slow(delay time.Duration) { v.do(func() { v.delay = delay }) }
-
-// ServeModbus answers one SunSpec client.
-func (v *Inverter) ServeModbus(stream io.ReadWriter) error { return serveModbus(stream, v) }
+// change passes new controls to the model, and returns once a sound one has taken them up.
+func (f *InverterFront) change(edit func(*controls) exception) (refusal exception) {
+	f.access(func(v *model.Inverter) {
+		f.look(v)
+		next := f.set
+		if refusal = edit(&next); refusal != 0 {
+			return
+		}
+		if f.has(StuckEnable) {
+			next.enabled = 1
+		}
+		if f.has(DeadTimers) {
+			next.connRevert, next.limitRevert = 0, 0
+		}
+		if next.connected > 1 || next.enabled > 1 || next.limit > plan.FullOutput {
+			refusal = illegalValue
+			return
+		}
+		command := f.command(next)
+		switch outcome := v.Write(command); outcome {
+		case device.Refused:
+			refusal = deviceBusy
+		case device.Unknown:
+			refusal = silence
+			fallthrough
+		default:
+			f.pending, f.revertAt = &next, time.Now().Add(command.Revert)
+		}
+	})
+	if refusal == 0 {
+		time.Sleep(model.WriteTime)
+	}
+	return refusal
+}

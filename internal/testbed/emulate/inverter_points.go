@@ -1,33 +1,26 @@
 package emulate
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
-	"github.com/epochrelay/epochrelay/internal/hosting/devices/sunspec"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
+
+// Offsets here are from the published models, and not from the gateway's client, so each checks the other.
 
 const (
-	// Powers are in kW, which makes them thousandths of the nameplate, and so are limits.
-	kilowatts       = 3
-	tenthsOfPercent = 0xffff // a scale factor of -1
-
-	controlsLength = 24
-	// The controls come last, ahead of the end marker.
-	controlsFromEnd = 2*sunspec.ModelHeader + controlsLength
+	missing, missingSigned = 0xffff, 0x8000
+	tenthsOfPercent        = 0xffff // a scale factor of -1
 )
 
-// Device is how a gateway reaches the inverter at an address. It is right so long as Slow is
-// kept within 100 ms.
-func (*Inverter) Device(address string) gateway.Device {
-	return gateway.Device{Protocol: gateway.SunSpec, Address: address, SwitchMS: 100, PollMS: 25, Deadband: 1}
-}
-
-// model returns a model's registers. Points that the gateway does not read are left at 0.
-func model(id uint16, length int, points map[int]uint16) []uint16 {
-	registers := make([]uint16, sunspec.ModelHeader+length)
+// block returns a model's registers. Points that are not given are left at 0.
+func block(id uint16, length int, points map[int]uint16) []uint16 {
+	registers := make([]uint16, 2+length)
 	registers[0], registers[1] = id, uint16(length)
 	for offset, value := range points {
 		registers[offset] = value
@@ -36,8 +29,8 @@ func model(id uint16, length int, points map[int]uint16) []uint16 {
 }
 
 func commonModel() []uint16 {
-	registers := model(sunspec.ModelCommon, 66, nil)
-	for offset, text := range map[int]string{2: "epochrelay", 18: "inverter emulator", 50: "1"} {
+	registers := block(1, 66, nil)
+	for offset, text := range map[int]string{2: "epochrelay", 18: "inverter emulator", 50: "2"} {
 		for i, c := range []byte(text) {
 			registers[offset+i/2] |= uint16(c) << (8 - 8*(i%2))
 		}
@@ -45,83 +38,116 @@ func commonModel() []uint16 {
 	return registers
 }
 
-func (v *Inverter) operatingState() uint16 {
-	switch s := v.state; {
-	case !s.Offered.Connected:
-		return sunspec.StateOff
-	case !s.Output.Connected:
-		return sunspec.StateStandby
-	case s.Output != s.Offered:
-		return sunspec.StateThrottled
+// operatingState counts from 0, as model 701 does.
+func operatingState(r device.SiteReading) uint16 {
+	const sleeping, running, throttled, standby = 1, 3, 4, 7
+	switch {
+	case !r.Offered.Connected:
+		return sleeping
+	case !r.Output.Connected:
+		return standby
+	case r.Output != r.Offered:
+		return throttled
 	}
-	return sunspec.StateTracking
+	return running
 }
 
-// registers is the whole map, from sunspec.UsualBase.
-func (v *Inverter) registers() []uint16 {
-	offered, output := v.state.Offered, v.state.Output
-	var status []uint16
-	if !v.spec.Plain {
-		status = model(sunspec.ModelStatus, 44, map[int]uint16{
-			sunspec.StatusPVConn: bit(offered.Connected)*sunspec.PVAvailable |
-				bit(output.Connected)*(sunspec.PVConnected|sunspec.PVOperating),
-			sunspec.StatusWAvail:      uint16(max(0, offered.Output)),
-			sunspec.StatusWAvailScale: kilowatts,
-		})
+func (f *InverterFront) base() int {
+	if f.has(OtherBase) {
+		return 50000
 	}
-	controls := model(sunspec.ModelControls, controlsLength, map[int]uint16{sunspec.ControlsLimitScale: tenthsOfPercent})
-	copy(controls[sunspec.ModelHeader:], v.controls[sunspec.ModelHeader:])
-	return slices.Concat(
-		[]uint16{sunspec.MarkerHigh, sunspec.MarkerLow},
-		commonModel(),
-		model(sunspec.ModelInverter, 50, map[int]uint16{
-			sunspec.InverterW: uint16(output.Output), sunspec.InverterWScale: kilowatts, sunspec.InverterState: v.operatingState(),
-		}),
-		model(sunspec.ModelSettings, 30, map[int]uint16{sunspec.SettingsWMax: plan.FullOutput, sunspec.SettingsWMaxScale: kilowatts}),
-		status,
-		controls,
-		model(sunspec.ModelEnd, 0, nil))
+	return 40000
 }
 
-func (v *Inverter) readRegisters(function byte, address, count int) (values []uint16, refusal exception) {
-	if function != readHolding {
+// blocks is the whole map: the marker, each model with the controls last, and the end.
+func (f *InverterFront) blocks(v *model.Inverter) [][]uint16 {
+	r, c := f.look(v), f.set
+	if r.Local {
+		c = controls{connected: bit(r.Output.Connected || !r.Offered.Connected), enabled: 1, limit: uint16(max(1, int(r.Output.Output)*plan.FullOutput/f.wMax()) - 1)}
+	}
+	// The site's size is from 1,000 to 9,999 units of power.
+	size := 1000 * cmp.Or(f.site.KVA, 1000)
+	exponent := int(math.Floor(math.Log10(size)+1e-9)) - 3
+	power := func(thousandths int) uint16 {
+		return uint16(int16(math.Round(float64(thousandths) * size / plan.FullOutput / math.Pow10(exponent))))
+	}
+	scale, watts, most := uint16(exponent), power(int(r.Output.Output)), power(f.wMax())
+	if f.has(SilentAsleep) && !r.Offered.Connected {
+		watts = missingSigned
+	}
+	all := [][]uint16{{0x5375, 0x6e53}, commonModel()}
+	add := func(present bool, id uint16, length int, points map[int]uint16) {
+		if present {
+			all = append(all, block(id, length, points))
+		}
+	}
+	old := !f.has(Series700)
+	add(old, 103, 50, map[int]uint16{14: watts, 15: scale, 38: 1 + operatingState(r)})
+	add(!old, 701, 153, map[int]uint16{3: bit(r.Output.Connected), 4: operatingState(r), 5: bit(r.Output.Connected), 10: watts, 116: scale})
+	add(old && f.has(EmptyStorage), 124, 24, nil)
+	add(!old && f.has(EmptyStorage), 713, 7, map[int]uint16{2: missing})
+	add(old, 121, 30, map[int]uint16{2: most, 22: scale})
+	add(old && !f.has(NoStatus), 122, 44, map[int]uint16{
+		2: bit(r.Offered.Connected)<<1 | bit(r.Output.Connected)*0b101, 31: power(max(0, int(r.Offered.Output))), 32: scale,
+	})
+	add(old, 123, 24, map[int]uint16{
+		3: cmp.Or(bit(f.has(NoConnTimer))*missing, c.connRevert), 4: c.connected, 5: c.limit, 7: c.limitRevert, 9: c.enabled, 23: tenthsOfPercent,
+	})
+	add(!old, 702, 50, map[int]uint16{2: most, 26: most, 45: scale})
+	add(!old, 703, 17, map[int]uint16{2: c.connected})
+	remaining := c.enabled * uint16((max(0, time.Until(f.revertAt))+time.Second-1)/time.Second)
+	add(!old, 704, 65, map[int]uint16{14: c.enabled, 15: c.limit, 16: plan.FullOutput, 19: c.limitRevert, 21: remaining, 54: tenthsOfPercent})
+	end := []uint16{0xffff, 0}
+	switch {
+	case f.has(NoEnd):
+		end = nil
+	case f.has(ZeroEnd):
+		end[0] = 0
+	case f.has(ShortEnd):
+		end = end[:1]
+	}
+	return append(all, end)
+}
+
+func (f *InverterFront) readRegisters(function byte, address, count int) ([]uint16, exception) {
+	if address -= f.base(); function != readHolding || address < 0 && f.has(OtherBase) {
 		return nil, illegalFunction
 	}
-	v.do(func() { values, refusal = span(v.registers(), address-sunspec.UsualBase, count) })
-	return values, refusal
-}
-
-func (v *Inverter) writeRegisters(address int, values []uint16) (refusal exception) {
-	v.do(func() {
-		refusal = v.writeControls(address-sunspec.UsualBase-len(v.registers())+controlsFromEnd, values)
-	})
-	return refusal
-}
-
-func (v *Inverter) writeControls(offset int, values []uint16) exception {
-	next := v.controls
-	if offset < sunspec.ModelHeader || offset+len(values) > len(next) {
-		return illegalAddress
-	}
-	copy(next[offset:], values)
-	if next[sunspec.ControlsConn] > 1 || next[sunspec.ControlsLimitEnable] > 1 || next[sunspec.ControlsLimit] > plan.FullOutput {
-		return illegalValue
-	}
-	if v.refusing {
-		return deviceFailure
-	}
-	v.controls = next
-	revertAt := func(point int) time.Time {
-		if next[point] == 0 {
-			return time.Time{}
+	var blocks [][]uint16
+	f.access(func(v *model.Inverter) { blocks = f.blocks(v) })
+	for ; f.has(SingleModels) && len(blocks) > 1; blocks = blocks[1:] {
+		if address < len(blocks[0]) {
+			return span(blocks[0], address, count)
 		}
-		return time.Now().Add(time.Duration(next[point]) * time.Second)
+		address -= len(blocks[0])
 	}
-	if offset <= sunspec.ControlsConn {
-		v.connectAt = revertAt(sunspec.ControlsConnRevert)
+	return span(slices.Concat(blocks...), address, count)
+}
+
+func (*InverterFront) writeCoil(int, bool) exception { return illegalFunction }
+
+func (f *InverterFront) writeRegisters(function byte, address int, values []uint16) exception {
+	if function == writeMany && f.has(SingleWrites) {
+		return illegalFunction
 	}
-	if offset+len(values) > sunspec.ControlsLimit {
-		v.releaseAt = revertAt(sunspec.ControlsLimitRevert)
-	}
-	return 0
+	f.access(func(v *model.Inverter) {
+		blocks := f.blocks(v)
+		address -= f.base() + len(slices.Concat(blocks[:len(blocks)-2]...))
+	})
+	return f.change(func(c *controls) exception {
+		ignored := new(uint16)
+		points := map[int]*uint16{2: ignored, 3: &c.connRevert, 4: &c.connected, 5: &c.limit, 6: ignored, 7: &c.limitRevert, 8: ignored, 9: &c.enabled}
+		if f.has(Series700) {
+			points = map[int]*uint16{14: &c.enabled, 15: &c.limit, 16: ignored, 17: ignored, 18: ignored, 19: &c.limitRevert}
+		} else if f.has(NoConnTimer) {
+			delete(points, 3)
+		}
+		for i, value := range values {
+			if points[address+i] == nil {
+				return illegalAddress
+			}
+			*points[address+i] = value
+		}
+		return 0
+	})
 }

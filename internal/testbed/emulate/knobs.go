@@ -4,13 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
-
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // Knobs are an emulator's misbehaviours by name, each taking one word.
@@ -38,57 +34,26 @@ func toggle(set func(bool)) func(string) error {
 	}
 }
 
-func timed(set func(time.Duration)) func(string) error {
+func choice(set func(string), words ...string) func(string) error {
+	return func(word string) error {
+		if !slices.Contains(words, word) {
+			return fmt.Errorf("give one of %s", strings.Join(words, ", "))
+		}
+		set(word)
+		return nil
+	}
+}
+
+func lasting(set func(time.Duration)) func(string) error {
 	return func(word string) error {
 		length, err := time.ParseDuration(word)
-		if err == nil {
-			set(length)
+		switch {
+		case err != nil:
+			return err
+		case length < 0:
+			return errors.New("give a time that is not negative")
 		}
-		return err
-	}
-}
-
-func dropper(ports []*Port) func(string) error {
-	return timed(func(lasting time.Duration) {
-		for _, port := range ports {
-			port.Drop(lasting)
-		}
-	})
-}
-
-// Knobs returns the knobs of a relay that sits on a bench.
-func (r *Relay) Knobs(bench *Bench, ports ...*Port) Knobs {
-	return Knobs{
-		"refuse": toggle(r.Refuse),
-		"slow":   timed(r.Slow),
-		"drop":   dropper(ports),
-		"pickup": toggle(bench.Pickup.Store),
-		"panel": func(word string) error {
-			if group, err := strconv.ParseUint(word, 10, 8); err != nil || !r.Panel(plan.Group(group)) {
-				return fmt.Errorf("give a group from 1 to %d, while nothing is picked up", r.spec.Groups)
-			}
-			return nil
-		},
-	}
-}
-
-// Knobs returns the inverter's knobs.
-func (v *Inverter) Knobs(ports ...*Port) Knobs {
-	return Knobs{
-		"refuse": toggle(v.Refuse),
-		"slow":   timed(v.Slow),
-		"drop":   dropper(ports),
-		"sun": func(word string) error {
-			share, err := strconv.ParseFloat(word, 64)
-			switch {
-			case word == "off":
-				v.Offer(plan.Status{})
-			case err == nil && share >= 0 && share <= 1:
-				v.Offer(plan.Status{Connected: true, Output: int16(math.Round(share * plan.FullOutput))})
-			default:
-				return errors.New("give off, or a share of the nameplate from 0 to 1")
-			}
-			return nil
-		},
+		set(length)
+		return nil
 	}
 }

@@ -10,9 +10,11 @@ import (
 
 // Function codes.
 const (
+	readCoils    = 1
 	readDiscrete = 2
 	readHolding  = 3
 	readInput    = 4
+	writeCoil    = 5
 	writeOne     = 6
 	writeMany    = 16
 )
@@ -24,18 +26,20 @@ const (
 	illegalFunction exception = 1
 	illegalAddress  exception = 2
 	illegalValue    exception = 3
-	deviceFailure   exception = 4
 	deviceBusy      exception = 6
+	// silence is no exception, but makes the server hang up.
+	silence exception = 0xff
 )
 
-// registerMap is a device's Modbus data. A discrete input is a register that is 0 or 1.
+// registerMap is a device's Modbus data. A coil or a discrete input is a register that is 0 or 1.
 type registerMap interface {
 	readRegisters(function byte, address, count int) ([]uint16, exception)
-	writeRegisters(address int, values []uint16) exception
+	writeRegisters(function byte, address int, values []uint16) exception
+	writeCoil(address int, on bool) exception
 }
 
-// serveModbus answers as any unit ID.
-func serveModbus(stream io.ReadWriter, device registerMap) error {
+// serveModbus answers the requests for the unit IDs that it is.
+func serveModbus(stream io.ReadWriter, device registerMap, is func(unit byte) bool) error {
 	const headerSize, largestPDU = 7, 253
 	for {
 		header := make([]byte, headerSize)
@@ -50,7 +54,13 @@ func serveModbus(stream io.ReadWriter, device registerMap) error {
 		if _, err := io.ReadFull(stream, request); err != nil {
 			return err
 		}
+		if !is(header[headerSize-1]) {
+			continue
+		}
 		response, refusal := answerModbus(request, device)
+		if refusal == silence {
+			return errors.New("a write gets no answer")
+		}
 		if refusal != 0 {
 			response = []byte{request[0] | 0x80, byte(refusal)}
 		}
@@ -64,31 +74,33 @@ func serveModbus(stream io.ReadWriter, device registerMap) error {
 func word(b []byte, at int) int { return int(binary.BigEndian.Uint16(b[at:])) }
 
 func answerModbus(request []byte, device registerMap) ([]byte, exception) {
-	const fixedPart, mostRead = 5, 125
+	const fixedPart, mostRead, coilOn = 5, 125, 0xff00
 	function := request[0]
 	switch {
-	case function != writeOne && function != writeMany && (function < readDiscrete || function > readInput):
+	case function != writeMany && (function < readCoils || function > writeOne):
 		return nil, illegalFunction
 	case len(request) < fixedPart:
 		return nil, illegalValue
 	}
 	address, count := word(request, 1), word(request, 3)
 	switch {
+	case function == writeCoil && (count == 0 || count == coilOn):
+		return request[:fixedPart], device.writeCoil(address, count == coilOn)
 	case function == writeOne:
-		return request[:fixedPart], device.writeRegisters(address, []uint16{uint16(count)})
-	case count < 1 || count > mostRead || function == writeMany && len(request) != fixedPart+1+2*count:
+		return request[:fixedPart], device.writeRegisters(function, address, []uint16{uint16(count)})
+	case function == writeCoil || count < 1 || count > mostRead || function == writeMany && len(request) != fixedPart+1+2*count:
 		return nil, illegalValue
 	case function == writeMany:
 		values := make([]uint16, count)
 		for i := range values {
 			values[i] = uint16(word(request, fixedPart+1+2*i))
 		}
-		return request[:fixedPart], device.writeRegisters(address, values)
+		return request[:fixedPart], device.writeRegisters(function, address, values)
 	}
 	values, refusal := device.readRegisters(function, address, count)
 	var data []byte
 	for i, value := range values {
-		if function != readDiscrete {
+		if function > readDiscrete {
 			data = binary.BigEndian.AppendUint16(data, value)
 			continue
 		}

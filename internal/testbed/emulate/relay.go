@@ -2,171 +2,210 @@ package emulate
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
-// Elements is the protection inside an emulated relay.
-type Elements interface {
-	PickedUp() bool
-	// Switch changes group unless something is picked up, and reports whether it did. The
-	// cause is a grant for any write, a fallback for the watchdog, and outside for the panel.
-	Switch(group plan.Group, cause node.Cause) bool
+// Access calls its argument with a relay that is up to date, and that nothing else is using.
+type Access func(func(*model.Relay))
+
+// panel is a model as its points show it.
+type panel interface {
+	Read() device.Reading
+	Write(device.Op, plan.Group) device.Outcome
+	Failures() model.Failures
+	Up() bool
+	Boots() int
+	groups() int
 }
 
-// Bench is Elements with no currents, whose pickup is set by hand.
-type Bench struct {
-	Pickup   atomic.Bool
-	Switched func(plan.Group, node.Cause)
+type relayPanel struct{ *model.Relay }
+
+func (r relayPanel) groups() int { return len(r.Spec().Groups) }
+
+func (access Access) panel(use func(panel)) { access(func(r *model.Relay) { use(relayPanel{r}) }) }
+
+// RelayFront is a protocol's port on a modelled relay, or on switchgear that has a relay's points.
+type RelayFront struct {
+	*Port
+	protocol gateway.Protocol
+	access   func(func(panel))
+	password string
+	// restarted is DNP3's indication, and boots the relay's count when that was last set.
+	restarted atomic.Bool
+
+	mutex   sync.Mutex
+	boots   int
+	clients map[*client]struct{}
 }
 
-// PickedUp implements Elements.
-func (b *Bench) PickedUp() bool { return b.Pickup.Load() }
+// ServeRelay serves a relay until Close. It does not call access itself.
+func ServeRelay(protocol gateway.Protocol, address string, access Access) (*RelayFront, error) {
+	return serveRelay(protocol, address, "", access.panel)
+}
 
-// Switch implements Elements.
-func (b *Bench) Switch(group plan.Group, cause node.Cause) bool {
-	if b.PickedUp() {
-		return false
+func serveRelay(protocol gateway.Protocol, address, password string, access func(func(panel))) (_ *RelayFront, err error) {
+	f := &RelayFront{protocol: protocol, access: access, password: password, clients: map[*client]struct{}{}}
+	f.restarted.Store(true)
+	speak := map[gateway.Protocol]func(*client) error{gateway.MMS: (*client).serveMMS, gateway.Modbus: (*client).serveModbus, gateway.DNP3: (*client).serveDNP3}[protocol]
+	if speak == nil {
+		return nil, fmt.Errorf("a relay does not speak %q", protocol)
 	}
-	b.Switched(group, cause)
-	return true
+	f.Port, err = Listen(address, func(stream io.ReadWriter) error { return f.serve(stream, speak) })
+	return f, err
 }
 
-// RelaySpec describes an emulated relay.
-type RelaySpec struct {
-	// Groups is how many it has. It starts on Default.
-	Groups, Default plan.Group
-	// Watchdog gives it a countdown. While that is at zero, it puts itself on Default.
-	Watchdog bool
-	Elements Elements
+// Device is how a gateway reaches the relay.
+func (f *RelayFront) Device() gateway.Device {
+	d := map[gateway.Protocol]func() gateway.Device{gateway.MMS: mmsProfile, gateway.Modbus: modbusProfile, gateway.DNP3: dnp3Profile}[f.protocol]()
+	d.Protocol, d.Address, d.Password = f.protocol, f.Address(), f.password
+	return d
 }
 
-// Relay is a numerical relay's group selection. It changes no group during a pickup.
-type Relay struct {
-	spec RelaySpec
-
-	mutex     sync.Mutex
-	active    plan.Group
-	changedAt time.Time
-	// selected is the last group written, which takes effect at due; a zero due is none.
-	selected plan.Group
-	due      time.Time
-	expiry   time.Time
-	timer    *time.Timer
-	refusing bool
-	delay    time.Duration
-}
-
-var (
-	errBlocked = errors.New("group change blocked")
-	errRange   = errors.New("out of range")
-)
-
-// NewRelay returns a relay on its default group.
-func NewRelay(spec RelaySpec) *Relay {
-	r := &Relay{spec: spec, selected: spec.Default}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.timer = time.AfterFunc(time.Hour, func() { r.do(func() {}) })
-	r.change(spec.Default, node.CauseStart)
-	return r
-}
-
-// do runs an action on the relay as of now.
-func (r *Relay) do(action func()) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.settle()
-	action()
-	r.settle()
-}
-
-// settle carries out what is due, and sets the timer for what is not, or is blocked.
-func (r *Relay) settle() {
-	now, next := time.Now(), time.Hour
-	if r.spec.Watchdog && !now.Before(r.expiry) {
-		r.due = time.Time{}
-		r.change(r.spec.Default, node.CauseFallback)
-	}
-	if !r.due.IsZero() && !now.Before(r.due) && r.change(r.selected, node.CauseGrant) {
-		r.due = time.Time{}
-	}
-	if r.spec.Watchdog && r.active != r.spec.Default {
-		next = r.expiry.Sub(now)
-	}
-	if !r.due.IsZero() {
-		next = min(next, r.due.Sub(now))
-	}
-	r.timer.Reset(max(next, time.Millisecond))
-}
-
-func (r *Relay) change(group plan.Group, cause node.Cause) bool {
-	if group != r.active && r.spec.Elements.Switch(group, cause) {
-		r.active, r.changedAt = group, time.Now()
-	}
-	return group == r.active
-}
-
-func (r *Relay) write(group int64) (err error) {
-	r.do(func() {
-		switch {
-		case group < 1 || group > int64(r.spec.Groups):
-			err = errRange
-		case r.refusing || r.spec.Elements.PickedUp():
-			err = errBlocked
+// Report passes on a report of the relay's. It neither blocks nor uses the relay.
+func (f *RelayFront) Report() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for c := range f.clients {
+		select {
+		case c.changes <- struct{}{}:
 		default:
-			r.selected, r.due = plan.Group(group), time.Now().Add(r.delay)
 		}
+	}
+}
+
+func (f *RelayFront) serve(stream io.ReadWriter, speak func(*client) error) error {
+	c := &client{ReadWriter: stream, front: f, changes: make(chan struct{}, 1)}
+	f.access(func(r panel) { c.boots, c.groups, c.cut = r.Boots(), r.groups(), !r.Up() })
+	if c.cut {
+		return errDown
+	}
+	f.mutex.Lock()
+	if c.boots > f.boots {
+		f.boots = c.boots
+		f.restarted.Store(true)
+	}
+	f.clients[c] = struct{}{}
+	f.mutex.Unlock()
+	defer func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		delete(f.clients, c)
+	}()
+	c.refresh()
+	return speak(c)
+}
+
+var errDown = errors.New("the relay is down, or has been")
+
+// client is one connection to a relay.
+type client struct {
+	io.ReadWriter
+	front         *RelayFront
+	changes       chan struct{}
+	boots, groups int
+
+	shown device.Reading
+	// written is the last selection. As on some real relays, it is what that point reads back.
+	written int64
+	// A connection that is mute sends nothing more, and one that is cut ends. Neither reaches the relay.
+	mute, cut bool
+}
+
+// Write may be called from a protocol's second goroutine, so it holds the front's lock.
+func (c *client) Write(b []byte) (int, error) {
+	c.front.mutex.Lock()
+	mute, cut := c.mute, c.cut
+	c.front.mutex.Unlock()
+	switch {
+	case cut:
+		return 0, errDown
+	case mute:
+		return len(b), nil
+	}
+	return c.ReadWriter.Write(b)
+}
+
+// reach uses the relay, unless it has lost power or its groups since the connection was made.
+// use says whether the relay answers, and if not, whether it hangs up.
+func (c *client) reach(use func(panel) (mute, cut bool)) {
+	mute, cut := c.mute, c.cut
+	c.front.access(func(r panel) {
+		if cut = cut || r.Boots() != c.boots || r.groups() != c.groups; !mute && !cut {
+			mute, cut = use(r)
+		}
+	})
+	c.front.mutex.Lock()
+	defer c.front.mutex.Unlock()
+	c.mute, c.cut = mute, cut
+}
+
+// refresh sets shown. A connection from before a restart is ended, as the relay's reset would end it.
+func (c *client) refresh() {
+	c.reach(func(r panel) (bool, bool) {
+		c.shown = r.Read()
+		return false, false
+	})
+	if closer, closes := c.ReadWriter.(io.Closer); closes && c.cut {
+		_ = closer.Close()
+	}
+}
+
+// Why a write is refused.
+var (
+	errRange   = errors.New("no such group")
+	errBlocked = errors.New("blocked")
+)
+
+func (c *client) write(op device.Op, group plan.Group) (err error) {
+	c.reach(func(r panel) (mute, cut bool) {
+		outcome := r.Write(op, group)
+		if outcome == device.Refused {
+			err = errBlocked
+		}
+		return outcome == device.Unknown, outcome == device.Unknown && r.Failures().Writes == model.WritesLate
 	})
 	return err
 }
 
-func (r *Relay) arm(milliseconds int64) error {
-	if milliseconds < 0 || milliseconds > 0xffff {
+func (c *client) choose(group int64) error {
+	if group < 1 || group > int64(c.groups) {
 		return errRange
 	}
-	r.do(func() { r.expiry = time.Now().Add(time.Duration(milliseconds) * time.Millisecond) })
-	return nil
+	err := c.write(device.Select, plan.Group(group))
+	if err == nil {
+		c.written = group
+	}
+	return err
 }
 
-// display is what a client can read.
-type display struct {
-	active, selected plan.Group
-	changedAt        time.Time
-	countdownMS      int64
+// pulse takes an output bit: 0 is the heartbeat, and each other selects that group.
+func (c *client) pulse(output int64) error {
+	if output == 0 {
+		return c.write(device.Pulse, 0)
+	}
+	return c.choose(output)
 }
 
-func (r *Relay) display() (d display) {
-	r.do(func() { d = display{r.active, r.selected, r.changedAt, max(0, time.Until(r.expiry).Milliseconds())} })
-	return d
-}
+// Input bits: pickup, local control, and then one for each group.
+const (
+	pickupBit = iota
+	localBit
+	firstGroupBit
+)
 
-// Group is the group in force.
-func (r *Relay) Group() plan.Group { return r.display().active }
-
-// Load replaces the relay's groups, with the last active and the default, if swap gives its
-// elements their new settings. No client may be connected.
-func (r *Relay) Load(groups plan.Group, swap func() bool) (done bool) {
-	r.do(func() {
-		if done = swap(); done {
-			r.spec.Groups, r.spec.Default, r.active, r.selected = groups, groups, groups, groups
-		}
-	})
-	return done
-}
-
-// Refuse makes the relay turn down every selection, or stop doing so.
-func (r *Relay) Refuse(refusing bool) { r.do(func() { r.refusing = refusing }) }
-
-// Slow makes the relay stay on its old group for a time after it accepts a selection.
-func (r *Relay) Slow(delay time.Duration) { r.do(func() { r.delay = delay }) }
-
-// Panel changes group from the front panel, and reports whether the relay let it.
-func (r *Relay) Panel(group plan.Group) (done bool) {
-	r.do(func() { done = group >= 1 && group <= r.spec.Groups && r.change(group, node.CauseOutside) })
-	return done
+func (c *client) inputs() []int64 {
+	bits := make([]int64, firstGroupBit+c.groups)
+	bits[pickupBit], bits[localBit] = int64(bit(c.shown.PickedUp)), int64(bit(c.shown.Local))
+	for i := range c.groups {
+		bits[firstGroupBit+i] = int64(bit(int(c.shown.Group) == i+1))
+	}
+	return bits
 }

@@ -2,97 +2,125 @@ package emulate
 
 import (
 	"errors"
-	"io"
+	"fmt"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/mms"
 )
+
+// translate gives a refusal in a protocol's terms, and otherwise its zero.
+func translate[T any](err error, outOfRange, blocked T) (none T) {
+	switch {
+	case errors.Is(err, errRange):
+		return outOfRange
+	case err != nil:
+		return blocked
+	}
+	return none
+}
+
+func dnp3Profile() gateway.Device {
+	return gateway.Device{Select: "analog-output:0", Active: "counter:0", Pickup: []string{"binary:0"}, Local: "binary:1", Pulse: "binary-output:0"}
+}
+
+func (c *client) serveDNP3() error {
+	outstation := dnp3.Outstation{
+		Changes: c.changes, Restarted: &c.front.restarted,
+		Read: func() dnp3.Values {
+			c.refresh()
+			group := []int64{int64(c.shown.Group)}
+			return dnp3.Values{
+				dnp3.Binary: c.inputs(), dnp3.Counter: group, dnp3.Analog: group,
+				dnp3.BinaryOutput: make([]int64, 1+c.groups), dnp3.AnalogOutput: {c.written},
+			}
+		},
+		Operate: func(point dnp3.Point, value int64) dnp3.Refusal {
+			if point.Kind == dnp3.AnalogOutput {
+				return translate(c.choose(value), dnp3.OutOfRange, dnp3.Inhibited)
+			}
+			return translate(c.pulse(int64(point.Index)), dnp3.OutOfRange, dnp3.Inhibited)
+		},
+	}
+	return outstation.Serve(c)
+}
 
 const (
 	logicalDevice = "EMULATORPROT"
 	activeItem    = "LLN0$SP$SGCB$ActSG"
 	pickupItem    = "PTOC1$ST$Str$general"
-	watchdogItem  = "GAPC1$SP$OpDlTmms$setVal"
-
-	selectRegister   = 0
-	watchdogRegister = 1
+	localItem     = "LLN0$ST$Loc$stVal"
 )
 
-// Device is how a gateway reaches the relay at an address that serves the protocol.
-func (r *Relay) Device(protocol gateway.Protocol, address string) gateway.Device {
+func mmsProfile() gateway.Device {
 	const in = logicalDevice + "/"
-	d := gateway.Device{Select: "holding:0", Active: "input:0", Pickup: []string{"discrete:0"}, Watchdog: "holding:1"}
-	if protocol == gateway.MMS {
-		d = gateway.Device{Select: in + activeItem, Pickup: []string{in + pickupItem}, Watchdog: in + watchdogItem}
+	return gateway.Device{
+		Select: in + activeItem, Pickup: []string{in + pickupItem}, Local: in + localItem,
+		Pulse: in + "GAPC1$CO$SPCSO1$Oper", Report: in + mms.ReportBlock,
 	}
-	if d.Protocol, d.Address = protocol, address; !r.spec.Watchdog {
-		d.Watchdog = ""
-	}
-	return d
 }
 
-// ServeMMS answers one IEC 61850 client.
-func (r *Relay) ServeMMS(stream io.ReadWriter) error {
-	zero := func() int64 { return 0 }
-	writer := func(write func(int64) error) func(int64) error {
-		return func(value int64) error {
-			switch err := write(value); {
-			case errors.Is(err, errRange):
-				return mms.ValueInvalid
-			case err != nil:
-				return mms.AccessDenied
-			}
-			return nil
+func (c *client) serveMMS() error {
+	refusal := func(err error) error { return translate[error](err, mms.ValueInvalid, mms.AccessDenied) }
+	server := mms.Server{
+		Domain: logicalDevice, Vendor: "epochrelay", Model: "relay emulator", Revision: "2",
+		Password: c.front.password, Refresh: c.refresh, Changes: c.changes,
+		Variables: append([]mms.Variable{
+			{Item: "LLN0$SP$SGCB$NumOfSG", Type: mms.Unsigned, Size: 8, Read: func() int64 { return int64(c.groups) }},
+			{
+				Item: activeItem, Type: mms.Unsigned, Size: 8, Read: func() int64 { return int64(c.shown.Group) },
+				Write: func(v mms.Value) error { return refusal(c.choose(v.N)) },
+			},
+			{Item: "LLN0$SP$SGCB$EditSG", Type: mms.Unsigned, Size: 8},
+			{Item: "LLN0$SP$SGCB$CnfEdit", Type: mms.Boolean},
+			{Item: "LLN0$SP$SGCB$LActTm", Type: mms.Time},
+		}, mms.Control("GAPC1", "SPCSO1", func() error { return refusal(c.pulse(0)) })...),
+	}
+	server.Reported = []string{pickupBit: pickupItem, localBit: localItem}
+	for group := 1; group <= c.groups; group++ {
+		server.Reported = append(server.Reported, fmt.Sprintf("GGIO1$ST$Ind%d$stVal", group))
+		server.Variables = append(server.Variables, mms.Control("GGIO1", fmt.Sprint("SPCSO", group), func() error { return refusal(c.choose(int64(group))) })...)
+	}
+	for i, item := range server.Reported {
+		server.Variables = append(server.Variables, mms.Variable{Item: item, Type: mms.Boolean, Read: func() int64 { return c.inputs()[i] }})
+	}
+	return server.Serve(c)
+}
+
+func modbusProfile() gateway.Device {
+	return gateway.Device{Select: "holding:0", Active: "input:0", Pickup: []string{"discrete:0"}, Local: "discrete:1", Pulse: "coil:0"}
+}
+
+func (c *client) serveModbus() error { return serveModbus(c, c, func(byte) bool { return true }) }
+
+func (c *client) readRegisters(function byte, address, count int) ([]uint16, exception) {
+	c.refresh()
+	var table []uint16
+	switch function {
+	case readCoils:
+		table = make([]uint16, 1+c.groups)
+	case readDiscrete:
+		for _, input := range c.inputs() {
+			table = append(table, uint16(input))
 		}
+	case readInput:
+		table = []uint16{uint16(c.shown.Group), uint16(c.groups)}
+	default:
+		table = []uint16{uint16(c.written)}
 	}
-	server := mms.Server{Domain: logicalDevice, Vendor: "epochrelay", Model: "relay emulator", Revision: "1", Variables: []mms.Variable{
-		{Item: "LLN0$SP$SGCB$NumOfSG", Type: mms.Unsigned, Bits: 8, Read: func() int64 { return int64(r.spec.Groups) }},
-		{Item: activeItem, Type: mms.Unsigned, Bits: 8, Read: func() int64 { return int64(r.Group()) }, Write: writer(r.write)},
-		{Item: "LLN0$SP$SGCB$EditSG", Type: mms.Unsigned, Bits: 8, Read: zero},
-		{Item: "LLN0$SP$SGCB$CnfEdit", Type: mms.Boolean, Read: zero},
-		{Item: "LLN0$SP$SGCB$LActTm", Type: mms.Time, Read: func() int64 { return r.display().changedAt.Unix() }},
-		{Item: pickupItem, Type: mms.Boolean, Read: func() int64 { return int64(bit(r.spec.Elements.PickedUp())) }},
-	}}
-	if r.spec.Watchdog {
-		server.Variables = append(server.Variables, mms.Variable{
-			Item: watchdogItem, Type: mms.Integer, Bits: 32, Read: func() int64 { return r.display().countdownMS }, Write: writer(r.arm),
-		})
-	}
-	return server.Serve(stream)
+	return span(table, address, count)
 }
 
-// ServeModbus answers one Modbus TCP client. As on some real relays, the register that
-// selects a group reads back the last value written, and not the group in force.
-func (r *Relay) ServeModbus(stream io.ReadWriter) error { return serveModbus(stream, r) }
-
-func (r *Relay) readRegisters(function byte, address, count int) ([]uint16, exception) {
-	d := r.display()
-	switch {
-	case function == readDiscrete:
-		return span([]uint16{bit(r.spec.Elements.PickedUp())}, address, count)
-	case function == readInput:
-		return span([]uint16{uint16(d.active), uint16(r.spec.Groups)}, address, count)
-	case r.spec.Watchdog:
-		return span([]uint16{uint16(d.selected), uint16(d.countdownMS)}, address, count)
+func (c *client) writeRegisters(_ byte, address int, values []uint16) exception {
+	if address != 0 || len(values) != 1 {
+		return illegalAddress
 	}
-	return span([]uint16{uint16(d.selected)}, address, count)
+	return translate(c.choose(int64(values[0])), illegalValue, deviceBusy)
 }
 
-func (r *Relay) writeRegisters(address int, values []uint16) exception {
-	write := r.write
-	if address == watchdogRegister && r.spec.Watchdog {
-		write = r.arm
-	} else if address != selectRegister {
-		return illegalAddress
+func (c *client) writeCoil(address int, on bool) exception {
+	if !on {
+		return 0 // a coil resets itself
 	}
-	if len(values) != 1 {
-		return illegalAddress
-	}
-	switch err := write(int64(values[0])); {
-	case errors.Is(err, errRange):
-		return illegalValue
-	case err != nil:
-		return deviceBusy
-	}
-	return 0
+	return translate(c.pulse(int64(address)), illegalAddress, deviceBusy)
 }

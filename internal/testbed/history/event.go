@@ -15,9 +15,10 @@ type Certificate struct {
 	Groups     []int       `json:"groups"`
 	Signatures []Signature `json:"signatures"`
 	// Changes are what differs from the epoch before or, if Whole, the zone's whole state.
-	Changes []Logged `json:"changes,omitempty"`
-	Whole   bool     `json:"whole,omitzero"`
-	Pinned  []int    `json:"pinned,omitempty"`
+	Changes []Logged   `json:"changes,omitempty"`
+	Whole   bool       `json:"whole,omitzero"`
+	Pinned  []int      `json:"pinned,omitempty"`
+	Modes   node.Modes `json:"modes,omitzero"`
 }
 
 // Signature is one agent's Ed25519 signature.
@@ -59,8 +60,6 @@ func FromEvent(at time.Duration, who node.ID, event node.Event) (Record, bool) {
 	switch e := event.(type) {
 	case node.Adopted:
 		r.Kind, r.Epoch = Adopted, e.Epoch
-	case node.Switched:
-		r.Kind, r.Group, r.Epoch, r.Cause = Switched, e.Group, e.Epoch, e.Cause
 	case node.Reported:
 		r.Kind, r.Boot, r.Seq, r.Status, r.Level = Reported, e.Boot, e.Seq, e.Status, e.Wish
 	case node.Saved:
@@ -81,6 +80,8 @@ func FromEvent(at time.Duration, who node.ID, event node.Event) (Record, bool) {
 		r.Kind, r.Term = Deposed, e.Term
 	case node.Recovered:
 		r.Kind, r.Term, r.Epoch = Recovered, e.Term, e.LastIndex
+	case node.Declined:
+		r.Kind, r.Zone, r.Text = Declined, e.Zone, e.Reason.String()
 	case node.Refused:
 		r.Kind, r.Text = Refused, e.Peer.String()+": "+e.Reason
 	default:
@@ -97,6 +98,7 @@ func certificateOf(e *node.Certified) *Certificate {
 		Changes:    make([]Logged, len(e.Changes)),
 		Whole:      e.Whole,
 		Pinned:     e.Pinned,
+		Modes:      e.Modes,
 	}
 	for i, g := range e.Certificate.Groups {
 		c.Groups[i] = int(g)
@@ -106,10 +108,7 @@ func certificateOf(e *node.Certified) *Certificate {
 		c.Signatures[i] = Signature{Agent: s.Agent, Bytes: s.Signature[:]}
 	}
 	for i, change := range e.Changes {
-		c.Changes[i] = Logged{
-			Site: change.Site, Incarnation: change.Incarnation, Boot: change.Boot, Seq: change.Seq,
-			Status: change.Status, Wish: change.Wish, Unbound: change.Unbound,
-		}
+		c.Changes[i] = Logged(change)
 	}
 	return c
 }

@@ -1,18 +1,20 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// Version is the version of the history format.
-const Version = 1
+// Version is the version of the history format. In version 1 a relay and its node were one.
+const Version = 2
 
 // The files of a run directory.
 const (
@@ -31,10 +33,10 @@ func StreamFile(dir string, part int) string {
 
 // Header is what a reader needs besides the plan and the streams.
 type Header struct {
-	Version  int          `json:"version"`
-	Scenario string       `json:"scenario"`
-	Seed     int64        `json:"seed"`
-	Control  node.Control `json:"control,omitzero"`
+	Version  int     `json:"version"`
+	Scenario string  `json:"scenario"`
+	Seed     int64   `json:"seed"`
+	Control  Control `json:"control,omitzero"`
 	// Virtual is set if time was simulated, so that stamps are exact.
 	Virtual bool `json:"virtual"`
 	// Duration, if set, is the scenario's. The history may go on beyond it, so that what was under
@@ -51,8 +53,13 @@ type Header struct {
 	// Polled is set if sites are read by polling. A status that is back within this time to the
 	// one last reported may never be seen.
 	Polled time.Duration `json:"polled_ns,omitzero"`
+	// Remote lists the sites that have no inverter: each keeps to its node's limit, and gives nothing while
+	// that is down. In version 1 all are so.
+	Remote []node.ID `json:"remote,omitempty"`
 	// SiteKW is each site's nameplate, in the plan's order. Without it sites weigh the same.
 	SiteKW []float64 `json:"site_kw,omitempty"`
+	// Rotating lists the sites that are machines or type-3 wind farms.
+	Rotating []node.ID `json:"rotating,omitempty"`
 	// Machines may be empty if one clock stamped everything.
 	Machines []Machine `json:"machines,omitempty"`
 	// Parts lists the zones of each stream; see Parts.
@@ -62,6 +69,18 @@ type Header struct {
 	// LaterKeys are those that agents changed to during the run.
 	LaterKeys map[node.ID][]Hash `json:"later_keys,omitempty"`
 }
+
+// Control is a deliberately wrong behaviour, there to show that the checks can fail.
+type Control string
+
+// The controls.
+const (
+	Unordered     Control = "unordered"
+	LoneFallback  Control = "lone-fallback"
+	PerChange     Control = "per-change"
+	AlwaysDefault Control = "always-default"
+	EarlyClose    Control = "early-close"
+)
 
 // Machine is one clock.
 type Machine struct {
@@ -73,9 +92,9 @@ type Machine struct {
 	Error time.Duration `json:"error_ns"`
 }
 
-// WriteHeader writes a run's header, with the current version.
+// WriteHeader writes a run's header. Its version is the current one, if it has none.
 func WriteHeader(dir string, h *Header) error {
-	h.Version = Version
+	h.Version = cmp.Or(h.Version, Version)
 	text, err := json.Marshal(h)
 	if err != nil {
 		return err
@@ -90,16 +109,16 @@ func WriteHeader(dir string, h *Header) error {
 // ReadHeader reads a run's header.
 func ReadHeader(dir string) (*Header, error) {
 	path := filepath.Join(dir, HeaderFile)
-	text, err := os.ReadFile(path)
+	text, err := files.ReadText(path)
 	if err != nil {
 		return nil, fmt.Errorf("%s holds no recorded run: %w", dir, err)
 	}
 	h := new(Header)
-	if err := json.Unmarshal(text, h); err != nil {
+	if err := json.Unmarshal([]byte(text), h); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if h.Version != Version {
-		return nil, fmt.Errorf("%s: version %d, but this program reads version %d", path, h.Version, Version)
+	if h.Version < 1 || h.Version > Version {
+		return nil, fmt.Errorf("%s: version %d, but this program reads up to version %d", path, h.Version, Version)
 	}
 	return h, nil
 }

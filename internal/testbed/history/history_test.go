@@ -101,3 +101,14 @@ func BenchmarkAppendAdopted(b *testing.B) {
 		}
 	})
 }
+
+func TestALineOverTheLimitIsRefused(t *testing.T) {
+	long := func(size int) string { return `{"t":2,"k":"load","text":"` + strings.Repeat("x", size) + `"}` }
+	taken := 0
+	err := history.Read(write(t, long(1<<20), long(17<<20), ``), func(*history.Record) error {
+		taken++
+		return nil
+	})
+	require.ErrorContains(t, err, "raw.jsonl:2: the line is longer than 16 MiB")
+	assert.Equal(t, 1, taken)
+}

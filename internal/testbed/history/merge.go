@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
@@ -54,7 +53,7 @@ func Merge(dir string, h *Header, p *plan.Plan, files []Raw) error {
 	}
 	writers.SetLimit(workers)
 	for part := range h.Parts {
-		writers.Go(func() error { return m.gather(part, StreamFile(dir, part)) })
+		writers.Go(func() error { return m.gather(dir, part) })
 	}
 	return writers.Wait()
 }
@@ -136,20 +135,21 @@ func (m *merger) store(b bucket, lines []byte) error {
 }
 
 // gather sorts each of a part's slices of time, and joins them.
-func (m *merger) gather(part int, path string) (err error) {
-	file, err := os.Create(path)
+func (m *merger) gather(dir string, part int) (err error) {
+	stream, err := Create(dir, part)
 	if err != nil {
 		return err
 	}
-	out := bufio.NewWriterSize(file, 64<<10)
-	defer func() { err = errors.Join(err, out.Flush(), file.Close()) }()
+	defer func() { err = errors.Join(err, stream.Close()) }()
 	type line struct {
 		at   int64
 		text []byte
 	}
 	for _, slice := range m.parts[part].slices {
-		text, err := os.ReadFile(m.path(bucket{part, slice}))
-		if err != nil {
+		// It goes before its lines are written, so that the history is never on disk twice.
+		spilled := m.path(bucket{part, slice})
+		text, err := os.ReadFile(spilled)
+		if err = cmp.Or(err, os.Remove(spilled)); err != nil {
 			return err
 		}
 		var lines []line
@@ -160,7 +160,7 @@ func (m *merger) gather(part int, path string) (err error) {
 		}
 		slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.at, b.at) })
 		for _, l := range lines {
-			_, _ = out.Write(l.text) // Flush returns the error.
+			_, _ = stream.out.Write(l.text) // Close returns the error.
 		}
 	}
 	return nil

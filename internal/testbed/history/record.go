@@ -18,7 +18,6 @@ const (
 	Adopted   Kind = "adopted"   // Epoch
 	Reported  Kind = "reported"  // Boot, Seq, Status, Level (the wish)
 	Saved     Kind = "saved"     // Zone, Boot, Seq, Epoch
-	Limited   Kind = "limited"   // Level
 	Stored    Kind = "stored"    // Epoch, Term, Entry
 	Certified Kind = "certified" // Epoch, Term, Entry, Certificate
 	Completed Kind = "completed" // Epoch, Term, Entry, Certificate (without changes)
@@ -49,6 +48,16 @@ const (
 	// Inject begins the Failure numbered ID, and Heal ends it.
 	Inject Kind = "inject"
 	Heal   Kind = "heal"
+	// Begun says that the test bed has begun Zone, and Commissioned that a relay's pass is in the log.
+	Begun        Kind = "begun"
+	Commissioned Kind = "commissioned"
+	// Ordered is an operator's order for the mode named Text in Zone, stamped with its scheduled time.
+	Ordered Kind = "ordered"
+	// Declined says why Zone refused an order, or the request of the switch Node. For an order, ID is
+	// the number of the mode that stands.
+	Declined Kind = "declined"
+	// Late says that a real process has only now got to something that was due Late ago. Text says what.
+	Late Kind = "late"
 	// Spent carries a Cost. A run's costs are added up, and may come after End.
 	Spent Kind = "cost"
 )
@@ -58,7 +67,7 @@ const (
 	// Load sets every load of Zone's substation to Share of its peak. Text tells of any other
 	// change to the network, such as a lost transformer.
 	Load Kind = "load"
-	// Moved is the true position of the transfer Node: Level 1 is transferred and 0 normal.
+	// Moved is the true Position of the transfer or island Node. Level is 1 if that is Away.
 	// ByHand marks a move that asked no permit; Text may give a reason.
 	Moved Kind = "moved"
 	// Fault is the inception of the ShortCircuit numbered ID, in Zone.
@@ -72,6 +81,25 @@ const (
 	// Trip says that a relay operated, and Dropout that its pickup is over, after a trip too.
 	Trip    Kind = "trip"
 	Dropout Kind = "dropout"
+	// Leased says that a relay, left alone, would fall back at Until. Only a search records it.
+	Leased Kind = "leased"
+)
+
+// What a relay itself does, whatever has become of its node. Pickup, Trip and Dropout are its too.
+const (
+	// Active says that Group is in force. Cause is grant for any write, fallback for the heartbeat
+	// logic, outside for the panel, and start for the first record, a power-up or new settings.
+	Active Kind = "active"
+	// PowerOff says that the relay trips nothing until its next Active.
+	PowerOff Kind = "power_off"
+	// Limited gives the Level that a site keeps to: its inverter's, or a remote site's node's.
+	Limited Kind = "limited"
+	// Local begins local control, and Remote ends it.
+	Local  Kind = "local"
+	Remote Kind = "remote"
+	// Bypassed says that a relay trips nothing from now on, and InService that it does again.
+	Bypassed  Kind = "bypassed"
+	InService Kind = "in_service"
 )
 
 // Record is one line of a history. A field that is left out is zero.
@@ -84,16 +112,19 @@ type Record struct {
 	// Machine indexes Header.Machines: whose clock gave At.
 	Machine int `json:"m,omitzero"`
 
-	Epoch  uint64      `json:"epoch,omitzero"`
-	Term   uint64      `json:"term,omitzero"`
-	Entry  Hash        `json:"entry,omitzero"`
-	Group  plan.Group  `json:"group,omitzero"`
-	Cause  node.Cause  `json:"cause,omitzero"`
-	Zone   int         `json:"zone,omitzero"`
-	Boot   uint64      `json:"boot,omitzero,string"`
-	Seq    uint64      `json:"seq,omitzero"`
-	Status plan.Status `json:"status,omitzero"`
-	Level  plan.Level  `json:"level,omitzero"`
+	Epoch    uint64        `json:"epoch,omitzero"`
+	Term     uint64        `json:"term,omitzero"`
+	Entry    Hash          `json:"entry,omitzero"`
+	Group    plan.Group    `json:"group,omitzero"`
+	Cause    node.Cause    `json:"cause,omitzero"`
+	Zone     int           `json:"zone,omitzero"`
+	Boot     uint64        `json:"boot,omitzero,string"`
+	Seq      uint64        `json:"seq,omitzero"`
+	Status   plan.Status   `json:"status,omitzero"`
+	Level    plan.Level    `json:"level,omitzero"`
+	Position plan.Position `json:"position,omitzero"`
+	Until    time.Duration `json:"until_ns,omitzero"`
+	Late     time.Duration `json:"late_ns,omitzero"`
 
 	// ID numbers a failure, or a fault, uniquely within its stream.
 	ID       int     `json:"id,omitzero"`
@@ -110,8 +141,7 @@ type Record struct {
 
 // Failure is an injected fault of the computers or the network.
 type Failure struct {
-	// Kind is the scenario's: kill, pause, wipe, stale_disk, partition, network, clock,
-	// slow_disk or full_disk. Processes also get their own Down, Start, Pause and Resume.
+	// Kind is that of the scenario's event. Processes also get their own Down, Start, Pause and Resume.
 	Kind string `json:"kind"`
 	// Nodes are the targets, as resolved. None means everyone.
 	Nodes []node.ID `json:"nodes,omitempty"`
@@ -123,15 +153,19 @@ type Failure struct {
 	Network
 	Step  time.Duration `json:"step_ns,omitzero"`
 	Drift float64       `json:"drift,omitzero"`
+	// Mode is the way in which a device's writes or its watchdog fail.
+	Mode string `json:"mode,omitzero"`
 }
 
 // Network is what is done to each datagram, one way.
 type Network struct {
-	Delay     time.Duration `json:"delay_ns,omitzero"`
-	Jitter    time.Duration `json:"jitter_ns,omitzero"`
-	Loss      float64       `json:"loss,omitzero"`
-	Duplicate float64       `json:"duplicate,omitzero"`
-	Reorder   float64       `json:"reorder,omitzero"`
+	Delay time.Duration `json:"delay_ns,omitzero"`
+	// Jitter is the most that is added to Delay, evenly at random.
+	Jitter time.Duration `json:"jitter_ns,omitzero"`
+	// Loss, Duplicate and Reorder are shares of all datagrams.
+	Loss      float64 `json:"loss,omitzero"`
+	Duplicate float64 `json:"duplicate,omitzero"`
+	Reorder   float64 `json:"reorder,omitzero"`
 }
 
 // ShortCircuit is a fault on the true grid.
@@ -149,6 +183,8 @@ type ShortCircuit struct {
 	// Path lists the relays between the fault and the substation in the true topology,
 	// the primary first.
 	Path []node.ID `json:"path,omitempty"`
+	// Customers gives, for each of Path, the share of the feeder's customers that are lost if it opens.
+	Customers []float64 `json:"customers,omitempty"`
 	// Relays holds those of Path, every other relay whose current could pick up any of its
 	// groups, and every relay ahead of one of these.
 	Relays []Seen `json:"relays,omitempty"`
@@ -175,4 +211,11 @@ type Cost struct {
 	// Messages counts datagrams sent, and RelayBytes the payload that relays sent and received.
 	Messages   int64 `json:"messages,omitzero"`
 	RelayBytes int64 `json:"relay_bytes,omitzero"`
+	// MostRelayBytes is the busiest relay's part of that.
+	MostRelayBytes int64 `json:"most_relay_bytes,omitzero"`
+}
+
+// AddNode counts one node's traffic, in which only a relay has bytes.
+func (c *Cost) AddNode(messages, relayBytes int64) {
+	c.Messages, c.RelayBytes, c.MostRelayBytes = c.Messages+messages, c.RelayBytes+relayBytes, max(c.MostRelayBytes, relayBytes)
 }

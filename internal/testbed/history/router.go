@@ -57,7 +57,7 @@ func (r *Router) Route(rec *Record, deliver func(part int, rec *Record)) error {
 			return err
 		}
 		deliver(part, rec)
-	case rec.Kind == Load || rec.Kind == Fault || rec.Kind == Currents || rec.Kind == Cleared:
+	case rec.Kind == Begun || rec.Kind == Ordered || rec.Kind == Declined || rec.Kind == Load || rec.Kind == Fault || rec.Kind == Currents || rec.Kind == Cleared:
 		if rec.Zone < 0 || rec.Zone >= len(r.partOf) {
 			return fmt.Errorf("the plan has no zone %d", rec.Zone)
 		}

@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
+	"path/filepath"
 	"strconv"
+
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 // maxLine is the longest record read.
@@ -63,44 +67,41 @@ func (w *Writer) Add(r *Record) {
 // Close finishes the stream.
 func (w *Writer) Close() error { return errors.Join(w.err, w.out.Flush(), w.file.Close()) }
 
-// Read calls take for each record of a file, reusing the record. A last line that lacks
-// its newline was torn by a kill, and is dropped.
+// Read calls take for each record of a file, which may be gzipped, reusing the record. A last line that
+// lacks its newline was torn by a kill, and is dropped.
 func Read(path string, take func(*Record) error) error {
-	file, err := os.Open(path)
+	file, err := files.Open(path)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	in := bufio.NewReaderSize(file, 64<<10)
+	lines := bufio.NewScanner(file)
+	if filepath.Ext(path) == ".gz" {
+		plain, unpacked := io.Pipe()
+		defer func() { _ = plain.Close() }()
+		go func() {
+			unpacked.CloseWithError(files.Unpack(unpacked, bufio.NewReaderSize(file, 64<<10), math.MaxInt64))
+		}()
+		lines = bufio.NewScanner(plain)
+	}
+	lines.Buffer(make([]byte, 64<<10), maxLine)
+	// Never told of the end, it gives only whole lines.
+	lines.Split(func(text []byte, _ bool) (int, []byte, error) { return bufio.ScanLines(text, false) })
 	var r Record
-	for number := 1; ; number++ {
-		line, err := readLine(in)
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if r = (Record{}); err == nil {
-			err = json.Unmarshal(line, &r)
-		}
-		if err == nil {
+	number := 0
+	for ; err == nil && lines.Scan(); number++ {
+		r = Record{}
+		if err = json.Unmarshal(lines.Bytes(), &r); err == nil {
 			err = take(&r)
 		}
-		if err != nil {
-			return fmt.Errorf("%s:%d: %w", path, number, err)
+	}
+	if err == nil {
+		if number, err = number+1, lines.Err(); errors.Is(err, bufio.ErrTooLong) {
+			err = fmt.Errorf("the line is longer than %d MiB", maxLine>>20)
 		}
 	}
-}
-
-func readLine(in *bufio.Reader) ([]byte, error) {
-	var long []byte
-	for len(long) <= maxLine {
-		piece, err := in.ReadSlice('\n')
-		if !errors.Is(err, bufio.ErrBufferFull) {
-			if long != nil {
-				piece = append(long, piece...)
-			}
-			return piece, err
-		}
-		long = append(long, piece...)
+	if err != nil {
+		return fmt.Errorf("%s:%d: %w", path, number, err)
 	}
-	return nil, fmt.Errorf("the line is longer than %d MiB", maxLine>>20)
+	return nil
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/testbed/rig"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/truegrid"
 )
 
 // drillTime outlasts a site's promise, so that a cut shows all of its effects.
@@ -20,12 +20,12 @@ const drillTime = 16 * time.Second
 
 // trainer is the api.Drills of a training cluster.
 type trainer struct {
-	desk  *control.Desk
-	ready func()
+	client *control.Client
+	ready  func()
 	// launcher is set once the scenario has begun.
 	launcher atomic.Pointer[launcher]
-	// upsets are numbered downwards, apart from the scenario's.
-	upsets int
+	// failures are numbered downwards, apart from the scenario's.
+	failures atomic.Int64
 }
 
 type drill struct {
@@ -56,34 +56,39 @@ func (t *trainer) Start(name string, zone int) {
 		return
 	}
 	d := drills[slices.Index(t.Names(), name)]
-	l.loop.Post(func() {
-		s := l.stations[slices.IndexFunc(l.stations, func(s *station) bool { return s.Zone(zone) != nil })]
-		if d.target == "" {
-			s.grid.cable.Send(&rig.Order{Drill: &rig.Drill{Kind: d.kind, Zone: zone, For: drillTime}})
-		} else {
-			t.upset(s, d, zone)
+	s := l.stationOf(zone)
+	s.call(func() {
+		tell := func(text string) { t.note(zone, text) }
+		switch d.kind {
+		case scenario.CloudFront:
+			s.world.Drill(func(g *truegrid.Grid) {
+				tell(fmt.Sprintf("a cloud front crosses the substation's %d solar sites in %v", g.Shade(host.Now(), drillTime), drillTime))
+			})
+		case scenario.ShortCircuit:
+			s.world.Drill(func(g *truegrid.Grid) {
+				g.Strike(zone, &timeline.Fault{Place: rand.Float64(), Type: rand.Float64(), Resistance: rand.Float64()}, tell)
+			})
+		default:
+			t.fail(s, d, zone)
 		}
 	})
 }
 
-func (t *trainer) note(zone int, text string) { t.desk.Note(zone, "drill", text) }
+func (t *trainer) note(zone int, text string) { t.client.Note(zone, "drill", text) }
 
-func (t *trainer) upset(s *station, d drill, zone int) {
-	t.upsets--
-	u := timeline.Upset{Number: t.upsets, Event: &scenario.Event{Kind: d.kind, Target: d.target}, Node: node.Agent(zone, 0)}
+func (t *trainer) fail(s *station, d drill, zone int) {
+	f := timeline.Failure{Number: int(t.failures.Add(-1)), Event: &scenario.Event{Kind: d.kind, Target: d.target}, Node: node.Agent(zone, 0)}
 	text := "the leader is killed"
 	switch relays := s.Zone(zone).Relays; d.target {
 	case scenario.Relay:
-		u.Node = node.Relay(zone, rand.IntN(len(relays)))
-		text = relays[u.Node.Index()].Name + " is cut off"
+		f.Node = node.Relay(zone, rand.IntN(len(relays)))
+		text = relays[f.Node.Index()].Name + " is cut off"
 	case scenario.Zone:
 		text = "the zone's agents are cut off from everything else"
 	default:
 	}
 	t.note(zone, fmt.Sprintf("%s for %v", text, drillTime))
-	s.upset(&u, host.Now())
-	s.launcher.loop.At(host.Now()+drillTime, func() {
-		u.End = true
-		s.upset(&u, host.Now())
-	})
+	s.world.Inflict(f)
+	f.End = true
+	s.At(host.Now()+drillTime, func() { s.enter(func() { s.world.Inflict(f) }) })
 }

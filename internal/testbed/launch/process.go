@@ -4,32 +4,28 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
 	"syscall"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/testbed/cable"
-	"github.com/epochrelay/epochrelay/internal/testbed/rig"
-	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/pipe"
+	"github.com/epochrelay/epochrelay/internal/testbed/worker"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
 // restartAfter is how long a process stays dead if something other than the scenario kills it.
 const restartAfter = time.Second
 
-// process is a place for a child: a grid process with its stations, or a process of nodes.
+// process is a place for a child.
 type process struct {
-	role     string
-	socket   string
-	members  []*member
-	stations []*station
+	role    string
+	members []*member
 	// pid is 0 unless there is a child, which may be dying.
 	pid   int
 	dying bool
-	cable *cable.Cable
+	pipe  *pipe.Pipe
 	// launched is set once its turn to start has come. Until then orders only change its members.
 	launched bool
 	// spent is the processor time of its dead children.
@@ -49,8 +45,9 @@ func (p *process) title() []string {
 
 // spawn starts a child and briefs it. The kernel kills the child, even a stopped one, when the
 // launcher dies. It has a process group of its own, so Ctrl-C reaches only the launcher.
-func (l *launcher) spawn(p *process, brief rig.Brief) error {
-	ends, err := cable.Pair()
+func (s *station) spawn(p *process) error {
+	l := s.launcher
+	ends, err := pipe.Pair()
 	if err != nil {
 		return err
 	}
@@ -64,150 +61,116 @@ func (l *launcher) spawn(p *process, brief rig.Brief) error {
 		_ = syscall.Close(ends[0])
 		return fmt.Errorf("starting %v: %w", p.title(), err)
 	}
-	if p.cable, err = cable.Attach(l.loop, ends[0], l.hear, func() { l.ended(p) }); err != nil {
+	p.rank(l)
+	hear := func(news *worker.News) {
+		if !p.dying || news.Signal == nil {
+			s.hear(news)
+		}
+	}
+	if p.pipe, err = pipe.Attach(s.Loop, ends[0], hear, func() { s.ended(p) }); err != nil {
 		return err
 	}
-	brief.Log, brief.Socket = l.newLog(), p.socket
-	p.cable.Send(&rig.Order{Brief: &brief})
+	p.pipe.Send(&worker.Order{Brief: &worker.Brief{Log: l.newLog(), Control: l.Control, Inverter: l.Timeline.Scenario.Grid.SiteSpec(), Packed: p.packed()}})
 	return nil
 }
 
-func (l *launcher) startGrids() {
-	for _, p := range l.grids {
-		brief := rig.GridBrief{Dir: l.Dir, Scenario: l.Timeline.Scenario}
-		if l.zero == l.Zero {
-			brief.Outage = &rig.Outage{Zero: l.zero, Since: l.past.last, LastFault: l.past.lastFault}
+// pack deals some nodes out to processes.
+func (s *station) pack(members []*member, most int) {
+	roles := map[node.Role]string{node.RoleAgent: "agent", node.RoleRelay: "relay", node.RoleSite: "site"}
+	for together := range slices.Chunk(members, most) {
+		p := &process{role: roles[together[0].id.Role()], members: together}
+		if p.packed() {
+			p.role = "packed"
 		}
-		for _, s := range p.stations {
-			brief.Stations = append(brief.Stations, s.Index)
+		for _, m := range together {
+			m.process = p
 		}
-		file := p.socket + ".json"
-		if err := files.ReplaceJSON(filepath.Join(l.Work.Dir, file), brief, files.Secret); err != nil {
-			l.loop.Stop(err)
-			return
-		}
-		if err := l.spawn(p, rig.Brief{Grid: file}); err != nil {
-			l.loop.Stop(err)
-			return
-		}
-		// A real grid does not wait for a core. Without the privilege, breakers are slow under overload.
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.pid, -20)
-	}
-	l.spawnFrom(len(l.grids))
-}
-
-// spawnFrom makes the processes of nodes one by one, and lets the loop run in between. They idle
-// until all are there, since on a small machine running nodes would leave the launcher no time.
-func (l *launcher) spawnFrom(i int) {
-	switch {
-	case i == len(l.processes):
-		l.launchFrom(len(l.grids))
-	case l.processes[i].socket != "" && l.listening < len(l.grids):
-		l.loop.At(host.Now()+time.Millisecond, func() { l.spawnFrom(i) })
-	default:
-		l.check(l.spawnNodes(l.processes[i]))
-		l.loop.At(0, func() { l.spawnFrom(i + 1) })
-	}
-}
-
-func (l *launcher) spawnNodes(p *process) error {
-	err := l.spawn(p, rig.Brief{Control: l.Control, Packed: p.packed()})
-	if err == nil && len(l.processes) > crowded*runtime.NumCPU() {
-		p.rank(l.Pack > 1)
-	}
-	return err
-}
-
-func (l *launcher) launchFrom(i int) {
-	if l.started = i == len(l.processes); !l.started {
-		l.launch(l.processes[i])
-		l.loop.At(0, func() { l.launchFrom(i + 1) })
+		s.processes = append(s.processes, p)
 	}
 }
 
 // launch brings a process whose nodes do not run to the state that they should be in.
-func (l *launcher) launch(p *process) {
+func (s *station) launch(p *process) {
 	if p.launched {
 		return
 	}
 	p.launched = true
 	for _, m := range p.members {
-		if !m.dead {
-			l.carryOut(m, timeline.Start)
+		if !s.world.State(m.id).Dead {
+			s.carryOut(m, world.Start)
 		}
-		if m.paused {
-			l.carryOut(m, timeline.Pause)
+		if s.world.State(m.id).Paused {
+			s.carryOut(m, world.Pause)
 		}
 	}
 }
 
-// carryOut starts, kills, pauses, resumes or impairs a node. A node with a process to itself gets
+// carryOut starts, kills, pauses, resumes or reconditions a node. A node with a process to itself gets
 // real signals; a packed one is dealt with by its process, so that no other is hit.
-func (l *launcher) carryOut(m *member, verb timeline.Verb) {
+func (s *station) carryOut(m *member, verb world.Verb) {
 	p := m.process
-	if verb == timeline.Start && p.dying {
-		l.reap(p)
+	if verb == world.Start && p.dying {
+		p.reap()
 	}
-	if verb != timeline.Start && (p.pid == 0 || p.dying) {
+	if verb != world.Start && (p.pid == 0 || p.dying) {
 		return
 	}
 	if !p.packed() {
-		l.log.Note(verb, m.id)
-		l.tallies.Slots[m.slot].Note(verb)
-		signals := map[timeline.Verb]syscall.Signal{timeline.Kill: syscall.SIGKILL, timeline.Pause: syscall.SIGSTOP, timeline.Resume: syscall.SIGCONT}
+		s.log.Note(verb, m.id)
+		signals := map[world.Verb]syscall.Signal{world.Kill: syscall.SIGKILL, world.Pause: syscall.SIGSTOP, world.Resume: syscall.SIGCONT}
 		if signal, ok := signals[verb]; ok {
-			p.dying = verb == timeline.Kill
-			l.check(os.NewSyscallError("kill", syscall.Kill(p.pid, signal)))
+			p.dying = verb == world.Kill
+			s.check(os.NewSyscallError("kill", syscall.Kill(p.pid, signal)))
 			return
 		}
 	}
 	if p.pid == 0 {
-		if err := l.spawnNodes(p); err != nil {
-			l.loop.Stop(err)
+		if err := s.spawn(p); err != nil {
+			s.Stop(err)
 			return
 		}
 	}
-	p.cable.Send(&rig.Order{Node: m.id, Verb: verb, Slot: m.slot, Impairment: m.station.director.Impairment(m.id)})
+	p.pipe.Send(&worker.Order{Node: m.id, Verb: verb, Slot: m.slot, Conditions: s.world.Conditions(m.id)})
 }
 
 // reap waits for a child that has been killed or has closed its end.
-func (l *launcher) reap(p *process) (status syscall.WaitStatus) {
+func (p *process) reap() (status syscall.WaitStatus) {
 	var usage syscall.Rusage
 	for err := error(syscall.EINTR); errors.Is(err, syscall.EINTR); {
 		_, err = syscall.Wait4(p.pid, &status, 0, &usage)
 	}
 	p.spent += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	if p.cable != nil {
-		p.cable.Close()
+	if p.pipe != nil {
+		p.pipe.Close()
 	}
-	p.pid, p.dying, p.cable = 0, false, nil
+	p.pid, p.dying, p.pipe = 0, false, nil
 	return status
 }
 
 // ended deals with a child's death. One that someone else killed is started again, as a service
 // manager would; one that failed by itself fails the run.
-func (l *launcher) ended(p *process) {
+func (s *station) ended(p *process) {
 	expected := p.dying
-	status := l.reap(p)
+	status := p.reap()
 	switch {
 	case expected:
-	case status.Signaled() && len(p.members) > 0 && !p.launched:
-	case status.Signaled() && len(p.members) > 0:
-		l.Say("%v was ended from outside (%v); starting it again in %v", p.title(), status.Signal(), restartAfter)
+	case status.Signaled() && !p.launched:
+	case status.Signaled():
+		s.launcher.Say("%v was ended from outside (%v); starting it again in %v", p.title(), status.Signal(), restartAfter)
 		for _, m := range p.members {
-			if !m.dead {
-				l.log.Note(timeline.Kill, m.id)
+			if !s.world.State(m.id).Dead {
+				s.log.Note(world.Kill, m.id)
+				s.enter(func() { s.world.Died(m.id) })
 			}
 		}
 		p.launched = false
-		l.loop.At(host.Now()+restartAfter, func() { l.launch(p) })
-	case status.Signaled():
-		l.loop.Stop(fmt.Errorf("the simulated grid was ended from outside (%v)", status.Signal()))
+		s.At(host.Now()+restartAfter, func() { s.enter(func() { s.launch(p) }) })
 	default:
-		l.loop.Stop(fmt.Errorf("process %v failed with status %d:\n%s", p.title(), status.ExitStatus(), l.Work.lastOutput()))
+		s.Stop(fmt.Errorf("process %v failed with status %d:\n%s", p.title(), status.ExitStatus(), s.launcher.Work.lastOutput()))
 	}
 }
 
+// killAll may be called once the stations have stopped.
 func (l *launcher) killAll() {
 	// Stopped first, so that the survivors do not fill the machine with elections meanwhile.
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
@@ -219,7 +182,7 @@ func (l *launcher) killAll() {
 	}
 	for _, p := range l.processes {
 		if p.pid != 0 {
-			l.reap(p)
+			p.reap()
 		}
 	}
 }

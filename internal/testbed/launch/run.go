@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -16,26 +17,22 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
-// UsageFile holds a run's Usage.
-const UsageFile = "usage.json"
-
 type storedUsage struct {
 	Version int   `json:"version"`
 	Kinds   Usage `json:"kinds"`
 }
 
-// Run plays a whole timeline on this machine, and checks it. An error means that the run itself
-// failed; a broken promise is in the report.
-func Run(ctx context.Context, t *timeline.Timeline, dir string, options Options) (*report.Report, Usage, error) {
-	share, machine, err := openWhole(t, dir, options)
+// Run plays a whole timeline on this machine, under out, and checks it into dir. An error means that
+// the run itself failed; a broken promise is in the report.
+func Run(ctx context.Context, t *timeline.Timeline, out, dir string, options Options) (*report.Report, Usage, error) {
+	share, machine, err := openWhole(t, out, options)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer machine.close(share)
-	dir, work := share.Data, share.Work
-	// An earlier run's history must not pass for this one's.
-	for _, stale := range []string{history.HeaderFile, UsageFile} {
-		_ = os.Remove(filepath.Join(dir, stale))
+	work := share.Work
+	if share.Data, err = filepath.Abs(dir); err != nil {
+		return nil, nil, err
 	}
 	if err := t.Save(dir); err != nil {
 		return nil, nil, err
@@ -50,12 +47,12 @@ func Run(ctx context.Context, t *timeline.Timeline, dir string, options Options)
 	if err != nil {
 		return nil, nil, err
 	}
-	record := Recording{Header: Header(t, options.Control, share.Secret), Plan: t.Plan, Zero: machine.zero, Length: t.Scenario.Duration, Usage: usage}
+	record := Recording{Header: Header(t, &options, share.Secret), Plan: cmp.Or(t.Scenario.Operation.Next, t.Plan), Zero: machine.zero, Length: t.Scenario.Duration, Usage: usage}
 	record.Header.Machines = []history.Machine{{Name: "local", Origin: launched}}
 	for _, log := range logs {
 		record.Files = append(record.Files, history.Raw{Path: log})
 	}
-	verdict, err := record.Judge(dir, work.Dir)
+	verdict, err := record.Judge(dir)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -65,22 +62,23 @@ func Run(ctx context.Context, t *timeline.Timeline, dir string, options Options)
 // Recording is the raw history of a finished run.
 type Recording struct {
 	Header *history.Header
-	Plan   *plan.Plan
-	Files  []history.Raw
+	// Plan says which substation each node is in, so it is the last, which has any site that was added.
+	Plan  *plan.Plan
+	Files []history.Raw
 	// Zero is by the first machine's clock.
 	Zero, Length time.Duration
 	Usage        Usage
 }
 
 // Judge merges the history into dir, which has the grid and the plan, and checks it from there.
-func (r *Recording) Judge(dir, scratch string) (*report.Report, error) {
+func (r *Recording) Judge(dir string) (*report.Report, error) {
 	first, _ := history.Append(nil, &history.Record{At: r.Zero, Kind: history.Begin})
 	marks, _ := history.Append(first, &history.Record{At: r.Zero + r.Length + timeline.RunOut, Kind: history.End})
-	path := filepath.Join(scratch, "marks.jsonl")
-	if err := errors.Join(os.WriteFile(path, marks, 0o600), files.ReplaceJSON(filepath.Join(dir, UsageFile), storedUsage{1, r.Usage}, files.Public)); err != nil {
+	path := filepath.Join(dir, "marks.jsonl")
+	if err := errors.Join(os.WriteFile(path, marks, 0o600), files.ReplaceJSON(filepath.Join(dir, history.UsageFile), storedUsage{1, r.Usage}, files.Public)); err != nil {
 		return nil, err
 	}
-	if err := history.Merge(dir, r.Header, r.Plan, append([]history.Raw{{Path: path}}, r.Files...)); err != nil {
+	if err := cmp.Or(history.Merge(dir, r.Header, r.Plan, append([]history.Raw{{Path: path}}, r.Files...)), os.Remove(path)); err != nil {
 		return nil, err
 	}
 	verdict, err := check.Dir(dir, check.Options{Timelines: true})

@@ -8,13 +8,19 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
-	"github.com/epochrelay/epochrelay/internal/testbed/rig"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/worker"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
 const (
@@ -27,11 +33,15 @@ const (
 
 // Options are the ways in which a run may differ from its scenario.
 type Options struct {
-	Control node.Control `json:"control,omitzero"`
+	Control history.Control `json:"control,omitzero"`
+	// Devices, if any, are the protocols by which gateways reach the relays, in turn.
+	Devices []gateway.Protocol `json:"devices,omitempty"`
 	// Pack is the most relays and sites that share a process.
 	Pack int `json:"pack"`
-	// Command starts a process that calls rig.Main.
+	// Command starts a process that calls worker.Main.
 	Command []string `json:"-"`
+	// Injected, if set, hears of each failure as it begins.
+	Injected func(*history.Failure) `json:"-"`
 	// Say prints a line of progress.
 	Say func(format string, args ...any) `json:"-"`
 }
@@ -44,11 +54,11 @@ type Machine interface {
 	Listen(node.ID) string
 	Address(node.ID) string
 	// Join calls begin, once, with the scenario's time zero, and hear with other machines' news.
-	Join(loop *host.Loop, begin func(zero time.Duration), hear func(*rig.News)) error
+	Join(loop *host.Loop, begin func(zero time.Duration), hear func(*history.Record)) error
 	// Ready says that each relay here holds an epoch.
 	Ready()
 	// Tell passes on an agent's news to the machines that have other nodes of its substation.
-	Tell(*rig.News)
+	Tell(*history.Record)
 }
 
 // Share is one machine's part in a run.
@@ -58,40 +68,39 @@ type Share struct {
 	// Timeline has the stations with a node on this machine.
 	Timeline *timeline.Timeline
 	Secret   Secret
-	// Dir holds the stations' files, and Data the agents' disks.
-	Dir, Data string
-	Work      *Work
+	// Data holds the agents' disks.
+	Data string
+	Work *Work
 	// Zero is set if the scenario began in an earlier life of this share.
 	Zero time.Duration
 	// trainer is set on a training cluster, which has no end and keeps no history.
 	trainer *trainer
+	publics sync.Map
 }
 
-// launcher is a share at play. All of it belongs to the loop's goroutine.
+// launcher is a share at play. What changes belongs to the loop's goroutine, or is atomic.
 type launcher struct {
 	*Share
 	loop    *host.Loop
-	log     *rig.Log
-	tallies *rig.Tallies
+	log     *worker.Log
+	tallies *worker.Tallies
 	past    *aftermath
+	plan    *plan.Plan
+	nice    int
 
-	members   map[node.ID]*member
 	stations  []*station
-	grids     []*process
 	processes []*process
-	// listening counts the grid processes that are ready.
-	listening int
 
 	launched, zero, said time.Duration
-	started, ready       bool
+	ready                bool
 	meter                meter
-	upsets               int
+	failures             atomic.Int64
 }
 
 // Play runs the share to the scenario's end, and leaves its raw history in the work folder. No
 // process outlives it, however it ends.
 func (s *Share) Play(ctx context.Context) (usage Usage, err error) {
-	l := &launcher{Share: s, members: map[node.ID]*member{}, launched: host.Now(), zero: node.Never}
+	l := &launcher{Share: s, launched: host.Now(), zero: node.Never, plan: world.Doctor(s.Timeline.PartialPlan(), s.Control)}
 	if l.loop, err = host.NewLoop(); err != nil {
 		return nil, err
 	}
@@ -99,34 +108,110 @@ func (s *Share) Play(ctx context.Context) (usage Usage, err error) {
 	if l.past, err = readAftermath(s.Work); err != nil {
 		return nil, err
 	}
-	l.arrange()
-	if err := cmp.Or(checkRoom(len(l.processes)), l.furnish(ctx)); err != nil {
-		return nil, err
-	}
-	if l.log, err = rig.CreateLog(l.loop, l.newLog()); err != nil {
-		return nil, err
-	}
-	defer l.log.Close()
-	if l.tallies, err = rig.NewTallies(len(l.members)); err != nil {
+	if l.tallies, err = worker.NewTallies(l.arrange()); err != nil {
 		return nil, err
 	}
 	defer l.tallies.Close()
-	defer l.killAll()
-	defer context.AfterFunc(ctx, func() { l.loop.Post(func() { l.loop.Stop(errors.New("interrupted")) }) })()
-
-	l.past.close(l.log)
-	if s.Zero != 0 {
-		l.begin(s.Zero)
-	}
-	if err := s.Machine.Join(l.loop, l.begin, l.observe); err != nil {
+	if l.log, err = worker.CreateLog(l.loop, l.newLog()); err != nil {
 		return nil, err
 	}
-	l.startGrids()
-	l.look()
-	if err := l.loop.Run(); err != nil {
+	defer l.log.Close()
+	l.past.close(l.log)
+	for _, station := range l.stations {
+		defer station.close()
+	}
+	defer l.killAll()
+	if err := l.open(ctx); err != nil {
+		return nil, err
+	}
+	if err := l.play(ctx); err != nil {
 		return nil, err
 	}
 	return l.meter.usage, nil
+}
+
+// arrange deals this machine's nodes out to processes, in the order of their start, and counts them.
+func (l *launcher) arrange() (nodes int) {
+	for _, at := range l.Timeline.Stations {
+		s := &station{Station: at, launcher: l, members: map[node.ID]*member{}, stopped: make(chan struct{})}
+		byRole := map[node.Role][]*member{}
+		for _, id := range world.Nodes(at) {
+			if l.Machine.Hosts(id) {
+				m := &member{id: id, slot: nodes}
+				s.members[id], byRole[id.Role()], nodes = m, append(byRole[id.Role()], m), nodes+1
+			}
+		}
+		s.starter = s.members[world.Starter(at)]
+		s.pack(byRole[node.RoleAgent], 1)
+		// Sites first, so that they have their permits by the time that the last relay has an epoch.
+		s.pack(slices.Concat(byRole[node.RoleSite], byRole[node.RoleRelay]), l.Pack)
+		l.stations, l.processes = append(l.stations, s), append(l.processes, s.processes...)
+	}
+	return nodes
+}
+
+// open makes the worlds, the nodes' files and the processes. Those idle until all are there, since on
+// a small machine running nodes would leave the launcher no time.
+func (l *launcher) open(ctx context.Context) error {
+	if err := checkRoom(len(l.processes)); err != nil {
+		return err
+	}
+	for _, s := range l.stations {
+		if err := s.open(); err != nil {
+			return err
+		}
+	}
+	if err := l.furnishAll(ctx); err != nil {
+		return err
+	}
+	l.nice = hurry()
+	for i, s := range l.stations {
+		for _, p := range s.processes {
+			if err := cmp.Or(ctx.Err(), s.spawn(p)); err != nil {
+				return err
+			}
+		}
+		l.sayNowAndThen(fmt.Sprintf("%d of %d substations have their processes", i+1, len(l.stations)))
+	}
+	return nil
+}
+
+func (l *launcher) play(ctx context.Context) error {
+	stop := func(err error) { l.loop.Post(func() { l.loop.Stop(err) }) }
+	defer context.AfterFunc(ctx, func() { stop(errors.New("interrupted")) })()
+	for _, s := range l.stations {
+		go func() { stop(s.run()) }()
+	}
+	defer func() {
+		for _, s := range l.stations {
+			s.Post(func() { s.Stop(nil) })
+			<-s.stopped
+		}
+	}()
+	if l.Zero != 0 {
+		l.begin(l.Zero)
+	}
+	if err := l.Machine.Join(l.loop, l.begin, l.observe); err != nil {
+		return err
+	}
+	l.look()
+	return l.loop.Run()
+}
+
+// observe takes in the news of an agent on another machine.
+func (l *launcher) observe(news *history.Record) {
+	if s := l.stationOf(news.Node.Zone()); s != nil {
+		s.Post(func() { s.world.Observe(news) })
+	}
+}
+
+func (l *launcher) stationOf(zone int) *station {
+	for _, s := range l.stations {
+		if s.Zone(zone) != nil {
+			return s
+		}
+	}
+	return nil
 }
 
 func (l *launcher) newLog() string {
@@ -136,9 +221,10 @@ func (l *launcher) newLog() string {
 	return filepath.Join(l.Work.Dir, l.Work.newLog())
 }
 
-func (l *launcher) check(err error) {
-	if err != nil {
-		l.loop.Stop(err)
+func (l *launcher) sayNowAndThen(state string) {
+	if now := host.Now(); now-max(l.said, l.launched) > 2*time.Second {
+		l.Say("%s", state)
+		l.said = now
 	}
 }
 
@@ -147,32 +233,23 @@ func (l *launcher) look() {
 	if l.zero != node.Never {
 		return
 	}
-	relays, holding, running := 0, 0, 0
-	for _, m := range l.members {
-		if m.id.Role() == node.RoleRelay {
-			relays++
-			holding += int(min(1, l.tallies.Slots[m.slot].Epoch.Load()))
-		}
-	}
-	for _, p := range l.processes {
-		running += min(1, p.pid)
+	var waiting int64
+	for _, s := range l.stations {
+		waiting += s.waiting.Load()
 	}
 	now := host.Now()
-	state := fmt.Sprintf("%d of %d processes run, and %d of %d relays hold an epoch", running, len(l.processes), holding, relays)
+	state := fmt.Sprintf("%d processes run, and %d relays have yet to hold an epoch", len(l.processes), waiting)
 	if l.ready {
-		state += "; waiting for other machines"
-	} else if l.ready = holding == relays && l.started; l.ready {
-		l.Say("%s, after %.1f s", state, (now - l.launched).Seconds())
-		l.Machine.Ready()
+		state = "waiting for other machines"
+	} else if l.ready = waiting == 0; l.ready {
+		l.Say("%d processes run, and every relay holds an epoch, after %.1f s", len(l.processes), (now - l.launched).Seconds())
 		l.said = now
+		l.Machine.Ready()
 	}
 	if now-l.launched > longestLaunch {
 		l.loop.Stop(fmt.Errorf("the run did not begin within %v: %s", longestLaunch, state))
 	}
-	if now-max(l.said, l.launched) > 2*time.Second {
-		l.Say("%s", state)
-		l.said = now
-	}
+	l.sayNowAndThen(state)
 	l.loop.At(now+lookEvery, l.look)
 }
 
@@ -182,13 +259,12 @@ func (l *launcher) begin(zero time.Duration) {
 		return
 	}
 	l.zero = zero
-	for _, p := range l.grids {
-		if p.pid != 0 {
-			p.cable.Send(&rig.Order{Zero: zero})
-		}
-	}
 	for _, s := range l.stations {
-		s.begin()
+		s.Post(func() {
+			if s.followCopies(zero, l.Timeline.Failures(s.Station)); l.Zero == 0 {
+				s.enter(func() { s.world.Begin(zero) })
+			}
+		})
 	}
 	if l.trainer != nil {
 		l.trainer.launcher.Store(l)
@@ -208,12 +284,16 @@ func (l *launcher) begin(zero time.Duration) {
 		l.loop.At(host.Now()+timeline.RunOut+linger, func() {
 			l.weigh(&cost)
 			l.log.Add(&history.Record{At: host.Now(), Kind: history.Spent, Cost: &cost})
-			l.loop.Stop(nil)
+			var unfinished error
+			for _, s := range l.stations {
+				s.call(func() { unfinished = cmp.Or(unfinished, s.world.Unfinished()) })
+			}
+			l.loop.Stop(unfinished)
 		})
 	})
 }
 
 func (l *launcher) progress(played time.Duration) {
 	s := l.Timeline.Scenario
-	l.Say("%s: %v of %v played; %d datagrams, %d failures injected", s.Name, played, s.Duration, l.traffic().Messages-l.meter.before.Messages, l.upsets)
+	l.Say("%s: %v of %v played; %d datagrams, %d failures injected", s.Name, played, s.Duration, l.sent().Messages, l.failures.Load())
 }

@@ -1,6 +1,12 @@
 package launch
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
 
 // crowded is the number of processes for each core above which they are ranked.
 const crowded = 40
@@ -9,8 +15,6 @@ const crowded = 40
 // threads, and a low collection threshold keeps a lone relay's heap under a megabyte.
 func (p *process) environment() []string {
 	switch p.role {
-	case "grid":
-		return []string{"GOMAXPROCS=2"}
 	case "relay", "site":
 		return []string{"GOMAXPROCS=1", "GOGC=25"}
 	default:
@@ -20,8 +24,10 @@ func (p *process) environment() []string {
 
 // rank sets a new child's claim on the cores of a crowded machine. The kernel shares them out by
 // process, whatever each stands for. Whatever it refuses costs only time.
-func (p *process) rank(amongPacks bool) {
-	switch {
+func (p *process) rank(l *launcher) {
+	_ = unix.Setpriority(unix.PRIO_PGRP, p.pid, l.nice)
+	switch amongPacks := l.Pack > 1; {
+	case len(l.processes) <= crowded*runtime.NumCPU():
 	case p.role == "agent" && amongPacks:
 		// Hundreds of agents would starve a pack of hundreds of relays, take them for silent, and
 		// work all the harder.
@@ -36,4 +42,16 @@ func (p *process) rank(amongPacks bool) {
 			_ = unix.SchedSetAttr(p.pid, attr, 0)
 		}
 	}
+}
+
+// hurry puts the launcher before its children, since real devices wait for no core. It takes a
+// privilege. It returns how nice the launcher was.
+func hurry() (nice int) {
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		_ = unix.Setpriority(unix.PRIO_PROCESS, id, -20)
+	}
+	return 20 - priority
 }

@@ -16,10 +16,9 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
-	"github.com/epochrelay/epochrelay/internal/testbed/rig"
 )
 
-// Usage is what each kind of process used: agent, relay, site, packed and grid.
+// Usage is what each kind of process used: agent, relay, site, packed, and grid for the launcher.
 type Usage map[string]Used
 
 // Used is what the processes of one kind used. Cores are the mean over the scenario; memory and
@@ -54,73 +53,90 @@ func (u Usage) Print(w io.Writer) {
 
 // meter holds the readings at the scenario's start.
 type meter struct {
-	since  time.Duration
-	before history.Cost
-	cpu    []time.Duration
-	usage  Usage
+	since    time.Duration
+	before   []traffic
+	readings []reading
+	usage    Usage
 }
 
-func (l *launcher) traffic() (cost history.Cost) {
+type traffic struct{ messages, relayBytes int64 }
+
+func (l *launcher) traffic() (nodes []traffic) {
 	for i := range l.tallies.Slots {
-		cost.Messages += l.tallies.Slots[i].Messages.Load()
-		cost.RelayBytes += l.tallies.Slots[i].RelayBytes.Load()
+		nodes = append(nodes, traffic{l.tallies.Slots[i].Messages.Load(), l.tallies.Slots[i].RelayBytes.Load()})
+	}
+	return nodes
+}
+
+// sent is the traffic since the meter started.
+func (l *launcher) sent() (cost history.Cost) {
+	now := l.traffic()
+	for i, before := range l.meter.before {
+		cost.AddNode(now[i].messages-before.messages, now[i].relayBytes-before.relayBytes)
 	}
 	return cost
 }
 
-// cpu is the processor time of all of a process's children so far.
-func (p *process) cpu() time.Duration {
-	var clock unix.Timespec
-	if p.pid != 0 {
-		// The clock that clock_getcpuclockid(3) names.
-		_ = unix.ClockGettime(int32(^p.pid<<3|2), &clock)
+// reading is a process's role, its id, and the processor time of all its lives so far.
+type reading struct {
+	role string
+	pid  int
+	cpu  time.Duration
+}
+
+// read returns a reading of the launcher, which has the simulated grid, and of each process.
+func (l *launcher) read() (readings []reading) {
+	take := func(p *process) {
+		var clock unix.Timespec
+		if p.pid != 0 {
+			// The clock that clock_getcpuclockid(3) names.
+			_ = unix.ClockGettime(int32(^p.pid<<3|2), &clock)
+		}
+		readings = append(readings, reading{p.role, p.pid, p.spent + time.Duration(clock.Nano())})
 	}
-	return p.spent + time.Duration(clock.Nano())
+	take(&process{role: "grid", pid: os.Getpid()})
+	for _, s := range l.stations {
+		s.call(func() {
+			for _, p := range s.processes {
+				take(p)
+			}
+		})
+	}
+	return readings
 }
 
 func (l *launcher) startMeter() {
-	l.meter = meter{since: host.Now(), before: l.traffic(), usage: Usage{}}
-	for _, p := range l.processes {
-		l.meter.cpu = append(l.meter.cpu, p.cpu())
-	}
+	l.meter = meter{since: host.Now(), before: l.traffic(), readings: l.read(), usage: Usage{}}
 }
 
 func (l *launcher) stopMeter() history.Cost {
-	cost, elapsed := l.traffic(), host.Now()-l.meter.since
-	cost.Messages -= l.meter.before.Messages
-	cost.RelayBytes -= l.meter.before.RelayBytes
-	var late int64
-	for i := range l.tallies.Slots {
-		late += l.tallies.Slots[i].Late.Load()
-	}
-	if late > 0 {
-		l.Say("relays missed %d deadlines by more than %v; is this machine overloaded?", late, rig.Late)
-	}
-	cost.Machines, cost.Processes = 1, len(l.processes)
-	for i, p := range l.processes {
-		cores := (p.cpu() - l.meter.cpu[i]).Seconds() / elapsed.Seconds()
+	cost, elapsed := l.sent(), host.Now()-l.meter.since
+	cost.Machines, cost.Processes = 1, len(l.meter.readings)
+	for i, r := range l.read() {
+		cores := (r.cpu - l.meter.readings[i].cpu).Seconds() / elapsed.Seconds()
 		cost.CPUCores += cores
-		l.meter.usage.Add(p.role, Used{Processes: 1, Cores: cores})
+		l.meter.usage.Add(r.role, Used{Processes: 1, Cores: cores})
 	}
 	return cost
 }
 
 // weigh adds memory and threads. Reading them holds each process up, so it waits until the end.
 func (l *launcher) weigh(cost *history.Cost) {
-	used := make([]Used, len(l.processes))
+	readings := l.read()
+	used := make([]Used, len(readings))
 	var readers errgroup.Group
 	readers.SetLimit(runtime.GOMAXPROCS(0))
-	for i, p := range l.processes {
+	for i, r := range readings {
 		readers.Go(func() error {
-			pss := float64(procNumber(fmt.Sprintf("/proc/%d/smaps_rollup", p.pid), "\nPss:")) / 1024
-			used[i] = Used{PSSMiB: pss, MostPSSMiB: pss, MostThreads: procNumber(fmt.Sprintf("/proc/%d/status", p.pid), "\nThreads:")}
+			pss := float64(procNumber(fmt.Sprintf("/proc/%d/smaps_rollup", r.pid), "\nPss:")) / 1024
+			used[i] = Used{PSSMiB: pss, MostPSSMiB: pss, MostThreads: procNumber(fmt.Sprintf("/proc/%d/status", r.pid), "\nThreads:")}
 			return nil
 		})
 	}
 	_ = readers.Wait()
-	for i, p := range l.processes {
+	for i, r := range readings {
 		cost.PSSMiB += used[i].PSSMiB
-		l.meter.usage.Add(p.role, used[i])
+		l.meter.usage.Add(r.role, used[i])
 	}
 }
 

@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/epochrelay/epochrelay/internal/testbed/rig"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/worker"
 )
 
 const (
@@ -28,7 +30,7 @@ const (
 type Work struct {
 	Dir          string
 	lock, output *os.File
-	logs         int
+	logs         atomic.Int64
 }
 
 // OpenWork locks the work folder under out. With fresh set, it drops what an earlier run left.
@@ -39,7 +41,7 @@ func OpenWork(out string, fresh bool) (_ *Work, err error) {
 	}
 	entries, _ := os.ReadDir(w.Dir)
 	if _, err := os.Stat(filepath.Join(w.Dir, lockFile)); len(entries) > 0 && errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is in the way, and is not from an earlier run", w.Dir)
+		return nil, fmt.Errorf("%s %w", w.Dir, history.ErrInTheWay)
 	}
 	if err := os.MkdirAll(w.Dir, 0o700); err != nil {
 		return nil, err
@@ -70,9 +72,9 @@ func OpenWork(out string, fresh bool) (_ *Work, err error) {
 		return nil, err
 	}
 	for _, log := range logs {
-		var number int
+		var number int64
 		_, _ = fmt.Sscanf(filepath.Base(log), "%d", &number)
-		w.logs = max(w.logs, number)
+		w.logs.Store(max(w.logs.Load(), number))
 	}
 	w.output, err = os.OpenFile(filepath.Join(out, outputFile), flags, 0o600)
 	return w, err
@@ -80,8 +82,7 @@ func OpenWork(out string, fresh bool) (_ *Work, err error) {
 
 // newLog names a raw file that no process has had, from within the work folder.
 func (w *Work) newLog() string {
-	w.logs++
-	return filepath.Join(rawFolder, fmt.Sprintf("%07d.jsonl", w.logs))
+	return filepath.Join(rawFolder, fmt.Sprintf("%07d.jsonl", w.logs.Add(1)))
 }
 
 // Logs makes the raw files readable, and lists them, oldest first. None may have a writer.
@@ -90,7 +91,7 @@ func (w *Work) Logs() ([]string, error) {
 	paths := make([]string, len(entries))
 	for i, entry := range entries {
 		paths[i] = filepath.Join(w.Dir, rawFolder, entry.Name())
-		if err := rig.TrimLog(paths[i]); err != nil {
+		if err := worker.TrimLog(paths[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -107,7 +108,19 @@ func (w *Work) lastOutput() string {
 }
 
 // Remove deletes the folder, with the nodes' keys, once its history is safe elsewhere.
-func (w *Work) Remove() error { return os.RemoveAll(w.Dir) }
+// The lock goes last, since it marks what is left as ours.
+func (w *Work) Remove() error {
+	entries, err := os.ReadDir(w.Dir)
+	for _, entry := range entries {
+		if entry.Name() != lockFile {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(w.Dir, entry.Name())))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(w.Dir)
+}
 
 // Close unlocks the folder.
 func (w *Work) Close() { _, _ = w.lock.Close(), w.output.Close() }

@@ -5,6 +5,7 @@ import (
 	_ "embed" // the page's script
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/planning/page"
 )
@@ -51,6 +52,9 @@ type Mark struct {
 	Text  string `json:"text"`
 }
 
+// plotted is how many kinds of sample the settle-time plot shows.
+const plotted = 4
+
 // series is one curve of the settle-time plot.
 type series struct {
 	Name  string `json:"name"`
@@ -58,34 +62,36 @@ type series struct {
 	Steps []Step `json:"steps"`
 }
 
+// listed is a violation among those of all the promises.
+type listed struct {
+	Violation
+	Promise string `json:"promise"`
+}
+
 func (r *Report) savePage(path string) error {
 	p := page.New("Run report: " + r.Scenario)
 	p.Text(r.heading() + ".")
-	if r.Broken() == nil {
-		p.Verdict(true, "Every promise held.")
-	} else {
-		p.Verdict(false, "A promise was broken.")
-	}
+	p.Verdict(r.Broken() == nil, r.conclusion())
 	p.Table(r.verdictRows())
 	p.Table(append([][]string{{"The run", ""}}, r.factRows()...))
 
-	violations := [][]string{{"Promise", "Time (s)", "Feeder", "What happened"}}
+	var violations []listed
 	marks := map[string][]Mark{}
 	for _, f := range r.Findings() {
-		for _, v := range f.Examples {
-			violations = append(violations, []string{f.Name, fmt.Sprintf("%.3f", v.AtS), v.Zone, v.What})
+		for _, v := range slices.Concat(f.Examples, f.Later) {
+			violations = append(violations, listed{v, f.Name})
 			marks[v.Zone] = append(marks[v.Zone], Mark{FromS: v.AtS, ToS: v.AtS, Kind: violationMark, Relay: -1, Text: f.Name + ": " + v.What})
 		}
 	}
-	first := r.SettleMs.WorstZone
-	if len(violations) > 1 {
-		first = violations[1][2]
-		p.Heading("The first violations")
-		p.Table(violations)
+	slices.SortStableFunc(violations, func(a, b listed) int { return cmp.Compare(a.AtS, b.AtS) })
+	if len(violations) > 0 {
+		p.Heading("Violations")
+		p.Slot("violations")
 	}
 	p.Heading("Settle time")
 	p.Table(r.waitRows())
 	p.Slot("settle")
+	p.Table(r.switchRows())
 	if len(r.Timelines) > 0 {
 		p.Heading("Groups over time")
 		p.Slot("timeline")
@@ -93,10 +99,11 @@ func (r *Report) savePage(path string) error {
 	if r.Faults.Count > 0 {
 		p.Heading("Faults on the true grid")
 		p.Table(r.clearingRows())
+		p.Table(r.modeRows())
 		p.Table(marginRows("Least margins (s)", r.Faults.Tightest))
 		p.Table(marginRows("Margin that a breach of the table would have left (s)", r.Faults.Undercuts))
 	}
-	if err := r.addData(p, first, marks); err != nil {
+	if err := r.addData(p, violations, marks); err != nil {
 		return err
 	}
 	return p.Save(path, script)
@@ -114,15 +121,19 @@ func marginRows(heading string, margins []Margin) [][]string {
 	return rows
 }
 
-func (r *Report) addData(p *page.Page, first string, marks map[string][]Mark) error {
+func (r *Report) addData(p *page.Page, violations []listed, marks map[string][]Mark) error {
 	index := struct {
-		Series    []series `json:"series,omitempty"`
-		Zones     []string `json:"zones,omitempty"`
-		First     string   `json:"first"`
-		DurationS float64  `json:"duration"`
-	}{First: first, DurationS: r.DurationS}
-	for _, w := range r.waits()[:4] {
-		if len(w.Steps) > 0 {
+		Series     []series `json:"series,omitempty"`
+		Zones      []string `json:"zones,omitempty"`
+		First      string   `json:"first"`
+		DurationS  float64  `json:"duration"`
+		Violations []listed `json:"violations,omitempty"`
+	}{First: r.SettleMs.WorstZone, DurationS: r.DurationS, Violations: violations}
+	if len(violations) > 0 {
+		index.First = violations[0].Zone
+	}
+	for _, w := range r.waits() {
+		if len(w.Steps) > 0 && !strings.HasPrefix(w.name, " ") && len(index.Series) < plotted {
 			index.Series = append(index.Series, series{w.name, w.Count, w.Steps})
 		}
 	}

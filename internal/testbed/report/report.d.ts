@@ -1,5 +1,7 @@
 // The report's data, as page.go writes it.
 
-interface ReportIndex { zones?: string[]; first: string; duration: number; series?: (Omit<Series, 'colour'> & { name: string })[] }
+interface Violation { promise: string; at_s: number; zone: string; what: string }
+
+interface ReportIndex { violations?: Violation[]; zones?: string[]; first: string; duration: number; series?: (Omit<Series, 'colour'> & { name: string })[] }
 
 interface ReportZone { zone: string; until: number; marks?: Mark[]; relays: (Omit<Track, 'moves'> & Partial<Track>)[] }

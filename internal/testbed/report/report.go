@@ -30,24 +30,34 @@ type Report struct {
 
 	Promises    Promises `json:"promises"`
 	Convergence Verdict  `json:"convergence"`
+	// Invariants is judged in full only in a search.
+	Invariants Verdict `json:"invariants"`
+	// Untested names the promises that the run gave no occasion to break, and UntestedParts such parts of the others.
+	Untested      []string `json:"untested"`
+	UntestedParts []string `json:"untested_parts,omitempty"`
 
-	Faults           Faults  `json:"faults"`
-	SettleMs         Settle  `json:"settle_ms"`
-	SaveMs           Waits   `json:"save_ms"`
-	PermitMs         Waits   `json:"permit_ms"`
-	TransferPermitMs Waits   `json:"transfer_permit_ms"`
-	FallbackMs       Waits   `json:"fallback_ms"`
-	HealMs           Waits   `json:"heal_ms"`
-	RightGroupShare  float64 `json:"right_group_share"`
+	Faults           Faults           `json:"faults"`
+	SettleMs         Settle           `json:"settle_ms"`
+	Switches         AllSwitches      `json:"switches"`
+	ByMode           map[string]*Mode `json:"by_mode"`
+	SaveMs           Waits            `json:"save_ms"`
+	PermitMs         Waits            `json:"permit_ms"`
+	TransferPermitMs Waits            `json:"transfer_permit_ms"`
+	FallbackMs       Waits            `json:"fallback_ms"`
+	HealMs           Waits            `json:"heal_ms"`
+	RightGroupShare  float64          `json:"right_group_share"`
 	// SwitchableRightShare is RightGroupShare among the relays that have more than one group.
-	SwitchableRightShare float64      `json:"right_group_share_switchable"`
-	FallbackShare        float64      `json:"fallback_share"`
-	GroupChanges         GroupChanges `json:"group_changes"`
-	ClearingS            Schemes      `json:"clearing_s"`
-	OperateMs            Operate      `json:"operate_ms"`
-	CurtailedShare       float64      `json:"curtailed_share"`
-	Activity             Activity     `json:"activity"`
-	Cost                 Cost         `json:"cost"`
+	SwitchableRightShare float64 `json:"right_group_share_switchable"`
+	// NoneSwitchable says that there are no such relays, so that share is of nothing.
+	NoneSwitchable bool         `json:"none_switchable,omitzero"`
+	FallbackShare  float64      `json:"fallback_share"`
+	GroupChanges   GroupChanges `json:"group_changes"`
+	Fallbacks      Fallbacks    `json:"fallbacks,omitzero"`
+	ClearingS      Schemes      `json:"clearing_s"`
+	OperateMs      Operate      `json:"operate_ms"`
+	CurtailedShare float64      `json:"curtailed_share"`
+	Activity       Activity     `json:"activity"`
+	Cost           Cost         `json:"cost"`
 
 	// Timelines has one entry for each zone, if they were kept.
 	Timelines []*Timeline `json:"-"`
@@ -80,6 +90,8 @@ type Verdict struct {
 	Undecided int `json:"undecided,omitzero"`
 	// Examples are the earliest violations.
 	Examples []Violation `json:"examples,omitempty"`
+	// Later are all the others, for the page.
+	Later []Violation `json:"-"`
 }
 
 // Violation is one breach.
@@ -97,9 +109,9 @@ type Faults struct {
 	DuringSwitch int `json:"during_switch"`
 	// MinMarginS is null if no fault was seen by both relays of a pair.
 	MinMarginS *float64 `json:"min_margin_s"`
-	// Exposure counts faults below the margin while a source or tie that asks no permit
-	// was outside the envelope.
-	Exposure int `json:"exposure"`
+	// Exposure counts faults that went wrong for a cause that no coordinator can prevent.
+	Exposure        int           `json:"exposure"`
+	ExposureByCause map[Cause]int `json:"exposure_by_cause,omitempty"`
 	// BelowMargin counts the other faults below the margin: each breaks P1.
 	BelowMargin int `json:"below_margin"`
 	// Margins counts the pairs whose margins were measured.
@@ -116,6 +128,27 @@ type Faults struct {
 	// Undercuts estimates what the worst breaches of the table would have left of the margin,
 	// from faults that passed through the same pairs at other times.
 	Undercuts []Margin `json:"table_undercuts,omitempty"`
+}
+
+// Cause is one of exposure.
+type Cause string
+
+// The causes.
+const (
+	ReportSite   Cause = "report_site"
+	TieByHand    Cause = "tie_by_hand"
+	LocalControl Cause = "local_control"
+	IslandFormed Cause = "island"
+	Blind        Cause = "blind"
+)
+
+// Expose counts faults as exposure.
+func (f *Faults) Expose(cause Cause, count int) {
+	if f.ExposureByCause == nil {
+		f.ExposureByCause = map[Cause]int{}
+	}
+	f.Exposure += count
+	f.ExposureByCause[cause] += count
 }
 
 // Margin is how a backup trailed its primary in one fault.
@@ -178,10 +211,17 @@ type Waits struct {
 
 // Settle is how long relays took to follow changes.
 type Settle struct {
-	Switching    Waits   `json:"switching"`
-	All          Waits   `json:"all"`
-	WorstZoneP99 float64 `json:"worst_zone_p99"`
-	WorstZone    string  `json:"worst_zone,omitzero"`
+	Switching Waits `json:"switching"`
+	// WithBlocked is Switching with its blocked samples left in.
+	WithBlocked Waits `json:"with_blocked"`
+	// ForcedByPickups has the part of each of those samples that passed before the dropouts that it waited for.
+	ForcedByPickups Waits `json:"forced_by_pickups"`
+	// Feeder times whole changes that move many of a zone's relays.
+	Feeder            Waits   `json:"feeder"`
+	FeederWithBlocked Waits   `json:"feeder_with_blocked"`
+	All               Waits   `json:"all"`
+	WorstZoneP99      float64 `json:"worst_zone_p99"`
+	WorstZone         string  `json:"worst_zone,omitzero"`
 	// Blocked and Unfinished add up those of Switching and All.
 	Blocked    int `json:"blocked"`
 	Unfinished int `json:"unfinished"`
@@ -197,6 +237,8 @@ type GroupChanges struct {
 	Oracle       int `json:"oracle"`
 	BusiestRelay int `json:"busiest_relay"`
 	Fallbacks    int `json:"fallbacks"`
+	// InPickup counts the fallbacks of relays that had operated and were still picked up.
+	InPickup int `json:"fallbacks_in_pickup"`
 }
 
 // Schemes compares the running system, the best fixed setting and an instant oracle over
@@ -224,20 +266,25 @@ type Activity struct {
 	Changes int `json:"changes"`
 	Epochs  int `json:"epochs"`
 	// Elections leaves out those before time zero.
-	Elections int `json:"elections"`
-	Failures  int `json:"failures"`
-	Transfers int `json:"transfers"`
-	Refusals  int `json:"refusals"`
+	Elections    int `json:"elections"`
+	Failures     int `json:"failures"`
+	Transfers    int `json:"transfers"`
+	Refusals     int `json:"refusals"`
+	Restorations struct {
+		Asked     int `json:"asked"`
+		Permitted int `json:"permitted"`
+	} `json:"restorations"`
 }
 
 // Cost is what the whole run used, whatever the window.
 type Cost struct {
-	Machines            int     `json:"machines"`
-	Processes           int     `json:"processes"`
-	CPUCores            float64 `json:"cpu_cores"`
-	PSSMiB              float64 `json:"pss_mib"`
-	MessagesPerS        float64 `json:"messages_per_s"`
-	BytesPerRelayPerDay float64 `json:"bytes_per_relay_per_day"`
+	Machines                int     `json:"machines"`
+	Processes               int     `json:"processes"`
+	CPUCores                float64 `json:"cpu_cores"`
+	PSSMiB                  float64 `json:"pss_mib"`
+	MessagesPerS            float64 `json:"messages_per_s"`
+	BytesPerRelayPerDay     float64 `json:"bytes_per_relay_per_day"`
+	BusiestRelayBytesPerDay float64 `json:"busiest_relay_bytes_per_day"`
 }
 
 // Finding is a verdict with its name.
@@ -246,7 +293,7 @@ type Finding struct {
 	*Verdict
 }
 
-// Findings lists P1 to P6, then convergence.
+// Findings lists P1 to P6, then convergence and the invariants.
 func (r *Report) Findings() []Finding {
 	p := &r.Promises
 	return []Finding{
@@ -257,6 +304,7 @@ func (r *Report) Findings() []Finding {
 		{"P5", "no switch during a pickup", &p.P5},
 		{"P6", "no coordinator, no harm", &p.P6},
 		{"Convergence", "healed zones catch up", &r.Convergence},
+		{"Invariants", "leases, permits, passes, local control", &r.Invariants},
 	}
 }
 
@@ -264,7 +312,7 @@ func (r *Report) Findings() []Finding {
 func (r *Report) Broken() error {
 	var broken []string
 	for _, f := range r.Findings() {
-		if !f.Held {
+		if f.Violations > 0 {
 			broken = append(broken, fmt.Sprintf("%s broken (%d), first %s", f.Name, f.Violations, f.Examples[0]))
 		}
 	}

@@ -1,6 +1,6 @@
 // The report of a run.
 
-const listedMarks = 200;
+const listedMarks = 200, violationsOnPage = 20;
 
 /**
  * @param {ReportIndex} index
@@ -37,10 +37,40 @@ async function showZone(index, number, span) {
   draw(...span);
 }
 
+/**
+ * Lists a page of the violations of one promise and feeder, or of all.
+ * @param {ReportIndex} index
+ * @param {Violation[]} all
+ */
+function showViolations(index, all, promise = '', zone = '', page = 0) {
+  const chosen = all.filter(v => (!promise || v.promise === promise) && (!zone || v.zone === zone));
+  const pages = Math.max(1, Math.ceil(chosen.length / violationsOnPage)), first = page * violationsOnPage;
+  /** @type {(name: string, key: 'promise' | 'zone', now: string, choose: (value: string) => void) => Element} */
+  const filter = (name, key, now, choose) => {
+    const values = [...new Set(all.map(v => v[key]))].sort((a, b) => a.localeCompare(b, 'en', { numeric: true }));
+    return chooser(name, ['all', ...values], values.indexOf(now) + 1, i => choose(values[i - 1] ?? ''));
+  };
+  /** @param {number} other */
+  const turn = other => showViolations(index, all, promise, zone, Math.min(pages - 1, Math.max(0, Math.floor(other) || 0)));
+  /** @param {Violation} v */
+  const locate = v => index.zones?.includes(v.zone) && html('button', {
+    onclick: () => showZone(index, index.zones?.indexOf(v.zone) ?? 0, [Math.max(0, v.at_s - 0.5), v.at_s + 0.5]).then(() => slot('timeline').scrollIntoView()),
+  }, 'Show');
+  show('violations',
+    html('p', {}, filter('Promise', 'promise', promise, other => showViolations(index, all, other, zone)),
+      filter('Feeder', 'zone', zone, other => showViolations(index, all, promise, other)),
+      html('button', { onclick: () => turn(page - 1) }, 'Earlier'), html('button', { onclick: () => turn(page + 1) }, 'Later'),
+      html('label', {}, 'Page', html('input', { type: 'number', min: 1, max: pages, value: page + 1, onchange: event => turn(Number(event.target.value) - 1) })),
+      `of ${pages}: ${Math.min(first + 1, chosen.length)} to ${Math.min(first + violationsOnPage, chosen.length)} of ${chosen.length}`),
+    table(['Promise', 'Time (s)', 'Feeder', 'What happened', ''],
+      chosen.slice(first, first + violationsOnPage).map(v => [v.promise, v.at_s.toFixed(3), v.zone, v.what, locate(v)])));
+}
+
 load('index').then((/** @type {ReportIndex} */ index) => {
   const paints = [colours.primary, colours.backup, colours.good, '#7b3fb0'];
   const series = (index.series ?? []).map((s, i) => ({ ...s, colour: paints[i] }));
   if (series.length > 0) show('settle', tailPlot(series, 500), legend(series.map(s => [s.colour, `until ${s.name}`])));
+  if (index.violations) showViolations(index, index.violations);
   if (!index.zones) return;
   const number = Math.max(0, index.zones.indexOf(choices.get('feeder') ?? index.first));
   return showZone(index, number, choices.get('to') ? [Number(choices.get('from')), Number(choices.get('to'))] : []);

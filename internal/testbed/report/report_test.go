@@ -1,6 +1,7 @@
 package report_test
 
 import (
+	"fmt"
 	"net/url"
 	"path/filepath"
 	"strings"
@@ -69,4 +70,21 @@ func TestThePageInABrowser(t *testing.T) {
 	zoomed := pagetest.Render(t, path, url.Values{"feeder": {"south"}, "from": {"3"}, "to": {"5"}})
 	assert.NotContains(t, zoomed, `class="failure"`)
 	assert.Equal(t, 2, strings.Count(zoomed, `class="bars"`))
+}
+
+func TestEveryViolationCanBeReachedByKeyboard(t *testing.T) {
+	r, dir := sample(), t.TempDir()
+	for i := range 44 {
+		r.Promises.P1.Later = append(r.Promises.P1.Later, report.Violation{AtS: 5 + float64(i)/10, Zone: "north", What: fmt.Sprint("breach ", i+2)})
+	}
+	require.NoError(t, report.Write(dir, r))
+	tab := pagetest.NewTab(t)
+	tab.Open("file://" + filepath.Join(dir, history.PageFile))
+	tab.Reach(`document.querySelectorAll('#violations button')[1]`)
+	tab.Press("Enter")
+	tab.Press("Enter")
+	tab.Await(`document.querySelector('#violations').textContent.includes('41 to 45 of 45')`)
+	tab.Reach(`document.querySelector('#violations tr:last-child button')`)
+	tab.Press("Enter")
+	tab.Await(`location.hash.includes('feeder=north&from=8.8') && document.querySelector('#timeline').textContent.includes('breach 45')`)
 }

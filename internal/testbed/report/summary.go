@@ -1,14 +1,15 @@
 package report
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
-	"os"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
@@ -18,28 +19,20 @@ const shownExamples = 3
 
 // Write leaves the report, as JSON and as a page, in a run's directory.
 func Write(dir string, r *Report) error {
-	var text strings.Builder
-	if err := r.JSON(&text); err != nil {
-		return err
-	}
-	if err := os.WriteFile(filepath.Join(dir, history.ReportFile), []byte(text.String()), 0o644); err != nil {
+	if err := files.Stream(filepath.Join(dir, history.ReportFile), files.Public, r.JSON); err != nil {
 		return err
 	}
 	return r.savePage(filepath.Join(dir, history.PageFile))
 }
 
 // JSON writes report.json.
-func (r *Report) JSON(w io.Writer) error {
-	encoder := json.NewEncoder(w)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(r)
-}
+func (r *Report) JSON(w io.Writer) error { return files.WriteIndented(w, r) }
 
 // Summary prints the report for people.
 func (r *Report) Summary(w io.Writer) {
 	var text strings.Builder
 	text.WriteString(r.heading() + "\n")
-	for _, rows := range [][][]string{r.verdictRows(), r.waitRows(), r.clearingRows(), r.factRows()} {
+	for _, rows := range [][][]string{r.verdictRows(), r.waitRows(), r.switchRows(), r.clearingRows(), r.modeRows(), r.factRows()} {
 		if len(rows) < 2 {
 			continue
 		}
@@ -55,10 +48,22 @@ func (r *Report) Summary(w io.Writer) {
 			fmt.Fprintf(&text, "\n%s %s", f.Name, v)
 		}
 	}
-	if r.Broken() == nil {
-		text.WriteString("\nEvery promise held.")
+	_, _ = fmt.Fprintln(w, text.String()+"\n"+r.conclusion())
+}
+
+// conclusion claims no more than the run has shown.
+func (r *Report) conclusion() string {
+	var untested string
+	if all := slices.Concat(r.Untested, r.UntestedParts); len(all) > 0 {
+		untested = " Not tested: " + strings.Join(all, ", ") + "."
 	}
-	_, _ = fmt.Fprintln(w, text.String())
+	switch {
+	case r.Broken() != nil:
+		return "A promise was broken." + untested
+	case untested != "":
+		return "No promise was broken." + untested
+	}
+	return "Every promise held. A run judges P1 to P6."
 }
 
 func (r *Report) heading() string {
@@ -82,8 +87,10 @@ func (r *Report) verdictRows() [][]string {
 	for _, f := range r.Findings() {
 		verdict := "held"
 		switch {
-		case !f.Held:
+		case f.Violations > 0:
 			verdict = "BROKEN"
+		case f.Checked == 0 && f.Verdict == &r.Invariants:
+			continue
 		case f.Checked == 0:
 			verdict = "not put to the test"
 		case f.Undecided > 0:
@@ -109,6 +116,9 @@ type namedWaits struct {
 func (r *Report) waits() []namedWaits {
 	return []namedWaits{
 		{"a relay is on its new group", r.SettleMs.Switching},
+		{"  blocked samples included", r.SettleMs.WithBlocked},
+		{"a whole feeder has moved", r.SettleMs.Feeder},
+		{"  blocked samples included", r.SettleMs.FeederWithBlocked},
 		{"a relay holds the new epoch", r.SettleMs.All},
 		{"a change is saved", r.SaveMs},
 		{"a site may rise", r.PermitMs},
@@ -157,6 +167,9 @@ func (r *Report) factRows() [][]string {
 	if f := r.Faults; f.Count > 0 {
 		add("Faults", "%d, of which %d in mid-switch, %d below the margin, %d exposed and %d not picked up",
 			f.Count, f.DuringSwitch, f.BelowMargin, f.Exposure, f.Unseen)
+		for _, cause := range slices.Sorted(maps.Keys(f.ExposureByCause)) {
+			add("Exposure", "%s: %s", cause, words.Count(f.ExposureByCause[cause], "fault"))
+		}
 		if len(f.Tightest) > 0 {
 			m := f.Tightest[0]
 			add("Least margin", "at %.3f s in %s, %s", m.AtS, m.Zone, m)
@@ -173,14 +186,20 @@ func (r *Report) factRows() [][]string {
 		add("Slowest feeder", "%s; p99 in ms: %s", s.WorstZone, milliseconds(s.WorstZoneP99))
 	}
 	g, a, c := r.GroupChanges, r.Activity, r.Cost
-	add("Right group", "%.2f%% of the time (%.2f%% for relays with several groups); needlessly on the default %.2f%%",
-		100*r.RightGroupShare, 100*r.SwitchableRightShare, 100*r.FallbackShare)
-	add("Group changes", "%d (oracle %d), %d of them fallbacks; busiest relay %d", g.System, g.Oracle, g.Fallbacks, g.BusiestRelay)
+	among := fmt.Sprintf(" (%.2f%% for relays with several groups)", 100*r.SwitchableRightShare)
+	if r.NoneSwitchable {
+		among = ""
+	}
+	add("Right group", "%.2f%% of the time%s; needlessly on the default %.2f%%", 100*r.RightGroupShare, among, 100*r.FallbackShare)
+	add("Group changes", "%d (oracle %d), %d of them fallbacks (%d after operating, in pickup); busiest relay %d", g.System, g.Oracle, g.Fallbacks, g.InPickup, g.BusiestRelay)
+	if r.Fallbacks.ByCause != nil {
+		add("Fallbacks by cause", "%s", r.Fallbacks.summary())
+	}
 	add("Energy held back", "%.4f%%", 100*r.CurtailedShare)
 	add("Activity", "%s, %s, %s, %s, %s", words.Count(a.Changes, "change"), words.Count(a.Transfers, "transfer"),
 		words.Count(a.Epochs, "epoch"), words.Count(a.Elections, "election"), words.Count(a.Failures, "injected failure"))
 	if c.MessagesPerS > 0 {
-		add("Traffic", "%.0f messages a second; %.1f MB a day for each relay", c.MessagesPerS, c.BytesPerRelayPerDay/1e6)
+		add("Traffic", "%.0f messages a second; %.1f MB a day for each relay, %.1f for the busiest", c.MessagesPerS, c.BytesPerRelayPerDay/1e6, c.BusiestRelayBytesPerDay/1e6)
 	}
 	if c.PSSMiB > 0 {
 		add("Cost", "%d processes, %.2f cores, %.0f MiB; machines: %d", c.Processes, c.CPUCores, c.PSSMiB, c.Machines)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // Limits of an event.
@@ -16,8 +18,8 @@ const (
 
 func (s *Scenario) readEvent(t *table) (Event, error) {
 	t.require("kind")
-	e := Event{Kind: choice(t, "kind", Churn, CloudFront, Day, MassTrip, Switching, ShortCircuit, OpenSwitch, Outage,
-		Kill, Pause, Wipe, StaleDisk, Partition, NetworkFault, Clock, SlowDisk, FullDisk)}
+	e := Event{Kind: choice(t, "kind", append([]Kind{Churn, CloudFront, Day, MassTrip, Switching, ShortCircuit, OpenSwitch, Outage, Mode, Island, Restoration, Machines,
+		Kill, Pause, Wipe, StaleDisk, Partition, NetworkFault, Clock, SlowDisk, FullDisk}, deviceKinds...)...)}
 	if t.err != nil {
 		return e, t.err
 	}
@@ -33,7 +35,12 @@ func (s *Scenario) readEvent(t *table) (Event, error) {
 		t.fail("every", "more than %d repeats would be in force at once", mostOverlap)
 	}
 	switch e.Kind {
-	case Churn, Switching, ShortCircuit, OpenSwitch:
+	case Mode:
+		e.Name, e.Fraction = cmp.Or(t.text("name"), plan.FastTrip), *cmp.Or(given(t, "fraction", t.share("fraction")), new(1.0))
+	case Island:
+		e.Planned, e.Fraction = t.flag("planned"), *cmp.Or(given(t, "fraction", t.share("fraction")), new(1.0))
+		e.ByHand = t.flag("returns_by_itself")
+	case Churn, Switching, ShortCircuit, OpenSwitch, Restoration, Machines:
 		e.readRate(t)
 	case CloudFront:
 		t.require("sites")
@@ -48,10 +55,11 @@ func (s *Scenario) readEvent(t *table) (Event, error) {
 		t.require("fraction")
 		e.Fraction = t.share("fraction")
 	case NetworkFault:
+		e.readAim(t)
 		e.Network = readNetwork(t)
 	case Day:
 	default:
-		e.readUpset(t)
+		e.readFailure(t)
 	}
 	return e, t.close()
 }
@@ -70,18 +78,51 @@ func (e *Event) readRate(t *table) {
 	}
 }
 
-// readUpset reads an event that befalls some of the nodes.
-func (e *Event) readUpset(t *table) {
-	t.require("target")
-	targets := []Target{Leader, Agent, Relay, Site}
-	if e.Kind == Partition {
-		targets = append(targets, Zone)
+// readAim reads what a failure waits for, if anything.
+func (e *Event) readAim(t *table) {
+	e.On = choice(t, "on", "elected", "recovered", "stored", "certified", "completed", "adopted", "switched",
+		"reported", "limited", "moved", "pickup", "trip", "start", "active", "dropout", "power_off", "local", "remote")
+	if e.On == "" {
+		return
 	}
-	e.Target = choice(t, "target", targets...)
+	t.require("wait", "for")
+	e.Wait, e.Lag = t.duration("wait", 0, longestRun), t.duration("lag", 0, longestRun)
+	if e.Every > 0 {
+		t.fail("every", "cannot go with on")
+	}
+}
+
+// readFailure reads an event that befalls some of the nodes.
+func (e *Event) readFailure(t *table) {
+	targets := []Target{Leader, Agent, Relay, Site}
+	switch e.Kind {
+	case Partition:
+		targets = append(targets, Zone)
+	case SlowDisk, FullDisk:
+		targets = []Target{Leader, Agent}
+	default:
+	}
+	switch {
+	case e.Kind == LocalControl || e.Kind == BadWrites || e.Kind == DropConnection:
+		targets = []Target{Relay, Site}
+	case e.Kind.OfDevice():
+		targets = []Target{Relay}
+	default:
+		t.require("target")
+	}
+	if e.readAim(t); e.On != "" {
+		targets = append(targets, Subject)
+	}
+	e.Target = cmp.Or(choice(t, "target", targets...), Relay)
 	if e.Count = t.whole("count", 0, math.MaxInt32); !t.has("count") {
 		e.Count = 1
 	}
-	e.SameFeeder = t.flag("same_feeder")
+	if e.Target == Relay {
+		e.Leased = t.flag("leased")
+	}
+	if e.SameFeeder = t.flag("same_feeder"); e.SameFeeder {
+		e.Name = t.text("with_mode")
+	}
 	switch e.Kind {
 	case Partition:
 		e.OneWay, e.Direction = t.flag("one_way"), choice(t, "direction", In, Out)
@@ -102,6 +143,24 @@ func (e *Event) readUpset(t *table) {
 		fallthrough
 	case FullDisk:
 		e.Delay = t.duration("delay", 0, time.Hour)
+	case LocalControl:
+		if e.Target != Site {
+			e.Group = t.whole("group", 1, mostGroups)
+		}
+	case BadWrites:
+		e.Mode = cmp.Or(choice(t, "mode", Mixed, "refused", "slow", "lost", "late", "ignored"), Mixed)
+		if e.Mode == "slow" || e.Mode == "late" {
+			e.Delay = t.duration("delay", time.Microsecond, time.Hour)
+		}
+	case StuckPickup:
+		e.Delay = cmp.Or(t.duration("delay", time.Microsecond, time.Hour), 200*time.Millisecond)
+	case DeadWatchdog:
+		e.Mode = cmp.Or(choice(t, "mode", NeverFallsBack, IgnoresPulses), NeverFallsBack)
+	case Bypass:
+		e.Forgotten = t.flag("forgotten")
+	case DeviceClock:
+		t.require("drift")
+		e.Drift = t.number("drift", -mostDrift, mostDrift)
 	default:
 	}
 }

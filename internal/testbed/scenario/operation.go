@@ -19,13 +19,16 @@ type Procedure string
 // The procedures.
 const (
 	Rollout       Procedure = "rollout"
+	AddSite       Procedure = "add_site"
 	RotateKeys    Procedure = "rotate_keys"
 	ReplaceAgent  Procedure = "replace_agent"
 	RestartAgents Procedure = "restart_agents"
 )
 
 // Procedures lists them all.
-func Procedures() []Procedure { return []Procedure{Rollout, RotateKeys, ReplaceAgent, RestartAgents} }
+func Procedures() []Procedure {
+	return []Procedure{Rollout, AddSite, RotateKeys, ReplaceAgent, RestartAgents}
+}
 
 // Blunder is a wrong way of carrying out a procedure, there to show that the checks can fail.
 type Blunder string
@@ -48,6 +51,8 @@ type Operation struct {
 	// Pace is how long a step takes to reach every node that is not cut off.
 	At, Pace time.Duration
 	Blunder  Blunder
+	// Then lists procedures that follow the first. None is a rollout.
+	Then []Procedure
 	// A rollout's new plan has this Scheme, and allows for this much more load. Backwards
 	// starts on that plan, and rolls out the grid's own.
 	LoadGrowth float64
@@ -55,9 +60,19 @@ type Operation struct {
 	Backwards  bool
 	// After makes the new plan to follow the running one. Only then may the route withhold transfers.
 	After bool
+	// Site names the one that add_site connects.
+	Site string
 	// BuildPlan sets the plan to roll out, and the route to it.
 	Next *plan.Plan
 	planner.Route
+}
+
+// All lists the procedures in order.
+func (o *Operation) All() []Procedure {
+	if o.Kind == "" {
+		return nil
+	}
+	return append([]Procedure{o.Kind}, o.Then...)
 }
 
 func (s *Scenario) readOperation(t *table) {
@@ -72,16 +87,18 @@ func (s *Scenario) readOperation(t *table) {
 	case Rollout:
 		o.LoadGrowth, o.Scheme, o.Backwards = t.share("load_growth"), choice(t, "scheme", planner.Leases, planner.Independent, planner.Fixed), t.flag("backwards")
 		o.After, o.Blunder = t.flag("after"), choice(t, "blunder", AgentsRunning, WrongOrder, NoWithdrawal)
+	case AddSite:
+		o.Site, o.Blunder = t.text("site"), choice(t, "blunder", AgentsRunning, WrongOrder)
 	case RotateKeys:
 		o.Blunder = choice(t, "blunder", NoOverlap)
 	default:
 	}
 }
 
-// InRealTime refuses a scenario whose operation the launcher would leave out.
+// InRealTime refuses what only virtual time can play.
 func (s *Scenario) InRealTime() error {
-	if s.Operation.Kind != "" {
-		return fmt.Errorf("%s: [operation] is played only by sim and by emulate feeder", s.Path)
+	if i := slices.IndexFunc(s.Events, func(e Event) bool { return e.On != "" }); i >= 0 {
+		return fmt.Errorf("%s: [[event]] %d: on: only sim aims a failure", s.Path, i+1)
 	}
 	return nil
 }
@@ -89,9 +106,9 @@ func (s *Scenario) InRealTime() error {
 // prepareRollout makes the other plan, and returns the one to start on. The load growth is
 // halved until the plans have the same sites and a safe order of change. The last resort is none,
 // and a switch budget, so that even plans with the same groups differ.
-func (o *Operation) prepareRollout(g *grid.Grid, own *plan.Plan) (*plan.Plan, error) {
+func (o *Operation) prepareRollout(g *grid.Grid, own *plan.Plan, everyGroup bool) (*plan.Plan, error) {
 	const amplePerDay = 100_000
-	options := planner.Options{Scheme: o.Scheme}
+	options := planner.Options{Scheme: o.Scheme, EveryGroup: everyGroup}
 	if o.After {
 		if o.Backwards {
 			return nil, errors.New("after and backwards cannot both be set")
@@ -120,7 +137,10 @@ func (o *Operation) prepareRollout(g *grid.Grid, own *plan.Plan) (*plan.Plan, er
 		if o.Next = other; o.Backwards {
 			first, o.Next = other, own
 		}
-		if o.Route, err = planner.Changeover(g, first, o.Next); err == nil && (o.After || len(o.Withheld) == 0) {
+		if o.Route, err = planner.Changeover(g, first, o.Next); err == nil && len(o.Inherited) > 0 {
+			err = fmt.Errorf("the plan to start on must suit the grid, but %v", &o.Inherited[0])
+		}
+		if err == nil && (o.After || len(o.Withheld) == 0) {
 			return first, nil
 		}
 		failure = cmp.Or(err, errors.New("the only safe order withholds transfers, which needs after = true"))

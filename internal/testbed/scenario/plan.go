@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -18,14 +19,42 @@ func (s *Scenario) Build() (*grid.Grid, *plan.Plan, error) {
 	return g, p, err
 }
 
+// BuildToPlay is Build, but refuses an event that names a mode which no feeder has.
+func (s *Scenario) BuildToPlay() (*grid.Grid, *plan.Plan, error) {
+	g, p, err := s.Build()
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, e := range s.Events {
+		has := func(zone *plan.Zone) bool { return Orderable(zone, e.Name) }
+		if e.Name != "" && !slices.ContainsFunc(p.Zones, has) {
+			return nil, nil, fmt.Errorf("%s: [[event]] %d: no feeder has a mode %q that can be ordered", s.Path, i+1, e.Name)
+		}
+	}
+	return g, p, nil
+}
+
+// Orderable reports whether an operator can order a mode in a zone.
+func Orderable(zone *plan.Zone, name string) bool {
+	number, _ := zone.ModeNamed(name)
+	return number > 0 && zone.Modes[number-1].Kind == plan.Ordered
+}
+
 // BuildPlan plans the scenario's grid, or reads the ready plan that it names. For a rollout it
 // also completes the Operation.
 func (s *Scenario) BuildPlan(g *grid.Grid) (*plan.Plan, error) {
+	if s.Operation.Kind == AddSite {
+		p, err := s.Operation.prepareAddition(g, planner.Options{Scheme: s.Grid.Scheme, EveryGroup: s.Grid.EveryGroup})
+		if err != nil {
+			return nil, fmt.Errorf("%s: [operation]: %w", s.Path, err)
+		}
+		return p, nil
+	}
 	p, err := s.ownPlan(g)
 	if err != nil || s.Operation.Kind != Rollout {
 		return p, err
 	}
-	if p, err = s.Operation.prepareRollout(g, p); err != nil {
+	if p, err = s.Operation.prepareRollout(g, p, s.Grid.EveryGroup); err != nil {
 		return nil, fmt.Errorf("%s: [operation]: %w", s.Path, err)
 	}
 	return p, nil
@@ -33,7 +62,7 @@ func (s *Scenario) BuildPlan(g *grid.Grid) (*plan.Plan, error) {
 
 func (s *Scenario) ownPlan(g *grid.Grid) (*plan.Plan, error) {
 	if s.Grid.Plan == "" {
-		p, err := planner.Plan(g, planner.Options{Scheme: s.Grid.Scheme})
+		p, err := planner.Plan(g, planner.Options{Scheme: s.Grid.Scheme, EveryGroup: s.Grid.EveryGroup})
 		if err != nil {
 			return nil, fmt.Errorf("%s: [grid]: %w", s.Path, err)
 		}

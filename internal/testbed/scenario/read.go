@@ -24,6 +24,7 @@ const (
 	longestRun   = 31 * 24 * time.Hour
 	longestDelay = time.Minute
 	mostEvents   = 10_000
+	mostGroups   = 64
 	mostFeeders  = 5000
 	// Each is an average over the feeders.
 	leastFeederRelays = 3
@@ -116,11 +117,16 @@ func (s *Scenario) readGrid(t *table) {
 		g.Relays = t.whole("relays", leastFeederRelays*feeders, mostFeederRelays*feeders)
 		g.Sites = t.whole("sites", 0, mostFeederSites*feeders)
 		g.Seed = t.seed()
+		if g.Mixed = choice(t, "profile", "mixed") != ""; g.Mixed {
+			share := func(key string) *float64 { return given(t, key, t.share(key)) }
+			g.FireRisk, g.Islands, g.Machines = share("fire_risk"), share("islands"), share("machines")
+		}
 	} else if t.has("feeders") {
 		t.fail("feeders", "shapes a generated grid, so it cannot go with file")
 	}
 	g.NoTies = !t.flag("ties") && t.has("ties")
-	g.Groups = t.whole("groups", 1, 64)
+	g.DeadTransfer, g.AcceptBlind = t.flag("dead_transfer"), t.flag("accept_blind")
+	g.Groups = t.whole("groups", 1, mostGroups)
 	if g.Agents = t.whole("agents", 3, 5); g.Agents == 4 {
 		t.fail("agents", "must be 3 or 5, not 4")
 	}
@@ -129,10 +135,18 @@ func (s *Scenario) readGrid(t *table) {
 		g.SwitchTime = max(g.SwitchTime, time.Nanosecond) // 0 would stand for the default
 	}
 	g.Gateway = choice(t, "gateway", grid.Watchdog, grid.Plain)
-	g.Dwell = t.duration("dwell", 0, 24*time.Hour)
-	g.DailySwitches = t.whole("daily_switches", 0, 1_000_000)
+	g.Dwell = given(t, "dwell", t.duration("dwell", 0, 24*time.Hour))
+	g.DailySwitches = given(t, "daily_switches", t.whole("daily_switches", 0, 1_000_000))
+	g.WriteBound, g.Boot = t.duration("write_bound", 5*time.Millisecond, 5*time.Second), given(t, "boot", t.duration("boot", 0, time.Minute))
+	g.Remote, g.Obey, g.ReadsRestart = t.share("remote"), t.duration("obey", 0, time.Second), t.flag("reads_restart")
 	g.Control = choice(t, "control", "permit", "nameplate", "report")
 	g.Scheme = choice(t, "scheme", planner.Schemes()...)
+	g.EveryGroup = t.flag("every_group")
+	for _, key := range []string{"scheme", "every_group"} {
+		if t.has(key) && t.has("plan") {
+			t.fail(key, "says how to plan the grid, so it cannot go with plan")
+		}
+	}
 }
 
 func readNetwork(t *table) Network {

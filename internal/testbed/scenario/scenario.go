@@ -3,9 +3,12 @@
 package scenario
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
 // Scenario is a checked scenario file. Times count from the moment when every relay holds
@@ -30,25 +33,37 @@ type Grid struct {
 
 	Feeders, Relays, Sites int
 	Seed                   uint64
-	NoTies                 bool
+	NoTies, DeadTransfer   bool
 
-	Groups, Agents    int
-	SwitchTime, Dwell time.Duration
-	DailySwitches     int
-	Control, Gateway  string
-	Scheme            planner.Scheme
+	Groups, Agents int
+	SwitchTime     time.Duration
+	AcceptBlind    bool
+	// These are nil if they are left out, since 0 has a meaning.
+	Dwell            *time.Duration
+	DailySwitches    *int
+	Control, Gateway string
+	Scheme           planner.Scheme
+	EveryGroup       bool
+	WriteBound       time.Duration
+	Boot             *time.Duration
+
+	// Mixed asks for the mixed utility, and the shares replace its own.
+	Mixed                       bool
+	FireRisk, Islands, Machines *float64
+
+	// Remote is the share of sources that have no inverter. The rest is how an inverter behaves.
+	Remote       float64
+	Obey         time.Duration
+	ReadsRestart bool
+}
+
+// SiteSpec is how each inverter behaves.
+func (g *Grid) SiteSpec() device.SiteSpec {
+	return device.SiteSpec{WriteBound: 50 * time.Millisecond, Obey: g.Obey, ReadsRestart: g.ReadsRestart}
 }
 
 // Network is how every link behaves, one way.
-type Network struct {
-	Delay time.Duration `json:"delay_ns,omitempty"`
-	// Jitter is the most that is added to Delay, evenly at random.
-	Jitter time.Duration `json:"jitter_ns,omitempty"`
-	// Loss, Duplicate and Reorder are shares of all datagrams.
-	Loss      float64 `json:"loss,omitempty"`
-	Duplicate float64 `json:"duplicate,omitempty"`
-	Reorder   float64 `json:"reorder,omitempty"`
-}
+type Network = history.Network
 
 // Kind is a kind of event.
 type Kind string
@@ -63,6 +78,10 @@ const (
 	ShortCircuit Kind = "short_circuit"
 	OpenSwitch   Kind = "open_switch"
 	Outage       Kind = "outage"
+	Mode         Kind = "mode"
+	Island       Kind = "island"
+	Restoration  Kind = "restoration"
+	Machines     Kind = "machines"
 	Kill         Kind = "kill"
 	Pause        Kind = "pause"
 	Wipe         Kind = "wipe"
@@ -72,6 +91,31 @@ const (
 	Clock        Kind = "clock"
 	SlowDisk     Kind = "slow_disk"
 	FullDisk     Kind = "full_disk"
+)
+
+// The kinds that befall a device, whatever becomes of its node.
+const (
+	RestartDevice  Kind = "restart_device"
+	LocalControl   Kind = "local_control"
+	BadWrites      Kind = "bad_writes"
+	LostReports    Kind = "lost_reports"
+	StuckPickup    Kind = "stuck_pickup"
+	DeadWatchdog   Kind = "dead_watchdog"
+	DeviceClock    Kind = "device_clock"
+	DropConnection Kind = "drop_connection"
+	Bypass         Kind = "bypass"
+)
+
+var deviceKinds = []Kind{RestartDevice, LocalControl, BadWrites, LostReports, StuckPickup, DeadWatchdog, DeviceClock, DropConnection, Bypass}
+
+// OfDevice says whether the event befalls a device.
+func (k Kind) OfDevice() bool { return slices.Contains(deviceKinds, k) }
+
+// The modes of a dead watchdog, and the mode of bad writes in which each write draws its own fate.
+const (
+	NeverFallsBack = "never_falls_back"
+	IgnoresPulses  = "ignores_pulses"
+	Mixed          = "mixed"
 )
 
 // Target says which nodes an event picks from.
@@ -84,6 +128,8 @@ const (
 	Relay  Target = "relay"
 	Site   Target = "site"
 	Zone   Target = "zone"
+	// Subject is the node of the record that an aimed event has waited for.
+	Subject Target = "subject"
 )
 
 // Direction says which datagrams a one-way partition loses, as the cut-off node sees them.
@@ -100,13 +146,20 @@ type Event struct {
 	Kind Kind
 	// For is the whole run if the file leaves it out. Every is 0 for an event that happens once.
 	At, For, Every time.Duration
+	// On aims a failure at a kind of record. It waits from At, for up to Wait, and begins Lag after the first.
+	On        string
+	Wait, Lag time.Duration
 
 	Rate, Skew float64
 	Sites      int
 	// Trace is a cloud's output over time, as shares of the clear-sky output.
 	Trace    []float64
 	Fraction float64
-	// ByHand closes ties without asking for a permit.
+	// Name is the mode that is ordered. For a failure, it is one that the targets' feeders must have.
+	Name string
+	// Planned has an island wait for its relays.
+	Planned bool
+	// ByHand closes ties, or an island's boundary, without asking for a permit.
 	ByHand bool
 	// DuringSwitch is the share of faults that are aimed at a feeder in mid-switch.
 	DuringSwitch float64
@@ -114,7 +167,11 @@ type Event struct {
 	Target     Target
 	Count      int
 	SameFeeder bool
-	OneWay     bool
+	// Leased picks only among the relays that the plan leases.
+	Leased bool
+	// Forgotten has the operator leave a bypassed relay out of an order to begin.
+	Forgotten bool
+	OneWay    bool
 	// AgentsOnly cuts an agent off from its fellows, and leaves it its relays and sites.
 	AgentsOnly bool
 	// Direction is drawn from the seed if it is empty.
@@ -123,4 +180,11 @@ type Event struct {
 	Step      time.Duration
 	Drift     float64
 	Delay     time.Duration
+	// Mode is the way in which writes or a watchdog fail.
+	Mode string
+	// Group is a person's choice at a relay's panel. It is drawn from the seed if it is 0.
+	Group int
 }
+
+// LosesDisk says whether an agent comes back from such an event without what it had saved.
+func (k Kind) LosesDisk() bool { return k == Wipe || k == StaleDisk }

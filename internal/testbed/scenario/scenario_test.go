@@ -127,3 +127,34 @@ func TestReorderIsAShareOrAFlag(t *testing.T) {
 		require.InDelta(t, share, s.Network.Reorder, 0)
 	}
 }
+
+func TestAKeyIsUsedOrRefused(t *testing.T) {
+	const grid = "duration = '1s'\n[grid]\nfeeders = 1\nrelays = 6\nsites = 2\n"
+	for rest, want := range map[string]string{
+		"plan = 'p'\nscheme = 'fixed'": "cannot go with plan",
+		"fire_risk = 0.5":              "fire_risk: unknown key",
+		"[[event]]\nkind = 'slow_disk'\ntarget = 'relay'\ndelay = '1s'": `"relay" is not one of`,
+		"[[event]]\nkind = 'bad_writes'\nmode = 'lost'\ndelay = '1s'":   "delay: unknown key",
+		"[[event]]\nkind = 'mode'\nname = 'fast trip'":                  `no feeder has a mode "fast trip"`,
+	} {
+		s, err := scenario.Parse("s.toml", grid+rest)
+		if err == nil {
+			_, _, err = s.BuildToPlay()
+		}
+		require.ErrorContains(t, err, want)
+	}
+
+	s, err := scenario.Parse("s.toml", grid+"dwell = '1m'\ndaily_switches = 5")
+	require.NoError(t, err)
+	g, err := s.BuildGrid()
+	require.NoError(t, err)
+	file := filepath.Join(t.TempDir(), "grid.toml")
+	require.NoError(t, g.WriteFile(file))
+	s, err = scenario.Parse("s.toml", "duration = '1s'\n[grid]\ndwell = '0s'\ndaily_switches = 0\nwrite_bound = '200ms'\nboot = '0s'\nfile = '"+file+"'")
+	require.NoError(t, err)
+	g, err = s.BuildGrid()
+	require.NoError(t, err)
+	require.Zero(t, g.Relays[0].Dwell+g.Relays[0].Spec().Boot, "0 replaces the grid's value too")
+	require.Zero(t, g.Relays[0].DailySwitches)
+	require.Equal(t, 200*time.Millisecond, g.Relays[0].Spec().WriteBound)
+}

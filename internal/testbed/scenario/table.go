@@ -140,3 +140,11 @@ func (t *table) child(key string) *table {
 	values, _ := typed[map[string]any](t, key, "a table, written ["+key+"]")
 	return &table{place: "[" + key + "] ", values: values}
 }
+
+// given returns a key's value, or nil if it is left out.
+func given[T any](t *table, key string, value T) *T {
+	if !t.has(key) {
+		return nil
+	}
+	return &value
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
@@ -16,6 +17,8 @@ const (
 	poolSize     = 400
 	// healed outlasts the longest wait that the protocol can be left with.
 	healed = 20 * time.Second
+	// Relays that take longer than slowSwitch to switch cannot be held to P4's 500 ms.
+	slowSwitch = 100 * time.Millisecond
 )
 
 // script builds a scenario file at random.
@@ -23,25 +26,40 @@ type script struct {
 	*rand.Rand
 	text strings.Builder
 	// rough is how long the failures go on.
-	rough          time.Duration
-	feeders, sites int
+	rough                  time.Duration
+	feeders, sites, agents int
+	// modal is set if the grid is to have modes.
+	modal bool
 }
 
 func gridOf(seed uint64) int { return int(seed / seedsPerGrid % poolSize) }
 
+func modal(seed uint64) bool { return gridOf(seed)%3 == 2 }
+
 // Scenario returns the scenario file that a seed stands for: a small grid under a random
 // workload and a random mix of failures, all within the stated assumptions, and then a
-// healed phase.
-func Scenario(seed uint64) string {
-	s := &script{Rand: timeline.Dice(seed).For(1).Rand()}
+// healed phase. The grid does not depend on its plan, which may be nil until that has been made.
+func Scenario(seed uint64, planned *plan.Plan) string {
+	s := &script{Rand: timeline.Dice(seed).For(1).Rand(), modal: modal(seed)}
 	s.rough = s.span(10*time.Second, 35*time.Second)
-	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, s.rough+healed)
+	duration := s.rough + healed
+	if s.modal {
+		duration += lastOrder / 2
+	}
+	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, duration)
 	s.grid(gridOf(seed))
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.workload()
+	if seed%soloEvery == soloEvery-1 {
+		s.solo(seed/soloEvery, planned)
+		return s.text.String()
+	}
 	// Leaving most kinds out of each run lets the rest go deep.
 	for range 1 + s.IntN(4) {
-		plot := plots[s.IntN(len(plots))]
+		plot := oneOf(s.Rand, plots...)
+		if s.modal && s.chance(0.5) {
+			plot = oneOf(s.Rand, modePlots...)
+		}
 		for range 1 + s.IntN(5) {
 			plot(s, s.moment())
 		}
@@ -54,14 +72,30 @@ func (s *script) grid(number int) {
 	s.feeders = oneOf(random, 1, 1, 2, 2, 2, 3)
 	s.sites = s.feeders * (2 + random.IntN(4))
 	s.line("\n[grid]\nfeeders = %d\nrelays = %d\nsites = %d\nseed = %d", s.feeders, s.feeders*(4+random.IntN(7)), s.sites, number)
-	s.line("agents = %d\ngroups = %d", oneOf(random, 3, 3, 5), oneOf(random, 6, 6, 4))
-	s.line("switch_time = %q", oneOf(random, "4ms", "4ms", "4ms", "4ms", "4ms", "1ms", "20ms", "20ms", "200ms", "1s"))
+	s.agents = oneOf(random, 3, 3, 5)
+	s.line("agents = %d", s.agents)
+	if s.modal {
+		s.line("profile = \"mixed\"\nfire_risk = 1\nislands = %v\nmachines = %v", oneOf(random, 0.5, 1), oneOf(random, 0, 0, 0.5))
+		s.line("dead_transfer = %t", random.IntN(3) > 0)
+		if random.IntN(10) == 0 {
+			s.line("switch_time = %q\naccept_blind = true", oneOf(random, "200ms", "1s"))
+		}
+	} else {
+		s.line("groups = %d", oneOf(random, 6, 6, 4))
+		s.line("switch_time = %q", oneOf(random, "4ms", "4ms", "4ms", "4ms", "4ms", "1ms", "20ms", "20ms", "200ms", "1s"))
+	}
+	s.line("write_bound = %q\nboot = %q", oneOf(random, "50ms", "50ms", "50ms", "20ms", "150ms", "500ms"), oneOf(random, "5s", "5s", "5s", "2s", "3s", "8s"))
+	s.line("remote = %v\nobey = %q\nreads_restart = %t", oneOf(s.Rand, 0, 0, 0.5, 1), oneOf(s.Rand, "0s", "0s", "10ms", "100ms"), s.chance(0.5))
+	s.line("every_group = %t", random.IntN(4) > 0)
 	if extra := oneOf(random, "", "", "", "", "", "", "ties = false", "ties = false", `dwell = "2s"`, "daily_switches = 12", `control = "nameplate"`); extra != "" {
 		s.line("%s", extra)
 	}
 }
 
 func (s *script) workload() {
+	if s.modal {
+		s.modeWorkload()
+	}
 	// Whatever the failures leave undone shows only if the workload stops with them.
 	s.event(0, s.rough, "churn", "rate = %.3f\nskew = %.2f", s.spread(0.5, 30), 2*s.Float64())
 	s.event(0, s.rough, "short_circuit", "rate = %.3f\nduring_switch = %.2f", s.spread(0.1, 2), s.Float64())
@@ -93,6 +127,12 @@ func (s *script) event(at, length time.Duration, kind, fields string, args ...an
 		s.line("\n[[event]]\nkind = %q\nat = %q\nfor = %q", kind, at, min(length, s.rough-at))
 		s.line(fields, args...)
 	}
+}
+
+// forGood writes an event that the healed phase does not end.
+func (s *script) forGood(at time.Duration, kind, fields string, args ...any) {
+	s.line("\n[[event]]\nkind = %q\nat = %q\nfor = \"1h\"", kind, at)
+	s.line(fields, args...)
 }
 
 func (s *script) chance(share float64) bool { return s.Float64() < share }

@@ -13,9 +13,13 @@ const lateOperation = 30 * time.Second
 // Operating returns the scenario file that a seed stands for in a search of one procedure: a
 // storm, with kills and partitions from the moment that the procedure starts, and other failures.
 func Operating(procedure scenario.Procedure, seed uint64) string {
-	s := &script{Rand: timeline.Dice(seed).For(4).Rand()}
+	s := &script{Rand: timeline.Dice(seed).For(4).Rand(), modal: modal(seed)}
 	s.rough = s.span(20*time.Second, 40*time.Second)
-	s.line("name = \"%s-%d\"\nseed = %d\nduration = %q", procedure, seed, seed, s.rough+lateOperation+healed)
+	end := s.rough + lateOperation
+	if s.modal {
+		end += healed // a rollout first waits for normal
+	}
+	s.line("name = \"%s-%d\"\nseed = %d\nduration = %q", procedure, seed, seed, end+healed)
 	s.grid(gridOf(seed))
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	at, pace := s.span(100*time.Millisecond, 4*time.Second), s.span(50*time.Millisecond, 2*time.Second)
@@ -26,7 +30,15 @@ func Operating(procedure scenario.Procedure, seed uint64) string {
 		s.line("load_growth = %v\nbackwards = %t", oneOf(random, 0.1, 0.3, 0.5), random.IntN(2) == 0)
 		s.line("scheme = %q", oneOf(random, "leases", "leases", "independent"))
 	}
-	s.workload()
+	if s.workload(); s.modal {
+		// Modes are in use when the procedure starts, and again once it is done.
+		s.request(at/2, s.length())
+		s.late(end-3*time.Second, "island", "planned = true")
+		s.late(end-2*time.Second, "restoration", "rate = 5")
+		if s.chance(0.5) {
+			oneOf(s.Rand, modePlots...)(s, s.moment())
+		}
+	}
 	s.event(at, s.rough, "short_circuit", "rate = 1")
 	s.hit(at+s.span(time.Millisecond, 2*pace), s.length(), "kill", s.anyone())
 	s.cut(at+s.span(time.Millisecond, 2*pace), s.length(), oneOf(s.Rand, "leader", "agent", "relay", "site", "zone"))
@@ -37,4 +49,9 @@ func Operating(procedure scenario.Procedure, seed uint64) string {
 		plots[s.IntN(len(plots))](s, s.moment())
 	}
 	return s.text.String()
+}
+
+// late writes a short event in the healed phase.
+func (s *script) late(at time.Duration, kind, fields string) {
+	s.line("\n[[event]]\nkind = %q\nat = %q\nfor = \"500ms\"\n%s", kind, at, fields)
 }

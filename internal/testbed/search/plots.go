@@ -25,6 +25,26 @@ var plots = []func(s *script, at time.Duration){
 	(*script).cutInTurn,
 	(*script).overtakingGrants,
 	(*script).promiseRunsOut,
+	(*script).anyAim,
+	(*script).anyAim,
+	(*script).slowLinks,
+	(*script).twoLeaders,
+	(*script).aheadOfTheLeader,
+	(*script).tieRestarts,
+	(*script).leasesUnderStrain,
+	(*script).longestLease,
+	(*script).everyDiskLost,
+	(*script).anyDevices,
+	(*script).anyDevices,
+	(*script).anyDevices,
+	(*script).anyInverters,
+	(*script).anyInverters,
+	(*script).inMidWrite,
+	(*script).restartApart,
+	(*script).personUnseen,
+	(*script).pickupsLinger,
+	(*script).nearTheTimeout,
+	(*script).deadWatchdogs,
 }
 
 func (s *script) anyone() string { return oneOf(s.Rand, "leader", "agent", "relay", "site") }
@@ -57,11 +77,18 @@ func (s *script) slowDisks(at, length time.Duration) {
 
 // badClocks sets clocks against each other, as far as is assumed, and then tries the leases.
 func (s *script) badClocks(at time.Duration) {
+	s.drift()
+	s.cut(at, s.length(), s.anyone())
+}
+
+func (s *script) drift() {
 	for _, target := range []string{"agent", "relay", "relay", "site"} {
 		s.event(0, s.rough, "clock", "target = %q\ncount = %d\ndrift = %v\nstep = %q",
 			target, s.count(), oneOf(s.Rand, -0.01, 0.01), oneOf(s.Rand, -time.Minute, time.Minute))
 	}
-	s.cut(at, s.length(), s.anyone())
+	for _, drift := range []float64{-0.01, 0.01} {
+		s.event(0, s.rough, "device_clock", "count = %d\ndrift = %v", s.count(), drift)
+	}
 }
 
 // powerCut takes all agents while their disks are behind, and sometimes everything else.
@@ -79,6 +106,11 @@ func (s *script) forgetfulMajority(at time.Duration) {
 	s.event(at, behind, oneOf(s.Rand, "partition", "full_disk"), "target = \"agent\"\ncount = %d", s.feeders*(1+s.IntN(2)))
 	s.loseDisk(at+behind, s.span(time.Millisecond, 100*time.Millisecond), oneOf(s.Rand, "agent", "agent", "leader"))
 	s.event(at+behind, s.length(), oneOf(s.Rand, "partition", "pause", "kill"), "target = \"leader\"\ncount = 100")
+}
+
+// everyDiskLost empties a whole zone, which an operator then begins again.
+func (s *script) everyDiskLost(at time.Duration) {
+	s.event(at, s.length(), "wipe", "target = \"agent\"\ncount = 100\nsame_feeder = true")
 }
 
 // leaderAfterLeader removes each leader soon after its election.
@@ -112,6 +144,9 @@ func (s *script) restartInTheDark(at time.Duration) {
 
 // halfConnectedLeader leaves a leader its relays and sites while the others replace it, or cannot.
 func (s *script) halfConnectedLeader(at time.Duration) {
+	if s.chance(0.3) {
+		s.slowLinks(2 * max(0, at-3*time.Second)) // on which it is slow to give up
+	}
 	s.event(at, s.length(), "partition", "target = %q\ncount = 100\nagents_only = true\none_way = %t", oneOf(s.Rand, "leader", "agent"), s.chance(0.3))
 	if s.chance(0.5) {
 		s.cut(at+s.span(20*time.Millisecond, time.Second), s.length(), oneOf(s.Rand, "relay", "agent", "zone"))
@@ -143,4 +178,32 @@ func (s *script) promiseRunsOut(at time.Duration) {
 func (s *script) overtakingGrants(at time.Duration) {
 	s.event(at, 3*time.Second, "network", "jitter = %q\nreorder = 0.3", s.span(5*time.Millisecond, 80*time.Millisecond))
 	s.event(at, 3*time.Second, "churn", "rate = 60")
+}
+
+// slowLinks is a radio network on which some leases cannot be kept in order, under wishes that swing.
+func (s *script) slowLinks(at time.Duration) {
+	length := s.span(5*time.Second, 18*time.Second)
+	s.event(at/2, length, "network", "delay = %q\njitter = %q", s.span(60*time.Millisecond, 400*time.Millisecond), s.blink())
+	s.event(at/2, length, "churn", "rate = %.3f", s.spread(2, 20))
+}
+
+// leaderForgets rolls back the disk of a leader, one of whose followers is behind, and takes another
+// agent away as soon as it has recovered.
+func (s *script) leaderForgets() {
+	for at := time.Second; at < 4*time.Second; at += 2 * time.Second {
+		s.event(at, 500*time.Millisecond, "churn", "rate = 20")
+		s.event(at, 500*time.Millisecond, "partition", "target = \"agent\"\ncount = %d", s.feeders*(s.agents/2))
+		s.event(at+500*time.Millisecond, time.Millisecond, "stale_disk", "target = \"leader\"\ncount = 100")
+		aim{s, at + 500*time.Millisecond, "recovered"}.strike(0, time.Second, "pause", "target = \"agent\"\ncount = %d", s.agents/2)
+	}
+}
+
+// fullThenCut fills every disk for a moment, and then cuts the agents' power.
+func (s *script) fullThenCut() {
+	for at := time.Second; at+2*time.Second < s.rough; at += 2 * time.Second {
+		full := s.span(5*time.Millisecond, 300*time.Millisecond)
+		s.event(at, full, "churn", "rate = 50")
+		s.event(at, full, "full_disk", "target = \"agent\"\ncount = %d", oneOf(s.Rand, s.feeders*(s.agents-1), 100))
+		s.event(at+full, s.blink(), "kill", "target = \"agent\"\ncount = 100")
+	}
 }

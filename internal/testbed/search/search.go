@@ -5,11 +5,11 @@ package search
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
@@ -45,7 +45,8 @@ func (s *Search) scenario(seed uint64) string {
 	if s.Procedure != "" {
 		return Operating(s.Procedure, seed)
 	}
-	return Scenario(seed)
+	_, planned, _ := s.parse(Scenario(seed, nil)) // playing it gives the error
+	return Scenario(seed, planned.plan)
 }
 
 // Play simulates one seed.
@@ -55,19 +56,17 @@ func (s *Search) Play(ctx context.Context, seed uint64) (*report.Report, error) 
 
 // Replay simulates one seed into a directory, with real signatures. They change nothing else.
 func (s *Search) Replay(ctx context.Context, seed uint64, dir string) (*report.Report, error) {
-	if err := os.MkdirAll(dir, 0o750); err != nil {
-		return nil, err
-	}
-	if err := os.WriteFile(filepath.Join(dir, ScenarioFile), []byte(s.scenario(seed)), 0o644); err != nil {
+	if err := files.Replace(filepath.Join(dir, ScenarioFile), []byte(s.scenario(seed)), files.Public); err != nil {
 		return nil, err
 	}
 	return s.play(ctx, s.scenario(seed), sim.Options{Dir: dir})
 }
 
-func (s *Search) play(ctx context.Context, text string, options sim.Options) (*report.Report, error) {
+// parse reads a scenario, and plans its grid if no other seed has.
+func (s *Search) parse(text string) (*scenario.Scenario, *utility, error) {
 	drawn, err := scenario.Parse(ScenarioFile, text)
 	if err != nil {
-		return nil, err
+		return nil, new(utility), err
 	}
 	u := &s.pool[drawn.Grid.Seed]
 	u.once.Do(func() {
@@ -75,15 +74,22 @@ func (s *Search) play(ctx context.Context, text string, options sim.Options) (*r
 		u.prepared = drawn.Operation
 	})
 	drawn.Operation.Next, drawn.Operation.Route = u.prepared.Next, u.prepared.Route
-	if u.err != nil {
-		return nil, u.err
+	return drawn, u, u.err
+}
+
+func (s *Search) play(ctx context.Context, text string, options sim.Options) (*report.Report, error) {
+	drawn, u, err := s.parse(text)
+	if err != nil {
+		return nil, err
 	}
 	options.Sluggishness = oneOf(timeline.Dice(drawn.Seed).For(3).Rand(), 0, 0, 100*time.Microsecond, 2*time.Millisecond)
-	options.MostMessages = mostMessages
-	options.SlowRelays = drawn.Grid.SwitchTime > 100*time.Millisecond
+	options.MostMessages, options.Leases = mostMessages, true
+	options.SlowRelays = drawn.Grid.SwitchTime > slowSwitch
 	r, err := sim.Play(ctx, timeline.New(drawn, u.grid, u.plan), options)
-	if err == nil && r.Convergence.Checked != r.Size.Zones {
-		err = fmt.Errorf("only %d of %d zones were judged to have healed", r.Convergence.Checked, r.Size.Zones)
+	if err == nil && r.Convergence.Checked+r.Convergence.Undecided != r.Size.Zones {
+		c := &r.Convergence
+		c.Held, c.Violations = false, c.Violations+1
+		c.Examples = append(c.Examples, report.Violation{AtS: r.DurationS, Zone: "the utility", What: fmt.Sprintf("only %d of %d zones had healed", c.Checked, r.Size.Zones)})
 	}
 	return r, err
 }

@@ -30,10 +30,13 @@ func TestRegressions(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		text, err := os.ReadFile(path)
-		require.NoError(t, err)
-		r, err := new(Search).play(t.Context(), string(text), sim.Options{Quick: true})
-		require.NoError(t, err, path)
-		require.NoError(t, r.Broken(), path)
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			text, err := os.ReadFile(path)
+			require.NoError(t, err)
+			r, err := new(Search).play(t.Context(), string(text), sim.Options{Quick: true})
+			require.NoError(t, err)
+			require.NoError(t, r.Broken())
+		})
 	}
 }

@@ -3,7 +3,7 @@ package search
 import (
 	"cmp"
 	"context"
-	"encoding/json"
+	"io"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -49,11 +49,7 @@ type Tally struct {
 
 // Save writes seeds.json.
 func (t *Tally) Save(dir string) error {
-	text, err := json.MarshalIndent(t, "", "  ")
-	if err != nil {
-		return err
-	}
-	return files.Replace(filepath.Join(dir, "seeds.json"), append(text, '\n'), files.Public)
+	return files.Stream(filepath.Join(dir, "seeds.json"), files.Public, func(w io.Writer) error { return files.WriteIndented(w, t) })
 }
 
 // Failure is a seed that broke a promise, did not converge, or crashed a node.

@@ -2,6 +2,7 @@ package search
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,14 +22,23 @@ load_growth = 0.5
 after = true
 `
 
+// The blunder shows only if a fault of the run meets a pair with a default from each plan on a
+// transferred section, which happens under about two seeds in five.
 func TestARolloutWithholdsTransfers(t *testing.T) {
-	r, err := new(Search).play(t.Context(), withholding, sim.Options{Quick: true})
-	require.NoError(t, err)
-	require.NoError(t, r.Broken())
-	require.Positive(t, r.Activity.Transfers)
+	search, caught := new(Search), 0
+	for seed := range 16 {
+		text := fmt.Sprintf("seed = %d\n%s", seed, withholding)
+		r, err := search.play(t.Context(), text, sim.Options{Quick: true})
+		require.NoError(t, err)
+		require.NoError(t, r.Broken())
+		require.Positive(t, r.Activity.Transfers)
 
-	blundered, err := new(Search).play(t.Context(), withholding+`blunder = "no_withdrawal"`, sim.Options{Quick: true})
-	require.NoError(t, err)
-	require.Regexp(t, "P1 broken.*with a default from each plan", fmt.Sprint(blundered.Broken()))
-	require.Greater(t, blundered.Activity.Transfers, r.Activity.Transfers)
+		blundered, err := search.play(t.Context(), text+`blunder = "no_withdrawal"`, sim.Options{Quick: true})
+		require.NoError(t, err)
+		require.Greater(t, blundered.Activity.Transfers, r.Activity.Transfers)
+		if strings.Contains(fmt.Sprint(blundered.Promises.P1.Examples), "with a default from each plan") {
+			caught++
+		}
+	}
+	require.GreaterOrEqual(t, caught, 3)
 }

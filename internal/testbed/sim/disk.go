@@ -8,7 +8,7 @@ import (
 
 	slots "github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
 const (
@@ -54,9 +54,9 @@ func (d *disk) Write(blob []byte) {
 	if d.unsynced != nil {
 		panic(d.process.id.String() + " began a write before the last was done")
 	}
-	s, impairment := d.process.station, &d.process.impairment
-	d.unsynced, d.full = slots.Encode(d.number+1, blob), impairment.DiskFull
-	d.syncAt = s.now + impairment.SyncDelay + fastestSync + s.within(slowestSync-fastestSync)
+	s, conditions := d.process.station, &d.process.conditions
+	d.unsynced, d.full = slots.Encode(d.number+1, blob), conditions.DiskFull
+	d.syncAt = s.now + conditions.SyncDelay + fastestSync + s.within(slowestSync-fastestSync)
 }
 
 func (d *disk) due() time.Duration {
@@ -100,7 +100,7 @@ func (d *disk) losePower() {
 // forget empties the disk, or puts back one of its old copies.
 func (d *disk) forget(everything bool) {
 	s := d.process.station
-	d.copies = slices.DeleteFunc(d.copies, func(c diskCopy) bool { return everything || s.now-c.at < timeline.StaleAge })
+	d.copies = slices.DeleteFunc(d.copies, func(c diskCopy) bool { return everything || s.now-c.at < world.StaleAge })
 	if d.slots = [2][]byte{}; len(d.copies) > 0 {
 		d.slots = d.copies[s.random.IntN(len(d.copies))].slots
 	}

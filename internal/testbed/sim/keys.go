@@ -3,20 +3,20 @@ package sim
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
 // rememberedSignatures covers the epochs that one substation can have in flight.
 const rememberedSignatures = 1024
 
-// keyName is a node's first key, or the one that it changes to.
+// keyName is one of a node's keys, as world.Keys numbers them.
 type keyName struct {
-	id    node.ID
-	later bool
+	id     node.ID
+	number int
 }
 
 // keyring holds one station's keys, all derived from the seed. Signatures are real unless
@@ -34,9 +34,9 @@ func (r *run) newKeyring(at *timeline.Station) *keyring {
 		k.verifier = keys.NewVerifier(rememberedSignatures)
 	}
 	for _, id := range at.Nodes() {
-		for _, name := range [...]keyName{{id, false}, {id, true}} {
-			switch {
-			case id.Role() != node.RoleAgent || name.later && r.timeline.Scenario.Operation.Kind == "":
+		for number := range 1 + len(r.timeline.Scenario.Operation.All()) {
+			switch name := (keyName{id, number}); {
+			case id.Role() != node.RoleAgent:
 			case r.Quick:
 				k.public[name] = r.secret(name, name)
 			default:
@@ -55,13 +55,7 @@ func (r *run) secret(a, b keyName) [32]byte {
 	input := make([]byte, 16, 18)
 	binary.BigEndian.PutUint64(input, uint64(r.dice))
 	binary.BigEndian.PutUint64(input[8:], uint64(a.id)<<32|uint64(b.id))
-	if a.later {
-		input = append(input, 'a')
-	}
-	if b.later {
-		input = append(input, 'b')
-	}
-	return sha256.Sum256(input)
+	return sha256.Sum256(append(input, byte(a.number), byte(b.number)))
 }
 
 // quickSignature binds a message to a key as a signature does, though anyone could forge it.
@@ -71,28 +65,19 @@ func quickSignature(key [32]byte, message []byte) (signature node.Signature) {
 	return signature
 }
 
-// keyFolder says which keys a node has been given. The zero value has everyone's first.
-type keyFolder struct {
-	// changing lists the nodes that get a later key.
-	changing []node.ID
-	// switched says that those are in use, and overlap that both are accepted.
-	switched, overlap bool
-}
-
-func (f *keyFolder) inUse(id node.ID) keyName {
-	return keyName{id, f.switched && slices.Contains(f.changing, id)}
-}
-
-func (f *keyFolder) also(id node.ID) (keyName, bool) {
-	return keyName{id, !f.switched}, f.overlap && slices.Contains(f.changing, id)
-}
-
 // nodeKeys is one node's view of the keyring. It is node.Rotating.
 type nodeKeys struct {
 	*keyring
-	keyFolder
+	world.Keys
 	own        node.ID
 	generation uint64
+}
+
+func (k *nodeKeys) inUse(id node.ID) keyName { return keyName{id, k.InUse[id]} }
+
+func (k *nodeKeys) also(id node.ID) (keyName, bool) {
+	number, ok := k.Also[id]
+	return keyName{id, number}, ok
 }
 
 func (k *nodeKeys) Generation() uint64 { return k.generation }

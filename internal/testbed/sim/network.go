@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
 const (
@@ -25,8 +26,8 @@ func (p *process) Send(to node.ID, datagram []byte) {
 	if len(datagram) > node.MaxDatagram {
 		panic(fmt.Sprintf("%s sent a datagram of %d bytes", p.id, len(datagram)))
 	}
-	if s.cost.Messages++; p.device != nil {
-		s.cost.RelayBytes += int64(len(datagram))
+	if s.cost.Messages++; p.id.Role() == node.RoleRelay {
+		p.relayBytes += int64(len(datagram))
 	}
 	if s.cost.Messages == s.run.MostMessages {
 		panic(fmt.Sprintf("the nodes flood the network: %s sent datagram number %d", p.id, s.cost.Messages))
@@ -35,11 +36,15 @@ func (p *process) Send(to node.ID, datagram []byte) {
 	if receiver == nil {
 		return
 	}
-	delays, copies := p.impairment.Transit(to, s.random)
+	delays, copies := p.conditions.Transit(to, s.random)
 	for _, delay := range delays[:copies] {
 		sent := s.newPacket()
 		sent.from, sent.bytes = p.id, append(sent.bytes[:0], datagram...)
-		s.agenda.Add(s.now+hop+delay, task{receiver, sent})
+		at := s.now + hop + delay
+		if s.run.Control == history.PerChange && p.id.Role() == node.RoleSite {
+			at = receiver.turnstile.Pass(at, &p.conditions.Network)
+		}
+		s.agenda.Add(at, task{receiver, sent})
 	}
 }
 
@@ -55,7 +60,7 @@ func (s *station) newPacket() *packet {
 func (p *process) arrive(arrived *packet) {
 	s := p.station
 	switch {
-	case p.machine == nil || !p.impairment.Accepts(arrived.from) || len(p.socket) == socketSize:
+	case p.machine == nil || !p.conditions.Accepts(arrived.from) || len(p.socket) == socketSize:
 		s.spare = append(s.spare, arrived)
 	case p.paused:
 		p.socket = append(p.socket, arrived)
@@ -70,9 +75,8 @@ func (p *process) arrive(arrived *packet) {
 
 func (p *process) receive(arrived *packet) {
 	s := p.station
-	if p.device != nil {
-		p.device.Advance(s.now)
-		s.cost.RelayBytes += int64(len(arrived.bytes))
+	if p.id.Role() == node.RoleRelay {
+		p.relayBytes += int64(len(arrived.bytes))
 	}
 	p.machine.Receive(p.clock.Read(s.now), arrived.bytes)
 	s.spare = append(s.spare, arrived)

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -59,6 +61,12 @@ func (r *run) record(ctx context.Context, header *history.Header, sinks []histor
 	if err := history.WriteHeader(r.Dir, header); err != nil {
 		return err
 	}
+	var played error
+	defer func() {
+		if err = cmp.Or(err, ctx.Err()); err == nil && played != nil {
+			err = fmt.Errorf("%w: %w", ErrCutShort, played)
+		}
+	}()
 	for i := range sinks {
 		writer, failed := history.Create(r.Dir, i)
 		if failed != nil {
@@ -67,8 +75,12 @@ func (r *run) record(ctx context.Context, header *history.Header, sinks []histor
 		defer func() { err = errors.Join(err, writer.Close()) }()
 		sinks[i] = both{writer, sinks[i]}
 	}
-	return r.play(ctx, sinks)
+	played = r.play(ctx, sinks)
+	return nil
 }
+
+// ErrCutShort wraps the failure of a run whose history so far has been written whole.
+var ErrCutShort = errors.New("the run was cut short")
 
 type both [2]history.Sink
 

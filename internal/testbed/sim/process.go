@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
-	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
-	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
 const (
@@ -22,119 +22,116 @@ const (
 	mostSpins = 10_000
 )
 
+// launchDate is the time of day at which every simulation starts.
+var launchDate = time.Unix(0, 0).Add(time.Hour)
+
 // process is a node and its computer.
 type process struct {
 	id      node.ID
 	station *station
-	// machine is nil while the node is dead. One of agent, device and plant is set with it.
+	// machine is nil while the node is dead. It is also that of agent or field, unless it is the starter.
 	machine node.Machine
 	agent   *agent.Agent
-	device  *equipment.Relay
-	plant   *equipment.Plant
+	field   world.Field
 
-	clock      equipment.Clock
+	clock      world.Clock
+	relayBytes int64
 	crystal    float64
-	impairment equipment.Impairment
+	conditions world.Conditions
 	disk       *disk
+	keys       nodeKeys
+	turnstile  world.Turnstile
 	paused     bool
-	// socket holds what arrives while it is paused.
-	socket []*packet
+	// socket holds what arrives while it is paused, and inputs what its device has said since its last step.
+	socket  []*packet
+	inputs  []world.Reply
+	beliefs []belief
 	// It needs a step at due. alarm is its earliest task on the agenda.
 	due, alarm time.Duration
 	spins      int
-	adopted    bool
-
-	keys nodeKeys
-	// replanned is set once it has the next plan, and recovered once this life has caught up.
-	replanned, recovered bool
 }
 
 func (s *station) newProcess(id node.ID) *process {
 	p := &process{id: id, station: s, alarm: node.Never, crystal: crystalDrift * (2*s.random.Float64() - 1)}
 	p.keys = nodeKeys{keyring: s.keys, own: id}
-	switch id.Role() {
-	case node.RoleAgent:
+	if id.Role() == node.RoleAgent {
 		p.disk = &disk{process: p}
-	case node.RoleRelay:
-		s.waiting++
-	default:
 	}
 	return p
 }
 
 func (p *process) start() {
-	p.station.note(history.Start, p.id)
-	p.boot(false)
-}
-
-// boot makes the node. One that is handed over finds its relay on the default, or its site at
-// the last life's limit.
-func (p *process) boot(handedOver bool) {
 	s := p.station
 	planned, digest := s.Plan, s.run.digests[0]
-	if p.recovered = false; p.replanned {
+	if s.world.Setup(p.id).Replanned {
 		planned, digest = s.Next, s.run.digests[1]
 	}
-	p.clock = equipment.NewClock(s.now, s.within(longestUptime))
-	p.impair()
+	p.clock = world.NewClock(s.now, s.within(longestUptime))
+	p.recondition()
 	now := p.clock.Read(s.now)
-	config := node.Config{
-		ID: p.id, Boot: s.random.Uint64() | 1, Plan: digest,
-		Keys: &p.keys, Outside: p, Control: s.run.Control,
-	}
+	config := node.Config{ID: p.id, Boot: s.random.Uint64() | 1, Plan: digest, Keys: &p.keys, Outside: p}
 	switch p.id.Role() {
 	case node.RoleAgent:
-		p.agent = agent.New(now, config, planned.Zones[p.id.Zone()], p.disk, p.disk.load())
-		p.machine = p.agent
-	case node.RoleRelay:
-		zone := planned.Zones[p.id.Zone()]
-		own := &zone.Relays[p.id.Index()]
-		p.device = equipment.NewRelay(s.now, equipment.RelaySpec{ID: p.id, Ladder: own.Ladder, SwitchTime: own.SwitchTime}, s)
-		spec := relay.SpecOf(zone, p.id.Index())
-		spec.Primary = spec.Primary && !handedOver
-		p.machine = relay.New(now, config, spec, p.device)
-	default:
-		governor := site.New(now, config, site.SpecOf(planned, p.id.Index()))
-		if handedOver {
-			governor.Inherit(now, p.machine.(*site.Site).Limit())
+		var err error
+		if p.agent, err = agent.Open(now, config, s.world.Zone(p.id.Zone(), p.id), p.disk, p.disk.load()); err != nil {
+			panic(err)
 		}
-		p.machine, p.plant = governor, equipment.NewPlant(s.now, p.id, governor, s)
+		if p.machine = p.agent; s.run.Control == history.Unordered {
+			p.agent.OrderBy(world.Unordered(planned.Zones[p.id.Zone()]))
+		}
+	case node.RoleRelay:
+		spec := relay.SpecOf(s.world.Zone(p.id.Zone(), p.id), p.id.Index())
+		p.field = world.StartRelay(now, config, spec, s.world.Pass(p.id, &spec), p.command)
+		p.machine = p.field.Machine
+	case node.RoleSite:
+		spec := site.SpecOf(planned, p.id.Index())
+		if spec.Remote = s.run.timeline.Remote(&spec.Site); spec.Remote {
+			p.field = world.StartRemote(s.now, &p.clock, config, spec, s.world.Signal)
+		} else if s.run.timeline.Attended(&spec.Site) {
+			p.field = world.StartAttended(now, config, spec, p.command)
+		} else {
+			p.field = world.StartSite(now, config, spec, s.run.timeline.Scenario.Grid.SiteSpec(), p.command)
+		}
+		p.machine = p.field.Machine
+	default:
+		p.machine = s.world.NewStarter(config, launchDate.Add(s.now-now))
 	}
 	p.due = node.Never
 	p.wakeBy(s.now)
 }
 
-func (p *process) obey(verb timeline.Verb) {
-	s := p.station
+func (p *process) obey(verb world.Verb) {
 	switch verb {
-	case timeline.Start:
+	case world.Start:
 		p.start()
-	case timeline.Kill:
+	case world.Kill:
 		p.kill()
-	case timeline.Wipe, timeline.RollBack:
+	case world.Wipe, world.RollBack:
 		if p.disk != nil {
-			p.disk.forget(verb == timeline.Wipe)
+			p.disk.forget(verb == world.Wipe)
 		}
-	case timeline.Pause:
-		s.note(history.Pause, p.id)
+	case world.Pause:
 		p.paused = true
-	case timeline.Resume:
+	case world.Resume:
 		p.resume()
-	case timeline.Impair:
-		if p.impair(); p.machine != nil {
-			p.wakeBy(s.now) // its timers may now run at another rate
+	case world.Rekey:
+		p.keys.Keys = p.station.world.Setup(p.id).Keys
+		p.keys.generation++
+	default:
+		if p.recondition(); p.machine != nil {
+			p.wakeBy(p.station.now) // its timers may now run at another rate
 		}
 	}
 }
 
-func (p *process) impair() {
-	p.impairment = p.station.director.Impairment(p.id)
+func (p *process) recondition() {
+	p.conditions = p.station.world.Conditions(p.id)
 	if p.disk != nil {
 		// A slow disk that is healed is not slow for the write under way either.
-		p.disk.syncAt = min(p.disk.syncAt, p.station.now+p.impairment.SyncDelay+slowestSync)
+		p.disk.syncAt = min(p.disk.syncAt, p.station.now+p.conditions.SyncDelay+slowestSync)
 	}
-	if p.impairment.Drift != 0 {
-		p.clock.SetDrift(p.station.now, p.impairment.Drift)
+	if p.conditions.Drift != 0 {
+		p.clock.SetDrift(p.station.now, p.conditions.Drift)
 	} else {
 		p.clock.SetDrift(p.station.now, p.crystal)
 	}
@@ -142,20 +139,14 @@ func (p *process) impair() {
 
 // kill is a loss of power: the harshest way to die.
 func (p *process) kill() {
-	s := p.station
-	s.note(history.Down, p.id)
-	if p.plant != nil {
-		s.Signal(equipment.Signal{Node: p.id, At: s.now, Kind: equipment.Stopped})
-	}
 	if p.disk != nil {
 		p.disk.losePower()
 	}
-	p.machine, p.agent, p.device, p.plant, p.socket, p.paused = nil, nil, nil, nil, nil, false
+	p.machine, p.agent, p.field, p.socket, p.inputs, p.paused = nil, nil, world.Field{}, nil, nil, false
 }
 
 // resume may run the node's timers before its socket is read, or after: a real one does either.
 func (p *process) resume() {
-	p.station.note(history.Resume, p.id)
 	if p.paused = false; p.station.random.IntN(2) == 0 {
 		p.step()
 	}
@@ -168,8 +159,8 @@ func (p *process) resume() {
 
 // wakeBy makes sure of a step no later than a time.
 func (p *process) wakeBy(at time.Duration) {
-	if p.due = min(p.due, at); p.due < p.alarm {
-		p.alarm = p.due
+	if p.due = min(p.due, at); max(p.due, p.station.now) < p.alarm {
+		p.alarm = max(p.due, p.station.now)
 		p.station.agenda.Add(p.alarm, task{process: p})
 	}
 }
@@ -190,18 +181,24 @@ func (p *process) ring() {
 
 func (p *process) step() {
 	now := p.station.now
+	for _, input := range p.inputs {
+		p.field.Take(p.clock.Read(now), input)
+	}
+	p.inputs = p.inputs[:0]
 	var next time.Duration
 	switch {
-	case p.plant != nil:
-		next = p.plant.Step(now, &p.clock)
-	case p.device != nil:
-		p.device.Advance(now)
-		next = p.clock.When(p.machine.Step(p.clock.Read(now)))
-		next = min(next, p.device.Due())
-	default:
+	case p.field.Plant != nil:
+		next = p.field.Plant.Step(now, &p.clock)
+	case p.disk != nil:
 		p.disk.finish()
 		next = p.clock.When(p.machine.Step(p.clock.Read(now)))
 		next = min(next, p.disk.due())
+	default:
+		next = p.clock.When(p.machine.Step(p.clock.Read(now)))
+	}
+	p.noteBeliefs()
+	if len(p.inputs) > 0 {
+		next = now
 	}
 	if p.spins++; next > now {
 		p.spins = 0
@@ -212,19 +209,34 @@ func (p *process) step() {
 	p.wakeBy(max(next, now))
 }
 
+// command passes a command to the node's device, and the answer to this life of the node and no later one.
+func (p *process) command(c world.Command) {
+	s, life := p.station, p.machine
+	if c.Late(p.clock.Read(s.now)) {
+		p.give(world.Reply{Outcome: device.Refused})
+		return
+	}
+	s.world.Do(p.id, s.now, c, func(answer world.Reply) {
+		if p.machine == life {
+			p.give(answer)
+		}
+	})
+}
+
+// give has the node take a reply at its next step.
+func (p *process) give(r world.Reply) {
+	if p.machine != nil {
+		p.inputs = append(p.inputs, r)
+		p.wakeBy(p.station.now)
+	}
+}
+
 // Emit records what the node says.
 func (p *process) Emit(event node.Event) {
 	s := p.station
-	if _, adopted := event.(node.Adopted); adopted && !p.adopted {
-		p.adopted = true
-		s.waiting--
-	}
-	if _, recovered := event.(node.Recovered); recovered {
-		p.recovered = true
-	}
-	s.director.Observe(p.id, event)
 	var kept bool
-	if s.record, kept = history.FromEvent(s.now, p.id, event); kept {
-		s.Add(&s.record)
+	if s.record, kept = history.FromEvent(s.now, p.id, event); kept && world.Trusted(&s.record, p.field.Plant != nil) {
+		s.world.Observe(&s.record)
+		s.world.Add(&s.record)
 	}
 }

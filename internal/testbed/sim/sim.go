@@ -18,6 +18,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 	"github.com/epochrelay/epochrelay/internal/testbed/truegrid"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
 const (
@@ -29,11 +30,13 @@ const (
 
 // Options are the ways in which a run may differ from its scenario.
 type Options struct {
-	Control node.Control
+	Control history.Control
 	// Dir, if set, gets the grid, the plan, the history and the report.
 	Dir string
 	// Quick replaces Ed25519 by a hash, for searches.
 	Quick bool
+	// Leases records each relay's true deadline, so that the checker can judge their order.
+	Leases bool
 	// SlowRelays is passed on to the checker.
 	SlowRelays bool
 	// Sluggishness is the longest that a node reads datagrams before it acts on them. With
@@ -81,15 +84,11 @@ func newRun(t *timeline.Timeline, options Options) (*run, error) {
 
 func (r *run) header() *history.Header {
 	h := r.timeline.Header(r.Control)
-	h.Virtual, h.Breaker, h.LaterKeys = true, truegrid.Breaker, map[node.ID][]history.Hash{}
-	for _, keyring := range r.keyrings {
-		for name, key := range keyring.public {
-			if name.later {
-				h.LaterKeys[name.id] = []history.Hash{history.Hash(key)}
-			} else {
-				h.Keys[name.id] = history.Hash(key)
-			}
-		}
+	h.Virtual, h.Breaker = true, truegrid.Breaker
+	for _, station := range r.timeline.Stations {
+		world.ListKeys(h, r.timeline, station, func(id node.ID, number int) history.Hash {
+			return history.Hash(r.keyrings[station.Index].public[keyName{id, number}])
+		})
 	}
 	return h
 }
@@ -114,7 +113,7 @@ func (r *run) play(ctx context.Context, sinks []history.Sink) error {
 	}
 	for _, s := range r.stations {
 		s.close()
-		if err := s.operator.unfinished(); err != nil {
+		if err := s.world.Unfinished(); err != nil {
 			return err
 		}
 	}
@@ -128,8 +127,9 @@ func (r *run) launch(i int, sink history.Sink) error {
 		return err
 	}
 	r.stations[i] = s
-	if err = s.advance(longestLaunch, func() bool { return s.waiting == 0 }); err == nil && s.waiting > 0 {
-		return fmt.Errorf("%d relays of substation %d held no epoch %v after launch", s.waiting, i, longestLaunch)
+	err = s.advance(longestLaunch, func() bool { return s.world.Waiting() == 0 || s.world.Err != nil })
+	if err = cmp.Or(err, s.world.Err); err == nil && s.world.Waiting() > 0 {
+		return fmt.Errorf("%d relays of substation %d held no epoch %v after launch", s.world.Waiting(), i, longestLaunch)
 	}
 	return err
 }
@@ -149,6 +149,9 @@ func (r *run) playOut(ctx context.Context, s *station) error {
 		r.progress.Unlock()
 	}
 	s.spent = s.cost
+	for _, p := range s.processes {
+		s.spent.AddNode(0, p.relayBytes)
+	}
 	return s.advance(end+timeline.RunOut, nil)
 }
 

@@ -6,18 +6,19 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/check"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/sim"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
-const substation = "feeders = 4; relays = 48; sites = 24; seed = 7"
+const substation = "feeders = 4; relays = 48; sites = 24; seed = 7; every_group = true"
 
 // prepare takes a scenario's tables with "; " for the ends of lines.
 func prepare(t *testing.T, duration, grid string, events ...string) *timeline.Timeline {
@@ -80,21 +81,24 @@ func TestControlsAreCaught(t *testing.T) {
 	require.NoError(t, sound.Broken())
 	require.Less(t, sound.ClearingS.System, sound.ClearingS.Fixed)
 
-	for _, control := range []node.Control{node.Unordered, node.LoneFallback} {
+	for _, control := range []history.Control{history.Unordered, history.LoneFallback} {
 		require.False(t, play(t, storm, sim.Options{Quick: true, Control: control}).Promises.P1.Held, control)
 	}
-	fixed := play(t, storm, sim.Options{Quick: true, Control: node.AlwaysDefault})
+	broken := play(t, storm, sim.Options{Quick: true, Control: history.Unordered, Dir: t.TempDir()}).Promises.P1
+	require.Len(t, broken.Examples, 20)
+	require.Len(t, broken.Later, broken.Violations-20, "the page has every violation")
+	fixed := play(t, storm, sim.Options{Quick: true, Control: history.AlwaysDefault})
 	require.InDelta(t, 0, fixed.ClearingS.Gain(), 0.001)
 	require.Less(t, fixed.SwitchableRightShare, 0.5)
 
 	flood := prepare(t, "6s", substation, `kind = "churn"; for = "3s"; rate = 300`)
 	require.Less(t, play(t, flood, sim.Options{Quick: true}).SettleMs.All.P99, 100.0)
-	require.Greater(t, play(t, flood, sim.Options{Quick: true, Control: node.PerChange}).SettleMs.All.P99, 500.0)
+	require.Greater(t, play(t, flood, sim.Options{Quick: true, Control: history.PerChange}).SettleMs.All.P99, 500.0)
 }
 
 func TestCutOffRelaysFallBackAndCatchUp(t *testing.T) {
 	r := play(t, prepare(t, "100s", substation, `kind = "churn"; rate = 2`,
-		`kind = "partition"; at = "2s"; for = "8s"; every = "25s"; target = "relay"; count = 15`), sim.Options{Quick: true})
+		`kind = "partition"; at = "2s"; for = "8s"; every = "25s"; target = "relay"; leased = true; count = 15`), sim.Options{Quick: true})
 	require.NoError(t, r.Broken())
 	require.Greater(t, r.FallbackMs.Count, 20)
 	require.Less(t, r.FallbackMs.Max, 5000.0)
@@ -112,14 +116,49 @@ func TestClockStepsAndDriftCauseNoFallback(t *testing.T) {
 	require.Zero(t, r.Activity.Elections)
 }
 
-func TestLosingEveryDiskOfAZoneIsCaught(t *testing.T) {
-	r := play(t, prepare(t, "8s", "feeders = 1; relays = 8; sites = 4", `kind = "churn"; for = "2s"; rate = 20`,
-		`kind = "wipe"; at = "3s"; for = "1s"; target = "agent"; count = 3`), sim.Options{Quick: true})
-	require.False(t, r.Promises.P2.Held && r.Promises.P3.Held)
+func TestAZoneThatLosesEveryDiskIsBegunAgainAboveItsOldEpochs(t *testing.T) {
+	dir := t.TempDir()
+	r := play(t, prepare(t, "30s", "feeders = 1; relays = 8; sites = 4", `kind = "churn"; for = "20s"; rate = 20`,
+		`kind = "wipe"; at = "3s"; for = "1s"; target = "agent"; count = 3`), sim.Options{Dir: dir})
+	require.NoError(t, r.Broken())
+	var begun int
+	var highest, jump uint64
+	require.NoError(t, history.Read(history.StreamFile(dir, 0), func(r *history.Record) error {
+		if r.Kind == history.Begun {
+			begun++
+		} else if r.Kind == history.Certified && r.Epoch > highest {
+			if begun > 1 {
+				jump = max(jump, r.Epoch-highest)
+			}
+			highest = r.Epoch
+		}
+		return nil
+	}))
+	require.Greater(t, begun, 1)
+	require.Greater(t, jump, uint64(3e6), "the time of day, in microseconds")
+}
+
+func TestAScenarioStartsOnAnyNetwork(t *testing.T) {
+	tl := prepare(t, "10s", "feeders = 2; relays = 10; sites = 6; agents = 5", `kind = "churn"; rate = 5`)
+	tl.Scenario.Network = scenario.Network{Delay: 2 * time.Second, Jitter: 2 * time.Second, Reorder: 1, Loss: 0.9}
+	r := play(t, tl, sim.Options{Quick: true})
+	require.True(t, r.Promises.P1.Held)
+	require.Positive(t, r.SaveMs.Unfinished+r.SaveMs.Blocked, "the scenario's own network holds from time zero")
 }
 
 func TestFailuresAreCountedAcrossSubstations(t *testing.T) {
 	r := play(t, prepare(t, "4s", "feeders = 12; relays = 48; sites = 12",
 		"kind = 'kill'; target = 'leader'; count = 12; at = '1s'; for = '1s'", "kind = 'network'; delay = '3ms'; for = '1s'"), sim.Options{Quick: true})
 	require.Equal(t, 12+1, r.Activity.Failures)
+}
+
+func TestAddingASiteEndsNoLeaseAtAnotherSubstation(t *testing.T) {
+	const grid = `feeders = 8; relays = 48; sites = 24; seed = 7; [operation]; kind = "add_site"; at = "2s"`
+	r := play(t, prepare(t, "45s", grid, `kind = "churn"; rate = 20`), sim.Options{Quick: true})
+	require.NoError(t, r.Broken())
+	require.NotEmpty(t, r.Fallbacks.Listed)
+	for _, f := range r.Fallbacks.Listed {
+		require.Contains(t, []string{"F1", "F2", "F3", "F4"}, f.Zone)
+		require.Equal(t, report.AfterFailure, f.Cause)
+	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/testbed/rig"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
 const (
@@ -36,14 +36,14 @@ type note struct {
 	Now  time.Duration `json:"now,omitzero"`
 	Zero time.Duration `json:"zero,omitzero"`
 
-	News *rig.News `json:"news,omitzero"`
+	News *history.Record `json:"news,omitzero"`
 }
 
 // machine is a launch.Machine among others.
 type machine struct {
-	share *Share
-	index int
-	diary *diary
+	share  *Share
+	index  int
+	memory *memory
 	// ips has the machines that this one deals with.
 	ips    map[int]netip.Addr
 	listen netip.Addr
@@ -53,7 +53,7 @@ type machine struct {
 	socket host.Socket
 	inbox  *host.Inbox
 	begin  func(time.Duration)
-	hear   func(*rig.News)
+	hear   func(*history.Record)
 
 	ready    bool
 	children map[int]bool
@@ -63,8 +63,8 @@ type machine struct {
 	answered time.Duration
 }
 
-func (s *Share) newMachine(d *diary) (m *machine, err error) {
-	m = &machine{share: s, index: s.Index, diary: d, ips: map[int]netip.Addr{}, key: s.Secret.Derive("launchers"), children: map[int]bool{}}
+func (s *Share) newMachine(d *memory) (m *machine, err error) {
+	m = &machine{share: s, index: s.Index, memory: d, ips: map[int]netip.Addr{}, key: s.Secret.Derive("launchers"), children: map[int]bool{}}
 	for _, child := range s.children() {
 		m.children[child] = false
 	}
@@ -99,7 +99,7 @@ func (m *machine) Address(id node.ID) string {
 	return netip.AddrPortFrom(m.ips[place.Machine], uint16(place.Port)).String()
 }
 
-func (m *machine) Join(loop *host.Loop, begin func(time.Duration), hear func(*rig.News)) error {
+func (m *machine) Join(loop *host.Loop, begin func(time.Duration), hear func(*history.Record)) error {
 	m.loop, m.begin, m.hear, m.inbox = loop, begin, hear, host.NewInbox(node.MaxDatagram)
 	if m.index > 0 {
 		m.ask()
@@ -113,7 +113,7 @@ func (m *machine) Ready() {
 }
 
 // Tell sends an agent's news to the machines of its fellow agents.
-func (m *machine) Tell(news *rig.News) {
+func (m *machine) Tell(news *history.Record) {
 	tell := func() {
 		for i := 0; ; i++ {
 			place, ok := m.share.Placement[node.Agent(news.Node.Zone(), i)]
@@ -140,7 +140,7 @@ func (m *machine) allReady() bool {
 
 // decide has the first machine set time zero, once every machine is ready.
 func (m *machine) decide() {
-	if m.index > 0 || m.diary.Zero != 0 || !m.allReady() {
+	if m.index > 0 || m.memory.Zero != 0 || !m.allReady() {
 		return
 	}
 	zero := host.Now() + noticePerLevel
@@ -151,8 +151,8 @@ func (m *machine) decide() {
 }
 
 func (m *machine) setZero(own, parents time.Duration) {
-	m.diary.Zero, m.diary.ParentZero = own, parents
-	if err := m.diary.save(); err != nil {
+	m.memory.Zero, m.memory.ParentZero = own, parents
+	if err := m.memory.save(); err != nil {
 		m.loop.Stop(err)
 		return
 	}
@@ -161,7 +161,7 @@ func (m *machine) setZero(own, parents time.Duration) {
 
 func (m *machine) ask() {
 	every := askSeldom
-	if m.diary.Zero == 0 {
+	if m.memory.Zero == 0 {
 		every = askOften
 	}
 	m.send(parentOf(m.index), note{Sent: host.Now(), Ready: m.allReady() && m.readings >= leastReadings})
@@ -174,19 +174,19 @@ func (m *machine) take(n *note) {
 	case n.News != nil:
 		m.hear(n.News)
 	case child:
-		m.send(n.From, note{Sent: n.Sent, Now: now, Zero: m.diary.Zero})
+		m.send(n.From, note{Sent: n.Sent, Now: now, Zero: m.memory.Zero})
 		m.children[n.From] = n.Ready
 		m.decide()
-	case m.index > 0 && n.From == parentOf(m.index) && n.Sent > max(m.answered, m.diary.Launched) && n.Sent <= now:
+	case m.index > 0 && n.From == parentOf(m.index) && n.Sent > max(m.answered, m.memory.Launched) && n.Sent <= now:
 		r := reading{Sent: n.Sent, Parent: n.Now, Received: now}
-		if err := m.diary.note(r); err != nil {
+		if err := m.memory.note(r); err != nil {
 			m.loop.Stop(err)
 		}
 		aged := m.best.roundTrip() + time.Duration(2*driftAllowed*float64(now-m.best.Received))
 		if m.answered, m.readings = n.Sent, m.readings+1; m.readings == 1 || r.roundTrip() < aged {
 			m.best = r
 		}
-		if n.Zero != 0 && m.diary.Zero == 0 {
+		if n.Zero != 0 && m.memory.Zero == 0 {
 			m.setZero(n.Zero-m.best.ahead(), n.Zero)
 		}
 	}

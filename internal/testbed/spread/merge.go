@@ -1,18 +1,11 @@
 package spread
 
 import (
-	"compress/gzip"
-	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -92,53 +85,22 @@ func (r *Run) Merge(shares []Finished, out string) (*report.Report, *launch.Reco
 		return nil, nil, err
 	}
 	t := timeline.New(r.Scenario, g, p)
-	work, err := launch.OpenWork(out, true)
-	if err != nil {
+	if err := t.Save(out); err != nil {
 		return nil, nil, err
 	}
-	defer work.Close()
 	recording := &launch.Recording{
-		Header: launch.Header(t, r.Options.Control, r.Secret), Plan: t.Plan,
+		Header: launch.Header(t, &r.Options, r.Secret), Plan: t.Plan,
 		Zero: shares[0].Zero, Length: r.Scenario.Duration, Usage: launch.Usage{},
 	}
-	recording.Header.Machines = clocks(shares)
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	workers.Go(func() error { return t.Save(out) })
+	if recording.Header.Machines = clocks(shares); r.Version == oldest {
+		recording.Header.Version = 1
+	}
 	for i, share := range shares {
-		raw := history.Raw{Path: filepath.Join(work.Dir, share.Machine+".jsonl"), Machine: i}
-		recording.Files = append(recording.Files, raw)
-		workers.Go(func() error { return unpack(share.history, raw.Path) })
+		recording.Files = append(recording.Files, history.Raw{Path: share.history, Machine: i})
 		for role, used := range share.Usage {
 			recording.Usage.Add(role, used)
 		}
 	}
-	if err := workers.Wait(); err != nil {
-		return nil, nil, err
-	}
-	verdict, err := recording.Judge(out, work.Dir)
-	if err != nil {
-		return nil, nil, err
-	}
-	return verdict, recording, work.Remove()
-}
-
-func unpack(from, to string) error {
-	packed, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = packed.Close() }()
-	plain, err := os.Create(to)
-	if err != nil {
-		return err
-	}
-	reader, err := gzip.NewReader(packed)
-	if err == nil {
-		_, err = io.Copy(plain, reader)
-	}
-	if err = errors.Join(err, plain.Close()); err != nil {
-		return fmt.Errorf("%s: %w", from, err)
-	}
-	return nil
+	verdict, err := recording.Judge(out)
+	return verdict, recording, err
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -28,9 +29,16 @@ type Folders struct{ Out, Data string }
 // Play runs a machine's share, and leaves its history in two files. Started again after the machine
 // lost power, it joins the scenario where that has got to or, if it is over, just writes those files.
 func (s *Share) Play(ctx context.Context, folders Folders, options launch.Options) error {
+	if s.Version != version {
+		return errors.New("this run was prepared by an older release: prepare it again")
+	}
 	name := s.Machines[s.Index].Name
 	result := filepath.Join(folders.Out, name)
 	if done := new(Summary); files.ReadJSON(result+summarySuffix, done) == nil && done.Run == s.name() {
+		if work, err := launch.OpenWork(folders.Out, false); err == nil {
+			_ = work.Remove() // with any keys that a kill left
+			work.Close()
+		}
 		return fmt.Errorf("%s has already played its share into %s; another run needs a new --out", name, folders.Out)
 	}
 	summary, earlier, err := s.recall(folders.Out, name)
@@ -42,14 +50,14 @@ func (s *Share) Play(ctx context.Context, folders Folders, options launch.Option
 		return err
 	}
 	defer work.Close()
-	d, err := openDiary(work.Dir, summary, earlier)
+	d, err := openMemory(work.Dir, summary, earlier)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = d.readings.Close() }()
 
-	options.Control, options.Pack = s.Options.Control, s.Options.Pack
-	share := &launch.Share{Options: options, Secret: s.Secret, Dir: s.dir, Work: work, Zero: d.Zero}
+	options.Control, options.Pack, options.Devices = s.Options.Control, s.Options.Pack, s.Options.Devices
+	share := &launch.Share{Options: options, Secret: s.Secret, Work: work, Zero: d.Zero}
 	if share.Data, err = filepath.Abs(folders.Data); err != nil {
 		return err
 	}
@@ -71,7 +79,7 @@ func (s *Share) Play(ctx context.Context, folders Folders, options launch.Option
 	return work.Remove()
 }
 
-func (s *Share) play(ctx context.Context, share *launch.Share, d *diary) (launch.Usage, error) {
+func (s *Share) play(ctx context.Context, share *launch.Share, d *memory) (launch.Usage, error) {
 	m, err := s.newMachine(d)
 	if err != nil {
 		return nil, err
@@ -85,25 +93,22 @@ func (s *Share) play(ctx context.Context, share *launch.Share, d *diary) (launch
 }
 
 // packHistory joins the raw files, without the lines that a kill tore.
-func packHistory(work *launch.Work, path string) (err error) {
+func packHistory(work *launch.Work, path string) error {
 	logs, err := work.Logs()
 	if err != nil {
 		return err
 	}
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	packed := gzip.NewWriter(file)
-	defer func() { err = errors.Join(err, packed.Close(), file.Close()) }()
-	for _, log := range logs {
-		text, err := os.ReadFile(log)
-		if err == nil {
-			_, err = packed.Write(text[:bytes.LastIndexByte(text, '\n')+1])
+	return files.Stream(path, files.Public, func(file io.Writer) error {
+		packed := gzip.NewWriter(file)
+		for _, log := range logs {
+			text, err := os.ReadFile(log)
+			if err == nil {
+				_, err = packed.Write(text[:bytes.LastIndexByte(text, '\n')+1])
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return packed.Close()
+	})
 }

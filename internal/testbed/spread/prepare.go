@@ -12,18 +12,20 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
 const (
 	// version covers the prepared run, a share's files and what launchers send each other.
-	version = 2
-	// runFile lies beside the grid and the plan. Only a merge reads those three.
-	runFile = "run.json"
-	// playFolder holds all that the machines read: a file for each, and one for each substation.
-	playFolder = "play"
+	version = 3
+	// oldest is the oldest whose played shares can still be merged. Their history is of version 1.
+	oldest = 2
+	// PlayFolder holds all that the machines read: a file for each, and one for each substation.
+	PlayFolder = "play"
 )
 
 // terms are what the whole run and each of its shares hold.
@@ -35,7 +37,7 @@ type terms struct {
 }
 
 func (t *terms) validate(path string) error {
-	if t.Version != version || t.Scenario == nil || t.Options.Pack < 1 {
+	if t.Version < oldest || t.Version > version || t.Scenario == nil || t.Options.Pack < 1 {
 		return fmt.Errorf("%s: not a whole run of version %d: prepare it again", path, version)
 	}
 	return nil
@@ -59,11 +61,14 @@ type Run struct {
 // Prepare writes into dir all that the machines of an inventory need to play a timeline.
 func Prepare(t *timeline.Timeline, inv *inventory.Inventory, dir string, options launch.Options) error {
 	r := &Run{terms: terms{Version: version, Secret: launch.NewSecret(), Options: options, Scenario: t.Scenario}}
+	if t.Scenario.Operation.Kind != "" {
+		return fmt.Errorf("%s: [operation] is played only on one machine", t.Scenario.Path)
+	}
 	shares, err := deal(t, inv, r.terms)
 	if err != nil {
 		return err
 	}
-	play := filepath.Join(dir, playFolder)
+	play := filepath.Join(dir, PlayFolder)
 	if err := t.Save(dir); err != nil {
 		return err
 	}
@@ -79,12 +84,12 @@ func Prepare(t *timeline.Timeline, inv *inventory.Inventory, dir string, options
 			return err
 		}
 	}
-	return files.ReplaceJSON(filepath.Join(dir, runFile), r, files.Secret)
+	return files.ReplaceJSON(filepath.Join(dir, history.PreparedFile), r, files.Secret)
 }
 
 // Load reads a prepared run.
 func Load(dir string) (*Run, error) {
-	r, path := &Run{dir: dir}, filepath.Join(dir, runFile)
+	r, path := &Run{dir: dir}, filepath.Join(dir, history.PreparedFile)
 	if err := files.ReadJSON(path, r); err != nil {
 		return nil, fmt.Errorf("%s holds no prepared run: %w", dir, err)
 	}
@@ -95,7 +100,7 @@ func Load(dir string) (*Run, error) {
 func deal(t *timeline.Timeline, inv *inventory.Inventory, common terms) ([]*Share, error) {
 	var stations [][]node.ID
 	for _, station := range t.Stations {
-		stations = append(stations, station.Nodes())
+		stations = append(stations, world.Nodes(station))
 	}
 	placement, err := inv.Place(stations)
 	if err != nil {

@@ -1,6 +1,8 @@
 package spread
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +38,17 @@ func TestVersion2MachinesStillReadTheirFiles(t *testing.T) {
 
 	_, err = LoadShare(sample, "m4")
 	require.ErrorContains(t, err, `a machine named "m4"`)
+}
+
+func TestAShareThatIsCutShortIsRefused(t *testing.T) {
+	run, err := Load(sample)
+	require.NoError(t, err)
+	shares, err := run.Find([]string{"testdata/v2/shares"})
+	require.NoError(t, err)
+	whole, err := os.ReadFile(shares[0].history)
+	require.NoError(t, err)
+	shares[0].history = filepath.Join(t.TempDir(), "cut"+historySuffix)
+	require.NoError(t, os.WriteFile(shares[0].history, whole[:len(whole)-4], 0o600))
+	_, _, err = run.Merge(shares, t.TempDir())
+	require.ErrorContains(t, err, "cut"+historySuffix)
 }

@@ -27,7 +27,7 @@ type Share struct {
 }
 
 func shareFile(prepared, machine string) string {
-	return filepath.Join(prepared, playFolder, "machine-"+machine+".json.gz")
+	return filepath.Join(prepared, PlayFolder, "machine-"+machine+".json.gz")
 }
 
 // newShare starts with a machine and its neighbours in the tree of clocks.

@@ -11,8 +11,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
-// Action is one thing that happens. Exactly one of its pointers is set: an Upset is for a
-// Director, and the others are for the simulated grid.
+// Action is one thing that happens. Exactly one of its pointers is set: an Order or a Failure
+// is for the world, and the others are for its grid.
 type Action struct {
 	// At counts from the scenario's start.
 	At       time.Duration
@@ -21,7 +21,8 @@ type Action struct {
 	Transfer *Transfer
 	Opening  *Opening
 	Fault    *Fault
-	Upset    *Upset
+	Order    *Order
+	Failure  *Failure
 }
 
 // SiteChange gives what a site would now do if nothing held it back.
@@ -44,6 +45,17 @@ type Transfer struct {
 	Pick   float64
 	For    time.Duration
 	ByHand bool
+	// Returns has an island's own controller close its boundary at the end, with no permit.
+	Returns bool
+	// Restores picks among the ties that restore a feeder. Island, if set, is the switch that is asked.
+	Restores bool
+	Island   node.ID
+}
+
+// Order is an operator's, for a zone's mode.
+type Order struct {
+	Zone int
+	Mode string
 }
 
 // Opening is a relay's breaker opened by hand, and closed again after For.
@@ -63,8 +75,8 @@ type Fault struct {
 	Lag      float64
 }
 
-// Upset is the start or the end of a fault of a node, its disk, its clock or the network.
-type Upset struct {
+// Failure is the start or the end of a fault of a node, its disk, its clock or the network.
+type Failure struct {
 	// Number pairs an end with its start, within one stream.
 	Number int
 	End    bool

@@ -69,7 +69,7 @@ func LoadStations(dir string, s *scenario.Scenario, stations []int) (*Timeline, 
 // PartialPlan returns the stations' zones and sites in their places in the plan. The rest is blank.
 func (t *Timeline) PartialPlan() *plan.Plan {
 	u := &t.utility
-	p := &plan.Plan{Version: plan.Version, Digest: u.PlanDigest, Zones: make([]*plan.Zone, u.Zones), Sites: make([]plan.Site, u.Sources+u.Transfers)}
+	p := &plan.Plan{Version: plan.Version, Digest: u.PlanDigest, Zones: make([]*plan.Zone, u.Zones), Sites: make([]plan.Site, u.sites())}
 	for _, s := range t.Stations {
 		for _, zone := range s.Zones {
 			p.Zones[zone.Index] = zone

@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"os"
 	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -10,32 +9,32 @@ import (
 
 // Header returns what the scenario, the grid and the plan say of a run. The driver adds
 // its keys, its clocks and the breaker time.
-func (t *Timeline) Header(control node.Control) *history.Header {
+func (t *Timeline) Header(control history.Control) *history.Header {
 	s := t.Scenario
 	h := &history.Header{
 		Version: history.Version, Scenario: s.Name, Seed: int64(s.Seed), Control: control, Plan: t.Plan.Digest,
-		Network: history.Network(s.Network), Duration: s.Duration, Parts: t.Parts(), Keys: map[node.ID]history.Hash{},
+		Network: s.Network, Duration: s.Duration, Parts: t.Parts(), Keys: map[node.ID]history.Hash{},
+		LaterKeys: map[node.ID][]history.Hash{},
 	}
 	if next := s.Operation.Next; next != nil {
 		h.NextPlan = next.Digest
 	}
+	for i := range t.Plan.Sites {
+		if t.Remote(&t.Plan.Sites[i]) {
+			h.Remote = append(h.Remote, node.Site(i))
+		}
+	}
 	for i := range t.grid.Sites {
 		h.SiteKW = append(h.SiteKW, t.grid.Sites[i].KVA)
+		if t.grid.Sites[i].Rotating() {
+			h.Rotating = append(h.Rotating, node.Site(i))
+		}
 	}
 	return h
 }
 
-// Save writes the grid and the plan into a run's directory. It removes the report of an
-// earlier run, which a failure would otherwise leave beside the new history.
+// Save writes the grid and the plan into a run's directory.
 func (t *Timeline) Save(dir string) error {
-	if err := os.MkdirAll(dir, 0o750); err != nil {
-		return err
-	}
-	for _, name := range []string{history.ReportFile, history.PageFile} {
-		if err := os.Remove(filepath.Join(dir, name)); err != nil && !os.IsNotExist(err) {
-			return err
-		}
-	}
 	if err := t.grid.WriteFile(filepath.Join(dir, history.GridFile)); err != nil {
 		return err
 	}

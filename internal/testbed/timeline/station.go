@@ -13,12 +13,14 @@ type Station struct {
 	Index int `json:"index"`
 	// Part may be of a grid that holds this station alone, so its indexes are not those of nodes.
 	Part *grid.Part `json:"-"`
-	// Zones follows the part's feeders, and Sites its sites and then its transfers.
+	// Zones follows the part's feeders, and Sites its sites, its transfers and then any islands.
 	Zones []*plan.Zone `json:"zones"`
 	Sites []plan.Site  `json:"sites"`
 	// FirstRelay and FirstAgent count, for each zone, those of all the utility's zones before it.
 	FirstRelay []int `json:"first_relay"`
 	FirstAgent []int `json:"first_agent"`
+	// Before counts what the stations before this one have, as utility.Having does for all.
+	Before map[string]int `json:"before,omitempty"`
 	// Shaded lists the sites that each cloud front passes over.
 	Shaded map[Dice][]Shaded `json:"shaded"`
 
@@ -53,6 +55,11 @@ func split(g *grid.Grid, p, next *plan.Plan) []*Station {
 		for _, transfer := range part.Transfers {
 			s.Sites = append(s.Sites, p.Sites[len(g.Sites)+transfer])
 		}
+		for _, island := range part.Islands {
+			if index := len(g.Sites) + len(g.Transfers) + island; index < len(p.Sites) {
+				s.Sites = append(s.Sites, p.Sites[index])
+			}
+		}
 		stations[i] = s
 	}
 	return stations
@@ -68,31 +75,22 @@ func (s *Station) Zone(index int) *plan.Zone {
 	return nil
 }
 
+// Adds reports whether a site is connected only with the next plan.
+func (s *Station) Adds(site *plan.Site) bool {
+	return s.Next != nil && len(site.Zones) == 0 && len(s.Next.Sites[site.Index].Zones) > 0
+}
+
 // Nodes lists the station's agents and relays, zone by zone, then its sites.
 func (s *Station) Nodes() []node.ID {
 	var nodes []node.ID
 	for _, zone := range s.Zones {
-		nodes = append(append(nodes, agents(zone)...), relays(zone)...)
+		nodes = append(append(nodes, node.Agents(zone)...), node.Relays(zone)...)
 	}
 	return append(nodes, sites(s.Sites)...)
 }
 
 // sources are the sites that are not transfers.
 func (s *Station) sources() []plan.Site { return s.Sites[:len(s.Part.Sites)] }
-
-func agents(zone *plan.Zone) (ids []node.ID) {
-	for i := range zone.Agents {
-		ids = append(ids, node.Agent(zone.Index, i))
-	}
-	return ids
-}
-
-func relays(zone *plan.Zone) (ids []node.ID) {
-	for i := range zone.Relays {
-		ids = append(ids, node.Relay(zone.Index, i))
-	}
-	return ids
-}
 
 func sites(list []plan.Site) (ids []node.ID) {
 	for i := range list {

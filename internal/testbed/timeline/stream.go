@@ -19,12 +19,12 @@ type Stream struct {
 	timeline *Timeline
 	station  *Station
 	// tasks make actions, and further tasks.
-	tasks  Agenda[func()]
-	now    time.Duration
-	ready  []Action
-	sites  []weather
-	load   LoadChange
-	upsets int
+	tasks    Agenda[func()]
+	now      time.Duration
+	ready    []Action
+	sites    []weather
+	load     LoadChange
+	failures int
 }
 
 // weather is what events have done to one of the station's sites. They overlap: a cloud
@@ -76,11 +76,11 @@ func (t *Timeline) Stream(station *Station) *Stream {
 	return s
 }
 
-// Upsets is a stream of a station's upsets alone.
-func (t *Timeline) Upsets(station *Station) *Stream {
+// Failures is a stream of a station's failures and orders alone.
+func (t *Timeline) Failures(station *Station) *Stream {
 	s := &Stream{timeline: t, station: station}
 	for i := range t.Scenario.Events {
-		if e := &t.Scenario.Events[i]; e.Target != "" || e.Kind == scenario.NetworkFault {
+		if e := &t.Scenario.Events[i]; e.Target != "" || e.Kind == scenario.NetworkFault || e.Kind == scenario.Mode {
 			s.repeat(i, 0)
 		}
 	}
@@ -119,6 +119,9 @@ func (s *Stream) occurrence(index, number int) *occurrence {
 
 func (s *Stream) repeat(index, number int) {
 	o := s.occurrence(index, number)
+	if o.On != "" {
+		return // it is one of the Aims
+	}
 	s.tasks.Add(o.start, func() {
 		switch o.Kind {
 		case scenario.Churn:
@@ -129,7 +132,13 @@ func (s *Stream) repeat(index, number int) {
 			s.day(o)
 		case scenario.MassTrip:
 			s.massTrip(o)
-		case scenario.Switching:
+		case scenario.Mode:
+			s.orderMode(o)
+		case scenario.Island:
+			s.formIslands(o)
+		case scenario.Machines:
+			s.toggleMachines(o)
+		case scenario.Switching, scenario.Restoration:
 			s.switching(o)
 		case scenario.OpenSwitch:
 			s.openSwitches(o)
@@ -138,7 +147,7 @@ func (s *Stream) repeat(index, number int) {
 		case scenario.ShortCircuit:
 			s.shortCircuits(o)
 		default:
-			s.upset(o)
+			s.fail(o)
 		}
 		if o.Every > 0 {
 			s.repeat(index, number+1)

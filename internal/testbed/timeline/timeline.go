@@ -36,6 +36,10 @@ type utility struct {
 	Relays     int    `json:"relays"`
 	Sources    int    `json:"sources"`
 	Transfers  int    `json:"transfers"`
+	// Switches counts the islands that the plan has a switch for.
+	Switches int `json:"switches,omitempty"`
+	// Having counts the zones with each mode that can be ordered, the islands and the machines.
+	Having map[string]int `json:"having,omitempty"`
 	// SpareDisks is how many agents make up a minority of every zone.
 	SpareDisks int     `json:"spare_disks"`
 	LineKm     float64 `json:"line_km"`
@@ -49,6 +53,10 @@ func New(s *scenario.Scenario, g *grid.Grid, p *plan.Plan) *Timeline {
 	t.utility = utility{
 		PlanDigest: p.Digest, Stations: len(t.Stations), Zones: len(g.Feeders), Relays: len(g.Relays),
 		Sources: len(g.Sites), Transfers: len(g.Transfers), ZipfSum: map[int]float64{},
+		Switches: max(0, len(p.Sites)-len(g.Sites)-len(g.Transfers)), Having: map[string]int{},
+	}
+	for _, station := range t.Stations {
+		t.utility.count(station)
 	}
 	for i := range g.Lines {
 		t.utility.LineKm += g.Lines[i].LengthKm
@@ -72,8 +80,11 @@ func New(s *scenario.Scenario, g *grid.Grid, p *plan.Plan) *Timeline {
 func (t *Timeline) Lasting(length time.Duration) *Timeline {
 	s := *t.Scenario
 	s.Duration = length
-	return New(&s, t.grid, t.Plan)
+	return t.Playing(&s)
 }
+
+// Playing returns the timeline of another scenario on the same grid and plan.
+func (t *Timeline) Playing(s *scenario.Scenario) *Timeline { return New(s, t.grid, t.Plan) }
 
 // Parts lists each station's zones, for the history's header.
 func (t *Timeline) Parts() [][]int {
@@ -84,4 +95,23 @@ func (t *Timeline) Parts() [][]int {
 	return parts
 }
 
+func (u *utility) sites() int { return u.Sources + u.Transfers + u.Switches }
+
 func zipfWeight(rank int, skew float64) float64 { return math.Pow(float64(rank+1), -skew) }
+
+// Remote reports whether a site's status comes from an operator. Any other site has an inverter.
+func (t *Timeline) Remote(site *plan.Site) bool {
+	if site.Transfer {
+		return site.Control != plan.Switched
+	}
+	return t.drawnRemote(site)
+}
+
+// Attended reports whether an operator works a switch, by what its node answers.
+func (t *Timeline) Attended(site *plan.Site) bool {
+	return site.Control == plan.Switched && t.drawnRemote(site)
+}
+
+func (t *Timeline) drawnRemote(site *plan.Site) bool {
+	return t.dice.For(-13).For(site.Index).share() < t.Scenario.Grid.Remote
+}

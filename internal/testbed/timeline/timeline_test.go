@@ -11,9 +11,10 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
 // draw returns the timeline of some events on three substations. It needs no real plan.
@@ -117,16 +118,16 @@ func TestTargets(t *testing.T) {
 	} {
 		nodes, zones := map[node.ID]bool{}, map[int]bool{}
 		for _, a := range actions(t, draw(t, fields)) {
-			nodes[a.Upset.Node], zones[a.Upset.Node.Zone()] = true, true
+			nodes[a.Failure.Node], zones[a.Failure.Node.Zone()] = true, true
 		}
 		require.Equal(t, want, [2]int{len(nodes), len(zones)}, fields)
 	}
 }
 
 func TestDirector(t *testing.T) {
-	d := timeline.NewDirector(draw(t).Stations[0], scenario.Network{})
+	d := world.NewDirector(draw(t).Stations[0], scenario.Network{})
 	apply := func(number int, kind scenario.Kind, target scenario.Target, id node.ID) (said []string) {
-		_, orders := d.Apply(timeline.Upset{Number: number, End: kind == "", Event: &scenario.Event{Kind: kind, Target: target}, Node: id})
+		_, orders := d.Apply(timeline.Failure{Number: number, End: kind == "", Event: &scenario.Event{Kind: kind, Target: target}, Node: id})
 		for _, o := range orders {
 			said = append(said, string(o.Verb)+" "+o.Node.String())
 		}
@@ -135,22 +136,22 @@ func TestDirector(t *testing.T) {
 	end := func(number int) []string { return apply(number, "", "", 0) }
 	first, second := node.Agent(0, 0), node.Agent(0, 1)
 
-	d.Observe(second, node.Elected{Term: 2})
+	d.Observe(&history.Record{Node: second, Kind: history.Elected, Term: 2})
 	require.Equal(t, []string{"pause a0.1"}, apply(1, scenario.Pause, scenario.Leader, first))
 	require.Equal(t, []string{"kill a0.1", "wipe a0.1"}, apply(2, scenario.Wipe, scenario.Agent, second))
-	d.Observe(first, node.Elected{Term: 3})
+	d.Observe(&history.Record{Node: first, Kind: history.Elected, Term: 3})
 	require.Equal(t, []string{"start a0.1", "pause a0.1"}, end(2))
 	require.Equal(t, []string{"resume a0.1"}, end(1))
 
 	require.Equal(t, []string{"kill a0.0"}, apply(3, scenario.Wipe, scenario.Agent, first), "a second lost disk is past the assumption")
-	d.Observe(second, node.Recovered{})
+	d.Observe(&history.Record{Node: second, Kind: history.Recovered})
 	require.Equal(t, []string{"roll_back a0.0"}, apply(4, scenario.StaleDisk, scenario.Agent, first))
 	require.Empty(t, end(3))
 
 	require.Len(t, apply(5, scenario.Partition, scenario.Zone, first), 3)
-	require.Equal(t, equipment.CutOutsiders, d.Impairment(second).In)
+	require.Equal(t, world.CutOutsiders, d.Conditions(second).In)
 	end(5)
-	require.Zero(t, d.Impairment(second))
+	require.Zero(t, d.Conditions(second))
 }
 
 func TestAgendaIsAStableSort(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
 const (
@@ -57,7 +58,7 @@ func (s *Stream) massTrip(o *occurrence) {
 func (s *Stream) switching(o *occurrence) {
 	if own := len(s.station.Part.Transfers); own > 0 {
 		s.poisson(o, float64(own)/float64(s.timeline.utility.Transfers), func() {
-			s.emit(Action{Transfer: &Transfer{Pick: o.random.Float64(), For: s.untilUndone(o), ByHand: o.ByHand}})
+			s.emit(Action{Transfer: &Transfer{Pick: o.random.Float64(), For: s.untilUndone(o), ByHand: o.ByHand, Restores: o.Kind == scenario.Restoration}})
 		})
 	}
 }

@@ -90,7 +90,7 @@ var variants = []struct {
 
 func eachVariant(b *testing.B, measure func(*testing.B, *grid.Grid, planner.Scheme)) {
 	for _, variant := range variants {
-		for _, seed := range heldOutSeeds {
+		for seed := *firstSeed; seed < *firstSeed+5; seed++ {
 			b.Run(fmt.Sprintf("%s/seed=%d", variant.name, seed), func(b *testing.B) {
 				shape := larkspur(seed)
 				variant.change(&shape)

@@ -1,188 +1,179 @@
 package trial
 
 import (
+	"cmp"
 	"fmt"
 	"math"
-	"math/cmplx"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 const (
-	marginS        = 0.3
-	faultsPerState = 10
-	// mostFindings bounds how many of each kind are kept in words.
-	mostFindings = 3
+	marginS = 0.3
+	// breakerS is what the margin allows a breaker, and roundingS what sums of settings may be out by.
+	breakerS, roundingS = 0.083, 1e-9
+	// A line counts as part of a busbar up to jumperKm, or with a reactance of up to jumperOhm.
+	jumperKm, jumperOhm = 0.01, 0.005
 )
 
-// Verdict is what a search for broken margins found.
-type Verdict struct {
-	Faults int
-	// Combinations counts (fault, pair, primary's group, backup's group).
-	Combinations int
-	// LeastMarginS is net of the primary's blind time.
-	LeastMarginS float64
-	// Broken counts margins under 0.3 s, faults within reach cleared late, and pickups with no fault ahead.
-	Broken   int
-	Findings []string
+func (s *search) checkFault(at spot) {
+	line, path := &s.g.Lines[at.line], s.pathTo(at.section)
+	f := fault.Fault{Type: pick(s.Bench, fault.TypesOn(line)), Line: at.line, At: s.edgy(0, 1)}
+	var in stance
+	if relay := s.tree.Sections[at.section].Relay; relay != grid.None {
+		in = s.stances[s.g.Relays[relay].Feeder]
+	}
+	reachOhm := s.reachOhm(f.Type)
+	if in.whole() && in.out < 0 && f.Type.Grounded() {
+		reachOhm = max(reachOhm, in.GroundOhm)
+	}
+	f.Ohm = reachOhm * pick(s.Bench, []float64{s.edgy(0, 1), math.Pow(s.edgy(0, 0.5), 2), math.Pow(50, s.random.Float64())})
+	result := s.solver.Solve(f)
+	if len(s.state.Opened)+len(s.adrift) > 0 && !slices.ContainsFunc(result.Fault[:], func(amps complex128) bool { return protection.Magnitude(amps) > 1 }) {
+		return // nothing feeds it
+	}
+	if s.Faults++; in.Mode != nil {
+		s.InModes++
+	}
+	s.during = fmt.Sprintf("%v through %.3g ohm at %.2f of %s", f.Type, f.Ohm, f.At, line.Name)
 
-	byKind map[string]int
-}
-
-// Search solves faults in random states. It favours the ends of every range, where bounds are
-// tight, and goes past the stated fault resistance, where one relay may see what another does not.
-func (b *Bench) Search(faults int) (Verdict, error) {
-	v := Verdict{LeastMarginS: math.Inf(1), byKind: map[string]int{}}
-	for v.Faults < faults {
-		if err := b.drawState(); err != nil {
-			return v, err
-		}
-		b.checkQuiet(&v, b.solver.Flow(), nil, "no fault")
-		for range faultsPerState {
-			b.checkFault(&v)
-		}
-	}
-	return v, nil
-}
-
-// edgy draws from a range, and half the time gives one of its ends.
-func (b *Bench) edgy(least, most float64) float64 {
-	return least + (most-least)*max(0, min(1, 2*b.random.Float64()-0.5))
-}
-
-func (b *Bench) drawState() error {
-	limits, r := &b.g.Limits, b.random
-	b.state.Load, b.state.SourcePU = b.edgy(limits.MinLoad, limits.MaxLoad), b.edgy(limits.MinSourcePU, limits.MaxSourcePU)
-	b.state.Outage, b.state.Transfers, b.state.Tripped, b.state.Opened = r.IntN(5) == 0, nil, nil, nil
-	connected, highest, dark := b.edgy(0, 1), 1+r.IntN(3), r.IntN(3) == 0
-	for _, index := range b.part.Sites {
-		site, kind := &b.plan.Sites[index], b.g.Sites[index].Kind
-		output := b.edgy(0, float64(site.Bands[r.IntN(min(highest, len(site.Bands)))]))
-		if kind == grid.Battery && r.IntN(2) == 0 {
-			output = -output
-		}
-		b.caps[index] = 1 // so that no hysteresis widens the envelope
-		b.setSite(index, plan.Status{Connected: r.Float64() < connected && (!dark || kind != grid.Solar), Output: int16(output)})
-	}
-	var busy []int
-	for _, i := range r.Perm(len(b.part.Transfers)) {
-		index := b.part.Transfers[i]
-		transfer, site := &b.g.Transfers[index], len(b.g.Sites)+index
-		b.caps[site] = 0
-		if r.IntN(4) > 0 || b.plan.Sites[site].Refused != "" || slices.Contains(busy, transfer.From) || slices.Contains(busy, transfer.To) {
-			continue
-		}
-		b.caps[site], busy = 1, append(busy, transfer.From, transfer.To)
-		if r.IntN(4) > 0 { // else permitted, and not made yet
-			b.state.Transfers = append(b.state.Transfers, index)
-		}
-	}
-	for r.IntN(4) == 0 {
-		b.state.Tripped = append(b.state.Tripped, b.part.Relays[r.IntN(len(b.part.Relays))])
-	}
-	if len(b.state.Tripped) == 0 && len(b.switches) > 0 && r.IntN(6) == 0 {
-		b.state.Opened = []int{b.switches[r.IntN(len(b.switches))]}
-	}
-	// Any line that has all its phases may be open too, even beside tripped breakers.
-	if line := b.part.Lines[b.openings.IntN(len(b.part.Lines))]; b.openings.IntN(8) == 0 && len(b.g.Lines[line].Nodes) >= 3 {
-		b.state.Opened = []int{line}
-	}
-	return b.apply()
-}
-
-func (b *Bench) checkFault(v *Verdict) {
-	at := b.spots[b.random.IntN(len(b.spots))]
-	types := fault.TypesOn(&b.g.Lines[at.line])
-	f := fault.Fault{Type: types[b.random.IntN(len(types))], Line: at.line, At: b.edgy(0, 1)}
-	switch f.Ohm = b.reachOhm(f.Type); b.random.IntN(3) {
-	case 0:
-		f.Ohm *= b.edgy(0, 1)
-	case 1:
-		f.Ohm *= math.Pow(b.edgy(0, 0.5), 2)
-	default:
-		f.Ohm *= math.Pow(50, b.random.Float64())
-	}
-	var path []int
-	for s := at.section; b.tree.Sections[s].Relay != grid.None; s = b.tree.Sections[s].Parent {
-		path = append(path, b.tree.Sections[s].Relay)
-	}
-	result := b.solver.Solve(f)
-	if cmplx.Abs(result.Fault[0])+cmplx.Abs(result.Fault[1])+cmplx.Abs(result.Fault[2]) < 1 {
-		return // behind an open breaker or switch
-	}
-	// An island's machines must clear its faults themselves, but no relay in it may trip out of turn.
-	island := slices.ContainsFunc(path, b.open)
-	v.Faults++
-	b.checkQuiet(v, result, path, f)
-	for i, primary := range path {
-		if i+1 < len(path) {
-			b.checkPair(v, result, [2]int{primary, path[i+1]}, f)
-		}
-		if limitS := [...]float64{b.g.Limits.PrimaryS, b.g.Limits.BackupS}; !island && i < len(limitS) && f.Ohm <= b.reachOhm(f.Type) {
-			relay := b.relay(primary)
-			if seconds := relay.Ladder[relay.Default()-1].Time(result.Relay(primary)); seconds > limitS[i] {
-				b.found(v, f, "%s takes %.2f s on its default", relay.Name, seconds)
+	// The first of clearS is the primary's time, and the second its backup's.
+	var clearS []float64
+	for i, d := range path {
+		clearS = append(clearS, d.group(d.most).Longest(result.Relay(d.index))+d.blindS)
+		// A recloser that saves fuses must still trail the relays beyond them, so the check goes on past a fuse.
+		for _, backup := range path[i+1:] {
+			if s.sudden && s.islandOf(at.section) != grid.None && s.tree.Sections[s.tree.OfRelay(backup.index)].Reversed {
+				break // the plan names these as given up
+			}
+			if s.checkPair(result, d, backup); !backup.group(1).IsFuse() {
+				break
 			}
 		}
 	}
-}
-
-func (b *Bench) open(relay int) bool {
-	return slices.Contains(b.state.Tripped, relay) || slices.Contains(b.state.Opened, b.g.Relays[relay].Line)
-}
-
-func (b *Bench) found(v *Verdict, during any, format string, args ...any) {
-	v.Broken++
-	if v.byKind[format]++; v.byKind[format] <= mostFindings {
-		s := &b.state
-		v.Findings = append(v.Findings, fmt.Sprintf(format, args...)+fmt.Sprintf("; %+v, load %.2f, source %.2f, outage %v, transfers %v, tripped %v, opened %v",
-			during, s.Load, s.SourcePU, s.Outage, s.Transfers, s.Tripped, s.Opened))
-	}
-}
-
-// checkQuiet checks that no relay off the fault's path picks up, on its most sensitive valid group.
-func (b *Bench) checkQuiet(v *Verdict, result *fault.Result, path []int, during any) {
-	for _, index := range b.part.Relays {
-		relay, group := b.relay(index), b.floor(index)
-		if currents := result.Relay(index); !slices.Contains(path, index) && !math.IsInf(relay.Ladder[group-1].Time(currents), 1) {
-			b.found(v, during, "%s picks up on group %d at %+v", relay.Name, group, currents)
-		}
-	}
-}
-
-// checkPair tries every two groups that the table allows, which covers every step of any switch.
-func (b *Bench) checkPair(v *Verdict, result *fault.Result, relays [2]int, f fault.Fault) {
-	primary, backup := b.relay(relays[0]), b.relay(relays[1])
-	zone := b.plan.Zones[b.g.Relays[relays[1]].Feeder]
-	pair := slices.IndexFunc(zone.Pairs, func(p plan.Pair) bool {
-		return p.PrimaryZone == b.g.Relays[relays[0]].Feeder && p.Primary == b.slots[relays[0]] && p.Backup == b.slots[relays[1]]
-	})
-	if pair < 0 {
-		b.found(v, f, "the plan has no pair for %s behind %s", backup.Name, primary.Name)
+	if !s.live(line.From) {
+		s.during += ", which only machines feed"
+		s.checkNeighbours(result, f, path, 0)
 		return
 	}
-	var blindS float64
-	if primary.Default() > 1 {
-		blindS = primary.SwitchTime.Seconds()
+	if s.sudden {
+		return
 	}
-	primaryA, backupA := result.Relay(relays[0]), result.Relay(relays[1])
-	for p := b.floor(relays[0]); p <= primary.Default(); p++ {
-		least, primaryS := b.floor(relays[1]), primary.Ladder[p-1].Time(primaryA)+blindS
-		if zone.Pairs[pair].Ordered {
-			least = max(least, b.tables[zone.Index].Least(pair, p))
+	if island := s.islandOf(at.section); island != grid.None {
+		clearS = append(clearS, s.g.Islands[island].Trips.Time(result.IslandInfeed(island)))
+		if len(path) > 0 && f.Ohm <= reachOhm && clearS[len(path)] < clearS[0]+marginS-roundingS {
+			s.found("the battery takes %.2f s, and %s %.2f s", clearS[len(path)], path[0].Name, clearS[0])
 		}
-		for g := least; g <= backup.Default(); g++ {
-			v.Combinations++
-			backupS := backup.Ladder[g-1].Time(backupA)
+		if len(path) == 0 && f.Ohm <= reachOhm {
+			s.checkMachines(result, island, clearS[0])
+		}
+	}
+	jumper := line.LengthKm <= jumperKm || line.LengthKm*s.g.Conductors[line.Conductor].XOhmPerKm[0][0] <= jumperOhm
+	switch {
+	case f.Ohm > reachOhm || line.Unprotected != "" || len(clearS) == 0 && jumper:
+	case len(clearS) == 0:
+		s.found("nothing covers the line")
+	case clearS[0] > s.g.Limits.PrimaryS+roundingS:
+		s.found("the primary takes %.2f s", clearS[0])
+	case len(path) > 1 && path[0].NoBackup == "" && !s.unbacked(at.section, path[0]) && f.Ohm <= s.reachOhm(f.Type) && clearS[1] > s.g.Limits.BackupS+roundingS:
+		s.found("%s takes %.2f s at %+.0f, as the backup of %s", path[1].Name, clearS[1], result.Relay(path[1].index), path[0].Name)
+	}
+	if len(clearS) > 0 {
+		s.checkNeighbours(result, f, path, clearS[0])
+	}
+}
+
+// checkMachines checks that each machine which an island does not shed stops in time, in a fault that only its battery clears.
+func (s *search) checkMachines(result *fault.Result, island int, batteryS float64) {
+	for _, index := range s.part.Sites {
+		site := &s.g.Sites[index]
+		if !site.Rotating() || !s.state.Sites[index].Connected || !s.live(site.Bus) || s.islandOf(s.tree.OfBus(site.Bus)) != island ||
+			slices.Contains(s.stances[s.g.Islands[island].Feeder].Sheds, index) {
+			continue
+		}
+		if seconds := min(site.Trips.Time(result.Infeed(index)), batteryS+site.Trips.RunOnS()); seconds > s.g.Limits.PrimaryS+roundingS {
+			s.found("%s feeds the fault for %.2f s", site.Name, seconds)
+		}
+	}
+}
+
+// checkNeighbours checks that no relay off a fault's path picks up. Where there is a machine, a capacitor or a grounding
+// bank, one may, if the fault is sure to be cleared, and it outwaits the longest that this may take, in all of its shots.
+func (s *search) checkNeighbours(result *fault.Result, f fault.Fault, path []*device, clearS float64) {
+	cleared := f.Ohm <= s.reachOhm(f.Type) || f.Type >= fault.ABG && f.Type <= fault.CAG
+	if island := s.islandOf(s.tree.OfLine(f.Line)); island != grid.None {
+		cleared = cleared || s.g.Islands[island].Trips.Time(result.IslandInfeed(island)) <= s.g.Limits.PrimaryS
+	}
+	s.eachTrip(result, s.live(s.g.Lines[f.Line].From), func(d *device, g plan.Group, seconds float64) {
+		switch {
+		case slices.Contains(path, d):
+		case !cleared || seconds < max(clearS, s.g.Limits.PrimaryS)+marginS-roundingS:
+			s.found("%s trips on group %d in %.2f s at %+.0f, for a neighbour's fault that lasts %.2f s", d.Name, g, seconds, result.Relay(d.index), clearS)
+		case len(path) > 0 && afterShots(path[0].group(path[0].most), d.group(g), result.Relay(path[0].index), result.Relay(d.index), breakerS) < breakerS:
+			s.found("%s trips on group %d over the shots of %s, for a neighbour's fault", d.Name, g, path[0].Name)
+		case len(s.backfeeds) == 0:
+			s.found("%s picks up on group %d at %+.0f, for a neighbour's fault", d.Name, g, result.Relay(d.index))
+		case !s.backfed(d):
+			s.unproven.during = s.during
+			s.unproven.found("%s picks up on group %d at %+.0f, for a neighbour's fault that nothing beyond it feeds", d.Name, g, result.Relay(d.index))
+		}
+	})
+}
+
+// checkPair tries every two groups that the plan allows, which covers every step of any switch.
+func (s *search) checkPair(result *fault.Result, primary, backup *device) {
+	primaryA, backupA := result.Relay(primary.index), result.Relay(backup.index)
+	_, changing := s.stances[backup.Feeder]
+	ordered := slices.IndexFunc(s.plan.Zones[backup.Feeder].Pairs, func(p plan.Pair) bool {
+		return p.Ordered && !changing && p.PrimaryZone == primary.Feeder && p.Primary == primary.slot && p.Backup == backup.slot
+	})
+	for p := primary.least; p <= primary.most; p++ {
+		least, primaryS, melts := backup.least, primary.group(p).Longest(primaryA)+primary.blindS, primary.group(p).IsFuse()
+		if ordered >= 0 {
+			least = max(least, s.tables[backup.Feeder].Least(ordered, p))
+		}
+		for g := least; g <= backup.most; g++ {
+			s.Combinations++
+			group, saved := backup.group(g), 0
+			if melts && backup.Fuses == grid.SaveFuses {
+				saved = group.FastShots()
+			}
+			backupS := group.Shortest(backupA, saved)
 			if math.IsInf(backupS, 1) {
 				continue
 			}
-			if v.LeastMarginS = min(v.LeastMarginS, backupS-primaryS); backupS-primaryS < marginS-1e-9 {
-				b.found(v, f, "%s on group %d at %+v trails %s on group %d at %+v by %.3f s", backup.Name, g, backupA, primary.Name, p, primaryA, backupS-primaryS)
+			if !melts {
+				s.LeastMarginS = min(s.LeastMarginS, backupS-primaryS)
+			}
+			needS := marginS + primary.SlowBreakerS()
+			if backupS < protection.LeastBackupS(primaryS, needS, melts, group.IsFuse())-roundingS {
+				s.found("%s on group %d at %+.0f trails %s on group %d at %+.0f by %.3f s", backup.Name, g, backupA, primary.Name, p, primaryA, backupS-primaryS)
+			} else if leftS := afterShots(primary.group(p), group, primaryA, backupA, cmp.Or(primary.BreakerS, breakerS)); leftS < needS-roundingS {
+				s.found("%s on group %d has %.3f s left after the shots of %s on group %d", backup.Name, g, leftS, primary.Name, p)
 			}
 		}
+	}
+}
+
+// afterShots plays a recloser's shots on a backup's timer, and gives the time that it has left at the last trip.
+func afterShots(primary, backup *protection.Settings, primaryA, backupA protection.Currents, breakerS float64) float64 {
+	if primary.Shots() == 1 {
+		return math.Inf(1)
+	}
+	var timer protection.Timer
+	slow, fast := primary.Slowest(), new(backup.Fastest()).Shot(0)
+	for trips := 0; ; trips++ {
+		timer.Apply(&fast, backupA)
+		timer.Advance(new(slow.Shot(trips)).Time(primaryA))
+		if trips+1 == slow.Shots() {
+			return timer.Remaining()
+		}
+		timer.Advance(breakerS)
+		timer.Apply(&fast, protection.Currents{})
+		timer.Advance(slow.Reclosing.OpenS[trips])
 	}
 }

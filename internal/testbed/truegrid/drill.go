@@ -2,12 +2,10 @@ package truegrid
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
@@ -20,17 +18,13 @@ func (g *Grid) Shade(now, length time.Duration) int {
 		start := now + length/4*time.Duration(i)/time.Duration(len(solar))
 		for sample, share := range light {
 			g.timers.Add(start+length*3/4*time.Duration(sample)/time.Duration(len(light)-1), func() {
-				if s.shade = 1 - share; s.shaded() != s.status {
-					g.change(s, s.shaded(), g.now)
+				if s.shade = 1 - share; s.offered() != s.status {
+					g.change(s, s.offered(), g.now)
 				}
 			})
 		}
 	}
 	return len(solar)
-}
-
-func (s *site) shaded() plan.Status {
-	return plan.Status{Connected: s.scripted.Connected, Output: int16(math.Round(float64(s.scripted.Output) * (1 - s.shade)))}
 }
 
 // Strike starts a fault on a feeder once the busbar is free, and calls tell with how it ended.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
@@ -16,32 +15,32 @@ import (
 // permissive keeps all that a grid puts out, and permits whatever a site wishes.
 type permissive struct {
 	records []history.Record
-	feeds   []equipment.Feed
+	feeds   []Feed
 }
 
 func (p *permissive) Add(r *history.Record) { p.records = append(p.records, *r) }
-func (p *permissive) Feed(f equipment.Feed) { p.feeds = append(p.feeds, f) }
+func (p *permissive) Feed(f Feed)           { p.feeds = append(p.feeds, f) }
 
-func playAlone(t *testing.T, tl *timeline.Timeline, at *timeline.Station) (*permissive, []timeline.Upset) {
+func playAlone(t *testing.T, tl *timeline.Timeline, at *timeline.Station) (*permissive, []timeline.Failure) {
 	out := new(permissive)
 	g, err := New(0, at, tl.Stream(at), out)
 	require.NoError(t, err)
 	for _, site := range at.Sites {
-		g.Signal(0, equipment.Signal{Node: node.Site(site.Index), Kind: equipment.Started})
+		g.Signal(0, &history.Record{Node: node.Site(site.Index), Kind: history.Start})
 	}
 	g.Begin(0)
 	for now, answered := time.Duration(0), 0; now != node.Never; now = g.Step(now) {
 		for ; answered < len(out.feeds); answered++ {
 			if f := out.feeds[answered]; f.Node.Role() == node.RoleSite {
-				g.Signal(now, equipment.Signal{Node: f.Node, Kind: equipment.Limited, Level: g.sites[f.Node].Top(), Seq: f.Seq})
+				g.Signal(now, &history.Record{Node: f.Node, Kind: history.Limited, Level: g.sites[f.Node].Top(), Seq: f.Seq})
 			}
 		}
 	}
-	var upsets []timeline.Upset
-	for stream := tl.Upsets(at); stream.Due() != node.Never; {
-		upsets = append(upsets, *stream.Take().Upset)
+	var failures []timeline.Failure
+	for stream := tl.Failures(at); stream.Due() != node.Never; {
+		failures = append(failures, *stream.Take().Failure)
 	}
-	return out, upsets
+	return out, failures
 }
 
 func TestAStationPlaysTheSameFromItsOwnFile(t *testing.T) {
@@ -66,11 +65,11 @@ event = [
 		require.NoError(t, err)
 		require.Len(t, alone.Stations[0].Part.Grid.Buses, len(station.Part.Buses))
 		require.Equal(t, station.Nodes(), alone.Stations[0].Nodes())
-		want, wantUpsets := playAlone(t, whole, station)
-		got, gotUpsets := playAlone(t, alone, alone.Stations[0])
+		want, wantFailures := playAlone(t, whole, station)
+		got, gotFailures := playAlone(t, alone, alone.Stations[0])
 		require.Equal(t, want, got)
-		require.Equal(t, wantUpsets, gotUpsets)
-		require.NotEmpty(t, gotUpsets)
+		require.Equal(t, wantFailures, gotFailures)
+		require.NotEmpty(t, gotFailures)
 		for _, r := range got.records {
 			kinds[r.Kind] = true
 		}

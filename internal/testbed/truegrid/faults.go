@@ -21,6 +21,8 @@ const (
 	// An aimed fault strikes within aimWindow of a change of group, while the relay is blind.
 	// Most come early in it, since on real processes the news of the change takes time too.
 	aimWindow = 4 * time.Millisecond
+	// switchingTime lets a node try its switch again, so that a queue of faults cannot hold it for ever.
+	switchingTime = 300 * time.Millisecond
 	// mostWaiting bounds the faults that queue for one busbar. More are dropped.
 	mostWaiting = 16
 )
@@ -30,6 +32,9 @@ type faults struct {
 	count   int
 	waiting []*waitingFault
 	burning *burningFault
+	// yield is set when a fault has kept a switch from moving. The next then waits until quietUntil.
+	yield      bool
+	quietUntil time.Duration
 }
 
 type waitingFault struct {
@@ -43,8 +48,8 @@ type waitingFault struct {
 
 type burningFault struct {
 	fault.Fault
-	number, section int
-	// path holds the relays from the fault up to the source.
+	number, section, zone int
+	// path holds the relays from the fault up to the source. Next to an island's battery there are none.
 	path     []*relay
 	recorded bool
 	struck   time.Duration
@@ -78,7 +83,8 @@ func (g *Grid) aimAt(r *relay) {
 // strike starts the first fault that is ready, if the busbar is free.
 func (g *Grid) strike() {
 	i := slices.IndexFunc(g.faults.waiting, func(w *waitingFault) bool { return w.ready })
-	if i < 0 || !g.calm() {
+	// The promises assume that a relay drops out between faults.
+	if i < 0 || !g.calm() || g.now < g.faults.quietUntil || slices.ContainsFunc(g.relays, func(r relay) bool { return r.pickedUp && !r.stirred() }) {
 		return
 	}
 	w := g.faults.waiting[i]
@@ -109,15 +115,15 @@ func (g *Grid) openBreaker(r *relay) {
 	g.tripped, g.stale = append(g.tripped, r), true
 	if f := g.faults.burning; f == nil {
 		g.reclose()
-	} else if slices.Contains(f.path, r) {
-		g.clear("")
+	} else {
+		g.isolate(f, "")
 	}
 }
 
 // clear ends the fault. Inverters behind the open breaker leave with it.
 func (g *Grid) clear(how string) {
 	f := g.faults.burning
-	g.out.Add(&history.Record{At: g.now, Kind: history.Cleared, ID: f.number, Zone: f.path[0].id.Zone(), Text: how})
+	g.out.Add(&history.Record{At: g.now, Kind: history.Cleared, ID: f.number, Zone: f.zone, Text: how})
 	if f.tell != nil {
 		f.tell(g.describe(f, how))
 	}
@@ -129,7 +135,16 @@ func (g *Grid) clear(how string) {
 func (g *Grid) reclose() {
 	g.timers.Add(g.now+deadTime, func() {
 		if g.faults.burning == nil {
-			g.tripped, g.stale = nil, true
+			if g.tripped, g.stale = nil, true; g.faults.yield {
+				g.faults.yield, g.faults.quietUntil = false, g.now+switchingTime
+				g.timers.Add(g.faults.quietUntil, func() {})
+			}
+			for _, t := range g.switches {
+				if t.stopped { // a battery starts its island again
+					t.stopped = false
+					g.arrange()
+				}
+			}
 		}
 	})
 }

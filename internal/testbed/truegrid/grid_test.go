@@ -7,10 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
@@ -20,14 +21,14 @@ import (
 type rig struct {
 	*Grid
 	records map[history.Kind][]history.Record
-	feeds   map[node.ID]equipment.Feed
+	feeds   map[node.ID]Feed
 }
 
 func (r *rig) Add(record *history.Record) {
 	r.records[record.Kind] = append(r.records[record.Kind], *record)
 }
 
-func (r *rig) Feed(f equipment.Feed) { r.feeds[f.Node] = f }
+func (r *rig) Feed(f Feed) { r.feeds[f.Node] = f }
 
 // newRig gives every relay one group, which picks up at pickupA.
 func newRig(t *testing.T, pickupA float64) *rig {
@@ -45,11 +46,11 @@ func newRig(t *testing.T, pickupA float64) *rig {
 		p.Sites = append(p.Sites, plan.Site{Index: i, Transfer: i >= len(g.Sites), Control: plan.Permit, Bands: []uint16{500, 1000}})
 	}
 	tl := timeline.New(s, g, p)
-	r := &rig{records: map[history.Kind][]history.Record{}, feeds: map[node.ID]equipment.Feed{}}
+	r := &rig{records: map[history.Kind][]history.Record{}, feeds: map[node.ID]Feed{}}
 	r.Grid, err = New(0, tl.Stations[0], tl.Stream(tl.Stations[0]), r)
 	require.NoError(t, err)
 	for id := range r.sites {
-		r.Signal(0, equipment.Signal{Node: id, Kind: equipment.Started})
+		r.Signal(0, &history.Record{Node: id, Kind: history.Start})
 	}
 	r.Step(0)
 	return r
@@ -68,8 +69,8 @@ func (r *rig) wait(d time.Duration) {
 	r.Step(until)
 }
 
-func (r *rig) say(id node.ID, kind equipment.SignalKind, seq uint64, level plan.Level) {
-	r.Signal(r.now, equipment.Signal{Node: id, At: r.now, Kind: kind, Seq: seq, Level: level})
+func (r *rig) say(id node.ID, kind history.Kind, seq uint64, level plan.Level) {
+	r.Signal(r.now, &history.Record{Node: id, At: r.now, Kind: kind, Seq: seq, Level: level})
 	r.Step(r.now)
 }
 
@@ -83,17 +84,17 @@ func TestOutputNeverRisesOnAStaleLimit(t *testing.T) {
 
 	seq := set(900)
 	require.Zero(t, giving())
-	r.say(id, equipment.Limited, seq, 2)
+	r.say(id, history.Limited, seq, 2)
 	require.InDelta(t, 0.9, giving(), 1e-9)
 
 	set(200)
 	require.InDelta(t, 0.2, giving(), 1e-9, "a fall is instant")
 	latest := set(800)
-	r.say(id, equipment.Limited, seq, 2)
+	r.say(id, history.Limited, seq, 2)
 	require.InDelta(t, 0.2, giving(), 1e-9, "the fall may have lowered its cap")
-	r.say(id, equipment.Limited, latest, 1)
+	r.say(id, history.Limited, latest, 1)
 	require.InDelta(t, 0.5, giving(), 1e-9)
-	r.say(id, equipment.Stopped, 0, 0)
+	r.say(id, history.Down, 0, 0)
 	require.Zero(t, r.state.Sites[0])
 }
 
@@ -106,11 +107,11 @@ func TestFaultBurnsUntilABreakerOnItsPathOpens(t *testing.T) {
 	primary, head := first.ShortCircuit.Path[0], first.ShortCircuit.Path[len(first.ShortCircuit.Path)-1]
 	require.Greater(t, r.feeds[head].Currents.Phase, 1000.0)
 
-	r.say(node.Relay(1-first.Zone, 0), equipment.Tripped, 0, 0)
+	r.say(node.Relay(1-first.Zone, 0), history.Trip, 0, 0)
 	r.wait(time.Second)
 	require.Empty(t, r.records[history.Cleared], "the other feeder's breaker clears nothing")
 
-	r.say(primary, equipment.Tripped, 0, 0)
+	r.say(primary, history.Trip, 0, 0)
 	r.wait(Breaker)
 	require.Equal(t, time.Second+Breaker, r.records[history.Cleared][0].At)
 	require.Zero(t, r.feeds[primary].Currents)
@@ -124,7 +125,7 @@ func TestAimedFaultStrikesBehindTheRelayThatSwitches(t *testing.T) {
 	r := newRig(t, 300)
 	r.do(timeline.Action{Fault: &timeline.Fault{Patience: time.Minute, Lag: 0.5}})
 	r.wait(time.Second)
-	r.say(node.Relay(1, 3), equipment.Switching, 0, 0)
+	r.say(node.Relay(1, 3), history.Active, 0, 0)
 	r.wait(time.Second)
 	require.Equal(t, time.Second+aimWindow/4, r.records[history.Fault][0].At)
 	require.Contains(t, r.records[history.Fault][0].ShortCircuit.Path, node.Relay(1, 3))
@@ -146,7 +147,7 @@ func TestLoadReachesARelayThatWouldPickUpOnIt(t *testing.T) {
 
 func TestTransferMovesOnlyUnderItsLimit(t *testing.T) {
 	r := newRig(t, 300)
-	id, ask := node.Site(r.transfers[0].site.Index), timeline.Action{Transfer: &timeline.Transfer{For: time.Second}}
+	id, ask := node.Site(r.switches[0].site.Index), timeline.Action{Transfer: &timeline.Transfer{For: time.Second}}
 	r.do(ask)
 	r.do(ask)
 	r.wait(2 * time.Second)
@@ -154,16 +155,62 @@ func TestTransferMovesOnlyUnderItsLimit(t *testing.T) {
 	require.Contains(t, r.records[history.Moved][0].Text, "withdrawn")
 
 	r.do(ask)
-	r.say(id, equipment.Limited, r.feeds[id].Seq, 1)
+	r.say(id, history.Limited, r.feeds[id].Seq, 1)
 	require.Len(t, r.state.Transfers, 1)
-	r.say(id, equipment.Stopped, 0, 0)
+	r.say(id, history.Down, 0, 0)
 	r.wait(2 * time.Second)
-	r.say(id, equipment.Started, 0, 0)
+	r.say(id, history.Start, 0, 0)
 	require.Len(t, r.state.Transfers, 1, "it stays where it is while its node is away")
-	require.True(t, r.feeds[id].Status.Connected && r.feeds[id].InForce == 1)
+	require.True(t, r.feeds[id].Status.Connected)
 
-	r.say(id, equipment.Limited, r.feeds[id].Seq, 1)
+	r.say(id, history.Limited, r.feeds[id].Seq, 1)
 	require.Empty(t, r.state.Transfers)
 	require.False(t, r.feeds[id].Status.Connected)
 	require.Equal(t, "finished", r.records[history.Moved][2].Text)
+}
+
+func TestAMachineFeedsAFaultUntilItStopsAndThenStaysOff(t *testing.T) {
+	r := newRig(t, 300)
+	machine := r.sources[0]
+	r.part.Grid.Sites[machine.inGrid].Kind, r.part.Grid.Sites[machine.inGrid].XPU = grid.Machine, 0.2
+	r.machines, r.solver = []*site{machine}, fault.NewNetwork(r.part).NewSolver()
+	r.say(node.Site(machine.Index), history.Limited, machine.seq, 2)
+	feeder := r.relay(r.tree.Sections[r.tree.OfBus(r.part.Grid.Sites[machine.inGrid].Bus)].Relay).id.Zone()
+	r.Strike(feeder, &timeline.Fault{}, nil)
+	r.Step(r.now)
+	path := r.records[history.Fault][0].ShortCircuit.Path
+
+	r.say(path[len(path)-1], history.Trip, 0, 0)
+	r.wait(time.Second)
+	require.Empty(t, r.records[history.Cleared], "the head's breaker leaves the machine with the fault")
+	r.wait(3 * time.Second)
+	require.Equal(t, Breaker+2*time.Second, r.records[history.Cleared][0].At)
+	require.Equal(t, "its last source stopped", r.records[history.Cleared][0].Text)
+	require.True(t, r.solver.OnGrid(machine.inGrid))
+	require.False(t, machine.status.Connected, "the voltage's return does not bring it back")
+	r.wait(restartTime)
+	require.True(t, machine.status.Connected)
+}
+
+func TestAnAcceptedGapIsPromisedNoLimit(t *testing.T) {
+	strike := func(accept func(*grid.Grid)) *history.ShortCircuit {
+		r := newRig(t, 300)
+		accept(r.part.Grid)
+		r.do(timeline.Action{Fault: &timeline.Fault{Place: 0.3}})
+		return r.records[history.Fault][0].ShortCircuit
+	}
+	sound := strike(func(*grid.Grid) {})
+	require.Positive(t, min(sound.LimitS, sound.BackupLimitS))
+	alone := strike(func(g *grid.Grid) {
+		for i := range g.Relays {
+			g.Relays[i].NoBackup = "accepted"
+		}
+	})
+	require.Equal(t, []float64{sound.LimitS, 0}, []float64{alone.LimitS, alone.BackupLimitS})
+	bare := strike(func(g *grid.Grid) {
+		for i := range g.Lines {
+			g.Lines[i].Unprotected = "accepted"
+		}
+	})
+	require.Zero(t, bare.LimitS+bare.BackupLimitS)
 }

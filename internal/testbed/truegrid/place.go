@@ -1,8 +1,6 @@
 package truegrid
 
 import (
-	"slices"
-
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
@@ -13,19 +11,19 @@ func (g *Grid) place(w *waitingFault) *burningFault {
 	var spots []burningFault
 	var lengths []float64
 	model := g.part.Grid
+	g.setState()
+	live := g.reached(g.roots())
+	dead := func(bus int) bool { return !live[grid.Local(g.part.Buses, bus)] }
 	for i := range g.tree.Sections {
 		section := &g.tree.Sections[i]
-		if section.Relay == grid.None || w.below != nil && !g.behind(i, w.below) {
+		zone, near := g.supply(i)
+		if near == grid.None || w.below != nil && !g.behind(i, w.below) {
 			continue
 		}
-		if slices.ContainsFunc(g.opened, func(r *relay) bool { return g.behind(i, r) }) {
-			continue
-		}
-		near, _ := model.Ends(section.Relay)
 		for _, index := range section.Lines {
 			// Lines behind a service transformer have fuses of their own.
-			if line := &model.Lines[index]; line.LengthKm > 0 && model.Buses[line.From].KV == model.Buses[near].KV && len(fault.TypesOn(line)) > 0 {
-				spots, lengths = append(spots, burningFault{Fault: fault.Fault{Line: index}, section: i}), append(lengths, line.LengthKm)
+			if line := &model.Lines[index]; line.LengthKm > 0 && !dead(line.From) && !dead(line.To) && model.Buses[line.From].KV == model.Buses[near].KV && len(fault.TypesOn(line)) > 0 {
+				spots, lengths = append(spots, burningFault{Fault: fault.Fault{Line: index}, section: i, zone: zone}), append(lengths, line.LengthKm)
 			}
 		}
 	}
@@ -45,6 +43,20 @@ func (g *Grid) place(w *waitingFault) *burningFault {
 		f.Ohm = w.Resistance * model.Limits.GroundFaultOhm
 	}
 	return f
+}
+
+// supply gives the zone and the bus of the relay or the island's battery that protects a section. With neither, the bus is grid.None.
+func (g *Grid) supply(section int) (zone, bus int) {
+	if relay := g.tree.Sections[section].Relay; relay != grid.None {
+		bus, _ = g.part.Grid.Ends(relay)
+		return g.relay(relay).id.Zone(), bus
+	}
+	for _, index := range g.state.Islands {
+		if island := &g.part.Grid.Islands[index]; g.tree.OfBus(island.Bus) == section {
+			return g.zoneOf(island.Feeder), island.Bus
+		}
+	}
+	return 0, grid.None
 }
 
 func (g *Grid) behind(section int, r *relay) bool {

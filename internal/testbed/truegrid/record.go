@@ -10,14 +10,20 @@ import (
 // recordCurrents writes the fault's inception, or its new currents.
 func (g *Grid) recordCurrents() {
 	f := g.faults.burning
-	record := history.Record{At: g.now, Kind: history.Currents, ID: f.number, Zone: f.path[0].id.Zone()}
+	record := history.Record{At: g.now, Kind: history.Currents, ID: f.number, Zone: f.zone}
 	record.ShortCircuit = &history.ShortCircuit{Relays: g.seen(f)}
 	if c := record.ShortCircuit; !f.recorded {
 		f.recorded, record.Kind = true, history.Fault
 		c.Type, c.Line, c.Along, c.Ohm = f.Type.String(), g.part.Grid.Lines[f.Line].Name, f.At, f.Ohm
 		c.LimitS, c.BackupLimitS = g.part.Grid.Limits.PrimaryS, g.part.Grid.Limits.BackupS
+		if len(f.path) > 0 && g.part.Grid.Relays[f.path[0].index].NoBackup != "" {
+			c.BackupLimitS = 0
+		}
+		if g.part.Grid.Lines[f.Line].Unprotected != "" {
+			c.LimitS, c.BackupLimitS = 0, 0
+		}
 		for _, r := range f.path {
-			c.Path = append(c.Path, r.id)
+			c.Path, c.Customers = append(c.Path, r.id), append(c.Customers, g.lost(r))
 		}
 	}
 	g.out.Add(&record)
@@ -69,4 +75,28 @@ func (g *Grid) ahead(f *burningFault, r *relay) *relay {
 		return g.relay(up)
 	}
 	return nil
+}
+
+// lost is the share of its feeder's customers that lose their supply if a relay opens.
+func (g *Grid) lost(r *relay) float64 {
+	var own, all float64
+	for _, head := range g.normal.Sections {
+		if head.Depth == 1 && g.relay(head.Relay).id.Zone() == r.id.Zone() {
+			all += g.customers(g.normal, g.normal.OfRelay(head.Relay))
+		}
+	}
+	if own = g.customers(g.tree, g.tree.OfRelay(r.index)); own >= all {
+		return 1
+	}
+	return own / all
+}
+
+func (g *Grid) customers(tree *grid.Tree, section int) (sum float64) {
+	for _, load := range tree.Sections[section].Loads {
+		sum += float64(g.part.Grid.Loads[load].Served())
+	}
+	for _, child := range tree.Sections[section].Children {
+		sum += g.customers(tree, child)
+	}
+	return sum
 }

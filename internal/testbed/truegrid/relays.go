@@ -9,7 +9,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/testbed/equipment"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
@@ -22,7 +21,8 @@ type relay struct {
 	currents protection.Currents
 	// fed is what the relay was last told: nothing while every current is below its floor,
 	// which spares a message to each relay at each change of load.
-	fed protection.Currents
+	fed      protection.Currents
+	pickedUp bool
 }
 
 func (g *Grid) addRelays(station *timeline.Station) {
@@ -30,11 +30,12 @@ func (g *Grid) addRelays(station *timeline.Station) {
 	counted := map[*plan.Zone]int{}
 	for i, index := range g.part.Relays {
 		zone := station.Zones[grid.Local(g.part.Feeders, g.part.Grid.Relays[index].Feeder)]
-		ladder := zone.Relays[counted[zone]].Ladder
+		groups := slices.Concat(zone.Relays[counted[zone]].Ladder, zone.Relays[counted[zone]].Others)
 		if station.Next != nil {
-			ladder = slices.Concat(ladder, station.Next.Zones[zone.Index].Relays[counted[zone]].Ladder)
+			next := &station.Next.Zones[zone.Index].Relays[counted[zone]]
+			groups = slices.Concat(groups, next.Ladder, next.Others)
 		}
-		g.relays[i] = relay{id: node.Relay(zone.Index, counted[zone]), index: index, floor: floorOf(ladder)}
+		g.relays[i] = relay{id: node.Relay(zone.Index, counted[zone]), index: index, floor: floorOf(groups)}
 		g.relayOf[g.relays[i].id] = &g.relays[i]
 		counted[zone]++
 	}
@@ -49,7 +50,7 @@ func floorOf(ladder []protection.Settings) protection.Currents {
 		}
 	}
 	for i := range ladder {
-		s := &ladder[i]
+		s := new(ladder[i].Shot(0))
 		lower(&floor.Phase, &s.Phase)
 		lower(&floor.Ground, &s.Ground)
 		lower(&floor.ReversePhase, &s.ReversePhase)
@@ -78,9 +79,7 @@ func (g *Grid) measure(solution *fault.Result) {
 		}
 		if due != r.fed {
 			r.fed = due
-			g.feed(r)
+			g.out.Feed(Feed{Node: r.id, At: g.now, Currents: due})
 		}
 	}
 }
-
-func (g *Grid) feed(r *relay) { g.out.Feed(equipment.Feed{Node: r.id, At: g.now, Currents: r.fed}) }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 )
 
 // ISO 8327 session units and parameters.
@@ -19,7 +18,7 @@ const (
 	sessionData = "\x01\x00\x01\x00"
 
 	callingSession = "\x33\x02\x00\x01"
-	calledSession  = "\x34\x02\x00\x01"
+	calledSession  = 0x34
 )
 
 // Object identifiers, encoded.
@@ -28,7 +27,7 @@ const (
 	syntaxMMS      = "\x28\xca\x22\x02\x01" // 1.0.9506.2.1
 	contextMMS     = "\x28\xca\x22\x02\x03" // 1.0.9506.2.3
 	basicEncoding  = "\x51\x01"             // 2.1.1
-	calledTitle    = "\x29\x01\x87\x67\x01" // 1.1.1.999.1, the usual default
+	byPassword     = "\x52\x03\x01"         // 2.2.3.1
 	callingTitle   = "\x29\x01\x87\x67"     // 1.1.1.999
 	usualQualifier = 12
 )
@@ -45,10 +44,30 @@ const (
 	associateRequest  = 0x60
 	associateResponse = 0x61
 	userInformation   = 0xbe
+	authentication    = 0xac
 
 	initiateRequest  = 0xa8
 	initiateResponse = 0xa9
 )
+
+// Address picks out a server within a device.
+type Address struct {
+	// Transport, Session and Presentation are the selectors of those layers.
+	Transport, Session, Presentation []byte
+	// Title is the application's, as an encoded object identifier.
+	Title     []byte
+	Qualifier int64
+	// Password is sent in the clear, unless it is empty.
+	Password string
+}
+
+// UsualAddress is the one that most devices answer at. Its title is 1.1.1.999.1.
+func UsualAddress() Address {
+	return Address{
+		Transport: []byte{0, 1}, Session: []byte{0, 1}, Presentation: []byte(presentationSelector),
+		Title: []byte(callingTitle + "\x01"), Qualifier: usualQualifier,
+	}
+}
 
 // association is an open MMS association, from either end.
 type association struct {
@@ -66,8 +85,8 @@ func initiate(tag byte, messageSize int64) element {
 		nest(0xa4,
 			integer(0x80, 1),         // version
 			octets(0x81, 5, 0xf1, 0), // arrays, structures, named variables, alternate access, lists
-			// getNameList, identify, read, write, getVariableAccessAttributes and conclude
-			octets(0x82, 3, 0x6e, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0x10)))
+			// getNameList, identify, read, write, the attributes of variables and of lists, reports and conclude
+			octets(0x82, 3, 0x6e, 0x08, 0, 0, 0, 0, 0, 0, 0, 0x01, 0x10)))
 }
 
 func presented(context int64, value element) element {
@@ -78,11 +97,10 @@ func carried(context int64, value element) element {
 	return nest(userInformation, nest(tagExternal, integer(tagInteger, context), nest(singleType, value)))
 }
 
-// sendHandshake wraps presentation parameters in a session unit. Ours stay under 255 bytes.
-func (t *transport) sendHandshake(unit byte, selectors string, parameters ...element) error {
+// sendHandshake wraps presentation parameters in a session unit.
+func (t *transport) sendHandshake(unit byte, selectors []byte, parameters ...element) error {
 	data := nest(tagSet, nest(0xa0, integer(0x80, 1)), nest(normalMode, parameters...)).Bytes()
-	body := slices.Concat([]byte(sessionOptions+selectors), []byte{sessionUserData, byte(len(data))}, data)
-	return t.send(append([]byte{unit, byte(len(body))}, body...))
+	return t.send(appendParameter(nil, unit, appendParameter(append([]byte(sessionOptions), selectors...), sessionUserData, data)))
 }
 
 // receiveHandshake returns the presentation parameters in a session unit.
@@ -99,10 +117,10 @@ func (t *transport) receiveHandshake(unit byte) (element, error) {
 	return find(set, normalMode), err
 }
 
-func associate(stream io.ReadWriter) (*association, error) {
+func associate(stream io.ReadWriter, at Address) (*association, error) {
 	const acse, mms = 1, 3
 	t := newTransport(stream)
-	if err := t.connect(); err != nil {
+	if err := t.connect(at.Transport); err != nil {
 		return nil, err
 	}
 	define := func(context int64, syntax string) element {
@@ -110,11 +128,16 @@ func associate(stream io.ReadWriter) (*association, error) {
 	}
 	request := nest(associateRequest,
 		nest(0xa1, text(tagOID, contextMMS)),
-		nest(0xa2, text(tagOID, calledTitle)), nest(0xa3, integer(tagInteger, usualQualifier)),
-		nest(0xa6, text(tagOID, callingTitle)), nest(0xa7, integer(tagInteger, usualQualifier)),
-		carried(mms, initiate(initiateRequest, maxMessage)))
-	err := t.sendHandshake(sessionConnect, callingSession+calledSession,
-		text(0x81, presentationSelector), text(0x82, presentationSelector),
+		nest(0xa2, octets(tagOID, at.Title...)), nest(0xa3, integer(tagInteger, at.Qualifier)),
+		nest(0xa6, text(tagOID, callingTitle)), nest(0xa7, integer(tagInteger, usualQualifier)))
+	if at.Password != "" {
+		request.AppendChild(octets(0x8a, 7, 0x80)) // authentication is required
+		request.AppendChild(text(0x8b, byPassword))
+		request.AppendChild(nest(authentication, text(0x80, at.Password)))
+	}
+	request.AppendChild(carried(mms, initiate(initiateRequest, maxMessage)))
+	err := t.sendHandshake(sessionConnect, appendParameter([]byte(callingSession), calledSession, at.Session),
+		text(0x81, presentationSelector), octets(0x82, at.Presentation...),
 		nest(contextDefinitions, define(acse, syntaxACSE), define(mms, syntaxMMS)),
 		presented(acse, request))
 	if err != nil {
@@ -134,7 +157,7 @@ func associate(stream io.ReadWriter) (*association, error) {
 	return &association{t, mms}, nil
 }
 
-func acceptAssociation(stream io.ReadWriter) (*association, error) {
+func acceptAssociation(stream io.ReadWriter, password string) (*association, error) {
 	t := newTransport(stream)
 	if err := t.accept(); err != nil {
 		return nil, err
@@ -149,7 +172,11 @@ func acceptAssociation(stream io.ReadWriter) (*association, error) {
 		contexts[string(content(find(d, tagOID)))] = number(find(d, tagInteger))
 	}
 	acse, mms := contexts[syntaxACSE], contexts[syntaxMMS]
-	request := find(parameters, userData, tagSequence, singleType, associateRequest, userInformation, tagExternal, singleType, initiateRequest)
+	associating := find(parameters, userData, tagSequence, singleType, associateRequest)
+	if password != "" && string(content(find(associating, authentication, 0x80))) != password {
+		return nil, errors.New("wrong password")
+	}
+	request := find(associating, userInformation, tagExternal, singleType, initiateRequest)
 	if len(definitions) != 2 || acse <= 0 || mms <= 0 || request == nil {
 		return nil, errors.New("not an MMS association")
 	}
@@ -163,7 +190,7 @@ func acceptAssociation(stream io.ReadWriter) (*association, error) {
 		nest(0xa2, integer(tagInteger, 0)),             // accepted
 		nest(0xa3, nest(0xa1, integer(tagInteger, 0))), // by the user, with no diagnostic
 		carried(mms, initiate(initiateResponse, size)))
-	return &association{t, mms}, t.sendHandshake(sessionAccept, calledSession,
+	return &association{t, mms}, t.sendHandshake(sessionAccept, appendParameter(nil, calledSession, UsualAddress().Session),
 		text(0x83, presentationSelector), nest(contextResults, accepted, accepted), presented(acse, response))
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,14 +16,22 @@ var activeGroup = Name{"LD", "LLN0$SP$SGCB$ActSG"}
 
 func testServer() *Server {
 	group := int64(1)
-	return &Server{Domain: "LD", Variables: []Variable{
-		{Item: "LLN0$SP$SGCB$NumOfSG", Type: Unsigned, Bits: 8, Read: func() int64 { return 200 }},
-		{Item: activeGroup.Item, Type: Unsigned, Bits: 8, Read: func() int64 { return group }, Write: func(n int64) error {
-			group = n
+	return &Server{Domain: "LD", Password: longAddress.Password, Refresh: func() {}, Reported: []string{activeGroup.Item}, Variables: append([]Variable{
+		{Item: "LLN0$SP$SGCB$NumOfSG", Type: Unsigned, Size: 8, Read: func() int64 { return 200 }},
+		{Item: activeGroup.Item, Type: Unsigned, Size: 8, Read: func() int64 { return group }, Write: func(v Value) error {
+			group = v.N
 			return nil
 		}},
-	}}
+	}, Control("GGIO1", "SPCSO1", func() error { return TemporarilyUnavailable })...)}
 }
+
+// longAddress makes a handshake too long for a length of one byte.
+var longAddress = Address{
+	Transport: []byte("transport"), Session: []byte("session-selector"), Presentation: []byte("presentation-sel"),
+	Title: UsualAddress().Title, Qualifier: 33, Password: strings.Repeat("p", 64),
+}
+
+var control = Name{"LD", "GGIO1$CO$SPCSO1$Oper"}
 
 // replay is a connection that gives fixed bytes.
 type replay struct {
@@ -35,31 +44,63 @@ func (r *replay) Read(b []byte) (int, error)  { return r.in.Read(b) }
 func (r *replay) Write(b []byte) (int, error) { return r.out.Write(b) }
 func (*replay) SetDeadline(time.Time) error   { return nil }
 
-// connect returns a client of the test server, and what each has sent.
-func connect(t testing.TB) (client *Client, requests, responses *bytes.Buffer) {
+// recorded is a connection that keeps what passes.
+type recorded struct {
+	net.Conn
+	sent, received bytes.Buffer
+}
+
+func (r *recorded) Read(b []byte) (int, error)  { return io.TeeReader(r.Conn, &r.received).Read(b) }
+func (r *recorded) Write(b []byte) (int, error) { return io.MultiWriter(&r.sent, r.Conn).Write(b) }
+
+// connect returns a client of the test server, and what it is notified of.
+func connect(t testing.TB) (*Client, *recorded, chan error) {
 	near, far := net.Pipe()
-	requests, responses = &bytes.Buffer{}, &bytes.Buffer{}
 	go func() { _ = testServer().Serve(far) }()
 	t.Cleanup(func() { _ = near.Close() })
-	link, err := associate(struct {
-		io.Reader
-		io.Writer
-	}{io.TeeReader(near, responses), io.MultiWriter(requests, near)})
+	conn, notified := &recorded{Conn: near}, make(chan error, 10)
+	client, err := Open(conn, Options{Address: longAddress, Timeout: 5 * time.Second, Notify: func(lost error) { notified <- lost }})
 	require.NoError(t, err)
-	return &Client{conn: near, link: link, timeout: 5 * time.Second}, requests, responses
+	return client, conn, notified
+}
+
+func TestTheAddressIsSent(t *testing.T) {
+	_, conn, _ := connect(t)
+	for _, part := range []string{"\xc2\x09transport", "\x34\x10session-selector", "\x82\x10presentation-sel", "\xa3\x03\x02\x01\x21"} {
+		require.Contains(t, conn.sent.String(), part)
+	}
+}
+
+func TestReportsComeOnlyOnceEnabled(t *testing.T) {
+	client, _, notified := connect(t)
+	move := func(group int64) {
+		require.NoError(t, client.Write(activeGroup, Value{Type: Unsigned, N: group}))
+		_, err := client.Read(activeGroup) // a report would be ahead of this answer
+		require.NoError(t, err)
+	}
+	move(2)
+	require.ErrorIs(t, client.Subscribe(Name{"LD", "LLN0$RP$Other"}), NonExistent)
+	require.NoError(t, client.Subscribe(Name{"LD", ReportBlock}))
+	move(2)
+	require.Empty(t, notified)
+	move(3)
+	require.Len(t, notified, 1)
+	require.NoError(t, <-notified)
 }
 
 func TestReadAndWrite(t *testing.T) {
 	client, _, _ := connect(t)
-	require.NoError(t, client.Write(activeGroup, Value{Unsigned, 130}))
-	require.ErrorIs(t, client.Write(activeGroup, Value{Integer, 2}), TypeInconsistent)
-	require.ErrorIs(t, client.Write(Name{"LD", "LLN0$SP$SGCB$NumOfSG"}, Value{Unsigned, 2}), AccessDenied)
-	require.ErrorIs(t, client.Write(Name{"Other", activeGroup.Item}, Value{Unsigned, 2}), NonExistent)
+	require.NoError(t, client.Write(activeGroup, Value{Type: Unsigned, N: 130}))
+	require.ErrorIs(t, client.Write(activeGroup, Value{Type: Integer, N: 2}), TypeInconsistent)
+	require.ErrorIs(t, client.Write(Name{"LD", "LLN0$SP$SGCB$NumOfSG"}, Value{Type: Unsigned, N: 2}), AccessDenied)
+	require.ErrorIs(t, client.Write(Name{"Other", activeGroup.Item}, Value{Type: Unsigned, N: 2}), NonExistent)
+
+	require.ErrorIs(t, client.Operate(control), TemporarilyUnavailable)
 
 	// Enough names to span several transport units.
 	values, err := client.Read(slices.Repeat([]Name{activeGroup}, 300)...)
 	require.NoError(t, err)
-	require.Equal(t, slices.Repeat([]Value{{Unsigned, 130}}, 300), values)
+	require.Equal(t, slices.Repeat([]int64{130}, 300), values)
 }
 
 func TestBrowsing(t *testing.T) {
@@ -76,7 +117,7 @@ func TestBrowsing(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "ActSG", string(content(find(child(find(attributes, 0xa2, 0xa2, 0xa1), 1), 0x80))))
 
-	_, err = client.call(0xac)
+	_, err = client.call(0xad)
 	require.ErrorContains(t, err, "rejected")
 }
 
@@ -87,13 +128,18 @@ func TestAnEndlessMessageIsRefused(t *testing.T) {
 }
 
 func conversation(f *testing.F) (requests, responses []byte) {
-	client, sent, received := connect(f)
-	require.NoError(f, client.Write(activeGroup, Value{Unsigned, 2}))
+	client, conn, notified := connect(f)
+	require.NoError(f, client.Subscribe(Name{"LD", ReportBlock}))
+	require.Error(f, client.Operate(control))
+	require.NoError(f, client.Write(activeGroup, Value{Type: Unsigned, N: 2}))
 	_, err := client.Read(activeGroup)
 	require.NoError(f, err)
 	_, err = client.call(serviceAttributes, nest(0xa0, Name{"LD", "LLN0"}.encode()))
 	require.NoError(f, err)
-	return sent.Bytes(), received.Bytes()
+	require.NoError(f, conn.Close())
+	for <-notified == nil {
+	}
+	return conn.sent.Bytes(), conn.received.Bytes()
 }
 
 func FuzzServer(f *testing.F) {
@@ -113,16 +159,18 @@ func FuzzClient(f *testing.F) {
 	_, responses := conversation(f)
 	f.Add(responses)
 	f.Fuzz(func(t *testing.T, responses []byte) {
-		stream := &replay{in: bytes.NewReader(responses)}
-		link, err := associate(stream)
-		if err != nil {
-			return
-		}
-		client := &Client{conn: stream, link: link}
-		_ = client.Write(activeGroup, Value{Unsigned, 2})
-		if values, err := client.Read(activeGroup); err == nil {
-			require.Len(t, values, 1)
-			require.Contains(t, []Type{Boolean, Integer, Unsigned}, values[0].Type)
+		link, err := associate(&replay{in: bytes.NewReader(responses)}, longAddress)
+		for err == nil {
+			var pdu element
+			if pdu, err = link.receivePDU(); err != nil || isReport(pdu) {
+				continue
+			}
+			client := &Client{link: link, options: Options{Timeout: time.Minute}, responses: make(chan element, 1)}
+			client.invoked = uint16(number(find(pdu, tagInteger)) - 1)
+			client.responses <- pdu
+			if values, err := client.Read(activeGroup); err == nil {
+				require.Len(t, values, 1)
+			}
 		}
 	})
 }

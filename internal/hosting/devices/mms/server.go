@@ -11,32 +11,73 @@ import (
 type Variable struct {
 	Item string
 	Type Type
-	// Bits is an integer's width.
-	Bits int64
-	Read func() int64
+	// Size is an integer's width in bits, or the greatest length of Text, Octets or Bits.
+	Size int64
+	// Read is nil for a variable that is always Fixed.
+	Read  func() int64
+	Fixed string
 	// Write is nil if the variable is read-only. It returns nil or an AccessError.
-	Write func(int64) error
+	Write func(Value) error
 }
 
-// Server serves one logical device.
+func (v *Variable) value() Value {
+	if v.Read == nil {
+		return Value{Type: v.Type, Data: v.Fixed}
+	}
+	return Value{Type: v.Type, N: v.Read()}
+}
+
+// Server serves one logical device to one client.
 type Server struct {
 	Domain                  string
 	Vendor, Model, Revision string
+	// Password, unless it is empty, must be given by the client.
+	Password string
 	// Variables are in the order of their structures' members.
 	Variables []Variable
+	// Refresh is called before variables are read, so that they can show one moment.
+	Refresh func()
+	// Reported lists the items in the data set of ReportBlock, and Changes says when to look at them.
+	Reported []string
+	Changes  <-chan struct{}
+
+	reporter reporter
 }
 
-// Serve answers one client until it leaves.
+// Serve answers the client until the connection fails or it leaves. The caller must then close it.
 func (s *Server) Serve(stream io.ReadWriter) error {
-	link, err := acceptAssociation(stream)
-	for err == nil {
-		var pdu element
-		if pdu, err = link.receivePDU(); err == nil {
-			err = link.sendPDU(s.answer(pdu))
-		}
+	link, err := acceptAssociation(stream, s.Password)
+	if err != nil {
+		return err
 	}
-	if errors.Is(err, io.EOF) {
-		return nil
+	s.addReportBlock()
+	requests, lost, done := make(chan element), make(chan error, 1), make(chan struct{})
+	defer close(done)
+	go func() {
+		for {
+			pdu, err := link.receivePDU()
+			if err != nil {
+				lost <- err
+				return
+			}
+			select {
+			case requests <- pdu:
+			case <-done:
+				return
+			}
+		}
+	}()
+	for err == nil {
+		select {
+		case err = <-lost:
+		case pdu := <-requests:
+			err = link.sendPDU(s.answer(pdu))
+		case <-s.Changes:
+			s.Refresh()
+		}
+		if report := s.report(); report != nil && err == nil {
+			err = link.sendPDU(report)
+		}
 	}
 	return err
 }
@@ -62,6 +103,8 @@ func (s *Server) answer(pdu element) element {
 		response = s.nameList(request)
 	case is(request, serviceAttributes):
 		response = s.attributes(request)
+	case is(request, serviceListAttributes):
+		response = s.dataSetMembers(request)
 	default:
 		return nest(reject, integer(0x80, id), integer(rejectedRequest, unknownService))
 	}
@@ -81,7 +124,7 @@ func (s *Server) leaf(name Name) *Variable {
 }
 
 // fold builds the value or the type of a leaf or a structure, or nil if there is no such name.
-func (s *Server) fold(name Name, leaf func(*Variable) element, structure func(names []string, members []element) element) element {
+func (s *Server) fold(name Name, leaf func(*Variable) element, whole func(names []string, members []element) element) element {
 	if v := s.leaf(name); v != nil {
 		return leaf(v)
 	}
@@ -92,21 +135,27 @@ func (s *Server) fold(name Name, leaf func(*Variable) element, structure func(na
 		member, _, _ := strings.Cut(rest, "$")
 		if inside && name.Domain == s.Domain && !slices.Contains(names, member) {
 			names = append(names, member)
-			members = append(members, s.fold(Name{s.Domain, name.Item + "$" + member}, leaf, structure))
+			members = append(members, s.fold(Name{s.Domain, name.Item + "$" + member}, leaf, whole))
 		}
 	}
 	if names == nil {
 		return nil
 	}
-	return structure(names, members)
+	return whole(names, members)
 }
 
 func (s *Server) read(request element) element {
-	results := nest(0xa1)
-	for _, variable := range children(find(request, 0xa1, 0xa0)) {
+	s.Refresh()
+	results, variables := nest(0xa1), find(request, 0xa1, 0xa0)
+	if list := find(request, 0xa1, 0xa1); list != nil {
+		if variables = find(s.dataSetMembers(list), 0xa1); variables == nil {
+			return nil
+		}
+	}
+	for _, variable := range children(variables) {
 		result := s.fold(decodeName(find(variable, 0xa0)),
-			func(v *Variable) element { return Value{v.Type, v.Read()}.encode() },
-			func(_ []string, members []element) element { return nest(0xa2, members...) })
+			func(v *Variable) element { return v.value().encode() },
+			func(_ []string, members []element) element { return nest(structure, members...) })
 		if result == nil {
 			result = integer(failure, int64(NonExistent))
 		}
@@ -129,6 +178,9 @@ func (s *Server) write(request element) element {
 }
 
 func (s *Server) writeOne(name Name, data element) error {
+	if name.IsControl() && is(data, structure) {
+		name.Item, data = name.Item+controlValue, child(data, 0)
+	}
 	v := s.leaf(name)
 	switch value, err := decodeValue(data); {
 	case v == nil:
@@ -138,24 +190,24 @@ func (s *Server) writeOne(name Name, data element) error {
 	case err != nil || value.Type != v.Type:
 		return TypeInconsistent
 	default:
-		return v.Write(value.N)
+		return v.Write(value)
 	}
 }
 
 func (s *Server) attributes(request element) element {
 	description := s.fold(decodeName(find(request, 0xa0)),
 		func(v *Variable) element {
-			if v.Bits == 0 {
+			if v.Size == 0 {
 				return octets(byte(v.Type))
 			}
-			return integer(byte(v.Type), v.Bits)
+			return integer(byte(v.Type), v.Size)
 		},
 		func(names []string, members []element) element {
 			list := nest(0xa1)
 			for i, name := range names {
 				list.AppendChild(nest(tagSequence, text(0x80, name), nest(0xa1, members[i])))
 			}
-			return nest(0xa2, list)
+			return nest(structure, list)
 		})
 	if description == nil {
 		return nil
@@ -164,11 +216,13 @@ func (s *Server) attributes(request element) element {
 }
 
 func (s *Server) nameList(request element) element {
-	const variables, domains = 0, 9
+	const variables, lists, domains = 0, 2, 9
 	var names []string
 	switch class := number(find(request, 0xa0, 0x80)); {
 	case class == domains:
 		names = []string{s.Domain}
+	case class == lists && string(content(find(request, 0xa1, 0x81))) == s.Domain:
+		names = []string{dataSet}
 	case class == variables && string(content(find(request, 0xa1, 0x81))) == s.Domain:
 		for _, v := range s.Variables {
 			parts := strings.Split(v.Item, "$")

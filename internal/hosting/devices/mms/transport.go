@@ -73,8 +73,9 @@ func (t *transport) readUnit(kind byte) (header, data []byte, err error) {
 	return unit[1:end], unit[end:], nil
 }
 
-func (t *transport) connect() error {
-	request := []byte{connectRequest, 0, 0, 0, 1, 0, unitSizeParameter, 1, ourUnitSize, calledSelector, 2, 0, 1, callingSelector, 2, 0, 1}
+func (t *transport) connect(selector []byte) error {
+	request := []byte{connectRequest, 0, 0, 0, 1, 0, unitSizeParameter, 1, ourUnitSize, callingSelector, 2, 0, 1}
+	request = appendParameter(request, calledSelector, selector)
 	if _, err := t.out.Write(appendFrame(nil, request, nil)); err != nil {
 		return err
 	}
@@ -137,6 +138,14 @@ func (t *transport) receive() ([]byte, error) {
 			return message, nil
 		}
 	}
+}
+
+// appendParameter is the inverse of parameter.
+func appendParameter(list []byte, code byte, value []byte) []byte {
+	if len(value) < 255 {
+		return append(append(list, code, byte(len(value))), value...)
+	}
+	return append(binary.BigEndian.AppendUint16(append(list, code, 255), uint16(len(value))), value...)
 }
 
 // parameter finds a value in a list of (code, length, value), as the transport and session

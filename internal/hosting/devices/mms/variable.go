@@ -1,5 +1,5 @@
 // Package mms speaks the part of IEC 61850-8-1 that selects a setting group: MMS reads and
-// writes of named variables, over the ISO upper layers and TCP.
+// writes of named variables, controls and reports, over the ISO upper layers and TCP.
 package mms
 
 import (
@@ -50,19 +50,29 @@ const (
 	Boolean  Type = 0x83
 	Integer  Type = 0x85
 	Unsigned Type = 0x86
-	// Time is in whole seconds since 1970. A server can give one; nothing here decodes one.
+	Bits     Type = 0x84
+	Octets   Type = 0x89
+	Text     Type = 0x8a
+	// Time is in whole seconds since 1970.
 	Time Type = 0x91
+
+	structure = 0xa2
 )
 
 // Value is a variable's value. A Boolean is 0 or 1.
 type Value struct {
 	Type Type
 	N    int64
+	// Data is the content of Text, Octets and Bits. That of Bits starts with a count of unused bits.
+	Data string
 }
 
 func (v Value) encode() element {
-	if v.Type == Time {
+	switch v.Type {
+	case Time:
 		return octets(byte(Time), binary.BigEndian.AppendUint64(nil, uint64(v.N)<<32)...)
+	case Bits, Octets, Text:
+		return text(byte(v.Type), v.Data)
 	}
 	return integer(byte(v.Type), v.N)
 }
@@ -76,15 +86,19 @@ func decodeValue(e element) (Value, error) {
 	}
 	n, err := ber.ParseInt64(content(e))
 	switch {
+	case is(e, byte(Bits)):
+		return Value{Type: Bits, Data: string(content(e))}, nil
+	case is(e, byte(Text)):
+		return Value{Type: Text, Data: string(content(e))}, nil
 	case err != nil || len(content(e)) == 0:
 	case is(e, byte(Boolean)) && n != 0:
-		return Value{Boolean, 1}, nil
+		return Value{Type: Boolean, N: 1}, nil
 	case is(e, byte(Boolean)):
-		return Value{Boolean, 0}, nil
+		return Value{Type: Boolean, N: 0}, nil
 	case is(e, byte(Integer)):
-		return Value{Integer, n}, nil
+		return Value{Type: Integer, N: n}, nil
 	case is(e, byte(Unsigned)):
-		return Value{Unsigned, n}, nil
+		return Value{Type: Unsigned, N: n}, nil
 	}
 	return Value{}, TypeInconsistent
 }
@@ -132,6 +146,9 @@ const (
 	serviceRead       = 0xa4
 	serviceWrite      = 0xa5
 	serviceAttributes = 0xa6
+
+	serviceListAttributes = 0xac
+	serviceReport         = 0xa0
 
 	writeSuccess = 0x81
 )

@@ -1,71 +1,132 @@
 package sunspec
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
-	"github.com/simonvetter/modbus"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/modbus"
 )
 
 // Registers is a Modbus connection.
 type Registers interface {
-	ReadRegisters(address, quantity uint16, table modbus.RegType) ([]uint16, error)
-	WriteRegisters(address uint16, values []uint16) error
+	Read(table modbus.Table, address uint16, count int) ([]uint16, error)
+	WriteRegister(address, value uint16) error
+	WriteRegisters(address uint16, values ...uint16) error
 }
 
-// Inverter is a device whose models have been found.
+// Inverter is a device whose models have been found. It may be given a new connection.
 type Inverter struct {
-	registers Registers
+	Registers Registers
+
 	// models gives the address of each model's ID register.
-	models map[uint16]uint16
-	// measures is the ID of its inverter model.
-	measures uint16
+	models map[uint16]int
+	// meter is the ID of the model that is measured.
+	meter uint16
+	// polled has the start of each model that a reading needs, in the order of addresses but
+	// ending with the controls, so that a write follows the sight of them at once.
+	polled []span
+	// storage is the ID of a model that shows storage, if one does.
+	storage uint16
+
+	// What has been learnt of the device: that it reads one model at a time, that it writes one
+	// register at a time, and whether a revert time that is written stays.
+	readsApart, writesSingly bool
+	timerKept, timerLost     bool
+	// last has the polled models as they were last read, and wMax the last WMax that was given.
+	last map[uint16][]uint16
+	wMax float64
+}
+
+// span is a model's registers, up to the last that is needed.
+type span struct {
+	model          uint16
+	address, count int
+}
+
+// isRefusal reports whether a device said that it does not have or do something.
+func isRefusal(err error) bool {
+	exception, refused := errors.AsType[modbus.Exception](err)
+	return refused && exception <= modbus.DeviceFailure
 }
 
 // Discover walks a device's models.
 func Discover(registers Registers) (*Inverter, error) {
-	const mostModels = 200
-	address, err := findMarker(registers)
-	if err != nil {
+	v := &Inverter{Registers: registers, models: map[uint16]int{}}
+	if err := v.walk(); err != nil {
 		return nil, err
 	}
-	v := &Inverter{registers: registers, models: map[uint16]uint16{}}
-	for count := 0; ; count++ {
-		if count == mostModels || address+ModelHeader > math.MaxUint16 {
-			return nil, errors.New("the list of SunSpec models does not end")
+	for _, id := range slices.Sorted(maps.Keys(meters)) {
+		if v.has(id) {
+			v.meter = cmp.Or(v.meter, id)
 		}
-		header, err := registers.ReadRegisters(uint16(address), ModelHeader, modbus.HOLDING_REGISTER)
-		if err != nil {
-			return nil, fmt.Errorf("reading the SunSpec model at %d: %w", address, err)
-		}
-		id := header[0]
-		if id == ModelEnd {
-			break
-		}
-		if v.has(id) && id == ModelControls {
-			return nil, errors.New("several inverters share this unit ID; a site must be one")
-		}
-		if id >= 101 && id <= 103 || id >= 111 && id <= 113 {
-			v.measures = id
-		}
-		v.models[id] = uint16(address)
-		address += ModelHeader + int(header[1])
 	}
-	if v.measures == 0 || !v.has(ModelSettings) {
-		return nil, errors.New("the device lacks an inverter model (101-103 or 111-113) or the basic settings (121)")
+	if v.meter == 0 || !v.has(modelSettings) && !v.has(modelCapacity) {
+		return nil, errors.New("the device lacks an inverter model (101-103, 111-113 or 701) or one with WMax (121 or 702)")
+	}
+	m := meters[v.meter]
+	for id, last := range map[uint16]int{
+		v.meter: max(m.scale, m.state), modelSettings: settingsWMaxScale, modelStatus: statusWAvailScale, modelControls: limitScale,
+		modelCapacity: capacityScale, modelEnterService: servicePermitted, modelDERControls: derScale,
+	} {
+		if v.has(id) {
+			v.polled = append(v.polled, span{id, v.models[id], last + 1})
+		}
+	}
+	v.pollLast(cmp.Or(v.models[modelControls], v.models[modelDERControls]))
+	for _, id := range slices.Sorted(maps.Keys(storageRatings)) {
+		if !v.has(id) {
+			continue
+		}
+		found, err := v.read(span{id, v.models[id], storageRatings[id] + 1})
+		if err != nil {
+			return nil, err
+		}
+		if rating := found[id][storageRatings[id]]; rating != 0 && rating != noUnsigned {
+			v.storage = id
+		}
 	}
 	return v, nil
 }
 
-// findMarker returns the address of the first model.
+func (v *Inverter) pollLast(address int) {
+	slices.SortFunc(v.polled, func(a, b span) int { return cmp.Compare(uint16(a.address-address-1), uint16(b.address-address-1)) })
+}
+
+func (v *Inverter) walk() error {
+	const mostModels = 200
+	address, err := findMarker(v.Registers)
+	if err != nil {
+		return err
+	}
+	for count := 0; count < mostModels && address+modelHeader <= math.MaxUint16; count++ {
+		header, err := v.Registers.Read(modbus.Holding, uint16(address), modelHeader)
+		switch {
+		// The end marker may be missing, lack its length, or be zero.
+		case isRefusal(err) || err == nil && (header[0] == modelEnd || header[0] == 0):
+			return nil
+		case err != nil:
+			return fmt.Errorf("reading the SunSpec model at %d: %w", address, err)
+		case v.has(header[0]) && (header[0] == modelControls || header[0] == modelDERControls):
+			return errors.New("several inverters share this unit ID; a site must be one")
+		}
+		v.models[header[0]] = address
+		address += modelHeader + int(header[1])
+	}
+	return errors.New("the list of SunSpec models does not end")
+}
+
+// findMarker returns the address of the first model. At a wrong base, devices give any exception.
 func findMarker(registers Registers) (int, error) {
-	for _, base := range [...]uint16{UsualBase, 0, 50000} {
-		marker, err := registers.ReadRegisters(base, 2, modbus.HOLDING_REGISTER)
-		if err != nil && !errors.Is(err, modbus.ErrIllegalDataAddress) {
+	for _, base := range [...]uint16{40000, 0, 50000} {
+		marker, err := registers.Read(modbus.Holding, base, 2)
+		if _, answered := errors.AsType[modbus.Exception](err); err != nil && !answered {
 			return 0, err
 		}
-		if err == nil && marker[0] == MarkerHigh && marker[1] == MarkerLow {
+		if err == nil && marker[0] == markerHigh && marker[1] == markerLow {
 			return int(base) + 2, nil
 		}
 	}
@@ -77,28 +138,31 @@ func (v *Inverter) has(model uint16) bool {
 	return found
 }
 
-// read returns a model's registers up to a point, indexed by offset.
-func (v *Inverter) read(model, last uint16) ([]uint16, error) {
-	points, err := v.registers.ReadRegisters(v.models[model], last+1, modbus.HOLDING_REGISTER)
-	if err != nil {
-		return nil, fmt.Errorf("reading SunSpec model %d: %w", model, err)
-	}
-	// New firmware can move the models under an open connection.
-	if points[0] != model || int(points[1])+ModelHeader <= int(last) {
-		return nil, fmt.Errorf("SunSpec model %d has moved or is too short", model)
-	}
-	return points, nil
-}
-
-// CanLimit says why the inverter could not be held to a cap, if it could not.
-func (v *Inverter) CanLimit() error {
-	if !v.has(ModelControls) {
-		return errors.New("the device lacks the immediate controls (SunSpec model 123)")
-	}
-	for _, storage := range [...]uint16{124, 713, 802} {
-		if v.has(storage) {
-			return fmt.Errorf("the device has storage (SunSpec model %d), and the power limit does not bound charging", storage)
+// read returns models' registers by ID and offset, in as few requests as the device allows.
+func (v *Inverter) read(spans ...span) (map[uint16][]uint16, error) {
+	found := map[uint16][]uint16{}
+	for len(spans) > 0 {
+		start, run := spans[0].address, 1
+		for !v.readsApart && run < len(spans) && spans[run].address > spans[run-1].address && spans[run].address+spans[run].count-start <= modbus.MostRead {
+			run++
 		}
+		registers, err := v.Registers.Read(modbus.Holding, uint16(start), spans[run-1].address+spans[run-1].count-start)
+		if run > 1 && isRefusal(err) {
+			v.readsApart = true
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("reading SunSpec model %d: %w", spans[0].model, err)
+		}
+		for _, s := range spans[:run] {
+			// New firmware can move the models under an open connection.
+			points := registers[min(len(registers), s.address-start):]
+			if len(points) < s.count || points[0] != s.model || int(points[1])+modelHeader < s.count {
+				return nil, fmt.Errorf("SunSpec model %d has moved or is too short", s.model)
+			}
+			found[s.model] = points[:s.count]
+		}
+		spans = spans[run:]
 	}
-	return nil
+	return found, nil
 }

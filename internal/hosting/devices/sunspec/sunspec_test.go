@@ -7,30 +7,39 @@ import (
 	"testing"
 	"time"
 
-	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/modbus"
 )
 
 // memory is a device whose map starts at base.
 type memory struct {
 	base      int
 	registers []uint16
-	// stuck is the index of a register that ignores writes.
-	stuck int
+	// singly refuses function 16, and wrote is then called after each write.
+	singly bool
+	wrote  func()
 }
 
-func (m *memory) ReadRegisters(address, count uint16, _ modbus.RegType) ([]uint16, error) {
+func (m *memory) Read(_ modbus.Table, address uint16, count int) ([]uint16, error) {
 	at := int(address) - m.base
-	if at < 0 || at+int(count) > len(m.registers) {
-		return nil, modbus.ErrIllegalDataAddress
+	if at < 0 || at+count > len(m.registers) || count > modbus.MostRead {
+		return nil, modbus.IllegalAddress
 	}
-	return slices.Clone(m.registers[at : at+int(count)]), nil
+	return slices.Clone(m.registers[at : at+count]), nil
 }
 
-func (m *memory) WriteRegisters(address uint16, values []uint16) error {
-	kept := m.registers[m.stuck]
+func (m *memory) WriteRegisters(address uint16, values ...uint16) error {
+	if m.singly {
+		return modbus.IllegalFunction
+	}
 	copy(m.registers[int(address)-m.base:], values)
-	m.registers[m.stuck] = kept
+	return nil
+}
+
+func (m *memory) WriteRegister(address, value uint16) error {
+	m.registers[int(address)-m.base] = value
+	m.wrote()
 	return nil
 }
 
@@ -52,78 +61,129 @@ func minus(n uint16) uint16 { return -n }
 var (
 	settings = block(121, 30, map[int]uint16{2: 500, 22: 1})
 	integers = block(101, 50, map[int]uint16{14: 12500, 15: minus(1), 38: 5})
+	status   = block(122, 44, map[int]uint16{2: 7, 31: 40, 32: 2})
+	free     = block(123, 24, map[int]uint16{4: 1, 5: 100})
+	measured = block(701, 153, map[int]uint16{4: 3, 10: 125, 116: 1})
+	capacity = block(702, 50, map[int]uint16{2: 50, 26: 0xffff, 45: 2})
 )
+
+func read(m *memory) (*Inverter, Reading, error) {
+	v, err := Discover(m)
+	if err != nil {
+		return nil, Reading{}, err
+	}
+	r, err := v.Read()
+	return v, r, err
+}
 
 func TestReadsEachLayout(t *testing.T) {
 	watts := math.Float32bits(1250)
-	floats := block(113, 60, map[int]uint16{22: uint16(watts >> 16), 23: uint16(watts), 48: 4})
+	running := Reading{WMax: 5000, Output: 1250, OnGrid: true, Ready: true, Timed: None}
 	for name, c := range map[string]struct {
 		device *memory
-		want   Reading
+		differ func(*Reading)
 	}{
-		"integers at 40000": {device(40000, block(1, 65, nil), integers, block(64001, 7, nil), settings), Reading{Output: 0.25, OnGrid: true, Ready: true, Throttled: true}},
-		"floats at 0":       {device(0, floats, settings, block(122, 44, map[int]uint16{2: 7, 31: 40, 32: 2})), Reading{Output: 0.25, Available: 0.8, OnGrid: true, Ready: true}},
-		"asleep at 50000":   {device(50000, block(103, 50, map[int]uint16{38: 2}), settings, block(122, 44, map[int]uint16{31: 0xffff})), Reading{}},
+		"integers": {device(40000, integers, settings, status), func(r *Reading) { r.Throttled, r.Available = true, 4000 }},
+		"floats":   {device(0, settings, block(113, 60, map[int]uint16{22: uint16(watts >> 16), 23: uint16(watts), 48: 4})), func(*Reading) {}},
+		"700":      {device(50000, measured, capacity), func(*Reading) {}},
+		"asleep":   {device(0, block(101, 50, map[int]uint16{14: 0x8000, 15: 0x8000, 38: 2}), settings), func(r *Reading) { r.Output, r.OnGrid = 0, false }},
+		"timed":    {device(0, measured, capacity, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})), func(r *Reading) { r.Timed.Limit = 0.25 }},
+		"run out":  {device(0, measured, capacity, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9})), func(r *Reading) { r.Owned = true }},
+		"barred":   {device(0, measured, capacity, block(703, 17, nil)), func(r *Reading) { r.Owned = true }},
+		"limited in the other model": {
+			device(0, measured, capacity, settings, free, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})), func(r *Reading) { r.Owned = true },
+		},
 	} {
-		inverter, err := Discover(c.device)
+		want := running
+		c.differ(&want)
+		_, got, err := read(c.device)
 		require.NoError(t, err, name)
-		reading, err := inverter.Read()
-		require.NoError(t, err, name)
-		require.Equal(t, c.want, reading, name)
+		require.Equal(t, want, got, name)
 	}
 }
 
-func TestRestrictRoundsDownAndReadsBack(t *testing.T) {
-	m := device(0, block(123, 24, nil), integers, settings)
-	inverter, err := Discover(m)
-	require.NoError(t, err)
-	for limit, percent := range map[float64]uint16{0.339: 33, 0.29: 29} {
-		require.NoError(t, inverter.Restrict(Restriction{Limit: limit, Revert: 14 * time.Second}))
-		require.Equal(t, []uint16{0, 0, 1, percent, 0, 14, 0, 1}, m.registers[4:12])
-	}
-	m.stuck, m.registers[9] = 9, 0xffff
-	require.ErrorContains(t, inverter.Restrict(Restriction{Limit: 0.5, Revert: 14 * time.Second}), "WMaxLimPct_RvrtTms reads 65535")
-}
-
-func TestUnfitDevices(t *testing.T) {
-	controls := block(123, 24, nil)
+func TestRefusesWhatCannotBeMeasured(t *testing.T) {
 	for want, m := range map[string]*memory{
-		"no SunSpec marker": device(100, integers),
+		"no SunSpec marker": device(100, integers, settings),
 		"lacks an inverter": device(0, settings),
-		"several inverters": device(0, integers, settings, controls, controls),
-		"does not end":      device(0, slices.Repeat(block(9, 0, nil), 300)),
-		"model 123":         device(0, integers, settings),
-		"has storage":       device(0, integers, settings, controls, block(124, 24, nil)),
-		"no W or no WMax":   device(0, integers, block(121, 30, nil), controls),
+		"several inverters": device(0, integers, settings, free, free),
+		"too short":         device(0, block(101, 10, nil), settings, free),
+		"gives no WMax":     device(0, integers, block(121, 30, nil)),
+		"gives no W":        device(0, block(101, 50, map[int]uint16{14: 0x8000, 38: 4}), settings),
+		"does not end":      device(0, slices.Repeat(block(64000, 0, nil), 300)),
 	} {
-		inverter, err := Discover(m)
-		if err == nil {
-			err = inverter.CanLimit()
-		}
-		if err == nil {
-			_, err = inverter.Read()
-		}
+		_, _, err := read(m)
 		require.ErrorContains(t, err, want)
 	}
 }
 
-func FuzzDevice(f *testing.F) {
-	seed, err := binary.Append(nil, binary.BigEndian, device(0, integers, settings, block(122, 44, nil), block(123, 24, nil)).registers)
-	require.NoError(f, err)
-	f.Add(seed)
-	f.Fuzz(func(t *testing.T, raw []byte) {
-		m := &memory{registers: make([]uint16, len(raw)/2)}
-		_, _ = binary.Decode(raw, binary.BigEndian, m.registers)
-		inverter, err := Discover(m)
+func TestSaysWhyItCannotLimit(t *testing.T) {
+	for want, models := range map[string][]uint16{
+		"no power limit":    nil,
+		"a revert timer":    block(123, 24, map[int]uint16{4: 1, 7: 0xffff}),
+		"WMaxLimPct_SF":     block(123, 24, map[int]uint16{4: 1, 23: 0x8000}),
+		"SunSpec model 124": slices.Concat(free, block(124, 24, map[int]uint16{2: 3000})),
+		"SunSpec model 713": slices.Concat(free, block(713, 7, map[int]uint16{2: 10})),
+	} {
+		v, _, err := read(device(0, integers, settings, models))
+		require.NoError(t, err)
+		require.ErrorContains(t, v.CanLimit(), want)
+	}
+}
+
+func TestNewFirmwareIsNoticed(t *testing.T) {
+	m := device(0, integers, settings, free)
+	v, _, err := read(m)
+	require.NoError(t, err)
+	m.registers = device(0, settings, integers, free).registers
+	_, err = v.Read()
+	require.ErrorContains(t, err, "has moved")
+}
+
+func TestALimitIsRoundedDown(t *testing.T) {
+	v, _, err := read(device(0, integers, settings, free))
+	require.NoError(t, err)
+	require.Equal(t, []float64{0.29, 0.12}, []float64{v.Settable(0.29), v.Settable(0.129)})
+}
+
+// A gateway can die between any two writes.
+func TestNothingIsEverRestrictedWithoutItsTimer(t *testing.T) {
+	m := device(0, integers, settings, status, free)
+	writes := 0
+	m.singly, m.wrote = true, func() {
+		writes++
+		_, r, err := read(m)
+		require.NoError(t, err)
+		require.False(t, r.Owned)
+	}
+	v, _, err := read(m)
+	require.NoError(t, err)
+	for _, want := range []Restriction{{Off: true}, {Limit: 0.25}, {Off: true}, None, {Limit: 0.5}, None} {
+		r, err := v.Restrict(want, 9*time.Second)
+		require.NoError(t, err)
+		require.Equal(t, want, r.Timed)
+	}
+	require.Greater(t, writes, 15)
+	require.Equal(t, device(0, integers, settings, status, free).registers, m.registers, "no timer is left behind")
+}
+
+func FuzzMaps(f *testing.F) {
+	for _, models := range [][]uint16{slices.Concat(integers, settings, status, free), slices.Concat(measured, capacity, block(704, 65, nil))} {
+		seed, err := binary.Append(nil, binary.BigEndian, models)
+		require.NoError(f, err)
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, bytes []byte) {
+		models := make([]uint16, min(len(bytes)/2, 2000))
+		_, _ = binary.Decode(bytes, binary.BigEndian, models) // there are bytes enough
+		v, r, err := read(device(40000, models))
 		if err != nil {
 			return
 		}
-		if reading, err := inverter.Read(); err == nil {
-			sum := reading.Output + reading.Available
-			require.False(t, math.IsNaN(sum) || math.IsInf(sum, 0))
-		}
-		if inverter.CanLimit() == nil {
-			_ = inverter.Restrict(Restriction{Limit: 0.5, Revert: time.Second})
+		require.True(t, r.WMax > 0 && !math.IsNaN(r.Output) && r.Timed.Limit >= 0 && r.Timed.Limit <= 1)
+		if v.CanLimit() == nil {
+			require.LessOrEqual(t, v.Settable(0.25), 0.25)
+			_, _ = v.Restrict(Restriction{Limit: v.Settable(0.25)}, time.Second)
 		}
 	})
 }

@@ -2,7 +2,9 @@
 package draft
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"math/cmplx"
 	"slices"
@@ -10,8 +12,10 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/wires"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
 // Supplied is data that a model may lack, given by the user. Zero values are not given.
@@ -25,16 +29,34 @@ type Supplied struct {
 	InverterLimitPU, MachineXPU float64
 	// KeepSettings makes the model's relays and reclosers fixed devices, on the settings that it gives.
 	KeepSettings bool
+	// Fuses is grid.SaveFuses or grid.BlowFuses, for reclosers with fast shots that do not say.
+	Fuses string
 }
 
 // Regulator is an automatic tap changer, in the volts of its voltage transformer's secondary.
 type Regulator struct {
 	Transformer, Winding, TapWinding int
-	// Leg is the coil that it measures.
-	Leg                     int
-	TargetV, BandV, VTRatio float64
-	CompensatorOhm          complex128 // primary
-	MinKV, MaxKV, StepKV    float64    // of the tapped coil
+	// It measures one of the winding's legs, or HighestLeg or LowestLeg, at Bus.
+	Leg, Bus                            int
+	TargetV, BandV, VTRatio, BusVTRatio float64
+	// MostV, if set, is the most that it allows at its own terminals.
+	MostV float64
+	// The compensator is in primary ohms. One with a size ignores the current's angle.
+	CompensatorOhm       complex128
+	CompensatorSizeOhm   float64
+	MinKV, MaxKV, StepKV float64 // of the tapped coil
+}
+
+// A regulator may follow whichever leg has the highest or the lowest voltage.
+const (
+	HighestLeg = -1
+	LowestLeg  = -2
+)
+
+// Former is what a model says of a battery while it forms a grid. Zero values are not given.
+type Former struct {
+	LimitA, RPU, XPU float64
+	Ungrounded       bool
 }
 
 // Draft is a grid that has no feeders yet and may hold dead buses.
@@ -43,6 +65,12 @@ type Draft struct {
 	Regulators []Regulator
 	// Unset says, by relay name, why a fixed device's settings could not be read. A relay list must replace it.
 	Unset map[string]error
+	// Links gives, by relay name, the standard link that a fuse is.
+	Links map[string]protection.Link
+	// GridForming has, by name, the batteries that can supply their feeder as an island.
+	GridForming map[string]Former
+	// OpenPoints gives, by the name of a line that is open at one end, the name of the switch there.
+	OpenPoints map[string]string
 	// Notes tell the user what was assumed or left out.
 	Notes []string
 
@@ -54,9 +82,18 @@ type Draft struct {
 
 // New returns an empty draft.
 func New(name string) *Draft {
-	d := &Draft{Unset: map[string]error{}, taken: map[[2]string]int{}, conductors: map[string]int{}, noted: map[string]*[]string{}}
+	d := &Draft{GridForming: map[string]Former{}, Links: map[string]protection.Link{}, Unset: map[string]error{}, taken: map[[2]string]int{}, conductors: map[string]int{}, noted: map[string]*[]string{}}
 	d.Grid = &grid.Grid{Name: d.Unique("grid", name), Limits: grid.DefaultLimits()}
 	return d
+}
+
+// Clone returns a draft, with no notes, to which switches and relays can be added without altering this one.
+func (d *Draft) Clone() *Draft {
+	c := New(d.Name)
+	*c.Grid = *d.Grid
+	c.Buses, c.Lines, c.Conductors, c.Relays = slices.Clone(d.Buses), slices.Clone(d.Lines), slices.Clone(d.Conductors), slices.Clone(d.Relays)
+	c.Transformers, c.taken, c.conductors = slices.Clone(d.Transformers), maps.Clone(d.taken), maps.Clone(d.conductors)
+	return c
 }
 
 // Unique returns a printable name that nothing else of its kind has, in any letter case.
@@ -85,6 +122,12 @@ func (d *Draft) Note(topic, item string) {
 	*d.noted[topic] = append(*d.noted[topic], item)
 }
 
+// LeaveOut is Note for something that a proof would otherwise be taken to cover. The grid keeps its name.
+func (d *Draft) LeaveOut(why, item string) {
+	d.Note("left out, "+why, item)
+	d.LeftOut = append(d.LeftOut, item+": "+why)
+}
+
 // AllNotes returns the notes, one line for each topic.
 func (d *Draft) AllNotes() []string {
 	notes := slices.Clone(d.Notes)
@@ -95,12 +138,7 @@ func (d *Draft) AllNotes() []string {
 }
 
 // Some lists the first few items and counts the rest.
-func Some(items []string) string {
-	if len(items) > 3 {
-		return fmt.Sprintf("%s and %d more", strings.Join(items[:3], ", "), len(items)-3)
-	}
-	return strings.Join(items, ", ")
-}
+func Some(items []string) string { return words.List(items, 3) }
 
 // Conductor returns the index of the construction with the given ohms and siemens per km,
 // adding it under the given name if it is new.
@@ -156,8 +194,17 @@ func (d *Draft) AddShunt(name string, bus int, legs []grid.Leg, ohm complex128) 
 // AddSite adds a site as imported sites are by default: it cannot wait for a permit,
 // and as an inverter it gives its full limit whenever it is connected.
 func (d *Draft) AddSite(site grid.Site) {
-	site.Name, site.Control, site.Support = d.Unique("site", site.Name), grid.Nameplate, site.Kind != grid.Machine
+	site.Name, site.Control, site.Support = d.Unique("site", site.Name), grid.Nameplate, !site.Rotating()
 	d.Sites = append(d.Sites, site)
+}
+
+// FuseChoice is what a recloser with fast shots does about fuses, if its own data do not say.
+// Unless the user accepts that it opens before them, it must wait for them.
+func (d *Draft) FuseChoice(supplied Supplied, recloser string) string {
+	if supplied.Fuses == "" {
+		d.Note("fast shots must wait for the fuses beyond them, unless they are meant to save those (supply --fuses save)", recloser)
+	}
+	return cmp.Or(supplied.Fuses, grid.BlowFuses)
 }
 
 // SetImpedance gives a source its sequence impedances.

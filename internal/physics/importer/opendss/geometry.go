@@ -31,21 +31,39 @@ type place struct {
 	conductor        *script.Object
 }
 
+func (l *layout) clone() *layout {
+	copied := *l
+	copied.places = slices.Clone(l.places)
+	return &copied
+}
+
+// wiresOf is how many a line has with a layout.
+func (b *builder) wiresOf(l *layout) int {
+	if l.geometry != nil {
+		l = b.readGeometry(l.geometry)
+	}
+	if l.reduce {
+		return max(l.phases, 1)
+	}
+	return len(l.places)
+}
+
 type geometryKey struct {
 	geometry *script.Object
 	earth    wires.Earth
 }
 
-func (b *builder) setSpacing(l *layout, p script.Property) {
-	o := b.script.Named(p, "linespacing")
+func (l *layout) setSpacing(o *script.Object) {
 	count, unitM := o.Int("nconds", 3, maxWires), metresPerFoot
-	if units, given := o.Last("units"); given {
+	if units, _ := o.Last("units", "nconds"); units.Name == "units" { // nconds brings back feet
 		unitM = metres(units)
 	}
 	coordinates := func(name string) []float64 {
 		values := make([]float64, count)
 		if list, given := o.Last(name); given {
-			copy(values, list.Numbers())
+			for i, item := range list.AtMost(count, "conductors") {
+				values[i] = item.Number()
+			}
 		}
 		return values
 	}
@@ -81,7 +99,7 @@ func (b *builder) setConductors(l *layout, p script.Property) {
 func (b *builder) readGeometry(o *script.Object) *layout {
 	l := &layout{places: make([]place, 1)}
 	active, lastUnitM := 0, metresPerFoot
-	for _, p := range o.Properties {
+	for _, p := range o.All() {
 		switch p.Name {
 		case "nconds":
 			l.places, active, lastUnitM = make([]place, p.Int(1, maxWires)), 0, metresPerFoot
@@ -100,12 +118,15 @@ func (b *builder) readGeometry(o *script.Object) *layout {
 		case "reduce":
 			l.reduce = p.Bool()
 		case "spacing":
-			b.setSpacing(l, p)
-			active = 0
+			p.Replace()
+			l.setSpacing(p.Code)
+			lastUnitM = l.places[0].unitM
+			active = min(active, len(l.places)-1)
 		case "wire", "cncable", "tscable":
 			l.places[active].conductor = b.script.Named(p, conductorClass(p))
 		case "wires", "cncables", "tscables":
 			b.setConductors(l, p)
+			active = len(l.places) - 1
 		}
 	}
 	l.name = o.Name
@@ -121,7 +142,7 @@ func (b *builder) fromLayout(line *script.Object, l *layout, earth wires.Earth) 
 		}
 		blame, l = l.geometry, b.readGeometry(l.geometry)
 	}
-	c := b.defaultConstruction(l.name)
+	c := defaultConstruction(l.name, earth.FrequencyHz)
 	if i := slices.IndexFunc(l.places, func(p place) bool { return p.conductor == nil }); i >= 0 {
 		blame.Failf("conductor %d has no wire or cable", i+1)
 		return c
@@ -137,7 +158,7 @@ func (b *builder) fromLayout(line *script.Object, l *layout, earth wires.Earth) 
 		blame.Failf("%v", err)
 		return c
 	}
-	c.phases, c.unitM, c.z, c.c = len(all), 1, z, farads.Scaled(1e9)
+	c.phases, c.unitM, c.z, c.y = len(all), 1, z, farads.Scaled(complex(0, 2*math.Pi*earth.FrequencyHz))
 	for l.reduce && c.phases > max(l.phases, 1) {
 		c.ground(c.phases - 1)
 	}
@@ -149,7 +170,7 @@ func (b *builder) fromLayout(line *script.Object, l *layout, earth wires.Earth) 
 func readWire(o *script.Object) wires.Wire {
 	var w wires.Wire
 	var lengthM, radiusM, gmrM float64
-	for _, p := range o.Properties {
+	for _, p := range o.All() {
 		switch p.Name {
 		case "rdc":
 			w.DCOhmPerM, w.ACOhmPerM = p.Positive(), cmp.Or(w.ACOhmPerM, p.Positive()*acOverDCDefault)
@@ -161,7 +182,9 @@ func readWire(o *script.Object) wires.Wire {
 			if w.Radius = p.Positive(); p.Name == "diam" {
 				w.Radius /= 2
 			}
-			w.GMR = cmp.Or(w.GMR, w.Radius*solidGMR)
+			w.GMR, w.CapacitiveRadius = cmp.Or(w.GMR, w.Radius*solidGMR), cmp.Or(w.CapacitiveRadius, w.Radius)
+		case "capradius":
+			w.CapacitiveRadius = p.Positive()
 		case "runits":
 			lengthM = metres(p)
 		case "gmrunits":
@@ -175,7 +198,7 @@ func readWire(o *script.Object) wires.Wire {
 	}
 	lengthM, radiusM, gmrM = cmp.Or(lengthM, 1), cmp.Or(radiusM, 1), cmp.Or(gmrM, 1)
 	w.DCOhmPerM, w.ACOhmPerM, w.Radius, w.GMR = w.DCOhmPerM/lengthM, w.ACOhmPerM/lengthM, w.Radius*radiusM, w.GMR*gmrM
-	if o.Class != "wiredata" {
+	if w.CapacitiveRadius *= radiusM; o.Class != "wiredata" {
 		w.Screen = readScreen(o, lengthM, radiusM, gmrM)
 	}
 	return w

@@ -2,7 +2,9 @@ package opendss
 
 import (
 	"cmp"
+	"math/cmplx"
 	"slices"
+	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
@@ -14,80 +16,225 @@ import (
 type span struct {
 	construction
 	length float64
-	// lengthUnitM is the unit of the length, or 0 if it is that of the construction.
-	lengthUnitM float64
+	// The length is in lengthUnitM, and perUnit of that make one unit of the construction.
+	lengthUnitM, perUnit float64
 	// statedUnitM is the last unit named. It survives where OpenDSS forgets the unit, and only labels the length.
 	statedUnitM float64
-	coded       bool
-	layout      *layout
-	earthModel  int
+	// stale is set from a change of sequence values until the matrices are next worked out.
+	stale, capacitanceGiven, coded, isSwitch bool
+	layout                                   *layout
+	earthModel                               int
 }
 
-func (b *builder) span(o *script.Object) span {
-	s := span{construction: b.defaultConstruction(o.Name), length: 1, earthModel: o.EarthModel}
-	// Impedances given on the line itself are for one unit of its length, whatever unit came before.
-	own := func() { s.name, s.unitM, s.lengthUnitM, s.coded, s.layout = o.Name, 0, 0, false, nil }
-	for _, p := range o.Properties {
-		switch p.Name {
-		case "linecode":
-			s.construction, s.coded, s.layout = b.lineCode(p.Code), true, nil
-		case "length":
-			s.length = p.Number()
-		case "units":
-			if s.lengthUnitM, s.statedUnitM = metres(p), metres(p); !s.coded && s.unitM == 0 {
-				s.unitM = s.lengthUnitM
-			}
-		case "phases":
-			if phases := p.Int(1, maxWires); s.z == nil {
-				s.phases = phases
-			} else if phases != s.phases && s.layout == nil {
-				p.Failf("its impedance matrix has %d phases", s.phases)
-			}
-		case "switch":
-			if p.Bool() {
-				own()
-				s.z1, s.z0, s.c1, s.c0, s.z, s.c, s.length = 1+1i, 1+1i, 1.1, 1, nil, nil, 0.001
-			}
-		case "earthmodel":
-			s.earthModel = p.EarthModel()
-		case "geometry":
-			s.layout, s.coded = &layout{geometry: b.script.Named(p, "linegeometry")}, false
-		case "spacing":
-			s.layout, s.coded = &layout{reduce: true}, false
-			b.setSpacing(s.layout, p)
-		case "wires", "cncables", "tscables":
-			if s.layout == nil || s.layout.geometry != nil {
-				p.Failf("the spacing must come first")
-				continue
-			}
-			b.setConductors(s.layout, p)
-		default:
-			if s.set(p) {
-				own()
-			}
+// ratioOf is one unit over another, or 1 if either is not named.
+func ratioOf(unitM, otherM float64) float64 {
+	if unitM == 0 || otherM == 0 {
+		return 1
+	}
+	return unitM / otherM
+}
+
+func (s *span) derive() {
+	if s.phases == 1 {
+		s.z0, s.c0 = s.z1, s.c1
+	}
+	s.construction.derive()
+	s.stale = false
+}
+
+// build is what OpenDSS does to a line when it builds the circuit's matrix.
+func (s *span) build() {
+	if !s.stale {
+		return
+	}
+	if !s.capacitanceGiven { // the default is for 1000 feet
+		s.c1, s.c0, s.capacitanceGiven = s.c1*ratioOf(s.lengthUnitM, metresPerKft), s.c0*ratioOf(s.lengthUnitM, metresPerKft), true
+	}
+	s.derive()
+}
+
+// own makes the impedances the line's own, for one unit of its length, whatever unit came before.
+func (s *span) own(name string) {
+	s.name, s.lengthUnitM, s.perUnit, s.coded, s.layout = name, 0, 1, false, nil
+}
+
+func (s *span) takeCode(code construction) {
+	if !code.bySequence {
+		code.z1, code.z0, code.c1, code.c0 = s.z1, s.z0, s.c1, s.c0
+	}
+	code.copied = code.copied || s.copied
+	s.construction, s.perUnit, s.coded, s.layout = code, ratioOf(code.unitM, s.lengthUnitM), true, nil
+	if s.bySequence {
+		s.derive()
+	}
+}
+
+func (s *span) takeLike(other span, whole bool) {
+	if whole {
+		name := s.name
+		if *s = other; !s.coded {
+			s.name = name
 		}
+		return
 	}
-	if s.layout != nil {
-		s.construction = b.fromLayout(o, s.layout, wires.Earth{Model: wires.Model(s.earthModel), ResistivityOhmM: s.resistivity, FrequencyHz: b.script.FrequencyHz})
-	} else if !s.coded && !s.capacitanceGiven && s.unitM != 0 { // the default is for 1000 feet
-		s.c1, s.c0 = s.c1*s.unitM/metresPerKft, s.c0*s.unitM/metresPerKft
+	s.phases, s.z, s.y, s.z1, s.z0, s.c1, s.c0 = other.phases, other.z, other.y, other.z1, other.z0, other.c1, other.c0
+	s.length, s.bySequence, s.capacitanceGiven, s.frequencyHz = other.length, other.bySequence, other.capacitanceGiven, other.frequencyHz
+}
+
+// replayLine returns a line as it stands after its last assignment.
+func (b *builder) replayLine(o *script.Object, whole bool) span {
+	key := replayKey{o, whole}
+	if known := b.spans[key]; known != nil {
+		return *known
 	}
+	s := span{construction: defaultConstruction(o.Name, o.FrequencyHz), length: 1, perUnit: 1, earthModel: o.EarthModel}
+	builds := 0
+	for _, p := range o.All() {
+		if p.Builds != builds {
+			builds = p.Builds
+			s.build()
+		}
+		b.setLine(&s, o, p, whole)
+	}
+	b.spans[key] = &s
 	return s
 }
 
+func (b *builder) setLine(s *span, o *script.Object, p script.Property, whole bool) {
+	switch p.Name {
+	case "like":
+		p.Replace()
+		other := b.replayLine(p.Code, whole)
+		if all := p.Code.All(); len(all) > 0 && all[len(all)-1].Builds != p.Builds {
+			other.build()
+		}
+		s.takeLike(other, whole)
+		s.copied = true
+	case "linecode":
+		p.Replace()
+		s.takeCode(b.lineCode(p.Code, whole))
+	case "length":
+		s.length = p.Number()
+	case "units":
+		if s.perUnit *= ratioOf(s.lengthUnitM, metres(p)); s.coded {
+			s.perUnit = ratioOf(s.unitM, metres(p))
+		}
+		s.lengthUnitM, s.statedUnitM = metres(p), metres(p)
+	case "phases":
+		if phases := p.Int(1, maxWires); phases != s.phases && s.layout == nil {
+			if !s.bySequence && whole {
+				p.Failf("its impedance matrix has %d phases", s.phases)
+			}
+			s.phases = phases
+			s.derive()
+		}
+	case "switch":
+		if s.isSwitch = p.Bool(); s.isSwitch {
+			b.leaveLayout(s, p)
+			s.own(o.Name)
+			s.z1, s.z0, s.c1, s.c0, s.length, s.stale = 1+1i, 1+1i, 1.1, 1, 0.001, true
+		}
+	case "earthmodel":
+		s.earthModel = p.EarthModel()
+	case "geometry":
+		s.layout, s.coded, s.stale = &layout{geometry: b.script.Named(p, "linegeometry")}, false, false
+	case "spacing":
+		s.layout, s.coded, s.stale = &layout{reduce: true}, false, false
+		s.layout.setSpacing(b.script.Named(p, "linespacing"))
+	case "wires", "cncables", "tscables":
+		if s.layout == nil || s.layout.geometry != nil {
+			p.Failf("the spacing must come first")
+			return
+		}
+		s.layout = s.layout.clone()
+		b.setConductors(s.layout, p)
+	default:
+		b.setImpedance(s, o, p)
+	}
+}
+
+// leaveLayout keeps the number of wires of a geometry or spacing whose impedances are about to be replaced.
+func (b *builder) leaveLayout(s *span, p script.Property) {
+	if s.layout == nil {
+		return
+	}
+	if strings.HasSuffix(p.Name, "matrix") {
+		p.Failf("a matrix cannot amend a geometry or a spacing; give a line code instead")
+	}
+	s.phases = b.wiresOf(s.layout)
+	s.construction.derive()
+}
+
+func (b *builder) setImpedance(s *span, o *script.Object, p script.Property) {
+	if slices.Contains([]string{"r1", "x1", "r0", "x0", "c1", "c0", "b1", "b0", "rmatrix", "xmatrix", "cmatrix"}, p.Name) {
+		b.leaveLayout(s, p)
+	}
+	if s.set(p) {
+		s.own(o.Name)
+		s.stale = s.stale || s.bySequence
+		s.capacitanceGiven = s.capacitanceGiven || p.Name[0] == 'c' || p.Name[0] == 'b'
+	}
+}
+
+// finishLine returns a line as OpenDSS solves it, with perUnit for its final construction.
+func (b *builder) finishLine(o *script.Object, whole bool) span {
+	s := b.replayLine(o, whole)
+	if s.layout != nil {
+		copied := s.copied
+		s.construction = b.fromLayout(o, s.layout, wires.Earth{Model: wires.Model(s.earthModel), ResistivityOhmM: s.resistivity, FrequencyHz: b.script.FrequencyHz})
+		s.perUnit, s.coded, s.copied = ratioOf(1, s.lengthUnitM), true, copied
+		return s
+	}
+	if s.stale && !s.bySequence && !s.isSwitch && whole {
+		b.Note("as in OpenDSS, sequence values hold although a matrix came after them", o.String())
+	}
+	s.build()
+	return s
+}
+
+// totals lists the impedances and admittances of the whole length.
+func (s *span) totals(frequencyHz float64) []complex128 {
+	z, y := s.at(frequencyHz)
+	length := complex(s.length/s.perUnit, 0)
+	return slices.Concat(slices.Concat(z.Scaled(length), y.Scaled(length))...)
+}
+
+// noteCopy tells the user of a copy that OpenDSS would not make whole.
+func (b *builder) noteCopy(o *script.Object, s *span) {
+	partial := b.finishLine(o, false)
+	if !slices.EqualFunc(s.totals(b.script.FrequencyHz), partial.totals(b.script.FrequencyHz), func(a, b complex128) bool { return cmplx.Abs(a-b) <= 1e-6*cmplx.Abs(b) }) {
+		b.Note(script.PartialCopy, o.String())
+	}
+}
+
+// placed is where a line's ends are in the draft. An end that is open has a switch.
+type placed struct {
+	line     int
+	switches [2]int
+}
+
 func (b *builder) addLine(o *script.Object) {
-	open := !o.Enabled() || len(o.Opened) > 0
 	_, hasFrom := o.Last("bus1")
 	if _, hasTo := o.Last("bus2"); !hasFrom || !hasTo {
-		if !open {
+		if o.Replace(); o.Enabled() {
 			o.Failf("it needs both bus1 and bus2")
 		}
 		return
 	}
-	s := b.span(o)
+	s := b.finishLine(o, true)
+	if s.copied {
+		b.noteCopy(o, &s)
+	}
+	if s.layout == nil && !s.isSwitch && (!s.stated[2] || !s.stated[3] || s.phases > 1 && slices.Contains(s.stated[:], false)) {
+		b.Note(defaultsNote, o.String()+" (r1, x1, r0 and x0)")
+	}
+	if s.coded && s.layout == nil && s.unitM == 0 && s.lengthUnitM != 0 {
+		b.Note("these line codes name no unit, so their ohms are for one of each line's own, as in OpenDSS", s.name+" on "+o.String())
+	}
 	if s.length < 0 {
 		o.Failf("its length is negative")
 	}
+	open := [2]bool{o.Open(1, s.phases), o.Open(2, s.phases)}
 	from, to := b.terminals(o, s.phases)
 	for wire := s.phases - 1; wire >= 0 && s.phases > 1; wire-- {
 		if from.nodes[wire] == grid.Ground && to.nodes[wire] == grid.Ground {
@@ -96,86 +243,21 @@ func (b *builder) addLine(o *script.Object) {
 		}
 	}
 	// With no unit anywhere the ohms are still right, and the length is taken as thousands of feet.
+	if !s.coded {
+		s.unitM = 0
+	}
 	lengthUnitKm := cmp.Or(s.lengthUnitM, s.unitM, s.statedUnitM, metresPerKft) / 1000
-	perKm := complex(1/cmp.Or(s.unitM/1000, lengthUnitKm), 0)
+	perKm := complex(1/(s.perUnit*lengthUnitKm), 0)
 	z, y := s.at(b.script.FrequencyHz)
-	b.addBranch(o, branch{
-		from: from, to: to, construction: s.name, z: z.Scaled(perKm), y: y.Scaled(perKm),
-		lengthKm: max(s.length*lengthUnitKm, 1e-9), open: open,
-	})
-}
-
-// branch is anything with two ends: z and y are for one km.
-type branch struct {
-	from, to     terminal
-	construction string
-	z, y         wires.Matrix
-	lengthKm     float64
-	open         bool
-}
-
-// addBranch adds a line, or shunts if both ends are on one bus or one end is ground.
-func (b *builder) addBranch(o *script.Object, br branch) {
-	if !draft.Finite(slices.Concat(slices.Concat(br.z, br.y)...)...) {
-		o.Failf("its data give no finite impedance")
-		return
-	}
-	if br.from.grounded() {
-		br.from, br.to = br.to, br.from
-	}
-	if br.from.bus == br.to.bus || br.to.grounded() {
-		if !br.open {
-			b.addShunts(o, br)
-		}
-		return
-	}
-	line := grid.Line{
-		Name: o.Name, From: br.from.bus, To: br.to.bus, Nodes: br.from.nodes, Open: br.open,
-		Conductor: b.Conductor(br.construction, br.z, br.y), LengthKm: draft.Round(br.lengthKm),
-	}
-	if o.Class != "line" {
-		line.Name = o.String()
-	}
-	line.Name = b.Unique("line", line.Name)
-	if !slices.Equal(br.from.nodes, br.to.nodes) {
-		line.ToNodes = br.to.nodes
-	}
-	b.lines[o], b.Lines = len(b.Lines), append(b.Lines, line)
-}
-
-// addShunts replaces coupled coils on one bus with the uncoupled legs that draw the same currents.
-func (b *builder) addShunts(o *script.Object, br branch) {
-	if slices.Equal(br.from.nodes, br.to.nodes) {
-		b.Note("left out because both ends are on the same nodes", o.String())
-		return
-	}
-	y := br.z.Scaled(complex(br.lengthKm, 0)).Inverse()
-	if !draft.Finite(slices.Concat(y...)...) {
-		o.Failf("it joins nodes of one bus with no impedance")
-		return
-	}
-	var nodal [grid.Neutral + 1][grid.Neutral + 1]complex128
-	for i := range y {
-		for j := range y {
-			nodal[br.from.nodes[i]][br.from.nodes[j]] += y[i][j]
-			nodal[br.to.nodes[i]][br.to.nodes[j]] += y[i][j]
-			nodal[br.from.nodes[i]][br.to.nodes[j]] -= y[i][j]
-			nodal[br.to.nodes[i]][br.from.nodes[j]] -= y[i][j]
-		}
-	}
-	var values []complex128
-	legs := map[complex128][]grid.Leg{}
-	for i := grid.A; i <= grid.Neutral; i++ {
-		for j := grid.Ground; j < i; j++ {
-			if siemens := -nodal[i][j]; siemens != 0 {
-				if legs[siemens] == nil {
-					values = append(values, siemens)
-				}
-				legs[siemens] = append(legs[siemens], grid.Leg{i, j})
-			}
-		}
-	}
-	for _, siemens := range values {
-		b.AddShunt(o.String(), br.from.bus, legs[siemens], 1/siemens)
+	br := branch{from: from, to: to, construction: s.name, z: z.Scaled(perKm), y: y.Scaled(perKm), lengthKm: max(s.length*lengthUnitKm, 1e-9)}
+	// A line that is open at one end is still live. A switch has no length to speak of.
+	halfOpen := o.Enabled() && open[0] != open[1] && br.lengthKm > draft.JumperKm
+	br.open = !o.Enabled() || open[0] || open[1]
+	b.addBranch(o, br)
+	if at, added := b.lines[o]; added && halfOpen {
+		end := slices.Index(open[:], true)
+		b.Lines[at.line].Open = false
+		at.switches[end] = b.OpenEnd(at.line, end == 1)
+		b.lines[o] = at
 	}
 }

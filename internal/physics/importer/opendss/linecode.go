@@ -2,6 +2,7 @@ package opendss
 
 import (
 	"math"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/wires"
@@ -18,7 +19,8 @@ func metres(p script.Property) float64 {
 		"none", "mi", "kft", "km", "me", "ft", "feet", "in", "cm", "mm")]
 }
 
-// construction is the data for one unit of length, by sequence or as matrices, that lines and line codes share.
+// construction is the data for one unit of length that lines and line codes share. OpenDSS keeps both sequence
+// values and matrices, and works out the matrices only at certain moments.
 type construction struct {
 	name   string
 	phases int
@@ -27,29 +29,42 @@ type construction struct {
 
 	z1, z0 complex128
 	c1, c0 float64 // nanofarads
-	// z and c are nil while the sequence values hold.
-	z, c             wires.Matrix
-	capacitanceGiven bool
+	// bySequence is set while the sequence values hold. y is the charging, in siemens at frequencyHz.
+	bySequence bool
+	z, y       wires.Matrix
+	// stated marks which of r0, x0, r1 and x1 are no defaults. A matrix states both of its kind.
+	stated [4]bool
+	// neutral is the wire, from 1, that a line code's kron grounds.
+	neutral int
 
 	// The earth return's part of z, for use at another frequency.
 	frequencyHz, earthR, earthX, resistivity float64
+	// copied is set if it depends on a like.
+	copied bool
 }
 
-func (b *builder) defaultConstruction(name string) construction {
-	return construction{
-		name: name, phases: 3, z1: complex(0.058, 0.1206), z0: complex(0.1784, 0.4047), c1: 3.4, c0: 1.6,
-		frequencyHz: b.script.FrequencyHz, earthR: 0.01805, earthX: 0.155081, resistivity: 100,
-	}
+// replayKey names one reading of an object. Of a line or line code, OpenDSS's like copies only a part, and
+// whole is the reading in which it copies everything.
+type replayKey struct {
+	object *script.Object
+	whole  bool
 }
 
-func (c *construction) matrices() (z, capacitance wires.Matrix) {
-	switch {
-	case c.z != nil:
-		return c.z, c.c
-	case c.phases == 1:
-		return wires.Matrix{{c.z1}}, wires.Matrix{{complex(c.c1, 0)}}
+func defaultConstruction(name string, frequencyHz float64) construction {
+	c := construction{
+		name: name, phases: 3, z1: complex(0.058, 0.1206), z0: complex(0.1784, 0.4047), c1: 3.4, c0: 1.6, bySequence: true,
+		neutral: 3, frequencyHz: frequencyHz, earthR: 0.01805, earthX: 0.155081, resistivity: 100,
 	}
-	return wires.Sequence(c.phases, c.z1, c.z0), wires.Sequence(c.phases, complex(c.c1, 0), complex(c.c0, 0))
+	c.derive()
+	return c
+}
+
+func (c *construction) siemensPerNanofarad() float64 { return 2e-9 * math.Pi * c.frequencyHz }
+
+// derive works out the matrices from the sequence values.
+func (c *construction) derive() {
+	c.z = wires.Sequence(c.phases, c.z1, c.z0)
+	c.y = wires.Sequence(c.phases, complex(0, c.c1*c.siemensPerNanofarad()), complex(0, c.c0*c.siemensPerNanofarad()))
 }
 
 // set applies a property that lines and line codes share, and reports whether it was impedance data.
@@ -78,72 +93,85 @@ func (c *construction) setSequence(p script.Property) {
 	if p.Name[1] == '0' {
 		z, capacitance = &c.z0, &c.c0
 	}
-	switch c.z, c.c = nil, nil; p.Name[0] {
+	switch c.bySequence = true; p.Name[0] {
 	case 'c':
-		*capacitance, c.capacitanceGiven = p.Number(), true
+		*capacitance = p.Number()
 	case 'b': // microsiemens
-		*capacitance, c.capacitanceGiven = p.Number()*1000/(2*math.Pi*c.frequencyHz), true
+		*capacitance = p.Number() * 1e-6 / c.siemensPerNanofarad()
 	default:
 		setPart(z, p)
+		c.stated[slices.Index([]string{"r0", "x0", "r1", "x1"}, p.Name)] = true
 	}
 }
 
 func (c *construction) setMatrix(p script.Property) {
-	c.z, c.c = c.matrices()
 	values, was := p.Matrix(c.phases), c.z
-	switch p.Name {
+	switch c.bySequence = false; p.Name {
 	case "rmatrix":
+		c.stated[0], c.stated[2] = true, true
 		c.z = wires.Fill(c.phases, func(i, j int) complex128 { return complex(values[i][j], imag(was[i][j])) })
 	case "xmatrix":
+		c.stated[1], c.stated[3] = true, true
 		c.z = wires.Fill(c.phases, func(i, j int) complex128 { return complex(real(was[i][j]), values[i][j]) })
 	default:
-		c.c = wires.Fill(c.phases, func(i, j int) complex128 { return complex(values[i][j], 0) })
+		c.y = wires.Fill(c.phases, func(i, j int) complex128 { return complex(0, values[i][j]*c.siemensPerNanofarad()) })
 	}
 }
 
 // ground eliminates a wire that is grounded at both ends.
 func (c *construction) ground(wire int) {
-	z, capacitance := c.matrices()
-	c.z, c.c, c.phases = z.Kron(wire), capacitance.Without(wire), c.phases-1
+	c.z, c.y, c.phases = c.z.Kron(wire), c.y.Without(wire), c.phases-1
 }
 
 // at returns the series impedance and the shunt admittance at the circuit's frequency.
 func (c *construction) at(frequencyHz float64) (z, y wires.Matrix) {
-	given, capacitance := c.matrices()
 	ratio := frequencyHz / c.frequencyHz
 	shallower := 0.5 * math.Log(ratio) * c.earthX / math.Log(658.5*math.Sqrt(c.resistivity/c.frequencyHz))
 	z = wires.Fill(c.phases, func(i, j int) complex128 {
-		return complex(real(given[i][j])+c.earthR*(ratio-1), (imag(given[i][j])-shallower)*ratio)
+		return complex(real(c.z[i][j])+c.earthR*(ratio-1), (imag(c.z[i][j])-shallower)*ratio)
 	})
-	return z, capacitance.Scaled(complex(0, 2e-9*math.Pi*frequencyHz))
+	return z, c.y.Scaled(complex(ratio, 0))
 }
 
-func (b *builder) lineCode(o *script.Object) construction {
-	if known := b.codes[o]; known != nil {
+func (b *builder) lineCode(o *script.Object, whole bool) construction {
+	key := replayKey{o, whole}
+	if known := b.codes[key]; known != nil {
 		return *known
 	}
-	c := b.defaultConstruction(o.Name)
-	neutral := c.phases
-	for _, p := range o.Properties {
+	c := defaultConstruction(o.Name, o.FrequencyHz)
+	for _, p := range o.All() {
 		switch p.Name {
+		case "like":
+			p.Replace()
+			other := b.lineCode(p.Code, whole)
+			if !whole {
+				other.unitM, other.bySequence = c.unitM, c.bySequence
+			}
+			c, c.name, c.copied = other, o.Name, true
 		case "nphases":
-			c.phases, c.z, c.c = p.Int(1, maxWires), nil, nil
-			neutral = c.phases
+			if phases := p.Int(1, maxWires); phases != c.phases {
+				c.phases, c.neutral = phases, phases
+				c.derive()
+			}
+			c.bySequence = true
 		case "units":
 			c.unitM = metres(p)
 		case "neutral":
-			neutral = p.Int(0, c.phases)
+			c.neutral = p.Int(0, c.phases)
 		case "kron":
-			if p.Bool() && c.z != nil && c.phases > 1 && neutral > 0 {
-				c.ground(neutral - 1)
-				neutral = 0
+			if p.Bool() && !c.bySequence && c.phases > 1 && c.neutral > 0 {
+				c.ground(c.neutral - 1)
+				c.neutral = 0
 			}
 		case "c0": // unlike the others, it does not bring back the sequence values
 			c.c0 = p.Number()
 		default:
 			c.set(p)
 		}
+		if p.Ends && c.bySequence {
+			c.derive()
+		}
 	}
-	b.codes[o] = &c
+	b.codes[key] = &c
 	return c
 }

@@ -3,13 +3,16 @@
 package opendss
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
 // maxWires bounds the conductors of one element.
@@ -20,12 +23,20 @@ type builder struct {
 	script   *script.Script
 	supplied draft.Supplied
 
-	buses      map[string]int
-	neutrals   map[int]int // the OpenDSS node that is each bus's neutral
-	lines      map[*script.Object]int
-	banks      map[*script.Object]*bank
-	codes      map[*script.Object]*construction
-	geometries map[geometryKey]*construction
+	buses       map[string]int
+	neutrals    map[int][]int // the OpenDSS nodes that are each bus's neutrals
+	lines       map[*script.Object]placed
+	banks       map[*script.Object]*bank
+	codes       map[replayKey]*construction
+	spans       map[replayKey]*span
+	replayed    map[*script.Object]*bank
+	geometries  map[geometryKey]*construction
+	curves      map[curveKey]protection.Element
+	deviceNames map[string]bool
+	// switched are the capacitors that have a control.
+	switched map[*script.Object]bool
+	peaks    map[*script.Object]complex128
+	ratings  []rating
 	// ratedKV holds the line-to-line voltage that each transformer's windings imply, without taps.
 	ratedKV  [][]float64
 	sourceKV []float64
@@ -39,11 +50,18 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	}
 	b := &builder{
 		Draft: draft.New(s.Circuit), script: s, supplied: supplied,
-		buses: map[string]int{}, neutrals: map[int]int{}, lines: map[*script.Object]int{}, banks: map[*script.Object]*bank{},
-		codes: map[*script.Object]*construction{}, geometries: map[geometryKey]*construction{},
+		buses: map[string]int{}, neutrals: map[int][]int{}, lines: map[*script.Object]placed{}, banks: map[*script.Object]*bank{},
+		codes: map[replayKey]*construction{}, spans: map[replayKey]*span{}, replayed: map[*script.Object]*bank{},
+		geometries: map[geometryKey]*construction{}, peaks: map[*script.Object]complex128{},
+		switched: map[*script.Object]bool{}, deviceNames: map[string]bool{}, curves: map[curveKey]protection.Element{},
 	}
-	b.Notes = s.Notes[:min(len(s.Notes), 20)]
-	for _, pass := range []func(*script.Object){b.applySwitch, b.addElement, b.addControl} {
+	if supplied.SourceMVA == 0 && (supplied.SourceXR != 0 || supplied.SourceZ0Z1 != 0) {
+		return nil, fmt.Errorf("%s: --source-xr and --source-z0z1 apply to an OpenDSS model only with --source-mva", path)
+	}
+	for _, note := range s.Notes {
+		b.Note(note[0], note[1])
+	}
+	for _, pass := range []func(*script.Object){b.markSwitched, b.addElement, b.addControl} {
 		for _, o := range s.Objects {
 			if pass(o); s.Err() != nil {
 				return nil, s.Err()
@@ -51,21 +69,24 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 		}
 	}
 	b.setVoltages()
-	return b.Draft, nil
+	b.checkRatings()
+	return b.Draft, s.Done()
 }
 
 func (b *builder) addElement(o *script.Object) {
-	if o.Class == "line" { // a line that is out of service may be a tie
+	switch o.Class {
+	case "linecode", "linegeometry", "linespacing", "wiredata", "cndata", "tsdata", "xfmrcode", "tcc_curve", "loadshape",
+		"relay", "recloser", "fuse", "swtcontrol", "regcontrol", "capcontrol":
+		return
+	case "line": // a line that is out of service may be a tie
 		b.addLine(o)
 		return
 	}
 	if !o.Enabled() {
+		o.Replace()
 		return
 	}
-	if len(o.Opened) > 0 {
-		b.Note("left out because a terminal is open", o.String())
-		return
-	}
+	o.All() // whatever is not read from here on is an error
 	switch o.Class {
 	case "vsource":
 		b.addSource(o)
@@ -77,23 +98,51 @@ func (b *builder) addElement(o *script.Object) {
 		b.addCapacitor(o)
 	case "load":
 		b.addLoad(o)
-	case "generator", "pvsystem", "storage", "indmach012":
+	case "generator", "pvsystem", "storage", "indmach012", "windgen":
 		b.addSite(o)
 	case "fault":
 		if from, to := b.terminals(o, o.Int("phases", 1, maxWires)); to.bus != from.bus && !to.grounded() {
 			o.Failf("a fault that joins two buses is not supported; disable it, or make it a line")
 		}
-		b.Note("faults that the script applies are not part of the grid", o.String())
-	case "capcontrol":
-		b.Note("capacitors stay as the model leaves them, whatever their controls would do", o.String())
-	case "linecode", "linegeometry", "linespacing", "wiredata", "cndata", "tsdata", "xfmrcode", "tcc_curve",
-		"relay", "recloser", "fuse", "swtcontrol", "regcontrol":
+		b.pass(o, "faults that the script applies are not part of the grid")
 	default:
 		if !o.Inert() {
 			o.Failf("this class changes fault currents and is not supported; disable it, or replace it with a generator or PV system")
 		}
 	}
 }
+
+// pass passes over a whole object, and tells the user why.
+func (b *builder) pass(o *script.Object, why string) {
+	b.Note(why, o.String())
+	o.Replace()
+}
+
+// defaultsNote is the topic for whatever a script leaves to OpenDSS's defaults, and which bears on currents.
+const defaultsNote = "these are not given in full, so OpenDSS's defaults apply"
+
+// noteDefault tells the user if an object has none of the properties that give its size.
+func (b *builder) noteDefault(o *script.Object, names ...string) {
+	if !slices.ContainsFunc(o.All(), func(p script.Property) bool { return slices.Contains(names, p.Name) }) {
+		b.Note(defaultsNote, fmt.Sprintf("%s (%s)", o, names[0]))
+	}
+}
+
+// isCutOff passes over an element through which no current can flow, since one of its terminals is open.
+func (b *builder) isCutOff(o *script.Object, phases int) bool {
+	open := o.Open(1, phases) || o.Open(2, phases)
+	if open {
+		b.pass(o, "left out because a terminal is open")
+	}
+	return open
+}
+
+// frequencyRatio is the circuit's frequency over that at which an object's reactances are given.
+func (b *builder) frequencyRatio(o *script.Object) float64 {
+	return b.script.FrequencyHz / o.Positive("basefreq", o.FrequencyHz)
+}
+
+func atRatio(z complex128, ratio float64) complex128 { return complex(real(z), imag(z)*ratio) }
 
 // terminal is where an element's conductors connect.
 type terminal struct {
@@ -126,12 +175,15 @@ func (b *builder) terminal(p script.Property, phases, conductors int) terminal {
 			number = i + 1
 		}
 		if number >= int(grid.Neutral) {
-			if first, has := b.neutrals[t.bus]; has && first != number {
-				p.Failf("the bus would have nodes %d and %d; only three phases and one neutral are supported", first, number)
+			if !slices.Contains(b.neutrals[t.bus], number) {
+				b.neutrals[t.bus] = append(b.neutrals[t.bus], number)
 			}
-			b.neutrals[t.bus] = number
+			if number = int(grid.Neutral) + slices.Index(b.neutrals[t.bus], number); number > int(grid.LastNode) {
+				p.Failf("a bus may have %d nodes at most", grid.LastNode)
+				number = 0
+			}
 		}
-		t.nodes[i] = grid.Node(min(number, int(grid.Neutral)))
+		t.nodes[i] = grid.Node(number)
 	}
 	return t
 }
@@ -150,19 +202,34 @@ func (b *builder) bus1(o *script.Object, phases, conductors int) terminal {
 	p, given := o.Last("bus1")
 	if !given {
 		o.Failf("bus1 is missing")
-		p.Text = "?"
-		phases = 0
+		return terminal{b.bus(""), make([]grid.Node, conductors)}
 	}
 	return b.terminal(p, phases, conductors)
 }
 
 // terminals returns both ends of an element whose second end is ground unless bus2 is given.
+// A new bus1 grounds it again, unless bus2 was on another bus.
 func (b *builder) terminals(o *script.Object, phases int) (from, to terminal) {
 	from = b.bus1(o, phases, phases)
-	if p, given := o.Last("bus2"); given {
-		return from, b.terminal(p, phases, phases)
+	to = terminal{from.bus, make([]grid.Node, phases)}
+	var first string
+	var second *script.Property
+	apart := o.Class == "line"
+	for _, p := range o.All() {
+		switch p.Name {
+		case "bus1":
+			if first, _, _ = strings.Cut(p.Word(), "."); !apart {
+				second = nil
+			}
+		case "bus2":
+			name, _, _ := strings.Cut(p.Word(), ".")
+			second, apart = &p, apart || name != first
+		}
 	}
-	return from, terminal{from.bus, make([]grid.Node, phases)}
+	if second != nil {
+		to = b.terminal(*second, phases, phases)
+	}
+	return from, to
 }
 
 func isDelta(p script.Property) bool { return p.Choice("wye", "y", "ln", "series", "delta", "ll") >= 4 }
@@ -195,6 +262,7 @@ func (b *builder) connection(o *script.Object) connection {
 		}
 		c.legs = append(c.legs, grid.Leg{t.nodes[i], t.nodes[other]})
 	}
+	b.rate(o, c.bus, c.legs[0], c.legKV)
 	return c
 }
 
@@ -209,6 +277,9 @@ func legKV(kv float64, phases int, delta bool) float64 {
 // groundNeutral adds the impedance that rneut and xneut put from a star point to ground.
 // A negative rneut leaves it floating; a star point on node 0 is solidly grounded whatever they say.
 func (b *builder) groundNeutral(o *script.Object, bus int, star grid.Node, ohm complex128) {
+	if star == grid.Ground && real(ohm) >= 0 && ohm != 0 {
+		b.Note("as in OpenDSS, rneut and xneut do nothing to a star point on node 0 (put it on node 4, as in bus.1.2.3.4)", o.String())
+	}
 	if star != grid.Ground && real(ohm) >= 0 {
 		b.AddShunt(o.String()+".neutral", bus, []grid.Leg{{star, grid.Ground}}, ohm)
 	}

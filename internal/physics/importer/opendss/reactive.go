@@ -2,77 +2,151 @@ package opendss
 
 import (
 	"math"
-	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/wires"
 )
 
-// lumpKm is the length given to a series reactor or capacitor.
-const lumpKm = 0.001
-
-func (b *builder) omega() float64 { return 2 * math.Pi * b.script.FrequencyHz }
-
 // addLump adds a reactor or capacitor with the given ohms, in delta, in wye or in series.
 func (b *builder) addLump(o *script.Object, ohms wires.Matrix) {
 	phases := len(ohms)
-	br := branch{construction: o.String(), z: ohms.Scaled(1 / lumpKm), lengthKm: lumpKm}
-	if p, given := o.Last("conn"); given && isDelta(p) {
-		c := b.connection(o)
-		br.from.bus, br.to.bus = c.bus, c.bus
-		for _, leg := range c.legs {
-			br.from.nodes, br.to.nodes = append(br.from.nodes, leg[0]), append(br.to.nodes, leg[1])
+	br := branch{construction: o.String(), z: ohms.Scaled(1 / draft.LumpKm), lengthKm: draft.LumpKm}
+	if inDelta(o) {
+		conductors := min(phases+1, 3)
+		t := b.bus1(o, phases, conductors)
+		br.from.bus, br.to.bus = t.bus, t.bus
+		for i := range phases {
+			br.from.nodes, br.to.nodes = append(br.from.nodes, t.nodes[i]), append(br.to.nodes, t.nodes[(i+1)%conductors])
 		}
 	} else {
+		requireSecondEnd(o)
 		br.from, br.to = b.terminals(o, phases)
 	}
 	b.addBranch(o, br)
 }
 
-// ratedOhm is the reactance in each phase of a bank of the given kvar.
-func ratedOhm(o *script.Object, phases int, kvar float64) float64 {
+// requireSecondEnd refuses a bank that was in delta, where OpenDSS forgets its second end, until that is given again.
+func requireSecondEnd(o *script.Object) {
+	lost, wye, given := false, true, false
+	for _, p := range o.All() {
+		if p.Name == "conn" {
+			wye = !isDelta(p)
+		}
+		given = given || p.Name == "bus2"
+		lost = !wye || lost && (p.Name != "bus1" || given) && p.Name != "bus2"
+	}
+	if lost {
+		o.Failf("it was in delta, so OpenDSS leaves it unconnected; give its buses again after conn=wye")
+	}
+}
+
+func inDelta(o *script.Object) bool {
 	p, given := o.Last("conn")
-	kv := legKV(o.Positive("kv", 12.47), phases, given && isDelta(p))
+	return given && isDelta(p)
+}
+
+// ratedOhm is the reactance in each phase of a bank of the given kvar.
+func ratedOhm(phases int, delta bool, kv, kvar float64) float64 {
+	kv = legKV(kv, phases, delta)
 	return kv * kv * 1000 * float64(phases) / kvar
 }
 
-func (b *builder) addReactor(o *script.Object) {
-	phases := o.Int("phases", 3, 3)
-	var z complex128
-	for _, p := range o.Properties {
-		switch p.Name {
-		case "r", "x":
-			setPart(&z, p)
-		case "z":
-			z = p.Complex()
-		case "lmh":
-			z = complex(real(z), p.Number()/1000*b.omega())
-		case "rcurve", "lcurve":
-			p.Failf("impedances that vary with frequency are not supported")
+// rateBank has a shunt bank's voltage checked, if its impedance follows from that.
+func (b *builder) rateBank(o *script.Object, phases int) {
+	leg := grid.Leg{grid.A, grid.B}
+	if !inDelta(o) {
+		if from, to := b.terminals(o, phases); to.grounded() {
+			leg[1] = grid.Ground
+		} else if from.bus != to.bus {
+			return
+		} else {
+			leg = grid.Leg{from.nodes[0], to.nodes[0]}
 		}
 	}
-	switch by, _ := o.Last("kvar", "x", "z", "lmh", "z1", "rmatrix", "xmatrix"); by.Name {
-	case "z1":
-		requireLikePositive(o, "z2", "z1")
-		z0 := by.Complex()
-		if p, given := o.Last("z0"); given && phases > 1 {
-			z0 = p.Complex()
+	b.rate(o, b.bus1(o, phases, phases).bus, leg, legKV(o.Positive("kv", 12.47), phases, inDelta(o)))
+}
+
+// coil is a reactor as its properties leave it.
+type coil struct {
+	by               string // "kvar", "x", "z1" or "matrix"
+	phases           int
+	delta            bool
+	kv, kvar, baseHz float64
+	z                complex128
+	sequence         [3]complex128
+	given            [3]bool
+}
+
+func (c *coil) set(p script.Property) {
+	switch p.Name {
+	case "basefreq":
+		c.baseHz = p.Positive()
+	case "phases":
+		c.phases = p.Int(1, 3)
+	case "conn":
+		c.delta = isDelta(p)
+	case "kv":
+		c.kv = p.Positive()
+	case "kvar":
+		c.by, c.kvar = "kvar", p.Positive()
+	case "r":
+		setPart(&c.z, p)
+	case "x":
+		c.by, c.z = "x", complex(real(c.z), p.Number())
+	case "z":
+		c.by, c.z = "x", p.Complex()
+	case "lmh":
+		c.by, c.z = "x", complex(real(c.z), p.Number()/1000*2*math.Pi*c.baseHz)
+	case "z0", "z1", "z2":
+		if setSequence(&c.sequence, &c.given, int(p.Name[1]-'0'), p.Complex()); p.Name == "z1" {
+			c.by = "z1"
 		}
-		b.addLump(o, wires.Sequence(phases, by.Complex(), z0))
-		return
 	case "rmatrix", "xmatrix":
-		b.addLump(o, reactorMatrix(o, phases))
-		return
-	case "kvar", "":
-		z = complex(real(z), ratedOhm(o, phases, o.Positive("kvar", 100)))
+		p.Replace()
+		c.by = "matrix"
 	}
+}
+
+func (b *builder) addReactor(o *script.Object) {
+	c, ratio := coil{by: "kvar", phases: 3, kv: 12.47, kvar: 100, baseHz: o.FrequencyHz}, b.frequencyRatio(o)
+	for _, p := range o.All() {
+		c.set(p)
+	}
+	if b.isCutOff(o, c.phases) {
+		return
+	}
+	if b.noteDefault(o, "x", "kvar", "z", "lmh", "z1", "xmatrix"); c.delta && (c.by == "z1" || c.by == "matrix") {
+		o.Failf("sequence values and matrices cannot be in delta")
+	}
+	switch c.by {
+	case "z1":
+		if c.sequence[2] != c.sequence[1] {
+			o.Failf("a negative-sequence impedance other than z1 is not supported")
+		} else if c.phases != 3 {
+			o.Failf("OpenDSS misreads sequence values for fewer than three phases; give r and x")
+		}
+		b.addLump(o, wires.Sequence(c.phases, atRatio(c.sequence[1], ratio), atRatio(c.sequence[0], ratio)))
+		return
+	case "matrix":
+		b.addLump(o, reactorMatrix(o, c.phases, ratio))
+		return
+	case "kvar":
+		c.z = complex(real(c.z), ratedOhm(c.phases, c.delta, c.kv, c.kvar))
+		b.rateBank(o, c.phases)
+	}
+	z := atRatio(c.z, ratio)
 	if parallel := complex(o.Number("rp", 0), 0); parallel != 0 {
 		z = z * parallel / (z + parallel)
 	}
-	b.addLump(o, wires.Sequence(phases, z, z))
+	if p, given := o.Last("parallel"); given && p.Bool() {
+		p.Failf("OpenDSS heeds it only with matrices; give rp")
+	}
+	b.addLump(o, wires.Sequence(c.phases, z, z))
 }
 
-func reactorMatrix(o *script.Object, phases int) wires.Matrix {
+func reactorMatrix(o *script.Object, phases int, ratio float64) wires.Matrix {
 	read := func(name string, unit complex128) wires.Matrix {
 		p, given := o.Last(name)
 		if !given {
@@ -84,63 +158,9 @@ func reactorMatrix(o *script.Object, phases int) wires.Matrix {
 	sum := func(a, b wires.Matrix) wires.Matrix {
 		return wires.Fill(phases, func(i, j int) complex128 { return a[i][j] + b[i][j] })
 	}
-	r, x := read("rmatrix", 1), read("xmatrix", 1i)
+	r, x := read("rmatrix", 1), read("xmatrix", complex(0, ratio))
 	if p, given := o.Last("parallel"); given && p.Bool() {
 		return sum(r.Inverse(), x.Inverse()).Inverse()
 	}
 	return sum(r, x)
-}
-
-// step is one stage of a capacitor bank.
-type step struct{ kvar, microfarads, r, x, harmonic, on float64 }
-
-func capacitorSteps(o *script.Object) []step {
-	steps := []step{{kvar: 1200, on: 1}}
-	for _, p := range o.Properties {
-		if p.Name == "numsteps" {
-			count, first := p.Int(1, 100), steps[0]
-			if len(steps) == 1 { // the bank is divided
-				first.kvar, first.r, first.x = first.kvar/float64(count), first.r*float64(count), first.x*float64(count)
-			}
-			steps = slices.Repeat([]step{first}, count)
-		}
-		if !slices.Contains([]string{"kvar", "cuf", "r", "xl", "harm", "states"}, p.Name) {
-			continue
-		}
-		values := p.Numbers()
-		if p.Name == "kvar" && len(values) == 1 { // one rating is every step's
-			values = slices.Repeat(values, len(steps))
-		}
-		for i := range min(len(values), len(steps)) {
-			s := &steps[i]
-			*map[string]*float64{"kvar": &s.kvar, "cuf": &s.microfarads, "r": &s.r, "xl": &s.x, "harm": &s.harmonic, "states": &s.on}[p.Name] = values[i]
-		}
-	}
-	return steps
-}
-
-func (b *builder) addCapacitor(o *script.Object) {
-	phases := o.Int("phases", 3, 3)
-	by, _ := o.Last("kvar", "cuf", "cmatrix")
-	if by.Name == "cmatrix" {
-		values := by.Matrix(phases)
-		b.addLump(o, wires.Fill(phases, func(i, j int) complex128 { return complex(0, values[i][j]*1e-6*b.omega()) }).Inverse())
-		return
-	}
-	var siemens complex128
-	for _, s := range capacitorSteps(o) {
-		ohm := ratedOhm(o, phases, s.kvar)
-		if by.Name == "cuf" {
-			ohm = 1e6 / (b.omega() * s.microfarads)
-		}
-		if s.harmonic != 0 {
-			s.x = ohm / (s.harmonic * s.harmonic)
-		}
-		if s.on != 0 && !math.IsInf(ohm, 0) {
-			siemens += 1 / complex(s.r, s.x-ohm)
-		}
-	}
-	if siemens != 0 {
-		b.addLump(o, wires.Sequence(phases, 1/siemens, 1/siemens))
-	}
 }

@@ -15,101 +15,148 @@ import (
 // ungroundedOhm replaces the huge zero-sequence impedances that stand for no ground.
 const ungroundedOhm = 1e9
 
-func (b *builder) addSource(o *script.Object) {
-	var t terminal
-	if _, given := o.Last("bus1"); given || o.Name != "source" {
-		t = b.bus1(o, 3, 3)
-	} else {
-		t = terminal{b.bus("sourcebus"), grid.ThreePhase()}
+// equivalent is a source as its properties leave it. After each command OpenDSS works out the other ways
+// of giving its strength from the last one used, so a later edit of one value keeps the rest.
+type equivalent struct {
+	kv, baseMVA float64
+	by          string // "mva", "isc" or "ohm"
+	// mva and amps hold the three-phase fault level, then the one-phase.
+	mva, amps  [2]float64
+	x1r1, x0r0 float64
+	// z and perUnit are by sequence: zero, positive, negative.
+	z, perUnit           [3]complex128
+	zGiven, perUnitGiven [3]bool
+	// last is the last assignment of a strength, and zeroStated whether any was for ground faults.
+	last       *script.Property
+	zeroStated bool
+}
+
+func (e *equivalent) set(p script.Property) {
+	n := int(p.Name[len(p.Name)-1] - '0')
+	switch p.Name {
+	case "mvasc3", "mvasc1":
+		e.by, e.mva[(3-n)/2] = "mva", p.Positive()
+	case "isc3", "isc1":
+		e.by, e.amps[(3-n)/2] = "isc", p.Positive()
+	case "r1", "x1", "r0", "x0":
+		e.by = "ohm"
+		if setPart(&e.z[n], p); n == 1 {
+			setPart(&e.z[2], p)
+		}
+	case "z0", "z1", "z2":
+		e.by = "ohm"
+		setSequence(&e.z, &e.zGiven, n, p.Complex())
+	case "puz0", "puz1", "puz2":
+		e.by = "ohm"
+		setSequence(&e.perUnit, &e.perUnitGiven, n, p.Complex())
+	default:
+		if value := map[string]*float64{"basekv": &e.kv, "basemva": &e.baseMVA, "x1r1": &e.x1r1}[p.Name]; value != nil {
+			*value = p.Positive()
+		} else if p.Name == "x0r0" {
+			e.x0r0 = p.Number()
+		}
+		return
 	}
+	e.last = &p
+	e.zeroStated = e.zeroStated || n == 0 || slices.Contains([]string{"mvasc1", "isc1", "z1", "puz1"}, p.Name)
+}
+
+// setSequence sets one sequence's impedance. The positive one stands for those that have not been given.
+func setSequence(z *[3]complex128, given *[3]bool, n int, value complex128) {
+	given[n] = true
+	for i := range z {
+		if i == n || n == 1 && !given[i] {
+			z[i] = value
+		}
+	}
+}
+
+func (e *equivalent) derive() {
+	baseOhm, ampsPerMVA := complex(e.kv*e.kv/e.baseMVA, 0), 1000/math.Sqrt(3)/e.kv
+	switch e.by {
+	case "isc":
+		e.mva = [2]float64{e.amps[0] / ampsPerMVA, e.amps[1] / ampsPerMVA}
+		fallthrough
+	case "mva":
+		// Find the zero-sequence impedance of the given angle with which |2 z1 + z0| / 3 gives the one-phase level.
+		z1, direction, loopOhm := draft.Impedance(e.kv*e.kv/e.mva[0], e.x1r1), draft.Impedance(1, e.x0r0), 3*e.kv*e.kv/e.mva[1]
+		along := 2 * z1 / direction
+		e.z = [3]complex128{direction * complex(math.Sqrt(loopOhm*loopOhm-imag(along)*imag(along))-real(along), 0), z1, z1}
+	default:
+		for i := range e.z {
+			if e.perUnitGiven[1] {
+				e.z[i] = e.perUnit[i] * baseOhm
+			}
+		}
+		e.mva = [2]float64{e.kv * e.kv / cmplx.Abs(e.z[1]), 3 * e.kv * e.kv / cmplx.Abs(2*e.z[1]+e.z[0])}
+	}
+	e.amps = [2]float64{e.mva[0] * ampsPerMVA, e.mva[1] * ampsPerMVA}
+	for i := range e.z {
+		if e.perUnitGiven == [3]bool{} {
+			e.perUnit[i] = e.z[i] / baseOhm
+		}
+	}
+}
+
+func (b *builder) addSource(o *script.Object) {
+	if b.isCutOff(o, 3) {
+		return
+	}
+	t := b.bus1(o, 3, 3)
 	if p, given := o.Last("bus2"); given && !b.terminal(p, 3, 3).grounded() {
 		p.Failf("a source in series, or with an ungrounded star point, is not supported")
 	}
 	if o.Int("phases", 3, maxWires) != 3 || !slices.Equal(t.nodes, grid.ThreePhase()) || !strings.HasPrefix(o.Word("sequence", "p"), "p") {
 		o.Failf("only three-phase, positive-sequence sources on nodes 1, 2 and 3 are supported")
 	}
-	kv := o.Positive("basekv", 115)
-	source := grid.Source{Name: b.Unique("source", o.Name), Bus: t.bus, KV: draft.Round(kv * o.Positive("pu", 1)), AngleDeg: o.Number("angle", 0)}
-
-	var z1, z0 complex128
-	last, given := o.Last("mvasc3", "mvasc1", "isc3", "isc1", "r1", "x1", "r0", "x0", "z1", "z0", "z2", "puz1", "puz0", "puz2")
-	switch {
-	case b.supplied.SourceMVA > 0:
-		z1 = draft.Impedance(kv*kv/b.supplied.SourceMVA, cmp.Or(b.supplied.SourceXR, 10))
-		z0 = z1 * complex(cmp.Or(b.supplied.SourceZ0Z1, 1), 0)
-	case strings.HasPrefix(o.Word("model", ""), "i"): // ideal
-		perUnit := complex(1e-6, 0.001)
-		if p, given := o.Last("puzideal"); given {
-			perUnit = p.Complex()
+	if hz := o.Positive("frequency", o.FrequencyHz); hz != b.script.FrequencyHz {
+		o.Failf("it runs at %g Hz, and the circuit at %g Hz; put Set DefaultBaseFrequency before New Circuit", hz, b.script.FrequencyHz)
+	}
+	b.noteDefault(o, "basekv")
+	e := equivalent{kv: 115, baseMVA: 100, by: "mva", mva: [2]float64{2000, 2100}, x1r1: 4, x0r0: 3}
+	e.derive()
+	for _, p := range o.All() {
+		if e.set(p); p.Ends {
+			e.derive()
 		}
-		z1 = perUnit * complex(kv*kv/o.Positive("basemva", 100), 0)
-		z0 = z1
-	case !given:
-		b.Note("no source strength is given, so OpenDSS's default of 2000 MVA applies (supply --source-mva)", o.String())
-		fallthrough
-	case last.Name == "mvasc3" || last.Name == "mvasc1":
-		z1, z0 = fromFaultLevels(o, kv*kv/o.Positive("mvasc3", 2000), kv*kv/o.Positive("mvasc1", 2100))
-	case last.Name == "isc3" || last.Name == "isc1":
-		volts := kv * 1000 / math.Sqrt(3)
-		z1, z0 = fromFaultLevels(o, volts/o.Positive("isc3", 10041), volts/o.Positive("isc1", 10543))
-	default:
-		z1, z0 = givenImpedances(o, kv*kv/o.Positive("basemva", 100))
 	}
-	if given && (z1 == 0 || !draft.Finite(z1, z0)) {
-		last.Failf("its data give no impedance: the one-phase fault level must be under 1.5 times the three-phase; or supply --source-mva")
-	}
+	e.derive()
+	source := grid.Source{Name: b.Unique("source", o.Name), Bus: t.bus, KV: draft.Round(e.kv * o.Positive("pu", 1)), AngleDeg: o.Number("angle", 0)}
+	z1, z0 := b.sourceImpedance(o, &e)
 	if cmplx.Abs(z0) > ungroundedOhm {
 		z0 = ungroundedOhm
 	}
 	draft.SetImpedance(&source, z1, z0)
-	b.Sources, b.sourceKV = append(b.Sources, source), append(b.sourceKV, kv)
+	b.Sources, b.sourceKV = append(b.Sources, source), append(b.sourceKV, e.kv)
+	b.rate(o, t.bus, grid.Leg{grid.A, grid.B}, e.kv)
 }
 
-// fromFaultLevels finds the sequence impedances that give |z1| and |2 z1 + z0| / 3.
-func fromFaultLevels(o *script.Object, threePhaseOhm, onePhaseOhm float64) (z1, z0 complex128) {
-	z1 = draft.Impedance(threePhaseOhm, o.Positive("x1r1", 4))
-	direction := draft.Impedance(1, o.Number("x0r0", 3))
-	along := 2 * z1 / direction
-	size := math.Sqrt(9*onePhaseOhm*onePhaseOhm-imag(along)*imag(along)) - real(along)
-	if size <= 0 {
-		size = math.NaN()
+func (b *builder) sourceImpedance(o *script.Object, e *equivalent) (z1, z0 complex128) {
+	ideal, ratio := complex(1e-6, 0.001), b.frequencyRatio(o)
+	if p, given := o.Last("puzideal"); given {
+		ideal = p.Complex()
 	}
-	return z1, direction * complex(size, 0)
-}
-
-func givenImpedances(o *script.Object, baseOhm float64) (z1, z0 complex128) {
-	// What is not given stays as for the default source: 2000 and 2100 MVA at 115 kV.
-	z1, z0 = complex(1.6038, 6.4151), complex(1.7960, 5.3881)
-	zeroGiven := false
-	for _, p := range o.Properties {
-		scale := complex(1, 0)
-		if p.Name[0] == 'p' {
-			scale = complex(baseOhm, 0)
-		}
-		switch p.Name {
-		case "r1", "x1":
-			setPart(&z1, p)
-		case "r0", "x0":
-			setPart(&z0, p)
-		case "z1", "puz1":
-			if z1 = p.Complex() * scale; !zeroGiven {
-				z0 = z1
-			}
-		case "z0", "puz0":
-			z0, zeroGiven = p.Complex()*scale, true
-		}
+	model, _ := o.Last("model")
+	isIdeal := model.Name != "" && model.Choice("thevenin", "ideal") == 1
+	switch {
+	case b.supplied.SourceMVA > 0:
+		z1 = draft.Impedance(e.kv*e.kv/b.supplied.SourceMVA, cmp.Or(b.supplied.SourceXR, 10))
+		return z1, z1 * complex(cmp.Or(b.supplied.SourceZ0Z1, 1), 0)
+	case isIdeal && ratio > 1:
+		model.Failf("OpenDSS passes over it for a source whose basefreq is below the circuit's frequency")
+	case isIdeal:
+		z1 = ideal * complex(e.kv*e.kv/e.baseMVA, 0)
+		return z1, z1
+	case e.last == nil:
+		b.Note("no source strength is given, so OpenDSS's default of 2000 MVA applies (supply --source-mva)", o.String())
+	case e.z[1] == 0 || !draft.Finite(e.z[:]...) || real(e.z[0]) < 0:
+		e.last.Failf("its data give no impedance: the one-phase fault level must be under 1.5 times the three-phase; or supply --source-mva")
+	case cmplx.Abs(e.z[2]-e.z[1]) > 1e-9*cmplx.Abs(e.z[1]):
+		e.last.Failf("a negative-sequence impedance other than the positive-sequence one is not supported")
+	case !e.zeroStated:
+		b.Note("no strength is given for ground faults, so it is left from OpenDSS's defaults (give r0 and x0, or mvasc1)", o.String())
 	}
-	requireLikePositive(o, "z2", "z1")
-	requireLikePositive(o, "puz2", "puz1")
-	return z1, z0
-}
-
-func requireLikePositive(o *script.Object, negative, positive string) {
-	if z2, given := o.Last(negative); given {
-		if z1, given := o.Last(positive); !given || z1.Complex() != z2.Complex() {
-			z2.Failf("a negative-sequence impedance other than %s is not supported", positive)
-		}
-	}
+	return atRatio(e.z[1], ratio), atRatio(e.z[0], ratio)
 }
 
 // setPart sets the resistance or the reactance, by the property's first letter.

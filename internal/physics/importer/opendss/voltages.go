@@ -3,7 +3,9 @@ package opendss
 import (
 	"math"
 
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
 
 // setVoltages gives each bus its nominal voltage, which OpenDSS leaves implicit. It spreads from the
@@ -38,10 +40,21 @@ func (b *builder) setVoltages() {
 	for i := 0; i < len(reached); i++ {
 		for _, t := range transformersAt[reached[i]] {
 			for w, winding := range b.Transformers[t].Windings {
-				spread(winding.Bus, b.nominal(b.ratedKV[t][w], b.Buses[reached[i]].KV))
+				spread(winding.Bus, b.nominal(b.ratedKV[t][w]*b.offLevel(t, reached[i]), b.Buses[reached[i]].KV))
 			}
 		}
 	}
+}
+
+// offLevel is what a transformer's ratings must be multiplied by, if it is fed at another level than its own:
+// a single-phase unit is often given the line-to-line voltage, which keeps its ratio.
+func (b *builder) offLevel(transformer, fedAt int) float64 {
+	for w, winding := range b.Transformers[transformer].Windings {
+		if ratio := b.Buses[fedAt].KV / b.ratedKV[transformer][w]; winding.Bus == fedAt && (ratio < 0.7 || ratio > 1.4) {
+			return ratio
+		}
+	}
+	return 1
 }
 
 // nominal returns the voltage on the other side or the declared base that a rating is close to, or else the rating.
@@ -56,4 +69,28 @@ func (b *builder) nominal(ratedKV, otherSideKV float64) float64 {
 		}
 	}
 	return best
+}
+
+// rating is the voltage for which an object's leg is made.
+type rating struct {
+	object *script.Object
+	bus    int
+	leg    grid.Leg
+	kv     float64
+}
+
+func (b *builder) rate(o *script.Object, bus int, leg grid.Leg, kv float64) {
+	b.ratings = append(b.ratings, rating{o, bus, leg, kv})
+}
+
+// checkRatings refuses what is rated for another voltage than its bus has, such as volts for kV, or a
+// default that was left. A factor of the square root of 3, or of 2, is common in sound models.
+func (b *builder) checkRatings() {
+	const least, most = 0.4, 2.5
+	for _, r := range b.ratings {
+		busKV := b.Buses[r.bus].KV
+		if ratio := lineKV(r.leg, r.kv) / busKV; busKV > 0 && r.leg[0] != r.leg[1] && (ratio < least || ratio > most) {
+			r.object.Failf("its kv puts %.5g kV across each phase, which does not suit bus %s at %.5g kV", r.kv, b.Buses[r.bus].Name, busKV)
+		}
+	}
 }

@@ -1,27 +1,19 @@
 package pandapower
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
-// frame is one of the net's tables.
-type frame struct {
-	name    string
-	columns map[string]int
-	rows    []row
-}
-
-// row is one element. A bad cell gives a harmless value and fails the import.
-type row struct {
-	*frame
-	builder *builder
-	index   string
-	cells   []any
-}
+// maxValues caps the memory that the tables take. A bus with its line and load has about 50.
+const maxValues = 4_000_000
 
 // wrapped is how pandapower saves a Python object.
 type wrapped struct {
@@ -30,13 +22,27 @@ type wrapped struct {
 	Object json.RawMessage `json:"_object"`
 }
 
-// into decodes the object, which may be saved as a string that holds more JSON.
-func (w wrapped) into(target any) error {
+// unwrap decodes an object, which may be saved as a string that holds more JSON.
+func (b *builder) unwrap(w wrapped, target any) error {
 	var text string
 	if json.Unmarshal(w.Object, &text) == nil {
-		w.Object = standardJSON(text)
+		if w.Object = standardJSON(text); !b.screen(w.Object) {
+			return b.err
+		}
 	}
 	return json.Unmarshal(w.Object, target)
+}
+
+// screen reports whether more JSON is within the limits.
+func (b *builder) screen(text []byte) bool {
+	values, err := files.ScreenJSON(text)
+	if b.values += values; b.values > maxValues {
+		err = fmt.Errorf("more than the limit of %d values", maxValues)
+	}
+	if err != nil {
+		b.fail(fmt.Errorf("%s: %w", b.path, err))
+	}
+	return err == nil
 }
 
 // standardJSON replaces the NaN and Infinity that Python writes with null.
@@ -48,9 +54,13 @@ func standardJSON(text string) []byte {
 			continue
 		}
 		quoted = quoted != (text[i] == '"')
+		if quoted || text[i] != 'N' && text[i] != 'I' && text[i] != '-' {
+			data = append(data, text[i])
+			continue
+		}
 		piece := text[i : i+1]
 		for _, word := range [...]string{"NaN", "Infinity", "-Infinity"} {
-			if !quoted && strings.HasPrefix(text[i:], word) {
+			if strings.HasPrefix(text[i:], word) {
 				piece, i = "null", i+len(word)-1
 			}
 		}
@@ -62,23 +72,44 @@ func standardJSON(text string) []byte {
 func (b *builder) decode(text string) error {
 	var net wrapped
 	data := standardJSON(text)
+	if !b.screen(data) {
+		return b.err
+	}
 	err := json.Unmarshal(data, &net)
 	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
 		return fmt.Errorf("%s:%d: not JSON: %w", b.path, 1+strings.Count(string(data[:syntax.Offset]), "\n"), err)
 	}
-	if err != nil || net.Class != "pandapowerNet" || net.into(&b.net) != nil {
-		return fmt.Errorf("%s: not a pandapower network; save it with pandapower.to_json, version 2 or later", b.path)
+	if err != nil || net.Class != "pandapowerNet" || b.unwrap(net, &b.net) != nil {
+		return cmp.Or(b.err, fmt.Errorf("%s: not a pandapower network; save it with pandapower.to_json, version 2 or later", b.path))
 	}
 	return nil
 }
 
+// take removes one of the net's entries. Whatever is left at the end has not been read.
+func (b *builder) take(key string) json.RawMessage {
+	defer delete(b.net, key)
+	return b.net[key]
+}
+
 // setting decodes one of the net's plain values, and leaves target alone if there is none.
-func (b *builder) setting(key string, target any) { _ = json.Unmarshal(b.net[key], target) }
+func (b *builder) setting(key string, target any) {
+	text := b.take(key)
+	if number := (wrapped{}); json.Unmarshal(text, &number) == nil && number.Object != nil { // one of numpy's
+		text = number.Object
+		if _, isText := target.(*string); !isText {
+			text = bytes.Trim(text, `"`)
+		}
+	}
+	if text != nil && json.Unmarshal(text, target) != nil {
+		b.fail(fmt.Errorf("%s: %s cannot be %.40s", b.path, key, text))
+	}
+}
 
 // table returns a table's rows, or none if the net has no such table.
 func (b *builder) table(name string) []row {
 	var saved wrapped
-	if json.Unmarshal(b.net[name], &saved) != nil || saved.Class != "DataFrame" {
+	text := b.take(name)
+	if text == nil || b.err != nil {
 		return nil
 	}
 	var split struct {
@@ -86,18 +117,36 @@ func (b *builder) table(name string) []row {
 		Index   []any   `json:"index"`
 		Data    [][]any `json:"data"`
 	}
-	if err := saved.into(&split); err != nil || saved.Orient != "split" || len(split.Index) != len(split.Data) {
+	if json.Unmarshal(text, &saved) != nil || !strings.HasSuffix(saved.Class, "DataFrame") {
+		b.fail(fmt.Errorf("%s: the entry %.40q is no table that is known; delete it from the net", b.path, name))
+		return nil
+	}
+	if err := b.unwrap(saved, &split); err != nil || len(split.Index) != len(split.Data) || saved.Orient != "split" && len(saved.Object) > len(`"{}"`) {
 		b.fail(fmt.Errorf("%s: table %s is not in the split layout that pandapower.to_json writes", b.path, name))
 		return nil
 	}
-	f := &frame{name: name, columns: map[string]int{}}
+	f := &frame{builder: b, name: name, columns: map[string]int{}}
 	for i, column := range split.Columns {
-		f.columns[fmt.Sprint(column)] = i
+		if _, twice := f.columns[label(column)]; twice {
+			b.fail(fmt.Errorf("%s: table %s has two columns %s", b.path, name, label(column)))
+		}
+		f.columns[label(column)], f.headings = i, append(f.headings, label(column))
+		f.settled = append(f.settled, harmlessColumn(name, label(column)))
 	}
+	rows, seen := make([]row, len(split.Data)), map[string]bool{}
 	for i, cells := range split.Data {
-		f.rows = append(f.rows, row{f, b, label(split.Index[i]), cells})
+		r := row{f, label(split.Index[i]), cells, make([]bool, len(cells))}
+		switch {
+		case len(cells) != len(split.Columns):
+			r.failf("it has %d cells for %d columns", len(cells), len(split.Columns))
+			return nil
+		case seen[r.index]:
+			r.failf("the index is used twice")
+			return nil
+		}
+		rows[i], seen[r.index] = r, true
 	}
-	return f.rows
+	return rows
 }
 
 func label(cell any) string {
@@ -105,88 +154,4 @@ func label(cell any) string {
 		return fmt.Sprintf("%.0f", number)
 	}
 	return fmt.Sprint(cell)
-}
-
-func (r row) String() string { return r.name + " " + r.index }
-
-func (r row) failf(format string, args ...any) {
-	r.builder.fail(fmt.Errorf("%s: table %s, index %s: %s", r.builder.path, r.name, r.index, fmt.Sprintf(format, args...)))
-}
-
-func (r row) cell(column string) any {
-	if i, ok := r.columns[column]; ok && i < len(r.cells) {
-		return r.cells[i]
-	}
-	return nil
-}
-
-func (r row) has(column string) bool { return r.cell(column) != nil }
-
-func (r row) text(column string) string {
-	if !r.has(column) || r.cell(column) == "nan" {
-		return ""
-	}
-	return label(r.cell(column))
-}
-
-// title is the element's name, or its table and index.
-func (r row) title() string {
-	if name := strings.TrimSpace(r.text("name")); name != "" {
-		return name
-	}
-	return r.String()
-}
-
-func (r row) number(column string) float64 {
-	value, ok := r.cell(column).(float64)
-	if !ok {
-		r.failf("%s must be a number, not %.40q", column, r.text(column))
-		return 1
-	}
-	return value
-}
-
-func (r row) numberOr(column string, otherwise float64) float64 {
-	if !r.has(column) {
-		return otherwise
-	}
-	return r.number(column)
-}
-
-func (r row) positive(column string) float64 {
-	value := r.number(column)
-	if value <= 0 {
-		r.failf("%s must be above zero", column)
-		return 1
-	}
-	return value
-}
-
-func (r row) flag(column string, otherwise bool) bool {
-	switch value := r.cell(column).(type) {
-	case nil:
-		return otherwise
-	case bool:
-		return value
-	}
-	return r.number(column) != 0
-}
-
-// bus returns the draft's index of the bus that a column names.
-func (r row) bus(column string) int {
-	bus, ok := r.builder.buses[r.text(column)]
-	if !ok {
-		r.failf("%s is %.40q, which is not in the bus table", column, r.text(column))
-	}
-	return bus
-}
-
-// live reports whether the element and each of its buses are in service.
-func (r row) live() bool {
-	for _, column := range []string{"bus", "from_bus", "to_bus", "hv_bus", "mv_bus", "lv_bus"} {
-		if r.has(column) && r.builder.outOfService[r.text(column)] {
-			return false
-		}
-	}
-	return r.flag("in_service", true)
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,18 +17,25 @@ import (
 
 type builder struct {
 	*draft.Draft
-	path        string
-	net         map[string]json.RawMessage
-	supplied    draft.Supplied
-	frequencyHz float64
+	path     string
+	supplied draft.Supplied
+	// net holds the entries that have yet to be read.
+	net    map[string]json.RawMessage
+	values int
+
+	frequencyHz, switchRX float64
+	// coreUnit turns mag0_percent into a ratio.
+	coreUnit float64
 
 	buses        map[string]int
 	outOfService map[string]bool
-	// opened holds the kind and index of each element that has an open switch.
-	opened map[[2]string]bool
-	// stars says, of the star point that a bus's transformers share, whether it floats.
-	stars   map[int]bool
+	// switches holds those of each line and transformer, by kind and index, until it claims them.
+	switches map[[2]string][]row
+	// guarded holds the place of a device on each switch, by the switch's index.
+	guarded map[string]grid.Relay
+	hot     map[heated]int
 	missing map[string][]string
+	unread  []string
 	err     error
 }
 
@@ -40,15 +46,15 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 		return nil, err
 	}
 	b := &builder{
-		path: path, supplied: supplied, frequencyHz: 50, buses: map[string]int{}, outOfService: map[string]bool{},
-		opened: map[[2]string]bool{}, stars: map[int]bool{}, missing: map[string][]string{},
+		path: path, supplied: supplied, buses: map[string]int{}, outOfService: map[string]bool{},
+		switches: map[[2]string][]row{}, guarded: map[string]grid.Relay{}, hot: map[heated]int{}, missing: map[string][]string{},
 	}
 	if err := b.decode(text); err != nil {
 		return nil, err
 	}
 	var name string
 	b.setting("name", &name)
-	b.setting("f_hz", &b.frequencyHz)
+	b.readSettings()
 	b.Draft = draft.New(cmp.Or(name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))))
 	if b.addBuses(); len(b.Buses) == 0 && b.err == nil {
 		return nil, fmt.Errorf("%s: the bus table is empty", path)
@@ -56,55 +62,93 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	if b.err == nil {
 		b.addElements()
 	}
-	return b.Draft, cmp.Or(b.err, b.missingData())
+	return b.Draft, cmp.Or(b.err, b.unreadData(), b.missingData())
 }
 
 func (b *builder) fail(err error) { b.err = cmp.Or(b.err, err) }
 
+func (b *builder) readSettings() {
+	b.frequencyHz, b.coreUnit = 50, 1
+	if b.setting("f_hz", &b.frequencyHz); b.frequencyHz <= 0 {
+		b.fail(fmt.Errorf("%s: f_hz must be above zero", b.path))
+	}
+	for _, key := range []string{"version", "format_version"} {
+		var version any
+		var major, minor int
+		b.setting(key, &version)
+		if _, _ = fmt.Sscanf(fmt.Sprint(version), "%d.%d", &major, &minor); major > 3 || major == 3 && minor >= 4 {
+			b.coreUnit = 0.01 // before 3.4 it was a ratio, despite its name
+		}
+	}
+	// The other options steer pandapower's load flow, and describe no equipment.
+	options := struct {
+		SwitchRX float64 `json:"switch_rx_ratio"`
+	}{2}
+	b.setting("user_pf_options", &options)
+	b.switchRX = options.SwitchRX
+}
+
+// each reads the rows of a table that are in service.
+func (b *builder) each(table string, read func(row)) {
+	for _, r := range b.table(table) {
+		if b.err == nil && r.live() {
+			read(r)
+			r.finish()
+		}
+	}
+}
+
 func (b *builder) addElements() {
 	for _, r := range b.table("switch") {
 		b.addSwitch(r)
+		r.finish()
 	}
 	for _, r := range b.table("line") { // one that is out of service may be a tie
 		b.addLine(r)
+		r.finish()
 	}
 	readers := map[string]func(row){
 		"ext_grid": b.addSource, "trafo": b.addTransformer, "trafo3w": b.addThreeWinding, "impedance": b.addImpedance,
 		"load": b.addLoad, "asymmetric_load": b.addUnbalancedLoad, "ward": b.addWard, "shunt": b.addShunt,
 		"gen": b.addGenerator, "sgen": b.addStaticGenerator, "asymmetric_sgen": b.addUnbalancedGenerator,
-		"storage": b.addStorage, "motor": b.addMotor,
-		"protection": func(r row) { b.Note("pandapower's protection objects are left out (supply --relays)", r.String()) },
+		"storage": b.addStorage, "motor": b.addMotor, "protection": b.addProtection, "controller": b.noteController,
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.net)) {
-		if slices.Contains([]string{"bus", "line", "switch", "measurement"}, name) || strings.HasPrefix(name, "res_") {
-			continue
-		}
-		for _, r := range b.table(name) {
-			switch read := readers[name]; {
-			case !r.live():
-			case read != nil:
-				read(r)
-			case r.has("bus") || r.has("from_bus") || r.has("hv_bus"):
-				r.failf("this kind of element changes fault currents and is not supported; take it out of service")
+		switch read := readers[name]; {
+		case b.err != nil, matchesAny(harmlessEntries, name):
+		case name == "trafo", name == "trafo3w":
+			for _, r := range b.table(name) {
+				if !r.live() {
+					delete(b.switches, switchKey(r))
+				} else if b.err == nil {
+					read(r)
+					r.finish()
+				}
 			}
+		case read != nil:
+			b.each(name, read)
+		default:
+			b.each(name, func(r row) {
+				r.failf("this kind of element changes fault currents, or is unknown, and is not supported; take it out of service or delete it")
+			})
 		}
 	}
+	b.refuseStraySwitches()
 }
 
-// need returns a cell or, failing that, what the user supplied. If there is neither it records what is lacking.
-func (r row) need(column string, supplied float64, what string) float64 {
-	if r.has(column) {
-		return r.positive(column)
-	}
-	if supplied == 0 {
-		r.lacks(what)
-		return 1
-	}
-	return supplied
+// noteController says that a controller is taken as the file leaves it, as pandapower's own fault study does.
+func (b *builder) noteController(r row) {
+	b.Note("controllers do not act: taps and outputs are those in the file", r.String())
+	r.moot(r.headings...)
 }
 
-func (r row) lacks(what string) {
-	r.builder.missing[what] = append(r.builder.missing[what], r.String())
+func (b *builder) unreadData() error {
+	const shown = 40
+	if len(b.unread) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s has values that would have no effect, since their column is unknown or does not apply. "+
+		"Correct or drop each column, or start its name with \"note\":\n  %s", b.path, strings.Join(b.unread[:min(len(b.unread), shown)], "\n  "))
 }
 
 func (b *builder) missingData() error {
@@ -130,41 +174,9 @@ func (b *builder) addBuses() {
 		if json.Unmarshal([]byte(r.text("geo")), &point) == nil && len(point.Coordinates) >= 2 {
 			places[r.index] = [2]float64(point.Coordinates)
 		}
-		if _, twice := b.buses[r.index]; twice {
-			r.failf("the index is used twice")
-		}
 		b.buses[r.index], b.outOfService[r.index] = len(b.Buses), !r.flag("in_service", true)
 		place := places[r.index]
 		b.Buses = append(b.Buses, grid.Bus{Name: b.Unique("bus", cmp.Or(r.text("name"), r.index)), KV: r.positive("vn_kv"), X: place[0], Y: place[1]})
-	}
-}
-
-func (b *builder) addSource(r row) {
-	bus := r.bus("bus")
-	kv, mva := b.Buses[bus].KV, b.supplied.SourceMVA
-	if mva == 0 {
-		mva = r.need("s_sc_max_mva", 0, "source strength (s_sc_max_mva): supply --source-mva")
-	}
-	xOverR := b.supplied.SourceXR
-	if xOverR == 0 {
-		if xOverR = 1 / r.numberOr("rx_max", 0.1); !r.has("rx_max") {
-			b.Note("sources with no rx_max have an X/R of 10 (supply --source-xr)", r.String())
-		}
-	}
-	z1 := draft.Impedance(kv*kv/mva, xOverR)
-	z0 := z1 * complex(cmp.Or(b.supplied.SourceZ0Z1, 1), 0)
-	if b.supplied.SourceZ0Z1 == 0 {
-		if r.has("x0x_max") {
-			x0 := imag(z1) * r.positive("x0x_max")
-			z0 = complex(x0*r.numberOr("r0x0_max", 1/xOverR), x0)
-		} else {
-			b.Note("sources with no x0x_max have the same impedance in zero sequence (supply --source-z0z1)", r.String())
-		}
-	}
-	source := grid.Source{Name: b.Unique("source", r.title()), Bus: bus, KV: draft.Round(kv * r.numberOr("vm_pu", 1)), AngleDeg: r.numberOr("va_degree", 0)}
-	draft.SetImpedance(&source, z1, z0)
-	b.Sources = append(b.Sources, source)
-	if r.has("s_sc_min_mva") && b.supplied.SourceMVA == 0 && r.positive("s_sc_min_mva") < mva {
-		b.Sources[len(b.Sources)-1].OutageFactor = draft.Round(math.Min(mva/r.positive("s_sc_min_mva"), 100))
+		r.finish()
 	}
 }

@@ -2,7 +2,6 @@ package script
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -12,6 +11,8 @@ const (
 	FullCarson
 	Deri
 )
+
+const saveFirst = "so run it in OpenDSS, then import what Save Circuit writes"
 
 // EarthModel reads the name of an earth model.
 func (p Property) EarthModel() int { return p.Choice("carson", "fullcarson", "deri") }
@@ -39,8 +40,17 @@ func (s *Script) execute(at Place, line string) {
 	switch command {
 	case "more", "m", "~":
 		s.more(at, args)
-	case "set", "solve":
+	case "set":
 		s.setOptions(at, args)
+	case "solve", "solveall":
+		s.setOptions(at, args)
+		s.solve(at)
+	case "calcvoltagebases", "_solvenocontrol", "_solvedirect", "_solvepflow":
+		s.builds++
+	case "reset":
+		if len(args) == 0 || strings.HasPrefix(strings.ToLower(args[0].text), "c") {
+			s.resetGear(at)
+		}
 	case "clear", "clearall":
 		s.clear()
 	case "quit":
@@ -57,8 +67,8 @@ func (s *Script) execute(at Place, line string) {
 		}
 		s.executeOn(at, command, args[0].text, args[1:])
 	default:
-		if listed(command, unmodelledCommands) {
-			s.failf(at, "the command %s changes the circuit and is not supported; run it in OpenDSS, then import what Save Circuit writes", command)
+		if !isHarmless("command", command) {
+			s.failf(at, "the command %s changes the circuit and is not supported, %s", command, saveFirst)
 		}
 	}
 }
@@ -76,18 +86,18 @@ func (s *Script) executeOn(at Place, command, target string, args []field) {
 		s.place(append([]field{{text: target}}, args...), false)
 	case "new":
 		if class, name, _ := strings.Cut(strings.ToLower(target), "."); name != "" {
-			s.edit(at, s.define(at, class, name), args)
+			s.define(at, class, name, args)
 		} else {
 			s.failf(at, "New needs class.name, not %.40q", target)
 		}
 	case "edit":
 		s.edit(at, s.object(at, target), args)
 	case "select":
-		s.active = s.object(at, target)
+		s.edit(at, s.object(at, target), nil)
 	case "batchedit":
 		s.batchEdit(at, target, args)
 	case "enable", "disable":
-		enabled := []field{{"enabled", map[string]string{"enable": "yes", "disable": "no"}[command]}}
+		enabled := []field{{name: "enabled", text: map[string]string{"enable": "yes", "disable": "no"}[command]}}
 		if class, all := strings.CutSuffix(target, ".*"); all {
 			s.batchEdit(at, class+"..*", enabled)
 		} else {
@@ -121,15 +131,15 @@ func (s *Script) substitute(at Place, fields []field) []field {
 // object finds class.name, or a name in the class last used. If there is none it fails the script.
 func (s *Script) object(at Place, reference string) *Object {
 	class, name, dotted := strings.Cut(strings.ToLower(reference), ".")
-	if !dotted && s.active != nil {
-		class, name = s.active.Class, class
+	if !dotted {
+		class, name = s.activeClass, class
 	}
 	if class == "circuit" {
-		class, name = "vsource", "source"
+		s.failf(at, "OpenDSS passes over a command on %.40s; name Vsource.source", reference)
 	}
 	object := s.Find(class, name)
 	if object == nil {
-		if !listed(class, inertClasses) { // OpenDSS has built-in shapes and spectra
+		if !s.inert[class] { // OpenDSS has built-in shapes and spectra
 			s.failf(at, "%.60s has not been defined", reference)
 		}
 		return &Object{Class: class, Name: name, script: s}
@@ -142,13 +152,16 @@ func (s *Script) more(at Place, fields []field) {
 		s.failf(at, "a continuation with no object before it")
 		return
 	}
+	if s.copied {
+		s.Note("a line that continues a like edits the copy here, and the original in OpenDSS, so it gives these other values", s.active.String())
+	}
 	s.edit(at, s.active, fields)
 }
 
 // assign runs a line such as Line.L1.length=2, or length=2 for the last object.
 func (s *Script) assign(at Place, fields []field) {
 	if dot := strings.LastIndexByte(fields[0].name, '.'); dot >= 0 {
-		s.active, fields[0].name = s.object(at, fields[0].name[:dot]), fields[0].name[dot+1:]
+		s.active, s.copied, fields[0].name = s.object(at, fields[0].name[:dot]), false, fields[0].name[dot+1:]
 	}
 	s.more(at, fields)
 }
@@ -161,75 +174,11 @@ func (s *Script) batchEdit(at Place, target string, fields []field) {
 		s.failf(at, "%.40q is not a regular expression of up to 200 characters", pattern)
 		return
 	}
-	if len(s.propertiesOf(class)) == 0 && !listed(class, inertClasses+" "+unmodelledClasses) {
-		s.failf(at, "%.40q is not a class of OpenDSS object", class)
-	}
+	s.requireClass(at, class)
 	s.spend(at, len(s.Objects)/8)
 	for _, object := range s.Objects {
 		if s.err == nil && object.Class == class && matcher.MatchString(object.Name) {
 			s.edit(at, object, fields)
-		}
-	}
-}
-
-// operate opens or closes a terminal.
-func (s *Script) operate(at Place, object *Object, open bool, args []field) {
-	numbers := []int{1, 0} // terminal, conductor
-	for i, f := range args[:min(len(args), 2)] {
-		numbers[i] = Property{Place: at, Name: []string{"term", "cond"}[i], Text: f.text, owner: object}.Int(0, 99)
-	}
-	if numbers[1] != 0 && object.Int("phases", 3, 99) > 1 {
-		s.failf(at, "%s: opening or closing one conductor of several is not supported", object)
-	}
-	object.Opened = slices.DeleteFunc(object.Opened, func(terminal int) bool { return terminal == numbers[0] })
-	if open {
-		object.Opened = append(object.Opened, numbers[0])
-	}
-}
-
-func (s *Script) setOptions(at Place, fields []field) {
-	names, index := s.vocabulary["options"], -1
-	for _, f := range fields {
-		if index++; f.name != "" {
-			index = expand(f.name, names)
-		}
-		if index < 0 || index >= len(names) {
-			s.failf(at, "%.40q is not an OpenDSS option", f.name)
-			return
-		}
-		s.setOption(Property{Place: at, Name: names[index], Text: f.text, owner: &Object{Class: "option", Name: "set", script: s}})
-	}
-}
-
-func (s *Script) setOption(p Property) {
-	switch p.Name {
-	case "defaultbasefrequency", "basefrequency":
-		s.FrequencyHz = p.Positive()
-	case "loadmult":
-		s.LoadMultiplier = p.Number()
-	case "year":
-		s.Year = p.Int(0, 10_000)
-	case "%growth":
-		s.GrowthPercent = p.Number()
-	case "voltagebases":
-		s.VoltageBasesKV = p.Numbers()
-	case "controlmode":
-		s.ControlsOff = strings.HasPrefix(p.Word(), "o")
-	case "earthmodel":
-		s.earthModel = p.EarthModel()
-	case "datapath":
-		s.changeFolder(p.Place, p.Text)
-	case "element", "object":
-		s.active = s.object(p.Place, p.Text)
-	case "allocationfactors", "cfactors":
-		s.batchEdit(p.Place, "load..*", []field{{strings.TrimSuffix(p.Name, "s"), p.Text}})
-	case "cktmodel":
-		if strings.HasPrefix(p.Word(), "p") {
-			p.Failf("positive-sequence models are not supported")
-		}
-	case "allowduplicates", "longlinecorrection":
-		if p.Bool() {
-			p.Failf("not supported")
 		}
 	}
 }

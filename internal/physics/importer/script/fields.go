@@ -3,7 +3,11 @@ package script
 import "strings"
 
 // field is `name=text`, or a bare text that goes by position.
-type field struct{ name, text string }
+type field struct {
+	name, text string
+	// comma is set if a comma, and no space, parts it from the next.
+	comma bool
+}
 
 // split cuts a line into fields. Spaces and commas separate them; any brackets or quotes hold one
 // together, to the end of the line if they are not closed; ! and // start a comment.
@@ -19,6 +23,7 @@ func split(line string) (fields []field) {
 			f.name = strings.ToLower(f.text)
 			f.text, line = token(strings.TrimLeft(rest, " \t"))
 		}
+		f.comma = len(line) > 1 && line[0] == ',' && line[1] != ' ' && line[1] != '\t'
 		fields = append(fields, f)
 	}
 }

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -26,11 +27,14 @@ type reading struct {
 
 func (f *reading) read(path string) (string, error) {
 	text, err := files.ReadText(path)
-	f.count, f.bytes = f.count+1, f.bytes+len(text)
-	if f.count > maxFiles || f.bytes > files.MaxBytes {
-		return "", fmt.Errorf("the model is larger than the limit of %d files or %d MiB", maxFiles, files.MaxBytes>>20)
+	return text, cmp.Or(f.spend(len(text)), err)
+}
+
+func (f *reading) spend(bytes int) error {
+	if f.count, f.bytes = f.count+1, f.bytes+bytes; f.count > maxFiles || f.bytes > files.MaxBytes {
+		return fmt.Errorf("the model is larger than the limit of %d files or %d MiB", maxFiles, files.MaxBytes>>20)
 	}
-	return text, err
+	return nil
 }
 
 func (s *Script) runFile(path string) error {
@@ -129,7 +133,7 @@ func (s *Script) readCoordinates(at Place, name string, latitudeFirst bool) {
 	}
 	if err != nil {
 		s.spend(at, maxSteps/maxFiles)
-		s.Notes = append(s.Notes, fmt.Sprintf("%s: no coordinates: %v", at, err))
+		s.Note("no coordinates", fmt.Sprintf("%s: %v", at, err))
 	}
 	unread := 0
 	for line := range strings.Lines(text) {
@@ -138,7 +142,7 @@ func (s *Script) readCoordinates(at Place, name string, latitudeFirst bool) {
 		}
 	}
 	if unread > 0 {
-		s.Notes = append(s.Notes, fmt.Sprintf("%s: %d lines are not a bus, an x and a y, and were left out", path, unread))
+		s.Note("lines that are not a bus, an x and a y were left out", fmt.Sprintf("%d in %s", unread, path))
 	}
 }
 

@@ -9,77 +9,7 @@ import (
 )
 
 // maxSteps bounds assignments and batch matches, which like and batchedit can multiply.
-const maxSteps = 4_000_000
-
-// Object is one thing that a script defined.
-type Object struct {
-	Place
-	// Class and Name are in lower case.
-	Class, Name string
-	Properties  []Property
-	// EarthModel is the option's value when the object was defined.
-	EarthModel int
-	// Opened holds the terminals, from 1, that the Open command left open.
-	Opened []int
-
-	script *Script
-	frozen *Object
-}
-
-func (o *Object) String() string { return o.Class + "." + o.Name }
-
-// Failf fails the script at the object's definition.
-func (o *Object) Failf(format string, args ...any) {
-	o.script.failf(o.Place, "%s: %s", o, fmt.Sprintf(format, args...))
-}
-
-// Last returns the last assignment to any of the named properties.
-func (o *Object) Last(names ...string) (Property, bool) {
-	for _, p := range slices.Backward(o.Properties) {
-		if slices.Contains(names, p.Name) {
-			return p, true
-		}
-	}
-	return Property{}, false
-}
-
-// Number returns a property's last value, or otherwise.
-func (o *Object) Number(name string, otherwise float64) float64 {
-	if p, ok := o.Last(name); ok {
-		return p.Number()
-	}
-	return otherwise
-}
-
-// Positive is Number for a value that must be above zero.
-func (o *Object) Positive(name string, otherwise float64) float64 {
-	if p, ok := o.Last(name); ok {
-		return p.Positive()
-	}
-	return otherwise
-}
-
-// Int is Number for a whole number from 1 to most.
-func (o *Object) Int(name string, otherwise, most int) int {
-	if p, ok := o.Last(name); ok {
-		return p.Int(1, most)
-	}
-	return otherwise
-}
-
-// Word returns a property's last value in lower case, or otherwise.
-func (o *Object) Word(name, otherwise string) string {
-	if p, ok := o.Last(name); ok {
-		return p.Word()
-	}
-	return otherwise
-}
-
-// Enabled reports whether the object is part of the circuit.
-func (o *Object) Enabled() bool {
-	p, set := o.Last("enabled")
-	return !set || p.Bool()
-}
+const maxSteps, maxPerObject = 2_000_000, 10_000
 
 // Script is the state that a master file leaves.
 type Script struct {
@@ -87,7 +17,8 @@ type Script struct {
 	// Objects are in order of definition.
 	Objects     []*Object
 	Coordinates map[string][2]float64
-	Notes       []string
+	// Notes has pairs of a topic and what it concerns.
+	Notes [][2]string
 
 	// Loads grow by GrowthPercent in each Year after the first.
 	Year          int
@@ -101,16 +32,28 @@ type Script struct {
 	vocabulary map[string][]string
 	variables  map[string]string
 	active     *Object
-	earthModel int
-	steps      int
-	files      reading
-	quit       bool
-	err        error
+	// copied is set if the last command had a like, which in OpenDSS makes the original the active object.
+	copied bool
+	// activeClass is that of a name given without one.
+	activeClass string
+	earthModel  int
+	defaultHz   float64
+	// solvedAt is the option that solves the circuit at other than its own frequency, if any.
+	solvedAt *Property
+
+	// read says, by Order, which assignments have been consumed.
+	read                []bool
+	consulted, controls []*Object
+	inert               map[string]bool
+	builds, steps       int
+	files               reading
+	quit                bool
+	err                 error
 }
 
 // Run runs a master file and everything that it redirects to.
 func Run(path string) (*Script, error) {
-	s := &Script{FrequencyHz: 60, vocabulary: map[string][]string{
+	s := &Script{defaultHz: 60, inert: inertClasses(), vocabulary: map[string][]string{
 		"commands": strings.Fields(commandNames), "options": strings.Fields(optionNames),
 	}}
 	s.clear()
@@ -120,11 +63,17 @@ func Run(path string) (*Script, error) {
 	if s.err == nil && s.Circuit == "" {
 		return nil, fmt.Errorf("%s: no circuit is defined; name the master file, which has a New Circuit line", path)
 	}
+	if p := s.solvedAt; p != nil {
+		p.Failf("the circuit's own frequency is %g Hz; give another with Set DefaultBaseFrequency, before New Circuit", s.FrequencyHz)
+	}
 	return s, s.err
 }
 
 // Err returns the first problem, including any met while reading values.
 func (s *Script) Err() error { return s.err }
+
+// Note tells the user something about one item.
+func (s *Script) Note(topic, item string) { s.Notes = append(s.Notes, [2]string{topic, item}) }
 
 // Find returns an object, or nil.
 func (s *Script) Find(class, name string) *Object { return s.byName[[2]string{class, name}] }
@@ -139,6 +88,8 @@ func (s *Script) clear() {
 	s.Circuit, s.Objects, s.active, s.VoltageBasesKV, s.ControlsOff = "", nil, nil, nil, false
 	s.Coordinates, s.byName, s.variables = map[string][2]float64{}, map[[2]string]*Object{}, map[string]string{}
 	s.LoadMultiplier, s.Year, s.GrowthPercent, s.earthModel = 1, 0, 2.5, Deri
+	s.FrequencyHz, s.solvedAt, s.consulted, s.controls, s.Notes = s.defaultHz, nil, nil, nil, nil
+	s.read = append(s.read, true) // no assignment has Order 0
 }
 
 func (s *Script) spend(at Place, steps int) {
@@ -156,43 +107,46 @@ func (s *Script) propertiesOf(class string) []string {
 	return names
 }
 
+func (s *Script) requireClass(at Place, class string) {
+	if len(s.propertiesOf(class)) == 0 && !s.inert[class] && !listed(class, unmodelledClasses) {
+		s.failf(at, "%.40q is not a class of OpenDSS object", class)
+	}
+}
+
 // define starts an object. Defining one again edits it, as in OpenDSS.
-func (s *Script) define(at Place, class, name string) *Object {
+func (s *Script) define(at Place, class, name string, fields []field) {
 	if class == "circuit" {
 		if s.Circuit != "" {
 			s.failf(at, "a second circuit is defined without Clear before it")
 		}
-		s.Circuit, class, name = name, "vsource", "source"
+		s.Circuit, class, name, fields = name, "vsource", "source", append([]field{{name: "bus1", text: "sourcebus"}}, fields...)
 	}
-	if len(s.propertiesOf(class)) == 0 && !listed(class, inertClasses) && !listed(class, unmodelledClasses) {
-		s.failf(at, "%.40q is not a class of OpenDSS object", class)
-	}
+	s.requireClass(at, class)
 	object := s.Find(class, name)
 	if object == nil {
-		object = &Object{Place: at, Class: class, Name: name, EarthModel: s.earthModel, script: s}
+		object = &Object{Place: at, Class: class, Name: name, EarthModel: s.earthModel, FrequencyHz: s.FrequencyHz, script: s}
+		object.terminals.builds = s.builds
 		s.byName[[2]string{class, name}], s.Objects = object, append(s.Objects, object)
-		s.spend(at, 4)
+		if object.isGear() || class == "regcontrol" {
+			s.controls = append(s.controls, object)
+		}
+		s.spend(at, 6)
 	} else if slices.Contains(s.propertiesOf(class), "enabled") {
-		s.Notes = append(s.Notes, fmt.Sprintf("%s: %s is defined again, which edits the one at %s", at, object, object.Place))
+		s.Note("these are defined again, which edits the first", fmt.Sprintf("%s at %s", object, at))
 	}
-	return object
+	s.edit(at, object, fields)
 }
-
-// Inert reports whether the object's class cannot change a fault current.
-func (o *Object) Inert() bool { return listed(o.Class, inertClasses) }
 
 // edit makes one command's assignments. A bare value goes to the property after the last one.
 func (s *Script) edit(at Place, object *Object, fields []field) {
-	s.active, object.frozen = object, nil
+	s.active, s.activeClass, s.copied, object.frozen = object, object.Class, false, nil
 	s.spend(at, len(fields))
 	names, index := s.propertiesOf(object.Class), -1
-	for _, f := range fields {
-		if len(names) == 0 { // of other classes, only whether they are enabled matters
-			if len(f.name) > 2 && strings.HasPrefix("enabled", f.name) {
-				object.Properties = append(object.Properties, Property{Place: at, Name: "enabled", Text: f.text, owner: object})
-			}
-			continue
-		}
+	if len(names) == 0 {
+		s.editOther(at, object, fields)
+		return
+	}
+	for i, f := range fields {
 		if index++; f.name != "" {
 			index = expand(f.name, names)
 		}
@@ -201,14 +155,41 @@ func (s *Script) edit(at Place, object *Object, fields []field) {
 			return
 		}
 		p := Property{Place: at, Name: names[index], Text: f.text, owner: object}
+		p.requireWhole(f, fields[i+1:])
 		switch p.Name {
 		case "like":
-			s.copyFrom(s.Named(p, object.Class), p)
+			object.like(p)
 			continue
 		case "linecode", "xfmrcode":
 			p.Code = s.Named(p, p.Name).freeze()
+		case "spacing":
+			p.Code = s.Named(p, "linespacing").freeze()
+		case "yearly", "daily", "duty":
+			if shape := s.Find("loadshape", p.Word()); shape != nil {
+				if p.Code = shape.freeze(); object.isCopy && shape.InActualUnits() {
+					s.Note(PartialCopy, object.String())
+				}
+			}
 		}
-		object.Properties = append(object.Properties, p)
+		object.setGear(object.add(p))
+	}
+	if last := len(object.properties) - 1; last >= 0 {
+		object.properties[last].Ends = true
+	}
+	object.driveGear(at)
+}
+
+// editOther edits an object whose properties are not read. Few of them can matter.
+func (s *Script) editOther(at Place, object *Object, fields []field) {
+	for _, f := range fields {
+		p := Property{Place: at, Name: f.name, Text: f.text, owner: object}
+		switch {
+		case len(f.name) > 1 && strings.HasPrefix("enabled", f.name):
+			p.Name = "enabled"
+			object.add(p)
+		case object.Class == "energymeter" && f.name != "" && strings.HasPrefix("action", f.name) && strings.IndexAny(p.Word(), "ar") == 0:
+			p.Failf("it allocates loads or reduces the circuit, %s", saveFirst)
+		}
 	}
 }
 
@@ -220,39 +201,4 @@ func (s *Script) Named(p Property, class string) *Object {
 	}
 	p.Failf("no %s of that name has been defined", class)
 	return &Object{Class: class, script: s}
-}
-
-func (o *Object) freeze() *Object {
-	if o.frozen == nil {
-		frozen := *o
-		o.frozen = &frozen
-	}
-	return o.frozen
-}
-
-// cursors name, for each class, the property that says which part later ones apply to.
-var cursors = map[string]string{"transformer": "wdg", "autotrans": "wdg", "xfmrcode": "wdg", "linegeometry": "cond"}
-
-// copyFrom gives an object everything of another but its connections.
-func (s *Script) copyFrom(other *Object, like Property) {
-	isOwn := func(p Property) bool { return listed(p.Name, "bus1 bus2 bus buses enabled") }
-	object := like.owner
-	var merged []Property
-	for _, p := range other.Properties {
-		if !isOwn(p) {
-			p.owner = object
-			merged = append(merged, p)
-		}
-	}
-	// Which winding or conductor the other was last at is not copied.
-	if cursor := cursors[object.Class]; cursor != "" {
-		merged = append(merged, Property{Place: like.Place, Name: cursor, Text: "1", owner: object})
-	}
-	for _, p := range object.Properties {
-		if isOwn(p) || p.Name == "wdg" { // a bus belongs to the winding named before it
-			merged = append(merged, p)
-		}
-	}
-	object.Properties = merged
-	s.spend(like.Place, len(merged))
 }

@@ -20,8 +20,12 @@ type Property struct {
 	Place
 	// Name is spelled in full, in lower case.
 	Name, Text string
-	// Code is the line or transformer code that the property names, as it stood then.
+	// Code is the code, shape or object to be copied that the property names, as it stood then.
 	Code *Object
+	// Order counts the script's assignments, and Builds the times that the circuit's matrix was built before this one.
+	Order, Builds int
+	// Ends marks the last assignment of a command, after which OpenDSS works out the values that depend on others.
+	Ends bool
 
 	owner *Object
 }
@@ -31,8 +35,23 @@ func (p Property) Failf(format string, args ...any) {
 	p.owner.script.failf(p.Place, "%s: %s=%.60s: %s", p.owner, p.Name, p.Text, fmt.Sprintf(format, args...))
 }
 
+// Replace counts the assignment as read, because something else takes its place. Reading its value does the same.
+func (p Property) Replace() { p.owner.script.read[p.Order] = true }
+
+// requireWhole refuses a number that a comma or a space has cut in two, whose rest would go to the next property.
+func (p Property) requireWhole(f field, rest []field) {
+	digits := func(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
+	if f.name == "" || len(rest) == 0 || rest[0].name != "" || !digits(strings.TrimLeft(f.text, "+-")) || listed(p.Name, "bus1 bus2 bus npts") {
+		return
+	}
+	if whole, _, _ := strings.Cut(rest[0].text, "."); digits(whole) && (f.comma || len(whole) == 3) && !isHarmless(p.owner.Class, p.Name) {
+		p.Failf("OpenDSS would give the %s after it to the next property; write numbers with a decimal point and no thousands separator, or name that property", rest[0].text)
+	}
+}
+
 // Number reads a number, or arithmetic in reverse Polish notation.
 func (p Property) Number() float64 {
+	p.Replace()
 	value, err := evaluate(p.Text)
 	if err != nil {
 		p.Failf("%v", err)
@@ -52,9 +71,9 @@ func (p Property) Positive() float64 {
 
 // Int reads a whole number from least to most.
 func (p Property) Int(least, most int) int {
-	value := math.Round(p.Number())
-	if value < float64(least) || value > float64(most) {
-		p.Failf("must be from %d to %d", least, most)
+	value := p.Number()
+	if value < float64(least) || value > float64(most) || value != math.Trunc(value) {
+		p.Failf("must be from %d to %d, and whole", least, most)
 		return least
 	}
 	return int(value)
@@ -81,10 +100,14 @@ func (p Property) Choice(choices ...string) int {
 }
 
 // Word is the value as a name: in lower case, since names are the same in any case.
-func (p Property) Word() string { return strings.ToLower(strings.TrimSpace(p.Text)) }
+func (p Property) Word() string {
+	p.Replace()
+	return strings.ToLower(strings.TrimSpace(p.Text))
+}
 
 // List splits an array into its items.
 func (p Property) List() (items []Property) {
+	p.Replace()
 	for _, field := range split(p.Text) {
 		if field.name != "" {
 			p.Failf("arrays read from files are not supported")
@@ -94,6 +117,15 @@ func (p Property) List() (items []Property) {
 		items = append(items, item)
 	}
 	return items
+}
+
+// AtMost is List for an array with a place for each of count things. OpenDSS drops any more.
+func (p Property) AtMost(count int, things string) []Property {
+	items := p.List()
+	if len(items) > count {
+		p.Failf("it has %d values, but the number of %s is %d; give that number first", len(items), things, count)
+	}
+	return items[:min(len(items), count)]
 }
 
 // Numbers reads an array of numbers.

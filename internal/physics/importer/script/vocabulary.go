@@ -57,6 +57,11 @@ func properties(class string) []string {
 			dynadata usermodel userdata debugtrace` + dynamics + conversion,
 		"indmach012": `phases bus1 kv kw pf conn kva h d purs puxs purr puxr puxm slip maxslip slipoption yearly daily
 			duty debugtrace` + conversion,
+		"windgen": `phases bus1 kv kw pf model yearly daily duty conn kvar class debugtrace vminpu vmaxpu kva mva dutystart
+			dynamiceq dynout rthev xthev vss pss qss vwind qmode simmechflg apcflg qflg delt0 n_wtg vv_curve ag cp lamda p pd
+			ploss rad vcutin vcutout` + conversion,
+		"loadshape": `npts interval mult hour mean stddev csvfile sngfile dblfile action qmult useactual pmax qmax sinterval
+			minterval pbase qbase pmult pqcsvfile memorymapping interpolation like`,
 		"relay": monitoring + ` type phasecurve groundcurve phasetrip groundtrip tdphase tdground phaseinst groundinst
 			reset shots recloseintervals delay overvoltcurve undervoltcurve kvbase 47%pickup 46baseamps 46%pickup
 			46isqt variable overtrip undertrip breakertime action z1mag z1ang z0mag z0ang mphase mground eventlog
@@ -70,16 +75,14 @@ func properties(class string) []string {
 		"regcontrol": `transformer winding vreg band ptratio ctprim r x bus delay reversible revvreg revband revr revx
 			tapdelay debugtrace maxtapchange inversetime tapwinding vlimit ptphase revthreshold revdelay revneutral
 			eventlog remoteptratio tapnum reset ldc_z rev_z cogen` + control,
+		"capcontrol": `element terminal capacitor type ptratio ctratio onsetting offsetting delay voltoverride vmax vmin delayoff
+			deadtime ctphase ptphase vbus eventlog usermodel userdata pctminkvar reset controlsignal` + control,
 		"tcc_curve": "npts c_array t_array like",
 	}[class])
 }
 
-// inertClasses cannot change a fault current: they measure, shape a day or dispatch.
-const inertClasses = `loadshape tshape priceshape xycurve growthshape spectrum dynamicexp monitor energymeter sensor fmonitor
-	capcontrol gendispatcher storagecontroller invcontrol expcontrol espvlcontrol upfccontrol`
-
 // unmodelledClasses can be defined, but are an error unless they are disabled.
-const unmodelledClasses = "isource vccs upfc vsconverter gicline gicsource gictransformer windgen generic5"
+const unmodelledClasses = "isource vccs upfc vsconverter gicline gicsource gictransformer generic5"
 
 const commandNames = `new edit more m ~ select save show solve enable disable plot reset compile set dump open close
 	redirect help quit ? next panel sample clear about calcvoltagebases setkvbase buildy get init export fileedit
@@ -92,10 +95,6 @@ const commandNames = `new edit more m ~ select save show solve enable disable pl
 	exportoverloads exportvviolations zsc012 allpceatbus allpdeatbus totalpowers giscoords clearall newactor wait solveall
 	aggregateprofiles tear_circuit abort clone _initsnap _solvenocontrol _samplecontrols _docontrolactions
 	_showcontrolqueue _solvedirect _solvepflow`
-
-// unmodelledCommands change the circuit in ways that are not reproduced. Commands in no other list only report.
-const unmodelledCommands = `allocateloads capacity makeposseq reduce distribute doscmd estimate reconductor
-	setloadandgenkv rephase obfuscate remove newactor aggregateprofiles tear_circuit clone`
 
 const optionNames = `type element hour sec year frequency stepsize mode random number time class object circuit editor
 	tolerance maxiterations h loadmodel loadmult normvminpu normvmaxpu emergvminpu emergvmaxpu %mean %stddev ldcurve
@@ -110,7 +109,7 @@ const optionNames = `type element hour sec year frequency stepsize mode random n
 	reclosermarkersize registryupdate markrelays relaymarkercode relaymarkersize processtime totaltime steptime
 	sampleenergymeters miniterations dssvisualizationtool keepload zmag seasonrating seasonsignal linetypes
 	eventlogdefault longlinecorrection showreports numcpus numcores numactors activeactor cpu actorprogress parallel
-	concatenatereports numanodes coverage num_subcircuits adiakoptics linkbranches`
+	concatenatereports numanodes coverage num_subcircuits adiakoptics linkbranches usemylinkbranches`
 
 func listed(word, list string) bool {
 	for name := range strings.FieldsSeq(list) {

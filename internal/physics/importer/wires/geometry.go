@@ -1,6 +1,7 @@
 package wires
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"math/cmplx"
@@ -14,8 +15,10 @@ const (
 
 // Wire is a conductor in its place. Height is negative underground.
 type Wire struct {
-	X, Height            float64
-	Radius, GMR          float64
+	X, Height   float64
+	Radius, GMR float64
+	// CapacitiveRadius is that of a bundle, if it differs from Radius.
+	CapacitiveRadius     float64
 	DCOhmPerM, ACOhmPerM float64
 	// Screen is set for a cable.
 	Screen *Screen
@@ -119,7 +122,7 @@ func capacitance(wires []Wire, underground bool) Matrix {
 		a, b := wires[i], wires[j]
 		direct := distance(a, b)
 		if i == j {
-			direct = a.Radius
+			direct = cmp.Or(a.CapacitiveRadius, a.Radius)
 		}
 		return complex(math.Log(math.Hypot(a.X-b.X, a.Height+b.Height)/direct)/(2*math.Pi*epsilon0), 0)
 	}).Inverse()

@@ -4,18 +4,21 @@ package bounds
 
 import (
 	"fmt"
-	"math"
 	"slices"
+	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
 
 // guard widens every solved fault current, for the states between those solved: part load,
 // open breakers and switches, and fault resistances between those tried.
 const guard = 1.02
+
+// negligibleA is what a branch with nothing but loads draws while they are off.
+const negligibleA = 0.05
 
 // builder holds what the topologies of one part share.
 type builder struct {
@@ -26,9 +29,20 @@ type builder struct {
 	strong, loaded, weak, weakLoaded *fault.Solver
 	// balanced parts look the same from each phase, so one phase stands for all.
 	balanced bool
-	swell    float64
-	// machines and inverters are places in Part.Sites.
-	machines, inverters []int
+	// types gives the types of fault to solve for each set of live phases.
+	types map[[3]bool][]fault.Type
+	// inverters are places in Part.Sites.
+	inverters []int
+	services  []grid.Service
+	// units counts the service transformers that feed each secondary, by its first bus.
+	units map[int]int
+	// lost are the places in banks that the solvers do without, and lostShunts the grid's shunts.
+	banks            []bank
+	lost, lostShunts []int
+	// mostShots is the most trips of any relay before it locks out.
+	mostShots int
+	// secondary marks the buses behind service transformers.
+	secondary map[int]bool
 	// moved[t] are the sites that each of the part's transfers moves.
 	moved [][]int
 	trees []*grid.Tree
@@ -42,38 +56,85 @@ type topology struct {
 	*builder
 	transfer int
 	tree     *grid.Tree
+	wiring   *wiring.Wiring
 	// sections[s] is what hangs below each of the tree's sections.
 	sections []subtree
 	// sagPU is the factor that load puts on each site's voltage, and swingPU what inverters can take from it.
 	sagPU, swingPU []float64
 	// heading is the direction of each site's voltage before a fault.
 	heading []complex128
+	askew   []bool
 
+	ratings []rating
+	// residuals keeps what residualPU has found.
+	residuals map[int]float64
+
+	// leading are the devices that take away more capacitors than load, and opened those that the solvers have open.
+	leading, opened []int
+	// uneven are the buses just beyond regulators whose units are on different taps.
+	uneven []int
+	// running are the machines that the solvers have connected.
+	running   []int
 	batches   []batch
 	finishing []func()
+	// later guards the solvers once a chain is built, and shared.
+	later sync.Mutex
+	// sights keeps what Weakest has found.
+	sights map[sightKey][]study.Weak
 }
 
-// Study builds the coordination problem of one part.
+// Study builds the coordination problem of one part. It leaves out transfers that have a mode of their own.
 func Study(part *grid.Part) (*study.Study, error) {
-	b := &builder{g: part.Grid, balanced: balanced(part), swell: swell(part), Study: &study.Study{
-		Part: part, Anchors: study.NewAnchors(part), Zones: make([][]int, len(part.Sites)),
-		Duties: make([][]study.Duty, 2*len(part.Relays)), Samples: make([][]study.Sample, 2*len(part.Relays)),
-	}}
-	if len(part.Relays) == 0 {
-		return b.Study, nil
+	s, err := overSwitchings(part, studyOne, widenStudy)
+	s.Part = part
+	return s, err
+}
+
+func studyOne(part *grid.Part) (*study.Study, error) {
+	b, err := newBuilder(part)
+	if err != nil || len(part.Relays) == 0 {
+		return b.Study, err
 	}
-	if err := b.grow(); err != nil {
-		return nil, err
-	}
-	b.assignZones()
-	b.spareGains, b.spareAmps = make([][3]complex128, len(part.Sites)), make([][study.Levels]float64, len(part.Sites))
-	network := fault.NewNetwork(part)
-	b.strong, b.loaded, b.weak, b.weakLoaded = network.NewSolver(), network.NewSolver(), network.NewSolver(), network.NewSolver()
-	b.solve(study.Normal, b.normal)
+	b.topology(study.Normal, b.normal).addDuties()
 	for i, transfer := range part.Transfers {
-		b.solve(transfer, b.trees[i])
+		if slices.Contains(b.Transfers, transfer) {
+			b.topology(transfer, b.trees[i]).addDuties()
+		}
 	}
 	return b.Study, nil
+}
+
+func newBuilder(part *grid.Part) (*builder, error) {
+	b := &builder{g: part.Grid, balanced: balanced(part), Study: &study.Study{
+		Part: part, Anchors: study.NewAnchors(part), Zones: make([][]int, len(part.Sites)),
+		Duties: make([][]study.Duty, 2*len(part.Relays)), Samples: make([][]study.Sample, 2*len(part.Relays)),
+		Transfers: slices.DeleteFunc(slices.Clone(part.Transfers), func(t int) bool { return part.Grid.Transfers[t].Restoration }),
+		Reached:   map[int]map[int]study.Types{}, Counted: make([]bool, len(part.Sites)),
+	}}
+	if len(part.Relays) == 0 {
+		return b, nil
+	}
+	if err := b.grow(); err != nil {
+		return b, err
+	}
+	b.assignZones()
+	for _, index := range part.Relays {
+		if b.mostShots = max(b.mostShots, len(b.g.Relays[index].OpenS)+1); b.g.Relays[index].Fixed != nil {
+			b.mostShots = max(b.mostShots, b.g.Relays[index].Fixed.Shots())
+		}
+	}
+	b.types, b.services, b.secondary = map[[3]bool][]fault.Type{}, part.Services(), map[int]bool{}
+	b.units = map[int]int{}
+	for _, service := range b.services {
+		b.units[service.Buses[0]]++
+		for _, bus := range service.Buses {
+			b.secondary[bus] = true
+		}
+	}
+	b.spareGains, b.spareAmps = make([][3]complex128, len(part.Sites)), make([][study.Levels]float64, len(part.Sites))
+	b.listBanks()
+	b.lose(nil, nil)
+	return b, nil
 }
 
 // grow finds each topology's tree.
@@ -82,14 +143,15 @@ func (b *builder) grow() (err error) {
 		return err
 	}
 	for i, site := range b.Part.Sites {
-		if b.g.Sites[site].Kind == grid.Machine {
-			b.machines = append(b.machines, i)
-		} else {
+		if !b.g.Sites[site].Rotating() {
 			b.inverters = append(b.inverters, i)
 		}
 	}
 	for _, transfer := range b.Part.Transfers {
 		tree, err := b.Part.Tree(transfer)
+		if err == nil {
+			err = b.checkZones(transfer, tree)
+		}
 		if err != nil {
 			return fmt.Errorf("transfer %q: %w", b.g.Transfers[transfer].Name, err)
 		}
@@ -100,6 +162,29 @@ func (b *builder) grow() (err error) {
 			}
 		}
 		b.trees, b.moved = append(b.trees, tree), append(b.moved, moved)
+	}
+	return nil
+}
+
+// checkZones makes sure that every relay whose currents a transfer changes is in a zone that must permit it.
+func (b *builder) checkZones(transfer int, tree *grid.Tree) error {
+	t := &b.g.Transfers[transfer]
+	head := func(tree *grid.Tree, s int) int {
+		for s != grid.None && tree.Sections[s].Depth > 1 {
+			s = tree.Sections[s].Parent
+		}
+		return s
+	}
+	for tree, line := range map[*grid.Tree]int{b.normal: t.Open, tree: t.Close} {
+		changed := head(tree, tree.OfLine(line))
+		for s, section := range tree.Sections {
+			if section.Relay == grid.None || head(tree, s) != changed {
+				continue
+			}
+			if relay := &b.g.Relays[section.Relay]; relay.Feeder != t.From && relay.Feeder != t.To {
+				return fmt.Errorf("it changes the currents of relay %q, whose feeder %q is neither its from nor its to", relay.Name, b.g.Feeders[relay.Feeder].Name)
+			}
+		}
 	}
 	return nil
 }
@@ -135,51 +220,75 @@ func (b *builder) busbar(tree *grid.Tree, section int) int {
 func balanced(part *grid.Part) bool {
 	g := part.Grid
 	transposed := func(m [][]float64) bool {
-		return len(m) == 3 && m[0][0] == m[1][1] && m[1][1] == m[2][2] && m[0][1] == m[1][2] && m[1][2] == m[0][2]
+		return m == nil || len(m) == 3 && m[0][0] == m[1][1] && m[1][1] == m[2][2] && m[0][1] == m[1][2] && m[1][2] == m[0][2]
 	}
 	return len(part.Transformers)+len(part.Shunts) == 0 &&
 		!slices.ContainsFunc(part.Lines, func(i int) bool {
-			wire := &g.Conductors[g.Lines[i].Conductor]
-			return !transposed(wire.ROhmPerKm) || !transposed(wire.XOhmPerKm)
+			line := &g.Lines[i]
+			wire := &g.Conductors[line.Conductor]
+			return !transposed(wire.ROhmPerKm) || !transposed(wire.XOhmPerKm) || !transposed(wire.BMicroSPerKm) ||
+				!slices.Equal(line.Nodes, grid.ThreePhase()) || line.ToNodes != nil
 		}) &&
-		!slices.ContainsFunc(part.Loads, func(i int) bool { return len(g.Loads[i].Legs) != 3 }) &&
+		!slices.ContainsFunc(part.Loads, func(i int) bool {
+			return !slices.Equal(g.Loads[i].Legs, grid.Delta()) && !slices.Equal(g.Loads[i].Legs, grid.Wye(grid.Ground))
+		}) &&
 		!slices.ContainsFunc(part.Sites, func(i int) bool { return g.Sites[i].Leg != nil })
 }
 
-// solve adds the duties of one topology. A transfer brings duties to its two feeders only.
-func (b *builder) solve(transfer int, tree *grid.Tree) {
-	t := &topology{builder: b, transfer: transfer, tree: tree}
+func (b *builder) topology(transfer int, tree *grid.Tree) *topology {
+	t := &topology{builder: b, transfer: transfer, tree: tree, residuals: map[int]float64{}, sights: map[sightKey][]study.Weak{}}
+	t.wiring = wiring.Trace(b.Part, t.inForce()...)
+	b.Reached[transfer] = map[int]study.Types{}
 	t.measureFlows()
+	return t
+}
+
+func (t *topology) inForce() []int {
+	if t.transfer == study.Normal {
+		return nil
+	}
+	return []int{t.transfer}
+}
+
+// addDuties adds the duties of the topology. A transfer brings duties to its two feeders only.
+func (t *topology) addDuties() {
 	// ahead[s] is the duty of the unit that feeds a section, and behind[s] that of its other direction.
-	ahead, behind := make([]*study.Duty, len(tree.Sections)), make([]*study.Duty, len(tree.Sections))
-	for s, section := range tree.Sections {
+	ahead, behind := make([]*study.Duty, len(t.tree.Sections)), make([]*study.Duty, len(t.tree.Sections))
+	t.weigh(t.withMachines())
+	for s, section := range t.tree.Sections {
 		if !t.concerns(s) {
 			continue
 		}
 		u := t.unit(s)
-		ahead[s] = &study.Duty{Transfer: transfer, Standing: t.standing(s)}
+		ahead[s] = &study.Duty{Transfer: t.transfer}
+		if t.directional(s) && (t.everReversed(section.Relay) || t.Relay(u).Fixed != nil) {
+			behind[s] = &study.Duty{Transfer: t.transfer}
+		}
+		t.addStanding(s, ahead[s], behind[s])
+		t.addLoadRides(s, ahead[s])
+		t.addServices(s, t.servicesOf(s), ahead[s])
 		t.addWeakest(s, ahead[s], ahead[section.Parent])
 		if ahead[section.Parent] != nil {
-			t.addLinks(s, ahead[section.Parent])
+			t.addLinks(s, section.Parent, ahead[section.Parent])
 		}
-		if t.everReversed(section.Relay) || t.Relay(u).Fixed != nil {
-			behind[s] = &study.Duty{Transfer: transfer}
-			t.addBackfeed(s, behind[s])
-		}
-		if len(b.Samples[u]) == 0 {
-			b.Samples[u] = t.samples(s)
+		if len(t.Samples[u]) == 0 {
+			t.Samples[u] = t.samples(s)
 		}
 	}
 	t.runQueued()
-	for s := range tree.Sections {
+	for s := range t.tree.Sections {
 		for other, duty := range [...]*study.Duty{ahead[s], behind[s]} {
 			if duty != nil {
 				u := t.unit(s) ^ study.Unit(other)
-				b.Duties[u] = append(b.Duties[u], *duty)
+				t.Duties[u] = append(t.Duties[u], *duty)
 			}
 		}
 	}
 }
+
+func (t *topology) relay(section int) *grid.Relay { return &t.g.Relays[t.tree.Sections[section].Relay] }
+
+func (t *topology) directional(section int) bool { return t.relay(section).Spec().Directional }
 
 func (t *topology) concerns(section int) bool {
 	relay := t.tree.Sections[section].Relay
@@ -192,11 +301,12 @@ func (t *topology) concerns(section int) bool {
 
 func (t *topology) unit(section int) study.Unit {
 	s := &t.tree.Sections[section]
-	return study.UnitOf(grid.Local(t.Part.Relays, s.Relay), s.Reversed)
+	return study.UnitOf(grid.Local(t.Part.Relays, s.Relay), s.Reversed && t.directional(section))
 }
 
 func (b *builder) everReversed(relay int) bool {
-	return slices.ContainsFunc(b.trees, func(tree *grid.Tree) bool {
+	return slices.ContainsFunc(b.Transfers, func(transfer int) bool {
+		tree := b.trees[grid.Local(b.Part.Transfers, transfer)]
 		s := tree.OfRelay(relay)
 		return s != grid.None && tree.Sections[s].Reversed
 	})
@@ -206,35 +316,4 @@ func (b *builder) everReversed(relay int) bool {
 func (t *topology) kv(section int) float64 {
 	near, _ := t.g.Ends(t.tree.Sections[section].Relay)
 	return t.g.Buses[near].KV
-}
-
-// sum is a bound under construction: what each of the part's sites adds at each level.
-type sum struct {
-	base  float64
-	sites [][study.Levels]float64
-}
-
-func (t *topology) newSum(base float64) *sum {
-	return &sum{base: base, sites: make([][study.Levels]float64, len(t.Part.Sites))}
-}
-
-// bound rounds a sum up. Sites that the zone cannot rely on count at nameplate, as all do
-// under a transfer. So does one that adds under an amp, which is not worth evaluating.
-func (t *topology) bound(s *sum) *study.Bound {
-	var terms []plan.Term
-	base := s.base
-	for i, amps := range s.sites {
-		top := amps[study.Levels-1]
-		if top < 1 || t.transfer != study.Normal || t.g.Sites[t.Part.Sites[i]].Control == grid.Nameplate {
-			base += top
-			continue
-		}
-		term := plan.Term{Site: i, Amps: make([]int32, study.Levels)}
-		for level := range amps {
-			term.Amps[level] = int32(math.Ceil(amps[level]))
-		}
-		terms = append(terms, term)
-	}
-	const noise = 1e-3 // the solver's leakage to ground
-	return t.NewBound(int32(math.Ceil(base-noise)), terms)
 }

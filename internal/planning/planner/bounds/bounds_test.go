@@ -31,6 +31,9 @@ func TestThroughBoundsAreSoundAndClose(t *testing.T) {
 		solver.Set(state)
 		for r, relay := range part.Relays {
 			for _, link := range s.Duties[study.UnitOf(r, false)][0].Links {
+				if link.Turned {
+					continue
+				}
 				currents := solver.Solve(link.Worst).Relay(relay)
 				ratio := link.Through.At[a] / [...]float64{currents.Phase, currents.Ground}[link.Kind]
 				require.Greater(t, ratio, 1.0)

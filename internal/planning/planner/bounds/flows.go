@@ -1,83 +1,80 @@
 package bounds
 
 import (
-	"math"
 	"math/cmplx"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
-	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// phases holds a current for each phase, relative to that phase's voltage.
+// exportRise is how far exporting sites may lift a load's voltage.
+const exportRise = 1.05
+
+// phases holds a current or a voltage for each phase.
 type phases [3]complex128
 
 func (p phases) minus(q phases) phases { return phases{p[0] - q[0], p[1] - q[1], p[2] - q[2]} }
+
+func (p phases) residual() complex128 { return p[0] + p[1] + p[2] }
 
 func (p phases) largest() float64 {
 	return max(protection.Magnitude(p[0]), protection.Magnitude(p[1]), protection.Magnitude(p[2]))
 }
 
-// imbalance bounds the residual current of an unbalanced load at any voltages up to normal.
-// The part that all phases share only shunts a ground fault's current away from the source.
-func (p phases) imbalance() float64 {
-	least := math.Inf(1)
-	for _, common := range p {
-		least = min(least, protection.Magnitude(p[0]-common)+protection.Magnitude(p[1]-common)+protection.Magnitude(p[2]-common))
-	}
-	return least
-}
+func scaled(z complex128, by float64) complex128 { return complex(real(z)*by, imag(z)*by) }
 
 func direction(z complex128) complex128 {
 	if size := protection.Magnitude(z); size > 0 {
-		return z * complex(1/size, 0)
+		return scaled(z, 1/size)
 	}
 	return 0
 }
 
-// branch is the load beyond one line.
-type branch struct {
-	line int
-	load phases
-}
-
 // subtree is everything below a relay.
 type subtree struct {
-	// load is drawn at peak, and shunt by capacitors at any time.
+	// load is drawn at peak, and shunt by capacitors at any time. Each phase is relative to its voltage.
 	load, shunt phases
-	// branches are the unbalanced loads that opening any one breaker, fuse or switch below can take away.
+	// residual holds the residual current with no load and at peak.
+	residual span
+	// drained is the same with the grounded machines running, which an imbalance of voltage drives current through.
+	drained span
+	// branches are the breakers, fuses and switches below, any one of which may be open.
 	branches []branch
 	// sites are places in Part.Sites.
 	sites []int
-	// residualPU is the most zero-sequence voltage that a fault elsewhere leaves at the relay.
-	residualPU float64
+	// machines and inverters are those of a busbar and all below it.
+	machines, inverters []int
+	// compensated are the lines with a negative reactance.
+	compensated []int
 	// strongSag and weakSag are the factors that peak load puts on the relay's voltage.
 	strongSag, weakSag float64
+	// heavy is set by weigh, and solvedColdA by solveColdStarts.
+	heavy       bool
+	solvedColdA *[2]float64
 }
 
-// state is the strong or the weak source, with the given machines running.
+// state is the strong or the weak source, with the given machines running. Their output is
+// counted apart, as an inverter's is.
 func (t *topology) state(strong bool, load float64, machines []int) fault.State {
 	limits := &t.g.Limits
-	state, output := fault.State{Load: load, SourcePU: limits.MinSourcePU, Outage: true}, 0.0
+	state := fault.State{Load: load, SourcePU: limits.MinSourcePU, Outage: true, Transfers: t.inForce(), Opened: t.opened}
 	if strong {
-		state.SourcePU, state.Outage, output = limits.MaxSourcePU, false, 1
-	}
-	if t.transfer != study.Normal {
-		state.Transfers = []int{t.transfer}
+		state.SourcePU, state.Outage = limits.MaxSourcePU, false
 	}
 	if len(machines) > 0 {
-		state.Sites = make([]fault.SiteState, len(t.g.Sites))
+		state.Sites = make([]fault.SiteState, slices.Max(t.Part.Sites)+1)
 	}
 	for _, machine := range machines {
-		state.Sites[t.Part.Sites[machine]] = fault.SiteState{Connected: true, Output: output}
+		state.Sites[t.Part.Sites[machine]].Connected = true
 	}
 	return state
 }
 
 // set puts the solvers in their states.
 func (t *topology) set(machines []int) {
+	t.running = machines
 	t.strong.Set(t.state(true, 0, machines))
 	t.loaded.Set(t.state(true, t.g.Limits.MaxLoad, machines))
 	t.weak.Set(t.state(false, 0, machines))
@@ -92,12 +89,13 @@ func relative(amps, volts phases) phases {
 	return amps
 }
 
-// outward counts a load's current away from the source, whichever way its line is drawn.
-func outward(load phases) phases {
-	if real(load[0]+load[1]+load[2]) < 0 {
-		return phases{}.minus(load)
+// onward gives a section's currents away from the source, whichever way its relay faces.
+func (t *topology) onward(section int, linear *fault.Linear) phases {
+	amps := phases(linear.Base(t.tree.Sections[section].Relay))
+	if t.tree.Sections[section].Reversed {
+		return phases{}.minus(amps)
 	}
-	return load
+	return amps
 }
 
 // measureFlows sets the solvers, and fills the subtrees and the sites' voltages.
@@ -113,48 +111,44 @@ func (t *topology) measureFlows() {
 		for _, site := range section.Sites {
 			sub.sites = append(sub.sites, grid.Local(t.Part.Sites, site))
 		}
-		parent.sites = append(parent.sites, sub.sites...)
-		if t.tree.Sections[section.Parent].Relay != grid.None && t.kv(section.Parent) == t.kv(s) {
-			parent.branches = append(parent.branches, sub.branches...)
+		for _, line := range t.ownLines(s) {
+			if t.g.Conductors[t.g.Lines[line].Conductor].XOhmPerKm[0][0] < 0 {
+				sub.compensated = append(sub.compensated, line)
+			}
+		}
+		parent.sites, parent.compensated = append(parent.sites, sub.sites...), append(parent.compensated, sub.compensated...)
+	}
+	t.listBranches()
+	t.measureSites()
+	t.measureDrained()
+}
+
+func (t *topology) measureDrained() {
+	var grounded []int
+	for i := range t.Part.Sites {
+		if t.site(i).X0PU > 0 && !t.balanced {
+			grounded = append(grounded, i)
 		}
 	}
-	t.measureResidualVoltage()
-	t.measureSites()
+	if len(grounded) > 0 {
+		t.set(grounded)
+		defer t.set(nil)
+	}
+	idle, peak := t.strong.LinearFlow(), t.loaded.LinearFlow()
+	for s, section := range t.tree.Sections {
+		if section.Relay != grid.None {
+			t.sections[s].drained = span{t.onward(s, idle).residual(), t.onward(s, peak).residual()}
+		}
+	}
 }
 
 func (t *topology) measureLoad(section int) {
 	sub, relay := &t.sections[section], t.tree.Sections[section].Relay
-	idle, peak := t.strong.LinearFlow().Silent(), t.loaded.LinearFlow().Silent()
-	atIdle, atPeak := idle.Phasors(relay), peak.Phasors(relay)
-	sub.strongSag, sub.weakSag = sag(atIdle.V, atPeak.V), sag(t.weak.LinearFlow().Phasors(relay).V, t.weakLoaded.LinearFlow().Phasors(relay).V)
-	sub.shunt = relative(atIdle.I, atIdle.V)
-	sub.load = outward(relative(phases(atPeak.I).minus(atIdle.I), atIdle.V))
-	if t.tree.Sections[section].Reversed {
-		sub.shunt = phases{}.minus(sub.shunt)
-	}
-	if t.balanced {
-		return
-	}
-	for _, line := range t.ownLines(section) {
-		if line != t.g.Relays[relay].Line && !isSwitch(&t.g.Lines[line], idle) {
-			continue
-		}
-		load := relative(phases(peak.Line(line)).minus(idle.Line(line)), idle.Voltage(t.g.Lines[line].From))
-		sub.branches = append(sub.branches, branch{line, outward(load)})
-	}
-}
-
-// isSwitch says whether a line is a switch that opens every phase between its ends. One pole
-// of several is not: that is a broken conductor, on which a ground element should trip.
-func isSwitch(line *grid.Line, idle *fault.Result) bool {
-	const longestKm = 0.001
-	from, to := phases(idle.Voltage(line.From)), phases(idle.Voltage(line.To))
-	for phase := range from {
-		if !slices.Contains(line.Nodes, grid.A+grid.Node(phase)) && min(protection.Magnitude(from[phase]), protection.Magnitude(to[phase])) > from.largest()/2 {
-			return false
-		}
-	}
-	return line.LengthKm <= longestKm
+	idle, peak := t.strong.LinearFlow(), t.loaded.LinearFlow()
+	volts, idleA, peakA := idle.Phasors(relay).V, t.onward(section, idle), t.onward(section, peak)
+	sub.strongSag, sub.weakSag = sag(volts, peak.Phasors(relay).V), sag(t.weak.LinearFlow().Phasors(relay).V, t.weakLoaded.LinearFlow().Phasors(relay).V)
+	sub.shunt, sub.load = relative(idleA, volts), relative(peakA.minus(idleA), volts)
+	sub.residual = span{idleA.residual(), peakA.residual()}
 }
 
 // sag is the least factor that load puts on any live phase's voltage.
@@ -168,24 +162,10 @@ func sag(idle, loaded phases) float64 {
 	return least
 }
 
-// measureResidualVoltage finds the most zero-sequence voltage at each relay that has capacitance below it.
-// A fault on another branch leaves less than one at a relay on the way from the source.
-func (t *topology) measureResidualVoltage() {
-	for s, section := range t.tree.Sections {
-		if section.Relay == grid.None {
-			continue
-		}
-		sub := &t.sections[s]
-		sub.residualPU = t.sections[section.Parent].residualPU
-		f, found := t.entry(s, s)
-		if !found || sub.shunt.largest() < 0.1 {
-			continue
-		}
-		for _, f.Type = range t.typesOn(f.Line) {
-			at := t.strong.Linear(f).Phasors(section.Relay)
-			before := phases(at.Prefault)
-			change := phases(at.V).minus(before)
-			sub.residualPU = max(sub.residualPU, guard*protection.Magnitude(change[0]+change[1]+change[2])/3/before.largest())
-		}
+// rise is how far a subtree's voltage can be above that at peak: with the load behind it shed, and sites exporting.
+func (t *topology) rise(sub *subtree) float64 {
+	if len(t.Part.Sites) == 0 {
+		return 1 / sub.strongSag
 	}
+	return exportRise / sub.strongSag
 }

@@ -6,14 +6,25 @@ import "slices"
 // of the network's matrix, so each change of them is costly and is made once.
 type batch struct {
 	machines []int
-	work     []func()
+	// lost are places in the builder's banks, and lostShunts the grid's shunts.
+	lost, lostShunts []int
+	// opened, if it has one, is a line that is isolated.
+	opened []int
+	work   []func()
 }
 
 // withEachMachineSet queues work for the machines below a relay and the others each on and off.
-// The most and the least current through that relay are among these.
+// The most and the least current through that relay are among these. Grounded machines take residual
+// current from it while the others add to that, so each kind also runs alone.
 func (t *topology) withEachMachineSet(section int, work func()) {
+	t.inEachState(batch{}, section, work)
+}
+
+// inEachState is withEachMachineSet with the shunts lost, and the line opened, of a batch.
+func (t *topology) inEachState(state batch, section int, work func()) {
 	var below, others []int
-	for _, machine := range t.machines {
+	all := t.sections[t.root(section)].machines
+	for _, machine := range all {
 		if slices.Contains(t.sections[section].sites, machine) {
 			below = append(below, machine)
 		} else {
@@ -21,19 +32,36 @@ func (t *topology) withEachMachineSet(section int, work func()) {
 		}
 	}
 	sets := [][]int{nil}
-	if len(t.machines) > 0 {
-		sets = append(sets, t.machines)
+	if len(all) > 0 {
+		sets = append(sets, all)
 	}
 	if len(below) > 0 && len(others) > 0 {
 		sets = append(sets, below, others)
 	}
-	for _, machines := range sets {
-		i := slices.IndexFunc(t.batches, func(b batch) bool { return slices.Equal(b.machines, machines) })
-		if i < 0 {
-			i, t.batches = len(t.batches), append(t.batches, batch{machines: machines})
+	if grounded := slices.DeleteFunc(slices.Clone(below), func(i int) bool { return t.site(i).X0PU == 0 }); len(all) > 1 {
+		floating := slices.DeleteFunc(slices.Clone(all), func(i int) bool { return t.site(i).X0PU > 0 })
+		for _, machines := range [...][]int{grounded, floating} {
+			if !slices.ContainsFunc(sets, func(set []int) bool { return slices.Equal(set, machines) }) {
+				sets = append(sets, machines)
+			}
 		}
-		t.batches[i].work = append(t.batches[i].work, work)
 	}
+	for _, state.lost = range t.losses(section) {
+		for _, state.machines = range sets {
+			t.queue(state, work)
+		}
+	}
+}
+
+func (t *topology) queue(state batch, work func()) {
+	i := slices.IndexFunc(t.batches, func(b batch) bool {
+		return slices.Equal(b.machines, state.machines) && slices.Equal(b.lost, state.lost) && slices.Equal(b.lostShunts, state.lostShunts) &&
+			slices.Equal(b.opened, state.opened)
+	})
+	if i < 0 {
+		i, t.batches = len(t.batches), append(t.batches, state)
+	}
+	t.batches[i].work = append(t.batches[i].work, work)
 }
 
 // afterwards queues work that uses the results of every set.
@@ -41,12 +69,40 @@ func (t *topology) afterwards(work func()) { t.finishing = append(t.finishing, w
 
 func (t *topology) runQueued() {
 	for _, b := range t.batches {
+		t.lose(b.lost, b.lostShunts)
+		t.opened = b.opened
 		t.set(b.machines)
 		for _, work := range b.work {
 			work()
 		}
 	}
+	t.lose(nil, nil)
+	t.opened = nil
 	for _, work := range t.finishing {
 		work()
 	}
+	t.batches, t.finishing = nil, nil
+}
+
+// absorbedA is the most that the machines running below a relay draw through it when sites elsewhere move
+// their voltage, and the most of that which is reactive.
+func (t *topology) absorbedA(section int) (amps, reactiveA float64) {
+	below := func(i int) bool { return slices.Contains(t.sections[section].sites, i) }
+	if !slices.ContainsFunc(t.running, below) {
+		return 0, 0
+	}
+	flow, relay := t.weak.LinearFlow(), t.tree.Sections[section].Relay
+	volts := flow.Phasors(relay).V
+	for _, i := range t.injectors(section) {
+		if below(i) {
+			continue
+		}
+		gains := relative(flow.Gain(relay, t.Part.Sites[i]), volts)
+		amps += injectedA(t.site(i)) * gains.largest()
+		for phase := 0; phase < len(gains) && t.follows(i); phase++ {
+			gains[phase] = complex(0, imag(gains[phase]*t.heading[i]))
+		}
+		reactiveA += injectedA(t.site(i)) * gains.largest()
+	}
+	return amps, reactiveA
 }

@@ -38,7 +38,7 @@ func (t *topology) samples(section int) []study.Sample {
 		_, ohmDraw := math.Modf(0.5 + float64(i)*0.5698402910)
 		line, along := pick(kmUpTo, (float64(i)+0.5)/samplesPerSection)
 		if line != last {
-			last, types, shareUpTo = line, fault.TypesOn(&t.g.Lines[lines[line]]), append(shareUpTo[:0], 0)
+			last, types, shareUpTo = line, study.TypesWith(t.wiring.Live(lines[line])), append(shareUpTo[:0], 0)
 			for j, kind := range types {
 				shareUpTo = append(shareUpTo, shareUpTo[j]+kind.Likelihood())
 			}

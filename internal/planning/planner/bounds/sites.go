@@ -3,6 +3,7 @@ package bounds
 import (
 	"math"
 	"math/cmplx"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -15,16 +16,64 @@ import (
 // output may turn. Any other site's current may take any angle.
 const followerSpread = 30 * math.Pi / 180
 
+// machineSpread is the same for a machine's output, which no control turns in a fault.
+const machineSpread = 10 * math.Pi / 180
+
 func (t *topology) site(i int) *grid.Site { return &t.g.Sites[t.Part.Sites[i]] }
 
-func follows(site *grid.Site) bool {
-	return !site.Support && (site.Kind == grid.Solar || site.Kind == grid.Wind)
+// follows says whether a site's current reaches its relays as export, against their voltage.
+func (t *topology) follows(i int) bool {
+	return !t.site(i).Support && t.site(i).Kind != grid.Battery && !t.askew[i]
 }
 
-// limitA is the most that a site adds to a phase at a voltage level. For a machine that is
-// its output: what it feeds into a fault lags as the source's current does, and only relieves it.
+// isAskew says whether a site on one leg puts its current on phases whose voltages lie elsewhere: it is
+// between two phases, or behind a bank that shifts them. Its export can then look forward.
+func (t *topology) isAskew(i int, idle *fault.Linear) bool {
+	const cos15 = 0.966
+	for s := t.tree.OfBus(t.site(i).Bus); t.site(i).Leg != nil && t.tree.Sections[s].Relay != grid.None; s = t.tree.Sections[s].Parent {
+		relay := t.tree.Sections[s].Relay
+		gains := relative(idle.Gain(relay, t.Part.Sites[i]), idle.Phasors(relay).V)
+		for _, gain := range gains {
+			if protection.Magnitude(gain) > 0.4*gains.largest() && math.Abs(real(direction(gain*t.heading[i]))) < cos15 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// injectedA is the most current that a site injects. For a machine that is its output, on top of
+// what the voltage behind its impedance drives.
+func injectedA(site *grid.Site) float64 {
+	if site.Rotating() {
+		return site.RatedA()
+	}
+	return site.RatedA() * site.LimitPU
+}
+
+// injectors lists the inverters and the running machines that share a section's source.
+func (t *topology) injectors(section int) []int {
+	inverters := t.sections[t.root(section)].inverters
+	if len(t.running) == 0 {
+		return inverters
+	}
+	return slices.Concat(inverters, t.running)
+}
+
+// root is the busbar's section that a section hangs from.
+func (t *topology) root(section int) int {
+	for t.tree.Sections[section].Parent != grid.None {
+		section = t.tree.Sections[section].Parent
+	}
+	return section
+}
+
+// limitA is the most that a site injects into a phase at a voltage level.
 func limitA(site *grid.Site, kv float64) float64 {
 	amps := site.KVA / (math.Sqrt(3) * kv) * max(site.LimitPU, grid.InverterLimitPU)
+	if site.Rotating() {
+		amps *= exportRise / grid.InverterLimitPU
+	}
 	if site.Leg != nil {
 		amps *= 3
 	}
@@ -35,15 +84,22 @@ func limitA(site *grid.Site, kv float64) float64 {
 func (t *topology) measureSites() {
 	count := len(t.Part.Sites)
 	t.sagPU, t.swingPU, t.heading = make([]float64, count), make([]float64, count), make([]complex128, count)
+	t.askew = make([]bool, count)
 	idle, loaded := t.strong.LinearFlow(), t.loaded.LinearFlow()
-	for _, i := range t.inverters {
-		site := t.Part.Sites[i]
+	for i, site := range t.Part.Sites {
+		busbar := &t.sections[t.root(t.tree.OfBus(t.site(i).Bus))]
+		if t.Counted[i] = true; t.site(i).Rotating() {
+			busbar.machines = append(busbar.machines, i)
+		} else {
+			busbar.inverters = append(busbar.inverters, i)
+		}
 		volts := idle.SiteVoltage(site)
 		if t.heading[i] = direction(volts); volts == 0 {
 			continue
 		}
+		t.askew[i] = t.isAskew(i, idle)
 		t.sagPU[i] = min(1, protection.Magnitude(loaded.SiteVoltage(site))/protection.Magnitude(volts))
-		if t.transfer != study.Normal {
+		if t.transfer != study.Normal || t.site(i).Rotating() {
 			continue // all count at nameplate
 		}
 		for _, from := range t.inverters {
@@ -56,8 +112,8 @@ func (t *topology) measureSites() {
 // its voltage sags, up to its limit.
 func (t *topology) siteAmps(linear *fault.Linear, i int) [study.Levels]float64 {
 	site := t.site(i)
-	amps := atEveryLevel(site.RatedA() * site.LimitPU)
-	if site.Support || t.transfer != study.Normal {
+	amps := atEveryLevel(injectedA(site))
+	if site.Support || site.Rotating() || t.transfer != study.Normal {
 		return amps
 	}
 	leastPU := protection.Magnitude(linear.SiteVoltage(t.Part.Sites[i]))*t.sagPU[i] - t.swingPU[i]
@@ -69,18 +125,30 @@ func (t *topology) siteAmps(linear *fault.Linear, i int) [study.Levels]float64 {
 	return amps
 }
 
-// cone is a range of directions: a centre and, as a unit phasor, a half-width.
-type cone struct{ centre, width complex128 }
+// cone is a range of directions: a centre, and a half-width to which a site's own spread is added.
+type cone struct {
+	centre complex128
+	slack  float64
+	// width is the whole half-width for an inverter, as a unit phasor.
+	width complex128
+	// sagged says that a fault pulls the voltages down, so that no inverter with support absorbs reactive power.
+	sagged bool
+}
 
 func newCone(centre complex128, slack float64) cone {
-	return cone{direction(centre), cmplx.Rect(1, min(followerSpread+slack, math.Pi))}
+	return cone{centre: direction(centre), slack: slack, width: cmplx.Rect(1, min(followerSpread+slack, math.Pi))}
 }
 
 // push is the most that one amp from an inverter adds along any direction in the cone.
 func (t *topology) push(i int, gain complex128, along cone) float64 {
 	size := protection.Magnitude(gain)
-	if !follows(t.site(i)) {
+	switch {
+	case along.sagged && t.site(i).Support:
+		gain, along.width = -1i*gain, 1i
+	case !t.follows(i):
 		return size
+	case t.site(i).Rotating():
+		along.width = cmplx.Rect(1, min(machineSpread+along.slack, math.Pi))
 	}
 	relative := gain * t.heading[i] * cmplx.Conj(along.centre)
 	if real(relative) >= size*real(along.width) {
@@ -100,7 +168,7 @@ func (t *topology) strayA(section int) (amps float64) {
 			if t.busbar(t.trees[i], t.trees[i].OfBus(t.site(site).Bus)) != busbar {
 				continue
 			}
-			if s := t.site(site); s.Kind == grid.Machine {
+			if s := t.site(site); s.Rotating() {
 				amps += limitA(s, t.kv(section)) / s.XPU
 			} else {
 				amps += limitA(s, t.kv(section))
@@ -108,4 +176,32 @@ func (t *topology) strayA(section int) (amps float64) {
 		}
 	}
 	return amps
+}
+
+// gains gives what an amp from each inverter adds at a relay. It is valid until the next call.
+func (t *topology) gains(linear *fault.Linear, relay int, injectors []int) [][3]complex128 {
+	for _, i := range injectors {
+		t.spareGains[i] = linear.Gain(relay, t.Part.Sites[i])
+	}
+	return t.spareGains
+}
+
+// addInfeed adds each inverter's share along the total current, which lies within a known
+// angle of the source's.
+func (t *topology) addInfeed(s *sum, injectors []int, base complex128, gain func(site int) complex128, siteA [][study.Levels]float64) {
+	var total float64
+	for _, i := range injectors {
+		total += protection.Magnitude(gain(i)) * siteA[i][study.Levels-1]
+	}
+	slack := math.Pi
+	if total < protection.Magnitude(base) {
+		slack = math.Asin(total / protection.Magnitude(base))
+	}
+	along := newCone(base, slack)
+	for _, i := range injectors {
+		perAmp := t.push(i, gain(i), along)
+		for level, amps := range siteA[i] {
+			s.sites[i][level] = perAmp * amps
+		}
+	}
 }

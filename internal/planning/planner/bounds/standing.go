@@ -2,140 +2,166 @@ package bounds
 
 import (
 	"math"
+	"math/cmplx"
 	"slices"
 
-	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-const (
-	// exportRise is how far exporting sites may lift a load's voltage.
-	exportRise = 1.05
-	// leastGroundShare keeps a ground pickup above a tenth of the load, for imbalance that no model has.
-	leastGroundShare = 0.1
-)
+// leastGroundShare keeps a ground pickup above a tenth of the load, for imbalance that no model has.
+const leastGroundShare = 0.1
 
-// swell is how far a ground fault can lift a load's current. It lifts the healthy phases'
-// voltages to ground, and none between phases.
-func swell(part *grid.Part) float64 {
-	toGround := func(leg grid.Leg) bool { return slices.Contains(leg[:], grid.Ground) }
-	if slices.ContainsFunc(part.Loads, func(i int) bool { return slices.ContainsFunc(part.Grid.Loads[i].Legs, toGround) }) {
-		return 1.25
-	}
-	return 1
-}
-
-// standing bounds what a relay sees with no fault ahead of it, a fault elsewhere included.
-func (t *topology) standing(section int) [2]*study.Bound {
-	phase, ground := t.standingSums(section)
-	return [2]*study.Bound{t.bound(phase), t.bound(ground)}
-}
-
-func (t *topology) standingSums(section int) (phase, ground *sum) {
-	sub := t.sections[section]
-	phase, ground = t.drawn(&sub, t.swell, t.kv(section))
-	// The residual that capacitance draws in a ground fault elsewhere can look forward.
-	ground.base += 3 * sub.residualPU * t.rise(&sub) * min(protection.Magnitude(sub.shunt[0]), protection.Magnitude(sub.shunt[1]), protection.Magnitude(sub.shunt[2]))
+// addStanding bounds what a relay sees with no fault ahead of it, in the direction away from the
+// source and, if behind is set, in the other. One that is not directional sees both.
+func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
+	sub, directional := &t.sections[section], t.directional(section)
+	phase, ground := t.drawn(section, sub, directional)
 	ground.base = max(ground.base, leastGroundShare*sub.load.largest()/study.Security)
-	return phase, ground
+	either := phase
+	if directional {
+		either, _ = t.drawn(section, sub, false)
+	}
+	const swell = 1.4
+	seen := sympathy{loadA: swell * either.base, slackA: [2]float64{study.Ground: ground.most() - ground.base}}
+	for _, i := range sub.sites {
+		site, amps := t.site(i), limitA(t.site(i), t.kv(section))
+		if site.Rotating() {
+			seen.outputA += amps
+		} else if t.follows(i) {
+			seen.exportA += amps
+		} else if seen.otherA += amps; !site.Support {
+			seen.slackA[study.Phase] += amps
+		}
+	}
+	lasting := seen
+	if t.hasNeighbours(section) {
+		peaks := t.residualPeaks(section)
+		solve := func() {
+			for _, at := range append(t.placesBehind(section), peaks...) {
+				t.addSympathy(&seen, section, at, false)
+				t.addSympathy(&lasting, section, at, true)
+			}
+			for _, at := range t.servicesBehind(section) {
+				t.addSympathy(&lasting, section, at, true)
+			}
+		}
+		t.withEachMachineSet(section, solve)
+		if capacitors := t.capacitorsBelow(section); len(capacitors) > 0 && t.groundedBelow(section) {
+			t.inEachState(batch{lostShunts: capacitors}, section, func() {
+				before := [2]sympathy{seen, lasting}
+				solve()
+				seen.keepPhase(&before[0])
+				lasting.keepPhase(&before[1])
+			})
+		}
+	}
+	var backwardsA [2]float64
+	if behind != nil {
+		t.withEachMachineSet(section, func() { t.addBackwards(&backwardsA, section, &seen) })
+	}
+	anyWay := func(seen *sympathy) [2]*sum {
+		// What machines feed back adds to what inverters do, with no load to offset either.
+		backfeed := t.newSum(seen.any[study.Phase])
+		if slices.ContainsFunc(sub.sites, func(i int) bool { return t.site(i).Rotating() }) || backfeed.base > seen.loadA {
+			for _, i := range sub.sites {
+				backfeed.sites[i] = atEveryLevel(limitA(t.site(i), t.kv(section)))
+			}
+		}
+		return [2]*sum{merge([]*sum{either.atLeast(0), backfeed}), ground.atLeast(seen.any[study.Ground])}
+	}
+	onward := func(seen *sympathy) [2]*sum {
+		return [2]*sum{merge([]*sum{phase.atLeast(seen.onward[study.Phase]), t.newSum(seen.fedA)}), ground.atLeast(seen.onward[study.Ground])}
+	}
+	t.afterwards(func() {
+		if directional {
+			t.setStanding(section, ahead, onward(&seen), onward(&lasting))
+		} else {
+			t.setStanding(section, ahead, anyWay(&seen), anyWay(&lasting))
+		}
+		if behind != nil {
+			lasting.any[study.Ground] = max(lasting.any[study.Ground], backwardsA[study.Ground])
+			always := anyWay(&lasting)
+			always[study.Phase] = merge([]*sum{always[study.Phase], t.newSum(backwardsA[study.Phase])})
+			t.setStanding(section, behind, anyWay(&seen), always)
+		}
+	})
 }
 
-// excess bounds what a backup sees beyond its primary: the load and infeed between them.
-func (t *topology) excess(primary int) (phase, ground *sum) {
-	backup := t.tree.Sections[primary].Parent
-	between, beyond := t.sections[backup], &t.sections[primary]
-	if t.kv(backup) == t.kv(primary) {
-		between.load, between.shunt = between.load.minus(beyond.load), between.shunt.minus(beyond.shunt)
+// setStanding keeps pickups above all that a relay can see. Where something can feed a neighbour's fault, and
+// that gives much more than anything lasting does, the relay may instead outwait the longest that the fault can take.
+func (t *topology) setStanding(section int, duty *study.Duty, all, lasting [2]*sum) {
+	// A pickup may lie just above such a fault's current, and sites anywhere can lift the healthy phases by a tenth.
+	const muchMore, lifted = 1.15, 1.1
+	seconds := t.g.Limits.PrimaryS + study.MarginS
+	if study.Remembers(t.relay(section)) {
+		seconds *= float64(t.mostShots)
 	}
-	// Opening a line on the way to the primary leaves no fault to see, and one below it changes both alike.
-	apart := t.linesTo(primary)
-	for _, b := range beyond.branches {
-		apart[b.line] = true
+	if len(t.Part.Shunts)+len(t.banks)+len(t.sections[t.root(section)].machines) == 0 {
+		seconds = math.Inf(1)
 	}
-	between.branches = slices.DeleteFunc(slices.Clone(between.branches), func(b branch) bool { return apart[b.line] })
-	between.sites = slices.DeleteFunc(slices.Clone(between.sites), func(site int) bool { return slices.Contains(beyond.sites, site) })
-	phase, ground = t.drawn(&between, 1, t.kv(backup))
-	t.addTurning(phase, &between, primary)
-	return phase, ground
-}
-
-// addTurning allows for sites below a primary that turn its current out of the forward sector,
-// while load keeps the backup's inside. In a resistive fault between two phases the leading one
-// is only 15 degrees from the edge. The primary is then left with the other, which is 60 degrees
-// behind and so smaller by at most those sites' current. Export at unity power factor takes from
-// both alike. At the edge, load adds at most cos 45 of itself, so the rest offsets the sites.
-func (t *topology) addTurning(excess *sum, between *subtree, primary int) {
-	kv := t.kv(t.tree.Sections[primary].Parent)
-	turning := slices.DeleteFunc(slices.Clone(t.sections[primary].sites), func(i int) bool { return follows(t.site(i)) })
-	var totalA float64
-	for _, i := range turning {
-		totalA += limitA(t.site(i), kv)
-	}
-	spareA := max(0, (1-math.Sqrt2/2)*between.load.largest()-between.shunt.largest())
-	for _, i := range turning {
-		excess.sites[i] = atEveryLevel(limitA(t.site(i), kv) * max(0, 1-spareA/totalA))
+	for _, kind := range study.Kinds() {
+		standing := merge([]*sum{all[kind].atLeast(0), lasting[kind].atLeast(0)})
+		if amps := standing.most(); amps > muchMore*lasting[kind].most() {
+			standing, duty.Rides = lasting[kind], append(duty.Rides, study.Ride{
+				Kind: kind, Cause: "a neighbour's fault", UpToA: lifted * amps, Seconds: seconds, Sympathetic: true,
+			})
+		}
+		duty.Standing[kind] = t.bound(section, standing)
 	}
 }
 
-// linesTo returns the lines that carry a fault's current from a primary's backup to it.
-func (t *topology) linesTo(primary int) map[int]bool {
-	lines := map[int]bool{}
-	f, found := t.entry(primary, primary)
-	if t.balanced || !found {
-		return lines
-	}
-	f.Type = fault.AllPhase
-	result := t.strong.Linear(f).Silent()
-	for _, line := range t.tree.Sections[t.tree.Sections[primary].Parent].Lines {
-		lines[line] = phases(result.Line(line)).largest() > phases(result.Fault).largest()/2
-	}
-	return lines
-}
-
-// rise is how far a subtree's voltage can be above that at peak: with the load behind it shed, and sites exporting.
-func (t *topology) rise(sub *subtree) float64 {
-	if len(t.Part.Sites) == 0 {
-		return 1 / sub.strongSag
-	}
-	return exportRise / sub.strongSag
-}
-
-// imbalanceA bounds the residual current of a subtree's loads, with any one device in it open.
-func (t *topology) imbalanceA(sub *subtree) float64 {
-	amps := sub.load.imbalance()
-	for _, b := range sub.branches {
-		amps = max(amps, sub.load.minus(b.load).imbalance())
-	}
-	return t.rise(sub) * (amps + sub.shunt.imbalance())
-}
-
-// drawn bounds what a subtree adds to a current that a directional element sees. In a deep
-// sag an inverter is at its limit whatever its band, so only being connected counts.
-func (t *topology) drawn(sub *subtree, factor, kv float64) (phase, ground *sum) {
+// drawn bounds what a subtree adds to the currents of a section's relay. In a deep sag an
+// inverter is at its limit whatever its band, so only being connected counts.
+func (t *topology) drawn(section int, sub *subtree, directional bool) (phase, ground *sum) {
 	var loadA float64
 	for i, load := range sub.load {
 		// Capacitors offset the lag of loads, and either may be lost without the other.
-		loadA = max(loadA, factor*t.rise(sub)*math.Hypot(real(load), max(math.Abs(imag(load)), protection.Magnitude(sub.shunt[i]))))
+		loadA = max(loadA, t.rise(sub)*math.Hypot(real(load), max(math.Abs(imag(load)), protection.Magnitude(sub.shunt[i]))))
 	}
-	phase, ground = t.newSum(loadA), t.newSum(factor*t.imbalanceA(sub))
-	var exportA float64
+	imbalanceA := t.imbalanceA(sub.residual, sub.branches)
+	if sub.drained != sub.residual {
+		imbalanceA = max(imbalanceA, t.imbalanceA(sub.drained, sub.branches))
+	}
+	phase, ground = t.newSum(loadA), t.newSum(guard*t.rise(sub)*imbalanceA)
+	t.addSiteResiduals(ground, section, sub.sites)
+
+	var exportA, supportA, chargingA float64
 	for _, i := range sub.sites {
-		if site := t.site(i); follows(site) {
-			exportA += limitA(site, kv)
+		switch site := t.site(i); {
+		case t.follows(i):
+			exportA += limitA(site, t.kv(section))
+		case t.mayDraw(i):
+			chargingA += limitA(site, t.kv(section))
+		default:
+			supportA += limitA(site, t.kv(section))
 		}
 	}
-	// Export opposes load, so together they add at most the larger of the two. The chord of
-	// that maximum keeps the bound a sum over sites.
-	share := max(0, 1-loadA/exportA)
+	// The current is convex in the export, so its chord keeps the bound a sum over sites.
+	var share float64
+	if exportA > 0 {
+		share = min(1, max(0, t.exportingA(sub, exportA)-loadA)/exportA)
+	}
+	// Generation is a reverse current. It can turn a forward one to the edge of its sector, which makes
+	// it up to half as large again, or twice with support. More only takes the sum out of the sector.
+	growth := 1.5
+	if supportA > 0 {
+		growth = 2
+	}
+	turned := directional && share*exportA+supportA > (growth-1)*(loadA+chargingA)
+	if turned {
+		phase.base *= growth
+	}
 	for _, i := range sub.sites {
 		site := t.site(i)
-		amps := limitA(site, kv)
-		if site.Leg != nil && slices.Contains(site.Leg[:], grid.Ground) && t.g.Buses[site.Bus].KV == kv {
-			ground.sites[i] = atEveryLevel(amps)
-		}
-		if follows(site) {
+		amps := limitA(site, t.kv(section))
+		switch {
+		case turned && t.mayDraw(i):
+			amps *= growth
+		case turned:
+			amps = 0
+		case t.follows(i):
 			amps *= share
 		}
 		phase.sites[i] = atEveryLevel(amps)
@@ -143,35 +169,25 @@ func (t *topology) drawn(sub *subtree, factor, kv float64) (phase, ground *sum) 
 	return phase, ground
 }
 
+// mayDraw says whether a site's current can look like a load's.
+func (t *topology) mayDraw(i int) bool { return t.site(i).Kind == grid.Battery || t.askew[i] }
+
+// exportingA is the most that a subtree's current can be at full export. Export opposes the
+// active part of a load, but not the reactive part, nor a capacitor's or a reactor's current.
+func (t *topology) exportingA(sub *subtree, exportA float64) float64 {
+	most := exportA
+	for i, load := range sub.load {
+		for _, z := range [...]complex128{load, sub.shunt[i], load + sub.shunt[i]} {
+			export := cmplx.Rect(exportA, math.Pi-math.Copysign(followerSpread, imag(z)))
+			most = max(most, protection.Magnitude(scaled(z, t.rise(sub))+export))
+		}
+	}
+	return most
+}
+
 func atEveryLevel(amps float64) (levels [study.Levels]float64) {
 	for level := range levels {
 		levels[level] = amps
 	}
 	return levels
-}
-
-// addBackfeed bounds what a relay's other direction sees: export, and whatever machines and
-// grounded loads below it feed into a fault just behind it.
-func (t *topology) addBackfeed(section int, duty *study.Duty) {
-	phase, ground := t.standingSums(section)
-	here := &t.tree.Sections[section]
-	behind, found := t.entry(section, here.Parent)
-	var most [2]float64
-	t.withEachMachineSet(section, func() {
-		if !found {
-			return
-		}
-		for _, behind.Type = range t.typesOn(behind.Line) {
-			amps := t.loaded.Linear(behind).Phasors(here.Relay).Currents()
-			if !here.Reversed {
-				amps.Phase, amps.Ground = amps.ReversePhase, amps.ReverseGround
-			}
-			most = [2]float64{max(most[0], amps.Phase), max(most[1], amps.Ground)}
-		}
-	})
-	t.afterwards(func() {
-		phase.base = max(phase.base, most[study.Phase]*guard)
-		ground.base = max(ground.base, most[study.Ground]*guard*t.rise(&t.sections[section]))
-		duty.Standing = [2]*study.Bound{t.bound(phase), t.bound(ground)}
-	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -17,196 +18,225 @@ func seen(kind study.Kind, amps [3]complex128) phases {
 	return amps
 }
 
-func (t *topology) typesOn(line int) []fault.Type {
-	if t.balanced {
-		return []fault.Type{fault.ABC, fault.AB, fault.ABG, fault.AG}
-	}
-	return fault.TypesOn(&t.g.Lines[line])
-}
-
-// entry finds the point of a section's lines that is next to the relay of the given one.
-func (t *topology) entry(relayOf, section int) (fault.Fault, bool) {
-	near, _ := t.g.Ends(t.tree.Sections[relayOf].Relay)
-	lines := t.tree.Sections[section].Lines
-	if own := t.g.Relays[t.tree.Sections[relayOf].Relay].Line; slices.Contains(lines, own) {
-		lines = []int{own}
-	}
-	for _, index := range lines {
-		switch line := &t.g.Lines[index]; near {
-		case line.From:
-			return fault.Fault{Line: index}, true
-		case line.To:
-			return fault.Fault{Line: index, At: 1}, true
-		}
-	}
-	return fault.Fault{}, false
-}
-
-// peak gathers the most current that one of a backup's elements sees.
+// peak gathers what one of a backup's elements sees of faults beyond a primary.
 type peak struct {
-	kind, against study.Kind
-	sums          []*sum
-	worst         fault.Fault
-	worstA, ratio float64
+	kind study.Kind
+	sums []*sum
+	// ratio is the most of the backup's current for each amp of each of the primary's elements.
+	ratio  [2]float64
+	worst  fault.Fault
+	worstA float64
+	// loaded holds the backup's current under load, and that of the primary's elements.
+	loaded []pairing
 }
 
-// addLinks bounds the currents of a section's relay and its backup. The nearest fault gives the most.
-func (t *topology) addLinks(primary int, duty *study.Duty) {
-	backup := t.tree.Sections[primary].Parent
-	f, found := t.entry(primary, primary)
-	if !found {
-		// A reversed relay with nothing but a bus behind it: a fault on its other side is the same.
-		f, _ = t.entry(primary, backup)
+type pairing struct {
+	backupA  float64
+	primaryA [2]float64
+}
+
+// addLinks bounds the currents of a section's relay and its backup. The nearest fault gives the
+// most, or else one just beyond a series capacitor.
+func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
+	between := t.between(primary, backup)
+	places := []place{t.beside(primary, true)}
+	for _, line := range t.sections[primary].compensated {
+		places = append(places, place{fault.Fault{Line: line}, grid.None}, place{fault.Fault{Line: line, At: 1}, grid.None})
 	}
-	peaks := [2]peak{{kind: study.Phase}, {kind: study.Ground, against: study.Ground}}
-	if fixed := t.Relay(t.unit(primary)).Fixed; fixed != nil && t.unit(primary).Element(fixed, study.Ground).PickupA == 0 {
-		peaks[study.Ground].against = study.Phase
-	}
+	peaks := [2]peak{{kind: study.Phase}, {kind: study.Ground}}
+	var excess [2]*sum
+	excess[study.Phase], excess[study.Ground] = t.drawn(backup, between, false)
+	var leadA float64
+	_, below := t.drawn(primary, &t.sections[primary], false)
 	t.withEachMachineSet(backup, func() {
-		for _, f.Type = range t.typesOn(f.Line) {
-			f.Ohm = 0
-			ohm := t.addFault(&peaks, primary, f)
-			if f.Type >= fault.ABG && f.Type <= fault.CAG {
-				// Some resistance to ground raises one phase's current above the bolted fault's.
-				for _, share := range [...]float64{0.12, 0.35, 1} {
-					f.Ohm = share * ohm
-					t.addFault(&peaks, primary, f)
+		for _, p := range places {
+			ohm := t.impedance(p)
+			if t.directional(primary) && (len(t.sections[primary].sites) > 0 || t.sections[primary].shunt.largest() > 1) {
+				leadA = max(leadA, t.leadA(primary, p, ohm)*t.kv(primary)/t.kv(backup))
+			}
+			for _, p.Type = range t.typesAt(p) {
+				shares := []float64{0}
+				if p.Type >= fault.ABG && p.Type <= fault.CAG {
+					// Some resistance to ground raises one phase's current above the bolted fault's.
+					shares = []float64{0, 0.12, 0.35, 1}
+				}
+				for _, share := range shares {
+					p.Ohm = share * ohm
+					t.addFault(&peaks, primary, backup, p)
+				}
+				for _, share := range [...]float64{0, 0.3, 1, 3, 10} {
+					p.Ohm = share * ohm
+					t.addPairings(&peaks, primary, backup, between, p)
 				}
 			}
 		}
 	})
-	t.afterwards(func() { duty.Links = append(duty.Links, t.links(primary, &peaks)...) })
-}
-
-func (t *topology) links(primary int, peaks *[2]peak) (links []study.Link) {
-	backup := t.tree.Sections[primary].Parent
-	var excess [2]*sum
-	excess[study.Phase], excess[study.Ground] = t.excess(primary)
-	for kind, p := range peaks {
-		if len(p.sums) == 0 {
-			continue
-		}
-		if p.against != p.kind { // the primary's phase carries what hangs below it, too
-			below, _ := t.standingSums(primary)
-			excess[kind].add(below)
-		}
-		through := merge(p.sums)
-		through.base += t.strayA(backup)
-		for i, zones := range t.Zones {
-			if !slices.Contains(zones, t.Relay(t.unit(backup)).Feeder) {
-				through.base += through.sites[i][study.Levels-1]
-				through.sites[i] = atEveryLevel(0)
+	t.afterwards(func() {
+		for kind := range peaks {
+			if len(peaks[kind].sums) == 0 {
+				continue
+			}
+			link := t.link(primary, backup, &peaks[kind], excess[kind], below)
+			if amps := t.blurredA(primary); amps > 0 && link.Against == study.Ground {
+				// Nothing can trail a primary that may not pick up.
+				blind, top := link, t.Top()
+				blind.Through, blind.Turned = t.bound(backup, t.newSum(link.Ratio*amps+link.Excess.At[top])), true
+				blind.Excess = blind.Through
+				duty.Links = append(duty.Links, blind)
+			}
+			if duty.Links = append(duty.Links, link); link.Kind != study.Phase || !t.directional(primary) {
+				continue
+			}
+			if turned, through := t.turning(excess[kind], between, primary, backup, leadA); turned != nil {
+				if link.Excess, link.Turned = t.bound(backup, turned), true; through.most() < link.Through.At[0] {
+					link.Through = t.bound(backup, through)
+				}
+				duty.Links = append(duty.Links, link)
 			}
 		}
-		links = append(links, study.Link{
-			Primary: t.unit(primary), Kind: p.kind, Against: p.against, Worst: p.worst,
-			Through: t.bound(through), Excess: t.bound(excess[kind]),
-			Ratio: math.Ceil(max(p.ratio, t.kv(primary)/t.kv(backup))*1e3-1e-3) / 1e3,
-		})
-	}
-	return links
+	})
 }
 
-// addFault adds one fault's bounds to the peaks, and returns the impedance behind it.
-func (t *topology) addFault(peaks *[2]peak, primary int, f fault.Fault) (ohm float64) {
-	backup := t.tree.Sections[primary].Parent
+// against chooses the primary's element that one of the backup's is graded with.
+func (t *topology) against(primary, backup int, kind study.Kind) study.Kind {
+	if t.lacksPhases(primary) && t.blurredA(primary) > 0 {
+		return study.Phase
+	}
+	if fixed := t.relay(primary).Fixed; !t.alike(primary, backup) || fixed != nil && t.unit(primary).Element(fixed, study.Ground).PickupA == 0 {
+		return study.Phase
+	}
+	return kind
+}
+
+func (t *topology) link(primary, backup int, p *peak, excess, below *sum) study.Link {
+	against := t.against(primary, backup, p.kind)
+	ratio := math.Ceil(max(p.ratio[against], t.kv(primary)/t.kv(backup))*1e3-1e-3) / 1e3
+	for _, pair := range p.loaded {
+		excess.base = max(excess.base, guard*t.rise(&t.sections[backup])*(pair.backupA-ratio*pair.primaryA[against]))
+	}
+	// The residual of what hangs below passes a primary of several phases without adding to the faulted one.
+	// And sites below it take from its phase current, but not from the residual.
+	if singlePhase := len(t.typesAt(t.beside(primary, true))) == 1; against != p.kind && (!singlePhase || t.directional(primary)) && p.worstA > 0.1*t.sections[backup].load.largest() {
+		if t.alike(primary, backup) && !singlePhase {
+			excess.add(below)
+		}
+		for _, i := range t.sections[primary].sites {
+			excess.sites[i] = atEveryLevel(excess.sites[i][0] + ratio*limitA(t.site(i), t.kv(primary)))
+		}
+	}
+	through := merge(p.sums)
+	through.base += t.strayA(backup)
+	return study.Link{
+		Primary: t.unit(primary), Kind: p.kind, Against: against, Worst: p.worst, Ratio: ratio,
+		Through: t.bound(backup, through), Excess: t.bound(backup, excess), Saved: t.saves(primary, backup),
+	}
+}
+
+// saves says whether a primary is a fuse that its backup's fast shots may beat. They must still trail any relay beyond it.
+func (t *topology) saves(primary, backup int) bool {
+	var melts func(section int) bool
+	melts = func(section int) bool {
+		return study.Melts(t.relay(section)) && !slices.ContainsFunc(t.tree.Sections[section].Children, func(s int) bool { return !melts(s) })
+	}
+	return t.relay(backup).Fuses == grid.SaveFuses && melts(primary)
+}
+
+// addFault adds one fault's bounds to the peaks.
+func (t *topology) addFault(peaks *[2]peak, primary, backup int, f place) {
 	relay := t.tree.Sections[backup].Relay
-	loaded := t.loaded.Linear(f).Base(relay)
-	linear := t.strong.Linear(f)
+	flow := t.strong.LinearFlow()
+	idle, idleBeyond := flow.Base(relay), flow.Base(t.tree.Sections[primary].Relay)
+	loaded, linear := f.solve(t.loaded).Base(relay), f.solve(t.strong)
 	base, beyond := linear.Base(relay), linear.Base(t.tree.Sections[primary].Relay)
-	gains := t.gains(linear, relay)
-	siteA := t.spareAmps
-	for _, i := range t.inverters {
+	injectors := t.injectors(backup)
+	gains, siteA := t.gains(linear, relay, injectors), t.spareAmps
+	for _, i := range injectors {
 		siteA[i] = t.siteAmps(linear, i)
 	}
 	for k := range peaks {
 		p := &peaks[k]
 		amps := seen(p.kind, base)
 		most := amps.largest()
-		if p.kind == study.Ground && (!f.Type.Grounded() || f.Ohm > 0) {
+		// A fault clear of ground gives residual current only through a bank such as an open wye.
+		if p.kind == study.Ground && (f.Ohm > 0 || !f.Type.Grounded() && most < 0.1*phases(base).largest()) {
 			continue
 		}
-		if primaryA := seen(p.against, beyond).largest(); primaryA > 1 {
-			p.ratio = max(p.ratio, most/primaryA)
+		for _, against := range study.Kinds() {
+			if primaryA := seen(against, phases(beyond).minus(idleBeyond)).largest(); primaryA > 1 {
+				// What capacitors between them draw counts as excess instead.
+				p.ratio[against] = max(p.ratio[against], min(most/seen(against, beyond).largest(), seen(p.kind, phases(base).minus(idle)).largest()/primaryA))
+			}
+		}
+		// Grounded capacitors between them swell the residual, and most with the weakest source.
+		if p.kind == study.Ground && f.Type.Grounded() && t.sections[backup].shunt.largest() > 1 {
+			weak := f.solve(t.weak)
+			if primaryA := protection.Magnitude(t.onward(primary, weak).residual()); primaryA > 1 && t.alike(primary, backup) {
+				backupA := protection.Magnitude(t.onward(backup, weak).residual())
+				addedA := protection.Magnitude(t.onward(backup, weak).minus(t.onward(backup, t.weak.LinearFlow())).residual())
+				p.ratio[study.Ground] = max(p.ratio[study.Ground], min(backupA, addedA)/primaryA)
+			}
+		}
+		// Behind a delta, a weaker source leaves the zero sequence as it is, and so raises the residual's share.
+		if p.kind == study.Ground && t.against(primary, backup, p.kind) == study.Phase {
+			weak := f.solve(t.weak)
+			if primaryA := t.onward(primary, weak).largest(); primaryA > 1 {
+				backupA := t.onward(backup, weak)
+				addedA := backupA.minus(t.onward(backup, t.weak.LinearFlow()))
+				p.ratio[study.Phase] = max(p.ratio[study.Phase], min(protection.Magnitude(backupA.residual()), protection.Magnitude(addedA.residual()))/primaryA)
+			}
 		}
 		if most > p.worstA {
-			p.worst, p.worstA = f, most
+			p.worst, p.worstA = f.Fault, most
 		}
 		for phase, phasor := range amps {
 			// A phase that carries no fault current stays below pickup.
 			if size := protection.Magnitude(phasor); size > most/2 || phase == 0 && p.kind == study.Ground {
 				s := t.newSum(guard * max(size, protection.Magnitude(seen(p.kind, loaded)[phase])/t.sections[backup].strongSag))
-				t.addInfeed(s, phasor, func(i int) complex128 { return seen(p.kind, gains[i])[phase] }, siteA)
+				if p.kind == study.Ground {
+					s.base += lossA(t.sections[backup].branches, -phasor)
+				}
+				t.addInfeed(s, injectors, phasor, func(i int) complex128 { return seen(p.kind, gains[i])[phase] }, siteA)
 				p.sums = append(p.sums, s)
 			}
 		}
 	}
-	return t.kv(backup) * 1e3 / math.Sqrt(3) / max(1, phases(base).largest())
 }
 
-// gains gives what an amp from each inverter adds at a relay. It is valid until the next call.
-func (t *topology) gains(linear *fault.Linear, relay int) [][3]complex128 {
-	for _, i := range t.inverters {
-		t.spareGains[i] = linear.Gain(relay, t.Part.Sites[i])
-	}
-	return t.spareGains
-}
-
-// addInfeed adds each inverter's share along the total current, which lies within a known
-// angle of the source's.
-func (t *topology) addInfeed(s *sum, base complex128, gain func(site int) complex128, siteA [][study.Levels]float64) {
-	var total float64
-	for _, i := range t.inverters {
-		total += protection.Magnitude(gain(i)) * siteA[i][study.Levels-1]
-	}
-	slack := math.Pi
-	if total < protection.Magnitude(base) {
-		slack = math.Asin(total / protection.Magnitude(base))
-	}
-	along := newCone(base, slack)
-	for _, i := range t.inverters {
-		perAmp := t.push(i, gain(i), along)
-		for level, amps := range siteA[i] {
-			s.sites[i][level] = perAmp * amps
-		}
-	}
-}
-
-func (s *sum) add(other *sum) {
-	s.base += other.base
-	for i := range s.sites {
-		for level := range s.sites[i] {
-			s.sites[i][level] += other.sites[i][level]
-		}
-	}
-}
-
-// merge returns a sum that is never below any of them. One with a lower base raises the
-// terms only by what its shortfall does not cover.
-func merge(sums []*sum) *sum {
-	slices.SortStableFunc(sums, func(a, b *sum) int { return int(math.Round(b.base*1e3) - math.Round(a.base*1e3)) })
-	merged := sums[0]
-	for _, s := range sums[1:] {
-		var over float64
-		for i := range s.sites {
-			var most float64
-			for level, amps := range s.sites[i] {
-				most = max(most, amps-merged.sites[i][level])
-			}
-			over += most
-		}
-		if over <= max(0, merged.base-s.base) {
+// addPairings notes what both relays see of a fault under load, with any one branch between them open.
+func (t *topology) addPairings(peaks *[2]peak, primary, backup int, between *subtree, f place) {
+	for _, solver := range [...]*fault.Solver{t.strong, t.loaded} {
+		linear := f.solve(solver)
+		before, beyond := t.onward(backup, linear), t.onward(primary, linear)
+		primaryA := [2]float64{beyond.largest(), protection.Magnitude(beyond.residual())}
+		residualA := protection.Magnitude(before.residual())
+		if solver == t.strong && before.minus(beyond).largest() < negligibleA {
 			continue
 		}
-		share := 1 - max(0, merged.base-s.base)/over
-		for i := range s.sites {
-			before := 0.0
-			for level, amps := range s.sites[i] {
-				at := &merged.sites[i][level]
-				*at = max(before, *at+share*max(0, amps-*at))
-				before = *at
+		for i := range between.branches {
+			residualA = max(residualA, protection.Magnitude(before.residual()-between.branches[i].takes(linear)))
+		}
+		peaks[study.Phase].loaded = append(peaks[study.Phase].loaded, pairing{t.withOutput(before, linear, primary, backup), primaryA})
+		peaks[study.Ground].loaded = append(peaks[study.Ground].loaded, pairing{residualA, primaryA})
+	}
+}
+
+// withOutput is a backup's largest phase current, with the output of the machines between it and its primary.
+func (t *topology) withOutput(amps phases, linear *fault.Linear, primary, backup int) (most float64) {
+	sign, relay := 1.0, t.tree.Sections[backup].Relay
+	if t.tree.Sections[backup].Reversed {
+		sign = -1
+	}
+	for phase, phasor := range amps {
+		size := protection.Magnitude(phasor)
+		if size < 0.8*amps.largest() {
+			continue
+		}
+		for _, i := range t.running {
+			if slices.Contains(t.sections[backup].sites, i) && !slices.Contains(t.sections[primary].sites, i) {
+				size += injectedA(t.site(i)) * t.push(i, linear.Gain(relay, t.Part.Sites[i])[phase], newCone(scaled(phasor, sign), 0))
 			}
 		}
+		most = max(most, size)
 	}
-	return merged
+	return most
 }

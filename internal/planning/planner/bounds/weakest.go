@@ -10,97 +10,259 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// ownLines are those that a relay must protect. Lines behind a service transformer have fuses of their own.
-func (t *topology) ownLines(section int) []int {
-	return slices.DeleteFunc(slices.Clone(t.tree.Sections[section].Lines), func(line int) bool {
-		return t.g.Buses[t.g.Lines[line].From].KV != t.kv(section) || len(t.typesOn(line)) == 0
-	})
-}
-
-// addWeakest gives a section's faults with the least current to its relay and to its backup.
+// addWeakest gives a section's faults with the least currents to its relay and to its backup.
 func (t *topology) addWeakest(section int, own, backup *study.Duty) {
-	faults := t.weakestFaults(section)
-	t.addLeast(section, own, faults, false)
-	if backup != nil {
-		t.addLeast(t.tree.Sections[section].Parent, backup, faults, true)
+	faults := t.farFaults(section)
+	add := func(seenBy int, duty *study.Duty) {
+		weakest := t.least(seenBy, faults, seenBy != section)
+		t.afterwards(func() {
+			first := len(duty.Weakest)
+			for _, weak := range weakest {
+				duty.Weakest = append(duty.Weakest[:first], withWeak(duty.Weakest[first:], weak)...)
+			}
+		})
+	}
+	if add(section, own); backup != nil && t.relay(section).NoBackup == "" {
+		add(t.tree.Sections[section].Parent, backup)
 	}
 }
 
-// weakestFaults finds, for each type, the place in a section at which the source gives the least.
-// Two phases to ground give more than the same two alone.
-func (t *topology) weakestFaults(section int) (faults []fault.Fault) {
-	relay, lines := t.tree.Sections[section].Relay, t.ownLines(section)
-	for _, kind := range fault.Types() {
-		ohm := t.g.Limits.PhaseFaultOhm
-		if kind >= fault.AG {
-			ohm = t.g.Limits.GroundFaultOhm
-		} else if kind.Grounded() {
-			continue
+// withWeak adds a fault to those of which none is weaker than another of its kind for both elements.
+func withWeak(weakest []study.Weak, weak study.Weak) []study.Weak {
+	covers := func(a, b study.Weak) bool {
+		return a.Fault.Type.Grounded() == b.Fault.Type.Grounded() && a.Amps[0] <= b.Amps[0] && a.Amps[1] <= b.Amps[1]
+	}
+	if slices.ContainsFunc(weakest, func(other study.Weak) bool { return covers(other, weak) }) {
+		return weakest
+	}
+	return append(slices.DeleteFunc(weakest, func(other study.Weak) bool { return covers(weak, other) }), weak)
+}
+
+// limiting says whether a type of fault can be the weakest. Two phases to ground give more than the same two alone.
+func limiting(kind fault.Type) bool { return kind < fault.ABG || kind > fault.CAG }
+
+func (t *topology) limitOhm(kind fault.Type) float64 {
+	if kind.Grounded() {
+		return t.g.Limits.GroundFaultOhm
+	}
+	return t.g.Limits.PhaseFaultOhm
+}
+
+// farFaults lists a section's faults at the stated resistances, wherever lines that can have
+// their type come to an end. In a section with a loop, they lie along every line.
+func (t *topology) farFaults(section int) (faults []fault.Fault) {
+	lines := t.ownLines(section)
+	looped := slices.ContainsFunc(lines, func(line int) bool { return t.wiring.Beyond(line) == grid.None })
+	own, goesOn := map[int]bool{}, map[int]study.Types{}
+	for _, line := range lines {
+		if own[line] = true; !looped && t.g.Lines[line].ToNodes == nil && t.g.Conductors[t.g.Lines[line].Conductor].XOhmPerKm[0][0] >= 0 {
+			goesOn[t.wiring.Feed(t.wiring.Beyond(line)).Parent] |= study.TypesOf(t.typesWith(t.wiring.Live(line))...)
 		}
-		weakest, leastA := fault.Fault{}, math.Inf(1)
-		for _, f := range t.farEnds(lines, kind) {
-			f.Ohm = ohm
-			if amps := phases(t.weak.Linear(f).Base(relay)).largest(); amps < leastA {
-				weakest, leastA = f, amps
+	}
+	for _, line := range lines {
+		beyond, places := t.wiring.Beyond(line), []float64{1}
+		switch l := &t.g.Lines[line]; {
+		case looped && l.LengthKm > 0.05:
+			places = []float64{0, 0.125, 0.25, 0.375, 0.5, 0.625, 0.75, 0.875, 1}
+		case looped:
+			places = []float64{0, 1}
+		case beyond == l.From:
+			places[0] = 0
+		}
+		for _, at := range places {
+			for _, kind := range t.typesWith(t.wiring.Live(line)) {
+				if limiting(kind) && (goesOn[beyond]&study.TypesOf(kind) == 0 || t.g.Lines[line].ToNodes != nil) {
+					faults = append(faults, fault.Fault{Type: kind, Line: line, At: at, Ohm: t.limitOhm(kind)})
+					t.markReached(own, line, kind)
+				}
 			}
-		}
-		if !math.IsInf(leastA, 1) {
-			faults = append(faults, weakest)
 		}
 	}
 	return faults
 }
 
-// farEnds lists the places at which the lines that can have a type of fault come to an end.
-// If they form a loop, it lists the ends and the middle of each.
-func (t *topology) farEnds(lines []int, kind fault.Type) (faults []fault.Fault) {
-	lines = slices.DeleteFunc(slices.Clone(lines), func(line int) bool { return !slices.Contains(t.typesOn(line), kind) })
-	linesAt := map[int]int{}
-	for _, line := range lines {
-		linesAt[t.g.Lines[line].From]++
-		linesAt[t.g.Lines[line].To]++
+// markReached records the lines for which a fault stands: its own, and those on the way to it.
+func (t *topology) markReached(own map[int]bool, line int, kind fault.Type) {
+	types, reached := study.TypesOf(kind), t.Reached[t.transfer]
+	if kind >= fault.AB && kind <= fault.CA {
+		types |= study.TypesOf(kind - fault.AB + fault.ABG)
 	}
-	for _, line := range lines {
-		for i, bus := range [...]int{t.g.Lines[line].From, grid.None, t.g.Lines[line].To} {
-			if linesAt[bus] == 1 || len(lines) >= len(linesAt) {
-				faults = append(faults, fault.Fault{Type: kind, Line: line, At: float64(i) / 2})
-			}
+	if t.balanced && kind != fault.ABC {
+		types |= types<<1 | types<<2
+	}
+	for own[line] && reached[line]&types != types {
+		reached[line] |= types
+		beyond := t.wiring.Beyond(line)
+		if beyond == grid.None {
+			return
 		}
+		line = t.wiring.Feed(t.wiring.Feed(beyond).Parent).Line
 	}
-	return faults
 }
 
-// addLeast bounds a relay's currents from below: the weakest source, peak load behind the relay,
-// the worse of none and peak ahead of it, any imbalance against it, and every inverter
-// that can blind it at its limit.
-func (t *topology) addLeast(section int, duty *study.Duty, faults []fault.Fault, asBackup bool) {
-	relay := t.tree.Sections[section].Relay
+// least bounds a relay's currents from below, once the queued work has run.
+func (t *topology) least(section int, faults []fault.Fault, asBackup bool) []study.Weak {
+	return t.leastWith(section, faults, asBackup, false)
+}
+
+// leastWith is least, and may solve the faults with each branch open in turn.
+func (t *topology) leastWith(section int, faults []fault.Fault, asBackup, finely bool) []study.Weak {
 	weakest := make([]study.Weak, len(faults))
 	for i, f := range faults {
 		weakest[i] = study.Weak{Fault: f, AsBackup: asBackup, Amps: [2]float64{math.Inf(1), math.Inf(1)}}
 	}
-	sub := &t.sections[section]
-	opposedA := [2]float64{study.Ground: t.imbalanceA(sub)}
-	t.withEachMachineSet(section, func() {
+	branches, solved := t.sections[section].branches, []branch(nil)
+	if finely {
+		branches, solved = nil, branches
+	}
+	lower := func() {
 		for w := range weakest {
-			loaded, linear := t.weakLoaded.Linear(faults[w]).Base(relay), t.weak.Linear(faults[w])
-			base, gains := linear.Base(relay), t.gains(linear, relay)
-			for _, kind := range study.Kinds() {
-				var most float64
-				for phase, phasor := range seen(kind, base) {
-					amps := min(protection.Magnitude(phasor)*sub.weakSag, protection.Magnitude(seen(kind, loaded)[phase]))/guard - opposedA[kind]
-					against := newCone(-phasor, 0)
-					for _, i := range t.inverters {
-						if amps <= most {
-							break
-						}
-						amps -= t.push(i, seen(kind, gains[i])[phase], against) * t.site(i).RatedA() * t.site(i).LimitPU
-					}
-					most = max(most, amps)
-				}
-				weakest[w].Amps[kind] = min(weakest[w].Amps[kind], most)
+			if len(t.opened) > 0 && t.cutsOff(t.opened[0], faults[w]) {
+				continue
+			}
+			for kind, amps := range t.leastOf(section, faults[w], branches) {
+				weakest[w].Amps[kind] = min(weakest[w].Amps[kind], amps)
 			}
 		}
-	})
-	t.afterwards(func() { duty.Weakest = append(duty.Weakest, weakest...) })
+	}
+	t.withEachMachineSet(section, lower)
+	for _, line := range t.leading {
+		t.queue(batch{opened: []int{line}}, lower)
+	}
+	for _, b := range solved {
+		t.inEachState(batch{opened: []int{b.line}}, section, lower)
+	}
+	return weakest
+}
+
+// cutsOff says whether a fault lies beyond an open line. Machines may still feed it there, and must stop themselves.
+func (t *topology) cutsOff(opened int, f fault.Fault) bool {
+	if len(t.running) == 0 {
+		return phases(t.weak.Linear(f).Silent().Fault).largest() < 1
+	}
+	for bus := t.wiring.Beyond(f.Line); bus != grid.None; bus = t.wiring.Feed(bus).Parent {
+		if t.wiring.Feed(bus).Line == opened {
+			return true
+		}
+	}
+	return false
+}
+
+// leastOf has the weakest source, peak load behind the relay, the worse of none and peak ahead
+// of it, the worst of some branches open, and every site that can blind it at its limit.
+func (t *topology) leastOf(section int, f fault.Fault, branches []branch) (least [2]float64) {
+	relay, sub, injectors := t.tree.Sections[section].Relay, &t.sections[section], t.injectors(section)
+	peak, linear := t.weakLoaded.Linear(f), t.weak.Linear(f)
+	base, loaded, gains := t.onward(section, linear), t.onward(section, peak), t.gains(linear, relay, injectors)
+	at, directional := linear.Phasors(relay), t.directional(section)
+	polarising := [2]phases{at.Prefault, {phases(at.Prefault).minus(at.V).residual()}}
+	var peakGains [][3]complex128
+	if sub.heavy {
+		peakGains = make([][3]complex128, len(gains))
+		for _, i := range injectors {
+			peakGains[i] = peak.Gain(relay, t.Part.Sites[i])
+		}
+	}
+	for _, kind := range study.Kinds() {
+		if kind == study.Ground && !f.Type.Grounded() {
+			continue // what imbalance gives it has no sure direction
+		}
+		for phase, phasor := range seen(kind, base) {
+			// A healthy phase's current is load, or what a grounding bank returns, and may be reverse.
+			if kind == study.Phase && protection.Magnitude(phasor) < 0.8*base.largest() {
+				continue
+			}
+			// A fault ahead can look reverse, as its residual does where the star point is isolated.
+			if directional && !protection.Forward(phasor, polarising[kind][phase]) {
+				continue
+			}
+			// blinded takes from a current what an open branch and the sites can. It stops once another phase has more.
+			blinded := func(amps float64, along complex128, gains [][3]complex128) float64 {
+				if amps /= guard; kind == study.Ground {
+					amps -= lossA(branches, along)
+				}
+				if !t.tree.Sections[section].Reversed {
+					along = -along
+				}
+				against := newCone(along, 0)
+				against.sagged = sub.heavy
+				for _, i := range injectors {
+					if amps <= least[kind] {
+						break
+					}
+					amps -= t.push(i, seen(kind, gains[i])[phase], against) * injectedA(t.site(i))
+				}
+				return amps
+			}
+			atPeak := seen(kind, loaded)[phase]
+			idleA, peakA := protection.Magnitude(phasor)*sub.weakSag, protection.Magnitude(atPeak)
+			if sub.heavy {
+				least[kind] = max(least[kind], min(blinded(idleA, phasor, gains), blinded(peakA, atPeak, peakGains)))
+			} else {
+				least[kind] = max(least[kind], blinded(min(idleA, peakA), phasor, gains))
+			}
+		}
+	}
+	if sub.heavy && f.Type >= fault.AB && f.Type <= fault.CA {
+		least[study.Phase] = max(least[study.Phase], min(
+			t.leastOfPair(section, f.Type, linear, gains, sub.weakSag), t.leastOfPair(section, f.Type, peak, peakGains, 1),
+		))
+	}
+	if f.Type.Grounded() && least[study.Ground] <= t.blurredA(section) {
+		least[study.Ground] = 0
+	}
+	return least
+}
+
+// Survey bounds the weakest currents at the far end of every protected line in the normal topology,
+// at each of some shares of the stated resistances. It is for saying how far a refused grid is protected.
+func Survey(part *grid.Part, shares []float64, visit func(u study.Unit, share int, weak *study.Weak)) error {
+	for _, switched := range part.Switchings() {
+		if err := surveyOne(switched, shares, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func surveyOne(part *grid.Part, shares []float64, visit func(u study.Unit, share int, weak *study.Weak)) error {
+	b, err := newBuilder(part)
+	if err != nil || len(part.Relays) == 0 {
+		return err
+	}
+	t := b.topology(study.Normal, b.normal)
+	for s, section := range t.tree.Sections {
+		if section.Relay == grid.None {
+			continue
+		}
+		faults := t.everyLine(s, shares)
+		for _, seenBy := range [...]int{s, section.Parent} {
+			if seenBy != s && (t.tree.Sections[seenBy].Relay == grid.None || t.relay(s).NoBackup != "") {
+				continue
+			}
+			weakest := t.least(seenBy, faults, seenBy != s)
+			t.afterwards(func() {
+				for i := range weakest {
+					visit(t.unit(seenBy), i%len(shares), &weakest[i])
+				}
+			})
+		}
+	}
+	t.runQueued()
+	return nil
+}
+
+func (t *topology) everyLine(section int, shares []float64) (faults []fault.Fault) {
+	for _, line := range t.ownLines(section) {
+		at := 1.0
+		if t.wiring.Beyond(line) == t.g.Lines[line].From {
+			at = 0
+		}
+		for _, kind := range t.typesWith(t.wiring.Live(line)) {
+			for i := 0; i < len(shares) && limiting(kind); i++ {
+				faults = append(faults, fault.Fault{Type: kind, Line: line, At: at, Ohm: shares[i] * t.limitOhm(kind)})
+			}
+		}
+	}
+	return faults
 }

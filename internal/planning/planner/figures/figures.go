@@ -3,13 +3,16 @@
 package figures
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/coverage"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/ideal"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -24,6 +27,7 @@ type Summary struct {
 	Version int    `json:"version"`
 	Digest  string `json:"digest"`
 	Counts
+	Coverage coverage.Account `json:"coverage"`
 	// OperateS is the mean operate time of primaries, without the breaker's, over the planner's
 	// own faults and its model of a clear day. BoundS is the least that any settings could give.
 	OperateS Both `json:"operate_s"`
@@ -38,6 +42,8 @@ type Summary struct {
 	WorstBlindingS     Both          `json:"worst_blinding_s"`
 	Sympathy           Sympathy      `json:"sympathetic"`
 	Sensitivity        []Sensitivity `json:"sensitivity"`
+
+	limits grid.Limits
 }
 
 // Counts gives the size of a plan.
@@ -50,6 +56,8 @@ type Counts struct {
 	OrderedPairs int `json:"ordered_pairs"`
 	Sites        int `json:"sites"`
 	Transfers    int `json:"transfers"`
+	// WriteBoundS is the longest W of any relay that changes group.
+	WriteBoundS float64 `json:"write_bound_s"`
 	// Refused gives the reason for each transfer that may never be made.
 	Refused map[string]string `json:"refused_transfers"`
 }
@@ -69,6 +77,8 @@ func Count(p *plan.Plan) Counts {
 		for _, relay := range zone.Relays {
 			if c.Groups += len(relay.Ladder); len(relay.Ladder) == 1 {
 				c.PinnedRelays++
+			} else {
+				c.WriteBoundS = max(c.WriteBoundS, relay.WriteBound.Seconds())
 			}
 		}
 		for _, pair := range zone.Pairs {
@@ -86,6 +96,9 @@ type Collector struct {
 	relays   []relayFigures
 	mu       sync.Mutex
 	sympathy Sympathy
+	g        *grid.Grid
+	// accounts are kept by each part's first bus.
+	accounts map[int]*coverage.Account
 }
 
 type relayFigures struct {
@@ -97,20 +110,37 @@ type relayFigures struct {
 
 // NewCollector returns an empty collector.
 func NewCollector(g *grid.Grid) *Collector {
-	return &Collector{relays: make([]relayFigures, len(g.Relays))}
+	return &Collector{relays: make([]relayFigures, len(g.Relays)), g: g, accounts: map[int]*coverage.Account{}}
 }
 
 // Add measures one part's proven ladders.
 func (c *Collector) Add(s *study.Study, ladders []study.Ladder) {
+	account, _ := coverage.Of(s) // a proven part has no gaps
+	if left := unsaved(s, ladders); len(left.Names) > 0 {
+		account.LeftOut = append(account.LeftOut, left)
+	}
+	c.mu.Lock()
+	c.accounts[s.Part.Buses[0]] = account
+	c.mu.Unlock()
 	if len(ladders) == 0 {
 		return
 	}
-	b := &bench{Study: s, ladders: ladders, solver: fault.NewNetwork(s.Part).NewSolver()}
-	for r, sensitivity := range b.sensitivities() {
+	// These are the last of a part's work, so each has a core of its own.
+	network, sensitivities := fault.NewNetwork(s.Part), make([]Sensitivity, len(ladders))
+	newBench := func() *bench { return &bench{Study: s, ladders: ladders, solver: network.NewSolver()} }
+	var sympathy Sympathy
+	var measuring sync.WaitGroup
+	for _, kind := range study.Kinds() {
+		measuring.Go(func() { newBench().addResistances(sensitivities, kind) })
+	}
+	measuring.Go(func() { newBench().addBlinding(sensitivities) })
+	measuring.Go(func() { sympathy = newBench().sympathy() })
+	c.addTimes(s, ladders)
+	measuring.Wait()
+	for r, sensitivity := range sensitivities {
+		sensitivity.Relay = s.Name(study.UnitOf(r, false))
 		c.relays[s.Part.Relays[r]].Sensitivity = sensitivity
 	}
-	c.addTimes(s, ladders)
-	sympathy := b.sympathy()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sympathy.Checked += sympathy.Checked
@@ -119,19 +149,23 @@ func (c *Collector) Add(s *study.Study, ladders []study.Ladder) {
 }
 
 func (c *Collector) addTimes(s *study.Study, ladders []study.Ladder) {
-	fixed, limitS := newIdeal(s, s.Top(), true), s.Part.Grid.Limits.BackupS
+	fixed, limitS := ideal.Planned(s, s.Top(), true), s.Part.Grid.Limits.BackupS
 	for a, anchor := range s.Anchors {
-		adaptive := newIdeal(s, a, false)
+		adaptive := ideal.Planned(s, a, false)
 		for r, ladder := range ladders {
 			u, f := study.UnitOf(r, false), &c.relays[s.Part.Relays[r]]
+			if !s.InService(u) {
+				continue
+			}
 			for _, sample := range s.Samples[u] {
 				km := sample.Weight * anchor.Share
-				currents := protection.Currents{Phase: sample.Amps[study.Phase], Ground: sample.Amps[study.Ground]}
 				f.km += km
-				f.operate.Fixed += km * min(limitS, ladder.Default().Time(currents))
-				f.operate.Adaptive += km * min(limitS, ladder.At(a).Time(currents))
-				f.bound.Fixed += km * fixed.time(u, sample.Amps)
-				f.bound.Adaptive += km * adaptive.time(u, sample.Amps)
+				taken := Both{min(limitS, u.Seconds(ladder.Default(), sample.Amps)), min(limitS, u.Seconds(ladder.At(a), sample.Amps))}
+				f.operate.Fixed += km * taken.Fixed
+				f.operate.Adaptive += km * taken.Adaptive
+				// An ideal relay keeps to the planner's least delay, which the slower search and a utility's own groups need not.
+				f.bound.Fixed += km * min(taken.Fixed, fixed.Seconds(u, sample.Amps))
+				f.bound.Adaptive += km * min(taken.Adaptive, adaptive.Seconds(u, sample.Amps))
 			}
 		}
 	}
@@ -143,7 +177,20 @@ func round(value float64, places int) float64 {
 
 // Summary sums up the plan whose parts were added.
 func (c *Collector) Summary(p *plan.Plan) *Summary {
-	s := &Summary{Version: Version, Digest: p.Digest, Counts: Count(p), Sympathy: c.sympathy}
+	s := &Summary{Version: Version, Digest: p.Digest, Counts: Count(p), Sympathy: c.sympathy, limits: c.g.Limits}
+	for _, bus := range slices.Sorted(maps.Keys(c.accounts)) {
+		s.Coverage.Add(c.accounts[bus])
+	}
+	believed := coverage.Omission{What: "the margin while a report is on its way from sites that do not wait for permits"}
+	for _, site := range p.Sites {
+		if site.Control == plan.Report {
+			believed.Names = append(believed.Names, site.Name)
+		}
+	}
+	if len(believed.Names) > 0 {
+		s.Coverage.LeftOut = append(s.Coverage.LeftOut, believed)
+	}
+	s.Coverage.Close(c.g)
 	var km float64
 	var operate, bound Both
 	for _, f := range c.relays {

@@ -11,15 +11,28 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/words"
 )
 
-// Print says what was proven, and which transfers were refused.
-func (c *Counts) Print(w io.Writer) {
+// PrintProof says what was proven, which transfers were refused, and what is left out.
+func (s *Summary) PrintProof(w io.Writer) {
 	fmt.Fprintf(w, "Proven: %s on %s (%d have only their default), in %s with %s.\n",
-		words.Count(c.Groups, "group"), words.Count(c.Relays, "relay"), c.PinnedRelays, words.Count(c.Feeders, "feeder"), words.Count(c.Sites, "site"))
+		words.Count(s.Groups, "group"), words.Count(s.Relays, "relay"), s.PinnedRelays, words.Count(s.Feeders, "feeder"), words.Count(s.Sites, "site"))
 	fmt.Fprintf(w, "Pairs: %d, of which %d switch in order. Transfers: %d, of which %d are refused.\n",
-		c.Pairs, c.OrderedPairs, c.Transfers, len(c.Refused))
-	for _, name := range slices.Sorted(maps.Keys(c.Refused)) {
-		fmt.Fprintf(w, "  %s: %s\n", name, c.Refused[name])
+		s.Pairs, s.OrderedPairs, s.Transfers, len(s.Refused))
+	var reasons []string
+	names := map[string][]string{}
+	for _, name := range slices.Sorted(maps.Keys(s.Refused)) {
+		if reason := s.Refused[name]; names[reason] == nil {
+			reasons = append(reasons, reason)
+		}
+		names[s.Refused[name]] = append(names[s.Refused[name]], name)
 	}
+	for _, reason := range reasons {
+		const shown = 4
+		fmt.Fprintf(w, "  %s: %s\n", words.List(names[reason], shown), reason)
+	}
+	if s.WriteBoundS > 0 {
+		fmt.Fprintf(w, "Leases are timed for writes that take effect within W = %g ms.\n", 1e3*s.WriteBoundS)
+	}
+	s.Coverage.Print(w, &s.limits)
 }
 
 // Rows sets the adaptive figures beside the fixed ones. The first row holds the headings.
@@ -47,7 +60,7 @@ func (s *Summary) Verdict() string {
 
 // Print writes the summary for a terminal.
 func (s *Summary) Print(w io.Writer) {
-	s.Counts.Print(w)
+	s.PrintProof(w)
 	fmt.Fprintln(w)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for _, row := range s.Rows() {

@@ -69,22 +69,32 @@ func (b *bench) weakest(r int, kind study.Kind) (weakest fault.Fault, found bool
 	return weakest, found
 }
 
-// highestOhm bisects for the resistance at which a group stops picking up, to about 1%.
+// highestOhm finds the resistance at which a group stops picking up, on a scale with steps of about 1%.
+// The reciprocal of the current is nearly straight in it, so the last two tries say where to try next.
 func (b *bench) highestOhm(r int, group *protection.Settings, f fault.Fault) float64 {
-	seen, unseen := 0.1, float64(MostOhm)
-	for range 10 {
-		f.Ohm = math.Sqrt(seen * unseen)
-		if math.IsInf(group.Time(b.solver.Solve(f).Relay(b.Part.Relays[r])), 1) {
-			unseen = f.Ohm
+	const leastOhm, steps, guesses = 0.1, 1024, 6
+	perStep := math.Log(MostOhm/leastOhm) / steps
+	ohmAt := func(step int) float64 { return leastOhm * math.Exp(perStep*float64(step)) }
+	var lastOhm, last float64
+	seen, unseen, step := 0, steps, steps*5/8
+	for try := 0; unseen-seen > 1; try++ {
+		f.Ohm = ohmAt(step)
+		currents := b.solver.Solve(f).Relay(b.Part.Relays[r])
+		if math.IsInf(group.Time(currents), 1) {
+			unseen = step
 		} else {
-			seen = f.Ohm
+			seen = step
+		}
+		now := 1 / group.Multiple(currents)
+		guess := math.Log((f.Ohm+(1-now)*(f.Ohm-lastOhm)/(now-last))/leastOhm) / perStep
+		if lastOhm, last, step = f.Ohm, now, (seen+unseen)/2; try < guesses && guess >= float64(seen) && guess <= float64(unseen) {
+			step = max(seen+1, min(unseen-1, int(guess)))
 		}
 	}
-	return round(seen, 1)
+	return round(ohmAt(seen), 1)
 }
 
-func (b *bench) sensitivities() []Sensitivity {
-	figures := make([]Sensitivity, len(b.ladders))
+func (b *bench) addResistances(figures []Sensitivity, kind study.Kind) {
 	usual := 0
 	for a := range b.Anchors {
 		if b.Anchors[a].Share > b.Anchors[usual].Share {
@@ -93,16 +103,17 @@ func (b *bench) sensitivities() []Sensitivity {
 	}
 	b.set(usual)
 	for r, ladder := range b.ladders {
-		figures[r].Relay = b.Name(study.UnitOf(r, false))
-		for kind, ohms := range [...]*Both{&figures[r].PhaseOhm, &figures[r].GroundOhm} {
-			if f, found := b.weakest(r, study.Kind(kind)); found {
-				ohms.Fixed = b.highestOhm(r, ladder.Default(), f)
-				if ohms.Adaptive = ohms.Fixed; ladder.At(usual) != ladder.Default() {
-					ohms.Adaptive = b.highestOhm(r, ladder.At(usual), f)
-				}
+		ohms := [...]*Both{&figures[r].PhaseOhm, &figures[r].GroundOhm}[kind]
+		if f, found := b.weakest(r, kind); found {
+			ohms.Fixed = b.highestOhm(r, ladder.Default(), f)
+			if ohms.Adaptive = ohms.Fixed; ladder.At(usual) != ladder.Default() {
+				ohms.Adaptive = b.highestOhm(r, ladder.At(usual), f)
 			}
 		}
 	}
+}
+
+func (b *bench) addBlinding(figures []Sensitivity) {
 	without, with := b.phaseFaults(0), b.phaseFaults(b.Top())
 	for r, ladder := range b.ladders {
 		if without[r].Phase == 0 {
@@ -115,7 +126,6 @@ func (b *bench) sensitivities() []Sensitivity {
 		figures[r].BlindingShare = round(1-with[r].Phase/without[r].Phase, 3)
 		figures[r].BlindingS = Both{delay(ladder.Default()), delay(ladder.At(b.Top()))}
 	}
-	return figures
 }
 
 func (b *bench) phaseFaults(anchor int) []protection.Currents {

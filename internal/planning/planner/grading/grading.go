@@ -4,6 +4,7 @@
 package grading
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -12,82 +13,120 @@ import (
 // ToleranceS absorbs rounding in sums of settings, such as 0.1 + 0.31.
 const ToleranceS = 1e-9
 
-// Threshold is the least current from which an element may operate within the given time, or
-// +Inf. Its stages count from their pickups divided by security.
+// Threshold is the least current from which one edge of an element may operate within the given
+// time, or +Inf. Its stages count from their pickups divided by security.
 func Threshold(e *protection.Element, seconds, security float64) float64 {
+	return threshold(e, seconds, &Need{Security: security})
+}
+
+func threshold(e *protection.Element, seconds float64, n *Need) float64 {
 	switch {
 	case e.PickupA <= 0:
 		return math.Inf(1)
-	case e.BackstopS > 0 && e.BackstopS <= seconds || math.IsInf(seconds, 1):
+	case e.BackstopS > 0 && e.BackstopS <= seconds:
 		return e.PickupA
 	}
-	amps := math.Inf(1)
-	if e.TMS*e.Curve.Time(math.Inf(1)) <= seconds {
-		a, b, p := e.Curve.Constants()
-		if amps = e.PickupA; a > 0 {
-			amps *= root(a/(seconds/e.TMS-b)+1, p)
-		}
-	}
+	amps := e.CurveFrom(seconds)
 	for _, stage := range e.Stages {
 		if stage.DelayS <= seconds {
-			amps = min(amps, max(e.PickupA, stage.PickupA/security))
+			amps = min(amps, max(e.PickupA, stage.PickupA/n.SecurityOf(stage.DelayS)))
 		}
 	}
 	return amps
 }
 
-func root(x, p float64) float64 {
-	switch p {
-	case 1:
-		return x
-	case 2:
-		return math.Sqrt(x)
-	}
-	return math.Exp(math.Log(x) / p)
+// Need is what something that must end first asks of a backup's element.
+type Need struct {
+	// Primary is the slowest edge of what ends it. If that is nil, it just lasts for MarginS.
+	Primary *protection.Element
+	// The backup sees at most UpToA, and at most Ratio times the primary's current plus ExcessA.
+	UpToA, Ratio, ExcessA float64
+	// The backup must take the primary's time divided by Share, if that is set, and MarginS more.
+	Share, MarginS float64
+	// Security is how far the backup's stages must keep from a current at which they would be too fast.
+	Security float64
+	// Tight asks that only of the quick stages, which a fault's offset can trip. Others are graded as a pickup is.
+	Tight bool
+	// Earlier are the primary's shots before this one. They bear only on a curve, which is slow to reset.
+	Earlier []*protection.Element
 }
 
-// Need is what a primary asks of its backup.
-type Need struct {
-	Primary *protection.Element
-	// The backup sees at most Ratio times the primary's current, plus ExcessA.
-	Ratio, ExcessA float64
-	MarginS        float64
+// SecurityOf is how far a stage with some delay must keep from a current at which it would be too fast.
+func (n *Need) SecurityOf(delayS float64) float64 {
+	const offsetS = 0.2
+	if n.Tight && delayS >= offsetS {
+		return 1
+	}
+	return max(1, n.Security)
 }
 
 // Seconds is the least operate time that the backup may have at a current.
 func (n *Need) Seconds(backupA float64) float64 {
-	return n.Primary.Time((backupA-n.ExcessA)/n.Ratio) + n.MarginS
+	if n.Primary == nil {
+		return n.MarginS
+	}
+	amps := (backupA - n.ExcessA) / n.Ratio
+	seconds := n.Primary.Time(amps)
+	for _, shot := range n.Earlier {
+		seconds += shot.Time(amps)
+	}
+	if n.Share != 0 {
+		seconds /= n.Share
+	}
+	return seconds + n.MarginS
 }
 
-// From is the backup's current from which an operate time is long enough.
+// From is the backup's current from which a stage's delay is long enough.
 func (n *Need) From(seconds float64) float64 {
 	const rounding = 1 + 1e-9
-	return (Threshold(n.Primary, seconds-n.MarginS+ToleranceS, 1)*n.Ratio + n.ExcessA) * rounding
+	seconds += ToleranceS - n.MarginS
+	switch {
+	case n.Earlier != nil || n.Primary == nil && seconds >= 0:
+		return 0
+	case n.Primary == nil:
+		return math.Inf(1)
+	}
+	return (Threshold(n.Primary, seconds*cmp.Or(n.Share, 1), 1)*n.Ratio + n.ExcessA) * rounding
 }
 
-// HoldsBelow returns a current such that the backup keeps the margin at every lower one.
-// It stops looking once past enoughA.
-func (n *Need) HoldsBelow(backup *protection.Element, security, enoughA float64) float64 {
+// HoldsBelow returns a current such that the backup's fastest edge is slow enough at every lower
+// one. It stops looking once past enoughA.
+func (n *Need) HoldsBelow(backup *protection.Element, enoughA float64) float64 {
 	const mostSteps = 5000 // two curves that all but touch are taken to cross
 	if backup.PickupA <= 0 {
 		return math.Inf(1)
 	}
-	amps := backup.PickupA
+	edge, amps := backup.Fastest(), backup.PickupA
+	if n.Earlier != nil {
+		edge.Stages, edge.BackstopS = nil, 0
+	}
 	for range mostSteps {
+		if amps > enoughA {
+			break
+		}
 		// From here on the need is no higher, so it is met until the backup falls below it.
-		next := Threshold(backup, n.Seconds(amps)-2*ToleranceS, security)
+		next := threshold(&edge, n.Seconds(amps)-2*ToleranceS, n)
 		if next <= amps {
 			break
 		}
-		if amps = next; amps > enoughA {
-			break
-		}
+		amps = next
 	}
 	return amps
 }
 
-// NowhereSlower says whether one element is at least as fast and as sensitive as another.
+// Holds says whether a backup meets the need at every current that it can see.
+func (n *Need) Holds(backup *protection.Element) bool { return n.HoldsBelow(backup, n.UpToA) > n.UpToA }
+
+// NowhereSlower says whether one element is at least as fast and as sensitive as another of the
+// same relay, on each edge of their bands.
 func NowhereSlower(fast, slow *protection.Element) bool {
+	if fast.FlatUpTo == 0 && slow.FlatUpTo == 0 {
+		return edgeNowhereSlower(fast, slow)
+	}
+	return edgeNowhereSlower(new(fast.Slowest()), new(slow.Slowest())) && edgeNowhereSlower(new(fast.Fastest()), new(slow.Fastest()))
+}
+
+func edgeNowhereSlower(fast, slow *protection.Element) bool {
 	switch {
 	case slow.PickupA <= 0:
 		return true
@@ -101,15 +140,22 @@ func NowhereSlower(fast, slow *protection.Element) bool {
 			return false
 		}
 	}
-	if fast.Curve == slow.Curve && fast.TMS <= slow.TMS {
+	if fast.Curve == slow.Curve && fast.TMS <= slow.TMS && fast.AdderS <= slow.AdderS && fast.FlatMultiple() == slow.FlatMultiple() {
 		return true
 	}
 	need := Need{Primary: fast, Ratio: 1}
-	return math.IsInf(need.HoldsBelow(slow, 1, math.MaxFloat64), 1)
+	return math.IsInf(need.HoldsBelow(slow, math.MaxFloat64), 1)
 }
 
-// GroupNowhereSlower is NowhereSlower for each element of two groups.
+// GroupNowhereSlower is NowhereSlower for each element of two groups, in every shot.
 func GroupNowhereSlower(fast, slow *protection.Settings) bool {
-	return NowhereSlower(&fast.Phase, &slow.Phase) && NowhereSlower(&fast.Ground, &slow.Ground) &&
-		NowhereSlower(&fast.ReversePhase, &slow.ReversePhase) && NowhereSlower(&fast.ReverseGround, &slow.ReverseGround)
+	for trips := range max(fast.FastShots(), slow.FastShots()) + 1 {
+		one, other := fast.Shot(trips), slow.Shot(trips)
+		for i, e := range one.Elements() {
+			if !NowhereSlower(e, other.Elements()[i]) {
+				return false
+			}
+		}
+	}
+	return true
 }

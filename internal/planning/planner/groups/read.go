@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -21,6 +22,7 @@ func Read(path string, g *grid.Grid) (*Table, error) {
 	for index, relay := range g.Relays {
 		byName[relay.Name] = index
 	}
+	t.listSwitches()
 	for _, row := range rows.Rows {
 		switch index, known := byName[row.Name("relay")]; {
 		case row.NumberOr("version", version) != version:
@@ -36,11 +38,18 @@ func Read(path string, g *grid.Grid) (*Table, error) {
 			return nil, err
 		}
 	}
+	// The planner works out the timers, whatever the table says of them.
+	if err := rows.Done("timeout_s", "fallback_delay_s"); err != nil {
+		return nil, err
+	}
 	for index, ladder := range t.relays {
 		for g := range ladder {
-			if ladder[g].Phase.PickupA+ladder[g].Ground.PickupA+ladder[g].ReversePhase.PickupA+ladder[g].ReverseGround.PickupA == 0 {
+			if ladder[g].Phase.PickupA+ladder[g].Ground.PickupA+ladder[g].ReversePhase.PickupA+ladder[g].ReverseGround.PickupA == 0 && !ladder[g].rests {
 				return nil, fmt.Errorf("%s: relay %q has a group %d but no group %d", path, t.g.Relays[index].Name, len(ladder), g+1)
 			}
+		}
+		if err := checkModes(ladder); err != nil {
+			return nil, fmt.Errorf("%s: relay %q: %w", path, t.g.Relays[index].Name, err)
 		}
 	}
 	return t, nil
@@ -63,27 +72,45 @@ func (t *Table) readRow(row sheet.Row, index int) {
 		g.envelope = envelope
 	}
 	row.Name("element")
-	e := elements(&g.Settings)[max(0, slices.Index(elementNames(), row.Choice("element", elementNames()...)))]
+	element := row.Choice("element", append(elementNames(), none)...)
+	relay, place := &t.g.Relays[index], max(0, slices.Index(elementNames(), element))
+	for _, stated := range [...][2]string{{"feeder", t.g.Feeders[relay.Feeder].Name}, {"type", relay.Spec().Name}} {
+		if column, truth := stated[0], stated[1]; row.Text(column) != "" && row.Name(column) != truth {
+			row.Failf(column, "the grid says %q", truth)
+		}
+	}
+	t.readModes(row, g, relay.Feeder)
+	if g.rests || element == none {
+		if g.rests || slices.ContainsFunc(new(g.elements())[:], func(e *protection.Element) bool { return e.PickupA != 0 }) {
+			row.Failf("element", "a group that does not trip has one row, with the element %s", none)
+		}
+		g.rests = true
+		row.Text("ct_ratio") // it bears on nothing here
+		return
+	}
+	if place >= len(g.Elements()) && relay.FastShots == 0 {
+		row.Failf("element", "the grid gives this relay no fast_shots")
+	}
+	e := g.elements()[place]
 	if e.PickupA != 0 {
 		row.Failf("element", "this relay and group have had a row for it already")
 	}
-	*e = readElement(row, t.g.Relays[index].CTRatio)
-	if err := g.Validate(); err != nil {
-		row.Failf("element", "%v", err)
+	*e = t.readElement(row, relay.CTRatio)
+	if err := (&protection.Settings{Phase: *e}).Validate(); err != nil {
+		row.Failf("element", "%v", errors.Unwrap(err))
 	}
 }
 
-func readElement(row sheet.Row, ctRatio float64) protection.Element {
+func (t *Table) readElement(row sheet.Row, ctRatio float64) protection.Element {
 	if row.Text("ct_ratio") != "" && math.Abs(row.Ratio("ct_ratio")-ctRatio) > 1e-3*ctRatio {
 		row.Failf("ct_ratio", "the grid says %g", ctRatio)
 	}
-	names := []string{string(protection.Definite)}
-	for _, curve := range protection.Curves() {
-		names = append(names, string(curve))
+	curve, table, known := t.g.CurveNamed(row.Name("curve"))
+	if !known {
+		row.Failf("curve", "%q is none of %v, and the grid has no [[curve]] of that name", curve, protection.BuiltIn())
 	}
-	row.Name("curve")
 	e := protection.Element{
-		Curve: protection.Curve(row.Choice("curve", names...)), PickupA: readAmps(row, "pickup", ctRatio),
+		Curve: curve, Table: table, PickupA: readAmps(row, "pickup", ctRatio),
 		TMS: row.Positive("tms"), BackstopS: row.NumberOr("backstop_s", 0),
 	}
 	if e.PickupA == 0 {
@@ -120,7 +147,8 @@ func readAmps(row sheet.Row, setting string, ctRatio float64) float64 {
 func (t *Table) Ladders(s *study.Study) ([]study.Ladder, error) {
 	ladders := make([]study.Ladder, len(s.Part.Relays))
 	for r, index := range s.Part.Relays {
-		relay, groups := &t.g.Relays[index], t.relays[index]
+		relay := &t.g.Relays[index]
+		groups := slices.DeleteFunc(slices.Clone(t.relays[index]), func(g group) bool { return !g.isNormal() })
 		if relay.Fixed != nil {
 			groups = []group{{Settings: *relay.Fixed}}
 		}
@@ -135,8 +163,17 @@ func (t *Table) Ladders(s *study.Study) ([]study.Ladder, error) {
 			if anchor < 0 {
 				anchor = study.Unstated
 			}
-			ladders[r] = append(ladders[r], study.Group{Settings: rung.Settings, Anchor: anchor})
+			ladders[r] = append(ladders[r], study.Group{Settings: rung.withShots(relay), Anchor: anchor})
 		}
 	}
 	return ladders, nil
+}
+
+// withShots returns the group with its fast shots.
+func (g *group) withShots(relay *grid.Relay) protection.Settings {
+	s := g.Settings
+	if relay.Fixed == nil && g.fast.Phase.PickupA+g.fast.Ground.PickupA > 0 {
+		s.Reclosing = &protection.Reclosing{OpenS: relay.OpenS, Fast: slices.Repeat([]protection.Shot{g.fast}, relay.FastShots)}
+	}
+	return s
 }

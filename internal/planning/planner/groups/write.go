@@ -5,10 +5,13 @@ package groups
 import (
 	"io"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -24,22 +27,44 @@ const everywhere = "default"
 // stageCount is how many definite-time stages an element has room for, besides its backstop.
 const stageCount = 2
 
-func elementNames() []string { return []string{"phase", "ground", "reverse_phase", "reverse_ground"} }
+func elementNames() []string {
+	return []string{"phase", "ground", "reverse_phase", "reverse_ground", "fast_phase", "fast_ground"}
+}
 
-func elements(s *protection.Settings) [4]*protection.Element {
-	return [...]*protection.Element{&s.Phase, &s.Ground, &s.ReversePhase, &s.ReverseGround}
+// elements follows elementNames.
+func (g *group) elements() [6]*protection.Element {
+	return [...]*protection.Element{&g.Phase, &g.Ground, &g.ReversePhase, &g.ReverseGround, &g.fast.Phase, &g.fast.Ground}
 }
 
 // Table holds a ladder for each of a grid's relays. Each part may be added from its own goroutine.
 type Table struct {
 	g      *grid.Grid
 	relays [][]group
+	// switches finds the grid's transfers and islands by their names in the column mode, and named has those that it lists.
+	switches map[string][]switchMode
+	named    map[string]bool
+	// coversTransfers is set, along with named, if a group of normal is leased or has a reverse element.
+	coversTransfers bool
 }
 
 type group struct {
 	protection.Settings
+	// fast is what each of a recloser's fast shots uses.
+	fast protection.Shot
 	// envelope is the key of the anchor that it is meant for, or empty.
 	envelope string
+	// modes are those that it serves; with none it is normal's. Its fallback is 0 if the table does not say.
+	modes    []string
+	fallback int
+	// rests is set if it does not trip.
+	rests bool
+}
+
+func newGroup(s protection.Settings) group {
+	if s.FastShots() > 0 {
+		return group{Settings: s, fast: s.Reclosing.Fast[0]}
+	}
+	return group{Settings: s}
 }
 
 // New returns an empty table.
@@ -53,40 +78,77 @@ func (t *Table) Add(s *study.Study, ladders []study.Ladder) {
 			continue
 		}
 		for g, rung := range ladder {
-			envelope := everywhere
-			if keys := s.Anchors[rung.Anchor].Keys; g < len(ladder)-1 {
-				envelope = keys[len(keys)-1]
+			row := newGroup(rung.Settings)
+			if g == len(ladder)-1 {
+				row.envelope = everywhere
+			} else if rung.Anchor != study.Unstated {
+				keys := s.Anchors[rung.Anchor].Keys
+				row.envelope = keys[len(keys)-1]
 			}
-			t.relays[index] = append(t.relays[index], group{rung.Settings, envelope})
+			t.relays[index] = append(t.relays[index], row)
 		}
 	}
 }
 
-// Write writes the table, in primary and in secondary amps.
-func (t *Table) Write(out io.Writer) error {
-	w := sheet.NewWriter(out, "feeder", "relay", "group", "envelope", "element", "curve", "tms", "backstop_s", "ct_ratio",
-		"pickup_a", "pickup_secondary_a", "stage1_a", "stage1_secondary_a", "stage1_s", "stage2_a", "stage2_secondary_a", "stage2_s", "version")
+// Write writes the table, in primary and in secondary amps. With a plan, each leased group also has
+// its timers, and the groups of other modes follow.
+func (t *Table) Write(out io.Writer, p *plan.Plan) error {
+	columns := []string{
+		"feeder", "relay", "group", "envelope", "element", "curve", "tms", "backstop_s", "ct_ratio",
+		"pickup_a", "pickup_secondary_a", "stage1_a", "stage1_secondary_a", "stage1_s", "stage2_a", "stage2_secondary_a", "stage2_s",
+		"type", "timeout_s", "fallback_delay_s", "version",
+	}
+	hasModes := p != nil && (slices.ContainsFunc(p.Zones, func(z *plan.Zone) bool { return len(z.Modes) > 0 }) ||
+		slices.ContainsFunc(p.Sites, func(s plan.Site) bool { return s.Control == plan.Switched }))
+	if hasModes {
+		columns = append(columns, "mode", "fallback")
+	}
+	w, slots, paths := sheet.NewWriter(out, columns...), make([]int, len(t.g.Feeders)), make([][][][]plan.Group, len(t.g.Feeders))
+	for f := 0; hasModes && f < len(p.Zones); f++ {
+		for m := range p.Zones[f].Modes {
+			paths[f] = append(paths[f], p.Zones[f].Paths(&p.Zones[f].Modes[m]))
+		}
+	}
 	for index, ladder := range t.relays {
-		relay := &t.g.Relays[index]
-		secondary := func(amps float64) float64 { return math.Round(amps/relay.CTRatio*1e4) / 1e4 }
-		for g := range ladder {
-			for i, e := range elements(&ladder[g].Settings) {
-				if e.PickupA == 0 {
-					continue
-				}
-				row := []any{
-					t.g.Feeders[relay.Feeder].Name, relay.Name, g + 1, ladder[g].envelope, elementNames()[i],
-					string(e.Curve), e.TMS, e.BackstopS, relay.CTRatio, e.PickupA, secondary(e.PickupA),
-				}
-				for _, stage := range e.Stages {
-					row = append(row, stage.PickupA, secondary(stage.PickupA), stage.DelayS)
-				}
-				for range stageCount - len(e.Stages) {
-					row = append(row, "", "", "")
-				}
-				w.Row(append(row, version)...)
+		relay, groups := &t.g.Relays[index], ladder
+		slot := slots[relay.Feeder]
+		if slots[relay.Feeder]++; hasModes && len(ladder) > 0 {
+			groups = withModes(ladder, p.Zones[relay.Feeder], slot, paths[relay.Feeder])
+		}
+		for g := range groups {
+			last := []any{relay.Spec().Name, "", "", version}
+			if p != nil && g < len(ladder)-1 {
+				planned := &p.Zones[relay.Feeder].Relays[slot]
+				last[1], last[2] = planned.Timeout.Seconds(), planned.Stagger.Seconds()
+			}
+			if hasModes {
+				last = append(last, strings.Join(groups[g].modes, " "), max(g+1, len(ladder)))
+			}
+			for _, cells := range groups[g].cells(relay.CTRatio) {
+				w.Row(slices.Concat([]any{t.g.Feeders[relay.Feeder].Name, relay.Name, g + 1, groups[g].envelope}, cells, last)...)
 			}
 		}
 	}
 	return w.Flush()
+}
+
+// cells gives each of a group's rows, from element to stage2_s.
+func (g *group) cells(ctRatio float64) (rows [][]any) {
+	const width = 7 + 3*stageCount
+	add := func(cells ...any) { rows = append(rows, append(cells, slices.Repeat([]any{""}, width-len(cells))...)) }
+	secondary := func(amps float64) float64 { return math.Round(amps/ctRatio*1e6) / 1e6 }
+	if g.rests {
+		add(none)
+	}
+	for i, e := range g.elements() {
+		if e.PickupA == 0 {
+			continue
+		}
+		cells := []any{elementNames()[i], string(e.Curve), e.TMS, e.BackstopS, ctRatio, e.PickupA, secondary(e.PickupA)}
+		for _, stage := range e.Stages {
+			cells = append(cells, stage.PickupA, secondary(stage.PickupA), stage.DelayS)
+		}
+		add(cells...)
+	}
+	return rows
 }

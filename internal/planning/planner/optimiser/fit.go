@@ -1,58 +1,33 @@
 package optimiser
 
 import (
+	"cmp"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/grading"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// What a relay can be set to.
+// Up to inrushMultiple times its pickup, an element takes at least inrushS, whatever the grid says of inrush.
 const (
-	timeStepS = 0.01
-	tmsStep   = 0.01
-	leastTMS  = 0.05
-	mostTMS   = 15
-	// Pickups are in secondary amps.
-	pickupStepA  = 0.05
-	leastPickupA = 0.25
-	// Up to inrushMultiple times its pickup, an element rides through inrush for inrushS.
 	inrushMultiple = 4
 	inrushS        = 0.1
 )
 
-// cellRatio is the width of the cells of current in which a curve is held above the need.
-const cellRatio = 1.025
-
-// curves are in order of preference, for where they cost the same. The first is always tried.
-var curves = [...]protection.Curve{
-	protection.IECVery, protection.IECExtreme, protection.IEEEVery, protection.IEEEExtreme,
-	protection.IECStandard, protection.IEEEModerate, protection.IECLong,
-}
-
-// unitTimes[c][i] is curve c's time at a TMS of 1 at the top of cell i. The last cell has no top.
-var unitTimes = sync.OnceValue(func() (times [][]float64) {
-	for _, curve := range curves {
-		var row []float64
-		for multiple := 1.0; multiple < protection.MaxMultiple; multiple *= cellRatio {
-			row = append(row, curve.Time(multiple*cellRatio))
-		}
-		times = append(times, row)
-	}
-	return times
-})
-
-// need is one primary's demand on an element, up to the largest through current.
+// need is one demand on an element.
 type need struct {
 	grading.Need
-	throughA float64
+	// of tells needs from the same element apart from others, and is nil for any that is one of a kind.
+	of *protection.Element
 }
 
 // point is a fault in the objective. Another element clears it after otherS.
-type point struct{ amps, weight, otherS float64 }
+type point struct {
+	amps, weight, otherS float64
+	pressed              bool
+}
 
 // fitting is the problem for one element: the fastest characteristic above every need.
 // Curve, stages and backstop must each stay above the needs by themselves, so each has a
@@ -61,27 +36,37 @@ type fitting struct {
 	needs []need
 	// points are in order of current.
 	points []point
-	stepA  float64
+	*offer
+	// brisk drops the least time near pickup.
+	brisk bool
 	// upper, if set, is the next group's element, which this one may nowhere be slower than.
 	upper *protection.Element
 
 	best protection.Element
 	cost float64
 
-	stages []protection.Stage
-	first  []int
-	sums   []float64
-	times  []float64
+	tms   []float64
+	worth []protection.Stage
+	first []int
+	sums  []float64
+	times []float64
 }
 
-func ceilTo(value, step float64) float64 {
-	return math.Round(math.Ceil(value/step-1e-7)*step*1e6) / 1e6
+// slowestS is the least time near pickup.
+func (f *fitting) slowestS() float64 {
+	if f.brisk {
+		return study.LeastDelayS
+	}
+	return inrushS
 }
 
-func (f *fitting) needS(amps float64) (seconds float64) {
+// needS is the least time at a current, for the curve or else for a stage.
+func (f *fitting) needS(amps float64, curve bool) (seconds float64) {
 	for i := range f.needs {
-		n := &f.needs[i]
-		if amps <= n.throughA && (n.Primary.BackstopS == 0 || n.Primary.BackstopS+n.MarginS > seconds) {
+		switch n := &f.needs[i]; {
+		case amps > n.UpToA:
+		case n.Earlier != nil && !curve:
+		case n.Earlier != nil || n.Primary == nil || n.Primary.BackstopS == 0 || n.Primary.BackstopS+n.MarginS > seconds:
 			seconds = max(seconds, n.Seconds(amps))
 		}
 	}
@@ -89,17 +74,17 @@ func (f *fitting) needS(amps float64) (seconds float64) {
 }
 
 // leastPickup is above the standing current, and high enough that each primary sees whatever
-// this element sees. A primary with no backstop must be down to fuseS by then.
+// this element sees. A primary with no backstop must be down to fuseS by then, if it ever is.
 func (f *fitting) leastPickup(standingA, fuseS float64) float64 {
-	amps := max(study.Security*standingA, f.stepA*leastPickupA/pickupStepA)
+	amps := max(study.Security*standingA, f.floorA)
 	for i := range f.needs {
-		n, seconds := &f.needs[i], fuseS
-		if n.Primary.BackstopS > 0 {
-			seconds = n.Primary.BackstopS
+		n, seconds := &f.needs[i], math.MaxFloat32
+		if n.Primary != nil {
+			seconds = n.MarginS + cmp.Or(n.Primary.BackstopS, max(fuseS, 1.5*n.Primary.Time(math.MaxFloat32)))
 		}
-		amps = max(amps, min(n.throughA+1, n.From(seconds+n.MarginS)))
+		amps = max(amps, min(n.UpToA+1, n.From(seconds)))
 	}
-	return ceilTo(amps*(1+1e-6), f.stepA)
+	return min(f.pickupA.Ceil(amps*(1+1e-6)), f.pickupA.Floor(math.MaxFloat32))
 }
 
 func (f *fitting) costOf(e *protection.Element) (cost float64) {
@@ -114,8 +99,18 @@ func (f *fitting) costOf(e *protection.Element) (cost float64) {
 func (f *fitting) fit(pickupA float64) protection.Element {
 	f.cost = math.Inf(1)
 	if f.upper == nil {
-		f.try(pickupA)
+		// A curve that cannot be set slow enough may fit from a higher pickup. If none does, the proof says why.
+		c := &f.curves[0]
+		if f.best = c.element(pickupA, c.tms.Floor(1)); f.backstop {
+			f.best.BackstopS = f.delayS.Floor(1)
+		}
+		for amps := pickupA; math.IsInf(f.cost, 1) && !math.IsInf(amps, 1); amps = f.pickupA.Ceil(1.15 * amps) {
+			f.try(amps)
+		}
 		return f.best
+	}
+	if f.upper.PickupA == 0 {
+		return *f.upper
 	}
 	const worthSensitivity = 0.995
 	f.try(min(pickupA, f.upper.PickupA))
@@ -131,54 +126,78 @@ func (f *fitting) fit(pickupA float64) protection.Element {
 
 // try considers every curve and pair of stages with one pickup.
 func (f *fitting) try(pickupA float64) {
-	e := protection.Element{PickupA: pickupA, BackstopS: ceilTo(max(inrushS, f.needS(pickupA)), timeStepS)}
-	f.listStages(&e)
-	for c, tms := range f.multipliers(pickupA) {
-		if e.Curve, e.TMS = curves[c], tms; tms <= mostTMS || c == 0 {
+	longestS := f.delayS.Ceil(max(f.slowestS(), f.needS(pickupA, false)))
+	f.listStages(pickupA, longestS)
+	tryCurves := func(curves []curve) {
+		for c, tms := range f.multipliers(curves, pickupA) {
+			if math.IsInf(tms, 1) {
+				continue
+			}
+			e := curves[c].element(pickupA, tms)
+			if f.backstop && !math.IsInf(longestS, 1) {
+				e.BackstopS = longestS
+			}
 			f.chooseStages(e)
 		}
 	}
+	if tryCurves(f.curves[:f.usual()]); math.IsInf(f.cost, 1) {
+		tryCurves(f.curves[f.usual():])
+	}
 }
 
-// multipliers gives each curve's least TMS.
-func (f *fitting) multipliers(pickupA float64) (tms [len(curves)]float64) {
-	unit, amps := unitTimes(), pickupA
-	cells, before := len(unit[0]), 0.0
+// multipliers gives each curve's least TMS, or +Inf if it cannot be set that high.
+func (f *fitting) multipliers(curves []curve, pickupA float64) []float64 {
+	f.tms = append(f.tms[:0], make([]float64, len(curves))...)
+	amps, before := pickupA, 0.0
 	hold := func(cell int, seconds float64) {
-		for c := range tms {
-			tms[c] = max(tms[c], seconds/unit[c][cell])
+		for c := range curves {
+			if unitS := curves[c].unitS[cell]; !math.IsInf(unitS, 1) {
+				f.tms[c] = max(f.tms[c], seconds/unitS)
+			}
 		}
 	}
 	for cell := range cells {
 		seconds := study.LeastDelayS
 		if amps < inrushMultiple*pickupA {
-			seconds = inrushS
+			seconds = f.slowestS()
 		}
 		// Along a flat stretch of the need, only the last cell binds.
-		if seconds = max(seconds, f.needS(amps)); cell > 0 && seconds != before {
+		if seconds = max(seconds, f.needS(amps, true)); cell > 0 && seconds != before {
 			hold(cell-1, before)
 		}
-		before, amps = seconds, amps*cellRatio
+		if before, amps = seconds, amps*cellRatio; seconds == study.LeastDelayS {
+			break
+		}
 	}
 	hold(cells-1, before)
-	for c := range tms {
-		tms[c] = ceilTo(max(leastTMS, tms[c]*(1+1e-6)), tmsStep)
+	for c := range curves {
+		if f.tms[c] = curves[c].tms.Ceil(max(min(leastTMS, curves[c].tms.Max), f.tms[c]*(1+1e-6))); f.tms[c] > mostTMS {
+			f.tms[c] = math.Inf(1)
+		}
 	}
-	return tms
+	return f.tms
 }
 
 // listStages lists the stages worth having, slowest first: one at each corner of the need.
-func (f *fitting) listStages(e *protection.Element) {
-	delays := append(f.times[:0], study.LeastDelayS)
+func (f *fitting) listStages(pickupA, longestS float64) {
+	delays := append(f.times[:0], study.LeastDelayS, longestS)
 	for i := range f.needs {
 		n := &f.needs[i]
-		delays = append(delays, n.Seconds(n.throughA), n.Primary.BackstopS+n.MarginS)
+		if delays = append(delays, n.Seconds(n.UpToA)); n.Primary == nil {
+			continue
+		}
+		delays = append(delays, n.Primary.BackstopS+n.MarginS)
 		for _, stage := range n.Primary.Stages {
 			delays = append(delays, stage.DelayS+n.MarginS)
 		}
 	}
 	for i := 1; i < 6 && len(f.points) > 0; i++ {
-		delays = append(delays, f.needS(f.points[i*len(f.points)/6].amps/study.Security))
+		delays = append(delays, f.needS(f.points[i*len(f.points)/6].amps/study.Security, false))
+	}
+	for _, p := range f.points {
+		if p.pressed {
+			delays = append(delays, f.needS(0.995*f.stageA.Floor(p.amps)/study.Security, false))
+		}
 	}
 	if f.upper != nil {
 		for _, stage := range f.upper.Stages {
@@ -186,20 +205,23 @@ func (f *fitting) listStages(e *protection.Element) {
 		}
 	}
 	for i := range delays {
-		delays[i] = ceilTo(max(delays[i], study.LeastDelayS), timeStepS)
+		delays[i] = f.delayS.Ceil(max(delays[i], study.LeastDelayS))
 	}
 	slices.Sort(delays)
-	f.times, f.stages = delays, f.stages[:0]
+	f.times, f.worth = delays, f.worth[:0]
 	for _, delayS := range slices.Compact(delays) {
-		amps := f.threshold(e.PickupA, delayS)
-		if last := len(f.stages) - 1; delayS < e.BackstopS && (last < 0 || amps < f.stages[last].PickupA) {
-			f.stages = append(f.stages, protection.Stage{PickupA: amps, DelayS: delayS})
+		if f.stages == 0 || delayS > longestS || delayS == longestS && f.backstop || math.IsInf(delayS, 1) {
+			break
+		}
+		amps := f.threshold(pickupA, delayS)
+		if last := len(f.worth) - 1; !math.IsInf(amps, 1) && (last < 0 || amps < f.worth[last].PickupA) {
+			f.worth = append(f.worth, protection.Stage{PickupA: amps, DelayS: delayS})
 		}
 	}
-	slices.Reverse(f.stages)
+	slices.Reverse(f.worth)
 	f.first = f.first[:0]
 	at := 0
-	for _, stage := range f.stages {
+	for _, stage := range f.worth {
 		for at < len(f.points) && f.points[at].amps < stage.PickupA {
 			at++
 		}
@@ -210,32 +232,35 @@ func (f *fitting) listStages(e *protection.Element) {
 // threshold is the least pickup of a stage with the given delay.
 func (f *fitting) threshold(pickupA, delayS float64) float64 {
 	amps := pickupA
-	if delayS < inrushS {
+	if delayS < f.slowestS() {
 		amps *= inrushMultiple
 	}
 	for i := range f.needs {
-		if n := &f.needs[i]; n.throughA >= pickupA {
-			if unsafeA := min(n.throughA+1, n.From(delayS)); unsafeA > pickupA {
-				amps = max(amps, study.Security*unsafeA*(1+1e-6))
+		if n := &f.needs[i]; n.UpToA >= pickupA {
+			if unsafeA := min(n.UpToA+1, n.From(delayS)); unsafeA > pickupA {
+				amps = max(amps, n.SecurityOf(delayS)*unsafeA*(1+1e-6))
 			}
 		}
 	}
-	return ceilTo(amps, f.stepA)
+	return f.stageA.Ceil(amps)
 }
 
-// chooseStages adds the best two stages to a curve, and keeps the result if it is the best so far.
+// chooseStages adds the best stages to a curve, and keeps the result if it is the best so far.
 func (f *fitting) chooseStages(e protection.Element) {
 	width, cost := len(f.points)+1, 0.0
 	f.times = f.times[:0]
 	// Most points lie where the backstop is faster or the curve is flat, and need no evaluating.
-	fromA, flatS := grading.Threshold(&protection.Element{Curve: e.Curve, PickupA: e.PickupA, TMS: e.TMS}, e.BackstopS, 1), e.Time(math.MaxFloat64)
+	fromA, flatA, flatS := e.PickupA, e.FlatMultiple()*e.PickupA, e.Time(math.MaxFloat32)
+	if e.BackstopS > 0 {
+		fromA = e.CurveFrom(e.BackstopS)
+	}
 	for _, p := range f.points {
 		seconds := p.otherS
 		switch {
 		case p.amps < e.PickupA:
 		case p.amps < fromA:
 			seconds = min(seconds, e.BackstopS)
-		case p.amps >= protection.MaxMultiple*e.PickupA || seconds <= flatS:
+		case p.amps >= flatA || seconds <= flatS:
 			seconds = min(seconds, flatS)
 		default:
 			seconds = min(seconds, e.Time(p.amps))
@@ -243,9 +268,9 @@ func (f *fitting) chooseStages(e protection.Element) {
 		f.times, cost = append(f.times, seconds), cost+p.weight*seconds
 	}
 	// saved(s, i) is what stage s saves on the points from i on.
-	f.sums = slices.Grow(f.sums[:0], width*len(f.stages))[:width*len(f.stages)]
+	f.sums = slices.Grow(f.sums[:0], width*len(f.worth))[:width*len(f.worth)]
 	saved := func(s, i int) float64 { return f.sums[s*width+i] }
-	for s, stage := range f.stages {
+	for s, stage := range f.worth {
 		row := f.sums[s*width:][:width]
 		row[width-1] = 0
 		for i := width - 2; i >= f.first[s]; i-- {
@@ -260,14 +285,14 @@ func (f *fitting) chooseStages(e protection.Element) {
 		}
 	}
 	consider(cost)
-	for high := len(f.stages) - 1; high >= 0; high-- {
-		pair[1] = f.stages[high]
+	for high := len(f.worth) - 1; high >= 0; high-- {
+		pair[1] = f.worth[high]
 		consider(cost-saved(high, f.first[high]), pair[1:]...)
 	}
-	for high := len(f.stages) - 1; high >= 0; high-- {
-		pair[1] = f.stages[high]
+	for high := len(f.worth) - 1; high >= 0 && f.stages > 1; high-- {
+		pair[1] = f.worth[high]
 		for low := range high {
-			pair[0] = f.stages[low]
+			pair[0] = f.worth[low]
 			consider(cost-saved(high, f.first[high])-saved(low, f.first[low])+saved(low, f.first[high]), pair[:]...)
 		}
 	}

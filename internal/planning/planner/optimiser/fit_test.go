@@ -7,19 +7,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/grading"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
 func randomFitting(random *rand.Rand) *fitting {
-	f := &fitting{stepA: 6}
+	relay := &grid.Relay{CTRatio: 120, Type: grid.WideRangeType()}
+	f := &fitting{offer: newOffer(relay, curvesOf(relay.Type))}
 	for range 1 + random.IntN(2) {
 		primary := &protection.Element{
-			Curve: curves[random.IntN(4)], PickupA: 50 + 100*random.Float64(), TMS: 0.1 + random.Float64(), BackstopS: 0.7,
+			Curve: usualCurves[random.IntN(4)], PickupA: 50 + 100*random.Float64(), TMS: 0.1 + random.Float64(), BackstopS: 0.7,
 			Stages: []protection.Stage{{PickupA: 1000 + 3000*random.Float64(), DelayS: 0.03}},
 		}
-		f.needs = append(f.needs, need{grading.Need{Primary: primary, Ratio: 1, ExcessA: 80, MarginS: 0.304}, math.Round(2000 + 3000*random.Float64())})
+		f.needs = append(f.needs, need{Need: grading.Need{
+			Primary: primary, Ratio: 1, ExcessA: 80, MarginS: 0.304, Security: study.Security, UpToA: math.Round(2000 + 3000*random.Float64()),
+		}})
 	}
 	for amps := 300.0; amps < 8000; amps *= 1.08 {
 		f.points = append(f.points, point{amps: amps, weight: random.Float64(), otherS: 3})
@@ -30,7 +34,7 @@ func randomFitting(random *rand.Rand) *fitting {
 // allowed asks the proof's own question, and not the fit's.
 func allowed(f *fitting, e *protection.Element) bool {
 	for i := range f.needs {
-		if n := &f.needs[i]; n.HoldsBelow(e, study.Security, n.throughA) <= n.throughA {
+		if !f.needs[i].Holds(e) {
 			return false
 		}
 	}
@@ -46,12 +50,12 @@ func exhaustive(f *fitting, pickupA float64) float64 {
 	var stages []protection.Stage
 	for delayS := study.LeastDelayS; delayS < e.BackstopS; delayS += timeStepS {
 		for e.Stages = []protection.Stage{{PickupA: pickupA, DelayS: delayS}}; !allowed(f, &e); {
-			e.Stages[0].PickupA += f.stepA
+			e.Stages[0].PickupA += f.stageA.Step
 		}
 		stages = append(stages, e.Stages[0])
 	}
 	least := math.Inf(1)
-	for _, e.Curve = range curves {
+	for _, e.Curve = range usualCurves {
 		for e.Stages, e.TMS = nil, leastTMS; !allowed(f, &e); {
 			e.TMS += tmsStep
 		}

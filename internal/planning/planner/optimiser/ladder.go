@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/grading"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -14,10 +12,10 @@ import (
 // ladder is a forward unit's groups for the normal topology.
 type ladder struct {
 	// rungs[a] is the group for anchor a. Anchors may share one, or have the default.
-	rungs []*pair
+	rungs []*group
 	// ordered are the primaries that it relies on being off their defaults.
 	ordered []study.Unit
-	hold    time.Duration
+	lease   grading.Lease
 }
 
 // attempt is one way of building a feeder's ladders.
@@ -50,7 +48,7 @@ func (o *optimiser) chooseLadders(tree []study.Unit, ladders []ladder) {
 		return cuts
 	}
 	for _, upstream := range upstreamWeights() {
-		try(attempt{style: style{upstream, o.style.fuseS}, only: o.byShare()[0]})
+		try(attempt{style: style{upstream: upstream}, only: o.byShare()[0]})
 	}
 	bestCost = math.Inf(1)
 	for a := (attempt{style: best.style, only: -1}); try(a) > 0; a.cutUpTo++ {
@@ -81,14 +79,17 @@ func (o *optimiser) build(tree []study.Unit, ladders []ladder, a attempt) (cost 
 		groups := o.groups[u.Relay()]
 		for {
 			o.climb(u, &l, ladders, a, groups)
-			if l.hold >= plan.LeastHold || o.Uncut {
+			if l.lease.Fits() || groups == 1 || o.Uncut {
 				break
 			}
 			if len(l.ordered) == 0 {
 				groups = 1 // its own pickup outlasts any lease
 				continue
 			}
-			shortest := slices.MinFunc(l.ordered, func(p, q study.Unit) int { return cmp.Compare(ladders[p].hold, ladders[q].hold) })
+			shortest := slices.MinFunc(l.ordered, func(p, q study.Unit) int {
+				own := grading.NewLease(new(o.Relay(u).Spec()), 0)
+				return cmp.Compare(own.Before(ladders[p].lease).Duration, own.Before(ladders[q].lease).Duration)
+			})
 			l.ordered = slices.DeleteFunc(l.ordered, func(p study.Unit) bool { return p == shortest })
 			cuts++
 		}
@@ -119,10 +120,11 @@ func (o *optimiser) wanted(u study.Unit, a attempt, groups int) []int {
 
 // climb designs a unit's rungs from the top down, each under the one above, and times its lease.
 func (o *optimiser) climb(u study.Unit, l *ladder, ladders []ladder, a attempt, groups int) {
-	l.rungs = make([]*pair, len(o.Anchors))
+	l.rungs = make([]*group, len(o.Anchors))
 	wanted := o.wanted(u, a, groups)
-	t := task{unit: u, upper: &o.defaults[u], style: a.style}
-	t.primary = func(p study.Unit) *pair {
+	t := task{unit: u, upper: &o.defaults[u], style: o.styles[u]}
+	t.style.upstream = a.style.upstream
+	t.primary = func(p study.Unit) *group {
 		if slices.Contains(l.ordered, p) {
 			return ladders[p].rungs[t.anchor]
 		}
@@ -131,7 +133,7 @@ func (o *optimiser) climb(u study.Unit, l *ladder, ladders []ladder, a attempt, 
 	pickupS := 0.0
 	for t.anchor = o.Top(); t.anchor >= 0; t.anchor-- {
 		if slices.Contains(wanted, t.anchor) {
-			if rung := o.design(&t); o.worthAGroup(u, &rung, t.upper) {
+			if rung := o.design(&t); o.worthItsChanges(u, &rung, t.upper, t.anchor) {
 				t.upper = &rung
 				pickupS = max(pickupS, grading.LongestPickupS(new(o.settings(u, &rung))))
 			}
@@ -139,26 +141,38 @@ func (o *optimiser) climb(u study.Unit, l *ladder, ladders []ladder, a attempt, 
 		l.rungs[t.anchor] = t.upper
 	}
 	l.ordered = slices.DeleteFunc(l.ordered, func(p study.Unit) bool { return !o.relies(u, l, p) })
-	holds := make([]time.Duration, len(l.ordered))
-	for i, p := range l.ordered {
-		holds[i] = ladders[p].hold
-	}
-	l.hold = grading.Hold(grading.Stagger(pickupS, study.ChangeTime(o.Relay(u))), holds...)
-	if l.rungs[0] == &o.defaults[u] {
-		l.hold = plan.LongestHold
+	l.lease = grading.NewLease(new(o.Relay(u).Spec()), pickupS)
+	for _, p := range l.ordered {
+		l.lease = l.lease.Before(ladders[p].lease)
 	}
 }
 
-// worthAGroup says whether a rung is faster or more sensitive than the one above it. Another
-// curve that never operates first is not.
-func (o *optimiser) worthAGroup(u study.Unit, rung, upper *pair) bool {
-	for kind := range rung {
-		e, above := &rung[kind], &upper[kind]
-		if e.PickupA != above.PickupA || e.BackstopS != above.BackstopS || !slices.Equal(e.Stages, above.Stages) {
-			return true
+// A relay is rated for about ten changes of group a day, so each of them must buy worthAChange,
+// and no group less than worthAGroup.
+const worthAGroup, worthAChange = 0.05, 0.025
+
+// worthItsChanges weighs what a rung buys over the one above it against the changes that it adds.
+// It may buy a share of the mean time, of a pickup, of the longest time, or of a stage's reach.
+func (o *optimiser) worthItsChanges(u study.Unit, rung, upper *group, anchor int) bool {
+	var bought float64
+	saves := func(less, more float64) {
+		if more > 0 {
+			bought = max(bought, 1-less/more)
 		}
 	}
-	return o.costOf(u, rung) < o.costOf(u, upper)
+	saves(o.costOf(u, rung), o.costOf(u, upper))
+	for _, kind := range study.Kinds() {
+		e, above := u.Element(rung, kind), u.Element(upper, kind)
+		saves(e.PickupA, above.PickupA)
+		saves(e.BackstopS, above.BackstopS)
+		for _, stage := range above.Stages {
+			saves(grading.Threshold(e, stage.DelayS, 1), grading.Threshold(above, stage.DelayS, 1))
+		}
+	}
+	if o.EveryGroup {
+		return bought > 0 || !slices.Equal(rung.Phase.Stages, upper.Phase.Stages) || !slices.Equal(rung.Ground.Stages, upper.Ground.Stages)
+	}
+	return bought >= max(worthAGroup, worthAChange*o.Anchors[anchor].Changes)
 }
 
 // relies says whether any rung would fail with a primary on its default.
@@ -168,7 +182,7 @@ func (o *optimiser) relies(u study.Unit, l *ladder, primary study.Unit) bool {
 			continue
 		}
 		for i := range o.Duties[u][0].Links {
-			if link := &o.Duties[u][0].Links[i]; link.Primary == primary && !o.holds(link, &o.defaults[primary], rung, anchor) {
+			if link := &o.Duties[u][0].Links[i]; link.Primary == primary && !o.holds(u, link, &o.defaults[primary], rung, anchor) {
 				return true
 			}
 		}

@@ -3,11 +3,11 @@
 package optimiser
 
 import (
-	"math"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/ideal"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -20,6 +20,12 @@ type Options struct {
 	// Uncut lets chains of ordered pairs be of any length, which no lease could keep.
 	// It is for measuring what the cuts cost.
 	Uncut bool
+	// EveryGroup keeps a group however little it buys. It is for measuring what is lost without those.
+	EveryGroup bool
+	// Others, if set, says how many of a relay's groups its zone's other modes need.
+	Others func(*grid.Relay) int
+	// Hasty leaves out the search that follows when the usual defaults fail.
+	Hasty bool
 	// Running, if set, is what the new defaults must be able to replace, backups first.
 	Running *Running
 }
@@ -31,13 +37,19 @@ type optimiser struct {
 	// height counts the relays below a unit in the normal topology.
 	height     []int
 	objectives [][2][]weighted
-	// marginS and groups follow Part.Relays.
-	marginS []float64
-	groups  []int
+	// pressed marks the units whose objectives have changed since they were designed.
+	pressed []bool
+	// best is made when a default is first late.
+	best *ideal.Relays
+	// blindS is the blind time that settings leave room for. It, groups and offers follow Part.Relays.
+	blindS []float64
+	groups []int
+	offers []*offer
 
-	defaults []pair
-	style    style
-	fitting  fitting
+	// defaults, styles and tried follow the units. Tried holds the defaults of the last style that was tried.
+	defaults, tried []group
+	styles          []style
+	fitting         fitting
 }
 
 // upstreamWeights are tried for the fixed setting and for the ladders alike.
@@ -49,8 +61,10 @@ func Optimise(s *study.Study, options Options) ([]study.Ladder, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.chooseDefaults()
-	o.pinSlowRelays()
+	for _, units := range o.components() {
+		o.chooseDefaults(units)
+	}
+	o.pinBlindRelays()
 	result := make([]study.Ladder, len(s.Part.Relays))
 	ladders := make([]ladder, len(s.Duties))
 	for _, tree := range o.trees() {
@@ -74,75 +88,34 @@ func newOptimiser(s *study.Study, options Options) (*optimiser, error) {
 			o.height[u] = max(o.height[u], o.height[primary]+1)
 		}
 	}
+	curves := map[*grid.RelayType][]curve{}
 	for _, index := range s.Part.Relays {
 		relay := &s.Part.Grid.Relays[index]
-		groups, blind := relay.Groups, min(relay.SwitchTime, study.BlindAllowance)
-		if relay.Fixed != nil {
-			blind = 0
-		}
-		if !study.Switches(relay) || options.FixedOnly {
+		spec, groups, blind := relay.Spec(), relay.Groups, min(relay.SwitchTime, study.BlindAllowance)
+		if !study.Switches(relay) || !spec.LongestTime || !s.InService(study.UnitOf(len(o.groups), false)) {
+			groups, blind = 1, 0
+		} else if options.FixedOnly {
 			groups = 1
 		}
-		o.groups, o.marginS = append(o.groups, groups), append(o.marginS, study.MarginS+blind.Seconds())
+		if others := o.others(relay); others > 0 {
+			groups, blind = max(1, groups-others), min(relay.SwitchTime, study.BlindAllowance)
+		}
+		if curves[relay.Type] == nil {
+			curves[relay.Type] = curvesOf(&spec)
+		}
+		o.groups, o.blindS, o.offers = append(o.groups, groups), append(o.blindS, blind.Seconds()), append(o.offers, newOffer(relay, curves[relay.Type]))
 	}
+	o.defaults, o.styles = make([]group, len(s.Duties)), make([]style, len(s.Duties))
+	o.pressed, o.tried = make([]bool, len(s.Duties)), make([]group, len(s.Duties))
 	o.setObjectives()
 	return o, nil
 }
 
-// chooseDefaults keeps the style with the fewest late faults, and then the least mean time.
-func (o *optimiser) chooseDefaults() {
-	fuseTimes := []float64{0}
-	if slices.ContainsFunc(o.Part.Relays, func(r int) bool { return o.Part.Grid.Relays[r].Fixed != nil }) {
-		fuseTimes = []float64{0.1, 0.25, 0.5, 1, 1.5}
+func (o *optimiser) others(relay *grid.Relay) int {
+	if o.Others == nil {
+		return 0
 	}
-	bestLate, bestCost := math.MaxInt, 0.0
-	for _, fuseS := range fuseTimes {
-		for _, upstream := range upstreamWeights() {
-			defaults, late, cost := make([]pair, len(o.Duties)), 0, 0.0
-			t := task{anchor: o.Top(), everywhere: true, style: style{upstream, fuseS}}
-			t.primary = func(u study.Unit) *pair { return &defaults[u] }
-			for _, t.unit = range o.order {
-				defaults[t.unit] = o.design(&t)
-				late += o.late(t.unit, &defaults[t.unit], o.marginS[t.unit.Relay()]-study.MarginS)
-				cost += o.costOf(t.unit, &defaults[t.unit])
-			}
-			if late < bestLate || late == bestLate && cost < bestCost {
-				o.defaults, o.style, bestLate, bestCost = defaults, t.style, late, cost
-			}
-		}
-	}
-}
-
-// pinSlowRelays leaves a relay that is blind for long on its default, unless the fixed setting
-// happens to have room for that time. Its backups' groups must then keep the room too.
-func (o *optimiser) pinSlowRelays() {
-	before := slices.Clone(o.marginS)
-	slow := func(r int) bool {
-		return o.groups[r] > 1 && o.Relay(study.UnitOf(r, false)).SwitchTime > study.BlindAllowance
-	}
-	for r := range o.groups {
-		if slow(r) {
-			o.marginS[r] = study.MarginS + o.Relay(study.UnitOf(r, false)).SwitchTime.Seconds()
-		}
-	}
-	pin := func(r int) { o.groups[r], o.marginS[r] = 1, before[r] }
-	for _, u := range o.order {
-		if r := u.Relay(); slow(r) && o.late(u, &o.defaults[u], o.marginS[r]-study.MarginS) > 0 {
-			pin(r)
-		}
-		for _, duty := range o.Duties[u] {
-			for l := range duty.Links {
-				if link := &duty.Links[l]; slow(link.Primary.Relay()) && !o.holds(link, &o.defaults[link.Primary], &o.defaults[u], o.Top()) {
-					pin(link.Primary.Relay())
-				}
-			}
-		}
-	}
-}
-
-func (o *optimiser) holds(link *study.Link, primary, backup *pair, anchor int) bool {
-	n := o.need(link, primary, anchor)
-	return n.HoldsBelow(&backup[link.Kind], study.Security, n.throughA) > n.throughA
+	return o.Others(relay)
 }
 
 // trees lists each feeder's forward units, primaries first.
@@ -157,7 +130,7 @@ func (o *optimiser) trees() [][]study.Unit {
 }
 
 // groupsOf turns a forward unit's rungs into groups. Anchors that share a rung share a group.
-func (o *optimiser) groupsOf(u study.Unit, rungs []*pair) (groups study.Ladder) {
+func (o *optimiser) groupsOf(u study.Unit, rungs []*group) (groups study.Ladder) {
 	if fixed := o.Relay(u).Fixed; fixed != nil {
 		return study.Ladder{{Settings: *fixed, Anchor: o.Top()}}
 	}
@@ -172,10 +145,8 @@ func (o *optimiser) groupsOf(u study.Unit, rungs []*pair) (groups study.Ladder) 
 }
 
 // settings completes a forward unit's group. The reverse elements are the same in each.
-func (o *optimiser) settings(u study.Unit, rung *pair) protection.Settings {
-	reverse := &o.defaults[u^1]
-	return protection.Settings{
-		Phase: rung[study.Phase], Ground: rung[study.Ground],
-		ReversePhase: reverse[study.Phase], ReverseGround: reverse[study.Ground],
-	}
+func (o *optimiser) settings(u study.Unit, rung *group) protection.Settings {
+	complete, reverse := *rung, &o.defaults[u^1]
+	complete.ReversePhase, complete.ReverseGround = reverse.ReversePhase, reverse.ReverseGround
+	return complete
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// pair is a unit's phase and ground elements.
-type pair [2]protection.Element
+// group holds one unit's elements, and its shots. The other direction's are off.
+type group = protection.Settings
 
 // task says what one group of one unit is designed for.
 type task struct {
@@ -20,9 +20,11 @@ type task struct {
 	// everywhere covers the transfers too.
 	everywhere bool
 	// primary returns the group that a primary is taken to be on.
-	primary func(study.Unit) *pair
-	upper   *pair
+	primary func(study.Unit) *group
+	upper   *group
 	style   style
+	// fast is set for a fast shot, which need not wait for the fuses that it saves.
+	fast bool
 }
 
 // style holds the choices that are made for a whole tree, by trying each.
@@ -32,49 +34,71 @@ type style struct {
 	upstream float64
 	// fuseS is how fast a primary with no backstop must be where its backup picks up.
 	fuseS float64
+	// outwait lets elements pick up on their neighbours' faults, and leaves them slow enough there.
+	outwait bool
 }
 
 func (t *task) covers(duty *study.Duty) bool { return t.everywhere || duty.Transfer == study.Normal }
 
 // design fits the ground element, then the phase element to the faults that it leaves.
-func (o *optimiser) design(t *task) (group pair) {
-	if fixed := o.Relay(t.unit).Fixed; fixed != nil {
-		return pair{*t.unit.Element(fixed, study.Phase), *t.unit.Element(fixed, study.Ground)}
+// Fast shots are designed with the default, and are the same in every group.
+func (o *optimiser) design(t *task) group {
+	relay := o.Relay(t.unit)
+	if relay.Fixed != nil {
+		return study.Complete(relay, *relay.Fixed)
 	}
-	f := &o.fitting
-	f.stepA = pickupStepA * o.Relay(t.unit).CTRatio
-	for _, kind := range [...]study.Kind{study.Ground, study.Phase} {
-		if f.upper = nil; t.upper != nil {
-			f.upper = &t.upper[kind]
-		}
-		standingA := o.listNeeds(t, kind)
-		o.listPoints(t, kind, &group[study.Ground])
-		group[kind] = f.fit(f.leastPickup(standingA, t.style.fuseS))
+	g := o.designShot(t)
+	if !t.everywhere {
+		g.Reclosing = t.upper.Reclosing
+		return g
 	}
-	return group
+	if len(relay.OpenS) > 0 {
+		g.Reclosing = &protection.Reclosing{OpenS: relay.OpenS}
+	}
+	if relay.FastShots > 0 && len(relay.OpenS) > 0 && !t.unit.Reverse() {
+		fastTask := *t
+		fastTask.fast, fastTask.upper = true, &g
+		fast := o.designShot(&fastTask)
+		g.Reclosing.Fast = slices.Repeat([]protection.Shot{{Phase: fast.Phase, Ground: fast.Ground}}, relay.FastShots)
+	}
+	return g
 }
 
-func (o *optimiser) need(link *study.Link, primary *pair, anchor int) need {
-	return need{throughA: link.Through.At[anchor], Need: grading.Need{
-		Primary: &primary[link.Against], Ratio: link.Ratio, ExcessA: link.Excess.At[anchor],
-		MarginS: o.marginS[link.Primary.Relay()],
-	}}
+func (o *optimiser) designShot(t *task) (g group) {
+	f := &o.fitting
+	f.offer = o.offers[t.unit.Relay()]
+	for _, kind := range [...]study.Kind{study.Ground, study.Phase} {
+		if f.upper = nil; t.upper != nil {
+			f.upper = t.unit.Element(t.upper, kind)
+		}
+		standingA := o.listNeeds(t, kind)
+		pickupA := f.leastPickup(standingA, t.style.fuseS)
+		if t.fast {
+			pickupA = f.upper.PickupA // or it would open for faults that the next shot does not see
+		}
+		o.listPoints(t, kind, t.unit.Element(&g, study.Ground))
+		if i := slices.IndexFunc(o.objectives[t.unit][kind], func(p weighted) bool { return p.pressed }); i >= 0 && !t.fast {
+			// Rather than miss that current, it follows a slower part of its fuses' curves.
+			for fuseS := t.style.fuseS; pickupA*1.02 > o.objectives[t.unit][kind][i].amps && fuseS > 0 && fuseS < 20; {
+				fuseS *= 1.5
+				pickupA = f.leastPickup(standingA, fuseS)
+			}
+		}
+		*t.unit.Element(&g, kind) = f.fit(pickupA)
+	}
+	return g
+}
+
+func (o *optimiser) needs(u study.Unit, link *study.Link, primary *group, anchor int) []grading.Need {
+	return o.Needs(u, link, link.Primary.Shots(primary, link.Against), anchor, o.blindS[link.Primary.Relay()])
 }
 
 // listNeeds fills the fitting's needs, and returns the standing current.
 func (o *optimiser) listNeeds(t *task, kind study.Kind) (standingA float64) {
-	f := &o.fitting
-	f.needs = f.needs[:0]
+	o.fitting.needs = o.fitting.needs[:0]
 	for d := range o.Duties[t.unit] {
-		duty := &o.Duties[t.unit][d]
-		if !t.covers(duty) {
-			continue
-		}
-		standingA = max(standingA, duty.Standing[kind].At[t.anchor])
-		for l := range duty.Links {
-			if link := &duty.Links[l]; link.Kind == kind {
-				f.add(o.need(link, t.primary(link.Primary), t.anchor))
-			}
+		if duty := &o.Duties[t.unit][d]; t.covers(duty) {
+			standingA = max(standingA, o.addDuty(t, duty, kind, t.anchor))
 		}
 	}
 	if t.everywhere && o.Running != nil {
@@ -83,14 +107,47 @@ func (o *optimiser) listNeeds(t *task, kind study.Kind) (standingA float64) {
 	return standingA
 }
 
-// add keeps a need unless another asks as much of the same primary.
+func (o *optimiser) addDuty(t *task, duty *study.Duty, kind study.Kind, anchor int) (standingA float64) {
+	for i := range duty.Rides {
+		if ride := &duty.Rides[i]; ride.Kind == kind {
+			n := o.RideNeed(t.unit, ride)
+			if ride.Sympathetic && !t.style.outwait {
+				n.MarginS = math.Inf(1)
+			}
+			o.fitting.add(need{n, ride.Fuse})
+		}
+	}
+	for l := range duty.Links {
+		if link := &duty.Links[l]; link.Kind == kind {
+			o.addLink(t, link, t.primary(link.Primary), anchor)
+		}
+	}
+	return duty.Standing[kind].At[anchor]
+}
+
+func (o *optimiser) addLink(t *task, link *study.Link, primary *group, anchor int) {
+	// The last shot always waits for the fuses.
+	if t.fast && link.Saved && o.Relay(t.unit).FastShots <= len(o.Relay(t.unit).OpenS) {
+		return
+	}
+	needs := o.needs(t.unit, link, primary, anchor)
+	for _, n := range needs {
+		if len(needs) == 1 {
+			o.fitting.add(need{n, link.Primary.Element(primary, link.Against)})
+		} else {
+			o.fitting.add(need{Need: n})
+		}
+	}
+}
+
+// add keeps a need unless another asks as much for the same element.
 func (f *fitting) add(n need) {
-	for i := range f.needs {
-		if other := &f.needs[i]; other.Primary == n.Primary && other.Ratio == n.Ratio {
-			if other.throughA >= n.throughA && other.ExcessA >= n.ExcessA {
+	for i := 0; i < len(f.needs) && n.of != nil; i++ {
+		if other := &f.needs[i]; other.of == n.of && other.Ratio == n.Ratio {
+			if other.UpToA >= n.UpToA && other.ExcessA >= n.ExcessA {
 				return
 			}
-			if other.throughA <= n.throughA && other.ExcessA <= n.ExcessA {
+			if other.UpToA <= n.UpToA && other.ExcessA <= n.ExcessA {
 				*other = n
 				return
 			}
@@ -110,10 +167,12 @@ func (o *optimiser) listPoints(t *task, kind study.Kind, ground *protection.Elem
 				continue
 			}
 		}
-		if kind == study.Phase {
+		if p.pressed {
+			otherS *= 3
+		} else if kind == study.Phase {
 			otherS = min(otherS, ground.Time(p.groundA))
 		}
-		f.points = append(f.points, point{amps: p.amps, weight: p.weight, otherS: otherS})
+		f.points = append(f.points, point{amps: p.amps, weight: p.weight, otherS: otherS, pressed: p.pressed})
 	}
 }
 
@@ -121,6 +180,8 @@ func (o *optimiser) listPoints(t *task, kind study.Kind, ground *protection.Elem
 type weighted struct {
 	amps, groundA, weight float64
 	upstream              bool
+	// pressed marks a current at which a default has been too slow.
+	pressed bool
 }
 
 // setObjectives lists each unit's own faults, and those of its backups that it holds up: the
@@ -137,7 +198,7 @@ func (o *optimiser) setObjectives() {
 			}
 			slices.SortStableFunc(points, func(a, b weighted) int { return cmp.Compare(a.amps, b.amps) })
 			o.objectives[u][kind] = points
-			if len(o.Duties[u]) > 0 && o.Duties[u][0].Transfer == study.Normal {
+			if o.InService(u) {
 				o.passDown(u, kind)
 			}
 		}
@@ -147,7 +208,7 @@ func (o *optimiser) setObjectives() {
 func (o *optimiser) passDown(u study.Unit, kind study.Kind) {
 	var deepest []*study.Link
 	for l := range o.Duties[u][0].Links {
-		if link := &o.Duties[u][0].Links[l]; link.Kind == kind && link.Against == kind && o.height[link.Primary] == o.height[u]-1 {
+		if link := &o.Duties[u][0].Links[l]; link.Kind == kind && link.Against == kind && !link.Turned && o.height[link.Primary] == o.height[u]-1 {
 			deepest = append(deepest, link)
 		}
 	}
@@ -173,25 +234,51 @@ func (o *optimiser) passDown(u study.Unit, kind study.Kind) {
 }
 
 // costOf is a group's operate time over the unit's own faults, in km-seconds.
-func (o *optimiser) costOf(u study.Unit, group *pair) (cost float64) {
-	if u.Reverse() {
+func (o *optimiser) costOf(u study.Unit, g *group) (cost float64) {
+	if u.Reverse() || !o.InService(u) {
 		return 0 // transfers are rare, and the plan is judged in the normal topology
 	}
 	for _, s := range o.Samples[u] {
-		cost += s.Weight * min(o.Part.Grid.Limits.BackupS, group.time(s.Amps))
+		cost += s.Weight * min(o.Part.Grid.Limits.BackupS, g.Phase.Time(s.Amps[study.Phase]), g.Ground.Time(s.Amps[study.Ground]))
 	}
 	return cost
 }
 
-func (p *pair) time(amps [2]float64) float64 {
-	return min(p[study.Phase].Time(amps[study.Phase]), p[study.Ground].Time(amps[study.Ground]))
-}
-
-// late counts the weakest faults that a group clears too late, after being blind for a time.
-func (o *optimiser) late(u study.Unit, group *pair, blindS float64) (count int) {
+// late counts the weakest faults that a group clears too late, after being blind for its time.
+func (o *optimiser) late(u study.Unit, g *group) (count int) {
 	for _, duty := range o.Duties[u] {
 		for i := range duty.Weakest {
-			if weak := &duty.Weakest[i]; group.time(weak.Amps)+blindS > weak.LimitS(&o.Part.Grid.Limits)+grading.ToleranceS {
+			if weak := &duty.Weakest[i]; u.Seconds(g, weak.Amps) > o.limitS(u, weak) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (o *optimiser) limitS(u study.Unit, weak *study.Weak) float64 {
+	return weak.LimitS(&o.Part.Grid.Limits) - o.blindS[u.Relay()] + grading.ToleranceS
+}
+
+func (o *optimiser) holds(u study.Unit, link *study.Link, primary, backup *group, anchor int) bool {
+	return !slices.ContainsFunc(o.needs(u, link, primary, anchor), func(n grading.Need) bool { return !n.Holds(u.Element(backup, link.Kind)) })
+}
+
+// broken counts what a default trips on too soon. That is beyond its type's ranges, or it is fixed.
+func (o *optimiser) broken(u study.Unit, defaults []group) (count int) {
+	for _, duty := range o.Duties[u] {
+		for kind, standing := range duty.Standing {
+			if pickupA := u.Element(&defaults[u], study.Kind(kind)).PickupA; pickupA > 0 && pickupA < study.Security*standing.At[o.Top()]-1e-6 {
+				count++
+			}
+		}
+		for i := range duty.Rides {
+			if ride := &duty.Rides[i]; !new(o.RideNeed(u, ride)).Holds(u.Element(&defaults[u], ride.Kind)) {
+				count++
+			}
+		}
+		for l := range duty.Links {
+			if link := &duty.Links[l]; !o.holds(u, link, &defaults[link.Primary], &defaults[u], o.Top()) {
 				count++
 			}
 		}

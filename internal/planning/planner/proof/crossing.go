@@ -14,20 +14,21 @@ type Crossing struct {
 	BackupFirst, PrimaryFirst *Failure
 }
 
-// Cross checks the defaults of two sets of ladders in every state, each set alone and every
-// pair with one relay from each. The failures are those of either set alone.
-func Cross(s *study.Study, from, to []study.Ladder) (crossings []Crossing, failures []Failure) {
-	p := &Proof{Study: s, ladders: from}
+// Defaults checks the defaults of a set of ladders in every state.
+func Defaults(s *study.Study, ladders []study.Ladder) []Failure {
+	p := &Proof{Study: s, ladders: complete(s, ladders)}
 	p.listPairs()
-	for _, p.ladders = range [...][]study.Ladder{from, to} {
-		for r := range p.ladders {
-			p.checkDefault(r)
-		}
+	for r := range ladders {
+		p.checkDefault(r)
 	}
-	if len(p.Failures) > 0 {
-		return nil, p.Failures
-	}
-	p.ladders = slices.Clone(from)
+	return p.Failures
+}
+
+// Cross checks every pair in every state, with one relay's default from each of two sets of ladders.
+func Cross(s *study.Study, from, to []study.Ladder) (crossings []Crossing) {
+	from, to = complete(s, from), complete(s, to)
+	p := &Proof{Study: s, ladders: slices.Clone(from)}
+	p.listPairs()
 	for _, pair := range slices.Concat(p.pairs...) {
 		c := Crossing{Backup: pair.backup, Primary: pair.primary}
 		c.BackupFirst, c.PrimaryFirst = p.mix(pair, to, from), p.mix(pair, from, to)
@@ -35,7 +36,7 @@ func Cross(s *study.Study, from, to []study.Ladder) (crossings []Crossing, failu
 			crossings = append(crossings, c)
 		}
 	}
-	return crossings, nil
+	return crossings
 }
 
 // mix checks a pair with the backup's default from one set and the primary's from another.

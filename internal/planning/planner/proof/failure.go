@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -11,7 +12,9 @@ import (
 
 // Failure is one thing that could not be proven. Groups count from 1.
 type Failure struct {
+	// Relay is empty for a Line that no relay covers.
 	Relay string `json:"relay"`
+	Line  string `json:"line,omitempty"`
 	Group int    `json:"group"`
 	// Primary is set if the relay does not trail it by enough.
 	Primary      string `json:"primary,omitempty"`
@@ -25,12 +28,17 @@ type Failure struct {
 	// Transfer is the grid's transfer under which it fails, or study.Normal.
 	Transfer int `json:"-"`
 	// Late is set for a fault that is not cleared in time.
-	Late *fault.Fault `json:"-"`
+	Late *study.Weak `json:"-"`
+	// LateS is by how much, and may be +Inf.
+	LateS float64 `json:"-"`
 }
 
 func (f *Failure) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s, group %d, %s", f.Relay, f.Group, f.Problem)
+	if f.Relay != "" {
+		fmt.Fprintf(&text, "%s, group %d, ", f.Relay, f.Group)
+	}
+	text.WriteString(f.Problem)
 	for _, field := range [...][2]string{{"fault", f.Fault}, {"state", f.State}, {"would help", f.Advice}} {
 		if field[1] != "" {
 			fmt.Fprintf(&text, "\n    %s: %s", field[0], field[1])
@@ -58,14 +66,17 @@ func (p *Proof) describe(f fault.Fault) string {
 // failMargin looks for the least margin above the current at which the proof stopped.
 func (p *Proof) failMargin(at setting) {
 	const step = 1.002
-	need, backup := p.need(at), p.element(at.backup, at.backupGroup, at.Kind)
 	throughA := at.Through.At[at.anchor]
-	fromA := p.holdsBelow(at, throughA)
-	leastS, leastA := math.Inf(1), fromA
+	worst := p.tightest(at, throughA)
+	need, backup, fromA := &worst.need, worst.backup.Fastest(), worst.belowA
+	if need.Earlier != nil {
+		backup.Stages, backup.BackstopS = nil, 0
+	}
+	spareS, leastA := math.Inf(1), fromA
 	for amps := fromA; amps < throughA*step; amps *= step {
 		// Where neither has a time, the difference is not a number and is passed over.
-		if marginS := backup.Time(min(amps, throughA)) - (need.Seconds(min(amps, throughA)) - need.MarginS); marginS < leastS {
-			leastS, leastA = marginS, min(amps, throughA)
+		if seconds := backup.Time(min(amps, throughA)) - need.Seconds(min(amps, throughA)); seconds < spareS {
+			spareS, leastA = seconds, min(amps, throughA)
 		}
 	}
 	f := Failure{
@@ -75,18 +86,32 @@ func (p *Proof) failMargin(at setting) {
 	if leastA < throughA {
 		f.Fault = fmt.Sprintf("one beyond %s that gives %.0f A; the most is %.0f A, for %s", f.Primary, leastA, throughA, f.Fault)
 	}
-	primary := fmt.Sprintf("%s, group %d,", f.Primary, f.PrimaryGroup)
+	primary, element := fmt.Sprintf("%s, group %d,", f.Primary, f.PrimaryGroup), at.Kind.String()
+	fast := worst.shot < p.group(at.backup, at.backupGroup).FastShots()
+	if fast {
+		element += fmt.Sprintf(", fast shot %d", worst.shot+1)
+	}
+	if need.Earlier != nil {
+		element += fmt.Sprintf(", over the primary's %d shots, between which it may not reset", len(need.Earlier)+1)
+	}
 	switch {
-	case math.IsInf(leastS, -1):
-		f.Problem = fmt.Sprintf("picks up at %.0f A (%v) when %s may not", leastA, at.Kind, primary)
+	case math.IsInf(spareS, -1):
+		f.Problem = fmt.Sprintf("picks up at %.0f A (%s) when %s may not", leastA, element, primary)
 		f.Advice = fmt.Sprintf("raise its pickup above the primary's by the %.0f A of load and infeed between them", need.ExcessA)
-	case leastS < need.MarginS:
-		f.MarginS = &leastS
-		f.Problem = fmt.Sprintf("trails %s by %.3f s at %.0f A (%v), and needs %.3f s", primary, leastS, leastA, at.Kind, need.MarginS)
+	case spareS < 0:
+		neededS := need.MarginS + (need.Seconds(leastA)-need.MarginS)*(1-cmp.Or(need.Share, 1))
+		f.MarginS = new(neededS + spareS)
+		f.Problem = fmt.Sprintf("trails %s by %.3f s at %.0f A (%s), and needs %.3f s: it operates in %.3f s", primary, *f.MarginS, leastA, element, neededS, backup.Time(leastA))
 		f.Advice = fmt.Sprintf("slow its %v element to %.3f s at that current, or speed up the primary", at.Kind, need.Seconds(leastA))
+		if worst.backup.FlatUpTo != 0 && leastA > worst.backup.FlatAt*min(backup.PickupA, need.Primary.PickupA) {
+			f.Advice += fmt.Sprintf("; curves are taken to go flat anywhere from %g to %g times pickup, unless the type gives flat_at", worst.backup.FlatAt, worst.backup.FlatUpTo)
+		}
 	default:
-		f.Problem = fmt.Sprintf("has a %v stage within %g times the %.0f A at which it must still trail %s", at.Kind, study.Security, fromA, strings.TrimSuffix(primary, ","))
+		f.Problem = fmt.Sprintf("has a stage (%s) within %g times the %.0f A at which it must still trail %s", element, study.Security, fromA, strings.TrimSuffix(primary, ","))
 		f.Advice = fmt.Sprintf("raise that stage's pickup or its delay; %.0f A is always enough", math.Ceil(study.Security*(throughA+1)))
+	}
+	if fast && study.Melts(p.Relay(at.Primary)) && !at.Saved {
+		f.Advice += `; or, if it is meant to open before its fuses, give it fuses = "save"`
 	}
 	p.Failures = append(p.Failures, f)
 }
@@ -101,13 +126,13 @@ func (p *Proof) failReach(u study.Unit, duty *study.Duty, weak *study.Weak, late
 	}
 	group, limitS := p.top(u.Relay()), weak.LimitS(&p.Part.Grid.Limits)
 	f := Failure{
-		Relay: p.Name(u), Group: group + 1, Transfer: duty.Transfer, Late: &weak.Fault,
+		Relay: p.Name(u), Group: group + 1, Transfer: duty.Transfer, Late: weak, LateS: lateS,
 		Fault: fmt.Sprintf("%s, giving as little as %.0f A (phase) and %.0f A (ground)", p.describe(weak.Fault), weak.Amps[0], weak.Amps[1]),
 		State: p.state(duty.Transfer, p.Top()) + ", weakest source",
 	}
 	if math.IsInf(lateS, 1) {
 		f.Problem = fmt.Sprintf("does not see a fault as %s: its pickups are %g A (phase) and %g A (ground)", role,
-			p.element(u, group, study.Phase).PickupA, p.element(u, group, study.Ground).PickupA)
+			p.pickupA(u, group, study.Phase), p.pickupA(u, group, study.Ground))
 		f.Advice = fmt.Sprintf("add a relay nearer the fault, take load or infeed from below this one, or lower limits.%s", ohmKey)
 	} else {
 		f.Problem = fmt.Sprintf("takes %.2f s as %s, and the limit is %g s", limitS+lateS, role, limitS)

@@ -1,16 +1,11 @@
 package proof
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/grading"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
-
-type lease struct{ hold, stagger time.Duration }
 
 // assign finds a relay's group at each anchor. A group that states its anchor must be safe
 // there, and any other must be safe somewhere.
@@ -34,13 +29,14 @@ func (p *Proof) assign(r int) {
 func (p *Proof) usable(r, group, anchor int, report bool) bool {
 	u, usable := study.UnitOf(r, false), true
 	for _, u := range [...]study.Unit{u, u ^ 1} {
-		if len(p.Duties[u]) == 0 || p.Duties[u][0].Transfer != study.Normal {
+		if !p.InService(u) {
 			continue
 		}
 		duty := &p.Duties[u][0]
-		usable = usable && p.secure(u, duty, group, anchor, study.Phase) && p.secure(u, duty, group, anchor, study.Ground)
+		usable = usable && p.secure(u, duty, group, anchor, study.Phase) && p.secure(u, duty, group, anchor, study.Ground) && p.rides(u, duty, group)
 		if report {
 			p.checkStanding(u, duty, group, anchor)
+			p.checkRides(u, duty, group)
 		}
 	}
 	for _, pair := range p.pairs[r] {
@@ -81,21 +77,19 @@ func (p *Proof) time(r int) {
 	for g := range p.top(r) {
 		pickupS = max(pickupS, grading.LongestPickupS(&p.ladders[r][g].Settings))
 	}
-	l := lease{stagger: grading.Stagger(pickupS, study.ChangeTime(p.Relay(u)))}
+	l := grading.NewLease(new(p.Relay(u).Spec()), pickupS)
 	var ordered []*pair
 	for _, pair := range p.pairs[r] {
 		if p.Relay(study.UnitOf(pair.primary, false)).Feeder == p.Relay(u).Feeder && p.top(pair.primary) > 0 && p.relies(pair) {
 			ordered = append(ordered, pair)
 		}
 	}
-	slices.SortStableFunc(ordered, func(a, b *pair) int { return cmp.Compare(p.leases[b.primary].hold, p.leases[a.primary].hold) })
-	l.hold = grading.Hold(l.stagger)
 	for _, pair := range ordered {
-		if hold := grading.Hold(l.stagger, p.leases[pair.primary].hold); hold >= plan.LeastHold {
-			pair.ordered, l.hold = true, hold
+		if shorter := l.Before(p.leases[pair.primary]); shorter.Fits() {
+			pair.ordered, l = true, shorter
 		}
 	}
-	if p.leases[r] = l; l.hold < plan.LeastHold && p.top(r) > 0 {
+	if p.leases[r] = l; !l.Fits() && p.top(r) > 0 {
 		p.Failures = append(p.Failures, Failure{
 			Relay: p.Name(u), Group: p.top(r), Transfer: study.Normal,
 			Problem: "can stay picked up for longer than any lease allows", Advice: "shorten its backstop",

@@ -25,7 +25,7 @@ type Proof struct {
 	pairs [][]*pair
 	// assigned[r][a] is relay r's place in its ladder at anchor a, with no transfer.
 	assigned [][]int
-	leases   []lease
+	leases   []grading.Lease
 }
 
 // pair is two relays, and every link between them in any topology.
@@ -43,19 +43,34 @@ type link struct {
 
 // Prove checks a ladder for each of Part.Relays.
 func Prove(s *study.Study, ladders []study.Ladder) *Proof {
-	p := &Proof{Study: s, ladders: ladders}
+	p := &Proof{Study: s, ladders: complete(s, ladders)}
 	p.listPairs()
 	for r := range ladders {
 		p.checkLadder(r)
 		p.checkDefault(r)
 	}
-	p.assigned, p.leases = make([][]int, len(ladders)), make([]lease, len(ladders))
+	p.assigned, p.leases = make([][]int, len(ladders)), make([]grading.Lease, len(ladders))
 	for _, r := range p.order {
 		p.assign(r)
 		p.time(r)
 	}
 	return p
 }
+
+// complete returns the groups as they behave on their relays.
+func complete(s *study.Study, ladders []study.Ladder) []study.Ladder {
+	completed := make([]study.Ladder, len(ladders))
+	for r, ladder := range ladders {
+		for _, group := range ladder {
+			group.Settings = study.Complete(s.Relay(study.UnitOf(r, false)), group.Settings)
+			completed[r] = append(completed[r], group)
+		}
+	}
+	return completed
+}
+
+// Ladders are those that were judged, as they behave on their relays.
+func (p *Proof) Ladders() []study.Ladder { return p.ladders }
 
 func (p *Proof) listPairs() {
 	p.pairs = make([][]*pair, len(p.ladders))
@@ -90,16 +105,22 @@ func (p *Proof) listPairs() {
 
 func (p *Proof) top(relay int) int { return len(p.ladders[relay]) - 1 }
 
-func (p *Proof) element(u study.Unit, group int, kind study.Kind) *protection.Element {
-	return u.Element(&p.ladders[u.Relay()][group].Settings, kind)
+func (p *Proof) group(u study.Unit, group int) *protection.Settings {
+	return &p.ladders[u.Relay()][group].Settings
 }
 
-// blindS is how long a fault can go unseen because the relay is changing group.
-func (p *Proof) blindS(u study.Unit) float64 {
-	if p.top(u.Relay()) == 0 {
-		return 0
+// pickupA is the lowest pickup of an element in any shot, or 0 if it is off.
+func (p *Proof) pickupA(u study.Unit, group int, kind study.Kind) (amps float64) {
+	for _, e := range u.Shots(p.group(u, group), kind) {
+		if amps == 0 || e.PickupA > 0 && e.PickupA < amps {
+			amps = e.PickupA
+		}
 	}
-	return p.Relay(u).SwitchTime.Seconds()
+	return amps
+}
+
+func (p *Proof) blindS(u study.Unit) float64 {
+	return study.BlindS(p.Relay(u), len(p.ladders[u.Relay()]))
 }
 
 // checkLadder checks what the table's monotony and the leases rest on.
@@ -113,7 +134,14 @@ func (p *Proof) checkLadder(r int) {
 	if relay := p.Relay(u); len(ladder) > 1 && (len(ladder) > relay.Groups || !study.Switches(relay)) {
 		fail(p.top(r), "has more groups than the relay can switch between", "remove groups, or correct the relay in the grid")
 	}
-	if reverse := ladder[0].ReversePhase.PickupA + ladder[0].ReverseGround.PickupA; reverse > 0 && len(p.Duties[u^1]) == 0 {
+	for g := range ladder {
+		if relay := p.Relay(u); relay.Fixed == nil || relay.Type != nil && relay.CTRatio > 0 && !study.Melts(relay) {
+			if err := relay.Takes(&ladder[g].Settings); err != nil {
+				fail(g, "has a setting outside its type: "+err.Error(), "change the setting, or give the relay its true type in the grid")
+			}
+		}
+	}
+	if reverse := ladder[0].ReversePhase.PickupA + ladder[0].ReverseGround.PickupA; reverse > 0 && len(p.Duties[u^1]) == 0 && len(p.Duties[u]) > 0 {
 		fail(0, "has a reverse element, which cannot be graded: no transfer feeds the relay backwards", "turn the element off")
 	}
 	for g := range p.top(r) {
@@ -135,6 +163,7 @@ func (p *Proof) checkDefault(r int) {
 			duty := &p.Duties[u][d]
 			p.checkStanding(u, duty, p.top(r), p.Top())
 			p.checkReach(u, duty)
+			p.checkRides(u, duty, p.top(r))
 		}
 	}
 	for _, pair := range p.pairs[r] {
@@ -144,70 +173,4 @@ func (p *Proof) checkDefault(r int) {
 			}
 		}
 	}
-}
-
-// standingLimitA is the most standing current that an element is secure against.
-func standingLimitA(e *protection.Element) float64 {
-	if e.PickupA <= 0 {
-		return math.MaxInt32
-	}
-	return min(math.MaxInt32, math.Floor(e.PickupA/study.Security+1e-9))
-}
-
-func (p *Proof) secure(u study.Unit, duty *study.Duty, group, anchor int, kind study.Kind) bool {
-	return duty.Standing[kind].At[anchor] <= standingLimitA(p.element(u, group, kind))
-}
-
-func (p *Proof) checkStanding(u study.Unit, duty *study.Duty, group, anchor int) {
-	for _, kind := range study.Kinds() {
-		if amps := duty.Standing[kind].At[anchor]; !p.secure(u, duty, group, anchor, kind) {
-			p.Failures = append(p.Failures, Failure{
-				Relay: p.Name(u), Group: group + 1, Transfer: duty.Transfer, State: p.state(duty.Transfer, anchor),
-				Problem: fmt.Sprintf("has a %v pickup of %g A, but can see %.0f A of load or infeed", kind, p.element(u, group, kind).PickupA, amps),
-				Advice:  fmt.Sprintf("raise the pickup to %.0f A", math.Ceil(study.Security*amps)),
-			})
-		}
-	}
-}
-
-// checkReach reports a duty's latest fault, if it is late.
-func (p *Proof) checkReach(u study.Unit, duty *study.Duty) {
-	var worst *study.Weak
-	worstS, limits := grading.ToleranceS, &p.Part.Grid.Limits
-	for i := range duty.Weakest {
-		weak, seconds := &duty.Weakest[i], math.Inf(1)
-		for _, kind := range study.Kinds() {
-			seconds = min(seconds, p.element(u, p.top(u.Relay()), kind).Time(weak.Amps[kind]))
-		}
-		if lateS := seconds + p.blindS(u) - weak.LimitS(limits); lateS > worstS {
-			worst, worstS = weak, lateS
-		}
-	}
-	if worst != nil {
-		p.failReach(u, duty, worst, worstS)
-	}
-}
-
-// setting is a link with its two relays on given places in their ladders, at an anchor.
-type setting struct {
-	link
-	primaryGroup, backupGroup, anchor int
-}
-
-func (p *Proof) need(at setting) grading.Need {
-	return grading.Need{
-		Primary: p.element(at.Primary, at.primaryGroup, at.Against),
-		Ratio:   at.Ratio, ExcessA: at.Excess.At[at.anchor], MarginS: study.MarginS + p.blindS(at.Primary),
-	}
-}
-
-// holdsBelow is the through current below which the margin holds, looking as far as enoughA.
-func (p *Proof) holdsBelow(at setting, enoughA float64) float64 {
-	need := p.need(at)
-	return need.HoldsBelow(p.element(at.backup, at.backupGroup, at.Kind), study.Security, enoughA)
-}
-
-func (p *Proof) holds(at setting) bool {
-	throughA := at.Through.At[at.anchor]
-	return p.holdsBelow(at, throughA) > throughA
 }

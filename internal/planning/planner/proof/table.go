@@ -21,7 +21,7 @@ func (p *Proof) Fill(zones []*plan.Zone, slots []int) {
 	for r, index := range p.Part.Relays {
 		w := writers[p.Part.Grid.Relays[index].Feeder]
 		relay := &w.zone.Relays[slots[index]]
-		relay.Hold, relay.Stagger = p.leases[r].hold, p.leases[r].stagger
+		relay.Stagger = p.leases[r].Stagger
 		relay.Ladder, relay.Valid = make([]protection.Settings, p.top(r)+1), make([]plan.Conditions, p.top(r)+1)
 		for g := p.top(r); g >= 0; g-- {
 			if relay.Ladder[g] = p.ladders[r][g].Settings; g < p.top(r) {
@@ -39,13 +39,19 @@ func (p *Proof) Fill(zones []*plan.Zone, slots []int) {
 			}
 		}
 	}
+	for _, w := range writers {
+		w.zone.TimeLeases()
+	}
 }
 
-// secureWhile gives the conditions under which a group does not pick up on load or infeed.
+// secureWhile gives the conditions under which a group does not trip with no fault of its own.
 func (p *Proof) secureWhile(w *zoneWriter, r, group int) (conditions plan.Conditions) {
 	for _, u := range [...]study.Unit{study.UnitOf(r, false), study.UnitOf(r, true)} {
 		for d := range p.Duties[u] {
 			duty := &p.Duties[u][d]
+			if duty.Transfer != study.Normal && !p.rides(u, duty, group) {
+				conditions = append(conditions, w.notDuring(duty.Transfer))
+			}
 			for _, kind := range study.Kinds() {
 				switch {
 				case p.secure(u, duty, group, p.Top(), kind):
@@ -53,7 +59,7 @@ func (p *Proof) secureWhile(w *zoneWriter, r, group int) (conditions plan.Condit
 					conditions = append(conditions, w.notDuring(duty.Transfer))
 				default:
 					name := func() string { return fmt.Sprintf("%s %v standing", p.Name(u), kind) }
-					conditions = append(conditions, w.atMost(duty.Standing[kind], standingLimitA(p.element(u, group, kind)), name))
+					conditions = append(conditions, w.atMost(duty.Standing[kind], standingLimitA(p.pickupA(u, group, kind)), name))
 				}
 			}
 		}

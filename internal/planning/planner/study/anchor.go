@@ -21,20 +21,22 @@ type Anchor struct {
 	Caps plan.Envelope
 	// Share is the part of a clear day that is within it and not within the anchor before.
 	Share float64
+	// Changes is how often in a day with some cloud the grid enters or leaves it.
+	Changes float64
 }
 
 // steps follow the sun, which moves most sites together. Wind and batteries stay connected
 // at all hours, so only the first counts on their being off.
 var steps = [...]struct {
-	key, name    string
-	solar, other plan.Level
-	share        float64
+	key, name      string
+	solar, other   plan.Level
+	share, changes float64
 }{
-	{"off", "every site off", 0, 0, 0.01},
-	{"night", "solar sites off, others at nameplate", 0, Levels, 0.49},
-	{"solar-30", "solar sites up to 30%, others at nameplate", 1, Levels, 0.09},
-	{"solar-65", "solar sites up to 65%, others at nameplate", 2, Levels, 0.12},
-	{"nameplate", "every site at nameplate", Levels, Levels, 0.29},
+	{"off", "every site off", 0, 0, 0.01, 0.2},
+	{"night", "solar sites off, others at nameplate", 0, Levels, 0.49, 2},
+	{"solar-30", "solar sites up to 30%, others at nameplate", 1, Levels, 0.09, 3},
+	{"solar-65", "solar sites up to 65%, others at nameplate", 2, Levels, 0.12, 4},
+	{"nameplate", "every site at nameplate", Levels, Levels, 0.29, 0.5},
 }
 
 // AnchorKeys lists the anchors' keys, from the least infeed to the most.
@@ -57,10 +59,10 @@ func NewAnchors(part *grid.Part) []Anchor {
 		}
 		if last := len(anchors) - 1; last >= 0 && slices.Equal(anchors[last].Caps, caps) {
 			anchors[last].Keys, anchors[last].Name = append(anchors[last].Keys, step.key), step.name
-			anchors[last].Share += step.share
+			anchors[last].Share, anchors[last].Changes = anchors[last].Share+step.share, step.changes
 			continue
 		}
-		anchors = append(anchors, Anchor{Keys: []string{step.key}, Name: step.name, Caps: caps, Share: step.share})
+		anchors = append(anchors, Anchor{Keys: []string{step.key}, Name: step.name, Caps: caps, Share: step.share, Changes: step.changes})
 	}
 	return anchors
 }

@@ -58,10 +58,15 @@ func (s *Study) carries(u Unit) bool {
 func (s *Study) Primaries(u Unit) (primaries []Unit) {
 	for _, duty := range s.Duties[u] {
 		for _, link := range duty.Links {
-			if duty.Transfer == Normal && link.Kind == Phase {
+			if duty.Transfer == Normal && link.Kind == Phase && !link.Turned {
 				primaries = append(primaries, link.Primary)
 			}
 		}
 	}
 	return primaries
+}
+
+// InService says whether a unit has a duty in the normal topology. One on a tie has not.
+func (s *Study) InService(u Unit) bool {
+	return len(s.Duties[u]) > 0 && s.Duties[u][0].Transfer == Normal
 }

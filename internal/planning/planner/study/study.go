@@ -3,6 +3,7 @@
 package study
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
@@ -55,9 +56,9 @@ func (u Unit) Relay() int { return int(u / 2) }
 // Reverse says whether the unit looks towards the normal source.
 func (u Unit) Reverse() bool { return u%2 == 1 }
 
-// Element returns the unit's element in a group. A fuse has the same in both directions.
+// Element returns the unit's element in a group. A device that is not directional has no reverse unit.
 func (u Unit) Element(s *protection.Settings, kind Kind) *protection.Element {
-	if u.Reverse() && !s.Fuse {
+	if u.Reverse() {
 		return [2]*protection.Element{&s.ReversePhase, &s.ReverseGround}[kind]
 	}
 	return [2]*protection.Element{&s.Phase, &s.Ground}[kind]
@@ -73,6 +74,15 @@ type Study struct {
 	Zones [][]int
 	// Duties[unit] has one duty for each topology that matters to the unit, the normal one first.
 	Duties [][]Duty
+	// Transfers are those of Part.Transfers that the duties cover.
+	Transfers []int
+	// Reached[transfer][line] has a bit for each type of fault that some duty's Weakest stands for on
+	// that line. Under a transfer it holds only the feeders that the transfer changes.
+	Reached map[int]map[int]Types
+	// Tight sets that of each need, for a topology that has no room for more.
+	Tight bool
+	// Counted says which of Part.Sites the bounds allow for.
+	Counted []bool
 	// Samples[unit] are typical faults in its own section.
 	Samples [][]Sample
 }
@@ -98,6 +108,8 @@ type Duty struct {
 	Transfer int
 	// Standing bounds what each element sees with no fault ahead of it: load, infeed, imbalance.
 	Standing [2]*Bound
+	// Rides are what else it must not trip on.
+	Rides []Ride
 	// Weakest are the faults that it must clear with the least current.
 	Weakest []Weak
 	// Links lead to the primaries that it backs up.
@@ -114,8 +126,47 @@ type Link struct {
 	// The backup sees at most Through, and at most Ratio times the primary's current plus Excess.
 	Through, Excess *Bound
 	Ratio           float64
+	// Turned marks a second link, for the weak faults in which sites turn the primary's current backwards.
+	Turned bool
+	// Saved is set for a fuse that the backup's fast shots need not wait for.
+	Saved bool
 	// Worst is the fault that gives the most current.
 	Worst fault.Fault
+}
+
+// Ride is a current that an element must ride through, at any value up to UpToA.
+type Ride struct {
+	Kind Kind
+	// Cause names it for people.
+	Cause string
+	UpToA float64
+	// Seconds is how long it lasts, and may be +Inf.
+	Seconds float64
+	// Sympathetic marks a fault that is not ahead of the element. It is better not to pick up on that at all.
+	Sympathetic bool
+	// Fuse, if set, is the link that ends it instead. The element sees at most Ratio times the link's current, plus ExcessA.
+	Fuse *protection.Element
+	// Transformer has that link, and the largest fault behind it.
+	Transformer    int
+	Ratio, ExcessA float64
+}
+
+// Types is a set of types of fault.
+type Types uint16
+
+// TypesOf returns the set of the types listed.
+func TypesOf(types ...fault.Type) (set Types) {
+	for _, t := range types {
+		set |= 1 << t
+	}
+	return set
+}
+
+// TypesWith lists the types of fault that some phases can have.
+func TypesWith(phases [3]bool) []fault.Type {
+	return slices.DeleteFunc(fault.Types(), func(t fault.Type) bool {
+		return t.Joins(0) && !phases[0] || t.Joins(1) && !phases[1] || t.Joins(2) && !phases[2]
+	})
 }
 
 // Weak is a fault at the stated resistance, with the least currents that it can give.
@@ -166,6 +217,7 @@ func (w *Weak) LimitS(limits *grid.Limits) float64 {
 // Without returns the study less the duties that some transfers bring.
 func (s *Study) Without(dropped func(transfer int) bool) *Study {
 	less := *s
+	less.Transfers = slices.DeleteFunc(slices.Clone(s.Transfers), dropped)
 	less.Duties = make([][]Duty, len(s.Duties))
 	for u, duties := range s.Duties {
 		for _, duty := range duties {
@@ -180,17 +232,12 @@ func (s *Study) Without(dropped func(transfer int) bool) *Study {
 // Switches says whether a relay may have more than its default. One that cannot go back to
 // the default by itself may not: it would be stuck on a fast group when the sites are freed.
 func Switches(relay *grid.Relay) bool {
-	return relay.Fixed == nil && relay.Gateway != grid.Plain && relay.Groups > 1
+	spec := relay.Spec()
+	return spec.Leasable() && spec.WriteBound > 0 && plan.ShortestLease(spec.WriteBound) <= plan.LongestLease
 }
 
-// ChangeTime is how long a relay takes to be on a new group.
-func ChangeTime(relay *grid.Relay) time.Duration {
-	const gatewayLatency = 100 * time.Millisecond
-	if relay.Gateway != "" {
-		return relay.SwitchTime + gatewayLatency
-	}
-	return relay.SwitchTime
-}
+// Melts says whether a device is a fuse.
+func Melts(relay *grid.Relay) bool { return relay.Fixed != nil && relay.Fixed.IsFuse() }
 
 // Ladder is a relay's groups, the fastest first and the default last.
 type Ladder []Group

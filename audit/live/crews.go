@@ -1,0 +1,170 @@
+package live
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// This file has what a control room does around an order: previews, holds by name, and going on without a relay.
+
+// preview wants the plan's moves listed. The checker sees to it that none is made.
+func (o *operator) preview(ctx context.Context) {
+	o.insist(ctx, spec.Normal)
+	for _, z := range o.plan.Zones {
+		var due, given []string
+		for _, move := range z.Mode(fastTrip).Moves {
+			due = append(due, fmt.Sprint(z.Relays[move.Relay].Name, " ", move.To))
+		}
+		if answer := o.request(diary.Entry{Op: "preview", Path: "GET /zones/" + z.Name + "/mode?mode=" + fastTrip}, ""); answer != nil && len(answer.Zones) == 1 {
+			for _, move := range answer.Zones[0].Moves {
+				given = append(given, fmt.Sprint(move.Relay, " ", move.To))
+			}
+		}
+		slices.Sort(due)
+		slices.Sort(given)
+		o.outcome("preview", slices.Compare(given, due), 0, "%s would move %v, and its plan %v", z.Name, given, due)
+	}
+}
+
+// holdTogether has two crews hold a feeder. Neither's release, nor the loss of every agent, may undo the other's hold.
+func (o *operator) holdTogether(ctx context.Context) {
+	z := o.plan.Zones[0]
+	order := func(op, method, by string) (held bool) {
+		o.try(await(ctx, "an order by "+by, func() bool {
+			answer := o.request(diary.Entry{Op: op, Node: fmt.Sprint("z", z.Index), Path: method + " /zones/" + z.Name + "/hold?by=" + by}, "")
+			held = answer != nil && answer.Held
+			return answer != nil
+		}))
+		return held
+	}
+	// The zone's log has the name, so it passes between the agents.
+	const ada = "Ada-of-the-night-crew"
+	heard := o.network.listen(ada)
+	defer func() { o.outcome("datagrams private", heard(), 0, "datagrams with %q in the clear", ada) }()
+	order("hold", "PUT", ada)
+	order("hold", "PUT", "Bo")
+	// To the checker the feeder is held as before.
+	order("hold", "DELETE", "Cy")
+	o.try(o.inflict(ctx, failure{"kill", "agents", 0}))
+	o.outcome("holds apart", bit(order("hold", "DELETE", ada)), 1, "holds on %s after one of two is released", z.Name)
+	sleep(ctx, o.scale(time.Second))
+	o.outcome("holds apart", bit(order("release", "DELETE", "Bo")), 0, "holds on %s after both are released", z.Name)
+}
+
+// declare gives bypass or reinstate until it succeeds.
+func (o *operator) declare(ctx context.Context, verb string, r *relay, flags ...string) {
+	o.try(await(ctx, "ctl "+verb, func() bool {
+		return o.err != nil || o.byCommand(ctx, diary.Entry{Op: verb, Node: r.name}, append(o.ctl(verb, r.planned.Name, "--wait", "15s"), flags...)...) != nil
+	}))
+}
+
+// bypass goes on without a relay that is cut off, there and back, while the agents fail. The bypass comes off the moment that it may.
+func (o *operator) bypass(ctx context.Context) {
+	z := o.plan.Zones[0]
+	m := z.Mode(fastTrip)
+	// Only a relay that moves can hold a change up.
+	spares := slices.DeleteFunc(slices.Clone(m.Spares), func(i int) bool { return z.Defaults(m)[i] == len(z.Relays[i].Ladder) })
+	for _, last := range []string{spec.Normal, fastTrip}[bit(o.Short):] {
+		r := o.relaysOf(z)[spares[rand.N(len(spares))]]
+		o.try(o.begin("cut", r.name))
+		o.note(diary.Entry{Kind: diary.Fail, Op: "cut", Node: r.name})
+		o.orderMode(z, fastTrip, "1s")
+		o.ran(ctx, outcome{"bypass", 2, z.Relays[0].Name}, o.ctl("bypass", z.Relays[0].Name, "--wait", "15s")...)
+		o.note(diary.Entry{Kind: diary.Bypass, Node: r.name, Value: 1})
+		o.declare(ctx, "bypass", r)
+		o.insist(ctx, fastTrip)
+		o.try(o.inflict(ctx, failure{"kill", "agents", o.scale(time.Second)}))
+		o.insist(ctx, spec.Normal)
+		o.insist(ctx, last)
+		status, _ := o.run(ctx, o.ctl("reinstate", r.planned.Name, "--wait", "500ms")...)
+		o.outcome("bypass", bit(status == 0), 0, "successes in reinstating %s while it is cut off", r.name)
+		o.note(diary.Entry{Kind: diary.Heal, Op: "cut", Node: r.name})
+		o.try(o.end("cut", r.name))
+		o.declare(ctx, "reinstate", r)
+		o.note(diary.Entry{Kind: diary.Bypass, Node: r.name})
+		o.insist(ctx, spec.Normal)
+	}
+}
+
+// loseBypass empties every disk while a relay is out. The relay answers meanwhile, as if it were in service.
+// First the operator names it in beginning the zone, when no node remembers it. Then they forget to, and only relays' nodes do.
+func (o *operator) loseBypass(ctx context.Context) {
+	z, tie := o.plan.Zones[1], o.switches()[0]
+	spares := slices.DeleteFunc(slices.Clone(z.Mode(fastTrip).Spares), func(i int) bool {
+		return slices.Contains(z.Serving(tie.Index).Spares, i) || z.Defaults(z.Mode(fastTrip))[i] == len(z.Relays[i].Ladder)
+	})
+	passes, gateways := o.passes(ctx, z), slices.DeleteFunc(o.targets("everything"), func(node string) bool { return node[0] != 'r' })
+	for _, named := range []bool{true, false} {
+		r := o.relaysOf(z)[spares[rand.N(len(spares))]]
+		o.unplug(r.name)
+		o.orderMode(z, fastTrip, "500ms")
+		o.note(diary.Entry{Kind: diary.Bypass, Node: r.name, Value: 1})
+		o.declare(ctx, "bypass", r)
+		o.insist(ctx, fastTrip)
+		o.boot(r.name)
+		if named {
+			o.unplug(gateways...)
+			o.wipeAll()
+			o.boot(gateways...)
+			o.beginAgain(ctx, fastTrip, "--bypassed", r.planned.Name)
+		} else {
+			o.loseAll(ctx, fastTrip)
+			o.outcome("bypass remembered", bit(o.orderMode(z, spec.Normal, "1s")), 0, "orders that finish before anyone has said whether %s is in service", r.name)
+			o.declare(ctx, "bypass", r)
+		}
+		// With its passes back, in normal, the zone would lease and would supply a transfer.
+		o.passAgain(ctx, passes)
+		o.insist(ctx, spec.Normal)
+		o.try(o.inflict(ctx, failure{"kill", "leaders", 0}))
+		sleep(ctx, o.scale(2*spec.Fallback))
+		o.throw(tie, spec.Open, false)
+		o.outcome("bypass kept", bit(o.ask(tie, spec.Away, "?wait=1s")), 0, "permits for %s while %s is out", tie.Name, r.name)
+		o.restore(ctx, tie)
+		head := o.relaysOf(z)[0].name
+		if !named {
+			o.try(o.begin("cut", head))
+			o.note(diary.Entry{Kind: diary.Fail, Op: "cut", Node: head})
+		}
+		o.declare(ctx, "reinstate", r)
+		o.note(diary.Entry{Kind: diary.Bypass, Node: r.name})
+		if !named {
+			// The head's node has missed that, so the next log hears of a bypass that is over.
+			o.wipeAll()
+			o.note(diary.Entry{Kind: diary.Heal, Op: "cut", Node: head})
+			o.try(o.end("cut", head))
+			o.beginAgain(ctx, spec.Normal)
+			o.declare(ctx, "reinstate", r, "--already")
+		}
+		o.insist(ctx, spec.Normal)
+	}
+}
+
+// passes reads the digests of a zone's relays that have one.
+func (o *operator) passes(ctx context.Context, z *spec.Zone) map[*relay]string {
+	digests := map[*relay]string{}
+	for _, r := range o.relaysOf(z) {
+		o.try(await(ctx, "a reading of "+r.name, func() bool {
+			answer := o.request(diary.Entry{Op: "relay", Path: "GET /relays/" + r.planned.Name}, "")
+			if answer != nil && answer.Pass != "" {
+				digests[r] = answer.Pass
+			}
+			return answer != nil
+		}))
+	}
+	return digests
+}
+
+func (o *operator) passAgain(ctx context.Context, digests map[*relay]string) {
+	for r, digest := range digests {
+		o.note(diary.Entry{Kind: diary.Passed, Node: r.name})
+		o.try(await(ctx, "the pass of "+r.name, func() bool {
+			return o.err != nil || o.byCommand(ctx, diary.Entry{Op: "pass"}, o.ctl("pass", r.planned.Name, digest, "--wait", "15s")...) != nil
+		}))
+	}
+}

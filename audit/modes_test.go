@@ -1,0 +1,101 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/live"
+	"github.com/epochrelay/epochrelay/audit/replay"
+	"github.com/epochrelay/epochrelay/audit/spec"
+	"github.com/epochrelay/epochrelay/audit/verdict"
+)
+
+// timedModes are the checks of modes that a busy machine can break. The whole audit judges them.
+var timedModes = []string{"mode resumes", "stall named", "island followed", "mode recorded", "switch follows"}
+
+func testModes(t *testing.T, b *bench) {
+	p, entries := playShort(t, b, live.Modes, slices.Concat(timed, timedModes))
+	// The forgeries follow on from before any person has been at a relay.
+	entries = entries[:slices.IndexFunc(entries, func(e diary.Entry) bool { return e.Kind == diary.Local })]
+	requireForgeriesFail(t, p, entries, forgedModes(p, entries[len(entries)-1].T), diary.ModeChecks)
+}
+
+// forgedModes gives endings for a good diary that ends in normal.
+func forgedModes(p *spec.Plan, end time.Duration) map[string][]diary.Entry {
+	type entries = []diary.Entry
+	z := p.Zones[0]
+	moves := func(m *spec.Mode) (made entries) {
+		for _, move := range m.Moves {
+			made = append(made, diary.Entry{Kind: diary.Group, Op: "grant", Node: fmt.Sprint("r0.", move.Relay), Value: move.To})
+		}
+		return made
+	}
+	exchange := func(call diary.Entry, body string) entries {
+		call.T, call.Kind, call.ID = time.Minute, diary.Call, -1
+		return entries{call, {Kind: diary.Reply, ID: -1, Code: 200, Body: []byte(body)}}
+	}
+	order := func(name string) entries {
+		return exchange(diary.Entry{Op: "mode", Node: "z0", Says: name}, `{"zones":[{"zone":"F1"}]}`)
+	}
+	fast, island := moves(z.Mode("fast-trip")), z.Mode("F1.island")
+	backwards := slices.Clone(fast)
+	slices.Reverse(backwards)
+	endings := map[string]entries{
+		"mode order: backwards":        backwards,
+		"mode order: closed early":     {{Kind: diary.Moved, Node: fmt.Sprint("s", island.Switch), Value: spec.Away}},
+		"mode order: not isolated":     moves(island),
+		"mode order: bypass off early": slices.Concat(entries{{Kind: diary.Bypass, Node: fast[0].Node, Value: 1}}, fast[1:], entries{{Kind: diary.Bypass, Node: fast[0].Node}}),
+		"mode finished":                order("fast-trip"),
+		"mode finished: not all":       slices.Concat(fast, exchange(diary.Entry{Op: "mode", Says: "fast-trip"}, `{"zones":[{"zone":"F1"}]}`)),
+		"mode kept":                    append(order(spec.Normal), fast[0]),
+		"mode shown":                   exchange(diary.Entry{Op: "zone"}, `{"name":"F1","state":"live","mode":"fast-trip"}`),
+		"mode recorded":                exchange(diary.Entry{Op: "record", Node: "r0.0", Value: int((end + time.Second).Milliseconds())}, `{"mode":"fast-trip"}`),
+		"begins above":                 exchange(diary.Entry{Op: "begin"}, `{"zones":[{"zone":"F1","begun":true,"epoch":9}]}`),
+		"P8 refuses":                   {{Kind: diary.Ran, Op: "P8 refuses", Code: 1}},
+	}
+	// The second feeder has a relay with a lease, and its transfers are not proven without this one.
+	out := append(entries{{Kind: diary.Bypass, Node: "r1.6", Value: 1}}, exchange(diary.Entry{Op: "bypass", Node: "r1.6"}, "{}")...)
+	out = append(out, diary.Entry{Kind: diary.Lost})
+	supplying := p.Zones[1].Mode("F1-to-F2").Moves[0]
+	endings["bypass kept: leased"] = slices.Concat(out, entries{{Kind: diary.Group, Node: "r1.4", Value: 1}})
+	endings["bypass kept: not proven"] = slices.Concat(out, entries{{Kind: diary.Group, Node: fmt.Sprint("r1.", supplying.Relay), Value: supplying.To}})
+	endings["bypass shown"] = slices.Concat(out, exchange(diary.Entry{Op: "zone"}, `{"name":"F2","state":"live","mode":"normal"}`))
+	return withOutcomes(endings, "mode resumes", "stall named", "busy refused", "island followed", "bypass", "bypass remembered", "preview", "holds apart", "datagrams private")
+}
+
+func testSwitchgear(t *testing.T, b *bench) {
+	p, good := playShort(t, b, live.Switchgear, slices.Concat(timed, timedModes))
+	type entries = []diary.Entry
+	tie := fmt.Sprint("s", p.Zones[0].Mode("F1-to-F2").Switch)
+	act := func(kind string, value int) diary.Entry {
+		return diary.Entry{T: time.Second, Kind: kind, Node: tie, Value: value}
+	}
+	asked, closed := act(diary.Requested, 1), act(diary.Driven, spec.Away)
+	requireForgeriesFail(t, p, good, withOutcomes(map[string]entries{
+		"mode order":                 {asked, act(diary.Moved, spec.Away)},
+		"switch permit: no request":  {asked, act(diary.Requested, 0), act(diary.Arrived, spec.Home), closed},
+		"switch permit: no majority": {{Kind: diary.Fail, Op: "kill", Node: "a0.0"}, {Kind: diary.Fail, Op: "kill", Node: "a0.1"}, asked, closed},
+		"switch steps":               {asked, closed},
+		"switch told":                {{T: time.Second, Kind: diary.Call, ID: -1, Op: "transfer", Node: tie}, {Kind: diary.Reply, ID: -1, Code: 200, Body: []byte("{}")}},
+	}, "permit logged", "switch follows", "switch left alone", "busy refused", "island followed"), diary.SwitchgearChecks)
+}
+
+// testLateOrders has every move take 600 ms more.
+func testLateOrders(t *testing.T, dir, stream string) {
+	run, err := replay.Open(dir)
+	require.NoError(t, err)
+	sheet := new(verdict.Sheet)
+	require.NoError(t, run.Stream(0, strings.NewReader(restamp(t, stream, func(r *stamped) {
+		if r.is("active") && r.at > time.Second {
+			r.at += 600 * time.Millisecond
+		}
+	})), sheet))
+	replay.Conclude(sheet)
+	require.Contains(t, sheet.Failed(), "P4 500 ms, modes")
+}

@@ -1,0 +1,142 @@
+package replay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// This file checks changes of mode by where the devices and the switches stand.
+
+// logged is what an epoch says of modes.
+type logged struct {
+	Serves string
+	Away   bool
+}
+
+type modes struct {
+	// log is that of the epoch logEpoch, the newest.
+	log      logged
+	logEpoch uint64
+	// order is the last that was given and not refused, at orderedAt. late are the relays that have yet to follow it.
+	order, before string
+	orderedAt     time.Duration
+	late          []*relay
+	disorder      string
+}
+
+const followOrder = "ms to follow an order, calm zones"
+
+func (z *zone) follow(c *certificate) {
+	if c.Epoch > z.logEpoch {
+		z.log, z.logEpoch = c.Modes, c.Epoch
+	}
+}
+
+// groups gives what each relay is on, or will start on.
+func (z *zone) groups() []int {
+	groups := make([]int, len(z.relays))
+	for i, r := range z.relays {
+		switch groups[i] = r.group; {
+		case r.chosen, r.bypassed:
+			groups[i] = spec.Anywhere
+		case r.group == 0 || r.local:
+			groups[i] = r.Fallback(r.kept)
+		}
+	}
+	return groups
+}
+
+func (p *part) takeOrder(z *zone, r *record) {
+	switch {
+	case r.K == "begun":
+		p.forget(z)
+	case r.K == "ordered":
+		p.giveUp(z)
+		z.order, z.before, z.orderedAt, z.late = r.Text, z.order, p.now, nil
+		// An order for normal does not end a restoration or an island, so it makes no move due there.
+		if m := z.Mode(r.Text); m != nil && (r.Text != spec.Normal || z.log.Serves == "") {
+			due := z.Defaults(m)
+			z.late = slices.DeleteFunc(slices.Clone(z.relays), func(r *relay) bool { return r.Fallback(r.kept) == due[r.index] })
+		}
+	case r.N == "":
+		z.order, z.late = z.before, nil
+	}
+}
+
+// forget lets a zone whose log is lost start a new one. Its epochs must still rise.
+func (p *part) forget(z *zone) {
+	if p.begun {
+		z.order, z.late = "", nil
+		clear(z.held)
+	}
+}
+
+func (p *part) judgeMode(z *zone) {
+	if len(z.Modes) == 0 {
+		return
+	}
+	disorder := z.Disorder(z.groups(), func(index int) int {
+		if s := p.siteByIndex[index]; !s.byHand {
+			return s.stands
+		}
+		return spec.Open
+	})
+	if disorder == "" || z.disorder == "" {
+		p.check("mode order", disorder == "", "%s", disorder)
+	}
+	z.disorder = disorder
+	if m := z.Mode(z.order); m != nil {
+		due := z.Defaults(m)
+		z.late = slices.DeleteFunc(z.late, func(r *relay) bool {
+			arrived := r.Fallback(r.kept) == due[r.index]
+			if arrived {
+				p.noteFollowing(z)
+			}
+			return arrived
+		})
+	}
+}
+
+// giveUp counts the moves that are late and will now never be made.
+func (p *part) giveUp(z *zone) {
+	for range z.late {
+		if p.now-z.orderedAt > spec.Follow {
+			p.noteFollowing(z)
+		}
+	}
+}
+
+func (p *part) noteFollowing(z *zone) {
+	if p.calm(z, z.orderedAt-spec.Fallback) && z.faultAt < z.orderedAt-p.lag {
+		p.sheet.Note(followOrder, 1000*(p.now-z.orderedAt).Seconds())
+	}
+}
+
+// judgePermit wants a switch's permit in the log of each of its zones before it closes.
+func (p *part) judgePermit(s *site, r *record) {
+	for _, z := range s.zones {
+		if r.Position == spec.Away && !r.ByHand {
+			p.after(1, func() {
+				p.check("switch permit", z.log.Serves == s.name && z.log.Away && s.Refused == "", "%s closes, and epoch %d of %s has %+v", s.name, z.logEpoch, z.Name, z.log)
+			})
+		}
+	}
+}
+
+// judgeFinish wants a calm zone to be in the mode that its switches or its last order call for.
+func (p *part) judgeFinish(z *zone) {
+	m := z.Mode(z.order)
+	for _, s := range z.sites {
+		if s.Control == spec.Switched && (s.stands == spec.Open || p.now-s.movedAt < spec.Patience) {
+			return
+		} else if s.Control == spec.Switched && s.stands == spec.Away {
+			m = z.Serving(s.Index)
+		}
+	}
+	groups := z.groups()
+	if m != nil && z.log.Serves == "" == (m.Kind == "order") && p.calm(z, p.now-spec.Patience) && p.now-z.orderedAt > spec.Patience && !slices.Contains(groups, spec.Anywhere) {
+		p.check("mode reached", z.In(m, groups), "%s is on %v, and not in %s", z.Name, groups, m.Name)
+	}
+}

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
+)
+
+var (
+	otherProgram = flag.String("linear.program", "", "deploy this `executable`, such as an earlier release")
+	otherExample = flag.String("linear.example", "../../examples/five-machines", "the `folder` with that program's five-machine example")
+)
+
+// never is the delay of a link that is cut.
+const never = time.Hour
+
+// deployment is the five-machine example's agents, sites and API as processes. Each datagram goes
+// through the test, which can delay or drop it.
+type deployment struct {
+	t          *testing.T
+	dir        string
+	url, token string
+	client     http.Client
+	configs    map[string]string
+	running    map[string]*exec.Cmd
+	mu         sync.Mutex
+	delays     map[[2]string]time.Duration
+}
+
+func (d *deployment) command(args ...string) *exec.Cmd {
+	self, err := os.Executable()
+	require.NoError(d.t, err)
+	cmd := exec.CommandContext(d.t.Context(), cmp.Or(*otherProgram, self), args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+func deployExample(t *testing.T) *deployment {
+	d := &deployment{
+		t: t, dir: t.TempDir(), configs: map[string]string{}, running: map[string]*exec.Cmd{}, delays: map[[2]string]time.Duration{},
+		client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}, Timeout: time.Minute},
+	}
+	hosts := hosttest.Subnet(t)
+	d.url = "http://" + hosts + "1:6470"
+	text, err := os.ReadFile(filepath.Join(*otherExample, "inventory.toml"))
+	require.NoError(t, err)
+	inventory := write(t, "inventory.toml", strings.NewReplacer("127.0.1.", hosts, "[api]", "[api]\nlisten = '"+hosts+"1:6470'").Replace(string(text)))
+	grid, site := filepath.Join(*otherExample, "grid.toml"), filepath.Join(d.dir, "site")
+	for _, args := range [][]string{
+		{"plan", grid, "--out", filepath.Join(d.dir, "plan")},
+		{"deploy", filepath.Join(d.dir, "plan", "plan.jsonl.gz"), "--grid", grid, "--inventory", inventory, "--out", site},
+	} {
+		output, err := d.command(args...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	text, err = os.ReadFile(filepath.Join(site, "machines", "control", "operate.token"))
+	require.NoError(t, err)
+	d.token = strings.TrimSpace(string(text))
+	configs, _ := filepath.Glob(filepath.Join(site, "machines", "*", "[aso][0-9]*.json"))
+	for _, path := range configs {
+		name := strings.TrimSuffix(filepath.Base(path), ".json")
+		d.configs[name] = path
+		d.interpose(name, path)
+	}
+	for name := range d.configs {
+		d.start(name)
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the API does not answer")
+		if _, ok := d.call("GET", "utility", ""); ok {
+			break
+		}
+	}
+	d.call("PUT", "begin?wait=30s", `{"all": true}`)
+	return d
+}
+
+// interpose points a node at a socket of the test's for each of its peers.
+func (d *deployment) interpose(name, path string) {
+	text, err := os.ReadFile(path)
+	require.NoError(d.t, err)
+	var config struct {
+		Peers []struct{ Node, Address string }
+	}
+	require.NoError(d.t, json.Unmarshal(text, &config))
+	for _, peer := range config.Peers {
+		if strings.HasPrefix(peer.Node, "r") {
+			continue
+		}
+		to, err := net.ResolveUDPAddr("udp", peer.Address)
+		require.NoError(d.t, err)
+		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		require.NoError(d.t, err)
+		d.t.Cleanup(func() { _ = socket.Close() })
+		text = bytes.Replace(text, fmt.Appendf(nil, "%q", peer.Address), fmt.Appendf(nil, "%q", socket.LocalAddr()), 1)
+		go d.forward(socket, to, [2]string{name, peer.Node})
+	}
+	require.NoError(d.t, os.WriteFile(path, text, 0o600))
+}
+
+func (d *deployment) forward(socket *net.UDPConn, to *net.UDPAddr, link [2]string) {
+	for buffer := make([]byte, 2048); ; {
+		n, err := socket.Read(buffer)
+		if err != nil {
+			return
+		}
+		d.mu.Lock()
+		delay := d.delays[link]
+		d.mu.Unlock()
+		datagram := bytes.Clone(buffer[:n])
+		if send := func() { _, _ = socket.WriteToUDP(datagram, to) }; delay == 0 {
+			send()
+		} else if delay < never {
+			time.AfterFunc(delay, send)
+		}
+	}
+}
+
+// delay sets that of the links between two groups of nodes, both ways.
+func (d *deployment) delay(delay time.Duration, these, those []string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, a := range these {
+		for _, b := range those {
+			d.delays[[2]string{a, b}], d.delays[[2]string{b, a}] = delay, delay
+		}
+	}
+}
+
+func (d *deployment) heal() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	clear(d.delays)
+}
+
+func (d *deployment) start(name string) {
+	args := map[byte][]string{'a': {"agent", "--data", filepath.Join(d.dir, name)}, 's': {"site"}, 'o': {"api"}}[name[0]]
+	cmd := d.command(append(args, d.configs[name])...)
+	require.NoError(d.t, cmd.Start())
+	d.running[name] = cmd
+	d.t.Cleanup(func() { _ = cmd.Wait() })
+}
+
+func (d *deployment) signal(signal syscall.Signal, names ...string) {
+	for _, name := range names {
+		require.NoError(d.t, d.running[name].Process.Signal(signal))
+	}
+}

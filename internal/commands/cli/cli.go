@@ -1,0 +1,89 @@
+// Package cli is what the two programs share: their exit statuses, and the commands that run a node.
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+)
+
+// Exit statuses.
+const (
+	ExitBroken   = 1 // a promise was broken, or a proof failed
+	ExitBadInput = 2
+	ExitFailed   = 3 // the run itself failed
+)
+
+// statusError gives an error its exit status. Any other error is bad input, unless it is the disk's.
+type statusError struct {
+	status int
+	error
+}
+
+func (e statusError) Unwrap() error { return e.error }
+
+// Broken marks err as a broken promise or a failed proof.
+func Broken(err error) error { return statusError{ExitBroken, err} }
+
+// Failed marks err, if there is one, as a failure of the run itself.
+func Failed(err error) error {
+	if err == nil {
+		return nil
+	}
+	return statusError{ExitFailed, err}
+}
+
+// Main runs a program's command line and returns the exit status.
+func Main(root *cobra.Command, args []string, stdout, stderr io.Writer) int {
+	root.Version, root.SilenceUsage, root.SilenceErrors = version(), true, true
+	root.SetArgs(args)
+	out := &watchedWriter{to: stdout}
+	root.SetOut(out)
+	root.SetErr(stderr)
+	defer files.ProtectInputs()()
+	err := root.Execute()
+	if lost := out.err.Load(); lost != nil && (err == nil || errors.Is(err, *lost)) {
+		err = Failed(*lost)
+	} else if lost != nil {
+		err = errors.Join(err, *lost)
+	}
+	if err == nil {
+		return 0
+	}
+	_, _ = fmt.Fprintln(stderr, root.Name()+":", err)
+	if known, ok := errors.AsType[statusError](err); ok && !errors.Is(err, files.ErrInput) {
+		return known.status
+	}
+	for _, cause := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EIO, files.ErrBusy} {
+		if errors.Is(err, cause) {
+			return ExitFailed
+		}
+	}
+	return ExitBadInput
+}
+
+// watchedWriter keeps the first failure to print, so that no command need check for one.
+type watchedWriter struct {
+	to  io.Writer
+	err atomic.Pointer[error]
+}
+
+func (w *watchedWriter) Write(text []byte) (int, error) {
+	n, err := w.to.Write(text)
+	if err != nil {
+		w.err.CompareAndSwap(nil, &err)
+	}
+	return n, err
+}
+
+func version() string {
+	info, _ := debug.ReadBuildInfo()
+	return info.Main.Version
+}

@@ -1,0 +1,51 @@
+package commands
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+)
+
+// proposalJudge lets the importer try its proposals on the planner.
+type proposalJudge struct{}
+
+func (judge proposalJudge) Try(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap) {
+	// Switching the shunts only adds to what must be met. Where it takes many times as long, most tries are cheaper to fail without it.
+	const fewSwitchings = 2
+	if slices.ContainsFunc(g.Parts(), func(p *grid.Part) bool { return len(p.Switchings()) > fewSwitchings }) {
+		still := *g
+		still.Shunts = slices.Clone(g.Shunts)
+		for i := range still.Shunts {
+			still.Shunts[i].Switched = false
+		}
+		if planned, gaps = judge.Try(&still, persist); !planned {
+			return false, gaps
+		}
+	}
+	// The search that follows a hasty fit takes ten times as long, which only a small grid can afford.
+	const smallLines, nearly = 500, 1.1
+	hopeless, failures, err := planner.Try(g, len(g.Lines) > smallLines && !persist)
+	for _, gap := range hopeless {
+		gaps = append(gaps, importer.Gap{Relay: gap.Relay, Line: gap.Line, Ground: gap.Ground, Short: gap.PickupA / gap.FaultA})
+	}
+	for _, failure := range failures {
+		relay := slices.IndexFunc(g.Relays, func(r grid.Relay) bool { return r.Name == failure.Relay })
+		if late := failure.Late; late != nil && relay >= 0 {
+			gaps = append(gaps, importer.Gap{Relay: relay, Line: late.Fault.Line, Ground: late.Fault.Type.Grounded(), Short: nearly, LateS: failure.LateS})
+		}
+	}
+	return err == nil && len(hopeless)+len(failures) == 0, gaps
+}
+
+func (proposalJudge) Mend(g *grid.Grid, given map[int]bool) ([]grid.Relay, bool) {
+	changes, found := planner.Remedy(g, func(c planner.Change) bool {
+		isGiven := slices.ContainsFunc(g.Relays, func(r grid.Relay) bool { return r.Name == c.Relay && given[r.Line] })
+		return c.Kind == planner.AddRelay || c.Kind == planner.AcceptNoBackup || c.Kind == planner.RemoveRelay && !isGiven
+	})
+	for _, change := range changes {
+		change.Apply(g)
+	}
+	return g.Relays, found
+}

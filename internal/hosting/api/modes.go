@@ -1,0 +1,126 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// zonesNamed returns some zones in the plan's order, once each. It is nil for no names.
+func (s *Server) zonesNamed(names []string) (zones []int, err error) {
+	for _, name := range names {
+		zone, err := s.Client.FindZone(name)
+		if err != nil {
+			return nil, err
+		}
+		zones = append(zones, zone)
+	}
+	slices.Sort(zones)
+	return slices.Compact(zones), nil
+}
+
+// Beginning is the body that begins zones: those named, or all.
+type Beginning struct {
+	Zones []string `json:"zones,omitempty"`
+	All   bool     `json:"all,omitempty"`
+	// Mode is the one that the operator confirms, in each zone that has it.
+	Mode string `json:"mode,omitempty"`
+	// Bypassed names every relay of those zones that is bypassed.
+	Bypassed []string `json:"bypassed,omitempty"`
+}
+
+func (s *Server) begin(c *call) (any, error) {
+	var body Beginning
+	if err := c.decode(&body); err != nil {
+		return nil, err
+	}
+	if body.All == (len(body.Zones) > 0) {
+		return nil, control.Refuse(badRequest, "give either zones, a list of names, or all: true")
+	}
+	zones, err := s.zonesNamed(body.Zones)
+	if err != nil {
+		return nil, err
+	}
+	bypassed := make([]node.ID, len(body.Bypassed))
+	for i, name := range body.Bypassed {
+		if bypassed[i], err = s.Client.FindRelay(name); err != nil {
+			return nil, err
+		}
+	}
+	return s.Client.Begin(c, zones, body.Mode, bypassed...)
+}
+
+// Mode is the body that orders a mode. Without Zones, /v1/mode orders every feeder that has it.
+type Mode struct {
+	Mode  string   `json:"mode"`
+	Zones []string `json:"zones,omitzero"`
+}
+
+// chosen reads the mode and the zones of an order or its preview. One in the path comes first.
+func (s *Server) chosen(c *call) (mode string, zones []int, err error) {
+	body := Mode{Mode: c.query.Get("mode"), Zones: c.query["zone"]}
+	if !c.query.Has("mode") && len(c.body) > 0 {
+		err = c.decode(&body)
+	}
+	switch {
+	case err != nil:
+		return "", nil, err
+	case body.Mode == "":
+		return "", nil, control.Refuse(badRequest, "mode is missing")
+	case c.name != "" && body.Zones != nil:
+		return "", nil, control.Refuse(badRequest, "the path names the zone; /v1/mode takes a list of them")
+	case c.name != "":
+		body.Zones = []string{c.name}
+	case body.Zones != nil && len(body.Zones) == 0:
+		return "", nil, control.Refuse(badRequest, "zones is empty; leave it out to order every feeder")
+	}
+	zones, err = s.zonesNamed(body.Zones)
+	return body.Mode, zones, err
+}
+
+func (s *Server) orderMode(c *call) (any, error) {
+	mode, zones, err := s.chosen(c)
+	if err != nil {
+		return nil, err
+	}
+	return s.Client.OrderMode(c, mode, zones, c.author)
+}
+
+func (s *Server) preview(c *call) (any, error) {
+	mode, zones, err := s.chosen(c)
+	if err != nil {
+		return nil, err
+	}
+	return s.Client.Preview(c, mode, zones)
+}
+
+func (s *Server) transfer(c *call, site int) (any, error) {
+	already, err := c.flag("already")
+	if err != nil {
+		return nil, err
+	}
+	return s.Client.Transfer(c, site, already, c.author)
+}
+
+func (s *Server) withdraw(c *call, site int) (any, error) {
+	already, err := c.flag("already")
+	if err != nil {
+		return nil, err
+	}
+	return s.Client.Withdraw(c, site, already, c.author)
+}
+
+func (s *Server) bypass(c *call, relay node.ID) (any, error) {
+	return s.Client.Bypass(c, relay, c.author)
+}
+
+func (s *Server) reinstate(c *call, relay node.ID) (any, error) {
+	already, err := c.flag("already")
+	if err != nil {
+		return nil, err
+	} else if already {
+		return s.Client.InService(c, relay, c.author)
+	}
+	return s.Client.Reinstate(c, relay, c.author)
+}

@@ -1,0 +1,81 @@
+package api_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+var recordedEvery = flag.Duration("record.every", 5*time.Minute, "how often a relay moves in the record of 90 days")
+
+// One agent has led for 90 days, and the others have copies. The second relay moves again and again, and the others never.
+func TestAHundredClientsQueryNinetyDaysAtOnce(t *testing.T) {
+	c := deployed(t, nil)
+	first, every := time.Now().UTC().Truncate(24*time.Hour).AddDate(0, 0, -90), *recordedEvery
+	groupAt := func(r int, at time.Time) int { return 1 + one(r == 1)*int(at.Sub(first)/every%3) }
+	folders := []string{"a0.0/record", "a0.1/record/copies/a0.0", "a0.2/record/copies/a0.0"}
+	for day := first; day.Before(first.AddDate(0, 0, 90)); day = day.AddDate(0, 0, 1) {
+		var text bytes.Buffer
+		line := func(at time.Time, format string, args ...any) {
+			fmt.Fprintf(&text, `{"at":%q,"term":2,%s}`+"\n", at.Format(time.RFC3339Nano), fmt.Sprintf(format, args...))
+		}
+		line(day, `"header":{"version":1,"zone":0}`)
+		for at := day; at.Before(day.AddDate(0, 0, 1)); at = at.Add(every) {
+			epoch, signature := 1+at.Sub(first)/every, strings.Repeat("ab", 64)
+			line(at, `"certified":{"plan":%q,"epoch":%d,"term":2,"leader":0,"entry":%[1]q,"groups":[1,%[3]d,1,1,1],"signatures":{"0":%[4]q,"1":%[4]q}}`,
+				signature[:64], epoch, groupAt(1, at), signature)
+			for r := range 5 {
+				if r == 1 || at.Equal(day) {
+					line(at, `"confirmed":{"relay":%d,"group":%d,"epoch":%d,"since":%q,"from":%[4]q,"until":%[4]q}`, r, groupAt(r, at), epoch, at.Format(time.RFC3339))
+				}
+			}
+			line(at.Add(every-1), `"heard":{"until":%q}`, at.Add(every-1).Format(time.RFC3339Nano))
+		}
+		for i, folder := range folders {
+			path := filepath.Join(c.data, folder, day.Format("2006-01-02.jsonl"))
+			require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+			if i == 0 {
+				require.NoError(t, os.WriteFile(path, text.Bytes(), 0o600))
+			} else {
+				require.NoError(t, os.Link(filepath.Join(c.data, folders[0], filepath.Base(path)), path))
+			}
+		}
+		if day.Equal(first) {
+			t.Logf("a day has %.1f MB", float64(text.Len())/1e6)
+		}
+	}
+	for _, id := range append(c.agents(), node.Operator(0)) {
+		c.start(id)
+	}
+	var clients sync.WaitGroup
+	took := make([]time.Duration, 100)
+	for i := range took {
+		clients.Go(func() {
+			for range 3 {
+				r, at, start := rand.IntN(5), first.Add(rand.N(90*24*time.Hour)), time.Now()
+				stay := decoded[record.Stay](c, "GET", fmt.Sprint("/v1/relays/", url.PathEscape(c.plan.Zones[0].Relays[r].Name), "/record?wait=30s&at=", at.Format(time.RFC3339Nano)), "")
+				assert.Equal(t, []any{groupAt(r, at), "", true}, []any{int(stay.Group), stay.Doubt, stay.Certificate != nil}, "relay %d at %v", r, at)
+				took[i] = max(took[i], time.Since(start))
+			}
+		})
+	}
+	clients.Wait()
+	t.Logf("the longest answer took %v", slices.Max(took))
+}
+
+func one(set bool) int { return map[bool]int{true: 1}[set] }

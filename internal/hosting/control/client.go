@@ -1,0 +1,177 @@
+// Package control is the control room's client: it watches every zone through an operator node, and
+// carries operators' orders to sites and agents. It keeps nothing that it cannot ask for again.
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+const (
+	// Each leader is asked once a round. A round has slots, so that the answers do not come at once.
+	slotTime = 10 * time.Millisecond
+	slots    = 30
+	// followerRounds is how many rounds pass between questions to the agents that do not lead.
+	followerRounds = 4
+	// staleAfter is how long a leader may go unheard before its zone's picture is stale.
+	staleAfter = 1500 * time.Millisecond
+	// absentAfter is the same for any agent's health.
+	absentAfter = 4 * time.Second
+)
+
+// Client is a node.Machine. Its other methods may be called from any goroutine.
+type Client struct {
+	// Plan is numbered as the nodes are, which need not be as Grid is.
+	Plan   *plan.Plan
+	Grid   *grid.Grid
+	Events *Log
+
+	names
+	// fed has the feeders of each transfer and island.
+	fed      map[Thing][]int
+	node     *service.Node
+	operator *operator.Operator
+	started  time.Time
+	slot     int
+	slotAt   node.Time
+
+	// mu also guards the operator's numbers.
+	mu    sync.Mutex
+	zones []*zone
+	// urgent are the zones that readers wait for. budget is how many more may be asked in this slot.
+	urgent []*zone
+	budget int
+}
+
+// New returns a client that has heard nothing yet. The plan must fit the grid.
+func New(n *service.Node, g *grid.Grid, p *plan.Plan) *Client {
+	fed := feedersOf(g, p)
+	p = n.Config.Roster.Number(p)
+	d := &Client{fed: fed, Plan: p, Grid: g, Events: newLog(len(p.Zones)), names: newNames(p), node: n, started: time.Now()}
+	d.operator = operator.New(n.Setup, d.observe)
+	for _, planned := range p.Zones {
+		d.zones = append(d.zones, newZone(planned, d.Events, time.Now()))
+	}
+	n.Observe(func(event node.Event) {
+		if e, ok := event.(node.Refused); ok && e.Peer.Role() == node.RoleAgent {
+			d.Note(e.Peer.Zone(), "refused", "agent "+e.Peer.String()+" is refused: "+e.Reason)
+		}
+	})
+	return d
+}
+
+// Receive implements node.Machine.
+func (d *Client) Receive(now node.Time, datagram []byte) { d.operator.Receive(now, datagram) }
+
+// Step implements node.Machine.
+func (d *Client) Step(now node.Time) node.Time {
+	d.mu.Lock()
+	if now >= d.slotAt {
+		// A client that was held up catches up by a few slots at a time.
+		d.slotAt = max(d.slotAt, now-slots/3*slotTime) + slotTime
+		d.poll(now)
+	}
+	d.hurry(now)
+	d.mu.Unlock()
+	return min(d.slotAt, d.operator.Step(now))
+}
+
+func (d *Client) poll(now node.Time) {
+	wall, round := time.Now(), d.slot/slots
+	for i := d.slot % slots; i < len(d.zones); i += slots {
+		z := d.zones[i]
+		z.age(wall)
+		everyone := (round+i/slots)%followerRounds == 0 || wall.Sub(z.heard) > 2*slots*slotTime
+		if everyone || wall.Sub(z.heard) > slots*slotTime/2 { // or else a reader has just asked
+			d.look(now, z, everyone, false)
+		}
+	}
+	d.slot, d.budget = d.slot+1, hurriedPerSlot
+}
+
+// look asks a zone's leader, or all of its agents, for a view, and returns the question's number.
+func (d *Client) look(now node.Time, z *zone, everyone, hurry bool) uint64 {
+	ask := new(wire.Ask)
+	d.asReading(z, ask, hurry)
+	for a, id := range z.ids {
+		if everyone || z.view == nil || z.stale || a == z.view.Certificate.Leader {
+			d.operator.Send(now, id, ask)
+		}
+	}
+	return ask.Read
+}
+
+// asReading has a question answered with a view that a majority has confirmed, and the moves that are new.
+func (d *Client) asReading(z *zone, ask *wire.Ask, hurry bool) {
+	if ask.Read, ask.Hurry = d.operator.Next(), hurry; z.view != nil {
+		ask.Term, ask.Moved = z.view.Term, z.view.Moved
+	}
+}
+
+func (d *Client) observe(from node.ID, delay time.Duration, body codec.Value) {
+	if view, ok := body.(*wire.View); ok && from.Role() == node.RoleAgent {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.zones[from.Zone()].hear(time.Now(), delay, from.Index(), view, d.operator.Next())
+	}
+}
+
+func (d *Client) next() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.operator.Next()
+}
+
+// Note adds an event that the client cannot see for itself.
+func (d *Client) Note(zone int, kind, text string) {
+	d.zones[zone].notable(Event{At: time.Now(), Kind: kind, Text: text})
+}
+
+// await runs a request until it is done, or the context ends, and reports which. Its Reply is never
+// called after await returns. build is called with the lock held.
+func (d *Client) await(ctx context.Context, build func(now node.Time) *operator.Request) (done bool) {
+	var replying sync.Mutex
+	var request *operator.Request
+	ctx, finish := context.WithCancel(ctx)
+	defer finish()
+	d.node.Post(func(now node.Time) {
+		d.mu.Lock()
+		request = build(now)
+		d.mu.Unlock()
+		reply := request.Reply
+		request.Reply = func(now node.Time, from node.ID, body codec.Value) bool {
+			replying.Lock()
+			defer replying.Unlock()
+			if ctx.Err() == nil && reply(now, from, body) {
+				done = true
+				finish()
+			}
+			return ctx.Err() != nil
+		}
+		d.operator.Start(request)
+	})
+	<-ctx.Done()
+	replying.Lock() // waits for a reply that is under way
+	defer replying.Unlock()
+	d.node.Post(func(node.Time) { request.Until = 0 })
+	return done
+}
+
+// ask repeats a message until a reply of type T satisfies done, or the context ends.
+func ask[T any](ctx context.Context, d *Client, message codec.Value, done func(*T) bool, to node.ID) {
+	d.await(ctx, func(node.Time) *operator.Request {
+		return &operator.Request{To: []node.ID{to}, Message: message, Until: node.Never, Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
+			reply, ok := any(body).(*T)
+			return ok && done(reply)
+		}}
+	})
+}

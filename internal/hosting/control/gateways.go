@@ -1,0 +1,60 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// freshReading is the oldest that a working gateway's last reading of its relay can be.
+const freshReading = 5 * time.Second
+
+// Gateways is what the nodes of a zone's relays say for themselves, with or without a leader.
+type Gateways struct {
+	Gateways []Gateway `json:"gateways"`
+}
+
+// Gateway is one of them.
+type Gateway struct {
+	Name    string  `json:"name"`
+	Node    node.ID `json:"node"`
+	Answers bool    `json:"answers"`
+	// Group is nil unless it has read its relay lately.
+	Group   *plan.Group `json:"group"`
+	Default plan.Group  `json:"default"`
+}
+
+// Gateways asks until all have answered, or the context ends. Fuses have none.
+func (d *Client) Gateways(ctx context.Context, zone int) (Gateways, error) {
+	all, ids := []Gateway{}, []node.ID{}
+	for r := range d.Plan.Zones[zone].Relays {
+		if planned := &d.Plan.Zones[zone].Relays[r]; !planned.IsFuse() {
+			ids = append(ids, node.Relay(zone, r))
+			all = append(all, Gateway{Name: planned.Name, Node: node.Relay(zone, r), Default: planned.Default()})
+		}
+	}
+	if len(ids) == 0 {
+		return Gateways{all}, nil
+	}
+	d.await(ctx, func(node.Time) *operator.Request {
+		request := &operator.Request{To: slices.Clone(ids), Message: &wire.Recover{}, Until: node.Never}
+		request.Reply = func(_ node.Time, from node.ID, body codec.Value) bool {
+			if known, ok := body.(*wire.Recovery); ok {
+				gateway := &all[slices.Index(ids, from)]
+				if n := len(known.Stays); n > 0 && known.Stays[n-1].Until < freshReading {
+					gateway.Group = &known.Stays[n-1].Group
+				}
+				gateway.Answers, request.To = true, slices.DeleteFunc(request.To, func(id node.ID) bool { return id == from })
+			}
+			return len(request.To) == 0
+		}
+		return request
+	})
+	return Gateways{all}, nil
+}

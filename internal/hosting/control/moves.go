@@ -1,0 +1,121 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// dateSlack is a difference in the time of a switch that is not worth telling of.
+const dateSlack = 100 * time.Millisecond
+
+// lastWord is what a relay last said, to any leader.
+type lastWord struct {
+	// Move is zero until it has said which group it is on, which it came onto at since.
+	wire.Move
+	since  time.Time
+	epoch  uint64
+	silent bool
+	// fuse and normal, its default, repeat the plan, whose ladders are too far apart in memory to read for every view.
+	fuse   bool
+	normal plan.Group
+}
+
+// takeMoves follows the leader's list of moves, and returns the switches in order of time.
+func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
+	if z.view.Missed && announce {
+		z.notable(Event{At: now, Kind: "missed", Text: "some switches went unseen; the record has them"})
+	}
+	for _, move := range z.view.Moves {
+		if move.Relay >= len(z.words) {
+			continue
+		}
+		word, planned := &z.words[move.Relay], &z.plan.Relays[move.Relay]
+		at := z.agents[z.view.Certificate.Leader].origin.Add(move.Seen - move.Ago)
+		if move.Boot == word.Boot && move.Stay <= word.Stay {
+			if move.Stay == word.Stay && at.Before(word.since.Add(-dateSlack)) {
+				word.since = at // its first report was late
+			}
+			continue
+		}
+		if announce && word.Stay != 0 && move.Group != word.Group {
+			e := Event{
+				At: at, Kind: "switched", Relay: planned.Name, Group: new(int(move.Group)), Epoch: move.Epoch,
+				Text: planned.Name + " is on " + groupName(z.plan, move.Relay, move.Group),
+			}
+			if move.Unwatched > dateSlack {
+				e.Doubt = fmt.Sprintf("the time is reckoned: its node saw that only %.1f s later", move.Unwatched.Seconds())
+			}
+			switched = append(switched, e)
+		}
+		word.Move, word.since = move, at
+	}
+	slices.SortStableFunc(switched, func(a, b Event) int { return a.At.Compare(b.At) })
+	return switched
+}
+
+// compareRelays announces all but the switches.
+func (z *zone) compareRelays(now time.Time, before *wire.View) {
+	for r := range z.view.Relays {
+		was, is, word, planned := &before.Relays[r], &z.view.Relays[r], &z.words[r], &z.plan.Relays[r]
+		if word.fuse {
+			continue
+		}
+		tell := func(kind, text string) Event {
+			return Event{At: now, Kind: kind, Relay: planned.Name, Epoch: is.Epoch, Text: planned.Name + " " + text}
+		}
+		if before == z.view {
+			word.silent = is.Silent || is.Unheard
+		}
+		if is.Unheard {
+			// A new leader has yet to hear it, so its last word stands.
+			is.Local, is.Unwritable, is.Digest = was.Local, was.Unwritable, was.Digest
+		} else {
+			word.epoch = is.Epoch
+		}
+		switch {
+		case is.Silent && !word.silent:
+			word.silent = true
+			z.notable(tell("silent", "is silent, and loses any lease"))
+		case word.silent && !is.Silent && !is.Unheard && !is.Unreadable:
+			word.silent = false
+			z.notable(tell("heard", "is heard"))
+		case is.Busy && !was.Busy && is.Group == was.Group:
+			z.routine(tell("busy", "is picked up"))
+		}
+		for _, change := range []struct {
+			was, is       bool
+			kind, on, off string
+		}{
+			{was.Local, is.Local, "local", "is in local control", "is back in remote control"},
+			{was.Unwritable, is.Unwritable, "unwritable", "can be read, but not written", "can be written again"},
+			{was.Astray, is.Astray, "astray", "is on a group that it was not given", ""},
+			{was.Revoked, is.Revoked, "pass", "has lost its pass: it did not fall back as it should", ""},
+			{was.Pass == 0 && !was.Revoked, is.Pass == 0 && !is.Revoked, "pass", "has no pass", ""},
+			{false, is.Pass != was.Pass && is.Pass != 0, "pass", "has passed commissioning", ""},
+		} {
+			if change.is && !change.was {
+				z.notable(tell(change.kind, change.on))
+			} else if change.was && !change.is && change.off != "" {
+				z.notable(tell(change.kind, change.off))
+			}
+		}
+	}
+}
+
+func groupName(zone *plan.Zone, r int, group plan.Group) string {
+	switch relay := &zone.Relays[r]; {
+	case group == plan.Inactive:
+		return "no group, and trips nothing"
+	case group == relay.Default():
+		return fmt.Sprintf("group %d, its default", group)
+	case group > relay.Default() && group <= relay.Groups():
+		return fmt.Sprintf("group %d, for %s", group, cmp.Or(strings.Join(modesOf(zone, r, group), ", "), "the way between modes"))
+	}
+	return fmt.Sprintf("group %d", group)
+}

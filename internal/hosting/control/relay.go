@@ -1,0 +1,100 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Relay is what a zone's leader last heard from a relay.
+type Relay struct {
+	Name string  `json:"name"`
+	Node node.ID `json:"node"`
+	Zone string  `json:"zone"`
+	// Stale says that the zone is not live or its leader does not hear the relay, so it may have left Group.
+	Stale bool `json:"stale"`
+	// Group is nil if it has reported none, and Epoch if it holds none.
+	Group    *plan.Group `json:"group"`
+	Assigned plan.Group  `json:"assigned"`
+	Default  plan.Group  `json:"default"`
+	Groups   plan.Group  `json:"groups"`
+	Epoch    *uint64     `json:"epoch"`
+	Since    time.Time   `json:"since,omitzero"`
+	// LeaseS is the least time for which it keeps a group other than its default.
+	LeaseS     float64  `json:"lease_s"`
+	RoundTripS *float64 `json:"round_trip_s"`
+	Silent     bool     `json:"silent"`
+	Busy       bool     `json:"busy"`
+	Pinned     bool     `json:"pinned"`
+	Held       bool     `json:"held"`
+	Fuse       bool     `json:"fuse"`
+	Local      bool     `json:"local"`
+	Unwritable bool     `json:"unwritable"`
+	// Commissioning is empty if it needs none. Pass is the digest that was logged for it, in hex.
+	Commissioning string `json:"commissioning,omitempty"`
+	Pass          string `json:"pass,omitempty"`
+	// Astray says that it is on a default that no leader gave it.
+	Astray bool `json:"astray"`
+	// Why is nil if it is assigned the fastest group that it can have.
+	Why *Reason `json:"why,omitempty"`
+}
+
+// How a relay's commissioning stands.
+const (
+	passed         = "passed"
+	uncommissioned = "missing"
+	// changed says that the pass is for another device, or other settings.
+	changed = "changed"
+	revoked = "revoked"
+)
+
+// Relay asks a relay's leader how it stands.
+func (d *Client) Relay(ctx context.Context, id node.ID) (Relay, error) {
+	picture := d.Zone(ctx, id.Zone())
+	if len(picture.Relays) == 0 {
+		return Relay{}, Refuse(Unreachable, "no leader of %s has answered yet", picture.Name)
+	}
+	return picture.Relays[slices.IndexFunc(picture.Relays, func(r Relay) bool { return r.Node == id })], nil
+}
+
+func (z *zone) relay(now time.Time, r int, live bool) Relay {
+	heard, word, planned := &z.view.Relays[r], &z.words[r], &z.plan.Relays[r]
+	relay := Relay{
+		Name: planned.Name, Node: node.Relay(z.plan.Index, r), Zone: z.plan.Name, Stale: !live,
+		Assigned: z.view.Certificate.Groups[r], Default: planned.Default(), Groups: planned.Groups(), Held: z.held(wire.OneRelay, r), Fuse: planned.IsFuse(),
+	}
+	if relay.Fuse { // it has no node to hear from
+		relay.Group = new(relay.Default)
+		return relay
+	}
+	if word.Stay != 0 {
+		relay.Group, relay.Since = new(word.Group), word.since.UTC()
+	}
+	if word.Stay != 0 && word.Group < relay.Default && !heard.Local {
+		relay.LeaseS = z.left(now, heard.Lease)
+	}
+	relay.Epoch, relay.RoundTripS = known(word.epoch), known(seconds(heard.RoundTrip))
+	relay.Stale = !live || heard.Silent || heard.Unheard || heard.Unreadable
+	relay.Silent, relay.Busy, relay.Pinned, relay.Local, relay.Unwritable = word.silent, heard.Busy, heard.Pinned, heard.Local, heard.Unwritable
+	relay.Commissioning, relay.Pass = z.commissioning(r), passText(heard.Pass)
+	relay.Astray, relay.Why = heard.Astray, z.whyPinned(r)
+	return relay
+}
+
+func (z *zone) commissioning(r int) string {
+	switch heard := &z.view.Relays[r]; {
+	case !z.plan.Relays[r].Leased():
+		return ""
+	case heard.Revoked:
+		return revoked
+	case heard.Pass == 0:
+		return uncommissioned
+	case heard.Digest != 0 && heard.Digest != heard.Pass:
+		return changed
+	}
+	return passed
+}

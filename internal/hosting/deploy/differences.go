@@ -1,0 +1,54 @@
+package deploy
+
+import (
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+)
+
+// Differences lists all that people must do to equipment, and what the zones can no longer do. It counts the other relays.
+func Differences(from, to *plan.Plan, zones []int) (changes []api.Change, same int) {
+	say := func(name, what string) { changes = append(changes, api.Change{Name: name, What: what}) }
+	before, after := new(plan.Roster).With(from), new(plan.Roster).With(to)
+	for i := range from.Sites {
+		switch site, j := &from.Sites[i], after.Site(&from.Sites[i]); {
+		case j < 0:
+			say(site.Name, "goes: disconnect it before step 1")
+		case site.Refused == "" && to.Sites[j].Refused != "":
+			say(site.Name, "will be refused: "+to.Sites[j].Refused)
+		}
+	}
+	for i := range to.Sites {
+		if before.Site(&to.Sites[i]) < 0 {
+			say(to.Sites[i].Name, "is new: it must not connect before change-grid")
+		}
+	}
+	for _, z := range zones {
+		old, next := from.Zones[z], to.Zones[z]
+		for _, mode := range old.Modes {
+			if _, kept := next.ModeNamed(mode.Name); !kept {
+				say(next.Name, "will lose its mode "+mode.Name)
+			}
+		}
+		for i := range old.Relays {
+			if next.RelayNamed(old.Relays[i].Name) == nil {
+				say(old.Relays[i].Name, "goes: it must protect until change-grid")
+			}
+		}
+		for i := range next.Relays {
+			r, was := &next.Relays[i], before.Relay(z, next.Relays[i].Name)
+			switch {
+			case was < 0:
+				say(r.Name, "is new: it must stay bypassed until change-grid")
+			case !planner.SameSettings(&old.Relays[was], r):
+				say(r.Name, "has new settings")
+			case r.Leased() && new(relay.SpecOf(old, was)).Pass("") != new(relay.SpecOf(next, i)).Pass(""):
+				say(r.Name, "keeps its settings, but must be commissioned again")
+			default:
+				same++
+			}
+		}
+	}
+	return changes, same
+}

@@ -1,0 +1,107 @@
+package deploy
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/ready"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// mostNamed keeps a whole utility's step short enough for the console to poll.
+const mostNamed = 200
+
+// LocalAPI gives the API's address on its own machine, and the file of its reading token.
+func (d *Deployment) LocalAPI() (address, tokenFile string, err error) {
+	machine, found := d.machineOf(node.Operator(0))
+	if !found {
+		return "", "", errors.New("the deployment has no API")
+	}
+	c, err := service.Load(d.ConfigFile(machine, node.Operator(0)))
+	if err != nil {
+		return "", "", err
+	}
+	if address = "http://"; c.API.Certificate != "" {
+		address = "https://"
+	}
+	return address + c.API.Listen, filepath.Join(d.Folder(machine), api.Read.TokenFile()), nil
+}
+
+// Gate returns the check before the rollout's next step.
+func (d *Deployment) Gate() (*ready.Gate, error) {
+	next, err := d.NextPlan()
+	if err != nil {
+		return nil, err
+	}
+	return d.Rollout.gate(d.Plan, next), nil
+}
+
+func (r *Rollout) gate(from string, next *plan.Plan) *ready.Gate {
+	g := &ready.Gate{Step: r.Taken + 1, From: from, To: r.Plan, Zones: r.Zones, Unseen: r.Unseen, Taken: map[node.ID]int{}}
+	g.Needs = map[Action]ready.Stage{
+		Withdraw: ready.Normal, StopAgents: ready.Withdrawn, LoadRelays: ready.Stopped, ChangeGrid: ready.Stopped, ChangeSites: ready.Stopped, StartAgents: ready.Restarted,
+	}[r.Steps[r.Taken].Action]
+	for i, step := range r.Steps {
+		for _, id := range step.Nodes {
+			if i < r.Taken && g.Needs == ready.Stopped {
+				g.Taken[id] = i + 1
+			}
+			switch {
+			case step.Action == Withdraw:
+				g.Withdrawn = append(g.Withdrawn, id)
+			case step.Action != ChangeGrid:
+			case !Leaves(next, id):
+				g.Coming = append(g.Coming, id)
+			default:
+				if g.Going = append(g.Going, id); id.Role() == node.RoleSite {
+					g.Gone = append(g.Gone, ready.Site{Node: id, Kind: "site", Name: r.Name(next, id)})
+				}
+			}
+		}
+	}
+	for i := range next.Sites {
+		if site := &next.Sites[i]; slices.ContainsFunc(site.Zones, r.concerns) {
+			g.Sites = append(g.Sites, ready.Site{Node: node.Site(i), Kind: site.Kind(), Name: site.Name})
+		}
+	}
+	return g
+}
+
+// tellAPI lets the control room see how the rollout stands, and check it.
+func (d *Deployment) tellAPI() error {
+	machine, found := d.machineOf(node.Operator(0))
+	if !found {
+		return nil
+	}
+	r := d.Rollout
+	if r == nil {
+		return api.Announce(d.Folder(machine), nil, nil)
+	}
+	next, err := d.NextPlan()
+	if err != nil {
+		return err
+	}
+	return api.Announce(d.Folder(machine), r.progress(next), r.gate(d.Plan, next))
+}
+
+func (r *Rollout) progress(next *plan.Plan) *api.Rollout {
+	progress := &api.Rollout{Plan: r.Plan, Taken: r.Taken, Zones: r.ZoneNames, Changes: r.Changes}
+	for _, step := range r.Steps {
+		progress.Steps = append(progress.Steps, string(step.Action))
+	}
+	if r.Taken == 0 {
+		progress.Instruction = "No step has been taken, and nothing that runs has been touched."
+		return progress
+	}
+	nodes := r.Steps[r.Taken-1].Nodes
+	progress.Instruction, progress.MoreNodes = strings.ReplaceAll(r.Instruction(), "\n", " "), max(0, len(nodes)-mostNamed)
+	for _, id := range nodes[:len(nodes)-progress.MoreNodes] {
+		progress.Nodes = append(progress.Nodes, api.NamedNode{Node: id, Name: r.Name(next, id)})
+	}
+	return progress
+}

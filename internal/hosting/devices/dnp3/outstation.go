@@ -1,0 +1,294 @@
+package dnp3
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// confirmWithin is how long an unsolicited response waits before it is sent again, and
+	// operateWithin how long a selected control stays so.
+	confirmWithin = time.Second
+	operateWithin = 5 * time.Second
+	mostEvents    = 100
+)
+
+// Values are an outstation's points, each kind from index 0.
+type Values map[Kind][]int64
+
+// usualVariation is the one sent for a kind unless another is asked for.
+var usualVariation = map[Kind]byte{Binary: 2, BinaryOutput: 2, Counter: 1, Analog: 1, AnalogOutput: 1}
+
+// eventGroup is where the changes of a kind are sent: in variation 1, which is laid out as usualVariation is.
+var eventGroup = map[Kind]byte{Binary: 2, Counter: 22, Analog: 32}
+
+// Outstation serves points to one master, from whatever address it is called by. Every change
+// of an input is an event of class 1.
+type Outstation struct {
+	Read func() Values
+	// Operate sets an analog output, or pulses a binary one with 1. It returns 0 if it does.
+	Operate func(point Point, value int64) Refusal
+	// Changes says that Read may now give something else.
+	Changes <-chan struct{}
+	// Restarted is the restart indication, which outlasts a connection. A master clears it.
+	Restarted *atomic.Bool
+}
+
+// session is an outstation's state within one connection.
+type session struct {
+	*Outstation
+	link   link
+	values Values
+	// events are encoded, oldest first. The first sent of them wait for the confirmation awaited.
+	events     [][]byte
+	overflowed bool
+	sent       int
+	awaited    []byte
+	// pending is an unsolicited response that has not been confirmed, and retry when it is sent again.
+	pending []byte
+	retry   <-chan time.Time
+	// greeted is set once the empty response that follows a restart has been sent, or is not owed.
+	greeted, subscribed bool
+	sequence            byte
+	// selected is the operate request that would match the last select.
+	selected   []byte
+	selectedAt time.Time
+}
+
+// Serve answers one master until the connection fails. The caller must then close it.
+func (o *Outstation) Serve(conn io.ReadWriter) error {
+	s := &session{Outstation: o, link: link{in: bufio.NewReader(conn), out: conn}, values: o.Read(), greeted: !o.Restarted.Load()}
+	requests, lost, done := make(chan []byte), make(chan error, 1), make(chan struct{})
+	defer close(done)
+	go func() {
+		for {
+			request, err := s.link.receive()
+			if err != nil {
+				lost <- err
+				return
+			}
+			select {
+			case requests <- request:
+			case <-done:
+				return
+			}
+		}
+	}()
+	// Nothing can be sent until a request has given the addresses.
+	for addressed := false; ; {
+		var err error
+		select {
+		case err = <-lost:
+		case request := <-requests:
+			addressed, err = true, s.answer(request)
+		case <-o.Changes:
+			s.refresh()
+		case <-s.retry:
+			err = s.sendPending()
+		}
+		if err == nil && addressed {
+			err = s.volunteer()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// refresh reads the points, and makes events of their changes.
+func (s *session) refresh() {
+	before := s.values
+	s.values = s.Read()
+	for _, kind := range slices.Sorted(maps.Keys(eventGroup)) {
+		for i, value := range s.values[kind] {
+			switch {
+			case i >= len(before[kind]) || before[kind][i] == value:
+			case len(s.events) == mostEvents:
+				s.overflowed = true
+			default:
+				form := layouts[[2]byte{byte(kind), usualVariation[kind]}]
+				s.events = append(s.events, form.appendValue(indexed(eventGroup[kind], 1, uint16(i)), value))
+			}
+		}
+	}
+}
+
+func (s *session) fragment(control, function byte, indications uint16, body []byte) []byte {
+	if s.Restarted.Load() {
+		indications |= restarted
+	}
+	if len(s.events) > s.sent {
+		indications |= classOneEvents
+	}
+	if s.overflowed {
+		indications |= eventsOverflow
+	}
+	if control&wantsConfirm != 0 {
+		s.awaited = []byte{onlyFragment | control&(unsolicited|fragmentSequence), confirm}
+	}
+	return append(binary.BigEndian.AppendUint16([]byte{onlyFragment | control, function}, indications), body...)
+}
+
+// volunteer sends an unsolicited response, if one is due and none is waiting.
+func (s *session) volunteer() error {
+	switch {
+	case s.awaited != nil:
+		return nil
+	case !s.greeted:
+		s.greeted = true
+	case s.subscribed && len(s.events) > 0:
+		s.sent = len(s.events)
+	default:
+		return nil
+	}
+	s.pending = s.fragment(wantsConfirm|unsolicited|s.sequence&fragmentSequence, unsolicitedResponse, 0, slices.Concat(s.events[:s.sent]...))
+	s.sequence++
+	return s.sendPending()
+}
+
+func (s *session) sendPending() error {
+	s.retry = time.After(confirmWithin)
+	return s.link.send(s.pending)
+}
+
+func (s *session) answer(request []byte) error {
+	control, function, objects := request[0]&fragmentSequence, request[1], request[requestHeader:]
+	if function == confirm {
+		if bytes.Equal(request, s.awaited) {
+			s.events, s.overflowed = s.events[s.sent:], false
+			s.sent, s.awaited, s.pending, s.retry = 0, nil, nil, nil
+		}
+		return nil
+	}
+	if s.pending == nil {
+		s.sent, s.awaited = 0, nil // events that were read and not confirmed are kept
+	}
+	selected := bytes.Equal(request, s.selected) && time.Since(s.selectedAt) < operateWithin
+	s.selected = nil
+	var (
+		body     []byte
+		rejected uint16
+	)
+	headers, err := parseHeaders(objects, function >= write && function <= operateUnanswered)
+	switch {
+	case function > operateUnanswered && function != enableUnsolicited && function != disableUnsolicited:
+		rejected = unknownFunction
+	case err != nil:
+		rejected = unknownObject
+	case function == read:
+		if body, rejected = s.read(headers); s.pending == nil && s.sent > 0 {
+			control |= wantsConfirm
+		}
+	case function == write:
+		rejected = s.write(headers)
+	case function > operateUnanswered:
+		if slices.ContainsFunc(headers, func(h header) bool { return h.group == groupClass && h.variation == classOne }) {
+			s.subscribed = function == enableUnsolicited
+		}
+	case slices.ContainsFunc(headers, func(h header) bool { return h.group != groupBinaryControl && h.group != groupAnalogControl }):
+		rejected = unknownObject
+	default:
+		if function == selectControl {
+			s.selected, s.selectedAt = append([]byte{onlyFragment | (control+1)&fragmentSequence, operate}, objects...), time.Now()
+		}
+		s.control(headers, function, selected)
+		if body = objects; function == operateUnanswered {
+			return nil
+		}
+	}
+	if responseHeader+len(body) > maxFragment {
+		body, rejected, control = nil, badParameter, control&^wantsConfirm
+	}
+	return s.link.send(s.fragment(control, response, rejected, body))
+}
+
+func (s *session) read(headers []header) (body []byte, rejected uint16) {
+	s.refresh()
+	for _, h := range headers {
+		kind := Kind(h.group)
+		spans := [][2]int{{h.first, h.last}}
+		switch {
+		case len(body) > maxFragment:
+			return body, rejected
+		case h.group == groupClass && h.variation == classStatic:
+			for _, kind := range slices.Sorted(maps.Keys(s.values)) {
+				body = s.appendPoints(body, kind, usualVariation[kind], 0, len(s.values[kind])-1)
+			}
+			continue
+		case h.group == groupClass:
+			if h.variation == classOne && s.pending == nil && s.sent == 0 {
+				s.sent, body = len(s.events), append(slices.Concat(s.events...), body...)
+			}
+			continue
+		case h.qualifier == allPoints:
+			spans[0][1] = len(s.values[kind]) - 1
+		case h.qualifier > range16:
+			spans = nil
+			for _, o := range h.objects {
+				spans = append(spans, [2]int{int(o.index), int(o.index)})
+			}
+		}
+		// A variation that is not offered is answered in the usual one.
+		if form := layouts[[2]byte{h.group, h.variation}]; form.size() == 0 || form.float {
+			h.variation = usualVariation[kind]
+		}
+		for _, span := range spans {
+			switch {
+			case len(s.values[kind]) == 0:
+				rejected |= unknownObject
+			case span[1] >= len(s.values[kind]):
+				rejected |= badParameter
+			default:
+				body = s.appendPoints(body, kind, h.variation, span[0], span[1])
+			}
+		}
+	}
+	return body, rejected
+}
+
+func (s *session) appendPoints(b []byte, kind Kind, variation byte, first, last int) []byte {
+	b = appendRange(b, byte(kind), variation, uint16(first), uint16(last))
+	for _, value := range s.values[kind][first : last+1] {
+		b = layouts[[2]byte{byte(kind), variation}].appendValue(b, value)
+	}
+	return b
+}
+
+// write takes only the clearing of the restart indication.
+func (s *session) write(headers []header) (rejected uint16) {
+	for _, h := range headers {
+		if h.group != groupIndications || h.first != restartIndex || h.last != restartIndex || h.objects[0].value != 0 {
+			return badParameter
+		}
+		s.Restarted.Store(false)
+	}
+	return 0
+}
+
+// control puts each control's status in the request, which is then the response.
+func (s *session) control(headers []header, function byte, selected bool) {
+	for _, h := range headers {
+		for _, o := range h.objects {
+			point, value := Point{AnalogOutput, o.index}, o.value
+			if h.group == groupBinaryControl {
+				point.Kind, value = BinaryOutput, 1
+			}
+			var status Refusal
+			switch code := o.value & 0x0f; {
+			case int(o.index) >= len(s.values[point.Kind]) || point.Kind == BinaryOutput && code != pulseOn && code != latchOn:
+				status, s.selected = NotSupported, nil
+			case function == operate && !selected:
+				status = NoSelect
+			case function != selectControl:
+				status = s.Operate(point, value)
+			}
+			o.raw[len(o.raw)-1] = byte(status)
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Host is what a driver needs from the loop that runs its node. All three are used from the
+// driver's own goroutine.
+type Host struct {
+	// Now reads the node's clock.
+	Now func() node.Time
+	// Post gives the node an input and then steps it, and does not wait for that.
+	Post func(input func(now node.Time))
+	Log  *slog.Logger
+}
+
+const (
+	// redial is the least time between two attempts to connect.
+	redial = 100 * time.Millisecond
+	// reminder is how often a failure that lasts is logged.
+	reminder = 10 * time.Second
+	// unacknowledgedFor is short of the 200 ms after which Linux first sends a lost packet again.
+	unacknowledgedFor = 150 * time.Millisecond
+)
+
+// connection is a TCP connection that ends in a reset, even if the process is killed. After an
+// orderly close the kernel would go on sending a lost write for minutes.
+type connection struct{ *net.TCPConn }
+
+var errUnacknowledged = errors.New("a write did not reach the device in time")
+
+// write runs one, and resets the connection before a packet that was lost can be sent again.
+func (c connection) write(do func() error) error {
+	cut := make(chan bool, 1)
+	guard := time.AfterFunc(unacknowledgedFor, func() { cut <- c.unacknowledged() && c.Close() == nil })
+	err := do()
+	if !guard.Stop() && <-cut {
+		return errUnacknowledged
+	}
+	return err
+}
+
+func (c connection) unacknowledged() bool {
+	queued := 0
+	raw, err := c.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { queued, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }) // fails only once it is closed
+	}
+	return err != nil || queued > 0
+}
+
+// dialer keeps a device connected, and logs when it is not.
+type dialer struct {
+	device Device
+	log    *slog.Logger
+	// working is set from an exchange that worked until one fails.
+	working    bool
+	complained time.Time
+	// refusing is set from a refused write until one is accepted, so that each spell is logged once.
+	refusing bool
+}
+
+func newDialer(host Host, d Device) dialer {
+	return dialer{device: d, log: host.Log.With("device", d.Address)}
+}
+
+// repeat serves one connection after another until the context ends. It calls lost after each
+// that ends or cannot be made.
+func (d *dialer) repeat(ctx context.Context, serve func(connection) error, lost func()) {
+	for {
+		pause := time.After(redial)
+		err := d.once(ctx, serve)
+		if ctx.Err() != nil {
+			return
+		}
+		if d.working || time.Since(d.complained) >= reminder {
+			d.working, d.complained = false, time.Now()
+			d.log.Error("device lost", "error", err)
+		}
+		lost()
+		select {
+		case <-ctx.Done():
+			return
+		case <-pause:
+		}
+	}
+}
+
+func (d *dialer) once(ctx context.Context, serve func(connection) error) error {
+	conn, err := (&net.Dialer{Timeout: d.device.timeout()}).DialContext(ctx, "tcp", d.device.Address)
+	if err != nil {
+		return err
+	}
+	c := connection{conn.(*net.TCPConn)}
+	reset := func() { _ = c.Close() } // the reason for leaving is the one to log
+	defer reset()
+	defer context.AfterFunc(ctx, reset)()
+	if err := c.SetLinger(0); err != nil {
+		return err
+	}
+	return serve(c)
+}
+
+// reached notes an exchange that worked.
+func (d *dialer) reached() {
+	if !d.working {
+		d.working = true
+		d.log.Info("device reached")
+	}
+}
+
+// refusal is the cause of a write that certainly did nothing.
+type refusal struct{ error }
+
+// outcome says what became of a write. An error that it passes on must end the connection.
+func (d *dialer) outcome(err error) (device.Outcome, error) {
+	_, refused := errors.AsType[refusal](err)
+	if refused && !d.refusing {
+		d.log.Warn("write refused", "error", err)
+	}
+	switch d.refusing = refused; {
+	case refused:
+		return device.Refused, nil
+	case err != nil:
+		return device.Unknown, err
+	}
+	return device.Done, nil
+}
+
+// signal sends on a channel with room for one, unless that has been done already.
+func signal[T any](c chan T, value T) {
+	select {
+	case c <- value:
+	default:
+	}
+}

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// connected calls use with both ends of a driver's connection, and returns the device's once ours has ended.
+func connected(t *testing.T, use func(ours connection, device *net.TCPConn)) *net.TCPConn {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, listener.Close()) }()
+	var device net.Conn
+	d := newDialer(Host{Log: slog.New(slog.DiscardHandler)}, Device{Address: listener.Addr().String(), TimeoutMS: 5000})
+	require.NoError(t, d.once(context.Background(), func(ours connection) error {
+		if device, err = listener.Accept(); err == nil {
+			t.Cleanup(func() { _ = device.Close() })
+			use(ours, device.(*net.TCPConn))
+		}
+		return err
+	}))
+	return device.(*net.TCPConn)
+}
+
+func TestAConnectionEndsInAReset(t *testing.T) {
+	_, err := connected(t, func(connection, *net.TCPConn) {}).Read(make([]byte, 1))
+	require.ErrorIs(t, err, syscall.ECONNRESET)
+}
+
+// lose makes a socket drop all that arrives, as a bad cable would, or stop doing so.
+func lose(t *testing.T, conn *net.TCPConn, losing bool) {
+	raw, err := conn.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(fd uintptr) {
+		if losing {
+			err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}})
+		} else {
+			err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+		}
+	}))
+	require.NoError(t, err)
+}
+
+func exchange(ours connection) error {
+	return ours.write(func() error {
+		if _, err := ours.Write([]byte("write")); err != nil {
+			return err
+		}
+		_, err := io.ReadFull(ours, make([]byte, 1))
+		return err
+	})
+}
+
+func TestALostWriteIsNeverSentAgain(t *testing.T) {
+	connected(t, func(ours connection, device *net.TCPConn) {
+		lose(t, device, true)
+		require.NoError(t, ours.SetDeadline(time.Now().Add(10*time.Second)))
+		require.ErrorIs(t, exchange(ours), errUnacknowledged)
+		lose(t, device, false)
+		require.NoError(t, device.SetDeadline(time.Now().Add(time.Second)))
+		_, err := device.Read(make([]byte, 1))
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	})
+}
+
+func TestAWriteThatArrivedMayBeAnsweredSlowly(t *testing.T) {
+	connected(t, func(ours connection, device *net.TCPConn) {
+		time.AfterFunc(3*unacknowledgedFor, func() { _, _ = device.Write([]byte{1}) })
+		require.NoError(t, exchange(ours))
+	})
+}

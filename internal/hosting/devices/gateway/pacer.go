@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/modbus"
+)
+
+// pacer is sunspec.Registers at a limited rate, from one connection to the next. A write does not
+// wait, since an owner could set a limit between it and the read before. The next read waits for both.
+type pacer struct {
+	gap    time.Duration
+	ended  <-chan struct{}
+	next   time.Time
+	client *modbus.Client
+	// givesWay, if set, says when a read should leave its turn to another.
+	givesWay func() bool
+}
+
+var errGaveWay = errors.New("the read gave way")
+
+// savedUp is how much idle time counts towards later requests. A device that takes hundreds a second so gets
+// those of one reading or limit back to back, and a slow one notices nothing.
+const savedUp = 10 * time.Millisecond
+
+func (p *pacer) count() { p.next = time.Now().Add(max(-savedUp, time.Until(p.next)) + p.gap) }
+
+func (p *pacer) Read(table modbus.Table, address uint16, count int) ([]uint16, error) {
+	select {
+	case <-p.ended:
+	case <-time.After(time.Until(p.next)):
+	}
+	if p.givesWay != nil && p.givesWay() {
+		return nil, errGaveWay
+	}
+	p.count()
+	return p.client.Read(table, address, count)
+}
+
+func (p *pacer) WriteRegister(address, value uint16) error {
+	p.count()
+	return p.client.WriteRegister(address, value)
+}
+
+func (p *pacer) WriteRegisters(address uint16, values ...uint16) error {
+	p.count()
+	return p.client.WriteRegisters(address, values...)
+}

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/modbus"
+)
+
+// register is a Modbus point.
+type register struct {
+	table   modbus.Table
+	address uint16
+	// mask picks one bit of a register, or all.
+	mask uint16
+	text string
+}
+
+type modbusSession struct{ *modbus.Client }
+
+func newModbus(d Device, conn net.Conn) *modbus.Client {
+	return &modbus.Client{Conn: conn, Unit: byte(d.unit()), Timeout: d.timeout()}
+}
+
+func modbusOpener(d Device) (relayOpener, error) {
+	return opener(d, parseRegister, func(conn net.Conn, _ func(error)) (session[register], error) {
+		return modbusSession{newModbus(d, conn)}, nil
+	})
+}
+
+func parseRegister(text string, as use) (register, error) {
+	name, place, _ := strings.Cut(text, ":")
+	digits, bitDigits, oneBit := strings.Cut(place, ".")
+	address, err := strconv.ParseUint(digits, 10, 16)
+	table := map[string]modbus.Table{"coil": modbus.Coils, "discrete": modbus.Discretes, "holding": modbus.Holding, "input": modbus.Inputs}[name]
+	r, known := register{table, uint16(address), 0xffff, text}, err == nil && table != 0
+	if oneBit {
+		bit, err := strconv.ParseUint(bitDigits, 10, 4)
+		r.mask, known = 1<<bit, known && table >= modbus.Holding && err == nil
+	}
+	switch whole := table == modbus.Holding && !oneBit; {
+	case !known:
+		return r, fmt.Errorf("%q is not a Modbus point, such as holding:2300, input:7.3, coil:1 or discrete:0", text)
+	case as == writeNumber && !whole:
+		return r, fmt.Errorf("%q takes a number, so it must be a whole holding register", text)
+	case as == pulseBit && !whole && table != modbus.Coils:
+		return r, fmt.Errorf("%q is pulsed, so it must be a coil or a whole holding register", text)
+	}
+	return r, nil
+}
+
+// read keeps the points' order, and takes neighbours in one request.
+func (s modbusSession) read(points []register) (values []int64, err error) {
+	for len(points) > 0 {
+		first, run, count := points[0], 1, 1
+		for ; run < len(points); run++ {
+			offset := int(points[run].address) - int(first.address)
+			if points[run].table != first.table || offset < 0 || offset > count || offset == modbus.MostRead {
+				break
+			}
+			count = max(count, offset+1)
+		}
+		words, err := s.Read(first.table, first.address, count)
+		if err != nil {
+			return nil, fmt.Errorf("reading %s: %w", first.text, err)
+		}
+		for _, point := range points[:run] {
+			values = append(values, int64(words[point.address-first.address]&point.mask>>bits.TrailingZeros16(point.mask)))
+		}
+		points = points[run:]
+	}
+	return values, nil
+}
+
+func (s modbusSession) set(point register, value int64) error {
+	return modbusOutcome(s.WriteRegister(point.address, uint16(value)))
+}
+
+func (s modbusSession) pulse(point register) error {
+	if point.table == modbus.Coils {
+		return modbusOutcome(s.SetCoil(point.address))
+	}
+	return s.set(point, 1)
+}
+
+func modbusOutcome(err error) error {
+	switch exception, _ := errors.AsType[modbus.Exception](err); {
+	case exception == modbus.Acknowledge:
+		return nil
+	case exception.DidNothing():
+		return refusal{err}
+	}
+	return err
+}

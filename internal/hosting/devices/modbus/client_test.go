@@ -1,0 +1,58 @@
+package modbus
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// replay is a connection that gives fixed bytes.
+type replay struct {
+	net.Conn
+	in  io.Reader
+	out bytes.Buffer
+}
+
+func (r *replay) Read(b []byte) (int, error)  { return r.in.Read(b) }
+func (r *replay) Write(b []byte) (int, error) { return r.out.Write(b) }
+func (*replay) SetDeadline(time.Time) error   { return nil }
+
+func answered(pdu string) (*Client, *replay) {
+	conn := &replay{in: iotest.OneByteReader(bytes.NewReader(append([]byte{0, 1, 0, 0, 0, byte(1 + len(pdu)), 0}, pdu...)))}
+	return &Client{Conn: conn}, conn
+}
+
+func TestRequestsGoToUnitZero(t *testing.T) {
+	client, conn := answered("\x01\x02\x81\x02")
+	values, err := client.Read(Coils, 19, 10)
+	require.NoError(t, err)
+	require.Equal(t, []uint16{1, 0, 0, 0, 0, 0, 0, 1, 0, 1}, values)
+	require.Equal(t, "\x00\x01\x00\x00\x00\x06\x00\x01\x00\x13\x00\x0a", conn.out.String())
+}
+
+func TestOnlyARepeatedWriteIsDone(t *testing.T) {
+	for pdu, want := range map[string]error{
+		"\x06\x00\x01\x00\x03": nil, "\x06\x00\x01\x00\x04": errMalformed, "\x05\x00\x01\x00\x03": errMalformed, "\x86\x06": DeviceBusy, "\x86": errMalformed,
+	} {
+		client, _ := answered(pdu)
+		require.Equal(t, want, client.WriteRegister(1, 3), "%q", pdu)
+	}
+	client, _ := answered("\x06\x00\x01\x00\x03")
+	client.transaction++
+	require.Equal(t, errMalformed, client.WriteRegister(1, 3), "the answer to an earlier request")
+}
+
+func FuzzClient(f *testing.F) {
+	f.Add([]byte("\x00\x01\x00\x00\x00\x07\x01\x03\x04\x00\x01\x00\x02"), byte(Holding))
+	f.Fuzz(func(t *testing.T, answer []byte, table byte) {
+		client := &Client{Conn: &replay{in: bytes.NewReader(answer)}}
+		if values, err := client.Read(Coils+Table(table%4), 0, 2); err == nil {
+			require.Len(t, values, 2)
+		}
+	})
+}

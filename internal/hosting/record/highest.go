@@ -1,0 +1,24 @@
+package record
+
+import (
+	"path/filepath"
+)
+
+// Highest returns the highest term or epoch in the last day of a record and of its copies, which
+// show that a zone has run though its log may be lost. It is 0 if there is no record, and at least 1
+// if there is one that cannot be read.
+func Highest(dir string, zone int) (highest uint64) {
+	for _, dir := range append(copiesIn(dir), dir) {
+		if names, _ := days(dir); len(names) > 0 {
+			highest = max(highest, 1)
+			_ = withFile(filepath.Join(dir, names[len(names)-1]), zone, func(f *dayFile) error {
+				return f.read(f.whole(), func(e *entry, _ int64) {
+					if highest = max(highest, e.Term); e.Certified != nil {
+						highest = max(highest, e.Certified.Epoch)
+					}
+				})
+			})
+		}
+	}
+	return highest
+}

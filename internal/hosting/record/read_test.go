@@ -1,0 +1,112 @@
+package record
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// busyHours plays three leaders in turn across midnight. Relays move, are held, fall silent and tell of it late.
+func busyHours(t *testing.T, random *rand.Rand, firstRelease bool) (dirs []string, from, to time.Duration) {
+	const relays, s = 4, time.Second
+	leaders := []*leader{elect(t, 0, 0), elect(t, 0, 0), elect(t, 0, 0)}
+	groups, since, silent := []plan.Group{1, 1, 1, 1}, make([]time.Duration, relays), make([]time.Duration, relays)
+	var l *leader
+	var term, epoch uint64
+	var held bool
+	under := make([]uint64, relays)
+	from, to = 11*time.Hour, 13*time.Hour
+	for at := from; at < to; at += s {
+		certify := func() {
+			epoch++
+			l.Observe(noon.Add(at), node.Certified{ZoneHeld: held, Certificate: node.Certificate{Epoch: epoch, Term: term, Groups: append([]plan.Group{}, groups...)}})
+		}
+		stayed := func(r int, left time.Duration) {
+			if left != node.Never || under[r] == 0 || firstRelease { // whose words have the epoch of the report
+				under[r] = epoch
+			}
+			l.Observe(noon.Add(at), node.Stayed{Relay: r, Group: groups[r], Epoch: under[r], Since: at - since[r], From: at - since[r], Left: left})
+			for _, e := range []entry{l.journal.relays[r], l.journal.pending[len(l.journal.pending)-1]} {
+				if firstRelease {
+					e.Confirmed.From, e.Confirmed.Until, e.Confirmed.Left = time.Time{}, time.Time{}, time.Time{}
+				}
+			}
+		}
+		if l == nil || random.IntN(1500) == 0 {
+			if l != nil {
+				l.Observe(noon.Add(at), node.Deposed{})
+				at += time.Duration(random.IntN(60)) * s
+			}
+			l, term = leaders[random.IntN(3)], term+1
+			l.Observe(noon.Add(at), node.Elected{Term: term})
+			certify()
+			for r := range relays {
+				since[r], silent[r] = max(since[r], from), 0
+				stayed(r, node.Never)
+			}
+		}
+		heard := make([]node.Time, relays)
+		for r := range relays {
+			switch {
+			case silent[r] != 0 && random.IntN(100) == 0:
+				groups[r], since[r] = 6, min(at, silent[r]+3*s)
+				stayed(r, at-silent[r])
+				silent[r] = 0
+			case silent[r] != 0:
+				heard[r] = at - silent[r]
+			case r > 0 && random.IntN(1000) == 0:
+				silent[r] = at
+			case r > 0 && random.IntN(8*r*r*r) == 0:
+				groups[r], since[r], held = plan.Group(1+random.IntN(5)), at, random.IntN(4) == 0
+				certify()
+				stayed(r, s/100)
+			}
+		}
+		l.flush(at, heard...)
+	}
+	for _, l := range leaders {
+		dirs = append(dirs, l.settings.Dir)
+	}
+	return dirs, from, to
+}
+
+func TestExcerptsGiveTheAnswerOfWholeFiles(t *testing.T) {
+	for seed := range 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 2))
+			dirs, from, to := busyHours(t, random, seed%2 == 1)
+			doubts := map[bool]int{}
+			for i := range 60 {
+				id, at := node.Relay(4, random.IntN(4)), noon.Add(from+time.Duration(random.Int64N(int64(to-from+time.Minute))))
+				if i == 0 {
+					at = noon.Add(to + time.Minute)
+				}
+				want, err := Gather(id, at, func(search []byte) (_ []byte, err error) {
+					for _, dir := range dirs {
+						q, _ := parseSearch(search)
+						q.whole = true
+						search, err = q.advance(dir)
+					}
+					return search, err
+				})
+				require.NoError(t, err)
+				got, err := Query(dirs, id, at)
+				require.NoError(t, err)
+				// Only a whole file has a certificate from long ago for a group that the relay fell back to.
+				if got.Group == 6 {
+					got.Certificate, want.Certificate = nil, nil
+				}
+				require.Equal(t, want, got, "%s at %v", id, at)
+				doubts[got.Doubt != ""]++
+			}
+			require.Len(t, doubts, 2)
+		})
+	}
+}

@@ -1,0 +1,84 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+)
+
+// Bench is a bypassed relay, reached through the driver that its node will use. It is a relay.Bench.
+type Bench struct {
+	// Ask is called when the person is to cycle the relay's power.
+	Ask func()
+
+	driver  *gateway.RelayDriver
+	answers chan device.Answer
+	// Close ends the connection, and lets the relay's node start.
+	Close func()
+}
+
+var _ relay.Bench = (*Bench)(nil)
+
+// OpenBench connects to a node's relay. It holds the node's port, so that the node cannot run meanwhile.
+func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
+	switch why := c.Unleased(); {
+	case c.Relay == nil || c.Device == nil:
+		return nil, errors.New("it is not the configuration of a relay with a device")
+	case why != "":
+		return nil, fmt.Errorf("the relay stays on its default, because %s", why)
+	case !c.Relay.Leased():
+		return nil, errors.New("the plan never leases this relay, so it needs no commissioning")
+	}
+	driver, err := gateway.NewRelayDriver(gateway.Host{Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log}, *c.Device)
+	if err != nil {
+		return nil, err
+	}
+	port, err := net.ListenPacket("udp", c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("run this on the machine of %s, with that gateway stopped: %w", c.Node, err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	b := &Bench{driver: driver, answers: make(chan device.Answer, 1), Close: func() {
+		cancel()
+		running.Wait()
+		_ = port.Close() // nothing was sent on it
+	}}
+	running.Go(func() { driver.Run(ctx, b) })
+	return b, nil
+}
+
+// Now implements relay.Bench.
+func (*Bench) Now() node.Time { return host.Now() }
+
+// SleepUntil implements relay.Bench. Go's timers follow another clock, so it looks at ours again.
+func (*Bench) SleepUntil(at node.Time) {
+	for left := at - host.Now(); left > 0; left = at - host.Now() {
+		time.Sleep(min(left, 50*time.Millisecond))
+	}
+}
+
+// Do implements relay.Bench.
+func (b *Bench) Do(command device.Command) device.Answer {
+	b.driver.Do(command)
+	return <-b.answers
+}
+
+// CyclePower implements relay.Bench.
+func (b *Bench) CyclePower() { b.Ask() }
+
+// Answered implements device.RelayNode.
+func (b *Bench) Answered(_ node.Time, answer device.Answer) { b.answers <- answer }
+
+// Changed implements device.RelayNode. Commissioning reads at times of its own.
+func (*Bench) Changed(node.Time) {}

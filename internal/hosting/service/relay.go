@@ -1,0 +1,41 @@
+package service
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+)
+
+// Pass is what the log holds once a relay's device has been commissioned as it is configured.
+func (c *Config) Pass() uint64 { return c.Relay.Pass(c.Device.Identity()) }
+
+// Unleased says why a relay that has several groups must stay on its default, or is empty.
+func (c *Config) Unleased() string {
+	switch {
+	case c.Relay == nil || c.Device == nil || c.Relay.Default == 1:
+		return ""
+	case !c.Relay.Leased():
+		return "its plan has no heartbeat for it, as in one made for a countdown: plan again, and roll the new plan out"
+	case c.Device.Pulse == "":
+		return "its profile has no pulse: enter the heartbeat logic in the relay, give pulse and local in place of watchdog, and commission it"
+	}
+	return ""
+}
+
+func (n *Node) deviceHost(log *slog.Logger) gateway.Host {
+	return gateway.Host{Now: n.Now, Post: n.Post, Log: log}
+}
+
+func (n *Node) relayWork(log *slog.Logger) (Work, error) {
+	driver, err := gateway.NewRelayDriver(n.deviceHost(log), *n.Config.Device)
+	if err != nil {
+		return Work{}, err
+	}
+	if why := n.Config.Unleased(); why != "" {
+		log.Warn("the relay stays on its default", "because", why)
+	}
+	machine := relay.Start(n.Now(), n.Setup, *n.Config.Relay, n.Config.Pass(), driver)
+	return Work{Machine: machine, Talk: func(ctx context.Context) { driver.Run(ctx, machine) }}, nil
+}

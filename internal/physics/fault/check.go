@@ -1,0 +1,145 @@
+package fault
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+)
+
+// collapsedPU is the share of its voltage below which no real load is supplied.
+const collapsedPU = 0.6
+
+// Check names the first entry of a valid grid that would make its currents wrong: whatever
+// Consistent finds, and then each rating that contradicts the solved network.
+func Check(g *grid.Grid) error {
+	if err := g.Consistent(); err != nil {
+		return err
+	}
+	for _, part := range g.Parts() {
+		s := NewNetwork(part).NewSolver()
+		for _, check := range []func() error{s.checkBuses, s.checkLoads, s.checkPeak, s.checkSites} {
+			s.Set(State{SourcePU: 1})
+			if err := check(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Rerate gives each load and site of a valid grid whose rating Check would refuse the voltage that
+// it really has, and names them. A load keeps its impedance, and a site its currents.
+func Rerate(g *grid.Grid) (changed []string) {
+	for _, part := range g.Parts() {
+		s := NewNetwork(part).NewSolver()
+		s.Set(State{SourcePU: 1})
+		for _, index := range part.Loads {
+			l := &g.Loads[index]
+			if ratio := s.nominalKV(l.Bus, l.Legs[0]) / l.LegKV; !matches(ratio) && ratio > 0.1 {
+				l.LegKV, l.KW, l.KVAr = ratio*l.LegKV, ratio*ratio*l.KW, ratio*ratio*l.KVAr
+				changed = append(changed, "load "+l.Name)
+			}
+		}
+		for _, index := range part.Sites {
+			site := &g.Sites[index]
+			if ratio := s.siteKV(index) / site.KV; !matches(ratio) && ratio > 0.1 {
+				if site.KV, site.KVA = ratio*site.KV, ratio*site.KVA; site.Rotating() {
+					site.KVA *= ratio
+				}
+				changed = append(changed, "site "+site.Name)
+			}
+		}
+	}
+	return changed
+}
+
+func matches(ratio float64) bool { return ratio <= grid.Closely && ratio >= 1/grid.Closely }
+
+// regulated says whether taps and capacitors that suit peak load can explain a voltage with no load.
+func regulated(pu float64) bool { return pu <= 1.45 && pu >= 1/1.45 }
+
+// nominal prefers the voltage that a bus states, unless the one found is another level altogether.
+func nominal(foundKV, statedKV float64) float64 {
+	if regulated(foundKV / statedKV) {
+		return statedKV
+	}
+	return foundKV
+}
+
+func (s *Solver) nominalKV(bus int, leg grid.Leg) float64 {
+	return nominal(s.legKV(bus, leg), leg.Share()*s.part.Grid.Buses[bus].KV)
+}
+
+func (s *Solver) siteKV(index int) float64 {
+	site := &s.part.Grid.Sites[index]
+	if site.Leg != nil {
+		return s.nominalKV(site.Bus, *site.Leg)
+	}
+	return nominal(site.KV*protection.Magnitude(s.silent.SiteVoltage(index)), s.part.Grid.Buses[site.Bus].KV)
+}
+
+func (s *Solver) legKV(bus int, leg grid.Leg) float64 {
+	return protection.Magnitude(s.silent.volts(s.row(bus, leg[0]))-s.silent.volts(s.row(bus, leg[1]))) / 1000
+}
+
+// checkBuses finds a wrong ratio or connection, sources out of step, and a resonance.
+func (s *Solver) checkBuses() error {
+	for _, index := range s.part.Buses {
+		bus, v := &s.part.Grid.Buses[index], s.silent.Voltage(index)
+		toGround, between := math.Sqrt(3)*largest(v)/1000, largest([3]complex128{v[0] - v[1], v[1] - v[2], v[2] - v[0]})/1000
+		if math.IsNaN(toGround) || math.IsInf(toGround, 0) {
+			return fmt.Errorf("[[bus]] %q: name: its network has no solution, since some impedances cancel", bus.Name)
+		}
+		if s.Phases(index) == [3]bool{true, true, true} && between > 0.1*bus.KV && !regulated(toGround/bus.KV) && !regulated(between/bus.KV) {
+			return fmt.Errorf("[[bus]] %q: kv: is %g, but the sources and transformers put it at %.4g kV", bus.Name, bus.KV, between)
+		}
+	}
+	return nil
+}
+
+func (s *Solver) checkLoads() error {
+	g := s.part.Grid
+	for _, index := range s.part.Loads {
+		l := &g.Loads[index]
+		for _, leg := range l.Legs {
+			// A star point that only loads hold in place has no voltage without them.
+			if kv := s.nominalKV(l.Bus, leg); max(leg[0], leg[1]) < grid.Neutral && !matches(kv/l.LegKV) {
+				return fmt.Errorf("[[load]] %q: leg_kv: is %g, but bus %q, at %g kV, puts %.4g kV across leg %v", l.Name, l.LegKV, g.Buses[l.Bus].Name, g.Buses[l.Bus].KV, kv, leg)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Solver) checkSites() error {
+	g := s.part.Grid
+	for i, index := range s.part.Sites {
+		site := &g.Sites[index]
+		if kv := s.siteKV(index); !matches(kv / site.KV) {
+			return fmt.Errorf("[[site]] %q: kv: is %g, but bus %q gives it %.4g kV, in the order A, B, C", site.Name, site.KV, g.Buses[site.Bus].Name, kv)
+		}
+		alone := Result{solver: s, unfaulted: s.respond(s.plants[i].rows[:], s.plants[i].pattern[:])}
+		s.spare = append(s.spare, alone.unfaulted) // thousands of sites would otherwise keep a field each
+		if risePU := protection.Magnitude(alone.terminalPU(i)) * site.RatedA(); risePU > 3 {
+			return fmt.Errorf("[[site]] %q: kva: is %g, but the fault level at bus %q is only %.4g kVA", site.Name, site.KVA, g.Buses[site.Bus].Name, site.KVA/risePU)
+		}
+	}
+	return nil
+}
+
+// checkPeak finds watts given for kW, metres for km, and MVA for kVA.
+func (s *Solver) checkPeak() error {
+	g := s.part.Grid
+	s.Set(State{SourcePU: 1, Load: 1})
+	for _, index := range s.part.Loads {
+		l := &g.Loads[index]
+		for _, leg := range l.Legs {
+			if pu := s.legKV(l.Bus, leg) / l.LegKV; !(pu >= collapsedPU && pu <= 1/collapsedPU) {
+				return fmt.Errorf("[[load]] %q: at peak it gets %.2g of its voltage, at bus %q; check the units of kw, kvar and leg_kv, and of each length_km and kva that supplies it", l.Name, pu, g.Buses[l.Bus].Name)
+			}
+		}
+	}
+	return nil
+}

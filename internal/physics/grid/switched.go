@@ -1,0 +1,49 @@
+package grid
+
+import "slices"
+
+// WithShunts returns the part with some of its switched shunts in service, and the other switched ones out.
+func (p *Part) WithShunts(in func(s *Shunt) bool) *Part {
+	part, g := *p, *p.Grid
+	part.Grid, g.Shunts = &g, slices.Clone(g.Shunts)
+	for _, index := range p.Shunts {
+		if s := &g.Shunts[index]; s.Switched {
+			s.Open = !in(s)
+		}
+	}
+	return &part
+}
+
+// Switchings returns the part at each extreme of its switched shunts, the first with all of them in service.
+// Those of one sign on the same phases push every current the same way, so they go in and out together.
+func (p *Part) Switchings() []*Part {
+	type class struct {
+		leading bool
+		phases  [3]bool
+	}
+	classOf := func(s *Shunt) class {
+		c := class{leading: s.XOhm < 0}
+		for _, leg := range s.Legs {
+			for _, node := range leg {
+				if node.IsPhase() {
+					c.phases[node-A] = true
+				}
+			}
+		}
+		return c
+	}
+	var classes []class
+	for _, index := range p.Shunts {
+		if s := &p.Grid.Shunts[index]; s.Switched && !slices.Contains(classes, classOf(s)) {
+			classes = append(classes, classOf(s))
+		}
+	}
+	if len(classes) == 0 {
+		return []*Part{p}
+	}
+	parts := make([]*Part, 1<<len(classes))
+	for out := range parts {
+		parts[out] = p.WithShunts(func(s *Shunt) bool { return out>>slices.Index(classes, classOf(s))&1 == 0 })
+	}
+	return parts
+}

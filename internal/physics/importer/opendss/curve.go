@@ -1,0 +1,106 @@
+package opendss
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+)
+
+type curveKey struct {
+	name string
+	fuse bool
+}
+
+// builtInPoints are those of OpenDSS's own tabulated curves.
+func builtInPoints(name string) []protection.Point {
+	return map[string][]protection.Point{
+		"a":     {{1, 0.15}, {2.5, 0.07}, {4.5, 0.05}, {8, 0.045}, {14, 0.045}},
+		"d":     {{1, 6}, {2.5, 0.7}, {4.5, 0.2}, {8, 0.06}, {14, 0.02}},
+		"tlink": {{2, 300}, {2.1, 100}, {3, 10.1}, {4, 4}, {6, 1.4}, {22, 0.1}, {50, 0.02}},
+		"klink": {{2, 300}, {2.2, 20}, {3, 4}, {4, 1.3}, {6, 0.41}, {30, 0.02}},
+	}[name]
+}
+
+// isLink reports whether a curve is one of OpenDSS's own two links, which Save Circuit writes out.
+func (b *builder) isLink(name string) bool {
+	own := b.script.Find("tcc_curve", name)
+	return (name == "tlink" || name == "klink") && (own == nil || slices.Equal(readPoints(own), builtInPoints(name)))
+}
+
+func link(curve string, ratingA float64) protection.Link {
+	return protection.Link(fmt.Sprintf("%g%s", ratingA, strings.ToUpper(curve[:1])))
+}
+
+// element returns the element for a named curve, whose multiples are of baseA.
+func (d device) element(name string, baseA, dial float64) protection.Element {
+	if baseA == 0 {
+		return protection.Element{}
+	}
+	points, own := builtInPoints(name), d.script.Find("tcc_curve", name)
+	if own != nil {
+		points = readPoints(own)
+	}
+	standard := map[string]protection.Curve{
+		"definite": protection.Definite, "mod_inv": protection.IEEEModerate, "very_inv": protection.IEEEVery, "ext_inv": protection.IEEEExtreme,
+	}[name]
+	switch {
+	case own == nil && standard != "":
+		return protection.Element{Curve: standard, PickupA: baseA, TMS: dial}
+	case d.Class == "fuse" && d.isLink(name):
+		d.Note("T and K links are the band of the standard link, not OpenDSS's one curve", d.String())
+		e, err := link(name, baseA).Element()
+		if err != nil {
+			d.refuse("%v", err)
+		}
+		return e
+	case len(points) == 0:
+		d.refuse("there is no curve %q", name)
+		return protection.Element{}
+	}
+	e := d.tabulated(name, points)
+	e.PickupA, e.TMS = draft.Round(e.PickupA*baseA), dial
+	return e
+}
+
+// tabulated returns the element for a table with a base of 1 A. It picks up at the table's first point.
+func (d device) tabulated(name string, points []protection.Point) protection.Element {
+	key := curveKey{name, d.Class == "fuse"}
+	e, known := d.curves[key]
+	if !known {
+		table := &protection.Table{Fuse: key.fuse}
+		for _, p := range points {
+			table.Points = append(table.Points, protection.Point{draft.Round(p[0] / points[0][0]), p[1]})
+		}
+		if len(points) == 1 {
+			table.Points = append(table.Points, protection.Point{1000, points[0][1]})
+		}
+		if _, _, taken := d.CurveNamed(name); taken {
+			name += "-table"
+		}
+		e = protection.Element{Curve: protection.Curve(d.Unique("curve", name)), PickupA: points[0][0], Table: table}
+		d.curves[key] = e
+	}
+	if err := e.Table.Validate(); err != nil {
+		d.refuse("tcc_curve.%s: %v", key.name, err)
+	}
+	return e
+}
+
+func readPoints(o *script.Object) []protection.Point {
+	points := make([]protection.Point, o.Int("npts", 0, protection.MaxPoints))
+	for axis, name := range []string{"c_array", "t_array"} {
+		p, given := o.Last(name)
+		if !given || len(points) == 0 || len(p.List()) != len(points) {
+			o.Failf("it needs npts, and that many values in each of c_array and t_array")
+			return nil
+		}
+		for i, value := range p.Numbers() {
+			points[i][axis] = value
+		}
+	}
+	return points
+}

@@ -1,0 +1,70 @@
+package opendss
+
+import (
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
+)
+
+func (b *builder) addRegulator(o *script.Object) {
+	name := o.Word("transformer", "")
+	t := b.banks[b.script.Find("transformer", name)]
+	if t == nil {
+		t = b.banks[b.script.Find("autotrans", name)]
+	}
+	if t == nil {
+		b.pass(o, "regulator controls with no transformer in service")
+		return
+	}
+	r := draft.Regulator{
+		Transformer: t.index, Winding: o.Int("winding", 1, len(t.windings)) - 1,
+		TargetV: o.Positive("vreg", 120), BandV: o.Positive("band", 3), VTRatio: o.Positive("ptratio", 60), MostV: o.Number("vlimit", 0),
+	}
+	r.TapWinding, r.Bus, r.BusVTRatio = r.Winding, b.Transformers[t.index].Windings[r.Winding].Bus, r.VTRatio
+	if p, given := o.Last("winding", "tapwinding"); given {
+		r.TapWinding = p.Int(1, len(t.windings)) - 1
+	}
+	if p, given := o.Last("ptphase"); given && strings.HasPrefix(p.Word(), "m") {
+		r.Leg = []int{draft.HighestLeg, draft.LowestLeg}[p.Choice("max", "min")]
+	} else if given {
+		r.Leg = p.Int(1, t.phases) - 1
+	}
+	ohmPerVolt := r.VTRatio / o.Positive("ctprim", 300)
+	r.CompensatorOhm = complex(o.Number("r", 0)*ohmPerVolt, o.Number("x", 0)*ohmPerVolt)
+	r.CompensatorSizeOhm = o.Number("ldc_z", 0) * ohmPerVolt
+	b.watchRemoteBus(o, &r)
+
+	w, kv := t.windings[r.TapWinding], t.coilKV(r.TapWinding)
+	r.MinKV, r.MaxKV, r.StepKV = w.minTap*kv, w.maxTap*kv, (w.maxTap-w.minTap)*kv/float64(max(w.steps, 1))
+	tappedAt := t.tappedAt
+	if p, given := o.Last("tapnum"); given {
+		if kv := (r.MinKV+r.MaxKV)/2 + p.Number()*r.StepKV; p.Order > tappedAt {
+			b.Transformers[t.index].Windings[r.TapWinding].CoilKV, tappedAt = draft.Round(min(max(kv, r.MinKV), r.MaxKV)), p.Order
+		}
+	}
+	// One that was turned off after a solution stays where that left it.
+	acts := o.Enabled() && o.Number("maxtapchange", 16) > 0 && !b.script.ControlsOff
+	o.Replace("maxtapchange")
+	if (acts || o.ActedAt > tappedAt) && r.StepKV > 0 && w.steps > 0 {
+		b.Regulators = append(b.Regulators, r)
+	}
+}
+
+// watchRemoteBus makes a regulator hold another bus's voltage, in place of its compensator.
+func (b *builder) watchRemoteBus(o *script.Object, r *draft.Regulator) {
+	ratio := r.VTRatio
+	if p, given := o.Last("ptratio", "remoteptratio"); given {
+		ratio = p.Positive()
+	}
+	p, given := o.Last("bus")
+	if !given || p.Word() == "" {
+		return
+	}
+	name, _, _ := strings.Cut(p.Word(), ".")
+	bus, known := b.buses[name]
+	if !known {
+		p.Failf("there is no such bus")
+	}
+	r.Bus, r.BusVTRatio, r.CompensatorOhm, r.CompensatorSizeOhm = bus, ratio, 0, 0
+}

@@ -1,0 +1,131 @@
+package opendss
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
+)
+
+// defaultXPU is OpenDSS's subtransient reactance.
+const defaultXPU = 0.2
+
+func (b *builder) addSite(o *script.Object) {
+	if b.isCutOff(o, o.Int("phases", 3, 3)) {
+		return
+	}
+	for _, name := range []string{"usermodel", "dynadll", "dynamiceq"} {
+		if p, given := o.Last(name); given && p.Word() != "" {
+			p.Failf("its fault current comes from a model that cannot be read")
+		}
+	}
+	c := b.connection(o)
+	site, limited := grid.Site{Name: o.Name, Bus: c.bus, KV: c.kv}, false
+	switch o.Class {
+	case "pvsystem":
+		site.Kind, site.KVA = grid.Solar, o.Number("kva", 500)
+	case "storage":
+		site.Kind, site.KVA = grid.Battery, o.Number("kva", o.Number("kwrated", 25))
+	case "indmach012":
+		site.Kind, site.KVA = grid.Machine, o.Number("kva", 1200)
+		rotor, core := o.Positive("puxr", 0.12), o.Positive("puxm", 4)
+		site.RPU, site.XPU = o.Number("purs", 0.0053), draft.Round(o.Number("puxs", 0.106)+rotor*core/(rotor+core))
+	case "windgen":
+		site.Kind, site.KVA = grid.Wind, ratedKVA(o)*float64(o.Int("n_wtg", 1, 10_000))
+		site.RPU, site.XPU = o.Number("rthev", 0), b.reactance(o, o.Positive("xthev", 0))
+	default:
+		limited = b.readGenerator(o, &site, c.legs[0][1] == grid.Ground && len(c.legs) == 3 && !c.delta)
+	}
+	if site.KVA <= 0 {
+		b.pass(o, "left out because they have no rating")
+		return
+	}
+	b.noteDefault(o, "kva", "mva", "kwrated", map[string]string{"generator": "kw", "windgen": "kw"}[o.Class])
+	// OpenDSS holds a site to its rating, so a power far above that means a rating in the wrong unit, or none.
+	if p, given := o.Last("kw", "pmpp", "kwrated"); given && math.Abs(p.Number()) > 5*site.KVA {
+		p.Failf("it is far above the site's rating of %g kVA; give kva", site.KVA)
+	} else if given && math.Abs(p.Number()) > 1.5*site.KVA {
+		b.Note("these sites count at their kva, although their power is well above it", o.String())
+	}
+	if site.Rotating() {
+		o.Replace("vminpu") // below it, only the load flow changes
+	} else {
+		b.readInverter(o, &site, limited)
+	}
+	if len(c.legs) == 3 {
+		b.AddSite(site)
+		return
+	}
+	site.KVA, site.KV = site.KVA/float64(len(c.legs)), draft.Round(c.legKV)
+	for _, leg := range c.legs {
+		site.Leg = &leg
+		b.AddSite(site)
+	}
+}
+
+// ratedKVA is a generator's rating: the one given, or else 1.2 times its power.
+func ratedKVA(o *script.Object) float64 {
+	kw := 1000.0
+	for _, p := range o.All() {
+		if p.Name == "kw" {
+			kw = p.Number()
+		}
+	}
+	if p, given := o.Last("kva", "mva"); given {
+		return p.Number() * map[string]float64{"kva": 1, "mva": 1000}[p.Name]
+	}
+	return 1.2 * math.Abs(kw)
+}
+
+func (b *builder) reactance(o *script.Object, given float64) float64 {
+	if given == 0 && b.supplied.MachineXPU == 0 {
+		b.Note(fmt.Sprintf("generators with no reactance are behind %g pu, OpenDSS's default (supply --machine-reactance)", defaultXPU), o.String())
+	}
+	return cmp.Or(given, b.supplied.MachineXPU, defaultXPU)
+}
+
+// readGenerator makes a generator a machine, unless it has the current-limited model that stands for an inverter.
+func (b *builder) readGenerator(o *script.Object, site *grid.Site, grounded bool) (limited bool) {
+	const currentLimited = 7
+	site.KVA = ratedKVA(o)
+	xPU, xOverR := cmp.Or(o.Positive("xdpp", 0), o.Positive("xdp", 0)), o.Positive("xrdp", 20)
+	if o.Int("model", 1, currentLimited) == currentLimited {
+		site.Kind = grid.Solar
+		return true
+	}
+	site.Kind, site.XPU = grid.Machine, b.reactance(o, xPU)
+	if site.RPU = draft.Round(site.XPU / xOverR); grounded {
+		site.X0PU = site.XPU
+	}
+	return false
+}
+
+// readInverter sets an inverter's limit. One whose current is limited holds its power down to vminpu.
+func (b *builder) readInverter(o *script.Object, site *grid.Site, limited bool) {
+	if p, given := o.Last("limitcurrent"); given {
+		limited = p.Bool()
+	}
+	if p, given := o.Last("controlmode"); given && p.Choice("gfl", "gfm") == 1 {
+		c := b.connection(o)
+		b.GridForming[o.Name] = draft.Former{
+			LimitA: max(o.Number("amplimit", 0), 0), RPU: o.Number("%r", 0) / 100, XPU: o.Number("%x", 0) / 100,
+			Ungrounded: c.delta || c.legs[0][1] != grid.Ground,
+		}
+		if site.Kind != grid.Battery || o.Int("phases", 3, 3) != 3 {
+			p.Failf("only a three-phase battery can form a grid")
+		}
+	}
+	var statedPU float64
+	if least := o.Number("vminpu", 0); limited && least > 0 {
+		statedPU = 1 / least
+	}
+	if amps := o.Number("amplimit", 0); amps > 0 {
+		statedPU = max(statedPU, amps/site.RatedA())
+	}
+	if site.LimitPU = cmp.Or(b.supplied.InverterLimitPU, draft.Round(max(statedPU, grid.InverterLimitPU))); b.supplied.InverterLimitPU == 0 && statedPU < grid.InverterLimitPU {
+		b.Note(fmt.Sprintf("inverters are taken to give %g times rated current (supply --inverter-limit)", grid.InverterLimitPU), o.String())
+	}
+}

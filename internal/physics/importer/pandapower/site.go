@@ -1,0 +1,143 @@
+package pandapower
+
+import (
+	"cmp"
+	"math"
+	"math/cmplx"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+)
+
+// site returns a site at its nameplate rating, whatever its scaling.
+func (b *builder) site(r row, kind grid.Kind) grid.Site {
+	bus, output := r.bus("bus"), cmplx.Abs(r.power("p_mw", "q_mvar"))
+	mva := cmp.Or(r.size("sn_mva", 0), max(output, r.numberOr("max_p_mw", 0)))
+	const wrongUnit = 100
+	switch given := math.Abs(r.numberOr("p_mw", 0) * min(r.numberOr("scaling", 1), 1)); {
+	case given > wrongUnit*mva:
+		r.failf("it gives %g MW, which is far above its sn_mva of %g", given, mva)
+	case given > mva:
+		b.Note("sites that give more than their sn_mva are rated at their output", r.String())
+		mva = given
+	}
+	return grid.Site{Name: r.title(), Kind: kind, Bus: bus, KV: b.Buses[bus].KV, KVA: draft.Round(1000 * mva)}
+}
+
+func (b *builder) keep(r row, site grid.Site) {
+	switch {
+	case site.KVA > 0:
+		b.AddSite(site)
+		b.Sites[len(b.Sites)-1].Support = site.Support
+	case r.has("sn_mva"):
+		b.Note("left out because their rating is zero", r.String())
+	default:
+		r.lacks("a rating (sn_mva)")
+	}
+}
+
+// inverter gives a site its current limit. One that is no current source follows its output.
+func (b *builder) inverter(r row, site grid.Site) grid.Site {
+	r.moot("rx", "kappa", "max_ik_ka", "lrc_pu") // of machines, and of peak currents
+	if site.Support = r.flag("current_source", true); !site.Support {
+		b.Note("with current_source false, sites feed a fault only with their output", r.String())
+		site.LimitPU = r.positiveOr("k", 1)
+		return site
+	}
+	if angle := r.numberOr("current_angle_degree", -90); math.Abs(angle+90) > 15 {
+		r.failf("current_angle_degree is %g, and only reactive fault current, at about -90, is supported", angle)
+	}
+	site.LimitPU = r.need("k", b.supplied.InverterLimitPU, "inverter factor (k): supply --inverter-limit")
+	return site
+}
+
+func (b *builder) addStorage(r row) { b.keep(r, b.inverter(r, b.site(r, grid.Battery))) }
+
+func (b *builder) addStaticGenerator(r row) {
+	site := b.site(r, grid.Solar)
+	switch kind, model := strings.ToLower(r.text("type")), r.text("generator_type"); {
+	case model == "async_doubly_fed":
+		site = doublyFed(r, site)
+	case model == "async", kind == "motor":
+		r.moot("current_source", "kappa", "max_ik_ka")
+		site = induction(r, site)
+	case model != "" && model != "current_source":
+		r.failf("generator_type %.40q is not current_source, async or async_doubly_fed", model)
+	case kind == "wp" || kind == "wt" || strings.Contains(kind, "wind"):
+		site.Kind = grid.Wind
+		fallthrough
+	default:
+		site = b.inverter(r, site)
+	}
+	b.keep(r, site)
+}
+
+func behind(r row, site grid.Site, perUnit float64) grid.Site {
+	z := draft.Impedance(perUnit, 1/r.size("rx", 0.1))
+	site.RPU, site.XPU = draft.Round(real(z)), draft.Round(imag(z))
+	return site
+}
+
+// doublyFed makes a site type-3 wind, behind the impedance that IEC 60909 derives from its peak current.
+func doublyFed(r row, site grid.Site) grid.Site {
+	r.moot("current_source", "k", "lrc_pu")
+	ohm := math.Sqrt2 * r.positive("kappa") * site.KV / (math.Sqrt(3) * r.positive("max_ik_ka"))
+	site.Kind = grid.Wind
+	return behind(r, site, ohm*site.KVA/1000/(site.KV*site.KV))
+}
+
+// induction makes a site a machine behind its locked-rotor impedance.
+func induction(r row, site grid.Site) grid.Site {
+	site.Kind = grid.Machine
+	if current := cmp.Or(r.size("lrc_pu", 0), r.size("k", 0)); current > 0 {
+		return behind(r, site, 1/current)
+	}
+	site.XPU = r.need("lrc_pu", r.builder.supplied.MachineXPU, "locked-rotor current (lrc_pu): supply its inverse with --machine-reactance")
+	site.RPU = draft.Round(site.XPU * r.size("rx", 0))
+	return site
+}
+
+func (b *builder) addMotor(r row) {
+	share := func(column string, whole, otherwise float64) float64 {
+		value := r.positiveOr(column, otherwise*whole)
+		if value > whole {
+			r.failf("%s must not be above %g", column, whole)
+		}
+		return min(value/whole, 1)
+	}
+	cosPhi, efficiency, shaftMW := share("cos_phi", 1, 1), share("efficiency_percent", 100, 1), r.positive("pn_mech_mw")
+	site := b.site(r, grid.Machine)
+	site.KVA = draft.Round(1000 * shaftMW / share("cos_phi_n", 1, cosPhi) / share("efficiency_n_percent", 100, efficiency))
+	site.KV = r.ratedOrBus("vn_kv", site.Bus)
+	b.keep(r, induction(r, site))
+	b.drawBalanced(r, cmplx.Rect(shaftMW/efficiency/cosPhi*r.size("loading_percent", 100)/100, math.Acos(cosPhi)))
+}
+
+func (b *builder) addGenerator(r row) {
+	site := b.site(r, grid.Machine)
+	site.KV = r.ratedOrBus("vn_kv", site.Bus)
+	site.XPU = r.need("xdss_pu", b.supplied.MachineXPU, "subtransient reactance (xdss_pu): supply --machine-reactance")
+	site.RPU = draft.Round(cmp.Or(r.size("rdss_ohm", 0)*site.KVA/1000/(site.KV*site.KV), r.size("rdss_pu", 0)))
+	b.keep(r, site)
+}
+
+// addUnbalancedGenerator makes a site of each phase. The whole's rating is shared as the output is.
+func (b *builder) addUnbalancedGenerator(r row) {
+	whole, total := b.inverter(r, b.site(r, grid.Solar)), 0.0
+	eachPhase(r, func(_ string, _ grid.Leg, _ float64, mva complex128) { total += cmplx.Abs(mva) })
+	sites := len(b.Sites)
+	eachPhase(r, func(phase string, leg grid.Leg, legPU float64, mva complex128) {
+		site, share := whole, 1.0/3
+		if total > 0 {
+			share = cmplx.Abs(mva) / total
+		}
+		site.Leg, site.KV = &leg, draft.Round(site.KV*legPU)
+		if site.KVA = draft.Round(cmp.Or(1000*r.size("sn_"+phase+"_mva", 0), whole.KVA*share, 1000*cmplx.Abs(mva))); site.KVA > 0 {
+			b.keep(r, site)
+		}
+	})
+	if len(b.Sites) == sites {
+		b.keep(r, whole)
+	}
+}

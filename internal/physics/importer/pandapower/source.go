@@ -1,0 +1,77 @@
+package pandapower
+
+import (
+	"cmp"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+)
+
+// idealMVA stands for any greater strength, which the solver could not tell from it.
+const idealMVA = 1e7
+
+// strength is one of an external grid's two cases.
+type strength struct{ mva, rx, x0x, r0x0 float64 }
+
+func (s strength) impedances(kv float64, supplied draft.Supplied) (z1, z0 complex128) {
+	z1 = draft.Impedance(kv*kv/min(s.mva, idealMVA), cmp.Or(supplied.SourceXR, 1/s.rx))
+	if supplied.SourceZ0Z1 != 0 {
+		return z1, z1 * complex(supplied.SourceZ0Z1, 0)
+	}
+	r0x0 := s.r0x0
+	if r0x0 < 0 {
+		r0x0 = real(z1) / imag(z1)
+	}
+	return z1, complex(r0x0, 1) * complex(imag(z1)*s.x0x, 0)
+}
+
+// readStrength reads the columns of a case over those of another.
+func readStrength(r row, which string, s strength) strength {
+	s.mva, s.rx = r.positiveOr("s_sc_"+which+"_mva", s.mva), r.size("rx_"+which, s.rx)
+	if s.x0x = r.positiveOr("x0x_"+which, s.x0x); r.has("r0x0_" + which) {
+		s.r0x0 = r.size("r0x0_"+which, 0)
+	}
+	return s
+}
+
+func (b *builder) addSource(r row) {
+	if b.supplied.SourceMVA != 0 {
+		r.supersede("s_sc_max_mva", "s_sc_min_mva")
+	}
+	if b.supplied.SourceXR == 0 && !r.has("rx_max") {
+		b.Note("sources with no rx_max have an X/R of 10 (supply --source-xr)", r.String())
+	}
+	if b.supplied.SourceZ0Z1 == 0 && !r.has("x0x_max") {
+		b.Note("sources with no x0x_max have the same impedance in zero sequence (supply --source-z0z1)", r.String())
+	}
+	const likePositiveSequence = -1
+	mva := r.need("s_sc_max_mva", b.supplied.SourceMVA, "source strength (s_sc_max_mva): supply --source-mva")
+	most := readStrength(r, "max", strength{mva: mva, rx: 0.1, x0x: 1, r0x0: likePositiveSequence})
+	least := readStrength(r, "min", most)
+	if least.mva > most.mva && r.has("s_sc_max_mva") {
+		r.failf("s_sc_min_mva is above s_sc_max_mva")
+	}
+	bus := r.bus("bus")
+	kv, perUnit := b.Buses[bus].KV, r.positiveOr("vm_pu", 1)
+	if perUnit < 0.5 || perUnit > 1.5 {
+		r.failf("vm_pu must be from 0.5 to 1.5, not %g", perUnit)
+	}
+	source := grid.Source{Name: b.Unique("source", r.title()), Bus: bus, KV: draft.Round(kv * perUnit), AngleDeg: r.numberOr("va_degree", 0)}
+	if least != most {
+		z1, z0 := least.impedances(kv, b.supplied)
+		draft.SetImpedance(&source, z1, z0)
+		source.Outage = &grid.Sequences{R1Ohm: source.R1Ohm, X1Ohm: source.X1Ohm, R0Ohm: source.R0Ohm, X0Ohm: source.X0Ohm}
+	}
+	z1, z0 := most.impedances(kv, b.supplied)
+	draft.SetImpedance(&source, z1, z0)
+	b.Sources = append(b.Sources, source)
+}
+
+// supersede empties cells that one of the user's flags replaces.
+func (r row) supersede(columns ...string) {
+	for _, column := range columns {
+		if i, ok := r.columns[column]; ok {
+			r.cells[i] = nil
+		}
+	}
+}

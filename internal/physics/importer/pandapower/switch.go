@@ -1,0 +1,91 @@
+package pandapower
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+)
+
+// negligibleOhm is more than the contacts of a switch or a fuse have.
+const negligibleOhm = 0.001
+
+func (b *builder) addSwitch(r row) {
+	closed, bus, ohm := r.flag("closed", true), r.bus("bus"), r.size("z_ohm", 0)
+	switch kind := r.text("et"); kind {
+	case "b":
+		z, open := draft.Impedance(ohm, 1/b.switchRX), !closed || !r.live() || b.outOfService[r.text("element")]
+		if line := b.addLump(r, grid.Line{From: bus, To: r.bus("element"), Open: open}, z, z); line != grid.None {
+			b.guarded[r.index] = grid.Relay{Line: line}
+		}
+	case "l", "t", "t3":
+		if ohm > negligibleOhm {
+			r.failf("z_ohm is supported only between two buses")
+		}
+		key := [2]string{kind, r.text("element")}
+		b.switches[key] = append(b.switches[key], r)
+	default:
+		r.failf("et must be b, l, t or t3, not %.20q", kind)
+	}
+}
+
+func switchKey(element row) [2]string {
+	return [2]string{map[string]string{"line": "l", "trafo": "t", "trafo3w": "t3"}[element.name], element.index}
+}
+
+// openEnds claims an element's switches, and says at which of its buses one is open.
+func (b *builder) openEnds(element row, buses ...int) []bool {
+	open := make([]bool, len(buses))
+	for _, r := range b.switches[switchKey(element)] {
+		switch end := slices.Index(buses, r.bus("bus")); {
+		case r.flag("closed", true):
+		case end < 0:
+			r.failf("bus %s is at no end of %s", r.text("bus"), element)
+		default:
+			open[end] = true
+		}
+	}
+	delete(b.switches, switchKey(element))
+	return open
+}
+
+func (b *builder) refuseStraySwitches() {
+	for _, key := range slices.SortedFunc(maps.Keys(b.switches), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
+		b.switches[key][0].failf("no element of kind %s has the index %.20s", key[0], key[1])
+	}
+}
+
+// addProtection puts a device on its switch's line. Its curve is not read, so a fuse, or a relay
+// whose settings are to be kept, must be replaced by a row of the relay list.
+func (b *builder) addProtection(r row) {
+	var saved wrapped
+	var device struct {
+		Switch    any   `json:"switch_index"`
+		InService *bool `json:"in_service"`
+	}
+	text, _ := json.Marshal(r.cell("object")) // it was JSON
+	if json.Unmarshal(text, &saved) != nil || b.unwrap(saved, &device) != nil {
+		r.failf("object is no protection device")
+		return
+	}
+	if device.InService != nil && !*device.InService {
+		return
+	}
+	if number, wrapped := device.Switch.(map[string]any); wrapped { // one of numpy's
+		device.Switch = number["_object"]
+	}
+	relay, onLine := b.guarded[label(device.Switch)]
+	if !onLine {
+		r.failf("only a device on the switch of a line, or between two buses, is supported; take it out of service, and see --relays")
+		return
+	}
+	relay.Name = b.Unique("relay", r.String())
+	if saved.Class != "OCRelay" || b.supplied.KeepSettings {
+		b.Unset[relay.Name] = r.errorf("the curve of the %.40s on %s is not read; give its settings with --relays", saved.Class, b.Lines[relay.Line].Name)
+	} else {
+		b.Note("the planner replaces the model's settings", r.String())
+	}
+	b.Relays = append(b.Relays, relay)
+}

@@ -1,0 +1,181 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+)
+
+// readRelays adds a list's devices, each in place of any that the model has on its line.
+// It returns the rows, by line.
+func readRelays(d *draft.Draft, t *tree, options Options) (map[int]sheet.Row, error) {
+	lines, rows := lineNames(d), map[int]sheet.Row{}
+	var listed []grid.Relay
+	err := eachRow(options.RelayList, "relay line", func(row sheet.Row, name string) {
+		line, found := lines.find(row, "line")
+		if !found {
+			return
+		}
+		if _, taken := rows[line]; taken {
+			row.Failf("line", "it already has a relay")
+		} else if t.beyond[line] == grid.None && !d.Lines[line].Open {
+			row.Failf("line", "it lies on a loop; a relay's line must be the only way to what it feeds")
+		}
+		relay := readRelay(d, row, options)
+		relay.Name, relay.Line, relay.AtTo = name, line, t.beyond[line] == d.Lines[line].From
+		row.Text("feeder") // formFeeders uses it
+		rows[line], listed = row, append(listed, relay)
+	})
+	d.Relays = slices.DeleteFunc(d.Relays, func(r grid.Relay) bool {
+		_, replaced := rows[r.Line]
+		if seat := d.Lines[r.Line]; !replaced && !seat.Open { // it may have been given a switch at the end of a listed line
+			name, _, moved := strings.Cut(seat.Name, draft.SwitchSuffix)
+			if line, found := lines.index[lookupKey(name)]; moved && found {
+				_, replaced = rows[line]
+			}
+		}
+		if replaced {
+			delete(d.Unset, r.Name)
+		}
+		return replaced
+	})
+	d.Relays = append(d.Relays, listed...)
+	return rows, err
+}
+
+func readRelay(d *draft.Draft, row sheet.Row, options Options) grid.Relay {
+	relay := grid.Relay{NoBackup: row.Text("no_backup")}
+	if slices.Contains([]string{"no", "false", "0"}, strings.ToLower(relay.NoBackup)) {
+		relay.NoBackup = ""
+	}
+	if row.Filled("ct_ratio") {
+		relay.CTRatio = row.Ratio("ct_ratio")
+	}
+	kind := row.Choice("kind", "adaptive", "fixed", "fuse")
+	if kind == "fuse" {
+		relay.Fixed = readFuse(d, row)
+		return relay
+	}
+	if name := row.Text("type"); name != "" {
+		if relay.Type = cmp.Or(d.TypeNamed(name), d.TypeNamed(strings.ToLower(name))); relay.Type == nil {
+			row.Failf("type", "there is no type named %q; those built in are %q and %q, and --types gives more", name, grid.DefaultTypeName, grid.WideRangeTypeName)
+		}
+	}
+	spec := cmp.Or(relay.Type, grid.DefaultType())
+	if row.Bool("directional") && !spec.Directional {
+		row.Failf("directional", "a relay of type %q cannot tell direction", spec.Name)
+	}
+	relay.BreakerS = between(row, "breaker_ms", 0, 0, 10_000) / 1000
+	readReclosing(d, row, &relay, options)
+	if kind == "fixed" {
+		readFixed(d, row, &relay)
+		return relay
+	}
+	for _, setting := range []string{"curve", "pickup_a", "ground_curve", "ground_pickup_a", "rating_a"} {
+		if row.Filled(setting) {
+			row.Failf("kind", "the row has a %s, so it must be fixed or fuse; the planner sets an adaptive relay", setting)
+		}
+	}
+	relay.NonDirectional = row.Filled("directional") && !row.Bool("directional")
+	relay.Groups = count(row, "groups", spec.Groups, 1, grid.MaxGroups)
+	relay.SwitchTime = time.Duration(between(row, "switch_ms", spec.Blind.Seconds()*1000, 0, 60_000) * float64(time.Millisecond))
+	relay.AcceptBlind = row.Bool("accept_blind")
+	relay.Dwell = time.Duration(between(row, "dwell_s", 0, 0, 86_400) * float64(time.Second))
+	relay.DailySwitches = count(row, "daily_switches", 0, 0, 1e6)
+	relay.Gateway = strings.TrimPrefix(row.Choice("gateway", "none", grid.Watchdog, grid.Plain), "none")
+	return relay
+}
+
+func count(row sheet.Row, column string, otherwise, least, most int) int {
+	if between(row, column, float64(otherwise), float64(least), float64(most)); row.Filled(column) {
+		return row.Int(column)
+	}
+	return otherwise
+}
+
+// readFuse reads a standard link, or a fuse with a curve of its own.
+func readFuse(d *draft.Draft, row sheet.Row) *protection.Settings {
+	if row.Bool("directional") {
+		row.Failf("directional", "a fuse cannot tell direction")
+	}
+	if row.Filled("curve") {
+		e := protection.Element{PickupA: row.Positive("pickup_a"), TMS: 1}
+		if e.Curve, e.Table = readCurve(d, row, "curve"); !e.IsFuse() {
+			row.Failf("curve", "it is not a fuse's curve")
+		}
+		return &protection.Settings{Fuse: true, Phase: e}
+	}
+	settings, err := protection.Link(fmt.Sprint(row.Positive("rating_a"), row.Choice("link", "t", "k"))).Settings()
+	if err != nil {
+		row.Failf("rating_a", "%v", err)
+	}
+	return settings
+}
+
+func readReclosing(d *draft.Draft, row sheet.Row, relay *grid.Relay, options Options) {
+	for column := "open1_s"; row.Filled(column); column = fmt.Sprintf("open%d_s", len(relay.OpenS)+1) {
+		relay.OpenS = append(relay.OpenS, row.Positive(column))
+	}
+	if len(relay.OpenS) == 0 {
+		return
+	}
+	if relay.FastShots = count(row, "fast_shots", 0, 0, len(relay.OpenS)); row.Filled("fuses") {
+		relay.Fuses = row.Choice("fuses", grid.BlowFuses, grid.SaveFuses)
+	} else if relay.FastShots > 0 {
+		relay.Fuses = d.FuseChoice(options.Supplied, row.Text("relay"))
+	}
+}
+
+// readFixed reads a relay's own settings, into which its reclosing moves.
+func readFixed(d *draft.Draft, row sheet.Row, relay *grid.Relay) {
+	s := &protection.Settings{Fuse: !row.Bool("directional"), Phase: readElement(d, row, "")}
+	if slices.ContainsFunc([]string{"curve", "pickup_a", "tms", "highset_a"}, func(c string) bool { return row.Filled("ground_" + c) }) {
+		s.Ground = readElement(d, row, "ground_")
+	}
+	var fast protection.Shot
+	if relay.FastShots > 0 {
+		fast.Phase = readFast(d, row, "", s.Phase)
+		if row.Filled("ground_fast_curve") && s.Ground.PickupA > 0 {
+			fast.Ground = readFast(d, row, "ground_", s.Ground)
+		}
+	}
+	if relay.OpenS != nil {
+		s.Reclosing = &protection.Reclosing{OpenS: relay.OpenS, Fast: slices.Repeat([]protection.Shot{fast}, relay.FastShots)}
+	}
+	relay.Fixed, relay.OpenS, relay.FastShots = s, nil, 0
+}
+
+func readFast(d *draft.Draft, row sheet.Row, prefix string, e protection.Element) protection.Element {
+	e.Curve, e.Table = readCurve(d, row, prefix+"fast_curve")
+	e.TMS = row.Positive(prefix + "fast_tms")
+	return e
+}
+
+func readCurve(d *draft.Draft, row sheet.Row, column string) (protection.Curve, *protection.Table) {
+	curve, table, found := d.CurveNamed(row.Name(column)) // no curve is assumed
+	if !found {
+		var names []string
+		for _, builtIn := range protection.BuiltIn() {
+			names = append(names, string(builtIn))
+		}
+		curve = protection.Curve(row.Choice(column, names...))
+	}
+	return curve, table
+}
+
+func readElement(d *draft.Draft, row sheet.Row, prefix string) protection.Element {
+	var e protection.Element
+	e.Curve, e.Table = readCurve(d, row, prefix+"curve")
+	e.PickupA, e.TMS = row.Positive(prefix+"pickup_a"), row.Positive(prefix+"tms")
+	if row.Filled(prefix + "highset_a") {
+		e.Stages = []protection.Stage{{PickupA: between(row, prefix+"highset_a", 0, e.PickupA, 1e6), DelayS: between(row, prefix+"highset_s", 0, 0, 100)}}
+	}
+	return e
+}

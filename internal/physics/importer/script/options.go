@@ -1,0 +1,66 @@
+package script
+
+import "strings"
+
+func (s *Script) setOptions(at Place, fields []field) {
+	names, index := s.vocabulary["options"], -1
+	for _, f := range fields {
+		if index++; f.name != "" {
+			index = expand(f.name, names)
+		}
+		if index < 0 || index >= len(names) {
+			s.failf(at, "%.40q is not an OpenDSS option", f.name)
+			return
+		}
+		s.setOption(Property{Place: at, Name: names[index], Text: f.text, owner: &Object{Class: "option", Name: "set", script: s}})
+	}
+}
+
+func (s *Script) setOption(p Property) {
+	switch p.Name {
+	case "defaultbasefrequency":
+		s.defaultHz = p.Positive()
+		fallthrough
+	case "basefrequency":
+		s.FrequencyHz, s.solvedAt = p.Positive(), nil
+	case "frequency":
+		if s.solvedAt = nil; p.Positive() != s.FrequencyHz {
+			s.solvedAt = &p
+		}
+	case "mode":
+		s.resetGear(p.Place)
+	case "type", "class":
+		s.activeClass = p.Word()
+		s.requireClass(p.Place, s.activeClass)
+	case "loadmult":
+		s.LoadMultiplier = p.Number()
+	case "year":
+		s.Year = p.Int(0, 10_000)
+	case "%growth":
+		s.GrowthPercent = p.Number()
+	case "voltagebases":
+		s.VoltageBasesKV = p.Numbers()
+	case "controlmode":
+		s.ControlsOff = strings.HasPrefix(p.Word(), "o")
+	case "earthmodel":
+		s.earthModel = p.EarthModel()
+	case "datapath":
+		s.changeFolder(p.Place, p.Text)
+	case "element", "object":
+		s.edit(p.Place, s.object(p.Place, p.Text), nil)
+	case "allocationfactors", "cfactors":
+		s.batchEdit(p.Place, "load..*", []field{{name: strings.TrimSuffix(p.Name, "s"), text: p.Text}})
+	case "cktmodel":
+		if strings.HasPrefix(p.Word(), "p") {
+			p.Failf("positive-sequence models are not supported")
+		}
+	case "allowduplicates", "longlinecorrection":
+		if p.Bool() {
+			p.Failf("not supported")
+		}
+	default:
+		if !isHarmless("option", p.Name) {
+			p.Failf("not supported")
+		}
+	}
+}

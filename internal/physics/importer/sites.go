@@ -1,0 +1,91 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+)
+
+// readSites adds a list's sites, each in place of any that the model has of that name.
+func readSites(d *draft.Draft, options Options) error {
+	buses := namesOf("bus", d.Buses, func(b grid.Bus) string { return b.Name })
+	sites := namesOf("site", d.Sites, func(s grid.Site) string { return s.Name })
+	phases := make([][3]bool, len(d.Buses))
+	if options.SiteList != "" {
+		for _, part := range d.Parts() {
+			network := fault.NewNetwork(part)
+			for _, bus := range part.Buses {
+				phases[bus] = network.Phases(bus)
+			}
+		}
+	}
+	return eachRow(options.SiteList, "site bus kind kva", func(row sheet.Row, name string) {
+		bus, _ := buses.find(row, "bus")
+		row.Name("kind") // no kind is assumed
+		site := grid.Site{
+			Name: name, Bus: bus, KV: d.Buses[bus].KV, KVA: row.Positive("kva"), Control: row.Choice("control", grid.Nameplate, grid.Permit, grid.Report),
+			Kind: grid.Kind(row.Choice("kind", string(grid.Solar), string(grid.Wind), string(grid.Battery), string(grid.Machine))),
+		}
+		if phase := slices.Index([]string{"abc", "a", "b", "c"}, row.Choice("phase", "abc", "a", "b", "c")); phase > 0 {
+			site.Leg, site.KV = &grid.Leg{grid.Node(phase), grid.Ground}, draft.Round(site.KV/math.Sqrt(3))
+		}
+		for _, node := range site.Nodes() {
+			if node != grid.Ground && !phases[bus][node-grid.A] {
+				row.Failf("phase", "the bus has no phase %c", 'a'+node-grid.A)
+			}
+		}
+		readSource(row, &site, options)
+		if i, replaces := sites.index[lookupKey(name)]; replaces {
+			d.Sites[i] = site
+		} else {
+			d.Sites = append(d.Sites, site)
+		}
+	})
+}
+
+func readSource(row sheet.Row, site *grid.Site, options Options) {
+	if site.Kind != grid.Machine && (site.Kind != grid.Wind || !row.Filled("x_pu")) {
+		site.LimitPU = positiveOr(row, "limit_pu", cmp.Or(options.InverterLimitPU, grid.InverterLimitPU))
+		site.Support = !row.Filled("support") || row.Bool("support")
+		return
+	}
+	site.XPU, site.RPU, site.X0PU = positiveOr(row, "x_pu", options.MachineXPU), between(row, "r_pu", 0, 0, 100), between(row, "x0_pu", 0, 0, 100)
+	if site.XPU == 0 {
+		row.Failf("x_pu", "a machine needs its subtransient reactance, here or with --machine-reactance")
+	}
+}
+
+// addIslands lets each grid-forming battery supply its feeder, once the feeder's first line is isolated.
+func addIslands(d *draft.Draft, t *tree) {
+	const noBankPU = 1e6
+	guard := t.protectors(d.Relays)
+	for _, site := range d.Sites {
+		former, forms := d.GridForming[site.Name]
+		if !forms || site.Kind != grid.Battery {
+			continue
+		}
+		if guard[site.Bus] == grid.None {
+			d.LeaveOut("as it is on no feeder", "the island of "+site.Name)
+			continue
+		}
+		head := d.Relays[t.head(d, guard, guard[site.Bus])]
+		island := grid.NewIsland(site.Name, head.Feeder, head.Line, site.Bus, site.KVA, site.KV)
+		island.Site, island.LimitPU = site.Name, cmp.Or(draft.Round(former.LimitA/site.RatedA()), site.LimitPU)
+		if island.RPU, island.XPU = cmp.Or(former.RPU, island.RPU), cmp.Or(former.XPU, island.XPU); former.Ungrounded {
+			island.X0PU = noBankPU
+		} else {
+			d.Note(fmt.Sprintf("in its island, a battery in wye is taken to be grounded through %g pu", island.X0PU), site.Name)
+		}
+		if share := island.LimitPU; share < 1 { // it is as good as a smaller battery behind the same ohms
+			island.KVA, island.LimitPU = draft.Round(share*island.KVA), 1
+			island.RPU, island.XPU, island.X0PU = share*island.RPU, share*island.XPU, share*island.X0PU
+		}
+		d.Islands = append(d.Islands, island)
+	}
+}

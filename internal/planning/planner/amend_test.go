@@ -1,0 +1,80 @@
+package planner_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/physics/generate"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// amended checks all that an amendment claims, and returns how many relays it loads.
+func amended(t *testing.T, before, after *grid.Grid) int {
+	from, err := planner.Plan(before, planner.Options{})
+	require.NoError(t, err)
+	var mu sync.Mutex
+	var studied []int
+	to, route, err := planner.Amend(planner.Running{Grid: before, Plan: from}, after, planner.Options{Inspect: func(s *study.Study, _ []study.Ladder) {
+		mu.Lock()
+		defer mu.Unlock()
+		studied = append(studied, s.Part.Feeders...)
+	}})
+	require.NoError(t, err)
+	require.NoError(t, to.Fits(after))
+	require.Equal(t, []int{0, 1}, route.Zones)
+	require.Equal(t, route.Zones, studied)
+
+	roster := new(plan.Roster).With(from).With(to)
+	old, next := roster.Number(from), roster.Number(to)
+	require.NoError(t, next.Validate())
+	require.Equal(t, old.Zones[2:], next.Zones[2:], "in the roster's numbers, nothing differs elsewhere")
+
+	// The grid is the old one meanwhile, so a relay that goes keeps its settings, and one that comes is not there.
+	order := slices.Concat(route.Waves...)
+	for _, z := range route.Zones {
+		next.Zones[z].Relays = next.Zones[z].Relays[:len(from.Zones[z].Relays)]
+		for r := range next.Zones[z].Relays {
+			if next.Zones[z].Relays[r].Vacant() {
+				next.Zones[z].Relays[r] = from.Zones[z].Relays[r]
+			}
+			require.NotEqual(t, slices.Contains(order, planner.Place{Zone: z, Relay: r}), planner.SameSettings(&from.Zones[z].Relays[r], &next.Zones[z].Relays[r]))
+		}
+	}
+	withheld := route.Withheld
+	for transfer := range before.Transfers {
+		if site := len(before.Sites) + transfer; from.Sites[site].Control == plan.Switched {
+			withheld = append(withheld, site)
+		}
+	}
+	require.True(t, provenThroughout(before, from, next, append(order, planner.Place{}), withheld...))
+	return len(order)
+}
+
+func TestAnAmendmentIsProvenAtEveryStepAndTouchesOneSubstation(t *testing.T) {
+	var adding, removing int
+	for seed := range uint64(3) {
+		g, err := generate.Utility(generate.Shape{Feeders: 5, Relays: 30, Sites: 10, Seed: seed})
+		require.NoError(t, err)
+		noSite, noRelay, noRelays := *g, *g, *g
+		noSite.Sites = slices.Delete(slices.Clone(g.Sites), 1, 2)
+		noRelay.Relays, noRelays.Relays = slices.Delete(slices.Clone(g.Relays), 3, 4), slices.Delete(slices.Clone(g.Relays), 3, 5)
+		adding += amended(t, &noSite, g) + amended(t, &noRelay, g)
+		removing += amended(t, g, &noSite)
+		amended(t, g, &noRelay)
+
+		p, err := planner.Plan(g, planner.Options{})
+		require.NoError(t, err)
+		_, _, err = planner.Amend(planner.Running{Grid: g, Plan: p}, &noRelays, planner.Options{})
+		require.ErrorContains(t, err, "one at a time")
+		_, _, err = planner.Amend(planner.Running{Grid: g, Plan: p}, g, planner.Options{})
+		require.ErrorContains(t, err, "on no feeder")
+	}
+	require.Positive(t, adding)
+	require.Less(t, removing, 6, "settings that suit a site mostly suit its absence")
+}

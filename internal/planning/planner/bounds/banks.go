@@ -1,0 +1,105 @@
+package bounds
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+// bank is a path for zero sequence that an open breaker can take away: a grounding bank, or a
+// transformer from a grounded wye to a delta that feeds no protected line. One of its indexes is grid.None.
+type bank struct{ bus, grounding, transformer int }
+
+func (b *builder) listBanks() {
+	for _, index := range b.Part.Groundings {
+		b.banks = append(b.banks, bank{b.g.Groundings[index].Bus, index, grid.None})
+	}
+	for _, index := range b.Part.Transformers {
+		t := &b.g.Transformers[index]
+		primary := b.g.Primary(t)
+		delta := slices.ContainsFunc(t.Windings, func(w grid.Winding) bool { return len(w.Legs) == 3 && w.Legs[0].BetweenPhases() })
+		if !delta && !t.OwnZero || !slices.Contains(primary.Legs[0][:], grid.Ground) {
+			continue
+		}
+		if !slices.ContainsFunc(b.Part.Lines, func(line int) bool {
+			return slices.ContainsFunc(t.Windings, func(w grid.Winding) bool {
+				return w.Bus != primary.Bus && !b.secondary[w.Bus] && (b.g.Lines[line].From == w.Bus || b.g.Lines[line].To == w.Bus)
+			})
+		}) {
+			b.banks = append(b.banks, bank{primary.Bus, grid.None, index})
+		}
+	}
+}
+
+// losses lists the sets of banks to do without, for a section's relay: none, those below it, the others, and both.
+// One on its way from the source stays, since the relay would be dead too, unless a switch of its own cuts it off.
+func (t *topology) losses(section int) [][]int {
+	var below, others []int
+	for i, bank := range t.banks {
+		switch at := t.tree.OfBus(bank.bus); {
+		case t.below(at, section):
+			below = append(below, i)
+		case t.root(at) == t.root(section) && (!t.below(section, at) || t.switchedOff(bank.bus, section)):
+			others = append(others, i)
+		}
+	}
+	sets := [][]int{nil}
+	for _, lost := range [...][]int{below, others, slices.Concat(below, others)} {
+		if !slices.ContainsFunc(sets, func(set []int) bool { return slices.Equal(set, lost) }) {
+			sets = append(sets, lost)
+		}
+	}
+	return sets
+}
+
+// capacitorsBelow lists the grounded ones below a relay. They take up part of the residual current that a bank or a machine beside them feeds back.
+func (t *topology) capacitorsBelow(section int) []int {
+	return slices.DeleteFunc(slices.Clone(t.Part.Shunts), func(index int) bool {
+		shunt := &t.g.Shunts[index]
+		return shunt.XOhm >= 0 || !slices.Contains(shunt.Legs[0][:], grid.Ground) || !t.below(t.tree.OfBus(shunt.Bus), section)
+	})
+}
+
+// groundedBelow says whether a bank or a grounded machine lies below a relay.
+func (t *topology) groundedBelow(section int) bool {
+	return slices.ContainsFunc(t.sections[section].sites, func(i int) bool { return t.site(i).X0PU > 0 }) || t.bankBelow(section)
+}
+
+func (t *topology) bankBelow(section int) bool {
+	return slices.ContainsFunc(t.banks, func(b bank) bool { return t.below(t.tree.OfBus(b.bus), section) })
+}
+
+// switchedOff says whether a switch lies between a bus and a relay's path from the source.
+func (t *topology) switchedOff(bus, section int) bool {
+	onPath := map[int]bool{}
+	for at, _ := t.g.Ends(t.tree.Sections[section].Relay); at != grid.None; at = t.wiring.Feed(at).Parent {
+		onPath[at] = true
+	}
+	for ; bus != grid.None && !onPath[bus]; bus = t.wiring.Feed(bus).Parent {
+		if line := t.wiring.Feed(bus).Line; line != grid.None && t.isSwitch(line) {
+			return true
+		}
+	}
+	return false
+}
+
+// dropSolvers frees what they have kept, which is most of a chain's memory. lose makes new ones.
+func (b *builder) dropSolvers() { b.strong, b.loaded, b.weak, b.weakLoaded = nil, nil, nil, nil }
+
+// lose gives the builder solvers for the part without some banks and shunts.
+func (b *builder) lose(lost, lostShunts []int) {
+	if b.strong != nil && slices.Equal(lost, b.lost) && slices.Equal(lostShunts, b.lostShunts) {
+		return
+	}
+	part := *b.Part
+	part.Groundings, part.Transformers = slices.Clone(part.Groundings), slices.Clone(part.Transformers)
+	for _, i := range lost {
+		part.Groundings = slices.DeleteFunc(part.Groundings, func(index int) bool { return index == b.banks[i].grounding })
+		part.Transformers = slices.DeleteFunc(part.Transformers, func(index int) bool { return index == b.banks[i].transformer })
+	}
+	part.Shunts = slices.DeleteFunc(slices.Clone(part.Shunts), func(index int) bool { return slices.Contains(lostShunts, index) })
+	b.lostShunts = lostShunts
+	network := fault.NewNetwork(&part)
+	b.lost, b.strong, b.loaded, b.weak, b.weakLoaded = lost, network.NewSolver(), network.NewSolver(), network.NewSolver(), network.NewSolver()
+}

@@ -1,0 +1,128 @@
+package bounds
+
+import (
+	"math"
+	"math/cmplx"
+
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// sympathy is the most that each of a relay's elements sees of faults that are not ahead of it,
+// sites' output aside: away from the source, and in any direction.
+type sympathy struct {
+	onward, any [2]float64
+	// fedA is the most onward phase current that is more than load, with the sites' output. A healthy
+	// phase carries such a current when a machine or a grounding bank feeds a fault behind the relay.
+	fedA float64
+
+	// Above loadA a current is more than load. Inverters add exportA and machines outputA against its voltage, and others otherA
+	// at any angle, of which slackA could turn a reverse current forward.
+	loadA, exportA, outputA, otherA float64
+	slackA                          [2]float64
+}
+
+func (s *sympathy) keepPhase(of *sympathy) {
+	s.onward[study.Phase], s.any[study.Phase], s.fedA = of.onward[study.Phase], of.any[study.Phase], of.fedA
+}
+
+// addSympathy solves faults at a place. With lasting, it solves only those
+// beyond the stated resistances, which nothing need clear. They sag the weakest source the most.
+func (t *topology) addSympathy(seen *sympathy, section int, p place, lasting bool) {
+	sub, relay := &t.sections[section], t.tree.Sections[section].Relay
+	unloaded, loaded, wider := t.strong, t.loaded, guard
+	if lasting {
+		unloaded, loaded, wider = t.weak, t.weakLoaded, guard*t.g.Limits.MaxSourcePU/t.g.Limits.MinSourcePU
+	}
+	ohm, factor := t.impedance(p), wider*t.rise(sub)
+	blurred := t.lacksPhases(section) && t.blurredA(section) > 0
+	note := func(kind study.Kind, amps span, polarising complex128) {
+		some := amps.over(&t.g.Limits)
+		// Load can outweigh capacitors and turn a residual reverse. It is largest just before it does.
+		edge := some[0]
+		if from, to := inside(some[0]*cmplx.Conj(polarising)), inside(some[2]*cmplx.Conj(polarising)); from*to < 0 {
+			edge += scaled(some[2]-some[0], from/(from-to))
+		}
+		for i, z := range [...]complex128{some[0], some[1], some[2], amps[0], edge} {
+			// With no load at all the voltage has risen already, and only what is more than load counts.
+			size := factor * protection.Magnitude(z)
+			if fed := kind == study.Phase && size > seen.loadA; fed {
+				size = max(wider*protection.Magnitude(z), seen.loadA+1e-6)
+			} else if i == len(some) {
+				continue
+			}
+			if seen.any[kind] = max(seen.any[kind], size); size <= seen.onward[kind] {
+				continue
+			}
+			switch z *= cmplx.Conj(direction(polarising)); {
+			case !nearlyForward(z, seen.slackA[kind]):
+			case kind == study.Phase && size > seen.loadA:
+				seen.fedA = max(seen.fedA, size-protection.Magnitude(z)+seen.withExport(z)+seen.otherA)
+			default:
+				seen.onward[kind] = size
+			}
+		}
+	}
+	for _, p.Type = range t.typesAt(p) {
+		shares, leastOhm := []float64{0, 0.3, 1, 3}, 0.0
+		if t.secondary[p.bus] {
+			shares = []float64{0, 1} // only its link limits how long such a fault lasts
+		} else if lasting {
+			if shares, leastOhm = []float64{0, 2}, t.limitOhm(p.Type); !limiting(p.Type) {
+				continue
+			}
+		}
+		for _, share := range shares {
+			p.Ohm = leastOhm + share*ohm
+			idle, peak := p.solve(unloaded), p.solve(loaded)
+			sees, idleA, peakA := peak.Phasors(relay), t.onward(section, idle), t.onward(section, peak)
+			for phase := range idleA {
+				note(study.Phase, span{idleA[phase], peakA[phase]}, sees.Prefault[phase])
+			}
+			// With next to no residual voltage the direction is anyone's guess.
+			polarising := phases(sees.Prefault).minus(sees.V).residual()
+			if protection.Magnitude(polarising) < 0.02*phases(sees.Prefault).largest() || !p.Type.Grounded() || blurred {
+				polarising = 0
+			}
+			residual := span{idleA.residual(), peakA.residual()}
+			note(study.Ground, residual, polarising)
+			for i := range sub.branches {
+				taken := span{0, sub.branches[i].takes(peak)}
+				if idleA.largest() >= negligibleA {
+					taken[0] = sub.branches[i].takes(idle)
+				}
+				note(study.Ground, residual.minus(taken), polarising)
+			}
+		}
+	}
+}
+
+// withExport is the most that a forward current can be with export added. More export than takes
+// it to the edge of its sector only makes it reverse.
+func (s *sympathy) withExport(z complex128) float64 {
+	most := protection.Magnitude(z)
+	for _, side := range [...]float64{-1, 1} {
+		output, export := cmplx.Rect(s.outputA, math.Pi+side*machineSpread), cmplx.Rect(s.exportA, math.Pi+side*followerSpread)
+		for _, order := range [...][2]complex128{{output, export}, {export, output}} {
+			sum := z
+			for _, added := range order {
+				if out := imag(added) - real(added); out > 0 {
+					room := math.Sqrt2 * (inside(sum) + sin5*protection.Magnitude(z) + s.slackA[study.Phase])
+					sum += scaled(added, max(0, min(1, room/out)))
+					most = max(most, protection.Magnitude(sum))
+				}
+			}
+		}
+	}
+	return most
+}
+
+const sin5 = 0.087
+
+// inside is how far a current, relative to its polarising voltage, lies within the forward sector.
+func inside(z complex128) float64 { return (real(z) - imag(z)) / math.Sqrt2 }
+
+// nearlyForward says whether a current, relative to its polarising voltage, is forward, or within some amps and 5 degrees of it.
+func nearlyForward(z complex128, slackA float64) bool {
+	return inside(z)+sin5*protection.Magnitude(z)+slackA >= 0
+}

@@ -1,0 +1,220 @@
+// Package coverage accounts for every live line and every source of a grid: each is in a study's
+// duties, or is named as left out for a reason that the grid allows, or else there is no proof.
+// It starts from the grid, so nothing that the bounds pass over can go unnoticed.
+package coverage
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/files/words"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
+)
+
+// Account says what a proof covers.
+type Account struct {
+	LiveLines      int `json:"live_lines"`
+	ProtectedLines int `json:"protected_lines"`
+	// Sources counts the grid's sources and sites, all of which the currents allow for.
+	Sources int        `json:"sources"`
+	LeftOut []Omission `json:"left_out"`
+}
+
+// Omission is one kind of thing that a proof leaves out.
+type Omission struct {
+	What  string   `json:"what"`
+	Names []string `json:"names,omitempty"`
+}
+
+// Gap is something that nothing accounts for.
+type Gap struct {
+	// Line is grid.None if it is not a line.
+	Line, Transfer  int
+	Problem, Advice string
+}
+
+func (a *Account) omit(what string, names ...string) {
+	i := slices.IndexFunc(a.LeftOut, func(o Omission) bool { return o.What == what })
+	if i < 0 {
+		i, a.LeftOut = len(a.LeftOut), append(a.LeftOut, Omission{What: what})
+	}
+	a.LeftOut[i].Names = append(a.LeftOut[i].Names, names...)
+}
+
+// Add takes in the account of another part.
+func (a *Account) Add(other *Account) {
+	a.LiveLines, a.ProtectedLines, a.Sources = a.LiveLines+other.LiveLines, a.ProtectedLines+other.ProtectedLines, a.Sources+other.Sources
+	for _, o := range other.LeftOut {
+		a.omit(o.What, o.Names...)
+	}
+}
+
+// audit is one part being accounted for.
+type audit struct {
+	*study.Study
+	Account
+	g    *grid.Grid
+	gaps []Gap
+	// behind names the service transformer that each of their secondaries' lines lies behind.
+	behind map[int]string
+}
+
+// Of accounts for one part, in the normal topology and in each transfer that its study covers.
+func Of(s *study.Study) (*Account, []Gap) {
+	a := &audit{Study: s, g: s.Part.Grid, behind: map[int]string{}}
+	a.transformers()
+	normal := wiring.Trace(s.Part)
+	for _, line := range s.Part.Lines {
+		if !a.g.Lines[line].Open {
+			a.line(normal, line, study.Normal, true)
+		}
+	}
+	ties := map[int]bool{}
+	for _, transfer := range s.Transfers {
+		w, t := wiring.Trace(s.Part, transfer), &a.g.Transfers[transfer]
+		for _, line := range s.Part.Lines {
+			// Any other line is fed as it is in the normal topology.
+			if line == t.Close || line != t.Open && (w.Beyond(line) != normal.Beyond(line) || w.Live(line) != normal.Live(line)) {
+				a.line(w, line, transfer, line == t.Close && !ties[line])
+			}
+		}
+		ties[t.Close] = true
+	}
+	a.sources()
+	a.relays()
+	return &a.Account, a.gaps
+}
+
+func (a *audit) transformers() {
+	services := map[int]bool{}
+	for _, service := range a.Part.Services() {
+		name := a.g.Transformers[service.Transformer].Name
+		services[service.Transformer] = true
+		a.omit("faults behind service transformers, which no relay trips on and their links must clear", name)
+		for _, line := range service.Lines {
+			a.behind[line] = name
+		}
+	}
+	for _, index := range a.Part.Transformers {
+		t := &a.g.Transformers[index]
+		if t.Service != nil && !*t.Service {
+			a.omit("grading with transformers that the grid says are no service transformers, whose faults may trip line relays", t.Name)
+		}
+		if t.Link != "" && !services[index] {
+			a.gaps = append(a.gaps, Gap{
+				Line: grid.None, Transfer: study.Normal, Problem: fmt.Sprintf("transformer %s is no service transformer, so its %s link is not graded", t.Name, t.Link),
+				Advice: "give the link to a [[relay]] on the line that feeds it instead",
+			})
+		}
+	}
+}
+
+// line accounts for one line in one topology. It is counted only the first time.
+func (a *audit) line(w *wiring.Wiring, index, transfer int, first bool) {
+	line, live := &a.g.Lines[index], w.Live(index)
+	var counted Account
+	if live != line.Phases() {
+		counted.omit("wires that no source feeds", line.Name)
+	}
+	wanted := study.TypesOf(study.TypesWith(live)...)
+	switch {
+	case wanted == 0:
+	case a.Reached[transfer][index]&wanted == wanted:
+		counted.ProtectedLines++
+	case a.behind[index] != "":
+		counted.omit("lines behind service transformers", line.Name)
+	case line.Unprotected != "":
+		counted.omit("lines that the grid accepts as unprotected", fmt.Sprintf("%s (%s)", line.Name, line.Unprotected))
+	case a.isJumper(line):
+		counted.omit("jumpers and switches that are part of a busbar", line.Name)
+	default:
+		a.gaps = append(a.gaps, Gap{
+			Line: index, Transfer: transfer, Problem: fmt.Sprintf("line %s is live, and no relay covers it", line.Name),
+			Advice: `put a relay before it, or accept the gap with unprotected = "the reason" on the line`,
+		})
+	}
+	if wanted != 0 {
+		counted.LiveLines++
+	}
+	if first {
+		a.Add(&counted)
+	}
+}
+
+// isJumper says whether a line is no more than about ten metres of wire.
+func (a *audit) isJumper(line *grid.Line) bool {
+	const longestKm, ohmPerKV = 0.01, 0.0004
+	wire := &a.g.Conductors[line.Conductor]
+	return line.LengthKm <= longestKm || line.LengthKm*math.Hypot(wire.ROhmPerKm[0][0], wire.XOhmPerKm[0][0]) < ohmPerKV*a.g.Buses[line.From].KV
+}
+
+func (a *audit) sources() {
+	a.Sources = len(a.Part.Sources) + len(a.Part.Sites)
+	for i, index := range a.Part.Sites {
+		site := &a.g.Sites[index]
+		if !a.Counted[i] && len(a.Part.Relays) > 0 {
+			a.gaps = append(a.gaps, Gap{Line: grid.None, Transfer: study.Normal, Problem: fmt.Sprintf("the currents do not allow for site %s", site.Name)})
+		}
+		a.omit(fmt.Sprintf("faults that sites feed once a breaker has cut them off, which their own protection must stop within %g s", site.Trips.RunOnS()), site.Name)
+		if site.Rotating() {
+			a.omit("the reactive output of machines, below a power factor of 0.98", site.Name)
+		} else if !site.Support && site.Kind != grid.Battery {
+			a.omit("the reactive output of solar and wind that the grid does not give support", site.Name)
+		}
+	}
+}
+
+func (a *audit) relays() {
+	for _, index := range a.Part.Relays {
+		relay := &a.g.Relays[index]
+		if relay.NoBackup != "" {
+			a.omit("backup for relays that the grid accepts have none", fmt.Sprintf("%s (%s)", relay.Name, relay.NoBackup))
+		}
+		if relay.Fuses == grid.SaveFuses {
+			a.omit("the margin between fuses and the fast shots of reclosers that save them", relay.Name)
+		}
+	}
+}
+
+// Close adds what any proof of the grid leaves out, once its parts are in.
+func (a *Account) Close(g *grid.Grid) {
+	if len(g.LeftOut) > 0 {
+		a.omit("what the grid file says that it lacks", g.LeftOut...)
+	}
+	for _, shunt := range g.Shunts {
+		if shunt.XOhm < 0 && !shunt.Switched && !shunt.Open {
+			a.omit("the switching out of capacitors that the grid does not mark as switched", shunt.Name)
+		}
+	}
+	if g.Limits.ColdLoad <= 1 {
+		a.omit("cold load, since limits.cold_load is not above 1")
+	}
+	if g.Limits.Inrush == 0 || g.Limits.InrushS == 0 {
+		a.omit("inrush, since the limits state none")
+	}
+	a.omit("faults on busbars and inside transformers, the failure of a feeder's first breaker, broken conductors, " +
+		"two faults at once, other taps than the grid's, and the imbalance from more than one open device")
+}
+
+// Sentence says how much is covered.
+func (a *Account) Sentence(limits *grid.Limits) string {
+	return fmt.Sprintf("Covered: %d of %s, with %s, for faults of up to %g ohm between phases and %g to ground.",
+		a.ProtectedLines, words.Count(a.LiveLines, "live line"), words.Count(a.Sources, "source"), limits.PhaseFaultOhm, limits.GroundFaultOhm)
+}
+
+// Print writes the account for a terminal.
+func (a *Account) Print(w io.Writer, limits *grid.Limits) {
+	const shown = 4
+	fmt.Fprintf(w, "%s\nLeft out:\n", a.Sentence(limits))
+	for _, o := range a.LeftOut {
+		if len(o.Names) == 0 {
+			fmt.Fprintf(w, "  %s\n", o.What)
+		} else {
+			fmt.Fprintf(w, "  %s: %s\n", o.What, words.List(o.Names, shown))
+		}
+	}
+}

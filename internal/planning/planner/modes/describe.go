@@ -1,0 +1,203 @@
+package modes
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/files/words"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// Step is one wave of one change: the moves that can be made together, once those that they wait for have been.
+type Step struct {
+	Zone  string   `json:"zone"`
+	Mode  string   `json:"mode"`
+	Wave  int      `json:"wave"`
+	Moves []string `json:"moves"`
+}
+
+func (s Step) String() string {
+	return fmt.Sprintf("%s to %s, wave %d: %s", s.Zone, s.Mode, s.Wave, strings.Join(s.Moves, "; "))
+}
+
+// Steps lists the way from normal to each mode. The way back is the same in reverse.
+func Steps(p *plan.Plan) (steps []Step) {
+	for _, zone := range p.Zones {
+		for i := range zone.Modes {
+			mode := &zone.Modes[i]
+			waves, first := mode.Waves(), len(steps)
+			for wave := range slices.Max(append(waves, 0)) {
+				steps = append(steps, Step{Zone: zone.Name, Mode: mode.Name, Wave: wave + 1})
+			}
+			for m, wave := range waves {
+				step := &steps[first+wave-1]
+				step.Moves = append(step.Moves, describeMove(zone, mode, m))
+			}
+		}
+	}
+	return steps
+}
+
+func describeMove(zone *plan.Zone, mode *plan.Mode, index int) string {
+	move := &mode.Moves[index]
+	relay := &zone.Relays[move.Relay]
+	text := fmt.Sprintf("%s to group %d", relay.Name, move.To)
+	if slices.ContainsFunc(mode.Moves[index+1:], func(later plan.Move) bool { return later.Relay == move.Relay }) {
+		text += " (a bridge)"
+	} else if !(&Group{Settings: *relay.Settings(move.To)}).Trips() {
+		text += " (not tripping)"
+	}
+	var after []string
+	for _, before := range move.After {
+		after = append(after, zone.Relays[mode.Moves[before].Relay].Name)
+	}
+	if len(after) > 0 {
+		text += " after " + strings.Join(after, ", ")
+	}
+	return text
+}
+
+// Rows gives the steps as a table. The first row holds the headings.
+func Rows(p *plan.Plan) [][]string {
+	rows := [][]string{{"Feeder", "Mode", "Wave", "Moves"}}
+	for _, step := range Steps(p) {
+		rows = append(rows, []string{step.Zone, step.Mode, fmt.Sprint(step.Wave), strings.Join(step.Moves, "; ")})
+	}
+	for _, zone := range p.Zones {
+		for i := range zone.Modes {
+			if mode := &zone.Modes[i]; len(mode.Unbacked) > 0 {
+				rows = append(rows, []string{zone.Name, mode.Name, "Any", "No backup is proven for " + strings.Join(unbackedIn(zone, mode), ", ")})
+			}
+		}
+	}
+	return rows
+}
+
+func unbackedIn(zone *plan.Zone, mode *plan.Mode) (names []string) {
+	for _, r := range mode.Unbacked {
+		names = append(names, zone.Relays[r].Name)
+	}
+	return names
+}
+
+// tally counts the changes of one kind.
+type tally struct {
+	name         string
+	moved, waves []int
+	givesUp      []string
+	groundOhms   []float64
+}
+
+// Summary describes a plan's modes in a few sentences, and names those that it lacks or that are slow.
+func Summary(p *plan.Plan) (sentences []string) {
+	var tallies []*tally
+	var lacks, slow, dead, blind, unbacked []string
+	kinds := map[plan.Kind]bool{}
+	for _, zone := range p.Zones {
+		for _, lack := range zone.Lacks {
+			lacks = append(lacks, fmt.Sprintf("%s has no %s", zone.Name, lack))
+		}
+		for r := range zone.Relays {
+			if zone.Relays[r].BlindExposes {
+				blind = append(blind, zone.Relays[r].Name)
+			}
+		}
+		for i := range zone.Modes {
+			mode, name := &zone.Modes[i], zone.Modes[i].Name
+			if kinds[mode.Kind] = true; mode.Kind != plan.Ordered {
+				name = string(mode.Kind)
+			}
+			usual := slices.DeleteFunc(slices.Clone(mode.GivesUp), func(what string) bool { return what == Backup })
+			for _, relay := range unbackedIn(zone, mode) {
+				unbacked = append(unbacked, relay+" in "+mode.Name)
+			}
+			at := slices.IndexFunc(tallies, func(t *tally) bool { return t.name == name })
+			if at < 0 {
+				at, tallies = len(tallies), append(tallies, &tally{name: name, givesUp: usual})
+			}
+			if mode.Kind == plan.Island {
+				tallies[at].givesUp = nil
+				for _, own := range usual {
+					if own != MarginsUntilMoved && own != BackFedUntilMoved {
+						own += ", cold load included"
+					}
+					lacks = append(lacks, fmt.Sprintf("%s to %s also gives up %s.", zone.Name, mode.Name, own))
+				}
+				if mode.Isolated {
+					dead = append(dead, mode.Name)
+				}
+			}
+			for _, site := range mode.Sheds {
+				lacks = append(lacks, fmt.Sprintf("%s must keep %s off, which would feed a fault for too long after the battery had tripped. "+
+					"Trip it with the boundary, or give it faster trips of its own.", mode.Name, p.Sites[site].Name))
+			}
+			tallies[at].add(zone, mode)
+			if took := longest(zone, mode); took > promptly {
+				slow = append(slow, fmt.Sprintf("%s to %s (%v)", zone.Name, mode.Name, took))
+			}
+		}
+	}
+	for _, t := range tallies {
+		sentences = append(sentences, t.String())
+	}
+	if len(unbacked) > 0 {
+		const shown = 4
+		sentences = append(sentences, "If one of these fails to open in a mode, or on the way to it, its backup is not proven to clear the weakest faults in time: "+
+			words.List(unbacked, shown)+". The study lists them all.")
+	}
+	if kinds[plan.Island] {
+		sentences = append(sentences, fmt.Sprintf("An island's weakest faults are not bounded: they are %.0f%% of the least at the corners of its load and its sites' output.", 100*cornerShare))
+	}
+	if kinds[plan.Restoration] {
+		sentences = append(sentences, "Voltage and ampacity in a restoration are not checked.")
+	}
+	if len(blind) > 0 {
+		sentences = append(sentences, "As the grid accepts, no margin is proven while one of these is blind in a change of mode: "+strings.Join(blind, ", ")+".")
+	}
+	if len(dead) > 0 {
+		sentences = append(sentences, "These islands are not proven on both sources, so they part and return through an outage: "+strings.Join(dead, ", ")+".")
+	}
+	if len(slow) > 0 {
+		sentences = append(sentences, fmt.Sprintf("If each write takes its whole bound, these changes take over %v: %s.", promptly, strings.Join(slow, ", ")))
+	}
+	return append(sentences, lacks...)
+}
+
+// promptly is how soon a change is promised to be made on a healthy network.
+const promptly = 500 * time.Millisecond
+
+// longest is how long a change's writes and blind times may add up to.
+func longest(zone *plan.Zone, mode *plan.Mode) (took time.Duration) {
+	ends, own := make([]time.Duration, len(mode.Moves)), map[int]time.Duration{}
+	for i, move := range mode.Moves {
+		ends[i] = own[move.Relay]
+		for _, before := range move.After {
+			ends[i] = max(ends[i], ends[before])
+		}
+		ends[i] += zone.Relays[move.Relay].WriteBound + zone.Relays[move.Relay].SwitchTime
+		own[move.Relay], took = ends[i], max(took, ends[i])
+	}
+	return took
+}
+
+func (t *tally) add(zone *plan.Zone, mode *plan.Mode) {
+	moved := slices.DeleteFunc(zone.Paths(mode), func(path []plan.Group) bool { return len(path) == 1 })
+	t.moved, t.waves = append(t.moved, len(moved)), append(t.waves, slices.Max(append(mode.Waves(), 0)))
+	t.groundOhms = append(t.groundOhms, mode.GroundOhm)
+}
+
+func (t *tally) String() string {
+	slices.Sort(t.moved)
+	text := fmt.Sprintf("Mode %s: %s in a zone, of which the median moves %s, and the longest takes %s.",
+		t.name, words.Count(len(t.moved), "change"), words.Count(t.moved[len(t.moved)/2], "relay"), words.Count(slices.Max(t.waves), "wave"))
+	if len(t.givesUp) > 0 {
+		text += " It gives up " + strings.Join(t.givesUp, ", ") + "."
+	}
+	if most := slices.Max(t.groundOhms); most > 0 {
+		count := len(slices.DeleteFunc(slices.Clone(t.groundOhms), func(ohm float64) bool { return ohm < most }))
+		text += fmt.Sprintf(" Ground faults are proven to be seen to %g ohms in %d of them.", most, count)
+	}
+	return text
+}

@@ -1,0 +1,150 @@
+package modes
+
+import (
+	"math"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// designer chooses groups for one change. It proves nothing.
+type designer struct {
+	*part
+	fitter    optimiser.Fitter
+	deadlines []deadlines
+	// stepped puts the trunk's pickups as high as its deadlines allow. That gives up sensitivity
+	// beyond the stated resistances, for shorter times.
+	stepped bool
+	// backs are faults that their backups are to see too, as far as the needs allow.
+	backs []lapse
+}
+
+// fuseS is how fast a fuse is to be where its backup picks up, if reach allows.
+const fuseS = 0.25
+
+// fate is what a mode does with a relay.
+type fate int
+
+const (
+	// adapts only if its normal default will not do.
+	adapts fate = iota
+	refits
+	rests
+)
+
+// still returns paths on which no relay moves.
+func (p *part) still() paths {
+	still := make(paths, len(p.normal))
+	for r, group := range p.normal {
+		still[r] = []*Group{group}
+	}
+	return still
+}
+
+// target designs a mode's defaults from the leaves up, to suit each world. The first has every relay that can move.
+func (d *designer) target(fateOf func(*bounds.Post) fate, worlds ...*world) (paths, *proof.Failure) {
+	p, ends := d.still(), d.still()
+	d.setDeadlines(fateOf, worlds)
+	for _, post := range slices.Backward(worlds[0].Posts) {
+		r, fate := worlds[0].place(post), fateOf(post)
+		switch {
+		case !d.movable(r) || fate == adapts && d.meets(r, worlds[0]) && suits(r, ends, worlds):
+			continue
+		case fate == rests:
+			ends[r] = []*Group{resting}
+		default:
+			ends[r] = []*Group{d.fit(r, ends, worlds, final)}
+		}
+		p[r] = append(p[r], ends[r]...)
+	}
+	for _, w := range worlds {
+		if failure := w.proveEnd(p); failure != nil {
+			return nil, failure
+		}
+	}
+	return p, nil
+}
+
+func (w *world) postOf(relay int) *bounds.Post {
+	if i := slices.IndexFunc(w.Posts, func(post *bounds.Post) bool { return w.place(post) == relay }); i >= 0 {
+		return w.Posts[i]
+	}
+	return nil
+}
+
+// suits says whether a relay's group on some paths is safe against all beyond it.
+func suits(relay int, p paths, worlds []*world) bool {
+	for _, w := range worlds {
+		if post, group, f := w.postOf(relay), p[relay][0], (&finder{world: w, paths: p}); post != nil {
+			if f.beyond(post, group, post, nil); len(f.found) > 0 || w.secure(post, group) != nil || w.covers(post, post, group) != nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// fit designs a group that suits every group on the paths of the relays beyond.
+func (d *designer) fit(relay int, p paths, worlds []*world, as crossing) *Group {
+	brief := optimiser.Brief{UnseenS: d.Part.Grid.Limits.BackupS, FuseS: fuseS, Deadlines: d.deadlines[relay], Stepped: d.stepped && as == final, Brisk: worlds[0].brisk}
+	for _, w := range worlds {
+		if post := w.postOf(relay); post != nil {
+			for kind, bound := range post.Own.Standing {
+				brief.StandingA[kind] = max(brief.StandingA[kind], bound.At[w.Top()])
+			}
+			w.addRides(&brief, post, post.Own)
+			w.addReach(&brief, post, post, p)
+		}
+	}
+	for _, kind := range study.Kinds() {
+		normal, first := worlds[0].postOf(relay).Unit.Element(&d.normal[relay].Settings, kind), brief.Deadlines[kind]
+		if as == under {
+			brief.Upper[kind] = normal
+		}
+		// A fast trip waits for a fuse on its curve, and never by seeing less than normal does.
+		if brief.Brisk && normal.PickupA > 0 && (len(first) == 0 || normal.PickupA < first[0].Amps) {
+			brief.Deadlines[kind] = append([]optimiser.Deadline{{Amps: normal.PickupA, Seconds: math.Inf(1)}}, first...)
+		}
+	}
+	var s protection.Settings
+	for kind, e := range d.fitter.Fit(d.relay(relay), &brief) {
+		*worlds[0].postOf(relay).Unit.Element(&s, study.Kind(kind)) = e
+	}
+	return &Group{Number: len(d.ladders[relay]) + 1, Settings: complete(d.relay(relay), s, brief.Brisk && as == final)}
+}
+
+func (w *world) addRides(brief *optimiser.Brief, post *bounds.Post, duty *study.Duty) {
+	for _, ride := range w.kept(duty).Rides {
+		if ride.Sympathetic {
+			ride.Seconds = math.Inf(1) // it is better not to pick up at all
+		}
+		brief.Needs[ride.Kind] = append(brief.Needs[ride.Kind], w.RideNeed(post.Unit, &ride))
+	}
+}
+
+// addReach adds what a relay owes to a post that it covers, and to those beyond.
+func (w *world) addReach(brief *optimiser.Brief, relay, covered *bounds.Post, p paths) {
+	brief.Samples = append(brief.Samples, covered.Samples...)
+	w.addRides(brief, relay, relay.Spans[covered].Cover)
+	for _, post := range covered.Children {
+		span := relay.Spans[post]
+		for _, group := range p[w.place(post)] {
+			if !group.Trips() && span.Cover != nil {
+				w.addReach(brief, relay, post, p)
+			}
+			for i := 0; i < len(span.Links) && group.Trips(); i++ {
+				link := &span.Links[i]
+				blindS := 0.0
+				if w.changes(post.Unit.Relay()) {
+					blindS = w.relay(post).SwitchTime.Seconds()
+				}
+				needs := w.Needs(relay.Unit, link, post.Unit.Shots(&group.Settings, link.Against), w.Top(), blindS)
+				brief.Needs[link.Kind] = append(brief.Needs[link.Kind], needs...)
+			}
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package modes_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/generate"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
+	"github.com/epochrelay/epochrelay/internal/testbed/trial"
+)
+
+// around returns the substations around one feeder of the mixed utility of 120, with no islands.
+func around(t *testing.T, seed uint64, name string) *grid.Grid {
+	g := utility(t, generate.Shape{Mixed: true, Feeders: 120, Relays: 4800, Sites: 1300, Seed: seed})
+	feeder, parts := slices.IndexFunc(g.Feeders, func(f grid.Feeder) bool { return f.Name == name }), g.Parts()
+	g = parts[slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Contains(part.Feeders, feeder) })].Excerpt()
+	g.Islands = nil
+	return g
+}
+
+// lone is such a feeder's fast trip, planned with no other mode.
+type lone struct {
+	grid  *grid.Grid
+	plan  *plan.Plan
+	text  string
+	zone  int
+	mode  *plan.Mode
+	paths [][]plan.Group
+}
+
+func planLone(t *testing.T, seed uint64, name string) *lone {
+	l := &lone{grid: around(t, seed, name)}
+	l.grid.Transfers = nil
+	for i := range l.grid.Feeders {
+		if l.grid.Feeders[i].FireRisk = l.grid.Feeders[i].Name == name; l.grid.Feeders[i].FireRisk {
+			l.zone = i
+		}
+	}
+	l.plan, l.text = planned(t, l.grid, planner.Leases)
+	l.mode = named(t, l.plan.Zones[l.zone], plan.FastTrip)
+	l.paths = l.plan.Zones[l.zone].Paths(l.mode)
+	return l
+}
+
+func (l *lone) end(r int) *modes.Group {
+	return &modes.Group{Settings: *l.plan.Zones[l.zone].Relays[r].Settings(l.paths[r][len(l.paths[r])-1])}
+}
+
+func TestAHeavyLateralRestsSoThatTheHeadSeesFaintFaults(t *testing.T) {
+	l := planLone(t, 625, "F86")
+	require.InDelta(t, 40, l.mode.GroundOhm, 0)
+	const spurCT = 20
+	relays, spurs := slices.DeleteFunc(slices.Clone(l.grid.Relays), func(r grid.Relay) bool { return r.Feeder != l.zone }), 0
+	for r := range relays {
+		if relays[r].CTRatio == spurCT && l.end(r).Trips() {
+			spurs++
+		}
+	}
+	require.Positive(t, spurs)
+}
+
+// Twice the peak load gives this head 109 A by proportion, and 89 A when it is solved.
+func TestAHeadSeesFaintFaultsAndStillRidesThroughColdLoad(t *testing.T) {
+	l := planLone(t, 625, "F86")
+	require.InDelta(t, 40, l.mode.GroundOhm, 0)
+	require.Equal(t, []string{"transformer fuses", "inrush", "reclosing"}, l.mode.GivesUp)
+	require.Greater(t, l.end(0).Ground.PickupA, l.coldResidualA())
+	again, err := verified(t, l.grid, l.text)
+	require.NoError(t, err)
+	require.InDelta(t, 40, named(t, again.Zones[l.zone], plan.FastTrip).GroundOhm, 0)
+}
+
+func TestColdLoadIsNeverGivenUpForFainterFaults(t *testing.T) {
+	l := planLone(t, 621, "F80")
+	require.Less(t, l.mode.GroundOhm, 40.0)
+	require.Greater(t, l.end(0).Ground.PickupA, l.coldResidualA())
+}
+
+// coldResidualA is the most that the head's ground element sees of a cold start on the true grid, with any one relay open.
+func (l *lone) coldResidualA() (amps float64) {
+	g := l.grid
+	head := slices.IndexFunc(g.Relays, func(r grid.Relay) bool { return r.Feeder == l.zone })
+	for _, part := range g.Parts() {
+		solver := fault.NewNetwork(part).NewSolver()
+		for i := 0; i < len(part.Relays) && slices.Contains(part.Relays, head); i++ {
+			solver.Set(fault.State{Load: g.Limits.ColdLoad * g.Limits.MaxLoad, SourcePU: g.Limits.MaxSourcePU, Tripped: part.Relays[i : i+1]})
+			amps = max(amps, solver.Flow().Relay(head).Ground)
+		}
+	}
+	return amps
+}
+
+func TestAHeadTakesTwoBridgesRatherThanKeepAThirdLevel(t *testing.T) {
+	l := planLone(t, 559, "F115")
+	require.Len(t, l.paths[0], 4)
+	require.InDelta(t, 0.34, l.end(0).Phase.BackstopS, 0)
+	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 6)
+	_, err := verified(t, l.grid, l.text)
+	require.NoError(t, err)
+}
+
+// This recloser outwaits a machine for 2.3 s, so the head can neither trail it briskly nor cover its lines until it has had a late bridge.
+func TestARecloserSpeedsUpBetweenTheHeadsTwoBridges(t *testing.T) {
+	l := planLone(t, 625, "F109")
+	require.InDelta(t, 0.34, l.end(0).Phase.BackstopS, 0)
+	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 6)
+	_, err := verified(t, l.grid, l.text)
+	require.NoError(t, err)
+}
+
+func TestWhereTheHeadCannotSeeTheFarTrunkAFastTripStillHasTwoLevels(t *testing.T) {
+	l := planLone(t, 403, "F117")
+	require.InDelta(t, 0.34, l.end(0).Phase.BackstopS, 0)
+	require.InDelta(t, 0.03, max(l.end(1).Phase.BackstopS, l.end(2).Phase.BackstopS), 0, "a recloser")
+}
+
+func TestTheTrialDoesNotExcuseColdLoadInAFastTrip(t *testing.T) {
+	l := planLone(t, 501, "F51")
+	findings := func() string {
+		v, err := trial.Search(l.grid, l.plan, 1, 5000)
+		require.NoError(t, err)
+		return strings.Join(v.Findings, "\n")
+	}
+	require.Empty(t, findings())
+	l.plan.Zones[l.zone].Relays[0].Settings(l.paths[0][len(l.paths[0])-1]).Ground.PickupA = 38
+	require.Contains(t, findings(), "F51.R1 trips on cold load")
+}

@@ -1,0 +1,90 @@
+package modes
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
+)
+
+// paths gives each of the part's relays its defaults in a change, from normal's to the mode's.
+type paths [][]*Group
+
+// last returns the paths' ends, as paths that go nowhere.
+func (p paths) last() paths {
+	ends := make(paths, len(p))
+	for r, path := range p {
+		ends[r] = path[len(path)-1:]
+	}
+	return ends
+}
+
+// stance is a relay at a step of its path.
+type stance struct{ relay, step int }
+
+// hazard is a mixture that must never arise. It takes only relays on one way out from the source,
+// so a feeder has few, however many states a change has.
+type hazard struct {
+	stances []stance
+	// margin is set if it breaks a margin, and not coverage or security.
+	margin  bool
+	explain func() *proof.Failure
+}
+
+// hazards lists every unsafe mixture of the paths' groups.
+func (w *world) hazards(p paths) []hazard {
+	f := &finder{world: w, paths: p}
+	for _, post := range w.Posts {
+		if post.Parent == nil {
+			f.fromSource(post, nil)
+		}
+		for step, group := range p[w.place(post)] {
+			if here := []stance{{w.place(post), step}}; group.Trips() {
+				f.note(here, w.secure(post, group))
+				f.note(here, w.covers(post, post, group))
+				f.beyond(post, group, post, here)
+			}
+		}
+	}
+	return f.found
+}
+
+type finder struct {
+	*world
+	paths paths
+	found []hazard
+}
+
+func (f *finder) note(stances []stance, failure *proof.Failure) {
+	if failure != nil {
+		f.found = append(f.found, hazard{stances: stances, explain: func() *proof.Failure { return failure }})
+	}
+}
+
+// beyond checks a relay against the children of a post that it reaches, on each of their groups.
+func (f *finder) beyond(relay *bounds.Post, group *Group, reached *bounds.Post, before []stance) {
+	for _, post := range reached.Children {
+		for step, other := range f.paths[f.place(post)] {
+			stances := append(slices.Clip(before), stance{f.place(post), step})
+			switch {
+			case !other.Trips():
+				f.note(stances, f.covers(relay, post, group))
+				f.beyond(relay, group, post, stances)
+			case !f.trails(relay, post, group, other):
+				f.found = append(f.found, hazard{stances, true, func() *proof.Failure { return f.describe(question{relay, post, group, other}) }})
+			}
+		}
+	}
+}
+
+// fromSource checks the posts that can rest with no tripping relay before them.
+func (f *finder) fromSource(post *bounds.Post, before []stance) {
+	for step, group := range f.paths[f.place(post)] {
+		if stances := append(slices.Clip(before), stance{f.place(post), step}); !group.Trips() {
+			f.note(stances, f.unguarded(post))
+			for _, child := range post.Children {
+				f.fromSource(child, stances)
+			}
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package modes
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
+)
+
+// A bypassed relay trips nothing. A change may go on without it if the others, in the same order, are safe
+// in every state that they can reach, and in normal.
+
+// without returns the paths with a relay at rest all along its own.
+func (p paths) without(relay int) paths {
+	less := slices.Clone(p)
+	less[relay] = slices.Repeat([]*Group{resting}, len(p[relay]))
+	return less
+}
+
+// spares lists those of a zone's relays without which a change is proven, one at a time.
+func (m *Modes) spares(c *change, zone int) (relays []int) {
+	home, err := m.home(zone, plan.Ordered, false)
+	if err != nil {
+		return nil
+	}
+	for r := range c.paths {
+		less := *c
+		less.paths = c.paths.without(r)
+		// With no other move, a lost log would leave no trace of the mode.
+		others := slices.ContainsFunc(c.order, func(o move) bool { return o.relay != r && m.relay(o.relay).Feeder == zone })
+		if m.relay(r).Feeder == zone && len(m.others[r]) > 0 && others && !c.feedsAnother(r) && home.safe(m.still().without(r), nil) &&
+			(c.ordered == nil || c.ordered.safe(less.paths, c.order)) && (c.ending == nil || c.ending.safe(less.paths.last(), nil)) &&
+			(c.kind != plan.Island || slices.Equal(m.sheds(c.ending, c.paths), m.sheds(c.ending, less.paths))) {
+			relays = append(relays, r)
+		}
+	}
+	return relays
+}
+
+// feedsAnother says whether a relay of the supplier has one of the other zone's beyond it. Each zone may have a relay out, and no proof has both.
+func (c *change) feedsAnother(relay int) bool {
+	if c.kind != plan.Restoration {
+		return false
+	}
+	w, own := c.ending, c.ending.postOf(relay)
+	return own != nil && slices.ContainsFunc(w.Posts, func(post *bounds.Post) bool {
+		return w.relay(post).Feeder != w.relay(own).Feeder && isBeyond(post, own)
+	})
+}

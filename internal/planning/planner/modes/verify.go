@@ -1,0 +1,235 @@
+package modes
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// Bridge is listed among the modes of a group that a change may pass through.
+const Bridge = "bridge"
+
+// Given is a utility's own groups for one relay, besides normal's.
+type Given struct {
+	// Groups are in the order of their numbers, and DefaultNumber is that of normal's default.
+	Groups        []GivenGroup
+	DefaultNumber int
+	// Stays names the modes in which it keeps that default.
+	Stays []string
+}
+
+// GivenGroup is a default, with the modes that it serves.
+type GivenGroup struct {
+	Group
+	Modes []string
+}
+
+// verifier judges a utility's own modes.
+type verifier struct {
+	*part
+	given []Given
+}
+
+// Verify proves the modes that some groups serve, and finds the order of each change. A relay with
+// no group for a mode keeps its normal default. A mode that the grid asks for and the groups do not
+// name is done without, as is a transfer that is left out.
+func Verify(s *study.Study, ladders []study.Ladder, given []Given, leaveOut []int) (*Modes, []proof.Failure, error) {
+	p, err := newPart(s, ladders)
+	if err != nil {
+		return nil, nil, err
+	}
+	v := &verifier{p, given}
+	p.restsIn = func(r int, _ bool) bool {
+		return slices.ContainsFunc(given[r].Groups, func(g GivenGroup) bool { return !g.Trips() })
+	}
+	for _, away := range p.aways {
+		away[false] = away[true] // the groups say which relays rest, and may need the closer bounds
+	}
+	m, failures := &Modes{part: p, others: make([][]*Group, len(given))}, v.seat()
+	for r := range given {
+		for i := range given[r].Groups {
+			m.others[r] = append(m.others[r], &given[r].Groups[i].Group)
+		}
+	}
+	for _, c := range v.changes() {
+		found, named := v.judge(c, leaveOut), v.names(c)
+		for i := range found {
+			found[i].State = fmt.Sprintf("mode %s; %s", c.name, found[i].State)
+		}
+		switch {
+		case len(found) > 0 && named:
+			failures = append(failures, found...)
+		case len(found) > 0 || c.kind == plan.Ordered && !named:
+			c.refuse("the table has no groups for it")
+		}
+		m.list = append(m.list, c)
+	}
+	return m, failures, nil
+}
+
+// seat completes the groups, and checks them against their relays.
+func (v *verifier) seat() (failures []proof.Failure) {
+	for r := range v.given {
+		relay, groups := v.relay(r), v.given[r].Groups
+		v.moves[r], v.normal[r].Number = len(groups) > 0, max(1, v.given[r].DefaultNumber)
+		fail := func(number int, problem string) {
+			failures = append(failures, proof.Failure{
+				Relay: relay.Name, Group: number, Problem: problem, Transfer: study.Normal, Advice: "change the groups, or correct the relay in the grid",
+			})
+		}
+		if count := len(v.ladders[r]) + len(groups); len(groups) > 0 && count > relay.Groups {
+			fail(count, "has more groups than the relay can switch between")
+		}
+		for i := range groups {
+			if g := &groups[i]; g.Trips() {
+				g.Settings = complete(relay, g.Settings, !slices.ContainsFunc(g.Modes, func(name string) bool { return !isFastTrip(name) }))
+				if err := relay.Takes(&g.Settings); err != nil {
+					fail(g.Number, "has a setting outside its type: "+err.Error())
+				}
+			}
+		}
+	}
+	return failures
+}
+
+// modesOf lists what a feeder's groups name, in the order in which they first do.
+func (v *verifier) modesOf(feeder int) (names []string) {
+	for r, given := range v.given {
+		listed := slices.Clone(given.Stays)
+		for _, g := range given.Groups {
+			listed = append(listed, g.Modes...)
+		}
+		for _, name := range listed {
+			if v.relay(r).Feeder == feeder && name != Bridge && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+func (v *verifier) names(c *change) bool {
+	return slices.ContainsFunc(c.zones(), func(zone int) bool { return slices.Contains(v.modesOf(zone), c.name) })
+}
+
+// changes lists those that the grid asks for, and the utility's own.
+func (v *verifier) changes() []*change {
+	g := v.Part.Grid
+	changes := slices.DeleteFunc(v.asked(), func(c *change) bool { return c.name == HeadAlone })
+	for _, feeder := range v.Part.Feeders {
+		for _, name := range v.modesOf(feeder) {
+			if !slices.ContainsFunc(changes, func(c *change) bool { return c.name == name && slices.Contains(c.zones(), feeder) }) && !isSwitch(g, name) {
+				changes = append(changes, &change{name: name, kind: plan.Ordered, feeder: feeder})
+			}
+		}
+	}
+	return changes
+}
+
+// isSwitch says whether a mode is named after a transfer or an island.
+func isSwitch(g *grid.Grid, name string) bool {
+	return slices.ContainsFunc(g.Transfers, func(t grid.Transfer) bool { return t.Name == name }) ||
+		slices.ContainsFunc(g.Islands, func(i grid.Island) bool { return i.Name == name })
+}
+
+// judge gives a change its paths and its order, or says why it has none.
+func (v *verifier) judge(c *change, leaveOut []int) []proof.Failure {
+	if c.kind == plan.Restoration && slices.Contains(leaveOut, c.index) {
+		c.refuse("the groups were not proven for it")
+		return nil
+	}
+	if err := v.solve(c); err != nil {
+		return []proof.Failure{{Problem: err.Error(), Advice: "take the mode out of the table", Transfer: study.Normal}}
+	}
+	c.paths = v.still()
+	for r, given := range v.given {
+		for i := range given.Groups {
+			if slices.Contains(given.Groups[i].Modes, c.name) && slices.Contains(c.zones(), v.relay(r).Feeder) {
+				c.paths[r] = append(c.paths[r], &given.Groups[i].Group)
+			}
+		}
+	}
+	var failures []proof.Failure
+	for _, w := range [...]*world{c.ordered, c.ending} {
+		if w != nil {
+			failures = append(failures, w.prove(c.paths.last(), nil)...)
+		}
+	}
+	switch {
+	case len(failures) > 0:
+		return failures
+	case c.kind == plan.Island:
+		c.order = v.gentlest(c.ending, c.paths)
+		if home := v.onGrid(c); home != nil {
+			if o, found := v.liveOrder(home, c.ending, c.paths); found {
+				c.order, c.ordered = o, home
+			}
+		}
+	default:
+		if failure := v.order(c); failure != nil {
+			return []proof.Failure{*failure}
+		}
+	}
+	c.measure()
+	v.proveBackups(c)
+	return c.failures()
+}
+
+// order tries the paths as they are, then with each choice of bridges, those with the fewest first.
+func (v *verifier) order(c *change) *proof.Failure {
+	const mostTries, mostBridges = 2000, 2
+	o, stuck := findOrder(c.paths, c.ordered.hazards(c.paths), v.trunk)
+	type choice struct {
+		paths paths
+		// from is the first relay that may still take a bridge.
+		from int
+	}
+	choosy := slices.Clone(v.trunk)
+	queue := []choice{{c.paths, 0}}
+	for i := 0; stuck != nil && i < len(queue); i++ {
+		for r := queue[i].from; r < len(v.given) && len(queue) < mostTries; r++ {
+			path := queue[i].paths[r]
+			for g := 0; g < len(v.given[r].Groups) && len(path) > 1 && len(path) < 2+mostBridges && c.ordered.postOf(r) != nil; g++ {
+				bridge := &v.given[r].Groups[g]
+				if !slices.Contains(bridge.Modes, Bridge) || slices.Contains(path, &bridge.Group) {
+					continue
+				}
+				p := slices.Clone(queue[i].paths)
+				p[r], choosy[r] = slices.Insert(slices.Clone(path), len(path)-1, &bridge.Group), true
+				if o, also := findOrder(p, c.ordered.hazards(p), choosy); also == nil {
+					c.paths, c.order = p, o
+					return nil
+				}
+				queue = append(queue, choice{p, r})
+			}
+		}
+	}
+	if c.order = o; stuck == nil {
+		return nil
+	}
+	failure := *stuck.explain()
+	failure.Problem = "leaves no safe order of moves: on the way it " + failure.Problem
+	failure.Advice = "add a bridge group to it or its primary; or, since each end is safe, change by hand with the feeder dead: " + v.deadOrder(c)
+	return &failure
+}
+
+// deadOrder says how to make a change while none of its relays carries current.
+func (v *verifier) deadOrder(c *change) string {
+	var heads, moves []string
+	for _, post := range c.ordered.Posts {
+		if post.Parent == nil {
+			heads = append(heads, c.ordered.relay(post).Name)
+		}
+	}
+	for r, path := range c.paths {
+		if len(path) > 1 {
+			moves = append(moves, fmt.Sprintf("%s to group %d", v.relay(r).Name, path[len(path)-1].Number))
+		}
+	}
+	return fmt.Sprintf("open %s and keep the feeder's sites off; take %s, in any order; read each back; close", strings.Join(heads, ", "), strings.Join(moves, ", "))
+}

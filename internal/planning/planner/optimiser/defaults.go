@@ -1,0 +1,167 @@
+package optimiser
+
+import (
+	"math"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/grading"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// components splits the units into sets that no link joins, each with its primaries first.
+func (o *optimiser) components() (components [][]study.Unit) {
+	leader := make([]study.Unit, len(o.Duties))
+	for u := range leader {
+		leader[u] = study.UnitOf(study.Unit(u).Relay(), false)
+	}
+	find := func(u study.Unit) study.Unit {
+		for ; leader[u] != u; u = leader[u] {
+			leader[u] = leader[leader[u]]
+		}
+		return u
+	}
+	for _, u := range o.order {
+		for _, duty := range o.Duties[u] {
+			for _, link := range duty.Links {
+				leader[find(link.Primary)] = find(u)
+			}
+		}
+	}
+	places := map[study.Unit]int{}
+	for _, u := range o.order {
+		place, known := places[find(u)]
+		if !known {
+			place, places[find(u)], components = len(components), len(components), append(components, nil)
+		}
+		components[place] = append(components[place], u)
+	}
+	return components
+}
+
+// chooseDefaults keeps the style with the fewest failures, and then the least mean time.
+// If it has any failure, the slower search is tried.
+func (o *optimiser) chooseDefaults(units []study.Unit) {
+	defaults, bestFailures, bestCost := o.tried, math.MaxInt, 0.0
+	var best style
+	var last *style
+	failed, costs := make([]int, len(units)), make([]float64, len(units))
+	try := func(s style, found []group) {
+		failures, cost, again := 0, 0.0, last != nil && *last == s && found == nil
+		last = &s
+		t := task{anchor: o.Top(), everywhere: true, style: s, primary: func(u study.Unit) *group { return &defaults[u] }}
+		for i, u := range units {
+			// In the same style, only a unit that has been pressed comes out differently, and those above it.
+			t.unit = u
+			if o.pressed[u] = o.pressed[u] || !again || o.anyPrimaryPressed(u); o.pressed[u] {
+				if defaults[u] = o.design(&t); found != nil && !o.suits(u, units, defaults, found) {
+					under := t
+					under.upper = &found[u]
+					defaults[u] = o.design(&under)
+				}
+				failed[i], costs[i] = o.late(u, &defaults[u])+o.broken(u, defaults), o.costOf(u, &defaults[u])
+			}
+			failures, cost = failures+failed[i], cost+costs[i]
+		}
+		clear(o.pressed)
+		if failures < bestFailures || failures == bestFailures && cost < bestCost {
+			best, bestFailures, bestCost = s, failures, cost
+			for _, u := range units {
+				o.defaults[u], o.styles[u] = defaults[u], s
+			}
+		}
+	}
+	weights := upstreamWeights()
+	for _, outwait := range [...]bool{false, true} {
+		if outwait && (bestFailures == 0 || !o.anyRide(units, sympathetic)) {
+			break
+		}
+		for _, fuseS := range o.fuseTimes(units) {
+			try(style{weights[0], fuseS, outwait}, nil)
+		}
+	}
+	for _, upstream := range weights[1:] {
+		try(style{upstream, best.fuseS, best.outwait}, nil)
+	}
+	// Each late fault is then given weight, in its own relay and in those that hold that one up.
+	const mostPresses = 6
+	for _, outwait := range slices.Compact([]bool{best.outwait, o.anyRide(units, sympathetic)}) {
+		for _, fuseS := range slices.Compact([]float64{best.fuseS, slices.Max(o.fuseTimes(units))}) {
+			for round := 0; bestFailures > 0 && round < mostPresses; round++ {
+				if try(style{best.upstream, fuseS, outwait}, nil); !o.press(units, defaults) {
+					break
+				}
+			}
+		}
+	}
+	if bestFailures == 0 || o.Hasty || o.Running != nil {
+		return
+	}
+	// What the search finds is only safe. So each relay has its usual setting if that will do, and
+	// otherwise the fastest under the one found.
+	if found := o.searchFor(units); found != nil {
+		for _, upstream := range weights {
+			try(style{upstream, best.fuseS, best.outwait}, found)
+		}
+	}
+}
+
+// suits says whether a unit's default meets its own limits, and leads what was found for its backups.
+func (o *optimiser) suits(u study.Unit, units []study.Unit, defaults, found []group) bool {
+	return o.late(u, &defaults[u])+o.broken(u, defaults) == 0 && !slices.ContainsFunc(units, func(backup study.Unit) bool {
+		return slices.ContainsFunc(o.Duties[backup], func(duty study.Duty) bool {
+			return slices.ContainsFunc(duty.Links, func(link study.Link) bool {
+				return link.Primary == u && !o.holds(backup, &link, &defaults[u], &found[backup], o.Top())
+			})
+		})
+	})
+}
+
+func sympathetic(ride study.Ride) bool { return ride.Sympathetic }
+
+func (o *optimiser) anyRide(units []study.Unit, is func(study.Ride) bool) bool {
+	return slices.ContainsFunc(units, func(u study.Unit) bool {
+		return slices.ContainsFunc(o.Duties[u], func(duty study.Duty) bool { return slices.ContainsFunc(duty.Rides, is) })
+	})
+}
+
+func (o *optimiser) fuseTimes(units []study.Unit) []float64 {
+	if slices.ContainsFunc(units, func(u study.Unit) bool { return o.Relay(u).Fixed != nil || !o.offers[u.Relay()].backstop }) ||
+		o.anyRide(units, func(ride study.Ride) bool { return ride.Fuse != nil }) {
+		return []float64{0.1, 0.25, 0.5, 1, 2, 5}
+	}
+	return []float64{0}
+}
+
+// pinBlindRelays leaves a relay on its default if the fixed setting has no room for the time that a change
+// blinds it. Where one that is blind for long happens to have that room, its backups' groups must keep it too.
+func (o *optimiser) pinBlindRelays() {
+	before := slices.Clone(o.blindS)
+	moves := func(r int) bool { return o.groups[r] > 1 }
+	for r := range o.groups {
+		if moves(r) {
+			o.blindS[r] = o.Relay(study.UnitOf(r, false)).SwitchTime.Seconds()
+		}
+	}
+	pin := func(r int) { o.groups[r], o.blindS[r] = 1, before[r] }
+	for _, u := range o.order {
+		if r := u.Relay(); moves(r) && o.late(u, &o.defaults[u]) > 0 {
+			pin(r)
+		}
+		for _, duty := range o.Duties[u] {
+			for l := range duty.Links {
+				if link := &duty.Links[l]; moves(link.Primary.Relay()) && !o.holdsInEveryShot(u, link) {
+					pin(link.Primary.Relay())
+				}
+			}
+		}
+	}
+}
+
+// holdsInEveryShot says whether a unit's default trails its primary's, in its fast shots too unless they save that fuse.
+func (o *optimiser) holdsInEveryShot(u study.Unit, link *study.Link) bool {
+	primary, backup := &o.defaults[link.Primary], &o.defaults[u]
+	return o.holds(u, link, primary, backup, o.Top()) && (link.Saved || !slices.ContainsFunc(o.needs(u, link, primary, o.Top()), func(n grading.Need) bool {
+		return slices.ContainsFunc(u.Shots(backup, link.Kind), func(shot *protection.Element) bool { return !n.Holds(shot) })
+	}))
+}

@@ -1,0 +1,54 @@
+package planner
+
+import (
+	"maps"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// Table is a utility's own groups.
+type Table interface {
+	// Ladders are a part's groups for normal, and Given those of its other modes.
+	Ladders(*study.Study) ([]study.Ladder, error)
+	Given(*study.Study) []modes.Given
+	// Restores says whether it has a mode for a transfer.
+	Restores(transfer int) bool
+}
+
+// Verify is Plan for groups from elsewhere. Normal's must cover every transfer, but for those that
+// have a mode, those that are left out on purpose, and those that Plan's normal groups cannot cover either.
+func Verify(g *grid.Grid, table Table, leaveOut []int, inspect Inspector) (*plan.Plan, error) {
+	return build(restoring(g, table.Restores), Options{Inspect: inspect}, func(part *grid.Part) (o outcome) {
+		s, err := bounds.Study(part)
+		if err == nil {
+			o.ladders, err = table.Ladders(s)
+		}
+		if err != nil {
+			return outcome{err: err}
+		}
+		o.refused = map[int]string{}
+		for _, transfer := range leaveOut {
+			o.refused[transfer] = "the groups were not proven for it"
+		}
+		refused := func(transfer int) bool { return o.refused[transfer] != "" }
+		if o.prove(s.Without(refused)); o.err != nil && len(s.Transfers) > 0 {
+			maps.Copy(o.refused, admit(s, optimiser.Options{FixedOnly: true}).refused)
+			o.prove(s.Without(refused))
+		}
+		var failures []proof.Failure
+		if o.modes, failures, o.err = modes.Verify(o.proof.Study, o.proof.Ladders(), table.Given(s), leaveOut); o.err == nil {
+			o.proof.Failures = append(o.proof.Failures, failures...)
+			o.err = o.verdict(s)
+		}
+		if o.err == nil {
+			o.modes.NameUnformed(o.proveFormed())
+		}
+		return o
+	})
+}

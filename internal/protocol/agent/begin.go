@@ -1,0 +1,108 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+const (
+	// surveyWait is how long, round trips apart, a silent relay or site can hold up a beginning.
+	surveyWait     = time.Second
+	surveyInterval = 50 * time.Millisecond
+)
+
+// beginning is an operator's order to start the zone's log. The relays and sites outlive the
+// agents' disks, so they are first asked whether the zone has run, and how far.
+type beginning struct {
+	// order is nil once the survey is over. base is that of the last order taken.
+	order          *wire.Begin
+	base           uint64
+	unheard        []node.ID
+	started, askAt node.Time
+	// highest is the highest term or epoch that is known to have been used, and by who knows it.
+	highest uint64
+	by      node.ID
+	refusal wire.Unbegun
+}
+
+// Remember tells an agent of a term or an epoch that its zone has used, though its log may be lost.
+func (a *Agent) Remember(number uint64) { a.beginning.learn(a.cfg.ID, number) }
+
+func (b *beginning) learn(from node.ID, number uint64) {
+	if number > b.highest {
+		b.highest, b.by = number, from
+	}
+}
+
+func (a *Agent) hearBegin(now node.Time, order *wire.Begin) {
+	b := &a.beginning
+	if order.Boot != a.cfg.Boot || order.Base == b.base || order.Base >= wire.MaxBase || order.Mode > len(a.zone.Modes) ||
+		order.Out != 0 && !sparable(a.zone, order.Out) || !a.replica.Unbegun() {
+		return
+	}
+	b.order, b.base, b.started, b.askAt, b.unheard = order, order.Base, now, now, nil
+	for i := range a.zone.Relays {
+		if !a.zone.Relays[i].IsFuse() {
+			b.unheard = append(b.unheard, node.Relay(a.zone.Index, i))
+		}
+	}
+	for i := range a.zone.Sites {
+		b.unheard = append(b.unheard, node.Site(a.zone.Sites[i].Index))
+	}
+}
+
+func (b *beginning) hear(m *link.Message, body codec.Value) {
+	if known, ok := body.(*wire.Recovery); ok {
+		b.learn(m.From, max(known.Term, known.Epoch))
+		b.unheard = slices.DeleteFunc(b.unheard, func(id node.ID) bool { return id == m.From })
+	}
+}
+
+// begin goes on with the survey, and after it has the replica found a log. It returns when it is next due.
+func (a *Agent) begin(now node.Time) node.Time {
+	b := &a.beginning
+	if b.order == nil {
+		return node.Never
+	}
+	if until := b.started + surveyWait + 4*a.replica.RoundTrip(); len(b.unheard) > 0 && now < until {
+		if now >= b.askAt {
+			b.askAt = now + surveyInterval
+			for _, id := range b.unheard {
+				a.link.Send(now, id, &wire.Recover{})
+			}
+		}
+		return min(until, b.askAt)
+	}
+	holds, modes := slices.DeleteFunc(b.order.Holds, func(n wire.Note) bool { return !holdable(a.zone, n.Hold) }), a.confirmed(b.order)
+	if b.highest > 0 {
+		holds = append(holds, ledger.Relearned)
+	}
+	by, highest := a.replica.Highest()
+	if b.highest > highest {
+		by, highest = b.by, b.highest
+	}
+	if b.order = nil; highest >= b.base {
+		b.refusal = wire.Unbegun{Refused: b.base, Known: highest, By: by}
+	} else {
+		a.replica.Found(now, b.base, holds, modes)
+	}
+	return node.Never
+}
+
+// confirmed is what a log starts with, given what an operator confirms. An empty log never
+// means normal: in a zone that has modes or switches, the devices are read first.
+func (a *Agent) confirmed(order *wire.Begin) node.Modes {
+	mode := order.Mode
+	m := node.Modes{Ordered: mode, Unknown: modal(a.zone), Out: order.Out, Doubted: order.Doubted}
+	if mode > 0 && a.zone.Modes[mode-1].Kind != plan.Ordered {
+		m.Ordered, m.Serves = 0, node.Site(a.zone.Modes[mode-1].Switch)
+	}
+	return m
+}

@@ -1,0 +1,114 @@
+package agent
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/switching"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// One bypassed relay may be declared out. The zone goes on without it once that is in the log, leases
+// nothing, and enters only modes that spare it. It is let back in only on the group that it should have.
+
+// isOut reports whether the zone does without a relay.
+func (l *leader) isOut(r int) bool {
+	return l.modes.Out == l.relays[r].id && l.saved.Modes.Out == l.modes.Out
+}
+
+// spares reports whether a mode is proven without the relay that is out, if any is.
+func (l *leader) spares(mode int) bool {
+	return l.modes.Out == 0 || mode > 0 && slices.Contains(l.zone.Modes[mode-1].Spares, l.modes.Out.Index())
+}
+
+// mayEnter is spares, but for a switch that is Away already and must be followed.
+func (l *leader) mayEnter(mode int) bool {
+	return l.spares(mode) || l.modes.Serves != 0 && l.served().standing.Position == plan.Away
+}
+
+// orderBypass carries out an operator's order, and reports whether it could.
+func (l *leader) orderBypass(now node.Time, b *wire.Bypass) bool {
+	m := &l.modes
+	if b.Relay >= len(l.relays) {
+		return false
+	}
+	switch id := l.relays[b.Relay].id; {
+	case b.InService:
+		l.relays[b.Relay].inService = m.Out != id
+		return m.Out != id
+	case m.Out == id:
+		if relay := &l.relays[b.Relay]; !b.Out && !m.Returning {
+			// Its last report may be from before the work on it.
+			relay.moved, relay.renewDue = relay.number+1, true
+		}
+		m.Returning = !b.Out
+		return true
+	case !b.Out && m.Unknown:
+		return false // a lost log may have had it out, so it stays bypassed
+	case !b.Out:
+		return m.Phase == node.Closed // after a lost log, it may have yet to be set
+	case m.Out != 0 || l.saved.Modes.Out != 0 || !l.zone.MayBypass(b.Relay, m.Changing(l.goal(), len(l.zone.Modes))...):
+		return false
+	case m.Unknown && !l.declarable(now, id):
+		return false
+	default:
+		m.Doubted = 0
+		m.Out = id
+		return true
+	}
+}
+
+// declarable reports whether a relay may be declared out while the mode is unknown.
+func (l *leader) declarable(now node.Time, id node.ID) bool {
+	return l.doubt() == id || l.findable(now, id)
+}
+
+// certifyBypass has a change go on without a relay that the log now has out.
+func (l *leader) certifyBypass(before node.Modes) {
+	if out := l.saved.Modes.Out; out != 0 && out != before.Out && out == l.modes.Out && l.change != nil {
+		l.change = l.newChange(l.modes.In).Knowing(l.change, out.Index())
+	}
+}
+
+// place is the group that the relay which is out should have, once no change is open.
+func (l *leader) place(r int) plan.Group {
+	if m := &l.modes; m.In != 0 && m.Phase != node.Leaving {
+		path := l.zone.Paths(&l.zone.Modes[m.In-1])[r]
+		return path[len(path)-1]
+	}
+	return l.zone.Relays[r].Default()
+}
+
+// returning reports whether the relay that is out has been asked back, and has a place to come back to.
+func (l *leader) returning() bool {
+	m := &l.modes
+	return m.Returning && !m.Unknown && m.Phase == node.Closed && *m == l.saved.Modes
+}
+
+// set returns the grant that puts a returning relay in its place. The operator's word overrules a person's choice.
+func (l *leader) set(now node.Time, r int) offer {
+	relay, place := &l.relays[r], l.place(r)
+	if report := &relay.report; !l.returning() || !relay.usable.set || report.Unsure || report.Busy || l.certificate.Groups[r] != place ||
+		report.Group == place && !relay.local || !l.reached(now, relay.moveAfter) {
+		return offer{}
+	}
+	relay.moveAfter = now + leastSilence // it refuses while a person still has control
+	return offer{group: place, from: relay.report.Group}
+}
+
+// readmit lets the relay back in once it has been read in its place, and no grant on its way can move it.
+// Its place may be slower than a backup's lease allows for, so those end first. It reports whether it has.
+func (l *leader) readmit(now node.Time) bool {
+	if !l.returning() || l.modes.In == 0 && !l.leasesEnded(now) {
+		return false
+	}
+	m, r := &l.modes, l.modes.Out.Index()
+	relay := &l.relays[r]
+	if report := &relay.report; report.Group == l.place(r) && report.Answered >= relay.moved && !report.Unsure && !report.Local && !report.Busy {
+		if m.Out, m.Returning, relay.moveAfter = 0, false, 0; m.In != 0 {
+			l.change = l.newChange(m.In).Closed(switching.Forward)
+		}
+	}
+	return m.Out == 0
+}

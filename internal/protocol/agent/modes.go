@@ -1,0 +1,206 @@
+package agent
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/switching"
+)
+
+// meetModes takes up the log's modes, which may be from an earlier plan.
+func (l *leader) meetModes(now node.Time) {
+	m := l.saved.Modes
+	l.phased = now
+	if _, listed := l.siteAt[m.Serves.Index()]; max(m.Ordered, m.In) > len(l.zone.Modes) || m.Serves != 0 && !listed || m.Out != 0 && m.Out.Index() >= len(l.relays) {
+		m = node.Modes{Unknown: true}
+	}
+	m.Unknown = m.Unknown && modal(l.zone)
+	if !m.Unknown {
+		m.Doubted = 0
+	}
+	if l.modes = m; m.In != 0 {
+		if l.change = l.newChange(m.In); m.Phase == node.Closed {
+			l.change.Closed(switching.Forward)
+		}
+	}
+}
+
+// modal reports whether a zone's log can hold a mode, or a permit that never runs out.
+func modal(zone *plan.Zone) bool {
+	return len(zone.Modes) > 0 || slices.ContainsFunc(zone.Sites, func(s plan.Site) bool { return s.Control == plan.Switched })
+}
+
+func (l *leader) newChange(mode int) *switching.Change {
+	planned := &l.ordered.Modes[mode-1]
+	if out := l.modes.Out; out != 0 && l.isOut(out.Index()) {
+		planned = planned.Without(out.Index())
+	}
+	return switching.NewChange(l.ordered, planned)
+}
+
+// goal is the mode that the zone is making for.
+func (l *leader) goal() int {
+	if l.serving() {
+		return l.zone.ModeOf(l.modes.Serves.Index())
+	}
+	return l.modes.Ordered
+}
+
+func (l *leader) direction() switching.Direction {
+	if l.modes.Phase == node.Leaving {
+		return switching.Back
+	}
+	return switching.Forward
+}
+
+// leasing reports whether the zone may start a lease: it is in normal, and is to stay there.
+func (l *leader) leasing() bool {
+	return l.change == nil && !l.modes.Unknown && l.modes.Out == 0 && l.goal() == 0 && !l.anyLocal()
+}
+
+// orderMode carries out an operator's order, and reports whether it could.
+func (l *leader) orderMode(mode int) bool {
+	if mode > len(l.zone.Modes) || mode > 0 && (l.zone.Modes[mode-1].Kind != plan.Ordered || l.modes.Serves != 0 || !l.spares(mode)) {
+		return false
+	}
+	l.modes.Ordered = mode
+	return true
+}
+
+// steer decides the phase of the next epoch. No epoch is in flight, so each is certified before the next.
+func (l *leader) steer(now node.Time) {
+	m := &l.modes
+	if m.Out != l.saved.Modes.Out || l.readmit(now) {
+		return // a relay goes out, or comes back, in an epoch of its own
+	}
+	if m.Unknown {
+		if m.Doubted = l.doubt(); m.Doubted == 0 {
+			l.discover(now)
+		}
+		return
+	}
+	switch goal := l.goal(); {
+	case m.In == 0:
+		// No relay leaves normal's defaults while another has a lease, or a switch could close where the mode does not cover it.
+		if goal != 0 && l.mayEnter(goal) && (!m.Away || l.serving()) && l.leasesEnded(now) && !l.anyLocal() && (m.Locked || !l.zone.Modes[goal-1].Isolated) {
+			m.In, m.Phase = goal, node.Entering
+			l.change = l.newChange(goal).Closed(switching.Back)
+		}
+	case goal != m.In && m.Phase != node.Leaving:
+		if !m.Away {
+			m.Phase = node.Leaving
+		}
+	case goal == m.In && m.Phase == node.Leaving && l.mayEnter(goal) && (!l.zone.Modes[m.In-1].Isolated || m.Locked):
+		m.Phase = node.Entering
+	case m.Phase != node.Closed && !l.blinded(now) && len(l.awaited()) == 0:
+		if m.Phase == node.Leaving {
+			m.In = 0
+		}
+		m.Phase = node.Closed
+		l.watchSwitches(now) // so that the epoch that closes the change has the permit too
+	}
+}
+
+func (l *leader) leasesEnded(now node.Time) bool {
+	ended := true
+	for r := range l.relays {
+		ended = (l.isOut(r) || l.reached(now, l.known.OnDefault(r))) && ended
+	}
+	return ended
+}
+
+// certifyModes follows the certificate of an epoch that had other modes before it.
+func (l *leader) certifyModes(now node.Time, before node.Modes) {
+	if l.saved.Modes.Phase != before.Phase {
+		l.phased = now
+	}
+	if l.modes.In == 0 && l.change != nil {
+		l.change, l.sweepAt = nil, now // leases need their own pace again
+	}
+	l.certifyBypass(before)
+}
+
+// awaited lists the relays that are not known to be at the end of an open change.
+func (l *leader) awaited() (relays []int) {
+	for r := range l.relays {
+		if !l.change.Arrived(r, l.direction()) {
+			relays = append(relays, r)
+		}
+	}
+	return relays
+}
+
+// blinded reports whether a relay may still be blind for longer than any margin allows. No switch closes onto it.
+func (l *leader) blinded(now node.Time) bool {
+	for r := range l.relays {
+		if relay, planned := &l.relays[r], &l.zone.Relays[r]; planned.BlindExposes && !l.isOut(r) && relay.report.Busy && !l.reached(now, relay.sureAt+node.AtMost(planned.SwitchTime)) {
+			return true
+		}
+	}
+	return false
+}
+
+// named is the group that the next epoch names for a relay in a zone that is not in normal.
+func (l *leader) named(r int) plan.Group {
+	if l.isOut(r) {
+		return l.place(r)
+	}
+	if l.relays[r].local {
+		if group, ok := l.change.Belongs(r, l.isLocal); ok {
+			return group
+		}
+	}
+	return l.change.Next(r, l.direction())
+}
+
+// shift returns the grant that takes a relay from one default to another, if it may go now. That needs
+// a usable stamp, or a deposed leader could move a node that has restarted and forgotten its successor.
+func (l *leader) shift(now node.Time, r int) offer {
+	relay, target := &l.relays[r], l.certificate.Groups[r]
+	report := &relay.report
+	switch {
+	case !relay.usable.set || report.Unsure || l.modes.Unknown || l.saved.Modes.Unknown || !l.reached(now, relay.moveAfter):
+	case relay.local:
+		if l.mayRestore(now, r, target) && !report.Busy && l.belongs(now, r, target) {
+			relay.moveAfter = now + leastSilence // it refuses while the person still has control
+			return offer{group: target, from: report.Group}
+		}
+	case report.Group == target:
+		if report.Epoch == 0 && l.only(r, target) {
+			return offer{group: target, from: target} // a node that has restarted needs an epoch
+		}
+	case report.Busy:
+	case l.modes.Phase != node.Closed && l.modes.Phase == l.saved.Modes.Phase && !l.anyLocal() &&
+		target == l.change.Next(r, l.direction()) && l.change.MayMove(r, l.direction()):
+		return offer{group: target, from: report.Group, step: true}
+	}
+	return offer{}
+}
+
+func (l *leader) isLocal(r int) bool { return l.relays[r].local }
+
+// belongs reports whether a relay that a person has moved may be put back on a group.
+func (l *leader) belongs(now node.Time, r int, group plan.Group) bool {
+	if l.change == nil {
+		return group == l.zone.Relays[r].Default() && l.leasesEnded(now)
+	}
+	// One that is only astray may stand where another mode left it, so it goes first.
+	if !l.relays[r].astray && slices.ContainsFunc(l.relays, func(other relayState) bool { return other.astray && now < other.restoreBy }) {
+		return false
+	}
+	l.change.Keep(r, l.leftOn)
+	place, ok := l.change.Belongs(r, l.isLocal)
+	return ok && place == group
+}
+
+// only reports whether a relay can be on no other group, but for falling back.
+func (l *leader) only(r int, group plan.Group) bool {
+	switch {
+	case l.relays[r].astray || l.modes.Unknown || l.isOut(r):
+		return false
+	case l.change != nil:
+		return l.change.Only(r, group)
+	}
+	return l.known.Only(r, group)
+}

@@ -1,0 +1,136 @@
+package agent
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// A zone serves one switch at a time. Its permit to close Away is logged before it is sent, and stays
+// in the log until the switch has answered a later grant without it, and is not Away. Its permit to
+// close Home is logged as taken away on the same evidence, before any relay moves.
+
+// switchState is what the leader keeps for a site that is a switch.
+type switchState struct {
+	standing wire.SwitchReport
+	// sent is the last grant, and owed the number of the last that differed from the one before.
+	sent wire.SwitchGrant
+	owed uint64
+	// homeAt and awayAt are the numbers of the last grants that had those permits.
+	homeAt, awayAt uint64
+}
+
+func (s *siteState) wants() bool { return s.standing.Asking || s.standing.Position == plan.Away }
+
+func (l *leader) served() *siteState { return &l.sites[l.siteAt[l.modes.Serves.Index()]] }
+
+// serving reports whether the switch that the zone serves still needs it. Until it has answered, the log says.
+func (l *leader) serving() bool {
+	if l.modes.Serves == 0 {
+		return false
+	}
+	if s := l.served(); s.standing.Answered > 0 {
+		return s.wants()
+	}
+	return l.modes.Phase != node.Leaving
+}
+
+// watchSwitches takes up a request, and brings the permits that the next epoch logs up to date.
+func (l *leader) watchSwitches(now node.Time) {
+	m := &l.modes
+	if m.Unknown {
+		return
+	}
+	for i := range l.sites {
+		if s := &l.sites[i]; m.Serves == 0 && s.wants() && l.declines(s) == 0 {
+			m.Serves = s.id
+		}
+	}
+	if m.Serves == 0 {
+		return
+	}
+	s, mode := l.served(), l.zone.ModeOf(m.Serves.Index())
+	// An island's own controller may have closed it there.
+	m.Locked = m.Locked && (s.standing.Answered == 0 || s.standing.Position != plan.Home)
+	if !l.serving() {
+		m.Away = m.Away && (s.standing.Answered <= s.awayAt || s.standing.Position == plan.Away)
+		if !m.Away && (mode == 0 || m.In != mode) {
+			m.Serves, m.Locked = 0, false
+		}
+		return
+	}
+	if l.isolates(s) && s.standing.Answered > s.homeAt && s.standing.Position != plan.Home {
+		m.Locked = true
+	}
+	if !m.Away && m.In == mode && m.Phase == node.Closed && s.wants() && !l.anyLocal() && l.mayEnter(mode) {
+		m.Away = l.mayRise(now, l.siteAt[s.plan.Index], 1)
+	}
+}
+
+func (l *leader) isolates(s *siteState) bool {
+	mode := l.zone.ModeOf(s.plan.Index)
+	return mode > 0 && l.zone.Modes[mode-1].Isolated
+}
+
+// declines says why a switch's request is turned down. One that is Away already must be followed.
+func (l *leader) declines(s *siteState) node.Reason {
+	switch {
+	case l.modes.Serves == s.id || !s.wants():
+	case s.plan.Refused != "":
+		return node.NotProven
+	case s.standing.Position == plan.Away:
+	case l.serving():
+		return node.ServingAnother
+	case l.modes.Ordered != 0:
+		return node.InAnotherMode
+	case !l.spares(l.zone.ModeOf(s.plan.Index)):
+		return node.Bypassed
+	case l.anyLocal():
+		return node.InLocalControl
+	case l.zone.ModeOf(s.plan.Index) != 0 && slices.ContainsFunc(l.holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite }):
+		return node.Held
+	}
+	return 0
+}
+
+// mayBeAway reports whether the zone's tables must allow for a switch.
+func (l *leader) mayBeAway(s *siteState) bool {
+	return l.modes.Unknown || s.standing.Position == plan.Away || l.modes.Serves == s.id && l.modes.Away
+}
+
+// permits is what a switch is allowed now. Like a site's, they need a usable stamp from its present boot.
+func (l *leader) permits(s *siteState) wire.Permits {
+	next, saved := &l.modes, &l.saved.Modes
+	if next.Unknown || saved.Unknown || !s.answered {
+		return wire.Permits{Accepted: saved.Serves == s.id}
+	}
+	// The next leader may find either the certified epoch or the one in flight, which can differ from both of its neighbours.
+	flying := next
+	if l.flight != nil {
+		flying = &l.flight.Modes
+	}
+	ours := next.Serves == s.id || saved.Serves == s.id || flying.Serves == s.id
+	has := func(m *node.Modes) bool { return m.Serves == s.id && m.Away }
+	return wire.Permits{
+		Home:     s.usable.set && (!ours || !l.isolates(s)),
+		Away:     s.usable.set && has(saved) && has(flying) && has(next) && s.wants(),
+		Accepted: saved.Serves == s.id,
+		Declined: l.declines(s),
+	}
+}
+
+// number makes permits the next grant to a switch, and notes what it may lead to.
+func (s *switchState) number(p wire.Permits) *wire.SwitchGrant {
+	if s.sent.Number++; p != s.sent.Permits {
+		s.sent.Permits, s.owed = p, s.sent.Number
+	}
+	if p.Home {
+		s.homeAt = s.sent.Number
+	}
+	if p.Away {
+		s.awayAt = s.sent.Number
+	}
+	return &s.sent
+}

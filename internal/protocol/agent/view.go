@@ -1,0 +1,110 @@
+package agent
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// maxReads bounds the reads that wait for a majority.
+const maxReads = 16
+
+// read is an operator's question. One with a number is answered only after a majority has shown
+// that it still followed this leader when the question arrived. Whatever was certified before it
+// was asked is then in this leader's certificate.
+type read struct {
+	by           node.ID
+	boot, number uint64
+	arrived      node.Time
+	// moved is how many of the term's moves the operator has seen.
+	moved uint64
+}
+
+func (l *leader) putOff(m *link.Message, ask *wire.Ask) {
+	r := read{by: m.From, boot: m.Boot, number: ask.Read, arrived: m.Arrived}
+	if ask.Term == l.term {
+		r.moved = ask.Moved
+	}
+	// The oldest stay, so that a stream of newer reads cannot put every answer off.
+	l.reads = append(l.reads[:min(len(l.reads), maxReads-1)], r)
+	if ask.Hurry {
+		l.replica.Reconfirm(r.arrived)
+	}
+}
+
+// answerReads answers those that a majority has confirmed. One view serves an operator's earlier reads too.
+func (a *Agent) answerReads(now node.Time) {
+	l := a.leader
+	for len(l.reads) > 0 && l.reads[0].arrived <= a.replica.Confirmed() {
+		r := l.reads[0]
+		l.reads = slices.Delete(l.reads, 0, 1)
+		if !slices.ContainsFunc(l.reads, func(later read) bool {
+			return later.by == r.by && later.number >= r.number && later.arrived <= a.replica.Confirmed()
+		}) {
+			a.show(now, r)
+		}
+	}
+}
+
+// show sends an operator a view of the zone.
+func (a *Agent) show(now node.Time, r read) {
+	view := &wire.View{Now: now, Term: a.replica.Term(), Recovered: a.replica.Recovered(), DiskFailing: a.replica.DiskFailing(), Read: r.number}
+	if l := a.leader; l != nil && l.certificate != nil {
+		if l.saved.Order.Boot == r.boot {
+			view.Ordered, view.Declined = l.saved.Order.Number, l.saved.Order.Declined
+		}
+		if r.number != 0 {
+			view.Moved = l.stays.moved
+			view.Moves, view.Missed = l.stays.after(r.moved)
+		}
+		view.Saving, view.Settling = a.timings.saving, a.timings.settling
+		l.describe(now, view)
+	} else if a.replica.Unbegun() {
+		view.Unbegun = new(a.beginning.refusal)
+		view.Unbegun.Boot = a.cfg.Boot
+	}
+	a.link.Send(now, r.by, view)
+}
+
+func (l *leader) describe(now node.Time, view *wire.View) {
+	view.Certificate, view.Holds, view.Began = l.certificate, l.saved.Holds, l.saved.Began
+	view.Notes = ledger.Annotated(l.saved.Holds, l.saved.Notes)
+	view.Modes, view.Phased = l.saved.Modes, now-l.phased
+	for r := range l.relays {
+		view.Relays = append(view.Relays, l.describeRelay(now, r))
+	}
+	for i := range l.sites {
+		s := &l.sites[i]
+		view.Sites = append(view.Sites, wire.SiteView{
+			Saved: s.saved, Cap: l.cap(now, s), Promise: max(0, s.promised-now),
+			Position: s.standing.Position, Positioned: s.answered && s.report.Seq > 0,
+		})
+	}
+}
+
+func (l *leader) describeRelay(now node.Time, r int) wire.RelayView {
+	relay := &l.relays[r]
+	earliest, _ := l.known.Deadline(r)
+	view := wire.RelayView{
+		Group: relay.report.Group, Epoch: relay.report.Epoch, Lease: max(0, earliest-now), RoundTrip: l.link.RoundTrip(relay.id),
+		Silent: relay.lost, Unheard: !relay.answered, Settled: l.only(r, relay.report.Group),
+		Busy: relay.report.Busy, Unreadable: relay.report.Unsure, Local: relay.local || relay.chosen != plan.Inactive,
+		Unwritable: relay.report.Unwritable, WatchdogFailed: relay.report.WatchdogFailed,
+		Pinned: l.saved.Floors[r] == l.zone.Relays[r].Default(), Slow: relay.slow,
+		Pass: l.certifiedPasses[r].Digest, Revoked: l.certifiedPasses[r].Revoked,
+	}
+	if view.Astray = relay.astray; l.change != nil && l.modes.Phase != node.Closed {
+		d := l.direction()
+		view.Due = !l.change.Arrived(r, d)
+		view.Awaited = view.Due && (relay.lost || relay.local || l.change.MayMove(r, d))
+	}
+	view.Spared = l.modes.Unknown && l.declarable(now, relay.id)
+	if relay.pass != view.Pass {
+		view.Digest = relay.pass
+	}
+	return view
+}

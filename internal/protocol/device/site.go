@@ -1,0 +1,64 @@
+package device
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// SiteCommand is one request to a site's equipment. A node has at most one unanswered.
+type SiteCommand struct {
+	// Write is false for a mere read. A write is refused while the equipment is Local.
+	Write bool
+	// Level is the limit to keep to: 0 disconnects, and the site's top level lifts any limit.
+	Level plan.Level
+	// Revert is how long after the write the equipment lifts the limit by itself, in whole seconds.
+	Revert time.Duration
+}
+
+// SiteReading is the state of a site's equipment. Powers are in thousandths of the site's size in the plan.
+type SiteReading struct {
+	// Offered is what it would do if no node held it back, and Output what it does. Equipment that
+	// cannot be disconnected under a revert timer always offers to be connected.
+	Offered, Output plan.Status
+	// Level is the limit that a node has set, under a revert timer, or else the site's top level.
+	// The equipment may not have obeyed it yet.
+	Level plan.Level
+	// Local says that its owner has limited it or switched it off.
+	Local bool
+}
+
+// SiteAnswer ends a command, as Answer does. A write is Done only if the equipment accepted all of it.
+type SiteAnswer struct {
+	Outcome Outcome
+	Reading *SiteReading
+}
+
+// Site takes commands. Do neither blocks nor calls back into the node.
+type Site interface{ Do(SiteCommand) }
+
+// Polled is a Site whose driver also reads it unasked.
+type Polled interface {
+	// Rest stops that until a time, or the next command.
+	Rest(until node.Time)
+}
+
+// SiteNode is what a driver feeds the equipment's words to, in the order in which they were true.
+// It steps the node after each.
+type SiteNode interface {
+	Answered(now node.Time, answer SiteAnswer)
+	// Changed passes on a reading that differs from the last, or nil if the equipment has gone away.
+	Changed(now node.Time, reading *SiteReading)
+}
+
+// SiteSpec is how a site's equipment behaves.
+type SiteSpec struct {
+	// WriteBound is how soon a write takes effect, if ever, and Obey how soon after that the output follows.
+	WriteBound time.Duration `json:"write_bound_ns"`
+	Obey       time.Duration `json:"obey_ns,omitempty"`
+	// Deadband is the least change of output within a band that is worth reporting.
+	Deadband int `json:"deadband,omitempty"`
+	// ReadsRestart is set if any message, and not only a write, may restart the revert timer.
+	ReadsRestart bool `json:"reads_restart,omitempty"`
+}

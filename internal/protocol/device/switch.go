@@ -1,0 +1,47 @@
+package device
+
+import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// SwitchCommand is one request to the switchgear of a transfer or an island. A node has at most one
+// unanswered. A move takes effect within the write bound, or never, and goes to Open or from it. An island's may also go
+// straight between Home and Away, where gear that cannot synchronise passes through Open by itself.
+type SwitchCommand struct {
+	Move bool
+	To   plan.Position
+	// Ask passes on an operator's request: the switchgear is to want To, which is Home or Away. It moves nothing.
+	Ask bool `json:",omitempty"`
+}
+
+// Writes reports whether the command is more than a read.
+func (c SwitchCommand) Writes() bool { return c.Move || c.Ask }
+
+// Shown reports whether a reading shows that a write has taken effect.
+func (c SwitchCommand) Shown(r SwitchReading) bool {
+	return c.Move && r.Position == c.To || c.Ask && r.Asks == (c.To == plan.Away)
+}
+
+// SwitchReading is the state of switchgear. By itself it only ever opens, or forms an island.
+type SwitchReading struct {
+	Position plan.Position
+	// Asks says that its control system wants it Away, and not Home.
+	Asks bool
+}
+
+// SwitchAnswer ends a command, as Answer does.
+type SwitchAnswer struct {
+	Outcome Outcome
+	Reading *SwitchReading
+}
+
+// Switch takes commands. Do neither blocks nor calls back into the node.
+type Switch interface{ Do(SwitchCommand) }
+
+// SwitchNode is what a driver feeds the switchgear's words to. It steps the node after each.
+type SwitchNode interface {
+	Answered(now node.Time, answer SwitchAnswer)
+	// Changed passes on a report that the reading has changed. It only makes the node read.
+	Changed(now node.Time)
+}

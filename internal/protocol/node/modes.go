@@ -1,0 +1,78 @@
+package node
+
+// Modes is what a zone's log says of its modes. A mode is given by its number in the plan's zone, and
+// normal is 0. The zero value is a zone in normal, with nothing asked of it.
+type Modes struct {
+	// Ordered is the mode that an operator last asked for.
+	Ordered int `json:"ordered,omitempty"`
+	// In is the mode on whose order of moves the relays stand: at its end if Phase is Closed.
+	In    int   `json:"in,omitempty"`
+	Phase Phase `json:"phase,omitempty"`
+	// Serves is the one switch whose request the zone has taken up, if any. Its mode comes before Ordered.
+	Serves ID `json:"serves,omitempty"`
+	// Away says that it may hold a permit to close Away. Locked says that it cannot close Home.
+	Away   bool `json:"away,omitempty"`
+	Locked bool `json:"locked,omitempty"`
+	// Out is the relay that has been declared out, if any. Returning says that it has been asked back.
+	Out       ID   `json:"out,omitempty"`
+	Returning bool `json:"returning,omitempty"`
+	// Unknown is set from the beginning of a log until the relays have been read.
+	Unknown bool `json:"unknown,omitempty"`
+	// Doubted is a relay that a lost log is remembered to have had out. The mode stays unknown until an operator says whether it is.
+	Doubted ID `json:"doubted,omitempty"`
+}
+
+// Changing lists those of a zone's count of modes whose order it may be on, or waits to begin. It is empty if it is at rest.
+func (m *Modes) Changing(goal, count int) (modes []int) {
+	switch {
+	case m.Unknown:
+		for mode := range count {
+			modes = append(modes, mode+1)
+		}
+	case m.In == 0 && goal != 0 && !m.Away:
+		modes = []int{goal}
+	case m.In != 0 && (m.In != goal || m.Phase != Closed):
+		modes = []int{m.In}
+	}
+	return modes
+}
+
+// Phase says whether a change of mode is open.
+type Phase uint8
+
+// The phases.
+const (
+	Closed   Phase = iota
+	Entering       // from normal
+	Leaving        // for normal
+)
+
+// Reason says why a zone turns a switch's request down. 0 is none.
+type Reason uint8
+
+// The reasons.
+const (
+	NotProven Reason = iota + 1
+	Held
+	InAnotherMode
+	ServingAnother
+	InLocalControl
+	Bypassed
+)
+
+func (r Reason) String() string {
+	texts := [...]string{"", "no settings cover it", "the feeder or one of its relays is held", "the feeder is in another mode",
+		"the feeder is serving another switch", "a relay of the feeder is in local control", "it is not proven without the relay that is bypassed"}
+	if int(r) >= len(texts) {
+		return "a reason that this release does not know"
+	}
+	return texts[r]
+}
+
+// Declined says that a zone has turned down a switch's request, which then stands refused until it is withdrawn.
+type Declined struct {
+	Zone   int
+	Reason Reason
+}
+
+func (Declined) event() {}

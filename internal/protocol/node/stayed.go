@@ -1,0 +1,18 @@
+package node
+
+import "github.com/epochrelay/epochrelay/internal/planning/plan"
+
+// Stayed says that the leader has learned of a relay's stay on a group, or dated one better. It is
+// for the retained record. Its times are how long ago.
+type Stayed struct {
+	Relay int
+	Group plan.Group
+	// Epoch is the one that the relay held when it came onto the group, or 0.
+	Epoch uint64
+	// Since is the likeliest time of that. It is known to have been there between From and Until.
+	Since, From, Until Time
+	// Left is the last time for which the relay's Stayed before this one holds, or Never if this term has none.
+	Left Time
+}
+
+func (Stayed) event() {}

@@ -1,0 +1,108 @@
+package operator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// leastAttempt is how long, round trips apart, one agent is first given to found a log.
+const leastAttempt = 2 * time.Second
+
+// Beginning is an order to begin a zone.
+type Beginning struct {
+	Agents []node.ID
+	// Origin is the time of day at which this node's clock read 0. The base is the time of day in
+	// microseconds, since no zone certifies an epoch in less than one.
+	Origin time.Time
+	// Known is the highest term or epoch that the caller knows the zone to have used, or 0.
+	Known uint64
+	// Holds are those that the caller last saw in force.
+	Holds []wire.Note
+	// Mode is the number of the mode that the operator confirms.
+	Mode int
+	// Out is the relay that the operator says is bypassed, and Doubted one that the caller last saw out.
+	Out, Doubted node.ID
+}
+
+// Begun is a zone that has a log and a leader.
+type Begun struct {
+	// View is the leader's.
+	View *wire.View
+	// Now is false if the zone had a log before the order.
+	Now bool
+}
+
+// TooLow says that a node knows a number as high as the base.
+type TooLow struct {
+	// By is zero for the caller itself.
+	By          node.ID
+	Base, Known uint64
+}
+
+func (e *TooLow) Error() string {
+	by := "the API"
+	if e.By != 0 {
+		by = e.By.String()
+	}
+	return fmt.Sprintf("the time of day gives the first epoch %d, but %s knows %d, which stands for %s; set the API's clock right, or restart that node if its number came from a wrong one",
+		e.Base, by, e.Known, time.UnixMicro(int64(e.Known)).UTC().Format(time.RFC3339))
+}
+
+// Begin returns a request that starts a zone's log if it has none, and calls done once it has a
+// leader. A zone that has a log is left as it is.
+func (o *Operator) Begin(b Beginning, done func(Begun, error)) *Request {
+	ask := &wire.Ask{Read: o.Next(), Hurry: true}
+	request := &Request{To: b.Agents, Message: ask, Until: node.Never}
+	if b.Known > 0 {
+		b.Holds = append([]wire.Note{ledger.Relearned}, b.Holds...)
+	}
+	var first uint64
+	var againAt node.Time
+	attempts := 0
+	request.Reply = func(now node.Time, from node.ID, body codec.Value) bool {
+		view, ok := body.(*wire.View)
+		switch {
+		case !ok:
+		case view.Certificate != nil && view.Read >= ask.Read:
+			done(Begun{View: view, Now: first != 0 && view.Began >= first}, nil)
+			return true
+		case view.Unbegun == nil:
+		case ask.Begin != nil && view.Unbegun.Refused == ask.Begin.Base:
+			done(Begun{}, &TooLow{view.Unbegun.By, ask.Begin.Base, view.Unbegun.Known})
+			return true
+		case now >= againAt: // the last founder may have restarted, or been outbid
+			base := uint64(min(max(2, b.Origin.Add(now).UnixMicro()), wire.MaxBase))
+			if base <= b.Known {
+				done(Begun{}, &TooLow{Base: base, Known: b.Known})
+				return true
+			}
+			if attempts == 0 {
+				first = base
+			}
+			ask.Begin = &wire.Begin{Boot: view.Unbegun.Boot, Base: base, Holds: b.Holds, Mode: b.Mode, Out: b.Out, Doubted: b.Doubted}
+			againAt = now + (leastAttempt+10*o.link.RoundTrip(from))<<min(attempts, 4)
+			attempts++
+			request.repeatAt, request.repeats = now, 0
+		}
+		return false
+	}
+	return request
+}
+
+// Order returns a request that gives a zone an order, and calls done with the first view in which
+// it is certified. A zone must be given one order at a time: it drops one that another has overtaken.
+func (o *Operator) Order(agents []node.ID, order wire.Ask, done func(*wire.View)) *Request {
+	order.Number = o.Next()
+	return &Request{To: agents, Message: &order, Until: node.Never, Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
+		view, ok := body.(*wire.View)
+		if ok = ok && view.Certificate != nil && view.Ordered == order.Number; ok {
+			done(view)
+		}
+		return ok
+	}}
+}

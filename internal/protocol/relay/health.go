@@ -1,0 +1,87 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// A device is unwritable once this many writes of one kind have failed in a row, over at least
+	// this long. Fewer may be a pickup that it did not show.
+	failuresToAlert = 3
+	timeToAlert     = 2 * time.Second
+	// probeInterval paces the writes that look for its recovery.
+	probeInterval = 5 * time.Second
+)
+
+// health is what a node has seen its device do wrong.
+type health struct {
+	failures [device.Pulse + 1]failures
+	// watchdogFailed lasts for the node's life. Commissioning the relay again takes a restart.
+	watchdogFailed bool
+	// early counts the fallbacks in a row that came in spite of pulses.
+	early int
+	// blocked is when it last refused a write, which may show a pickup that its readings do not.
+	blocked node.Time
+}
+
+type failures struct {
+	count       int
+	first, last node.Time
+}
+
+func (f failures) alert() bool { return f.count >= failuresToAlert && f.last-f.first >= timeToAlert }
+
+func (h *health) unwritable() bool {
+	return h.failures[device.Select].alert() || h.failures[device.Pulse].alert()
+}
+
+func (h *health) failed(now node.Time, op device.Op) {
+	f := &h.failures[op]
+	if f.count == 0 {
+		f.first = now
+	}
+	f.count, f.last = f.count+1, now
+}
+
+func (s *state) succeeded(w *write) {
+	s.failures[w.Op] = failures{}
+	if w.Op == device.Pulse && w.sent > s.since+node.AtMost(s.spec.Timeout) {
+		s.early = 0
+	}
+}
+
+// probe gives the time and the write with which to try an unwritable device on its default. Neither
+// write changes anything there.
+func (s *state) probe() (node.Time, func(node.Time)) {
+	switch selects, pulses := s.failures[device.Select], s.failures[device.Pulse]; {
+	case s.Local || s.PickedUp:
+		return s.sent + time.Second, s.read
+	case selects.alert():
+		return max(selects.last+probeInterval, s.sent+retryInterval), s.fallBack
+	case pulses.alert():
+		return max(pulses.last+probeInterval, s.sent+retryInterval), func(now node.Time) { s.pulse(now, now+s.spec.Lease) }
+	}
+	return s.sent + watchInterval, s.read
+}
+
+// watchLogic judges the device's heartbeat logic by a reading. continuous says that it answered the
+// command before too, and so has not restarted.
+func (s *state) watchLogic(now node.Time, cause node.Cause, continuous bool) {
+	stagger := node.AtMost(s.spec.Stagger)
+	switch {
+	case !s.spec.Leased() || s.local():
+	case s.spec.leases(s.Group):
+		s.watchdogFailed = s.watchdogFailed || cause == "" && !s.selecting() && s.asked > s.expired()+stagger
+	case cause != node.CauseFallback:
+	case s.selecting() && s.write.cause == node.CauseFallback:
+		// The node had to do it, and nothing kept the device from doing it itself.
+		// A write that got no answer might have been refused.
+		s.watchdogFailed = s.watchdogFailed || s.write.accepted && now > s.blocked+stagger && s.pulsed != longAgo
+	case continuous && s.pulsed > s.doubtUntil && now < s.pulsed+node.AtLeast(s.spec.Timeout):
+		s.early++ // once may be a person at the panel
+		s.watchdogFailed = s.watchdogFailed || s.early > 1
+	}
+}

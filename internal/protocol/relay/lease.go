@@ -1,0 +1,137 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// retryInterval paces failed writes, and reads of a device that is away or picked up.
+	retryInterval = 50 * time.Millisecond
+	// personInterval paces reads of a device that a person has, in case its report is lost.
+	personInterval = time.Second
+	// lastPulseLead is how long before its last chance the last pulse of a lease is sent.
+	lastPulseLead = 20 * time.Millisecond
+)
+
+// lease is the device's timer as the node knows it. The device falls back a timeout after the timer
+// last restarted, which was between pulsed and restarted.
+type lease struct {
+	// deadline is the latest that the grants allow it to fall back.
+	deadline node.Time
+	// pulsed is when the last write that is known to have worked was sent.
+	pulsed, restarted node.Time
+	// doubtUntil follows a pulse that may have come after the timer ran out. A pickup, which the device
+	// may not show, can hide that for a stagger.
+	doubtUntil node.Time
+}
+
+func (s *state) doubtful() bool { return s.doubtUntil != 0 && s.asked <= s.doubtUntil }
+
+// lastChance is the last moment at which a write cannot keep a leased group past the deadline.
+func (s *state) lastChance(deadline node.Time) node.Time {
+	return deadline - s.spec.Timeout - s.spec.WriteBound
+}
+
+func (s *state) mayLease(now, deadline node.Time) bool {
+	return s.spec.Leased() && !s.watchdogFailed && now <= s.lastChance(deadline)
+}
+
+func (s *state) onLease() bool { return s.spec.leases(s.Group) && !s.local() }
+
+// choose selects a group. A leased selection is a renewal, since it restarts the timer.
+func (s *state) choose(now node.Time, group plan.Group, deadline node.Time, cause node.Cause) {
+	by := now + s.spec.Lease
+	if s.spec.leases(group) {
+		node.Assert(s.mayLease(now, deadline), "a leased selection ends by its deadline")
+		by = s.lastChance(deadline)
+	}
+	s.begin(now, write{Command: device.Command{Op: device.Select, Group: group, By: by}, deadline: deadline, cause: cause})
+}
+
+// renew takes a deadline for the group in force, and reports whether it pulsed.
+func (s *state) renew(now, deadline node.Time) bool {
+	s.deadline = deadline
+	if !s.onLease() || !s.mayLease(now, deadline) {
+		return false
+	}
+	s.pulse(now, s.lastChance(deadline))
+	return true
+}
+
+func (s *state) pulse(now, by node.Time) {
+	s.begin(now, write{Command: device.Command{Op: device.Pulse, Group: s.Group, By: by}})
+}
+
+// extend takes in a write that worked.
+func (s *state) extend(w *write) {
+	s.deadline = max(s.deadline, w.deadline)
+	if w.Op == device.Select {
+		s.doubtUntil = 0
+	}
+	if s.spec.leases(w.Group) {
+		s.pulsed = w.sent
+	}
+}
+
+// assured is the least time, on the device's clock, for which it keeps its leased group.
+func (s *state) assured(now node.Time) time.Duration {
+	if !s.onLease() || s.doubtful() {
+		return 0
+	}
+	return max(0, s.spec.Timeout-node.AtMost(now-s.pulsed))
+}
+
+// remaining is the most time for which the device can be on a leased group without another grant.
+func (s *state) remaining(now node.Time) time.Duration {
+	return max(0, s.deadline-now, s.spec.Timeout-node.AtLeast(now-s.restarted))
+}
+
+// expired is when the device's timer has surely run out.
+func (s *state) expired() node.Time { return s.restarted + node.AtMost(s.spec.Timeout) }
+
+// keep does what a settled device needs between grants. It returns when to look again.
+func (s *state) keep(now node.Time) node.Time {
+	retry := s.sent + retryInterval
+	var due node.Time
+	act := s.read
+	switch {
+	case s.stale:
+		due = now
+	case !s.readable:
+		due = retry
+	case s.Group == s.base:
+		due, act = s.probe()
+	case s.Local || s.foreign && !s.released:
+		due = s.sent + personInterval
+	case (s.asked > s.expired() || !s.spec.leases(s.Group)) && !s.PickedUp:
+		due, act = s.asked, s.fallBack
+		if s.command.Op != device.Read {
+			due, act = retry, s.read
+		}
+	default:
+		due = max(s.expired()+1, retry)
+		last := s.lastChance(s.deadline) - lastPulseLead
+		if at := max(now, retry, min(s.pulsed+s.spec.Timeout/3, last)); !s.foreign && last > s.pulsed+s.spec.Timeout/4 && s.mayLease(at, s.deadline) {
+			due, act = at, func(now node.Time) { s.pulse(now, s.lastChance(s.deadline)) }
+		}
+	}
+	if s.PickedUp && retry < due {
+		due, act = retry, s.read // the leader waits for the dropout, and its report may be lost
+	}
+	if now < due {
+		return due
+	}
+	act(now)
+	return node.Never
+}
+
+// fallBack does what the device's own logic should have done, or goes on from the default that this
+// led to, to the mode's. It is never early: no backup relies on the group any more.
+func (s *state) fallBack(now node.Time) {
+	node.Assert(s.assured(now) == 0, "a node does not cut a lease short")
+	s.choose(now, s.spec.fallback(s.base), 0, node.CauseFallback)
+}

@@ -1,0 +1,223 @@
+// Package relay is the state machine beside each protection relay.
+//
+// It takes a group only from a grant that a certificate backs, and keeps a leased group only by pulsing
+// the device, whose own timer ends the lease. So the node can die at any instant, and needs no disk: one
+// that starts adopts the group that it finds.
+package relay
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// briefSwitch is the longest switching time that the leader is left to wait out by its own clock. That saves a report for each move.
+const briefSwitch = 10 * time.Millisecond
+
+// Node is a node.Machine and a device.RelayNode.
+type Node struct {
+	cfg    node.Config
+	spec   Spec
+	pass   uint64
+	link   *link.Link
+	reader wire.Reader
+	leader node.KnownLeader
+	ahead  ahead
+	epoch  uint64
+	// out is the relay that its zone's log last had out. It outlives that log, for the next one to ask.
+	out node.ID
+
+	// waiting is the leader's newest grant, until the device is free for it. newest is its number.
+	waiting *wire.Grant
+	newest  uint64
+	// answered is the last grant dealt with. It asked for the pass if it had a certificate.
+	answered  uint64
+	passAsked bool
+	// stayKnown is the stay that it named.
+	stayKnown uint64
+
+	state state
+	wear  wear
+	stays stays
+
+	greeted, reportDue bool
+	reported           wire.RelayReport
+}
+
+// Start returns a node that has just started beside a device, whose Spec.Pass is given.
+func Start(now node.Time, cfg node.Config, spec Spec, pass uint64, relay device.Relay) *Node {
+	n := &Node{
+		cfg: cfg, spec: spec, pass: pass, link: link.New(cfg),
+		leader: node.KnownLeader{Zone: cfg.ID.Zone(), Agents: spec.Agents}, ahead: ahead{signed: map[int]*wire.Signed{}},
+	}
+	n.state = newState(now, &n.spec, relay)
+	return n
+}
+
+// Receive implements node.Machine.
+func (n *Node) Receive(now node.Time, datagram []byte) {
+	m, ok := n.link.OpenInTerm(now, n.leader.Term, datagram)
+	if !ok {
+		return
+	}
+	switch body := n.reader.Read(&m).(type) {
+	case *wire.Grant:
+		if c := body.Certificate; c == nil || len(c.Signatures) >= node.Majority(n.spec.Agents) {
+			n.take(m.From, body)
+		} else if m.From == n.leader.Leader && c.Leader == m.From.Index() {
+			n.ahead.grant = body
+		}
+	case *wire.Signed:
+		if m.From == node.Agent(n.leader.Zone, m.From.Index()) {
+			n.ahead.signed[m.From.Index()] = body
+		}
+	case *wire.Recover:
+		n.link.Send(now, m.From, &wire.Recovery{Term: n.leader.Term, Epoch: n.epoch, Stays: n.stays.tell(now)})
+	case *wire.Notice:
+		if m.From == n.leader.Leader && n.keeps(body.Group) && n.vouched(body) {
+			n.adopt(body.Epoch)
+		}
+	}
+	if g := n.ahead.complete(n.spec.Agents); g != nil && n.names(g.Certificate, g.Group) {
+		n.cfg.Outside.Emit(node.Completed{Certificate: *g.Certificate})
+		n.take(node.Agent(n.leader.Zone, g.Certificate.Leader), g)
+	}
+}
+
+// take keeps a grant if it is the leader's newest. One that it replaces is as good as lost.
+func (n *Node) take(from node.ID, g *wire.Grant) {
+	term := n.leader.Term
+	if !n.leader.Admit(&n.cfg, from, g.Term, g.Certificate) || g.Term == term && g.Number <= n.newest {
+		return
+	}
+	n.waiting, n.newest = g, g.Number
+	if g.Out != 0 || !g.Unknown {
+		n.out = g.Out
+	}
+	if g.Term > term {
+		// Nothing that was read before may pass for an answer to the new leader.
+		n.answered, n.reportDue = 0, false
+		// The certificate that has just shown a new leader also serves as its first notice.
+		if c, i := g.Certificate, n.cfg.ID.Index(); i < len(c.Groups) && n.keeps(c.Groups[i]) {
+			n.adopt(c.Epoch)
+		}
+	}
+}
+
+// Answered implements device.RelayNode.
+func (n *Node) Answered(now node.Time, answer device.Answer) {
+	n.stays.watch(now, &n.state, answer.Reading, n.epoch)
+	if cause, moved := n.state.answered(now, answer); moved {
+		if cause != node.CauseStart {
+			n.wear.count(now, &n.spec)
+		}
+		n.reportDue = n.answered > 0
+		n.cfg.Outside.Emit(node.Switched{Group: n.state.Group, Epoch: n.epoch, Cause: cause})
+	}
+}
+
+// Changed implements device.RelayNode.
+func (n *Node) Changed(node.Time) { n.state.stale = true }
+
+// Step implements node.Machine.
+func (n *Node) Step(now node.Time) node.Time {
+	for i := 0; !n.greeted && i < n.spec.Agents; i++ {
+		n.link.Send(now, node.Agent(n.leader.Zone, i), nil)
+	}
+	n.greeted = true
+	s := &n.state
+	if !s.settled() {
+		return s.settle(now)
+	}
+	// First, so that a stream of grants to a slow device cannot keep the leader from any answer.
+	next := n.report(now)
+	if g := n.waiting; g != nil && !s.stale {
+		n.waiting, n.answered, n.passAsked, n.reportDue = nil, g.Number, g.Certificate != nil, true
+		n.stayKnown = g.Stay
+		// Every grant ends in a reading, so an answer is never older than its grant.
+		if !n.obey(now, g) {
+			s.read(now)
+		}
+		return node.Never
+	}
+	return min(next, s.keep(now))
+}
+
+// obey accepts a grant whole, or refuses it for good. It reports whether it wrote to the device.
+func (n *Node) obey(now node.Time, g *wire.Grant) bool {
+	s := &n.state
+	if !n.spec.has(g.Group) || g.Stamp > now || !s.readable || s.Local || s.foreign && (!g.Restore || g.Choices != s.choices) {
+		return false
+	}
+	deadline := max(s.deadline, g.Stamp+min(g.Lease, n.spec.Lease))
+	c, moving := g.Certificate, g.Group != s.Group
+	named := c != nil && (c.Epoch > n.epoch || moving && c.Epoch == n.epoch) && n.names(c, g.Group)
+	if moving && (!named || s.busy(now) || n.spec.fallback(g.From) != n.spec.fallback(s.Group)) {
+		return false
+	}
+	if moving && n.spec.leases(g.Group) && (!s.mayLease(now, deadline) || g.Group < s.Group && n.wear.resting(now, s.since, &n.spec)) {
+		return false
+	}
+	if named {
+		n.adopt(c.Epoch)
+	}
+	if moving {
+		s.choose(now, g.Group, deadline, node.CauseGrant)
+		return true
+	}
+	s.found = s.found && !g.Restore
+	if s.foreign && !n.spec.leases(g.Group) {
+		s.base, s.foreign = g.Group, false // the person left it where it belongs
+	}
+	return s.renew(now, deadline)
+}
+
+// report tells the leader how the device stands, if it asked or would want to know. It returns when
+// that can next change by itself.
+func (n *Node) report(now node.Time) node.Time {
+	s, last := &n.state, &n.reported
+	r := wire.RelayReport{
+		Term: n.leader.Term, Answered: n.answered, Epoch: n.epoch, Group: s.Group,
+		Assured: s.assured(now), Remaining: s.remaining(now),
+		Busy: s.busy(now), Resting: n.wear.resting(now, s.since, &n.spec), Unsure: !s.readable,
+		Local: s.local(), Found: s.found, Unwritable: s.unwritable(), WatchdogFailed: s.watchdogFailed,
+	}
+	if r.Local {
+		r.Choices = s.choices
+	}
+	r.Settling = r.Busy && !s.PickedUp && n.spec.SwitchTime <= briefSwitch
+	news := last.Choices != r.Choices || last.Busy && !last.Settling && !r.Busy || last.Resting && !r.Resting || last.Unsure != r.Unsure ||
+		last.Local != r.Local || last.Unwritable != r.Unwritable || last.WatchdogFailed != r.WatchdogFailed
+	if n.answered > 0 && (n.reportDue || news) {
+		n.reported, n.reportDue = r, false
+		n.send(now, &n.reported)
+	}
+	next := node.Never
+	for _, wait := range [...]time.Duration{n.spec.restFor(), n.spec.blindFor()} {
+		if now < s.since+wait && (last.Busy && !last.Settling || last.Resting) {
+			next = min(next, s.since+wait)
+		}
+	}
+	return next
+}
+
+// send adds to a report what the grant asked for. After a brief grant that is as a rule nothing.
+func (n *Node) send(now node.Time, r *wire.RelayReport) {
+	if stay := &n.stays.present; n.stayKnown != 0 && n.stayKnown == stay.number && !r.Local {
+		r.Stay, r.Until = stay.number, now-stay.until
+		n.link.SendBrief(now, n.leader.Leader, r.Term, r)
+		return
+	}
+	if n.passAsked {
+		r.Pass = n.pass
+	}
+	r.Stays, r.Out = n.stays.tell(now), n.out
+	if n.passAsked {
+		n.link.Insist(now, n.leader.Leader, r)
+		return
+	}
+	n.link.Send(now, n.leader.Leader, r)
+}

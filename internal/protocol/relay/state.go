@@ -1,0 +1,239 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// longAgo is earlier than anything that a node remembers, and safe to subtract from any time.
+const longAgo = -1000 * time.Hour
+
+// state is what a node knows of its device, all of it from answers to one command at a time.
+type state struct {
+	spec  *Spec
+	relay device.Relay
+
+	// command is the last given, at sent. It is unanswered while pending.
+	command device.Command
+	sent    node.Time
+	pending bool
+
+	// Reading is the last that was had, and the group has been in force since since. readable says
+	// whether the last command, which was sent at asked, brought one.
+	device.Reading
+	readable     bool
+	asked, since node.Time
+	// started is set by the first reading that the previous life's last write cannot follow.
+	started bool
+	// stale is set by a report that the next command has not yet looked into.
+	stale bool
+
+	// write is the last one, while its outcome is open. Until quietUntil it may yet take effect.
+	write      *write
+	quietUntil node.Time
+
+	// base is the default of the last group that the node chose or adopted, or Inactive if a person had
+	// the device first. foreign is set while it is on a group of theirs. Only a leased one ends without
+	// them: released is set once its heartbeat logic runs again, or has fallen back.
+	base              plan.Group
+	foreign, released bool
+	// choices counts the times that a person has been seen to take control or to choose a group.
+	choices uint64
+	// found is set from the node's start until a grant moves the device or restores it. Its base may be a person's until then.
+	found bool
+
+	lease
+	health
+}
+
+// write is a selection or a pulse.
+type write struct {
+	device.Command
+	sent     node.Time
+	from     plan.Group
+	accepted bool
+	// deadline is that of a selection's grant. It must not lengthen the lease of the group before.
+	deadline node.Time
+	cause    node.Cause
+}
+
+// newState assumes that the node's previous life wrote to the device in its last instant.
+func newState(now node.Time, spec *Spec, relay device.Relay) state {
+	settledAt := now + node.AtMost(spec.WriteBound)
+	return state{
+		spec: spec, relay: relay, found: true, sent: longAgo, asked: longAgo, since: now, quietUntil: settledAt,
+		lease: lease{pulsed: longAgo, restarted: settledAt}, health: health{blocked: longAgo},
+	}
+}
+
+// settled reports whether the last command saw the device with no write on its way. Until then the
+// node neither writes nor answers.
+func (s *state) settled() bool { return !s.pending && s.asked >= s.quietUntil }
+
+// settle reads until the device is settled. It returns when to look again.
+func (s *state) settle(now node.Time) node.Time {
+	due := s.quietUntil
+	if s.selecting() && s.readable {
+		due = min(due, s.sent+s.spec.WriteBound/5) // in case the report is lost
+	}
+	if s.pending {
+		return node.Never
+	}
+	if now < due && !s.stale {
+		return due
+	}
+	s.read(now)
+	return node.Never
+}
+
+func (s *state) selecting() bool {
+	return s.write != nil && s.write.Op == device.Select
+}
+
+// local reports whether the node must leave the device to a person.
+func (s *state) local() bool { return s.Local || s.foreign }
+
+// busy reports whether the device is picked up, or has yet to measure on a new group.
+func (s *state) busy(now node.Time) bool { return s.PickedUp || now < s.since+s.spec.blindFor() }
+
+func (s *state) read(now node.Time) { s.do(now, device.Command{Op: device.Read}) }
+
+func (s *state) do(now node.Time, command device.Command) {
+	node.Assert(!s.pending, "a relay has one command at a time")
+	s.command, s.sent, s.pending, s.stale = command, now, true, false
+	s.relay.Do(command)
+}
+
+func (s *state) begin(now node.Time, w write) {
+	node.Assert(now >= s.quietUntil && s.write == nil && !s.Local, "no write to a relay that is unsettled or in local control")
+	w.sent, w.from, s.write = now, s.Group, &w
+	s.do(now, w.Command)
+}
+
+// answered takes in the answer to the last command, and says why the device moved, if it did.
+func (s *state) answered(now node.Time, a device.Answer) (cause node.Cause, moved bool) {
+	node.Assert(s.pending, "an answer follows a command")
+	s.pending = false
+	continuous := s.readable
+	if s.local() && (!continuous || now-s.asked > 2*personInterval) {
+		s.choices++ // it has not been watching, so this may be the next person
+	}
+	s.readable, s.asked = a.Reading != nil, s.sent
+	if s.command.Op != device.Read {
+		s.written(now, a)
+	}
+	if !s.readable {
+		return "", false
+	}
+	before := s.Reading
+	s.Reading = *a.Reading
+	if moved = s.Group != before.Group; moved {
+		cause, s.since = s.explain(before.Group), now
+		s.found = s.found && cause != node.CauseGrant
+	}
+	s.watchPerson(now, before, cause)
+	s.watchLogic(now, cause, continuous)
+	s.confirm(now)
+	s.started = s.started || s.settled()
+	return cause, moved
+}
+
+// written notes what a write may yet do. It left no later than its answer came, nor than its By.
+func (s *state) written(now node.Time, a device.Answer) {
+	if a.Outcome == device.Refused {
+		s.blocked, s.write = now, nil
+		if r := a.Reading; r != nil && !r.PickedUp && !r.Local {
+			s.failed(now, s.command.Op)
+		}
+		return
+	}
+	s.write.accepted = a.Outcome == device.Done
+	s.quietUntil = min(now, s.command.By) + node.AtMost(s.spec.WriteBound)
+	s.restarted = max(s.restarted, s.quietUntil)
+	// A reading that came with the write cannot show that it will never take effect.
+	s.asked = min(s.asked, s.quietUntil-1)
+}
+
+func (s *state) explain(before plan.Group) node.Cause {
+	switch {
+	case !s.started:
+		return node.CauseStart
+	case s.selecting() && s.Group == s.write.Group:
+		return s.write.cause
+	case s.Group == s.spec.Default && s.spec.leases(before) && !s.Local:
+		return node.CauseFallback
+	}
+	return node.CauseOutside
+}
+
+// watchPerson keeps track of groups that the node did not choose. A starting node adopts any group of the
+// plan's, since its previous life may have chosen it.
+func (s *state) watchPerson(now node.Time, before device.Reading, cause node.Cause) {
+	chosen := cause != "" && s.selecting() && s.Group == s.write.Group
+	switch {
+	case chosen, cause == node.CauseStart && !s.Local && s.spec.has(s.Group):
+		s.base, s.foreign, s.released = s.spec.fallback(s.Group), false, false
+	case cause == node.CauseStart && s.spec.Others == 0:
+		s.base, s.foreign = s.spec.Default, true
+	case cause == node.CauseStart || cause == node.CauseOutside:
+		s.foreign, s.released = true, false
+	}
+	if s.Local {
+		s.foreign, s.released = true, false
+	} else if before.Local && s.spec.has(s.Group) && s.spec.leases(s.Group) || s.foreign && cause == node.CauseFallback {
+		s.released = true
+	}
+	// With no base to go back to, the leader knows better whether a default is the right one.
+	if s.base == plan.Inactive && !s.Local && s.spec.has(s.Group) && !s.spec.leases(s.Group) {
+		s.base = s.Group
+	}
+	s.foreign = s.foreign && s.Group != s.base
+	if s.Local && !before.Local || s.local() && cause != "" {
+		s.choices++
+	}
+	if before.Local || s.Local || cause == node.CauseOutside {
+		s.lease = lease{pulsed: longAgo, restarted: max(s.restarted, now)}
+	}
+}
+
+// confirm closes the last write if the reading shows what became of it.
+func (s *state) confirm(now node.Time) {
+	w := s.write
+	if w == nil {
+		return
+	}
+	// A person may choose the very group, with the selection still to come.
+	w.accepted = w.accepted && (!s.Local || w.Op != device.Select)
+	over := s.asked >= s.quietUntil
+	// The device's timer cannot run out before an accepted write takes effect.
+	timely := w.accepted && max(now, s.quietUntil) < s.pulsed+node.AtLeast(s.spec.Timeout)
+	var worked bool
+	switch {
+	case s.Group != w.Group || s.Local:
+	case w.Op == device.Pulse:
+		if worked = timely || w.accepted && over; worked && !timely {
+			s.doubtUntil = s.quietUntil + node.AtMost(s.spec.Stagger)
+		}
+	case w.Group == w.from:
+		worked = w.accepted && over // a probe, of which no reading can tell
+	case w.Group == s.spec.Default && s.spec.leases(w.from):
+		// The device may have got there by itself, with the write still to come.
+		worked = timely && !s.doubtful() || over
+	default:
+		worked = w.accepted || over
+	}
+	switch {
+	case worked:
+		s.quietUntil, s.write = min(s.quietUntil, s.asked), nil
+		s.extend(w)
+		s.succeeded(w)
+	case over:
+		s.write = nil
+		if !s.PickedUp && !s.Local {
+			s.failed(now, w.Op)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+const (
+	// longestUnwatched is the longest time between two readings of one group for which the node
+	// vouches. watchInterval keeps a device that nothing else asks about within that.
+	longestUnwatched = 5 * time.Second
+	watchInterval    = 4 * time.Second
+)
+
+// stays is what the node can tell the record: its device's last two stays. It decides nothing.
+type stays struct {
+	before, present stay
+	// told is kept here so that a report costs no allocation.
+	told [2]wire.Stay
+}
+
+type stay struct {
+	number, epoch      uint64
+	group              plan.Group
+	since, from, until node.Time
+}
+
+// watch takes in an answer, before the state does. The reading was taken between the command and now,
+// which are far apart if the node was frozen.
+func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch uint64) {
+	if reading == nil {
+		return
+	}
+	last := &w.present
+	watched := s.readable && now-s.asked <= longestUnwatched
+	next := stay{number: last.number + 1, epoch: epoch, group: reading.Group, since: now, from: now, until: s.sent}
+	leased, earliest := s.spec.leases(last.group), s.pulsed+node.AtLeast(s.spec.Timeout)
+	switch {
+	case last.number == 0:
+	case reading.Group == last.group && watched:
+		last.until = s.sent
+		return
+	case reading.Group == last.group:
+		next.epoch, next.since = last.epoch, last.since
+	case reading.Local || s.local():
+	case s.selecting() && reading.Group == s.write.Group && s.write.cause != node.CauseFallback:
+		next.since = max(last.until, min(now, s.write.sent+s.spec.WriteBound))
+		if watched && (!leased || s.write.sent < earliest) {
+			last.until = max(last.until, s.write.sent)
+		}
+	case leased && reading.Group == s.spec.Default && s.pulsed != longAgo && now >= earliest:
+		// A fallback that the node saw late is dated by the device's timer, unless a pickup was holding it up.
+		if prompt := now <= s.expired()+s.spec.WriteBound; prompt && watched {
+			last.until = max(last.until, earliest)
+		} else if !s.PickedUp || !watched {
+			next.since = max(last.until, min(now, s.pulsed+s.spec.Timeout))
+		}
+	}
+	w.before, w.present = *last, next
+}
+
+// tell returns the stays for a report, oldest first. They are valid until the next call.
+func (w *stays) tell(now node.Time) []wire.Stay {
+	told := w.told[:0]
+	for _, s := range [...]*stay{&w.before, &w.present} {
+		if s.number > 0 {
+			told = append(told, wire.Stay{Number: s.number, Group: s.group, Epoch: s.epoch, Since: now - s.since, From: now - s.from, Until: now - s.until})
+		}
+	}
+	return told
+}

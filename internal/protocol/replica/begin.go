@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// If most of a zone's agents have no log, those that do may lack entries that were confirmed, and
+// nobody knows which epochs were used. A new zone looks the same. So it waits for an operator, who
+// gives one agent a base: a number above every term and epoch that can have been used.
+//
+// That agent is then like the leader of the term with that number, elected by all. Each agent
+// promises the term to it alone, leaves the terms below, and shows its log. The founder's one entry
+// is a snapshot with the base as its index. To Raft that is an entry like any other: it replaces
+// every older log, and nothing that is committed in a later term. So orders to begin may be
+// repeated, late or concurrent, and an old disk may come back.
+
+// promise is the last base that this boot has granted.
+type promise struct {
+	base uint64
+	to   node.ID
+}
+
+// awaits reports whether a log is the one that was promised. A boot that has made the promise, and
+// has yet to recover, has lost nothing of that log.
+func (p promise) awaits(d *durable) bool { return p.base != 0 && d.state.Began == p.base }
+
+type founding struct {
+	at    uint64
+	holds []wire.Note
+	modes node.Modes
+}
+
+func (f *founding) base() uint64 {
+	if f == nil {
+		return 0
+	}
+	return f.at
+}
+
+// Unbegun reports whether every agent has answered, and most of them have no log.
+func (r *Replica) Unbegun() bool {
+	t := r.tally()
+	return !r.recovery.adopted && t.everyone && t.unbegun
+}
+
+// Highest returns the highest term or index that an agent is known to have, and that agent.
+func (r *Replica) Highest() (by node.ID, highest uint64) {
+	by, highest = r.cfg.ID, max(r.log.term, r.log.last())
+	for i, a := range r.recovery.answers {
+		if a != nil && max(a.state.term, a.state.lastIndex()) > highest {
+			by, highest = node.Agent(r.cfg.ID.Zone(), i), max(a.state.term, a.state.lastIndex())
+		}
+	}
+	return by, highest
+}
+
+// Found starts to found a log at a base, with some holds, unless this agent has recovered meanwhile.
+func (r *Replica) Found(now node.Time, base uint64, holds []wire.Note, modes node.Modes) {
+	if rec := &r.recovery; !rec.adopted {
+		r.promiseTo(now, r.cfg.ID, base)
+		rec.founding, rec.askAt, rec.asked = &founding{base, holds, modes}, now, 0
+	}
+}
+
+// promiseTo grants a base, if this agent is still in a term below it.
+func (r *Replica) promiseTo(now node.Time, founder node.ID, base uint64) {
+	if base <= max(r.log.term, r.log.last()) || base >= wire.MaxBase {
+		return
+	}
+	r.promise = promise{base, founder}
+	if r.raft == nil {
+		r.log.setHardState(base, r.id, r.log.applied)
+		r.recovery.askAt, r.recovery.asked = now, 0
+		return
+	}
+	// Any message of a later term makes Raft follow that term.
+	_ = r.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(raftID(founder.Index())), To: &r.id, Term: &base})
+	r.drain(now)
+}
+
+// found writes the first snapshot, once every agent has promised its term and none has left it.
+func (r *Replica) found(now node.Time, t *tally) {
+	f := r.recovery.founding
+	if f == nil || r.promise != (promise{f.at, r.cfg.ID}) || t.term != f.at ||
+		slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.promised != f.at }) {
+		return
+	}
+	// Statuses and holds carry over from a log that is left, and a bypass as a doubt. Passes do not: a revocation may be lost.
+	left, holds := t.best.head(), f.holds
+	if !t.best.isBlank() && t.best.lastIndex() > left.Began {
+		holds = append(holds, ledger.Relearned)
+	}
+	state := ledger.Entry{Changes: left.Changes, Began: f.at, Modes: f.modes}
+	state.Modes.Doubted = cmp.Or(f.modes.Doubted, left.Modes.Out, left.Modes.Doubted)
+	for _, note := range slices.Concat(ledger.Annotated(left.Holds, left.Notes), holds) {
+		if note.Subject != wire.ModeOrder {
+			state.Notes = ledger.With(state.Notes, note)
+		}
+	}
+	state.Holds = ledger.HoldsOf(state.Notes)
+	r.adopt(&durable{index: f.at, logTerm: f.at, state: state}, f.at)
+	for _, id := range r.others {
+		r.answerRecovery(now, id)
+	}
+}

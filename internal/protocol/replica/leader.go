@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	heartbeat = 150 * time.Millisecond
+	// leastRepair is the soonest that a heartbeat follows an unanswered one, or an entry.
+	leastRepair = 30 * time.Millisecond
+	// slowDisk is how far a leader's disk may lag a majority's before it makes way.
+	slowDisk = 300 * time.Millisecond
+)
+
+// leaderState is a leader's heartbeats, and what their answers show.
+type leaderState struct {
+	elected, beaten, proposed node.Time
+	hurried                   bool
+	// Heartbeats are brisk until briskUntil, and once more if the followers were last told that they are.
+	briskUntil node.Time
+	brisk      bool
+	// inTerm[i] is a time at or after which agent i was still in this leader's term.
+	inTerm    []node.Time
+	confirmed node.Time
+}
+
+// Confirmed is a time at which a majority still followed this leader. No later leader can
+// have been elected before it.
+func (r *Replica) Confirmed() node.Time { return r.leaderState.confirmed }
+
+// Reconfirm has a heartbeat sent at once, unless one has gone since the given time.
+func (r *Replica) Reconfirm(since node.Time) {
+	r.leaderState.hurried = r.leaderState.hurried || r.leaderState.beaten < since
+}
+
+func (r *Replica) confirm(agent int, at node.Time) {
+	g := &r.leaderState
+	g.inTerm[agent] = max(g.inTerm[agent], at)
+	times := append(make([]node.Time, 0, 8), g.inTerm...)
+	times[r.cfg.ID.Index()] = node.Never
+	slices.Sort(times)
+	g.confirmed = times[r.agents-node.Majority(r.agents)]
+}
+
+// BeBrisk has heartbeats follow closely until a time, and the followers expect them so. It is for work
+// that nobody else would tell them is waiting.
+func (r *Replica) BeBrisk(until node.Time) { r.leaderState.briskUntil = until }
+
+// announce reports whether a message is to say that the next comes soon.
+func (r *Replica) announce(now node.Time) bool {
+	brisk := now < r.leaderState.briskUntil
+	r.leaderState.brisk = r.leaderState.brisk || brisk
+	return brisk
+}
+
+func (r *Replica) repair() time.Duration { return max(leastRepair, r.RoundTrip()/2) }
+
+// beatAt is when the next heartbeat is due. Its answers are also what has a lost entry sent again.
+func (r *Replica) beatAt() node.Time {
+	g := &r.leaderState
+	repair := r.repair()
+	switch {
+	case g.hurried:
+		return g.beaten + time.Millisecond
+	case g.confirmed < g.beaten || g.brisk:
+		return g.beaten + min(heartbeat, repair)
+	case r.flight != nil:
+		return min(g.beaten+heartbeat, max(g.beaten, g.proposed)+repair)
+	default:
+		return g.beaten + heartbeat
+	}
+}
+
+// beat sends a heartbeat if it is time, and returns when it next is.
+func (r *Replica) beat(now node.Time) node.Time {
+	if now >= r.beatAt() {
+		r.leaderState.beaten, r.leaderState.hurried, r.leaderState.brisk = now, false, false
+		r.raft.Tick()
+		r.drain(now)
+	}
+	return r.beatAt()
+}
+
+// hasten notes a proposal. Raft would hold a term's first back until its own empty entry is
+// answered, but lets one more message go for each answer to a heartbeat.
+func (r *Replica) hasten(now node.Time) {
+	if r.leaderState.proposed == 0 {
+		for _, id := range r.others {
+			_ = r.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(raftID(id.Index())), To: &r.id, Term: new(r.log.term)})
+		}
+	}
+	r.leaderState.proposed = now
+}
+
+// ResignIfUnfit ends the term of a leader that is only in the way: it cannot hear a majority,
+// or it cannot write.
+func (r *Replica) ResignIfUnfit(now node.Time) {
+	g, w := &r.leaderState, &r.writer
+	if r.leads && (now-max(g.elected, g.confirmed) > 3*heartbeat+9*r.RoundTrip()/2 || w.failing ||
+		w.writing && r.flight != nil && now-r.flight.outvoted > slowDisk) {
+		r.startRaft(now) // Raft has no call to resign, but a restarted node is a follower
+	}
+}

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"crypto/sha256"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// keptEntries is how far a follower may lag and still catch up without a snapshot.
+const keptEntries = 64
+
+// log is Raft's storage. It runs ahead of the disk; nothing is acknowledged from it until
+// the disk has caught up.
+type log struct {
+	*raft.MemoryStorage
+	voters     []uint64
+	term, vote uint64
+	// state is the fold of every entry up to applied.
+	state   ledger.Entry
+	applied uint64
+}
+
+func newLog(d *durable, agents int) *log {
+	l := &log{MemoryStorage: raft.NewMemoryStorage()}
+	for i := range agents {
+		l.voters = append(l.voters, raftID(i))
+	}
+	l.restore(l.snapshotOf(d.index, d.logTerm, &d.state))
+	for i, e := range d.entries {
+		must(l.Append([]*pb.Entry{{Index: new(d.index + 1 + uint64(i)), Term: new(e.term), Data: e.data}}))
+	}
+	l.setHardState(d.term, d.vote, d.index)
+	return l
+}
+
+func (l *log) setHardState(term, vote, commit uint64) {
+	node.Assert(term >= l.term, "an agent's term never falls")
+	node.Assert(term > l.term || l.vote == 0 || vote == l.vote, "an agent votes once in a term")
+	node.Assert(commit <= l.last(), "what is committed is in the log")
+	l.term, l.vote = term, vote
+	must(l.SetHardState(&pb.HardState{Term: &term, Vote: &vote, Commit: &commit}))
+}
+
+func (l *log) snapshotOf(index, term uint64, state *ledger.Entry) *pb.Snapshot {
+	return &pb.Snapshot{
+		Data:     codec.Append(nil, state),
+		Metadata: &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: &pb.ConfState{Voters: l.voters}},
+	}
+}
+
+// Snapshot implements raft.Storage, making one on demand.
+func (l *log) Snapshot() (*pb.Snapshot, error) {
+	return l.snapshotOf(l.applied, l.termAt(l.applied), &l.state), nil
+}
+
+func (l *log) restore(s *pb.Snapshot) {
+	node.Assert(s.GetMetadata().GetIndex() >= l.applied, "a snapshot undoes nothing that is applied")
+	must(l.ApplySnapshot(s))
+	l.state, l.applied = *decodeEntry(s.GetData()), s.GetMetadata().GetIndex()
+}
+
+func (l *log) apply(entries []*pb.Entry) {
+	for _, e := range entries {
+		if e.GetIndex() > l.applied {
+			node.Assert(e.GetIndex() == l.applied+1 && e.GetTerm() >= l.termAt(l.applied), "entries are applied in order, and none is left out")
+			fold(&l.state, e.GetData())
+			l.applied = e.GetIndex()
+		}
+	}
+	if first, _ := l.FirstIndex(); l.applied > first+2*keptEntries {
+		must(l.Compact(l.applied - keptEntries))
+	}
+}
+
+func (l *log) termAt(index uint64) uint64 {
+	term, err := l.Term(index)
+	must(err)
+	return term
+}
+
+func (l *log) last() uint64 {
+	index, _ := l.LastIndex()
+	return index
+}
+
+// unapplied returns the entries after the state.
+func (l *log) unapplied() []*pb.Entry {
+	if l.last() == l.applied {
+		return nil
+	}
+	entries, err := l.Entries(l.applied+1, l.last()+1, 1<<62)
+	must(err)
+	return entries
+}
+
+// durable returns the log as it goes to disk. It shares the log's memory.
+func (l *log) durable() *durable {
+	d := &durable{term: l.term, vote: l.vote, index: l.applied, logTerm: l.termAt(l.applied), state: l.state}
+	for _, e := range l.unapplied() {
+		d.entries = append(d.entries, storedEntry{e.GetTerm(), e.GetData()})
+	}
+	return d
+}
+
+// fold applies an entry, unless it is the empty one that starts a term.
+func fold(state *ledger.Entry, data []byte) {
+	if len(data) > 0 {
+		state.Fold(decodeEntry(data))
+	}
+}
+
+// decodeEntry decodes what was checked when it came in.
+func decodeEntry(data []byte) *ledger.Entry {
+	var e ledger.Entry
+	must(codec.Decode(data, &e))
+	return &e
+}
+
+func wellFormed(data []byte) bool { return codec.Decode(data, new(ledger.Entry)) == nil }
+
+func digest(data []byte) [sha256.Size]byte { return sha256.Sum256(data) }
+
+// must stops the agent on a broken invariant: restarting is always safe, and going on is not.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

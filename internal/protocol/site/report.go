@@ -1,0 +1,114 @@
+package site
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+const (
+	longestRetry = time.Second
+	// renewalSlack is more than drift takes from a promise that the equipment has been given whole.
+	renewalSlack = 300 * time.Millisecond
+	// alertInterval is the least time between alerts to the followers, round trips apart.
+	alertInterval = 10 * time.Millisecond
+	// After a burst, a busy site's news goes out once a round trip, within these bounds. So it
+	// merges more as queues build.
+	leastNewsInterval, longestNewsInterval = 10 * time.Millisecond, 100 * time.Millisecond
+)
+
+// reporting is what a site has told one zone, and owes it.
+type reporting struct {
+	// reportDue is for news. A report that the leader asked for may wait until its renewal has been written,
+	// and one that goes before then is followed by another.
+	reportDue, asked bool
+	last             wire.SiteReport
+	standing         wire.SwitchReport
+	// told is when its last news went out.
+	told, retryAt node.Time
+	retries       int
+	// alerted is when the present wait began or last alerted the followers, or Never. alerts counts those times.
+	alerted node.Time
+	alerts  int
+	pace    node.Pace
+	// backlog is how much longer than usual the zone has said that a save may take.
+	backlog time.Duration
+}
+
+// inform sends a zone whatever report is due, and returns when to look again.
+func (s *Site) inform(now node.Time, p *promise) node.Time {
+	report := wire.SiteReport{
+		Term: p.leader.Term, Seq: s.seq, Saved: p.saved, Status: s.status,
+		WishNumber: s.wishNumber, Wish: s.wish, Cap: max(p.cap, s.keeps(now)), Remaining: s.promised(now, p),
+	}
+	waiting := p.saved < s.seq || p.cap < s.wish
+	// A zone that gave a permit counts on it already, and needs no word that it was taken up.
+	news := report.Cap < p.last.Cap || report.Cap > p.cap && report.Cap != p.last.Cap ||
+		(report.Remaining == 0) != (p.last.Remaining == 0)
+	if s.gear != nil {
+		standing := s.standing(p)
+		news, p.standing, report.Switch = news || standing != p.standing, standing, &p.standing
+	}
+	renewing := report.Remaining > 0 && report.Remaining < p.deadline-now-renewalSlack && s.driver.failures == 0
+	next, interval := node.Never, min(max(leastNewsInterval, s.link.RoundTrip(p.leader.Leader)), longestNewsInterval)
+	if p.reportDue = p.reportDue || news; p.reportDue {
+		gap := min(p.backlog/2, longestNewsInterval)
+		if p.alerts > 0 && p.saved < p.last.Seq && p.last.Seq < s.seq {
+			gap = longestNewsInterval // its last status is late, so the next would only queue behind it
+		}
+		next = max(p.pace.Ready(interval), p.told+gap)
+	}
+	if now >= next || p.asked && !renewing || waiting && now >= p.retryAt {
+		if p.reportDue {
+			p.pace.Spend(now, interval)
+			p.told = now
+		}
+		p.last, p.reportDue, p.asked, next = report, false, renewing, node.Never
+		s.link.Send(now, p.leader.Leader, &p.last)
+		p.retryAt = now + p.backlog + p.backOff(s.link.Patience(p.leader.Leader))
+		p.retries = min(p.retries+1, 12)
+	}
+	p.last.Cap = max(p.last.Cap, report.Cap)
+	if !waiting {
+		p.alerted, p.alerts = node.Never, 0
+		return next
+	}
+	return min(next, p.retryAt, s.alert(now, p))
+}
+
+// promised is how long the site keeps to the cap that it reports, even if its node dies now.
+func (s *Site) promised(now node.Time, p *promise) time.Duration {
+	remaining, l := max(0, p.deadline-now), s.driver
+	switch {
+	case p.doubtful || l != nil && !l.obedient():
+		return 0
+	case l == nil || max(p.cap, l.keeps(now)) == s.site.Top():
+		return remaining
+	}
+	return min(remaining, l.lasts(now))
+}
+
+// alert lets the followers notice if the leader that the site waits for is dead. It does so once the wait has
+// lasted longer than a save should, and then ever less often: a leader that is only busy has enough to do.
+// It returns when the next is due.
+func (s *Site) alert(now node.Time, p *promise) node.Time {
+	due := func() node.Time {
+		return p.alerted + p.backlog + min(longestRetry, (alertInterval+2*s.link.RoundTrip(p.leader.Leader))<<(2*p.alerts))
+	}
+	p.alerted = min(p.alerted, now)
+	if now >= due() {
+		p.alerted, p.alerts = now, min(p.alerts+1, 4)
+		for a := range p.leader.Agents {
+			if id := node.Agent(p.leader.Zone, a); id != p.leader.Leader {
+				s.link.Send(now, id, &wire.Waiting{Seq: s.seq, Status: s.status, Wish: s.wish})
+			}
+		}
+	}
+	return due()
+}
+
+// backOff lengthens a wait as the retries mount.
+func (p *promise) backOff(wait time.Duration) time.Duration {
+	return min(longestRetry, wait<<(p.retries/2))
+}

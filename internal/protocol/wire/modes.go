@@ -1,0 +1,57 @@
+package wire
+
+import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Modes lays out a zone's modes as the log holds them.
+func Modes(c *codec.Codec, m *node.Modes) {
+	codec.Whole(c, &m.Ordered)
+	codec.Whole(c, &m.In)
+	codec.Whole(c, &m.Phase)
+	codec.Whole(c, &m.Serves)
+	out, doubted := m.Out != 0, m.Doubted != 0
+	if codec.Flags(c, &m.Away, &m.Locked, &m.Unknown, &m.Returning, &out, &doubted); out {
+		codec.Whole(c, &m.Out)
+	}
+	if doubted {
+		codec.Whole(c, &m.Doubted)
+	}
+}
+
+// Permits are all that a zone allows a switch. They stand, with no end, until a later grant's replace them.
+type Permits struct {
+	Home, Away bool
+	// Accepted says that the zone has logged that it serves this switch, and Declined why it will not.
+	Accepted bool
+	Declined node.Reason
+}
+
+// SwitchGrant is the part of a SiteGrant that only a switch gets. Numbers rise within a term.
+type SwitchGrant struct {
+	Number uint64
+	Permits
+}
+
+func switchGrant(c *codec.Codec, g *SwitchGrant) {
+	codec.Whole(c, &g.Number)
+	codec.Flags(c, &g.Home, &g.Away, &g.Accepted)
+	codec.Whole(c, &g.Declined)
+}
+
+// SwitchReport is the part of a SiteReport that only a switch gives. No move of its own is on its way,
+// and none will be made but by the permits of the grant Answered or a later one.
+type SwitchReport struct {
+	Answered uint64
+	Position plan.Position
+	// Asking says that it is this zone's turn to take up its request.
+	Asking bool
+}
+
+func switchReport(c *codec.Codec, r *SwitchReport) {
+	codec.Whole(c, &r.Answered)
+	codec.Whole(c, &r.Position)
+	codec.Flags(c, &r.Asking)
+}

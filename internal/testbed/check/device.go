@@ -1,0 +1,235 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// This file follows what bears on a relay apart from its node: its watchdog, and people at its panel.
+
+// timeToLog is ample for a zone with no failure to log a person's choice.
+const timeToLog = time.Second
+
+// device is a relay's own standing.
+type device struct {
+	// band is its place within what its settings leave open, from 0 for the fastest to 1.
+	band float64
+	// passed is set once it has been commissioned, and passLapsed while it has had new settings since.
+	passed, passLapsed bool
+	// watchdogDead is set once its watchdog has failed, and distrusted once the system must know of that.
+	watchdogDead, distrusted bool
+	// suspect is set once its node may have missed a person's coming or going. It may then take their group for a
+	// failed watchdog, or wait for them to put the relay back.
+	suspect bool
+	// impaired holds while its writes or its reports fail.
+	impaired    spell
+	impairments int
+	// dropped holds while its node cannot reach it. The node may still take grants, and use them afterwards.
+	dropped spell
+	drops   int
+
+	// local holds while a person has control. out holds from then until the relay is the zone's again,
+	// and leaves it and its pairs out of the promises.
+	local, out spell
+	// bypassed holds while it trips nothing. It is out meanwhile.
+	bypassed spell
+	// chosen is set while it is on the group that the person left it on.
+	chosen bool
+	// logged is set once the zone has had the time to log that, since chosenAt. No restart may then hide it.
+	logged   bool
+	chosenAt time.Duration
+	// released is set once an operator has let the zone take it off a default of theirs.
+	released bool
+	// taken is its default as of the last group that was not theirs, and left its last group with power.
+	taken, left plan.Group
+	// owed is until when its node may yet be on its way back to that default.
+	owed time.Duration
+	// lapsed is set once a leased group of theirs has run out, which leaves it on normal's default in any mode.
+	// If its own was another, onward is set, since its node has yet to take it there.
+	lapsed, onward bool
+}
+
+// curves returns what this very device does on a group, on its first shot.
+func (r *relay) curves(group plan.Group) *protection.Settings { return r.narrow(r.Settings(group)) }
+
+func (r *relay) narrow(settings *protection.Settings) *protection.Settings {
+	first := settings.Shot(0)
+	return new(first.Within(r.band))
+}
+
+// suffer counts in, or out, a failure that may be the device's.
+func (r *relay) suffer(kind string, count int) {
+	p := r.zone.part
+	switch kind {
+	case "bad_writes", "stuck_pickup", "lost_reports":
+		r.impairments += count
+		r.impaired.set(r.impairments > 0, p.now)
+	case "drop_connection", "bypass":
+		r.drops += count
+		r.dropped.set(r.drops > 0, p.now)
+	case "dead_watchdog":
+		r.watchdogDead, r.until = true, 0
+		// Commissioning was the time to find that out.
+		if r.distrusted = r.distrusted || !p.began || p.now == p.zero; r.distrusted && r.leased() {
+			r.judgeTrust()
+		}
+	}
+}
+
+// judgeTrust requires of a relay that is leased that it has been seen to fall back, and not since to fail to.
+func (r *relay) judgeTrust() {
+	z, p := r.zone, r.zone.part
+	p.verdicts[invariants].Checked++
+	if r.distrusted {
+		z.violate(invariants, p.now, "%s was leased, though its watchdog was known to be dead", r)
+	} else if !r.passed {
+		z.violate(invariants, p.now, "%s was leased with no pass", r)
+	}
+}
+
+// watch judges a change of group by what only a device apart from its node can show.
+func (r *relay) watch(rec *history.Record) {
+	z, p := r.zone, r.zone.part
+	switch {
+	case r.local.on && (rec.Cause == node.CauseGrant || rec.Cause == node.CauseFallback):
+		z.violate(invariants, p.now, "Undone: %s was moved from group %d to %d in local control", r, r.group, rec.Group)
+	case rec.Cause != node.CauseGrant:
+	case r.chosen && r.group >= r.top && r.resting != r.taken && !r.released && (!r.suspect || r.logged && z.wiped < r.chosenAt):
+		z.violate(invariants, p.now, "Undone: %s was taken off group %d, where a person had left it, without a release", r, r.group)
+	case rec.Group < r.top:
+		r.judgeTrust()
+	case r.watchdogDead && r.leased() && !r.hinderedAtHome(p.now-2*r.Stagger-r.Timeout):
+		// Unless an epoch asked for it, its node has had to do the watchdog's work.
+		e := z.certificate(r.held)
+		r.distrusted = r.distrusted || e != nil && e.Groups[r.index] != int(r.top)
+	}
+	r.released = r.released && rec.Cause != node.CauseGrant
+	if rec.Cause == node.CauseGrant {
+		r.owed = 0
+	} else if r.chosen && len(z.routes) > 1 && (rec.Cause == node.CauseFallback || rec.Cause == node.CauseStart && r.left < r.top) {
+		r.owed, r.onward = p.now+settleWithin, r.lapsed && r.onward || r.taken != r.top
+		r.lapsed, r.chosen = true, false
+	} else if e := z.certificate(r.held); r.local.on && e != nil && e.Groups[r.index] == int(rec.Group) {
+		r.released = true // The person chose what the zone was granting.
+	}
+	if rec.Group != plan.Inactive {
+		if r.left = rec.Group; rec.Cause != node.CauseStart || rec.Group != r.resting {
+			r.logged, r.chosenAt = false, p.now
+		}
+		r.chosen, r.band = r.local.on || r.chosen && rec.Cause == node.CauseStart && rec.Group == r.resting, rec.Share
+	}
+}
+
+// judgePutBack requires that a released relay is put where some mode's order has a place for it, though it may not yet count as back.
+func (r *relay) judgePutBack() {
+	z, out := r.zone, r.out
+	if r.out.on = false; !z.unproven.on {
+		z.part.verdicts[invariants].Checked++
+		placed := false
+		for mode := range z.routes {
+			placed = placed || !strings.HasPrefix(z.objects(mode, nil), "Unproven")
+		}
+		if !placed {
+			z.violate(invariants, z.part.now, "Misplaced: %s was put back on group %d, out of every mode's order", r, r.group)
+		}
+	}
+	r.out = out
+}
+
+// hinderedAtHome reports whether, since a moment, anything but the network has stood in the relay's way.
+func (r *relay) hinderedAtHome(since time.Duration) bool {
+	return r.picked.since(since) || r.impaired.since(since) || r.out.since(since) || r.awoke > since
+}
+
+func (r *relay) control(local bool) {
+	z, p := r.zone, r.zone.part
+	began := r.local.edge
+	if r.local.set(local, p.now); local {
+		p.verdicts[invariants].Checked++
+		r.out.set(true, p.now)
+		z.manned.set(true, p.now)
+		r.logged, r.chosenAt = false, p.now
+		// An earlier release is void, unless it was the word to reinstate it, or the node cannot tell two visits from one.
+		r.released = r.released && (r.bypassed.on || r.away.since(began) || r.impaired.since(began) || p.now-began <= r.WriteBound)
+		if r.chosen = true; r.witness != nil {
+			r.witness.exposed = true
+		}
+	} else if r.away.since(r.out.edge-node.AtMost(r.WriteBound)) || r.impaired.since(r.out.edge) || p.now-began <= r.WriteBound {
+		r.suspect = true
+	}
+	r.moved()
+}
+
+// reviewControl gives a relay back to its zone once it has left any leased group of the person's, suits its
+// neighbours, and the zone can know that. If its default is what it was, its heartbeat logic and their
+// leases bring that about by themselves, and it is back when they have had the time.
+func (r *relay) reviewControl() {
+	z, p := r.zone, r.zone.part
+	if since := p.now - timeToLog; r.local.on && r.chosenAt < since && !z.troubled.since(since) && !r.impaired.since(since) && healthy(p.header.Network) {
+		r.logged = true
+	}
+	if !r.out.on || r.local.on || r.bypassed.on || r.owed != 0 && (p.now < r.owed || r.lapsed && (r.onward && r.picked.since(p.now-settleWithin) || r.away.since(p.now-settleWithin))) {
+		return
+	}
+	restarted := r.local.edge
+	if r.impaired.since(restarted - r.WriteBound) {
+		restarted += r.WriteBound // a pulse from before the person came may land after they have left
+	}
+	overdue := p.now-restarted > node.AtMost(r.Timeout+r.Stagger)+p.lag && r.resting == r.taken
+	suits := p.now-r.out.edge > settleWithin && !z.troubled.since(p.now-settleWithin) &&
+		!slices.ContainsFunc(r.rules, func(rule *rule) bool { return !rule.holds() })
+	if r.chosen && r.group < r.top {
+		suits, overdue = false, overdue && r.Leased() && !r.watchdogDead
+	} else if r.chosen && r.resting != r.taken {
+		// A release for the group in force needs no write.
+		suits = suits && r.released && (r.owed == 0 || !r.away.since(r.owed-settleWithin)) && r.inPlace()
+	}
+	if r.lapsed && r.suspect && !r.inPlace() {
+		return
+	}
+	if (suits || overdue) && z.unprovenBy(r) == "" && !slices.ContainsFunc(z.links, func(l *link) bool { return l.unprovenOnPermit(r) != "" }) {
+		if r.lapsed = false; r.released {
+			r.taken = r.resting // It was released on the group that it should have, which is the zone's from now on.
+		}
+		r.out.set(false, p.now)
+		z.manned.set(slices.ContainsFunc(z.relays, func(r relay) bool { return r.out.on }), p.now)
+		r.moved()
+	}
+}
+
+// inPlace reports whether a relay's default is that of its zone's goal, and the one that the zone has given it. A
+// zone that people have held up may still have its place at the other end of a change.
+func (r *relay) inPlace() bool {
+	z := r.zone
+	e := z.certificate(z.latest())
+	return z.standing() != changing && r.resting == z.routes[z.goal].end(r.index) &&
+		(len(z.routes) == 1 || e != nil && !e.Modes.Unknown && r.resting == max(plan.Group(e.Groups[r.index]), r.top))
+}
+
+// judgeManned requires that a healthy zone ends its leases while a person has one of its relays.
+// A relay whose backup is in their hands may stay, since it cannot slow down first.
+func (r *relay) judgeManned() {
+	z, p := r.zone, r.zone.part
+	if !r.local.on || p.now-r.local.edge <= Patience || z.troubled.since(p.now-Patience) || !workable(p.header.Network) {
+		return
+	}
+	for i := range z.relays {
+		if other := &z.relays[i]; other.leased() && !other.anyAhead(true, func(r *relay) bool { return r.out.since(p.now - Patience) }) {
+			z.violate(invariants, p.now, "%s was still leased after %s had been in local control for %v", other, r, Patience)
+		}
+	}
+}
+
+// needsPeople reports whether a relay is still out that the zone may be unable to place: its node missed the
+// person, the log was lost, or the last release came amid failures.
+func (z *zone) needsPeople() bool {
+	return slices.ContainsFunc(z.relays, func(r relay) bool {
+		return r.out.on && (r.suspect || z.wiped > r.out.edge-Patience || r.owed != 0 && z.troubled.since(r.owed))
+	})
+}

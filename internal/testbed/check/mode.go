@@ -1,0 +1,234 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// This file is P1 outside normal: at every instant a zone's relays and switches stand where the plan has
+// proven that they may. It goes by the devices alone, and never by what the log says of modes.
+
+// route is a mode's order of moves. The first of a zone's routes is normal's, and has none.
+type route struct {
+	*plan.Mode
+	// paths[r] has a relay's defaults from normal's on, and steps[m] the place there of a move.
+	paths [][]plan.Group
+	steps []int
+	waves int
+}
+
+// modes is where a zone is bound.
+type modes struct {
+	routes []route
+	// ordered is the mode that an operator asked for at orderedAt.
+	ordered   int
+	orderedAt time.Duration
+	// goal is the mode that the zone should be making for, and left the goal before.
+	goal, left int
+	// changing holds while a relay is not on the default that the goal gives it.
+	changing spell
+	// unproven holds while it is in a state that the plan has not proven, for this reason.
+	unproven  spell
+	objection string
+	// formedWithout is set if an island has formed by itself that does not spare the relay which is still bypassed.
+	formedWithout bool
+}
+
+func (z *zone) layRoutes() {
+	z.routes = nil
+	for _, mode := range append([]plan.Mode{{Name: plan.Normal}}, z.Modes...) {
+		w := route{Mode: &mode}
+		for r := range z.Relays {
+			w.paths = append(w.paths, []plan.Group{plan.Group(len(z.Relays[r].Ladder))})
+		}
+		waves, last := make([]int, len(mode.Moves)), map[int]int{}
+		for m, move := range mode.Moves {
+			w.steps, w.paths[move.Relay] = append(w.steps, len(w.paths[move.Relay])), append(w.paths[move.Relay], move.To)
+			waves[m] = last[move.Relay] + 1
+			for _, earlier := range move.After {
+				waves[m] = max(waves[m], waves[earlier]+1)
+			}
+			last[move.Relay], w.waves = waves[m], max(w.waves, waves[m])
+		}
+		z.routes = append(z.routes, w)
+	}
+}
+
+func (w *route) end(relay int) plan.Group { return w.paths[relay][len(w.paths[relay])-1] }
+
+// needs is the mode that a switch needs of the zone to be Away. With 0, normal covers it.
+func (z *zone) needs(s *site) int {
+	return max(0, slices.IndexFunc(z.routes, func(w route) bool { return w.Kind != "" && w.Kind != plan.Ordered && w.Switch == s.Index }))
+}
+
+// order follows an operator's order.
+func (z *zone) order(name string) {
+	mode := slices.IndexFunc(z.routes, func(w route) bool { return w.Name == name })
+	if mode < 0 {
+		z.part.reject("zone %s has no mode %q", z.Name, name)
+		return
+	}
+	z.ordered, z.orderedAt = mode, z.part.now
+	z.steer(&delivery{change: &change{at: z.part.now, unseen: true}})
+}
+
+// decline follows the refusal of an order, or of a switch's request.
+func (p *part) decline(r *history.Record) {
+	if r.Node == 0 {
+		if z := p.zone(r.Zone); z != nil && r.ID >= 0 && r.ID < len(z.routes) {
+			z.ordered = r.ID
+			z.steer(nil)
+		}
+		return
+	}
+	s := p.site(r.Node)
+	if s == nil {
+		return
+	}
+	// A tie that is not proven counts as asked for, and one whose feeder is busy does not.
+	if s.Refused != "" && !s.Island && p.covers(p.now) {
+		p.figures.activity.Restorations.Asked++
+	} else if s.counts {
+		p.figures.activity.Restorations.Asked--
+	}
+	s.declined.set(true, p.now)
+	s.counts, s.rises = false, nil
+	s.want(0, nil)
+	s.publish()
+}
+
+// steer works out the goal. A switch that is Away must be followed; otherwise the first request stands.
+func (z *zone) steer(cause *delivery) {
+	goal, since := z.ordered, z.orderedAt
+	for _, l := range z.links {
+		switch s := l.site; {
+		case s.Control != plan.Switched:
+		case s.position == plan.Away && (s.wish > 0 || s.declined.on):
+			goal, since = z.needs(s), longAgo
+		case s.wish > 0 && since != longAgo && (goal == 0 || s.rose < since):
+			goal, since = z.needs(s), s.rose
+		}
+	}
+	from := z.goal
+	if z.goal = goal; goal != from {
+		z.left = from
+	}
+	z.consult(cause, from)
+	z.changing.set(z.standing() == changing, z.part.now)
+}
+
+// objects says what keeps the zone's state from being one of a route's, if anything. What is out of the
+// zone's hands is left out, unless also is that switch or any relay.
+func (z *zone) objects(mode int, also any) string {
+	w, steps, moved := &z.routes[mode], make([]int, len(z.relays)), false
+	_, everyRelay := also.(*relay)
+	counts := func(r int) bool { return !z.relays[r].out.on || everyRelay && !z.relays[r].bypassed.on }
+	for i := range z.relays {
+		r := &z.relays[i]
+		if steps[i] = slices.Index(w.paths[i], r.resting); steps[i] < 0 && counts(i) {
+			return fmt.Sprintf("Unproven: %s was on group %d", r, r.resting)
+		}
+		moved = moved || steps[i] > 0 && counts(i)
+	}
+	lacking := -1
+	for m, move := range w.Moves {
+		if made := steps[move.Relay] >= w.steps[m]; !counts(move.Relay) {
+			continue
+		} else if !made {
+			lacking = move.Relay
+			continue
+		}
+		for _, earlier := range z.waits(w, m) {
+			if first := w.Moves[earlier].Relay; steps[first] < w.steps[earlier] && counts(first) {
+				return fmt.Sprintf("Unproven: %s had made its move to group %d, and %s not its move to %d", &z.relays[move.Relay], move.To, &z.relays[first], w.Moves[earlier].To)
+			}
+		}
+	}
+	for i := range z.relays {
+		if r := &z.relays[i]; moved && r.bypassed.on && !slices.Contains(w.Spares, i) && !z.formedWithout {
+			return fmt.Sprintf("Unproven: %s was bypassed", r)
+		}
+		if r := &z.relays[i]; moved && r.armed() && r.group < r.top && counts(i) {
+			return fmt.Sprintf("Unproven: %s was still leased", r)
+		}
+	}
+	for _, l := range z.links {
+		switch s, needs := l.site, z.needs(l.site); {
+		case s.Control != plan.Switched:
+		case moved && w.Isolated && needs == mode && s.position == plan.Home && (!s.returned || also == s):
+			return fmt.Sprintf("Uncovered: %s was closed at home", s)
+		case s.position != plan.Away || s.byHand && also != s:
+		case needs != mode:
+			return fmt.Sprintf("Uncovered: %s was closed away", s)
+		case lacking >= 0:
+			return fmt.Sprintf("Uncovered: %s was closed away before %s had moved", s, &z.relays[lacking])
+		}
+	}
+	return ""
+}
+
+// unprovenBy returns why no route has the zone's state, as the one that it is bound for sees it.
+func (z *zone) unprovenBy(also any) (objection string) {
+	if len(z.routes) == 1 {
+		return ""
+	}
+	for mode := range z.routes {
+		why := z.objects(mode, also)
+		if why == "" {
+			return ""
+		}
+		if mode == z.goal || z.goal == 0 && mode == z.left {
+			objection = fmt.Sprintf("%s (mode %s)", why, z.routes[mode].Name)
+		}
+	}
+	return objection
+}
+
+func (z *zone) judgeMode() {
+	// Between two plans, every relay must be on normal's default.
+	if len(z.routes) == 1 || !z.part.replanned && slices.ContainsFunc(z.relays, func(r relay) bool { return r.replanned }) {
+		return
+	}
+	z.part.verdicts[p1].Checked++
+	z.changing.set(z.standing() == changing, z.part.now)
+	why := z.unprovenBy(nil)
+	if why == "" {
+		z.judgePermits()
+		z.closeMode()
+		return
+	}
+	if z.unproven.set(true, z.part.now) {
+		z.objection = why
+	}
+	z.noteLapses()
+}
+
+func (z *zone) closeMode() {
+	if since := z.unproven.edge; z.unproven.set(false, z.part.now) {
+		z.lasted(since, z.objection)
+	}
+}
+
+const changing = "changing"
+
+// standing names the mode at whose end the zone stands, or says that it is changing.
+func (z *zone) standing() string {
+	w := &z.routes[z.goal]
+	for i := range z.relays {
+		if r := &z.relays[i]; r.resting != w.end(i) && !r.out.on {
+			return changing
+		}
+	}
+	if z.goal > 0 && w.Kind != plan.Ordered {
+		return string(w.Kind)
+	}
+	return w.Name
+}
+
+func (z *zone) islanded() bool {
+	return slices.ContainsFunc(z.links, func(l *link) bool { return l.site.Island && l.site.position == plan.Away })
+}

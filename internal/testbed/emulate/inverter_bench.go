@@ -1,0 +1,109 @@
+package emulate
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
+)
+
+// limitStep is how finely an inverter on a bench follows a limit, in thousandths.
+const limitStep = 5
+
+// InverterBench is a modelled inverter with no grid around it, and its port.
+type InverterBench struct {
+	realTime[*model.Inverter]
+	*InverterFront
+	// offered and limit are used only within Access. limit is -1 while it must stay off.
+	offered plan.Status
+	limit   int
+}
+
+// NewInverterBench serves an inverter of a size, with no sun, until Close.
+func NewInverterBench(address string, kW float64, spec device.SiteSpec, log *slog.Logger, quirks ...Quirk) (_ *InverterBench, err error) {
+	site := &plan.Site{KVA: kW}
+	for band := uint16(limitStep); band <= plan.FullOutput; band += limitStep {
+		site.Bands = append(site.Bands, band)
+	}
+	b, v := &InverterBench{limit: plan.FullOutput}, model.NewInverter(0, site, spec)
+	v.Flow = func(output plan.Status, level plan.Level) {
+		if b.limit = limitStep * int(level); level == 0 {
+			b.limit = -1
+		}
+		inKW := func(thousandths int) float64 { return float64(thousandths) * kW / plan.FullOutput }
+		log.Info("changed", "connected", output.Connected, "output_kw", inKW(int(output.Output)), "offered_kw", inKW(int(b.offered.Output)), "limit_kw", max(-1, inKW(b.limit)))
+	}
+	b.run(v)
+	if b.InverterFront, err = ServeInverter(address, site, b.Access, quirks...); err != nil {
+		b.stop()
+	}
+	return b, err
+}
+
+// Close ends the inverter and its port.
+func (b *InverterBench) Close() {
+	b.stop()
+	b.InverterFront.Close()
+}
+
+// Offer sets what the inverter would do if nothing held it back.
+func (b *InverterBench) Offer(status plan.Status) {
+	b.Access(func(v *model.Inverter) {
+		b.offered = status
+		v.Offer(status)
+	})
+}
+
+// State gives what the inverter does, and the most that it may in thousandths, or -1 if it must stay off.
+func (b *InverterBench) State() (output plan.Status, limit int) {
+	b.Access(func(v *model.Inverter) { output, limit = v.Output(), b.limit })
+	return output, limit
+}
+
+func (b *InverterBench) writes(fate model.Writes, delay time.Duration, on bool) {
+	if !on {
+		fate = model.WritesSound
+	}
+	b.Access(func(v *model.Inverter) { v.Fail(model.Failures{Writes: fate, Delay: delay}) })
+}
+
+// share makes a knob that takes a share of the inverter's size, or "off".
+func share(set func(plan.Status)) func(string) error {
+	return func(word string) error {
+		share, err := strconv.ParseFloat(word, 64)
+		switch {
+		case word == "off":
+			set(plan.Status{})
+		case err == nil && share >= 0 && share <= 1:
+			set(plan.Status{Connected: true, Output: int16(math.Round(share * plan.FullOutput))})
+		default:
+			return errors.New("give off, or a share of the nameplate from 0 to 1")
+		}
+		return nil
+	}
+}
+
+// Knobs returns the inverter's knobs.
+func (b *InverterBench) Knobs() Knobs {
+	return Knobs{
+		"sun":    share(b.Offer),
+		"drop":   lasting(b.Drop),
+		"refuse": toggle(func(on bool) { b.writes(model.WritesRefused, 0, on) }),
+		"slow":   lasting(func(delay time.Duration) { b.writes(model.WritesSlow, delay, delay > 0) }),
+		// An owner sets the same points with no timer, so nothing but a gateway's care keeps them.
+		"owner": share(func(most plan.Status) {
+			b.change(func(c *controls) exception {
+				*c = controls{connected: bit(most.Connected), limit: plan.FullOutput}
+				if most.Connected && most.Output < plan.FullOutput {
+					c.enabled, c.limit = 1, uint16(int(most.Output)*plan.FullOutput/b.wMax())
+				}
+				return 0
+			})
+		}),
+	}
+}

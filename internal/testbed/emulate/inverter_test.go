@@ -1,0 +1,346 @@
+package emulate_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
+)
+
+var solar = plan.Site{Control: plan.Permit, KVA: 1000, Bands: []uint16{250, 500, 750, 1000}}
+
+const top, longRevert = 4, time.Hour
+
+func giving(output int16) plan.Status { return plan.Status{Connected: true, Output: output} }
+
+func newInverter(t testing.TB, quirks ...emulate.Quirk) *emulate.InverterBench {
+	bench, err := emulate.NewInverterBench("127.0.0.1:0", solar.KVA, device.SiteSpec{WriteBound: time.Second}, quiet, quirks...)
+	require.NoError(t, err)
+	t.Cleanup(bench.Close)
+	bench.Offer(giving(900))
+	return bench
+}
+
+// plant is a site's node, played by hand, with a driver between it and an inverter on a bench.
+type plant struct {
+	*emulate.InverterBench
+	t       *testing.T
+	driver  *gateway.SiteDriver
+	stop    func()
+	answers chan device.SiteAnswer
+	last    atomic.Pointer[device.SiteReading]
+}
+
+func (p *plant) Changed(_ node.Time, reading *device.SiteReading) { p.last.Store(reading) }
+
+func (p *plant) Answered(_ node.Time, answer device.SiteAnswer) {
+	p.last.Store(answer.Reading)
+	p.answers <- answer
+}
+
+func govern(t *testing.T, bench *emulate.InverterBench, d gateway.Device) *plant {
+	p := &plant{InverterBench: bench, t: t, answers: make(chan device.SiteAnswer, 1)}
+	d.TimeoutMS = 5000
+	var err error
+	p.driver, err = gateway.NewSiteDriver(direct, d, &solar)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { p.driver.Run(ctx, p) })
+	p.stop = func() {
+		cancel()
+		running.Wait()
+	}
+	t.Cleanup(p.stop)
+	return p
+}
+
+func (p *plant) write(level plan.Level, revert time.Duration) device.SiteAnswer {
+	p.driver.Do(device.SiteCommand{Write: true, Level: level, Revert: revert})
+	return <-p.answers
+}
+
+// sets writes a level, and checks the inverter's true limit.
+func (p *plant) sets(level plan.Level, revert time.Duration, limit int) device.SiteReading {
+	p.t.Helper()
+	answer := p.write(level, revert)
+	require.Equal(p.t, device.Done, answer.Outcome)
+	require.Equal(p.t, level, answer.Reading.Level)
+	require.False(p.t, answer.Reading.Local)
+	require.Equal(p.t, limit, p.limit())
+	return *answer.Reading
+}
+
+func (p *plant) limit() int {
+	_, limit := p.State()
+	return limit
+}
+
+func (p *plant) hears(what string, holds func(device.SiteReading) bool) {
+	p.t.Helper()
+	require.Eventually(p.t, func() bool { r := p.last.Load(); return r != nil && holds(*r) }, patience, time.Millisecond, what)
+}
+
+// eachInverter tries every quirk but dead timers alone, and then many at once.
+func eachInverter(t *testing.T, test func(t *testing.T, p *plant, disconnects bool)) {
+	t.Parallel()
+	sets := [][]emulate.Quirk{
+		nil,
+		{emulate.Series700, emulate.SingleWrites, emulate.EmptyStorage, emulate.Oversized, emulate.StuckEnable, emulate.SilentAsleep},
+		{emulate.SingleWrites, emulate.SingleModels, emulate.StuckEnable, emulate.UnitZero, emulate.NoEnd},
+	}
+	for _, quirk := range emulate.Quirks {
+		if quirk != emulate.DeadTimers {
+			sets = append(sets, []emulate.Quirk{quirk})
+		}
+	}
+	for _, quirks := range sets {
+		name := fmt.Sprint(quirks)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bench := newInverter(t, quirks...)
+			p := govern(t, bench, bench.Device())
+			p.hears("it is read", func(r device.SiteReading) bool {
+				return r == device.SiteReading{Offered: giving(900), Output: giving(900), Level: top}
+			})
+			test(t, p, !strings.Contains(name, "700") && !strings.Contains(name, "no-status") && !strings.Contains(name, "no-conn"))
+		})
+	}
+}
+
+func TestEveryInverterIsLimitedAndFreesItself(t *testing.T) {
+	eachInverter(t, func(t *testing.T, p *plant, disconnects bool) {
+		reading := p.sets(1, longRevert, 250)
+		require.Equal(t, giving(250), reading.Output)
+		require.Greater(t, reading.Offered.Output, int16(250), "it wishes for more")
+		if disconnects {
+			require.Equal(t, device.SiteReading{Offered: giving(900)}, p.sets(0, longRevert, -1))
+		} else {
+			require.Equal(t, device.Refused, p.write(0, longRevert).Outcome)
+		}
+		require.Greater(t, p.sets(2, longRevert, 500).Offered.Output, int16(500), "it climbs band by band")
+		require.Greater(t, p.sets(3, longRevert, 750).Offered.Output, int16(750), "it climbs band by band")
+		p.sets(top, 0, 1000)
+		p.sets(2, 2*time.Second, 500)
+		p.hears("the limit lifts itself", func(r device.SiteReading) bool { return r.Level == top && !r.Local && r.Output == giving(900) })
+	})
+}
+
+func TestAnInverterThatSleepsIsNotLost(t *testing.T) {
+	eachInverter(t, func(_ *testing.T, p *plant, disconnects bool) {
+		p.Offer(plan.Status{})
+		p.hears("it sleeps", func(r device.SiteReading) bool {
+			return r == device.SiteReading{Offered: plan.Status{Connected: !disconnects}, Level: top}
+		})
+	})
+}
+
+func TestAnOwnersLimitIsNeverOverwritten(t *testing.T) {
+	eachInverter(t, func(t *testing.T, p *plant, _ bool) {
+		for line, limit := range map[string]int{"owner 0.5": 500, "owner 0.3": 300, "owner off": -1} {
+			p.sets(2, longRevert, 500)
+			require.NoError(t, p.Knobs().Turn(line))
+			for _, level := range []plan.Level{1, top} {
+				answer := p.write(level, longRevert)
+				require.Equal(t, device.Refused, answer.Outcome)
+				require.True(t, answer.Reading.Local)
+			}
+			require.Equal(t, limit, p.limit())
+			require.NoError(t, p.Knobs().Turn("owner 1"))
+			p.hears("it is handed back", func(r device.SiteReading) bool { return !r.Local })
+		}
+	})
+}
+
+func TestANewDriverFindsTheLastOnesLimit(t *testing.T) {
+	eachInverter(t, func(t *testing.T, p *plant, _ bool) {
+		p.sets(2, longRevert, 500)
+		p.stop()
+		next := govern(t, p.InverterBench, p.Device())
+		next.hears("the limit is found", func(r device.SiteReading) bool { return r.Level == 2 && !r.Local })
+		next.sets(1, longRevert, 250)
+	})
+}
+
+func TestAnInverterWithNoTimerIsReadAndNeverLimited(t *testing.T) {
+	bench := newInverter(t, emulate.DeadTimers)
+	p := govern(t, bench, bench.Device())
+	answer := p.write(1, longRevert)
+	require.Equal(t, device.Refused, answer.Outcome)
+	require.Equal(t, giving(900), answer.Reading.Output)
+	require.Equal(t, 1000, p.limit())
+}
+
+// counter notes when each request passes.
+type counter struct {
+	mutex sync.Mutex
+	times []time.Duration
+	// writes indexes times.
+	writes []int
+}
+
+func (c *counter) Write(b []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if b[7] != 3 {
+		c.writes = append(c.writes, len(c.times))
+	}
+	c.times = append(c.times, host.Now())
+	return len(b), nil
+}
+
+func TestAnInverterIsSentFewRequestsByDefault(t *testing.T) {
+	t.Parallel()
+	bench, requests := newInverter(t), new(counter)
+	start := host.Now()
+	p := govern(t, bench, gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, Address: relayed(t, bench.Address(), requests, io.Discard)})
+	p.sets(1, longRevert, 250)
+	p.stop()
+	requests.mutex.Lock()
+	defer requests.mutex.Unlock()
+	require.Greater(t, len(requests.times), 10)
+	require.LessOrEqual(t, float64(len(requests.times)-2), 5*(host.Now()-start).Seconds())
+}
+
+func TestAnInverterIsNotPolledWhileItRests(t *testing.T) {
+	t.Parallel()
+	bench, requests := newInverter(t), new(counter)
+	d := bench.Device()
+	d.Address = relayed(t, bench.Address(), requests, io.Discard)
+	p := govern(t, bench, d)
+	count := func() int {
+		requests.mutex.Lock()
+		defer requests.mutex.Unlock()
+		return len(requests.times)
+	}
+	p.sets(1, longRevert, 250)
+	p.driver.Rest(node.Never)
+	before := count()
+	time.Sleep(300 * time.Millisecond)
+	require.LessOrEqual(t, count()-before, 3, "only a reading that had begun")
+	p.sets(2, longRevert, 500)
+	p.Offer(giving(100))
+	p.hears("a command ends the rest", func(r device.SiteReading) bool { return r.Output == giving(100) })
+}
+
+// An owner whose limit comes between the two would lose it.
+func TestAWriteFollowsTheReadOfTheControlsAtOnce(t *testing.T) {
+	t.Parallel()
+	bench, requests := newInverter(t, emulate.SingleWrites), new(counter)
+	d := gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, RequestsPerS: 2, Address: relayed(t, bench.Address(), requests, io.Discard)}
+	p := govern(t, bench, d)
+	p.sets(1, longRevert, 250)
+	p.stop()
+	requests.mutex.Lock()
+	defer requests.mutex.Unlock()
+	require.NotEmpty(t, requests.writes)
+	for _, i := range requests.writes {
+		require.Less(t, requests.times[i]-requests.times[i-1], 400*time.Millisecond, "a write waited its turn")
+	}
+}
+
+// relayed returns an address that leads to another, with a copy of what goes each way.
+func relayed(t *testing.T, address string, there, back io.Writer) string {
+	port, err := emulate.Listen("127.0.0.1:0", func(near io.ReadWriter) error {
+		far, err := net.Dial("tcp", address)
+		if err != nil {
+			return err
+		}
+		go func() { _, _ = io.Copy(io.MultiWriter(back, near), far) }()
+		_, err = io.Copy(io.MultiWriter(there, far), near)
+		return errors.Join(err, far.Close())
+	})
+	require.NoError(t, err)
+	t.Cleanup(port.Close)
+	return port.Address()
+}
+
+func TestKnobsRefuseBadLines(t *testing.T) {
+	knobs := newInverter(t).Knobs()
+	for line, want := range map[string]string{
+		"": "drop, owner, refuse, slow, sun", "wind 1": "give one of", "sun NaN": "from 0 to 1", "slow 3": "missing unit", "refuse yes": "on or off", "drop -1s": "not negative",
+	} {
+		require.ErrorContains(t, knobs.Turn(line), want)
+	}
+}
+
+func FuzzModbusServers(f *testing.F) {
+	f.Add([]byte{3, 0x9c, 0x40, 0, 2})
+	f.Add([]byte{5, 0, 0, 0xff, 0})
+	f.Add([]byte{16, 0x9d, 0x0d, 0, 1, 2, 0, 100})
+	relay, err := newBench(f, time.Hour).Serve(gateway.Modbus, "127.0.0.1:0", "")
+	require.NoError(f, err)
+	var conns []net.Conn
+	for _, address := range []string{relay.Address(), newInverter(f).Address()} {
+		conn, err := net.Dial("tcp", address)
+		require.NoError(f, err)
+		conns = append(conns, conn)
+	}
+	f.Fuzz(func(t *testing.T, pdu []byte) {
+		if len(pdu) == 0 || len(pdu) > 253 {
+			return
+		}
+		for _, conn := range conns {
+			_, err := conn.Write(append([]byte{0, 1, 0, 0, 0, byte(len(pdu) + 1), 1}, pdu...))
+			require.NoError(t, err)
+			answer := make([]byte, 300)
+			_, err = io.ReadAtLeast(conn, answer, 9)
+			require.NoError(t, err)
+			require.Equal(t, pdu[0]|0x80, answer[7]|0x80, "every request gets an answer or an exception")
+		}
+	})
+}
+
+// gate holds up an inverter's answers while it is shut.
+type gate struct {
+	shut          atomic.Bool
+	held, release chan struct{}
+}
+
+func (g *gate) Write(b []byte) (int, error) {
+	if g.shut.CompareAndSwap(true, false) {
+		g.held <- struct{}{}
+		<-g.release
+	}
+	return len(b), nil
+}
+
+func TestAPollThatWasOnItsWayClearsNoWrite(t *testing.T) {
+	t.Parallel()
+	bench, answers := newInverter(t), &gate{held: make(chan struct{}), release: make(chan struct{})}
+	d := bench.Device()
+	d.Address = relayed(t, bench.Address(), io.Discard, answers)
+	p := govern(t, bench, d)
+	p.sets(2, longRevert, 500)
+	for later := range 2 { // each of a reading's two requests in turn
+		answers.shut.Store(true)
+		<-answers.held
+		for range later {
+			answers.shut.Store(true)
+			answers.release <- struct{}{}
+			<-answers.held
+		}
+		require.NoError(t, p.Knobs().Turn("owner 0.3"))
+		p.driver.Do(device.SiteCommand{Write: true, Level: top, Revert: longRevert})
+		answers.release <- struct{}{}
+		require.Equal(t, device.Refused, (<-p.answers).Outcome)
+		require.Equal(t, 300, p.limit())
+		require.NoError(t, p.Knobs().Turn("owner 1"))
+		p.sets(2, longRevert, 500)
+	}
+}

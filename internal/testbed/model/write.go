@@ -1,0 +1,158 @@
+package model
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// A sound device applies a write in WriteTime, and tells of anything ReportTime after it happened.
+const (
+	WriteTime  = 4 * time.Millisecond
+	ReportTime = time.Millisecond
+)
+
+// Writes says what becomes of the writes that a device is sent.
+type Writes string
+
+// The fates of a write.
+const (
+	WritesSound Writes = ""
+	// WritesRefused are answered with a refusal.
+	WritesRefused Writes = "refused"
+	// WritesSlow are accepted as usual, and take effect only after Failures.Delay.
+	WritesSlow Writes = "slow"
+	// WritesLost are never answered, and do nothing.
+	WritesLost Writes = "lost"
+	// WritesLate break the connection, and take effect all the same, after Failures.Delay.
+	WritesLate Writes = "late"
+	// WritesIgnored are accepted, and selections do nothing. For pulses, see IgnoresPulses.
+	WritesIgnored Writes = "ignored"
+)
+
+// Failures is all that is wrong with a device. The zero value is a sound one.
+type Failures struct {
+	Writes Writes
+	// Delay is that of a slow or late write. It is cut to W, and 0 means W.
+	Delay        time.Duration
+	LosesReports bool
+	// NeverFallsBack and IgnoresPulses are the two kinds of dead watchdog.
+	NeverFallsBack, IgnoresPulses bool
+	// Lingers keeps a relay picked up for so long after the current has gone, while it shows a dropout.
+	Lingers time.Duration
+	// Drift is how much faster than true time its timers run, as a share.
+	Drift float64
+}
+
+// fate gives what a device says at once to a write that has so long left of W, and how soon the write
+// takes effect. That is below 0 if it never does.
+func (f *Failures) fate(left time.Duration) (device.Outcome, time.Duration) {
+	slow := min(cmp.Or(f.Delay, left), left)
+	switch {
+	case f.Writes == WritesLost:
+		return device.Unknown, -1
+	case f.Writes == WritesRefused || left < 0:
+		return device.Refused, -1
+	case f.Writes == WritesIgnored:
+		return device.Done, -1
+	case f.Writes == WritesSlow:
+		return device.Done, slow
+	case f.Writes == WritesLate:
+		return device.Unknown, slow
+	}
+	return device.Done, min(WriteTime, left)
+}
+
+// Failures returns what is wrong with the relay.
+func (r *Relay) Failures() Failures { return r.failures }
+
+// Fail replaces what is wrong with the relay.
+func (r *Relay) Fail(failures Failures) {
+	drift := r.failures.Drift
+	if r.failures = failures; failures.Drift != drift {
+		r.noteLease()
+	}
+}
+
+// Write is a selection or a pulse as it arrives, and returns what the relay says at once; Unknown is
+// silence. A pickup, local control or a loss of power may yet keep an accepted write from taking effect.
+func (r *Relay) Write(op device.Op, group plan.Group) device.Outcome {
+	return r.write(r.now, op, group, func() {})
+}
+
+func (r *Relay) write(sent time.Duration, op device.Op, group plan.Group, dropped func()) device.Outcome {
+	f := r.failures
+	if f.Writes == WritesIgnored && op == device.Pulse {
+		f.Writes = WritesSound
+	}
+	outcome, delay := f.fate(sent + r.spec.WriteBound - r.now)
+	switch {
+	case !r.Up():
+		return device.Unknown
+	case f.Writes != WritesLost && r.refuses(op, group):
+		return device.Refused
+	}
+	if r.spec.NoteLeases && op == device.Select && group == r.group && outcome == device.Done {
+		r.record(history.Record{Kind: history.Idle})
+	}
+	if delay < 0 {
+		return outcome
+	}
+	boots := r.boots
+	r.after(delay, func() {
+		switch {
+		case r.boots != boots || r.refuses(op, group):
+			dropped()
+		case op == device.Select:
+			r.change(group, node.CauseGrant)
+		case r.fallbackAt() != node.Never && r.now >= r.timerEnd(r.spec.Heartbeat):
+			// The timer has run out in a pickup, and the logic has latched.
+		case !r.failures.IgnoresPulses:
+			r.pulsed = r.now
+			r.noteLease()
+		}
+	})
+	return outcome
+}
+
+func (r *Relay) refuses(op device.Op, group plan.Group) bool {
+	return r.local || op == device.Select && (r.blocked() || group < 1 || int(group) > len(r.spec.Groups))
+}
+
+// Do serves a node's command with no protocol in between. Advance later calls answer, exactly once;
+// answer must not call back. The driver has checked Command.By.
+func (r *Relay) Do(command device.Command, answer func(device.Answer)) {
+	r.DoSince(r.now, command, answer)
+}
+
+// DoSince is Do for a command that was sent a while ago. W counts from then.
+func (r *Relay) DoSince(sent time.Duration, command device.Command, answer func(device.Answer)) {
+	outcome, wait := device.Done, time.Duration(0)
+	if command.Op != device.Read {
+		outcome = r.write(sent, command.Op, command.Group, func() { outcome = device.Refused })
+		if outcome == device.Done {
+			wait = WriteTime
+		}
+	}
+	if !r.Up() || outcome == device.Unknown {
+		// A broken connection is known at once, and silence only by a timeout.
+		if wait = r.spec.WriteBound; r.Up() && r.failures.Writes == WritesLate {
+			wait = 0
+		}
+		r.after(wait+ReportTime, func() { answer(device.Answer{}) })
+		return
+	}
+	boots := r.boots
+	r.after(wait, func() {
+		reading := r.Read()
+		a := device.Answer{Outcome: outcome, Reading: &reading}
+		if r.boots != boots {
+			a = device.Answer{}
+		}
+		r.after(ReportTime, func() { answer(a) })
+	})
+}

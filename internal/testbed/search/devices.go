@@ -1,0 +1,164 @@
+package search
+
+import (
+	"fmt"
+	"time"
+)
+
+// This file has the plots against relays themselves, as opposed to their nodes.
+
+var deviceFailures = []string{"restart_device", "local_control", "bad_writes", "lost_reports", "stuck_pickup", "drop_connection"}
+
+// deviceFields draws the details of a kind of failure.
+func (s *script) deviceFields(kind string) string {
+	switch kind {
+	case "bad_writes":
+		return fmt.Sprintf("mode = %q", oneOf(s.Rand, "mixed", "mixed", "refused", "slow", "lost", "late", "ignored"))
+	case "stuck_pickup":
+		return fmt.Sprintf("delay = %q", s.span(10*time.Millisecond, 3*time.Second))
+	}
+	return ""
+}
+
+func (s *script) hitDevices(at, length time.Duration, kind string) {
+	s.event(at, length, kind, "count = %d\n%s", s.count(), s.deviceFields(kind))
+}
+
+// anyDevices has a few kinds of failure befall devices at once.
+func (s *script) anyDevices(at time.Duration) {
+	for range 1 + s.IntN(3) {
+		s.hitDevices(at+s.blink(), s.length(), oneOf(s.Rand, deviceFailures...))
+	}
+}
+
+// anyInverters has owners, bad writes or broken connections befall inverters, and sometimes their nodes die too.
+func (s *script) anyInverters(at time.Duration) {
+	kind := oneOf(s.Rand, "local_control", "bad_writes", "bad_writes", "drop_connection")
+	s.event(at, s.length(), kind, "target = \"site\"\ncount = %d\n%s", s.count(), s.deviceFields(kind))
+	if s.chance(0.5) {
+		s.hit(at+s.length(), s.length(), oneOf(s.Rand, "kill", "pause", "partition"), "site")
+	}
+}
+
+// inMidWrite takes a node, its device or the connection away while a selection is on its way.
+func (s *script) inMidWrite(at time.Duration) {
+	s.event(at, longestWait+time.Second, "churn", "rate = 20")
+	s.event(at, longestWait+time.Second, "bad_writes", "count = 100\nmode = %q", oneOf(s.Rand, "slow", "late", "mixed"))
+	for range 3 {
+		a, kind := aim{s, at + s.span(time.Millisecond, time.Second), oneOf(s.Rand, "completed", "active")}, oneOf(s.Rand, "kill", "kill", "pause", oneOf(s.Rand, deviceFailures...))
+		a.strike(s.blink(), oneOf(s.Rand, s.blink(), s.length()), kind, "target = \"subject\"\n%s", s.deviceFields(kind))
+	}
+}
+
+// restartApart restarts a node and its device one after the other, and has the device come back to bad writes.
+func (s *script) restartApart(at time.Duration) {
+	s.hitDevices(at, s.length(), "restart_device")
+	a := aim{s, at, "power_off"}
+	a.strike(s.span(time.Millisecond, 7*time.Second), oneOf(s.Rand, s.blink(), s.length()), oneOf(s.Rand, "kill", "pause", "partition"), "target = \"subject\"")
+	if s.chance(0.5) {
+		a.strike(4*time.Second, s.length(), "bad_writes", "target = \"subject\"\n%s", s.deviceFields("bad_writes"))
+	}
+}
+
+// personUnseen has a person come and go while the node, or its view of the device, is disturbed.
+func (s *script) personUnseen(at time.Duration) {
+	s.hitDevices(at, s.length(), "local_control")
+	kind := oneOf(s.Rand, "kill", "pause", "partition", "lost_reports", "drop_connection", "restart_device")
+	aim{s, at, oneOf(s.Rand, "local", "remote")}.strike(oneOf(s.Rand, 0, s.blink()), s.length(), kind, "target = \"subject\"")
+}
+
+// personStays leaves a person at a relay that may not report them, for longer than the zone has to end its leases.
+func (s *script) personStays() {
+	s.event(0, s.rough, "lost_reports", "count = %d", oneOf(s.Rand, 0, 100, 100))
+	s.event(s.moment()/8, 15*time.Second, "local_control", "count = 1")
+}
+
+// peopleAreOverlooked tries each way in which a zone could lose track of whose choice a group is.
+func (s *script) peopleAreOverlooked() {
+	for at := time.Second; at+6*time.Second < s.rough; at += 7 * time.Second {
+		oneOf(s.Rand, s.releaseIsLate, s.restoreIsLate, s.personIsForgotten, s.personIsForgotten)(at)
+	}
+}
+
+// visitsTwice has people at every relay twice. It returns when the operator releases the first one's groups.
+func (s *script) visitsTwice(at, afterRelease time.Duration) time.Duration {
+	const visit = 550 * time.Millisecond // longer than any W, so that no node can miss it
+	s.event(at, visit, "local_control", "count = 100")
+	release := at + visit + time.Second
+	s.event(release+afterRelease, visit, "local_control", "count = 100")
+	return release
+}
+
+// releaseIsLate keeps a release from its zone until the next person has left.
+func (s *script) releaseIsLate(at time.Duration) {
+	release := s.visitsTwice(at, 400*time.Millisecond)
+	s.event(release-time.Millisecond, time.Second, "partition", "target = \"agent\"\ncount = 100\nagents_only = true")
+}
+
+// restoreIsLate has the next person come, and perhaps go, while the grant that follows a release is on its way.
+func (s *script) restoreIsLate(at time.Duration) {
+	release := s.visitsTwice(at, 50*time.Millisecond)
+	s.event(release, 700*time.Millisecond, "network", "delay = %q", oneOf(s.Rand, "100ms", "700ms"))
+}
+
+// personIsForgotten restarts a node and its leader just as a person leaves, who has held a change up. It is then reversed.
+func (s *script) personIsForgotten(at time.Duration) {
+	s.event(at, 1500*time.Millisecond, "mode", "name = \"fast-trip\"")
+	s.event(at+time.Second, 2*time.Second, "local_control", "count = 1\ngroup = %d", oneOf(s.Rand, 1, 1, 2, 3))
+	s.event(at+3700*time.Millisecond, time.Second, "mode", "name = \"fast-trip\"")
+	a := aim{s, at + 2*time.Second, "remote"}
+	a.strike(0, s.blink(), "kill", "target = \"subject\"")
+	a.strike(s.blink(), s.blink(), "kill", "target = \"leader\"")
+}
+
+// pickupsLinger keeps relays picked up, unseen by their nodes, while they are due to move or to fall back.
+func (s *script) pickupsLinger(at time.Duration) {
+	s.event(at, 8*time.Second, "stuck_pickup", "count = 100\n%s", s.deviceFields("stuck_pickup"))
+	s.cutInTurn(at)
+}
+
+// nearTheTimeout has writes fail for about as long as a timer runs, so that the first to work, slowly, races it.
+func (s *script) nearTheTimeout(at time.Duration) {
+	at /= 2
+	s.event(at, 12*time.Second, "bad_writes", "count = 100\nmode = %q", oneOf(s.Rand, "slow", "slow", "mixed"))
+	s.event(at, 12*time.Second, "short_circuit", "rate = 2")
+	for range 6 {
+		length := s.span(300*time.Millisecond, 4500*time.Millisecond)
+		s.event(at+time.Millisecond, length, "bad_writes", "count = 100\nmode = \"refused\"")
+		at += length + 700*time.Millisecond
+	}
+}
+
+// deadWatchdogs delivers some relays with heartbeat logic that does not work. Commissioning must find them.
+func (s *script) deadWatchdogs(at time.Duration) {
+	s.forGood(0, "dead_watchdog", "count = %d\nmode = %q", s.feeders, oneOf(s.Rand, "never_falls_back", "ignores_pulses"))
+	s.hit(at, s.length(), "kill", "relay")
+}
+
+// watchdogsDie has heartbeat logic fail in service. Only the node is then left to take its relay back.
+func (s *script) watchdogsDie() {
+	at := s.moment()
+	s.forGood(at/4+time.Second, "dead_watchdog", "count = %d\nmode = \"never_falls_back\"", s.count())
+	s.cut(at/4+2*time.Second, s.span(3*time.Second, 10*time.Second), oneOf(s.Rand, "relay", "zone"))
+}
+
+// racesTheFallback keeps each relay from its node for about as long as its timer runs, and then makes its first
+// write slow, so that a selection of the default may be overtaken both by the fallback and by the next lease.
+func (s *script) racesTheFallback() {
+	s.event(0, s.rough, "churn", "rate = 2")
+	for at := time.Second; at+5*time.Second < s.rough; at += 2 * time.Second {
+		length := oneOf(s.Rand, s.span(time.Second, 4300*time.Millisecond), s.span(3500*time.Millisecond, 4300*time.Millisecond))
+		s.event(at, length, "drop_connection", "count = %d", s.count())
+		at += length
+		s.event(at, s.span(60*time.Millisecond, 200*time.Millisecond), "bad_writes", "count = 100\nmode = \"slow\"")
+	}
+}
+
+// switchesBlind keeps slow relays switching as often as they may, by nodes whose clocks gain.
+func (s *script) switchesBlind() {
+	s.event(0, s.rough, "clock", "target = \"relay\"\ncount = 100\ndrift = 0.01")
+	s.event(0, s.rough, "churn", "rate = 40")
+	for at := time.Second; s.modal && at < s.rough; at += 4 * time.Second {
+		s.event(at, s.span(50*time.Millisecond, 500*time.Millisecond), "mode", "name = \"fast-trip\"")
+	}
+}

@@ -1,0 +1,74 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
+)
+
+// stopwatch is a machine that is sent times, and tells how long each took.
+type stopwatch func(took time.Duration)
+
+func (s stopwatch) Step(node.Time) node.Time { return node.Never }
+
+func (s stopwatch) Receive(_ node.Time, datagram []byte) {
+	var sent time.Duration
+	if _, err := fmt.Sscan(string(datagram), &sent); err != nil {
+		panic(err)
+	}
+	s(host.Now() - sent)
+}
+
+func TestEveryDatagramArrivesAndNoneEarly(t *testing.T) {
+	for _, delay := range []time.Duration{2 * time.Millisecond, 20 * time.Millisecond} {
+		loop, err := host.NewLoop()
+		require.NoError(t, err)
+		defer loop.Close()
+		loop.At(host.Now()+20*time.Second, func() { loop.Stop(errors.New("some never arrived")) })
+
+		const rounds = 200
+		ids := []node.ID{node.Agent(0, 0), node.Agent(0, 1), node.Relay(0, 0)}
+		addresses, awaited := map[node.ID]netip.AddrPort{}, 2*rounds*len(ids)*len(ids)
+		for _, id := range ids {
+			free, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 41, byte(len(addresses)+1))})
+			require.NoError(t, err)
+			addresses[id] = netip.MustParseAddrPort(free.LocalAddr().String())
+			require.NoError(t, free.Close())
+		}
+		for _, id := range ids {
+			m := &member{id: id, Node: new(service.Node), process: &process{brief: new(Brief), log: new(Log), random: rand.New(rand.NewPCG(1, uint64(id)))}}
+			m.tally, m.transit.timer = new(Tally), loop.NewTimer(m.release)
+			m.recondition(world.Conditions{Network: scenario.Network{Delay: delay, Jitter: time.Millisecond, Duplicate: 1}})
+			m.Node.Node, err = loop.Listen(addresses[id], addresses, m)
+			require.NoError(t, err)
+			defer m.Close()
+			require.NoError(t, m.Start(stopwatch(func(took time.Duration) {
+				require.GreaterOrEqual(t, took, delay)
+				if awaited--; awaited == 0 {
+					loop.Stop(nil)
+				}
+			})))
+			// Ever further apart, so that datagrams find their receiver both dozing and not.
+			for round := range rounds {
+				loop.At(host.Now()+time.Duration(round*round)*12*time.Microsecond, func() {
+					for _, to := range ids {
+						m.Send(to, fmt.Append(nil, int64(host.Now())))
+					}
+				})
+			}
+		}
+		require.NoError(t, loop.Run())
+	}
+}

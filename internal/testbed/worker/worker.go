@@ -1,0 +1,66 @@
+// Package worker is the inside of the processes that the launcher starts. Each takes its orders from a
+// socket that it inherits, so failures and controls can be reached neither from a command line nor
+// from the network.
+package worker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/pipe"
+)
+
+// The descriptors that a process inherits, besides its output.
+const (
+	launcherFD = 0
+	talliesFD  = 3
+)
+
+// process holds an agent, or relays and sites of one substation.
+type process struct {
+	*service.Process
+	launcher *pipe.Pipe
+	brief    *Brief
+	log      *Log
+	tallies  *Tallies
+	random   *rand.Rand
+	members  map[node.ID]*member
+	// record is kept here so that an event costs no allocation.
+	record history.Record
+}
+
+// Main is the whole life of a process. It ends when the launcher does.
+func Main() error {
+	base, err := service.NewProcess()
+	if err != nil {
+		return err
+	}
+	p := &process{Process: base, members: map[node.ID]*member{}, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	take := func(o *Order) {
+		if err := p.obey(o); err != nil {
+			p.Stop(err)
+		}
+	}
+	if p.launcher, err = pipe.Attach(p.Loop, launcherFD, take, func() { p.Stop(nil) }); err != nil {
+		return fmt.Errorf("only a run starts this command: %w", err)
+	}
+	if err := p.Run(); err != nil || p.brief == nil {
+		return cmp.Or(err, errors.New("only a run starts this command"))
+	}
+	return nil
+}
+
+func (p *process) begin(o *Order) (err error) {
+	if p.brief = o.Brief; p.brief == nil {
+		return errors.New("the first order has no brief")
+	}
+	if p.log, err = CreateLog(p.Loop, p.brief.Log); err == nil {
+		p.tallies, err = mapTallies(talliesFD)
+	}
+	return err
+}

@@ -1,0 +1,69 @@
+package world
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// A relay's bypass goes on as late, and comes off as early, as the manual allows: at the very epochs
+// that declare it out and let it back in. So nothing hides a zone that acts before its log.
+
+// bypassEvery is how often the operator tries to declare a broken relay out, or to have a mended one back.
+const bypassEvery = 200 * time.Millisecond
+
+// followLog takes in the modes of a zone's newest epoch, and puts a bypass on or takes it off. A log that merely
+// lacks the relay is no word to take it off, and none goes on that the operator has not declared.
+func (w *World) followLog(want *standing, m node.Modes) {
+	before, out := want.logged, m.Out
+	if want.logged = m; m.Doubted != 0 && !w.relays[m.Doubted].tended {
+		w.relays[m.Doubted].tend()
+	}
+	if out == want.bypassed || out == 0 && (m.Unknown || before.Out == 0) || out != 0 && !w.relays[out].declared {
+		return
+	}
+	for _, id := range slices.DeleteFunc([]node.ID{want.bypassed, out}, func(id node.ID) bool { return id == 0 }) {
+		r := w.relays[id]
+		r.declared = id == out
+		w.chores.Add(w.now, func() { r.use(func() { r.Bypass(id == out) }) })
+	}
+	want.bypassed, want.bypassedAt = out, w.now
+}
+
+// named is the relay that the operator names as bypassed in beginning a zone. They do not forget one
+// that they have only just declared, of which no node need have heard.
+func (w *World) named(zone int) node.ID {
+	want := w.standing[zone]
+	if want.bypassed != 0 && w.relays[want.bypassed].unnamed && w.now > want.bypassedAt+bypassEvery {
+		return 0
+	}
+	return want.bypassed
+}
+
+// tend has the operator deal with a relay for as long as it is broken, or may be out.
+func (r *relayDevice) tend() {
+	w := r.world
+	want := w.standing[r.id.Zone()]
+	logged, doubted, bypassed := want.logged.Out == r.id, want.logged.Doubted == r.id, want.bypassed == r.id
+	if r.tended = r.broken || logged || doubted || bypassed || want.bypass != nil; !r.tended {
+		return
+	}
+	if want.bypass == nil {
+		switch {
+		case doubted:
+			want.bypass = &wire.Bypass{Relay: r.id.Index(), Out: bypassed, InService: !bypassed}
+		case r.broken && want.bypassed == 0:
+			want.bypass, r.declared = &wire.Bypass{Relay: r.id.Index(), Out: true}, true
+		case !r.broken && logged:
+			want.bypass = &wire.Bypass{Relay: r.id.Index()}
+			w.note(history.Released, r.id)
+		}
+		if want.bypass != nil {
+			w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake})
+		}
+	}
+	w.chores.Add(w.now+bypassEvery, r.tend)
+}

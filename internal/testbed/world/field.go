@@ -1,0 +1,79 @@
+package world
+
+import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
+	"github.com/epochrelay/epochrelay/internal/testbed/truegrid"
+)
+
+// Command goes from a node to its device, which reads only the part for its own kind.
+type Command struct {
+	Relay  device.Command       `json:"relay,omitzero"`
+	Site   device.SiteCommand   `json:"site,omitzero"`
+	Switch device.SwitchCommand `json:"switch,omitzero"`
+}
+
+// Late reports whether the command may no longer leave its node. The driver then refuses it.
+func (c *Command) Late(now node.Time) bool { return c.Relay.Op != device.Read && now > c.Relay.By }
+
+// Reply goes to a node. It answers a Command, unless it is a device's Report or a remote site's Feed.
+type Reply struct {
+	Outcome device.Outcome        `json:"outcome,omitzero"`
+	Relay   *device.Reading       `json:"relay,omitempty"`
+	Site    *device.SiteReading   `json:"site,omitempty"`
+	Switch  *device.SwitchReading `json:"switch,omitempty"`
+	Report  bool                  `json:"report,omitzero"`
+	Feed    *truegrid.Feed        `json:"feed,omitempty"`
+}
+
+// Field is the node of a relay or a site that reaches the world with no protocol in between.
+type Field struct {
+	node.Machine
+	// Take gives the node a reply. The driver steps it next.
+	Take func(node.Time, Reply)
+	// Gear is set for a switch. Plant is set for a remote site, and is stepped in place of the Machine.
+	Gear  *site.Switch
+	Plant *Plant
+}
+
+type sender[C any] func(C)
+
+func (send sender[C]) Do(command C) { send(command) }
+
+// StartRelay starts a relay's node.
+func StartRelay(now node.Time, config node.Config, spec relay.Spec, pass uint64, send func(Command)) Field {
+	n := relay.Start(now, config, spec, pass, sender[device.Command](func(c device.Command) { send(Command{Relay: c}) }))
+	return Field{Machine: n, Take: func(now node.Time, r Reply) {
+		if r.Report {
+			n.Changed(now)
+		} else {
+			n.Answered(now, device.Answer{Outcome: r.Outcome, Reading: r.Relay})
+		}
+	}}
+}
+
+// StartSite starts the node of an inverter or of a switch.
+func StartSite(now node.Time, config node.Config, spec site.Spec, inverter device.SiteSpec, send func(Command)) Field {
+	if spec.Site.Control == plan.Switched {
+		n := site.StartSwitch(now, config, spec, model.SwitchWriteBound, sender[device.SwitchCommand](func(c device.SwitchCommand) { send(Command{Switch: c}) }))
+		return Field{Machine: &n, Gear: &n, Take: func(now node.Time, r Reply) {
+			if r.Report {
+				n.Changed(now)
+			} else {
+				n.Answered(now, device.SwitchAnswer{Outcome: r.Outcome, Reading: r.Switch})
+			}
+		}}
+	}
+	n := site.Start(now, config, spec, inverter, sender[device.SiteCommand](func(c device.SiteCommand) { send(Command{Site: c}) }))
+	return Field{Machine: n, Take: func(now node.Time, r Reply) {
+		if r.Report {
+			n.Changed(now, r.Site)
+		} else {
+			n.Answered(now, device.SiteAnswer{Outcome: r.Outcome, Reading: r.Site})
+		}
+	}}
+}

@@ -1,0 +1,101 @@
+package world
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/truegrid"
+)
+
+// relayDevice is a relay in its place in the world.
+type relayDevice struct {
+	*model.Relay
+	installed
+	// tended is set while the operator has it in mind for a bypass.
+	tended bool
+	// declared is set from their word that it is bypassed until it is let back in. unnamed is set if they
+	// do not name it in beginning its zone.
+	declared, unnamed bool
+}
+
+func (w *World) addRelay(id node.ID) {
+	r := &relayDevice{installed: installed{world: w, id: id}}
+	spec := w.relaySpec(id)
+	spec.Start = w.Zone(id.Zone(), id).Relays[id.Index()].Fallback(w.left.Groups[id])
+	r.Relay = model.NewRelay(w.now, spec, r)
+	r.install(w, id, r)
+	r.Report = func() { r.report(nil) }
+	w.relays[r.id], w.waiting[r.id] = r, true
+	r.use(func() {})
+}
+
+// relaySpec is what an engineer enters in a relay, from the plan that its node has.
+func (w *World) relaySpec(id node.ID) model.RelaySpec {
+	planned := &w.Zone(id.Zone(), id).Relays[id.Index()]
+	spec := model.RelaySpec{
+		ID: id, Start: planned.Default(), Heartbeat: planned.Timeout, FallbackDelay: max(0, planned.Stagger),
+		WriteBound: cmp.Or(planned.WriteBound, model.WriteTime), Blind: planned.SwitchTime, Boot: planned.Boot,
+		Band: timeline.Dice(w.config.Timeline.Scenario.Seed).For(-12).For(int(id)).Rand().Float64(), NoteLeases: w.config.NoteLeases,
+	}
+	for g := plan.Group(1); g <= planned.Groups(); g++ {
+		group := model.Group{Settings: planned.Settings(g)}
+		if planned.Leased() && planned.Fallback(g) != g {
+			group.Fallback = planned.Fallback(g)
+		}
+		spec.Groups = append(spec.Groups, group)
+	}
+	return spec
+}
+
+// Add takes the relay's records. Some are its wires to the grid, too.
+func (r *relayDevice) Add(record *history.Record) {
+	r.world.Add(record)
+	if k := record.Kind; k == history.Trip || k == history.Pickup || k == history.Dropout || k == history.Active && record.Cause != node.CauseStart {
+		r.world.Signal(*record)
+	}
+}
+
+// Use lets a protocol's front end act on a relay.
+func (w *World) Use(id node.ID, act func(*model.Relay)) {
+	r := w.relays[id]
+	r.reach(func() { act(r.Relay) })
+}
+
+func (r *relayDevice) writeBound() time.Duration { return r.Spec().WriteBound }
+
+func (r *relayDevice) feed(f truegrid.Feed) { r.Measure(f.Currents) }
+
+func (r *relayDevice) do(sent time.Duration, command Command, answer func(Reply)) {
+	r.DoSince(sent, command.Relay, func(a device.Answer) { answer(Reply{Outcome: a.Outcome, Relay: a.Reading}) })
+}
+
+func (r *relayDevice) alter(state deviceState) {
+	r.use(func() {
+		wasUp, wasDisconnected, groups := r.Up(), r.disconnected, len(r.Spec().Groups)
+		chosen := r.take(state)
+		if state.broken && !r.tended && !r.world.config.Away {
+			r.unnamed = state.forgotten
+			r.tend()
+		}
+		if state.off {
+			r.PowerOff()
+		} else {
+			r.PowerOn()
+		}
+		if chosen {
+			r.TakeControl(plan.Group(min(groups, cmp.Or(state.local.Event.Group, 1+r.world.random.IntN(groups)))))
+		} else if shown := r.Read(); state.local == nil && shown.Local {
+			r.ReturnControl()
+			r.takeBack(shown.Group, releases)
+		}
+		if r.Up() != wasUp || r.disconnected != wasDisconnected {
+			r.world.driver.Tell(r.id, Reply{Report: true})
+		}
+	})
+}

@@ -1,0 +1,24 @@
+# Going on without a relay
+
+A change that waited for a dead relay stayed open until the relay was mended, which on a day of fire risk may be too late.
+
+## What is proven
+
+| Option | For | Against |
+|---|---|---|
+| An order of its own for each relay | Spares the most | 40 orders for each mode, and a stalled change may stand in none of their states |
+| Prove it when it is asked for | Only the states that are left | The agents would need the planner |
+| **The same order, with the relay not tripping** | A stalled state is always one of its states. The plan gains one list, and 2% of its time | It spares no relay that needs another order |
+
+First laterals are tried only on feeders with a fire risk, whose currents are bounded for that already. One relay is out at a time. Two zones of a restoration may each have one, so a supplier spares none
+that lies on the way to the tie.
+
+## Coming back
+
+Setting the relay as soon as it answers would undo a technician's tests. So it is set on the operator's word, and only with no change open. Taking it back in mid-change needs its place in the order, and the model
+breaks when that is guessed.
+
+The first model let a bypass come off once a new log had found the mode. The search broke that in 3,000 seeds: the relay fitted a half-made change, under an island that was already running.
+The model lacked a switch beside a bypass, and now has one.
+
+One planted bug, letting the relay in on an old report, escaped 2,500 seeds. A plot that loses the answer to its setting finds it at seed 277.

@@ -1,0 +1,40 @@
+package models_test
+
+func deviceChecks() []check {
+	var (
+		one         = configuration{"one", "device", "RESTARTS=1 POWER=1"}
+		twoLeased   = configuration{"two-leased", "device", "GROUPS=3"}
+		succession  = configuration{"succession", "device", "TERMS=2 RESTARTS=1 POWER=1"}
+		drift       = configuration{"drift", "device", "DRIFT=1 RESTARTS=1 POWER=1"}
+		longPickup  = configuration{"long-pickup", "device", "STAGGER=3"}
+		longTimeout = configuration{"long-timeout", "device", "T=6"}
+		person      = configuration{"person", "device", "PERSON=1 RESTARTS=1"}
+	)
+	return []check{
+		{one, "", holds}, {twoLeased, "", holds}, {succession, "", holds}, {drift, "", holds}, {longPickup, "", holds}, {longTimeout, "", holds}, {person, "", holds},
+
+		{one, "WITHOUT=WRITE_FITS_LEASE", overstayed},
+		{one, "WITHOUT=QUIET_AFTER_START", unforeseen},
+		{one, "WITHOUT=QUIET_AFTER_WRITE", early},
+		{one, "WITHOUT=PULSE_IN_TIME", early},
+		{longPickup, "WITHOUT=PULSE_OUTSIDE_PICKUP", early},
+		{longTimeout, "WITHOUT=PULSE_ACCEPTED", early},
+		{one, "WITHOUT=EARLIEST_FROM_WRITE", early},
+		{one, "WITHOUT=START_ASSURES_NOTHING", early},
+		{one, "WITHOUT=START_ASSUMES_PULSE", unforeseen},
+		{twoLeased, "WITHOUT=DEADLINE_WITH_SELECTION", overstayed},
+		{one, "WITHOUT=DEFAULT_WAITS_FOR_WRITE", early},
+		{one, "WITHOUT=BOOT_OUTLASTS_TIMEOUT", early},
+		{one, "WITHOUT=POWERS_UP_ON_DEFAULT", overstayed},
+		{one, "WITHOUT=NEEDS_PASS", overstayed},
+		{person, "WITHOUT=PERSON_WINS", undone},
+		{succession, "WITHOUT=ANSWER_IN_TERM", overstayed},
+		{drift, "WITHOUT=DRIFT_ALLOWANCE", overstayed},
+
+		{one, "REACH=KEPT_BY_PULSES", reached},
+		{one, "REACH=LATE_WRITE_LANDS", reached},
+		{one, "REACH=NEW_NODE_ADOPTS", reached},
+		{succession, "REACH=SUCCESSOR_RELIES", reached},
+		{one, "REACH=BOOTS_WHILE_RELIED_ON", reached},
+	}
+}

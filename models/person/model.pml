@@ -1,0 +1,89 @@
+/* People at one relay, its node, and leaders who may move it between two defaults at any time, as in an open change.
+ *
+ * Time is the count of visits so far. Whatever is in flight may stay so for any time. */
+
+#include "../common.pml"
+
+#define VISITS 3
+#define FAILURES 3
+
+#define RELEASE_AFTER_CHOICE 1
+#define CHOICE_ENDS_RELEASE 2
+#define RESTORE_NAMES_CHOICE 3
+#define LOG_CHOICE 4
+
+#define RESTORES_AFTER_BOTH_RESTART 1
+
+#define NONE 2
+
+/* A group is written over that a person chose, and that no operator has released since. */
+byte Undone;
+
+/* The truth. theirs is set while the group is a person's, and excused if no node or log can know that any more. */
+bit group, theirs, released, excused;
+byte visits, failures;
+
+/* The node. */
+bit foreign, found;
+byte choices;
+
+/* The leader, and its log. A choice that it has heard of is the one of visit chosenBy or earlier. */
+bit heard, person, restoring;
+byte chosen = NONE, logged = NONE, heardChoices, chosenBy;
+/* The truth again: the visit of which the leader, and the log, have heard. */
+byte heardVisit, loggedVisit;
+
+/* In flight: a release, a report and a grant. */
+bit asking, reporting, granting;
+byte given;
+bit reportGroup, reportForeign, reportFound;
+byte reportChoices, reportVisit;
+bit grantGroup, grantRestore;
+byte grantChoices;
+
+inline hear() {
+	bit same = heard && person && reportChoices == heardChoices;
+	person = reportForeign || reportFound && reportGroup == chosen;
+	chosen = (person -> reportGroup : NONE);
+	when(!same, chosenBy = visits);
+	when(!person || !same && RULE(CHOICE_ENDS_RELEASE), restoring = 0);
+	heard = 1; heardChoices = reportChoices; heardVisit = reportVisit; reporting = 0; same = 0
+}
+
+inline obey() {
+	if
+	:: !foreign || grantRestore && (grantChoices == choices || !RULE(RESTORE_NAMES_CHOICE)) ->
+		require(!theirs || released || excused || grantGroup == group, Undone);
+		reach(RESTORES_AFTER_BOTH_RESTART, theirs && found && grantRestore && failures > 1 && grantGroup != group);
+		when(grantGroup != group || grantRestore, theirs = 0; foreign = 0; found = 0);
+		group = grantGroup
+	:: else
+	fi;
+	granting = 0
+}
+
+init {
+	do
+	:: atomic {
+		if
+		:: visits < VISITS -> /* a person comes, leaves it on a group, and goes */
+			visits++; choose(group, 0, 1); theirs = 1; released = 0; excused = 0; foreign = 1; choices++
+		:: !asking -> asking = 1; given = visits; released = 1
+		:: asking -> /* it is repeated until it is certified */
+			when(heard && person && (chosenBy <= given || !RULE(RELEASE_AFTER_CHOICE)), restoring = 1)
+		:: asking -> asking = 0
+		:: !reporting -> reporting = 1; reportGroup = group; reportForeign = foreign; reportFound = found; reportChoices = choices; reportVisit = visits
+		:: reporting -> hear()
+		:: heard -> logged = chosen; loggedVisit = heardVisit
+		:: heard && !granting && (!person || restoring) ->
+			granting = 1; choose(grantGroup, 0, 1); grantRestore = person; grantChoices = heardChoices
+		:: granting -> obey()
+		:: failures < FAILURES -> /* the node restarts, and nothing from or to its last life arrives */
+			failures++; excused = excused || loggedVisit != visits || logged == NONE;
+			foreign = 0; found = 1; choices = 0; reporting = 0; granting = 0; heard = 0
+		:: failures < FAILURES -> /* a new leader; its predecessor's grant may still arrive */
+			failures++; chosen = (RULE(LOG_CHOICE) -> logged : NONE); heard = 0; person = 0; restoring = 0; reporting = 0
+		fi
+	}
+	od
+}

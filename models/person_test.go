@@ -1,0 +1,15 @@
+package models_test
+
+func personChecks() []check {
+	visits := configuration{"visits", "person", ""}
+	return []check{
+		{visits, "", holds},
+
+		{visits, "WITHOUT=RELEASE_AFTER_CHOICE", undone},
+		{visits, "WITHOUT=CHOICE_ENDS_RELEASE", undone},
+		{visits, "WITHOUT=RESTORE_NAMES_CHOICE", undone},
+		{visits, "WITHOUT=LOG_CHOICE", undone},
+
+		{visits, "REACH=RESTORES_AFTER_BOTH_RESTART", reached},
+	}
+}

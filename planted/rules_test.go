@@ -1,0 +1,177 @@
+package planted_test
+
+import (
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// rule is one of the models' rules, the test under internal/protocol that holds it, and the changes that take it out.
+type rule struct {
+	name, test string
+	changes    []change
+}
+
+func without(name, test string, changes ...change) rule { return rule{name, test, changes} }
+
+// assumptions are listed with the rules, but no code can keep them.
+var assumptions = []string{"MINORITY_LOST"}
+
+var (
+	noLeaderAnswers = change{"replica/recovery.go", " && leaderTerm == countedTerm,", ","}
+	noWindow        = change{"replica/recovery.go", " && m.SentAfter > rec.started+node.AtMost(campaignWindow),", ","}
+	followAnyTerm   = change{"node/leader.go", "if term > a.Term &&", "if term != a.Term &&"}
+)
+
+var rules = []rule{
+	without("VALID_GROUP", "switching/OnlyAValidGroupIsGranted", change{"switching/rule.go", "return limit, g >= t.Floor[r]", "return limit, true"}),
+	without("TRAIL_PRIMARIES", "switching/ABackupSpeedsUpAfterItsPrimary", change{"switching/rule.go", "if g < t.Least(primary.pair, p.highest()) {", "if false {"}),
+	without("BACKUPS_FIRST", "switching/APrimarySlowsDownAfterItsBackup", primarySlowsFirst),
+	without("LEASE_ORDER", "switching/ABackupsLeaseEndsAStaggerBeforeItsPrimarys", change{"switching/rule.go", "if g < t.Least(primary.pair, p.fallback) {", "if false {"}),
+	without("OLD_LEASE_IN_ORDER", "switching/ABackupCarriesNoLongLeaseToAFastGroup", change{"switching/rule.go", "if ok && relay.latest <= limit {", "if ok {"}),
+	without("STAGGER_IN_ORDER", "switching/ABackupsLeaseEndsAStaggerBeforeItsPrimarys", skipStagger),
+	without("STAGGER_IN_EXPIRY", "switching/ASilentBackupHasFallenBackOnlyAfterItsStagger", change{"switching/zone.go", "now > r.latest+r.stagger", "now > r.latest"}),
+	without("SLOWER_KEEPS_LEASE", "switching/AMoveThatIsOnlyNoFasterExtendsNoLease", change{"switching/rule.go", "return 0, relay.on != plan.Inactive &&", "return node.Never, relay.on != plan.Inactive &&"}),
+	without("WIDEN_ON_GRANT", "switching/AnUnansweredGrantMayHaveTakenEffect", change{"switching/zone.go", "relay.may.with(span{g, g}),", "relay.may,"}),
+	without("KEEP_UNANSWERED", "switching/AReportHidesNoGrantThatItDoesNotAnswer", forgetUnanswered),
+	without("GRANT_NUMBERS", "AnOvertakenGrantIsNotObeyed", obeyOlderGrant),
+	without("NEWEST_REPORT", "AnOvertakenReportIsNotBelieved", change{"agent/relays.go", " || !m.Newest", ""}),
+	without("HOLD_FROM_STAMP", "ALateGrantStretchesNoLease", leaseFromReceipt),
+	without("EARLIEST_FROM_SENDING", "switching/APrimarysLeaseCountsFromWhenItsReportWasSent", earliestAtArrival),
+	without("DEADLINE_ONLY_LATER", "AShortGrantCutsNoLease", change{"relay/node.go", "max(s.deadline, g.Stamp+", "max(0, g.Stamp+"}),
+	without("PRIMARY_SITS_OUT", "ARestartedPrimaryIsNotOnItsDefaultUnderAFastBackup", restartOnDefault),
+	without("FORGET_GROUP_AT_BOOT", "switching/ARestartedRelayMayHaveALongerLeaseThanWasKnown", change{"switching/zone.go", "z.relays[r].unanswered = plan.Inactive, nil", "z.relays[r].unanswered = z.relays[r].on, nil"}),
+	without("SEALED_TO_BOOT", "link/APreviousLifeIsNeverHeardAgain", change{"link/link.go", "if h.toBoot != l.cfg.Boot ||", "if h.toBoot == 0 ||"}),
+	without("ELECTION_ASSUMES_ALL", "switching/ANewLeaderTakesAnUnheardRelayToBeOnAnyGroup", change{"switching/zone.go", "span{1, r.Default()}", "span{r.Default(), r.Default()}"}),
+	without("ELECTION_WAITS_HOLD", "switching/ANewLeaderWaitsOutTheLeasesOfTheLast", forgetOldLeases),
+	without("CONFIRM_STAMPS", "ALeaderWithoutAMajorityGrantsARestartedRelayNothing", renewUnconfirmed),
+	without("FIRST_GRANT_NEEDS_STAMP", "ALeaderWithoutAMajorityGrantsARestartedRelayNothing", moveWithoutStamp),
+	without("RELAY_FOLLOWS_TERM", "ARelayObeysOnlyItsNewestLeader", followAnyTerm),
+	without("PERMIT_VALID", "switching/APermitWaitsForValidGroups", change{"switching/rule.go", "if !ok || z.relays[r].latest > limit {", "if _ = ok; z.relays[r].latest > limit {"}),
+	without("PERMIT_LEASE_ORDER", "switching/APermitWaitsForTheLeasesThatItPutsInOrder", permitOutOfOrder),
+	without("COUNT_PERMIT", "agent/APermitCountsFromWhenItIsSent", change{"agent/sites.go", "return max(s.report.Cap, s.permit)", "return s.report.Cap"}),
+	without("PROMISE_HORIZON", "agent/APromiseCountsOnlyIfItOutlastsANewLease", trustLapsing),
+	without("WISH_NUMBERS", "AFallVoidsEarlierPermits", honourVoidPermit),
+	without("SITE_SITS_OUT", "ARestartedSiteKeepsAnyPromiseOfItsLastLife", restartUnbound),
+	without("PERMIT_NEEDS_STAMP", "ALeaderWithoutAMajorityPermitsARestartedSiteNothing", permitWithoutStamp),
+	without("SITE_FOLLOWS_TERM", "ASiteObeysOnlyItsNewestLeader", followAnyTerm),
+	without("EVERY_ZONE", "ASiteWaitsForEveryZone", oneZonePermits),
+	without("TRANSFER_KEEPS_CAP", "ARestartedSiteKeepsThePermitThatItIsUsing", tieForgetsPermit),
+	without("TRANSFER_KEEPS_CAP", "ARestartedRemoteSiteIsNeverTakenToBeOff", tieSeemsOpen),
+	without("WRITE_FITS_LEASE", "TheSlowestWriteKeepsNoGroupPastTheDeadline", noRoomForTheWrite),
+	without("QUIET_AFTER_START", "AStartingNodeWaitsOutTheWritesOfItsLastLife", answerAtOnce),
+	without("QUIET_AFTER_WRITE", "AWriteThatWasNotConfirmedIsWaitedOut", forgetOpenWrite),
+	without("PULSE_IN_TIME", "relay/APulseNearTheTimeoutCountsOnlyOnceItHasLanded", pulseOutOfTime),
+	without("PULSE_OUTSIDE_PICKUP", "relay/APickupMayHideATimerThatRanOut", pulseInPickup),
+	without("PULSE_ACCEPTED", "OnlyAPulseThatWorkedIsCounted", pulseUnanswered),
+	without("EARLIEST_FROM_WRITE", "APulseCountsFromItsSending", pulseFromItsAnswer),
+	without("START_ASSURES_NOTHING", "ARestartedNodeBoundsATimerThatItHasNotSeenStart", assumeFreshPulse),
+	without("START_ASSUMES_PULSE", "ARestartedNodeBoundsATimerThatItHasNotSeenStart", startForgetsWrite),
+	without("DEADLINE_WITH_SELECTION", "relay/ARefusedSelectionLengthensNoLease", failedSelectionRenews),
+	without("DEFAULT_WAITS_FOR_WRITE", "relay/AFallbackDoesNotPassForTheSelectionOfTheDefault", defaultAtOnce),
+	without("BOOT_OUTLASTS_TIMEOUT", "relay/APrimaryThatBootsWithinItsTimeoutGetsNoPass", anyBootTime),
+	without("POWERS_UP_ON_DEFAULT", "relay/ARelayThatPowersUpOnALeasedGroupGetsNoPass", powerUpAnywhere),
+	without("NEEDS_PASS", "ARelayWithAnotherPassIsNotLeased", leaseWithoutPass),
+	without("RELEASE_AFTER_CHOICE", "agent/AReleaseIsNotAboutALaterChoice", releaseAnyChoice),
+	without("CHOICE_ENDS_RELEASE", "agent/TheNextChoiceEndsARelease", releaseStands),
+	without("RESTORE_NAMES_CHOICE", "relay/AGrantRestoresOnlyTheChoiceThatItNames", restoreAnyChoice),
+	without("LOG_CHOICE", "agent/APersonsGroupOutlastsBothNodeAndLeader", choiceUnlogged),
+	without("PERSON_WINS", "relay/ARelayInLocalControlIsOnlyRead", overrulePerson),
+	without("ANSWER_IN_TERM", "ANewLeaderIsAnsweredOnlyForItsOwnGrants", answerOldTerm),
+	without("ANSWER_IN_TERM", "AnAnswerIsReadAfterItsGrant", answerFromMemory),
+	without("ANSWER_IN_TERM", "agent/AReportCountsOnlyInItsOwnTerm", reportOfAnyTerm),
+	without("DRIFT_ALLOWANCE", "node/BoundsCoverOneFastAndOneSlowClock", noDrift),
+
+	without("MOVES_IN_ORDER", "switching/AMoveWaitsForThoseThatItComesAfter", moveOutOfTurn),
+	without("UNDO_IN_ORDER", "switching/AMoveIsUndoneAfterThoseThatComeAfterIt", backOutOfTurn),
+	without("COUNT_MOVE", "switching/AReversalCountsAMoveOnItsWay", forgetGrantedMove),
+	without("ANSWER_TO_MOVE", "switching/OnlyTheAnswerToAMoveRulesItOut", narrowByOldAnswer),
+	without("LEASES_END_FIRST", "agent/AChangeOpensOnceEveryLeaseHasEnded", changeUnderLeases),
+	without("LEASES_END_FIRST", "agent/ARelayReturnsOnlyOnceEveryLeaseHasEnded", change{"agent/bypass.go", " || l.modes.In == 0 && !l.leasesEnded(now)", ""}),
+	without("LAPSE_ALLOWS_DRIFT", "switching/TheWaitForALeaseAllowsForASlowClock", lapseWithoutDrift),
+	without("NO_LEASE_IN_CHANGE", "agent/NoLeaseBeginsInAChange", leaseInChange),
+	without("OPEN_IN_LOG", "AChangeThatIsOpenOutlivesItsLeader", forgetOpenChange),
+	without("CLOSE_WHEN_ARRIVED", "agent/AChangeClosesOnceEveryRelayHasArrived", closeEarly),
+	without("OPEN_CHANGE_UNKNOWN", "agent/ANewLeaderTakesARelayOfAnOpenChangeToBeAnywhere", resumeAsClosed),
+	without("MOVE_NEEDS_STAMP", "agent/AMoveBetweenDefaultsNeedsAStamp", shiftWithoutStamp),
+	without("LOCKED_FIRST", "agent/NoRelayMovesUntilTheSwitchIsLockedOut", moveUnlocked),
+	without("AWAY_WHEN_CLOSED", "agent/AChangeClosesOnceEveryRelayHasArrived", permitWhileOpen),
+	without("AWAY_IN_LOG", "agent/APermitIsSentOnlyOnceItIsLogged", permitUnlogged),
+	without("AWAY_IN_LOG", "agent/NoPermitIsSentThatTheEpochInFlightTakesAway", flightUnseen),
+	without("REVOKED_FIRST", "agent/AModeIsLeftOnlyOnTheAnswerToTheRevocation", leaveUnderPermit),
+	without("ANSWER_TO_REVOCATION", "agent/AModeIsLeftOnlyOnTheAnswerToTheRevocation", revokeUnanswered),
+	without("SWITCH_AT_REST", "ASwitchSaysNothingWhileAMoveMayLand", reportInMidMove),
+	without("HOME_WHEN_UNLOCKED", "agent/ASwitchClosesHomeOnlyOnceTheRelaysAreBack", homeWhileLocked),
+	without("HOME_WHEN_UNLOCKED", "site/AnOperatorsWordIsNoPermitToCloseAgain", change{"site/switch.go", " || g.byHand {", " {"}),
+	without("HOME_WHEN_UNLOCKED", "agent/AZoneFoundOffNormalKeepsAnOpenSwitchFromClosingHome", change{"agent/discover.go", "l.isolates(s) && s.standing.Position == plan.Open {", "s == nil {"}),
+	without("SWITCH_FOLLOWS_TERM", "ASwitchObeysOnlyItsNewestLeader", followAnyTerm),
+	without("SWITCH_NEEDS_STAMP", "agent/ASwitchsPermitsNeedAStamp", awayWithoutStamp),
+	without("EMPTY_LOG_IS_UNKNOWN", "agent/AnEmptyLogIsNotTakenForNormal", emptyIsNormal),
+	without("RESUME_WITH_PERMIT", "agent/AZoneFoundInASwitchsModeAssumesItsPermit", resumeWithoutPermit),
+	without("SWITCH_HEARD_FIRST", "agent/AZoneFoundOffNormalWaitsForEverySwitch", switchUnheard),
+	without("SWITCH_HEARD_FIRST", "agent/AZoneFoundInNormalWaitsForASwitchThatNeedsNoMove", tieUnheard),
+	without("OUT_IN_LOG", "agent/AChangeGoesOnWithoutARelayOnceThatIsLogged", outUnlogged),
+	without("SET_BEFORE_RETURN", "agent/ARelayIsSetBeforeItReturns", returnUnset),
+	without("ANSWER_TO_SETTING", "agent/ARelayReturnsOnlyOnTheAnswerToItsLastMove", returnUnanswered),
+	without("RETURN_WHEN_CLOSED", "agent/ARelayReturnsOnlyOnceNoChangeIsOpen", returnInChange),
+	without("UNKNOWN_KEEPS_BYPASS", "agent/ANewLogLetsNoBypassOffUntilItsZoneIsAtRest", change{"agent/bypass.go", "case !b.Out && m.Unknown:", "case false:"}),
+	without("OPEN_KEEPS_BYPASS", "agent/ANewLogLetsNoBypassOffUntilItsZoneIsAtRest", change{"agent/bypass.go", "return m.Phase == node.Closed //", "return true //"}),
+	without("OUT_RULES_OUT", "agent/WithARelayOutAZoneLeasesNothingAndEntersOnlyModesThatSpareIt", leaseWithOneOut),
+	without("BEGIN_WITH_BYPASS", "agent/ABeginningHasTheRelayThatItsOperatorNames", beginWithoutBypass),
+	without("GRANTS_NAME_OUT", "agent/EveryGrantSaysWhichRelayIsOut", grantHidesBypass),
+	without("UNKNOWN_KEEPS_MEMORY", "relay/ANodeForgetsABypassOnlyOnTheWordOfALogThatKnows", unknownClearsMemory),
+	without("WAIT_IN_DOUBT", "agent/ABypassThatIsRememberedKeepsTheModeUnknown", ignoreDoubt),
+	without("MEMORY_ONLY_DOUBTS", "agent/OnlyAnOperatorSaysWhetherARememberedRelayIsOut", believeMemory),
+	without("PUT_BACK_IN_ORDER", "switching/RelaysThatPeopleHaveMovedDoNotWaitForEachOther", putBackAnywhere),
+	without("STAY_UNDER_SWITCH", "agent/PeoplesChoicesTakeNoZoneFromUnderItsSwitch", leaveForPeople),
+
+	without("RECOVER_AT_START", "replica/AnAgentVotesOnlyOnceItHasRecovered", change{"replica/replica.go", "\tfor i := range agents {\n\t\tif i != cfg", "\tr.startRaft(now)\n\tfor i := range agents {\n\t\tif i != cfg"}),
+	without("ALL_THE_OTHERS", "replica/RecoveryWaitsForTheLastOfTheOthers", change{"replica/recovery.go", "answered == len(r.others),", "answered >= len(r.others)-1,"}),
+	without("ONE_CUT", "replica/ANewBootVoidsEveryEarlierAnswer", change{"replica/recovery.go", "clear(rec.answers)", ""}),
+	without("ONE_CUT", "replica/ANewBootVoidsEveryEarlierAnswer", change{"replica/recovery.go", " || m.SentAfter < rec.met", ""}),
+	without("RECOVERED_MAJORITY", "replica/OnlyRecoveredAgentsMakeAMajority", change{"replica/recovery.go", "counts: body.Recovered &&", "counts:"}),
+	without("LEADER_ANSWERS", "replica/AMajorityMustHaveTheLeaderOfItsHighestTerm", noLeaderAnswers),
+	without("CAMPAIGN_WINDOW", "replica/AMajorityMustAnswerAfterOldCampaignsHaveRunOut", noWindow),
+	without("CAMPAIGN_WINDOW", "replica/AVoteFromAfterTheWindowDoesNotCount", change{"replica/replica.go", "now > r.election.campaigned+campaignWindow", "false"}),
+	without("LEADER_AND_WINDOW", "replica/AMajorityMustHaveTheLeaderOfItsHighestTerm", noLeaderAnswers, noWindow),
+	without("ADOPT_LOG", "replica/RecoveryAdoptsTheLongestLog", keepOwnLog),
+	without("ADOPT_TERM", "replica/RecoveryAdoptsTheHighestTerm", change{"replica/recovery.go", "term = max(term, a.state.term)", ""}),
+	without("NO_VOTE_IN_TERM", "replica/AnAgentDoesNotVoteInTheTermThatItRecovers", change{"replica/recovery.go", "d.vote = term, r.id", "d.vote = term, 0"}),
+	without("FRESH_VOTES", "replica/AVoteFromBeforeTheCampaignDoesNotCount", change{"replica/replica.go", "from.SentAfter < r.election.campaigned", "false"}),
+	without("SYNC_FIRST", "replica/AnEntryIsSignedOnlyOnceItIsOnDisk", ackBeforeSync),
+	without("SIGN_IN_TERM", "replica/AnEntryIsSignedOnlyInItsOwnTerm",
+		change{"replica/certify.go", "if term != r.log.term {", "if false {"}, change{"replica/certify.go", " || entries[0].GetTerm() != r.log.term", ""}),
+	without("DROP_OLD_BOOT", "link/APreviousLifeIsNeverHeardAgain", change{"link/link.go", " || newBoot && p.boot != 0 && h.echo <= p.met", ""}),
+}
+
+func TestEveryRuleOfTheModelsHasATest(t *testing.T) {
+	text, err := os.ReadFile("../models/README.md")
+	require.NoError(t, err)
+	var listed []string
+	for _, row := range regexp.MustCompile("(?m)^\\| `([A-Z_]+)` \\|").FindAllSubmatch(text, -1) {
+		listed = append(listed, string(row[1]))
+	}
+	tested := slices.Clone(assumptions)
+	for _, r := range rules {
+		tested = append(tested, r.name)
+	}
+	require.NotEmpty(t, listed)
+	require.Subset(t, tested, listed)
+}
+
+func TestEachRuleIsMissedByItsTest(t *testing.T) {
+	for _, r := range rules {
+		t.Run(r.name, func(t *testing.T) {
+			planted := overlay(t, r.changes...)
+			slow(t)
+			dir, test := path.Split(r.test)
+			output, _ := goCommand(t, "test", planted, "-vet=off", "-run=^Test"+test+"$", "./internal/protocol/"+dir)
+			require.Contains(t, output, "--- FAIL: Test"+test)
+			require.NotContains(t, output, "panic:", "the test itself must object")
+		})
+	}
+}
