@@ -1,26 +1,25 @@
-// Package hosttest gives tests that deploy on fixed ports addresses of their own.
+// Package hosttest is for tests that use the machine's own network and clock.
 package hosttest
 
 import (
-	"fmt"
-	"math/rand/v2"
-	"net"
+	"os"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/loopback"
 )
 
-// Subnet returns the start of some loopback addresses, such as "127.9.40.", which no other test in
-// any process is given until this one ends. A socket on one of them holds the claim.
+// Subnet returns the start of some loopback addresses, such as "127.9.40.", which nothing else in
+// any process is given until the test ends.
 func Subnet(t testing.TB) string {
 	t.Helper()
-	var err error
-	for range 100 {
-		var claim net.PacketConn
-		subnet := fmt.Sprintf("127.%d.%d.", 2+rand.IntN(60), rand.IntN(256))
-		if claim, err = net.ListenPacket("udp", subnet+"254:6999"); err == nil {
-			t.Cleanup(func() { _ = claim.Close() })
-			return subnet
-		}
-	}
-	t.Fatal("no loopback addresses are free:", err)
-	return ""
+	block, err := loopback.Claim()
+	require.NoError(t, err)
+	t.Cleanup(block.Close)
+	return block.Prefix
 }
+
+// RealClock reports whether the test has the machine to itself, as under scripts/real-clock, and
+// so may judge speed on the real clock.
+func RealClock() bool { return os.Getenv("EPOCHRELAY_REAL_CLOCK") != "" }
