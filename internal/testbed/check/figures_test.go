@@ -47,6 +47,8 @@ func TestTheCheckerDecidesWhoIsAffected(t *testing.T) {
 	assert.InDelta(t, report.Infinite, r.SettleMs.Switching.P99, 0)
 	assert.InDelta(t, 0.1, r.RightGroupShare, 0.001, "right only during the grace")
 	assert.False(t, r.Promises.P4.Held)
+	assert.False(t, r.P4Parts.Settle.Held)
+	assert.True(t, r.P4Parts.Fallback.Held)
 }
 
 func TestOnlyWhatStandsInTheWayBlocks(t *testing.T) {

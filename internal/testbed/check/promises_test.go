@@ -91,6 +91,9 @@ func (c *tale) judge(t *testing.T, s *story) {
 		}
 	}
 	assert.Equal(t, c.breaks == "", r.Broken() == nil)
+	slow := strings.Contains(fmt.Sprint(r.Promises.P4.Examples), "on a healthy network")
+	assert.Equal(t, slow, !r.P4Parts.Settle.Held)
+	assert.Equal(t, c.breaks == "P4" && !slow, !r.P4Parts.Fallback.Held)
 }
 
 func TestTheTableHoldsAtEveryInstant(t *testing.T) {

@@ -21,6 +21,8 @@ const (
 	p6
 	convergence
 	invariants
+	// p4Settle is the 500 ms, and p4 the 5 s. The finding P4 has both.
+	p4Settle
 	promises
 )
 
@@ -67,9 +69,9 @@ func (p *promptness) merge(other *promptness) {
 }
 
 func (p *promptness) judge(in *part) {
-	in.verdicts[p4].Checked += p.count
+	in.verdicts[p4Settle].Checked += p.count
 	if 100*p.late > p.count {
-		p.first.zone.violate(p4, p.firstAt, "on a healthy network, %d of %d relays that needed another group took over %v, %s among them",
+		p.first.zone.violate(p4Settle, p.firstAt, "on a healthy network, %d of %d relays that needed another group took over %v, %s among them",
 			p.late, p.count, settleWithin, p.first)
 	}
 }
@@ -77,9 +79,16 @@ func (p *promptness) judge(in *part) {
 // gather adds up the parts' verdicts.
 func (c *Checker) gather(r *report.Report) {
 	for of, finding := range r.Findings() {
-		total := finding.Verdict
-		for _, p := range c.parts {
-			v := &p.verdicts[of]
+		*finding.Verdict = c.total(promise(of))
+	}
+	r.P4Parts = report.P4Parts{Fallback: r.Promises.P4, Settle: c.total(p4Settle)}
+	r.Promises.P4 = c.total(p4, p4Settle)
+}
+
+func (c *Checker) total(of ...promise) (total report.Verdict) {
+	for _, p := range c.parts {
+		for _, promise := range of {
+			v := &p.verdicts[promise]
 			total.Checked += v.Checked
 			total.Violations += v.Violations
 			total.Undecided += v.Undecided
@@ -88,13 +97,14 @@ func (c *Checker) gather(r *report.Report) {
 				total.Examples = append(total.Examples, example)
 			}
 		}
-		slices.SortStableFunc(total.Examples, func(a, b report.Violation) int { return cmp.Compare(a.AtS, b.AtS) })
-		first := min(keptExamples, len(total.Examples))
-		total.Examples, total.Later, total.Held = total.Examples[:first:first], total.Examples[first:], total.Violations == 0
-		if !c.options.Timelines || len(total.Later) == 0 {
-			total.Later = nil
-		}
 	}
+	slices.SortStableFunc(total.Examples, func(a, b report.Violation) int { return cmp.Compare(a.AtS, b.AtS) })
+	first := min(keptExamples, len(total.Examples))
+	total.Examples, total.Later, total.Held = total.Examples[:first:first], total.Examples[first:], total.Violations == 0
+	if !c.options.Timelines || len(total.Later) == 0 {
+		total.Later = nil
+	}
+	return total
 }
 
 // listUntested names the promises, and the parts of the others, that the run gave no occasion to break.
@@ -105,16 +115,12 @@ func (c *Checker) listUntested(r *report.Report, f *figures) {
 			r.Untested = append(r.Untested, finding.Name)
 		}
 	}
-	prompt := f.promptness.count
-	if c.options.SlowRelays {
-		prompt = 0
-	}
 	part := func(of *report.Verdict, checked int, name string) {
 		if of.Checked > 0 && checked == 0 {
 			r.UntestedParts = append(r.UntestedParts, name)
 		}
 	}
 	part(&r.Promises.P1, f.margins, "P1's margin in a fault")
-	part(&r.Promises.P4, r.Promises.P4.Checked-prompt, "P4's fallback in 5 s")
-	part(&r.Promises.P4, prompt, "P4's 500 ms")
+	part(&r.Promises.P4, r.P4Parts.Fallback.Checked, "P4's fallback in 5 s")
+	part(&r.Promises.P4, r.P4Parts.Settle.Checked, "P4's 500 ms")
 }

@@ -29,6 +29,7 @@ type Report struct {
 	ClockErrorMs float64 `json:"clock_error_ms"`
 
 	Promises    Promises `json:"promises"`
+	P4Parts     P4Parts  `json:"p4_parts,omitzero"`
 	Convergence Verdict  `json:"convergence"`
 	// Invariants is judged in full only in a search.
 	Invariants Verdict `json:"invariants"`
@@ -80,6 +81,12 @@ type Window struct {
 
 // Promises holds a verdict on each promise.
 type Promises struct{ P1, P2, P3, P4, P5, P6 Verdict }
+
+// P4Parts judges apart the two halves of P4. Only the 500 ms needs machines with cores to spare.
+type P4Parts struct {
+	Fallback Verdict `json:"fallback_5s"`
+	Settle   Verdict `json:"settle_500ms"`
+}
 
 // Verdict says whether a promise held.
 type Verdict struct {
