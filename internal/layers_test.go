@@ -19,9 +19,11 @@ const prefix = "github.com/epochrelay/epochrelay/internal/"
 var layers = []string{"files", "physics", "planning", "protocol", "hosting", "testbed", "commands"}
 
 // eachImport visits the imports of every source file that is not a test.
-func eachImport(t *testing.T, visit func(file, imported string)) {
+func eachImport(t *testing.T, visit func(file, imported string)) { eachImportOf(t, false, visit) }
+
+func eachImportOf(t *testing.T, tests bool, visit func(file, imported string)) {
 	require.NoError(t, filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") != tests {
 			return err
 		}
 		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ImportsOnly)
@@ -65,4 +67,11 @@ func TestTheJudgesShareNoCoordinationLogic(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestEveryPropertyTestHasAFixedSeed(t *testing.T) {
+	importers := map[string][]string{}
+	eachImportOf(t, true, func(file, imported string) { importers[imported] = append(importers[imported], file) })
+	require.NotEmpty(t, importers["pgregory.net/rapid"])
+	require.Subset(t, importers[prefix+"files/seedtest"], importers["pgregory.net/rapid"])
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	_ "github.com/epochrelay/epochrelay/internal/files/seedtest"
 )
 
 // puzzle draws a few relays with paths of up to three steps, and some hazards among them.
