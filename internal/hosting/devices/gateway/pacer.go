@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -29,6 +30,7 @@ func (p *pacer) count() { p.next = time.Now().Add(max(-savedUp, time.Until(p.nex
 func (p *pacer) Read(table modbus.Table, address uint16, count int) ([]uint16, error) {
 	select {
 	case <-p.ended:
+		return nil, context.Canceled
 	case <-time.After(time.Until(p.next)):
 	}
 	if p.givesWay != nil && p.givesWay() {
