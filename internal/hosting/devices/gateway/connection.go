@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,19 +35,34 @@ const (
 
 // connection is a TCP connection that ends in a reset, even if the process is killed. After an
 // orderly close the kernel would go on sending a lost write for minutes.
-type connection struct{ *net.TCPConn }
+type connection struct {
+	*net.TCPConn
+	// unsent has the guard of a write until its request has left.
+	unsent *atomic.Pointer[time.Timer]
+}
 
 var errUnacknowledged = errors.New("a write did not reach the device in time")
 
 // write runs one, and resets the connection before a packet that was lost can be sent again.
 func (c connection) write(do func() error) error {
 	cut := make(chan bool, 1)
-	guard := time.AfterFunc(unacknowledgedFor, func() { cut <- c.unacknowledged() && c.Close() == nil })
+	guard := time.AfterFunc(node.Never, func() { cut <- c.unacknowledged() && c.Close() == nil })
+	c.unsent.Store(guard)
 	err := do()
+	c.unsent.Store(nil)
 	if !guard.Stop() && <-cut {
 		return errUnacknowledged
 	}
 	return err
+}
+
+// Write starts the guard. Had it started sooner, a stall could use it up while nothing was on its way.
+func (c connection) Write(b []byte) (int, error) {
+	n, err := c.TCPConn.Write(b)
+	if guard := c.unsent.Swap(nil); guard != nil {
+		guard.Reset(unacknowledgedFor)
+	}
+	return n, err
 }
 
 func (c connection) unacknowledged() bool {
@@ -100,7 +116,7 @@ func (d *dialer) once(ctx context.Context, serve func(connection) error) error {
 	if err != nil {
 		return err
 	}
-	c := connection{conn.(*net.TCPConn)}
+	c := connection{conn.(*net.TCPConn), new(atomic.Pointer[time.Timer])}
 	reset := func() { _ = c.Close() } // the reason for leaving is the one to log
 	defer reset()
 	defer context.AfterFunc(ctx, reset)()

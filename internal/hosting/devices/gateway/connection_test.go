@@ -50,8 +50,9 @@ func lose(t *testing.T, conn *net.TCPConn, losing bool) {
 	require.NoError(t, err)
 }
 
-func exchange(ours connection) error {
+func exchange(ours connection, stall time.Duration) error {
 	return ours.write(func() error {
+		time.Sleep(stall)
 		if _, err := ours.Write([]byte("write")); err != nil {
 			return err
 		}
@@ -61,20 +62,25 @@ func exchange(ours connection) error {
 }
 
 func TestALostWriteIsNeverSentAgain(t *testing.T) {
-	connected(t, func(ours connection, device *net.TCPConn) {
-		lose(t, device, true)
-		require.NoError(t, ours.SetDeadline(time.Now().Add(10*time.Second)))
-		require.ErrorIs(t, exchange(ours), errUnacknowledged)
-		lose(t, device, false)
-		require.NoError(t, device.SetDeadline(time.Now().Add(time.Second)))
-		_, err := device.Read(make([]byte, 1))
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-	})
+	for name, stall := range map[string]time.Duration{"at once": 0, "after a stall": 2 * unacknowledgedFor} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			connected(t, func(ours connection, device *net.TCPConn) {
+				lose(t, device, true)
+				require.NoError(t, ours.SetDeadline(time.Now().Add(10*time.Second)))
+				require.ErrorIs(t, exchange(ours, stall), errUnacknowledged)
+				lose(t, device, false)
+				require.NoError(t, device.SetDeadline(time.Now().Add(time.Second)))
+				_, err := device.Read(make([]byte, 1))
+				require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+			})
+		})
+	}
 }
 
 func TestAWriteThatArrivedMayBeAnsweredSlowly(t *testing.T) {
 	connected(t, func(ours connection, device *net.TCPConn) {
 		time.AfterFunc(3*unacknowledgedFor, func() { _, _ = device.Write([]byte{1}) })
-		require.NoError(t, exchange(ours))
+		require.NoError(t, exchange(ours, 0))
 	})
 }
