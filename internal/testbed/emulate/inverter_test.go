@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
-	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -28,8 +27,8 @@ const top, longRevert = 4, time.Hour
 
 func giving(output int16) plan.Status { return plan.Status{Connected: true, Output: output} }
 
-func newInverter(t testing.TB, quirks ...emulate.Quirk) *emulate.InverterBench {
-	bench, err := emulate.NewInverterBench("127.0.0.1:0", solar.KVA, device.SiteSpec{WriteBound: time.Second}, quiet, quirks...)
+func newInverter(t testing.TB, at string, quirks ...emulate.Quirk) *emulate.InverterBench {
+	bench, err := emulate.NewInverterBench(at, solar.KVA, device.SiteSpec{WriteBound: time.Second}, quiet, quirks...)
 	require.NoError(t, err)
 	t.Cleanup(bench.Close)
 	bench.Offer(giving(900))
@@ -112,13 +111,14 @@ func eachInverter(t *testing.T, test func(t *testing.T, p *plant, disconnects bo
 	for _, quirks := range sets {
 		name := fmt.Sprint(quirks)
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			bench := newInverter(t, quirks...)
-			p := govern(t, bench, bench.Device())
-			p.hears("it is read", func(r device.SiteReading) bool {
-				return r == device.SiteReading{Offered: giving(900), Output: giving(900), Level: top}
+			inVirtualTime(t, func(t *testing.T, at string) {
+				bench := newInverter(t, at, quirks...)
+				p := govern(t, bench, bench.Device())
+				p.hears("it is read", func(r device.SiteReading) bool {
+					return r == device.SiteReading{Offered: giving(900), Output: giving(900), Level: top}
+				})
+				test(t, p, !strings.Contains(name, "700") && !strings.Contains(name, "no-status") && !strings.Contains(name, "no-conn"))
 			})
-			test(t, p, !strings.Contains(name, "700") && !strings.Contains(name, "no-status") && !strings.Contains(name, "no-conn"))
 		})
 	}
 }
@@ -152,15 +152,18 @@ func TestAnInverterThatSleepsIsNotLost(t *testing.T) {
 
 func TestAnOwnersLimitIsNeverOverwritten(t *testing.T) {
 	eachInverter(t, func(t *testing.T, p *plant, _ bool) {
-		for line, limit := range map[string]int{"owner 0.5": 500, "owner 0.3": 300, "owner off": -1} {
+		for _, owner := range []struct {
+			line  string
+			limit int
+		}{{"owner 0.5", 500}, {"owner off", -1}, {"owner 0.3", 300}} {
 			p.sets(2, longRevert, 500)
-			require.NoError(t, p.Knobs().Turn(line))
+			require.NoError(t, p.Knobs().Turn(owner.line))
 			for _, level := range []plan.Level{1, top} {
 				answer := p.write(level, longRevert)
 				require.Equal(t, device.Refused, answer.Outcome)
 				require.True(t, answer.Reading.Local)
 			}
-			require.Equal(t, limit, p.limit())
+			require.Equal(t, owner.limit, p.limit())
 			require.NoError(t, p.Knobs().Turn("owner 1"))
 			p.hears("it is handed back", func(r device.SiteReading) bool { return !r.Local })
 		}
@@ -178,12 +181,14 @@ func TestANewDriverFindsTheLastOnesLimit(t *testing.T) {
 }
 
 func TestAnInverterWithNoTimerIsReadAndNeverLimited(t *testing.T) {
-	bench := newInverter(t, emulate.DeadTimers)
-	p := govern(t, bench, bench.Device())
-	answer := p.write(1, longRevert)
-	require.Equal(t, device.Refused, answer.Outcome)
-	require.Equal(t, giving(900), answer.Reading.Output)
-	require.Equal(t, 1000, p.limit())
+	inVirtualTime(t, func(t *testing.T, at string) {
+		bench := newInverter(t, at, emulate.DeadTimers)
+		p := govern(t, bench, bench.Device())
+		answer := p.write(1, longRevert)
+		require.Equal(t, device.Refused, answer.Outcome)
+		require.Equal(t, giving(900), answer.Reading.Output)
+		require.Equal(t, 1000, p.limit())
+	})
 }
 
 // counter notes when each request passes.
@@ -200,64 +205,67 @@ func (c *counter) Write(b []byte) (int, error) {
 	if b[7] != 3 {
 		c.writes = append(c.writes, len(c.times))
 	}
-	c.times = append(c.times, host.Now())
+	c.times = append(c.times, now())
 	return len(b), nil
 }
 
 func TestAnInverterIsSentFewRequestsByDefault(t *testing.T) {
-	t.Parallel()
-	bench, requests := newInverter(t), new(counter)
-	start := host.Now()
-	p := govern(t, bench, gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, Address: relayed(t, bench.Address(), requests, io.Discard)})
-	p.sets(1, longRevert, 250)
-	p.stop()
-	requests.mutex.Lock()
-	defer requests.mutex.Unlock()
-	require.Greater(t, len(requests.times), 10)
-	require.LessOrEqual(t, float64(len(requests.times)-2), 5*(host.Now()-start).Seconds())
+	inVirtualTime(t, func(t *testing.T, at string) {
+		bench, requests := newInverter(t, at), new(counter)
+		start := now()
+		p := govern(t, bench, gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, Address: relayed(t, at, bench.Address(), requests, io.Discard)})
+		p.sets(1, longRevert, 250)
+		p.stop()
+		requests.mutex.Lock()
+		defer requests.mutex.Unlock()
+		require.Greater(t, len(requests.times), 10)
+		require.LessOrEqual(t, float64(len(requests.times)-2), 5*(now()-start).Seconds())
+	})
 }
 
 func TestAnInverterIsNotPolledWhileItRests(t *testing.T) {
-	t.Parallel()
-	bench, requests := newInverter(t), new(counter)
-	d := bench.Device()
-	d.Address = relayed(t, bench.Address(), requests, io.Discard)
-	p := govern(t, bench, d)
-	count := func() int {
-		requests.mutex.Lock()
-		defer requests.mutex.Unlock()
-		return len(requests.times)
-	}
-	p.sets(1, longRevert, 250)
-	p.driver.Rest(node.Never)
-	before := count()
-	time.Sleep(300 * time.Millisecond)
-	require.LessOrEqual(t, count()-before, 3, "only a reading that had begun")
-	p.sets(2, longRevert, 500)
-	p.Offer(giving(100))
-	p.hears("a command ends the rest", func(r device.SiteReading) bool { return r.Output == giving(100) })
+	inVirtualTime(t, func(t *testing.T, at string) {
+		bench, requests := newInverter(t, at), new(counter)
+		d := bench.Device()
+		d.Address = relayed(t, at, bench.Address(), requests, io.Discard)
+		p := govern(t, bench, d)
+		count := func() int {
+			requests.mutex.Lock()
+			defer requests.mutex.Unlock()
+			return len(requests.times)
+		}
+		p.sets(1, longRevert, 250)
+		p.driver.Rest(node.Never)
+		before := count()
+		time.Sleep(300 * time.Millisecond)
+		require.LessOrEqual(t, count()-before, 3, "only a reading that had begun")
+		p.sets(2, longRevert, 500)
+		p.Offer(giving(100))
+		p.hears("a command ends the rest", func(r device.SiteReading) bool { return r.Output == giving(100) })
+	})
 }
 
 // An owner whose limit comes between the two would lose it.
 func TestAWriteFollowsTheReadOfTheControlsAtOnce(t *testing.T) {
-	t.Parallel()
-	bench, requests := newInverter(t, emulate.SingleWrites), new(counter)
-	d := gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, RequestsPerS: 2, Address: relayed(t, bench.Address(), requests, io.Discard)}
-	p := govern(t, bench, d)
-	p.sets(1, longRevert, 250)
-	p.stop()
-	requests.mutex.Lock()
-	defer requests.mutex.Unlock()
-	require.NotEmpty(t, requests.writes)
-	for _, i := range requests.writes {
-		require.Less(t, requests.times[i]-requests.times[i-1], 400*time.Millisecond, "a write waited its turn")
-	}
+	inVirtualTime(t, func(t *testing.T, at string) {
+		bench, requests := newInverter(t, at, emulate.SingleWrites), new(counter)
+		d := gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, RequestsPerS: 2, Address: relayed(t, at, bench.Address(), requests, io.Discard)}
+		p := govern(t, bench, d)
+		p.sets(1, longRevert, 250)
+		p.stop()
+		requests.mutex.Lock()
+		defer requests.mutex.Unlock()
+		require.NotEmpty(t, requests.writes)
+		for _, i := range requests.writes {
+			require.Less(t, requests.times[i]-requests.times[i-1], 400*time.Millisecond, "a write waited its turn")
+		}
+	})
 }
 
 // relayed returns an address that leads to another, with a copy of what goes each way.
-func relayed(t *testing.T, address string, there, back io.Writer) string {
-	port, err := emulate.Listen("127.0.0.1:0", func(near io.ReadWriter) error {
-		far, err := net.Dial("tcp", address)
+func relayed(t *testing.T, at, address string, there, back io.Writer) string {
+	port, err := emulate.Listen(at, func(near io.ReadWriter) error {
+		far, err := emulate.Dial(t.Context(), "tcp", address)
 		if err != nil {
 			return err
 		}
@@ -271,7 +279,7 @@ func relayed(t *testing.T, address string, there, back io.Writer) string {
 }
 
 func TestKnobsRefuseBadLines(t *testing.T) {
-	knobs := newInverter(t).Knobs()
+	knobs := newInverter(t, emulate.InMemory).Knobs()
 	for line, want := range map[string]string{
 		"": "drop, owner, refuse, slow, sun", "wind 1": "give one of", "sun NaN": "from 0 to 1", "slow 3": "missing unit", "refuse yes": "on or off", "drop -1s": "not negative",
 	} {
@@ -283,10 +291,10 @@ func FuzzModbusServers(f *testing.F) {
 	f.Add([]byte{3, 0x9c, 0x40, 0, 2})
 	f.Add([]byte{5, 0, 0, 0xff, 0})
 	f.Add([]byte{16, 0x9d, 0x0d, 0, 1, 2, 0, 100})
-	relay, err := newBench(f, time.Hour).Serve(gateway.Modbus, "127.0.0.1:0", "")
+	relay, err := newBench(f, time.Hour).Serve(gateway.Modbus, ownPort(f), "")
 	require.NoError(f, err)
 	var conns []net.Conn
-	for _, address := range []string{relay.Address(), newInverter(f).Address()} {
+	for _, address := range []string{relay.Address(), newInverter(f, ownPort(f)).Address()} {
 		conn, err := net.Dial("tcp", address)
 		require.NoError(f, err)
 		conns = append(conns, conn)
@@ -321,26 +329,27 @@ func (g *gate) Write(b []byte) (int, error) {
 }
 
 func TestAPollThatWasOnItsWayClearsNoWrite(t *testing.T) {
-	t.Parallel()
-	bench, answers := newInverter(t), &gate{held: make(chan struct{}), release: make(chan struct{})}
-	d := bench.Device()
-	d.Address = relayed(t, bench.Address(), io.Discard, answers)
-	p := govern(t, bench, d)
-	p.sets(2, longRevert, 500)
-	for later := range 2 { // each of a reading's two requests in turn
-		answers.shut.Store(true)
-		<-answers.held
-		for range later {
-			answers.shut.Store(true)
-			answers.release <- struct{}{}
-			<-answers.held
-		}
-		require.NoError(t, p.Knobs().Turn("owner 0.3"))
-		p.driver.Do(device.SiteCommand{Write: true, Level: top, Revert: longRevert})
-		answers.release <- struct{}{}
-		require.Equal(t, device.Refused, (<-p.answers).Outcome)
-		require.Equal(t, 300, p.limit())
-		require.NoError(t, p.Knobs().Turn("owner 1"))
+	inVirtualTime(t, func(t *testing.T, at string) {
+		bench, answers := newInverter(t, at), &gate{held: make(chan struct{}), release: make(chan struct{})}
+		d := bench.Device()
+		d.Address = relayed(t, at, bench.Address(), io.Discard, answers)
+		p := govern(t, bench, d)
 		p.sets(2, longRevert, 500)
-	}
+		for later := range 2 { // each of a reading's two requests in turn
+			answers.shut.Store(true)
+			<-answers.held
+			for range later {
+				answers.shut.Store(true)
+				answers.release <- struct{}{}
+				<-answers.held
+			}
+			require.NoError(t, p.Knobs().Turn("owner 0.3"))
+			p.driver.Do(device.SiteCommand{Write: true, Level: top, Revert: longRevert})
+			answers.release <- struct{}{}
+			require.Equal(t, device.Refused, (<-p.answers).Outcome)
+			require.Equal(t, 300, p.limit())
+			require.NoError(t, p.Knobs().Turn("owner 1"))
+			p.sets(2, longRevert, 500)
+		}
+	})
 }

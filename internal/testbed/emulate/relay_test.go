@@ -6,12 +6,13 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
-	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -23,8 +24,25 @@ const patience = 20 * time.Second
 
 var quiet = slog.New(slog.DiscardHandler)
 
+// now is virtual within a bubble, which host.Now is not.
+func now() node.Time { return time.Since(time.Unix(0, 0)) }
+
 // direct calls a node from its driver's own goroutine.
-var direct = gateway.Host{Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: quiet}
+var direct = gateway.Host{Now: now, Post: func(input func(node.Time)) { input(now()) }, Log: quiet, Dial: emulate.Dial}
+
+// ownPort is an address for a socket that no other test's gateway is still dialling.
+func ownPort(t testing.TB) string { return hosttest.Subnet(t) + "1:0" }
+
+// inVirtualTime gives a test an address for its ports, on a clock that stands still while anything
+// works. On a quiet machine the same test runs on sockets and the real clock.
+func inVirtualTime(t *testing.T, test func(t *testing.T, at string)) {
+	t.Parallel()
+	if hosttest.RealClock() {
+		test(t, ownPort(t))
+		return
+	}
+	synctest.Test(t, func(t *testing.T) { test(t, emulate.InMemory) })
+}
 
 func newBench(t testing.TB, heartbeat time.Duration) *emulate.Bench {
 	bench := emulate.NewBench(model.RelaySpec{
@@ -145,17 +163,18 @@ func eachWiring(t *testing.T, heartbeat time.Duration, test func(*testing.T, *wi
 	t.Parallel()
 	for name, wiring := range wirings {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			bench := newBench(t, heartbeat)
-			front, err := bench.Serve(wiring.protocol, "127.0.0.1:0", map[gateway.Protocol]string{gateway.MMS: "sesame"}[wiring.protocol])
-			require.NoError(t, err)
-			d := front.Device()
-			wiring.adapt(&d)
-			d.TimeoutMS = 2000
-			require.NoError(t, d.CheckRelay(&plan.Relay{}))
-			w := drive(t, bench, d)
-			w.hears(device.Reading{Group: 4})
-			test(t, w)
+			inVirtualTime(t, func(t *testing.T, at string) {
+				bench := newBench(t, heartbeat)
+				front, err := bench.Serve(wiring.protocol, at, map[gateway.Protocol]string{gateway.MMS: "sesame"}[wiring.protocol])
+				require.NoError(t, err)
+				d := front.Device()
+				wiring.adapt(&d)
+				d.TimeoutMS = 2000
+				require.NoError(t, d.CheckRelay(&plan.Relay{}))
+				w := drive(t, bench, d)
+				w.hears(device.Reading{Group: 4})
+				test(t, w)
+			})
 		})
 	}
 }
@@ -197,7 +216,7 @@ func TestPulsesKeepAGroupUntilTheyStop(t *testing.T) {
 
 func TestAWriteIsNotSentAfterItsTime(t *testing.T) {
 	eachWiring(t, time.Hour, func(t *testing.T, w *wired) {
-		require.Equal(t, device.Refused, w.give(device.Command{Op: device.Select, Group: 1, By: host.Now() - 1}).Outcome)
+		require.Equal(t, device.Refused, w.give(device.Command{Op: device.Select, Group: 1, By: now() - 1}).Outcome)
 		time.Sleep(10 * model.WriteTime)
 		require.Equal(t, plan.Group(4), w.Group())
 	})
@@ -228,19 +247,23 @@ func TestReportsGoOnAfterARestart(t *testing.T) {
 }
 
 func TestAWrongPasswordReachesNothing(t *testing.T) {
-	bench := newBench(t, time.Hour)
-	front, err := bench.Serve(gateway.MMS, "127.0.0.1:0", "sesame")
-	require.NoError(t, err)
-	d := front.Device()
-	d.Password = "barley"
-	require.Equal(t, device.Answer{Outcome: device.Refused}, drive(t, bench, d).do(device.Select, 1))
+	inVirtualTime(t, func(t *testing.T, at string) {
+		bench := newBench(t, time.Hour)
+		front, err := bench.Serve(gateway.MMS, at, "sesame")
+		require.NoError(t, err)
+		d := front.Device()
+		d.Password = "barley"
+		require.Equal(t, device.Answer{Outcome: device.Refused}, drive(t, bench, d).do(device.Select, 1))
+	})
 }
 
 func TestAProfileWithNoPulseRefusesThem(t *testing.T) {
-	bench := newBench(t, time.Hour)
-	front, err := bench.Serve(gateway.Modbus, "127.0.0.1:0", "")
-	require.NoError(t, err)
-	d := front.Device()
-	d.Pulse, d.Local, d.Watchdog, d.TimeoutMS = "", "!discrete:1", "holding:1", 5000
-	require.Equal(t, device.Answer{Outcome: device.Refused, Reading: &device.Reading{Group: 4, Local: true}}, drive(t, bench, d).do(device.Pulse, 0))
+	inVirtualTime(t, func(t *testing.T, at string) {
+		bench := newBench(t, time.Hour)
+		front, err := bench.Serve(gateway.Modbus, at, "")
+		require.NoError(t, err)
+		d := front.Device()
+		d.Pulse, d.Local, d.Watchdog, d.TimeoutMS = "", "!discrete:1", "holding:1", 5000
+		require.Equal(t, device.Answer{Outcome: device.Refused, Reading: &device.Reading{Group: 4, Local: true}}, drive(t, bench, d).do(device.Pulse, 0))
+	})
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// Host is what a driver needs from the loop that runs its node. All three are used from the
+// Host is what a driver needs from the loop that runs its node. All are used from the
 // driver's own goroutine.
 type Host struct {
 	// Now reads the node's clock.
@@ -22,6 +22,8 @@ type Host struct {
 	// Post gives the node an input and then steps it, and does not wait for that.
 	Post func(input func(now node.Time))
 	Log  *slog.Logger
+	// Dial, if set, connects to the device in place of TCP.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 const (
@@ -36,7 +38,7 @@ const (
 // connection is a TCP connection that ends in a reset, even if the process is killed. After an
 // orderly close the kernel would go on sending a lost write for minutes.
 type connection struct {
-	*net.TCPConn
+	net.Conn
 	// unsent has the guard of a write until its request has left.
 	unsent *atomic.Pointer[time.Timer]
 }
@@ -58,7 +60,7 @@ func (c connection) write(do func() error) error {
 
 // Write starts the guard. Had it started sooner, a stall could use it up while nothing was on its way.
 func (c connection) Write(b []byte) (int, error) {
-	n, err := c.TCPConn.Write(b)
+	n, err := c.Conn.Write(b)
 	if guard := c.unsent.Swap(nil); guard != nil {
 		guard.Reset(unacknowledgedFor)
 	}
@@ -66,8 +68,12 @@ func (c connection) Write(b []byte) (int, error) {
 }
 
 func (c connection) unacknowledged() bool {
+	tcp, isTCP := c.Conn.(*net.TCPConn)
+	if !isTCP {
+		return false
+	}
 	queued := 0
-	raw, err := c.SyscallConn()
+	raw, err := tcp.SyscallConn()
 	if err == nil {
 		_ = raw.Control(func(fd uintptr) { queued, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }) // fails only once it is closed
 	}
@@ -77,6 +83,7 @@ func (c connection) unacknowledged() bool {
 // dialer keeps a device connected, and logs when it is not.
 type dialer struct {
 	device Device
+	dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	log    *slog.Logger
 	// working is set from an exchange that worked until one fails.
 	working    bool
@@ -86,7 +93,10 @@ type dialer struct {
 }
 
 func newDialer(host Host, d Device) dialer {
-	return dialer{device: d, log: host.Log.With("device", d.Address)}
+	if host.Dial == nil {
+		host.Dial = (&net.Dialer{Timeout: d.timeout()}).DialContext
+	}
+	return dialer{device: d, dial: host.Dial, log: host.Log.With("device", d.Address)}
 }
 
 // repeat serves one connection after another until the context ends. It calls lost after each
@@ -112,16 +122,18 @@ func (d *dialer) repeat(ctx context.Context, serve func(connection) error, lost 
 }
 
 func (d *dialer) once(ctx context.Context, serve func(connection) error) error {
-	conn, err := (&net.Dialer{Timeout: d.device.timeout()}).DialContext(ctx, "tcp", d.device.Address)
+	conn, err := d.dial(ctx, "tcp", d.device.Address)
 	if err != nil {
 		return err
 	}
-	c := connection{conn.(*net.TCPConn), new(atomic.Pointer[time.Timer])}
+	c := connection{conn, new(atomic.Pointer[time.Timer])}
 	reset := func() { _ = c.Close() } // the reason for leaving is the one to log
 	defer reset()
 	defer context.AfterFunc(ctx, reset)()
-	if err := c.SetLinger(0); err != nil {
-		return err
+	if tcp, isTCP := conn.(*net.TCPConn); isTCP {
+		if err := tcp.SetLinger(0); err != nil {
+			return err
+		}
 	}
 	return serve(c)
 }
