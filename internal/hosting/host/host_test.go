@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -65,8 +66,8 @@ func pair(t *testing.T, loop *Loop, ip string, machine node.Machine, failures Fa
 }
 
 func TestWaitingDatagramsShareAStep(t *testing.T) {
-	for _, ip := range []string{"127.0.0.1", "::1"} {
-		t.Run(ip, func(t *testing.T) {
+	for name, ip := range map[string]string{"IPv4": hosttest.Subnet(t) + "1", "IPv6": "::1"} {
+		t.Run(name, func(t *testing.T) {
 			loop, machine := newLoop(t), &probe{next: node.Never}
 			from, _ := pair(t, loop, ip, machine, nil)
 			from.Send(peer, make([]byte, node.MaxDatagram+1))
@@ -103,7 +104,7 @@ func TestTimersKeepOrderAndAreNeverEarly(t *testing.T) {
 
 func TestBusyNodeStarvesNoOne(t *testing.T) {
 	loop, busy := newLoop(t), &probe{next: 0}
-	_, to := pair(t, loop, "127.0.0.1", busy, nil)
+	_, to := pair(t, loop, hosttest.Subnet(t)+"1", busy, nil)
 	loop.At(Now()+time.Millisecond, func() { go to.Post(func(node.Time) { loop.Stop(nil) }) })
 	require.NoError(t, loop.Run())
 	require.Greater(t, busy.steps, 1)
@@ -111,7 +112,7 @@ func TestBusyNodeStarvesNoOne(t *testing.T) {
 
 func TestSuspendedNodeTakesItsInputsOnResume(t *testing.T) {
 	loop, machine := newLoop(t), &probe{next: 0}
-	from, to := pair(t, loop, "127.0.0.1", machine, nil)
+	from, to := pair(t, loop, hosttest.Subnet(t)+"1", machine, nil)
 	to.Suspend()
 	from.Send(peer, []byte("queued"))
 	to.Deliver([]byte("delayed"))
@@ -148,7 +149,7 @@ func (fastAndDeaf) Receiving(datagram []byte, _ time.Duration) []byte {
 func TestFaultsRuleClockAndNetwork(t *testing.T) {
 	loop := newLoop(t)
 	machine := &probe{next: 2*Now() + 10*time.Millisecond}
-	from, to := pair(t, loop, "127.0.0.1", machine, fastAndDeaf{})
+	from, to := pair(t, loop, hosttest.Subnet(t)+"1", machine, fastAndDeaf{})
 	from.Send(peer, []byte("lost"))
 	from.Send(peer, []byte("kept"))
 	machine.onStep = func() {

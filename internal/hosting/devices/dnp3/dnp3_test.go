@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
 var group = Point{Counter, 0}
@@ -43,7 +45,7 @@ func newStation() *station {
 
 // connect returns one end of a connection whose other is served.
 func connect(t testing.TB, serve func(io.ReadWriter) error) net.Conn {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", hosttest.Subnet(t)+"1:0")
 	require.NoError(t, err)
 	near, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)

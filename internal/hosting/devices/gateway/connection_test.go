@@ -12,11 +12,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
 // connected calls use with both ends of a driver's connection, and returns the device's once ours has ended.
 func connected(t *testing.T, use func(ours connection, device *net.TCPConn)) *net.TCPConn {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", hosttest.Subnet(t)+"1:0")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, listener.Close()) }()
 	var device net.Conn
