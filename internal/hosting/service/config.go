@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -53,6 +54,8 @@ type Config struct {
 
 	// Dir is the folder that the configuration was read from.
 	Dir string `json:"-"`
+	// World is where the node runs. Only a test sets it.
+	World host.World `json:"-"`
 }
 
 // Peer is a node that this one talks to.

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
@@ -42,7 +43,7 @@ func NewRunner(c *Config, log *slog.Logger) (*Runner, error) {
 
 // NewRunnerFor is NewRunner for work of another kind.
 func NewRunnerFor(c *Config, log *slog.Logger, build func(*Node, *slog.Logger) (Work, error)) (*Runner, error) {
-	process, err := NewProcess()
+	process, err := newProcess(host.OrLinux(c.World))
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,10 @@ package emulate
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
+	"net"
 	"strconv"
 	"sync"
 	"time"
@@ -111,7 +113,16 @@ func (b *served[M]) report() {
 
 // Serve adds a port. An MMS client must give the password, unless that is empty.
 func (b *served[M]) Serve(protocol gateway.Protocol, address, password string) (*RelayFront, error) {
-	front, err := serveRelay(protocol, address, password, func(use func(panel)) { b.Access(func(m M) { use(b.panel(m)) }) })
+	return b.serve(protocol, password, at(address))
+}
+
+// ServeOn is Serve on a listener of the caller's, with no password.
+func (b *served[M]) ServeOn(protocol gateway.Protocol, listener net.Listener) (*RelayFront, error) {
+	return b.serve(protocol, "", func(serve func(io.ReadWriter) error) (*Port, error) { return portOn(listener, serve), nil })
+}
+
+func (b *served[M]) serve(protocol gateway.Protocol, password string, open opener) (*RelayFront, error) {
+	front, err := serveRelay(protocol, password, func(use func(panel)) { b.Access(func(m M) { use(b.panel(m)) }) }, open)
 	if err == nil {
 		b.Access(func(M) { b.fronts = append(b.fronts, front) })
 	}

@@ -48,17 +48,24 @@ type RelayFront struct {
 
 // ServeRelay serves a relay until Close. It does not call access itself.
 func ServeRelay(protocol gateway.Protocol, address string, access Access) (*RelayFront, error) {
-	return serveRelay(protocol, address, "", access.panel)
+	return serveRelay(protocol, "", access.panel, at(address))
 }
 
-func serveRelay(protocol gateway.Protocol, address, password string, access func(func(panel))) (_ *RelayFront, err error) {
+// opener opens a port for a protocol.
+type opener func(serve func(io.ReadWriter) error) (*Port, error)
+
+func at(address string) opener {
+	return func(serve func(io.ReadWriter) error) (*Port, error) { return Listen(address, serve) }
+}
+
+func serveRelay(protocol gateway.Protocol, password string, access func(func(panel)), open opener) (_ *RelayFront, err error) {
 	f := &RelayFront{protocol: protocol, access: access, password: password, clients: map[*client]struct{}{}}
 	f.restarted.Store(true)
 	speak := map[gateway.Protocol]func(*client) error{gateway.MMS: (*client).serveMMS, gateway.Modbus: (*client).serveModbus, gateway.DNP3: (*client).serveDNP3}[protocol]
 	if speak == nil {
 		return nil, fmt.Errorf("a relay does not speak %q", protocol)
 	}
-	f.Port, err = Listen(address, func(stream io.ReadWriter) error { return f.serve(stream, speak) })
+	f.Port, err = open(func(stream io.ReadWriter) error { return f.serve(stream, speak) })
 	return f, err
 }
 

@@ -94,7 +94,7 @@ type SwitchFront struct{ *RelayFront }
 
 // ServeSwitch is ServeRelay for switchgear with the model's own write bound.
 func ServeSwitch(protocol gateway.Protocol, address string, access func(func(*model.Switch))) (SwitchFront, error) {
-	front, err := serveRelay(protocol, address, "", func(use func(panel)) { access(func(s *model.Switch) { use(switchPanel{Switch: s}) }) })
+	front, err := serveRelay(protocol, "", func(use func(panel)) { access(func(s *model.Switch) { use(switchPanel{Switch: s}) }) }, at(address))
 	return SwitchFront{front}, err
 }
 
