@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestStoredSample(t *testing.T) {
@@ -20,6 +21,19 @@ func TestStoredSample(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "state", string(blob))
 	require.EqualValues(t, 7, number)
+}
+
+func TestCloseUnlocksThoughAChildSharesTheDescriptor(t *testing.T) {
+	dir := t.TempDir()
+	store, _, err := Open(dir)
+	require.NoError(t, err)
+	shared, err := unix.Dup(int(store.folder.Fd()))
+	require.NoError(t, err)
+	defer func() { _ = unix.Close(shared) }()
+	require.NoError(t, store.Close())
+	store, _, err = Open(dir)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
 }
 
 func TestTornOrCorruptSlotGivesTheOther(t *testing.T) {
