@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // patience is generous, since these waits are for outcomes and not for speed.
@@ -17,10 +18,13 @@ const patience = 30 * time.Second
 type Tab struct {
 	t        testing.TB
 	commands io.Writer
-	replies  *os.File
 	decoder  *json.Decoder
 	session  string
 	sent     int
+	// loaded names the last document that has loaded.
+	loaded   string
+	pace     pace
+	deadline time.Time
 }
 
 // spaced turns the zero that ends each message into a space.
@@ -43,22 +47,41 @@ func NewTab(t testing.TB) *Tab {
 	require.NoError(t, err)
 	replies, theirOut, err := os.Pipe()
 	require.NoError(t, err)
+	// Its children keep this open, so that the test can outlast them all.
+	alive, theirAlive, err := os.Pipe()
+	require.NoError(t, err)
 	// The browser closes by itself when its pipe does, and takes its children with it.
 	cmd.ExtraFiles, cmd.Cancel, cmd.WaitDelay = []*os.File{theirIn, theirOut}, commands.Close, patience
-	cmd.Stderr = io.Discard // so that Wait outlasts every child
+	cmd.Stdout = theirAlive
 	require.NoError(t, cmd.Start())
-	_, _ = theirIn.Close(), theirOut.Close()
-	t.Cleanup(func() { _, _ = cmd.Wait(), replies.Close() })
+	_, _, _ = theirIn.Close(), theirOut.Close(), theirAlive.Close()
+	tab := &Tab{t: t, commands: commands}
+	tab.decoder = json.NewDecoder(spaced{polled{replies, tab.idle}})
+	t.Cleanup(func() {
+		tab.deadline = time.Now().Add(2 * patience)
+		_, _ = io.Copy(io.Discard, polled{alive, tab.idle})
+		_, _, _ = cmd.Wait(), replies.Close(), alive.Close()
+	})
 
-	tab := &Tab{t: t, commands: commands, replies: replies, decoder: json.NewDecoder(spaced{replies})}
 	target := tab.call("Target.createTarget", map[string]any{"url": "about:blank"}).TargetID
 	tab.session = tab.call("Target.attachToTarget", map[string]any{"targetId": target, "flatten": true}).SessionID
 	tab.call("Runtime.enable", nil)
+	tab.call("Page.enable", nil)
+	tab.call("Page.setLifecycleEventsEnabled", map[string]any{"enabled": true})
 	return tab
+}
+
+func (tab *Tab) idle(fd int) error {
+	if time.Now().After(tab.deadline) {
+		return os.ErrDeadlineExceeded
+	}
+	tab.pace.glanceAt(unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+	return nil
 }
 
 type result struct {
 	TargetID, SessionID string
+	LoaderID, Name      string
 	Result              struct{ Value any }
 	ExceptionDetails    any
 }
@@ -75,7 +98,7 @@ func (tab *Tab) call(method string, params any) result {
 	require.NoError(tab.t, err)
 	_, err = tab.commands.Write(append(text, 0))
 	require.NoError(tab.t, err)
-	require.NoError(tab.t, tab.replies.SetReadDeadline(time.Now().Add(2*patience)))
+	tab.deadline = time.Now().Add(2 * patience)
 	for {
 		var reply struct {
 			ID             int
@@ -84,6 +107,9 @@ func (tab *Tab) call(method string, params any) result {
 		}
 		require.NoError(tab.t, tab.decoder.Decode(&reply))
 		require.Nil(tab.t, reply.Params.ExceptionDetails, "the page's script failed")
+		if reply.Params.Name == "load" {
+			tab.loaded = reply.Params.LoaderID
+		}
 		if reply.ID == tab.sent {
 			require.Nil(tab.t, reply.Error, method)
 			return reply.Result
@@ -91,13 +117,20 @@ func (tab *Tab) call(method string, params any) result {
 	}
 }
 
-// Open goes to an address.
-func (tab *Tab) Open(address string) { tab.call("Page.navigate", map[string]any{"url": address}) }
+// Open goes to an address, and waits for its document, so that nothing is asked of the one before.
+func (tab *Tab) Open(address string) {
+	tab.t.Helper()
+	loader := tab.call("Page.navigate", map[string]any{"url": address}).LoaderID
+	tab.Until(address+" to load", func() bool {
+		tab.call("Page.enable", nil) // to hear its events
+		return loader == "" || loader == tab.loaded
+	})
+}
 
 // Eval returns the value of a JavaScript expression, or of its promise.
 func (tab *Tab) Eval(expression string) any {
 	tab.t.Helper()
-	r := tab.call("Runtime.evaluate", map[string]any{"expression": expression, "returnByValue": true, "awaitPromise": true})
+	r := tab.call("Runtime.evaluate", map[string]any{"expression": tab.pace.tell() + expression, "returnByValue": true, "awaitPromise": true})
 	require.Nil(tab.t, r.ExceptionDetails, expression)
 	return r.Result.Value
 }
@@ -105,9 +138,15 @@ func (tab *Tab) Eval(expression string) any {
 // Await waits until an expression is true.
 func (tab *Tab) Await(expression string) {
 	tab.t.Helper()
-	for start := time.Now(); tab.Eval("Boolean("+expression+")") != true; time.Sleep(5 * time.Millisecond) {
+	tab.Until(expression, func() bool { return tab.Eval("Boolean("+expression+")") == true })
+}
+
+// Until waits for something that the browser does.
+func (tab *Tab) Until(what string, done func() bool) {
+	tab.t.Helper()
+	for start := time.Now(); !done(); tab.pace.glanceAt() {
 		if time.Since(start) > patience {
-			require.Fail(tab.t, "never true: "+expression, tab.Eval("document.body.innerText"))
+			require.Fail(tab.t, "never true: "+what, tab.Eval("document.body.innerText"))
 		}
 	}
 }

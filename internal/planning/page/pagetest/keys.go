@@ -34,6 +34,17 @@ func (tab *Tab) Reach(element string) {
 	}
 }
 
+// Choose reaches an element and presses Enter on it. The key is held back if a redraw has moved the focus meanwhile.
+func (tab *Tab) Choose(element string) {
+	tab.t.Helper()
+	tab.Until("Enter on "+element, func() bool {
+		tab.Reach(element)
+		tab.Eval(`addEventListener('keydown', e => (window.chosen = document.activeElement === (` + element + `)) || e.preventDefault(), { once: true, capture: true })`)
+		tab.Press("Enter")
+		return tab.Eval("window.chosen") == true
+	})
+}
+
 // SaveDownloads has the browser put what it downloads into a folder.
 func (tab *Tab) SaveDownloads(dir string) {
 	tab.t.Helper()

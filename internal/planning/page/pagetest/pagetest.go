@@ -9,11 +9,16 @@ import (
 	"testing"
 )
 
+// Installed reports whether there is a browser.
+func Installed() bool {
+	_, err := exec.LookPath("chromium")
+	return err == nil
+}
+
 // command returns Chromium, kept off the network. It skips the test if there is none.
 func command(t testing.TB, more ...string) *exec.Cmd {
 	t.Helper()
-	browser, err := exec.LookPath("chromium")
-	if err != nil {
+	if !Installed() {
 		t.Skip("chromium is not installed")
 	}
 	args := []string{
@@ -23,7 +28,7 @@ func command(t testing.TB, more ...string) *exec.Cmd {
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // It will not start as root otherwise.
 	}
-	return exec.CommandContext(t.Context(), browser, append(args, more...)...)
+	return exec.CommandContext(t.Context(), "chromium", append(args, more...)...)
 }
 
 // Render returns the document at a path once its script has run, with the choices given after
