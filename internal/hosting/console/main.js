@@ -26,7 +26,8 @@ async function poll() {
       request(['rollout']).catch(failure => failure instanceof Refusal ? { rollout: failure } : Promise.reject(failure))]);
     if (turn === now.polls) Object.assign(now, { utility, watch, events, rollout, failure: undefined, heardAt: Math.max(started, performance.now() - lookMs / 2) });
   } catch (failure) {
-    if (turn === now.polls) Object.assign(now, { failure });
+    if (turn !== now.polls) return; // it may have had an older token
+    now.failure = /** @type {Error} */(failure);
     if (failure instanceof Refusal && failure.code === 'unauthenticated') sessionStorage.removeItem('token');
   }
   if (turn !== now.polls) return; // the choice has changed, and another poll has taken over
