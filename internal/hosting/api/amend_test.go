@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +19,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -38,6 +37,7 @@ type amender struct {
 	*cluster
 	inv          *inventory.Inventory
 	dir, scratch string
+	tab          *pagetest.Tab
 	// refusals has what the command said whenever a step was given too early.
 	refusals string
 }
@@ -72,31 +72,18 @@ func (a *amender) ctl(command string) string {
 	return said.String()
 }
 
-// inConsole is a subtest, so that only it is skipped where there is no browser.
-func (a *amender) inConsole(name string, use func(*pagetest.Tab)) {
-	a.t.(*testing.T).Run(name, func(t *testing.T) {
-		tab := pagetest.NewTab(t)
-		a.operate(tab)
-		use(tab)
-	})
-}
-
-// watchStarving keeps the last time that a goroutine with nothing to do waited 100 ms for a core.
-// There are several, since the system holds back one thread at a time.
-func watchStarving(t *testing.T) *atomic.Pointer[time.Time] {
-	starved := new(atomic.Pointer[time.Time])
-	starved.Store(new(time.Time))
-	for range 8 {
-		go func() {
-			for t.Context().Err() == nil {
-				slept := time.Now()
-				if time.Sleep(5*time.Millisecond + rand.N(10*time.Millisecond)); time.Since(slept) > 115*time.Millisecond {
-					starved.Store(new(time.Now()))
-				}
-			}
-		}()
+// inConsole does nothing where there is no browser, so that the rest of the test still runs.
+func (a *amender) inConsole(use func(*pagetest.Tab)) {
+	if !pagetest.Installed() {
+		a.t.Log("chromium is not installed, so the console is not checked")
+		return
 	}
-	return starved
+	if a.tab == nil {
+		a.tab = pagetest.NewTab(a.t)
+	}
+	a.operate(a.tab)
+	use(a.tab)
+	a.tab.Open("about:blank")
 }
 
 func (a *amender) open() *deploy.Deployment {
@@ -119,7 +106,7 @@ func (a *amender) load(id node.ID, next *plan.Plan) {
 	a.relays[id] = emulate.NewBench(emulate.SpecFor(relay.SpecOf(zone, id.Index())), slog.New(slog.DiscardHandler))
 	a.t.Cleanup(a.relays[id].Close)
 	i := slices.IndexFunc(a.inv.Devices, func(d inventory.Device) bool { return d.Node == id.String() || d.Node == zone.Relays[id.Index()].Name })
-	_, err := a.relays[id].Serve("modbus", a.inv.Devices[i].Address, "")
+	_, err := a.relays[id].ServeOn("modbus", listen(a.t, a.world, a.inv.Devices[i].Address))
 	require.NoError(a.t, err)
 }
 
@@ -163,137 +150,134 @@ func (a *amender) showsRelays(zone string) (names []string) {
 
 // A site and a relay come, each in the middle of the grid's list, and then others go.
 func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
-	// It runs alone, since other clusters in this process would starve the far zone.
-	whole, _ := planned("testdata/substations.toml")()
-	comes, joins, goes, leaves := whole.Sites[1].Name, "F1.R3", whole.Sites[2].Name, "F1.R2"
-	a := &amender{scratch: t.TempDir()}
-	a.cluster = deployedOn(t, func() (*grid.Grid, *plan.Plan) {
-		g := without(whole, comes, joins)
-		p, err := planner.Plan(g, planner.Options{})
-		require.NoError(t, err)
-		return g, p
-	}, func(_ *plan.Plan, used *inventory.Inventory) { a.inv = used }).run()
-	a.dir = filepath.Dir(filepath.Dir(a.folder))
-	const far = "/v1/zones/F5"
-	// farStays waits until the far zone shows its fastest groups. Since the last call its relays must have done nothing,
-	// unless this process was kept from a core, which costs leases with no amendment too.
-	starved, farActs, farPlan, looked := watchStarving(t), int64(-1), a.plan.Digest, time.Now()
-	farStays := func(when deploy.Action) {
-		var zone control.Zone
-		a.await("the far zone's leases", func() bool {
-			zone = decoded[control.Zone](a.cluster, "GET", far+longWait, "")
-			return zone.State == control.Live && zone.Adapted > 0 && slices.Equal(shownGroups(zone), assignedIn(a.plan.Zones[4]))
-		})
-		require.Equal(t, farPlan, zone.Certificate.Plan)
-		acts := a.acts[4].Load()
-		if farActs >= 0 && acts != farActs {
-			require.True(t, starved.Load().After(looked.Add(-time.Second)), "a far relay moved by %s", when)
-			t.Logf("a far relay moved by %s, while this process was starved", when)
+	inBubble(t, func(t *testing.T, w host.World) {
+		whole, _ := planned("testdata/substations.toml")()
+		comes, joins, goes, leaves := whole.Sites[1].Name, "F1.R3", whole.Sites[2].Name, "F1.R2"
+		a := &amender{scratch: t.TempDir()}
+		a.cluster = deployedOn(t, w, func() (*grid.Grid, *plan.Plan) {
+			g := without(whole, comes, joins)
+			p, err := planner.Plan(g, planner.Options{})
+			require.NoError(t, err)
+			return g, p
+		}, func(_ *plan.Plan, used *inventory.Inventory) { a.inv = used }).run()
+		a.dir = filepath.Dir(filepath.Dir(a.folder))
+		const far = "/v1/zones/F5"
+		// farStays waits until the far zone shows its fastest groups. Since the last call its relays must have done nothing.
+		farActs, farPlan := int64(-1), a.plan.Digest
+		farStays := func(when deploy.Action) {
+			var zone control.Zone
+			a.await("the far zone's leases", func() bool {
+				zone = decoded[control.Zone](a.cluster, "GET", far+longWait, "")
+				return zone.State == control.Live && zone.Adapted > 0 && slices.Equal(shownGroups(zone), assignedIn(a.plan.Zones[4]))
+			})
+			require.Equal(t, farPlan, zone.Certificate.Plan)
+			acts := a.acts[4].Load()
+			require.True(t, farActs < 0 || acts == farActs, "a far relay moved by %s", when)
+			farActs = acts
 		}
-		farActs, looked = acts, time.Now()
-	}
-	farStays("")
-	a.must("PUT", "/v1/relays/F1.R4/hold?by=Ada", "")
-	a.must("PUT", "/v1/sites/"+goes+"/hold?by=Bo", "")
-	then := time.Now()
+		farStays("")
+		a.must("PUT", "/v1/relays/F1.R4/hold?by=Ada", "")
+		a.must("PUT", "/v1/sites/"+goes+"/hold?by=Bo", "")
+		then := time.Now()
 
-	farFiles := func() (text string) {
-		for _, id := range append(slices.Clone(a.nodes[node.Agent(4, 0)].Config.Peers), a.nodes[node.Agent(4, 1)].Config.Peers[0]) {
-			if content, err := os.ReadFile(a.files[id.ID]); id.ID != operator {
-				require.NoError(t, err)
-				text += string(content)
+		farFiles := func() (text string) {
+			for _, id := range append(slices.Clone(a.nodes[node.Agent(4, 0)].Config.Peers), a.nodes[node.Agent(4, 1)].Config.Peers[0]) {
+				if content, err := os.ReadFile(a.files[id.ID]); id.ID != operator {
+					require.NoError(t, err)
+					text += string(content)
+				}
 			}
+			return text
 		}
-		return text
-	}
-	filesBefore := farFiles()
+		filesBefore := farFiles()
 
-	a.write(whole)
-	require.Contains(t, a.give(2, ""), "relay F1.R3 (r0.4) has no [[device]]")
-	a.inv.Devices = append(a.inv.Devices, inventory.Device{Node: joins, Profile: a.inv.Devices[0].Profile, Address: hosttest.Subnet(t) + "1:6502"})
-	a.inv.Machines[0].Host += "0"
-	a.write(whole)
-	require.Contains(t, a.give(2, ""), "which is in none of the zones concerned")
-	a.inv.Machines[0].Host = strings.TrimSuffix(a.inv.Machines[0].Host, "0")
-	a.write(whole)
-	said := a.give(0, "")
-	t.Log(said)
-	for _, text := range []string{"Left running: ", comes + "\tis new", joins + "\tis new", "\thas new settings"} {
-		require.Contains(t, said, text)
-	}
-	require.NotContains(t, said, "F5")
-	require.Contains(t, a.ctl("rollout"), `"what": "has new settings"`)
-	a.inConsole("planned", func(tab *pagetest.Tab) {
-		tab.Await(shows("A new plan is ready to roll out") + " && " + shows(comes+"is new") + " && " + shows("has new settings"))
-	})
-	a.finish(func(action deploy.Action) {
-		farStays(action)
-		switch action {
-		case deploy.StopAgents:
-			progress := decoded[api.Progress](a.cluster, "GET", "/v1/rollout", "").Rollout
-			require.Equal(t, string(action), progress.Steps[progress.Taken-1])
-			require.NotContains(t, progress.Zones, "F5")
-			require.Contains(t, a.ctl("next-step"), "an agent of F2 still runs")
-			a.inConsole("stopping", func(tab *pagetest.Tab) {
-				tab.Await(shows("Stop these agents, and no others") + " && " + shows("F2 (a1.2)"))
-				press(tab, "Check the next step")
-				tab.Await(shows("an agent of F2 still runs"))
-			})
-		case deploy.ChangeSites:
-			a.inConsole("failing", func(tab *pagetest.Tab) {
-				tab.Await(shows(joins + " (r0.4)"))
-				a.stops[operator]()
-				press(tab, "Check the next step")
-				tab.Await(shows("NOT CHECKED"))
-				a.start(operator)
-				a.operate(tab)
-				press(tab, "Check the next step")
-				tab.Await(shows("the gateway of " + joins + " (r0.4) does not run on the new plan"))
-			})
-		default:
+		a.write(whole)
+		require.Contains(t, a.give(2, ""), "relay F1.R3 (r0.4) has no [[device]]")
+		a.inv.Devices = append(a.inv.Devices, inventory.Device{Node: joins, Profile: a.inv.Devices[0].Profile, Address: hosttest.Subnet(t) + "1:6502"})
+		a.inv.Machines[0].Host += "0"
+		a.write(whole)
+		require.Contains(t, a.give(2, ""), "which is in none of the zones concerned")
+		a.inv.Machines[0].Host = strings.TrimSuffix(a.inv.Machines[0].Host, "0")
+		a.write(whole)
+		said := a.give(0, "")
+		t.Log(said)
+		for _, text := range []string{"Left running: ", comes + "\tis new", joins + "\tis new", "\thas new settings"} {
+			require.Contains(t, said, text)
 		}
+		require.NotContains(t, said, "F5")
+		require.Contains(t, a.ctl("rollout"), `"what": "has new settings"`)
+		a.inConsole(func(tab *pagetest.Tab) {
+			tab.Await(shows("A new plan is ready to roll out") + " && " + shows(comes+"is new") + " && " + shows("has new settings"))
+		})
+		a.finish(func(action deploy.Action) {
+			farStays(action)
+			switch action {
+			case deploy.StopAgents:
+				progress := decoded[api.Progress](a.cluster, "GET", "/v1/rollout", "").Rollout
+				require.Equal(t, string(action), progress.Steps[progress.Taken-1])
+				require.NotContains(t, progress.Zones, "F5")
+				require.Contains(t, a.ctl("next-step"), "an agent of F2 still runs")
+				a.inConsole(func(tab *pagetest.Tab) {
+					tab.Await(shows("Stop these agents, and no others") + " && " + shows("F2 (a1.2)"))
+					press(tab, "Check the next step")
+					tab.Await(shows("an agent of F2 still runs"))
+				})
+			case deploy.ChangeSites:
+				a.inConsole(func(tab *pagetest.Tab) {
+					tab.Await(shows(joins + " (r0.4)"))
+					a.stops[operator]()
+					press(tab, "Check the next step")
+					tab.Await(shows("NOT CHECKED"))
+					a.start(operator)
+					a.operate(tab)
+					press(tab, "Check the next step")
+					tab.Await(shows("the gateway of " + joins + " (r0.4) does not run on the new plan"))
+				})
+			default:
+			}
+		})
+		require.Equal(t, control.NotFound, a.call("GET", "/v1/rollout/next", "").code)
+		require.Nil(t, decoded[api.Progress](a.cluster, "GET", "/v1/rollout", "").Rollout)
+		a.await("the new relay", func() bool { return slices.Contains(a.showsRelays(a.zone), joins) })
+		a.must("PUT", "/v1/sites/"+comes+"/permit"+longWait, full)
+		a.must("DELETE", "/v1/transfers/F1-to-F2"+longWait, "")
+		a.must("PUT", "/v1/transfers/F2-to-F1"+longWait, "")
+		a.must("DELETE", "/v1/transfers/F2-to-F1"+longWait, "")
+
+		a.inv.Devices = slices.DeleteFunc(a.inv.Devices, func(d inventory.Device) bool { return d.Node == "r0.1" })
+		a.write(without(whole, goes, leaves))
+		a.must("PUT", "/v1/sites/"+goes+"/status"+longWait, full)
+		said = a.give(0, "1\n")
+		require.Contains(t, said, goes+" is connected: disconnect it")
+		require.Contains(t, said, "holds "+goes+": release it")
+		a.inConsole(func(tab *pagetest.Tab) {
+			press(tab, "Check the next step")
+			tab.Await(shows(goes+" is connected: disconnect it") + " && " + shows("holds "+goes+": release it") + " && " + shows(leaves+"goes"))
+		})
+		require.Equal(t, "Bo", decoded[control.Zone](a.cluster, "GET", a.zone, "").HoldList[1].By)
+		a.must("DELETE", "/v1/sites/"+goes+"/hold?by=Bo", "")
+		a.must("PUT", "/v1/sites/"+goes+"/status"+longWait, `{"connected": false}`)
+		a.await("step 1 to be ready", func() bool { return decoded[api.NextStep](a.cluster, "GET", "/v1/rollout/next", "").Ready })
+		a.finish(farStays)
+		for _, cause := range []string{"an agent of F2 still runs", "still runs, so step", "the API still has the old plan", "the node of " + goes, "the gateway of " + leaves} {
+			require.Contains(t, a.refusals, cause)
+		}
+		want := []string{whole.Relays[0].Name, "F1.R4", "F1.R5", joins}
+		a.await("the relays that are left", func() bool { return slices.Equal(want, a.showsRelays(a.zone)) })
+		require.Equal(t, control.NotFound, a.call("GET", "/v1/sites/"+goes, "").code)
+		require.NoFileExists(t, filepath.Join(a.dir, "keys", "r0.1.key"))
+		a.must("GET", a.zone+"/faults", "")
+
+		// A hold and the record still mean the relay that they meant, though its place in the grid has moved twice.
+		holds := decoded[control.Zone](a.cluster, "GET", a.zone, "").HoldList
+		require.Len(t, holds, 1)
+		require.Equal(t, "F1.R4", holds[0].Relay)
+		require.True(t, decoded[record.Stay](a.cluster, "GET", "/v1/relays/F1.R4/record?at="+url.QueryEscape(then.Format(time.RFC3339Nano)), "").Held)
+
+		var deployed bytes.Buffer
+		require.Zero(t, commands.Main([]string{"deploy", filepath.Join(a.scratch, plan.FileName), "--out", a.dir,
+			"--grid", filepath.Join(a.scratch, "grid.toml"), "--inventory", filepath.Join(a.scratch, "inventory.toml")}, &deployed, &deployed), "%s", &deployed)
+		require.Equal(t, filesBefore, farFiles())
+		farStays("the end")
 	})
-	require.Equal(t, control.NotFound, a.call("GET", "/v1/rollout/next", "").code)
-	require.Nil(t, decoded[api.Progress](a.cluster, "GET", "/v1/rollout", "").Rollout)
-	a.await("the new relay", func() bool { return slices.Contains(a.showsRelays(a.zone), joins) })
-	a.must("PUT", "/v1/sites/"+comes+"/permit"+longWait, full)
-	a.must("DELETE", "/v1/transfers/F1-to-F2"+longWait, "")
-	a.must("PUT", "/v1/transfers/F2-to-F1"+longWait, "")
-	a.must("DELETE", "/v1/transfers/F2-to-F1"+longWait, "")
-
-	a.inv.Devices = slices.DeleteFunc(a.inv.Devices, func(d inventory.Device) bool { return d.Node == "r0.1" })
-	a.write(without(whole, goes, leaves))
-	a.must("PUT", "/v1/sites/"+goes+"/status"+longWait, full)
-	said = a.give(0, "1\n")
-	require.Contains(t, said, goes+" is connected: disconnect it")
-	require.Contains(t, said, "holds "+goes+": release it")
-	a.inConsole("waiting", func(tab *pagetest.Tab) {
-		press(tab, "Check the next step")
-		tab.Await(shows(goes+" is connected: disconnect it") + " && " + shows("holds "+goes+": release it") + " && " + shows(leaves+"goes"))
-	})
-	require.Equal(t, "Bo", decoded[control.Zone](a.cluster, "GET", a.zone, "").HoldList[1].By)
-	a.must("DELETE", "/v1/sites/"+goes+"/hold?by=Bo", "")
-	a.must("PUT", "/v1/sites/"+goes+"/status"+longWait, `{"connected": false}`)
-	a.await("step 1 to be ready", func() bool { return decoded[api.NextStep](a.cluster, "GET", "/v1/rollout/next", "").Ready })
-	a.finish(farStays)
-	for _, cause := range []string{"an agent of F2 still runs", "still runs, so step", "the API still has the old plan", "the node of " + goes, "the gateway of " + leaves} {
-		require.Contains(t, a.refusals, cause)
-	}
-	want := []string{whole.Relays[0].Name, "F1.R4", "F1.R5", joins}
-	a.await("the relays that are left", func() bool { return slices.Equal(want, a.showsRelays(a.zone)) })
-	require.Equal(t, control.NotFound, a.call("GET", "/v1/sites/"+goes, "").code)
-	require.NoFileExists(t, filepath.Join(a.dir, "keys", "r0.1.key"))
-	a.must("GET", a.zone+"/faults", "")
-
-	// A hold and the record still mean the relay that they meant, though its place in the grid has moved twice.
-	holds := decoded[control.Zone](a.cluster, "GET", a.zone, "").HoldList
-	require.Len(t, holds, 1)
-	require.Equal(t, "F1.R4", holds[0].Relay)
-	require.True(t, decoded[record.Stay](a.cluster, "GET", "/v1/relays/F1.R4/record?at="+url.QueryEscape(then.Format(time.RFC3339Nano)), "").Held)
-
-	var deployed bytes.Buffer
-	require.Zero(t, commands.Main([]string{"deploy", filepath.Join(a.scratch, plan.FileName), "--out", a.dir,
-		"--grid", filepath.Join(a.scratch, "grid.toml"), "--inventory", filepath.Join(a.scratch, "inventory.toml")}, &deployed, &deployed), "%s", &deployed)
-	require.Equal(t, filesBefore, farFiles())
-	farStays("the end")
 }

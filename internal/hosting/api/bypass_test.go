@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -23,79 +24,81 @@ func (c *cluster) refusal(method, path string) string {
 }
 
 func TestAStalledChangeGoesOnWithoutABypassedRelayWhichIsSetBeforeItReturns(t *testing.T) {
-	t.Parallel()
-	c := runningModes(t)
-	id, name := c.firstMover()
-	path := "/v1/relays/" + url.PathEscape(name) + "/bypass"
-	zone := func() control.Zone { return decoded[control.Zone](c, "GET", c.zone+longWait, "") }
-	require.Contains(t, c.refusal("PUT", path), "is not changing mode")
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		id, name := c.firstMover()
+		path := "/v1/relays/" + url.PathEscape(name) + "/bypass"
+		zone := func() control.Zone { return decoded[control.Zone](c, "GET", c.zone+longWait, "") }
+		require.Contains(t, c.refusal("PUT", path), "is not changing mode")
 
-	c.stops[id]()
-	require.Equal(t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=1s", fastTrip).code)
-	c.await("the offer", func() bool {
-		return slices.ContainsFunc(zone().Change.WaitsFor, func(w control.Wait) bool { return w.Name == name && w.MayBypass })
+		c.stops[id]()
+		require.Equal(t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=1s", fastTrip).code)
+		c.await("the offer", func() bool {
+			return slices.ContainsFunc(zone().Change.WaitsFor, func(w control.Wait) bool { return w.Name == name && w.MayBypass })
+		})
+		require.Contains(t, c.refusal("PUT", c.relay+"/bypass"), "does not prove this change without", "the head")
+		require.True(t, decoded[control.Bypassing](c, "PUT", path+longWait, "").Out)
+		require.Contains(t, c.refusal("PUT", c.relay+"/bypass"), "is out already")
+
+		c.stops[c.leader()]()
+		require.Contains(t, decoded[control.Ordering](c, "PUT", c.zone+"/mode"+longWait, fastTrip).Zones[0].Why, name)
+		want := c.inMode(plan.FastTrip)
+		want[id.Index()] = c.defaults()[id.Index()]
+		c.awaitGroups(want)
+		require.Equal(t, name, zone().Bypassed)
+		require.True(t, c.alarmed(name+" is declared out"))
+		require.Contains(t, string(c.must("GET", "/metrics", "")), "epochrelay_relays_bypassed")
+
+		require.Contains(t, c.refusal("DELETE", path+"?wait=2s"), "keep "+name+" bypassed, and ask again: it is silent")
+		c.start(id)
+		require.False(t, decoded[control.Bypassing](c, "DELETE", path+longWait, "").Out)
+		require.Equal(t, c.inMode(plan.FastTrip), c.groups())
+		require.Empty(t, zone().Bypassed)
 	})
-	require.Contains(t, c.refusal("PUT", c.relay+"/bypass"), "does not prove this change without", "the head")
-	require.True(t, decoded[control.Bypassing](c, "PUT", path+longWait, "").Out)
-	require.Contains(t, c.refusal("PUT", c.relay+"/bypass"), "is out already")
-
-	c.stops[c.leader()]()
-	require.Contains(t, decoded[control.Ordering](c, "PUT", c.zone+"/mode"+longWait, fastTrip).Zones[0].Why, name)
-	want := c.inMode(plan.FastTrip)
-	want[id.Index()] = c.defaults()[id.Index()]
-	c.awaitGroups(want)
-	require.Equal(t, name, zone().Bypassed)
-	require.True(t, c.alarmed(name+" is declared out"))
-	require.Contains(t, string(c.must("GET", "/metrics", "")), "epochrelay_relays_bypassed")
-
-	require.Contains(t, c.refusal("DELETE", path+"?wait=2s"), "keep "+name+" bypassed, and ask again: it is silent")
-	c.start(id)
-	require.False(t, decoded[control.Bypassing](c, "DELETE", path+longWait, "").Out)
-	require.Equal(t, c.inMode(plan.FastTrip), c.groups())
-	require.Empty(t, zone().Bypassed)
 }
 
 func TestABypassOutlivesItsLog(t *testing.T) {
 	t.Parallel()
 	for _, knows := range []string{"a node", "the API", "a disk", "the operator"} {
 		t.Run(knows, func(t *testing.T) {
-			t.Parallel()
-			c := runningModes(t)
-			id, name := c.firstMover()
-			path := "/v1/relays/" + url.PathEscape(name) + "/bypass"
-			zone := func() control.Zone { return decoded[control.Zone](c, "GET", c.zone+longWait, "") }
-			c.stops[id]()
-			require.Equal(t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=1s", fastTrip).code)
-			c.await("the change", func() bool { return zone().Change != nil })
-			c.must("PUT", path+longWait, "")
-			c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
-
-			var forget []node.ID
-			for r := range c.plan.Zones[0].Relays {
-				if knows != "a node" && r != id.Index() {
-					forget = append(forget, node.Relay(0, r))
-				}
-			}
-			if knows != "the API" {
-				forget = append(forget, operator)
-			}
-			var kept node.ID
-			if knows == "a disk" {
-				kept = c.leader()
-			}
-			c.loseLog(kept, forget...)
-			if knows == "the operator" {
-				require.Equal(t, control.BypassRefused, c.call("PUT", "/v1/begin", fmt.Sprintf(`{"zones": ["F2"], "bypassed": [%q]}`, name)).code)
-				c.must("PUT", "/v1/begin"+longWait, fmt.Sprintf(`{"all": true, "mode": "fast-trip", "bypassed": [%q]}`, name))
-			} else {
-				c.must("PUT", "/v1/begin"+longWait, `{"all": true, "mode": "fast-trip"}`)
-				c.await("the question", func() bool { return c.alarmed(name + ", which was bypassed before the log was lost") })
-				require.Nil(t, zone().Mode)
+			inBubble(t, func(t *testing.T, w host.World) {
+				c := runningModes(t, w)
+				id, name := c.firstMover()
+				path := "/v1/relays/" + url.PathEscape(name) + "/bypass"
+				zone := func() control.Zone { return decoded[control.Zone](c, "GET", c.zone+longWait, "") }
+				c.stops[id]()
+				require.Equal(t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=1s", fastTrip).code)
+				c.await("the change", func() bool { return zone().Change != nil })
 				c.must("PUT", path+longWait, "")
-			}
-			c.await("the mode", func() bool { mode := zone().Mode; return mode != nil && *mode == plan.FastTrip })
-			require.Equal(t, name, zone().Bypassed)
-			require.Contains(t, c.refusal("DELETE", path+"?already=true"), "keep it bypassed, and reinstate it")
+				c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
+
+				var forget []node.ID
+				for r := range c.plan.Zones[0].Relays {
+					if knows != "a node" && r != id.Index() {
+						forget = append(forget, node.Relay(0, r))
+					}
+				}
+				if knows != "the API" {
+					forget = append(forget, operator)
+				}
+				var kept node.ID
+				if knows == "a disk" {
+					kept = c.leader()
+				}
+				c.loseLog(kept, forget...)
+				if knows == "the operator" {
+					require.Equal(t, control.BypassRefused, c.call("PUT", "/v1/begin", fmt.Sprintf(`{"zones": ["F2"], "bypassed": [%q]}`, name)).code)
+					c.must("PUT", "/v1/begin"+longWait, fmt.Sprintf(`{"all": true, "mode": "fast-trip", "bypassed": [%q]}`, name))
+				} else {
+					c.must("PUT", "/v1/begin"+longWait, `{"all": true, "mode": "fast-trip"}`)
+					c.await("the question", func() bool { return c.alarmed(name + ", which was bypassed before the log was lost") })
+					require.Nil(t, zone().Mode)
+					c.must("PUT", path+longWait, "")
+				}
+				c.await("the mode", func() bool { mode := zone().Mode; return mode != nil && *mode == plan.FastTrip })
+				require.Equal(t, name, zone().Bypassed)
+				require.Contains(t, c.refusal("DELETE", path+"?already=true"), "keep it bypassed, and reinstate it")
+			})
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
@@ -18,42 +19,45 @@ func (c *cluster) alarmed(text string) bool {
 }
 
 func TestAMachineThatAnIslandMustShedIsNamedAndWatched(t *testing.T) {
-	t.Parallel()
-	c := deployedOn(t, planned("testdata/machine.toml"), nil).run()
-	s := decoded[control.Standing](c, "PUT", "/v1/islands/"+c.plan.Zones[0].Modes[0].Name+longWait, "")
-	require.Equal(t, []string{c.plan.Sites[0].Name}, s.Sheds)
-	require.False(t, c.alarmed("is connected in an island"))
-	c.must("PUT", c.site+"/status"+longWait, full)
-	c.await("the alarm", func() bool { return c.alarmed(s.Sheds[0] + " is connected in an island") })
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployedOn(t, w, planned("testdata/machine.toml"), nil).run()
+		s := decoded[control.Standing](c, "PUT", "/v1/islands/"+c.plan.Zones[0].Modes[0].Name+longWait, "")
+		require.Equal(t, []string{c.plan.Sites[0].Name}, s.Sheds)
+		require.False(t, c.alarmed("is connected in an island"))
+		c.must("PUT", c.site+"/status"+longWait, full)
+		c.await("the alarm", func() bool { return c.alarmed(s.Sheds[0] + " is connected in an island") })
+	})
 }
 
 func TestAnIslandThatReturnsByItselfIsExposedUntilItsRelaysAreBack(t *testing.T) {
-	t.Parallel()
-	c := runningModes(t)
-	name := c.switchOf(plan.Island)
-	require.False(t, decoded[control.Standing](c, "PUT", "/v1/islands/"+name+longWait, "").Live)
-	thaw := c.freeze(c.moverOf(name))
-	require.Equal(t, "home", decoded[control.Standing](c, "DELETE", "/v1/islands/"+name+"?already=true&wait=30s", "").Position)
-	c.await("the exposure", func() bool { return c.alarmed(name + " is closed without its settings") })
-	thaw()
-	c.awaitGroups(c.fastest())
-	c.await("its end", func() bool { return decoded[control.Zone](c, "GET", c.zone, "").Exposed == 0 })
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		name := c.switchOf(plan.Island)
+		require.False(t, decoded[control.Standing](c, "PUT", "/v1/islands/"+name+longWait, "").Live)
+		thaw := c.freeze(c.moverOf(name))
+		require.Equal(t, "home", decoded[control.Standing](c, "DELETE", "/v1/islands/"+name+"?already=true&wait=30s", "").Position)
+		c.await("the exposure", func() bool { return c.alarmed(name + " is closed without its settings") })
+		thaw()
+		c.awaitGroups(c.fastest())
+		c.await("its end", func() bool { return decoded[control.Zone](c, "GET", c.zone, "").Exposed == 0 })
+	})
 }
 
 func TestALiveIslandMayCloseItsBoundaryWithNoLeader(t *testing.T) {
-	t.Parallel()
-	c := deployedOn(t, planned("testdata/machine.toml"), nil).run()
-	path := "/v1/islands/" + c.plan.Zones[0].Modes[0].Name
-	s := decoded[control.Standing](c, "PUT", path+longWait, "")
-	require.True(t, s.Live)
-	for _, id := range c.agents() {
-		c.stops[id]()
-	}
-	require.Equal(t, control.NotSaved, c.call("DELETE", path+"?wait=200ms", "").code)
-	require.Equal(t, "home", decoded[control.Standing](c, "GET", path, "").Position)
-	require.Equal(t, c.inMode(s.Name), c.groups())
-	for _, id := range c.agents() {
-		c.start(id)
-	}
-	c.awaitGroups(c.fastest())
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployedOn(t, w, planned("testdata/machine.toml"), nil).run()
+		path := "/v1/islands/" + c.plan.Zones[0].Modes[0].Name
+		s := decoded[control.Standing](c, "PUT", path+longWait, "")
+		require.True(t, s.Live)
+		for _, id := range c.agents() {
+			c.stops[id]()
+		}
+		require.Equal(t, control.NotSaved, c.call("DELETE", path+"?wait=200ms", "").code)
+		require.Equal(t, "home", decoded[control.Standing](c, "GET", path, "").Position)
+		require.Equal(t, c.inMode(s.Name), c.groups())
+		for _, id := range c.agents() {
+			c.start(id)
+		}
+		c.awaitGroups(c.fastest())
+	})
 }

@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -25,7 +27,15 @@ var recordedEvery = flag.Duration("record.every", 5*time.Minute, "how often a re
 
 // One agent has led for 90 days, and the others have copies. The second relay moves again and again, and the others never.
 func TestAHundredClientsQueryNinetyDaysAtOnce(t *testing.T) {
-	c := deployed(t, nil)
+	if hosttest.RealClock() { // in a bubble a search takes no time
+		queryNinetyDays(t, host.Linux{})
+	} else {
+		inBubble(t, queryNinetyDays)
+	}
+}
+
+func queryNinetyDays(t *testing.T, w host.World) {
+	c := deployed(t, w, nil)
 	first, every := time.Now().UTC().Truncate(24*time.Hour).AddDate(0, 0, -90), *recordedEvery
 	groupAt := func(r int, at time.Time) int { return 1 + one(r == 1)*int(at.Sub(first)/every%3) }
 	folders := []string{"a0.0/record", "a0.1/record/copies/a0.0", "a0.2/record/copies/a0.0"}
@@ -66,8 +76,9 @@ func TestAHundredClientsQueryNinetyDaysAtOnce(t *testing.T) {
 	took := make([]time.Duration, 100)
 	for i := range took {
 		clients.Go(func() {
+			draw := rand.New(rand.NewPCG(1, uint64(i)))
 			for range 3 {
-				r, at, start := rand.IntN(5), first.Add(rand.N(90*24*time.Hour)), time.Now()
+				r, at, start := draw.IntN(5), first.Add(time.Duration(draw.Int64N(int64(90*24*time.Hour)))), time.Now()
 				stay := decoded[record.Stay](c, "GET", fmt.Sprint("/v1/relays/", url.PathEscape(c.plan.Zones[0].Relays[r].Name), "/record?wait=30s&at=", at.Format(time.RFC3339Nano)), "")
 				assert.Equal(t, []any{groupAt(r, at), "", true}, []any{int(stay.Group), stay.Doubt, stay.Certificate != nil}, "relay %d at %v", r, at)
 				took[i] = max(took[i], time.Since(start))

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
@@ -17,7 +18,7 @@ import (
 
 // BenchmarkRequests times a site's requests to the five-machine example.
 func BenchmarkRequests(b *testing.B) {
-	c := running(b)
+	c := running(b, host.Linux{})
 	off := func(int) {
 		c.must("PUT", c.site+"/status", `{"connected": false}`)
 		c.awaitGroups(c.fastest())
@@ -33,7 +34,7 @@ func BenchmarkInverterRises(b *testing.B) {
 		inverter, err := emulate.NewInverterBench("127.0.0.1:0", 1000, device.SiteSpec{Obey: obey, WriteBound: time.Second}, slog.New(slog.DiscardHandler))
 		require.NoError(b, err)
 		b.Cleanup(inverter.Close)
-		c := deployed(b, func(_ *plan.Plan, inv *inventory.Inventory) {
+		c := deployed(b, host.Linux{}, func(_ *plan.Plan, inv *inventory.Inventory) {
 			inv.Profiles["inverter"] = gateway.Device{Protocol: gateway.SunSpec, SwitchMS: int(obey.Milliseconds()), RequestsPerS: rate}
 			inv.Devices = append(inv.Devices, inventory.Device{Node: "s0", Profile: "inverter", Address: inverter.Address()})
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/ready"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -23,96 +24,97 @@ import (
 
 // The new plan only refuses a transfer, so the relays need no loading, and the route is the test's own.
 func TestEachStepOfARolloutIsRefusedUntilTheLastIsDone(t *testing.T) {
-	t.Parallel()
-	var inv *inventory.Inventory
-	c := deployedOn(t, withModes, func(_ *plan.Plan, used *inventory.Inventory) { inv = used }).run()
-	g, _ := withModes()
-	dir, tie := filepath.Dir(filepath.Dir(c.folder)), c.switchOf(plan.Restoration)
-	next, index := new(*c.plan), slices.IndexFunc(c.plan.Sites, func(s plan.Site) bool { return s.Name == tie })
-	changeSite(t, next, index, func(s *plan.Site) { s.Refused = "no settings cover it" })
-	route := planner.Route{Waves: make([][]planner.Place, 2)}
-	for id := range c.relays {
-		route.Waves[min(1, id.Index())] = append(route.Waves[min(1, id.Index())], planner.Place{Zone: id.Zone(), Relay: id.Index()})
-	}
-	steps := deploy.Steps(c.plan, next, route, nil)
-	layout, err := deploy.Lay(next, inv)
-	require.NoError(t, err)
-	d, err := deploy.Open(dir)
-	require.NoError(t, err)
-	require.NoError(t, d.Begin(layout, g, next, steps))
-
-	step := func(number, status int, cause string, more ...string) {
-		t.Helper()
-		before, _ := os.ReadFile(filepath.Join(dir, "deployment.json"))
-		var said bytes.Buffer
-		args := append([]string{"rollout", "step", dir, strconv.Itoa(number), "--api", c.url}, more...)
-		require.Equal(t, status, commands.Main(args, &said, &said), "%s", &said)
-		require.Contains(t, said.String(), cause)
-		after, _ := os.ReadFile(filepath.Join(dir, "deployment.json"))
-		require.Equal(t, status != 0, bytes.Equal(before, after))
-	}
-	take := func(number int) { step(number, 0, fmt.Sprintf("Step %d.", number), "--wait", "30s") }
-	stop := func(ids ...node.ID) {
-		for _, id := range ids {
-			c.stops[id]()
+	inBubble(t, func(t *testing.T, w host.World) {
+		var inv *inventory.Inventory
+		c := deployedOn(t, w, withModes, func(_ *plan.Plan, used *inventory.Inventory) { inv = used }).run()
+		g, _ := withModes()
+		dir, tie := filepath.Dir(filepath.Dir(c.folder)), c.switchOf(plan.Restoration)
+		next, index := new(*c.plan), slices.IndexFunc(c.plan.Sites, func(s plan.Site) bool { return s.Name == tie })
+		changeSite(t, next, index, func(s *plan.Site) { s.Refused = "no settings cover it" })
+		route := planner.Route{Waves: make([][]planner.Place, 2)}
+		for id := range c.relays {
+			route.Waves[min(1, id.Index())] = append(route.Waves[min(1, id.Index())], planner.Place{Zone: id.Zone(), Relay: id.Index()})
 		}
-	}
-	start := func(ids ...node.ID) {
-		for _, id := range ids {
-			c.stops[id]()
-			c.start(id)
+		steps := deploy.Steps(c.plan, next, route, nil)
+		layout, err := deploy.Lay(next, inv)
+		require.NoError(t, err)
+		d, err := deploy.Open(dir)
+		require.NoError(t, err)
+		require.NoError(t, d.Begin(layout, g, next, steps))
+
+		step := func(number, status int, cause string, more ...string) {
+			t.Helper()
+			before, _ := os.ReadFile(filepath.Join(dir, "deployment.json"))
+			var said bytes.Buffer
+			args := append([]string{"rollout", "step", dir, strconv.Itoa(number), "--api", c.url}, more...)
+			require.Equal(t, status, commands.Main(args, &said, &said), "%s", &said)
+			require.Contains(t, said.String(), cause)
+			after, _ := os.ReadFile(filepath.Join(dir, "deployment.json"))
+			require.Equal(t, status != 0, bytes.Equal(before, after))
 		}
-	}
-	head := node.Relay(0, 0)
+		take := func(number int) { step(number, 0, fmt.Sprintf("Step %d.", number), "--wait", "30s") }
+		stop := func(ids ...node.ID) {
+			for _, id := range ids {
+				c.stops[id]()
+			}
+		}
+		start := func(ids ...node.ID) {
+			for _, id := range ids {
+				c.stops[id]()
+				c.start(id)
+			}
+		}
+		head := node.Relay(0, 0)
 
-	c.must("PUT", "/v1/zones/F2/mode"+longWait, fastTrip)
-	step(1, 2, "F2 is in fast-trip, and a rollout starts in normal")
-	c.must("PUT", "/v1/zones/F2/mode"+longWait, normal)
-	take(1)
-	step(2, 2, "the node of "+tie+" ("+node.Site(index).String()+") still has the old plan")
-	start(node.Site(index))
-	take(2)
+		c.must("PUT", "/v1/zones/F2/mode"+longWait, fastTrip)
+		step(1, 2, "F2 is in fast-trip, and a rollout starts in normal")
+		c.must("PUT", "/v1/zones/F2/mode"+longWait, normal)
+		take(1)
+		step(2, 2, "the node of "+tie+" ("+node.Site(index).String()+") still has the old plan")
+		start(node.Site(index))
+		take(2)
 
-	step(3, 2, "an agent of F2 still runs")
-	stop(steps[1].Nodes...)
-	c.await("silence", func() bool { return decoded[control.Zone](c, "GET", "/v1/zones/F2", "").State == control.Unheard })
-	wrong := fmt.Sprint("panel ", c.defaults()[0]+1)
-	c.turn(head, wrong)
-	step(3, 2, "and not on its default")
-	require.GreaterOrEqual(t, decoded[control.Zone](c, "GET", c.zone, "").AgeS, ready.Quiet.Seconds(), "it waited")
-	putBack := func() {
-		c.turn(head, fmt.Sprint("panel ", c.defaults()[0]))
-		c.turn(head, "local off")
-	}
-	putBack()
-	take(3)
-	step(4, 2, "(r1.0) still runs, so step 3 is not done")
-	stop(steps[2].Nodes...)
-	take(4)
-	step(5, 2, "(r1.1) still runs, so step 4 is not done")
-	stop(steps[3].Nodes...)
-	take(5)
+		step(3, 2, "an agent of F2 still runs")
+		stop(steps[1].Nodes...)
+		c.await("silence", func() bool { return decoded[control.Zone](c, "GET", "/v1/zones/F2", "").State == control.Unheard })
+		wrong := fmt.Sprint("panel ", c.defaults()[0]+1)
+		c.turn(head, wrong)
+		step(3, 2, "and not on its default")
+		require.GreaterOrEqual(t, decoded[control.Zone](c, "GET", c.zone, "").AgeS, ready.Quiet.Seconds(), "it waited")
+		putBack := func() {
+			c.turn(head, fmt.Sprint("panel ", c.defaults()[0]))
+			c.turn(head, "local off")
+		}
+		putBack()
+		take(3)
+		step(4, 2, "(r1.0) still runs, so step 3 is not done")
+		stop(steps[2].Nodes...)
+		take(4)
+		step(5, 2, "(r1.1) still runs, so step 4 is not done")
+		stop(steps[3].Nodes...)
+		take(5)
 
-	step(6, 2, "the API still has the old plan")
-	stop(operator)
-	step(6, 2, "cannot be checked")
-	start(operator)
-	step(6, 2, "the gateway of F2.R1 (r1.0) does not run on the new plan")
-	c.turn(head, wrong)
-	start(slices.Concat(steps[2].Nodes, steps[3].Nodes)...)
-	step(6, 2, "(s0) does not run on the new plan")
-	start(slices.DeleteFunc(steps[4].Nodes, func(id node.ID) bool { return c.stops[id] == nil })...)
-	step(6, 2, "has it been loaded?")
-	putBack()
-	take(6)
-	start(steps[5].Nodes...)
-	c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
-	require.Equal(t, c.inMode(plan.FastTrip), c.groups())
+		step(6, 2, "the API still has the old plan")
+		stop(operator)
+		step(6, 2, "cannot be checked")
+		start(operator)
+		step(6, 2, "the gateway of F2.R1 (r1.0) does not run on the new plan")
+		c.turn(head, wrong)
+		start(slices.Concat(steps[2].Nodes, steps[3].Nodes)...)
+		step(6, 2, "(s0) does not run on the new plan")
+		start(slices.DeleteFunc(steps[4].Nodes, func(id node.ID) bool { return c.stops[id] == nil })...)
+		step(6, 2, "has it been loaded?")
+		putBack()
+		take(6)
+		start(steps[5].Nodes...)
+		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
+		require.Equal(t, c.inMode(plan.FastTrip), c.groups())
+	})
 }
 
 func TestTheFirstVersionOfARolloutsProgressIsRead(t *testing.T) {
 	t.Parallel()
-	c := deployed(t, nil)
+	c := deployed(t, host.Linux{}, nil)
 	c.start(operator)
 	write := func(version int) {
 		text := fmt.Sprintf(`{"version": %d, "plan": "ab", "steps": ["stop-agents", "start-agents"], "taken": 1, "instruction": "Stop.", "zones": ["F2"]}`, version)

@@ -14,11 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 )
 
 func TestARequestThatStallsIsClosed(t *testing.T) {
 	t.Parallel()
-	c := deployed(t, nil)
+	c := deployed(t, host.Linux{}, nil)
 	c.start(operator)
 	client, err := api.NewClient(c.url, c.tokens[api.Read], "")
 	require.NoError(t, err)

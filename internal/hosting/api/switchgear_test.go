@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -28,15 +29,15 @@ type geared struct {
 	moves []string
 }
 
-func runningGeared(t *testing.T, kind plan.Kind, protocol gateway.Protocol) *geared {
+func runningGeared(t *testing.T, w host.World, kind plan.Kind, protocol gateway.Protocol) *geared {
 	g := new(geared)
 	profile := emulate.SwitchProfile(protocol)
 	profile.SwitchMS = 200
 	g.gear = emulate.NewSwitchBench(profile.WriteBound(), kind == plan.Island, g.moved)
 	t.Cleanup(g.gear.Close)
-	port, err := g.gear.Serve(protocol, "127.0.0.1:0", "")
+	port, err := g.gear.ServeOn(protocol, listen(t, w, "127.0.0.1:0"))
 	require.NoError(t, err)
-	g.cluster = deployedOn(t, withModes, func(p *plan.Plan, inv *inventory.Inventory) {
+	g.cluster = deployedOn(t, w, withModes, func(p *plan.Plan, inv *inventory.Inventory) {
 		g.name = (&cluster{t: t, plan: p}).switchOf(kind)
 		site := &p.Sites[slices.IndexFunc(p.Sites, func(s plan.Site) bool { return s.Name == g.name })]
 		g.id, g.path = node.Site(site.Index), "/v1/"+site.Kind()+"s/"+g.name
@@ -100,78 +101,81 @@ func TestSwitchgearClosesOnlyOnceItsRelaysAreReady(t *testing.T) {
 	t.Parallel()
 	for protocol, kind := range map[gateway.Protocol]plan.Kind{gateway.DNP3: plan.Restoration, gateway.Modbus: plan.Restoration, gateway.MMS: plan.Island} {
 		t.Run(string(protocol), func(t *testing.T) {
-			t.Parallel()
-			g := runningGeared(t, kind, protocol)
-			mover := g.moverOf(g.name)
-			g.stops[mover]()
-			g.turn("request on")
-			g.awaitShown("open")
-			leader := g.leader()
-			g.stops[leader]()
-			g.stops[g.id]()
-			g.start(g.id)
-			g.start(leader)
-			g.await("the stall", func() bool {
-				change := decoded[control.Zone](g.cluster, "GET", g.zone, "").Change
-				return change != nil && change.Stalled
+			inBubble(t, func(t *testing.T, w host.World) {
+				g := runningGeared(t, w, kind, protocol)
+				mover := g.moverOf(g.name)
+				g.stops[mover]()
+				g.turn("request on")
+				g.awaitShown("open")
+				leader := g.leader()
+				g.stops[leader]()
+				g.stops[g.id]()
+				g.start(g.id)
+				g.start(leader)
+				g.await("the stall", func() bool {
+					change := decoded[control.Zone](g.cluster, "GET", g.zone, "").Change
+					return change != nil && change.Stalled
+				})
+				g.made("open")
+
+				g.turn("late 100ms") // from now on it hangs up on each write, and then obeys it
+				g.start(mover)
+				g.awaitShown("away")
+				g.made("away")
+				g.turn("drop 1h")
+				g.awaitShown("")
+				g.turn("drop 0s")
+
+				require.Equal(t, "home", decoded[control.Standing](g.cluster, "DELETE", g.path+longWait, "").Position)
+				g.made("open", "home")
+				g.awaitGroups(g.fastest())
 			})
-			g.made("open")
-
-			g.turn("late 100ms") // from now on it hangs up on each write, and then obeys it
-			g.start(mover)
-			g.awaitShown("away")
-			g.made("away")
-			g.turn("drop 1h")
-			g.awaitShown("")
-			g.turn("drop 0s")
-
-			require.Equal(t, "home", decoded[control.Standing](g.cluster, "DELETE", g.path+longWait, "").Position)
-			g.made("open", "home")
-			g.awaitGroups(g.fastest())
 		})
 	}
 }
 
 func TestSwitchgearClosedByHandIsReportedAndFollowed(t *testing.T) {
-	t.Parallel()
-	g := runningGeared(t, plan.Restoration, gateway.DNP3)
-	mover := g.moverOf(g.name)
-	g.stops[mover]()
-	g.turn("hand away")
-	g.await("the alarm", func() bool { return g.alarmed(g.name + " is closed without its settings") })
-	g.awaitShown("away")
-	g.start(mover)
-	g.awaitGroups(g.inMode(g.name))
-	g.await("its end", func() bool { return decoded[control.Zone](g.cluster, "GET", g.zone, "").Exposed == 0 })
-	require.Equal(t, control.HasDevice, g.call("PUT", g.path+"?already=true&wait=30s", "").code)
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.DNP3)
+		mover := g.moverOf(g.name)
+		g.stops[mover]()
+		g.turn("hand away")
+		g.await("the alarm", func() bool { return g.alarmed(g.name + " is closed without its settings") })
+		g.awaitShown("away")
+		g.start(mover)
+		g.awaitGroups(g.inMode(g.name))
+		g.await("its end", func() bool { return decoded[control.Zone](g.cluster, "GET", g.zone, "").Exposed == 0 })
+		require.Equal(t, control.HasDevice, g.call("PUT", g.path+"?already=true&wait=30s", "").code)
 
-	// The person opens it again. It is asked for and permitted, and yet stays open until they hand it back.
-	g.turn("hand open")
-	g.awaitShown("open")
-	g.await("a refusal", func() bool { return g.call("DELETE", g.path+"?wait=500ms", "").code == control.NotTaken })
-	g.made()
-	g.turn("local off")
-	require.Equal(t, "home", decoded[control.Standing](g.cluster, "DELETE", g.path+longWait, "").Position)
-	require.Equal(t, "home", g.gear.Position())
+		// The person opens it again. It is asked for and permitted, and yet stays open until they hand it back.
+		g.turn("hand open")
+		g.awaitShown("open")
+		g.await("a refusal", func() bool { return g.call("DELETE", g.path+"?wait=500ms", "").code == control.NotTaken })
+		g.made()
+		g.turn("local off")
+		require.Equal(t, "home", decoded[control.Standing](g.cluster, "DELETE", g.path+longWait, "").Position)
+		require.Equal(t, "home", g.gear.Position())
+	})
 }
 
 func TestARestorationOnSwitchgearInTheConsole(t *testing.T) {
-	t.Parallel()
-	tab := pagetest.NewTab(t)
-	g := runningGeared(t, plan.Restoration, gateway.Modbus)
-	g.operate(tab)
-	g.openFeeder(tab)
-	thaw := g.freeze(g.moverOf(g.name))
-	press(tab, "Ask for "+g.name)
-	sign(tab, "Ada", "a fault at the head")
-	tab.Await(shows("its switchgear is open, and is asked to be away"))
-	g.turn("drop 1h")
-	tab.Await(shows("its switchgear is moving, or cannot be read"))
-	thaw()
-	g.turn("drop 0s")
-	tab.Await(shows("its switchgear is away") + " && " + g.drawn(g.inMode(g.name)))
-	press(tab, "Return "+g.name)
-	sign(tab, "Ada", "mended")
-	tab.Await(outcome("done", "back in its normal position") + " && " + g.drawn(g.fastest()))
-	g.made("open", "away", "open", "home")
+	inBubble(t, func(t *testing.T, w host.World) {
+		tab := pagetest.NewTab(t)
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		g.operate(tab)
+		g.openFeeder(tab)
+		thaw := g.freeze(g.moverOf(g.name))
+		press(tab, "Ask for "+g.name)
+		sign(tab, "Ada", "a fault at the head")
+		tab.Await(shows("its switchgear is open, and is asked to be away"))
+		g.turn("drop 1h")
+		tab.Await(shows("its switchgear is moving, or cannot be read"))
+		thaw()
+		g.turn("drop 0s")
+		tab.Await(shows("its switchgear is away") + " && " + g.drawn(g.inMode(g.name)))
+		press(tab, "Return "+g.name)
+		sign(tab, "Ada", "mended")
+		tab.Await(outcome("done", "back in its normal position") + " && " + g.drawn(g.fastest()))
+		g.made("open", "away", "open", "home")
+	})
 }

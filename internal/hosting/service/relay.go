@@ -25,7 +25,11 @@ func (c *Config) Unleased() string {
 }
 
 func (n *Node) deviceHost(log *slog.Logger) gateway.Host {
-	return gateway.Host{Now: n.Now, Post: n.Post, Log: log}
+	h := gateway.Host{Now: n.Now, Post: n.Post, Log: log}
+	if n.Config.World != nil {
+		h.Dial = n.Config.World.Dial
+	}
+	return h
 }
 
 func (n *Node) relayWork(log *slog.Logger) (Work, error) {

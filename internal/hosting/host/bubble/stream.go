@@ -3,10 +3,13 @@ package bubble
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -85,6 +88,7 @@ type stream struct {
 	out      chan []byte
 	closed   chan struct{}
 	closing  sync.Once
+	writeBy  atomic.Pointer[time.Time]
 }
 
 func newStream(in, out net.Conn) *stream {
@@ -107,6 +111,9 @@ func newStream(in, out net.Conn) *stream {
 }
 
 func (s *stream) Write(data []byte) (int, error) {
+	if by := s.writeBy.Load(); by != nil && !by.IsZero() && time.Now().After(*by) {
+		return 0, os.ErrDeadlineExceeded
+	}
 	select {
 	case <-s.closed:
 	default:
@@ -124,11 +131,16 @@ func (s *stream) Close() error {
 	return s.Conn.Close()
 }
 
-func (s *stream) SetDeadline(at time.Time) error { return s.SetReadDeadline(at) }
+func (s *stream) SetDeadline(at time.Time) error {
+	return errors.Join(s.SetReadDeadline(at), s.SetWriteDeadline(at))
+}
 
 func (s *stream) SetReadDeadline(at time.Time) error {
 	_ = s.Conn.SetReadDeadline(at) // it fails once either end has closed, which Read tells
 	return nil
 }
 
-func (*stream) SetWriteDeadline(time.Time) error { return nil }
+func (s *stream) SetWriteDeadline(at time.Time) error {
+	s.writeBy.Store(&at)
+	return nil
+}
