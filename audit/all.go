@@ -78,7 +78,7 @@ func (b *bench) catch(ctx context.Context, driver, control string) error {
 }
 
 // all runs the small clusters side by side, and then the simulations.
-func all(ctx context.Context, out io.Writer, dir string) error {
+func all(ctx context.Context, out io.Writer, dir string, seed uint64) error {
 	b, err := newBench(ctx, dir)
 	if err != nil {
 		return err
@@ -91,7 +91,7 @@ func all(ctx context.Context, out io.Writer, dir string) error {
 	for i, part := range parts {
 		names = append(names, string(part))
 		alongside.Go(func() {
-			errs[i] = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, string(part)), Part: part}.Run(ctx)
+			errs[i] = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, string(part)), Part: part, Seed: seed}.Run(ctx)
 		})
 	}
 	alongside.Go(func() {

@@ -12,7 +12,7 @@ import (
 
 // TestAudit shares one build of the program among the parts of the short audit.
 func TestAudit(t *testing.T) {
-	b, err := newBench(t.Context(), filepath.Join(t.TempDir(), "bench"))
+	b, err := newBench(t.Context(), filepath.Join(t.ArtifactDir(), "bench"))
 	require.NoError(t, err)
 	t.Run("live", func(t *testing.T) {
 		t.Parallel()

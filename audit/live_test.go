@@ -25,12 +25,12 @@ var timed = []string{"P1 table", "P4 fallback", "record true", "readings true", 
 // playShort wants no check to fail but those that a busy machine excuses.
 func playShort(t *testing.T, b *bench, part live.Part, excused []string) (*spec.Plan, []diary.Entry) {
 	dir := filepath.Join(b.dir, string(part))
-	require.NoError(t, live.Audit{Program: b.program, Dir: dir, Short: true, Part: part}.Run(t.Context()))
+	require.NoError(t, live.Audit{Program: b.program, Dir: dir, Short: true, Part: part, Seed: 1}.Run(t.Context()))
 	p, entries, err := diary.Read(dir)
 	require.NoError(t, err)
 	sheet := diary.Check(p, entries)
 	for _, name := range sheet.Failed() {
-		require.Contains(t, excused, name, "%q", sheet.Score(name).Examples)
+		assert.Contains(t, excused, name, "%q", sheet.Score(name).Examples)
 	}
 	return p, entries
 }

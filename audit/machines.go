@@ -33,12 +33,12 @@ func newAttend() *cobra.Command {
 	command := &cobra.Command{
 		Use: "attend PROGRAM DIR", Short: "Be its relays and clients, and order fast trip and normal in turn", Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := live.Attend(cmd.Context(), args[0], args[1], length, cmd.OutOrStdout()); err != nil {
+			if err := live.Attend(cmd.Context(), args[0], args[1], seedOf(cmd), length, cmd.OutOrStdout()); err != nil {
 				return err
 			}
 			return show(cmd.OutOrStdout(), args[1])
 		},
 	}
 	command.Flags().DurationVar(&length, "for", 4*time.Minute, "how long machines may fail")
-	return command
+	return withSeed(command)
 }

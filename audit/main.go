@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -34,10 +35,12 @@ func main() {
 
 func newRoot() *cobra.Command {
 	root := &cobra.Command{Use: "audit", Short: "Check epochrelay's promises from outside", SilenceUsage: true}
-	root.AddCommand(&cobra.Command{
+	root.AddCommand(withSeed(&cobra.Command{
 		Use: "all DIR", Short: "Build epochrelay and repeat the whole audit, in a new folder", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return all(cmd.Context(), cmd.OutOrStdout(), args[0]) },
-	}, &cobra.Command{
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return all(cmd.Context(), cmd.OutOrStdout(), args[0], seedOf(cmd))
+		},
+	}), &cobra.Command{
 		Use: "check DIR", Short: "Check what run, sim, spread merge or another of these commands left", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return show(cmd.OutOrStdout(), args[0]) },
 	}, newLive("live", "Be the clients, devices and failures of a deployed cluster"),
@@ -53,14 +56,29 @@ func newLive(name, short string) *cobra.Command {
 	command := &cobra.Command{
 		Use: name + " PROGRAM DIR", Short: short, Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := (live.Audit{Program: args[0], Dir: args[1], Short: brief, Part: live.Part(name)}).Run(cmd.Context()); err != nil {
+			if err := (live.Audit{Program: args[0], Dir: args[1], Short: brief, Part: live.Part(name), Seed: seedOf(cmd)}).Run(cmd.Context()); err != nil {
 				return err
 			}
 			return show(cmd.OutOrStdout(), args[1])
 		},
 	}
 	command.Flags().BoolVar(&brief, "short", false, "play only what go test does")
+	return withSeed(command)
+}
+
+func withSeed(command *cobra.Command) *cobra.Command {
+	command.Flags().Uint64("seed", 0, "the seed of what clients, devices and failures draw (default: a fresh one)")
 	return command
+}
+
+// seedOf prints the seed, so that the draws can be made again.
+func seedOf(cmd *cobra.Command) uint64 {
+	seed, _ := cmd.Flags().GetUint64("seed") // withSeed has defined it
+	if !cmd.Flags().Changed("seed") {
+		seed = uint64(rand.Uint32())
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "The seed is %d.\n", seed)
+	return seed
 }
 
 func judge(dir string) (*verdict.Sheet, error) {

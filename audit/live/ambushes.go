@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
@@ -44,9 +43,9 @@ func (c *cluster) gale(ctx context.Context, length time.Duration) (err error) {
 	c.network.rough.Store(true)
 	defer c.network.rough.Store(false)
 	gusts := [][2]string{{"kill", "leaders"}, {"pause", "leaders"}, {"mute", "leaders"}, {"kill", "api"}, {"pause", "api"}, {"kill", "sites"}, {"kill", "relays"}}
-	for end := time.Now().Add(length); err == nil && time.Now().Before(end) && sleep(ctx, rand.N(time.Second)); {
-		gust := gusts[rand.N(len(gusts))]
-		err = c.inflict(ctx, failure{gust[0], gust[1], rand.N(time.Second)})
+	for end := time.Now().Add(length); err == nil && time.Now().Before(end) && sleep(ctx, c.script.below(time.Second)); {
+		gust := gusts[c.script.IntN(len(gusts))]
+		err = c.inflict(ctx, failure{gust[0], gust[1], c.script.below(time.Second)})
 	}
 	return err
 }
@@ -124,14 +123,14 @@ func (c *cluster) lateOrder(ctx context.Context, length time.Duration) error {
 // restartRelays cuts the power of a third of the relays, each at its own moment. Their nodes run on.
 func (c *cluster) restartRelays(ctx context.Context, length time.Duration) error {
 	var all errgroup.Group
-	for _, i := range rand.Perm(len(c.relays))[:len(c.relays)/3] {
-		r := c.relays[i]
+	for _, i := range c.script.Perm(len(c.relays))[:len(c.relays)/3] {
+		r, delay := c.relays[i], c.script.below(time.Second)
 		boot := r.planned.Boot
 		if r.planned.Timeout == 0 && c.Short {
 			boot /= 10 // nothing relies on it
 		}
 		all.Go(func() error {
-			sleep(ctx, rand.N(time.Second))
+			sleep(ctx, delay)
 			return r.restart(ctx, length+boot)
 		})
 	}

@@ -88,7 +88,7 @@ func (c *cluster) attachRelay(z *spec.Zone, index int, bypassed bool) string {
 func (c *cluster) attachController(site spec.Site) string {
 	g := newController(c.world, site)
 	c.controllers[site.Index] = g
-	switch (site.Index + c.start.Nanosecond()) % 3 {
+	switch (site.Index + c.dice("protocols").IntN(3)) % 3 {
 	case 0:
 		return c.connect(&g.device, site.Name, "dnp3-switch", nil, dnp3Port{g, 5 * time.Millisecond}.serve) +
 			switchProfile("dnp3", func(n int) string { return fmt.Sprint("binary:", n) }, func(n int) string { return fmt.Sprint("binary-output:", n) })

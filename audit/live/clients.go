@@ -3,7 +3,8 @@ package live
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
@@ -21,9 +22,9 @@ func sleep(ctx context.Context, length time.Duration) bool {
 
 // wait gives up on one request in four almost at once, while failures are being made, so that
 // some take effect after their client has moved on.
-func (c *cluster) wait() string {
-	if c.stormy.Load() {
-		return []string{diary.Hasty, "?wait=1s", "?wait=1s", "?wait=3s"}[rand.N(4)]
+func (c *cluster) wait(d dice) string {
+	if query := []string{diary.Hasty, "?wait=1s", "?wait=1s", "?wait=3s"}[d.IntN(4)]; c.stormy.Load() {
+		return query
 	}
 	return ""
 }
@@ -31,8 +32,8 @@ func (c *cluster) wait() string {
 // forbidden is an output that only bad requests give.
 const forbidden = 777
 
-func randomOutput() int {
-	if output := rand.N(1300) - 300; output > 0 && output != forbidden {
+func (d dice) output() int {
+	if output := d.IntN(1300) - 300; output > 0 && output != forbidden {
 		return output
 	}
 	return diary.Off
@@ -40,15 +41,15 @@ func randomOutput() int {
 
 // plant falls before it reports, and rises only on a permit.
 func (c *cluster) plant(ctx context.Context, site spec.Site) {
-	node, gives := fmt.Sprint("s", site.Index), diary.Off
+	node, gives, d := fmt.Sprint("s", site.Index), diary.Off, c.dice("plant", site.Name)
 	give := func(output int) {
 		gives = output
 		c.note(diary.Entry{Kind: diary.Cap, Node: node, Value: output})
 	}
 	// A quiet site's saved status must last through failures with nobody to repeat it.
 	rest := []time.Duration{time.Second, 500 * time.Millisecond, 40 * time.Second}[site.Index%3]
-	for pause := time.Second; sleep(ctx, pause); pause = rand.N(rest) {
-		output, op, body := randomOutput(), "permit", `{"connected":false}`
+	for pause := time.Second; sleep(ctx, pause); pause = d.below(rest) {
+		output, op, body := d.output(), "permit", `{"connected":false}`
 		if output != diary.Off {
 			body = fmt.Sprintf(`{"connected":true,"output":%.3f}`, float64(output)/1000)
 		}
@@ -56,7 +57,7 @@ func (c *cluster) plant(ctx context.Context, site spec.Site) {
 			op = "status"
 			give(output)
 		}
-		answer := c.request(diary.Entry{Op: op, Node: node, Value: output, Path: "PUT /sites/" + site.Name + "/" + op + c.wait()}, body)
+		answer := c.request(diary.Entry{Op: op, Node: node, Value: output, Path: "PUT /sites/" + site.Name + "/" + op + c.wait(d)}, body)
 		if op == "permit" && answer != nil && answer.Permitted {
 			give(output)
 		}
@@ -65,21 +66,21 @@ func (c *cluster) plant(ctx context.Context, site spec.Site) {
 
 // tie moves on a permit, and is back before it withdraws.
 func (c *cluster) tie(ctx context.Context, site spec.Site) {
-	node, path := fmt.Sprint("s", site.Index), " /transfers/"+site.Name
+	node, path, d := fmt.Sprint("s", site.Index), " /transfers/"+site.Name, c.dice("tie", site.Name)
 	withdraw := func() {
-		for c.request(diary.Entry{Op: "withdraw", Node: node, Value: diary.Off, Path: "DELETE" + path + c.wait()}, "") == nil && sleep(ctx, rand.N(time.Second)) {
+		for c.request(diary.Entry{Op: "withdraw", Node: node, Value: diary.Off, Path: "DELETE" + path + c.wait(d)}, "") == nil && sleep(ctx, d.below(time.Second)) {
 			continue
 		}
 	}
-	for withdraw(); sleep(ctx, rand.N(time.Second)); {
-		if rand.N(8) > 0 {
+	for withdraw(); sleep(ctx, d.below(time.Second)); {
+		if d.IntN(8) > 0 {
 			withdraw()
 			continue
 		}
 		c.transferring.RLock()
-		if answer := c.request(diary.Entry{Op: "transfer", Node: node, Value: 1000, Path: "PUT" + path + c.wait()}, ""); answer != nil && answer.Permitted {
+		if answer := c.request(diary.Entry{Op: "transfer", Node: node, Value: 1000, Path: "PUT" + path + c.wait(d)}, ""); answer != nil && answer.Permitted {
 			c.note(diary.Entry{Kind: diary.Cap, Node: node, Value: 1000})
-			sleep(ctx, rand.N(4*time.Second))
+			sleep(ctx, d.below(4*time.Second))
 			c.note(diary.Entry{Kind: diary.Cap, Node: node, Value: diary.Off})
 		}
 		withdraw()
@@ -88,11 +89,12 @@ func (c *cluster) tie(ctx context.Context, site spec.Site) {
 }
 
 func (c *cluster) holder(ctx context.Context, node, path string, longest time.Duration) {
+	d := c.dice("holder", node)
 	// One hold in two follows its release at once, while the grants of that are on their way.
-	for sleep(ctx, rand.N(12*time.Second)*rand.N[time.Duration](2)) {
-		c.request(diary.Entry{Op: "hold", Node: node, Path: "PUT " + path + "/hold" + c.wait()}, "")
-		sleep(ctx, rand.N(longest))
-		for c.request(diary.Entry{Op: "release", Node: node, Path: "DELETE " + path + "/hold" + c.wait()}, "") == nil && sleep(ctx, 200*time.Millisecond) {
+	for sleep(ctx, d.belowOrNone(12*time.Second)) {
+		c.request(diary.Entry{Op: "hold", Node: node, Path: "PUT " + path + "/hold" + c.wait(d)}, "")
+		sleep(ctx, d.below(longest))
+		for c.request(diary.Entry{Op: "release", Node: node, Path: "DELETE " + path + "/hold" + c.wait(d)}, "") == nil && sleep(ctx, 200*time.Millisecond) {
 			continue
 		}
 	}
@@ -100,7 +102,8 @@ func (c *cluster) holder(ctx context.Context, node, path string, longest time.Du
 
 // siteHolder does the same for a site, with ctl.
 func (c *cluster) siteHolder(ctx context.Context, site spec.Site) {
-	for ops := [2]string{"hold", "release"}; sleep(ctx, rand.N(4*time.Second)); ops[0], ops[1] = ops[1], ops[0] {
+	d := c.dice("holder", site.Name)
+	for ops := [2]string{"hold", "release"}; sleep(ctx, d.below(4*time.Second)); ops[0], ops[1] = ops[1], ops[0] {
 		call := diary.Entry{Op: ops[0], Node: fmt.Sprint("s", site.Index)}
 		c.replacing.RLock()
 		c.byCommand(ctx, call, c.ctl(ops[0], "site", site.Name)...)
@@ -119,13 +122,14 @@ func (c *cluster) reader(ctx context.Context, z *spec.Zone) {
 
 // weather moves the inverters' sun, and makes relays pick up.
 func (c *cluster) weather(ctx context.Context) {
+	d, inverters := c.dice("weather"), slices.Sorted(maps.Keys(c.inverters))
 	for sleep(ctx, 200*time.Millisecond) {
-		for _, v := range c.inverters {
-			if rand.N(4) == 0 {
-				c.do(func() { v.sun = randomOutput() })
+		for _, name := range inverters {
+			if d.IntN(4) == 0 {
+				c.do(func() { c.inverters[name].sun = d.output() })
 			}
 		}
-		c.do(func() { c.relays[rand.N(len(c.relays))].pickUp() })
+		c.do(func() { c.relays[d.IntN(len(c.relays))].pickUp(d) })
 	}
 }
 

@@ -3,7 +3,6 @@ package live
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -71,7 +70,7 @@ func (o *operator) bypass(ctx context.Context) {
 	// Only a relay that moves can hold a change up.
 	spares := slices.DeleteFunc(slices.Clone(m.Spares), func(i int) bool { return z.Defaults(m)[i] == len(z.Relays[i].Ladder) })
 	for _, last := range []string{spec.Normal, fastTrip}[bit(o.Short):] {
-		r := o.relaysOf(z)[spares[rand.N(len(spares))]]
+		r := o.relaysOf(z)[spares[o.script.IntN(len(spares))]]
 		o.try(o.begin("cut", r.name))
 		o.note(diary.Entry{Kind: diary.Fail, Op: "cut", Node: r.name})
 		o.orderMode(z, fastTrip, "1s")
@@ -101,7 +100,7 @@ func (o *operator) loseBypass(ctx context.Context) {
 	})
 	passes, gateways := o.passes(ctx, z), slices.DeleteFunc(o.targets("everything"), func(node string) bool { return node[0] != 'r' })
 	for _, named := range []bool{true, false} {
-		r := o.relaysOf(z)[spares[rand.N(len(spares))]]
+		r := o.relaysOf(z)[spares[o.script.IntN(len(spares))]]
 		o.unplug(r.name)
 		o.orderMode(z, fastTrip, "500ms")
 		o.note(diary.Entry{Kind: diary.Bypass, Node: r.name, Value: 1})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -99,10 +98,11 @@ func (o *operator) misbehave(ctx context.Context) error {
 	var all errgroup.Group
 	plague := func(d *device, faults ...string) {
 		all.Go(func() (err error) {
-			for _, i := range rand.Perm(len(faults)) {
+			dice := o.dice("faults", d.name)
+			for _, i := range dice.Perm(len(faults)) {
 				// Most are sound at any time, so that the zone keeps moving.
-				sleep(ctx, rand.N(o.scale(8*time.Second)))
-				err = errors.Join(err, d.suffer(ctx, faults[i], rand.N(o.scale(3*time.Second))))
+				sleep(ctx, dice.below(o.scale(8*time.Second)))
+				err = errors.Join(err, d.suffer(ctx, faults[i], dice.below(o.scale(3*time.Second))))
 			}
 			return err
 		})
@@ -179,8 +179,9 @@ func (o *operator) meddle(ctx context.Context) error {
 	}
 	for _, r := range o.relays {
 		people.Go(func() {
-			sleep(ctx, rand.N(o.scale(6*time.Second)))
-			r.visit(ctx, 1+rand.N(len(r.planned.Ladder)), rand.N(o.scale(time.Second)))
+			d := o.dice("person", r.name)
+			sleep(ctx, d.below(o.scale(6*time.Second)))
+			r.visit(ctx, 1+d.IntN(len(r.planned.Ladder)), d.below(o.scale(time.Second)))
 		})
 	}
 	people.Wait()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"syscall"
@@ -69,7 +68,7 @@ func (c *cluster) targets(whom string) []string {
 		case "api":
 			return node[0] != 'o'
 		case "relays", "sites":
-			return node[0] != whom[0] || rand.N(3) > 0
+			return node[0] != whom[0] || c.script.IntN(3) > 0
 		}
 		return whom != "everything"
 	})

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -69,8 +68,8 @@ func (f *Fleet) inventory() string {
 
 // Attend puts a prepared deployment into service, and then gives orders for a time, in which machines may lose
 // their power. It tells its operator when to start the gateways.
-func Attend(ctx context.Context, program, dir string, length time.Duration, out io.Writer) error {
-	c := newCluster(Audit{Program: program, Dir: dir, Part: Machines})
+func Attend(ctx context.Context, program, dir string, seed uint64, length time.Duration, out io.Writer) error {
+	c := newCluster(Audit{Program: program, Dir: dir, Part: Machines, Seed: seed})
 	text, err := os.ReadFile(c.path(fleetFile))
 	if err == nil {
 		err = json.Unmarshal(text, &c.fleet)
@@ -158,7 +157,7 @@ func (o *operator) alternate(ctx context.Context, length time.Duration) {
 	round := func() {
 		for _, name := range []string{fastTrip, spec.Normal} {
 			// Half of the orders follow the last at once, so that a failure is likely to meet a change.
-			sleep(ctx, rand.N(2*time.Second)*rand.N[time.Duration](2))
+			sleep(ctx, o.script.belowOrNone(2*time.Second))
 			o.insist(ctx, name)
 		}
 	}

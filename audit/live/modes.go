@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -123,7 +122,7 @@ func (o *operator) behead(ctx context.Context, move int, start, during func()) {
 			o.processes[node].kill()
 			o.note(diary.Entry{Kind: diary.Fail, Op: "kill", Node: node})
 		}
-		if sleep(ctx, rand.N(500*time.Millisecond)); during != nil {
+		if sleep(ctx, o.script.below(500*time.Millisecond)); during != nil {
 			during()
 		}
 		for _, node := range nodes {
@@ -135,7 +134,7 @@ func (o *operator) behead(ctx context.Context, move int, start, during func()) {
 
 // steps draws the moves at which a change is struck.
 func (o *operator) steps(moves, count int) []int {
-	all := rand.Perm(moves)[:min(moves, max(1, count*bit(!o.Short)))]
+	all := o.script.Perm(moves)[:min(moves, max(1, count*bit(!o.Short)))]
 	for i := range all {
 		all[i]++
 	}

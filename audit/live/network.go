@@ -2,7 +2,6 @@ package live
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -15,6 +14,7 @@ import (
 // each pair.
 type network struct {
 	wires []*wire
+	dice  func(name ...any) dice
 	// deaf and mute hold the nodes that receive nothing, and that send nothing.
 	deaf, mute sync.Map
 	// rough loses, delays and damages datagrams, and repeats some much later.
@@ -55,6 +55,7 @@ func (n *network) link(host netip.Addr, from, to string, address netip.AddrPort)
 }
 
 func (n *network) carry(w *wire) {
+	d := n.dice("wire", w.from, w.to)
 	cut := func() bool {
 		_, mute := n.mute.Load(w.from)
 		_, deaf := n.deaf.Load(w.to)
@@ -77,7 +78,7 @@ func (n *network) carry(w *wire) {
 		if !n.rough.Load() {
 			send(buffer[:size])
 		} else if !cut() && size > 0 {
-			mangle(slices.Clone(buffer[:size]), send)
+			mangle(d, slices.Clone(buffer[:size]), send)
 		}
 	}
 }
@@ -126,18 +127,18 @@ func (n *network) choose(chosen func(*wire) bool) []*wire {
 	return slices.DeleteFunc(slices.Clone(n.wires), func(w *wire) bool { return !chosen(w) })
 }
 
-func mangle(datagram []byte, send func([]byte)) {
-	switch rand.N(10) {
+func mangle(d dice, datagram []byte, send func([]byte)) {
+	switch d.IntN(10) {
 	case 0:
 		return
 	case 1:
-		datagram[rand.N(len(datagram))] ^= 1 << rand.N(8)
+		datagram[d.IntN(len(datagram))] ^= 1 << d.IntN(8)
 	case 2:
-		send(datagram[:rand.N(len(datagram))])
+		send(datagram[:d.IntN(len(datagram))])
 	case 3, 4:
-		time.AfterFunc(rand.N(12*time.Second), func() { send(datagram) })
+		time.AfterFunc(d.below(12*time.Second), func() { send(datagram) })
 	}
-	time.AfterFunc(rand.N(60*time.Millisecond), func() { send(datagram) })
+	time.AfterFunc(d.below(60*time.Millisecond), func() { send(datagram) })
 }
 
 func (n *network) close() {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,15 +16,16 @@ import (
 // This file questions the retained record.
 
 // question draws one of a zone's relays, and a time that is past.
-func (c *cluster) question(op string, z *spec.Zone) (call diary.Entry, relay, when string) {
-	i, at := rand.N(len(z.Relays)), rand.N(time.Since(c.start)-time.Second).Truncate(time.Millisecond)
+func (c *cluster) question(d dice, op string, z *spec.Zone) (call diary.Entry, relay, when string) {
+	i, at := d.IntN(len(z.Relays)), d.below(time.Since(c.start)-time.Second).Truncate(time.Millisecond)
 	call = diary.Entry{Op: op, Node: fmt.Sprintf("r%d.%d", z.Index, i), Value: int(at.Milliseconds())}
 	return call, z.Relays[i].Name, c.start.Add(at).UTC().Format(time.RFC3339Nano)
 }
 
 func (c *cluster) historian(ctx context.Context, z *spec.Zone) {
+	d := c.dice("historian", z.Index)
 	for sleep(ctx, 2*time.Second); sleep(ctx, 100*time.Millisecond); {
-		call, relay, when := c.question("record", z)
+		call, relay, when := c.question(d, "record", z)
 		call.Path = fmt.Sprintf("GET /relays/%s/record?at=%s", relay, when)
 		c.request(call, "")
 	}
@@ -66,7 +66,7 @@ func (c *cluster) inspectRecords(ctx context.Context) error {
 	for _, z := range c.plan.Zones {
 		folders, _ := filepath.Glob(c.path("disks", fmt.Sprintf("a%d.*", z.Index))) // the pattern is sound
 		for range 15 {
-			call, _, when := c.question("folders", z)
+			call, _, when := c.question(c.script, "folders", z)
 			c.byCommand(ctx, call, append([]string{"record", call.Node, when}, folders...)...)
 		}
 		if !c.Short {

@@ -3,7 +3,6 @@ package live
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
@@ -157,11 +156,12 @@ func (r *relay) pulse(bit int) (accepted bool) {
 }
 
 // pickUp starts a pickup, unless the last is still on. It is for use inside do.
-func (r *relay) pickUp() {
+func (r *relay) pickUp(d dice) {
+	// The rest of the stagger is for the breaker.
+	length := d.below(max(r.planned.Stagger-100*time.Millisecond, time.Millisecond)) + 1
 	if !r.picked && !r.off && !r.bypassed && !r.quiet {
-		// The rest of the stagger is for the breaker.
 		r.picked, r.pickedAt = true, r.now
-		r.set(r.dropout, r.now+rand.N(max(r.planned.Stagger-100*time.Millisecond, time.Millisecond))+1)
+		r.set(r.dropout, r.now+length)
 		r.write(diary.Entry{Kind: diary.Pickup, Node: r.name, Value: 1})
 	}
 }

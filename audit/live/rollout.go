@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"regexp"
 	"slices"
@@ -124,7 +123,7 @@ func (o *operator) takeSteps(ctx context.Context, list string, follow func(ctx c
 		if step[2] == "stop-agents" {
 			o.refused(ctx, "still runs", take(steps[i+1][1], "0s")...)
 		}
-		rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+		o.script.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 		if o.ship(o.machines()...); o.err == nil {
 			follow(ctx, step[2], nodes)
 		}

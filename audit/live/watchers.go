@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
@@ -37,8 +36,9 @@ func (c *cluster) lister(ctx context.Context) {
 
 // streamer keeps dropping the stream, and resuming it a little later.
 func (c *cluster) streamer(ctx context.Context) {
-	for last := ""; sleep(ctx, rand.N(time.Second)); {
-		ctx, drop := context.WithTimeout(ctx, rand.N(4*time.Second))
+	d := c.dice("streamer")
+	for last := ""; sleep(ctx, d.below(time.Second)); {
+		ctx, drop := context.WithTimeout(ctx, d.below(4*time.Second))
 		c.stream(ctx, &last)
 		drop()
 	}
