@@ -88,7 +88,7 @@ func (d *device) suffer(ctx context.Context, fault string, length time.Duration)
 	sleep(ctx, length)
 	mark(diary.Heal, "")
 	if fault == drop {
-		err = errors.Join(err, d.port.Start())
+		err = errors.Join(err, reopen(d.port))
 	}
 	return err
 }

@@ -2,13 +2,25 @@ package live
 
 import (
 	"context"
+	"errors"
 	"net"
+	"syscall"
 )
 
 // server is a device's network port.
 type server interface {
 	Start() error
 	Stop() error
+}
+
+// reopen starts a port again. A child that was forked before it stopped holds its socket until the child has
+// executed its program, and nothing else can, since the address is in the audit's own block.
+func reopen(port server) (err error) {
+	_ = await(context.Background(), "a port", func() bool { // err tells
+		err = port.Start()
+		return !errors.Is(err, syscall.EADDRINUSE)
+	})
+	return err
 }
 
 // points are a relay or switchgear as a port has it. Signals and bits have the emulators' numbers.

@@ -185,7 +185,7 @@ func (r *relay) restart(ctx context.Context, boot time.Duration) error {
 	power(false)
 	sleep(ctx, boot)
 	power(true)
-	return errors.Join(err, r.port.Start())
+	return errors.Join(err, reopen(r.port))
 }
 
 // visit has a person take control, choose a group once any pickup is over, and hand control back.
