@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -20,17 +21,23 @@ import (
 
 // timed checks rest on a gateway or a device acting promptly, which a busy machine can prevent.
 // The whole audit judges them; here the history's checks do, in virtual time.
-var timed = []string{"P1 table", "P4 fallback", "record true", "readings true", "events true", "metrics true", "sound relay passes"}
+var timed = []string{
+	"P1 table", "P4 fallback", "P6 release", "record true", "readings true", "events true", "metrics true", "sound relay passes",
+	"P5 pickup" + diary.InTime, "P6 permits" + diary.InTime, "person wins" + diary.InTime, "commissioned" + diary.InTime,
+}
 
-// playShort wants no check to fail but those that a busy machine excuses.
+// playShort wants no check to fail but those that a busy machine excuses. scripts/real-clock excuses none.
 func playShort(t *testing.T, b *bench, part live.Part, excused []string) (*spec.Plan, []diary.Entry) {
+	if os.Getenv("EPOCHRELAY_REAL_CLOCK") != "" {
+		excused = nil
+	}
 	dir := filepath.Join(b.dir, string(part))
 	require.NoError(t, live.Audit{Program: b.program, Dir: dir, Short: true, Part: part, Seed: 1}.Run(t.Context()))
 	p, entries, err := diary.Read(dir)
 	require.NoError(t, err)
 	sheet := diary.Check(p, entries)
 	for _, name := range sheet.Failed() {
-		assert.Contains(t, excused, name, "%q", sheet.Score(name).Examples)
+		assert.True(t, slices.Contains(excused, name), "%s: %q", name, sheet.Score(name).Examples)
 	}
 	return p, entries
 }
@@ -88,6 +95,10 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 	read := func(pattern, with string) entries {
 		return exchange("zone", "", 200, regexp.MustCompile(pattern).ReplaceAllString(picture, with))
 	}
+	// A leader need not have heard from any relay, so a forgery about one brings its own.
+	showing := func(relay string) entries {
+		return read(`"relays":\[.*\}\](,"sites")`, `"relays":[{"node":"r0.0",`+relay+`}]$1`)
+	}
 	saved := exchange("status", "s1", 200, `{"epochs":[{"zone":"F1","epoch":1}]}`)
 	fast := entries{{Kind: diary.Pickup, Node: "r0.0"}, {Kind: diary.Group, Node: "r0.0", Value: 1}}
 	var lost, moved entries
@@ -103,8 +114,11 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		return entries{{Kind: diary.Fail, Op: how, Node: "s1"}, {Kind: diary.Line, Node: "s1", Body: []byte(line)}}
 	}
 	const certified, far = `{"epochs":[{"zone":"F1","epoch":1}],"unconfirmed":["F1.R3"]}`, `{"id":9000000000000000%d}`
+	gap := event(`{"kind":"gap"}`)
+	newLife := entries{{T: 1, Kind: diary.Started, Node: "o0"}, gap, event(fmt.Sprintf(far, 1))}
 	later := entries{{T: time.Minute}}
 	held := slices.Concat(later, exchange("hold", "r0.2", 200, certified), later)
+	listed := exchange("events", "", 200, "{}")
 	now := int((good[len(good)-1].T + time.Minute + time.Second).Milliseconds())
 	var tops []int
 	for _, r := range p.Zones[0].Relays {
@@ -122,11 +136,11 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"P2 never lost":              slices.Concat(saved, read(`"output":[\d.]+`, `"output":0.777`)),
 		"P3 signatures":              read(`"groups":\[\d`, `"groups":[7`),
 		"P3 one content":             slices.Concat(read("^", ""), read(`"groups":\[\d`, `"groups":[7`)),
-		"P3 epoch rises":             slices.Concat(read(`"epoch":\d+`, `"epoch":9`), later, read(`"epoch":\d+`, `"epoch":1`)),
+		"P3 epoch rises":             slices.Concat(showing(`"epoch":9`), later, showing(`"epoch":1`)),
 		"P3 group named":             exchange("record", "r0.0", 200, `{"group":1,"certificate":{"groups":[2]}}`),
 		"P7 current: old":            slices.Concat(exchange("hold", "z0", 200, `{"epochs":[{"zone":"F1","epoch":9000000000000000}]}`), later, read("^", "")),
 		"P7 current: deposed":        slices.Concat(lost, read("^", "")),
-		"P7 unknown":                 read(`"group":\w+`, `"group":0`),
+		"P7 unknown":                 showing(`"group":0`),
 		"commissioned: leased":       {{Kind: diary.Group, Node: "r0.2", Value: 1}},
 		"commissioned: left fast":    {{Kind: diary.Commissioned, Node: "r0.0", ID: 1}},
 		"broken relay fails":         {{Kind: diary.Commissioned, Node: "r0.0", Code: 1}},
@@ -134,7 +148,10 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"waits to be begun":          exchange(diary.Early, "", 200, "{}"),
 		"begins held":                exchange("begin", "", 200, `{"zones":[{"zone":"F1","held":true}]}`),
 		"P4 fallback":                slices.Concat(fast, lost),
-		"P5 pickup":                  {{Kind: diary.Select, Node: "r0.0", Value: 1}},
+		"P5 pickup":                  {{Kind: diary.Select, Node: "r0.0", Value: diary.Again}},
+		"P5 pickup, in time":         {{Kind: diary.Select, Node: "r0.0", Value: diary.Late}},
+		"P6 permits, in time":        slices.Concat(lost, exchange("permit", "s1", 504, `{"error":{"code":"unreachable"}}`)),
+		"commissioned, in time":      {{Kind: diary.Commissioned, Node: "r0.0", Value: 1, ID: 1, Path: "by hand before it returns to service"}},
 		"P6 release":                 slices.Concat(moved, lost),
 		"P6 permits":                 slices.Concat(lost, exchange("permit", "s1", 504, "{}")),
 		"convergence":                slices.Concat(lost, exchange("status", "s1", 504, "{}")),
@@ -144,7 +161,7 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"bad requests refused":       exchange("bad", "", 200, "{}"),
 		"P2 majority":                slices.Concat(lost, saved),
 		"five agents":                {{Kind: diary.Call, ID: -1, Code: 200}, {Kind: diary.Reply, ID: -1, Code: 504}},
-		"fastest allowed: too slow":  read(`"groups":\[[\d,]*\](.*?"pinned":)\w+(.*"sites":).*`, `"groups":`+string(defaults)+`${1}false${2}[]}`),
+		"fastest allowed: too slow":  read(`"groups":\[[\d,]*\](.*"relays":)\[.*`, `"groups":`+string(defaults)+`${1}[{"node":"r0.0"}]}`),
 		"fastest allowed: too fast":  read(`"groups":\[\d(.*"sites":).*`, `"groups":[1${1}[{"node":"s12","held":true}]}`),
 		"hold shown":                 slices.Concat(held, read("^", "")),
 		"record held":                slices.Concat(held, entries{{Kind: diary.Call, ID: -1, Op: "record", Node: "r0.2", Value: now}}, exchange("", "", 200, "{}")[1:]),
@@ -153,19 +170,19 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"daily switches":             slices.Repeat(entries{{Kind: diary.Group, Node: "r1.3", Value: 1}}, 31),
 		"dwell: panel":               append(entries{{T: time.Minute, Kind: diary.Group, Node: "r1.2", Value: 2}}, afterPanel("r1.2", 1)...),
 		"daily switches: panel":      slices.Repeat(append(afterPanel("r1.3", 1), afterPanel("r1.3", 2)...), 16),
-		"readings true: picked up":   slices.Concat(pickedOnDefault, read(`\}$`, `,"relays":[{"node":"r0.0","stale":true}]}`)),
-		"epoch learned":              slices.Concat(read("^", ""), pickedOnDefault, read(`\}$`, `,"relays":[{"node":"r0.0","epoch":1}]}`)),
+		"readings true: picked up":   slices.Concat(pickedOnDefault, showing(`"stale":true`)),
+		"epoch learned":              slices.Concat(read("^", ""), pickedOnDefault, showing(`"epoch":1`)),
 		"retention":                  {{Kind: diary.Days, Body: []byte(`["2001-04-10.jsonl","2030-01-01.jsonl"]`)}},
-		"readings true":              slices.Concat(lost, read(`"stale":true`, `"stale":false`)),
+		"readings true":              slices.Concat(lost, showing(`"group":1`)),
 		"metrics true: lost":         slices.Concat(lost, exchange("metrics", "", 200, metrics)),
 		"metrics true: held":         slices.Concat(held, exchange("metrics", "", 200, strings.ReplaceAll(metrics, `holds{zone=\"F1\"} `, `holds{zone=\"F1\"} -`))),
 		"health true":                slices.Concat(lost, exchange("readyz", "", 200, "{}")),
 		"events true":                exchange("events", "", 200, `{"events":[{"kind":"switched","relay":"F1.R1","group":9}]}`),
-		"events whole: repeated":     {event(`{"id":1}`)},
-		"events whole: false gap":    {event(`{"kind":"gap"}`), event(fmt.Sprintf(far, 1))},
-		"events whole: skipped":      append(exchange("events", "", 200, `{"events":[`+fmt.Sprintf(far, 1)+`]}`), event(fmt.Sprintf(far, 2))),
-		"events told: hold":          slices.Concat(later, exchange("release", "r0.2", 200, certified), held),
-		"events told: switch":        slices.Concat(lost, entries{{T: time.Second}}, fast, later),
+		"events whole: repeated":     append(newLife, event(fmt.Sprintf(far, 1))),
+		"events whole: false gap":    append(newLife, gap, event(fmt.Sprintf(far, 2))),
+		"events whole: skipped":      slices.Concat(newLife, exchange("events", "", 200, `{"events":[`+fmt.Sprintf(far, 2)+`]}`), entries{event(fmt.Sprintf(far, 3))}),
+		"events told: hold":          slices.Concat(later, exchange("release", "r0.2", 200, certified), held, listed),
+		"events told: switch":        slices.Concat(lost, entries{{T: time.Second}}, fast, later, listed),
 		"orders logged":              {{Kind: diary.Call, ID: -1, Path: "PUT /"}, {Kind: diary.Reply, ID: -1, Code: 404, Body: []byte("{}")}},
 		"tls and tokens":             {{Kind: diary.Ran, Op: "tls and tokens", Code: 2}},
 		"ctl":                        {{Kind: diary.Ran, Op: "ctl", Code: 2, Value: 3}},

@@ -158,7 +158,7 @@ func (j *judge) take(e Entry) {
 	case Pickup:
 		j.picked[e.Node], j.pickedAt[e.Node] = e.Value == 1, e.T
 	case Select:
-		j.check("P5 pickup", e.Value == 0, "the gateway of %s read a pickup, and then wrote a group", e.Node)
+		j.judgeSelection("P5 pickup", e.Node, "a pickup", e.Value)
 	case Fail:
 		if e.Op != failDisk {
 			j.outage(e.Node)[e.Op] = e.T
@@ -176,6 +176,11 @@ func (j *judge) take(e Entry) {
 	case Settled:
 		j.settled, j.settledAt = true, e.T
 	}
+}
+
+func (j *judge) judgeSelection(name, node, signal string, defiance int) {
+	j.check(name, defiance != Again, "the gateway of %s read %s, and then wrote a group twice", node, signal)
+	j.check(name+InTime, defiance != Late, "the gateway of %s read %s, and wrote a group over a write bound later", node, signal)
 }
 
 // near lists the zones that a node bears on. All are judged at each step, unless they are too many.

@@ -31,7 +31,7 @@ const (
 	Group   = "group"   // the relay Node is on group Value; Op is "grant" or "fallback"
 	Power   = "power"   // the relay Node has booted on group Value, or with 0 has lost its power
 	Pickup  = "pickup"  // Value is 1 at pickup and 0 at dropout
-	Select  = "select"  // a gateway wrote a group; Value is 1 if it did so knowing of a pickup, and Code if of local control
+	Select  = "select"  // a gateway wrote a group; Value is Late or Again if it had read a pickup, and Code if local control
 	Cap     = "cap"     // the site Node may give Value
 	Sun     = "sun"     // the inverter Node now shows that it could give Value
 	Fail    = "fail"    // Op begins for Node
@@ -49,6 +49,17 @@ const (
 	Whole   = "whole"   // the audit was not a short one, so every check is due
 )
 
+// Only a selection that was already on its way may follow the read of a signal that forbids one.
+const (
+	// Again is a second selection.
+	Again = 1
+	// Late is a first, which came more than the relay's write bound after the read.
+	Late = 2
+)
+
+// InTime ends the name of the part of a check that rests on a prompt answer. The rest holds whatever the timing.
+const InTime = ", in time"
+
 // Hasty ends the path of a request that gives up before any answer can be expected.
 const Hasty = "?wait=1ms"
 
@@ -59,9 +70,10 @@ const (
 	OtherDigest = "0123456789ab"
 )
 
-// An agent's record has OldDays days at first, from FirstDay on.
+// An agent's record has OldDays days at first, from FirstDay on. It is to keep KeptDays, with today.
 const (
 	OldDays  = 100
+	KeptDays = 1 + 90
 	FirstDay = "2001-01-01"
 )
 

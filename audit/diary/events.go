@@ -24,6 +24,8 @@ type Happening struct {
 type events struct {
 	// stream has what one client was sent as it kept resuming, gaps too. listed has what another paged through.
 	stream, listed []Happening
+	// pages has when each of that client's good requests began and was answered.
+	pages [][2]time.Duration
 }
 
 func (j *judge) streamed(e Entry) {
@@ -38,8 +40,11 @@ func (j *judge) judgeEvents() {
 	told := func(match func(Happening) bool, format string, args ...any) {
 		j.check("events told", slices.ContainsFunc(all, match), "no event tells that "+format, args...)
 	}
-	// watched reports whether the API ran on for long enough to pass on what it saw in a span.
-	watched := func(from, to time.Duration) bool { return to+notice < j.now && !j.interrupted("o0", from, to+notice) }
+	// watched reports whether the API ran on for long enough to pass on what it saw in a span, and was then asked.
+	watched := func(from, to time.Duration) bool {
+		next := slices.IndexFunc(j.pages, func(page [2]time.Duration) bool { return page[0] > to+notice })
+		return next >= 0 && !j.interrupted("o0", from, j.pages[next][1])
+	}
 	names := j.names()
 	for subject, orders := range j.orders {
 		orders = slices.DeleteFunc(slices.Clone(orders), func(o *order) bool { return o.epochs == nil })

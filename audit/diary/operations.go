@@ -23,6 +23,7 @@ const (
 	Load     = "load"     // the relay Node is given the ladder in Body, from groups.csv, with the default active
 	Amended  = "amended"  // the grid becomes that of the Change
 	Finished = "finished" // the last step of an amendment is done
+	Stopping = "stopping" // Node is about to be stopped. Its clients may notice before the Fail that follows
 	Outcome  = "outcome"  // for the check Op, Path gave Value, and Code was due
 )
 
@@ -99,7 +100,7 @@ func (j *judge) waived(check string) bool {
 	case "fastest allowed", "hold assigned":
 		// Until it restarts, the API shows what it last heard under the old plan.
 		return j.mixed() || j.starts["o0"] < j.replanned
-	case "P6 permits":
+	case "P6 permits", "P6 permits" + InTime:
 		// A new life honours what the last may have promised.
 		return j.change != nil && j.now-j.restarted < spec.Release
 	}
@@ -133,7 +134,7 @@ func (j *judge) operate(e Entry) {
 			j.check("undisturbed", j.leased, "no relay took a lease during %s", e.Op)
 		}
 		j.leased = false
-	case Fail, Heal:
+	case Stopping, Fail, Heal:
 		if strings.HasPrefix(e.Node, "s") || strings.HasPrefix(e.Node, "o") {
 			j.restarted = e.T
 		}

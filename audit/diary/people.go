@@ -36,7 +36,7 @@ func (j *judge) judgePerson(e Entry) {
 		v.chosen, v.left = e.Value != v.found, e.T
 		j.values[e.Node] = append(j.values[e.Node], e)
 	case e.Kind == Select && v.local:
-		j.check("person wins", e.Code == 0, "the gateway of %s read local control, and then wrote a group", e.Node)
+		j.judgeSelection("person wins", e.Node, "local control", e.Code)
 	case e.Kind == Group && v.chosen:
 		_, _, relay := j.relay(e.Node)
 		released := slices.ContainsFunc(j.orders[e.Node], func(o *order) bool { return !o.held && (o.epochs == nil || o.confirmed > v.came) })

@@ -57,13 +57,12 @@ func (j *judge) readRecord(call Entry, answer *Answer) {
 	}
 }
 
-// judgeRetention wants 91 files, with no day kept that is older than one removed.
+// judgeRetention wants KeptDays files, with no day kept that is older than one removed.
 func (j *judge) judgeRetention(e Entry) {
-	const kept = 1 + 90
 	var names []string
 	_ = json.Unmarshal(e.Body, &names) // the audit wrote it
 	first, _ := time.Parse(time.DateOnly, FirstDay)
 	day := func(i int) string { return first.AddDate(0, 0, i).Format(time.DateOnly) + ".jsonl" }
 	old := slices.Index(names, day(OldDays-1)) + 1
-	j.check("retention", len(names) == kept && old > 0 && old < kept && names[0] == day(OldDays-old), "%s keeps %d days, of which %d are old", e.Node, len(names), old)
+	j.check("retention", len(names) == KeptDays && old > 0 && old < KeptDays && names[0] == day(OldDays-old), "%s keeps %d days, of which %d are old", e.Node, len(names), old)
 }

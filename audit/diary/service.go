@@ -3,6 +3,7 @@ package diary
 import (
 	"fmt"
 	"net/http"
+	"strings"
 )
 
 // This file checks that nothing is granted before a zone is begun, and nothing leased before a relay has passed.
@@ -10,6 +11,11 @@ import (
 // Commissioned is the entry for the end of that command on Node. Value is its status, Code the
 // status due, Path its last words, and ID the group on which it left the relay.
 const Commissioned = "commissioned"
+
+// LeftToPerson reports whether commissioning said that it could not put the relay back on its default.
+func (e Entry) LeftToPerson() bool {
+	return strings.Contains(e.Path, "by hand before it returns to service")
+}
 
 // Revoked is the entry for a relay that has been seen to miss its fallback.
 const Revoked = "revoked"
@@ -26,7 +32,11 @@ func (j *judge) judgeCommissioning(e Entry) {
 		j.passed[e.Node] = e.Value == 0 && e.Code == 0
 		j.check("broken relay fails", e.Code == 0 || e.Value == e.Code, "commissioning of %s, which cannot fall back, ends with %d: %s", e.Node, e.Value, e.Path)
 		j.check("sound relay passes", e.Code != 0 || e.Value == 0, "commissioning of %s ends with %d: %s", e.Node, e.Value, e.Path)
-		j.check("commissioned", j.onDefault(e.Node, e.ID), "commissioning leaves %s on group %d", e.Node, e.ID)
+		name := "commissioned"
+		if e.LeftToPerson() && e.Value != 0 {
+			name += InTime
+		}
+		j.check(name, j.onDefault(e.Node, e.ID), "commissioning leaves %s on group %d", e.Node, e.ID)
 	case Revoked:
 		delete(j.passed, e.Node)
 	case Group:

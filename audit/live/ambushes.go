@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -82,6 +83,12 @@ func (c *cluster) twoOfFive(ctx context.Context, _ time.Duration) error {
 // follows it. The leader confirms both and dies, and its successor then hears the release.
 func (c *cluster) lateOrder(ctx context.Context, length time.Duration) error {
 	zone, leader := c.plan.Zones[0], ""
+	// Elections are counted first, or one that deposes the leader just after the reading would be missed.
+	elections := func(node string) int { return c.timesInLog(node, `"msg":"elected"`) }
+	before := map[string]int{}
+	for _, node := range c.targets("agents") {
+		before[node] = elections(node)
+	}
 	err := await(ctx, "a leader of "+zone.Name, func() bool {
 		answer := c.request(diary.Entry{Op: "zone", Path: "GET /zones/" + zone.Name}, "")
 		if answer != nil && answer.State == "live" {
@@ -93,13 +100,6 @@ func (c *cluster) lateOrder(ctx context.Context, length time.Duration) error {
 		return err
 	}
 	slow := c.network.choose(func(w *wire) bool { return w.from == "o0" && strings.HasPrefix(w.to, "a0.") && w.to != leader })
-	elections := func() (count int) {
-		for _, w := range slow {
-			count += c.timesInLog(w.to, `"msg":"elected"`)
-		}
-		return count
-	}
-	before := elections()
 	for _, w := range slow {
 		w.down.Store(true)
 	}
@@ -107,7 +107,9 @@ func (c *cluster) lateOrder(ctx context.Context, length time.Duration) error {
 	play := copyTapes(slow)
 	c.order("hold", 0, 0)
 	c.processes[leader].kill()
-	err = await(ctx, "a new leader", func() bool { return elections() > before })
+	err = await(ctx, "a new leader", func() bool {
+		return slices.ContainsFunc(slow, func(w *wire) bool { return elections(w.to) > before[w.to] })
+	})
 	sleep(ctx, 200*time.Millisecond)
 	play()
 	sleep(ctx, 200*time.Millisecond)

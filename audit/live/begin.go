@@ -27,8 +27,13 @@ func (c *cluster) putIntoService(ctx context.Context) error {
 	if err := c.releaseZones(ctx); err != nil {
 		return err
 	}
+	// Loading puts a relay on its default, so its gateway must not yet run.
+	o := &operator{cluster: c}
+	for _, r := range c.relays {
+		o.load(ctx, r.name, "plan", c.plan)
+	}
 	c.breakOne()
-	err := c.commission(ctx, c.toCommission())
+	err := errors.Join(o.err, c.commission(ctx, c.toCommission()))
 	for _, r := range c.relays {
 		err = errors.Join(err, c.launch(r.name))
 	}
@@ -81,16 +86,24 @@ func (c *cluster) toCommission() []*relay {
 	})
 }
 
-// commission needs the gateways to be stopped.
+// commission needs the gateways to be stopped. A sound relay that answers late fails, and the diary says so.
+// It is then commissioned again, since the rest of the audit needs its leases.
 func (c *cluster) commission(ctx context.Context, relays []*relay) error {
 	var all errgroup.Group
 	for _, r := range relays {
-		all.Go(func() error { return c.commissionOne(ctx, r) })
+		all.Go(func() (err error) {
+			_ = await(ctx, "a pass", func() (done bool) { // the diary has each failure
+				done, err = c.commissionOne(ctx, r)
+				return done || err != nil
+			})
+			return err
+		})
 	}
 	return all.Wait()
 }
 
-func (c *cluster) commissionOne(ctx context.Context, r *relay) (err error) {
+// commissionOne reports whether the command ended as it was due to.
+func (c *cluster) commissionOne(ctx context.Context, r *relay) (due bool, err error) {
 	c.do(func() {
 		if r.picked {
 			r.dropout.due = 0
@@ -110,7 +123,7 @@ func (c *cluster) commissionOne(ctx context.Context, r *relay) (err error) {
 		err = cmd.Start()
 	}
 	if err != nil {
-		return fmt.Errorf("commissioning %s: %w", r.name, err)
+		return false, fmt.Errorf("commissioning %s: %w", r.name, err)
 	}
 	var last string
 	for lines := bufio.NewScanner(out); lines.Scan(); {
@@ -120,8 +133,12 @@ func (c *cluster) commissionOne(ctx context.Context, r *relay) (err error) {
 	}
 	_ = cmd.Wait() // the status tells
 	c.do(func() {
-		r.bypassed = false
-		c.write(diary.Entry{Kind: diary.Commissioned, Node: r.name, Value: cmd.ProcessState.ExitCode(), Code: bit(r.broken), Path: last + said.String(), ID: r.group})
+		end := diary.Entry{Kind: diary.Commissioned, Node: r.name, Value: cmd.ProcessState.ExitCode(), Code: bit(r.broken), Path: last + said.String(), ID: r.group}
+		c.write(end)
+		if end.LeftToPerson() {
+			r.move("fallback", len(r.planned.Ladder))
+		}
+		r.bypassed, due = false, end.Value == end.Code
 	})
-	return err
+	return due, err
 }

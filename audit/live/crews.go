@@ -20,7 +20,7 @@ func (o *operator) preview(ctx context.Context) {
 		for _, move := range z.Mode(fastTrip).Moves {
 			due = append(due, fmt.Sprint(z.Relays[move.Relay].Name, " ", move.To))
 		}
-		if answer := o.request(diary.Entry{Op: "preview", Path: "GET /zones/" + z.Name + "/mode?mode=" + fastTrip}, ""); answer != nil && len(answer.Zones) == 1 {
+		if answer := o.obtain(ctx, diary.Entry{Op: "preview", Path: "GET /zones/" + z.Name + "/mode?mode=" + fastTrip}); len(answer.Zones) == 1 {
 			for _, move := range answer.Zones[0].Moves {
 				given = append(given, fmt.Sprint(move.Relay, " ", move.To))
 			}
@@ -35,12 +35,7 @@ func (o *operator) preview(ctx context.Context) {
 func (o *operator) holdTogether(ctx context.Context) {
 	z := o.plan.Zones[0]
 	order := func(op, method, by string) (held bool) {
-		o.try(await(ctx, "an order by "+by, func() bool {
-			answer := o.request(diary.Entry{Op: op, Node: fmt.Sprint("z", z.Index), Path: method + " /zones/" + z.Name + "/hold?by=" + by}, "")
-			held = answer != nil && answer.Held
-			return answer != nil
-		}))
-		return held
+		return o.obtain(ctx, diary.Entry{Op: op, Node: fmt.Sprint("z", z.Index), Path: method + " /zones/" + z.Name + "/hold?by=" + by}).Held
 	}
 	// The zone's log has the name, so it passes between the agents.
 	const ada = "Ada-of-the-night-crew"
@@ -148,13 +143,9 @@ func (o *operator) loseBypass(ctx context.Context) {
 func (o *operator) passes(ctx context.Context, z *spec.Zone) map[*relay]string {
 	digests := map[*relay]string{}
 	for _, r := range o.relaysOf(z) {
-		o.try(await(ctx, "a reading of "+r.name, func() bool {
-			answer := o.request(diary.Entry{Op: "relay", Path: "GET /relays/" + r.planned.Name}, "")
-			if answer != nil && answer.Pass != "" {
-				digests[r] = answer.Pass
-			}
-			return answer != nil
-		}))
+		if pass := o.obtain(ctx, diary.Entry{Op: "relay", Path: "GET /relays/" + r.planned.Name}).Pass; pass != "" {
+			digests[r] = pass
+		}
 	}
 	return digests
 }

@@ -121,13 +121,16 @@ func (c *cluster) otherPlan(ctx context.Context, length time.Duration) error {
 		text, err := os.ReadFile(c.processes[node].config)
 		return cmp.Or(err, os.WriteFile(c.processes[node].config, bytes.ReplaceAll(text, from, to), 0o644))
 	}
+	refuses := func(node, peer string) bool {
+		return c.timesInLog(node, `"msg":"peer refused".*"peer":"`+peer+`".*`+diary.OtherDigest+`.*\n`) > 0
+	}
 	var logErr error
 	err := c.relive(ctx, diary.OtherPlan, func(node string) error { return swap(node, ours, other) }, func() {
 		sleep(ctx, length)
 		peers := slices.DeleteFunc(c.targets("agents"), func(node string) bool { return slices.Contains(suspects, node) })
 		_ = await(ctx, "refusals", func() bool { // the diary will show any that never came
 			return !slices.ContainsFunc(suspects, func(node string) bool {
-				return !c.logged(node, "peer refused") || !slices.ContainsFunc(peers, func(peer string) bool { return c.timesInLog(peer, `"peer":"`+node+`"`) > 0 })
+				return !refuses(node, `[^"]*`) || !slices.ContainsFunc(peers, func(peer string) bool { return refuses(peer, node) })
 			})
 		})
 		for _, peer := range peers {

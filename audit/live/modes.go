@@ -34,9 +34,6 @@ func (o *operator) perform(ctx context.Context, chapters ...func(context.Context
 	defer clients.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, r := range o.relays {
-		o.load(ctx, r.name, "plan", o.plan)
-	}
 	o.startClients(ctx, &clients)
 	for _, chapter := range chapters {
 		if o.err == nil {
@@ -99,14 +96,19 @@ func (o *operator) ambush(ctx context.Context, move int, start, strike, then fun
 	defer watch(nil)
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	asking.Go(start)
-	select {
-	case <-struck:
-		then()
-	case <-ctx.Done():
-	case <-time.After(time.Minute):
-		o.try(errors.New("a change of mode did not get as far as the move at which it was to be struck"))
+	// A request whose wait ran out may never take effect, and is to be repeated.
+	for range time.Minute / spec.Patience {
+		asking.Go(start)
+		select {
+		case <-struck:
+			then()
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(spec.Patience):
+		}
 	}
+	o.try(errors.New("a change of mode did not get as far as the move at which it was to be struck"))
 }
 
 // behead kills the leaders, or every agent, at one of a change's moves. during runs while they are dead.

@@ -61,6 +61,16 @@ func (c *cluster) inspectCopies(ctx context.Context, z *spec.Zone, folders []str
 	}
 }
 
+func (c *cluster) days(node string) (names []string, err error) {
+	files, err := os.ReadDir(c.path("disks", node, "record"))
+	for _, file := range files {
+		if !file.IsDir() {
+			names = append(names, file.Name())
+		}
+	}
+	return names, err
+}
+
 // inspectRecords reads the record from the agents' folders, and lists the days that the leaders keep.
 func (c *cluster) inspectRecords(ctx context.Context) error {
 	for _, z := range c.plan.Zones {
@@ -74,15 +84,15 @@ func (c *cluster) inspectRecords(ctx context.Context) error {
 		}
 	}
 	for _, node := range c.targets("leaders") {
-		files, err := os.ReadDir(c.path("disks", node, "record"))
+		var names []string
+		var err error
+		// A new leader removes old days as it first writes.
+		_ = await(ctx, "old days to go", func() bool { // the diary will show any that stay
+			names, err = c.days(node)
+			return err != nil || len(names) <= diary.KeptDays
+		})
 		if err != nil {
 			return err
-		}
-		var names []string
-		for _, file := range files {
-			if !file.IsDir() {
-				names = append(names, file.Name())
-			}
 		}
 		body, _ := json.Marshal(names) // strings can be written
 		c.note(diary.Entry{Kind: diary.Days, Node: node, Body: body})

@@ -120,14 +120,16 @@ func (r *relay) show(point int) (on bool) {
 	return on
 }
 
-// defies reports whether a selection follows a read of a signal, and cannot have been on its way by then.
-func (r *relay) defies(point int) bool {
+// defies says why a selection that follows a read of a signal cannot have been on its way by then, or is 0.
+func (r *relay) defies(point int) int {
 	if ![]bool{r.picked, r.local}[point] || r.seen[point] == 0 {
-		return false
+		return 0
 	}
-	again := r.raced[point]
+	if r.raced[point] {
+		return diary.Again
+	}
 	r.raced[point] = true
-	return again || r.now-r.seen[point] > r.planned.WriteBound
+	return diary.Late * bit(r.now-r.seen[point] > r.planned.WriteBound)
 }
 
 // choose reports whether a selection is accepted.
@@ -137,7 +139,7 @@ func (r *relay) choose(group int) (accepted bool) {
 			return
 		}
 		if !r.bypassed {
-			r.write(diary.Entry{Kind: diary.Select, Node: r.name, Value: bit(r.defies(0)), Code: bit(r.defies(1))})
+			r.write(diary.Entry{Kind: diary.Select, Node: r.name, Value: r.defies(0), Code: r.defies(1)})
 		}
 		if accepted = !r.picked && r.fault != refuse; accepted && r.fault != forget {
 			r.act(func() { r.move("grant", group) })

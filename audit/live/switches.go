@@ -25,8 +25,12 @@ func switchCall(s spec.Site, position int, query string) diary.Entry {
 	if position == spec.Home {
 		call.Op, call.Value, call.Path = "withdraw", diary.Off, "DELETE"
 	}
-	call.Path += map[bool]string{true: " /islands/", false: " /transfers/"}[s.Island] + s.Name + query
+	call.Path += " " + switchPath(s) + query
 	return call
+}
+
+func switchPath(s spec.Site) string {
+	return map[bool]string{true: "/islands/", false: "/transfers/"}[s.Island] + s.Name
 }
 
 // ask reports whether the switch may be put in a closed position.
@@ -112,16 +116,20 @@ func (o *operator) forgetful(ctx context.Context, s spec.Site) {
 
 // decline asks for a switch while its feeders serve another, are held, or are in fast trip.
 func (o *operator) decline(ctx context.Context) {
-	all := o.switches()
-	first, z := all[0], o.plan.Zones[all[0].Zones[0]]
-	refused := func(s spec.Site, while string) {
+	o.whileBusy(ctx, o.supply, o.restore, func(s spec.Site, while string) {
 		o.throw(s, spec.Open, false)
 		o.outcome("busy refused", bit(o.ask(s, spec.Away, "?wait=1s")), 0, "permits for %s while %s", s.Name, while)
 		o.work(ctx, s, spec.Home)
-	}
-	o.supply(ctx, first)
+	})
+}
+
+// whileBusy has a switch refused for each of those three causes.
+func (o *operator) whileBusy(ctx context.Context, supply, restore func(context.Context, spec.Site), refused func(s spec.Site, while string)) {
+	all := o.switches()
+	first, z := all[0], o.plan.Zones[all[0].Zones[0]]
+	supply(ctx, first)
 	refused(all[1], first.Name+" is closed")
-	o.restore(ctx, first)
+	restore(ctx, first)
 
 	o.insist(ctx, fastTrip)
 	refused(first, "its feeders are in fast trip")
@@ -133,9 +141,7 @@ func (o *operator) decline(ctx context.Context) {
 }
 
 func (o *operator) holdZone(ctx context.Context, z *spec.Zone) {
-	o.try(await(ctx, "a hold on "+z.Name, func() bool {
-		return o.request(diary.Entry{Op: "hold", Node: fmt.Sprint("z", z.Index), Path: "PUT /zones/" + z.Name + "/hold"}, "") != nil
-	}))
+	o.obtain(ctx, diary.Entry{Op: "hold", Node: fmt.Sprint("z", z.Index), Path: "PUT /zones/" + z.Name + "/hold"})
 }
 
 // islandUnasked forms an island with no permit, on a feeder that is held and in fast trip.

@@ -30,7 +30,7 @@ func (o *operator) some() (drawn []spec.Site) {
 
 // command asks through the API, until that says that the switch is there.
 func (o *operator) command(ctx context.Context, s spec.Site, position int) {
-	o.try(await(ctx, s.Name+" to be moved", func() bool { return o.err != nil || o.request(switchCall(s, position, ""), "") != nil }))
+	o.obtain(ctx, switchCall(s, position, ""))
 	if position == spec.Home {
 		o.comeToRest(ctx, s)
 	}
@@ -81,27 +81,23 @@ func (o *operator) withhold(ctx context.Context) {
 
 // keepBusy makes a request while its feeders serve another, are in fast trip, or are held.
 func (o *operator) keepBusy(ctx context.Context) {
-	all := o.switches()
-	first, z := all[0], o.plan.Zones[all[0].Zones[0]]
-	refused := func(s spec.Site, while string) {
-		g := o.controllers[s.Index]
-		g.want(spec.Away)
+	supply := func(ctx context.Context, s spec.Site) { o.command(ctx, s, spec.Away) }
+	restore := func(ctx context.Context, s spec.Site) { o.command(ctx, s, spec.Home) }
+	o.whileBusy(ctx, supply, restore, func(s spec.Site, while string) {
+		o.askAtController(ctx, s)
 		sleep(ctx, o.scale(6*time.Second))
-		o.outcome("busy refused", bit(g.at(spec.Away)), 0, "closings of %s while %s", s.Name, while)
-		o.try(await(ctx, "the withdrawal of "+s.Name, func() bool { return o.err != nil || o.request(switchCall(s, spec.Home, ""), "") != nil }))
-	}
-	o.command(ctx, first, spec.Away)
-	refused(all[1], first.Name+" is closed")
-	o.command(ctx, first, spec.Home)
+		o.outcome("busy refused", bit(o.controllers[s.Index].at(spec.Away)), 0, "closings of %s while %s", s.Name, while)
+		o.obtain(ctx, switchCall(s, spec.Home, ""))
+	})
+	o.comeToRest(ctx, o.switches()[0])
+}
 
-	o.insist(ctx, fastTrip)
-	refused(first, "its feeders are in fast trip")
-	o.insist(ctx, spec.Normal)
-
-	o.holdZone(ctx, z)
-	refused(first, z.Name+" is held")
-	o.try(o.releaseZones(ctx))
-	o.comeToRest(ctx, first)
+// askAtController waits until the gateway has read the request. Until then it would find nothing to withdraw.
+func (o *operator) askAtController(ctx context.Context, s spec.Site) {
+	o.controllers[s.Index].want(spec.Away)
+	o.try(await(ctx, "the request of "+s.Name+" to be read", func() bool {
+		return o.obtain(ctx, diary.Entry{Op: "site", Path: "GET " + switchPath(s)}).Connected || o.err != nil
+	}))
 }
 
 // strikeAtClosing silences the gateway and every agent at the instant of the command to close. The agents come back
@@ -173,7 +169,7 @@ func (o *operator) lockOut(ctx context.Context) {
 	for _, s := range o.some() {
 		g := o.controllers[s.Index]
 		o.do(func() { g.local, g.localReads, g.writes = true, 0, 0 })
-		g.want(spec.Away)
+		o.askAtController(ctx, s)
 		sleep(ctx, o.scale(3*time.Second))
 		o.request(switchCall(s, spec.Home, "?wait=500ms"), "")
 		var writes int

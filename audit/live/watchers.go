@@ -44,7 +44,10 @@ func (c *cluster) streamer(ctx context.Context) {
 	}
 }
 
+// stream leaves unread what is still on its way when the API starts again, since the diary would take it for the new life's.
 func (c *cluster) stream(ctx context.Context, last *string) {
+	var life int
+	c.do(func() { life = c.apiLives })
 	request, err := c.newRequest(ctx, "GET /events/stream", "", "Authorization", c.token("read"))
 	if err != nil {
 		return
@@ -60,8 +63,12 @@ func (c *cluster) stream(ctx context.Context, last *string) {
 		if text, ok := bytes.CutPrefix(lines.Bytes(), []byte("id: ")); ok {
 			id = string(text)
 		} else if data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok && json.Valid(data) {
-			*last = id
-			c.note(diary.Entry{Kind: diary.Event, Body: data})
+			c.do(func() {
+				if c.apiLives == life {
+					*last = id
+					c.write(diary.Entry{Kind: diary.Event, Body: data})
+				}
+			})
 		}
 	}
 }
