@@ -125,3 +125,34 @@ func TestARelayWithAnotherPassIsNotLeased(t *testing.T) {
 	w.run(5 * time.Second)
 	require.Equal(t, []plan.Group{3, 1, 1}, w.groups())
 }
+
+// A grant of the middle group arrives at each moment around the end of the lease, and the relay does not report its fallback.
+func TestNoSelectionCutsShortTheDwellAfterAFallback(t *testing.T) {
+	const dwell = 500 * tick
+	moved := 0
+	for lead := -60 * tick; lead <= 150*tick; lead += 5 * tick {
+		for _, writes := range []model.Writes{model.WritesSound, model.WritesSlow} {
+			p := chain(3)
+			p.Zones[0].Relays[2].Dwell = dwell
+			w := worldOf(p)
+			u, last := w.usurp(w.leader, w.latest.Term), w.members[lastRelay]
+			require.EqualValues(t, 1, w.groups()[2])
+			last.device.Fail(model.Failures{Writes: model.WritesRefused, LosesReports: true})
+			w.run(last.pulsed + p.Zones[0].Relays[2].Timeout - lead - w.now)
+			last.device.Fail(model.Failures{Writes: writes, LosesReports: true})
+			w.events = nil
+			u.link.Send(w.now, lastRelay, &wire.Grant{Term: u.term, Number: 1000, Group: 2, Stamp: w.now, Lease: time.Minute, Certificate: u.certify(2)})
+			fell := w.groups()[2] == 3
+			for range 300 {
+				w.run(tick)
+				group := w.groups()[2]
+				require.False(t, fell && group != 3, "%v before the end: %s", lead, w.events)
+				fell = group == 3
+			}
+			if !fell {
+				moved++
+			}
+		}
+	}
+	require.Positive(t, moved, "a move that is in time is made")
+}

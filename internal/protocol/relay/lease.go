@@ -42,12 +42,24 @@ func (s *state) mayLease(now, deadline node.Time) bool {
 
 func (s *state) onLease() bool { return s.spec.leases(s.Group) && !s.local() }
 
+// lastMove is the last moment at which a relay with a dwell time may be sent from one leased group to another.
+// A later selection could land just after a fallback that the node has yet to see, and so be a move down.
+func (s *state) lastMove() node.Time {
+	switch {
+	case s.spec.Dwell == 0 || !s.onLease():
+		return node.Never
+	case s.doubtful():
+		return longAgo
+	}
+	return s.pulsed + node.AtLeast(s.spec.Timeout) - node.AtMost(s.spec.WriteBound)
+}
+
 // choose selects a group. A leased selection is a renewal, since it restarts the timer.
 func (s *state) choose(now node.Time, group plan.Group, deadline node.Time, cause node.Cause) {
 	by := now + s.spec.Lease
 	if s.spec.leases(group) {
 		node.Assert(s.mayLease(now, deadline), "a leased selection ends by its deadline")
-		by = s.lastChance(deadline)
+		by = min(s.lastChance(deadline), s.lastMove())
 	}
 	s.begin(now, write{Command: device.Command{Op: device.Select, Group: group, By: by}, deadline: deadline, cause: cause})
 }

@@ -161,6 +161,9 @@ func (n *Node) obey(now node.Time, g *wire.Grant) bool {
 	if moving && n.spec.leases(g.Group) && (!s.mayLease(now, deadline) || g.Group < s.Group && n.wear.resting(now, s.since, &n.spec)) {
 		return false
 	}
+	if moving && n.spec.leases(g.Group) && now > s.lastMove() {
+		return false
+	}
 	if named {
 		n.adopt(c.Epoch)
 	}
