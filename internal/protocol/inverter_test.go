@@ -1,12 +1,18 @@
 package protocol_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
@@ -16,20 +22,202 @@ func TestAnInverterThatTakesNoWriteIsFreedWithoutACoordinator(t *testing.T) {
 		w := newWorld(3)
 		w.setOutput(100)
 		w.run(5 * time.Second)
-		site := w.members[solarSite]
-		limited := site.limit
-		fail := func() { site.inverter.Fail(model.Failures{Writes: model.WritesRefused}) }
+		solar := w.members[solarSite]
+		limited := solar.limit
+		fail := func() { solar.inverter.Fail(model.Failures{Writes: model.WritesRefused}) }
 		if failsAfter < 0 {
 			fail()
 			w.run(-failsAfter)
 		}
-		for id, m := range w.members {
-			m.cut = id.Role() == node.RoleAgent
-		}
+		w.cutAgents()
 		w.run(max(0, failsAfter))
-		require.Equal(t, limited, site.limit)
+		require.Equal(t, limited, solar.limit)
 		fail()
 		w.run(15*time.Second - max(0, failsAfter))
-		require.Greater(t, site.limit, limited, "its writes failed %v after the agents went", failsAfter)
+		require.Greater(t, solar.limit, limited, "its writes failed %v after the agents went", failsAfter)
+	}
+}
+
+// gap is the time between a gateway's requests, at its default rate.
+const gap = 200 * tick
+
+// pacedPlant reaches the site's inverter as a gateway does: a request at a time, with
+// three to a reading, a reading on each side of a write, and polls in between.
+type pacedPlant struct {
+	*member
+	command *device.SiteCommand
+	// requests are those left of a command or a poll. The first may go at next.
+	requests        []func()
+	polling         bool
+	next, restUntil node.Time
+}
+
+// pace restarts the site's node behind a pacedPlant.
+func (w *world) pace() *pacedPlant {
+	p, spec := &pacedPlant{member: w.members[solarSite]}, inverterSpec
+	spec.WriteBound = 500 * tick
+	p.machine, p.due, p.inverter.Report = site.Start(w.now, p.config(), site.SpecOf(w.plan, 0), spec, p), 0, nil
+	return p
+}
+
+func (p *pacedPlant) Do(command device.SiteCommand) { p.command, p.restUntil = &command, 0 }
+func (p *pacedPlant) Rest(until node.Time)          { p.restUntil = until }
+
+func (p *pacedPlant) run(d time.Duration) {
+	for end := p.w.now + d; p.w.now < end; {
+		if p.w.run(tick); p.machine == nil || p.w.now < p.next {
+			continue
+		}
+		if c := p.command; c != nil && (p.polling || len(p.requests) == 0) {
+			p.command, p.requests, p.polling = nil, nil, false
+			p.carry(*c)
+		} else if len(p.requests) == 0 && p.w.now >= p.restUntil {
+			p.poll()
+		}
+		if len(p.requests) > 0 {
+			request := p.requests[0]
+			p.requests, p.next = p.requests[1:], p.w.now+gap
+			request()
+		}
+	}
+}
+
+func (p *pacedPlant) read(then func(*site.Site, *device.SiteReading)) {
+	part := func() { p.inverter.Read() }
+	p.requests = append(p.requests, part, part, func() {
+		then(p.machine.(*site.Site), new(p.inverter.Read()))
+		p.due = 0
+	})
+}
+
+func (p *pacedPlant) poll() {
+	p.polling = true
+	p.read(func(s *site.Site, r *device.SiteReading) { s.Changed(p.w.now, r) })
+}
+
+func (p *pacedPlant) carry(c device.SiteCommand) {
+	done := func(s *site.Site, r *device.SiteReading) {
+		s.Answered(p.w.now, device.SiteAnswer{Outcome: device.Done, Reading: r})
+	}
+	if !c.Write {
+		p.read(done)
+		return
+	}
+	p.read(func(s *site.Site, before *device.SiteReading) {
+		p.next += gap
+		switch p.inverter.Write(c) {
+		case device.Done:
+			p.read(done)
+		case device.Refused:
+			s.Answered(p.w.now, device.SiteAnswer{Outcome: device.Refused, Reading: before})
+		default:
+			s.Answered(p.w.now, device.SiteAnswer{})
+			if p.w.now >= p.restUntil {
+				p.poll() // a new connection's, before the node's next step
+			}
+		}
+	})
+}
+
+// limitedSlowly returns a paced site under a limit. Its output wavers, so its stamps are fresh and its promises long.
+func limitedSlowly() (p *pacedPlant, run func(time.Duration)) {
+	w := newWorld(3)
+	p = w.pace()
+	run = func(d time.Duration) {
+		for range d / (100 * tick) {
+			w.setOutput(100 + int(w.now/(100*tick)%50))
+			p.run(100 * tick)
+		}
+	}
+	run(8 * time.Second)
+	return p, run
+}
+
+func (w *world) cutAgents() {
+	for id, m := range w.members {
+		m.cut = id.Role() == node.RoleAgent
+	}
+}
+
+// The agents go at each moment between two renewals, and the writes fail before that or after.
+func TestSlowTriesKeepNoUnwritableInverterPastFifteenSeconds(t *testing.T) {
+	for _, writes := range []model.Writes{model.WritesRefused, model.WritesLost} {
+		for _, failsAfter := range []time.Duration{-2 * time.Second, time.Second, 9 * time.Second} {
+			t.Run(fmt.Sprint(writes, " after ", failsAfter), func(t *testing.T) {
+				t.Parallel()
+				for phase := time.Duration(0); phase < 3*time.Second; phase += 200 * tick {
+					p, run := limitedSlowly()
+					run(phase)
+					if failsAfter < 0 {
+						p.inverter.Fail(model.Failures{Writes: writes})
+						run(-failsAfter)
+					}
+					require.EqualValues(t, 1, p.limit)
+					p.w.cutAgents()
+					run(max(0, failsAfter))
+					p.inverter.Fail(model.Failures{Writes: writes})
+					run(15*time.Second - max(0, failsAfter))
+					require.EqualValues(t, 2, p.limit, "the agents went at %v", phase)
+				}
+			})
+		}
+	}
+}
+
+// Each report's promise must be kept from then on, whatever the node does or leaves undone.
+func TestAnInverterThatStopsTakingWritesKeepsWhatWasPromised(t *testing.T) {
+	for _, writes := range []model.Writes{model.WritesSound, model.WritesRefused, model.WritesLost} {
+		for _, killed := range []bool{false, true} {
+			p, _ := limitedSlowly()
+			u := p.w.usurp(p.w.leader, p.w.latest.Term)
+			u.say(solarSite, &wire.SiteGrant{Term: u.term, Renew: true, Ask: true, Stamp: p.w.now, Certificate: u.certify(3)})
+			for u.standing = nil; u.standing == nil; {
+				p.run(tick)
+			}
+			require.EqualValues(t, 1, u.standing.Cap)
+			require.Greater(t, u.standing.Remaining, 5*time.Second)
+			if p.inverter.Fail(model.Failures{Writes: writes}); killed {
+				p.machine = nil
+			}
+			p.run(u.standing.Remaining - 2*tick)
+			require.EqualValues(t, 1, p.limit, "writes %q, killed %t", writes, killed)
+		}
+	}
+}
+
+// A promise must also outlast the slow write that renews it, or the relays would go to and fro.
+func TestASlowInverterIsTrustedAgainOnceItTakesWrites(t *testing.T) {
+	for _, writes := range []model.Writes{model.WritesRefused, model.WritesLost} {
+		p, run := limitedSlowly()
+		p.inverter.Fail(model.Failures{Writes: writes})
+		run(20 * time.Second)
+		require.Equal(t, []plan.Group{3, 3, 3}, p.w.groups())
+		p.inverter.Fail(model.Failures{})
+		run(6 * time.Second)
+		for range 600 {
+			require.Equal(t, []plan.Group{2, 2, 2}, p.w.groups(), "writes were %s", writes)
+			p.run(100 * tick) // with a steady output, only renewals bring reports
+		}
+	}
+}
+
+// The leader's first words reach the node long before the inverter's do.
+func TestARestartedSiteSaysAndWritesNothingUntilItHasReadItsInverter(t *testing.T) {
+	for output, limit := range map[int]plan.Level{400: 1, 900: 2} {
+		w := newWorld(3)
+		w.setOutput(output)
+		w.run(time.Second)
+		p := w.pace()
+		p.next, w.events = w.now+2*time.Second, nil
+		for p.w.now < p.next-tick {
+			p.run(tick)
+			require.False(t, p.command != nil && p.command.Write)
+		}
+		require.NotContains(t, strings.Join(w.events, ""), "saved")
+		p.run(10 * time.Second)
+		story := strings.Join(w.events, "")
+		require.Contains(t, story, "status 1 saved")
+		require.NotContains(t, story, "may give")
+		require.Equal(t, limit, p.limit)
 	}
 }

@@ -14,6 +14,9 @@ const (
 	// overrun is how long after the last promise the equipment may lift the limit of a dead node. With
 	// a promise, and 1% of drift, that is within the 15 s of P6.
 	overrun = 1750 * time.Millisecond
+	// Where any request restarts the timer, so do those of a write that fails. tryAllowance comes off a promise
+	// to leave time for one, and once one has failed, commands begin only within tryWindow of a renewal.
+	tryAllowance, tryWindow = time.Second, time.Second
 	// failuresToGiveUp is how many writes must fail in a row before the site promises nothing.
 	failuresToGiveUp = 3
 	// meterError is how far a measured output may be above a limit that it is sitting on.
@@ -46,13 +49,15 @@ type driver struct {
 	kept plan.Level
 	// failures counts the writes since the last that worked.
 	failures int
-	// renewed is set if a zone has asked for a renewal since the last write.
-	renewed bool
+	// renewed is set if a zone has asked for a renewal since the last write. renewedAt is when one last did,
+	// or when the node started.
+	renewed   bool
+	renewedAt node.Time
 }
 
 // newDriver assumes that the node's previous life wrote to the equipment in its last instant.
 func newDriver(now node.Time, site *plan.Site, spec device.SiteSpec, equipment device.Site) *driver {
-	l := &driver{spec: spec, site: site, equipment: equipment, sent: now - retryInterval, obeyAt: make([]node.Time, site.Top())}
+	l := &driver{spec: spec, site: site, equipment: equipment, sent: now - retryInterval, renewedAt: now, obeyAt: make([]node.Time, site.Top())}
 	if site.Control == plan.Permit {
 		l.quietUntil = now + node.AtMost(spec.WriteBound)
 	}
@@ -160,28 +165,50 @@ func (l *driver) overruns(until node.Time) node.Time {
 	return max(until+overrun-l.written.Revert, l.writtenAt+retryInterval)
 }
 
-// restsUntil is how long equipment is left alone that takes no write, and whose limit every read prolongs.
-// It is tried once for each renewal, so its own timer frees it once those stop.
-func (l *driver) restsUntil(now node.Time) node.Time {
-	if !l.spec.ReadsRestart || l.failures < failuresToGiveUp || !l.settled || l.reading == nil || l.reading.Level == l.site.Top() || l.renewed {
-		return now
+// rest gives the time for which equipment is left alone whose writes fail, and whose limit every request prolongs.
+// It is tried only just after a renewal, so its own timer frees it in time once those stop.
+func (l *driver) rest(now node.Time) (from, until node.Time) {
+	if !l.spec.ReadsRestart || l.failures == 0 || l.reading != nil && l.reading.Level == l.site.Top() {
+		return node.Never, 0
 	}
-	return l.sent + plan.Promise + overrun
+	from = l.renewedAt + tryWindow
+	until = max(from, l.sent) + plan.Promise + overrun
+	if l.failures >= failuresToGiveUp && l.settled && l.reading != nil && !l.renewed {
+		from = min(from, now) // one try for each renewal is enough
+	}
+	return from, until
 }
 
 // step keeps the equipment to a level until a time, or only watches it if that time is 0. It returns
 // when to look again.
 func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Time {
+	if l.pending {
+		return node.Never
+	}
+	from, to := l.rest(now)
+	switch {
+	case now < from:
+		l.stopPolls(now)
+		return min(from, l.drive(now, level, until))
+	case now < to:
+		l.stopPolls(to)
+		return to
+	}
+	return l.drive(now, level, until)
+}
+
+// stopPolls replaces the time until which the equipment is not read unasked.
+func (l *driver) stopPolls(until node.Time) {
+	if polled, ok := l.equipment.(device.Polled); ok {
+		polled.Rest(until)
+	}
+}
+
+// drive gives whatever command is due, and returns when to look again.
+func (l *driver) drive(now node.Time, level plan.Level, until node.Time) node.Time {
 	next, command := node.Never, device.SiteCommand{}
 	retry := l.sent + retryInterval
-	switch rested := l.restsUntil(now); {
-	case l.pending:
-		return node.Never
-	case now < rested:
-		if polled, ok := l.equipment.(device.Polled); ok {
-			polled.Rest(rested)
-		}
-		return rested
+	switch {
 	case !l.settled || l.reading == nil:
 		next = max(retry, l.quietUntil)
 	case until == 0 || l.reading.Local:
@@ -213,5 +240,6 @@ func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Tim
 	}
 	l.command, l.sent, l.pending, l.renewed = command, now, true, l.renewed && !command.Write
 	l.equipment.Do(command)
+	l.stopPolls(node.Never) // or a new connection's would begin before a failure was heard of
 	return node.Never
 }
