@@ -40,7 +40,9 @@ type process struct {
 	fullDisks   int
 	// hobbles counts the failures that keep a site's node from limiting it.
 	hobbles int
-	hobbled spell
+	// overruled holds while its inverter has an owner's limit, and owners counts those.
+	owners    int
+	overruled spell
 	// backing holds while an agent can count towards a leader's majority.
 	backing spell
 	// wiped is set from the loss of its disk until it has recovered.
@@ -166,9 +168,11 @@ func (p *part) apply(f failure, count int) {
 			target.fullDisks += count
 		case "drop_connection", "bypass":
 			target.cuts.add("", count)
-		case "local_control", "bad_writes":
+		case "local_control":
+			target.hobbles, target.owners = target.hobbles+count, target.owners+count
+			target.overruled.set(target.owners > 0, p.now)
+		case "bad_writes":
 			target.hobbles += count
-			target.hobbled.set(target.hobbles > 0, p.now)
 		case "wipe":
 			target.wiped = target.wiped || count > 0
 		}

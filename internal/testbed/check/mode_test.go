@@ -165,5 +165,8 @@ func TestAnInverterOutlivesItsNode(t *testing.T) {
 		{name: "it stays held", edit: heartbeats, breaks: "P6", says: "still held", play: func(s *story) {
 			s.do(history.Down, farm).add(history.Record{Kind: history.Change, Node: farm, Status: high}).wait(16 * second)
 		}},
+		{name: "bad writes are no excuse", edit: heartbeats, breaks: "P6", says: "still held", play: func(s *story) {
+			s.fail("bad_writes", farm).do(history.Down, farm).add(history.Record{Kind: history.Change, Node: farm, Status: high}).wait(16 * second)
+		}},
 	})
 }

@@ -37,9 +37,9 @@ func (s *site) judgeIsolation() {
 	if !s.isolated.on || !s.equipped && !s.running() || len(s.links) == 0 || s.Control == plan.Switched {
 		return
 	}
-	// A mere read may restart an inverter's timer, and a node that has just started, or cannot write, cannot shorten it.
-	since := max(s.isolated.edge, s.awoke, s.hobbled.edge)
-	if s.hobbled.on {
+	// A mere read may restart an inverter's timer, and a node that has just started cannot shorten it.
+	since := max(s.isolated.edge, s.awoke, s.overruled.edge)
+	if s.overruled.on {
 		return
 	}
 	for _, l := range s.links {
