@@ -11,5 +11,23 @@ writes, the gateway's polls and retries kept its limit in force for ever, coordi
 
 Only the last was built. Silence is always safe, since the node promises nothing that its death would break. While the zones run the limit stays, and `SiteUnbound` says so.
 
-**The chosen option misses by up to 0.5 s.** The audit of 5c864df found one such inverter freed at 15.1 s. At five requests a second, the tries and reconnections after the last renewal take
-1.7 to 2.1 s, and the timer has 1.6 s to spare. Two earlier runs had held, by the timing of the last renewal. Not yet tried: a revert time 2 s shorter for these inverters, or no read-back and no new connection after a failed try.
+## Tries take time
+
+The audit of 5c864df found such inverters freed at 15.1 and 15.5 s. At five requests a second a write, with the readings around it, takes 1.4 s, and each request restarts the timer.
+The search could not see that: its inverter answers in 5 ms, and its checker excused P6 during bad writes. The checker no longer does.
+
+`pacedPlant` in `internal/protocol/inverter_test.go` has the gateway's timing, with three requests to a reading. It showed a worse case than the audit's: writes that begin to fail
+after the agents have gone, when three tries follow the last moment that the timer allows.
+
+"Freed" is the latest of 40 moments of losing the agents, with writes refused or lost from 8 s before to 9 s after. "At nameplate" is the share of 200 s for which a sound, steady
+site is counted so because its renewal is late, at 200, 210 and 250 ms a request.
+
+| Option | Freed | At nameplate |
+|---|---|---|
+| One try for each renewal, alone | 19.5 s | 0, 0, 20% |
+| Tries only just after a renewal, and promises of at most 11 s | 14.7 s | 16%, not run, 76% |
+| The same, with no poll on a new connection, and a leader that renews slow sites sooner | 13.7 s | 46%, not run, 77%: each renewal finds a write under way |
+| **Tries only in the second after a renewal, no poll on a new connection, and promises of at most 12 s** | 14.9 s | 0, 14%, 48% |
+
+The promise is shortened, and not only the revert time, so no write takes back what a report has given. Both margins are thin at the default rate, because a gateway that keeps a
+restarting timer short is writing nearly all the time. A higher `requests_per_s`, or `reads_restart = false` where that is true, widens both.
