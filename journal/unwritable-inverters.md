@@ -20,14 +20,15 @@ The search could not see that: its inverter answers in 5 ms, and its checker exc
 after the agents have gone, when three tries follow the last moment that the timer allows.
 
 "Freed" is the latest of 40 moments of losing the agents, with writes refused or lost from 8 s before to 9 s after. "At nameplate" is the share of 200 s for which a sound, steady
-site is counted so because its renewal is late, at 200, 210 and 250 ms a request.
+site is counted so because its renewal is late, at 200, 230 and 250 ms a request.
 
 | Option | Freed | At nameplate |
 |---|---|---|
-| One try for each renewal, alone | 19.5 s | 0, 0, 20% |
-| Tries only just after a renewal, and promises of at most 11 s | 14.7 s | 16%, not run, 76% |
-| The same, with no poll on a new connection, and a leader that renews slow sites sooner | 13.7 s | 46%, not run, 77%: each renewal finds a write under way |
-| **Tries only in the second after a renewal, no poll on a new connection, and promises of at most 12 s** | 14.9 s | 0, 14%, 48% |
+| One try for each renewal, alone | 19.5 s | 0, 4, 20% |
+| Tries only just after a renewal, and promises of at most 11 s | 14.7 s | 50% at 200 ms |
+| The same, counted from a renewal's first arrival and not its repeats | 14.7 s | 16% at 200 ms |
+| That, with no poll on a new connection, and a leader that renews slow sites sooner | 13.7 s | 46% at 200 ms: each renewal finds a write under way |
+| **Tries only in the second after a renewal, no poll on a new connection, and promises of at most 12 s** | 14.7 s | 0, 4, 20% |
 
 The promise is shortened, and not only the revert time, so no write takes back what a report has given. Both margins are thin at the default rate, because a gateway that keeps a
 restarting timer short is writing nearly all the time. A higher `requests_per_s`, or `reads_restart = false` where that is true, widens both.

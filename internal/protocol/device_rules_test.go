@@ -126,19 +126,39 @@ func TestARelayWithAnotherPassIsNotLeased(t *testing.T) {
 	require.Equal(t, []plan.Group{3, 1, 1}, w.groups())
 }
 
+// dwelling is failing for the last relay, on its fastest group and with a dwell time.
+func dwelling(dwell time.Duration, failures model.Failures) (*world, *usurper, *plan.Relay) {
+	p := chain(3)
+	p.Zones[0].Relays[2].Dwell = dwell
+	w := worldOf(p)
+	u := w.usurp(w.leader, w.latest.Term)
+	w.members[lastRelay].device.Fail(failures)
+	return w, u, &p.Zones[0].Relays[2]
+}
+
+func TestAFallbackBeginsADwell(t *testing.T) {
+	for _, unreported := range []bool{false, true} {
+		w, u, planned := dwelling(500*tick, model.Failures{LosesReports: unreported})
+		for w.groups()[2] != 3 {
+			w.run(tick)
+		}
+		fell := w.now
+		for number := uint64(1000); u.grant(lastRelay, number, 1, time.Minute) != 1; number++ {
+			require.Less(t, w.now-fell, 2*planned.Dwell)
+		}
+		require.Greater(t, w.now-fell, planned.Dwell)
+	}
+}
+
 // A grant of the middle group arrives at each moment around the end of the lease, and the relay does not report its fallback.
 func TestNoSelectionCutsShortTheDwellAfterAFallback(t *testing.T) {
-	const dwell = 500 * tick
 	moved := 0
 	for lead := -60 * tick; lead <= 150*tick; lead += 5 * tick {
 		for _, writes := range []model.Writes{model.WritesSound, model.WritesSlow} {
-			p := chain(3)
-			p.Zones[0].Relays[2].Dwell = dwell
-			w := worldOf(p)
-			u, last := w.usurp(w.leader, w.latest.Term), w.members[lastRelay]
+			w, u, planned := dwelling(500*tick, model.Failures{Writes: model.WritesRefused, LosesReports: true})
+			last := w.members[lastRelay]
 			require.EqualValues(t, 1, w.groups()[2])
-			last.device.Fail(model.Failures{Writes: model.WritesRefused, LosesReports: true})
-			w.run(last.pulsed + p.Zones[0].Relays[2].Timeout - lead - w.now)
+			w.run(last.pulsed + planned.Timeout - lead - w.now)
 			last.device.Fail(model.Failures{Writes: writes, LosesReports: true})
 			w.events = nil
 			u.link.Send(w.now, lastRelay, &wire.Grant{Term: u.term, Number: 1000, Group: 2, Stamp: w.now, Lease: time.Minute, Certificate: u.certify(2)})

@@ -164,13 +164,31 @@ func TestSlowTriesKeepNoUnwritableInverterPastFifteenSeconds(t *testing.T) {
 	}
 }
 
+// A renewal with a fresh stamp gives the longest promise, and the rounding of each later revert time adds to it.
+func TestTheLongestPromiseLeavesTimeForAWriteThatFails(t *testing.T) {
+	for failsAfter := time.Duration(0); failsAfter < plan.Promise; failsAfter += time.Second {
+		p, _ := limitedSlowly()
+		p.renewOnce()
+		p.run(failsAfter)
+		p.inverter.Fail(model.Failures{Writes: model.WritesLost})
+		p.run(15*time.Second - failsAfter)
+		require.EqualValues(t, 2, p.limit, "its writes failed after %v", failsAfter)
+	}
+}
+
+// renewOnce silences the agents after one more renewal, with a stamp of that instant.
+func (p *pacedPlant) renewOnce() *usurper {
+	u := p.w.usurp(p.w.leader, p.w.latest.Term)
+	u.link.Send(p.w.now, solarSite, &wire.SiteGrant{Term: u.term, Renew: true, Ask: true, Stamp: p.w.now, Certificate: u.certify(3)})
+	return u
+}
+
 // Each report's promise must be kept from then on, whatever the node does or leaves undone.
 func TestAnInverterThatStopsTakingWritesKeepsWhatWasPromised(t *testing.T) {
 	for _, writes := range []model.Writes{model.WritesSound, model.WritesRefused, model.WritesLost} {
 		for _, killed := range []bool{false, true} {
 			p, _ := limitedSlowly()
-			u := p.w.usurp(p.w.leader, p.w.latest.Term)
-			u.say(solarSite, &wire.SiteGrant{Term: u.term, Renew: true, Ask: true, Stamp: p.w.now, Certificate: u.certify(3)})
+			u := p.renewOnce()
 			for u.standing = nil; u.standing == nil; {
 				p.run(tick)
 			}

@@ -67,8 +67,6 @@ type promise struct {
 	leader   node.KnownLeader
 	cap      plan.Level
 	deadline node.Time
-	// stamp is that of the last renewal.
-	stamp node.Time
 	// inherited is set until the zone asks this life for a promise.
 	inherited bool
 	// satisfied is when the cap last covered the wish.
@@ -248,24 +246,16 @@ func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
 		s.driver.renewed, s.driver.renewedAt = true, now
 	}
 	if g.Renew && g.Stamp <= now && s.site.Control == plan.Permit && now-p.satisfied < longestWait {
-		s.renew(now, p, g.Stamp)
+		deadline := g.Stamp + plan.Promise
+		if s.driver != nil && s.driver.spec.ReadsRestart {
+			deadline = min(deadline, now+plan.Promise-tryAllowance)
+		}
+		p.deadline = max(p.deadline, deadline)
 	}
 	if s.gear != nil && g.Switch != nil {
 		s.permit(p, g)
 	}
 	p.asked = p.asked || g.Ask
-}
-
-// renew extends a promise, once for each stamp: a deadline that moved with each repeat would outrun a slow write.
-func (s *Site) renew(now node.Time, p *promise, stamp node.Time) {
-	if stamp == p.stamp {
-		return
-	}
-	deadline := stamp + plan.Promise
-	if s.driver != nil && s.driver.spec.ReadsRestart {
-		deadline = min(deadline, now+plan.Promise-tryAllowance)
-	}
-	p.stamp, p.deadline = stamp, max(p.deadline, deadline)
 }
 
 // Step implements node.Machine.
