@@ -22,8 +22,9 @@ type Bench interface {
 
 const (
 	// benchLead is how long before the earliest fallback a relay is checked to be still on its group.
-	benchLead  = 30 * time.Millisecond
-	benchTries = 5
+	benchLead = 30 * time.Millisecond
+	// benchTries is how often a fallback is timed before giving up. On a busy machine most tries are late.
+	benchTries = 25
 	// benchPatience is how long the person has to cycle the power, and the relay to boot.
 	benchPatience = 5 * time.Minute
 )
@@ -96,13 +97,16 @@ func (c commissioning) expect(at node.Time, group plan.Group, when string) error
 var errLate = errors.New("the relay answered too late to time its fallback")
 
 func (c commissioning) fallsBack(group plan.Group) error {
-	sent, _, err := c.write(device.Select, group)
+	selected, _, err := c.write(device.Select, group)
 	if err != nil {
 		return err
 	}
-	c.SleepUntil(sent + c.Timeout/2)
+	c.SleepUntil(selected + c.Timeout/2)
 	sent, answered, err := c.write(device.Pulse, group)
 	if err != nil {
+		if answered > selected+node.AtLeast(c.Timeout) {
+			return errLate
+		}
 		return err
 	}
 	earliest, latest := sent+node.AtLeast(c.Timeout), answered+node.AtMost(c.WriteBound+c.Timeout)

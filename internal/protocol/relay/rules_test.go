@@ -163,14 +163,42 @@ func (b modelBench) Do(command device.Command) device.Answer {
 	return *answer
 }
 
-func commissioned(keepsGroup bool, boot time.Duration) error {
+func newModelBench(keepsGroup bool, boot time.Duration) modelBench {
 	spec, b := threeGroups, modelBench{}
-	spec.Primary = true
 	b.Relay = model.NewRelay(0, model.RelaySpec{
 		Groups: []model.Group{{Fallback: 3}, {Fallback: 3}, {}}, Start: plan.Group(3), KeepsGroup: keepsGroup,
 		Heartbeat: spec.Timeout, FallbackDelay: spec.Stagger, WriteBound: spec.WriteBound, Boot: boot,
 	}, b)
-	return Commission(spec, b, func(string) {})
+	return b
+}
+
+func commissioned(keepsGroup bool, boot time.Duration) error {
+	spec := threeGroups
+	spec.Primary = true
+	return Commission(spec, newModelBench(keepsGroup, boot), func(string) {})
+}
+
+// busyBench oversleeps until a time.
+type busyBench struct {
+	modelBench
+	by, until time.Duration
+}
+
+func (b busyBench) SleepUntil(at node.Time) {
+	if at-b.Now() > 2*threeGroups.WriteBound && at < b.until {
+		at += b.by
+	}
+	b.Advance(at)
+}
+
+func TestABusyBenchNeitherFailsARelayNorPassesIt(t *testing.T) {
+	for _, by := range []time.Duration{100 * ms, 700 * ms} { // late for the reading, and for the pulse too
+		commission := func(until time.Duration) error {
+			return Commission(threeGroups, busyBench{newModelBench(false, 5*time.Second), by, until}, func(string) {})
+		}
+		require.NoError(t, commission(20*time.Second), by)
+		require.ErrorIs(t, commission(node.Never), errLate, by)
+	}
 }
 
 func TestARelayThatPowersUpOnALeasedGroupGetsNoPass(t *testing.T) {
