@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -92,7 +93,7 @@ func (s *Share) configure(id node.ID, p *plan.Plan, given world.Keys, operators 
 // furnishAll writes each node's files. On a first start it empties the agents' disks too.
 func (l *launcher) furnishAll(ctx context.Context) error {
 	folder := filepath.Join(l.Work.Dir, worker.NodeFolder)
-	if err := errors.Join(os.RemoveAll(folder), os.Mkdir(folder, 0o700)); err != nil {
+	if err := errors.Join(os.RemoveAll(folder), os.MkdirAll(filepath.Join(folder, files.Staging), 0o700)); err != nil {
 		return err
 	}
 	writers, ctx := errgroup.WithContext(ctx)
@@ -134,10 +135,11 @@ func (s *station) furnish(m *member) error {
 	case c.Site != nil:
 		c.Site.Remote = l.Timeline.Remote(&c.Site.Site)
 	}
-	// A process may be reading these, so each appears whole.
+	// A process may be reading these, so each appears whole. A staged file is not synced, which would
+	// hold up the station's loop for files that each launch writes anew.
 	file := s.configFile(m.id)
-	key := filepath.Join(filepath.Dir(file), c.Key)
-	return errors.Join(l.Secret.key(m.id, setup.Keys.InUse[m.id]).Save(key+".new"), c.Save(file+".new"), os.Rename(key+".new", key), os.Rename(file+".new", file))
+	key, draft := filepath.Join(filepath.Dir(file), c.Key), filepath.Join(filepath.Dir(file), files.Staging, filepath.Base(file))
+	return errors.Join(l.Secret.key(m.id, setup.Keys.InUse[m.id]).Save(key+".new"), c.Save(draft), os.Rename(key+".new", key), os.Rename(draft, file))
 }
 
 func (s *station) configFile(id node.ID) string {
