@@ -26,6 +26,8 @@ type trainer struct {
 	launcher atomic.Pointer[launcher]
 	// failures are numbered downwards, apart from the scenario's.
 	failures atomic.Int64
+	// started counts the drills. Each draws from its number and the scenario's seed.
+	started atomic.Int64
 }
 
 type drill struct {
@@ -57,6 +59,7 @@ func (t *trainer) Start(name string, zone int) {
 	}
 	d := drills[slices.Index(t.Names(), name)]
 	s := l.stationOf(zone)
+	random := timeline.Dice(l.Timeline.Scenario.Seed).For(-14).For(int(t.started.Add(1))).Rand()
 	s.call(func() {
 		tell := func(text string) { t.note(zone, text) }
 		switch d.kind {
@@ -66,22 +69,22 @@ func (t *trainer) Start(name string, zone int) {
 			})
 		case scenario.ShortCircuit:
 			s.world.Drill(func(g *truegrid.Grid) {
-				g.Strike(zone, &timeline.Fault{Place: rand.Float64(), Type: rand.Float64(), Resistance: rand.Float64()}, tell)
+				g.Strike(zone, &timeline.Fault{Place: random.Float64(), Type: random.Float64(), Resistance: random.Float64()}, tell)
 			})
 		default:
-			t.fail(s, d, zone)
+			t.fail(s, d, zone, random)
 		}
 	})
 }
 
 func (t *trainer) note(zone int, text string) { t.client.Note(zone, "drill", text) }
 
-func (t *trainer) fail(s *station, d drill, zone int) {
+func (t *trainer) fail(s *station, d drill, zone int, random *rand.Rand) {
 	f := timeline.Failure{Number: int(t.failures.Add(-1)), Event: &scenario.Event{Kind: d.kind, Target: d.target}, Node: node.Agent(zone, 0)}
 	text := "the leader is killed"
 	switch relays := s.Zone(zone).Relays; d.target {
 	case scenario.Relay:
-		f.Node = node.Relay(zone, rand.IntN(len(relays)))
+		f.Node = node.Relay(zone, random.IntN(len(relays)))
 		text = relays[f.Node.Index()].Name + " is cut off"
 	case scenario.Zone:
 		text = "the zone's agents are cut off from everything else"
