@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
@@ -41,11 +41,9 @@ func TestEveryDatagramArrivesAndNoneEarly(t *testing.T) {
 		const rounds = 200
 		ids := []node.ID{node.Agent(0, 0), node.Agent(0, 1), node.Relay(0, 0)}
 		addresses, awaited := map[node.ID]netip.AddrPort{}, 2*rounds*len(ids)*len(ids)
-		for _, id := range ids {
-			free, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 41, byte(len(addresses)+1))})
-			require.NoError(t, err)
-			addresses[id] = netip.MustParseAddrPort(free.LocalAddr().String())
-			require.NoError(t, free.Close())
+		hosts := hosttest.Subnet(t)
+		for i, id := range ids {
+			addresses[id] = netip.MustParseAddrPort(fmt.Sprintf("%s%d:6000", hosts, i+1))
 		}
 		for _, id := range ids {
 			m := &member{id: id, Node: new(service.Node), process: &process{brief: new(Brief), log: new(Log), random: rand.New(rand.NewPCG(1, uint64(id)))}}
@@ -60,14 +58,18 @@ func TestEveryDatagramArrivesAndNoneEarly(t *testing.T) {
 					loop.Stop(nil)
 				}
 			})))
-			// Ever further apart, so that datagrams find their receiver both dozing and not.
-			for round := range rounds {
-				loop.At(host.Now()+time.Duration(round*round)*12*time.Microsecond, func() {
-					for _, to := range ids {
-						m.Send(to, fmt.Append(nil, int64(host.Now())))
-					}
-				})
+			// Ever further apart, so that datagrams find their receiver both dozing and not. Each round
+			// counts from the last, or those that a freeze held up would together overflow a socket.
+			var send func(round int)
+			send = func(round int) {
+				for _, to := range ids {
+					m.Send(to, fmt.Append(nil, int64(host.Now())))
+				}
+				if round++; round < rounds {
+					loop.At(host.Now()+time.Duration(2*round-1)*12*time.Microsecond, func() { send(round) })
+				}
 			}
+			loop.At(host.Now(), func() { send(0) })
 		}
 		require.NoError(t, loop.Run())
 	}
