@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 )
 
@@ -42,21 +43,20 @@ type trial struct {
 	// took and changes measure that whole run.
 	took    time.Duration
 	changes int
+	draws   *rand.Rand
 	// dismiss ends what runs beside it.
 	dismiss func()
 }
 
 func eachWriter(t *testing.T, try func(*trial)) {
-	for _, w := range writers() {
+	for i, w := range writers() {
 		t.Run(w.name, func(t *testing.T) {
 			t.Parallel()
-			r := &trial{writer: w, t: t, in: inputs(t), template: t.TempDir(), dismiss: func() {}}
+			r := &trial{writer: w, t: t, in: inputs(t), template: t.TempDir(), draws: rand.New(rand.NewPCG(1, uint64(i))), dismiss: func() {}}
 			for _, line := range w.earlier {
 				require.NoError(t, r.together(t.Context(), r.template, line).Wait())
 			}
-			if info, err := os.Stat(filepath.Join(r.template, "run/disks/a0.0/state.0")); err == nil {
-				r.line = strings.ReplaceAll(r.line, "$THEN", info.ModTime().Add(500*time.Millisecond).Format(time.RFC3339Nano))
-			}
+			r.line = strings.ReplaceAll(r.line, "$THEN", lastRecorded(t, r.template).Format(time.RFC3339Nano))
 			defer func() { r.dismiss() }()
 			dir := t.TempDir()
 			r.reset(dir)
@@ -69,6 +69,19 @@ func eachWriter(t *testing.T, try func(*trial)) {
 			try(r)
 		})
 	}
+}
+
+// lastRecorded is when the agents of a run under dir last wrote to their record, if there was one.
+func lastRecorded(t *testing.T, dir string) (last time.Time) {
+	days, _ := filepath.Glob(filepath.Join(dir, "run", launch.DisksFolder, "*", record.Folder, "*.jsonl"))
+	for _, day := range days {
+		info, err := os.Stat(day)
+		require.NoError(t, err)
+		if info.ModTime().After(last) {
+			last = info.ModTime()
+		}
+	}
+	return last
 }
 
 func (r *trial) rounds() int {
@@ -226,12 +239,12 @@ func watch(t *testing.T, dir string) *os.File {
 // awaitChanges reads a watch up to a count, or given -1 all that it has, and closes it.
 func awaitChanges(changes *os.File, count int) (seen int) {
 	defer func() { _ = changes.Close() }()
-	events := make([]byte, 1<<16)
+	events, read := make([]byte, 1<<16), changes.Read
+	if count < 0 {
+		read = func(into []byte) (int, error) { return unix.Read(int(changes.Fd()), into) } // which does not wait
+	}
 	for count < 0 || seen < count {
-		if count < 0 {
-			_ = changes.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
-		}
-		n, err := changes.Read(events)
+		n, err := read(events)
 		if err != nil {
 			break
 		}
@@ -249,13 +262,17 @@ func TestAKilledCommandLeavesTheOldFilesOrTheNew(t *testing.T) {
 			require.Less(r.t, round, 50*r.rounds(), "it always ends before the kill")
 			r.reset(dir)
 			// Most of a command's time goes on computing, so every other kill is aimed at a change of the folder.
-			changes, wait := watch(r.t, dir), func() { time.Sleep(rand.N(r.took)) }
-			if round%2 == 0 && r.changes > 0 {
-				wait = func() { awaitChanges(changes, 1+rand.IntN(r.changes)) }
+			share, aimed := r.draws.Float64(), round%2 == 0 && r.changes > 0
+			delay := time.Duration(share * float64(r.took))
+			changes, wait := watch(r.t, dir), func() { time.Sleep(delay) }
+			if aimed {
+				wait = func() { awaitChanges(changes, 1+int(share*float64(r.changes))) }
 			}
 			status, said := r.run(dir, wait)
 			if _ = changes.Close(); status == -1 {
 				killed++
+			} else if !aimed {
+				r.took = delay // the run that was measured was a slower one
 			}
 			require.LessOrEqual(r.t, status, 0, said)
 			if r.judge(dir, status, said) {
@@ -288,7 +305,7 @@ func TestAFullDiskLeavesTheOldFilesOrTheNew(t *testing.T) {
 			if round%3 == 2 && r.changes > 0 {
 				room, limit, used, unit = &names, "nr_inodes=%d", use.Files-use.Ffree, 1
 			}
-			free := rand.N(*room)
+			free := r.draws.Uint64N(*room)
 			require.NoError(r.t, unix.Mount("", dir, "", unix.MS_REMOUNT, fmt.Sprintf(limit, (used+free)*unit)))
 			status, said := r.run(dir, nil)
 			require.NoError(r.t, unix.Mount("", dir, "", unix.MS_REMOUNT, roomy))
