@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net"
@@ -81,12 +82,10 @@ func deployExample(t *testing.T) *deployment {
 	for name := range d.configs {
 		d.start(name)
 	}
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "the API does not answer")
-		if _, ok := d.call("GET", "utility", ""); ok {
-			break
-		}
-	}
+	d.await("the API", func() bool {
+		_, ok := d.call("GET", "utility", "")
+		return ok
+	})
 	d.call("PUT", "begin?wait=30s", `{"all": true}`)
 	return d
 }
@@ -152,9 +151,39 @@ func (d *deployment) heal() {
 func (d *deployment) start(name string) {
 	args := map[byte][]string{'a': {"agent", "--data", filepath.Join(d.dir, name)}, 's': {"site"}, 'o': {"api"}}[name[0]]
 	cmd := d.command(append(args, d.configs[name])...)
-	require.NoError(d.t, cmd.Start())
+	log, err := os.OpenFile(d.log(name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(d.t, err)
+	cmd.Stderr = log
+	require.NoError(d.t, errors.Join(cmd.Start(), log.Close()))
 	d.running[name] = cmd
 	d.t.Cleanup(func() { _ = cmd.Wait() })
+}
+
+func (d *deployment) log(name string) string { return filepath.Join(d.dir, name+".log") }
+
+// elected reports whether any of some agents has logged its election in a later term.
+func (d *deployment) elected(agents []string, after uint64) bool {
+	for _, agent := range agents {
+		text, err := os.ReadFile(d.log(agent))
+		require.NoError(d.t, err)
+		for line := range bytes.Lines(text) {
+			var entry struct {
+				Msg  string
+				Term uint64
+			}
+			if json.Unmarshal(line, &entry) == nil && entry.Msg == "elected" && entry.Term > after {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (d *deployment) await(what string, holds func() bool) {
+	d.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+		require.True(d.t, time.Now().Before(deadline), "waiting for %s", what)
+	}
 }
 
 func (d *deployment) signal(signal syscall.Signal, names ...string) {

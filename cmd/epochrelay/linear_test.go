@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -18,6 +20,8 @@ import (
 	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
 var linearRounds = flag.Int("linear.rounds", 1, "how many `times` TestReadsAndOrdersAreLinearizable goes through its failures")
@@ -49,6 +53,33 @@ func (h *registers) add(register string, called, returned int64, a access, ok bo
 	h.ops[register] = append(h.ops[register], op)
 }
 
+// count returns how many of a register's accesses are readings, orders that were confirmed, and orders that failed.
+func count(ops []porcupine.Operation) (readings, orders, failed int) {
+	for _, op := range ops {
+		switch {
+		case !op.Input.(access).write:
+			readings++
+		case op.Return == endless:
+			failed++
+		default:
+			orders++
+		}
+	}
+	return readings, orders, failed
+}
+
+// ample reports whether each of the seven registers has over ten readings, and over ten orders that were confirmed.
+func (h *registers) ample() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, ops := range h.ops {
+		if readings, orders, _ := count(ops); min(readings, orders) <= 10 {
+			return false
+		}
+	}
+	return len(h.ops) == 7
+}
+
 // judge checks one register. An order that failed may take effect later, but never after one that
 // was given since and confirmed.
 func judge(register string, ops []porcupine.Operation) porcupine.CheckResult {
@@ -67,17 +98,39 @@ func judge(register string, ops []porcupine.Operation) porcupine.CheckResult {
 			return read.Input == access{false, op.Input.(access).value} && read.Return > op.Call && read.Call < op.Return
 		})
 	})
+	// Of two like accesses, one that begins and ends no later can always go first. Requiring that
+	// spares the checker every other order of them, which would take it minutes.
+	slices.SortFunc(ops, func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
+	for i, op := range ops {
+		after := i - 1
+		for after >= 0 && (ops[after].Input != op.Input || ops[after].Return > op.Return) {
+			after--
+		}
+		ops[i].Output = turn{i, after}
+	}
+	type state struct {
+		value float64
+		taken *big.Int
+	}
 	return porcupine.CheckOperationsTimeout(porcupine.Model{
-		Init: func() any { return 0.0 },
-		Step: func(state, input, _ any) (bool, any) {
-			was, a := state.(float64), input.(access)
-			if strings.HasPrefix(register, "epoch") { // it only rises, and also does so by itself
-				return a.write || a.value >= was, max(was, a.value)
+		Init:  func() any { return state{0, new(big.Int)} },
+		Equal: func(a, b any) bool { return a.(state).value == b.(state).value },
+		Step: func(before, input, output any) (bool, any) {
+			was, a, turn := before.(state), input.(access), output.(turn)
+			if turn.after >= 0 && was.taken.Bit(turn.after) == 0 {
+				return false, was
 			}
-			return a.write || a.value == was, a.value
+			taken := new(big.Int).SetBit(was.taken, turn.own, 1)
+			if strings.HasPrefix(register, "epoch") { // it only rises, and also does so by itself
+				return a.write || a.value >= was.value, state{max(was.value, a.value), taken}
+			}
+			return a.write || a.value == was.value, state{a.value, taken}
 		},
 	}, ops, time.Minute)
 }
+
+// turn numbers an access, and the one that goes before it, or is -1.
+type turn struct{ own, after int }
 
 // answer has the parts of every answer that the history needs.
 type answer struct {
@@ -109,7 +162,7 @@ func number(b bool) float64 { return map[bool]float64{true: 1}[b] }
 const linearSite, linearRelay = "F1.wind1", "F1.R2"
 
 // clients returns what each client does again and again. Two give each kind of order.
-func (h *registers) clients(d *deployment) []func() {
+func (h *registers) clients(d *deployment) []func(*rand.Rand) {
 	order := func(method, path, body string, value float64, registers ...string) {
 		called := h.now()
 		a, ok := d.call(method, path+"?wait=700ms", body)
@@ -121,18 +174,18 @@ func (h *registers) clients(d *deployment) []func() {
 			h.add("epoch of "+e.Zone, called, returned, access{true, e.Epoch}, true)
 		}
 	}
-	hold := func(path string) func() {
-		return func() {
-			held := rand.IntN(2)
+	hold := func(path string) func(*rand.Rand) {
+		return func(random *rand.Rand) {
+			held := random.IntN(2)
 			order([]string{"DELETE", "PUT"}[held], path+"/hold", "", float64(held), path)
 		}
 	}
-	report := func() {
-		output := float64(1+rand.IntN(1000)) / 1000
+	report := func(random *rand.Rand) {
+		output := float64(1+random.IntN(1000)) / 1000
 		order("PUT", "sites/"+linearSite+"/status", fmt.Sprintf(`{"connected": true, "output": %v}`, output), output, "site in its zone", "site at its node")
 	}
-	read := func(path string, values func(answer) map[string]float64) func() {
-		return func() {
+	read := func(path string, values func(answer) map[string]float64) func(*rand.Rand) {
+		return func(*rand.Rand) {
 			called := h.now()
 			if a, ok := d.call("GET", path, ""); ok {
 				returned := h.now()
@@ -166,15 +219,15 @@ func (h *registers) clients(d *deployment) []func() {
 		return values
 	})
 	site := read("sites/"+linearSite+"?wait=700ms", func(s answer) map[string]float64 { return map[string]float64{"site at its node": s.Output} })
-	orders := []func(){hold("zones/F1"), hold("zones/F2"), hold("relays/" + linearRelay), report}
-	return slices.Concat(orders, orders, []func(){zone, zone, zone, zone, utility, utility, site})
+	orders := []func(*rand.Rand){hold("zones/F1"), hold("zones/F2"), hold("relays/" + linearRelay), report}
+	return slices.Concat(orders, orders, []func(*rand.Rand){zone, zone, zone, zone, utility, utility, site})
 }
 
-func (d *deployment) leader() (leader string, followers []string) {
-	for deadline := time.Now().Add(time.Minute); leader == ""; time.Sleep(20 * time.Millisecond) {
-		require.True(d.t, time.Now().Before(deadline), "the zone has no leader")
+// leader waits for F1 to be live under a leader.
+func (d *deployment) leader() (leader string, followers []string, term uint64) {
+	d.await("a leader", func() bool {
 		z, _ := d.call("GET", "zones/F1", "")
-		followers = nil
+		leader, followers, term = "", nil, z.Term
 		for _, agent := range z.Agents {
 			if agent.Leads {
 				leader = agent.Node
@@ -182,43 +235,55 @@ func (d *deployment) leader() (leader string, followers []string) {
 				followers = append(followers, agent.Node)
 			}
 		}
-	}
-	return leader, followers
+		return leader != "" && z.State == "live"
+	})
+	return leader, followers, term
 }
 
-// fail goes through each failure once, for about a second.
-func (d *deployment) fail() {
-	wait := func() { time.Sleep(600*time.Millisecond + rand.N(800*time.Millisecond)) }
+// fail goes through each failure once, for about a second. A leader that is cut off stays so until it is deposed.
+func (d *deployment) fail(random *rand.Rand) {
+	var (
+		leader    string
+		followers []string
+		term      uint64
+	)
+	wait := func() { time.Sleep(600*time.Millisecond + time.Duration(random.Int64N(int64(800*time.Millisecond)))) }
+	depose := func() {
+		wait()
+		d.await("a successor", func() bool { return d.elected(followers, term) })
+	}
 	pause := func(nodes ...string) {
 		d.signal(syscall.SIGSTOP, nodes...)
 		wait()
 		d.signal(syscall.SIGCONT, nodes...)
 	}
-	for _, failure := range []func(leader string, followers []string){
-		func(leader string, followers []string) { pause(append(followers, leader)...) },
-		func(leader string, _ []string) { pause(leader) },
-		func(string, []string) { pause("o0") },
-		func(leader string, followers []string) { // the API hears only a leader that has been deposed
+	for _, failure := range []func(){
+		func() { pause(append(followers, leader)...) },
+		func() { pause(leader) },
+		func() { pause("o0") },
+		func() { // the API hears only a leader that has been deposed
 			d.delay(never, []string{leader, "o0"}, followers)
-			wait()
+			depose()
 		},
-		func(leader string, followers []string) { // and one that wakes up deposed
+		func() { // and one that wakes up deposed
 			d.delay(never, []string{leader, "o0"}, followers)
 			pause(leader)
-			wait()
+			depose()
 		},
-		func(leader string, followers []string) { // orders and answers outlive their leader
+		func() { // orders and answers outlive their leader
 			d.delay(400*time.Millisecond, []string{"o0"}, []string{leader})
 			d.delay(never, []string{leader}, followers)
-			wait()
+			depose()
 		},
-		func(leader string, _ []string) {
+		func() {
 			d.signal(syscall.SIGKILL, leader)
+			_ = d.running[leader].Wait()
 			wait()
 			d.start(leader)
 		},
 	} {
-		failure(d.leader())
+		leader, followers, term = d.leader()
+		failure()
 		d.heal()
 		time.Sleep(400 * time.Millisecond)
 	}
@@ -236,48 +301,64 @@ func TestReadsAndOrdersAreLinearizable(t *testing.T) {
 		clients.Wait()
 	})
 	defer stop()
-	d.leader()
-	before, _ := d.call("GET", "zones/F1", "")
-	for _, act := range h.clients(d) {
+	_, _, before := d.leader()
+	for i, act := range h.clients(d) {
 		clients.Go(func() {
+			random := rand.New(rand.NewPCG(1, uint64(i)))
 			for {
 				select {
 				case <-over:
 					return
-				case <-time.After(rand.N(40 * time.Millisecond)):
-					act()
+				case <-time.After(time.Duration(random.Int64N(int64(40 * time.Millisecond)))):
+					act(random)
 				}
 			}
 		})
 	}
+	random := rand.New(rand.NewPCG(2, 0))
 	for range *linearRounds {
-		d.fail()
+		d.fail(random)
 	}
-	d.leader()
+	_, _, after := d.leader()
+	if !hosttest.RealClock() { // a busy machine gets less done amid the failures
+		d.await("enough readings and orders", h.ample)
+	}
 	stop()
-	after, _ := d.call("GET", "zones/F1", "")
-	require.GreaterOrEqual(t, after.Term, before.Term+3, "leaders were deposed")
+	require.GreaterOrEqual(t, after, before+3, "leaders were deposed")
 
-	require.Len(t, h.ops, 7)
 	for _, register := range slices.Sorted(maps.Keys(h.ops)) {
-		ops, counts := h.ops[register], map[string]int{}
-		var lastRead int
-		for i, op := range ops {
-			switch {
-			case !op.Input.(access).write:
-				counts["readings"], lastRead = counts["readings"]+1, i
-			case op.Return == endless:
-				counts["failed orders"]++
-			default:
-				counts["orders"]++
+		ops := h.ops[register]
+		readings, orders, failed := count(ops)
+		verdict := judge(register, ops)
+		t.Logf("%-16s %-8v %d readings, %d orders, %d that failed", register, verdict, readings, orders, failed)
+		assert.Equal(t, porcupine.Ok, verdict, register)
+
+		for i, op := range slices.Backward(ops) {
+			if !op.Input.(access).write {
+				ops[i].Input = access{value: -1}
+				break
 			}
 		}
-		verdict := judge(register, ops)
-		t.Logf("%-16s %-8v %v", register, verdict, counts)
-		assert.Equal(t, porcupine.Ok, verdict, register)
-		require.Greater(t, min(counts["readings"], counts["orders"]), 10, register)
-
-		ops[lastRead].Input = access{value: -1}
 		require.Equal(t, porcupine.Illegal, judge(register, ops), "a forged reading of %s", register)
 	}
+	require.True(t, h.ample(), "too few readings or orders")
+}
+
+// Orders that failed may have taken effect in any order, and an outage leaves dozens.
+func TestTheJudgeIsNotSwampedByFailedOrders(t *testing.T) {
+	history := func(last ...float64) []porcupine.Operation {
+		h := &registers{ops: map[string][]porcupine.Operation{}}
+		for i := range int64(60) {
+			h.add("hold", 2*i, 2*i+1, access{true, float64(i % 2)}, false)
+		}
+		h.add("hold", 200, 201, access{false, 1}, true)
+		h.add("hold", 202, 203, access{false, 0}, true)
+		h.add("hold", 204, 205, access{true, 1}, true)
+		for i, value := range last {
+			h.add("hold", int64(206+2*i), int64(207+2*i), access{false, value}, true)
+		}
+		return h.ops["hold"]
+	}
+	require.Equal(t, porcupine.Ok, judge("hold", history(1, 1)))
+	require.Equal(t, porcupine.Illegal, judge("hold", history(1, 0)), "none takes effect after a later order is confirmed")
 }
