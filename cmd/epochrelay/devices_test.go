@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,26 +15,37 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/report/reporttest"
 )
+
+// causes counts the relays' changes of group.
+func causes(records recorded) map[node.Cause]int {
+	counts := map[node.Cause]int{}
+	for _, r := range records.of(history.Active, 0) {
+		counts[r.Cause]++
+	}
+	return counts
+}
 
 func TestEmulatedDevicesThroughEveryNamedFailure(t *testing.T) {
 	t.Parallel()
 	out := t.TempDir()
 	scenario := smallScenario(t, 18, "kind = 'short_circuit'; rate = 2; for = '14s'; during_switch = 0.5",
 		"kind = 'restart_device'; leased = true; count = 2; at = '8s'; for = '200ms'", "kind = 'dead_watchdog'; leased = true")
-	said := start(t, "emulate", "feeder", scenario, "--out", out, "--gap", "300ms").exits(0)
+	require.Greater(t, causes(simulate(t, scenario, reporttest.Mishaps(300*time.Millisecond)))[node.CauseGrant], 10)
+	run := start(t, "emulate", "feeder", scenario, "--out", out, "--gap", "300ms")
+	run.holds(out)
 	for _, kind := range []string{"kill +s", "kill +r", "wipe +a", "bad_writes +r", "bad_writes +s", "drop_connection +r", "drop_connection +s", "local_control +r"} {
-		require.Regexp(t, "(?m)^"+kind, said)
+		require.Regexp(t, "(?m)^"+kind, run.output())
 	}
 	records, _ := readRun(t, out)
 	require.Len(t, records.of(history.PowerOff, 0), 2)
 	require.NotEmpty(t, records.of(history.Trip, 0))
-	causes := map[node.Cause]int{}
-	for _, r := range records.of(history.Active, 0) {
-		causes[r.Cause]++
+	require.Positive(t, causes(records)[node.CauseGrant])
+	if hosttest.RealClock() {
+		require.Greater(t, causes(records)[node.CauseGrant], 10)
 	}
-	require.Greater(t, causes[node.CauseGrant], 10)
-	require.Equal(t, 12+2, causes[node.CauseStart], "a relay does not restart with its gateway")
+	require.Equal(t, 12+2, causes(records)[node.CauseStart], "a relay does not restart with its gateway")
 	require.Contains(t, start(t, "run", scenario, "--out", out, "--devices", "morse").exits(2), "not one of")
 }
 

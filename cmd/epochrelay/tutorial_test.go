@@ -5,13 +5,25 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
+	"github.com/epochrelay/epochrelay/internal/testbed/report/reporttest"
 )
+
+// keepStatus stands in for the program. It leaves to the test the status of the commands that judge the real clock.
+const keepStatus = `#!/bin/sh
+case $1 in
+run | check) "$PROGRAM" "$@"; printf $? >"$1.status" ;;
+*) exec "$PROGRAM" "$@" ;;
+esac
+`
 
 // TestTutorial runs the tutorial's shell blocks as they are printed.
 func TestTutorial(t *testing.T) {
@@ -29,17 +41,29 @@ func TestTutorial(t *testing.T) {
 	self, err := os.Executable()
 	require.NoError(t, err)
 	bin := t.TempDir()
-	require.NoError(t, os.Symlink(self, filepath.Join(bin, "epochrelay")))
+	require.NoError(t, os.WriteFile(filepath.Join(bin, "epochrelay"), []byte(keepStatus), 0o700))
 
 	shell := exec.CommandContext(t.Context(), "sh", "-exc", script)
-	shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "FEEDERS="+feeders, "PATH="+bin+":"+os.Getenv("PATH"))
+	shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "FEEDERS="+feeders, "PROGRAM="+self, "PATH="+bin+":"+os.Getenv("PATH"))
 	shell.SysProcAttr, shell.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
 	output, err := shell.CombinedOutput()
 	if err != nil && shell.Process != nil {
 		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGTERM) // the cluster that it left running
 	}
 	require.NoError(t, err, "%s", output)
-	require.Equal(t, 3, strings.Count(string(output), "No promise was broken."), "sim, run and check:\n%s", output)
+	unbroken := 1 // sim, which judges the 500 ms on any machine
+	for _, command := range []string{"run", "check"} {
+		text, err := os.ReadFile(filepath.Join(shell.Dir, command+".status"))
+		require.NoError(t, err)
+		status, err := strconv.Atoi(string(text))
+		require.NoError(t, err)
+		r := reporttest.Held(t, filepath.Join(shell.Dir, "real"), status, string(output))
+		require.True(t, r.P4Parts.Settle.Checked > 0 || !hosttest.RealClock(), "the 500 ms was not tried")
+		if status == 0 {
+			unbroken++
+		}
+	}
+	require.Equal(t, unbroken, strings.Count(string(output), "No promise was broken."), "sim, run and check:\n%s", output)
 	require.NotContains(t, string(output), "P1's margin in a fault", "the storm's faults were not tried")
 	require.Regexp(t, `(?s)"outcome": "finished".*l115 is on group \d+, for fast-trip"[^\n]*\n[^\n]*the feeder is in fast-trip.*"outcome": "finished"`, string(output))
 	for _, pattern := range []string{"plan/groups.csv", "plan/*.html", "real/report.json"} {

@@ -1,4 +1,4 @@
-// Package reporttest judges runs on the real clock, for tests.
+// Package reporttest judges runs on the real clock and in virtual time, for tests.
 package reporttest
 
 import (
@@ -6,16 +6,20 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
+	"github.com/epochrelay/epochrelay/internal/testbed/sim"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
 // Held requires that the run in dir broke no promise, and that its exit status agrees with its report.
-// P4's 500 ms counts only under hosttest.RealClock, so the caller must also judge it in virtual time.
+// P4's 500 ms counts only under hosttest.RealClock, so the caller must also Simulate the scenario.
 func Held(t *testing.T, dir string, status int, said string) *report.Report {
 	t.Helper()
 	require.Contains(t, []int{0, 1}, status, said)
@@ -30,4 +34,26 @@ func Held(t *testing.T, dir string, status int, said string) *report.Report {
 	}
 	require.NoError(t, judged.Broken(), said)
 	return &whole
+}
+
+// Simulate plays a scenario in virtual time, with any changes, and requires every promise. It returns the run's folder too.
+func Simulate(t *testing.T, path string, changes ...func(*scenario.Scenario) error) (r *report.Report, dir string) {
+	t.Helper()
+	s, err := scenario.Load(path)
+	require.NoError(t, err)
+	for _, change := range changes {
+		require.NoError(t, change(s))
+	}
+	g, p, err := s.BuildToPlay()
+	require.NoError(t, err)
+	dir = t.TempDir()
+	r, err = sim.Play(t.Context(), timeline.New(s, g, p), sim.Options{Dir: dir})
+	require.NoError(t, err)
+	require.NoError(t, r.Broken())
+	return r, dir
+}
+
+// Mishaps adds the failures that emulate feeder does by default.
+func Mishaps(gap time.Duration) func(*scenario.Scenario) error {
+	return func(s *scenario.Scenario) error { return s.AddFailures(scenario.FailureNames()[1:], gap) }
 }
