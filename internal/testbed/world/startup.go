@@ -26,6 +26,8 @@ type startup struct {
 	// again lists the zones for the starter's next life. Nil is all of them.
 	again    []*plan.Zone
 	standing map[int]*standing
+	// life counts the starter's restarts.
+	life int
 	// begun is set once the first starter is done.
 	begun bool
 	// Err says why the zones could not be begun.
@@ -51,6 +53,7 @@ func (w *World) restart(zones ...*plan.Zone) {
 			w.again = append(w.again, zone)
 		}
 	}
+	w.life++
 	w.driver.Obey(Order{Node: Starter(w.station), Verb: Kill})
 	w.driver.Obey(Order{Node: Starter(w.station), Verb: Start})
 }
@@ -77,7 +80,7 @@ func (w *World) NewStarter(config node.Config, origin time.Time) node.Machine {
 			w.Add(&history.Record{At: w.now, Kind: history.Begun, Zone: zone.Index})
 		}
 	}
-	return &starter{Starter: client.NewStarter(config, origin, zones), world: w, ordering: map[*plan.Zone]bool{}}
+	return &starter{Starter: client.NewStarter(config, origin, zones), world: w, life: w.life, ordering: map[*plan.Zone]bool{}}
 }
 
 // Pass is what a relay's node expects its zone's log to hold.
@@ -91,12 +94,17 @@ func (w *World) Pass(id node.ID, spec *relay.Spec) uint64 {
 type starter struct {
 	*client.Starter
 	world  *World
+	life   int
 	failed bool
 	// ordering marks the zones that have an order on its way.
 	ordering map[*plan.Zone]bool
 }
 
 func (s *starter) Step(now node.Time) node.Time {
+	// A driver may kill it a moment after it was replaced. That it is done says nothing of its successor's zones.
+	if s.life != s.world.life {
+		return node.Never
+	}
 	switch done, err := s.Done(); {
 	case s.failed:
 	case err != nil && !s.world.begun:
