@@ -231,7 +231,10 @@ func (s *station) runStarter(verb world.Verb) error {
 	case verb == world.Rekey:
 		return nil
 	}
-	if m.node, err = s.Open(config, nil); err != nil {
+	s.launcher.forking.Lock() // or another station's child could still hold the last starter's port
+	m.node, err = s.Open(config, nil)
+	s.launcher.forking.Unlock()
+	if err != nil {
 		return err
 	}
 	return m.node.Start(entering{s, s.world.NewStarter(m.node.Setup, time.Now().Add(-host.Now()))})
