@@ -106,7 +106,7 @@ func (a *amender) load(id node.ID, next *plan.Plan) {
 	a.relays[id] = emulate.NewBench(emulate.SpecFor(relay.SpecOf(zone, id.Index())), slog.New(slog.DiscardHandler))
 	a.t.Cleanup(a.relays[id].Close)
 	i := slices.IndexFunc(a.inv.Devices, func(d inventory.Device) bool { return d.Node == id.String() || d.Node == zone.Relays[id.Index()].Name })
-	_, err := a.relays[id].ServeOn("modbus", listen(a.t, a.world, a.inv.Devices[i].Address))
+	_, err := a.relays[id].ServeIn(a.world, "modbus", a.inv.Devices[i].Address, "")
 	require.NoError(a.t, err)
 }
 

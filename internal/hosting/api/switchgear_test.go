@@ -35,7 +35,7 @@ func runningGeared(t *testing.T, w host.World, kind plan.Kind, protocol gateway.
 	profile.SwitchMS = 200
 	g.gear = emulate.NewSwitchBench(profile.WriteBound(), kind == plan.Island, g.moved)
 	t.Cleanup(g.gear.Close)
-	port, err := g.gear.ServeOn(protocol, listen(t, w, "127.0.0.1:0"))
+	port, err := g.gear.ServeIn(w, protocol, "127.0.0.1:0", "")
 	require.NoError(t, err)
 	g.cluster = deployedOn(t, w, withModes, func(p *plan.Plan, inv *inventory.Inventory) {
 		g.name = (&cluster{t: t, plan: p}).switchOf(kind)

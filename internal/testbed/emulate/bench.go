@@ -2,15 +2,14 @@ package emulate
 
 import (
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
-	"net"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
@@ -113,16 +112,12 @@ func (b *served[M]) report() {
 
 // Serve adds a port. An MMS client must give the password, unless that is empty.
 func (b *served[M]) Serve(protocol gateway.Protocol, address, password string) (*RelayFront, error) {
-	return b.serve(protocol, password, at(address))
+	return b.ServeIn(host.Linux{}, protocol, address, password)
 }
 
-// ServeOn is Serve on a listener of the caller's, with no password.
-func (b *served[M]) ServeOn(protocol gateway.Protocol, listener net.Listener) (*RelayFront, error) {
-	return b.serve(protocol, "", func(serve func(io.ReadWriter) error) (*Port, error) { return portOn(listener, serve), nil })
-}
-
-func (b *served[M]) serve(protocol gateway.Protocol, password string, open opener) (*RelayFront, error) {
-	front, err := serveRelay(protocol, password, func(use func(panel)) { b.Access(func(m M) { use(b.panel(m)) }) }, open)
+// ServeIn is Serve on any world's network.
+func (b *served[M]) ServeIn(world host.World, protocol gateway.Protocol, address, password string) (*RelayFront, error) {
+	front, err := serveRelay(world, protocol, address, password, func(use func(panel)) { b.Access(func(m M) { use(b.panel(m)) }) })
 	if err == nil {
 		b.Access(func(M) { b.fronts = append(b.fronts, front) })
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
@@ -62,7 +63,11 @@ type InverterFront struct {
 type controls struct{ connected, connRevert, enabled, limit, limitRevert uint16 }
 
 // ServeInverter serves a site's inverter until Close. It does not call access itself.
-func ServeInverter(address string, site *plan.Site, access InverterAccess, quirks ...Quirk) (_ *InverterFront, err error) {
+func ServeInverter(address string, site *plan.Site, access InverterAccess, quirks ...Quirk) (*InverterFront, error) {
+	return serveInverter(host.Linux{}, address, site, access, quirks)
+}
+
+func serveInverter(world host.World, address string, site *plan.Site, access InverterAccess, quirks []Quirk) (_ *InverterFront, err error) {
 	for _, quirk := range quirks {
 		if !slices.Contains(Quirks, quirk) {
 			return nil, fmt.Errorf("%q is not one of the quirks %v", quirk, Quirks)
@@ -70,7 +75,7 @@ func ServeInverter(address string, site *plan.Site, access InverterAccess, quirk
 	}
 	f := &InverterFront{site: site, quirks: quirks, access: access}
 	f.set = controls{connected: 1, enabled: bit(f.has(StuckEnable)), limit: plan.FullOutput}
-	f.Port, err = Listen(address, func(stream io.ReadWriter) error {
+	f.Port, err = Listen(world, address, func(stream io.ReadWriter) error {
 		return serveModbus(stream, f, func(unit byte) bool { return unit == 0 || !f.has(UnitZero) })
 	})
 	return f, err

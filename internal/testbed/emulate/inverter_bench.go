@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
@@ -25,7 +26,12 @@ type InverterBench struct {
 }
 
 // NewInverterBench serves an inverter of a size, with no sun, until Close.
-func NewInverterBench(address string, kW float64, spec device.SiteSpec, log *slog.Logger, quirks ...Quirk) (_ *InverterBench, err error) {
+func NewInverterBench(address string, kW float64, spec device.SiteSpec, log *slog.Logger, quirks ...Quirk) (*InverterBench, error) {
+	return NewInverterBenchIn(host.Linux{}, address, kW, spec, log, quirks...)
+}
+
+// NewInverterBenchIn is NewInverterBench on any world's network.
+func NewInverterBenchIn(world host.World, address string, kW float64, spec device.SiteSpec, log *slog.Logger, quirks ...Quirk) (_ *InverterBench, err error) {
 	site := &plan.Site{KVA: kW}
 	for band := uint16(limitStep); band <= plan.FullOutput; band += limitStep {
 		site.Bands = append(site.Bands, band)
@@ -39,7 +45,7 @@ func NewInverterBench(address string, kW float64, spec device.SiteSpec, log *slo
 		log.Info("changed", "connected", output.Connected, "output_kw", inKW(int(output.Output)), "offered_kw", inKW(int(b.offered.Output)), "limit_kw", max(-1, inKW(b.limit)))
 	}
 	b.run(v)
-	if b.InverterFront, err = ServeInverter(address, site, b.Access, quirks...); err != nil {
+	if b.InverterFront, err = serveInverter(world, address, site, b.Access, quirks); err != nil {
 		b.stop()
 	}
 	return b, err

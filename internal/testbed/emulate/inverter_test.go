@@ -27,8 +27,8 @@ const top, longRevert = 4, time.Hour
 
 func giving(output int16) plan.Status { return plan.Status{Connected: true, Output: output} }
 
-func newInverter(t testing.TB, at string, quirks ...emulate.Quirk) *emulate.InverterBench {
-	bench, err := emulate.NewInverterBench(at, solar.KVA, device.SiteSpec{WriteBound: time.Second}, quiet, quirks...)
+func newInverter(t testing.TB, n network, quirks ...emulate.Quirk) *emulate.InverterBench {
+	bench, err := emulate.NewInverterBenchIn(n, n.anyPort, solar.KVA, device.SiteSpec{WriteBound: time.Second}, quiet, quirks...)
 	require.NoError(t, err)
 	t.Cleanup(bench.Close)
 	bench.Offer(giving(900))
@@ -39,6 +39,7 @@ func newInverter(t testing.TB, at string, quirks ...emulate.Quirk) *emulate.Inve
 type plant struct {
 	*emulate.InverterBench
 	t       *testing.T
+	network network
 	driver  *gateway.SiteDriver
 	stop    func()
 	answers chan device.SiteAnswer
@@ -52,11 +53,11 @@ func (p *plant) Answered(_ node.Time, answer device.SiteAnswer) {
 	p.answers <- answer
 }
 
-func govern(t *testing.T, bench *emulate.InverterBench, d gateway.Device) *plant {
-	p := &plant{InverterBench: bench, t: t, answers: make(chan device.SiteAnswer, 1)}
+func govern(t *testing.T, n network, bench *emulate.InverterBench, d gateway.Device) *plant {
+	p := &plant{InverterBench: bench, t: t, network: n, answers: make(chan device.SiteAnswer, 1)}
 	d.TimeoutMS = 5000
 	var err error
-	p.driver, err = gateway.NewSiteDriver(direct, d, &solar)
+	p.driver, err = gateway.NewSiteDriver(n.direct(), d, &solar)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -111,9 +112,10 @@ func eachInverter(t *testing.T, test func(t *testing.T, p *plant, disconnects bo
 	for _, quirks := range sets {
 		name := fmt.Sprint(quirks)
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T, at string) {
-				bench := newInverter(t, at, quirks...)
-				p := govern(t, bench, bench.Device())
+			t.Parallel()
+			inVirtualTime(t, func(t *testing.T, n network) {
+				bench := newInverter(t, n, quirks...)
+				p := govern(t, n, bench, bench.Device())
 				p.hears("it is read", func(r device.SiteReading) bool {
 					return r == device.SiteReading{Offered: giving(900), Output: giving(900), Level: top}
 				})
@@ -174,16 +176,17 @@ func TestANewDriverFindsTheLastOnesLimit(t *testing.T) {
 	eachInverter(t, func(t *testing.T, p *plant, _ bool) {
 		p.sets(2, longRevert, 500)
 		p.stop()
-		next := govern(t, p.InverterBench, p.Device())
+		next := govern(t, p.network, p.InverterBench, p.Device())
 		next.hears("the limit is found", func(r device.SiteReading) bool { return r.Level == 2 && !r.Local })
 		next.sets(1, longRevert, 250)
 	})
 }
 
 func TestAnInverterWithNoTimerIsReadAndNeverLimited(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, at string) {
-		bench := newInverter(t, at, emulate.DeadTimers)
-		p := govern(t, bench, bench.Device())
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		bench := newInverter(t, n, emulate.DeadTimers)
+		p := govern(t, n, bench, bench.Device())
 		answer := p.write(1, longRevert)
 		require.Equal(t, device.Refused, answer.Outcome)
 		require.Equal(t, giving(900), answer.Reading.Output)
@@ -210,10 +213,11 @@ func (c *counter) Write(b []byte) (int, error) {
 }
 
 func TestAnInverterIsSentFewRequestsByDefault(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, at string) {
-		bench, requests := newInverter(t, at), new(counter)
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		bench, requests := newInverter(t, n), new(counter)
 		start := now()
-		p := govern(t, bench, gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, Address: relayed(t, at, bench.Address(), requests, io.Discard)})
+		p := govern(t, n, bench, gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, Address: relayed(t, n, bench.Address(), requests, io.Discard)})
 		p.sets(1, longRevert, 250)
 		p.stop()
 		requests.mutex.Lock()
@@ -224,11 +228,12 @@ func TestAnInverterIsSentFewRequestsByDefault(t *testing.T) {
 }
 
 func TestAnInverterIsNotPolledWhileItRests(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, at string) {
-		bench, requests := newInverter(t, at), new(counter)
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		bench, requests := newInverter(t, n), new(counter)
 		d := bench.Device()
-		d.Address = relayed(t, at, bench.Address(), requests, io.Discard)
-		p := govern(t, bench, d)
+		d.Address = relayed(t, n, bench.Address(), requests, io.Discard)
+		p := govern(t, n, bench, d)
 		count := func() int {
 			requests.mutex.Lock()
 			defer requests.mutex.Unlock()
@@ -247,10 +252,11 @@ func TestAnInverterIsNotPolledWhileItRests(t *testing.T) {
 
 // An owner whose limit comes between the two would lose it.
 func TestAWriteFollowsTheReadOfTheControlsAtOnce(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, at string) {
-		bench, requests := newInverter(t, at, emulate.SingleWrites), new(counter)
-		d := gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, RequestsPerS: 2, Address: relayed(t, at, bench.Address(), requests, io.Discard)}
-		p := govern(t, bench, d)
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		bench, requests := newInverter(t, n, emulate.SingleWrites), new(counter)
+		d := gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, RequestsPerS: 2, Address: relayed(t, n, bench.Address(), requests, io.Discard)}
+		p := govern(t, n, bench, d)
 		p.sets(1, longRevert, 250)
 		p.stop()
 		requests.mutex.Lock()
@@ -263,9 +269,9 @@ func TestAWriteFollowsTheReadOfTheControlsAtOnce(t *testing.T) {
 }
 
 // relayed returns an address that leads to another, with a copy of what goes each way.
-func relayed(t *testing.T, at, address string, there, back io.Writer) string {
-	port, err := emulate.Listen(at, func(near io.ReadWriter) error {
-		far, err := emulate.Dial(t.Context(), "tcp", address)
+func relayed(t *testing.T, n network, address string, there, back io.Writer) string {
+	port, err := emulate.Listen(n, n.anyPort, func(near io.ReadWriter) error {
+		far, err := n.Dial(t.Context(), "tcp", address)
 		if err != nil {
 			return err
 		}
@@ -279,7 +285,7 @@ func relayed(t *testing.T, at, address string, there, back io.Writer) string {
 }
 
 func TestKnobsRefuseBadLines(t *testing.T) {
-	knobs := newInverter(t, emulate.InMemory).Knobs()
+	knobs := newInverter(t, sockets(t)).Knobs()
 	for line, want := range map[string]string{
 		"": "drop, owner, refuse, slow, sun", "wind 1": "give one of", "sun NaN": "from 0 to 1", "slow 3": "missing unit", "refuse yes": "on or off", "drop -1s": "not negative",
 	} {
@@ -291,10 +297,10 @@ func FuzzModbusServers(f *testing.F) {
 	f.Add([]byte{3, 0x9c, 0x40, 0, 2})
 	f.Add([]byte{5, 0, 0, 0xff, 0})
 	f.Add([]byte{16, 0x9d, 0x0d, 0, 1, 2, 0, 100})
-	relay, err := newBench(f, time.Hour).Serve(gateway.Modbus, ownPort(f), "")
-	require.NoError(f, err)
+	n := sockets(f)
+	relay := n.serve(f, newBench(f, time.Hour), gateway.Modbus, "")
 	var conns []net.Conn
-	for _, address := range []string{relay.Address(), newInverter(f, ownPort(f)).Address()} {
+	for _, address := range []string{relay.Address(), newInverter(f, n).Address()} {
 		conn, err := net.Dial("tcp", address)
 		require.NoError(f, err)
 		conns = append(conns, conn)
@@ -329,11 +335,12 @@ func (g *gate) Write(b []byte) (int, error) {
 }
 
 func TestAPollThatWasOnItsWayClearsNoWrite(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, at string) {
-		bench, answers := newInverter(t, at), &gate{held: make(chan struct{}), release: make(chan struct{})}
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		bench, answers := newInverter(t, n), &gate{held: make(chan struct{}), release: make(chan struct{})}
 		d := bench.Device()
-		d.Address = relayed(t, at, bench.Address(), io.Discard, answers)
-		p := govern(t, bench, d)
+		d.Address = relayed(t, n, bench.Address(), io.Discard, answers)
+		p := govern(t, n, bench, d)
 		p.sets(2, longRevert, 500)
 		for later := range 2 { // each of a reading's two requests in turn
 			answers.shut.Store(true)

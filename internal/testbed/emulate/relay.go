@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
@@ -48,24 +49,17 @@ type RelayFront struct {
 
 // ServeRelay serves a relay until Close. It does not call access itself.
 func ServeRelay(protocol gateway.Protocol, address string, access Access) (*RelayFront, error) {
-	return serveRelay(protocol, "", access.panel, at(address))
+	return serveRelay(host.Linux{}, protocol, address, "", access.panel)
 }
 
-// opener opens a port for a protocol.
-type opener func(serve func(io.ReadWriter) error) (*Port, error)
-
-func at(address string) opener {
-	return func(serve func(io.ReadWriter) error) (*Port, error) { return Listen(address, serve) }
-}
-
-func serveRelay(protocol gateway.Protocol, password string, access func(func(panel)), open opener) (_ *RelayFront, err error) {
+func serveRelay(world host.World, protocol gateway.Protocol, address, password string, access func(func(panel))) (_ *RelayFront, err error) {
 	f := &RelayFront{protocol: protocol, access: access, password: password, clients: map[*client]struct{}{}}
 	f.restarted.Store(true)
 	speak := map[gateway.Protocol]func(*client) error{gateway.MMS: (*client).serveMMS, gateway.Modbus: (*client).serveModbus, gateway.DNP3: (*client).serveDNP3}[protocol]
 	if speak == nil {
 		return nil, fmt.Errorf("a relay does not speak %q", protocol)
 	}
-	f.Port, err = open(func(stream io.ReadWriter) error { return f.serve(stream, speak) })
+	f.Port, err = Listen(world, address, func(stream io.ReadWriter) error { return f.serve(stream, speak) })
 	return f, err
 }
 

@@ -6,12 +6,13 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/host/bubble"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
@@ -27,21 +28,33 @@ var quiet = slog.New(slog.DiscardHandler)
 // now is virtual within a bubble, which host.Now is not.
 func now() node.Time { return time.Since(time.Unix(0, 0)) }
 
-// direct calls a node from its driver's own goroutine.
-var direct = gateway.Host{Now: now, Post: func(input func(node.Time)) { input(now()) }, Log: quiet, Dial: emulate.Dial}
+// network is a world, with an address in it for any new port.
+type network struct {
+	host.World
+	anyPort string
+}
 
-// ownPort is an address for a socket that no other test's gateway is still dialling.
-func ownPort(t testing.TB) string { return hosttest.Subnet(t) + "1:0" }
+// sockets is the machine's network, at an address that no other test's gateway is still dialling.
+func sockets(t testing.TB) network { return network{host.Linux{}, hosttest.Subnet(t) + "1:0"} }
 
-// inVirtualTime gives a test an address for its ports, on a clock that stands still while anything
-// works. On a quiet machine the same test runs on sockets and the real clock.
-func inVirtualTime(t *testing.T, test func(t *testing.T, at string)) {
-	t.Parallel()
+// inVirtualTime runs a test in memory. On a quiet machine it runs on sockets and the real clock instead.
+func inVirtualTime(t *testing.T, test func(*testing.T, network)) {
 	if hosttest.RealClock() {
-		test(t, ownPort(t))
+		test(t, sockets(t))
 		return
 	}
-	synctest.Test(t, func(t *testing.T) { test(t, emulate.InMemory) })
+	bubble.Test(t, func(t *testing.T, world *bubble.World) { test(t, network{world, "127.0.0.1:0"}) })
+}
+
+// direct calls a node from its driver's own goroutine.
+func (n network) direct() gateway.Host {
+	return gateway.Host{Now: now, Post: func(input func(node.Time)) { input(now()) }, Log: quiet, Dial: n.Dial}
+}
+
+func (n network) serve(t testing.TB, bench *emulate.Bench, protocol gateway.Protocol, password string) *emulate.RelayFront {
+	front, err := bench.ServeIn(n, protocol, n.anyPort, password)
+	require.NoError(t, err)
+	return front
 }
 
 func newBench(t testing.TB, heartbeat time.Duration) *emulate.Bench {
@@ -71,10 +84,10 @@ func (w *wired) Changed(node.Time) {
 	}
 }
 
-func drive(t *testing.T, bench *emulate.Bench, d gateway.Device) *wired {
+func drive(t *testing.T, n network, bench *emulate.Bench, d gateway.Device) *wired {
 	w := &wired{Bench: bench, t: t, answers: make(chan device.Answer, 1), changes: make(chan struct{}, 1)}
 	var err error
-	w.driver, err = gateway.NewRelayDriver(direct, d)
+	w.driver, err = gateway.NewRelayDriver(n.direct(), d)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -163,15 +176,15 @@ func eachWiring(t *testing.T, heartbeat time.Duration, test func(*testing.T, *wi
 	t.Parallel()
 	for name, wiring := range wirings {
 		t.Run(name, func(t *testing.T) {
-			inVirtualTime(t, func(t *testing.T, at string) {
+			t.Parallel()
+			inVirtualTime(t, func(t *testing.T, n network) {
 				bench := newBench(t, heartbeat)
-				front, err := bench.Serve(wiring.protocol, at, map[gateway.Protocol]string{gateway.MMS: "sesame"}[wiring.protocol])
-				require.NoError(t, err)
+				front := n.serve(t, bench, wiring.protocol, map[gateway.Protocol]string{gateway.MMS: "sesame"}[wiring.protocol])
 				d := front.Device()
 				wiring.adapt(&d)
 				d.TimeoutMS = 2000
 				require.NoError(t, d.CheckRelay(&plan.Relay{}))
-				w := drive(t, bench, d)
+				w := drive(t, n, bench, d)
 				w.hears(device.Reading{Group: 4})
 				test(t, w)
 			})
@@ -247,23 +260,23 @@ func TestReportsGoOnAfterARestart(t *testing.T) {
 }
 
 func TestAWrongPasswordReachesNothing(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, at string) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
 		bench := newBench(t, time.Hour)
-		front, err := bench.Serve(gateway.MMS, at, "sesame")
-		require.NoError(t, err)
+		front := n.serve(t, bench, gateway.MMS, "sesame")
 		d := front.Device()
 		d.Password = "barley"
-		require.Equal(t, device.Answer{Outcome: device.Refused}, drive(t, bench, d).do(device.Select, 1))
+		require.Equal(t, device.Answer{Outcome: device.Refused}, drive(t, n, bench, d).do(device.Select, 1))
 	})
 }
 
 func TestAProfileWithNoPulseRefusesThem(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, at string) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
 		bench := newBench(t, time.Hour)
-		front, err := bench.Serve(gateway.Modbus, at, "")
-		require.NoError(t, err)
+		front := n.serve(t, bench, gateway.Modbus, "")
 		d := front.Device()
 		d.Pulse, d.Local, d.Watchdog, d.TimeoutMS = "", "!discrete:1", "holding:1", 5000
-		require.Equal(t, device.Answer{Outcome: device.Refused, Reading: &device.Reading{Group: 4, Local: true}}, drive(t, bench, d).do(device.Pulse, 0))
+		require.Equal(t, device.Answer{Outcome: device.Refused, Reading: &device.Reading{Group: 4, Local: true}}, drive(t, n, bench, d).do(device.Pulse, 0))
 	})
 }

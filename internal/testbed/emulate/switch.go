@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
@@ -94,7 +95,7 @@ type SwitchFront struct{ *RelayFront }
 
 // ServeSwitch is ServeRelay for switchgear with the model's own write bound.
 func ServeSwitch(protocol gateway.Protocol, address string, access func(func(*model.Switch))) (SwitchFront, error) {
-	front, err := serveRelay(protocol, "", func(use func(panel)) { access(func(s *model.Switch) { use(switchPanel{Switch: s}) }) }, at(address))
+	front, err := serveRelay(host.Linux{}, protocol, address, "", func(use func(panel)) { access(func(s *model.Switch) { use(switchPanel{Switch: s}) }) })
 	return SwitchFront{front}, err
 }
 
