@@ -32,3 +32,6 @@ site is counted so because its renewal is late, at 200, 230 and 250 ms a request
 
 The promise is shortened, and not only the revert time, so no write takes back what a report has given. Both margins are thin at the default rate, because a gateway that keeps a
 restarting timer short is writing nearly all the time. A higher `requests_per_s`, or `reads_restart = false` where that is true, widens both.
+
+A rest must also end. The audit's `inverters follow` found a gateway blind for 14 s after the agents came back: a failed write had left it no reading, so it sent no report, and the
+new leader had no stamp to renew it with. A leader's request for a report now counts as a renewal does, and a rest that runs out ends in a reading, not a write.

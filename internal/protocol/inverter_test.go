@@ -239,3 +239,26 @@ func TestARestartedSiteSaysAndWritesNothingUntilItHasReadItsInverter(t *testing.
 		require.Equal(t, limit, p.limit)
 	}
 }
+
+// A node that has no reading reports nothing, so a new leader has no stamp with which to renew it.
+func TestARestEndsWhenTheAgentsReturn(t *testing.T) {
+	for _, failsAfter := range []time.Duration{-5 * time.Second, 2 * time.Second} {
+		for away := 4 * time.Second; away <= 22*time.Second; away += 3 * time.Second {
+			p, run := limitedSlowly()
+			if failsAfter < 0 {
+				p.inverter.Fail(model.Failures{Writes: model.WritesLost})
+				run(-failsAfter)
+			}
+			p.w.cutAgents()
+			run(max(0, failsAfter))
+			p.inverter.Fail(model.Failures{Writes: model.WritesLost})
+			run(away - max(0, failsAfter))
+			p.inverter.Fail(model.Failures{})
+			for _, m := range p.w.members {
+				m.cut = false
+			}
+			run(6 * time.Second)
+			require.Equal(t, []plan.Group{2, 2, 2}, p.w.groups(), "writes failed after %v, and the agents were away for %v", failsAfter, away)
+		}
+	}
+}

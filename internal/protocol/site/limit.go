@@ -49,7 +49,7 @@ type driver struct {
 	kept plan.Level
 	// failures counts the writes since the last that worked.
 	failures int
-	// renewed is set if a zone has asked for a renewal since the last write. renewedAt is when one last did,
+	// renewed is set if a zone has asked for a renewal or a report since the last write. renewedAt is when one last did,
 	// or when the node started.
 	renewed   bool
 	renewedAt node.Time
@@ -194,6 +194,7 @@ func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Tim
 		l.stopPolls(to)
 		return to
 	}
+	l.failures, l.settled = 0, false // its timer has run out, so the last reading is stale
 	return l.drive(now, level, until)
 }
 

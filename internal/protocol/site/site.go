@@ -242,7 +242,8 @@ func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
 		s.settle(now)
 	}
 	p.inherited = p.inherited && !g.Renew
-	if g.Renew && s.driver != nil {
+	// A new leader can renew nothing until it has had a report, which may take a reading.
+	if (g.Renew || g.Ask) && s.driver != nil {
 		s.driver.renewed, s.driver.renewedAt = true, now
 	}
 	if g.Renew && g.Stamp <= now && s.site.Control == plan.Permit && now-p.satisfied < longestWait {
