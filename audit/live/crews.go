@@ -12,6 +12,10 @@ import (
 
 // This file has what a control room does around an order: previews, holds by name, and going on without a relay.
 
+func previewCall(z *spec.Zone) diary.Entry {
+	return diary.Entry{Op: "preview", Path: "GET /zones/" + z.Name + "/mode?mode=" + fastTrip}
+}
+
 // preview wants the plan's moves listed. The checker sees to it that none is made.
 func (o *operator) preview(ctx context.Context) {
 	o.insist(ctx, spec.Normal)
@@ -20,7 +24,7 @@ func (o *operator) preview(ctx context.Context) {
 		for _, move := range z.Mode(fastTrip).Moves {
 			due = append(due, fmt.Sprint(z.Relays[move.Relay].Name, " ", move.To))
 		}
-		if answer := o.obtain(ctx, diary.Entry{Op: "preview", Path: "GET /zones/" + z.Name + "/mode?mode=" + fastTrip}); len(answer.Zones) == 1 {
+		if answer := o.obtain(ctx, previewCall(z)); len(answer.Zones) == 1 {
 			for _, move := range answer.Zones[0].Moves {
 				given = append(given, fmt.Sprint(move.Relay, " ", move.To))
 			}

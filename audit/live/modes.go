@@ -79,6 +79,9 @@ func (o *operator) expectMode(ctx context.Context, check string, z *spec.Zone, m
 
 // ambush starts a change, and strikes at the very instant of one of its moves. It returns once both are over.
 func (o *operator) ambush(ctx context.Context, move int, start, strike, then func()) {
+	if o.err != nil {
+		return
+	}
 	struck := make(chan struct{})
 	watch := func(moved func()) {
 		o.do(func() {
