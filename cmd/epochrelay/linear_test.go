@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -37,11 +38,21 @@ type registers struct {
 	mu      sync.Mutex
 	started time.Time
 	ops     map[string][]porcupine.Operation
+	reports atomic.Int64
+	// calm is set once the failures are over. Orders then wait for their outcome, and none overtakes another.
+	calm atomic.Bool
 }
 
 const endless = math.MaxInt64
 
 func (h *registers) now() int64 { return int64(time.Since(h.started)) }
+
+func (h *registers) wait() string {
+	if h.calm.Load() {
+		return "?wait=30s"
+	}
+	return "?wait=700ms"
+}
 
 func (h *registers) add(register string, called, returned int64, a access, ok bool) {
 	h.mu.Lock()
@@ -165,7 +176,7 @@ const linearSite, linearRelay = "F1.wind1", "F1.R2"
 func (h *registers) clients(d *deployment) []func(*rand.Rand) {
 	order := func(method, path, body string, value float64, registers ...string) {
 		called := h.now()
-		a, ok := d.call(method, path+"?wait=700ms", body)
+		a, ok := d.call(method, path+h.wait(), body)
 		returned := h.now()
 		for _, register := range registers {
 			h.add(register, called, returned, access{true, value}, ok)
@@ -180,8 +191,8 @@ func (h *registers) clients(d *deployment) []func(*rand.Rand) {
 			order([]string{"DELETE", "PUT"}[held], path+"/hold", "", float64(held), path)
 		}
 	}
-	report := func(random *rand.Rand) {
-		output := float64(1+random.IntN(1000)) / 1000
+	report := func(*rand.Rand) {
+		output := float64(1+h.reports.Add(1)*617%1000) / 1000 // seldom repeated, so that a reading shows which order it saw
 		order("PUT", "sites/"+linearSite+"/status", fmt.Sprintf(`{"connected": true, "output": %v}`, output), output, "site in its zone", "site at its node")
 	}
 	read := func(path string, values func(answer) map[string]float64) func(*rand.Rand) {
@@ -220,7 +231,15 @@ func (h *registers) clients(d *deployment) []func(*rand.Rand) {
 	})
 	site := read("sites/"+linearSite+"?wait=700ms", func(s answer) map[string]float64 { return map[string]float64{"site at its node": s.Output} })
 	orders := []func(*rand.Rand){hold("zones/F1"), hold("zones/F2"), hold("relays/" + linearRelay), report}
-	return slices.Concat(orders, orders, []func(*rand.Rand){zone, zone, zone, zone, utility, utility, site})
+	var rivals []func(*rand.Rand)
+	for _, order := range orders {
+		rivals = append(rivals, func(random *rand.Rand) {
+			if !h.calm.Load() {
+				order(random)
+			}
+		})
+	}
+	return slices.Concat(orders, rivals, []func(*rand.Rand){zone, zone, zone, zone, utility, utility, site})
 }
 
 // leader waits for F1 to be live under a leader.
@@ -321,6 +340,7 @@ func TestReadsAndOrdersAreLinearizable(t *testing.T) {
 	}
 	_, _, after := d.leader()
 	if !hosttest.RealClock() { // a busy machine gets less done amid the failures
+		h.calm.Store(true)
 		d.await("enough readings and orders", h.ample)
 	}
 	stop()
