@@ -29,7 +29,7 @@ func causes(records recorded) map[node.Cause]int {
 
 func TestEmulatedDevicesThroughEveryNamedFailure(t *testing.T) {
 	t.Parallel()
-	out := t.TempDir()
+	out := reporttest.Dir(t)
 	scenario := smallScenario(t, 18, "kind = 'short_circuit'; rate = 2; for = '14s'; during_switch = 0.5",
 		"kind = 'restart_device'; leased = true; count = 2; at = '8s'; for = '200ms'", "kind = 'dead_watchdog'; leased = true")
 	require.Greater(t, causes(simulate(t, scenario, reporttest.Mishaps(300*time.Millisecond)))[node.CauseGrant], 10)

@@ -44,7 +44,7 @@ func TestTutorial(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(bin, "epochrelay"), []byte(keepStatus), 0o700))
 
 	shell := exec.CommandContext(t.Context(), "sh", "-exc", script)
-	shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "FEEDERS="+feeders, "PROGRAM="+self, "PATH="+bin+":"+os.Getenv("PATH"))
+	shell.Dir, shell.Env = reporttest.Dir(t), append(os.Environ(), "TMPDIR="+reporttest.Dir(t), "FEEDERS="+feeders, "PROGRAM="+self, "PATH="+bin+":"+os.Getenv("PATH"))
 	shell.SysProcAttr, shell.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
 	output, err := shell.CombinedOutput()
 	if err != nil && shell.Process != nil {
@@ -65,7 +65,8 @@ func TestTutorial(t *testing.T) {
 	}
 	require.Equal(t, unbroken, strings.Count(string(output), "No promise was broken."), "sim, run and check:\n%s", output)
 	require.NotContains(t, string(output), "P1's margin in a fault", "the storm's faults were not tried")
-	require.Regexp(t, `(?s)"outcome": "finished".*l115 is on group \d+, for fast-trip"[^\n]*\n[^\n]*the feeder is in fast-trip.*"outcome": "finished"`, string(output))
+	const election = `([^\n]*,(stale|live|elected),[^\n]*\n)*` // which may come at any time
+	require.Regexp(t, `(?s)"outcome": "finished".*l115 is on group \d+, for fast-trip"[^\n]*\n`+election+`[^\n]*the feeder is in fast-trip.*"outcome": "finished"`, string(output))
 	for _, pattern := range []string{"plan/groups.csv", "plan/*.html", "real/report.json"} {
 		files, _ := filepath.Glob(filepath.Join(shell.Dir, pattern))
 		require.NotEmpty(t, files, pattern)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
@@ -17,6 +18,23 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/sim"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
+
+// Dir is t.TempDir for agents' disks, in memory if there is room. A disk that others keep busy can take
+// seconds to sync, and a run does not wait. Under hosttest.RealClock it is on the disk.
+func Dir(t *testing.T) string {
+	t.Helper()
+	const memory, room = "/dev/shm", 1 << 30
+	var use unix.Statfs_t
+	if hosttest.RealClock() || unix.Statfs(memory, &use) != nil || use.Bavail*uint64(use.Bsize) < room {
+		return t.TempDir()
+	}
+	dir, err := os.MkdirTemp(memory, "epochrelay-test")
+	if err != nil {
+		return t.TempDir()
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir
+}
 
 // Held requires that the run in dir broke no promise, and that its exit status agrees with its report.
 // P4's 500 ms counts only under hosttest.RealClock, so the caller must also Simulate the scenario.
