@@ -59,10 +59,12 @@ func (c connection) write(do func() error) error {
 }
 
 // Write starts the guard. Had it started sooner, a stall could use it up while nothing was on its way.
+// It counts from just before the request leaves, so that a stall just after cannot let it be sent again.
 func (c connection) Write(b []byte) (int, error) {
+	left := time.Now()
 	n, err := c.Conn.Write(b)
 	if guard := c.unsent.Swap(nil); guard != nil {
-		guard.Reset(unacknowledgedFor)
+		guard.Reset(unacknowledgedFor - time.Since(left))
 	}
 	return n, err
 }
