@@ -1,8 +1,11 @@
 package record
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -109,4 +112,31 @@ func TestExcerptsGiveTheAnswerOfWholeFiles(t *testing.T) {
 			require.Len(t, doubts, 2)
 		})
 	}
+}
+
+// Virtual time cannot see what a search costs, so damage shows where it has read.
+func TestASearchReadsOnlyWhatLiesAroundItsTime(t *testing.T) {
+	l := elect(t, 1, 0)
+	for at := time.Duration(0); at < time.Hour; at += time.Second {
+		l.certify(at, uint64(1+at/time.Second), 2)
+		l.confirm(at, 0, uint64(1+at/time.Second), 2)
+		l.flush(at)
+	}
+	path := filepath.Join(l.settings.Dir, noon.Format(fileLayout))
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	lines := bytes.SplitAfterN(bytes.TrimSpace(text), []byte("\n"), 3)
+	header := string(lines[0])
+	far := header + "damage\n" + string(lines[1])
+	for days, day := range map[int]string{-2: far, -1: header, 1: header, 2: far} {
+		require.NoError(t, os.WriteFile(filepath.Join(l.settings.Dir, noon.AddDate(0, 0, days).Format(fileLayout)), []byte(day), 0o600))
+	}
+	damaged := noon.Add(10 * time.Minute)
+	text[bytes.Index(text, []byte(`{"at":"`+damaged.Format("2006-01-02T15:04:05")))] = '?'
+	require.NoError(t, os.WriteFile(path, text, 0o600))
+
+	group, _, _ := ask(t, 50*time.Minute, l)
+	require.EqualValues(t, 2, group)
+	_, err = Query([]string{l.settings.Dir}, relay, damaged)
+	require.ErrorContains(t, err, "the record is damaged")
 }
