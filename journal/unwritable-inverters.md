@@ -35,3 +35,10 @@ restarting timer short is writing nearly all the time. A higher `requests_per_s`
 
 A rest must also end. The audit's `inverters follow` found a gateway blind for 14 s after the agents came back: a failed write had left it no reading, so it sent no report, and the
 new leader had no stamp to renew it with. A leader's request for a report now counts as a renewal does, and a rest that runs out ends in a reading, not a write.
+
+## A node that restarts with no agents
+
+A starting node assumes that its last life promised 13 s. If writes begin to fail meanwhile, the inverter is freed up to 15.6 s after the start: 6 of 600 random schedules of cuts,
+restarts and failed writes. Assuming 12 s gave none, and 14.84 s at worst. It was not taken. A last life of af57824, or with `reads_restart` off, did promise 13 s, so the
+limit could end a second before its zones expect, and P1 comes before P6. Rewriting the timer more often gains nothing, since a write takes about as long as the second to which it is rounded.
+It stays a known fault until a starting node can tell what was promised.
