@@ -90,8 +90,6 @@ type launcher struct {
 
 	stations  []*station
 	processes []*process
-	// forking is read-locked from a fork until its exec, while the child has the launcher's sockets.
-	forking sync.RWMutex
 
 	launched, zero, said time.Duration
 	ready                bool

@@ -1,7 +1,9 @@
 package launch
 
 import (
+	"errors"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -231,9 +233,12 @@ func (s *station) runStarter(verb world.Verb) error {
 	case verb == world.Rekey:
 		return nil
 	}
-	s.launcher.forking.Lock() // or another station's child could still hold the last starter's port
-	m.node, err = s.Open(config, nil)
-	s.launcher.forking.Unlock()
+	// A child that is being started holds the last starter's port, even for a moment after ForkExec has returned.
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(time.Millisecond) {
+		if m.node, err = s.Open(config, nil); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			break
+		}
+	}
 	if err != nil {
 		return err
 	}
