@@ -31,12 +31,12 @@ func TestCtlTakesFeedersToFastTripAndBack(t *testing.T) {
 	require.Contains(t, ctl(0, "export --zone F1 --span 5m "+time.Now().Format(time.RFC3339)), "fast-trip is ordered,Ada,wind,\n")
 	require.Contains(t, ctl(0, "find f2.r1"), `"name": "F2.R1"`)
 
-	ctl(0, "hold zone F2 --by Ada --wait 30s")
-	require.Contains(t, ctl(0, "release zone F2 --by Bo --wait 30s"), `"held": true`)
-	require.Contains(t, ctl(0, "release zone F2 --by Ada --wait 30s"), `"held": false`)
+	ctl(0, "hold zone F2 --by Ada"+patiently())
+	require.Contains(t, ctl(0, "release zone F2 --by Bo"+patiently()), `"held": true`)
+	require.Contains(t, ctl(0, "release zone F2 --by Ada"+patiently()), `"held": false`)
 	require.Contains(t, ctl(2, "pass F2.R1 12"), "16 hexadecimal digits")
-	require.Contains(t, ctl(0, "pass F2.R1 00000000000000ab --wait 30s"), `"pass": "00000000000000ab"`)
-	require.NotContains(t, ctl(0, "pass F2.R1 none --wait 30s"), `"pass"`)
+	require.Contains(t, ctl(0, "pass F2.R1 00000000000000ab"+patiently()), `"pass": "00000000000000ab"`)
+	require.NotContains(t, ctl(0, "pass F2.R1 none"+patiently()), `"pass"`)
 	require.NoError(t, cluster.Process.Signal(syscall.SIGINT))
 	cluster.exits(0)
 }

@@ -181,7 +181,7 @@ func TestADeploymentOfTheFirstReleaseIsUpgraded(t *testing.T) {
 	}
 	u.restart("r0.[012]")
 	for _, order := range []string{"withdraw F1-to-F2", "withdraw F2-to-F1", "report F1.wind1 off", "report F1.solar3 off", "report F2.battery3 off"} {
-		u.command("ctl $API " + order + " --wait 30s").exits(0)
+		u.command("ctl $API " + order + patiently()).exits(0)
 	}
 	u.await("F1", func(z shownZone) bool { return z.Relays[0].Group != 0 && z.Relays[0].Group < z.Relays[0].Default })
 }

@@ -181,7 +181,7 @@ func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
 		then := time.Now()
 
 		farFiles := func() (text string) {
-			for _, id := range append(slices.Clone(a.nodes[node.Agent(4, 0)].Config.Peers), a.nodes[node.Agent(4, 1)].Config.Peers[0]) {
+			for _, id := range append(slices.Clone(a.nodes[node.Agent(4, 0)].Node.Config.Peers), a.nodes[node.Agent(4, 1)].Node.Config.Peers[0]) {
 				if content, err := os.ReadFile(a.files[id.ID]); id.ID != operator {
 					require.NoError(t, err)
 					text += string(content)

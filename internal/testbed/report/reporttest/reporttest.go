@@ -23,7 +23,7 @@ import (
 // seconds to sync, and a run does not wait. Under hosttest.RealClock it is on the disk.
 func Dir(t *testing.T) string {
 	t.Helper()
-	const memory, room = "/dev/shm", 1 << 30
+	const memory, room = "/dev/shm", 48 << 20
 	var use unix.Statfs_t
 	if hosttest.RealClock() || unix.Statfs(memory, &use) != nil || use.Bavail*uint64(use.Bsize) < room {
 		return t.TempDir()
