@@ -255,3 +255,12 @@ func TestAnOperatorsWordForAnIslandIsNoPermit(t *testing.T) {
 		require.Equal(t, want, l.next(long))
 	}
 }
+
+func TestAZoneThatHasLeftASilentSwitchsModeStaysInNormal(t *testing.T) {
+	l := electedOn(node.Modes{In: island, Phase: node.Leaving, Serves: boundary, Locked: true}, wire.SwitchReport{})
+	l.change.Answered(0, 0, 2)
+	require.Zero(t, l.next(long))
+	l.saved.Modes = l.modes
+	l.certifyModes(long, node.Modes{})
+	require.Zero(t, l.next(2*long))
+}

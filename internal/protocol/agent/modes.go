@@ -96,6 +96,7 @@ func (l *leader) steer(now node.Time) {
 	case m.Phase != node.Closed && !l.blinded(now) && len(l.awaited()) == 0:
 		if m.Phase == node.Leaving {
 			m.In = 0
+			l.watchSwitches(now) // only the phase says that a switch that has not answered is done with the zone
 		}
 		m.Phase = node.Closed
 		l.watchSwitches(now) // so that the epoch that closes the change has the permit too
