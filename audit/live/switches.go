@@ -68,18 +68,6 @@ func (o *operator) restoreAll(ctx context.Context) {
 func (o *operator) restore(ctx context.Context, s spec.Site) {
 	o.work(ctx, s, spec.Home)
 	o.expectNormal(ctx, s)
-	o.awaitFree(ctx, s)
-}
-
-// awaitFree waits until a switch's zones no longer serve it. That outlasts their last move, and until then they decline another.
-func (o *operator) awaitFree(ctx context.Context, s spec.Site) {
-	for _, index := range s.Zones {
-		o.try(await(ctx, "the zones to be free of "+s.Name, func() bool {
-			return !slices.ContainsFunc(o.obtain(ctx, previewCall(o.plan.Zones[index])).Zones, func(z diary.ZoneOutcome) bool {
-				return slices.Contains(z.Obstacles, "it serves "+s.Name) || slices.Contains(z.Obstacles, "no leader answers")
-			})
-		}))
-	}
 }
 
 func (o *operator) expectNormal(ctx context.Context, s spec.Site) {

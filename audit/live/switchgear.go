@@ -38,7 +38,6 @@ func (o *operator) command(ctx context.Context, s spec.Site, position int) {
 
 // comeToRest waits for the supplier, which goes back after the switch.
 func (o *operator) comeToRest(ctx context.Context, s spec.Site) {
-	o.awaitFree(ctx, s)
 	for _, index := range s.Zones {
 		o.try(await(ctx, "the end of "+s.Name, func() bool {
 			answer := o.request(diary.Entry{Op: "zone", Path: "GET /zones/" + o.plan.Zones[index].Name}, "")
