@@ -117,6 +117,22 @@ func TestAMoveIsNotPutOffWhenTheReportOfAPickupIsLost(t *testing.T) {
 	require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
 }
 
+// The relay would refuse it, so only the commands show this. Its leader does not hear of the pickup.
+func TestANodeSelectsNothingOnceItHasReadAPickup(t *testing.T) {
+	w := newWorld(3)
+	head := w.members[node.Relay(0, 0)]
+	silent := func(d datagram) bool { return d.from == head.id }
+	head.device.SetPickup(true)
+	w.runWithout(3*deviceTime, silent)
+	before := head.selections
+	w.setOutput(400)
+	w.runWithout(10*tick+3*deviceTime, silent)
+	require.Equal(t, before, head.selections)
+	head.device.SetPickup(false)
+	w.run(time.Second)
+	require.Greater(t, head.selections, before)
+}
+
 // The leader must count on a grant that went ahead until a later one is answered, so it has to send one.
 func TestAnOvertakenGrantAheadHoldsNothingUp(t *testing.T) {
 	signatures := func(w *world) func(datagram) bool {

@@ -108,6 +108,7 @@ type member struct {
 	cut, diskFull   bool
 	stored, writing []byte
 	device          *model.Relay
+	selections      int
 	gear            gear
 	inverter        *model.Inverter
 	limit           plan.Level
@@ -220,6 +221,9 @@ func (m *member) Do(command device.Command) {
 	n := m.machine.(*relay.Node)
 	if command.Op == device.Pulse {
 		m.pulsed = m.w.now
+	}
+	if command.Op == device.Select {
+		m.selections++
 	}
 	m.device.Do(command, func(a device.Answer) {
 		if m.machine == n {

@@ -206,6 +206,14 @@ func TestARelayThatPowersUpOnALeasedGroupGetsNoPass(t *testing.T) {
 	require.ErrorContains(t, commissioned(true, 5*time.Second), "came up on group 1")
 }
 
+func TestAFailedCommissioningLeavesTheRelayOnItsDefault(t *testing.T) {
+	b := newModelBench(true, 5*time.Second)
+	err := Commission(threeGroups, b, func(string) {})
+	require.ErrorContains(t, err, "came up on group 1")
+	require.NotContains(t, err.Error(), "by hand")
+	require.Equal(t, threeGroups.Default, b.Read().Group)
+}
+
 func TestAPrimaryThatBootsWithinItsTimeoutGetsNoPass(t *testing.T) {
 	require.ErrorContains(t, commissioned(false, 500*ms), "back in under")
 }
