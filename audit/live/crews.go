@@ -24,7 +24,11 @@ func (o *operator) preview(ctx context.Context) {
 		for _, move := range z.Mode(fastTrip).Moves {
 			due = append(due, fmt.Sprint(z.Relays[move.Relay].Name, " ", move.To))
 		}
-		if answer := o.obtain(ctx, previewCall(z)); len(answer.Zones) == 1 {
+		answer := o.request(previewCall(z), "")
+		if answer == nil && o.Short { // a busy machine may have caused an election
+			answer = o.obtain(ctx, previewCall(z))
+		}
+		if answer != nil && len(answer.Zones) == 1 {
 			for _, move := range answer.Zones[0].Moves {
 				given = append(given, fmt.Sprint(move.Relay, " ", move.To))
 			}
