@@ -23,6 +23,8 @@ type relay struct {
 	raced [2]bool
 	// witnessed counts the reads that have shown local control since a person last chose a group.
 	witnessed int
+	// leases counts its moves to a leased group that the diary has.
+	leases int
 	// A bypassed relay protects nothing, so the diary leaves its groups out. A broken one never falls back.
 	// A quiet one sees no fault.
 	off, bypassed, broken, quiet bool
@@ -68,6 +70,7 @@ func (r *relay) move(cause string, group int) {
 	r.group = group
 	if r.renew(); !r.bypassed {
 		r.write(diary.Entry{Kind: diary.Group, Op: cause, Node: r.name, Value: group})
+		r.leases += bit(r.leased())
 	}
 	if r.moved != nil && r.planned.Fallback(group) != was {
 		r.moved()

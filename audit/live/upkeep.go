@@ -31,6 +31,7 @@ func (o *operator) keysCommand(ctx context.Context, step string, nodes ...string
 func (o *operator) rotateCalmly(ctx context.Context) error {
 	defer o.quieten(ctx, o.relays)()
 	o.note(diary.Entry{Kind: diary.Steady, Op: "a rotation of keys", Value: 1})
+	before := o.leasesTaken()
 	o.spoil(ctx)
 	for _, step := range [][]string{{"announce", "*"}, {"switch"}, {"retire"}} {
 		o.keysCommand(ctx, step[0], step[1:]...)
@@ -41,8 +42,20 @@ func (o *operator) rotateCalmly(ctx context.Context) error {
 	}
 	o.noteSigners()
 	sleep(ctx, o.scale(3*time.Second))
+	if o.Short { // too short for the weather to be sure to move a relay
+		_ = await(ctx, "a lease", func() bool { return o.leasesTaken() > before }) // if none comes, `undisturbed` fails
+	}
 	o.note(diary.Entry{Kind: diary.Steady, Op: "a rotation of keys"})
 	return ctx.Err()
+}
+
+func (o *operator) leasesTaken() (count int) {
+	o.do(func() {
+		for _, r := range o.relays {
+			count += r.leases
+		}
+	})
+	return count
 }
 
 // quieten spares relays any pickup until the function that it returns is called. One that holds up a move ends
