@@ -42,7 +42,7 @@ func (o *operator) rotateCalmly(ctx context.Context) error {
 	}
 	o.noteSigners()
 	sleep(ctx, o.scale(3*time.Second))
-	if o.Short { // too short for the weather to be sure to move a relay
+	if o.Short { // too short for the clients to be sure to move a relay
 		_ = await(ctx, "a lease", func() bool { return o.leasesTaken() > before }) // if none comes, `undisturbed` fails
 	}
 	o.note(diary.Entry{Kind: diary.Steady, Op: "a rotation of keys"})

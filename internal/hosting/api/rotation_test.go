@@ -19,7 +19,13 @@ func TestReloadingRotatedKeysMovesNoRelay(t *testing.T) {
 		c := running(t, w)
 		require.NotEqual(t, c.defaults(), c.groups(), "no relay is leased")
 		time.Sleep(plan.LongestLease)
-		before, all := c.acts[0].Load(), slices.Sorted(maps.Keys(c.files))
+		acts := func() (count int64) {
+			for zone := range c.acts {
+				count += c.acts[zone].Load()
+			}
+			return count
+		}
+		before, all := acts(), slices.Sorted(maps.Keys(c.files))
 		for _, step := range []func() error{func() error { return c.deployment.Announce(all) }, c.deployment.Switch, c.deployment.Retire} {
 			require.NoError(t, step())
 			for _, agents := range []bool{true, false} {
@@ -31,7 +37,11 @@ func TestReloadingRotatedKeysMovesNoRelay(t *testing.T) {
 				time.Sleep(plan.LongestLease + 100*time.Millisecond)
 			}
 		}
-		require.Equal(t, before, c.acts[0].Load())
+		require.Equal(t, before, acts())
+
+		// With only the new keys, a node is heard only if its peers have taken them.
+		c.stops[operator]()
+		c.start(operator)
 		c.awaitGroups(c.fastest())
 	})
 }
