@@ -83,7 +83,7 @@ func all(ctx context.Context, out io.Writer, dir string, seed uint64) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(out, "This takes about eight minutes.")
+	fmt.Fprintln(out, "This takes about ten minutes.")
 	parts := []live.Part{live.Failures, live.Operations, live.Modes, live.Switchgear, live.Amendments}
 	var names []string
 	errs := make([]error, len(parts)+1)

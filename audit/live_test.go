@@ -129,7 +129,19 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		return entries{{Kind: diary.Panel, Node: node, Value: 3}, {Kind: diary.Group, Node: node, Value: group}}
 	}
 	pickedOnDefault := entries{{Kind: diary.Group, Node: "r0.0", Value: tops[0]}, {T: time.Minute, Kind: diary.Settled}, {Kind: diary.Pickup, Node: "r0.0", Value: 1}}
+	job := func(op string, code int) entries {
+		return entries{{Kind: diary.Call, ID: -1, Op: op, Node: "r0.2", Says: "x"}, {Kind: diary.Reply, ID: -1, Code: code, Body: []byte("{}")}, {T: 1}}
+	}
+	listing := func(holds string) entries {
+		return exchange("zone", "", 200, `{"name":"F1","state":"live","hold_list":[`+holds+`]}`)
+	}
+	placed, own := job(diary.Place, 200), listing(`{"id":"x","by":"x-of-the-night-crew"}`)
 	return map[string]entries{
+		"holds stand: lost":          slices.Concat(placed, listing(`{"id":"y","by":"x-of-the-night-crew"}`)),
+		"holds stand: another's":     slices.Concat(placed, job(diary.Meddle, 200)),
+		"holds lifted":               slices.Concat(placed, job(diary.Lift, 200), own),
+		"4xx changes nothing":        slices.Concat(job(diary.Place, 400), own),
+		"4xx changes nothing: taken": slices.Concat(placed, job(diary.Meddle, 409), listing(`{"id":"x","by":"stranger"}`)),
 		"P1 table":                   slices.Concat(fast, moved),
 		"P2 every zone":              saved,
 		"P2 one log":                 slices.Concat(saved, saved),

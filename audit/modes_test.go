@@ -59,6 +59,20 @@ func forgedModes(p *spec.Plan, end time.Duration) map[string][]diary.Entry {
 		"begins above":                 exchange(diary.Entry{Op: "begin"}, `{"zones":[{"zone":"F1","begun":true,"epoch":9}]}`),
 		"P8 refuses":                   {{Kind: diary.Ran, Op: "P8 refuses", Code: 1}},
 	}
+	var byHand entries
+	for _, move := range fast {
+		byHand = append(byHand, diary.Entry{Kind: diary.Local, Node: move.Node, Value: 1}, diary.Entry{Kind: diary.Panel, Node: move.Node, Value: move.Value},
+			diary.Entry{Kind: diary.Local, Node: move.Node})
+	}
+	endings["release order"] = slices.Clone(byHand)
+	for _, move := range z.Mode("fast-trip").Moves {
+		endings["release order"] = append(endings["release order"], diary.Entry{Kind: diary.Group, Node: fmt.Sprint("r0.", move.Relay), Value: len(z.Relays[move.Relay].Ladder)})
+	}
+	endings["mode finished: a person's"] = slices.Concat(byHand, order(spec.Normal))
+	endings["mode finished: in an error"] = entries{order("fast-trip")[0], {Kind: diary.Reply, ID: -1, Code: 504, Body: []byte(`{"error":{"zones":[{"zone":"F1","outcome":"finished"}]}}`)}}
+	endings["begin keeps mode: moves"] = append(exchange(diary.Entry{Op: "begin"}, "{}"), fast[0])
+	endings["begin keeps mode: names another"] = exchange(diary.Entry{Op: "begin"}, `{"zones":[{"zone":"F1","mode":"fast-trip"}]}`)
+	endings["begins held"] = exchange(diary.Entry{Op: "begin", Value: 1}, `{"zones":[{"zone":"F1"}]}`)
 	// The second feeder has a relay with a lease, and its transfers are not proven without this one.
 	out := append(entries{{Kind: diary.Bypass, Node: "r1.6", Value: 1}}, exchange(diary.Entry{Op: "bypass", Node: "r1.6"}, "{}")...)
 	out = append(out, diary.Entry{Kind: diary.Lost})
@@ -81,6 +95,7 @@ func testSwitchgear(t *testing.T, b *bench) {
 		"mode order":                 {asked, act(diary.Moved, spec.Away)},
 		"switch permit: no request":  {asked, act(diary.Requested, 0), act(diary.Arrived, spec.Home), closed},
 		"switch permit: no majority": {{Kind: diary.Fail, Op: "kill", Node: "a0.0"}, {Kind: diary.Fail, Op: "kill", Node: "a0.1"}, asked, closed},
+		"switch held":                {asked, {Kind: diary.Call, ID: -1, Op: "hold", Node: "z0"}, {Kind: diary.Reply, ID: -1, Code: 200, Body: []byte("{}")}, closed},
 		"switch steps":               {asked, closed},
 		"switch told":                {{T: time.Second, Kind: diary.Call, ID: -1, Op: "transfer", Node: tie}, {Kind: diary.Reply, ID: -1, Code: 200, Body: []byte("{}")}},
 	}, "permit logged", "switch follows", "switch left alone", "busy refused", "island followed"), diary.SwitchgearChecks)

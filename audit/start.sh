@@ -9,8 +9,8 @@ for config in "$folder"/$pattern.json; do
 	node=${config##*/}
 	case $node in
 	a*) "$programs/epochrelay-node" agent --data "$data/${node%.json}" "$config" & ;;
-	r*) "$programs/epochrelay-node" relay --log-level error "$config" & ;;
-	s*) "$programs/epochrelay-node" site --log-level error "$config" & ;;
-	o*) GOMAXPROCS='' "$programs/epochrelay" api "$config" & ;;
+	r*) "$programs/epochrelay-node" relay --data "$data/${node%.json}" --log-level error "$config" & ;;
+	s*) "$programs/epochrelay-node" site --data "$data/${node%.json}" --log-level error "$config" & ;;
+	o*) GOMAXPROCS='' "$programs/epochrelay" api --data "$data/${node%.json}" "$config" & ;;
 	esac
 done >>"$log" 2>&1

@@ -2,44 +2,60 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/epochrelay/epochrelay/bench/pool"
+	"github.com/epochrelay/epochrelay/bench/rival"
+	"github.com/epochrelay/epochrelay/internal/testbed/check"
 )
 
-// line is one benchmark: Larkspur on a network, under a load.
+// line is one benchmark: a utility on a network, under a load. Unless it says so, each node has a process.
 type line struct {
 	name    string
+	utility utility
 	network network
 	// rate is the churn, in changes a second; more holds any other events.
 	rate int
 	more string
-	// mixed takes the mixed utility, and emulated reaches every device through its protocol.
-	mixed, emulated bool
-	// everyGroup plans with every group, since under the mixed utility's own plan hardly any site moves a relay.
-	everyGroup bool
-	// least is the shortest run that means anything.
-	least time.Duration
-	about subject
-	// rival runs it on etcd as well, and older on the other checkouts.
-	rival, older bool
-	// climb marks the lines, in rising order, that look for the highest rate.
-	climb bool
-	// sim names a shipped scenario, to be played in virtual time instead.
-	sim string
+	// kills gives the instants, in a run of some length, at which every leader is killed.
+	kills  func(random *rand.Rand, length time.Duration) []time.Duration
+	length time.Duration
+	// write is how long relays take to switch, if they are slow.
+	write time.Duration
+	// devices names the protocols by which they are reached, if any.
+	devices         string
+	packed, crowded bool
+	// shows are the measures that it is there for. The first is its headline.
+	shows []pool.Name
+	// rivals is how many of them play it: the direct one, and then the plain one.
+	rivals int
+	// short marks the lines of the short form.
+	short bool
 }
 
-// subject says which figures a line is there for.
-type subject int
+// utility is a kind of grid and plan. Those of one name share their plans.
+type utility struct {
+	name, keys string
+	feeders    int
+	everyGroup bool
+}
 
-const (
-	relays subject = iota
-	wholeFeeders
-	permits
-	cost
-	speed
+var (
+	plain = utility{name: "plain", feeders: 120}
+	mixed = utility{name: "mixed", feeders: 120, keys: `, profile = "mixed"`}
+	// Under the mixed utility's own plan hardly any site moves a relay.
+	every    = utility{name: "every", feeders: 120, keys: `, profile = "mixed"`, everyGroup: true}
+	emulated = utility{name: "every", feeders: 120, keys: `, profile = "mixed", obey = "10ms"`, everyGroup: true}
+	slow     = utility{name: "slow", feeders: 120, keys: `, profile = "mixed", write_bound = "1100ms"`}
+	small    = utility{name: "small", feeders: 12, keys: `, profile = "mixed", fire_risk = 1.0, obey = "10ms"`}
 )
+
+// gridSeeds are those of the grids that a line's runs take in turn.
+var gridSeeds = [...]int{7, 4177, 6422}
 
 // network is every link, one way.
 type network struct {
@@ -53,90 +69,145 @@ var (
 	radio = network{200 * time.Millisecond, 250 * time.Millisecond, 0}
 )
 
-// quiet is how long before the end the load stops, so that every sample can end.
-const quiet = 3 * time.Second
-
-// In these events, LOAD stands for the time until then.
+// In these events, LOAD stands for the time until a second before the end.
 const (
-	faults = `{kind = "short_circuit", rate = 3, for = "LOAD"}, {kind = "short_circuit", rate = 18, during_switch = true, for = "LOAD"}`
-
-	killLeaders = `{kind = "kill", target = "leader", count = 120, at = "3s", for = "2s", every = "5s"}`
-	massTrip    = `{kind = "mass_trip", fraction = 0.85, at = "2s", for = "6s"}`
-	fastTrip    = `{kind = "mode", at = "1s", for = "3s", every = "6s"}`
-	// midChange follows each of fastTrip's orders, there and back.
-	midChange    = `, {kind = "kill", target = "leader", count = 120, at = "1020ms", for = "1s", every = "3s"}`
+	fewFaults    = `{kind = "short_circuit", rate = 3, for = "LOAD"}`
+	manyFaults   = fewFaults + `, {kind = "short_circuit", rate = 18, during_switch = true, for = "LOAD"}`
+	massTrips    = `{kind = "mass_trip", fraction = 0.85, at = "1s", for = "2s", every = "3s"}`
 	restorations = `{kind = "restoration", rate = 8, for = "LOAD"}`
+	slowLeaders  = `{kind = "slow_disk", target = "leader", count = 120, delay = "100ms", at = "RANDOM"}`
 )
 
-// stormLength gives a storm a hundred moves or more.
-const stormLength = 20 * time.Second
+// orders has every fire-risk feeder ordered to fast trip or back at 1 s, and after each gap.
+func orders(gap time.Duration) string {
+	return fmt.Sprintf(`{kind = "mode", at = "1s", for = "%v", every = "%v"}`, gap, 2*gap)
+}
+
+const orderGap = 2 * time.Second
+
+// killsWithin has one kill in a window about each time of an order. Each falls in another part of its window, so that a few runs cover it.
+func killsWithin(from, to time.Duration) func(*rand.Rand, time.Duration) []time.Duration {
+	return func(random *rand.Rand, length time.Duration) (instants []time.Duration) {
+		parts := random.Perm(int(length / orderGap))
+		for i, part := range parts {
+			share := (float64(part) + random.Float64()) / float64(len(parts))
+			instants = append(instants, time.Second+time.Duration(i)*orderGap+from+time.Duration(share*float64(to-from)))
+		}
+		return instants
+	}
+}
+
+var (
+	storms      = []pool.Name{pool.Name(check.Switching), pool.Name(check.All), pool.Name(check.Save)}
+	feeders     = []pool.Name{pool.Name(check.Feeder)}
+	permits     = []pool.Name{pool.Name(check.Permit)}
+	killedStorm = []pool.Name{pool.Met(check.Switching), pool.Met(check.All)}
+)
+
+const second = time.Second
 
 var lines = []line{
-	{name: "storm", network: fibre, rate: 50, more: faults, least: stormLength, rival: true, older: true},
-	{name: "mixed-storm", mixed: true, network: fibre, rate: 50, more: faults},
-	{name: "mixed-storm-moves", mixed: true, everyGroup: true, network: fibre, rate: 50, more: faults, least: stormLength},
-	{name: "devices", mixed: true, everyGroup: true, network: fibre, rate: 50, more: faults, least: stormLength, emulated: true},
-	{name: "feeder", mixed: true, network: fibre, rate: 50, more: fastTrip, about: wholeFeeders, rival: true},
-	{name: "feeder-kill", mixed: true, network: fibre, rate: 50, more: fastTrip + midChange, about: wholeFeeders},
-	{name: "feeder-lte", mixed: true, network: lte, rate: 50, more: fastTrip, about: wholeFeeders},
-	{name: "feeder-radio", mixed: true, network: radio, rate: 50, more: `{kind = "mode", at = "1s", for = "14s"}`, about: wholeFeeders, least: 30 * time.Second},
-	{name: "restoration", mixed: true, network: fibre, rate: 50, more: restorations, about: permits},
-	{name: "restoration-lte", mixed: true, network: lte, rate: 50, more: restorations, about: permits},
-	{name: "leader-kill", network: fibre, rate: 500, more: killLeaders, rival: true},
-	{name: "mass-trip", network: fibre, more: massTrip, older: true},
-	{name: "busy", network: fibre, rate: 500, older: true},
-	{name: "idle", network: fibre, about: cost},
-	{name: "sim-idle", sim: "idle", about: cost},
-	{name: "sim-lte", sim: "lte", about: cost},
-	{name: "sim-storm", sim: "storm", about: speed, older: true},
-	climb(8000), climb(16000), climb(32000), climb(64000), climb(128000),
+	{name: "storm", utility: every, network: fibre, rate: 50, more: manyFaults, length: 55 * second, shows: storms, rivals: 1},
+	{name: "roomy-storm", utility: plain, network: fibre, rate: 200, more: fewFaults, length: 45 * second, shows: storms, rivals: 2, short: true},
+	{name: "feeder", utility: mixed, network: fibre, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, rivals: 2, short: true},
+	{name: "feeder-packed", utility: mixed, network: fibre, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, packed: true},
+	{name: "feeder-kill", utility: mixed, network: fibre, rate: 50, more: orders(orderGap), length: 14 * second, rivals: 1, short: true,
+		kills: killsWithin(-10*time.Millisecond, 60*time.Millisecond), shows: []pool.Name{pool.Met(check.Feeder)}},
+	{name: "storm-kill", utility: plain, network: fibre, rate: 500, length: 18 * second, kills: killsWithin(0, second/2), shows: killedStorm, rivals: 2, short: true},
+	{name: "slow-leader", utility: plain, network: fibre, rate: 500, more: slowLeaders, length: 18 * second, shows: storms, rivals: 1, short: true},
+	{name: "mass-trip", utility: plain, network: fibre, more: massTrips, length: 7 * second, shows: storms[:2], rivals: 1, short: true},
+	{name: "restoration", utility: mixed, network: fibre, rate: 50, more: restorations, length: 12 * second, shows: permits, rivals: 1, short: true},
+	{name: "crowded", utility: mixed, rate: 500, more: orders(orderGap), length: 12 * second, crowded: true, shows: feeders, rivals: 1, short: true},
+	{name: "crowded-packed", utility: mixed, rate: 500, more: orders(orderGap), length: 12 * second, crowded: true, packed: true, shows: feeders},
+	// Where links or relays take this long, processes add little to the times, and much to the benchmark's.
+	{name: "storm-lte", utility: plain, packed: true, network: lte, rate: 200, more: fewFaults, length: 45 * second, shows: storms, rivals: 1},
+	{name: "feeder-lte", utility: mixed, packed: true, network: lte, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, rivals: 1},
+	{name: "restoration-lte", utility: mixed, packed: true, network: lte, rate: 50, more: restorations, length: 12 * second, shows: permits, rivals: 1},
+	{name: "feeder-radio", utility: mixed, packed: true, network: radio, rate: 50, more: orders(10 * second), length: 20 * second, shows: feeders, rivals: 1},
+	// The checker counts every slow write as blocked.
+	{name: "slow-relays", utility: slow, packed: true, network: fibre, rate: 50, more: orders(9 * second), write: second, length: 18 * second, rivals: 1,
+		shows: []pool.Name{pool.WithBlocked(check.Feeder)}},
+	{name: "devices", utility: emulated, network: fibre, rate: 200, more: fewFaults, devices: "mms,dnp3", length: 16 * second, shows: storms[:2], rivals: 1},
+	flood(32000),
+	// With no delay to play and deployed drivers, these nodes do little of the test bed's work.
+	{name: costIdle, utility: small, devices: "dnp3", length: 6 * second},
+	{name: costPolled, utility: small, devices: "modbus", length: 6 * second},
+	{name: costEpochs, utility: small, devices: "dnp3", rate: 50, length: 6 * second},
+	{name: costMoves, utility: small, devices: "dnp3", more: orders(second), length: 6 * second},
 }
 
-func climb(rate int) line {
-	return line{name: fmt.Sprint("rate-", rate), network: fibre, rate: rate, rival: true, climb: true}
+const costIdle, costPolled, costEpochs, costMoves = "cost-idle", "cost-polled", "cost-epochs", "cost-moves"
+
+// flood is packed, since a process for each node would fill the machine with wake-ups first.
+func flood(rate int) line {
+	return line{name: fmt.Sprint("flood-", rate), utility: plain, network: fibre, rate: rate, packed: true, length: 5 * second, shows: storms, rivals: 1}
 }
 
-// choose returns the lines with these names, or all. Any rate can be named.
-func choose(names []string) (chosen []line, err error) {
+// choose returns the lines with these names, or all. Any flood can be named.
+func choose(names []string, short bool) (chosen []line, err error) {
 	if len(names) == 0 {
-		return lines, nil
+		chosen = slices.DeleteFunc(slices.Clone(lines), func(l line) bool { return short && !l.short })
 	}
 	for _, name := range names {
 		if i := slices.IndexFunc(lines, func(l line) bool { return l.name == name }); i >= 0 {
 			chosen = append(chosen, lines[i])
-		} else if rate, _ := strconv.Atoi(strings.TrimPrefix(name, "rate-")); rate > 0 {
-			chosen = append(chosen, climb(rate))
+		} else if rate, _ := strconv.Atoi(strings.TrimPrefix(name, "flood-")); rate > 0 {
+			chosen = append(chosen, flood(rate))
 		} else {
-			return nil, fmt.Errorf("-only: %q is neither rate-N nor one of %v", name, lines)
+			return nil, fmt.Errorf("-only: %q is neither flood-N nor one of %v", name, lines)
+		}
+	}
+	for i := 0; short && i < len(chosen); i++ {
+		if chosen[i].network.delay < radio.delay && chosen[i].write == 0 {
+			chosen[i].length = min(chosen[i].length, shortLength)
 		}
 	}
 	return chosen, nil
 }
 
+const shortLength = 14 * second
+
 func (l line) String() string { return l.name }
 
-// scenario returns the line's scenario file. It has no newer key than it needs, so that older checkouts can play it.
+// tuning is the direct rival's.
+func (l line) tuning() rival.Tuning {
+	if l.kills != nil || l.more == slowLeaders {
+		return rival.Quick
+	}
+	calm := rival.Calm
+	calm.Election += 20 * l.network.delay
+	return calm
+}
+
+// scenario returns the file of one run. It has no newer key than it needs, so that older checkouts can play it.
 // An empty plan leaves the planning to whoever plays it.
-func (l line) scenario(seed uint64, duration time.Duration, plan string) string {
-	events, grid := l.more, ""
+func (l line) scenario(seed uint64, grid int, plan string) string {
+	random, events, keys := rand.New(rand.NewPCG(seed, 0)), []string{l.more}, l.utility.keys
 	if l.rate > 0 {
-		events = fmt.Sprintf(`{kind = "churn", rate = %d, skew = 1.1, for = "LOAD"}, %s`, l.rate, l.more)
+		events = append(events, fmt.Sprintf(`{kind = "churn", rate = %d, skew = 1.1, for = "%v"}`, l.rate, l.length))
 	}
-	if l.mixed {
-		grid = `, profile = "mixed"`
+	if l.write > 0 {
+		events = append(events, fmt.Sprintf(`{kind = "bad_writes", mode = "slow", delay = "%v", count = 4800}`, l.write))
 	}
-	if l.emulated {
-		grid += `, obey = "10ms"`
+	if l.kills != nil {
+		for _, at := range l.kills(random, l.length) {
+			events = append(events, fmt.Sprintf(`{kind = "kill", target = "leader", count = 120, at = "%v", for = "500ms"}`, at))
+		}
+	}
+	if l.utility.everyGroup && plan == "" {
+		keys += ", every_group = true"
 	}
 	if plan != "" {
-		grid += fmt.Sprintf(", plan = %q", plan)
+		keys += fmt.Sprintf(", plan = %q", plan)
 	}
-	duration = max(duration, l.least)
+	fill := strings.NewReplacer("LOAD", (l.length - second).String(), "RANDOM", time.Duration(random.Int64N(int64(second))).String())
+	size := l.utility.feeders
 	return fmt.Sprintf(`name = %q
 seed = %d
 duration = "%s"
 event = [%s]
-grid = {feeders = 120, relays = 4800, sites = 1300, seed = 7%s}
+grid = {feeders = %d, relays = %d, sites = %d, seed = %d%s}
 network = {delay = "%s", jitter = "%s", loss = %.2f}
-`, l.name, seed, duration, strings.ReplaceAll(events, "LOAD", (duration-quiet).String()), grid, l.network.delay, l.network.jitter, l.network.loss)
+`, l.name, seed, l.length, fill.Replace(strings.TrimPrefix(strings.Join(events, ", "), ", ")),
+		size, size*40, size*65/6, grid, keys, l.network.delay, l.network.jitter, l.network.loss)
 }

@@ -1,12 +1,12 @@
-// Command bench times Larkspur on real processes, beside the rival built on etcd and any other
-// checkouts. Every run of epochrelay is also checked for every promise. Run it from the top of the checkout.
+// Command bench times Larkspur on real processes, beside two rivals built on etcd, any other checkouts, and each line's floor.
+// Every run is checked for every promise. Run it from the top of the checkout; docs/performance.md has the method.
 package main
 
 import (
 	"errors"
 	"flag"
 	"fmt"
-	"math"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -14,139 +14,169 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
-var (
-	runs     = flag.Int("runs", 3, "runs of each line")
-	duration = flag.Duration("duration", 9*time.Second, "length of each run, unless its line needs more")
-	only     = flag.String("only", "", "the lines to run, separated by commas; all by default")
-	ours     = flag.Bool("epochrelay", true, "run this checkout")
-	rival    = flag.Bool("rival", true, "run etcd, on the lines that have a rival")
-	pack     = flag.Int("pack", 250, "the most relays and sites in one process")
-	plans    = flag.String("plans", "", "a folder that keeps the plans between benchmarks of one commit")
-	source   = flag.String("source", "", "other checkouts to run in turn on the same seeds, on the lines that compare commits; separated by commas")
-)
-
-const this = "this"
-
-// system is a program that is timed, and what its runs gave.
-type system struct {
-	name, program string
-	etcd          bool
-	results       map[string][]result
-	// held is the highest rate that every run held, and failed the one above it that did not.
-	held, failed int
+// options are the command's flags.
+type options struct {
+	only, source, keep string
+	short              bool
+	moves, rivals      int
+	seed               uint64
+	limit              time.Duration
 }
 
+// bench is one benchmark, and the results that it has so far.
+type bench struct {
+	options
+	lines   []line
+	systems []*system
+	machine primitives
+	results map[entry][]*result
+}
+
+// entry names the runs of one system on one line.
+type entry struct{ line, system string }
+
+// system is a program that is timed.
+type system struct {
+	name, program string
+	// rank is 1 for the direct rival, 2 for the plain one, and otherwise 0.
+	rank int
+	// older marks another checkout, which makes its own plans.
+	older bool
+}
+
+const ours = "epochrelay"
+
 func main() {
+	var o options
+	flag.StringVar(&o.only, "only", "", "the lines to run, separated by commas; all by default")
+	flag.BoolVar(&o.short, "short", false, "for tuning: one short run of the main lines")
+	flag.IntVar(&o.rivals, "rivals", 2, "how many play in turn on the same seeds: none, the direct one, or the plain one too")
+	flag.StringVar(&o.source, "source", "", "other checkouts to run in turn on the same seeds, separated by commas")
+	flag.IntVar(&o.moves, "moves", 3000, "the least number of moves that a line pools")
+	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e6)*1000, "the first seed; fresh by default")
+	flag.StringVar(&o.keep, "keep", "", "a folder that keeps plans and results, from which a later command for the same commit goes on")
+	flag.DurationVar(&o.limit, "for", 24*time.Hour, "start no run after so long")
 	flag.Parse()
-	if err := run(); err != nil {
+	if err := run(o); err != nil {
 		fmt.Fprintln(os.Stderr, "bench:", err)
 		os.Exit(1)
 	}
 }
 
-func run() error {
-	chosen, err := choose(commas(*only))
-	if err != nil {
+func run(o options) (err error) {
+	b, deadline := &bench{options: o, results: map[entry][]*result{}}, time.Now().Add(o.limit)
+	if b.lines, err = choose(commas(o.only), o.short); err != nil {
 		return err
 	}
-	if *duration <= quiet {
-		return fmt.Errorf("-duration must be over %v", quiet)
+	if b.keep == "" {
+		if b.keep, err = os.MkdirTemp("", "epochrelay-bench"); err != nil {
+			return err
+		}
+		defer func() { _ = os.RemoveAll(b.keep) }()
 	}
-	dir, err := os.MkdirTemp("", "epochrelay-bench")
-	if err != nil {
+	if b.keep, err = filepath.Abs(b.keep); err != nil {
 		return err
 	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	systems, err := buildAll(dir, *rival && slices.ContainsFunc(chosen, func(l line) bool { return l.rival }))
-	if err != nil {
+	if err := os.MkdirAll(b.keep, 0o700); err != nil {
 		return err
 	}
-	sync, err := timeSync(dir)
-	if err != nil {
+	if err := b.build(); err != nil {
 		return err
 	}
-	for _, l := range chosen {
-		err = errors.Join(err, l.repeat(dir, systems))
+	if err := b.kept("primitives", &b.machine, func() error { return b.machine.measure(b.keep) }); err != nil {
+		return err
 	}
-	for _, s := range systems {
-		for l, open := s.between(); open; l, open = s.between() {
-			if !slices.Contains(chosen, l) {
-				chosen = append(chosen, l)
-			}
-			err = errors.Join(err, l.repeat(dir, []*system{s}))
-		}
-		if l, found := s.half(); found {
-			chosen = append(chosen, l)
-			err = errors.Join(err, l.repeat(dir, []*system{s}))
-		}
+	for _, l := range b.lines {
+		err = errors.Join(err, b.repeat(l, deadline))
 	}
-	summarise(os.Stdout, chosen, systems, sync)
-	return err
-}
-
-// repeat makes a line's runs on the systems that play it. One run that misses settles a rate.
-func (l line) repeat(dir string, systems []*system) (failures error) {
-	systems = slices.Clone(systems)
-	for run := 1; run <= *runs; run++ {
-		if systems = slices.DeleteFunc(systems, func(s *system) bool { return !s.plays(l) }); len(systems) == 0 {
-			break
-		}
-		plan, err := l.plan(dir)
-		if err == nil {
-			err = l.measure(dir, plan, rand.Uint64N(1e6)+1, systems)
-		}
-		failures = errors.Join(failures, err)
-		for _, s := range systems {
-			s.noteRate(l, run)
-		}
-		// Whichever goes first finds the machine as the line before left it.
-		slices.Reverse(systems)
-	}
-	return failures
-}
-
-// between returns the next rate to try, until the highest that the system holds is known to within a tenth.
-func (s *system) between() (line, bool) {
-	rate := int(math.Sqrt(float64(s.held) * float64(s.failed)))
-	return climb(rate), s.held > 0 && 10*s.failed > 11*s.held && rate > s.held
-}
-
-// half returns the line at half of the highest rate, once that is found. No leader should be deposed there.
-func (s *system) half() (line, bool) {
-	return line{name: fmt.Sprint("half-rate-", s.held/2), network: fibre, rate: s.held / 2}, s.name == this && s.held > 0 && s.failed > 0
+	b.summarise(os.Stdout)
+	b.roofline(os.Stdout)
+	return errors.Join(err, b.broken())
 }
 
 func commas(list string) []string {
 	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
 }
 
-func buildAll(dir string, withRival bool) (systems []*system, err error) {
-	add := func(name, from string, etcd bool) {
-		s := &system{name: name, program: filepath.Join(dir, fmt.Sprint("program-", len(systems))), etcd: etcd, results: map[string][]result{}}
+// kept reads a value from the folder, or else fills it in and puts it there.
+func (b *bench) kept(name string, value any, fill func() error) error {
+	path := filepath.Join(b.keep, name+".json")
+	if err := files.ReadJSON(path, value); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := fill(); err != nil {
+		return err
+	}
+	return files.ReplaceJSON(path, value, files.Public)
+}
+
+func (b *bench) build() (err error) {
+	add := func(s system, from string) {
+		s.program = filepath.Join(b.keep, s.program)
 		cmd := exec.Command("go", "build", "-o", s.program, ".")
 		cmd.Dir, cmd.Env, cmd.Stderr = from, append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
 		if failure := cmd.Run(); failure != nil {
 			err = errors.Join(err, fmt.Errorf("building %s: %w", from, failure))
 		}
-		systems = append(systems, s)
+		b.systems = append(b.systems, &s)
 	}
-	if *ours {
-		add(this, filepath.Join("cmd", "epochrelay"), false)
+	add(system{name: ours, program: ours}, "cmd/epochrelay")
+	for i, checkout := range commas(b.source) {
+		add(system{name: filepath.Base(checkout), program: fmt.Sprint("older-", i), older: true}, filepath.Join(checkout, "cmd/epochrelay"))
 	}
-	for _, checkout := range commas(*source) {
-		add(filepath.Base(checkout), filepath.Join(checkout, "cmd", "epochrelay"), false)
+	if b.rivals > 0 {
+		add(system{name: "direct", program: "direct", rank: 1}, "bench/rival/direct")
+		add(system{name: "plain", program: "etcd", rank: 2}, "bench/etcd")
 	}
-	if withRival {
-		add("etcd", filepath.Join("bench", "etcd"), true)
-	}
-	return systems, err
+	return err
 }
 
-func (s *system) older() bool { return !s.etcd && s.name != this }
+var errOutOfTime = errors.New("out of time")
 
-// plays reports whether the system has a part in a line. It stops climbing at a rate that it does not hold.
-func (s *system) plays(l line) bool {
-	return (l.rival || !s.etcd) && (l.older || !s.older()) && (!l.climb || s.failed == 0 || l.rate < s.failed)
+// repeat has the systems play a line in turn, on the same seeds, until each has enough. One that fails a run plays no more of them.
+func (b *bench) repeat(l line, deadline time.Time) (failures error) {
+	systems := slices.DeleteFunc(slices.Clone(b.systems), func(s *system) bool { return s.rank > min(l.rivals, b.rivals) })
+	for run := 0; len(systems) > 0; run++ {
+		systems = slices.DeleteFunc(systems, func(s *system) bool {
+			e, r := entry{l.name, s.name}, new(result)
+			err := b.kept(fmt.Sprint(l.name, ".", s.name, ".", run), r, func() error {
+				if time.Now().After(deadline) {
+					return errOutOfTime
+				}
+				return b.play(l, s, run, r)
+			})
+			if err != nil {
+				failures = errors.Join(failures, fmt.Errorf("%s on %s, run %d: %w", l.name, s.name, run+1, err))
+				return true
+			}
+			b.results[e] = append(b.results[e], r)
+			return b.enough(l, b.results[e])
+		})
+		// Whichever goes first finds the machine as the line before left it.
+		slices.Reverse(systems)
+	}
+	return failures
+}
+
+// mostRuns ends a line on which a system hardly moves a relay.
+const mostRuns = 30
+
+func (b *bench) enough(l line, results []*result) bool {
+	return b.short || len(results) == mostRuns || len(results) >= len(gridSeeds) && (l.shows == nil || moves(results) >= b.moves)
+}
+
+// broken names the runs of this checkout that broke a promise.
+func (b *bench) broken() (err error) {
+	for _, l := range b.lines {
+		for _, r := range b.results[entry{l.name, ours}] {
+			if len(r.Broken) > 0 {
+				err = errors.Join(err, fmt.Errorf("%s, seed %d on grid %d, broke %s", l.name, r.Seed, r.Grid, strings.Join(r.Broken, "; ")))
+			}
+		}
+	}
+	return err
 }

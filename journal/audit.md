@@ -85,3 +85,75 @@ Checks that were wrong for the new product, and what replaced them:
 | `events told` | An event has the epoch at which the API saw it | That epoch, if before the next order's and within 0.5 s |
 | `metrics true` | A leader's series are left out until one answers; an inverter that takes no write promises its nameplate | Wanted once a zone is live; not counted as unbound |
 | The rollout's grid seed | The new planner's settings for it cross nowhere, so `wrong_order` was no blunder | The next seed |
+
+## Holds by id, and what a feeder must not do
+
+The checker had one client for each thing that is held, so it could not see one person's release lift another's hold. Three crews now hold one relay at once, and each
+hold is followed by its id through every live reading. The relay has no leases: one with leases would be held nearly all the time, and the other checks would lose its moves.
+
+A person's relay counted as on any group, so neither the order of releases nor a false `finished` could fail. Those two checks use the true groups. Their chapters, and those for
+a hold against a switch and for `begin` in mid-change or on old disks, take a minute, so only the whole audit plays them. The short one has their forgeries.
+
+| Run | Failed | Cause | Outcome |
+|---|---|---|---|
+| `5a22e14`, seed 239081141 | `others run on`, 3 of 1,255 | The load rose from 36 to 171 on 32 cores in that run. The audit itself stalled within 0.6 s before each lapse, requests took 0.3 to 0.7 s, and the first relay's timer is 0.82 s. Each was leased again within 0.3 s | The check stays. It held in the next run, at a load of about 16 to 34 |
+| Modes alone, seed 289411165 | `metrics true`, once | `zone_holds` now counts holds, and the check counted things held | It counts each crew's hold |
+| `f701e74`, seed 4178265218 | `switch follows`, once | A Modbus controller accepted the command to open and ignored it. With neither `alive` nor `direct`, the gateway then doubts it for good, and never repeats the write. The seed decides whether that fault meets that protocol | The controller has no converter, so its profile says `direct`, as the upgrade step asks |
+
+The audit also gave each request its own reason, so a hold that it repeated after a timeout would have become two. A repeat now keeps its reason.
+
+## Earlier runs
+
+### On one machine, before holds had ids
+
+On commit `f1cd43d`, `go run ./audit all DIR --seed 916852445` catches each control and blunder, and **holds every check but `every check made`**, so it exits with 1.
+That is one run, of 6 min 59 s on a 32-core virtual AMD EPYC, at a load of 2 to 11 and under `nice -n -15`.
+
+The failure is a gap in the audit, and no broken promise: in Failures, nothing puts `P6 permits` to the test. That check needs a permit that is asked for over 15 s after
+the agents go, and answered before they return, and the clients draw their requests at random. Operations and Amendments make the check five times, and it holds.
+
+| Part | Extent | Least margin | Longest fallback |
+|---|---|---|---|
+| Failures; Modes | 21,461 and 9,325 requests | | 4.37 s; no lease to lose |
+| Switchgear | 13,571 requests, and 143 commands to move | | No lease to lose |
+| Operations; Amendments | 22,400 and 26,632 requests | 0.300 and 0.304 s while relays are loaded | 4.13 and 4.26 s |
+| `run`, two histories | 320 faults | 0.301 s | 4.39 s |
+| `sim`, eight histories | 8,967 faults | 0.301 s | 4.72 s |
+
+The live fallbacks are read from the diaries, and leave out those that wait for a dropout. There, no inverter stays limited for more than 13.3 s without its agents or its node.
+
+### Through power losses
+
+The machines are virtual, and a power loss drops their unsynced writes. Both runs are of commit `492c04c`, with seed 9517. **Each failed two checks as it was played, and neither
+has been played again.** [Three were the audit's mistakes](audit-on-machines.md#power-losses-at-492c04c), so the same records were judged again with those corrected. The fourth is P6, below.
+
+**Fast trip** was `attend` on the mixed Larkspur, with a process for each node, on 14 machines: the audit's, the API's, six of agents with one core each,
+and six of gateways and sites. Every corrected check holds on its diary.
+
+| | |
+|---|---|
+| Relays | 4,800. Those of the 36 fire-risk feeders were a third each on MMS, Modbus and DNP3. 282 passed commissioning, and the one with no heartbeat failed |
+| Power losses | 24 in four minutes: 4 of every agent at once, 3 of one machine of agents, 7 of one of gateways, and 10 of the API. One lasted 20 s, and the rest 2 s |
+| Orders | 52 were confirmed, in a median of 0.97 s, with the agents' cores about 90% busy. `ctl` failed 44 times, and was given again. The longest wait, with its repeats, was 40 s |
+| Changes of group | 74,522, none out of the plan's order. Each confirmed mode held on every relay until the next order |
+| Statuses | 9,580 were answered, and none was lost |
+
+Those relays never lost power, took only three leases, and saw pickups but no currents.
+
+**Modes with faults** was `machines.toml` under `spread --devices`: 960 relays on six machines. It had 7 power losses of one machine, one of them for 20 s, and one of all six.
+In 616 faults the least margin was 0.306 s. Every corrected check but P6's holds on its history, and nothing put P4's 5 s to the test.
+
+**P6 is not shown by this run.** The emulated inverters of the machine that was dark for 20 s died with it, so the history has them limited throughout. `spread` now
+records their loss of power, which has been tried only on one machine.
+
+## The run on f701e74
+
+`go run ./audit all DIR --seed 4178265218` on commit `f701e74` is one run of 11 min, on a 32-core virtual AMD EPYC at a load of about 16 to 34. It caught each control and blunder.
+**Of 123 checks, `switch follows` failed once, so it exits with 1.** A Modbus controller ignored a write, and its profile had no `direct`, so its tie stayed closed, with an alarm.
+That is a [stated limit](../docs/devices.md#what-is-believed), and it ended the Switchgear part early. The audit's profile now has that key, and with it that part holds on the same seed.
+
+| Part | Extent | Least margin |
+|---|---|---|
+| The five live clusters | 95,423 requests | 0.300 s while relays are loaded |
+| `run`, two histories | 266 faults | 0.301 s at inception |
+| `sim`, eight histories | 8,159 faults | 0.301 s at inception |

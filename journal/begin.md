@@ -30,7 +30,7 @@ argument applies: that entry beats any older log, and cannot replace what a late
 | Racing a recovery | If the answers show a majority with logs, the founder adopts like any other |
 | The founder dies | The operator tries again, after 2 s and ten round trips, with a new base. A bare first snapshot does not count as having run |
 | A minority has old disks | Their statuses and holds carry over. Passes do not, since a revocation may be lost. If one comes back later, its terms are lower |
-| Every disk is rolled back | Not detected. The docs say to empty them and begin |
+| Every disk is rolled back | See [old disks](old-disks.md) |
 
 A boot that has promised may adopt the founder's log though only one agent has it: it has lost nothing of that log.
 

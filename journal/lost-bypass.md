@@ -28,6 +28,8 @@ Wrong guess: that a renewal would tell the nodes soon enough. A log that was los
 
 ## People
 
+The guesses of this section have since given way to [rules](rules-for-people.md).
+
 A generator that put a lost log, a bypass, people and switches within seconds of each other failed 4 times in 11,000 seeds, against about 1 in 100,000 for the plain one.
 All four were one fault: under a running island, a person's choice made the groups fit another mode, and the zone left by that mode's order.
 

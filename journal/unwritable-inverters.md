@@ -41,4 +41,24 @@ new leader had no stamp to renew it with. A leader's request for a report now co
 A starting node assumes that its last life promised 13 s. If writes begin to fail meanwhile, the inverter is freed up to 15.6 s after the start: 6 of 600 random schedules of cuts,
 restarts and failed writes. Assuming 12 s gave none, and 14.84 s at worst. It was not taken. A last life of af57824, or with `reads_restart` off, did promise 13 s, so the
 limit could end a second before its zones expect, and P1 comes before P6. Rewriting the timer more often gains nothing, since a write takes about as long as the second to which it is rounded.
-It stays a known fault until a starting node can tell what was promised.
+That left four known faults, which the next section closes.
+
+## One rule in place of the tries
+
+All four faults had one cause: freeing the inverter in time needed a write to work, or to fail quickly. The node kept shortening the timer so that its own polls could go on, and each
+allowance for a failed try (`tryAllowance`, `tryWindow`, `overrun`, one try for each renewal) was fitted to five requests a second.
+
+Now a limited inverter is sent a request only within 1.75 s of a leader's word, timed from the site's own datagram that the word answers, and the driver checks this before every request. No revert time is over 13 s, so the
+timer ends within 14.75 s whatever becomes of any write. A node that starts is silent until it hears a leader, so a restart prolongs nothing, and the checker no longer excuses one.
+
+| Tried | Result |
+|---|---|
+| A promise of 11 s, so that the 2.6 to 3.2 s between renewals fit in the window | A steady site counted at nameplate a third of the time, in a zone whose leases and staggers reach 6 s |
+| 11.75 s, with a repeated renewal extending it as before | Two writes for each renewal, and the report waited for the second: at nameplate for 0.3 s in 15 |
+| **11.75 s from a renewal's first arrival, and the site asks for a word before its window shuts** | Never at nameplate in 60 s. One write in 2.6 s, where there was one in 1.4 |
+| A leader that renews every 1.5 s | Not built: it costs every site traffic and writes, where asking costs only those that are limited and restart on reads |
+
+Timing the word from its sending failed one seed in 159,000 (74098514, freed at 15.85 s): a leader that could not hear the site kept talking to it.
+
+The price is a report and its answer about every 1.35 s for such a site. Where a round trip is over a second the window is shut for part of the time, and the site may count at nameplate.
+`TestNoRequestKeepsAnInverterPastFifteenSeconds` has the four cases.

@@ -57,8 +57,7 @@ func modesChecks() []check {
 		{lostBypass, "WITHOUT=UNKNOWN_KEEPS_MEMORY", unproven},
 		{lostBypass, "WITHOUT=WAIT_IN_DOUBT", unproven},
 		{lostBypass, "WITHOUT=MEMORY_ONLY_DOUBTS", unproven},
-		{lostPerson, "WITHOUT=PUT_BACK_IN_ORDER", unproven},
-		{personSwitch, "WITHOUT=STAY_UNDER_SWITCH", uncovered},
+		{lostPerson, "WITHOUT=PUT_BACK_AS_OTHERS_ALLOW", unproven},
 
 		{lostBypass, "REACH=DOUBTED_IN_SERVICE", reached},
 		{lostPerson, "REACH=PUT_BACK_BY_NEW_LOG", reached},

@@ -9,6 +9,8 @@ func personChecks() []check {
 		{visits, "WITHOUT=CHOICE_ENDS_RELEASE", undone},
 		{visits, "WITHOUT=RESTORE_NAMES_CHOICE", undone},
 		{visits, "WITHOUT=LOG_CHOICE", undone},
+		{visits, "WITHOUT=RELEASE_AFTER_HAND_BACK", undone},
+		{visits, "WITHOUT=RELEASE_NAMES_BOOT", undone},
 
 		{visits, "REACH=RESTORES_AFTER_BOTH_RESTART", reached},
 	}

@@ -25,6 +25,11 @@ const (
 	undone           = "Undone"
 	unproven         = "Unproven"
 	uncovered        = "Uncovered"
+	misplaced        = "Misplaced"
+	stuck            = "Stuck"
+	unasked          = "Unasked"
+	held             = "Held"
+	unfollowed       = "Unfollowed"
 	twoLeaders       = "TwoLeaders"
 	entryLost        = "EntryLost"
 	deposedConfirmed = "DeposedConfirmed"
@@ -60,8 +65,9 @@ func TestModels(t *testing.T) {
 
 // TestEveryRuleIsTakenOut keeps a rule or a situation from being added to a model with no check.
 func TestEveryRuleIsTakenOut(t *testing.T) {
-	for _, model := range []string{"switching", "device", "modes", "recovery"} {
-		source, err := os.ReadFile(filepath.Join(model, "state.pml"))
+	for _, path := range []string{"switching/state", "device/state", "modes/state", "recovery/state", "person/model", "release/model", "begin/model", "hold/model", "restore/model"} {
+		model := filepath.Dir(path)
+		source, err := os.ReadFile(path + ".pml")
 		require.NoError(t, err)
 		for heading, key := range map[string]string{"Rules": "WITHOUT", "Situations": "REACH"} {
 			var defined, checked []string

@@ -1,18 +1,13 @@
 package planted_test
 
 import (
-	"flag"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
-
-var mostSeeds = flag.Int("seeds", 20_000, "give a planted bug up after this many seeds")
 
 // bug is a mistake that the search must find. breaks matches the verdict that must show it.
 type bug struct {
@@ -27,12 +22,15 @@ var pulseToTheEnd = change{"relay/lease.go", "deadline - s.spec.Timeout - s.spec
 // leaveUnheard is safe alone. It takes away a second guard, which hides the loss of a logged permit.
 var leaveUnheard = change{"agent/switches.go", "return l.modes.Phase != node.Leaving", "return false"}
 
+// askNoWitness takes away another, which has a zone wait when a relay's node knows more than the disks.
+var askNoWitness = change{"replica/recovery.go", "t.running || r.witnessed(now, t.best)", "true"}
+
 var bugs = []bug{
 	planting("acknowledge-before-the-sync", "P2", ackBeforeSync),
-	planting("ignore-a-failed-sync", "P2", change{"replica/disk.go", "if w.failing {", "if w.failing = false; w.failing {"}),
-	planting("vote-after-a-wipe", "P[23]", change{"replica/recovery.go", "case t.everyone && !t.unbegun ||", "case !t.best.isBlank() ||"}),
-	planting("keep-any-log-on-recovery", "P[23]", change{"replica/recovery.go", "if a.state.moreUpToDate(best) {", "if best.isBlank() {"}),
-	planting("keep-own-log-on-recovery", "P2", keepOwnLog),
+	planting("ignore-a-failed-sync", "P2", change{"replica/disk.go", "if w.failing {", "if w.failing = false; w.failing {"}, askNoWitness),
+	planting("vote-after-a-wipe", "P[23]", change{"replica/recovery.go", "case t.everyone && !t.unbegun ||", "case !t.best.isBlank() ||"}, askNoWitness),
+	planting("keep-any-log-on-recovery", "P[23]", change{"replica/recovery.go", "if a.state.moreUpToDate(best) {", "if best.isBlank() {"}, askNoWitness),
+	planting("keep-own-log-on-recovery", "P2", change{"replica/recovery.go", "if a.state.moreUpToDate(best) {", "if a.state.moreUpToDate(best) && r.promise.awaits(a.state) {"}, askNoWitness),
 	planting("skip-the-stagger", "P1|Invariants", skipStagger),
 	planting("primary-slows-first", "P1", primarySlowsFirst),
 	planting("new-leader-forgets-old-leases", "P1", forgetOldLeases),
@@ -56,6 +54,7 @@ var bugs = []bug{
 	planting("no-allowance-for-a-slow-clock", "P4", change{"../planning/plan/timing.go", "LongestLease = 4900", "LongestLease = 5000"}),
 	planting("pulse-until-the-deadline", "P4", pulseToTheEnd),
 	planting("sleep-past-the-deadline", "P4", change{"relay/lease.go", "due = max(s.expired()+1, retry)", "due = node.Never"}),
+	planting("leave-a-late-write", "P1|Invariants", change{"relay/lease.go", "case s.undo != plan.Inactive:", "case false:"}),
 	planting("permit-without-a-stamp", "P1", permitWithoutStamp),
 	planting("permit-with-leases-out-of-order", "Invariants", permitOutOfOrder),
 	planting("earliest-from-arrival", "Invariants", earliestAtArrival),
@@ -87,6 +86,8 @@ var bugs = []bug{
 	planting("release-stands-for-the-next-person", "Invariants", releaseStands),
 	planting("restore-over-a-later-choice", "Invariants", restoreAnyChoice),
 	planting("forget-a-logged-choice", "Invariants", choiceUnlogged),
+	planting("believe-a-group-ahead-of-its-settings", "P1|Invariants", change{"relay/late.go", "!r.Early ||", "true ||"}),
+	planting("unsure-is-not-done", "P[13]|Invariants", change{"relay/state.go", "if a.Outcome == device.Refused {", "if a.Outcome == device.Refused || a.Outcome == device.Unknown && a.Reading != nil {"}),
 	planting("answer-for-an-earlier-leader", "P1|Invariants", answerOldTerm),
 	planting("lease-without-a-pass", "Invariants", leaseWithoutPass),
 	planting("answer-without-reading", "Invariants", answerFromMemory),
@@ -120,7 +121,7 @@ var bugs = []bug{
 	planting("home-before-the-relays", "P1", homeWhileLocked),
 	planting("switch-permit-without-a-stamp", "P1|Invariants", awayWithoutStamp),
 	planting("resume-without-the-permit", "P1|Invariants", resumeWithoutPermit, leaveUnheard),
-	planting("resume-with-a-switch-unheard", "P1|Invariants", switchUnheard),
+	planting("resume-with-a-switch-unheard", "P1|Invariants", switchUnheard, change{"agent/discover.go", " || l.anyLocal()) {", ") {"}),
 	planting("lease-with-a-tie-unheard", "P1|Invariants", tieUnheard),
 	planting("switch-again-on-a-fast-clock", "P1|Invariants", change{"relay/spec.go", "node.AtMost(s.SwitchTime)", "s.SwitchTime"}),
 	planting("go-on-before-the-bypass-is-logged", "P1", outUnlogged, change{"agent/bypass.go", "\t\tm.Out = id\n", "\t\tif m.Out = id; l.change != nil {\nl.change = l.newChange(m.In).Knowing(l.change, b.Relay)\n}\n"}),
@@ -139,46 +140,16 @@ var bugs = []bug{
 	planting("bypass-in-any-unknown-mode", "P1", change{"agent/bypass.go", "case m.Unknown && !l.declarable(now, id):", "case false:"}),
 	planting("put-back-out-of-order", "Invariants", putBackAnywhere),
 	planting("leave-a-switch-for-a-persons-group", "P1", leaveForPeople),
+	planting("close-on-a-held-feeder", "Invariants", change{"agent/switches.go", "\t\treturn node.Held\n", "if l.modes.Serves != s.id {\nreturn node.Held\n}\n"}),
+	planting("answer-a-hold-before-its-switch", "Invariants", change{"agent/switches.go", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(l.holds) == 0"}),
+	planting("lease-under-a-hold", "Invariants", change{"agent/operator.go", "return l.held(wire.WholeZone, 0) || l.held(wire.OneRelay, r)", "return l.held(wire.OneRelay, r)"}),
+	planting("serve-a-tie-under-an-island", "Invariants",
+		change{"agent/switches.go", "\t\t\treturn node.Islanded\n", ""}),
+	planting("release-straight-to-its-place", "Invariants", change{"switching/release.go", "range s.Others {", "range s.Others[:0] {"}),
+	planting("begin-in-normal", "Invariants", change{"agent/begin.go", "Stated: order.Stated && ", "Stated: "}),
+	planting("one-last-order-for-all", "Invariants", change{"ledger/ledger.go", "if i := slices.IndexFunc(orders, func(o Order) bool { return o.Boot == boot }); i >= 0 {", "if i := len(orders) - 1; i >= 0 && orders[i].Boot == boot {"}),
 	planting("follow-any-term", "P1|Convergence", followAnyTerm),
 	planting("shift-without-a-stamp", "P[13]", shiftWithoutStamp),
-}
-
-// search returns what a program says of some seeds.
-func search(t *testing.T, program string, first, count int) ([]byte, error) {
-	command := exec.CommandContext(t.Context(), program, "search", "--seed", fmt.Sprint(first), "--seeds", fmt.Sprint(count), "--out", t.TempDir())
-	return command.Output()
-}
-
-// firstFailure searches until a seed breaks the promise named. Another failure may be an accident of timing.
-func (b bug) firstFailure(t *testing.T, program string) (seed int, what string) {
-	pattern := regexp.MustCompile(`(?m)^seed \d+: (.*; )?(` + b.breaks + `) broken.*`)
-	for first, count := 0, 10; first < *mostSeeds; first, count = first+count, min(2*count, 250) {
-		output, _ := search(t, program, first, count)
-		if found := pattern.Find(output); found != nil {
-			_, err := fmt.Sscanf(string(found), "seed %d", &seed)
-			require.NoError(t, err)
-			return seed, string(found)
-		}
-	}
-	require.FailNow(t, "the search has a hole", "%d seeds do not break %s", *mostSeeds, b.breaks)
-	return 0, ""
-}
-
-func TestTheSearchFindsEachBug(t *testing.T) {
-	var sound string
-	if *plant {
-		sound = build(t)
-	}
-	for _, b := range bugs {
-		t.Run(b.name, func(t *testing.T) {
-			overlay(t, b.changes...)
-			slow(t)
-			seed, what := b.firstFailure(t, build(t, b.changes...))
-			t.Logf("%.300s", what)
-			output, err := search(t, sound, seed, 1)
-			require.NoError(t, err, "the seed fails without the bug too:\n%.300s", output)
-		})
-	}
 }
 
 // The allowances that a real process gets must not hide a late fallback.
@@ -191,6 +162,6 @@ duration = "11s"
 grid = {feeders = 2, relays = 12, sites = 6, seed = 7}
 event = [{kind = "churn", rate = 10, for = "9s"}, {kind = "partition", at = "1500ms", for = "8s", target = "relay", count = 100}]
 `), 0o600))
-	output, _ := exec.CommandContext(t.Context(), build(t, pulseToTheEnd), "run", scenario, "--out", filepath.Join(dir, "run")).Output()
+	output, _ := exec.CommandContext(t.Context(), build(t, "./cmd/epochrelay", pulseToTheEnd), "run", scenario, "--out", filepath.Join(dir, "run")).Output()
 	require.Regexp(t, "P4 at .* without contact", string(output))
 }

@@ -54,11 +54,11 @@ var (
 	defaultAtOnce       = change{"relay/state.go", "worked = timely && !s.doubtful() || over", "worked = true"}
 	reportOfAnyTerm     = change{"agent/relays.go", " || report.Term != l.term", ""}
 	powerUpAnywhere     = change{"relay/commission.go", "case r.Group != c.Default:", "case false:"}
-	overrulePerson      = change{"relay/lease.go", "case s.Local || s.foreign && !s.released:", "case false:"}
-	releaseAnyChoice    = change{"agent/person.go", " && l.relays[h.Index].chosenBy <= given {", " && given < node.Never {"}
-	releaseStands       = change{"agent/person.go", "if (!same || !relay.local) && ", "if !relay.local && "}
+	overrulePerson      = change{"relay/lease.go", "case s.Local || s.foreign && !s.released || s.lapsed():\n\t\tdue = s.sent + personInterval", "case s.local():\ndue, act = retry, func(now node.Time) { s.choose(now, s.spec.fallback(s.base), 0, node.CauseFallback) }"}
+	releaseAnyChoice    = change{"agent/release.go", " && relay.chosenBy <= given {", " && given < node.Never {"}
+	releaseStands       = change{"agent/release.go", " || report.Local && report.Choices != release.Choices) {", ") {"}
 	restoreAnyChoice    = change{"relay/node.go", "(!g.Restore || g.Choices != s.choices)", "!g.Restore"}
-	choiceUnlogged      = change{"agent/relays.go", "relay.chosen = l.saved.Chosen[r]", ""}
+	choiceUnlogged      = change{"agent/person.go", "= group, group != plan.Inactive", "= plan.Inactive, group < plan.Inactive"}
 	lapseWithoutDrift   = change{"switching/zone.go", "node.AtMost(min(report.Remaining, relay.lease))", "min(report.Remaining, relay.lease)"}
 	answerOldTerm       = change{"relay/node.go", "n.answered, n.reportDue = 0, false", ""}
 	forgetOpenChange    = change{"agent/modes.go", "l.phased = now\n\tif _, listed", "if m.Phase != node.Closed {\nm = node.Modes{Ordered: m.Ordered}\n}\nif _, listed"}
@@ -69,9 +69,9 @@ var (
 	reportInMidMove     = change{"site/switch.go", "g.known = a.Reading != nil && g.sent >= g.quietUntil;", "g.known = a.Reading != nil;"}
 	homeWhileLocked     = change{"agent/switches.go", "(!ours || !l.isolates(s))", "(ours || true)"}
 	awayWithoutStamp    = change{"agent/switches.go", "Away:     s.usable.set && ", "Away: "}
-	resumeWithoutPermit = change{"agent/discover.go", "m.Away = true //", "m.Away = false //"}
-	switchUnheard       = change{"agent/discover.go", "if !normal || !l.movesFor(s.id) || ", "if !l.movesFor(s.id) || "}
-	tieUnheard          = change{"agent/discover.go", " || !l.movesFor(s.id) || ", " || "}
+	resumeWithoutPermit = change{"agent/discover.go", "m.Away = slices.Contains(g.Positions, plan.Away) //", "m.Away = false //"}
+	switchUnheard       = change{"agent/discover.go", " || !g.Normal()) {", ") {"}
+	tieUnheard          = change{"agent/discover.go", "(!l.movesFor(s.id) || ", "("}
 	outUnlogged         = change{"agent/bypass.go", " && l.saved.Modes.Out == l.modes.Out\n", "\n"}
 	returnUnset         = change{"agent/bypass.go", "report.Group == l.place(r) && report.Answered", "report.Answered"}
 	returnUnanswered    = change{"agent/bypass.go", " && report.Answered >= relay.moved", ""}
@@ -82,7 +82,7 @@ var (
 	unknownClearsMemory = change{"relay/node.go", "g.Out != 0 || !g.Unknown", "true"}
 	ignoreDoubt         = change{"agent/modes.go", "m.Doubted = l.doubt(); m.Doubted == 0", "true"}
 	believeMemory       = change{"agent/modes.go", "if m.Doubted = l.doubt(); m.Doubted == 0 {", "if id := l.doubt(); id != 0 {\nm.Out, m.Doubted = id, 0\n} else {"}
-	putBackAnywhere     = change{"switching/change.go", "	p, step := &c.relays[r], 0\n", "p, step := &c.relays[r], len(c.relays[r].moves)\n"}
-	leaveForPeople      = change{"agent/discover.go", "if !oneMore && ", "if l.anyLocal() || !oneMore && "}
+	putBackAnywhere     = change{"switching/release.go", "func (s Standing) Turn(r int) Turn {", "func (s Standing) Turn(r int) Turn {\nif s.Open = false; true {\nreturn s.straight(r)\n}"}
+	leaveForPeople      = change{"switching/find.go", "case positions[i] == plan.Away && !own:", "case false:"}
 	anyBootTime         = change{"relay/commission.go", "case c.Primary && ", "case false && "}
 )

@@ -37,6 +37,11 @@ func overlay(t *testing.T, changes ...change) string {
 		require.Equal(t, 1, strings.Count(string(source), c.right), "%s must have %q once", c.file, c.right)
 		require.NoError(t, os.WriteFile(replace[path], []byte(strings.Replace(string(source), c.right, c.wrong, 1)), 0o600))
 	}
+	return overlayOf(t, dir, replace)
+}
+
+// overlayOf returns the flag that makes go read some files in place of others.
+func overlayOf(t *testing.T, dir string, replace map[string]string) string {
 	text, err := json.Marshal(map[string]any{"Replace": replace})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "overlay.json"), text, 0o600))
@@ -51,10 +56,14 @@ func goCommand(t *testing.T, arguments ...string) (string, error) {
 	return string(output), err
 }
 
-// build returns the path of the program, with some changes.
-func build(t *testing.T, changes ...change) string {
-	program := filepath.Join(t.TempDir(), "epochrelay")
-	output, err := goCommand(t, "build", overlay(t, changes...), "-ldflags=-s -w", "-o", program, "./cmd/epochrelay")
+// build returns the path of a program, with some changes.
+func build(t *testing.T, source string, changes ...change) string {
+	return buildWith(t, source, overlay(t, changes...))
+}
+
+func buildWith(t *testing.T, source, overlay string) string {
+	program := filepath.Join(t.TempDir(), filepath.Base(source))
+	output, err := goCommand(t, "build", "-buildvcs=false", overlay, "-ldflags=-s -w", "-o", program, source)
 	require.NoError(t, err, output)
 	return program
 }

@@ -31,6 +31,7 @@ func (j *judge) judgeCurrent(call, reply Entry, answer *Answer) {
 	j.check("P7 current", answer.Epoch >= before, "%s is live at epoch %d, and a client had heard of %d before the request", answer.Name, answer.Epoch, before)
 	j.hear(answer.Name, answer.Epoch)
 	j.judgeShownMode(call, answer)
+	j.judgeListedHolds(call, answer)
 	for _, r := range answer.Relays {
 		if j.known(r.Node, call.T) {
 			j.check("local shown", r.Local || r.Stale, "a person has %s, and the API does not say so", r.Node)

@@ -43,6 +43,7 @@ type judge struct {
 	operations
 	modes
 	switchgear
+	restraint
 }
 
 // Checks are those that a whole audit must have made, besides those that count only failures.
@@ -53,6 +54,7 @@ var Checks = []string{
 	"health true", "events true", "events whole", "events told", "orders logged", "bad requests refused", "answers readable",
 	"tls and tokens", "ctl", "start refused", "replay ignored", "other plan refused", "secrets",
 	"epoch learned", "P7 current", "P7 unknown", "commissioned", "broken relay fails", "sound relay passes", "waits to be begun", "begins held",
+	"holds stand", "holds lifted", "4xx changes nothing",
 }
 
 // Check judges a diary.
@@ -62,6 +64,7 @@ func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 		outages: map[string]spec.Outage{}, judged: map[string]time.Duration{}, clients: newClients(), lives: newLives(),
 		modes:      modes{positions: map[int]Entry{}, ordered: map[int]*spec.Mode{}, asked: map[int]int{}, out: map[int]Entry{}},
 		switchgear: switchgear{requests: map[string]Entry{}, moves: map[string][]Entry{}},
+		restraint:  restraint{barred: map[string][]string{}, unstated: map[int]bool{}},
 		operations: operations{lapses: map[string][]time.Duration{}, sun: map[string]int{}, dimmest: map[string]int{}},
 		healed:     map[string]time.Duration{}, visits: map[string]visit{}, passed: map[string]bool{}, off: map[string]bool{}, bypassed: map[string]bool{}, nearby: map[int][]*spec.Zone{},
 	}
@@ -76,7 +79,9 @@ func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 			j.sweep()
 		}
 		j.operate(e)
+		j.judgeRestraint(e)
 		j.take(e)
+		j.judgeCrews(e)
 		j.judgeModes(e)
 		j.judgeSwitchgear(e)
 		j.judgeBypasses(e)

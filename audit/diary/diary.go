@@ -63,6 +63,9 @@ const InTime = ", in time"
 // Hasty ends the path of a request that gives up before any answer can be expected.
 const Hasty = "?wait=1ms"
 
+// Overlong ends the path of an order whose name is longer than the API takes.
+const Overlong = "-whose-name-goes-on-for-longer-than-the-sixty-characters-allowed"
+
 // The failures in which a node must achieve nothing. Under the second, its plan's digest starts with OtherDigest.
 const (
 	Replay      = "replay"

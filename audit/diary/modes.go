@@ -22,7 +22,7 @@ const (
 // ModeChecks are those that a whole run of the modes must have made.
 var ModeChecks = []string{
 	"mode order", "mode finished", "mode kept", "mode shown", "mode recorded", "mode resumes", "stall named", "busy refused", "island followed", "bypass", "preview", "holds apart", "begins above", "P8 refuses",
-	"bypass kept", "bypass shown", "bypass remembered", "datagrams private",
+	"bypass kept", "bypass shown", "bypass remembered", "datagrams private", "begin keeps mode", "release order", "begins held",
 }
 
 // machineChecks are those that a run on other machines must have made.
@@ -133,12 +133,18 @@ func (j *judge) judgeFinished(call Entry, answer *Answer) {
 		}
 	}
 	for _, in := range answer.Zones {
-		z := j.zone(in.Zone)
-		j.hear(in.Zone, in.Epoch)
-		j.check("mode finished", j.wasIn(z, z.Mode(call.Says), call.T, j.now), "%s is said to be in %s, and is on %v", z.Name, call.Says, j.groups(z, j.now))
-		if j.asked[z.Index] == call.ID {
-			j.ordered[z.Index] = z.Mode(call.Says)
-		}
+		j.judgeArrival(call, in)
+	}
+}
+
+// judgeArrival is for a feeder that is called finished, whatever became of the others.
+func (j *judge) judgeArrival(call Entry, in ZoneOutcome) {
+	z := j.zone(in.Zone)
+	j.hear(in.Zone, in.Epoch)
+	j.check("mode finished", j.wasIn(z, z.Mode(call.Says), call.T, j.now), "%s is said to be in %s, and is on %v", z.Name, call.Says, j.groups(z, j.now))
+	j.judgeLeftBehind(z, call)
+	if j.asked[z.Index] == call.ID {
+		j.ordered[z.Index] = z.Mode(call.Says)
 	}
 }
 

@@ -143,6 +143,7 @@ func (j *judge) tally(z *spec.Zone, at time.Duration) (t tally) {
 		count(&t.holds, o != nil && o.held)
 		return o != nil && !o.held
 	}
+	t.holds, t.unsureHolds = j.countJobs(z, at)
 	free(fmt.Sprint("z", z.Index))
 	for _, node := range agentsOf(z) {
 		since, bad := j.badDisks[node]

@@ -18,7 +18,7 @@ const (
 
 // SwitchgearChecks are those that a whole run of switchgear must have made.
 var SwitchgearChecks = []string{
-	"mode order", "switch permit", "permit logged", "switch steps", "switch told", "switch follows", "switch left alone", "busy refused", "island followed",
+	"mode order", "switch permit", "permit logged", "switch steps", "switch told", "switch follows", "switch left alone", "busy refused", "island followed", "switch held",
 }
 
 type switchgear struct {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
+	"github.com/epochrelay/epochrelay/audit/spec"
 )
 
 // This file has the failures that need their steps in order, and would never come by chance.
@@ -49,6 +50,12 @@ func (c *cluster) gale(ctx context.Context, length time.Duration) (err error) {
 		err = c.inflict(ctx, failure{gust[0], gust[1], c.script.below(time.Second)})
 	}
 	return err
+}
+
+// forsake kills every agent, and has a plant ask for a permit once P6's time is up.
+func (c *cluster) forsake(ctx context.Context, length time.Duration) error {
+	defer time.AfterFunc(spec.Release+time.Second, func() { c.prompt <- struct{}{} }).Stop()
+	return c.inflict(ctx, failure{"kill", "agents", length})
 }
 
 // order holds or releases a zone's first relay, and waits long.

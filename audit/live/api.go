@@ -105,14 +105,14 @@ func (c *cluster) newRequest(ctx context.Context, target, body string, header ..
 }
 
 // request writes a call and its reply in the diary, and returns the answer if it was a good one.
-// An order gives the call's number as its reason.
+// An order gives the call's number as its reason, unless it has one: a hold that is repeated with another reason is a second hold.
 func (c *cluster) request(call diary.Entry, body string, header ...string) *diary.Answer {
 	return c.converse(call, func(id int) (int, []byte) {
 		request, err := c.newRequest(context.Background(), call.Path, body, header...)
 		if err != nil {
 			return 0, nil
 		}
-		if request.Method != http.MethodGet {
+		if request.Method != http.MethodGet && !request.URL.Query().Has("reason") {
 			request.URL.RawQuery = strings.TrimPrefix(fmt.Sprint(request.URL.RawQuery, "&reason=", id), "&")
 		}
 		return c.exchange(request)

@@ -21,22 +21,27 @@ protocol = "modbus"
 poll_ms = %[1]d
 select = "holding:0"
 active = "input:0"
+direct = true
 pickup = ["discrete:0"]
 local = "discrete:1"
 pulse = "coil:0"
 [profile.mms]
-protocol = "mms"
-poll_ms = %[1]d
-select = '{ied}PROT/LLN0$SP$SGCB$ActSG'
-pickup = ['{ied}PROT/PTOC1$ST$Str$general']
-local = '{ied}PROT/LLN0$ST$Loc$stVal'
-pulse = '{ied}PROT/GAPC1$CO$SPCSO1$Oper'
-[profile.dnp3-polled]
+active = '{ied}PROT/GGIO1$ST$IntIn1$stVal'
+` + mmsPoints + `[profile.mms-actsg]
+` + mmsPoints + `[profile.dnp3-polled]
 poll_ms = %[1]d
 ` + dnp3Points + `[profile.dnp3-events]
 ` + dnp3Points + `[profile.inverter]
 protocol = "sunspec"
 switch_ms = %[2]d
+`
+
+const mmsPoints = `protocol = "mms"
+poll_ms = %[1]d
+select = '{ied}PROT/LLN0$SP$SGCB$ActSG'
+pickup = ['{ied}PROT/PTOC1$ST$Str$general']
+local = '{ied}PROT/LLN0$ST$Loc$stVal'
+pulse = '{ied}PROT/GAPC1$CO$SPCSO1$Oper'
 `
 
 const dnp3Points = `protocol = "dnp3"
@@ -78,6 +83,8 @@ func (c *cluster) attachRelay(z *spec.Zone, index int, bypassed bool) string {
 		return c.connect(&r.device, r.planned.Name, "dnp3-events", nil, dnp3Port{r, 200 * time.Millisecond}.serve)
 	case len(c.relays)%3 == 0:
 		return c.connect(&r.device, r.planned.Name, []string{"dnp3-polled", "dnp3-events"}[len(c.relays)%2], nil, dnp3Port{r, 5 * time.Millisecond}.serve)
+	case len(c.relays)%6 == 4 && c.Part == Failures:
+		return c.connect(&r.device, r.planned.Name, "mms-actsg", nil, mmsPort{r}.serve) + "ied = 'BAY'\n"
 	case len(c.relays)%3 == 1:
 		return c.connect(&r.device, r.planned.Name, "mms", nil, mmsPort{r}.serve) + "ied = 'BAY'\n"
 	}
@@ -97,7 +104,8 @@ func (c *cluster) attachController(site spec.Site) string {
 			switchProfile("mms", func(n int) string { return "BAYPROT/" + mmsSignals[n] }, func(n int) string { return "BAYPROT/" + mmsBits[n] })
 	}
 	return c.connect(&g.device, site.Name, "modbus-switch", modbusPort{g}, nil) +
-		switchProfile("modbus", func(n int) string { return fmt.Sprint("discrete:", n) }, func(n int) string { return fmt.Sprint("coil:", n) })
+		switchProfile("modbus", func(n int) string { return fmt.Sprint("discrete:", n) }, func(n int) string { return fmt.Sprint("coil:", n) }) +
+		"direct = true\n"
 }
 
 func switchProfile(protocol string, signal, bit func(number int) string) string {

@@ -63,7 +63,10 @@ func (c *cluster) beginZones(ctx context.Context, mode string, haveRun bool, fla
 }
 
 func (c *cluster) giveBegin(ctx context.Context, mode string, haveRun bool, flags ...string) error {
-	args := append(c.ctl("begin", "--all", "--mode", mode, "--wait", "15s"), flags...)
+	args := append(c.ctl("begin", "--all", "--wait", "15s"), flags...)
+	if mode != "" {
+		args = append(args, "--mode", mode)
+	}
 	return await(ctx, "ctl begin to succeed", func() bool {
 		return c.byCommand(ctx, diary.Entry{Op: "begin", Says: mode, Value: bit(haveRun)}, args...) != nil
 	})

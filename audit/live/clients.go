@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -48,7 +49,18 @@ func (c *cluster) plant(ctx context.Context, site spec.Site) {
 	}
 	// A quiet site's saved status must last through failures with nobody to repeat it.
 	rest := []time.Duration{time.Second, 500 * time.Millisecond, 40 * time.Second}[site.Index%3]
-	for pause := time.Second; sleep(ctx, pause); pause = d.below(rest) {
+	for pause := time.Second; ; pause = d.below(rest) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.prompt:
+			call := diary.Entry{Op: "permit", Node: node, Value: 1000, Path: "PUT /sites/" + site.Name + "/permit?wait=1s"}
+			if answer := c.request(call, `{"connected":true,"output":1}`); answer != nil && answer.Permitted {
+				give(1000)
+			}
+			continue
+		case <-time.After(pause):
+		}
 		output, op, body := d.output(), "permit", `{"connected":false}`
 		if output != diary.Off {
 			body = fmt.Sprintf(`{"connected":true,"output":%.3f}`, float64(output)/1000)
@@ -100,7 +112,32 @@ func (c *cluster) holder(ctx context.Context, node, path string, longest time.Du
 	}
 }
 
-// siteHolder does the same for a site, with ctl.
+// crew places hold after hold on a relay that others hold too, and lifts each by its id. Meanwhile a stranger tries to lift or take it.
+// The relay has no leases, so that holding it all the time takes no moves from the other checks.
+func (c *cluster) crew(ctx context.Context, gang string) {
+	d, z := c.dice("crew", gang), c.plan.Zones[1]
+	last := len(z.Relays) - 1
+	for job := 0; sleep(ctx, d.below(time.Second)); job++ {
+		id := fmt.Sprint(gang, "-", job)
+		send := func(op, method, by string) bool {
+			query := cmp.Or(c.wait(d), "?wait=5s") + "&id=" + id + "&by=" + by
+			return c.request(diary.Entry{Op: op, Node: fmt.Sprintf("r%d.%d", z.Index, last), Says: id, Path: method + " /relays/" + z.Relays[last].Name + "/hold" + query}, "") != nil
+		}
+		if job%4 == 1 {
+			send(diary.Place, "PUT", diary.Crew(id)+diary.Overlong)
+			continue
+		}
+		if send(diary.Place, "PUT", diary.Crew(id)) {
+			send(diary.Meddle, []string{"PUT", "DELETE"}[d.IntN(2)], "stranger")
+		}
+		sleep(ctx, d.below(6*time.Second))
+		for !send(diary.Lift, "DELETE", diary.Crew(id)) && sleep(ctx, 200*time.Millisecond) {
+			continue
+		}
+	}
+}
+
+// siteHolder does as holder does for a site, with ctl.
 func (c *cluster) siteHolder(ctx context.Context, site spec.Site) {
 	d := c.dice("holder", site.Name)
 	for ops := [2]string{"hold", "release"}; sleep(ctx, d.below(4*time.Second)); ops[0], ops[1] = ops[1], ops[0] {

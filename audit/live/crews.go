@@ -42,19 +42,21 @@ func (o *operator) preview(ctx context.Context) {
 // holdTogether has two crews hold a feeder. Neither's release, nor the loss of every agent, may undo the other's hold.
 func (o *operator) holdTogether(ctx context.Context) {
 	z := o.plan.Zones[0]
+	const job = "ada"
 	order := func(op, method, by string) (held bool) {
-		return o.obtain(ctx, diary.Entry{Op: op, Node: fmt.Sprint("z", z.Index), Path: method + " /zones/" + z.Name + "/hold?by=" + by}).Held
+		path := method + " /zones/" + z.Name + "/hold?reason=work&by=" + by
+		return o.obtain(ctx, diary.Entry{Op: op, Node: fmt.Sprint("z", z.Index), Says: job, Path: path}).Held
 	}
 	// The zone's log has the name, so it passes between the agents.
-	const ada = "Ada-of-the-night-crew"
+	ada := diary.Crew(job)
 	heard := o.network.listen(ada)
 	defer func() { o.outcome("datagrams private", heard(), 0, "datagrams with %q in the clear", ada) }()
-	order("hold", "PUT", ada)
 	order("hold", "PUT", "Bo")
+	order(diary.Place, "PUT", ada+"&id="+job)
 	// To the checker the feeder is held as before.
 	order("hold", "DELETE", "Cy")
 	o.try(o.inflict(ctx, failure{"kill", "agents", 0}))
-	o.outcome("holds apart", bit(order("hold", "DELETE", ada)), 1, "holds on %s after one of two is released", z.Name)
+	o.outcome("holds apart", bit(order(diary.Lift, "DELETE", ada)), 1, "holds on %s after one of two is released", z.Name)
 	sleep(ctx, o.scale(time.Second))
 	o.outcome("holds apart", bit(order("release", "DELETE", "Bo")), 0, "holds on %s after both are released", z.Name)
 }

@@ -41,7 +41,7 @@ func full() []failure {
 		{"strand", "", 3 * s}, {"strand", "", 3 * s}, {"strand", "", 3 * s},
 		{"new tokens", "", 0}, {"late order", "", 2 * s}, {"garble", "minorities", s}, {"fail disk", "majorities", 6 * s},
 		{"replay", "", 2 * s}, {"other plan", "", 6 * s}, {"two of five", "", 0}, {"gale", "", 12 * s},
-		{"restart", "", s}, {"restart", "", 0}, {"kill", "majorities", 6 * s}, {"pause", "sites", 3 * s}, {"deafen", "relays", 6 * s}, {"kill", "agents", spec.Release + 6*s},
+		{"restart", "", s}, {"restart", "", 0}, {"kill", "majorities", 6 * s}, {"pause", "sites", 3 * s}, {"deafen", "relays", 6 * s}, {"forsake", "", spec.Release + 6*s},
 	}
 }
 
@@ -84,7 +84,7 @@ func (c *cluster) inflict(ctx context.Context, f failure) error {
 	}
 	if step := map[string]func(context.Context, time.Duration) error{
 		"strand": c.strand, "gale": c.gale, "two of five": c.twoOfFive, "late order": c.lateOrder,
-		"new tokens": c.replaceTokens, "replay": c.replay, "restart": c.restartRelays, "other plan": c.otherPlan,
+		"new tokens": c.replaceTokens, "replay": c.replay, "restart": c.restartRelays, "other plan": c.otherPlan, "forsake": c.forsake,
 	}[f.how]; step != nil {
 		return step(ctx, f.length)
 	}

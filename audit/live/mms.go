@@ -90,6 +90,12 @@ func (m mmsPort) answer(values []asn1.RawValue) []byte {
 		case writes:
 		case point == "LLN0$SP$SGCB$ActSG":
 			result = tlv(0x86, []byte{byte(m.active())})
+		case point == "GGIO1$ST$IntIn1$stVal":
+			result = tlv(0x85, []byte{byte(m.active())})
+		case strings.HasSuffix(point, "$q"):
+			result = tlv(0x84, []byte{3, 0, 0}) // good
+		case strings.HasSuffix(point, "$Beh$stVal"), strings.HasSuffix(point, "$ctlModel"):
+			result = tlv(0x85, []byte{1}) // on, and direct
 		case slices.Contains(mmsSignals[:m.inputs()], point):
 			result, signals = tlv(0x83, []byte{byte(bit(signals[0]))}), signals[1:]
 		}

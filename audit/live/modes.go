@@ -25,7 +25,8 @@ const fastTrip = "fast-trip"
 func (c *cluster) dispatch(ctx context.Context) error {
 	o := &operator{cluster: c}
 	return o.perform(ctx, o.restoreAll, o.spoilProof, o.preview, o.holdTogether, o.orderAll, o.reverse, o.interruptOrders, o.stall,
-		o.interruptSwitches, o.decline, o.islandUnasked, o.overrule, o.bypass, o.loseBypass, o.loseLogs)
+		o.interruptSwitches, o.decline, o.islandUnasked, o.overrule, o.bypass, o.loseBypass, o.loseLogs,
+		o.ifWhole(o.restoreDisks, o.loseMidChange, o.releaseBackwards))
 }
 
 // perform plays chapters on the mixed feeders, among their clients.
@@ -243,7 +244,7 @@ func (o *operator) overrule(ctx context.Context) {
 // loseLogs empties every disk: in fast trip, and then with a tie closed.
 func (o *operator) loseLogs(ctx context.Context) {
 	o.insist(ctx, fastTrip)
-	o.loseAll(ctx, fastTrip)
+	o.loseAll(ctx, "")
 	o.insist(ctx, fastTrip)
 	o.insist(ctx, spec.Normal)
 	if s := o.switches()[0]; !o.Short {

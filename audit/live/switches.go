@@ -141,7 +141,7 @@ func (o *operator) whileBusy(ctx context.Context, supply, restore func(context.C
 }
 
 func (o *operator) holdZone(ctx context.Context, z *spec.Zone) {
-	o.obtain(ctx, diary.Entry{Op: "hold", Node: fmt.Sprint("z", z.Index), Path: "PUT /zones/" + z.Name + "/hold"})
+	o.obtain(ctx, diary.Entry{Op: "hold", Node: fmt.Sprint("z", z.Index), Path: "PUT /zones/" + z.Name + "/hold?reason=work"})
 }
 
 // islandUnasked forms an island with no permit, on a feeder that is held and in fast trip.

@@ -16,7 +16,8 @@ import (
 // drive is what Run plays for Switchgear.
 func (c *cluster) drive(ctx context.Context) error {
 	o := &operator{cluster: c}
-	return o.perform(ctx, o.commandEach, o.withhold, o.keepBusy, o.strikeAtClosing, o.interruptDrives, o.spoilDrives, o.lockOut, o.formIsland, o.loseLogsAway)
+	return o.perform(ctx, o.commandEach, o.withhold, o.keepBusy, o.strikeAtClosing, o.interruptDrives, o.spoilDrives, o.lockOut, o.formIsland,
+		o.ifWhole(o.holdAgainst), o.loseLogsAway)
 }
 
 // some draws one switch for the short audit.

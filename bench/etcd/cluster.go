@@ -4,11 +4,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -16,12 +16,14 @@ import (
 
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"github.com/epochrelay/epochrelay/bench/pool"
+	"github.com/epochrelay/epochrelay/bench/rival"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
 const members = 3
 
-// member is one etcd process. Others reach it at its advertised addresses, which add the delay.
+// member is one etcd process of the plain rival. Others reach it at its advertised addresses, which add the delay.
 type member struct {
 	Name, Dir, Cluster               string
 	Peer, Client                     string
@@ -43,15 +45,10 @@ func serve(description string) error {
 	if err := json.Unmarshal([]byte(description), &m); err != nil {
 		return err
 	}
-	cfg := embed.NewConfig()
-	cfg.Name, cfg.Dir, cfg.InitialCluster, cfg.LogLevel = m.Name, m.Dir, m.Cluster, "fatal"
+	// Any shorter, and this one cluster deposes its leader under load.
+	cfg := tuned(m.Name, m.Dir, m.Cluster, rival.Tuning{Tick: 5 * time.Millisecond, Election: 50 * time.Millisecond, PreVote: true})
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = urls(m.Peer), urls(m.AdvertisedPeer)
 	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = urls(m.Client), urls(m.AdvertisedClient)
-	cfg.TickMs, cfg.ElectionMs = 5, 50 // any shorter, and it deposes its leader under load
-	// The log is what makes a write durable; each commit of the database only stalls the watchers.
-	cfg.BackendBatchInterval = 5 * time.Second
-	debug.SetGCPercent(400)
-	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModeRevision, "100000"
 	server, err := embed.StartEtcd(cfg)
 	if err != nil {
 		return err
@@ -108,22 +105,40 @@ func (c *cluster) stop() {
 	_ = os.RemoveAll(c.dir)
 }
 
-// killLeaders plays the scenario's first kill of leaders, of which etcd has one.
-func (c *cluster) killLeaders(s *scenario.Scenario, start time.Time) error {
+// killLeaders plays the scenario's kills of leaders, of which this cluster has one. They must not overlap.
+func (c *cluster) killLeaders(s *scenario.Scenario, start time.Time) (outages []pool.Outage, err error) {
 	for _, event := range s.Events {
 		if event.Kind != scenario.Kill || event.Target != scenario.Leader {
 			continue
 		}
-		for at := event.At; at < s.Duration; at += event.Every {
-			time.Sleep(time.Until(start.Add(at)))
-			leader := &c.members[c.reign.Load().member]
-			leader.kill()
-			time.Sleep(event.For)
-			if err := leader.start(); err != nil || event.Every == 0 {
-				return err
-			}
+		time.Sleep(time.Until(start.Add(event.At)))
+		reign := c.reign.Load()
+		leader, from := &c.members[reign.member], time.Since(start)
+		leader.kill()
+		select {
+		case <-reign.over.Done():
+		case <-time.After(event.For):
 		}
-		break
+		outages = append(outages, pool.Outage{From: from, To: time.Since(start)})
+		time.Sleep(time.Until(start.Add(event.At + event.For)))
+		if err := leader.start(); err != nil {
+			return nil, err
+		}
 	}
-	return nil
+	return outages, nil
+}
+
+// reserve returns a free loopback address, and one that leads to it across the network.
+func reserve(network scenario.Network) (direct, delayed string, err error) {
+	probe, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", "", err
+	}
+	defer func() { _ = probe.Close() }()
+	front, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", "", err
+	}
+	go delay(front, probe.Addr().String(), network)
+	return probe.Addr().String(), front.Addr().String(), nil
 }

@@ -1,67 +1,74 @@
 package main
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"net"
-	"syscall"
+	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
-// reserve returns a free loopback address, and one that leads to it with the network's delay.
-func reserve(network scenario.Network) (direct, delayed string, err error) {
-	probe, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", "", err
-	}
-	defer func() { _ = probe.Close() }()
-	direct = probe.Addr().String()
-	if network.Delay+network.Jitter == 0 {
-		return direct, direct, nil
-	}
-	front, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", "", err
-	}
-	go func() {
-		for near, err := front.Accept(); err == nil; near, err = front.Accept() {
-			far, err := net.Dial("tcp", direct)
-			if err != nil {
-				_ = near.Close()
-				continue
-			}
-			go carry(near, far, network)
-			go carry(far, near, network)
+// delay joins each connection that comes to front to an address, across the network.
+func delay(front net.Listener, address string, network scenario.Network) {
+	for near, err := front.Accept(); err == nil; near, err = front.Accept() {
+		far, err := net.Dial("tcp", address)
+		if err != nil {
+			_ = near.Close()
+			continue
 		}
-	}()
-	return direct, front.Addr().String(), nil
+		go carry(near, far, network)
+		go carry(far, near, network)
+	}
 }
 
+// carry keeps segments in order, as TCP does. One that is lost comes a round trip later, which is the soonest that TCP could mend it.
 func carry(from, to net.Conn, network scenario.Network) {
 	type segment struct {
 		due   time.Time
 		bytes []byte
 	}
-	line := make(chan segment, 4096)
+	line := make(chan segment, 1024)
 	go func() {
+		clock := newAlarm()
 		for s := range line {
-			sleepUntil(s.due)
+			clock.sleepUntil(s.due)
 			_, _ = to.Write(s.bytes)
 		}
-		_ = to.Close()
+		_, _ = to.Close(), clock.Close()
 	}()
 	defer close(line)
 	buffer := make([]byte, 64<<10)
 	for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
 		due := time.Now().Add(network.Delay + rand.N(network.Jitter+1))
-		line <- segment{due, append([]byte(nil), buffer[:n]...)}
+		if rand.Float64() < network.Loss {
+			due = due.Add(2*network.Delay + network.Jitter)
+		}
+		line <- segment{due, bytes.Clone(buffer[:n])}
 	}
 }
 
-// sleepUntil is precise, where Go's own timers would add up to a millisecond a hop.
-func sleepUntil(at time.Time) {
-	for wait := time.Until(at); wait > 0; wait = time.Until(at) {
-		_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(wait))), nil)
+// alarm is precise, where Go's own timers would add up to a millisecond a hop, and holds no thread while it waits.
+type alarm struct {
+	*os.File
+	fd int
+}
+
+func newAlarm() alarm {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		panic(os.NewSyscallError("timerfd_create", err))
+	}
+	return alarm{os.NewFile(uintptr(fd), "alarm"), fd}
+}
+
+func (a alarm) sleepUntil(at time.Time) {
+	if wait := time.Until(at); wait > 0 {
+		var expiries [8]byte
+		_ = unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(wait))}, nil)
+		_, _ = a.Read(expiries[:])
 	}
 }

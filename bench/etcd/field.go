@@ -65,6 +65,8 @@ func (s *substation) send(ctx context.Context, r *report) {
 }
 
 func (s *substation) play(ctx context.Context, start time.Time) {
+	clock := newAlarm()
+	defer func() { _ = clock.Close() }()
 	for seq := uint64(1); s.stream.Due() != node.Never; seq++ {
 		var news *report
 		action := s.stream.Take()
@@ -78,7 +80,7 @@ func (s *substation) play(ctx context.Context, start time.Time) {
 			continue
 		}
 		at := start.Add(action.At)
-		sleepUntil(at)
+		clock.sleepUntil(at)
 		for _, j := range s.judges {
 			j.changed(at, news)
 		}
@@ -88,7 +90,7 @@ func (s *substation) play(ctx context.Context, start time.Time) {
 
 // relay drives a device as slow as the test bed's. Orders that come during a write are merged.
 func (s *substation) relay(ctx context.Context, client *clientv3.Client, j *judge, r int, group plan.Group) {
-	zone, held := j.oracle.zone.Index, new(order)
+	zone, held := j.oracle.Zone.Index, new(order)
 	watch := client.Watch(ctx, orderKey(zone), clientv3.WithRev(1))
 	for response := range watch {
 		for len(watch) > 0 {
@@ -105,7 +107,7 @@ func (s *substation) relay(ctx context.Context, client *clientv3.Client, j *judg
 			j.reached(time.Now(), r, held)
 		default:
 			group = held.released[r]
-			// Precise sleeps would take a thread for each relay. This one's lateness stands for the device's answer.
+			// This sleep's lateness stands for the device's answer.
 			applied := time.Now().Add(model.WriteTime)
 			time.Sleep(model.WriteTime)
 			j.reached(applied, r, held)

@@ -1,21 +1,28 @@
 package main
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/epochrelay/epochrelay/bench/pool"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/check"
 )
 
 // judge takes one zone's settle samples, by the definitions that epochrelay's checker uses.
 type judge struct {
 	sync.Mutex
-	oracle                 *assignment
-	on                     []plan.Group
-	waiting                [][]sample
-	switching, all, feeder []time.Duration
+	oracle  *assignment
+	on      []plan.Group
+	waiting [][]sample
+	ended   []ended
+}
+
+// ended is a sample that has.
+type ended struct {
+	of       check.Measure
+	from, to time.Time
 }
 
 // wholeFeeder is how many relays a change must move to be a feeder's sample.
@@ -71,12 +78,9 @@ func (j *judge) reached(now time.Time, r int, o *order) {
 			if !included {
 				return false
 			}
-			j.all = append(j.all, now.Sub(s.at))
+			j.end(s, now)
 		case s.to == j.on[r] || s.superseded && included && j.on[r] == o.target[r]:
-			j.switching = append(j.switching, now.Sub(s.at))
-			if s.due--; s.due == 0 && s.moves >= wholeFeeder {
-				j.feeder = append(j.feeder, now.Sub(s.at))
-			}
+			j.end(s, now)
 		default:
 			return false
 		}
@@ -84,65 +88,25 @@ func (j *judge) reached(now time.Time, r int, o *order) {
 	})
 }
 
-// result has the shape of epochrelay's report.json, as far as it goes.
-type result struct {
-	Settle struct {
-		Switching figures `json:"switching"`
-		All       figures `json:"all"`
-		Feeder    figures `json:"feeder"`
-	} `json:"settle_ms"`
-	Activity struct {
-		Elections uint64 `json:"elections"`
-	} `json:"activity"`
+func (j *judge) end(s sample, now time.Time) {
+	if s.to == plan.Inactive {
+		j.ended = append(j.ended, ended{check.All, s.at, now})
+		return
+	}
+	j.ended = append(j.ended, ended{check.Switching, s.at, now})
+	if s.due--; s.due == 0 && s.moves >= wholeFeeder {
+		j.ended = append(j.ended, ended{check.Feeder, s.at, now})
+	}
 }
 
-type figures struct {
-	Count      int     `json:"count"`
-	P50        float64 `json:"p50"`
-	P99        float64 `json:"p99"`
-	Max        float64 `json:"max"`
-	Unfinished int     `json:"unfinished"`
-}
-
-// summarise counts an unfinished sample for as long as it has lasted, which is again kinder
-// than the checker's infinity.
-func summarise(stations []*substation) *result {
-	var r result
-	var open, openMoves int
-	var switching, all, feeder []time.Duration
-	for _, station := range stations {
-		for _, j := range station.judges {
-			j.Lock()
-			switching, all = append(switching, j.switching...), append(all, j.all...)
-			feeder = append(feeder, j.feeder...)
-			for _, s := range slices.Concat(j.waiting...) {
-				if s.to == plan.Inactive {
-					all = append(all, time.Since(s.at))
-				} else {
-					switching = append(switching, time.Since(s.at))
-					openMoves++
-					if s.due--; s.due == 0 && s.moves >= wholeFeeder {
-						feeder = append(feeder, time.Since(s.at))
-						open++
-					}
-				}
-			}
-			j.Unlock()
-		}
+// tally counts an unfinished sample for as long as it has lasted, which is kinder than the checker's infinity.
+func (j *judge) tally(t *pool.Tally, start time.Time) {
+	j.Lock()
+	defer j.Unlock()
+	for _, s := range slices.Concat(j.waiting...) {
+		j.end(s, time.Now())
 	}
-	r.Settle.Switching, r.Settle.All = describe(switching), describe(all)
-	r.Settle.Feeder = describe(feeder)
-	r.Settle.Feeder.Unfinished, r.Settle.Switching.Unfinished = open, openMoves
-	return &r
-}
-
-func describe(samples []time.Duration) figures {
-	if len(samples) == 0 {
-		return figures{}
+	for _, e := range j.ended {
+		t.Add(check.Sample{Of: e.of, Zone: j.oracle.Zone.Index, At: e.from.Sub(start), Took: e.to.Sub(e.from)})
 	}
-	slices.Sort(samples)
-	at := func(share float64) float64 {
-		return float64(samples[int(math.Ceil(share*float64(len(samples))))-1].Microseconds()) / 1000
-	}
-	return figures{Count: len(samples), P50: at(0.5), P99: at(0.99), Max: at(1)}
 }

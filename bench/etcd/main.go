@@ -1,9 +1,10 @@
-// Command etcd is the rival in the benchmarks: the same job done on a tuned etcd cluster.
-// Sites put their status, a controller computes the same assignment, relays watch and write to the same
-// devices, and the controller releases the same waves, a mode's too, as acknowledgements return.
+// Command etcd has the parts of the benchmark's two rivals that need etcd.
 //
-// Where it does less, that is in its favour: it has no certificates, leases, permits or
-// faults, relays and sites share connections, and clients learn of a new leader for free.
+// As a worker of the test bed it is a member of the direct rival: see bench/rival, and member.go.
+//
+// Given a scenario, it is the whole of the plain rival, which uses etcd as its manual suggests: sites put their status, a
+// controller releases the same waves through the log, and relays watch. Where that does less, it is in its favour: it has no
+// leases, permits or faults, relays and sites share a process and connections, and clients learn of a new leader for free.
 package main
 
 import (
@@ -17,8 +18,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochrelay/epochrelay/bench/pool"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/worker"
 )
 
 func main() {
@@ -30,10 +33,12 @@ func main() {
 
 func run() error {
 	member := flag.String("member", "", "run as one etcd member (internal)")
-	seed := flag.Uint64("seed", 0, "replaces the scenario's seed")
 	flag.Parse()
 	if *member != "" {
 		return serve(*member)
+	}
+	if flag.Arg(0) == "worker" {
+		return worker.MainOf(startHost)
 	}
 	if flag.NArg() != 1 {
 		return errors.New("give one scenario, as a file or by name")
@@ -41,9 +46,6 @@ func run() error {
 	s, err := scenario.Load(flag.Arg(0))
 	if err != nil {
 		return err
-	}
-	if *seed != 0 {
-		s.Seed = *seed
 	}
 	g, p, err := s.Build()
 	if err != nil {
@@ -63,7 +65,7 @@ func run() error {
 }
 
 // play runs every substation's changes, open-loop, and kills the leader when the scenario does.
-func play(t *timeline.Timeline, c *cluster) (*result, error) {
+func play(t *timeline.Timeline, c *cluster) (map[pool.Name]pool.Series, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	if err := c.followLeader(ctx); err != nil {
@@ -78,16 +80,20 @@ func play(t *timeline.Timeline, c *cluster) (*result, error) {
 		stations = append(stations, s)
 	}
 	time.Sleep(3 * time.Second) // for connections and watches
-	start, firstTerm := time.Now(), c.reign.Load().term
+	start := time.Now()
 	var playing sync.WaitGroup
 	for _, s := range stations {
 		playing.Go(func() { s.play(ctx, start) })
 	}
-	var killed error
-	playing.Go(func() { killed = c.killLeaders(t.Scenario, start) })
+	outages, err := c.killLeaders(t.Scenario, start)
 	playing.Wait()
 	time.Sleep(time.Until(start.Add(t.Scenario.Duration + 2*time.Second)))
-	r := summarise(stations)
-	r.Activity.Elections = c.reign.Load().term - firstTerm
-	return r, killed
+	tally := pool.NewTally(map[int][]pool.Outage{})
+	for _, s := range stations {
+		for _, j := range s.judges {
+			tally.Outages[j.oracle.Zone.Index] = outages
+			j.tally(tally, start)
+		}
+	}
+	return tally.Series, err
 }

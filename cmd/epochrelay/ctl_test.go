@@ -33,6 +33,10 @@ func TestCtlTakesFeedersToFastTripAndBack(t *testing.T) {
 
 	ctl(0, "hold zone F2 --by Ada"+patiently())
 	require.Contains(t, ctl(0, "release zone F2 --by Bo"+patiently()), `"held": true`)
+	ctl(0, "hold zone F2 --by Ada --id crew-2"+patiently())
+	require.Contains(t, ctl(2, "release zone F2 --by Ada"+patiently()), "Ada (id crew-2)")
+	require.Contains(t, ctl(2, "release zone F2 --by Bo --id crew-2"+patiently()), "another person's")
+	require.Contains(t, ctl(0, "release zone F2 --by Bo --id crew-2 --anyones"+patiently()), "STILL HELD by Ada")
 	require.Contains(t, ctl(0, "release zone F2 --by Ada"+patiently()), `"held": false`)
 	require.Contains(t, ctl(2, "pass F2.R1 12"), "16 hexadecimal digits")
 	require.Contains(t, ctl(0, "pass F2.R1 00000000000000ab"+patiently()), `"pass": "00000000000000ab"`)

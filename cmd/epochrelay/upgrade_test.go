@@ -105,7 +105,7 @@ func (u *upgrade) requireKept(why string, after uint64) (epoch uint64) {
 	f1 := u.await("F1", func(z shownZone) bool { return z.Relays[0].Why.Code == why && z.Relays[0].Group == z.Relays[0].Default })
 	require.Greater(u.t, f1.Epoch, after)
 	require.Less(u.t, f1.Epoch, after+1000, "the log goes on, and is not begun again")
-	require.JSONEq(u.t, `[{"site": "F2.solar2", "by": "", "reason": ""}, {"relay": "F1.R4", "by": "", "reason": ""}]`, string(f1.Holds))
+	require.JSONEq(u.t, `[{"id": "26a414c0", "site": "F2.solar2", "by": "", "reason": ""}, {"id": "26a414c0", "relay": "F1.R4", "by": "", "reason": ""}]`, string(f1.Holds))
 	u.await("F2", func(z shownZone) bool { return z.Relays[0].Why.Code == "held" })
 	answers := u.glob("answers/*")
 	require.Len(u.t, answers, 2)
@@ -140,7 +140,7 @@ func TestADeploymentOfTheFirstReleaseIsUpgraded(t *testing.T) {
 	epoch = u.requireKept("old_plan", epoch)
 
 	u.edit(u.path("grid.toml"), "gateway = 'watchdog'", "type = 'default'")
-	u.edit(u.path("inventory.toml"), `watchdog = "holding:1"`, "pulse = 'coil:0'\nlocal = 'discrete:1'")
+	u.edit(u.path("inventory.toml"), `watchdog = "holding:1"`, "pulse = 'coil:0'\nlocal = 'discrete:1'\ndirect = true")
 	u.command("verify ./grid.toml --groups ./plan/groups.csv").exits(1)
 	u.command("plan ./grid.toml --out ./next --after ./plan/plan.jsonl.gz --after-grid ./grid.toml").exits(0)
 	steps := u.command("rollout begin ./site --from ./plan/plan.jsonl.gz --to ./next/plan.jsonl.gz" + where).exits(0)

@@ -18,15 +18,15 @@ gateway() {
 		done || echo "$node failed commissioning, and stays on its default: see $state/$node.log" >&2
 	fi
 	touch "$state/$node.pass"
-	exec epochrelay relay "$config" 2>>"$state/$node.log"
+	exec epochrelay relay --data "$state/$node" "$config" 2>>"$state/$node.log"
 }
 
 for config in "$folder"/*.json; do
 	node=$(basename "$config" .json)
 	case $node in
 	a*) epochrelay agent --data "$state/$node" "$config" 2>>"$state/$node.log" & ;;
-	s*) epochrelay site "$config" 2>>"$state/$node.log" & ;;
-	o*) epochrelay api "$config" 2>>"$state/$node.log" & ;;
+	s*) epochrelay site --data "$state/$node" "$config" 2>>"$state/$node.log" & ;;
+	o*) epochrelay api --data "$state/$node" "$config" 2>>"$state/$node.log" & ;;
 	r*)
 		# A line written to this pipe turns one of the emulator's knobs.
 		[[ -p $state/$node.knobs ]] || mkfifo "$state/$node.knobs"

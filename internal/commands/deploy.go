@@ -21,7 +21,7 @@ func newDeploy() *cobra.Command {
 		Use:   "deploy PLAN --inventory INVENTORY.toml --out DIR",
 		Short: "Write each machine's configuration, keys and systemd units",
 		Long: "Write DIR/machines/NAME for each machine of the inventory. PLAN is the " + plan.FileName + " that plan wrote.\n" +
-			"Run again on the same DIR, it keeps every key. DIR/keys holds them all: copy it to no machine.",
+			"Run again on the same DIR, it keeps every key, and every node on its machine. DIR/keys holds them all: copy it to no machine.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			p, err := plan.Load(args[0])
@@ -82,8 +82,10 @@ func deployError(err error) error {
 	if errors.Is(err, deploy.ErrNoGrid) {
 		return fmt.Errorf("%w: give it with --grid", err)
 	}
-	if errors.Is(err, deploy.ErrOccupied) || errors.Is(err, deploy.ErrOtherPlan) || errors.Is(err, deploy.ErrOutOfTurn) || errors.Is(err, deploy.ErrRollout) {
-		return err
+	for _, mistake := range []error{deploy.ErrOccupied, deploy.ErrOtherPlan, deploy.ErrOutOfTurn, deploy.ErrRollout, deploy.ErrRevoked} {
+		if errors.Is(err, mistake) {
+			return err
+		}
 	}
 	return failed(err)
 }

@@ -15,7 +15,7 @@ import (
 
 // feederStorm puts every promise to the test: churn, faults, a lost leader, and then a lost zone.
 const feederStorm = `duration = "62s"
-grid = { file = "grid.toml", control = "permit" }
+grid = { file = "grid.toml", control = "permit", every_group = true }
 network = { delay = "2ms", jitter = "1ms" }
 event = [
   { kind = "churn", at = "0s", for = "24s", rate = 50, skew = 1.1 },

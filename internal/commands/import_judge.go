@@ -28,12 +28,12 @@ func (judge proposalJudge) Try(g *grid.Grid, persist bool) (planned bool, gaps [
 	const smallLines, nearly = 500, 1.1
 	hopeless, failures, err := planner.Try(g, len(g.Lines) > smallLines && !persist)
 	for _, gap := range hopeless {
-		gaps = append(gaps, importer.Gap{Relay: gap.Relay, Line: gap.Line, Ground: gap.Ground, Short: gap.PickupA / gap.FaultA})
+		gaps = append(gaps, importer.Gap{Relay: gap.Relay, Line: gap.Line, Ground: gap.Ground, Damage: gap.Damage, Short: gap.PickupA / gap.FaultA})
 	}
 	for _, failure := range failures {
 		relay := slices.IndexFunc(g.Relays, func(r grid.Relay) bool { return r.Name == failure.Relay })
 		if late := failure.Late; late != nil && relay >= 0 {
-			gaps = append(gaps, importer.Gap{Relay: relay, Line: late.Fault.Line, Ground: late.Fault.Type.Grounded(), Short: nearly, LateS: failure.LateS})
+			gaps = append(gaps, importer.Gap{Relay: relay, Line: late.Fault.Line, Ground: late.Fault.Type.Grounded(), Damage: late.Damage, Short: nearly, LateS: failure.LateS})
 		}
 	}
 	return err == nil && len(hopeless)+len(failures) == 0, gaps

@@ -21,6 +21,8 @@ import (
 // timelineFlags adds the flags that shape a run, and returns what reads and plans a scenario under them.
 func timelineFlags(cmd *cobra.Command, options *launch.Options, changes ...func(*scenario.Scenario) error) func(path string) (*timeline.Timeline, error) {
 	var seed uint64
+	var compare bool
+	compareFlag(cmd, &compare)
 	cmd.ValidArgsFunction = completeScenario
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "replaces the scenario's seed")
 	cmd.Flags().IntVar(&options.Pack, "pack", 1, "the most relays and sites in one process")
@@ -59,6 +61,7 @@ func timelineFlags(cmd *cobra.Command, options *launch.Options, changes ...func(
 		if len(options.Devices) > 0 && (s.Grid.Obey > emulate.LongestObey || s.Grid.ReadsRestart) {
 			return nil, fmt.Errorf("%s: [grid]: with --devices, inverters obey within %v and only writes restart their timers: lower obey, and leave out reads_restart", s.Path, emulate.LongestObey)
 		}
+		s.Grid.Compare = compare
 		g, p, err := s.BuildToPlay()
 		if err != nil {
 			return nil, err

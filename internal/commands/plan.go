@@ -30,7 +30,7 @@ const planGCPercent = 200
 
 func newPlan() *cobra.Command {
 	var dir, scheme, afterPlan, afterGrid string
-	var everyGroup bool
+	var everyGroup, compare bool
 	cmd := &cobra.Command{
 		Use:   "plan GRID --out DIR",
 		Short: "Compute setting groups and prove their coordination table",
@@ -48,7 +48,11 @@ func newPlan() *cobra.Command {
 		debug.SetGCPercent(planGCPercent)
 		out := newPlanOutput(g)
 		err = out.save(dir, planFiles(), func() (*plan.Plan, error) {
-			p, err := planner.Plan(g, planner.Options{Scheme: planner.Scheme(scheme), EveryGroup: everyGroup, After: after, Inspect: out.inspect})
+			options := planner.Options{Scheme: planner.Scheme(scheme), EveryGroup: everyGroup, After: after, Inspect: out.inspect}
+			if compare {
+				options.Compare = planner.BestFixed
+			}
+			p, err := planner.Plan(g, options)
 			if refusal, refused := errors.AsType[*planner.Refusal](err); refused && after == nil {
 				advise(cmd.ErrOrStderr(), g, refusal)
 			}
@@ -67,6 +71,7 @@ func newPlan() *cobra.Command {
 	requiredText(cmd, &dir, "out", "the directory to write into")
 	cmd.Flags().StringVar(&scheme, "scheme", string(planner.Leases), fmt.Sprintf("how to adapt: one of %v", planner.Schemes()))
 	cmd.Flags().BoolVar(&everyGroup, "every-group", false, "keep groups that buy too little to be worth their changes")
+	cmd.Flags().BoolVar(&compare, "compare", false, "also find the best fixed settings, for the gain in the report of a run on this plan")
 	cmd.Flags().StringVar(&afterPlan, "after", "", "the plan `file` that is running, so that the new one can be rolled out from it")
 	cmd.Flags().StringVar(&afterGrid, "after-grid", "", "with --after, the grid `file` as the grid will be during the rollout")
 	cmd.MarkFlagsRequiredTogether("after", "after-grid")
@@ -165,7 +170,7 @@ func (o *planOutput) write(path string, p *plan.Plan) error {
 	case figures.FileName:
 		return files.Stream(path, files.Public, func(w io.Writer) error { return files.WriteIndented(w, o.summary) })
 	}
-	gain := studypage.Section{Heading: "Gain and sensitivity", Text: o.summary.Verdict() + " What the proof leaves out follows the feeders.", Rows: o.summary.Rows()}
+	gain := studypage.Section{Heading: "Speed and sensitivity", Text: o.summary.Verdict() + " What the proof leaves out follows the feeders.", Rows: o.summary.Rows()}
 	leftOut := studypage.Section{Heading: "What is left out", Text: o.summary.Coverage.Sentence(&o.g.Limits), Rows: [][]string{{"Left out", "Names"}}}
 	for _, omission := range o.summary.Coverage.LeftOut {
 		leftOut.Rows = append(leftOut.Rows, []string{omission.What, strings.Join(omission.Names, ", ")})

@@ -24,6 +24,7 @@ func init() { subcommands = append(subcommands, newSim) }
 func newSim() *cobra.Command {
 	var options sim.Options
 	var seed, seeds uint64
+	var compare bool
 	cmd := &cobra.Command{
 		Use:   "sim SCENARIO --out DIR",
 		Short: "Play a scenario in virtual time, and check it",
@@ -41,6 +42,7 @@ func newSim() *cobra.Command {
 			if err := checkSeeds(s.Seed, seeds); err != nil {
 				return err
 			}
+			s.Grid.Compare = compare
 			g, p, err := s.BuildToPlay()
 			if err != nil {
 				return err
@@ -69,6 +71,7 @@ func newSim() *cobra.Command {
 	}
 	requiredText(cmd, &options.Dir, "out", "directory for the grid, the plan, the history and the report")
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "replaces the scenario's seed")
+	compareFlag(cmd, &compare)
 	cmd.Flags().Uint64Var(&seeds, "seeds", 1, "play this many seeds, counting up")
 	controlFlag(cmd, &options.Control)
 	return cmd
@@ -133,4 +136,8 @@ func controlFlag(cmd *cobra.Command, control *history.Control) {
 		}
 		return nil
 	})
+}
+
+func compareFlag(cmd *cobra.Command, compare *bool) {
+	cmd.Flags().BoolVar(compare, "compare", true, "if the scenario has faults, find the best fixed settings for the report's gain, which takes several times as long as its plan")
 }

@@ -38,30 +38,32 @@ func TestAnInverterThatTakesNoWriteIsFreedWithoutACoordinator(t *testing.T) {
 	}
 }
 
-// gap is the time between a gateway's requests, at its default rate.
-const gap = 200 * tick
-
 // pacedPlant reaches the site's inverter as a gateway does: a request at a time, with
 // three to a reading, a reading on each side of a write, and polls in between.
 type pacedPlant struct {
 	*member
 	command *device.SiteCommand
 	// requests are those left of a command or a poll. The first may go at next.
-	requests        []func()
-	polling         bool
-	next, restUntil node.Time
+	requests []func()
+	polling  bool
+	// ignores has the inverter accept each write, even a renewal, and do nothing.
+	ignores bool
+	next    node.Time
+	// gap is the time between requests. None is made in a rest.
+	gap                 time.Duration
+	restFrom, restUntil node.Time
 }
 
 // pace restarts the site's node behind a pacedPlant.
 func (w *world) pace() *pacedPlant {
-	p, spec := &pacedPlant{member: w.members[solarSite]}, inverterSpec
+	p, spec := &pacedPlant{member: w.members[solarSite], gap: 200 * tick}, inverterSpec
 	spec.WriteBound = 500 * tick
 	p.machine, p.due, p.inverter.Report = site.Start(w.now, p.config(), site.SpecOf(w.plan, 0), spec, p), 0, nil
 	return p
 }
 
-func (p *pacedPlant) Do(command device.SiteCommand) { p.command, p.restUntil = &command, 0 }
-func (p *pacedPlant) Rest(until node.Time)          { p.restUntil = until }
+func (p *pacedPlant) Do(command device.SiteCommand) { p.command = &command }
+func (p *pacedPlant) Rest(from, until node.Time)    { p.restFrom, p.restUntil = from, until }
 
 func (p *pacedPlant) run(d time.Duration) {
 	for end := p.w.now + d; p.w.now < end; {
@@ -71,14 +73,19 @@ func (p *pacedPlant) run(d time.Duration) {
 		if c := p.command; c != nil && (p.polling || len(p.requests) == 0) {
 			p.command, p.requests, p.polling = nil, nil, false
 			p.carry(*c)
-		} else if len(p.requests) == 0 && p.w.now >= p.restUntil {
+		} else if len(p.requests) == 0 {
 			p.poll()
 		}
-		if len(p.requests) > 0 {
-			request := p.requests[0]
-			p.requests, p.next = p.requests[1:], p.w.now+gap
-			request()
+		if p.restFrom <= p.w.now && p.w.now < p.restUntil {
+			if p.requests = nil; !p.polling {
+				p.machine.(*site.Site).Answered(p.w.now, device.SiteAnswer{})
+				p.due = 0
+			}
+			continue
 		}
+		request := p.requests[0]
+		p.requests, p.next = p.requests[1:], p.w.now+p.gap
+		request()
 	}
 }
 
@@ -104,7 +111,11 @@ func (p *pacedPlant) carry(c device.SiteCommand) {
 		return
 	}
 	p.read(func(s *site.Site, before *device.SiteReading) {
-		p.next += gap
+		p.next += p.gap
+		if p.ignores {
+			p.read(func(s *site.Site, _ *device.SiteReading) { s.Answered(p.w.now, device.SiteAnswer{}) })
+			return
+		}
 		switch p.inverter.Write(c) {
 		case device.Done:
 			p.read(done)
@@ -112,9 +123,7 @@ func (p *pacedPlant) carry(c device.SiteCommand) {
 			s.Answered(p.w.now, device.SiteAnswer{Outcome: device.Refused, Reading: before})
 		default:
 			s.Answered(p.w.now, device.SiteAnswer{})
-			if p.w.now >= p.restUntil {
-				p.poll() // a new connection's, before the node's next step
-			}
+			p.poll() // a new connection's, before the node's next step
 		}
 	})
 }
@@ -161,6 +170,53 @@ func TestSlowTriesKeepNoUnwritableInverterPastFifteenSeconds(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Each of these once kept an inverter past 15 s, since its node needed a write to work, or to fail in time.
+func TestNoRequestKeepsAnInverterPastFifteenSeconds(t *testing.T) {
+	restart := func(p *pacedPlant) *pacedPlant { return p.w.pace() }
+	for name, c := range map[string]struct {
+		writes model.Writes
+		// after comes 2 s after the agents have gone.
+		before func(*pacedPlant)
+		after  func(*pacedPlant) *pacedPlant
+	}{
+		"one request a second":            {writes: model.WritesLost, before: func(p *pacedPlant) { p.gap = time.Second }},
+		"ignored writes":                  {writes: model.WritesIgnored, before: func(p *pacedPlant) { p.ignores = true }},
+		"a restart":                       {writes: model.WritesSound, after: restart},
+		"a restart, and writes that fail": {writes: model.WritesLost, after: restart},
+		"reached again late":              {writes: model.WritesRefused, before: func(p *pacedPlant) { p.next += 9 * time.Second }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for phase := time.Duration(0); phase < 3*time.Second; phase += 300 * tick {
+				p, run := limitedSlowly()
+				run(phase)
+				if c.before != nil {
+					c.before(p)
+				}
+				p.inverter.Fail(model.Failures{Writes: c.writes})
+				p.run(time.Second)
+				require.EqualValues(t, 1, p.limit)
+				p.w.cutAgents()
+				p.run(2 * time.Second)
+				if c.after != nil {
+					p = c.after(p)
+				}
+				p.run(13 * time.Second)
+				require.EqualValues(t, 2, p.limit, "the agents went at %v", phase)
+			}
+		})
+	}
+}
+
+// Its node asks for a leader's word in time, however seldom the zone would renew it.
+func TestALimitedInverterNeverRestsWhileItsZoneRuns(t *testing.T) {
+	p, _ := limitedSlowly()
+	for range 30_000 {
+		p.run(tick)
+		require.Less(t, p.w.now, p.restFrom)
 	}
 }
 

@@ -80,6 +80,8 @@ func (w *world) order(t *testing.T, name string) {
 type gear struct {
 	device.SwitchReading
 	command *device.SwitchCommand
+	// stuck has it refuse to move.
+	stuck bool
 }
 
 func (g *gear) Do(command device.SwitchCommand) { g.command = &command }
@@ -91,10 +93,13 @@ func (m *member) startSwitch() {
 
 func (m *member) advanceSwitch() {
 	if c := m.gear.command; c != nil {
-		if m.gear.command = nil; c.Move {
+		outcome := device.Done
+		if m.gear.command = nil; c.Move && m.gear.stuck {
+			outcome = device.Refused
+		} else if c.Move {
 			m.stand(c.To)
 		}
-		m.machine.(site.Switch).Answered(m.w.now, device.SwitchAnswer{Outcome: device.Done, Reading: new(m.gear.SwitchReading)})
+		m.machine.(site.Switch).Answered(m.w.now, device.SwitchAnswer{Outcome: outcome, Reading: new(m.gear.SwitchReading)})
 		m.due = 0
 	}
 }

@@ -179,3 +179,20 @@ func TestASiteWithADeviceIgnoresOperators(t *testing.T) {
 	ask(t, w, &wire.Tell{Number: 1, Status: &plan.Status{Connected: true}},
 		func(told *wire.Told) bool { return !told.Remote && !told.Status.Connected }, node.Site(0))
 }
+
+func TestARequestIsRetractedOnlyWhileItHasNoPermit(t *testing.T) {
+	for _, permitted := range []bool{false, true} {
+		w := newWorld(3)
+		m, spec := w.members[node.Site(0)], site.SpecOf(w.plan, 0)
+		spec.Remote = true
+		m.machine, m.due = site.New(w.now, m.config(), spec), 0
+		for _, id := range w.agents() {
+			w.members[id].cut = !permitted
+		}
+		wish := &wire.Tell{Number: 1, Status: &plan.Status{Connected: true, Output: 400}}
+		ask(t, w, wish, func(told *wire.Told) bool { return told.Limit > 0 == permitted }, m.id)
+		ask(t, w, &wire.Tell{Number: 2, Retract: true}, func(told *wire.Told) bool {
+			return told.Number == 2 && told.Status.Connected == permitted
+		}, m.id)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -227,6 +228,17 @@ func TestARestartedSiteKeepsAnyPromiseOfItsLastLife(t *testing.T) {
 	require.False(t, w.gives())
 	w.run(6 * time.Second)
 	require.True(t, w.gives())
+
+	// With no inverter, nothing but the node keeps that promise.
+	m, spec := w.members[solarSite], site.SpecOf(w.plan, solarSite.Index())
+	spec.Remote = true
+	remote := site.New(w.now, m.config(), spec)
+	remote.Set(w.now, plan.Status{Connected: true, Output: 900})
+	m.machine, m.due = remote, 0
+	w.run(plan.Promise - time.Second)
+	require.Zero(t, remote.Limit())
+	w.run(2 * time.Second)
+	require.Positive(t, remote.Limit())
 }
 
 func TestASiteWaitsForEveryZone(t *testing.T) {
@@ -246,6 +258,8 @@ func TestARestartedSiteKeepsThePermitThatItIsUsing(t *testing.T) {
 	u := w.usurp(w.leader, w.latest.Term)
 	w.members[solarSite].start()
 	w.run(200 * tick)
-	u.renew()
+	for range 3 { // it reads its inverter only once it has heard a leader
+		u.renew()
+	}
 	require.True(t, w.gives())
 }

@@ -11,9 +11,6 @@
 #define CLOSED (OURS.log.phase == NORMAL || OURS.log.phase == ENTERED)
 #define PLACE (OURS.log.phase == ENTERED || OURS.log.phase == ENTERING)
 
-/* A person's choice is no evidence: it may hide that the mode was complete, and the switch permitted. */
-#define MAY_MISLEAD (SWITCH && OURS.manned && !OUT && !OURS.notAway && RULE(STAY_UNDER_SWITCH))
-
 #define MAY_GO (RELAYS == 1 || (n == 1 -> !OUT && MADE(0, 1) : OUT || KNOWN(0).most == 0 || MADE(RELAYS - 1, 1)))
 #define MAY_RETURN (RELAYS == 1 || (n == 1 -> !OUT && UNDONE(0, 2) : OUT || KNOWN(0).most == 2 || UNDONE(RELAYS - 1, 1)))
 
@@ -62,15 +59,11 @@ inline steer() {
 	:: OURS.log.phase == ENTERING && (ALL_THERE || !RULE(CLOSE_WHEN_ARRIVED)) -> enter(ENTERED)
 	:: !ONE_WAY && (OURS.log.phase == ENTERING || OURS.log.phase == ENTERED) && (!OURS.log.away || !RULE(REVOKED_FIRST)) -> enter(LEAVING)
 	:: OURS.log.phase == LEAVING && ALL_BACK -> enter(NORMAL)
-	:: OURS.log.phase == UNKNOWN && (OUT || !OURS.doubts || !RULE(WAIT_IN_DOUBT)) && SURE(0) && (OUT || OURS.manned || SURE(RELAYS - 1) && IN_ORDER(KNOWN(0).most, KNOWN(RELAYS - 1).most)) ->
+	:: OURS.log.phase == UNKNOWN && (OUT || !OURS.doubts || !RULE(WAIT_IN_DOUBT)) && SURE(0) && (OUT || SURE(RELAYS - 1) && IN_ORDER(KNOWN(0).most, KNOWN(RELAYS - 1).most)) ->
 		reach(FOUND_IN_MODE, ALL_THERE && node[NODES - 1].place == AWAY);
-		when(OURS.manned && !OUT, KNOWN(RELAYS - 1).least = 0; KNOWN(RELAYS - 1).most = 1);
 		if
 		:: ALL_BACK -> enter(NORMAL)
-		:: OURS.manned && !OUT && AT(0, 0) -> enter(NORMAL); KNOWN(RELAYS - 1).most = 0
-		:: !ALL_BACK && MAY_MISLEAD ->
-			when(OURS.foundAway, enter(ENTERED); OURS.log.locked = 1; OURS.log.away = 1; KNOWN(RELAYS - 1).least = 1; KNOWN(RELAYS - 1).most = 1)
-		:: !ALL_BACK && !MAY_MISLEAD -> enter(ENTERING); OURS.log.locked = SWITCH; OURS.log.away = SWITCH && ALL_THERE && RULE(RESUME_WITH_PERMIT)
+		:: !ALL_BACK -> enter(ENTERING); OURS.log.locked = SWITCH; OURS.log.away = SWITCH && ALL_THERE && RULE(RESUME_WITH_PERMIT)
 		/* The same groups may be those of an operator's mode, which has no permit. */
 		:: !ALL_BACK && (OURS.notAway || !RULE(SWITCH_HEARD_FIRST)) -> enter(ENTERING); OURS.log.locked = SWITCH
 		fi
@@ -91,6 +84,8 @@ inline steer() {
 	stored.out = OUT && RULE(OUT_IN_LOG); stored.locked = OURS.log.locked; stored.away = OURS.log.away && RULE(AWAY_IN_LOG)
 }
 
+/* A released relay whose turn has come goes on with the change. Only a closed switch makes that matter. */
+#define ITS_TURN (SWITCH && OURS.log.phase == ENTERING && MADE(0, 1))
 #define MAY_SHIFT (SURE(n) && (OUT || !OURS.manned) && (KNOWN(n).usable || !RULE(MOVE_NEEDS_STAMP)))
 
 inline turnToRelay() {
@@ -108,10 +103,11 @@ inline turnToRelay() {
 		when(RULE(ANSWER_TO_SETTING), KNOWN(n).least = 0; KNOWN(n).most = 1)
 	:: LOCAL && n == 1 && OURS.manned && !OUT && OURS.log.phase != UNKNOWN && KNOWN(n).usable ->
 		if
-		:: MADE(1, 1) || !UNDONE(1, 1) && MADE(0, 2) || !RULE(PUT_BACK_IN_ORDER) -> send(STEP + 1); KNOWN(n).restores = 1
+		:: MADE(1, 1) || !UNDONE(1, 1) && MADE(0, 2) || !RULE(PUT_BACK_AS_OTHERS_ALLOW) -> send(STEP + 1); KNOWN(n).restores = 1
 		/* It may stay where the person left it, if that is in order and nothing is on its way to it. */
 		:: !SURE(1) && MADE(0, 1) && OURS.leftMade -> KNOWN(n).least = 1
-		:: UNDONE(1, 1) || !MADE(1, 1) && UNDONE(0, 2) -> send(STEP); KNOWN(n).restores = 1
+		:: ITS_TURN -> send(STEP + 1); KNOWN(n).restores = 1; KNOWN(n).most = 1
+		:: !ITS_TURN && (UNDONE(1, 1) || !MADE(1, 1) && UNDONE(0, 2)) -> send(STEP); KNOWN(n).restores = 1
 		:: else
 		fi
 	:: LEASES && n == LEASED_RELAY && KNOWN(n).usable && (OURS.log.phase == NORMAL || !RULE(NO_LEASE_IN_CHANGE)) ->
@@ -140,9 +136,8 @@ inline hear() {
 	when(LOCAL && n == 1, OURS.manned = node[n].toldLocal; OURS.leftMade = OURS.manned && node[n].toldNewest && what == 1);
 	if
 	:: n == GEAR && (node[n].toldNewest || !RULE(ANSWER_TO_REVOCATION)) ->
-		OURS.foundAway = LOCAL && OURS.log.phase == UNKNOWN && what == AWAY;
 		OURS.notHome = OURS.sent != HOME_PERMIT && what != HOME; OURS.notAway = OURS.sent != AWAY_PERMIT && what != AWAY
-	:: n != GEAR && (node[n].toldNewest || !RULE(ANSWER_TO_MOVE)) && !node[n].toldLocal ->
+	:: n != GEAR && (node[n].toldNewest || !RULE(ANSWER_TO_MOVE)) && (!node[n].toldLocal || OURS.log.phase == UNKNOWN) ->
 		KNOWN(n).least = what; KNOWN(n).most = what;
 		when(n == LEASED_RELAY && node[n].toldNewest && !node[n].toldLease, OURS.lapse = 0)
 	:: else

@@ -69,7 +69,7 @@ inline person() {
 /* What a lost log's leader knew can have no more effect, so states that differ only in that are counted once. */
 inline bury() {
 	OURS.log.phase = 0; OURS.log.away = 0; OURS.log.locked = 0; OUT = 0;
-	OURS.sent = 0; OURS.notHome = 0; OURS.notAway = 0; OURS.doubts = 0; OURS.manned = 0; OURS.leftMade = 0; OURS.foundAway = 0; informed = 0;
+	OURS.sent = 0; OURS.notHome = 0; OURS.notAway = 0; OURS.doubts = 0; OURS.manned = 0; OURS.leftMade = 0; informed = 0;
 	for (n : 0 .. NODES - 1) {
 		KNOWN(n).least = 0; KNOWN(n).most = 0; KNOWN(n).dealt = 0; KNOWN(n).usable = 0;
 		when(node[n].follows == 1, forgetReport())

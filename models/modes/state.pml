@@ -71,8 +71,7 @@
 #define UNKNOWN_KEEPS_MEMORY 33
 #define WAIT_IN_DOUBT 34
 #define MEMORY_ONLY_DOUBTS 35
-#define PUT_BACK_IN_ORDER 36
-#define STAY_UNDER_SWITCH 37
+#define PUT_BACK_AS_OTHERS_ALLOW 36
 
 /* Situations. */
 #define ENTERED_AFTER_LEASE 1
@@ -137,7 +136,7 @@ typedef Leader {
 	byte lapse, leaseLeft;
 	byte sent; /* the switch's last permits */
 	bit notHome, notAway;
-	bit doubts, manned, leftMade, foundAway
+	bit doubts, manned, leftMade
 }
 
 Node node[NODES];

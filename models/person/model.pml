@@ -7,11 +7,15 @@
 #define VISITS 3
 #define FAILURES 3
 
+/* Rules. */
 #define RELEASE_AFTER_CHOICE 1
 #define CHOICE_ENDS_RELEASE 2
 #define RESTORE_NAMES_CHOICE 3
 #define LOG_CHOICE 4
+#define RELEASE_AFTER_HAND_BACK 5
+#define RELEASE_NAMES_BOOT 6
 
+/* Situations. */
 #define RESTORES_AFTER_BOTH_RESTART 1
 
 #define NONE 2
@@ -20,7 +24,7 @@
 byte Undone;
 
 /* The truth. theirs is set while the group is a person's, and excused if no node or log can know that any more. */
-bit group, theirs, released, excused;
+bit group, present, theirs, released, excused;
 byte visits, failures;
 
 /* The node. */
@@ -28,15 +32,17 @@ bit foreign, found;
 byte choices;
 
 /* The leader, and its log. A choice that it has heard of is the one of visit chosenBy or earlier. */
-bit heard, person, restoring;
+bit heard, person, heardPresent;
 byte chosen = NONE, logged = NONE, heardChoices, chosenBy;
+/* The release that stands, as its count of choices plus 1. It acts only once it is logged, so it outlasts its leader. */
+byte restoring;
 /* The truth again: the visit of which the leader, and the log, have heard. */
 byte heardVisit, loggedVisit;
 
 /* In flight: a release, a report and a grant. */
 bit asking, reporting, granting;
 byte given;
-bit reportGroup, reportForeign, reportFound;
+bit reportGroup, reportPresent, reportForeign, reportFound;
 byte reportChoices, reportVisit;
 bit grantGroup, grantRestore;
 byte grantChoices;
@@ -46,13 +52,13 @@ inline hear() {
 	person = reportForeign || reportFound && reportGroup == chosen;
 	chosen = (person -> reportGroup : NONE);
 	when(!same, chosenBy = visits);
-	when(!person || !same && RULE(CHOICE_ENDS_RELEASE), restoring = 0);
-	heard = 1; heardChoices = reportChoices; heardVisit = reportVisit; reporting = 0; same = 0
+	when(!person || reportForeign && reportChoices + 1 != restoring && RULE(CHOICE_ENDS_RELEASE), restoring = 0);
+	heard = 1; heardPresent = reportPresent; heardChoices = reportChoices; heardVisit = reportVisit; reporting = 0; same = 0
 }
 
 inline obey() {
 	if
-	:: !foreign || grantRestore && (grantChoices == choices || !RULE(RESTORE_NAMES_CHOICE)) ->
+	:: !present && (!foreign || grantRestore && (grantChoices == choices || !RULE(RESTORE_NAMES_CHOICE))) ->
 		require(!theirs || released || excused || grantGroup == group, Undone);
 		reach(RESTORES_AFTER_BOTH_RESTART, theirs && found && grantRestore && failures > 1 && grantGroup != group);
 		when(grantGroup != group || grantRestore, theirs = 0; foreign = 0; found = 0);
@@ -66,13 +72,15 @@ init {
 	do
 	:: atomic {
 		if
-		:: visits < VISITS -> /* a person comes, leaves it on a group, and goes */
-			visits++; choose(group, 0, 1); theirs = 1; released = 0; excused = 0; foreign = 1; choices++
+		:: visits < VISITS -> /* a person comes, and chooses a group */
+			visits++; present = 1; choose(group, 0, 1); theirs = 1; released = 0; excused = 0; foreign = 1; choices++
+		:: present -> present = 0
 		:: !asking -> asking = 1; given = visits; released = 1
-		:: asking -> /* it is repeated until it is certified */
-			when(heard && person && (chosenBy <= given || !RULE(RELEASE_AFTER_CHOICE)), restoring = 1)
+		:: asking && heard && person && (chosenBy <= given || !RULE(RELEASE_AFTER_CHOICE)) -> /* it is repeated until it is certified */
+			when(!heardPresent || !RULE(RELEASE_AFTER_HAND_BACK), restoring = heardChoices + 1);
+			when(heardPresent, asking = 0; released = 0) /* the operator is told that it has failed */
 		:: asking -> asking = 0
-		:: !reporting -> reporting = 1; reportGroup = group; reportForeign = foreign; reportFound = found; reportChoices = choices; reportVisit = visits
+		:: !reporting -> reporting = 1; reportGroup = group; reportPresent = present; reportForeign = foreign; reportFound = found; reportChoices = choices; reportVisit = visits
 		:: reporting -> hear()
 		:: heard -> logged = chosen; loggedVisit = heardVisit
 		:: heard && !granting && (!person || restoring) ->
@@ -80,9 +88,10 @@ init {
 		:: granting -> obey()
 		:: failures < FAILURES -> /* the node restarts, and nothing from or to its last life arrives */
 			failures++; excused = excused || loggedVisit != visits || logged == NONE;
-			foreign = 0; found = 1; choices = 0; reporting = 0; granting = 0; heard = 0
+			foreign = present; found = 1; choices = present; reporting = 0; granting = 0; heard = 0;
+			when(RULE(RELEASE_NAMES_BOOT), restoring = 0)
 		:: failures < FAILURES -> /* a new leader; its predecessor's grant may still arrive */
-			failures++; chosen = (RULE(LOG_CHOICE) -> logged : NONE); heard = 0; person = 0; restoring = 0; reporting = 0
+			failures++; chosen = (RULE(LOG_CHOICE) -> logged : NONE); heard = 0; person = 0; reporting = 0
 		fi
 	}
 	od

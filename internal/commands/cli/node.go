@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -51,9 +53,7 @@ func Node(name, short string, role node.Role, open func(*service.Config, *slog.L
 			if c.Node.Role() != role {
 				return fmt.Errorf("%s is the configuration of %s, which is no %s", args[0], c.Node, cmd.Name())
 			}
-			if data != "" {
-				c.Data = data
-			}
+			c.Data = cmp.Or(data, c.Data, filepath.Join(service.StateFolder, c.Node.String()))
 			slog.SetDefault(slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level})))
 			d, err := open(c, slog.Default())
 			if err != nil {
@@ -70,8 +70,6 @@ func Node(name, short string, role node.Role, open func(*service.Config, *slog.L
 		},
 	}
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "least `level` logged: debug, info, warn or error")
-	if role == node.RoleAgent {
-		cmd.Flags().StringVar(&data, "data", "", "keep the agent's state in this `folder`, not the configured one")
-	}
+	cmd.Flags().StringVar(&data, "data", "", "keep the node's state in this `folder`, not under "+service.StateFolder)
 	return cmd
 }

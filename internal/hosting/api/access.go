@@ -66,7 +66,7 @@ type credentials struct {
 	certificate *tls.Certificate
 }
 
-func loadCredentials(c *service.Config) (*credentials, error) {
+func loadCredentials(c *service.Config, revoked func(token string) bool) (*credentials, error) {
 	if err := c.API.Check(); err != nil {
 		return nil, err
 	}
@@ -75,6 +75,9 @@ func loadCredentials(c *service.Config) (*credentials, error) {
 		token, err := ReadToken(filepath.Join(c.Dir, level.TokenFile()))
 		if err != nil {
 			return nil, err
+		}
+		if revoked(token) {
+			return nil, fmt.Errorf("%s has been revoked, so the folder is an older one: copy the newest, or give epochrelay keys revoke again for %s", level.TokenFile(), c.Node)
 		}
 		loaded.tokens[level] = sha256.Sum256([]byte(token))
 	}

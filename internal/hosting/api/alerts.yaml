@@ -17,7 +17,7 @@ groups:
         expr: epochrelay_zone_unbegun > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.zone }} has no log, and grants nothing until it is begun."
+          summary: "{{ $labels.zone }} has no log or only an old one, and grants nothing until it is begun."
       - alert: EpochrelayRelayInactive
         expr: epochrelay_relays_inactive > 0
         for: 15s
@@ -70,6 +70,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} relays of {{ $labels.zone }} can be read but not written."
+      - alert: EpochrelayRelayInDoubt
+        expr: epochrelay_relays_in_doubt > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} relays of {{ $labels.zone }} are not believed, or have overrun their write bound."
       - alert: EpochrelayRelayUncommissioned
         expr: epochrelay_relays_uncommissioned > 0
         for: 10m
@@ -87,6 +92,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An agent of {{ $labels.zone }} cannot write to its disk."
+      - alert: EpochrelayStateDamaged
+        expr: epochrelay_agents_state_damaged > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "An agent of {{ $labels.zone }} found its stored state corrupt. Check its disk."
+      - alert: EpochrelayRecordFailing
+        expr: epochrelay_agents_record_failing > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "An agent of {{ $labels.zone }} cannot write the retained record. Its disk may be full."
+      - alert: EpochrelayClockSkewed
+        expr: epochrelay_agents_clock_skewed > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "The clocks of the agents of {{ $labels.zone }} and the API disagree, which can leave its record in doubt."
       - alert: EpochrelayLeaderFlapping
         expr: increase(epochrelay_elections_total[10m]) > 5
         labels: {severity: warning}

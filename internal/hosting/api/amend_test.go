@@ -266,6 +266,8 @@ func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
 		a.await("the relays that are left", func() bool { return slices.Equal(want, a.showsRelays(a.zone)) })
 		require.Equal(t, control.NotFound, a.call("GET", "/v1/sites/"+goes, "").code)
 		require.NoFileExists(t, filepath.Join(a.dir, "keys", "r0.1.key"))
+		lists, _ := filepath.Glob(filepath.Join(a.dir, "machines", "*", "a0.*.revoked"))
+		require.Len(t, lists, 3, "so that no older folder brings its key back")
 		a.must("GET", a.zone+"/faults", "")
 
 		// A hold and the record still mean the relay that they meant, though its place in the grid has moved twice.

@@ -5,8 +5,10 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/studypage"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -31,10 +33,12 @@ type Utility struct {
 	Access string            `json:"access"`
 	Drills []string          `json:"drills"`
 	Zones  []control.Summary `json:"zones"`
+	// Holds counts a site's hold once, where the zones each count it.
+	Holds int `json:"holds"`
 }
 
 func (s *Server) utility(c *call) (any, error) {
-	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, c.access.String(), s.drills(), s.Client.Summaries(c)}, nil
+	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, c.access.String(), s.drills(), s.Client.Summaries(c), s.Client.Holds()}, nil
 }
 
 func (s *Server) drills() []string {
@@ -79,6 +83,9 @@ func (s *Server) recorded(c *call, relay node.ID) (any, error) {
 	at, err := c.time("at")
 	if err != nil {
 		return nil, err
+	}
+	if now := time.Now(); at.Sub(now) > record.Tolerance {
+		return nil, control.Refuse(badRequest, "at is in the future: it is now %s", now.UTC().Format(time.RFC3339))
 	}
 	return s.Client.Recorded(c, relay, at)
 }

@@ -6,10 +6,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,9 +26,8 @@ const (
 	longestBody = 4 << 10
 	// longestList is for the bodies that list zones.
 	longestList = 256 << 10
-	// longestName and longestReason are what a zone's log keeps of an order. The API's own has the whole reason.
-	longestName, longestReason = 60, 200
-	longestURL                 = 2 << 10
+	// These count characters. A zone's log keeps a name and a reason whole.
+	longestName, longestReason, longestURL = 60, 200, 2 << 10
 	// defaultWait and longestWait bound how long a request waits for the nodes.
 	defaultWait, longestWait = 5 * time.Second, 30 * time.Second
 	// patience is how long a client may take to send a request, to take an answer, or to send the next.
@@ -51,7 +52,8 @@ func statuses() map[control.Code]int {
 		control.NotFound: 404, control.NotRecorded: 404, methodNotAllowed: 405,
 		control.NotGoverned: 409, control.HasDevice: 409, control.Superseded: 409,
 		control.TransferRefused: 409, control.TransferConflict: 409, control.TransferUnknown: 409, control.ClockBehind: 409,
-		control.TransferDeclined: 409, control.ModeRefused: 409, control.BypassRefused: 409, control.TooManyHolds: 409, control.NoSuchMode: 404, control.NotFinished: 504,
+		control.TransferDeclined: 409, control.ModeRefused: 409, control.ModeUnknown: 409, control.BypassRefused: 409, control.TooManyHolds: 409,
+		control.WhichHold: 409, control.AnothersHold: 409, control.NoSuchMode: 404, control.NotFinished: 504,
 		tooLarge: 413, internal: 500, notReady: 503,
 		control.Unreachable: 504, control.NotSaved: 504, control.NotPermitted: 504, control.NotCertified: 504, control.NotBegun: 504,
 		control.NotTaken: 504,
@@ -124,8 +126,8 @@ func (c *call) admit(w http.ResponseWriter, rt route) (wait time.Duration, err e
 		return 0, control.Refuse(unauthenticated, "give a valid token, as Authorization: Bearer TOKEN")
 	case c.access < rt.access:
 		return 0, control.Refuse(forbidden, "this token can only read")
-	case len(r.RequestURI) > longestURL:
-		return 0, control.Refuse(tooLarge, "the path and query are over %d bytes", longestURL)
+	case characters(r.RequestURI) > longestURL:
+		return 0, control.Refuse(tooLarge, "the path and query are over %d characters", longestURL)
 	}
 	if c.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
 		return 0, control.Refuse(badRequest, "the query: %v", err)
@@ -141,11 +143,36 @@ func (c *call) admit(w http.ResponseWriter, rt route) (wait time.Duration, err e
 		}
 	}
 	by, reason := strings.TrimSpace(c.query.Get("by")), c.query.Get("reason")
-	if len(by) > longestName || !utf8.ValidString(by) {
-		return 0, control.Refuse(badRequest, "by must be a name of at most %d bytes", longestName)
+	switch {
+	case utf8.RuneCountInString(by) > longestName || !utf8.ValidString(by):
+		return 0, control.Refuse(badRequest, "by must be a name of at most %d characters, in UTF-8", longestName)
+	case !utf8.ValidString(reason):
+		return 0, control.Refuse(badRequest, "reason must be in UTF-8")
+	case utf8.RuneCountInString(reason) > longestReason && rt.keepsReason():
+		return 0, control.Refuse(badRequest, "reason has %d characters, and a zone's log keeps at most %d", utf8.RuneCountInString(reason), longestReason)
 	}
-	c.author = wire.Author{By: by, Reason: strings.ToValidUTF8(reason[:min(len(reason), longestReason)], ""), At: max(1, time.Now().Unix())}
+	c.author = wire.Author{By: by, Reason: reason, At: max(1, time.Now().Unix())}
 	return wait, c.readBody(w, rt)
+}
+
+// characters counts those that a path and query stand for.
+func characters(uri string) int {
+	plain, _ := url.QueryUnescape(uri) // a malformed one counts as it is
+	return utf8.RuneCountInString(cmp.Or(plain, uri))
+}
+
+var holdID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$`)
+
+func (c *call) holdOrder() (control.HoldOrder, error) {
+	order := control.HoldOrder{Release: c.request.Method == http.MethodDelete, Author: c.author, ID: c.query.Get("id")}
+	if c.query.Has("id") && !holdID.MatchString(order.ID) {
+		return order, control.Refuse(badRequest, "id must be 1 to 40 letters, digits, dots, dashes or underscores, and start with a letter or a digit")
+	}
+	var err error
+	if order.Anyones, err = c.flag("anyones"); order.Anyones && order.ID == "" {
+		return order, control.Refuse(badRequest, "anyones needs the id of the hold")
+	}
+	return order, err
 }
 
 func (c *call) flag(name string) (bool, error) {
@@ -182,12 +209,18 @@ func (c *call) readBody(w http.ResponseWriter, rt route) (err error) {
 	return nil
 }
 
-// decode reads the body as one JSON object with no unknown key.
+// decode reads the body as one JSON object with no unknown or repeated key.
 func (c *call) decode(value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(c.body))
 	decoder.DisallowUnknownFields()
 	if !json.Valid(c.body) {
 		return control.Refuse(badRequest, "the body is not one JSON value")
+	}
+	keys := c.keys()
+	for i, key := range keys {
+		if slices.ContainsFunc(keys[:i], sameKey(key)) {
+			return control.Refuse(badRequest, "the body has the key %q twice", key)
+		}
 	}
 	err := decoder.Decode(value)
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
@@ -197,6 +230,28 @@ func (c *call) decode(value any) error {
 		return control.Refuse(badRequest, "the body: %v", err)
 	}
 	return nil
+}
+
+// mostKeys is more than any body may have, so one with more has an unknown or a repeated key among its first.
+const mostKeys = 16
+
+// keys lists the first keys of a body that is valid JSON. No body has an object within it.
+func (c *call) keys() (keys []string) {
+	decoder := json.NewDecoder(bytes.NewReader(c.body))
+	if first, _ := decoder.Token(); first != json.Delim('{') {
+		return nil
+	}
+	for decoder.More() && len(keys) < mostKeys {
+		key, _ := decoder.Token()
+		keys = append(keys, fmt.Sprint(key))
+		_ = decoder.Decode(new(json.RawMessage))
+	}
+	return keys
+}
+
+// sameKey ignores case, as the decoder does.
+func sameKey(key string) func(string) bool {
+	return func(other string) bool { return strings.EqualFold(key, other) }
 }
 
 // finish logs a request, and answers with an error, a handler's own output, or JSON.

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
@@ -17,7 +19,25 @@ const (
 	defaultEvents = 100
 	// heartbeat is the longest that a stream stays quiet, and gather how long it lets events pile up.
 	heartbeat, gather = 5 * time.Second, 20 * time.Millisecond
+	// A stream sends batch events at a time. eventCost is what each one uses of the time that all streams
+	// share, which is some five times the processor's. Each batch costs as much as batchCost more.
+	batch, batchCost, eventCost = 250, 10, 20 * time.Microsecond
 )
+
+// turns has all streams share a pace, so that however many are catching up, they wait and orders do not.
+type turns struct {
+	mu   sync.Mutex
+	free time.Time
+}
+
+// take waits until so many events may be sent.
+func (t *turns) take(events int) {
+	t.mu.Lock()
+	wait := max(0, time.Until(t.free))
+	t.free = time.Now().Add(wait + time.Duration(events+batchCost)*eventCost)
+	t.mu.Unlock()
+	time.Sleep(wait)
+}
 
 func whole(name, text string) (int64, error) {
 	n, err := strconv.ParseInt(text, 10, 64)
@@ -98,8 +118,8 @@ func (s *Server) stream(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.After == 0 {
-		page, _ := s.Client.Events.Read(f)
+	if f.Most = batch; f.After == 0 {
+		page, _ := s.Client.Events.Read(control.Filter{After: math.MaxInt64})
 		f.After = page.Last
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -108,6 +128,9 @@ func (s *Server) stream(c *call) (any, error) {
 		defer beat.Stop()
 		for s.credentials.Load().accessOf(r) >= Read {
 			page, grown := s.Client.Events.Read(f)
+			if len(page.Events) > 0 {
+				s.turns.take(len(page.Events))
+			}
 			_ = out.SetWriteDeadline(time.Now().Add(heartbeat + patience))
 			if f.After = page.Last; page.Gap {
 				fmt.Fprint(w, "event: gap\ndata: {\"kind\":\"gap\",\"text\":\"some events were missed\"}\n\n")
@@ -118,6 +141,9 @@ func (s *Server) stream(c *call) (any, error) {
 			}
 			if out.Flush() != nil {
 				return
+			}
+			if len(page.Events) == batch && r.Context().Err() == nil {
+				continue
 			}
 			select {
 			case <-grown:

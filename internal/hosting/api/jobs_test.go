@@ -51,6 +51,7 @@ func TestOrderingAModeInTheConsole(t *testing.T) {
 		tab.Await(outcome("failed", "NOT CONFIRMED: 0 of 1 feeders are in fast-trip"))
 		c.start(id)
 		tab.Await(c.drawn(c.inMode(plan.FastTrip)) + " && " + shows("the feeder is in fast-trip"))
+		tab.Await(outcome("past", "NOT CONFIRMED at the time") + " && !" + outcome("failed", "waits for"))
 
 		press(tab, "Order normal")
 		tab.Await(`document.querySelector('dialog .waves .chip')`)
@@ -140,7 +141,7 @@ func TestFindingARelayAndItsPastInTheConsole(t *testing.T) {
 		ask("5/1/2030 noon")
 		tab.Await(shows("No answer: give a time such as"))
 		ask(then.Format("2006-01-02 15:04:05.000000Z07:00"))
-		tab.Await(shows(c.plan.Zones[0].Relays[0].Name+" was on group 1,") + " && " + shows("signed by agents"))
+		tab.Await(shows("F1.R2 was on group 1,") + " && " + shows("signed by agents"))
 		c.stops[c.leader()]()
 		tab.Press("Enter")
 		tab.Await(shows("could not be read"))

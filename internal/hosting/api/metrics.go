@@ -32,7 +32,7 @@ func zoneMetrics() []zoneMetric {
 	type z = *control.Summary
 	return []zoneMetric{
 		{"zone_live", "1 if the zone's leader answers.", false, func(s z) int { return one(s.State == control.Live) }},
-		{"zone_unbegun", "1 if the zone has no log, and waits to be begun.", false, func(s z) int { return one(s.State == control.Unbegun) }},
+		{"zone_unbegun", "1 if the zone has no log or an old one, and waits to be begun.", false, func(s z) int { return one(s.State == control.Unbegun) }},
 		{"zone_epoch", "The newest certified epoch.", true, func(s z) int { return int(*s.Epoch) }},
 		{"zone_holds", "Operators' holds in force.", true, func(s z) int { return s.Holds }},
 		{"zone_change_stalled", "1 if a change of mode is stalled.", true, func(s z) int { return one(s.Change != nil && s.Change.Stalled) }},
@@ -44,6 +44,7 @@ func zoneMetrics() []zoneMetric {
 		{"relays_local", "Relays of which a person has taken local control.", true, func(s z) int { return s.Local }},
 		{"relays_bypassed", "Relays that are declared out.", true, func(s z) int { return one(s.Bypassed != "") }},
 		{"relays_astray", "Relays on a default that no leader gave them.", true, func(s z) int { return s.Astray }},
+		{"relays_in_doubt", "Relays that answer but are not believed, or that have overrun their write bound.", true, func(s z) int { return s.InDoubt }},
 		{"relays_unwritable", "Relays that can be read but not written.", true, func(s z) int { return s.Unwritable }},
 		{"relays_uncommissioned", "Relays with no pass for their present device and settings.", true, func(s z) int { return s.Uncommissioned }},
 		{"relays_revoked", "Relays that have lost their pass, since they did not fall back as they should.", true, func(s z) int { return s.Revoked }},
@@ -52,6 +53,9 @@ func zoneMetrics() []zoneMetric {
 		{"agents_ready", "Agents that answer, have recovered and can write.", false, func(s z) int { return s.AgentsReady }},
 		{"agents_spare", "How many more agents the zone can be without.", true, func(s z) int { return s.Spare() }},
 		{"agents_disk_failing", "Agents whose disk fails.", false, func(s z) int { return s.DisksFailing }},
+		{"agents_state_damaged", "Agents that found their stored state corrupt.", false, func(s z) int { return s.StatesDamaged }},
+		{"agents_record_failing", "Agents that cannot write the retained record.", false, func(s z) int { return s.RecordsFailing }},
+		{"agents_clock_skewed", "Agents whose time of day is not agreed.", false, func(s z) int { return s.ClocksSkewed }},
 	}
 }
 

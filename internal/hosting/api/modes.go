@@ -24,7 +24,7 @@ func (s *Server) zonesNamed(names []string) (zones []int, err error) {
 type Beginning struct {
 	Zones []string `json:"zones,omitempty"`
 	All   bool     `json:"all,omitempty"`
-	// Mode is the one that the operator confirms, in each zone that has it.
+	// Mode is the one to go to, in each zone that has it. Any other stays in the mode that it is in.
 	Mode string `json:"mode,omitempty"`
 	// Bypassed names every relay of those zones that is bypassed.
 	Bypassed []string `json:"bypassed,omitempty"`
@@ -72,7 +72,7 @@ func (s *Server) chosen(c *call) (mode string, zones []int, err error) {
 		return "", nil, control.Refuse(badRequest, "the path names the zone; /v1/mode takes a list of them")
 	case c.name != "":
 		body.Zones = []string{c.name}
-	case body.Zones != nil && len(body.Zones) == 0:
+	case len(body.Zones) == 0 && slices.ContainsFunc(c.keys(), sameKey("zones")): // many clients write an empty list as null
 		return "", nil, control.Refuse(badRequest, "zones is empty; leave it out to order every feeder")
 	}
 	zones, err = s.zonesNamed(body.Zones)

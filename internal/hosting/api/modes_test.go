@@ -198,14 +198,14 @@ func TestEachPersonReleasesTheirOwnHold(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, w)
 		c.must("PUT", c.zone+"/hold?by=Ada&reason=pole+12", "")
-		c.must("PUT", c.zone+"/hold?"+url.Values{"by": {markup}, "reason": {"@" + strings.Repeat("é", 200)}}.Encode(), "")
+		c.must("PUT", c.zone+"/hold?"+url.Values{"by": {markup}, "reason": {"@" + strings.Repeat("é", 199)}}.Encode(), "")
 		c.stops[operator]()
 		c.start(operator)
 		c.stops[c.leader()]()
 		c.leader()
 		require.Equal(t, []string{"Ada", markup}, decoded[control.Relay](c, "GET", c.relay, "").Why.Names)
 		require.True(t, decoded[control.Holding](c, "DELETE", c.zone+"/hold", "").Held, "a release with no name undoes neither")
-		rest := decoded[control.Holding](c, "DELETE", c.zone+"/hold?by="+url.QueryEscape(markup), "")
+		rest := decoded[control.Holding](c, "DELETE", c.zone+"/hold?reason=%40done&by="+url.QueryEscape(markup), "")
 		require.Equal(t, []any{true, 1, "Ada", "pole 12"}, []any{rest.Held, len(rest.Holds), rest.Holds[0].By, rest.Holds[0].Reason})
 		require.Equal(t, c.defaults(), c.groups())
 		require.False(t, decoded[control.Holding](c, "DELETE", c.zone+"/hold?by=Ada", "").Held)
@@ -215,7 +215,7 @@ func TestEachPersonReleasesTheirOwnHold(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "gap", rows[1][2], "the API has not run for the whole span")
 		released := rows[slices.IndexFunc(rows, func(row []string) bool { return row[2] == "released" })]
-		require.Equal(t, []string{"'" + markup, "'@" + strings.Repeat("é", 99)}, released[8:10])
+		require.Equal(t, []string{"'" + markup, "'@done"}, released[8:10])
 
 		for i := range 100 {
 			c.must("PUT", fmt.Sprint(c.relay, "/hold?reason=", strings.Repeat("x", 200), "&by=", i), "")
@@ -260,6 +260,7 @@ func TestARelayNamesWhatKeepsItOnItsGroup(t *testing.T) {
 		found := decoded[control.Found](c, "GET", "/v1/search?q=f2", "").Found
 		require.Equal(t, control.Thing{Kind: "zone", Name: "F2", Zone: "F2"}, found[0])
 		require.Subset(t, found, []control.Thing{{Kind: "relay", Name: "F2.R3", Zone: "F2"}, {Kind: "transfer", Name: "F2-to-F1", Zone: "F2"}})
+		require.Equal(t, []control.Thing{{Kind: "site", Name: "F2.solar1", Zone: "F2"}}, decoded[control.Found](c, "GET", "/v1/search?q=F2.solar1+", "").Found)
 	})
 }
 

@@ -4,8 +4,8 @@ info:
   version: "1"
   description: >-
     The control room's API. It is on no switching path. Things are named as in the grid file.
-    Every order can be repeated safely. A body is at most 4096 bytes (256 KiB if it lists zones), and a path with its query 2048.
-    An unknown key or parameter is refused.
+    Every order can be repeated safely. A body is at most 4096 bytes (256 KiB if it lists zones), and a path with its query 2048 characters.
+    An unknown or repeated key or parameter is refused.
 security: [{token: [read]}]
 
 paths:
@@ -65,7 +65,7 @@ paths:
     put:
       operationId: begin
       summary: Start the zones that have no log, and wait until each has a leader
-      description: A zone that is known to have run before begins held. One that has a log is left as it is. After a failure, other zones may have begun.
+      description: A zone that is known to have run before begins held. One that has a log is left as it is, unless its mode is still unknown. After a failure, other zones may have begun.
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       requestBody:
@@ -79,7 +79,7 @@ paths:
               properties:
                 zones: {type: array, items: {type: string}}
                 all: {type: boolean}
-                mode: {type: string, default: normal, description: "The mode that the operator confirms, in each zone that has it"}
+                mode: {type: string, description: "The mode to go to, in each zone that has it. Any other stays in the one mode that its relays and switches are all in"}
                 bypassed: {type: array, items: {type: string}, description: "Every relay of those zones that is bypassed, one for each at most"}
       responses:
         "200": {description: The zones, content: {application/json: {schema: {$ref: "#/components/schemas/Begun"}}}}
@@ -196,15 +196,16 @@ paths:
       operationId: holdZone
       summary: Keep every relay of the feeder on its default
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/id"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: releaseZone
-      summary: Release the feeder. Holds on its relays and sites stay
+      summary: Release one hold on the feeder. Holds on its relays and sites stay
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by",
+                   $ref: "#/components/parameters/id", $ref: "#/components/parameters/anyones"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
         default: {$ref: "#/components/responses/Failure"}
@@ -275,15 +276,16 @@ paths:
       operationId: holdRelay
       summary: Take a relay out of adaptive service, onto its default
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/id"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: releaseRelay
-      summary: Release a relay. Held or not, this also puts it back from a group that a person left it on
+      summary: Release one hold on a relay. Held or not, with no id this also puts it back from a group that a person left it on
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by",
+                   $ref: "#/components/parameters/id", $ref: "#/components/parameters/anyones"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
         default: {$ref: "#/components/responses/Failure"}
@@ -378,15 +380,16 @@ paths:
       operationId: holdSite
       summary: Take a site out of adaptive service, so that groups are assigned for its nameplate
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/id"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: releaseSite
-      summary: Release a site
+      summary: Release one hold on a site
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by",
+                   $ref: "#/components/parameters/id", $ref: "#/components/parameters/anyones"]
       responses:
         "200": {$ref: "#/components/responses/Holding"}
         default: {$ref: "#/components/responses/Failure"}
@@ -454,8 +457,16 @@ components:
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}, description: The name in the grid file}
     wait: {name: wait, in: query, schema: {type: string, default: 5s}, description: "How long to wait for the nodes, from 1ms to 30s"}
-    reason: {name: reason, in: query, schema: {type: string}, description: "Free text for the log. A hold or a mode keeps its first 200 bytes"}
-    by: {name: by, in: query, schema: {type: string}, description: "Who gives the order, in at most 60 bytes. A release undoes only the hold with the same name"}
+    reason: {name: reason, in: query, schema: {type: string}, description: "Free text for the log. For a hold, a release, a mode or a bypass, at most 200 characters"}
+    by: {name: by, in: query, schema: {type: string}, description: "Who gives the order, in at most 60 characters"}
+    id:
+      name: id
+      in: query
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$"}
+      description: >-
+        Names the hold. Without it, a hold with the same `by` and `reason` as one that stands is taken for a repeat of that one,
+        and a release lifts the only hold of `by`, or is refused if there are several
+    anyones: {name: anyones, in: query, schema: {type: boolean}, description: Release the hold with that id though it is another person's}
     already: {name: already, in: query, schema: {type: boolean}, description: "It has closed there without a permit, so its feeders must follow"}
     zone: {name: zone, in: query, schema: {type: string}, description: Only this zone's events}
     notable: {name: notable, in: query, schema: {type: boolean}, description: "Leave out switches, pickups and sites' changes"}
@@ -472,7 +483,7 @@ components:
             required: [mode]
             properties:
               mode: {type: string}
-              zones: {type: array, items: {type: string}, description: Only for /v1/mode}
+              zones: {type: array, items: {type: string}, minItems: 1, description: "Only for /v1/mode. Leave it out for every feeder; null is refused"}
     Status:
       required: true
       content:
@@ -515,7 +526,10 @@ components:
             required: [epochs]
             properties: {pass: {type: string}, epochs: {$ref: "#/components/schemas/Epochs"}}
     Failure:
-      description: After a 4xx nothing has changed, but for `superseded`, `clock_behind`, `mode_refused` and a switch that its zone has declined. After a 504 the order may have taken effect.
+      description: >-
+        After a 4xx nothing has changed, with three exceptions. After `superseded` a later order has undone this one. After an order for several
+        zones, `zones` names any that took it, and after `clock_behind` others may have begun. A declined transfer that may be in force already
+        stays asked for, and the message says to withdraw it. After a 504 the order may have taken effect, or may yet.
       content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
 
   schemas:
@@ -533,8 +547,9 @@ components:
               enum: [bad_request, unauthenticated, forbidden, cross_origin, not_found, not_recorded, method_not_allowed,
                      not_governed, has_device, not_taken, superseded, transfer_refused, transfer_conflict, transfer_unknown, too_large,
                      internal, not_ready, unreachable, not_saved, not_permitted, not_certified, not_begun, clock_behind,
-                     transfer_declined, no_such_mode, mode_refused, bypass_refused, not_finished, too_many_holds]
-            zones: {type: array, items: {$ref: "#/components/schemas/Ordered"}, description: After an order for a mode}
+                     transfer_declined, no_such_mode, mode_refused, mode_unknown, bypass_refused, not_finished, too_many_holds, which_hold, anothers_hold]
+            zones: {type: array, items: {$ref: "#/components/schemas/Ordered"}, description: "After an order for a mode, or one about a hold that not every zone has taken"}
+            hold_list: {$ref: "#/components/schemas/Holds"}
     Epochs:
       type: array
       items: {type: object, required: [zone, epoch], properties: {zone: {type: string}, epoch: {type: integer}}}
@@ -560,14 +575,21 @@ components:
       type: object
       required: [held, epochs, unconfirmed]
       properties:
-        held: {type: boolean, description: It stays true after a release if someone else holds it too}
+        held: {type: boolean, description: It stays true after a release if another hold stands}
+        hold: {$ref: "#/components/schemas/Hold"}
+        already: {type: boolean, description: "That hold stood already, or there was none to release"}
+        message: {type: string, description: For people}
         hold_list: {$ref: "#/components/schemas/Holds"}
         epochs: {$ref: "#/components/schemas/Epochs"}
-        unconfirmed: {type: array, items: {type: string}, description: Held relays that have not said that they are on their defaults; or a released one that is not back from where a person left it}
+        unconfirmed: {type: array, items: {type: string}, description: Held relays that have not said that they are on their defaults and switches that may still close; or a released relay that is not back from where a person left it}
+        closed: {type: array, items: {type: string}, description: Switches that had closed before the hold could stop them}
+        put_back: {type: string, enum: [done, waiting, refused], description: "Of a released relay that a person had moved. One that is waiting will move; one that is refused will not"}
+        waits_for: {type: string, description: The relay that must move before it}
     Hold:
       type: object
       required: [by, reason]
       properties:
+        id: {type: string, description: Tells it from the other holds on the same thing}
         relay: {type: string}
         site: {type: string, description: With neither it is the feeder's}
         by: {type: string}
@@ -608,7 +630,7 @@ components:
         zone: {type: string}
         outcome: {type: string, enum: [finished, unfinished, not_certified, refused, superseded]}
         epoch: {type: integer, description: One that has the order}
-        why: {type: string}
+        why: {type: string, description: "What is wrong; or, if it is finished, the relays that are bypassed or not heard"}
         hold_list: {$ref: "#/components/schemas/Holds"}
     Ordering:
       type: object
@@ -616,6 +638,7 @@ components:
       properties:
         mode: {type: string}
         zones: {type: array, items: {$ref: "#/components/schemas/Ordered"}}
+        message: {type: string, description: For people}
     Gateways:
       type: object
       required: [gateways]
@@ -671,6 +694,8 @@ components:
               zone: {type: string}
               epoch: {type: integer}
               begun: {type: boolean, description: False if it already had a log}
+              mode: {type: [string, "null"], description: "Null while it is not known"}
+              why: {type: string, description: "What it waits for, if its mode is unknown or changing"}
               held: {type: boolean, description: "The whole feeder is held. Place again any hold that was lost, and then release it"}
     Progress:
       type: object
@@ -711,6 +736,7 @@ components:
         access: {type: string, enum: [read, operate]}
         drills: {type: array, items: {type: string}, description: Empty but on a training cluster}
         zones: {type: array, items: {$ref: "#/components/schemas/Summary"}}
+        holds: {type: integer, description: "As last heard. One on a site counts once here, and once in each of its zones"}
     Summary:
       type: object
       required: [name, substation, state, age_s, epoch, term, attention]
@@ -733,6 +759,7 @@ components:
         relays_inactive: {type: integer}
         relays_local: {type: integer}
         relays_unwritable: {type: integer}
+        relays_in_doubt: {type: integer, description: "They answer but are not believed, or have overrun their write bound"}
         relays_uncommissioned: {type: integer, description: "Their `commissioning` is missing or changed"}
         relays_revoked: {type: integer}
         sites_unbound: {type: integer}
@@ -740,6 +767,9 @@ components:
         agent_count: {type: integer}
         agents_ready: {type: integer}
         disks_failing: {type: integer}
+        states_damaged: {type: integer, description: Agents that found their stored state corrupt}
+        records_failing: {type: integer, description: Agents that cannot write the retained record}
+        clocks_skewed: {type: integer, description: Agents whose time of day is not agreed}
         switches: {type: integer, description: Seen since the API started}
         elections: {type: integer, description: Seen since the API started}
         attention:
@@ -770,6 +800,10 @@ components:
               leads: {type: boolean}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}, description: Empty until a leader has answered}
         sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
+        transfers:
+          type: array
+          description: The plan's transfers and islands, even before a leader has answered. The fields are as in `sites`
+          items: {type: object, required: [name], properties: {name: {type: string}, island: {type: boolean}, logged: {type: boolean}, refused: {type: string}}}
     Relay:
       type: object
       required: [name, node, zone, stale, group, assigned, default, epoch, lease_s, round_trip_s, silent, busy, pinned, held, fuse]
@@ -807,7 +841,7 @@ components:
             names: {type: array, items: {type: string}}
             code:
               type: string
-              enum: [sites, neighbour, mode, bypassed, held, unreadable, silent, local, zone_local, old_plan, unwritable, pass_revoked, not_commissioned, pass_changed, slow_link, resting]
+              enum: [sites, neighbour, mode, bypassed, held, unreadable, silent, local, zone_local, old_plan, old_profile, slow_device, unwritable, pass_revoked, not_commissioned, pass_changed, slow_link, resting]
         pass: {type: string, description: The digest that commissioning logged for it}
     Site:
       type: object
@@ -852,6 +886,10 @@ components:
         certificate: {$ref: "#/components/schemas/Certificate"}
         held: {type: boolean, description: An operator held the relay or its zone at that time}
         mode: {type: string, description: "The feeder's at that time, or `changing`, or `unknown`. Left out for normal"}
+        moved_by:
+          type: string
+          enum: [grant, fallback, person, outside, unknown]
+          description: Who or what put it on that group. Left out in the record of an earlier release
         held_unknown: {type: boolean, description: "No leader's record reaches that time, so `held` is only as last recorded"}
         doubt: {type: string, description: Why it may have been on another group}
     Events:
@@ -876,8 +914,9 @@ components:
         relay: {type: string}
         site: {type: string}
         group: {type: integer}
-        epoch: {type: integer, description: "The relay's own, or else the zone's when the API saw the change, which may be later than the first to have it"}
+        epoch: {type: integer, description: "The relay's own; or the one that has the order; or else the zone's when the API saw the change, which may be later than the first to have it"}
         text: {type: string}
         doubt: {type: string, description: Why `at` may be wrong by more than the links' delay}
-        by: {type: string}
+        hold: {type: string, description: The id of the hold that it is about}
+        by: {type: string, description: "Who gave the order. For a release it is not the holder, whom the text names"}
         reason: {type: string}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -90,3 +91,36 @@ func queryNinetyDays(t *testing.T, w host.World) {
 }
 
 func one(set bool) int { return map[bool]int{true: 1}[set] }
+
+// Hundreds of changes of mode lie within the seconds that every search reads.
+func TestAHundredClientsQueryABusyRecordAtOnce(t *testing.T) {
+	if hosttest.RealClock() {
+		queryBusyRecord(t, host.Linux{})
+	} else {
+		inBubble(t, queryBusyRecord)
+	}
+}
+
+func queryBusyRecord(t *testing.T, w host.World) {
+	c := runningModes(t, w)
+	for range map[bool]int{true: 10, false: 150}[c.virtual()] {
+		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
+		c.must("PUT", c.zone+"/mode"+longWait, normal)
+	}
+	at := time.Now()
+	time.Sleep(record.CopyEvery + 2*record.FlushEvery)
+	var clients sync.WaitGroup
+	start := time.Now()
+	for range 100 {
+		clients.Go(func() {
+			a := c.call("GET", c.recordAt(at), "")
+			assert.Equal(t, http.StatusOK, a.status)
+			assert.NotContains(t, string(a.body), "could not be read")
+		})
+	}
+	clients.Wait()
+	days, _ := filepath.Glob(filepath.Join(c.data, c.leader().String(), record.Folder, "*.jsonl"))
+	day, err := os.Stat(days[0])
+	require.NoError(t, err)
+	t.Logf("a record of %.1f MB answered them in %v", float64(day.Size())/1e6, time.Since(start))
+}

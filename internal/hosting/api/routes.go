@@ -4,10 +4,11 @@ import (
 	"context"
 	_ "embed" // the description and the alert rules
 	"net/http"
+	"path"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/console"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
-	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 var (
@@ -26,6 +27,11 @@ type route struct {
 	query  []string
 	body   int64
 	answer answerer
+}
+
+// keepsReason reports whether an order's reason goes into a zone's log.
+func (rt route) keepsReason() bool {
+	return slices.Contains([]string{"hold", "mode", "bypass"}, path.Base(rt.path))
 }
 
 func (s *Server) routes() []route {
@@ -72,8 +78,8 @@ func (s *Server) routes() []route {
 		read("/v1/zones/{name}", named(d.FindZone, s.zone), "wait"),
 		read("/v1/zones/{name}/study", named(d.FindZone, s.study)),
 		read("/v1/zones/{name}/faults", named(d.FindZone, s.faults), "wait"),
-		order(http.MethodPut, "/v1/zones/{name}/hold", holding(d.FindZone, d.HoldZone, true)),
-		order(http.MethodDelete, "/v1/zones/{name}/hold", holding(d.FindZone, d.HoldZone, false)),
+		order(http.MethodPut, "/v1/zones/{name}/hold", holding(d.FindZone, d.HoldZone), "id"),
+		order(http.MethodDelete, "/v1/zones/{name}/hold", holding(d.FindZone, d.HoldZone), "id", "anyones"),
 		read("/v1/zones/{name}/gateways", asking(d.FindZone, d.Gateways), "wait"),
 		read("/v1/zones/{name}/mode", s.preview, "mode", "wait"),
 		put("/v1/zones/{name}/mode", s.orderMode),
@@ -81,8 +87,8 @@ func (s *Server) routes() []route {
 
 		read("/v1/relays/{name}", asking(d.FindRelay, d.Relay), "wait"),
 		read("/v1/relays/{name}/record", named(d.FindRelay, s.recorded), "at", "wait"),
-		order(http.MethodPut, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay, true)),
-		order(http.MethodDelete, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay, false)),
+		order(http.MethodPut, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay), "id"),
+		order(http.MethodDelete, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay), "id", "anyones"),
 		order(http.MethodPut, "/v1/relays/{name}/bypass", named(d.FindRelay, s.bypass)),
 		order(http.MethodDelete, "/v1/relays/{name}/bypass", named(d.FindRelay, s.reinstate), "already"),
 		put("/v1/relays/{name}/pass", named(d.FindRelay, s.pass)),
@@ -91,8 +97,8 @@ func (s *Server) routes() []route {
 		read("/v1/sites/{name}", asking(d.FindSite, d.Standing), "wait"),
 		status("/v1/sites/{name}/status", d.Report),
 		status("/v1/sites/{name}/permit", d.Permit),
-		order(http.MethodPut, "/v1/sites/{name}/hold", holding(d.FindSite, d.HoldSite, true)),
-		order(http.MethodDelete, "/v1/sites/{name}/hold", holding(d.FindSite, d.HoldSite, false)),
+		order(http.MethodPut, "/v1/sites/{name}/hold", holding(d.FindSite, d.HoldSite), "id"),
+		order(http.MethodDelete, "/v1/sites/{name}/hold", holding(d.FindSite, d.HoldSite), "id", "anyones"),
 
 		read("/v1/transfers/{name}", asking(d.FindTransfer, d.Standing), "wait"),
 		order(http.MethodPut, "/v1/transfers/{name}", named(d.FindTransfer, s.transfer), "already"),
@@ -121,6 +127,12 @@ func asking[T, A any](find func(string) (T, error), ask func(context.Context, T)
 	return named(find, func(c *call, found T) (any, error) { return ask(c, found) })
 }
 
-func holding[T any](find func(string) (T, error), hold func(context.Context, T, bool, wire.Author) (control.Holding, error), held bool) answerer {
-	return named(find, func(c *call, found T) (any, error) { return hold(c, found, held, c.author) })
+func holding[T any](find func(string) (T, error), hold func(context.Context, T, control.HoldOrder) (control.Holding, error)) answerer {
+	return named(find, func(c *call, found T) (any, error) {
+		order, err := c.holdOrder()
+		if err != nil {
+			return nil, err
+		}
+		return hold(c, found, order)
+	})
 }

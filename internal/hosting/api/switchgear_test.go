@@ -30,12 +30,15 @@ type geared struct {
 }
 
 func runningGeared(t *testing.T, w host.World, kind plan.Kind, protocol gateway.Protocol) *geared {
+	return runningGearedAs(t, w, kind, emulate.SwitchProfile(protocol))
+}
+
+func runningGearedAs(t *testing.T, w host.World, kind plan.Kind, profile gateway.Device) *geared {
 	g := new(geared)
-	profile := emulate.SwitchProfile(protocol)
 	profile.SwitchMS = 200
 	g.gear = emulate.NewSwitchBench(profile.WriteBound(), kind == plan.Island, g.moved)
 	t.Cleanup(g.gear.Close)
-	port, err := g.gear.ServeIn(w, protocol, "127.0.0.1:0", "")
+	port, err := g.gear.ServeIn(w, profile.Protocol, "127.0.0.1:0", "")
 	require.NoError(t, err)
 	g.cluster = deployedOn(t, w, withModes, func(p *plan.Plan, inv *inventory.Inventory) {
 		g.name = (&cluster{t: t, plan: p}).switchOf(kind)
@@ -132,6 +135,18 @@ func TestSwitchgearClosesOnlyOnceItsRelaysAreReady(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestModbusSwitchgearWithNoPointThatMustChangeStillMoves(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		profile := emulate.SwitchProfile(gateway.Modbus)
+		profile.Alive, profile.Direct = "", false
+		g := runningGearedAs(t, w, plan.Restoration, profile)
+		g.turn("slow 100ms")
+		require.Equal(t, "away", decoded[control.Standing](g.cluster, "PUT", g.path+longWait, "").Position)
+		require.Equal(t, "home", decoded[control.Standing](g.cluster, "DELETE", g.path+longWait, "").Position)
+		g.made("open", "away", "open", "home")
+	})
 }
 
 func TestSwitchgearClosedByHandIsReportedAndFollowed(t *testing.T) {

@@ -8,7 +8,11 @@ interface Change {
 
 interface ModeMove { relay: string; from: number; to: number; wave: number; made: boolean }
 
-interface Hold { relay?: string; site?: string; by: string; reason: string; at?: string }
+interface Hold { id: string; relay?: string; site?: string; by: string; reason: string; at?: string }
+
+interface Holding { held: boolean; hold_list: Hold[]; hold?: Hold; already: boolean; unconfirmed: string[]; closed?: string[]; put_back?: 'done' | 'waiting' | 'refused'; message: string }
+
+interface Ordering { zones: { outcome: string; why?: string }[]; message: string }
 
 interface ZonePreview { zone: string; now: string | null; relays: number; waves: number; gives_up: string[]; obstacles: string[]; hold_list: Hold[]; moves?: ModeMove[] }
 
@@ -17,16 +21,16 @@ interface Preview { zones: ZonePreview[]; unproven: string[] }
 interface Found { found: { kind: string; name: string; zone?: string }[]; more: number }
 
 interface Stay {
-  group: number; since: string; held?: boolean; held_unknown?: boolean; mode?: string; doubt?: string; certificate?: { epoch: number; term: number; signatures: object };
+  group: number; since: string; moved_by?: string; held?: boolean; held_unknown?: boolean; mode?: string; doubt?: string; certificate?: { epoch: number; term: number; signatures: object };
 }
 
 interface Summary {
   name: string; substation: string; state: 'live' | 'leaderless' | 'unheard' | 'unbegun'; age_s: number; epoch: number | null; term: number | null;
-  relay_count: number; relays_adapted?: number; relays_silent?: number; holds?: number; agent_count: number; agents_ready: number;
+  relay_count: number; relays_adapted?: number; relays_silent?: number; relays_local?: number; relays_astray?: number; holds?: number; agent_count: number; agents_ready: number;
   mode: string | null; modes?: string[]; change?: Change; bypassed?: string; attention: Notice[];
 }
 
-interface Utility { name: string; plan: string; access: 'read' | 'operate'; drills: string[]; zones: Summary[] }
+interface Utility { name: string; plan: string; access: 'read' | 'operate'; drills: string[]; zones: Summary[]; holds: number }
 
 interface Rollout {
   plan: string; steps: string[]; taken: number; instruction: string; zones?: string[];
@@ -40,14 +44,16 @@ interface LiveRelay {
   local: boolean; astray: boolean; unwritable: boolean; commissioning?: 'passed' | 'missing' | 'changed' | 'revoked'; why?: { code: string; text: string };
 }
 
-interface LiveSite {
-  name: string; transfer: boolean; connected: boolean | null; output: number | null; wish: number | null; cap: number; promise_s: number;
-  unbound: boolean; held: boolean; refused?: string; island?: boolean; logged?: boolean; position?: string;
+interface Switch { name: string; refused?: string; island?: boolean; logged?: boolean }
+
+interface LiveSite extends Switch {
+  transfer: boolean; connected: boolean | null; output: number | null; wish: number | null; cap: number; promise_s: number;
+  unbound: boolean; held: boolean; position?: string;
 }
 
 interface Zone extends Summary {
   held: boolean | null; hold_list: Hold[]; mode_order?: Hold; moves: ModeMove[]; certificate?: { plan: string };
-  agents: { node: string; health: string; leads: boolean }[]; relays: LiveRelay[]; sites: LiveSite[];
+  agents: { node: string; health: string; leads: boolean }[]; relays: LiveRelay[]; sites: LiveSite[]; transfers: Switch[];
 }
 
 interface Standing { known: boolean; connected: boolean; permitted: boolean; position?: string; declined?: string; driven?: boolean; live?: boolean; sheds?: string[] }
@@ -61,7 +67,7 @@ interface Move { relay: number; from: number; to: number; afterMs: number }
 
 interface Watch {
   zone: Zone; feeder: Feeder;
-  /** What the nodes of the transfers that are asked for or open say, if they answer. */
+  /** What the nodes of the transfers that may be asked for or open say, if they answer. */
   ties: Map<string, Standing | undefined>;
   /** state was solved for the groups and caps in solvedFor. */
   state: State; solvedFor: string;
@@ -69,5 +75,14 @@ interface Watch {
   moves: Move[]; movedAt: number;
 }
 
+/** Reads what an order's outcome rests on, or fails if that is not known. The answer is undefined after a failure. */
+type Facts = (answer: any) => Promise<{ contradict: boolean | undefined; detail: unknown }>;
+
 /** What has come of an order. */
-interface Outcome { what: string; state: 'waiting' | 'done' | 'partly' | 'failed'; text: string; key: number }
+interface Outcome {
+  what: string; state: 'waiting' | 'done' | 'partly' | 'failed'; verdict?: string; text: string; key: number; at: string;
+  /** check reads its facts, at each poll after afterPoll. detail is how they first stood. */
+  check?: () => ReturnType<Facts>; afterPoll?: number; checking?: boolean; detail?: string;
+  /** past says that they have changed since, and unsure that they could not be read. */
+  past?: boolean; unsure?: boolean;
+}

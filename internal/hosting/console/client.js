@@ -6,12 +6,13 @@ const lookMs = 1000, look = { wait: `${lookMs}ms` };
 
 class Refusal extends Error {
   /**
-   * @param {{code: string, message: string}} failure
+   * @param {{code: string, message: string, zones?: Ordering['zones']}} failure
    * @param {number} status
    */
   constructor(failure, status) {
     super(failure.message);
     this.code = failure.code;
+    this.zones = failure.zones ?? [];
     this.status = status;
   }
 }

@@ -14,11 +14,12 @@ async function watchZone(name, before) {
   const zone = await request(['zones', name], look);
   if (before?.zone.name !== name || before.zone.certificate?.plan !== zone.certificate?.plan) before = undefined;
   const solvedFor = JSON.stringify([zone.relays.map(r => [r.group, r.stale && r.lease_s === 0]), zone.sites.map(s => s.cap)]);
-  // A permit needs every zone of the transfer, so only its own node knows of one.
-  const asked = zone.sites.filter(s => s.transfer && (s.connected || s.position && s.position !== 'home'));
+  // A permit needs every zone of the transfer, so only its own node knows of one. Only a live zone can say that none is asked for.
+  const idle = new Set(zone.sites.filter(s => zone.state === 'live' && !s.connected && (s.position ?? 'home') === 'home').map(s => s.name));
+  const asked = zone.transfers.filter(tie => !idle.has(tie.name) && (!tie.refused || zone.sites.some(s => s.name === tie.name && s.connected)));
   const [feeder, state, ...standings] = await Promise.all([
     before?.feeder ?? request(['zones', name, 'study']), before?.solvedFor === solvedFor ? before.state : request(['zones', name, 'faults'], look),
-    ...asked.map(tie => request([tie.island ? 'islands' : 'transfers', tie.name], { wait: `${lookMs / 2}ms` }).catch(() => undefined))]);
+    ...asked.map(tie => request(switchPath(tie), { wait: `${lookMs / 2}ms` }).catch(() => undefined))]);
   const ties = new Map(asked.map((tie, i) => [tie.name, standings[i]]));
   const moves = zone.relays.flatMap((r, relay) => {
     const from = before?.zone.relays[relay]?.group ?? r.group;
@@ -93,11 +94,11 @@ function livePair({ zone, feeder, state }, shown) {
     return panel('Time-current curves', html('p', { class: 'note' }, 'These are drawn only while every relay is on a group for normal. The study has the other modes.'));
   }
   if (!shown) return panel('Time-current curves', html('p', { class: 'note' }, 'This feeder has no pair of relays.'));
-  const pair = feeder.pairs[shown.pair], margin = Math.min(...shown.faults.map(marginOf));
+  const margin = Math.min(...shown.faults.map(marginOf));
   return panel(['Time-current curves', html('span', { class: 'note' }, zone.relays.some(r => r.stale)
     ? 'a relay that is not heard is taken to be on its default once its lease has ended' : 'with sites at their caps and ties open; click a relay to choose'),
     Number.isFinite(margin) && chip(shown.faults.some(f => marginOf(f) < f.needed_s - 2e-4) ? 'alarm' : 'good', `least margin ${margin.toFixed(3)} s`)],
-  pairLegend(feeder, state, shown), html('div', { class: 'plots' }, plots(feeder, pair, state, shown)));
+  pairLegend(feeder, state, shown), html('div', { class: 'plots' }, plots(feeder, state, shown)));
 }
 
 /** @type {(cells: Child[], chosen: boolean) => Element} */
@@ -121,34 +122,47 @@ function relayTable({ zone, feeder }) {
         r.local ? chip('alarm', 'local control') : r.astray && chip('alarm', 'on a group that it was not given'), r.unwritable && chip('alarm', 'cannot be written'),
         r.commissioning === 'revoked' ? chip('alarm', 'lost its pass') : r.commissioning && r.commissioning !== 'passed' && chip('warning', 'not commissioned'),
         why && html('div', { class: 'note why' }, `Because ${why.text}`)],
-      [!r.fuse && holdButton('relays', r.name), (r.local || r.astray) && putBackButton(r.name), r.name === zone.bypassed && reinstateButton(r.name)]];
+      [!r.fuse && holdButton(zone.name, { relay: r.name }), (r.local || r.astray) && putBackButton(zone.name, r.name), r.name === zone.bypassed && reinstateButton(zone.name, r.name)]];
   }).map((cells, i) => row(cells, zone.relays[i].name === choices.get('relay'))));
+}
+
+/**
+ * @param {Watch} watch
+ * @param {Switch} s
+ */
+function switchText({ zone, ties }, s) {
+  if (s.refused) return html('span', { title: s.refused }, 'refused by the plan');
+  if (!ties.has(s.name)) return zone.sites.some(site => site.name === s.name && (site.unbound || site.connected === null)) ? '?' : 'not asked for';
+  const tie = ties.get(s.name);
+  if (!tie?.known) return tie?.driven ? 'its switchgear is moving, or cannot be read' : 'its node does not say if it is permitted';
+  if (tie.position === 'away' && zone.change?.to === s.name) return chip('alarm', 'in force without its settings');
+  if (tie.driven && !tie.declined) return `its switchgear is ${tie.position}, and is asked to be ${tie.connected ? 'away' : 'home'}`;
+  if (tie.connected) return tie.permitted ? 'permitted' : tie.declined ? `declined by ${tie.declined}` : 'asked for, NOT permitted';
+  return tie.position === 'open' ? 'withdrawn; it must stay open' : 'not asked for';
 }
 
 /**
  * The feeder's own come first.
  * @param {Watch} watch
  */
-function siteTable({ zone, feeder, ties }) {
-  const own = new Set(feeder.relays.flatMap(r => [...r.sites.map(s => s.name), ...r.ties.flatMap(t => t.transfers)]));
+function siteTable(watch) {
+  const { zone, feeder } = watch, own = new Set(feeder.relays.flatMap(r => [...r.sites.map(s => s.name), ...r.ties.flatMap(t => t.transfers)]));
   const sites = zone.sites.toSorted((a, b) => Number(own.has(b.name)) - Number(own.has(a.name)));
-  /** @param {LiveSite} s */
-  const position = s => {
-    if (s.refused) return html('span', { title: s.refused }, 'refused by the plan');
-    if (!ties.has(s.name)) return 'not asked for';
-    const tie = ties.get(s.name);
-    if (!tie?.known) return tie?.driven ? 'its switchgear is moving, or cannot be read' : 'its node does not say if it is permitted';
-    if (tie.position === 'away' && zone.change?.to === s.name) return chip('alarm', 'in force without its settings');
-    if (tie.driven && !tie.declined) return `its switchgear is ${tie.position}, and is asked to be ${tie.connected ? 'away' : 'home'}`;
-    if (tie.connected) return tie.permitted ? 'permitted' : tie.declined ? `declined by ${tie.declined}` : 'asked for, NOT permitted';
-    return tie.position === 'open' ? 'withdrawn; it must stay open' : 'withdrawn';
-  };
   return table(['Site or transfer', 'Offers', 'Cap', 'Promise', '', ''], sites.map(s => [s.name,
-    s.transfer && (ties.has(s.name) || s.refused || !s.unbound && s.connected !== null) ? position(s) : s.unbound || s.output === null ? '?' : meter(Math.abs(s.output), s.connected ? percent(s.output) : 'off', s.cap),
+    s.transfer ? switchText(watch, s) : s.unbound || s.output === null ? '?' : meter(Math.abs(s.output), s.connected ? percent(s.output) : 'off', s.cap),
     s.transfer ? '' : percent(s.cap), s.promise_s > 0 ? `${Math.floor(s.promise_s)} s` : '',
     [s.unbound && !s.refused && chip('warning', 'no status'), s.held && chip('note', 'held'), (s.wish ?? 0) > s.cap && chip('note', 'waiting')],
-    s.transfer ? switchButtons(s, s.logged ?? false) : holdButton('sites', s.name)]).map((cells, i) => row(cells, sites[i].name === choices.get('site'))));
+    s.transfer ? switchButtons(s) : holdButton(zone.name, { site: s.name })]).map((cells, i) => row(cells, sites[i].name === choices.get('site'))));
 }
+
+/**
+ * What needs no leader, for a zone of which none has answered: its transfers' own nodes, and its agents' records.
+ * @param {Watch} watch
+ */
+const leaderlessPanels = watch => [
+  pastPanel({ ...watch.zone, relays: watch.feeder.relays.slice(0, watch.feeder.own).map(r => ({ name: r.name, fuse: r.ladder[0].fuse ?? false })) }),
+  watch.zone.transfers.length > 0 && panel('Transfers', html('div', { class: 'scroll', id: 'sites' },
+    table(['Transfer', 'Its own node says', ''], watch.zone.transfers.map(s => [s.name, switchText(watch, s), switchButtons(s)]))))];
 
 /**
  * @param {Watch} watch
@@ -164,13 +178,13 @@ function feederView(watch, { drills, lastDrill, events, redraw }) {
   };
   const heading = html('div', { class: 'heading' }, html('h1', {}, zone.name), html('span', { id: 'epoch' }, zone.epoch === null ? 'epoch not known' : `epoch ${zone.epoch}`),
     zone.agents.map(a => chip(a.leads ? 'good' : a.health === 'ready' ? '' : 'warning', `${a.node} ${a.leads ? 'leads' : a.health.replace('_', ' ')}`)),
-    html('span', { class: 'actions' }, drills, holdButton('zones', zone.name)));
+    html('span', { class: 'actions' }, drills, holdButton(zone.name)));
   const troubled = zone.relays.filter(r => r.silent || r.group === 0).map(r => r.name);
   const notices = html('div', { class: 'notices' }, zone.attention.map(n => chip(n.severity, n.text)),
     live && troubled.length > 0 && chip('warning', shorten(troubled.join(', '), 80)),
     zone.held && chip('note', 'the whole feeder is held'), zone.attention.length === 0 && chip('good', 'nothing needs attention'),
     !live && zone.epoch !== null && chip('alarm', `what follows is ${age(zone.age_s)} old`), lastDrill && chip('drill', lastDrill));
-  if (zone.relays.length === 0) return [heading, notices, events];
+  if (zone.relays.length === 0) return [heading, notices, leaderlessPanels(watch), events];
   /** @param {Child[]} children */
   const heard = (...children) => html('div', { class: !live && 'stale' }, children);
   return [heading, notices, heard(modePanel(zone)),

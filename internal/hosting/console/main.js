@@ -31,6 +31,7 @@ async function poll() {
     if (failure instanceof Refusal && failure.code === 'unauthenticated') sessionStorage.removeItem('token');
   }
   if (turn !== now.polls) return; // the choice has changed, and another poll has taken over
+  if (!now.failure) checkOutcomes(turn);
   const pause = outcomes.some(o => o.state === 'waiting') ? started + eagerMs - performance.now() : pollMs;
   if (sessionStorage.getItem('token') && pause <= 0) poll(); // the API then works while this answer is drawn
   else if (sessionStorage.getItem('token')) setTimeout(() => turn === now.polls && poll(), pause);
@@ -59,10 +60,10 @@ function content() {
     poll();
   };
   const events = panel(['Events', html('label', {}, html('input', { type: 'checkbox', checked: now.notableOnly[view] && '', onclick }), 'notable only')], eventList(now.events, !watch));
-  if (!watch) return overview(utility.zones, now.search, now.found, events);
+  if (!watch) return overview(utility, now.search, now.found, events);
   now.drill = now.events.findLast(e => e.kind === 'drill') ?? (now.drill?.zone === watch.zone.name ? now.drill : undefined);
   const drills = utility.access === 'operate' && utility.drills.map(name => html('button',
-    { class: 'drill', onclick: () => order(name, () => ['done', 'started'], ['zones', watch.zone.name, 'drills', name], {}, 'POST') }, name.replaceAll('-', ' ')));
+    { class: 'drill', onclick: () => order(name, () => ['done', 'started'], undefined, ['zones', watch.zone.name, 'drills', name], {}, 'POST') }, name.replaceAll('-', ' ')));
   return feederView(watch, { drills, lastDrill: now.drill && `${clock(now.drill.at).slice(0, -4)} ${now.drill.text}`, events, redraw: draw });
 }
 

@@ -28,8 +28,7 @@ async function orderMode(mode, names) {
   try {
     preview = await request(one ? ['zones', names[0], 'mode'] : ['mode'], { mode, ...look });
   } catch (failure) {
-    outcomes.push({ what, state: 'failed', key: performance.now(), text: `NOT GIVEN: there is no preview (${/** @type {Error} */(failure).message})` });
-    draw();
+    setOutcomes([...outcomes, newOutcome(what, { state: 'failed', verdict: 'NOT GIVEN', text: `there is no preview (${/** @type {Error} */(failure).message})` })]);
     return;
   }
   const zones = preview.zones.filter(z => wanted.has(z.zone)), givesUp = [...new Set(zones.flatMap(z => z.gives_up))];
@@ -41,10 +40,10 @@ async function orderMode(mode, names) {
       : table(['Feeder', 'Now', 'Relays', 'Waves', ''], zones.toSorted((a, b) => b.obstacles.length - a.obstacles.length).map(z => [
         html('label', {}, html('input', { type: 'checkbox', name: 'zone', value: z.zone, checked: '' }), z.zone), z.now ?? 'not known', z.relays, z.waves, previewNotes(z)])),
     preview.unproven.map(text => html('p', { class: 'note' }, `Left out: ${text}`))]);
-  const ticked = one ? names : form?.getAll('zone') ?? [];
+  const ticked = one ? names : form?.getAll('zone').map(String) ?? [];
   if (!form || ticked.length === 0) return;
-  order(`Order ${mode} for ${ticked.length === 1 ? ticked[0] : `${number(ticked.length)} feeders`}`, () => ['done', 'every relay has moved'],
-    ['mode'], { ...signed(form), wait: orderWait }, 'PUT', { mode, zones: ticked });
+  order(`Order ${mode} for ${ticked.length === 1 ? ticked[0] : `${number(ticked.length)} feeders`}`,
+    (/** @type {Ordering} */ answer) => [answer.zones.some(z => z.why) ? 'partly' : 'done', answer.message], modeFacts(mode, ticked), ['mode'], { ...signed(form), wait: orderWait }, 'PUT', { mode, zones: ticked });
 }
 
 /**
@@ -88,7 +87,7 @@ function modePanel(zone) {
     `last ordered by ${holder(last)}${last.at ? ` at ${clock(last.at).slice(0, -4)}` : ''}${last.reason && `: ${last.reason}`}`)],
   html('div', { id: 'modes', class: 'bar' }, chip(change?.stalled ? 'alarm' : 'note', modeText(zone)), html('span', { class: 'actions' }, modeButtons([zone]))),
   change && [change.waits_for.filter(w => w.why).map(w => html('p', {}, `It waits for ${w.name}, which ${w.why}: ${w.remedy}. `,
-    w.may_bypass && declareOutButton(w.name))),
+    w.may_bypass && declareOutButton(zone.name, w.name))),
     change.stalled && html('p', { class: 'note' }, 'The feeder stays coordinated meanwhile. An order for the mode that it came from takes it back.'),
     waveList(zone.moves, change)]);
 }

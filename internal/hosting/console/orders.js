@@ -1,28 +1,35 @@
-// Giving orders: asking who and why, and showing what came of each.
-
-/** @type {Outcome[]} */
-let outcomes = [];
+// Giving orders: asking who and why.
 
 /**
  * Asks for a name and a reason in a dialog, with anything else that the order needs.
  * @param {string} what
  * @param {Child} details
+ * @param {(by: string) => string | false} [warning] what a person of that name must acknowledge
  * @returns {Promise<FormData | undefined>} nothing if it was cancelled
  */
-const confirmOrder = (what, details) => new Promise(resolve => {
+const confirmOrder = (what, details, warning) => new Promise(resolve => {
   const dialog = /** @type {HTMLDialogElement} */(html('dialog', { 'aria-label': what }));
   /** @param {SubmitEvent} event */
   const onsubmit = event => {
     event.preventDefault();
     const form = new FormData(/** @type {HTMLFormElement} */(event.target));
-    sessionStorage.setItem('by', String(form.get('by')).trim());
+    const { by } = signed(form), text = warning?.(by);
+    if (text && !form.has('warned')) {
+      const box = /** @type {HTMLElement} */(html('input', { type: 'checkbox', name: 'warned' }));
+      dialog.querySelector('.warned')?.replaceChildren(html('label', { class: 'verdict' }, box, text));
+      box.focus();
+      return;
+    }
+    sessionStorage.setItem('by', by);
     resolve(form);
     dialog.close();
   };
   const by = sessionStorage.getItem('by') ?? '';
+  // A pattern counts characters and refuses, where maxlength would cut a pasted text in silence.
   dialog.append(html('form', { onsubmit }, html('h2', {}, `${what}?`), html('div', { class: 'details' }, details),
-    html('label', {}, 'Your name', html('input', { name: 'by', value: by, required: '', pattern: '.*\\S.*', maxlength: 60, autofocus: by === '' && '' })),
-    html('label', {}, 'Reason', html('input', { name: 'reason', maxlength: 200, autocomplete: 'off', autofocus: by !== '' && '' })),
+    html('label', {}, 'Your name', html('input', { name: 'by', value: by, required: '', pattern: '(?=.*\\S).{1,60}', title: 'At most 60 characters', autofocus: by === '' && '' })),
+    html('label', {}, 'Reason', html('input', { name: 'reason', pattern: '.{0,200}', title: 'At most 200 characters', autocomplete: 'off', autofocus: by !== '' && '' })),
+    html('div', { class: 'warned', role: 'alert' }),
     html('p', { class: 'actions' }, html('button', { class: 'confirm' }, 'Give the order'), html('button', { type: 'button', onclick: () => dialog.close() }, 'Cancel'))));
   dialog.onclose = () => {
     dialog.remove();
@@ -35,39 +42,6 @@ const confirmOrder = (what, details) => new Promise(resolve => {
 const signed = form => ({ by: String(form.get('by')).trim(), reason: String(form.get('reason')) });
 
 /**
- * Gives an order. Its outcome stays until it is dismissed, unless it is a plain success and another order follows.
- * @param {string} what
- * @param {(answer: any) => [Outcome['state'], string]} describe
- * @param {Parameters<typeof request>} call
- */
-async function order(what, describe, ...call) {
-  /** @type {Outcome} */
-  const outcome = { what, state: 'waiting', text: 'waiting', key: performance.now() };
-  outcomes = [...outcomes.filter(o => o.state !== 'done'), outcome];
-  const answer = request(...call);
-  draw();
-  poll();
-  try {
-    [outcome.state, outcome.text] = describe(await answer);
-  } catch (failure) {
-    outcome.state = 'failed';
-    outcome.text = !(failure instanceof Refusal) ? 'NOT CONFIRMED: the API did not answer; it may yet take effect'
-      : `${failure.status < 500 ? 'REFUSED' : 'NOT CONFIRMED'}: ${failure.message}`;
-  }
-  draw();
-}
-
-// One that is still waited for cannot be dismissed, or its failure would never be seen.
-function outcomeList() {
-  return outcomes.map(o => html('p', { class: `outcome ${o.state}`, 'data-key': o.key }, `${o.what}: ${o.text}`, o.state !== 'waiting' && html('button', {
-    onclick: () => {
-      outcomes = outcomes.filter(other => other !== o);
-      draw();
-    },
-  }, 'Dismiss')));
-}
-
-/**
  * A button that only the operating token is given.
  * @type {(text: string, what: string, onclick: () => void) => Child}
  */
@@ -75,48 +49,52 @@ const orderButton = (text, what, onclick) => now.utility?.access === 'operate' &
 
 /** @param {Hold} hold */
 const holder = hold => hold.by || 'someone who gave no name';
-/** @param {{epochs: {epoch: number}[]}} answer */
-const certified = answer => `certified in epoch ${answer.epochs.map(e => e.epoch).join(', ')}`;
+/** @type {(answer: Holding) => [Outcome['state'], string]} */
+const placed = answer => [answer.unconfirmed.length > 0 ? 'failed' : answer.closed ? 'partly' : 'done', answer.message];
+/** @type {(answer: Holding) => [Outcome['state'], string]} */
+const released = answer => [answer.put_back === 'refused' ? 'failed' : answer.put_back === 'waiting' || answer.held || answer.already && answer.hold ? 'partly' : 'done', answer.message];
 
-/** @type {(kind: 'zones' | 'relays' | 'sites', name: string) => Child} */
-const holdButton = (kind, name) => orderButton(kind === 'zones' ? 'Hold feeder' : 'Hold', `Hold ${name}`, async () => {
-  const form = await confirmOrder(`Hold ${name}`, 'The hold is yours, and stands until it is released in your name.');
-  if (!form) return;
-  order(`Hold ${name}`, answer => answer.unconfirmed.length > 0
-    ? ['failed', `${certified(answer)}. NOT confirmed on the default: ${answer.unconfirmed.join(', ')}`] : ['done', certified(answer)],
-  [kind, name, 'hold'], signed(form), 'PUT');
-});
+/** @type {(feeder: string, on: {relay?: string, site?: string}) => [string, string, 'hold']} */
+const holdPath = (feeder, on) => [on.relay ? 'relays' : on.site ? 'sites' : 'zones', on.relay ?? on.site ?? feeder, 'hold'];
 
-/** @param {string} name */
-const putBackButton = name => orderButton('Put back', `Put back ${name}`, async () => {
-  const form = await confirmOrder(`Put back ${name}`, 'This undoes the group that a person chose at the relay, and releases any hold on it in your name.');
-  if (!form) return;
-  order(`Put back ${name}`, answer => answer.unconfirmed.length > 0 ? ['failed', 'NOT PUT BACK: see that control has been handed back at the relay'] : ['done', certified(answer)],
-    ['relays', name, 'hold'], { ...signed(form), wait: '7s' }, 'DELETE');
+/** @type {(feeder: string, on?: {relay?: string, site?: string}) => Child} */
+function holdButton(feeder, on = {}) {
+  const path = holdPath(feeder, on), what = `Hold ${path[1]}`;
+  return orderButton(path[0] === 'zones' ? 'Hold feeder' : 'Hold', what, async () => {
+    const form = await confirmOrder(what, 'This is a hold of its own, beside any others. It stands until it is released.');
+    const id = [...crypto.getRandomValues(new Uint8Array(6))].map(byte => byte.toString(16).padStart(2, '0')).join('');
+    if (form) order(what, placed, holdFacts(feeder, on), path, { ...signed(form), id }, 'PUT');
+  });
+}
+
+/** @type {(feeder: string, relay: string) => Child} */
+const putBackButton = (feeder, relay) => orderButton('Put back', `Put back ${relay}`, async () => {
+  const form = await confirmOrder(`Put back ${relay}`, 'This undoes the group that a person chose at the relay, and releases your hold on it if you have one.');
+  if (form) order(`Put back ${relay}`, released, holdFacts(feeder, { relay }), holdPath(feeder, { relay }), { ...signed(form), wait: '7s' }, 'DELETE');
 });
 
 /** @param {Zone} zone */
 function holdPanel(zone) {
   return zone.hold_list.length > 0 && panel('Holds', html('div', { id: 'holds' }, table(['On', 'By', 'Reason', 'Since', ''], zone.hold_list.map(hold => {
-    const name = hold.relay ?? hold.site ?? zone.name, what = `Release the hold of ${holder(hold)} on ${name}`;
+    const path = holdPath(zone.name, hold), what = `Release the hold of ${holder(hold)} on ${path[1]}`;
     const release = async () => {
-      const form = await confirmOrder(what, hold.reason && `Its reason: ${hold.reason}`);
-      if (!form) return;
-      const { by, reason } = signed(form);
-      order(what, answer => answer.held ? ['partly', `${certified(answer)}. It is STILL HELD by ${answer.hold_list.map(holder).join(', ')}`] : ['done', certified(answer)],
-        [hold.relay ? 'relays' : hold.site ? 'sites' : 'zones', name, 'hold'], { by: hold.by, reason: by === hold.by ? reason : `released by ${by}: ${reason}` }, 'DELETE');
+      const form = await confirmOrder(what, hold.reason && `Its reason: ${hold.reason}`,
+        by => hold.by !== '' && by !== hold.by && `This is the hold of ${hold.by}, not yours. Tick to say that it may go all the same.`);
+      if (form) order(what, released, holdFacts(zone.name, hold), path, { ...signed(form), id: hold.id, anyones: String(form.has('warned')) }, 'DELETE');
     };
-    return html('tr', { 'data-key': `${name} ${hold.by}` }, [name, holder(hold), hold.reason, hold.at ? clock(hold.at).slice(0, -4) : '', orderButton('Release', what, release)].map(c => html('td', {}, c)));
+    return html('tr', { 'data-key': `${path[1]} ${hold.id}` }, [path[1], holder(hold), hold.reason, hold.at ? clock(hold.at).slice(0, -4) : '', orderButton('Release', what, release)].map(c => html('td', {}, c)));
   }))));
 }
 
+/** @param {Switch} site */
+const switchPath = site => [site.island ? 'islands' : 'transfers', site.name];
+
 /**
  * The two orders for a transfer or an island, each with what must be true before it is given.
- * @param {LiveSite} site
- * @param {boolean} logged whether its feeders have modes
+ * @param {Switch} site
  */
-function switchButtons(site, logged) {
-  const path = [site.island ? 'islands' : 'transfers', site.name];
+function switchButtons(site) {
+  const { logged } = site, path = switchPath(site);
   /** @type {(text: string, method: string, words: (standing: Standing | undefined) => string[]) => Child} */
   const button = (text, method, words) => orderButton(text, `${text} ${site.name}`, async () => {
     // Only its own node says whether it works the switchgear, and whether an island needs an outage.
@@ -130,7 +108,7 @@ function switchButtons(site, logged) {
     if (!form) return;
     const already = form.has('already');
     order(`${text} ${site.name}`, answer => already ? ['partly', 'reported; an alarm stands until the relays have followed'] : ['done', (driven || words(answer))[1]],
-      path, { ...signed(form), wait: orderWait, ...already && { already: 'true' } }, method);
+      switchFacts(path), path, { ...signed(form), wait: orderWait, ...already && { already: 'true' } }, method);
   });
   if (site.island) {
     return [button('Ask for', 'PUT', s => [s?.live ? 'Part from the grid only once it is permitted.' : 'Its boundary must be open.',
@@ -143,13 +121,11 @@ function switchButtons(site, logged) {
       : ['Its switches must be back in their normal position.', 'withdrawn'])];
 }
 
-/** @type {(text: string, relay: string, method: string, before: string, after: string) => Child} */
-const bypassOrder = (text, relay, method, before, after) => orderButton(text, `${text} ${relay}`, async () => {
+/** @type {(text: string, method: string, before: string, after: string) => (feeder: string, relay: string) => Child} */
+const bypassOrder = (text, method, before, after) => (feeder, relay) => orderButton(text, `${text} ${relay}`, async () => {
   const form = await confirmOrder(`${text} ${relay}`, before);
-  if (form) order(`${text} ${relay}`, () => ['done', after], ['relays', relay, 'bypass'], { ...signed(form), wait: orderWait }, method);
+  if (form) order(`${text} ${relay}`, () => ['done', after], bypassFacts(feeder, relay), ['relays', relay, 'bypass'], { ...signed(form), wait: orderWait }, method);
 });
-/** @param {string} relay */
-const declareOutButton = relay => bypassOrder('Declare out', relay, 'PUT',
+const declareOutButton = bypassOrder('Declare out', 'PUT',
   'It must be bypassed already, so that it trips nothing. Whatever the answer, keep it so until it is reinstated.', 'the change goes on without it');
-/** @param {string} relay */
-const reinstateButton = relay => bypassOrder('Reinstate', relay, 'DELETE', 'Keep it bypassed until this has succeeded.', 'it is set, and its bypass may come off');
+const reinstateButton = bypassOrder('Reinstate', 'DELETE', 'Keep it bypassed until this has succeeded.', 'it is set, and its bypass may come off');

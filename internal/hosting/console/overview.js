@@ -6,8 +6,8 @@ const severities = ['alarm', 'warning', 'note'];
 /** @param {Summary} zone */
 const gravity = zone => zone.attention.length > 0 ? severities.indexOf(zone.attention[0].severity) : severities.length;
 
-/** @param {Summary[]} zones */
-function figures(zones) {
+/** @param {Utility} utility */
+function figures({ zones, holds }) {
   const live = zones.filter(z => z.state === 'live');
   /** @type {(of: Summary[], count: (zone: Summary) => number | undefined) => number} */
   const sum = (of, count) => of.reduce((total, z) => total + (count(z) ?? 0), 0);
@@ -26,7 +26,7 @@ function figures(zones) {
     figure(`relays silent${unknown}`, anyLive ? silent : undefined, '', silent > 0 && 'warning'),
     // A hold outlives an outage, so the last that was heard counts.
     figure(`holds${stale > never ? `; ${feeders(stale - never)} as last heard` : ''}${never > 0 ? `; ${feeders(never)} unknown` : ''}`,
-      heard.length > 0 ? sum(heard, z => z.holds) : undefined, ''));
+      heard.length > 0 ? holds : undefined, ''));
 }
 
 /** @param {Summary[]} zones */
@@ -61,18 +61,19 @@ function foundList({ found, more }) {
 }
 
 /**
- * @param {Summary[]} zones
+ * @param {Utility} utility
  * @param {string} search
  * @param {Found | undefined} found
  * @param {Child} events
  */
-function overview(zones, search, found, events) {
+function overview(utility, search, found, events) {
+  const { zones } = utility;
   /** @type {Map<string, Summary[]>} */
   const substations = new Map();
   for (const zone of zones.filter(z => `${z.name}\n${z.substation}`.toLowerCase().includes(search.toLowerCase()))) {
     substations.set(zone.substation, [...substations.get(zone.substation) ?? [], zone]);
   }
-  return [figures(zones), html('div', { class: 'columns' },
+  return [figures(utility), html('div', { class: 'columns' },
     html('div', {}, html('div', {}, search && found && foundList(found)), html('div', {}, modeSummary([...substations.values()].flat())), html('div', {}, attention(zones)),
       panel(['Feeders', html('span', { class: 'note' }, 'the bar is the share of relays that are faster than their default')],
         substations.size === 0 && html('p', { class: 'note' }, 'No feeder or substation has that in its name.'),

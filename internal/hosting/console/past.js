@@ -3,48 +3,85 @@
 /** @type {{zone: string, answer: Child} | undefined} */
 let lookedUp;
 
+const dayMs = 86400000;
+
 /**
- * @param {string} relay
- * @param {Stay} stay
+ * Reads a time that has been. One with no date is the last such. Browsers guess at other spellings, and
+ * take 31 February for a day in March, so each part is checked.
+ * @param {string} text
  */
-function stayText(relay, stay) {
-  const c = stay.certificate;
-  return [html('p', {}, `${relay} was ${stay.doubt ? 'PERHAPS ' : ''}on group ${stay.group}, since ${clock(stay.since)}.`,
+function pastTime(text) {
+  const parts = /^(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d?)(:\d\d)(:\d\d(?:\.\d+)?)?(Z|[+-]\d\d:\d\d)?$/.exec(text.trim());
+  if (!parts) throw new Error('give a time such as 14:05:30.250, or 2026-05-01 14:05:30');
+  const [, day, hour, minute, second = ':00', zone = ''] = parts, time = hour.padStart(2, '0') + minute + second, now = Date.now();
+  /** @type {(day: string) => Date | undefined} */
+  const on = day => {
+    const at = new Date(`${day}T${time}${zone}`), written = `${day} ${time.slice(0, 5)}`;
+    // The hour that is skipped when summer time starts does not read back either.
+    const readBack = zone ? new Date(`${day}T${time}Z`).toLocaleString('sv', { timeZone: 'UTC' }) : at.toLocaleString('sv');
+    return readBack.startsWith(written) && !Number.isNaN(at.getTime()) ? at : undefined;
+  };
+  const days = day ? [day] : [1, 0, -1, -2].map(ahead => new Date(now + ahead * dayMs).toISOString().slice(0, 10));
+  const real = days.flatMap(day => on(day) ?? []), at = real.find(at => at.getTime() <= now);
+  if (!at) throw new Error(real.length > 0 ? 'that time is in the future' : 'there is no such date or time');
+  return at;
+}
+
+/** @param {Stay} stay */
+function moverText({ moved_by: mover, certificate: c }) {
+  const epoch = c && `epoch ${c.epoch} of term ${c.term}, signed by agents ${Object.keys(c.signatures).join(' and ')}`;
+  switch (mover) {
+    case 'fallback': return 'It fell back there by itself, when its lease ran out.';
+    case 'person': return 'A person chose that group at the relay.';
+    case 'outside': return 'Its node did not move it: a person, another client or a restart of the relay did.';
+    case 'grant': return epoch ? `Its leader moved it, under ${epoch}.` : 'Its leader moved it. The record has no certificate for that.';
+    default: return `The record does not say who moved it.${epoch ? ` That group was named by ${epoch}.` : ''}`;
+  }
+}
+
+/** @type {(relay: string, at: string, stay: Stay) => Child} */
+const stayText = (relay, at, stay) => [
+  html('p', {}, `At ${clock(at)}, ${relay} was ${stay.doubt ? 'PERHAPS ' : ''}on group ${stay.group}, since ${clock(stay.since)}.`,
     stay.mode && ` Its feeder's mode was ${stay.mode}.`, stay.held_unknown ? ' Whether it was held is not known.' : stay.held && ' It was held.'),
   stay.doubt && html('p', { class: 'verdict' }, `In doubt: ${stay.doubt}.`),
-  html('p', { class: 'note' }, c ? `Under epoch ${c.epoch} of term ${c.term}, signed by agents ${Object.keys(c.signatures).join(' and ')}.` : 'The record has no certificate for that.')];
-}
+  html('p', { class: 'note' }, moverText(stay))];
 
 /** @type {(zone: string, at: string) => Promise<Child>} */
 async function exportEvents(zone, at) {
-  const file = URL.createObjectURL(await (await send(['events.csv'], { zone, around: at })).blob());
-  /** @type {HTMLElement} */(html('a', { href: file, download: `events-${at.replaceAll(':', '')}.csv` })).click();
+  const text = await (await send(['events.csv'], { zone, around: at })).text(), [, ...rows] = text.trim().split('\n');
+  const gap = /^([^,]+),,gap,/.exec(rows[0] ?? '')?.[1], span = `within a minute of ${clock(at)}`;
+  const missing = gap && `events before ${clock(gap)} may be missing. The record has each relay's group.`;
+  if (rows.length === (gap ? 1 : 0)) {
+    return html('p', { class: 'verdict' }, missing ? `No events are known ${span}, so nothing is downloaded: ${missing}` : `There are no events ${span}, so nothing is downloaded.`);
+  }
+  // Without the byte-order mark, Excel takes the text for its own code page.
+  const file = URL.createObjectURL(new Blob(['\ufeff', text], { type: 'text/csv' }));
+  /** @type {HTMLElement} */(html('a', { href: file, download: `events-${zone}-${at.replaceAll(':', '')}.csv` })).click();
   setTimeout(() => URL.revokeObjectURL(file), orderTimeoutMs);
-  return html('p', {}, 'The events of a minute to each side are downloaded.');
+  return html('p', {}, `The events ${span} are downloaded, with times in UTC`, missing ? `, but ${missing}` : '.');
 }
 
-/** @param {Zone} zone */
+/** @param {{name: string, relays: {name: string, fuse: boolean}[]}} zone */
 function pastPanel(zone) {
   /** @param {SubmitEvent} event */
   const onsubmit = async event => {
     event.preventDefault();
     const form = new FormData(/** @type {HTMLFormElement} */(event.target)), relay = String(form.get('relay'));
-    const text = String(form.get('at')).trim(), shown = lookedUp = { zone: zone.name, answer: /** @type {Child} */('Looking…') };
-    // A time of day alone is today's. Browsers guess at any other spelling, so none is taken.
-    const [, day, time] = /^(\d{4}-\d\d-\d\d[ T])?(\d\d:\d\d(?::\d\d(?:\.\d+)?)?(?:Z|[+-]\d\d:\d\d)?)$/.exec(text) ?? [];
-    const at = new Date(`${day?.slice(0, 10) ?? new Date().toLocaleDateString('sv')}T${time}`);
+    const shown = lookedUp = { zone: zone.name, answer: /** @type {Child} */('Looking…') };
     draw();
     try {
-      if (Number.isNaN(at.getTime())) throw new Error('give a time such as 14:05:30.250, or 2030-05-01 14:05:30');
-      shown.answer = event.submitter?.id === 'export' ? await exportEvents(zone.name, at.toISOString())
-        : stayText(relay, await request(['relays', relay, 'record'], { at: at.toISOString(), wait: '3s' }));
+      const at = pastTime(String(form.get('at'))).toISOString();
+      shown.answer = event.submitter?.id === 'export' ? await exportEvents(zone.name, at)
+        : stayText(relay, at, await request(['relays', relay, 'record'], { at, wait: '3s' }));
     } catch (failure) {
       shown.answer = html('p', { class: 'verdict' }, `No answer: ${/** @type {Error} */(failure).message}`);
     }
     draw();
   };
+  const found = new URLSearchParams(location.hash.slice(1)).get('relay');
   return panel(['At a past time', html('span', { class: 'note' }, 'in this browser\'s time zone')], html('form', { id: 'past', class: 'bar', onsubmit },
-    html('select', { name: 'relay', 'aria-label': 'Relay' }, zone.relays.filter(r => !r.fuse).map(r => html('option', { value: r.name }, r.name))),
+    html('select', { name: 'relay', 'aria-label': 'Relay', 'data-key': found ?? '' },
+      zone.relays.filter(r => !r.fuse).map(r => html('option', { value: r.name, selected: r.name === found && '' }, r.name))),
     html('input', { name: 'at', 'aria-label': 'Time', placeholder: '14:05:30.250', required: '' }),
     html('button', {}, 'Which group?'), html('button', { id: 'export' }, 'Events as CSV')),
   html('div', { id: 'stay', role: 'status' }, lookedUp?.zone === zone.name && lookedUp.answer));

@@ -53,7 +53,7 @@ func (d *Client) outOf(zones []*zone, bypassed []node.ID) (map[*zone]node.ID, er
 func (d *Client) Bypass(ctx context.Context, relay node.ID, who wire.Author) (Bypassing, error) {
 	z, r := d.zones[relay.Zone()], relay.Index()
 	name := z.plan.Relays[r].Name
-	view, err := d.order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r, Out: true}})
+	view, err := d.order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r, Out: true}, Author: who})
 	if err != nil {
 		return Bypassing{}, err
 	}
@@ -61,7 +61,6 @@ func (d *Client) Bypass(ctx context.Context, relay node.ID, who wire.Author) (By
 	defer d.mu.Unlock()
 	switch m := view.Modes; {
 	case !view.Declined:
-		z.notable(Event{At: time.Now(), Kind: "ordered", Relay: name, Text: "an operator says that " + name + " is bypassed", By: who.By, Reason: who.Reason})
 		return Bypassing{name, true, []Epoch{{z.plan.Name, view.Certificate.Epoch}}}, nil
 	case m.Out != 0:
 		return Bypassing{}, Refuse(BypassRefused, "%s is out already, and no change is proven without two relays", z.plan.Relays[m.Out.Index()].Name)
@@ -77,15 +76,12 @@ func (d *Client) Bypass(ctx context.Context, relay node.ID, who wire.Author) (By
 func (d *Client) InService(ctx context.Context, relay node.ID, who wire.Author) (Bypassing, error) {
 	z, r := d.zones[relay.Zone()], relay.Index()
 	name := z.plan.Relays[r].Name
-	view, err := d.order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r, InService: true}})
+	view, err := d.order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r, InService: true}, Author: who})
 	if err != nil {
 		return Bypassing{}, err
 	} else if view.Declined {
 		return Bypassing{}, Refuse(BypassRefused, "%s is declared out, and may be on the wrong group: keep it bypassed, and reinstate it", name)
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	z.notable(Event{At: time.Now(), Kind: "ordered", Relay: name, Text: "an operator says that " + name + " is in service", By: who.By, Reason: who.Reason})
 	return Bypassing{name, false, []Epoch{{z.plan.Name, view.Certificate.Epoch}}}, nil
 }
 
@@ -93,15 +89,12 @@ func (d *Client) InService(ctx context.Context, relay node.ID, who wire.Author) 
 func (d *Client) Reinstate(ctx context.Context, relay node.ID, who wire.Author) (Bypassing, error) {
 	z, r := d.zones[relay.Zone()], relay.Index()
 	name := z.plan.Relays[r].Name
-	view, err := d.order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r}})
+	view, err := d.order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r}, Author: who})
 	if err != nil {
 		return Bypassing{}, err
 	} else if view.Declined {
 		return Bypassing{}, Refuse(BypassRefused, "keep %s bypassed: it has no place until %s has been read and has finished changing mode", name, z.plan.Name)
 	}
-	d.mu.Lock()
-	z.notable(Event{At: time.Now(), Kind: "ordered", Relay: name, Text: "an operator asks " + name + " back", By: who.By, Reason: who.Reason})
-	d.mu.Unlock()
 	why := "no leader says how far it is"
 	for began, pause := view.Began, time.Duration(0); view.Modes.Out == relay; pause = min(2*pause+time.Millisecond, longestPause) {
 		if ctx.Err() != nil {

@@ -171,13 +171,15 @@ func (z *zone) trouble(r int) Wait {
 	wait := Wait{Name: z.plan.Relays[r].Name}
 	switch heard := &z.view.Relays[r]; {
 	case z.words[r].fuse:
-	case heard.Local:
+	case heard.Released && heard.WaitsFor != 0:
+		wait.Why, wait.Remedy = "is released, and comes after "+z.plan.Relays[ahead(z.view, r)].Name, "see to that relay"
+	case heard.Local && !heard.Released:
 		wait.Why, wait.Remedy = "is in local control", "have it handed back, and then release the relay"
 	case heard.Unreadable:
 		wait.Why, wait.Remedy = "cannot be read", "check its power and its cable"
 	case z.words[r].silent:
 		wait.Why, wait.Remedy = "is silent", "restore its link, or restart its node"
-	case heard.Astray:
+	case heard.Astray && !heard.Released:
 		wait.Why, wait.Remedy = "is on a group that it was not given", "release the relay, which puts it back"
 	case heard.Unwritable:
 		wait.Why, wait.Remedy = "cannot be written", "check its password and its remote control"
@@ -223,6 +225,9 @@ func (z *zone) change(now time.Time) *Change {
 			c.WaitsFor, c.Stalled = append(c.WaitsFor, wait), c.Stalled || wait.Why != "" && lasted > troubledFor
 		}
 	}
+	if wait, undecided := z.needsWord(); undecided {
+		c.WaitsFor, c.Stalled = append(c.WaitsFor, wait), true
+	}
 	if untold := z.untold(); len(untold) > 0 {
 		c.WaitsFor, c.Stalled = append(c.WaitsFor, untold...), c.Stalled || lasted > troubledFor
 	}
@@ -239,7 +244,8 @@ func (z *zone) untold() (waits []Wait) {
 	if !z.view.Modes.Unknown {
 		return nil
 	}
-	normal := !slices.ContainsFunc(z.words, func(w lastWord) bool { return w.Group > w.normal })
+	normal := !slices.ContainsFunc(z.words, func(w lastWord) bool { return w.Group > w.normal }) &&
+		!slices.ContainsFunc(z.view.Relays, func(heard wire.RelayView) bool { return heard.Local })
 	for i := range z.plan.Sites {
 		site := &z.plan.Sites[i]
 		mode := z.plan.ModeOf(site.Index)
@@ -279,25 +285,22 @@ func listed(names []string, separator string) string {
 }
 
 // compareModes announces how a zone's modes have changed.
-func (z *zone) compareModes(now, seen time.Time, before *wire.View) {
+func (z *zone) compareModes(now time.Time, unseen span, before *wire.View) {
 	was, is, goal := before.Modes, z.view.Modes, z.goal()
 	if step := [3]int{goal, is.In, int(is.Phase)}; step != z.step || was.Unknown != is.Unknown || before == z.view {
 		if z.step, z.stepped = step, now; is.Phase != node.Closed && was.Ordered == is.Ordered {
 			z.stepped = now.Add(-z.view.Phased)
 		}
 	}
-	tell := func(at time.Time, kind, text string, who wire.Author) {
-		z.notable(Event{At: at, Kind: kind, Epoch: z.view.Certificate.Epoch, Text: text, By: who.By, Reason: who.Reason})
-	}
-	if order := modeOrder(z.view); is.Ordered != was.Ordered || order != modeOrder(before) {
-		tell(seen, "ordered", z.plan.ModeName(is.Ordered)+" is ordered", order)
+	tell := func(in span, kind, text string) {
+		z.notable(Event{At: in.to, Doubt: in.doubt(), Kind: kind, Epoch: z.view.Certificate.Epoch, Text: text})
 	}
 	switch changed := was.In != is.In || was.Phase != is.Phase || was.Unknown; {
 	case !changed || is.Unknown:
 	case is.Phase == node.Closed:
-		tell(now, "mode", "the feeder is in "+z.plan.ModeName(is.In), wire.Author{})
+		tell(span{unseen.from, now}, "mode", "the feeder is in "+z.plan.ModeName(is.In))
 	default:
-		tell(seen, "mode", "the feeder is changing to "+z.plan.ModeName(goal), wire.Author{})
+		tell(unseen, "mode", "the feeder is changing to "+z.plan.ModeName(goal))
 	}
 	var c *Change
 	if now.Sub(z.stepped) > troubledFor { // it cannot have stalled sooner
@@ -309,16 +312,9 @@ func (z *zone) compareModes(now, seen time.Time, before *wire.View) {
 		z.stall = ""
 	case stalled && !z.stalled && c.notice().Text != z.stall: // a new leader takes a moment to find the same stall
 		z.stall = c.notice().Text
-		tell(now, "stalled", z.stall, wire.Author{})
+		tell(span{now, now}, "stalled", z.stall)
 	}
 	z.stalled = stalled
-}
-
-func modeOrder(view *wire.View) (who wire.Author) {
-	if i := slices.IndexFunc(view.Notes, func(n wire.Note) bool { return n.Subject == wire.ModeOrder }); i >= 0 {
-		who = view.Notes[i].Author
-	}
-	return who
 }
 
 // uncovered names the switches that are closed where the zone's groups are not proven for that.

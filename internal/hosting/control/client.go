@@ -36,7 +36,7 @@ type Client struct {
 	Events *Log
 
 	names
-	// fed has the feeders of each transfer and island.
+	// fed has the feeders of each site, transfer and island.
 	fed      map[Thing][]int
 	node     *service.Node
 	operator *operator.Operator
@@ -50,6 +50,8 @@ type Client struct {
 	// urgent are the zones that readers wait for. budget is how many more may be asked in this slot.
 	urgent []*zone
 	budget int
+	// paging are the zones that have sent a page of their notes, and have more.
+	paging []*zone
 }
 
 // New returns a client that has heard nothing yet. The plan must fit the grid.
@@ -81,6 +83,10 @@ func (d *Client) Step(now node.Time) node.Time {
 		d.poll(now)
 	}
 	d.hurry(now)
+	for _, z := range d.paging {
+		d.look(now, z, false, true)
+	}
+	d.paging = nil
 	d.mu.Unlock()
 	return min(d.slotAt, d.operator.Step(now))
 }
@@ -100,7 +106,7 @@ func (d *Client) poll(now node.Time) {
 
 // look asks a zone's leader, or all of its agents, for a view, and returns the question's number.
 func (d *Client) look(now node.Time, z *zone, everyone, hurry bool) uint64 {
-	ask := new(wire.Ask)
+	ask := &wire.Ask{Origin: wire.OriginOf(d.node.Now(), time.Now())}
 	d.asReading(z, ask, hurry)
 	for a, id := range z.ids {
 		if everyone || z.view == nil || z.stale || a == z.view.Certificate.Leader {
@@ -110,9 +116,10 @@ func (d *Client) look(now node.Time, z *zone, everyone, hurry bool) uint64 {
 	return ask.Read
 }
 
-// asReading has a question answered with a view that a majority has confirmed, and the moves that are new.
+// asReading has a question answered with a view that a majority has confirmed, and the moves and notes that are new.
 func (d *Client) asReading(z *zone, ask *wire.Ask, hurry bool) {
-	if ask.Read, ask.Hurry = d.operator.Next(), hurry; z.view != nil {
+	ask.Read, ask.Hurry, ask.Has = d.operator.Next(), hurry, new(z.copied.Mark)
+	if z.view != nil {
 		ask.Term, ask.Moved = z.view.Term, z.view.Moved
 	}
 }
@@ -121,7 +128,16 @@ func (d *Client) observe(from node.ID, delay time.Duration, body codec.Value) {
 	if view, ok := body.(*wire.View); ok && from.Role() == node.RoleAgent {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.zones[from.Zone()].hear(time.Now(), delay, from.Index(), view, d.operator.Next())
+		z := d.zones[from.Zone()]
+		had := z.copied.Mark
+		z.hear(time.Now(), delay, from.Index(), view, d.operator.Next())
+		if z.copied.Mark != had && z.copied.Upto < view.Count {
+			d.paging = append(d.paging, z)
+		}
+		if z.wentBack && view == z.view {
+			z.wentBack = false
+			go d.holdAfterLoss(z)
+		}
 	}
 }
 

@@ -31,7 +31,8 @@ type Event struct {
 	Text    string `json:"text"`
 	// Doubt is set if At may be wrong by more than the links' delay.
 	Doubt string `json:"doubt,omitempty"`
-	// By and Reason are those of the order or the hold that it is about.
+	// Hold is the ID of the hold that it is about. By and Reason are those of the order, which for a release is not the hold.
+	Hold   string `json:"hold,omitempty"`
 	By     string `json:"by,omitempty"`
 	Reason string `json:"reason,omitempty"`
 
@@ -46,6 +47,8 @@ type Filter struct {
 	Zone    *int
 	Notable bool
 	After   int64
+	// Most, unless it is 0, cuts a page short after so many events.
+	Most int
 }
 
 // Log keeps recent events.
@@ -122,6 +125,10 @@ func (l *Log) Read(f Filter) (Page, <-chan struct{}) {
 	for _, e := range from.events[first:] {
 		if e.Notable || !f.Notable {
 			page.Events = append(page.Events, e)
+		}
+		if f.Most > 0 && len(page.Events) == f.Most {
+			page.Last = e.ID
+			break
 		}
 	}
 	if l.grown == nil {

@@ -3,30 +3,55 @@ package control
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// longestPause is the most that passes between two looks at relays that are on their way.
-const longestPause = 100 * time.Millisecond
+// idLength gives a drawn ID 50 bits.
+const idLength = 10
+
+// HoldOrder is an order to place a hold, or to release one.
+type HoldOrder struct {
+	Release bool
+	wire.Author
+	// ID names the hold. Without it, a hold with the same name and reason is taken for a repeat, and a release lifts the Author's only one.
+	ID string
+	// Anyones lets a release lift another person's hold.
+	Anyones bool
+}
 
 // Holding is a hold or a release that has been certified.
 type Holding struct {
-	// Held stays true after a release if others hold it too. Holds lists them all.
-	Held   bool    `json:"held"`
-	Holds  []Hold  `json:"hold_list"`
-	Epochs []Epoch `json:"epochs"`
+	// Held stays true after a release if other holds stand. Holds lists them all.
+	Held  bool   `json:"held"`
+	Holds []Hold `json:"hold_list"`
+	// Hold is the one that was placed or released. Already says that there was nothing to do.
+	Hold    *Hold   `json:"hold,omitempty"`
+	Already bool    `json:"already"`
+	Epochs  []Epoch `json:"epochs"`
 	// Unconfirmed names the held relays that have not said that they are on their defaults, or a released
 	// one that is not back from where a person left it.
 	Unconfirmed []string `json:"unconfirmed"`
+	// Closed names a switch that had closed before the hold could stop it.
+	Closed []string `json:"closed,omitempty"`
+	// PutBack says what has become of a released relay that a person had moved, and WaitsFor which relay must go first.
+	PutBack  string `json:"put_back,omitempty"`
+	WaitsFor string `json:"waits_for,omitempty"`
+	// Message sums it up for people.
+	Message string `json:"message"`
 }
 
-// Hold is one person's hold on a relay, a site or, with neither, the whole feeder.
+// Hold is one hold on a relay, a site or, with neither, the whole feeder.
 type Hold struct {
+	ID     string    `json:"id,omitempty"`
 	Relay  string    `json:"relay,omitempty"`
 	Site   string    `json:"site,omitempty"`
 	By     string    `json:"by"`
@@ -34,8 +59,20 @@ type Hold struct {
 	At     time.Time `json:"at,omitzero"`
 }
 
+func (h Hold) String() string {
+	return fmt.Sprintf("%s (id %s)", strings.TrimSuffix(cmp.Or(h.By, "someone who gave no name")+": "+h.Reason, ": "), h.ID)
+}
+
+func holders(holds []Hold) string {
+	each := make([]string, len(holds))
+	for i, h := range holds {
+		each[i] = h.String()
+	}
+	return listed(each, "; ")
+}
+
 func (z *zone) holdOf(note wire.Note) Hold {
-	h := Hold{By: note.By, Reason: note.Reason}
+	h := Hold{ID: note.ID, By: note.By, Reason: note.Reason}
 	if note.At > 0 {
 		h.At = time.Unix(note.At, 0).UTC()
 	}
@@ -50,123 +87,239 @@ func (z *zone) holdOf(note wire.Note) Hold {
 
 func (z *zone) holds() []Hold {
 	holds := []Hold{}
-	for i := 0; z.view != nil && i < len(z.view.Notes); i++ {
-		if note := z.view.Notes[i]; note.Subject != wire.ModeOrder {
-			holds = append(holds, z.holdOf(note))
+	for _, note := range z.book.Standing() {
+		holds = append(holds, z.holdOf(note))
+	}
+	return holds
+}
+
+// Holds counts the holds in force, as last heard. One on a site counts once, though each of its zones has it.
+func (d *Client) Holds() int {
+	type key struct {
+		zone int
+		wire.Hold
+		id string
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	holds := map[key]bool{}
+	for i, z := range d.zones {
+		for _, note := range z.book.Standing() {
+			k := key{i, note.Hold, note.ID}
+			if note.Subject == wire.OneSite {
+				k.zone = 0
+			}
+			holds[k] = true
+		}
+	}
+	return len(holds)
+}
+
+// HoldZone keeps all of a feeder's relays on their defaults, or releases it.
+func (d *Client) HoldZone(ctx context.Context, zone int, order HoldOrder) (Holding, error) {
+	return d.holding(wire.Hold{Subject: wire.WholeZone}, order, zone).run(ctx)
+}
+
+// HoldRelay keeps a relay on its default, or releases it.
+func (d *Client) HoldRelay(ctx context.Context, relay node.ID, order HoldOrder) (Holding, error) {
+	return d.holding(wire.Hold{Subject: wire.OneRelay, Index: relay.Index()}, order, relay.Zone()).run(ctx)
+}
+
+// HoldSite has a site's zones assign groups for its nameplate, whatever it reports, or releases it.
+func (d *Client) HoldSite(ctx context.Context, site int, order HoldOrder) (Holding, error) {
+	if err := governed(&d.Plan.Sites[site]); err != nil {
+		return Holding{}, err
+	}
+	return d.holding(wire.Hold{Subject: wire.OneSite, Index: site}, order, d.Plan.Sites[site].Zones...).run(ctx)
+}
+
+// holding is an order about a hold, on its way to the zones that have the thing.
+type holding struct {
+	*Client
+	HoldOrder
+	on    wire.Hold
+	zones []*zone
+}
+
+func (d *Client) holding(on wire.Hold, order HoldOrder, zones ...int) *holding {
+	h := &holding{Client: d, HoldOrder: order, on: on}
+	for _, index := range zones {
+		h.zones = append(h.zones, d.zones[index])
+	}
+	return h
+}
+
+func (h *holding) run(ctx context.Context) (Holding, error) {
+	if err := h.foresee(ctx); err != nil {
+		return Holding{}, err
+	}
+	if h.Release && h.ID == "" && h.on.Subject == wire.OneRelay {
+		h.awaitHandBack(ctx, h.zones[0], h.on.Index)
+	}
+	ask, views := h.ask(), make([]*wire.View, len(h.zones))
+	inTurns(len(views), func(i int) {
+		// An answer needs the zone's book as of the order. That comes with the view, unless the client has just started.
+		if view, err := h.order(ctx, h.zones[i], ask); err == nil && h.reach(ctx, h.zones[i], view.Certificate.Epoch) {
+			views[i] = view
+		}
+	})
+	result, err := h.conclude(views)
+	if err != nil {
+		return Holding{}, err
+	}
+	switch z := h.zones[0]; {
+	case !h.Release && h.on.Subject != wire.OneSite:
+		if result.Unconfirmed = h.awaitDefaults(ctx, z, h.on); len(result.Unconfirmed) > 0 {
+			result.Message += ". NOT confirmed on the default: " + listed(result.Unconfirmed, ", ")
+		}
+		h.awaitSwitches(ctx, z, views[0], &result)
+	case h.ID == "" && h.on.Subject == wire.OneRelay && views[0].Relays[h.on.Index].Local:
+		h.awaitReturn(ctx, z, views[0], h.on.Index, &result)
+	}
+	return result, nil
+}
+
+// try is what a zone would make of the order, by the book that it was last heard to have.
+func (h *holding) try(z *zone) (wire.Note, wire.Outcome) {
+	if h.Release {
+		return z.book.Lift(h.on, h.ID, h.Author, h.Anyones)
+	}
+	return z.book.Place(wire.Note{Hold: h.on, Author: h.Author, ID: h.ID}, h.ID == "")
+}
+
+// foresee refuses an order for several zones that one of them would refuse, before any other has taken it.
+func (h *holding) foresee(ctx context.Context) (refusal error) {
+	if len(h.zones) == 1 {
+		return nil
+	}
+	h.mu.Lock()
+	unheard := slices.DeleteFunc(slices.Clone(h.zones), func(z *zone) bool { return z.view != nil })
+	h.mu.Unlock()
+	h.lookFirst(ctx, unheard...)
+	for _, z := range h.zones {
+		if h.confirm(ctx, z, func() bool {
+			_, outcome := h.try(z)
+			refusal = h.refusal(z, outcome)
+			return refusal != nil
+		}) {
+			return refusal
+		}
+	}
+	return nil
+}
+
+func (h *holding) ask() wire.Ask {
+	ask := wire.Ask{Author: h.Author, ID: h.ID, Anyones: h.Anyones}
+	if h.Release {
+		ask.Release = []wire.Hold{h.on}
+		return ask
+	}
+	ask.Place, ask.Repeat = []wire.Hold{h.on}, h.ID == ""
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, z := range h.zones {
+		// A repeat that reaches a site's other zones gives them the ID that the first ones have.
+		if note, outcome := h.try(z); outcome == wire.Needless && len(h.zones) > 1 {
+			ask.ID = note.ID
+		}
+	}
+	ask.ID = cmp.Or(ask.ID, strings.ToLower(rand.Text()[:idLength]))
+	return ask
+}
+
+// standing lists the holds on the thing, in any of its zones.
+func (h *holding) standing() []Hold {
+	holds := []Hold{}
+	for _, z := range h.zones {
+		for _, note := range z.book.On(h.on) {
+			if !slices.ContainsFunc(holds, func(other Hold) bool { return other.ID == note.ID }) {
+				holds = append(holds, z.holdOf(note))
+			}
 		}
 	}
 	return holds
 }
 
-// compareHolds announces the holds of one view that another lacks.
-func (z *zone) compareHolds(now time.Time, kind string, this, other *wire.View) {
-	for _, note := range this.Notes {
-		if note.Subject == wire.ModeOrder || slices.ContainsFunc(other.Notes, func(n wire.Note) bool { return n.Hold == note.Hold && n.By == note.By }) {
-			continue
-		}
-		h := z.holdOf(note)
-		subject := cmp.Or(h.Relay, h.Site, "the feeder")
-		e := Event{At: now, Kind: kind, Epoch: z.view.Certificate.Epoch, Relay: h.Relay, Site: h.Site, Text: subject + " is " + kind, By: h.By, Reason: h.Reason}
-		if kind == "lost" {
-			e.Text = "the hold on " + subject + " is not in the new log; place it again if it still stands"
-		} else if kind == "released" && slices.Contains(other.Holds, note.Hold) {
-			e.Text = "one hold on " + subject + " is released, and another stands"
-		}
-		z.notable(e)
+// refusal is nil unless the outcome is one.
+func (h *holding) refusal(z *zone, outcome wire.Outcome) error {
+	those := func(code Code, text string, fits func(Hold) bool) error {
+		holds := slices.DeleteFunc(h.standing(), func(hold Hold) bool { return !fits(hold) })
+		return &Refusal{Code: code, Message: text + holders(holds), Holds: holds}
 	}
+	named := func(hold Hold) bool { return hold.ID == h.ID }
+	switch {
+	case !outcome.Refused():
+		return nil
+	case outcome == wire.NoRoom:
+		return Refuse(TooManyHolds, "%s has %d holds, and no room for another; release one, or give no name", z.plan.Name, ledger.MostHolds)
+	case outcome == wire.Ambiguous:
+		return those(WhichHold, "nothing is released, since several holds have that name; give the id of one: ", func(hold Hold) bool { return hold.By == h.By })
+	case outcome == wire.Another && h.Release:
+		return those(AnothersHold, "nothing is released, since that hold is another person's; to release it all the same, add anyones: ", named)
+	case outcome == wire.Another:
+		return those(AnothersHold, "another hold has that id: ", named)
+	case outcome == wire.Spent:
+		return Refuse(Superseded, "that hold has been placed, and released since; a new one needs a new id")
+	}
+	return Refuse(NotFound, "the agents of %s have no such thing in their plan", z.plan.Name)
 }
 
-// HoldZone keeps all of a feeder's relays on their defaults, or releases it.
-func (d *Client) HoldZone(ctx context.Context, zone int, held bool, who wire.Author) (Holding, error) {
-	return d.hold(ctx, wire.Hold{Subject: wire.WholeZone}, held, who, zone)
-}
-
-// HoldRelay keeps a relay on its default, or releases it.
-func (d *Client) HoldRelay(ctx context.Context, relay node.ID, held bool, who wire.Author) (Holding, error) {
-	return d.hold(ctx, wire.Hold{Subject: wire.OneRelay, Index: relay.Index()}, held, who, relay.Zone())
-}
-
-// HoldSite has a site's zones assign groups for its nameplate, whatever it reports, or releases it.
-func (d *Client) HoldSite(ctx context.Context, site int, held bool, who wire.Author) (Holding, error) {
-	if err := governed(&d.Plan.Sites[site]); err != nil {
+// conclude derives the outcome from the zones' answers, which are nil where there is none, and their books.
+func (h *holding) conclude(views []*wire.View) (Holding, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err := h.failure(views); err != nil {
 		return Holding{}, err
 	}
-	return d.hold(ctx, wire.Hold{Subject: wire.OneSite, Index: site}, held, who, d.Plan.Sites[site].Zones...)
-}
-
-func (d *Client) hold(ctx context.Context, hold wire.Hold, held bool, who wire.Author, zones ...int) (Holding, error) {
-	order := wire.Ask{Release: []wire.Hold{hold}, Author: who}
-	if held {
-		order.Place, order.Release = order.Release, nil
-	}
-	views, errs := make([]*wire.View, len(zones)), make([]error, len(zones))
-	inTurns(len(zones), func(i int) { views[i], errs[i] = d.order(ctx, d.zones[zones[i]], order) })
-	if err := cmp.Or(errs...); err != nil {
-		return Holding{}, err
-	}
-	result := Holding{Holds: []Hold{}, Unconfirmed: []string{}}
-	for i, view := range views {
-		z := d.zones[zones[i]]
-		if view.Declined {
-			return Holding{}, Refuse(TooManyHolds, "%s has no room for another hold with a name; release one, or give no name", z.plan.Name)
-		}
-		result.Epochs = append(result.Epochs, Epoch{z.plan.Name, view.Certificate.Epoch})
-		for _, note := range view.Notes {
-			if note.Hold == hold && !slices.ContainsFunc(result.Holds, func(h Hold) bool { return h.By == note.By }) {
-				result.Held, result.Holds = true, append(result.Holds, z.holdOf(note))
-			}
+	result := Holding{Holds: h.standing(), Already: true, Unconfirmed: []string{}}
+	var note wire.Note
+	var epochs []string
+	for i, z := range h.zones {
+		epoch := views[i].Certificate.Epoch
+		result.Epochs, epochs = append(result.Epochs, Epoch{z.plan.Name, epoch}), append(epochs, fmt.Sprint(epoch))
+		result.Already = result.Already && views[i].Outcome == wire.Needless
+		if noted, found := z.book.Find(func(n wire.Note) bool { return n.Placed == views[i].Noted }); found {
+			note, result.Hold = noted, new(z.holdOf(noted))
 		}
 	}
-	if held && hold.Subject != wire.OneSite {
-		result.Unconfirmed = d.awaitDefaults(ctx, d.zones[zones[0]], hold)
-	} else if z := d.zones[zones[0]]; hold.Subject == wire.OneRelay && views[0].Relays[hold.Index].Local && !d.awaitReturn(ctx, z, hold.Index) {
-		result.Unconfirmed = []string{z.plan.Relays[hold.Index].Name}
+	result.Held, result.Message = len(result.Holds) > 0, "certified in epoch "+strings.Join(epochs, ", ")
+	switch {
+	case !h.Release && !note.Stands():
+		result.Message += ". It has been RELEASED SINCE, by " + cmp.Or(note.Lifter.By, "someone who gave no name")
+	case !h.Release && result.Already:
+		result.Message += ". That hold stood already, and no second one is placed; another needs its own reason or id"
+	case result.Already && result.Hold != nil:
+		result.Message += ". That hold had been released already, by " + cmp.Or(note.Lifter.By, "someone who gave no name")
+	case result.Already && (h.ID != "" || h.on.Subject != wire.OneRelay):
+		result.Message += ". There was no such hold to release"
+	}
+	if h.Release && result.Held {
+		result.Message += ". It is STILL HELD by " + holders(result.Holds)
 	}
 	return result, nil
 }
 
-// awaitReturn reports whether a relay that a person had moved is put back in time.
-func (d *Client) awaitReturn(ctx context.Context, z *zone, r int) (back bool) {
-	for ; !back && ctx.Err() == nil; time.Sleep(longestPause / 4) {
-		read := d.refresh(ctx, z)
-		d.mu.Lock()
-		back = z.read >= read && !z.view.Relays[r].Local && !z.view.Relays[r].Unheard
-		d.mu.Unlock()
-	}
-	return back
-}
-
-// awaitDefaults waits until the relays under a certified hold are on their defaults, and names
-// those that are not known to be.
-func (d *Client) awaitDefaults(ctx context.Context, z *zone, hold wire.Hold) (names []string) {
-	for moving, pause := true, time.Duration(0); moving; pause = min(pause+2*time.Millisecond, longestPause) {
-		time.Sleep(pause)
-		read := d.refresh(ctx, z)
-		d.mu.Lock()
-		if current := z.read >= read; current || names == nil {
-			names, moving = z.offDefault(hold, current)
+// failure is nil if every zone has taken the order. It is a zone's refusal only if no other can have changed.
+func (h *holding) failure(views []*wire.View) error {
+	var refusal error
+	var remarks []string
+	outcomes, changed, code := make([]Ordered, len(views)), false, Code("")
+	for i, z := range h.zones {
+		r := &outcomes[i]
+		switch *r = z.unanswered(); {
+		case views[i] == nil:
+			changed, code = true, NotCertified
+		case views[i].Declined:
+			refusal, code = h.refusal(z, views[i].Outcome), cmp.Or(code, NotFinished)
+			r.Outcome, r.Why = refused, refusal.Error()
+		default:
+			changed = changed || views[i].Outcome == wire.Taken
+			r.Outcome, r.Why, r.Epoch = finished, "it has the order", views[i].Certificate.Epoch
 		}
-		d.mu.Unlock()
-		moving = moving && ctx.Err() == nil
+		remarks = append(remarks, r.Zone+": "+r.Why)
 	}
-	return names
-}
-
-// offDefault names the relays under a hold that may be off their defaults, and reports whether any
-// of them can be expected to say otherwise.
-func (z *zone) offDefault(hold wire.Hold, current bool) (names []string, moving bool) {
-	names = []string{}
-	for r := range z.plan.Relays {
-		planned := &z.plan.Relays[r]
-		if planned.IsFuse() || hold.Subject == wire.OneRelay && hold.Index != r {
-			continue
-		}
-		if !current {
-			names, moving = append(names, planned.Name), true
-		} else if heard := &z.view.Relays[r]; heard.Silent || heard.Unheard || heard.Unreadable || !heard.Settled || heard.Due ||
-			heard.Group < planned.Default() || heard.Group != z.view.Certificate.Groups[r] {
-			names, moving = append(names, planned.Name), moving || !heard.Silent && !heard.Local && slices.Contains(z.view.Holds, hold)
-		}
+	if code == "" || !changed {
+		return refusal
 	}
-	return names, moving
+	return &Refusal{Code: code, Message: listed(remarks, ". ") + ". Repeat the order, or give its opposite", Zones: outcomes}
 }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -140,123 +139,57 @@ func (z *zone) preview(name string, live bool) ZonePreview {
 	return p
 }
 
-// How an order for a mode has ended in a zone.
-const (
-	finished    = "finished"
-	unfinished  = "unfinished"
-	uncertified = "not_certified"
-	refused     = "refused"
-	overruled   = "superseded"
-)
-
-// Ordering is the outcome of an order for a mode.
-type Ordering struct {
-	Mode  string    `json:"mode"`
-	Zones []Ordered `json:"zones"`
-}
-
-// Ordered is that in one zone.
-type Ordered struct {
-	Zone    string `json:"zone"`
-	Outcome string `json:"outcome"`
-	// Epoch has the order, and Why says what is wrong if it is not finished.
-	Epoch uint64 `json:"epoch,omitempty"`
-	Why   string `json:"why,omitempty"`
-	// Holds do not stop a mode.
-	Holds []Hold `json:"hold_list"`
-}
-
 // OrderMode orders a mode, and waits until every relay of those zones is on its group for it.
 func (d *Client) OrderMode(ctx context.Context, name string, chosen []int, who wire.Author) (Ordering, error) {
 	zones, err := d.having(name, chosen)
 	if err != nil {
 		return Ordering{}, err
 	}
-	result := Ordering{name, make([]Ordered, len(zones))}
+	result := Ordering{Mode: name, Zones: make([]Ordered, len(zones))}
 	var least time.Duration
 	if len(zones) > orderedAtOnce {
 		least = bulkPause
 		d.expectOrders(zones)
 	}
-	inTurns(len(zones), func(i int) {
-		z, r := zones[i], &result.Zones[i]
-		number, _ := z.plan.ModeNamed(name)
-		*r = Ordered{Zone: z.plan.Name, Outcome: uncertified, Why: "it has not certified the order, but may yet", Holds: []Hold{}}
-		if view, err := d.orderAtPace(ctx, z, wire.Ask{Mode: &number, Author: who}, least); err == nil && view.Declined {
-			r.Outcome, r.Why = refused, "it serves a transfer or an island"
-			if out := view.Modes.Out; view.Modes.Serves == 0 && out != 0 {
-				r.Why = "that mode is not proven without " + z.plan.Relays[out.Index()].Name + ", which is bypassed"
-			}
-		} else if err == nil {
-			r.Outcome, r.Epoch, r.Why = unfinished, view.Certificate.Epoch, "it has the order, but no leader says how far it is"
-		}
-	})
+	inTurns(len(zones), func(i int) { result.Zones[i] = d.giveMode(ctx, zones[i], name, who, least) })
+	// Zones are watched all the time, so one that has used up the wait hides nothing of the others.
 	for pause := time.Duration(0); ; pause = min(2*pause+time.Millisecond, longestPause) {
-		var open []*zone
-		for i, z := range zones {
-			if result.Zones[i].Outcome == unfinished {
-				open = append(open, z)
-			}
-		}
+		open := d.followAll(name, zones, result.Zones)
 		if len(open) == 0 || ctx.Err() != nil {
-			return result, result.failure()
+			return result, result.conclude()
 		}
 		time.Sleep(max(pause, time.Duration(len(open)/hurriedPerSlot)*2*slotTime)) // which leaves other readers their turn
-		read := d.refresh(ctx, open...)
+		d.refresh(ctx, open...)
+	}
+}
+
+func (d *Client) giveMode(ctx context.Context, z *zone, name string, who wire.Author, pause time.Duration) Ordered {
+	number, _ := z.plan.ModeNamed(name)
+	// A zone takes an order for normal at any time, to be rid of another. One that could do nothing is refused here.
+	if number == 0 && d.confirm(ctx, z, func() bool { return z.goal() != 0 && z.view.Modes.Ordered == 0 }) {
 		d.mu.Lock()
-		for i, z := range zones {
-			if r := &result.Zones[i]; r.Outcome == unfinished && z.read >= read {
-				z.follow(name, r)
-			}
-		}
-		d.mu.Unlock()
+		defer d.mu.Unlock()
+		return z.answered(&wire.View{Declined: true})
 	}
+	view, err := d.orderAtPace(ctx, z, wire.Ask{Mode: &number, Author: who}, pause)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err != nil {
+		return z.unanswered()
+	}
+	return z.answered(view)
 }
 
-// follow brings the outcome of a certified order up to date.
-func (z *zone) follow(name string, r *Ordered) {
-	r.Holds = z.holds()
-	astray := slices.IndexFunc(z.view.Relays, func(heard wire.RelayView) bool { return heard.Astray })
-	switch change, ordered := z.change(time.Now()), z.plan.ModeName(z.view.Modes.Ordered); {
-	case ordered != name:
-		r.Outcome, r.Why = overruled, ordered+" has been ordered since"
-	case change != nil:
-		r.Why = change.waiting()
-	case z.view.Modes.In != z.view.Modes.Ordered:
-		r.Outcome, r.Why = refused, "it has the order, but stays in "+z.plan.ModeName(z.view.Modes.In)+" while that switch needs it"
-	case astray >= 0:
-		r.Why = "it waits for " + z.plan.Relays[astray].Name + ", which is on a group that it was not given"
-	default:
-		if r.Outcome, r.Why = finished, ""; z.out() >= 0 {
-			r.Why = "but for " + z.plan.Relays[z.out()].Name + ", which is bypassed"
+// followAll brings every outcome up to date, since a later order can undo one that had finished. It returns the zones to wait for.
+func (d *Client) followAll(name string, zones []*zone, outcomes []Ordered) (open []*zone) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, z := range zones {
+		if z.follow(name, &outcomes[i]); outcomes[i].open {
+			open = append(open, z)
 		}
 	}
-}
-
-// failure is nil only if every zone has finished. An outcome that is still open comes first.
-func (o Ordering) failure() error {
-	var others []string
-	outcomes := map[string]bool{}
-	for _, z := range o.Zones {
-		if outcomes[z.Outcome] = true; z.Outcome != finished {
-			others = append(others, z.Zone+": "+z.Why)
-		}
-	}
-	refusal := &Refusal{Zones: o.Zones}
-	switch {
-	case outcomes[uncertified]:
-		refusal.Code = NotCertified
-	case outcomes[unfinished]:
-		refusal.Code = NotFinished
-	case outcomes[refused]:
-		refusal.Code = ModeRefused
-	case outcomes[overruled]:
-		refusal.Code = Superseded
-	default:
-		return nil
-	}
-	refusal.Message = fmt.Sprintf("%d of %d feeders are in %s. %s", len(o.Zones)-len(others), len(o.Zones), o.Mode, listed(others, ". "))
-	return refusal
+	return open
 }
 
 // modesOf names the modes in which a relay rests on a group. A bridge has none.

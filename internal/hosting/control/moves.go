@@ -26,10 +26,15 @@ type lastWord struct {
 	normal plan.Group
 }
 
-// takeMoves follows the leader's list of moves, and returns the switches in order of time.
+// precedes reports whether no stay can lie between the word and a move. A node reports only its last two, and takes them with it.
+func (w *lastWord) precedes(move *wire.Move) bool {
+	return move.Boot == w.Boot && move.Stay == w.Stay+1
+}
+
+// takeMoves follows the leader's list of moves, and returns the switches, and the gaps between them, in order of time.
 func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 	if z.view.Missed && announce {
-		z.notable(Event{At: now, Kind: "missed", Text: "some switches went unseen; the record has them"})
+		z.notable(Event{At: now, Kind: "missed", Text: "some switches went unseen; ask the record"})
 	}
 	for _, move := range z.view.Moves {
 		if move.Relay >= len(z.words) {
@@ -42,6 +47,12 @@ func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 				word.since = at // its first report was late
 			}
 			continue
+		}
+		if announce && word.Stay != 0 && !z.view.Missed && !word.precedes(&move) {
+			switched = append(switched, Event{
+				At: at, Kind: "missed", Relay: planned.Name, Text: planned.Name + " may have switched unseen",
+				Doubt: "not all that its node saw between " + word.since.UTC().Format("15:04:05.000Z") + " and then has arrived",
+			})
 		}
 		if announce && word.Stay != 0 && move.Group != word.Group {
 			e := Event{

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -85,7 +86,7 @@ type Thing struct {
 // Search finds things by part of their name, in any case. One with just that name comes first.
 func (d *Client) Search(text string) Found {
 	var exact, others []Thing
-	text = strings.ToLower(text)
+	text = strings.ToLower(cmp.Or(strings.TrimSpace(text), text))
 	offer := func(thing Thing) {
 		if name := strings.ToLower(thing.Name); name == text {
 			exact = append(exact, thing)
@@ -99,8 +100,8 @@ func (d *Client) Search(text string) Found {
 	for i := range d.Plan.Sites {
 		site := &d.Plan.Sites[i]
 		thing := Thing{Kind: site.Kind(), Name: site.Name}
-		if site.Transfer {
-			thing.Zone = d.Plan.Zones[d.feeders(site)[0]].Name
+		if feeders := d.feeders(site); len(feeders) > 0 {
+			thing.Zone = d.Plan.Zones[feeders[0]].Name
 		} else if len(site.Zones) > 0 {
 			thing.Zone = d.Plan.Zones[site.Zones[0]].Name
 		}

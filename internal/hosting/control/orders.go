@@ -1,14 +1,11 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -100,81 +97,4 @@ func (d *Client) Pass(ctx context.Context, relay node.ID, digest uint64) (Passin
 		return Passing{}, err
 	}
 	return Passing{passText(digest), []Epoch{{z.plan.Name, view.Certificate.Epoch}}}, nil
-}
-
-// Begun lists zones that have a log and a leader.
-type Begun struct {
-	Zones []BegunZone `json:"zones"`
-}
-
-// BegunZone is one of them.
-type BegunZone struct {
-	Epoch
-	// Begun is false if it already had a log.
-	Begun bool `json:"begun"`
-	Held  bool `json:"held"`
-}
-
-// Begin starts the logs of those of the chosen zones, or of all, that have none. Each is confirmed to
-// be in the mode of that name if it has one, and otherwise in normal, with no relays bypassed but those given.
-func (d *Client) Begin(ctx context.Context, chosen []int, mode string, bypassed ...node.ID) (Begun, error) {
-	zones, mode := d.zones, cmp.Or(mode, plan.Normal)
-	lacks := func(z *zone) bool {
-		_, found := z.plan.ModeNamed(mode)
-		return !found
-	}
-	if chosen != nil {
-		zones = nil
-	}
-	for _, index := range chosen {
-		if zones = append(zones, d.zones[index]); lacks(d.zones[index]) {
-			return Begun{}, Refuse(NoSuchMode, "%s has no mode %q", d.zones[index].plan.Name, mode)
-		}
-	}
-	if !slices.ContainsFunc(zones, func(z *zone) bool { return !lacks(z) }) {
-		return Begun{}, Refuse(NoSuchMode, "no feeder has a mode %q", mode)
-	}
-	out, err := d.outOf(zones, bypassed)
-	if err != nil {
-		return Begun{}, err
-	}
-	result, errs := Begun{make([]BegunZone, len(zones))}, make([]error, len(zones))
-	inTurns(len(zones), func(i int) { result.Zones[i], errs[i] = d.begin(ctx, zones[i], mode, out[zones[i]]) })
-	var late []string
-	for i, zone := range result.Zones {
-		if errs[i] != nil {
-			return Begun{}, errs[i]
-		} else if zone.Epoch.Epoch == 0 {
-			late = append(late, zone.Zone)
-		}
-	}
-	if len(late) > 0 {
-		return Begun{}, Refuse(NotBegun, "no leader has answered for %s; to be begun, a zone needs every one of its agents", listed(late, ", "))
-	}
-	return result, nil
-}
-
-func (d *Client) begin(ctx context.Context, z *zone, mode string, out node.ID) (result BegunZone, refusal error) {
-	result.Zone = z.plan.Name
-	defer d.refresh(ctx, z) // so that it has its event
-	d.give(ctx, z, func(now node.Time) *operator.Request {
-		order := operator.Beginning{Agents: z.ids, Origin: time.Now().Add(-now), Out: out}
-		order.Mode, _ = z.plan.ModeNamed(mode)
-		if last := z.view; last != nil {
-			order.Known, order.Holds = max(last.Term, last.Certificate.Epoch), last.Notes
-			order.Doubted = cmp.Or(last.Modes.Out, last.Modes.Doubted)
-		}
-		return d.operator.Begin(order, func(b operator.Begun, err error) {
-			switch {
-			case err != nil:
-				refusal = Refuse(ClockBehind, "%s is not begun: %v", z.plan.Name, err)
-			case out != 0 && b.View.Modes.Out != out:
-				refusal = Refuse(BypassRefused, "%s has a log already, in which %s is not out: declare it out, or reinstate it", z.plan.Name, z.plan.Relays[out.Index()].Name)
-			default:
-				result.Epoch.Epoch, result.Begun = b.View.Certificate.Epoch, b.Now
-				result.Held = slices.Contains(b.View.Holds, wire.Hold{Subject: wire.WholeZone})
-			}
-		})
-	})
-	return result, refusal
 }

@@ -45,7 +45,7 @@ func (d *Client) Recorded(ctx context.Context, relay node.ID, at time.Time) (rec
 	case errors.Is(err, record.ErrUnknown):
 		return stay, Refuse(NotRecorded, "%v", err)
 	case len(missing) > 0:
-		stay.Doubt = gap
+		stay.AddDoubt(gap)
 	}
 	if len(z.plan.Modes) == 0 && stay.Mode == "unknown" {
 		stay.Mode = ""

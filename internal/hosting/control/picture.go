@@ -24,6 +24,16 @@ type Zone struct {
 	Agents    []Agent `json:"agents"`
 	Relays    []Relay `json:"relays"`
 	Sites     []Site  `json:"sites"`
+	// Transfers are the plan's, so they are there before a leader has answered. Their own nodes say how they stand.
+	Transfers []Switch `json:"transfers"`
+}
+
+// Switch is a transfer or an island, with those fields of a Site that the plan gives.
+type Switch struct {
+	Name    string `json:"name"`
+	Island  bool   `json:"island,omitempty"`
+	Logged  bool   `json:"logged,omitempty"`
+	Refused string `json:"refused,omitempty"`
 }
 
 // Agent is one agent's health.
@@ -68,7 +78,12 @@ func (d *Client) picture(z *zone, read uint64) (Zone, *wire.View) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
-	picture := Zone{Summary: d.summary(now, z, read), HoldList: z.holds(), Moves: []Move{}, Relays: []Relay{}, Sites: []Site{}}
+	picture := Zone{Summary: d.summary(now, z, read), HoldList: z.holds(), Moves: []Move{}, Relays: []Relay{}, Sites: []Site{}, Transfers: []Switch{}}
+	for _, site := range z.plan.Sites {
+		if site.Transfer {
+			picture.Transfers = append(picture.Transfers, Switch{site.Name, site.Island, site.Control == plan.Switched, site.Refused})
+		}
+	}
 	for a, id := range z.ids {
 		picture.Agents = append(picture.Agents, Agent{id, z.agents[a].healthAt(now), picture.State == Live && z.view.Certificate.Leader == a})
 	}
@@ -78,8 +93,8 @@ func (d *Client) picture(z *zone, read uint64) (Zone, *wire.View) {
 	if picture.Change != nil {
 		picture.Moves = z.route(z.goal())
 	}
-	if who := modeOrder(z.view); who.At != 0 {
-		picture.ModeOrder = new(z.holdOf(wire.Note{Author: who}))
+	if last, _ := z.book.LastMode(); last.At != 0 && last.Index == z.view.Modes.Ordered {
+		picture.ModeOrder = new(z.holdOf(wire.Note{Author: last.Author}))
 	}
 	picture.Held = new(z.held(wire.WholeZone, 0))
 	picture.Certificate = record.CertificateOf(&node.Certified{Certificate: *z.view.Certificate}, d.node.Config.Roster.Digest(d.Plan, z.plan.Index))

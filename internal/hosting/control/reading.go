@@ -85,6 +85,39 @@ func (d *Client) refresh(ctx context.Context, zones ...*zone) (read uint64) {
 	return read
 }
 
+// lookFirst is refresh before an order, which keeps half of the wait for itself.
+func (d *Client) lookFirst(ctx context.Context, zones ...*zone) uint64 {
+	if deadline, set := ctx.Deadline(); set {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	return d.refresh(ctx, zones...)
+}
+
+// reach waits until a zone's view is of an epoch or a later one, and reports whether it is.
+func (d *Client) reach(ctx context.Context, z *zone, epoch uint64) bool {
+	for {
+		d.mu.Lock()
+		reached := z.view != nil && z.view.Certificate.Epoch >= epoch
+		d.mu.Unlock()
+		if reached || ctx.Err() != nil {
+			return reached
+		}
+		d.refresh(ctx, z)
+	}
+}
+
+// confirm reports whether a fact about a zone's view holds in a current one. It asks only if it held in the last.
+func (d *Client) confirm(ctx context.Context, z *zone, fact func() bool) bool {
+	holds := func(read uint64) bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return z.view != nil && z.read >= read && fact()
+	}
+	return holds(0) && holds(d.lookFirst(ctx, z))
+}
+
 // hurry asks the zones that readers wait for, without waiting for their turn in the round.
 func (d *Client) hurry(now node.Time) {
 	wall := time.Now()

@@ -19,8 +19,11 @@ const (
 	TransferDeclined Code = "transfer_declined"
 	NoSuchMode       Code = "no_such_mode"
 	ModeRefused      Code = "mode_refused"
+	ModeUnknown      Code = "mode_unknown"
 	BypassRefused    Code = "bypass_refused"
 	TooManyHolds     Code = "too_many_holds"
+	WhichHold        Code = "which_hold"
+	AnothersHold     Code = "anothers_hold"
 	ClockBehind      Code = "clock_behind"
 	NotFinished      Code = "not_finished"
 	NotBegun         Code = "not_begun"
@@ -34,8 +37,10 @@ const (
 type Refusal struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
-	// Zones has each zone's outcome of an order for a mode.
+	// Zones has each zone's outcome of an order for a mode, or of one about a hold that only some may have taken.
 	Zones []Ordered `json:"zones,omitempty"`
+	// Holds are those that stand in the way of an order about a hold.
+	Holds []Hold `json:"hold_list,omitempty"`
 }
 
 func (r *Refusal) Error() string { return r.Message + " (" + string(r.Code) + ")" }

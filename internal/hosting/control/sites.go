@@ -57,8 +57,12 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 	if site.Control == plan.Switched && s.Known {
 		s.Position = positions[told.Position]
 	}
-	if s.reason = told.Declined.Reason; s.reason != 0 && told.Declined.Zone < len(d.zones) {
-		s.Declined = d.Plan.Zones[told.Declined.Zone].Name + ": " + s.reason.String()
+	declined := told.Declined
+	if site.Control != plan.Switched && s.Connected && !s.Permitted {
+		declined = d.declines(site, 0)
+	}
+	if s.reason = declined.Reason; s.reason != 0 && declined.Zone < len(d.zones) {
+		s.Declined = d.words(declined)
 	}
 	if site.Island {
 		zone := d.Plan.Zones[d.feeders(site)[0]]

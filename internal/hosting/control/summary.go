@@ -16,7 +16,7 @@ const (
 	// Live says that a leader has answered with all that was confirmed before the reading began.
 	// In any other state the figures are stale.
 	Live = "live"
-	// Unbegun says that most of its agents have no log, and wait for an operator.
+	// Unbegun says that most of its agents have no log or an old one, and wait for an operator.
 	Unbegun = "unbegun"
 	// Leaderless says that agents answer, but none of them leads.
 	Leaderless = "leaderless"
@@ -52,6 +52,7 @@ type Tallies struct {
 	Inactive   int `json:"relays_inactive"`
 	Local      int `json:"relays_local"`
 	Unwritable int `json:"relays_unwritable"`
+	InDoubt    int `json:"relays_in_doubt"`
 	Astray     int `json:"relays_astray"`
 	// Exposed counts the relays in local control, and the switches that are in force without their settings.
 	Exposed int `json:"exposures"`
@@ -68,6 +69,7 @@ type Counts struct {
 	Agents       int `json:"agent_count"`
 	AgentsReady  int `json:"agents_ready"`
 	DisksFailing int `json:"disks_failing"`
+	Troubled
 	// Switches and Elections are those that the client has seen.
 	Switches  uint64 `json:"switches"`
 	Elections uint64 `json:"elections"`
@@ -112,6 +114,8 @@ func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 	if modes := z.orderables(); len(modes) > 1 {
 		s.Modes = modes
 	}
+	var troubles []Notice
+	s.Troubled, troubles = z.troubles(now)
 	say := func(severity string, count int, one, many string) {
 		if count == 1 {
 			s.Attention = append(s.Attention, Notice{severity, one})
@@ -124,7 +128,8 @@ func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 		say("alarm", 1, "no agent answers, so its state is unknown", "")
 		return s
 	case Unbegun:
-		say("alarm", 1, "it has no log, and grants nothing until `ctl begin`", "")
+		say("alarm", 1, "it has no log, or only an old one, and grants nothing until `ctl begin`", "")
+		s.Attention = append(s.Attention, troubles...)
 		return s
 	case Leaderless:
 		say("alarm", 1, "no leader answers; without one its relays go to their defaults", "")
@@ -147,9 +152,11 @@ func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 		say("alarm", s.Local, "1 relay is in local control, so faults may find less than the margin", "relays are in local control, so faults may find less than the margin")
 		say("alarm", s.Revoked, "1 relay has lost its pass", "relays have lost their passes")
 		say("alarm", s.Unwritable, "1 relay can be read but not written", "relays can be read but not written")
+		s.Attention = append(s.Attention, z.doubted()...)
 		say("warning", s.Silent, "1 relay is silent", "relays are silent")
 		say("warning", s.Uncommissioned, "1 relay is not commissioned", "relays are not commissioned")
 	}
+	s.Attention = append(s.Attention, troubles...)
 	say("warning", s.DisksFailing, "1 agent's disk fails", "agents' disks fail")
 	say("warning", s.Agents-s.AgentsReady-s.DisksFailing, "1 agent is down or recovering", "agents are down or recovering")
 	if s.State == Live && s.Spare() == 0 {
@@ -203,7 +210,7 @@ func (z *zone) count(now time.Time) Counts {
 }
 
 func (z *zone) tally() *Tallies {
-	c := &Tallies{Holds: len(z.view.Holds)}
+	c := &Tallies{Holds: len(z.book.Standing())}
 	for r := range z.plan.Relays {
 		heard, word := &z.view.Relays[r], &z.words[r]
 		switch {
@@ -227,6 +234,9 @@ func (z *zone) tally() *Tallies {
 		}
 		if heard.Astray && !heard.Local {
 			c.Astray++
+		}
+		if z.inDoubt(r) {
+			c.InDoubt++
 		}
 		if heard.Unwritable {
 			c.Unwritable++

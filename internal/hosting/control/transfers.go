@@ -2,12 +2,13 @@ package control
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -21,31 +22,35 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 	case planned.Refused != "" && !already:
 		return Standing{}, Refuse(TransferRefused, "the plan refuses %s: %s", planned.Name, planned.Refused)
 	}
+	idle := false
 	if !already {
 		free, err := d.interlock(ctx, planned)
 		if err != nil {
 			return Standing{}, err
 		}
 		defer free()
+		if idle, err = d.foreseeDecline(ctx, planned); err != nil {
+			return Standing{}, err
+		}
 	}
-	d.noteOrder(planned, "asks for", who)
 	tell := wire.Tell{Status: &plan.Status{Connected: true, Output: plan.FullOutput}, Formed: already}
-	s, err := d.tell(ctx, site, tell, func(s Standing) bool { return s.Saved && s.Permitted || s.Declined != "" && !already })
+	s, err := d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool { return s.Saved && s.Permitted || s.Declined != "" && !already })
 	switch {
 	case err != nil:
 	case already && !s.Saved:
 		err = Refuse(NotSaved, "%s has the report, but not all of its zones have saved it yet", s.Name)
 	case s.Permitted:
+	case s.Declined != "" && idle:
+		return d.retract(ctx, planned, s)
 	case s.Declined != "":
-		code := TransferDeclined
-		if s.reason == node.ServingAnother {
-			code = TransferConflict
-		}
-		err = Refuse(code, "%s is declined by %s. Withdraw it before asking again", s.Name, s.Declined)
+		err = staysAsked(s)
 	case s.Driven:
 		err = Refuse(NotPermitted, "%s has not closed yet, and the request stands", s.Name)
 	default:
 		err = Refuse(NotPermitted, "%s has no permit yet, and the request stands", s.Name)
+	}
+	if idle && !s.Permitted && planned.Control != plan.Switched {
+		go d.followRequest(context.WithoutCancel(ctx), planned)
 	}
 	return s, err
 }
@@ -55,16 +60,14 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 // With already, it reports an island that has closed its boundary without a permit.
 func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.Author) (Standing, error) {
 	planned := &d.Plan.Sites[site]
-	d.noteOrder(planned, "withdraws", who)
-	if planned.Control != plan.Switched {
-		return d.Report(ctx, site, plan.Status{})
-	}
-	s, err := d.tell(ctx, site, wire.Tell{Status: new(plan.Status), Formed: already}, func(s Standing) bool { return s.Saved && s.Position == positions[plan.Home] })
+	logged := planned.Control == plan.Switched
+	home := func(s Standing) bool { return !logged || s.Position == positions[plan.Home] }
+	s, err := d.orderSwitch(ctx, planned, who, wire.Tell{Status: new(plan.Status), Formed: already && logged}, func(s Standing) bool { return s.Saved && home(s) })
 	switch {
 	case err != nil:
-	case s.Position != positions[plan.Home] && s.Driven:
+	case !home(s) && s.Driven:
 		err = Refuse(NotPermitted, "%s is withdrawn, but its switchgear is not back yet", s.Name)
-	case s.Position != positions[plan.Home]:
+	case !home(s):
 		err = Refuse(NotPermitted, "%s is withdrawn, but must stay open until its feeders' relays are back. "+
 			"A feeder that has just been begun first needs the position of each of its other transfers", s.Name)
 	case !s.Saved:
@@ -73,16 +76,31 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 	return s, err
 }
 
-// noteOrder keeps who gave an order to a switch, and why. Its node has no place for that.
-func (d *Client) noteOrder(site *plan.Site, text string, who wire.Author) {
-	for i := 0; i < len(site.Zones) && who.By+who.Reason != ""; i++ {
-		d.zones[site.Zones[i]].notable(Event{
-			At: time.Now(), Kind: "ordered", Site: site.Name, Text: "an operator " + text + " " + site.Name, By: who.By, Reason: who.Reason, echo: i > 0,
-		})
+// orderSwitch is tell, with an event that says who gave the order and why, since its node has no place for that.
+// An order that the node refuses has none.
+func (d *Client) orderSwitch(ctx context.Context, site *plan.Site, who wire.Author, tell wire.Tell, enough func(Standing) bool) (Standing, error) {
+	e := Event{Kind: "ordered", Site: site.Name, Text: "an operator withdraws " + site.Name, By: who.By, Reason: who.Reason}
+	if tell.Status.Connected {
+		e.Text = "an operator asks for " + site.Name
 	}
+	note := sync.OnceFunc(func() {
+		for i := 0; i < len(site.Zones) && who.By+who.Reason != ""; i++ {
+			e.At, e.echo = time.Now(), i > 0
+			d.zones[site.Zones[i]].notable(e)
+		}
+	})
+	s, err := d.tell(ctx, site.Index, tell, func(s Standing) bool {
+		note()
+		return enough(s)
+	})
+	if refusal, ok := errors.AsType[*Refusal](err); ok && (refusal.Code == Unreachable || refusal.Code == NotTaken) {
+		e.Text += ", which is not known to have taken the order"
+		note()
+	}
+	return s, err
 }
 
-// feeders are those that a transfer or an island changes.
+// feeders are those that a transfer or an island changes, or the one that a site is on.
 func (d *Client) feeders(site *plan.Site) []int {
 	return d.fed[Thing{Kind: site.Kind(), Name: site.Name}]
 }
@@ -90,6 +108,11 @@ func (d *Client) feeders(site *plan.Site) []int {
 // feedersOf takes a plan that is numbered as the grid is.
 func feedersOf(g *grid.Grid, p *plan.Plan) map[Thing][]int {
 	fed := map[Thing][]int{}
+	for site, feeder := range g.SiteFeeders() {
+		if feeder != grid.None {
+			fed[Thing{Kind: p.Sites[site].Kind(), Name: p.Sites[site].Name}] = []int{feeder}
+		}
+	}
 	for place, site := range p.Sites[len(g.Sites):] {
 		if thing := (Thing{Kind: site.Kind(), Name: site.Name}); site.Island {
 			fed[thing] = []int{g.Islands[place-len(g.Transfers)].Feeder}

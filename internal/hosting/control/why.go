@@ -42,6 +42,8 @@ func (z *zone) whyPinned(r int) *Reason {
 		return z.whyHeld(r)
 	case z.out() >= 0:
 		return because("bypassed", "nothing is leased while a relay is declared out: ", z.plan.Relays[z.out()].Name)
+	case z.whyDoubted(r) != nil:
+		return z.whyDoubted(r)
 	case heard.Unreadable:
 		return because("unreadable", "its node cannot read it")
 	case heard.Silent || heard.Unheard:
@@ -68,7 +70,7 @@ func (z *zone) whyPinned(r int) *Reason {
 
 func (z *zone) whyHeld(r int) *Reason {
 	var names []string
-	for _, note := range z.view.Notes {
+	for _, note := range z.book.Standing() {
 		if covers := note.Hold == (wire.Hold{}) || note.Hold == (wire.Hold{Subject: wire.OneRelay, Index: r}); covers && note.By != "" && !slices.Contains(names, note.By) {
 			names = append(names, note.By)
 		}

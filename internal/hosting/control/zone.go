@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -20,6 +21,7 @@ type zone struct {
 	delay time.Duration
 	stale bool
 	reading
+	deeds
 	// ordering is full while the zone is being given an order, and searching while its record has all the searches that it may.
 	ordering, searching chan struct{}
 	words               []lastWord
@@ -42,6 +44,7 @@ type agent struct {
 	heard                  time.Time
 	recovered, diskFailing bool
 	unbegun                bool
+	troubles               wire.Troubles
 	// origin is when its clock read 0, by the least delayed of its views.
 	origin time.Time
 	// health is as last announced.
@@ -118,12 +121,17 @@ func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 	a := &z.agents[from]
 	a.readClock(now, delay, view.Now)
 	a.heard, a.recovered, a.diskFailing, a.unbegun = now, view.Recovered, view.DiskFailing, view.Unbegun != nil
+	z.hearTroubles(now, from, view.Troubles)
 	before := z.view
 	// A view that a majority has confirmed can still come after its successor's.
 	if view.Certificate == nil || view.Read == 0 || before != nil && view.Term < before.Term && view.Read < z.nextRead ||
 		len(view.Relays) != len(z.plan.Relays) || len(view.Certificate.Groups) != len(view.Relays) || len(view.Sites) != len(z.plan.Sites) || view.Certificate.Leader != from || !fits(view.Modes, z.plan) {
 		return
 	}
+	if !z.takePage(view, a.origin) {
+		return // a reading has every hold
+	}
+	unseen := span{z.heard, now}
 	z.read, z.nextRead, z.delay = max(z.read, view.Read), next, delay
 	z.wake()
 	if z.stale {
@@ -138,25 +146,24 @@ func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 		z.elections++
 		z.notable(Event{At: now, Kind: "elected", Epoch: view.Certificate.Epoch, Text: fmt.Sprintf("agent %s leads in term %d", z.ids[from], view.Term)})
 	}
-	switched, seen := z.takeMoves(now, before != view), now
+	switched := z.takeMoves(now, before != view)
 	z.compareRelays(now, before)
-	if len(switched) > 0 {
-		seen = switched[0].At // causes are not timed, and should not be listed after their effects
+	// Causes are not timed, and should not be listed after their effects. A fallback under an old epoch is no effect.
+	if i := slices.IndexFunc(switched, func(e Event) bool { return e.Epoch > before.Certificate.Epoch }); i >= 0 {
+		unseen.to = switched[i].At
 	}
-	gone := "released"
 	if view.Began != before.Began {
-		gone = "lost"
-		z.notable(Event{At: seen, Kind: "begun", Epoch: view.Certificate.Epoch, Text: "its log was lost, and a new one is begun"})
+		z.notable(Event{At: unseen.to, Kind: "begun", Epoch: view.Certificate.Epoch, Doubt: unseen.doubt(), Text: "its log was lost, and a new one is begun"})
 	}
-	z.compareHolds(seen, "held", view, before)
-	z.compareHolds(seen, gone, before, view)
-	z.compareModes(now, seen, before)
+	z.compareDeeds(unseen, before)
+	z.compareModes(now, unseen, before)
 	for i := range view.Sites {
-		z.compareSite(seen, i, &before.Sites[i].Saved, &view.Sites[i].Saved)
+		z.compareSite(unseen, i, &before.Sites[i].Saved, &view.Sites[i].Saved)
 	}
 	for _, e := range switched {
-		z.switches++
-		z.routine(e)
+		if z.routine(e); e.Kind == "switched" {
+			z.switches++
+		}
 	}
 }
 
@@ -187,9 +194,9 @@ func (d *Client) Times() (saving, settling wire.Histogram) {
 	return saving, settling
 }
 
-func (z *zone) compareSite(now time.Time, i int, was, is *node.Change) {
+func (z *zone) compareSite(unseen span, i int, was, is *node.Change) {
 	site := &z.plan.Sites[i]
-	e := Event{At: now, Kind: "status", Site: site.Name, Epoch: z.view.Certificate.Epoch}
+	e := Event{At: unseen.to, Doubt: unseen.doubt(), Kind: "status", Site: site.Name, Epoch: z.view.Certificate.Epoch}
 	switch {
 	case is.Seq == 0: // the log was lost, and the site has yet to report again
 		return

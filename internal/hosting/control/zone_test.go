@@ -20,7 +20,7 @@ func TestAViewThatComesLateDoesNotMakeItsSwitchLate(t *testing.T) {
 	view := func(sent, moved node.Time, group plan.Group) *wire.View {
 		return &wire.View{
 			Term: 1, Read: 1, Now: sent, Certificate: &node.Certificate{Groups: []plan.Group{group}},
-			Relays: []wire.RelayView{{Group: group}}, Moves: []wire.Move{{Stay: uint64(moved), Group: group, Seen: moved}},
+			Relays: []wire.RelayView{{Group: group}}, Moves: []wire.Move{{Stay: uint64(4 - group), Group: group, Seen: moved}},
 		}
 	}
 	z.hear(zero.Add(10*s), 0, 0, view(10*s, 1*s, 3), 2)
@@ -33,7 +33,7 @@ func TestAViewThatComesLateDoesNotMakeItsSwitchLate(t *testing.T) {
 func TestASiteThatNoZoneGovernsCannotBeHeld(t *testing.T) {
 	d := &Client{Plan: &plan.Plan{Sites: []plan.Site{{Name: "far"}}}}
 	for _, held := range []bool{true, false} {
-		_, err := d.HoldSite(t.Context(), 0, held, wire.Author{})
+		_, err := d.HoldSite(t.Context(), 0, HoldOrder{Release: !held})
 		require.ErrorContains(t, err, string(NotGoverned))
 	}
 }
@@ -41,7 +41,8 @@ func TestASiteThatNoZoneGovernsCannotBeHeld(t *testing.T) {
 func TestAHoldThatANewLogLacksWasLostAndNotReleased(t *testing.T) {
 	now, log := time.Now(), newLog(1)
 	z := newZone(&plan.Zone{Agents: 3}, log, now)
-	z.hear(now, 0, 0, &wire.View{Term: 5, Read: 1, Began: 4, Certificate: new(node.Certificate), Holds: []wire.Hold{{}}, Notes: []wire.Note{{}}}, 2)
+	z.hear(now, 0, 0, &wire.View{Term: 5, Read: 1, Began: 4, Certificate: new(node.Certificate), Holds: []wire.Hold{{}}, Count: 1,
+		Notes: []wire.Note{{Placed: 1}}, Page: &wire.Page{Upto: 1, Standing: []uint64{1}}}, 2)
 	z.hear(now, 0, 0, &wire.View{Term: 9, Read: 3, Began: 8, Certificate: new(node.Certificate)}, 4)
 	var kinds []string
 	page, _ := log.Read(Filter{})

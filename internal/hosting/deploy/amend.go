@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"path/filepath"
 	"slices"
-	"strconv"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
@@ -22,7 +20,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// Numbering is what keeps nodes as they are while others come and go. It is empty until the first amendment.
+// Numbering is what keeps nodes as they are while others come and go. It has no roster until the first amendment.
 type Numbering struct {
 	Roster *plan.Roster   `json:"roster,omitempty"`
 	Pins   inventory.Pins `json:"pins,omitempty"`
@@ -76,11 +74,11 @@ func (d *Deployment) Amend(from, to *plan.Plan, g *grid.Grid, route planner.Rout
 	for _, machine := range slices.Sorted(maps.Keys(l.machines)) {
 		for _, c := range l.machines[machine] {
 			switch pin, runs := pins[c.Node]; {
-			case runs && pin.Machine != machine || runs && c.API == nil && pin != l.Pins[c.Node]:
+			case runs && pin.Machine != machine || runs && c.API == nil && pin.Port != l.Pins[c.Node].Port:
 				return nil, &InventoryError{fmt.Errorf("it would move %s: do that apart from this change, with deploy", c.Node)}
 			case c.API != nil || slices.ContainsFunc(c.Zones(), route.Concerns):
 				handed[machine] = append(handed[machine], c)
-			case !bytes.Equal(keyless(c), configs[c.Node]):
+			case configs[c.Node] == nil || !bytes.Equal(keyless(c), keyless(configs[c.Node])):
 				return nil, &InventoryError{fmt.Errorf("it would also change %s, which is in none of the zones concerned: do that apart from this change, with deploy", c.Node)}
 			}
 		}
@@ -94,26 +92,6 @@ func (d *Deployment) Amend(from, to *plan.Plan, g *grid.Grid, route planner.Rout
 
 // InventoryError is a fault of the inventory's.
 type InventoryError struct{ error }
-
-// installed returns every node's configuration without its keys, and its place.
-func (d *Deployment) installed() (map[node.ID][]byte, inventory.Pins, error) {
-	configs, pins := map[node.ID][]byte{}, inventory.Pins{}
-	for machine, nodes := range d.Machines {
-		for _, id := range nodes {
-			c := new(service.Config)
-			if err := files.ReadJSON(d.ConfigFile(machine, id), c); err != nil {
-				return nil, nil, err
-			}
-			_, text, _ := net.SplitHostPort(c.Listen)
-			port, err := strconv.Atoi(text)
-			if err != nil {
-				return nil, nil, fmt.Errorf("%s: listen has no port", d.ConfigFile(machine, id))
-			}
-			configs[id], pins[id] = keyless(c), inventory.Pin{Machine: machine, Port: port}
-		}
-	}
-	return configs, pins, nil
-}
 
 func keyless(c *service.Config) []byte {
 	bare := *c
@@ -134,5 +112,5 @@ func (d *Deployment) repopulate(machines map[string][]node.ID) error {
 		_, stays := slices.BinarySearch(staying, id)
 		return stays
 	})
-	return errors.Join(d.revoke(gone), d.populate(&before))
+	return errors.Join(d.giveUp(gone, next, old, inUse), d.populate(&before))
 }

@@ -15,11 +15,15 @@ import (
 )
 
 // addAPI puts the operator's node on its machine's first port, so that adding it moves no other node.
-func (l *Layout) addAPI(planned, p *plan.Plan, inv *inventory.Inventory, peer func(node.ID) service.Peer) {
+func (l *Layout) addAPI(planned, p *plan.Plan, inv *inventory.Inventory, pin inventory.Pin, peer func(node.ID) service.Peer) {
 	if inv.API == nil {
 		return
 	}
-	m := &inv.Machines[slices.IndexFunc(inv.Machines, func(m inventory.Machine) bool { return m.Name == inv.API.Machine })]
+	machine := inv.APIMachine(pin)
+	if pin.Machine != "" && machine != inv.MachineOf(pin) {
+		l.moved = append(l.moved, node.Operator(0))
+	}
+	m := &inv.Machines[machine]
 	c := service.Configure(p, node.Operator(0), m.ListenAddress(m.FirstPort), peer)
 	c.API, c.Roster = inv.API, l.Roster
 	operator := service.Peer{Address: m.Address(m.FirstPort)}

@@ -21,11 +21,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// Where a machine keeps its folder, and its agents their state.
-const (
-	configFolder = "/etc/epochrelay"
-	stateFolder  = "/var/lib/epochrelay"
-)
+// configFolder is where a machine keeps its folder.
+const configFolder = "/etc/epochrelay"
 
 const (
 	machinesFolder = "machines"
@@ -84,15 +81,21 @@ type Layout struct {
 	digest   string
 	machines map[string][]*service.Config
 	api      *apiLayout
+	// moved are the nodes that it takes to another machine.
+	moved []node.ID
 	Numbering
 }
 
 // Lay places a plan's nodes on an inventory's machines. Its errors are the inventory's.
 func Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) { return lay(p, inv, Numbering{}) }
 
-// Lay is the function of that name for this deployment, whose nodes keep their names and ports.
+// Lay is the function of that name for this deployment, whose nodes keep their names, machines and ports.
 func (d *Deployment) Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) {
-	n := d.Numbering
+	_, pins, err := d.installed()
+	if err != nil {
+		return nil, err
+	}
+	n := Numbering{d.Roster, pins}
 	if n.Roster != nil && p.Digest != d.Plan {
 		n.Roster = n.Roster.With(p)
 		n.Roster.Digests = nil
@@ -119,11 +122,15 @@ func lay(planned *plan.Plan, inv *inventory.Inventory, n Numbering) (*Layout, er
 	if err != nil {
 		return nil, err
 	}
+	moved, err := moves(p, inv, n.Pins, placement)
+	if err != nil {
+		return nil, err
+	}
 	peer := func(id node.ID) (peer service.Peer) {
 		peer.ID, peer.Address = id, inv.Machines[placement[id].Machine].Address(placement[id].Port)
 		return peer
 	}
-	layout := &Layout{digest: p.Digest, machines: map[string][]*service.Config{}, Numbering: Numbering{Roster: n.Roster}}
+	layout := &Layout{digest: p.Digest, machines: map[string][]*service.Config{}, moved: moved, Numbering: Numbering{n.Roster, inventory.Pins{}}}
 	for _, id := range slices.Concat(byZone...) {
 		if id.Role() == node.RoleRelay && devices[id] == nil {
 			continue // a fuse
@@ -133,17 +140,14 @@ func lay(planned *plan.Plan, inv *inventory.Inventory, n Numbering) (*Layout, er
 		c.Plan = n.Roster.Digest(p, c.Zones()[0])
 		if c.Device = devices[id]; c.Data != "" {
 			// Apart from the machine's folder, so that copying a new one cannot remove it.
-			c.Data = path.Join(stateFolder, c.Data)
+			c.Data = path.Join(service.StateFolder, c.Data)
 		}
 		c.Peers = slices.DeleteFunc(c.Peers, func(p service.Peer) bool { return p.ID.Role() == node.RoleRelay && devices[p.ID] == nil })
 		layout.machines[machine.Name] = append(layout.machines[machine.Name], c)
 	}
-	layout.addAPI(planned, p, inv, peer)
-	if n.Roster != nil {
-		layout.Pins = inventory.Pins{}
-		for id, place := range placement {
-			layout.Pins[id] = inventory.Pin{Machine: inv.Machines[place.Machine].Name, Port: place.Port}
-		}
+	layout.addAPI(planned, p, inv, n.Pins[node.Operator(0)], peer)
+	for id, place := range placement {
+		layout.Pins[id] = inventory.Pin{Machine: inv.Machines[place.Machine].Name, Port: place.Port}
 	}
 	return layout, nil
 }
@@ -158,8 +162,12 @@ func (l *Layout) nodes() map[string][]node.ID {
 	return machines
 }
 
-// Notes says what in the layout will keep relays on their defaults.
+// Notes says which nodes move, and what in the layout will keep relays on their defaults.
 func (l *Layout) Notes() (notes []string) {
+	if len(l.moved) > 0 {
+		notes = append(notes, "these nodes move to another machine, agents without their disks. Stop them on the old one, and replace the keys "+
+			"that it has with `epochrelay keys revoke`: "+spaced(l.moved))
+	}
 	if l.api == nil {
 		notes = append(notes, "no relay can leave its default, since zones are begun and relays commissioned through the API: "+
 			"add [api] to the inventory, and deploy again with --grid")
@@ -214,8 +222,8 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 // change brings d up to date, lets edit work on a draft of its folder, and puts the draft in place
 // in one step. So the machines' folders always agree with each other, and with the manifest.
 func (d *Deployment) change(edit func(draft *Deployment) error) error {
-	members := []string{manifestFile, inUse, stagingFolder}
-	for _, name := range append(api.Files(), unitsFolder, "[a-z][0-9]*.json", "[a-z][0-9]*.key") {
+	members := []string{manifestFile, revokedFile, inUse, stagingFolder}
+	for _, name := range append(api.Files(), unitsFolder, "[a-z][0-9]*.json", "[a-z][0-9]*.key", "[a-z][0-9]*.revoked") {
 		members = append(members, path.Join(machinesFolder, "*", name))
 	}
 	var draft Deployment
@@ -254,7 +262,7 @@ func (d *Deployment) evict(before *Deployment) error {
 		var gone []string
 		for _, id := range nodes {
 			if !slices.Contains(d.Machines[machine], id) {
-				gone = append(gone, d.ConfigFile(machine, id), keyFile(d.Folder(machine), id))
+				gone = append(gone, d.ConfigFile(machine, id), keyFile(d.Folder(machine), id), d.revokedFileOf(machine, id))
 				if id.Role() == node.RoleOperator {
 					for _, name := range api.Files() {
 						gone = append(gone, filepath.Join(d.Folder(machine), name))

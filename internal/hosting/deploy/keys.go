@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -109,7 +110,7 @@ func (d *Deployment) retire() error {
 	if waiting := d.having(next); len(waiting) > 0 {
 		return fmt.Errorf("the new key of %s is not yet in use: %w", waiting[0], ErrOutOfTurn)
 	}
-	return os.RemoveAll(filepath.Join(d.dir, old))
+	return errors.Join(d.giveUp(d.having(old), old), os.RemoveAll(filepath.Join(d.dir, old)))
 }
 
 // Revoke replaces every key of some nodes at once. Each is cut off from a peer from when one
@@ -119,6 +120,9 @@ func (d *Deployment) Revoke(nodes []node.ID) error {
 }
 
 func (d *Deployment) revoke(nodes []node.ID) error {
+	if err := d.revokeIssued(nodes); err != nil {
+		return err
+	}
 	for machine, own := range d.Machines {
 		if operator := node.Operator(0); slices.Contains(own, operator) && slices.Contains(nodes, operator) {
 			if err := api.ReplaceTokens(d.Folder(machine)); err != nil {
@@ -126,14 +130,7 @@ func (d *Deployment) revoke(nodes []node.ID) error {
 			}
 		}
 	}
-	for _, id := range nodes {
-		for _, state := range []string{next, old, inUse} {
-			if err := os.RemoveAll(d.key(state, id)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return d.giveUp(nodes, next, old, inUse)
 }
 
 // rekey changes the keys that the deployment holds, and with them those in the machines' folders.
@@ -181,6 +178,13 @@ func (d *Deployment) issue(machines map[string][]*service.Config) error {
 			also[id] = new(key.Public())
 		}
 	}
+	revoked, err := d.revoked()
+	if err = cmp.Or(err, d.refuseRevoked(public, also, revoked)); err != nil {
+		return err
+	}
+	// An older folder would bring back a node that has gone, as a peer of those that its amendment concerned.
+	gone := maps.Clone(revoked)
+	maps.DeleteFunc(gone, func(id node.ID, _ []keys.Print) bool { _, stays := public[id]; return stays || d.Rollout == nil })
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for machine, configs := range machines {
@@ -189,7 +193,7 @@ func (d *Deployment) issue(machines map[string][]*service.Config) error {
 				peer := &c.Peers[i]
 				peer.Public, peer.Also = public[peer.ID], also[peer.ID]
 			}
-			group.Go(func() error { return d.hand(machine, c) })
+			group.Go(func() error { return errors.Join(d.hand(machine, c), d.tellRevoked(machine, c, revoked, gone)) })
 		}
 	}
 	return group.Wait()

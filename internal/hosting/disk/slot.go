@@ -7,7 +7,7 @@ import (
 )
 
 // A slot is the magic, a CRC-32C of all that follows it, the blob's length, the version, the
-// write's number, and the blob. Numbers are big-endian. Whatever comes after is left over.
+// write's number, and the blob. Numbers are big-endian. The rest is left over.
 const (
 	magic     = "ERSL"
 	version   = 1
@@ -16,14 +16,21 @@ const (
 	versionAt = lengthAt + 4
 	numberAt  = versionAt + 4
 	blobAt    = numberAt + 8
+
+	// sectorsVersion is that of a file with a slot spread over its sectors. The blob then starts with a seal.
+	sectorsVersion = 2
 )
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // SlotOf says which slot takes a write. Writes are numbered from 1, and a failed one is retried
 // under the same number, so the slot with the last good blob is never touched.
 func SlotOf(number uint64) int { return int(number % 2) }
 
 // Encode returns a slot's content.
-func Encode(number uint64, blob []byte) []byte {
+func Encode(number uint64, blob []byte) []byte { return frame(version, number, blob) }
+
+func frame(version uint32, number uint64, blob []byte) []byte {
 	slot := make([]byte, blobAt, blobAt+len(blob))
 	copy(slot, magic)
 	binary.BigEndian.PutUint32(slot[lengthAt:], uint32(len(blob)))
@@ -42,7 +49,7 @@ func Newest(slots [2][]byte) (blob []byte, number uint64, err error) {
 			continue
 		}
 		if v := binary.BigEndian.Uint32(slot[versionAt:]); v != version {
-			return nil, 0, fmt.Errorf("the stored state has version %d, and this build reads %d", v, version)
+			return nil, 0, fmt.Errorf("the stored state has version %d, which this build does not read", v)
 		}
 		if n := binary.BigEndian.Uint64(slot[numberAt:]); n > number && SlotOf(n) == i {
 			blob, number = slot[blobAt:], n
@@ -64,5 +71,5 @@ func intact(slot []byte) []byte {
 }
 
 func checksum(slot []byte) uint32 {
-	return crc32.Checksum(slot[lengthAt:], crc32.MakeTable(crc32.Castagnoli))
+	return crc32.Checksum(slot[lengthAt:], castagnoli)
 }

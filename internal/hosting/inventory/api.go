@@ -19,6 +19,9 @@ type API struct {
 	// Certificate and Key are PEM files on that machine. Relative paths start at its folder.
 	Certificate string `toml:"certificate" json:"certificate,omitempty"`
 	Key         string `toml:"key" json:"key,omitempty"`
+
+	// unnamed says that the inventory left Machine out.
+	unnamed bool
 }
 
 // Check refuses settings that would send tokens over a network in the clear.
@@ -35,11 +38,21 @@ func (a *API) Check() error {
 	return nil
 }
 
+// APIMachine is the API's. Unless the inventory names one, it stays where it is.
+func (inv *Inventory) APIMachine(pin Pin) int {
+	if pinned := inv.MachineOf(pin); pinned >= 0 && inv.API.unnamed {
+		return pinned
+	}
+	named, _ := inv.Find(inv.API.Machine) // it was checked
+	return named
+}
+
 func (inv *Inventory) completeAPI() error {
 	a := inv.API
 	if a == nil {
 		return nil
 	}
+	a.unnamed = a.Machine == ""
 	a.Machine, a.Listen = cmp.Or(a.Machine, inv.Machines[0].Name), cmp.Or(a.Listen, DefaultAPIAddress)
 	_, err := inv.Find(a.Machine)
 	if err = cmp.Or(err, a.Check()); err != nil {

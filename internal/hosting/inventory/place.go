@@ -24,6 +24,21 @@ type Placement map[node.ID]Place
 type Pin struct {
 	Machine string `json:"machine"`
 	Port    int    `json:"port"`
+	// Host, if it is known, finds a machine that has been renamed.
+	Host string `json:"-"`
+}
+
+// MachineOf returns the index of a pin's machine, or -1 if that is no longer listed.
+func (inv *Inventory) MachineOf(pin Pin) int {
+	if i := slices.IndexFunc(inv.Machines, func(m Machine) bool { return m.Name == pin.Machine }); i >= 0 {
+		return i
+	}
+	return inv.HostOf(pin)
+}
+
+// HostOf returns the index of the machine that has a pin's host and port, or -1.
+func (inv *Inventory) HostOf(pin Pin) int {
+	return slices.IndexFunc(inv.Machines, func(m Machine) bool { return m.Host == pin.Host && m.FirstPort <= pin.Port && pin.Port <= m.LastPort })
 }
 
 // Pins has one for each node.
@@ -44,20 +59,22 @@ func (inv *Inventory) Place(substations [][]node.ID) (Placement, error) {
 	return inv.PlaceAround(substations, nil)
 }
 
-// PlaceAround is Place for nodes of which some run already. Those keep their ports while they keep their machines.
+// PlaceAround is Place for nodes of which some run already. Each keeps its machine and its port, unless
+// the inventory names it elsewhere, or that machine is gone or no longer runs its kind.
 func (inv *Inventory) PlaceAround(substations [][]node.ID, pins Pins) (Placement, error) {
 	all := slices.Concat(substations...)
 	placement, err := inv.named(all)
 	if err != nil {
 		return nil, err
 	}
+	held := inv.stay(placement, all, pins)
 	if err := inv.placeAgents(placement, all); err != nil {
 		return nil, err
 	}
 	field, taken := inv.running(Field), make([]int, len(inv.Machines))
-	pinned := map[Pin]bool{}
-	for _, pin := range pins {
-		pinned[pin] = true
+	pinned := map[Place]bool{}
+	for _, place := range held {
+		pinned[place] = true
 	}
 	for s, nodes := range substations {
 		for _, id := range nodes {
@@ -67,16 +84,18 @@ func (inv *Inventory) PlaceAround(substations [][]node.ID, pins Pins) (Placement
 					return nil, fmt.Errorf("no machine names %s or runs %q", id, Field)
 				}
 				place.Machine = field[s*len(field)/len(substations)]
-				// A site goes with its first zone, which a new plan may change.
-				if i := slices.IndexFunc(field, func(m int) bool { return inv.Machines[m].Name == pins[id].Machine }); i >= 0 && id.Role() == node.RoleSite {
-					place.Machine = field[i]
+				if i := slices.IndexFunc(nodes, func(other node.ID) bool {
+					at, ok := held[other]
+					return ok && other.Role() != node.RoleAgent && slices.Contains(field, at.Machine)
+				}); i >= 0 {
+					place.Machine = held[nodes[i]].Machine // with the rest of its substation
 				}
 			}
 			m := &inv.Machines[place.Machine]
-			if pin := pins[id]; pin.Machine == m.Name && pin.Port > m.FirstPort && pin.Port <= m.LastPort {
+			if pin, ok := held[id]; ok && pin.Machine == place.Machine && pin.Port > m.FirstPort && pin.Port <= m.LastPort {
 				place.Port = pin.Port
 			}
-			for fresh := place.Port == 0; fresh; fresh = pinned[Pin{m.Name, place.Port}] {
+			for fresh := place.Port == 0; fresh; fresh = pinned[place] {
 				taken[place.Machine]++
 				place.Port = m.FirstPort + taken[place.Machine]
 			}
@@ -87,6 +106,36 @@ func (inv *Inventory) PlaceAround(substations [][]node.ID, pins Pins) (Placement
 		}
 	}
 	return placement, nil
+}
+
+// stay leaves the nodes that no machine names where they are, if they can stay. It returns each pin whose machine is listed.
+func (inv *Inventory) stay(placement Placement, all []node.ID, pins Pins) (held Placement) {
+	held = Placement{}
+	for id, pin := range pins {
+		if machine := inv.MachineOf(pin); machine >= 0 {
+			held[id] = Place{machine, pin.Port}
+		}
+	}
+	// An agent gives way to one of its zone that is named for its machine.
+	taken := map[[2]int]bool{}
+	for id, place := range placement {
+		if id.Role() == node.RoleAgent {
+			taken[[2]int{id.Zone(), place.Machine}] = true
+		}
+	}
+	for _, id := range all {
+		kind := Field
+		if id.Role() == node.RoleAgent {
+			kind = Agents
+		}
+		_, named := placement[id]
+		place, pinned := held[id]
+		if named || !pinned || !slices.Contains(inv.Machines[place.Machine].Runs, kind) || kind == Agents && taken[[2]int{id.Zone(), place.Machine}] {
+			continue
+		}
+		placement[id] = Place{Machine: place.Machine}
+	}
+	return held
 }
 
 func (inv *Inventory) running(kind string) (machines []int) {

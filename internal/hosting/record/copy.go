@@ -23,6 +23,8 @@ const (
 	copiesFolder = "copies"
 	// pieceBytes fits a datagram, in base64.
 	pieceBytes = 768
+	// failedRounds lets a failure outlast a note that is lost.
+	failedRounds = 2
 )
 
 // note is what two agents say about a copy: how far it goes, or in reply, how it goes on.
@@ -46,10 +48,17 @@ type Copier struct {
 	settings Settings
 	// reached is the last file asked of each agent.
 	reached map[node.ID]string
+	// failed has, for each agent whose last piece could not be written, how many more rounds that counts.
+	failed map[node.ID]int
 }
 
 // NewCopier returns a copier that will first go through every day.
-func NewCopier(s Settings) *Copier { return &Copier{settings: s, reached: map[node.ID]string{}} }
+func NewCopier(s Settings) *Copier {
+	return &Copier{settings: s, reached: map[node.ID]string{}, failed: map[node.ID]int{}}
+}
+
+// Failing reports whether the last piece of a copy could not be written.
+func (c *Copier) Failing() bool { return len(c.failed) > 0 }
 
 func (c *Copier) folder(of node.ID) string {
 	return filepath.Join(c.settings.Dir, copiesFolder, of.String())
@@ -57,6 +66,9 @@ func (c *Copier) folder(of node.ID) string {
 
 // Ask returns a note that asks an agent for what is new. Nothing else makes up for a lost note.
 func (c *Copier) Ask(agent node.ID, now time.Time) ([]byte, error) {
+	if c.failed[agent]--; c.failed[agent] <= 0 {
+		delete(c.failed, agent)
+	}
 	// A file that a wrong clock dated ahead must not hide today's.
 	return c.ask(agent, min(c.reached[agent], now.UTC().Format(fileLayout)))
 }
@@ -110,7 +122,9 @@ func (c *Copier) Hear(from node.ID, text []byte) ([]byte, error) {
 	case n.Next != "":
 		return c.ask(from, n.Next)
 	}
+	delete(c.failed, from)
 	if err := c.extend(from, n); err != nil {
+		c.failed[from] = failedRounds
 		return nil, err
 	}
 	return c.ask(from, n.File)

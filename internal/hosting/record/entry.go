@@ -5,7 +5,9 @@ package record
 
 import (
 	"encoding/hex"
+	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -24,9 +26,14 @@ const (
 
 // entry is a line. At most one of its pointers is set; with none, it says that the agent still led.
 type entry struct {
-	// At is by the leader's wall clock.
+	// At is the time of day, as Clocks gives it.
 	At   time.Time `json:"at"`
 	Term uint64    `json:"term"`
+	// Stretch counts the breaks in the term's time line. Unsure says that the zone's clocks did not agree.
+	Stretch int  `json:"stretch,omitzero"`
+	Unsure  bool `json:"unsure,omitzero"`
+	// Slack is how far from At a hold or a mode may have changed, in nanoseconds.
+	Slack time.Duration `json:"slack,omitzero"`
 
 	Header    *header      `json:"header,omitzero"`
 	Certified *Certificate `json:"certified,omitzero"`
@@ -38,10 +45,23 @@ type entry struct {
 
 // led is a time until which the entry shows that its agent led. One that was frozen writes on for a moment.
 func (e *entry) led() time.Time {
-	if e.Heard != nil {
+	switch {
+	case e.Heard != nil && e.Heard.Led != nil:
+		return *e.Heard.Led
+	case e.Heard != nil:
 		return e.Heard.Until
+	case e.Certified != nil, e.LostSince != nil, e.Confirmed != nil && !e.Confirmed.From.IsZero():
+		return time.Time{}
 	}
 	return e.At
+}
+
+// era names a stretch of a term, as a key in JSON.
+func (e *entry) era() string {
+	if e.Stretch == 0 {
+		return strconv.FormatUint(e.Term, 10)
+	}
+	return fmt.Sprint(e.Term, ".", e.Stretch)
 }
 
 // header comes first in a file, and after each break in writing.
@@ -62,6 +82,24 @@ type confirmed struct {
 	Until time.Time `json:"until,omitzero"`
 	// Left extends the relay's word before this one.
 	Left time.Time `json:"left,omitzero"`
+	// By is as in a Stay.
+	By string `json:"by,omitempty"`
+}
+
+// Who or what put a relay on a group.
+const (
+	ByGrant    = "grant"
+	ByFallback = "fallback"
+	ByPerson   = "person"
+	ByOutside  = "outside"
+	// ByUnknown says that its node found it there when it started.
+	ByUnknown = "unknown"
+)
+
+func moverName(m node.Mover) string {
+	return map[node.Mover]string{
+		node.ByGrant: ByGrant, node.ByFallback: ByFallback, node.ByPerson: ByPerson, node.ByOutside: ByOutside, node.AtStart: ByUnknown,
+	}[m]
 }
 
 // heard extends the last word of the relay Only or, without one, of every relay that is not in Except.
@@ -69,6 +107,8 @@ type heard struct {
 	Until  time.Time `json:"until,omitzero"`
 	Only   *int      `json:"only,omitempty"`
 	Except []int     `json:"except,omitempty"`
+	// Led is until when no other leader had been elected. Earlier releases leave it out.
+	Led *time.Time `json:"led,omitempty"`
 }
 
 func (h *heard) covers(relay int) bool {

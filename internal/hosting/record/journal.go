@@ -34,6 +34,12 @@ type journal struct {
 	relays     map[int]entry
 	// behind has the relays that are lagging, once their last word is noted.
 	behind map[int]bool
+	// dating is that of the entries now, and reached the last time that was sure.
+	dating  Dating
+	reached time.Time
+	stretch int
+	// led is as Recorder.Led has it.
+	led *node.Time
 }
 
 type epoch struct {
@@ -43,7 +49,7 @@ type epoch struct {
 }
 
 func (j *journal) add(e entry) entry {
-	e.Term, j.noted = j.term, e.At
+	e.Term, e.Stretch, e.Unsure, j.noted = j.term, j.stretch, j.dating.Unsure, e.At
 	j.pending = append(j.pending, e)
 	return e
 }
@@ -58,20 +64,34 @@ func (j *journal) observe(now time.Time, event node.Event) {
 		j.certified(now, e)
 	case node.Stayed:
 		if i := slices.IndexFunc(j.recent, func(r *epoch) bool { return r.Certificate.Epoch == e.Epoch }); i >= 0 && !j.recent[i].kept {
-			j.keep(j.recent[i])
+			j.keep(j.recent[i], false)
+			if j.assignment.Certified.Epoch > e.Epoch {
+				j.pending = append(j.pending, *j.assignment) // a search takes the last one in the file
+			}
 		}
-		word := &confirmed{Relay: e.Relay, Group: e.Group, Epoch: e.Epoch, Since: now.Add(-e.Since), From: now.Add(-e.From), Until: now.Add(-e.Until)}
-		// A file that repeats the word may not have the one before it.
-		j.relays[e.Relay] = entry{At: now, Term: j.term, Confirmed: new(*word)}
+		word := confirmed{
+			Relay: e.Relay, Group: e.Group, Epoch: e.Epoch, By: moverName(e.Mover),
+			Since: now.Add(-e.Since), From: now.Add(j.dating.Slack - e.From), Until: j.until(now, e.Until),
+		}
+		leaving := word
 		if e.Left != node.Never {
-			word.Left = now.Add(-e.Left)
+			leaving.Left = j.until(now, e.Left)
 		}
-		j.add(entry{At: now, Confirmed: word})
+		// A file that repeats the word may not have the one before it.
+		repeated := j.add(entry{At: now, Confirmed: &leaving})
+		repeated.Confirmed = &word
+		j.relays[e.Relay] = repeated
 		delete(j.behind, e.Relay)
 	}
 }
 
+// until is the latest time that is surely no later than a moment ago.
+func (j *journal) until(now time.Time, ago node.Time) time.Time {
+	return now.Add(-ago - j.dating.Slack)
+}
+
 func (j *journal) lead(term uint64) {
+	j.stretch = 0
 	j.term, j.recent, j.assignment, j.relays, j.behind = term, nil, nil, map[int]entry{}, map[int]bool{}
 }
 
@@ -79,17 +99,21 @@ func (j *journal) certified(now time.Time, e node.Certified) {
 	e.Changes = nil
 	next, n := &epoch{Certified: e, at: now}, len(j.recent)
 	if n == 0 || differ(&j.recent[n-1].Certified, &e) {
-		j.assignment = new(j.keep(next))
+		j.assignment = new(j.keep(next, n == 0 || standsOtherwise(&j.recent[n-1].Certified, &e)))
 	}
 	j.recent = append(slices.Delete(j.recent, 0, max(0, n+1-recentEpochs)), next)
 }
 
 func differ(a, b *node.Certified) bool {
-	return !slices.Equal(a.Certificate.Groups, b.Certificate.Groups) || !slices.Equal(a.Pinned, b.Pinned) ||
-		!slices.Equal(a.Held, b.Held) || a.ZoneHeld != b.ZoneHeld || a.Modes != b.Modes
+	return !slices.Equal(a.Certificate.Groups, b.Certificate.Groups) || !slices.Equal(a.Pinned, b.Pinned) || standsOtherwise(a, b)
 }
 
-func (j *journal) keep(e *epoch) entry {
+func standsOtherwise(a, b *node.Certified) bool {
+	return !slices.Equal(a.Held, b.Held) || a.ZoneHeld != b.ZoneHeld || a.Modes != b.Modes
+}
+
+// keep adds an epoch. If it changes a hold or the mode, its time matters.
+func (j *journal) keep(e *epoch, timed bool) entry {
 	e.kept = true
 	c, m := CertificateOf(&e.Certified, j.plan), e.Modes
 	if m.In > 0 && m.In <= len(j.modes) {
@@ -98,13 +122,22 @@ func (j *journal) keep(e *epoch) entry {
 	if c.Phase = map[node.Phase]string{node.Entering: "entering", node.Leaving: "leaving"}[m.Phase]; m.Unknown {
 		c.Phase = "unknown"
 	}
-	return j.add(entry{At: e.at, Certified: c})
+	kept := entry{At: e.at, Certified: c}
+	if timed {
+		kept.Slack = j.dating.Slack
+	}
+	return j.add(kept)
 }
 
 // mark notes how far the relays' words reach, given how long ago each was heard.
 func (j *journal) mark(now time.Time, ago []node.Time) {
 	oldest := node.Time(-1)
 	all := new(heard)
+	if j.led != nil {
+		if all.Led = new(time.Time); *j.led != node.Never {
+			*all.Led = j.until(now, *j.led)
+		}
+	}
 	for r, ago := range ago {
 		switch {
 		case ago <= lagging:
@@ -113,12 +146,12 @@ func (j *journal) mark(now time.Time, ago []node.Time) {
 		case ago != node.Never: // a relay with no word has none to extend
 			if all.Except = append(all.Except, r); !j.behind[r] {
 				j.behind[r] = true
-				j.add(entry{At: now, Heard: &heard{Until: now.Add(-ago), Only: &r}})
+				j.add(entry{At: now, Heard: &heard{Until: j.until(now, ago), Only: &r, Led: all.Led}})
 			}
 		}
 	}
 	if oldest >= 0 {
-		all.Until = now.Add(-oldest)
+		all.Until = j.until(now, oldest)
 	}
 	j.add(entry{At: now, Heard: all})
 }
@@ -128,6 +161,11 @@ func (j *journal) state() (entries []entry) {
 	if j.assignment != nil {
 		entries = append(entries, *j.assignment)
 	}
+	return append(entries, j.words()...)
+}
+
+// words returns each relay's last.
+func (j *journal) words() (entries []entry) {
 	for _, relay := range slices.Sorted(maps.Keys(j.relays)) {
 		entries = append(entries, j.relays[relay])
 	}

@@ -23,7 +23,9 @@ type Stay struct {
 	// Group is 0 if the relay was inactive.
 	Group plan.Group `json:"group"`
 	Since time.Time  `json:"since"`
-	// Certificate named that group. A relay needs none to be on its default.
+	// MovedBy is who or what put it there. It is empty in the record of an earlier release.
+	MovedBy string `json:"moved_by,omitempty"`
+	// Certificate named that group. It is nil if the relay went there by itself, or was put there by hand.
 	Certificate *Certificate `json:"certificate,omitempty"`
 	// Held says that an operator held the relay, or its whole zone, at that time.
 	Held bool `json:"held,omitempty"`
@@ -31,16 +33,21 @@ type Stay struct {
 	HeldUnknown bool `json:"held_unknown,omitempty"`
 	// Mode is the feeder's at that time, or changing, or unknown. It is empty for normal.
 	Mode string `json:"mode,omitempty"`
-	// Doubt says why the relay may have left the group by the time asked for, if it may have.
+	// Doubt gives every reason why the relay may have been on another group at the time asked for.
 	Doubt string `json:"doubt,omitempty"`
 }
 
 // Query says which group a relay was on at a time, from the record folders of its zone's agents.
 // A folder that does not exist belongs to an agent that has yet to record or copy anything.
 func Query(dirs []string, relay node.ID, at time.Time) (Stay, error) {
+	return new(Searcher).Query(dirs, relay, at)
+}
+
+// Query is the function of that name.
+func (s *Searcher) Query(dirs []string, relay node.ID, at time.Time) (Stay, error) {
 	return Gather(relay, at, func(search []byte) (_ []byte, err error) {
 		for i := 0; err == nil && i < len(dirs); i++ {
-			search, err = Advance(search, dirs[i])
+			search, err = s.Advance(search, dirs[i])
 		}
 		return search, err
 	})
@@ -68,24 +75,32 @@ func Gather(relay node.ID, at time.Time, tour func(search []byte) ([]byte, error
 			return Stay{}, ErrUnknown
 		}
 	}
-	stay := Stay{Group: q.Latest.Confirmed.Group, Since: q.Latest.Confirmed.Since, Certificate: q.Certificate, Doubt: q.doubt()}
+	word := q.Latest.Confirmed
+	stay := Stay{Group: word.Group, Since: word.Since, MovedBy: word.By}
+	for _, doubt := range q.doubts() {
+		stay.AddDoubt(doubt)
+	}
+	if !slices.Contains([]string{ByFallback, ByPerson, ByOutside}, word.By) {
+		stay.Certificate = q.Certificate
+	}
 	if q.InForce != nil {
 		stay.Held = q.InForce.ZoneHeld || slices.Contains(q.InForce.Held, relay)
 		stay.Mode = map[string]string{"": q.InForce.Mode, "entering": "changing", "leaving": "changing", "unknown": "unknown"}[q.InForce.Phase]
 	}
 	// A leader that dies takes its last second with it, and with that perhaps a hold or a change of mode.
-	if q.InForce == nil || q.Lost || q.Led[q.InForce.Term].Before(at) {
+	if q.InForce == nil || q.Lost || q.Changing || q.Rivals || q.Led[q.era()].Before(at) {
 		stay.HeldUnknown, stay.Mode = true, "unknown"
 	}
 	return stay, nil
 }
 
 // Advance adds to a search what one agent's record folder has.
-func Advance(search []byte, dir string) ([]byte, error) {
+func (s *Searcher) Advance(search []byte, dir string) ([]byte, error) {
 	q, err := parseSearch(search)
 	if err != nil {
 		return nil, err
 	}
+	q.lines = s
 	return q.advance(dir)
 }
 
@@ -99,7 +114,7 @@ func (q *query) advance(dir string) ([]byte, error) {
 	}
 	// Whatever has a later word of another term also has that term's reach.
 	maps.DeleteFunc(q.Reach, func(term uint64, _ time.Time) bool { return q.Latest == nil || term != q.Latest.Term })
-	maps.DeleteFunc(q.Led, func(term uint64, _ time.Time) bool { return q.InForce == nil || term != q.InForce.Term })
+	maps.DeleteFunc(q.Led, func(era string, _ time.Time) bool { return q.InForce == nil || era != q.era() })
 	return json.Marshal(q)
 }
 
@@ -126,6 +141,7 @@ func (q *query) search(dir string) error {
 }
 
 func (q *query) searchFile(f *dayFile, name string) error {
+	f.lines = q.lines
 	spans := f.whole()
 	if !q.whole && f.searchable() {
 		spans = q.excerpt(f)
@@ -157,7 +173,7 @@ func (q *query) excerpt(f *dayFile) []span {
 		}
 		return spans
 	}
-	if best := (word{q.Latest, q.Place, q.Until}); best.entry == nil || !best.vouches(q.At) {
+	if best := (word{q.Latest, q.Place, q.Until}); best.entry == nil || best.rank(q.At) < sure {
 		relay := fmt.Appendf(nil, `relay":%d,`, q.Relay.Index())
 		spans = slices.Concat(spans, f.lastBefore(now.from, relay), f.firstFrom(now.to, relay, 2))
 	}
@@ -192,15 +208,23 @@ type query struct {
 	Lost                 bool
 	InForce, Certificate *Certificate
 	Moves                moves
-	// Led is how far each term's leader is known to have led.
-	Led map[uint64]time.Time `json:",omitempty"`
+	// Stretch is that of InForce. Led is how far the leader of each era is known to have led.
+	Stretch int                  `json:",omitempty"`
+	Led     map[string]time.Time `json:",omitempty"`
+	// Changing says that a hold or the mode changed too near that time to tell which came first.
+	Changing bool `json:",omitempty"`
+	// Rivals says that two groups are vouched for at that time, which only wrong clocks can cause.
+	Rivals bool `json:",omitempty"`
 
 	// whole has every line read, for a test of the excerpts.
 	whole bool
+	lines *Searcher
 }
 
+func (q *query) era() string { return (&entry{Term: q.InForce.Term, Stretch: q.Stretch}).era() }
+
 func parseSearch(search []byte) (*query, error) {
-	q := &query{Reach: map[uint64]time.Time{}, Led: map[uint64]time.Time{}}
+	q := &query{Reach: map[uint64]time.Time{}, Led: map[string]time.Time{}}
 	err := json.Unmarshal(search, q)
 	if err != nil || q.Version != version || q.Reach == nil || q.Led == nil || q.Second && q.Latest == nil || q.Latest != nil && q.Latest.Confirmed == nil {
 		return nil, errors.New("the search is not in this build's format")
@@ -217,10 +241,33 @@ type word struct {
 
 func (w *word) vouches(at time.Time) bool { return !w.Confirmed.From.After(at) && !w.until.Before(at) }
 
+// rank is how good a word is for a time.
+type rank int
+
+const (
+	misdated rank = iota
+	unvouched
+	// unsure vouches for the time by clocks that did not agree.
+	unsure
+	sure
+)
+
+func (w *word) rank(at time.Time) rank {
+	switch vouches := w.vouches(at); {
+	case vouches && w.Unsure:
+		return unsure
+	case vouches:
+		return sure
+	case w.Unsure:
+		return misdated
+	}
+	return unvouched
+}
+
 // findWord follows the relay's words through a file. last is the one that stands.
 func (q *query) findWord(e *entry, at place, last *word) {
 	relay, c := q.Relay.Index(), e.Confirmed
-	if last.entry != nil && e.Term != last.Term { // a header is of no term, and may follow a loss
+	if last.entry != nil && (e.Term != last.Term || e.Stretch != last.Stretch) { // a header is of no term, and may follow a loss
 		*last = word{}
 	}
 	switch {
@@ -242,10 +289,13 @@ func (q *query) extend(w *word, until time.Time) {
 		w.until = until
 	}
 	best := word{q.Latest, q.Place, q.Until}
+	if best.entry != nil && min(w.rank(q.At), best.rank(q.At)) == sure && w.Confirmed.Group != best.Confirmed.Group {
+		q.Rivals = true
+	}
 	switch {
 	case best.entry == nil:
-	case w.vouches(q.At) != best.vouches(q.At):
-		if best.vouches(q.At) {
+	case w.rank(q.At) != best.rank(q.At):
+		if w.rank(q.At) < best.rank(q.At) {
 			return
 		}
 	case cmp.Or(cmp.Compare(w.Term, best.Term), w.place.compare(best.place), w.until.Compare(best.until)) <= 0:
@@ -259,13 +309,17 @@ func (q *query) findState(e *entry) {
 	if e.Term != 0 && e.At.After(q.Reach[e.Term]) {
 		q.Reach[e.Term] = e.At
 	}
-	if led := e.led(); e.Term != 0 && led.After(q.Led[e.Term]) {
-		q.Led[e.Term] = led
+	if e.Unsure {
+		return
 	}
+	if led := e.led(); e.Term != 0 && !led.Before(q.At) {
+		q.Led[e.era()] = led
+	}
+	q.Changing = q.Changing || e.At.Sub(q.At).Abs() < e.Slack
 	switch {
 	case e.Certified != nil && !e.At.After(q.At):
-		if q.InForce == nil || e.Certified.Epoch > q.InForce.Epoch {
-			q.InForce = e.Certified
+		if q.InForce == nil || cmp.Or(cmp.Compare(e.Certified.Epoch, q.InForce.Epoch), e.Stretch-q.Stretch) > 0 {
+			q.InForce, q.Stretch = e.Certified, e.Stretch
 		}
 	case e.LostSince != nil:
 		q.Lost = q.Lost || !e.LostSince.After(q.At) && !q.At.After(e.At)
@@ -276,7 +330,7 @@ func (q *query) findState(e *entry) {
 // that named its group.
 func (q *query) findCertificate(e *entry) {
 	c, stay, index := e.Certified, q.Latest.Confirmed, q.Relay.Index()
-	if c == nil || index >= len(c.Groups) || c.Groups[index] != int(stay.Group) {
+	if c == nil || index >= len(c.Groups) || c.Groups[index] != int(stay.Group) || e.Unsure && !q.Latest.Unsure {
 		return
 	}
 	exact := func(c *Certificate) bool { return c.Epoch == stay.Epoch }
@@ -284,28 +338,3 @@ func (q *query) findCertificate(e *entry) {
 		q.Certificate = c
 	}
 }
-
-func (q *query) doubt() string {
-	w := word{q.Latest, q.Place, q.Until}
-	vouching := !w.Confirmed.From.IsZero()
-	switch {
-	case w.vouches(q.At) || !vouching && !q.At.After(w.At):
-		return ""
-	case q.At.Before(w.Confirmed.From):
-		return "it was first seen on that group at " + stamp(w.Confirmed.From) + ", and may have come onto it at any time until then"
-	case q.Lost:
-		return "the leader could not write its record at that time"
-	case q.Reach[w.Term].Before(q.At):
-		return "no leader's record of this relay reaches that time; without a leader it was on a default within 5 s"
-	case q.InForce != nil && q.InForce.Mode == "" && slices.Contains(q.InForce.Pinned, q.Relay.Index()):
-		return "the relay was silent, slow or held, and so assigned its default"
-	case vouching:
-		return "the record last has it on that group at " + stamp(w.until) + ", and it may have left it since"
-	case q.Moves.unreported(int(w.Confirmed.Group)):
-		return "another group had been assigned, and the relay may have taken it without its report arriving"
-	default:
-		return ""
-	}
-}
-
-func stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }

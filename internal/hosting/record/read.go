@@ -4,7 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -27,8 +27,9 @@ const (
 // dayFile is one day of a record. It only ever grows, so its first size bytes stand still.
 type dayFile struct {
 	*os.File
-	size int64
-	zone int
+	size  int64
+	zone  int
+	lines *Searcher
 	// buffer is reused, and err is the first failure to read.
 	buffer []byte
 	err    error
@@ -175,19 +176,25 @@ func (f *dayFile) firstFrom(offset int64, text []byte, most int) (found []span) 
 func (f *dayFile) read(spans []span, take func(e *entry, offset int64)) error {
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
 	offset, torn, headed := int64(0), int64(-1), false
+	lines := bufio.NewReaderSize(nil, longestLine)
 	for _, s := range spans {
 		if s.from > offset {
 			if offset, torn = s.from, -1; s.apart {
 				take(new(entry), offset)
 			}
 		}
-		for lines := bufio.NewReader(io.NewSectionReader(f, offset, f.size-offset)); offset < min(s.to, f.size); {
-			line, err := lines.ReadBytes('\n')
+		for lines.Reset(io.NewSectionReader(f, offset, f.size-offset)); offset < min(s.to, f.size); {
+			line, err := lines.ReadSlice('\n')
+			if errors.Is(err, bufio.ErrBufferFull) {
+				line = bytes.Clone(line)
+				var rest []byte
+				rest, err = lines.ReadBytes('\n')
+				line = append(line, rest...)
+			}
 			if err != nil && (err != io.EOF || len(line) == 0) {
 				return fmt.Errorf("%s: %w", f.Name(), err)
 			}
-			e := new(entry)
-			switch err := json.Unmarshal(line, e); {
+			switch e, err := f.lines.decode(line); {
 			case string(line) == "\n":
 			case err != nil:
 				torn = offset

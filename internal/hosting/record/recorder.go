@@ -48,6 +48,8 @@ type Recorder struct {
 	file    string
 	synced  time.Time
 	failing bool
+	// waited counts the flushes that have found one write under way.
+	waited int
 }
 
 // NewRecorder returns a recorder that has yet to touch the disk.
@@ -57,6 +59,15 @@ func NewRecorder(s Settings) *Recorder {
 
 // Observe takes in one of the agent's events.
 func (r *Recorder) Observe(now time.Time, event node.Event) { r.journal.observe(now.UTC(), event) }
+
+// Date says how good the times are that follow. Until it is first called, they are exact.
+func (r *Recorder) Date(d Dating) { r.journal.date(d) }
+
+// Led says, for the next Flush, how long ago the agent is known to have been the only leader.
+func (r *Recorder) Led(ago node.Time) { r.journal.led = &ago }
+
+// Failing reports whether the last write failed, or the one under way has taken too long.
+func (r *Recorder) Failing() bool { return r.failing || r.waited > int(syncEvery/FlushEvery) }
 
 // Flush starts to write what has gathered, and reports whether it needs to be called again.
 // heard is what the agent's Heard returns.
@@ -68,13 +79,15 @@ func (r *Recorder) Flush(now time.Time, heard []node.Time) bool {
 	}
 	if len(r.done) > 0 {
 		r.finish(<-r.done)
+	} else if r.done != nil {
+		r.waited++
 	}
 	if len(j.pending) > mostPending {
 		since := j.pending[0].At
 		if earlier := j.pending[0].LostSince; earlier != nil {
 			since = *earlier
 		}
-		j.pending, r.file = []entry{{At: now, Term: j.term, LostSince: &since}}, ""
+		j.pending, r.file = []entry{{At: now, Term: j.term, Stretch: j.stretch, LostSince: &since}}, ""
 	}
 	if r.done == nil && len(j.pending) > 0 {
 		r.start(now)
@@ -107,7 +120,7 @@ func (r *Recorder) finish(err error) {
 			slog.Error("the retained record cannot be written; switching goes on", "error", err)
 		}
 	}
-	r.done, r.writing, r.failing = nil, nil, err != nil
+	r.done, r.writing, r.failing, r.waited = nil, nil, err != nil, 0
 }
 
 // Close writes what is left, and waits for it.

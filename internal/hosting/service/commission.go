@@ -39,7 +39,7 @@ func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
 	case !c.Relay.Leased():
 		return nil, errors.New("the plan never leases this relay, so it needs no commissioning")
 	}
-	driver, err := gateway.NewRelayDriver(gateway.Host{Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log}, *c.Device)
+	driver, err := gateway.NewRelayDriver(gateway.Host{Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log, Eager: true}, *c.Device)
 	if err != nil {
 		return nil, err
 	}

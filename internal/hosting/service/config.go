@@ -22,6 +22,9 @@ import (
 // Version is the version of the configuration format.
 const Version = 1
 
+// StateFolder has a folder for what each of a machine's nodes keeps.
+const StateFolder = "/var/lib/epochrelay"
+
 // Config is all that one node needs to know. It does not grow with the utility, and holds no
 // secret but a device's password.
 type Config struct {
@@ -33,7 +36,7 @@ type Config struct {
 	Plan string `json:"plan"`
 	// Listen is host:port.
 	Listen string `json:"listen"`
-	// Key is the node's key file, and Data an agent's folder. Relative paths start at the folder
+	// Key is the node's key file, and Data the folder for all that it keeps. Relative paths start at the folder
 	// that holds the configuration.
 	Key   string `json:"key"`
 	Data  string `json:"data,omitempty"`

@@ -14,7 +14,7 @@ import (
 // waitingNotes bounds the notes that wait for the disk. A dropped one costs a round.
 const waitingNotes = 16
 
-// startCopying exchanges records with the zone's other agents, off the loop, and returns how to stop.
+// startCopying exchanges records with the zone's other agents and watches the data folder, off the loop, and returns how to stop.
 func (a *Agent) startCopying(settings record.Settings) (stop func()) {
 	notes := make(chan node.Asked, waitingNotes)
 	a.node.Observe(func(event node.Event) {
@@ -43,6 +43,7 @@ func (a *Agent) copyRecords(ctx context.Context, copier *record.Copier, notes <-
 			complained = time.Now()
 			slog.Error("the retained record cannot be copied; switching goes on", "node", self, "peer", to, "error", err)
 		}
+		a.copyFailing.Store(copier.Failing())
 		if note != nil {
 			a.node.Post(func(now node.Time) { a.machine.Question(now, to, note) })
 		}
@@ -58,6 +59,7 @@ func (a *Agent) copyRecords(ctx context.Context, copier *record.Copier, notes <-
 			send(asked.By, note, err)
 		case <-round.C:
 			round.Reset(record.CopyEvery)
+			a.damaged.Store(a.damaged.Load() && a.store.Damaged())
 			for i := range agents {
 				if other := node.Agent(self.Zone(), i); other != self {
 					note, err := copier.Ask(other, time.Now())

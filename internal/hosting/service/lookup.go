@@ -5,7 +5,9 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -13,11 +15,17 @@ import (
 // keptSearches bounds those that wait, and the answers that are kept for a question that is repeated.
 const keptSearches = 32
 
+// keptLines is how long the lines that one search decoded are kept for the next.
+const keptLines = 10 * time.Second
+
 // lookup is an agent's searches of its record, oldest first. One runs at a time, to leave the processor to the loop.
 type lookup struct {
 	searches []*search
 	// done is how many of them have their answers.
 	done int
+	// searcher is dropped, with all that it keeps, once no search has come for a while.
+	searcher *record.Searcher
+	idle     *host.Timer
 }
 
 type search struct {
@@ -47,13 +55,18 @@ func (a *Agent) answer(event node.Event) {
 }
 
 func (a *Agent) search(s *search) {
+	l := &a.lookup
+	if l.searcher == nil {
+		l.searcher, l.idle = new(record.Searcher), a.node.Loop().NewTimer(func() { l.searcher = nil })
+	}
+	l.idle.Set(a.node.Loop().Now() + keptLines)
+	searcher := l.searcher
 	go func() {
-		answer, err := record.Advance(s.asked.Question, filepath.Join(a.node.Config.Data, record.Folder))
+		answer, err := searcher.Advance(s.asked.Question, filepath.Join(a.node.Config.Data, record.Folder))
 		if err != nil {
 			slog.Error("the retained record cannot be searched", "node", a.node.Config.Node, "error", err)
 		}
 		a.node.Post(func(now node.Time) {
-			l := &a.lookup
 			if s.answer, l.done = answer, l.done+1; l.done > keptSearches {
 				l.searches, l.done = l.searches[1:], l.done-1
 			}

@@ -18,10 +18,8 @@ func (c *Config) Unleased() string {
 		return ""
 	case !c.Relay.Leased():
 		return "its plan has no heartbeat for it, as in one made for a countdown: plan again, and roll the new plan out"
-	case c.Device.Pulse == "":
-		return "its profile has no pulse: enter the heartbeat logic in the relay, give pulse and local in place of watchdog, and commission it"
 	}
-	return ""
+	return c.Device.Unleased()
 }
 
 func (n *Node) deviceHost(log *slog.Logger) gateway.Host {
@@ -37,9 +35,11 @@ func (n *Node) relayWork(log *slog.Logger) (Work, error) {
 	if err != nil {
 		return Work{}, err
 	}
+	pass := n.Config.Pass()
 	if why := n.Config.Unleased(); why != "" {
+		pass = relay.NoPass
 		log.Warn("the relay stays on its default", "because", why)
 	}
-	machine := relay.Start(n.Now(), n.Setup, *n.Config.Relay, n.Config.Pass(), driver)
+	machine := relay.Start(n.Now(), n.Setup, *n.Config.Relay, pass, driver)
 	return Work{Machine: machine, Talk: func(ctx context.Context) { driver.Run(ctx, machine) }}, nil
 }

@@ -1,43 +1,28 @@
 package service
 
 import (
+	"errors"
 	"fmt"
-	"net/netip"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
+
+// rememberedFile, in a node's data folder, lists every revoked key that it has been told of. A machine's
+// folder is replaced whole, perhaps by an older one, and this is not.
+const rememberedFile = "revoked"
 
 // keyring is a node's keys, which can change while it runs. It is node.Rotating.
 type keyring struct {
 	*keys.Ring
 	// also has the peers' second keys.
 	also       *keys.Ring
-	verifier   *keys.Verifier
 	generation uint64
-}
-
-// load takes a configuration's keys and returns its peers' addresses. An error changes nothing.
-func (k *keyring) load(c *Config) (map[node.ID]netip.AddrPort, error) {
-	key, err := keys.Load(c.Key, c.Node)
-	if err != nil {
-		return nil, err
-	}
-	first, second := make(keys.Directory, len(c.Peers)), keys.Directory{}
-	addresses := make(map[node.ID]netip.AddrPort, len(c.Peers))
-	for _, peer := range c.Peers {
-		if first[peer.ID] = peer.Public; peer.Also != nil {
-			second[peer.ID] = *peer.Also
-		}
-		if addresses[peer.ID], err = Resolve(peer.Address); err != nil {
-			return nil, fmt.Errorf("%s: peer %s: %w", c.Node, peer.ID, err)
-		}
-	}
-	k.Ring, k.also = keys.NewRing(key, first, k.verifier), keys.NewRing(key, second, k.verifier)
-	k.generation++
-	k.Warm()
-	k.also.Warm()
-	return addresses, nil
 }
 
 func (k *keyring) Verify(agent node.ID, message []byte, signature node.Signature) bool {
@@ -48,19 +33,125 @@ func (k *keyring) AlsoShared(peer node.ID) ([32]byte, bool) { return k.also.Shar
 
 func (k *keyring) Generation() uint64 { return k.generation }
 
+// keyStore makes a node's keyrings. It reads and writes files, so it is used off the loop.
+type keyStore struct {
+	sync.Mutex
+	// started is the configuration that the node started with.
+	started  *Config
+	verifier *keys.Verifier
+	revoked  keys.Revoked
+	// grown says that more keys have been revoked since the last keyring.
+	grown bool
+	// The rest is as last taken.
+	own           keys.Private
+	first, second keys.Directory
+	generation    uint64
+}
+
+// learn reads the revocations that came with the node's folder, and remembers them.
+// What it cannot read or write keeps none of the others from counting.
+func (s *keyStore) learn() {
+	c := s.started
+	told, err := keys.LoadRevoked(filepath.Join(filepath.Dir(c.Key), keys.RevokedFileName(c.Node)))
+	s.grown = s.revoked.Join(told) || s.grown
+	if c.Data != "" {
+		path := filepath.Join(c.Data, rememberedFile)
+		remembered, readErr := keys.LoadRevoked(path)
+		s.grown, err = s.revoked.Join(remembered) || s.grown, errors.Join(err, readErr)
+		if remembered.Join(s.revoked) {
+			err = errors.Join(err, os.MkdirAll(c.Data, 0o700), remembered.Save(path))
+		}
+	}
+	if err != nil {
+		slog.Error("a list of revoked keys cannot be read or kept", "node", c.Node, "error", err)
+	}
+}
+
+// RevokedToken reports whether one of the node's own tokens has been revoked. Call it off the loop.
+func (n *Node) RevokedToken(token string) bool {
+	n.keys.Lock()
+	defer n.keys.Unlock()
+	n.keys.learn()
+	return n.keys.revoked.HasToken(n.Config.Node, token)
+}
+
+// take takes a configuration's keys. A peer's revoked one is left out, and the last good one stays. An error changes nothing.
+func (s *keyStore) take(c *Config) error {
+	own, err := keys.Load(c.Key, c.Node)
+	if err != nil {
+		return err
+	}
+	if s.revoked.Has(own.Public()) {
+		return fmt.Errorf("%s: this key has been revoked, so the folder is an older one: copy the newest, or give epochrelay keys revoke again", c.Key)
+	}
+	first, second := make(keys.Directory, len(c.Peers)), keys.Directory{}
+	for _, peer := range c.Peers {
+		if first[peer.ID] = peer.Public; peer.Also != nil {
+			second[peer.ID] = *peer.Also
+		}
+		if !s.revoked.Has(peer.Public) {
+			continue
+		}
+		slog.Error("revoked key refused", "node", c.Node, "peer", peer.ID, "cause", "the folder is an older one")
+		if last, had := s.first[peer.ID]; had {
+			first[peer.ID] = last
+		}
+	}
+	s.own, s.first, s.second = own, first, second
+	return nil
+}
+
+// ring returns the keys as last taken, without any that is revoked by now.
+func (s *keyStore) ring() keyring {
+	first, second := maps.Clone(s.first), maps.Clone(s.second)
+	maps.DeleteFunc(second, func(_ node.ID, key keys.Public) bool { return s.revoked.Has(key) })
+	for id, key := range first {
+		if also, two := second[id]; s.revoked.Has(key) && two {
+			first[id] = also
+			delete(second, id)
+		} else if s.revoked.Has(key) {
+			delete(first, id)
+		}
+	}
+	s.generation, s.grown = s.generation+1, false
+	k := keyring{keys.NewRing(s.own, first, s.verifier), keys.NewRing(s.own, second, s.verifier), s.generation}
+	k.Warm()
+	k.also.Warm()
+	return k
+}
+
+// prepare does the slow part of a reload, and returns the rest, for the loop. A configuration
+// that is refused, here or already, changes nothing. The revocations beside it count all the same.
+func (n *Node) prepare(c *Config, refused error) (adopt func(), err error) {
+	s := &n.keys
+	s.Lock()
+	defer s.Unlock()
+	s.learn()
+	switch err = refused; {
+	case err != nil:
+	case c.Node != n.Config.Node || c.Plan != n.Config.Plan:
+		err = fmt.Errorf("%s: the configuration is now of another node or plan, which takes a restart", n.Config.Node)
+	default:
+		err = s.take(c)
+	}
+	if err != nil && !s.grown {
+		return func() {}, err
+	}
+	ring := s.ring()
+	return func() {
+		if ring.generation < n.keyring.generation {
+			return // a later reload has overtaken this one
+		}
+		if n.keyring = ring; err == nil {
+			n.address(c.Peers)
+		}
+	}, err
+}
+
 // Reload takes new keys and peers' addresses, on the loop. The machine runs on, and keeps its
-// leases and promises. An error changes nothing.
+// leases and promises.
 func (n *Node) Reload(c *Config) error {
-	if c.Node != n.Config.Node || c.Plan != n.Config.Plan {
-		return fmt.Errorf("%s: the configuration is now of another node or plan, which takes a restart", n.Config.Node)
-	}
-	next := n.keyring
-	addresses, err := next.load(c)
-	if err == nil {
-		err = n.SetPeers(addresses)
-	}
-	if err == nil {
-		n.keyring = next
-	}
+	adopt, err := n.prepare(c, nil)
+	adopt()
 	return err
 }

@@ -31,7 +31,7 @@ type Work struct {
 	Machine node.Machine
 	// Talk, if set, runs on a goroutine of its own for as long as the machine does.
 	Talk func(context.Context)
-	// Prepare, if set, checks a reloaded configuration, and returns what takes it up.
+	// Prepare, if set, checks a reloaded configuration off the loop, and returns what takes it up.
 	Prepare func(*Config) (adopt func(), err error)
 }
 
@@ -65,7 +65,7 @@ func (n *Node) NewWork(log *slog.Logger) (Work, error) {
 	c := n.Config
 	switch role := c.Node.Role(); {
 	case role == node.RoleAgent:
-		return Work{}, nil
+		return Work{}, claimData(c)
 	case role == node.RoleRelay && c.Device != nil:
 		return n.relayWork(log)
 	case role == node.RoleSite && c.Device != nil && c.Site.Site.Control == plan.Switched:
@@ -127,15 +127,13 @@ func (r *Runner) close() {
 // Any goroutine may call it.
 func (r *Runner) Reload(path string) {
 	c, err := Load(path)
+	adopt := func() {}
+	if err == nil && r.work.Prepare != nil {
+		adopt, err = r.work.Prepare(c)
+	}
+	rekey, err := r.Node.prepare(c, err)
 	r.Node.Post(func(node.Time) {
-		adopt := func() {}
-		if err == nil && r.work.Prepare != nil {
-			adopt, err = r.work.Prepare(c)
-		}
-		if err == nil {
-			err = r.Node.Reload(c)
-		}
-		if err != nil {
+		if rekey(); err != nil {
 			r.log.Error("not reloaded", "error", err)
 			return
 		}

@@ -39,6 +39,7 @@ func Rerate(g *grid.Grid) (changed []string) {
 			l := &g.Loads[index]
 			if ratio := s.nominalKV(l.Bus, l.Legs[0]) / l.LegKV; !matches(ratio) && ratio > 0.1 {
 				l.LegKV, l.KW, l.KVAr = ratio*l.LegKV, ratio*ratio*l.KW, ratio*ratio*l.KVAr
+				l.StartKVA *= ratio * ratio
 				changed = append(changed, "load "+l.Name)
 			}
 		}

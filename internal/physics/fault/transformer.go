@@ -16,10 +16,14 @@ func (n *Network) addTransformer(t *grid.Transformer) {
 }
 
 // Transformer gives the currents into a transformer's primary leads.
-func (r *Result) Transformer(transformer int) (amps [3]complex128) {
+func (r *Result) Transformer(transformer int) [3]complex128 {
 	g := r.solver.part.Grid
-	t := &g.Transformers[transformer]
-	leads := r.solver.phaseRows(g.Primary(t).Bus)
+	return r.Leads(transformer, g.Primary(&g.Transformers[transformer]).Bus)
+}
+
+// Leads gives the currents into a transformer from one of its buses.
+func (r *Result) Leads(transformer, bus int) (amps [3]complex128) {
+	t, leads := &r.solver.part.Grid.Transformers[transformer], r.solver.phaseRows(bus)
 	r.solver.coupleTransformer(t, func(row, column int32, siemens complex128) {
 		if phase := slices.Index(leads[:], row); phase >= 0 && row != r.solver.ground {
 			amps[phase] += siemens * r.volts(column)

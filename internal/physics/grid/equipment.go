@@ -63,8 +63,11 @@ type Relay struct {
 	NoBackup string `toml:"no_backup,omitempty"`
 }
 
+// UsualBreakerS is five cycles at 60 Hz.
+const UsualBreakerS = 5.0 / 60
+
 // SlowBreakerS is how much longer the relay's breaker takes than the margin allows for.
-func (r *Relay) SlowBreakerS() float64 { return max(0, r.BreakerS-5.0/60) }
+func (r *Relay) SlowBreakerS() float64 { return max(0, r.BreakerS-UsualBreakerS) }
 
 // What a recloser's fast shots do about the fuses beyond it.
 const (

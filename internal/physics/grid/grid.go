@@ -40,6 +40,8 @@ type Limits struct {
 	// MinLoad and MaxLoad bound the load, as a share of peak.
 	MinLoad float64 `toml:"min_load"`
 	MaxLoad float64 `toml:"max_load"`
+	// ProfileSpread is the most by which the loads of two profiles differ at one time, as shares of their peaks; 0 stands for 1.
+	ProfileSpread float64 `toml:"profile_spread,omitempty"`
 	// MinSourcePU and MaxSourcePU bound the factor on the sources' voltages.
 	MinSourcePU float64 `toml:"min_source_pu"`
 	MaxSourcePU float64 `toml:"max_source_pu"`
@@ -49,6 +51,13 @@ type Limits struct {
 	Inrush  float64 `toml:"inrush"`
 	InrushS float64 `toml:"inrush_s"`
 }
+
+// No limits reach beyond these.
+const (
+	MostLoad      = 10
+	LeastSourcePU = 0.5
+	MostSourcePU  = 1.5
+)
 
 // DefaultLimits are usual for overhead distribution.
 func DefaultLimits() Limits {

@@ -59,6 +59,8 @@ type Conductor struct {
 	BMicroSPerKm [][]float64 `toml:"b_us_per_km,omitempty"`
 	// OutageRFactor multiplies the resistances in the weakest case, when the wire is hot; 0 stands for 1.
 	OutageRFactor float64 `toml:"outage_r_factor,omitempty"`
+	// WithstandKA is the current that damages a phase's wire in one second, or 0 if that is not known.
+	WithstandKA float64 `toml:"withstand_ka,omitempty"`
 }
 
 // Transposed returns a three-phase conductor with the given sequence impedances in ohms per km.
@@ -195,7 +197,15 @@ type Load struct {
 	LegKV float64 `toml:"leg_kv"`
 	// Customers is how many it supplies, or 0 if that is not known.
 	Customers int `toml:"customers,omitempty"`
+	// Profile names the loads that rise and fall with it, apart from those of other profiles.
+	Profile string `toml:"profile,omitempty"`
+	// StartKVA makes it a motor, and is what that draws with its rotor at rest. StartS is for how long; 0 stands for UsualStartS.
+	StartKVA float64 `toml:"start_kva,omitempty"`
+	StartS   float64 `toml:"start_s,omitempty"`
 }
+
+// UsualStartS is long enough for a pump or a compressor to reach its speed.
+const UsualStartS = 10
 
 // Served is the load's customers or, if they are not known, one for every 4 kW.
 func (l *Load) Served() float64 {

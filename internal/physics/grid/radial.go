@@ -113,9 +113,24 @@ func (t *Tree) deadBus() int {
 }
 
 // feederOf gives the feeder whose head relay supplies a line, or None.
-func (t *Tree) feederOf(line int) int {
+func (t *Tree) feederOf(line int) int { return t.feederAbove(t.OfLine(line)) }
+
+// SiteFeeders gives the feeder that each site of a valid grid is normally on, or None.
+func (g *Grid) SiteFeeders() []int {
+	feeders := slices.Repeat([]int{None}, len(g.Sites))
+	for _, p := range g.Parts() {
+		if normal, err := p.Tree(); err == nil {
+			for _, site := range p.Sites {
+				feeders[site] = normal.feederAbove(normal.ofBus[Local(p.Buses, g.Sites[site].Bus)])
+			}
+		}
+	}
+	return feeders
+}
+
+func (t *Tree) feederAbove(section int) int {
 	feeder := None
-	for at := t.OfLine(line); at != None && t.Sections[at].Relay != None; at = t.Sections[at].Parent {
+	for at := section; at != None && t.Sections[at].Relay != None; at = t.Sections[at].Parent {
 		feeder = t.part.Grid.Relays[t.Sections[at].Relay].Feeder
 	}
 	return feeder

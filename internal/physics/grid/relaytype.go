@@ -54,6 +54,9 @@ const (
 	worstWriteBound = 5 * time.Second
 )
 
+// longestWriteBound covers a relay that takes 10 s to answer, and as long again to change group.
+const longestWriteBound = 30 * time.Second
+
 // CurveRange is a curve that a type offers, with its multipliers or dials.
 type CurveRange struct {
 	Curve protection.Curve `toml:"curve"`

@@ -53,10 +53,11 @@ func (c *checker) limits(l Limits) {
 	c.notNegative("limits.ground_fault_ohm", l.GroundFaultOhm)
 	c.positive("limits.primary_s", l.PrimaryS)
 	c.within("limits.backup_s", l.BackupS, l.PrimaryS, largest)
-	c.within("limits.min_load", l.MinLoad, 0, 10)
-	c.within("limits.max_load", l.MaxLoad, l.MinLoad, 10)
-	c.within("limits.min_source_pu", l.MinSourcePU, 0.5, 1.5)
-	c.within("limits.max_source_pu", l.MaxSourcePU, l.MinSourcePU, 1.5)
+	c.within("limits.min_load", l.MinLoad, 0, MostLoad)
+	c.within("limits.max_load", l.MaxLoad, l.MinLoad, MostLoad)
+	c.within("limits.profile_spread", l.ProfileSpread, 0, 1)
+	c.within("limits.min_source_pu", l.MinSourcePU, LeastSourcePU, MostSourcePU)
+	c.within("limits.max_source_pu", l.MaxSourcePU, l.MinSourcePU, MostSourcePU)
 	c.within("limits.cold_load", l.ColdLoad, 1, 10)
 	c.within("limits.inrush", l.Inrush, 0, 50)
 	c.within("limits.inrush_s", l.InrushS, 0, 2)
@@ -74,6 +75,7 @@ func (c *checker) conductor(_ *Grid, k *Conductor) {
 	if k.OutageRFactor != 0 {
 		c.within("outage_r_factor", k.OutageRFactor, 1, 10)
 	}
+	c.within("withstand_ka", k.WithstandKA, 0, 1000)
 	size := func(i, j int) float64 { return math.Hypot(k.ROhmPerKm[i][j], k.XOhmPerKm[i][j]) }
 	for i := 0; i < wires && c.err == nil; i++ {
 		c.notNegative("r_ohm_per_km", k.ROhmPerKm[i][i])
@@ -179,6 +181,9 @@ func (c *checker) load(g *Grid, l *Load) {
 	c.finite("kvar", l.KVAr)
 	c.positive("leg_kv", l.LegKV)
 	c.within("customers", float64(l.Customers), 0, 1e7)
+	c.notNegative("start_kva", l.StartKVA)
+	c.within("start_s", l.StartS, 0, 600)
+	c.need(l.StartS == 0 || l.StartKVA > 0, "start_s", "applies only with start_kva")
 }
 
 func (c *checker) shunt(g *Grid, s *Shunt) {

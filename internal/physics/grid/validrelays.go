@@ -38,7 +38,7 @@ func (c *checker) relayType(_ *Grid, pointer **RelayType) {
 	c.oneOf("power_up", t.PowerUp, "", OnDefault, OnLast)
 	c.within("groups", float64(t.Groups), 1, MaxGroups)
 	c.lasting("blind", t.Blind, 0, time.Minute)
-	c.lasting("write_bound", t.WriteBound, time.Millisecond, worstWriteBound)
+	c.lasting("write_bound", t.WriteBound, time.Millisecond, longestWriteBound)
 	c.lasting("boot", t.Boot, 0, time.Hour)
 }
 

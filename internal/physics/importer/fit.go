@@ -24,6 +24,8 @@ type Planner interface {
 type Gap struct {
 	Relay, Line int
 	Ground      bool
+	// Damage is set if the limit is that of the line's wire.
+	Damage bool
 	// Short is the current that the relay would need, over that which it sees.
 	Short float64
 	// LateS is how late the planner's setting is, or 0 if not even an ideal relay would do.
@@ -65,12 +67,12 @@ type fitter struct {
 	weakest [2][]float64
 }
 
-// fit returns the proposal with which there is a plan, or else the first.
-func fit(p *proposal, given []grid.Relay, options Options) *proposal {
-	f := &fitter{proposal: p, options: options, mayAdd: options.RelayList == "" && options.MaxDepth+options.MaxRelays == 0}
+// fit returns a fitter with the proposal with which there is a plan, or else the first.
+func fit(p *proposal, given []grid.Relay, options Options) (f *fitter, found bool) {
+	f = &fitter{proposal: p, options: options, mayAdd: options.RelayList == "" && options.MaxDepth+options.MaxRelays == 0}
 	planned, gaps := f.try()
 	if planned || len(gaps) == 0 && options.RelayList != "" {
-		return p
+		return f, planned
 	}
 	if f.protectTransformers() {
 		given = append(given, f.own...)
@@ -97,14 +99,14 @@ func fit(p *proposal, given []grid.Relay, options Options) *proposal {
 			if f.search(first, step == 0) || step == 0 && goesOn && (f.searchRoundBanks(first) || f.climb() || f.mend(first) || f.searchSlower(first)) {
 				f.addTwins()
 				f.report(limits)
-				return f.proposal
+				return f, true
 			}
 		}
 	}
 	f.Relays, f.Limits = first, limits
 	f.report(limits)
 	f.Notes = append(f.Notes, "no change to what is proposed gives this grid a plan; plan will say what stands in the way")
-	return f.proposal
+	return f, false
 }
 
 // searchSlower allows a second more to clear a fault, so that the weakest are still cleared at all.

@@ -31,7 +31,8 @@ type Options struct {
 	ProposeTransfers bool
 	// FixedTaps leaves regulators on the model's taps.
 	FixedTaps bool
-	// CurrentsOnly is for a study of currents: a device's curve need not be readable, and only feeders' heads get proposed relays.
+	// CurrentsOnly is for a study of currents: loads are a snapshot, a device's curve need not be readable,
+	// and only feeders' heads get proposed relays.
 	CurrentsOnly bool
 	// Planner, if set, has what is proposed altered until there is a plan.
 	Planner Planner
@@ -60,6 +61,7 @@ func Read(path string, options Options) (g *grid.Grid, notes []string, err error
 	if err := options.validate(); err != nil {
 		return nil, nil, err
 	}
+	options.Snapshot = options.CurrentsOnly
 	d, err := read(path, options.Supplied)
 	if err != nil {
 		return nil, nil, err
@@ -80,6 +82,7 @@ func Read(path string, options Options) (g *grid.Grid, notes []string, err error
 	}
 	for _, wire := range d.DropDeadWires() {
 		d.Note("wires that nothing feeds are left out", wire)
+		d.LeftOut = append(d.LeftOut, "some wires of "+wire+": "+unreached)
 	}
 	if err := d.Consistent(); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)

@@ -79,7 +79,7 @@ func (p *proposal) propose(options Options) *tree {
 		p.placeRelays(options)
 	}
 	if options.Planner != nil && len(p.Relays) > 0 {
-		p = fit(p, given, options)
+		p = fitWithWires(p, given, options)
 	}
 	if added := len(p.Relays) - len(given); added > 0 {
 		p.Notes = append(p.Notes, fmt.Sprintf("%d relay positions are proposed, each named after its line (supply --relays to give the real ones)", added))

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -26,7 +27,9 @@ func follow(index *int, moved []int) bool {
 	return *index != grid.None
 }
 
-// dropDead removes whatever no source reaches in the normal topology.
+const unreached = "as no source reaches there"
+
+// dropDead removes whatever no source reaches in the normal topology. A switch may only be missing from the model, so the grid names it.
 func dropDead(d *draft.Draft) {
 	live := newTree(d.Grid).live
 	buses := keep(&d.Buses, func(i int, bus *grid.Bus) bool {
@@ -35,15 +38,25 @@ func dropDead(d *draft.Draft) {
 		}
 		return live[i]
 	})
-	lines := keep(&d.Lines, func(_ int, l *grid.Line) bool { return follow(&l.From, buses) && follow(&l.To, buses) })
+	named := func(kept bool, item string) bool {
+		if !kept {
+			d.LeaveOut(unreached, item)
+		}
+		return kept
+	}
+	lines := keep(&d.Lines, func(_ int, l *grid.Line) bool {
+		return named(follow(&l.From, buses) && follow(&l.To, buses), fmt.Sprintf("line %s (%.4g km)", l.Name, l.LengthKm))
+	})
 	transformers := keep(&d.Transformers, func(_ int, t *grid.Transformer) bool {
 		for i := range t.Windings {
 			follow(&t.Windings[i].Bus, buses)
 		}
-		return t.Windings[0].Bus != grid.None
+		return named(t.Windings[0].Bus != grid.None, "transformer "+t.Name)
 	})
 	keep(&d.Sources, func(_ int, s *grid.Source) bool { return follow(&s.Bus, buses) })
-	keep(&d.Loads, func(_ int, l *grid.Load) bool { return follow(&l.Bus, buses) })
+	keep(&d.Loads, func(_ int, l *grid.Load) bool {
+		return named(follow(&l.Bus, buses), fmt.Sprintf("load %s (%.6g kW)", l.Name, l.KW))
+	})
 	keep(&d.Groundings, func(_ int, g *grid.Grounding) bool { return follow(&g.Bus, buses) })
 	keep(&d.Shunts, func(_ int, s *grid.Shunt) bool { return follow(&s.Bus, buses) })
 	keep(&d.Sites, func(_ int, s *grid.Site) bool {
@@ -52,7 +65,7 @@ func dropDead(d *draft.Draft) {
 		}
 		return s.Bus != grid.None
 	})
-	keep(&d.Relays, func(_ int, r *grid.Relay) bool { return follow(&r.Line, lines) })
+	keep(&d.Relays, func(_ int, r *grid.Relay) bool { return named(follow(&r.Line, lines), "device "+r.Name) })
 	keep(&d.Regulators, func(_ int, r *draft.Regulator) bool {
 		return follow(&r.Transformer, transformers) && follow(&r.Bus, buses)
 	})

@@ -88,18 +88,28 @@ func moveTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) bool {
 	case draft.LowestLeg:
 		leg = slices.MinFunc(legs, byVoltage)
 	}
-	var amps complex128 // out of the regulator, along the lines that leave it
-	for i, line := range g.Lines {
-		if line.From == bus && !line.Open {
-			amps += on(flow.Line(i), leg[0])
-		} else if line.To == bus && !line.Open {
-			amps += on(flow.LineAtTo(i), leg[0])
-		}
+	leads := flow.Leads(r.Transformer, bus)
+	amps, volts, coil := -on(leads, leg[0]), across(r.Bus, leg), &windings[r.TapWinding].CoilKV
+	was, inKW := *coil, 0.0
+	for phase, v := range flow.Voltage(bus) {
+		inKW += real(v*cmplx.Conj(leads[phase])) / 1000
 	}
-	volts := across(r.Bus, leg)
+	if inKW <= r.ReverseKW {
+		r.InReverse = draft.Unaware
+	}
+	if r.InReverse == draft.ToNeutral {
+		*coil = draft.Round(r.NeutralKV)
+		return *coil != was
+	}
+	if r.InReverse != draft.Unaware {
+		r.Aim = r.ReverseAim
+	}
 	seenV := cmplx.Abs(volts - amps*r.CompensatorOhm)
 	if r.CompensatorSizeOhm != 0 {
 		seenV = cmplx.Abs(volts) - cmplx.Abs(amps)*r.CompensatorSizeOhm
+	}
+	if r.InReverse == draft.OtherSide { // it works out that side's voltage from its tap
+		seenV *= r.NeutralKV / was
 	}
 	lowV := r.TargetV - seenV/r.BusVTRatio
 	if r.MostV > 0 { // its own terminals' limit is the top of a second band
@@ -108,13 +118,11 @@ func moveTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) bool {
 	if !(math.Abs(lowV) > r.BandV/2) || volts == 0 {
 		return false
 	}
-	coil := &windings[r.TapWinding].CoilKV
 	stepV := r.TargetV * r.StepKV / *coil
 	steps := math.Copysign(max(1, math.Floor((math.Abs(lowV)-r.BandV/2)/stepV)), lowV)
-	if r.TapWinding != r.Winding {
+	if r.TapWinding != r.Winding || r.InReverse == draft.OtherSide {
 		steps = -steps
 	}
-	was := *coil
 	*coil = draft.Round(min(max(was+steps*r.StepKV, r.MinKV), r.MaxKV))
 	return *coil != was
 }

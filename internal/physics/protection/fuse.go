@@ -55,6 +55,19 @@ func LinksNear(fuse *Element) (links []Link) {
 	return links
 }
 
+// LinkOf undoes Link.Element. It is empty for an element that is no link's.
+func LinkOf(e *Element) Link {
+	ratingA, speed := e.PickupA/2, map[Curve]string{FuseK: "K", FuseT: "T"}[e.Curve]
+	if i := slices.IndexFunc(linkSizes[:], func(s linkSize) bool { return s.meltA == e.PickupA }); i >= 0 {
+		ratingA = linkSizes[i].ratingA
+	}
+	link := Link(fmt.Sprintf("%g%s", ratingA, speed))
+	if same, err := link.Element(); err != nil || same.PickupA != e.PickupA || same.TMS != e.TMS {
+		return ""
+	}
+	return link
+}
+
 // Element returns the link's band. A rating that is not a standard one melts from twice that.
 func (l Link) Element() (Element, error) {
 	text := strings.ToUpper(string(l))

@@ -35,7 +35,13 @@ interface Axis { from: number; to: number; title: string; format?: (value: numbe
 
 /** An overcurrent element, as in the plan. */
 interface Overcurrent { curve: string; pickup_a: number; tms: number; stages?: { pickup_a: number; delay_s: number }[]; backstop_s: number;
-  adder_s?: number; flat_at?: number; flat_up_to?: number }
+  adder_s?: number; flat_at?: number; flat_up_to?: number; reset?: string; table?: { points: number[][]; clearing?: number[][] } }
+
+/** One element of some of a relay's groups, and of the active one's fast shots. Normal is the number of its default. */
+interface Curves {
+  name: string; key: string; colour: string; active: number; normal: number;
+  groups: { number: number; element?: Overcurrent }[]; fast: (Overcurrent | undefined)[];
+}
 
 /** The fastest and the slowest edge of each curve: multiples of pickup, and seconds with a TMS of 1. */
 type Shapes = Record<string, { points: [number, number][]; adder_s: number }[]>;
@@ -47,7 +53,10 @@ interface MarkedFault { name: string; primary: Seen; backup: Seen; needed_s: num
 
 interface Series { colour: string; count: number; steps: { ms: number; share: number }[] }
 
-interface Track { name: string; groups: number; moves: { at: number; group: number }[] }
+/** Role is what the legend calls it, and use names its modes. */
+interface TrackGroup { role: string; use: string }
+
+interface Track { name: string; groups: TrackGroup[]; moves: { at: number; group: number }[] }
 
 /** relay is -1 for the whole zone. */
 interface Mark { from: number; to: number; relay: number; kind: 'fault' | 'failure' | 'violation'; text: string }

@@ -1,5 +1,27 @@
 // Groups over time.
 
+const outOfService = 'dead, frozen or inactive';
+
+/**
+ * A rollout may give a relay a group that it had not when the run began.
+ * @type {(track: Track, group: number) => TrackGroup}
+ */
+const trackGroup = (track, group) => group === 0 ? { role: outOfService, use: '' } : track.groups[group - 1] ?? { role: 'a group of a later plan', use: '' };
+
+/**
+ * Gives a colour to each role that a group has. Relays give the same mode different numbers.
+ * @param {Track[]} tracks
+ */
+function roleColours(tracks) {
+  const usual = new Map([['normal: default', groupColour(1, 1)], ['does not trip', '#2b3038'], [outOfService, groupColour(0, 0)]]);
+  const roles = new Set(tracks.flatMap(t => [...t.groups, ...t.moves.map(move => trackGroup(t, move.group))].map(g => g.role)));
+  let hues = 0;
+  return new Map([...roles.add(outOfService)].sort().map(role => {
+    const leased = /^normal: leased group (\d+)$/.exec(role);
+    return [role, usual.get(role) ?? (leased ? groupColour(Number(leased[1]), 0) : `hsl(${(20 + 97 * hues++) % 360} 55% 58%)`)];
+  }));
+}
+
 /**
  * Draws tracks and marks between two times.
  * @param {Track[]} tracks
@@ -11,7 +33,7 @@
  */
 function timeline(tracks, marks, from, to, zoom, tell) {
   const left = 130, right = 1130, row = 15, lanes = ['failure', 'fault', 'violation'], top = 24 + lanes.length * row + 6;
-  const bottom = top + tracks.length * row;
+  const bottom = top + tracks.length * row, paints = roleColours(tracks);
   /** @param {number} at */
   const x = at => left + (right - left) * Math.min(1, Math.max(0, (at - from) / (to - from)));
   /** @param {PointerEvent} event */
@@ -28,13 +50,13 @@ function timeline(tracks, marks, from, to, zoom, tell) {
       reached = Math.max(end, start + 0.5);
       paths.set(move.group, `${paths.get(move.group) ?? ''}M${start.toFixed(1)} ${y}H${reached.toFixed(1)}v${row - 2}H${start.toFixed(1)}z`);
     });
-    return [...paths].map(([group, d]) => svg('path', { d, fill: groupColour(group, track.groups), class: 'bars' }));
+    return [...paths].map(([group, d]) => svg('path', { d, fill: paints.get(trackGroup(track, group).role), class: 'bars' }));
   };
   /** @param {Mark} m */
   const mark = m => {
     const start = x(m.from), width = Math.max(2, x(m.to) - start), paint = m.kind === 'failure' ? '#7b3fb0' : m.kind === 'fault' ? '#e08a00' : colours.bad;
     /** @type {(y: number, height: number, opacity: number) => Element} */
-    const bar = (y, height, opacity) => svg('rect', { x: start, y, width, height, fill: paint, opacity, class: m.kind }, svg('title', {}, `${m.from.toFixed(3)} s: ${m.text}`));
+    const bar = (y, height, opacity) => svg('rect', { x: start, y, width, height, fill: paint, opacity, class: m.kind }, svg('title', {}, `${m.from.toFixed(3)} to ${m.to.toFixed(3)} s: ${m.text}`));
     return [(m.relay < 0 || m.kind === 'fault') && bar(24 + lanes.indexOf(m.kind) * row, row - 3, 0.7), m.relay >= 0 && bar(top + m.relay * row + 4, row - 10, 1)];
   };
   const rough = (to - from) / 10, decade = 10 ** Math.floor(Math.log10(rough)), step = decade * ([1, 2, 5].find(n => n * decade >= rough) ?? 10);
@@ -51,7 +73,7 @@ function timeline(tracks, marks, from, to, zoom, tell) {
   const point = event => {
     const at = timeAt(event), track = tracks[Math.floor((event.offsetY - top) / row)], move = track?.moves.findLast(m => m.at <= at);
     if (anchor !== undefined) fill(brush, { x: x(Math.min(anchor, at)), width: Math.abs(x(at) - x(anchor)) }, []);
-    if (move) tell(`${track.name}: ${move.group ? `group ${move.group} of ${track.groups}` : 'out of service'} since ${move.at.toFixed(4)} s`);
+    if (move) tell(`${track.name}: ${move.group ? `group ${move.group} (${trackGroup(track, move.group).use || trackGroup(track, move.group).role})` : 'out of service'} since ${move.at.toFixed(4)} s`);
   };
   /** @param {PointerEvent} event */
   const release = event => {

@@ -1,9 +1,11 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Normal names the mode that every zone has: the ladders. FastTrip names the one for a day of fire risk.
@@ -151,6 +153,28 @@ func (z *Zone) Paths(m *Mode) [][]Group {
 		paths[move.Relay] = append(paths[move.Relay], move.To)
 	}
 	return paths
+}
+
+// Uses says what each of a relay's Others is for: the modes that end on it, or else that it is a bridge.
+func (z *Zone) Uses(relay int) []string {
+	planned := &z.Relays[relay]
+	ending := make([][]string, len(planned.Others))
+	for _, mode := range z.Modes {
+		last := planned.Default()
+		for _, move := range mode.Moves {
+			if move.Relay == relay {
+				last = move.To
+			}
+		}
+		if i := int(last) - len(planned.Ladder) - 1; i >= 0 {
+			ending[i] = append(ending[i], mode.Name)
+		}
+	}
+	uses := make([]string, len(ending))
+	for i, names := range ending {
+		uses[i] = cmp.Or(strings.Join(names, ", "), "bridge")
+	}
+	return uses
 }
 
 // Waves gives each move its place, from 1, in the longest chain of moves that ends with it.

@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,6 +45,8 @@ type Zone struct {
 	Modes []Mode `json:"modes,omitempty"`
 	// Lacks names each mode that the grid asks for and that could not be proven, with the reason.
 	Lacks []string `json:"lacks,omitempty"`
+	// Compared says that its relays have their best fixed settings. An older plan's baselines lacked a mode's freedoms, and flatter it.
+	Compared bool `json:"compared,omitempty"`
 }
 
 // RelayNamed returns nil if the zone has no such relay.
@@ -63,8 +66,10 @@ type Relay struct {
 	// Others are the groups numbered after the ladder: the defaults of other modes, and the bridges to them.
 	// One with no element trips nothing.
 	Others []protection.Settings `json:"others,omitempty"`
-	// Baseline is the best fixed setting for all of the feeder's topologies, if that is not the default. Only reports use it.
-	Baseline *protection.Settings `json:"baseline,omitempty"`
+	// Baseline is the best fixed setting for all of the feeder's topologies, and Selective the best with which every relay
+	// trips in normal running. Each is nil if it is the default. Only reports use them, and only if the zone is Compared.
+	Baseline  *protection.Settings `json:"baseline,omitempty"`
+	Selective *protection.Settings `json:"selective,omitempty"`
 	// Valid[g-1] is what group g needs, whatever its neighbours are on. The default needs nothing.
 	Valid []Conditions `json:"valid"`
 	// Lease is the longest lease that the relay takes.
@@ -90,7 +95,15 @@ type Relay struct {
 	Boot time.Duration `json:"boot_ns,omitempty"`
 }
 
-// Default is the top of the ladder: the best fixed setting.
+// Fixed is the best fixed setting, in a zone that is Compared.
+func (r *Relay) Fixed() *protection.Settings { return cmp.Or(r.Baseline, r.Settings(r.Default())) }
+
+// FixedSelective is the best with which every relay trips in normal running, in a zone that is Compared.
+func (r *Relay) FixedSelective() *protection.Settings {
+	return cmp.Or(r.Selective, r.Settings(r.Default()))
+}
+
+// Default is the top of the ladder, which holds in every state of normal.
 func (r *Relay) Default() Group { return Group(len(r.Ladder)) }
 
 // Settings returns those of any group.

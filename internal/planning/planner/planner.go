@@ -51,10 +51,17 @@ type Options struct {
 	// After, if set, makes defaults that a Changeover can reach from those that are running.
 	After   *Running
 	Inspect Inspector
+	// Compare, if set, finds the fixed settings that reports measure the plan against. It is usually BestFixed, and
+	// is called from several goroutines at once. Only reports need those, and they take longer than the plan, so it
+	// is off unless a run has faults or a user asks (journal/fixed-setting.md).
+	Compare func(*modes.Rival) error
 	crew    *crew.Crew
 	// keep, if set, may fill in a part that is not to be planned, and says whether it has.
 	keep func(*plan.Plan, *grid.Part) bool
 }
+
+// BestFixed is the usual Options.Compare.
+func BestFixed(r *modes.Rival) error { return r.Find(0) }
 
 // Inspector is given each part's study and proven ladders, from several goroutines at once.
 type Inspector func(*study.Study, []study.Ladder)
@@ -139,9 +146,19 @@ func (options *Options) solve(part *grid.Part) outcome {
 		}
 	}
 	o.modes.NameUnformed(formed)
-	// What is left is short, and so is kept for the cores that fall idle at the end.
-	options.crew.Do(crew.Last, func() { o.err = o.modes.SetBaselines() })
 	return o
+}
+
+// findRivals is kept for the cores that fall idle at the end, since its pieces are short.
+func (options *Options) findRivals(m *modes.Modes) error {
+	var workers errgroup.Group
+	for _, rival := range m.Rivals() {
+		workers.Go(func() (err error) {
+			options.crew.Do(crew.Last, func() { err = options.Compare(rival) })
+			return err
+		})
+	}
+	return workers.Wait()
 }
 
 // outcome is one part's ladders and their proof, or why there are none.
@@ -225,6 +242,9 @@ func build(g *grid.Grid, options Options, solve func(*grid.Part) outcome) (*plan
 			return
 		}
 		o := solve(parts[i])
+		if o.err == nil && options.Compare != nil {
+			o.err = options.findRivals(o.modes)
+		}
 		if errs[i] = o.err; o.err == nil {
 			a.add(&o)
 			if options.Inspect != nil {

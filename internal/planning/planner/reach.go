@@ -84,6 +84,8 @@ func DescribeReaches(short []Reach) (sentences []string) {
 type Gap struct {
 	Relay, Line      int
 	AsBackup, Ground bool
+	// Damage is set if the limit is that of the line's wire.
+	Damage bool
 	// FaultA is what the element nearest to operating sees, and PickupA what it would need.
 	FaultA, PickupA float64
 }
@@ -141,7 +143,7 @@ func gapsOf(s *study.Study) (gaps []Gap) {
 				if !best.Late(u, &weak) {
 					continue
 				}
-				gap := Gap{Relay: s.Part.Relays[u.Relay()], Line: weak.Fault.Line, AsBackup: weak.AsBackup, Ground: weak.Fault.Type.Grounded(), PickupA: 1}
+				gap := Gap{Relay: s.Part.Relays[u.Relay()], Line: weak.Fault.Line, AsBackup: weak.AsBackup, Ground: weak.Fault.Type.Grounded(), Damage: weak.Damage, PickupA: 1}
 				for _, kind := range study.Kinds() {
 					if neededA := best.NeededA(u, kind, weak.LimitS(&s.Part.Grid.Limits)); weak.Amps[kind]/neededA >= gap.FaultA/gap.PickupA {
 						gap.FaultA, gap.PickupA = weak.Amps[kind], neededA

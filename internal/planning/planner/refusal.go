@@ -95,7 +95,7 @@ func attainable(stated grid.Limits, parts []*grid.Part) *grid.Limits {
 		})
 		for _, failure := range slices.Concat(failures...) {
 			switch {
-			case failure.Late == nil:
+			case failure.Late == nil || failure.Late.Damage:
 				hopeless = true
 			case failure.Late.Fault.Type.Grounded():
 				late[study.Ground] = true

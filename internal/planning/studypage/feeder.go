@@ -39,6 +39,8 @@ type relay struct {
 	Ties    []tie   `json:"ties"`
 	// Uses says what each of Others is for.
 	Uses []string `json:"uses"`
+	// Link is a fuse's rating, if its curve is that of one.
+	Link protection.Link `json:"link,omitzero"`
 }
 
 type site struct {
@@ -150,7 +152,8 @@ func (s *study) list(f *feeder, index int) int {
 	if at := slices.Index(f.listed, index); at >= 0 {
 		return at
 	}
-	r := relay{Relay: s.planned(index), Parent: -1, CTRatio: s.grid.Relays[index].CTRatio, Type: s.grid.Relays[index].Spec().Name, Sites: []site{}, Ties: []tie{}, Uses: s.uses(index)}
+	r := relay{Relay: s.planned(index), Parent: -1, CTRatio: s.grid.Relays[index].CTRatio, Type: s.grid.Relays[index].Spec().Name, Sites: []site{}, Ties: []tie{}}
+	r.Uses, r.Link = s.plan.Zones[s.grid.Relays[index].Feeder].Uses(s.place[index]), protection.LinkOf(&r.Ladder[0].Phase)
 	for _, group := range slices.Concat(r.Ladder, r.Others) {
 		group.Map(func(e protection.Element) protection.Element {
 			if _, known := f.Shapes[shapeKey(&e)]; !known {

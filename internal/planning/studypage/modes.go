@@ -1,11 +1,5 @@
 package studypage
 
-import (
-	"cmp"
-	"slices"
-	"strings"
-)
-
 // mode is what the script knows of one of a zone's modes.
 type mode struct {
 	Name string `json:"name"`
@@ -30,25 +24,4 @@ func (s *study) modes(f *feeder) []mode {
 		modes = append(modes, m)
 	}
 	return modes
-}
-
-// uses names, for each of a relay's groups after its ladder, the modes that end on it. Any other is a bridge.
-func (s *study) uses(relay int) []string {
-	zone, planned := s.plan.Zones[s.grid.Relays[relay].Feeder], s.planned(relay)
-	uses := []string{}
-	for group := planned.Default() + 1; group <= planned.Groups(); group++ {
-		var names []string
-		for _, mode := range zone.Modes {
-			for _, move := range slices.Backward(mode.Moves) {
-				if move.Relay == s.place[relay] {
-					if move.To == group {
-						names = append(names, mode.Name)
-					}
-					break
-				}
-			}
-		}
-		uses = append(uses, cmp.Or(strings.Join(names, ", "), "bridge"))
-	}
-	return uses
 }

@@ -1,8 +1,7 @@
 // A feeder's other modes: each relay's groups on the way there, as curves and as settings.
 
-/** @type {(feeder: Feeder, mode: Mode, relay: number) => ElementName[]} */
-const elementsIn = (feeder, mode, relay) => /** @type {ElementName[]} */(Object.keys(elementNames))
-  .filter(key => groupOf(feeder.relays[relay], mode.paths[relay].slice(-1)[0])[key]);
+/** @type {(feeder: Feeder, mode: Mode, relay: number) => SettingGroup} */
+const groupIn = (feeder, mode, relay) => groupOf(feeder.relays[relay], mode.paths[relay].slice(-1)[0]);
 
 /**
  * A relay, and the next towards the head that trips in a mode. An isolated feeder is not fed that way.
@@ -10,18 +9,14 @@ const elementsIn = (feeder, mode, relay) => /** @type {ElementName[]} */(Object.
  */
 function withBackup(feeder, mode, relay) {
   let backup = feeder.relays[relay].parent;
-  while (backup >= 0 && elementsIn(feeder, mode, backup).length === 0) backup = feeder.relays[backup].parent;
+  while (backup >= 0 && !trips(groupIn(feeder, mode, backup))) backup = feeder.relays[backup].parent;
   return backup < 0 || mode.isolated ? [relay] : [relay, backup];
 }
 
 /** @type {(feeder: Feeder, mode: Mode, ends: number[], key: ElementName) => Child} */
 function modePlot(feeder, mode, ends, key) {
-  // The plot dashes the last of a ladder, which is to be normal's default.
-  const relays = ends.map((r, i) => ({
-    colour: i ? colours.backup : colours.primary, group: 1, fast: [],
-    ladder: mode.paths[r].map(group => groupOf(feeder.relays[r], group)[key]).reverse(),
-  }));
-  return relays.some(r => r.ladder[0]) && timeCurrent(`${elementNames[key]} current (primary A)`, relays, feeder.shapes, []);
+  const relays = ends.map((r, i) => curvesOf(feeder.relays[r], mode.paths[r], mode.paths[r].slice(-1)[0], key, i ? colours.backup : colours.primary));
+  return ends.some(r => groupIn(feeder, mode, r)[key]) && timeCurrent(`${elementNames[key]} current (primary A)`, relays, feeder.shapes, []);
 }
 
 /**
@@ -32,17 +27,12 @@ function modePlot(feeder, mode, ends, key) {
  * @param {(name: string) => void} chosen
  */
 function modeDetail(feeder, modeName, first, chosen) {
-  const root = html('div', {}), own = feeder.relays.slice(0, feeder.own);
+  const root = html('div', { id: 'modes' }), own = feeder.relays.slice(0, feeder.own + feeder.on_ties.length);
   /** @type {(mode: Mode, relay: number) => void} */
   const draw = (mode, relay) => {
-    const ends = withBackup(feeder, mode, relay), keys = /** @type {ElementName[]} */(Object.keys(elementNames));
-    const used = keys.filter(key => own.some((_, r) => elementsIn(feeder, mode, r).includes(key)));
-    const rows = own.map((r, i) => {
-      const path = mode.paths[i], group = groupOf(r, path[path.length - 1]);
-      const settings = used.map(key => elementsIn(feeder, mode, i).length > 0 ? describeElement(r, group[key]) : 'does not trip');
-      return html('tr', { class: i === relay ? 'pick chosen' : 'pick', onclick: () => draw(mode, i) },
-        [r.name, path.join(' → '), ...settings].map(text => html('td', {}, text)));
-    });
+    const ends = withBackup(feeder, mode, relay), columns = settingColumns(own.map((_, r) => groupIn(feeder, mode, r)));
+    const rows = own.map((r, i) => html('tr', { class: i === relay ? 'pick chosen' : 'pick', onclick: () => draw(mode, i) },
+      [r.name, mode.paths[i].join(' → '), ...columns.cells(r, groupIn(feeder, mode, i))].map(text => html('td', {}, text))));
     chosen(mode.name);
     refill(root, html('div', {},
       html('h3', {}, 'Other modes'),
@@ -50,10 +40,10 @@ function modeDetail(feeder, modeName, first, chosen) {
         chooser('Mode', feeder.modes.map(m => m.name), feeder.modes.indexOf(mode), i => draw(feeder.modes[i], relay)),
         chooser('Relay', own.map(r => r.name), relay, i => draw(mode, i))),
       legend(ends.map((r, i) => [i ? colours.backup : colours.primary,
-        `${own[r].name} in ${mode.name}${elementsIn(feeder, mode, r).length > 0 ? '' : ', where it does not trip'}`])),
-      html('div', { class: 'row' }, keys.map(key => modePlot(feeder, mode, ends, key))),
-      html('p', { class: 'note' }, 'Bold curves are the mode\'s, faint ones a bridge, and dashed ones normal\'s default.'),
-      table(['Relay', 'Groups on the way', ...used.map(key => elementNames[key])], rows)));
+        `${own[r].name} in ${mode.name}${trips(groupIn(feeder, mode, r)) ? '' : ', where it does not trip'}`])),
+      html('div', { class: 'row' }, elementKeys.map(key => modePlot(feeder, mode, ends, key))),
+      html('p', { class: 'note' }, 'Bold curves are the mode\'s, dotted ones its fast shots, faint ones a bridge, and dashed ones normal\'s default.'),
+      table(['Relay', 'Groups on the way', ...columns.headings], rows)));
   };
   draw(feeder.modes.find(m => m.name === modeName) ?? feeder.modes[0], first !== undefined && first >= 0 && first < feeder.own ? first : 0);
   return root;

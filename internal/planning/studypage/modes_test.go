@@ -44,20 +44,23 @@ func TestTheStudyDrawsEachModesGroups(t *testing.T) {
 }
 
 // It goes through every state, pair and group as a reader would, and notes which groups have been drawn in bold.
-const everyChoice = `(() => {
-  const select = name => [...document.querySelectorAll('label')].find(l => l.firstChild.data === name).lastChild, drawn = new Set();
-  const each = (name, look) => {
+// It gives way after each pair, since one script that did them all could outlast the wait for its answer.
+const everyChoice = `window.seenInBold = new Set(); window.everyPair = (function* () {
+  const select = name => [...document.querySelectorAll('label')].find(l => l.firstChild.data === name).lastChild;
+  function* each(name) {
     for (let i = 0; i < select(name).length; i++) {
       select(name).selectedIndex = i;
       select(name).dispatchEvent(new Event('change'));
       if (/NaN|undefined/.test(slot('feeder').innerHTML)) throw new Error(location.hash);
-      look();
+      yield;
     }
-  };
-  const note = () => document.querySelector('#groups ~ p:has(.key)').querySelectorAll('.key').forEach(key => drawn.add(/ (\S+).* on group (\d+)/.exec(key.textContent).slice(1).join()));
-  each('State', () => each('Primary / backup', () => ['Primary on', 'Backup on', 'Groups of'].forEach(name => each(name, note))));
-  return [...drawn];
-})()`
+  }
+  const note = () => document.querySelector('#groups ~ p:has(.key)').querySelectorAll('.key').forEach(key => seenInBold.add(/ (\S+).* on group (\d+)/.exec(key.textContent).slice(1).join()));
+  for (const _ of each('State')) for (const _ of each('Primary / backup')) {
+    for (const name of ['Primary on', 'Backup on', 'Groups of']) for (const _ of each(name)) note();
+    yield;
+  }
+})(); true`
 
 func TestAnyGroupAndModeOfAPairCanBeChosen(t *testing.T) {
 	g, err := generate.Utility(generate.Shape{Mixed: true, Feeders: 1, Relays: 12, Sites: 4, Seed: 1, FireRisk: new(1.0), Islands: new(1.0)})
@@ -76,7 +79,10 @@ func TestAnyGroupAndModeOfAPairCanBeChosen(t *testing.T) {
 		}
 	}
 	assert.Greater(t, len(all), 2*len(g.Relays))
-	assert.ElementsMatch(t, all, tab.Eval(everyChoice))
+	for more := tab.Eval(everyChoice); more == true; {
+		more = tab.Eval(`!everyPair.next().done`)
+	}
+	assert.ElementsMatch(t, all, tab.Eval(`[...seenInBold]`))
 
 	// A backup on its group for fast trip undercuts a primary that is still on normal's default.
 	head := &p.Zones[0].Relays[0]

@@ -1,4 +1,4 @@
-// A pair of relays: its curves, its settings and its coordination table.
+// A pair of relays: its curves and its coordination table.
 
 /** @param {number | null} value */
 const seconds = value => value === null ? 'no pickup' : value.toFixed(3);
@@ -8,11 +8,14 @@ const elementNames = { phase: 'Phase', ground: 'Ground', reverse_phase: 'Reverse
 const marginOf = f => f.backup[1] === null ? Infinity : f.backup[1] - (f.primary[1] ?? Infinity);
 /** @param {PlannedRelay} relay */
 const groupsOf = relay => [...relay.ladder, ...relay.others ?? []];
-/** @type {(relay: PlannedRelay, group: number) => PlannedRelay['ladder'][number]} */
+/** @type {(relay: PlannedRelay, group: number) => SettingGroup} */
 const groupOf = (relay, group) => groupsOf(relay)[group - 1];
+const elementKeys = /** @type {ElementName[]} */(Object.keys(elementNames));
+/** @param {SettingGroup} group */
+const trips = group => elementKeys.some(key => group[key]);
 /** @type {(relay: PlannedRelay, group: number) => string} */
 const groupName = (relay, group) => group < relay.ladder.length ? `${group}`
-  : `${group} (${group === relay.ladder.length ? 'default' : relay.uses[group - relay.ladder.length - 1]})`;
+  : `${group} (${group === relay.ladder.length ? 'default' : relay.uses[group - relay.ladder.length - 1]}${trips(groupOf(relay, group)) ? '' : '; does not trip'})`;
 /** @type {(pair: Pair | undefined, relay: number) => string | undefined} */
 const pairColour = (pair, relay) => relay === pair?.primary ? colours.primary : relay === pair?.backup ? colours.backup : undefined;
 
@@ -62,39 +65,10 @@ function coordinationTable(feeder, pair, groups) {
 }
 
 /**
- * @param {PlannedRelay} relay
- * @param {Overcurrent | undefined} e
+ * The relays that a plot has: the primary and, if there is one, its backup.
+ * @type {(feeder: Feeder, shown: PairCase) => number[]}
  */
-function describeElement(relay, e) {
-  /** @param {number} primary */
-  const setting = primary => amps(primary) + (relay.ct_ratio ? ` (${Number((primary / relay.ct_ratio).toFixed(3))} A sec.)` : '');
-  return !e ? 'off' : [
-    `${e.curve}, ${setting(e.pickup_a)}, ${/^(u\d|ieee-)/.test(e.curve) ? 'dial' : 'TMS'} ${e.tms}`,
-    [...(e.stages ?? []).map(stage => `≥ ${setting(stage.pickup_a)}: ${stage.delay_s} s`), e.backstop_s && `backstop ${e.backstop_s} s`].filter(text => text).join('; '),
-  ].join('\n');
-}
-
-/**
- * @param {Feeder} feeder
- * @param {PlannedRelay} relay
- * @param {number} active
- */
-function settingsTable(feeder, relay, active) {
-  const used = /** @type {ElementName[]} */(Object.keys(elementNames)).filter(key => groupsOf(relay).some(group => group[key]));
-  const { fuse, reclosing } = relay.ladder[0];
-  /** @param {Overcurrent | undefined} e */
-  const describe = e => describeElement(relay, e);
-  return [html('h3', {}, `Settings of ${relay.name}`),
-    html('p', { class: 'note' }, [
-      relay.ct_ratio > 0 && `Type ${relay.type}, CT ratio ${relay.ct_ratio}.`, fuse && 'Not directional.',
-      reclosing && `Recloses after ${reclosing.open_s.join(' s, ')} s.`,
-      ...(reclosing?.fast ?? []).map((shot, i) => `Fast shot ${i + 1}: phase ${describe(shot.phase)}; ground ${describe(shot.ground)}.`),
-      relay.timeout_ns && `Heartbeat timeout ${relay.timeout_ns / 1e9} s, fallback delay ${relay.stagger_ns / 1e9} s.`,
-    ].filter(text => text).join(' ')),
-    table(['Group', ...used.map(key => elementNames[key]), 'Valid while'], groupsOf(relay).map((group, g) => html('tr', { class: g + 1 === active && 'chosen' },
-      [groupName(relay, g + 1), ...used.map(key => describe(group[key]))].map(text => html('td', {}, text)),
-      g < relay.ladder.length ? conditionsCell(feeder, relay.valid[g]) : html('td', {}, 'its mode\'s order has it there'))))];
-}
+const endsOf = (feeder, shown) => shown.ends ?? [feeder.pairs[shown.pair].primary, feeder.pairs[shown.pair].backup];
 
 /**
  * @param {Feeder} feeder
@@ -102,29 +76,33 @@ function settingsTable(feeder, relay, active) {
  * @param {PairCase} shown
  */
 function pairLegend(feeder, state, shown) {
-  const pair = feeder.pairs[shown.pair];
-  const [primary, backup] = [pair.primary, pair.backup].map((r, i) => `${feeder.relays[r].name}${shown.reversed[i] ? ' (reverse)' : ''} on group ${groupName(feeder.relays[r], state.groups[r])}`);
-  return legend([[colours.primary, `primary ${primary}`], [colours.backup, `backup ${backup}`]]);
+  /** @type {(relay: number, reversed: boolean) => string} */
+  const on = (r, reversed) => `${feeder.relays[r].name}${reversed ? ' (reverse)' : ''} on group ${groupName(feeder.relays[r], state.groups[r])}`;
+  return legend([...endsOf(feeder, shown).map((r, i) => [i ? colours.backup : colours.primary, `${i ? 'backup' : 'primary'} ${on(r, shown.reversed[i])}`]),
+    ...(shown.resting ?? []).map(r => ['#fff', `switch ${on(r, false)}`])]);
 }
 
 /**
+ * One element of some of a relay's groups, for a plot.
+ * @type {(relay: PlannedRelay, groups: number[], active: number, key: ElementName, colour: string) => Curves}
+ */
+const curvesOf = (relay, groups, active, key, colour) => ({
+  name: relay.name, key, colour, active, normal: relay.ladder.length, groups: groups.map(number => ({ number, element: groupOf(relay, number)[key] })),
+  fast: (groupOf(relay, active).reclosing?.fast ?? []).map(shot => key === 'phase' || key === 'ground' ? shot[key] : undefined),
+});
+
+/**
  * @param {Feeder} feeder
- * @param {Pair} pair
  * @param {State} state
  * @param {PairCase} shown
  */
-function plots(feeder, pair, state, shown) {
+function plots(feeder, state, shown) {
   return [false, true].map(ground => {
-    const relays = [pair.primary, pair.backup].map((r, i) => {
-      // A group of another mode goes first, since the plot dashes the last as the default.
-      const { ladder } = feeder.relays[r], active = groupOf(feeder.relays[r], state.groups[r]), drawn = ladder.includes(active) ? ladder : [active, ...ladder];
-      return {
-        colour: i ? colours.backup : colours.primary, group: drawn.indexOf(active) + 1,
-        fast: (active.reclosing?.fast ?? []).flatMap(shot => shot[ground ? 'ground' : 'phase'] ?? []),
-        ladder: drawn.map(group => group[`${shown.reversed[i] && !group.fuse ? 'reverse_' : ''}${ground ? 'ground' : 'phase'}`]),
-      };
+    const relays = endsOf(feeder, shown).map((r, i) => {
+      const relay = feeder.relays[r], active = state.groups[r], groups = [...new Set([active, ...relay.ladder.map((_, g) => g + 1)])];
+      return curvesOf(relay, groups, active, `${shown.reversed[i] && !relay.ladder[0].fuse ? 'reverse_' : ''}${ground ? 'ground' : 'phase'}`, i ? colours.backup : colours.primary);
     });
-    return relays.some(r => r.ladder.some(e => e)) &&
+    return relays.some(r => r.groups.some(g => g.element)) &&
       timeCurrent(ground ? 'Residual current (primary A)' : 'Phase current (primary A)', relays, feeder.shapes, shown.faults.filter(f => f.ground === ground));
   });
 }

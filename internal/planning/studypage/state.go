@@ -50,10 +50,23 @@ type solved struct {
 	// Primary and Backup are each the current and the operate time, which is null with no pickup.
 	Primary [2]*float64 `json:"primary"`
 	Backup  [2]*float64 `json:"backup"`
-	// ByGroup has the primary's operate time on each of its groups, and then the backup's.
-	ByGroup [2][]*float64 `json:"by_group"`
+	// Path has the primary, its backup, and the feeder's other relays towards the source, any of which may be set not to trip.
+	Path []passed `json:"path"`
 	// NeededS is the margin that the rule for these two devices asks.
 	NeededS float64 `json:"needed_s"`
+}
+
+// passed is a relay that carries a fault's current.
+type passed struct {
+	// Relay is its place among the feeder's.
+	Relay    int     `json:"relay"`
+	Reversed bool    `json:"reversed,omitzero"`
+	Amps     float64 `json:"amps"`
+	// Slowest and Fastest give its operate time on each group, as a primary and as a backup.
+	Slowest []*float64 `json:"slowest"`
+	Fastest []*float64 `json:"fastest"`
+	// NeededS has the margin that each later relay of the path must keep behind it.
+	NeededS []float64 `json:"needed_s"`
 }
 
 func (s *study) solveStates(part *grid.Part, feeders []*feeder, spots *spotCheck) error {
@@ -175,7 +188,7 @@ func (w *walk) view(f *feeder) view {
 		}
 		section := &w.tree.Sections[at]
 		if parent := &w.tree.Sections[section.Parent]; parent.Relay == f.listed[p.Backup] {
-			v.Cases = append(v.Cases, pairCase{i, [2]bool{section.Reversed, parent.Reversed}, w.faults(section, parent)})
+			v.Cases = append(v.Cases, pairCase{i, [2]bool{section.Reversed, parent.Reversed}, w.faults(f, section)})
 		}
 	}
 	return v
@@ -183,7 +196,7 @@ func (w *walk) view(f *feeder) view {
 
 // faults solves a phase and a ground fault just beyond a primary, bolted, and again further
 // out with the most resistance that the plan covers.
-func (w *walk) faults(section, parent *grid.Section) []solved {
+func (w *walk) faults(of *feeder, section *grid.Section) []solved {
 	g, relay := w.grid, &w.grid.Relays[section.Relay]
 	near, _ := g.Ends(section.Relay)
 	last := grid.None
@@ -195,7 +208,7 @@ func (w *walk) faults(section, parent *grid.Section) []solved {
 	all := []solved{}
 	for _, ground := range []bool{false, true} {
 		add := func(name, where string, result *fault.Result) {
-			all = append(all, w.measure(solved{Name: name, Where: where, Ground: ground}, result, section, parent))
+			all = append(all, w.measure(solved{Name: name, Where: where, Ground: ground}, result, of, section))
 		}
 		if kind, ok := typeOn(&g.Lines[relay.Line], ground); ok && section.Reversed {
 			add("close-in", fmt.Sprintf("%s at %s", kind, g.Buses[near].Name), w.solver.SolveBus(near, kind, 0))
@@ -232,40 +245,48 @@ func typeOn(line *grid.Line, ground bool) (fault.Type, bool) {
 }
 
 // measure takes the primary's slowest shot and edge, and the backup's fastest that must wait for it.
-func (w *walk) measure(f solved, result *fault.Result, section, parent *grid.Section) solved {
-	var ends [2]*protection.Settings
-	var points [2][2]*float64
-	var active [2]float64
-	for end, s := range [...]*grid.Section{section, parent} {
-		relay, currents := w.planned(s.Relay), result.Relay(s.Relay)
-		ends[end] = relay.Settings(w.group(s.Relay))
-		for g := range relay.Groups() {
-			settings, saved := relay.Settings(g+1), 0
-			seconds := settings.Longest(currents)
-			if s == parent {
-				if ends[0].IsFuse() && w.grid.Relays[parent.Relay].Fuses == grid.SaveFuses {
-					saved = settings.FastShots()
-				}
-				seconds = settings.Shortest(currents, saved)
-			}
-			var rounded *float64
-			if !math.IsInf(seconds, 1) {
-				rounded = new(math.Round(seconds*1e4) / 1e4)
-			}
-			if f.ByGroup[end] = append(f.ByGroup[end], rounded); g+1 == w.group(s.Relay) {
-				active[end], points[end] = seconds, [2]*float64{new(math.Round(plotted(currents, f.Ground, s.Reversed, settings.Fuse))), rounded}
-			}
+func (w *walk) measure(f solved, result *fault.Result, of *feeder, section *grid.Section) solved {
+	on := func(relay int) *protection.Settings { return w.planned(relay).Settings(w.group(relay)) }
+	var path []int
+	for s := section; slices.Contains(of.listed, s.Relay); s = &w.tree.Sections[s.Parent] {
+		path, f.Path = append(path, s.Relay), append(f.Path, w.pass(f.Ground, result, of, s, on(section.Relay).IsFuse()))
+	}
+	for i, primary := range path {
+		finiteS := min(on(primary).Longest(result.Relay(primary)), 1e6)
+		for _, backup := range path[i+1:] {
+			neededS := protection.LeastBackupS(finiteS, rules.MarginS, on(primary).IsFuse(), on(backup).IsFuse()) - finiteS
+			f.Path[i].NeededS = append(f.Path[i].NeededS, *rounded(neededS))
 		}
 	}
-	primary, backup, primaryS, backupS := ends[0], ends[1], active[0], active[1]
-	f.Primary, f.Backup = points[0], points[1]
-	finiteS := min(primaryS, 1e6)
-	f.NeededS = math.Round(1e4*(protection.LeastBackupS(finiteS, rules.MarginS, primary.IsFuse(), backup.IsFuse())-finiteS)) / 1e4
+	primary, backup := &f.Path[0], &f.Path[1]
+	f.Primary = [2]*float64{&primary.Amps, primary.Slowest[w.group(path[0])-1]}
+	f.Backup, f.NeededS = [2]*float64{&backup.Amps, backup.Fastest[w.group(path[1])-1]}, primary.NeededS[0]
 	if f.Backup[1] != nil {
-		w.spots.merge(spotCheck{1, backupS - primaryS, f.NeededS, fmt.Sprintf("%s behind %s, fault %s (%s)",
-			w.grid.Relays[parent.Relay].Name, w.grid.Relays[section.Relay].Name, f.Where, w.name)})
+		marginS := *f.Backup[1] - on(path[0]).Longest(result.Relay(path[0]))
+		w.spots.merge(spotCheck{1, marginS, f.NeededS, fmt.Sprintf("%s behind %s, fault %s (%s)", w.grid.Relays[path[1]].Name, w.grid.Relays[path[0]].Name, f.Where, w.name)})
 	}
 	return f
+}
+
+func (w *walk) pass(ground bool, result *fault.Result, of *feeder, s *grid.Section, behindFuse bool) passed {
+	relay, currents := w.planned(s.Relay), result.Relay(s.Relay)
+	p := passed{Relay: slices.Index(of.listed, s.Relay), Reversed: s.Reversed, Amps: math.Round(plotted(currents, ground, s.Reversed, relay.Ladder[0].Fuse))}
+	for g := range relay.Groups() {
+		settings, saved := relay.Settings(g+1), 0
+		if behindFuse && w.grid.Relays[s.Relay].Fuses == grid.SaveFuses {
+			saved = settings.FastShots()
+		}
+		p.Slowest, p.Fastest = append(p.Slowest, rounded(settings.Longest(currents))), append(p.Fastest, rounded(settings.Shortest(currents, saved)))
+	}
+	return p
+}
+
+// rounded is nil for no pickup.
+func rounded(seconds float64) *float64 {
+	if math.IsInf(seconds, 1) {
+		return nil
+	}
+	return new(math.Round(seconds*1e4) / 1e4)
 }
 
 func plotted(c protection.Currents, ground, reversed, eitherWay bool) float64 {

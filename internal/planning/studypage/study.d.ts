@@ -4,12 +4,13 @@ type Conditions = { b: number; max: number }[] | null;
 
 type ElementName = 'phase' | 'ground' | 'reverse_phase' | 'reverse_ground';
 
+type SettingGroup = Partial<Record<ElementName, Overcurrent>> & {
+  fuse?: boolean; reclosing?: { open_s: number[] | null; fast?: Partial<Record<'phase' | 'ground', Overcurrent>>[] };
+};
+
 interface PlannedRelay {
   name: string; parent: number; ct_ratio: number; hold_ns: number; type: string; timeout_ns?: number; stagger_ns: number;
-  ladder: (Partial<Record<ElementName, Overcurrent>> & {
-    fuse?: boolean; reclosing?: { open_s: number[]; fast?: Partial<Record<'phase' | 'ground', Overcurrent>>[] };
-  })[];
-  others?: PlannedRelay['ladder']; uses: string[];
+  ladder: SettingGroup[]; others?: SettingGroup[]; uses: string[]; link?: string;
   valid: Conditions[];
   sites: DrawnSite[];
   ties: { name: string; line: number; transfers: string[] }[];
@@ -17,9 +18,12 @@ interface PlannedRelay {
 
 interface Pair { primary: number; backup: number; ordered: boolean; compatible: Conditions[][] }
 
-interface SolvedFault extends MarkedFault { where: string; ground: boolean; by_group: (number | null)[][] }
+interface Passed { relay: number; reversed?: boolean; amps: number; slowest: (number | null)[]; fastest: (number | null)[]; needed_s: number[] | null }
 
-interface PairCase { pair: number; reversed: [boolean, boolean]; faults: SolvedFault[] }
+interface SolvedFault extends MarkedFault { where: string; ground: boolean; path: Passed[] }
+
+/** The script sets ends and resting, where the relays that trip are not the pair's. */
+interface PairCase { pair: number; reversed: boolean[]; faults: SolvedFault[]; ends?: number[]; resting?: number[] }
 
 interface State { name: string; groups: number[]; closed: number; opened: number; cases: PairCase[] }
 

@@ -1,6 +1,20 @@
 // The coordination study.
 
 /**
+ * The sets of groups that have a name, and the one that a pair is on, if any.
+ * @param {Feeder} feeder
+ * @param {State} state
+ * @param {number[]} ends
+ * @param {number[]} groups
+ */
+function namedSets(feeder, state, ends, groups) {
+  const sets = [{ name: 'normal', isolated: false, groups: state.groups }, ...feeder.modes.filter(mode => ends.every(r => mode.paths[r]))
+    .map(mode => ({ name: mode.name, isolated: mode.isolated, groups: state.groups.map((group, r) => mode.paths[r]?.slice(-1)[0] ?? group) }))];
+  const same = sets.filter(set => ends.every((r, end) => set.groups[r] === groups[end]));
+  return { sets, named: same.find(set => set.name === choices.get('pair_mode')) ?? same.at(0) };
+}
+
+/**
  * Chooses any two groups of a pair, or those that it has in a mode.
  * @param {Feeder} feeder
  * @param {State} state
@@ -9,13 +23,11 @@
  * @param {(groups: number[]) => void} regroup
  */
 function groupChoosers(feeder, state, ends, groups, regroup) {
-  const sets = [{ name: 'normal', groups: ends.map(r => state.groups[r]) },
-    ...feeder.modes.filter(mode => ends.every(r => mode.paths[r])).map(mode => ({ name: mode.name, groups: ends.map(r => mode.paths[r].slice(-1)[0]) }))];
-  const same = sets.filter(set => String(set.groups) === String(groups)), named = same.find(set => set.name === choices.get('pair_mode')) ?? same[0];
+  const { sets, named } = namedSets(feeder, state, ends, groups);
   /** @param {number} i */
   const chooseSet = i => {
     choices.set({ ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))), pair_mode: sets[i].name });
-    regroup(sets[i].groups);
+    regroup(ends.map(r => sets[i].groups[r]));
   };
   return [html('p', { id: 'groups' },
     chooser('Groups of', [...sets.map(set => set.name), ...named ? [] : ['my own choice']], named ? sets.indexOf(named) : sets.length, chooseSet),
@@ -26,6 +38,41 @@ function groupChoosers(feeder, state, ends, groups, regroup) {
 }
 
 /**
+ * Restates a pair's faults for the first two relays on their path that trip on some groups.
+ * @type {(feeder: Feeder, solved: PairCase, groups: number[]) => PairCase}
+ */
+function byTripping(feeder, solved, groups) {
+  const path = solved.faults.at(0)?.path;
+  if (!path) return solved;
+  const tripping = path.flatMap((p, i) => trips(groupOf(feeder.relays[p.relay], groups[p.relay])) ? [i] : []).slice(0, 2);
+  /** @type {(p: Passed | undefined, edge: 'slowest' | 'fastest') => Seen} */
+  const seen = (p, edge) => p ? [p.amps, p[edge][groups[p.relay] - 1]] : [0, null];
+  const [primary, backup] = tripping;
+  return {
+    pair: solved.pair, ends: tripping.map(i => path[i].relay), reversed: tripping.map(i => path[i].reversed ?? false),
+    resting: path.slice(0, backup).filter((_, i) => i !== primary).map(p => p.relay),
+    faults: solved.faults.map(f => ({
+      ...f, primary: seen(f.path[primary], 'slowest'), backup: seen(f.path[backup], 'fastest'), needed_s: f.path[primary]?.needed_s?.[backup - primary - 1] ?? 0,
+    })),
+  };
+}
+
+/**
+ * @param {Feeder} feeder
+ * @param {PairCase} shown
+ * @param {boolean} judged is false if these groups never meet these currents
+ */
+function faultTable(feeder, shown, judged) {
+  const [primary, backup] = endsOf(feeder, shown).map(r => feeder.relays[r].name), resting = (shown.resting ?? []).map(r => feeder.relays[r].name);
+  return html('div', { id: 'faults' },
+    resting.map(name => html('p', {}, `${name} does not trip in this mode.`)),
+    !judged ? html('p', {}, 'In this mode the feeder is fed in another way, so the faults of this state are not shown. The mode is proven on its own currents.')
+      : primary && table(['Fault', `${primary} sees`, 'Operates (s)', ...backup ? [`${backup} sees`, 'Operates (s)'] : [], 'Margin (s)'],
+        shown.faults.map(f => [f.where, amps(f.primary[0]), seconds(f.primary[1]),
+          ...backup ? [amps(f.backup[0]), seconds(f.backup[1]), marginCell([f])] : ['no other relay trips']])));
+}
+
+/**
  * @param {Feeder} feeder
  * @param {State} assigned
  * @param {PairCase} solved
@@ -33,23 +80,19 @@ function groupChoosers(feeder, state, ends, groups, regroup) {
  * @param {(groups: number[]) => void} regroup
  */
 function pairDetail(feeder, assigned, solved, groups, regroup) {
-  const pair = feeder.pairs[solved.pair], ends = [pair.primary, pair.backup];
-  const state = { ...assigned, groups: assigned.groups.with(pair.primary, groups[0]).with(pair.backup, groups[1]) };
-  /** @type {PairCase} */
-  const shown = {
-    ...solved,
-    faults: solved.faults.map(f => ({ ...f, primary: [f.primary[0], f.by_group[0][groups[0] - 1]], backup: [f.backup[0], f.by_group[1][groups[1] - 1]] })),
-  };
+  const pair = feeder.pairs[solved.pair], ends = [pair.primary, pair.backup], { sets, named } = namedSets(feeder, assigned, ends, groups);
+  const state = { ...assigned, groups: (named ?? assigned).groups.with(pair.primary, groups[0]).with(pair.backup, groups[1]) };
+  const judged = !named || named === sets[0] || !named.isolated && assigned.closed < 0;
+  const shown = judged ? byTripping(feeder, solved, state.groups) : { ...solved, faults: [] };
   return [
     html('h3', {}, 'Time-current curves'),
     groupChoosers(feeder, assigned, ends, groups, regroup),
     pairLegend(feeder, state, shown),
-    html('div', { class: 'row' }, plots(feeder, pair, state, shown)),
+    html('div', { class: 'row' }, plots(feeder, state, shown)),
     html('p', { class: 'note' }, 'Bold curves are the primary\'s slowest edge and the backup\'s fastest, and thin ones their other edges. ' +
       'Dotted curves are fast shots, faint ones the other groups, and dashed ones the defaults. A dot is the time of the relay\'s fastest element, ' +
       'at the current that it sees with peak load and the highest source voltage. Currents above that of the close-in fault are shaded.'),
-    table(['Fault', 'Primary sees', 'Operates (s)', 'Backup sees', 'Operates (s)', 'Margin (s)'],
-      shown.faults.map(f => [f.where, amps(f.primary[0]), seconds(f.primary[1]), amps(f.backup[0]), seconds(f.backup[1]), marginCell([f])])),
+    faultTable(feeder, shown, judged),
     html('h3', {}, 'Coordination table: when each two groups keep the margin'),
     html('p', { class: 'note' }, pair.ordered ? 'An ordered pair: the backup slows down first, and falls back first.'
       : 'An independent pair: every valid group of the backup suits the primary\'s default.'),

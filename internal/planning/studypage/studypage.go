@@ -22,6 +22,8 @@ const FileName = "study.html"
 var (
 	//go:embed pair.js
 	pairScript string
+	//go:embed settings.js
+	settingsScript string
 	//go:embed modes.js
 	modesScript string
 	//go:embed study.js
@@ -97,7 +99,7 @@ func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 		return err
 	}
 	doc.Data("index", index)
-	return doc.Save(path, pairScript+modesScript+script)
+	return doc.Save(path, pairScript+settingsScript+modesScript+script)
 }
 
 // blank leaves room to write on paper.
@@ -117,7 +119,7 @@ func basis(l *grid.Limits) Section {
 	return Section{
 		Heading: "Basis",
 		Text: "The coordination table is proven for every state in which each site gives anything from nothing up to its cap. " +
-			"A relay's highest group is its default, which holds in every state.",
+			"In normal, a relay's default holds in every state, and any groups below it are leased. Those above it belong to other modes, and some do not trip.",
 		Rows: [][]string{
 			{"Margin", "Longest time as primary", "As backup", "Fault resistance", "Load", "Source voltage", "Cold load", "Inrush"},
 			{

@@ -27,6 +27,7 @@ type Agent struct {
 	overheard map[int]node.Change
 	beginning beginning
 	timings   timings
+	troubles  wire.Troubles
 	// ordered is the zone whose pairs and moves say what waits for what.
 	ordered *plan.Zone
 }
@@ -39,6 +40,7 @@ func Open(now node.Time, cfg node.Config, zone *plan.Zone, disk Disk, stored []b
 	if err != nil {
 		return nil, err
 	}
+	r.AddWitnesses(fieldNodes(zone)...)
 	return &Agent{cfg: cfg, zone: zone, ordered: zone, link: l, replica: r, overheard: map[int]node.Change{}}, nil
 }
 
@@ -58,6 +60,7 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 		return
 	}
 	body := wire.Read(&m)
+	a.hearOutsider(now, &m, body)
 	switch role := m.From.Role(); {
 	case role == node.RoleAgent:
 		a.hearQuestion(&m, body)

@@ -15,7 +15,7 @@ func (l *leader) grantAhead(now node.Time) {
 	}
 	for r := range l.relays {
 		relay, from := &l.relays[r], l.certificate.Groups[r]
-		if c.Groups[r] == from || relay.ahead || relay.report.Epoch == 0 || !l.only(r, from) {
+		if c.Groups[r] == from || relay.ahead || relay.local || relay.report.Epoch == 0 || !l.only(r, from) {
 			continue
 		}
 		if move := l.move(now, r, c.Groups[r]); move.group != plan.Inactive {

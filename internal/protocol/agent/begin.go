@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
@@ -47,15 +46,7 @@ func (a *Agent) hearBegin(now node.Time, order *wire.Begin) {
 		order.Out != 0 && !sparable(a.zone, order.Out) || !a.replica.Unbegun() {
 		return
 	}
-	b.order, b.base, b.started, b.askAt, b.unheard = order, order.Base, now, now, nil
-	for i := range a.zone.Relays {
-		if !a.zone.Relays[i].IsFuse() {
-			b.unheard = append(b.unheard, node.Relay(a.zone.Index, i))
-		}
-	}
-	for i := range a.zone.Sites {
-		b.unheard = append(b.unheard, node.Site(a.zone.Sites[i].Index))
-	}
+	b.order, b.base, b.started, b.askAt, b.unheard = order, order.Base, now, now, fieldNodes(a.zone)
 }
 
 func (b *beginning) hear(m *link.Message, body codec.Value) {
@@ -99,10 +90,5 @@ func (a *Agent) begin(now node.Time) node.Time {
 // confirmed is what a log starts with, given what an operator confirms. An empty log never
 // means normal: in a zone that has modes or switches, the devices are read first.
 func (a *Agent) confirmed(order *wire.Begin) node.Modes {
-	mode := order.Mode
-	m := node.Modes{Ordered: mode, Unknown: modal(a.zone), Out: order.Out, Doubted: order.Doubted}
-	if mode > 0 && a.zone.Modes[mode-1].Kind != plan.Ordered {
-		m.Ordered, m.Serves = 0, node.Site(a.zone.Modes[mode-1].Switch)
-	}
-	return m
+	return node.Modes{Ordered: order.Mode, Stated: order.Stated && modal(a.zone), Unknown: modal(a.zone), Out: order.Out, Doubted: order.Doubted}
 }

@@ -47,7 +47,7 @@ func TestWithARelayOutAZoneLeasesNothingAndEntersOnlyModesThatSpareIt(t *testing
 	l.sites[0].standing = asking
 	require.Equal(t, node.Bypassed, l.declines(&l.sites[0]))
 	l.zone.Modes[fastTrip-1].Spares = nil
-	require.False(t, l.orderMode(fastTrip))
+	require.False(t, l.orderMode(long, fastTrip))
 	require.Zero(t, electedOn(node.Modes{Ordered: fastTrip, Out: theRelay}, wire.SwitchReport{}).next(long).In, "an order from before")
 }
 
@@ -124,6 +124,7 @@ func lostWithTwoRelays(boundary wire.SwitchReport) *leader {
 		l.zone.Modes[i].Moves = []plan.Move{{To: 3}, {Relay: 1, To: 3}}
 	}
 	l.zone.Modes[island-1].Spares = []int{1}
+	l.known = switching.New(0, l.zone)
 	l.relays = append(l.relays, relayState{contact: contact{id: node.Relay(0, 1)}})
 	l.relays[0].report.Group = 3
 	return l
@@ -146,14 +147,12 @@ func TestWhileTheModeIsUnknownOnlyARelayThatItCanDoWithoutIsDeclaredOut(t *testi
 	require.False(t, silent.orderBypass(long, second), "it may be in either")
 }
 
-func TestARelayStaysOutOfAModeThatNeedsItWhichIsOnlyLeft(t *testing.T) {
+func TestNoRelayMovesOnAnOrderThatNeedsTheOneThatIsOut(t *testing.T) {
 	l := lostWithTwoRelays(wire.SwitchReport{Answered: 1})
-	l.modes = node.Modes{Unknown: true, Ordered: fastTrip, Out: node.Relay(0, 1), Returning: true}
+	l.zone.Modes[fastTrip-1].Moves = append(l.zone.Modes[fastTrip-1].Moves, plan.Move{To: 4})
+	l.modes = node.Modes{Unknown: true, Stated: true, Out: node.Relay(0, 1)}
 	l.saved.Modes = l.modes
-	leaving := node.Modes{Ordered: fastTrip, In: fastTrip, Phase: node.Leaving, Out: node.Relay(0, 1), Returning: true}
-	require.Equal(t, leaving, l.next(long))
-	l.saved.Modes = leaving
-	require.Equal(t, leaving, l.next(long))
+	require.Equal(t, node.Modes{Unknown: true, Out: node.Relay(0, 1)}, l.next(long))
 }
 
 // remembering is an empty log's leader whose relays are all in fast trip, and one of whose nodes remembers that the other was out.
@@ -178,7 +177,7 @@ func TestOnlyAnOperatorSaysWhetherARememberedRelayIsOut(t *testing.T) {
 		require.Zero(t, l.next(long).Out)
 		require.True(t, l.orderBypass(long, &word))
 		l.saved.Modes = l.modes
-		require.Equal(t, node.Modes{In: fastTrip, Phase: node.Leaving, Out: want}, l.next(long))
+		require.Equal(t, node.Modes{Ordered: fastTrip, In: fastTrip, Out: want}, l.next(long))
 	}
 }
 
@@ -194,49 +193,4 @@ func TestEveryGrantSaysWhichRelayIsOut(t *testing.T) {
 func TestABeginningHasTheRelayThatItsOperatorNames(t *testing.T) {
 	a := &Agent{zone: sparing(stalled).zone}
 	require.Equal(t, node.Modes{Unknown: true, Out: theRelay}, a.confirmed(&wire.Begin{Out: theRelay}))
-}
-
-// underAnIsland is an empty log's leader whose island is Away, and whose second relay is on a group that only fast trip has.
-func underAnIsland() *leader {
-	l := lostWithTwoRelays(wire.SwitchReport{Answered: 1, Position: plan.Away})
-	l.zone.Modes[fastTrip-1].Moves[1].To = 4
-	l.relays[1].answered, l.relays[1].report.Group = true, 4
-	return l
-}
-
-func TestPeoplesChoicesTakeNoZoneFromUnderItsSwitch(t *testing.T) {
-	l := underAnIsland()
-	l.zone.Modes[fastTrip-1].Moves[0].To, l.relays[0].report.Group = 4, 4
-	for r := range l.relays {
-		l.relays[r].local, l.relays[r].report.Local, l.relays[r].restoreBy = true, true, node.Never
-	}
-	require.Equal(t, permitted, l.next(long))
-	require.True(t, l.belongs(long, 1, 3))
-}
-
-func TestOneOddRelayUnderASwitchIsPutBackUnaskedOnlyIfItMayBeAnotherModes(t *testing.T) {
-	for group, unasked := range map[plan.Group]bool{4: true, 5: false} {
-		l := underAnIsland()
-		l.relays[1].report.Group = group
-		require.Equal(t, entering, l.next(long))
-		require.True(t, l.relays[1].astray)
-		require.Equal(t, unasked, l.relays[1].restoreBy > long)
-	}
-}
-
-func TestAPersonsChoiceHidesNoModeOfAnOpenSwitch(t *testing.T) {
-	l := underAnIsland()
-	l.sites[0].standing = withdrawn
-	l.relays[1].local, l.relays[1].report.Local, l.relays[1].restoreBy = true, true, node.Never
-	require.Equal(t, node.Modes{In: island, Phase: node.Leaving, Serves: boundary, Locked: true}, l.next(long))
-}
-
-func TestAStrayRelayIsPutBackBeforeAPersons(t *testing.T) {
-	l := underAnIsland()
-	l.relays[0].local, l.relays[0].report.Local, l.relays[0].restoreBy = true, true, node.Never
-	require.Equal(t, entering, l.next(long))
-	require.False(t, l.belongs(long, 0, 2) || l.belongs(long, 0, 3))
-	require.True(t, l.belongs(long, 1, 2))
-	l.hearOfPerson(long, 1, &wire.RelayReport{Group: 2})
-	require.True(t, l.belongs(long, 0, 3))
 }

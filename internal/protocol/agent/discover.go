@@ -30,171 +30,110 @@ func sparable(zone *plan.Zone, id node.ID) bool {
 	return id == node.Relay(zone.Index, id.Index()) && zone.Sparable(id.Index())
 }
 
-// findable reports whether a zone whose mode is unknown would, with a relay out, find itself proven without it.
-func (l *leader) findable(now node.Time, out node.ID) bool {
-	trial, saved := *l, *l.saved
-	trial.modes.Out, saved.Modes.Out, trial.saved, trial.relays = out, out, &saved, slices.Clone(l.relays)
-	trial.discover(now)
-	m := &trial.modes
-	return l.doubt() == 0 && !m.Unknown && (m.In == 0 || trial.spares(m.In)) && (m.Serves == 0 || trial.spares(l.zone.ModeOf(m.Serves.Index())))
-}
-
-// discover finds out where a zone stands whose log does not say. The devices remember their groups,
-// and any mode in whose order those have a place is proven for them. A person's choice is no evidence of
-// which, and is waited for until it is released.
-func (l *leader) discover(now node.Time) {
-	groups, normal := make([]plan.Group, len(l.relays)), true
+// read returns what the devices say, once all have been read but a relay that is out. A switch may have closed on the lost
+// log's permit, so it may stay silent only if that needed moves which have not been made, nor undone by a person.
+func (l *leader) read(now node.Time, out node.ID) (g switching.Reading, complete bool) {
+	g = switching.Reading{Zone: l.ordered, Positions: l.positions(), Out: switching.Nobody}
 	for r := range l.relays {
 		relay, planned := &l.relays[r], &l.zone.Relays[r]
-		if groups[r] = planned.Default(); l.isOut(r) {
-			continue
+		g.Groups = append(g.Groups, planned.Default())
+		switch {
+		case relay.id == out:
+			g.Out = r
+		case len(planned.Others) == 0:
+		case !relay.answered || relay.report.Unsure:
+			return g, false
+		default:
+			g.Groups[r] = planned.Fallback(relay.report.Group)
 		}
-		if len(planned.Others) > 0 && (!relay.answered || relay.report.Unsure || relay.report.Local && now >= relay.restoreBy) {
-			return
-		}
-		if len(planned.Others) > 0 {
-			groups[r], normal = relay.report.Group, normal && relay.report.Group <= planned.Default()
-		}
-	}
-	m, confirmed := l.modes, l.modes.Ordered
-	if m.Serves != 0 { // the operator's word, which is no evidence of a permit
-		m.Serves, confirmed = 0, l.zone.ModeOf(m.Serves.Index())
 	}
 	for i := range l.sites {
-		switch s := &l.sites[i]; {
-		case s.plan.Control != plan.Switched:
-		case !s.answered:
-			// It may be Away on the lost log's permit, unless that needed moves which have not been made.
-			if !normal || !l.movesFor(s.id) || !l.silent(now, &s.contact) {
-				return
-			}
-		case s.standing.Position == plan.Away:
-			m.Serves = s.id
+		s := &l.sites[i]
+		if s.plan.Control == plan.Switched && !s.answered && (!l.movesFor(s.id) || !l.silent(now, &s.contact) || l.anyLocal() || !g.Normal()) {
+			return g, false
 		}
 	}
-	if normal {
+	return g, true
+}
+
+// allRead reports whether a zone whose mode is unknown has all that it needs to find it.
+func (l *leader) allRead(now node.Time) bool {
+	if !l.modes.Unknown || l.modes != l.saved.Modes || l.doubt() != 0 {
+		return false
+	}
+	_, complete := l.read(now, l.modes.Out)
+	return complete
+}
+
+// findable reports whether a zone whose mode is unknown stands where it is proven without a relay.
+func (l *leader) findable(now node.Time, out node.ID) bool {
+	g, complete := l.read(now, out)
+	if l.doubt() != 0 || !complete {
+		return false
+	}
+	_, proven := g.Proven()
+	return proven
+}
+
+// outOfReach reports whether a zone whose mode is unknown has read enough to know that it cannot go to a mode.
+func (l *leader) outOfReach(now node.Time, mode int) bool {
+	g, complete := l.read(now, l.modes.Out)
+	if l.doubt() != 0 || !complete {
+		return false
+	}
+	_, found := g.Towards(mode)
+	return !found
+}
+
+// discover takes up a zone whose log does not say where it stands, by the rule in switching/find.go.
+func (l *leader) discover(now node.Time) {
+	m := &l.modes
+	g, complete := l.read(now, m.Out)
+	if !complete || !g.Normal() && !l.leasesEnded(now) {
+		return
+	}
+	if in := g.In(); !m.Stated && len(in) == 1 {
+		l.takeUp(g, in[0], in[0])
+	} else if order, found := g.Towards(m.Ordered); m.Stated && found {
+		l.takeUp(g, order, m.Ordered)
+	} else {
+		m.Ordered, m.Stated = 0, false // it is answered as refused, so it must not act later
+	}
+}
+
+// takeUp has the relays on a mode's order, and the zone bound for a goal.
+func (l *leader) takeUp(g switching.Reading, order, goal int) {
+	m := &l.modes
+	m.Unknown, m.Stated, m.Ordered = false, false, 0
+	if goal != 0 && l.zone.Modes[goal-1].Kind == plan.Ordered {
+		m.Ordered = goal
+	}
+	if away := slices.Index(g.Positions, plan.Away); away >= 0 {
+		m.Serves = l.sites[away].id
+	}
+	if g.Normal() {
 		// Leases may be running, so any mode is entered afresh. The lost log can have permitted only a switch that needs no move.
-		m.Unknown, m.Away = false, m.Serves != 0 && !l.movesFor(m.Serves)
-		l.modes = m
+		m.Away = m.Serves != 0 && !l.movesFor(m.Serves)
 		return
 	}
-	if m.Serves != 0 && l.stayUnder(now, m, groups) {
-		return
+	m.In = order
+	l.change, _ = g.On(order)
+	if planned := &l.zone.Modes[order-1]; planned.Kind != plan.Ordered {
+		// Its switch is not closed against it, and has answered a grant that had no permit.
+		m.Serves, m.Locked = node.Site(planned.Switch), planned.Isolated
 	}
-	// The likeliest first. A switch that is Open stays so until the relays are back.
-	var candidates []int
-	for i := range l.sites {
-		if s := &l.sites[i]; l.isolates(s) && s.standing.Position == plan.Open {
-			candidates = append(candidates, l.zone.ModeOf(s.plan.Index))
-		}
+	switch {
+	case order == goal && l.change.Complete():
+		m.Away = slices.Contains(g.Positions, plan.Away) // the lost log may have had its permit
+	case order == l.goal():
+		m.Phase = node.Entering
+	default:
+		m.Phase = node.Leaving
 	}
-	if m.Serves == 0 {
-		candidates = append(candidates, confirmed)
-	}
-	for _, kind := range [...]plan.Kind{plan.Ordered, plan.Island, plan.Restoration} {
-		for i := range l.zone.Modes {
-			if l.zone.Modes[i].Kind == kind {
-				candidates = append(candidates, i+1)
-			}
-		}
-	}
-	// Only an island that formed by itself, or a person, can have left the relays in a mode that needs the one that is out.
-	if candidates = slices.DeleteFunc(candidates, func(mode int) bool { return mode == 0 || !l.fits(mode, groups) }); len(candidates) > 0 {
-		l.resume(m, candidates[max(0, slices.IndexFunc(candidates, l.spares))], groups)
-		return
-	}
-	// An island may have closed its boundary by itself. Its relays are safe nowhere but back in normal.
-	for i, mode := range l.zone.Modes {
-		if m.Serves == 0 && mode.Kind == plan.Island && l.explains(&mode, groups) {
-			m.Unknown, m.In, m.Phase, m.Serves = false, i+1, node.Leaving, node.Site(mode.Switch)
-			l.modes, l.change = m, l.changeAt(i+1, groups)
-			return
-		}
-	}
-}
-
-// stayUnder takes up the mode of a switch that is Away, if the relays stand in it but for what people have done. Their choices
-// may happen to fit another mode, on whose way back the other relays would leave the switch uncovered. It reports whether it has.
-func (l *leader) stayUnder(now node.Time, m node.Modes, groups []plan.Group) bool {
-	mode := l.zone.ModeOf(m.Serves.Index())
-	if mode == 0 {
-		return false
-	}
-	planned, change := &l.zone.Modes[mode-1], l.changeAt(mode, groups)
-	var lacking []int
-	for r := range l.relays {
-		if l.telling(r) && (!change.Arrived(r, switching.Forward) || !change.Only(r, groups[r])) {
-			lacking = append(lacking, r)
-		}
-	}
-	// A node that has restarted does not know a person's choice, so one more relay may be such.
-	oneMore := len(lacking) == 1 && groups[lacking[0]] >= l.zone.Relays[lacking[0]].Default()
-	if !oneMore && !l.explains(planned, groups) {
-		return false
-	}
-	m.Unknown, m.In, m.Phase, m.Locked = false, mode, node.Entering, planned.Isolated
-	if len(lacking) == 0 {
-		change.Closed(switching.Forward)
-		m.Phase = node.Closed
-		m.Away = true // the lost log may have had its permit
-	} else if r := lacking[0]; !change.Only(r, groups[r]) {
-		// The switch may have closed by itself in another mode. Then no release will come, and one move ends in this one's order.
-		if slices.ContainsFunc(l.zone.Modes, func(other plan.Mode) bool { return l.explains(&other, groups) }) {
-			l.relays[r].restoreBy = now + restoreWait
-		}
-		l.relays[r].astray, l.relays[r].local = true, true
-	}
-	l.modes, l.change = m, change
-	return true
-}
-
-// telling reports whether a relay's group is evidence of the mode.
-func (l *leader) telling(r int) bool { return !l.relays[r].local && !l.isOut(r) }
-
-// explains reports whether a mode's order has a place for the groups that are evidence.
-func (l *leader) explains(mode *plan.Mode, groups []plan.Group) bool {
-	groups = slices.Clone(groups)
-	for r := range l.relays {
-		if !l.telling(r) {
-			mode, groups[r] = mode.Without(r), l.zone.Relays[r].Default()
-		}
-	}
-	return switching.NewChange(l.zone, mode).Holds(groups)
-}
-
-// changeAt returns a mode's change, with the relays known to be on those groups that are evidence.
-func (l *leader) changeAt(mode int, groups []plan.Group) *switching.Change {
-	change := l.newChange(mode)
-	for r := range l.relays {
-		if l.telling(r) {
-			change.Answered(r, 0, groups[r])
-		}
-	}
-	return change
 }
 
 // movesFor reports whether any of the zone's relays must move before a switch is permitted.
 func (l *leader) movesFor(id node.ID) bool {
 	mode := l.zone.ModeOf(id.Index())
 	return mode > 0 && len(l.zone.Modes[mode-1].Moves) > 0
-}
-
-// fits reports whether a mode's order has a place for some groups, with its switch where it is.
-func (l *leader) fits(mode int, groups []plan.Group) bool {
-	planned := &l.zone.Modes[mode-1]
-	return (!planned.Isolated || l.sites[l.siteAt[planned.Switch]].standing.Position != plan.Home) && l.explains(planned, groups)
-}
-
-// resume takes up a change that the relays were found in.
-func (l *leader) resume(m node.Modes, mode int, groups []plan.Group) {
-	m.Unknown, m.In, m.Phase, l.change = false, mode, node.Entering, l.changeAt(mode, groups)
-	wanted := mode == m.Ordered && m.Serves == 0
-	if planned := &l.zone.Modes[mode-1]; planned.Kind != plan.Ordered {
-		// It has answered a grant that had no permit, and is not Away.
-		s := &l.sites[l.siteAt[planned.Switch]]
-		m.Serves, m.Locked, wanted = s.id, planned.Isolated, s.wants()
-	}
-	if l.modes = m; !wanted || !l.mayEnter(mode) {
-		l.modes.Phase = node.Leaving // the groups may be another mode's as well
-	}
 }

@@ -18,15 +18,16 @@ func (l *leader) propose(now node.Time) {
 	if l.certificate != nil {
 		l.steer(now)
 	}
-	chosen := l.chosen()
-	due := l.certificate == nil || !slices.Equal(chosen, l.saved.Chosen) || l.order != l.saved.Order || l.modes != l.saved.Modes
+	chosen, releases := l.chosen(), l.releases()
+	due := l.certificate == nil || !slices.Equal(chosen, l.saved.Chosen) || len(l.desk.newOrders) > 0 || l.modes != l.saved.Modes
+	due = due || !slices.Equal(releases, l.saved.Released)
 	reported := false
 	for i := range l.sites {
 		reported = reported || l.siteDue(now, &l.sites[i])
 	}
 	for r := range l.relays {
 		due = due || l.relays[r].floor != l.saved.Floors[r] || l.passes[r] != l.certifiedPasses[r] ||
-			l.modes.In != 0 && l.named(r) != l.saved.Groups[r]
+			l.renamed(r)
 	}
 	// Only a certificate under the keys of today can win over a relay or a site.
 	if generation := l.cfg.KeyGeneration(); generation != l.keyGeneration {
@@ -35,15 +36,12 @@ func (l *leader) propose(now node.Time) {
 	if !due && (!reported || l.gathers(now) || l.spaces(now)) {
 		return
 	}
-	entry := &ledger.Entry{Holds: l.holds, Modes: l.modes, Chosen: chosen, Floors: make([]plan.Group, len(l.relays))}
+	entry := &ledger.Entry{Holds: l.holds, Modes: l.modes, Chosen: chosen, Released: releases, Floors: make([]plan.Group, len(l.relays))}
 	for r := range l.relays {
 		entry.Floors[r] = l.relays[r].floor
 		if l.passes[r] != l.certifiedPasses[r] {
 			entry.Passes = append(entry.Passes, l.passes[r])
 		}
-	}
-	if l.order != l.saved.Order {
-		entry.Order, entry.Notes = l.order, l.notes
 	}
 	for i := range l.sites {
 		if s := &l.sites[i]; s.status != s.saved {
@@ -57,6 +55,7 @@ func (l *leader) propose(now node.Time) {
 		l.sites[l.siteAt[change.Site]].flood.Spend(now, floodInterval)
 	}
 	node.Assert(entry.Follows(l.saved), "an older status never replaces a newer one")
+	l.desk.handOver(entry)
 	l.flight, l.proposed = entry, now
 	l.replica.Propose(now, entry)
 }
@@ -83,6 +82,18 @@ func (l *leader) assign(entry *ledger.Entry) {
 		}
 	}
 	l.target.get().Assign(entry.Groups)
+	for r := range l.relays {
+		entry.Groups[r] = max(entry.Groups[r], l.turn(r).Group) // it may be on its way back from another mode
+	}
+}
+
+// renamed reports whether a relay is to go to another default than the last epoch names.
+func (l *leader) renamed(r int) bool {
+	group := l.turn(r).Group
+	if l.modes.In != 0 {
+		group = l.named(r)
+	}
+	return group != plan.Inactive && group != l.saved.Groups[r]
 }
 
 // certify takes up the entry in flight if its certificate is complete.
@@ -95,6 +106,7 @@ func (l *leader) certify(now node.Time) {
 	node.Assert(slices.Equal(proof.Certificate.Groups, l.flight.Groups), "a certificate names the groups that were proposed")
 	event := node.Certified{Certificate: proof.Certificate, Changes: l.flight.Changes, Whole: l.certificate == nil, Modes: l.flight.Modes}
 	before := l.saved.Modes
+	l.desk.date(now, l.saved.Notes.Count(), l.flight.Notes.Count(), proof.Certificate.Epoch)
 	l.saved.Fold(l.flight)
 	l.certifyModes(now, before)
 	for _, change := range l.flight.Changes {

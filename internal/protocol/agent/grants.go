@@ -15,6 +15,8 @@ type offer struct {
 	// from is the default that a relay must be on or under, and step marks a move of an open change.
 	from plan.Group
 	step bool
+	// putBack marks a grant to a relay that is a person's.
+	putBack bool
 }
 
 // grant moves each relay whose turn has come, and renews the others' leases when due.
@@ -136,9 +138,14 @@ func (l *leader) number(now node.Time, r int, o offer) *wire.Grant {
 	if o.group != plan.Inactive {
 		grant.Group, grant.From, grant.Stamp, grant.Lease = o.group, o.from, relay.usable.value, o.lease
 		relay.granted, relay.moved = o.group, relay.number
+		if o.group != relay.report.Group {
+			relay.attempt.granted(o.group, relay.number)
+		}
 		grant.Restore, grant.Choices = relay.local, relay.report.Choices
 	}
-	if o.step {
+	if o.putBack {
+		l.notePutBack(r, o)
+	} else if o.step {
 		l.change.Granted(r, relay.number, l.direction())
 	} else if o.group != plan.Inactive && o.from == plan.Inactive {
 		l.known.Granted(now, r, relay.number, o.group, relay.usable.arrived+node.AtMost(o.lease))

@@ -28,11 +28,10 @@ type leader struct {
 	// proof has the certificate, and the vouchers for its notices.
 	proof   *replica.Proof
 	elected node.Time
-	// holds, passes and order are as the next epoch will have them.
+	// holds and passes are as the next epoch will have them.
 	holds  []wire.Hold
-	notes  []wire.Note
 	passes []wire.Pass
-	order  ledger.Order
+	desk   desk
 	// certifiedPasses has those of saved, by relay.
 	certifiedPasses []wire.Pass
 	reads           []read
@@ -106,7 +105,7 @@ func newLeader(now node.Time, a *Agent) *leader {
 		saved: a.replica.Head(), known: switching.New(now, a.ordered),
 		permitted: newTable(zone), wished: newTable(zone), trial: newTable(zone), target: newTable(zone),
 	}
-	l.holds, l.notes, l.order, l.elected = l.saved.Holds, l.saved.Notes, l.saved.Order, now
+	l.holds, l.desk, l.elected = l.saved.Holds, newDesk(l.saved), now
 	for r := range zone.Relays {
 		l.passes = append(l.passes, l.saved.Pass(r))
 	}
@@ -125,6 +124,7 @@ func (l *leader) step(now node.Time) node.Time {
 		l.watchSites(now)
 		l.watchRush(now)
 		l.watchSwitches(now)
+		l.watchReleases()
 		l.watchRelays(now)
 		l.watchChange(now)
 		l.permit(now)

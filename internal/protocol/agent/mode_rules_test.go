@@ -27,12 +27,15 @@ var boundary = node.Site(0)
 
 // electedOn returns a leader elected at time 0 on a log, of a zone with one relay and an island's switch.
 // Both have answered it, and the switch stands as given. The relay's default is 2, and each mode's 3.
-func electedOn(logged node.Modes, standing wire.SwitchReport) *leader {
+func electedOn(logged node.Modes, standing wire.SwitchReport, edits ...func(*plan.Zone)) *leader {
 	move := []plan.Move{{To: 3}}
 	zone := &plan.Zone{
 		Sites:  []plan.Site{{Transfer: true, Island: true, Control: plan.Switched, Bands: []uint16{plan.FullOutput}}},
 		Relays: []plan.Relay{{Ladder: make([]protection.Settings, 2), Others: make([]protection.Settings, 1), Valid: make([]plan.Conditions, 2), Lease: time.Second}},
 		Modes:  []plan.Mode{{Kind: plan.Ordered, Moves: move}, {Kind: plan.Island, Isolated: true, Moves: move}},
+	}
+	for _, edit := range edits {
+		edit(zone)
 	}
 	l := &leader{
 		zone: zone, ordered: zone, saved: &ledger.Entry{Modes: logged}, known: switching.New(0, zone), link: link.New(node.Config{}),
@@ -165,12 +168,26 @@ func TestAZoneFoundOffNormalWaitsForEverySwitch(t *testing.T) {
 	require.Equal(t, island, l.next(long).In)
 }
 
-func TestAZoneFoundOffNormalKeepsAnOpenSwitchFromClosingHome(t *testing.T) {
-	l := electedOn(node.Modes{Unknown: true, Ordered: fastTrip}, withdrawn)
+func TestAZoneWhoseGroupsFitTwoModesTakesNeither(t *testing.T) {
+	l := electedOn(node.Modes{Unknown: true}, withdrawn)
 	l.relays[0].report.Group = 3
-	l.saved.Modes = l.next(long)
-	require.Equal(t, island, l.modes.In, "the group of fast trip is the island's too")
+	require.Equal(t, node.Modes{Unknown: true}, l.next(long), "the group of fast trip is the island's too")
 	require.False(t, l.permits(&l.sites[0]).Home)
+}
+
+func TestAZoneFoundInTheModeOfAnOpenSwitchKeepsItFromClosingHome(t *testing.T) {
+	l := electedOn(node.Modes{Unknown: true}, withdrawn)
+	l.zone.Modes[fastTrip-1].Moves, l.relays[0].report.Group = nil, 3
+	l.saved.Modes = l.next(long)
+	require.Equal(t, island, l.modes.In)
+	require.False(t, l.permits(&l.sites[0]).Home)
+}
+
+func TestAZoneFoundOffNormalWaitsForEveryLease(t *testing.T) {
+	l := electedOn(node.Modes{Unknown: true}, wire.SwitchReport{Answered: 1})
+	l.relays[0].report.Group = 3
+	require.True(t, l.next(time.Second).Unknown)
+	require.False(t, l.next(long).Unknown)
 }
 
 func TestAZoneFoundInNormalWaitsForASwitchThatNeedsNoMove(t *testing.T) {
@@ -183,17 +200,21 @@ func TestAZoneFoundInNormalWaitsForASwitchThatNeedsNoMove(t *testing.T) {
 	}
 }
 
+func TestAZoneThatAPersonMayHavePutInNormalWaitsForEverySwitch(t *testing.T) {
+	l := foundOn(2)
+	l.relays[0].local = true
+	require.True(t, l.next(long).Unknown)
+}
+
 func TestASwitchThatHasClosedHomeByItselfIsNotLockedOut(t *testing.T) {
 	l := electedOn(node.Modes{Serves: boundary, Locked: true}, wire.SwitchReport{Answered: 1, Position: plan.Home, Asking: true})
 	require.Equal(t, node.Modes{Serves: boundary}, l.next(long))
 }
 
-func TestAnIslandFoundAtHomeOnItsOwnGroupsOnlyGoesBack(t *testing.T) {
-	l := electedOn(node.Modes{Unknown: true}, wire.SwitchReport{Answered: 1, Position: plan.Home, Asking: true})
-	l.zone.Modes[fastTrip-1].Moves, l.relays[0].report.Group = nil, 3
-	leaving := node.Modes{In: island, Phase: node.Leaving, Serves: boundary}
-	require.Equal(t, leaving, l.next(long))
-	require.Equal(t, leaving, l.next(long), "until it is locked out")
+func TestAStatedModeThatCannotBeReachedLapses(t *testing.T) {
+	l := electedOn(node.Modes{Unknown: true, Stated: true}, wire.SwitchReport{Answered: 1, Position: plan.Away})
+	l.relays[0].report.Group = 2
+	require.Equal(t, node.Modes{Unknown: true}, l.next(long))
 }
 
 func TestNoSwitchClosesOntoARelayThatIsBlindForLong(t *testing.T) {
@@ -205,23 +226,12 @@ func TestNoSwitchClosesOntoARelayThatIsBlindForLong(t *testing.T) {
 	require.Equal(t, permitted, l.next(long+2*time.Second), "it need not be heard again")
 }
 
-func TestAZoneFoundInAModeThatNobodyWantsOnlyLeavesIt(t *testing.T) {
-	for position, leaving := range map[plan.Position]node.Modes{
-		plan.Home: {In: fastTrip, Phase: node.Leaving},
-		plan.Open: {In: island, Phase: node.Leaving, Serves: boundary, Locked: true},
-	} {
-		l := electedOn(node.Modes{Unknown: true}, wire.SwitchReport{Answered: 1, Position: position})
+func TestAZoneLeavesTheModeThatItIsFoundInOnlyIfAnotherIsStated(t *testing.T) {
+	for stated, want := range map[bool]node.Modes{false: {Ordered: fastTrip, In: fastTrip}, true: {In: fastTrip, Phase: node.Leaving}} {
+		l := electedOn(node.Modes{Unknown: true, Stated: stated}, wire.SwitchReport{Answered: 1})
 		l.relays[0].report.Group = 3
-		require.Equal(t, leaving, l.next(long))
+		require.Equal(t, want, l.next(long))
 	}
-}
-
-func TestAReleaseLetsAZoneFindItsModeWithAPersonsGroup(t *testing.T) {
-	l := electedOn(node.Modes{Unknown: true}, withdrawn)
-	l.relays[0].report, l.relays[0].local = wire.RelayReport{Group: 2, Local: true}, true
-	require.True(t, l.next(long).Unknown)
-	l.restore(&link.Message{Arrived: long}, &wire.Ask{Release: []wire.Hold{{Subject: wire.OneRelay}}})
-	require.False(t, l.next(long).Unknown)
 }
 
 func TestNoPermitIsSentThatTheEpochInFlightTakesAway(t *testing.T) {
@@ -249,8 +259,8 @@ func TestARepeatedGrantPutsOffNoRenewal(t *testing.T) {
 }
 
 func TestAnOperatorsWordForAnIslandIsNoPermit(t *testing.T) {
-	for position, want := range map[plan.Position]node.Modes{plan.Open: entering, plan.Home: {In: fastTrip, Phase: node.Leaving}} {
-		l := electedOn(node.Modes{Unknown: true, Serves: boundary}, wire.SwitchReport{Answered: 1, Position: position, Asking: true})
+	for position, want := range map[plan.Position]node.Modes{plan.Open: {In: island, Serves: boundary, Locked: true}, plan.Home: {Unknown: true}} {
+		l := electedOn(node.Modes{Unknown: true, Ordered: island}, wire.SwitchReport{Answered: 1, Position: position, Asking: true})
 		l.relays[0].report.Group = 3
 		require.Equal(t, want, l.next(long))
 	}

@@ -17,7 +17,9 @@ func (l *leader) meetModes(now node.Time) {
 	}
 	m.Unknown = m.Unknown && modal(l.zone)
 	if !m.Unknown {
-		m.Doubted = 0
+		m.Doubted, m.Stated = 0, false
+	} else {
+		m.Serves, m.Stated = 0, m.Stated || m.Ordered != 0 // an older release had no such flag
 	}
 	if l.modes = m; m.In != 0 {
 		if l.change = l.newChange(m.In); m.Phase == node.Closed {
@@ -31,12 +33,17 @@ func modal(zone *plan.Zone) bool {
 	return len(zone.Modes) > 0 || slices.ContainsFunc(zone.Sites, func(s plan.Site) bool { return s.Control == plan.Switched })
 }
 
-func (l *leader) newChange(mode int) *switching.Change {
+// moves is a mode's order, without the relay that is out.
+func (l *leader) moves(mode int) *plan.Mode {
 	planned := &l.ordered.Modes[mode-1]
 	if out := l.modes.Out; out != 0 && l.isOut(out.Index()) {
-		planned = planned.Without(out.Index())
+		return planned.Without(out.Index())
 	}
-	return switching.NewChange(l.ordered, planned)
+	return planned
+}
+
+func (l *leader) newChange(mode int) *switching.Change {
+	return switching.NewChange(l.ordered, l.moves(mode))
 }
 
 // goal is the mode that the zone is making for.
@@ -60,7 +67,14 @@ func (l *leader) leasing() bool {
 }
 
 // orderMode carries out an operator's order, and reports whether it could.
-func (l *leader) orderMode(mode int) bool {
+func (l *leader) orderMode(now node.Time, mode int) bool {
+	if l.modes.Unknown && mode <= len(l.zone.Modes) && l.outOfReach(now, mode) {
+		return false
+	}
+	if l.modes.Unknown && mode <= len(l.zone.Modes) && (mode == 0 || l.zone.Modes[mode-1].Kind != plan.Ordered || l.spares(mode)) {
+		l.modes.Ordered, l.modes.Stated = mode, true
+		return true
+	}
 	if mode > len(l.zone.Modes) || mode > 0 && (l.zone.Modes[mode-1].Kind != plan.Ordered || l.modes.Serves != 0 || !l.spares(mode)) {
 		return false
 	}
@@ -147,10 +161,8 @@ func (l *leader) named(r int) plan.Group {
 	if l.isOut(r) {
 		return l.place(r)
 	}
-	if l.relays[r].local {
-		if group, ok := l.change.Belongs(r, l.isLocal); ok {
-			return group
-		}
+	if group := l.turn(r).Group; group != plan.Inactive {
+		return group
 	}
 	return l.change.Next(r, l.direction())
 }
@@ -162,11 +174,8 @@ func (l *leader) shift(now node.Time, r int) offer {
 	report := &relay.report
 	switch {
 	case !relay.usable.set || report.Unsure || l.modes.Unknown || l.saved.Modes.Unknown || !l.reached(now, relay.moveAfter):
-	case relay.local:
-		if l.mayRestore(now, r, target) && !report.Busy && l.belongs(now, r, target) {
-			relay.moveAfter = now + leastSilence // it refuses while the person still has control
-			return offer{group: target, from: report.Group}
-		}
+	case relay.local || relay.release != nil:
+		return l.putBack(now, r)
 	case report.Group == target:
 		if report.Epoch == 0 && l.only(r, target) {
 			return offer{group: target, from: target} // a node that has restarted needs an epoch
@@ -177,22 +186,6 @@ func (l *leader) shift(now node.Time, r int) offer {
 		return offer{group: target, from: report.Group, step: true}
 	}
 	return offer{}
-}
-
-func (l *leader) isLocal(r int) bool { return l.relays[r].local }
-
-// belongs reports whether a relay that a person has moved may be put back on a group.
-func (l *leader) belongs(now node.Time, r int, group plan.Group) bool {
-	if l.change == nil {
-		return group == l.zone.Relays[r].Default() && l.leasesEnded(now)
-	}
-	// One that is only astray may stand where another mode left it, so it goes first.
-	if !l.relays[r].astray && slices.ContainsFunc(l.relays, func(other relayState) bool { return other.astray && now < other.restoreBy }) {
-		return false
-	}
-	l.change.Keep(r, l.leftOn)
-	place, ok := l.change.Belongs(r, l.isLocal)
-	return ok && place == group
 }
 
 // only reports whether a relay can be on no other group, but for falling back.

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -10,9 +12,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
-
-// maxNotes keeps the notes of a zone within one message.
-const maxNotes = 100
 
 func (a *Agent) hearOperator(now node.Time, m *link.Message, body codec.Value) {
 	if l := a.leader; l != nil && m.NewBoot {
@@ -77,43 +76,67 @@ func (l *leader) listHolds(event *node.Certified) {
 	}
 }
 
-// takeOrder carries out an order once. The log has the last one's number, so neither a repeat nor
-// a late copy can undo a later order, under any leader. Only an order sent in this term counts,
-// which keeps out those of an operator's earlier boot.
+// takeOrder carries out an order once. The log has the number of each operator's last, so neither a repeat
+// nor a late copy can undo a later order, under any leader. Only an order sent in this term counts,
+// which keeps out those of an operator's earlier boot. A part that is refused changes nothing.
 func (l *leader) takeOrder(m *link.Message, ask *wire.Ask) {
-	if ask.Number == 0 || m.SentAfter < l.elected || m.Boot == l.order.Boot && ask.Number <= l.order.Number {
+	if m.SentAfter < l.elected || ask.Number <= ledger.LastOrder(l.desk.orders, m.Boot).Number {
 		return
 	}
-	l.order = ledger.Order{Boot: m.Boot, Number: ask.Number}
-	notes := ledger.Annotated(l.holds, l.notes) // a copy, since the old list may belong to an entry
-	l.restore(m, ask)
-	if ask.Mode != nil {
-		if l.order.Declined = !l.orderMode(*ask.Mode); !l.order.Declined {
-			notes = slices.DeleteFunc(notes, func(n wire.Note) bool { return n.Subject == wire.ModeOrder })
-			notes = append(notes, wire.Note{Hold: wire.Hold{Subject: wire.ModeOrder}, Author: ask.Author})
-		}
-	}
-	if ask.Bypass != nil && !l.orderBypass(m.Arrived, ask.Bypass) {
-		l.order.Declined = true
-	}
+	d := &l.desk
+	d.open(ledger.Order{From: m.From, Boot: m.Boot, Number: ask.Number})
 	for _, h := range ask.Release {
-		notes = ledger.Without(notes, h, ask.Author.By)
+		d.decide(d.book.Lift(h, ask.ID, ask.Author, ask.Anyones))
+	}
+	// One that names a hold is about that hold alone, and undoes no person's choice.
+	if ask.ID == "" && !d.taking.Outcome.Refused() {
+		l.takeRestore(m, ask)
+	}
+	if ask.Mode != nil {
+		d.record(wire.ModeOrder, *ask.Mode, ask.Author, l.orderMode(m.Arrived, *ask.Mode))
+	}
+	if b := ask.Bypass; b != nil {
+		d.record(subjectOf(b), b.Relay, ask.Author, l.orderBypass(m.Arrived, b))
 	}
 	for _, h := range ask.Place {
-		// A nameless hold always has room.
-		more := ledger.With(notes, wire.Note{Hold: h, Author: ask.Author})
-		if !holdable(l.zone, h) || len(more) > max(len(notes), maxNotes) && ask.Author.By != "" {
-			l.order.Declined = true
-		} else {
-			notes = more
-		}
+		l.takeHold(m, ask, h)
 	}
-	l.notes, l.holds = notes, ledger.HoldsOf(notes)
+	d.close()
+	l.holds = d.book.Holds()
 	for _, p := range ask.Passes {
 		if p.Relay < len(l.passes) {
 			l.passes[p.Relay] = wire.Pass{Relay: p.Relay, Digest: p.Digest}
 		}
 	}
+}
+
+func (l *leader) takeHold(m *link.Message, ask *wire.Ask, h wire.Hold) {
+	if !holdable(l.zone, h) {
+		l.desk.decide(wire.Note{}, wire.Impossible)
+		return
+	}
+	hold := wire.Note{Hold: h, Author: ask.Author, ID: cmp.Or(ask.ID, fmt.Sprintf("%x-%d", m.Boot, ask.Number))}
+	l.desk.decide(l.desk.book.Place(hold, ask.Repeat || ask.ID == ""))
+}
+
+// takeRestore notes who has released a relay that a person had moved.
+func (l *leader) takeRestore(m *link.Message, ask *wire.Ask) {
+	l.restore(m, ask)
+	for _, h := range ask.Release {
+		if h.Subject == wire.OneRelay && h.Index < len(l.relays) && l.relays[h.Index].release != nil {
+			l.desk.write(l.desk.deed(wire.RestoreOrder, h.Index, ask.Author))
+		}
+	}
+}
+
+func subjectOf(b *wire.Bypass) wire.Subject {
+	switch {
+	case b.InService:
+		return wire.InServiceOrder
+	case b.Out:
+		return wire.OutOrder
+	}
+	return wire.BackOrder
 }
 
 // holdable reports whether a hold is on something that the zone has.

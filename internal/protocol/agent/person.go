@@ -1,20 +1,13 @@
 package agent
 
 import (
-	"cmp"
-	"time"
-
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// A group that a person chose at a relay stays until an operator releases that relay. An order is repeated
-// until it is certified, so a release can arrive after the next person has left. It is not about their choice.
-
-// restoreWait outlasts the leases that must end before a relay is put back.
-const restoreWait = plan.LongestFallback + 2*time.Second
+// A group that a person chose at a relay stays until an operator releases that relay.
 
 // person is what the leader knows of people at one relay.
 type person struct {
@@ -25,36 +18,53 @@ type person struct {
 	// chosen is the group that a person has left it on, unless that is its place. chosenBy is when the leader heard of the last choice.
 	chosen   plan.Group
 	chosenBy node.Time
-	// restoreBy is how long an operator's word to put it back stands.
-	restoreBy node.Time
+	// release is an operator's word to put it back, and puttingBack the number of such a move that is yet to be answered.
+	release     *ledger.Release
+	puttingBack uint64
+}
+
+// meetPeople takes up the log's choices and releases.
+func (l *leader) meetPeople() {
+	if len(l.saved.Chosen) != len(l.relays) {
+		return // there are none, or they are from an earlier plan
+	}
+	for r, group := range l.saved.Chosen {
+		l.relays[r].chosen, l.relays[r].local = group, group != plan.Inactive
+	}
+	for _, release := range l.saved.Released {
+		// The last leader's move may be on its way until the relay answers this one.
+		l.relays[release.Relay].release, l.relays[release.Relay].puttingBack = &release, 1
+	}
 }
 
 // hearOfPerson takes in a report, before it replaces the last.
 func (l *leader) hearOfPerson(arrived node.Time, r int, report *wire.RelayReport) {
 	relay := &l.relays[r]
-	wasLocal := relay.local
-	same := wasLocal && relay.answered && report.Choices == relay.report.Choices
-	relay.local = relay.local || report.Local // the node may have seen a person just before it lost the device
-	if !report.Unsure {
-		relay.astray = !report.Local && !l.expects(r, report)
-		if relay.local, relay.chosen = report.Local || relay.astray, plan.Inactive; relay.local && !l.inPlace(r, report.Group) {
-			relay.chosen = report.Group
+	if !relay.local || !relay.answered || report.Choices != relay.report.Choices {
+		if relay.chosenBy = arrived; relay.local {
+			relay.moveAfter = 0
 		}
 	}
-	if !same {
-		relay.chosenBy = arrived
+	if report.Unsure {
+		relay.local = relay.local || report.Local // the node may have seen a person just before it lost the device
+		return
 	}
-	if (!same || !relay.local) && wasLocal {
-		relay.restoreBy, relay.moveAfter = 0, 0
+	relay.astray = !report.Local && !l.expects(r, report)
+	if relay.local && !report.Local && !relay.astray {
+		relay.moveAfter = 0
+	}
+	relay.local = report.Local || relay.astray
+	if relay.local && l.isChoice(r, report) {
+		relay.chosen = report.Group
+	} else {
+		relay.chosen = plan.Inactive
 	}
 }
 
-// leftOn is the group that a person has left a relay on. It is Inactive if none has, or a grant is on its way to undo that.
-func (l *leader) leftOn(r int) plan.Group {
-	if relay := &l.relays[r]; relay.local && !relay.report.Unsure && cmp.Or(relay.granted, relay.report.Group) == relay.report.Group {
-		return relay.report.Group
-	}
-	return plan.Inactive
+// isChoice reports whether a relay that is a person's needs a release to leave its group. It may not, while they have it in its place.
+func (l *leader) isChoice(r int, report *wire.RelayReport) bool {
+	left := !report.InControl && report.Group >= l.zone.Relays[r].Default()
+	return left || report.Group == l.relays[r].chosen || l.modes.Unknown || !l.inPlace(r, report.Group)
 }
 
 // inPlace reports whether a group is, or falls back to, the default that the zone last gave a relay.
@@ -67,14 +77,12 @@ func (l *leader) inPlace(r int, group plan.Group) bool {
 
 // expects takes in the group of a report, and reports whether the zone's leaders can have put the relay on it.
 func (l *leader) expects(r int, report *wire.RelayReport) bool {
-	if l.isOut(r) {
+	switch {
+	case l.isOut(r):
 		return true
-	}
-	if l.change != nil {
-		// In an open change a leader may have given it any group on its path. Only the log can say that none did.
-		if report.Found && report.Group == l.relays[r].chosen && !l.change.Only(r, report.Group) {
-			return false
-		}
+	case report.Found && report.Group == l.relays[r].chosen && report.Group >= l.zone.Relays[r].Default():
+		return false // its node has restarted since, so only the log can say that none did
+	case l.change != nil:
 		return l.change.Answered(r, report.Answered, report.Group)
 	}
 	return l.modes.Unknown || report.Group <= l.zone.Relays[r].Default()
@@ -83,37 +91,20 @@ func (l *leader) expects(r int, report *wire.RelayReport) bool {
 // chosen lists people's groups for the next epoch, so that they outlast both the relay's node and this leader.
 func (l *leader) chosen() (groups []plan.Group) {
 	for r := range l.relays {
-		if group := l.relays[r].chosen; group != plan.Inactive && len(l.zone.Modes) > 0 {
+		if relay := &l.relays[r]; relay.chosen != plan.Inactive && len(l.zone.Modes) > 0 || relay.release != nil {
 			if groups == nil {
 				groups = make([]plan.Group, len(l.relays))
 			}
-			groups[r] = group
+			groups[r] = relay.chosen
 		}
 	}
 	return groups
 }
 
-// restore takes an operator's release of a relay as their word to undo what a person had left it on by then.
-func (l *leader) restore(m *link.Message, ask *wire.Ask) {
-	given := m.SentAfter - node.AtMost(m.Stamp-cmp.Or(ask.Given, m.Stamp))
-	for _, h := range ask.Release {
-		if h.Subject == wire.OneRelay && h.Index < len(l.relays) && l.relays[h.Index].local && l.relays[h.Index].chosenBy <= given {
-			l.relays[h.Index].restoreBy, l.relays[h.Index].moveAfter = m.Arrived+restoreWait, 0
-		}
-	}
-}
-
-// mayRestore reports whether a relay may be taken back to a group. Its own place needs no release, since that
-// undoes nothing. A node that restarted on a person's group cannot know that they have put it back there.
-func (l *leader) mayRestore(now node.Time, r int, group plan.Group) bool {
-	relay := &l.relays[r]
-	return now < relay.restoreBy || group == relay.report.Group && l.inPlace(r, group)
-}
-
-// anyLocal reports whether a person has one of the zone's relays. The zone then ends its leases.
+// anyLocal reports whether a person has one of the zone's relays. The zone then ends its leases, starts no move and permits no switch to close.
 func (l *leader) anyLocal() bool {
 	for r := range l.relays {
-		if l.relays[r].local && !l.isOut(r) {
+		if relay := &l.relays[r]; (relay.local || relay.puttingBack != 0) && !l.isOut(r) {
 			return true
 		}
 	}

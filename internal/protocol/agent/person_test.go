@@ -26,7 +26,7 @@ func TestAReleaseIsNotAboutALaterChoice(t *testing.T) {
 		l := electedOn(node.Modes{}, withdrawn)
 		l.hearAt(long, wire.RelayReport{Group: 3, Local: true, Choices: 1})
 		l.releaseAt(long+2*time.Second, age)
-		require.Equal(t, counts, l.relays[0].restoreBy != 0)
+		require.Equal(t, counts, l.relays[0].release != nil)
 	}
 }
 
@@ -36,17 +36,18 @@ func TestTheNextChoiceEndsARelease(t *testing.T) {
 		l.hearAt(long, wire.RelayReport{Group: 3, Local: true, Choices: 1})
 		l.releaseAt(long, 0)
 		l.hearAt(long+time.Second, wire.RelayReport{Group: 3, Local: true, Choices: choices})
-		require.Equal(t, stands, l.relays[0].restoreBy != 0)
+		require.Equal(t, stands, l.relays[0].release != nil)
 	}
 }
 
-func TestOnlyARelaysOwnPlaceNeedsNoRelease(t *testing.T) {
-	for group, offered := range map[plan.Group]plan.Group{2: 2, 3: plan.Inactive} {
-		l := electedOn(node.Modes{}, withdrawn)
-		l.certificate = &node.Certificate{Groups: []plan.Group{2}}
-		l.hearAt(long, wire.RelayReport{Group: group, Local: true, Choices: 1})
-		require.Equal(t, offered, l.shift(2*long, 0).group)
-	}
+func TestARelayThatItsNodeTakesForAPersonsNeedsAReleaseEvenInItsPlace(t *testing.T) {
+	l := electedOn(node.Modes{}, withdrawn)
+	l.certificate = &node.Certificate{Groups: []plan.Group{2}}
+	l.hearAt(long, wire.RelayReport{Group: 2, Local: true, Found: true, Choices: 1})
+	require.Zero(t, l.shift(2*long, 0))
+	l.releaseAt(2*long, 0)
+	l.saved.Released = l.releases()
+	require.Equal(t, offer{group: 2, from: 2, putBack: true}, l.shift(2*long, 0))
 }
 
 func TestAPersonsGroupOutlastsBothNodeAndLeader(t *testing.T) {
@@ -63,4 +64,38 @@ func TestAPersonsGroupOutlastsBothNodeAndLeader(t *testing.T) {
 		next.hearAt(long, wire.RelayReport{Group: 3, Found: found})
 		require.Equal(t, found, next.anyLocal())
 	}
+}
+
+// releasedTogether has people leave both relays of a zone in normal on fast trip's groups, and has both released.
+func releasedTogether() *leader {
+	l := lostWithTwoRelays(wire.SwitchReport{Answered: 1})
+	l.modes, l.saved.Modes, l.certificate = node.Modes{}, node.Modes{}, &node.Certificate{Groups: []plan.Group{2, 2}}
+	for r := range l.relays {
+		l.relays[r].usable.set = true
+		l.hearRelay(&link.Message{From: node.Relay(0, r), Newest: true}, &wire.RelayReport{Group: 3, Local: true, Choices: 1})
+		l.restore(new(link.Message), &wire.Ask{Release: []wire.Hold{{Subject: wire.OneRelay, Index: r}}})
+	}
+	return l
+}
+
+func TestAReleaseActsOnlyOnceItIsLogged(t *testing.T) {
+	l := releasedTogether()
+	require.Zero(t, l.shift(long, 0))
+	l.saved.Released = l.releases()
+	require.EqualValues(t, 2, l.shift(long, 0).group)
+}
+
+func TestReleasedRelaysMoveOneAtATime(t *testing.T) {
+	l := releasedTogether()
+	l.saved.Released = l.releases()
+	number := l.number(long, 0, l.shift(long, 0)).Number
+	require.Zero(t, l.shift(long, 1))
+	l.hearAt(long, wire.RelayReport{Group: 2, Answered: number})
+	require.EqualValues(t, 2, l.shift(long, 1).group)
+}
+
+func TestARestartOfItsNodeEndsARelease(t *testing.T) {
+	l := releasedTogether()
+	l.hearRelay(&link.Message{From: theRelay, Newest: true, Boot: 2}, &wire.RelayReport{Group: 3, Found: true})
+	require.Nil(t, l.relays[0].release)
 }

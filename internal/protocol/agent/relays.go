@@ -62,8 +62,7 @@ type relayState struct {
 	period    time.Duration
 	renewDue  bool
 	moveAfter node.Time
-	// refused is set from a refusal that gave no reason until a grant is accepted.
-	refused bool
+	attempt   attempt
 
 	lost bool
 	// slow is set if it can keep no lease at trip, its round trip lately.
@@ -89,11 +88,9 @@ func (l *leader) meetRelays() {
 		} else if len(l.saved.Floors) == len(l.relays) {
 			relay.floor = min(l.saved.Floors[r], planned.Default())
 		}
-		if len(l.saved.Chosen) == len(l.relays) {
-			relay.chosen = l.saved.Chosen[r]
-		}
 		l.horizon = max(l.horizon, node.AtMost(planned.Lease+planned.Stagger))
 	}
+	l.meetPeople()
 	for i := range l.ordered.Pairs {
 		if pair := &l.ordered.Pairs[i]; pair.Ordered {
 			l.relays[pair.Backup].pairs = append(l.relays[pair.Backup].pairs, i)
@@ -117,6 +114,7 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 		return
 	}
 	l.hearOfPerson(m.Arrived, r, report)
+	l.followRelease(m, r, report)
 	if !report.Unsure || !relay.answered {
 		relay.sureAt = m.Arrived
 	}
@@ -137,18 +135,13 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 		relay.told, relay.owed, relay.misses = report.Epoch, report.Epoch+1, relay.misses+1
 	}
 	l.known.Answered(r, report, m)
-	switch {
-	case report.Answered < relay.number:
+	if wait := relay.attempt.answered(report, l.period/4); wait > 0 {
+		relay.moveAfter = m.Arrived + wait
+	}
+	if report.Answered < relay.number {
 		relay.awaited, relay.askedAt = true, m.Arrived
-	case relay.granted != plan.Inactive && relay.granted != report.Group && !report.Busy:
-		// The report that it was busy may have been lost or overtaken. A second refusal has a
-		// reason that asking again at once would not cure.
-		if relay.refused {
-			relay.moveAfter = m.Arrived + l.period/4
-		}
-		relay.granted, relay.refused = plan.Inactive, true
-	default:
-		relay.granted, relay.refused = plan.Inactive, relay.refused && relay.granted != report.Group
+	} else {
+		relay.granted = plan.Inactive
 	}
 }
 

@@ -98,7 +98,7 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 		status.Unbound = l.unbound(m.Arrived, s)
 		s.status = status
 	}
-	s.replyDue = s.replyDue || report.Saved < s.savedSeq() || report.Cap < s.permit
+	s.replyDue = s.replyDue || report.Ask || report.Saved < s.savedSeq() || report.Cap < s.permit
 }
 
 // savedSeq is the newest status of the present boot that is certified.
@@ -165,6 +165,9 @@ func (l *leader) permit(now node.Time) {
 		s := &l.sites[i]
 		if s.report.Wish <= max(s.report.Cap, s.permit) || !s.usable.set {
 			continue
+		}
+		if s.plan.Transfer && l.anyLocal() {
+			continue // nothing is known of how a person's group takes the load
 		}
 		if l.mayRise(now, i, l.wished.caps[i]) {
 			node.Assert(s.answered, "a permit answers a report of this term")

@@ -50,7 +50,7 @@ func (l *leader) hearStays(m *link.Message, body codec.Value) {
 	}
 	for _, s := range report.Stays {
 		told := stay{
-			Move:  wire.Move{Relay: r, Boot: m.Boot, Stay: s.Number, Group: s.Group, Epoch: s.Epoch, Unwatched: max(0, s.Since-s.From)},
+			Move:  wire.Move{Relay: r, Boot: m.Boot, Stay: s.Number, Group: s.Group, Epoch: s.Epoch, Unwatched: max(0, s.Since-s.From), Mover: s.Mover},
 			since: m.Arrived - s.Since, from: m.Arrived - node.AtLeast(s.From), until: m.SentAfter - node.AtMost(s.Until),
 			dated: m.Arrived-m.SentAfter < redateBy || s.Since > redateWithin,
 		}
@@ -78,7 +78,7 @@ func (l *leader) datedStay(r int) uint64 {
 func (l *leader) noteStay(now node.Time, next stay) {
 	w := &l.stays
 	l.cfg.Outside.Emit(node.Stayed{
-		Relay: next.Relay, Group: next.Group, Epoch: next.Epoch,
+		Relay: next.Relay, Group: next.Group, Epoch: next.Epoch, Mover: next.Mover,
 		Since: now - next.since, From: now - next.from, Until: now - next.until, Left: w.present[next.Relay].heard(now),
 	})
 	w.moved++
@@ -103,6 +103,14 @@ func (a *Agent) Heard(now node.Time) (ago []node.Time) {
 		}
 	}
 	return ago
+}
+
+// Led returns how long ago the agent is known to have been the only leader, or Never unless it leads.
+func (a *Agent) Led(now node.Time) node.Time {
+	if a.leader == nil || a.replica.Confirmed() == 0 {
+		return node.Never
+	}
+	return now - a.replica.Confirmed()
 }
 
 // after returns the moves that follow the first seen of the term. If some are no longer kept, it

@@ -32,7 +32,7 @@ func (l *leader) serving() bool {
 		return false
 	}
 	if s := l.served(); s.standing.Answered > 0 {
-		return s.wants()
+		return s.standing.Position == plan.Away || s.wants() && l.stops(s) == 0
 	}
 	return l.modes.Phase != node.Leaving
 }
@@ -64,7 +64,7 @@ func (l *leader) watchSwitches(now node.Time) {
 	if l.isolates(s) && s.standing.Answered > s.homeAt && s.standing.Position != plan.Home {
 		m.Locked = true
 	}
-	if !m.Away && m.In == mode && m.Phase == node.Closed && s.wants() && !l.anyLocal() && l.mayEnter(mode) {
+	if !m.Away && m.In == mode && m.Phase == node.Closed && s.wants() && !l.anyLocal() && l.stops(s) == 0 && l.mayEnter(mode) {
 		m.Away = l.mayRise(now, l.siteAt[s.plan.Index], 1)
 	}
 }
@@ -77,7 +77,11 @@ func (l *leader) isolates(s *siteState) bool {
 // declines says why a switch's request is turned down. One that is Away already must be followed.
 func (l *leader) declines(s *siteState) node.Reason {
 	switch {
-	case l.modes.Serves == s.id || !s.wants():
+	case !s.wants():
+	case l.modes.Serves == s.id:
+		if why := l.stops(s); s.standing.Position != plan.Away || why == node.Islanded {
+			return why
+		}
 	case s.plan.Refused != "":
 		return node.NotProven
 	case s.standing.Position == plan.Away:
@@ -89,10 +93,36 @@ func (l *leader) declines(s *siteState) node.Reason {
 		return node.Bypassed
 	case l.anyLocal():
 		return node.InLocalControl
-	case l.zone.ModeOf(s.plan.Index) != 0 && slices.ContainsFunc(l.holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite }):
-		return node.Held
+	default:
+		return l.stops(s)
 	}
 	return 0
+}
+
+// stops says why a switch may not close Away, even if its request has been taken up or it has a permit.
+func (l *leader) stops(s *siteState) (why node.Reason) {
+	for i := range l.sites {
+		switch other := &l.sites[i]; {
+		case other.id == s.id || other.standing.Position != plan.Away || other.plan.Refused != "":
+		case other.plan.Island && !s.plan.Island && l.zone.ModeOf(other.plan.Index) != 0:
+			return node.Islanded
+		default:
+			why = node.ServingAnother
+		}
+	}
+	if why == 0 && l.zone.ModeOf(s.plan.Index) != 0 && slices.ContainsFunc(l.holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite }) {
+		return node.Held
+	}
+	return why
+}
+
+// mayClose reports whether a switch that needs a mode may hold a permit to close Away: it has yet to answer a grant that is newer than every one.
+func (l *leader) mayClose(s *siteState) bool {
+	if s.plan.Control != plan.Switched || l.zone.ModeOf(s.plan.Index) == 0 {
+		return false
+	}
+	m := &l.saved.Modes
+	return (m.Unknown || m.Serves == s.id && m.Away) && s.standing.Answered <= s.awayAt
 }
 
 // mayBeAway reports whether the zone's tables must allow for a switch.
@@ -114,8 +144,8 @@ func (l *leader) permits(s *siteState) wire.Permits {
 	ours := next.Serves == s.id || saved.Serves == s.id || flying.Serves == s.id
 	has := func(m *node.Modes) bool { return m.Serves == s.id && m.Away }
 	return wire.Permits{
-		Home:     s.usable.set && (!ours || !l.isolates(s)),
-		Away:     s.usable.set && has(saved) && has(flying) && has(next) && s.wants(),
+		Home:     s.usable.set && (!ours || !l.isolates(s)) && !l.anyLocal(),
+		Away:     s.usable.set && has(saved) && has(flying) && has(next) && s.wants() && l.stops(s) == 0 && !l.anyLocal(),
 		Accepted: saved.Serves == s.id,
 		Declined: l.declines(s),
 	}

@@ -22,10 +22,11 @@ type read struct {
 	arrived      node.Time
 	// moved is how many of the term's moves the operator has seen.
 	moved uint64
+	has   *wire.Mark
 }
 
 func (l *leader) putOff(m *link.Message, ask *wire.Ask) {
-	r := read{by: m.From, boot: m.Boot, number: ask.Read, arrived: m.Arrived}
+	r := read{by: m.From, boot: m.Boot, number: ask.Read, arrived: m.Arrived, has: ask.Has}
 	if ask.Term == l.term {
 		r.moved = ask.Moved
 	}
@@ -54,8 +55,10 @@ func (a *Agent) answerReads(now node.Time) {
 func (a *Agent) show(now node.Time, r read) {
 	view := &wire.View{Now: now, Term: a.replica.Term(), Recovered: a.replica.Recovered(), DiskFailing: a.replica.DiskFailing(), Read: r.number}
 	if l := a.leader; l != nil && l.certificate != nil {
-		if l.saved.Order.Boot == r.boot {
-			view.Ordered, view.Declined = l.saved.Order.Number, l.saved.Order.Declined
+		order := ledger.LastOrder(l.saved.Orders, r.boot)
+		view.Ordered, view.Outcome, view.Declined, view.Noted = order.Number, order.Outcome, order.Outcome.Refused(), order.Noted
+		if r.has != nil {
+			view.Notes, view.Page = l.desk.page(l.saved, *r.has)
 		}
 		if r.number != 0 {
 			view.Moved = l.stays.moved
@@ -67,13 +70,15 @@ func (a *Agent) show(now node.Time, r read) {
 		view.Unbegun = new(a.beginning.refusal)
 		view.Unbegun.Boot = a.cfg.Boot
 	}
+	view.Troubles = a.troubles
 	a.link.Send(now, r.by, view)
 }
 
 func (l *leader) describe(now node.Time, view *wire.View) {
 	view.Certificate, view.Holds, view.Began = l.certificate, l.saved.Holds, l.saved.Began
-	view.Notes = ledger.Annotated(l.saved.Holds, l.saved.Notes)
+	view.Count = l.saved.Notes.Count()
 	view.Modes, view.Phased = l.saved.Modes, now-l.phased
+	view.AllRead = l.allRead(now)
 	for r := range l.relays {
 		view.Relays = append(view.Relays, l.describeRelay(now, r))
 	}
@@ -81,9 +86,23 @@ func (l *leader) describe(now node.Time, view *wire.View) {
 		s := &l.sites[i]
 		view.Sites = append(view.Sites, wire.SiteView{
 			Saved: s.saved, Cap: l.cap(now, s), Promise: max(0, s.promised-now),
-			Position: s.standing.Position, Positioned: s.answered && s.report.Seq > 0,
+			Position: s.standing.Position, Positioned: s.answered && s.report.Seq > 0, Declines: l.wouldDecline(s), MayClose: l.mayClose(s),
 		})
 	}
+}
+
+// wouldDecline lets an operator be refused before a request is made, which would stand until it is withdrawn.
+func (l *leader) wouldDecline(s *siteState) node.Reason {
+	if s.plan.Control == plan.Switched {
+		asking := *s
+		asking.standing.Asking = true
+		return l.declines(&asking)
+	}
+	// Any other frees itself when its promise ends, so only the operator can be held back.
+	if s.plan.Transfer && l.anyLocal() {
+		return node.InLocalControl
+	}
+	return 0
 }
 
 func (l *leader) describeRelay(now node.Time, r int) wire.RelayView {
@@ -93,7 +112,7 @@ func (l *leader) describeRelay(now node.Time, r int) wire.RelayView {
 		Group: relay.report.Group, Epoch: relay.report.Epoch, Lease: max(0, earliest-now), RoundTrip: l.link.RoundTrip(relay.id),
 		Silent: relay.lost, Unheard: !relay.answered, Settled: l.only(r, relay.report.Group),
 		Busy: relay.report.Busy, Unreadable: relay.report.Unsure, Local: relay.local || relay.chosen != plan.Inactive,
-		Unwritable: relay.report.Unwritable, WatchdogFailed: relay.report.WatchdogFailed,
+		Unwritable: relay.report.Unwritable, WatchdogFailed: relay.report.WatchdogFailed, Doubt: relay.report.Doubt,
 		Pinned: l.saved.Floors[r] == l.zone.Relays[r].Default(), Slow: relay.slow,
 		Pass: l.certifiedPasses[r].Digest, Revoked: l.certifiedPasses[r].Revoked,
 	}
@@ -102,6 +121,7 @@ func (l *leader) describeRelay(now node.Time, r int) wire.RelayView {
 		view.Due = !l.change.Arrived(r, d)
 		view.Awaited = view.Due && (relay.lost || relay.local || l.change.MayMove(r, d))
 	}
+	l.describeRelease(r, &view)
 	view.Spared = l.modes.Unknown && l.declarable(now, relay.id)
 	if relay.pass != view.Pass {
 		view.Digest = relay.pass

@@ -34,7 +34,7 @@ type Outcome uint8
 
 // The outcomes.
 const (
-	// Unknown: the connection failed or no answer came in time. A write may yet take effect.
+	// Unknown: no answer came, or one that is neither of the others. A write may yet take effect, within the write bound.
 	Unknown Outcome = iota
 	// Done: the relay accepted it. A selection may still be on its way into force.
 	Done
@@ -49,13 +49,39 @@ type Reading struct {
 	PickedUp bool
 	// Local says that a person at the relay has taken control of it.
 	Local bool
+	// Early says that Group may change up to the write bound before the settings do.
+	Early bool `json:",omitempty"`
 }
+
+// Doubt is why a relay that answers is not believed, or not leased.
+type Doubt uint8
+
+// The doubts. They are sent between nodes, so new ones go last.
+const (
+	NoDoubt Doubt = iota
+	// BadPoint: it refuses a point, or marks one as invalid, old, forced or chattering.
+	BadPoint
+	// OutOfService: it says that it is off, blocked, under test or in trouble.
+	OutOfService
+	// Stale: the point that must change does not.
+	Stale
+	// NoGroup: it shows no one group.
+	NoGroup
+	// Overran: a selection took effect after the write bound. Only a node finds this.
+	Overran
+	// Unfit: its profile says too little for a lease. Only a node finds this.
+	Unfit
+	// Sluggish: it answers writes too slowly for a lease. Only a node finds this.
+	Sluggish
+)
 
 // Answer ends a command. Every command gets exactly one, if only Unknown after a timeout.
 type Answer struct {
 	Outcome Outcome
-	// Reading was taken after the relay had dealt with the command. It is nil if that failed.
+	// Reading was taken after the relay had dealt with the command. It is nil if that failed, or
+	// if the relay does not vouch for all of it, and Doubt then says why.
 	Reading *Reading
+	Doubt   Doubt `json:",omitempty"`
 }
 
 // Relay takes commands. Do neither blocks nor calls back into the node.

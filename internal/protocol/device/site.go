@@ -7,6 +7,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
+// UsualRevert is the longest Revert that a renewal asks for. To one of up to that a driver may add a second,
+// so that each write reads back differently from the last.
+const UsualRevert = 12 * time.Second
+
 // SiteCommand is one request to a site's equipment. A node has at most one unanswered.
 type SiteCommand struct {
 	// Write is false for a mere read. A write is refused while the equipment is Local.
@@ -40,8 +44,8 @@ type Site interface{ Do(SiteCommand) }
 
 // Polled is a Site whose driver also reads it unasked.
 type Polled interface {
-	// Rest stops that until a time, or the next command.
-	Rest(until node.Time)
+	// Rest replaces the time for which it is sent nothing. A command that is under way then ends as Unknown.
+	Rest(from, until node.Time)
 }
 
 // SiteNode is what a driver feeds the equipment's words to, in the order in which they were true.

@@ -12,9 +12,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// version is that of an entry's encoding, on disk and between agents.
-const version = 2
-
 // Entry is one epoch: a batch of changes, and the resulting assignment. Folding entries
 // together gives another Entry, which is the zone's whole state and its snapshot.
 type Entry struct {
@@ -26,40 +23,122 @@ type Entry struct {
 	Groups []plan.Group
 	// Passes are those that change, in order of relay.
 	Passes []wire.Pass
-	// Order is the operator's last that was carried out, or zero if this entry has none.
-	Order Order
+	// Orders are those that change, of each operator's last.
+	Orders []Order
 	// Began is the base of the log. Only its first snapshot has it.
 	Began uint64
 	Modes node.Modes
-	// Notes say whose the holds are. Only an entry with an Order has them, and then it has all.
-	Notes []wire.Note
+	// Notes are those that change. They say whose the holds are.
+	Notes Book
 	// Chosen has, for each relay, the group that a person has left it on or Inactive. It is empty if there is none.
 	Chosen []plan.Group
+	// Released has the releases that stand, in order of relay.
+	Released []Release
+
+	// allNotes is set in an entry of version 2 that has an order, since its notes replace all others.
+	allNotes bool
 }
 
-// Order names an operator's order.
+// Release is an operator's word to undo one choice, which a boot of the relay's node has numbered.
+type Release struct {
+	Relay         int
+	Boot, Choices uint64
+}
+
+// Order is an operator's order, and what came of it.
 type Order struct {
+	// From is 0 in an order from version 2, which kept one for all operators.
+	From         node.ID
 	Boot, Number uint64
-	// Declined says that the zone could not carry it out.
-	Declined bool
+	Outcome      wire.Outcome
+	// Noted is the Placed of the note that it was about, if any.
+	Noted uint64
+}
+
+// Orders returns a list with some orders in place of the last from the same operators.
+func Orders(last []Order, later ...Order) []Order {
+	for _, o := range later {
+		last = append(slices.DeleteFunc(slices.Clone(last), func(old Order) bool { return old.From == o.From || old.Boot == o.Boot }), o)
+	}
+	return last
+}
+
+// LastOrder returns the last order from a boot of an operator, or the zero one.
+func LastOrder(orders []Order, boot uint64) Order {
+	if i := slices.IndexFunc(orders, func(o Order) bool { return o.Boot == boot }); i >= 0 {
+		return orders[i]
+	}
+	return Order{}
+}
+
+// needs is the lowest version of the encoding that can hold an entry. Agents that read only
+// version 2 can thus follow an updated leader for as long as no order is given.
+func (e *Entry) needs() int {
+	if len(e.Orders) > 0 || len(e.Notes) > 0 || len(e.Released) > 0 {
+		return 3
+	}
+	return 2
 }
 
 // Fields implements codec.Value.
 func (e *Entry) Fields(c *codec.Codec) {
-	v := version
+	v := e.needs()
 	codec.Whole(c, &v)
-	c.Require(v == version)
+	c.Require(v == 2 || v == 3)
 	(*First)(e).Fields(c)
 	wire.Passes(c, &e.Passes)
-	codec.Whole(c, &e.Order.Boot)
-	codec.Whole(c, &e.Order.Number)
+	var old second
+	if v == 2 {
+		codec.Whole(c, &old.Boot)
+		codec.Whole(c, &old.Number)
+	}
 	codec.Whole(c, &e.Began)
 	chosen := len(e.Chosen) > 0
-	codec.Flags(c, &e.Order.Declined, &chosen)
+	codec.Flags(c, &old.declined, &chosen)
 	wire.Modes(c, &e.Modes)
-	wire.Notes(c, &e.Notes)
+	if v == 2 {
+		codec.List(c, &old.notes, wire.NoteHead)
+		old.convert(e)
+	}
 	if chosen {
 		wire.Groups(c, &e.Chosen)
+	}
+	if v >= 3 {
+		wire.Notes(c, (*[]wire.Note)(&e.Notes))
+		codec.List(c, &e.Orders, func(c *codec.Codec, o *Order) {
+			codec.Whole(c, &o.From)
+			codec.Whole(c, &o.Boot)
+			codec.Whole(c, &o.Number)
+			codec.Whole(c, &o.Outcome)
+			codec.Whole(c, &o.Noted)
+		})
+		codec.List(c, &e.Released, func(c *codec.Codec, r *Release) {
+			codec.Whole(c, &r.Relay)
+			codec.Whole(c, &r.Boot)
+			codec.Whole(c, &r.Choices)
+		})
+	}
+}
+
+// second is what version 2 has in place of Orders and Notes. It is empty in one that is being written.
+type second struct {
+	Order
+	declined bool
+	notes    []wire.Note
+}
+
+func (old *second) convert(e *Entry) {
+	if old.declined {
+		old.Outcome = wire.Impossible
+	}
+	if old.Order != (Order{}) {
+		e.Orders, e.allNotes = []Order{old.Order}, true
+	}
+	for _, n := range old.notes {
+		if n.Subject == wire.ModeOrder {
+			n.Index = e.Modes.Ordered
+		}
+		e.Notes = append(e.Notes, numbered(n, e.Notes.Count()))
 	}
 }
 
@@ -139,8 +218,10 @@ func (e *Entry) Fold(later *Entry) {
 	for _, p := range later.Passes {
 		e.PutPass(p)
 	}
-	if later.Order != (Order{}) {
-		e.Order, e.Notes = later.Order, later.Notes
+	if later.allNotes {
+		e.Notes = nil
 	}
+	e.Orders, e.Notes = Orders(e.Orders, later.Orders...), e.Notes.With(later.Notes...)
 	e.Holds, e.Floors, e.Groups, e.Modes, e.Chosen = later.Holds, later.Floors, later.Groups, later.Modes, later.Chosen
+	e.Released = later.Released
 }

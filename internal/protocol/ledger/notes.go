@@ -1,48 +1,175 @@
 package ledger
 
 import (
+	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// Annotated returns the notes of some holds, with a nameless one for each hold that has none.
-func Annotated(holds []wire.Hold, notes []wire.Note) []wire.Note {
-	notes = slices.Clone(notes)
-	for _, h := range holds {
-		if !slices.ContainsFunc(notes, func(n wire.Note) bool { return n.Hold == h }) {
-			notes = append(notes, wire.Note{Hold: h})
+const (
+	// MostHolds keeps a zone's whole state within one message.
+	MostHolds = 100
+	// KeptPast is how many released holds and other orders are remembered, for readers that were cut off.
+	KeptPast = 32
+)
+
+// Relearned is the hold on a zone whose log was lost.
+var Relearned = wire.Note{ID: "lost-log", Author: wire.Author{Reason: "its log was lost, and other holds may have been lost with it"}}
+
+// Book is a zone's holds and its operators' latest deeds, in the order in which they last changed.
+// It is never written to, so it can be shared.
+type Book []wire.Note
+
+// Count is the number of deeds in the log so far.
+func (b Book) Count() uint64 {
+	if len(b) == 0 {
+		return 0
+	}
+	return b[len(b)-1].Changed()
+}
+
+// Since returns the notes that have changed after a count.
+func (b Book) Since(count uint64) Book {
+	return b.where(func(n wire.Note) bool { return n.Changed() > count })
+}
+
+func (b Book) where(keep func(wire.Note) bool) (kept Book) {
+	for _, n := range b {
+		if keep(n) {
+			kept = append(kept, n)
 		}
 	}
-	return notes
+	return kept
 }
 
-// Without removes one person's part in a hold.
-func Without(notes []wire.Note, hold wire.Hold, by string) []wire.Note {
-	return slices.DeleteFunc(notes, func(n wire.Note) bool { return n.Hold == hold && n.By == by })
+// Standing returns the holds in force, oldest first.
+func (b Book) Standing() Book { return b.where(wire.Note.Stands) }
+
+// On returns those on one thing.
+func (b Book) On(hold wire.Hold) Book {
+	return b.where(func(n wire.Note) bool { return n.Stands() && n.Hold == hold })
 }
 
-// With adds one, unless that person has it already. A repeat may bring a reason.
-func With(notes []wire.Note, note wire.Note) []wire.Note {
-	i := slices.IndexFunc(notes, func(n wire.Note) bool { return n.Hold == note.Hold && n.By == note.By })
-	if i < 0 {
-		return append(notes, note)
-	}
-	if note.Reason != "" {
-		notes[i].Reason = note.Reason
-	}
-	return notes
-}
-
-// HoldsOf returns the holds that some notes amount to.
-func HoldsOf(notes []wire.Note) (holds []wire.Hold) {
-	for _, n := range notes {
-		if n.Subject != wire.ModeOrder && !slices.Contains(holds, n.Hold) {
+// Holds returns the things that are held.
+func (b Book) Holds() (holds []wire.Hold) {
+	for _, n := range b {
+		if n.Stands() && !slices.Contains(holds, n.Hold) {
 			holds = append(holds, n.Hold)
 		}
 	}
 	return holds
 }
 
-// Relearned is the hold on a zone whose log was lost.
-var Relearned = wire.Note{Author: wire.Author{Reason: "its log was lost, and other holds may have been lost with it"}}
+// Find returns the last note that fits, or the zero note.
+func (b Book) Find(fits func(wire.Note) bool) (wire.Note, bool) {
+	for _, n := range slices.Backward(b) {
+		if fits(n) {
+			return n, true
+		}
+	}
+	return wire.Note{}, false
+}
+
+// LastMode returns the note on the last order for a mode, which is never forgotten.
+func (b Book) LastMode() (wire.Note, bool) {
+	return b.Find(func(n wire.Note) bool { return n.Subject == wire.ModeOrder })
+}
+
+// With returns the book after some later changes, less what is too old to remember.
+func (b Book) With(changed ...wire.Note) Book {
+	if len(changed) == 0 {
+		return b
+	}
+	all := append(b.where(func(old wire.Note) bool {
+		return !slices.ContainsFunc(changed, func(n wire.Note) bool { return n.Placed == old.Placed })
+	}), changed...)
+	mode, _ := all.LastMode()
+	excess := len(all) - len(all.Standing()) - KeptPast
+	return all.where(func(n wire.Note) bool {
+		if n.Stands() {
+			return true
+		}
+		excess--
+		return excess < 0 || n.Placed == mode.Placed
+	})
+}
+
+// Place says what would come of a hold, and returns the note that stands for it. With repeat, one on the
+// same thing with the same name and reason is taken to be this one, as is any with its ID.
+func (b Book) Place(hold wire.Note, repeat bool) (wire.Note, wire.Outcome) {
+	same := func(n wire.Note) bool { return n.By == hold.By && n.Reason == hold.Reason }
+	standing := b.On(hold.Hold)
+	if old, found := standing.Find(same); found && repeat {
+		return old, wire.Needless
+	}
+	switch old, found := b.withID(hold.Hold, hold.ID); {
+	case found && !old.Stands():
+		return old, wire.Spent
+	case found && same(old):
+		return old, wire.Needless
+	case found:
+		return old, wire.Another
+	}
+	// A full zone can still be made safe: each thing has room for one hold with no name.
+	_, nameless := standing.Find(func(n wire.Note) bool { return n.By == "" })
+	if len(b.Standing()) >= MostHolds && (hold.By != "" || nameless) {
+		return wire.Note{}, wire.NoRoom
+	}
+	hold.Placed = b.Count() + 1
+	return hold, wire.Taken
+}
+
+func (b Book) withID(hold wire.Hold, id string) (wire.Note, bool) {
+	return b.Find(func(n wire.Note) bool { return n.Hold == hold && n.ID == id })
+}
+
+// Lift says what would come of a release, and returns the note that it is about. With no ID, that is the
+// releaser's only hold on the thing. Another person's is lifted only by its ID, and with anyones.
+func (b Book) Lift(hold wire.Hold, id string, who wire.Author, anyones bool) (wire.Note, wire.Outcome) {
+	note, found := b.withID(hold, id)
+	if id == "" {
+		own := b.On(hold).where(func(n wire.Note) bool { return n.By == who.By })
+		if len(own) > 1 {
+			return wire.Note{}, wire.Ambiguous
+		}
+		note, found = own.Find(wire.Note.Stands)
+	}
+	switch {
+	case !found || !note.Stands():
+		return note, wire.Needless
+	case note.By != who.By && note.By != "" && !anyones:
+		return note, wire.Another
+	}
+	note.Lifted, note.Lifter = b.Count()+1, who
+	return note, wire.Taken
+}
+
+// Unnoted returns a nameless note for each hold that has none, as in a log from before there were notes.
+func (b Book) Unnoted(holds []wire.Hold) (notes Book) {
+	for _, h := range holds {
+		if len(b.On(h)) == 0 {
+			notes = append(notes, numbered(wire.Note{Hold: h}, b.Count()+uint64(len(notes))))
+		}
+	}
+	return notes
+}
+
+// numbered gives an older log's note the count after one, and an ID. Such a log has one hold on a thing
+// for each name, so the name gives an ID on which every agent, and every zone of a site, agrees.
+func numbered(n wire.Note, after uint64) wire.Note {
+	n.Placed, n.ID = after+1, fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte("hold by "+n.By)))
+	return n
+}
+
+// Carried is the book that a new log starts with: the holds of a log that is left, and some more, once each.
+func Carried(left *Entry, more []wire.Note) (b Book) {
+	for _, n := range slices.Concat(left.Notes, left.Notes.Unnoted(left.Holds), more) {
+		if _, found := b.withID(n.Hold, n.ID); n.Stands() && !found {
+			n.Placed = b.Count() + 1
+			b = append(b, n)
+		}
+	}
+	return b
+}

@@ -14,8 +14,8 @@ const (
 	planBytes = 6
 	maxHeader = 100
 	partSize  = node.MaxDatagram - maxHeader - tagSize
-	// maxParts bounds a message at 80 KB.
-	maxParts = 64
+	// maxParts bounds a message at 320 KB, which holds a zone's state with the longest words in every note.
+	maxParts = 256
 )
 
 // header starts each datagram. An encrypted body and an HMAC-SHA256 tag over both follow it.

@@ -214,7 +214,10 @@ func (l *Link) Open(now node.Time, datagram []byte) (Message, bool) {
 	// Boot ids are random, so only an echo can show that one boot followed another.
 	newBoot := h.boot != p.boot
 	if h.toBoot != l.cfg.Boot || newBoot && p.boot != 0 && h.echo <= p.met {
-		l.seal(p, challenge, nil)
+		// An answer is never answered: duplicates and restarts would multiply the two without end.
+		if !h.challenge {
+			l.seal(p, challenge, nil)
+		}
 		return Message{}, false
 	}
 	if newBoot {

@@ -109,6 +109,22 @@ func TestAPreviousLifeIsNeverHeardAgain(t *testing.T) {
 	require.Equal(t, []string{"new"}, b.bodies(4*time.Second, a.take()))
 }
 
+func TestAChallengeIsNeverAnswered(t *testing.T) {
+	a, b := pair()
+	a.Send(time.Second, b.id, text("for the old"))
+	b = newEnd(b.id, 3)
+	b.bodies(time.Second, a.take())
+	challenge := b.take()
+	require.Len(t, challenge, 1)
+
+	a = newEnd(a.id, 4)
+	a.bodies(time.Second, challenge)
+	require.Empty(t, a.take())
+	greet(2*time.Second, a, b)
+	a.Send(3*time.Second, b.id, text("new"))
+	require.Equal(t, []string{"new"}, b.bodies(3*time.Second, a.take()))
+}
+
 func TestLargeMessagesTravelInPartsThatFit(t *testing.T) {
 	a, b := pair()
 	large := bytes.Repeat([]byte("0123456"), 2000)

@@ -18,6 +18,8 @@ type Modes struct {
 	Returning bool `json:"returning,omitempty"`
 	// Unknown is set from the beginning of a log until the relays have been read.
 	Unknown bool `json:"unknown,omitempty"`
+	// Stated says, with Unknown, that an operator has named Ordered, which may then be a switch's mode, as the one to go to.
+	Stated bool `json:"stated,omitempty"`
 	// Doubted is a relay that a lost log is remembered to have had out. The mode stays unknown until an operator says whether it is.
 	Doubted ID `json:"doubted,omitempty"`
 }
@@ -58,11 +60,13 @@ const (
 	ServingAnother
 	InLocalControl
 	Bypassed
+	Islanded
 )
 
 func (r Reason) String() string {
 	texts := [...]string{"", "no settings cover it", "the feeder or one of its relays is held", "the feeder is in another mode",
-		"the feeder is serving another switch", "a relay of the feeder is in local control", "it is not proven without the relay that is bypassed"}
+		"the feeder is serving another switch", "a relay of the feeder is in local control", "it is not proven without the relay that is bypassed",
+		"an island has formed on the feeder"}
 	if int(r) >= len(texts) {
 		return "a reason that this release does not know"
 	}

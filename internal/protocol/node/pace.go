@@ -23,3 +23,7 @@ func (p *Pace) Spend(now Time, interval time.Duration) {
 func (p *Pace) Ready(interval time.Duration) Time {
 	return p.spent + time.Duration(max(0, p.owed-(Burst-1))*float64(interval))
 }
+
+// RetryAfter is how long to leave a write that has been failing for so long. Its recovery is then found at most an
+// eighth late, and always within the 5 s after which a device counts as healthy.
+func RetryAfter(failing time.Duration) time.Duration { return min(failing/8, 4*time.Second) }

@@ -12,7 +12,26 @@ type Stayed struct {
 	// Since is the likeliest time of that. It is known to have been there between From and Until.
 	Since, From, Until Time
 	// Left is the last time for which the relay's Stayed before this one holds, or Never if this term has none.
-	Left Time
+	Left  Time
+	Mover Mover
 }
+
+// Mover says who or what put a relay on a group.
+type Mover uint8
+
+// The movers.
+const (
+	// Unsaid is that of a node of an earlier release.
+	Unsaid Mover = iota
+	// AtStart says that the node found it there when it started.
+	AtStart
+	ByGrant
+	// ByFallback is the end of its lease.
+	ByFallback
+	// ByPerson is a move in local control.
+	ByPerson
+	// ByOutside is any other move that the node did not make.
+	ByOutside
+)
 
 func (Stayed) event() {}

@@ -23,8 +23,8 @@ type Beginning struct {
 	Known uint64
 	// Holds are those that the caller last saw in force.
 	Holds []wire.Note
-	// Mode is the number of the mode that the operator confirms.
-	Mode int
+	// Mode is the number of the mode that the operator states. With none, the zone stays in the one that it is in.
+	Mode *int
 	// Out is the relay that the operator says is bypassed, and Doubted one that the caller last saw out.
 	Out, Doubted node.ID
 }
@@ -84,7 +84,10 @@ func (o *Operator) Begin(b Beginning, done func(Begun, error)) *Request {
 			if attempts == 0 {
 				first = base
 			}
-			ask.Begin = &wire.Begin{Boot: view.Unbegun.Boot, Base: base, Holds: b.Holds, Mode: b.Mode, Out: b.Out, Doubted: b.Doubted}
+			ask.Begin = &wire.Begin{Boot: view.Unbegun.Boot, Base: base, Holds: b.Holds, Out: b.Out, Doubted: b.Doubted}
+			if b.Mode != nil {
+				ask.Begin.Mode, ask.Begin.Stated = *b.Mode, true
+			}
 			againAt = now + (leastAttempt+10*o.link.RoundTrip(from))<<min(attempts, 4)
 			attempts++
 			request.repeatAt, request.repeats = now, 0

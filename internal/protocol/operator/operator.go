@@ -41,12 +41,14 @@ type Operator struct {
 	observe  func(from node.ID, delay time.Duration, body codec.Value)
 	requests []*Request
 	numbers  uint64
+	// seen has the highest term and epoch of each zone's certificates, for agents whose disks may be old.
+	seen map[int]wire.Recovery
 }
 
 // New returns an operator that shows observe every message that it gets, with the most that it
 // can have been delayed.
 func New(cfg node.Config, observe func(from node.ID, delay time.Duration, body codec.Value)) *Operator {
-	return &Operator{link: link.New(cfg), observe: observe}
+	return &Operator{link: link.New(cfg), observe: observe, seen: map[int]wire.Recovery{}}
 }
 
 // Next returns a number for an order or a read, higher than any before.
@@ -70,6 +72,7 @@ func (o *Operator) Receive(now node.Time, datagram []byte) {
 		return
 	}
 	body := wire.Read(&m)
+	o.witness(now, m.From, body)
 	if body != nil && m.Newest {
 		o.observe(m.From, m.Arrived-m.SentAfter, body)
 	}
@@ -83,6 +86,17 @@ func (o *Operator) Receive(now node.Time, datagram []byte) {
 		if body != nil && r.Reply(now, m.From, body) {
 			r.Until = now
 		}
+	}
+}
+
+func (o *Operator) witness(now node.Time, agent node.ID, body codec.Value) {
+	switch body := body.(type) {
+	case *wire.View:
+		if c, seen := body.Certificate, o.seen[agent.Zone()]; c != nil && agent.Role() == node.RoleAgent {
+			o.seen[agent.Zone()] = wire.Recovery{Term: max(seen.Term, c.Term), Epoch: max(seen.Epoch, c.Epoch)}
+		}
+	case *wire.Recover:
+		o.link.Send(now, agent, new(o.seen[agent.Zone()]))
 	}
 }
 

@@ -24,7 +24,8 @@ type health struct {
 	// early counts the fallbacks in a row that came in spite of pulses.
 	early int
 	// blocked is when it last refused a write, which may show a pickup that its readings do not.
-	blocked node.Time
+	// pickedUp is when they last showed one.
+	blocked, pickedUp node.Time
 }
 
 type failures struct {
@@ -38,8 +39,9 @@ func (h *health) unwritable() bool {
 	return h.failures[device.Select].alert() || h.failures[device.Pulse].alert()
 }
 
-func (h *health) failed(now node.Time, op device.Op) {
-	f := &h.failures[op]
+func (h *health) failed(now node.Time, op device.Op) { h.failures[op].add(now) }
+
+func (f *failures) add(now node.Time) {
 	if f.count == 0 {
 		f.first = now
 	}
@@ -56,15 +58,30 @@ func (s *state) succeeded(w *write) {
 // probe gives the time and the write with which to try an unwritable device on its default. Neither
 // write changes anything there.
 func (s *state) probe() (node.Time, func(node.Time)) {
+	pulse := func(now node.Time) { s.pulse(now, now+s.spec.Lease) }
 	switch selects, pulses := s.failures[device.Select], s.failures[device.Pulse]; {
 	case s.Local || s.PickedUp:
 		return s.sent + time.Second, s.read
+	case selects.alert() && selects.last == s.blocked:
+		// A refusal may be the unseen end of a pickup, and trying again wears nothing.
+		wait := node.RetryAfter(selects.last - max(selects.first, s.pickedUp))
+		return s.afterRead(selects.last+wait, retryInterval, s.fallBack)
 	case selects.alert():
-		return max(selects.last+probeInterval, s.sent+retryInterval), s.fallBack
+		return s.afterRead(selects.last+probeInterval, retryInterval, s.fallBack)
 	case pulses.alert():
-		return max(pulses.last+probeInterval, s.sent+retryInterval), func(now node.Time) { s.pulse(now, now+s.spec.Lease) }
+		return s.afterRead(pulses.last+probeInterval, retryInterval, pulse)
+	case s.sluggish() && s.retime() < s.sent+watchInterval:
+		return s.afterRead(s.retime(), probeInterval/5, pulse)
 	}
 	return s.sent + watchInterval, s.read
+}
+
+// afterRead puts a fresh read before a probe that is due at a time. A person may have moved the device since the last, unreported.
+func (s *state) afterRead(due node.Time, gap time.Duration, probe func(node.Time)) (node.Time, func(node.Time)) {
+	if s.command.Op == device.Read && s.sent >= due {
+		return s.sent, probe
+	}
+	return max(due, s.sent+gap), s.read
 }
 
 // watchLogic judges the device's heartbeat logic by a reading. continuous says that it answered the

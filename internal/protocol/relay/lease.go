@@ -78,6 +78,14 @@ func (s *state) pulse(now, by node.Time) {
 	s.begin(now, write{Command: device.Command{Op: device.Pulse, Group: s.Group, By: by}})
 }
 
+// pulseAfter paces pulses. The reads that reports cause do not count, or a stream of those would put them off for ever.
+func (s *state) pulseAfter() node.Time {
+	if s.looked {
+		return s.wrote + retryInterval
+	}
+	return s.sent + retryInterval
+}
+
 // extend takes in a write that worked.
 func (s *state) extend(w *write) {
 	s.deadline = max(s.deadline, w.deadline)
@@ -111,15 +119,17 @@ func (s *state) keep(now node.Time) node.Time {
 	var due node.Time
 	act := s.read
 	switch {
-	case s.stale:
+	case s.mustLook():
 		due = now
 	case !s.readable:
 		due = retry
+	case s.undo != plan.Inactive:
+		due, act = s.undoing(retry)
 	case s.Group == s.base:
 		due, act = s.probe()
-	case s.Local || s.foreign && !s.released:
+	case s.Local || s.foreign && !s.released || s.lapsed():
 		due = s.sent + personInterval
-	case (s.asked > s.expired() || !s.spec.leases(s.Group)) && !s.PickedUp:
+	case s.asked > s.expired() && !s.PickedUp:
 		due, act = s.asked, s.fallBack
 		if s.command.Op != device.Read {
 			due, act = retry, s.read
@@ -127,12 +137,15 @@ func (s *state) keep(now node.Time) node.Time {
 	default:
 		due = max(s.expired()+1, retry)
 		last := s.lastChance(s.deadline) - lastPulseLead
-		if at := max(now, retry, min(s.pulsed+s.spec.Timeout/3, last)); !s.foreign && last > s.pulsed+s.spec.Timeout/4 && s.mayLease(at, s.deadline) {
+		if at := max(now, s.pulseAfter(), min(s.pulsed+s.spec.Timeout/3, last)); !s.foreign && last > s.pulsed+s.spec.Timeout/4 && s.mayLease(at, s.deadline) {
 			due, act = at, func(now node.Time) { s.pulse(now, s.lastChance(s.deadline)) }
 		}
 	}
 	if s.PickedUp && retry < due {
 		due, act = retry, s.read // the leader waits for the dropout, and its report may be lost
+	}
+	if now < due && s.stale {
+		due, act = now, s.read
 	}
 	if now < due {
 		return due
@@ -141,9 +154,8 @@ func (s *state) keep(now node.Time) node.Time {
 	return node.Never
 }
 
-// fallBack does what the device's own logic should have done, or goes on from the default that this
-// led to, to the mode's. It is never early: no backup relies on the group any more.
+// fallBack does what the device's own logic should have done. It is never early: no backup relies on the group any more.
 func (s *state) fallBack(now node.Time) {
 	node.Assert(s.assured(now) == 0, "a node does not cut a lease short")
-	s.choose(now, s.spec.fallback(s.base), 0, node.CauseFallback)
+	s.choose(now, s.spec.fallback(s.Group), 0, node.CauseFallback)
 }

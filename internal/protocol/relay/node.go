@@ -47,6 +47,9 @@ type Node struct {
 	reported           wire.RelayReport
 }
 
+// NoPass stands for the pass of a device whose profile says too little for a lease.
+const NoPass = 0
+
 // Start returns a node that has just started beside a device, whose Spec.Pass is given.
 func Start(now node.Time, cfg node.Config, spec Spec, pass uint64, relay device.Relay) *Node {
 	n := &Node{
@@ -109,6 +112,9 @@ func (n *Node) take(from node.ID, g *wire.Grant) {
 
 // Answered implements device.RelayNode.
 func (n *Node) Answered(now node.Time, answer device.Answer) {
+	if n.state.premature(now, answer) {
+		return
+	}
 	n.stays.watch(now, &n.state, answer.Reading, n.epoch)
 	if cause, moved := n.state.answered(now, answer); moved {
 		if cause != node.CauseStart {
@@ -134,7 +140,7 @@ func (n *Node) Step(now node.Time) node.Time {
 	}
 	// First, so that a stream of grants to a slow device cannot keep the leader from any answer.
 	next := n.report(now)
-	if g := n.waiting; g != nil && !s.stale {
+	if g := n.waiting; g != nil && !s.mustLook() {
 		n.waiting, n.answered, n.passAsked, n.reportDue = nil, g.Number, g.Certificate != nil, true
 		n.stayKnown = g.Stay
 		// Every grant ends in a reading, so an answer is never older than its grant.
@@ -149,7 +155,7 @@ func (n *Node) Step(now node.Time) node.Time {
 // obey accepts a grant whole, or refuses it for good. It reports whether it wrote to the device.
 func (n *Node) obey(now node.Time, g *wire.Grant) bool {
 	s := &n.state
-	if !n.spec.has(g.Group) || g.Stamp > now || !s.readable || s.Local || s.foreign && (!g.Restore || g.Choices != s.choices) {
+	if !n.spec.has(g.Group) || g.Stamp > now || !s.sure() || s.Local || s.foreign && (!g.Restore || g.Choices != s.choices) {
 		return false
 	}
 	deadline := max(s.deadline, g.Stamp+min(g.Lease, n.spec.Lease))
@@ -161,7 +167,7 @@ func (n *Node) obey(now node.Time, g *wire.Grant) bool {
 	if moving && n.spec.leases(g.Group) && (!s.mayLease(now, deadline) || g.Group < s.Group && n.wear.resting(now, s.since, &n.spec)) {
 		return false
 	}
-	if moving && n.spec.leases(g.Group) && now > s.lastMove() {
+	if moving && n.spec.leases(g.Group) && (s.overran || n.pass == NoPass || now > s.lastMove()) {
 		return false
 	}
 	if named {
@@ -173,7 +179,7 @@ func (n *Node) obey(now node.Time, g *wire.Grant) bool {
 	}
 	s.found = s.found && !g.Restore
 	if s.foreign && !n.spec.leases(g.Group) {
-		s.base, s.foreign = g.Group, false // the person left it where it belongs
+		s.base, s.foreign, s.borrowed = g.Group, false, true // the person left it where it belongs
 	}
 	return s.renew(now, deadline)
 }
@@ -185,15 +191,15 @@ func (n *Node) report(now node.Time) node.Time {
 	r := wire.RelayReport{
 		Term: n.leader.Term, Answered: n.answered, Epoch: n.epoch, Group: s.Group,
 		Assured: s.assured(now), Remaining: s.remaining(now),
-		Busy: s.busy(now), Resting: n.wear.resting(now, s.since, &n.spec), Unsure: !s.readable,
-		Local: s.local(), Found: s.found, Unwritable: s.unwritable(), WatchdogFailed: s.watchdogFailed,
+		Busy: s.busy(now), Resting: n.wear.resting(now, s.since, &n.spec) || s.sluggish(), Unsure: !s.sure(), Doubt: n.doubt(),
+		Local: s.local(), Found: s.found, Unwritable: s.unwritable(), WatchdogFailed: s.watchdogFailed || s.overran && n.spec.Leased(),
 	}
 	if r.Local {
-		r.Choices = s.choices
+		r.Choices, r.InControl, r.Lapsed = s.choices, s.Local, s.lapsed()
 	}
 	r.Settling = r.Busy && !s.PickedUp && n.spec.SwitchTime <= briefSwitch
 	news := last.Choices != r.Choices || last.Busy && !last.Settling && !r.Busy || last.Resting && !r.Resting || last.Unsure != r.Unsure ||
-		last.Local != r.Local || last.Unwritable != r.Unwritable || last.WatchdogFailed != r.WatchdogFailed
+		last.Local != r.Local || last.InControl != r.InControl || last.Unwritable != r.Unwritable || last.WatchdogFailed != r.WatchdogFailed || last.Doubt != r.Doubt
 	if n.answered > 0 && (n.reportDue || news) {
 		n.reported, n.reportDue = r, false
 		n.send(now, &n.reported)
@@ -207,9 +213,24 @@ func (n *Node) report(now node.Time) node.Time {
 	return next
 }
 
+// doubt is what people should be told is wrong with the device.
+func (n *Node) doubt() device.Doubt {
+	switch s := &n.state; {
+	case s.doubt != device.NoDoubt:
+		return s.doubt
+	case s.overran:
+		return device.Overran
+	case n.pass == NoPass && n.spec.Leased():
+		return device.Unfit
+	case s.sluggish():
+		return device.Sluggish
+	}
+	return device.NoDoubt
+}
+
 // send adds to a report what the grant asked for. After a brief grant that is as a rule nothing.
 func (n *Node) send(now node.Time, r *wire.RelayReport) {
-	if stay := &n.stays.present; n.stayKnown != 0 && n.stayKnown == stay.number && !r.Local {
+	if stay := &n.stays.present; n.stayKnown != 0 && n.stayKnown == stay.number && !r.Local && r.Doubt == device.NoDoubt {
 		r.Stay, r.Until = stay.number, now-stay.until
 		n.link.SendBrief(now, n.leader.Leader, r.Term, r)
 		return

@@ -29,17 +29,25 @@ type state struct {
 	// started is set by the first reading that the previous life's last write cannot follow.
 	started bool
 	// stale is set by a report that the next command has not yet looked into.
-	stale bool
+	// looked is set if the last command did that. Further reports then wait behind grants and pulses.
+	stale, looked bool
+	// doubt is why the last command brought no reading, if the device answered.
+	doubt device.Doubt
 
 	// write is the last one, while its outcome is open. Until quietUntil it may yet take effect.
 	write      *write
 	quietUntil node.Time
+	// wrote is when it was sent.
+	wrote node.Time
 
 	// base is the default of the last group that the node chose or adopted, or Inactive if a person had
 	// the device first. foreign is set while it is on a group of theirs. Only a leased one ends without
 	// them: released is set once its heartbeat logic runs again, or has fallen back.
 	base              plan.Group
 	foreign, released bool
+	// borrowed is set while the base may not be the last group that the zone wrote: it was taken over from a person, or
+	// one came while a selection was open. A person who leaves the device there has then made a choice.
+	borrowed bool
 	// choices counts the times that a person has been seen to take control or to choose a group.
 	choices uint64
 	// found is set from the node's start until a grant moves the device or restores it. Its base may be a person's until then.
@@ -47,6 +55,7 @@ type state struct {
 
 	lease
 	health
+	lateness
 }
 
 // write is a selection or a pulse.
@@ -64,8 +73,9 @@ type write struct {
 func newState(now node.Time, spec *Spec, relay device.Relay) state {
 	settledAt := now + node.AtMost(spec.WriteBound)
 	return state{
-		spec: spec, relay: relay, found: true, sent: longAgo, asked: longAgo, since: now, quietUntil: settledAt,
+		spec: spec, relay: relay, found: true, sent: longAgo, wrote: longAgo, asked: longAgo, since: now, quietUntil: settledAt,
 		lease: lease{pulsed: longAgo, restarted: settledAt}, health: health{blocked: longAgo},
+		lateness: lateness{abandoned: map[plan.Group]failures{}},
 	}
 }
 
@@ -96,13 +106,24 @@ func (s *state) selecting() bool {
 // local reports whether the node must leave the device to a person.
 func (s *state) local() bool { return s.Local || s.foreign }
 
+// lapsed reports whether a person's leased group has ended, and left the device on another default than its own.
+// The way on from there has its turn in the zone's order, so it takes a grant.
+func (s *state) lapsed() bool { return s.foreign && s.released && !s.spec.leases(s.Group) }
+
 // busy reports whether the device is picked up, or has yet to measure on a new group.
 func (s *state) busy(now node.Time) bool { return s.PickedUp || now < s.since+s.spec.blindFor() }
+
+// mustLook reports whether a read goes ahead of anything else.
+func (s *state) mustLook() bool { return s.stale && !s.looked }
+
+// sure reports whether the zone can go by the last reading.
+func (s *state) sure() bool { return s.readable && s.undo == plan.Inactive }
 
 func (s *state) read(now node.Time) { s.do(now, device.Command{Op: device.Read}) }
 
 func (s *state) do(now node.Time, command device.Command) {
 	node.Assert(!s.pending, "a relay has one command at a time")
+	s.looked = s.stale && command.Op == device.Read
 	s.command, s.sent, s.pending, s.stale = command, now, true, false
 	s.relay.Do(command)
 }
@@ -110,6 +131,7 @@ func (s *state) do(now node.Time, command device.Command) {
 func (s *state) begin(now node.Time, w write) {
 	node.Assert(now >= s.quietUntil && s.write == nil && !s.Local, "no write to a relay that is unsettled or in local control")
 	w.sent, w.from, s.write = now, s.Group, &w
+	s.wrote = now
 	s.do(now, w.Command)
 }
 
@@ -121,7 +143,7 @@ func (s *state) answered(now node.Time, a device.Answer) (cause node.Cause, move
 	if s.local() && (!continuous || now-s.asked > 2*personInterval) {
 		s.choices++ // it has not been watching, so this may be the next person
 	}
-	s.readable, s.asked = a.Reading != nil, s.sent
+	s.readable, s.asked, s.doubt = a.Reading != nil, s.sent, a.Doubt
 	if s.command.Op != device.Read {
 		s.written(now, a)
 	}
@@ -130,10 +152,14 @@ func (s *state) answered(now node.Time, a device.Answer) (cause node.Cause, move
 	}
 	before := s.Reading
 	s.Reading = *a.Reading
+	if s.PickedUp {
+		s.pickedUp = now
+	}
 	if moved = s.Group != before.Group; moved {
 		cause, s.since = s.explain(before.Group), now
 		s.found = s.found && cause != node.CauseGrant
 	}
+	cause = s.watchLateness(now, before, cause)
 	s.watchPerson(now, before, cause)
 	s.watchLogic(now, cause, continuous)
 	s.confirm(now)
@@ -151,8 +177,12 @@ func (s *state) written(now node.Time, a device.Answer) {
 		return
 	}
 	s.write.accepted = a.Outcome == device.Done
+	if s.write.accepted {
+		s.timeAnswer(now)
+	}
 	s.quietUntil = min(now, s.command.By) + node.AtMost(s.spec.WriteBound)
 	s.restarted = max(s.restarted, s.quietUntil)
+	s.quietUntil += s.patience(s.write)
 	// A reading that came with the write cannot show that it will never take effect.
 	s.asked = min(s.asked, s.quietUntil-1)
 }
@@ -172,7 +202,7 @@ func (s *state) explain(before plan.Group) node.Cause {
 // watchPerson keeps track of groups that the node did not choose. A starting node adopts any group of the
 // plan's, since its previous life may have chosen it.
 func (s *state) watchPerson(now node.Time, before device.Reading, cause node.Cause) {
-	chosen := cause != "" && s.selecting() && s.Group == s.write.Group
+	chosen := cause != "" && s.selecting() && s.Group == s.write.Group && (!s.foreign || cause != node.CauseFallback)
 	switch {
 	case chosen, cause == node.CauseStart && !s.Local && s.spec.has(s.Group):
 		s.base, s.foreign, s.released = s.spec.fallback(s.Group), false, false
@@ -190,7 +220,9 @@ func (s *state) watchPerson(now node.Time, before device.Reading, cause node.Cau
 	if s.base == plan.Inactive && !s.Local && s.spec.has(s.Group) && !s.spec.leases(s.Group) {
 		s.base = s.Group
 	}
-	s.foreign = s.foreign && s.Group != s.base
+	overtaken := s.Local && s.selecting() && s.spec.fallback(s.write.Group) != s.base
+	s.borrowed = (s.borrowed || overtaken) && !chosen && cause != node.CauseFallback
+	s.foreign = s.foreign && (s.Group != s.base || s.borrowed)
 	if s.Local && !before.Local || s.local() && cause != "" {
 		s.choices++
 	}
@@ -222,6 +254,9 @@ func (s *state) confirm(now node.Time) {
 	case w.Group == s.spec.Default && s.spec.leases(w.from):
 		// The device may have got there by itself, with the write still to come.
 		worked = timely && !s.doubtful() || over
+		if worked && !w.accepted {
+			s.abandon(now, w) // nothing shows that it has landed
+		}
 	default:
 		worked = w.accepted || over
 	}
@@ -232,6 +267,7 @@ func (s *state) confirm(now node.Time) {
 		s.succeeded(w)
 	case over:
 		s.write = nil
+		s.abandon(now, w)
 		if !s.PickedUp && !s.Local {
 			s.failed(now, w.Op)
 		}

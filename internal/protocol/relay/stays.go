@@ -27,6 +27,7 @@ type stay struct {
 	number, epoch      uint64
 	group              plan.Group
 	since, from, until node.Time
+	mover              node.Mover
 }
 
 // watch takes in an answer, before the state does. The reading was taken between the command and now,
@@ -37,7 +38,7 @@ func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch ui
 	}
 	last := &w.present
 	watched := s.readable && now-s.asked <= longestUnwatched
-	next := stay{number: last.number + 1, epoch: epoch, group: reading.Group, since: now, from: now, until: s.sent}
+	next := stay{number: last.number + 1, epoch: epoch, group: reading.Group, since: now, from: now, until: s.sent, mover: moverOf(now, s, reading)}
 	leased, earliest := s.spec.leases(last.group), s.pulsed+node.AtLeast(s.spec.Timeout)
 	switch {
 	case last.number == 0:
@@ -45,7 +46,7 @@ func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch ui
 		last.until = s.sent
 		return
 	case reading.Group == last.group:
-		next.epoch, next.since = last.epoch, last.since
+		next.epoch, next.since, next.mover = last.epoch, last.since, last.mover
 	case reading.Local || s.local():
 	case s.selecting() && reading.Group == s.write.Group && s.write.cause != node.CauseFallback:
 		next.since = max(last.until, min(now, s.write.sent+s.spec.WriteBound))
@@ -63,12 +64,35 @@ func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch ui
 	w.before, w.present = *last, next
 }
 
+// moverOf says who moved a device onto a group that the state has yet to take in.
+func moverOf(now node.Time, s *state, reading *device.Reading) node.Mover {
+	written := s.selecting() && reading.Group == s.write.Group
+	switch {
+	case !s.started:
+		return node.AtStart
+	case reading.Local:
+		return node.ByPerson
+	case written && s.write.cause == node.CauseGrant:
+		return node.ByGrant
+	case written:
+		return node.ByFallback
+	case s.Local: // it was handed back between two readings
+		return node.ByPerson
+	case s.spec.leases(s.Group) && reading.Group == s.spec.Default && now >= s.pulsed+node.AtLeast(s.spec.Timeout):
+		return node.ByFallback
+	}
+	return node.ByOutside
+}
+
 // tell returns the stays for a report, oldest first. They are valid until the next call.
 func (w *stays) tell(now node.Time) []wire.Stay {
 	told := w.told[:0]
 	for _, s := range [...]*stay{&w.before, &w.present} {
 		if s.number > 0 {
-			told = append(told, wire.Stay{Number: s.number, Group: s.group, Epoch: s.epoch, Since: now - s.since, From: now - s.from, Until: now - s.until})
+			told = append(told, wire.Stay{
+				Number: s.number, Group: s.group, Epoch: s.epoch, Mover: s.mover,
+				Since: now - s.since, From: now - s.from, Until: now - s.until,
+			})
 		}
 	}
 	return told

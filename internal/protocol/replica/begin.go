@@ -99,12 +99,8 @@ func (r *Replica) found(now node.Time, t *tally) {
 	}
 	state := ledger.Entry{Changes: left.Changes, Began: f.at, Modes: f.modes}
 	state.Modes.Doubted = cmp.Or(f.modes.Doubted, left.Modes.Out, left.Modes.Doubted)
-	for _, note := range slices.Concat(ledger.Annotated(left.Holds, left.Notes), holds) {
-		if note.Subject != wire.ModeOrder {
-			state.Notes = ledger.With(state.Notes, note)
-		}
-	}
-	state.Holds = ledger.HoldsOf(state.Notes)
+	state.Notes = ledger.Carried(left, holds)
+	state.Holds = state.Notes.Holds()
 	r.adopt(&durable{index: f.at, logTerm: f.at, state: state}, f.at)
 	for _, id := range r.others {
 		r.answerRecovery(now, id)

@@ -49,8 +49,11 @@ func TestOpensVersionTwo(t *testing.T) {
 	d, err := decodeDurable(blob)
 	require.NoError(t, err)
 	head := d.head()
-	require.Equal(t, []any{wire.Pass{Relay: 1, Digest: 99}, ledger.Order{Boot: 8, Number: 9}, uint64(7)}, []any{head.Pass(1), head.Order, head.Began})
-	require.Equal(t, blob, codec.Append(nil, d))
+	require.Equal(t, []any{wire.Pass{Relay: 1, Digest: 99}, ledger.Order{Boot: 8, Number: 9}, uint64(7)}, []any{head.Pass(1), ledger.LastOrder(head.Orders, 8), head.Began})
+	again, err := decodeDurable(codec.Append(nil, d))
+	require.NoError(t, err)
+	require.Equal(t, []any{d.term, d.vote, d.index, d.logTerm, d.entries}, []any{again.term, again.vote, again.index, again.logTerm, again.entries})
+	require.Equal(t, codec.Append(nil, head), codec.Append(nil, again.head()))
 }
 
 func TestAStateThatCannotBeReadIsNeverAnEmptyDisk(t *testing.T) {
@@ -60,7 +63,7 @@ func TestAStateThatCannotBeReadIsNeverAnEmptyDisk(t *testing.T) {
 		"00" + versionTwo[2:]: "not one that this build can read",
 		versionTwo + "00":     "not one that this build can read",
 		versionOne[:20]:       "not one that this build can read",
-		strings.Replace(versionTwo, "051402", "051403", 1): "not one that this build can read",
+		strings.Replace(versionTwo, "051402", "051404", 1): "not one that this build can read",
 	} {
 		blob, err := hex.DecodeString(text)
 		require.NoError(t, err)

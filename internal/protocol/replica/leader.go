@@ -98,8 +98,9 @@ func (r *Replica) hasten(now node.Time) {
 }
 
 // ResignIfUnfit ends the term of a leader that is only in the way: it cannot hear a majority,
-// or it cannot write.
+// or it cannot write. Any agent whose log has turned out to be old leaves it.
 func (r *Replica) ResignIfUnfit(now node.Time) {
+	r.heedWitnesses(now)
 	g, w := &r.leaderState, &r.writer
 	if r.leads && (now-max(g.elected, g.confirmed) > 3*heartbeat+9*r.RoundTrip()/2 || w.failing ||
 		w.writing && r.flight != nil && now-r.flight.outvoted > slowDisk) {

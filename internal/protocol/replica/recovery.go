@@ -22,7 +22,7 @@ import (
 // Either way, every answer must be later than the last new boot met. Otherwise an entry could
 // pass from an agent that then loses its disk to one that has already answered.
 //
-// Neither is enough if most agents have no log. Then the zone waits: see begin.go.
+// Neither is enough if most agents have no log, or an old one: see witness.go. Then the zone waits: see begin.go.
 
 const longestRecoveryRetry = 250 * time.Millisecond
 
@@ -32,6 +32,8 @@ type recovery struct {
 	answers             []*answer
 	// adopted is set once the answers sufficed; the result must then reach the disk.
 	adopted bool
+	// distrusted is set if the stored state may not be the last that was written.
+	distrusted bool
 	// founding is the log that this agent is trying to begin, if any.
 	founding *founding
 }
@@ -39,19 +41,23 @@ type recovery struct {
 type answer struct {
 	state *durable
 	// counts is set if it may be part of a majority.
-	counts, leads bool
-	promised      uint64
+	counts, leads         bool
+	recovered, distrusted bool
+	promised              uint64
 }
 
 // recover asks the others again if it is time, and returns when it next is.
 func (r *Replica) recover(now node.Time) node.Time {
 	rec := &r.recovery
+	if !rec.adopted && r.survey.begun {
+		r.conclude(now)
+	}
 	if rec.adopted {
 		return node.Never
 	}
 	if now >= rec.askAt {
 		for _, id := range r.others {
-			r.link.Send(now, id, &wire.Recover{Base: rec.founding.base()})
+			r.link.Send(now, id, &wire.Recover{Base: rec.founding.base(), OldestBase: r.oldestBase})
 		}
 		rec.asked++
 		rec.askAt = now + max(r.RoundTrip(), min(longestRecoveryRetry, time.Duration(rec.asked)*25*time.Millisecond))
@@ -67,6 +73,7 @@ func (rec *recovery) startOver(now node.Time) {
 
 func (r *Replica) answerRecovery(now node.Time, to node.ID) {
 	reply := &wire.Recovery{Recovered: r.Recovered(), Leads: r.leads, State: codec.Append(nil, r.log.durable())}
+	reply.Distrusted, reply.OldestBase = r.recovery.distrusted, r.oldestBase
 	if r.promise.to == to {
 		reply.Promised = r.promise.base
 	}
@@ -79,13 +86,21 @@ func (r *Replica) takeRecovery(now node.Time, m *link.Message, body *wire.Recove
 	if rec.adopted || err != nil || m.SentAfter < rec.met {
 		return
 	}
+	r.outdate(body.OldestBase, m.From)
 	rec.answers[m.From.Index()] = &answer{
-		state: state, leads: body.Leads, promised: body.Promised,
+		state: state, leads: body.Leads, promised: body.Promised, recovered: body.Recovered, distrusted: body.Distrusted,
 		counts: body.Recovered && m.SentAfter > rec.started+node.AtMost(campaignWindow),
 	}
+	r.conclude(now)
+}
+
+// conclude adopts or founds a log, if the answers so far allow it.
+func (r *Replica) conclude(now node.Time) {
 	switch t := r.tally(); {
 	case t.everyone && !t.unbegun || t.withLeader:
-		r.adopt(t.best, t.term)
+		if t.running || r.witnessed(now, t.best) {
+			r.adopt(t.best, t.term)
+		}
 	case t.everyone:
 		r.found(now, &t)
 	}
@@ -99,12 +114,15 @@ type tally struct {
 	everyone, withLeader bool
 	// unbegun is set if too few agents have a log for one of them to be sure to have every entry.
 	unbegun bool
+	// running is set if no witness need be asked: a majority has recovered already, or the log is new.
+	running bool
 }
 
 func (r *Replica) tally() tally {
 	best := r.log.durable()
 	term, answered, counted, logs := best.term, 0, 0, 0
-	if !best.isBlank() {
+	recovered := 0
+	if r.trusts(best, r.recovery.distrusted) {
 		logs++
 	}
 	var countedTerm, leaderTerm uint64
@@ -113,14 +131,17 @@ func (r *Replica) tally() tally {
 			continue
 		}
 		answered++
-		if !a.state.isBlank() {
+		if r.trusts(a.state, a.distrusted) {
 			logs++
+		}
+		if a.recovered {
+			recovered++
 		}
 		term = max(term, a.state.term)
 		if a.state.moreUpToDate(best) {
 			best = a.state
 		}
-		if a.counts {
+		if a.counts && r.trusts(a.state, false) {
 			counted++
 			countedTerm = max(countedTerm, a.state.term)
 			if a.leads {
@@ -132,6 +153,7 @@ func (r *Replica) tally() tally {
 		best: best, term: term, everyone: answered == len(r.others),
 		withLeader: counted >= node.Majority(r.agents) && leaderTerm == countedTerm,
 		unbegun:    logs < node.Majority(r.agents) && !r.promise.awaits(best),
+		running:    recovered >= node.Majority(r.agents) || r.promise.awaits(best),
 	}
 }
 
@@ -140,7 +162,7 @@ func (r *Replica) adopt(d *durable, term uint64) {
 	node.Assert(!r.recovery.adopted && term >= r.log.term, "an agent recovers once, and to no earlier term")
 	// A vote for itself stands for whichever it may have cast in that term.
 	d.term, d.vote = term, r.id
-	r.log = newLog(d, r.agents)
+	r.log, r.recovery.distrusted = newLog(d, r.agents), false
 	r.recovery.adopted, r.recovery.answers, r.recovery.founding, r.writer.dirty = true, nil, nil, true
 }
 

@@ -35,7 +35,11 @@ type Replica struct {
 	// acknowledged is set while Raft answers an acknowledgement.
 	acknowledged bool
 
+	// oldestBase is the least base of a log that no witness has shown to be old.
+	oldestBase uint64
+
 	writer      writer
+	survey      survey
 	recovery    recovery
 	promise     promise
 	election    election
@@ -106,12 +110,14 @@ func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
 	}
 	if m.NewBoot {
 		r.recovery.startOver(now)
+		r.survey.begun = false
 	}
 	r.detector.hear(now, m)
 	switch body := body.(type) {
 	case *wire.Probe:
 		r.Reconfirm(now)
 	case *wire.Recover:
+		r.outdate(body.OldestBase, m.From)
 		r.promiseTo(now, m.From, body.Base)
 		r.answerRecovery(now, m.From)
 	case *wire.Recovery:
@@ -126,13 +132,13 @@ func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
 // Step does what is due, and returns when more is.
 func (r *Replica) Step(now node.Time) node.Time {
 	if !r.Recovered() {
-		return min(r.recover(now), r.write(now))
+		return min(r.recover(now), r.write(now), r.askWitnesses(now))
 	}
 	r.drain(now)
 	if r.leads {
-		return min(r.beat(now), r.write(now))
+		return min(r.beat(now), r.write(now), r.askWitnesses(now))
 	}
-	return min(r.follow(now), r.write(now))
+	return min(r.follow(now), r.write(now), r.askWitnesses(now))
 }
 
 func (r *Replica) takeRaft(now node.Time, from *link.Message, body *wire.Raft) {

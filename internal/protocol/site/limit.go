@@ -11,12 +11,6 @@ import (
 const (
 	// retryInterval paces failed commands, and reads of an output that is slow to obey.
 	retryInterval = 100 * time.Millisecond
-	// overrun is how long after the last promise the equipment may lift the limit of a dead node. With
-	// a promise, and 1% of drift, that is within the 15 s of P6.
-	overrun = 1750 * time.Millisecond
-	// Where any request restarts the timer, so do those of a write that fails. tryAllowance comes off a promise
-	// to leave time for one, and once one has failed, commands begin only within tryWindow of a renewal.
-	tryAllowance, tryWindow = time.Second, time.Second
 	// failuresToGiveUp is how many writes must fail in a row before the site promises nothing.
 	failuresToGiveUp = 3
 	// meterError is how far a measured output may be above a limit that it is sitting on.
@@ -49,18 +43,17 @@ type driver struct {
 	kept plan.Level
 	// failures counts the writes since the last that worked.
 	failures int
-	// renewed is set if a zone has asked for a renewal or a report since the last write. renewedAt is when one last did,
-	// or when the node started.
-	renewed   bool
-	renewedAt node.Time
+	rest     rest
 }
 
 // newDriver assumes that the node's previous life wrote to the equipment in its last instant.
 func newDriver(now node.Time, site *plan.Site, spec device.SiteSpec, equipment device.Site) *driver {
-	l := &driver{spec: spec, site: site, equipment: equipment, sent: now - retryInterval, renewedAt: now, obeyAt: make([]node.Time, site.Top())}
+	l := &driver{spec: spec, site: site, equipment: equipment, sent: now - retryInterval, obeyAt: make([]node.Time, site.Top())}
 	if site.Control == plan.Permit {
 		l.quietUntil = now + node.AtMost(spec.WriteBound)
 	}
+	l.rest = newRest(now, site.Control == plan.Permit && spec.ReadsRestart)
+	l.announceRest()
 	l.loosen(site.Top())
 	return l
 }
@@ -101,10 +94,14 @@ func (l *driver) answered(now node.Time, a device.SiteAnswer) {
 	switch {
 	case !l.command.Write:
 		l.settled = a.Reading != nil && l.sent >= l.quietUntil
+		if l.settled && a.Reading.Level == l.site.Top() && !a.Reading.Local {
+			l.rest.limited = false
+		}
 	case a.Outcome == device.Done && a.Reading != nil && a.Reading.Level == l.command.Level && !a.Reading.Local:
 		// If the old timer ran out first, the output was free meanwhile.
 		l.keeps(now + node.AtMost(l.spec.WriteBound))
 		l.written, l.writtenAt, l.failures = l.command, l.sent, 0
+		l.rest.limited = l.rest.limited && l.command.Revert > 0
 		for level := l.command.Level; level < l.site.Top(); level++ {
 			l.obeyAt[level] = min(l.obeyAt[level], now+node.AtMost(l.spec.Obey))
 		}
@@ -113,6 +110,9 @@ func (l *driver) answered(now node.Time, a device.SiteAnswer) {
 	default:
 		l.failures, l.settled, l.quietUntil = l.failures+1, false, now+node.AtMost(l.spec.WriteBound)
 		l.written.Revert = min(l.written.Revert, l.sent+l.command.Revert-l.writtenAt) // it may have set the timer
+	}
+	if l.failures > 0 && (a.Reading == nil || a.Reading.Level < l.site.Top()) {
+		l.rest.limit(now) // it may be one that this life did not write
 	}
 	asked := l.sent
 	if l.spec.Obey == 0 {
@@ -141,6 +141,10 @@ func (l *driver) observe(asked node.Time) {
 		for l.kept > r.Level && l.obeyAt[l.kept-1] <= asked && l.within(r.Output, l.kept-1) {
 			l.kept--
 		}
+		// Something that no point shows may outrank the limit.
+		for l.kept < l.site.Top() && !l.within(r.Output, l.kept) {
+			l.kept++
+		}
 	}
 }
 
@@ -149,60 +153,36 @@ func (l *driver) within(output plan.Status, level plan.Level) bool {
 }
 
 // due reports whether the equipment lacks a limit of this level that lasts until then.
-func (l *driver) due(now node.Time, level plan.Level, until node.Time) bool {
+func (l *driver) due(level plan.Level, until node.Time) bool {
 	if l.reading.Level != level || level == l.site.Top() {
 		return l.reading.Level != level
 	}
-	return l.failures > 0 || l.written.Level != level || l.obeyAt[level] == node.Never ||
-		l.writtenAt+l.written.Revert < until || now >= l.overruns(until)
-}
-
-// overruns is when a read would restart the timer so late that the limit outlasted its purpose.
-func (l *driver) overruns(until node.Time) node.Time {
-	if !l.spec.ReadsRestart || l.written.Revert == 0 {
-		return node.Never
-	}
-	return max(until+overrun-l.written.Revert, l.writtenAt+retryInterval)
-}
-
-// rest gives the time for which equipment is left alone whose writes fail, and whose limit every request prolongs.
-// It is tried only just after a renewal, so its own timer frees it in time once those stop.
-func (l *driver) rest(now node.Time) (from, until node.Time) {
-	if !l.spec.ReadsRestart || l.failures == 0 || l.reading != nil && l.reading.Level == l.site.Top() {
-		return node.Never, 0
-	}
-	from = l.renewedAt + tryWindow
-	until = max(from, l.sent) + plan.Promise + overrun
-	if l.failures >= failuresToGiveUp && l.settled && l.reading != nil && !l.renewed {
-		from = min(from, now) // one try for each renewal is enough
-	}
-	return from, until
+	return l.failures > 0 || l.written.Level != level || l.obeyAt[level] == node.Never || l.writtenAt+l.written.Revert < until
 }
 
 // step keeps the equipment to a level until a time, or only watches it if that time is 0. It returns
 // when to look again.
 func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Time {
-	if l.pending {
-		return node.Never
+	if _, over := l.rest.span(); now >= over {
+		l.rest.limited, l.failures, l.settled = false, 0, false // its timer has run out, so the last reading is stale
 	}
-	from, to := l.rest(now)
+	from, to := l.announceRest()
 	switch {
-	case now < from:
-		l.stopPolls(now)
-		return min(from, l.drive(now, level, until))
-	case now < to:
-		l.stopPolls(to)
+	case now >= from:
 		return to
+	case l.pending:
+		return from
 	}
-	l.failures, l.settled = 0, false // its timer has run out, so the last reading is stale
-	return l.drive(now, level, until)
+	return min(from, l.drive(now, level, until))
 }
 
-// stopPolls replaces the time until which the equipment is not read unasked.
-func (l *driver) stopPolls(until node.Time) {
+// announceRest tells the driver when the equipment must be left alone, and returns that.
+func (l *driver) announceRest() (from, until node.Time) {
+	from, until = l.rest.span()
 	if polled, ok := l.equipment.(device.Polled); ok {
-		polled.Rest(until)
+		polled.Rest(from, until)
 	}
+	return from, until
 }
 
 // drive gives whatever command is due, and returns when to look again.
@@ -213,10 +193,10 @@ func (l *driver) drive(now node.Time, level plan.Level, until node.Time) node.Ti
 	case !l.settled || l.reading == nil:
 		next = max(retry, l.quietUntil)
 	case until == 0 || l.reading.Local:
-	case l.due(now, level, until):
+	case l.due(level, until):
 		next, command = now, device.SiteCommand{Write: true, Level: level}
 		if l.failures > 0 {
-			next = retry
+			next = l.sent + retryInterval<<min(l.failures-1, failuresToGiveUp)
 		}
 		if level < l.site.Top() {
 			// Rounded up, so that no write shortens what an earlier one was trusted for.
@@ -226,21 +206,20 @@ func (l *driver) drive(now node.Time, level plan.Level, until node.Time) node.Ti
 		if next = l.obeyAt[level]; next <= l.sent {
 			next = retry
 		}
-		if wake := l.overruns(until); wake < next {
-			return wake
-		}
 	default:
 		l.failures = 0 // nothing is left to write
-		return l.overruns(until)
 	}
 	if now < next {
 		return next
 	}
 	if command.Write {
+		if command.Revert > 0 && !l.rest.mayLimit(now) {
+			return node.Never
+		}
+		l.announceRest()
 		l.loosen(level) // a rise counts from before it is written
 	}
-	l.command, l.sent, l.pending, l.renewed = command, now, true, l.renewed && !command.Write
+	l.command, l.sent, l.pending = command, now, true
 	l.equipment.Do(command)
-	l.stopPolls(node.Never) // or a new connection's would begin before a failure was heard of
 	return node.Never
 }

@@ -16,6 +16,9 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 	if !m.Newest {
 		return // a request that was given up must not take effect after a later answer
 	}
+	if tell.Retract && s.seq > 0 && s.limit == 0 {
+		tell.Status = new(plan.Status)
+	}
 	driven := s.gear != nil && s.gear.equipment != nil
 	remote := s.told != nil && (!driven || !tell.Formed) // switchgear speaks for its own position
 	if last := s.told[m.From]; remote && tell.Status != nil && (m.Boot != last.boot || tell.Number > last.number) &&

@@ -67,6 +67,8 @@ type promise struct {
 	leader   node.KnownLeader
 	cap      plan.Level
 	deadline node.Time
+	// renewedTo is the latest deadline that the zone has asked for.
+	renewedTo node.Time
 	// inherited is set until the zone asks this life for a promise.
 	inherited bool
 	// satisfied is when the cap last covered the wish.
@@ -212,6 +214,7 @@ func (s *Site) Receive(now node.Time, datagram []byte) {
 		for i := range s.zones {
 			if p := &s.zones[i]; p.leader.Admit(&s.cfg, m.From, body.Term, body.Certificate) {
 				s.obey(now, p, body)
+				s.putOffRest(now, m.From)
 			}
 		}
 	case *wire.Recover:
@@ -241,22 +244,39 @@ func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
 		p.cap = g.Permit
 		s.settle(now)
 	}
-	p.inherited = p.inherited && !g.Renew
-	// A new leader can renew nothing until it has had a report, which may take a reading.
-	if (g.Renew || g.Ask) && s.driver != nil {
-		s.driver.renewed, s.driver.renewedAt = true, now
-	}
+	p.inherited = p.inherited && (!g.Renew || s.seq == 0)
 	if g.Renew && g.Stamp <= now && s.site.Control == plan.Permit && now-p.satisfied < longestWait {
-		deadline := g.Stamp + plan.Promise
-		if s.driver != nil && s.driver.spec.ReadsRestart {
-			deadline = min(deadline, now+plan.Promise-tryAllowance)
-		}
-		p.deadline = max(p.deadline, deadline)
+		s.renew(now, p, g.Stamp)
 	}
 	if s.gear != nil && g.Switch != nil {
 		s.permit(p, g)
 	}
 	p.asked = p.asked || g.Ask
+}
+
+// putOffRest takes in a leader's word. One that cannot hear the site is no coordinator, so the word counts from the last datagram
+// that it had. If that is too old it gets another, since equipment at rest may have no reading to report.
+func (s *Site) putOffRest(now node.Time, leader node.ID) {
+	if s.driver == nil {
+		return
+	}
+	s.driver.rest.hear(now, s.link.Echoed(leader))
+	if from, _ := s.driver.rest.span(); now >= from {
+		s.link.Send(now, leader, nil)
+	}
+}
+
+// renew extends a promise from a stamp. A repeat adds nothing, or each would cost the equipment another write.
+func (s *Site) renew(now node.Time, p *promise, stamp node.Time) {
+	deadline := stamp + plan.Promise
+	if deadline <= p.renewedTo {
+		return
+	}
+	p.renewedTo = deadline
+	if s.driver != nil {
+		deadline = min(deadline, now+longestPromise)
+	}
+	p.deadline = max(p.deadline, deadline)
 }
 
 // Step implements node.Machine.
@@ -281,7 +301,7 @@ func (s *Site) Step(now node.Time) node.Time {
 }
 
 // restrict keeps the equipment to the limit until the last promise ends. Promises that are all inherited
-// are left to the equipment's timer, which a write could only prolong. If reads prolong it too, writes must shorten it.
+// are left to the equipment's timer, which a write could only prolong.
 func (s *Site) restrict(now node.Time) node.Time {
 	if s.gear != nil {
 		return s.operate(now)
@@ -296,7 +316,7 @@ func (s *Site) restrict(now node.Time) node.Time {
 			level, until, renewed = s.limit, max(until, p.deadline), renewed || !p.inherited
 		}
 	}
-	if s.seq == 0 || s.site.Control != plan.Permit || until > now && !renewed && !s.driver.spec.ReadsRestart {
+	if s.seq == 0 || s.site.Control != plan.Permit || until > now && !renewed {
 		until = 0
 	}
 	return s.driver.step(now, level, until)

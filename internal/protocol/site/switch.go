@@ -131,6 +131,9 @@ func (s *Site) destination() plan.Position {
 		return plan.Home
 	case g.Position == plan.Away && !g.Asks:
 		return plan.Open
+	// A zone cannot follow an island until its tie is open. A remote one is open only on its operator's word.
+	case g.Position == plan.Away && g.equipment != nil && !s.all(func(p permits) bool { return p.Declined != node.Islanded }):
+		return plan.Open
 	case g.Position == plan.Open && !g.Asks && s.all(func(p permits) bool { return p.Home || !p.isolates }):
 		return plan.Home
 	case (g.Position == plan.Open || live) && asking && s.all(func(p permits) bool { return p.Away }):

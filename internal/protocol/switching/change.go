@@ -144,59 +144,21 @@ func (c *Change) Arrived(r int, d Direction) bool {
 	return c.Only(r, p.path[p.end(d)])
 }
 
-// Belongs is where to put back a relay that a person has moved: the first step that the places of the
-// others allow. There is none while that depends on a relay whose place is in doubt, unless a person has
-// moved that one too. It is then put back by the same rule, so no two wait for each other.
-func (c *Change) Belongs(r int, moved func(relay int) bool) (plan.Group, bool) {
-	const undone, inDoubt, made = 0, 1, 2
-	states := make([]int, len(c.moves))
-	for i, m := range slices.Backward(c.moves) {
-		switch own := c.relays[m.relay].moves; {
-		case !c.mayBeUndone(i):
-			states[i] = made
-		case !c.mayBeMade(i):
-		case !moved(m.relay):
-			states[i] = inDoubt
-		default:
-			for _, later := range slices.Concat(m.before, own[m.step:]) {
-				states[i] = max(states[i], states[later])
-			}
-		}
-	}
-	p, step := &c.relays[r], 0
-	for ; step < len(p.moves) && states[p.moves[step]] != undone; step++ {
-		if states[p.moves[step]] == inDoubt {
-			return plan.Inactive, false
-		}
-	}
-	return p.path[step], true
+// Complete reports whether every relay is known to be in the mode.
+func (c *Change) Complete() bool {
+	return !slices.ContainsFunc(c.relays, func(p progress) bool { return p.least != p.end(Forward) })
 }
 
-// Keep has a relay that a person has moved belong no further back than it is, if the moves before that are made too. Put back
-// together, such relays would undo theirs in no order. seen gives the group of each of them, and Inactive for any other.
-func (c *Change) Keep(r int, seen func(relay int) plan.Group) {
-	made := make([]bool, len(c.moves))
-	for i, m := range c.moves {
-		p := &c.relays[m.relay]
-		made[i] = !c.mayBeUndone(i) || c.mayBeMade(i) && slices.Index(p.path, seen(m.relay)) >= m.step &&
-			!slices.ContainsFunc(slices.Concat(m.after, p.moves[:m.step-1]), func(earlier int) bool { return !made[earlier] })
-		if made[i] && m.relay == r {
-			p.least = max(p.least, m.step)
-		}
-	}
+// May lists the groups that a relay may be on.
+func (c *Change) May(r int) []plan.Group {
+	p := &c.relays[r]
+	return p.path[p.least : p.most+1]
 }
 
-// Holds reports whether these groups are a state that the plan has proven, and takes them as confirmed.
-func (c *Change) Holds(groups []plan.Group) bool {
-	for r, group := range groups {
-		if !c.Answered(r, 0, group) {
-			return false
-		}
+// Allow notes a grant that is about to be sent to a released relay. If the group is on its path, the change goes on from there.
+func (c *Change) Allow(r int, number uint64, group plan.Group) {
+	p := &c.relays[r]
+	if step := slices.Index(p.path, group); step >= 0 {
+		p.least, p.most, p.sure, p.granted = min(p.least, step), max(p.most, step), unsure, number
 	}
-	for m := range c.moves {
-		if c.mayBeMade(m) && slices.ContainsFunc(c.moves[m].after, c.mayBeUndone) {
-			return false
-		}
-	}
-	return true
 }

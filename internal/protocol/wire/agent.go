@@ -34,21 +34,27 @@ func (*Probe) Fields(c *codec.Codec) { kindProbe.fields(c) }
 type Recover struct {
 	// Base, unless it is 0, also asks an agent to leave every term below it, so that a log can begin there.
 	Base uint64
+	// OldestBase says that every log with a lower base lacks something that was certified.
+	OldestBase uint64
 }
 
 // Fields implements codec.Value.
 func (m *Recover) Fields(c *codec.Codec) {
 	kindRecover.fields(c)
 	codec.Whole(c, &m.Base)
+	codec.Whole(c, &m.OldestBase)
 }
 
-// Recovery answers Recover. An agent gives its log. A relay or a site gives only the fields from Term on.
+// Recovery answers Recover. An agent gives its log. Any other node gives only the fields from Term on.
 type Recovery struct {
 	Recovered, Leads bool
 	// State is in the form that goes to disk.
 	State []byte
 	// Promised is the Base that this boot has last granted to the asker.
 	Promised uint64
+	// Distrusted says that State may not be the last that the agent wrote. OldestBase is as in Recover.
+	Distrusted bool
+	OldestBase uint64
 	// Term and Epoch are the highest that it has met, or 0.
 	Term, Epoch uint64
 	// Stays are a relay's, for an operator who has no leader to ask.
@@ -58,10 +64,11 @@ type Recovery struct {
 // Fields implements codec.Value.
 func (m *Recovery) Fields(c *codec.Codec) {
 	kindRecovery.fields(c)
-	codec.Flags(c, &m.Recovered, &m.Leads)
+	codec.Flags(c, &m.Recovered, &m.Leads, &m.Distrusted)
 	codec.Bytes(c, &m.State)
 	codec.Whole(c, &m.Promised)
 	codec.Whole(c, &m.Term)
 	codec.Whole(c, &m.Epoch)
 	Stays(c, &m.Stays)
+	codec.Whole(c, &m.OldestBase)
 }

@@ -39,7 +39,7 @@ func (m *Grant) BriefFields(c *codec.Codec, base link.Base) {
 	codec.Whole(c, &m.From)
 }
 
-// BriefFields implements link.Abridger, for a report with no pass, stays or choices.
+// BriefFields implements link.Abridger, for a report with no pass, stays, choices or doubt.
 func (m *RelayReport) BriefFields(c *codec.Codec, base link.Base) {
 	kindRelayReport.fields(c)
 	m.Term = base.Term

@@ -6,69 +6,9 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
-
-// Subject is what an operator's hold applies to.
-type Subject uint8
-
-// The subjects.
-const (
-	// WholeZone keeps every relay of the zone on its default.
-	WholeZone Subject = iota
-	// OneRelay keeps a relay, by its index in the zone, on its default.
-	OneRelay
-	// OneSite counts a site, by its index in the plan, at nameplate whatever it reports.
-	OneSite
-	// ModeOrder is no hold. It is the subject of the note on the last order for a mode.
-	ModeOrder
-)
-
-// Hold takes something out of adaptive service.
-type Hold struct {
-	Subject Subject
-	Index   int
-}
-
-// Holds lays out a list of holds.
-func Holds(c *codec.Codec, holds *[]Hold) {
-	codec.List(c, holds, func(c *codec.Codec, h *Hold) {
-		codec.Whole(c, &h.Subject)
-		codec.Whole(c, &h.Index)
-	})
-}
-
-// Author says who gave an order, why, and when. Each may be empty.
-type Author struct {
-	By, Reason string
-	// At is in seconds since 1970.
-	At int64
-}
-
-// Note is one person's part in a hold, which stands until each of them has released theirs.
-type Note struct {
-	Hold
-	Author
-}
-
-func author(c *codec.Codec, a *Author) {
-	by, reason := []byte(a.By), []byte(a.Reason)
-	codec.Bytes(c, &by)
-	codec.Bytes(c, &reason)
-	if a.By != string(by) || a.Reason != string(reason) { // only a reader may write to it
-		a.By, a.Reason = string(by), string(reason)
-	}
-	codec.Whole(c, &a.At)
-}
-
-// Notes lays out a list of notes.
-func Notes(c *codec.Codec, notes *[]Note) {
-	codec.List(c, notes, func(c *codec.Codec, n *Note) {
-		codec.Whole(c, &n.Subject)
-		codec.Whole(c, &n.Index)
-		author(c, &n.Author)
-	})
-}
 
 // Pass says that commissioning has watched a relay fall back.
 type Pass struct {
@@ -103,12 +43,19 @@ type Ask struct {
 	Term, Moved uint64
 	Begin       *Begin
 	// Mode orders a mode, by its number in the zone.
-	Mode *int
-	// Author's holds are the ones that are placed or released.
+	Mode   *int
 	Author Author
 	Bypass *Bypass
 	// Given is when, on the asker's clock, a release was given. It undoes nothing that a person chose later.
 	Given node.Time
+	// Origin, unless it is 0, gives the asker's time of day, as in a Clock.
+	Origin uint64
+	// ID names the hold that is placed or released. With Repeat or with no ID, a hold with the same name and
+	// reason is taken to be the one placed. With no ID, the Author's only hold is released. Anyones lets it be another's.
+	ID              string
+	Repeat, Anyones bool
+	// Has, in a Read, asks for the notes that the asker lacks.
+	Has *Mark
 }
 
 // Bypass declares a relay out, by its index in the zone, or asks it back.
@@ -129,8 +76,9 @@ type Begin struct {
 	Base uint64
 	// Holds are those that it starts with, besides any that the agents find reason for.
 	Holds []Note
-	// Mode is the number of the mode that the operator confirms.
-	Mode int
+	// Mode is the number of the mode that the operator has Stated, if they have.
+	Mode   int
+	Stated bool
 	// Out is the relay that the operator says is bypassed, and Doubted one that the asker last saw out.
 	Out, Doubted node.ID
 }
@@ -151,6 +99,7 @@ func (m *Ask) Fields(c *codec.Codec) {
 		codec.Whole(c, &b.Mode)
 		codec.Whole(c, &b.Out)
 		codec.Whole(c, &b.Doubted)
+		codec.Flags(c, &b.Stated)
 	})
 	codec.Optional(c, &m.Mode, codec.Whole)
 	codec.Whole(c, &m.Term)
@@ -161,6 +110,13 @@ func (m *Ask) Fields(c *codec.Codec) {
 		codec.Flags(c, &b.Out, &b.InService)
 	})
 	codec.Whole(c, &m.Given)
+	codec.Whole(c, &m.Origin)
+	text(c, &m.ID)
+	codec.Flags(c, &m.Repeat, &m.Anyones)
+	codec.Optional(c, &m.Has, func(c *codec.Codec, has *Mark) {
+		codec.Whole(c, &has.Began)
+		codec.Whole(c, &has.Upto)
+	})
 }
 
 // View is an agent's picture of its zone. Only a leader with a certificate fills in more
@@ -173,16 +129,23 @@ type View struct {
 	Certificate *node.Certificate
 	// Began is the base of the log, or 0 if it is older than bases are.
 	Began uint64
-	// Holds, Notes and each site's Saved are as certified. Each hold has a note or more.
+	// Holds, Count and each site's Saved are as certified. Count is that of operators' deeds in the log.
 	Holds []Hold
+	Count uint64
+	// Notes are those of Page, which is nil if the asker lacks none.
 	Notes []Note
-	// Ordered is the Number of the asker's last order that is certified.
-	Ordered uint64
-	// Declined says that the zone could not take the mode or the bypass that this order asked for, or one more note.
+	Page  *Page
+	// Ordered is the Number of the asker's last order that is certified. Outcome is what came of it, Declined
+	// whether that is a refusal, and Noted the Placed of the note that it was about, if any.
+	Ordered  uint64
+	Outcome  Outcome
 	Declined bool
+	Noted    uint64
 	// Modes are as certified, and have been in their phase for at least Phased.
 	Modes  node.Modes
 	Phased time.Duration
+	// AllRead says, while the mode is unknown, that the zone waits for no device and for no word on a bypass.
+	AllRead bool
 	// Read is that of an Ask, and says that no other agent had been elected when that arrived.
 	Read uint64
 	// Now is the agent's clock.
@@ -196,6 +159,7 @@ type View struct {
 	Missed bool
 	// Saving and Settling are over the whole term.
 	Saving, Settling Histogram
+	Troubles         Troubles
 }
 
 // Bounds are the upper ends of a Histogram's buckets, of which one more has no end.
@@ -230,6 +194,7 @@ type Move struct {
 	// It began Ago before Seen, by the leader's clock, or up to Unwatched later.
 	Seen           node.Time
 	Ago, Unwatched time.Duration
+	Mover          node.Mover
 }
 
 // Unbegun is what an agent says while it waits for a Begin.
@@ -247,8 +212,9 @@ type RelayView struct {
 	Lease, RoundTrip time.Duration
 	// Silent: the leader has given it up. Unheard: this boot has yet to answer in this term.
 	Silent, Unheard bool
-	// Busy, Unreadable, Local, Unwritable and WatchdogFailed are as in its report.
+	// Busy, Unreadable, Local, Unwritable, WatchdogFailed and Doubt are as in its report.
 	Busy, Unreadable, Local, Unwritable, WatchdogFailed bool
+	Doubt                                               device.Doubt
 	// Pinned: it is assigned its default, whatever the table allows. Slow: it can keep no lease.
 	Pinned, Slow bool
 	// Due: an open change has yet to move it. Awaited: that waits for no other relay.
@@ -263,6 +229,9 @@ type RelayView struct {
 	Revoked bool
 	// Digest is the one that its node gives, if that is another.
 	Digest uint64
+	// InControl: a person has yet to hand it back. Released: it will leave their group, after any relay that it WaitsFor.
+	InControl, Released bool
+	WaitsFor            node.ID
 }
 
 // SiteView is what the leader knows of a site.
@@ -274,13 +243,22 @@ type SiteView struct {
 	// Position is a switch's, as last heard, if Positioned.
 	Position   plan.Position
 	Positioned bool
+	// Declines says why a transfer or an island would be turned down if it asked now, or is 0.
+	Declines node.Reason
+	// MayClose says that it needs a mode of this zone, and may hold a permit to close Away.
+	MayClose bool
+}
+
+// MayClose reports whether any switch may. A hold is in force only once none may.
+func (m *View) MayClose() bool {
+	return slices.ContainsFunc(m.Sites, func(s SiteView) bool { return s.MayClose })
 }
 
 // Fields implements codec.Value.
 func (m *View) Fields(c *codec.Codec) {
 	kindView.fields(c)
 	codec.Whole(c, &m.Term)
-	codec.Flags(c, &m.Recovered, &m.DiskFailing, &m.Missed, &m.Declined)
+	codec.Flags(c, &m.Recovered, &m.DiskFailing, &m.Missed, &m.Declined, &m.AllRead)
 	Modes(c, &m.Modes)
 	codec.Whole(c, &m.Phased)
 	codec.Whole(c, &m.Now)
@@ -304,13 +282,17 @@ func (m *View) Fields(c *codec.Codec) {
 		codec.Flags(c, &r.Unreadable, &r.Local, &r.Unwritable, &r.WatchdogFailed, &r.Due, &r.Awaited, &r.Astray, &r.Spared)
 		codec.Whole(c, &r.Pass)
 		codec.Whole(c, &r.Digest)
+		codec.Flags(c, &r.InControl, &r.Released)
+		codec.Whole(c, &r.WaitsFor)
+		codec.Whole(c, &r.Doubt)
 	})
 	codec.List(c, &m.Sites, func(c *codec.Codec, s *SiteView) {
 		Change(c, &s.Saved)
 		codec.Whole(c, &s.Cap)
 		codec.Whole(c, &s.Promise)
 		codec.Whole(c, &s.Position)
-		codec.Flags(c, &s.Positioned)
+		codec.Flags(c, &s.Positioned, &s.MayClose)
+		codec.Whole(c, &s.Declines)
 	})
 	codec.List(c, &m.Moves, func(c *codec.Codec, v *Move) {
 		codec.Whole(c, &v.Relay)
@@ -321,9 +303,15 @@ func (m *View) Fields(c *codec.Codec) {
 		codec.Whole(c, &v.Seen)
 		codec.Whole(c, &v.Ago)
 		codec.Whole(c, &v.Unwatched)
+		codec.Whole(c, &v.Mover)
 	})
 	codec.Whole(c, &m.Moved)
 	Notes(c, &m.Notes)
 	m.Saving.fields(c)
 	m.Settling.fields(c)
+	m.Troubles.fields(c)
+	codec.Whole(c, &m.Count)
+	codec.Optional(c, &m.Page, page)
+	codec.Whole(c, &m.Outcome)
+	codec.Whole(c, &m.Noted)
 }

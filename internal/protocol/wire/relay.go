@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -99,6 +100,8 @@ type RelayReport struct {
 	Unwritable bool
 	// WatchdogFailed: the device's heartbeat logic has been seen not to work.
 	WatchdogFailed bool
+	// Doubt is for people: why its device is not believed though it answers, or may not be leased.
+	Doubt device.Doubt
 	// Pass names the device and its settings, in answer to a grant with a certificate.
 	Pass uint64
 	// Stays are for the retained record. If the grant named the present one, only its number and Until are given.
@@ -109,6 +112,8 @@ type RelayReport struct {
 	Out node.ID
 	// Choices counts, with Local, the times that this boot has seen a person take control or choose a group.
 	Choices uint64
+	// InControl says, with Local, that they have yet to hand control back, and Lapsed that their leased group has ended.
+	InControl, Lapsed bool
 }
 
 // Fields implements codec.Value.
@@ -127,6 +132,8 @@ func (m *RelayReport) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Until)
 	codec.Whole(c, &m.Out)
 	codec.Whole(c, &m.Choices)
+	codec.Flags(c, &m.InControl, &m.Lapsed)
+	codec.Whole(c, &m.Doubt)
 }
 
 func (m *RelayReport) flags(c *codec.Codec) {

@@ -13,6 +13,8 @@ type Tell struct {
 	Status *plan.Status
 	// Formed says that a switch is where the status asks already, with no permit: an island has formed, or returned, by itself.
 	Formed bool
+	// Retract, with no status, withdraws a request unless it has its permit, on which someone may have acted.
+	Retract bool
 }
 
 // Fields implements codec.Value.
@@ -20,7 +22,7 @@ func (m *Tell) Fields(c *codec.Codec) {
 	kindTell.fields(c)
 	codec.Whole(c, &m.Number)
 	codec.Optional(c, &m.Status, status)
-	codec.Flags(c, &m.Formed)
+	codec.Flags(c, &m.Formed, &m.Retract)
 }
 
 // Told answers Tell with the site's present state, which a later request may have set.

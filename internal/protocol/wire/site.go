@@ -58,6 +58,8 @@ type SiteReport struct {
 	Cap       plan.Level
 	Remaining time.Duration
 	Switch    *SwitchReport
+	// Ask asks for a grant, as a sign that the leader lives.
+	Ask bool
 }
 
 // Fields implements codec.Value.
@@ -72,6 +74,7 @@ func (m *SiteReport) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Cap)
 	codec.Whole(c, &m.Remaining)
 	codec.Optional(c, &m.Switch, switchReport)
+	codec.Flags(c, &m.Ask)
 }
 
 // Waiting tells a zone's other agents what a site has asked the leader for.

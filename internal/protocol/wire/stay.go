@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // Stay is a time for which a node watched its relay on one group. Its times are how long ago, on the node's clock.
@@ -16,6 +17,7 @@ type Stay struct {
 	Epoch uint64
 	// Since is the likeliest time of that. The node vouches for the group only between From and Until.
 	Since, From, Until time.Duration
+	Mover              node.Mover
 }
 
 // Stays lays out a list of stays.
@@ -27,5 +29,6 @@ func Stays(c *codec.Codec, stays *[]Stay) {
 		codec.Whole(c, &s.Since)
 		codec.Whole(c, &s.From)
 		codec.Whole(c, &s.Until)
+		codec.Whole(c, &s.Mover)
 	})
 }

@@ -32,6 +32,7 @@ const (
 	kindProbe
 	kindWaiting
 	kindSigned
+	kindClock
 )
 
 func (k kind) fields(c *codec.Codec) { codec.Whole(c, &k) }
@@ -71,6 +72,8 @@ func (k kind) new() codec.Value {
 		return new(Answer)
 	case kindProbe:
 		return new(Probe)
+	case kindClock:
+		return new(Clock)
 	case kindWaiting:
 		return new(Waiting)
 	}

@@ -1,10 +1,7 @@
 package check
 
 import (
-	"cmp"
 	"slices"
-
-	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
 // This file follows a relay that is bypassed: the others must keep the whole order, and it must be in its place when it trips again.
@@ -12,7 +9,7 @@ import (
 func (r *relay) bypass(on bool) {
 	z, p := r.zone, r.zone.part
 	if w := r.witness; w != nil {
-		w.steady, w.fault.exposed = false, cmp.Or(w.fault.exposed, report.LocalControl)
+		w.steady = false
 	}
 	r.bypassed.set(on, p.now)
 	// One that a person has also had goes back to its zone as any other of theirs.

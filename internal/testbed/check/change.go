@@ -133,7 +133,9 @@ func (c *change) saveEnds(unfinished bool) {
 		c.unsaved = 0
 	}
 	if c.unsaved == 0 && s.chosen && p.covers(c.at) {
-		p.figures.save.add(outcome{took: p.now - c.at, unfinished: unfinished, blocked: s.hindered(c.at)})
+		o := outcome{took: p.now - c.at, unfinished: unfinished, blocked: s.hindered(c.at)}
+		p.figures.save.add(o)
+		s.links[0].zone.sample(Save, c.at, o)
 	}
 }
 
@@ -159,7 +161,9 @@ func (r *relay) deliveryEnds(d *delivery, unfinished bool) {
 	if z := r.zone; z.covers(d.at) {
 		// A relay that is due to move takes the epoch only with its new group.
 		blocked := r.cutFrom(d) || r.heldUp(d.at)
-		z.part.figures.all.add(outcome{took: z.part.now - d.at, unfinished: unfinished, blocked: blocked})
+		o := outcome{took: z.part.now - d.at, unfinished: unfinished, blocked: blocked}
+		z.part.figures.all.add(o)
+		z.sample(All, d.at, o)
 	}
 }
 

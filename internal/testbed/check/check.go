@@ -49,10 +49,12 @@ type Options struct {
 	Zone string
 	// Timelines keeps what the report's page draws.
 	Timelines bool
-	// SlowRelays leaves the 500 ms of P4 unjudged, for a search on relays that take most of that to switch.
+	// SlowRelays stops the clock of P4's 500 ms while a relay is switching, for a search on relays that take most of that.
 	SlowRelays bool
 	// Next is the plan that the header says is rolled out.
 	Next *plan.Plan
+	// Samples, if set, hears of each as it ends. Different parts may call it at the same time.
+	Samples func(Sample)
 	// Verify, if set, stands in for Ed25519 with the header's keys.
 	Verify func(agent node.ID, message, signature []byte) bool
 }
@@ -93,6 +95,10 @@ func New(h *history.Header, p *plan.Plan, options Options) *Checker {
 			signs := func(key history.Hash) bool { return ed25519.Verify(key[:], message, signature) }
 			return known && signs(key) || slices.ContainsFunc(h.LaterKeys[agent], signs)
 		}
+	}
+	if len(h.Parts) > len(p.Zones) {
+		c.err = fmt.Errorf("the header lists %d parts, and the plan has only %d zones", len(h.Parts), len(p.Zones))
+		return c
 	}
 	for range h.Parts {
 		c.parts = append(c.parts, &part{Checker: c, transit: transit(h.Network)})

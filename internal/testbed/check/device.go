@@ -44,8 +44,14 @@ type device struct {
 	// logged is set once the zone has had the time to log that, since chosenAt. No restart may then hide it.
 	logged   bool
 	chosenAt time.Duration
+	// strayed is set if it has been on other defaults since it went out: by a person's choice, or on its way back.
+	// Its zone may know it on any of them, so to be on the last group that the zone gave it is no longer enough.
+	strayed bool
+	// movedUnasked is when it last changed group with no grant.
+	movedUnasked time.Duration
 	// released is set once an operator has let the zone take it off a default of theirs.
-	released bool
+	released   bool
+	releasedAt time.Duration
 	// taken is its default as of the last group that was not theirs, and left its last group with power.
 	taken, left plan.Group
 	// owed is until when its node may yet be on its way back to that default.
@@ -109,6 +115,9 @@ func (r *relay) watch(rec *history.Record) {
 		e := z.certificate(r.held)
 		r.distrusted = r.distrusted || e != nil && e.Groups[r.index] != int(r.top)
 	}
+	if rec.Cause != node.CauseGrant {
+		r.movedUnasked = p.now
+	}
 	r.released = r.released && rec.Cause != node.CauseGrant
 	if rec.Cause == node.CauseGrant {
 		r.owed = 0
@@ -140,6 +149,35 @@ func (r *relay) judgePutBack() {
 		}
 	}
 	r.out = out
+}
+
+// onAnOrder reports whether the zone's groups, with those that people have chosen, lie on an order that is proven as its switches stand.
+func (z *zone) onAnOrder(r *relay) bool {
+	return z.unprovenBy(r) == "" && !slices.ContainsFunc(z.links, func(l *link) bool {
+		return l.site.byHand || l.site.returned || l.site.movedByHand != 0 && z.part.now-l.site.movedByHand < settleWithin
+	})
+}
+
+// knowsItsPeople reports whether the zone has had the time to learn of every choice, with nothing in its way.
+// Failures that come after that excuse nothing, unless they take its log.
+func (z *zone) knowsItsPeople() bool {
+	moved := func(r relay) bool { return r.movedUnasked >= z.knewPeople }
+	return z.hearsItsPeople() || z.knewPeople > max(0, z.wiped) && !z.emptied && !slices.ContainsFunc(z.relays, moved)
+}
+
+func (z *zone) hearsItsPeople() bool {
+	p := z.part
+	return healthy(p.header.Network) && !z.troubled.since(p.now-aftermath) && !slices.ContainsFunc(z.relays, func(r relay) bool {
+		return r.impaired.since(p.now-aftermath) || r.out.on && p.now-r.movedUnasked < settleWithin+r.WriteBound+r.SwitchTime
+	})
+}
+
+// judgeTurn requires that a move from a state of a proven order ends in one, though some relays are still people's.
+func (r *relay) judgeTurn() {
+	z, p := r.zone, r.zone.part
+	if p.verdicts[invariants].Checked++; !z.onAnOrder(r) {
+		z.violate(invariants, p.now, "Misplaced: %s was moved to group %d before its turn, from a state of a proven order", r, r.group)
+	}
 }
 
 // hinderedAtHome reports whether, since a moment, anything but the network has stood in the relay's way.
@@ -174,10 +212,13 @@ func (r *relay) reviewControl() {
 	if since := p.now - timeToLog; r.local.on && r.chosenAt < since && !z.troubled.since(since) && !r.impaired.since(since) && healthy(p.header.Network) {
 		r.logged = true
 	}
+	if r.undoneAt != 0 {
+		return
+	}
 	if !r.out.on || r.local.on || r.bypassed.on || r.owed != 0 && (p.now < r.owed || r.lapsed && (r.onward && r.picked.since(p.now-settleWithin) || r.away.since(p.now-settleWithin))) {
 		return
 	}
-	restarted := r.local.edge
+	restarted := max(r.local.edge, r.overran.edge)
 	if r.impaired.since(restarted - r.WriteBound) {
 		restarted += r.WriteBound // a pulse from before the person came may land after they have left
 	}
@@ -190,14 +231,18 @@ func (r *relay) reviewControl() {
 		// A release for the group in force needs no write.
 		suits = suits && r.released && (r.owed == 0 || !r.away.since(r.owed-settleWithin)) && r.inPlace()
 	}
-	if r.lapsed && r.suspect && !r.inPlace() {
+	unheard := r.away.since(p.now-settleWithin) || r.impaired.since(p.now-settleWithin)
+	// Its zone may wait for a release, though the person has chosen what it was granting.
+	unreleased := r.chosen && r.releasedAt < r.local.edge && p.now-r.local.edge < aftermath
+	if r.strayed && (unheard || unreleased) || (r.strayed || r.lapsed && r.suspect) && !r.inPlace() {
 		return
 	}
 	if (suits || overdue) && z.unprovenBy(r) == "" && !slices.ContainsFunc(z.links, func(l *link) bool { return l.unprovenOnPermit(r) != "" }) {
-		if r.lapsed = false; r.released {
+		if r.lapsed, r.strayed = false, false; r.released {
 			r.taken = r.resting // It was released on the group that it should have, which is the zone's from now on.
 		}
 		r.out.set(false, p.now)
+		r.overran.set(false, p.now)
 		z.manned.set(slices.ContainsFunc(z.relays, func(r relay) bool { return r.out.on }), p.now)
 		r.moved()
 	}

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -121,4 +122,32 @@ func TestLocalControlIsExposureOnlyForItsOwnPairs(t *testing.T) {
 
 	elsewhere := begin(t, heartbeats, tightHead, neighbour).do(history.Local, node.Relay(1, 0)).fault(tail, 100*ms).end()
 	require.ErrorContains(t, elsewhere.Broken(), "trails by 0.290 s")
+}
+
+func TestABypassIsNoExposure(t *testing.T) {
+	inMidFault := begin(t, heartbeats, tightHead).strike(900, 900).wait(ms).do(history.Bypassed, head).wait(ms).clear().end()
+	require.ErrorContains(t, inMidFault.Broken(), "trails by 0.290 s")
+	require.Zero(t, inMidFault.Faults.Exposure)
+
+	uncleared := begin(t, heartbeats).do(history.Bypassed, tail).strike(250, 250).wait(3 * second).clear().end()
+	require.ErrorContains(t, uncleared.Broken(), "its primary head [r0.0] (group 1, no pickup) misses the limit")
+}
+
+func TestALateWriteIsExposureUntilItIsPutRight(t *testing.T) {
+	late := func() *story {
+		return begin(t, heartbeats).do(history.Overran, tail).active(tail, 2, node.CauseGrant).wait(second)
+	}
+	exposed := late().fault(head, 420*ms).end()
+	require.NoError(t, exposed.Broken())
+	require.Equal(t, map[report.Cause]int{report.LateWrite: 1}, exposed.Faults.ExposureByCause)
+	require.Nil(t, exposed.Faults.MinMarginS)
+
+	require.ErrorContains(t, late().wait(5*second).do(history.Load).wait(ms).end().Broken(), "not coordinated")
+	require.ErrorContains(t, late().fallBack(head).wait(2*second).grant(head, 1).wait(ms).end().Broken(), "not coordinated")
+}
+
+func TestAVisitThatIsOverExcusesNoLateWrite(t *testing.T) {
+	s := begin(t, withModes).fastTrip().do(history.Local, tail).wait(ms).do(history.Remote, tail).wait(10 * second).do(history.Load).wait(ms)
+	s.do(history.Overran, tail).active(tail, 2, node.CauseGrant).wait(4 * second)
+	require.Contains(t, fmt.Sprint(s.end().Invariants.Examples), "Left: a late write to tail")
 }

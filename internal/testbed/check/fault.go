@@ -44,7 +44,7 @@ type witness struct {
 	currents, present protection.Currents
 	// working is set if the relay was armed at inception, and steady while it has stayed so.
 	working, steady bool
-	// exposed is set if it was out of its zone's control.
+	// exposed is set if a person had it, and its zone did not yet have it back. A bypass is no exposure.
 	exposed bool
 	// thinned is set if it was set not to trip at inception.
 	thinned bool
@@ -84,7 +84,7 @@ func (p *part) incept(r *history.Record) {
 	}
 	f := &fault{ShortCircuit: r.ShortCircuit, id: r.ID, zone: z, mode: z.standing(), at: p.now, timed: p.now}
 	p.faults = append(p.faults, f)
-	p.burning.set(true, p.now)
+	p.reviewBurning()
 	f.enrol(f.Relays)
 	for i, id := range f.Path {
 		w := f.witnessOf(p.relay(id))
@@ -106,6 +106,13 @@ func (p *part) incept(r *history.Record) {
 		if z.inMidSwitch() {
 			p.figures.faults.DuringSwitch++
 		}
+	}
+}
+
+func (p *part) reviewBurning() {
+	p.burning.set(len(p.faults) > 0, p.now)
+	for _, s := range p.ownSites {
+		s.reviewDue()
 	}
 }
 
@@ -184,7 +191,7 @@ func (f *fault) refuseLoops() {
 
 func (f *fault) newWitness(r *relay, seen history.Seen) *witness {
 	z, p := r.zone, r.zone.part
-	w := &witness{relay: r, fault: f, exposed: r.out.on, thinned: !trips(r.Settings(r.resting)) || r.bypassed.on, on: r.group, ideal: r.oracle, operateS: math.Inf(1), lateS: math.Inf(1)}
+	w := &witness{relay: r, fault: f, exposed: r.withAPerson(), thinned: !trips(r.Settings(r.resting)) || r.bypassed.on, on: r.group, ideal: r.oracle, operateS: math.Inf(1), lateS: math.Inf(1)}
 	w.working = r.armed() && !r.bypassed.on && !r.waking() && (!r.booting || p.now >= r.blindUntil)
 	w.steady = w.working
 	if !f.changed {
@@ -282,7 +289,7 @@ func (p *part) clear(id int) {
 	}
 	f := p.faults[i]
 	p.faults = slices.Delete(p.faults, i, i+1)
-	p.burning.set(len(p.faults) > 0, p.now)
+	p.reviewBurning()
 	f.judge()
 	for _, w := range f.witnesses {
 		w.witness, w.lastFault = nil, p.now

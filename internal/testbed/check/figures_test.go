@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -195,4 +196,15 @@ func TestAPickupForcesOnlyTheWaitUntilItsDropout(t *testing.T) {
 	assert.InDelta(t, 200, r.SettleMs.ForcedByPickups.P50, 5, "both were still waiting for the dropout")
 
 	assert.Zero(t, begin(t).fault(head, 400*ms).wait(ms).rise(100*ms).end().SettleMs.ForcedByPickups.Max)
+}
+
+func TestAHeaderOfEndlessPartsIsRefused(t *testing.T) {
+	for says, extra := range map[string][]int{"header.json: parts: part 1 has no zone": {}, "the header lists 1000001 parts": {0}} {
+		s, dir := begin(t), t.TempDir()
+		s.header.Parts = append(s.header.Parts, slices.Repeat([][]int{extra}, 1_000_000)...)
+		require.NoError(t, history.WriteHeader(dir, &s.header))
+		require.NoError(t, s.plan.Save(filepath.Join(dir, history.PlanFile)))
+		_, err := check.Dir(dir, check.Options{})
+		require.ErrorContains(t, err, says)
+	}
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
@@ -105,9 +106,7 @@ func (c *Checker) Finish() (*report.Report, error) {
 	if c.header.Duration > 0 {
 		duration = min(duration, c.header.Duration)
 	}
-	if !c.options.SlowRelays {
-		total.promptness.judge(c.parts[0])
-	}
+	total.promptness.judge(c.parts[0])
 	r := &report.Report{
 		Version: report.Version, Scenario: c.header.Scenario, Seed: c.header.Seed, Control: string(c.header.Control),
 		Virtual: c.header.Virtual, DurationS: duration.Seconds(), ClockErrorMs: inMs(c.slack),
@@ -157,6 +156,7 @@ func (f *figures) fill(r *report.Report, breaker time.Duration) {
 
 func (c *Checker) describeZones(r *report.Report) {
 	r.Size.Zones = len(c.zones)
+	r.Compared = !slices.ContainsFunc(c.zones, func(z *zone) bool { return !z.Compared })
 	for _, s := range c.sites {
 		if s.Transfer {
 			r.Size.Transfers++

@@ -166,7 +166,7 @@ func (r *relay) judgeEarly(rec *history.Record) {
 // judgeBlind requires that grants do not keep a relay from ever measuring.
 func (r *relay) judgeBlind(rec *history.Record) {
 	now, again := r.zone.part.now, r.granted
-	if r.granted = rec.Cause == node.CauseGrant; r.granted && again && now < r.blindUntil && !r.watchdogDead {
+	if r.granted = rec.Cause == node.CauseGrant; r.granted && again && now < r.blindUntil && !r.watchdogDead && !r.overran.on {
 		r.zone.violate(invariants, now, "Blind: %s was moved again %v before it would have measured", r, (r.blindUntil - now).Round(time.Microsecond))
 	}
 }

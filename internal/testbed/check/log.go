@@ -11,9 +11,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
-// keptTerms is how many terms of each agent's disk are remembered.
-const keptTerms = 32
-
 // agent is one zone agent as the history has shown it so far.
 type agent struct {
 	process
@@ -21,7 +18,7 @@ type agent struct {
 	recovering bool
 	// pastTerm is the newest term that had an epoch before the agent recovered. It cannot lead in that.
 	pastTerm uint64
-	// stored holds the last entry that reached its disk in each recent term.
+	// stored holds the last entry that reached its disk in each term, for as long as an epoch that is kept may need it.
 	stored []entry
 }
 
@@ -60,6 +57,7 @@ func (a *agent) take(r *history.Record) {
 			z.wiped = p.now
 		} else if e.number == z.latest() {
 			z.judgeLogged(&r.Certificate.Modes)
+			z.notePermit(&r.Certificate.Modes)
 		}
 	case history.Elected:
 		z.elected = p.now
@@ -82,6 +80,7 @@ func (a *agent) take(r *history.Record) {
 // empty follows the loss of all of a zone's disks. What was saved is gone, but no epoch may be used again.
 func (z *zone) empty() {
 	z.emptied, z.relearned = true, true
+	z.holds.forget()
 	for i := range z.agents {
 		z.agents[i].wiped = false
 	}
@@ -116,7 +115,7 @@ func (a *agent) store(e entry) {
 			return
 		}
 	}
-	a.stored = append(a.stored[max(0, len(a.stored)+1-keptTerms):], e)
+	a.stored = append(a.stored, e)
 }
 
 // onDisk reports whether a majority of the agents have stored an epoch, or a later entry of its term.
@@ -186,6 +185,7 @@ func (z *zone) certify(e *epoch) {
 		p.figures.activity.Epochs++
 	}
 	z.enter(e)
+	z.logHolds(e.Certificate)
 	for i := range z.relays {
 		// Only a relay on a machine with a slower clock is there already.
 		if r := &z.relays[i]; r.held >= e.number {

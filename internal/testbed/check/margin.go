@@ -23,6 +23,9 @@ func (f *fault) excuse(relays ...*witness) bool {
 	if cause == "" && slices.ContainsFunc(relays, func(w *witness) bool { return w.exposed }) {
 		cause = report.LocalControl
 	}
+	if cause == "" && slices.ContainsFunc(relays, (*witness).overtaken) {
+		cause = report.LateWrite
+	}
 	f.wronged = cmp.Or(f.wronged, cause)
 	return cause != ""
 }

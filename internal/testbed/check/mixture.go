@@ -84,7 +84,7 @@ func (p *part) judgeMixtures() {
 			p.verdicts[p1].Checked++
 			// Where neither operates, the difference is not a number, and so not too small.
 			if margin := m.defaults[1].Time(through.backup) - m.defaults[0].Time(through.primary); margin < marginS-roundingS {
-				m.couple[1].zone.violate(p1, m.at, "with a default from each plan, %s would trail %s by %.3f s in the %s", m.couple[1], m.couple[0], margin, through.fault)
+				m.couple[1].zone.violateFor(p1, m.at, 0, "with a default from each plan, %s would trail %s by %.3f s in the %s", m.couple[1], m.couple[0], margin, through.fault)
 				break
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
@@ -29,11 +30,17 @@ type modes struct {
 	orderedAt time.Duration
 	// goal is the mode that the zone should be making for, and left the goal before.
 	goal, left int
+	// steered is when the goal last changed.
+	steered time.Duration
 	// changing holds while a relay is not on the default that the goal gives it.
 	changing spell
+	// overlapped holds from when a goal is set in mid-change until the zone stands at one.
+	overlapped spell
 	// unproven holds while it is in a state that the plan has not proven, for this reason.
 	unproven  spell
 	objection string
+	// rested is when it was last seen to have stood at its goal for a while, with nothing wrong and nothing asked.
+	rested time.Duration
 	// formedWithout is set if an island has formed by itself that does not spare the relay which is still bypassed.
 	formedWithout bool
 }
@@ -115,10 +122,13 @@ func (z *zone) steer(cause *delivery) {
 	}
 	from := z.goal
 	if z.goal = goal; goal != from {
-		z.left = from
+		z.left, z.steered = from, z.part.now
+		// A reversal stays open until each relay that may have moved has answered, though none has.
+		e := z.epoch(z.latest())
+		z.overlapped.set(z.changing.on || e != nil && e.Modes.Phase != node.Closed, z.part.now)
 	}
 	z.consult(cause, from)
-	z.changing.set(z.standing() == changing, z.part.now)
+	z.reviewChange()
 }
 
 // objects says what keeps the zone's state from being one of a route's, if anything. What is out of the
@@ -194,7 +204,7 @@ func (z *zone) judgeMode() {
 		return
 	}
 	z.part.verdicts[p1].Checked++
-	z.changing.set(z.standing() == changing, z.part.now)
+	z.reviewChange()
 	why := z.unprovenBy(nil)
 	if why == "" {
 		z.judgePermits()
@@ -211,6 +221,11 @@ func (z *zone) closeMode() {
 	if since := z.unproven.edge; z.unproven.set(false, z.part.now) {
 		z.lasted(since, z.objection)
 	}
+}
+
+func (z *zone) reviewChange() {
+	z.changing.set(z.standing() == changing, z.part.now)
+	z.overlapped.set(z.overlapped.on && z.changing.on, z.part.now)
 }
 
 const changing = "changing"

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,6 +33,11 @@ func withModes(p *plan.Plan) {
 // order asks for fast trip, and ends the leases.
 func (s *story) order() *story {
 	return s.add(history.Record{Kind: history.Ordered, Text: plan.FastTrip}).fallBack(head).fallBack(tail).wait(ms)
+}
+
+// reorder asks for normal, so that the next move is not also one that nobody asked for.
+func (s *story) reorder() *story {
+	return s.add(history.Record{Kind: history.Ordered, Text: plan.Normal})
 }
 
 func (s *story) fastTrip() *story {
@@ -84,7 +90,7 @@ func TestAZoneStandsOnlyWhereThePlanHasProven(t *testing.T) {
 		}},
 		{name: "an island forms by itself", play: func(s *story) { s.askIsland().stand(plan.Away, true).wait(100 * ms) }},
 		{name: "but once it is covered it must stay so", breaks: "P1", says: "Uncovered", play: func(s *story) {
-			s.askIsland().stand(plan.Away, true).fallBack(head).commit(2, 3).grant(tail, 3).wait(2*second).commit(2, 2).grant(tail, 2)
+			s.askIsland().stand(plan.Away, true).fallBack(head).commit(2, 3).grant(tail, 3).wait(2*second).reorder().commit(2, 2).grant(tail, 2)
 		}},
 	}
 	for i := range tales {
@@ -101,7 +107,7 @@ func TestAnIslandThatReturnsByItselfIsExposedOnlyUntilItsRelaysAreBack(t *testin
 		{name: "its node closes it", breaks: "P1", says: "closed at home", play: func(s *story) { away(s).stand(plan.Home, false) }},
 		{name: "it returns by itself", play: func(s *story) { away(s).stand(plan.Home, true) }},
 		{name: "its relays move again", breaks: "P1", says: "closed at home", play: func(s *story) {
-			away(s).add(history.Record{Kind: history.Change, Node: boundary}).stand(plan.Home, true).commit(2, 2).grant(tail, 2).cut(agents[2]).wait(ms).heal().wait(2*second).commit(2, 3).grant(tail, 3).wait(ms)
+			away(s).add(history.Record{Kind: history.Change, Node: boundary}).stand(plan.Home, true).commit(2, 2).grant(tail, 2).cut(agents[2]).wait(ms).heal().wait(2*second).reorder().commit(2, 3).grant(tail, 3).wait(ms)
 		}},
 	}
 	for i := range tales {
@@ -123,7 +129,7 @@ func TestChangesAndFaultsAreSummedUpByMode(t *testing.T) {
 	require.InDelta(t, 0.16, normal.ClearingS.System, 1e-9)
 	require.InDelta(t, 0.66, normal.ClearingS.NormalOnly, 1e-9)
 	require.InDelta(t, 0.11, fast.LongestS, 1e-9)
-	require.Equal(t, report.Compared[int]{Fixed: 1, NormalOnly: 1}, fast.Missed)
+	require.Equal(t, report.Compared[int]{Fixed: 1, Selective: 1, NormalOnly: 1}, fast.Missed)
 }
 
 func TestAnUnprovenStateIsTriedOnTheRunsFaults(t *testing.T) {
@@ -167,6 +173,74 @@ func TestAnInverterOutlivesItsNode(t *testing.T) {
 		}},
 		{name: "bad writes are no excuse", edit: heartbeats, breaks: "P6", says: "still held", play: func(s *story) {
 			s.fail("bad_writes", farm).do(history.Down, farm).add(history.Record{Kind: history.Change, Node: farm, Status: high}).wait(16 * second)
+		}},
+	})
+}
+
+// sharedSwitch gives the island's switch a second zone, as a tie has.
+func sharedSwitch(p *plan.Plan) {
+	withModes(p)
+	p.Sites[1].Zones = []int{0, 1}
+	p.Zones = append(p.Zones, &plan.Zone{Index: 1, Name: "south", Agents: 3, Sites: p.Sites[1:], Relays: []plan.Relay{
+		{Name: "far", Ladder: p.Zones[0].Relays[1].Ladder[1:], Valid: []plan.Conditions{nil}},
+	}})
+}
+
+func TestAZoneMayWaitForAnotherOnlyOverASwitchThatIsAskedFor(t *testing.T) {
+	stuck := func(ask func(*story) *story) string {
+		s := ask(begin(t, sharedSwitch).cut(node.Relay(1, 0))).fallBack(head)
+		return fmt.Sprint(s.wait(12 * second).end().Convergence.Examples)
+	}
+	require.NotContains(t, stuck((*story).askIsland), "the right one")
+	require.Contains(t, stuck(func(s *story) *story { return s }), "the right one")
+}
+
+func TestEachRequestOfASwitchIsTimedFromItsOwnStart(t *testing.T) {
+	waiting := func(again time.Duration) string {
+		s := begin(t, withModes).askIsland().stand(plan.Open, false).wait(7 * second)
+		s.add(history.Record{Kind: history.Change, Node: boundary}).wait(second).askIsland()
+		return fmt.Sprint(s.wait(again).end().Convergence.Examples)
+	}
+	require.NotContains(t, waiting(9*second), "has been held")
+	require.NotContains(t, waiting(9*second), "the right one")
+	require.Contains(t, waiting(11*second), "the right one")
+	require.Contains(t, waiting(11*second), "has been held to level 0 since 8.001 s")
+}
+
+func TestOnlyAPickupAheadInTheOrderExcusesALateChangeOfMode(t *testing.T) {
+	// The tail moves first on the way there, and last on the way back.
+	late := func(pickedUp node.ID, mode string, first, second node.ID, to plan.Group) func(*story) {
+		return func(s *story) {
+			if s.rise(ms); mode == plan.Normal {
+				s.fastTrip()
+			}
+			s.add(history.Record{Kind: history.Ordered, Text: mode}).commit(to, to).strike(900, 900).do(history.Pickup, pickedUp).wait(50 * ms).clear()
+			s.wait(500*ms).grant(first, to).grant(second, to)
+		}
+	}
+	faultedRequest := func(s *story) *story {
+		s.rise(ms).askIsland().emit(boundary, node.Reported{Boot: 1, Seq: 1, Status: plan.Status{Connected: true, Output: 1000}})
+		return s.strike(900, 900).wait(50 * ms).clear().wait(500 * ms)
+	}
+	tell(t, []tale{
+		{name: "ahead", edit: withModes, play: late(tail, plan.FastTrip, tail, head, 3)},
+		{name: "behind", edit: withModes, breaks: "P4", says: "1 of 3", play: late(head, plan.FastTrip, tail, head, 3)},
+		{name: "ahead on the way back", edit: withModes, play: late(head, plan.Normal, head, tail, 2)},
+		{name: "behind on the way back", edit: withModes, breaks: "P4", says: "1 of 5", play: late(tail, plan.Normal, head, tail, 2)},
+		{name: "a lease must end first", edit: withModes, play: func(s *story) {
+			s.add(history.Record{Kind: history.Ordered, Text: plan.FastTrip}).strike(900, 900).do(history.Pickup, head).wait(50 * ms).clear()
+			s.wait(500*ms).fallBack(head).fallBack(tail).commit(3, 3).grant(tail, 3).grant(head, 3)
+		}},
+		{name: "a fault keeps the switch from opening", edit: withModes, play: func(s *story) {
+			faultedRequest(s).stand(plan.Open, false).commit(2, 3).grant(tail, 3)
+		}},
+		{name: "the switch was to move last", breaks: "P4", says: "1 of 3", edit: func(p *plan.Plan) {
+			withModes(p)
+			p.Zones[0].Modes[1].Isolated = false
+		}, play: func(s *story) { faultedRequest(s).commit(2, 3).grant(tail, 3) }},
+		{name: "a fault once the switch has closed", edit: withModes, breaks: "P4", says: "1 of 3", play: func(s *story) {
+			s.rise(ms).askIsland().emit(boundary, node.Reported{Boot: 1, Seq: 1, Status: plan.Status{Connected: true, Output: 1000}})
+			s.stand(plan.Away, true).commit(2, 3).strike(900, 900).wait(50*ms).clear().wait(500*ms).grant(tail, 3)
 		}},
 	})
 }

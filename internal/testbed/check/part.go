@@ -70,14 +70,26 @@ func (p *part) Add(r *history.Record) {
 			p.sweep()
 		}
 	}
-	if r.Kind == history.Declined {
+	switch r.Kind {
+	case history.Declined:
 		p.decline(r)
-		return
-	}
-	if r.Kind == history.Late {
+	case history.Late:
 		p.noteLate(r)
-		return
+	case history.Hold, history.Lift:
+		if z := p.zone(r.Zone); z != nil {
+			z.orderHold(r)
+		}
+	case history.Answered:
+		if z := p.zone(r.Zone); z != nil {
+			z.answerHold(r)
+		}
+	default:
+		p.pass(r)
 	}
+}
+
+// pass gives a record to the node that it is about.
+func (p *part) pass(r *history.Record) {
 	switch r.Node.Role() {
 	case node.RoleRelay:
 		if relay := p.relay(r.Node); relay != nil {
@@ -224,7 +236,7 @@ func (p *part) runRetries(until time.Duration) {
 		r := p.retries[0]
 		p.retries = p.retries[1:]
 		if missing := r.check(); missing != "" {
-			r.zone.violate(r.of, r.due-p.slack, "%s", missing)
+			r.zone.violateFor(r.of, r.due-p.slack, 0, "%s", missing)
 		} else {
 			p.verdicts[r.of].Undecided++
 		}

@@ -28,7 +28,7 @@ func (s *site) reviewContact() {
 	s.catchUp()
 	reached := slices.ContainsFunc(s.links, func(l *link) bool { return !l.zone.gone.on })
 	if s.isolated.set(s.away.on || !reached, s.part.now) {
-		s.judged, s.failed = false, false
+		s.judged, s.failed = false, nil
 	}
 }
 
@@ -37,8 +37,11 @@ func (s *site) judgeIsolation() {
 	if !s.isolated.on || !s.equipped && !s.running() || len(s.links) == 0 || s.Control == plan.Switched {
 		return
 	}
-	// A mere read may restart an inverter's timer, and a node that has just started cannot shorten it.
-	since := max(s.isolated.edge, s.awoke, s.overruled.edge)
+	since := max(s.isolated.edge, s.overruled.edge)
+	// A node that starts with no device assumes a whole promise. An inverter that lost power with its node stays off as long.
+	if !s.equipped || s.limit == 0 {
+		since = max(since, s.awoke)
+	}
 	if s.overruled.on {
 		return
 	}
@@ -52,9 +55,10 @@ func (s *site) judgeIsolation() {
 		s.judged = true
 		p.verdicts[p6].Checked++
 	}
-	if s.held.on && p.now-s.held.edge > p.lag && !s.failed {
-		s.failed = true
-		s.links[0].zone.violate(p6, max(since+releaseWithin, s.held.edge), "%s was still held to level %d after %v without a coordinator",
+	if s.held.on && s.failed != nil {
+		s.failed()
+	} else if s.held.on && p.now-s.held.edge > p.lag {
+		s.failed = s.links[0].zone.violateOn(p6, max(since+releaseWithin, s.held.edge), "%s was still held to level %d after %v without a coordinator",
 			s, s.limit, (p.now - since).Round(time.Millisecond))
 	}
 }
@@ -79,6 +83,9 @@ func (s *site) riseEnds(r rise, unfinished bool) {
 	}
 	if s.Transfer {
 		p.figures.transfer.add(o)
+		for _, l := range s.links[:min(1, len(s.links))] {
+			l.zone.sample(Permit, r.at, o)
+		}
 	} else {
 		p.figures.permit.add(o)
 	}
@@ -89,10 +96,15 @@ func (s *site) sweep() {
 	s.catchUp()
 	s.publish()
 	s.expire()
-	restless := func(l *link) bool { return !l.zone.overdue(s.held.edge) || l.zone.faulted.since(p.now-aftermath) }
-	if s.held.on && !s.stuck && len(s.links) > 0 && !slices.ContainsFunc(s.links, restless) {
-		s.stuck = true
-		s.links[0].zone.violate(convergence, p.now, "%s has been held to level %d since %.3f s", s, s.limit, p.seconds(s.held.edge))
+	since := s.held.edge
+	if s.Control == plan.Switched {
+		since = max(since, s.asked) // each request has its own wait, for one position or the other
+	}
+	restless := func(l *link) bool { return !l.zone.overdue(since) || l.zone.faulted.since(p.now-aftermath) }
+	if s.held.on && s.stuck != nil {
+		s.stuck()
+	} else if s.held.on && len(s.links) > 0 && !slices.ContainsFunc(s.links, restless) {
+		s.stuck = s.links[0].zone.violateOn(convergence, p.now, "%s has been held to level %d since %.3f s", s, s.limit, p.seconds(since))
 	}
 }
 

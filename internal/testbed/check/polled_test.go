@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -57,4 +58,19 @@ func TestAStatusBetweenPollsDoesNotHoldASiteInItsBand(t *testing.T) {
 	assert.Zero(t, unfinished(100*ms, 490), "coming from below, that is the low band")
 	assert.Equal(t, 2, unfinished(0, 490), "a node that sees every status came from above")
 	assert.Equal(t, 2, unfinished(100*ms, 510), "that is the high band either way")
+}
+
+func TestAStatusThatANodeHasMissedDoesNotHoldASiteInItsBand(t *testing.T) {
+	edge := plan.Status{Connected: true, Output: 495}
+	stays := func(told bool) error {
+		s := begin(t, heartbeats).add(history.Record{Kind: history.Change, Node: farm, Status: high})
+		if s.seq++; told {
+			s.emit(farm, node.Reported{Boot: s.boot, Seq: s.seq, Status: high, Wish: 2})
+		}
+		s.seq, s.status = s.seq+1, edge
+		s.add(history.Record{Kind: history.Change, Node: farm, Status: edge}).emit(farm, node.Reported{Boot: s.boot, Seq: s.seq, Status: edge, Wish: 1})
+		return s.commit(1, 1).grant(tail, 1).grant(head, 1).wait(12 * second).end().Broken()
+	}
+	require.NoError(t, stays(false))
+	require.ErrorContains(t, stays(true), "has not been on the right one")
 }

@@ -202,6 +202,15 @@ func TestSavedChangesAreKept(t *testing.T) {
 			e := s.twoMachines(ms).change(lower).next(1, 1)
 			s.store(e, agents[0]).emit(agents[0], e).saved().wait(ms).store(e, agents[1]).wait(5 * ms)
 		}},
+		{name: "the word comes many terms later", play: func(s *story) {
+			s.change(lower).certify(s.next(1, 1))
+			late := node.Saved{Boot: s.boot, Seq: s.seq, Epoch: s.epoch}
+			for range 40 {
+				s.term++
+				s.certify(s.next(1, 1))
+			}
+			s.emit(farm, late)
+		}},
 		{name: "saved in no epoch", breaks: "P2", says: "no certified epoch", play: func(s *story) { s.change(lower).saved() }},
 		{name: "a new leader lacks it", breaks: "P2", says: "has lost the status", play: func(s *story) {
 			s.term++
@@ -349,7 +358,12 @@ func TestARunNamesWhatItNeverTested(t *testing.T) {
 	require.Equal(t, []string{"P5", "P6"}, quiet.Untested)
 	require.Equal(t, "No promise was broken. Not tested: P5, P6, P1's margin in a fault, P4's fallback in 5 s.", conclusion(quiet))
 
-	full := begin(t).fault(tail, 100*ms).rise(ms).cut(agents...).wait(16 * time.Second).end()
+	unleased := begin(t).fault(tail, 100*ms).rise(ms).cut(agents...).wait(16 * time.Second).end()
+	require.Equal(t, "No promise was broken. Not tested: P4's fallback in 5 s.", conclusion(unleased))
+
+	s := begin(t).fault(tail, 100*ms).rise(ms)
+	s.sink(ms)
+	full := s.cut(agents...).wait(second).fallBack(head).fallBack(tail).wait(15 * time.Second).end()
 	require.Empty(t, full.Untested)
 	require.Contains(t, conclusion(full), "Every promise held.")
 }
@@ -362,4 +376,47 @@ func TestLeasesMustEndInOrder(t *testing.T) {
 	}
 	require.NoError(t, ending(2*time.Second, 3*time.Second))
 	require.ErrorContains(t, ending(2*time.Second+ms, 3*time.Second), "lease order: backup head [r0.0] could stay on its group for 1ms")
+}
+
+func TestAMoveDownIsJudgedFromWhenItsInverterObeyed(t *testing.T) {
+	sink := func(obeys, moves time.Duration) func(*story) {
+		return func(s *story) {
+			s.header.Obey = second
+			s.rise(ms).change(low).commit(1, 1).wait(obeys).emit(farm, node.Limited{Level: 1}).wait(moves).grant(tail, 1).grant(head, 1)
+		}
+	}
+	tell(t, []tale{
+		{name: "in time", edit: heartbeats, play: sink(second, 500*ms)},
+		{name: "late", edit: heartbeats, breaks: "P4", says: "2 of 4", play: sink(second, 501*ms)},
+		{name: "its limit was written late", edit: heartbeats, breaks: "P4", says: "2 of 4", play: sink(1501*ms, 0)},
+		{name: "the site rises again when the move is overdue", edit: heartbeats, breaks: "P4", says: "2 of 4", play: func(s *story) {
+			s.header.Obey = second
+			s.rise(ms).change(low).commit(1, 1).wait(1501*ms).change(high).commit(2, 2).grant(head, 2).grant(tail, 2)
+		}},
+		{name: "a move up has no such wait", edit: heartbeats, breaks: "P4", says: "1 of 2", play: func(s *story) {
+			s.header.Obey = second
+			s.change(high).commit(2, 2).grant(head, 2).wait(400*ms).emit(farm, node.Limited{}).wait(101*ms).grant(tail, 2)
+		}},
+	})
+}
+
+func TestSlowRelaysAreGivenOnlyTheTimeThatTheyTakeToSwitch(t *testing.T) {
+	slow := func(p *plan.Plan) { p.Zones[0].Relays[0].SwitchTime = second }
+	rise := func(wait time.Duration) func(*story) {
+		return func(s *story) {
+			s.options.SlowRelays = true
+			s.wait(second).change(high).commit(2, 2).grant(head, 2).wait(wait).grant(tail, 2)
+		}
+	}
+	tell(t, []tale{
+		{name: "it waits for its backup", edit: slow, play: rise(1500 * ms)},
+		{name: "it waits longer", edit: slow, breaks: "P4", says: "1 of 2", play: rise(1600 * ms)},
+		{name: "another feeder's relay is switching", breaks: "P4", says: "2 of 2", edit: func(p *plan.Plan) {
+			neighbour(p)
+			p.Zones[1].Relays[0].SwitchTime = second
+		}, play: func(s *story) {
+			s.options.SlowRelays = true
+			s.wait(second).change(high).commit(2, 2).active(node.Relay(1, 0), 1, node.CauseStart).wait(600*ms).grant(head, 2).grant(tail, 2)
+		}},
+	})
 }

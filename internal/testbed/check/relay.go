@@ -18,6 +18,7 @@ type relay struct {
 	// process is its node.
 	process
 	device
+	lateWrite
 	zone  *zone
 	index int
 	top   plan.Group
@@ -32,6 +33,8 @@ type relay struct {
 	// resting is the default that it is on, or that it would fall back or power up to.
 	group, resting plan.Group
 	blindUntil     time.Duration
+	// fast holds while it is on a leased group.
+	fast spell
 	timer
 	// booting is set if it was inactive before it last went blind, and shifting if it went to another default.
 	booting, shifting bool
@@ -54,7 +57,8 @@ type relay struct {
 	isolated spell
 	contact  contact
 	// judged notes which promises this isolation has been tested against, and which it broke.
-	judged, failed [promises]bool
+	judged [promises]bool
+	failed [promises]func()
 
 	following
 }
@@ -107,6 +111,7 @@ func (r *relay) take(rec *history.Record) {
 		r.complete(rec)
 		return
 	case history.Released:
+		r.releasedAt = rec.At
 		if r.released = true; r.resting != r.taken {
 			r.owed = r.zone.part.now + settleWithin
 		}
@@ -138,6 +143,8 @@ func (r *relay) take(rec *history.Record) {
 		r.control(rec.Kind == history.Local)
 	case history.Bypassed, history.InService:
 		r.bypass(rec.Kind == history.Bypassed)
+	case history.Overran:
+		r.overrun()
 	case history.Replanned:
 		r.replan()
 	case history.Pickup:
@@ -161,6 +168,7 @@ func (r *relay) take(rec *history.Record) {
 // catchUp settles the accounts for the time since the relay last changed.
 func (r *relay) catchUp() {
 	r.account()
+	r.judgeUndoing()
 	r.reviewControl()
 	r.judgeIsolation()
 }
@@ -193,6 +201,7 @@ func (r *relay) disturb(kind history.Kind) {
 
 // moved follows any change in what the relay would trip on.
 func (r *relay) moved() {
+	r.fast.set(r.leased(), r.zone.part.now)
 	for _, rule := range r.rules {
 		rule.judge()
 	}
@@ -231,7 +240,8 @@ func (r *relay) switchTo(rec *history.Record) {
 	if group == before {
 		return
 	}
-	putBack := rec.Cause == node.CauseGrant && r.chosen && r.released && !r.suspect && !r.bypassed.on && min(before, group) >= r.top
+	// One that a person has left on the zone's last group goes on with its change, and is not put back.
+	putBack := rec.Cause == node.CauseGrant && r.chosen && r.resting != r.taken && r.released && !r.suspect && !r.bypassed.on && min(before, group) >= r.top
 	if p.devices {
 		r.watch(rec)
 		r.judgeEarly(rec)
@@ -241,6 +251,12 @@ func (r *relay) switchTo(rec *history.Record) {
 		r.judgePickup(rec)
 		r.judgeCertificate(rec)
 	}
+	shifts := rec.Cause == node.CauseGrant && max(group, r.top) != r.resting
+	if shifts {
+		r.judgeAsked(group)
+	}
+	r.strayed = r.strayed || group != plan.Inactive && max(group, r.top) != r.resting && r.out.on && !r.bypassed.on
+	inTurn := shifts && z.manned.on && z.knowsItsPeople() && z.onAnOrder(r)
 	r.leave(before)
 	r.group, r.until, r.overrated = group, 0, spell{}
 	if r.shifting = r.armed() && r.resting != max(group, r.top); r.armed() {
@@ -249,14 +265,19 @@ func (r *relay) switchTo(rec *history.Record) {
 	if !r.chosen {
 		r.taken = r.resting
 	}
-	if putBack {
+	if inTurn {
+		r.judgeTurn()
+	} else if putBack {
 		r.judgePutBack()
 	}
 	if r.rest(); r.picked.ever && !r.picked.on {
 		r.freed = r.picked.edge
 	}
 	r.blindUntil, r.booting = p.now+r.SwitchTime, before == plan.Inactive
-	if before != plan.Inactive && group != plan.Inactive {
+	if r.booting {
+		z.noteSwitching(r.WriteBound + r.SwitchTime) // a node that starts allows for a write of its last life
+	} else if group != plan.Inactive {
+		z.noteSwitching(r.SwitchTime)
 		r.countSwitch(rec.Cause)
 	}
 	if r.isolated.on && group == r.top && before < r.top && before != plan.Inactive && z.covers(r.isolated.edge) && r.awoke <= r.isolated.edge {
@@ -324,7 +345,7 @@ func (r *relay) reviewContact() {
 	own.cuts = cuts{own.cuts.in - r.drops, own.cuts.out - r.drops}
 	r.contact.review(&own, z)
 	if r.isolated.set(r.away.on || z.gone.on, p.now) {
-		r.judged, r.failed = [promises]bool{}, [promises]bool{}
+		r.judged, r.failed = [promises]bool{}, [promises]func(){}
 		r.healing = !r.isolated.on && z.covers(p.now)
 		r.healedTo = z.latest()
 		r.progress()
@@ -352,13 +373,15 @@ func (r *relay) judgeIsolation() {
 		if p.now-since <= limit+blocked+p.slack {
 			return
 		}
-		if !r.judged[of] {
+		// A relay that was on its default all along shows nothing of its fallback.
+		if !r.judged[of] && (of != p4 || r.fast.since(r.isolated.edge)) {
 			r.judged[of] = true
 			p.verdicts[of].Checked++
 		}
-		if !kept && !r.failed[of] {
-			r.failed[of] = true
-			z.violate(of, since+limit, "%s was on group %d, not its default, after %v without contact",
+		if !kept && r.failed[of] != nil {
+			r.failed[of]()
+		} else if !kept {
+			r.failed[of] = z.violateOn(of, since+limit, "%s was on group %d, not its default, after %v without contact",
 				r, r.group, (p.now - since).Round(time.Millisecond))
 		}
 	}

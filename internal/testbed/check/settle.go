@@ -18,8 +18,8 @@ type following struct {
 	accounted time.Duration
 	// astray holds while it is not on the oracle's group, and below while it is on a faster one, or another mode's.
 	astray, below spell
-	// stuck is set once that has been reported.
-	stuck bool
+	// stuck is set once that has been reported, and lengthens the violation.
+	stuck func()
 
 	wear
 
@@ -40,6 +40,10 @@ type move struct {
 	to         plan.Group
 	// superseded is set once a later change has moved the oracle again.
 	superseded bool
+	// faster is set if it goes down the ladder, and hadRoom once the inverters are no longer the reason that it is late.
+	faster, hadRoom bool
+	// switching is the zone's timeSwitching when it became due.
+	switching time.Duration
 }
 
 // consult asks the oracle again, after a change in the sites' wishes or from a mode.
@@ -63,9 +67,9 @@ func (z *zone) consult(cause *delivery, from int) {
 		}
 		if cause != nil && p.began && group != r.group {
 			if whole == nil {
-				whole = &switchover{cause: cause.site.cause(), modal: from != z.goal}
+				whole = &switchover{cause: cause.site.cause(), modal: from != z.goal, from: from, to: z.goal}
 			}
-			r.moves = append(r.moves, move{delivery: cause, switchover: whole, to: group})
+			r.moves = append(r.moves, move{delivery: cause, switchover: whole, to: group, faster: group < min(r.group, r.top), switching: z.timeSwitching()})
 			whole.relays, whole.due = whole.relays+1, whole.due+1
 		}
 		r.lastRight[r.oracle], r.oracle = p.now, group
@@ -83,7 +87,7 @@ func (z *zone) consult(cause *delivery, from int) {
 func (r *relay) progress() {
 	z, p := r.zone, r.zone.part
 	if r.astray.set(r.group != r.oracle, p.now) {
-		r.stuck = false
+		r.stuck = nil
 	}
 	r.below.set(r.group < r.oracle || r.astray.on && r.group > r.top, p.now)
 	r.reviewRest()
@@ -143,6 +147,22 @@ func (r *relay) forcedSince(since time.Duration) time.Duration {
 	return until - since
 }
 
+// inPlay reports whether a switch has been asked for, or has been away, since a moment.
+func (s *site) inPlay(since time.Duration) bool {
+	return s.Control == plan.Switched && (s.wish > 0 || s.position == plan.Away || s.stirred > since)
+}
+
+// partners lists the zones of the switches that have been in play since a moment. Such a switch waits for all of
+// them, and this zone for the switch.
+func (z *zone) partners(since time.Duration) (zones []*zone) {
+	for _, l := range z.links {
+		if l.site.inPlay(since) {
+			zones = append(zones, l.site.zones()...)
+		}
+	}
+	return zones
+}
+
 // modeHeldUp reports whether, since a move became due, a change of mode has been under way in which a relay
 // was hindered. A switch also waits for its other zones, and moves only while no fault burns.
 func (z *zone) modeHeldUp(m move) bool {
@@ -151,7 +171,7 @@ func (z *zone) modeHeldUp(m move) bool {
 	}
 	zones := []*zone{z}
 	for _, l := range z.links {
-		if s := l.site; s.Control == plan.Switched && (s.wish > 0 || s.position == plan.Away || s.stirred > m.at || s == m.site) {
+		if s := l.site; s.inPlay(m.at) || s.Control == plan.Switched && s == m.site {
 			if zones = append(zones, s.zones()...); s.away.since(m.at) || s.part.burning.since(m.at) {
 				return true
 			}
@@ -165,29 +185,31 @@ func (z *zone) modeHeldUp(m move) bool {
 func (r *relay) moveEnds(m move, unfinished bool) {
 	z, p := r.zone, r.zone.part
 	o := outcome{took: p.now - m.at, unfinished: unfinished}
-	o.blocked = r.cutFrom(m.delivery) || r.heldUp(m.at) || z.modeHeldUp(m)
-	// The zone aimed elsewhere than the oracle: it may lack another site's news, or be in doubt about a switch.
-	astray := m.epoch != nil && m.epoch.Groups[r.index] != int(m.to)
-	if astray && !o.blocked {
-		o.blocked = slices.ContainsFunc(z.links, func(l *link) bool { return l.site.away.since(m.at) || l.site.inDoubt(m) })
-	}
+	o.blocked = r.cutFrom(m.delivery) || r.heldUp(m.at) || z.modeHeldUp(m) || r.aimedElsewhere(m)
 	m.switchover.moved(r, m.at, o)
-	if r.above.since(m.at) && !o.blocked && r.anyAhead(false, func(other *relay) bool { return other.putOff(m.at) }) {
-		if z.covers(m.at) {
-			p.figures.deferred++
-		}
-		return
+	deferred := r.above.since(m.at) && r.anyAhead(false, func(other *relay) bool { return other.putOff(m.at) })
+	if !deferred {
+		r.judgePromptness(m, o)
 	}
-	if z.covers(m.at) {
+	switch {
+	case !z.covers(m.at):
+	case deferred && !o.blocked:
+		p.figures.deferred++
+	default:
 		p.figures.switching.add(o)
+		z.sample(Switching, m.at, o)
 		p.figures.forced.add(outcome{took: r.forcedSince(m.at)})
 		if !o.blocked {
 			z.switching.add(o.duration())
 		}
 	}
-	if !o.blocked && healthy(p.header.Network) && z.calm(m.at-aftermath-2*r.WriteBound) {
-		p.figures.promptness.add(r, m.at, o)
-	}
+}
+
+// aimedElsewhere reports whether the zone had reason to name another group than the oracle's: it may lack
+// another site's news, or be in doubt about a switch.
+func (r *relay) aimedElsewhere(m move) bool {
+	return m.epoch != nil && m.epoch.Groups[r.index] != int(m.to) &&
+		slices.ContainsFunc(r.zone.links, func(l *link) bool { return l.site.away.since(m.at) || l.site.inDoubt(m) })
 }
 
 // inDoubt reports whether, since a move became due, a switch has had a request that one zone may serve
@@ -230,7 +252,7 @@ func (r *relay) account() {
 	}
 	p.figures.reachableS += p.covered(since).Seconds()
 	p.figures.wrongS += wrong.Seconds()
-	if r.top > 1 {
+	if r.Groups() > 1 {
 		p.figures.switchableS += p.covered(since).Seconds()
 		p.figures.switchableWrongS += wrong.Seconds()
 	}
@@ -256,14 +278,21 @@ func (r *relay) sweep() {
 	r.expire()
 	r.judgeManned()
 	r.judgeBypassed()
-	if !r.astray.on || r.stuck || !z.overdue(r.astray.edge) || z.faulted.since(p.now-aftermath) {
+	r.judgeHeld()
+	if r.astray.on && r.stuck != nil {
+		r.stuck()
+		return
+	}
+	if !r.astray.on || !z.overdue(max(r.astray.edge, z.steered)) || z.faulted.since(p.now-aftermath) {
+		return
+	}
+	if slices.ContainsFunc(z.partners(p.now-Patience), func(other *zone) bool { return !other.settled() }) {
 		return
 	}
 	// Slow links and rationed switches may keep a relay above the oracle's group, never below.
 	putOff := func(other *relay) bool { return other.putOff(p.now - Patience) }
 	if r.below.on && z.overdue(r.below.edge) || healthy(p.header.Network) && !r.anyAhead(false, putOff) {
-		r.stuck = true
-		z.violate(convergence, p.now, "%s is on group %d, and has not been on the right one (now %d) since %.3f s",
+		r.stuck = z.violateOn(convergence, p.now, "%s is on group %d, and has not been on the right one (now %d) since %.3f s",
 			r, r.group, r.oracle, p.seconds(r.astray.edge))
 	}
 }

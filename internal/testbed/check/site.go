@@ -29,12 +29,15 @@ type site struct {
 	// status is the last one scheduled, and wish the level that it needs.
 	status plan.Status
 	wish   plan.Level
-	// rose is when the wish last went up.
-	rose time.Duration
+	// rose is when the wish last went up, and wishedUntil when it last left each level.
+	rose        time.Duration
+	wishedUntil []time.Duration
 	// reported is the last status that the site took in, and reportedWish the level that it gave for it.
 	reported     plan.Status
 	reportedWish plan.Level
 	unreported   []*change
+	// skipped is set once its node has missed a status, as when it leaves an inverter alone to let its limit lapse.
+	skipped bool
 	// boots numbers its boot ids in order of appearance, and lives counts them.
 	boots map[uint64]serial
 	lives serial
@@ -49,13 +52,15 @@ type site struct {
 	// position is a transfer's true one, and byHand set if it got there without a permit and has none yet.
 	position plan.Position
 	byHand   bool
+	// movedByHand is when it last moved with no permit, which its zones take a moment to learn.
+	movedByHand time.Duration
 	// returned is set from when an island closes Home without a permit until its relays are proven there.
 	returned bool
 	// declined is set while its request stands refused, and counts while that counts as a restoration asked for.
 	declined spell
 	counts   bool
-	// stirred is when it last moved, or its request changed.
-	stirred time.Duration
+	// asked is when its request last changed, and stirred when that or its position did.
+	asked, stirred time.Duration
 	// exposed holds while a site that is believed gives more than its zones must yet allow for.
 	exposed spell
 	// rises are those that wait for a permit.
@@ -63,9 +68,16 @@ type site struct {
 
 	// held holds while it gives less than it would, and isolated while no zone can reach it.
 	held, isolated spell
-	judged, failed bool
-	stuck          bool
-	accounted      time.Duration
+	// permitted holds from when a switch is given leave to close until it is no longer asked for, or Away.
+	permitted spell
+	// faultedWhileDue holds while a switch is held back and a fault burns.
+	faultedWhileDue spell
+	// returning holds while a switch has yet to come home from a request that is over.
+	returning spell
+	judged    bool
+	// failed and stuck lengthen a violation that has been reported.
+	failed, stuck func()
+	accounted     time.Duration
 }
 
 type rise struct {
@@ -169,6 +181,7 @@ func (s *site) take(r *history.Record) {
 			}
 			// It has forgotten the band that it was in.
 			s.want(oracle.Band(s.Site, 0, s.status), nil)
+			s.skipped = s.equipped // and may not read its inverter for a while
 		}
 		s.review(p)
 		for _, l := range s.links {
@@ -186,7 +199,7 @@ func (s *site) schedule(status plan.Status) {
 	if status == s.status {
 		return
 	}
-	s.status, s.stirred = status, p.now
+	s.status, s.asked, s.stirred = status, p.now, p.now
 	s.declined.set(false, p.now)
 	if s.counts = status.Connected && s.restores() && p.covers(p.now); s.counts {
 		p.figures.activity.Restorations.Asked++
@@ -224,6 +237,7 @@ func (s *site) want(wish plan.Level, c *change) {
 	if wish > s.wish {
 		s.rose = s.part.now
 	}
+	s.leaveWish()
 	s.wish = wish
 	for _, l := range s.links {
 		if l.zone.wished.Set(l.index, s.counted()) || s.Control == plan.Switched {
@@ -251,12 +265,17 @@ func (s *site) report(r *history.Record) {
 		s.schedule(r.Status)
 	}
 	s.reported, s.reportedWish = r.Status, r.Level
+	for _, l := range s.links {
+		l.zone.holds.closing = slices.DeleteFunc(l.zone.holds.closing, func(other *site) bool { return other == s && !r.Status.Connected })
+	}
 	polled := s.part.header.Polled > 0 && s.Control != plan.Switched
-	if r.Status == s.status && (polled || s.equipped && s.away.since(s.part.now-time.Second)) {
+	serial, covered := s.serial(r.Boot, r.Seq), last()+1
+	s.skipped = s.skipped || s.equipped && covered > 1
+	if r.Status == s.status && (polled || s.skipped || s.equipped && s.away.since(s.part.now-time.Second)) {
 		// Which of two bands it is in depends on statuses that its node may have missed.
+		s.skipped = false
 		s.want(oracle.Band(s.Site, r.Level, s.status), nil)
 	}
-	serial, covered := s.serial(r.Boot, r.Seq), last()+1
 	for _, c := range s.unreported[:covered] {
 		c.serial, c.exact = serial, c.status == r.Status
 		c.waited = c.keptByFault() && s.part.burning.since(s.part.now-settleWithin)
@@ -278,6 +297,14 @@ func (s *site) move(r *history.Record) {
 	}
 	if position == plan.Away && s.counts {
 		p.figures.activity.Restorations.Permitted, s.counts = p.figures.activity.Restorations.Permitted+1, false
+	}
+	if position == plan.Away && !r.ByHand && s.Control == plan.Switched {
+		for _, z := range s.zones() {
+			z.judgeClosing(s)
+		}
+	}
+	if r.ByHand {
+		s.movedByHand = p.now
 	}
 	s.returned = r.ByHand && s.Island && position == plan.Home && slices.ContainsFunc(s.zones(), func(z *zone) bool { return z.routes[z.needs(s)].Isolated })
 	for _, z := range s.zones() {
@@ -326,8 +353,10 @@ func (s *site) publish() {
 		return over
 	})
 	if s.held.set(s.heldBack(), p.now) {
-		s.stuck = false
+		s.stuck = nil
 	}
+	s.permitted.set(s.limit > 0 || s.position == plan.Away || s.permitted.on && s.status.Connected, p.now)
+	s.reviewDue()
 }
 
 // covered ends the exposure of a switch that closed without a permit, once each of its zones is ready for it.

@@ -1,18 +1,15 @@
 package check
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
-// This file measures whole changes, and what each mode does for the faults that strike in it.
+// This file measures whole changes.
 
 // wholeFeeder is the least number of relays in a change that settle_ms.feeder times.
 const wholeFeeder = 12
@@ -24,8 +21,9 @@ type switchover struct {
 	// due counts the relays that have yet to move, and behind those that could not be reached meanwhile.
 	due, behind       int
 	waves, leaseWaves int
-	// modal is set for a change of mode.
-	modal bool
+	// modal is set for a change of mode, from one to another.
+	modal    bool
+	from, to int
 	outcome
 }
 
@@ -114,72 +112,9 @@ func (s *switchover) moved(r *relay, at time.Duration, o outcome) {
 	}
 	if s.relays >= wholeFeeder {
 		f.feeder.add(s.outcome)
+		z.sample(Feeder, at, s.outcome)
 	}
 	tallyOf(&f.switches, s.cause).add(&switchTally{sizes: map[int]int{s.relays: 1}, Switches: report.Switches{WavesMax: s.waves, LeaseWaves: s.leaseWaves, LeftBehindMax: s.behind}})
-}
-
-// modeTally sums up the faults of one mode. Its arrays follow the system, the fixed setting, and normal's alone.
-type modeTally struct {
-	faults              int
-	longestS, customers float64
-	clearingS           [3]float64
-	missed              [3]int
-}
-
-func (t *modeTally) add(other *modeTally) {
-	t.faults, t.longestS, t.customers = t.faults+other.faults, max(t.longestS, other.longestS), t.customers+other.customers
-	for i := range t.missed {
-		t.clearingS[i] += other.clearingS[i]
-		t.missed[i] += other.missed[i]
-	}
-}
-
-func (t *modeTally) report() *report.Mode {
-	m := &report.Mode{Faults: t.faults, LongestS: t.longestS, CustomersShare: t.customers / float64(t.faults)}
-	mean := func(i int) float64 { return share(t.clearingS[i], float64(t.faults-t.missed[i])) }
-	m.ClearingS = report.Compared[float64]{System: mean(0), Fixed: mean(1), NormalOnly: mean(2)}
-	m.Missed = report.Compared[int]{System: t.missed[0], Fixed: t.missed[1], NormalOnly: t.missed[2]}
-	return m
-}
-
-// measureMode times a fault under each scheme, by the first relay on its path that trips in that scheme.
-func (f *fault) measureMode() {
-	z, p := f.zone, f.zone.part
-	if len(f.path) > 0 && (!f.path[0].working || f.path[0].exposed) {
-		return
-	}
-	breakerS := p.header.Breaker.Seconds()
-	// With no such relay, the source clears it: an island's battery has its own protection.
-	bySourceS := (p.now - f.at).Seconds() - breakerS
-	if len(f.path) > 0 {
-		bySourceS = math.Inf(1)
-	}
-	t, operateS := modeTally{faults: 1, customers: 1}, [3]float64{bySourceS, bySourceS, bySourceS}
-	for i, w := range slices.Backward(f.passed) {
-		if len(f.path) > 0 && w == f.path[0] {
-			if operateS[0] = w.operateS; i < len(f.Customers) {
-				t.customers = f.Customers[i]
-			}
-		}
-		normal := &w.Ladder[w.top-1]
-		for scheme, settings := range [...]*protection.Settings{1: cmp.Or(w.Baseline, normal), 2: normal} {
-			if scheme > 0 && trips(settings) {
-				operateS[scheme] = w.narrow(settings).Time(w.currents)
-			}
-		}
-	}
-	for scheme, s := range operateS {
-		if math.IsInf(s, 1) || f.LimitS > 0 && s > f.LimitS+roundingS {
-			t.missed[scheme] = 1
-		} else {
-			t.clearingS[scheme] = s + breakerS
-		}
-	}
-	t.longestS = min(operateS[0]+breakerS, report.Infinite)
-	tallyOf(&p.figures.modes, f.mode).add(&t)
-	if f.mode == plan.Normal && slices.ContainsFunc(z.Modes, func(m plan.Mode) bool { return m.Kind == plan.Restoration && m.Isolated }) {
-		p.figures.tied.add(&t)
-	}
 }
 
 // tallyOf returns a map's tally for a key, making either if need be.

@@ -22,7 +22,7 @@ func (z *zone) startTimeline() {
 	z.room = max(timelineRoom/len(z.part.plan.Zones), 4*len(z.relays))
 	z.timeline = &report.Timeline{Zone: z.Name, Relays: make([]report.Track, len(z.relays))}
 	for i := range z.relays {
-		z.timeline.Relays[i] = report.Track{Name: z.Relays[i].Name, Groups: len(z.Relays[i].Ladder) + len(z.Relays[i].Others)}
+		z.timeline.Relays[i] = report.NewTrack(z.Zone, i)
 	}
 }
 

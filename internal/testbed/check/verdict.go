@@ -31,13 +31,30 @@ const keptExamples = 20
 
 type verdicts [promises]report.Verdict
 
-// violate counts a violation that began at a moment.
-func (z *zone) violate(of promise, at time.Duration, format string, args ...any) {
+// violate counts a violation that began at a moment, and has lasted until now.
+func (z *zone) violate(of promise, since time.Duration, format string, args ...any) {
+	z.violateFor(of, since, max(0, z.part.now-since), format, args...)
+}
+
+// violateOn counts a violation that goes on, and returns what is to be called whenever it is seen again.
+func (z *zone) violateOn(of promise, since time.Duration, format string, args ...any) (goesOn func()) {
+	v := &z.part.verdicts[of]
+	example := len(v.Examples)
+	z.violate(of, since, format, args...)
+	return func() {
+		if example < len(v.Examples) {
+			v.Examples[example].ForS = (z.part.now - since).Seconds()
+		}
+	}
+}
+
+// violateFor counts one that is found after its end.
+func (z *zone) violateFor(of promise, at, lasted time.Duration, format string, args ...any) {
 	v := &z.part.verdicts[of]
 	v.Violations++
 	if len(v.Examples) < keptExamples || z.part.options.Timelines {
 		// The scenario's time zero may be yet to come, so this is the time since launch for now.
-		v.Examples = append(v.Examples, report.Violation{AtS: at.Seconds(), Zone: z.Name, What: fmt.Sprintf(format, args...)})
+		v.Examples = append(v.Examples, report.Violation{AtS: at.Seconds(), ForS: lasted.Seconds(), Zone: z.Name, What: fmt.Sprintf(format, args...)})
 	}
 }
 
@@ -71,7 +88,7 @@ func (p *promptness) merge(other *promptness) {
 func (p *promptness) judge(in *part) {
 	in.verdicts[p4Settle].Checked += p.count
 	if 100*p.late > p.count {
-		p.first.zone.violate(p4Settle, p.firstAt, "on a healthy network, %d of %d relays that needed another group took over %v, %s among them",
+		p.first.zone.violateFor(p4Settle, p.firstAt, 0, "on a healthy network, %d of %d relays that needed another group took over %v, %s among them",
 			p.late, p.count, settleWithin, p.first)
 	}
 }

@@ -21,6 +21,11 @@ type zone struct {
 	links  []*link
 	rules  []rule
 	modes
+	holds holds
+	// switchingFor is the time in which a relay that it may wait for has been switching, as it will be at switchedBy.
+	switchingFor, switchedBy time.Duration
+	// knewPeople is when it was last seen to have had the time to learn of every person's choice.
+	knewPeople time.Duration
 	// couplings has the pairs that faults or breaches have involved, whose backup is here.
 	couplings []*coupling
 
@@ -73,7 +78,7 @@ type zone struct {
 
 func newZone(p *part, spec *plan.Zone) *zone {
 	z := &zone{
-		Zone: spec, part: p, wiped: longAgo, elected: longAgo, allowed: oracle.NewEnvelope(spec),
+		Zone: spec, part: p, wiped: longAgo, elected: longAgo, holds: newHolds(), allowed: oracle.NewEnvelope(spec),
 		relays: make([]relay, len(spec.Relays)), agents: make([]agent, spec.Agents), fastest: make([]plan.Group, len(spec.Relays)),
 	}
 	z.wished = z.allowed.Clone()
@@ -146,6 +151,11 @@ func (z *zone) sweep() {
 		z.relays[i].sweep()
 	}
 	z.sweepDeliveries()
+	z.judgeFollowing()
+	z.noteRest()
+	if z.manned.on && z.hearsItsPeople() {
+		z.knewPeople = p.now
+	}
 	old := slices.IndexFunc(z.epochs, func(e *epoch) bool { return p.now-e.at < giveUp })
 	if old < 0 {
 		old = len(z.epochs)
@@ -155,6 +165,9 @@ func (z *zone) sweep() {
 		z.forgotten = z.epochs[old-2].number
 		z.epochs = slices.Delete(z.epochs, 0, old-1)
 		maps.DeleteFunc(z.completed, func(number uint64, _ *epoch) bool { return number <= z.forgotten })
+		for i := range z.agents {
+			z.agents[i].stored = slices.DeleteFunc(z.agents[i].stored, func(e entry) bool { return e.number <= z.forgotten })
+		}
 	}
 }
 

@@ -190,6 +190,7 @@ func (b *Bench) Knobs() Knobs {
 			time.AfterFunc(outage, func() { b.power(true) })
 		}),
 		"reports": toggle(func(on bool) { b.fail(func(f *model.Failures) { f.LosesReports = !on }) }),
+		"early":   lasting(func(delay time.Duration) { b.writes(model.WritesEarly, delay, delay > 0) }),
 		"linger":  lasting(func(time time.Duration) { b.fail(func(f *model.Failures) { f.Lingers = time }) }),
 		"watchdog": choice(func(word string) {
 			b.fail(func(f *model.Failures) {
@@ -202,13 +203,15 @@ func (b *Bench) Knobs() Knobs {
 // withCommon adds the knobs that every device with these ports has.
 func (b *served[M]) withCommon(knobs Knobs) Knobs {
 	maps.Copy(knobs, Knobs{
-		"drop":   lasting(b.drop),
-		"refuse": toggle(func(on bool) { b.writes(model.WritesRefused, 0, on) }),
-		"slow":   lasting(func(delay time.Duration) { b.writes(model.WritesSlow, delay, delay > 0) }),
-		"late":   lasting(func(delay time.Duration) { b.writes(model.WritesLate, delay, delay > 0) }),
-		"writes": choice(func(fate string) { b.writes(model.Writes(fate), 0, fate != "sound") }, "sound", "refused", "lost", "ignored"),
+		"drop":    lasting(b.drop),
+		"refuse":  toggle(func(on bool) { b.writes(model.WritesRefused, 0, on) }),
+		"slow":    lasting(func(delay time.Duration) { b.writes(model.WritesSlow, delay, delay > 0) }),
+		"late":    lasting(func(delay time.Duration) { b.writes(model.WritesLate, delay, delay > 0) }),
+		"unsure":  lasting(func(delay time.Duration) { b.writes(model.WritesUnsure, delay, delay > 0) }),
+		"overrun": lasting(func(delay time.Duration) { b.writes(model.WritesHeld, delay, delay > 0) }),
+		"writes":  choice(func(fate string) { b.writes(model.Writes(fate), 0, fate != "sound") }, "sound", "refused", "lost", "ignored", "failed"),
 	})
-	return knobs
+	return b.withManners(knobs)
 }
 
 // Group is the group in force.

@@ -1,6 +1,7 @@
 package emulate
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -34,12 +35,23 @@ const (
 	DeadTimers   Quirk = "dead-timers"
 	// Oversized makes WMax twice the site's size.
 	Oversized Quirk = "oversized"
+	// A timer restarts only when what it times is changed, or reverts nothing, or is that of a limit that does not read back.
+	TimerOnChange Quirk = "timer-on-change"
+	NoRevert      Quirk = "no-revert"
+	HiddenLimit   Quirk = "hidden-limit"
+	// NoReconnect is NoRevert for a disconnection alone.
+	NoReconnect Quirk = "no-reconnect"
+	// SetPoint is an owner's request for full output in model 704, which outranks any limit.
+	SetPoint Quirk = "set-point"
 )
 
 // Quirks lists them all.
-var Quirks = []Quirk{
+var Quirks = slices.Concat(BearableQuirks, []Quirk{DeadTimers, TimerOnChange, NoRevert, HiddenLimit, NoReconnect, SetPoint})
+
+// BearableQuirks keep no inverter from being limited.
+var BearableQuirks = []Quirk{
 	Series700, NoStatus, NoEnd, ZeroEnd, ShortEnd, OtherBase, SingleWrites, SingleModels, SilentAsleep, UnitZero,
-	StuckEnable, EmptyStorage, NoConnTimer, DeadTimers, Oversized,
+	StuckEnable, EmptyStorage, NoConnTimer, Oversized,
 }
 
 // InverterAccess calls its argument with an inverter that is up to date, and that nothing else is using.
@@ -86,9 +98,13 @@ func (f *InverterFront) has(quirk Quirk) bool { return slices.Contains(f.quirks,
 // LongestObey is the time that Device allows an inverter to obey.
 const LongestObey = 10 * time.Millisecond
 
-// Device is how a gateway reaches the inverter, if that obeys within LongestObey and only writes restart its timer.
+// Device is how a gateway reaches the inverter, if that obeys within LongestObey and only writes restart its timer,
+// which is taken as tested.
 func (f *InverterFront) Device() gateway.Device {
-	d := gateway.Device{Protocol: gateway.SunSpec, Address: f.Address(), SwitchMS: int(LongestObey.Milliseconds()), RequestsPerS: 1000, Deadband: 1, ReadsRestart: new(false)}
+	d := gateway.Device{
+		Protocol: gateway.SunSpec, Address: f.Address(), SwitchMS: int(LongestObey.Milliseconds()),
+		RequestsPerS: 1000, Deadband: 1, ReadsRestart: new(false), TimersTested: true,
+	}
 	if f.has(UnitZero) {
 		d.Unit = new(0)
 	}
@@ -104,7 +120,7 @@ func (f *InverterFront) command(c controls) device.SiteCommand {
 	switch {
 	case c.connected == 0:
 		level, revert = 0, c.connRevert
-	case c.enabled == 1 && most < plan.FullOutput:
+	case c.enabled == 1 && most < plan.FullOutput && !f.has(SetPoint):
 		for revert = c.limitRevert; level > 1 && int(f.site.Bands[level-1]) > most; {
 			level--
 		}
@@ -118,7 +134,9 @@ func (f *InverterFront) look(v *model.Inverter) device.SiteReading {
 	if f.pending != nil && f.command(*f.pending).Level == r.Level {
 		f.set, f.pending = *f.pending, nil
 	}
-	if r.Level == f.site.Top() && f.command(f.set).Level != r.Level {
+	// The model does not time a limit that is above the site's size.
+	timed := f.command(f.set).Level != r.Level || f.set.enabled == 1 && f.set.limitRevert > 0 && !time.Now().Before(f.revertAt)
+	if r.Level == f.site.Top() && timed {
 		if f.set.connected = 1; f.has(StuckEnable) {
 			f.set.limit = plan.FullOutput
 		} else {
@@ -147,14 +165,21 @@ func (f *InverterFront) change(edit func(*controls) exception) (refusal exceptio
 			return
 		}
 		command := f.command(next)
-		switch outcome := v.Write(command); outcome {
+		if f.has(TimerOnChange) && command.Revert > 0 && command.Level == f.command(f.set).Level {
+			command.Revert = max(1, time.Until(f.revertAt))
+		}
+		timed := command
+		if f.has(NoRevert) || f.has(NoReconnect) && command.Level == 0 {
+			timed.Revert = 0
+		}
+		switch outcome := v.Write(timed); outcome {
 		case device.Refused:
 			refusal = deviceBusy
 		case device.Unknown:
 			refusal = silence
 			fallthrough
 		default:
-			f.pending, f.revertAt = &next, time.Now().Add(command.Revert)
+			f.pending, f.revertAt = &next, time.Now().Add(cmp.Or(command.Revert, time.Duration(next.limitRevert)*time.Second))
 		}
 	})
 	if refusal == 0 {

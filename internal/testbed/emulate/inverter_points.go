@@ -75,6 +75,9 @@ func (f *InverterFront) blocks(v *model.Inverter) [][]uint16 {
 	if f.has(SilentAsleep) && !r.Offered.Connected {
 		watts = missingSigned
 	}
+	if f.has(HiddenLimit) {
+		c.limit = missing
+	}
 	all := [][]uint16{{0x5375, 0x6e53}, commonModel()}
 	add := func(present bool, id uint16, length int, points map[int]uint16) {
 		if present {
@@ -96,7 +99,7 @@ func (f *InverterFront) blocks(v *model.Inverter) [][]uint16 {
 	add(!old, 702, 50, map[int]uint16{2: most, 26: most, 45: scale})
 	add(!old, 703, 17, map[int]uint16{2: c.connected})
 	remaining := c.enabled * uint16((max(0, time.Until(f.revertAt))+time.Second-1)/time.Second)
-	add(!old, 704, 65, map[int]uint16{14: c.enabled, 15: c.limit, 16: plan.FullOutput, 19: c.limitRevert, 21: remaining, 54: tenthsOfPercent})
+	add(!old, 704, 65, map[int]uint16{14: c.enabled, 15: c.limit, 16: plan.FullOutput, 19: c.limitRevert, 21: remaining, 22: bit(f.has(SetPoint)), 54: tenthsOfPercent})
 	end := []uint16{0xffff, 0}
 	switch {
 	case f.has(NoEnd):

@@ -96,7 +96,7 @@ func (p *plant) hears(what string, holds func(device.SiteReading) bool) {
 	require.Eventually(p.t, func() bool { r := p.last.Load(); return r != nil && holds(*r) }, patience, time.Millisecond, what)
 }
 
-// eachInverter tries every quirk but dead timers alone, and then many at once.
+// eachInverter tries each bearable quirk alone, and then many at once.
 func eachInverter(t *testing.T, test func(t *testing.T, p *plant, disconnects bool)) {
 	t.Parallel()
 	sets := [][]emulate.Quirk{
@@ -104,10 +104,8 @@ func eachInverter(t *testing.T, test func(t *testing.T, p *plant, disconnects bo
 		{emulate.Series700, emulate.SingleWrites, emulate.EmptyStorage, emulate.Oversized, emulate.StuckEnable, emulate.SilentAsleep},
 		{emulate.SingleWrites, emulate.SingleModels, emulate.StuckEnable, emulate.UnitZero, emulate.NoEnd},
 	}
-	for _, quirk := range emulate.Quirks {
-		if quirk != emulate.DeadTimers {
-			sets = append(sets, []emulate.Quirk{quirk})
-		}
+	for _, quirk := range emulate.BearableQuirks {
+		sets = append(sets, []emulate.Quirk{quirk})
 	}
 	for _, quirks := range sets {
 		name := fmt.Sprint(quirks)
@@ -218,7 +216,14 @@ func TestAnInverterIsSentFewRequestsByDefault(t *testing.T) {
 		bench, requests := newInverter(t, n), new(counter)
 		start := now()
 		p := govern(t, n, bench, gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, Address: relayed(t, n, bench.Address(), requests, io.Discard)})
-		p.sets(1, longRevert, 250)
+		require.Equal(t, device.Refused, p.write(1, longRevert).Outcome, "its timer is tested first")
+		requests.mutex.Lock()
+		require.LessOrEqual(t, float64(len(requests.times)-2), 5*(now()-start).Seconds())
+		requests.times, start = nil, now() // the test's idle time must not pay for what follows
+		requests.mutex.Unlock()
+		for range 3 {
+			p.sets(1, longRevert, 250)
+		}
 		p.stop()
 		requests.mutex.Lock()
 		defer requests.mutex.Unlock()
@@ -227,7 +232,7 @@ func TestAnInverterIsSentFewRequestsByDefault(t *testing.T) {
 	})
 }
 
-func TestAnInverterIsNotPolledWhileItRests(t *testing.T) {
+func TestAnInverterIsSentNothingWhileItRests(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T, n network) {
 		bench, requests := newInverter(t, n), new(counter)
@@ -240,13 +245,16 @@ func TestAnInverterIsNotPolledWhileItRests(t *testing.T) {
 			return len(requests.times)
 		}
 		p.sets(1, longRevert, 250)
-		p.driver.Rest(node.Never)
+		p.driver.Rest(0, node.Never)
+		time.Sleep(time.Millisecond)
 		before := count()
+		require.Equal(t, device.SiteAnswer{Outcome: device.Unknown}, p.write(2, longRevert))
 		time.Sleep(300 * time.Millisecond)
-		require.LessOrEqual(t, count()-before, 3, "only a reading that had begun")
-		p.sets(2, longRevert, 500)
+		require.Equal(t, before, count())
+		p.driver.Rest(node.Never, node.Never)
 		p.Offer(giving(100))
-		p.hears("a command ends the rest", func(r device.SiteReading) bool { return r.Output == giving(100) })
+		p.hears("it is polled again", func(r device.SiteReading) bool { return r.Output == giving(100) })
+		p.sets(2, longRevert, 500)
 	})
 }
 
@@ -255,7 +263,7 @@ func TestAWriteFollowsTheReadOfTheControlsAtOnce(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T, n network) {
 		bench, requests := newInverter(t, n, emulate.SingleWrites), new(counter)
-		d := gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, RequestsPerS: 2, Address: relayed(t, n, bench.Address(), requests, io.Discard)}
+		d := gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, RequestsPerS: 2, TimersTested: true, Address: relayed(t, n, bench.Address(), requests, io.Discard)}
 		p := govern(t, n, bench, d)
 		p.sets(1, longRevert, 250)
 		p.stop()

@@ -26,7 +26,9 @@ const (
 	illegalFunction exception = 1
 	illegalAddress  exception = 2
 	illegalValue    exception = 3
+	deviceFailure   exception = 4
 	deviceBusy      exception = 6
+	noResponse      exception = 11
 	// silence is no exception, but makes the server hang up.
 	silence exception = 0xff
 )

@@ -1,11 +1,13 @@
 package emulate
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -20,6 +22,7 @@ type Access func(func(*model.Relay))
 // panel is a model as its points show it.
 type panel interface {
 	Read() device.Reading
+	Announced() device.Reading
 	Write(device.Op, plan.Group) device.Outcome
 	Failures() model.Failures
 	Up() bool
@@ -41,8 +44,11 @@ type RelayFront struct {
 	password string
 	// restarted is DNP3's indication, and boots the relay's count when that was last set.
 	restarted atomic.Bool
+	// lastAnswer is what a terminal server's outstation remembers between connections.
+	lastAnswer atomic.Pointer[[]byte]
 
 	mutex   sync.Mutex
+	manners manners
 	boots   int
 	clients map[*client]struct{}
 }
@@ -75,10 +81,14 @@ func (f *RelayFront) Report() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for c := range f.clients {
-		select {
-		case c.changes <- struct{}{}:
-		default:
-		}
+		c.wake()
+	}
+}
+
+func (c *client) wake() {
+	select {
+	case c.changes <- struct{}{}:
+	default:
 	}
 }
 
@@ -114,6 +124,17 @@ type client struct {
 	boots, groups int
 
 	shown device.Reading
+	// announced is the group in ActSG. scans counts its looks at the relay, and so is a point that must change.
+	announced plan.Group
+	scans     int64
+	scanned   time.Time
+	// noise bears on nothing, and next changes at stirAt.
+	noise           int64
+	stirAt, armedAt time.Time
+	// delivered is closed once the last that was sent with a lag has arrived.
+	delivered chan struct{}
+	// late is a reply that a converter will hand to the next request.
+	late []uint16
 	// written is the last selection. As on some real relays, it is what that point reads back.
 	written int64
 	// A connection that is mute sends nothing more, and one that is cut ends. Neither reaches the relay.
@@ -123,13 +144,18 @@ type client struct {
 // Write may be called from a protocol's second goroutine, so it holds the front's lock.
 func (c *client) Write(b []byte) (int, error) {
 	c.front.mutex.Lock()
-	mute, cut := c.mute, c.cut
+	mute, cut, m := c.mute, c.cut, c.front.manners
 	c.front.mutex.Unlock()
 	switch {
 	case cut:
 		return 0, errDown
 	case mute:
 		return len(b), nil
+	case m.lag > 0:
+		c.sendLater(bytes.Clone(b), m.lag)
+		return len(b), nil
+	case m.outstation == "repeats-frames" && c.front.protocol == gateway.DNP3:
+		_, _ = c.ReadWriter.Write(b) // the next fails too
 	}
 	return c.ReadWriter.Write(b)
 }
@@ -150,8 +176,20 @@ func (c *client) reach(use func(panel) (mute, cut bool)) {
 
 // refresh sets shown. A connection from before a restart is ended, as the relay's reset would end it.
 func (c *client) refresh() {
+	c.stir()
+	m := c.manners()
+	if m.converter == "stores" && c.scans > 0 {
+		return
+	}
 	c.reach(func(r panel) (bool, bool) {
-		c.shown = r.Read()
+		last := c.shown.Group
+		c.shown, c.announced, c.scans = r.Read(), r.Announced().Group, c.scans+1
+		c.scanned = time.Now()
+		if m.quality == "lost" && last != plan.Inactive {
+			c.shown.Group = last
+		} else if m.quality != "" {
+			c.shown.PickedUp = false
+		}
 		return false, false
 	})
 	if closer, closes := c.ReadWriter.(io.Closer); closes && c.cut {
@@ -159,17 +197,30 @@ func (c *client) refresh() {
 	}
 }
 
-// Why a write is refused.
+// Why a write does not succeed.
 var (
 	errRange   = errors.New("no such group")
 	errBlocked = errors.New("blocked")
+	errHedged  = errors.New("it may or may not have been done")
 )
 
 func (c *client) write(op device.Op, group plan.Group) (err error) {
+	m := c.manners()
+	time.Sleep(m.hold)
+	defer time.Sleep(m.answerAfter)
+	switch {
+	case m.converter == "stores":
+		return nil
+	case m.arming > 0 && time.Since(c.armedAt) > m.arming:
+		return errBlocked
+	}
 	c.reach(func(r panel) (mute, cut bool) {
 		outcome := r.Write(op, group)
 		if outcome == device.Refused {
 			err = errBlocked
+		} else if outcome == device.Unknown && r.Failures().Hedges() {
+			err = errHedged
+			return false, false
 		}
 		return outcome == device.Unknown, outcome == device.Unknown && r.Failures().Writes == model.WritesLate
 	})
@@ -187,10 +238,19 @@ func (c *client) choose(group int64) error {
 	return err
 }
 
-// pulse takes an output bit: 0 is the heartbeat, and each other selects that group.
+func (c *client) arm() { c.armedAt = time.Now() }
+
+// armOutput is beyond any group's.
+const armOutput = 100
+
+// pulse takes an output bit: 0 is the heartbeat, and each other but armOutput selects that group.
 func (c *client) pulse(output int64) error {
-	if output == 0 {
+	switch output {
+	case 0:
 		return c.write(device.Pulse, 0)
+	case armOutput:
+		c.arm()
+		return nil
 	}
 	return c.choose(output)
 }

@@ -163,7 +163,8 @@ var wirings = map[string]struct {
 	"dnp3-polled": {gateway.DNP3, func(d *gateway.Device) { d.Active, d.PollMS, d.Unit, d.Master = "analog:0", 10, new(1024), new(3) }},
 	"mms":         {gateway.MMS, func(*gateway.Device) {}},
 	"mms-bits": {gateway.MMS, func(d *gateway.Device) {
-		d.Select, d.SelectBits, d.ActiveBits = "", numbered("EMULATORPROT/GGIO1$CO$SPCSO%d$Oper", 1), numbered("EMULATORPROT/GGIO1$ST$Ind%d$stVal", 1)
+		d.Select, d.SelectBits = "", numbered("EMULATORPROT/GGIO1$CO$SPCSO%d$Oper", 1)
+		d.Active, d.ActiveBits = "", numbered("EMULATORPROT/GGIO1$ST$Ind%d$stVal", 1)
 	}},
 	"mms-polled": {gateway.MMS, func(d *gateway.Device) { d.Report = "" }},
 	"modbus":     {gateway.Modbus, func(*gateway.Device) {}},

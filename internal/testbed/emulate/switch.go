@@ -76,6 +76,7 @@ func SwitchProfile(protocol gateway.Protocol) gateway.Device {
 	switch protocol {
 	case gateway.Modbus:
 		output, input, request, d.Local = "coil:%d", "discrete:%d", "discrete:0", "discrete:1"
+		d.Alive = modbusProfile().Alive
 	case gateway.MMS:
 		relay := mmsProfile()
 		output, input, offset = logicalDevice+"/GGIO1$CO$SPCSO%d$Oper", logicalDevice+"/GGIO1$ST$Ind%d$stVal", 0
@@ -114,6 +115,8 @@ type switchPanel struct {
 func (switchPanel) Up() bool    { return true }
 func (switchPanel) Boots() int  { return 0 }
 func (switchPanel) groups() int { return int(withdrawBit) }
+
+func (s switchPanel) Announced() device.Reading { return s.Read() }
 
 func (s switchPanel) Read() device.Reading {
 	r := s.Switch.Read()

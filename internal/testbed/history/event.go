@@ -19,6 +19,9 @@ type Certificate struct {
 	Whole   bool       `json:"whole,omitzero"`
 	Pinned  []int      `json:"pinned,omitempty"`
 	Modes   node.Modes `json:"modes,omitzero"`
+	// Held lists the relays and sites that are held, and ZoneHeld is a hold on the whole zone.
+	Held     []node.ID `json:"held,omitempty"`
+	ZoneHeld bool      `json:"zone_held,omitzero"`
 }
 
 // Signature is one agent's Ed25519 signature.
@@ -99,6 +102,8 @@ func certificateOf(e *node.Certified) *Certificate {
 		Whole:      e.Whole,
 		Pinned:     e.Pinned,
 		Modes:      e.Modes,
+		Held:       e.Held,
+		ZoneHeld:   e.ZoneHeld,
 	}
 	for i, g := range e.Certificate.Groups {
 		c.Groups[i] = int(g)

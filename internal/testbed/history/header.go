@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
@@ -53,9 +54,13 @@ type Header struct {
 	// Polled is set if sites are read by polling. A status that is back within this time to the
 	// one last reported may never be seen.
 	Polled time.Duration `json:"polled_ns,omitzero"`
+	// Obey is how long an inverter takes to obey a limit.
+	Obey time.Duration `json:"obey_ns,omitzero"`
 	// Remote lists the sites that have no inverter: each keeps to its node's limit, and gives nothing while
 	// that is down. In version 1 all are so.
 	Remote []node.ID `json:"remote,omitempty"`
+	// Attended lists the switches that an operator works, by what their nodes answer.
+	Attended []node.ID `json:"attended,omitempty"`
 	// SiteKW is each site's nameplate, in the plan's order. Without it sites weigh the same.
 	SiteKW []float64 `json:"site_kw,omitempty"`
 	// Rotating lists the sites that are machines or type-3 wind farms.
@@ -119,6 +124,9 @@ func ReadHeader(dir string) (*Header, error) {
 	}
 	if h.Version < 1 || h.Version > Version {
 		return nil, fmt.Errorf("%s: version %d, but this program reads up to version %d", path, h.Version, Version)
+	}
+	if empty := slices.IndexFunc(h.Parts, func(zones []int) bool { return len(zones) == 0 }); empty >= 0 {
+		return nil, fmt.Errorf("%s: parts: part %d has no zone", path, empty)
 	}
 	return h, nil
 }

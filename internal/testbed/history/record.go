@@ -90,6 +90,8 @@ const (
 	// Active says that Group is in force. Cause is grant for any write, fallback for the heartbeat
 	// logic, outside for the panel, and start for the first record, a power-up or new settings.
 	Active Kind = "active"
+	// Overran says that a write is about to change the relay's group or restart its timer, later than W after it was sent.
+	Overran Kind = "overran"
 	// PowerOff says that the relay trips nothing until its next Active.
 	PowerOff Kind = "power_off"
 	// Limited gives the Level that a site keeps to: its inverter's, or a remote site's node's.
@@ -185,6 +187,10 @@ type ShortCircuit struct {
 	Path []node.ID `json:"path,omitempty"`
 	// Customers gives, for each of Path, the share of the feeder's customers that are lost if it opens.
 	Customers []float64 `json:"customers,omitempty"`
+	// Reversed lists those of Path that are fed backwards.
+	Reversed []node.ID `json:"reversed,omitempty"`
+	// BatteryS is how long an island's battery would take to trip, if it feeds the fault and sees it.
+	BatteryS float64 `json:"battery_s,omitzero"`
 	// Relays holds those of Path, every other relay whose current could pick up any of its
 	// groups, and every relay ahead of one of these.
 	Relays []Seen `json:"relays,omitempty"`

@@ -34,7 +34,7 @@ type RelaySpec struct {
 	// Heartbeat is T: with no pulse for so long, a leased group falls back. A pickup puts that off
 	// until dropout, or for FallbackDelay at most.
 	Heartbeat, FallbackDelay time.Duration
-	// WriteBound is W. No failure delays a write beyond it.
+	// WriteBound is W. Only WritesHeld and WritesStranded delay a write beyond it.
 	WriteBound time.Duration
 	// Blind is how long it measures nothing after a change of group, and Boot after power returns.
 	Blind, Boot time.Duration
@@ -65,6 +65,8 @@ type Relay struct {
 	local  bool
 	// chosen is a person's choice that waits for dropout.
 	chosen plan.Group
+	// announced is a selection that shows before it takes effect.
+	announced plan.Group
 	elements
 }
 
@@ -173,6 +175,16 @@ func (r *Relay) Idle() bool { return r.Up() && !r.blocked() && !r.local }
 // Read returns what the relay shows.
 func (r *Relay) Read() device.Reading {
 	return device.Reading{Group: r.group, PickedUp: r.tested || r.pickedUp && r.lingerTo == node.Never, Local: r.local}
+}
+
+// Announced is Read by way of a point that may run ahead of the settings.
+func (r *Relay) Announced() device.Reading {
+	reading := r.Read()
+	reading.Early = r.failures.Writes == WritesEarly || r.announced != plan.Inactive
+	if r.announced != plan.Inactive && !r.local {
+		reading.Group = r.announced
+	}
+	return reading
 }
 
 // Boots counts the relay's losses of power.

@@ -39,7 +39,7 @@ func (s *story) do(op device.Op, group plan.Group) {
 	s.Do(device.Command{Op: op, Group: group}, func(a device.Answer) {
 		line := []string{"unknown", "done", "refused"}[a.Outcome]
 		if a.Reading != nil {
-			line += fmt.Sprint(*a.Reading)
+			line += fmt.Sprintf("{%d %t %t}", a.Reading.Group, a.Reading.PickedUp, a.Reading.Local)
 		}
 		s.say(s.Now(), line)
 	})
@@ -57,6 +57,8 @@ func TestRelay(t *testing.T) {
 		play func(*story)
 		want string
 	}{
+		"a stranded write":                   {failing(Failures{Writes: WritesStranded, Delay: 300 * time.Millisecond}), "61 unknown, 310 overran, 310 grant 1, 1310 fallback 2"},
+		"one that is fenced":                 {failing(Failures{Writes: WritesStranded, Delay: 300 * time.Millisecond, Fenced: true}), "61 unknown"},
 		"a write, its answer and a fallback": {failing(Failures{}), "14 grant 1, 15 done{1 false false}, 1014 fallback 2"},
 		"a pulse renews": {
 			func(s *story) { s.lease(); s.at(900).Write(device.Pulse, 0) }, "14 grant 1, 1904 fallback 2",

@@ -32,14 +32,28 @@ const (
 	WritesLate Writes = "late"
 	// WritesIgnored are accepted, and selections do nothing. For pulses, see IgnoresPulses.
 	WritesIgnored Writes = "ignored"
+	// WritesFailed get an answer that is neither yes nor no, and do nothing.
+	WritesFailed Writes = "failed"
+	// WritesUnsure get such an answer too, and take effect after Failures.Delay.
+	WritesUnsure Writes = "unsure"
+	// WritesEarly are slow, and a selection shows at once in a point that may run ahead of the settings.
+	WritesEarly Writes = "early"
+	// WritesHeld are accepted, and take effect after Failures.Delay, even if that is beyond W.
+	WritesHeld Writes = "held"
+	// WritesStranded are never answered, and reach a relay after Failures.Delay, even if that is beyond W.
+	WritesStranded Writes = "stranded"
 )
 
 // Failures is all that is wrong with a device. The zero value is a sound one.
 type Failures struct {
 	Writes Writes
 	// Delay is that of a slow or late write. It is cut to W, and 0 means W.
-	Delay        time.Duration
+	Delay time.Duration
+	// Fenced has a relay refuse a stranded write that comes later than W after it was armed.
+	Fenced       bool
 	LosesReports bool
+	// Doubt has a relay say that its readings are not to be believed.
+	Doubt device.Doubt
 	// NeverFallsBack and IgnoresPulses are the two kinds of dead watchdog.
 	NeverFallsBack, IgnoresPulses bool
 	// Lingers keeps a relay picked up for so long after the current has gone, while it shows a dropout.
@@ -55,23 +69,37 @@ func (f *Failures) fate(left time.Duration) (device.Outcome, time.Duration) {
 	switch {
 	case f.Writes == WritesLost:
 		return device.Unknown, -1
+	case f.Writes == WritesStranded && f.Fenced && f.Delay > left:
+		return device.Unknown, -1
+	case f.Writes == WritesStranded:
+		return device.Unknown, f.Delay
 	case f.Writes == WritesRefused || left < 0:
 		return device.Refused, -1
 	case f.Writes == WritesIgnored:
 		return device.Done, -1
-	case f.Writes == WritesSlow:
+	case f.Writes == WritesFailed:
+		return device.Unknown, -1
+	case f.Writes == WritesSlow || f.Writes == WritesEarly:
 		return device.Done, slow
-	case f.Writes == WritesLate:
+	case f.Writes == WritesHeld:
+		return device.Done, f.Delay
+	case f.Writes == WritesLate || f.Writes == WritesUnsure:
 		return device.Unknown, slow
 	}
 	return device.Done, min(WriteTime, left)
 }
+
+// Hedges reports whether a write whose outcome is Unknown gets an answer all the same.
+func (f Failures) Hedges() bool { return f.Writes == WritesFailed || f.Writes == WritesUnsure }
 
 // Failures returns what is wrong with the relay.
 func (r *Relay) Failures() Failures { return r.failures }
 
 // Fail replaces what is wrong with the relay.
 func (r *Relay) Fail(failures Failures) {
+	if failures.Doubt != r.failures.Doubt {
+		r.report()
+	}
 	drift := r.failures.Drift
 	if r.failures = failures; failures.Drift != drift {
 		r.noteLease()
@@ -79,7 +107,7 @@ func (r *Relay) Fail(failures Failures) {
 }
 
 // Write is a selection or a pulse as it arrives, and returns what the relay says at once; Unknown is
-// silence. A pickup, local control or a loss of power may yet keep an accepted write from taking effect.
+// silence, unless it hedges. A pickup, local control or a loss of power may yet keep an accepted write from taking effect.
 func (r *Relay) Write(op device.Op, group plan.Group) device.Outcome {
 	return r.write(r.now, op, group, func() {})
 }
@@ -93,7 +121,7 @@ func (r *Relay) write(sent time.Duration, op device.Op, group plan.Group, droppe
 	switch {
 	case !r.Up():
 		return device.Unknown
-	case f.Writes != WritesLost && r.refuses(op, group):
+	case f.Writes != WritesLost && f.Writes != WritesStranded && r.refuses(op, group):
 		return device.Refused
 	}
 	if r.spec.NoteLeases && op == device.Select && group == r.group && outcome == device.Done {
@@ -103,10 +131,21 @@ func (r *Relay) write(sent time.Duration, op device.Op, group plan.Group, droppe
 		return outcome
 	}
 	boots := r.boots
+	if f.Writes == WritesEarly && op == device.Select {
+		r.announced = group
+	}
 	r.after(delay, func() {
-		switch {
-		case r.boots != boots || r.refuses(op, group):
+		if op == device.Select && r.announced == group {
+			r.announced = plan.Inactive
+		}
+		if r.boots != boots || r.refuses(op, group) {
 			dropped()
+			return
+		}
+		if r.now > sent+r.spec.WriteBound && (op == device.Select && group != r.group || r.fallbackAt() != node.Never) {
+			r.record(history.Record{Kind: history.Overran})
+		}
+		switch {
 		case op == device.Select:
 			r.change(group, node.CauseGrant)
 		case r.fallbackAt() != node.Never && r.now >= r.timerEnd(r.spec.Heartbeat):
@@ -138,7 +177,7 @@ func (r *Relay) DoSince(sent time.Duration, command device.Command, answer func(
 			wait = WriteTime
 		}
 	}
-	if !r.Up() || outcome == device.Unknown {
+	if !r.Up() || outcome == device.Unknown && !r.failures.Hedges() {
 		// A broken connection is known at once, and silence only by a timeout.
 		if wait = r.spec.WriteBound; r.Up() && r.failures.Writes == WritesLate {
 			wait = 0
@@ -148,8 +187,10 @@ func (r *Relay) DoSince(sent time.Duration, command device.Command, answer func(
 	}
 	boots := r.boots
 	r.after(wait, func() {
-		reading := r.Read()
-		a := device.Answer{Outcome: outcome, Reading: &reading}
+		a := device.Answer{Outcome: outcome, Doubt: r.failures.Doubt}
+		if a.Doubt == device.NoDoubt {
+			a.Reading = new(r.Announced())
+		}
 		if r.boots != boots {
 			a = device.Answer{}
 		}

@@ -32,14 +32,20 @@ type Mode struct {
 	// ClearingS is each scheme's mean over the faults that it does not miss.
 	ClearingS Compared[float64] `json:"clearing_s"`
 	Missed    Compared[int]     `json:"missed"`
+	// Lost is each scheme's mean share of a feeder's customers, over the same faults.
+	Lost Compared[float64] `json:"customers_lost"`
+	// Gain is the share by which the system's time is below each scheme's, over the faults that neither misses.
+	Gain Compared[float64] `json:"gain"`
 	// Tied narrows normal to the feeders that have a proven restoration.
 	Tied *Mode `json:"tied,omitempty"`
 }
 
-// Compared is a figure for the running system, for one setting that serves every topology, and for normal's default alone.
+// Compared is a figure for the running system, for the best setting that serves every topology, for the best
+// with which every relay trips in normal running, and for normal's default alone.
 type Compared[T any] struct {
 	System     T `json:"system"`
 	Fixed      T `json:"fixed"`
+	Selective  T `json:"selective"`
 	NormalOnly T `json:"normal_only"`
 }
 
@@ -52,23 +58,51 @@ func (r *Report) switchRows() [][]string {
 	return rows
 }
 
-// modeRows is empty for a run that stayed in normal and has no other baseline.
+// modeRows has no columns for fixed settings that the plan lacks.
 func (r *Report) modeRows() [][]string {
-	rows := [][]string{{"Mean ms to clear (missed)", "Faults", "Adaptive", "Fixed", "Normal only", "Longest", "Customers lost"}}
+	var rows [][]string
+	row := func(name, faults, system, normal, fixed, selective string, more ...string) {
+		cells := []string{name, faults, system, normal}
+		if r.Compared {
+			cells = append(cells, fixed, selective)
+		}
+		rows = append(rows, append(cells, more...))
+	}
+	row("Mean ms to clear (missed)", "Faults", "Adaptive", "Default", "Fixed", "Selective", "Longest", "Customers lost")
 	add := func(name string, m *Mode) {
-		cell := func(s float64, missed int) string { return fmt.Sprintf("%s (%d)", milliseconds(1000*s), missed) }
-		rows = append(rows, []string{
-			name, fmt.Sprint(m.Faults), cell(m.ClearingS.System, m.Missed.System), cell(m.ClearingS.Fixed, m.Missed.Fixed),
-			cell(m.ClearingS.NormalOnly, m.Missed.NormalOnly), milliseconds(min(1000*m.LongestS, Infinite)), fmt.Sprintf("%.0f%%", 100*m.CustomersShare),
-		})
+		cell := func(s float64, missed int) string {
+			if missed == m.Faults {
+				return fmt.Sprintf("none (%d)", missed)
+			}
+			return fmt.Sprintf("%s (%d)", milliseconds(1000*s), missed)
+		}
+		s, missed := m.ClearingS, m.Missed
+		row(name, fmt.Sprint(m.Faults), cell(s.System, missed.System), cell(s.NormalOnly, missed.NormalOnly), cell(s.Fixed, missed.Fixed),
+			cell(s.Selective, missed.Selective), milliseconds(min(1000*m.LongestS, Infinite)), fmt.Sprintf("%.0f%%", 100*m.CustomersShare))
 	}
 	for _, mode := range slices.Sorted(maps.Keys(r.ByMode)) {
 		if add(mode, r.ByMode[mode]); r.ByMode[mode].Tied != nil {
 			add("  with a restoration", r.ByMode[mode].Tied)
 		}
 	}
-	if len(rows) == 2 && rows[1][0] == "normal" {
-		return rows[:1]
-	}
 	return rows
+}
+
+// gainRows gives each gain beside what it costs, since a setting that stops relays tripping is fast at its customers' expense.
+func (r *Report) gainRows() [][]string {
+	m := r.ByMode["normal"]
+	switch {
+	case m == nil:
+		return nil
+	case !r.Compared:
+		return [][]string{{"Gain in normal running"}, {"not known: the plan lacks a feeder's best fixed setting, which --compare looks for"}}
+	}
+	row := func(name string, gain, lost float64) []string {
+		return []string{name, fmt.Sprintf("%.1f%%", 100*gain), fmt.Sprintf("%.0f%%", 100*m.Lost.System), fmt.Sprintf("%.0f%%", 100*lost)}
+	}
+	return [][]string{
+		{"In normal running, against", "Gain", "Customers lost", "By that setting"},
+		row("Fixed: the best one setting", m.Gain.Fixed, m.Lost.Fixed),
+		row("Selective: the best with every relay tripping", m.Gain.Selective, m.Lost.Selective),
+	}
 }

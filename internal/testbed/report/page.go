@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/page"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 //go:embed report.js
@@ -24,9 +26,34 @@ type Timeline struct {
 
 // Track is one relay's groups over time.
 type Track struct {
-	Name   string `json:"name"`
-	Groups int    `json:"groups"`
-	Moves  []Move `json:"moves,omitempty"`
+	Name   string       `json:"name"`
+	Groups []TrackGroup `json:"groups"`
+	Moves  []Move       `json:"moves,omitempty"`
+}
+
+// TrackGroup names a group as the plan does.
+type TrackGroup struct {
+	// Role is what the legend calls it. Use, if set, says more.
+	Role string `json:"role"`
+	Use  string `json:"use"`
+}
+
+// NewTrack returns one with no moves, for a relay of a zone.
+func NewTrack(z *plan.Zone, relay int) Track {
+	planned := &z.Relays[relay]
+	t := Track{Name: planned.Name}
+	for g := 1; g < len(planned.Ladder); g++ {
+		t.Groups = append(t.Groups, TrackGroup{Role: fmt.Sprint("normal: leased group ", g)})
+	}
+	t.Groups = append(t.Groups, TrackGroup{Role: "normal: default"})
+	for i, use := range z.Uses(relay) {
+		group := TrackGroup{Role: use}
+		if !slices.ContainsFunc(new(planned.Others[i].Elements())[:], func(e *protection.Element) bool { return e.PickupA > 0 }) {
+			group = TrackGroup{Role: "does not trip", Use: use + "; does not trip"}
+		}
+		t.Groups = append(t.Groups, group)
+	}
+	return t
 }
 
 // Move puts a relay on a group; 0 is inactive, dead or frozen.
@@ -80,7 +107,7 @@ func (r *Report) savePage(path string) error {
 	for _, f := range r.Findings() {
 		for _, v := range slices.Concat(f.Examples, f.Later) {
 			violations = append(violations, listed{v, f.Name})
-			marks[v.Zone] = append(marks[v.Zone], Mark{FromS: v.AtS, ToS: v.AtS, Kind: violationMark, Relay: -1, Text: f.Name + ": " + v.What})
+			marks[v.Zone] = append(marks[v.Zone], Mark{FromS: v.AtS, ToS: v.AtS + v.ForS, Kind: violationMark, Relay: -1, Text: f.Name + ": " + v.What})
 		}
 	}
 	slices.SortStableFunc(violations, func(a, b listed) int { return cmp.Compare(a.AtS, b.AtS) })
@@ -100,6 +127,7 @@ func (r *Report) savePage(path string) error {
 		p.Heading("Faults on the true grid")
 		p.Table(r.clearingRows())
 		p.Table(r.modeRows())
+		p.Table(r.gainRows())
 		p.Table(marginRows("Least margins (s)", r.Faults.Tightest))
 		p.Table(marginRows("Margin that a breach of the table would have left (s)", r.Faults.Undercuts))
 	}

@@ -1,6 +1,6 @@
 // The report's data, as page.go writes it.
 
-interface Violation { promise: string; at_s: number; zone: string; what: string }
+interface Violation { promise: string; at_s: number; for_s?: number; zone: string; what: string }
 
 interface ReportIndex { violations?: Violation[]; zones?: string[]; first: string; duration: number; series?: (Omit<Series, 'colour'> & { name: string })[] }
 

@@ -37,16 +37,18 @@ type Report struct {
 	Untested      []string `json:"untested"`
 	UntestedParts []string `json:"untested_parts,omitempty"`
 
-	Faults           Faults           `json:"faults"`
-	SettleMs         Settle           `json:"settle_ms"`
-	Switches         AllSwitches      `json:"switches"`
-	ByMode           map[string]*Mode `json:"by_mode"`
-	SaveMs           Waits            `json:"save_ms"`
-	PermitMs         Waits            `json:"permit_ms"`
-	TransferPermitMs Waits            `json:"transfer_permit_ms"`
-	FallbackMs       Waits            `json:"fallback_ms"`
-	HealMs           Waits            `json:"heal_ms"`
-	RightGroupShare  float64          `json:"right_group_share"`
+	Faults   Faults           `json:"faults"`
+	SettleMs Settle           `json:"settle_ms"`
+	Switches AllSwitches      `json:"switches"`
+	ByMode   map[string]*Mode `json:"by_mode"`
+	// Compared says that the plan has every zone's best fixed settings. Where it has not, normal's default stands in for them.
+	Compared         bool    `json:"compared"`
+	SaveMs           Waits   `json:"save_ms"`
+	PermitMs         Waits   `json:"permit_ms"`
+	TransferPermitMs Waits   `json:"transfer_permit_ms"`
+	FallbackMs       Waits   `json:"fallback_ms"`
+	HealMs           Waits   `json:"heal_ms"`
+	RightGroupShare  float64 `json:"right_group_share"`
 	// SwitchableRightShare is RightGroupShare among the relays that have more than one group.
 	SwitchableRightShare float64 `json:"right_group_share_switchable"`
 	// NoneSwitchable says that there are no such relays, so that share is of nothing.
@@ -103,7 +105,9 @@ type Verdict struct {
 
 // Violation is one breach.
 type Violation struct {
-	AtS  float64 `json:"at_s"`
+	AtS float64 `json:"at_s"`
+	// ForS is how long it lasted: until it ended, or was found to be one. It is 0 for an instant.
+	ForS float64 `json:"for_s,omitzero"`
 	Zone string  `json:"zone"`
 	What string  `json:"what"`
 }
@@ -147,6 +151,7 @@ const (
 	LocalControl Cause = "local_control"
 	IslandFormed Cause = "island"
 	Blind        Cause = "blind"
+	LateWrite    Cause = "late_write"
 )
 
 // Expose counts faults as exposure.
@@ -248,8 +253,8 @@ type GroupChanges struct {
 	InPickup int `json:"fallbacks_in_pickup"`
 }
 
-// Schemes compares the running system, the best fixed setting and an instant oracle over
-// the same faults.
+// Schemes compares the running system, normal's default and an instant oracle over the same faults.
+// The default's key is older than the best fixed setting, which Mode has.
 type Schemes struct {
 	System float64 `json:"system"`
 	Fixed  float64 `json:"fixed"`
@@ -257,7 +262,7 @@ type Schemes struct {
 	Count  int     `json:"count"`
 }
 
-// Gain is the share by which the system is below the fixed setting.
+// Gain is the share by which the system is below the default.
 func (s Schemes) Gain() float64 { return 1 - s.System/s.Fixed }
 
 // Operate holds mean operate times, without the breaker's.

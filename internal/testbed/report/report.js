@@ -11,7 +11,7 @@ async function showZone(index, number, span) {
   /** @type {ReportZone} */
   const zone = await load(`zone${number}`);
   const marks = zone.marks ?? [];
-  const tracks = zone.relays.map(track => ({ moves: [], ...track })), most = Math.max(...tracks.map(track => track.groups));
+  const tracks = zone.relays.map(track => ({ moves: [], ...track }));
   const draw = (from = 0, to = zone.until) => {
     if (!(to > from)) [from, to] = [0, Math.max(zone.until, 1)];
     choices.set({ feeder: zone.zone, from: `${from}`, to: `${to}` });
@@ -24,8 +24,7 @@ async function showZone(index, number, span) {
       html('div', { class: 'controls' }, chooser('Feeder', index.zones ?? [], number, other => showZone(index, other, [from, to])),
         bound('From (s)', from, at => draw(at, to)), bound('To (s)', to, at => draw(from, at)), html('button', { onclick: () => draw() }, 'Whole run')),
       zone.until < index.duration - 0.1 && html('p', {}, `This feeder's timeline was too long to keep, and stops at ${zone.until.toFixed(1)} s. The history has the rest.`),
-      legend([...Array.from({ length: most - 1 }, (_, i) => [groupColour(i + 1, most), `group ${i + 1}${i ? '' : ' (fastest)'}`]),
-        [groupColour(most, most), 'default'], [groupColour(0, most), 'dead, frozen or inactive']]),
+      legend([...roleColours(tracks)].map(([role, colour]) => [colour, role])),
       readout,
       html('div', { style: 'overflow-x:auto' }, timeline(tracks, marks, from, Math.min(to, zone.until), draw, text => { readout.textContent = text; })),
       seen.length > 0 && html('div', { class: 'scroll', style: 'max-height:300px' },
@@ -54,7 +53,7 @@ function showViolations(index, all, promise = '', zone = '', page = 0) {
   const turn = other => showViolations(index, all, promise, zone, Math.min(pages - 1, Math.max(0, Math.floor(other) || 0)));
   /** @param {Violation} v */
   const locate = v => index.zones?.includes(v.zone) && html('button', {
-    onclick: () => showZone(index, index.zones?.indexOf(v.zone) ?? 0, [Math.max(0, v.at_s - 0.5), v.at_s + 0.5]).then(() => slot('timeline').scrollIntoView()),
+    onclick: () => showZone(index, index.zones?.indexOf(v.zone) ?? 0, [Math.max(0, v.at_s - 0.5), v.at_s + (v.for_s ?? 0) + 0.5]).then(() => slot('timeline').scrollIntoView()),
   }, 'Show');
   show('violations',
     html('p', {}, filter('Promise', 'promise', promise, other => showViolations(index, all, other, zone)),
@@ -62,8 +61,8 @@ function showViolations(index, all, promise = '', zone = '', page = 0) {
       html('button', { onclick: () => turn(page - 1) }, 'Earlier'), html('button', { onclick: () => turn(page + 1) }, 'Later'),
       html('label', {}, 'Page', html('input', { type: 'number', min: 1, max: pages, value: page + 1, onchange: event => turn(Number(event.target.value) - 1) })),
       `of ${pages}: ${Math.min(first + 1, chosen.length)} to ${Math.min(first + violationsOnPage, chosen.length)} of ${chosen.length}`),
-    table(['Promise', 'Time (s)', 'Feeder', 'What happened', ''],
-      chosen.slice(first, first + violationsOnPage).map(v => [v.promise, v.at_s.toFixed(3), v.zone, v.what, locate(v)])));
+    table(['Promise', 'Time (s)', 'For (s)', 'Feeder', 'What happened', ''],
+      chosen.slice(first, first + violationsOnPage).map(v => [v.promise, v.at_s.toFixed(3), v.for_s?.toFixed(3) ?? '', v.zone, v.what, locate(v)])));
 }
 
 load('index').then((/** @type {ReportIndex} */ index) => {

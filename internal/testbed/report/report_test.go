@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
@@ -22,7 +24,7 @@ func sample() *report.Report {
 	for _, f := range r.Findings() {
 		f.Held = true
 	}
-	r.Promises.P1 = report.Verdict{Checked: 9, Violations: 1, Examples: []report.Violation{{AtS: 4, Zone: "south", What: hostile}}}
+	r.Promises.P1 = report.Verdict{Checked: 9, Violations: 1, Examples: []report.Violation{{AtS: 4, ForS: 2.5, Zone: "south", What: hostile}}}
 	r.Faults = report.Faults{Count: 1, Tightest: []report.Margin{{
 		Fault: "ag fault on L7", MarginS: -0.125,
 		Primary: report.Timing{Relay: "R2", Group: 6, OperateS: 0.5}, Backup: report.Timing{Relay: "R1", Group: 1, OperateS: 0.375},
@@ -30,11 +32,21 @@ func sample() *report.Report {
 	r.SettleMs.Switching = report.Waits{Unfinished: 1, Spread: report.Spread{
 		Count: 4, P50: 12, P99: report.Infinite, Max: report.Infinite, Steps: []report.Step{{Ms: 12, Share: 0.5}, {Ms: 30, Share: 0.75}},
 	}}
+	tripping := protection.Settings{Phase: protection.Element{PickupA: 100}}
+	zone := &plan.Zone{
+		Relays: []plan.Relay{
+			{Name: "never started", Ladder: []protection.Settings{tripping}},
+			{Name: hostile, Ladder: []protection.Settings{tripping}, Others: []protection.Settings{tripping, {}}},
+		},
+		Modes: []plan.Mode{{Name: plan.FastTrip, Moves: []plan.Move{{Relay: 1, To: 2}}}, {Name: "island", Moves: []plan.Move{{Relay: 1, To: 3}}}},
+	}
+	busy := report.NewTrack(zone, 1)
+	busy.Moves = []report.Move{{Group: 1}, {AtS: 4, Group: 3}, {AtS: 8, Group: 2}}
 	r.Timelines = []*report.Timeline{
-		{Zone: "north", UntilS: 10, Relays: []report.Track{{Name: "never started", Groups: 1}}},
+		{Zone: "north", UntilS: 10, Relays: []report.Track{report.NewTrack(zone, 0)}},
 		{
 			Zone: "south", UntilS: 10,
-			Relays: []report.Track{{Name: hostile, Groups: 3, Moves: []report.Move{{Group: 1}, {AtS: 4, Group: 3}, {AtS: 8, Group: 2}}}},
+			Relays: []report.Track{busy},
 			Marks:  []report.Mark{{FromS: 7, ToS: 9, Kind: report.FailureMark, Text: "partition"}},
 		},
 	}
@@ -70,6 +82,22 @@ func TestThePageInABrowser(t *testing.T) {
 	zoomed := pagetest.Render(t, path, url.Values{"feeder": {"south"}, "from": {"3"}, "to": {"5"}})
 	assert.NotContains(t, zoomed, `class="failure"`)
 	assert.Equal(t, 2, strings.Count(zoomed, `class="bars"`))
+}
+
+func TestTheTimelineNamesGroupsByModeAndGivesViolationsTheirLength(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, report.Write(dir, sample()))
+	tab := pagetest.NewTab(t)
+	tab.Open("file://" + filepath.Join(dir, history.PageFile) + "#feeder=south&from=0&to=10")
+	tab.Await(`document.querySelector('#timeline .bars')`)
+	const barsByLegend = `[...document.querySelectorAll('#timeline .bars')].map(bar =>
+		[...document.querySelectorAll('#timeline .key')].filter(key => key.querySelector('rect').getAttribute('fill') === bar.getAttribute('fill')).map(key => key.textContent).join())`
+	assert.Equal(t, []any{"normal: default", "does not trip", "fast-trip"}, tab.Eval(barsByLegend))
+	assert.Equal(t, "250", tab.Eval(`document.querySelector('#timeline .violation').getAttribute('width')`), "a quarter of the run")
+	assert.Contains(t, tab.Eval(`document.querySelector('#violations').innerText`), "2.500")
+
+	within := pagetest.Render(t, filepath.Join(dir, history.PageFile), url.Values{"feeder": {"south"}, "from": {"5"}, "to": {"6"}})
+	assert.Contains(t, within, `class="violation"`)
 }
 
 func TestEveryViolationCanBeReachedByKeyboard(t *testing.T) {

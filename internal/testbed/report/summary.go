@@ -32,7 +32,7 @@ func (r *Report) JSON(w io.Writer) error { return files.WriteIndented(w, r) }
 func (r *Report) Summary(w io.Writer) {
 	var text strings.Builder
 	text.WriteString(r.heading() + "\n")
-	for _, rows := range [][][]string{r.verdictRows(), r.waitRows(), r.switchRows(), r.clearingRows(), r.modeRows(), r.factRows()} {
+	for _, rows := range [][][]string{r.verdictRows(), r.waitRows(), r.switchRows(), r.clearingRows(), r.modeRows(), r.gainRows(), r.factRows()} {
 		if len(rows) < 2 {
 			continue
 		}
@@ -142,7 +142,7 @@ func (r *Report) waitRows() [][]string {
 }
 
 func (r *Report) clearingRows() [][]string {
-	rows := [][]string{{"Mean time in ms", "Faults", "Adaptive", "Fixed", "Oracle", "Gain"}}
+	rows := [][]string{{"Mean ms in normal", "Faults", "Adaptive", "Default", "Oracle", "Below the default"}}
 	add := func(name string, s Schemes, scale float64) {
 		if s.Count > 0 {
 			rows = append(rows, []string{
@@ -190,7 +190,7 @@ func (r *Report) factRows() [][]string {
 	if r.NoneSwitchable {
 		among = ""
 	}
-	add("Right group", "%.2f%% of the time%s; needlessly on the default %.2f%%", 100*r.RightGroupShare, among, 100*r.FallbackShare)
+	add("Right group", "%.2f%% of the time%s; needlessly on normal's default %.2f%%", 100*r.RightGroupShare, among, 100*r.FallbackShare)
 	add("Group changes", "%d (oracle %d), %d of them fallbacks (%d after operating, in pickup); busiest relay %d", g.System, g.Oracle, g.Fallbacks, g.InPickup, g.BusiestRelay)
 	if r.Fallbacks.ByCause != nil {
 		add("Fallbacks by cause", "%s", r.Fallbacks.summary())

@@ -18,7 +18,7 @@ const (
 
 func (s *Scenario) readEvent(t *table) (Event, error) {
 	t.require("kind")
-	e := Event{Kind: choice(t, "kind", append([]Kind{Churn, CloudFront, Day, MassTrip, Switching, ShortCircuit, OpenSwitch, Outage, Mode, Island, Restoration, Machines,
+	e := Event{Kind: choice(t, "kind", append([]Kind{Churn, CloudFront, Day, MassTrip, Switching, ShortCircuit, OpenSwitch, Outage, Mode, Island, Restoration, Machines, Hold,
 		Kill, Pause, Wipe, StaleDisk, Partition, NetworkFault, Clock, SlowDisk, FullDisk}, deviceKinds...)...)}
 	if t.err != nil {
 		return e, t.err
@@ -34,6 +34,7 @@ func (s *Scenario) readEvent(t *table) (Event, error) {
 	if e.Every > 0 && min(e.For, s.Duration)/e.Every > mostOverlap {
 		t.fail("every", "more than %d repeats would be in force at once", mostOverlap)
 	}
+	e.Draw = t.whole("draw", 1, mostEvents)
 	switch e.Kind {
 	case Mode:
 		e.Name, e.Fraction = cmp.Or(t.text("name"), plan.FastTrip), *cmp.Or(given(t, "fraction", t.share("fraction")), new(1.0))
@@ -60,6 +61,9 @@ func (s *Scenario) readEvent(t *table) (Event, error) {
 	case Day:
 	default:
 		e.readFailure(t)
+		if e.Kind == Hold && s.Operation.Kind != "" {
+			t.fail("kind", "a hold cannot go with an [operation]")
+		}
 	}
 	return e, t.close()
 }
@@ -98,6 +102,8 @@ func (e *Event) readFailure(t *table) {
 	switch e.Kind {
 	case Partition:
 		targets = append(targets, Zone)
+	case Hold:
+		targets = []Target{Zone, Relay, Site}
 	case SlowDisk, FullDisk:
 		targets = []Target{Leader, Agent}
 	default:
@@ -145,17 +151,36 @@ func (e *Event) readFailure(t *table) {
 		e.Delay = t.duration("delay", 0, time.Hour)
 	case LocalControl:
 		if e.Target != Site {
-			e.Group = t.whole("group", 1, mostGroups)
+			if e.Group, e.Mode = t.whole("group", 1, mostGroups), choice(t, "mode", plan.Normal, plan.FastTrip); e.Group != 0 && e.Mode != "" {
+				t.fail("mode", "cannot go with group")
+			}
 		}
 	case BadWrites:
-		e.Mode = cmp.Or(choice(t, "mode", Mixed, "refused", "slow", "lost", "late", "ignored"), Mixed)
-		if e.Mode == "slow" || e.Mode == "late" {
+		e.Mode = cmp.Or(choice(t, "mode", Mixed, "refused", "slow", "lost", "late", "ignored", "failed", "unsure", "early", "stranded"), Mixed)
+		if e.Mode == "stranded" {
+			if e.Target != Relay {
+				t.fail("mode", "stranded needs the target relay")
+			}
+			t.require("delay")
+			e.Fenced = t.flag("fenced")
+		}
+		if e.Mode == "stranded" || e.Mode == "slow" || e.Mode == "late" || e.Mode == "unsure" || e.Mode == "early" {
 			e.Delay = t.duration("delay", time.Microsecond, time.Hour)
+		}
+	case DropConnection:
+		if e.Target != Site {
+			e.Doubted = t.flag("doubted")
 		}
 	case StuckPickup:
 		e.Delay = cmp.Or(t.duration("delay", time.Microsecond, time.Hour), 200*time.Millisecond)
 	case DeadWatchdog:
 		e.Mode = cmp.Or(choice(t, "mode", NeverFallsBack, IgnoresPulses), NeverFallsBack)
+	case Hold:
+		e.Delay = t.duration("unheard", 0, time.Minute)
+		// To lift a relay's hold by name is to release the relay from a person's choice too.
+		if e.Target == Zone || e.Target == Site {
+			e.By = choice(t, "by", "crew-1", "crew-2")
+		}
 	case Bypass:
 		e.Forgotten = t.flag("forgotten")
 	case DeviceClock:

@@ -100,6 +100,9 @@ func (s *Scenario) InRealTime() error {
 	if i := slices.IndexFunc(s.Events, func(e Event) bool { return e.On != "" }); i >= 0 {
 		return fmt.Errorf("%s: [[event]] %d: on: only sim aims a failure", s.Path, i+1)
 	}
+	if i := slices.IndexFunc(s.Events, func(e Event) bool { return e.Kind == Hold }); i >= 0 {
+		return fmt.Errorf("%s: [[event]] %d: kind: only sim places holds", s.Path, i+1)
+	}
 	return nil
 }
 

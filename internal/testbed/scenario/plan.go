@@ -62,7 +62,11 @@ func (s *Scenario) BuildPlan(g *grid.Grid) (*plan.Plan, error) {
 
 func (s *Scenario) ownPlan(g *grid.Grid) (*plan.Plan, error) {
 	if s.Grid.Plan == "" {
-		p, err := planner.Plan(g, planner.Options{Scheme: s.Grid.Scheme, EveryGroup: s.Grid.EveryGroup})
+		options := planner.Options{Scheme: s.Grid.Scheme, EveryGroup: s.Grid.EveryGroup}
+		if s.Grid.Compare && slices.ContainsFunc(s.Events, func(e Event) bool { return e.Kind == ShortCircuit }) {
+			options.Compare = planner.BestFixed
+		}
+		p, err := planner.Plan(g, options)
 		if err != nil {
 			return nil, fmt.Errorf("%s: [grid]: %w", s.Path, err)
 		}

@@ -25,11 +25,18 @@ type Scenario struct {
 	Operation Operation
 }
 
+// Has reports whether any event is of a kind.
+func (s *Scenario) Has(kind Kind) bool {
+	return slices.ContainsFunc(s.Events, func(e Event) bool { return e.Kind == kind })
+}
+
 // Grid names a grid file or gives the shape of a generated utility. A zero setting leaves
 // the default, or what the grid file says.
 type Grid struct {
 	// File and Plan are resolved against the scenario's folder. Plan is a ready plan for the grid.
 	File, Plan string
+	// Compare is no key: the commands that print a gain set it.
+	Compare bool
 
 	Feeders, Relays, Sites int
 	Seed                   uint64
@@ -82,6 +89,7 @@ const (
 	Island       Kind = "island"
 	Restoration  Kind = "restoration"
 	Machines     Kind = "machines"
+	Hold         Kind = "hold"
 	Kill         Kind = "kill"
 	Pause        Kind = "pause"
 	Wipe         Kind = "wipe"
@@ -146,6 +154,8 @@ type Event struct {
 	Kind Kind
 	// For is the whole run if the file leaves it out. Every is 0 for an event that happens once.
 	At, For, Every time.Duration
+	// Draw is the place in a file, from 1, whose random draws it takes. With 0 it takes its own.
+	Draw int
 	// On aims a failure at a kind of record. It waits from At, for up to Wait, and begins Lag after the first.
 	On        string
 	Wait, Lag time.Duration
@@ -171,7 +181,11 @@ type Event struct {
 	Leased bool
 	// Forgotten has the operator leave a bypassed relay out of an order to begin.
 	Forgotten bool
-	OneWay    bool
+	// Doubted has a relay that cannot be read go on answering, and taking writes.
+	Doubted bool
+	// Fenced has a relay refuse a stranded write.
+	Fenced bool
+	OneWay bool
 	// AgentsOnly cuts an agent off from its fellows, and leaves it its relays and sites.
 	AgentsOnly bool
 	// Direction is drawn from the seed if it is empty.
@@ -180,7 +194,9 @@ type Event struct {
 	Step      time.Duration
 	Drift     float64
 	Delay     time.Duration
-	// Mode is the way in which writes or a watchdog fail.
+	// By is the crew by whose name a hold is placed and lifted. Without one it has an ID of its own.
+	By string
+	// Mode is the way in which writes or a watchdog fail, or the mode whose default a person chooses.
 	Mode string
 	// Group is a person's choice at a relay's panel. It is drawn from the seed if it is 0.
 	Group int

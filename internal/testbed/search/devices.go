@@ -13,7 +13,7 @@ var deviceFailures = []string{"restart_device", "local_control", "bad_writes", "
 func (s *script) deviceFields(kind string) string {
 	switch kind {
 	case "bad_writes":
-		return fmt.Sprintf("mode = %q", oneOf(s.Rand, "mixed", "mixed", "refused", "slow", "lost", "late", "ignored"))
+		return fmt.Sprintf("mode = %q", oneOf(s.Rand, "mixed", "mixed", "refused", "slow", "lost", "late", "ignored", "failed", "unsure", "early"))
 	case "stuck_pickup":
 		return fmt.Sprintf("delay = %q", s.span(10*time.Millisecond, 3*time.Second))
 	}
@@ -21,7 +21,11 @@ func (s *script) deviceFields(kind string) string {
 }
 
 func (s *script) hitDevices(at, length time.Duration, kind string) {
-	s.event(at, length, kind, "count = %d\n%s", s.count(), s.deviceFields(kind))
+	fields := s.deviceFields(kind)
+	if kind == "drop_connection" {
+		fields = fmt.Sprint("doubted = ", s.chance(0.5))
+	}
+	s.event(at, length, kind, "count = %d\n%s", s.count(), fields)
 }
 
 // anyDevices has a few kinds of failure befall devices at once.
@@ -43,7 +47,7 @@ func (s *script) anyInverters(at time.Duration) {
 // inMidWrite takes a node, its device or the connection away while a selection is on its way.
 func (s *script) inMidWrite(at time.Duration) {
 	s.event(at, longestWait+time.Second, "churn", "rate = 20")
-	s.event(at, longestWait+time.Second, "bad_writes", "count = 100\nmode = %q", oneOf(s.Rand, "slow", "late", "mixed"))
+	s.event(at, longestWait+time.Second, "bad_writes", "count = 100\nmode = %q", oneOf(s.Rand, "slow", "late", "mixed", "unsure", "early"))
 	for range 3 {
 		a, kind := aim{s, at + s.span(time.Millisecond, time.Second), oneOf(s.Rand, "completed", "active")}, oneOf(s.Rand, "kill", "kill", "pause", oneOf(s.Rand, deviceFailures...))
 		a.strike(s.blink(), oneOf(s.Rand, s.blink(), s.length()), kind, "target = \"subject\"\n%s", s.deviceFields(kind))
@@ -83,9 +87,14 @@ func (s *script) peopleAreOverlooked() {
 // visitsTwice has people at every relay twice. It returns when the operator releases the first one's groups.
 func (s *script) visitsTwice(at, afterRelease time.Duration) time.Duration {
 	const visit = 550 * time.Millisecond // longer than any W, so that no node can miss it
-	s.event(at, visit, "local_control", "count = 100")
+	// If both choose alike, only the count of choices tells the second from the first.
+	choice := "count = 100"
+	if s.chance(0.7) {
+		choice += "\nmode = \"fast-trip\""
+	}
+	s.event(at, visit, "local_control", "%s", choice)
 	release := at + visit + time.Second
-	s.event(release+afterRelease, visit, "local_control", "count = 100")
+	s.event(release+afterRelease, visit, "local_control", "%s", choice)
 	return release
 }
 
@@ -98,7 +107,8 @@ func (s *script) releaseIsLate(at time.Duration) {
 // restoreIsLate has the next person come, and perhaps go, while the grant that follows a release is on its way.
 func (s *script) restoreIsLate(at time.Duration) {
 	release := s.visitsTwice(at, 50*time.Millisecond)
-	s.event(release, 700*time.Millisecond, "network", "delay = %q", oneOf(s.Rand, "100ms", "700ms"))
+	logged := release + s.span(2*time.Millisecond, 45*time.Millisecond)
+	s.event(logged, 700*time.Millisecond, "network", "delay = %q", oneOf(s.Rand, "100ms", "700ms", "700ms"))
 }
 
 // personIsForgotten restarts a node and its leader just as a person leaves, who has held a change up. It is then reversed.
@@ -160,5 +170,17 @@ func (s *script) switchesBlind() {
 	s.event(0, s.rough, "churn", "rate = 40")
 	for at := time.Second; s.modal && at < s.rough; at += 4 * time.Second {
 		s.event(at, s.span(50*time.Millisecond, 500*time.Millisecond), "mode", "name = \"fast-trip\"")
+	}
+}
+
+// writesLandLate has a converter, or a frozen node, hold writes for longer than any W. Some relays can fence them.
+func (s *script) writesLandLate() {
+	s.event(0, s.rough, "churn", "rate = 10")
+	for at := time.Second; at+8*time.Second < s.rough; at += 4 * time.Second {
+		s.event(at, s.span(50*time.Millisecond, 2*time.Second), "bad_writes", "count = %d\nmode = \"stranded\"\ndelay = %q\nfenced = %t",
+			s.count(), s.span(600*time.Millisecond, 5*time.Second), s.chance(0.4))
+		if s.modal {
+			s.event(at, s.span(100*time.Millisecond, 3*time.Second), "mode", "name = \"fast-trip\"")
+		}
 	}
 }

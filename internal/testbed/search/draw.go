@@ -15,9 +15,11 @@ const (
 	// Consecutive seeds share a grid, from a pool, so that planning costs next to nothing.
 	seedsPerGrid = 25
 	poolSize     = 400
-	// healed outlasts the longest wait that the protocol can be left with.
-	healed = 20 * time.Second
-	// Relays that take longer than slowSwitch to switch cannot be held to P4's 500 ms.
+	// healed outlasts the longest wait that the protocol can be left with, after the slowest boot of a relay and its release.
+	healed = 23 * time.Second
+	// One seed in lateEvery breaks the write bound, and does nothing else, since that puts relays out.
+	lateEvery = 50
+	// Relays that take longer than slowSwitch to switch are given that time on top of P4's 500 ms.
 	slowSwitch = 100 * time.Millisecond
 )
 
@@ -28,8 +30,8 @@ type script struct {
 	// rough is how long the failures go on.
 	rough                  time.Duration
 	feeders, sites, agents int
-	// modal is set if the grid is to have modes.
-	modal bool
+	// modal is set if the grid is to have modes, and operating if a procedure is carried out.
+	modal, operating bool
 }
 
 func gridOf(seed uint64) int { return int(seed / seedsPerGrid % poolSize) }
@@ -52,6 +54,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	s.workload()
 	if seed%soloEvery == soloEvery-1 {
 		s.solo(seed/soloEvery, planned)
+		return s.text.String()
+	}
+	if seed%lateEvery == lateEvery-2 {
+		s.writesLandLate()
 		return s.text.String()
 	}
 	// Leaving most kinds out of each run lets the rest go deep.

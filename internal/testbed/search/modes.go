@@ -18,6 +18,9 @@ var modePlots = []func(s *script, at time.Duration){
 	(*script).twoLeadersAtASwitch,
 	(*script).lostInAMode,
 	(*script).secondThoughts,
+	(*script).holdMeetsASwitch,
+	(*script).peopleChangeMode,
+	(*script).islandMeetsATie,
 }
 
 // request asks for a mode of any kind, and for normal again after a while.
@@ -223,12 +226,6 @@ func (s *script) lostAmongPeople() {
 		}
 		s.event(at, s.blink(), "wipe", "target = \"agent\"\ncount = 100")
 		s.event(at, s.span(time.Millisecond, 2*time.Second), "pause", "target = \"site\"\ncount = 100")
-	}
-}
-
-func (s *script) oftenReversed() {
-	for at := time.Second; at < s.rough; at += 3 * time.Second {
-		s.reversals(at)
 	}
 }
 

@@ -13,7 +13,7 @@ const lateOperation = 30 * time.Second
 // Operating returns the scenario file that a seed stands for in a search of one procedure: a
 // storm, with kills and partitions from the moment that the procedure starts, and other failures.
 func Operating(procedure scenario.Procedure, seed uint64) string {
-	s := &script{Rand: timeline.Dice(seed).For(4).Rand(), modal: modal(seed)}
+	s := &script{Rand: timeline.Dice(seed).For(4).Rand(), modal: modal(seed), operating: true}
 	s.rough = s.span(20*time.Second, 40*time.Second)
 	end := s.rough + lateOperation
 	if s.modal {

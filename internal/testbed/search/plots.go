@@ -45,6 +45,8 @@ var plots = []func(s *script, at time.Duration){
 	(*script).pickupsLinger,
 	(*script).nearTheTimeout,
 	(*script).deadWatchdogs,
+	(*script).anyHold,
+	(*script).ordersCross,
 }
 
 func (s *script) anyone() string { return oneOf(s.Rand, "leader", "agent", "relay", "site") }

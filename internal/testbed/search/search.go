@@ -41,7 +41,8 @@ type utility struct {
 	err      error
 }
 
-func (s *Search) scenario(seed uint64) string {
+// Scenario returns the scenario file that a seed stands for.
+func (s *Search) Scenario(seed uint64) string {
 	if s.Procedure != "" {
 		return Operating(s.Procedure, seed)
 	}
@@ -51,15 +52,20 @@ func (s *Search) scenario(seed uint64) string {
 
 // Play simulates one seed.
 func (s *Search) Play(ctx context.Context, seed uint64) (*report.Report, error) {
-	return s.play(ctx, s.scenario(seed), sim.Options{Quick: true})
+	return s.Try(ctx, s.Scenario(seed))
 }
 
-// Replay simulates one seed into a directory, with real signatures. They change nothing else.
-func (s *Search) Replay(ctx context.Context, seed uint64, dir string) (*report.Report, error) {
-	if err := files.Replace(filepath.Join(dir, ScenarioFile), []byte(s.scenario(seed)), files.Public); err != nil {
+// Try simulates a scenario as it would a seed's. All that one Search is given must take their grids from one pool.
+func (s *Search) Try(ctx context.Context, text string) (*report.Report, error) {
+	return s.play(ctx, text, sim.Options{Quick: true})
+}
+
+// Replay is Try into a directory, with real signatures. They change nothing else.
+func (s *Search) Replay(ctx context.Context, text, dir string) (*report.Report, error) {
+	if err := files.Replace(filepath.Join(dir, ScenarioFile), []byte(text), files.Public); err != nil {
 		return nil, err
 	}
-	return s.play(ctx, s.scenario(seed), sim.Options{Dir: dir})
+	return s.play(ctx, text, sim.Options{Dir: dir})
 }
 
 // parse reads a scenario, and plans its grid if no other seed has.
@@ -68,7 +74,7 @@ func (s *Search) parse(text string) (*scenario.Scenario, *utility, error) {
 	if err != nil {
 		return nil, new(utility), err
 	}
-	u := &s.pool[drawn.Grid.Seed]
+	u := &s.pool[drawn.Grid.Seed%poolSize]
 	u.once.Do(func() {
 		u.grid, u.plan, u.err = drawn.Build()
 		u.prepared = drawn.Operation

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/epochrelay/epochrelay/internal/testbed/sim"
 )
 
 func TestSeeds(t *testing.T) {
@@ -34,7 +32,7 @@ func TestRegressions(t *testing.T) {
 			t.Parallel()
 			text, err := os.ReadFile(path)
 			require.NoError(t, err)
-			r, err := new(Search).play(t.Context(), string(text), sim.Options{Quick: true})
+			r, err := new(Search).Try(t.Context(), string(text))
 			require.NoError(t, err)
 			require.NoError(t, r.Broken())
 		})

@@ -94,7 +94,7 @@ func (p *process) start() {
 		}
 		p.machine = p.field.Machine
 	default:
-		p.machine = s.world.NewStarter(config, launchDate.Add(s.now-now))
+		p.machine = s.world.NewOperator(config, launchDate.Add(s.now-now))
 	}
 	p.due = node.Never
 	p.wakeBy(s.now)

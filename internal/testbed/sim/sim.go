@@ -85,6 +85,11 @@ func newRun(t *timeline.Timeline, options Options) (*run, error) {
 func (r *run) header() *history.Header {
 	h := r.timeline.Header(r.Control)
 	h.Virtual, h.Breaker = true, truegrid.Breaker
+	for i := range r.timeline.Plan.Sites {
+		if r.timeline.Attended(&r.timeline.Plan.Sites[i]) {
+			h.Attended = append(h.Attended, node.Site(i))
+		}
+	}
 	for _, station := range r.timeline.Stations {
 		world.ListKeys(h, r.timeline, station, func(id node.ID, number int) history.Hash {
 			return history.Hash(r.keyrings[station.Index].public[keyName{id, number}])

@@ -46,7 +46,7 @@ func (r *run) newStation(at *timeline.Station, sink history.Sink) (s *station, e
 	if s.world, err = world.New(0, world.Config{Timeline: r.timeline, Station: at, Control: r.Control, NoteLeases: r.Leases}, s); err != nil {
 		return nil, err
 	}
-	for _, id := range world.Nodes(at) {
+	for _, id := range append(world.Nodes(at), world.Desks(r.timeline)...) {
 		s.processes[id] = s.newProcess(id)
 		s.Obey(world.Order{Node: id, Verb: world.Start})
 	}

@@ -32,7 +32,7 @@ type Shaded struct {
 
 // frontDice names one of an event's fronts.
 func (t *Timeline) frontDice(event, number int) Dice {
-	return t.dice.For(event).For(number % mostFronts)
+	return t.eventDice(event).For(number % mostFronts)
 }
 
 // drawFronts gives each station its share of an event's fronts, since drawing one takes the whole map.

@@ -112,7 +112,7 @@ func (s *Stream) emit(a Action) {
 
 func (s *Stream) occurrence(index, number int) *occurrence {
 	e := &s.timeline.Scenario.Events[index]
-	o := &occurrence{Event: e, index: index, start: e.At + time.Duration(number)*e.Every, dice: s.timeline.dice.For(index).For(number)}
+	o := &occurrence{Event: e, index: index, start: e.At + time.Duration(number)*e.Every, dice: s.timeline.eventDice(index).For(number)}
 	o.end, o.random = o.start+e.For, o.dice.For(-2).For(s.station.Index).Rand()
 	return o
 }

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -74,6 +75,10 @@ func New(s *scenario.Scenario, g *grid.Grid, p *plan.Plan) *Timeline {
 		}
 	}
 	return t
+}
+
+func (t *Timeline) eventDice(index int) Dice {
+	return t.dice.For(cmp.Or(t.Scenario.Events[index].Draw, index+1) - 1)
 }
 
 // Lasting returns the same timeline with another length. Its events keep their own.

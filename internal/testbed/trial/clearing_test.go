@@ -1,7 +1,6 @@
 package trial
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -11,10 +10,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
-// Clearing holds operate times of the same faults, up to +Inf: in a mode, on the one fixed setting
-// for all topologies, and on the normal defaults. Lost is the share of the feeder's customers that each costs in the mode.
+// Clearing holds operate times of the same faults, up to +Inf: in a mode, and on the normal defaults.
+// Lost is the share of the feeder's customers that each costs in the mode.
 type Clearing struct {
-	System, Fixed, NormalOnly, Lost []float64
+	System, NormalOnly, Lost []float64
 	// Backup has the next tripping relay's time in the mode, where there is one.
 	Backup []float64
 }
@@ -37,12 +36,7 @@ func (b *Bench) Clear(c *Clearing, zone, number int, moved bool, faults int) err
 		}
 	}
 	for before := len(c.System); len(c.System) < before+faults; {
-		limits, sun := &b.g.Limits, b.edgy(0, 1)
-		b.state.Load, b.state.SourcePU = limits.MinLoad+b.random.Float64()*(limits.MaxLoad-limits.MinLoad), 1
-		for _, site := range b.part.Sites {
-			b.state.Sites[site] = fault.SiteState{Connected: sun > 0 || b.g.Sites[site].Kind != grid.Solar, Output: sun}
-		}
-		if err := b.apply(); err != nil {
+		if err := b.drawDaylight(); err != nil {
 			return err
 		}
 		for range 10 {
@@ -52,15 +46,29 @@ func (b *Bench) Clear(c *Clearing, zone, number int, moved bool, faults int) err
 	return nil
 }
 
-func (b *Bench) clearOne(c *Clearing, zones []int) {
-	ours := func(section int) bool {
-		relay := b.tree.Sections[section].Relay
-		return relay != grid.None && slices.Contains(zones, b.g.Relays[relay].Feeder)
+func (b *Bench) drawDaylight() error {
+	limits, sun := &b.g.Limits, b.edgy(0, 1)
+	b.state.Load, b.state.SourcePU = limits.MinLoad+b.random.Float64()*(limits.MaxLoad-limits.MinLoad), 1
+	for _, site := range b.part.Sites {
+		b.state.Sites[site] = fault.SiteState{Connected: sun > 0 || b.g.Sites[site].Kind != grid.Solar, Output: sun}
 	}
-	f, at := b.drawFault()
-	for !ours(at) && b.islandOf(at) == grid.None {
+	return b.apply()
+}
+
+func (b *Bench) within(zones []int, section int) bool {
+	relay := b.tree.Sections[section].Relay
+	return relay != grid.None && slices.Contains(zones, b.g.Relays[relay].Feeder)
+}
+
+func (b *Bench) drawFaultIn(zones []int) (f fault.Fault, at int) {
+	for f, at = b.drawFault(); !b.within(zones, at) && b.islandOf(at) == grid.None; {
 		f, at = b.drawFault()
 	}
+	return f, at
+}
+
+func (b *Bench) clearOne(c *Clearing, zones []int) {
+	f, at := b.drawFaultIn(zones)
 	result, path := b.solver.Solve(f), b.pathTo(at)
 	seconds := func(path []*device, settings func(*device) *protection.Settings) float64 {
 		if len(path) > 0 {
@@ -80,11 +88,10 @@ func (b *Bench) clearOne(c *Clearing, zones []int) {
 		c.Backup = append(c.Backup, path[1].group(path[1].most).Longest(result.Relay(path[1].index)))
 	}
 	c.NormalOnly = append(c.NormalOnly, seconds(own, normal))
-	c.Fixed = append(c.Fixed, seconds(own, func(d *device) *protection.Settings { return cmp.Or(d.planned.Baseline, normal(d)) }))
 	var lost, total float64
 	for i, section := range b.tree.Sections {
 		for _, load := range section.Loads {
-			if ours(i) {
+			if b.within(zones, i) {
 				if total += b.g.Loads[load].Served(); len(path) == 0 || slices.Contains(b.pathTo(i), path[0]) {
 					lost += b.g.Loads[load].Served()
 				}

@@ -18,8 +18,12 @@ type Times struct {
 	Head []float64
 }
 
-// Day is the same faults under the fixed setting, and under the groups that an instant oracle picks.
-type Day struct{ Fixed, Adaptive Times }
+// Day is the same faults under the defaults, and under the groups that an instant oracle picks.
+type Day struct {
+	Default, Adaptive Times
+	// OnDefaults has them by the first relay that trips.
+	OnDefaults Outcomes
+}
 
 // Play follows a stream's sites and load for a time, and adds the given number of faults at
 // each of evenly spaced moments.
@@ -73,17 +77,18 @@ func (b *Bench) drawFault() (f fault.Fault, section int) {
 
 func (b *Bench) timeFault(day *Day, assigned map[int][]plan.Group) {
 	f, s := b.drawFault()
+	b.strike(&day.OnDefaults, f, s)
 	result, section := b.solver.Solve(f), &b.tree.Sections[s]
-	add := func(fixed, adaptive *[]float64, index int) {
+	add := func(onDefault, adaptive *[]float64, index int) {
 		d, currents := b.device(index), result.Relay(index)
-		*fixed = append(*fixed, d.group(d.most).Time(currents))
+		*onDefault = append(*onDefault, d.group(d.most).Time(currents))
 		*adaptive = append(*adaptive, d.group(assigned[d.Feeder][d.slot]).Time(currents))
 	}
-	add(&day.Fixed.Primary, &day.Adaptive.Primary, section.Relay)
+	add(&day.Default.Primary, &day.Adaptive.Primary, section.Relay)
 	if backup := b.tree.Sections[section.Parent].Relay; backup != grid.None {
-		add(&day.Fixed.Backup, &day.Adaptive.Backup, backup)
+		add(&day.Default.Backup, &day.Adaptive.Backup, backup)
 	} else {
-		add(&day.Fixed.Head, &day.Adaptive.Head, section.Relay)
+		add(&day.Default.Head, &day.Adaptive.Head, section.Relay)
 	}
 }
 

@@ -59,10 +59,10 @@ func TestGroupsAreNeverSlowerAndOrderingPays(t *testing.T) {
 	for _, scheme := range planner.Schemes() {
 		day := playDay(t, g, planned(t, g, scheme), 20)
 		for i, seconds := range day.Adaptive.Primary {
-			require.LessOrEqual(t, seconds, day.Fixed.Primary[i])
+			require.LessOrEqual(t, seconds, day.Default.Primary[i])
 		}
 		if ms[scheme] = clearingMs(day.Adaptive.Primary); scheme == planner.Fixed {
-			require.Equal(t, day.Fixed, day.Adaptive)
+			require.Equal(t, day.Default, day.Adaptive)
 		}
 	}
 	require.Less(t, ms[planner.Leases], 0.99*ms[planner.Independent])
@@ -112,14 +112,14 @@ func BenchmarkGain(b *testing.B) {
 		day := playDay(b, g, p, 30)
 		report := func(name string, fixed, adaptive []float64) {
 			require.False(b, math.IsInf(clearingMs(fixed), 1), "a fault within reach was not seen")
-			b.ReportMetric(clearingMs(fixed), name+"-fixed-ms")
+			b.ReportMetric(clearingMs(fixed), name+"-default-ms")
 			b.ReportMetric(clearingMs(adaptive), name+"-ms")
 			b.ReportMetric(100*(1-clearingMs(adaptive)/clearingMs(fixed)), name+"-gain-%")
 		}
-		report("primary", day.Fixed.Primary, day.Adaptive.Primary)
-		report("backup", day.Fixed.Backup, day.Adaptive.Backup)
-		report("slowest", trial.Slowest(day.Fixed.Primary, 0.05), trial.Slowest(day.Adaptive.Primary, 0.05))
-		report("head", day.Fixed.Head, day.Adaptive.Head)
+		report("primary", day.Default.Primary, day.Adaptive.Primary)
+		report("backup", day.Default.Backup, day.Adaptive.Backup)
+		report("slowest", trial.Slowest(day.Default.Primary, 0.05), trial.Slowest(day.Adaptive.Primary, 0.05))
+		report("head", day.Default.Head, day.Adaptive.Head)
 		b.ReportMetric(float64(len(figures.Count(p).Refused)), "refused")
 	})
 }

@@ -65,16 +65,16 @@ func (s *search) checkFault(at spot) {
 	}
 	if island := s.islandOf(at.section); island != grid.None {
 		clearS = append(clearS, s.g.Islands[island].Trips.Time(result.IslandInfeed(island)))
-		if len(path) > 0 && f.Ohm <= reachOhm && clearS[len(path)] < clearS[0]+marginS-roundingS {
+		if len(path) > 0 && !s.fixed && f.Ohm <= reachOhm && clearS[len(path)] < clearS[0]+marginS-roundingS {
 			s.found("the battery takes %.2f s, and %s %.2f s", clearS[len(path)], path[0].Name, clearS[0])
 		}
-		if len(path) == 0 && f.Ohm <= reachOhm {
+		if len(path) == 0 && f.Ohm <= reachOhm && !s.fixed {
 			s.checkMachines(result, island, clearS[0])
 		}
 	}
 	jumper := line.LengthKm <= jumperKm || line.LengthKm*s.g.Conductors[line.Conductor].XOhmPerKm[0][0] <= jumperOhm
 	switch {
-	case f.Ohm > reachOhm || line.Unprotected != "" || len(clearS) == 0 && jumper:
+	case s.fixed || f.Ohm > reachOhm || line.Unprotected != "" || len(clearS) == 0 && jumper:
 	case len(clearS) == 0:
 		s.found("nothing covers the line")
 	case clearS[0] > s.g.Limits.PrimaryS+roundingS:

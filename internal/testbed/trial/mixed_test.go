@@ -49,7 +49,7 @@ func BenchmarkMixed(b *testing.B) {
 		_, err := planner.Plan(g, planner.Options{Inspect: collector.Add})
 		require.NoError(b, err)
 		day, summary := playDay(b, g, p, 30), collector.Summary(p)
-		b.ReportMetric(clearingMs(day.Fixed.Primary), "fixed-ms")
+		b.ReportMetric(clearingMs(day.Default.Primary), "default-ms")
 		b.ReportMetric(clearingMs(day.Adaptive.Primary), "clearing-ms")
 		b.ReportMetric(clearingMs([]float64{summary.OperateS.Adaptive}), "planner's-ms")
 		b.ReportMetric(clearingMs([]float64{summary.BoundS.Adaptive}), "ideal-ms")

@@ -59,7 +59,7 @@ type modeFigures struct {
 }
 
 func measureModes(b *testing.B, g *grid.Grid, p *plan.Plan) map[string]*modeFigures {
-	figures := map[string]*modeFigures{"fast-trip": {}, "fast-trip-head": {}, "island": {}, "restoration": {}, "tied": {}}
+	figures := map[string]*modeFigures{"fast-trip": {}, "fast-trip-head": {}, "island": {}, "restoration": {}}
 	for _, part := range g.Parts() {
 		bench := trial.New(part, p, 1)
 		for _, zone := range part.Feeders {
@@ -72,9 +72,6 @@ func measureModes(b *testing.B, g *grid.Grid, p *plan.Plan) map[string]*modeFigu
 				require.NoError(b, bench.Clear(&f.Clearing, zone, number, true, 300))
 				moved := slices.DeleteFunc(z.Paths(&mode), func(path []plan.Group) bool { return len(path) == 1 })
 				f.moved, f.waves = append(f.moved, float64(len(moved))), append(f.waves, float64(slices.Max(append(mode.Waves(), 0))))
-			}
-			if number := slices.IndexFunc(z.Modes, func(m plan.Mode) bool { return m.Kind == plan.Restoration }); number >= 0 {
-				require.NoError(b, bench.Clear(&figures["tied"].Clearing, zone, number, false, 300))
 			}
 		}
 	}
@@ -156,27 +153,17 @@ func BenchmarkModes(b *testing.B) {
 		}
 		for name, f := range measureModes(b, g, p) {
 			b.ReportMetric(clearingMs(capped(f.System)), name+":ms")
-			b.ReportMetric(clearingMs(capped(f.Fixed)), name+":fixed-ms")
-			var both [2][]float64
-			for i, seconds := range f.Fixed {
-				if !missed(seconds) {
-					both[0], both[1] = append(both[0], f.System[i]), append(both[1], seconds)
-				}
+			slices.Sort(f.moved)
+			b.ReportMetric(float64(len(f.moved)), name+":changes")
+			b.ReportMetric(f.moved[len(f.moved)/2], name+":moved")
+			b.ReportMetric(slices.Max(f.waves), name+":waves")
+			b.ReportMetric(slices.Max(f.System)+truegrid.Breaker.Seconds(), name+":longest-s")
+			b.ReportMetric(100*stat.Mean(f.Lost, nil), name+":lost-%")
+			b.ReportMetric(share(f.System, missed), name+":missed-%")
+			if len(f.Backup) > 0 {
+				b.ReportMetric(share(f.Backup, func(seconds float64) bool { return seconds > g.Limits.BackupS }), name+":late-backup-%")
 			}
-			b.ReportMetric(100*(1-clearingMs(both[0])/clearingMs(both[1])), name+":gain-where-fixed-clears-%")
-			if slices.Sort(f.moved); name != "tied" {
-				b.ReportMetric(float64(len(f.moved)), name+":changes")
-				b.ReportMetric(f.moved[len(f.moved)/2], name+":moved")
-				b.ReportMetric(slices.Max(f.waves), name+":waves")
-				b.ReportMetric(slices.Max(f.System)+truegrid.Breaker.Seconds(), name+":longest-s")
-				b.ReportMetric(100*stat.Mean(f.Lost, nil), name+":lost-%")
-				b.ReportMetric(share(f.System, missed), name+":missed-%")
-				if len(f.Backup) > 0 {
-					b.ReportMetric(share(f.Backup, func(seconds float64) bool { return seconds > g.Limits.BackupS }), name+":late-backup-%")
-				}
-				b.ReportMetric(share(f.Fixed, missed), name+":fixed-missed-%")
-				b.ReportMetric(share(f.NormalOnly, missed), name+":normal-only-missed-%")
-			}
+			b.ReportMetric(share(f.NormalOnly, missed), name+":normal-only-missed-%")
 		}
 		reportBackups(b, p)
 		var ohms []float64

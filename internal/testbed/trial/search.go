@@ -40,13 +40,17 @@ type search struct {
 
 // Search spreads faults over every substation of a grid.
 func Search(g *grid.Grid, p *plan.Plan, seed uint64, faults int) (Verdict, error) {
+	return searchParts(g, faults, func(part *grid.Part) *Bench { return New(part, p, seed) })
+}
+
+func searchParts(g *grid.Grid, faults int, bench func(*grid.Part) *Bench) (Verdict, error) {
 	parts := g.Parts()
 	verdicts := make([]Verdict, len(parts))
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for i, part := range parts {
 		workers.Go(func() (err error) {
-			verdicts[i], err = New(part, p, seed).Search(1 + faults*len(part.Relays)/len(g.Relays))
+			verdicts[i], err = bench(part).Search(1 + faults*len(part.Relays)/len(g.Relays))
 			return err
 		})
 	}

@@ -48,6 +48,8 @@ type Bench struct {
 	adrift []spot
 	// unproven is set in a state that a proof names as left out.
 	unproven bool
+	// fixed is set if each relay has one setting, which may miss faults, and trip in one direction only.
+	fixed bool
 }
 
 type spot struct{ line, section int }
@@ -152,9 +154,15 @@ func leastPickups(s *protection.Settings) [2]float64 {
 
 func (d *device) group(g plan.Group) *protection.Settings { return &d.groups[g-1] }
 
-func (d *device) trips() bool {
-	elements := d.group(d.most).Elements()
-	return d.least <= d.most && slices.ContainsFunc(elements[:], func(e *protection.Element) bool { return e.PickupA > 0 })
+func (b *Bench) trips(d *device, s *grid.Section) bool {
+	all := d.group(d.most).Elements()
+	elements := all[:]
+	if b.fixed && s.Reversed && !d.group(d.most).Fuse {
+		elements = all[2:]
+	} else if b.fixed {
+		elements = all[:2]
+	}
+	return d.least <= d.most && slices.ContainsFunc(elements, func(e *protection.Element) bool { return e.PickupA > 0 })
 }
 
 func (b *Bench) device(index int) *device { return b.devices[grid.Local(b.part.Relays, index)] }
@@ -162,7 +170,7 @@ func (b *Bench) device(index int) *device { return b.devices[grid.Local(b.part.R
 // pathTo lists the devices that trip, from a section up to its source.
 func (b *Bench) pathTo(section int) (path []*device) {
 	for s := &b.tree.Sections[section]; s.Relay != grid.None; s = &b.tree.Sections[s.Parent] {
-		if d := b.device(s.Relay); d.trips() {
+		if d := b.device(s.Relay); b.trips(d, s) {
 			path = append(path, d)
 		}
 	}

@@ -194,7 +194,7 @@ func (g *Grid) solve() {
 		solution = g.solver.Flow()
 	} else {
 		solution = g.solver.Solve(f.Fault)
-		defer g.recordCurrents()
+		defer g.recordCurrents(solution)
 	}
 	g.measure(solution)
 	g.guardSources(solution)
@@ -209,8 +209,11 @@ func (g *Grid) setState() {
 
 // Move is a node's move of a switch. It is refused while a fault is being cleared. The driver steps the grid next.
 func (g *Grid) Move(now time.Duration, id node.ID, to plan.Position) bool {
+	t := g.switchOf(id)
+	if to == plan.Away && g.barred(t) {
+		return false
+	}
 	if g.now = max(g.now, now); g.calm() {
-		t := g.switchOf(id)
 		t.byHand = false
 		g.move(t, to, "")
 	} else {

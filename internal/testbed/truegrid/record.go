@@ -1,14 +1,16 @@
 package truegrid
 
 import (
+	"math"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
 // recordCurrents writes the fault's inception, or its new currents.
-func (g *Grid) recordCurrents() {
+func (g *Grid) recordCurrents(solution *fault.Result) {
 	f := g.faults.burning
 	record := history.Record{At: g.now, Kind: history.Currents, ID: f.number, Zone: f.zone}
 	record.ShortCircuit = &history.ShortCircuit{Relays: g.seen(f)}
@@ -24,9 +26,28 @@ func (g *Grid) recordCurrents() {
 		}
 		for _, r := range f.path {
 			c.Path, c.Customers = append(c.Path, r.id), append(c.Customers, g.lost(r))
+			if g.tree.Sections[g.tree.OfRelay(r.index)].Reversed {
+				c.Reversed = append(c.Reversed, r.id)
+			}
 		}
+		c.BatteryS = g.batteryS(f, solution)
 	}
 	g.out.Add(&record)
+}
+
+// batteryS is 0 unless an island's battery feeds the fault and would trip on it.
+func (g *Grid) batteryS(f *burningFault, solution *fault.Result) float64 {
+	root := f.section
+	for g.tree.Sections[root].Parent != grid.None {
+		root = g.tree.Sections[root].Parent
+	}
+	for _, index := range g.state.Islands {
+		island := &g.part.Grid.Islands[index]
+		if seconds := island.Trips.Time(solution.IslandInfeed(index)); g.tree.OfBus(island.Bus) == root && !math.IsInf(seconds, 1) {
+			return seconds
+		}
+	}
+	return 0
 }
 
 // seen lists the relays of the fault's path, those that it stirs, and all between.

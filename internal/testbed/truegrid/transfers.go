@@ -59,12 +59,20 @@ func (g *Grid) switchOf(id node.ID) *switchgear {
 // busy reports whether one of a switch's feeders is part of a transfer or an island.
 func (g *Grid) busy(t *switchgear) bool {
 	return slices.ContainsFunc(g.switches, func(other *switchgear) bool {
-		shares := slices.ContainsFunc(other.feeders, func(feeder int) bool { return slices.Contains(t.feeders, feeder) })
 		if other == t && t.site.Control == plan.Switched && t.position == plan.Open {
 			return t.wanted // It may ask again on its way home.
 		}
-		return shares && (other.site.status.Connected || other.position != plan.Home)
+		return other.shares(t) && (other.site.status.Connected || other.position != plan.Home)
 	})
+}
+
+// barred reports whether another switch has one of this one's feeders Away. An interlock then keeps it from closing.
+func (g *Grid) barred(t *switchgear) bool {
+	return slices.ContainsFunc(g.switches, func(other *switchgear) bool { return other != t && other.shares(t) && other.position == plan.Away })
+}
+
+func (t *switchgear) shares(other *switchgear) bool {
+	return slices.ContainsFunc(other.feeders, func(feeder int) bool { return slices.Contains(t.feeders, feeder) })
 }
 
 // askTransfer starts a transfer or a restoration between two feeders that are not busy.
@@ -82,13 +90,17 @@ func (g *Grid) askTransfer(request *timeline.Transfer, scheduled time.Duration) 
 }
 
 func (g *Grid) ask(t *switchgear, request *timeline.Transfer, scheduled time.Duration) {
+	busy := g.busy(t)
+	if t.site.Island && request.ByHand {
+		busy = g.barred(t) // it forms whatever a tie is waiting for
+	}
 	switch {
 	case t.site.Refused != "" || t.site.Control != plan.Switched && (t.restores || t.site.Island):
 		g.decline(t, strings.SplitN("not proven: "+t.site.Refused, "\n", 2)[0])
 		return
 	case t.wanted || g.Quiet && t.site.Control == plan.Switched:
 		return // it is asking already, or may not
-	case g.busy(t) || request.ByHand && t.position != plan.Home:
+	case busy || request.ByHand && t.position != plan.Home:
 		g.decline(t, "its feeder is part of a transfer or an island")
 		return
 	}
@@ -159,14 +171,12 @@ func (g *Grid) moveSwitches() {
 	for _, t := range g.switches {
 		switched := t.site.Control == plan.Switched
 		switch mayMove := t.byHand || !switched && t.site.allowed() > 0; {
-		case t.wanted && t.position != plan.Away && (mayMove || switched && g.Hasty):
+		case t.wanted && t.position != plan.Away && (mayMove || switched && g.Hasty) && !g.barred(t):
 			g.move(t, plan.Away, "")
 		case t.returns && !t.wanted && t.position == plan.Away:
 			t.byHand = true
 			g.move(t, plan.Home, "returned by itself")
-		case t.wanted || t.position != plan.Away || !mayMove || t.site.Island:
-		case switched:
-			g.move(t, plan.Home, "finished")
+		case t.wanted || t.position != plan.Away || !mayMove || switched: // its node brings it back, under a permit
 		default:
 			g.end(t, "finished")
 		}

@@ -86,7 +86,7 @@ func reply(c *codec.Codec, v *world.Reply) {
 	codec.Flags(c, &v.Report)
 	codec.Optional(c, &v.Relay, func(c *codec.Codec, r *device.Reading) {
 		codec.Whole(c, &r.Group)
-		codec.Flags(c, &r.PickedUp, &r.Local)
+		codec.Flags(c, &r.PickedUp, &r.Local, &r.Early)
 	})
 	codec.Optional(c, &v.Site, func(c *codec.Codec, r *device.SiteReading) {
 		codec.Flags(c, &r.Offered.Connected, &r.Output.Connected, &r.Local)

@@ -51,7 +51,7 @@ func TestEveryDatagramArrivesAndNoneEarly(t *testing.T) {
 			m.recondition(world.Conditions{Network: scenario.Network{Delay: delay, Jitter: time.Millisecond, Duplicate: 1}})
 			m.Node.Node, err = loop.Listen(addresses[id], addresses, m)
 			require.NoError(t, err)
-			defer m.Close()
+			defer m.Node.Node.Close()
 			require.NoError(t, m.Start(stopwatch(func(took time.Duration) {
 				require.GreaterOrEqual(t, took, delay)
 				if awaited--; awaited == 0 {

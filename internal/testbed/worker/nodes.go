@@ -79,22 +79,37 @@ func (p *process) obey(o *Order) error {
 	return nil
 }
 
-func (p *process) start(o *Order) error {
-	config, err := loadConfig(o.Node)
+// open gives a node all but its machine, under the conditions of an order to start.
+func (p *process) open(id node.ID, o *Order) (*member, error) {
+	config, err := loadConfig(id)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	m := &member{id: o.Node, process: p, stop: func() {}}
+	m := &member{id: id, process: p, stop: func() {}}
 	m.tally = &p.tallies.Slots[o.Slot]
 	m.transit.timer = p.NewTimer(m.release)
 	m.recondition(o.Conditions)
 	if m.Node, err = p.Open(config, m); err != nil {
-		return err
+		return nil, err
 	}
-	p.members[o.Node] = m
+	p.members[id] = m
 	m.Setup.Outside = m
 	m.Observe(m.record)
-	switch {
+	return m, nil
+}
+
+func (p *process) start(o *Order) error {
+	if p.rival != nil {
+		return p.rival(o.Node, func(id node.ID) (Seat, error) {
+			m, err := p.open(id, o)
+			return Seat{m}, err
+		})
+	}
+	m, err := p.open(o.Node, o)
+	if err != nil {
+		return err
+	}
+	switch config := m.Config; {
 	case config.Device != nil:
 		return m.startGateway()
 	case config.Relay != nil:

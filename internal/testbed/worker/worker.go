@@ -26,6 +26,7 @@ type process struct {
 	*service.Process
 	launcher *pipe.Pipe
 	brief    *Brief
+	rival    Rival
 	log      *Log
 	tallies  *Tallies
 	random   *rand.Rand
@@ -35,12 +36,15 @@ type process struct {
 }
 
 // Main is the whole life of a process. It ends when the launcher does.
-func Main() error {
+func Main() error { return MainOf(nil) }
+
+// MainOf is Main with a rival's nodes, if there is one.
+func MainOf(rival Rival) error {
 	base, err := service.NewProcess()
 	if err != nil {
 		return err
 	}
-	p := &process{Process: base, members: map[node.ID]*member{}, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	p := &process{Process: base, rival: rival, members: map[node.ID]*member{}, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	take := func(o *Order) {
 		if err := p.obey(o); err != nil {
 			p.Stop(err)

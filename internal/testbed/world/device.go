@@ -126,6 +126,7 @@ func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
 			s.local = new(failures[i])
 		case scenario.BadWrites:
 			wrong.Writes, wrong.Delay, s.mixed = model.Writes(e.Mode), e.Delay, e.Mode == scenario.Mixed
+			wrong.Fenced = e.Fenced
 		case scenario.LostReports:
 			wrong.LosesReports = true
 		case scenario.StuckPickup:
@@ -135,7 +136,9 @@ func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
 		case scenario.DeviceClock:
 			wrong.Drift = e.Drift
 		case scenario.DropConnection:
-			s.disconnected = true
+			if s.disconnected = s.disconnected || !e.Doubted; e.Doubted {
+				wrong.Doubt = device.BadPoint
+			}
 		case scenario.Bypass:
 			s.disconnected, s.broken, s.forgotten = true, true, e.Forgotten
 		default:

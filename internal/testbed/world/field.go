@@ -46,7 +46,40 @@ func (send sender[C]) Do(command C) { send(command) }
 
 // StartRelay starts a relay's node.
 func StartRelay(now node.Time, config node.Config, spec relay.Spec, pass uint64, send func(Command)) Field {
-	n := relay.Start(now, config, spec, pass, sender[device.Command](func(c device.Command) { send(Command{Relay: c}) }))
+	return RelayField(relay.Start(now, config, spec, pass, RelayDevice(send)))
+}
+
+// StartSite starts the node of an inverter or of a switch.
+func StartSite(now node.Time, config node.Config, spec site.Spec, inverter device.SiteSpec, send func(Command)) Field {
+	if spec.Site.Control != plan.Switched {
+		return SiteField(site.Start(now, config, spec, inverter, SiteDevice(send)))
+	}
+	n := site.StartSwitch(now, config, spec, model.SwitchWriteBound, SwitchDevice(send))
+	field := SwitchField(&n)
+	field.Gear = &n
+	return field
+}
+
+// RelayDevice is a relay whose commands go to the world.
+func RelayDevice(send func(Command)) device.Relay {
+	return sender[device.Command](func(c device.Command) { send(Command{Relay: c}) })
+}
+
+// SiteDevice is the same for an inverter.
+func SiteDevice(send func(Command)) device.Site {
+	return sender[device.SiteCommand](func(c device.SiteCommand) { send(Command{Site: c}) })
+}
+
+// SwitchDevice is the same for switchgear.
+func SwitchDevice(send func(Command)) device.Switch {
+	return sender[device.SwitchCommand](func(c device.SwitchCommand) { send(Command{Switch: c}) })
+}
+
+// RelayField gives a relay's node the world's replies.
+func RelayField(n interface {
+	node.Machine
+	device.RelayNode
+}) Field {
 	return Field{Machine: n, Take: func(now node.Time, r Reply) {
 		if r.Report {
 			n.Changed(now)
@@ -56,24 +89,30 @@ func StartRelay(now node.Time, config node.Config, spec relay.Spec, pass uint64,
 	}}
 }
 
-// StartSite starts the node of an inverter or of a switch.
-func StartSite(now node.Time, config node.Config, spec site.Spec, inverter device.SiteSpec, send func(Command)) Field {
-	if spec.Site.Control == plan.Switched {
-		n := site.StartSwitch(now, config, spec, model.SwitchWriteBound, sender[device.SwitchCommand](func(c device.SwitchCommand) { send(Command{Switch: c}) }))
-		return Field{Machine: &n, Gear: &n, Take: func(now node.Time, r Reply) {
-			if r.Report {
-				n.Changed(now)
-			} else {
-				n.Answered(now, device.SwitchAnswer{Outcome: r.Outcome, Reading: r.Switch})
-			}
-		}}
-	}
-	n := site.Start(now, config, spec, inverter, sender[device.SiteCommand](func(c device.SiteCommand) { send(Command{Site: c}) }))
+// SiteField is the same for an inverter's.
+func SiteField(n interface {
+	node.Machine
+	device.SiteNode
+}) Field {
 	return Field{Machine: n, Take: func(now node.Time, r Reply) {
 		if r.Report {
 			n.Changed(now, r.Site)
 		} else {
 			n.Answered(now, device.SiteAnswer{Outcome: r.Outcome, Reading: r.Site})
+		}
+	}}
+}
+
+// SwitchField is the same for a switch's.
+func SwitchField(n interface {
+	node.Machine
+	device.SwitchNode
+}) Field {
+	return Field{Machine: n, Take: func(now node.Time, r Reply) {
+		if r.Report {
+			n.Changed(now)
+		} else {
+			n.Answered(now, device.SwitchAnswer{Outcome: r.Outcome, Reading: r.Switch})
 		}
 	}}
 }

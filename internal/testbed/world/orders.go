@@ -23,10 +23,18 @@ type standing struct {
 	// logged is the modes of the newest epoch.
 	logged node.Modes
 	epoch  uint64
+	// groups are those that it names.
+	groups []int
 	// bypassed is the relay that is, since bypassedAt, and bypass an order about one that is yet to be answered.
 	bypassed   node.ID
 	bypassedAt time.Duration
 	bypass     *wire.Bypass
+	// watched is set while the operator has in mind that its mode is unknown, and look when it is time to see why.
+	watched, look bool
+	// stated has the zone begun with the mode that is wanted. unstated leaves that out of the next order too.
+	stated, unstated bool
+	// relays is as the answer to the last order had them.
+	relays []wire.RelayView
 	// wanted counts the changes to these, and given is the count that the zone has taken.
 	wanted, given int
 }
@@ -76,12 +84,15 @@ func (w *World) want(zone int, release ...wire.Hold) {
 	if len(release) > 0 {
 		want.releasedAt = cmp.Or(want.releasedAt, w.now)
 	}
-	want.release, want.wanted = append(want.release, release...), want.wanted+1
+	want.release, want.wanted, want.unstated = append(want.release, release...), want.wanted+1, false
 	w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake})
 }
 
 // releases is how often the operator releases a relay that is within reach.
 const releases = 10
+
+// polled of them outlast the leader's wait to ask an idle relay, by when it knows of any visit.
+const polled = 4
 
 // takeBack has the operator release a relay that a person has left on a default, which nothing else
 // would end. A release can be lost with its leader, so it is repeated while the relay stays there.
@@ -93,6 +104,7 @@ func (r *relayDevice) takeBack(left plan.Group, tries int) {
 			return
 		}
 		want := w.standing[r.id.Zone()]
+		refused := r.id.Index() < len(want.relays) && mayNeedRelease(&want.relays[r.id.Index()])
 		switch fallback := groups[left-1].Fallback; {
 		case !r.Up():
 			r.takeBack(left, tries) // nothing shows until it has power
@@ -104,8 +116,11 @@ func (r *relayDevice) takeBack(left plan.Group, tries int) {
 			}
 			return
 		case on != left:
+			if groups[on-1].Fallback == 0 && r.id.Index() < len(want.groups) && int(on) != want.groups[r.id.Index()] {
+				r.takeBack(on, tries) // it is only part of the way back, and its release may have ended there
+			}
 			return
-		case tries < releases && left == w.Zone(r.id.Zone(), r.id).Relays[r.id.Index()].Default() && want.logged == node.Modes{} && want.given == want.wanted:
+		case tries < releases-polled && left == w.Zone(r.id.Zone(), r.id).Relays[r.id.Index()].Default() && want.logged == node.Modes{} && want.given == want.wanted && !refused:
 			return // it is where it belongs, and the zone has answered
 		}
 		release := wire.Hold{Subject: wire.OneRelay, Index: r.id.Index()}
@@ -120,6 +135,11 @@ func (r *relayDevice) takeBack(left plan.Group, tries int) {
 	})
 }
 
+// mayNeedRelease reports whether a relay is a person's with no release standing, or has not said.
+func mayNeedRelease(heard *wire.RelayView) bool {
+	return heard.Local && !heard.Released || heard.Silent || heard.Unheard || heard.Unreadable
+}
+
 // giveOrders tells each zone what is wanted of it, one order at a time.
 func (s *starter) giveOrders(now node.Time) {
 	w := s.world
@@ -129,11 +149,18 @@ func (s *starter) giveOrders(now node.Time) {
 			s.ordering[zone] = true
 			s.Start(s.Order(node.Agents(zone), wire.Ask{Bypass: want.bypass}, func(*wire.View) { want.bypass, s.ordering[zone] = nil, false }))
 		}
+		if want.look && !s.ordering[zone] && want.given == want.wanted && !s.WaitsFor(zone.Index) {
+			want.look = false
+			s.look(zone)
+		}
 		if want.given == want.wanted || s.ordering[zone] || s.WaitsFor(zone.Index) {
 			continue
 		}
-		number, _ := w.Zone(zone.Index, Starter(w.station)).ModeNamed(cmp.Or(want.mode, plan.Normal))
+		number := w.wantedMode(zone.Index)
 		ask, wanted := wire.Ask{Mode: &number, Release: slices.Clone(want.release)}, want.wanted
+		if want.unstated {
+			ask.Mode = nil
+		}
 		ask.Given, want.releasedAt = now-node.AtMost(w.now-cmp.Or(want.releasedAt, w.now)), 0
 		s.ordering[zone] = true
 		s.Start(s.Order(node.Agents(zone), ask, func(view *wire.View) {
@@ -141,6 +168,7 @@ func (s *starter) giveOrders(now node.Time) {
 				want.mode = zone.ModeName(view.Modes.Ordered)
 				w.Add(&history.Record{At: w.now, Kind: history.Declined, Zone: zone.Index, ID: view.Modes.Ordered, Text: "the feeder is serving a switch, or has a relay out"})
 			}
+			want.relays = view.Relays
 			want.given, want.release, s.ordering[zone] = wanted, want.release[len(ask.Release):], false
 		}))
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 	"github.com/epochrelay/epochrelay/internal/testbed/truegrid"
 )
@@ -75,9 +76,27 @@ func (r *relayDevice) do(sent time.Duration, command Command, answer func(Reply)
 	r.DoSince(sent, command.Relay, func(a device.Answer) { answer(Reply{Outcome: a.Outcome, Relay: a.Reading}) })
 }
 
+// choice is the group that a person chooses. A feeder that lacks the mode named has normal's default chosen.
+func (r *relayDevice) choice(e *scenario.Event) plan.Group {
+	groups := len(r.Spec().Groups)
+	group := plan.Group(cmp.Or(e.Group, 1+r.world.random.IntN(groups)))
+	if e.Mode != "" {
+		zone := r.world.Zone(r.id.Zone(), r.id)
+		group = zone.Relays[r.id.Index()].Default()
+		if number, _ := zone.ModeNamed(e.Mode); number > 0 {
+			for _, move := range zone.Modes[number-1].Moves {
+				if move.Relay == r.id.Index() {
+					group = move.To
+				}
+			}
+		}
+	}
+	return min(group, plan.Group(groups))
+}
+
 func (r *relayDevice) alter(state deviceState) {
 	r.use(func() {
-		wasUp, wasDisconnected, groups := r.Up(), r.disconnected, len(r.Spec().Groups)
+		wasUp, wasDisconnected := r.Up(), r.disconnected
 		chosen := r.take(state)
 		if state.broken && !r.tended && !r.world.config.Away {
 			r.unnamed = state.forgotten
@@ -89,7 +108,7 @@ func (r *relayDevice) alter(state deviceState) {
 			r.PowerOn()
 		}
 		if chosen {
-			r.TakeControl(plan.Group(min(groups, cmp.Or(state.local.Event.Group, 1+r.world.random.IntN(groups)))))
+			r.TakeControl(r.choice(state.local.Event))
 		} else if shown := r.Read(); state.local == nil && shown.Local {
 			r.ReturnControl()
 			r.takeBack(shown.Group, releases)

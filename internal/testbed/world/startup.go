@@ -67,6 +67,11 @@ func (w *World) NewStarter(config node.Config, origin time.Time) node.Machine {
 	for _, listed := range w.again {
 		zone := w.Zone(listed.Index, config.ID)
 		starting := client.Zone{Index: zone.Index, Agents: zone.Agents, Out: w.named(zone.Index)}
+		begun := history.Record{At: w.now, Kind: history.Begun, Zone: zone.Index}
+		if w.standing[zone.Index].stated {
+			starting.Mode = new(w.wantedMode(zone.Index))
+			begun.Text = zone.ModeName(*starting.Mode)
+		}
 		for i := range zone.Relays {
 			id, spec := node.Relay(zone.Index, i), relay.SpecOf(zone, i)
 			if relay.Commission(spec, w.newBench(id), func(string) {}) == nil {
@@ -77,7 +82,7 @@ func (w *World) NewStarter(config node.Config, origin time.Time) node.Machine {
 		zones = append(zones, starting)
 		// In mid-rollout its agents may refuse the starter's plan.
 		if !slices.ContainsFunc(node.Agents(zone), func(id node.ID) bool { return w.setups[id].Replanned != w.setups[config.ID].Replanned }) {
-			w.Add(&history.Record{At: w.now, Kind: history.Begun, Zone: zone.Index})
+			w.Add(&begun)
 		}
 	}
 	return &starter{Starter: client.NewStarter(config, origin, zones), world: w, life: w.life, ordering: map[*plan.Zone]bool{}}

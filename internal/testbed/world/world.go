@@ -12,8 +12,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 	"github.com/epochrelay/epochrelay/internal/testbed/truegrid"
 )
@@ -69,6 +69,7 @@ type World struct {
 	left      Left
 	startup
 	operator operator
+	holding  holding
 }
 
 // Setup is what a node has been given.
@@ -204,6 +205,10 @@ func (w *World) Advance(now time.Duration) {
 
 // Inflict begins or ends a failure.
 func (w *World) Inflict(f timeline.Failure) {
+	if f.Event != nil && f.Event.Kind == scenario.Hold { // the end of a failure may come by its number alone
+		w.orderHold(f)
+		return
+	}
 	record, orders := w.Apply(f)
 	record.At = w.now
 	w.Add(&record)
@@ -223,9 +228,7 @@ func (w *World) order(o Order) {
 	}
 	w.driver.Obey(o)
 	if o.Verb == Start && o.Node.Role() == node.RoleAgent && w.Forgotten(o.Node.Zone()) {
-		// It begins held, in case it was before.
-		w.want(o.Node.Zone(), wire.Hold{Subject: wire.WholeZone})
-		w.restart(w.station.Zone(o.Node.Zone()))
+		w.beginAgain(o.Node.Zone())
 	}
 }
 
@@ -243,7 +246,8 @@ func (w *World) Observe(r *history.Record) {
 		delete(w.waiting, r.Node)
 	case history.Certified:
 		if want := w.standing[r.Node.Zone()]; r.Epoch > want.epoch {
-			want.epoch = r.Epoch
+			want.epoch, want.groups = r.Epoch, r.Certificate.Groups
+			w.followBeginning(r.Node.Zone(), r.Certificate.Modes)
 			w.followLog(want, r.Certificate.Modes)
 		}
 	case history.Recovered:

@@ -32,7 +32,7 @@ func newStation() *station {
 		Read: func() Values {
 			return Values{Binary: slices.Repeat([]int64{0, 1}, 300), Counter: {s.group.Load()}, AnalogOutput: {0}, BinaryOutput: {0}}
 		},
-		Operate: func(point Point, value int64) Refusal {
+		Operate: func(point Point, value int64) Status {
 			if point.Kind == BinaryOutput {
 				return Local
 			}
@@ -58,9 +58,17 @@ func connect(t testing.TB, serve func(io.ReadWriter) error) net.Conn {
 
 func open(t testing.TB, conn io.ReadWriter, events bool) (*Master, chan error) {
 	notified := make(chan error, 100)
-	m, err := Open(conn, Options{Master: 3, Outstation: 1024, Timeout: 10 * time.Second, Unsolicited: events, Notify: func(lost error) { notified <- lost }})
+	m, err := Open(conn, Options{Master: 3, Outstation: 1024, Timeout: 10 * time.Second, Unsolicited: events, Unflagged: true, Notify: func(lost error) { notified <- lost }})
 	require.NoError(t, err)
 	return m, notified
+}
+
+func do(m *Master, c Control) error {
+	operate, err := m.Select(c)
+	if err != nil {
+		return err
+	}
+	return operate()
 }
 
 // The check value of CRC-16/DNP, and a master's reset of a link as captures show it.
@@ -71,9 +79,9 @@ func TestFramesAreThePublishedOnes(t *testing.T) {
 
 func TestReadsAndControls(t *testing.T) {
 	m, _ := open(t, connect(t, newStation().Serve), false)
-	require.NoError(t, m.Set(0, 5))
-	require.Equal(t, Local, m.Pulse(0))
-	require.Equal(t, NotSupported, m.Set(1, 2))
+	require.NoError(t, do(m, Set(0, 5)))
+	require.Equal(t, Local, do(m, Pulse(0)))
+	require.Equal(t, NotSupported, do(m, Set(1, 2)))
 	// Enough points to span several segments.
 	points, want := []Point{group}, append([]int64{5}, slices.Repeat([]int64{0, 1}, 300)...)
 	for i := range uint16(600) {
@@ -109,11 +117,11 @@ func TestEventsAreConfirmedOneAfterAnother(t *testing.T) {
 	}
 }
 
-// scripted answers each request with the next fragments.
+// scripted answers each request after the opening one with the next fragments.
 func scripted(answers ...[]string) func(io.ReadWriter) error {
 	return func(conn io.ReadWriter) error {
 		l := link{in: bufio.NewReader(conn), out: conn}
-		for _, fragments := range answers {
+		for _, fragments := range append([][]string{{"\xc1\x81\x00\x00"}}, answers...) {
 			if _, err := l.receive(); err != nil {
 				return err
 			}
@@ -128,7 +136,7 @@ func scripted(answers ...[]string) func(io.ReadWriter) error {
 }
 
 func TestEveryFormOfAValueIsRead(t *testing.T) {
-	const head = "\xc1\x81\x00\x00"
+	const head = "\xc2\x81\x00\x00"
 	for name, c := range map[string]struct {
 		point     Point
 		fragments []string
@@ -139,11 +147,13 @@ func TestEveryFormOfAValueIsRead(t *testing.T) {
 		"short counter":   {point: group, fragments: []string{head + "\x14\x06\x00\x00\x00\x04\x00"}, want: 4},
 		"indexed analog":  {point: Point{Analog, 7}, fragments: []string{head + "\x1e\x02\x17\x01\x07\x01\x03\x00"}, want: 3},
 		"float":           {point: Point{Analog, 0}, fragments: []string{head + "\x1e\x05\x00\x00\x00\x01\x00\x00\x40\x40"}, want: 3},
-		"two fragments":   {point: group, fragments: []string{"\x81\x81\x00\x00", "\x42\x81\x00\x00\x14\x06\x00\x00\x00\x02\x00"}, want: 2},
+		"two fragments":   {point: group, fragments: []string{"\x82\x81\x00\x00", "\x43\x81\x00\x00\x14\x06\x00\x00\x00\x02\x00"}, want: 2},
 		"offline":         {point: group, fragments: []string{head + "\x14\x02\x00\x00\x00\x02\x04\x00"}, failure: "offline"},
 		"forced":          {point: Point{Binary, 0}, fragments: []string{head + "\x01\x02\x00\x00\x00\x11"}, failure: "forced"},
 		"another point":   {point: group, fragments: []string{head + "\x14\x06\x00\x01\x01\x04\x00"}, failure: "missing"},
-		"an older answer": {point: group, fragments: []string{"\xc0\x81\x00\x00\x14\x06\x00\x00\x00\x04\x00"}, failure: "out of turn"},
+		"an older answer": {point: group, fragments: []string{"\xc1\x81\x00\x00\x14\x06\x00\x00\x00\x04\x00", head + "\x14\x06\x00\x00\x00\x02\x00"}, want: 2},
+		"chattering":      {point: Point{Binary, 0}, fragments: []string{head + "\x01\x02\x00\x00\x00\x21"}, failure: "chattering"},
+		"over its range":  {point: Point{Analog, 7}, fragments: []string{head + "\x1e\x02\x17\x01\x07\x21\x03\x00"}, failure: "in error"},
 		"cut short":       {point: group, fragments: []string{head + "\x14\x06\x00\x00\x00\x04"}, failure: "cut short"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -159,26 +169,60 @@ func TestEveryFormOfAValueIsRead(t *testing.T) {
 	}
 }
 
+func TestAnAnswerOutOfTurnSettlesNothing(t *testing.T) {
+	control := Set(0, 1)
+	m, _ := open(t, connect(t, scripted(
+		[]string{"\xc1\x81\x00\x00\x14\x06\x00\x00\x00\x04\x00"}, []string{"\xc2\x81\x00\x00" + string(control)},
+	)), false)
+	m.options.Timeout = 100 * time.Millisecond
+	_, err := m.Read(group)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.ErrorIs(t, m.control(directOperate, control), os.ErrDeadlineExceeded)
+}
+
 func TestOnlyARepeatedControlIsDone(t *testing.T) {
-	m, _ := open(t, connect(t, scripted([]string{"\xc1\x81\x00\x00"}, []string{"\xc2\x81\x00\x01"})), false)
-	require.ErrorIs(t, m.Set(0, 1), errMalformed)
-	require.Equal(t, NotSupported, m.Set(0, 1))
+	m, _ := open(t, connect(t, scripted([]string{"\xc2\x81\x00\x00"}, []string{"\xc3\x81\x00\x01"})), false)
+	require.ErrorIs(t, m.control(directOperate, Set(0, 1)), ErrUnusable)
+	require.Equal(t, NotSupported, m.control(directOperate, Set(0, 1)))
 	m.options.Timeout = time.Millisecond
-	require.ErrorIs(t, m.Set(0, 1), os.ErrDeadlineExceeded)
+	require.ErrorIs(t, m.control(directOperate, Set(0, 1)), os.ErrDeadlineExceeded)
 }
 
 func TestAnOperateNeedsItsSelect(t *testing.T) {
 	s := newStation()
 	m, _ := open(t, connect(t, s.Serve), false)
-	status := func(function, value byte) Refusal {
+	status := func(function, value byte) Status {
 		echo, err := m.call(function, append(indexed(groupAnalogControl, 2, 0), value, 0, 0))
 		require.NoError(t, err)
-		return Refusal(echo[len(echo)-1])
+		return Status(echo[len(echo)-1])
 	}
-	require.Equal(t, []Refusal{0, NoSelect}, []Refusal{status(selectControl, 2), status(operate, 3)})
+	require.Equal(t, []Status{0, NoSelect}, []Status{status(selectControl, 2), status(operate, 3)})
 	require.Zero(t, s.group.Load())
-	require.Equal(t, []Refusal{0, 0}, []Refusal{status(selectControl, 2), status(operate, 2)})
+	require.Equal(t, []Status{0, 0}, []Status{status(selectControl, 2), status(operate, 2)})
 	require.EqualValues(t, 2, s.group.Load())
+}
+
+func TestOnlyAStatusThatMeansNotDoneIsTakenSo(t *testing.T) {
+	var notDone []Status
+	for status := range 256 {
+		if Status(status).DidNothing() {
+			notDone = append(notDone, Status(status))
+		}
+	}
+	require.Equal(t, []Status{2, 3, 4, 7, 8, 9, 10, 11, 12, 13, 15, 17}, notDone)
+}
+
+func TestARepeatedSegmentIsTakenOnce(t *testing.T) {
+	var stream []byte
+	for _, segment := range []string{"\x40a", "\x01b", "\x01b", "\x82c", "\x82c", "\xc3de"} {
+		stream = frame{control: fromMaster | primary | unconfirmedData, data: []byte(segment)}.appendTo(stream)
+	}
+	l := link{in: bufio.NewReader(bytes.NewReader(stream))}
+	for _, want := range []string{"abc", "de"} {
+		fragment, err := l.receive()
+		require.NoError(t, err)
+		require.Equal(t, want, string(fragment))
+	}
 }
 
 func TestADamagedFrameIsRefused(t *testing.T) {
@@ -231,9 +275,8 @@ func FuzzOutstation(f *testing.F) {
 func FuzzMaster(f *testing.F) {
 	f.Add([]byte("\x14\x01\x01\x00\x00\x00\x00\x01\x04\x00\x00\x00\x01\x01\x00\x00\x09\x00\x02"))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		m := &Master{link: link{out: io.Discard}, options: Options{Timeout: time.Minute}, responses: make(chan []byte, 1)}
-		m.responses <- append([]byte("\xc1\x81\x00\x00"), body...)
-		if values, err := m.Read(group, Point{Binary, 9}); err == nil {
+		m := &Master{options: Options{Unflagged: true}}
+		if values, err := m.pick([]Point{group, {Binary, 9}}, body); err == nil {
 			require.Contains(t, []int64{0, 1}, values[1])
 		}
 	})

@@ -114,15 +114,25 @@ type link struct {
 	// direction is fromMaster at a master, and 0 at an outstation.
 	direction byte
 
-	mutex sync.Mutex
-	out   io.Writer
+	mutex      sync.Mutex
+	out, aside io.Writer
 	// addressed says that own and peer are known. If not, the first frame gives them.
 	addressed bool
 	own, peer uint16
 	sequence  byte
 }
 
-func (l *link) send(fragment []byte) error {
+// unasked is where acknowledgements and confirmations go.
+func (l *link) unasked() io.Writer {
+	if l.aside != nil {
+		return l.aside
+	}
+	return l.out
+}
+
+func (l *link) send(fragment []byte) error { return l.sendOn(l.out, fragment) }
+
+func (l *link) sendOn(out io.Writer, fragment []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var frames []byte
@@ -137,7 +147,7 @@ func (l *link) send(fragment []byte) error {
 		}
 		frames = frame{l.direction | primary | unconfirmedData, l.peer, l.own, append([]byte{header}, fragment[start:end]...)}.appendTo(frames)
 	}
-	_, err := l.out.Write(frames)
+	_, err := out.Write(frames)
 	return err
 }
 
@@ -166,11 +176,11 @@ func (l *link) admit(f frame) (segment []byte, err error) {
 	default:
 		return nil, nil
 	}
-	_, err = l.out.Write(frame{control: l.direction | answer, to: l.peer, from: l.own}.appendTo(nil))
+	_, err = l.unasked().Write(frame{control: l.direction | answer, to: l.peer, from: l.own}.appendTo(nil))
 	return segment, err
 }
 
-// receive returns the next fragment, which has at least its control byte and its function.
+// receive returns the next whole fragment, which has at least its control byte and its function.
 func (l *link) receive() ([]byte, error) {
 	var (
 		fragment []byte
@@ -190,8 +200,11 @@ func (l *link) receive() ([]byte, error) {
 			continue
 		case segment[0]&firstSegment != 0:
 			fragment, begun = nil, true
+		case begun && (segment[0]+1)&segmentSequence == next:
+			continue // its frame was repeated
 		case !begun || segment[0]&segmentSequence != next:
-			return nil, fmt.Errorf("%w: a segment is out of order", errMalformed)
+			begun = false
+			continue
 		}
 		fragment, next = append(fragment, segment[1:]...), (segment[0]+1)&segmentSequence
 		last := segment[0]&lastSegment != 0

@@ -25,13 +25,17 @@ type Options struct {
 	Timeout time.Duration
 	// Unsolicited asks the outstation to send its events as they happen.
 	Unsolicited bool
+	// Unflagged accepts a value with no flags, from an outstation that will give none.
+	Unflagged bool
+	// Aside, if it is set, takes what the master sends unasked. It must lead to the same connection.
+	Aside io.Writer
 	// Notify is called with nil for each event or restart, and with the cause once the
 	// connection is lost. It is called from another goroutine, and must not block.
 	Notify func(lost error)
 }
 
-// Master talks to one outstation, for one goroutine. After any error but a Refusal its
-// connection must be closed, which also ends it.
+// Master talks to one outstation, for one goroutine. After any error but a Status, ErrUnusable or
+// ErrTrouble its connection must be closed, which also ends it.
 type Master struct {
 	link    link
 	options Options
@@ -39,15 +43,30 @@ type Master struct {
 	responses chan []byte
 	lost      error
 	sequence  byte
-	// restarted is set from a restart indication until it has been dealt with.
-	restarted bool
+	// indications are those of the last response.
+	indications uint16
+	// An outstation that still shows a restart is asked to clear it at clearAt, and clearPause later again.
+	clearAt    time.Time
+	clearPause time.Duration
+	// What the outstation has turned out to do.
+	subscribed, keepsRestart, refusesFlags, refusesSelect bool
 }
+
+// Errors after which the connection is still sound.
+var (
+	// ErrUnusable is an answer that does not give what was asked for.
+	ErrUnusable = errors.New("the answer is of no use")
+	// ErrTrouble is an outstation's word that it cannot be relied on.
+	ErrTrouble = errors.New("the outstation indicates device trouble or a corrupt configuration")
+
+	errRejected = fmt.Errorf("%w: the outstation does not know that function or point", ErrUnusable)
+)
 
 // Open starts a master on a connection.
 func Open(conn io.ReadWriter, options Options) (*Master, error) {
 	const mostFragments = 16
 	m := &Master{
-		link:    link{in: bufio.NewReader(conn), out: conn, direction: fromMaster, addressed: true, own: options.Master, peer: options.Outstation},
+		link:    link{in: bufio.NewReader(conn), out: conn, aside: options.Aside, direction: fromMaster, addressed: true, own: options.Master, peer: options.Outstation},
 		options: options, responses: make(chan []byte, mostFragments),
 	}
 	go func() {
@@ -55,6 +74,11 @@ func Open(conn io.ReadWriter, options Options) (*Master, error) {
 		close(m.responses)
 		options.Notify(m.lost)
 	}()
+	// Behind a terminal server, an outstation takes a request with the last connection's last number for a
+	// repeat, and gives its stored answer. So nothing rests on the first.
+	if _, err := m.call(disableUnsolicited, everyClass); err != nil && !errors.Is(err, errRejected) {
+		return nil, err
+	}
 	return m, m.subscribe()
 }
 
@@ -69,7 +93,7 @@ func (m *Master) listen() error {
 			return fmt.Errorf("%w: not a response", errMalformed)
 		}
 		if control := fragment[0]; control&wantsConfirm != 0 {
-			if err := m.link.send([]byte{onlyFragment | control&(unsolicited|fragmentSequence), confirm}); err != nil {
+			if err := m.link.sendOn(m.link.unasked(), []byte{onlyFragment | control&(unsolicited|fragmentSequence), confirm}); err != nil {
 				return err
 			}
 		}
@@ -79,43 +103,46 @@ func (m *Master) listen() error {
 		}
 		select {
 		case m.responses <- fragment:
-		default:
-			return errors.New("the outstation sends responses that nobody asked for")
+		default: // nobody asked for so many
 		}
 	}
 }
 
-// errRejected is an answer to a request that the outstation did not follow.
-var errRejected = errors.New("the outstation does not know that function or point")
-
 // call makes a request, and returns the objects of the response.
 func (m *Master) call(function byte, objects []byte) ([]byte, error) {
+	for len(m.responses) > 0 {
+		<-m.responses
+	}
 	m.sequence = (m.sequence + 1) & fragmentSequence
 	if err := m.link.send(append([]byte{onlyFragment | m.sequence, function}, objects...)); err != nil {
 		return nil, err
 	}
 	timeout := time.NewTimer(m.options.Timeout)
 	defer timeout.Stop()
-	var body []byte
-	for first := byte(firstFragment); ; first = 0 {
+	return m.await(timeout.C)
+}
+
+// await joins the fragments of the response to the last request.
+func (m *Master) await(timeout <-chan time.Time) (body []byte, _ error) {
+	m.indications = 0
+	for first := byte(firstFragment); ; {
 		select {
-		case <-timeout.C:
+		case <-timeout:
 			return nil, fmt.Errorf("no answer from outstation %d to master %d: %w", m.options.Outstation, m.options.Master, os.ErrDeadlineExceeded)
 		case fragment, open := <-m.responses:
 			if !open {
 				return nil, m.lost
 			}
 			if fragment[0]&(firstFragment|fragmentSequence) != first|m.sequence {
-				return nil, errors.New("the outstation answered out of turn")
+				continue // a repeat, or a late answer to an earlier request
 			}
-			indications := binary.BigEndian.Uint16(fragment[requestHeader:])
-			m.restarted = m.restarted || indications&restarted != 0
+			m.indications |= binary.BigEndian.Uint16(fragment[requestHeader:])
 			body = append(body, fragment[responseHeader:]...)
 			if fragment[0]&lastFragment == 0 {
-				m.sequence = (m.sequence + 1) & fragmentSequence
+				m.sequence, first = (m.sequence+1)&fragmentSequence, 0
 				continue
 			}
-			if indications&requestRejected != 0 {
+			if m.indications&requestRejected != 0 {
 				return body, errRejected
 			}
 			return body, nil
@@ -123,45 +150,88 @@ func (m *Master) call(function byte, objects []byte) ([]byte, error) {
 	}
 }
 
+var everyClass = []byte{groupClass, classOne, allPoints, groupClass, classOne + 1, allPoints, groupClass, classOne + 2, allPoints}
+
 // subscribe asks for events, which an outstation stops sending when it restarts.
 func (m *Master) subscribe() error {
 	if !m.options.Unsolicited {
 		return nil
 	}
-	_, err := m.call(enableUnsolicited, []byte{groupClass, classOne, allPoints, groupClass, classOne + 1, allPoints, groupClass, classOne + 2, allPoints})
-	if err != nil {
+	_, err := m.call(enableUnsolicited, everyClass)
+	m.subscribed = err == nil
+	if err != nil && !errors.Is(err, errRejected) {
 		return fmt.Errorf("enabling unsolicited events: %w", err)
 	}
 	return nil
 }
 
-// recover clears the restart indication first, so that a further restart sets it anew.
+// Reports says whether the outstation can be relied on to send its events. One that never clears its
+// restart indication cannot, since its next restart would not show.
+func (m *Master) Reports() bool { return m.subscribed && !m.keepsRestart }
+
+// recover deals with the last response's restart indication. It clears that first, so that a further restart sets it anew.
 func (m *Master) recover() error {
-	if _, err := m.call(write, []byte{groupIndications, 1, range8, restartIndex, restartIndex, 0}); err != nil {
+	const firstPause, longestPause = time.Second, time.Minute
+	if m.indications&restarted == 0 {
+		m.clearAt, m.clearPause = time.Time{}, 0
+		m.keepsRestart = false
+		return nil
+	}
+	m.keepsRestart = m.clearPause != 0
+	if time.Now().Before(m.clearAt) {
+		return nil
+	}
+	_, err := m.call(write, []byte{groupIndications, 1, range8, restartIndex, restartIndex, 0})
+	if err != nil && !errors.Is(err, errRejected) {
 		return fmt.Errorf("clearing the restart indication: %w", err)
 	}
-	m.restarted = false
+	m.clearPause = min(max(2*m.clearPause, firstPause), longestPause)
+	m.clearAt = time.Now().Add(m.clearPause)
 	defer m.options.Notify(nil)
 	return m.subscribe()
 }
 
-// Read reads points in one request. A binary point is 0 or 1.
-func (m *Master) Read(points ...Point) ([]int64, error) {
+// fetch asks for flags by name: an outstation whose usual variation has none may send a lost point's last value in it.
+func (m *Master) fetch(points []Point, flags bool) ([]byte, error) {
 	var request []byte
-	for rest := points; len(rest) > 0; {
-		first, run := rest[0], 1
-		for run < len(rest) && rest[run].Kind == first.Kind && int(rest[run].Index) == int(first.Index)+run {
+	for len(points) > 0 {
+		first, run, variation := points[0], 1, byte(0)
+		for run < len(points) && points[run].Kind == first.Kind && int(points[run].Index) == int(first.Index)+run {
 			run++
 		}
-		request, rest = appendRange(request, byte(first.Kind), 0, first.Index, rest[run-1].Index), rest[run:]
+		if flags {
+			variation = usualVariation[first.Kind]
+		}
+		request, points = appendRange(request, byte(first.Kind), variation, first.Index, points[run-1].Index), points[run:]
 	}
-	body, err := m.call(read, request)
+	return m.call(read, request)
+}
+
+// Read reads points in one request, if the outstation vouches for them all. A binary point is 0 or 1.
+func (m *Master) Read(points ...Point) ([]int64, error) {
+	body, err := m.fetch(points, !m.refusesFlags)
+	if errors.Is(err, errRejected) && !m.refusesFlags {
+		body, err = m.fetch(points, false)
+		m.refusesFlags = err == nil
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading %v: %w", points, err)
 	}
+	troubled := m.indications&(deviceTrouble|corrupt) != 0
+	// Here, and not ahead of a control, which must leave at once.
+	if err := m.recover(); err != nil {
+		return nil, err
+	}
+	if troubled {
+		return nil, ErrTrouble
+	}
+	return m.pick(points, body)
+}
+
+func (m *Master) pick(points []Point, body []byte) ([]int64, error) {
 	headers, err := parseHeaders(body, true)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
 	found := map[Point]object{}
 	for _, h := range headers {
@@ -171,41 +241,68 @@ func (m *Master) Read(points ...Point) ([]int64, error) {
 	}
 	values := make([]int64, len(points))
 	for i, point := range points {
-		if !found[point].good {
-			return nil, fmt.Errorf("%s is missing, offline or forced", point)
+		switch o, present := found[point]; {
+		case !present:
+			return nil, fmt.Errorf("%w: %s is missing", ErrUnusable, point)
+		case o.flagged && o.flags != online:
+			return nil, fmt.Errorf("%w: %s has flags %#02x, so it is offline, forced, chattering or in error", ErrUnusable, point, o.flags)
+		case !o.flagged && !m.options.Unflagged:
+			return nil, fmt.Errorf("%w: %s has no flags, so it may be lost; have the outstation send them, or give alive or direct", ErrUnusable, point)
+		default:
+			values[i] = o.value
 		}
-		values[i] = found[point].value
 	}
-	// Here, and not ahead of a control, which must leave at once.
-	if m.restarted {
-		err = m.recover()
-	}
-	return values, err
+	return values, nil
 }
 
-// Set writes an analog output.
-func (m *Master) Set(index uint16, value int16) error {
-	return m.control(append(binary.LittleEndian.AppendUint16(indexed(groupAnalogControl, 2, index), uint16(value)), 0))
+// Control is a request that changes an output.
+type Control []byte
+
+// Set is the control that writes an analog output.
+func Set(index uint16, value int16) Control {
+	return append(binary.LittleEndian.AppendUint16(indexed(groupAnalogControl, 2, index), uint16(value)), 0)
 }
 
-// Pulse pulses a binary output once.
-func (m *Master) Pulse(index uint16) error {
+// Pulse is the control that pulses a binary output once.
+func Pulse(index uint16) Control {
 	const onMS = 10
-	return m.control(slices.Concat(indexed(groupBinaryControl, 1, index), []byte{pulseOn, 1, onMS, 0, 0, 0, 0, 0, 0, 0, 0}))
+	return slices.Concat(indexed(groupBinaryControl, 1, index), []byte{pulseOn, 1, onMS, 0, 0, 0, 0, 0, 0, 0, 0})
 }
 
-// control operates directly. The answer repeats the request, with a status as its last byte.
-func (m *Master) control(request []byte) error {
-	echo, err := m.call(directOperate, request)
+// Select changes nothing, and returns what operates the control. The outstation refuses that once its select
+// timeout has passed. One that cannot select is operated directly.
+func (m *Master) Select(c Control) (func() error, error) {
+	direct := func() error { return m.control(directOperate, c) }
+	if m.refusesSelect {
+		return direct, nil
+	}
+	err := m.control(selectControl, c)
+	if !errors.Is(err, NotSupported) {
+		return func() error { return m.control(operate, c) }, err
+	}
+	return func() error {
+		err := direct()
+		m.refusesSelect = err == nil // otherwise it may be only this point that it lacks
+		return err
+	}, nil
+}
+
+// control expects the request back, with a status as its last byte.
+func (m *Master) control(function byte, request Control) error {
+	echo, err := m.call(function, request)
 	status := len(request) - 1
 	repeated := len(echo) == len(request) && bytes.Equal(echo[:status], request[:status])
 	switch {
+	case err != nil && !errors.Is(err, errRejected):
+		return err
+	case m.indications&executing != 0:
+		return fmt.Errorf("%w: the outstation is already carrying out a control", ErrUnusable)
 	case repeated && echo[status] != 0:
-		return Refusal(echo[status])
-	case errors.Is(err, errRejected) && len(echo) == 0:
+		return Status(echo[status])
+	case err != nil && len(echo) == 0:
 		return NotSupported
-	case err == nil && !repeated:
-		return fmt.Errorf("%w: the answer to a control does not repeat it", errMalformed)
+	case !repeated:
+		return fmt.Errorf("%w: it does not repeat the control", ErrUnusable)
 	}
 	return err
 }

@@ -37,11 +37,14 @@ const (
 // Indications, with the first byte high.
 const (
 	restarted       = 0x8000
+	deviceTrouble   = 0x4000
 	classOneEvents  = 0x0200
 	unknownFunction = 0x0001
 	unknownObject   = 0x0002
 	badParameter    = 0x0004
 	eventsOverflow  = 0x0008
+	executing       = 0x0010
+	corrupt         = 0x0020
 	requestRejected = unknownFunction | unknownObject | badParameter
 )
 
@@ -73,8 +76,9 @@ const (
 // A point's flags.
 const (
 	online = 0x01
-	// quality covers online, restart, communication lost, and forced from afar or nearby.
-	quality = 0x1f
+	// quality covers online, restart, communication lost, and forced from afar or nearby; and then
+	// a binary's chatter, a counter's rollover and break, or an analog's faults of range and reference.
+	quality = 0x7f
 	stateOn = 0x80
 )
 
@@ -110,6 +114,9 @@ var layouts = map[[2]byte]layout{
 	{groupIndications, 1}: {},
 }
 
+// usualVariation is the one in which each kind has its flags.
+var usualVariation = map[Kind]byte{Binary: 2, BinaryOutput: 2, Counter: 1, Analog: 1, AnalogOutput: 1}
+
 // header is a run of objects of one variation.
 type header struct {
 	group, variation, qualifier byte
@@ -122,7 +129,9 @@ type object struct {
 	index uint16
 	// value is -1 if it is no whole number.
 	value int64
-	good  bool
+	// flags are those of its quality, if it is flagged.
+	flags   byte
+	flagged bool
 	// raw is the object's own bytes within the fragment.
 	raw []byte
 }
@@ -180,7 +189,7 @@ func parseHeaders(body []byte, withObjects bool) (headers []header, err error) {
 		case form.size() == 0:
 			bits := c.take((count + 7) / 8)
 			for i := 0; i < count && !c.short; i++ {
-				h.objects = append(h.objects, object{index: uint16(h.first + i), value: int64(bits[i/8] >> (i % 8) & 1), good: true})
+				h.objects = append(h.objects, object{index: uint16(h.first + i), value: int64(bits[i/8] >> (i % 8) & 1)})
 			}
 		default:
 			for i := 0; i < count && !c.short; i++ {
@@ -200,10 +209,10 @@ func parseHeaders(body []byte, withObjects bool) (headers []header, err error) {
 }
 
 func (l layout) decode(index uint16, raw []byte) object {
-	o, c := object{index: index, good: true, raw: raw}, cursor{rest: raw}
+	o, c := object{index: index, flagged: l.flags, raw: raw}, cursor{rest: raw}
 	if l.flags {
 		flags := c.number(1)
-		o.good, o.value = flags&quality == online, int64(flags/stateOn)
+		o.flags, o.value = byte(flags&quality), int64(flags/stateOn)
 	}
 	if l.width == 0 {
 		return o
@@ -222,13 +231,13 @@ func (l layout) decode(index uint16, raw []byte) object {
 	return o
 }
 
-// appendValue writes a point that is online, in a layout of whole bytes and whole numbers.
-func (l layout) appendValue(b []byte, value int64) []byte {
+// appendValue writes a point, in a layout of whole bytes and whole numbers.
+func (l layout) appendValue(b []byte, value int64, flags byte) []byte {
 	switch {
 	case l.flags && l.width == 0 && value != 0:
-		b = append(b, online|stateOn)
+		b = append(b, flags|stateOn)
 	case l.flags:
-		b = append(b, online)
+		b = append(b, flags)
 	}
 	return append(b, binary.LittleEndian.AppendUint64(nil, uint64(value))[:l.width]...)
 }

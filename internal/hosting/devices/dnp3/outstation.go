@@ -22,9 +22,6 @@ const (
 // Values are an outstation's points, each kind from index 0.
 type Values map[Kind][]int64
 
-// usualVariation is the one sent for a kind unless another is asked for.
-var usualVariation = map[Kind]byte{Binary: 2, BinaryOutput: 2, Counter: 1, Analog: 1, AnalogOutput: 1}
-
 // eventGroup is where the changes of a kind are sent: in variation 1, which is laid out as usualVariation is.
 var eventGroup = map[Kind]byte{Binary: 2, Counter: 22, Analog: 32}
 
@@ -33,18 +30,47 @@ var eventGroup = map[Kind]byte{Binary: 2, Counter: 22, Analog: 32}
 type Outstation struct {
 	Read func() Values
 	// Operate sets an analog output, or pulses a binary one with 1. It returns 0 if it does.
-	Operate func(point Point, value int64) Refusal
+	Operate func(point Point, value int64) Status
 	// Changes says that Read may now give something else.
 	Changes <-chan struct{}
 	// Restarted is the restart indication, which outlasts a connection. A master clears it.
 	Restarted *atomic.Bool
+	// Condition, if it is set, is asked each time that the points are read.
+	Condition func() Condition
+	// Selected, if it is set, is called as a control is selected.
+	Selected func()
+	// Last, if it is set, keeps the last response from one connection to the next, as behind a terminal server.
+	// A request that has its number gets it again.
+	Last *atomic.Pointer[[]byte]
+}
+
+// Flags are a point's quality, for one that is not simply online.
+type Flags byte
+
+// Some flags.
+const (
+	Offline    Flags = 0
+	Lost       Flags = 0x04
+	Forced     Flags = online | 0x10
+	Chattering Flags = online | 0x20
+)
+
+// Condition is what is wrong or unusual in an outstation.
+type Condition struct {
+	Flags            map[Point]Flags
+	Trouble, Corrupt bool
+	// Unflagged has it send counters with no flags unless it is asked for them, and NeverFlagged even then.
+	Unflagged, NeverFlagged bool
+	// KeepsRestart has it ignore the clearing of the restart indication, and RefusesSelect know no select.
+	KeepsRestart, RefusesSelect bool
 }
 
 // session is an outstation's state within one connection.
 type session struct {
 	*Outstation
-	link   link
-	values Values
+	link      link
+	values    Values
+	condition Condition
 	// events are encoded, oldest first. The first sent of them wait for the confirmation awaited.
 	events     [][]byte
 	overflowed bool
@@ -63,7 +89,8 @@ type session struct {
 
 // Serve answers one master until the connection fails. The caller must then close it.
 func (o *Outstation) Serve(conn io.ReadWriter) error {
-	s := &session{Outstation: o, link: link{in: bufio.NewReader(conn), out: conn}, values: o.Read(), greeted: !o.Restarted.Load()}
+	s := &session{Outstation: o, link: link{in: bufio.NewReader(conn), out: conn}, greeted: !o.Restarted.Load()}
+	s.refresh()
 	requests, lost, done := make(chan []byte), make(chan error, 1), make(chan struct{})
 	defer close(done)
 	go func() {
@@ -104,7 +131,9 @@ func (o *Outstation) Serve(conn io.ReadWriter) error {
 // refresh reads the points, and makes events of their changes.
 func (s *session) refresh() {
 	before := s.values
-	s.values = s.Read()
+	if s.values = s.Read(); s.Condition != nil {
+		s.condition = s.Condition()
+	}
 	for _, kind := range slices.Sorted(maps.Keys(eventGroup)) {
 		for i, value := range s.values[kind] {
 			switch {
@@ -113,10 +142,17 @@ func (s *session) refresh() {
 				s.overflowed = true
 			default:
 				form := layouts[[2]byte{byte(kind), usualVariation[kind]}]
-				s.events = append(s.events, form.appendValue(indexed(eventGroup[kind], 1, uint16(i)), value))
+				s.events = append(s.events, form.appendValue(indexed(eventGroup[kind], 1, uint16(i)), value, s.flags(kind, i)))
 			}
 		}
 	}
+}
+
+func (s *session) flags(kind Kind, index int) byte {
+	if flags, marked := s.condition.Flags[Point{kind, uint16(index)}]; marked {
+		return byte(flags)
+	}
+	return online
 }
 
 func (s *session) fragment(control, function byte, indications uint16, body []byte) []byte {
@@ -125,6 +161,12 @@ func (s *session) fragment(control, function byte, indications uint16, body []by
 	}
 	if len(s.events) > s.sent {
 		indications |= classOneEvents
+	}
+	if s.condition.Trouble {
+		indications |= deviceTrouble
+	}
+	if s.condition.Corrupt {
+		indications |= corrupt
 	}
 	if s.overflowed {
 		indications |= eventsOverflow
@@ -166,6 +208,11 @@ func (s *session) answer(request []byte) error {
 		}
 		return nil
 	}
+	if s.Last != nil {
+		if last := s.Last.Load(); last != nil && (*last)[0]&fragmentSequence == control {
+			return s.link.send(*last)
+		}
+	}
 	if s.pending == nil {
 		s.sent, s.awaited = 0, nil // events that were read and not confirmed are kept
 	}
@@ -177,7 +224,8 @@ func (s *session) answer(request []byte) error {
 	)
 	headers, err := parseHeaders(objects, function >= write && function <= operateUnanswered)
 	switch {
-	case function > operateUnanswered && function != enableUnsolicited && function != disableUnsolicited:
+	case function > operateUnanswered && function != enableUnsolicited && function != disableUnsolicited,
+		function == selectControl && s.condition.RefusesSelect:
 		rejected = unknownFunction
 	case err != nil:
 		rejected = unknownObject
@@ -196,6 +244,9 @@ func (s *session) answer(request []byte) error {
 	default:
 		if function == selectControl {
 			s.selected, s.selectedAt = append([]byte{onlyFragment | (control+1)&fragmentSequence, operate}, objects...), time.Now()
+			if s.Selected != nil {
+				s.Selected()
+			}
 		}
 		s.control(headers, function, selected)
 		if body = objects; function == operateUnanswered {
@@ -205,7 +256,11 @@ func (s *session) answer(request []byte) error {
 	if responseHeader+len(body) > maxFragment {
 		body, rejected, control = nil, badParameter, control&^wantsConfirm
 	}
-	return s.link.send(s.fragment(control, response, rejected, body))
+	answer := s.fragment(control, response, rejected, body)
+	if s.Last != nil {
+		s.Last.Store(&answer)
+	}
+	return s.link.send(answer)
 }
 
 func (s *session) read(headers []header) (body []byte, rejected uint16) {
@@ -234,6 +289,10 @@ func (s *session) read(headers []header) (body []byte, rejected uint16) {
 				spans = append(spans, [2]int{int(o.index), int(o.index)})
 			}
 		}
+		const bareCounter = 5
+		if c := s.condition; kind == Counter && (c.NeverFlagged || c.Unflagged && h.variation == 0) {
+			h.variation = bareCounter
+		}
 		// A variation that is not offered is answered in the usual one.
 		if form := layouts[[2]byte{h.group, h.variation}]; form.size() == 0 || form.float {
 			h.variation = usualVariation[kind]
@@ -254,8 +313,8 @@ func (s *session) read(headers []header) (body []byte, rejected uint16) {
 
 func (s *session) appendPoints(b []byte, kind Kind, variation byte, first, last int) []byte {
 	b = appendRange(b, byte(kind), variation, uint16(first), uint16(last))
-	for _, value := range s.values[kind][first : last+1] {
-		b = layouts[[2]byte{byte(kind), variation}].appendValue(b, value)
+	for i, value := range s.values[kind][first : last+1] {
+		b = layouts[[2]byte{byte(kind), variation}].appendValue(b, value, s.flags(kind, first+i))
 	}
 	return b
 }
@@ -266,7 +325,7 @@ func (s *session) write(headers []header) (rejected uint16) {
 		if h.group != groupIndications || h.first != restartIndex || h.last != restartIndex || h.objects[0].value != 0 {
 			return badParameter
 		}
-		s.Restarted.Store(false)
+		s.Restarted.Store(s.condition.KeepsRestart)
 	}
 	return 0
 }
@@ -279,7 +338,7 @@ func (s *session) control(headers []header, function byte, selected bool) {
 			if h.group == groupBinaryControl {
 				point.Kind, value = BinaryOutput, 1
 			}
-			var status Refusal
+			var status Status
 			switch code := o.value & 0x0f; {
 			case int(o.index) >= len(s.values[point.Kind]) || point.Kind == BinaryOutput && code != pulseOn && code != latchOn:
 				status, s.selected = NotSupported, nil

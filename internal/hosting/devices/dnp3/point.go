@@ -42,22 +42,32 @@ func ParsePoint(text string) (Point, error) {
 
 func (p Point) String() string { return fmt.Sprintf("%s:%d", kindNames[p.Kind], p.Index) }
 
-// Refusal is an outstation's reason for not carrying out a control. The connection stays usable.
-type Refusal byte
+// Status is an outstation's answer to a control, other than success. The connection stays usable.
+type Status byte
 
-// The refusals that setting groups meet.
+// The statuses that setting groups meet.
 const (
-	NoSelect     Refusal = 2
-	NotSupported Refusal = 4
-	Local        Refusal = 7
-	Inhibited    Refusal = 10
-	OutOfRange   Refusal = 12
+	TimedOut       Status = 1
+	NoSelect       Status = 2
+	NotSupported   Status = 4
+	HardwareError  Status = 6
+	Local          Status = 7
+	Inhibited      Status = 10
+	OutOfRange     Status = 12
+	DownstreamFail Status = 18
 )
 
-func (r Refusal) Error() string {
-	name := map[Refusal]string{
-		NoSelect: " (not selected)", NotSupported: " (not supported)", Local: " (in local control)",
-		Inhibited: " (inhibited)", OutOfRange: " (out of range)",
-	}[r]
-	return fmt.Sprintf("control status %d%s", byte(r), name)
+func (s Status) Error() string {
+	name := map[Status]string{
+		TimedOut: " (timed out)", NoSelect: " (not selected)", NotSupported: " (not supported)", HardwareError: " (hardware error)",
+		Local: " (in local control)", Inhibited: " (inhibited)", OutOfRange: " (out of range)", DownstreamFail: " (failed downstream)",
+	}[s]
+	return fmt.Sprintf("control status %d%s", byte(s), name)
+}
+
+// DidNothing reports whether the status is one that comes before an outstation acts. Those for a control that timed out,
+// is already active or complete, was cancelled, or failed in the hardware or downstream do not, nor does any unknown one.
+func (s Status) DidNothing() bool {
+	const blocked, otherMaster, downstreamLocal = 15, 17, 13
+	return s >= NoSelect && s <= NotSupported || s >= Local && s <= downstreamLocal || s == blocked || s == otherMaster
 }

@@ -24,11 +24,14 @@ type Host struct {
 	Log  *slog.Logger
 	// Dial, if set, connects to the device in place of TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Eager dials without backing off, for commissioning, which must see a relay as soon as it is back.
+	Eager bool
 }
 
 const (
-	// redial is the least time between two attempts to connect.
-	redial = 100 * time.Millisecond
+	// The time between two attempts to connect doubles from redial to longestRedial, until a connection lasts that long.
+	redial        = 100 * time.Millisecond
+	longestRedial = time.Second
 	// reminder is how often a failure that lasts is logged.
 	reminder = 10 * time.Second
 	// unacknowledgedFor is short of the 200 ms after which Linux first sends a lost packet again.
@@ -41,6 +44,16 @@ type connection struct {
 	net.Conn
 	// unsent has the guard of a write until its request has left.
 	unsent *atomic.Pointer[time.Timer]
+	// behind counts the bytes that have been sent aside since then.
+	behind *atomic.Int64
+}
+
+// aside is for what a protocol sends by itself, such as the confirmation of an event, which a guard is not about.
+type aside struct{ connection }
+
+func (a aside) Write(b []byte) (int, error) {
+	defer a.behind.Add(int64(len(b)))
+	return a.Conn.Write(b)
 }
 
 var errUnacknowledged = errors.New("a write did not reach the device in time")
@@ -62,6 +75,7 @@ func (c connection) write(do func() error) error {
 // It counts from just before the request leaves, so that a stall just after cannot let it be sent again.
 func (c connection) Write(b []byte) (int, error) {
 	left := time.Now()
+	c.behind.Store(0)
 	n, err := c.Conn.Write(b)
 	if guard := c.unsent.Swap(nil); guard != nil {
 		guard.Reset(unacknowledgedFor - time.Since(left))
@@ -74,12 +88,12 @@ func (c connection) unacknowledged() bool {
 	if !isTCP {
 		return false
 	}
-	queued := 0
+	queued, behind := 0, int(c.behind.Load())
 	raw, err := tcp.SyscallConn()
 	if err == nil {
 		_ = raw.Control(func(fd uintptr) { queued, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }) // fails only once it is closed
 	}
-	return err != nil || queued > 0
+	return err != nil || queued > behind
 }
 
 // dialer keeps a device connected, and logs when it is not.
@@ -87,6 +101,8 @@ type dialer struct {
 	device Device
 	dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	log    *slog.Logger
+	// longest is the most that it backs off.
+	longest time.Duration
 	// working is set from an exchange that worked until one fails.
 	working    bool
 	complained time.Time
@@ -98,27 +114,35 @@ func newDialer(host Host, d Device) dialer {
 	if host.Dial == nil {
 		host.Dial = (&net.Dialer{Timeout: d.timeout()}).DialContext
 	}
-	return dialer{device: d, dial: host.Dial, log: host.Log.With("device", d.Address)}
+	longest := longestRedial
+	if host.Eager {
+		longest = redial
+	}
+	return dialer{device: d, dial: host.Dial, log: host.Log.With("device", d.Address), longest: longest}
 }
 
 // repeat serves one connection after another until the context ends. It calls lost after each
-// that ends or cannot be made.
+// that ends or cannot be made, and again while it backs off, so that no command waits for that.
 func (d *dialer) repeat(ctx context.Context, serve func(connection) error, lost func()) {
-	for {
-		pause := time.After(redial)
+	for pause := redial; ; pause = min(2*pause, d.longest) {
+		began := time.Now()
 		err := d.once(ctx, serve)
 		if ctx.Err() != nil {
 			return
+		}
+		if d.working && time.Since(began) > longestRedial {
+			pause = redial
 		}
 		if d.working || time.Since(d.complained) >= reminder {
 			d.working, d.complained = false, time.Now()
 			d.log.Error("device lost", "error", err)
 		}
-		lost()
-		select {
-		case <-ctx.Done():
-			return
-		case <-pause:
+		for lost(); time.Since(began) < pause; lost() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(min(redial, pause-time.Since(began))):
+			}
 		}
 	}
 }
@@ -128,7 +152,7 @@ func (d *dialer) once(ctx context.Context, serve func(connection) error) error {
 	if err != nil {
 		return err
 	}
-	c := connection{conn, new(atomic.Pointer[time.Timer])}
+	c := connection{conn, new(atomic.Pointer[time.Timer]), new(atomic.Int64)}
 	reset := func() { _ = c.Close() } // the reason for leaving is the one to log
 	defer reset()
 	defer context.AfterFunc(ctx, reset)()
@@ -151,15 +175,28 @@ func (d *dialer) reached() {
 // refusal is the cause of a write that certainly did nothing.
 type refusal struct{ error }
 
+// doubt is an answer that settles nothing: a reading that cannot be believed, or a write that may or may not
+// take effect. The connection is sound. Any error that is neither a doubt nor a refusal means that it is broken.
+type doubt struct {
+	error
+	kind device.Doubt
+}
+
 // outcome says what became of a write. An error that it passes on must end the connection.
 func (d *dialer) outcome(err error) (device.Outcome, error) {
 	_, refused := errors.AsType[refusal](err)
+	_, doubted := errors.AsType[doubt](err)
 	if refused && !d.refusing {
 		d.log.Warn("write refused", "error", err)
+	} else if doubted && !d.refusing {
+		d.log.Warn("write in doubt", "error", err)
 	}
-	switch d.refusing = refused; {
+	d.refusing = refused || doubted
+	switch {
 	case refused:
 		return device.Refused, nil
+	case doubted:
+		return device.Unknown, nil
 	case err != nil:
 		return device.Unknown, err
 	}

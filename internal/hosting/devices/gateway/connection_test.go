@@ -86,3 +86,16 @@ func TestAWriteThatArrivedMayBeAnsweredSlowly(t *testing.T) {
 		require.NoError(t, exchange(ours, 0))
 	})
 }
+
+func TestAConfirmationOnItsWayDoesNotEndAWriteThatArrived(t *testing.T) {
+	connected(t, func(ours connection, device *net.TCPConn) {
+		require.NoError(t, ours.write(func() error {
+			_, err := ours.Write([]byte("write"))
+			require.Eventually(t, func() bool { return !ours.unacknowledged() }, time.Minute, time.Millisecond)
+			lose(t, device, true)
+			_, _ = aside{ours}.Write([]byte("confirm"))
+			require.False(t, ours.unacknowledged())
+			return err
+		}))
+	})
+}

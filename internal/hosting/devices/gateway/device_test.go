@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"net"
 	"slices"
 	"testing"
 	"time"
@@ -39,6 +38,9 @@ func TestAProfileMustFitItsProtocolAndThePlan(t *testing.T) {
 		{Modbus, "pulse = ''\nlocal = ''\nwatchdog = 'holding:1'\nswitch_ms = 1000", ""},
 		{MMS, "ap_title = '1.3.9999.23'\nt_selector = '0002'\nreport = 'P/LLN0$RP$a01'", ""},
 		{DNP3, `switch_ms = 51`, "the plan is proven for 50 ms"},
+		{Modbus, `alive_ms = 50`, "alive_ms: it is for alive"},
+		{Modbus, `alive = "input:0"`, `active: "input:0" is in alive already`},
+		{Modbus, `arm = "coil:0"`, `arm: "coil:0" is in pulse already`},
 		{DNP3, `pulse = ""`, "pulse: none is given"},
 		{DNP3, `local = ""`, "local: none is given"},
 		{DNP3, `active = "analog-output:0"`, "last written"},
@@ -95,7 +97,15 @@ func TestTheShippedProfilesAreSound(t *testing.T) {
 		require.NoError(t, files.DecodeTOML(name, text, &file))
 		d := file.Profile[name]
 		d.Address = "127.0.0.1:1"
-		require.NoError(t, d.CheckRelay(&plan.Relay{Ladder: make([]protection.Settings, 6), Timeout: 2 * time.Second, WriteBound: 500 * time.Millisecond}), name)
+		planned := &plan.Relay{Ladder: make([]protection.Settings, 6), Timeout: 2 * time.Second, WriteBound: 500 * time.Millisecond}
+		if name == "sel-351" { // it takes seconds to change group, and so has modes only
+			require.Error(t, d.CheckRelay(planned))
+			planned = &plan.Relay{Ladder: make([]protection.Settings, 1), WriteBound: 5 * time.Second}
+			planned.Others = slices.Grow(planned.Others, 5)[:5]
+		} else {
+			require.Empty(t, d.Unleased(), name)
+		}
+		require.NoError(t, d.CheckRelay(planned), name)
 	}
 }
 
@@ -132,11 +142,21 @@ type registers struct {
 	word int64
 }
 
-func (r registers) read(points []register) (values []int64, _ error) {
-	for _, point := range points {
+func (r registers) read() (values []int64, _ error) {
+	for _, point := range r.inputs {
 		values = append(values, r.word&int64(point.mask))
 	}
 	return values, nil
+}
+
+func readWord(t *testing.T, d Device, word int64) (sample, error) {
+	open, err := opener(d, parseRegister, func(_ connection, w *wiring[register], _ func(error)) (session[register], error) {
+		return registers{modbusSession{inputs: w.inputs}, word}, nil
+	})
+	require.NoError(t, err)
+	port, err := open(connection{}, nil)
+	require.NoError(t, err)
+	return port.read()
 }
 
 func TestOnlyOneBitNamesAGroup(t *testing.T) {
@@ -144,12 +164,32 @@ func TestOnlyOneBitNamesAGroup(t *testing.T) {
 	for word, want := range map[int64]*device.Reading{
 		0b100_010: {Group: 2}, 0b110_100: {Group: 3, PickedUp: true}, 0b000_001: {Group: 1, Local: true}, 0b100_000: nil, 0b100_101: nil,
 	} {
-		open, err := opener(d, parseRegister, func(net.Conn, func(error)) (session[register], error) { return registers{word: word}, nil })
+		got, err := readWord(t, d, word)
+		if want == nil {
+			require.ErrorIs(t, err, errBetween, "%b", word)
+			continue
+		}
 		require.NoError(t, err)
-		port, err := open(nil, nil)
-		require.NoError(t, err)
-		got, err := port.read()
-		require.NoError(t, err)
-		require.Equal(t, want, got, "%b", word)
+		require.Equal(t, *want, got.Reading, "%b", word)
 	}
+}
+
+// The text is that of the last release, whose passes must still fit.
+func TestSayingThatThereIsNoConverterKeepsAPass(t *testing.T) {
+	require.Contains(t, profile(t, Modbus, "").Unleased(), "give alive")
+	direct := profile(t, Modbus, "direct = true")
+	require.Empty(t, direct.Unleased())
+	require.Equal(t, `modbus 127.0.0.1:1 1 holding:0[] "input:0" [] false ["discrete:0"] "discrete:1" "coil:0"`, direct.Identity())
+	require.NotEqual(t, direct.Identity(), profile(t, Modbus, "alive = 'input:2'").Identity())
+}
+
+func TestTheGEProfileTakesOutputOneAsTheHighestBit(t *testing.T) {
+	text, err := files.ReadText("../../../../examples/profiles/ge-ur.toml")
+	require.NoError(t, err)
+	var file struct{ Profile map[string]Device }
+	require.NoError(t, files.DecodeTOML("ge-ur", text, &file))
+	const groupTwoPickedUp = 0b0100_0010_0000_0000
+	got, err := readWord(t, file.Profile["ge-ur"], groupTwoPickedUp)
+	require.NoError(t, err)
+	require.Equal(t, device.Reading{Group: 2, PickedUp: true}, got.Reading)
 }

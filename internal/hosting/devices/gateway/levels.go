@@ -21,6 +21,8 @@ type levels struct {
 	// been a reading, any that is timed and is a band's may be of the node's last life.
 	asked []askedLevel
 	known bool
+	// trialLeft is set if the last reading showed a trial's limit.
+	trialLeft bool
 }
 
 type askedLevel struct {
@@ -40,7 +42,13 @@ func (l *levels) restriction(level plan.Level, settable func(float64) float64) s
 
 // ask returns a level's restriction, which is about to be written.
 func (l *levels) ask(level plan.Level, settable func(float64) float64) sunspec.Restriction {
-	a := askedLevel{l.restriction(level, settable), level}
+	return l.note(askedLevel{l.restriction(level, settable), level})
+}
+
+// try notes the restriction with which a timer is about to be tested.
+func (l *levels) try(trial sunspec.Restriction) { l.note(askedLevel{trial, l.site.Top()}) }
+
+func (l *levels) note(a askedLevel) sunspec.Restriction {
 	l.asked = append(slices.DeleteFunc(l.asked, func(old askedLevel) bool { return old == a }), a)
 	return a.Restriction
 }
@@ -75,14 +83,18 @@ func (l *levels) reading(r sunspec.Reading, inverter *sunspec.Inverter) device.S
 		size = min(size, 1000*l.site.KVA)
 	}
 	l.unit = size / r.WMax / plan.FullOutput
-	for level := plan.Level(0); !l.known && r.Timed != sunspec.None && inverter.CanLimit() == nil && level < l.site.Top(); level++ {
-		l.asked = slices.Insert(l.asked, 0, askedLevel{l.restriction(level, inverter.Settable), level})
+	if !l.known && r.Timed != sunspec.None && inverter.CanLimit() == nil {
+		l.try(inverter.Slightest())
+		for level := l.site.Top(); level > 0; level-- {
+			l.ask(level-1, inverter.Settable)
+		}
 	}
 	l.known = true
 	reading := device.SiteReading{Level: l.site.Top(), Local: r.Owned || !l.ours(r.Timed)}
 	if !reading.Local {
 		reading.Level = l.level(r.Timed)
 	}
+	l.trialLeft = !reading.Local && reading.Level == l.site.Top() && r.Timed != sunspec.None && l.site.Control == plan.Permit
 	// Once the newest is in force, no older one can come back.
 	if last := len(l.asked) - 1; last > 0 && l.asked[last].Restriction == r.Timed {
 		l.asked = l.asked[last:]

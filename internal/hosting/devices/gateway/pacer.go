@@ -17,35 +17,60 @@ type pacer struct {
 	client *modbus.Client
 	// givesWay, if set, says when a read should leave its turn to another.
 	givesWay func() bool
+	// resting says when the inverter must be sent nothing.
+	resting func() bool
 }
 
-var errGaveWay = errors.New("the read gave way")
+var (
+	errGaveWay = errors.New("the read gave way")
+	errResting = errors.New("the inverter is being left to its timer")
+)
 
 // savedUp is how much idle time counts towards later requests. A device that takes hundreds a second so gets
 // those of one reading or limit back to back, and a slow one notices nothing.
 const savedUp = 10 * time.Millisecond
 
-func (p *pacer) count() { p.next = time.Now().Add(max(-savedUp, time.Until(p.next)) + p.gap) }
+// count comes just before each request.
+func (p *pacer) count() error {
+	if p.resting() {
+		return errResting
+	}
+	p.next = time.Now().Add(max(-savedUp, time.Until(p.next)) + p.gap)
+	return nil
+}
 
-func (p *pacer) Read(table modbus.Table, address uint16, count int) ([]uint16, error) {
+func (p *pacer) waitUntil(t time.Time) error {
 	select {
 	case <-p.ended:
-		return nil, context.Canceled
-	case <-time.After(time.Until(p.next)):
+		return context.Canceled
+	case <-time.After(time.Until(t)):
+		return nil
+	}
+}
+
+func (p *pacer) Read(table modbus.Table, address uint16, count int) ([]uint16, error) {
+	if err := p.waitUntil(p.next); err != nil {
+		return nil, err
 	}
 	if p.givesWay != nil && p.givesWay() {
 		return nil, errGaveWay
 	}
-	p.count()
+	if err := p.count(); err != nil {
+		return nil, err
+	}
 	return p.client.Read(table, address, count)
 }
 
 func (p *pacer) WriteRegister(address, value uint16) error {
-	p.count()
+	if err := p.count(); err != nil {
+		return err
+	}
 	return p.client.WriteRegister(address, value)
 }
 
 func (p *pacer) WriteRegisters(address uint16, values ...uint16) error {
-	p.count()
+	if err := p.count(); err != nil {
+		return err
+	}
 	return p.client.WriteRegisters(address, values...)
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
-	"net"
 	"slices"
 	"strings"
 
@@ -13,20 +11,31 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
-// unknownGroup stands for a value that is no group.
-const unknownGroup plan.Group = math.MaxUint8
+// mostGroups is more than any relay has. A higher number is some other register's.
+const mostGroups = 64
 
-// relayPort is one connection to a relay. A write that certainly did nothing gives a refusal.
+// relayPort is one connection to a relay. Its errors are refusals, doubts, or the end of the connection.
 type relayPort interface {
-	// read gives nil if the relay shows no one group.
-	read() (*device.Reading, error)
-	choose(plan.Group) error
-	pulse() error
+	read() (sample, error)
+	// prepare arms a selection or a pulse, as far as the relay can be armed, and changes nothing.
+	prepare(device.Command) (armed, error)
+	// silent says why the relay must be polled though its profile asks for reports, or is nil.
+	silent() error
 }
+
+// sample is what one read showed. How old it is, only later ones can tell.
+type sample struct {
+	device.Reading
+	// alive is the value of the point that must change.
+	alive int64
+}
+
+// armed is a write that is ready to leave. If it does not, cancel is called, unless that is nil.
+type armed struct{ send, cancel func() error }
 
 // relayOpener starts a protocol on a connection. The protocol calls notify with nil for a report,
 // and with the cause if it sees the connection end.
-type relayOpener func(conn net.Conn, notify func(lost error)) (relayPort, error)
+type relayOpener func(conn connection, notify func(lost error)) (relayPort, error)
 
 func (d Device) relayOpener() (relayOpener, error) {
 	build := map[Protocol]func(Device) (relayOpener, error){MMS: mmsOpener, Modbus: modbusOpener, DNP3: dnp3Opener}[d.Protocol]
@@ -43,6 +52,8 @@ func (d Device) relayOpener() (relayOpener, error) {
 		return nil, errors.New("select: give either it or select_bits")
 	case (d.Active == "") == (len(d.ActiveBits) == 0):
 		return nil, errors.New("active: give either it or active_bits")
+	case d.AliveMS != 0 && d.Alive == "":
+		return nil, errors.New("alive_ms: it is for alive, and none is given")
 	case len(d.Pickup) == 0:
 		return nil, errors.New("pickup: list at least one start signal")
 	}
@@ -55,45 +66,59 @@ type use int
 const (
 	readNumber use = iota
 	readBit
+	readAny
 	writeNumber
 	pulseBit
 )
 
 // session is a protocol's requests, on its own kind of point.
 type session[P any] interface {
-	read(points []P) ([]int64, error)
-	set(point P, value int64) error
-	pulse(point P) error
+	// read gives a doubt unless the device vouches for every one of the inputs.
+	read() ([]int64, error)
+	set(point P, value int64) (armed, error)
+	pulse(point P) (armed, error)
+	silent() error
 }
 
-// points is a relay's profile in one protocol's terms, and then a relayPort.
+// wiring is a relay's profile in one protocol's terms.
+type wiring[P any] struct {
+	// selectors has select, or each of select_bits. heartbeat and arm have one point, or none.
+	selectors, heartbeat, arm []P
+	// inputs has them in the order of the spans below. That keeps a reading from being older than the
+	// point that shows it to be new, and from showing a person's choice and not the person.
+	inputs                                 []P
+	alive, active, pickups, local, healthy span
+	inverted                               []bool
+}
+
+// span is where a key's points are among the inputs.
+type span struct{ from, to int }
+
+func within[T any](all []T, s span) []T { return all[s.from:s.to] }
+
+// points is a relayPort on any protocol.
 type points[P any] struct {
 	session[P]
+	*wiring[P]
 	device Device
-	// selectors has select, or each of select_bits. heartbeat has pulse, if there is one.
-	selectors, heartbeat []P
-	// inputs has the group, the pickups and then local control. That order keeps a reading
-	// from showing a person's choice and not the person.
-	inputs   []P
-	inverted []bool
 }
 
 // opener parses a profile's points, and returns what opens a session on them.
-func opener[P any](d Device, parse func(string, use) (P, error), open func(net.Conn, func(error)) (session[P], error)) (relayOpener, error) {
-	p, problems, keyOf := points[P]{device: d}, []error(nil), map[string]string{}
+func opener[P any](d Device, parse func(string, use) (P, error), open func(connection, *wiring[P], func(error)) (session[P], error)) (relayOpener, error) {
+	w, problems, keyOf := new(wiring[P]), []error(nil), map[string]string{}
 	list := func(key string, as use, one string, many ...string) (parsed []P) {
 		if one != "" {
 			many = []string{one}
 		}
 		for _, text := range many {
-			if as == readNumber || as == readBit {
-				p.inverted = append(p.inverted, as == readBit && strings.HasPrefix(text, "!"))
+			if as < writeNumber {
+				w.inverted = append(w.inverted, as == readBit && strings.HasPrefix(text, "!"))
 			}
 			if as == readBit {
 				text = strings.TrimPrefix(text, "!")
 			}
 			point, err := parse(text, as)
-			if other := keyOf[text]; as == pulseBit && other != "" {
+			if other := keyOf[text]; other != "" && (as == pulseBit || other == "alive") {
 				err = fmt.Errorf("%q is in %s already", text, other)
 			}
 			if err != nil {
@@ -103,15 +128,21 @@ func opener[P any](d Device, parse func(string, use) (P, error), open func(net.C
 		}
 		return parsed
 	}
-	p.selectors = slices.Concat(list("select", writeNumber, d.Select), list("select_bits", pulseBit, "", d.SelectBits...))
-	p.heartbeat = list("pulse", pulseBit, d.Pulse)
-	p.inputs = slices.Concat(
-		list("active", readNumber, d.Active), list("active_bits", readBit, "", d.ActiveBits...),
-		list("pickup", readBit, "", d.Pickup...), list("local", readBit, d.Local))
-	return func(conn net.Conn, notify func(error)) (_ relayPort, err error) {
-		port := p
-		port.session, err = open(conn, notify)
-		return &port, err
+	input := func(parsed ...[]P) span {
+		from := len(w.inputs)
+		w.inputs = append(w.inputs, slices.Concat(parsed...)...)
+		return span{from, len(w.inputs)}
+	}
+	w.selectors = slices.Concat(list("select", writeNumber, d.Select), list("select_bits", pulseBit, "", d.SelectBits...))
+	w.heartbeat, w.arm = list("pulse", pulseBit, d.Pulse), list("arm", pulseBit, d.Arm)
+	w.alive = input(list("alive", readAny, d.Alive))
+	w.active = input(list("active", readNumber, d.Active), list("active_bits", readBit, "", d.ActiveBits...))
+	w.pickups = input(list("pickup", readBit, "", d.Pickup...))
+	w.local = input(list("local", readBit, d.Local))
+	w.healthy = input(list("healthy", readBit, d.Healthy))
+	return func(conn connection, notify func(error)) (relayPort, error) {
+		s, err := open(conn, w, notify)
+		return &points[P]{s, w, d}, err
 	}, errors.Join(problems...)
 }
 
@@ -122,51 +153,77 @@ func (p *points[P]) firstGroup() int64 {
 	return 1
 }
 
-func (p *points[P]) read() (*device.Reading, error) {
-	values, err := p.session.read(p.inputs)
+// errBetween is what a relay with a bit for each group may show for a moment as it changes, and switchgear as it travels.
+var errBetween = doubt{errors.New("not exactly one of the bits for its groups or positions is on"), device.NoGroup}
+
+func (p *points[P]) read() (sample, error) {
+	values, err := p.session.read()
 	if err != nil {
-		return nil, err
+		return sample{}, err
 	}
 	on := make([]bool, len(values))
 	for i, value := range values {
 		on[i] = value != 0 != p.inverted[i]
 	}
-	number, pickups := values[0]-p.firstGroup()+1, 1
-	if p.device.Active == "" {
-		pickups = len(p.device.ActiveBits)
-		if number = int64(slices.Index(on[:pickups], true) + 1); number == 0 || slices.Contains(on[number:pickups], true) {
-			return nil, nil
+	if slices.Contains(within(on, p.healthy), false) {
+		return sample{}, doubt{fmt.Errorf("healthy, which is %s, is off", p.device.Healthy), device.OutOfService}
+	}
+	shown := values[p.active.from]
+	number := shown - p.firstGroup() + 1
+	if bits := within(on, p.active); p.device.Active == "" {
+		if number = int64(slices.Index(bits, true) + 1); number == 0 || slices.Contains(bits[number:], true) {
+			return sample{}, errBetween
+		}
+	} else if number < 1 || number > mostGroups {
+		return sample{}, doubt{fmt.Errorf("active, which is %s, reads %d, and that is no group", p.device.Active, shown), device.NoGroup}
+	}
+	s := sample{Reading: device.Reading{
+		Group: plan.Group(number), Early: p.device.early(),
+		PickedUp: slices.Contains(within(on, p.pickups), true), Local: slices.Contains(within(on, p.local), true),
+	}}
+	if p.device.Alive != "" {
+		s.alive = values[p.alive.from]
+	}
+	return s, nil
+}
+
+func (p *points[P]) prepare(command device.Command) (write armed, err error) {
+	switch group := command.Group; {
+	case command.Op == device.Pulse && p.heartbeat == nil:
+		return write, refusal{errors.New("the profile has no pulse")}
+	case command.Op == device.Select && p.device.Select == "" && (group < 1 || int(group) > len(p.selectors)):
+		return write, refusal{fmt.Errorf("select_bits has none for group %d", group)}
+	}
+	if p.arm != nil {
+		if write, err = p.pulse(p.arm[0]); err == nil {
+			err = write.send()
 		}
 	}
-	local := pickups + len(p.device.Pickup)
-	reading := &device.Reading{Group: unknownGroup, PickedUp: slices.Contains(on[pickups:local], true), Local: slices.Contains(on[local:], true)}
-	if number >= 1 && number < int64(unknownGroup) {
-		reading.Group = plan.Group(number)
-	}
-	return reading, nil
-}
-
-func (p *points[P]) choose(group plan.Group) error {
 	switch {
+	case err != nil:
+	case command.Op == device.Pulse:
+		write, err = p.pulse(p.heartbeat[0])
 	case p.device.Select != "":
-		return p.set(p.selectors[0], int64(group)-1+p.firstGroup())
-	case group < 1 || int(group) > len(p.selectors):
-		return refusal{fmt.Errorf("select_bits has none for group %d", group)}
+		write, err = p.set(p.selectors[0], int64(command.Group)-1+p.firstGroup())
+	default:
+		write, err = p.pulse(p.selectors[command.Group-1])
 	}
-	return p.session.pulse(p.selectors[group-1])
+	if _, doubted := errors.AsType[doubt](err); doubted {
+		err = refusal{fmt.Errorf("arming: %w", err)} // whatever became of that, the write itself was not sent
+	}
+	return write, err
 }
 
-func (p *points[P]) pulse() error {
-	if p.heartbeat == nil {
-		return refusal{errors.New("the profile has no pulse")}
-	}
-	return p.session.pulse(p.heartbeat[0])
+// status is a protocol's own answer to a write that did not succeed.
+type status interface {
+	error
+	DidNothing() bool
 }
 
-// refusedBy marks an error of a protocol's own type for refusals as one.
-func refusedBy[E error](err error) error {
-	if _, refused := errors.AsType[E](err); refused {
+// written sorts the error of a write. Only an answer that the protocol defines as "not done" is a refusal.
+func written(err error, sort func(error) error) error {
+	if s, is := errors.AsType[status](err); is && s.DidNothing() {
 		return refusal{err}
 	}
-	return err
+	return sort(err)
 }

@@ -1,20 +1,25 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
-	"net"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
-type dnp3Session struct{ *dnp3.Master }
+type dnp3Session struct {
+	*dnp3.Master
+	inputs []dnp3.Point
+}
 
 func dnp3Opener(d Device) (relayOpener, error) {
-	return opener(d, parseDNP3, func(conn net.Conn, notify func(error)) (session[dnp3.Point], error) {
+	return opener(d, parseDNP3, func(conn connection, w *wiring[dnp3.Point], notify func(error)) (session[dnp3.Point], error) {
 		master, err := dnp3.Open(conn, dnp3.Options{
-			Master: uint16(valueOr(d.Master, 0)), Outstation: uint16(d.unit()), Timeout: d.timeout(), Unsolicited: d.reports(), Notify: notify,
+			Master: uint16(valueOr(d.Master, 0)), Outstation: uint16(d.unit()), Timeout: d.timeout(),
+			Unsolicited: d.reports(), Unflagged: d.vouched(), Notify: notify, Aside: aside{conn},
 		})
-		return dnp3Session{master}, err
+		return dnp3Session{master, w.inputs}, err
 	})
 }
 
@@ -34,12 +39,39 @@ func parseDNP3(text string, as use) (dnp3.Point, error) {
 	return point, err
 }
 
-func (s dnp3Session) read(points []dnp3.Point) ([]int64, error) { return s.Read(points...) }
-
-func (s dnp3Session) set(point dnp3.Point, value int64) error {
-	return refusedBy[dnp3.Refusal](s.Set(point.Index, int16(value)))
+// dnp3Doubt makes a doubt of any error that leaves the connection sound.
+func dnp3Doubt(err error) error {
+	_, answered := errors.AsType[dnp3.Status](err)
+	switch {
+	case errors.Is(err, dnp3.ErrTrouble):
+		return doubt{err, device.OutOfService}
+	case answered || errors.Is(err, dnp3.ErrUnusable):
+		return doubt{err, device.BadPoint}
+	}
+	return err
 }
 
-func (s dnp3Session) pulse(point dnp3.Point) error {
-	return refusedBy[dnp3.Refusal](s.Pulse(point.Index))
+func (s dnp3Session) read() ([]int64, error) {
+	values, err := s.Read(s.inputs...)
+	return values, dnp3Doubt(err)
+}
+
+func (s dnp3Session) set(point dnp3.Point, value int64) (armed, error) {
+	return s.arm(dnp3.Set(point.Index, int16(value)))
+}
+
+func (s dnp3Session) pulse(point dnp3.Point) (armed, error) { return s.arm(dnp3.Pulse(point.Index)) }
+
+func (s dnp3Session) arm(control dnp3.Control) (armed, error) {
+	operate, err := s.Select(control)
+	return armed{send: func() error { return written(operate(), dnp3Doubt) }}, dnp3Doubt(err)
+}
+
+var errNoEvents = errors.New("it refuses to send unsolicited events, or has not cleared its restart indication")
+
+func (s dnp3Session) silent() error {
+	if s.Reports() {
+		return nil
+	}
+	return errNoEvents
 }

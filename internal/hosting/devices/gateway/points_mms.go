@@ -5,12 +5,27 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/mms"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
-type mmsSession struct{ *mms.Client }
+type mmsSession struct {
+	*mms.Client
+	*wiring[mms.Name]
+	// blocks has each ActSG that bears on the relay, once that is known, if there is more than one.
+	blocks   []mms.Name
+	surveyed bool
+	// unreported is why reports were not enabled.
+	unreported error
+}
+
+// early reports whether the group that is read may change before the settings do, as ActSG or any other setting may.
+func (d Device) early() bool {
+	name, err := mms.ParseName(d.Active)
+	return d.ActiveEarly || err == nil && !name.IsStatus()
+}
 
 func mmsOpener(d Device) (relayOpener, error) {
 	address, err := mmsAddress(d)
@@ -21,12 +36,15 @@ func mmsOpener(d Device) (relayOpener, error) {
 	if d.reports() && !block.IsReportBlock() {
 		return nil, fmt.Errorf("report: %q is not an unbuffered report control block, such as PROT/LLN0$RP$Status01", d.Report)
 	}
-	return opener(d, parseMMS, func(conn net.Conn, notify func(error)) (session[mms.Name], error) {
+	return opener(d, parseMMS, func(conn connection, w *wiring[mms.Name], notify func(error)) (session[mms.Name], error) {
 		client, err := mms.Open(conn, mms.Options{Address: address, Timeout: d.timeout(), Notify: notify})
+		s := &mmsSession{Client: client, wiring: w}
 		if err == nil && d.reports() {
-			err = client.Subscribe(block)
+			if err = client.Subscribe(block, w.inputs[w.alive.to:]); mms.Answered(err) {
+				s.unreported, err = err, nil
+			}
 		}
-		return mmsSession{client}, err
+		return s, err
 	})
 }
 
@@ -72,10 +90,66 @@ func parseMMS(text string, as use) (mms.Name, error) {
 	return name, err
 }
 
-func (s mmsSession) read(names []mms.Name) ([]int64, error) { return s.Read(names...) }
-
-func (s mmsSession) set(name mms.Name, value int64) error {
-	return refusedBy[mms.AccessError](s.Write(name, mms.Value{Type: mms.Unsigned, N: value}))
+// mmsDoubt makes a doubt of any error that leaves the association sound.
+func mmsDoubt(err error) error {
+	switch {
+	case errors.Is(err, mms.ErrOutOfService):
+		return doubt{err, device.OutOfService}
+	case mms.Answered(err):
+		return doubt{err, device.BadPoint}
+	}
+	return err
 }
 
-func (s mmsSession) pulse(name mms.Name) error { return refusedBy[mms.AccessError](s.Operate(name)) }
+// survey finds the setting groups of each logical device that the profile uses for its groups or pickups. A
+// device may have one block for all, or one in each, and then the profile's may not be the protection's.
+func (s *mmsSession) survey() error {
+	var blocks []mms.Name
+	for _, name := range slices.Concat(s.selectors, within(s.inputs, s.active), within(s.inputs, s.pickups)) {
+		if block := name.ActiveGroup(); !slices.Contains(blocks, block) {
+			blocks = append(blocks, block)
+		}
+	}
+	s.blocks = nil
+	for i := 0; i < len(blocks) && len(blocks) > 1; i++ {
+		has, err := s.Has(blocks[i])
+		if err != nil {
+			return err
+		}
+		if has {
+			s.blocks = append(s.blocks, blocks[i])
+		}
+	}
+	s.surveyed = true
+	return nil
+}
+
+func (s *mmsSession) read() ([]int64, error) {
+	if !s.surveyed {
+		if err := s.survey(); err != nil {
+			return nil, mmsDoubt(err)
+		}
+	}
+	values, err := s.Read(slices.Concat(s.inputs, s.blocks), slices.Concat(s.selectors, s.heartbeat, s.arm))
+	if err != nil {
+		return nil, mmsDoubt(err)
+	}
+	if groups := values[len(s.inputs):]; len(groups) > 1 && slices.Min(groups) != slices.Max(groups) {
+		return nil, doubt{fmt.Errorf("%v read %v: select the groups of the logical device that has the pickups", s.blocks, groups), device.NoGroup}
+	}
+	return values[:len(s.inputs)], nil
+}
+
+func (s *mmsSession) set(name mms.Name, value int64) (armed, error) {
+	return armed{send: func() error { return written(s.Write(name, mms.Value{Type: mms.Unsigned, N: value}), mmsDoubt) }}, nil
+}
+
+func (s *mmsSession) pulse(name mms.Name) (armed, error) {
+	operation, err := s.Prepare(name)
+	return armed{
+		send:   func() error { return written(operation.Operate(), mmsDoubt) },
+		cancel: func() error { return mmsDoubt(operation.Cancel()) },
+	}, mmsDoubt(err)
+}
+
+func (s *mmsSession) silent() error { return s.unreported }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/modbus"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
 // register is a Modbus point.
@@ -20,15 +21,20 @@ type register struct {
 	text string
 }
 
-type modbusSession struct{ *modbus.Client }
+type modbusSession struct {
+	*modbus.Client
+	inputs []register
+	// twice has each request made again. If replies are one request behind, the second is then to the same question.
+	twice bool
+}
 
 func newModbus(d Device, conn net.Conn) *modbus.Client {
 	return &modbus.Client{Conn: conn, Unit: byte(d.unit()), Timeout: d.timeout()}
 }
 
 func modbusOpener(d Device) (relayOpener, error) {
-	return opener(d, parseRegister, func(conn net.Conn, _ func(error)) (session[register], error) {
-		return modbusSession{newModbus(d, conn)}, nil
+	return opener(d, parseRegister, func(conn connection, w *wiring[register], _ func(error)) (session[register], error) {
+		return modbusSession{newModbus(d, conn), w.inputs, d.unvouched()}, nil
 	})
 }
 
@@ -54,8 +60,8 @@ func parseRegister(text string, as use) (register, error) {
 }
 
 // read keeps the points' order, and takes neighbours in one request.
-func (s modbusSession) read(points []register) (values []int64, err error) {
-	for len(points) > 0 {
+func (s modbusSession) read() (values []int64, err error) {
+	for points := s.inputs; len(points) > 0; {
 		first, run, count := points[0], 1, 1
 		for ; run < len(points); run++ {
 			offset := int(points[run].address) - int(first.address)
@@ -65,8 +71,11 @@ func (s modbusSession) read(points []register) (values []int64, err error) {
 			count = max(count, offset+1)
 		}
 		words, err := s.Read(first.table, first.address, count)
+		if err == nil && s.twice {
+			words, err = s.Read(first.table, first.address, count)
+		}
 		if err != nil {
-			return nil, fmt.Errorf("reading %s: %w", first.text, err)
+			return nil, modbusDoubt(fmt.Errorf("reading %s: %w", first.text, err))
 		}
 		for _, point := range points[:run] {
 			values = append(values, int64(words[point.address-first.address]&point.mask>>bits.TrailingZeros16(point.mask)))
@@ -76,23 +85,23 @@ func (s modbusSession) read(points []register) (values []int64, err error) {
 	return values, nil
 }
 
-func (s modbusSession) set(point register, value int64) error {
-	return modbusOutcome(s.WriteRegister(point.address, uint16(value)))
+func (s modbusSession) set(point register, value int64) (armed, error) {
+	return armed{send: func() error { return written(s.WriteRegister(point.address, uint16(value)), modbusDoubt) }}, nil
 }
 
-func (s modbusSession) pulse(point register) error {
+func (s modbusSession) pulse(point register) (armed, error) {
 	if point.table == modbus.Coils {
-		return modbusOutcome(s.SetCoil(point.address))
+		return armed{send: func() error { return written(s.SetCoil(point.address), modbusDoubt) }}, nil
 	}
 	return s.set(point, 1)
 }
 
-func modbusOutcome(err error) error {
-	switch exception, _ := errors.AsType[modbus.Exception](err); {
-	case exception == modbus.Acknowledge:
-		return nil
-	case exception.DidNothing():
-		return refusal{err}
+func (modbusSession) silent() error { return nil }
+
+// modbusDoubt makes a doubt of any error that leaves the connection sound.
+func modbusDoubt(err error) error {
+	if _, answered := errors.AsType[modbus.Exception](err); answered {
+		return doubt{err, device.BadPoint}
 	}
 	return err
 }

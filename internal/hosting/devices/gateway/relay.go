@@ -11,8 +11,12 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// switchPoll is how often a polled relay is read just after a selection that it does not show yet.
-const switchPoll = 2 * time.Millisecond
+const (
+	// usualPoll is the time between reads of a polled relay, and the least between those for events that change nothing.
+	usualPoll = 20 * time.Millisecond
+	// switchPoll is that just after a selection that the relay does not show yet.
+	switchPoll = 2 * time.Millisecond
+)
 
 // RelayDriver is a device.Relay with a real relay behind it.
 type RelayDriver struct {
@@ -22,14 +26,25 @@ type RelayDriver struct {
 	commands chan device.Command
 
 	node device.RelayNode
-	// told is the reading that the node last had cause to know, if there is one.
-	told *device.Reading
+	// seen is how the relay last stood, and unheard says that a poll has found that since the node's last answer.
+	seen    standing
+	unheard bool
+	unshown unshown
+	// warned is when each warning was last logged.
+	warned map[string]time.Time
+}
+
+// standing is a reading if it is known, and otherwise any doubt.
+type standing struct {
+	device.Reading
+	known bool
+	doubt device.Doubt
 }
 
 // NewRelayDriver returns a driver that is not yet connected. Run must be started too.
 func NewRelayDriver(host Host, d Device) (*RelayDriver, error) {
 	open, err := d.relayOpener()
-	return &RelayDriver{dialer: newDialer(host, d), host: host, open: open, commands: make(chan device.Command, 1)}, err
+	return &RelayDriver{dialer: newDialer(host, d), host: host, open: open, commands: make(chan device.Command, 1), warned: map[string]time.Time{}}, err
 }
 
 // Do implements device.Relay.
@@ -41,100 +56,182 @@ func (r *RelayDriver) Do(command device.Command) {
 // Run talks to the relay for a node until the context ends.
 func (r *RelayDriver) Run(ctx context.Context, to device.RelayNode) {
 	r.node = to
+	if r.device.unvouched() {
+		r.log.Warn("its answers may be a converter's stored ones: give alive, or direct = true if there is no converter")
+	}
 	r.repeat(ctx, func(conn connection) error { return r.serve(ctx, conn) }, r.lost)
 }
 
+// visit is a driver's work on one connection.
+type visit struct {
+	*RelayDriver
+	conn connection
+	dater
+	// Until hurryUntil, polls look for a selection.
+	hurryUntil time.Time
+	// told is set from telling the node of an event until the next read. If that shows no change, events wait until calmUntil.
+	told      bool
+	calmUntil time.Time
+}
+
+// serve gives a command the connection ahead of anything else. Events merge into one until the node has read.
 func (r *RelayDriver) serve(ctx context.Context, conn connection) error {
 	reported, lost := make(chan struct{}, 1), make(chan error, 1)
 	port, err := r.open(conn, func(cause error) {
 		if cause != nil {
 			signal(lost, cause)
-		} else {
+		} else if r.device.reports() {
 			signal(reported, struct{}{})
 		}
 	})
 	if err != nil {
 		return err
 	}
-	period := milliseconds(r.device.PollMS, 20)
-	poll := time.NewTimer(0) // even a relay that reports is read once, which tells the node of the connection
-	defer poll.Stop()
-	var hurryUntil time.Time
-	for err == nil {
+	v := &visit{RelayDriver: r, conn: conn, dater: dater{port: port, profile: r.device}}
+	// Even a relay that reports is read once, which tells the node of the connection.
+	for err = v.poll(); err == nil; {
+		events, calm, poll := reported, (<-chan time.Time)(nil), v.nextPoll()
+		if wait := time.Until(v.calmUntil); wait > 0 {
+			events, calm = nil, time.After(wait)
+		}
+		if len(r.commands) > 0 {
+			events, poll = nil, nil
+		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case err = <-lost:
-		case <-reported:
+		case <-calm:
+		case <-events:
+			v.told = true
 			r.host.Post(r.node.Changed)
-		case <-poll.C:
-			before := r.told
-			if err = r.read(port); r.told != nil && (before == nil || *before != *r.told) {
-				hurryUntil = time.Time{}
-				r.host.Post(r.node.Changed)
-			}
+		case <-poll:
+			err = v.poll()
 		case command := <-r.commands:
-			var answer device.Answer
-			answer, err = r.carry(conn, port, command)
-			if command.Op == device.Select && answer.Outcome == device.Done && (answer.Reading == nil || answer.Reading.Group != command.Group) {
-				hurryUntil = time.Now().Add(period)
-			}
-			r.answer(answer)
+			err = v.carry(command)
 		}
-		switch {
-		case r.device.reports() && r.told != nil:
-			poll.Stop()
-		case time.Now().Before(hurryUntil):
-			poll.Reset(switchPoll)
-		default:
-			poll.Reset(period)
-		}
+	}
+	return err
+}
+
+// nextPoll is nil for a relay that tells of its changes, unless it is in doubt, whose end it may not tell of.
+func (v *visit) nextPoll() <-chan time.Time {
+	why := v.port.silent()
+	if why != nil && v.device.reports() {
+		v.warn("the device is polled", why, time.Hour)
+	}
+	switch {
+	case why == nil && v.device.reports() && v.seen.known:
+		return nil
+	case time.Now().Before(v.hurryUntil):
+		return time.After(switchPoll)
+	}
+	return time.After(v.period())
+}
+
+func (v *visit) period() time.Duration {
+	return milliseconds(v.device.PollMS, int(usualPoll.Milliseconds()))
+}
+
+// poll takes a reading of any age, since it only makes the node read.
+func (v *visit) poll() error {
+	changed, err := v.see(v.read())
+	if changed {
+		v.unheard, v.hurryUntil = true, time.Time{}
+		v.host.Post(v.node.Changed)
 	}
 	return err
 }
 
 // carry has reset the connection if it returns an error, so a write is over before the node hears of it.
-func (r *RelayDriver) carry(conn connection, port relayPort, command device.Command) (answer device.Answer, err error) {
+func (v *visit) carry(command device.Command) (err error) {
+	var answer device.Answer
 	if command.Op != device.Read {
-		answer.Outcome, err = r.write(conn, port, command)
+		answer.Outcome, err = v.outcome(v.write(command))
+		v.unshown.note(v.device, command, answer.Outcome)
 	}
+	changed := false
 	if err == nil {
-		err = r.read(port)
+		changed, err = v.see(v.readSince(time.Now()))
 	}
 	if err != nil {
-		_ = conn.Close() // the reason for leaving is the one to log
-		return answer, err
+		_ = v.conn.Close() // the reason for leaving is the one to log
+		v.answer(answer)
+		return err
 	}
-	if r.told != nil {
-		answer.Reading = new(*r.told)
+	if answer.Doubt = v.seen.doubt; v.seen.known {
+		answer.Reading = new(v.seen.Reading)
 		if command.Op == device.Read {
 			answer.Outcome = device.Done
 		}
 	}
-	return answer, nil
+	if command.Op == device.Select && answer.Outcome == device.Done && v.seen.Group != command.Group {
+		v.hurryUntil = time.Now().Add(v.period())
+	}
+	if v.told && !changed {
+		v.calmUntil = time.Now().Add(usualPoll)
+	}
+	v.told, v.unheard = false, false
+	v.answer(answer)
+	return nil
 }
 
-func (r *RelayDriver) write(conn connection, port relayPort, command device.Command) (device.Outcome, error) {
-	err := conn.write(func() error {
-		switch {
-		case r.host.Now() > command.By:
-			return refusal{errors.New("it was too late to send")}
-		case command.Op == device.Pulse:
-			return port.pulse()
+// write arms, looks at the clock, and then writes. A device that was armed refuses a write that is held up after that.
+func (v *visit) write(command device.Command) error {
+	errLate := refusal{errors.New("it was too late to send")}
+	picked := v.seen.PickedUp && command.Op == device.Select && v.device.Switch == nil
+	switch {
+	case v.unheard && (!v.seen.known || v.seen.Local || picked):
+		return refusal{errors.New("a poll has just found it in doubt, in local control or picked up")}
+	case v.host.Now() > command.By:
+		return errLate
+	}
+	write, err := v.port.prepare(command)
+	if err != nil {
+		return err
+	}
+	late := false
+	err = v.conn.write(func() error {
+		if late = v.host.Now() > command.By; late {
+			return errLate
 		}
-		return port.choose(command.Group)
+		return write.send()
 	})
-	return r.outcome(err)
-}
-
-// read sets told. A relay that is between two groups gives no reading, and no error.
-func (r *RelayDriver) read(port relayPort) error {
-	reading, err := port.read()
-	if err == nil {
-		r.told = reading
-		r.reached()
+	if late && write.cancel != nil {
+		if err := write.cancel(); err != nil && !errors.As(err, new(doubt)) {
+			return err
+		}
 	}
 	return err
+}
+
+// see takes in a read, and reports whether the relay stands otherwise than it did. A doubt is no error to it.
+func (r *RelayDriver) see(reading dated, err error) (changed bool, _ error) {
+	before := r.seen
+	if err == nil {
+		err = r.unshown.check(reading.Reading)
+	}
+	switch why, doubted := errors.AsType[doubt](err); {
+	case doubted:
+		r.seen = standing{doubt: why.kind}
+		if !errors.Is(err, errBetween) {
+			r.warn("device in doubt", err, reminder)
+		}
+	case err != nil:
+		return false, err
+	default:
+		r.seen = standing{Reading: reading.Reading, known: true}
+	}
+	r.reached()
+	return r.seen != before, nil
+}
+
+// warn logs a message, unless it has within a time.
+func (r *RelayDriver) warn(message string, cause error, within time.Duration) {
+	if time.Since(r.warned[message]) >= within {
+		r.warned[message] = time.Now()
+		r.log.Warn(message, "because", cause)
+	}
 }
 
 func (r *RelayDriver) answer(answer device.Answer) {
@@ -152,8 +249,8 @@ func (r *RelayDriver) lost() {
 		}
 	default:
 	}
-	if r.told != nil {
-		r.told = nil
+	if r.seen != (standing{}) {
+		r.seen = standing{}
 		r.host.Post(r.node.Changed)
 	}
 }

@@ -74,6 +74,8 @@ type association struct {
 	*transport
 	// context is the presentation context that carries MMS; the caller chooses its number.
 	context int64
+	// size is the longest MMS message that the peer takes.
+	size int
 }
 
 // initiate proposes or grants the limits of an association.
@@ -151,10 +153,18 @@ func associate(stream io.ReadWriter, at Address) (*association, error) {
 	if result := number(find(response, 0xa2, tagInteger)); result != 0 {
 		return nil, fmt.Errorf("association rejected with result %d", result)
 	}
-	if find(response, userInformation, tagExternal, singleType, initiateResponse) == nil {
+	granted := find(response, userInformation, tagExternal, singleType, initiateResponse)
+	if granted == nil {
 		return nil, errors.New("MMS initiate refused")
 	}
-	return &association{t, mms}, nil
+	return &association{t, mms, agreedSize(granted)}, nil
+}
+
+func agreedSize(initiation element) int {
+	if proposed := number(find(initiation, 0x80)); proposed > 0 {
+		return int(min(maxMessage, proposed))
+	}
+	return maxMessage
 }
 
 func acceptAssociation(stream io.ReadWriter, password string) (*association, error) {
@@ -180,17 +190,14 @@ func acceptAssociation(stream io.ReadWriter, password string) (*association, err
 	if len(definitions) != 2 || acse <= 0 || mms <= 0 || request == nil {
 		return nil, errors.New("not an MMS association")
 	}
-	size := int64(maxMessage)
-	if proposed := number(find(request, 0x80)); proposed > 0 {
-		size = min(size, proposed)
-	}
+	size := agreedSize(request)
 	accepted := nest(tagSequence, integer(0x80, 0), text(0x81, basicEncoding))
 	response := nest(associateResponse,
 		nest(0xa1, text(tagOID, contextMMS)),
 		nest(0xa2, integer(tagInteger, 0)),             // accepted
 		nest(0xa3, nest(0xa1, integer(tagInteger, 0))), // by the user, with no diagnostic
-		carried(mms, initiate(initiateResponse, size)))
-	return &association{t, mms}, t.sendHandshake(sessionAccept, appendParameter(nil, calledSession, UsualAddress().Session),
+		carried(mms, initiate(initiateResponse, int64(size))))
+	return &association{t, mms, size}, t.sendHandshake(sessionAccept, appendParameter(nil, calledSession, UsualAddress().Session),
 		text(0x83, presentationSelector), nest(contextResults, accepted, accepted), presented(acse, response))
 }
 

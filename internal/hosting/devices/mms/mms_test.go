@@ -14,15 +14,30 @@ import (
 
 var activeGroup = Name{"LD", "LLN0$SP$SGCB$ActSG"}
 
+var shown = Name{"LD", "LLN0$ST$Grp$stVal"}
+
 func testServer() *Server {
 	group := int64(1)
-	return &Server{Domain: "LD", Password: longAddress.Password, Refresh: func() {}, Reported: []string{activeGroup.Item}, Variables: append([]Variable{
+	s := &Server{Domain: "LD", Password: longAddress.Password, Refresh: func() {}, Reported: []string{shown.Item, "LLN0$ST$Grp$q"}, Model: Direct, Variables: []Variable{
 		{Item: "LLN0$SP$SGCB$NumOfSG", Type: Unsigned, Size: 8, Read: func() int64 { return 200 }},
 		{Item: activeGroup.Item, Type: Unsigned, Size: 8, Read: func() int64 { return group }, Write: func(v Value) error {
 			group = v.N
 			return nil
 		}},
-	}, Control("GGIO1", "SPCSO1", func() error { return TemporarilyUnavailable })...)}
+		{Item: shown.Item, Type: Integer, Size: 32, Read: func() int64 { return group }},
+		{Item: "LLN0$ST$Grp$q", Type: Bits, Size: -13, Fixed: "\x03\x00\x00"},
+		{Item: "LLN0$ST$Beh$stVal", Type: Integer, Size: 8, Read: func() int64 { return BehaviourOn }},
+	}}
+	s.AddControl("GGIO1", "SPCSO1", func() error { return TemporarilyUnavailable })
+	return s
+}
+
+func operate(c *Client) error {
+	o, err := c.Prepare(control)
+	if err != nil {
+		return err
+	}
+	return o.Operate()
 }
 
 // longAddress makes a handshake too long for a length of one byte.
@@ -75,12 +90,12 @@ func TestReportsComeOnlyOnceEnabled(t *testing.T) {
 	client, _, notified := connect(t)
 	move := func(group int64) {
 		require.NoError(t, client.Write(activeGroup, Value{Type: Unsigned, N: group}))
-		_, err := client.Read(activeGroup) // a report would be ahead of this answer
+		_, err := client.Read([]Name{activeGroup}, nil) // a report would be ahead of this answer
 		require.NoError(t, err)
 	}
 	move(2)
-	require.ErrorIs(t, client.Subscribe(Name{"LD", "LLN0$RP$Other"}), NonExistent)
-	require.NoError(t, client.Subscribe(Name{"LD", ReportBlock}))
+	require.ErrorIs(t, client.Subscribe(Name{"LD", "LLN0$RP$Other"}, nil), NonExistent)
+	require.NoError(t, client.Subscribe(Name{"LD", ReportBlock}, []Name{shown}))
 	move(2)
 	require.Empty(t, notified)
 	move(3)
@@ -95,12 +110,31 @@ func TestReadAndWrite(t *testing.T) {
 	require.ErrorIs(t, client.Write(Name{"LD", "LLN0$SP$SGCB$NumOfSG"}, Value{Type: Unsigned, N: 2}), AccessDenied)
 	require.ErrorIs(t, client.Write(Name{"Other", activeGroup.Item}, Value{Type: Unsigned, N: 2}), NonExistent)
 
-	require.ErrorIs(t, client.Operate(control), TemporarilyUnavailable)
+	require.ErrorIs(t, operate(client), TemporarilyUnavailable)
+
+	_, err := client.Read([]Name{{"LD", "LLN0$ST$Beh$stVal"}}, nil)
+	require.ErrorIs(t, err, NonExistent, "a status with no q is not believed")
 
 	// Enough names to span several transport units.
-	values, err := client.Read(slices.Repeat([]Name{activeGroup}, 300)...)
+	values, err := client.Read(slices.Repeat([]Name{activeGroup}, 300), nil)
 	require.NoError(t, err)
 	require.Equal(t, slices.Repeat([]int64{130}, 300), values)
+}
+
+func TestAReadFitsTheServersSizeOfMessage(t *testing.T) {
+	client, conn, _ := connect(t)
+	client.link.size = 1000
+	conn.sent.Reset()
+	values, err := client.Read(slices.Repeat([]Name{activeGroup}, 100), nil)
+	require.NoError(t, err)
+	require.Len(t, values, 100)
+	for sent := (&association{transport: newTransport(&replay{in: &conn.sent})}); ; {
+		pdu, err := sent.receivePDU()
+		if err != nil {
+			return
+		}
+		require.LessOrEqual(t, len(pdu.Bytes()), 1000)
+	}
 }
 
 func TestBrowsing(t *testing.T) {
@@ -111,7 +145,7 @@ func TestBrowsing(t *testing.T) {
 	for _, name := range children(find(list, 0xa0)) {
 		names = append(names, string(content(name)))
 	}
-	require.Equal(t, []string{"LLN0$SP$SGCB", "LLN0$SP$SGCB$ActSG", "LLN0$SP$SGCB$NumOfSG"}, names)
+	require.Equal(t, []string{"LLN0$SP$SGCB", "LLN0$SP$SGCB$ActSG", "LLN0$SP$SGCB$NumOfSG"}, names[:3])
 
 	attributes, err := client.call(serviceAttributes, nest(0xa0, Name{"LD", "LLN0$SP$SGCB"}.encode()))
 	require.NoError(t, err)
@@ -129,10 +163,10 @@ func TestAnEndlessMessageIsRefused(t *testing.T) {
 
 func conversation(f *testing.F) (requests, responses []byte) {
 	client, conn, notified := connect(f)
-	require.NoError(f, client.Subscribe(Name{"LD", ReportBlock}))
-	require.Error(f, client.Operate(control))
+	require.NoError(f, client.Subscribe(Name{"LD", ReportBlock}, []Name{shown}))
+	require.Error(f, operate(client))
 	require.NoError(f, client.Write(activeGroup, Value{Type: Unsigned, N: 2}))
-	_, err := client.Read(activeGroup)
+	_, err := client.Read([]Name{activeGroup}, nil)
 	require.NoError(f, err)
 	_, err = client.call(serviceAttributes, nest(0xa0, Name{"LD", "LLN0"}.encode()))
 	require.NoError(f, err)
@@ -165,12 +199,30 @@ func FuzzClient(f *testing.F) {
 			if pdu, err = link.receivePDU(); err != nil || isReport(pdu) {
 				continue
 			}
-			client := &Client{link: link, options: Options{Timeout: time.Minute}, responses: make(chan element, 1)}
+			if e, ends := endingOf(pdu); ends {
+				require.True(t, e.control.IsControl())
+			}
+			client := &Client{options: Options{Timeout: time.Minute}, responses: make(chan element, 1)}
+			client.link = &association{transport: newTransport(answering{client, pdu}), size: maxMessage}
 			client.invoked = uint16(number(find(pdu, tagInteger)) - 1)
-			client.responses <- pdu
-			if values, err := client.Read(activeGroup); err == nil {
+			if values, err := client.Read([]Name{activeGroup}, nil); err == nil {
 				require.Len(t, values, 1)
 			}
 		}
 	})
+}
+
+// answering gives a client one answer to the request that it writes, and then hangs up.
+type answering struct {
+	*Client
+	pdu element
+}
+
+func (answering) Read([]byte) (int, error) { return 0, io.EOF }
+
+func (a answering) Write(b []byte) (int, error) {
+	a.responses <- a.pdu
+	a.lost = io.EOF
+	close(a.responses)
+	return len(b), nil
 }

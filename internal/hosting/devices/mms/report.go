@@ -1,7 +1,6 @@
 package mms
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,9 +13,10 @@ const (
 	// reportName is the list that every report claims to be.
 	reportName = "RPT"
 
-	// onChange triggers a report on a change of value or quality, and onRequest also by a general interrogation.
+	// onChange triggers a report on a change of value or quality, and onRequest also by a general interrogation. onValue is that less quality.
 	onChange  = "\x02\x60"
 	onRequest = "\x02\x64"
+	onValue   = "\x02\x44"
 	// withDataSet is the one optional field in our reports: the data set's name.
 	withDataSet = "\x06\x08\x00"
 )
@@ -27,26 +27,62 @@ func (n Name) IsReportBlock() bool {
 	return len(parts) == 3 && parts[1] == "RP"
 }
 
-// Subscribe enables a report control block, until the association ends.
-func (c *Client) Subscribe(block Name) error {
-	set := func(attribute string, value Value) error {
-		return c.Write(Name{block.Domain, block.Item + "$" + attribute}, value)
-	}
+// Subscribe enables a report control block, until the association ends, if it will tell at once of a change in each of the points.
+func (c *Client) Subscribe(block Name, points []Name) error {
 	on := Value{Type: Boolean, N: 1}
-	// Devices may fix these two themselves. One that is reserved by another client refuses the third as well.
-	for _, err := range []error{set("Resv", on), set("TrgOps", Value{Type: Bits, Data: onChange})} {
-		if _, refused := errors.AsType[AccessError](err); err != nil && !refused {
+	// Devices may fix these themselves, so what counts is what they read afterwards.
+	for _, wish := range [...]struct {
+		attribute string
+		value     Value
+	}{{"Resv", on}, {"TrgOps", Value{Type: Bits, Data: onChange}}, {"BufTm", Value{Type: Unsigned}}} {
+		if err := c.Write(block.member(wish.attribute), wish.value); err != nil && !Answered(err) {
 			return err
 		}
 	}
-	if err := set("RptEna", on); err != nil {
-		return fmt.Errorf("enabling reports: %w", err)
+	values, err := c.fetch(block.member("BufTm"), block.member("TrgOps"), block.member("DatSet"))
+	if err != nil {
+		return err
+	}
+	switch triggers := values[1].Data; {
+	case values[0].N != 0:
+		return fmt.Errorf("%w: %s holds reports back for %d ms", ErrUnusable, block, values[0].N)
+	case len(triggers) < 2 || triggers[1]&onChange[1] != onChange[1]:
+		return fmt.Errorf("%w: %s does not report changes of both value and quality", ErrUnusable, block)
+	}
+	if err := c.checkDataSet(values[2].Data, points); err != nil {
+		return err
+	}
+	return c.Write(block.member("RptEna"), on)
+}
+
+func (c *Client) checkDataSet(reference string, points []Name) error {
+	set, err := ParseName(reference)
+	if err != nil {
+		return fmt.Errorf("%w: its data set: %w", ErrUnusable, err)
+	}
+	response, err := c.call(serviceListAttributes, set.encode())
+	if err != nil {
+		return err
+	}
+	for _, point := range points {
+		quality, isStatus := point.quality()
+		if !isStatus {
+			return fmt.Errorf("%w: %s is no status, so its changes need not be reported", ErrUnusable, point)
+		}
+		// A start signal that is substituted reports no pickup, so only its q tells of that.
+		for _, needed := range [...]Name{point, quality} {
+			if !slices.ContainsFunc(children(find(response, 0xa1)), func(member element) bool {
+				return strings.HasPrefix(needed.String()+"$", decodeName(find(member, 0xa0)).String()+"$")
+			}) {
+				return fmt.Errorf("%w: the data set %s lacks %s", ErrUnusable, set, needed)
+			}
+		}
 	}
 	return nil
 }
 
 func isReport(pdu element) bool {
-	return string(content(find(pdu, serviceReport, 0xa1, 0x80))) == reportName
+	return is(pdu, unconfirmed) && string(content(find(pdu, serviceReport, 0xa1, 0x80))) == reportName
 }
 
 // reporter is the state of a server's report control block.
@@ -66,6 +102,10 @@ func (s *Server) addReportBlock() {
 	}
 	// A client may ask for other options, and reads back those that it gets.
 	ignore := func(Value) error { return nil }
+	triggers := onRequest
+	if s.ValuesOnly {
+		triggers = onValue
+	}
 	for _, v := range []Variable{
 		{Item: "RptID", Type: Text, Size: -129, Fixed: s.Domain + "/" + ReportBlock},
 		flag("RptEna", &r.enabled),
@@ -73,9 +113,9 @@ func (s *Server) addReportBlock() {
 		{Item: "DatSet", Type: Text, Size: -129, Fixed: s.Domain + "/" + dataSet},
 		{Item: "ConfRev", Type: Unsigned, Size: 32, Read: func() int64 { return 1 }},
 		{Item: "OptFlds", Type: Bits, Size: -10, Fixed: withDataSet, Write: ignore},
-		{Item: "BufTm", Type: Unsigned, Size: 32},
+		{Item: "BufTm", Type: Unsigned, Size: 32, Read: s.BufferTime.Milliseconds},
 		{Item: "SqNum", Type: Unsigned, Size: 8},
-		{Item: "TrgOps", Type: Bits, Size: -6, Fixed: onRequest, Write: ignore},
+		{Item: "TrgOps", Type: Bits, Size: -6, Fixed: triggers, Write: ignore},
 		{Item: "IntgPd", Type: Unsigned, Size: 32},
 		flag("GI", &r.interrogated),
 	} {
@@ -84,20 +124,22 @@ func (s *Server) addReportBlock() {
 	}
 }
 
-// report returns a report of what has changed since the last call, or nil if none is due.
+// report returns a report of what has changed since the last call, or nil if none is due. As on other servers, ActSG triggers none.
 func (s *Server) report() element {
 	r := &s.reporter
 	included := make([]byte, 1+(len(s.Reported)+7)/8)
 	included[0] = byte(-len(s.Reported) & 7)
 	values, changed := make([]Value, len(s.Reported)), []element(nil)
 	for i, item := range s.Reported {
-		if values[i] = s.leaf(Name{s.Domain, item}).value(); r.interrogated != 0 || r.last != nil && values[i] != r.last[i] {
+		values[i] = s.leaf(Name{s.Domain, item}).value()
+		triggers := item != activeGroupItem && (!s.ValuesOnly || values[i].Type != Bits)
+		if r.interrogated != 0 || r.last != nil && values[i] != r.last[i] && triggers {
 			included[1+i/8] |= 0x80 >> (i % 8)
 			changed = append(changed, values[i].encode())
 		}
 	}
 	r.last, r.interrogated = values, 0
-	if r.enabled == 0 || changed == nil {
+	if r.enabled == 0 && !s.Unasked || changed == nil {
 		return nil
 	}
 	head := []element{

@@ -1,26 +1,33 @@
 package mms
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Variable is a leaf of a server's logical device. Structures follow from the $ in names.
 type Variable struct {
-	Item string
-	Type Type
+	// Domain is given only if it is not the server's.
+	Domain, Item string
+	Type         Type
 	// Size is an integer's width in bits, or the greatest length of Text, Octets or Bits.
 	Size int64
-	// Read is nil for a variable that is always Fixed.
+	// Read gives a number, and Data anything else. With neither, it is always Fixed.
 	Read  func() int64
+	Data  func() string
 	Fixed string
 	// Write is nil if the variable is read-only. It returns nil or an AccessError.
 	Write func(Value) error
 }
 
 func (v *Variable) value() Value {
+	if v.Data != nil {
+		return Value{Type: v.Type, Data: v.Data()}
+	}
 	if v.Read == nil {
 		return Value{Type: v.Type, Data: v.Fixed}
 	}
@@ -29,8 +36,8 @@ func (v *Variable) value() Value {
 
 // Server serves one logical device to one client.
 type Server struct {
-	Domain                  string
-	Vendor, Model, Revision string
+	Domain                    string
+	Vendor, Product, Revision string
 	// Password, unless it is empty, must be given by the client.
 	Password string
 	// Variables are in the order of their structures' members.
@@ -41,7 +48,20 @@ type Server struct {
 	Reported []string
 	Changes  <-chan struct{}
 
+	// BufferTime holds each report back. Unasked sends them though no client has enabled them.
+	BufferTime time.Duration
+	Unasked    bool
+	// ValuesOnly has no change of quality trigger one.
+	ValuesOnly bool
+	// Model is that of every control, and Arm is called as one is selected.
+	Model ControlModel
+	Arm   func()
+	// Busy, if it is set, says whether to turn a read down.
+	Busy func() bool
+
 	reporter reporter
+	// ended has the reports that follow the next answer.
+	ended []element
 }
 
 // Serve answers the client until the connection fails or it leaves. The caller must then close it.
@@ -67,17 +87,28 @@ func (s *Server) Serve(stream io.ReadWriter) error {
 			}
 		}
 	}()
+	var held <-chan time.Time
 	for err == nil {
 		select {
 		case err = <-lost:
 		case pdu := <-requests:
 			err = link.sendPDU(s.answer(pdu))
 		case <-s.Changes:
-			s.Refresh()
+			if s.Refresh(); held == nil && s.BufferTime > 0 {
+				held = time.After(s.BufferTime)
+			}
+		case <-held:
+			held = nil
 		}
-		if report := s.report(); report != nil && err == nil {
-			err = link.sendPDU(report)
+		if held == nil {
+			s.ended = append(s.ended, s.report())
 		}
+		for _, report := range s.ended {
+			if report != nil && err == nil {
+				err = link.sendPDU(report)
+			}
+		}
+		s.ended = nil
 	}
 	return err
 }
@@ -98,7 +129,7 @@ func (s *Server) answer(pdu element) element {
 	case is(request, serviceWrite):
 		response = s.write(request)
 	case is(request, serviceIdentify):
-		response = nest(0xa2, text(0x80, s.Vendor), text(0x81, s.Model), text(0x82, s.Revision))
+		response = nest(0xa2, text(0x80, s.Vendor), text(0x81, s.Product), text(0x82, s.Revision))
 	case is(request, serviceNameList):
 		response = s.nameList(request)
 	case is(request, serviceAttributes):
@@ -116,7 +147,7 @@ func (s *Server) answer(pdu element) element {
 }
 
 func (s *Server) leaf(name Name) *Variable {
-	i := slices.IndexFunc(s.Variables, func(v Variable) bool { return name == Name{s.Domain, v.Item} })
+	i := slices.IndexFunc(s.Variables, func(v Variable) bool { return name == Name{cmp.Or(v.Domain, s.Domain), v.Item} })
 	if i < 0 {
 		return nil
 	}
@@ -133,9 +164,9 @@ func (s *Server) fold(name Name, leaf func(*Variable) element, whole func(names 
 	for _, v := range s.Variables {
 		rest, inside := strings.CutPrefix(v.Item, name.Item+"$")
 		member, _, _ := strings.Cut(rest, "$")
-		if inside && name.Domain == s.Domain && !slices.Contains(names, member) {
+		if inside && name.Domain == cmp.Or(v.Domain, s.Domain) && !slices.Contains(names, member) {
 			names = append(names, member)
-			members = append(members, s.fold(Name{s.Domain, name.Item + "$" + member}, leaf, whole))
+			members = append(members, s.fold(name.member(member), leaf, whole))
 		}
 	}
 	if names == nil {
@@ -151,6 +182,9 @@ func (s *Server) read(request element) element {
 		if variables = find(s.dataSetMembers(list), 0xa1); variables == nil {
 			return nil
 		}
+	}
+	if s.Busy != nil && s.Busy() {
+		return nil
 	}
 	for _, variable := range children(variables) {
 		result := s.fold(decodeName(find(variable, 0xa0)),
@@ -168,9 +202,12 @@ func (s *Server) write(request element) element {
 	results := nest(serviceWrite)
 	for i, variable := range children(child(request, 0)) {
 		result := octets(writeSuccess)
-		err := s.writeOne(decodeName(find(variable, 0xa0)), child(child(request, 1), i))
+		name, data := decodeName(find(variable, 0xa0)), child(child(request, 1), i)
+		err := s.writeOne(name, data)
 		if refusal, ok := errors.AsType[AccessError](err); ok {
 			result = integer(failure, int64(refusal))
+		} else if name.IsControl() && s.Model >= DirectEnhanced && child(data, numberAt) != nil {
+			s.ended = append(s.ended, termination(name, data, err != nil))
 		}
 		results.AppendChild(result)
 	}
@@ -178,7 +215,7 @@ func (s *Server) write(request element) element {
 }
 
 func (s *Server) writeOne(name Name, data element) error {
-	if name.IsControl() && is(data, structure) {
+	if strings.Contains(name.Item, "$CO$") && is(data, structure) {
 		name.Item, data = name.Item+controlValue, child(data, 0)
 	}
 	v := s.leaf(name)
@@ -225,6 +262,9 @@ func (s *Server) nameList(request element) element {
 		names = []string{dataSet}
 	case class == variables && string(content(find(request, 0xa1, 0x81))) == s.Domain:
 		for _, v := range s.Variables {
+			if v.Domain != "" {
+				continue
+			}
 			parts := strings.Split(v.Item, "$")
 			for i := range parts {
 				names = append(names, strings.Join(parts[:i+1], "$"))

@@ -24,6 +24,9 @@ func ParseName(s string) (Name, error) {
 
 func (n Name) String() string { return n.Domain + "/" + n.Item }
 
+// member names a part of a structure.
+func (n Name) member(name string) Name { return Name{n.Domain, n.Item + "$" + name} }
+
 func (n Name) encode() element {
 	return nest(0xa1, text(tagVisible, n.Domain), text(tagVisible, n.Item))
 }
@@ -103,11 +106,12 @@ func decodeValue(e element) (Value, error) {
 	return Value{}, TypeInconsistent
 }
 
-// AccessError is a server's refusal to read or write a variable. The association stays usable.
+// AccessError is a server's reason for not reading or writing a variable. The association stays usable.
 type AccessError int64
 
 // The refusals that setting groups meet.
 const (
+	HardwareFault          AccessError = 1
 	TemporarilyUnavailable AccessError = 2
 	AccessDenied           AccessError = 3
 	TypeInconsistent       AccessError = 7
@@ -115,8 +119,13 @@ const (
 	ValueInvalid           AccessError = 11
 )
 
+// DidNothing reports whether the error is one that comes before a server acts.
+func (e AccessError) DidNothing() bool { return e >= TemporarilyUnavailable && e <= ValueInvalid }
+
 func (e AccessError) Error() string {
 	switch e {
+	case HardwareFault:
+		return "hardware-fault"
 	case TemporarilyUnavailable:
 		return "temporarily-unavailable"
 	case AccessDenied:

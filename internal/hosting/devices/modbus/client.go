@@ -78,6 +78,8 @@ func words(b []byte, values ...uint16) []byte {
 	return b
 }
 
+func isAddress(unit byte) bool { return unit != 0 && unit != 0xff }
+
 // call returns what follows the function in the answer.
 func (c *Client) call(function byte, data []byte) ([]byte, error) {
 	const headerSize, largestPDU = 7, 253
@@ -96,6 +98,10 @@ func (c *Client) call(function byte, data []byte) ([]byte, error) {
 	}
 	size := headerSize - 1 + int(binary.BigEndian.Uint16(answer[4:]))
 	if !bytes.Equal(answer[:4], request[:4]) || size < max(got, headerSize+2) || size > len(answer) {
+		return nil, errMalformed
+	}
+	// A converter may pass on another device's late reply. One that ignores unit IDs may answer as 0 or 255.
+	if from := answer[headerSize-1]; from != c.Unit && isAddress(from) && isAddress(c.Unit) {
 		return nil, errMalformed
 	}
 	if _, err := io.ReadFull(c.Conn, answer[got:size]); err != nil {

@@ -47,6 +47,14 @@ func TestOnlyARepeatedWriteIsDone(t *testing.T) {
 	require.Equal(t, errMalformed, client.WriteRegister(1, 3), "the answer to an earlier request")
 }
 
+func TestAnotherUnitsAnswerIsNotTaken(t *testing.T) {
+	for unit, want := range map[byte]error{3: nil, 4: errMalformed, 0: nil, 255: nil} {
+		client := &Client{Unit: 3, Conn: &replay{in: bytes.NewReader([]byte{0, 1, 0, 0, 0, 5, unit, 4, 2, 0, 1})}}
+		_, err := client.Read(Inputs, 0, 1)
+		require.Equal(t, want, err, unit)
+	}
+}
+
 func FuzzClient(f *testing.F) {
 	f.Add([]byte("\x00\x01\x00\x00\x00\x07\x01\x03\x04\x00\x01\x00\x02"), byte(Holding))
 	f.Fuzz(func(t *testing.T, answer []byte, table byte) {

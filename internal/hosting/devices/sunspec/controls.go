@@ -53,8 +53,8 @@ func (v *Inverter) CanLimit() error {
 		return fmt.Errorf("the device has storage (SunSpec model %d), and the power limit does not bound charging", v.storage)
 	case model == 0:
 		return errors.New("the device has no power limit with a revert timer (SunSpec model 123 or 704)")
-	case v.timerLost:
-		return errors.New("the device does not keep the revert time that is written")
+	case v.limitTimer.fault != nil:
+		return v.limitTimer.fault
 	case !(v.full(model) >= 1 && v.full(model) < noUnsigned):
 		return errors.New("the device has no usable WMaxLimPct_SF")
 	}
@@ -64,7 +64,8 @@ func (v *Inverter) CanLimit() error {
 // CanDisconnect reports whether the inverter can be kept off under a revert timer, and says when
 // it would come back.
 func (v *Inverter) CanDisconnect() bool {
-	return v.timesConnection() && v.last[modelStatus] != nil && v.last[modelStatus][statusPVConn] != noUnsigned
+	status := v.last[modelStatus]
+	return v.timesConnection() && v.connTimer.fault == nil && status != nil && status[statusPVConn] != noUnsigned
 }
 
 func (v *Inverter) timesConnection() bool {
@@ -102,7 +103,19 @@ func (v *Inverter) restrictions() (timed Restriction, owned bool) {
 		owned = owned || !timed.Off
 	}
 	service := v.last[modelEnterService]
-	return timed, owned || service != nil && service[servicePermitted] == 0
+	return timed, owned || v.hasSetPoint() || service != nil && service[servicePermitted] == 0
+}
+
+// hasSetPoint reports whether an owner has asked for an output. No model says that a limit outranks that.
+func (v *Inverter) hasSetPoint() bool {
+	points := v.last[modelDERControls]
+	return points != nil && (points[derSetPoint] == 1 || points[derSetPointAfter] == 1 && long(points[derSetRemaining:]) != 0)
+}
+
+// Revert is the revert time of the limit, as last read. CanLimit must hold.
+func (v *Inverter) Revert() time.Duration {
+	model := v.controls()
+	return time.Duration(v.last[model][limits[model].revert]) * time.Second
 }
 
 // setting is a value for a point of the controls.
@@ -113,9 +126,18 @@ type setting struct {
 	restarts bool
 }
 
+// spares reports whether a setting only clears a point that the device lacks.
+func (s setting) spares(points []uint16) bool {
+	return points[s.offset] == noUnsigned && s.value == 0 && !s.restarts
+}
+
 // settings lists a restriction's points in an order that is safe to stop in: nothing is ever restricted
 // without its timer. Lifting clears the timers, so that none of ours can end a later limit of the owner's.
 func (v *Inverter) settings(r Restriction, seconds uint16) []setting {
+	return append(v.limitSettings(r, seconds), v.connSettings(r, seconds)...)
+}
+
+func (v *Inverter) limitSettings(r Restriction, seconds uint16) []setting {
 	model := v.controls()
 	at, full := limits[model], uint16(v.full(model))
 	var all []setting
@@ -125,41 +147,25 @@ func (v *Inverter) settings(r Restriction, seconds uint16) []setting {
 		all = []setting{{offset: derPercentAfter, value: full}, {offset: derEnableAfter}, {offset: derRevert}}
 	}
 	if r == None {
-		all = append(all, setting{offset: at.percent, value: full}, setting{offset: at.enable}, setting{offset: at.revert})
-	} else {
-		percent := uint16(math.Round(r.Limit * float64(full)))
-		all = append(all, setting{at.revert, seconds, false}, setting{at.percent, percent, true}, setting{at.enable, 1, true})
+		return append(all, setting{at.percent, full, true}, setting{at.enable, 0, true}, setting{offset: at.revert})
 	}
-	switch {
-	case !v.timesConnection():
-		return all
-	case r.Off:
-		return append(all, setting{offset: connWindow}, setting{connRevert, seconds, false}, setting{conn, 0, true})
-	}
-	return append(all, setting{offset: connWindow}, setting{offset: conn, value: 1}, setting{offset: connRevert})
+	percent := uint16(math.Round(r.Limit * float64(full)))
+	return append(all, setting{at.revert, seconds, false}, setting{at.percent, percent, true}, setting{at.enable, 1, true})
 }
 
-// ProveTimer writes a revert time alone and reads it back, unless that has been done. Otherwise a
-// device that ignores the time would be left under a limit for good. CanLimit tells the result.
-func (v *Inverter) ProveTimer(revert time.Duration) error {
-	if v.timerKept {
+func (v *Inverter) connSettings(r Restriction, seconds uint16) []setting {
+	switch {
+	case !v.timesConnection():
 		return nil
+	case r.Off:
+		return []setting{{offset: connWindow}, {connRevert, seconds, false}, {conn, 0, true}}
 	}
-	model, seconds := v.controls(), uint16(revert/time.Second)
-	if err := v.write([]setting{{limits[model].revert, seconds, true}}); err != nil {
-		return err
-	}
-	if _, err := v.Read(); err != nil {
-		return err
-	}
-	v.timerKept = v.last[model][limits[model].revert] == seconds
-	v.timerLost = !v.timerKept
-	return nil
+	return []setting{{offset: connWindow}, {offset: conn, value: 1}, {offset: connRevert}}
 }
 
 // Restrict writes a restriction that lifts itself after some whole seconds, and returns the next reading.
 func (v *Inverter) Restrict(r Restriction, revert time.Duration) (Reading, error) {
-	model, seconds := v.controls(), uint16(revert/time.Second)
+	model, seconds, began := v.controls(), uint16(revert/time.Second), time.Now()
 	if err := v.write(v.settings(r, seconds)); err != nil {
 		return Reading{}, err
 	}
@@ -169,6 +175,11 @@ func (v *Inverter) Restrict(r Restriction, revert time.Duration) (Reading, error
 	}
 	if points := v.last[model]; points[limits[model].revert] != seconds || reading.Timed.Off && points[connRevert] != seconds {
 		return reading, fmt.Errorf("a revert time of %d s does not read back", seconds)
+	}
+	if model == modelDERControls {
+		if left := long(v.last[model][derRemaining:]); left != noLong && time.Duration(left+1)*time.Second < revert-time.Since(began) {
+			return reading, fmt.Errorf("the revert timer has %d s left, just after %d s were written", left, seconds)
+		}
 	}
 	return reading, nil
 }
@@ -189,7 +200,7 @@ func (v *Inverter) write(settings []setting) error {
 	}
 	written := false
 	for _, s := range settings {
-		if was := v.last[model][s.offset]; was == noUnsigned && s.value == 0 || was == s.value && !s.restarts {
+		if was := v.last[model]; s.spares(was) || was[s.offset] == s.value && !s.restarts {
 			continue
 		}
 		err := v.Registers.WriteRegister(uint16(base+s.offset), s.value)

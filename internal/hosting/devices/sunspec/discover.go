@@ -33,9 +33,9 @@ type Inverter struct {
 	storage uint16
 
 	// What has been learnt of the device: that it reads one model at a time, that it writes one
-	// register at a time, and whether a revert time that is written stays.
-	readsApart, writesSingly bool
-	timerKept, timerLost     bool
+	// register at a time, and that a revert time that is written stays.
+	readsApart, writesSingly, timeKept bool
+	limitTimer, connTimer              timer
 	// last has the polled models as they were last read, and wMax the last WMax that was given.
 	last map[uint16][]uint16
 	wMax float64
@@ -46,6 +46,9 @@ type span struct {
 	model          uint16
 	address, count int
 }
+
+// ErrMoved marks a failure after which the models must be discovered again.
+var ErrMoved = errors.New("has moved or is too short")
 
 // isRefusal reports whether a device said that it does not have or do something.
 func isRefusal(err error) bool {
@@ -151,6 +154,9 @@ func (v *Inverter) read(spans ...span) (map[uint16][]uint16, error) {
 			v.readsApart = true
 			continue
 		}
+		if isRefusal(err) {
+			return nil, fmt.Errorf("SunSpec model %d %w: %w", spans[0].model, ErrMoved, err)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("reading SunSpec model %d: %w", spans[0].model, err)
 		}
@@ -158,7 +164,7 @@ func (v *Inverter) read(spans ...span) (map[uint16][]uint16, error) {
 			// New firmware can move the models under an open connection.
 			points := registers[min(len(registers), s.address-start):]
 			if len(points) < s.count || points[0] != s.model || int(points[1])+modelHeader < s.count {
-				return nil, fmt.Errorf("SunSpec model %d has moved or is too short", s.model)
+				return nil, fmt.Errorf("SunSpec model %d %w", s.model, ErrMoved)
 			}
 			found[s.model] = points[:s.count]
 		}

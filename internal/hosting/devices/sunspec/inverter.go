@@ -5,6 +5,9 @@ import (
 	"math"
 )
 
+// idleShare is the most of WMax that a meter may show for an inverter that gives nothing.
+const idleShare = 0.005
+
 // Reading is an inverter's state. Powers are in watts.
 type Reading struct {
 	WMax, Output float64
@@ -45,6 +48,8 @@ func (v *Inverter) Read() (r Reading, err error) {
 			return r, errors.New("the inverter is running, and gives no W")
 		}
 	}
+	// A plant may show the state of its worst unit, and a state that is not implemented may read as off.
+	r.OnGrid = r.OnGrid || r.Output > idleShare*r.WMax
 	if status := v.last[modelStatus]; status != nil {
 		r.Ready = r.OnGrid || status[statusPVConn]&pvAvailable != 0
 		if available := unsigned(status[statusWAvail], status[statusWAvailScale]); available > 0 {

@@ -14,6 +14,7 @@ const (
 	// What a point reads as if the device does not implement it.
 	noUnsigned = 0xffff
 	noSigned   = 0x8000
+	noLong     = 0xffffffff
 )
 
 // Points are given as offsets from their model's ID register.
@@ -92,7 +93,11 @@ const (
 	// These two take two registers each, with the high one first.
 	derRevert    = 18
 	derRemaining = 20
-	derScale     = 54
+	// A set-point may outrank the limit, now or when its own timer ends.
+	derSetPoint      = 22
+	derSetPointAfter = 30
+	derSetRemaining  = 33
+	derScale         = 54
 )
 
 // storageRatings gives, for each model that may describe storage, a point that is zero or missing if none is fitted.

@@ -87,6 +87,9 @@ func TestReadsEachLayout(t *testing.T) {
 		"floats":   {device(0, settings, block(113, 60, map[int]uint16{22: uint16(watts >> 16), 23: uint16(watts), 48: 4})), func(*Reading) {}},
 		"700":      {device(50000, measured, capacity), func(*Reading) {}},
 		"asleep":   {device(0, block(101, 50, map[int]uint16{14: 0x8000, 15: 0x8000, 38: 2}), settings), func(r *Reading) { r.Output, r.OnGrid = 0, false }},
+		"fault":    {device(0, block(101, 50, map[int]uint16{14: 1250, 38: 7}), settings), func(*Reading) {}}, // as a plant with one unit out may say
+		"off":      {device(0, block(701, 153, map[int]uint16{10: 1250}), capacity), func(*Reading) {}},
+		"standby":  {device(0, block(101, 50, map[int]uint16{14: minus(20), 38: 8}), settings), func(r *Reading) { r.Output, r.OnGrid = -20, false }},
 		"timed":    {device(0, measured, capacity, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})), func(r *Reading) { r.Timed.Limit = 0.25 }},
 		"run out":  {device(0, measured, capacity, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9})), func(r *Reading) { r.Owned = true }},
 		"barred":   {device(0, measured, capacity, block(703, 17, nil)), func(r *Reading) { r.Owned = true }},

@@ -4,6 +4,8 @@ package bubble
 
 import (
 	"bytes"
+	"context"
+	"net"
 	"net/netip"
 	"sync"
 	"syscall"
@@ -43,6 +45,11 @@ func (w *World) Now() time.Duration { return time.Since(w.booted) }
 
 // NewLoop implements host.World.
 func (w *World) NewLoop() (*host.Loop, error) { return host.NewLoopOn(w), nil }
+
+// LookUp implements host.World, which here has no names.
+func (*World) LookUp(_ context.Context, name string) ([]netip.Addr, error) {
+	return nil, &net.DNSError{Err: "no such host", Name: name, IsNotFound: true}
+}
 
 // Bind implements host.Medium.
 func (w *World) Bind(address host.Address, arrive func([]byte)) (host.Port, error) {

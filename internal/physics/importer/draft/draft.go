@@ -29,6 +29,8 @@ type Supplied struct {
 	InverterLimitPU, MachineXPU float64
 	// KeepSettings makes the model's relays and reclosers fixed devices, on the settings that it gives.
 	KeepSettings bool
+	// Snapshot leaves the loads of an OpenDSS model as its own fault study has them, and not at the peaks of their shapes.
+	Snapshot bool
 	// Fuses is grid.SaveFuses or grid.BlowFuses, for reclosers with fast shots that do not say.
 	Fuses string
 }
@@ -37,15 +39,38 @@ type Supplied struct {
 type Regulator struct {
 	Transformer, Winding, TapWinding int
 	// It measures one of the winding's legs, or HighestLeg or LowestLeg, at Bus.
-	Leg, Bus                            int
-	TargetV, BandV, VTRatio, BusVTRatio float64
+	Leg, Bus            int
+	VTRatio, BusVTRatio float64
+	Aim
 	// MostV, if set, is the most that it allows at its own terminals.
 	MostV float64
-	// The compensator is in primary ohms. One with a size ignores the current's angle.
-	CompensatorOhm       complex128
-	CompensatorSizeOhm   float64
-	MinKV, MaxKV, StepKV float64 // of the tapped coil
+	// These are of the tapped coil.
+	MinKV, MaxKV, StepKV, NeutralKV float64
+
+	// InReverse is what it does, with ReverseAim, once over ReverseKW flows into the winding.
+	InReverse  Reversal
+	ReverseAim Aim
+	ReverseKW  float64
 }
+
+// Aim is the voltage that a regulator holds.
+type Aim struct {
+	TargetV, BandV float64
+	// The compensator is in primary ohms. One with a size ignores the current's angle.
+	CompensatorOhm     complex128
+	CompensatorSizeOhm float64
+}
+
+// Reversal is what a regulator does in reverse flow.
+type Reversal int
+
+// It goes on as before, holds its other side, holds the same side to another aim, or goes to its neutral tap.
+const (
+	Unaware Reversal = iota
+	OtherSide
+	SameSide
+	ToNeutral
+)
 
 // A regulator may follow whichever leg has the highest or the lowest voltage.
 const (
@@ -142,8 +167,11 @@ func Some(items []string) string { return words.List(items, 3) }
 
 // Conductor returns the index of the construction with the given ohms and siemens per km,
 // adding it under the given name if it is new.
-func (d *Draft) Conductor(name string, z, y wires.Matrix) int {
-	c := grid.Conductor{ROhmPerKm: part(z, 1), XOhmPerKm: part(z, -1i)}
+func (d *Draft) Conductor(name string, z, y wires.Matrix) int { return d.Wire(name, z, y, 0) }
+
+// Wire is Conductor for one whose withstand is known.
+func (d *Draft) Wire(name string, z, y wires.Matrix, withstandKA float64) int {
+	c := grid.Conductor{WithstandKA: withstandKA, ROhmPerKm: part(z, 1), XOhmPerKm: part(z, -1i)}
 	if slices.ContainsFunc(slices.Concat(y...), func(v complex128) bool { return v != 0 }) {
 		c.BMicroSPerKm = part(y, -1e6i)
 	}

@@ -15,6 +15,7 @@ type branch struct {
 	construction string
 	z, y         wires.Matrix
 	lengthKm     float64
+	withstandKA  float64
 	open         bool
 }
 
@@ -35,7 +36,7 @@ func (b *builder) addBranch(o *script.Object, br branch) {
 	}
 	line := grid.Line{
 		Name: o.Name, From: br.from.bus, To: br.to.bus, Nodes: br.from.nodes, Open: br.open,
-		Conductor: b.Conductor(br.construction, br.z, br.y), LengthKm: draft.Round(br.lengthKm),
+		Conductor: b.Wire(br.construction, br.z, br.y, br.withstandKA), LengthKm: draft.Round(br.lengthKm),
 	}
 	if o.Class != "line" {
 		line.Name = o.String()

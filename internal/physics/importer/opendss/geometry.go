@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/wires"
 )
@@ -148,10 +149,18 @@ func (b *builder) fromLayout(line *script.Object, l *layout, earth wires.Earth) 
 		return c
 	}
 	var all []wires.Wire
-	for _, at := range l.places {
+	for i, at := range l.places {
 		wire, unitM := readWire(at.conductor), cmp.Or(at.unitM, 1)
 		wire.X, wire.Height = at.x*unitM, at.height*unitM
 		all = append(all, wire)
+		covering := draft.Bare
+		if wire.Screen != nil {
+			covering = draft.Polymer
+		}
+		// Neutrals share a fault's return with the earth, and are not judged.
+		if ka := draft.WithstandKA(1000*wire.DCOhmPerM, covering); i == 0 || i < min(l.phases, 3) {
+			c.withstandKA = min(ka, cmp.Or(c.withstandKA, ka))
+		}
 	}
 	z, farads, err := earth.Constants(all)
 	if err != nil {

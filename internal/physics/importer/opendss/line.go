@@ -252,6 +252,7 @@ func (b *builder) addLine(o *script.Object) {
 	br := branch{from: from, to: to, construction: s.name, z: z.Scaled(perKm), y: y.Scaled(perKm), lengthKm: max(s.length*lengthUnitKm, 1e-9)}
 	// A line that is open at one end is still live. A switch has no length to speak of.
 	halfOpen := o.Enabled() && open[0] != open[1] && br.lengthKm > draft.JumperKm
+	br.withstandKA = s.withstandKA
 	br.open = !o.Enabled() || open[0] || open[1]
 	b.addBranch(o, br)
 	if at, added := b.lines[o]; added && halfOpen {

@@ -39,6 +39,8 @@ type construction struct {
 
 	// The earth return's part of z, for use at another frequency.
 	frequencyHz, earthR, earthX, resistivity float64
+	// withstandKA is known only where the wires are.
+	withstandKA float64
 	// copied is set if it depends on a like.
 	copied bool
 }

@@ -18,7 +18,7 @@ type demand struct {
 	factorGiven                           bool
 }
 
-func (d *demand) set(p script.Property, peaks map[*script.Object]complex128) {
+func (d *demand) set(p script.Property, b *builder) {
 	switch p.Name {
 	case "kw":
 		d.by, d.kw = p.Name, p.Number()
@@ -41,14 +41,12 @@ func (d *demand) set(p script.Property, peaks map[*script.Object]complex128) {
 		d.by, d.kw = "kwh", d.kwh/(24*d.days)*d.peaks
 		d.followFactor()
 	case "yearly", "daily", "duty":
-		// A shape in kW takes the place of the power given before it. Any other only scales a series in time.
+		// A shape in kW takes the place of the power given before it.
 		if p.Replace(); p.Code == nil || !p.Code.InActualUnits() {
 			return
 		}
-		if _, known := peaks[p.Code]; !known {
-			peaks[p.Code] = shapePeak(p.Code)
-		}
-		if d.by, d.kw, d.kvar = "kvar", real(peaks[p.Code]), imag(peaks[p.Code]); d.factorGiven {
+		rated := b.readShape(p.Code).rated
+		if d.by, d.kw, d.kvar = "kvar", real(rated), imag(rated); d.factorGiven {
 			d.by = "kw"
 		}
 	}
@@ -87,7 +85,7 @@ func (b *builder) addLoad(o *script.Object) {
 	d, newFactor := demand{by: "kw", kw: 10, factor: 0.88, allocation: 0.5, days: 30, peaks: 4}, false
 	d.derive(false)
 	for _, p := range o.All() {
-		d.set(p, b.peaks)
+		d.set(p, b)
 		if newFactor = newFactor || p.Name == "pf"; p.Ends {
 			d.derive(newFactor)
 			newFactor = false
@@ -96,64 +94,32 @@ func (b *builder) addLoad(o *script.Object) {
 	if d.derive(newFactor); !draft.Finite(complex(d.kw, d.kvar)) {
 		o.Failf("its data give no finite power; its power factor must not be 0")
 	}
-	scale, ratio := b.loadScale(o), b.frequencyRatio(o)
+	kw, kvar, shares, reactive := b.peakOf(o, &d)
+	ratio := b.frequencyRatio(o)
 	if ohm := complex(o.Number("rneut", -1), o.Number("xneut", 0)); !c.delta {
 		b.groundNeutral(o, c.bus, c.legs[0][1], ohm)
 	}
 	// A leg with both ends on one node draws nothing.
 	legs := slices.DeleteFunc(slices.Clone(c.legs), func(leg grid.Leg) bool { return leg[0] == leg[1] })
-	scale *= float64(len(legs)) / float64(len(c.legs))
-	if d.kw*scale < 0 {
-		o.Failf("its power is negative, so it is a source; make it a Generator or a PVSystem, whose fault current is known")
-	}
-	if customers := o.Number("numcust", 0); scale != 0 && (d.kw != 0 || d.kvar != 0) {
-		b.Loads = append(b.Loads, grid.Load{
-			Name: b.Unique("load", o.Name), Bus: c.bus, Legs: legs, Customers: int(min(max(customers, 0), 1e6)),
-			KW: draft.Round(d.kw * scale), KVAr: draft.Round(d.kvar * scale / ratio), LegKV: draft.Round(c.legKV),
-		})
-	}
-}
-
-// loadScale is what the circuit's multiplier and the years' growth do to a load.
-func (b *builder) loadScale(o *script.Object) float64 {
-	scale := b.script.LoadMultiplier
-	if p, given := o.Last("status"); given && p.Choice("variable", "fixed", "exempt") > 0 {
-		scale = 1
-	}
-	if shape := o.Word("growth", ""); b.script.Year > 0 {
-		if shape != "" {
-			o.Failf("growth shapes are not supported; set year=0, and scale the loads with loadmult")
-		}
-		scale *= math.Pow(1+b.script.GrowthPercent/100, float64(b.script.Year-1))
-	}
-	return scale
-}
-
-// shapePeak returns the kW and kvar of a shape's largest point.
-func shapePeak(shape *script.Object) complex128 {
-	var kw, kvar float64
-	var kws, kvars []float64
-	count, kvarGiven := math.MaxInt, false
-	for _, q := range shape.All() {
-		switch q.Name {
-		case "npts":
-			count = q.Int(0, math.MaxInt32)
-		case "mult", "pmult":
-			kws = q.Series(count)
-		case "qmult":
-			kvars = q.Series(count)
-		case "pmax":
-			kw = q.Number()
-		case "qmax":
-			kvar, kvarGiven = q.Number(), true
+	scale := float64(len(legs)) / float64(len(c.legs))
+	customers := int(min(max(o.Number("numcust", 0), 0), 1e6))
+	add := func(kw, kvar float64, shares profile) {
+		if scale != 0 && (kw != 0 || kvar != 0) {
+			b.shares, b.Loads = append(b.shares, shares), append(b.Loads, grid.Load{
+				Name: b.Unique("load", o.Name), Bus: c.bus, Legs: legs, Customers: customers,
+				KW: draft.Round(kw * scale), KVAr: draft.Round(kvar * scale / ratio), LegKV: draft.Round(c.legKV),
+			})
+			customers = 0
 		}
 	}
-	for i, value := range kws {
-		if i == 0 || math.Abs(value) > math.Abs(kw) {
-			if kw = value; !kvarGiven && i < len(kvars) {
-				kvar = kvars[i]
-			}
-		}
+	if reactive == nil || len(legs) >= 3 {
+		add(kw, kvar, shares)
+		return
 	}
-	return complex(kw, kvar)
+	// Each part unbalances the feeder at its own hours.
+	add(kw, 0, shares)
+	add(0, kvar, *reactive)
+	if least, _ := extremes(reactive[:]...); least < 0 {
+		b.LeaveOut("as its shape changes sign", "the imbalance from the reversed kvar of load "+o.Name)
+	}
 }

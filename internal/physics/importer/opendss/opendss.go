@@ -35,8 +35,11 @@ type builder struct {
 	deviceNames map[string]bool
 	// switched are the capacitors that have a control.
 	switched map[*script.Object]bool
-	peaks    map[*script.Object]complex128
-	ratings  []rating
+	shapes   map[*script.Object]*shape
+	builtIn  *shape
+	// shares has a profile for each load.
+	shares  []profile
+	ratings []rating
 	// ratedKV holds the line-to-line voltage that each transformer's windings imply, without taps.
 	ratedKV  [][]float64
 	sourceKV []float64
@@ -52,7 +55,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 		Draft: draft.New(s.Circuit), script: s, supplied: supplied,
 		buses: map[string]int{}, neutrals: map[int][]int{}, lines: map[*script.Object]placed{}, banks: map[*script.Object]*bank{},
 		codes: map[replayKey]*construction{}, spans: map[replayKey]*span{}, replayed: map[*script.Object]*bank{},
-		geometries: map[geometryKey]*construction{}, peaks: map[*script.Object]complex128{},
+		geometries: map[geometryKey]*construction{}, shapes: map[*script.Object]*shape{}, builtIn: builtInShape(),
 		switched: map[*script.Object]bool{}, deviceNames: map[string]bool{}, curves: map[curveKey]protection.Element{},
 	}
 	if supplied.SourceMVA == 0 && (supplied.SourceXR != 0 || supplied.SourceZ0Z1 != 0) {
@@ -68,6 +71,8 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 			}
 		}
 	}
+	b.setProfiles()
+	b.coverLoadLevels()
 	b.setVoltages()
 	b.checkRatings()
 	return b.Draft, s.Done()

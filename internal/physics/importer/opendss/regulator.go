@@ -19,7 +19,7 @@ func (b *builder) addRegulator(o *script.Object) {
 	}
 	r := draft.Regulator{
 		Transformer: t.index, Winding: o.Int("winding", 1, len(t.windings)) - 1,
-		TargetV: o.Positive("vreg", 120), BandV: o.Positive("band", 3), VTRatio: o.Positive("ptratio", 60), MostV: o.Number("vlimit", 0),
+		VTRatio: o.Positive("ptratio", 60), MostV: o.Number("vlimit", 0),
 	}
 	r.TapWinding, r.Bus, r.BusVTRatio = r.Winding, b.Transformers[t.index].Windings[r.Winding].Bus, r.VTRatio
 	if p, given := o.Last("winding", "tapwinding"); given {
@@ -31,12 +31,23 @@ func (b *builder) addRegulator(o *script.Object) {
 		r.Leg = p.Int(1, t.phases) - 1
 	}
 	ohmPerVolt := r.VTRatio / o.Positive("ctprim", 300)
-	r.CompensatorOhm = complex(o.Number("r", 0)*ohmPerVolt, o.Number("x", 0)*ohmPerVolt)
-	r.CompensatorSizeOhm = o.Number("ldc_z", 0) * ohmPerVolt
+	aim := func(target, band, r, x, size string) draft.Aim {
+		return draft.Aim{
+			TargetV: o.Positive(target, 120), BandV: o.Positive(band, 3),
+			CompensatorOhm: complex(o.Number(r, 0)*ohmPerVolt, o.Number(x, 0)*ohmPerVolt), CompensatorSizeOhm: o.Number(size, 0) * ohmPerVolt,
+		}
+	}
+	r.Aim = aim("vreg", "band", "r", "x", "ldc_z")
+	if r.InReverse, r.ReverseKW = reversal(o), o.Number("revthreshold", 100); r.InReverse != draft.Unaware {
+		r.ReverseAim = aim("revvreg", "revband", "revr", "revx", "rev_z")
+	} else {
+		o.Replace("revvreg", "revband", "revr", "revx", "rev_z")
+	}
 	b.watchRemoteBus(o, &r)
 
 	w, kv := t.windings[r.TapWinding], t.coilKV(r.TapWinding)
 	r.MinKV, r.MaxKV, r.StepKV = w.minTap*kv, w.maxTap*kv, (w.maxTap-w.minTap)*kv/float64(max(w.steps, 1))
+	r.NeutralKV = kv
 	tappedAt := t.tappedAt
 	if p, given := o.Last("tapnum"); given {
 		if kv := (r.MinKV+r.MaxKV)/2 + p.Number()*r.StepKV; p.Order > tappedAt {
@@ -51,7 +62,23 @@ func (b *builder) addRegulator(o *script.Object) {
 	}
 }
 
-// watchRemoteBus makes a regulator hold another bus's voltage, in place of its compensator.
+func reversal(o *script.Object) draft.Reversal {
+	on := func(name string) bool {
+		p, given := o.Last(name)
+		return given && p.Bool()
+	}
+	switch reversible, cogen, neutral := on("reversible"), on("cogen"), on("revneutral"); {
+	case !reversible && !cogen:
+		return draft.Unaware
+	case neutral:
+		return draft.ToNeutral
+	case cogen:
+		return draft.SameSide
+	}
+	return draft.OtherSide
+}
+
+// watchRemoteBus makes a regulator hold another bus's voltage, in place of its compensator, whichever way power flows.
 func (b *builder) watchRemoteBus(o *script.Object, r *draft.Regulator) {
 	ratio := r.VTRatio
 	if p, given := o.Last("ptratio", "remoteptratio"); given {
@@ -66,5 +93,5 @@ func (b *builder) watchRemoteBus(o *script.Object, r *draft.Regulator) {
 	if !known {
 		p.Failf("there is no such bus")
 	}
-	r.Bus, r.BusVTRatio, r.CompensatorOhm, r.CompensatorSizeOhm = bus, ratio, 0, 0
+	r.Bus, r.BusVTRatio, r.CompensatorOhm, r.CompensatorSizeOhm, r.InReverse = bus, ratio, 0, 0, draft.Unaware
 }

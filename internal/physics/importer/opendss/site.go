@@ -44,12 +44,13 @@ func (b *builder) addSite(o *script.Object) {
 		return
 	}
 	b.noteDefault(o, "kva", "mva", "kwrated", map[string]string{"generator": "kw", "windgen": "kw"}[o.Class])
-	// OpenDSS holds a site to its rating, so a power far above that means a rating in the wrong unit, or none.
+	// A power far above the rating means a rating in the wrong unit, or none.
 	if p, given := o.Last("kw", "pmpp", "kwrated"); given && math.Abs(p.Number()) > 5*site.KVA {
 		p.Failf("it is far above the site's rating of %g kVA; give kva", site.KVA)
-	} else if given && math.Abs(p.Number()) > 1.5*site.KVA {
+	} else if given && math.Abs(p.Number()) > 1.5*site.KVA && (o.Class == "pvsystem" || o.Class == "storage") {
 		b.Note("these sites count at their kva, although their power is well above it", o.String())
 	}
+	b.coverOutput(o, &site, c)
 	if site.Rotating() {
 		o.Replace("vminpu") // below it, only the load flow changes
 	} else {

@@ -122,6 +122,7 @@ func (b *builder) addSource(o *script.Object) {
 	}
 	e.derive()
 	source := grid.Source{Name: b.Unique("source", o.Name), Bus: t.bus, KV: draft.Round(e.kv * o.Positive("pu", 1)), AngleDeg: o.Number("angle", 0)}
+	b.coverSourceShapes(o, e.kv, source.KV)
 	z1, z0 := b.sourceImpedance(o, &e)
 	if cmplx.Abs(z0) > ungroundedOhm {
 		z0 = ungroundedOhm

@@ -80,7 +80,7 @@ func (b *builder) conductor(r row, parallel float64) int {
 	c1 := r.numberOr("c_nf_per_km", 0)
 	siemens := func(nanofarads float64) complex128 { return complex(0, 2e-9*math.Pi*b.frequencyHz*nanofarads*parallel) }
 	z, y := wires.Sequence(3, z1, z0).Scaled(complex(1/parallel, 0)), wires.Sequence(3, siemens(c1), siemens(r.numberOr("c0_nf_per_km", c1)))
-	cold := b.Conductor(cmp.Or(r.text("std_type"), r.title()), z, y)
+	cold := b.Wire(cmp.Or(r.text("std_type"), r.title()), z, y, b.withstandKA(r))
 
 	// Resistances are given at 20 degrees. The weakest case takes the hotter of the two temperatures.
 	const perDegree = 0.004
@@ -95,6 +95,20 @@ func (b *builder) conductor(r row, parallel float64) int {
 		b.hot[key], b.Conductors = len(b.Conductors), append(b.Conductors, hot)
 	}
 	return b.hot[key]
+}
+
+// withstandKA is that of a line that names its conductor. One of several in parallel may carry a whole fault.
+func (b *builder) withstandKA(r row) float64 {
+	covering := draft.Polymer
+	switch {
+	case r.size("q_mm2", 0) == 0 && r.text("std_type") == "":
+		return 0
+	case r.text("type") == "ol":
+		covering = draft.Bare
+	case b.Buses[r.bus("from_bus")].KV <= grid.LowVoltageKV:
+		covering = draft.PVC
+	}
+	return draft.WithstandKA(r.number("r_ohm_per_km"), covering)
 }
 
 // heated is a conductor with the factor on its resistance in the weakest case.

@@ -13,7 +13,7 @@ var harmlessEntries = strings.Fields(`
 	res_* _* converged OPF_converged measurement
 	poly_cost pwl_cost q_capability_*
 	std_types sn_mva
-	group substation loadcases profiles output_writer line_geodata
+	group substation output_writer line_geodata
 	characteristic *_characteristic_table *_characteristic_spline`)
 
 // harmlessColumns are by table, or by pattern of tables.
@@ -23,13 +23,12 @@ var harmlessColumns = map[string][]string{
 		pf_* folder_id *_idx dist_* *_eur
 		min_vm_pu max_vm_pu min_p_mw max_p_mw min_q_mvar max_q_mvar max_loading_percent controllable slack_weight
 		curve_style reactive_capability_curve id_q_capability_characteristic id_characteristic_table`),
-	"line":    strings.Fields(`max_i_ka df q_mm2`),
+	"line":    strings.Fields(`max_i_ka df`),
 	"switch":  strings.Fields(`in_ka`),
 	"trafo*":  strings.Fields(`df tap_set_vm_pu oltc pt_percent leakage_*_ratio_hv`),
 	"*load":   strings.Fields(`sn_*mva cos_phi const_*_percent`),
-	"*gen":    strings.Fields(`scaling`),
 	"gen":     strings.Fields(`vm_pu slack cos_phi pg_percent power_station_trafo`),
-	"storage": strings.Fields(`scaling soc_percent min_e_mwh max_e_mwh`),
+	"storage": strings.Fields(`soc_percent min_e_mwh max_e_mwh`),
 }
 
 func matchesAny(patterns []string, name string) bool {

@@ -9,25 +9,31 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
 
-func (r row) power(p, q string) complex128 { return complex(r.numberOr(p, 0), r.numberOr(q, 0)) }
+func (r row) power(p, q string) complex128 { return complex(r.peak(p, 0), r.peak(q, 0)) }
 
 // drawBalanced adds a three-phase load. Like pandapower's, it passes no zero sequence.
 func (b *builder) drawBalanced(r row, mva complex128) { b.draw(r, grid.Delta(), 1, mva) }
 
 func (b *builder) draw(r row, legs []grid.Leg, legPU float64, mva complex128) {
 	bus := r.bus("bus")
-	if kva := mva * complex(1000*r.numberOr("scaling", 1), 0); kva != 0 {
+	if kva := mva * complex(1000*r.scaling(), 0); kva != 0 {
 		b.Loads = append(b.Loads, grid.Load{
 			Name: b.Unique("load", r.title()), Bus: bus, Legs: legs,
 			KW: draft.Round(real(kva)), KVAr: draft.Round(imag(kva)), LegKV: draft.Round(b.Buses[bus].KV * legPU),
 		})
+		if load := &b.Loads[len(b.Loads)-1]; len(legs) == 1 && b.timed[[2]string{r.name, r.index}] {
+			load.Profile = load.Name
+		}
 	}
 }
 
 func (b *builder) addLoad(r row) {
 	mva := r.power("p_mw", "q_mvar")
+	if r.flag("controllable", false) { // a dispatch may take it to its limits
+		mva = complex(max(real(mva), r.numberOr("max_p_mw", 0)), further(imag(mva), r.numberOr("max_q_mvar", 0)))
+	}
 	if real(mva) < 0 {
-		b.Note("negative loads feed no fault (make a generator an sgen)", r.String())
+		b.LeaveOut("as negative loads feed no fault (make a generator an sgen)", "the infeed of "+r.String())
 	}
 	b.drawBalanced(r, mva)
 }

@@ -34,9 +34,13 @@ type builder struct {
 	// guarded holds the place of a device on each switch, by the switch's index.
 	guarded map[string]grid.Relay
 	hot     map[heated]int
-	missing map[string][]string
-	unread  []string
-	err     error
+	// series has the peak to which a controller takes a cell, timed the rows that have such a cell, and profiles each profile's peak.
+	series   map[cellKey]float64
+	timed    map[[2]string]bool
+	profiles map[string]float64
+	missing  map[string][]string
+	unread   []string
+	err      error
 }
 
 // Read builds the network in a file. It fails with a list of all the data that fault currents need and it lacks.
@@ -48,6 +52,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	b := &builder{
 		path: path, supplied: supplied, buses: map[string]int{}, outOfService: map[string]bool{},
 		switches: map[[2]string][]row{}, guarded: map[string]grid.Relay{}, hot: map[heated]int{}, missing: map[string][]string{},
+		series: map[cellKey]float64{}, timed: map[[2]string]bool{}, profiles: map[string]float64{},
 	}
 	if err := b.decode(text); err != nil {
 		return nil, err
@@ -99,6 +104,7 @@ func (b *builder) each(table string, read func(row)) {
 }
 
 func (b *builder) addElements() {
+	b.readSeries()
 	for _, r := range b.table("switch") {
 		b.addSwitch(r)
 		r.finish()
@@ -111,7 +117,7 @@ func (b *builder) addElements() {
 		"ext_grid": b.addSource, "trafo": b.addTransformer, "trafo3w": b.addThreeWinding, "impedance": b.addImpedance,
 		"load": b.addLoad, "asymmetric_load": b.addUnbalancedLoad, "ward": b.addWard, "shunt": b.addShunt,
 		"gen": b.addGenerator, "sgen": b.addStaticGenerator, "asymmetric_sgen": b.addUnbalancedGenerator,
-		"storage": b.addStorage, "motor": b.addMotor, "protection": b.addProtection, "controller": b.noteController,
+		"storage": b.addStorage, "motor": b.addMotor, "protection": b.addProtection,
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.net)) {
 		switch read := readers[name]; {
@@ -134,12 +140,6 @@ func (b *builder) addElements() {
 		}
 	}
 	b.refuseStraySwitches()
-}
-
-// noteController says that a controller is taken as the file leaves it, as pandapower's own fault study does.
-func (b *builder) noteController(r row) {
-	b.Note("controllers do not act: taps and outputs are those in the file", r.String())
-	r.moot(r.headings...)
 }
 
 func (b *builder) unreadData() error {

@@ -10,12 +10,12 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
 
-// site returns a site at its nameplate rating, whatever its scaling.
+// site returns a site at its nameplate rating, or at the most that it gives if that is more.
 func (b *builder) site(r row, kind grid.Kind) grid.Site {
 	bus, output := r.bus("bus"), cmplx.Abs(r.power("p_mw", "q_mvar"))
 	mva := cmp.Or(r.size("sn_mva", 0), max(output, r.numberOr("max_p_mw", 0)))
 	const wrongUnit = 100
-	switch given := math.Abs(r.numberOr("p_mw", 0) * min(r.numberOr("scaling", 1), 1)); {
+	switch given := math.Abs(r.peak("p_mw", 0) * r.scaling()); {
 	case given > wrongUnit*mva:
 		r.failf("it gives %g MW, which is far above its sn_mva of %g", given, mva)
 	case given > mva:
@@ -61,7 +61,9 @@ func (b *builder) addStaticGenerator(r row) {
 		site = doublyFed(r, site)
 	case model == "async", kind == "motor":
 		r.moot("current_source", "kappa", "max_ik_ka")
-		site = induction(r, site)
+		if site = induction(r, site); kind == "motor" || r.numberOr("p_mw", 0) < 0 {
+			b.drawAsMotor(r, site, complex(math.Abs(r.peak("p_mw", 0)), math.Abs(r.peak("q_mvar", 0))))
+		}
 	case model != "" && model != "current_source":
 		r.failf("generator_type %.40q is not current_source, async or async_doubly_fed", model)
 	case kind == "wp" || kind == "wt" || strings.Contains(kind, "wind"):
@@ -110,8 +112,18 @@ func (b *builder) addMotor(r row) {
 	site := b.site(r, grid.Machine)
 	site.KVA = draft.Round(1000 * shaftMW / share("cos_phi_n", 1, cosPhi) / share("efficiency_n_percent", 100, efficiency))
 	site.KV = r.ratedOrBus("vn_kv", site.Bus)
-	b.keep(r, induction(r, site))
-	b.drawBalanced(r, cmplx.Rect(shaftMW/efficiency/cosPhi*r.size("loading_percent", 100)/100, math.Acos(cosPhi)))
+	site = induction(r, site)
+	b.keep(r, site)
+	b.drawAsMotor(r, site, cmplx.Rect(shaftMW/efficiency/cosPhi*r.size("loading_percent", 100)/100, math.Acos(cosPhi)))
+}
+
+// drawAsMotor adds the load of an induction machine. It starts behind the impedance with which it feeds a fault, however lightly it then runs.
+func (b *builder) drawAsMotor(r row, site grid.Site, mva complex128) {
+	kva, kv := mva*complex(1000*r.scaling(), 0), b.Buses[site.Bus].KV
+	b.Loads = append(b.Loads, grid.Load{
+		Name: b.Unique("load", r.title()), Bus: site.Bus, Legs: grid.Delta(), KW: draft.Round(real(kva)), KVAr: draft.Round(imag(kva)), LegKV: kv,
+		StartKVA: draft.Round(site.KVA / math.Hypot(site.RPU, site.XPU) * kv * kv / (site.KV * site.KV)),
+	})
 }
 
 func (b *builder) addGenerator(r row) {
@@ -134,6 +146,7 @@ func (b *builder) addUnbalancedGenerator(r row) {
 		}
 		site.Leg, site.KV = &leg, draft.Round(site.KV*legPU)
 		if site.KVA = draft.Round(cmp.Or(1000*r.size("sn_"+phase+"_mva", 0), whole.KVA*share, 1000*cmplx.Abs(mva))); site.KVA > 0 {
+			site.KVA = max(site.KVA, draft.Round(1000*math.Abs(real(mva)*r.scaling())))
 			b.keep(r, site)
 		}
 	})

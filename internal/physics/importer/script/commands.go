@@ -45,6 +45,7 @@ func (s *Script) execute(at Place, line string) {
 	case "solve", "solveall":
 		s.setOptions(at, args)
 		s.solve(at)
+		s.MostSolved = max(s.MostSolved, s.LoadMultiplier*s.Growth())
 	case "calcvoltagebases", "_solvenocontrol", "_solvedirect", "_solvepflow":
 		s.builds++
 	case "reset":

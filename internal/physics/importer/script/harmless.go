@@ -28,9 +28,9 @@ func HarmlessList() []Harmless {
 		{"command", "buildy next sample init cleanup finishtimestep updatestorage wait abort _initsnap _samplecontrols _docontrolactions _showcontrolqueue",
 			"They restart a solution, or step it through time"},
 		{"option", `hour sec time stepsize h number random tolerance maxiterations miniterations maxcontroliter algorithm loadmodel
-			trapezoidal harmonics neglectloady %mean %stddev ldcurve defaultdaily defaultyearly loadshapeclass genmult pricesignal
+			trapezoidal harmonics neglectloady %mean %stddev defaultdaily defaultyearly loadshapeclass pricesignal
 			pricecurve numallociterations numcpus numcores numactors activeactor cpu actorprogress parallel numanodes coverage
-			adiakoptics num_subcircuits linkbranches usemylinkbranches`, "They steer OpenDSS's solver, or a series in time"},
+			adiakoptics num_subcircuits linkbranches usemylinkbranches`, "They steer OpenDSS's solver, or say which points of a series it solves, and every point is covered"},
 		{"option", `genkw genpf capkvar addtype autobuslist ueweight lossweight ueregs lossregs keeplist reduceoption keepload zmag`,
 			"They serve commands that are refused"},
 		{"option", `circuit terminal bus editor normvminpu normvmaxpu emergvminpu emergvmaxpu zonelock tracecontrol demandinterval
@@ -40,11 +40,11 @@ func HarmlessList() []Harmless {
 			transmarkersize markcapacitors markregulators markpvsystems markstorage capmarkercode regmarkercode pvmarkercode
 			storemarkercode capmarkersize regmarkersize pvmarkersize storemarkersize markfuses fusemarkercode fusemarkersize
 			markreclosers reclosermarkercode reclosermarkersize markrelays relaymarkercode relaymarkersize`, "They shape reports and plots"},
-		{"*", "normamps emergamps seasons ratings faultrate pctperm repair linetype class debugtrace eventlog", "Thermal ratings, reliability, labels and logs"},
+		{"*", "normamps emergamps seasons ratings faultrate pctperm repair linetype class debugtrace eventlog", "Ratings for steady load, reliability, labels and logs"},
 		{"*", "spectrum scantype", "Harmonics"},
-		{"vsource " + sites, "yearly daily duty dutystart tyearly tdaily tduty", "A series in time. The proof covers every output, and the grid's range of source voltage"},
-		{"loadshape", "interval sinterval minterval hour mean stddev pbase qbase memorymapping interpolation", "Only the peak of a shape in kW sets a load"},
-		{"load", "model vminpu vmaxpu vlowpu zipv cvrwatts cvrvars cvrcurve", "How power follows voltage. As in OpenDSS's fault study, a load is its impedance at rated voltage"},
+		{sites, "dutystart tyearly tdaily tduty", "They say when a site gives which output, and the proof covers every one"},
+		{"loadshape", "mean stddev memorymapping interpolation", "They change no point of the shape"},
+		{"load", "model vminpu vmaxpu vlowpu zipv cvrwatts cvrvars cvrcurve", "How power follows voltage. As in OpenDSS's fault study, a load is its impedance at rated voltage. What a constant power draws beyond that must fit under cold load"},
 		{"load", "vminnorm vminemerg %mean %stddev relweight %seriesrl puxharm xrharm", "Reports, random studies and harmonics"},
 		{banks, "thermal n m flrise hsrise normhkva emerghkva sub subname bank wdgcurrents core rdcohms", "Heat, labels and direct current. OpenDSS's impedances ignore the core's type"},
 		{"tsdata", "diacable", "The jacket carries no current"},
@@ -52,12 +52,12 @@ func HarmlessList() []Harmless {
 			pmpp %pmpp pctpmpp temperature %cutin %cutout effcurve p-tcurve varfollowinverter wattpriority pfpriority %pminnovars
 			%pminkvarmax kvarmax kvarmaxabs kvarlimit %kwrated kwhrated kwhstored %stored state %discharge %charge %effcharge
 			%effdischarge %idlingkw %idlingkvar dischargetrigger chargetrigger timechargetrig slip maxslip slipoption vss pss qss vwind
-			qmode apcflg qflg vv_curve ag cp lamda p pd ploss rad vcutin vcutout`, "They set the output. The proof covers every active output, and names the reactive output that it does not"},
-		{"storage indmach012 pvsystem windgen", "kw model", "They too set the output"},
+			qmode apcflg qflg vv_curve ag cp lamda p pd ploss rad vcutin vcutout`, "They set the output within the rating. The proof covers every active output, and names the reactive output that it does not"},
+		{"storage indmach012 pvsystem windgen", "model", "It too sets the output"},
+		{"storage pvsystem", "kw daily yearly duty", "OpenDSS holds their output to the rating, whatever these say"},
 		{sites, `xd h d purr %r %x vmaxpu balanced kvdc kp pitol safevoltage safemode amplimitgain userdata shaftmodel shaftdata dynadata
 			dynout simmechflg delt0 basefreq`, "Behaviour after a fault's first cycles, or within an inverter's limit. A grid-forming battery's %r and %x are used"},
-		{"regcontrol", "delay tapdelay inversetime reset", "They set how soon a tap is reached, and not which"},
-		{"regcontrol", "reversible revvreg revband revr revx rev_z revthreshold revdelay revneutral cogen", "They act in reverse flow, and taps are settled with the sites off"},
+		{"regcontrol", "delay tapdelay revdelay inversetime reset", "They set how soon a tap is reached, and not which"},
 		{"capcontrol", `element terminal type ptratio ctratio onsetting offsetting delay voltoverride vmax vmin delayoff deadtime ctphase
 			ptphase vbus eventlog usermodel userdata pctminkvar reset controlsignal`, "They set when a capacitor is switched, and it is proven both in and out"},
 		{"relay recloser", "reset", "It only restarts the count of shots, and every shot is graded"},

@@ -115,6 +115,8 @@ func (o *Object) InActualUnits() bool {
 	for _, p := range o.properties {
 		if p.Name == "useactual" {
 			actual = p.Bool()
+		} else if p.Name == "action" && strings.HasPrefix(p.Word(), "n") { // normalize
+			actual = false
 		}
 	}
 	return actual

@@ -34,6 +34,10 @@ func (s *Script) setOption(p Property) {
 		s.requireClass(p.Place, s.activeClass)
 	case "loadmult":
 		s.LoadMultiplier = p.Number()
+	case "genmult":
+		s.MostGenerated = max(s.MostGenerated, p.Number())
+	case "ldcurve":
+		s.DurationCurve = &p
 	case "year":
 		s.Year = p.Int(0, 10_000)
 	case "%growth":

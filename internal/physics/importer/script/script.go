@@ -4,6 +4,7 @@ package script
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
@@ -23,6 +24,11 @@ type Script struct {
 	// Loads grow by GrowthPercent in each Year after the first.
 	Year          int
 	GrowthPercent float64
+
+	// MostSolved is the largest factor on the loads at any solution, and MostGenerated the largest ever set on the generators.
+	MostSolved, MostGenerated float64
+	// DurationCurve names the shape whose points are load multipliers, if any.
+	DurationCurve *Property
 
 	FrequencyHz, LoadMultiplier float64
 	VoltageBasesKV              []float64
@@ -72,6 +78,9 @@ func Run(path string) (*Script, error) {
 // Err returns the first problem, including any met while reading values.
 func (s *Script) Err() error { return s.err }
 
+// Growth is what the years so far have done to each load.
+func (s *Script) Growth() float64 { return math.Pow(1+s.GrowthPercent/100, float64(max(s.Year-1, 0))) }
+
 // Note tells the user something about one item.
 func (s *Script) Note(topic, item string) { s.Notes = append(s.Notes, [2]string{topic, item}) }
 
@@ -89,6 +98,7 @@ func (s *Script) clear() {
 	s.Coordinates, s.byName, s.variables = map[string][2]float64{}, map[[2]string]*Object{}, map[string]string{}
 	s.LoadMultiplier, s.Year, s.GrowthPercent, s.earthModel = 1, 0, 2.5, Deri
 	s.FrequencyHz, s.solvedAt, s.consulted, s.controls, s.Notes = s.defaultHz, nil, nil, nil, nil
+	s.MostSolved, s.MostGenerated, s.DurationCurve = 0, 0, nil
 	s.read = append(s.read, true) // no assignment has Order 0
 }
 

@@ -150,3 +150,11 @@ func (tab *Tab) Until(what string, done func() bool) {
 		}
 	}
 }
+
+// OnPaper lays the page out as a print does, in the width of A4 less its margins.
+func (tab *Tab) OnPaper() {
+	tab.t.Helper()
+	const pixels = 718
+	tab.call("Emulation.setEmulatedMedia", map[string]any{"media": "print"})
+	tab.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": pixels, "height": 1000, "deviceScaleFactor": 1, "mobile": false})
+}

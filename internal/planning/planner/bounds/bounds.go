@@ -268,6 +268,7 @@ func (t *topology) addDuties() {
 		t.addLoadRides(s, ahead[s])
 		t.addServices(s, t.servicesOf(s), ahead[s])
 		t.addWeakest(s, ahead[s], ahead[section.Parent])
+		t.addDamage(s, s, ahead[s])
 		if ahead[section.Parent] != nil {
 			t.addLinks(s, section.Parent, ahead[section.Parent])
 		}

@@ -168,6 +168,7 @@ func (t *topology) addCover(span *Span, section, by int) {
 			span.AddWeak(weak)
 		}
 	})
+	t.addDamage(section, by, span.Cover)
 }
 
 // Less returns copies of the chain's posts, without some and all beyond them.

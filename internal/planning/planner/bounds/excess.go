@@ -13,6 +13,7 @@ func (t *topology) between(primary, backup int) *subtree {
 	alike := t.alike(primary, backup)
 	if alike {
 		between.load, between.shunt = between.load.minus(beyond.load), between.shunt.minus(beyond.shunt)
+		between.straying, between.pull = between.straying.minus(beyond.straying), between.pull.minus(beyond.pull)
 		between.residual, between.drained = between.residual.minus(beyond.residual), between.drained.minus(beyond.drained)
 	}
 	// Opening a line on the way to the primary leaves no fault to see, and one below it changes both alike.

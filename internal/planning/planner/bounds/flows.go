@@ -39,7 +39,9 @@ type subtree struct {
 	// residual holds the residual current with no load and at peak.
 	residual span
 	// drained is the same with the grounded machines running, which an imbalance of voltage drives current through.
-	drained span
+	drained  span
+	straying straying
+	pull     pull
 	// branches are the breakers, fuses and switches below, any one of which may be open.
 	branches []branch
 	// sites are places in Part.Sites.
@@ -118,6 +120,7 @@ func (t *topology) measureFlows() {
 		}
 		parent.sites, parent.compensated = append(parent.sites, sub.sites...), append(parent.compensated, sub.compensated...)
 	}
+	t.measureProfiles()
 	t.listBranches()
 	t.measureSites()
 	t.measureDrained()

@@ -10,7 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// addLoadRides lists cold load and inrush.
+// addLoadRides lists cold load, inrush and the starts of motors.
 func (t *topology) addLoadRides(section int, duty *study.Duty) {
 	limits := &t.g.Limits
 	add := func(cause string, seconds float64, amps [2]float64) {
@@ -29,6 +29,7 @@ func (t *topology) addLoadRides(section int, duty *study.Duty) {
 		residualKVA := slices.Max(kva[study.Ground][:]) - slices.Min(kva[study.Ground][:])/2
 		add("inrush", limits.InrushS, [2]float64{limits.Inrush * slices.Max(kva[study.Phase][:]) / kv, limits.Inrush * residualKVA / kv})
 	}
+	t.addStarts(section, duty)
 }
 
 // rating is the kVA that transformers put on each phase: all of them, and those that return through ground.

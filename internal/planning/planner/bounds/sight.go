@@ -32,7 +32,7 @@ func Weakest(sights []Sight) map[Sight][]study.Weak {
 	var order []*topology
 	for _, s := range sights {
 		if span := s.By.Spans[s.Of]; span != nil && span.Cover != nil && s.GroundOhm == 0 && !s.Finely {
-			found[s] = span.Cover.Weakest
+			found[s] = slices.DeleteFunc(slices.Clone(span.Cover.Weakest), func(weak study.Weak) bool { return weak.Damage })
 			continue
 		}
 		for _, t := range s.By.topologies {

@@ -124,6 +124,7 @@ func (t *topology) drawn(section int, sub *subtree, directional bool) (phase, gr
 	if sub.drained != sub.residual {
 		imbalanceA = max(imbalanceA, t.imbalanceA(sub.drained, sub.branches))
 	}
+	imbalanceA += t.apartA(sub, imbalanceA)
 	phase, ground = t.newSum(loadA), t.newSum(guard*t.rise(sub)*imbalanceA)
 	t.addSiteResiduals(ground, section, sub.sites)
 

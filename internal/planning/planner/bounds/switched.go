@@ -76,9 +76,10 @@ func widenDuty(s *study.Study, duty, other *study.Duty) {
 		return true
 	})
 	duty.Weakest = fold(duty.Weakest, other.Weakest, func(a *study.Weak, b study.Weak) bool {
-		if a.Fault != b.Fault || a.AsBackup != b.AsBackup {
+		if a.Fault != b.Fault || a.AsBackup != b.AsBackup || a.Damage != b.Damage || a.Damage && a.Amps != b.Amps {
 			return false
 		}
+		a.WithinS = min(a.WithinS, b.WithinS)
 		a.Amps = [2]float64{min(a.Amps[0], b.Amps[0]), min(a.Amps[1], b.Amps[1])}
 		return true
 	})

@@ -30,7 +30,7 @@ func (t *topology) addWeakest(section int, own, backup *study.Duty) {
 // withWeak adds a fault to those of which none is weaker than another of its kind for both elements.
 func withWeak(weakest []study.Weak, weak study.Weak) []study.Weak {
 	covers := func(a, b study.Weak) bool {
-		return a.Fault.Type.Grounded() == b.Fault.Type.Grounded() && a.Amps[0] <= b.Amps[0] && a.Amps[1] <= b.Amps[1]
+		return !a.Damage && !b.Damage && a.Fault.Type.Grounded() == b.Fault.Type.Grounded() && a.Amps[0] <= b.Amps[0] && a.Amps[1] <= b.Amps[1]
 	}
 	if slices.ContainsFunc(weakest, func(other study.Weak) bool { return covers(other, weak) }) {
 		return weakest

@@ -22,6 +22,9 @@ type Account struct {
 	// Sources counts the grid's sources and sites, all of which the currents allow for.
 	Sources int        `json:"sources"`
 	LeftOut []Omission `json:"left_out"`
+
+	// unrated has the conductor of each protected line whose withstand is not known.
+	unrated []int
 }
 
 // Omission is one kind of thing that a proof leaves out.
@@ -48,6 +51,7 @@ func (a *Account) omit(what string, names ...string) {
 // Add takes in the account of another part.
 func (a *Account) Add(other *Account) {
 	a.LiveLines, a.ProtectedLines, a.Sources = a.LiveLines+other.LiveLines, a.ProtectedLines+other.ProtectedLines, a.Sources+other.Sources
+	a.unrated = append(a.unrated, other.unrated...)
 	for _, o := range other.LeftOut {
 		a.omit(o.What, o.Names...)
 	}
@@ -125,11 +129,14 @@ func (a *audit) line(w *wiring.Wiring, index, transfer int, first bool) {
 	case wanted == 0:
 	case a.Reached[transfer][index]&wanted == wanted:
 		counted.ProtectedLines++
+		if a.g.Conductors[line.Conductor].WithstandKA == 0 && !isJumper(a.g, line) {
+			counted.unrated = []int{line.Conductor}
+		}
 	case a.behind[index] != "":
 		counted.omit("lines behind service transformers", line.Name)
 	case line.Unprotected != "":
 		counted.omit("lines that the grid accepts as unprotected", fmt.Sprintf("%s (%s)", line.Name, line.Unprotected))
-	case a.isJumper(line):
+	case isJumper(a.g, line):
 		counted.omit("jumpers and switches that are part of a busbar", line.Name)
 	default:
 		a.gaps = append(a.gaps, Gap{
@@ -146,10 +153,10 @@ func (a *audit) line(w *wiring.Wiring, index, transfer int, first bool) {
 }
 
 // isJumper says whether a line is no more than about ten metres of wire.
-func (a *audit) isJumper(line *grid.Line) bool {
+func isJumper(g *grid.Grid, line *grid.Line) bool {
 	const longestKm, ohmPerKV = 0.01, 0.0004
-	wire := &a.g.Conductors[line.Conductor]
-	return line.LengthKm <= longestKm || line.LengthKm*math.Hypot(wire.ROhmPerKm[0][0], wire.XOhmPerKm[0][0]) < ohmPerKV*a.g.Buses[line.From].KV
+	wire := &g.Conductors[line.Conductor]
+	return line.LengthKm <= longestKm || line.LengthKm*math.Hypot(wire.ROhmPerKm[0][0], wire.XOhmPerKm[0][0]) < ohmPerKV*g.Buses[line.From].KV
 }
 
 func (a *audit) sources() {
@@ -185,6 +192,15 @@ func (a *Account) Close(g *grid.Grid) {
 	if len(g.LeftOut) > 0 {
 		a.omit("what the grid file says that it lacks", g.LeftOut...)
 	}
+	ties := map[int]bool{}
+	for _, transfer := range g.Transfers {
+		ties[transfer.Close] = true
+	}
+	for index := range g.Lines {
+		if line := &g.Lines[index]; line.Open && !ties[index] && !isJumper(g, line) {
+			a.omit("lines that are open at both ends, and that no transfer closes", line.Name)
+		}
+	}
 	for _, shunt := range g.Shunts {
 		if shunt.XOhm < 0 && !shunt.Switched && !shunt.Open {
 			a.omit("the switching out of capacitors that the grid does not mark as switched", shunt.Name)
@@ -195,6 +211,14 @@ func (a *Account) Close(g *grid.Grid) {
 	}
 	if g.Limits.Inrush == 0 || g.Limits.InrushS == 0 {
 		a.omit("inrush, since the limits state none")
+	}
+	a.omit("the starting of motors for which the grid gives no start_kva, or of several at once")
+	for _, wire := range slices.Compact(slices.Sorted(slices.Values(a.unrated))) {
+		a.omit("damage to conductors for which the grid gives no withstand_ka", g.Conductors[wire].Name)
+	}
+	a.unrated = nil
+	if slices.ContainsFunc(g.Conductors, func(c grid.Conductor) bool { return c.WithstandKA > 0 }) {
+		a.omit("damage to neutrals and screens, and to any conductor while a backup clears the fault")
 	}
 	a.omit("faults on busbars and inside transformers, the failure of a feeder's first breaker, broken conductors, " +
 		"two faults at once, other taps than the grid's, and the imbalance from more than one open device")

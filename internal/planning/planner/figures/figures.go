@@ -1,5 +1,5 @@
-// Package figures sums up a plan for people: how fast and how sensitive it is, beside the
-// fixed setting and beside a bound on what any settings could do.
+// Package figures sums up a plan for people: how fast and how sensitive it is, beside its
+// defaults and beside a bound on what any settings could do.
 package figures
 
 import (
@@ -32,7 +32,7 @@ type Summary struct {
 	// own faults and its model of a clear day. BoundS is the least that any settings could give.
 	OperateS Both `json:"operate_s"`
 	BoundS   Both `json:"bound_s"`
-	// Gain is the share of the fixed setting's time that the groups save.
+	// Gain is the share of the defaults' time that the groups save.
 	Gain float64 `json:"gain"`
 
 	GroundOhm Spread `json:"ground_ohm"`

@@ -35,13 +35,13 @@ func (s *Summary) PrintProof(w io.Writer) {
 	s.Coverage.Print(w, &s.limits)
 }
 
-// Rows sets the adaptive figures beside the fixed ones. The first row holds the headings.
+// Rows sets the adaptive figures beside those of the defaults. The first row holds the headings.
 func (s *Summary) Rows() [][]string {
 	row := func(what string, figure Both, scale float64, places int) []string {
 		return []string{what, fmt.Sprintf("%.*f", places, figure.Fixed*scale), fmt.Sprintf("%.*f", places, figure.Adaptive*scale)}
 	}
 	return [][]string{
-		{"", "Fixed", "Adaptive"},
+		{"", "Default", "Adaptive"},
 		row("Mean operate time over a day, ms", s.OperateS, 1e3, 0),
 		row("Bound on that for any characteristic, ms", s.BoundS, 1e3, 0),
 		row("Highest ground fault resistance seen, median, ohm", s.GroundOhm.Median, 1, 1),
@@ -55,7 +55,7 @@ func (s *Summary) Rows() [][]string {
 
 // Verdict gives the gain in a sentence.
 func (s *Summary) Verdict() string {
-	return fmt.Sprintf("The groups save %.1f%% of the fixed setting's mean operate time.", 100*s.Gain)
+	return fmt.Sprintf("The leased groups save %.1f%% of the defaults' mean operate time. A run's report compares the plan with the best fixed setting, which may be faster.", 100*s.Gain)
 }
 
 // Print writes the summary for a terminal.

@@ -12,7 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// Both is one figure for the fixed setting and for the adaptive groups.
+// Both is one figure for the defaults, whose key is "fixed", and for the adaptive groups.
 type Both struct {
 	Fixed    float64 `json:"fixed"`
 	Adaptive float64 `json:"adaptive"`
@@ -61,7 +61,7 @@ func (b *bench) weakest(r int, kind study.Kind) (weakest fault.Fault, found bool
 	leastA := math.Inf(1)
 	for _, duty := range b.Duties[study.UnitOf(r, false)] {
 		for _, weak := range duty.Weakest {
-			if duty.Transfer == study.Normal && !weak.AsBackup && weak.Fault.Type.Grounded() == (kind == study.Ground) && weak.Amps[kind] < leastA {
+			if duty.Transfer == study.Normal && !weak.AsBackup && !weak.Damage && weak.Fault.Type.Grounded() == (kind == study.Ground) && weak.Amps[kind] < leastA {
 				weakest, found, leastA = weak.Fault, true, weak.Amps[kind]
 			}
 		}

@@ -48,7 +48,7 @@ func TestATableReadsTheSameHoweverItWasSaved(t *testing.T) {
 	} {
 		again, err := rewrite(t, utility(t), text)
 		require.NoError(t, err)
-		require.Equal(t, clean, strings.NewReplacer("type,timeout_s,fallback_delay_s,", "", "wide-range,,,", "").Replace(again))
+		require.Equal(t, clean, strings.NewReplacer("type,timeout_s,fallback_delay_s,", "", "wide-range,,,", "", ",reclose_s,fast_shots,directional", "", ",none,0,yes", "").Replace(again))
 	}
 }
 
@@ -81,5 +81,22 @@ func TestBadRowsAreNamed(t *testing.T) {
 		_, err := rewrite(t, utility(t), header+rows+"\n")
 		require.ErrorContains(t, err, message)
 		require.ErrorContains(t, err, groups.FileName)
+	}
+}
+
+func TestATableMayNotStateOtherShotsOrDirection(t *testing.T) {
+	g := utility(t)
+	g.Relays[0].OpenS = []float64{0.5, 10}
+	const normal = "relay,group,mode,element,curve,tms,pickup_a,reclose_s,fast_shots,directional\nF1.R1,1,,phase,iec-si,0.1,600,\"0,5 10\",0,Yes\n"
+	_, err := rewrite(t, g, normal+"F1.R1,2,fast-trip,phase,iec-si,0.1,600,none,,")
+	require.NoError(t, err)
+	for row, message := range map[string]string{
+		"fast-trip,phase,iec-si,0.1,600,0.5 10,,": `column reclose_s: the grid and this group's mode give "none"`,
+		"storm,phase,iec-si,0.1,600,none,,":       `column reclose_s: the grid and this group's mode give "0.5 10"`,
+		"storm,phase,iec-si,0.1,600,,1,":          "column fast_shots",
+		"storm,phase,iec-si,0.1,600,,,no":         "column directional",
+	} {
+		_, err := rewrite(t, g, normal+"F1.R1,2,"+row)
+		require.ErrorContains(t, err, message)
 	}
 }

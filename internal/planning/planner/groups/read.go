@@ -38,6 +38,10 @@ func Read(path string, g *grid.Grid) (*Table, error) {
 			return nil, err
 		}
 	}
+	for _, row := range rows.Rows {
+		index := byName[row.Name("relay")]
+		checkShots(row, &t.relays[index][row.Int("group")-1], &g.Relays[index])
+	}
 	// The planner works out the timers, whatever the table says of them.
 	if err := rows.Done("timeout_s", "fallback_delay_s"); err != nil {
 		return nil, err

@@ -103,6 +103,7 @@ func (t *Table) Write(out io.Writer, p *plan.Plan) error {
 	if hasModes {
 		columns = append(columns, "mode", "fallback")
 	}
+	columns = append(columns, shotColumns()...)
 	w, slots, paths := sheet.NewWriter(out, columns...), make([]int, len(t.g.Feeders)), make([][][][]plan.Group, len(t.g.Feeders))
 	for f := 0; hasModes && f < len(p.Zones); f++ {
 		for m := range p.Zones[f].Modes {
@@ -123,6 +124,9 @@ func (t *Table) Write(out io.Writer, p *plan.Plan) error {
 			}
 			if hasModes {
 				last = append(last, strings.Join(groups[g].modes, " "), max(g+1, len(ladder)))
+			}
+			for _, cell := range groups[g].shotCells(relay) {
+				last = append(last, cell)
 			}
 			for _, cells := range groups[g].cells(relay.CTRatio) {
 				w.Row(slices.Concat([]any{t.g.Feeders[relay.Feeder].Name, relay.Name, g + 1, groups[g].envelope}, cells, last)...)

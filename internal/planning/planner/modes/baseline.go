@@ -1,130 +1,136 @@
 package modes
 
 import (
-	"errors"
 	"reflect"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
-	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/fixed"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// SetBaselines finds what the modes are measured against: one setting for normal running and for every
-// proven restoration and island, from the same optimiser. It keeps every margin, and may miss
-// faults. A relay has none if that is its normal default.
-func (m *Modes) SetBaselines() error {
-	m.baseline = make([]*protection.Settings, len(m.normal))
-	var workers errgroup.Group
-	for _, feeders := range m.joined() {
-		workers.Go(func() error { return m.fixTogether(feeders, m.baseline) })
-	}
-	return workers.Wait()
+// Rival is one setting for each relay of some feeders that switches join, for all of their topologies.
+type Rival struct {
+	Feeders []int
+	// Fixed and Selective follow Part.Relays, and are nil if no safe setting was found.
+	Fixed, Selective []protection.Settings
+	modes            *Modes
 }
 
-// joined lists the sets of feeders that must be set together, since switches join them.
-func (m *Modes) joined() (sets [][]int) {
-	for _, c := range m.list {
-		if c.refused != "" || c.kind == plan.Ordered {
+// Rivals lists those that the part's plan is measured against. Each has yet to be found.
+func (m *Modes) Rivals() []*Rival {
+	m.rivals = nil
+	for _, feeder := range m.Part.Feeders {
+		m.rivals = append(m.rivals, &Rival{Feeders: []int{feeder}, modes: m})
+	}
+	join := func(a, b int) {
+		of := func(feeder int) int {
+			return slices.IndexFunc(m.rivals, func(r *Rival) bool { return slices.Contains(r.Feeders, feeder) })
+		}
+		if i, j := of(a), of(b); i != j {
+			m.rivals[i].Feeders = append(m.rivals[i].Feeders, m.rivals[j].Feeders...)
+			m.rivals = slices.Delete(m.rivals, j, j+1)
+		}
+	}
+	for _, transfer := range m.permitted() {
+		join(m.Part.Grid.Transfers[transfer].From, m.Part.Grid.Transfers[transfer].To)
+	}
+	for r, parent := range m.parent {
+		if parent >= 0 {
+			join(m.relay(r).Feeder, m.relay(parent).Feeder)
+		}
+	}
+	return m.rivals
+}
+
+// permitted lists the transfers that the normal defaults cover, or a mode.
+func (m *Modes) permitted() []int {
+	return slices.DeleteFunc(slices.Clone(m.Part.Transfers), func(t int) bool { return !slices.Contains(m.Transfers, t) && !m.Restores(t) })
+}
+
+// Problem solves the rival's topologies. They differ from the modes' in that any relay may stop tripping.
+func (r *Rival) Problem() (*fixed.Problem, error) {
+	m, free := r.modes, *r.modes.part
+	free.restsIn = func(r int, _ bool) bool { return m.relay(r).Fixed == nil }
+	p := &fixed.Problem{Part: m.Part, Trunk: m.trunk}
+	for _, group := range m.normal {
+		p.Defaults = append(p.Defaults, group.Settings)
+	}
+	scopes := []bounds.Scope{{Transfer: study.Normal, Feeders: r.Feeders}}
+	for _, transfer := range m.permitted() {
+		if t := &m.Part.Grid.Transfers[transfer]; slices.Contains(r.Feeders, t.From) {
+			scopes = append(scopes, bounds.Scope{Transfer: transfer, Feeders: []int{t.From, t.To}})
+		}
+	}
+	for _, scope := range scopes {
+		scope.MayRest, scope.Closely, scope.Cold = free.mayRest(false), true, true
+		chain, err := bounds.NewChain(m.Part, scope)
+		if err != nil {
+			return nil, err
+		}
+		p.Topologies = append(p.Topologies, &fixed.Topology{Chain: chain, Normal: scope.Transfer == study.Normal})
+	}
+	for _, c := range m.islands() {
+		if !slices.Contains(r.Feeders, c.feeder) {
 			continue
 		}
-		if len(m.Transfers) > 0 {
-			return [][]int{m.Part.Feeders} // those that normal covers may join any
+		w, err := free.islandWorld(c.index)
+		if err != nil {
+			return nil, err
 		}
-		set := c.zones()
-		sets = slices.DeleteFunc(sets, func(other []int) bool {
-			shared := slices.ContainsFunc(other, func(feeder int) bool { return slices.Contains(c.zones(), feeder) })
-			if shared {
-				set = append(set, other...)
+		w.prolong(m.Part.Grid.Limits.PrimaryS - w.Part.Grid.Limits.PrimaryS)
+		p.Topologies = append(p.Topologies, &fixed.Topology{Chain: w.Chain, Places: w.places, BySource: func(post *bounds.Post) bool { return w.unguarded(post) == nil }})
+	}
+	return p, nil
+}
+
+// prolong has neighbours' faults last longer. An island's own limit is for relays that lead its battery, and a
+// fixed setting may leave a fault to the battery itself.
+func (w *world) prolong(seconds float64) {
+	for _, post := range w.Posts {
+		for _, duty := range [...]*study.Duty{post.Own, post.Behind} {
+			for i := 0; duty != nil && i < len(duty.Rides); i++ {
+				if duty.Rides[i].Sympathetic {
+					duty.Rides[i].Seconds += seconds
+				}
 			}
-			return shared
-		})
-		sets = append(sets, set)
+		}
 	}
-	return sets
 }
 
-func (m *Modes) fixTogether(feeders []int, baselines []*protection.Settings) error {
-	s := *m.Study
-	s.Tight = true // as the modes' own groups are graded
-	s.Duties, s.Samples = make([][]study.Duty, len(s.Duties)), make([][]study.Sample, len(s.Samples))
-	for u := range study.Unit(len(s.Duties)) {
-		if slices.Contains(feeders, s.Relay(u).Feeder) {
-			s.Duties[u], s.Samples[u] = m.Duties[u], m.Samples[u]
-		}
+// Find searches for both, with so many kicks.
+func (r *Rival) Find(kicks int) error {
+	p, err := r.Problem()
+	if err != nil {
+		return err
 	}
-	for _, c := range m.list {
-		if c.refused != "" || c.kind == plan.Ordered || !slices.Contains(feeders, c.feeder) {
-			continue
-		}
-		if c.kind == plan.Island {
-			// Reverse elements that are set for the island stay on in normal running.
-			home, err := m.home(c.feeder, plan.Ordered, false)
-			if err != nil {
-				return err
+	r.Fixed = p.Search(kicks)
+	p.Selective = true
+	r.Selective = p.Search(kicks)
+	return nil
+}
+
+// fill writes a rival into a plan, if it was found.
+func (r *Rival) fill(p *plan.Plan, slots []int) {
+	if r.Fixed == nil || r.Selective == nil {
+		return
+	}
+	m := r.modes
+	for _, feeder := range r.Feeders {
+		p.Zones[feeder].Compared = true
+	}
+	for i, normal := range m.normal {
+		unlessNormal := func(s *protection.Settings) *protection.Settings {
+			if reflect.DeepEqual(*s, normal.Settings) {
+				return nil
 			}
-			home.addBehind(&s, study.Normal)
+			return s
 		}
-		c.ending.addDuties(&s, c.site)
-	}
-	ladders, err := optimiser.Optimise(&s, optimiser.Options{FixedOnly: true, Hasty: true})
-	if _, loops := errors.AsType[study.LoopError](err); loops {
-		return nil // relays that cannot tell direction have no one setting for both ways
-	}
-	for r := range ladders {
-		one := study.Complete(m.relay(r), *ladders[r].Default())
-		if slices.Contains(feeders, m.relay(r).Feeder) && !reflect.DeepEqual(one, m.normal[r].Settings) {
-			baselines[r] = &one
-		}
-	}
-	return err
-}
-
-func (w *world) unit(post *bounds.Post) study.Unit {
-	return study.UnitOf(w.place(post), post.Unit.Reverse())
-}
-
-// flat restates a bound for another study, with every site at nameplate.
-func (w *world) flat(s *study.Study, b *study.Bound) *study.Bound {
-	return s.NewBound(int32(b.At[w.Top()]), nil)
-}
-
-func (w *world) standing(s *study.Study, from *study.Duty, topology int) study.Duty {
-	return study.Duty{Transfer: topology, Standing: [2]*study.Bound{w.flat(s, from.Standing[0]), w.flat(s, from.Standing[1])}, Rides: from.Rides}
-}
-
-// links restates for another study those from a relay to the next ones.
-func (w *world) links(s *study.Study, relay *bounds.Post) (links []study.Link) {
-	for _, post := range relay.Children {
-		for _, link := range relay.Spans[post].Links {
-			link.Primary, link.Through, link.Excess = w.unit(post), w.flat(s, link.Through), w.flat(s, link.Excess)
-			links = append(links, link)
-		}
-	}
-	return links
-}
-
-// addDuties adds to a study what the world asks of each relay while all of them trip.
-func (w *world) addDuties(s *study.Study, topology int) {
-	for _, relay := range w.Posts {
-		u, duty, cover := w.unit(relay), w.standing(s, relay.Own, topology), relay.Spans[relay].Cover
-		duty.Rides, duty.Weakest = slices.Concat(duty.Rides, cover.Rides), cover.Weakest
-		duty.Links = w.links(s, relay)
-		if s.Duties[u] = append(slices.Clip(s.Duties[u]), duty); len(s.Samples[u]) == 0 {
-			s.Samples[u] = relay.Samples
-		}
-	}
-	w.addBehind(s, topology)
-}
-
-func (w *world) addBehind(s *study.Study, topology int) {
-	for _, relay := range w.Posts {
-		if u := w.unit(relay) ^ 1; relay.Behind != nil {
-			s.Duties[u] = append(slices.Clip(s.Duties[u]), w.standing(s, relay.Behind, topology))
+		if feeder := m.relay(i).Feeder; slices.Contains(r.Feeders, feeder) {
+			relay := &p.Zones[feeder].Relays[slots[m.Part.Relays[i]]]
+			relay.Baseline, relay.Selective = unlessNormal(&r.Fixed[i]), unlessNormal(&r.Selective[i])
 		}
 	}
 }

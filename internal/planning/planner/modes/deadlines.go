@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
@@ -29,13 +30,13 @@ func (d *designer) setDeadlines(fateOf func(*bounds.Post) fate, worlds []*world)
 		for _, w := range worlds {
 			w.eachSpan(w.postOf(r), rest, func(_ *bounds.Post, span *bounds.Span, covered bool) {
 				if covered {
-					own.addFaults(span.Cover.Weakest, w.Part.Grid.Limits.PrimaryS-allowedBlindS(d.relay(r)))
+					own.addFaults(span.Cover.Weakest, &w.Part.Grid.Limits, w.Part.Grid.Limits.PrimaryS-allowedBlindS(d.relay(r)))
 				}
 			})
 		}
 		for _, l := range d.backs {
 			if worlds[0].place(l.By) == r {
-				own.addFaults(l.weakest, d.Part.Grid.Limits.BackupS-allowedBlindS(d.relay(r)))
+				own.addFaults(l.weakest, &d.Part.Grid.Limits, d.Part.Grid.Limits.BackupS-allowedBlindS(d.relay(r)))
 			}
 		}
 		for kind := range own {
@@ -71,13 +72,16 @@ func (w *world) eachSpan(relay *bounds.Post, rest []bool, visit func(post *bound
 }
 
 // addFaults leaves ground faults to the ground element, and the rest to the phase element.
-func (own *deadlines) addFaults(weakest []study.Weak, limitS float64) {
+func (own *deadlines) addFaults(weakest []study.Weak, limits *grid.Limits, limitS float64) {
 	for _, weak := range weakest {
-		kind := study.Phase
+		kind, spareS := study.Phase, 0.0
+		if weak.Damage {
+			spareS = limits.PrimaryS - weak.WithinS
+		}
 		if weak.Fault.Type.Grounded() {
 			kind = study.Ground
 		}
-		own[kind] = append(own[kind], optimiser.Deadline{Amps: weak.Amps[kind], Seconds: limitS})
+		own[kind] = append(own[kind], optimiser.Deadline{Amps: weak.Amps[kind], Seconds: limitS - spareS})
 	}
 }
 

@@ -31,9 +31,9 @@ func (m *Modes) Fill(p *plan.Plan, slots []int) {
 			relay.Others = append(relay.Others, group.Settings)
 		}
 		relay.BlindExposes = exposes(m.relay(r)) && len(p.Zones[m.relay(r).Feeder].Modes) > 0
-		if m.baseline != nil {
-			relay.Baseline = m.baseline[r]
-		}
+	}
+	for _, rival := range m.rivals {
+		rival.fill(p, slots)
 	}
 	for _, transfer := range m.Part.Transfers {
 		site := &p.Sites[len(m.Part.Grid.Sites)+transfer]

@@ -61,3 +61,23 @@ func (m *Modes) NameUnformed(proven bool) {
 func (m *Modes) Proven() int {
 	return len(slices.DeleteFunc(slices.Clone(m.list), func(c *change) bool { return c.refused != "" }))
 }
+
+func (w *world) unit(post *bounds.Post) study.Unit {
+	return study.UnitOf(w.place(post), post.Unit.Reverse())
+}
+
+// flat restates a bound for another study, with every site at nameplate.
+func (w *world) flat(s *study.Study, b *study.Bound) *study.Bound {
+	return s.NewBound(int32(b.At[w.Top()]), nil)
+}
+
+// links restates for another study those from a relay to the next ones.
+func (w *world) links(s *study.Study, relay *bounds.Post) (links []study.Link) {
+	for _, post := range relay.Children {
+		for _, link := range relay.Spans[post].Links {
+			link.Primary, link.Through, link.Excess = w.unit(post), w.flat(s, link.Through), w.flat(s, link.Excess)
+			links = append(links, link)
+		}
+	}
+	return links
+}

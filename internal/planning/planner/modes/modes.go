@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/crew"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
@@ -99,9 +98,9 @@ func (c *change) failures() (failures []proof.Failure) {
 type Modes struct {
 	*part
 	list []*change
-	// others are each relay's groups after its ladder, and baseline what they are measured against.
-	others   [][]*Group
-	baseline []*protection.Settings
+	// others are each relay's groups after its ladder, and rivals what they are measured against.
+	others [][]*Group
+	rivals []*Rival
 }
 
 // Movable says whether a relay can have other modes' defaults. One that is blind for long can only if the grid accepts that.

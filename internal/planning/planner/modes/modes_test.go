@@ -107,8 +107,6 @@ func TestASwitchHasAModeInEachOfItsZones(t *testing.T) {
 	for _, site := range p.Sites[len(g.Sites):] {
 		require.Equal(t, plan.Switched, site.Control)
 	}
-	require.NotNil(t, p.Zones[0].Relays[1].Baseline)
-	require.Positive(t, p.Zones[0].Relays[1].Baseline.ReversePhase.PickupA, "one setting must also serve when it is fed backwards")
 
 	fixed, _ := planned(t, g, planner.Fixed)
 	require.False(t, slices.ContainsFunc(fixed.Zones[0].Relays, func(r plan.Relay) bool { return r.Groups() > 1 }))

@@ -148,7 +148,7 @@ func (f *fitting) try(pickupA float64) {
 // multipliers gives each curve's least TMS, or +Inf if it cannot be set that high.
 func (f *fitting) multipliers(curves []curve, pickupA float64) []float64 {
 	f.tms = append(f.tms[:0], make([]float64, len(curves))...)
-	amps, before := pickupA, 0.0
+	before := 0.0
 	hold := func(cell int, seconds float64) {
 		for c := range curves {
 			if unitS := curves[c].unitS[cell]; !math.IsInf(unitS, 1) {
@@ -156,16 +156,12 @@ func (f *fitting) multipliers(curves []curve, pickupA float64) []float64 {
 			}
 		}
 	}
-	for cell := range cells {
-		seconds := study.LeastDelayS
-		if amps < inrushMultiple*pickupA {
-			seconds = f.slowestS()
-		}
+	for cell, seconds := range f.floors(pickupA) {
 		// Along a flat stretch of the need, only the last cell binds.
-		if seconds = max(seconds, f.needS(amps, true)); cell > 0 && seconds != before {
+		if cell > 0 && seconds != before {
 			hold(cell-1, before)
 		}
-		if before, amps = seconds, amps*cellRatio; seconds == study.LeastDelayS {
+		if before = seconds; seconds == study.LeastDelayS {
 			break
 		}
 	}
@@ -176,6 +172,35 @@ func (f *fitting) multipliers(curves []curve, pickupA float64) []float64 {
 		}
 	}
 	return f.tms
+}
+
+// floors gives a curve's least time at the foot of each cell. That never rises, so a stretch whose ends are alike is flat.
+func (f *fitting) floors(pickupA float64) (seconds [cells]float64) {
+	amps := [cells]float64{pickupA}
+	for cell := 1; cell < cells; cell++ {
+		amps[cell] = amps[cell-1] * cellRatio
+	}
+	at := func(cell int) float64 {
+		if amps[cell] < inrushMultiple*pickupA {
+			return max(f.slowestS(), f.needS(amps[cell], true))
+		}
+		return max(study.LeastDelayS, f.needS(amps[cell], true))
+	}
+	var between func(low, high int)
+	between = func(low, high int) {
+		if middle := (low + high) / 2; seconds[low] == seconds[high] {
+			for cell := low + 1; cell < high; cell++ {
+				seconds[cell] = seconds[low]
+			}
+		} else if middle > low {
+			seconds[middle] = at(middle)
+			between(low, middle)
+			between(middle, high)
+		}
+	}
+	seconds[0], seconds[cells-1] = at(0), at(cells-1)
+	between(0, cells-1)
+	return seconds
 }
 
 // listStages lists the stages worth having, slowest first: one at each corner of the need.

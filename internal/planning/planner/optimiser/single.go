@@ -25,6 +25,8 @@ type Brief struct {
 	Stepped bool
 	// Upper, if set, are elements than which it may nowhere be slower. They are returned if nothing faster fits.
 	Upper [2]*protection.Element
+	// Ground, if set, is the ground element, which has been fitted already.
+	Ground *protection.Element
 	// Brisk takes no account of inrush but what the needs ask.
 	Brisk bool
 }
@@ -43,8 +45,7 @@ type Fitter struct {
 	cells []int32
 }
 
-// Fit returns the fastest elements that meet a brief, with the lowest pickups. It proves nothing.
-func (fitter *Fitter) Fit(relay *grid.Relay, brief *Brief) (elements [2]protection.Element) {
+func (fitter *Fitter) begin(relay *grid.Relay, brief *Brief) *fitting {
 	if fitter.curves == nil {
 		fitter.curves = map[*grid.RelayType][]curve{}
 	}
@@ -55,11 +56,27 @@ func (fitter *Fitter) Fit(relay *grid.Relay, brief *Brief) (elements [2]protecti
 	f.offer, f.brisk = newOffer(relay, fitter.curves[relay.Type]), brief.Brisk
 	spec := relay.Spec()
 	f.pickupA, f.stageA = stepped(spec.PickupA, FineStepA).Times(relay.CTRatio), stepped(spec.StageA, FineStepA).Times(relay.CTRatio)
+	return f
+}
+
+// Pickups are the least that a brief allows. Its standing currents bear on Fit only through them.
+func (fitter *Fitter) Pickups(relay *grid.Relay, brief *Brief) (amps [2]float64) {
+	f := fitter.begin(relay, brief)
+	for _, kind := range study.Kinds() {
+		amps[kind] = f.take(brief, kind)
+	}
+	return amps
+}
+
+// Fit returns the fastest elements that meet a brief, with the lowest pickups. It proves nothing.
+func (fitter *Fitter) Fit(relay *grid.Relay, brief *Brief) (elements [2]protection.Element) {
+	f := fitter.begin(relay, brief)
 	for _, kind := range [...]study.Kind{study.Ground, study.Phase} {
-		f.needs, f.points, f.upper = f.needs[:0], f.points[:0], brief.Upper[kind]
-		for _, n := range brief.Needs[kind] {
-			f.needs = append(f.needs, need{Need: n})
+		if kind == study.Ground && brief.Ground != nil {
+			elements[kind] = *brief.Ground
+			continue
 		}
+		pickupA := f.take(brief, kind)
 		for _, s := range brief.Samples {
 			p := point{amps: s.Amps[kind], weight: s.Weight, otherS: brief.UnseenS}
 			if kind == study.Phase {
@@ -71,7 +88,7 @@ func (fitter *Fitter) Fit(relay *grid.Relay, brief *Brief) (elements [2]protecti
 		}
 		f.points = fitter.gather(f.points, brief.UnseenS)
 		slices.SortFunc(f.points, func(a, b point) int { return cmp.Compare(a.amps, b.amps) })
-		elements[kind] = f.fitTo(brief, kind)
+		elements[kind] = f.fitTo(pickupA, brief.Deadlines[kind])
 	}
 	return elements
 }
@@ -103,12 +120,21 @@ func (fitter *Fitter) gather(points []point, unseenS float64) []point {
 	return kept
 }
 
-func (f *fitting) fitTo(brief *Brief, kind study.Kind) protection.Element {
+// take starts on one element of a brief, and returns its least pickup.
+func (f *fitting) take(brief *Brief, kind study.Kind) float64 {
 	const slowestFuseS = 100
+	f.needs, f.points, f.upper = f.needs[:0], f.points[:0], brief.Upper[kind]
+	for _, n := range brief.Needs[kind] {
+		f.needs = append(f.needs, need{Need: n})
+	}
 	pickupA, deadlines := f.leastPickup(brief.StandingA[kind], brief.FuseS), brief.Deadlines[kind]
 	if len(deadlines) > 0 && (brief.Stepped || pickupA > deadlines[0].Amps) {
 		pickupA = max(f.pickupA.Floor(deadlines[0].Amps), f.leastPickup(brief.StandingA[kind], slowestFuseS))
 	}
+	return pickupA
+}
+
+func (f *fitting) fitTo(pickupA float64, deadlines []Deadline) protection.Element {
 	// Each part of an element meets the needs by itself, so its stages can be exchanged.
 	e := f.fit(pickupA)
 	missed := func(d Deadline) bool { return e.Time(d.Amps) > d.Seconds }

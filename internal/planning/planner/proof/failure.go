@@ -130,7 +130,14 @@ func (p *Proof) failReach(u study.Unit, duty *study.Duty, weak *study.Weak, late
 		Fault: fmt.Sprintf("%s, giving as little as %.0f A (phase) and %.0f A (ground)", p.describe(weak.Fault), weak.Amps[0], weak.Amps[1]),
 		State: p.state(duty.Transfer, p.Top()) + ", weakest source",
 	}
-	if math.IsInf(lateS, 1) {
+	if weak.Damage && !weak.AsBackup {
+		line := &p.Part.Grid.Lines[weak.Fault.Line]
+		wire := &p.Part.Grid.Conductors[line.Conductor]
+		f.Fault, f.State = fmt.Sprintf("one on %s that gives it %.0f A", line.Name, weak.Amps[study.Phase]), p.state(duty.Transfer, p.Top())
+		f.Problem = fmt.Sprintf("lets a fault damage conductor %s, which stands %.3g kA for 1 s: it takes %.2f s, and its breaker and shots leave it %.2f s",
+			wire.Name, wire.WithstandKA, limitS+lateS, max(0, limitS))
+		f.Advice = "put a fuse or a relay before that wire, have fewer relays in series below this one, or correct the conductor's withstand_ka"
+	} else if math.IsInf(lateS, 1) {
 		f.Problem = fmt.Sprintf("does not see a fault as %s: its pickups are %g A (phase) and %g A (ground)", role,
 			p.pickupA(u, group, study.Phase), p.pickupA(u, group, study.Ground))
 		f.Advice = fmt.Sprintf("add a relay nearer the fault, take load or infeed from below this one, or lower limits.%s", ohmKey)

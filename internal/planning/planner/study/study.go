@@ -142,7 +142,7 @@ type Ride struct {
 	UpToA float64
 	// Seconds is how long it lasts, and may be +Inf.
 	Seconds float64
-	// Sympathetic marks a fault that is not ahead of the element. It is better not to pick up on that at all.
+	// Sympathetic marks a fault that is not ahead of the element, or a motor's start. It is better not to pick up on that at all.
 	Sympathetic bool
 	// Fuse, if set, is the link that ends it instead. The element sees at most Ratio times the link's current, plus ExcessA.
 	Fuse *protection.Element
@@ -175,6 +175,9 @@ type Weak struct {
 	Amps  [2]float64
 	// AsBackup is set for a fault in a primary's section.
 	AsBackup bool
+	// Damage makes it a step of a wire's damage curve instead: from these currents up, the relay must operate WithinS.
+	Damage  bool
+	WithinS float64
 }
 
 // Sample is a fault as its primary sees it. Weights are km of line times likelihood.
@@ -210,6 +213,9 @@ func (s *Study) NewBound(base int32, terms []plan.Term) *Bound {
 func (w *Weak) LimitS(limits *grid.Limits) float64 {
 	if w.AsBackup {
 		return limits.BackupS
+	}
+	if w.Damage {
+		return w.WithinS
 	}
 	return limits.PrimaryS
 }

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/bench/pool"
+	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/check"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
+
+func TestEveryLineIsAScenario(t *testing.T) {
+	for _, l := range lines {
+		file := filepath.Join(t.TempDir(), "line.toml")
+		require.NoError(t, os.WriteFile(file, []byte(l.scenario(1, 7, "")), 0o600))
+		s, err := scenario.Load(file)
+		require.NoError(t, err, l.name)
+		require.Equal(t, l.network.delay, s.Network.Delay)
+	}
+}
+
+// oneFeeder is a line cut down to one feeder.
+func oneFeeder(t *testing.T, name string) (l line, drawn *timeline.Timeline, file string) {
+	chosen, err := choose([]string{name}, false)
+	require.NoError(t, err)
+	l, file = chosen[0], filepath.Join(t.TempDir(), "line.toml")
+	l.utility, l.rate = small, 5
+	l.utility.feeders = 1
+	b := &bench{options: options{keep: t.TempDir()}}
+	drawn, err = b.prepare(l, &result{Seed: 1, Grid: 7}, file)
+	require.NoError(t, err)
+	return l, drawn, file
+}
+
+func TestARunsSamplesAreTheReportsAndNoFasterThanTheFloor(t *testing.T) {
+	l, drawn, file := oneFeeder(t, "feeder-kill")
+	out, r := filepath.Join(t.TempDir(), "out"), new(result)
+	require.Zero(t, commands.Main([]string{"sim", file, "--out", out}, io.Discard, io.Discard))
+	require.NoError(t, files.ReplaceJSON(filepath.Join(out, history.UsageFile), struct{}{}, files.Public))
+	require.NoError(t, r.read(out, false))
+	report, err := check.Dir(out, check.Options{})
+	require.NoError(t, err)
+
+	require.Empty(t, r.Broken)
+	require.Equal(t, report.SettleMs.WithBlocked.Count, moves([]*result{r}))
+	require.Equal(t, report.SettleMs.All.Count, r.Series[pool.Name(check.All)].Count())
+	require.InDelta(t, report.SaveMs.Count, r.Saved, 3, "at this rate hardly any is merged")
+	whole, met := r.Series[pool.Name(check.Feeder)], r.Series[pool.Met(check.Feeder)]
+	require.InEpsilon(t, report.SettleMs.Feeder.P99, whole.Percentile(99), 0.01)
+	require.Positive(t, met.Count())
+	require.Less(t, met.Count(), whole.Count(), "the last kills come after the change")
+
+	r.Floors = l.floors(drawn, new(primitives))
+	without, with := r.Floors[0][pool.Name(check.Feeder)], r.Floors[1][pool.Name(check.Feeder)]
+	require.Equal(t, whole.Count(), without.Count())
+	require.Less(t, with.Percentile(50), without.Percentile(50))
+	require.Less(t, without.Percentile(1), whole.Percentile(1))
+
+	b := &bench{options: options{moves: moves([]*result{r}) * 4}, lines: []line{l}, systems: []*system{{name: ours}}, results: map[entry][]*result{{l.name, ours}: {r}}}
+	require.False(t, b.enough(l, []*result{r, r, r}))
+	require.True(t, b.enough(l, []*result{r, r, r, r}))
+	var text strings.Builder
+	b.summarise(&text)
+	require.Contains(t, text.String(), "| feeder-kill | feeder met | "+short(float64(met.Count()))+" | "+short(met.Percentile(50)))
+	require.NoError(t, b.broken())
+	r.Broken = []string{"P4"}
+	require.ErrorContains(t, b.broken(), "broke P4")
+}
+
+func TestAFeedersFloorIsTwoHopsAndASyncAndThenItsWaves(t *testing.T) {
+	l, drawn, _ := oneFeeder(t, "slow-relays")
+	l.network.jitter, l.write = 0, 100*time.Millisecond
+	zone := drawn.Plan.Zones[0]
+	number, _ := zone.ModeNamed(plan.FastTrip)
+	waves := float64(slices.Max(zone.Modes[number-1].Waves()))
+	for routes, series := range l.floors(drawn, &primitives{SyncWait: 10 * time.Millisecond}) {
+		require.InEpsilon(t, 2+10+2+100, series[pool.FirstWave].Percentile(99), 0.005)
+		require.InEpsilon(t, (waves-1)*(1+2*float64(2-routes)+100), series[pool.LaterWaves].Percentile(1), 0.01)
+	}
+}

@@ -1,0 +1,67 @@
+package api_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// A zone with no leader keeps the request waiting, and the person comes meanwhile.
+func TestAPersonWhoTakesARelayStopsATransferThatHasAsked(t *testing.T) {
+	for _, wait := range []string{"?wait=30s", "?wait=2s"} {
+		t.Run(wait, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				n := newNetwork(w)
+				c := running(t, n)
+				heal := n.cut(node.Agent(1, 0), node.Agent(1, 1), node.Agent(1, 2))
+				time.AfterFunc(3*time.Second, func() {
+					c.turn(node.Relay(1, 0), "panel 1")
+					time.AfterFunc(time.Second, heal)
+				})
+				want := map[string]control.Code{"?wait=30s": control.TransferDeclined, "?wait=2s": control.NotPermitted}[wait]
+				require.Equal(t, want, c.call("PUT", there+wait, "").code)
+				time.Sleep(2 * plan.Promise)
+				standing := decoded[control.Standing](c, "GET", there, "")
+				require.False(t, standing.Connected || standing.Permitted)
+				require.Contains(t, c.events("ordered")[0].Text, "local control, and its request is withdrawn")
+			})
+		})
+	}
+}
+
+func TestASwitchThatIsDeclinedAfterAskingLeavesNoRequest(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		name := c.switchOf(plan.Restoration)
+		tie, mover := "/v1/transfers/"+name, c.moverOf(name)
+		thaw := c.freeze(mover)
+		time.AfterFunc(time.Second, func() { c.call("PUT", c.zone+"/hold?wait=1s", "") })
+		require.Equal(t, control.TransferDeclined, c.call("PUT", tie+longWait, "").code)
+		require.False(t, decoded[control.Standing](c, "GET", tie, "").Connected)
+		thaw()
+		c.must("DELETE", c.zone+"/hold"+longWait, "")
+		c.awaitGroups(c.fastest())
+		c.must("PUT", tie+longWait, "")
+	})
+}
+
+func TestATransferThatMayBeInForceIsNotTakenBack(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		c := running(t, n)
+		c.must("PUT", there+longWait, "")
+		heal := n.cut(node.Agent(1, 0), node.Agent(1, 1), node.Agent(1, 2))
+		c.restart(node.Site(slices.IndexFunc(c.plan.Sites, func(s plan.Site) bool { return "/v1/transfers/"+s.Name == there })))
+		c.turn(node.Relay(1, 0), "panel 1")
+		time.AfterFunc(3*time.Second, heal)
+		require.Contains(t, c.call("PUT", there+longWait, "").refusal().Message, "It stays asked for")
+		require.True(t, decoded[control.Standing](c, "GET", there, "").Connected)
+	})
+}

@@ -1,0 +1,188 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// deeds is what a zone's log says that operators have done. Every event about a hold or an order to a
+// zone comes from it, and none from the request, so one that is certified late has its event too.
+type deeds struct {
+	// book is as of the zone's view. copied runs ahead of it while pages are on their way.
+	book   ledger.Book
+	copied ledger.Copy
+	// dates are those that came with the pages since the last view was taken.
+	dates []date
+	// wentBack is set from when the log is seen to have lost deeds until a hold is on its way.
+	wentBack bool
+}
+
+// date is a wire.Date on this machine's clock.
+type date struct {
+	wire.Date
+	at time.Time
+}
+
+// takePage reports whether the client then has all the notes of a view. origin is when its leader's clock read 0.
+func (k *deeds) takePage(view *wire.View, origin time.Time) bool {
+	if view.Began != k.copied.Began {
+		k.dates = nil
+	}
+	for i := 0; view.Page != nil && i < len(view.Page.Dates); i++ {
+		k.dates = append(k.dates, date{view.Page.Dates[i], origin.Add(view.Page.Dates[i].At)})
+	}
+	return k.copied.Take(view)
+}
+
+// deed is an event, and its place in the log's count.
+type deed struct {
+	Event
+	count uint64
+}
+
+// compareDeeds takes the copied book, and announces what is new in it. unseen is the span in which that can have happened.
+func (z *zone) compareDeeds(unseen span, before *wire.View) {
+	was, told := z.book, z.book.Count()
+	z.book = z.copied.Book
+	defer func() { z.dates = nil }()
+	if z.view.Began != before.Began {
+		z.announceLost(unseen.to, was)
+		told = 0
+	} else if z.book.Count() < told {
+		z.notable(Event{At: unseen.to, Kind: "begun", Epoch: z.view.Certificate.Epoch, Text: "its log has been put back to an older one, so it is being held"})
+		z.announceLost(unseen.to, was)
+		z.wentBack = true
+		return
+	} else if z.book.Count() == told {
+		return
+	}
+	var news []deed
+	for _, note := range z.book.Since(told) {
+		if note.Placed > told && !holdsStill(was, note) {
+			news = append(news, deed{z.placing(note), note.Placed})
+		}
+		if note.Lifted != 0 {
+			news = append(news, deed{z.lifting(note), note.Lifted})
+		}
+	}
+	slices.SortFunc(news, func(a, b deed) int { return cmp.Compare(a.count, b.count) })
+	if before != z.view && z.view.Began == before.Began && uint64(len(news)) < z.book.Count()-told {
+		z.announceMissed(unseen, was)
+	}
+	for _, d := range news {
+		d.At, d.Epoch, d.Doubt = unseen.to, z.view.Certificate.Epoch, unseen.doubt()
+		i := slices.IndexFunc(z.dates, func(date date) bool { return date.After < d.count && d.count <= date.Upto })
+		if i >= 0 {
+			d.At, d.Epoch, d.Doubt = z.dates[i].at, z.dates[i].Epoch, ""
+		}
+		// Of a first view, only what is known to be from after the client's start is news.
+		if before != z.view || i >= 0 && d.At.After(unseen.from) {
+			z.notable(d.Event)
+		}
+	}
+}
+
+// holdAfterLoss holds a zone that runs on an older log. Its agents would have waited, had a witness been in reach.
+func (d *Client) holdAfterLoss(z *zone) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	_, err := d.order(ctx, z, wire.Ask{Place: []wire.Hold{ledger.Relearned.Hold}, Author: ledger.Relearned.Author})
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	z.wentBack = z.wentBack || err != nil
+}
+
+// holdsStill reports whether a book has a hold in force, as it may if a new log has carried that over.
+func holdsStill(book ledger.Book, hold wire.Note) bool {
+	_, found := book.Find(func(n wire.Note) bool {
+		return n.Stands() && n.Hold == hold.Hold && n.ID == hold.ID && n.Author == hold.Author
+	})
+	return found
+}
+
+func (z *zone) announceLost(now time.Time, was ledger.Book) {
+	for _, note := range was.Standing() {
+		if _, kept := z.book.Find(func(n wire.Note) bool { return n.Hold == note.Hold && n.ID == note.ID }); !kept {
+			e, subject := z.about(note, "lost", note.Author)
+			e.At, e.Epoch, e.Text = now, z.view.Certificate.Epoch, "the hold on "+subject+" is not in the new log; place it again if it still stands"
+			z.notable(e)
+		}
+	}
+}
+
+// announceMissed tells of deeds that the zone no longer remembers, and of each hold that one of them lifted.
+func (z *zone) announceMissed(unseen span, was ledger.Book) {
+	z.notable(Event{At: unseen.to, Kind: "missed", Text: "some orders went unseen"})
+	for _, note := range was.Standing() {
+		if _, kept := z.book.Find(func(n wire.Note) bool { return n.Placed == note.Placed }); !kept {
+			e, subject := z.about(note, "released", wire.Author{})
+			e.At, e.Doubt, e.Text = unseen.to, unseen.doubt(), fmt.Sprintf("%s on %s is released; by whom is not known", whose(note), subject)
+			z.notable(e)
+		}
+	}
+}
+
+// about starts an event on a hold, and names what that is on.
+func (z *zone) about(note wire.Note, kind string, who wire.Author) (e Event, subject string) {
+	h := z.holdOf(note)
+	return Event{Kind: kind, Relay: h.Relay, Site: h.Site, Hold: h.ID, By: who.By, Reason: who.Reason}, cmp.Or(h.Relay, h.Site, "the feeder")
+}
+
+func (z *zone) placing(note wire.Note) Event {
+	if note.Subject < wire.ModeOrder {
+		e, subject := z.about(note, "held", note.Author)
+		e.Text = subject + " is held"
+		return e
+	}
+	e := Event{Kind: "ordered", By: note.By, Reason: note.Reason}
+	if note.Subject == wire.ModeOrder {
+		e.Text = "a mode of an earlier plan is ordered"
+		if note.Index <= len(z.plan.Modes) {
+			e.Text = z.plan.ModeName(note.Index) + " is ordered"
+		}
+		return e
+	}
+	if note.Index < len(z.plan.Relays) {
+		e.Relay = z.plan.Relays[note.Index].Name
+	}
+	e.Text = fmt.Sprintf(cmp.Or(map[wire.Subject]string{
+		wire.OutOrder: "an operator says that %s is bypassed", wire.InServiceOrder: "an operator says that %s is in service",
+		wire.BackOrder: "an operator asks %s back", wire.RestoreOrder: "an operator releases %s from a person's choice",
+	}[note.Subject], "an operator gives an order about %s"), e.Relay)
+	return e
+}
+
+func (z *zone) lifting(note wire.Note) Event {
+	e, subject := z.about(note, "released", note.Lifter)
+	e.Text = whose(note) + " on " + subject + " is released"
+	if _, more := z.book.Find(func(n wire.Note) bool {
+		return n.Hold == note.Hold && n.Placed < note.Lifted && (n.Lifted == 0 || n.Lifted > note.Lifted)
+	}); more {
+		e.Text += ", and another stands"
+	}
+	return e
+}
+
+func whose(note wire.Note) string {
+	if note.By == "" {
+		return "a hold with no name"
+	}
+	return "the hold of " + note.By
+}
+
+// span is the time between two views of a zone.
+type span struct{ from, to time.Time }
+
+// doubt is that of an event which is dated to the end of the span, and may be from any part of it.
+func (s span) doubt() string {
+	if unheard := s.to.Sub(s.from); unheard > staleAfter {
+		return fmt.Sprintf("it may have been up to %.1f s earlier, while no leader was heard", unheard.Seconds())
+	}
+	return ""
+}

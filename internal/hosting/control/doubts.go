@@ -1,0 +1,47 @@
+package control
+
+import (
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+)
+
+// doubts has, for each that a node can have of its relay, the code of the reason and its words.
+var doubts = map[device.Doubt]struct{ code, text string }{
+	device.BadPoint:     {"unreadable", "it refuses a point, or marks one as invalid, old, forced or chattering; its node's log names the point"},
+	device.OutOfService: {"unreadable", "it says that it is off, blocked, under test or in trouble"},
+	device.Stale:        {"unreadable", "the point that must change does not, so a converter may be answering for it"},
+	device.NoGroup:      {"unreadable", "it shows no one group; check its profile against its node's log"},
+	device.Overran:      {"pass_revoked", "a selection took effect later than its write bound; mend that or plan with the true one, restart its node, and commission it again"},
+	device.Unfit:        {"old_profile", "its profile must say more for a lease; its node's log says what"},
+	device.Sluggish:     {"slow_device", "it answers writes too slowly for a lease; mend that, or plan with a longer write bound"},
+}
+
+// whyDoubted is nil unless a relay's node has a doubt of it.
+func (z *zone) whyDoubted(r int) *Reason {
+	doubt, known := doubts[z.view.Relays[r].Doubt]
+	if !known {
+		return nil
+	}
+	return because(doubt.code, doubt.text)
+}
+
+// inDoubt reports whether a relay calls for an alarm. One that is unreadable does only once its leader has given
+// it up, since it may show no group for a moment as it changes.
+func (z *zone) inDoubt(r int) bool {
+	heard := &z.view.Relays[r]
+	return heard.Doubt == device.Overran || heard.Doubt != device.NoDoubt && heard.Unreadable && heard.Silent
+}
+
+// doubted names each relay that is in doubt, or kept from a lease by its profile or its speed.
+func (z *zone) doubted() (notices []Notice) {
+	for r := range z.view.Relays {
+		why, name := z.whyDoubted(r), z.plan.Relays[r].Name
+		switch {
+		case why == nil:
+		case z.inDoubt(r):
+			notices = append(notices, Notice{"alarm", name + " is in doubt: " + why.Text})
+		case !z.view.Relays[r].Unreadable:
+			notices = append(notices, Notice{"warning", name + " is not leased: " + why.Text})
+		}
+	}
+	return notices
+}

@@ -1,0 +1,164 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// This is the one place that says how an order for a mode stands. It goes by what the zone's log has
+// and what its relays were read to be on, and ctl and the console show its words.
+
+// How an order has ended in a zone.
+const (
+	finished    = "finished"
+	unfinished  = "unfinished"
+	uncertified = "not_certified"
+	refused     = "refused"
+	overruled   = "superseded"
+)
+
+// Ordering is the outcome of an order for a mode.
+type Ordering struct {
+	Mode  string    `json:"mode"`
+	Zones []Ordered `json:"zones"`
+	// Message sums it up for people.
+	Message string `json:"message"`
+}
+
+// Ordered is that in one zone.
+type Ordered struct {
+	Zone    string `json:"zone"`
+	Outcome string `json:"outcome"`
+	// Epoch has the order. Why says what is wrong if it is not finished, and otherwise which relays that leaves out.
+	Epoch uint64 `json:"epoch,omitempty"`
+	Why   string `json:"why,omitempty"`
+	// Holds do not stop a mode.
+	Holds []Hold `json:"hold_list"`
+
+	// began is the base of the log that has the order. open is set while waiting may bring it further.
+	began uint64
+	open  bool
+}
+
+// unanswered is the outcome of an order that a zone has not been heard to deal with.
+func (z *zone) unanswered() Ordered {
+	r := Ordered{Zone: z.plan.Name, Outcome: uncertified, Why: "it has not certified the order, but may yet", Holds: z.holds()}
+	if z.unbegun(time.Now()) {
+		r.Why = "it has no log, and takes no order until it is begun"
+	}
+	return r
+}
+
+// answered is the outcome of an order for a mode, by the view that says what the zone made of it.
+func (z *zone) answered(view *wire.View) Ordered {
+	r := Ordered{Zone: z.plan.Name, Outcome: refused, Holds: z.holds()}
+	switch out := view.Modes.Out; {
+	case !view.Declined:
+		r.Outcome, r.Why = unfinished, "it has the order, but no leader says how far it is"
+		r.Epoch, r.began, r.open = view.Certificate.Epoch, view.Began, true
+	case view.Modes.Unknown && z.view != nil && view.AllRead:
+		r.Why = z.whyUnknown()
+	case view.Modes.Serves == 0 && out != 0:
+		r.Why = "that mode is not proven without " + z.plan.Relays[out.Index()].Name + ", which is bypassed"
+	default:
+		r.Why = "it serves a transfer or an island"
+	}
+	return r
+}
+
+func (z *zone) whyUnknown() string {
+	why, _ := z.undecided()
+	return cmp.Or(why, "its mode is unknown")
+}
+
+// follow brings the outcome of a certified order up to date, if the zone's view is from after it.
+func (z *zone) follow(name string, r *Ordered) {
+	if r.Epoch == 0 || z.view == nil || z.view.Certificate.Epoch < r.Epoch {
+		return
+	}
+	r.Holds, r.Outcome, r.open = z.holds(), unfinished, true
+	m := z.view.Modes
+	switch change, ordered := z.change(time.Now()), z.plan.ModeName(m.Ordered); {
+	case m.Unknown && !m.Stated && z.view.Began == r.began:
+		// It is no refusal, since the log has the order, and its event stands.
+		r.Why, r.open = "it took the order before it had read its devices, and has given it up: "+z.whyUnknown(), false
+	case ordered != name && z.view.Began != r.began:
+		r.Why, r.open = "its log was lost, and the order with it", false
+	case ordered != name:
+		r.Outcome, r.Why, r.open = overruled, ordered+" has been ordered since", false
+		if last, _ := z.book.LastMode(); last.By != "" {
+			r.Why += ", by " + last.By
+		}
+	case z.goal() != m.Ordered:
+		r.Why, r.open = "it has the order, but stays in "+z.plan.ModeName(z.goal())+" while that switch needs it", false
+	case change != nil:
+		r.Why = change.waiting()
+	default:
+		z.judgeRelays(r)
+	}
+}
+
+// judgeRelays gives the outcome in a zone whose log has it in the mode that was ordered.
+func (z *zone) judgeRelays(r *Ordered) {
+	var awaited []Wait
+	var excepted []string
+	for i := range z.view.Relays {
+		heard, wait := &z.view.Relays[i], z.trouble(i)
+		switch {
+		case z.words[i].fuse:
+		case i == z.out():
+			excepted = append(excepted, wait.Name+", which is bypassed")
+		case heard.Astray || heard.Local && heard.Group != z.view.Certificate.Groups[i]:
+			awaited = append(awaited, wait)
+		case heard.Silent || heard.Unreadable:
+			// The log has it there, and only a person can have moved it since.
+			excepted = append(excepted, wait.Name+", which "+wait.Why+" but was last known to be there")
+		case heard.Unheard || !z.inMode(i):
+			awaited = append(awaited, wait)
+		}
+	}
+	if len(awaited) > 0 {
+		r.Why = (&Change{WaitsFor: awaited}).waiting()
+		return
+	}
+	r.Outcome, r.Why, r.open = finished, "", false
+	if len(excepted) > 0 {
+		r.Why = "but for " + listed(excepted, "; ")
+	}
+}
+
+// inMode reports whether a relay was last read on a group of the mode that its zone is in.
+func (z *zone) inMode(r int) bool {
+	group := z.view.Relays[r].Group
+	if z.view.Modes.In != 0 {
+		return group == z.view.Certificate.Groups[r]
+	}
+	return group != plan.Inactive && group <= z.words[r].normal
+}
+
+// conclude sums up the zones' outcomes. The error is nil only if every zone has finished.
+func (o *Ordering) conclude() error {
+	var remarks []string
+	counts := map[string]int{}
+	for _, z := range o.Zones {
+		if counts[z.Outcome]++; z.Why != "" {
+			remarks = append(remarks, z.Zone+": "+z.Why)
+		}
+	}
+	o.Message = fmt.Sprintf("%d of %d feeders are in %s. %s", counts[finished], len(o.Zones), o.Mode, listed(remarks, ". "))
+	if len(remarks) == 0 {
+		o.Message = "every relay has moved"
+	}
+	// What is still open comes first, since a 4xx says that nothing more will happen.
+	gravest := []string{uncertified, unfinished, overruled, refused}
+	i := slices.IndexFunc(gravest, func(outcome string) bool { return counts[outcome] > 0 })
+	if i < 0 {
+		return nil
+	}
+	return &Refusal{Code: []Code{NotCertified, NotFinished, Superseded, ModeRefused}[i], Message: o.Message, Zones: o.Zones}
+}

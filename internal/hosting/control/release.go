@@ -1,0 +1,104 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// This file waits for what a hold does to switches, and a release to a relay that a person has moved.
+
+// handBackWait outlasts a node's readings of a relay that a person has.
+const handBackWait = 1500 * time.Millisecond
+
+// What has become of a released relay.
+const (
+	putBack     = "done"
+	toBePutBack = "waiting"
+	notPutBack  = "refused"
+)
+
+// watch returns the first of a zone's views that is done, from one that is given, or else the last that was current.
+func (d *Client) watch(ctx context.Context, z *zone, view *wire.View, done func(*wire.View) bool) *wire.View {
+	for pause := time.Duration(0); !done(view) && ctx.Err() == nil; pause = min(2*pause+2*time.Millisecond, longestPause) {
+		time.Sleep(pause)
+		read := d.refresh(ctx, z)
+		d.mu.Lock()
+		if z.read >= read {
+			view = z.view
+		}
+		d.mu.Unlock()
+	}
+	return view
+}
+
+// awaitSwitches waits until no switch can close on a feeder whose hold is certified, and says if one had.
+func (d *Client) awaitSwitches(ctx context.Context, z *zone, view *wire.View, result *Holding) {
+	for i, s := range d.watch(ctx, z, view, func(v *wire.View) bool { return !v.MayClose() }).Sites {
+		switch name := z.plan.Sites[i].Name; {
+		case s.Position == plan.Away:
+			result.Closed = append(result.Closed, name)
+			result.Message += ". " + name + " HAD CLOSED, or been given leave to, and stays so"
+		case s.MayClose:
+			result.Unconfirmed = append(result.Unconfirmed, name)
+			result.Message += ". " + name + " has not answered, and MAY STILL CLOSE"
+		}
+	}
+}
+
+// awaitHandBack gives a zone a moment to hear that a person has left, since a release that comes before that is void.
+func (d *Client) awaitHandBack(ctx context.Context, z *zone, r int) {
+	wait := handBackWait
+	if deadline, bounded := ctx.Deadline(); bounded {
+		wait = min(wait, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	d.refresh(ctx, z)
+	d.mu.Lock()
+	view := z.view
+	d.mu.Unlock()
+	if view != nil {
+		d.watch(ctx, z, view, func(v *wire.View) bool { return !v.Relays[r].InControl })
+	}
+}
+
+// awaitReturn waits until a relay that a person had moved is back, or will not be until someone does more.
+func (d *Client) awaitReturn(ctx context.Context, z *zone, view *wire.View, r int, result *Holding) {
+	view = d.watch(ctx, z, view, func(v *wire.View) bool {
+		first := &v.Relays[ahead(v, r)]
+		return first.Local && !first.Released || !v.Relays[r].Local && !v.Relays[r].Unheard
+	})
+	heard, name := &view.Relays[r], z.plan.Relays[r].Name
+	switch {
+	case !heard.Local && !heard.Unheard:
+		result.PutBack = putBack
+		return
+	case heard.InControl:
+		result.PutBack, result.Message = notPutBack, result.Message+". "+name+" is NOT PUT BACK: have control handed back at the relay, and release it again"
+	case heard.Local && !heard.Released:
+		result.PutBack, result.Message = notPutBack, result.Message+". "+name+" is NOT PUT BACK, since a person may have been there since: release it again"
+	case heard.WaitsFor != 0:
+		first := ahead(view, r)
+		result.PutBack, result.WaitsFor = toBePutBack, z.plan.Relays[first].Name
+		result.Message += ". " + name + " is released, and WAITS FOR " + result.WaitsFor
+		if view.Relays[first].Local && !view.Relays[first].Released {
+			result.Message += ", which must be released too"
+		}
+	default:
+		result.PutBack, result.Message = toBePutBack, result.Message+". "+name+" is released, and WILL MOVE as soon as it can"
+	}
+	result.Unconfirmed = []string{name}
+}
+
+// ahead is the first of the relays that a released one waits for, or itself.
+func ahead(view *wire.View, r int) int {
+	for range view.Relays {
+		if next := view.Relays[r].WaitsFor; next != 0 {
+			r = next.Index()
+		}
+	}
+	return r
+}

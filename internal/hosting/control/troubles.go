@@ -1,0 +1,65 @@
+package control
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Troubled counts the agents whose machines have faults that do not stop them from taking part.
+type Troubled struct {
+	StatesDamaged  int `json:"states_damaged"`
+	RecordsFailing int `json:"records_failing"`
+	ClocksSkewed   int `json:"clocks_skewed"`
+}
+
+// trouble is one of an agent's, whether or not it has it.
+type trouble struct {
+	has            bool
+	count          *int
+	severity       string
+	begins, isOver string
+}
+
+func listTroubles(t wire.Troubles, counts *Troubled) [3]trouble {
+	return [...]trouble{
+		{
+			t.StateDamaged, &counts.StatesDamaged, "alarm",
+			"found its state corrupt; check its disk, and then remove state.damaged from its data folder", "no longer has a corrupt state",
+		},
+		{t.RecordFailing, &counts.RecordsFailing, "alarm", "cannot write the record; make room on its disk", "writes the record again"},
+		{
+			t.ClockSkewed, &counts.ClocksSkewed, "warning",
+			"has a time of day that another agent or the API disagrees with, which can leave the record in doubt", "agrees on the time of day again",
+		},
+	}
+}
+
+// hearTroubles announces each that begins or ends.
+func (z *zone) hearTroubles(now time.Time, from int, troubles wire.Troubles) {
+	a := &z.agents[from]
+	if troubles == a.troubles {
+		return
+	}
+	was := listTroubles(a.troubles, new(Troubled))
+	for i, t := range listTroubles(troubles, new(Troubled)) {
+		if text := map[bool]string{true: t.begins, false: t.isOver}[t.has]; t.has != was[i].has {
+			z.notable(Event{At: now, Kind: "agent", Text: fmt.Sprintf("agent %s %s", z.ids[from], text)})
+		}
+	}
+	a.troubles = troubles
+}
+
+// troubles counts and names those of the agents that answer.
+func (z *zone) troubles(now time.Time) (counts Troubled, notices []Notice) {
+	for i := range z.agents {
+		for _, t := range listTroubles(z.agents[i].troubles, &counts) {
+			if t.has && z.agents[i].healthAt(now) != agentSilent {
+				*t.count++
+				notices = append(notices, Notice{t.severity, fmt.Sprintf("agent %s %s", z.ids[i], t.begins)})
+			}
+		}
+	}
+	return counts, notices
+}

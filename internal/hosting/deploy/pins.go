@@ -1,0 +1,71 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// installed returns every node's configuration, if its folder has one, and its place. Earlier releases
+// kept no pins, so the configurations come first.
+func (d *Deployment) installed() (map[node.ID]*service.Config, inventory.Pins, error) {
+	configs, pins, hosts := map[node.ID]*service.Config{}, inventory.Pins{}, map[node.ID]string{}
+	for machine, nodes := range d.Machines {
+		for _, id := range nodes {
+			c, file := new(service.Config), d.ConfigFile(machine, id)
+			err := files.ReadJSON(file, c)
+			if files.Release(file); errors.Is(err, fs.ErrNotExist) {
+				pins[id] = inventory.Pin{Machine: machine, Port: d.Pins[id].Port}
+				continue
+			} else if err != nil {
+				return nil, nil, fmt.Errorf("%w; remove that file to have it written afresh", err)
+			}
+			_, text, _ := net.SplitHostPort(c.Listen)
+			port, err := strconv.Atoi(text)
+			if err != nil {
+				return nil, nil, fmt.Errorf("%s: listen has no port", file)
+			}
+			configs[id], pins[id] = c, inventory.Pin{Machine: machine, Port: port}
+			for _, peer := range c.Peers {
+				hosts[peer.ID], _, _ = net.SplitHostPort(peer.Address)
+			}
+		}
+	}
+	for id, pin := range pins {
+		pin.Host = hosts[id]
+		pins[id] = pin
+	}
+	return configs, pins, nil
+}
+
+// moves lists the nodes that a placement takes to another machine. It refuses one that takes
+// most of a zone's agents off their disks.
+func moves(p *plan.Plan, inv *inventory.Inventory, pins inventory.Pins, placement inventory.Placement) ([]node.ID, error) {
+	var moved []node.ID
+	for _, id := range slices.Sorted(maps.Keys(pins)) {
+		// A machine with a new host may have kept its disk, but not if another now has the old one.
+		place, placed := placement[id]
+		if host := inv.HostOf(pins[id]); placed && (place.Machine != inv.MachineOf(pins[id]) || host >= 0 && host != place.Machine) {
+			moved = append(moved, id)
+		}
+	}
+	for _, zone := range p.Zones {
+		agents := slices.DeleteFunc(node.Agents(zone), func(id node.ID) bool { return !slices.Contains(moved, id) })
+		if zone.Agents-len(agents) < node.Majority(zone.Agents) {
+			return nil, fmt.Errorf("it would move %v off their disks at once, and %s would lose its log and its holds. Take one machine away at a time, "+
+				"and let its agents recover before the next. If a machine only has a new host, give it its old name, such as %q",
+				agents, zone.Name, pins[agents[0]].Machine)
+		}
+	}
+	return moved, nil
+}

@@ -1,0 +1,148 @@
+package deploy_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// estate is twelve zones with a site each, on machines that the inventory leaves free.
+type estate struct {
+	t   *testing.T
+	dir string
+}
+
+func machine(name string, host int) string {
+	return fmt.Sprintf("[[machine]]\nname = %q\nhost = \"10.0.0.%d\"\n", name, host)
+}
+
+func machines(numbers ...int) (all []string) {
+	for _, n := range numbers {
+		all = append(all, machine(fmt.Sprint("m", n), n))
+	}
+	return all
+}
+
+func (e *estate) inventory(machines []string) *inventory.Inventory {
+	file := filepath.Join(e.t.TempDir(), "inventory.toml")
+	require.NoError(e.t, os.WriteFile(file, []byte("version = 1\n"+strings.Join(machines, "")), 0o600))
+	inv, err := inventory.Read(file)
+	require.NoError(e.t, err)
+	return inv
+}
+
+func (e *estate) deploy(machines []string) error {
+	p := &plan.Plan{Digest: strings.Repeat("ab", 32)}
+	for z := range 12 {
+		p.Sites = append(p.Sites, plan.Site{Index: z, Name: fmt.Sprint("S", z), Control: plan.Permit, Bands: []uint16{1000}, Zones: []int{z}})
+		p.Zones = append(p.Zones, &plan.Zone{Index: z, Name: fmt.Sprint("F", z), Agents: 3, Sites: p.Sites[z : z+1]})
+	}
+	lay := deploy.Lay
+	if d, err := deploy.Open(e.dir); err == nil {
+		lay = d.Lay
+	}
+	layout, err := lay(p, e.inventory(machines))
+	if err == nil {
+		_, err = layout.Write(e.dir)
+	}
+	return err
+}
+
+// listening is each node's address.
+func (e *estate) listening() map[node.ID]string {
+	d, err := deploy.Open(e.dir)
+	require.NoError(e.t, err)
+	all := map[node.ID]string{}
+	for machine, nodes := range d.Machines {
+		for _, id := range nodes {
+			c, err := service.Load(d.ConfigFile(machine, id))
+			require.NoError(e.t, err)
+			all[id] = c.Listen
+		}
+	}
+	return all
+}
+
+// unpin leaves the manifest as the earlier releases wrote it.
+func (e *estate) unpin() {
+	var manifest map[string]any
+	file := filepath.Join(e.dir, "deployment.json")
+	require.NoError(e.t, json.Unmarshal([]byte(contents(e.t, e.dir)["deployment.json"]), &manifest))
+	delete(manifest, "pins")
+	text, err := json.Marshal(manifest)
+	require.NoError(e.t, err)
+	require.NoError(e.t, os.WriteFile(file, text, 0o600))
+}
+
+func TestOnlyTheNodesOfAMachineThatGoesEverMove(t *testing.T) {
+	e, listed, random := &estate{t, t.TempDir()}, []int{1, 2, 3, 4}, rand.New(rand.NewPCG(1, 1))
+	require.NoError(t, e.deploy(machines(listed...)))
+	for step := range 12 {
+		before, gone := e.listening(), "none"
+		random.Shuffle(len(listed), func(a, b int) { listed[a], listed[b] = listed[b], listed[a] })
+		switch step % 3 {
+		case 0:
+			listed = slices.Insert(listed, random.IntN(len(listed)), 10+step)
+		case 1:
+			gone, listed = fmt.Sprintf("10.0.0.%d:", listed[0]), listed[1:]
+		}
+		if step%2 == 0 {
+			e.unpin()
+		}
+		require.NoError(t, e.deploy(machines(listed...)))
+		after := e.listening()
+		require.Len(t, slices.Compact(slices.Sorted(maps.Values(after))), len(before), "no two nodes share a port")
+		for id, was := range before {
+			require.Equal(t, !strings.HasPrefix(was, gone), after[id] == was, "step %d: %s went from %s to %s", step, id, was, after[id])
+		}
+	}
+}
+
+func TestNodesStayThroughNewNamesAndLostFolders(t *testing.T) {
+	e := &estate{t, t.TempDir()}
+	require.NoError(t, e.deploy(machines(1, 2, 3, 4)))
+	before := e.listening()
+	require.NoError(t, os.RemoveAll(filepath.Join(e.dir, "machines")))
+	require.NoError(t, e.deploy(machines(5, 4, 3, 2, 1)))
+	require.Equal(t, before, e.listening())
+	require.NoError(t, e.deploy([]string{machine("d", 4), machine("e", 5), machine("c", 3), machine("b", 2), machine("a", 1)}))
+	require.Equal(t, before, e.listening())
+}
+
+func TestMostOfAZonesAgentsNeverMoveAtOnce(t *testing.T) {
+	e := &estate{t, t.TempDir()}
+	require.NoError(t, e.deploy(machines(1, 2, 3)))
+	before := contents(t, e.dir)
+	for what, listed := range map[string][]string{
+		"two machines go":       machines(1, 4, 5),
+		"two swap their hosts":  {machine("m1", 2), machine("m2", 1), machine("m3", 3)},
+		"two stop running them": append(machines(3, 4, 5), machine("m1", 1)+"runs = ['field']\n", machine("m2", 2)+"runs = ['field']\n"),
+		"two are named":         append(machines(1, 2, 3), machine("m4", 4)+"nodes = ['a7.0']\n", machine("m5", 5)+"nodes = ['a7.1']\n"),
+	} {
+		require.ErrorContains(t, e.deploy(listed), "would lose its log and its holds", what)
+		require.Equal(t, before, contents(t, e.dir), what)
+	}
+	require.NoError(t, e.deploy(machines(1, 2, 4)))
+	require.NoError(t, e.deploy(machines(1, 4, 5)))
+}
+
+func TestTheAPIStaysUnlessItIsNamedElsewhere(t *testing.T) {
+	e, pin := &estate{t: t}, inventory.Pin{Machine: "m1", Port: 7000}
+	require.Equal(t, 1, e.inventory(append(machines(2, 1), "[api]\n")).APIMachine(pin))
+	require.Equal(t, 0, e.inventory(append(machines(2, 1), "[api]\nmachine = 'm2'\n")).APIMachine(pin))
+	require.Equal(t, 0, e.inventory(append(machines(2, 3), "[api]\n")).APIMachine(pin))
+}

@@ -1,0 +1,123 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// revokedFile lists every key and token that was revoked or retired. It is apart from the keys, so that it outlives their being put back.
+const revokedFile = "revoked"
+
+// ErrRevoked says that the deployment holds a key that it has given up.
+var ErrRevoked = errors.New("it is an older copy, so put the newest back, or replace those keys with epochrelay keys revoke")
+
+func (d *Deployment) revokedFileOf(machine string, id node.ID) string {
+	return filepath.Join(d.Folder(machine), keys.RevokedFileName(id))
+}
+
+// revoked reads the deployment's list, with whatever more the machines' folders know.
+func (d *Deployment) revoked() (keys.Revoked, error) {
+	all, err := keys.LoadRevoked(filepath.Join(d.dir, revokedFile))
+	for machine, nodes := range d.Machines {
+		for _, id := range nodes {
+			own, ownErr := keys.LoadRevoked(d.revokedFileOf(machine, id))
+			all.Join(own)
+			err = errors.Join(err, ownErr)
+		}
+	}
+	return all, err
+}
+
+// giveUp deletes some nodes' keys in some states, and lists them as revoked.
+func (d *Deployment) giveUp(nodes []node.ID, states ...string) error {
+	all, err := d.revoked()
+	if err != nil {
+		return err
+	}
+	for _, id := range nodes {
+		for _, state := range states {
+			if key, err := keys.Load(d.key(state, id), id); err == nil {
+				all.Add(key.Public())
+			}
+			if err := os.RemoveAll(d.key(state, id)); err != nil {
+				return err
+			}
+		}
+	}
+	if len(all) == 0 {
+		return nil
+	}
+	return all.Save(filepath.Join(d.dir, revokedFile))
+}
+
+// revokeIssued lists every key that the machines' folders have for some nodes. The deployment may have lost those.
+func (d *Deployment) revokeIssued(nodes []node.ID) error {
+	configs, _, err := d.installed()
+	if err != nil {
+		return err
+	}
+	all, err := d.revoked()
+	if err != nil {
+		return err
+	}
+	chosen := map[node.ID]bool{}
+	for _, id := range nodes {
+		chosen[id] = true
+	}
+	if machine, has := d.machineOf(node.Operator(0)); has && chosen[node.Operator(0)] {
+		for _, level := range []api.Access{api.Read, api.Operate} {
+			if token, err := api.ReadToken(filepath.Join(d.Folder(machine), level.TokenFile())); err == nil {
+				all.AddToken(node.Operator(0), token)
+			}
+		}
+	}
+	for _, c := range configs {
+		for _, peer := range c.Peers {
+			if chosen[peer.ID] {
+				all.Add(peer.Public)
+			}
+			if chosen[peer.ID] && peer.Also != nil {
+				all.Add(*peer.Also)
+			}
+		}
+	}
+	return all.Save(filepath.Join(d.dir, revokedFile))
+}
+
+// tellRevoked adds to a node's list its own and its peers' revoked keys, and those of nodes that are gone.
+func (d *Deployment) tellRevoked(machine string, c *service.Config, all, gone keys.Revoked) error {
+	own, err := keys.LoadRevoked(d.revokedFileOf(machine, c.Node))
+	if err != nil {
+		return err
+	}
+	own.Join(gone)
+	own.Join(keys.Revoked{c.Node: all[c.Node]})
+	for _, peer := range c.Peers {
+		own.Join(keys.Revoked{peer.ID: all[peer.ID]})
+	}
+	if len(own) == 0 {
+		return nil
+	}
+	return own.Save(d.revokedFileOf(machine, c.Node))
+}
+
+// refuseRevoked names every node of which the deployment is about to issue a revoked key.
+func (d *Deployment) refuseRevoked(public keys.Directory, also map[node.ID]*keys.Public, all keys.Revoked) error {
+	stale := slices.DeleteFunc(d.nodes(), func(id node.ID) bool { return !all.Has(public[id]) && (also[id] == nil || !all.Has(*also[id])) })
+	if len(stale) > 0 {
+		return fmt.Errorf("its folder %s has revoked or retired keys of %s: %w", inUse, spaced(stale), ErrRevoked)
+	}
+	return nil
+}
+
+// spaced lists nodes as a command takes them.
+func spaced(nodes []node.ID) string { return strings.Trim(fmt.Sprint(nodes), "[]") }

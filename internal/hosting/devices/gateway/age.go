@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+)
+
+// dated is a reading, with a moment that it is known to be no older than.
+type dated struct {
+	device.Reading
+	asOf time.Time
+}
+
+// dater gives the readings of one connection their age. A device that answers for itself shows how it stands
+// after it was asked. A converter may answer from its store, or with the reply to an earlier request, and then
+// only a change in the point that must change shows how new a reading is.
+type dater struct {
+	port    relayPort
+	profile Device
+
+	// last is the sample before, which was asked for at asked. run counts those in a row that could be read.
+	last  sample
+	asked time.Time
+	run   int
+	// asOf dates last, and is zero if nothing does. Nothing has dated a sample since waiting.
+	asOf, waiting time.Time
+}
+
+// read gives a doubt once the point that must change is overdue. Until then the reading may be of any age.
+func (d *dater) read() (dated, error) {
+	asked := time.Now()
+	s, err := d.port.read()
+	if d.profile.Alive == "" {
+		return dated{s.Reading, asked}, err
+	}
+	if err != nil {
+		d.run, d.asOf, d.waiting = 0, time.Time{}, time.Time{}
+		return dated{}, err
+	}
+	switch {
+	// Replies that are one request behind put the changing point in another's place. The first after a failure may be anything.
+	case s.Reading != d.last.Reading || d.run < 2:
+		d.asOf = time.Time{}
+	case s.alive != d.last.alive:
+		d.asOf, d.waiting = d.asked, time.Time{}
+	}
+	d.last, d.asked, d.run = s, asked, d.run+1
+	// The limit runs from an answer to a later request, so that a slow link or a freeze cannot use it up.
+	limit := milliseconds(d.profile.AliveMS, 250)
+	if d.waiting.IsZero() || d.run <= 2 {
+		d.waiting = time.Now()
+	} else if asked.Sub(d.waiting) > 2*limit {
+		return dated{}, doubt{fmt.Errorf("alive, which is %s, must change every %v and does not, so the answers may be stored or late ones", d.profile.Alive, limit), device.Stale}
+	}
+	return dated{s.Reading, d.asOf}, nil
+}
+
+// readSince reads until it has a reading that is no older than a moment.
+func (d *dater) readSince(moment time.Time) (dated, error) {
+	d.waiting = time.Time{} // a point that takes turns may have changed twice between earlier reads
+	for tries := 0; ; tries++ {
+		r, err := d.read()
+		if err != nil || !r.asOf.Before(moment) {
+			return r, err
+		}
+		time.Sleep(min(time.Duration(tries)*switchPoll/2, usualPoll/2))
+	}
+}
+
+// unshown is a move that an unvouched device may have made. Its group is then the only point that must change: an
+// answer that shows the move is newer than the write, and any other may be a stored one. So it is never taken to have stayed.
+type unshown struct {
+	group plan.Group
+	due   time.Time
+}
+
+func (u *unshown) note(d Device, command device.Command, outcome device.Outcome) {
+	moves := command.Op == device.Select && (d.Switch == nil || command.Group < askBit)
+	if d.unvouched() && moves && outcome != device.Refused {
+		*u = unshown{command.Group, time.Now().Add(max(d.WriteBound(), d.timeout()))}
+	}
+}
+
+// check gives a doubt until a reading shows the move, or a person. No write is sent in local control, so that is new too.
+func (u *unshown) check(r device.Reading) error {
+	switch {
+	case u.group == plan.Inactive || r.Group == u.group || r.Local:
+		*u = unshown{}
+		return nil
+	case time.Now().Before(u.due):
+		return errBetween
+	}
+	return doubt{errors.New("it does not show its last move, so the answers may be stored ones: give alive, or direct = true if there is no converter"), device.Stale}
+}

@@ -1,0 +1,56 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+)
+
+// A zone's agents write at the same moment, so one power cut can tear a write on each. That must not
+// pass for damage, which makes the zone wait for a person. A disk writes each sector whole or not at all, so
+// each has its own checksum: sound sectors that make no intact slot are a write that was never confirmed.
+const (
+	sectorSize = 512
+	sectorData = sectorSize - 4
+)
+
+// heading starts the first sector. It is an empty slot of the next version, which earlier releases refuse.
+var heading = frame(sectorsVersion, 0, nil)
+
+// spread lays a slot out in sectors that fill at least size bytes, and a whole number of units.
+func spread(slot []byte, size, unit int) []byte {
+	data := slices.Concat(heading, slot)
+	size = max(size, (len(data)+sectorData-1)/sectorData*sectorSize)
+	file := make([]byte, (size+unit-1)/unit*unit)
+	for at := 0; at < len(file); at += sectorSize {
+		data = data[copy(file[at:at+sectorData], data):]
+		binary.BigEndian.PutUint32(file[at+sectorData:], sectorSum(file, at))
+	}
+	return file
+}
+
+func sectorSum(file []byte, at int) uint32 {
+	return crc32.Update(uint32(at), castagnoli, file[at:at+sectorData])
+}
+
+// gather returns the slot in a file, and whether that is in sectors. Earlier releases wrote it bare.
+func gather(file []byte) (slot []byte, spread bool) {
+	if !bytes.HasPrefix(file, heading) {
+		return file, false
+	}
+	for sector := range slices.Chunk(file, sectorSize) {
+		slot = append(slot, sector[:min(len(sector), sectorData)]...)
+	}
+	return slot[len(heading):], true
+}
+
+// sound reports whether a file is all sectors, and each is as some write left it.
+func sound(file []byte) bool {
+	for at := 0; at < len(file); at += sectorSize {
+		if at+sectorSize > len(file) || sectorSum(file, at) != binary.BigEndian.Uint32(file[at+sectorData:]) {
+			return false
+		}
+	}
+	return len(file) > 0
+}

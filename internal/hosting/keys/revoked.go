@@ -1,0 +1,95 @@
+package keys
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// revokedHeading is the first line of a list of revoked keys. Each other is a node's name and a Print in hex.
+const revokedHeading = "epochrelay-revoked-keys-v1"
+
+// Print names a key by the start of its exchange key, or a token by that of its hash. It only ever has a key refused, so a collision gains nothing.
+type Print [8]byte
+
+// Revoked has, for each node, the keys that must never be used again, oldest first.
+type Revoked map[node.ID][]Print
+
+// RevokedFileName is the name of the list that stands beside a node's key file.
+func RevokedFileName(id node.ID) string { return id.String() + ".revoked" }
+
+// Has reports whether a key is revoked.
+func (r Revoked) Has(key Public) bool { return slices.Contains(r[key.ID], Print(key.Exchange[:])) }
+
+// Add revokes a key.
+func (r Revoked) Add(key Public) { r.Join(Revoked{key.ID: {Print(key.Exchange[:])}}) }
+
+// AddToken revokes one of the API's tokens, under its node.
+func (r Revoked) AddToken(id node.ID, token string) { r.Join(Revoked{id: {printOf(token)}}) }
+
+// HasToken reports whether a token is revoked.
+func (r Revoked) HasToken(id node.ID, token string) bool {
+	return slices.Contains(r[id], printOf(token))
+}
+
+func printOf(token string) Print {
+	sum := sha256.Sum256([]byte(token))
+	return Print(sum[:])
+}
+
+// Join adds another list, and reports whether it had anything new.
+func (r Revoked) Join(other Revoked) (grown bool) {
+	for id, prints := range other {
+		for _, p := range prints {
+			if !slices.Contains(r[id], p) {
+				r[id], grown = append(r[id], p), true
+			}
+		}
+	}
+	return grown
+}
+
+// LoadRevoked reads a list. A file that is not there is an empty one. With an error come the lines that could be read.
+func LoadRevoked(path string) (Revoked, error) {
+	r := Revoked{}
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return r, nil
+	} else if err != nil {
+		return r, err
+	}
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	if strings.TrimSpace(lines[0]) != revokedHeading {
+		err = fmt.Errorf("%s:1: a list of revoked keys starts with %s", path, revokedHeading)
+	}
+	for i, line := range lines[1:] {
+		var id node.ID
+		name, digits, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if raw, bad := hex.DecodeString(digits); bad == nil && len(raw) == len(Print{}) && id.UnmarshalText([]byte(name)) == nil {
+			r.Join(Revoked{id: {Print(raw)}})
+		} else if err == nil {
+			err = fmt.Errorf("%s:%d: it is not a node's name and 16 hex digits", path, i+2)
+		}
+	}
+	return r, err
+}
+
+// Save replaces a list.
+func (r Revoked) Save(path string) error {
+	text := []byte(revokedHeading + "\n")
+	for _, id := range slices.Sorted(maps.Keys(r)) {
+		for _, p := range r[id] {
+			text = fmt.Appendf(text, "%s %x\n", id, p)
+		}
+	}
+	return files.Replace(path, text, files.Public)
+}

@@ -1,0 +1,101 @@
+package record
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// CompareEvery is how often an agent tells the others its time of day.
+	CompareEvery = 2 * time.Second
+	// Tolerance is how far apart two clocks may be, and still agree.
+	Tolerance = 500 * time.Millisecond
+	// A peer's time counts for heardFor, unless it took longer than slowestReading to get.
+	heardFor, slowestReading = 15 * time.Second, 2 * time.Second
+	// outvoting is how many clocks must agree for an agent's to be taken as wrong.
+	outvoting = 3
+)
+
+// Clocks dates the record by the clocks of a zone's agents and the API, so that no single one can
+// misdate it. Each is kept as its origin: the time of day at which this node's steady clock read 0.
+type Clocks struct{ heard map[node.ID]origin }
+
+type origin struct {
+	// of is 0 for this node's own.
+	of               node.ID
+	earliest, latest time.Time
+	at               node.Time
+}
+
+// gap is the least that two clocks can differ by.
+func (o origin) gap(other origin) time.Duration {
+	return max(0, o.earliest.Sub(other.latest), other.earliest.Sub(o.latest))
+}
+
+func (o origin) width() time.Duration { return o.latest.Sub(o.earliest) }
+
+// Dating is the time of day, and how good it is.
+type Dating struct {
+	At time.Time
+	// Steady is the node's own clock at that moment.
+	Steady node.Time
+	// Slack is how far the clocks that agree may be from At.
+	Slack time.Duration
+	// Unsure says that too few agree for At to be relied on.
+	Unsure bool
+	// Skewed says that this node's own clock is outvoted, or that clocks disagree and none is.
+	Skewed bool
+}
+
+// Hear takes in a peer's time of day.
+func (c *Clocks) Hear(e node.Clocked) {
+	if c.heard == nil {
+		c.heard = map[node.ID]origin{}
+	}
+	if e.Arrived-e.SentAfter <= slowestReading {
+		c.heard[e.By] = origin{e.By, e.Wall.Add(-e.Arrived), e.Wall.Add(-e.SentAfter), e.Arrived}
+	}
+}
+
+// Date gives the time on which most clocks agree. That is this node's own, wall, if it is among them.
+func (c *Clocks) Date(now node.Time, wall time.Time) Dating {
+	zero := wall.UTC().Add(-now)
+	own := origin{earliest: zero, latest: zero, at: now}
+	maps.DeleteFunc(c.heard, func(_ node.ID, o origin) bool { return now-o.at > heardFor })
+	all := slices.AppendSeq(append(make([]origin, 0, 8), own), maps.Values(c.heard))
+	// The most exact first, which is this node's own.
+	slices.SortStableFunc(all, func(a, b origin) int { return int(a.width() - b.width()) })
+	best, most := own, agreeing(all, own)
+	d := Dating{Steady: now}
+	for _, o := range all {
+		if count := agreeing(all, o); count > most {
+			best, most = o, count
+		}
+	}
+	chosen := best.earliest.Add(best.width() / 2)
+	d.At, d.Unsure = chosen.Add(now), most < 2 || most < len(all) && most < max(outvoting, node.Majority(len(all)))
+	for _, o := range all {
+		switch {
+		case best.gap(o) > Tolerance:
+			// Questions are asked in the API's time, so its clock is never outvoted.
+			d.Unsure = d.Unsure || o.of.Role() == node.RoleOperator
+		case o.of == best.of || chosen.Before(o.earliest) || chosen.After(o.latest):
+			d.Slack = max(d.Slack, chosen.Sub(o.earliest), o.latest.Sub(chosen))
+		}
+	}
+	d.Skewed = best.gap(own) > Tolerance || d.Unsure && most < len(all)
+	d.Slack += node.AtMost(now-best.at) - (now - best.at)
+	return d
+}
+
+func agreeing(all []origin, with origin) (count int) {
+	for _, o := range all {
+		if with.gap(o) <= Tolerance {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,99 @@
+package record
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+func TestTheTimeIsSureOnlyIfEnoughClocksAgree(t *testing.T) {
+	const s, none = time.Second, time.Duration(1)
+	peers := []node.ID{node.Agent(4, 1), node.Agent(4, 2), node.Operator(0)}
+	for name, c := range map[string]struct {
+		// wrong has this agent's error, the two others' and the API's.
+		wrong [4]time.Duration
+		want  Dating
+	}{
+		"all agree":           {[4]time.Duration{}, Dating{}},
+		"one is a little off": {[4]time.Duration{0, s / 5}, Dating{Slack: s / 5}},
+		"its own is outvoted": {[4]time.Duration{-60 * s}, Dating{Skewed: true}},
+		"another is outvoted": {[4]time.Duration{0, 60 * s}, Dating{}},
+		"two against two":     {[4]time.Duration{0, 60 * s, 60 * s}, Dating{Unsure: true, Skewed: true}},
+		"two against one":     {[4]time.Duration{60 * s, 0, 0, none}, Dating{Unsure: true, Skewed: true}},
+		"the API differs":     {[4]time.Duration{0, 0, 0, 60 * s}, Dating{Unsure: true, Skewed: true}},
+		"two are left":        {[4]time.Duration{0, 0, none, none}, Dating{}},
+		"it hears none":       {[4]time.Duration{0, none, none, none}, Dating{Unsure: true}},
+	} {
+		var clocks Clocks
+		for i, peer := range peers {
+			if wrong := c.wrong[i+1]; wrong != none {
+				clocks.Hear(node.Clocked{By: peer, Wall: noon.Add(wrong), SentAfter: s, Arrived: s})
+			}
+		}
+		c.want.At, c.want.Steady = noon, s
+		require.Equal(t, c.want, clocks.Date(s, noon.Add(c.wrong[0])), name)
+	}
+}
+
+// stay has the relay come onto a group, and stay there for 20 s by the clock.
+func (l *leader) stay(steady, at time.Duration, group plan.Group) {
+	l.Date(Dating{At: noon.Add(at), Steady: steady})
+	l.Observe(noon.Add(at), node.Stayed{Relay: 1, Group: group, Left: node.Never})
+	l.Date(Dating{At: noon.Add(at + 20*time.Second), Steady: steady + 20*time.Second})
+	l.flush(at+20*time.Second, 0, 0)
+}
+
+func TestClocksThatAreAllSetBackChangeNoAnswerWithoutDoubt(t *testing.T) {
+	const s = time.Second
+	first, second := elect(t, 1, 0), elect(t, 2, 0)
+	first.stay(0, 0, 2)
+	first.stay(21*s, -5*s, 3)
+	group, _, doubt := ask(t, 10*s, first)
+	require.Equal(t, []any{plan.Group(2), ""}, []any{group, doubt}, "a leader does not vouch for a time twice")
+	second.stay(0, 0, 4)
+	_, _, doubt = ask(t, 10*s, first, second)
+	require.Contains(t, doubt, "a clock was wrong")
+}
+
+// A relay may report a move under an epoch that was left out, after a later one has been written.
+func TestAnEpochThatIsWrittenLateHidesNoHold(t *testing.T) {
+	l := elect(t, 1, 0)
+	l.certify(0, 10, 2)
+	l.certify(1, 11, 2)
+	l.Observe(noon.Add(2), node.Certified{Certificate: node.Certificate{Epoch: 12, Term: 1, Groups: []plan.Group{1, 2}}, ZoneHeld: true})
+	l.flush(time.Second)
+	l.Observe(noon.Add(time.Second), node.Stayed{Relay: 1, Group: 2, Epoch: 11, Left: node.Never})
+	for at := time.Second; at < 2*time.Hour; at += markEvery {
+		l.flush(at, 0, 0)
+	}
+	stay, err := Query([]string{l.settings.Dir}, relay, noon.Add(time.Hour))
+	require.NoError(t, err)
+	require.True(t, stay.Held && !stay.HeldUnknown)
+}
+
+func TestSearchesThatComeTogetherDecodeNoLineTwice(t *testing.T) {
+	l := elect(t, 1, 0)
+	for i := range 500 {
+		at := time.Duration(i) * 20 * time.Millisecond
+		l.certify(at, uint64(10+i), plan.Group(2+i%2))
+		l.Observe(noon.Add(at), node.Stayed{Relay: 1, Group: plan.Group(2 + i%2), Left: node.Never})
+		l.flush(at, 0, 0)
+	}
+	allocations := func(s *Searcher) float64 {
+		return testing.AllocsPerRun(2, func() {
+			_, err := s.Query([]string{l.settings.Dir}, relay, noon.Add(5*time.Second))
+			require.NoError(t, err)
+		})
+	}
+	// Decoding is nineteen twentieths of a search's allocations. The race detector adds some to the rest.
+	s := new(Searcher)
+	require.Less(t, allocations(s), allocations(nil)/15)
+	decoded := maps.Clone(s.entries)
+	allocations(s)
+	require.True(t, maps.Equal(decoded, s.entries), "each line keeps its first entry")
+}

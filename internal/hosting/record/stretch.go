@@ -1,0 +1,43 @@
+package record
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// longestRepeat bounds the wait after every clock has been set back, since they may have been years ahead.
+const longestRepeat = time.Hour
+
+// A stretch is a part of a term that has one time line, which is either sure or not. No entry
+// vouches for any time outside its own stretch, so each begins by repeating the state.
+
+// date takes in how the entries that follow are dated.
+func (j *journal) date(d Dating) {
+	// Times that are recorded already are not vouched for twice.
+	if back := j.reached.Sub(d.At); back > Tolerance && back < longestRepeat {
+		d.Unsure = true
+	}
+	was := j.dating
+	if j.dating = d; !d.Unsure && j.term != 0 {
+		j.reached = d.At
+	}
+	passed := d.Steady - was.Steady
+	jump := d.At.Sub(was.At.Add(passed))
+	if j.term == 0 || d.Unsure == was.Unsure && jump.Abs() <= Tolerance+node.AtMost(passed)-passed {
+		return
+	}
+	j.stretch++
+	// An epoch that was left out has its time from the last stretch.
+	j.recent = slices.Delete(j.recent, 0, max(0, len(j.recent)-1))
+	for _, last := range j.recent {
+		last.at = d.At
+		j.assignment = new(j.keep(last, true))
+	}
+	for _, e := range j.words() {
+		word := *e.Confirmed
+		word.Since, word.From, word.Until = word.Since.Add(jump), d.At.Add(d.Slack), word.Until.Add(jump)
+		j.relays[word.Relay] = j.add(entry{At: d.At, Confirmed: &word})
+	}
+}

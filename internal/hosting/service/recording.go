@@ -1,0 +1,89 @@
+package service
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+func (a *Agent) wall() time.Time {
+	if a.faults != nil {
+		return time.Now().Add(a.faults.WallStep())
+	}
+	return time.Now()
+}
+
+// date returns the record's time of day, and tells the recorder how good that is.
+func (a *Agent) date() time.Time {
+	dating := a.clocks.Date(a.node.Now(), a.wall())
+	a.recorder.Date(dating)
+	return dating.At
+}
+
+func (a *Agent) record(event node.Event) {
+	switch e := event.(type) {
+	case node.Clocked:
+		if a.clocks.Hear(e); e.Reply {
+			a.node.Post(func(node.Time) { a.machine.TellClock(a.node.Now(), e.By, a.wall(), false) })
+		}
+	case node.Recovered:
+		a.node.Post(func(node.Time) { a.tellClock(true) })
+	case node.Elected:
+		a.recorder.Observe(a.date(), event)
+		if a.node.Post(func(node.Time) { a.tellClock(true) }); !a.flushing {
+			a.flush()
+		}
+	case node.Deposed, node.Certified, node.Stayed:
+		a.recorder.Observe(a.date(), event)
+	}
+}
+
+// reach tells the recorder how far the leadership is confirmed, and returns the time and how far the relays are heard.
+func (a *Agent) reach() (now time.Time, heard []node.Time) {
+	now = a.date()
+	a.recorder.Led(a.machine.Led(a.node.Now()))
+	return now, a.machine.Heard(a.node.Now())
+}
+
+func (a *Agent) flush() {
+	if a.flushing = a.recorder.Flush(a.reach()); a.flushing {
+		a.flusher.Set(a.node.Loop().Now() + record.FlushEvery)
+	}
+}
+
+func (a *Agent) tellClock(reply bool) {
+	for _, id := range node.Agents(a.node.Config.Zone) {
+		if id != a.node.Config.Node {
+			a.machine.TellClock(a.node.Now(), id, a.wall(), reply)
+		}
+	}
+}
+
+// lookAround compares clocks with the other agents, and has the agent's views say what is wrong.
+func (a *Agent) lookAround() {
+	a.looker.Set(a.node.Loop().Now() + record.CompareEvery)
+	if a.looking {
+		return // the node is suspended
+	}
+	a.looking = true
+	a.node.Do(func(node.Time) {
+		a.looking = false
+		a.tellClock(false)
+		a.report()
+	})
+}
+
+func (a *Agent) report() {
+	troubles := wire.Troubles{
+		StateDamaged: a.damaged.Load(), RecordFailing: a.recorder.Failing() || a.copyFailing.Load(),
+		ClockSkewed: a.clocks.Date(a.node.Now(), a.wall()).Skewed,
+	}
+	if troubles.ClockSkewed && !a.skewed {
+		slog.Error("the time of day disagrees with another agent's or the API's", "node", a.node.Config.Node)
+	}
+	a.skewed = troubles.ClockSkewed
+	a.machine.Report(troubles)
+}

@@ -1,0 +1,75 @@
+package importer
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+// fitWithWires is fit, and then has proposed relays guard the wires. It takes reach first, since a fault that is
+// never cleared is worse than a wire that must be replaced. The user's own relays are left for the proof to judge.
+func fitWithWires(p *proposal, given []grid.Relay, options Options) *proposal {
+	withstandKA := map[int]float64{}
+	for i := range p.Conductors {
+		if wire := &p.Conductors[i]; wire.WithstandKA > 0 {
+			withstandKA[i], wire.WithstandKA = wire.WithstandKA, 0
+		}
+	}
+	f, planned := fit(p, given, options)
+	for i, ka := range withstandKA {
+		f.Conductors[i].WithstandKA = ka
+	}
+	if planned && len(withstandKA) > 0 && options.RelayList == "" && !slices.ContainsFunc(given, func(r grid.Relay) bool { return !isFuse(r) }) {
+		f.guardWires()
+	}
+	return f.proposal
+}
+
+// guardWires puts a relay before each wire that would be damaged. If that gives no plan, it gives up those wires by name.
+func (f *fitter) guardWires() {
+	for round := 0; ; round++ {
+		planned, gaps := f.tryRelays(f.Relays)
+		if planned || f.mayAdd && round < leastTries && f.addBefore(gaps) {
+			return
+		}
+		var lost []int
+		for _, gap := range gaps {
+			if wire := f.Lines[gap.Line].Conductor; gap.Damage {
+				lost = append(lost, wire)
+			}
+		}
+		all := len(lost) == 0 || round >= f.allowance()
+		for i := range f.Conductors {
+			if wire := &f.Conductors[i]; wire.WithstandKA > 0 && (all || slices.Contains(lost, i)) {
+				wire.WithstandKA = 0
+				f.LeaveOut("as no relays were found that clear every fault on it before that", "damage to conductor "+wire.Name)
+			}
+		}
+		if all {
+			return
+		}
+	}
+}
+
+// addBefore keeps relays on the lines of some gaps, and of those that these uncover, if there is then a plan.
+func (f *fitter) addBefore(gaps []Gap) bool {
+	relays := slices.Clone(f.Relays)
+	for range leastTries {
+		before := len(relays)
+		for _, gap := range gaps {
+			bus := f.beyond[gap.Line]
+			if gap.Damage && bus != grid.None && f.suits(bus) && !slices.ContainsFunc(relays, func(r grid.Relay) bool { return r.Line == gap.Line }) {
+				relays = append(relays, f.relayBefore(bus))
+			}
+		}
+		if len(relays) == before || len(relays) > len(f.Relays)+usualRelays {
+			return false
+		}
+		var planned bool
+		if planned, gaps = f.tryRelays(relays); planned {
+			f.Relays = relays
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,130 @@
+package pandapower
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+// cellKey names one cell of the net.
+type cellKey struct{ table, index, column string }
+
+// further returns whichever value is further from zero.
+func further(a, b float64) float64 {
+	if math.Abs(b) > math.Abs(a) {
+		return b
+	}
+	return a
+}
+
+// peak is a cell's value, or the furthest from zero that a time series gives it.
+func (r row) peak(column string, otherwise float64) float64 {
+	return further(r.numberOr(column, otherwise), r.builder.series[cellKey{r.name, r.index, column}])
+}
+
+// scaling is the most by which an element's power is multiplied: by its own column, and by its profile.
+func (r row) scaling() float64 {
+	name, most := r.text("profile"), 1.0
+	for _, suffix := range [...]string{"", "_pload", "_qload"} {
+		most = max(most, math.Abs(r.builder.profiles[name+suffix]))
+	}
+	return most * r.peak("scaling", 1)
+}
+
+// plain takes the wrapping off a saved Python object, which may be a string that holds more JSON.
+func (b *builder) plain(value any) any {
+	saved, _ := value.(map[string]any)
+	inner, isWrapped := saved["_object"]
+	if !isWrapped {
+		return value
+	}
+	if text, isText := inner.(string); isText {
+		if data := standardJSON(text); b.screen(data) {
+			_ = json.Unmarshal(data, &inner) // or it is a plain string
+		}
+	}
+	return inner
+}
+
+func (b *builder) attributes(value any) map[string]any {
+	attributes, _ := b.plain(value).(map[string]any)
+	return attributes
+}
+
+// labels reads one index or name, or a list of them.
+func (b *builder) labels(value any) (labels []string) {
+	value = b.plain(value)
+	items, isList := value.([]any)
+	if !isList {
+		items = []any{value}
+	}
+	for _, item := range items {
+		labels = append(labels, label(b.plain(item)))
+	}
+	return labels
+}
+
+// peaks gives each numeric column of a saved table its value that is furthest from zero.
+func (b *builder) peaks(frame any) map[string]float64 {
+	table, peaks := b.attributes(frame), map[string]float64{}
+	columns := b.labels(table["columns"])
+	rows, _ := table["data"].([]any)
+	for _, saved := range rows {
+		cells, _ := saved.([]any)
+		for i, cell := range cells[:min(len(cells), len(columns))] {
+			if value, isNumber := cell.(float64); isNumber {
+				peaks[columns[i]] = further(peaks[columns[i]], value)
+			}
+		}
+	}
+	return peaks
+}
+
+// readSeries finds the peaks of the net's time series: its controllers', and the profiles and load cases of SimBench.
+func (b *builder) readSeries() {
+	var profiles, cases any
+	_, _ = json.Unmarshal(b.take("profiles"), &profiles), json.Unmarshal(b.take("loadcases"), &cases) // most nets have neither
+	for _, frame := range b.attributes(profiles) {
+		for name, peak := range b.peaks(frame) {
+			b.profiles[name] = further(b.profiles[name], peak)
+		}
+	}
+	peaks := b.peaks(cases)
+	b.Limits.MaxLoad = min(grid.MostLoad, max(b.Limits.MaxLoad, peaks["pload"], peaks["qload"]))
+	b.each("controller", func(r row) {
+		if control := b.attributes(r.cell("object")); control["data_source"] == nil {
+			// pandapower's own fault study also takes it as the file leaves it.
+			b.Note("controllers do not act: taps and outputs are those in the file", r.String())
+		} else if !b.follow(control) {
+			b.LeaveOut("as it is no table of a load's or a site's power or scaling", "the time series of "+r.String())
+		}
+		r.moot(r.headings...)
+	})
+}
+
+// follow records the peaks to which a ConstControl takes its cells, and reports whether it could.
+func (b *builder) follow(control map[string]any) bool {
+	table, _ := control["element"].(string)
+	column, _ := control["variable"].(string)
+	indexes, names := b.labels(control["element_index"]), b.labels(control["profile_name"])
+	isPower := column == "scaling" || strings.HasSuffix(column, "_mw") || strings.HasSuffix(column, "_mvar")
+	if !isPower || len(names) != len(indexes) && len(names) != 1 ||
+		!slices.Contains(strings.Fields("load asymmetric_load ward sgen asymmetric_sgen gen storage"), table) {
+		return false
+	}
+	peaks := b.peaks(b.attributes(control["data_source"])["df"])
+	factor, _ := b.plain(control["scale_factor"]).(float64)
+	for i, index := range indexes {
+		peak, found := peaks[names[i%len(names)]]
+		if !found {
+			return false
+		}
+		key := cellKey{table, index, column}
+		b.series[key], b.timed[[2]string{table, index}] = further(b.series[key], peak*cmp.Or(factor, 1)), true
+	}
+	return true
+}

@@ -1,0 +1,109 @@
+package bounds
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// damageStep is the ratio of the currents between which a damage curve is taken at its worse end.
+const damageStep = 1.04
+
+// exposure is what faults can do to one wire, and what a relay sees of that.
+type exposure struct {
+	line int
+	// The wire carries at most mostA, and at most ratio times the relay's current, each plus what inverters give.
+	mostA, ratio float64
+}
+
+// addDamage asks a relay to clear each fault on a section's lines before the wire is damaged. Each shot heats it further.
+func (t *topology) addDamage(section, by int, duty *study.Duty) {
+	var wires []*exposure
+	for _, line := range t.thinnest(section) {
+		wires = append(wires, &exposure{line: line})
+	}
+	if len(wires) == 0 {
+		return
+	}
+	t.withEachMachineSet(by, func() {
+		for _, wire := range wires {
+			t.expose(wire, by)
+		}
+	})
+	t.afterwards(func() {
+		relay, stairs := t.relay(by), map[int]study.Weak{}
+		shots, breakerS := float64(len(relay.OpenS)+1), cmp.Or(relay.BreakerS, grid.UsualBreakerS)
+		if relay.Fixed != nil {
+			shots = float64(relay.Fixed.Shots())
+		}
+		if study.Melts(relay) {
+			breakerS = 0
+		}
+		for _, wire := range wires {
+			line := &t.g.Lines[wire.line]
+			withstandA, invertersA := 1000*t.g.Conductors[line.Conductor].WithstandKA, 0.0
+			for _, i := range t.sections[by].sites {
+				if !t.site(i).Rotating() {
+					invertersA += limitA(t.site(i), t.g.Buses[line.From].KV)
+				}
+			}
+			for step := int(math.Log(wire.mostA/wire.ratio) / math.Log(damageStep)); step >= 0; step-- {
+				amps := math.Pow(damageStep, float64(step))
+				share := withstandA / (min(wire.mostA, wire.ratio*amps*damageStep) + invertersA)
+				seconds := share*share/shots - breakerS
+				if seconds >= t.g.Limits.PrimaryS {
+					break
+				}
+				if other, found := stairs[step]; !found || seconds < other.WithinS {
+					stairs[step] = study.Weak{Fault: fault.Fault{Type: fault.ABC, Line: wire.line}, Amps: [2]float64{amps}, Damage: true, WithinS: seconds}
+				}
+			}
+		}
+		for _, step := range slices.Sorted(maps.Keys(stairs)) {
+			duty.Weakest = append(duty.Weakest, stairs[step])
+		}
+	})
+}
+
+// thinnest lists a section's lines that stand less than all before them, which carry their faults too.
+func (t *topology) thinnest(section int) (lines []int) {
+	withstand := func(line int) float64 { return t.g.Conductors[t.g.Lines[line].Conductor].WithstandKA }
+	own := map[int]bool{}
+	for _, line := range t.ownLines(section) {
+		own[line] = true
+	}
+	// Beyond a machine, a fault can draw more than any before it.
+	fed := len(t.sections[t.root(section)].machines) > 0
+	for _, line := range t.ownLines(section) {
+		sheltered := withstand(line) == 0
+		for before := line; !sheltered && !fed && t.wiring.Beyond(before) != grid.None; {
+			if before = t.wiring.Feed(t.wiring.Feed(t.wiring.Beyond(before)).Parent).Line; !own[before] {
+				break
+			}
+			sheltered = withstand(before) > 0 && withstand(before) <= withstand(line)
+		}
+		if !sheltered {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
+// expose widens a wire's exposure by the bolted faults at its ends, with the machines that are running.
+func (t *topology) expose(wire *exposure, by int) {
+	for _, at := range [...]float64{0, 1} {
+		for _, kind := range t.typesWith(t.wiring.Live(wire.line)) {
+			for _, solver := range [...]*fault.Solver{t.strong, t.weak} {
+				linear := solver.Linear(fault.Fault{Type: kind, Line: wire.line, At: at})
+				relayA := t.onward(by, linear).largest()
+				faultA := phases(linear.Silent().Fault).largest()
+				wire.mostA, wire.ratio = max(wire.mostA, guard*faultA), max(wire.ratio, guard*faultA/max(1, relayA))
+			}
+		}
+	}
+}

@@ -1,0 +1,18 @@
+package node
+
+import "time"
+
+// Outdated says that the zone has certified something that its agents' logs lack, as the node By has shown.
+type Outdated struct{ By ID }
+
+// Clocked passes a peer's time of day to an agent's driver. It was read between SentAfter and Arrived.
+type Clocked struct {
+	By                 ID
+	Wall               time.Time
+	SentAfter, Arrived Time
+	// Reply says that the peer wants this agent's.
+	Reply bool
+}
+
+func (Outdated) event() {}
+func (Clocked) event()  {}

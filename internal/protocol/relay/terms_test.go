@@ -1,0 +1,71 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// These tests hold the terms of lease.go that no run has needed. journal/mutants.md has the rest.
+
+func TestALeasedSelectionMayNotLeaveAfterItsLastChance(t *testing.T) {
+	p := leasedPuppet(0)
+	deadline := p.now + 2*time.Second
+	p.choose(p.now, 2, deadline, node.CauseGrant)
+	require.Equal(t, deadline-threeGroups.Timeout-threeGroups.WriteBound, p.command.By)
+}
+
+func TestOnlyARelayWithASoundWatchdogIsLeased(t *testing.T) {
+	p := leasedPuppet(0)
+	require.True(t, p.mayLease(p.now, node.Never))
+	p.watchdogFailed = true
+	require.False(t, p.mayLease(p.now, node.Never))
+	p.watchdogFailed, p.spec = false, &Spec{Default: 3}
+	require.False(t, p.mayLease(p.now, node.Never))
+}
+
+func TestAPersonsLeasedGroupIsNeitherAssuredNorPulsed(t *testing.T) {
+	p := leasedPuppet(threeGroups.Timeout / 2)
+	require.Positive(t, p.assured(p.now))
+	p.foreign, p.released = true, true
+	require.Zero(t, p.assured(p.now))
+	p.keep(p.now)
+	require.False(t, p.pending)
+}
+
+func TestANodeMakesNoFallbackInAPickupOrForAPerson(t *testing.T) {
+	next := func(edit func(*puppet)) device.Op {
+		p := leasedPuppet(2 * threeGroups.Timeout)
+		p.look(device.Reading{Group: 1})
+		edit(p)
+		p.keep(p.now + time.Hour)
+		return p.command.Op
+	}
+	require.Equal(t, device.Select, next(func(*puppet) {}))
+	require.Equal(t, device.Read, next(func(p *puppet) { p.Local = true }))
+	require.Equal(t, device.Read, next(func(p *puppet) { p.command.Op = device.Select }), "it reads between two tries")
+	require.Equal(t, device.Read, next(func(p *puppet) { p.foreign, p.released, p.Group, p.base = true, true, 3, 4 }), "the way on takes a grant")
+
+	p := leasedPuppet(2 * threeGroups.Timeout)
+	p.look(device.Reading{Group: 1, PickedUp: true})
+	p.keep(p.now)
+	require.False(t, p.pending)
+}
+
+func TestOnlyADwellTimeLimitsAMoveBetweenLeases(t *testing.T) {
+	p := latePulse()
+	p.look(device.Reading{Group: 1})
+	require.Equal(t, node.Never, p.lastMove())
+	dwelling := threeGroups
+	dwelling.Dwell, p.spec = time.Second, &dwelling
+	require.Equal(t, longAgo, p.lastMove(), "its timer may have run out")
+
+	p.spec = &threeGroups
+	p.choose(p.now, 2, p.now+3*time.Second, node.CauseGrant)
+	p.answer(device.Done, device.Reading{Group: 2})
+	require.False(t, p.doubtful(), "a selection restarts it for sure")
+}

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Recovery assumes that most agents have kept their disks, and the agents alone cannot tell whether
+// they have. Two things can. The driver may distrust the stored state. And a witness, which is a
+// node that outlives the disks, may have seen a certificate that no log has.
+//
+// Either way the log counts as none, so the zone waits to be begun. What it has still carries over.
+
+const (
+	// witnessWait is how long, round trips apart, a silent witness can hold up a recovery, once another has answered.
+	// With none in reach there is nobody to lead, so waiting for the first costs nothing.
+	witnessWait = time.Second
+	// A witness is asked at witnessInterval meanwhile, and at lateInterval afterwards.
+	witnessInterval, lateInterval = 50 * time.Millisecond, time.Second
+)
+
+// survey is what the witnesses have said.
+type survey struct {
+	witnesses, unheard []node.ID
+	// begun is set once the agents' answers alone would have sufficed. started is then, and again at the first answer.
+	begun          bool
+	started, askAt node.Time
+	// term and epoch are the highest that were certified by heard, as by has said.
+	term, epoch uint64
+	by          node.ID
+	heard       node.Time
+}
+
+// outruns reports whether the witnesses know a certificate that a log lacks.
+func (s *survey) outruns(d *durable) bool { return s.term > d.lastTerm() || s.epoch > d.lastIndex() }
+
+// AddWitnesses names nodes that remember the zone's certificates. Call it before the first step.
+func (r *Replica) AddWitnesses(ids ...node.ID) {
+	r.survey.witnesses = append(r.survey.witnesses, ids...)
+}
+
+// Distrust says that the stored state may not be the last that was written. Call it before the first step.
+func (r *Replica) Distrust() { r.recovery.distrusted = true }
+
+// trusts reports whether a log counts as one.
+func (r *Replica) trusts(d *durable, distrusted bool) bool {
+	return !d.isBlank() && !distrusted && d.state.Began >= r.oldestBase
+}
+
+// outdate gives up every log whose base is below one.
+func (r *Replica) outdate(base uint64, by node.ID) {
+	if base <= r.oldestBase || base > wire.MaxBase {
+		return
+	}
+	if began := r.log.state.Began; began >= r.oldestBase && began < base {
+		r.cfg.Outside.Emit(node.Outdated{By: by})
+	}
+	// What the witnesses knew is spent: a new log is judged by what they know when it begins.
+	r.oldestBase, r.survey.term, r.survey.epoch, r.survey.unheard = base, 0, 0, nil
+}
+
+// witnessed reports whether the witnesses have had their say, and know nothing that a log lacks.
+func (r *Replica) witnessed(now node.Time, best *durable) bool {
+	s := &r.survey
+	if !s.begun {
+		s.begun, s.started, s.askAt, s.unheard = true, now, now, slices.Clone(s.witnesses)
+	}
+	if s.outruns(best) {
+		r.outdate(best.state.Began+1, s.by)
+		return false
+	}
+	return len(s.unheard) == 0 || !s.unanswered() && now >= r.surveyEnd()
+}
+
+func (r *Replica) surveyEnd() node.Time { return r.survey.started + witnessWait + 4*r.RoundTrip() }
+
+// unanswered reports whether no witness has been heard.
+func (s *survey) unanswered() bool { return len(s.unheard) == len(s.witnesses) }
+
+// askWitnesses asks those that have yet to answer, if it is time, and returns when it next is.
+func (r *Replica) askWitnesses(now node.Time) node.Time {
+	s := &r.survey
+	if len(s.unheard) == 0 {
+		return node.Never
+	}
+	if now >= s.askAt {
+		for _, id := range s.unheard {
+			r.link.Send(now, id, &wire.Recover{})
+		}
+		s.askAt = now + lateInterval
+		if end := r.surveyEnd(); now < end {
+			s.askAt = min(end, now+witnessInterval)
+		} else if s.unanswered() && !r.recovery.adopted {
+			s.askAt = now + longestRecoveryRetry
+		}
+	}
+	return s.askAt
+}
+
+// HearWitness takes in what a node that is no agent remembers.
+func (r *Replica) HearWitness(now node.Time, from node.ID, known *wire.Recovery) {
+	s := &r.survey
+	if !slices.Contains(s.unheard, from) {
+		return
+	}
+	if s.unanswered() {
+		s.started, s.askAt = now, min(s.askAt, now+witnessInterval)
+	}
+	s.unheard = slices.DeleteFunc(s.unheard, func(id node.ID) bool { return id == from })
+	if known.Term <= s.term && known.Epoch <= s.epoch {
+		return
+	}
+	s.term, s.epoch, s.by, s.heard = max(s.term, known.Term), max(s.epoch, known.Epoch), from, now
+	if !r.recovery.adopted && s.outruns(r.tally().best) {
+		r.recovery.startOver(now) // that certificate may be newer than the agents' answers
+	}
+}
+
+// heedWitnesses acts on a witness that answered late. Only a leader that has been confirmed since
+// then is sure to have every certificate. The others learn of it when that agent asks to recover.
+func (r *Replica) heedWitnesses(now node.Time) {
+	s := &r.survey
+	if r.leads && r.Confirmed() > s.heard && (s.term > r.log.term || s.epoch > r.log.last()) {
+		r.outdate(r.log.state.Began+1, s.by)
+	}
+	if r.Recovered() && r.log.state.Began < r.oldestBase && r.writer.idle() {
+		r.raft, r.lead, r.leads, r.flight, r.promise = nil, 0, false, nil, promise{}
+		r.recovery = recovery{started: now, met: now, answers: make([]*answer, r.agents)}
+	}
+}

@@ -1,0 +1,76 @@
+package site
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// freedWithin is how long after a leader's last word a limit may last. With 1% of drift, that is within the 15 s of P6.
+	freedWithin = 14750 * time.Millisecond
+	// longestPromise leaves a second each for rounding a revert time up, for its write's wait, and for device.UsualRevert's.
+	longestPromise = freedWithin - 3*time.Second
+	// talkFor is how long after a leader's word the longest timer may still be restarted.
+	talkFor = freedWithin - plan.Promise
+	// askAhead is how long before a rest, a round trip apart, the site asks for a word that would put it off.
+	askAhead = 400 * time.Millisecond
+)
+
+// rest leaves equipment alone whose revert timer restarts at any request. Under a limit, it is sent one
+// only within talkFor of a leader's word. So P6 needs no write to work, at any speed.
+type rest struct {
+	applies bool
+	// limited is set while it may have a limit of a node's, and wanted while one waits for a leader's word.
+	limited, wanted bool
+	// from is when requests must stop, and until is when its timer has then run out.
+	from, until node.Time
+}
+
+// newRest assumes that the node's previous life made a request in its last instant, with no time to spare.
+func newRest(now node.Time, applies bool) rest {
+	r := rest{applies: applies, from: now}
+	r.limit(now)
+	return r
+}
+
+// hear takes in a leader's word, which answers what the site sent at a time.
+func (r *rest) hear(now, asked node.Time) {
+	r.from, r.wanted = max(r.from, asked+talkFor), false
+	if now < r.from {
+		r.until = r.from + node.AtMost(plan.Promise)
+	}
+}
+
+// limit counts on a limit being in force, whose timer may have restarted just now.
+func (r *rest) limit(now node.Time) {
+	if r.applies && !r.limited {
+		r.limited, r.until = true, max(now, r.from)+node.AtMost(plan.Promise)
+	}
+}
+
+// mayLimit reports whether a limit may be written now, and if so counts on it.
+func (r *rest) mayLimit(now node.Time) bool {
+	r.wanted = r.applies && now >= r.from
+	if !r.wanted {
+		r.limit(now)
+	}
+	return !r.wanted
+}
+
+// span is the time for which the equipment must be sent nothing.
+func (r *rest) span() (from, until node.Time) {
+	if !r.limited {
+		return node.Never, node.Never
+	}
+	return r.from, r.until
+}
+
+// askAt is when the site must ask for a leader's word.
+func (r *rest) askAt(roundTrip time.Duration) node.Time {
+	if !r.limited && !r.wanted {
+		return node.Never
+	}
+	return r.from - askAhead - roundTrip
+}

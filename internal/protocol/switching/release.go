@@ -1,0 +1,190 @@
+package switching
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// The rule for a relay that an operator has released from a person's choice. It goes by the groups that the
+// relays are really on. If those lie on a proven order, it takes its turn there. Only if they lie on none does it go straight.
+
+// Nobody stands for no relay.
+const Nobody = -1
+
+// Standing is where a zone's relays are, people's choices included.
+type Standing struct {
+	Zone *plan.Zone
+	// Mode is the present one, which in normal has no moves. Others are those whose orders are proven as the switches stand.
+	Mode   *plan.Mode
+	Others []*plan.Mode
+	// Open says that a change is open, in Direction. A mode that is complete counts as Forward.
+	Open      bool
+	Direction Direction
+	Relays    []Stand
+}
+
+// Stand is where one relay is.
+type Stand struct {
+	// May lists the defaults that it may be on. Theirs says that a person has put it there, and Leased on a group under that.
+	May            []plan.Group
+	Theirs, Leased bool
+}
+
+// Turn is the group that a released relay may take now, which may be the one that it has, or else the relay that it waits for.
+type Turn struct {
+	Group    plan.Group
+	WaitsFor int
+	// Draws says that the relay which it waits for must go back too, even if that is the zone's own.
+	Draws bool
+}
+
+func goTo(group plan.Group) Turn { return Turn{Group: group, WaitsFor: Nobody} }
+func waitFor(relay int) Turn     { return Turn{WaitsFor: relay} }
+
+// Turn applies the rule to a relay whose group is known. No other released relay may have a move on its way.
+func (s Standing) Turn(r int) Turn {
+	if order, lies := s.on(s.Mode); lies {
+		return s.along(order, r)
+	}
+	straight := s.straight(r)
+	exact := !slices.ContainsFunc(s.Relays, func(stand Stand) bool { return len(stand.May) > 1 })
+	if _, mends := s.with(r, straight.Group).on(s.Mode); mends && exact {
+		return straight
+	}
+	for _, mode := range s.Others {
+		if order, lies := s.on(mode); lies {
+			return s.back(order, r, straight)
+		}
+	}
+	return straight
+}
+
+func (s Standing) with(r int, group plan.Group) Standing {
+	s.Relays = slices.Clone(s.Relays)
+	s.Relays[r].May = []plan.Group{group}
+	return s
+}
+
+// on places the relays on a mode's order, and reports whether they may lie on it.
+func (s Standing) on(mode *plan.Mode) (*Change, bool) {
+	order := NewChange(s.Zone, mode)
+	for r, stand := range s.Relays {
+		if !order.among(r, stand.May) {
+			return nil, false
+		}
+	}
+	return order, order.inOrder()
+}
+
+// along is the turn of a relay on the present mode's order.
+func (s Standing) along(order *Change, r int) Turn {
+	at, next := s.Relays[r].May[0], order.Next(r, s.Direction)
+	ahead := order.against(r, next)
+	// As in any change, no relay is the first to leave normal while another has a lease.
+	if _, normal := s.on(new(plan.Mode)); normal && next != at {
+		for other, stand := range s.Relays {
+			if stand.Leased && other != r {
+				return waitFor(other)
+			}
+		}
+	}
+	switch {
+	case ahead == Nobody || next == at && !s.Open:
+		return goTo(next)
+	case s.Open && order.against(r, at) == Nobody:
+		return goTo(at) // the change takes it on from there
+	}
+	return waitFor(ahead)
+}
+
+// back is the turn of a relay on another mode's order, which leads to the present one only through normal.
+// Modes may share a group, so one of the zone's own relays can be on that order too.
+func (s Standing) back(order *Change, r int, straight Turn) Turn {
+	at, next := s.Relays[r].May[0], order.Next(r, Back)
+	ahead := order.against(r, next)
+	if next == at && at != straight.Group {
+		for other, stand := range s.Relays {
+			if !order.Arrived(other, Back) && (ahead == Nobody || stand.Theirs) {
+				ahead = other
+			}
+		}
+	}
+	if ahead == Nobody {
+		return goTo(next)
+	}
+	return Turn{WaitsFor: ahead, Draws: true}
+}
+
+// straight is the present mode's default or, in an open change, the first step that the zone's own relays allow.
+func (s Standing) straight(r int) Turn {
+	mode := s.Mode
+	for other, stand := range s.Relays {
+		if stand.Theirs && other != r {
+			mode = mode.Without(other)
+		}
+	}
+	order := NewChange(s.Zone, mode)
+	p := &order.relays[r]
+	if !s.Open {
+		return goTo(p.path[p.end(Forward)])
+	}
+	unsure := Nobody
+	for other, stand := range s.Relays {
+		if order.among(other, stand.May); !stand.Theirs && len(stand.May) > 1 {
+			unsure = other
+		}
+	}
+	for _, group := range p.path {
+		if order.against(r, group) == Nobody {
+			return goTo(group)
+		}
+	}
+	if unsure != Nobody {
+		return waitFor(unsure)
+	}
+	return goTo(p.path[p.end(s.Direction)])
+}
+
+// among has a relay on one of some groups, and reports whether its path has any of them.
+func (c *Change) among(r int, groups []plan.Group) (found bool) {
+	p := &c.relays[r]
+	for step, group := range p.path {
+		switch {
+		case !slices.Contains(groups, group):
+		case found:
+			p.most, p.sure = step, unsure
+		default:
+			found = true
+			p.stand(step)
+		}
+	}
+	return found
+}
+
+// inOrder reports whether no move is known to be made before one that it comes after.
+func (c *Change) inOrder() bool {
+	for m := range c.moves {
+		if !c.mayBeUndone(m) && slices.ContainsFunc(c.moves[m].after, func(earlier int) bool { return !c.mayBeMade(earlier) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// against returns a relay that may be out of order with r on a group of its path.
+func (c *Change) against(r int, group plan.Group) int {
+	p := &c.relays[r]
+	for i, m := range p.moves {
+		others, clashes := c.moves[m].before, c.mayBeMade
+		if i < slices.Index(p.path, group) {
+			others, clashes = c.moves[m].after, c.mayBeUndone
+		}
+		for _, other := range others {
+			if c.moves[other].relay != r && clashes(other) {
+				return c.moves[other].relay
+			}
+		}
+	}
+	return Nobody
+}

@@ -1,0 +1,131 @@
+package switching_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	_ "github.com/epochrelay/epochrelay/internal/files/seedtest"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/switching"
+)
+
+// series is a zone of three relays whose default is 1. In its first mode the last of them moves first, to
+// a bridge, and last too. Its second is an island's, in which the head moves first.
+func series() *plan.Zone {
+	zone := &plan.Zone{
+		Sites: []plan.Site{{Island: true, Transfer: true, Control: plan.Switched}},
+		Modes: []plan.Mode{
+			{Kind: plan.Ordered, Moves: []plan.Move{{Relay: 2, To: 3}, {Relay: 1, To: 2, After: []int{0}}, {To: 2, After: []int{1}}, {Relay: 2, To: 2, After: []int{2}}}},
+			{Kind: plan.Island, Isolated: true, Moves: []plan.Move{{To: 4}, {Relay: 1, To: 4, After: []int{0}}}},
+		},
+	}
+	for range 3 {
+		zone.Relays = append(zone.Relays, plan.Relay{Ladder: make([]protection.Settings, 1), Others: make([]protection.Settings, 3)})
+	}
+	return zone
+}
+
+// leftOn has people leave every relay of a zone that is in its first mode on some groups.
+func leftOn(zone *plan.Zone, groups ...plan.Group) switching.Standing {
+	s := switching.Standing{Zone: zone, Mode: &zone.Modes[0], Others: []*plan.Mode{&zone.Modes[1]}, Direction: switching.Forward}
+	for _, group := range groups {
+		s.Relays = append(s.Relays, switching.Stand{May: []plan.Group{group}, Theirs: true})
+	}
+	return s
+}
+
+func goes(group plan.Group) switching.Turn {
+	return switching.Turn{Group: group, WaitsFor: switching.Nobody}
+}
+
+func TestAReleasedRelayTakesItsTurn(t *testing.T) {
+	s := leftOn(series(), 1, 1, 1)
+	require.Equal(t, []switching.Turn{{WaitsFor: 1}, {WaitsFor: 2}, goes(3)}, []switching.Turn{s.Turn(0), s.Turn(1), s.Turn(2)})
+}
+
+func TestAReleasedRelayLeavesAnotherModeByThatModesOrder(t *testing.T) {
+	s := leftOn(series(), 4, 4, 1)
+	require.Equal(t, []switching.Turn{{WaitsFor: 1, Draws: true}, goes(1), {WaitsFor: 1, Draws: true}}, []switching.Turn{s.Turn(0), s.Turn(1), s.Turn(2)})
+}
+
+func TestNoReleasedRelayLeavesNormalBesideAPersonsLease(t *testing.T) {
+	s := leftOn(series(), 1, 1, 1)
+	s.Relays[0].Leased = true
+	require.Equal(t, switching.Turn{WaitsFor: 0}, s.Turn(2))
+}
+
+func TestOffEveryOrderAReleasedRelayGoesStraight(t *testing.T) {
+	s := leftOn(series(), 2, 1, 1)
+	require.Equal(t, []switching.Turn{goes(2), goes(2), goes(2)}, []switching.Turn{s.Turn(0), s.Turn(1), s.Turn(2)})
+}
+
+func TestInAnOpenChangeAReleasedRelayGoesWhereTheOthersAllow(t *testing.T) {
+	s := leftOn(series(), 1, 4, 3)
+	s.Open, s.Relays[0].Theirs, s.Relays[2].Theirs = true, false, false
+	require.Equal(t, goes(1), s.Turn(1))
+	s.Relays[0].May = []plan.Group{2}
+	require.Equal(t, goes(2), s.Turn(1))
+	s.Relays[0].May, s.Relays[2].May = []plan.Group{1, 2}, []plan.Group{1, 3}
+	require.Zero(t, s.Turn(1).Group, "the others have yet to say where they are")
+}
+
+// drawMode numbers the groups of its moves from first on.
+func drawMode(t *rapid.T, relays int, first plan.Group) plan.Mode {
+	mode := plan.Mode{Kind: plan.Ordered}
+	for i := range rapid.IntRange(1, 6).Draw(t, "moves") {
+		move := plan.Move{Relay: rapid.IntRange(0, relays-1).Draw(t, "relay"), To: first + plan.Group(i)}
+		if i > 0 {
+			move.After = rapid.SliceOfN(rapid.IntRange(0, i-1), 0, 2).Draw(t, "after")
+		}
+		mode.Moves = append(mode.Moves, move)
+	}
+	return mode
+}
+
+// provenStates walks a mode's order, and so shares nothing with the rule.
+func provenStates(mode *plan.Mode, relays int) (states [][]plan.Group) {
+subsets:
+	for made := range 1 << len(mode.Moves) {
+		state := slices.Repeat([]plan.Group{1}, relays)
+		for i, move := range mode.Moves {
+			for j, earlier := range mode.Moves[:i] {
+				if made>>i&1 == 1 && made>>j&1 == 0 && (earlier.Relay == move.Relay || slices.Contains(move.After, j)) {
+					continue subsets
+				}
+			}
+			if made>>i&1 == 1 {
+				state[move.Relay] = move.To
+			}
+		}
+		states = append(states, state)
+	}
+	return states
+}
+
+func TestReleasesInAnyOrderKeepToProvenStatesAndFinish(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		zone := series()
+		zone.Modes = []plan.Mode{drawMode(t, 3, 2), drawMode(t, 3, rapid.SampledFrom([]plan.Group{2, 3, 8}).Draw(t, "shared groups"))}
+		own := provenStates(&zone.Modes[0], 3)
+		proven := append(provenStates(&zone.Modes[1], 3), own...)
+		state := slices.Clone(rapid.SampledFrom(proven).Draw(t, "state"))
+		var released []int
+		for _, next := range rapid.Permutation([]int{0, 1, 2}).Draw(t, "releases") {
+			released = append(released, next)
+			for moved := true; moved; {
+				moved = false
+				for _, r := range released {
+					if turn := leftOn(zone, state...).Turn(r); turn.WaitsFor == switching.Nobody && turn.Group != state[r] {
+						state[r], moved = turn.Group, true
+						require.Contains(t, proven, state)
+					}
+				}
+			}
+		}
+		require.Equal(t, own[len(own)-1], state)
+	})
+}

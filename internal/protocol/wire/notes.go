@@ -1,0 +1,149 @@
+package wire
+
+import (
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Subject is what an operator's hold applies to, or what else a note is about.
+type Subject uint8
+
+// The subjects.
+const (
+	// WholeZone keeps every relay of the zone on its default.
+	WholeZone Subject = iota
+	// OneRelay keeps a relay, by its index in the zone, on its default.
+	OneRelay
+	// OneSite counts a site, by its index in the plan, at nameplate whatever it reports.
+	OneSite
+	// ModeOrder is no hold, and nor is any that follows. It notes an order for the mode of that number.
+	ModeOrder
+	// OutOrder, BackOrder and InServiceOrder note the three kinds of Bypass of a relay.
+	OutOrder
+	BackOrder
+	InServiceOrder
+	// RestoreOrder notes the release of a relay that a person had moved.
+	RestoreOrder
+)
+
+// Hold takes something out of adaptive service.
+type Hold struct {
+	Subject Subject
+	Index   int
+}
+
+func hold(c *codec.Codec, h *Hold) {
+	codec.Whole(c, &h.Subject)
+	codec.Whole(c, &h.Index)
+}
+
+// Holds lays out a list of holds.
+func Holds(c *codec.Codec, holds *[]Hold) { codec.List(c, holds, hold) }
+
+// Author says who gave an order, why, and when. Each may be empty.
+type Author struct {
+	By, Reason string
+	// At is in seconds since 1970.
+	At int64
+}
+
+// Note is one hold, or the memory of another order. A thing stays held while any note on it stands.
+type Note struct {
+	Hold
+	Author
+	// ID tells a hold from the others on the same thing.
+	ID string
+	// Placed and Lifted are its places in the count of all that operators have done in this log. Lifted is 0 until Lifter releases it.
+	Placed, Lifted uint64
+	Lifter         Author
+}
+
+// Stands reports whether a note is a hold that is in force.
+func (n Note) Stands() bool { return n.Subject < ModeOrder && n.Lifted == 0 }
+
+// Changed is the place of the last that was done to it.
+func (n Note) Changed() uint64 { return max(n.Placed, n.Lifted) }
+
+func text(c *codec.Codec, s *string) {
+	bytes := []byte(*s)
+	if codec.Bytes(c, &bytes); c.Reading() {
+		*s = string(bytes)
+	}
+}
+
+func author(c *codec.Codec, a *Author) {
+	text(c, &a.By)
+	text(c, &a.Reason)
+	codec.Whole(c, &a.At)
+}
+
+// NoteHead lays out what a note says of itself, which is all that version 2 of an entry has.
+func NoteHead(c *codec.Codec, n *Note) {
+	hold(c, &n.Hold)
+	author(c, &n.Author)
+}
+
+// Notes lays out a list of notes.
+func Notes(c *codec.Codec, notes *[]Note) {
+	codec.List(c, notes, func(c *codec.Codec, n *Note) {
+		NoteHead(c, n)
+		text(c, &n.ID)
+		codec.Whole(c, &n.Placed)
+		codec.Whole(c, &n.Lifted)
+		author(c, &n.Lifter)
+	})
+}
+
+// Outcome is what a zone made of an order.
+type Outcome uint8
+
+// The outcomes. Those from Impossible on are refusals.
+const (
+	// Taken says that the zone has done it.
+	Taken Outcome = iota
+	// Needless says that the hold stood already, or that there was none to release.
+	Needless
+	// Impossible says that the zone cannot take that mode or bypass now, or has no such thing to hold.
+	Impossible
+	// NoRoom says that it has all the holds that it may.
+	NoRoom
+	// Ambiguous says that a release fits several holds.
+	Ambiguous
+	// Another says that the hold with that ID is another person's, or has other words.
+	Another
+	// Spent says that the hold with that ID has been placed and released.
+	Spent
+)
+
+// Refused reports whether the zone turned the order down.
+func (o Outcome) Refused() bool { return o >= Impossible }
+
+// Mark says how much of a log's notes an asker has: all that had changed by the count Upto.
+type Mark struct{ Began, Upto uint64 }
+
+// Page says which of a log's notes a view has: those that changed after the count After, as far as Upto.
+type Page struct {
+	After, Upto uint64
+	// Standing is the Placed of every hold in force, since a note that is lifted is not kept for ever.
+	Standing []uint64
+	// Dates are those that this leader knows, in order.
+	Dates []Date
+}
+
+// Date says that the counts above After, as far as Upto, were certified in an epoch, at a time on the leader's clock.
+type Date struct {
+	After, Upto, Epoch uint64
+	At                 node.Time
+}
+
+func page(c *codec.Codec, p *Page) {
+	codec.Whole(c, &p.After)
+	codec.Whole(c, &p.Upto)
+	codec.Plain(c, &p.Standing, codec.Whole)
+	codec.List(c, &p.Dates, func(c *codec.Codec, d *Date) {
+		codec.Whole(c, &d.After)
+		codec.Whole(c, &d.Upto)
+		codec.Whole(c, &d.Epoch)
+		codec.Whole(c, &d.At)
+	})
+}

@@ -1,0 +1,216 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// This file judges operators' holds: each order acts once, a hold stands from its answer until it is
+// lifted, and meanwhile no lease lasts and no switch closes.
+
+// holdName is one crew's hold on a relay or a site, or with no subject on the zone.
+type holdName struct {
+	subject node.ID
+	by      string
+}
+
+// holdOrder is one that has been sent and not yet answered.
+type holdOrder struct {
+	holdName
+	lifts bool
+	// crossed is set if an order to lift the same hold has been open meanwhile, and may have come after it.
+	crossed bool
+}
+
+// act is what an order does to the log.
+type act struct {
+	subject node.ID
+	lifts   bool
+}
+
+// holds is what operators have been told of a zone, and what its log says.
+type holds struct {
+	open map[int]*holdOrder
+	// stands has when each hold was answered that nobody has since asked to lift.
+	stands map[holdName]time.Duration
+	// logged has the subjects that the newest epoch holds.
+	logged []node.ID
+	// spent counts the open orders that have acted, as far as the log shows.
+	spent map[act]int
+	// lost counts the zone's lost logs, and excused the acts put down to them: a lost log takes its holds
+	// along, and the next starts with one.
+	lost    int
+	excused map[act]int
+	// closing has the switches that an answer has given as closed, and whose operators keep their leave until they tell the node of opening them.
+	closing []*site
+}
+
+func newHolds() holds {
+	return holds{open: map[int]*holdOrder{}, stands: map[holdName]time.Duration{}, spent: map[act]int{}, excused: map[act]int{}}
+}
+
+func (n holdName) String() string {
+	return fmt.Sprintf("the hold of %s on %s", n.by, subjectName(n.subject))
+}
+
+func subjectName(subject node.ID) string {
+	if subject == 0 {
+		return "the feeder"
+	}
+	return subject.String()
+}
+
+// orderHold follows an order to place or lift a hold.
+func (z *zone) orderHold(r *history.Record) {
+	h := &z.holds
+	order := &holdOrder{holdName: holdName{r.Node, r.Text}, lifts: r.Kind == history.Lift}
+	for _, other := range h.open {
+		if other.holdName == order.holdName && other.lifts != order.lifts {
+			other.crossed, order.crossed = true, true
+		}
+	}
+	if h.open[r.ID] = order; order.lifts {
+		delete(h.stands, order.holdName)
+	}
+	if len(h.stands) == 0 {
+		h.closing = nil
+	}
+}
+
+// answerHold follows the answer to one.
+func (z *zone) answerHold(r *history.Record) {
+	h, order := &z.holds, z.holds.open[r.ID]
+	if order == nil {
+		z.part.reject("no order %d about a hold is open", r.ID)
+		return
+	}
+	delete(h.open, r.ID)
+	done := act{order.subject, order.lifts}
+	h.spent[done] = max(0, h.spent[done]-1)
+	if order.lifts || order.crossed || z.emptied {
+		return
+	}
+	h.stands[order.holdName] = cmp.Or(h.stands[order.holdName], z.part.now)
+	for _, l := range z.links {
+		if s := l.site; r.Position == plan.Away && s.attended() {
+			h.closing = append(h.closing, s)
+		}
+	}
+	z.judgeStanding()
+}
+
+// forget follows the loss of a log. Open orders are repeated to the next, of which earlier answers say nothing.
+func (h *holds) forget() {
+	h.lost++
+	clear(h.stands)
+	clear(h.spent)
+	for _, order := range h.open {
+		order.crossed = true
+	}
+}
+
+// logHolds takes in those of the newest epoch.
+func (z *zone) logHolds(c *history.Certificate) {
+	h, before := &z.holds, z.holds.logged
+	after := slices.Clone(c.Held)
+	if c.ZoneHeld {
+		after = append(after, 0)
+	}
+	if slices.Equal(before, after) {
+		return
+	}
+	for i := range z.relays {
+		z.relays[i].reviewRest()
+	}
+	h.logged = after
+	for _, subject := range slices.Concat(before, h.logged) {
+		if was := slices.Contains(before, subject); was != slices.Contains(h.logged, subject) {
+			z.judgeAct(act{subject, was})
+		}
+	}
+	z.judgeStanding()
+}
+
+// keepsUp reports whether the log has a hold that may keep a relay off its faster groups: any but another relay's.
+func (h *holds) keepsUp(r *relay) bool {
+	return slices.ContainsFunc(h.logged, func(subject node.ID) bool {
+		return subject == 0 || subject.Role() == node.RoleSite || subject.Index() == r.index
+	})
+}
+
+// judgeAct requires an open order, which has not acted yet, for each change in the log's holds.
+func (z *zone) judgeAct(a act) {
+	h, open := &z.holds, 0
+	if !z.part.header.Virtual {
+		return // someone may have used the API, which no history shows
+	}
+	for _, order := range h.open {
+		if a == (act{order.subject, order.lifts}) {
+			open++
+		}
+	}
+	z.part.verdicts[invariants].Checked++
+	switch {
+	case h.spent[a] < open:
+		h.spent[a]++
+	case h.excused[a] < h.lost:
+		h.excused[a]++
+	case a.lifts:
+		z.violate(invariants, z.part.now, "Repeated: a hold on %s was lifted with no order left to do so", subjectName(a.subject))
+	default:
+		z.violate(invariants, z.part.now, "Repeated: a hold on %s was placed with no order left to do so", subjectName(a.subject))
+	}
+}
+
+// standing lists the holds that stand, the oldest first.
+func (h *holds) standing() []holdName {
+	return slices.SortedFunc(maps.Keys(h.stands), func(a, b holdName) int {
+		return cmp.Or(cmp.Compare(h.stands[a], h.stands[b]), cmp.Compare(a.String(), b.String()))
+	})
+}
+
+// judgeStanding requires that the log has every hold that stands.
+func (z *zone) judgeStanding() {
+	for _, name := range z.holds.standing() {
+		z.part.verdicts[invariants].Checked++
+		if !slices.Contains(z.holds.logged, name.subject) {
+			z.violate(invariants, z.part.now, "Unheld: the log lacked %s, which had been answered", name)
+			delete(z.holds.stands, name)
+		}
+	}
+}
+
+// judgeClosing requires that a switch does not close on a permit where a hold stands on the feeder or a relay.
+func (z *zone) judgeClosing(s *site) {
+	if z.needs(s) == 0 || slices.Contains(z.holds.closing, s) {
+		return
+	}
+	for _, name := range z.holds.standing() {
+		if name.subject.Role() != node.RoleSite {
+			z.violate(invariants, z.part.now, "Held: %s closed %v after %s had been answered", s, (z.part.now - z.holds.stands[name]).Round(time.Millisecond), name)
+			return
+		}
+	}
+}
+
+// judgeHeld requires that a hold has ended a relay's lease, in as long as it would take with no contact.
+func (r *relay) judgeHeld() {
+	z, p := r.zone, r.zone.part
+	for _, name := range z.holds.standing() {
+		since := z.holds.stands[name]
+		if name.subject != 0 && name.subject != node.Relay(z.Index, r.index) || p.now-since <= fallbackWithin+r.Stagger || !z.calm(since) {
+			continue
+		}
+		p.verdicts[invariants].Checked++
+		if r.leased() && !r.watchdogDead {
+			z.violate(invariants, p.now, "Held: %s was still leased %v after %s had been answered", r, (p.now - since).Round(time.Millisecond), name)
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// This file picks the samples of P4's 500 ms. It excuses less than the figures call blocked: on a healthy
+// network, only a pickup in a relay, or in one that the proven order puts before it.
+
+// judgePromptness counts a move that has ended, unless it is excused.
+func (r *relay) judgePromptness(m move, o outcome) {
+	z, p := r.zone, r.zone.part
+	modal := z.changing.since(m.at) || m.switchover.modal
+	zones := []*zone{z}
+	if modal {
+		zones = append(zones, z.partners(m.at-1)...)
+	}
+	well := func(z *zone) bool { return z.calm(m.at - aftermath - 2*r.WriteBound) }
+	if !healthy(p.header.Network) || slices.ContainsFunc(zones, func(z *zone) bool { return !well(z) }) {
+		return
+	}
+	onLadder := !m.switchover.modal || m.to < r.top
+	if r.cutFrom(m.delivery) || r.aimedElsewhere(m) || onLadder && r.heldUp(m.at) || modal && r.pickupAhead(m, zones) {
+		return
+	}
+	if p.options.SlowRelays {
+		o.took -= z.timeSwitching() - m.switching
+	}
+	if r.awaitedInverters(m) {
+		o.took = min(o.took, settleWithin)
+	}
+	p.figures.promptness.add(r, m.at, o)
+}
+
+// noteSwitching counts the time that a relay now takes to switch, as its node's clock may have it, in the zones
+// that may wait for it: its own, and those that share a switch with that.
+func (z *zone) noteSwitching(takes time.Duration) {
+	zones, now := []*zone{z}, z.part.now
+	for _, l := range z.links {
+		if l.site.Control == plan.Switched {
+			zones = append(zones, l.site.zones()...)
+		}
+	}
+	for _, z := range zones {
+		until := max(z.switchedBy, now+node.AtMost(takes))
+		z.switchingFor, z.switchedBy = z.switchingFor+until-max(now, z.switchedBy), until
+	}
+}
+
+// timeSwitching is for how long, so far, a relay has been switching that the zone may wait for.
+func (z *zone) timeSwitching() time.Duration { return z.switchingFor - max(0, z.switchedBy-z.part.now) }
+
+// pickupAhead reports whether a pickup has stood before the relay in a change of mode of some zones.
+func (r *relay) pickupAhead(m move, zones []*zone) bool {
+	for _, z := range zones {
+		for i := range z.relays {
+			// Lost reports are a failure too, though not one that troubles the rest of the zone.
+			if other := &z.relays[i]; other.impaired.since(m.at) || other.picked.since(m.at) && other.precedes(r, m) {
+				return true
+			}
+		}
+	}
+	return r.followsSwitch(m) && slices.ContainsFunc(r.zone.links, func(l *link) bool { return l.site.keptStill(m.at) })
+}
+
+// followsSwitch reports whether a move may have to wait for a switch to open. On the way from normal to a mode
+// that does not isolate the feeder, the relays go first.
+func (r *relay) followsSwitch(m move) bool {
+	z, change := r.zone, m.switchover
+	return !change.modal || change.from != 0 || z.routes[change.to].Isolated || z.overlapped.since(m.at) ||
+		slices.ContainsFunc(z.links, func(l *link) bool { return l.site.returning.since(m.at) })
+}
+
+// keptStill reports whether a switch that has had to move since a moment met a fault, in which none may move.
+func (s *site) keptStill(since time.Duration) bool {
+	return s.Control == plan.Switched && s.faultedWhileDue.since(since)
+}
+
+// reviewDue follows whether a fault burns while the switch is not where it is asked to be.
+func (s *site) reviewDue() {
+	s.faultedWhileDue.set(s.part.burning.on && s.heldBack(), s.part.now)
+	s.returning.set(s.Control == plan.Switched && s.wish == 0 && s.position != plan.Home, s.part.now)
+}
+
+// precedes reports whether the proven order puts a move of this relay before another's.
+func (r *relay) precedes(later *relay, m move) bool {
+	z, change := r.zone, m.switchover
+	moved := r.astray.since(m.at)
+	switch {
+	case r == later:
+		return true
+	case z != later.zone:
+		// A feeder is cut off, and then moves, only once its supplier is ready. A busy zone takes no request.
+		return moved && (later.zone.routes[change.to].Isolated || z.overlapped.since(m.at))
+	case z.overlapped.since(m.at) || !change.modal:
+		return moved // one change is open at a time
+	case r.fast.since(m.at) && change.to != 0:
+		return true // every lease ends first
+	}
+	from, to := &z.routes[change.from], &z.routes[change.to]
+	if len(from.paths[r.index]) > 1 && (change.to != 0 || m.to < later.top) {
+		return true // the way back to normal is over before anything else begins
+	}
+	return from.comesAfter(r.index, later.index) || to.comesAfter(later.index, r.index)
+}
+
+// comesAfter reports whether a move of one relay waits, by any chain, for a move of another.
+func (w *route) comesAfter(later, earlier int) bool {
+	waits, last := make([]bool, len(w.Moves)), map[int]bool{}
+	for m, move := range w.Moves {
+		waits[m] = move.Relay == earlier || last[move.Relay] || slices.ContainsFunc(move.After, func(before int) bool { return waits[before] })
+		last[move.Relay] = waits[m]
+	}
+	return last[later]
+}

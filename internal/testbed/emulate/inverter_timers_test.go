@@ -1,0 +1,138 @@
+package emulate_test
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
+)
+
+// untested governs an inverter at a gateway's default rate, with no word on its timers.
+func untested(t *testing.T, n network, bench *emulate.InverterBench) *plant {
+	d := bench.Device()
+	d.TimersTested, d.RequestsPerS = false, 5
+	return govern(t, n, bench, d)
+}
+
+// tries writes a level as often as its two timers' tests can take, and returns the last outcome.
+func (p *plant) tries(level plan.Level) (outcome device.Outcome) {
+	for range 3 {
+		outcome = p.write(level, device.UsualRevert).Outcome
+	}
+	return outcome
+}
+
+func TestEveryInverterPassesTheTestOfItsTimers(t *testing.T) {
+	eachInverter(t, func(t *testing.T, p *plant, disconnects bool) {
+		p.stop()
+		p = untested(t, p.network, p.InverterBench)
+		require.Equal(t, device.Done, p.tries(1))
+		require.Equal(t, 250, p.limit())
+		require.Equal(t, disconnects, p.tries(0) == device.Done)
+	})
+}
+
+func TestAnInverterWhoseTimerFailsItsTestIsNeverLimited(t *testing.T) {
+	t.Parallel()
+	for _, quirk := range []emulate.Quirk{emulate.TimerOnChange, emulate.NoRevert, emulate.HiddenLimit} {
+		for _, others := range [][]emulate.Quirk{nil, {emulate.Series700}, {emulate.SingleWrites}} {
+			t.Run(fmt.Sprint(quirk, others), func(t *testing.T) {
+				inVirtualTime(t, func(t *testing.T, n network) {
+					p := untested(t, n, newInverter(t, n, append(others, quirk)...))
+					require.Equal(t, device.Refused, p.tries(1))
+					require.Equal(t, 1000, p.limit())
+					require.Equal(t, &device.SiteReading{Offered: giving(900), Output: giving(900), Level: top}, p.last.Load())
+				})
+			})
+		}
+	}
+}
+
+func TestAnInverterThatWouldStayOffIsOnlyLimited(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		p := untested(t, n, newInverter(t, n, emulate.NoReconnect))
+		p.Offer(plan.Status{})
+		require.Equal(t, device.Refused, p.tries(0))
+		require.Equal(t, 1000, p.limit())
+		require.True(t, p.sets(1, device.UsualRevert, 250).Offered.Connected)
+	})
+}
+
+func TestARenewalCountsOnlyIfTheTimerShowsIt(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		bench := newInverter(t, n, emulate.Series700, emulate.TimerOnChange)
+		p := govern(t, n, bench, bench.Device())
+		p.sets(1, device.UsualRevert, 250)
+		time.Sleep(3 * time.Second)
+		require.Equal(t, device.Unknown, p.write(1, device.UsualRevert).Outcome)
+	})
+}
+
+func TestAnInverterWithASetPointIsItsOwners(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		bench := newInverter(t, n, emulate.Series700, emulate.SetPoint)
+		answer := govern(t, n, bench, bench.Device()).write(1, device.UsualRevert)
+		require.Equal(t, device.Refused, answer.Outcome)
+		require.True(t, answer.Reading.Local)
+	})
+}
+
+func TestAnOwnersLimitOutlastsTheTestOfATimer(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{5 * time.Second, 9 * time.Second, 12 * time.Second} {
+		inVirtualTime(t, func(t *testing.T, n network) {
+			p := untested(t, n, newInverter(t, n))
+			time.AfterFunc(after, func() { _ = p.Knobs().Turn("owner 0.3") })
+			require.NotEqual(t, device.Done, p.tries(1))
+			require.Equal(t, 300, p.limit())
+		})
+	}
+}
+
+// An owner comes at each moment of the two trials, and of the write that goes before them.
+func TestNothingIsWrittenOnceAnOwnersLimitHasBeenRead(t *testing.T) {
+	t.Parallel()
+	for after := 2 * time.Second; after < 28*time.Second; after += 170 * time.Millisecond {
+		inVirtualTime(t, func(t *testing.T, n network) {
+			bench, requests := newInverter(t, n), new(counter)
+			d := bench.Device()
+			d.TimersTested, d.RequestsPerS, d.Address = false, 5, relayed(t, n, bench.Address(), requests, io.Discard)
+			p, came := govern(t, n, bench, d), make(chan int, 1)
+			time.AfterFunc(after, func() {
+				_ = bench.Knobs().Turn("owner 0.3")
+				requests.mutex.Lock()
+				defer requests.mutex.Unlock()
+				came <- len(requests.times)
+			})
+			p.tries(0)
+			first := <-came
+			p.stop()
+			for _, write := range requests.writes {
+				require.LessOrEqual(t, write, first, "the owner came at %v", after)
+			}
+		})
+	}
+}
+
+func TestATrialThatWasLeftIsLifted(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		p := untested(t, n, newInverter(t, n, emulate.NoRevert))
+		p.driver.Do(device.SiteCommand{Write: true, Level: 1, Revert: device.UsualRevert})
+		require.Eventually(t, func() bool { return p.limit() < 1000 }, patience, time.Millisecond)
+		p.stop()
+		p = untested(t, n, p.InverterBench)
+		p.driver.Do(device.SiteCommand{})
+		require.False(t, (<-p.answers).Reading.Local)
+		require.Equal(t, 1000, p.limit())
+	})
+}

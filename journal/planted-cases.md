@@ -1,0 +1,30 @@
+# Planted bugs on shrunk cases
+
+Searching for each bug from seed 0 took about 140 minutes of processor time in every check, and more after each widening of the draws.
+
+| Option | Why not, or why |
+|---|---|
+| Keep each bug's first seed | A seed stands for another scenario as soon as the draws change |
+| Keep its shrunk scenario, and play it once | One more datagram anywhere deals every later delay anew, so a sound change would fail the check |
+| Play it under up to 200 seeds, and then search | Chosen. A stale case costs time, never a failure, and `-rewrite` renews it |
+| Build the whole program for each | 15 s of processor time each, against about 4 for `planted/hunt` |
+
+A case shows that the checker catches the bug, and not that the draws still reach it. `-search` shows that, and is for whoever changes them.
+
+## Shrinking
+
+An event's random draws came from its place in the file, so dropping one changed all the later ones. The key `draw` pins them.
+The run keeps its length, since convergence is judged only after a healed phase, and idle time costs little.
+
+## Holes that this found
+
+| Bug | Why the search missed it | Widened by |
+|---|---|---|
+| A tie served under an island | The tie withdrew within a second, and any fault excuses a slow island | Ties that last, after the faults have stopped |
+| A hold answered before its switch | No switch had a permit that it could not yet use | Writes refused, and then the switch cut off |
+| `begin` leaving fast trip | Zones were seldom at rest when their disks went | A loss after the storm |
+| A restore over a later choice | A grant now names the group that it starts from, which hides it unless two people choose alike | They do, and the delay begins once the release is logged |
+| A zone resumed with a switch unheard | It now also waits while a relay is a person's, and the operator's crew had been what made it unsafe | It is planted with that guard out too |
+| Four mistakes in recovery | A zone now waits when a relay's node knows more than the disks | They are planted with that guard out too |
+
+An agent that keeps its blank log cannot join a founding, and floods most runs at their launch. `keep-own-log-on-recovery` therefore spares a founding.

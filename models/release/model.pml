@@ -1,0 +1,83 @@
+/* protocol/switching/release.go and agent/release.go. People have left the relays on any groups, in a zone that is in normal
+ * or in FIRST. An operator releases them in any order. A grant may land at any time until its relay has answered. */
+
+#include "../common.pml"
+#include "../orders.pml"
+
+/* Rules. */
+#define PUT_BACK_IN_ORDER 1
+#define BACK_BY_OWN_ORDER 2
+#define STRAIGHT_OFF_ORDER 3
+#define ONE_AT_A_TIME 4
+#define RELEASE_IN_LOG 5
+#define LAPSE_IS_A_RELEASE 6
+
+/* Situations. */
+#define BACK_THROUGH_NORMAL 1
+
+/* A move takes the relays from a proven state to another; every relay is released, and yet the zone cannot get back to its mode. */
+byte Misplaced, Stuck;
+
+byte group[3], mode;
+/* grant is a group plus 1. */
+byte grant[3];
+
+/* The leader. */
+byte known[3];
+bit released[3], moving[3];
+byte leaders = 1;
+bit wentBack;
+
+/* Scratch, zero between steps. */
+byte r, to, made, other;
+bit proven;
+
+#define ALONE (moving[0] + moving[1] + moving[2] == 0 || !RULE(ONE_AT_A_TIME) && !moving[r])
+
+/* turn sets to, as a group plus 1, if relay r may move. */
+inline turn() {
+	to = 0; made = ON(mode, STATE(known));
+	other = (ON_FIRST(STATE(known)) != NOWHERE -> FIRST : SECOND);
+	if
+	:: made != NOWHERE && RULE(PUT_BACK_IN_ORDER) -> when(made < MOVES(mode) && MOVER(mode, made) == r, to = AFTER(mode, made) + 1)
+	:: made == NOWHERE && PROVEN(STATE(known)) && RULE(BACK_BY_OWN_ORDER) ->
+		made = ON(other, STATE(known)) - 1;
+		when(MOVER(other, made) == r, to = BEFORE(other, made) + 1; wentBack = 1)
+	:: else -> when(known[r] != mode && RULE(STRAIGHT_OFF_ORDER), to = mode + 1)
+	fi
+}
+
+inline checkProgress() {
+	proven = ON(mode, STATE(known)) == MOVES(mode);
+	for (r : 0 .. 2) { turn(); proven = proven || to != 0 || !released[r] || moving[r] };
+	require(proven, Stuck)
+}
+
+init {
+	atomic {
+		choose(mode, NORMAL, FIRST);
+		for (r : 0 .. 2) { choose(group[r], 0, 3); known[r] = group[r] };
+		r = 0
+	}
+	do
+	:: atomic {
+		choose(r, 0, 2);
+		if
+		:: !released[r] -> grant[r] = 0; known[r] = group[r]; released[r] = 1 /* only a relay that has answered this leader */
+		:: !released[r] && group[r] == 0 && !RULE(LAPSE_IS_A_RELEASE) -> grant[r] = mode + 1 /* its node goes on from a lease that has ended */
+		:: released[r] && ALONE -> turn(); when(to != 0, grant[r] = to; moving[r] = 1)
+		:: grant[r] != 0 ->
+			proven = PROVEN(STATE(group)); group[r] = grant[r] - 1; grant[r] = 0;
+			require(!proven || PROVEN(STATE(group)), Misplaced);
+			reach(BACK_THROUGH_NORMAL, wentBack && STATE(group) == 111)
+		:: moving[r] -> grant[r] = 0; known[r] = group[r]; moving[r] = 0 /* it answers, having moved or not */
+		:: leaders == 1 ->
+			leaders++;
+			for (r : 0 .. 2) { released[r] = released[r] && RULE(RELEASE_IN_LOG); moving[r] = released[r] }
+		:: else
+		fi;
+		checkProgress();
+		r = 0; to = 0; made = 0; other = 0; proven = 0
+	}
+	od
+}

@@ -1,0 +1,80 @@
+/* protocol/replica/witness.go. Any number of disks are put back, and no epoch is certified twice.
+ * A log is its length, and recovery reads all answers at one instant: the recovery model has the rest.
+ * With SEALED a copy betrays itself and no witness answers. Without, a witness knows the last epoch. */
+
+#include "../common.pml"
+
+/* Rules. */
+#define DISTRUST_COPIES 1
+#define ASK_WITNESSES 2
+#define ONLY_A_MAJORITY_RUNS 3
+
+/* Situations. */
+#define GOES_ON_AFTER_BEGIN 1
+#define RECOVERS_FROM_ONE_COPY 2
+
+#define AGENTS 3
+#define EPOCHS 5
+
+byte EntryLost;
+
+/* A log of 0 is none. */
+byte log[AGENTS], certified = 1;
+bool runs[AGENTS], distrusted[AGENTS], begun;
+byte a, b, best, logs, running;
+
+inline certify() {
+	best = MAX(log[a], log[b]) + 1;
+	require(best > certified, EntryLost);
+	reach(GOES_ON_AFTER_BEGIN, begun);
+	certified = best; log[a] = best; log[b] = best
+}
+
+inline restart() {
+	runs[a] = false;
+	if
+	:: choose(b, 0, log[a]); log[a] = b; distrusted[a] = SEALED && RULE(DISTRUST_COPIES)
+	:: skip
+	fi
+}
+
+inline tally() {
+	for (b : 0 .. AGENTS - 1) {
+		best = MAX(best, log[b]);
+		logs = logs + (log[b] > 0 && !distrusted[b]);
+		running = running + runs[b]
+	}
+}
+
+#define RUNNING (running > (RULE(ONLY_A_MAJORITY_RUNS) -> AGENTS / 2 : 0))
+#define OUTRUN (!SEALED && RULE(ASK_WITNESSES) && !RUNNING && certified > best)
+
+/* A zone that waits is begun above every epoch, and held. */
+inline recover() {
+	tally();
+	if
+	:: logs > AGENTS / 2 && !OUTRUN ->
+		reach(RECOVERS_FROM_ONE_COPY, distrusted[a] && log[a] < best);
+		log[a] = best; runs[a] = true; distrusted[a] = false
+	:: else ->
+		certified++; begun = true;
+		for (b : 0 .. AGENTS - 1) { log[b] = certified; runs[b] = true; distrusted[b] = false }
+	fi
+}
+
+active proctype world() {
+	for (a : 0 .. AGENTS - 1) { log[a] = 1; runs[a] = true }
+end:
+	do
+	:: atomic {
+		certified < EPOCHS ->
+		choose(a, 0, AGENTS - 1);
+		if
+		:: runs[a] -> choose(b, 0, AGENTS - 1); when(a != b && runs[b], certify())
+		:: !runs[a] -> recover()
+		:: restart()
+		fi;
+		a = 0; b = 0; best = 0; logs = 0; running = 0
+	}
+	od
+}
