@@ -149,7 +149,7 @@ func (d *deployment) heal() {
 }
 
 func (d *deployment) start(name string) {
-	args := map[byte][]string{'a': {"agent", "--data", filepath.Join(d.dir, name)}, 's': {"site"}, 'o': {"api"}}[name[0]]
+	args := map[byte][]string{'a': {"agent", "--data", filepath.Join(d.dir, name)}, 's': {"site", "--data", filepath.Join(d.dir, name)}, 'o': {"api"}}[name[0]]
 	cmd := d.command(append(args, d.configs[name])...)
 	log, err := os.OpenFile(d.log(name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(d.t, err)

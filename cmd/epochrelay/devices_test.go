@@ -77,5 +77,5 @@ func TestTheShippedSwitchgearProfileReachesItsEmulator(t *testing.T) {
 
 	gear := startReading(t, strings.NewReader("hand away\n"), "emulate", "switch", "--config", configs[0])
 	gear.await("msg=moved to=away by_hand=true")
-	start(t, "site", configs[0]).await("device reached")
+	start(t, "site", "--data", t.TempDir(), configs[0]).await("device reached")
 }

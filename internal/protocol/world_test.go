@@ -116,6 +116,8 @@ type member struct {
 	// epoch is the last that a relay adopted.
 	epoch  uint64
 	pulsed node.Time
+	// memory is that of a relay's or a site's node, and is stored in a tick. Set it to nil for a lost disk.
+	memory *node.Memory
 }
 
 // newWorld returns a zone that has settled with its site off.
@@ -157,7 +159,10 @@ func (w *world) begin() {
 
 func (m *member) config() node.Config {
 	m.w.boots++
-	return node.Config{ID: m.id, Boot: m.w.boots, Plan: m.digest, Keys: testKeys(m.id), Outside: m}
+	if m.memory == nil {
+		m.memory = node.NewMemory(nil, false, func(map[node.Fact]uint64) {})
+	}
+	return node.Config{ID: m.id, Boot: m.w.boots, Plan: m.digest, Keys: testKeys(m.id), Outside: m, Memory: m.memory}
 }
 
 func (m *member) start() {
@@ -337,6 +342,10 @@ func (m *member) advance(arriving []datagram) {
 	}
 	if now >= m.due {
 		m.due = m.machine.Step(now)
+		if m.memory.Flush(); !m.memory.Kept() {
+			m.memory.Stored(true)
+			m.due = 0
+		}
 	}
 }
 

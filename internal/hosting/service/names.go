@@ -138,4 +138,5 @@ func resolveIn(world host.World, address string) (netip.AddrPort, error) {
 func (n *Node) Close() {
 	n.addresses.stop()
 	n.Node.Close()
+	n.memory.finish()
 }

@@ -68,6 +68,8 @@ type Config struct {
 	Plans   map[ID]Digest
 	Keys    Keys
 	Outside Outside
+	// Memory is a relay's or a site's.
+	Memory *Memory
 }
 
 // PlanOf is the digest that a peer must have.

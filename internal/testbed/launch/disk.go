@@ -32,7 +32,7 @@ func (s *station) followCopies(zero time.Duration, failures *timeline.Stream) {
 	}
 }
 
-// agentsOf counts the agents in the zone of an agent. No other node has a disk.
+// agentsOf counts the agents in the zone of an agent. No other node has slots.
 func (s *station) agentsOf(id node.ID) int {
 	if id.Role() != node.RoleAgent {
 		return 0

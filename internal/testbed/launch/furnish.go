@@ -101,7 +101,7 @@ func (l *launcher) furnishAll(ctx context.Context) error {
 	for _, s := range l.stations {
 		for id, m := range s.members {
 			writers.Go(func() (err error) {
-				if id.Role() == node.RoleAgent && l.past.last == 0 {
+				if l.past.last == 0 {
 					err = os.RemoveAll(l.diskOf(id))
 				}
 				return cmp.Or(err, ctx.Err(), s.furnish(m))
@@ -125,11 +125,12 @@ func (s *station) furnish(m *member) error {
 		planned = &plan.Plan{Digest: planned.Digest, Zones: s.Zones}
 	}
 	c := l.configure(m.id, planned, setup.Keys, operators...)
+	if m != s.starter {
+		c.Data = l.diskOf(m.id)
+	}
 	switch {
 	case m == s.starter:
 		c.API = new(inventory.API)
-	case m.id.Role() == node.RoleAgent:
-		c.Data = l.diskOf(m.id)
 	case m.front != nil:
 		c.Device = new(m.front.Device())
 	case c.Site != nil:
@@ -146,6 +147,6 @@ func (s *station) configFile(id node.ID) string {
 	return filepath.Join(s.launcher.Work.Dir, worker.NodeFolder, service.FileName(id))
 }
 
-func (l *launcher) diskOf(agent node.ID) string {
-	return filepath.Join(l.Data, DisksFolder, agent.String())
+func (l *launcher) diskOf(id node.ID) string {
+	return filepath.Join(l.Data, DisksFolder, id.String())
 }

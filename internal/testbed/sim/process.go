@@ -39,6 +39,7 @@ type process struct {
 	crystal    float64
 	conditions world.Conditions
 	disk       *disk
+	memory     memory
 	keys       nodeKeys
 	turnstile  world.Turnstile
 	paused     bool
@@ -70,6 +71,9 @@ func (p *process) start() {
 	p.recondition()
 	now := p.clock.Read(s.now)
 	config := node.Config{ID: p.id, Boot: s.random.Uint64() | 1, Plan: digest, Keys: &p.keys, Outside: p}
+	if p.disk == nil {
+		config.Memory = p.memory.open(p)
+	}
 	switch p.id.Role() {
 	case node.RoleAgent:
 		var err error
@@ -109,6 +113,8 @@ func (p *process) obey(verb world.Verb) {
 	case world.Wipe, world.RollBack:
 		if p.disk != nil {
 			p.disk.forget(verb == world.Wipe)
+		} else if verb == world.Wipe {
+			p.memory.facts = nil
 		}
 	case world.Pause:
 		p.paused = true
@@ -142,6 +148,7 @@ func (p *process) kill() {
 	if p.disk != nil {
 		p.disk.losePower()
 	}
+	p.memory.finish(p.station.now) // a paused node's write may be over
 	p.machine, p.agent, p.field, p.socket, p.inputs, p.paused = nil, nil, world.Field{}, nil, nil, false
 }
 
@@ -181,6 +188,7 @@ func (p *process) ring() {
 
 func (p *process) step() {
 	now := p.station.now
+	p.memory.finish(now)
 	for _, input := range p.inputs {
 		p.field.Take(p.clock.Read(now), input)
 	}
@@ -196,6 +204,7 @@ func (p *process) step() {
 	default:
 		next = p.clock.When(p.machine.Step(p.clock.Read(now)))
 	}
+	next = min(next, p.memory.flush())
 	p.noteBeliefs()
 	if len(p.inputs) > 0 {
 		next = now

@@ -1,0 +1,167 @@
+package service
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// A memory is a folder, which appears with its file in it. So one without a readable file has been lost.
+	memoryPrefix  = "memory-"
+	memoryFile    = "facts.json"
+	memoryVersion = 1
+	// memoryRetry paces writes to a disk that fails.
+	memoryRetry = time.Second
+)
+
+// storedMemory is the file's format.
+type storedMemory struct {
+	Version int `json:"version"`
+	// Key is the node's, as of the last write.
+	Key   keys.Point           `json:"key"`
+	Facts map[node.Fact]uint64 `json:"facts"`
+}
+
+// memoryStore keeps a node.Memory in the node's data folder. Two deployments may share that, since it has a default and
+// both have an r0.0. So a memory is named for its configuration's folder, and follows its key if that folder is moved.
+type memoryStore struct {
+	folder  string
+	writing sync.WaitGroup
+	closed  chan struct{}
+	close   func()
+	failing bool
+}
+
+// remember gives the node's machine its memory.
+func (n *Node) remember() error {
+	c := n.Config
+	home, err := filepath.Abs(c.Dir)
+	if err != nil {
+		return err
+	}
+	digest, closed := sha256.Sum256([]byte(home)), make(chan struct{})
+	s := &memoryStore{folder: filepath.Join(c.Data, fmt.Sprintf("%s%x", memoryPrefix, digest[:6])), closed: closed, close: sync.OnceFunc(func() { close(closed) })}
+	facts, err := s.load(n.ownKey())
+	if err != nil {
+		slog.Error("what this node remembered is lost, so it assumes the worst", "node", c.Node, "error", err)
+	}
+	n.memory, n.Setup.Memory = s, node.NewMemory(facts, err != nil, func(facts map[node.Fact]uint64) {
+		s.writing.Go(func() {
+			worked := s.write(c.Node, storedMemory{Version: memoryVersion, Key: n.ownKey(), Facts: facts})
+			n.Post(func(node.Time) { n.Setup.Memory.Stored(worked) })
+		})
+	})
+	return nil
+}
+
+func (n *Node) ownKey() keys.Point {
+	n.keys.Lock()
+	defer n.keys.Unlock()
+	return n.keys.own.Public().Exchange
+}
+
+// load returns no facts and no error if nothing was ever stored.
+func (s *memoryStore) load(key keys.Point) (map[node.Fact]uint64, error) {
+	data := filepath.Dir(s.folder)
+	entries, _ := os.ReadDir(data) // nothing was stored in a folder that the node cannot use
+	for _, entry := range entries {
+		if entry.Name() == filepath.Base(s.folder) {
+			stored, err := readMemory(s.folder)
+			return stored.Facts, err
+		}
+	}
+	for _, entry := range entries {
+		if other := filepath.Join(data, entry.Name()); strings.HasPrefix(entry.Name(), memoryPrefix) {
+			if stored, err := readMemory(other); err == nil && stored.Key == key {
+				return stored.Facts, os.Rename(other, s.folder)
+			}
+		}
+	}
+	return nil, nil
+}
+
+func readMemory(folder string) (storedMemory, error) {
+	var stored storedMemory
+	path := filepath.Join(folder, memoryFile)
+	err := files.ReadJSON(path, &stored)
+	if stored.Version != memoryVersion && (err == nil || stored.Version != 0) {
+		err = fmt.Errorf("%s: version is %d, and this build reads %d", path, stored.Version, memoryVersion)
+	}
+	if err != nil {
+		return storedMemory{}, err
+	}
+	return stored, nil
+}
+
+// write reports whether it worked, and if not takes its time.
+func (s *memoryStore) write(id node.ID, stored storedMemory) bool {
+	err := s.put(stored)
+	if err != nil && !s.failing {
+		slog.Error("the data folder cannot be written, so a restart would forget what this node has seen", "node", id, "error", err)
+	}
+	if s.failing = err != nil; s.failing {
+		select {
+		case <-time.After(memoryRetry):
+		case <-s.closed:
+		}
+	}
+	return err == nil
+}
+
+func (s *memoryStore) put(stored storedMemory) error {
+	if _, err := os.Stat(s.folder); !errors.Is(err, fs.ErrNotExist) {
+		return files.ReplaceJSON(filepath.Join(s.folder, memoryFile), stored, files.Public)
+	}
+	data, name := filepath.Split(s.folder)
+	draft := filepath.Join(data, "."+name)
+	err := os.MkdirAll(draft, 0o700)
+	if err == nil {
+		err = files.ReplaceJSON(filepath.Join(draft, memoryFile), stored, files.Public)
+	}
+	if err == nil {
+		err = os.Rename(draft, s.folder)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(files.Sync(data), files.Sync(filepath.Dir(filepath.Clean(data))))
+}
+
+// remembering is a machine whose memory is stored after each step.
+type remembering struct {
+	node.Machine
+	memory *node.Memory
+}
+
+func (r remembering) Step(now node.Time) node.Time {
+	defer r.memory.Flush()
+	return r.Machine.Step(now)
+}
+
+// Start runs a machine on the node.
+func (n *Node) Start(machine node.Machine) error {
+	if n.memory != nil {
+		machine = remembering{machine, n.Setup.Memory}
+	}
+	return n.Node.Start(machine)
+}
+
+// finish waits for a write that is under way, and for no retry.
+func (s *memoryStore) finish() {
+	if s != nil {
+		s.close()
+		s.writing.Wait()
+	}
+}

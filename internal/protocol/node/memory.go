@@ -1,0 +1,60 @@
+package node
+
+import "maps"
+
+// Fact names one number that a relay's or a site's node remembers. The name is stored, so it never changes meaning.
+type Fact string
+
+// Memory is what a relay's or a site's node keeps across its restarts. Its driver stores it whole, off the
+// node's loop. A nil Memory is empty, and keeps nothing.
+type Memory struct {
+	facts map[Fact]uint64
+	lost  bool
+	// store starts a write, which the driver ends with Stored.
+	store          func(map[Fact]uint64)
+	dirty, storing bool
+}
+
+// NewMemory returns a memory as it was found. store owns the map that it is given, and must not call back at once.
+func NewMemory(facts map[Fact]uint64, lost bool, store func(map[Fact]uint64)) *Memory {
+	m := &Memory{facts: map[Fact]uint64{}, lost: lost, store: store}
+	maps.Copy(m.facts, facts)
+	return m
+}
+
+// Get returns a fact, or 0 if there is none.
+func (m *Memory) Get(fact Fact) uint64 {
+	if m == nil {
+		return 0
+	}
+	return m.facts[fact]
+}
+
+// Set remembers a fact, or with 0 forgets it. Setting what is already there costs nothing.
+func (m *Memory) Set(fact Fact, value uint64) {
+	if m == nil || m.facts[fact] == value {
+		return
+	}
+	if m.facts[fact], m.dirty = value, true; value == 0 {
+		delete(m.facts, fact)
+	}
+}
+
+// Lost reports whether an earlier life stored facts that could not be read. The next life is not told again, so
+// a machine turns this into facts as it starts.
+func (m *Memory) Lost() bool { return m != nil && m.lost }
+
+// Kept reports whether all that was set would outlast a loss of power. A disk may fail for ever, so nothing
+// that safety needs may wait for it.
+func (m *Memory) Kept() bool { return m == nil || !m.dirty && !m.storing }
+
+// Flush starts a write if one is due. The driver calls it after each step, so that a step's facts are stored together.
+func (m *Memory) Flush() {
+	if m != nil && m.dirty && !m.storing {
+		m.dirty, m.storing = false, true
+		m.store(maps.Clone(m.facts))
+	}
+}
+
+// Stored ends a write. The driver steps the machine next.
+func (m *Memory) Stored(worked bool) { m.storing, m.dirty = false, m.dirty || !worked }

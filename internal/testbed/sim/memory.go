@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// memoryRetry is how long a node waits to write again to a full disk.
+const memoryRetry = time.Second
+
+// memory is the file of a relay's or a site's node. A write is whole or absent, and draws nothing.
+type memory struct {
+	facts map[node.Fact]uint64
+	// live is the present life's. unsynced is its write under way, until syncAt.
+	live     *node.Memory
+	unsynced map[node.Fact]uint64
+	syncAt   time.Duration
+	full     bool
+}
+
+// open gives a new life what the last one stored.
+func (m *memory) open(p *process) *node.Memory {
+	m.unsynced = nil
+	m.live = node.NewMemory(m.facts, false, func(facts map[node.Fact]uint64) {
+		m.unsynced, m.full, m.syncAt = facts, p.conditions.DiskFull, p.station.now+p.conditions.SyncDelay+slowestSync
+		if m.full {
+			m.syncAt += memoryRetry
+		}
+	})
+	return m.live
+}
+
+// finish ends a write that is over.
+func (m *memory) finish(now time.Duration) {
+	if m.unsynced == nil || now < m.syncAt {
+		return
+	}
+	if !m.full {
+		m.facts = m.unsynced
+	}
+	m.unsynced = nil
+	m.live.Stored(!m.full)
+}
+
+// flush follows a step, and returns when the write under way is over.
+func (m *memory) flush() time.Duration {
+	if m.live.Flush(); m.unsynced == nil {
+		return node.Never
+	}
+	return m.syncAt
+}
