@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"math"
 	"math/cmplx"
 
@@ -151,7 +152,7 @@ func (n *Network) site(s *grid.Site) injector {
 		baseOhm := 1000 * s.KV * s.KV / s.KVA
 		var y0 complex128
 		if s.X0PU > 0 {
-			y0 = 1 / scale(complex(s.RPU, s.X0PU), baseOhm)
+			y0 = 1 / scale(complex(cmp.Or(s.R0PU, s.RPU), s.X0PU), baseOhm)
 		}
 		n.backWith(&in, 1/scale(complex(s.RPU, s.XPU), baseOhm), y0, s.KV)
 	}

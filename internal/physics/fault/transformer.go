@@ -41,12 +41,12 @@ func (n *Network) coupleTransformer(t *grid.Transformer, couple coupler) {
 	}
 	for unit := range units {
 		for i, in := range t.Windings {
-			coil := n.branch(in.Bus, in.Legs[unit])
+			coil := n.coil(t, i, unit)
 			for j, across := range t.Windings {
 				base := unitVA / (1e6 * in.CoilKV * across.CoilKV)
-				couple.branches(coil, n.branch(across.Bus, across.Legs[unit]), scale(y[i][j], base))
+				couple.branches(coil, n.coil(t, j, unit), scale(y[i][j], base))
 				for other := 0; t.OwnZero && other < units; other++ { // takes the legs' zero sequence out again
-					couple.branches(coil, n.branch(across.Bus, across.Legs[other]), scale(y[i][j], -base/3))
+					couple.branches(coil, n.coil(t, j, other), scale(y[i][j], -base/3))
 				}
 			}
 			// A millionth of the rating to ground keeps an ungrounded winding's voltages centred.
@@ -55,6 +55,15 @@ func (n *Network) coupleTransformer(t *grid.Transformer, couple coupler) {
 			}
 		}
 	}
+}
+
+// coil gives the rows that a unit's winding lies between.
+func (n *Network) coil(t *grid.Transformer, winding, unit int) [2]int32 {
+	rows := n.branch(t.Windings[winding].Bus, t.Windings[winding].Legs[unit])
+	if t.Auto && winding == 0 {
+		rows[1] = n.coil(t, 1, unit)[1]
+	}
+	return rows
 }
 
 // windingAdmittance relates the windings' currents to their voltages, per unit.

@@ -115,7 +115,7 @@ func (c *checker) ratedSite(g *Grid, s *Site) {
 		c.suits("kv", s.KV, &g.Buses[s.Bus], s.Leg.Share(), roughly)
 	}
 	if !s.Rotating() {
-		c.unused("an inverter", given{"r_pu": s.RPU != 0, "x_pu": s.XPU != 0, "x0_pu": s.X0PU != 0})
+		c.unused("an inverter", given{"r_pu": s.RPU != 0, "x_pu": s.XPU != 0, "r0_pu": s.R0PU != 0, "x0_pu": s.X0PU != 0})
 		c.within("limit_pu", s.LimitPU, 0.01, 10)
 		return
 	}

@@ -140,9 +140,10 @@ type Site struct {
 	Support bool `toml:"support,omitempty"`
 
 	// RPU and XPU are a machine's subtransient impedance on its own base. X0PU is its
-	// zero-sequence reactance, or 0 if it is not grounded.
+	// zero-sequence reactance, or 0 if it is not grounded, and R0PU that resistance if it is not RPU.
 	RPU  float64 `toml:"r_pu,omitempty"`
 	XPU  float64 `toml:"x_pu,omitempty"`
+	R0PU float64 `toml:"r0_pu,omitempty"`
 	X0PU float64 `toml:"x0_pu,omitempty"`
 
 	// Trips is what stops its own infeed.

@@ -124,6 +124,8 @@ type Transformer struct {
 	Service *bool `toml:"service,omitempty"`
 	// Link is the fuse in each of its primary leads.
 	Link protection.Link `toml:"link,omitempty"`
+	// Auto makes it an autotransformer: the first winding's coils end on the second's star point.
+	Auto bool `toml:"auto,omitempty"`
 	// OwnZero gives a three-phase bank a zero-sequence network of its own, in place of that of its
 	// legs. It is a star: an arm from each winding that has a Zero, and ZeroGround from the centre.
 	OwnZero    bool       `toml:"own_zero,omitempty"`

@@ -133,6 +133,10 @@ func (c *checker) transformer(g *Grid, t *Transformer) {
 		c.zeroArm(t, "zero", w.Zero)
 	}
 	c.zeroArm(t, "zero_ground", t.ZeroGround)
+	if t.Auto && count > 1 {
+		c.need(!t.OwnZero, "auto", "does not apply with own_zero")
+		c.need(!slices.ContainsFunc(t.Windings[0].Legs, func(l Leg) bool { return l[1] != Ground }), "auto", "the first winding's legs must end on node 0, which stands for the second's star point")
+	}
 	for _, w := range t.Windings {
 		c.need(!t.OwnZero || isThreePhase(w.Legs), "own_zero", "applies only if each winding is a delta or a wye of three phases")
 	}
@@ -206,6 +210,8 @@ func (c *checker) site(g *Grid, s *Site) {
 		c.notNegative("r_pu", s.RPU)
 		c.positive("x_pu", s.XPU)
 		c.notNegative("x0_pu", s.X0PU)
+		c.notNegative("r0_pu", s.R0PU)
+		c.need(s.R0PU == 0 || s.X0PU > 0, "r0_pu", "applies only with x0_pu")
 	} else {
 		c.positive("limit_pu", s.LimitPU)
 	}

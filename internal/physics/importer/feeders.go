@@ -53,7 +53,7 @@ func formFeeders(d *draft.Draft, t *tree, rows map[int]sheet.Row) error {
 		}
 		if backups[i] == grid.None {
 			labels[i] = cmp.Or(label, relay.Name)
-		} else if labels[i] = labels[backups[i]]; label != "" && lookupKey(label) != lookupKey(labels[i]) && !heads[i] {
+		} else if labels[i] = labels[backups[i]]; label != "" && draft.Key(label) != draft.Key(labels[i]) && !heads[i] {
 			return fmt.Errorf("line %d: column feeder: relay %q is fed through feeder %q, so it cannot be on %q",
 				rows[relay.Line].Line, relay.Name, labels[i], label)
 		}

@@ -87,6 +87,9 @@ func Read(path string, options Options) (g *grid.Grid, notes []string, err error
 	if err := d.Consistent(); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
+	if d.FreeAngles {
+		alignSources(d)
+	}
 	if !options.FixedTaps {
 		settleTaps(d)
 	}

@@ -3,8 +3,6 @@ package importer
 import (
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
@@ -12,38 +10,48 @@ import (
 
 // names finds things by name, in any letter case.
 type names struct {
+	draft *draft.Draft
 	kind  string
 	index map[string]int
 }
 
-func namesOf[T any](kind string, list []T, name func(T) string) names {
-	n := names{kind, map[string]int{}}
+func namesOf[T any](d *draft.Draft, kind string, list []T, name func(T) string) names {
+	n := names{d, kind, map[string]int{}}
 	for i, item := range list {
-		n.index[lookupKey(name(item))] = i
+		n.index[draft.Key(name(item))] = i
 	}
 	return n
 }
 
 func lineNames(d *draft.Draft) names {
-	return namesOf("line", d.Lines, func(l grid.Line) string { return l.Name })
+	return namesOf(d, "line", d.Lines, func(l grid.Line) string { return l.Name })
 }
 
 // find looks up a cell, which may have OpenDSS's class before the name.
 func (n names) find(row sheet.Row, column string) (int, bool) {
-	name := lookupKey(row.Name(column))
-	index, ok := n.index[name]
+	name := draft.Key(row.Name(column))
+	if len(n.draft.Twins(n.kind, name)) == 0 {
+		name = strings.TrimPrefix(name, n.kind+".")
+	}
+	index, ok := n.index[n.resolve(row, column, name)]
 	if !ok {
-		if index, ok = n.index[strings.TrimPrefix(name, n.kind+".")]; !ok {
-			row.Failf(column, "the model has no live %s named %q", n.kind, row.Text(column))
-		}
+		row.Failf(column, "the model has no live %s named %q", n.kind, row.Text(column))
 	}
 	return index, ok
 }
 
-// plain makes names that look alike the same: accents composed, and spaces ordinary.
-func plain(name string) string { return norm.NFC.String(strings.Join(strings.Fields(name), " ")) }
-
-func lookupKey(name string) string { return strings.ToLower(plain(name)) }
+// resolve returns the key of what a name means. One that the model uses twice means nothing, and NAME~1 the first of them.
+func (n names) resolve(row sheet.Row, column, name string) string {
+	twins := n.draft.Twins(n.kind, name)
+	if len(twins) > 1 {
+		twins[0] += "~1"
+		row.Failf(column, "%q fits %d of the model's; in its order they are %s", row.Text(column), len(twins), strings.Join(twins[:min(len(twins), 5)], ", "))
+	}
+	if first, numbered := strings.CutSuffix(name, "~1"); numbered && len(twins) == 0 && len(n.draft.Twins(n.kind, first)) > 1 {
+		name = first
+	}
+	return draft.Key(name)
+}
 
 // eachRow reads a list, if one is named, whose first required column holds names that must differ.
 func eachRow(path, required string, read func(row sheet.Row, name string)) error {
@@ -57,11 +65,11 @@ func eachRow(path, required string, read func(row sheet.Row, name string)) error
 	}
 	seen := map[string]int{}
 	return table.Each(func(row sheet.Row) {
-		name := plain(row.Name(columns[0]))
-		if first := seen[lookupKey(name)]; first != 0 {
+		name := draft.Plain(row.Name(columns[0]))
+		if first := seen[draft.Key(name)]; first != 0 {
 			row.Failf(columns[0], "%q is already on line %d", name, first)
 		}
-		seen[lookupKey(name)] = row.Line
+		seen[draft.Key(name)] = row.Line
 		read(row, name)
 	})
 }

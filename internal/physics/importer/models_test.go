@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
@@ -48,7 +47,6 @@ func TestWhatDrawsPowerIsALoad(t *testing.T) {
 }
 
 func TestAnyGeneratorWithNegativePowerIsALoad(t *testing.T) {
-	bugtest.Open(t, "kW drawn")
 	for table, row := range map[string]cells{
 		"sgen":            {"p_mw": -3, "k": 1.2},
 		"gen":             {"p_mw": -3, "xdss_pu": 0.2},
@@ -72,28 +70,23 @@ func TestACompensatorCarriesItsBusbarsLoad(t *testing.T) {
 }
 
 func TestABankWorksWithoutOneOfItsThreeBuses(t *testing.T) {
-	bugtest.Open(t, "amps at mv")
 	requireAmps(t, models+"idle-tertiary.json", "mv", fault.ABC, 12309)
 }
 
 func TestATapWithNoNeutralDoesNothing(t *testing.T) {
-	bugtest.Open(t, "amps at mv")
 	requireAmps(t, models+"tap-without-neutral.json", "mv", fault.ABC, 5448)
 }
 
 func TestExternalGridsAreInPhaseAcrossABank(t *testing.T) {
-	bugtest.Open(t, "amps at f")
 	requireAmps(t, models+"two-grids-default-angle.json", "f", fault.ABC, 3646)
 }
 
 func TestAnAutotransformerHasOneStarPoint(t *testing.T) {
-	bugtest.Open(t, "amps at sub")
 	requireAmps(t, models+"auto-neutral-reactor.dss", "sub", fault.AG, 2900)
 	requireAmps(t, edited(t, "auto-neutral-reactor.dss", "x=3\n", "x=0.0001\n"), "sub", fault.AG, 5708)
 }
 
 func TestAnAutotransformersTapChangesOneCoil(t *testing.T) {
-	bugtest.Open(t, "amps at sub")
 	requireAmps(t, models+"auto-tap.dss", "sub", fault.ABC, 2989)
 
 	// A control that runs to its last tap leaves the bank as that tap does.
@@ -105,7 +98,6 @@ func TestAnAutotransformersTapChangesOneCoil(t *testing.T) {
 }
 
 func TestAMachineIsGroundedThroughItsNeutralImpedance(t *testing.T) {
-	bugtest.Open(t, "amps at f")
 	const file = "machine-neutral-reactor.dss"
 	groundAmps := func(path string) float64 {
 		g, _ := read(t, path, Options{})
@@ -126,7 +118,6 @@ func TestAMachineIsGroundedThroughItsNeutralImpedance(t *testing.T) {
 }
 
 func TestARelayThatMeasuresAcrossABankIsRefused(t *testing.T) {
-	bugtest.Open(t, "An error is expected")
 	for _, options := range []Options{keepSettings, {}} {
 		_, _, err := Read(models+"relay-across-bank.dss", options)
 		require.ErrorContains(t, err, "relay-across-bank.dss:6: relay.main: it measures one current and opens another")
@@ -135,7 +126,6 @@ func TestARelayThatMeasuresAcrossABankIsRefused(t *testing.T) {
 }
 
 func TestARelayProtectsOnlyWhatLiesBeyondItsCTs(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	const feeder = stiff + "new line.a s a\nnew line.b a b\nnew line.c b c\nnew relay.r "
 	for relay, want := range map[string]string{
 		"monitoredobj=line.b monitoredterm=2 switchedterm=1":     "b.switch",
@@ -151,14 +141,12 @@ func TestARelayProtectsOnlyWhatLiesBeyondItsCTs(t *testing.T) {
 }
 
 func TestAListsRowReplacesEveryLegOfASite(t *testing.T) {
-	bugtest.Open(t, "should have 1 item")
 	g, _ := read(t, models+"two-leg-site.dss", Options{SiteList: models + "two-leg-site.csv"})
 	require.Len(t, g.Sites, 1)
 	require.Nil(t, g.Sites[0].Leg)
 }
 
 func TestANameThatFitsTwoThingsIsAnError(t *testing.T) {
-	bugtest.Open(t, "An error is expected")
 	_, _, err := Read(models+"twin-names.json", Options{SiteList: models + "twin-names.csv"})
 	require.ErrorContains(t, err, `twin-names.csv:2: column bus: "Mill" fits 2 of the model's; in its order they are Mill~1, Mill~2`)
 	for name, want := range map[string]string{"Mill~1": "Mill", "Mill~2": "Mill~2"} {

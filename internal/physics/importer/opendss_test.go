@@ -110,7 +110,7 @@ func TestDevicesThatCannotBeKeptAreErrorsUnlessReplaced(t *testing.T) {
 		"relay.r line.a phasetrip=100 phasecurve=a phaseinst=50":      "below the pickup",
 		"relay.r line.a phasetrip=100 phasecurve=absent":              `there is no curve "absent"`,
 		"relay.r line.a type=distance":                                "no overcurrent relay",
-		"relay.r line.b switchedobj=line.a phasetrip=9 phasecurve=a":  "opens another that is not next to it",
+		"relay.r line.b switchedobj=line.a phasetrip=9 phasecurve=a":  "it measures one current and opens another",
 		"recloser.r line.a phasetrip=99 grounddelayed=d groundtrip=9": "it has no groundfast curve",
 		"recloser.r line.a phasetrip=99 shots=6":                      "6 shots, and only 3 recloseintervals",
 	} {

@@ -86,10 +86,11 @@ func seatDevices(d *draft.Draft, t *tree) (added bool) {
 	taken, lines := map[int]bool{}, slices.Clone(d.Lines)
 	for i := range d.Relays {
 		r := &d.Relays[i]
-		line := lines[r.Line]
 		if t.beyond[r.Line] == grid.None {
 			continue
 		}
+		moveToCTs(d, t, lines, r)
+		line := lines[r.Line]
 		atFarEnd := r.AtTo == (t.beyond[r.Line] == line.To) && line.LengthKm > draft.JumperKm
 		if atFarEnd || taken[r.Line] && (r.Fixed != nil || d.Unset[r.Name] != nil) {
 			moved := d.SplitEnd(r.Line, r.AtTo)
@@ -100,6 +101,34 @@ func seatDevices(d *draft.Draft, t *tree) (added bool) {
 		taken[r.Line] = true
 	}
 	return added
+}
+
+// moveToCTs puts a device where it measures, if a line lies between its breaker and there: it sees no fault on that.
+func moveToCTs(d *draft.Draft, t *tree, lines []grid.Line, r *grid.Relay) {
+	cts, apart := d.CTs[r.Name]
+	if !apart {
+		return
+	}
+	at := slices.IndexFunc(lines, func(l grid.Line) bool { return l.Name == cts.Line })
+	if at < 0 || t.beyond[at] == grid.None {
+		return
+	}
+	alongKm := func(line int, atTo bool) float64 {
+		if atTo == (t.beyond[line] == lines[line].To) {
+			return lines[line].LengthKm
+		}
+		return 0
+	}
+	betweenKm := alongKm(at, cts.AtTo) - alongKm(r.Line, r.AtTo)
+	if t.parent[t.beyond[at]] == t.beyond[r.Line] {
+		betweenKm += lines[r.Line].LengthKm
+	} else if at != r.Line {
+		return
+	}
+	if betweenKm > draft.JumperKm {
+		r.Line, r.AtTo = at, cts.AtTo
+		d.Note("these devices measure beyond their breakers, and are placed where they measure", r.Name)
+	}
 }
 
 // keepGradable keeps the model's devices that can be graded: one to a line, on a tie or on a line that alone feeds something.

@@ -37,7 +37,7 @@ func readRelays(d *draft.Draft, t *tree, options Options) (map[int]sheet.Row, er
 		_, replaced := rows[r.Line]
 		if seat := d.Lines[r.Line]; !replaced && !seat.Open { // it may have been given a switch at the end of a listed line
 			name, _, moved := strings.Cut(seat.Name, draft.SwitchSuffix)
-			if line, found := lines.index[lookupKey(name)]; moved && found {
+			if line, found := lines.index[draft.Key(name)]; moved && found {
 				_, replaced = rows[line]
 			}
 		}

@@ -14,8 +14,8 @@ import (
 
 // readSites adds a list's sites, each in place of any that the model has of that name.
 func readSites(d *draft.Draft, options Options) error {
-	buses := namesOf("bus", d.Buses, func(b grid.Bus) string { return b.Name })
-	sites := namesOf("site", d.Sites, func(s grid.Site) string { return s.Name })
+	buses := namesOf(d, "bus", d.Buses, func(b grid.Bus) string { return b.Name })
+	sites := namesOf(d, "site", d.Sites, func(s grid.Site) string { return s.Name })
 	phases := make([][3]bool, len(d.Buses))
 	if options.SiteList != "" {
 		for _, part := range d.Parts() {
@@ -25,7 +25,8 @@ func readSites(d *draft.Draft, options Options) error {
 			}
 		}
 	}
-	return eachRow(options.SiteList, "site bus kind kva", func(row sheet.Row, name string) {
+	replaced := map[string]bool{}
+	err := eachRow(options.SiteList, "site bus kind kva", func(row sheet.Row, name string) {
 		bus, _ := buses.find(row, "bus")
 		row.Name("kind") // no kind is assumed
 		site := grid.Site{
@@ -41,12 +42,18 @@ func readSites(d *draft.Draft, options Options) error {
 			}
 		}
 		readSource(row, &site, options)
-		if i, replaces := sites.index[lookupKey(name)]; replaces {
-			d.Sites[i] = site
+		if i, replaces := sites.index[sites.resolve(row, "site", name)]; replaces {
+			if draft.Key(name) != draft.Key(d.Sites[i].Name) { // it was numbered
+				site.Name = d.Sites[i].Name
+			}
+			delete(d.LegOf, d.Sites[i].Name)
+			replaced[d.Sites[i].Name], d.Sites[i] = true, site
 		} else {
 			d.Sites = append(d.Sites, site)
 		}
 	})
+	d.Sites = slices.DeleteFunc(d.Sites, func(s grid.Site) bool { return replaced[d.LegOf[s.Name]] })
+	return err
 }
 
 func readSource(row sheet.Row, site *grid.Site, options Options) {
@@ -56,6 +63,7 @@ func readSource(row sheet.Row, site *grid.Site, options Options) {
 		return
 	}
 	site.XPU, site.RPU, site.X0PU = positiveOr(row, "x_pu", options.MachineXPU), between(row, "r_pu", 0, 0, 100), between(row, "x0_pu", 0, 0, 100)
+	site.R0PU = between(row, "r0_pu", 0, 0, 1e6)
 	if site.XPU == 0 {
 		row.Failf("x_pu", "a machine needs its subtransient reactance, here or with --machine-reactance")
 	}
@@ -66,7 +74,7 @@ func addIslands(d *draft.Draft, t *tree) {
 	const noBankPU = 1e6
 	guard := t.protectors(d.Relays)
 	for _, site := range d.Sites {
-		former, forms := d.GridForming[site.Name]
+		former, forms := d.GridForming[draft.Key(site.Name)]
 		if !forms || site.Kind != grid.Battery {
 			continue
 		}

@@ -41,13 +41,13 @@ func settleTaps(d *draft.Draft) {
 	}
 	for _, r := range d.Regulators {
 		t := d.Transformers[r.Transformer]
-		steps := (t.Windings[r.TapWinding].CoilKV - (r.MinKV+r.MaxKV)/2) / r.StepKV
+		steps := (r.Tap - (r.MinTap+r.MaxTap)/2) / r.Step
 		d.Note("regulators are fixed on their taps for peak load (--fixed-taps keeps the model's)", fmt.Sprintf("%s %+d", t.Name, int(math.Round(steps))))
 	}
 }
 
 // regulatorLevels groups a part's regulators by how many lie between them and the source.
-func regulatorLevels(d *draft.Draft, part *grid.Part) (levels [][]draft.Regulator) {
+func regulatorLevels(d *draft.Draft, part *grid.Part) (levels [][]*draft.Regulator) {
 	t, above := newTree(d.Grid), make([]int, len(d.Buses))
 	bus := func(r draft.Regulator) int { return d.Transformers[r.Transformer].Windings[r.Winding].Bus }
 	for _, r := range d.Regulators {
@@ -58,17 +58,28 @@ func regulatorLevels(d *draft.Draft, part *grid.Part) (levels [][]draft.Regulato
 			above[bus] += above[t.parent[bus]]
 		}
 	}
-	levels = make([][]draft.Regulator, slices.Max(above)+1)
-	for _, r := range d.Regulators {
+	levels = make([][]*draft.Regulator, slices.Max(above)+1)
+	for i, r := range d.Regulators {
 		if grid.Local(part.Transformers, r.Transformer) >= 0 {
-			levels[above[bus(r)]] = append(levels[above[bus(r)]], r)
+			levels[above[bus(r)]] = append(levels[above[bus(r)]], &d.Regulators[i])
 		}
 	}
-	return slices.DeleteFunc(levels, func(level []draft.Regulator) bool { return level == nil })
+	return slices.DeleteFunc(levels, func(level []*draft.Regulator) bool { return level == nil })
 }
 
-// moveTap takes a regulator that is out of its band to the band's near edge, and reports whether it moved.
-func moveTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) bool {
+// moveTap puts a regulator on its next tap, and reports whether that moved it.
+func moveTap(g *grid.Grid, r *draft.Regulator, flow *fault.Result) bool {
+	tap := draft.Round(nextTap(g, *r, flow))
+	if tap == draft.Round(r.Tap) {
+		return false
+	}
+	r.Tap = tap
+	r.Retap(&g.Transformers[r.Transformer], tap)
+	return true
+}
+
+// nextTap takes a regulator that is out of its band to the band's near edge.
+func nextTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) float64 {
 	windings := g.Transformers[r.Transformer].Windings
 	bus, legs := windings[r.Winding].Bus, windings[r.Winding].Legs
 	on := func(phasors [3]complex128, node grid.Node) complex128 {
@@ -89,8 +100,7 @@ func moveTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) bool {
 		leg = slices.MinFunc(legs, byVoltage)
 	}
 	leads := flow.Leads(r.Transformer, bus)
-	amps, volts, coil := -on(leads, leg[0]), across(r.Bus, leg), &windings[r.TapWinding].CoilKV
-	was, inKW := *coil, 0.0
+	amps, volts, inKW := -on(leads, leg[0]), across(r.Bus, leg), 0.0
 	for phase, v := range flow.Voltage(bus) {
 		inKW += real(v*cmplx.Conj(leads[phase])) / 1000
 	}
@@ -98,8 +108,7 @@ func moveTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) bool {
 		r.InReverse = draft.Unaware
 	}
 	if r.InReverse == draft.ToNeutral {
-		*coil = draft.Round(r.NeutralKV)
-		return *coil != was
+		return 1
 	}
 	if r.InReverse != draft.Unaware {
 		r.Aim = r.ReverseAim
@@ -109,22 +118,21 @@ func moveTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) bool {
 		seenV = cmplx.Abs(volts) - cmplx.Abs(amps)*r.CompensatorSizeOhm
 	}
 	if r.InReverse == draft.OtherSide { // it works out that side's voltage from its tap
-		seenV *= r.NeutralKV / was
+		seenV /= r.Tap
 	}
 	lowV := r.TargetV - seenV/r.BusVTRatio
 	if r.MostV > 0 { // its own terminals' limit is the top of a second band
 		lowV = min(lowV, r.MostV-r.BandV/2-cmplx.Abs(across(bus, leg))/r.VTRatio)
 	}
 	if !(math.Abs(lowV) > r.BandV/2) || volts == 0 {
-		return false
+		return r.Tap
 	}
-	stepV := r.TargetV * r.StepKV / *coil
+	stepV := r.TargetV * r.Step / r.Tap
 	steps := math.Copysign(max(1, math.Floor((math.Abs(lowV)-r.BandV/2)/stepV)), lowV)
 	if r.TapWinding != r.Winding || r.InReverse == draft.OtherSide {
 		steps = -steps
 	}
-	*coil = draft.Round(min(max(was+steps*r.StepKV, r.MinKV), r.MaxKV))
-	return *coil != was
+	return min(max(r.Tap+steps*r.Step, r.MinTap), r.MaxTap)
 }
 
 // noteIdealSources warns of a fault level that no feeder breaker could interrupt.

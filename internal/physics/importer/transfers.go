@@ -18,7 +18,7 @@ func readTransfers(d *draft.Draft, t *tree, path string) error {
 			return
 		}
 		if point, halfOpen := d.OpenPoints[d.Lines[tie].Name]; halfOpen {
-			if index, live := lines.index[lookupKey(point)]; live {
+			if index, live := lines.index[draft.Key(point)]; live {
 				tie = index
 			}
 		}

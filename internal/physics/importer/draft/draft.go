@@ -9,8 +9,6 @@ import (
 	"math/cmplx"
 	"slices"
 	"strconv"
-	"strings"
-	"unicode"
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -44,8 +42,9 @@ type Regulator struct {
 	Aim
 	// MostV, if set, is the most that it allows at its own terminals.
 	MostV float64
-	// These are of the tapped coil.
-	MinKV, MaxKV, StepKV, NeutralKV float64
+	// These are per unit of the tapped coil's rated turns, and Retap puts the transformer on a tap.
+	Tap, MinTap, MaxTap, Step float64
+	Retap                     func(t *grid.Transformer, tap float64)
 
 	// InReverse is what it does, with ReverseAim, once over ReverseKW flows into the winding.
 	InReverse  Reversal
@@ -84,6 +83,12 @@ type Former struct {
 	Ungrounded       bool
 }
 
+// LineEnd is one end of the line that has a name.
+type LineEnd struct {
+	Line string
+	AtTo bool
+}
+
 // Draft is a grid that has no feeders yet and may hold dead buses.
 type Draft struct {
 	*grid.Grid
@@ -92,14 +97,20 @@ type Draft struct {
 	Unset map[string]error
 	// Links gives, by relay name, the standard link that a fuse is.
 	Links map[string]protection.Link
-	// GridForming has, by name, the batteries that can supply their feeder as an island.
+	// GridForming has, by the Key of their names, the batteries that can supply their feeder as an island.
 	GridForming map[string]Former
 	// OpenPoints gives, by the name of a line that is open at one end, the name of the switch there.
 	OpenPoints map[string]string
+	// CTs gives, by relay name, where a device measures if that is not where it opens.
+	CTs map[string]LineEnd
+	// LegOf gives, by name, the first leg of a site that each further one belongs to.
+	LegOf map[string]string
+	// FreeAngles says that the model's own fault study takes all sources to be in phase, whatever angles they have.
+	FreeAngles bool
 	// Notes tell the user what was assumed or left out.
 	Notes []string
 
-	taken      map[[2]string]int
+	taken      map[[2]string][]string
 	conductors map[string]int
 	noted      map[string]*[]string
 	topics     []string
@@ -107,7 +118,10 @@ type Draft struct {
 
 // New returns an empty draft.
 func New(name string) *Draft {
-	d := &Draft{GridForming: map[string]Former{}, Links: map[string]protection.Link{}, Unset: map[string]error{}, taken: map[[2]string]int{}, conductors: map[string]int{}, noted: map[string]*[]string{}}
+	d := &Draft{
+		GridForming: map[string]Former{}, Links: map[string]protection.Link{}, Unset: map[string]error{}, LegOf: map[string]string{}, CTs: map[string]LineEnd{},
+		taken: map[[2]string][]string{}, conductors: map[string]int{}, noted: map[string]*[]string{},
+	}
 	d.Grid = &grid.Grid{Name: d.Unique("grid", name), Limits: grid.DefaultLimits()}
 	return d
 }
@@ -119,24 +133,6 @@ func (d *Draft) Clone() *Draft {
 	c.Buses, c.Lines, c.Conductors, c.Relays = slices.Clone(d.Buses), slices.Clone(d.Lines), slices.Clone(d.Conductors), slices.Clone(d.Relays)
 	c.Transformers, c.taken, c.conductors = slices.Clone(d.Transformers), maps.Clone(d.taken), maps.Clone(d.conductors)
 	return c
-}
-
-// Unique returns a printable name that nothing else of its kind has, in any letter case.
-func (d *Draft) Unique(kind, name string) string {
-	name = strings.TrimSpace(strings.Map(func(r rune) rune {
-		if unicode.IsControl(r) {
-			return ' '
-		}
-		return r
-	}, name))
-	if name == "" {
-		name = kind
-	}
-	key := [2]string{kind, strings.ToLower(name)}
-	if d.taken[key]++; d.taken[key] > 1 {
-		return d.Unique(kind, fmt.Sprintf("%s~%d", name, d.taken[key]))
-	}
-	return name
 }
 
 // Note adds an item to the note on a topic, so that a thousand alike make one line.
@@ -224,6 +220,13 @@ func (d *Draft) AddShunt(name string, bus int, legs []grid.Leg, ohm complex128) 
 func (d *Draft) AddSite(site grid.Site) {
 	site.Name, site.Control, site.Support = d.Unique("site", site.Name), grid.Nameplate, !site.Rotating()
 	d.Sites = append(d.Sites, site)
+}
+
+// JoinLegs records that the sites from the first on are the legs of one.
+func (d *Draft) JoinLegs(first int) {
+	for i := first + 1; i < len(d.Sites); i++ {
+		d.LegOf[d.Sites[i].Name] = d.Sites[first].Name
+	}
 }
 
 // FuseChoice is what a recloser with fast shots does about fuses, if its own data do not say.

@@ -40,6 +40,7 @@ type builder struct {
 	// shares has a profile for each load.
 	shares  []profile
 	ratings []rating
+	stars   []starPoint
 	// ratedKV holds the line-to-line voltage that each transformer's windings imply, without taps.
 	ratedKV  [][]float64
 	sourceKV []float64
@@ -71,6 +72,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 			}
 		}
 	}
+	b.groundMachines()
 	b.setProfiles()
 	b.coverLoadLevels()
 	b.setVoltages()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
 
@@ -22,7 +23,7 @@ func (b *builder) addControl(o *script.Object) {
 }
 
 func (b *builder) addDevice(o *script.Object) {
-	element, terminal, watched := o.Switched()
+	element, terminal := o.Switched()
 	if element == nil {
 		o.Failf("it names no element")
 		return
@@ -37,6 +38,9 @@ func (b *builder) addDevice(o *script.Object) {
 		o.Replace()
 		return
 	}
+	watched, measured := o.Monitored()
+	apart := watched != nil && (watched != element || measured != terminal)
+	elsewhere := apart && !b.inSeries(watched, element)
 	relay, placed := b.place(element, terminal)
 	if !placed {
 		if element.Enabled() {
@@ -50,15 +54,18 @@ func (b *builder) addDevice(o *script.Object) {
 	}
 	b.deviceNames[relay.Name] = true
 	d := device{builder: b, Object: o, name: relay.Name}
+	if apart && !elsewhere {
+		b.CTs[relay.Name] = draft.LineEnd{Line: b.Lines[b.lines[watched].line].Name, AtTo: measured == 2}
+	}
 	switch {
+	case elsewhere:
+		d.refuse("it measures one current and opens another")
 	case !keeps:
 		b.pass(o, "the planner replaces the model's settings (--keep-settings keeps them, as fixed devices)")
 	case kind == "doc":
 		d.refuse("a relay of type=doc trips only on reverse flow, by a characteristic that is not supported")
 	case kind != "current":
 		d.refuse("it is no overcurrent relay, and its type is not supported")
-	case watched != element && !b.inSeries(watched, element):
-		d.refuse("it measures one element and opens another that is not next to it")
 	default:
 		d.read(&relay)
 	}
@@ -83,12 +90,12 @@ func (b *builder) place(element *script.Object, terminal int) (relay grid.Relay,
 	return grid.Relay{Line: b.SwitchBefore(b.Transformers[t.index].Windings[terminal-1].Bus, t.index)}, true
 }
 
-// inSeries reports whether two lines meet at a bus that has no other line, and so carry one current.
+// inSeries reports whether two lines are one, or meet at a bus that has nothing else, and so carry one current.
 func (b *builder) inSeries(one, other *script.Object) bool {
 	first, isLine := b.lines[one]
 	second, isAlso := b.lines[other]
-	if !isLine || !isAlso {
-		return false
+	if !isLine || !isAlso || one == other {
+		return isLine && isAlso
 	}
 	ends := func(l grid.Line) []int { return []int{l.From, l.To} }
 	return slices.ContainsFunc(ends(b.Lines[first.line]), func(bus int) bool {
@@ -98,7 +105,7 @@ func (b *builder) inSeries(one, other *script.Object) bool {
 				count++
 			}
 		}
-		return count == 2 && slices.Contains(ends(b.Lines[second.line]), bus)
+		return count == 2 && slices.Contains(ends(b.Lines[second.line]), bus) && b.tappedBy(bus, grid.Node.IsPhase) == ""
 	})
 }
 

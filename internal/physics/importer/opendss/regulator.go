@@ -3,6 +3,7 @@ package opendss
 import (
 	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
@@ -45,19 +46,22 @@ func (b *builder) addRegulator(o *script.Object) {
 	}
 	b.watchRemoteBus(o, &r)
 
-	w, kv := t.windings[r.TapWinding], t.coilKV(r.TapWinding)
-	r.MinKV, r.MaxKV, r.StepKV = w.minTap*kv, w.maxTap*kv, (w.maxTap-w.minTap)*kv/float64(max(w.steps, 1))
-	r.NeutralKV = kv
+	tapped := r.TapWinding
+	w := &t.windings[tapped]
+	r.MinTap, r.MaxTap, r.Step = w.minTap, w.maxTap, (w.maxTap-w.minTap)/float64(max(w.steps, 1))
+	r.Retap = func(out *grid.Transformer, tap float64) { t.retap(out, tapped, tap) }
 	tappedAt := t.tappedAt
 	if p, given := o.Last("tapnum"); given {
-		if kv := (r.MinKV+r.MaxKV)/2 + p.Number()*r.StepKV; p.Order > tappedAt {
-			b.Transformers[t.index].Windings[r.TapWinding].CoilKV, tappedAt = draft.Round(min(max(kv, r.MinKV), r.MaxKV)), p.Order
+		if tap := (r.MinTap+r.MaxTap)/2 + p.Number()*r.Step; p.Order > tappedAt {
+			r.Retap(&b.Transformers[t.index], min(max(tap, r.MinTap), r.MaxTap))
+			tappedAt = p.Order
 		}
 	}
+	r.Tap = w.tap
 	// One that was turned off after a solution stays where that left it.
 	acts := o.Enabled() && o.Number("maxtapchange", 16) > 0 && !b.script.ControlsOff
 	o.Replace("maxtapchange")
-	if (acts || o.ActedAt > tappedAt) && r.StepKV > 0 && w.steps > 0 {
+	if (acts || o.ActedAt > tappedAt) && r.Step > 0 && w.steps > 0 {
 		b.Regulators = append(b.Regulators, r)
 	}
 }

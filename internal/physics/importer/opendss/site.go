@@ -56,14 +56,36 @@ func (b *builder) addSite(o *script.Object) {
 	} else {
 		b.readInverter(o, &site, limited)
 	}
+	first := len(b.Sites)
 	if len(c.legs) == 3 {
+		if star := c.legs[0][1]; o.Class == "generator" && site.Rotating() && !c.delta && star != grid.Ground {
+			b.stars = append(b.stars, starPoint{o, first, star})
+		}
 		b.AddSite(site)
+		b.readFormer(o, &b.Sites[first], c)
 		return
 	}
+	b.readFormer(o, &site, c)
 	site.KVA, site.KV = site.KVA/float64(len(c.legs)), draft.Round(c.legKV)
 	for _, leg := range c.legs {
 		site.Leg = &leg
 		b.AddSite(site)
+	}
+	b.JoinLegs(first)
+}
+
+// readFormer records a battery that can supply an island.
+func (b *builder) readFormer(o *script.Object, site *grid.Site, c connection) {
+	p, given := o.Last("controlmode")
+	if !given || p.Choice("gfl", "gfm") != 1 {
+		return
+	}
+	if site.Kind != grid.Battery || len(c.legs) != 3 {
+		p.Failf("only a three-phase battery can form a grid")
+	}
+	b.GridForming[draft.Key(site.Name)] = draft.Former{
+		LimitA: max(o.Number("amplimit", 0), 0), RPU: o.Number("%r", 0) / 100, XPU: o.Number("%x", 0) / 100,
+		Ungrounded: c.delta || c.legs[0][1] != grid.Ground,
 	}
 }
 
@@ -108,16 +130,6 @@ func (b *builder) readGenerator(o *script.Object, site *grid.Site, grounded bool
 func (b *builder) readInverter(o *script.Object, site *grid.Site, limited bool) {
 	if p, given := o.Last("limitcurrent"); given {
 		limited = p.Bool()
-	}
-	if p, given := o.Last("controlmode"); given && p.Choice("gfl", "gfm") == 1 {
-		c := b.connection(o)
-		b.GridForming[o.Name] = draft.Former{
-			LimitA: max(o.Number("amplimit", 0), 0), RPU: o.Number("%r", 0) / 100, XPU: o.Number("%x", 0) / 100,
-			Ungrounded: c.delta || c.legs[0][1] != grid.Ground,
-		}
-		if site.Kind != grid.Battery || o.Int("phases", 3, 3) != 3 {
-			p.Failf("only a three-phase battery can form a grid")
-		}
 	}
 	var statedPU float64
 	if least := o.Number("vminpu", 0); limited && least > 0 {

@@ -27,6 +27,8 @@ type bank struct {
 	lowSideLeads    bool
 	// tappedAt is the Order of the last assignment to a tap.
 	tappedAt int
+	// untapped is what it becomes with every tap at 1.
+	untapped grid.Transformer
 }
 
 type winding struct {
@@ -168,7 +170,7 @@ func (t *bank) deltaStep() int {
 
 func (t *bank) coilKV(i int) float64 { return legKV(t.windings[i].kv, t.phases, t.windings[i].delta) }
 
-// addTransformer adds a bank. An autotransformer is the wye-wye bank that has the same terminal impedances.
+// addTransformer adds a bank. An autotransformer is the wye-wye bank that has the same terminal impedances, with one star point.
 func (b *builder) addTransformer(o *script.Object) {
 	t, ratio := b.replayBank(o), b.frequencyRatio(o)
 	t.index = len(b.Transformers)
@@ -197,6 +199,11 @@ func (b *builder) addTransformer(o *script.Object) {
 		winding.RPercent = w.rPercent * resistanceRatio
 		out.Windings, ratedKV = append(out.Windings, winding), append(ratedKV, lineKV(winding.Legs[0], t.coilKV(i)))
 	}
+	out.Auto = t.auto && out.Windings[1].Legs[0][1] != grid.Ground
+	t.untapped.XPercent, t.untapped.Windings = slices.Clone(out.XPercent), slices.Clone(out.Windings)
+	for i, w := range t.windings {
+		t.retap(&out, i, w.tap)
+	}
 	if second := out.Windings[1]; t.magnetising != 0 {
 		baseOhm := second.CoilKV * second.CoilKV * 1000 * float64(t.phases) / out.KVA
 		b.AddShunt(o.String()+".core", second.Bus, second.Legs, complex(100*baseOhm, 0)/atRatio(t.magnetising, 1/ratio))
@@ -211,6 +218,9 @@ func (b *builder) connectWinding(o *script.Object, t *bank, i int) grid.Winding 
 		at.bus = b.BusBeside(at.bus, fmt.Sprintf("%s.%d.end", o.Name, i+1))
 	}
 	star := at.nodes[t.phases]
+	if t.auto && i == 0 { // its coil ends on the common winding, whatever its bus says
+		star = grid.Ground
+	}
 	var legs, ends []grid.Leg
 	for phase := range t.phases {
 		leg := grid.Leg{at.nodes[phase], star}
@@ -239,7 +249,7 @@ func (b *builder) connectWinding(o *script.Object, t *bank, i int) grid.Winding 
 	if first, _, _ := strings.Cut(t.buses[0].Word(), "."); i == 0 || b.buses[first] != at.bus { // or it is an autotransformer's series coil
 		b.rate(o, at.bus, legs[0], t.coilKV(i))
 	}
-	return grid.Winding{Bus: at.bus, Legs: legs, CoilKV: draft.Round(t.coilKV(i) * w.tap)}
+	return grid.Winding{Bus: at.bus, Legs: legs, CoilKV: draft.Round(t.coilKV(i))}
 }
 
 // lineKV is the line-to-line voltage that a voltage across a leg implies.

@@ -34,8 +34,9 @@ type builder struct {
 	// guarded holds the place of a device on each switch, by the switch's index.
 	guarded map[string]grid.Relay
 	hot     map[heated]int
-	// series has the peak to which a controller takes a cell, timed the rows that have such a cell, and profiles each profile's peak.
+	// series and lows have the peak and the trough to which a controller takes a cell, timed the rows that have such a cell, and profiles each profile's peak.
 	series   map[cellKey]float64
+	lows     map[cellKey]float64
 	timed    map[[2]string]bool
 	profiles map[string]float64
 	missing  map[string][]string
@@ -52,7 +53,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	b := &builder{
 		path: path, supplied: supplied, buses: map[string]int{}, outOfService: map[string]bool{},
 		switches: map[[2]string][]row{}, guarded: map[string]grid.Relay{}, hot: map[heated]int{}, missing: map[string][]string{},
-		series: map[cellKey]float64{}, timed: map[[2]string]bool{}, profiles: map[string]float64{},
+		series: map[cellKey]float64{}, lows: map[cellKey]float64{}, timed: map[[2]string]bool{}, profiles: map[string]float64{},
 	}
 	if err := b.decode(text); err != nil {
 		return nil, err
@@ -61,6 +62,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	b.setting("name", &name)
 	b.readSettings()
 	b.Draft = draft.New(cmp.Or(name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))))
+	b.FreeAngles = true
 	if b.addBuses(); len(b.Buses) == 0 && b.err == nil {
 		return nil, fmt.Errorf("%s: the bus table is empty", path)
 	}

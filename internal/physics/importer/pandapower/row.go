@@ -171,14 +171,15 @@ func (r row) ratedOrBus(column string, bus int) float64 {
 	return r.rated(column, bus)
 }
 
-// live reports whether the element and each of its buses are in service.
+// live reports whether the element and its buses are in service. A bank of three windings can do without one.
 func (r row) live() bool {
+	idle := 0
 	for _, column := range []string{"bus", "from_bus", "to_bus", "hv_bus", "mv_bus", "lv_bus"} {
 		if r.has(column) && r.builder.outOfService[label(r.cells[r.columns[column]])] {
-			return false
+			idle++
 		}
 	}
-	return r.flag("in_service", true)
+	return (idle == 0 || idle == 1 && r.name == "trafo3w") && r.flag("in_service", true)
 }
 
 // need returns a cell or, failing that, what the user supplied. If there is neither it records what is lacking.

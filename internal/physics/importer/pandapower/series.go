@@ -26,6 +26,11 @@ func (r row) peak(column string, otherwise float64) float64 {
 	return further(r.numberOr(column, otherwise), r.builder.series[cellKey{r.name, r.index, column}])
 }
 
+// least is the lowest value that a cell has, or that a time series gives it, and never above zero.
+func (r row) least(column string) float64 {
+	return min(r.numberOr(column, 0), r.builder.lows[cellKey{r.name, r.index, column}])
+}
+
 // scaling is the most by which an element's power is multiplied: by its own column, and by its profile.
 func (r row) scaling() float64 {
 	name, most := r.text("profile"), 1.0
@@ -69,7 +74,9 @@ func (b *builder) labels(value any) (labels []string) {
 }
 
 // peaks gives each numeric column of a saved table its value that is furthest from zero.
-func (b *builder) peaks(frame any) map[string]float64 {
+func (b *builder) peaks(frame any) map[string]float64 { return b.fold(frame, further) }
+
+func (b *builder) fold(frame any, choose func(a, b float64) float64) map[string]float64 {
 	table, peaks := b.attributes(frame), map[string]float64{}
 	columns := b.labels(table["columns"])
 	rows, _ := table["data"].([]any)
@@ -77,7 +84,7 @@ func (b *builder) peaks(frame any) map[string]float64 {
 		cells, _ := saved.([]any)
 		for i, cell := range cells[:min(len(cells), len(columns))] {
 			if value, isNumber := cell.(float64); isNumber {
-				peaks[columns[i]] = further(peaks[columns[i]], value)
+				peaks[columns[i]] = choose(peaks[columns[i]], value)
 			}
 		}
 	}
@@ -116,15 +123,18 @@ func (b *builder) follow(control map[string]any) bool {
 		!slices.Contains(strings.Fields("load asymmetric_load ward sgen asymmetric_sgen gen storage"), table) {
 		return false
 	}
-	peaks := b.peaks(b.attributes(control["data_source"])["df"])
+	frame := b.attributes(control["data_source"])["df"]
 	factor, _ := b.plain(control["scale_factor"]).(float64)
+	factor = cmp.Or(factor, 1)
+	peaks, lows := b.peaks(frame), b.fold(frame, func(low, value float64) float64 { return min(low, value*factor) })
 	for i, index := range indexes {
 		peak, found := peaks[names[i%len(names)]]
 		if !found {
 			return false
 		}
 		key := cellKey{table, index, column}
-		b.series[key], b.timed[[2]string{table, index}] = further(b.series[key], peak*cmp.Or(factor, 1)), true
+		b.series[key], b.timed[[2]string{table, index}] = further(b.series[key], peak*factor), true
+		b.lows[key] = min(b.lows[key], lows[names[i%len(names)]])
 	}
 	return true
 }

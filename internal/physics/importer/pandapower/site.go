@@ -61,8 +61,10 @@ func (b *builder) addStaticGenerator(r row) {
 		site = doublyFed(r, site)
 	case model == "async", kind == "motor":
 		r.moot("current_source", "kappa", "max_ik_ka")
-		if site = induction(r, site); kind == "motor" || r.numberOr("p_mw", 0) < 0 {
+		if site = induction(r, site); kind == "motor" || r.least("p_mw") < 0 {
 			b.drawAsMotor(r, site, complex(math.Abs(r.peak("p_mw", 0)), math.Abs(r.peak("q_mvar", 0))))
+			b.keep(r, site)
+			return
 		}
 	case model != "" && model != "current_source":
 		r.failf("generator_type %.40q is not current_source, async or async_doubly_fed", model)
@@ -73,6 +75,15 @@ func (b *builder) addStaticGenerator(r row) {
 		site = b.inverter(r, site)
 	}
 	b.keep(r, site)
+	b.drawBalanced(r, r.drawn("p_mw", "q_mvar"))
+}
+
+// drawn is what a generator takes from the grid, if its power goes below zero.
+func (r row) drawn(p, q string) complex128 {
+	if r.least(p) == 0 {
+		return 0
+	}
+	return complex(-r.least(p), -r.peak(q, 0))
 }
 
 func behind(r row, site grid.Site, perUnit float64) grid.Site {
@@ -132,6 +143,7 @@ func (b *builder) addGenerator(r row) {
 	site.XPU = r.need("xdss_pu", b.supplied.MachineXPU, "subtransient reactance (xdss_pu): supply --machine-reactance")
 	site.RPU = draft.Round(cmp.Or(r.size("rdss_ohm", 0)*site.KVA/1000/(site.KV*site.KV), r.size("rdss_pu", 0)))
 	b.keep(r, site)
+	b.drawBalanced(r, r.drawn("p_mw", "q_mvar"))
 }
 
 // addUnbalancedGenerator makes a site of each phase. The whole's rating is shared as the output is.
@@ -140,6 +152,7 @@ func (b *builder) addUnbalancedGenerator(r row) {
 	eachPhase(r, func(_ string, _ grid.Leg, _ float64, mva complex128) { total += cmplx.Abs(mva) })
 	sites := len(b.Sites)
 	eachPhase(r, func(phase string, leg grid.Leg, legPU float64, mva complex128) {
+		b.draw(r, []grid.Leg{leg}, legPU, r.drawn("p_"+phase+"_mw", "q_"+phase+"_mvar"))
 		site, share := whole, 1.0/3
 		if total > 0 {
 			share = cmplx.Abs(mva) / total
@@ -153,4 +166,5 @@ func (b *builder) addUnbalancedGenerator(r row) {
 	if len(b.Sites) == sites {
 		b.keep(r, whole)
 	}
+	b.JoinLegs(sites)
 }

@@ -28,7 +28,7 @@ func (s side) wye() bool { return s.connection[0] == 'y' }
 
 var windingPattern = regexp.MustCompile(`(yn|y|zn|z|d)(\d{0,2})`)
 
-// sides reads the windings, or returns nil. One whose switch is open gets a bus of its own,
+// sides reads the windings, or returns nil. One whose switch is open, or whose bus is out of service, gets a bus of its own,
 // since the others may still ground theirs.
 func (b *builder) sides(r row, names ...string) []side {
 	own := r.text("vector_group")
@@ -57,7 +57,7 @@ func (b *builder) sides(r row, names ...string) []side {
 		applyTap(r, changer, names, sides)
 	}
 	for i, open := range b.openEnds(r, buses...) {
-		if open {
+		if open || b.outOfService[r.text(names[i]+"_bus")] {
 			sides[i].bus = b.BusBeside(buses[i], r.title()+"."+names[i])
 		}
 	}
@@ -86,6 +86,10 @@ func applyTap(r row, tap string, names []string, sides []side) {
 	neutral := r.numberOr(tap+"_neutral", 0)
 	position, kind := r.numberOr(tap+"_pos", neutral), r.text(tap+"_changer_type")
 	_, typed := r.columns[tap+"_changer_type"]
+	if position != 0 && !r.has(tap+"_neutral") {
+		r.builder.Note("as in pandapower, a tap changer with no "+tap+"_neutral does nothing", r.String())
+		position = neutral
+	}
 	if position == neutral || typed && kind == "" { // with no type, pandapower has no tap changer
 		r.moot(tap+"_min", tap+"_max", tap+"_side", tap+"_step_percent", tap+"_step_degree", tap+"_phase_shifter", "tap_at_star_point")
 		return

@@ -54,7 +54,7 @@ func (s *Script) operate(at Place, object *Object, open bool, args []field) {
 // gear is a relay, recloser, fuse or switch as something that opens a terminal.
 type gear struct {
 	watched, element    *Object
-	terminal            int // from 0
+	terminal, measured  int // from 0
 	open, normal        conductors
 	normalGiven, locked bool
 }
@@ -63,9 +63,14 @@ func (o *Object) isGear() bool {
 	return o.Class == "relay" || o.Class == "recloser" || o.Class == "fuse" || o.Class == "swtcontrol"
 }
 
-// Switched returns the element that a device opens and the terminal, from 1, with the element that it watches.
-func (o *Object) Switched() (element *Object, terminal int, watched *Object) {
-	return o.gear.element, o.gear.terminal + 1, o.gear.watched
+// Switched returns the element that a device opens, and the terminal, from 1.
+func (o *Object) Switched() (element *Object, terminal int) {
+	return o.gear.element, o.gear.terminal + 1
+}
+
+// Monitored returns the element and the terminal at which it measures.
+func (o *Object) Monitored() (element *Object, terminal int) {
+	return o.gear.watched, o.gear.measured + 1
 }
 
 // setGear applies an assignment that places a device, or changes its state.
@@ -83,7 +88,9 @@ func (o *Object) setGear(p Property) {
 			g.watched = g.element
 		}
 	case "monitoredterm", "switchedterm":
-		g.terminal = p.Int(1, 3) - 1
+		if g.terminal = p.Int(1, 3) - 1; p.Name == "monitoredterm" {
+			g.measured = g.terminal
+		}
 	case "lock":
 		g.locked = strings.IndexAny(p.Word(), "yt") == 0 // exporters write lock=open
 	case "reset":
