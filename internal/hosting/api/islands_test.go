@@ -29,6 +29,23 @@ func TestAMachineThatAnIslandMustShedIsNamedAndWatched(t *testing.T) {
 	})
 }
 
+func TestAMachineHasNoPermitWhileAnIslandShedsIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployedOn(t, w, planned("testdata/machine.toml"), nil).run()
+		island := "/v1/islands/" + c.plan.Zones[0].Modes[0].Name
+		c.must("PUT", island+longWait, "")
+		require.Equal(t, control.Shed, c.call("PUT", c.site+"/permit"+longWait, full).code)
+		require.False(t, decoded[control.Standing](c, "GET", c.site, "").Connected, "a refusal changes nothing")
+		c.must("PUT", c.site+"/status"+longWait, full)
+		c.await("the alarm", func() bool { return c.alarmed("is connected in an island") })
+		shown := decoded[control.Standing](c, "GET", c.site, "")
+		require.Equal(t, []any{0.0, false}, []any{shown.Limit, shown.Permitted})
+
+		c.must("DELETE", island+longWait, "")
+		require.True(t, decoded[control.Standing](c, "PUT", c.site+"/permit"+longWait, full).Permitted)
+	})
+}
+
 func TestAnIslandThatReturnsByItselfIsExposedUntilItsRelaysAreBack(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)

@@ -547,7 +547,7 @@ components:
               enum: [bad_request, unauthenticated, forbidden, cross_origin, not_found, not_recorded, method_not_allowed,
                      not_governed, has_device, not_taken, superseded, transfer_refused, transfer_conflict, transfer_unknown, too_large,
                      internal, not_ready, unreachable, not_saved, not_permitted, not_certified, not_begun, clock_behind,
-                     transfer_declined, no_such_mode, mode_refused, mode_unknown, bypass_refused, not_finished, too_many_holds, which_hold, anothers_hold]
+                     transfer_declined, no_such_mode, mode_refused, mode_unknown, bypass_refused, not_finished, too_many_holds, shed, which_hold, anothers_hold]
             zones: {type: array, items: {$ref: "#/components/schemas/Ordered"}, description: "After an order for a mode, or one about a hold that not every zone has taken"}
             hold_list: {$ref: "#/components/schemas/Holds"}
     Epochs:

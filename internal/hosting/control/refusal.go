@@ -21,6 +21,7 @@ const (
 	ModeRefused      Code = "mode_refused"
 	ModeUnknown      Code = "mode_unknown"
 	BypassRefused    Code = "bypass_refused"
+	Shed             Code = "shed"
 	TooManyHolds     Code = "too_many_holds"
 	WhichHold        Code = "which_hold"
 	AnothersHold     Code = "anothers_hold"

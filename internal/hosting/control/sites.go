@@ -107,6 +107,11 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 		}
 		return err != nil || enough(standing)
 	}, node.Site(index))
+	if err == nil {
+		if why := d.whyShed(ctx, site); why != "" {
+			standing.Limit, standing.Permitted, standing.Declined = 0, false, why
+		}
+	}
 	return standing, err
 }
 
@@ -129,6 +134,9 @@ func (d *Client) Report(ctx context.Context, site int, status plan.Status) (Stan
 func (d *Client) Permit(ctx context.Context, site int, status plan.Status) (Standing, error) {
 	if !status.Connected {
 		return d.Report(ctx, site, status)
+	}
+	if why := d.whyShed(ctx, &d.Plan.Sites[site]); why != "" {
+		return Standing{}, Refuse(Shed, "%s must stay off: %s", d.Plan.Sites[site].Name, why)
 	}
 	s, err := d.tell(ctx, site, wire.Tell{Status: &status}, func(s Standing) bool { return s.Saved && s.Permitted })
 	if err == nil && !s.Permitted {
