@@ -11,13 +11,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-const (
-	// A relay that falls silent for the third time in flapMemory is kept on its default for
-	// flapRest at least, so that it cannot keep its backups switching.
-	flapMemory = 20 * time.Second
-	flapRest   = 5 * time.Second
-)
-
 // relayState is what the leader keeps for one relay, beyond what the rule needs.
 type relayState struct {
 	contact
@@ -66,11 +59,9 @@ type relayState struct {
 
 	lost bool
 	// slow is set if it can keep no lease at trip, its round trip lately.
-	slow bool
-	trip time.Duration
-	// lostAt holds the two times before that it fell silent, oldest first.
-	lostAt    [2]node.Time
-	restUntil node.Time
+	slow       bool
+	trip       time.Duration
+	steadiness steadiness
 	// floor is what the next epoch keeps it at or above.
 	floor plan.Group
 }
@@ -81,7 +72,6 @@ func (l *leader) meetRelays() {
 		relay, planned := &l.relays[r], &l.zone.Relays[r]
 		relay.id, relay.write = node.Relay(l.zone.Index, r), planned.WriteBound
 		relay.renewDue = true
-		relay.lostAt = [2]node.Time{-flapMemory, -flapMemory}
 		// The log may be from an earlier plan, in which the default had another number.
 		if l.relayHeld(r) {
 			relay.floor = planned.Default()
@@ -107,6 +97,7 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	relay, top := &l.relays[r], l.zone.Relays[r].Groups()
 	if relay.meet(m) {
 		relay.report, relay.granted, relay.told, relay.pass, relay.leased = wire.RelayReport{}, plan.Inactive, 0, 0, 0
+		relay.steadiness.restarted(m.Arrived)
 		l.known.Restarted(r)
 	}
 	report, ok := body.(*wire.RelayReport)
@@ -159,17 +150,12 @@ func (l *leader) watchRelays(now node.Time) {
 			report.Busy, report.Settling = false, false
 		}
 		lost := l.silent(now, &relay.contact) || relay.report.Unsure && l.reached(now, relay.sureAt+leastSilence)
-		if lost && !relay.lost {
-			if now-relay.lostAt[0] < flapMemory {
-				relay.restUntil = now + flapRest
-			}
-			relay.lostAt = [2]node.Time{relay.lostAt[1], now}
-		}
+		unsteady := l.unsteady(now, &relay.steadiness, lost)
 		if relay.lost = lost; relay.awaited && !lost {
 			l.owing++
 		}
 		switch {
-		case lost || !leasing || relay.answered && !l.leasable(r) || relay.slow || now < relay.restUntil || l.relayHeld(r):
+		case unsteady || !leasing || relay.answered && !l.leasable(r) || relay.slow || l.relayHeld(r):
 			relay.floor = l.zone.Relays[r].Default()
 		case !relay.answered: // keep what the last epoch had until it is heard, or given up
 		case relay.report.Resting:

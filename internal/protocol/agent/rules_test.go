@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -22,11 +23,11 @@ func promising() *siteState {
 func TestAPermitCountsFromWhenItIsSent(t *testing.T) {
 	s := promising()
 	s.permit = 2
-	require.EqualValues(t, 2, new(leader).cap(0, s))
+	require.EqualValues(t, 2, (&leader{saved: new(ledger.Entry)}).cap(0, s))
 }
 
 func TestAPromiseCountsOnlyIfItOutlastsANewLease(t *testing.T) {
-	l := &leader{horizon: 6 * time.Second}
+	l := &leader{horizon: 6 * time.Second, saved: new(ledger.Entry)}
 	require.EqualValues(t, 1, l.cap(4*time.Second, promising()))
 	require.EqualValues(t, 3, l.cap(4*time.Second+1, promising()))
 }

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -36,6 +38,10 @@ type siteState struct {
 	replyDue bool
 	renewed  stamp
 	renewAt  node.Time
+	// renewing is when the oldest renewal that it has yet to answer was sent, or 0. lag is about the longest that one has taken lately.
+	renewing   node.Time
+	lag        time.Duration
+	steadiness steadiness
 	// kept is set if it was waiting for a permit at its last renewal, and so may have refused that.
 	kept  bool
 	flood node.Pace
@@ -69,6 +75,8 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 	}
 	s := &l.sites[i]
 	if s.meet(m) {
+		s.steadiness.restarted(m.Arrived)
+		s.renewing = 0
 		s.report.Saved, s.report.WishNumber, s.renewAt, s.standing.Answered = 0, 0, 0, 0
 	}
 	report, ok := body.(*wire.SiteReport)
@@ -80,6 +88,9 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 		s.permit = 0
 	}
 	s.heard(m)
+	if s.renewing != 0 && m.SentAfter >= s.renewing {
+		s.lag, s.renewing = max(min(m.Arrived-s.renewing, plan.Promise), s.lag-s.lag/8), 0
+	}
 	l.measure(m.Arrived, &l.queue, m.Queued)
 	if report.Switch != nil && s.plan.Control == plan.Switched {
 		s.standing, s.awaited, s.askedAt = *report.Switch, report.Switch.Answered < s.owed, m.Arrived
@@ -117,7 +128,17 @@ func (l *leader) siteDue(now node.Time, s *siteState) bool {
 
 // unbound reports whether the next epoch must count a site at nameplate.
 func (l *leader) unbound(now node.Time, s *siteState) bool {
+	lapsed := l.lapsed(now, s)
+	// It is no fault of its link if the site has said that it vouches for nothing.
+	said := s.report.Seq == 0 || s.plan.Control == plan.Permit && s.report.Remaining == 0
+	return l.unsteady(now, &s.steadiness, lapsed && (!said || s.steadiness.down)) || lapsed
+}
+
+// lapsed reports whether the zone has no word of a site's that it can go by.
+func (l *leader) lapsed(now node.Time, s *siteState) bool {
 	switch {
+	case s.plan.Control == plan.Report && s.answered && s.report.Seq == 0:
+		return true // its node has restarted, and has been told nothing since
 	case s.promised == 0:
 		return s.status.Unbound || l.silent(now, &s.contact)
 	case s.plan.Control == plan.Permit:
@@ -130,15 +151,23 @@ func (l *leader) unbound(now node.Time, s *siteState) bool {
 // cap is the most that a site can give before any lease granted now has ended.
 func (l *leader) cap(now node.Time, s *siteState) plan.Level {
 	switch {
+	case l.siteHeld(s):
+		return s.plan.Top()
 	case s.plan.Control == plan.Permit && s.promised >= now+l.horizon:
 		return max(s.report.Cap, s.permit)
 	case s.plan.Control == plan.Switched && !l.mayBeAway(s):
 		return 0
-	case s.plan.Control == plan.Report && s.answered && !s.status.Unbound:
+	case s.plan.Control == plan.Report && s.answered && s.report.Seq > 0 && !s.status.Unbound:
 		return s.report.Wish
 	default:
 		return s.plan.Top()
 	}
+}
+
+// siteHeld reports whether a site's own word counts for nothing: from when a hold is taken, until its release is certified.
+func (l *leader) siteHeld(s *siteState) bool {
+	hold := wire.Hold{Subject: wire.OneSite, Index: s.plan.Index}
+	return slices.Contains(l.holds, hold) || slices.Contains(l.saved.Holds, hold)
 }
 
 // watchSites brings the envelopes up to date.
@@ -187,10 +216,15 @@ func (l *leader) mayRise(now node.Time, site int, level plan.Level) bool {
 	return ready
 }
 
+// promisePeriod is the time between a site's renewals. A stamp is a period old when it is used, and must last
+// another, and then until the answer is back, which waits for the site's own link and equipment.
+func (l *leader) promisePeriod(s *siteState) time.Duration {
+	late := max(2*l.relayTrip, 2*l.link.RoundTrip(s.id), s.lag-promiseReserve/2)
+	return max(leastPromisePeriod, (node.AtLeast(plan.Promise)-l.horizon-promiseWarning-promiseReserve)/2-late)
+}
+
 // answerSites sends acknowledgements and permits, and renews promises when due.
 func (l *leader) answerSites(now node.Time) {
-	// A stamp is a period old when it is used, and must last another.
-	promisePeriod := max(leastPromisePeriod, (node.AtLeast(plan.Promise)-l.horizon-promiseWarning-promiseReserve)/2-2*l.relayTrip)
 	for i := range l.sites {
 		s := &l.sites[i]
 		waiting := s.report.Wish > max(s.report.Cap, s.permit)
@@ -219,6 +253,8 @@ func (l *leader) answerSites(now node.Time) {
 		l.link.Send(now, s.id, grant)
 		s.replyDue = false
 		if renew {
+			promisePeriod := l.promisePeriod(s)
+			s.renewing = cmp.Or(s.renewing, now)
 			// A stamp from before a silence renews little, so the next one is used soon.
 			s.renewed, s.renewAt = s.usable, max(now+l.relayTrip/2, min(now, s.usable.sentAfter+2*promisePeriod)+promisePeriod)
 			s.kept = waiting && s.plan.Control == plan.Permit

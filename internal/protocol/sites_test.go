@@ -1,0 +1,98 @@
+package protocol_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/agent"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// counted is the level at which the leader allows for the site in giving any permit.
+func (w *world) counted() plan.Level { return w.members[w.leader].machine.(*agent.Agent).Counts()[0] }
+
+// restartRemote restarts the site's node with no equipment.
+func (w *world) restartRemote() {
+	m, spec := w.members[node.Site(0)], site.SpecOf(w.plan, 0)
+	spec.Remote = true
+	m.machine, m.due = site.New(w.now, m.config(), spec), 0
+}
+
+// runSlow is run, with each datagram from or to some nodes held back.
+func (w *world) runSlow(d time.Duration, slow func(node.ID) bool, delay func() time.Duration) {
+	late := map[node.Time][]datagram{}
+	for end := w.now + d; w.now < end; w.run(tick) {
+		prompt := late[w.now]
+		delete(late, w.now)
+		for _, sent := range w.flying {
+			if slow(sent.from) || slow(sent.to) {
+				at := w.now + max(tick, delay().Truncate(tick))
+				late[at] = append(late[at], sent)
+			} else {
+				prompt = append(prompt, sent)
+			}
+		}
+		w.flying = prompt
+	}
+}
+
+// headMoves counts the head's changes of group since the events were last cleared.
+func (w *world) headMoves() int { return strings.Count(strings.Join(w.events, ""), "r0.0 on group") }
+
+func TestAReportingSiteCountsAtNameplateFromItsRestartUntilItsNextReport(t *testing.T) {
+	p := chain(3)
+	p.Sites[0].Control = plan.Report
+	w := worldOf(p)
+	for range 2 {
+		w.restartRemote()
+		w.run(2 * time.Second)
+		require.Equal(t, p.Sites[0].Top(), w.counted())
+		require.Equal(t, []plan.Group{3, 3, 3}, w.groups())
+
+		ask(t, w, &wire.Tell{Number: 1, Status: new(plan.Status)}, func(told *wire.Told) bool { return told.Epochs[0] > 0 }, node.Site(0))
+		w.run(2 * time.Second)
+		require.Zero(t, w.counted())
+		require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
+	}
+}
+
+func TestAHeldSiteCountsAtNameplateForPermits(t *testing.T) {
+	w, hold := newWorld(3), []wire.Hold{{Subject: wire.OneSite}}
+	w.give(t, wire.Ask{Place: hold})
+	require.Equal(t, w.plan.Sites[0].Top(), w.counted())
+	w.give(t, wire.Ask{Release: hold})
+	require.Zero(t, w.counted())
+}
+
+func TestASlowSiteCostsGainOnce(t *testing.T) {
+	for _, each := range []time.Duration{700, 1200, 1600, 2000, 2500} {
+		w := newWorld(3)
+		w.events = nil
+		w.runSlow(90*time.Second, func(id node.ID) bool { return id == node.Site(0) }, func() time.Duration { return each * tick })
+		require.LessOrEqual(t, w.headMoves(), 5, "at %d ms each way", each)
+	}
+}
+
+func TestALinkThatKeepsDroppingOutStopsMovingRelays(t *testing.T) {
+	for id, gone := range map[node.ID]time.Duration{node.Relay(0, 2): 2 * time.Second, node.Site(0): 9 * time.Second} {
+		w := newWorld(3)
+		for drop := range 12 {
+			if drop == 8 {
+				w.events = nil
+			}
+			w.members[id].cut = true
+			w.run(gone)
+			w.members[id].cut = false
+			w.run(16 * time.Second)
+		}
+		require.Zero(t, w.headMoves(), "after two minutes of drop-outs of %s", id)
+		w.run(time.Minute)
+		require.Equal(t, []plan.Group{1, 1, 1}, w.groups(), "once %s has been steady", id)
+	}
+}
