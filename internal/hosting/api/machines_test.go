@@ -186,8 +186,13 @@ func (c *cluster) refusedStart(id node.ID, change func(*service.Config)) error {
 	require.NoError(c.t, err)
 	config.World, config.Data = c.world, filepath.Join(c.data, id.String())
 	change(config)
-	_, err = daemon.Open(config, slog.New(slog.DiscardHandler))
-	return err
+	d, err := daemon.Open(config, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	ended, end := context.WithCancel(context.Background())
+	end()
+	return d.Run(ended)
 }
 
 func TestARevokedTokenIsRefusedBesideAnyKey(t *testing.T) {
@@ -205,17 +210,16 @@ func TestARevokedTokenIsRefusedBesideAnyKey(t *testing.T) {
 	})
 }
 
-func TestAnAgentRefusesTheDiskOfADeploymentThatIsNumberedOtherwise(t *testing.T) {
+func TestAnAgentRefusesADiskOfItsFeederThatIsNumberedOtherwise(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c, agent := deployed(t, w, nil), node.Agent(0, 0)
 		c.start(agent)
 		c.stops[agent]()
 		for _, change := range []func(*service.Config){
-			func(c *service.Config) { c.Zone.Name = "F0" },
 			func(c *service.Config) { c.Zone.Relays = c.Zone.Relays[1:] },
 			func(c *service.Config) { c.Zone.Sites[0].Name = "another" },
 		} {
-			require.ErrorContains(t, c.refusedStart(agent, change), "is another deployment's")
+			require.ErrorContains(t, c.refusedStart(agent, change), "is numbered by another plan")
 		}
 		c.start(agent)
 	})

@@ -22,11 +22,16 @@ type trouble struct {
 	begins, isOver string
 }
 
-func listTroubles(t wire.Troubles, counts *Troubled) [3]trouble {
-	return [...]trouble{
+func listTroubles(t wire.Troubles, counts *Troubled) []trouble {
+	return []trouble{
 		{
 			t.StateDamaged, &counts.StatesDamaged, "alarm",
 			"found its state corrupt; check its disk, and then remove state.damaged from its data folder", "no longer has a corrupt state",
+		},
+		{
+			t.StateForeign, &counts.StatesDamaged, "alarm",
+			"found another deployment's or feeder's state, and set it aside; check its disk, and then remove foreign from its data folder",
+			"no longer has a stranger's state",
 		},
 		{t.RecordFailing, &counts.RecordsFailing, "alarm", "cannot write the record; make room on its disk", "writes the record again"},
 		{

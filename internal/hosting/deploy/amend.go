@@ -95,7 +95,7 @@ type InventoryError struct{ error }
 
 func keyless(c *service.Config) []byte {
 	bare := *c
-	bare.Peers = slices.Clone(c.Peers)
+	bare.Peers, bare.Identity = slices.Clone(c.Peers), service.Identity{}
 	for i := range bare.Peers {
 		bare.Peers[i].Public, bare.Peers[i].Also = keys.Public{ID: bare.Peers[i].ID}, nil
 	}

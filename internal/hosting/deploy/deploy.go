@@ -33,6 +33,7 @@ const (
 // Deployment is the folder that holds every machine's folder and every node's key.
 type Deployment struct {
 	Version int `json:"version"`
+	service.Identity
 	// Plan is the plan's digest.
 	Plan string `json:"plan"`
 	// Machines lists the nodes of each machine that has any.
@@ -208,7 +209,7 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 		case before.Plan != "" && before.Plan != l.digest, !reflect.DeepEqual(before.Roster, l.Roster):
 			return fmt.Errorf("%s: %w", dir, ErrOtherPlan)
 		}
-		*draft = Deployment{Version: version, Plan: l.digest, Machines: l.nodes(), Numbering: l.Numbering, dir: draft.dir}
+		*draft = Deployment{Version: version, Identity: before.Identity, Plan: l.digest, Machines: l.nodes(), Numbering: l.Numbering, dir: draft.dir}
 		if err := draft.populate(&before); err != nil {
 			return err
 		}
@@ -234,7 +235,7 @@ func (d *Deployment) change(edit func(draft *Deployment) error) error {
 			return err
 		}
 		draft = *d
-		draft.dir = stage
+		draft.dir, draft.Upgraded = stage, d.Upgraded || d.Version != 0 && d.Deployment == ""
 		if err := edit(&draft); err != nil {
 			return err
 		}

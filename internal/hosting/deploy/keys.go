@@ -2,6 +2,9 @@ package deploy
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -168,6 +171,9 @@ func (d *Deployment) issue(machines map[string][]*service.Config) error {
 	if err != nil {
 		return err
 	}
+	if d.Deployment == "" {
+		d.Deployment = identify(public)
+	}
 	also := map[node.ID]*keys.Public{}
 	for _, state := range []string{old, next} {
 		for _, id := range d.having(state) {
@@ -189,6 +195,7 @@ func (d *Deployment) issue(machines map[string][]*service.Config) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for machine, configs := range machines {
 		for _, c := range configs {
+			c.Identity = d.Identity
 			for i := range c.Peers {
 				peer := &c.Peers[i]
 				peer.Public, peer.Also = public[peer.ID], also[peer.ID]
@@ -197,6 +204,14 @@ func (d *Deployment) issue(machines map[string][]*service.Config) error {
 		}
 	}
 	return group.Wait()
+}
+
+// identify names a deployment after the keys that it has when it is first named. So two copies of an
+// earlier release's folder come to the same name.
+func identify(public keys.Directory) string {
+	text, _ := json.Marshal(public) // keys are plain data
+	sum := sha256.Sum256(text)
+	return hex.EncodeToString(sum[:16])
 }
 
 // hand writes one node's key and configuration into its machine's folder.

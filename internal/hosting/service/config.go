@@ -30,6 +30,7 @@ const StateFolder = "/var/lib/epochrelay"
 type Config struct {
 	Version int     `json:"version"`
 	Node    node.ID `json:"node"`
+	Identity
 	// Name is a relay's in the grid.
 	Name string `json:"name,omitempty"`
 	// Plan is the plan's digest, in hex.

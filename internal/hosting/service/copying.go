@@ -18,7 +18,7 @@ const waitingNotes = 16
 func (a *Agent) startCopying(settings record.Settings) (stop func()) {
 	notes := make(chan node.Asked, waitingNotes)
 	a.node.Observe(func(event node.Event) {
-		if asked, ok := event.(node.Asked); ok && asked.By.Role() == node.RoleAgent && len(notes) < cap(notes) {
+		if asked, ok := event.(node.Asked); ok && asked.By.Role() == node.RoleAgent && len(notes) < cap(notes) && !a.unproven.Load() {
 			asked.Question = bytes.Clone(asked.Question)
 			notes <- asked
 		}
@@ -60,8 +60,9 @@ func (a *Agent) copyRecords(ctx context.Context, copier *record.Copier, notes <-
 		case <-round.C:
 			round.Reset(record.CopyEvery)
 			a.damaged.Store(a.damaged.Load() && a.store.Damaged())
+			a.foreign.Store(a.foreign.Load() && a.store.HasForeign())
 			for i := range agents {
-				if other := node.Agent(self.Zone(), i); other != self {
+				if other := node.Agent(self.Zone(), i); other != self && !a.unproven.Load() {
 					note, err := copier.Ask(other, time.Now())
 					send(other, note, err)
 				}

@@ -1,26 +1,28 @@
 package service
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
 
-// membersFile, in an agent's data folder, says what the numbers in its log and its record stand for.
+// membersFile, in an agent's data folder, says whose that is, and what the numbers in its log and its record stand for.
 const membersFile = "members.json"
 
 // members has the names of a zone, under its first agent's, and of its relays and sites.
 type members struct {
-	Version int                `json:"version"`
-	Names   map[node.ID]string `json:"names"`
+	Version int `json:"version"`
+	replica.Label
+	Names map[node.ID]string `json:"names"`
 }
 
 func namesOf(c *Config) map[node.ID]string {
@@ -35,32 +37,32 @@ func namesOf(c *Config) map[node.ID]string {
 	return names
 }
 
-// claimData refuses a data folder that another deployment has numbered otherwise. Its holds would
-// pass to other equipment.
-func claimData(c *Config) error {
-	path, names := filepath.Join(c.Data, membersFile), namesOf(c)
-	known := members{Names: map[node.ID]string{}}
-	err := files.ReadJSON(path, &known)
+func readMembers(dir string) (known members, err error) {
+	path := filepath.Join(dir, membersFile)
+	err = files.ReadJSON(path, &known)
 	if files.Release(path); errors.Is(err, fs.ErrNotExist) {
-		err = nil
+		return members{}, nil
 	} else if err == nil && (known.Version != Version || known.Names == nil) {
 		err = fmt.Errorf("%s: version is %d, and this build reads %d", path, known.Version, Version)
 	}
-	if err != nil {
-		return err
-	}
+	return known, err
+}
+
+// claimNumbers refuses a data folder in which numbers stand for other things. Its holds would
+// pass to other equipment.
+func claimNumbers(c *Config, known members) error {
+	names := namesOf(c)
 	for _, id := range slices.Sorted(maps.Keys(known.Names)) {
 		if name, has := names[id]; has && name != known.Names[id] || !has && id.Role() == node.RoleAgent {
-			return fmt.Errorf("%s is another deployment's: there %s stood for %q, and here it stands for %q. Move the folder away, and place its holds again",
+			return fmt.Errorf("%s is numbered by another plan: there %s stood for %q, and here it stands for %q. Move the folder away, and place its holds again",
 				c.Data, id, known.Names[id], name)
 		}
 	}
-	before := len(known.Names)
-	if maps.Copy(known.Names, names); len(known.Names) == before {
+	label := replica.Label{Deployment: cmp.Or(c.Deployment, known.Deployment), Feeder: c.Zone.Name}
+	if maps.Copy(names, known.Names); len(names) == len(known.Names) && label == known.Label {
 		return nil
 	}
-	known.Version = Version
-	if err := errors.Join(os.MkdirAll(c.Data, 0o700), files.ReplaceJSON(path, known, files.Public)); err != nil {
+	if err := files.ReplaceJSON(filepath.Join(c.Data, membersFile), members{Version, label, names}, files.Public); err != nil {
 		slog.Error("the data folder cannot be written", "node", c.Node, "error", err) // a full disk stops no start
 	}
 	return nil

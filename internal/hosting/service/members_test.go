@@ -14,7 +14,9 @@ func TestAStoredListOfMembersAllowsOnlyVacanciesAndNewcomers(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, membersFile), []byte(`{"version":1,"names":{"a0.0":"F1","r0.0":"head","r0.1":"spur"}}`), 0o600))
 	claim := func(relays ...plan.Relay) error {
-		return claimData(&Config{Data: dir, Zone: &plan.Zone{Name: "F1", Relays: relays}})
+		known, err := readMembers(dir)
+		require.NoError(t, err)
+		return claimNumbers(&Config{Data: dir, Zone: &plan.Zone{Name: "F1", Relays: relays}}, known)
 	}
 	require.NoError(t, claim(plan.Relay{Name: "head"}, plan.Relay{}, plan.Relay{Name: "tail"}))
 	require.ErrorContains(t, claim(plan.Relay{Name: "head"}, plan.Relay{Name: "tail"}), `r0.1 stood for "spur", and here it stands for "tail"`)

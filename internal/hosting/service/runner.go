@@ -65,7 +65,7 @@ func (n *Node) NewWork(log *slog.Logger) (Work, error) {
 	c := n.Config
 	switch role := c.Node.Role(); {
 	case role == node.RoleAgent:
-		return Work{}, claimData(c)
+		return Work{}, nil
 	case role == node.RoleRelay && c.Device != nil:
 		return n.relayWork(log)
 	case role == node.RoleSite && c.Device != nil && c.Site.Site.Control == plan.Switched:

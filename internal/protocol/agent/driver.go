@@ -7,6 +7,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -29,6 +30,9 @@ func fieldNodes(zone *plan.Zone) (ids []node.ID) {
 // AddWitness has an operator asked too, beside the relays and sites, whether the zone has gone
 // further than its disks say. Call it first.
 func (a *Agent) AddWitness(operator node.ID) { a.replica.AddWitnesses(operator) }
+
+// Own says whom the agent works for. A stranger's stored blob counts as none. Call it first.
+func (a *Agent) Own(owner replica.Owner) { a.replica.Own(owner) }
 
 // Distrust says that the stored blob may not be the last that was written. Call it first.
 func (a *Agent) Distrust() { a.replica.Distrust() }

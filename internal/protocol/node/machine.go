@@ -5,6 +5,9 @@ import "time"
 // Outdated says that the zone has certified something that its agents' logs lack, as the node By has shown.
 type Outdated struct{ By ID }
 
+// Disowned says that the stored state, which has no label, is not of the log that the zone's other agents have.
+type Disowned struct{}
+
 // Clocked passes a peer's time of day to an agent's driver. It was read between SentAfter and Arrived.
 type Clocked struct {
 	By                 ID
@@ -15,4 +18,5 @@ type Clocked struct {
 }
 
 func (Outdated) event() {}
+func (Disowned) event() {}
 func (Clocked) event()  {}

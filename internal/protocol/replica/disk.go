@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -53,7 +52,7 @@ func (r *Replica) write(now node.Time) node.Time {
 			w.arriving = append(w.arriving, node.Stored{Epoch: e.GetIndex(), Term: e.GetTerm(), Entry: digest(e.GetData())})
 		}
 	}
-	w.disk.Write(codec.Append(nil, r.log.durable()))
+	w.disk.Write(r.stored())
 	return node.Never
 }
 

@@ -12,6 +12,8 @@ import (
 
 const durableVersion = 2
 
+var errUnreadable = errors.New("the stored log is whole, but is not one that this build can read")
+
 // durable is everything that an agent keeps: a snapshot and the few entries after it. It is
 // small enough to write whole each time, so the disk needs no compaction.
 type durable struct {
@@ -59,7 +61,7 @@ func (d *durable) Fields(c *codec.Codec) {
 // decodeDurable reads a state of this version or an earlier one.
 func decodeDurable(blob []byte) (*durable, error) {
 	if version, _ := binary.Uvarint(blob); version > durableVersion {
-		return nil, fmt.Errorf("the stored log has version %d, and this build reads up to %d", version, durableVersion)
+		return nil, fmt.Errorf("the stored log has version %d, and this build reads up to %d", version, labelledVersion)
 	}
 	var d durable
 	ok := codec.Decode(blob, &d) == nil && blob[0] > 0
@@ -67,7 +69,7 @@ func decodeDurable(blob []byte) (*durable, error) {
 		ok = ok && (len(e.data) == 0 || wellFormed(e.data))
 	}
 	if !ok {
-		return nil, errors.New("the stored log is whole, but is not one that this build can read")
+		return nil, errUnreadable
 	}
 	return &d, nil
 }

@@ -58,7 +58,8 @@ func TestOpensVersionTwo(t *testing.T) {
 
 func TestAStateThatCannotBeReadIsNeverAnEmptyDisk(t *testing.T) {
 	for text, cause := range map[string]string{
-		"03" + versionTwo[2:]: "version 3",
+		"04" + versionTwo[2:]: "version 4",
+		"03" + versionTwo[2:]: "not one that this build can read",
 		"8002":                "version 256",
 		"00" + versionTwo[2:]: "not one that this build can read",
 		versionTwo + "00":     "not one that this build can read",

@@ -34,6 +34,8 @@ type recovery struct {
 	adopted bool
 	// distrusted is set if the stored state may not be the last that was written.
 	distrusted bool
+	// labelled is set if the stored state names this deployment.
+	labelled bool
 	// founding is the log that this agent is trying to begin, if any.
 	founding *founding
 }
@@ -43,6 +45,7 @@ type answer struct {
 	// counts is set if it may be part of a majority.
 	counts, leads         bool
 	recovered, distrusted bool
+	labelled              bool
 	promised              uint64
 }
 
@@ -73,7 +76,7 @@ func (rec *recovery) startOver(now node.Time) {
 
 func (r *Replica) answerRecovery(now node.Time, to node.ID) {
 	reply := &wire.Recovery{Recovered: r.Recovered(), Leads: r.leads, State: codec.Append(nil, r.log.durable())}
-	reply.Distrusted, reply.OldestBase = r.recovery.distrusted, r.oldestBase
+	reply.Distrusted, reply.OldestBase, reply.Labelled = r.recovery.distrusted, r.oldestBase, r.logIsLabelled()
 	if r.promise.to == to {
 		reply.Promised = r.promise.base
 	}
@@ -88,9 +91,10 @@ func (r *Replica) takeRecovery(now node.Time, m *link.Message, body *wire.Recove
 	}
 	r.outdate(body.OldestBase, m.From)
 	rec.answers[m.From.Index()] = &answer{
-		state: state, leads: body.Leads, promised: body.Promised, recovered: body.Recovered, distrusted: body.Distrusted,
+		state: state, leads: body.Leads, promised: body.Promised, recovered: body.Recovered, distrusted: body.Distrusted, labelled: body.Labelled,
 		counts: body.Recovered && m.SentAfter > rec.started+node.AtMost(campaignWindow),
 	}
+	r.passOverStrangers()
 	r.conclude(now)
 }
 

@@ -28,6 +28,8 @@ type Replica struct {
 	others []node.ID
 
 	log *log
+	// label goes on what is stored.
+	label Label
 	// raft is nil until recovery ends.
 	raft  *raft.RawNode
 	lead  uint64
@@ -55,15 +57,15 @@ func agentIndex(id uint64) int { return int(id) - 1 }
 // Open returns a replica that has just started, with what its disk has, if anything. A blob that
 // does not decode is an error, since starting would overwrite it.
 func Open(now node.Time, cfg node.Config, l *link.Link, agents int, disk Disk, stored []byte) (*Replica, error) {
-	d := blank()
+	d, label := blank(), Label{}
 	if len(stored) > 0 {
 		var err error
-		if d, err = decodeDurable(stored); err != nil {
+		if label, d, err = decodeStored(stored); err != nil {
 			return nil, err
 		}
 	}
 	r := &Replica{
-		cfg: cfg, link: l, id: raftID(cfg.ID.Index()), agents: agents, log: newLog(d, agents),
+		cfg: cfg, link: l, id: raftID(cfg.ID.Index()), agents: agents, log: newLog(d, agents), label: label,
 		writer:   writer{disk: disk},
 		recovery: recovery{started: now, answers: make([]*answer, agents)},
 		election: election{jitter: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))), backed: map[uint64]uint64{}},

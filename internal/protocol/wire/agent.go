@@ -48,13 +48,15 @@ func (m *Recover) Fields(c *codec.Codec) {
 // Recovery answers Recover. An agent gives its log. Any other node gives only the fields from Term on.
 type Recovery struct {
 	Recovered, Leads bool
-	// State is in the form that goes to disk.
+	// State is in the form that goes to disk, less its label.
 	State []byte
 	// Promised is the Base that this boot has last granted to the asker.
 	Promised uint64
 	// Distrusted says that State may not be the last that the agent wrote. OldestBase is as in Recover.
 	Distrusted bool
 	OldestBase uint64
+	// Labelled says that State is known to be this deployment's and feeder's.
+	Labelled bool
 	// Term and Epoch are the highest that it has met, or 0.
 	Term, Epoch uint64
 	// Stays are a relay's, for an operator who has no leader to ask.
@@ -64,7 +66,7 @@ type Recovery struct {
 // Fields implements codec.Value.
 func (m *Recovery) Fields(c *codec.Codec) {
 	kindRecovery.fields(c)
-	codec.Flags(c, &m.Recovered, &m.Leads, &m.Distrusted)
+	codec.Flags(c, &m.Recovered, &m.Leads, &m.Distrusted, &m.Labelled)
 	codec.Bytes(c, &m.State)
 	codec.Whole(c, &m.Promised)
 	codec.Whole(c, &m.Term)

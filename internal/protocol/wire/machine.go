@@ -12,10 +12,12 @@ type Troubles struct {
 	// StateDamaged: it found its stored state corrupt. RecordFailing: it cannot write the retained record.
 	// ClockSkewed: its time of day disagrees with another's.
 	StateDamaged, RecordFailing, ClockSkewed bool
+	// StateForeign: it has set aside a stranger's state.
+	StateForeign bool
 }
 
 func (t *Troubles) fields(c *codec.Codec) {
-	codec.Flags(c, &t.StateDamaged, &t.RecordFailing, &t.ClockSkewed)
+	codec.Flags(c, &t.StateDamaged, &t.RecordFailing, &t.ClockSkewed, &t.StateForeign)
 }
 
 // Clock is the time of day at one agent, for another to compare. Only the retained record uses it.

@@ -1,0 +1,90 @@
+package api_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/disk"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// identify rewrites the identity in the agents' files.
+func (c *cluster) identify(change func(*service.Identity)) {
+	for _, id := range c.agents() {
+		config, err := service.Load(c.files[id])
+		require.NoError(c.t, err)
+		change(&config.Identity)
+		require.NoError(c.t, config.Save(c.files[id]))
+	}
+}
+
+func TestASpareMachinesDiskFromARehearsalIsSetAside(t *testing.T) {
+	for name, labelled := range map[string]bool{"labelled": true, "of an earlier release": false} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				c, spare := deployed(t, w, nil), node.Agent(0, 0)
+				c.identify(func(i *service.Identity) { i.Upgraded = !labelled })
+				c.run().must("PUT", c.zone+"/hold?by=crew", "")
+				before := decoded[control.Zone](c, "GET", c.zone, "")
+
+				rehearsal := deployed(t, w, nil)
+				if !labelled {
+					rehearsal.identify(func(i *service.Identity) { *i = service.Identity{} })
+				}
+				for _, stop := range rehearsal.run().stops {
+					stop()
+				}
+				c.stops[spare]()
+				folder := filepath.Join(c.data, spare.String())
+				require.NoError(t, os.RemoveAll(folder))
+				require.NoError(t, os.MkdirAll(filepath.Join(rehearsal.data, spare.String(), record.Folder), 0o700))
+				require.NoError(t, os.Rename(filepath.Join(rehearsal.data, spare.String()), folder))
+				c.start(spare)
+				time.Sleep(15 * time.Second)
+
+				after := decoded[control.Zone](c, "GET", c.zone, "")
+				require.Equal(t, []any{control.Live, before.HoldList, 1}, []any{after.State, after.HoldList, after.StatesDamaged})
+				for _, kept := range []string{disk.SlotFile(1), record.Folder} {
+					aside, _ := filepath.Glob(filepath.Join(folder, disk.ForeignFolder, "*", kept))
+					require.Len(t, aside, 1, kept)
+				}
+				require.NoError(t, os.RemoveAll(filepath.Join(folder, disk.ForeignFolder)))
+				c.restart(c.agents()...)
+				time.Sleep(15 * time.Second)
+				after = decoded[control.Zone](c, "GET", c.zone, "")
+				require.Equal(t, []any{control.Live, before.HoldList, 0}, []any{after.State, after.HoldList, after.StatesDamaged})
+			})
+		})
+	}
+}
+
+func TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		old := running(t, w)
+		old.must("PUT", old.zone+"/hold?by=crew", "")
+		for _, stop := range old.stops {
+			stop()
+		}
+		c := deployed(t, w, nil)
+		for id := range c.files {
+			if id.Role() == node.RoleAgent {
+				require.NoError(t, os.Rename(filepath.Join(old.data, id.String()), filepath.Join(c.data, id.String())))
+			}
+			c.start(id)
+		}
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, "unbegun", decoded[control.Zone](c, "GET", c.zone, "").State)
+		c.must("PUT", "/v1/begin?wait=30s", `{"all": true}`)
+		holds := decoded[control.Zone](c, "GET", c.zone, "").HoldList
+		require.Len(t, holds, 1)
+		require.Equal(t, "lost-log", holds[0].ID)
+	})
+}

@@ -1,0 +1,43 @@
+package deploy_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+)
+
+// identityOf returns the one that every node has.
+func identityOf(t *testing.T, d *deploy.Deployment) service.Identity {
+	for machine, nodes := range d.Machines {
+		for _, id := range nodes {
+			c, err := service.Load(d.ConfigFile(machine, id))
+			require.NoError(t, err)
+			require.Equal(t, d.Identity, c.Identity)
+		}
+	}
+	return d.Identity
+}
+
+func TestADeploymentKeepsItsIdentityAndSharesItWithNoOther(t *testing.T) {
+	dir := t.TempDir()
+	d := write(t, dir)
+	first := identityOf(t, d)
+	require.False(t, first.Upgraded)
+	require.NotEqual(t, first, identityOf(t, write(t, t.TempDir())))
+
+	d.Identity = service.Identity{} // as an earlier release wrote it
+	require.NoError(t, files.ReplaceJSON(filepath.Join(dir, "deployment.json"), d, files.Public))
+	d, first.Upgraded = write(t, dir), true
+	require.Equal(t, first, identityOf(t, d))
+
+	all, err := d.Select([]string{"*"})
+	require.NoError(t, err)
+	require.NoError(t, d.Revoke(all))
+	require.Equal(t, first, identityOf(t, d))
+	require.Equal(t, first, identityOf(t, write(t, dir)))
+}

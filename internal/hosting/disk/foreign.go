@@ -1,0 +1,49 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+)
+
+// ForeignFolder keeps what a store's folder held that was a stranger's. The alarm stands until a person removes it.
+const ForeignFolder = "foreign"
+
+// SetAside moves a stranger's things out of the folder, and keeps its blob beside them. The slots
+// are then empty. It can be cut short and given again.
+func (s *Store) SetAside(blob []byte, names ...string) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := os.MkdirAll(s.path(ForeignFolder), 0o700); err != nil {
+		return err
+	}
+	aside, err := os.MkdirTemp(s.path(ForeignFolder), "")
+	if err != nil {
+		return err
+	}
+	if len(blob) > 0 {
+		if err := files.Replace(filepath.Join(aside, SlotFile(1)), Encode(1, blob), files.Secret); err != nil {
+			return err
+		}
+	}
+	for _, name := range names {
+		if err := os.Rename(s.path(name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := errors.Join(files.Sync(aside), files.Sync(s.path(ForeignFolder)), s.folder.Sync()); err != nil {
+		return err
+	}
+	s.doubt = "it was a stranger's" // so that both slots are written
+	return s.replace(nil)
+}
+
+// HasForeign reports whether something has been set aside, and no person has yet removed it.
+// Any goroutine may call it.
+func (s *Store) HasForeign() bool {
+	_, err := os.Stat(s.path(ForeignFolder))
+	return !errors.Is(err, fs.ErrNotExist)
+}

@@ -1,0 +1,78 @@
+package service
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
+)
+
+// Identity tells a deployment from every other. It outlasts new keys and new plans.
+type Identity struct {
+	// Deployment is empty in the files of earlier releases, and of the test bed.
+	Deployment string `json:"deployment,omitempty"`
+	// Upgraded says that an earlier release made the deployment, and so left disks that do not name it.
+	Upgraded bool `json:"upgraded,omitempty"`
+}
+
+func (c *Config) owner() replica.Owner {
+	return replica.Owner{Label: replica.Label{Deployment: c.Deployment, Feeder: c.Zone.Name}, Upgraded: c.Upgraded}
+}
+
+// claim makes the data folder this agent's, and returns the stored blob unless that was a stranger's.
+func (a *Agent) claim(stored []byte) ([]byte, error) {
+	c := a.node.Config
+	known, err := readMembers(c.Data)
+	if err != nil {
+		return nil, err
+	}
+	// The state's own label decides. Without one, the list of members says whose the folder is.
+	label, used := known.Label, len(known.Names) > 0
+	if _, err := os.Stat(filepath.Join(c.Data, record.Folder)); err == nil {
+		used = true
+	}
+	if len(stored) > 0 {
+		own, err := replica.LabelOf(stored)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", c.Data, err)
+		}
+		if used = true; own != (replica.Label{}) || !c.owner().Disowns(label) {
+			label = own
+		}
+	}
+	if used && c.owner().Disowns(label) {
+		err, stored = a.setAside(stored, label), nil
+	} else {
+		a.unproven.Store(len(stored) > 0 && label.Deployment == "")
+		err = claimNumbers(c, known)
+	}
+	a.foreign.Store(a.store.HasForeign())
+	return stored, err
+}
+
+func (a *Agent) setAside(stored []byte, whose replica.Label) error {
+	c := a.node.Config
+	slog.Error("the data folder is another deployment's or feeder's, so its content is set aside", "node", c.Node, "folder", c.Data,
+		"deployment", whose.Deployment, "feeder", whose.Feeder)
+	if err := a.store.SetAside(stored, record.Folder, membersFile); err != nil {
+		return fmt.Errorf("%s is another deployment's or feeder's, and cannot be set aside: %w", c.Data, err)
+	}
+	a.foreign.Store(true)
+	return claimNumbers(c, members{})
+}
+
+// watchOwner sets aside a state with no label, if the other agents show that it is a stranger's.
+func (a *Agent) watchOwner(stored []byte) {
+	a.node.Observe(func(event node.Event) {
+		switch event.(type) {
+		case node.Recovered:
+			a.unproven.Store(false)
+		case node.Disowned:
+			a.beforeWriting("the stored state cannot be set aside", func() error { return a.setAside(stored, replica.Label{}) })
+		}
+	})
+}

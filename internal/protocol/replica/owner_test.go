@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+func TestOpensVersionThree(t *testing.T) {
+	state, err := hex.DecodeString(versionTwo)
+	require.NoError(t, err)
+	label, d, err := decodeStored(append([]byte{3, 1, 'd', 2, 'F', '1', byte(len(state))}, state...))
+	require.NoError(t, err)
+	require.Equal(t, []any{Label{"d", "F1"}, state}, []any{label, codec.Append(nil, d)})
+}
+
+func TestOnlyAnUpgradedDeploymentTakesWhatHasNoLabel(t *testing.T) {
+	own := Label{"d", "F1"}
+	for label, want := range map[Label][2]bool{
+		own: {false, false}, {"e", "F1"}: {true, true}, {"d", "F2"}: {true, true}, {"", "F2"}: {true, true}, {"", "F1"}: {true, false}, {}: {true, false},
+	} {
+		require.Equal(t, want, [2]bool{Owner{own, false}.Disowns(label), Owner{own, true}.Disowns(label)}, label)
+	}
+}
+
+func TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers(t *testing.T) {
+	log := func(began, term uint64) []byte {
+		return codec.Append(nil, &durable{term: term, index: term, logTerm: term, state: ledger.Entry{Began: began}})
+	}
+	for name, c := range map[string]struct {
+		second wire.Recovery
+		term   uint64
+	}{
+		"another base":             {wire.Recovery{State: log(50, 50)}, 9},
+		"a running agent's":        {wire.Recovery{State: log(50, 50), Recovered: true}, 50},
+		"the same base":            {wire.Recovery{State: log(0, 50)}, 50},
+		"a majority that has them": {wire.Recovery{State: log(0, 1), Labelled: true}, 1},
+	} {
+		s := newStage(3)
+		s.Own(Owner{Label{"d", "F1"}, true})
+		s.answer(wire.Recovery{State: log(0, min(9, c.term)), Labelled: true}, 1)
+		s.answer(c.second, 2)
+		require.Equal(t, []any{true, c.term}, []any{s.Recovered(), s.Term()}, name)
+	}
+}
