@@ -37,6 +37,10 @@ func TestAHundredClientsQueryNinetyDaysAtOnce(t *testing.T) {
 
 func queryNinetyDays(t *testing.T, w host.World) {
 	c := deployed(t, w, nil)
+	for _, id := range c.agents() { // a record in a folder that they have never had would be a stranger's
+		c.start(id)
+		c.stops[id]()
+	}
 	first, every := time.Now().UTC().Truncate(24*time.Hour).AddDate(0, 0, -90), *recordedEvery
 	groupAt := func(r int, at time.Time) int { return 1 + one(r == 1)*int(at.Sub(first)/every%3) }
 	folders := []string{"a0.0/record", "a0.1/record/copies/a0.0", "a0.2/record/copies/a0.0"}
