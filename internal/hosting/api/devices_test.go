@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -105,9 +106,24 @@ func TestARelayThatOverrunsLosesItsPass(t *testing.T) {
 	})
 }
 
-func TestAModbusRelayIsLeasedOnlyIfItsProfileRulesOutAStore(t *testing.T) {
+func TestAModbusRelayWithAPassIsLeasedOnAPlainProfile(t *testing.T) {
+	bugtest.Open(t, "groups [")
 	inBubble(t, func(t *testing.T, w host.World) {
-		c := rewired(t, w, gateway.Modbus, func(d *gateway.Device) { d.Alive = "" })
+		c := rewired(t, w, gateway.Modbus, func(d *gateway.Device) { d.Alive = "" }).run()
+		hold := fmt.Sprint("/v1/relays/", c.loneRelay().Name, "/hold")
+		c.must("PUT", hold, "")
+		c.awaitLone("held")
+		c.turn(lone, "writes ignored")
+		c.must("DELETE", hold, "")
+		time.Sleep(2 * time.Second)
+		c.turn(lone, "writes sound")
+		c.awaitGroups(c.fastest())
+	})
+}
+
+func TestARelayWithNoPulseIsNotLeased(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := rewired(t, w, gateway.Modbus, func(d *gateway.Device) { d.Pulse, d.Watchdog = "", "holding:1" })
 		for id := range c.files {
 			c.start(id)
 		}
