@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -107,7 +106,6 @@ func TestARelayThatOverrunsLosesItsPass(t *testing.T) {
 }
 
 func TestAModbusRelayWithAPassIsLeasedOnAPlainProfile(t *testing.T) {
-	bugtest.Open(t, "groups [")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := rewired(t, w, gateway.Modbus, func(d *gateway.Device) { d.Alive = "" }).run()
 		hold := fmt.Sprint("/v1/relays/", c.loneRelay().Name, "/hold")

@@ -31,7 +31,9 @@ func (n *Node) deviceHost(log *slog.Logger) gateway.Host {
 }
 
 func (n *Node) relayWork(log *slog.Logger) (Work, error) {
-	driver, err := gateway.NewRelayDriver(n.deviceHost(log), *n.Config.Device)
+	host := n.deviceHost(log)
+	host.Default = n.Config.Relay.Default
+	driver, err := gateway.NewRelayDriver(host, *n.Config.Device)
 	if err != nil {
 		return Work{}, err
 	}

@@ -76,12 +76,16 @@ func (d *dater) readSince(moment time.Time) (dated, error) {
 type unshown struct {
 	group plan.Group
 	due   time.Time
+	// passed says that commissioning has seen nothing answer for the relay while its power was off.
+	passed bool
 }
 
-func (u *unshown) note(d Device, command device.Command, outcome device.Outcome) {
+// note takes in a write. Only a relay with a pass is given a group below its default.
+func (u *unshown) note(d Device, command device.Command, outcome device.Outcome, normal plan.Group) {
 	moves := command.Op == device.Select && (d.Switch == nil || command.Group < askBit)
-	if d.unvouched() && moves && outcome != device.Refused {
-		*u = unshown{command.Group, time.Now().Add(max(d.WriteBound(), d.timeout()))}
+	u.passed = u.passed || moves && command.Group < normal
+	if d.unvouched() && !u.passed && moves && outcome != device.Refused {
+		u.group, u.due = command.Group, time.Now().Add(max(d.WriteBound(), d.timeout()))
 	}
 }
 
@@ -89,7 +93,7 @@ func (u *unshown) note(d Device, command device.Command, outcome device.Outcome)
 func (u *unshown) check(r device.Reading) error {
 	switch {
 	case u.group == plan.Inactive || r.Group == u.group || r.Local:
-		*u = unshown{}
+		u.group = plan.Inactive
 		return nil
 	case time.Now().Before(u.due):
 		return errBetween

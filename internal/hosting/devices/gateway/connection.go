@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -26,6 +27,8 @@ type Host struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Eager dials without backing off, for commissioning, which must see a relay as soon as it is back.
 	Eager bool
+	// Default is the group that a relay in service falls back to.
+	Default plan.Group
 }
 
 const (

@@ -176,7 +176,7 @@ func TestOnlyOneBitNamesAGroup(t *testing.T) {
 
 // The text is that of the last release, whose passes must still fit.
 func TestSayingThatThereIsNoConverterKeepsAPass(t *testing.T) {
-	require.Contains(t, profile(t, Modbus, "").Unleased(), "give alive")
+	require.Empty(t, profile(t, Modbus, "").Unleased())
 	direct := profile(t, Modbus, "direct = true")
 	require.Empty(t, direct.Unleased())
 	require.Equal(t, `modbus 127.0.0.1:1 1 holding:0[] "input:0" [] false ["discrete:0"] "discrete:1" "coil:0"`, direct.Identity())

@@ -56,7 +56,7 @@ func (r *RelayDriver) Do(command device.Command) {
 // Run talks to the relay for a node until the context ends.
 func (r *RelayDriver) Run(ctx context.Context, to device.RelayNode) {
 	r.node = to
-	if r.device.unvouched() {
+	if r.device.unvouched() && r.host.Default <= 1 {
 		r.log.Warn("its answers may be a converter's stored ones: give alive, or direct = true if there is no converter")
 	}
 	r.repeat(ctx, func(conn connection) error { return r.serve(ctx, conn) }, r.lost)
@@ -148,7 +148,7 @@ func (v *visit) carry(command device.Command) (err error) {
 	var answer device.Answer
 	if command.Op != device.Read {
 		answer.Outcome, err = v.outcome(v.write(command))
-		v.unshown.note(v.device, command, answer.Outcome)
+		v.unshown.note(v.device, command, answer.Outcome, v.host.Default)
 	}
 	changed := false
 	if err == nil {
