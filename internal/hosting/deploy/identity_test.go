@@ -41,3 +41,11 @@ func TestADeploymentKeepsItsIdentityAndSharesItWithNoOther(t *testing.T) {
 	require.Equal(t, first, identityOf(t, d))
 	require.Equal(t, first, identityOf(t, write(t, dir)))
 }
+
+func TestARolloutRenamesNoFeeder(t *testing.T) {
+	d, renamed := write(t, t.TempDir()), smallPlan()
+	renamed.Zones[0].Name = "F9"
+	layout, err := lay(t, renamed)
+	require.NoError(t, err)
+	require.ErrorContains(t, d.Begin(layout, nil, renamed, nil), `cannot rename feeder "" to "F9"`)
+}

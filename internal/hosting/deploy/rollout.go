@@ -94,6 +94,15 @@ func (d *Deployment) Begin(l *Layout, g *grid.Grid, to *plan.Plan, steps []Step)
 	if !maps.EqualFunc(l.nodes(), d.Machines, same) {
 		return fmt.Errorf("a rollout cannot add, remove or move nodes, as this plan and inventory would; epochrelay amend adds and removes them: %w", ErrRollout)
 	}
+	configs, _, err := d.installed()
+	if err != nil {
+		return err
+	}
+	for i, zone := range to.Zones {
+		if c := configs[node.Agent(i, 0)]; c != nil && c.Zone.Name != zone.Name {
+			return fmt.Errorf("a rollout cannot rename feeder %q to %q, since its log and its holds are kept under its name: %w", c.Zone.Name, zone.Name, ErrRollout)
+		}
+	}
 	return d.begin(l, g, to, &Rollout{Plan: to.Digest, Steps: steps}, d.Plan)
 }
 

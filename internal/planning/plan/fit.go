@@ -26,9 +26,6 @@ func (p *Plan) Fits(g *grid.Grid) error {
 		counted[r.Feeder]++
 	}
 	for i, zone := range p.Zones {
-		if zone.Name != g.Feeders[i].Name { // a feeder's log is kept under its name
-			return fmt.Errorf("the grid has no feeder %s in its place", zone.Name)
-		}
 		if len(zone.Relays) != counted[i] || zone.Agents != g.Feeders[i].Agents {
 			return fmt.Errorf("feeder %s has other relays or agents in the grid", zone.Name)
 		}
