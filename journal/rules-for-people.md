@@ -90,4 +90,4 @@ Each was followed by fixes, to the product or to the checker, and none was clean
 | 200,000 and 50,000, at 561bb8b | 2 | Open: 80047869 and 80031785 |
 
 In 80047869 the zone is leaving `fast-trip-head`, and people have set `fast-trip`. Released relays go back by the second's order, which never needs the one relay whose group the two
-share. The zone's own change then moves that relay from a state that is on the other mode's order only. The likely rule is that the change waits, and the relay is drawn back, until all groups lie on its own order. It has not been modelled.
+share. The zone's own change then moves that relay from a state that is on the other mode's order only. [Both have since been fixed](bug-out-of-turn-after-people.md).

@@ -57,7 +57,7 @@ Each sweep took seeds that had not been played, after the failures of the last h
 | 5625e9a | 250,000 | 5 | Four |
 | 5b3eb45 | 250,000 | 3 | One |
 | 2a73e04 | 250,000 | 1 | None by the promise's letter, but it showed that released relays are put back in no order |
-| 6a4809b | 200,000 | 1 | One, [not yet fixed](../docs/simulation.md#seeds-that-fail) |
+| 6a4809b | 200,000 | 1 | One, not fixed then |
 
 Up to 5625e9a the rate stayed near 2 in 100,000. Most of the product's faults needed a lost log and also a bypass or a person at a relay, which the models did not combine.
 Patching `discover` one seed at a time did not converge. What did was to [have the operator name the bypass](lost-bypass.md), to [log a person's choice](people-at-relays.md), and to aim

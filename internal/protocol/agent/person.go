@@ -21,6 +21,8 @@ type person struct {
 	// release is an operator's word to put it back, and puttingBack the number of such a move that is yet to be answered.
 	release     *ledger.Release
 	puttingBack uint64
+	// detoured is set while people have left it, though it is the zone's, on another mode's order.
+	detoured bool
 }
 
 // meetPeople takes up the log's choices and releases.
@@ -104,7 +106,7 @@ func (l *leader) chosen() (groups []plan.Group) {
 // anyLocal reports whether a person has one of the zone's relays. The zone then ends its leases, starts no move and permits no switch to close.
 func (l *leader) anyLocal() bool {
 	for r := range l.relays {
-		if relay := &l.relays[r]; (relay.local || relay.puttingBack != 0) && !l.isOut(r) {
+		if relay := &l.relays[r]; (relay.local || relay.puttingBack != 0 || relay.detoured) && !l.isOut(r) {
 			return true
 		}
 	}

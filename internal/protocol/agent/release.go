@@ -49,7 +49,10 @@ func (l *leader) followRelease(m *link.Message, r int, report *wire.RelayReport)
 
 // watchReleases ends the release of each relay that is the zone's again, but for those that must make way for another.
 func (l *leader) watchReleases() {
-	var drawn []int
+	drawn := l.detour()
+	for r := range l.relays {
+		l.relays[r].detoured = slices.Contains(drawn, r)
+	}
 	for r := range l.relays {
 		if turn := l.turn(r); turn.Draws {
 			drawn = append(drawn, turn.WaitsFor)
@@ -64,6 +67,21 @@ func (l *leader) watchReleases() {
 			relay.release = &ledger.Release{Relay: r, Boot: relay.boot}
 		}
 	}
+}
+
+// detour lists the relays that must go back by another mode's order before the zone's own change may go on. Modes
+// share groups, so released relays can leave some of the zone's own on an order that they never set out on.
+func (l *leader) detour() (relays []int) {
+	if l.modes.Phase == node.Closed || l.change.InOrder() || slices.ContainsFunc(l.relays, func(relay relayState) bool { return relay.local && relay.id != l.modes.Out }) {
+		return nil
+	}
+	order, off := l.standing().Detour()
+	for r := 0; off && r < len(l.relays); r++ {
+		if !order.Arrived(r, switching.Back) {
+			relays = append(relays, r)
+		}
+	}
+	return relays
 }
 
 // releases lists those that the next epoch logs.
@@ -86,6 +104,10 @@ func (l *leader) turn(r int) switching.Turn {
 	if relay.release == nil || l.unseen(r) || l.isOut(r) || l.modes.Unknown {
 		return switching.Turn{WaitsFor: switching.Nobody}
 	}
+	return l.standing().Turn(r)
+}
+
+func (l *leader) standing() switching.Standing {
 	s := switching.Standing{Zone: l.ordered, Mode: new(plan.Mode), Open: l.modes.Phase != node.Closed, Direction: l.direction()}
 	for mode := 1; mode <= len(l.zone.Modes); mode++ {
 		if mode == l.modes.In {
@@ -97,7 +119,7 @@ func (l *leader) turn(r int) switching.Turn {
 	for other := range l.relays {
 		s.Relays = append(s.Relays, l.stand(other))
 	}
-	return s.Turn(r)
+	return s
 }
 
 // positions has each switch where it was last heard to be. One that may hold a permit counts as Away.
@@ -124,7 +146,8 @@ func (l *leader) stand(r int) switching.Stand {
 		return anywhere
 	case relay.local && !l.isOut(r):
 		theirs := relay.chosen != plan.Inactive || relay.release != nil
-		return switching.Stand{May: []plan.Group{planned.Fallback(group)}, Theirs: theirs, Leased: group < planned.Default()}
+		moved := relay.release != nil && relay.astray && !relay.report.Found
+		return switching.Stand{May: []plan.Group{planned.Fallback(group)}, Theirs: theirs, Leased: group < planned.Default(), Moved: moved}
 	case l.change != nil:
 		return switching.Stand{May: l.change.May(r)}
 	}

@@ -29,6 +29,8 @@ type Stand struct {
 	// May lists the defaults that it may be on. Theirs says that a person has put it there, and Leased on a group under that.
 	May            []plan.Group
 	Theirs, Leased bool
+	// Moved says, with Theirs, that the zone has since taken it part of the way back.
+	Moved bool
 }
 
 // Turn is the group that a released relay may take now, which may be the one that it has, or else the relay that it waits for.
@@ -52,12 +54,58 @@ func (s Standing) Turn(r int) Turn {
 	if _, mends := s.with(r, straight.Group).on(s.Mode); mends && exact {
 		return straight
 	}
-	for _, mode := range s.Others {
-		if order, lies := s.on(mode); lies {
-			return s.back(order, r, straight)
+	if order, lies := s.onAnother(); lies {
+		return s.back(order, r, straight)
+	}
+	// A new choice can strand the zone's own relays part of the way back by another order. They finish it first.
+	// If a person's choice of its own place has one of them off that order too, only those that have set out count.
+	for _, leftOut := range []func(Stand) bool{Stand.chosen, func(stand Stand) bool { return !stand.Moved }} {
+		own := s.without(leftOut)
+		order, stranded := own.Detour()
+		if stranded && !leftOut(s.Relays[r]) {
+			return own.back(order, r, straight)
+		}
+		for other := 0; stranded && other < len(own.Relays); other++ {
+			if !order.Arrived(other, Back) {
+				return Turn{WaitsFor: other, Draws: true}
+			}
 		}
 	}
 	return straight
+}
+
+// Detour returns another mode's order, if the relays lie on that and not on the present one. No change goes on from there.
+func (s Standing) Detour() (*Change, bool) {
+	if _, lies := s.on(s.Mode); lies {
+		return nil, false
+	}
+	return s.onAnother()
+}
+
+func (s Standing) onAnother() (*Change, bool) {
+	for _, mode := range s.Others {
+		if order, lies := s.on(mode); lies {
+			return order, true
+		}
+	}
+	return nil, false
+}
+
+func (s Stand) chosen() bool { return s.Theirs && !s.Moved }
+
+// without is the standing as if some relays were on no order's way.
+func (s Standing) without(leftOut func(Stand) bool) Standing {
+	s.Others = slices.Clone(s.Others)
+	for r, stand := range s.Relays {
+		if leftOut(stand) {
+			s = s.with(r, s.Zone.Relays[r].Default())
+			s.Mode = s.Mode.Without(r)
+			for i, mode := range s.Others {
+				s.Others[i] = mode.Without(r)
+			}
+		}
+	}
+	return s
 }
 
 func (s Standing) with(r int, group plan.Group) Standing {
@@ -74,7 +122,7 @@ func (s Standing) on(mode *plan.Mode) (*Change, bool) {
 			return nil, false
 		}
 	}
-	return order, order.inOrder()
+	return order, order.InOrder()
 }
 
 // along is the turn of a relay on the present mode's order.
@@ -162,8 +210,8 @@ func (c *Change) among(r int, groups []plan.Group) (found bool) {
 	return found
 }
 
-// inOrder reports whether no move is known to be made before one that it comes after.
-func (c *Change) inOrder() bool {
+// InOrder reports whether no move is known to be made before one that it comes after.
+func (c *Change) InOrder() bool {
 	for m := range c.moves {
 		if !c.mayBeUndone(m) && slices.ContainsFunc(c.moves[m].after, func(earlier int) bool { return !c.mayBeMade(earlier) }) {
 			return false

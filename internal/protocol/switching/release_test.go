@@ -52,6 +52,19 @@ func TestAReleasedRelayLeavesAnotherModeByThatModesOrder(t *testing.T) {
 	require.Equal(t, []switching.Turn{{WaitsFor: 1, Draws: true}, goes(1), {WaitsFor: 1, Draws: true}}, []switching.Turn{s.Turn(0), s.Turn(1), s.Turn(2)})
 }
 
+func TestRelaysOnAnotherModesOrderAreOnADetour(t *testing.T) {
+	_, off := leftOn(series(), 4, 1, 1).Detour()
+	require.True(t, off)
+	_, off = leftOn(series(), 1, 1, 3).Detour()
+	require.False(t, off)
+}
+
+func TestRelaysThatANewChoiceStrandsGoBackBeforeAnyGoesStraight(t *testing.T) {
+	s := leftOn(series(), 4, 4, 3)
+	s.Relays[0].Moved, s.Relays[1].Moved = true, true
+	require.Equal(t, []switching.Turn{{WaitsFor: 1, Draws: true}, goes(1), {WaitsFor: 0, Draws: true}}, []switching.Turn{s.Turn(0), s.Turn(1), s.Turn(2)})
+}
+
 func TestNoReleasedRelayLeavesNormalBesideAPersonsLease(t *testing.T) {
 	s := leftOn(series(), 1, 1, 1)
 	s.Relays[0].Leased = true
