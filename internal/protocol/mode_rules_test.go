@@ -39,8 +39,14 @@ func (u *usurper) openAndAsking() *member {
 }
 
 func (u *usurper) permitAway(number uint64) {
-	grant := &wire.SwitchGrant{Number: number, Permits: wire.Permits{Away: true, Accepted: true}}
-	u.say(boundary, &wire.SiteGrant{Term: u.term, Switch: grant, Ask: true, Certificate: u.certify(3)})
+	grant := &wire.SiteGrant{Term: u.term, Ask: true, Certificate: u.certify(3)}
+	grant.Switch = &wire.SwitchGrant{Number: number, Permits: wire.Permits{Away: true, Accepted: true, Logged: node.Course{State: node.Requested}}}
+	u.say(boundary, grant)
+	// The switch closes only once it hears that the use of its order is saved.
+	for grant.Saved < 10 {
+		grant.Saved++
+		u.say(boundary, grant)
+	}
 }
 
 func TestASwitchObeysOnlyItsNewestLeader(t *testing.T) {
@@ -73,11 +79,16 @@ func TestASwitchSaysNothingWhileAMoveMayLand(t *testing.T) {
 	answer(device.Done)
 	u.meet(boundary)
 	u.permitAway(1000)
+	answer(device.Done)
+	w.run(tick)
 	require.True(t, slow.commands[len(slow.commands)-1].Move)
 	answer(device.Unknown)
 	u.standing = nil
 	u.say(boundary, &wire.SiteGrant{Term: u.term, Switch: &wire.SwitchGrant{Number: 1001}, Ask: true})
 	require.Nil(t, u.standing)
+	answer(device.Done)
+	w.run(10 * tick)
+	require.Nil(t, u.standing, "that reading was asked for while the move could land")
 	answer(device.Done)
 	w.run(10 * tick)
 	require.EqualValues(t, 1001, u.standing.Switch.Answered)

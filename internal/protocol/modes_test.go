@@ -22,7 +22,7 @@ import (
 func chainWithModes(agents int) *plan.Plan {
 	p := chain(agents)
 	zone := p.Zones[0]
-	p.Sites = append(p.Sites, plan.Site{Index: 1, Transfer: true, Island: true, Control: plan.Switched, Bands: []uint16{plan.FullOutput}, Zones: []int{0}})
+	p.Sites = append(p.Sites, plan.Site{Index: 1, Name: "island", Transfer: true, Island: true, Control: plan.Switched, Bands: []uint16{plan.FullOutput}, Zones: []int{0}})
 	zone.Sites = p.Sites
 	for r := range zone.Relays {
 		zone.Relays[r].Others = make([]protection.Settings, 2)

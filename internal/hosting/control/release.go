@@ -37,11 +37,12 @@ func (d *Client) watch(ctx context.Context, z *zone, view *wire.View, done func(
 // awaitSwitches waits until no switch can close on a feeder whose hold is certified, and says if one had.
 func (d *Client) awaitSwitches(ctx context.Context, z *zone, view *wire.View, result *Holding) {
 	for i, s := range d.watch(ctx, z, view, func(v *wire.View) bool { return !v.MayClose() }).Sites {
-		switch name := z.plan.Sites[i].Name; {
-		case s.Position == plan.Away:
+		name := z.plan.Sites[i].Name
+		if s.Position == plan.Away {
 			result.Closed = append(result.Closed, name)
 			result.Message += ". " + name + " HAD CLOSED, or been given leave to, and stays so"
-		case s.MayClose:
+		}
+		if s.MayClose && (s.Position != plan.Away || !s.Positioned) {
 			result.Unconfirmed = append(result.Unconfirmed, name)
 			result.Message += ". " + name + " has not answered, and MAY STILL CLOSE"
 		}

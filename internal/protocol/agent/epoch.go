@@ -20,7 +20,8 @@ func (l *leader) propose(now node.Time) {
 	}
 	chosen, releases := l.chosen(), l.releases()
 	due := l.certificate == nil || !slices.Equal(chosen, l.saved.Chosen) || len(l.desk.newOrders) > 0 || l.modes != l.saved.Modes
-	due = due || !slices.Equal(releases, l.saved.Released)
+	switches := l.switches()
+	due = due || !slices.Equal(releases, l.saved.Released) || !slices.Equal(switches, l.saved.Switches)
 	reported := false
 	for i := range l.sites {
 		reported = reported || l.siteDue(now, &l.sites[i])
@@ -36,7 +37,7 @@ func (l *leader) propose(now node.Time) {
 	if !due && (!reported || l.gathers(now) || l.spaces(now)) {
 		return
 	}
-	entry := &ledger.Entry{Holds: l.holds, Modes: l.modes, Chosen: chosen, Released: releases, Floors: make([]plan.Group, len(l.relays))}
+	entry := &ledger.Entry{Holds: l.holds, Modes: l.modes, Chosen: chosen, Released: releases, Switches: switches, Floors: make([]plan.Group, len(l.relays))}
 	for r := range l.relays {
 		entry.Floors[r] = l.relays[r].floor
 		if l.passes[r] != l.certifiedPasses[r] {

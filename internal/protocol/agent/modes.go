@@ -10,7 +10,7 @@ import (
 
 // meetModes takes up the log's modes, which may be from an earlier plan.
 func (l *leader) meetModes(now node.Time) {
-	m := l.saved.Modes
+	m := l.meetSwitches(l.saved.Modes)
 	l.phased = now
 	if _, listed := l.siteAt[m.Serves.Index()]; max(m.Ordered, m.In) > len(l.zone.Modes) || m.Serves != 0 && !listed || m.Out != 0 && m.Out.Index() >= len(l.relays) {
 		m = node.Modes{Unknown: true}
@@ -110,7 +110,6 @@ func (l *leader) steer(now node.Time) {
 	case m.Phase != node.Closed && !l.blinded(now) && len(l.awaited()) == 0:
 		if m.Phase == node.Leaving {
 			m.In = 0
-			l.watchSwitches(now) // only the phase says that a switch that has not answered is done with the zone
 		}
 		m.Phase = node.Closed
 		l.watchSwitches(now) // so that the epoch that closes the change has the permit too
@@ -181,6 +180,7 @@ func (l *leader) shift(now node.Time, r int) offer {
 			return offer{group: target, from: target} // a node that has restarted needs an epoch
 		}
 	case report.Busy:
+	case relay.lost && l.modes.Serves != 0: // a move that is never answered would keep the section from closing again
 	case l.modes.Phase != node.Closed && l.modes.Phase == l.saved.Modes.Phase && !l.anyLocal() &&
 		target == l.change.Next(r, l.direction()) && l.change.MayMove(r, l.direction()):
 		return offer{group: target, from: report.Group, step: true}

@@ -68,7 +68,7 @@ func TestARequestIsDeclinedForItsOwnReason(t *testing.T) {
 		"one that normal covers":         {standing: switches{tieAt: asking, coveredIslandAt: closed}, at: tieAt, want: node.ServingAnother},
 		"an island meets another":        {standing: switches{coveredIslandAt: asking, islandAt: closed}, at: coveredIslandAt, want: node.ServingAnother},
 		"a tie meets another":            {standing: switches{coveredAt: asking, tieAt: closed}, at: coveredAt, want: node.ServingAnother},
-		"an unproven tie has closed":     {standing: switches{tieAt: asking, unprovenAt: closed}, at: tieAt},
+		"an unproven tie has closed":     {standing: switches{tieAt: asking, unprovenAt: closed}, at: tieAt, want: node.ServingAnother},
 	} {
 		l := withSwitches(c.logged, c.standing)
 		if c.edit != nil {

@@ -14,7 +14,9 @@ import (
 
 // switchState is what the leader keeps for a site that is a switch.
 type switchState struct {
+	// standing is the last report, or else what the log has. course is as the next epoch will have it.
 	standing wire.SwitchReport
+	course   node.Course
 	// sent is the last grant, and owed the number of the last that differed from the one before.
 	sent wire.SwitchGrant
 	owed uint64
@@ -26,26 +28,26 @@ func (s *siteState) wants() bool { return s.standing.Asking || s.standing.Positi
 
 func (l *leader) served() *siteState { return &l.sites[l.siteAt[l.modes.Serves.Index()]] }
 
-// serving reports whether the switch that the zone serves still needs it. Until it has answered, the log says.
+// serving reports whether the switch that the zone serves still needs it.
 func (l *leader) serving() bool {
 	if l.modes.Serves == 0 {
 		return false
 	}
-	if s := l.served(); s.standing.Answered > 0 {
-		return s.standing.Position == plan.Away || s.wants() && l.stops(s) == 0
-	}
-	return l.modes.Phase != node.Leaving
+	s := l.served()
+	return s.standing.Position == plan.Away || s.wants() && l.stops(s) == 0
 }
 
 // watchSwitches takes up a request, and brings the permits that the next epoch logs up to date.
 func (l *leader) watchSwitches(now node.Time) {
 	m := &l.modes
-	if m.Unknown {
+	l.noteCourses()
+	if l.clear = false; m.Unknown {
 		return
 	}
 	for i := range l.sites {
-		if s := &l.sites[i]; m.Serves == 0 && s.wants() && l.declines(s) == 0 {
+		if s := &l.sites[i]; m.Serves == 0 && s.wants() && l.declines(s) == 0 && (s.standing.Position == plan.Away || !l.anyReturning()) {
 			m.Serves = s.id
+			l.callRelays(now, s)
 		}
 	}
 	if m.Serves == 0 {
@@ -61,10 +63,11 @@ func (l *leader) watchSwitches(now node.Time) {
 		}
 		return
 	}
+	l.clear = s.standing.Position == plan.Home && l.wayIsClear(now, mode)
 	if l.isolates(s) && s.standing.Answered > s.homeAt && s.standing.Position != plan.Home {
 		m.Locked = true
 	}
-	if !m.Away && m.In == mode && m.Phase == node.Closed && s.wants() && !l.anyLocal() && l.stops(s) == 0 && l.mayEnter(mode) {
+	if !m.Away && m.In == mode && m.Phase == node.Closed && s.wants() && !l.anyLocal() && l.stops(s) == 0 && l.mayEnter(mode) && !l.doubts(mode) {
 		m.Away = l.mayRise(now, l.siteAt[s.plan.Index], 1)
 	}
 }
@@ -103,7 +106,7 @@ func (l *leader) declines(s *siteState) node.Reason {
 func (l *leader) stops(s *siteState) (why node.Reason) {
 	for i := range l.sites {
 		switch other := &l.sites[i]; {
-		case other.id == s.id || other.standing.Position != plan.Away || other.plan.Refused != "":
+		case other.id == s.id || !other.inForce():
 		case other.plan.Island && !s.plan.Island && l.zone.ModeOf(other.plan.Index) != 0:
 			return node.Islanded
 		default:
@@ -133,22 +136,21 @@ func (l *leader) mayBeAway(s *siteState) bool {
 // permits is what a switch is allowed now. Like a site's, they need a usable stamp from its present boot.
 func (l *leader) permits(s *siteState) wire.Permits {
 	next, saved := &l.modes, &l.saved.Modes
-	if next.Unknown || saved.Unknown || !s.answered {
-		return wire.Permits{Accepted: saved.Serves == s.id}
-	}
 	// The next leader may find either the certified epoch or the one in flight, which can differ from both of its neighbours.
 	flying := next
 	if l.flight != nil {
 		flying = &l.flight.Modes
 	}
+	p := wire.Permits{Accepted: saved.Serves == s.id, Barred: l.bars(s, next, saved, flying), Obstructed: true, Logged: s.recalled()}
+	if next.Unknown || saved.Unknown || !s.answered {
+		return p
+	}
 	ours := next.Serves == s.id || saved.Serves == s.id || flying.Serves == s.id
 	has := func(m *node.Modes) bool { return m.Serves == s.id && m.Away }
-	return wire.Permits{
-		Home:     s.usable.set && (!ours || !l.isolates(s)) && !l.anyLocal(),
-		Away:     s.usable.set && has(saved) && has(flying) && has(next) && s.wants() && l.stops(s) == 0 && !l.anyLocal(),
-		Accepted: saved.Serves == s.id,
-		Declined: l.declines(s),
-	}
+	p.Home = s.usable.set && (!ours || !l.isolates(s)) && !l.anyLocal() && !p.Barred
+	p.Away = s.usable.set && has(saved) && has(flying) && has(next) && s.wants() && l.stops(s) == 0 && !l.anyLocal() && !l.doubts(l.goal())
+	p.Obstructed, p.Declined = ours && l.isolates(s) && s.standing.Position == plan.Home && !l.clear, l.declines(s)
+	return p
 }
 
 // number makes permits the next grant to a switch, and notes what it may lead to.

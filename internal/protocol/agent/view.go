@@ -87,6 +87,7 @@ func (l *leader) describe(now node.Time, view *wire.View) {
 		view.Sites = append(view.Sites, wire.SiteView{
 			Saved: s.saved, Cap: l.cap(now, s), Promise: max(0, s.promised-now),
 			Position: s.standing.Position, Positioned: s.answered && s.report.Seq > 0, Declines: l.wouldDecline(s), MayClose: l.mayClose(s),
+			Course: s.course,
 		})
 	}
 }
@@ -121,6 +122,7 @@ func (l *leader) describeRelay(now node.Time, r int) wire.RelayView {
 		view.Due = !l.change.Arrived(r, d)
 		view.Awaited = view.Due && (relay.lost || relay.local || l.change.MayMove(r, d))
 	}
+	view.Awaited = view.Awaited || l.modes.In == 0 && l.serving() && l.obstructs(r, l.goal())
 	l.describeRelease(r, &view)
 	view.Spared = l.modes.Unknown && l.declarable(now, relay.id)
 	if relay.pass != view.Pass {

@@ -13,6 +13,8 @@ type SwitchCommand struct {
 	To   plan.Position
 	// Ask passes on an operator's request: the switchgear is to want To, which is Home or Away. It moves nothing.
 	Ask bool `json:",omitempty"`
+	// By is the last time at which a write may be sent, since it rests on a reading.
+	By node.Time `json:",omitempty"`
 }
 
 // Writes reports whether the command is more than a read.
@@ -28,6 +30,8 @@ type SwitchReading struct {
 	Position plan.Position
 	// Asks says that its control system wants it Away, and not Home.
 	Asks bool
+	// Local says that a person has control, or that protection has locked it out.
+	Local bool `json:",omitempty"`
 }
 
 // SwitchAnswer ends a command, as Answer does.

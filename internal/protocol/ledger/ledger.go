@@ -34,6 +34,8 @@ type Entry struct {
 	Chosen []plan.Group
 	// Released has the releases that stand, in order of relay.
 	Released []Release
+	// Switches has each that is served, or is not idle at home.
+	Switches []Switch
 
 	// allNotes is set in an entry of version 2 that has an order, since its notes replace all others.
 	allNotes bool
@@ -74,7 +76,7 @@ func LastOrder(orders []Order, boot uint64) Order {
 // needs is the lowest version of the encoding that can hold an entry. Agents that read only
 // version 2 can thus follow an updated leader for as long as no order is given.
 func (e *Entry) needs() int {
-	if len(e.Orders) > 0 || len(e.Notes) > 0 || len(e.Released) > 0 {
+	if len(e.Orders) > 0 || len(e.Notes) > 0 || len(e.Released) > 0 || len(e.Switches) > 0 {
 		return 3
 	}
 	return 2
@@ -117,6 +119,7 @@ func (e *Entry) Fields(c *codec.Codec) {
 			codec.Whole(c, &r.Boot)
 			codec.Whole(c, &r.Choices)
 		})
+		codec.List(c, &e.Switches, switchFields)
 	}
 }
 
@@ -223,5 +226,5 @@ func (e *Entry) Fold(later *Entry) {
 	}
 	e.Orders, e.Notes = Orders(e.Orders, later.Orders...), e.Notes.With(later.Notes...)
 	e.Holds, e.Floors, e.Groups, e.Modes, e.Chosen = later.Holds, later.Floors, later.Groups, later.Modes, later.Chosen
-	e.Released = later.Released
+	e.Released, e.Switches = later.Released, later.Switches
 }

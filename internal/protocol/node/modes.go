@@ -61,12 +61,15 @@ const (
 	InLocalControl
 	Bypassed
 	Islanded
+	Overtaken
+	NoOrder
 )
 
 func (r Reason) String() string {
 	texts := [...]string{"", "no settings cover it", "the feeder or one of its relays is held", "the feeder is in another mode",
 		"the feeder is serving another switch", "a relay of the feeder is in local control", "it is not proven without the relay that is bypassed",
-		"an island has formed on the feeder"}
+		"an island has formed on the feeder", "its protection or a person has moved it since it was asked for",
+		"its gateway started with the request on, and the log has no unused order"}
 	if int(r) >= len(texts) {
 		return "a reason that this release does not know"
 	}

@@ -16,20 +16,26 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 	if !m.Newest {
 		return // a request that was given up must not take effect after a later answer
 	}
-	if tell.Retract && s.seq > 0 && s.limit == 0 {
+	driven := s.gear != nil && s.gear.equipment != nil
+	// A withdrawal closes the section, which is for an operator to order unless it is this node that opened it.
+	if tell.Retract && s.seq > 0 && s.limit == 0 && (!driven || s.gear.Position == plan.Home || s.gear.opened && !s.gear.Local && s.gear.Reason != node.Overtaken) {
 		tell.Status = new(plan.Status)
 	}
-	driven := s.gear != nil && s.gear.equipment != nil
 	remote := s.told != nil && (!driven || !tell.Formed) // switchgear speaks for its own position
 	if last := s.told[m.From]; remote && tell.Status != nil && (m.Boot != last.boot || tell.Number > last.number) &&
 		tell.Status.Size() <= plan.FullOutput {
 		s.told[m.From] = request{m.Boot, tell.Number}
 		if driven {
-			s.gear.ordered = true
+			s.gear.ordered, s.gear.wanted, s.gear.order = true, tell.Status.Connected, device.SwitchCommand{}
 		} else if s.gear != nil {
 			s.tell(now, tell.Status.Connected, tell.Formed)
 		} else {
 			s.Set(now, *tell.Status)
+		}
+	}
+	if g := s.gear; driven {
+		if g.age(now); g.ordered && tell.Status != nil && s.told[m.From] == (request{m.Boot, tell.Number}) {
+			s.pass(now, tell.Status.Connected)
 		}
 	}
 	told := &wire.Told{
@@ -37,13 +43,11 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		Epochs: make([]uint64, len(s.zones)),
 	}
 	if g := s.gear; g != nil {
-		told.Position, told.Declined = g.Position, g.declined
+		told.Position, told.Declined, told.State = g.Position, s.refusal(), g.State
 	}
 	if g := s.gear; driven {
-		if g.ordered && tell.Status != nil && s.told[m.From] == (request{m.Boot, tell.Number}) {
-			g.pass(tell.Status.Connected)
-		}
 		told.Driven, told.Unread, told.Untaken = true, !g.known, g.ordered
+		told.Passing = g.moving.Ask || g.pending && g.command.Ask
 	}
 	for i, p := range s.zones {
 		if p.saved == s.seq {
@@ -55,9 +59,20 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 
 // pass hands an operator's request to the switchgear, which keeps it. Each repeat of the request earns
 // one write at most, so none is made long after its operator has given up.
-func (g *gear) pass(asks bool) {
-	g.ordered = !g.known || g.Asks != asks
-	if g.order = (device.SwitchCommand{Ask: g.known && g.ordered, To: plan.Home}); asks {
-		g.order.To = plan.Away
+func (s *Site) pass(now node.Time, asks bool) {
+	g, to, state := s.gear, plan.Home, node.Returning
+	if asks {
+		to, state = plan.Away, node.Requested
+	}
+	stopped := g.State == node.Void && g.Position != plan.Away || g.State == node.Halted || g.State == node.Unrecalled
+	switch {
+	case !g.known:
+	case g.Asks != asks:
+		g.order = device.SwitchCommand{Ask: true, To: to}
+	case !stopped:
+		g.ordered, g.order = false, device.SwitchCommand{}
+	case !g.Local: // the bit is as it should be, but was no order
+		g.ordered, g.order = false, device.SwitchCommand{}
+		s.enter(now, node.Course{State: state})
 	}
 }

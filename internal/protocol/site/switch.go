@@ -10,8 +10,12 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// watchInterval is the longest between two readings of switchgear, in case a report is lost.
-const watchInterval = time.Second
+const (
+	// watchInterval is the longest between two readings of switchgear, in case a report is lost.
+	watchInterval = time.Second
+	// freshFor is how long after a reading a write may be sent on it, besides the time that the link takes.
+	freshFor = 250 * time.Millisecond
+)
 
 // Switch is the node of a transfer or an island in zones that have modes. It makes no promise that
 // can run out: it opens at any time, closes only on its zones' permits, and so never frees itself.
@@ -25,23 +29,34 @@ type gear struct {
 	write     time.Duration
 
 	device.SwitchReading
-	// known says that the reading is the last, and that no move can still take effect.
-	known, pending, stale bool
-	command               device.SwitchCommand
-	sent, quietUntil      node.Time
-	// declined stands until the request is withdrawn.
-	declined node.Declined
+	node.Course
+	// since is the first status of that course, and refusedBy the zone that a refusal came from.
+	since     uint64
+	refusedBy int
+	// opened is set while it is open since this node cut its load off. unaided is set while it is on its way home from away.
+	opened, unaided bool
+	// latching is when a controller that went away by itself will have set its request.
+	latching node.Time
 	// byHand is set while a remote switch is closed on its operator's word alone, with no permit yet.
 	byHand bool
-	// ordered is set from an operator's request until the switchgear is seen to have it, and order is its next write.
-	ordered bool
-	order   device.SwitchCommand
+
+	// known says that the reading is the last, and that no write can still take effect.
+	known, pending, stale bool
+	// command is the last of any kind. last is the last write, moving that until it is over, and next the write that a read was made for.
+	command, last, moving, next device.SwitchCommand
+	sent, written, quietUntil   node.Time
+	// readAt is when the reading was asked for. usual is how long that takes: it rises slowly, so a pause does not count.
+	readAt node.Time
+	usual  time.Duration
+	// ordered is set from an operator's request, which is wanted, until the switchgear is seen to have it. order is its next write.
+	ordered, wanted bool
+	order           device.SwitchCommand
 }
 
 // permits is what one zone allows a switch, by the newest grant of its newest term.
 type permits struct {
 	wire.SwitchGrant
-	term uint64
+	term, wishNumber uint64
 	// isolates is set if the zone's mode for this switch is not proven with it Home.
 	isolates bool
 }
@@ -53,6 +68,9 @@ func StartSwitch(now node.Time, cfg node.Config, spec Spec, write time.Duration,
 	s := New(now, cfg, spec)
 	s.gear.equipment, s.gear.write, s.gear.quietUntil = equipment, write, now+node.AtMost(write)
 	s.told = map[node.ID]request{}
+	for i := range s.zones {
+		s.zones[i].permits.Logged.State = node.Unrecalled
+	}
 	return Switch{s}
 }
 
@@ -60,31 +78,33 @@ func StartSwitch(now node.Time, cfg node.Config, spec Spec, write time.Duration,
 func (s Switch) Answered(now node.Time, a device.SwitchAnswer) {
 	g := s.gear
 	node.Assert(g.pending, "an answer follows a command")
-	made := a.Outcome == device.Done && a.Reading != nil && g.command.Shown(*a.Reading)
-	if g.pending = false; g.command.Writes() && !made && a.Outcome != device.Refused {
-		g.quietUntil = now + node.AtMost(g.write)
+	g.pending = false
+	if g.command.Writes() && a.Outcome != device.Refused {
+		g.moving, g.quietUntil = g.command, now+node.AtMost(g.write)
 	}
-	if g.known = a.Reading != nil && g.sent >= g.quietUntil; g.known {
-		s.stand(now, *a.Reading)
+	if g.known = false; a.Reading == nil {
+		return
 	}
+	// A write takes effect once, so one that shows is over. A person's move shows nothing of it.
+	if g.moving.Shown(*a.Reading) && !a.Reading.Local {
+		g.quietUntil = min(g.quietUntil, g.sent)
+	}
+	g.known, g.readAt, g.usual = g.sent >= g.quietUntil, g.sent, min(now-g.sent, 2*g.usual+retryInterval)
+	if s.stand(now, *a.Reading); g.known {
+		g.moving = device.SwitchCommand{}
+	}
+}
+
+// freshUntil is the last time at which a write may be sent on the reading.
+func (g *gear) freshUntil() node.Time { return g.readAt + freshFor + 4*g.usual }
+
+// age gives up a reading that should have been replaced by now, as after a pause.
+func (g *gear) age(now node.Time) {
+	g.known = g.known && (g.equipment == nil || now <= g.freshUntil()+watchInterval)
 }
 
 // Changed implements device.SwitchNode.
 func (s Switch) Changed(node.Time) { s.gear.stale = true }
-
-// stand takes in how the switchgear stands. Its request is the site's status.
-func (s *Site) stand(now node.Time, reading device.SwitchReading) {
-	g, asked := s.gear, s.gear.Asks
-	if g.SwitchReading = reading; s.seq == 0 || asked != g.Asks {
-		g.declined = node.Declined{}
-		status := plan.Status{}
-		if g.Asks {
-			status = plan.Status{Connected: true, Output: plan.FullOutput}
-		}
-		s.Set(now, status)
-	}
-	s.settle(now)
-}
 
 // tell takes a remote switch's request from its operator, who has opened it first, unless it is already where they want it.
 func (s *Site) tell(now node.Time, asks, already bool) {
@@ -109,82 +129,77 @@ func (s *Site) permit(p *promise, grant *wire.SiteGrant) {
 	if grant.Term == p.permits.term && grant.Switch.Number <= p.permits.Number {
 		return
 	}
-	p.permits.term, p.permits.SwitchGrant = grant.Term, *grant.Switch
-	if g, why := s.gear, grant.Switch.Declined; why != 0 && g.Asks && g.declined.Reason == 0 && grant.WishNumber == s.wishNumber {
-		g.declined = node.Declined{Zone: p.leader.Zone, Reason: why}
-		s.cfg.Outside.Emit(g.declined)
-	}
+	p.permits.term, p.permits.SwitchGrant, p.permits.wishNumber = grant.Term, *grant.Switch, grant.WishNumber
 }
 
 func (s *Site) all(holds func(permits) bool) bool {
 	return !slices.ContainsFunc(s.zones, func(p promise) bool { return !holds(p.permits) })
 }
 
-// destination is where the switchgear should move to next, or else where it is.
-func (s *Site) destination() plan.Position {
-	g := s.gear
-	asking := g.Asks && g.declined.Reason == 0 && s.site.Refused == ""
-	// An island whose groups suit the grid too need not pass through Open.
-	live := s.site.Island && s.all(func(p permits) bool { return !p.isolates })
-	switch {
-	case live && g.Position == plan.Away && !g.Asks:
-		return plan.Home
-	case g.Position == plan.Away && !g.Asks:
-		return plan.Open
-	// A zone cannot follow an island until its tie is open. A remote one is open only on its operator's word.
-	case g.Position == plan.Away && g.equipment != nil && !s.all(func(p permits) bool { return p.Declined != node.Islanded }):
-		return plan.Open
-	case g.Position == plan.Open && !g.Asks && s.all(func(p permits) bool { return p.Home || !p.isolates }):
-		return plan.Home
-	case (g.Position == plan.Open || live) && asking && s.all(func(p permits) bool { return p.Away }):
-		return plan.Away
-	// The load is cut off only once nothing but the isolated zone's own moves is left to wait for.
-	case g.Position == plan.Home && asking && s.all(func(p permits) bool { return p.Away || p.isolates && p.Accepted }):
-		return plan.Open
-	}
-	return g.Position
-}
-
 // operate gives the switchgear its next command, if one is due. It returns when to look again.
 func (s *Site) operate(now node.Time) node.Time {
 	g := s.gear
-	if g.equipment == nil {
-		for g.known && s.destination() != g.Position {
-			g.Position = s.destination()
+	g.age(now)
+	if s.advance(now); g.equipment == nil {
+		for g.known && s.destination(now) != g.Position {
+			s.stand(now, device.SwitchReading{Position: s.destination(now), Asks: g.Asks})
 		}
 		g.byHand = g.byHand && !s.all(func(p permits) bool { return g.Asks && p.Away || !g.Asks && p.Home })
-		s.settle(now)
 		return node.Never
 	}
-	due, command := g.sent+watchInterval, device.SwitchCommand{}
-	switch to := s.destination(); {
-	case g.pending:
+	if g.pending {
 		return node.Never
-	case !g.known:
+	}
+	write := g.order
+	if to := s.destination(now); !write.Ask && to != g.Position {
+		write = device.SwitchCommand{Move: true, To: to}
+	}
+	// Each write follows a read that began once it was called for. Nothing comes between, so events cannot starve it.
+	due, command := g.sent+watchInterval, device.SwitchCommand{}
+	switch {
+	case !g.known && !g.moving.Writes():
 		due = max(g.quietUntil, g.sent+retryInterval/2)
+	case g.known && write.Writes() && write == g.next && now <= g.freshUntil():
+		due, command = now, write
+	case !g.known:
+		due = min(max(g.quietUntil, g.sent+time.Millisecond), g.sent+retryInterval/2)
 	case g.stale:
 		due = now
-	case g.order.Ask:
-		due, command = now, g.order
-	case to != g.Position:
-		if due, command = now, (device.SwitchCommand{Move: true, To: to}); g.command == command {
-			due = g.sent + retryInterval
-		}
+	case write.Writes():
+		due = max(now, g.retryAt(write))
+	case now < g.latching:
+		due = min(due, g.latching)
 	}
-	if now < due {
+	if g.next = (device.SwitchCommand{}); now < due {
 		return due
 	}
-	g.command, g.sent, g.pending, g.stale, g.known = command, now, true, false, g.known && !command.Writes()
-	g.order = device.SwitchCommand{}
+	if command.Writes() || !g.known {
+		g.order = device.SwitchCommand{}
+	}
+	if command.Writes() {
+		g.last, g.written, g.known = command, now, false
+		command.By = g.freshUntil()
+	} else if g.stale = false; now >= g.retryAt(write) {
+		g.next = write
+	}
+	g.command, g.sent, g.pending = command, now, true
 	g.equipment.Do(command)
 	return node.Never
+}
+
+// retryAt is the earliest time for a write.
+func (g *gear) retryAt(write device.SwitchCommand) node.Time {
+	if write == g.last {
+		return g.written + retryInterval
+	}
+	return g.written
 }
 
 // standing is a switch's part of a report to a zone. Zones are asked in ascending order, each once
 // those before it have accepted, so two switches cannot each get half of what both need.
 func (s *Site) standing(p *promise) wire.SwitchReport {
 	g := s.gear
-	report := wire.SwitchReport{Position: g.Position, Asking: g.Asks && g.declined.Reason == 0}
+	report := wire.SwitchReport{Position: g.Position, Asking: g.State.Ordered() || g.State == node.InForce, Course: g.Course}
 	if p.permits.term == p.leader.Term {
 		report.Answered = p.permits.Number
 	}

@@ -27,7 +27,20 @@ type Permits struct {
 	// Accepted says that the zone has logged that it serves this switch, and Declined why it will not.
 	Accepted bool
 	Declined node.Reason
+	// Barred says that another switch may need this one's section open. Obstructed says that a relay could not follow if it opened.
+	Barred, Obstructed bool
+	// Logged is for a switch that is Unrecalled. It is that too, unless the leader is sure of its log.
+	Logged node.Course
 }
+
+// Course lays out a switch's state.
+func Course(c *codec.Codec, v *node.Course) {
+	codec.Whole(c, &v.State)
+	codec.Whole(c, &v.Reason)
+}
+
+// Text lays out a string.
+func Text(c *codec.Codec, s *string) { text(c, s) }
 
 // SwitchGrant is the part of a SiteGrant that only a switch gets. Numbers rise within a term.
 type SwitchGrant struct {
@@ -37,8 +50,9 @@ type SwitchGrant struct {
 
 func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Number)
-	codec.Flags(c, &g.Home, &g.Away, &g.Accepted)
+	codec.Flags(c, &g.Home, &g.Away, &g.Accepted, &g.Barred, &g.Obstructed)
 	codec.Whole(c, &g.Declined)
+	Course(c, &g.Logged)
 }
 
 // SwitchReport is the part of a SiteReport that only a switch gives. No move of its own is on its way,
@@ -48,10 +62,12 @@ type SwitchReport struct {
 	Position plan.Position
 	// Asking says that it is this zone's turn to take up its request.
 	Asking bool
+	node.Course
 }
 
 func switchReport(c *codec.Codec, r *SwitchReport) {
 	codec.Whole(c, &r.Answered)
 	codec.Whole(c, &r.Position)
 	codec.Flags(c, &r.Asking)
+	Course(c, &r.Course)
 }

@@ -240,9 +240,10 @@ type SiteView struct {
 	// Cap is the level that the zone is prepared for.
 	Cap     plan.Level
 	Promise time.Duration
-	// Position is a switch's, as last heard, if Positioned.
+	// Position and Course are a switch's, as last heard if Positioned, and otherwise as the log has them.
 	Position   plan.Position
 	Positioned bool
+	Course     node.Course
 	// Declines says why a transfer or an island would be turned down if it asked now, or is 0.
 	Declines node.Reason
 	// MayClose says that it needs a mode of this zone, and may hold a permit to close Away.
@@ -293,6 +294,7 @@ func (m *View) Fields(c *codec.Codec) {
 		codec.Whole(c, &s.Position)
 		codec.Flags(c, &s.Positioned, &s.MayClose)
 		codec.Whole(c, &s.Declines)
+		Course(c, &s.Course)
 	})
 	codec.List(c, &m.Moves, func(c *codec.Codec, v *Move) {
 		codec.Whole(c, &v.Relay)

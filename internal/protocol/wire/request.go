@@ -41,6 +41,9 @@ type Told struct {
 	// Driven says that the node works switchgear, so that Position is where that is, unless it is Unread just now.
 	// Untaken says that the switchgear does not show the last request yet.
 	Driven, Unread, Untaken bool
+	// Passing says that it has been sent a request, and may yet show it.
+	Passing bool
+	State   node.SwitchState
 }
 
 // Fields implements codec.Value.
@@ -56,7 +59,8 @@ func (m *Told) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Position)
 	codec.Whole(c, &m.Declined.Zone)
 	codec.Whole(c, &m.Declined.Reason)
-	codec.Flags(c, &m.Driven, &m.Unread, &m.Untaken)
+	codec.Flags(c, &m.Driven, &m.Unread, &m.Untaken, &m.Passing)
+	codec.Whole(c, &m.State)
 }
 
 // Question is for an agent's retained record. Its text means nothing to the protocol.

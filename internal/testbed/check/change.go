@@ -169,7 +169,7 @@ func (r *relay) deliveryEnds(d *delivery, unfinished bool) {
 
 // cutFrom reports whether a dead or cut-off node has stood between a change and this relay.
 func (r *relay) cutFrom(d *delivery) bool {
-	return r.away.since(d.at) || r.zone.stalled.since(d.at) || d.late || d.epoch == nil && d.site != nil && d.site.away.since(d.at) ||
+	return r.away.since(d.at) || r.zone.stalled.since(d.at) || d.late || d.waited || d.epoch == nil && d.site != nil && d.site.away.since(d.at) ||
 		d.serial == 0 && d.keptByFault()
 }
 

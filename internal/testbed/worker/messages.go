@@ -79,6 +79,7 @@ func command(c *codec.Codec, v *world.Command) {
 	codec.Whole(c, &v.Site.Level)
 	instant(c, &v.Site.Revert)
 	codec.Whole(c, &v.Switch.To)
+	instant(c, &v.Switch.By)
 }
 
 func reply(c *codec.Codec, v *world.Reply) {
@@ -96,7 +97,7 @@ func reply(c *codec.Codec, v *world.Reply) {
 	})
 	codec.Optional(c, &v.Switch, func(c *codec.Codec, r *device.SwitchReading) {
 		codec.Whole(c, &r.Position)
-		codec.Flags(c, &r.Asks)
+		codec.Flags(c, &r.Asks, &r.Local)
 	})
 	codec.Optional(c, &v.Feed, asJSON)
 }

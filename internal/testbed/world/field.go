@@ -6,7 +6,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
-	"github.com/epochrelay/epochrelay/internal/testbed/model"
 	"github.com/epochrelay/epochrelay/internal/testbed/truegrid"
 )
 
@@ -18,7 +17,9 @@ type Command struct {
 }
 
 // Late reports whether the command may no longer leave its node. The driver then refuses it.
-func (c *Command) Late(now node.Time) bool { return c.Relay.Op != device.Read && now > c.Relay.By }
+func (c *Command) Late(now node.Time) bool {
+	return c.Relay.Op != device.Read && now > c.Relay.By || c.Switch.By != 0 && now > c.Switch.By
+}
 
 // Reply goes to a node. It answers a Command, unless it is a device's Report or a remote site's Feed.
 type Reply struct {
@@ -54,10 +55,7 @@ func StartSite(now node.Time, config node.Config, spec site.Spec, inverter devic
 	if spec.Site.Control != plan.Switched {
 		return SiteField(site.Start(now, config, spec, inverter, SiteDevice(send)))
 	}
-	n := site.StartSwitch(now, config, spec, model.SwitchWriteBound, SwitchDevice(send))
-	field := SwitchField(&n)
-	field.Gear = &n
-	return field
+	return startDispatched(now, config, spec, send)
 }
 
 // RelayDevice is a relay whose commands go to the world.

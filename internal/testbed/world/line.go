@@ -25,11 +25,17 @@ type line struct {
 
 // newLine starts a remote site's node, and greets it.
 func newLine(now node.Time, config node.Config, spec site.Spec) *line {
+	spec.Remote = true
+	return lineTo(now, config, func(config node.Config) *site.Site { return site.New(now, config, spec) })
+}
+
+// lineTo starts any site's node, and greets it.
+func lineTo(now node.Time, config node.Config, start func(node.Config) *site.Site) *line {
 	l, keys := &line{id: config.ID}, config.Keys.(rotatingKeys)
 	l.toSite, l.toOperator = diversion{Outside: config.Outside, to: l.id}, diversion{Outside: config.Outside, to: remoteOperator}
 	l.link = link.New(node.Config{ID: remoteOperator, Boot: config.Boot, Plan: config.Plan, Keys: lineKeys{keys, l.id}, Outside: &l.toSite})
-	config.Keys, config.Outside, spec.Remote = lineKeys{keys, remoteOperator}, &l.toOperator, true
-	l.Site = site.New(now, config, spec)
+	config.Keys, config.Outside = lineKeys{keys, remoteOperator}, &l.toOperator
+	l.Site = start(config)
 	l.link.Send(now, l.id, nil)
 	l.exchange(now)
 	return l

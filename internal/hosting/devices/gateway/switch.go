@@ -109,9 +109,9 @@ func NewSwitchDriver(host Host, d Device) (*SwitchDriver, error) {
 	return &SwitchDriver{relay: relay}, err
 }
 
-// Do implements device.Switch. A write needs no deadline, since the node tells its zones nothing until it is over.
+// Do implements device.Switch.
 func (s *SwitchDriver) Do(c device.SwitchCommand) {
-	command := device.Command{Op: device.Select, Group: plan.Group(c.To) + 1, By: node.Never}
+	command := device.Command{Op: device.Select, Group: plan.Group(c.To) + 1, By: c.By}
 	switch s.withheld = c.Writes() && s.local; {
 	case s.withheld || !c.Writes():
 		command = device.Command{Op: device.Read}
@@ -140,7 +140,7 @@ func (s switchAnswers) Answered(now node.Time, a device.Answer) {
 		answer.Outcome = device.Refused
 	}
 	if r := a.Reading; r != nil {
-		answer.Reading, s.driver.local = &device.SwitchReading{Position: plan.Position(r.Group - 1), Asks: r.PickedUp}, r.Local
+		answer.Reading, s.driver.local = &device.SwitchReading{Position: plan.Position(r.Group - 1), Asks: r.PickedUp, Local: r.Local}, r.Local
 	}
 	s.SwitchNode.Answered(now, answer)
 }

@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// The log has each switch's position and state. A new leader starts from those, and so does a switch's node.
+
+// meetSwitches takes up the log's switches, and returns its modes with the one that is served found by its name.
+func (l *leader) meetSwitches(m node.Modes) node.Modes {
+	for i := range l.sites {
+		s := &l.sites[i]
+		if s.plan.Control != plan.Switched {
+			continue
+		}
+		s.status = s.saved // one that was overheard comes without its state
+		logged, listed := l.saved.Switch(s.plan.Name)
+		if !listed && m.Serves == s.id && !l.listsServed() {
+			logged = unlisted(m, s)
+		}
+		if logged.Served {
+			m.Serves = s.id
+		}
+		s.course, s.standing.Course, s.standing.Position = logged.Course, logged.Course, logged.Position
+		s.standing.Asking = logged.Served && (logged.State.Ordered() || logged.State == node.InForce)
+	}
+	return m
+}
+
+func (l *leader) listsServed() bool {
+	for _, s := range l.saved.Switches {
+		if s.Served {
+			return true
+		}
+	}
+	return false
+}
+
+// unlisted is the switch that an older release's log serves. That has its request, but not its position.
+func unlisted(m node.Modes, s *siteState) ledger.Switch {
+	logged := ledger.Switch{Served: true, Position: plan.Open}
+	switch {
+	case !s.saved.Status.Connected:
+		logged.State = node.Returning
+	case m.Phase == node.Leaving:
+		logged.Course = node.Course{State: node.Void, Reason: node.NoOrder}
+	case m.Away:
+		logged.State = node.Closing
+	default:
+		logged.State = node.Requested
+	}
+	return logged
+}
+
+// noteCourses takes the switches' reports into the next epoch. A node that has just started knows less than the log.
+func (l *leader) noteCourses() {
+	for i := range l.sites {
+		switch s := &l.sites[i]; {
+		case s.standing.State == node.Unrecalled:
+			s.standing.Asking = l.modes.Serves == s.id && s.course.State.Ordered() && s.status.Status.Connected
+		case s.standing.State == node.Idle && s.standing.Asking: // an older release's node has no state
+			s.course = node.Course{State: node.Closing}
+		default:
+			s.course = s.standing.Course
+		}
+	}
+}
+
+// switches lists those that the next epoch logs.
+func (l *leader) switches() (list []ledger.Switch) {
+	for i := range l.sites {
+		s := &l.sites[i]
+		if logged := (ledger.Switch{Position: s.standing.Position, Course: s.course, Served: l.modes.Serves == s.id}); logged != (ledger.Switch{}) {
+			logged.Name = s.plan.Name
+			list = append(list, logged)
+		}
+	}
+	return list
+}
+
+// recalled is what a node that has just started is told. It needs a usable stamp, or a deposed leader could revive an order.
+func (s *siteState) recalled() node.Course {
+	if s.usable.set && s.standing.State == node.Unrecalled {
+		return s.course
+	}
+	return node.Course{State: node.Unrecalled}
+}

@@ -1,0 +1,97 @@
+package agent
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Two switches can open the same line, and a plan does not say which. So any two that may cut load off in a zone are taken to.
+
+// inForce reports whether a transfer or an island is Away. One without logged permits may be once it is asked for.
+func (s *siteState) inForce() bool {
+	if s.plan.Control == plan.Switched {
+		return s.standing.Position == plan.Away
+	}
+	return s.plan.Transfer && s.plan.Refused == "" && s.status.Status.Connected
+}
+
+// cutsOff reports whether a switch's section may be in the zone. It is not if the zone only supplies it.
+func (l *leader) cutsOff(s *siteState) bool {
+	return s.plan.Island || l.isolates(s) || l.zone.ModeOf(s.plan.Index) == 0
+}
+
+// bars reports whether another switch may need a switch's section open, by any of the epochs that a leader can find.
+func (l *leader) bars(s *siteState, epochs ...*node.Modes) bool {
+	if l.modes.Unknown && slices.ContainsFunc(l.relays, func(r relayState) bool { return r.report.Group > l.zone.Relays[r.id.Index()].Default() }) {
+		return true
+	}
+	for i := range l.sites {
+		other := &l.sites[i]
+		needs := func(m *node.Modes) bool { return m.Serves == other.id && (m.Locked || m.Away || other.wants()) }
+		switch {
+		case other == s || !other.plan.Transfer || !l.cutsOff(other):
+		case s.plan.Island && other.plan.Island && s.standing.Position == plan.Away && other.course.State == node.Returning: // or each would wait for the other
+		case other.inForce() || slices.ContainsFunc(epochs, needs):
+			return true
+		}
+	}
+	return false
+}
+
+// anyReturning reports whether a switch may be about to close its section. A node that has restarted since holds no permit.
+func (l *leader) anyReturning() bool {
+	for i := range l.sites {
+		if s := &l.sites[i]; s.course.State == node.Returning && l.cutsOff(s) && (s.boot == 0 || s.boot == s.status.Boot) {
+			return true
+		}
+	}
+	return false
+}
+
+// callRelays asks the relays for a report, if a switch will wait for those before it opens.
+func (l *leader) callRelays(now node.Time, s *siteState) {
+	if !l.isolates(s) || s.standing.Position != plan.Home {
+		return
+	}
+	l.takenUp = now
+	for r := range l.relays {
+		if relay := &l.relays[r]; l.mustMove(r, l.goal()) && !relay.awaited {
+			relay.awaited, relay.askedAt, relay.retryAt = true, now, now
+		}
+	}
+}
+
+func (l *leader) mustMove(r, mode int) bool {
+	return mode != 0 && !l.isOut(r) && slices.ContainsFunc(l.zone.Modes[mode-1].Moves, func(m plan.Move) bool { return m.Relay == r })
+}
+
+// unheard reports whether a relay's group is in doubt.
+func (r *relayState) unheard() bool { return !r.answered || r.lost }
+
+// doubts reports whether a relay that a mode moves is not known to be there still.
+func (l *leader) doubts(mode int) bool {
+	for r := range l.relays {
+		if l.relays[r].unheard() && l.mustMove(r, mode) {
+			return true
+		}
+	}
+	return false
+}
+
+// obstructs reports whether a relay is not known, since the request was taken up, to be able to make a mode's moves.
+func (l *leader) obstructs(r, mode int) bool {
+	relay := &l.relays[r]
+	return (relay.unheard() || relay.heardAt < l.takenUp || relay.report.Unsure || relay.report.Unwritable) && l.mustMove(r, mode)
+}
+
+// wayIsClear reports whether nothing is known that would keep the zone from a mode, once its load has been cut off for it.
+func (l *leader) wayIsClear(now node.Time, mode int) bool {
+	for r := range l.relays {
+		if l.obstructs(r, mode) {
+			return false
+		}
+	}
+	return (l.modes.In == mode || l.modes.In == 0 && l.leasesEnded(now)) && l.spares(mode) && !l.anyLocal()
+}
