@@ -102,6 +102,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "An agent of {{ $labels.zone }} cannot write the retained record. Its disk may be full."
+      - alert: EpochrelayRecordBehind
+        expr: epochrelay_agents_record_behind > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "An agent of {{ $labels.zone }} has yet to copy all of the retained record. Replace no other agent's disk meanwhile."
       - alert: EpochrelayClockSkewed
         expr: epochrelay_agents_clock_skewed > 0
         for: 15s

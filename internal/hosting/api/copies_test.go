@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -29,7 +28,6 @@ func (c *cluster) churn(length time.Duration) {
 }
 
 func TestALostDiskCostsTheRecordTenSecondsOnABadLink(t *testing.T) {
-	bugtest.Open(t, "has a copy that ends before")
 	inBubble(t, func(t *testing.T, w host.World) {
 		network := newNetwork(w)
 		c := running(t, network).alone()
@@ -44,7 +42,6 @@ func TestALostDiskCostsTheRecordTenSecondsOnABadLink(t *testing.T) {
 }
 
 func TestTheRecordOutlivesEveryMachineIfTheyGoInTurn(t *testing.T) {
-	bugtest.Open(t, "HeldUnknown: (bool) true")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, w).alone()
 		at := amid()

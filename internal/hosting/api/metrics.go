@@ -55,6 +55,7 @@ func zoneMetrics() []zoneMetric {
 		{"agents_disk_failing", "Agents whose disk fails.", false, func(s z) int { return s.DisksFailing }},
 		{"agents_state_damaged", "Agents that found their stored state corrupt.", false, func(s z) int { return s.StatesDamaged }},
 		{"agents_record_failing", "Agents that cannot write the retained record.", false, func(s z) int { return s.RecordsFailing }},
+		{"agents_record_behind", "Agents whose copies of the retained record are catching up.", false, func(s z) int { return s.RecordsBehind }},
 		{"agents_clock_skewed", "Agents whose time of day is not agreed.", false, func(s z) int { return s.ClocksSkewed }},
 	}
 }

@@ -769,6 +769,7 @@ components:
         disks_failing: {type: integer}
         states_damaged: {type: integer, description: Agents that found their stored state corrupt}
         records_failing: {type: integer, description: Agents that cannot write the retained record}
+        records_behind: {type: integer, description: Agents whose copies of the retained record are catching up}
         clocks_skewed: {type: integer, description: Agents whose time of day is not agreed}
         switches: {type: integer, description: Seen since the API started}
         elections: {type: integer, description: Seen since the API started}
@@ -883,6 +884,7 @@ components:
       properties:
         group: {type: integer}
         since: {type: string, format: date-time}
+        epoch: {type: integer, description: "The epoch that it moved under, if its leader moved it. `certificate` has another if that one is not recorded"}
         certificate: {$ref: "#/components/schemas/Certificate"}
         held: {type: boolean, description: An operator held the relay or its zone at that time}
         mode: {type: string, description: "The feeder's at that time, or `changing`, or `unknown`. Left out for normal"}

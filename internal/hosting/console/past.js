@@ -28,13 +28,15 @@ function pastTime(text) {
 }
 
 /** @param {Stay} stay */
-function moverText({ moved_by: mover, certificate: c }) {
+function moverText({ moved_by: mover, epoch: movedUnder, certificate: c }) {
   const epoch = c && `epoch ${c.epoch} of term ${c.term}, signed by agents ${Object.keys(c.signatures).join(' and ')}`;
   switch (mover) {
     case 'fallback': return 'It fell back there by itself, when its lease ran out.';
     case 'person': return 'A person chose that group at the relay.';
     case 'outside': return 'Its node did not move it: a person, another client or a restart of the relay did.';
-    case 'grant': return epoch ? `Its leader moved it, under ${epoch}.` : 'Its leader moved it. The record has no certificate for that.';
+    case 'grant':
+      if (c && movedUnder && movedUnder !== c.epoch) return `Its leader moved it, under epoch ${movedUnder}, which is not recorded. That group was also named by ${epoch}.`;
+      return epoch ? `Its leader moved it, under ${epoch}.` : 'Its leader moved it. The record has no certificate for that.';
     default: return `The record does not say who moved it.${epoch ? ` That group was named by ${epoch}.` : ''}`;
   }
 }

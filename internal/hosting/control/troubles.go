@@ -11,6 +11,7 @@ import (
 type Troubled struct {
 	StatesDamaged  int `json:"states_damaged"`
 	RecordsFailing int `json:"records_failing"`
+	RecordsBehind  int `json:"records_behind"`
 	ClocksSkewed   int `json:"clocks_skewed"`
 }
 
@@ -34,6 +35,10 @@ func listTroubles(t wire.Troubles, counts *Troubled) []trouble {
 			"no longer has a stranger's state",
 		},
 		{t.RecordFailing, &counts.RecordsFailing, "alarm", "cannot write the record; make room on its disk", "writes the record again"},
+		{
+			t.RecordBehind, &counts.RecordsBehind, "warning",
+			"has yet to copy all of the record; replace no other agent's disk until it has", "has copied all of the record",
+		},
 		{
 			t.ClockSkewed, &counts.ClocksSkewed, "warning",
 			"has a time of day that another agent or the API disagrees with, which can leave the record in doubt", "agrees on the time of day again",

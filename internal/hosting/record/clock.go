@@ -44,6 +44,8 @@ type Dating struct {
 	Steady node.Time
 	// Slack is how far the clocks that agree may be from At.
 	Slack time.Duration
+	// Spread is how far from At the API's clock may be, by which orders are timed.
+	Spread time.Duration
 	// Unsure says that too few agree for At to be relied on.
 	Unsure bool
 	// Skewed says that this node's own clock is outvoted, or that clocks disagree and none is.
@@ -78,6 +80,9 @@ func (c *Clocks) Date(now node.Time, wall time.Time) Dating {
 	chosen := best.earliest.Add(best.width() / 2)
 	d.At, d.Unsure = chosen.Add(now), most < 2 || most < len(all) && most < max(outvoting, node.Majority(len(all)))
 	for _, o := range all {
+		if o.of.Role() == node.RoleOperator && best.gap(o) <= Tolerance {
+			d.Spread = max(d.Spread, chosen.Sub(o.earliest), o.latest.Sub(chosen))
+		}
 		switch {
 		case best.gap(o) > Tolerance:
 			// Questions are asked in the API's time, so its clock is never outvoted.

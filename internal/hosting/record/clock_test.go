@@ -97,3 +97,22 @@ func TestSearchesThatComeTogetherDecodeNoLineTwice(t *testing.T) {
 	allocations(s)
 	require.True(t, maps.Equal(decoded, s.entries), "each line keeps its first entry")
 }
+
+func TestAHoldIsUnknownWithinWhatTheAPIsClockMayDiffer(t *testing.T) {
+	const trip = 80 * time.Millisecond
+	l := elect(t, 1, 0)
+	for i, held := range []bool{false, true} {
+		var clocks Clocks
+		at := time.Duration(i) * 10 * time.Second
+		clocks.Hear(node.Clocked{By: node.Operator(0), Wall: noon.Add(at), SentAfter: at - trip, Arrived: at})
+		l.Date(clocks.Date(at, noon.Add(at)))
+		l.Observe(noon.Add(at), node.Certified{Certificate: node.Certificate{Epoch: uint64(1 + i), Term: 1, Groups: []plan.Group{1, 1}}, ZoneHeld: held})
+	}
+	l.confirm(11*time.Second, 11*time.Second, 1, 1)
+	l.flush(20 * time.Second)
+	for after, unknown := range map[time.Duration]bool{trip / 2: true, 2 * trip: false} {
+		stay, err := Query([]string{l.settings.Dir}, relay, noon.Add(10*time.Second+after))
+		require.NoError(t, err)
+		require.Equal(t, unknown, stay.HeldUnknown, "%v after the hold", after)
+	}
+}

@@ -1,200 +1,263 @@
 package record
 
 import (
-	"encoding/json"
+	"cmp"
 	"errors"
-	"fmt"
-	"hash/crc32"
-	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 const (
-	// CopyEvery is how often an agent asks the others for what they have added: about the most
-	// that a lost disk loses.
-	CopyEvery = 10 * time.Second
-	// copiesFolder, inside the record's own, has a folder for each of the other agents.
-	copiesFolder = "copies"
-	// pieceBytes fits a datagram, in base64.
-	pieceBytes = 768
-	// failedRounds lets a failure outlast a note that is lost.
-	failedRounds = 2
+	// CopyEvery is how often an agent asks the others for what they have added.
+	CopyEvery = 2 * time.Second
+	// leastPatience is the soonest that a question is repeated.
+	leastPatience = 50 * time.Millisecond
+	// behindAfter is how long a copy may take to catch up before that is told.
+	behindAfter = 5 * time.Second
+	// failingFor lets a failure, or being behind, outlast a peer that says nothing for a while.
+	failingFor = 20 * time.Second
 )
 
-// note is what two agents say about a copy: how far it goes, or in reply, how it goes on.
-type note struct {
-	Version int
-	Reply   bool `json:",omitempty"`
-	// The copy of this file has Size bytes, the last piece of which has the checksum Tail.
-	File string
-	Size int64
-	Tail uint32
-	// A reply has the Text that follows, or the Next file, or says that the original Differs.
-	Text    []byte `json:",omitempty"`
-	Next    string `json:",omitempty"`
-	Differs bool   `json:",omitempty"`
-}
-
-// Copier keeps copies of the other agents' records, and serves its own agent's to them. Files are
+// Copier keeps copies of the zone's records, and serves its own agent's to the others. Files are
 // copied in order, so a copy is always what its original once was, and knows how far it reaches.
 // Its methods belong to one goroutine, and wait for the disk.
 type Copier struct {
 	settings Settings
-	// reached is the last file asked of each agent.
-	reached map[node.ID]string
-	// failed has, for each agent whose last piece could not be written, how many more rounds that counts.
-	failed map[node.ID]int
+	self     node.ID
+	// streams has one for each other agent's record and, once that agent has shown that it lists them, one for its copies.
+	streams  []*stream
+	numbered uint64
+	unsynced map[string]bool
+	synced   time.Time
+}
+
+// stream is a walk through the days that another agent has.
+type stream struct {
+	peer node.ID
+	day  string
+	// inheritance is set if it is for that agent's copies.
+	*inheritance
+
+	// The question under way, if any, was numbered first and then number. It is repeated when it is due.
+	first, number uint64
+	asked, due    time.Time
+	patience      time.Duration
+	// path is where its answers go. early has those that have overtaken one before them, by offset.
+	path  string
+	early map[int64]note
+	// It has had text to fetch from behind until fetched, and last could not write that at failed.
+	behind, fetched, failed time.Time
 }
 
 // NewCopier returns a copier that will first go through every day.
-func NewCopier(s Settings) *Copier {
-	return &Copier{settings: s, reached: map[node.ID]string{}, failed: map[node.ID]int{}}
+func NewCopier(s Settings, self node.ID, agents []node.ID) *Copier {
+	c := &Copier{settings: s, self: self, unsynced: map[string]bool{}}
+	for _, agent := range agents {
+		if agent != self {
+			c.streams = append(c.streams, &stream{peer: agent, early: map[int64]note{}})
+		}
+	}
+	return c
 }
 
 // Failing reports whether the last piece of a copy could not be written.
-func (c *Copier) Failing() bool { return len(c.failed) > 0 }
-
-func (c *Copier) folder(of node.ID) string {
-	return filepath.Join(c.settings.Dir, copiesFolder, of.String())
+func (c *Copier) Failing(now time.Time) bool {
+	return slices.ContainsFunc(c.streams, func(s *stream) bool { return now.Sub(s.failed) < failingFor })
 }
 
-// Ask returns a note that asks an agent for what is new. Nothing else makes up for a lost note.
-func (c *Copier) Ask(agent node.ID, now time.Time) ([]byte, error) {
-	if c.failed[agent]--; c.failed[agent] <= 0 {
-		delete(c.failed, agent)
-	}
-	// A file that a wrong clock dated ahead must not hide today's.
-	return c.ask(agent, min(c.reached[agent], now.UTC().Format(fileLayout)))
+// Behind reports whether a copy has been catching up for some time.
+func (c *Copier) Behind(now time.Time) bool {
+	return slices.ContainsFunc(c.streams, func(s *stream) bool {
+		return !s.behind.IsZero() && s.fetched.Sub(s.behind) > behindAfter && now.Sub(s.fetched) < failingFor
+	})
 }
 
-func (c *Copier) ask(agent node.ID, file string) ([]byte, error) {
-	c.reached[agent] = file
-	n, err := c.extent(agent, file)
-	if err != nil {
-		return nil, err
+// Due is when Step next has work.
+func (c *Copier) Due(now time.Time) time.Time {
+	due := now.Add(CopyEvery)
+	for _, s := range c.streams {
+		if s.due.Before(due) {
+			due = s.due
+		}
 	}
-	return json.Marshal(n)
+	return due
 }
 
-func (c *Copier) extent(agent node.ID, file string) (n note, err error) {
-	n = note{Version: version, File: file}
-	path := filepath.Join(c.folder(agent), file)
-	if info, missing := os.Stat(path); missing == nil && file != "" {
-		n.Size = info.Size()
-		n.Tail, _, err = around(path, n.Size)
+// Step returns the questions that are due.
+func (c *Copier) Step(now time.Time) (notes []Note, err error) {
+	for _, s := range c.streams {
+		if now.Before(s.due) {
+			continue
+		}
+		if s.number != 0 {
+			s.patience *= 2
+		}
+		if s.number == 0 || s.inheritance == nil {
+			s.rewind(now)
+		}
+		asked, failure := c.ask(now, s)
+		notes, err = append(notes, asked...), errors.Join(err, failure)
 	}
-	return n, err
+	return notes, errors.Join(err, c.sync(now))
 }
 
-// around returns the checksum of the piece before an offset, and the piece after it.
-func around(path string, offset int64) (tail uint32, next []byte, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return 0, nil, err
+// rewind begins a round. A file that a wrong clock dated ahead must not hide today's.
+func (s *stream) rewind(now time.Time) {
+	if s.day = min(s.day, now.UTC().Format(fileLayout)); s.inheritance != nil {
+		s.restart(now)
 	}
-	defer func() { _ = file.Close() }()
-	back := min(offset, pieceBytes)
-	text, err := io.ReadAll(io.NewSectionReader(file, offset-back, back+pieceBytes))
-	back = min(back, int64(len(text)))
-	return crc32.ChecksumIEEE(text[:back]), text[back:], err
 }
 
-// Hear takes in an agent's note, and returns the one to send back, if any.
-func (c *Copier) Hear(from node.ID, text []byte) ([]byte, error) {
-	var n note
-	named := func(file string) bool { return file == "" || isDay(file) }
-	if json.Unmarshal(text, &n) != nil || n.Version != version || n.Size < 0 || !named(n.File) || !named(n.Next) {
-		return nil, fmt.Errorf("%s sent a note that is not in this build's format", from)
+func (c *Copier) sync(now time.Time) (err error) {
+	if now.Sub(c.synced) < syncEvery {
+		return nil
 	}
-	if !n.Reply {
-		return c.serve(n)
+	for path := range c.unsynced {
+		if failure := files.Sync(path); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
 	}
-	have, err := c.extent(from, n.File)
-	switch {
-	case err != nil || have.Size != n.Size || have.Tail != n.Tail:
-		return nil, err // another reply has overtaken it
-	case n.Next != "":
-		return c.ask(from, n.Next)
-	}
-	delete(c.failed, from)
-	if err := c.extend(from, n); err != nil {
-		c.failed[from] = failedRounds
-		return nil, err
-	}
-	return c.ask(from, n.File)
+	c.synced = now
+	clear(c.unsynced)
+	return err
 }
 
-func (c *Copier) serve(n note) ([]byte, error) {
-	names, err := days(c.settings.Dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+// ask returns the stream's next question, if it has one.
+func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
+	n := note{File: s.day}
+	if s.inheritance == nil {
+		s.aim(filepath.Join(c.settings.copiesOf(s.peer), s.day))
+	} else if n = c.inherit(s); n.File == "" && !n.List {
+		s.rest(now, true)
+		return nil, nil
 	}
-	i, found := slices.BinarySearch(names, n.File)
-	if found {
-		tail, text, err := around(filepath.Join(c.settings.Dir, n.File), n.Size)
-		if err != nil {
+	if !n.List {
+		if n.extent, err = extentOf(s.path); err != nil {
+			s.rest(now, false)
 			return nil, err
 		}
-		if n.Differs = tail != n.Tail; !n.Differs {
-			n.Text = text
-		}
-		i++
 	}
-	if n.Reply = true; !n.Differs && len(n.Text) == 0 {
-		if i == len(names) {
-			return nil, nil
-		}
-		n.Next = names[i]
-	}
-	return json.Marshal(n)
+	c.numbered++
+	s.patience = min(max(s.patience, leastPatience), CopyEvery)
+	n.Number, s.number, s.asked, s.due = c.numbered, c.numbered, now, now.Add(s.patience)
+	s.first = cmp.Or(s.first, s.number)
+	return []Note{n.to(s.peer)}, nil
 }
 
-// extend adds a reply's text to a copy. One whose original differs, after a lost or rolled-back
-// disk, may be all that is left of some terms, so it is set aside and begun again.
-func (c *Copier) extend(of node.ID, n note) error {
-	dir := c.folder(of)
-	path := filepath.Join(dir, n.File)
-	err := os.MkdirAll(dir, 0o700)
-	if err == nil && n.Differs {
-		err = os.Rename(path, setAside(path, len(versions(path))))
+func (s *stream) aim(path string) {
+	if path != s.path {
+		s.path = path
+		clear(s.early)
+	}
+}
+
+func (s *stream) rest(now time.Time, whole bool) {
+	if s.first, s.number, s.due = 0, 0, now.Add(CopyEvery); s.inheritance != nil {
+		s.due = now.Add(inheritEvery)
+	}
+	if whole {
+		s.behind = time.Time{}
+	}
+}
+
+// Hear takes in an agent's note, and returns those to send back.
+func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, err error) {
+	n, err := parseNote(from, text)
+	if err != nil {
+		return nil, err
+	}
+	if !n.Reply {
+		replies, err := c.settings.serve(n)
+		for i := 0; err == nil && i < len(replies); i++ {
+			notes = append(notes, replies[i].to(from))
+		}
+		return notes, err
+	}
+	s := c.stream(from, n.List || n.Of != 0)
+	if s == nil || s.number == 0 {
+		return nil, nil
+	}
+	if n.Number != 0 && c.stream(from, true) == nil {
+		c.streams = append(c.streams, &stream{peer: from, inheritance: new(inheritance), early: map[int64]note{}})
+	}
+	fits, current := false, s.first <= n.Number && n.Number <= s.number
+	if s.inheritance != nil {
+		err = c.takeInherited(now, s, n, current)
+	} else if n.File == s.day {
+		fits, err = c.takeOwn(now, s, n)
 	}
 	if err != nil {
-		return err
+		s.failed = now
+		s.rest(now, false)
+		return nil, err
 	}
-	// There is no sync: what a loss of power takes is fetched again.
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
+	// Only one answer to a question leads to the next, or repeats would multiply.
+	if n.More || !current && (n.Number != 0 || !fits) {
+		return nil, nil
 	}
-	_, err = file.Write(n.Text)
-	if err = errors.Join(err, file.Close()); err != nil || n.Size > 0 {
-		return err
+	if s.first = 0; n.Number == s.number {
+		s.patience = 2 * now.Sub(s.asked)
 	}
-	return prune(dir, c.settings.Days, n.File)
+	if s.inheritance == nil && fits && len(n.Text) == 0 && n.Next == "" && !n.Differs {
+		s.rest(now, true)
+		return nil, nil
+	}
+	return c.ask(now, s)
 }
 
-func setAside(path string, number int) string { return fmt.Sprintf("%s.%d", path, number) }
+func (c *Copier) stream(peer node.ID, inherited bool) *stream {
+	if i := slices.IndexFunc(c.streams, func(s *stream) bool { return s.peer == peer && (s.inheritance != nil) == inherited }); i >= 0 {
+		return c.streams[i]
+	}
+	return nil
+}
 
-// versions lists a day's file, and then those that were set aside for it.
-func versions(path string) []string {
-	for paths := []string{path}; ; paths = append(paths, setAside(path, len(paths))) {
-		if _, err := os.Stat(setAside(path, len(paths))); err != nil {
-			return paths
+// takeOwn takes a reply about the peer's own record, and reports whether it was about the copy as it stood.
+func (c *Copier) takeOwn(now time.Time, s *stream, n note) (fits bool, err error) {
+	have, err := extentOf(s.path)
+	switch fits = have == n.extent; {
+	case err != nil:
+	case len(n.Text) > 0:
+		err = c.extend(now, s, n)
+	case !fits:
+	case n.Next != "":
+		s.day = n.Next
+	case n.Differs:
+		// After a lost or rolled-back disk, the copy may be all that is left of some terms.
+		clear(s.early)
+		err = errors.Join(os.Rename(s.path, setAside(s.path, len(versions(s.path)))), appendTo(s.path, nil))
+	}
+	return fits, err
+}
+
+// extend adds a piece to the stream's file, with those that have waited for it.
+func (c *Copier) extend(now time.Time, s *stream, piece note) error {
+	if s.early[piece.Size], s.fetched = piece, now; s.behind.IsZero() && piece.Number != 0 {
+		s.behind = now
+	}
+	for {
+		have, err := extentOf(s.path)
+		maps.DeleteFunc(s.early, func(at int64, _ note) bool { return at < have.Size || at > have.Size+window*pieceBytes })
+		next, came := s.early[have.Size]
+		if delete(s.early, have.Size); err != nil || !came || next.extent != have {
+			return err
+		}
+		if err := appendTo(s.path, next.Text); err != nil {
+			return err
+		}
+		if s.failed, c.unsynced[s.path] = (time.Time{}), true; have.Size == 0 {
+			dir := filepath.Dir(s.path)
+			c.unsynced[dir], c.unsynced[filepath.Dir(dir)], c.unsynced[c.settings.Dir] = true, true, true
+			if err := prune(dir, c.settings.Days, s.day); err != nil {
+				return err
+			}
 		}
 	}
-}
-
-// copiesIn lists the folders in which a record keeps the other agents'.
-func copiesIn(dir string) (dirs []string) {
-	copies, _ := os.ReadDir(filepath.Join(dir, copiesFolder))
-	for _, of := range copies {
-		dirs = append(dirs, filepath.Join(dir, copiesFolder, of.Name()))
-	}
-	return dirs
 }

@@ -1,8 +1,13 @@
 package record
 
 import (
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,20 +19,27 @@ import (
 
 var leading, following = node.Agent(4, 0), node.Agent(4, 1)
 
+func copierOf(l *leader, self node.ID) *Copier {
+	return NewCopier(l.settings, self, []node.ID{leading, following})
+}
+
 // copyRound plays one round, in which every reply comes twice, and the rest are lost after some.
 func copyRound(t *testing.T, from *leader, to *Copier, at time.Duration, replies int) {
-	note, err := to.Ask(leading, noon.Add(at))
-	for ; note != nil && replies > 0; replies-- {
+	now := noon.Add(at)
+	questions, err := to.Step(now)
+	for ; len(questions) > 0; questions = questions[1:] {
 		require.NoError(t, err)
-		reply, err := NewCopier(from.settings).Hear(following, note)
-		if require.NoError(t, err); reply == nil {
-			return
+		answers, err := copierOf(from, leading).Hear(now, following, questions[0].Text)
+		require.NoError(t, err)
+		for _, reply := range answers[:min(len(answers), replies)] {
+			require.Less(t, len(reply.Text), 1100)
+			for range 2 {
+				next, err := to.Hear(now, leading, reply.Text)
+				require.NoError(t, err)
+				questions = append(questions, next...)
+			}
+			replies--
 		}
-		require.Less(t, len(reply), 1200)
-		note, err = to.Hear(leading, reply)
-		require.NoError(t, err)
-		_, err = to.Hear(leading, reply)
-		require.NoError(t, err)
 	}
 }
 
@@ -45,10 +57,10 @@ func switching(l *leader, from time.Duration) func(at time.Duration) plan.Group 
 func TestACopyIsRightOrInDoubtAndNeverOutvotesItsOriginal(t *testing.T) {
 	l, follower := elect(t, 1, 0), elect(t, 0, 0)
 	const midnight = 12 * time.Hour
-	group, copier := switching(l, midnight-10*time.Second), NewCopier(follower.settings)
+	group, copier := switching(l, midnight-10*time.Second), copierOf(follower, following)
 	doubts := map[bool]int{}
 	for round := range 10 {
-		copyRound(t, l, copier, midnight, 2)
+		copyRound(t, l, copier, midnight+time.Duration(round)*CopyEvery, 3)
 		doubted := false
 		for at := midnight - 10*time.Second; at < midnight+10*time.Second; at += time.Second {
 			said, _, doubt := ask(t, at, follower)
@@ -65,7 +77,7 @@ func TestACopyIsRightOrInDoubtAndNeverOutvotesItsOriginal(t *testing.T) {
 
 func TestTheTermsOfALostDiskOutliveIt(t *testing.T) {
 	before, after, follower := elect(t, 1, 0), elect(t, 2, time.Hour), elect(t, 0, 0)
-	copier := NewCopier(follower.settings)
+	copier := copierOf(follower, following)
 	group := switching(before, 0)
 	copyRound(t, before, copier, 0, 100)
 	switching(after, time.Hour) // the same agent, on the same day, with a new disk
@@ -79,14 +91,141 @@ func TestTheTermsOfALostDiskOutliveIt(t *testing.T) {
 		after.flush(at)
 		copyRound(t, after, copier, at, 100)
 	}
-	kept, err := os.ReadDir(copier.folder(leading))
+	kept, err := os.ReadDir(follower.settings.copiesOf(leading))
 	require.NoError(t, err)
 	require.Len(t, kept, 3, "the first day went, with what was set aside")
 }
 
 func TestANoteNamesOnlyADay(t *testing.T) {
-	dir := t.TempDir()
-	_, err := NewCopier(Settings{Dir: filepath.Join(dir, Folder)}).Hear(leading, []byte(`{"Version":1,"Reply":true,"File":"../../../state.0","Text":"AA=="}`))
-	require.ErrorContains(t, err, "not in this build's format")
-	require.NoFileExists(t, filepath.Join(dir, "state.0"))
+	for _, fields := range []string{
+		`"Reply":true,"File":"../../../state.0","Text":"AA=="`,
+		`"Of":"a4.0","File":"2030-05-01.jsonl./../../../../state.0"`,
+		`"Reply":true,"List":true,"Held":[{"Of":"a4.0","File":"../state.0"}]`,
+	} {
+		_, err := copierOf(elect(t, 0, 0), following).Hear(noon, leading, []byte(`{"Version":1,`+fields+`}`))
+		require.ErrorContains(t, err, "not in this build's format")
+	}
+}
+
+// The notes are as 253d071 writes and expects them.
+func TestCopiesGoOnBesideAnEarlierRelease(t *testing.T) {
+	l, follower := elect(t, 1, 0), elect(t, 0, 0)
+	switching(l, 0)
+	const today = "2030-05-01.jsonl"
+	original, err := os.ReadFile(filepath.Join(l.settings.Dir, today))
+	require.NoError(t, err)
+	server, copier := copierOf(l, leading), copierOf(follower, following)
+	questions, err := copier.Step(noon)
+	for len(questions) > 0 {
+		require.NoError(t, err)
+		var asked note
+		require.NoError(t, json.Unmarshal(questions[0].Text, &asked))
+		var replies []Note
+		replies, err = server.Hear(noon, following, fmt.Appendf(nil, `{"Version":1,"File":%q,"Size":%d,"Tail":%d}`, asked.File, asked.Size, asked.Tail))
+		if require.NoError(t, err); asked.Size == int64(len(original)) {
+			require.Empty(t, replies)
+			break
+		}
+		require.Len(t, replies, 1)
+		questions, err = copier.Hear(noon, leading, replies[0].Text)
+	}
+	copied, err := os.ReadFile(filepath.Join(follower.settings.copiesOf(leading), today))
+	require.NoError(t, err)
+	require.Equal(t, original, copied)
+}
+
+// zone is three copiers on a network that loses, repeats and reorders.
+type zone struct {
+	t       *testing.T
+	random  *rand.Rand
+	now     time.Time
+	copiers [3]*Copier
+	behind  bool
+}
+
+func (z *zone) replace(i int) {
+	agents := []node.ID{node.Agent(4, 0), node.Agent(4, 1), node.Agent(4, 2)}
+	z.copiers[i] = NewCopier(Settings{Dir: z.t.TempDir(), Zone: 4, Days: 5}, agents[i], agents)
+}
+
+func (z *zone) run(length time.Duration) (sent int) {
+	type flight struct {
+		from node.ID
+		Note
+	}
+	var flying []flight
+	send := func(from *Copier, notes []Note, err error) {
+		require.NoError(z.t, err)
+		for _, n := range notes {
+			sent++
+			for range []int{0, 0, 1, 1, 1, 1, 1, 1, 1, 2}[z.random.IntN(10)] {
+				flying = append(flying, flight{from.self, n})
+			}
+		}
+	}
+	for end := z.now.Add(length); z.now.Before(end); z.now = z.now.Add(50 * time.Millisecond) {
+		arriving := flying
+		flying = nil
+		z.random.Shuffle(len(arriving), func(i, j int) { arriving[i], arriving[j] = arriving[j], arriving[i] })
+		for _, f := range arriving {
+			if z.random.IntN(4) == 0 {
+				flying = append(flying, f)
+				continue
+			}
+			to := z.copiers[f.To.Index()]
+			notes, err := to.Hear(z.now, f.from, f.Text)
+			send(to, notes, err)
+		}
+		for _, c := range z.copiers {
+			c.synced = z.now // which would only cost time
+			notes, err := c.Step(z.now)
+			send(c, notes, err)
+			z.behind = z.behind || c.Behind(z.now)
+		}
+	}
+	return sent
+}
+
+// holds lists the contents of an agent's files.
+func (z *zone) holds(i int) (texts []string) {
+	require.NoError(z.t, filepath.WalkDir(z.copiers[i].settings.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			var text []byte
+			text, err = os.ReadFile(path)
+			texts = append(texts, string(text))
+		}
+		return err
+	}))
+	return texts
+}
+
+func TestEveryAgentComesToHoldEachFile(t *testing.T) {
+	for seed := range uint64(5) {
+		z := &zone{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: noon}
+		for i := range z.copiers {
+			z.replace(i)
+		}
+		var written []string
+		for turn := range 7 {
+			z.replace(turn % 3)
+			for _, name := range []string{"2030-04-29.jsonl", "2030-05-01.jsonl"}[min(turn, 1):] {
+				text := make([]byte, 1+z.random.IntN(30_000))
+				for i := range text {
+					text[i] = byte(z.random.Uint32())
+				}
+				require.NoError(t, appendTo(filepath.Join(z.copiers[turn%3].settings.Dir, name), text))
+				written = append(written, string(text))
+			}
+			z.run(time.Minute)
+			for i, c := range z.copiers {
+				held := z.holds(i)
+				lost := slices.IndexFunc(written, func(text string) bool { return !slices.Contains(held, text) })
+				require.Equal(t, -1, lost, "seed %d, turn %d: agent %d lacks a file", seed, turn, i)
+				require.LessOrEqual(t, len(held), 2*len(written), "two peers may give it the same at once, but copies do not breed")
+				require.False(t, c.Behind(z.now))
+			}
+		}
+		require.True(t, z.behind, "a new agent says that it is catching up")
+		require.Less(t, z.run(time.Minute), 1000, "agents that have everything say little")
+	}
 }

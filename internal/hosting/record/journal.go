@@ -124,7 +124,7 @@ func (j *journal) keep(e *epoch, timed bool) entry {
 	}
 	kept := entry{At: e.at, Certified: c}
 	if timed {
-		kept.Slack = j.dating.Slack
+		kept.Slack = max(j.dating.Slack, j.dating.Spread)
 	}
 	return j.add(kept)
 }

@@ -25,6 +25,8 @@ type Stay struct {
 	Since time.Time  `json:"since"`
 	// MovedBy is who or what put it there. It is empty in the record of an earlier release.
 	MovedBy string `json:"moved_by,omitempty"`
+	// Epoch is the one that it moved under, if its leader moved it. A leader that fails at once may not have recorded that.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Certificate named that group. It is nil if the relay went there by itself, or was put there by hand.
 	Certificate *Certificate `json:"certificate,omitempty"`
 	// Held says that an operator held the relay, or its whole zone, at that time.
@@ -80,8 +82,12 @@ func Gather(relay node.ID, at time.Time, tour func(search []byte) ([]byte, error
 	for _, doubt := range q.doubts() {
 		stay.AddDoubt(doubt)
 	}
-	if !slices.Contains([]string{ByFallback, ByPerson, ByOutside}, word.By) {
-		stay.Certificate = q.Certificate
+	// Under another plan, that number had other settings.
+	if c := q.Certificate; c != nil && c.Plan == q.Plan && !slices.Contains([]string{ByFallback, ByPerson, ByOutside}, word.By) {
+		stay.Certificate = c
+	}
+	if word.By == ByGrant {
+		stay.Epoch = word.Epoch
 	}
 	if q.InForce != nil {
 		stay.Held = q.InForce.ZoneHeld || slices.Contains(q.InForce.Held, relay)
@@ -208,6 +214,8 @@ type query struct {
 	Lost                 bool
 	InForce, Certificate *Certificate
 	Moves                moves
+	// Plan is that of the leader which recorded Latest.
+	Plan string `json:",omitempty"`
 	// Stretch is that of InForce. Led is how far the leader of each era is known to have led.
 	Stretch int                  `json:",omitempty"`
 	Led     map[string]time.Time `json:",omitempty"`
@@ -330,6 +338,9 @@ func (q *query) findState(e *entry) {
 // that named its group.
 func (q *query) findCertificate(e *entry) {
 	c, stay, index := e.Certified, q.Latest.Confirmed, q.Relay.Index()
+	if c != nil && c.Term == q.Latest.Term {
+		q.Plan = c.Plan
+	}
 	if c == nil || index >= len(c.Groups) || c.Groups[index] != int(stay.Group) || e.Unsure && !q.Latest.Unsure {
 		return
 	}

@@ -246,3 +246,29 @@ func TestStoredSample(t *testing.T) {
 	_, err = query(strings.Replace(sample, `"version":1`, `"version":2`, 1))
 	require.ErrorContains(t, err, "version is 2")
 }
+
+func TestACertificateOfAnotherPlanIsNotGiven(t *testing.T) {
+	old, next := elect(t, 1, 0), elect(t, 2, time.Minute)
+	old.certify(0, 7, 4)
+	old.flush(0)
+	next.journal.plan = "cd"
+	next.certify(time.Minute, 9, 4)
+	next.Observe(noon.Add(time.Minute), node.Stayed{Relay: 1, Group: 4, Mover: node.AtStart, Since: 30 * time.Second, From: 30 * time.Second, Left: node.Never})
+	next.flush(time.Minute)
+	group, epoch, doubt := ask(t, 45*time.Second, old, next)
+	require.Equal(t, []any{plan.Group(4), uint64(0), ""}, []any{group, epoch, doubt})
+	_, epoch, _ = ask(t, time.Minute, old, next)
+	require.EqualValues(t, 9, epoch)
+}
+
+func TestAStayNamesTheEpochThatItsLeaderNeverRecorded(t *testing.T) {
+	old, next := elect(t, 1, 0), elect(t, 2, time.Second)
+	old.certify(0, 7, 4)
+	old.flush(0)
+	next.certify(time.Second, 10, 4)
+	next.Observe(noon.Add(time.Second), node.Stayed{Relay: 1, Group: 4, Epoch: 9, Mover: node.ByGrant, Since: time.Second / 2, From: time.Second / 2, Left: node.Never})
+	next.flush(time.Second)
+	stay, err := Query([]string{old.settings.Dir, next.settings.Dir}, relay, noon.Add(time.Second*3/4))
+	require.NoError(t, err)
+	require.Equal(t, []uint64{9, 7}, []uint64{stay.Epoch, stay.Certificate.Epoch})
+}

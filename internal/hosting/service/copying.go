@@ -11,8 +11,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// waitingNotes bounds the notes that wait for the disk. A dropped one costs a round.
-const waitingNotes = 16
+// waitingNotes bounds the notes that wait for the disk. A dropped one is asked for again.
+const waitingNotes = 128
 
 // startCopying exchanges records with the zone's other agents and watches the data folder, off the loop, and returns how to stop.
 func (a *Agent) startCopying(settings record.Settings) (stop func()) {
@@ -27,7 +27,7 @@ func (a *Agent) startCopying(settings record.Settings) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		a.copyRecords(ctx, record.NewCopier(settings), notes)
+		a.copyRecords(ctx, record.NewCopier(settings, a.node.Config.Node, node.Agents(a.node.Config.Zone)), notes)
 	}()
 	return func() {
 		cancel()
@@ -36,37 +36,36 @@ func (a *Agent) startCopying(settings record.Settings) (stop func()) {
 }
 
 func (a *Agent) copyRecords(ctx context.Context, copier *record.Copier, notes <-chan node.Asked) {
-	self, agents := a.node.Config.Node, a.node.Config.Zone.Agents
 	var complained time.Time
-	send := func(to node.ID, note []byte, err error) {
-		if err != nil && time.Since(complained) >= time.Hour {
-			complained = time.Now()
-			slog.Error("the retained record cannot be copied; switching goes on", "node", self, "peer", to, "error", err)
-		}
-		a.copyFailing.Store(copier.Failing())
-		if note != nil {
-			a.node.Post(func(now node.Time) { a.machine.Question(now, to, note) })
-		}
-	}
-	round := time.NewTimer(rand.N(record.CopyEvery)) // so that agents started together do not copy together
-	defer round.Stop()
+	step := time.NewTimer(rand.N(record.CopyEvery)) // so that agents started together do not copy together
+	defer step.Stop()
 	for {
+		var sending []record.Note
+		var err error
 		select {
 		case <-ctx.Done():
 			return
 		case asked := <-notes:
-			note, err := copier.Hear(asked.By, asked.Question)
-			send(asked.By, note, err)
-		case <-round.C:
-			round.Reset(record.CopyEvery)
+			sending, err = copier.Hear(time.Now(), asked.By, asked.Question)
+		case <-step.C:
 			a.damaged.Store(a.damaged.Load() && a.store.Damaged())
 			a.foreign.Store(a.foreign.Load() && a.store.HasForeign())
-			for i := range agents {
-				if other := node.Agent(self.Zone(), i); other != self && !a.unproven.Load() {
-					note, err := copier.Ask(other, time.Now())
-					send(other, note, err)
-				}
+			if a.unproven.Load() {
+				step.Reset(record.CopyEvery)
+				continue
 			}
+			sending, err = copier.Step(time.Now())
+		}
+		now := time.Now()
+		if err != nil && now.Sub(complained) >= time.Hour {
+			complained = now
+			slog.Error("the retained record cannot be copied; switching goes on", "node", a.node.Config.Node, "error", err)
+		}
+		step.Reset(copier.Due(now).Sub(now))
+		a.copyFailing.Store(copier.Failing(now))
+		a.copyBehind.Store(copier.Behind(now))
+		for _, note := range sending {
+			a.node.Post(func(now node.Time) { a.machine.Question(now, note.To, note.Text) })
 		}
 	}
 }

@@ -78,7 +78,7 @@ func (a *Agent) lookAround() {
 
 func (a *Agent) report() {
 	troubles := wire.Troubles{
-		StateDamaged: a.damaged.Load(), StateForeign: a.foreign.Load(), RecordFailing: a.recorder.Failing() || a.copyFailing.Load(),
+		StateDamaged: a.damaged.Load(), StateForeign: a.foreign.Load(), RecordFailing: a.recorder.Failing() || a.copyFailing.Load(), RecordBehind: a.copyBehind.Load(),
 		ClockSkewed: a.clocks.Date(a.node.Now(), a.wall()).Skewed,
 	}
 	if troubles.ClockSkewed && !a.skewed {

@@ -14,10 +14,12 @@ type Troubles struct {
 	StateDamaged, RecordFailing, ClockSkewed bool
 	// StateForeign: it has set aside a stranger's state.
 	StateForeign bool
+	// RecordBehind: its copy of the retained record is slow to catch up.
+	RecordBehind bool
 }
 
 func (t *Troubles) fields(c *codec.Codec) {
-	codec.Flags(c, &t.StateDamaged, &t.RecordFailing, &t.ClockSkewed, &t.StateForeign)
+	codec.Flags(c, &t.StateDamaged, &t.RecordFailing, &t.ClockSkewed, &t.StateForeign, &t.RecordBehind)
 }
 
 // Clock is the time of day at one agent, for another to compare. Only the retained record uses it.

@@ -1,0 +1,104 @@
+package record
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+const (
+	// inheritEvery is how often an agent looks at another's copies of the latest day, and allDaysEvery at the rest.
+	inheritEvery, allDaysEvery = 10 * time.Second, time.Hour
+)
+
+// inheritance is a walk through another agent's copies, for what no original has any more.
+// Without it, the record would go once each disk had been replaced.
+type inheritance struct {
+	// began is when it last started from the first day.
+	began time.Time
+	// listed says that wanted has the rest of the day's files. next is the day after.
+	listed bool
+	wanted []holding
+	next   string
+	// others are files here that have turned out to have another past than the first that is wanted.
+	others []string
+}
+
+func (s *stream) restart(now time.Time) {
+	if s.listed = false; now.Sub(s.began) >= allDaysEvery {
+		s.day, s.began = "", now
+	}
+}
+
+// inherit returns the next question, and aims the stream at the file for its answers. It is empty at the walk's end.
+func (c *Copier) inherit(s *stream) note {
+	for s.listed && len(s.wanted) > 0 && !c.lacks(s.day, s.wanted[0]) {
+		s.wanted, s.others = s.wanted[1:], nil
+	}
+	switch {
+	case s.listed && len(s.wanted) > 0:
+		h := s.wanted[0]
+		s.aim(c.placeFor(s, h))
+		return note{Of: h.Of, File: h.File}
+	case s.listed && s.next == "":
+		return note{}
+	case s.listed:
+		s.day, s.listed = s.next, false
+	}
+	return note{List: true, File: s.day}
+}
+
+// lacks reports whether a file has anything that is not here, and that would be kept.
+func (c *Copier) lacks(day string, h holding) bool {
+	dirs := []string{c.settings.copiesOf(h.Of)}
+	if h.Of == c.self {
+		dirs = append(dirs, c.settings.Dir)
+	}
+	for _, dir := range dirs {
+		if slices.ContainsFunc(versions(filepath.Join(dir, day)), func(path string) bool { return covers(path, h.extent) }) {
+			return false
+		}
+	}
+	names, _ := daysIn(dirs...) // writing will show the failure
+	return len(names) <= c.settings.Days || day >= names[len(names)-1-c.settings.Days]
+}
+
+// placeFor returns the longest copy here that may be the start of a file, or else a new one.
+func (c *Copier) placeFor(s *stream, h holding) string {
+	paths := versions(filepath.Join(c.settings.copiesOf(h.Of), s.day))
+	place, longest := setAside(paths[0], len(paths)), int64(-1)
+	for _, path := range paths {
+		var size int64
+		if info, err := os.Stat(path); err == nil {
+			size = info.Size()
+		}
+		if longest < size && size < h.Size && (size == 0 || !slices.Contains(s.others, path)) {
+			place, longest = path, size
+		}
+	}
+	return place
+}
+
+// takeInherited takes a reply about the peer's copies. It is current if it answers the question under way.
+func (c *Copier) takeInherited(now time.Time, s *stream, n note, current bool) error {
+	about := s.listed && len(s.wanted) > 0 && n.Of == s.wanted[0].Of && n.File == s.wanted[0].File
+	switch {
+	case about && len(n.Text) > 0:
+		return c.extend(now, s, n)
+	case !current:
+	case n.List:
+		s.day, s.listed, s.wanted, s.next, s.others = n.File, true, n.Held, n.Next, nil
+	case !about:
+	case n.Differs && isAt(s.path, n.extent):
+		s.others = append(s.others, s.path)
+	case !n.Differs: // it has gone since it was listed
+		s.wanted, s.others = s.wanted[1:], nil
+	}
+	return nil
+}
+
+func isAt(path string, e extent) bool {
+	have, err := extentOf(path)
+	return err == nil && have == e
+}

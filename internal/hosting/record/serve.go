@@ -1,0 +1,93 @@
+package record
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// pieceBytes fits a datagram, in base64.
+	pieceBytes = 696
+	// window is how many pieces answer one question: enough for a long link, and too few to delay heartbeats on a narrow one.
+	window = 16
+)
+
+// serve answers a question about the agent's own record, or about its copies.
+func (s Settings) serve(n note) ([]note, error) {
+	n.Reply = true
+	switch {
+	case n.List:
+		return s.list(n)
+	case n.Of != 0:
+		return pieces(filepath.Join(s.copiesOf(n.Of), n.File), n)
+	}
+	names, err := daysIn(s.Dir)
+	if err != nil {
+		return nil, err
+	}
+	i, found := slices.BinarySearch(names, n.File)
+	if found {
+		replies, err := pieces(filepath.Join(s.Dir, n.File), n)
+		if err != nil || replies[0].Differs || len(replies[0].Text) > 0 {
+			return replies, err
+		}
+		i++
+	}
+	if i < len(names) {
+		n.Next = names[i]
+	} else if n.Number == 0 {
+		return nil, nil // an earlier release would ask again at once
+	}
+	return []note{n}, nil
+}
+
+// pieces returns what follows a copy's end in a file. Each says where it belongs, so that one can wait for another that was lost.
+func pieces(path string, n note) (replies []note, err error) {
+	most := int64(window * pieceBytes)
+	if n.Number == 0 {
+		most = pieceBytes
+	}
+	before, after, err := around(path, n.Size, most)
+	if errors.Is(err, fs.ErrNotExist) {
+		return []note{n}, nil
+	}
+	if n.Differs = tailOf(before) != n.Tail; err != nil || n.Differs || len(after) == 0 {
+		return []note{n}, err
+	}
+	for piece := range slices.Chunk(after, pieceBytes) {
+		n.Text, n.More = piece, true
+		replies, before = append(replies, n), slices.Concat(before, piece)
+		n.extent = extent{n.Size + int64(len(piece)), tailOf(before)}
+	}
+	replies[len(replies)-1].More = false
+	return replies, nil
+}
+
+func (s Settings) list(n note) ([]note, error) {
+	dirs := copiesIn(s.Dir)
+	names, err := daysIn(dirs...)
+	i, _ := slices.BinarySearch(names, n.File)
+	if err != nil || i == len(names) {
+		return []note{n}, err
+	}
+	if n.File = names[i]; i+1 < len(names) {
+		n.Next = names[i+1]
+	}
+	for _, dir := range dirs {
+		var of node.ID
+		if of.UnmarshalText([]byte(filepath.Base(dir))) != nil {
+			continue
+		}
+		for _, path := range versions(filepath.Join(dir, n.File)) {
+			// One that cannot be read costs only itself.
+			if e, err := extentOf(path); err == nil && e.Size > 0 {
+				n.Held = append(n.Held, holding{of, filepath.Base(path), e})
+			}
+		}
+	}
+	return []note{n}, nil
+}
