@@ -30,7 +30,7 @@ var (
 	pulseFromItsAnswer    = change{"relay/state.go", "\t\ts.extend(w)", "\t\tw.sent = now\n\t\ts.extend(w)"}
 	answerFromMemory      = change{"relay/node.go", "\t\t\ts.read(now)", "\t\t\treturn now"}
 	leaseWithoutPass      = change{"agent/relays.go", " && relay.pass != 0 && relay.pass == l.pass(r) &&", " &&"}
-	failedSelectionRenews = change{"relay/lease.go", "\tby := now + s.spec.Lease\n", "\tby := now + s.spec.Lease\ns.deadline = max(s.deadline, deadline)\n"}
+	failedSelectionRenews = change{"relay/lease.go", "\tby := s.leaveBy(now)\n", "\tby := s.leaveBy(now)\ns.deadline = max(s.deadline, deadline)\n"}
 	startForgetsWrite     = change{"relay/state.go", "restarted: settledAt}", "restarted: now}"}
 	noDrift               = change{"node/node.go", "d - d/49 }\n\n// AtMost is the most that d on one clock can be on another.\nfunc AtMost(d time.Duration) time.Duration { return d + d/49 }", "d }\nfunc AtMost(d time.Duration) time.Duration { return d }"}
 

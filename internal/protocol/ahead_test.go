@@ -113,7 +113,7 @@ func TestAMoveIsNotPutOffWhenTheReportOfAPickupIsLost(t *testing.T) {
 	w.setOutput(400)
 	w.runWithout(10*tick, func(d datagram) bool { return d.from == head.id })
 	head.device.SetPickup(false)
-	w.run(10*tick + 3*deviceTime)
+	w.run(10*tick + 5*deviceTime) // three moves, the readings before them, and a renewal
 	require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
 }
 
@@ -147,7 +147,7 @@ func TestAnOvertakenGrantAheadHoldsNothingUp(t *testing.T) {
 		w.runWithout(gap*tick, signatures(w))
 		w.setOutput(400)
 		w.events = nil
-		w.runWithout(40*tick, signatures(w))
+		w.runWithout(40*tick+w.plan.Zones[0].Relays[2].WriteBound, signatures(w)) // a second move waits out the first
 		require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
 		require.Equal(t, w.latest.Epoch, w.members[node.Relay(0, 2)].epoch, "%v\n%v", gap*tick, w.events)
 		if gap > 0 {

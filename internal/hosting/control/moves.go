@@ -59,7 +59,9 @@ func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 				At: at, Kind: "switched", Relay: planned.Name, Group: new(int(move.Group)), Epoch: move.Epoch,
 				Text: planned.Name + " is on " + groupName(z.plan, move.Relay, move.Group),
 			}
-			if move.Unwatched > dateSlack {
+			if move.Stay == 1 {
+				e.Doubt = "it switched at some time before this, while its node was down"
+			} else if move.Unwatched > dateSlack {
 				e.Doubt = fmt.Sprintf("the time is reckoned: its node saw that only %.1f s later", move.Unwatched.Seconds())
 			}
 			switched = append(switched, e)
@@ -106,7 +108,7 @@ func (z *zone) compareRelays(now time.Time, before *wire.View) {
 			{was.Local, is.Local, "local", "is in local control", "is back in remote control"},
 			{was.Unwritable, is.Unwritable, "unwritable", "can be read, but not written", "can be written again"},
 			{was.Astray, is.Astray, "astray", "is on a group that it was not given", ""},
-			{was.Revoked, is.Revoked, "pass", "has lost its pass: it did not fall back as it should", ""},
+			{was.Revoked, is.Revoked, "pass", "has lost its pass: its fallback is in doubt", ""},
 			{was.Pass == 0 && !was.Revoked, is.Pass == 0 && !is.Revoked, "pass", "has no pass", ""},
 			{false, is.Pass != was.Pass && is.Pass != 0, "pass", "has passed commissioning", ""},
 		} {

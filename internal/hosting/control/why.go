@@ -57,7 +57,7 @@ func (z *zone) whyPinned(r int) *Reason {
 	case heard.Unwritable:
 		return because("unwritable", "it can be read, but not written")
 	case commissioning == revoked || heard.WatchdogFailed:
-		return because("pass_revoked", "it did not fall back as it should; mend it, restart its node, and commission it again")
+		return because("pass_revoked", "its fallback is in doubt: it seemed to come late or early, or its node has lost its memory. Check its logic, and commission it again")
 	case commissioning == uncommissioned:
 		return because("not_commissioned", "it is not commissioned")
 	case commissioning == changed:

@@ -30,6 +30,22 @@ func TestAViewThatComesLateDoesNotMakeItsSwitchLate(t *testing.T) {
 	require.WithinDuration(t, zero.Add(11*s), page.Events[0].At, s/10)
 }
 
+func TestASwitchWhileANodeWasDownIsDatedWithADoubt(t *testing.T) {
+	zero, log := time.Now(), newLog(1)
+	z := newZone(&plan.Zone{Agents: 3, Relays: []plan.Relay{{Ladder: make([]protection.Settings, 3)}}}, log, zero)
+	for boot, group := range []plan.Group{1, 3} {
+		now := time.Duration(boot) * time.Minute
+		z.hear(zero.Add(now), 0, 0, &wire.View{
+			Term: 1, Read: 1, Now: now, Certificate: &node.Certificate{Groups: []plan.Group{group}},
+			Relays: []wire.RelayView{{Group: group}}, Moves: []wire.Move{{Boot: uint64(boot), Stay: 1, Group: group, Seen: now}},
+		}, uint64(2+boot))
+	}
+	page, _ := log.Read(Filter{})
+	switched := slices.DeleteFunc(page.Events, func(e *Event) bool { return e.Kind != "switched" })
+	require.Len(t, switched, 1)
+	require.Contains(t, switched[0].Doubt, "while its node was down")
+}
+
 func TestASiteThatNoZoneGovernsCannotBeHeld(t *testing.T) {
 	d := &Client{Plan: &plan.Plan{Sites: []plan.Site{{Name: "far"}}}}
 	for _, held := range []bool{true, false} {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
@@ -23,6 +24,9 @@ type Bench struct {
 
 	driver  *gateway.RelayDriver
 	answers chan device.Answer
+	calls   *calls
+	// doubted is set if the last answer with no reading came from the relay itself, or its converter.
+	doubted bool
 	// Close ends the connection, and lets the relay's node start.
 	Close func()
 }
@@ -39,7 +43,10 @@ func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
 	case !c.Relay.Leased():
 		return nil, errors.New("the plan never leases this relay, so it needs no commissioning")
 	}
-	driver, err := gateway.NewRelayDriver(gateway.Host{Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log, Eager: true}, *c.Device)
+	calls := &calls{patience: longestCall}
+	driver, err := gateway.NewRelayDriver(gateway.Host{
+		Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log, Dial: calls.dial, Eager: true,
+	}, *c.Device)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +56,7 @@ func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	b := &Bench{driver: driver, answers: make(chan device.Answer, 1), Close: func() {
+	b := &Bench{driver: driver, calls: calls, answers: make(chan device.Answer, 1), Close: func() {
 		cancel()
 		running.Wait()
 		_ = port.Close() // nothing was sent on it
@@ -71,7 +78,19 @@ func (*Bench) SleepUntil(at node.Time) {
 // Do implements relay.Bench.
 func (b *Bench) Do(command device.Command) device.Answer {
 	b.driver.Do(command)
-	return <-b.answers
+	answer := <-b.answers
+	if answer.Reading == nil {
+		b.doubted = answer.Doubt != device.NoDoubt
+	}
+	return answer
+}
+
+// AwayAt implements relay.Bench.
+func (b *Bench) AwayAt(given node.Time) node.Time {
+	if b.doubted {
+		return given
+	}
+	return node.Time(b.calls.failed.Load())
 }
 
 // CyclePower implements relay.Bench.
@@ -82,3 +101,25 @@ func (b *Bench) Answered(_ node.Time, answer device.Answer) { b.answers <- answe
 
 // Changed implements device.RelayNode. Commissioning reads at times of its own.
 func (*Bench) Changed(node.Time) {}
+
+// A bench waits between these for a connection.
+const shortestCall, longestCall = 100 * time.Millisecond, 10 * time.Second
+
+// calls makes a bench's connections. A relay with no power may say nothing, so once it is known how long one
+// takes, none is waited for much longer: the relay's timer runs from its boot.
+type calls struct {
+	patience time.Duration
+	// began is when the last attempt began, and failed when the one before it did.
+	began  node.Time
+	failed atomic.Int64
+}
+
+func (c *calls) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	c.failed.Store(int64(c.began))
+	c.began = host.Now()
+	conn, err := (&net.Dialer{Timeout: c.patience}).DialContext(ctx, network, address)
+	if err == nil {
+		c.patience = min(c.patience, max(shortestCall, 3*(host.Now()-c.began)))
+	}
+	return conn, err
+}

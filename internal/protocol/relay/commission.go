@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -18,6 +19,9 @@ type Bench interface {
 	Do(device.Command) device.Answer
 	// CyclePower asks for the relay's supply to be cut and restored at once. It does not wait.
 	CyclePower()
+	// AwayAt is the last moment at which the relay is known to have been away, once it is back. The last
+	// command that brought no reading was given at a time, but may have waited for an older attempt to connect.
+	AwayAt(given node.Time) node.Time
 }
 
 const (
@@ -25,24 +29,33 @@ const (
 	benchLead = 30 * time.Millisecond
 	// benchTries is how often a fallback is timed before giving up. On a busy machine most tries are late.
 	benchTries = 25
+	// powerTries is how often the person is asked to cycle the power.
+	powerTries = 3
 	// benchPatience is how long the person has to cycle the power, and the relay to boot.
 	benchPatience = 5 * time.Minute
 )
 
-// Commission watches a relay do all that a lease relies on: in each leased group, stay while pulsed,
-// and fall back a timeout after the last pulse, no sooner; and power up on its default. It tells of each
-// step. Unless it returns an error, Spec.Pass may be logged.
+// Commission watches a relay do all that a lease relies on: in each leased group, fall back a timeout after
+// its selection or the last pulse, no sooner; and power up on its default. It tells of each step, and leaves
+// the relay on the default that it found. Unless it returns an error, Spec.Pass may be logged.
 func Commission(spec Spec, bench Bench, tell func(step string)) error {
 	if !spec.Leased() {
 		return errors.New("the plan never leases this relay, so it needs no commissioning")
 	}
-	c := commissioning{spec, bench}
-	err := c.run(tell)
+	c, home := commissioning{spec, bench}, spec.Default
+	found, err := c.look()
 	if err != nil {
-		_, _, restoreErr := c.write(device.Select, spec.Default)
-		if restoreErr != nil {
-			return fmt.Errorf("%w; put it on group %d by hand before it returns to service", err, spec.Default)
-		}
+		return err
+	}
+	if spec.has(found) && found > home {
+		home = found
+		tell(fmt.Sprintf("it is on a mode's group %d, and must be put back there if this test is cut short", home))
+	}
+	if err = c.run(tell); err == nil && home == spec.Default {
+		return nil
+	}
+	if restoreErr := c.restore(home); restoreErr != nil {
+		return fmt.Errorf("%w; put it on group %d by hand before it returns to service", cmp.Or(err, restoreErr), home)
 	}
 	return err
 }
@@ -55,19 +68,39 @@ type commissioning struct {
 func (c commissioning) run(tell func(string)) error {
 	for group := plan.Group(1); group < c.Default; group++ {
 		tell(fmt.Sprintf("group %d: staying while pulsed, then falling back", group))
-		err := errLate
-		for try := 0; try < benchTries && errors.Is(err, errLate); try++ {
-			err = c.fallsBack(group)
+		// From another leased group, if there is one, whose timer is already running.
+		other := group%max(2, c.Default-1) + 1
+		err := retry(benchTries, func() error { return c.fallsBack(group, device.Pulse, group) })
+		if err == nil {
+			err = retry(benchTries, func() error { return c.fallsBack(other, device.Select, group) })
 		}
 		if err != nil {
 			return fmt.Errorf("group %d: %w", group, err)
 		}
 	}
 	tell("powering up on the default")
-	if err := c.powersUp(); err != nil {
+	if err := retry(powerTries, c.powersUp); err != nil {
 		return fmt.Errorf("power-up: %w", err)
 	}
 	return nil
+}
+
+// retry repeats a test whose reading came too late.
+func retry(tries int, test func() error) error {
+	err := errLate
+	for ; tries > 0 && errors.Is(err, errLate); tries-- {
+		err = test()
+	}
+	return err
+}
+
+// restore puts the relay on a default. A mode's must outlast the heartbeat's timer.
+func (c commissioning) restore(home plan.Group) error {
+	_, answered, err := c.write(device.Select, home)
+	if err != nil || home == c.Default {
+		return err
+	}
+	return c.expect(answered+node.AtMost(c.WriteBound+c.Timeout), home, "a timeout after a mode's group was selected")
 }
 
 // write returns when it was sent and answered, having seen the relay on the group a write bound later.
@@ -80,43 +113,52 @@ func (c commissioning) write(op device.Op, group plan.Group) (sent, answered nod
 	return sent, answered, c.expect(answered+node.AtMost(c.WriteBound), group, "a write bound after a write")
 }
 
-func (c commissioning) expect(at node.Time, group plan.Group, when string) error {
-	c.SleepUntil(at)
+func (c commissioning) look() (plan.Group, error) {
 	switch r := c.Do(device.Command{Op: device.Read}).Reading; {
 	case r == nil:
-		return errors.New("the relay cannot be read")
+		return 0, errors.New("the relay cannot be read")
 	case r.Local || r.PickedUp:
-		return errors.New("the relay is in local control, or picked up")
-	case r.Group != group:
-		return fmt.Errorf("%s, the relay was on group %d and not %d", when, r.Group, group)
+		return 0, errors.New("the relay is in local control, or picked up")
+	default:
+		return r.Group, nil
 	}
-	return nil
+}
+
+func (c commissioning) expect(at node.Time, group plan.Group, when string) error {
+	c.SleepUntil(at)
+	found, err := c.look()
+	if err == nil && found != group {
+		return fmt.Errorf("%s, the relay was on group %d and not %d", when, found, group)
+	}
+	return err
 }
 
 // errLate says that a reading came too late to show anything.
 var errLate = errors.New("the relay answered too late to time its fallback")
 
-func (c commissioning) fallsBack(group plan.Group) error {
-	selected, _, err := c.write(device.Select, group)
+// fallsBack selects a first group, restarts the timer with a second write, and times the fallback from that.
+func (c commissioning) fallsBack(first plan.Group, op device.Op, group plan.Group) error {
+	selected, _, err := c.write(device.Select, first)
 	if err != nil {
 		return err
 	}
 	c.SleepUntil(selected + c.Timeout/2)
-	sent, answered, err := c.write(device.Pulse, group)
-	if err != nil {
-		if answered > selected+node.AtLeast(c.Timeout) {
-			return errLate
-		}
+	sent, answered, err := c.write(op, group)
+	// A selection that came after the fallback started a timer that was not running.
+	if (err != nil || op == device.Select) && answered > selected+node.AtLeast(c.Timeout) {
+		return errLate
+	} else if err != nil {
 		return err
 	}
+	after := map[device.Op]string{device.Pulse: "a pulse", device.Select: "a change of group"}[op]
 	earliest, latest := sent+node.AtLeast(c.Timeout), answered+node.AtMost(c.WriteBound+c.Timeout)
-	if err := c.expect(earliest-benchLead, group, "just short of the timeout after a pulse"); err != nil {
+	if err := c.expect(earliest-benchLead, group, "just short of the timeout after "+after); err != nil {
 		if c.Now() > earliest {
 			return errLate
 		}
 		return err
 	}
-	if err := c.expect(latest, c.Default, "a timeout after the last pulse"); err != nil {
+	if err := c.expect(latest, c.Default, "a timeout after "+after); err != nil {
 		return err
 	}
 	if c.Now() > latest+c.WriteBound {
@@ -132,7 +174,7 @@ func (c commissioning) powersUp() error {
 		return err
 	}
 	c.CyclePower()
-	gone := node.Never
+	gone, missed := node.Never, node.Never
 	for end := c.Now() + benchPatience; c.Now() < end; c.SleepUntil(c.Now() + retryInterval) {
 		op, at := device.Pulse, c.Now()
 		if gone != node.Never {
@@ -140,7 +182,7 @@ func (c commissioning) powersUp() error {
 		}
 		switch r := c.Do(device.Command{Op: op, By: node.Never}).Reading; {
 		case r == nil:
-			gone = min(gone, at)
+			gone, missed = min(gone, at), at
 		case gone == node.Never && r.Group == 1:
 		case r.Group != c.Default:
 			return fmt.Errorf("the relay came up on group %d and not %d", r.Group, c.Default)
@@ -148,6 +190,8 @@ func (c commissioning) powersUp() error {
 			return errors.New("the relay left its group without being seen to lose power")
 		case c.Primary && c.Now()-gone < c.Timeout:
 			return fmt.Errorf("the relay was back in under %v, which its backups rely on", c.Timeout)
+		case c.Now()-c.AwayAt(missed) >= node.AtLeast(c.Timeout):
+			return fmt.Errorf("%w, which would hide where it came up; a timeout_ms well below %v may help", errLate, c.Timeout)
 		default:
 			return nil
 		}

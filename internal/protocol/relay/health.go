@@ -19,10 +19,8 @@ const (
 // health is what a node has seen its device do wrong.
 type health struct {
 	failures [device.Pulse + 1]failures
-	// watchdogFailed lasts for the node's life. Commissioning the relay again takes a restart.
+	// watchdogFailed is set by any doubt of the heartbeat logic, for the node's life. Commissioning the relay again takes a restart.
 	watchdogFailed bool
-	// early counts the fallbacks in a row that came in spite of pulses.
-	early int
 	// blocked is when it last refused a write, which may show a pickup that its readings do not.
 	// pickedUp is when they last showed one.
 	blocked, pickedUp node.Time
@@ -48,12 +46,7 @@ func (f *failures) add(now node.Time) {
 	f.count, f.last = f.count+1, now
 }
 
-func (s *state) succeeded(w *write) {
-	s.failures[w.Op] = failures{}
-	if w.Op == device.Pulse && w.sent > s.since+node.AtMost(s.spec.Timeout) {
-		s.early = 0
-	}
-}
+func (s *state) succeeded(w *write) { s.failures[w.Op] = failures{} }
 
 // probe gives the time and the write with which to try an unwritable device on its default. Neither
 // write changes anything there.
@@ -94,11 +87,10 @@ func (s *state) watchLogic(now node.Time, cause node.Cause, continuous bool) {
 		s.watchdogFailed = s.watchdogFailed || cause == "" && !s.selecting() && s.asked > s.expired()+stagger
 	case cause != node.CauseFallback:
 	case s.selecting() && s.write.cause == node.CauseFallback:
-		// The node had to do it, and nothing kept the device from doing it itself.
-		// A write that got no answer might have been refused.
-		s.watchdogFailed = s.watchdogFailed || s.write.accepted && now > s.blocked+stagger && s.pulsed != longAgo
+		// The node may have had to do it. A pickup that the device did not show looks the same, and revoking costs only gain.
+		s.watchdogFailed = true
 	case continuous && s.pulsed > s.doubtUntil && now < s.pulsed+node.AtLeast(s.spec.Timeout):
-		s.early++ // once may be a person at the panel
-		s.watchdogFailed = s.watchdogFailed || s.early > 1
+		// It fell back in spite of a pulse. A person who came and went unseen looks the same.
+		s.watchdogFailed = true
 	}
 }

@@ -106,7 +106,7 @@ func (s *state) undoing(retry node.Time) (node.Time, func(node.Time)) {
 	if tries := s.failures[device.Select]; tries.count > 0 && tries.last >= s.since {
 		return tries.last + personInterval, s.takeBack
 	}
-	return s.sent, s.takeBack
+	return max(s.sent, s.selectable), s.takeBack
 }
 
 // takeBack undoes a late selection. Backups may rely on the group before it, for as long as its lease lasts.

@@ -61,6 +61,9 @@ func TestALateSelectionIsUndoneAtOnce(t *testing.T) {
 	}{{3, 1, 3, 7 * time.Second}, {3, 4, 3, time.Second}, {1, 2, 1, 100 * ms}, {1, 2, 3, 2500 * ms}} {
 		p := leasedPuppet(0)
 		p.spec = &withMode
+		if c.from == 3 {
+			p.now += withMode.Timeout
+		}
 		p.look(device.Reading{Group: c.from})
 		p.overrun(c.late, c.after)
 		require.True(t, p.overran, c)

@@ -56,10 +56,10 @@ func (s *state) lastMove() node.Time {
 
 // choose selects a group. A leased selection is a renewal, since it restarts the timer.
 func (s *state) choose(now node.Time, group plan.Group, deadline node.Time, cause node.Cause) {
-	by := now + s.spec.Lease
+	by := s.leaveBy(now)
 	if s.spec.leases(group) {
 		node.Assert(s.mayLease(now, deadline), "a leased selection ends by its deadline")
-		by = min(s.lastChance(deadline), s.lastMove())
+		by = min(by, s.lastChance(deadline), s.lastMove())
 	}
 	s.begin(now, write{Command: device.Command{Op: device.Select, Group: group, By: by}, deadline: deadline, cause: cause})
 }

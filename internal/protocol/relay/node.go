@@ -1,13 +1,14 @@
 // Package relay is the state machine beside each protection relay.
 //
 // It takes a group only from a grant that a certificate backs, and keeps a leased group only by pulsing
-// the device, whose own timer ends the lease. So the node can die at any instant, and needs no disk: one
-// that starts adopts the group that it finds.
+// the device, whose own timer ends the lease. So the node can die at any instant: one that starts adopts
+// the group that it finds, unless its memory shows that a person chose it.
 package relay
 
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -33,6 +34,14 @@ type Node struct {
 	// waiting is the leader's newest grant, until the device is free for it. newest is its number.
 	waiting *wire.Grant
 	newest  uint64
+	// readForGrant is set once the device has been asked for a reading since the first grant for that group.
+	readForGrant bool
+	// revoked is set once the log lacks the pass of a device that this life distrusts.
+	revoked bool
+	// next is a default that the device may be on its way to, until nextUntil. It waits for the disk until storedBy.
+	next                plan.Group
+	nextUntil, storedBy node.Time
+	tag                 uint64
 	// answered is the last grant dealt with. It asked for the pass if it had a certificate.
 	answered  uint64
 	passAsked bool
@@ -57,6 +66,7 @@ func Start(now node.Time, cfg node.Config, spec Spec, pass uint64, relay device.
 		leader: node.KnownLeader{Zone: cfg.ID.Zone(), Agents: spec.Agents}, ahead: ahead{signed: map[int]*wire.Signed{}},
 	}
 	n.state = newState(now, &n.spec, relay)
+	n.recall(now)
 	return n
 }
 
@@ -96,6 +106,8 @@ func (n *Node) take(from node.ID, g *wire.Grant) {
 	if !n.leader.Admit(&n.cfg, from, g.Term, g.Certificate) || g.Term == term && g.Number <= n.newest {
 		return
 	}
+	n.readForGrant = n.readForGrant && n.waiting != nil && n.waiting.Group == g.Group
+	n.revoked = n.revoked || g.Revoked && n.distrusted()
 	n.waiting, n.newest = g, g.Number
 	if g.Out != 0 || !g.Unknown {
 		n.out = g.Out
@@ -135,12 +147,18 @@ func (n *Node) Step(now node.Time) node.Time {
 	}
 	n.greeted = true
 	s := &n.state
+	n.remember(now)
 	if !s.settled() {
 		return s.settle(now)
 	}
 	// First, so that a stream of grants to a slow device cannot keep the leader from any answer.
 	next := n.report(now)
 	if g := n.waiting; g != nil && !s.mustLook() {
+		if at := n.readyAt(now); at == node.Never {
+			return at
+		} else if now < at {
+			return min(next, at, s.keep(now))
+		}
 		n.waiting, n.answered, n.passAsked, n.reportDue = nil, g.Number, g.Certificate != nil, true
 		n.stayKnown = g.Stay
 		// Every grant ends in a reading, so an answer is never older than its grant.
@@ -192,7 +210,7 @@ func (n *Node) report(now node.Time) node.Time {
 		Term: n.leader.Term, Answered: n.answered, Epoch: n.epoch, Group: s.Group,
 		Assured: s.assured(now), Remaining: s.remaining(now),
 		Busy: s.busy(now), Resting: n.wear.resting(now, s.since, &n.spec) || s.sluggish(), Unsure: !s.sure(), Doubt: n.doubt(),
-		Local: s.local(), Found: s.found, Unwritable: s.unwritable(), WatchdogFailed: s.watchdogFailed || s.overran && n.spec.Leased(),
+		Local: s.local(), Found: s.found, Unwritable: s.unwritable(), WatchdogFailed: n.distrusted(),
 	}
 	if r.Local {
 		r.Choices, r.InControl, r.Lapsed = s.choices, s.Local, s.lapsed()
@@ -212,6 +230,9 @@ func (n *Node) report(now node.Time) node.Time {
 	}
 	return next
 }
+
+// distrusted reports whether the device may no longer do what it was commissioned for.
+func (n *Node) distrusted() bool { return n.state.watchdogFailed || n.state.overran && n.spec.Leased() }
 
 // doubt is what people should be told is wrong with the device.
 func (n *Node) doubt() device.Doubt {

@@ -88,7 +88,8 @@ func TestARefusedSelectionLengthensNoLease(t *testing.T) {
 }
 
 func TestAFallbackDoesNotPassForTheSelectionOfTheDefault(t *testing.T) {
-	p := leasedPuppet(threeGroups.Timeout - 30*ms)
+	p := leasedPuppet(threeGroups.Timeout - 31*ms)
+	p.look(device.Reading{Group: 1})
 	p.choose(p.now, 3, 0, node.CauseGrant)
 	p.answer(device.Done, device.Reading{Group: 3})
 	p.read(p.now)
@@ -151,9 +152,10 @@ func TestOnlyAGrantShowsANewNodeWhoseGroupItIs(t *testing.T) {
 // modelBench is a model relay in virtual time.
 type modelBench struct{ *model.Relay }
 
-func (modelBench) Add(*history.Record)       {}
-func (b modelBench) SleepUntil(at node.Time) { b.Advance(at) }
-func (b modelBench) CyclePower()             { b.PowerOff(); b.PowerOn() }
+func (modelBench) Add(*history.Record)              {}
+func (b modelBench) SleepUntil(at node.Time)        { b.Advance(at) }
+func (modelBench) AwayAt(given node.Time) node.Time { return given }
+func (b modelBench) CyclePower()                    { b.PowerOff(); b.PowerOn() }
 
 func (b modelBench) Do(command device.Command) device.Answer {
 	var answer *device.Answer

@@ -53,8 +53,12 @@ type state struct {
 	// found is set from the node's start until a grant moves the device or restores it. Its base may be a person's until then.
 	found bool
 
+	// recalled is where its earlier lives left the device, if it remembers.
+	recalled place
+
 	lease
 	health
+	freshness
 	lateness
 }
 
@@ -128,8 +132,13 @@ func (s *state) do(now node.Time, command device.Command) {
 	s.relay.Do(command)
 }
 
+// begin writes, or else reads if the last reading is too old for that.
 func (s *state) begin(now node.Time, w write) {
 	node.Assert(now >= s.quietUntil && s.write == nil && !s.Local, "no write to a relay that is unsettled or in local control")
+	if !s.fresh(now, w.Op) {
+		s.read(now)
+		return
+	}
 	w.sent, w.from, s.write = now, s.Group, &w
 	s.wrote = now
 	s.do(now, w.Command)
@@ -150,6 +159,7 @@ func (s *state) answered(now node.Time, a device.Answer) (cause node.Cause, move
 	if !s.readable {
 		return "", false
 	}
+	s.noteReading(s.sent, now)
 	before := s.Reading
 	s.Reading = *a.Reading
 	if s.PickedUp {
@@ -182,6 +192,9 @@ func (s *state) written(now node.Time, a device.Answer) {
 	}
 	s.quietUntil = min(now, s.command.By) + node.AtMost(s.spec.WriteBound)
 	s.restarted = max(s.restarted, s.quietUntil)
+	if s.selecting() {
+		s.selectable = s.quietUntil
+	}
 	s.quietUntil += s.patience(s.write)
 	// A reading that came with the write cannot show that it will never take effect.
 	s.asked = min(s.asked, s.quietUntil-1)
@@ -200,10 +213,12 @@ func (s *state) explain(before plan.Group) node.Cause {
 }
 
 // watchPerson keeps track of groups that the node did not choose. A starting node adopts any group of the
-// plan's, since its previous life may have chosen it.
+// plan's that its previous life may have chosen.
 func (s *state) watchPerson(now node.Time, before device.Reading, cause node.Cause) {
 	chosen := cause != "" && s.selecting() && s.Group == s.write.Group && (!s.foreign || cause != node.CauseFallback)
 	switch {
+	case cause == node.CauseStart && s.foundElsewhere():
+		s.base, s.foreign, s.released = s.recalled.base, true, false
 	case chosen, cause == node.CauseStart && !s.Local && s.spec.has(s.Group):
 		s.base, s.foreign, s.released = s.spec.fallback(s.Group), false, false
 	case cause == node.CauseStart && s.spec.Others == 0:
@@ -264,6 +279,7 @@ func (s *state) confirm(now node.Time) {
 	case worked:
 		s.quietUntil, s.write = min(s.quietUntil, s.asked), nil
 		s.extend(w)
+		s.seenTaken(now, w)
 		s.succeeded(w)
 	case over:
 		s.write = nil

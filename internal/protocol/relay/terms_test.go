@@ -41,8 +41,10 @@ func TestANodeMakesNoFallbackInAPickupOrForAPerson(t *testing.T) {
 	next := func(edit func(*puppet)) device.Op {
 		p := leasedPuppet(2 * threeGroups.Timeout)
 		p.look(device.Reading{Group: 1})
+		p.now += time.Hour
+		p.look(device.Reading{Group: 1})
 		edit(p)
-		p.keep(p.now + time.Hour)
+		p.keep(p.now + retryInterval)
 		return p.command.Op
 	}
 	require.Equal(t, device.Select, next(func(*puppet) {}))

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -10,11 +11,41 @@ import (
 type wear struct {
 	// switches holds the times of the last day's changes, if there is a budget.
 	switches []node.Time
+	// rememberAt is when their ages are next stored.
+	rememberAt node.Time
+}
+
+// The memory has the number of changes in each of the last hours. Time in which no node runs does not age them.
+const hoursKept = 25
+
+func hourFact(hours int) node.Fact { return node.Fact(fmt.Sprint("switches_hours_ago_", hours)) }
+
+func (w *wear) recall(now node.Time, spec *Spec, memory *node.Memory) {
+	for hours := hoursKept - 1; hours >= 0 && spec.DailySwitches > 0; hours-- {
+		for range min(memory.Get(hourFact(hours)), uint64(spec.DailySwitches)) {
+			w.count(now-time.Duration(hours)*time.Hour, spec)
+		}
+	}
+}
+
+func (w *wear) remember(now node.Time, spec *Spec, memory *node.Memory) {
+	if spec.DailySwitches == 0 || now < w.rememberAt {
+		return
+	}
+	var counts [hoursKept + 1]uint64
+	for _, at := range w.switches {
+		counts[min((now-at)/time.Hour, hoursKept)]++
+	}
+	for hours := range hoursKept {
+		memory.Set(hourFact(hours), counts[hours])
+	}
+	w.rememberAt = now + time.Minute
 }
 
 func (w *wear) count(now node.Time, spec *Spec) {
 	if spec.DailySwitches > 0 {
 		w.switches = append(w.switches[max(0, len(w.switches)-spec.DailySwitches):], now)
+		w.rememberAt = 0
 	}
 }
 

@@ -25,6 +25,8 @@ type Grant struct {
 	From plan.Group
 	// Restore says that an operator wants it off the group that a person left it on.
 	Restore bool
+	// Revoked answers a report of WatchdogFailed: the log no longer has that device's pass.
+	Revoked bool
 	// Stay, unless it is 0, is the number of a stay that the leader needs no more of than its end.
 	Stay uint64
 	// Out is the relay that the log has out, if any, for the node to remember. Unknown says that the log
@@ -45,7 +47,7 @@ func (m *Grant) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Lease)
 	codec.Optional(c, &m.Certificate, certificate)
 	codec.Whole(c, &m.From)
-	codec.Flags(c, &m.Restore)
+	codec.Flags(c, &m.Restore, &m.Revoked)
 	codec.Whole(c, &m.Stay)
 	codec.Whole(c, &m.Out)
 	codec.Flags(c, &m.Unknown)
@@ -98,7 +100,7 @@ type RelayReport struct {
 	Found bool
 	// Unwritable: the device can be read, but its last writes failed.
 	Unwritable bool
-	// WatchdogFailed: the device's heartbeat logic has been seen not to work.
+	// WatchdogFailed: the device's heartbeat logic is in doubt.
 	WatchdogFailed bool
 	// Doubt is for people: why its device is not believed though it answers, or may not be leased.
 	Doubt device.Doubt

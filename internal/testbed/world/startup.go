@@ -145,6 +145,8 @@ func (w *World) newBench(id node.ID) bench {
 
 func (bench) Add(*history.Record) {}
 
+func (bench) AwayAt(given node.Time) node.Time { return given }
+
 func (b bench) SleepUntil(at node.Time) { b.Advance(at) }
 
 func (b bench) Do(command device.Command) device.Answer {

@@ -1,0 +1,111 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
+)
+
+func TestCommissioningLeavesARelayOnTheModesGroupThatItFound(t *testing.T) {
+	spec := threeGroups
+	spec.Others = 1
+	for _, c := range []struct {
+		keepsGroup bool
+		fallback   plan.Group
+		err        string
+	}{{}, {keepsGroup: true, err: "came up on group 1"}, {fallback: 3, err: "put it on group 4 by hand"}} {
+		b := newModelBench(c.keepsGroup, 5*time.Second)
+		entered := b.Spec()
+		entered.Groups, entered.Start = append(entered.Groups, model.Group{Fallback: c.fallback}), 4
+		b.Load(entered)
+		if err := Commission(spec, b, func(string) {}); c.err == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, c.err)
+		}
+		require.Equal(t, c.fallback == 0, b.Read().Group == 4)
+	}
+}
+
+// darkBench is a relay whose port is found only a while after its protection is up.
+type darkBench struct {
+	modelBench
+	hidden time.Duration
+	// known says that the bench can tell how long it was not looking.
+	known bool
+}
+
+func (b darkBench) Do(command device.Command) device.Answer {
+	if b.Up() {
+		return b.modelBench.Do(command)
+	}
+	b.Advance(b.Due() + b.hidden)
+	return device.Answer{}
+}
+
+func (b darkBench) AwayAt(node.Time) node.Time {
+	if b.known {
+		return b.Now() - b.hidden
+	}
+	return b.Now()
+}
+
+func TestALateLookAtAPowerUpPassesNothing(t *testing.T) {
+	require.NoError(t, Commission(threeGroups, darkBench{newModelBench(false, 5*time.Second), 100 * ms, true}, func(string) {}))
+	require.ErrorIs(t, Commission(threeGroups, darkBench{newModelBench(true, 5*time.Second), 1100 * ms, true}, func(string) {}), errLate)
+}
+
+// Its port turns every call down until the timer has hidden where it came up. Only a person at the panel can see that.
+func TestAPortThatComesUpLateHidesNoWrongGroup(t *testing.T) {
+	bugtest.Open(t, "An error is expected but got nil")
+	require.Error(t, Commission(threeGroups, darkBench{newModelBench(true, 5*time.Second), 1100 * ms, false}, func(string) {}))
+}
+
+// oneTimerBench is a relay whose timer is not restarted by a change between leased groups.
+type oneTimerBench struct {
+	modelBench
+	shown *plan.Group
+}
+
+func (b oneTimerBench) Do(command device.Command) device.Answer {
+	if leased := b.Read().Group < 3; command.Op == device.Select {
+		if *b.shown = command.Group; leased && command.Group < 3 {
+			command.Op = device.Read
+		}
+	}
+	answer := b.modelBench.Do(command)
+	if answer.Reading != nil && answer.Reading.Group < 3 {
+		answer.Reading.Group = *b.shown
+	}
+	return answer
+}
+
+func TestAChangeOfGroupMustRestartTheTimer(t *testing.T) {
+	err := Commission(threeGroups, oneTimerBench{newModelBench(false, 5*time.Second), new(plan.Group)}, func(string) {})
+	require.ErrorContains(t, err, "just short of the timeout after a change of group")
+}
+
+// storeBench is behind a converter that answers from its store while the relay has no power.
+type storeBench struct {
+	modelBench
+	stored *device.Answer
+}
+
+func (b storeBench) Do(command device.Command) device.Answer {
+	if answer := b.modelBench.Do(command); answer.Reading != nil {
+		*b.stored = answer
+	}
+	return *b.stored
+}
+
+func TestAConverterThatAnswersForADeadRelayGetsNoPass(t *testing.T) {
+	err := Commission(threeGroups, storeBench{newModelBench(false, 5*time.Second), new(device.Answer)}, func(string) {})
+	require.ErrorContains(t, err, "without being seen to lose power")
+}

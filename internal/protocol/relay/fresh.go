@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// A person may have been at the device since it was last read, as while the node was frozen. So no write rests on an old reading.
+
+const (
+	// freshFor is the oldest reading on which a node decides to select, and leaveWithin how soon after that
+	// the selection must leave. Each is longer by readsAllowed readings, so that a slow device can be moved.
+	freshFor     = 250 * time.Millisecond
+	leaveWithin  = time.Second
+	readsAllowed = 4
+	// Nobody takes control of a relay, chooses a group and hands it back within quickestVisit.
+	quickestVisit = 50 * time.Millisecond
+)
+
+// freshness is how old the last reading is.
+type freshness struct {
+	// readAt is when it was asked for.
+	readAt node.Time
+	// took is how long the last two readings took. The longer may be a frozen node's.
+	took [2]time.Duration
+	// selectable is when the last selection can no longer land. A person who chose its very group, unseen,
+	// may have made it seem to, and the next must not overtake it.
+	selectable node.Time
+}
+
+func (f *freshness) noteReading(asked, now node.Time) {
+	f.readAt, f.took = asked, [2]time.Duration{now - asked, f.took[0]}
+}
+
+func (f *freshness) allowance() time.Duration { return readsAllowed * min(f.took[0], f.took[1]) }
+
+// fresh reports whether a write may rest on the last reading. A pulse changes no group, and may until the device can have fallen back.
+func (s *state) fresh(now node.Time, op device.Op) bool {
+	if op == device.Pulse {
+		return now-s.readAt <= max(s.spec.Timeout, freshFor)+s.allowance()
+	}
+	return now-s.readAt <= freshFor+s.allowance()
+}
+
+// leaveBy is the last moment at which a selection that is decided now may leave.
+func (s *state) leaveBy(now node.Time) node.Time {
+	return now + max(leaveWithin, s.spec.WriteBound) + s.allowance()
+}
+
+// seenTaken takes in a selection that the device shows. One that it showed before anybody could have come and gone has landed.
+// The wait is kept all the same where it is short.
+func (s *state) seenTaken(now node.Time, w *write) {
+	if w.Op == device.Select && now-w.sent <= quickestVisit && s.spec.WriteBound > quickestVisit {
+		s.selectable = now
+	}
+}
+
+// readyAt is when the waiting grant may be dealt with. It returns Never if it has asked for a reading first.
+func (n *Node) readyAt(now node.Time) node.Time {
+	s, g := &n.state, n.waiting
+	if g.Group == s.Group || !n.spec.has(g.Group) || !s.sure() || s.Local {
+		return now
+	}
+	if at := max(s.selectable, n.announce(now, g.Group)); now < at {
+		return at
+	}
+	if !n.readForGrant || !s.fresh(now, device.Select) {
+		n.readForGrant = true
+		s.read(now)
+		return node.Never
+	}
+	return now
+}

@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// What a node remembers across its restarts, since its device cannot tell it.
+const (
+	// doubtFact is the pass of a device whose logic is in doubt, until the zone's log has taken that pass away.
+	doubtFact node.Fact = "logic_in_doubt"
+	// placeFact has the default that the zone last left the device on or under, and one that it may be on its way to.
+	placeFact node.Fact = "place"
+)
+
+// storeWait is how long a move to another default waits for the disk. After a restart, one that went
+// ahead without it may pass for a person's.
+const storeWait = 100 * time.Millisecond
+
+// place is what placeFact holds.
+type place struct{ base, next plan.Group }
+
+// placeTag ties a place to one device, with its groups numbered as one plan has them.
+func (n *Node) placeTag() uint64 { return digest([]any{n.pass, n.spec, n.cfg.Plan}) &^ 0xffff }
+
+// recall takes up what the node's earlier lives saw.
+func (n *Node) recall(now node.Time) {
+	s, memory := &n.state, n.cfg.Memory
+	s.watchdogFailed = n.spec.Leased() && n.pass != NoPass && (memory.Lost() || memory.Get(doubtFact) == n.pass)
+	if n.tag = n.placeTag(); memory.Get(placeFact)&^0xffff == n.tag {
+		s.recalled = place{plan.Group(memory.Get(placeFact) & 0xff), plan.Group(memory.Get(placeFact) >> 8 & 0xff)}
+	}
+	n.wear.recall(now, &n.spec, memory)
+}
+
+// remember stores what a restart must not forget.
+func (n *Node) remember(now node.Time) {
+	s, doubt := &n.state, uint64(0)
+	if n.distrusted() && !n.revoked {
+		doubt = n.pass
+	}
+	n.cfg.Memory.Set(doubtFact, doubt)
+	n.wear.remember(now, &n.spec, n.cfg.Memory)
+	if !s.started || n.spec.Others == 0 {
+		return
+	}
+	if s.settled() && n.waiting == nil && (s.base == n.next || now > n.nextUntil) {
+		n.next = plan.Inactive
+	}
+	n.cfg.Memory.Set(placeFact, n.tag|uint64(n.next)<<8|uint64(s.base))
+}
+
+// announce remembers a move to another default before it is made, and returns when it may be.
+func (n *Node) announce(now node.Time, group plan.Group) node.Time {
+	next := n.spec.fallback(group)
+	if next == n.state.base || n.spec.Others == 0 {
+		return now
+	}
+	if n.nextUntil = now + longestWrite; next != n.next {
+		n.next, n.storedBy = next, now+storeWait
+		n.remember(now)
+	}
+	if n.cfg.Memory.Kept() {
+		return now
+	}
+	return n.storedBy
+}
+
+// foundElsewhere reports whether a starting node finds its device where no earlier life left it or sent it.
+func (s *state) foundElsewhere() bool {
+	found := s.spec.fallback(s.Group)
+	return s.recalled.base != plan.Inactive && found != s.recalled.base && found != s.recalled.next
+}

@@ -1,0 +1,164 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
+)
+
+// These tests are of what a relay's node may miss while it is frozen or down.
+
+// frozen stops a node while something happens, and then gives it what has reached its socket.
+func (w *world) frozen(m *member, meanwhile func()) {
+	machine, since := m.machine, len(w.tape)-len(w.flying)
+	m.machine = nil
+	meanwhile()
+	m.machine, m.due = machine, 0
+	for _, d := range w.tape[since:] {
+		if d.to == m.id {
+			machine.Receive(w.now, d.bytes)
+		}
+	}
+}
+
+func (m *member) visit(group plan.Group) {
+	m.device.TakeControl(group)
+	m.w.run(time.Second)
+	m.device.ReturnControl()
+}
+
+func TestANodeThatThawsUndoesNoPerson(t *testing.T) {
+	w := worldOf(chainWithModes(3))
+	head := w.members[headRelay]
+	w.run(100 * tick)
+	w.frozen(head, func() {
+		w.run(3 * time.Second)
+		head.visit(4)
+	})
+	w.run(10 * time.Second)
+	require.EqualValues(t, 4, w.groups()[0])
+}
+
+func TestAMoveRestsOnAReadingMadeAfterItsGrant(t *testing.T) {
+	w := worldOf(chainWithModes(3))
+	head := w.members[headRelay]
+	head.device.Fail(model.Failures{LosesReports: true})
+	head.device.TakeControl(4)
+	head.device.ReturnControl()
+	w.play(t, "output 900; run 5s")
+	require.EqualValues(t, 4, w.groups()[0])
+}
+
+func TestAHiddenVisitLetsNoSelectionOvertakeAnother(t *testing.T) {
+	p := chain(3)
+	p.Zones[0].Relays[2].WriteBound = 200 * tick
+	p.Zones[0].TimeLeases()
+	w := worldOf(p)
+	u, last := w.usurp(w.leader, w.latest.Term), w.members[lastRelay]
+	last.device.Fail(model.Failures{Writes: model.WritesSlow})
+	u.meet(lastRelay)
+	u.say(lastRelay, &wire.Grant{Term: u.term, Number: 1000, Group: 2, Stamp: u.stamps[lastRelay], Lease: time.Minute, Certificate: u.certify(2)})
+	w.run(60 * tick)
+	require.EqualValues(t, 1, w.groups()[2], "the selection must be on its way")
+	last.device.TakeControl(2)
+	last.device.ReturnControl()
+	last.device.Fail(model.Failures{})
+	w.run(10 * tick)
+	require.EqualValues(t, 3, u.answer(t, lastRelay, 1001, 3).Group)
+	w.run(300 * tick)
+	require.EqualValues(t, 3, w.groups()[2])
+}
+
+func TestAChoiceMadeWhileTheNodeWasDownStaysInAnOpenChange(t *testing.T) {
+	w := worldOf(chainWithModes(3))
+	w.play(t, "kill r0.1 r0.2; order fast-trip; run 8s")
+	w.members[lastRelay].visit(5) // the group that the change would give it next
+	w.play(t, "order normal; run 1s; start r0.1 r0.2; run 10s")
+	require.EqualValues(t, 5, w.groups()[2])
+	w.play(t, "order r0.2; run 10s")
+	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
+}
+
+func TestANodeThatDiesAtAnyMomentOfAChangeTakesNoMoveForAPersons(t *testing.T) {
+	for after := 30 * tick; after < 160*tick; after += 2 * tick {
+		w := worldOf(chainWithModes(3))
+		w.play(t, "order fast-trip")
+		w.run(after)
+		w.play(t, "kill r0.2; run 100ms; start r0.2; run 3s")
+		require.Equal(t, []plan.Group{4, 4, 4}, w.groups(), after)
+	}
+}
+
+func (w *world) headIsLeased() (leased bool) {
+	for range 100 {
+		w.run(100 * tick)
+		leased = leased || w.groups()[0] < 3
+	}
+	return leased
+}
+
+func TestAMissedFallbackOutlastsARestartUntilTheLogHasIt(t *testing.T) {
+	w := newWorld(3)
+	w.play(t, "dead-watchdog r0.0; cut r0.0; run 6s; kill r0.0; start r0.0; heal r0.0")
+	require.False(t, w.headIsLeased())
+	require.True(t, w.view(t).Relays[0].Revoked)
+
+	w.members[headRelay].device.Fail(model.Failures{})
+	w.play(t, "kill r0.0")
+	w.begin()
+	w.play(t, "start r0.0")
+	require.True(t, w.headIsLeased(), "a new pass counts")
+}
+
+func TestANodeThatStartsBesideADeadLogicRevokesItsPass(t *testing.T) {
+	w := newWorld(3)
+	w.play(t, "dead-watchdog r0.0; cut r0.0; kill r0.0; start r0.0; run 6s; heal r0.0")
+	require.False(t, w.headIsLeased())
+}
+
+func TestALostMemoryIsADoubtAndOneThatWasNeverMadeIsNot(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		w := newWorld(3)
+		w.members[headRelay].memory = node.NewMemory(nil, lost, func(map[node.Fact]uint64) {})
+		w.play(t, "kill r0.0; run 6s; start r0.0")
+		require.Equal(t, !lost, w.headIsLeased())
+	}
+}
+
+func TestARefusedWriteExcusesNoMissedFallback(t *testing.T) {
+	w := newWorld(3)
+	head := w.members[headRelay]
+	head.device.Fail(model.Failures{NeverFallsBack: true, Writes: model.WritesRefused})
+	w.play(t, "cut r0.0")
+	w.run(w.plan.Zones[0].Relays[0].Timeout + 300*tick)
+	head.device.Fail(model.Failures{NeverFallsBack: true})
+	w.play(t, "run 2s; heal r0.0")
+	require.False(t, w.headIsLeased())
+}
+
+func TestTheFirstEarlyFallbackEndsThePass(t *testing.T) {
+	w := newWorld(3)
+	head := w.members[headRelay]
+	head.device.Fail(model.Failures{IgnoresPulses: true})
+	for w.groups()[0] != 3 {
+		w.run(tick)
+	}
+	require.False(t, w.headIsLeased())
+}
+
+func TestTheDailyBudgetOutlastsARestart(t *testing.T) {
+	p := chain(3)
+	p.Zones[0].Relays[0].DailySwitches = 8
+	w := worldOf(p)
+	head := w.members[headRelay]
+	for range 8 {
+		w.play(t, "output 900; run 1s; kill r0.0; start r0.0; run 2s; output 0; run 20s")
+	}
+	require.LessOrEqual(t, head.selections, 8)
+}
