@@ -209,7 +209,7 @@ func TestEveryAgentComesToHoldEachFile(t *testing.T) {
 		for turn := range 7 {
 			z.replace(turn % 3)
 			for _, name := range []string{"2030-04-29.jsonl", "2030-05-01.jsonl"}[min(turn, 1):] {
-				text := make([]byte, 1+z.random.IntN(30_000))
+				text := make([]byte, 1+z.random.IntN(30_000)+max(0, 1-turn)*150_000)
 				for i := range text {
 					text[i] = byte(z.random.Uint32())
 				}
