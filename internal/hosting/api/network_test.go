@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,19 @@ type network struct {
 	*lossy
 	counting       sync.Mutex
 	cuts, received map[node.ID]int
+	severed        []hop
+}
+
+// hop is the way from a node to an address.
+type hop struct {
+	from node.ID
+	to   string
+}
+
+func (n *network) isSevered(h hop) bool {
+	n.counting.Lock()
+	defer n.counting.Unlock()
+	return slices.Contains(n.severed, h)
 }
 
 func newNetwork(w host.World) *network {
@@ -75,7 +89,7 @@ type cuttable struct {
 }
 
 func (p cuttable) Send(to host.Address, datagram []byte) error {
-	if !p.from.passes(0) {
+	if !p.from.passes(0) || p.from.isSevered(hop{p.from.id, string(to)}) {
 		return nil
 	}
 	return p.Port.Send(to, datagram)

@@ -1,0 +1,47 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+)
+
+func flood(log *Log, zone int, at time.Time) {
+	for range keptPerZone {
+		log.add(zone, &Event{At: at, Kind: "status"})
+	}
+}
+
+func TestAZonesNotableEventsOutlastItsRoutineOnes(t *testing.T) {
+	bugtest.Open(t, "should have 2 item")
+	log, zone := newLog(2), 1
+	log.add(0, &Event{Kind: "held", Notable: true})
+	log.add(zone, &Event{Kind: "held", Notable: true})
+	log.add(zone, &Event{Kind: "transfer", Notable: true, echo: true})
+	flood(log, zone, time.Now())
+	page, _ := log.Read(Filter{Zone: &zone, Notable: true})
+	require.Len(t, page.Events, 2)
+	page, _ = log.Read(Filter{Notable: true})
+	require.Len(t, page.Events, 2, "an echo is only in its zone's list")
+}
+
+func TestAnExportKnowsWhatOnlyAZonesOwnListHad(t *testing.T) {
+	bugtest.Open(t, "is gone")
+	log, zone, at := newLog(2), 1, time.Now().Add(time.Minute)
+	log.add(zone, &Event{At: at, Kind: "status", echo: true})
+	flood(log, zone, at.Add(time.Hour))
+	events, whole := log.Between(&zone, at.Add(-time.Second), at.Add(time.Second))
+	require.True(t, len(events) == 1 || !whole.Before(at), "the event is gone, with no gap")
+}
+
+func TestAReaderFromALifeWithALaterClockIsToldOfAGap(t *testing.T) {
+	bugtest.Open(t, "Should be true")
+	log := newLog(1)
+	log.add(0, &Event{Kind: "released"})
+	page, _ := log.Read(Filter{After: time.Now().Add(time.Hour).UnixMicro()})
+	require.True(t, page.Gap)
+	require.Len(t, page.Events, 1)
+}
