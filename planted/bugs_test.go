@@ -20,7 +20,7 @@ func planting(name, breaks string, changes ...change) bug { return bug{name, bre
 var pulseToTheEnd = change{"relay/lease.go", "deadline - s.spec.Timeout - s.spec.WriteBound", "deadline"}
 
 // leaveUnheard is safe alone. It takes away a second guard, which hides the loss of a logged permit.
-var leaveUnheard = change{"agent/switches.go", "return l.modes.Phase != node.Leaving", "return false"}
+var leaveUnheard = change{"agent/courses.go", "s.standing.Position = logged.Course, logged.Course, logged.Position\n\t\ts.standing.Asking = logged.Served && ", "_ = logged.Course, logged.Course, logged.Position\ns.standing.Asking = false && "}
 
 // askNoWitness takes away another, which has a zone wait when a relay's node knows more than the disks.
 var askNoWitness = change{"replica/recovery.go", "t.running || r.witnessed(now, t.best)", "true"}

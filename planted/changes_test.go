@@ -44,7 +44,7 @@ var (
 	permitWhileOpen     = change{"agent/switches.go", " && m.Phase == node.Closed && s.wants()", " && s.wants()"}
 	leaveUnderPermit    = change{"agent/modes.go", "if !m.Away {", "if true {"}
 	revokeUnanswered    = change{"agent/switches.go", "s.standing.Answered <= s.awayAt || ", ""}
-	closeOnOneZone      = change{"site/switch.go", "s.all(func(p permits) bool { return p.Away })", "s.zones[0].permits.Away"}
+	closeOnOneZone      = change{"site/course.go", "return s.all(func(p permits) bool { return p.Away })", "return s.zones[0].permits.Away"}
 	obeyOlderPermit     = change{"site/switch.go", "grant.Switch.Number <= p.permits.Number", "false"}
 	emptyIsNormal       = change{"agent/modes.go", "m.Unknown = m.Unknown && modal(l.zone)", "m.Unknown = false"}
 	shiftWithoutStamp   = change{"agent/modes.go", "case !relay.usable.set || ", "case "}
@@ -66,9 +66,9 @@ var (
 	leaseInChange       = change{"agent/modes.go", "return l.change == nil && ", "return "}
 	permitUnlogged      = change{"agent/switches.go", "has(saved) && has(flying) && ", "saved.Serves == s.id && "}
 	flightUnseen        = change{"agent/switches.go", "flying = &l.flight.Modes", "flying = next"}
-	reportInMidMove     = change{"site/switch.go", "g.known = a.Reading != nil && g.sent >= g.quietUntil;", "g.known = a.Reading != nil;"}
+	reportInMidMove     = change{"site/switch.go", "g.usual = g.sent >= g.quietUntil,", "g.usual = true,"}
 	homeWhileLocked     = change{"agent/switches.go", "(!ours || !l.isolates(s))", "(ours || true)"}
-	awayWithoutStamp    = change{"agent/switches.go", "Away:     s.usable.set && ", "Away: "}
+	awayWithoutStamp    = change{"agent/switches.go", "p.Away = s.usable.set && ", "p.Away = "}
 	resumeWithoutPermit = change{"agent/discover.go", "m.Away = slices.Contains(g.Positions, plan.Away) //", "m.Away = false //"}
 	switchUnheard       = change{"agent/discover.go", " || !g.Normal()) {", ") {"}
 	tieUnheard          = change{"agent/discover.go", "(!l.movesFor(s.id) || ", "("}

@@ -136,7 +136,7 @@ var rules = []rule{
 	without("LAPSE_IS_A_RELEASE", "RelaysWhosePeoplesLeasesHaveEndedMoveInTheProvenOrder", change{"relay/lease.go", " || s.lapsed():", ":"},
 		change{"relay/lease.go", "case s.asked > s.expired() && ", "case (s.asked > s.expired() || s.lapsed()) && "}, change{"relay/lease.go", "s.spec.fallback(s.Group), 0", "s.spec.fallback(s.base), 0"}),
 	without("CHOICE_ENDS_RELEASE", "AReleaseWithNoWriteIsAboutOneVisit", change{"relay/state.go", " || s.borrowed)", ")"}),
-	without("HOLD_REVOKES", "ATieDoesNotCloseOverARelayInLocalControl", change{"agent/switches.go", "l.stops(s) == 0 && !l.anyLocal(),", "l.stops(s) == 0,"}),
+	without("HOLD_REVOKES", "ATieDoesNotCloseOverARelayInLocalControl", change{"agent/switches.go", " && !l.anyLocal() && !l.doubts(l.goal())", " && !l.doubts(l.goal())"}),
 	without("LEASES_END_FIRST", "switching/NoReleasedRelayLeavesNormalBesideAPersonsLease", change{"switching/release.go", "stand.Leased && other != r", "stand.Leased && false"}),
 	without("RELEASE_NAMES_BOOT", "agent/ARestartOfItsNodeEndsARelease", change{"agent/release.go", "m.Boot != release.Boot || ", ""}),
 	without("RELEASE_AFTER_HAND_BACK", "AReleaseInLocalControlNeverActs", change{"agent/release.go", " && !relay.report.InControl\n", "\n"}),
@@ -147,7 +147,7 @@ var rules = []rule{
 	without("HOLD_REVOKES", "AHoldRevokesAPermitAndReversesItsChange", change{"agent/switches.go", "\t\treturn node.Held\n", "if l.modes.Serves != s.id {\nreturn node.Held\n}\n"}),
 	without("HOLD_STOPS_RECLOSING", "ATieThatTripsOnAHeldFeederDoesNotCloseAgain", change{"agent/switches.go", "has(next) && s.wants() && l.stops(s) == 0", "has(next) && s.wants() && (l.stops(s) == 0 || s.standing.Position == plan.Away)"}),
 	without("HOLD_WAITS", "AHoldIsNotInForceUntilItsSwitchHasAnswered", change{"agent/switches.go", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(l.holds) == 0"}),
-	without("ISLAND_OPENS_TIE", "IslandWhileServingATie", change{"site/switch.go", "p.Declined != node.Islanded", "true"}),
+	without("ISLAND_OPENS_TIE", "IslandWhileServingATie", change{"site/course.go", "p.Declined != node.Islanded", "true"}),
 
 	without("RECOVER_AT_START", "replica/AnAgentVotesOnlyOnceItHasRecovered", change{"replica/replica.go", "\tfor i := range agents {\n\t\tif i != cfg", "\tr.startRaft(now)\n\tfor i := range agents {\n\t\tif i != cfg"}),
 	without("ALL_THE_OTHERS", "replica/RecoveryWaitsForTheLastOfTheOthers", change{"replica/recovery.go", "answered == len(r.others),", "answered >= len(r.others)-1,"}),

@@ -19,13 +19,15 @@ import (
 var tie = node.Site(2)
 
 // withTie adds a tie to the chain. Its mode moves the head, and then the middle.
-func withTie() *world {
+func withTie() *world { return worldOf(planWithTie()) }
+
+func planWithTie() *plan.Plan {
 	p := chainWithModes(3)
 	z := p.Zones[0]
 	p.Sites = append(p.Sites, plan.Site{Index: 2, Name: "tie", Transfer: true, Control: plan.Switched, Bands: []uint16{plan.FullOutput}, Zones: []int{0}})
 	z.Sites = p.Sites
 	z.Modes = append(z.Modes, plan.Mode{Name: "tie", Kind: plan.Restoration, Switch: 2, Moves: []plan.Move{{Relay: 0, To: 4}, {Relay: 1, To: 4, After: []int{0}}}})
-	return worldOf(p)
+	return p
 }
 
 // play takes lines of a story, with semicolons between them.

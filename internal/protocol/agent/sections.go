@@ -17,6 +17,20 @@ func (s *siteState) inForce() bool {
 	return s.plan.Transfer && s.plan.Refused == "" && s.status.Status.Connected
 }
 
+// declinesPlain says why a transfer without logged permits is turned down. Its node then keeps it open, though its promise ends.
+func (l *leader) declinesPlain(s *siteState) node.Reason {
+	switch {
+	case !s.plan.Transfer || s.plan.Control == plan.Switched:
+	case l.anyLocal():
+		return node.InLocalControl // nothing is known of how a person's group takes the load
+	case l.modes.Serves != 0 || l.saved.Modes.Serves != 0:
+		return node.ServingAnother
+	case slices.ContainsFunc(l.sites, func(other siteState) bool { return other.plan.Control == plan.Switched && other.inForce() }):
+		return node.ServingAnother
+	}
+	return 0
+}
+
 // cutsOff reports whether a switch's section may be in the zone. It is not if the zone only supplies it.
 func (l *leader) cutsOff(s *siteState) bool {
 	return s.plan.Island || l.isolates(s) || l.zone.ModeOf(s.plan.Index) == 0

@@ -195,8 +195,8 @@ func (l *leader) permit(now node.Time) {
 		if s.report.Wish <= max(s.report.Cap, s.permit) || !s.usable.set {
 			continue
 		}
-		if s.plan.Transfer && l.anyLocal() {
-			continue // nothing is known of how a person's group takes the load
+		if l.declinesPlain(s) != 0 {
+			continue
 		}
 		if l.mayRise(now, i, l.wished.caps[i]) {
 			node.Assert(s.answered, "a permit answers a report of this term")
@@ -233,8 +233,10 @@ func (l *leader) answerSites(now node.Time) {
 		var permits wire.Permits
 		if s.plan.Control == plan.Switched {
 			permits = l.permits(s)
-			ask = ask || permits != s.sent.Permits
+		} else if waiting {
+			permits.Declined = l.declinesPlain(s)
 		}
+		ask = ask || permits != s.sent.Permits
 		if !ask && !s.replyDue {
 			continue
 		}
@@ -247,7 +249,7 @@ func (l *leader) answerSites(now node.Time) {
 		} else {
 			grant.Certificate = l.certificate
 		}
-		if s.plan.Control == plan.Switched {
+		if s.plan.Transfer {
 			grant.Switch = s.number(permits)
 		}
 		l.link.Send(now, s.id, grant)

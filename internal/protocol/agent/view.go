@@ -99,11 +99,7 @@ func (l *leader) wouldDecline(s *siteState) node.Reason {
 		asking.standing.Asking = true
 		return l.declines(&asking)
 	}
-	// Any other frees itself when its promise ends, so only the operator can be held back.
-	if s.plan.Transfer && l.anyLocal() {
-		return node.InLocalControl
-	}
-	return 0
+	return l.declinesPlain(s)
 }
 
 func (l *leader) describeRelay(now node.Time, r int) wire.RelayView {

@@ -137,7 +137,7 @@ func (s *Site) advance(now node.Time) {
 	switch {
 	case declining >= 0 && (g.State.Ordered() || g.State == node.InForce):
 		s.enterFor(now, node.Course{State: node.Void, Reason: s.zones[declining].permits.Declined}, s.site.Zones[declining])
-	case g.State == node.Requested && s.all(func(p permits) bool { return p.Away }):
+	case g.State == node.Requested && s.permitted():
 		s.enter(now, node.Course{State: node.Closing})
 	case g.State == node.Returning && g.Position == plan.Open && s.barred():
 		g.unaided = false
@@ -146,6 +146,9 @@ func (s *Site) advance(now node.Time) {
 		s.enter(now, node.Course{State: node.Returning})
 	}
 }
+
+// permitted reports whether every zone allows it Away.
+func (s *Site) permitted() bool { return s.all(func(p permits) bool { return p.Away }) }
 
 // isolated reports whether any zone's mode for the switch is not proven with it Home. That zone has its section.
 func (s *Site) isolated() bool { return !s.all(func(p permits) bool { return !p.isolates }) }
@@ -187,7 +190,7 @@ func (s *Site) destination(now node.Time) plan.Position {
 	case g.Position == plan.Away && g.equipment != nil && !s.all(func(p permits) bool { return p.Declined != node.Islanded }):
 		return plan.Open
 	case ordered && g.State == node.Closing:
-		if slices.ContainsFunc(s.zones, func(p promise) bool { return !p.permits.Away || !s.logged(p) }) {
+		if !s.permitted() || slices.ContainsFunc(s.zones, func(p promise) bool { return !s.logged(p) }) {
 			break
 		}
 		if g.Position == plan.Home && !s.live() {

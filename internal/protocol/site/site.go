@@ -52,6 +52,8 @@ type Site struct {
 	driver *driver
 	// gear is set at a switch.
 	gear *gear
+	// declined keeps a remote transfer that has no logged permits at 0, until its operator next speaks.
+	declined node.Declined
 
 	status      plan.Status
 	seq         uint64
@@ -196,6 +198,9 @@ func (s *Site) settle(now node.Time) {
 			limit = s.site.Top()
 		}
 	}
+	if s.declined.Reason != 0 {
+		limit = 0
+	}
 	if limit != s.limit {
 		s.limit = limit
 		s.cfg.Outside.Emit(node.Limited{Level: limit})
@@ -250,6 +255,8 @@ func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
 	}
 	if s.gear != nil && g.Switch != nil {
 		s.permit(p, g)
+	} else if g.Switch != nil && g.Switch.Declined != 0 && g.WishNumber == s.wishNumber {
+		s.decline(node.Declined{Zone: p.leader.Zone, Reason: g.Switch.Declined})
 	}
 	p.asked = p.asked || g.Ask
 }

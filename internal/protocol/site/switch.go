@@ -120,7 +120,9 @@ func (s *Site) tell(now node.Time, asks, already bool) {
 		reading.Position = plan.Home
 	}
 	g.known, g.byHand = true, already
-	s.stand(now, reading)
+	if s.stand(now, reading); g.State == node.Void && g.Position == plan.Open {
+		s.enter(now, node.Course{State: node.Requested}) // it is a new order
+	}
 	s.operate(now)
 }
 

@@ -1,0 +1,241 @@
+package protocol_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
+)
+
+// These tests are of what becomes of a switch's order. s1 is an island's boundary, which isolates the chain, and s2 a tie that the chain supplies.
+
+// shake restarts a switch's node, replaces the leader, and does both at once.
+func (w *world) shake(t *testing.T, id node.ID) {
+	w.members[id].start()
+	w.run(2 * time.Second)
+	for _, restart := range []bool{false, true} {
+		old := w.members[w.leader]
+		if old.machine = nil; restart {
+			w.members[id].start()
+		}
+		w.run(2 * time.Second)
+		old.start()
+		w.run(3 * time.Second)
+	}
+}
+
+// handle is a move that the node did not command, or with local a lockout or a person's.
+func (m *member) handle(position plan.Position, local bool) {
+	m.gear.Local = local
+	m.stand(position)
+	if s, ok := m.machine.(site.Switch); ok {
+		s.Changed(m.w.now)
+		m.due = 0
+	}
+	m.w.run(200 * time.Millisecond)
+}
+
+// moves runs for a time, and lists the positions that a switch passes through.
+func (w *world) moves(id node.ID, d time.Duration) []plan.Position {
+	positions := []plan.Position{w.position(id)}
+	for end := w.now + d; w.now < end; w.run(tick) {
+		if at := w.position(id); at != positions[len(positions)-1] {
+			positions = append(positions, at)
+		}
+	}
+	return positions
+}
+
+func TestARefusalOutlastsRestarts(t *testing.T) {
+	w := withTie()
+	w.play(t, "order fast-trip; run 500ms; ask s2; run 500ms; order normal; run 1s")
+	w.shake(t, tie)
+	require.Equal(t, plan.Home, w.position(tie))
+	w.play(t, "withdraw s2; run 200ms; ask s2; run 1s")
+	require.Equal(t, plan.Away, w.position(tie), "it has been given again")
+}
+
+func TestARequestThatIsFoundOnIsNoOrder(t *testing.T) {
+	w := withTie()
+	w.play(t, "kill s2; ask s2; start s2; run 2s")
+	require.Equal(t, plan.Home, w.position(tie))
+	require.Contains(t, strings.Join(w.events, ""), "is refused: "+node.NoOrder.String())
+}
+
+func TestAnUnusedOrderOutlastsRestarts(t *testing.T) {
+	w := withTie()
+	w.play(t, "output 900; run 2s; pickup r0.0; ask s1; run 1s")
+	require.Equal(t, plan.Open, w.position(boundary))
+	w.shake(t, boundary)
+	w.play(t, "dropout r0.0; run 2s")
+	require.Equal(t, plan.Away, w.position(boundary))
+}
+
+func TestAWithdrawalOutlastsRestarts(t *testing.T) {
+	w := withTie()
+	w.play(t, "ask s1; run 1s; pickup r0.0; withdraw s1; run 1s")
+	w.shake(t, boundary)
+	w.play(t, "dropout r0.0; run 2s")
+	require.Equal(t, plan.Home, w.position(boundary))
+}
+
+func TestAnOrderIsUsedOnceThoughNoZoneHearsThatItWas(t *testing.T) {
+	w := withTie()
+	w.play(t, "ask s1")
+	for w.position(boundary) != plan.Away {
+		w.run(tick)
+	}
+	w.play(t, "kill s1")
+	w.members[boundary].handle(plan.Open, false)
+	w.play(t, "start s1")
+	require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, 3*time.Second))
+}
+
+func TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, order string
+		local         bool
+		then          plan.Position
+	}{
+		"a tie locks out":            {"ask s1; run 1s", "withdraw s1", true, plan.Home},
+		"a tie trips":                {"ask s1; run 1s", "withdraw s1", false, plan.Home},
+		"a section locks out":        {"run 1s", "ask s1", true, plan.Away},
+		"a person stops an order":    {"output 900; run 2s; pickup r0.0; ask s1; run 1s", "withdraw s1", true, plan.Home},
+		"a person stops a way home":  {"ask s1; run 1s; pickup r0.0; withdraw s1; run 1s", "ask s1", true, plan.Away},
+		"a section trips while down": {"run 1s; kill s1", "ask s1", false, plan.Away},
+	} {
+		w := withTie()
+		w.play(t, c.before)
+		m := w.members[boundary]
+		m.handle(plan.Open, c.local)
+		m.handle(plan.Open, false)
+		w.play(t, "dropout r0.0; run 2s")
+		require.Equal(t, plan.Open, w.position(boundary), name)
+		w.shake(t, boundary)
+		require.Equal(t, plan.Open, w.position(boundary), name)
+		w.play(t, c.order+"; run 2s")
+		require.Equal(t, c.then, w.position(boundary), name)
+	}
+}
+
+// The pause is at each instant of a transfer in turn. What was sent to the node waits for it, as does a reading.
+func TestNoMoveRestsOnAReadingFromBeforeAPause(t *testing.T) {
+	for after := time.Duration(0); ; after += tick {
+		w := withTie()
+		w.play(t, "ask s1")
+		w.run(after)
+		m := w.members[boundary]
+		if c := m.gear.command; c != nil && c.Move && c.To == plan.Away {
+			require.Greater(t, after, 10*tick)
+			return
+		}
+		m.pauseFor(5*time.Second, func() { m.gear.Asks = false })
+		require.NotContains(t, w.moves(boundary, time.Second), plan.Away, "paused after %v", after)
+		require.Equal(t, plan.Home, w.position(boundary))
+	}
+}
+
+func TestAControllerThatGoesAwayByItselfHasTimeToSetItsRequest(t *testing.T) {
+	w := withTie()
+	w.members[boundary].handle(plan.Away, false)
+	require.Equal(t, plan.Away, w.position(boundary))
+	w.play(t, "ask s1")
+	require.Equal(t, []plan.Position{plan.Away}, w.moves(boundary, 3*time.Second))
+}
+
+func TestLoadIsNotCutOffWhileARelayThatMustMoveIsSilent(t *testing.T) {
+	for _, silence := range []string{"0s", "5s"} {
+		w := withTie()
+		w.play(t, "cut r0.1; run "+silence+"; ask s1")
+		require.Equal(t, []plan.Position{plan.Home}, w.moves(boundary, 10*time.Second))
+		w.play(t, "heal r0.1; run 2s")
+		require.Equal(t, plan.Away, w.position(boundary))
+	}
+}
+
+func TestASectionClosesAgainThoughARelayHasFallenSilentSinceItOpened(t *testing.T) {
+	w := withTie()
+	w.play(t, "cut r0.1; run 8s; ask s1")
+	w.members[boundary].handle(plan.Open, false)
+	w.play(t, "run 2s; withdraw s1; run 2s")
+	require.Equal(t, plan.Home, w.position(boundary))
+}
+
+func TestNoPermitRestsOnARelayThatIsSilent(t *testing.T) {
+	w := permittedAndStuck(t)
+	w.play(t, "cut r0.1; run 5s")
+	w.members[tie].gear.stuck = false
+	require.Equal(t, []plan.Position{plan.Home}, w.moves(tie, 2*time.Second))
+	w.play(t, "heal r0.1; run 2s")
+	require.Equal(t, plan.Away, w.position(tie))
+}
+
+func TestASectionStaysOpenWhileAnotherSwitchNeedsIt(t *testing.T) {
+	for _, live := range []bool{false, true} {
+		p := planWithTie()
+		p.Zones[0].Modes[1].Isolated, p.Zones[0].Modes[2].Isolated = !live, true
+		w := worldOf(p)
+		w.play(t, "ask s2; run 1s; ask s1; run 200ms")
+		w.members[boundary].handle(plan.Open, false) // the two share a line
+		w.play(t, "withdraw s1; run 1s")
+		w.shake(t, boundary)
+		require.Equal(t, plan.Open, w.position(boundary))
+		w.play(t, "withdraw s2; run 2s")
+		require.Equal(t, plan.Home, w.position(boundary))
+	}
+}
+
+func TestAFormedIslandOutlastsItsNodeAndItsLeader(t *testing.T) {
+	w := withTie()
+	w.play(t, "order fast-trip; run 500ms; cut r0.1; form s1; run 1s; kill s1")
+	w.replaceLeader(t)
+	w.play(t, "heal r0.1; run 3s")
+	require.Equal(t, []plan.Group{5, 5, 3}, w.groups())
+	require.Equal(t, plan.Away, w.view(t).Sites[1].Position)
+}
+
+func TestRelaysRestWhileAFormedIslandsNodeCannotReadIt(t *testing.T) {
+	w := withTie()
+	w.play(t, "order fast-trip; run 500ms; cut r0.1; form s1; run 1s")
+	m := w.members[boundary]
+	m.machine = site.New(w.now, m.config(), site.SpecOf(w.plan, 1))
+	m.gear.command, m.due = nil, 0
+	require.Len(t, w.states(3*time.Second), 1)
+}
+
+// pauseFor stops a switch's node for a time, in which something happens after a second. Datagrams and its switchgear's answer wait for it.
+func (m *member) pauseFor(d time.Duration, meanwhile func()) {
+	w, s, command := m.w, m.machine.(site.Switch), m.gear.command
+	if m.machine, m.gear.command = nil, nil; command != nil && command.Move {
+		m.stand(command.To)
+	}
+	answer := device.SwitchAnswer{Outcome: device.Done, Reading: new(m.gear.SwitchReading)}
+	var waiting []datagram
+	for start := w.now; w.now < start+d; w.run(tick) {
+		if waiting = append(waiting, slices.DeleteFunc(slices.Clone(w.flying), func(d datagram) bool { return d.to != m.id })...); w.now == start+time.Second {
+			meanwhile()
+		}
+	}
+	if m.machine, m.due = s, 0; command != nil {
+		s.Answered(w.now, answer)
+	}
+	m.advance(waiting)
+}
+
+func TestATransferWithoutLoggedPermitsKeepsASwitchOut(t *testing.T) {
+	p := planWithTie()
+	p.Sites[0].Transfer = true
+	w := worldOf(p)
+	w.play(t, "output 900; run 1s; ask s2; run 1s")
+	require.Equal(t, plan.Home, w.position(tie))
+	w.play(t, "withdraw s2; output 0; run 1s; ask s2; run 1s")
+	require.Equal(t, plan.Away, w.position(tie))
+	require.Equal(t, node.ServingAnother, w.view(t).Sites[0].Declines)
+}
