@@ -11,6 +11,20 @@ type Part struct {
 	// Lines leaves out open lines that no transfer closes, and Relays those on them.
 	Lines                                      []int
 	Feeders, Relays, Sites, Transfers, Islands []int
+	// Barred are those of Transfers that are never in force.
+	Barred []int
+}
+
+// Permitted lists the transfers that are not barred.
+func (p *Part) Permitted() []int {
+	return slices.DeleteFunc(slices.Clone(p.Transfers), func(transfer int) bool { return slices.Contains(p.Barred, transfer) })
+}
+
+// Barring returns the part with some more transfers barred.
+func (p *Part) Barring(transfers ...int) *Part {
+	part := *p
+	part.Barred = slices.Concat(p.Barred, transfers)
+	return &part
 }
 
 // Parts splits a valid grid, in order of each part's first bus.

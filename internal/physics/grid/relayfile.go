@@ -157,6 +157,22 @@ func (r *resolver) typeNamed(key, name string) *RelayType {
 	return t
 }
 
+// takeDefault gives a fixed device the file's type. One with no CTs, as a hydraulic recloser has none, cannot be held
+// to the type's ranges or credited with its reset, and takes only its flat point and its want of direction.
+func (r *Relay) takeDefault(t *RelayType) {
+	if r.CTRatio > 0 {
+		r.Type = t
+		return
+	}
+	r.NonDirectional = !t.Directional
+	*r.Fixed = r.Fixed.Map(func(e protection.Element) protection.Element {
+		if e.Table == nil && e.Curve != protection.Definite {
+			e.FlatAt = cmp.Or(e.FlatAt, t.FlatAt)
+		}
+		return e
+	})
+}
+
 func (r *resolver) relay(e relayEntry) Relay {
 	r.table, r.name = "relay", e.Name
 	e.Feeder, e.Line = r.find("feeder", "feeder", e.FeederName), r.find("line", "line", e.LineName)
@@ -173,6 +189,9 @@ func (r *resolver) relay(e relayEntry) Relay {
 			element.Curve, element.Table, _ = r.declared.CurveNamed(string(element.Curve))
 			return element
 		})
+		if e.Type == nil && r.defaultType != nil && !e.Fixed.IsFuse() {
+			e.takeDefault(r.defaultType)
+		}
 	} else if e.Type = cmp.Or(e.Type, r.defaultType); e.Type != nil {
 		e.Groups = cmp.Or(e.Groups, e.Type.Groups)
 		e.SwitchTimeText = cmp.Or(e.SwitchTimeText, e.Type.Blind.String())

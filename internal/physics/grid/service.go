@@ -32,6 +32,16 @@ func (g *Grid) Primary(t *Transformer) *Winding {
 	return primary
 }
 
+// IsRegulator says whether a transformer only moves the voltage a little. Its windings are alike, and it has next to no reactance,
+// being an autotransformer with a small core.
+func (g *Grid) IsRegulator(t *Transformer) bool {
+	const mostXPercent = 2
+	first := &t.Windings[0]
+	return t.XPercent[0] <= mostXPercent && !slices.ContainsFunc(t.Windings, func(w Winding) bool {
+		return g.Buses[w.Bus].KV != g.Buses[first.Bus].KV || w.Legs[0].BetweenPhases() != first.Legs[0].BetweenPhases()
+	})
+}
+
 // RatedA is the current in each of a transformer's primary leads at its rating.
 func (g *Grid) RatedA(t *Transformer) float64 {
 	w := g.Primary(t)

@@ -65,7 +65,7 @@ func TestALinkIsABand(t *testing.T) {
 		_, err := name.Element()
 		require.Error(t, err, name)
 	}
-	require.Equal(t, []protection.Link{"1K", "8K", "25K", "200K"},
+	require.Equal(t, []protection.Link{"1K", "8K", "25K", "900K"},
 		[]protection.Link{protection.LinkFor(0), protection.LinkFor(6.9), protection.LinkFor(25), protection.LinkFor(900)})
 }
 

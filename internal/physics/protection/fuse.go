@@ -30,14 +30,16 @@ var linkSizes = [...]linkSize{
 	{65, 128, 918, 1650}, {80, 160, 1180, 2080}, {100, 200, 1520, 2620}, {140, 310, 2470, 4000}, {200, 480, 3880, 6250},
 }
 
-// LinkFor returns the smallest standard K link that carries a current, or the largest there is.
+// LinkFor returns the smallest K link that carries a current: a standard one or, above those, one of whole amps.
 func LinkFor(amps float64) Link {
-	i := slices.IndexFunc(linkSizes[:len(linkSizes)-1], func(s linkSize) bool { return s.ratingA >= amps })
-	if i < 0 {
-		i = len(linkSizes) - 1
+	ratingA := min(math.Ceil(amps), mostLinkA)
+	if i := slices.IndexFunc(linkSizes[:], func(s linkSize) bool { return s.ratingA >= amps }); i >= 0 {
+		ratingA = linkSizes[i].ratingA
 	}
-	return Link(fmt.Sprintf("%gK", linkSizes[i].ratingA))
+	return Link(fmt.Sprintf("%gK", ratingA))
 }
+
+const mostLinkA = 10_000
 
 // LinksNear lists the standard links within a few sizes of a fuse, the nearest first. They are T unless it is K.
 func LinksNear(fuse *Element) (links []Link) {
@@ -77,7 +79,7 @@ func (l Link) Element() (Element, error) {
 		number, fast = strings.CutSuffix(text, "K")
 	}
 	ratingA, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
-	if err != nil || !fast && !slow || !(ratingA >= 0.1 && ratingA <= 10_000) {
+	if err != nil || !fast && !slow || !(ratingA >= 0.1 && ratingA <= mostLinkA) {
 		return Element{}, fmt.Errorf("%q is not a link such as \"25K\" or \"65T\"", l)
 	}
 	e := Element{Curve: FuseK, PickupA: 2 * ratingA, TMS: 1}

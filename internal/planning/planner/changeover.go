@@ -51,7 +51,7 @@ func changeover(parts []*grid.Part, from, to *Running) (route Route, err error) 
 	g := from.Grid
 	places, waveOf := placesOf(g), make([]int, len(g.Relays))
 	for _, part := range parts {
-		s, err := bounds.Study(part)
+		s, err := bounds.Study(to.permitting(from.permitting(part)))
 		if err != nil {
 			return Route{}, err
 		}

@@ -218,10 +218,7 @@ func admit(s *study.Study, choices optimiser.Options) outcome {
 	}
 	for _, transfer := range s.Transfers {
 		if err := attempt(upTo(transfer), fixed).err; err != nil {
-			refused[transfer] = err.Error()
-			if refusal, ok := errors.AsType[*Refusal](err); ok {
-				refused[transfer] = refusal.Failures[0].String()
-			}
+			refused[transfer] = reasonOf(err)
 		}
 	}
 	o := attempt(upTo(len(s.Part.Grid.Transfers)), choices)
@@ -241,7 +238,7 @@ func build(g *grid.Grid, options Options, solve func(*grid.Part) outcome) (*plan
 		if options.keep != nil && options.keep(a.plan, parts[i]) {
 			return
 		}
-		o := solve(parts[i])
+		o := orBarring(parts[i], solve)
 		if o.err == nil && options.Compare != nil {
 			o.err = options.findRivals(o.modes)
 		}

@@ -104,8 +104,8 @@ func Try(g *grid.Grid, hasty bool) (gaps []Gap, failures []proof.Failure, err er
 }
 
 func studiesOf(g *grid.Grid) (studies []*study.Study, err error) {
-	for _, part := range normalOnly(g).Parts() {
-		s, err := bounds.Study(part)
+	for _, part := range g.Parts() {
+		s, err := bounds.Study(normalOnly(part))
 		if err != nil {
 			return nil, err
 		}
@@ -123,16 +123,6 @@ func failuresOf(studies []*study.Study, hasty bool) (failures []proof.Failure, e
 		failures = slices.Concat(failures, uncovered(s), o.proof.Failures)
 	}
 	return failures, nil
-}
-
-// normalOnly returns a copy whose transfers are not studied.
-func normalOnly(g *grid.Grid) *grid.Grid {
-	normal := *g
-	normal.Transfers = slices.Clone(g.Transfers)
-	for i := range normal.Transfers {
-		normal.Transfers[i].Restoration = true
-	}
-	return &normal
 }
 
 func gapsOf(s *study.Study) (gaps []Gap) {

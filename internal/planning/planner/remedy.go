@@ -25,7 +25,7 @@ func Remedy(g *grid.Grid, allowed func(Change) bool) (changes []Change, found bo
 		// Trying a change solves the network again, once for each switching of its shunts, so a large one gets fewer tries.
 		const leastTries, mostTries, busTries = 120, 600, 1_000_000
 		tries := min(mostTries, max(1, max(leastTries, busTries/len(parts[i].Buses))/len(parts[i].Switchings())))
-		r := &remedy{g: normalOnly(parts[i].Excerpt()), allowed: allowed, tries: tries}
+		r := &remedy{g: parts[i].Excerpt(), allowed: allowed, tries: tries}
 		byPart[i], cured[i] = r.find()
 	})
 	return slices.Concat(byPart...), !slices.Contains(cured, false)
@@ -62,7 +62,7 @@ func (r *remedy) try(changes []Change) *attempted {
 	if len(changes) > 0 && g.Validate() != nil {
 		return a
 	}
-	if a.study, err = bounds.Study(g.Parts()[0]); err != nil {
+	if a.study, err = bounds.Study(normalOnly(g.Parts()[0])); err != nil {
 		return a
 	}
 	o := attempt(a.study, optimiser.Options{FixedOnly: true, Hasty: true})

@@ -31,7 +31,7 @@ func (r *Running) solver(g *grid.Grid, choices optimiser.Options) (func(*study.S
 		if i < 0 {
 			return outcome{err: errors.New("both grids must have their feeders on the same substations")}
 		}
-		before, err := bounds.Study(parts[i])
+		before, err := bounds.Study(r.permitting(parts[i]))
 		if err != nil {
 			return outcome{err: err}
 		}

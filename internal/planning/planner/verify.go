@@ -25,7 +25,7 @@ type Table interface {
 // have a mode, those that are left out on purpose, and those that Plan's normal groups cannot cover either.
 func Verify(g *grid.Grid, table Table, leaveOut []int, inspect Inspector) (*plan.Plan, error) {
 	return build(restoring(g, table.Restores), Options{Inspect: inspect}, func(part *grid.Part) (o outcome) {
-		s, err := bounds.Study(part)
+		s, err := bounds.Study(part.Barring(leaveOut...))
 		if err == nil {
 			o.ladders, err = table.Ladders(s)
 		}
@@ -42,7 +42,7 @@ func Verify(g *grid.Grid, table Table, leaveOut []int, inspect Inspector) (*plan
 			o.prove(s.Without(refused))
 		}
 		var failures []proof.Failure
-		if o.modes, failures, o.err = modes.Verify(o.proof.Study, o.proof.Ladders(), table.Given(s), leaveOut); o.err == nil {
+		if o.modes, failures, o.err = modes.Verify(o.proof.Study, o.proof.Ladders(), table.Given(s)); o.err == nil {
 			o.proof.Failures = append(o.proof.Failures, failures...)
 			o.err = o.verdict(s)
 		}

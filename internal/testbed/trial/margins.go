@@ -46,13 +46,16 @@ func (s *search) checkFault(at spot) {
 	for i, d := range path {
 		clearS = append(clearS, d.group(d.most).Longest(result.Relay(d.index))+d.blindS)
 		// A recloser that saves fuses must still trail the relays beyond them, so the check goes on past a fuse.
+		// One that is slow to reset must outlast a recloser's shots from any distance.
+		next := true
 		for _, backup := range path[i+1:] {
 			if s.sudden && s.islandOf(at.section) != grid.None && s.tree.Sections[s.tree.OfRelay(backup.index)].Reversed {
 				break // the plan names these as given up
 			}
-			if s.checkPair(result, d, backup); !backup.group(1).IsFuse() {
-				break
+			if next || !s.fixed && !s.sudden && d.group(d.most).Shots() > 1 && backup.Spec().Reset != protection.Instant {
+				s.checkPair(result, d, backup)
 			}
+			next = next && backup.group(1).IsFuse()
 		}
 	}
 	if !s.live(line.From) {

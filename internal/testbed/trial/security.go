@@ -67,9 +67,11 @@ func (s *search) unbacked(section int, primary *device) bool {
 func (s *search) checkInrush() {
 	// Each is in kVA on a phase, in all and to ground.
 	all, grounded := make([][4]float64, len(s.tree.Sections)), make([][4]float64, len(s.tree.Sections))
+	names := s.sourceNames()
 	add := func(bus int, kva float64, legs []grid.Leg) {
-		for at := s.tree.OfBus(bus); at != grid.None && !s.secondary[bus]; at = s.tree.Sections[at].Parent {
+		for at := s.tree.OfBus(bus); at != grid.None && !s.secondary[bus] && s.live(bus); at = s.tree.Sections[at].Parent {
 			for _, leg := range legs {
+				leg = grid.Leg{names[bus][leg[0]], names[bus][leg[1]]}
 				if each := kva / float64(len(legs)); leg.BetweenPhases() {
 					all[at][leg[0]] += each / 2
 					all[at][leg[1]] += each / 2
@@ -82,7 +84,9 @@ func (s *search) checkInrush() {
 	}
 	for _, index := range s.part.Transformers {
 		t := &s.g.Transformers[index]
-		if high := s.g.Primary(t); slices.ContainsFunc(t.Windings, func(w grid.Winding) bool { return s.g.Buses[w.Bus].KV < s.g.Buses[high.Bus].KV }) {
+		if high := s.g.Primary(t); slices.ContainsFunc(t.Windings, func(w grid.Winding) bool {
+			return s.g.Buses[w.Bus].KV < s.g.Buses[high.Bus].KV || w.Legs[0].BetweenPhases() != high.Legs[0].BetweenPhases()
+		}) {
 			add(high.Bus, t.KVA, high.Legs)
 		}
 	}
@@ -108,6 +112,45 @@ func (s *search) checkInrush() {
 			}
 		}
 	}
+}
+
+// naming gives each node of a bus another name.
+type naming [grid.LastNode + 1]grid.Node
+
+// sourceNames gives each bus's nodes the names that they have at the source, before any line has renumbered them.
+func (b *Bench) sourceNames() map[int]naming {
+	if b.names != nil {
+		return b.names
+	}
+	b.names = map[int]naming{}
+	for _, source := range b.part.Sources {
+		b.names[b.g.Sources[source].Bus] = naming{grid.Ground, grid.A, grid.B, grid.C}
+	}
+	carry := func(from, to int, nodes, toNodes []grid.Node) {
+		names, reached := b.names[from]
+		if _, known := b.names[to]; reached && !known {
+			for wire, node := range toNodes {
+				names[node] = b.names[from][nodes[wire]]
+			}
+			b.names[to] = names
+		}
+	}
+	for len(b.names) < len(b.part.Buses) {
+		for _, index := range b.part.Lines {
+			if line := &b.g.Lines[index]; !line.Open {
+				carry(line.From, line.To, line.Nodes, line.NodesAtTo())
+				carry(line.To, line.From, line.NodesAtTo(), line.Nodes)
+			}
+		}
+		for _, index := range b.part.Transformers {
+			for _, from := range b.g.Transformers[index].Windings {
+				for _, to := range b.g.Transformers[index].Windings {
+					carry(from.Bus, to.Bus, nil, nil)
+				}
+			}
+		}
+	}
+	return b.names
 }
 
 // checkServices checks that no relay beats a service transformer's link to a fault on its secondary.

@@ -27,6 +27,8 @@ type Bench struct {
 	services []grid.Service
 	// secondary marks the buses behind service transformers.
 	secondary map[int]bool
+	// names is what sourceNames has found.
+	names map[int]naming
 	// backfeeds are the buses with a machine, a capacitor or a grounding bank, which feed faults behind them.
 	backfeeds []int
 

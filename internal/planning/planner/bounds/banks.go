@@ -5,31 +5,71 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
 
 // bank is a path for zero sequence that an open breaker can take away: a grounding bank, or a
-// transformer from a grounded wye to a delta that feeds no protected line. One of its indexes is grid.None.
-type bank struct{ bus, grounding, transformer int }
+// transformer from a grounded wye to a delta. One of its indexes is grid.None.
+type bank struct {
+	bus, grounding, transformer int
+	// feeds is set if protected lines are lost with it.
+	feeds bool
+}
 
 func (b *builder) listBanks() {
 	for _, index := range b.Part.Groundings {
-		b.banks = append(b.banks, bank{b.g.Groundings[index].Bus, index, grid.None})
+		b.banks = append(b.banks, bank{bus: b.g.Groundings[index].Bus, grounding: index, transformer: grid.None})
 	}
+	// A delta may be given unit by unit.
+	deltaLegs, lined := map[int]map[grid.Leg]bool{}, map[int]bool{}
+	for _, index := range b.Part.Transformers {
+		for _, w := range b.g.Transformers[index].Windings {
+			for _, leg := range w.Legs {
+				if deltaLegs[w.Bus] == nil {
+					deltaLegs[w.Bus] = map[grid.Leg]bool{}
+				}
+				if leg.BetweenPhases() {
+					deltaLegs[w.Bus][grid.Leg{min(leg[0], leg[1]), max(leg[0], leg[1])}] = true
+				}
+			}
+		}
+	}
+	for _, line := range b.Part.Lines {
+		lined[b.g.Lines[line].From], lined[b.g.Lines[line].To] = true, true
+	}
+	normal := wiring.Trace(b.Part)
 	for _, index := range b.Part.Transformers {
 		t := &b.g.Transformers[index]
-		primary := b.g.Primary(t)
-		delta := slices.ContainsFunc(t.Windings, func(w grid.Winding) bool { return len(w.Legs) == 3 && w.Legs[0].BetweenPhases() })
-		if !delta && !t.OwnZero || !slices.Contains(primary.Legs[0][:], grid.Ground) {
+		fed := b.g.Primary(t)
+		for i, w := range t.Windings {
+			if normal.Feed(fed.Bus).Parent == w.Bus {
+				fed = &t.Windings[i]
+			}
+		}
+		delta := slices.ContainsFunc(t.Windings, func(w grid.Winding) bool { return w.Legs[0].BetweenPhases() && len(deltaLegs[w.Bus]) == 3 })
+		if !delta && !t.OwnZero || !slices.Contains(fed.Legs[0][:], grid.Ground) {
 			continue
 		}
-		if !slices.ContainsFunc(b.Part.Lines, func(line int) bool {
-			return slices.ContainsFunc(t.Windings, func(w grid.Winding) bool {
-				return w.Bus != primary.Bus && !b.secondary[w.Bus] && (b.g.Lines[line].From == w.Bus || b.g.Lines[line].To == w.Bus)
-			})
-		}) {
-			b.banks = append(b.banks, bank{primary.Bus, grid.None, index})
+		feeds := slices.ContainsFunc(t.Windings, func(w grid.Winding) bool { return w.Bus != fed.Bus && !b.secondary[w.Bus] && lined[w.Bus] })
+		b.banks = append(b.banks, bank{bus: fed.Bus, grounding: grid.None, transformer: index, feeds: feeds})
+	}
+}
+
+// passes says whether some step of the way from the source to a bus is of a kind.
+func (t *topology) passes(bus int, is func(*wiring.Feed) bool) bool {
+	for ; bus != grid.None; bus = t.wiring.Feed(bus).Parent {
+		if is(t.wiring.Feed(bus)) {
+			return true
 		}
 	}
+	return false
+}
+
+// behindLost says whether a line is dead for want of a bank that the solvers do without.
+func (t *topology) behindLost(line int) bool {
+	return slices.ContainsFunc(t.lost, func(i int) bool {
+		return t.banks[i].feeds && t.passes(t.g.Lines[line].From, func(feed *wiring.Feed) bool { return feed.Transformer == t.banks[i].transformer })
+	})
 }
 
 // losses lists the sets of banks to do without, for a section's relay: none, those below it, the others, and both.
@@ -45,7 +85,9 @@ func (t *topology) losses(section int) [][]int {
 		}
 	}
 	sets := [][]int{nil}
-	for _, lost := range [...][]int{below, others, slices.Concat(below, others)} {
+	// The faults behind a bank must be solved without the rest too.
+	idle := slices.DeleteFunc(slices.Clone(below), func(i int) bool { return t.banks[i].feeds })
+	for _, lost := range [...][]int{below, others, slices.Concat(below, others), idle, slices.Concat(idle, others)} {
 		if !slices.ContainsFunc(sets, func(set []int) bool { return slices.Equal(set, lost) }) {
 			sets = append(sets, lost)
 		}
@@ -77,7 +119,7 @@ func (t *topology) switchedOff(bus, section int) bool {
 		onPath[at] = true
 	}
 	for ; bus != grid.None && !onPath[bus]; bus = t.wiring.Feed(bus).Parent {
-		if line := t.wiring.Feed(bus).Line; line != grid.None && t.isSwitch(line) {
+		if line := t.wiring.Feed(bus).Line; line != grid.None && isSwitch(t.Part, t.wiring, line) {
 			return true
 		}
 	}

@@ -3,6 +3,7 @@
 package bounds
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,7 +21,7 @@ const guard = 1.02
 // negligibleA is what a branch with nothing but loads draws while they are off.
 const negligibleA = 0.05
 
-// builder holds what the topologies of one part share.
+// builder holds the network of one state.
 type builder struct {
 	*study.Study
 	g      *grid.Grid
@@ -43,20 +44,18 @@ type builder struct {
 	mostShots int
 	// secondary marks the buses behind service transformers.
 	secondary map[int]bool
-	// moved[t] are the sites that each of the part's transfers moves.
-	moved [][]int
-	trees []*grid.Tree
+	trees     []*grid.Tree
 
 	spareGains [][3]complex128
 	spareAmps  [][study.Levels]float64
 }
 
-// topology is the part with one transfer in force, or none.
+// topology is one state, being solved.
 type topology struct {
 	*builder
-	transfer int
-	tree     *grid.Tree
-	wiring   *wiring.Wiring
+	*state
+	tree   *grid.Tree
+	wiring *wiring.Wiring
 	// sections[s] is what hangs below each of the tree's sections.
 	sections []subtree
 	// sagPU is the factor that load puts on each site's voltage, and swingPU what inverters can take from it.
@@ -66,6 +65,8 @@ type topology struct {
 	askew   []bool
 
 	ratings []rating
+	// names is what atSource has found.
+	names [][3]grid.Node
 	// residuals keeps what residualPU has found.
 	residuals map[int]float64
 
@@ -83,45 +84,50 @@ type topology struct {
 	sights map[sightKey][]study.Weak
 }
 
-// Study builds the coordination problem of one part. It leaves out transfers that have a mode of their own.
+// Study builds the coordination problem of one part. It leaves out transfers that are barred, or have a mode of their own.
 func Study(part *grid.Part) (*study.Study, error) {
-	s, err := overSwitchings(part, studyOne, widenStudy)
+	empty := newStudy(part)
+	if len(part.Relays) == 0 {
+		return empty, nil
+	}
+	states, err := statesOf(part, study.Normal, part.Feeders)
+	for _, transfer := range empty.Transfers {
+		more, also := statesOf(part, transfer, []int{part.Grid.Transfers[transfer].From, part.Grid.Transfers[transfer].To})
+		states, err = append(states, more...), cmp.Or(err, also)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s, err := overStates(states, (*topology).withDuties, widenStudy)
+	if err != nil {
+		return nil, err
+	}
 	s.Part = part
-	return s, err
+	for _, state := range states {
+		s.Reaching = append(s.Reaching, state.others...)
+	}
+	slices.Sort(s.Reaching)
+	s.Reaching = slices.Compact(s.Reaching)
+	return s, nil
 }
 
-func studyOne(part *grid.Part) (*study.Study, error) {
-	b, err := newBuilder(part)
-	if err != nil || len(part.Relays) == 0 {
-		return b.Study, err
+func newStudy(part *grid.Part) *study.Study {
+	return &study.Study{
+		Part: part, Anchors: study.NewAnchors(part), Zones: make([][]int, len(part.Sites)),
+		Duties: make([][]study.Duty, 2*len(part.Relays)), Samples: make([][]study.Sample, 2*len(part.Relays)),
+		Transfers: slices.DeleteFunc(part.Permitted(), func(t int) bool { return part.Grid.Transfers[t].Restoration }),
+		Reached:   map[int]map[int]study.Types{}, Counted: make([]bool, len(part.Sites)),
 	}
-	b.topology(study.Normal, b.normal).addDuties()
-	for i, transfer := range part.Transfers {
-		if slices.Contains(b.Transfers, transfer) {
-			b.topology(transfer, b.trees[i]).addDuties()
-		}
-	}
-	return b.Study, nil
 }
 
 func newBuilder(part *grid.Part) (*builder, error) {
-	b := &builder{g: part.Grid, balanced: balanced(part), Study: &study.Study{
-		Part: part, Anchors: study.NewAnchors(part), Zones: make([][]int, len(part.Sites)),
-		Duties: make([][]study.Duty, 2*len(part.Relays)), Samples: make([][]study.Sample, 2*len(part.Relays)),
-		Transfers: slices.DeleteFunc(slices.Clone(part.Transfers), func(t int) bool { return part.Grid.Transfers[t].Restoration }),
-		Reached:   map[int]map[int]study.Types{}, Counted: make([]bool, len(part.Sites)),
-	}}
-	if len(part.Relays) == 0 {
-		return b, nil
-	}
+	b := &builder{g: part.Grid, balanced: balanced(part), Study: newStudy(part)}
 	if err := b.grow(); err != nil {
 		return b, err
 	}
 	b.assignZones()
 	for _, index := range part.Relays {
-		if b.mostShots = max(b.mostShots, len(b.g.Relays[index].OpenS)+1); b.g.Relays[index].Fixed != nil {
-			b.mostShots = max(b.mostShots, b.g.Relays[index].Fixed.Shots())
-		}
+		b.mostShots = max(b.mostShots, study.Shots(&b.g.Relays[index]))
 	}
 	b.types, b.services, b.secondary = map[[3]bool][]fault.Type{}, part.Services(), map[int]bool{}
 	b.units = map[int]int{}
@@ -155,13 +161,7 @@ func (b *builder) grow() (err error) {
 		if err != nil {
 			return fmt.Errorf("transfer %q: %w", b.g.Transfers[transfer].Name, err)
 		}
-		var moved []int
-		for i, site := range b.Part.Sites {
-			if bus := b.g.Sites[site].Bus; b.busbar(tree, tree.OfBus(bus)) != b.busbar(b.normal, b.normal.OfBus(bus)) {
-				moved = append(moved, i)
-			}
-		}
-		b.trees, b.moved = append(b.trees, tree), append(b.moved, moved)
+		b.trees = append(b.trees, tree)
 	}
 	return nil
 }
@@ -169,12 +169,6 @@ func (b *builder) grow() (err error) {
 // checkZones makes sure that every relay whose currents a transfer changes is in a zone that must permit it.
 func (b *builder) checkZones(transfer int, tree *grid.Tree) error {
 	t := &b.g.Transfers[transfer]
-	head := func(tree *grid.Tree, s int) int {
-		for s != grid.None && tree.Sections[s].Depth > 1 {
-			s = tree.Sections[s].Parent
-		}
-		return s
-	}
 	for tree, line := range map[*grid.Tree]int{b.normal: t.Open, tree: t.Close} {
 		changed := head(tree, tree.OfLine(line))
 		for s, section := range tree.Sections {
@@ -195,26 +189,40 @@ func (b *builder) assignZones() {
 	feedersAt := map[int][]int{grid.None: b.Part.Feeders}
 	for s, section := range b.normal.Sections {
 		if section.Relay != grid.None {
-			busbar, feeder := b.busbar(b.normal, s), b.g.Relays[section.Relay].Feeder
-			if at, listed := slices.BinarySearch(feedersAt[busbar], feeder); !listed {
-				feedersAt[busbar] = slices.Insert(feedersAt[busbar], at, feeder)
+			bus, feeder := busbar(b.g, b.normal, s), b.g.Relays[section.Relay].Feeder
+			if at, listed := slices.BinarySearch(feedersAt[bus], feeder); !listed {
+				feedersAt[bus] = slices.Insert(feedersAt[bus], at, feeder)
 			}
 		}
 	}
 	for i, site := range b.Part.Sites {
-		b.Zones[i] = feedersAt[b.busbar(b.normal, b.normal.OfBus(b.g.Sites[site].Bus))]
+		b.Zones[i] = feedersAt[busbar(b.g, b.normal, b.normal.OfBus(b.g.Sites[site].Bus))]
 	}
 }
 
 // busbar is the bus at which a section's feeder starts.
-func (b *builder) busbar(tree *grid.Tree, section int) int {
-	for ; section != grid.None && tree.Sections[section].Depth > 0; section = tree.Sections[section].Parent {
-		if tree.Sections[section].Depth == 1 {
-			near, _ := b.g.Ends(tree.Sections[section].Relay)
-			return near
-		}
+func busbar(g *grid.Grid, tree *grid.Tree, section int) int {
+	if section = head(tree, section); section == grid.None || tree.Sections[section].Depth == 0 {
+		return grid.None
 	}
-	return grid.None
+	near, _ := g.Ends(tree.Sections[section].Relay)
+	return near
+}
+
+// head is the first section with a relay on the way to a section, if there is one.
+func head(tree *grid.Tree, section int) int {
+	for section != grid.None && tree.Sections[section].Depth > 1 {
+		section = tree.Sections[section].Parent
+	}
+	return section
+}
+
+// root is the busbar's section that a section hangs from.
+func root(tree *grid.Tree, section int) int {
+	for tree.Sections[section].Parent != grid.None {
+		section = tree.Sections[section].Parent
+	}
+	return section
 }
 
 func balanced(part *grid.Part) bool {
@@ -235,23 +243,23 @@ func balanced(part *grid.Part) bool {
 		!slices.ContainsFunc(part.Sites, func(i int) bool { return g.Sites[i].Leg != nil })
 }
 
-func (b *builder) topology(transfer int, tree *grid.Tree) *topology {
-	t := &topology{builder: b, transfer: transfer, tree: tree, residuals: map[int]float64{}, sights: map[sightKey][]study.Weak{}}
-	t.wiring = wiring.Trace(b.Part, t.inForce()...)
-	b.Reached[transfer] = map[int]study.Types{}
-	t.measureFlows()
-	return t
-}
-
-func (t *topology) inForce() []int {
-	if t.transfer == study.Normal {
-		return nil
+func (s *state) topology() (*topology, error) {
+	b, err := newBuilder(s.part)
+	if err != nil {
+		return nil, err
 	}
-	return []int{t.transfer}
+	t := &topology{builder: b, state: s, residuals: map[int]float64{}, sights: map[sightKey][]study.Weak{}}
+	if t.tree, err = s.part.Tree(s.inForce()...); err != nil {
+		return nil, err
+	}
+	t.wiring = wiring.Trace(s.part, s.inForce()...)
+	b.Reached[s.transfer] = map[int]study.Types{}
+	t.measureFlows()
+	return t, t.checkResonance()
 }
 
-// addDuties adds the duties of the topology. A transfer brings duties to its two feeders only.
-func (t *topology) addDuties() {
+// withDuties returns a study of the state alone.
+func (t *topology) withDuties() *study.Study {
 	// ahead[s] is the duty of the unit that feeds a section, and behind[s] that of its other direction.
 	ahead, behind := make([]*study.Duty, len(t.tree.Sections)), make([]*study.Duty, len(t.tree.Sections))
 	t.weigh(t.withMachines())
@@ -272,7 +280,12 @@ func (t *topology) addDuties() {
 		if ahead[section.Parent] != nil {
 			t.addLinks(s, section.Parent, ahead[section.Parent])
 		}
-		if len(t.Samples[u]) == 0 {
+		for _, by := range t.remembering(s) {
+			if ahead[by] != nil {
+				t.addLinks(s, by, ahead[by])
+			}
+		}
+		if t.others == nil {
 			t.Samples[u] = t.samples(s)
 		}
 	}
@@ -285,19 +298,36 @@ func (t *topology) addDuties() {
 			}
 		}
 	}
+	return t.Study
+}
+
+// remembering lists the sections before a recloser's backup whose devices keep their progress between its shots. Trailing the
+// relay between them does not put them behind the sum of those.
+func (t *topology) remembering(section int) (sections []int) {
+	if study.Shots(t.relay(section)) == 1 {
+		return nil
+	}
+	for by := t.tree.Sections[section].Parent; t.tree.Sections[by].Depth > 1; {
+		if by = t.tree.Sections[by].Parent; study.Remembers(t.relay(by)) {
+			sections = append(sections, by)
+		}
+	}
+	return sections
 }
 
 func (t *topology) relay(section int) *grid.Relay { return &t.g.Relays[t.tree.Sections[section].Relay] }
 
 func (t *topology) directional(section int) bool { return t.relay(section).Spec().Directional }
 
+// concerns says whether a section has duties in the state. Those of other feeders under a transfer are in the states that have it beside.
 func (t *topology) concerns(section int) bool {
 	relay := t.tree.Sections[section].Relay
-	if relay == grid.None || t.transfer == study.Normal {
-		return relay != grid.None
-	}
-	transfer, feeder := &t.g.Transfers[t.transfer], t.g.Relays[relay].Feeder
-	return feeder == transfer.From || feeder == transfer.To
+	return relay != grid.None && t.holds(section) && (t.transfer == study.Normal || isParty(&t.g.Transfers[t.transfer], t.g.Relays[relay].Feeder))
+}
+
+// holds says whether the state is one of those of a section's tree.
+func (t *topology) holds(section int) bool {
+	return t.heads == nil || slices.Contains(t.heads, t.tree.Sections[head(t.tree, section)].Relay)
 }
 
 func (t *topology) unit(section int) study.Unit {

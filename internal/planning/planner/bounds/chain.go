@@ -31,11 +31,11 @@ type Post struct {
 	Lines   []int
 	Samples []study.Sample
 	// Spans has itself, and each post that it reaches through relays that may stop tripping.
+	// If it is slow to reset, it has the links to every recloser beyond too.
 	Spans map[*Post]*Span
 
-	// topologies has one for each switching of the shunts.
+	// topologies has one for each of its states.
 	topologies []*topology
-	section    int
 }
 
 // Span is what a relay owes to a post, while none between them trips.
@@ -62,23 +62,19 @@ type Scope struct {
 
 // NewChain solves one topology of a part.
 func NewChain(part *grid.Part, scope Scope) (*Chain, error) {
-	return overSwitchings(part, scope.chain, widenChain)
+	if len(part.Relays) == 0 {
+		return &Chain{Study: newStudy(part), Transfer: scope.Transfer}, nil
+	}
+	states, err := statesOf(part, scope.Transfer, scope.Feeders)
+	if err != nil {
+		return nil, err
+	}
+	return overStates(states, scope.chain, widenChain)
 }
 
-func (scope Scope) chain(part *grid.Part) (*Chain, error) {
-	b, err := newBuilder(part)
-	c := &Chain{Study: b.Study, Transfer: scope.Transfer}
-	if err != nil || len(part.Relays) == 0 {
-		return c, err
-	}
-	tree := b.normal
-	if scope.Transfer != study.Normal {
-		if tree, err = part.Tree(scope.Transfer); err != nil {
-			return nil, err
-		}
-	}
-	t := b.topology(scope.Transfer, tree)
-	posts := make([]*Post, len(tree.Sections))
+func (scope Scope) chain(t *topology) *Chain {
+	c := &Chain{Study: t.Study, Transfer: scope.Transfer}
+	posts := make([]*Post, len(t.tree.Sections))
 	wanted := t.treesOf(scope.Feeders)
 	if scope.Closely {
 		t.weigh(wanted)
@@ -90,20 +86,20 @@ func (scope Scope) chain(part *grid.Part) (*Chain, error) {
 		if !wanted[s] {
 			continue
 		}
-		posts[s] = t.post(s, posts[tree.Sections[s].Parent])
+		posts[s] = t.post(s, posts[t.tree.Sections[s].Parent])
 		c.Posts = append(c.Posts, posts[s])
 		t.addSpans(s, posts, &scope)
 	}
 	t.runQueued()
 	t.dropSolvers()
-	return c, nil
+	return c
 }
 
 // treesOf marks the sections under each head that has a relay of the feeders.
 func (t *topology) treesOf(feeders []int) []bool {
 	wanted := make([]bool, len(t.tree.Sections))
 	for s, section := range slices.Backward(t.tree.Sections) {
-		if section.Depth > 0 && slices.Contains(feeders, t.relay(s).Feeder) {
+		if section.Depth > 0 && t.holds(s) && slices.Contains(feeders, t.relay(s).Feeder) {
 			wanted[s] = true
 		}
 		if section.Depth > 1 && wanted[s] {
@@ -119,7 +115,7 @@ func (t *topology) treesOf(feeders []int) []bool {
 func (t *topology) post(section int, parent *Post) *Post {
 	p := &Post{
 		Unit: t.unit(section), Reversed: t.tree.Sections[section].Reversed, Parent: parent, Own: &study.Duty{Transfer: t.transfer},
-		Lines: t.ownLines(section), Samples: t.samples(section), Spans: map[*Post]*Span{}, topologies: []*topology{t}, section: section,
+		Lines: t.ownLines(section), Samples: t.samples(section), Spans: map[*Post]*Span{}, topologies: []*topology{t},
 	}
 	if parent != nil {
 		parent.Children = append(parent.Children, p)
@@ -144,13 +140,22 @@ func (t *topology) addSpans(section int, posts []*Post, scope *Scope) {
 		if by == section {
 			continue
 		}
-		links := &study.Duty{}
-		t.addLinks(section, by, links)
-		t.afterwards(func() { span.Links = links.Links })
-		if !rests(by) {
+		if t.addSpanLinks(span, section, by); !rests(by) {
 			break
 		}
 	}
+	for _, by := range t.remembering(section) {
+		if spans := posts[by].Spans; spans[posts[section]] == nil {
+			spans[posts[section]] = &Span{}
+			t.addSpanLinks(spans[posts[section]], section, by)
+		}
+	}
+}
+
+func (t *topology) addSpanLinks(span *Span, section, by int) {
+	links := &study.Duty{}
+	t.addLinks(section, by, links)
+	t.afterwards(func() { span.Links = links.Links })
 }
 
 func (t *topology) addCover(span *Span, section, by int) {
@@ -183,8 +188,10 @@ func (c *Chain) Less(dropped func(*Post) bool) (posts []*Post) {
 		if copies[post], posts = p, append(posts, p); p.Parent != nil {
 			p.Parent.Children = append(p.Parent.Children, p)
 		}
-		for by := post.Parent; by != nil && by.Spans[post] != nil; by = by.Parent {
-			copies[by].Spans[p] = by.Spans[post]
+		for by := post.Parent; by != nil; by = by.Parent {
+			if span := by.Spans[post]; span != nil {
+				copies[by].Spans[p] = span
+			}
 		}
 	}
 	return posts

@@ -10,7 +10,7 @@ func (t *topology) coldA(section int) [2]float64 {
 	sub, cold := &t.sections[section], t.g.Limits.ColdLoad
 	var phaseA float64
 	for phase, load := range sub.load {
-		phaseA = max(phaseA, protection.Magnitude(scaled(load, cold)), protection.Magnitude(scaled(load, cold)+sub.shunt[phase]))
+		phaseA = max(phaseA, protection.Magnitude(scaled(load, cold)-complex(0, sub.reactorsA)), protection.Magnitude(scaled(load, cold)+sub.shunt[phase]))
 	}
 	chilled := func(s span) float64 { return protection.Magnitude(s[0] + scaled(s[1]-s[0], cold)) }
 	residualA := chilled(sub.residual)
@@ -43,7 +43,7 @@ func (t *topology) solveColdStarts() {
 			}
 		}
 	}
-	state := t.state(true, cold, nil)
+	state := t.conditions(true, cold, nil)
 	for _, state.Opened = range openings {
 		t.loaded.Set(state)
 		for _, s := range heavy {

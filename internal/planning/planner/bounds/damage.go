@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
 
 // damageStep is the ratio of the currents between which a damage curve is taken at its worse end.
@@ -37,10 +38,7 @@ func (t *topology) addDamage(section, by int, duty *study.Duty) {
 	})
 	t.afterwards(func() {
 		relay, stairs := t.relay(by), map[int]study.Weak{}
-		shots, breakerS := float64(len(relay.OpenS)+1), cmp.Or(relay.BreakerS, grid.UsualBreakerS)
-		if relay.Fixed != nil {
-			shots = float64(relay.Fixed.Shots())
-		}
+		shots, breakerS := float64(study.Shots(relay)), cmp.Or(relay.BreakerS, grid.UsualBreakerS)
 		if study.Melts(relay) {
 			breakerS = 0
 		}
@@ -77,8 +75,8 @@ func (t *topology) thinnest(section int) (lines []int) {
 	for _, line := range t.ownLines(section) {
 		own[line] = true
 	}
-	// Beyond a machine, a fault can draw more than any before it.
-	fed := len(t.sections[t.root(section)].machines) > 0
+	// Beyond a machine or a series capacitor, a fault can draw more than any before it.
+	fed := len(t.sections[t.root(section)].machines)+len(t.sections[section].compensated) > 0
 	for _, line := range t.ownLines(section) {
 		sheltered := withstand(line) == 0
 		for before := line; !sheltered && !fed && t.wiring.Beyond(before) != grid.None; {
@@ -94,12 +92,18 @@ func (t *topology) thinnest(section int) (lines []int) {
 	return lines
 }
 
-// expose widens a wire's exposure by the bolted faults at its ends, with the machines that are running.
+// expose widens a wire's exposure by the bolted faults at its ends and at series capacitors beyond it, with the machines that are running.
 func (t *topology) expose(wire *exposure, by int) {
-	for _, at := range [...]float64{0, 1} {
-		for _, kind := range t.typesWith(t.wiring.Live(wire.line)) {
+	lines := []int{wire.line}
+	for _, line := range t.sections[by].compensated {
+		if t.passes(t.g.Lines[line].From, func(feed *wiring.Feed) bool { return feed.Line == wire.line }) {
+			lines = append(lines, line)
+		}
+	}
+	for _, p := range endsOf(lines) {
+		for _, p.Type = range t.typesAt(p) {
 			for _, solver := range [...]*fault.Solver{t.strong, t.weak} {
-				linear := solver.Linear(fault.Fault{Type: kind, Line: wire.line, At: at})
+				linear := p.solve(solver)
 				relayA := t.onward(by, linear).largest()
 				faultA := phases(linear.Silent().Fault).largest()
 				wire.mostA, wire.ratio = max(wire.mostA, guard*faultA), max(wire.ratio, guard*faultA/max(1, relayA))

@@ -1,12 +1,14 @@
 package bounds
 
 import (
+	"math"
 	"math/cmplx"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
 // exportRise is how far exporting sites may lift a load's voltage.
@@ -36,6 +38,8 @@ func direction(z complex128) complex128 {
 type subtree struct {
 	// load is drawn at peak, and shunt by capacitors at any time. Each phase is relative to its voltage.
 	load, shunt phases
+	// reactorsA is the most that reactors draw on a phase. It is a part of shunt, which capacitors can hide.
+	reactorsA float64
 	// residual holds the residual current with no load and at peak.
 	residual span
 	// drained is the same with the grounded machines running, which an imbalance of voltage drives current through.
@@ -57,9 +61,9 @@ type subtree struct {
 	solvedColdA *[2]float64
 }
 
-// state is the strong or the weak source, with the given machines running. Their output is
+// conditions are the strong or the weak source, with the given machines running. Their output is
 // counted apart, as an inverter's is.
-func (t *topology) state(strong bool, load float64, machines []int) fault.State {
+func (t *topology) conditions(strong bool, load float64, machines []int) fault.State {
 	limits := &t.g.Limits
 	state := fault.State{Load: load, SourcePU: limits.MinSourcePU, Outage: true, Transfers: t.inForce(), Opened: t.opened}
 	if strong {
@@ -77,10 +81,10 @@ func (t *topology) state(strong bool, load float64, machines []int) fault.State 
 // set puts the solvers in their states.
 func (t *topology) set(machines []int) {
 	t.running = machines
-	t.strong.Set(t.state(true, 0, machines))
-	t.loaded.Set(t.state(true, t.g.Limits.MaxLoad, machines))
-	t.weak.Set(t.state(false, 0, machines))
-	t.weakLoaded.Set(t.state(false, t.g.Limits.MaxLoad, machines))
+	t.strong.Set(t.conditions(true, 0, machines))
+	t.loaded.Set(t.conditions(true, t.g.Limits.MaxLoad, machines))
+	t.weak.Set(t.conditions(false, 0, machines))
+	t.weakLoaded.Set(t.conditions(false, t.g.Limits.MaxLoad, machines))
 }
 
 // relative turns each phase's current by its own voltage.
@@ -105,25 +109,58 @@ func (t *topology) measureFlows() {
 	t.set(nil)
 	t.sections = make([]subtree, len(t.tree.Sections))
 	for s, section := range slices.Backward(t.tree.Sections) {
+		sub := &t.sections[s]
+		for _, line := range section.Lines {
+			if isCompensated(t.g, line) && !t.secondary[t.g.Lines[line].From] {
+				sub.compensated = append(sub.compensated, line)
+			}
+		}
 		if section.Relay == grid.None {
 			continue
 		}
 		t.measureLoad(s)
-		sub, parent := &t.sections[s], &t.sections[section.Parent]
+		parent := &t.sections[section.Parent]
 		for _, site := range section.Sites {
 			sub.sites = append(sub.sites, grid.Local(t.Part.Sites, site))
 		}
-		for _, line := range t.ownLines(s) {
-			if t.g.Conductors[t.g.Lines[line].Conductor].XOhmPerKm[0][0] < 0 {
-				sub.compensated = append(sub.compensated, line)
-			}
-		}
 		parent.sites, parent.compensated = append(parent.sites, sub.sites...), append(parent.compensated, sub.compensated...)
 	}
+	t.measureReactors()
 	t.measureProfiles()
 	t.listBranches()
 	t.measureSites()
 	t.measureDrained()
+}
+
+func (t *topology) measureReactors() {
+	byPhase := make([][3]float64, len(t.sections))
+	for _, index := range t.Part.Shunts {
+		shunt := &t.g.Shunts[index]
+		if shunt.XOhm <= 0 || shunt.Open || t.secondary[shunt.Bus] {
+			continue
+		}
+		volts := t.strong.LinearFlow().Silent().Voltage(shunt.Bus)
+		var kvar rating
+		for _, leg := range shunt.Legs {
+			var across complex128
+			for _, node := range leg {
+				if node.IsPhase() {
+					across = volts[node-grid.A] - across
+				}
+			}
+			share := math.Pow(protection.Magnitude(across)/math.Hypot(shunt.ROhm, shunt.XOhm), 2) * shunt.XOhm / 1e3
+			if leg.BetweenPhases() && len(shunt.Legs) == 3 {
+				share *= math.Sqrt(3) / 2 // the two legs on a phase are 60 degrees apart
+			}
+			kvar.add(share, t.atSource(shunt.Bus, []grid.Leg{leg}))
+		}
+		for s := t.tree.OfBus(shunt.Bus); t.tree.Sections[s].Relay != grid.None; s = t.tree.Sections[s].Parent {
+			for phase, share := range kvar[study.Phase] {
+				byPhase[s][phase] += share * math.Sqrt(3) / t.kv(s)
+			}
+			t.sections[s].reactorsA = slices.Max(byPhase[s][:])
+		}
+	}
 }
 
 func (t *topology) measureDrained() {

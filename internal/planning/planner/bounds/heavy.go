@@ -45,7 +45,7 @@ func (t *topology) sagBehind(section int, strong bool, load float64) float64 {
 		feeding = t.g.Lines[line].To
 	}
 	volts := func(solver *fault.Solver, load float64) phases {
-		state := t.state(strong, load, nil)
+		state := t.conditions(strong, load, nil)
 		state.Opened = []int{line}
 		solver.Set(state)
 		return solver.LinearFlow().Silent().Voltage(feeding)

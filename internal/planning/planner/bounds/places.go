@@ -97,6 +97,10 @@ func (t *topology) placesBehind(section int) []place {
 			places = append(places, place{bus: bus})
 		}
 	}
+	// Just beyond a series capacitor, a fault can pull the busbar further than one on the busbar does.
+	places = append(places, endsOf(slices.DeleteFunc(slices.Clone(t.sections[t.root(section)].compensated), func(line int) bool {
+		return slices.Contains(t.sections[section].compensated, line)
+	}))...)
 	near, _ := t.g.Ends(t.tree.Sections[section].Relay)
 	for bus := near; !fed && t.tree.OfBus(bus) != t.root(section); bus = t.wiring.Feed(bus).Parent {
 		if t.wiring.Feed(bus).Transformer != grid.None {
@@ -113,7 +117,7 @@ func (t *topology) residualPeaks(section int) (places []place) {
 	if t.lacksPhases(section) {
 		return nil // its residual is a phase's current
 	}
-	most := guard * max(t.residualPU(near), t.residualPU(t.busbar(t.tree, section)))
+	most := guard * max(t.residualPU(near), t.residualPU(busbar(t.g, t.tree, section)))
 	for bus := near; t.tree.OfBus(bus) != t.root(section); bus = t.wiring.Feed(bus).Parent {
 		if pu := t.residualPU(bus); pu > most {
 			most, places = pu, []place{{bus: bus}}

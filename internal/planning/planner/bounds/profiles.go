@@ -90,7 +90,7 @@ func (t *topology) bankLegs() map[int][]grid.Leg {
 		primary := t.g.Primary(bank)
 		for _, w := range bank.Windings {
 			level := t.wiring.Feed(w.Bus).Level
-			for _, leg := range primary.Legs {
+			for _, leg := range t.atSource(primary.Bus, primary.Legs) {
 				if t.g.Buses[w.Bus].KV < t.g.Buses[primary.Bus].KV && !slices.Contains(legs[level], leg) {
 					legs[level] = append(legs[level], leg)
 				}
@@ -104,12 +104,12 @@ func (t *topology) bankLegs() map[int][]grid.Leg {
 func (t *topology) primaryLegs(load *grid.Load) []grid.Leg {
 	if t.secondary[load.Bus] {
 		if feed := t.wiring.Feed(t.wiring.Feed(load.Bus).Level); feed.Transformer != grid.None {
-			if legs := t.g.Primary(&t.g.Transformers[feed.Transformer]).Legs; len(legs) < 3 || legs[0].BetweenPhases() {
-				return legs
+			if w := t.g.Primary(&t.g.Transformers[feed.Transformer]); len(w.Legs) < 3 || w.Legs[0].BetweenPhases() {
+				return t.atSource(w.Bus, w.Legs)
 			}
 		}
 	}
-	return load.Legs
+	return t.atSource(load.Bus, load.Legs)
 }
 
 // apartA is what a subtree's residual can gain over imbalanceA, which is for loads that rise and fall as one.

@@ -63,7 +63,7 @@ func (t *topology) listBranches() {
 				t.uneven = append(t.uneven, bus)
 			}
 		}
-		if _, guarded := fed[feed.Line]; feed.Line == grid.None || t.secondary[bus] || !guarded && !t.isSwitch(feed.Line) {
+		if _, guarded := fed[feed.Line]; feed.Line == grid.None || t.secondary[bus] || !guarded && !isSwitch(t.Part, t.wiring, feed.Line) {
 			continue
 		}
 		sign := 1.0
@@ -137,9 +137,16 @@ const SwitchKm = 0.001
 
 // isSwitch says whether a line is a switch that opens every phase between its ends. One pole
 // of several is not: that is a broken conductor, on which a ground element should trip.
-func (t *topology) isSwitch(index int) bool {
-	line := &t.g.Lines[index]
-	from, to := t.wiring.Feed(line.From).Live, t.wiring.Feed(line.To).Live
+// A line that a transfer or an island opens is a switch at any length.
+func isSwitch(part *grid.Part, w *wiring.Wiring, index int) bool {
+	g := part.Grid
+	if g.IsBoundary(index, part.Islands) || slices.ContainsFunc(part.Transfers, func(t int) bool {
+		return g.Transfers[t].Close == index || g.Transfers[t].Open == index && !slices.Contains(part.Barred, t)
+	}) {
+		return true
+	}
+	line := &g.Lines[index]
+	from, to := w.Feed(line.From).Live, w.Feed(line.To).Live
 	for phase, has := range line.Phases() {
 		if !has && from[phase] && to[phase] {
 			return false

@@ -24,9 +24,11 @@ func (t *topology) addLoadRides(section int, duty *study.Duty) {
 		add("cold load", math.Inf(1), t.coldA(section))
 	}
 	if limits.Inrush > 0 && limits.InrushS > 0 {
-		kva, kv := t.connected()[section], t.kv(section)/math.Sqrt(3)
-		// Cores do not saturate alike, so half of what the three phases share is residual too.
-		residualKVA := slices.Max(kva[study.Ground][:]) - slices.Min(kva[study.Ground][:])/2
+		kva, kv := t.energised(t.relay(section).Line), t.kv(section)/math.Sqrt(3)
+		residualKVA := kva.residual(rating{})
+		for _, b := range t.sections[section].branches {
+			residualKVA = max(residualKVA, kva.residual(t.energised(b.line)))
+		}
 		add("inrush", limits.InrushS, [2]float64{limits.Inrush * slices.Max(kva[study.Phase][:]) / kv, limits.Inrush * residualKVA / kv})
 	}
 	t.addStarts(section, duty)
@@ -53,22 +55,37 @@ func (r *rating) add(kva float64, legs []grid.Leg) {
 	}
 }
 
-// connected gives the transformers that each section's relay energises. A load that is drawn
-// without its transformer stands for one of its own size. Regulators do not count.
-func (t *topology) connected() []rating {
-	if t.ratings != nil {
-		return t.ratings
+// residual is what returns through ground while a part of the rating is cut off.
+// Cores do not saturate alike, so half of what the three phases share counts too.
+func (r *rating) residual(less rating) float64 {
+	left := r[study.Ground]
+	for phase := range left {
+		left[phase] -= less[study.Ground][phase]
 	}
-	t.ratings = make([]rating, len(t.tree.Sections))
+	return slices.Max(left[:]) - slices.Min(left[:])/2
+}
+
+// energised gives the transformers beyond a line. A load that is drawn without its transformer
+// stands for one of its own size. Regulators do not count.
+func (t *topology) energised(line int) rating {
+	if t.ratings == nil {
+		t.addUpRatings()
+	}
+	return t.ratings[grid.Local(t.Part.Buses, t.wiring.Beyond(line))]
+}
+
+func (t *topology) addUpRatings() {
+	t.ratings = make([]rating, len(t.Part.Buses))
+	at := func(bus int) *rating { return &t.ratings[grid.Local(t.Part.Buses, bus)] }
 	add := func(bus int, kva float64, legs []grid.Leg) {
-		for s := t.tree.OfBus(bus); s != grid.None && !t.secondary[bus]; s = t.tree.Sections[s].Parent {
-			t.ratings[s].add(kva, legs)
+		if !t.secondary[bus] {
+			at(bus).add(kva, t.atSource(bus, legs))
 		}
 	}
 	for _, index := range t.Part.Transformers {
 		transformer := &t.g.Transformers[index]
 		primary := t.g.Primary(transformer)
-		if slices.ContainsFunc(transformer.Windings, func(w grid.Winding) bool { return t.g.Buses[w.Bus].KV != t.g.Buses[primary.Bus].KV }) {
+		if !t.g.IsRegulator(transformer) {
 			add(primary.Bus, transformer.KVA, primary.Legs)
 		}
 	}
@@ -77,7 +94,15 @@ func (t *topology) connected() []rating {
 			add(load.Bus, math.Hypot(load.KW, load.KVAr), load.Legs)
 		}
 	}
-	return t.ratings
+	for _, bus := range slices.Backward(t.wiring.Order) {
+		for kind, all := range at(bus) {
+			for phase, kva := range all {
+				if parent := t.wiring.Feed(bus).Parent; parent != grid.None {
+					at(parent)[kind][phase] += kva
+				}
+			}
+		}
+	}
 }
 
 // firstToSee says whether a section's relay must leave a service transformer to its link by itself.

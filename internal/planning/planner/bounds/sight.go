@@ -18,12 +18,12 @@ type Sight struct {
 
 // sightKey names a sight whichever copies of the posts it has.
 type sightKey struct {
-	by, of    int
+	by, of    study.Unit
 	groundOhm float64
 	finely    bool
 }
 
-func (s Sight) key() sightKey { return sightKey{s.By.section, s.Of.section, s.GroundOhm, s.Finely} }
+func (s Sight) key() sightKey { return sightKey{s.By.Unit, s.Of.Unit, s.GroundOhm, s.Finely} }
 
 // Weakest gives the weakest faults of each sight. A chain has far more sights than any one mode relies on,
 // so they are solved only when asked for. It is safe for concurrent use.
@@ -65,14 +65,15 @@ func (t *topology) queueSight(s sightKey) {
 		return
 	}
 	t.sights[s] = nil
-	faults := t.farFaults(s.of)
+	section := func(u study.Unit) int { return t.tree.OfRelay(t.Part.Relays[u.Relay()]) }
+	faults := t.farFaults(section(s.of))
 	if s.groundOhm > 0 {
 		faults = slices.DeleteFunc(faults, func(f fault.Fault) bool { return !f.Type.Grounded() })
 		for i := range faults {
 			faults[i].Ohm = s.groundOhm
 		}
 	}
-	weakest := t.leastWith(s.by, faults, false, s.finely)
+	weakest := t.leastWith(section(s.by), faults, false, s.finely)
 	t.afterwards(func() {
 		for _, weak := range weakest {
 			t.sights[s] = withWeak(t.sights[s], weak)

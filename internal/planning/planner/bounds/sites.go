@@ -60,13 +60,7 @@ func (t *topology) injectors(section int) []int {
 	return slices.Concat(inverters, t.running)
 }
 
-// root is the busbar's section that a section hangs from.
-func (t *topology) root(section int) int {
-	for t.tree.Sections[section].Parent != grid.None {
-		section = t.tree.Sections[section].Parent
-	}
-	return section
-}
+func (t *topology) root(section int) int { return root(t.tree, section) }
 
 // limitA is the most that a site injects into a phase at a voltage level.
 func limitA(site *grid.Site, kv float64) float64 {
@@ -155,27 +149,6 @@ func (t *topology) push(i int, gain complex128, along cone) float64 {
 		return size
 	}
 	return max(0, real(relative)*real(along.width)+math.Abs(imag(relative))*imag(along.width))
-}
-
-// strayA bounds the infeed that other feeders' transfers can bring to a section's busbar.
-func (t *topology) strayA(section int) (amps float64) {
-	busbar, feeder := t.busbar(t.tree, section), t.g.Relays[t.tree.Sections[section].Relay].Feeder
-	for i, moved := range t.moved {
-		if transfer := &t.g.Transfers[t.Part.Transfers[i]]; transfer.From == feeder || transfer.To == feeder {
-			continue
-		}
-		for _, site := range moved {
-			if t.busbar(t.trees[i], t.trees[i].OfBus(t.site(site).Bus)) != busbar {
-				continue
-			}
-			if s := t.site(site); s.Rotating() {
-				amps += limitA(s, t.kv(section)) / s.XPU
-			} else {
-				amps += limitA(s, t.kv(section))
-			}
-		}
-	}
-	return amps
 }
 
 // gains gives what an amp from each inverter adds at a relay. It is valid until the next call.

@@ -117,8 +117,13 @@ func (t *topology) setStanding(section int, duty *study.Duty, all, lasting [2]*s
 func (t *topology) drawn(section int, sub *subtree, directional bool) (phase, ground *sum) {
 	var loadA float64
 	for i, load := range sub.load {
-		// Capacitors offset the lag of loads, and either may be lost without the other.
-		loadA = max(loadA, t.rise(sub)*math.Hypot(real(load), max(math.Abs(imag(load)), protection.Magnitude(sub.shunt[i]))))
+		// Capacitors offset the lag of loads and reactors, and either may be lost without the other.
+		shuntA := imag(sub.shunt[i])
+		reactiveA := max(math.Abs(imag(load)), protection.Magnitude(sub.shunt[i]), math.Abs(imag(load)+shuntA))
+		if sub.reactorsA > 0 {
+			reactiveA = max(reactiveA, sub.reactorsA-imag(load), sub.reactorsA+shuntA)
+		}
+		loadA = max(loadA, t.rise(sub)*math.Hypot(real(load)+max(0, real(sub.shunt[i])), reactiveA))
 	}
 	imbalanceA := t.imbalanceA(sub.residual, sub.branches)
 	if sub.drained != sub.residual {

@@ -39,10 +39,7 @@ type pairing struct {
 // most, or else one just beyond a series capacitor.
 func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 	between := t.between(primary, backup)
-	places := []place{t.beside(primary, true)}
-	for _, line := range t.sections[primary].compensated {
-		places = append(places, place{fault.Fault{Line: line}, grid.None}, place{fault.Fault{Line: line, At: 1}, grid.None})
-	}
+	places := append([]place{t.beside(primary, true)}, endsOf(t.sections[primary].compensated)...)
 	peaks := [2]peak{{kind: study.Phase}, {kind: study.Ground}}
 	var excess [2]*sum
 	excess[study.Phase], excess[study.Ground] = t.drawn(backup, between, false)
@@ -124,11 +121,9 @@ func (t *topology) link(primary, backup int, p *peak, excess, below *sum) study.
 			excess.sites[i] = atEveryLevel(excess.sites[i][0] + ratio*limitA(t.site(i), t.kv(primary)))
 		}
 	}
-	through := merge(p.sums)
-	through.base += t.strayA(backup)
 	return study.Link{
 		Primary: t.unit(primary), Kind: p.kind, Against: against, Worst: p.worst, Ratio: ratio,
-		Through: t.bound(backup, through), Excess: t.bound(backup, excess), Saved: t.saves(primary, backup),
+		Through: t.bound(backup, merge(p.sums)), Excess: t.bound(backup, excess), Saved: t.saves(primary, backup),
 	}
 }
 

@@ -55,7 +55,7 @@ func (t *topology) farFaults(section int) (faults []fault.Fault) {
 	looped := slices.ContainsFunc(lines, func(line int) bool { return t.wiring.Beyond(line) == grid.None })
 	own, goesOn := map[int]bool{}, map[int]study.Types{}
 	for _, line := range lines {
-		if own[line] = true; !looped && t.g.Lines[line].ToNodes == nil && t.g.Conductors[t.g.Lines[line].Conductor].XOhmPerKm[0][0] >= 0 {
+		if own[line] = true; !looped && t.g.Lines[line].ToNodes == nil && !isCompensated(t.g, line) {
 			goesOn[t.wiring.Feed(t.wiring.Beyond(line)).Parent] |= study.TypesOf(t.typesWith(t.wiring.Live(line))...)
 		}
 	}
@@ -117,7 +117,7 @@ func (t *topology) leastWith(section int, faults []fault.Fault, asBackup, finely
 	}
 	lower := func() {
 		for w := range weakest {
-			if len(t.opened) > 0 && t.cutsOff(t.opened[0], faults[w]) {
+			if len(t.opened) > 0 && t.cutsOff(t.opened[0], faults[w]) || t.behindLost(faults[w].Line) {
 				continue
 			}
 			for kind, amps := range t.leastOf(section, faults[w], branches) {
@@ -217,22 +217,26 @@ func (t *topology) leastOf(section int, f fault.Fault, branches []branch) (least
 // Survey bounds the weakest currents at the far end of every protected line in the normal topology,
 // at each of some shares of the stated resistances. It is for saying how far a refused grid is protected.
 func Survey(part *grid.Part, shares []float64, visit func(u study.Unit, share int, weak *study.Weak)) error {
-	for _, switched := range part.Switchings() {
-		if err := surveyOne(switched, shares, visit); err != nil {
+	if len(part.Relays) == 0 {
+		return nil
+	}
+	states, err := statesOf(part, study.Normal, part.Feeders)
+	if err != nil {
+		return err
+	}
+	for i := range states {
+		t, err := states[i].topology()
+		if err != nil {
 			return err
 		}
+		t.survey(shares, visit)
 	}
 	return nil
 }
 
-func surveyOne(part *grid.Part, shares []float64, visit func(u study.Unit, share int, weak *study.Weak)) error {
-	b, err := newBuilder(part)
-	if err != nil || len(part.Relays) == 0 {
-		return err
-	}
-	t := b.topology(study.Normal, b.normal)
+func (t *topology) survey(shares []float64, visit func(u study.Unit, share int, weak *study.Weak)) {
 	for s, section := range t.tree.Sections {
-		if section.Relay == grid.None {
+		if !t.concerns(s) {
 			continue
 		}
 		faults := t.everyLine(s, shares)
@@ -249,7 +253,6 @@ func surveyOne(part *grid.Part, shares []float64, visit func(u study.Unit, share
 		}
 	}
 	t.runQueued()
-	return nil
 }
 
 func (t *topology) everyLine(section int, shares []float64) (faults []fault.Fault) {

@@ -84,8 +84,8 @@ func (p *part) proveBackups(c *change) (all []lapse) {
 			all, c.unbacked = append(all, l), append(c.unbacked, w.place(l.primary))
 		}
 	}
-	if c.ordered != nil {
-		add(c.ordered, c.paths, c.order)
+	for _, w := range c.passed() {
+		add(w, c.paths, c.order)
 	}
 	if c.ending != nil {
 		add(c.ending, c.paths.last(), nil)

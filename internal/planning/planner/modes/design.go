@@ -80,6 +80,7 @@ func (w *world) postOf(relay int) *bounds.Post {
 func suits(relay int, p paths, worlds []*world) bool {
 	for _, w := range worlds {
 		if post, group, f := w.postOf(relay), p[relay][0], (&finder{world: w, paths: p}); post != nil {
+			f.outlasts(post, group, nil)
 			if f.beyond(post, group, post, nil); len(f.found) > 0 || w.secure(post, group) != nil || w.covers(post, post, group) != nil {
 				return false
 			}
@@ -98,6 +99,13 @@ func (d *designer) fit(relay int, p paths, worlds []*world, as crossing) *Group 
 			}
 			w.addRides(&brief, post, post.Own)
 			w.addReach(&brief, post, post, p)
+			for _, recloser := range w.farReclosers(post) {
+				for _, group := range p[w.place(recloser)] {
+					if group.Shots() > 1 {
+						w.addTrailing(&brief, post, recloser, group)
+					}
+				}
+			}
 		}
 	}
 	for _, kind := range study.Kinds() {
@@ -136,15 +144,19 @@ func (w *world) addReach(brief *optimiser.Brief, relay, covered *bounds.Post, p 
 			if !group.Trips() && span.Cover != nil {
 				w.addReach(brief, relay, post, p)
 			}
-			for i := 0; i < len(span.Links) && group.Trips(); i++ {
-				link := &span.Links[i]
-				blindS := 0.0
-				if w.changes(post.Unit.Relay()) {
-					blindS = w.relay(post).SwitchTime.Seconds()
-				}
-				needs := w.Needs(relay.Unit, link, post.Unit.Shots(&group.Settings, link.Against), w.Top(), blindS)
-				brief.Needs[link.Kind] = append(brief.Needs[link.Kind], needs...)
-			}
+			w.addTrailing(brief, relay, post, group)
 		}
+	}
+}
+
+// addTrailing adds what a relay owes to a post on a group.
+func (w *world) addTrailing(brief *optimiser.Brief, relay, post *bounds.Post, group *Group) {
+	links, blindS := relay.Spans[post].Links, 0.0
+	if w.changes(post.Unit.Relay()) {
+		blindS = w.relay(post).SwitchTime.Seconds()
+	}
+	for i := 0; i < len(links) && group.Trips(); i++ {
+		needs := w.Needs(relay.Unit, &links[i], post.Unit.Shots(&group.Settings, links[i].Against), w.Top(), blindS)
+		brief.Needs[links[i].Kind] = append(brief.Needs[links[i].Kind], needs...)
 	}
 }

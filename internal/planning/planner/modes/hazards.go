@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
 // paths gives each of the part's relays its defaults in a change, from normal's to the mode's.
@@ -43,6 +44,7 @@ func (w *world) hazards(p paths) []hazard {
 				f.note(here, w.secure(post, group))
 				f.note(here, w.covers(post, post, group))
 				f.beyond(post, group, post, here)
+				f.outlasts(post, group, here)
 			}
 		}
 	}
@@ -71,10 +73,35 @@ func (f *finder) beyond(relay *bounds.Post, group *Group, reached *bounds.Post, 
 				f.note(stances, f.covers(relay, post, group))
 				f.beyond(relay, group, post, stances)
 			case !f.trails(relay, post, group, other):
-				f.found = append(f.found, hazard{stances, true, func() *proof.Failure { return f.describe(question{relay, post, group, other}) }})
+				f.undercut(stances, question{relay, post, group, other})
 			}
 		}
 	}
+}
+
+func (f *finder) undercut(stances []stance, q question) {
+	f.found = append(f.found, hazard{stances, true, func() *proof.Failure { return f.describe(q) }})
+}
+
+// outlasts checks a relay that is slow to reset against the reclosers beyond its children, whatever those between them do.
+func (f *finder) outlasts(relay *bounds.Post, group *Group, before []stance) {
+	for _, post := range f.farReclosers(relay) {
+		for step, other := range f.paths[f.place(post)] {
+			if other.Shots() > 1 && other.Trips() && !f.trails(relay, post, group, other) {
+				f.undercut(append(slices.Clip(before), stance{f.place(post), step}), question{relay, post, group, other})
+			}
+		}
+	}
+}
+
+// farReclosers lists the reclosers beyond a relay's children, if it is slow to reset.
+func (w *world) farReclosers(relay *bounds.Post) []*bounds.Post {
+	if !study.Remembers(w.relay(relay)) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(w.Posts), func(post *bounds.Post) bool {
+		return !isBeyond(post.Parent, relay) || study.Shots(w.relay(post)) == 1
+	})
 }
 
 // fromSource checks the posts that can rest with no tripping relay before them.

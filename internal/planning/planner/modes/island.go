@@ -158,7 +158,8 @@ func (d *designer) island(c *change) *proof.Failure {
 				return rests
 			}, w)
 			if first = cmp.Or(first, failure); failure == nil {
-				c.paths, c.order = p, d.gentlest(w, p)
+				c.paths = p
+				c.order, _ = d.gentlest(c, p) // nothing outside it moves
 				d.enliven(c)
 				return nil
 			}
@@ -168,13 +169,39 @@ func (d *designer) island(c *change) *proof.Failure {
 }
 
 // gentlest orders the moves of an island that has formed by itself, and is live meanwhile.
-// They break no margin that the normal defaults keep in it, if there is such an order.
-func (part *part) gentlest(w *world, p paths) order {
-	o, stuck := findOrder(p, w.furtherMargins(p), part.trunk)
-	if stuck != nil {
-		o, _ = findOrder(p, nil, part.trunk)
+// They break no margin that the normal defaults keep in it, if there is such an order. They must be safe on the rest of its feeder.
+func (part *part) gentlest(c *change, p paths) (order, *hazard) {
+	var outside []hazard
+	if c.rest != nil {
+		outside = c.rest.hazards(p)
 	}
-	return o
+	if o, stuck := findOrder(p, slices.Concat(outside, c.ending.furtherMargins(p)), part.trunk); stuck == nil {
+		return o, nil
+	}
+	return findOrder(p, outside, part.trunk)
+}
+
+// addRest gives an island the relays of its feeder that the grid still feeds, if any of them moves.
+func (p *part) addRest(c *change) error {
+	if c.kind != plan.Island {
+		return nil
+	}
+	parted := func(r int) bool {
+		return c.ending.postOf(r) != nil || p.relay(r).Line == p.Part.Grid.Islands[c.index].Boundary
+	}
+	for r, path := range c.paths {
+		if len(path) == 1 || parted(r) {
+			continue
+		}
+		home, err := p.home(c.feeder, plan.Island, false)
+		if err != nil {
+			return err
+		}
+		home.Posts = home.Less(func(post *bounds.Post) bool { return parted(home.place(post)) })
+		c.rest, home.state = home, "outside island "+c.name+", every site at nameplate"
+		break
+	}
+	return nil
 }
 
 // furtherMargins lists the margins that some moves would break.

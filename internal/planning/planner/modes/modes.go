@@ -30,7 +30,9 @@ type change struct {
 	order order
 	// Every state of the order must be safe in ordered, and the last one in ending. Either may be nil.
 	ordered, ending *world
-	groundOhm       float64
+	// rest is what the grid still feeds of an island's feeder, where every state must be safe too. It is nil if none of that moves.
+	rest      *world
+	groundOhm float64
 	// unbacked are the relays whose backups are not proven to clear all of their faults.
 	unbacked []int
 	// live is another design of an island, which suits the grid too.
@@ -61,7 +63,7 @@ func (p *part) asked() []*change {
 	for _, i := range p.Part.Islands {
 		changes = append(changes, &change{name: g.Islands[i].Name, kind: plan.Island, feeder: g.Islands[i].Feeder, index: i, site: len(g.Sites) + len(g.Transfers) + i})
 	}
-	for _, i := range p.Part.Transfers {
+	for _, i := range p.Part.Permitted() {
 		if t := &g.Transfers[i]; t.Restoration {
 			changes = append(changes, &change{name: t.Name, kind: plan.Restoration, feeder: t.To, fed: t.From, index: i, site: len(g.Sites) + i})
 		}
@@ -83,10 +85,15 @@ func (p *part) solve(c *change) (err error) {
 	return err
 }
 
+// passed lists the worlds in which every state of the order must be safe.
+func (c *change) passed() []*world {
+	return slices.DeleteFunc([]*world{c.ordered, c.rest}, func(w *world) bool { return w == nil })
+}
+
 // failures proves the change.
 func (c *change) failures() (failures []proof.Failure) {
-	if c.ordered != nil {
-		failures = c.ordered.prove(c.paths, c.order)
+	for _, w := range c.passed() {
+		failures = append(failures, w.prove(c.paths, c.order)...)
 	}
 	if c.ending != nil {
 		failures = append(failures, c.ending.prove(c.paths.last(), nil)...)

@@ -29,7 +29,7 @@ func (m *Modes) spares(c *change, zone int) (relays []int) {
 		// With no other move, a lost log would leave no trace of the mode.
 		others := slices.ContainsFunc(c.order, func(o move) bool { return o.relay != r && m.relay(o.relay).Feeder == zone })
 		if m.relay(r).Feeder == zone && len(m.others[r]) > 0 && others && !c.feedsAnother(r) && home.safe(m.still().without(r), nil) &&
-			(c.ordered == nil || c.ordered.safe(less.paths, c.order)) && (c.ending == nil || c.ending.safe(less.paths.last(), nil)) &&
+			!slices.ContainsFunc(c.passed(), func(w *world) bool { return !w.safe(less.paths, c.order) }) && (c.ending == nil || c.ending.safe(less.paths.last(), nil)) &&
 			(c.kind != plan.Island || slices.Equal(m.sheds(c.ending, c.paths), m.sheds(c.ending, less.paths))) {
 			relays = append(relays, r)
 		}

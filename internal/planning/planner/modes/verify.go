@@ -37,8 +37,8 @@ type verifier struct {
 
 // Verify proves the modes that some groups serve, and finds the order of each change. A relay with
 // no group for a mode keeps its normal default. A mode that the grid asks for and the groups do not
-// name is done without, as is a transfer that is left out.
-func Verify(s *study.Study, ladders []study.Ladder, given []Given, leaveOut []int) (*Modes, []proof.Failure, error) {
+// name is done without, as is a transfer that is barred.
+func Verify(s *study.Study, ladders []study.Ladder, given []Given) (*Modes, []proof.Failure, error) {
 	p, err := newPart(s, ladders)
 	if err != nil {
 		return nil, nil, err
@@ -57,7 +57,7 @@ func Verify(s *study.Study, ladders []study.Ladder, given []Given, leaveOut []in
 		}
 	}
 	for _, c := range v.changes() {
-		found, named := v.judge(c, leaveOut), v.names(c)
+		found, named := v.judge(c), v.names(c)
 		for i := range found {
 			found[i].State = fmt.Sprintf("mode %s; %s", c.name, found[i].State)
 		}
@@ -138,11 +138,7 @@ func isSwitch(g *grid.Grid, name string) bool {
 }
 
 // judge gives a change its paths and its order, or says why it has none.
-func (v *verifier) judge(c *change, leaveOut []int) []proof.Failure {
-	if c.kind == plan.Restoration && slices.Contains(leaveOut, c.index) {
-		c.refuse("the groups were not proven for it")
-		return nil
-	}
+func (v *verifier) judge(c *change) []proof.Failure {
 	if err := v.solve(c); err != nil {
 		return []proof.Failure{{Problem: err.Error(), Advice: "take the mode out of the table", Transfer: study.Normal}}
 	}
@@ -154,8 +150,11 @@ func (v *verifier) judge(c *change, leaveOut []int) []proof.Failure {
 			}
 		}
 	}
+	if err := v.addRest(c); err != nil {
+		return []proof.Failure{{Problem: err.Error(), Advice: "keep the relays outside the island on their normal groups", Transfer: study.Normal}}
+	}
 	var failures []proof.Failure
-	for _, w := range [...]*world{c.ordered, c.ending} {
+	for _, w := range [...]*world{c.ordered, c.rest, c.ending} {
 		if w != nil {
 			failures = append(failures, w.prove(c.paths.last(), nil)...)
 		}
@@ -164,7 +163,10 @@ func (v *verifier) judge(c *change, leaveOut []int) []proof.Failure {
 	case len(failures) > 0:
 		return failures
 	case c.kind == plan.Island:
-		c.order = v.gentlest(c.ending, c.paths)
+		var stuck *hazard
+		if c.order, stuck = v.gentlest(c, c.paths); stuck != nil {
+			return []proof.Failure{*stuck.explain()}
+		}
 		if home := v.onGrid(c); home != nil {
 			if o, found := v.liveOrder(home, c.ending, c.paths); found {
 				c.order, c.ordered = o, home

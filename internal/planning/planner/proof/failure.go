@@ -48,10 +48,21 @@ func (f *Failure) String() string {
 }
 
 func (p *Proof) state(transfer, anchor int) string {
-	if transfer == study.Normal {
-		return "normal topology, " + p.Anchors[anchor].Name
+	transfers := p.Part.Grid.Transfers
+	text := "normal topology, " + p.Anchors[anchor].Name
+	if transfer != study.Normal {
+		text = fmt.Sprintf("transfer %s in force, %s", transfers[transfer].Name, p.Anchors[p.Top()].Name)
 	}
-	return fmt.Sprintf("transfer %s in force, %s", p.Part.Grid.Transfers[transfer].Name, p.Anchors[p.Top()].Name)
+	var others []string
+	for _, other := range p.Reaching {
+		if other != transfer {
+			others = append(others, transfers[other].Name)
+		}
+	}
+	if len(others) > 0 {
+		text += ", and any of these transfers on other feeders: " + strings.Join(others, ", ")
+	}
+	return text
 }
 
 func (p *Proof) describe(f fault.Fault) string {

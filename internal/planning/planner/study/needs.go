@@ -22,6 +22,14 @@ func (u Unit) Shots(s *protection.Settings, kind Kind) []*protection.Element {
 	return shots
 }
 
+// Shots is how many times a device trips before it locks out.
+func Shots(relay *grid.Relay) int {
+	if relay.Fixed != nil {
+		return max(relay.Fixed.Shots(), len(relay.OpenS)+1)
+	}
+	return len(relay.OpenS) + 1
+}
+
 // Complete returns a group as it behaves on its relay: with the type's flat point, reset and
 // sense of direction, and the relay's reclosing.
 func Complete(relay *grid.Relay, s protection.Settings) protection.Settings {

@@ -76,6 +76,8 @@ type Study struct {
 	Duties [][]Duty
 	// Transfers are those of Part.Transfers that the duties cover.
 	Transfers []int
+	// Reaching are those that some duties allow for, though the unit's feeder is no party to them.
+	Reaching []int
 	// Reached[transfer][line] has a bit for each type of fault that some duty's Weakest stands for on
 	// that line. Under a transfer it holds only the feeders that the transfer changes.
 	Reached map[int]map[int]Types

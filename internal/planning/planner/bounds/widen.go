@@ -1,55 +1,48 @@
 package bounds
 
 import (
-	"cmp"
 	"reflect"
-	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// overSwitchings solves a part at each extreme of its switched shunts, and widens the first result by each of the others.
-func overSwitchings[T any](part *grid.Part, solve func(*grid.Part) (T, error), widen func(all, other T)) (T, error) {
-	parts := part.Switchings()
-	results, errs := make([]T, len(parts)), make([]error, len(parts))
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for i := range parts {
-		workers.Go(func() error { results[i], errs[i] = solve(parts[i]); return nil })
-	}
-	_ = workers.Wait()
-	err := cmp.Or(errs...)
-	for i := 1; i < len(results) && err == nil; i++ {
-		widen(results[0], results[i])
-	}
-	return results[0], err
-}
-
+// widenStudy makes a study ask all that another does. Each unit keeps one duty for each transfer.
 func widenStudy(s, other *study.Study) {
-	for u, duties := range s.Duties {
-		for i := range duties {
-			widenDuty(s, &duties[i], &other.Duties[u][i])
+	for u, duties := range other.Duties {
+		s.Duties[u] = fold(s.Duties[u], duties, func(duty *study.Duty, more study.Duty) bool {
+			if duty.Transfer == more.Transfer {
+				widenDuty(s, duty, &more)
+			}
+			return duty.Transfer == more.Transfer
+		})
+		if len(s.Samples[u]) == 0 {
+			s.Samples[u] = other.Samples[u]
+		}
+	}
+	for transfer, reached := range other.Reached {
+		if s.Reached[transfer] == nil {
+			s.Reached[transfer] = reached
 		}
 	}
 }
 
+// widenChain makes a chain ask all that another does, which has all of its trees or some of them.
 func widenChain(c, other *Chain) {
-	twins := map[*Post]*Post{}
-	for i, post := range c.Posts {
-		twins[post] = other.Posts[i]
+	posts := map[study.Unit]*Post{}
+	for _, post := range c.Posts {
+		posts[post.Unit] = post
 	}
-	for post, twin := range twins {
+	for _, twin := range other.Posts {
+		post := posts[twin.Unit]
 		post.topologies = append(post.topologies, twin.topologies...)
 		widenDuty(c.Study, post.Own, twin.Own)
 		widenDuty(c.Study, post.Behind, twin.Behind)
-		for beyond, span := range post.Spans {
-			span.Links = widerLinks(c.Study, span.Links, twin.Spans[twins[beyond]].Links)
-			widenDuty(c.Study, span.Cover, twin.Spans[twins[beyond]].Cover)
+		for beyond, more := range twin.Spans {
+			span := post.Spans[posts[beyond.Unit]]
+			span.Links = widerLinks(c.Study, span.Links, more.Links)
+			widenDuty(c.Study, span.Cover, more.Cover)
 		}
 	}
 }

@@ -1,0 +1,179 @@
+package bounds
+
+import (
+	"fmt"
+	"maps"
+	"math/cmplx"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// A transfer asks the leave of its two feeders alone, but reaches all that share a source with either.
+
+// move is a transfer that changes what some busbars are to their other feeders.
+type move struct {
+	transfer int
+	// from and to are the roots, in any of the part's trees, that it takes lines from and brings them to.
+	from, to int
+}
+
+// Reaching lists the transfers that bear on the duties of the normal topology: they reach other feeders, or open a line that nothing else does.
+func Reaching(part *grid.Part) (transfers []int) {
+	for _, transfer := range part.Permitted() {
+		line := part.Grid.Transfers[transfer].Open
+		if part.Grid.Lines[line].LengthKm > SwitchKm && !slices.ContainsFunc(part.Relays, func(r int) bool { return part.Grid.Relays[r].Line == line }) {
+			transfers = append(transfers, transfer)
+		}
+	}
+	networks, _ := networksOf(part) // Study gives the error
+	for _, network := range networks {
+		moves, _ := movesOf(network)
+		for _, m := range moves {
+			transfers = append(transfers, m.transfer)
+		}
+	}
+	slices.Sort(transfers)
+	return slices.Compact(transfers)
+}
+
+func movesOf(part *grid.Part) (moves []move, err error) {
+	if len(part.Feeders) < 3 {
+		return nil, nil
+	}
+	normal, err := part.Tree()
+	if err != nil {
+		return nil, err
+	}
+	var solver *fault.Solver
+	for _, index := range part.Permitted() {
+		tree, err := part.Tree(index)
+		if err != nil {
+			return nil, err
+		}
+		t := &part.Grid.Transfers[index]
+		opened, closed := normal.OfLine(t.Open), tree.OfLine(t.Close)
+		if opened == grid.None || closed == grid.None {
+			continue // its line is a switch of a ring, and is open already
+		}
+		if solver == nil {
+			solver = fault.NewNetwork(part).NewSolver()
+		}
+		if bus := busbar(part.Grid, normal, opened); bus == grid.None || bus != busbar(part.Grid, tree, closed) || alters(part, solver, index, bus) {
+			moves = append(moves, move{index, root(normal, opened), root(tree, closed)})
+		}
+	}
+	return moves, nil
+}
+
+// alters says whether a transfer between two feeders of one busbar changes it for the others by more than a small part of the guard.
+// All that they see of the two is its voltage and its impedances. Those change most with the weakest source, at peak load.
+func alters(part *grid.Part, solver *fault.Solver, transfer, bus int) bool {
+	const slight = (guard - 1) / 4
+	machines := make([]fault.SiteState, len(part.Grid.Sites))
+	for _, site := range part.Sites {
+		machines[site].Connected = part.Grid.Sites[site].Rotating()
+	}
+	for _, sites := range [...][]fault.SiteState{nil, machines} {
+		var seen [2][]phases
+		for i, transfers := range [...][]int{nil, {transfer}} {
+			solver.Set(fault.State{Load: part.Grid.Limits.MaxLoad, SourcePU: 1, Outage: true, Sites: sites, Transfers: transfers})
+			seen[i] = append(seen[i], solver.LinearFlow().Silent().Voltage(bus))
+			for _, kind := range [...]fault.Type{fault.ABC, fault.AG, fault.BG, fault.CG} {
+				seen[i] = append(seen[i], solver.LinearBus(bus, kind, 0).Silent().Fault)
+			}
+		}
+		for i, before := range seen[0] {
+			if slices.ContainsFunc(new(before.minus(seen[1][i]))[:], func(z complex128) bool { return cmplx.Abs(z) > slight*before.largest() }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// besides lists the states in which other feeders' transfers are in force too, for the trees with a relay of some feeders.
+func (s *state) besides(feeders []int) (states []state, err error) {
+	g := s.part.Grid
+	moves, err := movesOf(s.part)
+	if err != nil || len(moves) == 0 {
+		return nil, err
+	}
+	tree, err := s.part.Tree(s.inForce()...)
+	if err != nil {
+		return nil, err
+	}
+	under := map[int][]int{}
+	for at, section := range tree.Sections {
+		if section.Relay != grid.None {
+			under[head(tree, at)] = append(under[head(tree, at)], g.Relays[section.Relay].Feeder)
+		}
+	}
+	for _, at := range slices.Sorted(maps.Keys(under)) {
+		if !slices.ContainsFunc(under[at], func(feeder int) bool { return slices.Contains(feeders, feeder) }) {
+			continue
+		}
+		source := root(tree, at)
+		unheard := slices.DeleteFunc(slices.Clone(moves), func(m move) bool {
+			return m.from != source && m.to != source || s.transfer != study.Normal && excludes(g, s.transfer, m.transfer) ||
+				!slices.ContainsFunc(under[at], func(feeder int) bool { return !isParty(&g.Transfers[m.transfer], feeder) })
+		})
+		sets, err := together(g, unheard, source)
+		if err != nil {
+			return nil, err
+		}
+		for _, set := range sets {
+			i := slices.IndexFunc(states, func(other state) bool { return slices.Equal(other.others, set) })
+			if i < 0 {
+				i, states = len(states), append(states, state{part: s.part, transfer: s.transfer, others: set})
+			}
+			states[i].heads = append(states[i].heads, tree.Sections[at].Relay)
+		}
+	}
+	return states, nil
+}
+
+func isParty(t *grid.Transfer, feeder int) bool { return feeder == t.From || feeder == t.To }
+
+// excludes says whether two transfers share a feeder, which serves one at a time.
+func excludes(g *grid.Grid, a, b int) bool {
+	return isParty(&g.Transfers[a], g.Transfers[b].From) || isParty(&g.Transfers[a], g.Transfers[b].To)
+}
+
+// together lists the sets of some moves that can be in force at once, and are extremes for a source: each alone, each two, and as
+// many as can be of those that bring it lines, of those that take lines from it, and of all. Each brings or takes its own load,
+// machines and banks, which a state's own variations take off again.
+func together(g *grid.Grid, moves []move, source int) (sets [][]int, err error) {
+	const mostSets = 1 << 14
+	fits := func(set []move, m move) bool {
+		return !slices.ContainsFunc(set, func(other move) bool { return excludes(g, other.transfer, m.transfer) })
+	}
+	all := [][]move{nil}
+	for _, m := range moves {
+		for _, set := range all {
+			if fits(set, m) {
+				all = append(all, append(slices.Clip(set), m))
+			}
+		}
+		if len(all) > mostSets {
+			return nil, fmt.Errorf("%w: the transfers round one source can be made in over %d combinations", ErrUnsolvable, mostSets)
+		}
+	}
+	kinds := []func(move) bool{
+		func(m move) bool { return m.to == source }, func(m move) bool { return m.from == source }, func(move) bool { return true },
+	}
+	for _, set := range all[1:] {
+		if len(set) <= 2 || slices.ContainsFunc(kinds, func(is func(move) bool) bool {
+			return !slices.ContainsFunc(set, func(m move) bool { return !is(m) }) && !slices.ContainsFunc(moves, func(m move) bool { return is(m) && fits(set, m) })
+		}) {
+			transfers := make([]int, len(set))
+			for i, m := range set {
+				transfers[i] = m.transfer
+			}
+			sets = append(sets, transfers)
+		}
+	}
+	return sets, nil
+}
