@@ -50,6 +50,12 @@ func newVerify() *cobra.Command {
 		}
 		out := newPlanOutput(g)
 		p, err := planner.Verify(g, table, leaveOut, out.inspect)
+		// A table that is written anew has the right timers. Any other is the one from which relays are set.
+		if err == nil && (dir == "" || !slices.Contains(verifiedFiles(dir, path), groups.FileName)) {
+			if stale := table.StaleTimers(p); len(stale) > 0 {
+				err = &planner.Refusal{Failures: stale}
+			}
+		}
 		if refusal, refused := errors.AsType[*planner.Refusal](err); refused {
 			printVerdict(cmd.OutOrStdout(), verdict{Failures: refusal.Failures, Lines: refusal.Lines}, nil, asJSON)
 			return broken(fmt.Errorf("%s: not proven; failures: %d", path, len(refusal.Failures)))

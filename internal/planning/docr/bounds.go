@@ -17,6 +17,9 @@ import (
 // slackS is added to each raise. Round a loop the raises shrink for ever; this ends them on the safe side.
 const slackS = 1e-9
 
+// roundingS is what arithmetic may take from a margin that is kept exactly.
+const roundingS = 1e-13
+
 // tables holds the problem's times at a multiplier of 1, by plug.
 type tables struct {
 	*Problem
@@ -123,8 +126,12 @@ func (f *floors) grade(pair int) (changed bool) {
 	_, primaryS := f.quickest(f.Pairs[pair].Primary, f.primary[pair])
 	backup, needS := f.Pairs[pair].Backup, primaryS+f.MarginS
 	for plug, tms := range f.of(backup) {
-		if unit := f.backup[pair][plug]; tms*unit < needS {
-			f.set(backup, plug, f.allowed((needS+slackS)/unit))
+		if unit := f.backup[pair][plug]; tms*unit < needS-roundingS {
+			slack := slackS
+			if f.TMSStep > 0 {
+				slack = -roundingS / 2 // steps end the raises, and one may keep the margin exactly
+			}
+			f.set(backup, plug, f.allowed((needS+slack)/unit))
 			changed = true
 		}
 	}

@@ -241,3 +241,15 @@ func BenchmarkMesh(b *testing.B) {
 		}
 	}
 }
+
+func TestAMarginMayBeKeptExactly(t *testing.T) {
+	for _, p := range []Problem{{MaxTMS: 1, TMSStep: 0.1}, {MaxTMS: 0.5, TMSStep: 0.1}} {
+		p.Curve, p.MarginS, p.PlugsA, p.MinTMS = protection.IECVery, 0.3, []float64{1}, 0.1
+		p.Relays = []Relay{{"R1", 200, 2000}, {"R2", 200, 2000}, {"R3", 200, 2000}}
+		p.Pairs = []Pair{{2, 1, 2000, 2000}, {1, 0, 2000, 2000}}
+		s, err := Solve(t.Context(), &p)
+		require.NoError(t, err)
+		require.True(t, s.Optimal)
+		require.InDelta(t, 1.35, s.TotalS, 1e-9)
+	}
+}

@@ -108,7 +108,7 @@ func (s *search) worstConflict() (relay int) {
 		plugs[i], _ = s.quickest(i, unit)
 	}
 	time := func(relay int, unit []float64) float64 { return s.of(relay)[plugs[relay]] * unit[plugs[relay]] }
-	relay, worstS := -1, 0.0
+	relay, worstS := -1, 2*roundingS
 	for i, pair := range s.Pairs {
 		if shortS := time(pair.Primary, s.primary[i]) + s.MarginS - time(pair.Backup, s.backup[i]); shortS > worstS {
 			relay, worstS = pair.Primary, shortS

@@ -134,6 +134,8 @@ type Pair struct {
 	// Ordered pairs lie within one zone and form no cycle. In any other pair, each valid group
 	// of the backup is compatible with the primary's default.
 	Ordered bool `json:"ordered"`
+	// Cut is set if a group of the backup relies on the primary's, and the pair cannot be ordered. That group is then valid less often, or never.
+	Cut bool `json:"cut,omitempty"`
 	// Compatible[p-1][b-1] is what the primary on group p and the backup on group b need in
 	// order to keep the margin. Whatever allows (p, b) allows a lower p and a higher b.
 	Compatible [][]Conditions `json:"compatible"`

@@ -8,6 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/groups"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -22,6 +23,9 @@ type assembly struct {
 func newAssembly(g *grid.Grid, parts []*grid.Part, trust bool) (*assembly, error) {
 	if len(g.Relays) == 0 {
 		return nil, errors.New("the grid has no relays to plan for")
+	}
+	if err := groups.CheckNames(g); err != nil {
+		return nil, err
 	}
 	seen := make([]bool, len(g.Feeders))
 	for _, part := range parts {

@@ -41,6 +41,8 @@ type Change struct {
 	Line        string          `json:"line,omitempty"`
 	Transformer string          `json:"transformer,omitempty"`
 	Link        protection.Link `json:"link,omitempty"`
+	// Lines is set if the transformer has some behind it, which AcceptTrips leaves unprotected.
+	Lines bool `json:"lines,omitempty"`
 }
 
 func (c Change) String() string {
@@ -56,7 +58,11 @@ func (c Change) String() string {
 	case OtherLink:
 		return fmt.Sprintf("give %s a %s link", c.Relay, c.Link)
 	case AcceptTrips:
-		return fmt.Sprintf("accept that faults behind transformer %s trip line relays, with service = false", c.Transformer)
+		text := fmt.Sprintf("accept that faults behind transformer %s trip line relays, with service = false", c.Transformer)
+		if c.Lines {
+			text += `, and unprotected = "the reason" on each line behind it`
+		}
+		return text
 	case LargerCT:
 		return "give " + c.Relay + " CTs of four times the ratio"
 	case FreeSettings:

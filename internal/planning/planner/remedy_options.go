@@ -106,7 +106,10 @@ func linkOptions(s *study.Study, u study.Unit) (options []Change) {
 		options = append(options, Change{Kind: SmallerLink, Transformer: t.Name, Link: link})
 	}
 	if t.KVA >= largeKVA*float64(len(t.Windings[0].Legs))/3 {
-		options = append(options, Change{Kind: AcceptTrips, Transformer: t.Name})
+		lines := slices.ContainsFunc(s.Part.Services(), func(service grid.Service) bool {
+			return service.Transformer == largest.Transformer && len(service.Lines) > 0
+		})
+		options = append(options, Change{Kind: AcceptTrips, Transformer: t.Name, Lines: lines})
 	}
 	return options
 }

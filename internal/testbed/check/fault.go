@@ -48,6 +48,8 @@ type witness struct {
 	exposed bool
 	// thinned is set if it was set not to trip at inception.
 	thinned bool
+	// savesFuses is set if its fast shots need not wait for them.
+	savesFuses bool
 	// on is the group on which it met the fault, and ideal the oracle's at inception.
 	on, ideal plan.Group
 	// operateS is when it would operate at the currents of inception. If it would not, lateS
@@ -138,13 +140,28 @@ func (z *zone) exposed() report.Cause {
 			return report.IslandFormed
 		case l.site.byHand:
 			return report.TieByHand
-		case l.site.exposed.on && l.site.Control == plan.Report:
+		case !l.site.exposed.on || z.suitsRises():
+		case l.site.Control == plan.Report:
 			return report.ReportSite
-		case l.site.exposed.on:
+		default:
 			return report.LocalControl
 		}
 	}
 	return ""
+}
+
+// suitsRises reports whether the relays have followed the sites that rose without a permit: their groups suit all that those give.
+func (z *zone) suitsRises() bool {
+	risen := z.allowed.Clone()
+	for _, l := range z.links {
+		if l.site.exposed.on {
+			risen.Set(l.index, l.site.risen)
+		}
+	}
+	return !slices.ContainsFunc(z.rules, func(r rule) bool {
+		conditions, _ := r.conditions()
+		return !risen.Allows(conditions)
+	})
 }
 
 func (f *fault) witnessOf(r *relay) *witness {
@@ -193,7 +210,7 @@ func (f *fault) newWitness(r *relay, seen history.Seen) *witness {
 	z, p := r.zone, r.zone.part
 	w := &witness{relay: r, fault: f, exposed: r.withAPerson(), thinned: !trips(r.Settings(r.resting)) || r.bypassed.on, on: r.group, ideal: r.oracle, operateS: math.Inf(1), lateS: math.Inf(1)}
 	w.working = r.armed() && !r.bypassed.on && !r.waking() && (!r.booting || p.now >= r.blindUntil)
-	w.steady = w.working
+	w.steady, w.savesFuses = w.working, seen.SavesFuses
 	if !f.changed {
 		w.currents = currentsOf(seen)
 	}

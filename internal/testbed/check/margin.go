@@ -61,7 +61,7 @@ func (r *relay) pickUp(operateS float64) {
 		return
 	}
 	w.pickedUp = true
-	want := w.timeOn(r.group)
+	want := min(w.timeOn(r.group), math.MaxFloat32) // as a history has it, for a curve that starts above its pickup
 	if f := w.fault; w.steady && !f.changed && !f.overlapping && operateS > 0 && !(math.Abs(operateS-want) <= 0.001*operateS+r.SwitchTime.Seconds()) {
 		z.violate(p1, p.now, "%s: %s timed %.4f s, but group %d gives %.4f s", f, r, operateS, r.group, want)
 	}
@@ -91,7 +91,7 @@ func (r *relay) trip() {
 			p.verdicts[p1].Undecided++
 			return
 		}
-		if ahead.steady && (ahead.answers() || ahead.pickedUp && !ahead.thinned) && !f.excuse(ahead) {
+		if !w.saves(ahead) && ahead.steady && (ahead.answers() || ahead.pickedUp && !ahead.thinned) && !f.excuse(ahead) {
 			f.breach(w, "%s tripped after %v, though %s was nearer and working", r, (p.now - f.at).Round(time.Millisecond), ahead.relay)
 			return
 		}
@@ -109,6 +109,27 @@ func (r *relay) trip() {
 // answers reports whether a working relay must be left to clear the fault: it sees it, or is its primary.
 func (w *witness) answers() bool {
 	return w.working && (!math.IsInf(w.operateS, 1) || len(w.fault.path) > 0 && w == w.fault.path[0])
+}
+
+// saves reports whether a recloser's first shot is meant to beat a fuse ahead of it.
+func (w *witness) saves(ahead *witness) bool {
+	return w.savesFuses && ahead.fuse() && w.on != plan.Inactive && w.on <= w.Groups() && w.Settings(w.on).FastShots() > 0
+}
+
+// leader is the device that a relay must trail, or nil. One off the fault's path waits for the device that clears the
+// fault, and for none of those between, which only wait too.
+func (w *witness) leader() *witness {
+	if f := w.fault; !slices.Contains(f.passed, w) {
+		if i := slices.IndexFunc(f.path, (*witness).answers); i >= 0 {
+			return f.path[i]
+		}
+		return nil
+	}
+	ahead := w.ahead
+	for ahead != nil && !ahead.answers() {
+		ahead = ahead.ahead
+	}
+	return ahead
 }
 
 func (r *relay) fuse() bool { return r.Ladder[0].IsFuse() }
@@ -136,7 +157,7 @@ func (f *fault) judge() {
 		if z.covers(f.at) && f.mode == plan.Normal {
 			f.measureClearing()
 		}
-	} else if len(f.passed) > 0 && !z.islanded() && !f.excuse(f.passed...) {
+	} else if len(f.passed) > 0 && f.BatteryS == 0 && !f.excuse(f.passed...) {
 		z.violate(p1, f.at, "%s: no relay between it and the substation was set to trip", f)
 	}
 	if (len(f.passed) > 0 || z.islanded()) && z.covers(f.at) {
@@ -147,19 +168,18 @@ func (f *fault) judge() {
 	}
 }
 
-// judgeMargins compares each relay that would operate with the next ahead of it that answers.
+// judgeMargins compares each relay that would operate with the device that it must trail.
 func (f *fault) judgeMargins() {
 	z, p := f.zone, f.zone.part
 	var primary, backup *witness
 	tightest, pairs := math.Inf(1), 0
 	for _, w := range f.witnesses {
-		ahead := w.ahead
-		for ahead != nil && !ahead.answers() {
-			ahead = ahead.ahead
-		}
-		operateS := min(w.operateS, w.lateS)
+		ahead, operateS := w.leader(), min(w.operateS, w.lateS)
 		if ahead == nil || math.IsInf(operateS, 1) {
 			continue
+		}
+		if w.saves(ahead) && slices.Contains(f.passed, w) {
+			operateS = new(new(w.Settings(w.on).Shot(w.Settings(w.on).Shots() - 1)).Within(w.band)).Time(w.currents)
 		}
 		margin := operateS - ahead.operateS
 		if ahead.fuse() {

@@ -63,6 +63,8 @@ type site struct {
 	asked, stirred time.Duration
 	// exposed holds while a site that is believed gives more than its zones must yet allow for.
 	exposed spell
+	// risen is what it gives then.
+	risen plan.Level
 	// rises are those that wait for a permit.
 	rises []rise
 
@@ -407,6 +409,7 @@ func (s *site) believed(level plan.Level) plan.Level {
 	} else if s.touched < long {
 		known = level
 	}
+	s.risen = level
 	s.exposed.set(level > known, p.now)
 	return min(level, known)
 }

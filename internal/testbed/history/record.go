@@ -206,6 +206,8 @@ type Seen struct {
 	GroundA        float64 `json:"ground_a,omitzero"`
 	ReversePhaseA  float64 `json:"reverse_phase_a,omitzero"`
 	ReverseGroundA float64 `json:"reverse_ground_a,omitzero"`
+	// SavesFuses is set for a recloser on the path whose fast shots need not wait for the fuses beyond it.
+	SavesFuses bool `json:"saves_fuses,omitzero"`
 }
 
 // Cost is what a machine, or a part of a simulation, used between Begin and End.

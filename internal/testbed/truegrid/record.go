@@ -58,6 +58,7 @@ func (g *Grid) seen(f *burningFault) (seen []history.Seen) {
 			listed[r] = true
 			c, ahead := r.currents, g.ahead(f, r)
 			entry := history.Seen{Relay: r.id, PhaseA: c.Phase, GroundA: c.Ground, ReversePhaseA: c.ReversePhase, ReverseGroundA: c.ReverseGround}
+			entry.SavesFuses = g.part.Grid.Relays[r.index].Fuses == grid.SaveFuses && slices.Contains(f.path, r)
 			if r = ahead; r != nil {
 				entry.Ahead = r.id
 			}

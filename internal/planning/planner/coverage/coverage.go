@@ -88,6 +88,13 @@ func Of(s *study.Study) (*Account, []Gap) {
 		}
 		ties[t.Close] = true
 	}
+	for _, transfer := range s.Part.Permitted() {
+		// A restoration's own proof covers any other tie.
+		if tie := a.g.Transfers[transfer].Close; !ties[tie] && a.g.Lines[tie].Unprotected != "" {
+			ties[tie] = true
+			a.line(wiring.Trace(s.Part, transfer), tie, transfer, true)
+		}
+	}
 	a.sources()
 	a.relays()
 	return &a.Account, a.gaps
@@ -107,6 +114,9 @@ func (a *audit) transformers() {
 		t := &a.g.Transformers[index]
 		if t.Service != nil && !*t.Service {
 			a.omit("grading with transformers that the grid says are no service transformers, whose faults may trip line relays", t.Name)
+		}
+		if a.g.IsRegulator(t) && a.g.Limits.Inrush > 0 {
+			a.omit("the inrush of regulators", t.Name)
 		}
 		if t.Link != "" && !services[index] {
 			a.gaps = append(a.gaps, Gap{
@@ -204,6 +214,8 @@ func (a *Account) Close(g *grid.Grid) {
 	for _, shunt := range g.Shunts {
 		if shunt.XOhm < 0 && !shunt.Switched && !shunt.Open {
 			a.omit("the switching out of capacitors that the grid does not mark as switched", shunt.Name)
+		} else if !shunt.Switched && shunt.Open {
+			a.omit("the switching in of shunts that are open, and that the grid does not mark as switched", shunt.Name)
 		}
 	}
 	if g.Limits.ColdLoad <= 1 {
@@ -211,6 +223,8 @@ func (a *Account) Close(g *grid.Grid) {
 	}
 	if g.Limits.Inrush == 0 || g.Limits.InrushS == 0 {
 		a.omit("inrush, since the limits state none")
+	} else {
+		a.omit("residual inrush above the imbalance and half of the rest")
 	}
 	a.omit("the starting of motors for which the grid gives no start_kva, or of several at once")
 	for _, wire := range slices.Compact(slices.Sorted(slices.Values(a.unrated))) {

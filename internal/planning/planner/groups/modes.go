@@ -2,9 +2,11 @@ package groups
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
@@ -19,21 +21,45 @@ func word(name string) string { return strings.Join(strings.Fields(name), "_") }
 
 func (g *group) isNormal() bool { return len(g.modes) == 0 || slices.Contains(g.modes, plan.Normal) }
 
-// modeNamed undoes word, for a mode of one feeder. The built-in names may be in any letter case.
+func keywords() []string { return []string{plan.Normal, plan.FastTrip, modes.HeadAlone, modes.Bridge} }
+
+// modeNamed undoes word, for a mode of one feeder. A name may be in any letter case, so long as it then fits only one.
 func (t *Table) modeNamed(row sheet.Row, text string, feeder int) string {
-	for _, name := range [...]string{plan.Normal, plan.FastTrip, modes.HeadAlone, modes.Bridge} {
-		if strings.EqualFold(text, name) {
-			return name
+	switches := t.switches[strings.ToLower(text)]
+	names := slices.DeleteFunc(keywords(), func(name string) bool { return !strings.EqualFold(text, name) })
+	for _, s := range switches {
+		if s.from == feeder || s.to == feeder {
+			names = append(names, s.name)
 		}
 	}
-	switches := t.switches[strings.ToLower(text)]
-	if i := slices.IndexFunc(switches, func(s switchMode) bool { return s.from == feeder || s.to == feeder }); i >= 0 {
-		return switches[i].name
+	if exact := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return word(name) != text }); len(exact) > 0 {
+		names = exact
 	}
-	if len(switches) > 0 {
+	switch {
+	case len(names) == 1:
+		return names[0]
+	case len(names) > 1:
+		row.Failf("mode", "%q fits each of %q", text, names)
+	case len(switches) > 0:
 		row.Failf("mode", "%q is a transfer or an island of another feeder", text)
 	}
 	return text
+}
+
+// CheckNames refuses a grid in which a table could not tell a switch's mode from another mode of its feeders.
+func CheckNames(g *grid.Grid) error {
+	t := New(g)
+	t.listSwitches()
+	for _, key := range slices.Sorted(maps.Keys(t.switches)) {
+		for i, s := range t.switches[key] {
+			if slices.Contains(keywords(), word(s.name)) || slices.ContainsFunc(t.switches[key][:i], func(other switchMode) bool {
+				return word(other.name) == word(s.name) && (other.from == s.from || other.from == s.to || other.to == s.from || other.to == s.to)
+			}) {
+				return fmt.Errorf("the transfer or island %q needs another name: in %s, %s also stands for another mode of its feeder", s.name, FileName, word(s.name))
+			}
+		}
+	}
+	return nil
 }
 
 // switchMode is a mode that a transfer or an island begins, and its feeders.

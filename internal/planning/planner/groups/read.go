@@ -41,9 +41,9 @@ func Read(path string, g *grid.Grid) (*Table, error) {
 	for _, row := range rows.Rows {
 		index := byName[row.Name("relay")]
 		checkShots(row, &t.relays[index][row.Int("group")-1], &g.Relays[index])
+		t.readTimers(row, index)
 	}
-	// The planner works out the timers, whatever the table says of them.
-	if err := rows.Done("timeout_s", "fallback_delay_s"); err != nil {
+	if err := rows.Done(); err != nil {
 		return nil, err
 	}
 	for index, ladder := range t.relays {
@@ -131,6 +131,7 @@ func (t *Table) readElement(row sheet.Row, ctRatio float64) protection.Element {
 
 // readAmps gives a setting in primary amps, or 0 if both its cells are empty. If both are
 // filled they must agree, or one value would be proven and the other typed into the relay.
+// Where the secondary amps are rounded, it is those that are proven.
 func readAmps(row sheet.Row, setting string, ctRatio float64) float64 {
 	primary, secondary := setting+"_a", setting+"_secondary_a"
 	switch {
@@ -139,12 +140,15 @@ func readAmps(row sheet.Row, setting string, ctRatio float64) float64 {
 	case row.Text(primary) == "":
 		return row.Positive(secondary) * ctRatio
 	}
-	const roundingA = 0.006
-	amps := row.Positive(primary)
-	if math.Abs(amps/ctRatio-row.Positive(secondary)) > roundingA {
+	const roundingA, roundingShare, writtenA = 0.006, 0.005, 1e-6
+	amps, entered := row.Positive(primary), row.Positive(secondary)
+	switch apartA := math.Abs(amps/ctRatio - entered); {
+	case apartA <= writtenA:
+		return amps
+	case apartA > min(roundingA, roundingShare*entered):
 		row.Failf(secondary, "%s of %g is %.4g A secondary; correct one cell, or empty it", primary, amps, amps/ctRatio)
 	}
-	return amps
+	return entered * ctRatio
 }
 
 // Ladders returns the ladders of one part, for the proof.

@@ -45,6 +45,8 @@ type Table struct {
 	named    map[string]bool
 	// coversTransfers is set, along with named, if a group of normal is leased or has a reverse element.
 	coversTransfers bool
+	// timers are those that a table which was read states.
+	timers []timer
 }
 
 type group struct {

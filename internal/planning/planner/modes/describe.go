@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
 // Step is one wave of one change: the moves that can be made together, once those that they wait for have been.
@@ -82,6 +83,15 @@ func unbackedIn(zone *plan.Zone, mode *plan.Mode) (names []string) {
 	return names
 }
 
+func reclosersIn(zone *plan.Zone, mode *plan.Mode) (names []string) {
+	for r, path := range zone.Paths(mode) {
+		if (&Group{Settings: *zone.Relays[r].Settings(path[len(path)-1])}).recloses() {
+			names = append(names, zone.Relays[r].Name+" in "+mode.Name)
+		}
+	}
+	return names
+}
+
 // tally counts the changes of one kind.
 type tally struct {
 	name         string
@@ -93,7 +103,7 @@ type tally struct {
 // Summary describes a plan's modes in a few sentences, and names those that it lacks or that are slow.
 func Summary(p *plan.Plan) (sentences []string) {
 	var tallies []*tally
-	var lacks, slow, dead, blind, unbacked []string
+	var lacks, slow, dead, blind, unbacked, reclosers []string
 	kinds := map[plan.Kind]bool{}
 	for _, zone := range p.Zones {
 		for _, lack := range zone.Lacks {
@@ -112,6 +122,9 @@ func Summary(p *plan.Plan) (sentences []string) {
 			usual := slices.DeleteFunc(slices.Clone(mode.GivesUp), func(what string) bool { return what == Backup })
 			for _, relay := range unbackedIn(zone, mode) {
 				unbacked = append(unbacked, relay+" in "+mode.Name)
+			}
+			if isFastTrip(mode.Name) {
+				reclosers = append(reclosers, reclosersIn(zone, mode)...)
 			}
 			at := slices.IndexFunc(tallies, func(t *tally) bool { return t.name == name })
 			if at < 0 {
@@ -147,11 +160,17 @@ func Summary(p *plan.Plan) (sentences []string) {
 		sentences = append(sentences, "If one of these fails to open in a mode, or on the way to it, its backup is not proven to clear the weakest faults in time: "+
 			words.List(unbacked, shown)+". The study lists them all.")
 	}
+	if len(reclosers) > 0 {
+		sentences = append(sentences, "These have no group of their own for a fast trip, and still reclose unless that is blocked by hand: "+strings.Join(reclosers, ", ")+".")
+	}
 	if kinds[plan.Island] {
 		sentences = append(sentences, fmt.Sprintf("An island's weakest faults are not bounded: they are %.0f%% of the least at the corners of its load and its sites' output.", 100*cornerShare))
 	}
 	if kinds[plan.Restoration] {
 		sentences = append(sentences, "Voltage and ampacity in a restoration are not checked.")
+	}
+	if kinds[plan.Restoration] || kinds[plan.Island] {
+		sentences = append(sentences, fmt.Sprintf("In a restoration or an island, a delayed stage keeps its margin as a pickup does, without the factor of %g on its current.", study.Security))
 	}
 	if len(blind) > 0 {
 		sentences = append(sentences, "As the grid accepts, no margin is proven while one of these is blind in a change of mode: "+strings.Join(blind, ", ")+".")

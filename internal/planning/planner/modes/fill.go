@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 )
 
 // Fill writes the modes into a plan that has the part's ladders, and sets its switches. The zones'
@@ -70,6 +71,9 @@ func (m *Modes) admit(c *change) {
 	}
 }
 
+// reclosing is given up by a fast trip in which no device recloses.
+const reclosing = "reclosing"
+
 // modeIn is one zone's share of a change. No move waits for one in another zone.
 func (m *Modes) modeIn(zone int, c *change, slots []int) plan.Mode {
 	mode := plan.Mode{Name: c.name, Kind: c.kind, Moves: []plan.Move{}, GroundOhm: c.groundOhm}
@@ -85,7 +89,10 @@ func (m *Modes) modeIn(zone int, c *change, slots []int) plan.Mode {
 		mode.Switch, mode.Isolated = c.site, c.kind == plan.Island && c.ordered == nil || c.kind == plan.Restoration && zone == c.fed
 		mode.GivesUp = append(mode.GivesUp, c.ending.givesUp...)
 	} else if c.ordered.brisk {
-		mode.GivesUp = append(mode.GivesUp, "transformer fuses", "inrush", "reclosing")
+		mode.GivesUp = append(mode.GivesUp, "transformer fuses", "inrush")
+		if !slices.ContainsFunc(c.ordered.Posts, func(post *bounds.Post) bool { return c.paths.last()[c.ordered.place(post)][0].recloses() }) {
+			mode.GivesUp = append(mode.GivesUp, reclosing)
+		}
 	}
 	if c.kind == plan.Island {
 		mode.Sheds = m.sheds(c.ending, c.paths)

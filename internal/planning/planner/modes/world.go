@@ -27,6 +27,8 @@ func (g *Group) Trips() bool {
 	return g.Phase.PickupA+g.Ground.PickupA+g.ReversePhase.PickupA+g.ReverseGround.PickupA > 0
 }
 
+func (g *Group) recloses() bool { return g.Trips() && g.Shots() > 1 }
+
 // world is one topology, and what a mode must ride through in it. It remembers its verdicts.
 type world struct {
 	*bounds.Chain

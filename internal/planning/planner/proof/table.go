@@ -32,7 +32,7 @@ func (p *Proof) Fill(zones []*plan.Zone, slots []int) {
 			primary, table := p.Part.Relays[pair.primary], p.table(w, pair)
 			w.zone.Pairs = append(w.zone.Pairs, plan.Pair{
 				PrimaryZone: p.Part.Grid.Relays[primary].Feeder, Primary: slots[primary], Backup: slots[index],
-				Ordered: pair.ordered, Compatible: table,
+				Ordered: pair.ordered, Cut: !pair.ordered && p.relies(pair), Compatible: table,
 			})
 			for g := 0; g < p.top(r) && !pair.ordered; g++ {
 				relay.Valid[g] = both(relay.Valid[g], table[0][g])

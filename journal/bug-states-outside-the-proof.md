@@ -1,0 +1,39 @@
+# States that the proof lacked
+
+An independent test of the protection engineer's commands found eleven small grids that were proven, and failed.
+
+| What went wrong | Cause |
+|---|---|
+| Under a transfer, a third feeder lost its margin or its reach | Only the transfer's two feeders got duties. The rest got an allowance for moved sites, by bus number, and none for banks or load |
+| A head tripped on the imbalance left by an open boundary, or a restoration's open line | Only relays' lines and lines of up to 1 m were ever opened |
+| With a ring's switch open, a bolted fault was never cleared | Rings were solved closed |
+| An island's mode switched off a head that the grid still fed | An island that is not live was proven only on the relays inside it |
+| With a breaker open, no ground fault was seen | A bank that also feeds a line was never lost |
+| In the source's outage, a relay tripped on a neighbour's fault, or with its primary | Normal was taken for the strongest case and the outage for the weakest, in every sequence |
+| Beyond a large series capacitor, a backup tripped with its primary | Only the capacitor's ends were solved |
+
+## The fix
+
+`bounds/states.go` lists the states: cases of the source, positions of the rings, switchings of the shunts, and the transfers in force.
+The study, every mode's chain and the survey of a refusal solve that list, and widen one set of duties by each entry.
+
+A third feeder is not asked about a transfer, so no permit can move its relays first. Two designs were open:
+
+- Make it a party to the transfer. Every transfer would then wait for every feeder of two substations, and stop when any is held.
+- Put the transfer's states into its normal duties, with its own sites still counted by their caps. This was chosen. It changes nothing at run time.
+
+A transfer that then leaves a third feeder no plan cannot be refused by dropping its duties. `barring.go` solves the part again without it.
+
+Transfers with no feeder in common can be in force together. Each one and each two are solved, and the largest sets that bring lines to a source, that take
+lines from it, and that do either. One between two feeders of one busbar is passed over if it moves that busbar's voltages and fault currents by under a quarter of the 2% guard.
+
+A capacitor that cancels all the reactance before it is refused. Currents beyond it lead, so directional relays take them for reverse, and the place of resonance moves with every state.
+
+## Cost
+
+Planning the mixed utility of seed 7 takes about twice the processor time, and the uniform one no more. The old allowance for moved sites was loose where it applied at all,
+so the mixed utility's defaults are about as fast as before. The public feeders are proven to the same resistances.
+
+## Tests
+
+`testbed/trial/states_test.go`, on the grids in its `testdata/states`.
