@@ -107,12 +107,15 @@ type member struct {
 
 	cut, diskFull   bool
 	stored, writing []byte
-	device          *model.Relay
-	selections      int
-	gear            gear
-	inverter        *model.Inverter
-	limit           plan.Level
-	digest          node.Digest
+	// sync is how much longer than a tick a write takes, and synced when the one under way ends.
+	sync       time.Duration
+	synced     node.Time
+	device     *model.Relay
+	selections int
+	gear       gear
+	inverter   *model.Inverter
+	limit      plan.Level
+	digest     node.Digest
 	// epoch is the last that a relay adopted.
 	epoch  uint64
 	pulsed node.Time
@@ -205,7 +208,7 @@ func (m *member) Send(to node.ID, b []byte) {
 	}
 }
 
-func (m *member) Write(blob []byte) { m.writing = blob }
+func (m *member) Write(blob []byte) { m.writing, m.synced = blob, m.w.now+m.sync }
 
 // install puts a relay beside the node, on its default.
 func (m *member) install(spec relay.Spec) {
@@ -325,7 +328,7 @@ func (w *world) run(d time.Duration) {
 
 func (m *member) advance(arriving []datagram) {
 	now := m.w.now
-	if blob := m.writing; blob != nil {
+	if blob := m.writing; blob != nil && now >= m.synced {
 		err := errors.New("disk full")
 		if !m.diskFull {
 			m.stored, err = blob, nil

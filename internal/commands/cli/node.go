@@ -54,7 +54,10 @@ func Node(name, short string, role node.Role, open func(*service.Config, *slog.L
 				return fmt.Errorf("%s is the configuration of %s, which is no %s", args[0], c.Node, cmd.Name())
 			}
 			c.Data = cmp.Or(data, c.Data, filepath.Join(service.StateFolder, c.Node.String()))
-			slog.SetDefault(slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level})))
+			signal.Ignore(syscall.SIGPIPE) // or a log's reader would take the node with it
+			log := service.NewLogQueue(cmd.ErrOrStderr())
+			defer log.Flush()
+			slog.SetDefault(slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: level})))
 			d, err := open(c, slog.Default())
 			if err != nil {
 				return err

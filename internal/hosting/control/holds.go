@@ -251,7 +251,7 @@ func (h *holding) refusal(z *zone, outcome wire.Outcome) error {
 	case !outcome.Refused():
 		return nil
 	case outcome == wire.NoRoom:
-		return Refuse(TooManyHolds, "%s has %d holds, and no room for another; release one, or give no name", z.plan.Name, ledger.MostHolds)
+		return Refuse(TooManyHolds, "%s has %d holds or more, and no room for this one; release one, or give no name and no reason", z.plan.Name, ledger.MostHolds)
 	case outcome == wire.Ambiguous:
 		return those(WhichHold, "nothing is released, since several holds have that name; give the id of one: ", func(hold Hold) bool { return hold.By == h.By })
 	case outcome == wire.Another && h.Release:

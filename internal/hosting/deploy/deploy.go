@@ -106,6 +106,9 @@ func (d *Deployment) Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error
 
 func lay(planned *plan.Plan, inv *inventory.Inventory, n Numbering) (*Layout, error) {
 	p := n.Roster.Number(planned)
+	if err := node.Numbers(p); err != nil {
+		return nil, err
+	}
 	devices, err := devicesOf(p, inv)
 	if err != nil {
 		return nil, err

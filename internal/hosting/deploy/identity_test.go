@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // identityOf returns the one that every node has.
@@ -48,4 +49,13 @@ func TestARolloutRenamesNoFeeder(t *testing.T) {
 	layout, err := lay(t, renamed)
 	require.NoError(t, err)
 	require.ErrorContains(t, d.Begin(layout, nil, renamed, nil), `cannot rename feeder "" to "F9"`)
+}
+
+func TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused(t *testing.T) {
+	p := smallPlan()
+	for zone := p.Zones[0]; len(zone.Relays) <= node.MaxMembers; {
+		zone.Relays = append(zone.Relays, zone.Relays[2])
+	}
+	_, err := lay(t, p)
+	require.ErrorContains(t, err, "has 1025 relays and fuses, and at most 1024")
 }

@@ -2,6 +2,7 @@ package service
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -24,6 +25,10 @@ func logEvent(log *slog.Logger, event node.Event) {
 		log.Info("deposed", "term", e.Term)
 	case node.Recovered:
 		log.Info("recovered", "term", e.Term, "epoch", e.LastIndex)
+	case node.Resigned:
+		log.Warn("resigned", "reason", e.Reason)
+	case node.Awaiting:
+		log.Warn("recovery waits for an answer", "from", e.Nodes)
 	case node.Refused:
 		log.Error("peer refused", "peer", e.Peer.String(), "reason", e.Reason)
 	case node.Limited:
@@ -34,5 +39,23 @@ func logEvent(log *slog.Logger, event node.Event) {
 		log.Debug("saved", "zone", e.Zone, "seq", e.Seq, "epoch", e.Epoch)
 	case node.Certified:
 		log.Debug("certified", "epoch", e.Certificate.Epoch, "term", e.Certificate.Term, "changes", len(e.Changes), "pinned", e.Pinned)
+	}
+}
+
+const unsentInterval = 10 * time.Second
+
+// unsent counts the datagrams that never left the node, and logs one now and then.
+type unsent struct {
+	log    *slog.Logger
+	count  int
+	logged time.Time
+}
+
+func (u *unsent) observe(event node.Event) {
+	if e, ok := event.(node.Unsent); ok {
+		if u.count++; time.Since(u.logged) >= unsentInterval {
+			u.logged = time.Now()
+			u.log.Error("a datagram cannot be sent", "peer", e.To.String(), "reason", e.Reason, "since_start", u.count)
+		}
 	}
 }

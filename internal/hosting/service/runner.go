@@ -53,6 +53,8 @@ func NewRunnerFor(c *Config, log *slog.Logger, build func(*Node, *slog.Logger) (
 		return nil, err
 	}
 	r.Node.Observe(func(event node.Event) { logEvent(r.log, event) })
+	r.Node.Observe((&unsent{log: r.log}).observe)
+	r.Node.Unsent = r.Node.Emit
 	if r.work, err = build(r.Node, r.log); err != nil {
 		r.close()
 		return nil, fmt.Errorf("%s: %w", c.Node, err)

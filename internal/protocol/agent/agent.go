@@ -26,6 +26,7 @@ type Agent struct {
 	// overheard has the status that each site last waited with, for this agent's first epoch.
 	overheard map[int]node.Change
 	beginning beginning
+	canvass   canvass
 	timings   timings
 	troubles  wire.Troubles
 	// ordered is the zone whose pairs and moves say what waits for what.
@@ -61,6 +62,7 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 	}
 	body := wire.Read(&m)
 	a.hearOutsider(now, &m, body)
+	a.hearCanvass(now, &m, body)
 	switch role := m.From.Role(); {
 	case role == node.RoleAgent:
 		a.hearQuestion(&m, body)
@@ -102,13 +104,13 @@ func (a *Agent) Step(now node.Time) node.Time {
 	// First, or a leader that wakes from a pause would renew promises that it can no longer serve.
 	a.replica.ResignIfUnfit(now)
 	a.followRole(now)
-	var next node.Time
+	next := a.stepCanvass(now)
 	if a.leader != nil {
-		next = a.leader.step(now)
+		next = min(next, a.leader.step(now))
 		a.timings.follow(now, a.leader)
 		a.answerReads(now)
 	} else {
-		next = a.begin(now)
+		next = min(next, a.begin(now))
 	}
 	next = min(next, a.replica.Step(now))
 	a.followRole(now)

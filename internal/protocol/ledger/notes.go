@@ -5,12 +5,14 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 const (
-	// MostHolds keeps a zone's whole state within one message.
+	// MostHolds and mostBytes, which is of the holds as they are stored, keep a zone's whole state small enough to send often.
 	MostHolds = 100
+	mostBytes = 128 << 10
 	// KeptPast is how many released holds and other orders are remembered, for readers that were cut off.
 	KeptPast = 32
 )
@@ -112,14 +114,19 @@ func (b Book) Place(hold wire.Note, repeat bool) (wire.Note, wire.Outcome) {
 	case found:
 		return old, wire.Another
 	}
-	// A full zone can still be made safe: each thing has room for one hold with no name.
+	// A full zone can still be made safe: each thing has room for one hold with no name, and at worst with no reason.
 	_, nameless := standing.Find(func(n wire.Note) bool { return n.By == "" })
-	if len(b.Standing()) >= MostHolds && (hold.By != "" || nameless) {
+	if len(b.Standing()) >= MostHolds && (hold.By != "" || nameless) || hold.Reason != "" && append(b.Standing(), hold).size() > mostBytes {
 		return wire.Note{}, wire.NoRoom
 	}
 	hold.Placed = b.Count() + 1
 	return hold, wire.Taken
 }
+
+// Fields implements codec.Value.
+func (b *Book) Fields(c *codec.Codec) { wire.Notes(c, (*[]wire.Note)(b)) }
+
+func (b Book) size() int { return len(codec.Append(nil, &b)) }
 
 func (b Book) withID(hold wire.Hold, id string) (wire.Note, bool) {
 	return b.Find(func(n wire.Note) bool { return n.Hold == hold && n.ID == id })

@@ -54,10 +54,9 @@ func (l *Link) SendBrief(now node.Time, to node.ID, term uint64, v Abridger) {
 		l.Send(now, to, v)
 		return
 	}
-	p.sent++
 	h := &l.out
 	*h = header{
-		from: l.cfg.ID, plan: [planBytes]byte(l.cfg.Plan[:]), boot: l.cfg.Boot, toBoot: p.boot, counter: p.sent,
+		from: l.cfg.ID, plan: [planBytes]byte(l.cfg.Plan[:]), boot: l.cfg.Boot, toBoot: p.boot, counter: p.sent + 1,
 		stamp: now.Truncate(Tick), echo: p.stamp.Truncate(Tick), held: (now - p.stampArrived).Truncate(Tick),
 	}
 	l.abridged = Abridged{v, Base{term, h.echo}}
@@ -66,6 +65,11 @@ func (l *Link) SendBrief(now node.Time, to node.ID, term uint64, v Abridger) {
 		l.datagram = binary.BigEndian.AppendUint16(l.datagram, uint16(t/Tick))
 	}
 	l.body = l.scratch.Append(l.body[:0], &l.abridged)
+	if len(l.body) > partSize {
+		l.Send(now, to, v)
+		return
+	}
+	p.sent++
 	l.transmit(p, l.expand(h, term), l.body, briefTagSize)
 }
 

@@ -13,9 +13,6 @@ const (
 	tagSize   = 16
 	planBytes = 6
 	maxHeader = 100
-	partSize  = node.MaxDatagram - maxHeader - tagSize
-	// maxParts bounds a message at 320 KB, which holds a zone's state with the longest words in every note.
-	maxParts = 256
 )
 
 // header starts each datagram. An encrypted body and an HMAC-SHA256 tag over both follow it.
@@ -30,6 +27,9 @@ type header struct {
 	part, lastPart int
 	// challenge marks the answer to a datagram that was not accepted, which may be a replay of any age.
 	challenge bool
+	// In parts, message is the counter at which the same body was first sent, and turn the part that went first this time.
+	message uint64
+	turn    int
 }
 
 func (h *header) Fields(c *codec.Codec) {
@@ -44,7 +44,13 @@ func (h *header) Fields(c *codec.Codec) {
 	codec.Whole(c, &h.part)
 	codec.Whole(c, &h.lastPart)
 	codec.Flags(c, &h.challenge)
-	c.Require(h.boot != 0 && h.part <= h.lastPart && h.lastPart < maxParts)
+	if h.lastPart > 0 {
+		codec.Whole(c, &h.message)
+		codec.Whole(c, &h.turn)
+	} else {
+		h.message, h.turn = 0, 0
+	}
+	c.Require(h.boot != 0 && max(h.part, h.turn) <= h.lastPart && h.lastPart < maxParts)
 }
 
 func (h *header) append(s *codec.Scratch, dst []byte) []byte {

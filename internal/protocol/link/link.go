@@ -8,7 +8,6 @@ package link
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -138,14 +137,13 @@ func (l *Link) Send(now node.Time, to node.ID, v codec.Value) {
 			l.body = l.scratch.AppendMessage(l.body, v)
 		}
 	}
-	if len(l.body) <= partSize {
+	switch {
+	case len(l.body) <= partSize:
 		l.seal(p, h, l.body)
-		return
-	}
-	h.lastPart = (len(l.body) - 1) / partSize
-	for part := range slices.Chunk(l.body, partSize) {
-		l.seal(p, h, part)
-		h.part++
+	case len(l.body) <= maxParts*partSize:
+		l.sendParts(p, h, l.body)
+	default:
+		l.cfg.Outside.Emit(node.Unsent{To: to, Reason: fmt.Sprintf("a message of %d bytes is too long", len(l.body))})
 	}
 }
 
@@ -246,7 +244,7 @@ func (l *Link) admit(now node.Time, p *peer, h *header, body []byte, newBoot boo
 	body, whole := p.parts.add(h, body)
 	return Message{
 		From: h.from, Boot: h.boot, Body: body, NewBoot: newBoot,
-		Newest: h.counter-uint64(h.part)+uint64(h.lastPart) >= p.seen.highest,
+		Newest: h.start()+uint64(h.lastPart) >= p.seen.highest,
 		Stamp:  h.stamp, SentAfter: min(now, h.echo+node.AtLeast(h.held)), Arrived: now, Queued: queued,
 	}, whole || newBoot
 }

@@ -3,6 +3,7 @@ package link_test
 import (
 	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -131,7 +132,7 @@ func TestLargeMessagesTravelInPartsThatFit(t *testing.T) {
 	a.Send(1<<62, b.id, text(large))
 	parts := a.take()
 	for _, part := range parts {
-		require.LessOrEqual(t, len(part), node.MaxDatagram)
+		require.LessOrEqual(t, len(part), 1200)
 	}
 	slices.Reverse(parts)
 	require.Empty(t, b.bodies(time.Second, parts[1:]))
@@ -159,4 +160,19 @@ func BenchmarkForgedDatagram(b *testing.B) {
 	for b.Loop() {
 		to.Open(time.Second, forged)
 	}
+}
+
+func TestTheRepeatsOfALongMessageFillEachOthersGaps(t *testing.T) {
+	a, b := pair()
+	large, random := bytes.Repeat([]byte("0123456"), 100_000), rand.New(rand.NewPCG(1, 2))
+	var got []string
+	for repeats := 0; len(got) == 0; repeats++ {
+		require.Less(t, repeats, 100)
+		a.Send(time.Second, b.id, text(large))
+		// A queue takes only the head of each burst, and the link loses a fifth of that.
+		got = b.bodies(time.Second, slices.DeleteFunc(a.take()[:150], func([]byte) bool { return random.IntN(5) == 0 }))
+	}
+	require.Equal(t, []string{string(large)}, got)
+	a.Send(time.Second, b.id, text(large))
+	require.Len(t, b.bodies(time.Second, a.take()), 1, "each sending is delivered once at most")
 }

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -16,6 +15,7 @@ type peer struct {
 	secrets    []secret
 	generation uint64
 	sent       uint64
+	repeats    repeats
 
 	// boot was first heard from at met.
 	boot                uint64
@@ -44,33 +44,6 @@ func (w *window) admit(counter uint64) bool {
 	fresh := bit&^w.below != 0
 	w.below |= bit
 	return fresh
-}
-
-// assembly gathers the newest message that came in parts. Its sender repeats it if need be.
-type assembly struct {
-	first   uint64
-	parts   [][]byte
-	missing int
-}
-
-func (a *assembly) add(h *header, body []byte) ([]byte, bool) {
-	if h.lastPart == 0 {
-		return body, true
-	}
-	first := h.counter - uint64(h.part)
-	if first > a.first {
-		*a = assembly{first: first, parts: make([][]byte, h.lastPart+1), missing: h.lastPart + 1}
-	}
-	if first != a.first || h.part >= len(a.parts) {
-		return nil, false
-	}
-	a.parts[h.part] = bytes.Clone(body)
-	if a.missing--; a.missing > 0 {
-		return nil, false
-	}
-	whole := slices.Concat(a.parts...)
-	a.parts = nil
-	return whole, true
 }
 
 // roundTrips keeps a median, which a peer's pause does not move as it would a mean.

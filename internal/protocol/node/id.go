@@ -32,6 +32,19 @@ type ID uint32
 
 func id(role Role, number int) ID { return ID(role)<<roleShift | ID(number) }
 
+// Numbers returns an error if a plan has more zones, or a zone more relays, than can have IDs.
+func Numbers(p *plan.Plan) error {
+	if most := 1 << (roleShift - memberBits); len(p.Zones) > most {
+		return fmt.Errorf("the plan has %d feeders, and at most %d can be run", len(p.Zones), most)
+	}
+	for _, zone := range p.Zones {
+		if len(zone.Relays) > MaxMembers {
+			return fmt.Errorf("feeder %s has %d relays and fuses, and at most %d can be run: split it", zone.Name, len(zone.Relays), MaxMembers)
+		}
+	}
+	return nil
+}
+
 // Agent is the ID of one of a zone's agents.
 func Agent(zone, index int) ID { return id(RoleAgent, zone<<memberBits|index) }
 

@@ -14,7 +14,7 @@ type Time = time.Duration
 // Never is later than any time.
 const Never Time = math.MaxInt64
 
-// MaxDatagram is the largest datagram sent: it fits a 1,500-byte MTU with room for a tunnel.
+// MaxDatagram is the largest datagram taken in, which earlier releases send.
 const MaxDatagram = 1400
 
 // Machine is an agent, a relay or a site.

@@ -13,6 +13,10 @@ const (
 	rewriteInterval = 200 * time.Millisecond
 	// maxHeld bounds the answers that wait for the disk. Past it, nothing new is taken in.
 	maxHeld = 256
+	// A write hangs once it has taken leastHang longer than twice the slowest lately. So where every disk
+	// is slow, leadership moves once at most.
+	leastHang    = time.Second
+	slowHalfLife = time.Minute
 )
 
 // Disk stores one blob. Write returns at once, and is answered by one call of Written.
@@ -26,6 +30,10 @@ type writer struct {
 	dirty, writing, failing bool
 	started, retryAt        node.Time
 	took                    time.Duration
+	// stuck is set while the write under way hangs. slowest is the longest write lately, as of slowAt.
+	stuck   bool
+	slowest time.Duration
+	slowAt  node.Time
 	// held[:covered] wait for the write under way, and the rest for the next.
 	held    []*pb.Message
 	covered int
@@ -34,6 +42,12 @@ type writer struct {
 }
 
 func (w *writer) idle() bool { return !w.dirty && !w.writing }
+
+func (w *writer) slowestLately(now node.Time) time.Duration {
+	return w.slowest >> ((now - w.slowAt) / slowHalfLife)
+}
+
+func (w *writer) patience(now node.Time) time.Duration { return leastHang + 2*w.slowestLately(now) }
 
 // write starts a write if one is needed, and returns when to try again.
 func (r *Replica) write(now node.Time) node.Time {
@@ -75,6 +89,9 @@ func (r *Replica) Written(now node.Time, err error) {
 	w := &r.writer
 	node.Assert(w.writing, "an outcome follows a write")
 	w.writing, w.failing, w.took = false, err != nil, now-w.started
+	if w.stuck = false; w.took >= w.slowestLately(now) {
+		w.slowest, w.slowAt = min(campaignWindow, w.took), now
+	}
 	if w.failing {
 		w.dirty, w.retryAt = true, now+rewriteInterval
 		return

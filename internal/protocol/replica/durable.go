@@ -96,3 +96,20 @@ func (d *durable) head() *ledger.Entry {
 	}
 	return head
 }
+
+// compact folds in the entries that are sure to be committed, of which a disk that fails or is
+// restarted can have any number. A leader proposes an entry only once its last is certified.
+func (d *durable) compact() *durable {
+	sure := 0
+	for i := 1; i < len(d.entries); i++ {
+		if before := d.entries[i-1]; len(before.data) > 0 && before.term == d.entries[i].term {
+			sure = i
+		}
+	}
+	if sure == 0 {
+		return d
+	}
+	folded := *d
+	folded.entries = d.entries[:sure]
+	return &durable{term: d.term, vote: d.vote, index: folded.lastIndex(), logTerm: folded.lastTerm(), state: *folded.head(), entries: d.entries[sure:]}
+}

@@ -16,6 +16,10 @@ const (
 	greetingInterval = 200 * time.Millisecond
 	// campaignWindow is how long a candidate counts votes. Recovery relies on it.
 	campaignWindow = 5 * time.Second
+	// longestTrip bounds every wait that follows the round trip, since a datagram that waited out a pause measures that.
+	longestTrip = 5 * time.Second
+	// shyWait is how much later than its turn an agent campaigns, once it has made way.
+	shyWait = time.Second
 )
 
 // election times campaigns from the measured round trip. Raft's own timers are not used: they
@@ -32,6 +36,8 @@ type election struct {
 	lostVotes           int
 	// yielded is set once it has backed a rival's campaign in place of its own.
 	yielded bool
+	// shyUntil is set once it has made way.
+	shyUntil node.Time
 	// backed has the last term in which it backed each candidate.
 	backed map[uint64]uint64
 }
@@ -54,7 +60,7 @@ func (r *Replica) RoundTrip() time.Duration {
 		return 0
 	}
 	slices.Sort(trips)
-	return trips[min(len(trips), r.agents/2)-1]
+	return min(longestTrip, trips[min(len(trips), r.agents/2)-1])
 }
 
 // hearLeader starts the wait for the leader's next word. Its successor is the next agent along.
@@ -89,6 +95,9 @@ func (r *Replica) back(now node.Time, candidate, term uint64) {
 func (r *Replica) campaignAt(now node.Time) node.Time {
 	e := &r.election
 	turn := time.Duration(e.turn * float64(15*time.Millisecond+3*r.RoundTrip()/2))
+	if now < e.shyUntil {
+		turn += shyWait + 6*r.RoundTrip()
+	}
 	if !e.electing {
 		return r.probeAt(now) + turn
 	}

@@ -102,8 +102,18 @@ func (r *Replica) hasten(now node.Time) {
 func (r *Replica) ResignIfUnfit(now node.Time) {
 	r.heedWitnesses(now)
 	g, w := &r.leaderState, &r.writer
-	if r.leads && (now-max(g.elected, g.confirmed) > 3*heartbeat+9*r.RoundTrip()/2 || w.failing ||
+	w.stuck = w.writing && now-w.started > w.patience(now)
+	if r.leads && (now-max(g.elected, g.confirmed) > 3*heartbeat+9*r.RoundTrip()/2 || r.DiskFailing() ||
 		w.writing && r.flight != nil && now-r.flight.outvoted > slowDisk) {
+		if r.DiskFailing() {
+			r.cfg.Outside.Emit(node.Resigned{Reason: "its disk fails or hangs"})
+		}
 		r.startRaft(now) // Raft has no call to resign, but a restarted node is a follower
 	}
+}
+
+// MakeWay ends this leader's term, and until a time lets every other agent campaign first.
+func (r *Replica) MakeWay(now, until node.Time) {
+	r.election.shyUntil = until
+	r.startRaft(now)
 }

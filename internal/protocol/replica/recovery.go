@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -24,12 +25,17 @@ import (
 //
 // Neither is enough if most agents have no log, or an old one: see witness.go. Then the zone waits: see begin.go.
 
-const longestRecoveryRetry = 250 * time.Millisecond
+// An agent asks again within longestRecoveryRetry or, on a slow link, within slowestRecoveryRetry.
+const longestRecoveryRetry, slowestRecoveryRetry = 250 * time.Millisecond, time.Second
+
+const firstComplaint = 10 * time.Second
 
 type recovery struct {
 	started, met, askAt node.Time
 	asked               int
-	answers             []*answer
+	// complaints counts the times that it has said whom it waits for.
+	complaints int
+	answers    []*answer
 	// adopted is set once the answers sufficed; the result must then reach the disk.
 	adopted bool
 	// distrusted is set if the stored state may not be the last that was written.
@@ -63,9 +69,26 @@ func (r *Replica) recover(now node.Time) node.Time {
 			r.link.Send(now, id, &wire.Recover{Base: rec.founding.base(), OldestBase: r.oldestBase})
 		}
 		rec.asked++
-		rec.askAt = now + max(r.RoundTrip(), min(longestRecoveryRetry, time.Duration(rec.asked)*25*time.Millisecond))
+		r.complain(now)
+		rec.askAt = now + max(min(slowestRecoveryRetry, r.RoundTrip()), min(longestRecoveryRetry, time.Duration(rec.asked)*25*time.Millisecond))
 	}
 	return rec.askAt
+}
+
+// complain says whom recovery waits for, after firstComplaint and then ever more seldom.
+func (r *Replica) complain(now node.Time) {
+	rec := &r.recovery
+	if now-rec.started < firstComplaint<<rec.complaints {
+		return
+	}
+	rec.complaints++
+	awaited := slices.DeleteFunc(slices.Clone(r.others), func(id node.ID) bool { return rec.answers[id.Index()] != nil })
+	if len(awaited) == 0 && r.survey.begun && r.survey.unanswered() {
+		awaited = slices.Clone(r.survey.unheard)
+	}
+	if len(awaited) > 0 {
+		r.cfg.Outside.Emit(node.Awaiting{Nodes: awaited})
+	}
 }
 
 // startOver forgets the answers so far, on meeting a new boot.
@@ -75,7 +98,7 @@ func (rec *recovery) startOver(now node.Time) {
 }
 
 func (r *Replica) answerRecovery(now node.Time, to node.ID) {
-	reply := &wire.Recovery{Recovered: r.Recovered(), Leads: r.leads, State: codec.Append(nil, r.log.durable())}
+	reply := &wire.Recovery{Recovered: r.Recovered(), Leads: r.leads, State: codec.Append(nil, r.log.durable().compact())}
 	reply.Distrusted, reply.OldestBase, reply.Labelled = r.recovery.distrusted, r.oldestBase, r.logIsLabelled()
 	if r.promise.to == to {
 		reply.Promised = r.promise.base

@@ -102,8 +102,8 @@ func (r *Replica) Leads() bool { return r.leads }
 // Recovered reports whether it votes, signs and acknowledges.
 func (r *Replica) Recovered() bool { return r.raft != nil }
 
-// DiskFailing reports whether its last write failed.
-func (r *Replica) DiskFailing() bool { return r.writer.failing }
+// DiskFailing reports whether its last write failed, or the one under way hangs.
+func (r *Replica) DiskFailing() bool { return r.writer.failing || r.writer.stuck }
 
 // Receive takes in a message, or a greeting, from another node.
 func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {

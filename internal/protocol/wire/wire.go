@@ -33,6 +33,7 @@ const (
 	kindWaiting
 	kindSigned
 	kindClock
+	kindCanvass
 )
 
 func (k kind) fields(c *codec.Codec) { codec.Whole(c, &k) }
@@ -72,6 +73,8 @@ func (k kind) new() codec.Value {
 		return new(Answer)
 	case kindProbe:
 		return new(Probe)
+	case kindCanvass:
+		return new(Canvass)
 	case kindClock:
 		return new(Clock)
 	case kindWaiting:

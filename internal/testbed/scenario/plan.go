@@ -7,6 +7,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // Build returns the scenario's grid and its plan.
@@ -24,6 +25,9 @@ func (s *Scenario) BuildToPlay() (*grid.Grid, *plan.Plan, error) {
 	g, p, err := s.Build()
 	if err != nil {
 		return nil, nil, err
+	}
+	if err := node.Numbers(p); err != nil {
+		return nil, nil, fmt.Errorf("%s: [grid]: %w", s.Path, err)
 	}
 	for i, e := range s.Events {
 		has := func(zone *plan.Zone) bool { return Orderable(zone, e.Name) }

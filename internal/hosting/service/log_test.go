@@ -1,0 +1,50 @@
+package service
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+func TestALogThatNobodyReadsDropsLinesAndCountsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		q := NewLogQueue(writer)
+		for i := range 1 + queuedLines + 7 {
+			_, _ = fmt.Fprintln(q, "line")
+			if i == 0 {
+				synctest.Wait()
+			}
+		}
+		go func() {
+			q.Flush()
+			_ = writer.Close()
+		}()
+		text, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.Equal(t, 1+queuedLines, strings.Count(string(text), "line\n"))
+		require.Contains(t, string(text), `"lines":7}`)
+	})
+}
+
+func TestDatagramsThatNeverLeaveAreLoggedAndCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var text bytes.Buffer
+		u := unsent{log: slog.New(slog.NewTextHandler(&text, nil))}
+		for range 11 {
+			u.observe(node.Unsent{To: node.Site(3), Reason: "no route"})
+			time.Sleep(unsentInterval / 10)
+		}
+		require.Equal(t, 2, strings.Count(text.String(), "peer=s3 reason=\"no route\""))
+		require.Contains(t, text.String(), "since_start=11")
+	})
+}

@@ -1,0 +1,81 @@
+package link
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+)
+
+const (
+	// maxSent fits the least that IPv6 lets a path carry. Earlier releases send up to node.MaxDatagram.
+	maxSent  = 1200
+	partSize = maxSent - maxHeader - tagSize
+	// maxParts bounds a message at 8 MB, far above any zone's state.
+	maxParts = 1 << 13
+	// earlierParts is the most that earlier releases take, and they take them only in order of counter.
+	earlierParts = 64
+)
+
+// A long message seldom arrives whole, since any loss spoils it and a burst overruns queues. So
+// the parts of its repeats fill each other's gaps, and each repeat starts at another part.
+
+// repeats is the last message that went to a peer in parts.
+type repeats struct {
+	digest [sha256.Size]byte
+	// first is the counter at which it was first sent, and turn the part with which it last started.
+	first uint64
+	turn  int
+}
+
+// sendParts sends a body that is too long for one datagram.
+func (l *Link) sendParts(p *peer, h header, body []byte) {
+	parts, r := slices.Collect(slices.Chunk(body, partSize)), &p.repeats
+	if digest := sha256.Sum256(body); digest != r.digest {
+		*r = repeats{digest: digest, first: p.sent + 1}
+	} else if len(parts) > earlierParts {
+		r.turn = (r.turn + earlierParts/2) % len(parts)
+	}
+	h.lastPart, h.message, h.turn = len(parts)-1, r.first, r.turn
+	for i := range parts {
+		h.part = (r.turn + i) % len(parts)
+		l.seal(p, h, parts[h.part])
+	}
+}
+
+// start is the counter of the first datagram that was sent with this one.
+func (h *header) start() uint64 {
+	return h.counter - uint64((h.part-h.turn+h.lastPart+1)%(h.lastPart+1))
+}
+
+// assembly gathers the newest message that came in parts. Its sender repeats it if need be.
+type assembly struct {
+	message uint64
+	// delivered is the start of the last sending that completed a message.
+	delivered uint64
+	parts     [][]byte
+	missing   int
+}
+
+func (a *assembly) add(h *header, body []byte) ([]byte, bool) {
+	if h.lastPart == 0 {
+		return body, true
+	}
+	message := cmp.Or(h.message, h.start())
+	if h.start() <= a.delivered || message < a.message {
+		return nil, false
+	}
+	if message > a.message || a.parts == nil {
+		a.message, a.parts, a.missing = message, make([][]byte, h.lastPart+1), h.lastPart+1
+	}
+	if h.part >= len(a.parts) || a.parts[h.part] != nil {
+		return nil, false
+	}
+	a.parts[h.part] = bytes.Clone(body)
+	if a.missing--; a.missing > 0 {
+		return nil, false
+	}
+	whole := slices.Concat(a.parts...)
+	a.parts, a.delivered = nil, h.start()
+	return whole, true
+}

@@ -1,0 +1,82 @@
+package protocol_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// between reports whether a datagram passes between an agent and a node of one of some roles.
+func between(d datagram, agent node.ID, roles ...node.Role) bool {
+	return d.from == agent && slices.Contains(roles, d.to.Role()) || d.to == agent && slices.Contains(roles, d.from.Role())
+}
+
+func TestALeaderMakesWayForAFollowerThatReachesTheField(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for name, lost := range map[string]func(d datagram, leader node.ID) bool{
+		"all": func(d datagram, l node.ID) bool { return between(d, l, node.RoleRelay, node.RoleSite) },
+		"half": func(d datagram, l node.ID) bool {
+			return between(d, l, node.RoleRelay, node.RoleSite) && random.IntN(2) == 0
+		},
+		"to relays": func(d datagram, l node.ID) bool { return d.from == l && d.to.Role() == node.RoleRelay },
+		"and the next's": func(d datagram, l node.ID) bool {
+			return between(d, l, node.RoleRelay) || between(d, node.Agent(0, (l.Index()+1)%3), node.RoleRelay)
+		},
+	} {
+		w := newWorld(3)
+		old := w.leader
+		lose := func(d datagram) bool { return lost(d, old) }
+		w.runWithout(15*time.Second, lose)
+		require.NotEqual(t, old, w.leader, name)
+		term := w.latest.Term
+		w.runWithout(30*time.Second, lose)
+		require.Equal(t, []any{term, []plan.Group{1, 1, 1}}, []any{w.latest.Term, w.groups()}, name)
+	}
+}
+
+func TestALeaderStaysWhereNoFollowerDoesBetter(t *testing.T) {
+	for name, lost := range map[string]func(d datagram) bool{
+		"the field is down": func(d datagram) bool { return d.to.Role() != node.RoleAgent },
+		"each reaches another relay": func(d datagram) bool {
+			return d.to.Role() == node.RoleRelay && d.to.Index() != d.from.Index()
+		},
+	} {
+		w := newWorld(3)
+		term := w.latest.Term
+		w.runWithout(40*time.Second, lost)
+		require.Equal(t, term, w.latest.Term, name)
+	}
+}
+
+func TestALeaderWhoseDiskHangsResignsThoughItReachesOnlyOneFollower(t *testing.T) {
+	w := newWorld(3)
+	old, cut := w.leader, w.aliases["follower1"]
+	w.members[old].sync = time.Hour
+	w.setOutput(plan.FullOutput)
+	w.runWithout(5*time.Second, func(d datagram) bool { return d.from == old && d.to == cut || d.from == cut && d.to == old })
+	require.NotEqual(t, old, w.leader)
+	require.Equal(t, []plan.Group{3, 3, 3}, w.groups())
+}
+
+func TestLeadershipRestsThoughEveryDiskIsSlow(t *testing.T) {
+	w := newWorld(3)
+	for _, id := range w.agents() {
+		w.members[id].sync = 1500 * time.Millisecond
+	}
+	churn := func() node.Certificate {
+		for i := range 8 {
+			w.setOutput(100 + 100*i)
+			w.run(4 * time.Second)
+		}
+		return w.latest
+	}
+	before, after := churn(), churn()
+	require.Equal(t, before.Term, after.Term)
+	require.Greater(t, after.Epoch, before.Epoch)
+}

@@ -1,0 +1,22 @@
+package wire
+
+import "github.com/epochrelay/epochrelay/internal/protocol/codec"
+
+// Canvass, from a leader, has a follower count how well it reaches the zone's relays and sites. The
+// follower's has the result.
+type Canvass struct {
+	Term, Number uint64
+	// Done marks the result: how many answers came from relays, and from sites.
+	Done    bool
+	Answers [2]int
+}
+
+// Fields implements codec.Value.
+func (m *Canvass) Fields(c *codec.Codec) {
+	kindCanvass.fields(c)
+	codec.Whole(c, &m.Term)
+	codec.Whole(c, &m.Number)
+	codec.Flags(c, &m.Done)
+	codec.Whole(c, &m.Answers[0])
+	codec.Whole(c, &m.Answers[1])
+}
