@@ -35,8 +35,8 @@ func (p *Proof) Notice(relay int, n *wire.Notice) {
 type flight struct {
 	Proof
 	statement []byte
-	// outvoted is when a majority had signed without the leader.
-	outvoted node.Time
+	// outrun is when a follower first signed, and outvoted when a majority had without the leader.
+	outrun, outvoted node.Time
 }
 
 // signed is an agent's latest signatures, kept in case the acknowledgement is repeated.
@@ -59,7 +59,7 @@ func (r *Replica) Propose(now node.Time, entry *ledger.Entry) {
 	r.hasten(now)
 	r.drain(now)
 	c, _ := r.unsigned(r.log.last())
-	r.flight = &flight{Proof: Proof{Certificate: c}, statement: c.Statement(r.cfg.Plan, r.cfg.ID.Zone()), outvoted: node.Never}
+	r.flight = &flight{Proof: Proof{Certificate: c}, statement: c.Statement(r.cfg.Plan, r.cfg.ID.Zone()), outrun: node.Never, outvoted: node.Never}
 }
 
 // Certified returns the proof of the entry in flight, once, when it is complete.
@@ -137,6 +137,7 @@ func (r *Replica) collect(now node.Time, from node.ID, index uint64, signatures 
 			return false
 		}
 		f.followers = append(f.followers, follower{from.Index(), signatures.Vouchers})
+		f.outrun = min(f.outrun, now)
 	}
 	f.Certificate.Signatures = append(f.Certificate.Signatures, node.AgentSignature{Agent: from.Index(), Signature: signatures.Signature})
 	if len(f.Certificate.Signatures) == node.Majority(r.agents) {

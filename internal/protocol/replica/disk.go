@@ -13,8 +13,8 @@ const (
 	rewriteInterval = 200 * time.Millisecond
 	// maxHeld bounds the answers that wait for the disk. Past it, nothing new is taken in.
 	maxHeld = 256
-	// A write hangs once it has taken leastHang longer than twice the slowest lately. So where every disk
-	// is slow, leadership moves once at most.
+	// A write hangs once it has taken leastHang longer than twice the slowest lately. So leadership does
+	// not swing where every disk is slow.
 	leastHang    = time.Second
 	slowHalfLife = time.Minute
 )

@@ -103,10 +103,11 @@ func (r *Replica) ResignIfUnfit(now node.Time) {
 	r.heedWitnesses(now)
 	g, w := &r.leaderState, &r.writer
 	w.stuck = w.writing && now-w.started > w.patience(now)
-	if r.leads && (now-max(g.elected, g.confirmed) > 3*heartbeat+9*r.RoundTrip()/2 || r.DiskFailing() ||
-		w.writing && r.flight != nil && now-r.flight.outvoted > slowDisk) {
-		if r.DiskFailing() {
-			r.cfg.Outside.Emit(node.Resigned{Reason: "its disk fails or hangs"})
+	// A disk that hangs with all the others' is no reason: nobody would do better.
+	unfit := w.failing || w.writing && r.flight != nil && (now-r.flight.outvoted > slowDisk || now-r.flight.outrun > w.patience(now))
+	if r.leads && (now-max(g.elected, g.confirmed) > 3*heartbeat+9*r.RoundTrip()/2 || unfit) {
+		if unfit {
+			r.cfg.Outside.Emit(node.Resigned{Reason: "its disk fails, or lags the others'"})
 		}
 		r.startRaft(now) // Raft has no call to resign, but a restarted node is a follower
 	}
