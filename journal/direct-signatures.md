@@ -50,6 +50,9 @@ link drops what an earlier boot sent. With five it can be: the leader and one fo
 disks, that follower recovers, and only then does the entry reach a third. Nothing was acknowledged, and the
 next leader's empty entry takes that number, so no promise is broken. `ahead_test.go` plays it.
 
+No number gets two contents that way. A leader sends its signature ahead only once it has a certificate of its own term, and has one entry in flight. So the entry
+before the lost one is committed, and every later leader has it. Any other entry at the lost index is therefore the first of its term, which is empty, and is no epoch.
+
 ## What it costs
 
 - The history needed a `completed` record. Without it, 66 seeds of 3,000 failed P3: the leader had failed

@@ -54,7 +54,7 @@ func statuses() map[control.Code]int {
 		control.TransferRefused: 409, control.TransferConflict: 409, control.TransferUnknown: 409, control.ClockBehind: 409,
 		control.TransferDeclined: 409, control.ModeRefused: 409, control.ModeUnknown: 409, control.BypassRefused: 409, control.TooManyHolds: 409, control.Shed: 409,
 		control.WhichHold: 409, control.AnothersHold: 409, control.NoSuchMode: 404, control.NotFinished: 504,
-		tooLarge: 413, internal: 500, notReady: 503,
+		late: 409, tooLarge: 413, internal: 500, notReady: 503,
 		control.Unreachable: 504, control.NotSaved: 504, control.NotPermitted: 504, control.NotCertified: 504, control.NotBegun: 504,
 		control.NotTaken: 504,
 	}
@@ -97,13 +97,16 @@ func (s *Server) handler() http.Handler {
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		refuse(w, r, control.Refuse(control.NotFound, "there is no such path; /openapi.yaml lists them"))
 	})
-	return mux
+	return s.gate.issue(mux)
 }
 
 func (s *Server) guard(rt route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		c := &call{request: r, access: s.credentials.Load().accessOf(r), name: r.PathValue("name")}
 		wait, err := c.admit(w, rt)
+		if err == nil && rt.access == Operate {
+			err = s.gate.pass(w, r)
+		}
 		var answer any
 		if err == nil {
 			var cancel context.CancelFunc

@@ -76,7 +76,7 @@ type box struct {
 	// certified, if set, hears of each epoch.
 	certified func(node.Certified)
 
-	wrong               atomic.Int64
+	wrong, slow         atomic.Int64
 	stateFull           atomic.Bool
 	recordFull, stopped bool
 }
@@ -87,6 +87,7 @@ func (b *box) Write(write func() error) error {
 	if b.stateFull.Load() {
 		return syscall.ENOSPC
 	}
+	time.Sleep(time.Duration(b.slow.Load()))
 	return write()
 }
 

@@ -5,7 +5,8 @@ info:
   description: >-
     The control room's API. It is on no switching path. Things are named as in the grid file.
     Every order can be repeated safely. A body is at most 4096 bytes (256 KiB if it lists zones), and a path with its query 2048 characters.
-    An unknown or repeated key or parameter is refused.
+    An unknown or repeated key or parameter is refused. Every answer has an `Epochrelay-Ticket` header. An order that sends it back
+    gets 409 `late` if it arrives over 2 s later, and after another order about the same thing.
 security: [{token: [read]}]
 
 paths:
@@ -547,7 +548,7 @@ components:
               enum: [bad_request, unauthenticated, forbidden, cross_origin, not_found, not_recorded, method_not_allowed,
                      not_governed, has_device, not_taken, superseded, transfer_refused, transfer_conflict, transfer_unknown, too_large,
                      internal, not_ready, unreachable, not_saved, not_permitted, not_certified, not_begun, clock_behind,
-                     transfer_declined, no_such_mode, mode_refused, mode_unknown, bypass_refused, not_finished, too_many_holds, shed, which_hold, anothers_hold]
+                     transfer_declined, no_such_mode, mode_refused, mode_unknown, bypass_refused, not_finished, too_many_holds, late, shed, which_hold, anothers_hold]
             zones: {type: array, items: {$ref: "#/components/schemas/Ordered"}, description: "After an order for a mode, or one about a hold that not every zone has taken"}
             hold_list: {$ref: "#/components/schemas/Holds"}
     Epochs:
@@ -767,7 +768,7 @@ components:
         agent_count: {type: integer}
         agents_ready: {type: integer}
         disks_failing: {type: integer}
-        states_damaged: {type: integer, description: Agents that found their stored state corrupt}
+        states_damaged: {type: integer, description: "Agents that found their stored state corrupt, or a stranger's"}
         records_failing: {type: integer, description: Agents that cannot write the retained record}
         records_behind: {type: integer, description: Agents whose copies of the retained record are catching up}
         clocks_skewed: {type: integer, description: Agents whose time of day is not agreed}

@@ -4,6 +4,10 @@ const timeoutMs = 4000, orderTimeoutMs = 17000, orderWait = '15s';
 // A reading waits this long for the nodes, and then says that it is stale.
 const lookMs = 1000, look = { wait: `${lookMs}ms` };
 
+// The last answer's ticket keeps an order that arrives late from undoing a later one.
+let ticket = '';
+const lateTries = 3;
+
 class Refusal extends Error {
   /**
    * @param {{code: string, message: string, zones?: Ordering['zones']}} failure
@@ -23,12 +27,16 @@ class Refusal extends Error {
  * @param {object} [body]
  */
 async function send(path, query = {}, method = 'GET', body = undefined, patienceMs = method === 'GET' ? timeoutMs : orderTimeoutMs) {
-  const response = await fetch(`v1/${path.map(encodeURIComponent).join('/')}?${new URLSearchParams(query)}`, {
-    method, headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}` }, body: JSON.stringify(body),
-    signal: AbortSignal.timeout(patienceMs),
-  });
-  if (!response.ok) throw new Refusal((await response.json()).error, response.status);
-  return response;
+  const signal = AbortSignal.timeout(patienceMs);
+  for (let tries = 1; ; tries++) {
+    const response = await fetch(`v1/${path.map(encodeURIComponent).join('/')}?${new URLSearchParams(query)}`, {
+      method, headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}`, 'Epochrelay-Ticket': ticket }, body: JSON.stringify(body), signal,
+    });
+    ticket = response.headers.get('Epochrelay-Ticket') ?? ticket;
+    if (response.ok) return response;
+    const refusal = new Refusal((await response.json()).error, response.status);
+    if (refusal.code !== 'late' || tries === lateTries) throw refusal;
+  }
 }
 
 /** @type {(...call: Parameters<typeof send>) => Promise<any>} */

@@ -4,6 +4,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -43,6 +44,7 @@ type Client struct {
 	started  time.Time
 	slot     int
 	slotAt   node.Time
+	reports  reports
 
 	// mu also guards the operator's numbers.
 	mu    sync.Mutex
@@ -59,6 +61,7 @@ func New(n *service.Node, g *grid.Grid, p *plan.Plan) *Client {
 	fed := feedersOf(g, p)
 	p = n.Config.Roster.Number(p)
 	d := &Client{fed: fed, Plan: p, Grid: g, Events: newLog(len(p.Zones)), names: newNames(p), node: n, started: time.Now()}
+	d.reports.current, d.reports.next = map[int]*report{}, map[int]*report{}
 	d.operator = operator.New(n.Setup, d.observe)
 	for _, planned := range p.Zones {
 		d.zones = append(d.zones, newZone(planned, d.Events, time.Now()))
@@ -155,6 +158,9 @@ func (d *Client) Note(zone int, kind, text string) {
 // await runs a request until it is done, or the context ends, and reports which. Its Reply is never
 // called after await returns. build is called with the lock held.
 func (d *Client) await(ctx context.Context, build func(now node.Time) *operator.Request) (done bool) {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return false // its client has gone, and may have given another order since
+	}
 	var replying sync.Mutex
 	var request *operator.Request
 	ctx, finish := context.WithCancel(ctx)

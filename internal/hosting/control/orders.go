@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"sync"
 	"time"
 
@@ -18,9 +19,25 @@ const (
 	turnLength = 100 * time.Millisecond
 	// bulkPause is about what a zone takes to certify an order. Where many have one, asking sooner only brings more views to read.
 	bulkPause = 15 * time.Millisecond
+	// repeatWithin is how soon after an order the same one is its repeat.
+	repeatWithin = 10 * time.Second
 	// namedAtMost bounds the names in one text.
 	namedAtMost = 20
 )
+
+// unconfirmed is the last order that a zone was given, while it is not known to be certified.
+type unconfirmed struct {
+	wire.Ask
+	asked node.Time
+}
+
+// wordsOf is an order less what differs between its repeats.
+func wordsOf(order wire.Ask) wire.Ask {
+	if order.Number, order.Given, order.Author.At = 0, 0, 0; order.Repeat {
+		order.ID = ""
+	}
+	return order
+}
 
 // inTurns does count things side by side, but not all at once.
 func inTurns(count int, do func(i int)) {
@@ -56,12 +73,18 @@ func (d *Client) order(ctx context.Context, z *zone, order wire.Ask) (*wire.View
 
 func (d *Client) orderAtPace(ctx context.Context, z *zone, order wire.Ask, pause time.Duration) (view *wire.View, err error) {
 	if !d.give(ctx, z, func(now node.Time) *operator.Request {
-		order.Given = now
+		// A repeat of an order that has just timed out goes on waiting for that one.
+		if last := z.unconfirmed; last != nil && now-last.asked < repeatWithin && reflect.DeepEqual(wordsOf(last.Ask), wordsOf(order)) {
+			order = last.Ask
+		} else {
+			order.Number, order.Given = d.operator.Next(), now
+		}
+		z.unconfirmed = &unconfirmed{order, now}
 		d.asReading(z, &order, true) // so that each order has its event
 		request := d.operator.Order(z.ids, order, func(v *wire.View) {
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			view, z.orderDue = v, time.Time{}
+			view, z.orderDue, z.unconfirmed = v, time.Time{}, nil
 		})
 		if request.Pause = pause; z.view != nil && !z.stale {
 			request.Likely = z.ids[z.view.Certificate.Leader]

@@ -91,7 +91,9 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 	var standing Standing
 	err := Refuse(Unreachable, "the node of %s (%s) does not answer", site.Name, node.Site(index))
 	status := message.Status
-	message.Number = d.next()
+	if message.Number == 0 {
+		message.Number = d.next()
+	}
 	ask(ctx, d, &message, func(told *wire.Told) bool {
 		if told.Number != message.Number || len(told.Epochs) != len(site.Zones) {
 			return false
@@ -122,7 +124,7 @@ func (d *Client) Standing(ctx context.Context, site int) (Standing, error) {
 
 // Report gives a site its status, and waits until every one of its zones has saved it.
 func (d *Client) Report(ctx context.Context, site int, status plan.Status) (Standing, error) {
-	s, err := d.tell(ctx, site, wire.Tell{Status: &status}, func(s Standing) bool { return s.Saved })
+	s, err := d.report(ctx, site, status, func(s Standing) bool { return s.Saved })
 	if err == nil && !s.Saved {
 		err = Refuse(NotSaved, "%s has the status, but not all of its zones have saved it yet", s.Name)
 	}
@@ -138,7 +140,7 @@ func (d *Client) Permit(ctx context.Context, site int, status plan.Status) (Stan
 	if why := d.whyShed(ctx, &d.Plan.Sites[site]); why != "" {
 		return Standing{}, Refuse(Shed, "%s must stay off: %s", d.Plan.Sites[site].Name, why)
 	}
-	s, err := d.tell(ctx, site, wire.Tell{Status: &status}, func(s Standing) bool { return s.Saved && s.Permitted })
+	s, err := d.report(ctx, site, status, func(s Standing) bool { return s.Saved && s.Permitted })
 	if err == nil && !s.Permitted {
 		err = Refuse(NotPermitted, "%s has no permit yet, and its wish stands; its limit is %g", s.Name, s.Limit)
 	}

@@ -24,6 +24,7 @@ type zone struct {
 	deeds
 	// ordering is full while the zone is being given an order, and searching while its record has all the searches that it may.
 	ordering, searching chan struct{}
+	unconfirmed         *unconfirmed
 	words               []lastWord
 	// legs keeps each mode's moves there and back, once they are needed.
 	legs                map[way][]Move

@@ -1,0 +1,136 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	"hash/maphash"
+	"net"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+)
+
+// TCP still delivers a request that its client has given up, perhaps after the opposite order. So an order
+// that another about the same thing may have overtaken goes on only if its client is shown to be waiting.
+
+const (
+	// ticketHeader is in every answer, and says when that was given. An order that has it was sent later.
+	ticketHeader = "Epochrelay-Ticket"
+	// ticketLife is far less than any client that sends tickets waits.
+	ticketLife = 2 * time.Second
+	// handshakeLife is the longest that Linux lets a connection take to open.
+	handshakeLife = 2 * time.Minute
+	// subjects is how many things are told apart. Two that share a place only cost each other a round trip.
+	subjects = 1 << 14
+)
+
+// late is the code of an order that was not carried out, and can be given again.
+const late control.Code = "late"
+
+// gate knows when each thing last had an order. Its times count from started.
+type gate struct {
+	boot    string
+	started time.Time
+	seed    maphash.Seed
+	ordered [subjects]atomic.Int64
+}
+
+func newGate() *gate {
+	return &gate{boot: rand.Text(), started: time.Now().Add(-handshakeLife - time.Second), seed: maphash.MakeSeed()}
+}
+
+func (g *gate) now() int64 { return int64(time.Since(g.started)) }
+
+// caller is a connection.
+type caller struct {
+	// socket is nil in memory.
+	socket syscall.RawConn
+	// quiet is a time before which its next request was not sent.
+	quiet atomic.Int64
+}
+
+type callerKey struct{}
+
+// meet is the server's ConnContext.
+func (g *gate) meet(ctx context.Context, conn net.Conn) context.Context {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	c := new(caller)
+	if socket, ok := conn.(syscall.Conn); ok {
+		c.socket, _ = socket.SyscallConn() // it fails only for a nil connection
+	}
+	c.quiet.Store(g.now() - int64(handshakeLife))
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+// issue gives every answer a ticket.
+func (g *gate) issue(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(ticketHeader, fmt.Sprint(g.boot, ".", g.now()))
+		next.ServeHTTP(w, r)
+		// The answer is still in its buffer. HTTP/2 sends a request without waiting for the last.
+		if c, ok := r.Context().Value(callerKey{}).(*caller); ok && r.ProtoMajor == 1 {
+			c.quiet.Store(g.now())
+		}
+	})
+}
+
+// pass lets an order go on, unless it could undo one that was given after its client gave it up.
+func (g *gate) pass(w http.ResponseWriter, r *http.Request) error {
+	subject := r.PathValue("name")
+	if path.Base(r.Pattern) == "mode" {
+		subject = "" // one order may list any zones
+	}
+	last := &g.ordered[maphash.String(g.seed, subject)%subjects]
+	if ticket := r.Header.Get(ticketHeader); ticket != "" {
+		boot, text, _ := strings.Cut(ticket, ".")
+		issued, err := strconv.ParseInt(text, 10, 64)
+		if err != nil || boot != g.boot || last.Load() > issued && g.now()-issued > int64(ticketLife) {
+			return control.Refuse(late, "the ticket has expired, so nothing was done; give the order again with this answer's")
+		}
+	}
+	if c, ok := r.Context().Value(callerKey{}).(*caller); r.Context().Err() != nil || ok && !c.waits(w, r, last.Load() > c.quiet.Load()) {
+		return control.Refuse(late, "the connection has closed, or does not answer, so nothing was done")
+	}
+	last.Store(g.now())
+	return nil
+}
+
+// waits reports whether the connection is open. To prove it, an interim answer is sent: an open
+// socket acknowledges that, and a closed one resets the connection.
+func (c *caller) waits(w http.ResponseWriter, r *http.Request, prove bool) bool {
+	if c.socket == nil {
+		return true
+	}
+	open, before := c.state()
+	if !open || !prove || !r.ProtoAtLeast(1, 1) {
+		return open
+	}
+	w.WriteHeader(http.StatusContinue)
+	ctx, cancel := context.WithTimeout(r.Context(), defaultWait)
+	defer cancel()
+	for pause := 100 * time.Microsecond; ctx.Err() == nil; pause = min(2*pause, 10*time.Millisecond) {
+		if open, now := c.state(); !open || now.Bytes_acked > before.Bytes_acked && now.Unacked == 0 {
+			return open && ctx.Err() == nil
+		}
+		time.Sleep(pause)
+	}
+	return false
+}
+
+func (c *caller) state() (open bool, info *unix.TCPInfo) {
+	var err error
+	closed := c.socket.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	return closed == nil && err == nil && info.State == unix.BPF_TCP_ESTABLISHED, info
+}

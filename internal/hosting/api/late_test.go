@@ -1,0 +1,93 @@
+package api
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// gated serves orders on real sockets, and returns whether each was let through.
+func gated(t *testing.T) (dial func() *net.TCPConn, passed <-chan bool) {
+	g, mux, outcomes := newGate(), http.NewServeMux(), make(chan bool, 4)
+	mux.HandleFunc("/{name}", func(w http.ResponseWriter, r *http.Request) { outcomes <- g.pass(w, r) == nil })
+	server := httptest.NewUnstartedServer(g.issue(mux))
+	server.Config.ConnContext = g.meet
+	server.Start()
+	t.Cleanup(server.Close)
+	return func() *net.TCPConn {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn.(*net.TCPConn)
+	}, outcomes
+}
+
+func order(t *testing.T, conn net.Conn) {
+	_, err := fmt.Fprint(conn, "PUT /F1 HTTP/1.1\r\nHost: api\r\n\r\n")
+	require.NoError(t, err)
+}
+
+func onSocket(t *testing.T, conn *net.TCPConn, set func(fd int) error) {
+	raw, err := conn.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(fd uintptr) { require.NoError(t, set(int(fd))) }))
+}
+
+func TestAnOrderThatArrivesWithItsConnectionsEndIsDropped(t *testing.T) {
+	dial, passed := gated(t)
+	conn := dial()
+	onSocket(t, conn, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_CORK, 1) })
+	order(t, conn)
+	require.NoError(t, conn.Close())
+	require.False(t, <-passed)
+}
+
+func TestAnOrderThatMayHaveBeenOvertakenNeedsItsClientToAnswer(t *testing.T) {
+	t.Parallel()
+	dial, passed := gated(t)
+	first, second, gone := dial(), dial(), dial()
+	for _, c := range []struct {
+		conn   net.Conn
+		status int
+	}{{first, http.StatusOK}, {first, http.StatusOK}, {second, http.StatusContinue}} {
+		order(t, c.conn)
+		response, err := http.ReadResponse(bufio.NewReader(c.conn), nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, []any{true, c.status}, []any{<-passed, response.StatusCode})
+	}
+	deaf := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
+	onSocket(t, gone, func(fd int) error { return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, deaf) })
+	order(t, gone)
+	require.False(t, <-passed)
+}
+
+func TestAnOrderWithAnOldTicketNeverFollowsALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate()
+		give := func(name, ticket string) (passed bool, next string) {
+			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", nil)
+			r.SetPathValue("name", name)
+			r.Header.Set(ticketHeader, ticket)
+			g.issue(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { passed = g.pass(w, r) == nil })).ServeHTTP(w, r)
+			return passed, w.Header().Get(ticketHeader)
+		}
+		passed, old := give("F1", "another-boot.1")
+		require.False(t, passed)
+		time.Sleep(time.Minute)
+		passed, _ = give("F1", old)
+		require.True(t, passed, "a slow link alone refuses nothing")
+		passed, fresh := give("F1", old)
+		require.False(t, passed)
+		passed, _ = give("F1", fresh)
+		require.True(t, passed)
+	})
+}

@@ -1,0 +1,18 @@
+# A request that was given up undid a later one
+
+**Found by** an independent test of the clients.
+
+**Showed as** a crew's hold that was gone 3 s after it was confirmed. A release had timed out during an outage, and TCP delivered it afterwards.
+
+**Cause.** An order was numbered when its handler ran, and was carried out though its connection had closed.
+
+**Fix.** The API asks the kernel whether the connection is open. The end of a connection can come a round trip after the request, so that is not enough. A request was sent after
+its connection's last answer. If another order about the same thing has come since then, the API sends `100 Continue` and waits for TCP to acknowledge it: a closed socket resets instead.
+That shows that the client was still waiting after the request arrived, so the two orders were concurrent.
+
+Through a proxy or on HTTP/2 that shows nothing, so each answer has a ticket, which `ctl` and the console send back. An old ticket is refused only if the order was overtaken.
+Plain expiry would have refused every order on a slow link.
+
+**Left.** A client behind a proxy that sends no ticket. And an order that has passed the gate and waits for a reading, if its client's close is lost too.
+
+**Tests.** `hosting/api/late_test.go`.
