@@ -83,13 +83,13 @@ func (e *Entry) needs() int {
 }
 
 // Fields implements codec.Value.
-func (e *Entry) Fields(c *codec.Codec) {
-	v := e.needs()
+func (e *Entry) Fields(c *codec.Codec) { e.fields(c, e.needs(), second{}) }
+
+func (e *Entry) fields(c *codec.Codec, v int, old second) {
 	codec.Whole(c, &v)
 	c.Require(v == 2 || v == 3)
 	(*First)(e).Fields(c)
 	wire.Passes(c, &e.Passes)
-	var old second
 	if v == 2 {
 		codec.Whole(c, &old.Boot)
 		codec.Whole(c, &old.Number)
@@ -100,7 +100,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
-		old.convert(e)
+		if c.Reading() {
+			old.convert(e)
+		}
 	}
 	if chosen {
 		wire.Groups(c, &e.Chosen)
@@ -123,7 +125,7 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 }
 
-// second is what version 2 has in place of Orders and Notes. It is empty in one that is being written.
+// second is what version 2 has in place of Orders and Notes.
 type second struct {
 	Order
 	declined bool

@@ -41,10 +41,13 @@ func (d *durable) Fields(c *codec.Codec) {
 	codec.Whole(c, &d.index)
 	codec.Whole(c, &d.logTerm)
 	c.Require(d.index > 0 && d.index < 1<<62)
-	if version == 1 {
+	switch {
+	case version == 1:
 		(*ledger.First)(&d.state).Fields(c)
-	} else {
+	case c.Reading():
 		d.state.Fields(c)
+	default:
+		d.state.Oldest().Fields(c)
 	}
 	codec.List(c, &d.entries, func(c *codec.Codec, e *storedEntry) {
 		codec.Whole(c, &e.term)

@@ -50,6 +50,7 @@ func TestOpensVersionTwo(t *testing.T) {
 	require.NoError(t, err)
 	head := d.head()
 	require.Equal(t, []any{wire.Pass{Relay: 1, Digest: 99}, ledger.Order{Boot: 8, Number: 9}, uint64(7)}, []any{head.Pass(1), ledger.LastOrder(head.Orders, 8), head.Began})
+	require.Equal(t, blob, codec.Append(nil, d), "so that an agent of 253d071 can recover from it")
 	again, err := decodeDurable(codec.Append(nil, d))
 	require.NoError(t, err)
 	require.Equal(t, []any{d.term, d.vote, d.index, d.logTerm, d.entries}, []any{again.term, again.vote, again.index, again.logTerm, again.entries})
