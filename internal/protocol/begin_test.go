@@ -13,6 +13,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -99,7 +100,7 @@ func TestAZoneThatHasLostMostDisksWaitsAndBeginsHeld(t *testing.T) {
 func TestAZoneThatNobodyRemembersBeginsFree(t *testing.T) {
 	w := newWorld(3)
 	for _, m := range w.members {
-		m.stored = nil
+		m.stored, m.memory = nil, nil
 		m.start()
 	}
 	begun, err := w.beginAt(epoch0)
@@ -111,6 +112,49 @@ func TestAZoneThatNobodyRemembersBeginsFree(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, again.Now)
 	require.Equal(t, []any{begun.View.Began, begun.View.Term}, []any{again.View.Began, again.View.Term})
+}
+
+func TestANodesMarkHoldsAZoneThatIsBegunAgainEvenIfItIsHeardLate(t *testing.T) {
+	for _, marked := range []node.ID{node.Relay(0, 1), node.Site(0)} {
+		for _, late := range []bool{false, true} {
+			w := newWorld(3)
+			for id, m := range w.members {
+				if m.stored = nil; id != marked {
+					m.memory = nil
+				}
+				m.start()
+			}
+			w.members[marked].cut = late
+			begun, err := w.beginAt(epoch0)
+			require.NoError(t, err)
+			require.Equal(t, !late, slices.Contains(begun.View.Holds, zoneHold), marked)
+			w.members[marked].cut = false
+			w.run(2 * time.Second)
+			require.Equal(t, []wire.Hold{zoneHold}, w.give(t, wire.Ask{}).Holds, marked)
+
+			w.give(t, wire.Ask{Release: []wire.Hold{zoneHold}})
+			for range ledger.KeptPast + 1 {
+				w.give(t, wire.Ask{Mode: new(0)})
+			}
+			w.members[w.leader].start()
+			w.run(3 * time.Second)
+			require.Empty(t, w.give(t, wire.Ask{}).Holds, "it is held for that once")
+		}
+	}
+}
+
+func TestBeginWaitsForAFieldThatIsFarAway(t *testing.T) {
+	w := newWorld(3)
+	w.wipe(w.agents()...)
+	var begun operator.Begun
+	o := w.desk(0)
+	field := func(id node.ID) bool { return id.Role() == node.RoleRelay || id.Role() == node.RoleSite }
+	far := func() time.Duration { return 600 * tick }
+	w.runSlow(5*time.Second, field, far)
+	o.Start(o.Begin(operator.Beginning{Agents: w.agents(), Origin: epoch0}, func(b operator.Begun, _ error) { begun = b }))
+	w.members[node.Operator(0)].due = 0
+	w.runSlow(5*time.Second, field, far)
+	require.Equal(t, []wire.Hold{zoneHold}, begun.View.Holds)
 }
 
 func TestBeginRefusesIfANodeKnowsAHigherNumber(t *testing.T) {

@@ -4,8 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,18 +62,13 @@ func TestAStalledChangeGoesOnWithoutABypassedRelayWhichIsSetBeforeItReturns(t *t
 
 func TestABypassOutlivesItsLog(t *testing.T) {
 	t.Parallel()
-	for _, knows := range []string{"a node", "the API", "a disk", "the operator"} {
+	for _, knows := range []string{"a node", "a node that restarts", "the API", "a disk", "the operator"} {
 		t.Run(knows, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
 				c := runningModes(t, w)
 				id, name := c.firstMover()
-				path := "/v1/relays/" + url.PathEscape(name) + "/bypass"
+				path := c.declareOut(id, name)
 				zone := func() control.Zone { return decoded[control.Zone](c, "GET", c.zone+longWait, "") }
-				c.stops[id]()
-				require.Equal(t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=1s", fastTrip).code)
-				c.await("the change", func() bool { return zone().Change != nil })
-				c.must("PUT", path+longWait, "")
-				c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
 
 				var forget []node.ID
 				for r := range c.plan.Zones[0].Relays {
@@ -84,6 +82,12 @@ func TestABypassOutlivesItsLog(t *testing.T) {
 				var kept node.ID
 				if knows == "a disk" {
 					kept = c.leader()
+				}
+				for _, id := range forget {
+					if knows != "a node that restarts" && id != operator {
+						c.stops[id]()
+						require.NoError(t, os.RemoveAll(filepath.Join(c.data, id.String())))
+					}
 				}
 				c.loseLog(kept, forget...)
 				if knows == "the operator" {
@@ -101,4 +105,99 @@ func TestABypassOutlivesItsLog(t *testing.T) {
 			})
 		})
 	}
+}
+
+// declareOut has a relay, whose node is left stopped, declared out of a change to fast trip. It returns the path of its bypass.
+func (c *cluster) declareOut(id node.ID, name string) string {
+	path := "/v1/relays/" + url.PathEscape(name) + "/bypass"
+	c.stops[id]()
+	require.Equal(c.t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=1s", fastTrip).code)
+	c.await("the change", func() bool { return decoded[control.Zone](c, "GET", c.zone+longWait, "").Change != nil })
+	c.must("PUT", path+longWait, "")
+	c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
+	return path
+}
+
+func TestARelayStaysOutAfterAReinstateHasFailed(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		id, name := c.firstMover()
+		path := c.declareOut(id, name)
+		require.Equal(t, control.NotFinished, c.call("DELETE", path+"?wait=1s", "").code)
+		c.start(id)
+		time.Sleep(10 * time.Second)
+		require.True(t, c.alarmed(name+" is declared out"))
+		c.must("DELETE", path+longWait, "")
+		require.False(t, c.alarmed(name+" is declared out"))
+	})
+}
+
+func TestReinstateSetsARelayThatWasNeverDeclaredOut(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		id, name := c.firstMover()
+		path := "/v1/relays/" + url.PathEscape(name) + "/bypass"
+		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
+		c.setAtPanel(id, c.defaults()[id.Index()])
+		c.awaitTheirs(id)
+		c.must("DELETE", path+longWait, "")
+		require.Equal(t, c.inMode(plan.FastTrip), c.groups())
+
+		c.stops[id]()
+		require.Equal(t, control.NotFinished, c.call("DELETE", path+"?wait=1s", "").code, "its last reading is from before the work")
+	})
+}
+
+func TestABypassThatIsRememberedIsAskedAboutThoughAnotherRelayIsNamed(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		id, name := c.firstMover()
+		path, zone := c.declareOut(id, name), c.plan.Zones[0]
+		mode, _ := zone.ModeNamed(plan.FastTrip)
+		spares := zone.Modes[mode-1].Spares
+		mistaken := zone.Relays[spares[slices.IndexFunc(spares, func(r int) bool { return r != id.Index() })]].Name
+		c.loseLog(0, operator)
+		c.call("PUT", "/v1/begin", fmt.Sprintf(`{"all": true, "mode": "fast-trip", "bypassed": [%q]}`, mistaken))
+		c.await("the question", func() bool { return c.alarmed(name + ", which was bypassed before the log was lost") })
+
+		c.must("DELETE", "/v1/relays/"+url.PathEscape(mistaken)+"/bypass?already=true", "")
+		c.must("PUT", path+longWait, "")
+		c.await("the mode", func() bool { return decoded[control.Zone](c, "GET", c.zone, "").Mode != nil })
+		require.Equal(t, name, decoded[control.Zone](c, "GET", c.zone, "").Bypassed)
+	})
+}
+
+func TestTheWordThatARelayIsInServiceOutlastsItsLeader(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		id, name := c.firstMover()
+		path := c.declareOut(id, name)
+		c.setAtPanel(id, c.inMode(plan.FastTrip)[id.Index()])
+		c.loseLog(0)
+		c.must("PUT", "/v1/begin"+longWait, `{"all": true, "mode": "fast-trip"}`)
+		require.Contains(t, string(c.must("GET", c.zone+"/mode?mode=normal", "")), name+" was bypassed")
+		c.must("DELETE", path+"?already=true", "")
+		c.restart(c.leader())
+		c.start(id)
+		c.await("the mode", func() bool { return decoded[control.Zone](c, "GET", c.zone+longWait, "").Mode != nil })
+	})
+}
+
+func TestABeginningThatIsRefusedBeginsNoZone(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		_, name := c.firstMover()
+		for _, id := range node.Agents(c.plan.Zones[1]) {
+			c.stops[id]()
+			require.NoError(t, os.RemoveAll(filepath.Join(c.data, id.String())))
+		}
+		for _, id := range node.Agents(c.plan.Zones[1]) {
+			c.start(id)
+		}
+		unbegun := func() bool { return decoded[control.Zone](c, "GET", "/v1/zones/F2", "").State == "unbegun" }
+		c.await("the lost log", unbegun)
+		require.Equal(t, control.BypassRefused, c.call("PUT", "/v1/begin"+longWait, fmt.Sprintf(`{"all": true, "bypassed": [%q]}`, name)).code)
+		time.Sleep(3 * time.Second)
+		require.True(t, unbegun())
+	})
 }

@@ -3,7 +3,9 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -59,20 +61,57 @@ func (d *Client) Begin(ctx context.Context, chosen []int, mode string, bypassed 
 	if err != nil {
 		return Begun{}, err
 	}
+	if err := d.checkNamed(ctx, out); err != nil {
+		return Begun{}, err
+	}
 	result, errs := Begun{make([]BegunZone, len(zones))}, make([]error, len(zones))
 	inTurns(len(zones), func(i int) { result.Zones[i], errs[i] = d.begin(ctx, zones[i], mode, out[zones[i]]) })
 	var late []string
 	for i, zone := range result.Zones {
 		if errs[i] != nil {
-			return Begun{}, errs[i]
+			return Begun{}, result.despite(errs[i])
 		} else if zone.Epoch.Epoch == 0 {
 			late = append(late, zone.Zone)
 		}
 	}
 	if len(late) > 0 {
-		return Begun{}, Refuse(NotBegun, "no leader has answered for %s; to be begun, a zone needs every one of its agents", listed(late, ", "))
+		return Begun{}, result.despite(Refuse(NotBegun, "no leader has answered for %s; to be begun, a zone needs every one of its agents", listed(late, ", ")))
 	}
 	return result, result.failure()
+}
+
+// checkNamed refuses a relay that is named as bypassed in a zone whose log says otherwise, before any zone is begun.
+func (d *Client) checkNamed(ctx context.Context, out map[*zone]node.ID) error {
+	zones := slices.SortedFunc(maps.Keys(out), func(a, b *zone) int { return a.plan.Index - b.plan.Index })
+	read := d.lookFirst(ctx, zones...)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, z := range zones {
+		if z.view != nil && z.read >= read && z.view.Modes.Out != out[z] {
+			return z.notOut(out[z])
+		}
+	}
+	return nil
+}
+
+func (z *zone) notOut(relay node.ID) error {
+	return Refuse(BypassRefused, "%s has a log already, in which %s is not out: declare it out, or reinstate it", z.plan.Name, z.plan.Relays[relay.Index()].Name)
+}
+
+// despite adds to one zone's refusal the names of those that have been begun all the same.
+func (b Begun) despite(err error) error {
+	var begun []string
+	for _, z := range b.Zones {
+		if z.Begun && z.Held {
+			begun = append(begun, z.Zone+" (held)")
+		} else if z.Begun {
+			begun = append(begun, z.Zone)
+		}
+	}
+	if refusal, ok := errors.AsType[*Refusal](err); ok && begun != nil {
+		refusal.Message += ". These have been begun: " + listed(begun, ", ")
+	}
+	return err
 }
 
 // failure is nil unless some zone has read its devices, and cannot go on from there.
@@ -111,7 +150,7 @@ func (d *Client) begin(ctx context.Context, z *zone, mode string, out node.ID) (
 			case err != nil:
 				refusal = Refuse(ClockBehind, "%s is not begun: %v", z.plan.Name, err)
 			case out != 0 && b.View.Modes.Out != out:
-				refusal = Refuse(BypassRefused, "%s has a log already, in which %s is not out: declare it out, or reinstate it", z.plan.Name, z.plan.Relays[out.Index()].Name)
+				refusal = z.notOut(out)
 			default:
 				result.Epoch.Epoch, result.Begun = b.View.Certificate.Epoch, b.Now
 				result.Held = slices.Contains(b.View.Holds, wire.Hold{Subject: wire.WholeZone})
@@ -137,7 +176,7 @@ func (d *Client) awaitMode(ctx context.Context, z *zone, result *BegunZone, unkn
 		read := d.refresh(ctx, z)
 		d.mu.Lock()
 		if z.view != nil && z.read >= read {
-			result.Mode = z.mode()
+			result.Mode, result.Held = z.mode(), z.held(wire.WholeZone, 0)
 			if result.Why, result.refused = z.undecided(); !result.refused {
 				if change := z.change(time.Now()); change != nil {
 					result.Why = change.waiting()

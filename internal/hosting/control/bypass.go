@@ -10,6 +10,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
+const wasBypassed = "was bypassed before the log was lost"
+
 // Bypassing is a relay that has been declared out, or let back in.
 type Bypassing struct {
 	Relay  string  `json:"relay"`
@@ -62,6 +64,8 @@ func (d *Client) Bypass(ctx context.Context, relay node.ID, who wire.Author) (By
 	switch m := view.Modes; {
 	case !view.Declined:
 		return Bypassing{name, true, []Epoch{{z.plan.Name, view.Certificate.Epoch}}}, nil
+	case m.Out != 0 && m.Unknown:
+		return Bypassing{}, Refuse(BypassRefused, "%s is out already, and no change is proven without two relays: if it is in service, reinstate it with already", z.plan.Relays[m.Out.Index()].Name)
 	case m.Out != 0:
 		return Bypassing{}, Refuse(BypassRefused, "%s is out already, and no change is proven without two relays", z.plan.Relays[m.Out.Index()].Name)
 	case m.Unknown:
@@ -85,20 +89,33 @@ func (d *Client) InService(ctx context.Context, relay node.ID, who wire.Author) 
 	return Bypassing{name, false, []Epoch{{z.plan.Name, view.Certificate.Epoch}}}, nil
 }
 
-// Reinstate has a relay that is out put on the group that it should have, and waits until its bypass may come off.
+// Reinstate has a relay put on the group that it should have, and waits until its bypass may come off. The zone lets one that
+// is out back in only on a second order, which is given once it is there. So a request that fails before then leaves it out.
 func (d *Client) Reinstate(ctx context.Context, relay node.ID, who wire.Author) (Bypassing, error) {
 	z, r := d.zones[relay.Zone()], relay.Index()
 	name := z.plan.Relays[r].Name
-	view, err := d.order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r}, Author: who})
+	if z.plan.Relays[r].IsFuse() {
+		return Bypassing{}, Refuse(NotGoverned, "%s is a fuse", name)
+	}
+	view, err := d.order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r, Prepare: true}, Author: who})
 	if err != nil {
 		return Bypassing{}, err
 	} else if view.Declined {
 		return Bypassing{}, Refuse(BypassRefused, "keep %s bypassed: it has no place until %s has been read and has finished changing mode", name, z.plan.Name)
 	}
-	why := "no leader says how far it is"
-	for began, pause := view.Began, time.Duration(0); view.Modes.Out == relay; pause = min(2*pause+time.Millisecond, longestPause) {
+	why, began, wasOut := "no leader says how far it is", view.Began, view.Modes.Out == relay
+	for pause := time.Duration(0); view.Modes.Out == relay || !wasOut && !view.Relays[r].InPlace; pause = min(2*pause+time.Millisecond, longestPause) {
 		if ctx.Err() != nil {
 			return Bypassing{}, Refuse(NotFinished, "keep %s bypassed, and ask again: %s", name, why)
+		}
+		if view.Relays[r].InPlace {
+			last, err := d.order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r}, Author: who})
+			if err != nil {
+				return Bypassing{}, Refuse(NotCertified, "%s is on its group, and %s may be counting on it already: keep it bypassed, and ask again at once", name, z.plan.Name)
+			} else if last.Began == began && last.Modes.Out != relay {
+				view = last
+				break
+			}
 		}
 		time.Sleep(pause)
 		read := d.refresh(ctx, z)

@@ -128,6 +128,9 @@ func (z *zone) preview(name string, live bool) ZonePreview {
 	for _, wait := range z.untold() {
 		p.Obstacles = append(p.Obstacles, wait.Name+" "+wait.Why)
 	}
+	if doubted := z.view.Modes.Doubted; doubted != 0 {
+		p.Obstacles = append(p.Obstacles, z.plan.Relays[doubted.Index()].Name+" "+wasBypassed)
+	}
 	if out := z.out(); out >= 0 && number > 0 && !z.plan.MayBypass(out, number) {
 		p.Obstacles = append(p.Obstacles, "it is not proven without "+z.plan.Relays[out].Name+", which is bypassed")
 	}

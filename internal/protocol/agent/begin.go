@@ -18,7 +18,8 @@ const (
 )
 
 // beginning is an operator's order to start the zone's log. The relays and sites outlive the
-// agents' disks, so they are first asked whether the zone has run, and how far.
+// agents' disks, so they are first asked whether the zone has run, and how far. Silence is no answer, so the
+// first leader to hear each of them asks again.
 type beginning struct {
 	// order is nil once the survey is over. base is that of the last order taken.
 	order          *wire.Begin
@@ -28,6 +29,8 @@ type beginning struct {
 	// highest is the highest term or epoch that is known to have been used, and by who knows it.
 	highest uint64
 	by      node.ID
+	// ran is set once a node has the mark of a zone that has run, though it may know no number.
+	ran     bool
 	refusal wire.Unbegun
 }
 
@@ -52,6 +55,7 @@ func (a *Agent) hearBegin(now node.Time, order *wire.Begin) {
 func (b *beginning) hear(m *link.Message, body codec.Value) {
 	if known, ok := body.(*wire.Recovery); ok {
 		b.learn(m.From, max(known.Term, known.Epoch))
+		b.ran = b.ran || known.Ran
 		b.unheard = slices.DeleteFunc(b.unheard, func(id node.ID) bool { return id == m.From })
 	}
 }
@@ -62,7 +66,7 @@ func (a *Agent) begin(now node.Time) node.Time {
 	if b.order == nil {
 		return node.Never
 	}
-	if until := b.started + surveyWait + 4*a.replica.RoundTrip(); len(b.unheard) > 0 && now < until {
+	if until := b.started + surveyWait + a.surveyTrips(); len(b.unheard) > 0 && now < until {
 		if now >= b.askAt {
 			b.askAt = now + surveyInterval
 			for _, id := range b.unheard {
@@ -72,7 +76,7 @@ func (a *Agent) begin(now node.Time) node.Time {
 		return min(until, b.askAt)
 	}
 	holds, modes := slices.DeleteFunc(b.order.Holds, func(n wire.Note) bool { return !holdable(a.zone, n.Hold) }), a.confirmed(b.order)
-	if b.highest > 0 {
+	if b.highest > 0 || b.ran {
 		holds = append(holds, ledger.Relearned)
 	}
 	by, highest := a.replica.Highest()
@@ -85,6 +89,27 @@ func (a *Agent) begin(now node.Time) node.Time {
 		a.replica.Found(now, b.base, holds, modes)
 	}
 	return node.Never
+}
+
+// surveyTrips is what the survey allows for the slowest link that it still waits for.
+func (a *Agent) surveyTrips() time.Duration {
+	wait := 4 * a.replica.RoundTrip()
+	for _, id := range a.beginning.unheard {
+		wait = max(wait, 2*a.link.Patience(id))
+	}
+	return wait
+}
+
+// hearOfLogs takes in the first term that a node ever followed. One that is not this log's shows that another
+// was lost, which the survey missed. The zone is then held, unless it has been for that already.
+func (l *leader) hearOfLogs(first uint64) {
+	if first == 0 || l.saved.Began <= first && first <= l.term {
+		return
+	}
+	if note, outcome := l.desk.book.Place(ledger.Relearned, false); outcome == wire.Taken {
+		l.desk.write(note)
+		l.holds = l.desk.book.Holds()
+	}
 }
 
 // confirmed is what a log starts with, given what an operator confirms. An empty log never

@@ -4,13 +4,15 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/switching"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // One bypassed relay may be declared out. The zone goes on without it once that is in the log, leases
-// nothing, and enters only modes that spare it. It is let back in only on the group that it should have.
+// nothing, and enters only modes that spare it. It is let back in only on the group that it should have, and only
+// at an operator's word that finds it there: one who has given up has been told to leave the bypass on.
 
 // isOut reports whether the zone does without a relay.
 func (l *leader) isOut(r int) bool {
@@ -35,27 +37,54 @@ func (l *leader) orderBypass(now node.Time, b *wire.Bypass) bool {
 	}
 	switch id := l.relays[b.Relay].id; {
 	case b.InService:
-		l.relays[b.Relay].inService = m.Out != id
+		if m.Unknown && m.Out == id {
+			m.Out, m.Returning = 0, false // it was named by mistake, and nothing has moved without it
+		}
 		return m.Out != id
 	case m.Out == id:
-		if relay := &l.relays[b.Relay]; !b.Out && !m.Returning {
-			// Its last report may be from before the work on it.
-			relay.moved, relay.renewDue = relay.number+1, true
+		relay := &l.relays[b.Relay]
+		if relay.letIn = l.letsIn(b); !b.Out && !relay.letIn {
+			relay.askBack()
 		}
 		m.Returning = !b.Out
 		return true
 	case !b.Out && m.Unknown:
 		return false // a lost log may have had it out, so it stays bypassed
 	case !b.Out:
+		l.relays[b.Relay].askBack()
 		return m.Phase == node.Closed // after a lost log, it may have yet to be set
 	case m.Out != 0 || l.saved.Modes.Out != 0 || !l.zone.MayBypass(b.Relay, m.Changing(l.goal(), len(l.zone.Modes))...):
 		return false
 	case m.Unknown && !l.declarable(now, id):
 		return false
 	default:
-		m.Doubted = 0
+		if m.Doubted == id {
+			m.Doubted = 0
+		}
 		m.Out = id
 		return true
+	}
+}
+
+// letsIn reports whether an order is the last word on a relay that has been asked back already.
+func (l *leader) letsIn(b *wire.Bypass) bool {
+	return !b.Out && !b.InService && !b.Prepare && l.modes.Returning && l.modes.Out == node.Relay(l.zone.Index, b.Relay)
+}
+
+// askBack has a relay read again, since its last report may be from before the work on it.
+func (relay *relayState) askBack() { relay.askedBack, relay.renewDue = relay.number+1, true }
+
+// takeBypass carries out an order about a bypass, and notes who gave it.
+func (l *leader) takeBypass(m *link.Message, ask *wire.Ask) {
+	b := ask.Bypass
+	if l.letsIn(b) {
+		l.orderBypass(m.Arrived, b) // its first part has the note
+		return
+	}
+	done := l.orderBypass(m.Arrived, b)
+	l.desk.record(subjectOf(b), b.Relay, ask.Author, done)
+	if done && b.Prepare && !l.isOut(b.Relay) {
+		l.restoreRelay(m, ask, b.Relay) // a crew may have bypassed it, and never had it declared out
 	}
 }
 
@@ -97,18 +126,34 @@ func (l *leader) set(now node.Time, r int) offer {
 	return offer{group: place, from: relay.report.Group}
 }
 
-// readmit lets the relay back in once it has been read in its place, and no grant on its way can move it.
-// Its place may be slower than a backup's lease allows for, so those end first. It reports whether it has.
-func (l *leader) readmit(now node.Time) bool {
-	if !l.returning() || l.modes.In == 0 && !l.leasesEnded(now) {
+// readInPlace reports whether a relay has been read on its proper group since it was last asked back, and no grant on its way can move it off.
+// The place of one that is out may be slower than a backup's lease allows for, so those end first.
+func (l *leader) readInPlace(now node.Time, r int) bool {
+	relay := &l.relays[r]
+	report := &relay.report
+	switch {
+	case !relay.answered || relay.lost || report.Answered < relay.askedBack || report.Unsure || report.Local:
+		return false
+	case l.modes.Out != relay.id:
+		return !l.modes.Unknown && l.modes.Phase == node.Closed && !relay.local && relay.release == nil && l.zone.Relays[r].Fallback(report.Group) == l.place(r)
+	case !l.returning() || l.modes.In == 0 && !l.leasesEnded(now):
 		return false
 	}
-	m, r := &l.modes, l.modes.Out.Index()
-	relay := &l.relays[r]
-	if report := &relay.report; report.Group == l.place(r) && report.Answered >= relay.moved && !report.Unsure && !report.Local && !report.Busy {
+	return report.Group == l.place(r) && report.Answered >= relay.moved && !report.Busy
+}
+
+// readmit lets the relay back in, if an operator has just said so and it is in its place. It reports whether it has.
+func (l *leader) readmit(now node.Time) bool {
+	m := &l.modes
+	if m.Out == 0 {
+		return false
+	}
+	relay := &l.relays[m.Out.Index()]
+	if relay.letIn && l.readInPlace(now, m.Out.Index()) {
 		if m.Out, m.Returning, relay.moveAfter = 0, false, 0; m.In != 0 {
 			l.change = l.newChange(m.In).Closed(switching.Forward)
 		}
 	}
+	relay.letIn = false
 	return m.Out == 0
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/switching"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -25,6 +26,12 @@ func sparing(logged node.Modes) *leader {
 	l := electedOn(logged, wire.SwitchReport{Answered: 1})
 	l.zone.Modes[fastTrip-1].Spares = []int{0}
 	return l
+}
+
+// letIn is next, after an operator's last word on a relay that has been asked back.
+func (l *leader) letIn(now node.Time) node.Modes {
+	l.orderBypass(now, back)
+	return l.next(now)
 }
 
 func TestOnlyARelayThatAChangeSparesIsDeclaredOutOfIt(t *testing.T) {
@@ -64,19 +71,19 @@ func TestAChangeGoesOnWithoutARelayOnceThatIsLogged(t *testing.T) {
 func TestARelayIsSetBeforeItReturns(t *testing.T) {
 	l := sparing(askedBack)
 	l.certificate, l.relays[0].report.Group = &node.Certificate{Groups: l.zone.Paths(&l.zone.Modes[0])[0][1:]}, 2
-	require.Equal(t, askedBack, l.next(long))
+	require.Equal(t, askedBack, l.letIn(long))
 	require.Equal(t, offer{group: 3, from: 2}, l.move(long, 0, 3))
 	l.relays[0].report.Group = 3
-	require.Equal(t, backInService, l.next(long))
+	require.Equal(t, backInService, l.letIn(long))
 }
 
 func TestARelayReturnsOnlyOnTheAnswerToItsLastMove(t *testing.T) {
 	l := sparing(askedBack)
 	l.number(long, 0, offer{group: 2, from: 3})
 	l.relays[0].report.Group = 3
-	require.Equal(t, askedBack, l.next(long))
+	require.Equal(t, askedBack, l.letIn(long))
 	l.relays[0].report.Answered = 1
-	require.Equal(t, backInService, l.next(long))
+	require.Equal(t, backInService, l.letIn(long))
 }
 
 func TestARelayReturnsOnlyOnceNoChangeIsOpen(t *testing.T) {
@@ -84,7 +91,7 @@ func TestARelayReturnsOnlyOnceNoChangeIsOpen(t *testing.T) {
 	open.Phase = node.Entering
 	l := sparing(open)
 	l.relays[0].report.Group = 3
-	require.Equal(t, theRelay, l.next(long).Out)
+	require.Equal(t, theRelay, l.letIn(long).Out)
 }
 
 func TestARelayReturnsOnlyOnceEveryLeaseHasEnded(t *testing.T) {
@@ -93,8 +100,8 @@ func TestARelayReturnsOnlyOnceEveryLeaseHasEnded(t *testing.T) {
 	l.known = switching.New(0, l.zone)
 	l.relays = append(l.relays, relayState{contact: contact{id: node.Relay(0, 1)}})
 	l.relays[0].report.Group = 2
-	require.Equal(t, theRelay, l.next(time.Second).Out)
-	require.Zero(t, l.next(long).Out)
+	require.Equal(t, theRelay, l.letIn(time.Second).Out)
+	require.Zero(t, l.letIn(long).Out)
 }
 
 func TestANewLogLetsNoBypassOffUntilItsZoneIsAtRest(t *testing.T) {
@@ -110,9 +117,21 @@ func TestARelayReturnsOnlyOnAReadingFromAfterItWasAskedBack(t *testing.T) {
 	l.relays[0].report.Group = 3
 	require.True(t, l.orderBypass(long, back))
 	l.saved.Modes = l.modes
-	require.Equal(t, askedBack, l.next(long))
+	require.Equal(t, askedBack, l.letIn(long))
 	l.relays[0].report.Answered = l.number(long, 0, offer{}).Number
-	require.Equal(t, backInService, l.next(long))
+	require.Equal(t, backInService, l.letIn(long))
+}
+
+func TestARelayReturnsOnlyOnAWordThatFindsItInPlace(t *testing.T) {
+	l := sparing(askedBack)
+	l.relays[0].report.Group = 2
+	require.Equal(t, askedBack, l.letIn(long))
+	l.relays[0].report.Group = 3
+	require.Equal(t, askedBack, l.next(long), "the operator may have given up")
+	require.True(t, l.orderBypass(long, &wire.Bypass{Prepare: true}))
+	require.Equal(t, askedBack, l.letIn(long), "its reading is from before this request")
+	l.relays[0].report.Answered = l.number(long, 0, offer{}).Number
+	require.Equal(t, backInService, l.letIn(long))
 }
 
 // lostWithTwoRelays is an empty log's leader. Both modes have the first relay where it is, and move the
@@ -175,7 +194,7 @@ func TestOnlyAnOperatorSaysWhetherARememberedRelayIsOut(t *testing.T) {
 	for word, want := range map[wire.Bypass]node.ID{{Relay: 1, Out: true}: node.Relay(0, 1), {Relay: 1, InService: true}: 0} {
 		l := remembering()
 		require.Zero(t, l.next(long).Out)
-		require.True(t, l.orderBypass(long, &word))
+		l.takeBypass(&link.Message{Arrived: long}, &wire.Ask{Bypass: &word})
 		l.saved.Modes = l.modes
 		require.Equal(t, node.Modes{Ordered: fastTrip, In: fastTrip, Out: want}, l.next(long))
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/switching"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // A new log finds its zone's mode from the devices. None of them shows a bypass, so that is never inferred:
@@ -15,14 +16,20 @@ import (
 func (l *leader) doubt() node.ID {
 	remembered := []node.ID{l.modes.Doubted}
 	for r := range l.relays {
-		remembered = append(remembered, l.relays[r].report.Out)
+		remembered = append(remembered, l.relays[r].report.Out, l.relays[r].report.OutBefore)
 	}
 	for _, id := range remembered {
-		if l.modes.Unknown && l.modes.Out == 0 && sparable(l.zone, id) && !l.relays[id.Index()].inService {
+		if l.modes.Unknown && id != l.modes.Out && sparable(l.zone, id) && !l.inService(id.Index()) {
 			return id
 		}
 	}
 	return 0
+}
+
+// inService reports whether this log has an operator's word that a relay is not bypassed.
+func (l *leader) inService(r int) bool {
+	_, said := l.desk.book.Find(func(n wire.Note) bool { return n.Hold == wire.Hold{Subject: wire.InServiceOrder, Index: r} })
+	return said
 }
 
 // sparable reports whether a zone can have a relay out.

@@ -19,7 +19,7 @@ func (l *leader) propose(now node.Time) {
 		l.steer(now)
 	}
 	chosen, releases := l.chosen(), l.releases()
-	due := l.certificate == nil || !slices.Equal(chosen, l.saved.Chosen) || len(l.desk.newOrders) > 0 || l.modes != l.saved.Modes
+	due := l.certificate == nil || !slices.Equal(chosen, l.saved.Chosen) || len(l.desk.newOrders)+len(l.desk.newNotes) > 0 || l.modes != l.saved.Modes
 	switches := l.switches()
 	due = due || !slices.Equal(releases, l.saved.Released) || !slices.Equal(switches, l.saved.Switches)
 	reported := false

@@ -95,8 +95,8 @@ func (l *leader) takeOrder(m *link.Message, ask *wire.Ask) {
 	if ask.Mode != nil {
 		d.record(wire.ModeOrder, *ask.Mode, ask.Author, l.orderMode(m.Arrived, *ask.Mode))
 	}
-	if b := ask.Bypass; b != nil {
-		d.record(subjectOf(b), b.Relay, ask.Author, l.orderBypass(m.Arrived, b))
+	if ask.Bypass != nil {
+		l.takeBypass(m, ask)
 	}
 	for _, h := range ask.Place {
 		l.takeHold(m, ask, h)

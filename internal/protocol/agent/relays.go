@@ -25,8 +25,9 @@ type relayState struct {
 	// pass names its device and settings, or is 0 until this boot has said.
 	pass uint64
 	person
-	// inService is set once an operator has said that it is not bypassed, whatever nodes remember.
-	inService bool
+	// askedBack is the number of the first grant since an operator asked it back. letIn is their word to let it in, until the next epoch.
+	askedBack uint64
+	letIn     bool
 	// toldOut is the relay that its last grant said was out.
 	toldOut node.ID
 	// leased is about the earliest that its grants let its device stay on a leased group.
@@ -46,7 +47,7 @@ type relayState struct {
 	owed   uint64
 	misses int
 	sent   node.Time
-	// moved is the number of the last grant that named a group, or of the first since it was asked back.
+	// moved is the number of the last grant that named a group.
 	moved uint64
 	// ahead is set once it has a grant for the epoch in flight, and so may hold that epoch.
 	ahead bool
@@ -104,6 +105,7 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	if !ok || !m.Newest || report.Term != l.term || report.Answered > relay.number || report.Group > top && !report.Local {
 		return
 	}
+	l.hearOfLogs(report.First)
 	l.hearOfPerson(m.Arrived, r, report)
 	l.followRelease(m, r, report)
 	if !report.Unsure || !relay.answered {

@@ -15,19 +15,23 @@ import (
 // A release is about one choice of a person who has left. It is void at once, or else it is logged, and stands until the relay
 // is back or that choice is no longer the last. Released relays move one at a time, by the rule in switching/release.go.
 
-// restore takes an operator's release of a relay. An order is repeated until it is certified, so it can arrive after the next person has left.
+// restore takes an operator's releases of relays.
 func (l *leader) restore(m *link.Message, ask *wire.Ask) {
-	given := m.SentAfter - node.AtMost(m.Stamp-cmp.Or(ask.Given, m.Stamp))
 	for _, h := range ask.Release {
-		if h.Subject != wire.OneRelay || h.Index >= len(l.relays) {
-			continue
+		if h.Subject == wire.OneRelay && h.Index < len(l.relays) {
+			l.restoreRelay(m, ask, h.Index)
 		}
-		relay := &l.relays[h.Index]
-		handedBack := relay.local && relay.answered && !relay.report.InControl
-		if handedBack && relay.release == nil && relay.chosenBy <= given {
-			relay.release = &ledger.Release{Relay: h.Index, Boot: relay.boot, Choices: relay.report.Choices}
-			relay.moveAfter = 0
-		}
+	}
+}
+
+// restoreRelay takes one. An order is repeated until it is certified, so it can arrive after the next person has left.
+func (l *leader) restoreRelay(m *link.Message, ask *wire.Ask, r int) {
+	given := m.SentAfter - node.AtMost(m.Stamp-cmp.Or(ask.Given, m.Stamp))
+	relay := &l.relays[r]
+	handedBack := relay.local && relay.answered && !relay.report.InControl
+	if handedBack && relay.release == nil && relay.chosenBy <= given {
+		relay.release = &ledger.Release{Relay: r, Boot: relay.boot, Choices: relay.report.Choices}
+		relay.moveAfter = 0
 	}
 }
 

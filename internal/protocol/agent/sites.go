@@ -88,6 +88,7 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 		s.permit = 0
 	}
 	s.heard(m)
+	l.hearOfLogs(report.First)
 	if s.renewing != 0 && m.SentAfter >= s.renewing {
 		s.lag, s.renewing = max(min(m.Arrived-s.renewing, plan.Promise), s.lag-s.lag/8), 0
 	}

@@ -88,13 +88,16 @@ func (b Book) With(changed ...wire.Note) Book {
 		return !slices.ContainsFunc(changed, func(n wire.Note) bool { return n.Placed == old.Placed })
 	}), changed...)
 	mode, _ := all.LastMode()
+	// A leader goes by these two as well, for as long as a node may remember a lost log.
+	relearned, _ := all.withID(Relearned.Hold, Relearned.ID)
+	inService, _ := all.Find(func(n wire.Note) bool { return n.Subject == wire.InServiceOrder })
 	excess := len(all) - len(all.Standing()) - KeptPast
 	return all.where(func(n wire.Note) bool {
 		if n.Stands() {
 			return true
 		}
 		excess--
-		return excess < 0 || n.Placed == mode.Placed
+		return excess < 0 || n.Placed == mode.Placed || n.Placed == relearned.Placed || n.Placed == inService.Placed
 	})
 }
 

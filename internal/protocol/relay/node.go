@@ -28,8 +28,7 @@ type Node struct {
 	leader node.KnownLeader
 	ahead  ahead
 	epoch  uint64
-	// out is the relay that its zone's log last had out. It outlives that log, for the next one to ask.
-	out node.ID
+	bypasses
 
 	// waiting is the leader's newest grant, until the device is free for it. newest is its number.
 	waiting *wire.Grant
@@ -67,6 +66,7 @@ func Start(now node.Time, cfg node.Config, spec Spec, pass uint64, relay device.
 	}
 	n.state = newState(now, &n.spec, relay)
 	n.recall(now)
+	n.recallOut(cfg.Memory)
 	return n
 }
 
@@ -88,7 +88,7 @@ func (n *Node) Receive(now node.Time, datagram []byte) {
 			n.ahead.signed[m.From.Index()] = body
 		}
 	case *wire.Recover:
-		n.link.Send(now, m.From, &wire.Recovery{Term: n.leader.Term, Epoch: n.epoch, Stays: n.stays.tell(now)})
+		n.link.Send(now, m.From, &wire.Recovery{Term: n.leader.Term, Epoch: n.epoch, Ran: n.leader.First(&n.cfg) != 0, Stays: n.stays.tell(now)})
 	case *wire.Notice:
 		if m.From == n.leader.Leader && n.keeps(body.Group) && n.vouched(body) {
 			n.adopt(body.Epoch)
@@ -110,7 +110,7 @@ func (n *Node) take(from node.ID, g *wire.Grant) {
 	n.revoked = n.revoked || g.Revoked && n.distrusted()
 	n.waiting, n.newest = g, g.Number
 	if g.Out != 0 || !g.Unknown {
-		n.out = g.Out
+		n.hearOut(g, n.cfg.Memory)
 	}
 	if g.Term > term {
 		// Nothing that was read before may pass for an answer to the new leader.
@@ -257,9 +257,9 @@ func (n *Node) send(now node.Time, r *wire.RelayReport) {
 		return
 	}
 	if n.passAsked {
-		r.Pass = n.pass
+		r.Pass, r.First = n.pass, n.leader.First(&n.cfg)
 	}
-	r.Stays, r.Out = n.stays.tell(now), n.out
+	r.Stays, r.Out, r.OutBefore = n.stays.tell(now), n.out, n.outBefore
 	if n.passAsked {
 		n.link.Insist(now, n.leader.Leader, r)
 		return

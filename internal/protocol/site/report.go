@@ -23,8 +23,10 @@ type reporting struct {
 	// reportDue is for news. A report that the leader asked for may wait until its renewal has been written,
 	// and one that goes before then is followed by another.
 	reportDue, asked bool
-	last             wire.SiteReport
-	standing         wire.SwitchReport
+	// stranger is set while the leader sends its certificate, which it does until it has a report.
+	stranger bool
+	last     wire.SiteReport
+	standing wire.SwitchReport
 	// told is when its last news went out.
 	told, retryAt node.Time
 	retries       int
@@ -41,6 +43,9 @@ func (s *Site) inform(now node.Time, p *promise) node.Time {
 	report := wire.SiteReport{
 		Term: p.leader.Term, Seq: s.seq, Saved: p.saved, Status: s.status,
 		WishNumber: s.wishNumber, Wish: s.wish, Cap: max(p.cap, s.keeps(now)), Remaining: s.promised(now, p),
+	}
+	if p.stranger {
+		report.First = p.leader.First(&s.cfg)
 	}
 	waiting := p.saved < s.seq || p.cap < s.wish
 	// A zone that gave a permit counts on it already, and needs no word that it was taken up.

@@ -225,7 +225,7 @@ func (s *Site) Receive(now node.Time, datagram []byte) {
 	case *wire.Recover:
 		for i := range s.zones {
 			if p := &s.zones[i]; m.From == node.Agent(p.leader.Zone, m.From.Index()) {
-				s.link.Send(now, m.From, &wire.Recovery{Term: p.leader.Term, Epoch: p.epoch})
+				s.link.Send(now, m.From, &wire.Recovery{Term: p.leader.Term, Epoch: p.epoch, Ran: p.leader.First(&s.cfg) != 0})
 			}
 		}
 	case *wire.Tell:
@@ -236,7 +236,7 @@ func (s *Site) Receive(now node.Time, datagram []byte) {
 }
 
 func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
-	p.backlog = min(g.Backlog, longestRetry)
+	p.backlog, p.stranger = min(g.Backlog, longestRetry), g.Certificate != nil
 	if g.Saved > p.saved && g.Saved <= s.seq {
 		p.saved, p.epoch = g.Saved, g.Epoch
 		p.alerted, p.alerts = now, 0 // the leader lives, so the wait for the rest starts afresh

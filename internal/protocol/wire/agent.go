@@ -59,6 +59,8 @@ type Recovery struct {
 	Labelled bool
 	// Term and Epoch are the highest that it has met, or 0.
 	Term, Epoch uint64
+	// Ran says that it has followed a leader of the zone, in this life or an earlier one.
+	Ran bool
 	// Stays are a relay's, for an operator who has no leader to ask.
 	Stays []Stay
 }
@@ -66,7 +68,7 @@ type Recovery struct {
 // Fields implements codec.Value.
 func (m *Recovery) Fields(c *codec.Codec) {
 	kindRecovery.fields(c)
-	codec.Flags(c, &m.Recovered, &m.Leads, &m.Distrusted, &m.Labelled)
+	codec.Flags(c, &m.Recovered, &m.Leads, &m.Distrusted, &m.Ran, &m.Labelled)
 	codec.Bytes(c, &m.State)
 	codec.Whole(c, &m.Promised)
 	codec.Whole(c, &m.Term)

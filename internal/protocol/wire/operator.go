@@ -64,6 +64,8 @@ type Bypass struct {
 	Out   bool
 	// InService, without Out, says that it is not bypassed, whatever is remembered of a lost log.
 	InService bool
+	// Prepare, without Out, has it set in its place and read afresh. Only an order without it then lets the relay in.
+	Prepare bool
 }
 
 // MaxBase keeps epochs within the whole numbers that every reader of JSON holds exactly.
@@ -107,7 +109,7 @@ func (m *Ask) Fields(c *codec.Codec) {
 	author(c, &m.Author)
 	codec.Optional(c, &m.Bypass, func(c *codec.Codec, b *Bypass) {
 		codec.Whole(c, &b.Relay)
-		codec.Flags(c, &b.Out, &b.InService)
+		codec.Flags(c, &b.Out, &b.InService, &b.Prepare)
 	})
 	codec.Whole(c, &m.Given)
 	codec.Whole(c, &m.Origin)
@@ -232,6 +234,8 @@ type RelayView struct {
 	// InControl: a person has yet to hand it back. Released: it will leave their group, after any relay that it WaitsFor.
 	InControl, Released bool
 	WaitsFor            node.ID
+	// InPlace says that it has been read on its proper group since it was last asked back.
+	InPlace bool
 }
 
 // SiteView is what the leader knows of a site.
@@ -283,7 +287,7 @@ func (m *View) Fields(c *codec.Codec) {
 		codec.Flags(c, &r.Unreadable, &r.Local, &r.Unwritable, &r.WatchdogFailed, &r.Due, &r.Awaited, &r.Astray, &r.Spared)
 		codec.Whole(c, &r.Pass)
 		codec.Whole(c, &r.Digest)
-		codec.Flags(c, &r.InControl, &r.Released)
+		codec.Flags(c, &r.InControl, &r.Released, &r.InPlace)
 		codec.Whole(c, &r.WaitsFor)
 		codec.Whole(c, &r.Doubt)
 	})

@@ -110,8 +110,10 @@ type RelayReport struct {
 	Stays []Stay
 	Stay  uint64
 	Until time.Duration
-	// Out is the relay that the node remembers as out, if any.
-	Out node.ID
+	// Out is the relay that the node remembers as out, if any, and OutBefore another that a lost log had out.
+	Out, OutBefore node.ID
+	// First is the first term that the node ever followed, in answer to a grant with a certificate.
+	First uint64
 	// Choices counts, with Local, the times that this boot has seen a person take control or choose a group.
 	Choices uint64
 	// InControl says, with Local, that they have yet to hand control back, and Lapsed that their leased group has ended.
@@ -136,6 +138,8 @@ func (m *RelayReport) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Choices)
 	codec.Flags(c, &m.InControl, &m.Lapsed)
 	codec.Whole(c, &m.Doubt)
+	codec.Whole(c, &m.OutBefore)
+	codec.Whole(c, &m.First)
 }
 
 func (m *RelayReport) flags(c *codec.Codec) {

@@ -60,6 +60,8 @@ type SiteReport struct {
 	Switch    *SwitchReport
 	// Ask asks for a grant, as a sign that the leader lives.
 	Ask bool
+	// First is the first term that the node ever followed in this zone, until the leader shows that it has heard it.
+	First uint64
 }
 
 // Fields implements codec.Value.
@@ -75,6 +77,7 @@ func (m *SiteReport) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Remaining)
 	codec.Optional(c, &m.Switch, switchReport)
 	codec.Flags(c, &m.Ask)
+	codec.Whole(c, &m.First)
 }
 
 // Waiting tells a zone's other agents what a site has asked the leader for.
