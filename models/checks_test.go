@@ -37,7 +37,7 @@ var (
 
 // checks lists every search. Each change is made to a configuration that holds without it.
 func checks() []check {
-	all := slices.Concat(deviceChecks(), personChecks(), restoreChecks(), peopleChecks(), modesChecks())
+	all := slices.Concat(deviceChecks(), personChecks(), restoreChecks(), peopleChecks(), modesChecks(), orderChecks())
 	for _, c := range []configuration{
 		pair, pairLossy, pairTwoLate, threeGroups, chain, succession, lateGrants, stampless,
 		source, sourcePair, sourceLeaders, latePermits, tie, twoZones,

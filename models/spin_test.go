@@ -27,6 +27,7 @@ const (
 	uncovered        = "Uncovered"
 	misplaced        = "Misplaced"
 	stuck            = "Stuck"
+	unordered        = "Unordered"
 	unasked          = "Unasked"
 	held             = "Held"
 	unfollowed       = "Unfollowed"

@@ -69,6 +69,7 @@ func (g *slowGear) Do(c device.SwitchCommand) { g.commands = append(g.commands, 
 func TestASwitchSaysNothingWhileAMoveMayLand(t *testing.T) {
 	w := worldOf(chainWithModes(3))
 	u, m, slow := w.usurp(w.leader, w.latest.Term), w.members[boundary], new(slowGear)
+	m.memory = nil
 	s := site.StartSwitch(w.now, m.config(), site.SpecOf(w.plan, 1), 50*tick, slow)
 	m.machine, m.gear.command = s, nil
 	answer := func(outcome device.Outcome) {

@@ -16,8 +16,9 @@ import (
 
 // These tests are of what becomes of a switch's order. s1 is an island's boundary, which isolates the chain, and s2 a tie that the chain supplies.
 
-// shake restarts a switch's node, replaces the leader, and does both at once.
-func (w *world) shake(t *testing.T, id node.ID) {
+// shake restarts a switch's node on an empty disk, replaces the leader, and does both at once.
+func (w *world) shake(id node.ID) {
+	w.members[id].memory = nil
 	w.members[id].start()
 	w.run(2 * time.Second)
 	for _, restart := range []bool{false, true} {
@@ -56,7 +57,7 @@ func (w *world) moves(id node.ID, d time.Duration) []plan.Position {
 func TestARefusalOutlastsRestarts(t *testing.T) {
 	w := withTie()
 	w.play(t, "order fast-trip; run 500ms; ask s2; run 500ms; order normal; run 1s")
-	w.shake(t, tie)
+	w.shake(tie)
 	require.Equal(t, plan.Home, w.position(tie))
 	w.play(t, "withdraw s2; run 200ms; ask s2; run 1s")
 	require.Equal(t, plan.Away, w.position(tie), "it has been given again")
@@ -73,7 +74,7 @@ func TestAnUnusedOrderOutlastsRestarts(t *testing.T) {
 	w := withTie()
 	w.play(t, "output 900; run 2s; pickup r0.0; ask s1; run 1s")
 	require.Equal(t, plan.Open, w.position(boundary))
-	w.shake(t, boundary)
+	w.shake(boundary)
 	w.play(t, "dropout r0.0; run 2s")
 	require.Equal(t, plan.Away, w.position(boundary))
 }
@@ -81,7 +82,7 @@ func TestAnUnusedOrderOutlastsRestarts(t *testing.T) {
 func TestAWithdrawalOutlastsRestarts(t *testing.T) {
 	w := withTie()
 	w.play(t, "ask s1; run 1s; pickup r0.0; withdraw s1; run 1s")
-	w.shake(t, boundary)
+	w.shake(boundary)
 	w.play(t, "dropout r0.0; run 2s")
 	require.Equal(t, plan.Home, w.position(boundary))
 }
@@ -89,10 +90,11 @@ func TestAWithdrawalOutlastsRestarts(t *testing.T) {
 func TestAnOrderIsUsedOnceThoughNoZoneHearsThatItWas(t *testing.T) {
 	w := withTie()
 	w.play(t, "ask s1")
-	for w.position(boundary) != plan.Away {
+	for g := &w.members[boundary].gear; g.command == nil || g.command.To != plan.Away; {
 		w.run(tick)
 	}
-	w.play(t, "kill s1")
+	w.play(t, "kill s1") // as the tie closes
+	w.members[boundary].memory = nil
 	w.members[boundary].handle(plan.Open, false)
 	w.play(t, "start s1")
 	require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, 3*time.Second))
@@ -118,7 +120,7 @@ func TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder(t *testing.
 		m.handle(plan.Open, false)
 		w.play(t, "dropout r0.0; run 2s")
 		require.Equal(t, plan.Open, w.position(boundary), name)
-		w.shake(t, boundary)
+		w.shake(boundary)
 		require.Equal(t, plan.Open, w.position(boundary), name)
 		w.play(t, c.order+"; run 2s")
 		require.Equal(t, c.then, w.position(boundary), name)
@@ -185,7 +187,7 @@ func TestASectionStaysOpenWhileAnotherSwitchNeedsIt(t *testing.T) {
 		w.play(t, "ask s2; run 1s; ask s1; run 200ms")
 		w.members[boundary].handle(plan.Open, false) // the two share a line
 		w.play(t, "withdraw s1; run 1s")
-		w.shake(t, boundary)
+		w.shake(boundary)
 		require.Equal(t, plan.Open, w.position(boundary))
 		w.play(t, "withdraw s2; run 2s")
 		require.Equal(t, plan.Home, w.position(boundary))
@@ -238,4 +240,15 @@ func TestATransferWithoutLoggedPermitsKeepsASwitchOut(t *testing.T) {
 	w.play(t, "withdraw s2; output 0; run 1s; ask s2; run 1s")
 	require.Equal(t, plan.Away, w.position(tie))
 	require.Equal(t, node.ServingAnother, w.view(t).Sites[0].Declines)
+}
+
+func TestALockoutThatNoZoneHeardOfOutlastsARestart(t *testing.T) {
+	for _, before := range []string{"output 900; run 2s; pickup r0.0; ask s1", "ask s1; run 1s; pickup r0.0; withdraw s1"} {
+		w := withTie()
+		w.play(t, before+"; run 1s; cut s1")
+		w.members[boundary].handle(plan.Open, true)
+		w.members[boundary].handle(plan.Open, false)
+		w.play(t, "start s1; heal s1; dropout r0.0")
+		require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, 5*time.Second), before)
+	}
 }

@@ -99,15 +99,21 @@ function switchButtons(site) {
   const button = (text, method, words) => orderButton(text, `${text} ${site.name}`, async () => {
     // Only its own node says whether it works the switchgear, and whether an island needs an outage.
     const standing = logged ? await request(path, look).catch(() => undefined) : undefined;
-    const driven = standing?.driven && (method === 'PUT' ? [`Its node will make the moves itself, once its feeders permit them.${
-      standing.sheds ? ` First lock out ${standing.sheds.join(', ')}.` : ''}`, 'its switchgear has closed']
-      : ['Its node will close it onto its own feeder, which must be fit for that.', 'its switchgear is back in its normal position']);
-    const [before] = driven || words(standing);
-    const form = await confirmOrder(`${text} ${site.name}`, [html('p', {}, before), logged && !driven && (method === 'PUT' || site.island) &&
+    const driven = standing?.driven, asks = method === 'PUT';
+    const sheds = standing?.sheds ? ` First lock out ${standing.sheds.join(', ')}.` : '';
+    let before = words(standing)[0];
+    if (logged && !standing) {
+      before = `Its node does not answer, so it is not known whether it has switchgear. If it has, this order makes that move.${
+        site.island && asks ? ' First lock out any machines that it sheds.' : ''} If not, it must be open${site.island ? ', unless it is a live island' : ''}.`;
+    } else if (driven) {
+      before = asks ? `Its node will make the moves itself, once its feeders permit them.${sheds}` : 'Its node will close it onto its own feeder, which must be fit for that.';
+    }
+    const moved = !asks ? 'its switchgear is back in its normal position' : site.island ? 'its switchgear has formed the island' : 'its switchgear has closed';
+    const form = await confirmOrder(`${text} ${site.name}`, [html('p', {}, before), logged && !driven && (asks || site.island) &&
       html('label', {}, html('input', { type: 'checkbox', name: 'already' }), 'It has happened already, without a permit, and the feeder must follow')]);
     if (!form) return;
     const already = form.has('already');
-    order(`${text} ${site.name}`, answer => already ? ['partly', 'reported; an alarm stands until the relays have followed'] : ['done', (driven || words(answer))[1]],
+    order(`${text} ${site.name}`, answer => already ? ['partly', 'reported; an alarm stands until the relays have followed'] : ['done', answer.driven ? moved : words(answer)[1]],
       switchFacts(path), path, { ...signed(form), wait: orderWait, ...already && { already: 'true' } }, method);
   });
   if (site.island) {

@@ -63,7 +63,7 @@ type Move struct {
 func (z *zone) goal() int {
 	m := z.view.Modes
 	if i := z.served(); i >= 0 {
-		if s := &z.view.Sites[i]; s.Saved.Status.Connected || s.Position == plan.Away {
+		if s := &z.view.Sites[i]; s.Saved.Status.Connected && s.Course.State != node.Void || s.Position == plan.Away {
 			return z.plan.ModeOf(m.Serves.Index())
 		}
 	}
@@ -231,7 +231,7 @@ func (z *zone) change(now time.Time) *Change {
 	if untold := z.untold(); len(untold) > 0 {
 		c.WaitsFor, c.Stalled = append(c.WaitsFor, untold...), c.Stalled || lasted > troubledFor
 	}
-	if i := z.served(); i >= 0 && c.Step == "preparing" && (m.In != 0 || goal != 0 && z.plan.Modes[goal-1].Isolated && !m.Locked) {
+	if i := z.served(); i >= 0 && c.Step == "preparing" && (m.In != 0 || goal != 0 && z.plan.Modes[goal-1].Isolated && !m.Locked && len(c.WaitsFor) == 0) {
 		c.WaitsFor = append(c.WaitsFor, Wait{Name: z.plan.Sites[i].Name, Why: "has not said that it is open", Remedy: "check its node, and give its order again"})
 	}
 	c.Stalled = c.Stalled || lasted > longestChange
@@ -315,28 +315,4 @@ func (z *zone) compareModes(now time.Time, unseen span, before *wire.View) {
 		tell(span{now, now}, "stalled", z.stall)
 	}
 	z.stalled = stalled
-}
-
-// uncovered names the switches that are closed where the zone's groups are not proven for that.
-func (z *zone) uncovered() (names []string) {
-	for i, m := range z.view.Sites {
-		mode := z.plan.ModeOf(z.plan.Sites[i].Index)
-		if m.Position == plan.Away && (z.view.Modes.In != mode || z.view.Modes.Phase != node.Closed) ||
-			m.Position == plan.Home && m.Positioned && mode > 0 && z.view.Modes.In == mode && z.plan.Modes[mode-1].Isolated {
-			names = append(names, z.plan.Sites[i].Name)
-		}
-	}
-	return names
-}
-
-// unshed names the machines that are connected in an island which must keep them off.
-func (z *zone) unshed() (names []string) {
-	for i, island := range z.view.Sites {
-		for j, machine := range z.plan.Sites {
-			if island.Position == plan.Away && z.view.Sites[j].Saved.Status.Connected && slices.Contains(z.plan.Sheds(z.plan.Sites[i].Index), machine.Index) {
-				names = append(names, machine.Name)
-			}
-		}
-	}
-	return names
 }

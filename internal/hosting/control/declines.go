@@ -65,12 +65,12 @@ func (d *Client) foreseeDecline(ctx context.Context, site *plan.Site) (idle bool
 }
 
 func staysAsked(s Standing) error {
-	return Refuse(declineCode(s.reason), "%s is declined by %s. It stays asked for: withdraw it before asking again", s.Name, s.Declined)
+	return Refuse(declineCode(s.reason), "%s is declined by %s. It stays asked for, and will not close: withdraw it, or ask again", s.Name, s.Declined)
 }
 
 // retract takes back a request that has been declined, unless it has been permitted meanwhile.
 func (d *Client) retract(ctx context.Context, site *plan.Site, declined Standing) (Standing, error) {
-	s, err := d.tell(ctx, site.Index, wire.Tell{Retract: true}, func(s Standing) bool { return !s.Driven || !s.Connected || s.Permitted })
+	s, err := d.tell(ctx, site.Index, wire.Tell{Retract: true}, func(s Standing) bool { return !s.untaken || s.Permitted })
 	switch {
 	case s.Permitted:
 		return s, nil
@@ -84,8 +84,7 @@ func (d *Client) retract(ctx context.Context, site *plan.Site, declined Standing
 	return s, Refuse(declineCode(declined.reason), "%s", text)
 }
 
-// followRequest goes on with a request that has outlasted its wait. On feeders without modes it would
-// free itself as its promise ends, though a person had taken a relay meanwhile.
+// followRequest goes on with a request that has outlasted its wait, so that one which is declined later blocks no other.
 func (d *Client) followRequest(ctx context.Context, site *plan.Site) {
 	ctx, cancel := context.WithTimeout(ctx, 2*plan.Promise)
 	defer cancel()

@@ -34,6 +34,9 @@ type Standing struct {
 	Sheds []string `json:"sheds,omitempty"`
 
 	reason node.Reason
+	state  node.SwitchState
+	// untaken is set while the switchgear has yet to show the last order.
+	untaken bool
 }
 
 var positions = map[plan.Position]string{plan.Home: "home", plan.Open: "open", plan.Away: "away"}
@@ -47,7 +50,8 @@ type Epoch struct {
 func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 	s := Standing{
 		Name: site.Name, Node: node.Site(site.Index), Known: told.Seq > 0 && !told.Unread, Driven: told.Driven, Connected: told.Status.Connected, Output: share(told.Status.Output),
-		Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread,
+		Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread && site.Refused == "",
+		state: told.State, untaken: told.Untaken,
 	}
 	for i, epoch := range told.Epochs {
 		if epoch > 0 && s.Known {
@@ -58,9 +62,6 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 		s.Position = positions[told.Position]
 	}
 	declined := told.Declined
-	if site.Control != plan.Switched && s.Connected && !s.Permitted {
-		declined = d.declines(site, 0)
-	}
 	if s.reason = declined.Reason; s.reason != 0 && declined.Zone < len(d.zones) {
 		s.Declined = d.words(declined)
 	}
@@ -101,6 +102,9 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 		switch standing, err = d.standing(site, told), nil; {
 		case status != nil && !told.Remote:
 			err = Refuse(HasDevice, "%s takes its status from its own equipment", site.Name)
+		case status != nil && told.Untaken && told.Passing:
+			err = Refuse(NotPermitted, "the switchgear of %s has been sent the order, and may yet carry it out", site.Name)
+			return false
 		case status != nil && told.Untaken:
 			err = Refuse(NotTaken, "the switchgear of %s does not show the request: it is in local control, locked out or out of reach", site.Name)
 			return false

@@ -140,6 +140,7 @@ func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 		for _, name := range z.uncovered() {
 			say("alarm", 1, name+" is closed without its settings, so faults may find less than the margin", "")
 		}
+		s.Attention = append(s.Attention, z.stopped()...)
 		for _, name := range z.unshed() {
 			say("alarm", 1, name+" is connected in an island, where it could feed a fault for too long: switch it off", "")
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -33,13 +34,16 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 			return Standing{}, err
 		}
 	}
+	unproven := planned.Refused != "" // it is only reported, and has no permit to wait for
 	tell := wire.Tell{Status: &plan.Status{Connected: true, Output: plan.FullOutput}, Formed: already}
-	s, err := d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool { return s.Saved && s.Permitted || s.Declined != "" && !already })
+	s, err := d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool {
+		return s.Saved && (s.Permitted || unproven) || s.Declined != "" && !already
+	})
 	switch {
 	case err != nil:
 	case already && !s.Saved:
 		err = Refuse(NotSaved, "%s has the report, but not all of its zones have saved it yet", s.Name)
-	case s.Permitted:
+	case s.Permitted || unproven:
 	case s.Declined != "" && idle:
 		return d.retract(ctx, planned, s)
 	case s.Declined != "":
@@ -65,6 +69,8 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 	s, err := d.orderSwitch(ctx, planned, who, wire.Tell{Status: new(plan.Status), Formed: already && logged}, func(s Standing) bool { return s.Saved && home(s) })
 	switch {
 	case err != nil:
+	case s.state == node.Barred:
+		err = Refuse(NotPermitted, "%s is withdrawn, but must stay open while another switch may need its section open", s.Name)
 	case !home(s) && s.Driven:
 		err = Refuse(NotPermitted, "%s is withdrawn, but its switchgear is not back yet", s.Name)
 	case !home(s):
@@ -149,7 +155,7 @@ func (d *Client) interlock(ctx context.Context, planned *plan.Site) (free func()
 		case !s.Known:
 			err = Refuse(TransferUnknown, "%s shares a feeder with %s, whose position has not been reported since its node started; "+
 				"withdraw that one if it is in its normal position", planned.Name, other.Name)
-		case s.Connected:
+		case s.Connected || s.Position == positions[plan.Away]:
 			err = Refuse(TransferConflict, "%s shares a feeder with %s, which is asked for or in force", planned.Name, other.Name)
 		}
 		if err != nil {

@@ -15,6 +15,9 @@ import (
 // latchTime is how long a controller that has gone away by itself has to set its request.
 const latchTime = time.Second
 
+// lastState is one more than the state that the node last had. It can only void what a log has, which may be older.
+const lastState node.Fact = "switch.state"
+
 // stand takes in how the switch stands.
 func (s *Site) stand(now node.Time, is device.SwitchReading) {
 	g, first := s.gear, s.seq == 0
@@ -100,6 +103,9 @@ func (s *Site) enterFor(now node.Time, course node.Course, zone int) {
 	if course != g.Course || s.seq == 0 {
 		g.Course, g.since = course, s.seq+1
 	}
+	if g.equipment != nil && course.State != node.Unrecalled {
+		s.cfg.Memory.Set(lastState, uint64(course.State)+1)
+	}
 	if s.Set(now, status); refused {
 		g.refusedBy = zone
 		s.cfg.Outside.Emit(node.Declined{Zone: zone, Reason: course.Reason})
@@ -110,15 +116,18 @@ func (s *Site) enterFor(now node.Time, course node.Course, zone int) {
 func (s *Site) recall(now node.Time) {
 	g := s.gear
 	refused := slices.IndexFunc(s.zones, func(p promise) bool { return p.permits.Logged.State == node.Void })
-	unused := func(p permits) bool {
-		return p.Logged.State == node.Requested || p.Logged.State == node.Closing && g.Position == plan.Home
+	every := func(holds func(node.SwitchState) bool) bool {
+		own := s.cfg.Memory.Get(lastState)
+		return (own == 0 || holds(node.SwitchState(own-1))) && s.all(func(p permits) bool { return holds(p.Logged.State) })
 	}
 	switch {
-	case !g.Asks && s.all(func(p permits) bool { return p.Logged.State != node.Idle && p.Logged.State != node.Halted }):
+	case !g.Asks && every(func(was node.SwitchState) bool { return was != node.Idle && was != node.Halted }):
 		s.enter(now, node.Course{State: node.Returning}) // it was withdrawn, then or since
 	case !g.Asks:
 		s.enter(now, halted(g.SwitchReading))
-	case s.all(unused):
+	case every(func(was node.SwitchState) bool {
+		return was == node.Requested || was == node.Closing && g.Position == plan.Home
+	}):
 		s.enter(now, node.Course{State: node.Requested})
 	case refused >= 0:
 		s.enterFor(now, s.zones[refused].permits.Logged, s.site.Zones[refused])

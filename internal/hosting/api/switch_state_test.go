@@ -1,0 +1,99 @@
+package api_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
+)
+
+func (c *cluster) nodeAt(path string) node.ID {
+	return node.Site(slices.IndexFunc(c.plan.Sites, func(s plan.Site) bool { return "/v1/"+s.Kind()+"s/"+s.Name == path }))
+}
+
+func TestAfterALockoutAnOperatorsOrderClosesEitherWay(t *testing.T) {
+	for method, end := range map[string]string{"PUT": "away", "DELETE": "home"} {
+		t.Run(method, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+				if method == "PUT" {
+					g.must("PUT", g.path+longWait, "")
+					g.made("open", "away")
+				}
+				g.turn("hand open")
+				g.await("the alarm", func() bool { return g.alarmed("stays open until it is withdrawn or asked for") })
+				require.Equal(t, control.NotTaken, g.call(method, g.path+"?wait=1s", "").code)
+				g.turn("local off")
+				time.Sleep(5 * time.Second)
+				g.made()
+				require.Equal(t, end, decoded[control.Standing](g.cluster, method, g.path+longWait, "").Position)
+				g.made(end)
+			})
+		})
+	}
+}
+
+func TestADeclinedRestorationDoesNotCloseTheSectionThatLockedOut(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		mover := g.moverOf(g.name)
+		g.turn("hand open")
+		g.awaitShown("open")
+		g.turn("local off")
+		g.cluster.turn(mover, "pickup on")
+		time.AfterFunc(time.Second, func() { g.call("PUT", g.zone+"/hold?wait=1s", "") })
+		require.Equal(t, control.TransferDeclined, g.call("PUT", g.path+longWait, "").code)
+		g.cluster.turn(mover, "pickup off")
+		g.must("DELETE", g.zone+"/hold"+longWait, "")
+		time.Sleep(10 * time.Second)
+		g.made()
+	})
+}
+
+func TestSlowSwitchgearIsNotSaidToHaveDroppedARequestThatItMayTake(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGearedAs(t, w, plan.Restoration, emulate.SwitchProfile(gateway.DNP3))
+		g.turn("slow 150ms")
+		require.Equal(t, control.NotPermitted, g.call("PUT", g.path+"?wait=120ms", "").code)
+		g.awaitShown("away")
+	})
+}
+
+func TestARepeatOfATransferWaitsWithTheFirst(t *testing.T) {
+	bugtest.Open(t, "transfer_conflict")
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := running(t, w)
+		time.AfterFunc(3*time.Second, c.freeze(c.nodeAt(there)))
+		first := make(chan control.Code)
+		go func() { first <- c.call("PUT", there+longWait, "").code }()
+		time.Sleep(time.Second)
+		repeat := c.call("PUT", there+longWait, "").code
+		require.Empty(t, <-first)
+		require.Empty(t, repeat)
+	})
+}
+
+func TestATransferDoesNotFreeItselfOverAPersonWhileTheAPIIsDown(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		c := running(t, n)
+		heal := n.cut(node.Agent(1, 0), node.Agent(1, 1), node.Agent(1, 2))
+		require.Equal(t, control.NotPermitted, c.call("PUT", there+"?wait=2s", "").code)
+		back := n.cut(node.Operator(0))
+		c.turn(node.Relay(1, 0), "panel 1")
+		time.Sleep(time.Second)
+		heal()
+		time.Sleep(3 * plan.Promise)
+		back()
+		require.False(t, decoded[control.Standing](c, "GET", there+longWait, "").Permitted)
+	})
+}

@@ -1,0 +1,56 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// These alarms go by the positions and states in the zone's log, so they outlast its leader and the switch's node.
+
+// uncovered names the switches that are closed where the zone's groups are not proven for that.
+func (z *zone) uncovered() (names []string) {
+	m := z.view.Modes
+	for i, heard := range z.view.Sites {
+		site := &z.plan.Sites[i]
+		mode := z.plan.ModeOf(site.Index)
+		// With no mode of its own, only its permit shows that the relays are on groups which allow for it.
+		covered := m.In == mode && m.Phase == node.Closed && site.Refused == "" && (mode != 0 || i == z.served() && m.Away)
+		if heard.Position == plan.Away && !covered ||
+			heard.Position == plan.Home && heard.Positioned && mode > 0 && m.In == mode && z.plan.Modes[mode-1].Isolated {
+			names = append(names, site.Name)
+		}
+	}
+	return names
+}
+
+// unshed names the machines that are connected in an island which must keep them off.
+func (z *zone) unshed() (names []string) {
+	for i, island := range z.view.Sites {
+		for j, machine := range z.plan.Sites {
+			if island.Position == plan.Away && z.view.Sites[j].Saved.Status.Connected && slices.Contains(z.plan.Sheds(z.plan.Sites[i].Index), machine.Index) {
+				names = append(names, machine.Name)
+			}
+		}
+	}
+	return names
+}
+
+// stopped tells of the switches that will not close by themselves.
+func (z *zone) stopped() (notices []Notice) {
+	for i, heard := range z.view.Sites {
+		switch name, course := z.plan.Sites[i].Name, heard.Course; {
+		case course.State == node.Halted:
+			notices = append(notices, Notice{"alarm", name + " was opened by its protection or a person, and stays open until it is withdrawn or asked for"})
+		case course.State == node.Barred:
+			notices = append(notices, Notice{"warning", name + " is withdrawn, but must stay open while another switch may need its section open"})
+		case course.State != node.Void || heard.Position == plan.Away:
+		case heard.Position == plan.Open:
+			notices = append(notices, Notice{"alarm", name + " stays open until it is withdrawn or asked for again: " + course.Reason.String()})
+		default:
+			notices = append(notices, Notice{"warning", name + " has a request that will not be carried out: " + course.Reason.String()})
+		}
+	}
+	return notices
+}

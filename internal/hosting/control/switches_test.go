@@ -1,0 +1,22 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+func TestASwitchWithNoModeIsUncoveredUntilItHasItsPermit(t *testing.T) {
+	uncovered := func(refused string, modes node.Modes) []string {
+		z := &zone{plan: &plan.Zone{Sites: []plan.Site{{Name: "tie", Transfer: true, Control: plan.Switched, Refused: refused}}}}
+		z.view = &wire.View{Modes: modes, Sites: []wire.SiteView{{Position: plan.Away}}}
+		return z.uncovered()
+	}
+	require.Equal(t, []string{"tie"}, uncovered("", node.Modes{Serves: node.Site(0)}))
+	require.Empty(t, uncovered("", node.Modes{Serves: node.Site(0), Away: true}))
+	require.Equal(t, []string{"tie"}, uncovered("no settings", node.Modes{}))
+}
