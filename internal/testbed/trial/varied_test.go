@@ -1,6 +1,7 @@
 package trial_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -20,6 +21,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 	"github.com/epochrelay/epochrelay/internal/testbed/trial"
 )
 
@@ -162,7 +164,9 @@ func searchFamily(t testing.TB, build family, first, count uint64, faults int) i
 			if g.Validate() != nil || fault.Check(g) != nil {
 				return nil
 			}
-			if gaps, failures, err := planner.Try(g, true); err != nil || len(gaps)+len(failures) > 0 {
+			if gaps, failures, err := planner.Try(g, true); errors.Is(err, bounds.ErrUnsolvable) {
+				return nil
+			} else if err != nil || len(gaps)+len(failures) > 0 {
 				return err
 			}
 			p, err := planner.Plan(g, planner.Options{EveryGroup: true})
@@ -238,7 +242,7 @@ var (
 
 // BenchmarkSmallGrids is those tests on many more grids. It is run with -benchtime 1x.
 func BenchmarkSmallGrids(b *testing.B) {
-	for name, build := range map[string]family{"varied": varied, "grown": grown, "crowded": crowded, "switched": switched} {
+	for name, build := range map[string]family{"varied": varied, "grown": grown, "crowded": crowded, "switched": switched, "joined": joined} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportMetric(float64(searchFamily(b, build, *firstSeed, *grids, 3000)), "proven")
 		})

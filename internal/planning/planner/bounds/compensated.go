@@ -38,10 +38,11 @@ func (t *topology) checkResonance() error {
 		return nil
 	}
 	slices.Sort(lines)
+	lines = slices.Compact(lines)
 	defer t.set(nil)
 	for _, running := range [...][]int{nil, machines} {
 		t.set(running)
-		for _, p := range endsOf(slices.Compact(lines)) {
+		for _, p := range endsOf(lines) {
 			p.Type = fault.AllPhase
 			volts := t.strong.LinearFlow().Silent().Voltage(t.g.Lines[p.Line].From)
 			var lead float64
