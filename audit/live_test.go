@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -39,7 +40,19 @@ func playShort(t *testing.T, b *bench, part live.Part, excused []string) (*spec.
 	for _, name := range sheet.Failed() {
 		assert.True(t, slices.Contains(excused, name), "%s: %q", name, sheet.Score(name).Examples)
 	}
+	requireUnfinishedRefused(t, dir)
 	return p, entries
+}
+
+// requireUnfinishedRefused cuts a diary short, as an interruption does.
+func requireUnfinishedRefused(t *testing.T, dir string) {
+	path := filepath.Join(dir, diary.File)
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, text[:1+bytes.LastIndexByte(text[:len(text)/2], '\n')], 0o600))
+	_, err = judge(dir)
+	require.ErrorContains(t, err, "has no end")
+	require.NoError(t, os.WriteFile(path, text, 0o600))
 }
 
 func testLive(t *testing.T, b *bench) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/spec"
@@ -47,6 +48,7 @@ const (
 	Event   = "event"   // the stream gave Body
 	Days    = "days"    // Body lists the files of Node's record, which began with OldDays empty ones
 	Whole   = "whole"   // the audit was not a short one, so every check is due
+	Ended   = "ended"   // the audit played all that it was to
 )
 
 // Only a selection that was already on its way may follow the read of a signal that forbids one.
@@ -124,6 +126,9 @@ func Read(dir string) (*spec.Plan, []Entry, error) {
 	}
 	if len(entries) == 0 || entries[0].Kind != Header || entries[0].Value != Version {
 		return nil, nil, fmt.Errorf("%s is no diary of version %d", file.Name(), Version)
+	}
+	if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind == Ended || e.Kind == Whole }) {
+		return nil, nil, fmt.Errorf("%s has no end: the audit was interrupted, so its checks were not all made", file.Name())
 	}
 	return p, entries, nil
 }
