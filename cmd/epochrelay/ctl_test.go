@@ -35,6 +35,8 @@ func TestCtlTakesFeedersToFastTripAndBack(t *testing.T) {
 	require.Contains(t, ctl(0, "release zone F2 --by Bo"+patiently()), `"held": true`)
 	ctl(0, "hold zone F2 --by Ada --id crew-2"+patiently())
 	require.Contains(t, ctl(2, "release zone F2 --by Ada"+patiently()), "Ada (id crew-2)")
+	require.Contains(t, ctl(2, "release zone F2 --by Ada --id="+patiently()), "id must be")
+	require.Contains(t, ctl(2, "hold zone F2 --reason "+strings.Repeat("x", 25_000)), "too_large")
 	require.Contains(t, ctl(2, "release zone F2 --by Bo --id crew-2"+patiently()), "another person's")
 	require.Contains(t, ctl(0, "release zone F2 --by Bo --id crew-2 --anyones"+patiently()), "STILL HELD by Ada")
 	require.Contains(t, ctl(0, "release zone F2 --by Ada"+patiently()), `"held": false`)

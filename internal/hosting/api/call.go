@@ -105,7 +105,9 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 		c := &call{request: r, access: s.credentials.Load().accessOf(r), name: r.PathValue("name")}
 		wait, err := c.admit(w, rt)
 		if err == nil && rt.access == Operate {
-			err = s.gate.pass(w, r)
+			if err = s.gate.pass(w, r); err == nil {
+				s.log.Info("order", append(c.origin(), c.words()...)...) // it may take effect though the API ends before its answer
+			}
 		}
 		var answer any
 		if err == nil {
@@ -188,6 +190,9 @@ func (c *call) flag(name string) (bool, error) {
 
 func (c *call) time(name string) (time.Time, error) {
 	at, err := time.Parse(time.RFC3339, c.query.Get(name))
+	if err == nil {
+		_, err = at.MarshalText() // it refuses offsets that Parse takes, such as +24:00
+	}
 	if err != nil {
 		return at, control.Refuse(badRequest, "%s must be a time with its zone, such as 2030-05-01T12:00:00Z; write + as %%2B", name)
 	}
@@ -286,14 +291,23 @@ func (s *Server) finish(w http.ResponseWriter, c *call, answer any, err error) {
 // logCall keeps readings to the debug level. Orders are logged with their outcome.
 func (s *Server) logCall(c *call, code control.Code, answer any) {
 	r, level := c.request, slog.LevelDebug
-	fields := []any{"method", r.Method, "path", r.URL.Path[:min(len(r.URL.Path), longestURL)], "from", r.RemoteAddr, "access", c.access.String(), "code", code}
+	fields := append(c.origin(), "code", code)
 	switch {
 	case code == unauthenticated || code == forbidden || code == crossOrigin || code == internal:
 		level, fields = slog.LevelWarn, append(fields, "answer", answer)
 	case r.Method != http.MethodGet && c.access == Operate:
-		level, fields = slog.LevelInfo, append(fields, "by", c.author.By, "reason", c.query.Get("reason"), "body", string(c.body), "answer", answer)
+		level, fields = slog.LevelInfo, slices.Concat(fields, c.words(), []any{"answer", answer})
 	}
 	s.log.Log(r.Context(), level, "request", fields...)
+}
+
+func (c *call) origin() []any {
+	r := c.request
+	return []any{"method", r.Method, "path", r.URL.Path[:min(len(r.URL.Path), longestURL)], "from", r.RemoteAddr, "access", c.access.String()}
+}
+
+func (c *call) words() []any {
+	return []any{"by", c.author.By, "reason", c.query.Get("reason"), "body", string(c.body)}
 }
 
 // document is an answer that is not JSON.

@@ -32,8 +32,11 @@ func TestALostDiskCostsTheRecordTenSecondsOnABadLink(t *testing.T) {
 		network := newNetwork(w)
 		c := running(t, network).alone()
 		network.spoil(10*time.Millisecond, 15*time.Millisecond, 0.05)
-		c.churn(40 * time.Second)
-		then := time.Now().Add(-10 * time.Second)
+		c.churn(30 * time.Second)
+		time.Sleep(time.Second / 2) // a hold is unknown just around its change
+		then := time.Now()
+		time.Sleep(time.Second / 2)
+		c.churn(9 * time.Second)
 		for _, agent := range c.agents() {
 			stay, err := record.Query([]string{c.recordOf(agent)}, node.Relay(0, 0), then)
 			require.True(t, err == nil && !stay.HeldUnknown, "%s has a copy that ends before %v: %v", agent, then, err)

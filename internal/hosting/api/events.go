@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"math"
 	"net/http"
 	"strconv"
 	"sync"
@@ -73,7 +72,7 @@ func (s *Server) events(c *call) (any, error) {
 	}
 	page, _ := s.Client.Events.Read(f)
 	if over := int64(len(page.Events)) - limit; over > 0 {
-		page.Events, page.Gap = page.Events[over:], f.After > 0
+		page.Events, page.Gap, page.Since = page.Events[over:], f.After > 0, page.Events[over-1].At
 	}
 	return page, nil
 }
@@ -92,10 +91,7 @@ func (s *Server) export(c *call) (any, error) {
 	if err != nil || span <= 0 {
 		return nil, control.Refuse(badRequest, "span must be a time such as 30s")
 	}
-	events, whole := s.Client.Events.Between(f.Zone, around.Add(-span), around.Add(span))
-	if whole.After(around.Add(-span)) {
-		events = append([]*control.Event{{At: whole, Kind: "gap", Text: "events before this time may be missing; the record has each relay's group"}}, events...)
-	}
+	events := s.Client.Export(c, f.Zone, around.Add(-span), around.Add(span))
 	var out bytes.Buffer
 	table := sheet.NewWriter(&out, "time", "zone", "kind", "relay", "site", "group", "epoch", "text", "by", "reason", "doubt")
 	for _, e := range events {
@@ -119,8 +115,7 @@ func (s *Server) stream(c *call) (any, error) {
 		return nil, err
 	}
 	if f.Most = batch; f.After == 0 {
-		page, _ := s.Client.Events.Read(control.Filter{After: math.MaxInt64})
-		f.After = page.Last
+		f.After = s.Client.Events.Last()
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/event-stream")

@@ -3,9 +3,12 @@ package api_test
 import (
 	"encoding/csv"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -31,7 +34,6 @@ func (c *cluster) exportedKinds(around time.Time) (kinds []string) {
 }
 
 func TestAnExportOfAnUnwatchedTimeSaysSo(t *testing.T) {
-	bugtest.Open(t, "does not contain \"gap\"")
 	for name, id := range map[string]node.ID{"the API": operator, "a relay": node.Relay(0, 0)} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
@@ -54,7 +56,6 @@ func TestAnExportOfAnUnwatchedTimeSaysSo(t *testing.T) {
 }
 
 func TestSwitchesAreToldOnceThoughAnOrderWaited(t *testing.T) {
-	bugtest.Open(t, "told twice")
 	inBubble(t, func(t *testing.T, w host.World) {
 		network := newNetwork(w)
 		c, head := running(t, network).alone(), node.Relay(0, 0)
@@ -115,5 +116,23 @@ func TestAnAgentThatItsLeaderDoesNotHearIsNoSpare(t *testing.T) {
 		heal()
 		time.Sleep(5 * time.Second)
 		require.Equal(t, 3, decoded[control.Zone](c, "GET", c.zone, "").AgentsReady)
+	})
+}
+
+func TestAnOrderIsLoggedBeforeItsAnswer(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployed(t, w, nil)
+		log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+		require.NoError(t, err)
+		defer func() { _ = log.Close() }()
+		c.logs = map[node.ID]slog.Handler{operator: slog.NewTextHandler(log, nil)}
+		c.start(operator)
+		answered := make(chan answer)
+		go func() { answered <- c.call("PUT", c.zone+"/hold?by=Ada&reason=crew", "") }()
+		time.Sleep(time.Second)
+		text, err := os.ReadFile(log.Name())
+		require.NoError(t, err)
+		require.Equal(t, http.StatusGatewayTimeout, (<-answered).status)
+		require.Regexp(t, `msg=order .*method=PUT .* by=Ada reason=crew`, string(text))
 	})
 }

@@ -897,11 +897,12 @@ components:
         doubt: {type: string, description: Why it may have been on another group}
     Events:
       type: object
-      required: [events, gap, last]
+      required: [events, gap, last, since]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         gap: {type: boolean, description: Some events since `after` are not here}
         last: {type: integer, description: The `after` with which to carry on}
+        since: {type: string, format: date-time, description: Events before this time are not here}
     Event:
       type: object
       required: [id, at, kind, notable, zone, text]

@@ -188,15 +188,17 @@ func TestTheConsoleTakesOnlyTimesThatHaveBeen(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		tab, downloads := pagetest.NewTab(t), t.TempDir()
 		tab.SaveDownloads(downloads)
-		c, started := running(t, w), time.Now()
+		c, started := running(t, w).alone(), time.Now()
+		time.Sleep(80 * time.Second)
+		quiet := time.Now()
+		time.Sleep(75 * time.Second)
 		for id, stop := range c.stops {
 			if id != operator {
 				stop()
 			}
 		}
 		time.Sleep(80 * time.Second)
-		quiet := time.Now()
-		time.Sleep(time.Minute)
+		unheard := time.Now()
 		require.EqualValues(t, "bad_request", c.call("GET", c.recordAt(time.Now().Add(time.Minute)), "").code)
 
 		form := c.pastForm(tab)
@@ -208,6 +210,7 @@ func TestTheConsoleTakesOnlyTimesThatHaveBeen(t *testing.T) {
 		const layout = "2006-01-02 15:04:05Z07:00"
 		require.Contains(t, form.ask("Events as CSV", "2030-05-01 14:05"), "in the future")
 		require.Contains(t, form.ask("Events as CSV", quiet.Format(layout)), "There are no events")
+		require.Contains(t, form.ask("Events as CSV", unheard.Format(layout)), "No events are known")
 		require.Contains(t, form.ask("Events as CSV", started.Add(-time.Hour).Format(layout)), "No events are known")
 		require.Contains(t, form.ask("Events as CSV", started.Format(layout)), "may be missing")
 		var saved []string

@@ -91,9 +91,10 @@ function clock(at) {
 /**
  * @param {ZoneEvent[]} events
  * @param {boolean} named whether to say which feeder each is from
+ * @param {string} since the time before which none is kept
  */
-function eventList(events, named) {
-  if (events.length === 0) return html('p', { class: 'note' }, 'Nothing since the API started.');
+function eventList(events, named, since) {
+  if (events.length === 0) return html('p', { class: 'note' }, `None has been seen since ${clock(since)}. Earlier ones are not kept.`);
   return html('div', { class: 'events' }, table(['Time', ...named ? ['Feeder'] : [], 'Event'], events.toSorted((a, b) => Date.parse(b.at) - Date.parse(a.at) || b.id - a.id).map(e =>
     html('tr', { class: e.notable && `notable ${e.kind}` }, html('td', {}, clock(e.at)),
       named && html('td', {}, html('a', { href: linkTo(e.zone) }, e.zone)),

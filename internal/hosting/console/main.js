@@ -7,6 +7,7 @@ const now = {
   /** @type {Utility | undefined} */ utility: undefined,
   /** @type {Watch | undefined} */ watch: undefined,
   /** @type {ZoneEvent[]} */ events: [],
+  since: '',
   /** @type {ZoneEvent | undefined} */ drill: undefined,
   /** @type {Error | undefined} */ failure: undefined,
   // When the API last answered, as far as a late answer shows.
@@ -20,11 +21,11 @@ const now = {
 async function poll() {
   const started = performance.now(), turn = ++now.polls, feeder = choices.get('feeder');
   try {
-    const [utility, watch, { events }, { rollout }] = await Promise.all([
+    const [utility, watch, { events, since }, { rollout }] = await Promise.all([
       feeder !== null && now.utility || request(['utility'], look), feeder === null ? undefined : watchZone(feeder, now.watch),
       request(['events'], { ...feeder !== null && { zone: feeder }, notable: String(now.notableOnly[feeder === null ? 'overview' : 'feeder']) }),
       request(['rollout']).catch(failure => failure instanceof Refusal ? { rollout: failure } : Promise.reject(failure))]);
-    if (turn === now.polls) Object.assign(now, { utility, watch, events, rollout, failure: undefined, heardAt: Math.max(started, performance.now() - lookMs / 2) });
+    if (turn === now.polls) Object.assign(now, { utility, watch, events, since, rollout, failure: undefined, heardAt: Math.max(started, performance.now() - lookMs / 2) });
   } catch (failure) {
     if (turn !== now.polls) return; // it may have had an older token
     now.failure = /** @type {Error} */(failure);
@@ -59,7 +60,7 @@ function content() {
     now.notableOnly[view] = !now.notableOnly[view];
     poll();
   };
-  const events = panel(['Events', html('label', {}, html('input', { type: 'checkbox', checked: now.notableOnly[view] && '', onclick }), 'notable only')], eventList(now.events, !watch));
+  const events = panel(['Events', html('label', {}, html('input', { type: 'checkbox', checked: now.notableOnly[view] && '', onclick }), 'notable only')], eventList(now.events, !watch, now.since));
   if (!watch) return overview(utility, now.search, now.found, events);
   now.drill = now.events.findLast(e => e.kind === 'drill') ?? (now.drill?.zone === watch.zone.name ? now.drill : undefined);
   const drills = utility.access === 'operate' && utility.drills.map(name => html('button',

@@ -36,9 +36,13 @@ type Event struct {
 	By     string `json:"by,omitempty"`
 	Reason string `json:"reason,omitempty"`
 
-	// echo marks a site's change in any zone but its first. Only that zone's own list has it.
+	// echo marks a site's change in any zone but its first. Only a reader of that zone is given it.
 	echo bool
 	zone int
+}
+
+func (e *Event) isFor(zone *int) bool {
+	return zone == nil && !e.echo || zone != nil && e.zone == *zone
 }
 
 // Filter chooses events.
@@ -66,17 +70,22 @@ type recent struct {
 	dropped int64
 	// since is the time from which none is missing.
 	since time.Time
+	// echoed is the time of the last echo that it has dropped.
+	echoed time.Time
 }
 
 func (r *recent) add(e *Event, most int) {
 	if len(r.events) == most {
-		if first := r.events[0]; first.At.After(r.since) {
-			r.since = first.At
+		first := r.events[0]
+		if r.since = later(r.since, first.At); first.echo {
+			r.echoed = later(r.echoed, first.At)
 		}
 		r.dropped, r.events = r.events[0].ID, r.events[1:]
 	}
 	r.events = append(r.events, e)
 }
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 func newLog(zones int) *Log {
 	before := recent{dropped: time.Now().UnixMicro(), since: time.Now()}
@@ -92,7 +101,7 @@ func (l *Log) add(zone int, e *Event) {
 	if !e.echo {
 		l.all.add(e, keptInAll)
 	}
-	if e.Notable && !e.echo {
+	if e.Notable {
 		l.notable.add(e, keptNotable)
 	}
 	if l.grown != nil {
@@ -108,6 +117,15 @@ type Page struct {
 	Gap bool `json:"gap"`
 	// Last is the After with which to carry on.
 	Last int64 `json:"last"`
+	// Since is the time before which events are no longer kept.
+	Since time.Time `json:"since"`
+}
+
+// Last is the After of a reader that wants only what is to come.
+func (l *Log) Last() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.last
 }
 
 // Read returns the kept events that pass a filter, and a channel that is closed at the next event.
@@ -117,13 +135,17 @@ func (l *Log) Read(f Filter) (Page, <-chan struct{}) {
 	from := &l.all
 	if f.Zone != nil {
 		from = &l.zones[*f.Zone]
-	} else if f.Notable {
+	}
+	if f.Notable && l.notable.dropped < from.dropped {
 		from = &l.notable
 	}
-	page := Page{Events: []*Event{}, Gap: f.After > 0 && f.After < from.dropped, Last: l.last}
+	if f.After > l.last { // it is of an earlier life, whose clock was ahead
+		f.After = 1
+	}
+	page := Page{Events: []*Event{}, Gap: f.After > 0 && f.After < from.dropped, Last: l.last, Since: from.since.UTC()}
 	first, _ := slices.BinarySearchFunc(from.events, f.After, func(e *Event, after int64) int { return int(e.ID - 1 - after) })
 	for _, e := range from.events[first:] {
-		if e.Notable || !f.Notable {
+		if (e.Notable || !f.Notable) && e.isFor(f.Zone) {
 			page.Events = append(page.Events, e)
 		}
 		if f.Most > 0 && len(page.Events) == f.Most {
@@ -144,12 +166,14 @@ func (l *Log) Between(zone *int, from, to time.Time) (events []*Event, whole tim
 	defer l.mu.Unlock()
 	whole, lists := l.all.since, [][]*Event{l.all.events, l.notable.events}
 	if zone != nil {
-		if lists = append(lists, l.zones[*zone].events); l.zones[*zone].since.Before(whole) {
-			whole = l.zones[*zone].since
+		own := &l.zones[*zone]
+		if lists = append(lists, own.events); own.since.Before(whole) {
+			whole = own.since
 		}
+		whole = later(whole, own.echoed)
 	}
 	for _, e := range slices.Concat(lists...) {
-		if (zone == nil || e.zone == *zone) && !e.At.Before(from) && !e.At.After(to) {
+		if e.isFor(zone) && !e.At.Before(from) && !e.At.After(to) {
 			events = append(events, e)
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 )
 
 func flood(log *Log, zone int, at time.Time) {
@@ -16,7 +14,6 @@ func flood(log *Log, zone int, at time.Time) {
 }
 
 func TestAZonesNotableEventsOutlastItsRoutineOnes(t *testing.T) {
-	bugtest.Open(t, "should have 2 item")
 	log, zone := newLog(2), 1
 	log.add(0, &Event{Kind: "held", Notable: true})
 	log.add(zone, &Event{Kind: "held", Notable: true})
@@ -29,7 +26,6 @@ func TestAZonesNotableEventsOutlastItsRoutineOnes(t *testing.T) {
 }
 
 func TestAnExportKnowsWhatOnlyAZonesOwnListHad(t *testing.T) {
-	bugtest.Open(t, "is gone")
 	log, zone, at := newLog(2), 1, time.Now().Add(time.Minute)
 	log.add(zone, &Event{At: at, Kind: "status", echo: true})
 	flood(log, zone, at.Add(time.Hour))
@@ -38,7 +34,6 @@ func TestAnExportKnowsWhatOnlyAZonesOwnListHad(t *testing.T) {
 }
 
 func TestAReaderFromALifeWithALaterClockIsToldOfAGap(t *testing.T) {
-	bugtest.Open(t, "Should be true")
 	log := newLog(1)
 	log.add(0, &Event{Kind: "released"})
 	page, _ := log.Read(Filter{After: time.Now().Add(time.Hour).UnixMicro()})

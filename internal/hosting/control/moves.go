@@ -18,7 +18,9 @@ const dateSlack = 100 * time.Millisecond
 type lastWord struct {
 	// Move is zero until it has said which group it is on, which it came onto at since.
 	wire.Move
-	since  time.Time
+	since time.Time
+	// heard is when a leader last had it as answering.
+	heard  time.Time
 	epoch  uint64
 	silent bool
 	// fuse and normal, its default, repeat the plan, whose ladders are too far apart in memory to read for every view.
@@ -31,12 +33,28 @@ func (w *lastWord) precedes(move *wire.Move) bool {
 	return move.Boot == w.Boot && move.Stay == w.Stay+1
 }
 
+// movesTaken is how many of a term's moves the client has.
+type movesTaken struct{ term, count uint64 }
+
+// take returns those of a view that are new, since a question that waited, or was repeated, brings old ones again.
+func (t *movesTaken) take(view *wire.View) (moves []wire.Move, missed bool) {
+	if t.term != view.Term {
+		*t = movesTaken{term: view.Term}
+	}
+	added := view.Moved - min(view.Moved, t.count)
+	if t.count += added; added <= uint64(len(view.Moves)) && added <= wire.KeptMoves {
+		return view.Moves[uint64(len(view.Moves))-added:], false
+	}
+	return view.Moves, view.Missed
+}
+
 // takeMoves follows the leader's list of moves, and returns the switches, and the gaps between them, in order of time.
 func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
-	if z.view.Missed && announce {
+	moves, missed := z.moved.take(z.view)
+	if missed && announce {
 		z.notable(Event{At: now, Kind: "missed", Text: "some switches went unseen; ask the record"})
 	}
-	for _, move := range z.view.Moves {
+	for _, move := range moves {
 		if move.Relay >= len(z.words) {
 			continue
 		}
@@ -48,7 +66,8 @@ func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 			}
 			continue
 		}
-		if announce && word.Stay != 0 && !z.view.Missed && !word.precedes(&move) {
+		if announce && word.Stay != 0 && !missed && !word.precedes(&move) {
+			z.blinds.add(word.unwatched(now))
 			switched = append(switched, Event{
 				At: at, Kind: "missed", Relay: planned.Name, Text: planned.Name + " may have switched unseen",
 				Doubt: "not all that its node saw between " + word.since.UTC().Format("15:04:05.000Z") + " and then has arrived",
@@ -97,9 +116,13 @@ func (z *zone) compareRelays(now time.Time, before *wire.View) {
 			z.notable(tell("silent", "is silent, and loses any lease"))
 		case word.silent && !is.Silent && !is.Unheard && !is.Unreadable:
 			word.silent = false
+			z.blinds.add(span{word.heard.Add(-silenceLag), now})
 			z.notable(tell("heard", "is heard"))
 		case is.Busy && !was.Busy && is.Group == was.Group:
 			z.routine(tell("busy", "is picked up"))
+		}
+		if !word.silent && !is.Unheard {
+			word.heard = now
 		}
 		for _, change := range []struct {
 			was, is       bool

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -143,14 +145,18 @@ func (z *zone) inMode(r int) bool {
 
 // conclude sums up the zones' outcomes. The error is nil only if every zone has finished.
 func (o *Ordering) conclude() error {
-	var remarks []string
+	var remarks, asides []string
 	counts := map[string]int{}
 	for _, z := range o.Zones {
-		if counts[z.Outcome]++; z.Why != "" {
-			remarks = append(remarks, z.Zone+": "+z.Why)
+		if counts[z.Outcome]++; z.Outcome != finished {
+			remarks = append(remarks, z.Zone+": "+cmp.Or(z.Why, z.Outcome))
+		} else if z.Why != "" {
+			asides = append(asides, z.Zone+": "+z.Why)
 		}
 	}
-	o.Message = fmt.Sprintf("%d of %d feeders are in %s. %s", counts[finished], len(o.Zones), o.Mode, listed(remarks, ". "))
+	// Every feeder that is not there is named, however many there are.
+	remarks = append(remarks, words.First(asides, namedAtMost)...)
+	o.Message = fmt.Sprintf("%d of %d feeders are in %s. %s", counts[finished], len(o.Zones), o.Mode, strings.Join(remarks, ". "))
 	if len(remarks) == 0 {
 		o.Message = "every relay has moved"
 	}

@@ -26,6 +26,8 @@ type zone struct {
 	ordering, searching chan struct{}
 	unconfirmed         *unconfirmed
 	words               []lastWord
+	moved               movesTaken
+	blinds              blinds
 	// legs keeps each mode's moves there and back, once they are needed.
 	legs                map[way][]Move
 	agents              []agent
@@ -133,6 +135,9 @@ func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 		return // a reading has every hold
 	}
 	unseen := span{z.heard, now}
+	if before == nil || now.Sub(z.heard) > staleAfter || view.Missed {
+		z.blinds.add(unseen)
+	}
 	z.read, z.nextRead, z.delay = max(z.read, view.Read), next, delay
 	z.wake()
 	if z.stale {

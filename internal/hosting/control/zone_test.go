@@ -20,7 +20,7 @@ func TestAViewThatComesLateDoesNotMakeItsSwitchLate(t *testing.T) {
 	view := func(sent, moved node.Time, group plan.Group) *wire.View {
 		return &wire.View{
 			Term: 1, Read: 1, Now: sent, Certificate: &node.Certificate{Groups: []plan.Group{group}},
-			Relays: []wire.RelayView{{Group: group}}, Moves: []wire.Move{{Stay: uint64(4 - group), Group: group, Seen: moved}},
+			Relays: []wire.RelayView{{Group: group}}, Moved: uint64(4 - group), Moves: []wire.Move{{Stay: uint64(4 - group), Group: group, Seen: moved}},
 		}
 	}
 	z.hear(zero.Add(10*s), 0, 0, view(10*s, 1*s, 3), 2)

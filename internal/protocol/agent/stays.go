@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// keptMoves is how far an operator may lag and still see every move.
-	keptMoves = 256
 	// A report that was delayed dates a stay too late. A later one corrects that if it gains redateBy,
 	// and the stay is too young for drift to explain it.
 	redateBy, redateWithin = 200 * time.Millisecond, 10 * time.Second
@@ -84,7 +82,7 @@ func (l *leader) noteStay(now node.Time, next stay) {
 	w.moved++
 	next.Seen, next.Ago, next.place = now, now-next.since, w.moved
 	w.present[next.Relay] = next
-	w.moves = append(w.moves[max(0, len(w.moves)+1-keptMoves):], next.Move)
+	w.moves = append(w.moves[max(0, len(w.moves)+1-wire.KeptMoves):], next.Move)
 }
 
 func (s *stay) heard(now node.Time) node.Time {

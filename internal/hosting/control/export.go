@@ -1,0 +1,68 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// keptBlinds bounds a zone's spans. The oldest are merged.
+	keptBlinds = 100
+	// silenceLag is more than it takes for a leader to call a relay silent, and the client to hear that.
+	silenceLag = 10 * time.Second
+)
+
+// blinds are the spans in which a zone's events may have gone unseen, in the order in which they ended.
+type blinds []span
+
+func (b *blinds) add(s span) {
+	if *b = append(*b, s); len(*b) > keptBlinds {
+		(*b)[1].from = slices.MinFunc((*b)[:2], func(x, y span) int { return x.from.Compare(y.from) }).from
+		*b = (*b)[1:]
+	}
+}
+
+// unwatched is the time until now in which a relay that is silent, or has just been, may have done anything.
+func (w *lastWord) unwatched(now time.Time) span {
+	return span{later(w.since, w.heard.Add(-silenceLag)), now}
+}
+
+// blindSpans adds those that have yet to end, for a reading with that number.
+func (z *zone) blindSpans(now time.Time, read uint64) []span {
+	spans := slices.Clone(z.blinds)
+	if z.state(now, read) != Live {
+		spans = append(spans, span{z.heard, now})
+	}
+	for r := range z.words {
+		if word := &z.words[r]; word.silent {
+			spans = append(spans, word.unwatched(now))
+		}
+	}
+	return spans
+}
+
+// Export returns the events of a zone, or of all, in a span and in order of time. If some may be missing, the first is a gap.
+func (d *Client) Export(ctx context.Context, only *int, from, to time.Time) []*Event {
+	zones := d.zones
+	if only != nil {
+		zones = zones[*only : *only+1]
+	}
+	read := d.refresh(ctx, zones...)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	events, whole := d.Events.Between(only, from, to)
+	gap := &Event{At: whole, Kind: "gap", Text: "events before this time may be missing; the record has each relay's group"}
+	for _, z := range zones {
+		for _, s := range z.blindSpans(time.Now(), read) {
+			if s.from.Before(to) && s.to.After(from) && s.to.After(gap.At) {
+				gap.At, gap.Doubt = s.to, fmt.Sprintf("%s, or a relay of it, was not heard from %s", z.plan.Name, s.from.UTC().Format(time.RFC3339))
+			}
+		}
+	}
+	if gap.At.After(from) {
+		events = slices.Insert(events, 0, gap)
+	}
+	return events
+}
