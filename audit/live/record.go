@@ -3,6 +3,7 @@ package live
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,6 +32,16 @@ func (c *cluster) historian(ctx context.Context, z *spec.Zone) {
 	}
 }
 
+// label makes an agent's folder its deployment's, or a record in it would be set aside as a stranger's.
+func (c *cluster) label(node string) error {
+	var config struct{ Deployment string }
+	text, err := os.ReadFile(c.processes[node].config)
+	if err = errors.Join(err, json.Unmarshal(text, &config)); err != nil {
+		return err
+	}
+	return os.WriteFile(c.path("disks", node, "members.json"), fmt.Appendf(nil, `{"version": 1, "deployment": %q, "names": {}}`, config.Deployment), 0o600)
+}
+
 // seedRecord gives an agent that has no record more days of one than it is to keep.
 func (c *cluster) seedRecord(node string) error {
 	dir := c.path("disks", node, "record")
@@ -39,7 +50,7 @@ func (c *cluster) seedRecord(node string) error {
 	}
 	first, err := time.Parse(time.DateOnly, diary.FirstDay)
 	if err == nil {
-		err = os.MkdirAll(dir, 0o700)
+		err = errors.Join(os.MkdirAll(dir, 0o700), c.label(node))
 	}
 	for day := 0; err == nil && day < diary.OldDays; day++ {
 		err = os.WriteFile(filepath.Join(dir, first.AddDate(0, 0, day).Format(time.DateOnly)+".jsonl"), nil, 0o600)
