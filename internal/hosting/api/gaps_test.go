@@ -16,7 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -102,7 +101,6 @@ func (c *cluster) sever(n *network, one node.ID, others ...node.ID) (heal func()
 }
 
 func TestAnAgentThatItsLeaderDoesNotHearIsNoSpare(t *testing.T) {
-	bugtest.Open(t, "ready agents")
 	inBubble(t, func(t *testing.T, w host.World) {
 		network := newNetwork(w)
 		c := running(t, network).alone()

@@ -50,7 +50,7 @@ func zoneMetrics() []zoneMetric {
 		{"relays_revoked", "Relays that have lost their pass, since they did not fall back as they should.", true, func(s z) int { return s.Revoked }},
 		{"sites_unbound", "Sites and ties with no known status, which count at nameplate.", true, func(s z) int { return s.Unbound }},
 		{"agents", "Agents in the plan.", false, func(s z) int { return s.Agents }},
-		{"agents_ready", "Agents that answer, have recovered and can write.", false, func(s z) int { return s.AgentsReady }},
+		{"agents_ready", "Agents that answer, have recovered, can write, and are heard by their leader.", false, func(s z) int { return s.AgentsReady }},
 		{"agents_spare", "How many more agents the zone can be without.", true, func(s z) int { return s.Spare() }},
 		{"agents_disk_failing", "Agents whose disk fails.", false, func(s z) int { return s.DisksFailing }},
 		{"agents_state_damaged", "Agents that found their stored state corrupt.", false, func(s z) int { return s.StatesDamaged }},

@@ -798,7 +798,7 @@ components:
             required: [node, health, leads]
             properties:
               node: {type: string}
-              health: {type: string, enum: [ready, recovering, disk_failing, silent]}
+              health: {type: string, enum: [ready, recovering, disk_failing, cut_off, silent]}
               leads: {type: boolean}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}, description: Empty until a leader has answered}
         sites: {type: array, items: {$ref: "#/components/schemas/Site"}}

@@ -47,7 +47,10 @@ type agent struct {
 	heard                  time.Time
 	recovered, diskFailing bool
 	unbegun                bool
-	troubles               wire.Troubles
+	// cutOff says that the leader does not hear it, and rejoined when it last could not have.
+	cutOff   bool
+	rejoined time.Time
+	troubles wire.Troubles
 	// origin is when its clock read 0, by the least delayed of its views.
 	origin time.Time
 	// health is as last announced.
@@ -59,6 +62,7 @@ const (
 	agentReady       = "ready"
 	agentRecovering  = "recovering"
 	agentDiskFailing = "disk_failing"
+	agentCutOff      = "cut_off"
 	agentSilent      = "silent"
 )
 
@@ -87,8 +91,10 @@ func (a *agent) healthAt(now time.Time) string {
 		return agentSilent
 	case a.diskFailing:
 		return agentDiskFailing
-	case !a.recovered:
+	case !a.recovered, a.cutOff && now.Sub(a.rejoined) < staleAfter:
 		return agentRecovering
+	case a.cutOff:
+		return agentCutOff
 	}
 	return agentReady
 }
@@ -110,6 +116,7 @@ func (z *zone) age(now time.Time) {
 	}
 	for i := range z.agents {
 		a := &z.agents[i]
+		a.cutOff = a.cutOff && !z.stale
 		if health := a.healthAt(now); health != a.health && (a.health != "" || health == agentReady) {
 			if a.health != "" {
 				z.notable(Event{At: now, Kind: "agent", Text: fmt.Sprintf("agent %s: %s", z.ids[i], health)})
@@ -123,6 +130,9 @@ func (z *zone) age(now time.Time) {
 func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.View, next uint64) {
 	a := &z.agents[from]
 	a.readClock(now, delay, view.Now)
+	if !a.recovered || now.Sub(a.heard) > staleAfter {
+		a.rejoined = now
+	}
 	a.heard, a.recovered, a.diskFailing, a.unbegun = now, view.Recovered, view.DiskFailing, view.Unbegun != nil
 	z.hearTroubles(now, from, view.Troubles)
 	before := z.view
@@ -144,6 +154,9 @@ func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 		z.notable(Event{At: now, Kind: "live", Epoch: view.Certificate.Epoch, Text: "a leader answers"})
 	}
 	z.view, z.heard, z.stale = view, now, false
+	for i := range z.agents {
+		z.agents[i].cutOff = slices.Contains(view.CutOff, i)
+	}
 	z.addTimes(before)
 	if before == nil {
 		before = view

@@ -78,6 +78,7 @@ func (l *leader) describe(now node.Time, view *wire.View) {
 	view.Certificate, view.Holds, view.Began = l.certificate, l.saved.Holds, l.saved.Began
 	view.Count = l.saved.Notes.Count()
 	view.Modes, view.Phased = l.saved.Modes, now-l.phased
+	view.CutOff = l.replica.CutOff(now)
 	view.AllRead = l.allRead(now)
 	for r := range l.relays {
 		view.Relays = append(view.Relays, l.describeRelay(now, r))

@@ -15,6 +15,8 @@ const (
 	leastRepair = 30 * time.Millisecond
 	// slowDisk is how far a leader's disk may lag a majority's before it makes way.
 	slowDisk = 300 * time.Millisecond
+	// cutOffAfter is how long a follower may leave heartbeats unanswered, besides its link's delay, and still count as a spare.
+	cutOffAfter = 2 * time.Second
 )
 
 // leaderState is a leader's heartbeats, and what their answers show.
@@ -32,6 +34,17 @@ type leaderState struct {
 // Confirmed is a time at which a majority still followed this leader. No later leader can
 // have been elected before it.
 func (r *Replica) Confirmed() node.Time { return r.leaderState.confirmed }
+
+// CutOff lists, by index, the followers that this leader does not hear.
+func (r *Replica) CutOff(now node.Time) (agents []int) {
+	g := &r.leaderState
+	for _, id := range r.others {
+		if now-max(g.elected, g.inTerm[id.Index()]) > cutOffAfter+min(r.link.RoundTrip(id), 2*cutOffAfter) {
+			agents = append(agents, id.Index())
+		}
+	}
+	return agents
+}
 
 // Reconfirm has a heartbeat sent at once, unless one has gone since the given time.
 func (r *Replica) Reconfirm(since node.Time) {

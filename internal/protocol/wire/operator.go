@@ -162,6 +162,8 @@ type View struct {
 	// Saving and Settling are over the whole term.
 	Saving, Settling Histogram
 	Troubles         Troubles
+	// CutOff lists the agents that the leader does not hear.
+	CutOff []int
 }
 
 // Bounds are the upper ends of a Histogram's buckets, of which one more has no end.
@@ -320,4 +322,5 @@ func (m *View) Fields(c *codec.Codec) {
 	codec.Optional(c, &m.Page, page)
 	codec.Whole(c, &m.Outcome)
 	codec.Whole(c, &m.Noted)
+	codec.Plain(c, &m.CutOff, codec.Whole)
 }
