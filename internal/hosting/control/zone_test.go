@@ -37,7 +37,7 @@ func TestASwitchWhileANodeWasDownIsDatedWithADoubt(t *testing.T) {
 		now := time.Duration(boot) * time.Minute
 		z.hear(zero.Add(now), 0, 0, &wire.View{
 			Term: 1, Read: 1, Now: now, Certificate: &node.Certificate{Groups: []plan.Group{group}},
-			Relays: []wire.RelayView{{Group: group}}, Moves: []wire.Move{{Boot: uint64(boot), Stay: 1, Group: group, Seen: now}},
+			Relays: []wire.RelayView{{Group: group}}, Moved: uint64(1 + boot), Moves: []wire.Move{{Boot: uint64(boot), Stay: 1, Group: group, Seen: now}},
 		}, uint64(2+boot))
 	}
 	page, _ := log.Read(Filter{})
