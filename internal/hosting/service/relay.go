@@ -23,7 +23,7 @@ func (c *Config) Unleased() string {
 }
 
 func (n *Node) deviceHost(log *slog.Logger) gateway.Host {
-	h := gateway.Host{Now: n.Now, Post: n.Post, Log: log}
+	h := gateway.Host{Now: n.Now, Post: n.Post, Log: log, Memory: n.Setup.Memory}
 	if n.Config.World != nil {
 		h.Dial = n.Config.World.Dial
 	}

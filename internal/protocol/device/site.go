@@ -31,6 +31,8 @@ type SiteReading struct {
 	Level plan.Level
 	// Local says that its owner has limited it or switched it off.
 	Local bool
+	// Lingering says that a restriction which may be a node's is in force all the same, and that its timer is yet to end it.
+	Lingering bool `json:",omitempty"`
 }
 
 // SiteAnswer ends a command, as Answer does. A write is Done only if the equipment accepted all of it.

@@ -13,6 +13,8 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// failuresToGiveUp is how many writes must fail in a row before the site promises nothing.
 	failuresToGiveUp = 3
+	// stuckFor is how long failed writes may hold a site below its level, before its limit is left to end by itself.
+	stuckFor = 10 * time.Second
 	// meterError is how far a measured output may be above a limit that it is sitting on.
 	meterError = 5
 )
@@ -43,7 +45,9 @@ type driver struct {
 	kept plan.Level
 	// failures counts the writes since the last that worked.
 	failures int
-	rest     rest
+	// failingSince is when the first of them was sent.
+	failingSince node.Time
+	rest         rest
 }
 
 // newDriver assumes that the node's previous life wrote to the equipment in its last instant.
@@ -82,6 +86,12 @@ func (l *driver) keeps(now node.Time) plan.Level {
 	return l.kept
 }
 
+// read reports whether the last reading still stands for the equipment.
+func (l *driver) read(now node.Time) bool {
+	from, _ := l.rest.quiet()
+	return l.reading != nil && now < from
+}
+
 // obedient reports whether the equipment can be made to keep a promise.
 func (l *driver) obedient() bool {
 	return l.reading != nil && !l.reading.Local && l.failures < failuresToGiveUp
@@ -91,6 +101,9 @@ func (l *driver) obedient() bool {
 func (l *driver) answered(now node.Time, a device.SiteAnswer) {
 	node.Assert(l.pending, "an answer follows a command")
 	l.pending, l.reading = false, a.Reading
+	if l.failures == 0 {
+		l.failingSince = l.sent
+	}
 	switch {
 	case !l.command.Write:
 		l.settled = a.Reading != nil && l.sent >= l.quietUntil
@@ -123,8 +136,11 @@ func (l *driver) answered(now node.Time, a device.SiteAnswer) {
 
 // changed takes in a report.
 func (l *driver) changed(reading *device.SiteReading) {
-	if l.reading = reading; !l.pending {
+	switch l.reading = reading; {
+	case !l.pending:
 		l.observe(l.sent)
+	case reading != nil:
+		l.loosen(reading.Level) // the write that is under way would hide that it had forgotten its limit
 	}
 }
 
@@ -163,8 +179,16 @@ func (l *driver) due(level plan.Level, until node.Time) bool {
 // step keeps the equipment to a level until a time, or only watches it if that time is 0. It returns
 // when to look again.
 func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Time {
-	if _, over := l.rest.span(); now >= over {
-		l.rest.limited, l.failures, l.settled = false, 0, false // its timer has run out, so the last reading is stale
+	if _, over := l.rest.quiet(); now >= over {
+		// Its timer has run out, so the last reading is stale.
+		l.rest.limited, l.rest.leftUntil, l.failures, l.settled, l.reading = false, 0, 0, false, nil
+	}
+	if l.reading != nil && l.reading.Level < l.site.Top() {
+		l.rest.limit(now) // it may be one that this life did not write
+	}
+	if r := l.reading; r != nil && l.rest.applies && !l.pending &&
+		(r.Lingering || r.Level < level && l.failures >= failuresToGiveUp && now-l.failingSince >= stuckFor) {
+		l.rest.leave(now)
 	}
 	from, to := l.announceRest()
 	switch {
@@ -178,7 +202,7 @@ func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Tim
 
 // announceRest tells the driver when the equipment must be left alone, and returns that.
 func (l *driver) announceRest() (from, until node.Time) {
-	from, until = l.rest.span()
+	from, until = l.rest.quiet()
 	if polled, ok := l.equipment.(device.Polled); ok {
 		polled.Rest(from, until)
 	}

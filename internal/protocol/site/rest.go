@@ -26,6 +26,8 @@ type rest struct {
 	limited, wanted bool
 	// from is when requests must stop, and until is when its timer has then run out.
 	from, until node.Time
+	// leftUntil, unless it is 0, ends a rest that began at leftAt, and that no leader's word puts off.
+	leftAt, leftUntil node.Time
 }
 
 // newRest assumes that the node's previous life made a request in its last instant, with no time to spare.
@@ -59,7 +61,22 @@ func (r *rest) mayLimit(now node.Time) bool {
 	return !r.wanted
 }
 
-// span is the time for which the equipment must be sent nothing.
+// leave begins a rest now, so that a limit which the node cannot lift ends by itself. A request may be on its way.
+func (r *rest) leave(now node.Time) {
+	if r.leftUntil == 0 {
+		r.leftAt, r.leftUntil = now, now+node.AtMost(plan.Promise+time.Second)
+	}
+}
+
+// quiet is the time for which the equipment must be sent nothing.
+func (r *rest) quiet() (from, until node.Time) {
+	if r.leftUntil != 0 {
+		return r.leftAt, r.leftUntil
+	}
+	return r.span()
+}
+
+// span is that time for want of a leader's word.
 func (r *rest) span() (from, until node.Time) {
 	if !r.limited {
 		return node.Never, node.Never
@@ -69,7 +86,7 @@ func (r *rest) span() (from, until node.Time) {
 
 // askAt is when the site must ask for a leader's word.
 func (r *rest) askAt(roundTrip time.Duration) node.Time {
-	if !r.limited && !r.wanted {
+	if !r.limited && !r.wanted || r.leftUntil != 0 {
 		return node.Never
 	}
 	return r.from - askAhead - roundTrip

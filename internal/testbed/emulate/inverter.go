@@ -39,19 +39,24 @@ const (
 	TimerOnChange Quirk = "timer-on-change"
 	NoRevert      Quirk = "no-revert"
 	HiddenLimit   Quirk = "hidden-limit"
-	// NoReconnect is NoRevert for a disconnection alone.
-	NoReconnect Quirk = "no-reconnect"
+	// WholePercent rounds a limit down as it is written, and BothModels shows model 123's in model 704 too.
+	WholePercent Quirk = "whole-percent"
+	BothModels   Quirk = "both-models"
+	// Undershoot has it give 1% less than a limit, and no WAval.
+	Undershoot Quirk = "undershoot"
+	// FullWAval gives WMax as WAval, as a battery may.
+	FullWAval Quirk = "full-waval"
 	// SetPoint is an owner's request for full output in model 704, which outranks any limit.
 	SetPoint Quirk = "set-point"
 )
 
 // Quirks lists them all.
-var Quirks = slices.Concat(BearableQuirks, []Quirk{DeadTimers, TimerOnChange, NoRevert, HiddenLimit, NoReconnect, SetPoint})
+var Quirks = slices.Concat(BearableQuirks, []Quirk{DeadTimers, TimerOnChange, NoRevert, HiddenLimit, SetPoint, WholePercent, Undershoot, FullWAval})
 
 // BearableQuirks keep no inverter from being limited.
 var BearableQuirks = []Quirk{
 	Series700, NoStatus, NoEnd, ZeroEnd, ShortEnd, OtherBase, SingleWrites, SingleModels, SilentAsleep, UnitZero,
-	StuckEnable, EmptyStorage, NoConnTimer, Oversized,
+	StuckEnable, EmptyStorage, NoConnTimer, Oversized, BothModels,
 }
 
 // InverterAccess calls its argument with an inverter that is up to date, and that nothing else is using.
@@ -157,6 +162,9 @@ func (f *InverterFront) change(edit func(*controls) exception) (refusal exceptio
 		if f.has(StuckEnable) {
 			next.enabled = 1
 		}
+		if f.has(WholePercent) {
+			next.limit -= next.limit % 10
+		}
 		if f.has(DeadTimers) {
 			next.connRevert, next.limitRevert = 0, 0
 		}
@@ -169,7 +177,7 @@ func (f *InverterFront) change(edit func(*controls) exception) (refusal exceptio
 			command.Revert = max(1, time.Until(f.revertAt))
 		}
 		timed := command
-		if f.has(NoRevert) || f.has(NoReconnect) && command.Level == 0 {
+		if f.has(NoRevert) {
 			timed.Revert = 0
 		}
 		switch outcome := v.Write(timed); outcome {

@@ -94,13 +94,26 @@ func share(set func(plan.Status)) func(string) error {
 	}
 }
 
+// limitAsOwner makes a knob with which an owner writes a limit and its enable, and whatever else edit does.
+func (b *InverterBench) limitAsOwner(edit func(*controls)) func(string) error {
+	return share(func(most plan.Status) {
+		b.change(func(c *controls) exception {
+			c.enabled, c.limit = 1, uint16(int(most.Output)*plan.FullOutput/b.wMax())
+			edit(c)
+			return 0
+		})
+	})
+}
+
 // Knobs returns the inverter's knobs.
 func (b *InverterBench) Knobs() Knobs {
 	return Knobs{
-		"sun":    share(b.Offer),
-		"drop":   lasting(b.Drop),
-		"refuse": toggle(func(on bool) { b.writes(model.WritesRefused, 0, on) }),
-		"slow":   lasting(func(delay time.Duration) { b.writes(model.WritesSlow, delay, delay > 0) }),
+		"sun":        share(b.Offer),
+		"drop":       lasting(b.Drop),
+		"refuse":     toggle(func(on bool) { b.writes(model.WritesRefused, 0, on) }),
+		"slow":       lasting(func(delay time.Duration) { b.writes(model.WritesSlow, delay, delay > 0) }),
+		"owner-bare": b.limitAsOwner(func(*controls) {}),
+		"owner-hour": b.limitAsOwner(func(c *controls) { c.limitRevert = uint16(time.Hour.Seconds()) }),
 		// An owner sets the same points with no timer, so nothing but a gateway's care keeps them.
 		"owner": share(func(most plan.Status) {
 			b.change(func(c *controls) exception {

@@ -72,6 +72,15 @@ func (f *InverterFront) blocks(v *model.Inverter) [][]uint16 {
 		return uint16(int16(math.Round(float64(thousandths) * size / plan.FullOutput / math.Pow10(exponent))))
 	}
 	scale, watts, most := uint16(exponent), power(int(r.Output.Output)), power(f.wMax())
+	available := power(max(0, int(r.Offered.Output)))
+	if f.has(FullWAval) {
+		available = most
+	}
+	if f.has(Undershoot) {
+		if available = missing; r.Output.Connected && r.Output != r.Offered {
+			watts = power(int(r.Output.Output) - 10)
+		}
+	}
 	if f.has(SilentAsleep) && !r.Offered.Connected {
 		watts = missingSigned
 	}
@@ -91,15 +100,17 @@ func (f *InverterFront) blocks(v *model.Inverter) [][]uint16 {
 	add(!old && f.has(EmptyStorage), 713, 7, map[int]uint16{2: missing})
 	add(old, 121, 30, map[int]uint16{2: most, 22: scale})
 	add(old && !f.has(NoStatus), 122, 44, map[int]uint16{
-		2: bit(r.Offered.Connected)<<1 | bit(r.Output.Connected)*0b101, 31: power(max(0, int(r.Offered.Output))), 32: scale,
+		2: bit(r.Offered.Connected)<<1 | bit(r.Output.Connected)*0b101, 31: available, 32: scale,
 	})
+	remaining := c.enabled * uint16((max(0, time.Until(f.revertAt))+time.Second-1)/time.Second)
+	derControls := map[int]uint16{14: c.enabled, 15: c.limit, 16: plan.FullOutput, 19: c.limitRevert, 21: remaining, 22: bit(f.has(SetPoint)), 54: tenthsOfPercent}
+	add(old && f.has(BothModels), 704, 65, derControls)
 	add(old, 123, 24, map[int]uint16{
 		3: cmp.Or(bit(f.has(NoConnTimer))*missing, c.connRevert), 4: c.connected, 5: c.limit, 7: c.limitRevert, 9: c.enabled, 23: tenthsOfPercent,
 	})
 	add(!old, 702, 50, map[int]uint16{2: most, 26: most, 45: scale})
 	add(!old, 703, 17, map[int]uint16{2: c.connected})
-	remaining := c.enabled * uint16((max(0, time.Until(f.revertAt))+time.Second-1)/time.Second)
-	add(!old, 704, 65, map[int]uint16{14: c.enabled, 15: c.limit, 16: plan.FullOutput, 19: c.limitRevert, 21: remaining, 22: bit(f.has(SetPoint)), 54: tenthsOfPercent})
+	add(!old, 704, 65, derControls)
 	end := []uint16{0xffff, 0}
 	switch {
 	case f.has(NoEnd):

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -54,10 +53,16 @@ func (p *plant) Answered(_ node.Time, answer device.SiteAnswer) {
 }
 
 func govern(t *testing.T, n network, bench *emulate.InverterBench, d gateway.Device) *plant {
+	return governWith(t, n, bench, d, nil)
+}
+
+func governWith(t *testing.T, n network, bench *emulate.InverterBench, d gateway.Device, memory *node.Memory) *plant {
+	host := n.direct()
+	host.Memory = memory
 	p := &plant{InverterBench: bench, t: t, network: n, answers: make(chan device.SiteAnswer, 1)}
 	d.TimeoutMS = 5000
 	var err error
-	p.driver, err = gateway.NewSiteDriver(n.direct(), d, &solar)
+	p.driver, err = gateway.NewSiteDriver(host, d, &solar)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -97,7 +102,7 @@ func (p *plant) hears(what string, holds func(device.SiteReading) bool) {
 }
 
 // eachInverter tries each bearable quirk alone, and then many at once.
-func eachInverter(t *testing.T, test func(t *testing.T, p *plant, disconnects bool)) {
+func eachInverter(t *testing.T, test func(t *testing.T, p *plant)) {
 	t.Parallel()
 	sets := [][]emulate.Quirk{
 		nil,
@@ -117,22 +122,18 @@ func eachInverter(t *testing.T, test func(t *testing.T, p *plant, disconnects bo
 				p.hears("it is read", func(r device.SiteReading) bool {
 					return r == device.SiteReading{Offered: giving(900), Output: giving(900), Level: top}
 				})
-				test(t, p, !strings.Contains(name, "700") && !strings.Contains(name, "no-status") && !strings.Contains(name, "no-conn"))
+				test(t, p)
 			})
 		})
 	}
 }
 
 func TestEveryInverterIsLimitedAndFreesItself(t *testing.T) {
-	eachInverter(t, func(t *testing.T, p *plant, disconnects bool) {
+	eachInverter(t, func(t *testing.T, p *plant) {
 		reading := p.sets(1, longRevert, 250)
 		require.Equal(t, giving(250), reading.Output)
 		require.Greater(t, reading.Offered.Output, int16(250), "it wishes for more")
-		if disconnects {
-			require.Equal(t, device.SiteReading{Offered: giving(900)}, p.sets(0, longRevert, -1))
-		} else {
-			require.Equal(t, device.Refused, p.write(0, longRevert).Outcome)
-		}
+		require.Equal(t, device.Refused, p.write(0, longRevert).Outcome, "nothing is disconnected")
 		require.Greater(t, p.sets(2, longRevert, 500).Offered.Output, int16(500), "it climbs band by band")
 		require.Greater(t, p.sets(3, longRevert, 750).Offered.Output, int16(750), "it climbs band by band")
 		p.sets(top, 0, 1000)
@@ -142,16 +143,16 @@ func TestEveryInverterIsLimitedAndFreesItself(t *testing.T) {
 }
 
 func TestAnInverterThatSleepsIsNotLost(t *testing.T) {
-	eachInverter(t, func(_ *testing.T, p *plant, disconnects bool) {
+	eachInverter(t, func(_ *testing.T, p *plant) {
 		p.Offer(plan.Status{})
 		p.hears("it sleeps", func(r device.SiteReading) bool {
-			return r == device.SiteReading{Offered: plan.Status{Connected: !disconnects}, Level: top}
+			return r == device.SiteReading{Offered: plan.Status{Connected: true}, Level: top}
 		})
 	})
 }
 
 func TestAnOwnersLimitIsNeverOverwritten(t *testing.T) {
-	eachInverter(t, func(t *testing.T, p *plant, _ bool) {
+	eachInverter(t, func(t *testing.T, p *plant) {
 		for _, owner := range []struct {
 			line  string
 			limit int
@@ -171,8 +172,8 @@ func TestAnOwnersLimitIsNeverOverwritten(t *testing.T) {
 }
 
 func TestANewDriverFindsTheLastOnesLimit(t *testing.T) {
-	eachInverter(t, func(t *testing.T, p *plant, _ bool) {
-		p.sets(2, longRevert, 500)
+	eachInverter(t, func(t *testing.T, p *plant) {
+		p.sets(2, device.UsualRevert, 500)
 		p.stop()
 		next := govern(t, p.network, p.InverterBench, p.Device())
 		next.hears("the limit is found", func(r device.SiteReading) bool { return r.Level == 2 && !r.Local })
@@ -184,10 +185,9 @@ func TestAnInverterWithNoTimerIsReadAndNeverLimited(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T, n network) {
 		bench := newInverter(t, n, emulate.DeadTimers)
-		p := govern(t, n, bench, bench.Device())
-		answer := p.write(1, longRevert)
-		require.Equal(t, device.Refused, answer.Outcome)
-		require.Equal(t, giving(900), answer.Reading.Output)
+		p := untested(t, n, bench)
+		require.Equal(t, device.Refused, p.tries(1))
+		require.Equal(t, giving(900), p.last.Load().Output)
 		require.Equal(t, 1000, p.limit())
 	})
 }
@@ -217,6 +217,7 @@ func TestAnInverterIsSentFewRequestsByDefault(t *testing.T) {
 		start := now()
 		p := govern(t, n, bench, gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, Address: relayed(t, n, bench.Address(), requests, io.Discard)})
 		require.Equal(t, device.Refused, p.write(1, longRevert).Outcome, "its timer is tested first")
+		require.Equal(t, device.Done, p.tries(1))
 		requests.mutex.Lock()
 		require.LessOrEqual(t, float64(len(requests.times)-2), 5*(now()-start).Seconds())
 		requests.times, start = nil, now() // the test's idle time must not pay for what follows
@@ -295,7 +296,7 @@ func relayed(t *testing.T, n network, address string, there, back io.Writer) str
 func TestKnobsRefuseBadLines(t *testing.T) {
 	knobs := newInverter(t, sockets(t)).Knobs()
 	for line, want := range map[string]string{
-		"": "drop, owner, refuse, slow, sun", "wind 1": "give one of", "sun NaN": "from 0 to 1", "slow 3": "missing unit", "refuse yes": "on or off", "drop -1s": "not negative",
+		"": "drop, owner, owner-bare, owner-hour, refuse, slow, sun", "wind 1": "give one of", "sun NaN": "from 0 to 1", "slow 3": "missing unit", "refuse yes": "on or off", "drop -1s": "not negative",
 	} {
 		require.ErrorContains(t, knobs.Turn(line), want)
 	}

@@ -10,7 +10,9 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
 // untested governs an inverter at a gateway's default rate, with no word on its timers.
@@ -20,21 +22,64 @@ func untested(t *testing.T, n network, bench *emulate.InverterBench) *plant {
 	return govern(t, n, bench, d)
 }
 
-// tries writes a level as often as its two timers' tests can take, and returns the last outcome.
+// tries writes a level as a node would, until that is done or a test of the timer must be over, and returns the last outcome.
 func (p *plant) tries(level plan.Level) (outcome device.Outcome) {
-	for range 3 {
+	for end := now() + 20*time.Second; outcome != device.Done && now() < end; time.Sleep(800 * time.Millisecond) {
 		outcome = p.write(level, device.UsualRevert).Outcome
 	}
 	return outcome
 }
 
-func TestEveryInverterPassesTheTestOfItsTimers(t *testing.T) {
-	eachInverter(t, func(t *testing.T, p *plant, disconnects bool) {
+func TestEveryInverterPassesTheTestOfItsTimer(t *testing.T) {
+	eachInverter(t, func(t *testing.T, p *plant) {
 		p.stop()
 		p = untested(t, p.network, p.InverterBench)
 		require.Equal(t, device.Done, p.tries(1))
 		require.Equal(t, 250, p.limit())
-		require.Equal(t, disconnects, p.tries(0) == device.Done)
+	})
+}
+
+func TestAnInverterIsReadAndSoonLimitedWhileItsTimerIsTested(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		p := untested(t, n, newInverter(t, n))
+		require.Equal(t, device.Refused, p.write(1, device.UsualRevert).Outcome)
+		p.Offer(giving(200))
+		time.Sleep(6 * time.Second)
+		require.Equal(t, 250, p.limit())
+		require.Equal(t, &device.SiteReading{Offered: giving(200), Output: giving(200), Level: top}, p.last.Load(), "no promise rests on it yet")
+	})
+}
+
+func TestATimerThatPassedIsNotTestedAgainAfterARestart(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		bench, memory := newInverter(t, n), node.NewMemory(nil, false, nil)
+		d := bench.Device()
+		d.TimersTested = false
+		p := governWith(t, n, bench, d, memory)
+		require.Equal(t, device.Done, p.tries(1))
+		p.stop()
+		time.Sleep(time.Minute)
+		p = governWith(t, n, bench, d, memory)
+		p.sets(1, device.UsualRevert, 250)
+		p.stop()
+		other := newInverter(t, n)
+		d.Address = other.Address()
+		require.Equal(t, device.Refused, governWith(t, n, other, d, memory).write(1, device.UsualRevert).Outcome)
+	})
+}
+
+func TestOneSlowWriteCondemnsNoTimer(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T, n network) {
+		bench := newInverter(t, n)
+		bench.Access(func(v *model.Inverter) { v.Fail(model.Failures{Writes: model.WritesIgnored}) })
+		p := untested(t, n, bench)
+		require.Equal(t, device.Refused, p.write(1, device.UsualRevert).Outcome)
+		time.Sleep(6 * time.Second)
+		bench.Access(func(v *model.Inverter) { v.Fail(model.Failures{}) })
+		require.Equal(t, device.Done, p.tries(1))
 	})
 }
 
@@ -46,23 +91,13 @@ func TestAnInverterWhoseTimerFailsItsTestIsNeverLimited(t *testing.T) {
 				inVirtualTime(t, func(t *testing.T, n network) {
 					p := untested(t, n, newInverter(t, n, append(others, quirk)...))
 					require.Equal(t, device.Refused, p.tries(1))
+					time.Sleep(20 * time.Second)
 					require.Equal(t, 1000, p.limit())
 					require.Equal(t, &device.SiteReading{Offered: giving(900), Output: giving(900), Level: top}, p.last.Load())
 				})
 			})
 		}
 	}
-}
-
-func TestAnInverterThatWouldStayOffIsOnlyLimited(t *testing.T) {
-	t.Parallel()
-	inVirtualTime(t, func(t *testing.T, n network) {
-		p := untested(t, n, newInverter(t, n, emulate.NoReconnect))
-		p.Offer(plan.Status{})
-		require.Equal(t, device.Refused, p.tries(0))
-		require.Equal(t, 1000, p.limit())
-		require.True(t, p.sets(1, device.UsualRevert, 250).Offered.Connected)
-	})
 }
 
 func TestARenewalCountsOnlyIfTheTimerShowsIt(t *testing.T) {
@@ -88,7 +123,7 @@ func TestAnInverterWithASetPointIsItsOwners(t *testing.T) {
 
 func TestAnOwnersLimitOutlastsTheTestOfATimer(t *testing.T) {
 	t.Parallel()
-	for _, after := range []time.Duration{5 * time.Second, 9 * time.Second, 12 * time.Second} {
+	for _, after := range []time.Duration{3 * time.Second, 5 * time.Second, 9 * time.Second} {
 		inVirtualTime(t, func(t *testing.T, n network) {
 			p := untested(t, n, newInverter(t, n))
 			time.AfterFunc(after, func() { _ = p.Knobs().Turn("owner 0.3") })
@@ -98,10 +133,10 @@ func TestAnOwnersLimitOutlastsTheTestOfATimer(t *testing.T) {
 	}
 }
 
-// An owner comes at each moment of the two trials, and of the write that goes before them.
+// An owner comes at each moment of the trial, and of the write that goes before it.
 func TestNothingIsWrittenOnceAnOwnersLimitHasBeenRead(t *testing.T) {
 	t.Parallel()
-	for after := 2 * time.Second; after < 28*time.Second; after += 170 * time.Millisecond {
+	for after := 2 * time.Second; after < 14*time.Second; after += 170 * time.Millisecond {
 		inVirtualTime(t, func(t *testing.T, n network) {
 			bench, requests := newInverter(t, n), new(counter)
 			d := bench.Device()
@@ -113,7 +148,7 @@ func TestNothingIsWrittenOnceAnOwnersLimitHasBeenRead(t *testing.T) {
 				defer requests.mutex.Unlock()
 				came <- len(requests.times)
 			})
-			p.tries(0)
+			p.tries(1)
 			first := <-came
 			p.stop()
 			for _, write := range requests.writes {
@@ -131,8 +166,8 @@ func TestATrialThatWasLeftIsLifted(t *testing.T) {
 		require.Eventually(t, func() bool { return p.limit() < 1000 }, patience, time.Millisecond)
 		p.stop()
 		p = untested(t, n, p.InverterBench)
-		p.driver.Do(device.SiteCommand{})
-		require.False(t, (<-p.answers).Reading.Local)
+		time.Sleep(10 * time.Second)
+		require.False(t, p.last.Load().Local)
 		require.Equal(t, 1000, p.limit())
 	})
 }

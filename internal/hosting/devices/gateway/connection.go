@@ -25,6 +25,8 @@ type Host struct {
 	Log  *slog.Logger
 	// Dial, if set, connects to the device in place of TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Memory is the node's. Only a driver's constructor, and what it posts, may use it.
+	Memory *node.Memory
 	// Eager dials without backing off, for commissioning, which must see a relay as soon as it is back.
 	Eager bool
 	// Default is the group that a relay in service falls back to.

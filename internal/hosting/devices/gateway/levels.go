@@ -9,71 +9,102 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
-// meterError is how far, in thousandths, a measured output may be below a limit that it is sitting on.
-const meterError = 5
+// A measured output may be meterError below a limit that it is sitting on, in thousandths, or throttleError if the inverter says that it is.
+const meterError, throttleError = 5, 50
 
-// levels translates between a site's levels and its inverter's restrictions, and tells a node's from an owner's.
+// levels translates between a site's levels and its inverter's limits, and tells a node's from an owner's.
 type levels struct {
 	site *plan.Site
 	// unit is the share of WMax that is a thousandth of the site.
 	unit float64
-	// asked has the restrictions of ours that may be in force, with the newest last. Until there has
-	// been a reading, any that is timed and is a band's may be of the node's last life.
+	// asked has the limits of ours that may be in force, with the newest last. Until the controls have
+	// been read, any that is brief and is a band's may be of the node's last life.
 	asked []askedLevel
 	known bool
-	// trialLeft is set if the last reading showed a trial's limit.
-	trialLeft bool
+
+	// These are of the last reading. stray is set if it showed a limit of ours that keeps no promise, and
+	// overwritten if it showed an owner's under our revert time.
+	stray, overwritten bool
 }
 
 type askedLevel struct {
-	sunspec.Restriction
+	limit float64
 	level plan.Level
+	// seen is set once it has read back, which shows that the device does not turn it into another.
+	seen bool
 }
 
-func (l *levels) restriction(level plan.Level, settable func(float64) float64) sunspec.Restriction {
-	switch level {
-	case l.site.Top():
-		return sunspec.None
-	case 0:
-		return sunspec.Restriction{Off: true}
+// limit is a level's, which must not be 0: a gateway disconnects nothing.
+func (l *levels) limit(level plan.Level, inverter *sunspec.Inverter) float64 {
+	if level == l.site.Top() {
+		return sunspec.NoLimit
 	}
-	return sunspec.Restriction{Limit: settable(float64(l.site.Bands[level-1]) * l.unit)}
+	return inverter.Settable(float64(l.site.Bands[level-1]) * l.unit)
 }
 
-// ask returns a level's restriction, which is about to be written.
-func (l *levels) ask(level plan.Level, settable func(float64) float64) sunspec.Restriction {
-	return l.note(askedLevel{l.restriction(level, settable), level})
+// note returns a limit that is about to be written. One with the top level is a trial's.
+func (l *levels) note(limit float64, level plan.Level) float64 {
+	seen := slices.ContainsFunc(l.asked, func(old askedLevel) bool { return old.limit == limit && old.seen })
+	l.asked = append(slices.DeleteFunc(l.asked, func(old askedLevel) bool { return old.limit == limit }), askedLevel{limit, level, seen})
+	return limit
 }
 
-// try notes the restriction with which a timer is about to be tested.
-func (l *levels) try(trial sunspec.Restriction) { l.note(askedLevel{trial, l.site.Top()}) }
-
-func (l *levels) note(a askedLevel) sunspec.Restriction {
-	l.asked = append(slices.DeleteFunc(l.asked, func(old askedLevel) bool { return old == a }), a)
-	return a.Restriction
-}
-
-// ours reports whether each half of a restriction was asked for: a write may have stopped between them.
-func (l *levels) ours(timed sunspec.Restriction) bool {
-	return (timed.Limit == 1 || slices.ContainsFunc(l.asked, func(a askedLevel) bool { return a.Limit == timed.Limit })) &&
-		(!timed.Off || slices.ContainsFunc(l.asked, func(a askedLevel) bool { return a.Off }))
-}
-
-// level is the lowest that a restriction keeps the site to.
-func (l *levels) level(timed sunspec.Restriction) plan.Level {
-	if timed.Off {
-		return 0
-	}
-	for level := plan.Level(1); level < l.site.Top(); level++ {
-		if timed.Limit <= float64(l.site.Bands[level-1])*l.unit+1e-9 {
-			// With a coarse scale, neighbouring bands may have one value.
-			if last := len(l.asked) - 1; last >= 0 && l.asked[last].Restriction == timed {
-				return max(level, l.asked[last].level)
-			}
-			return level
+// find returns the index of what was asked for, or -1.
+func (l *levels) find(limit float64) int {
+	found := -1
+	for i, a := range l.asked {
+		if a.limit == limit {
+			return i
+		} else if sunspec.Near(a.limit, limit) && (a.limit == sunspec.NoLimit) == (limit == sunspec.NoLimit) {
+			found = i
 		}
 	}
-	return l.site.Top()
+	return found
+}
+
+// level is the lowest that a limit keeps the site to.
+func (l *levels) level(limit float64) plan.Level {
+	level := plan.Level(1)
+	for level < l.site.Top() && limit > float64(l.site.Bands[level-1])*l.unit+1e-9 {
+		level++
+	}
+	return level
+}
+
+// judge says whose the restrictions are.
+func (l *levels) judge(r sunspec.Restrictions, inverter *sunspec.Inverter) device.SiteReading {
+	reading, limited := device.SiteReading{Level: l.site.Top(), Local: r.Owned}, r.Limit != sunspec.NoLimit
+	l.stray, l.overwritten = false, false
+	if inverter.CanWrite() != nil {
+		reading.Local = r.Owned || limited
+		return reading
+	}
+	if !l.known && limited {
+		l.note(inverter.Slightest(), l.site.Top())
+		for level := l.site.Top() - 1; level > 0; level-- {
+			l.note(l.limit(level, inverter), level)
+		}
+	}
+	l.known = true
+	i := l.find(r.Limit)
+	switch ours := i >= 0 && (inverter.Revert() <= sunspec.LongestRevert || inverter.HasOwnTime()); {
+	case limited && !ours:
+		reading.Local = true
+		l.overwritten = inverter.HasOwnTime() && len(l.asked) > 0 && !slices.ContainsFunc(l.asked, func(a askedLevel) bool { return !a.seen })
+	case limited && !r.Owned:
+		if inverter.CanLimit() == nil {
+			// With a coarse scale, neighbouring bands may have one value.
+			reading.Level = max(l.level(r.Limit), l.asked[i].level)
+		}
+		l.stray = reading.Level == l.site.Top()
+	}
+	if i >= 0 {
+		// Once the newest is in force, no older one can come back.
+		if l.asked[i].seen = true; i == len(l.asked)-1 {
+			l.asked = l.asked[i:]
+		}
+	}
+	return reading
 }
 
 // reading gives an inverter's state in the site's terms.
@@ -83,38 +114,27 @@ func (l *levels) reading(r sunspec.Reading, inverter *sunspec.Inverter) device.S
 		size = min(size, 1000*l.site.KVA)
 	}
 	l.unit = size / r.WMax / plan.FullOutput
-	if !l.known && r.Timed != sunspec.None && inverter.CanLimit() == nil {
-		l.try(inverter.Slightest())
-		for level := l.site.Top(); level > 0; level-- {
-			l.ask(level-1, inverter.Settable)
-		}
-	}
-	l.known = true
-	reading := device.SiteReading{Level: l.site.Top(), Local: r.Owned || !l.ours(r.Timed)}
-	if !reading.Local {
-		reading.Level = l.level(r.Timed)
-	}
-	l.trialLeft = !reading.Local && reading.Level == l.site.Top() && r.Timed != sunspec.None && l.site.Control == plan.Permit
-	// Once the newest is in force, no older one can come back.
-	if last := len(l.asked) - 1; last > 0 && l.asked[last].Restriction == r.Timed {
-		l.asked = l.asked[last:]
-	}
+	reading := l.judge(r.Restrictions, inverter)
+	reading.Lingering = reading.Local && r.Brief && !l.overwritten
 	status := func(watts float64) plan.Status {
 		return plan.Status{Connected: true, Output: int16(math.Round(max(-1, min(1, watts/size)) * plan.FullOutput))}
 	}
 	if r.OnGrid {
 		reading.Output = status(r.Output)
 	}
-	if !r.Ready && inverter.CanDisconnect() {
+	// Nothing keeps an inverter from waking, so one that needs a permit always holds the lowest band.
+	if !r.Ready && l.site.Control != plan.Permit {
 		return reading
 	}
 	// Only yield depends on this estimate: safety rests on the limit. An inverter that sits on its
 	// limit and does not say what it has to spare wishes for one more band, and so feels its way up.
-	if reading.Offered = status(r.Output); r.Available > math.Abs(r.Output) {
+	heldBack := r.Limit != sunspec.NoLimit || r.Owned || r.Throttled
+	if reading.Offered = status(r.Output); heldBack && r.Output >= -r.WMax*meterError/plan.FullOutput && r.Available > math.Abs(r.Output) {
 		reading.Offered = status(r.Available)
 	}
-	onLimit := status(r.Output).Output >= status(r.Timed.Limit*r.WMax).Output-meterError
-	if level := reading.Level; level > 0 && level < l.site.Top() && onLimit && (r.Throttled || r.Available == 0) {
+	short := status(r.Limit*r.WMax).Output - status(r.Output).Output
+	onLimit := short <= meterError && r.Available == 0 || r.Throttled && (short <= meterError || short <= throttleError && r.Available == 0)
+	if level := reading.Level; level < l.site.Top() && onLimit {
 		reading.Offered.Output = max(reading.Offered.Output, int16(l.site.Bands[level-1])+1)
 	}
 	return reading

@@ -10,15 +10,14 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/modbus"
 )
 
-// Restriction is what holds an inverter back.
-type Restriction struct {
-	// Limit is the highest output, as a share of WMax. 1 is none.
-	Limit float64
-	Off   bool
-}
+// NoLimit is all of WMax, of which limits are shares.
+const NoLimit = 1.0
 
-// None is no restriction.
-var None = Restriction{Limit: 1}
+// LongestRevert is the longest revert time that any gateway has written. A restriction with a longer one is its owner's.
+const LongestRevert = 13 * time.Second
+
+// Near reports whether two limits may be one: some devices keep only whole percents.
+func Near(a, b float64) bool { return math.Abs(a-b) < 0.01-1e-9 }
 
 // ErrUntouched marks a failure to restrict that changed no restriction, and never will.
 var ErrUntouched = errors.New("not written")
@@ -48,62 +47,86 @@ func (v *Inverter) full(model uint16) float64 {
 
 // CanLimit says why the inverter, as it was last read, could not be held to a limit.
 func (v *Inverter) CanLimit() error {
-	switch model := v.controls(); {
-	case v.storage != 0:
+	if v.storage != 0 {
 		return fmt.Errorf("the device has storage (SunSpec model %d), and the power limit does not bound charging", v.storage)
+	}
+	return v.CanWrite()
+}
+
+// CanWrite says why no limit could be written or lifted.
+func (v *Inverter) CanWrite() error {
+	switch model := v.controls(); {
 	case model == 0:
 		return errors.New("the device has no power limit with a revert timer (SunSpec model 123 or 704)")
-	case v.limitTimer.fault != nil:
-		return v.limitTimer.fault
 	case !(v.full(model) >= 1 && v.full(model) < noUnsigned):
 		return errors.New("the device has no usable WMaxLimPct_SF")
 	}
 	return nil
 }
 
-// CanDisconnect reports whether the inverter can be kept off under a revert timer, and says when
-// it would come back.
-func (v *Inverter) CanDisconnect() bool {
-	status := v.last[modelStatus]
-	return v.timesConnection() && v.connTimer.fault == nil && status != nil && status[statusPVConn] != noUnsigned
-}
-
-func (v *Inverter) timesConnection() bool {
-	return v.controls() == modelControls && v.last[modelControls][connRevert] != noUnsigned && v.last[modelControls][conn] != noUnsigned
-}
-
-// Settable returns the highest limit that can be set and is not above one that is wanted. CanLimit must hold.
+// Settable returns the highest limit that can be set and is not above one that is wanted. CanWrite must hold.
 func (v *Inverter) Settable(limit float64) float64 {
 	full := v.full(v.controls())
 	return math.Floor(limit*full+1e-6) / full // not a whole step down for an error in the last bit
 }
 
-// restrictions sorts what was last read. A limit of 100% is none, since some devices cannot disable theirs.
-func (v *Inverter) restrictions() (timed Restriction, owned bool) {
-	timed = None
-	for model, at := range limits {
-		points := v.last[model]
-		if points == nil || points[at.enable] != 1 || points[at.percent] == noUnsigned {
-			continue
-		}
-		limit, reverts := float64(points[at.percent])/v.full(model), model == v.controls() && points[at.revert] != 0
-		if model == modelDERControls {
-			reverts = reverts && long(points[derRemaining:]) != 0 && points[derEnableAfter] != 1
-		}
-		switch {
-		case limit >= 1:
-		case reverts && limit >= 0:
-			timed.Limit = limit
-		default:
-			owned = true
-		}
+// Restrictions are what holds an inverter back.
+type Restrictions struct {
+	// Limit is that of the model that is written, if it has a revert time, and otherwise NoLimit.
+	Limit float64
+	// Owned is set if anything else holds it back, which no node of this version can have set.
+	Owned bool
+	// Brief is set if any restriction would end within LongestRevert of the last request.
+	Brief bool
+}
+
+func brief(seconds uint32) bool {
+	return seconds != 0 && time.Duration(seconds)*time.Second <= LongestRevert
+}
+
+// revertTime is a model's, in seconds.
+func (v *Inverter) revertTime(model uint16) uint32 {
+	if model == modelDERControls {
+		return long(v.last[model][derRevert:])
+	}
+	return uint32(v.last[model][limitRevert])
+}
+
+// limitIn returns a model's limit, and whether that will end by itself. One of 100% is none, since some devices cannot disable theirs.
+func (v *Inverter) limitIn(model uint16) (limit float64, reverts bool) {
+	points, at := v.last[model], limits[model]
+	if points == nil || points[at.enable] != 1 || points[at.percent] == noUnsigned {
+		return NoLimit, false
+	}
+	reverts = points[at.revert] != noUnsigned && v.revertTime(model) != 0
+	if model == modelDERControls {
+		reverts = reverts && long(points[derRemaining:]) != 0 && points[derEnableAfter] != 1
+	}
+	if limit = float64(points[at.percent]) / v.full(model); limit >= NoLimit {
+		return NoLimit, false
+	}
+	return limit, reverts && limit >= 0
+}
+
+// restrictions sorts what was last read, each control by itself.
+func (v *Inverter) restrictions() Restrictions {
+	r, written := Restrictions{Limit: NoLimit}, v.controls()
+	if limit, reverts := v.limitIn(written); reverts {
+		r.Limit = limit
+	}
+	for model := range limits {
+		limit, reverts := v.limitIn(model)
+		// A device with both models may show one limit in each.
+		same := reverts && r.Limit != NoLimit && Near(limit, r.Limit) && v.revertTime(model) == v.revertTime(written)
+		r.Owned = r.Owned || limit != NoLimit && !same
+		r.Brief = r.Brief || reverts && brief(v.revertTime(model))
 	}
 	if points := v.last[modelControls]; points != nil && points[conn] == 0 {
-		timed.Off = v.timesConnection() && points[connRevert] != 0
-		owned = owned || !timed.Off
+		r.Owned, r.Brief = true, r.Brief || brief(uint32(points[connRevert]))
 	}
 	service := v.last[modelEnterService]
-	return timed, owned || v.hasSetPoint() || service != nil && service[servicePermitted] == 0
+	r.Owned = r.Owned || v.hasSetPoint() || service != nil && service[servicePermitted] == 0
+	return r
 }
 
 // hasSetPoint reports whether an owner has asked for an output. No model says that a limit outranks that.
@@ -112,10 +135,23 @@ func (v *Inverter) hasSetPoint() bool {
 	return points != nil && (points[derSetPoint] == 1 || points[derSetPointAfter] == 1 && long(points[derSetRemaining:]) != 0)
 }
 
-// Revert is the revert time of the limit, as last read. CanLimit must hold.
+// Revert is the revert time of the limit, as last read. CanWrite must hold.
 func (v *Inverter) Revert() time.Duration {
-	model := v.controls()
-	return time.Duration(v.last[model][limits[model].revert]) * time.Second
+	return time.Duration(v.revertTime(v.controls())) * time.Second
+}
+
+// HasOwnTime reports whether the revert time is the last that was written to this Inverter.
+func (v *Inverter) HasOwnTime() bool { return v.wroteRevert != 0 && v.Revert() == v.wroteRevert }
+
+// HasTimeLeft reports whether a revert time is set that a gateway may have written. It would end a later restriction of the owner's.
+func (v *Inverter) HasTimeLeft() bool {
+	return brief(v.revertTime(v.controls())) || v.hasConnTimeLeft()
+}
+
+// hasConnTimeLeft finds the time of a disconnection, which gateways of the last release wrote.
+func (v *Inverter) hasConnTimeLeft() bool {
+	points := v.last[modelControls]
+	return v.controls() == modelControls && points[conn] == 1 && brief(uint32(points[connRevert]))
 }
 
 // setting is a value for a point of the controls.
@@ -131,13 +167,9 @@ func (s setting) spares(points []uint16) bool {
 	return points[s.offset] == noUnsigned && s.value == 0 && !s.restarts
 }
 
-// settings lists a restriction's points in an order that is safe to stop in: nothing is ever restricted
-// without its timer. Lifting clears the timers, so that none of ours can end a later limit of the owner's.
-func (v *Inverter) settings(r Restriction, seconds uint16) []setting {
-	return append(v.limitSettings(r, seconds), v.connSettings(r, seconds)...)
-}
-
-func (v *Inverter) limitSettings(r Restriction, seconds uint16) []setting {
+// settings lists a limit's points in an order that is safe to stop in: nothing is ever limited
+// without its timer. Lifting clears the timer, so that it cannot end a later limit of the owner's.
+func (v *Inverter) settings(limit float64, seconds uint16) []setting {
 	model := v.controls()
 	at, full := limits[model], uint16(v.full(model))
 	var all []setting
@@ -146,34 +178,27 @@ func (v *Inverter) limitSettings(r Restriction, seconds uint16) []setting {
 	} else {
 		all = []setting{{offset: derPercentAfter, value: full}, {offset: derEnableAfter}, {offset: derRevert}}
 	}
-	if r == None {
+	if v.hasConnTimeLeft() {
+		all = append(all, setting{offset: connRevert})
+	}
+	if limit == NoLimit {
 		return append(all, setting{at.percent, full, true}, setting{at.enable, 0, true}, setting{offset: at.revert})
 	}
-	percent := uint16(math.Round(r.Limit * float64(full)))
+	percent := uint16(math.Round(limit * float64(full)))
 	return append(all, setting{at.revert, seconds, false}, setting{at.percent, percent, true}, setting{at.enable, 1, true})
 }
 
-func (v *Inverter) connSettings(r Restriction, seconds uint16) []setting {
-	switch {
-	case !v.timesConnection():
-		return nil
-	case r.Off:
-		return []setting{{offset: connWindow}, {connRevert, seconds, false}, {conn, 0, true}}
-	}
-	return []setting{{offset: connWindow}, {offset: conn, value: 1}, {offset: connRevert}}
-}
-
-// Restrict writes a restriction that lifts itself after some whole seconds, and returns the next reading.
-func (v *Inverter) Restrict(r Restriction, revert time.Duration) (Reading, error) {
+// Restrict writes a limit that lifts itself after some whole seconds, and returns the next reading.
+func (v *Inverter) Restrict(limit float64, revert time.Duration) (Reading, error) {
 	model, seconds, began := v.controls(), uint16(revert/time.Second), time.Now()
-	if err := v.write(v.settings(r, seconds)); err != nil {
+	if err := v.write(v.settings(limit, seconds)); err != nil {
 		return Reading{}, err
 	}
 	reading, err := v.Read()
-	if err != nil || r == None || reading.Owned {
+	if err != nil || limit == NoLimit || reading.Owned {
 		return reading, err
 	}
-	if points := v.last[model]; points[limits[model].revert] != seconds || reading.Timed.Off && points[connRevert] != seconds {
+	if v.Revert() != revert {
 		return reading, fmt.Errorf("a revert time of %d s does not read back", seconds)
 	}
 	if model == modelDERControls {
@@ -184,12 +209,26 @@ func (v *Inverter) Restrict(r Restriction, revert time.Duration) (Reading, error
 	return reading, nil
 }
 
+// StopTimer leaves the limit that is in force without a revert time. Some devices take that up only with the enable.
+func (v *Inverter) StopTimer() error {
+	at := limits[v.controls()]
+	return v.write([]setting{{at.revert, 0, true}, {at.enable, 1, true}})
+}
+
 // write sets neighbouring points in one request, or one by one on a device that takes nothing else.
-func (v *Inverter) write(settings []setting) error {
+func (v *Inverter) write(settings []setting) (err error) {
+	defer func(before time.Duration) {
+		if errors.Is(err, ErrUntouched) {
+			v.wroteRevert = before
+		}
+	}(v.wroteRevert)
 	model := v.controls()
 	points, base := slices.Clone(v.last[model]), v.models[model]
 	first, last := len(points), 0
 	for _, s := range settings {
+		if s.offset == limits[model].revert {
+			v.wroteRevert = time.Duration(s.value) * time.Second
+		}
 		points[s.offset], first, last = s.value, min(first, s.offset), max(last, s.offset)
 	}
 	if !v.writesSingly {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/modbus"
 )
@@ -32,10 +33,9 @@ type Inverter struct {
 	// storage is the ID of a model that shows storage, if one does.
 	storage uint16
 
-	// What has been learnt of the device: that it reads one model at a time, that it writes one
-	// register at a time, and that a revert time that is written stays.
-	readsApart, writesSingly, timeKept bool
-	limitTimer, connTimer              timer
+	// What has been learnt of the device: that it reads one model at a time, and that it writes one register at a time.
+	readsApart, writesSingly bool
+	wroteRevert              time.Duration
 	// last has the polled models as they were last read, and wMax the last WMax that was given.
 	last map[uint16][]uint16
 	wMax float64
@@ -71,27 +71,17 @@ func Discover(registers Registers) (*Inverter, error) {
 		return nil, errors.New("the device lacks an inverter model (101-103, 111-113 or 701) or one with WMax (121 or 702)")
 	}
 	m := meters[v.meter]
-	for id, last := range map[uint16]int{
+	needed := maps.Clone(storageRatings)
+	maps.Copy(needed, map[uint16]int{
 		v.meter: max(m.scale, m.state), modelSettings: settingsWMaxScale, modelStatus: statusWAvailScale, modelControls: limitScale,
 		modelCapacity: capacityScale, modelEnterService: servicePermitted, modelDERControls: derScale,
-	} {
+	})
+	for id, last := range needed {
 		if v.has(id) {
 			v.polled = append(v.polled, span{id, v.models[id], last + 1})
 		}
 	}
 	v.pollLast(cmp.Or(v.models[modelControls], v.models[modelDERControls]))
-	for _, id := range slices.Sorted(maps.Keys(storageRatings)) {
-		if !v.has(id) {
-			continue
-		}
-		found, err := v.read(span{id, v.models[id], storageRatings[id] + 1})
-		if err != nil {
-			return nil, err
-		}
-		if rating := found[id][storageRatings[id]]; rating != 0 && rating != noUnsigned {
-			v.storage = id
-		}
-	}
 	return v, nil
 }
 
@@ -107,6 +97,10 @@ func (v *Inverter) walk() error {
 	}
 	for count := 0; count < mostModels && address+modelHeader <= math.MaxUint16; count++ {
 		header, err := v.Registers.Read(modbus.Holding, uint16(address), modelHeader)
+		// Some devices end their list with this exception, and others give it when they falter.
+		for try := 0; try < 2 && errors.Is(err, modbus.DeviceFailure); try++ {
+			header, err = v.Registers.Read(modbus.Holding, uint16(address), modelHeader)
+		}
 		switch {
 		// The end marker may be missing, lack its length, or be zero.
 		case isRefusal(err) || err == nil && (header[0] == modelEnd || header[0] == 0):
@@ -134,6 +128,18 @@ func findMarker(registers Registers) (int, error) {
 		}
 	}
 	return 0, errors.New("no SunSpec marker at 40000, 0 or 50000")
+}
+
+// Identity is the maker, model, firmware and serial number, as the common model gives them. It is nil without that.
+func (v *Inverter) Identity() ([]uint16, error) {
+	if !v.has(modelCommon) {
+		return nil, nil
+	}
+	identity, err := v.Registers.Read(modbus.Holding, uint16(v.models[modelCommon]+modelHeader), commonText)
+	if isRefusal(err) {
+		return nil, nil
+	}
+	return identity, err
 }
 
 func (v *Inverter) has(model uint16) bool {

@@ -20,16 +20,16 @@ type Reading struct {
 	// Throttled is set if it says that a limit is holding it back.
 	Throttled bool
 
-	// Timed is what will lift itself. Owned is set if anything else holds it back, which no node can have set.
-	Timed Restriction
-	Owned bool
+	Restrictions
 }
 
 // Read measures the inverter.
 func (v *Inverter) Read() (r Reading, err error) {
-	if v.last, err = v.read(v.polled...); err != nil {
+	found, err := v.read(v.polled...)
+	if err != nil {
 		return r, err
 	}
+	v.last = found
 	if v.controls() == modelDERControls { // although the device may have model 123 too
 		v.pollLast(v.models[modelDERControls])
 	}
@@ -56,7 +56,13 @@ func (v *Inverter) Read() (r Reading, err error) {
 			r.Available = available
 		}
 	}
-	r.Timed, r.Owned = v.restrictions()
+	// A battery may give no rating until its cells wake.
+	for id, at := range storageRatings {
+		if points := v.last[id]; points != nil && points[at] != 0 && points[at] != noUnsigned {
+			v.storage = max(v.storage, id)
+		}
+	}
+	r.Restrictions = v.restrictions()
 	return r, nil
 }
 

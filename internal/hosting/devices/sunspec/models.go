@@ -19,6 +19,9 @@ const (
 
 // Points are given as offsets from their model's ID register.
 
+// The common model starts with so many registers of text.
+const modelCommon, commonText = 1, 64
+
 // meter is a model that gives output and operating state.
 type meter struct {
 	watts, scale, state int

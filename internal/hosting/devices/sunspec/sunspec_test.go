@@ -78,7 +78,7 @@ func read(m *memory) (*Inverter, Reading, error) {
 
 func TestReadsEachLayout(t *testing.T) {
 	watts := math.Float32bits(1250)
-	running := Reading{WMax: 5000, Output: 1250, OnGrid: true, Ready: true, Timed: None}
+	running := Reading{WMax: 5000, Output: 1250, OnGrid: true, Ready: true, Restrictions: Restrictions{Limit: NoLimit}}
 	for name, c := range map[string]struct {
 		device *memory
 		differ func(*Reading)
@@ -90,12 +90,20 @@ func TestReadsEachLayout(t *testing.T) {
 		"fault":    {device(0, block(101, 50, map[int]uint16{14: 1250, 38: 7}), settings), func(*Reading) {}}, // as a plant with one unit out may say
 		"off":      {device(0, block(701, 153, map[int]uint16{10: 1250}), capacity), func(*Reading) {}},
 		"standby":  {device(0, block(101, 50, map[int]uint16{14: minus(20), 38: 8}), settings), func(r *Reading) { r.Output, r.OnGrid = -20, false }},
-		"timed":    {device(0, measured, capacity, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})), func(r *Reading) { r.Timed.Limit = 0.25 }},
+		"timed":    {device(0, measured, capacity, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})), func(r *Reading) { r.Limit, r.Brief = 0.25, true }},
 		"run out":  {device(0, measured, capacity, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9})), func(r *Reading) { r.Owned = true }},
 		"barred":   {device(0, measured, capacity, block(703, 17, nil)), func(r *Reading) { r.Owned = true }},
 		"limited in the other model": {
-			device(0, measured, capacity, settings, free, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})), func(r *Reading) { r.Owned = true },
+			device(0, measured, capacity, settings, free, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})), func(r *Reading) { r.Owned, r.Brief = true, true },
 		},
+		"one limit in both models": {
+			device(0, measured, capacity, settings, block(123, 24, map[int]uint16{4: 1, 5: 25, 7: 9, 9: 1}), block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})),
+			func(r *Reading) { r.Limit, r.Brief = 0.25, true },
+		},
+		"disconnected by the last release": {
+			device(0, measured, settings, block(123, 24, map[int]uint16{3: 12})), func(r *Reading) { r.Owned, r.Brief = true, true },
+		},
+		"disconnected for an hour": {device(0, measured, settings, block(123, 24, map[int]uint16{3: 3600})), func(r *Reading) { r.Owned = true }},
 	} {
 		want := running
 		c.differ(&want)
@@ -134,6 +142,40 @@ func TestSaysWhyItCannotLimit(t *testing.T) {
 	}
 }
 
+func TestABatteryThatWakesLaterIsNoticed(t *testing.T) {
+	m := device(0, integers, settings, free, block(124, 24, nil))
+	v, _, err := read(m)
+	require.NoError(t, err)
+	require.NoError(t, v.CanLimit())
+	m.registers = device(0, integers, settings, free, block(124, 24, map[int]uint16{2: 3000})).registers
+	_, err = v.Read()
+	require.NoError(t, err)
+	require.ErrorContains(t, v.CanLimit(), "has storage")
+}
+
+// faltering fails one read of a model's header.
+type faltering struct {
+	*memory
+	model uint16
+}
+
+func (f *faltering) Read(table modbus.Table, address uint16, count int) ([]uint16, error) {
+	registers, err := f.memory.Read(table, address, count)
+	if err == nil && registers[0] == f.model {
+		f.model = modelEnd
+		return nil, modbus.DeviceFailure
+	}
+	return registers, err
+}
+
+func TestOneFailedReadDoesNotEndTheListOfModels(t *testing.T) {
+	v, err := Discover(&faltering{device(0, integers, settings, free), 123})
+	require.NoError(t, err)
+	_, err = v.Read()
+	require.NoError(t, err)
+	require.NoError(t, v.CanLimit())
+}
+
 func TestNewFirmwareIsNoticed(t *testing.T) {
 	m := device(0, integers, settings, free)
 	v, _, err := read(m)
@@ -151,7 +193,7 @@ func TestALimitIsRoundedDown(t *testing.T) {
 
 // A gateway can die between any two writes.
 func TestNothingIsEverRestrictedWithoutItsTimer(t *testing.T) {
-	m := device(0, integers, settings, status, free)
+	m := device(0, integers, settings, status, block(123, 24, map[int]uint16{3: 12, 4: 1, 5: 100})) // as the last release may leave it
 	writes := 0
 	m.singly, m.wrote = true, func() {
 		writes++
@@ -161,10 +203,10 @@ func TestNothingIsEverRestrictedWithoutItsTimer(t *testing.T) {
 	}
 	v, _, err := read(m)
 	require.NoError(t, err)
-	for _, want := range []Restriction{{Off: true}, {Limit: 0.25}, {Off: true}, None, {Limit: 0.5}, None} {
+	for _, want := range []float64{0.25, 0.75, NoLimit, 0.25, NoLimit, 0.5, NoLimit} {
 		r, err := v.Restrict(want, 9*time.Second)
 		require.NoError(t, err)
-		require.Equal(t, want, r.Timed)
+		require.Equal(t, want, r.Limit)
 	}
 	require.Greater(t, writes, 15)
 	require.Equal(t, device(0, integers, settings, status, free).registers, m.registers, "no timer is left behind")
@@ -183,10 +225,10 @@ func FuzzMaps(f *testing.F) {
 		if err != nil {
 			return
 		}
-		require.True(t, r.WMax > 0 && !math.IsNaN(r.Output) && r.Timed.Limit >= 0 && r.Timed.Limit <= 1)
+		require.True(t, r.WMax > 0 && !math.IsNaN(r.Output) && r.Limit >= 0 && r.Limit <= 1)
 		if v.CanLimit() == nil {
 			require.LessOrEqual(t, v.Settable(0.25), 0.25)
-			_, _ = v.Restrict(Restriction{Limit: v.Settable(0.25)}, time.Second)
+			_, _ = v.Restrict(v.Settable(0.25), time.Second)
 		}
 	})
 }

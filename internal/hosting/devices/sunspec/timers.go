@@ -3,120 +3,141 @@ package sunspec
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"math"
 	"time"
 )
 
+// Model 123 does not say what restarts a revert timer, and no point shows what one reverts. So a Trial watches it.
+
 // A trial's times leave each timer a second's leeway, and half a second more for the request that looks at it.
 const (
-	trialSeconds, lastTrialSeconds = 6, 2
-	leeway                         = time.Second
-	lookAfter                      = leeway + 500*time.Millisecond
+	shortestTrial = 2 * time.Second
+	leeway        = time.Second
+	lookAfter     = leeway + 500*time.Millisecond
 )
 
-// timer is what has been seen of a revert timer. Model 123 does not say what restarts one, and no point shows what one reverts.
-type timer struct {
-	tested bool
-	fault  error
+// The ways in which a trial fails, apart from a broken connection.
+var (
+	// ErrSpoiled shows nothing about the timer.
+	ErrSpoiled = errors.New("the test of the revert timer was disturbed, or requests_per_s is too low for it")
+	// ErrUnproven may be one write that was slow, or ignored.
+	ErrUnproven = errors.New("the revert timer failed its test")
+	// ErrNoRevert is for good: a limit would outlast its gateway.
+	ErrNoRevert = errors.New("the revert timer reverts nothing")
+)
+
+// Trial is the test of an inverter's revert timer. After an error its limit may still be in force. CanLimit must hold.
+type Trial struct {
+	*Inverter
+	// Gap is the time between requests, and Obey the longest that the device takes over a write.
+	Gap, Obey time.Duration
+	// Wait returns at a time. Unless it must be quiet, it may read the inverter meanwhile.
+	Wait func(until time.Time, quiet bool) error
 }
 
-var errSpoiled = errors.New("the test of the revert timer was disturbed, or requests_per_s is too low for it")
+// Slightest is the least that the inverter can be limited, whatever it rounds. CanWrite must hold.
+func (v *Inverter) Slightest() float64 { return v.Settable(0.99) }
 
-// ProveTimer writes a revert time alone and reads it back, unless that has been done. Otherwise a
-// device that ignores the time would be left under a limit for good. CanLimit tells the result.
-func (v *Inverter) ProveTimer(revert time.Duration, read func() error) error {
-	if v.timeKept {
-		return nil
-	}
-	if err := v.write([]setting{{limits[v.controls()].revert, uint16(revert / time.Second), true}}); err != nil {
+func seconds(d time.Duration) uint16 { return uint16(math.Ceil(d.Seconds())) }
+
+// lead is long enough for a write to show, and for a look at it.
+func (t Trial) lead() time.Duration { return min(max(shortestTrial, 3*t.Gap, t.Obey), 5*time.Second) }
+
+// Lifts watches the slightest limit read back, and end by itself. Its time is written alone first, or a device
+// that ignores that would be left under a limit for good.
+func (t Trial) Lifts() error {
+	lasts, limit := seconds(max(shortestTrial, min(4*t.Gap, 8*time.Second))), t.Slightest()
+	if err := t.write([]setting{{limits[t.controls()].revert, lasts, true}}); err != nil {
 		return err
 	}
-	if err := read(); err != nil {
+	if err := t.await(NoLimit, t.HasOwnTime, "the revert time that is written does not stay"); err != nil {
 		return err
 	}
-	if v.timeKept = v.Revert() == revert; !v.timeKept {
-		v.limitTimer.fault = errors.New("the device does not keep the revert time that is written")
+	if err := t.write(t.settings(limit, lasts)); err != nil {
+		return err
+	}
+	if err := t.await(limit, func() bool { return t.shows(limit) }, "the limit that is written does not read back"); err != nil {
+		return err
+	}
+	if err := t.look(time.Now().Add(time.Duration(lasts)*time.Second+lookAfter), true, limit); err != nil {
+		return err
+	}
+	if t.shows(limit) {
+		return ErrNoRevert
 	}
 	return nil
 }
 
-// Slightest is the least that the inverter can be limited. CanLimit must hold.
-func (v *Inverter) Slightest() Restriction {
-	full := v.full(v.controls())
-	return Restriction{Limit: (full - 1) / full}
-}
-
-// Untested returns the trial that must come before a limit or a disconnection, if any must. A timer that is
-// already holding the inverter back is left alone, since a promise rests on it.
-func (v *Inverter) Untested(off bool) (trial Restriction, due bool) {
-	timed, _ := v.restrictions()
-	if slightest := v.Slightest(); !v.limitTimer.tested && timed.Limit >= slightest.Limit && !timed.Off {
-		return slightest, true
-	}
-	return Restriction{Off: true}, off && !v.connTimer.tested && !timed.Off
-}
-
-// Witness watches a trial read back, outlast its time when it is written again, and end by itself.
-// CanLimit or CanDisconnect tells the result.
-func (v *Inverter) Witness(trial Restriction, waitUntil func(time.Time) error) error {
-	result, settings := &v.limitTimer, v.limitSettings
-	if trial.Off {
-		result, settings = &v.connTimer, v.connSettings
-	}
-	began := time.Now()
+// Restarts watches a limit outlast its time when it is written again. That is left in force, for a few seconds.
+func (t Trial) Restarts(limit float64) error {
+	first := time.Duration(seconds(t.lead()+2*leeway)) * time.Second
+	second, began := first+lookAfter-t.lead()+2*leeway, time.Now()
 	for _, stage := range []struct {
-		seconds uint16
-		// lookAt counts from the first write. Without it, the look comes once the timer must have ended.
-		lookAt time.Duration
-		fault  string
+		lasts, lookAt time.Duration
+		fault         string
 	}{
-		{trialSeconds, trialSeconds * time.Second / 2, "what is written does not read back"},
-		{trialSeconds, trialSeconds*time.Second + lookAfter, "writing again does not restart the revert timer"},
-		{lastTrialSeconds, 0, "the revert timer reverts nothing"},
+		{first, t.lead(), "the limit that is written does not read back"},
+		{second, first + lookAfter, "writing again does not restart it"},
 	} {
-		written, writtenAt, lasts := settings(trial, stage.seconds), time.Now(), time.Duration(stage.seconds)*time.Second
-		if err := v.write(written); err != nil {
+		writtenAt := time.Now()
+		if err := t.write(t.settings(limit, seconds(stage.lasts))); err != nil {
 			return err
 		}
-		stays, lookAt := stage.lookAt != 0, began.Add(stage.lookAt)
-		if !stays {
-			lookAt = time.Now().Add(lasts + lookAfter)
-		}
-		if err := waitUntil(lookAt); err != nil {
-			return err
-		}
-		shown, err := v.shows(trial, written)
-		switch {
+		switch err := t.look(began.Add(stage.lookAt), false, limit); {
 		case err != nil:
 			return err
-		case shown == stays:
-		case stays && time.Since(writtenAt) > lasts-leeway:
-			return errSpoiled
+		case t.shows(limit):
+		case time.Since(writtenAt) > stage.lasts-leeway:
+			return ErrSpoiled
 		default:
-			result.fault = errors.New(stage.fault)
-			return v.write(settings(None, 0))
+			return fmt.Errorf("%w: %s", ErrUnproven, stage.fault)
 		}
 	}
-	result.tested = true
 	return nil
 }
 
-// shows reads the controls, and reports whether they hold a trial as it was written. Anybody else's restriction spoils the test.
-func (v *Inverter) shows(trial Restriction, written []setting) (bool, error) {
-	controls := v.polled[len(v.polled)-1]
-	found, err := v.read(controls)
+// await looks until a write shows, for as long as the device may take.
+func (t Trial) await(limit float64, shown func() bool, fault string) error {
+	for at, end := time.Now(), time.Now().Add(t.Obey); ; at = time.Now().Add(100 * time.Millisecond) {
+		if err := t.look(at, true, limit); err != nil || shown() {
+			return err
+		}
+		if at.After(end) {
+			return fmt.Errorf("%w: %s", ErrUnproven, fault)
+		}
+	}
+}
+
+// look reads the controls at a time. Any restriction but the trial's limit spoils the test.
+func (t Trial) look(at time.Time, quiet bool, limit float64) error {
+	if err := t.Wait(at, quiet); err != nil {
+		return err
+	}
+	controls := t.polled[len(t.polled)-1]
+	found, err := t.read(controls)
 	if err != nil {
-		return false, err
+		return err
 	}
-	points := found[controls.model]
-	v.last[controls.model] = points
-	shown := !slices.ContainsFunc(written, func(s setting) bool { return points[s.offset] != s.value && !s.spares(points) })
-	timed, owned := v.restrictions()
-	if shown && controls.model == modelDERControls {
-		owned = v.hasSetPoint() // a trial that outlives its countdown looks like an owner's limit
+	// Any other model of controls was read too long ago to be compared.
+	for model := range limits {
+		delete(t.last, model)
 	}
-	if owned || !shown && (timed.Off || timed.Limit < 1 && !trial.Off) {
-		return false, fmt.Errorf("%w: its owner has restricted it", errSpoiled)
+	t.last[controls.model] = found[controls.model]
+	if t.controls() != controls.model || t.CanWrite() != nil {
+		return ErrSpoiled
 	}
-	return shown, nil
+	r := t.restrictions()
+	if t.shows(limit) && controls.model == modelDERControls {
+		r.Owned = t.hasSetPoint() // a trial that outlives its countdown looks like an owner's limit
+	}
+	if r.Owned || r.Limit != NoLimit && !t.shows(limit) {
+		return fmt.Errorf("%w: its owner has restricted it", ErrSpoiled)
+	}
+	return nil
+}
+
+// shows reports whether the controls hold a limit as it was written.
+func (t Trial) shows(limit float64) bool {
+	found, _ := t.limitIn(t.controls())
+	return found != NoLimit && Near(found, limit) && t.HasOwnTime()
 }

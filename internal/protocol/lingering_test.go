@@ -1,0 +1,37 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
+)
+
+// Every read restarts these inverters' timers, and their zones run throughout.
+
+func TestAnInverterThatTakesNoWriteIsNotHeldBackForGood(t *testing.T) {
+	p, _ := limitedSlowly()
+	p.inverter.Fail(model.Failures{Writes: model.WritesRefused})
+	p.w.setOutput(900)
+	p.run(30 * time.Second)
+	require.EqualValues(t, 2, p.limit)
+	require.Equal(t, []plan.Group{3, 3, 3}, p.w.groups())
+}
+
+func TestALimitThatLingersUnderAnOwnersIsLeftToEnd(t *testing.T) {
+	p, _ := limitedSlowly()
+	for !p.polling {
+		p.run(tick)
+	}
+	p.machine.(*site.Site).Changed(p.w.now, &device.SiteReading{Offered: p.inverter.Output(), Level: 2, Local: true, Lingering: true})
+	p.requests, p.due = nil, 0
+	p.run(13500 * tick)
+	require.EqualValues(t, 2, p.limit)
+	p.run(10 * time.Second)
+	require.EqualValues(t, 1, p.limit, "it is governed again")
+}
