@@ -80,7 +80,7 @@ func (s *state) afterRead(due node.Time, gap time.Duration, probe func(node.Time
 // watchLogic judges the device's heartbeat logic by a reading. continuous says that it answered the
 // command before too, and so has not restarted.
 func (s *state) watchLogic(now node.Time, cause node.Cause, continuous bool) {
-	stagger := node.AtMost(s.spec.Stagger)
+	stagger := node.AtMost(max(0, s.spec.Stagger))
 	switch {
 	case !s.spec.Leased() || s.local():
 	case s.spec.leases(s.Group):
