@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
@@ -34,4 +35,15 @@ func TestALimitThatLingersUnderAnOwnersIsLeftToEnd(t *testing.T) {
 	require.EqualValues(t, 2, p.limit)
 	p.run(10 * time.Second)
 	require.EqualValues(t, 1, p.limit, "it is governed again")
+}
+
+func TestAnInverterThatIsNotBeingReadIsNotShownAsKnown(t *testing.T) {
+	unread := func(w *world) (unread bool) {
+		ask(t, w, &wire.Tell{Number: 1}, func(told *wire.Told) bool { unread = told.Unread; return true }, solarSite)
+		return unread
+	}
+	p, _ := limitedSlowly()
+	require.False(t, unread(p.w))
+	p.machine.(*site.Site).Changed(p.w.now, nil)
+	require.True(t, unread(p.w))
 }

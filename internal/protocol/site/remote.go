@@ -50,6 +50,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		told.Driven, told.Unread, told.Untaken = true, !g.known, g.ordered
 		told.Passing = g.moving.Ask || g.pending && g.command.Ask
 	}
+	told.Unread = told.Unread || s.driver != nil && !s.driver.read(now)
 	for i, p := range s.zones {
 		if p.saved == s.seq {
 			told.Epochs[i] = p.epoch
