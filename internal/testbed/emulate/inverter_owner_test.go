@@ -75,7 +75,7 @@ func TestALimitThatTheInverterRoundsIsStillTheGateways(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T, n network) {
 		p := untested(t, n, newInverter(t, n, emulate.WholePercent, emulate.Oversized))
-		require.Equal(t, device.Done, p.tries(1))
+		require.Equal(t, device.Done, p.tries())
 		p.sets(1, device.UsualRevert, 240)
 		p.sets(top, 0, 1000)
 	})

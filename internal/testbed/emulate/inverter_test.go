@@ -186,7 +186,7 @@ func TestAnInverterWithNoTimerIsReadAndNeverLimited(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, n network) {
 		bench := newInverter(t, n, emulate.DeadTimers)
 		p := untested(t, n, bench)
-		require.Equal(t, device.Refused, p.tries(1))
+		require.Equal(t, device.Refused, p.tries())
 		require.Equal(t, giving(900), p.last.Load().Output)
 		require.Equal(t, 1000, p.limit())
 	})
@@ -217,7 +217,7 @@ func TestAnInverterIsSentFewRequestsByDefault(t *testing.T) {
 		start := now()
 		p := govern(t, n, bench, gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, Address: relayed(t, n, bench.Address(), requests, io.Discard)})
 		require.Equal(t, device.Refused, p.write(1, longRevert).Outcome, "its timer is tested first")
-		require.Equal(t, device.Done, p.tries(1))
+		require.Equal(t, device.Done, p.tries())
 		requests.mutex.Lock()
 		require.LessOrEqual(t, float64(len(requests.times)-2), 5*(now()-start).Seconds())
 		requests.times, start = nil, now() // the test's idle time must not pay for what follows

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
@@ -22,10 +21,10 @@ func untested(t *testing.T, n network, bench *emulate.InverterBench) *plant {
 	return govern(t, n, bench, d)
 }
 
-// tries writes a level as a node would, until that is done or a test of the timer must be over, and returns the last outcome.
-func (p *plant) tries(level plan.Level) (outcome device.Outcome) {
+// tries writes the lowest level as a node would, until that is done or a test of the timer must be over, and returns the last outcome.
+func (p *plant) tries() (outcome device.Outcome) {
 	for end := now() + 20*time.Second; outcome != device.Done && now() < end; time.Sleep(800 * time.Millisecond) {
-		outcome = p.write(level, device.UsualRevert).Outcome
+		outcome = p.write(1, device.UsualRevert).Outcome
 	}
 	return outcome
 }
@@ -34,7 +33,7 @@ func TestEveryInverterPassesTheTestOfItsTimer(t *testing.T) {
 	eachInverter(t, func(t *testing.T, p *plant) {
 		p.stop()
 		p = untested(t, p.network, p.InverterBench)
-		require.Equal(t, device.Done, p.tries(1))
+		require.Equal(t, device.Done, p.tries())
 		require.Equal(t, 250, p.limit())
 	})
 }
@@ -58,7 +57,7 @@ func TestATimerThatPassedIsNotTestedAgainAfterARestart(t *testing.T) {
 		d := bench.Device()
 		d.TimersTested = false
 		p := governWith(t, n, bench, d, memory)
-		require.Equal(t, device.Done, p.tries(1))
+		require.Equal(t, device.Done, p.tries())
 		p.stop()
 		time.Sleep(time.Minute)
 		p = governWith(t, n, bench, d, memory)
@@ -79,7 +78,7 @@ func TestOneSlowWriteCondemnsNoTimer(t *testing.T) {
 		require.Equal(t, device.Refused, p.write(1, device.UsualRevert).Outcome)
 		time.Sleep(6 * time.Second)
 		bench.Access(func(v *model.Inverter) { v.Fail(model.Failures{}) })
-		require.Equal(t, device.Done, p.tries(1))
+		require.Equal(t, device.Done, p.tries())
 	})
 }
 
@@ -90,7 +89,7 @@ func TestAnInverterWhoseTimerFailsItsTestIsNeverLimited(t *testing.T) {
 			t.Run(fmt.Sprint(quirk, others), func(t *testing.T) {
 				inVirtualTime(t, func(t *testing.T, n network) {
 					p := untested(t, n, newInverter(t, n, append(others, quirk)...))
-					require.Equal(t, device.Refused, p.tries(1))
+					require.Equal(t, device.Refused, p.tries())
 					time.Sleep(20 * time.Second)
 					require.Equal(t, 1000, p.limit())
 					require.Equal(t, &device.SiteReading{Offered: giving(900), Output: giving(900), Level: top}, p.last.Load())
@@ -127,7 +126,7 @@ func TestAnOwnersLimitOutlastsTheTestOfATimer(t *testing.T) {
 		inVirtualTime(t, func(t *testing.T, n network) {
 			p := untested(t, n, newInverter(t, n))
 			time.AfterFunc(after, func() { _ = p.Knobs().Turn("owner 0.3") })
-			require.NotEqual(t, device.Done, p.tries(1))
+			require.NotEqual(t, device.Done, p.tries())
 			require.Equal(t, 300, p.limit())
 		})
 	}
@@ -148,7 +147,7 @@ func TestNothingIsWrittenOnceAnOwnersLimitHasBeenRead(t *testing.T) {
 				defer requests.mutex.Unlock()
 				came <- len(requests.times)
 			})
-			p.tries(1)
+			p.tries()
 			first := <-came
 			p.stop()
 			for _, write := range requests.writes {
