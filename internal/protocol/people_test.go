@@ -120,7 +120,7 @@ func TestATransferThatNormalCoversGetsNoPermitOverARelayInLocalControl(t *testin
 	w := worldOf(p)
 	w.play(t, "panel-3 r0.0; run 200ms; output 900; run 3s")
 	require.Zero(t, w.members[node.Site(0)].limit)
-	w.play(t, "hand-back r0.0; run 1s")
+	w.play(t, "hand-back r0.0; run 200ms; order r0.0; run 800ms")
 	require.EqualValues(t, 2, w.members[node.Site(0)].limit)
 }
 

@@ -132,6 +132,20 @@ func TestAReleasedBackupWaitsForItsPrimaryAndSaysSo(t *testing.T) {
 	})
 }
 
+func TestAReleaseThatWaitsUndoesNoLaterChoice(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		id, _ := c.firstMover()
+		later := c.inMode(plan.FastTrip)[id.Index()]
+		c.turn(id, fmt.Sprint("panel ", c.defaults()[id.Index()]))
+		c.awaitTheirs(id)
+		time.AfterFunc(800*time.Millisecond, func() { c.setAtPanel(id, later) })
+		require.Equal(t, "refused", c.putBack(id).PutBack)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, later, c.groups()[id.Index()])
+	})
+}
+
 func TestAReleaseThatIsAnsweredAsRefusedNeverActs(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)

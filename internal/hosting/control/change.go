@@ -216,7 +216,7 @@ func (z *zone) change(now time.Time) *Change {
 				c.WaitsFor, c.Stalled = append(c.WaitsFor, Wait{Name: wait.Name, Why: "is bypassed", Remedy: "reinstate it"}), true
 			}
 		} else if m.Doubted != 0 && r == m.Doubted.Index() {
-			wait.Why, wait.Remedy = "was bypassed before the log was lost", "declare it out again if it still is; if it is in service, reinstate it with already"
+			wait.Why, wait.Remedy = wasBypassed, "declare it out again if it still is; if it is in service, reinstate it with already"
 			c.WaitsFor, c.Stalled = append(c.WaitsFor, wait), true
 		} else if heard.Awaited || heard.Local || heard.Astray || m.Unknown && wait.Why != "" && len(z.plan.Relays[r].Others) > 0 {
 			if wait.MayBypass = wait.Why != "" && z.mayBypass(r); wait.MayBypass {

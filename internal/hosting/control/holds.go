@@ -150,6 +150,7 @@ func (d *Client) holding(on wire.Hold, order HoldOrder, zones ...int) *holding {
 }
 
 func (h *holding) run(ctx context.Context) (Holding, error) {
+	arrived := time.Now()
 	if err := h.foresee(ctx); err != nil {
 		return Holding{}, err
 	}
@@ -159,7 +160,7 @@ func (h *holding) run(ctx context.Context) (Holding, error) {
 	ask, views := h.ask(), make([]*wire.View, len(h.zones))
 	inTurns(len(views), func(i int) {
 		// An answer needs the zone's book as of the order. That comes with the view, unless the client has just started.
-		if view, err := h.order(ctx, h.zones[i], ask); err == nil && h.reach(ctx, h.zones[i], view.Certificate.Epoch) {
+		if view, err := h.orderAtPace(ctx, h.zones[i], ask, arrived, 0); err == nil && h.reach(ctx, h.zones[i], view.Certificate.Epoch) {
 			views[i] = view
 		}
 	})

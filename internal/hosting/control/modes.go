@@ -174,7 +174,7 @@ func (d *Client) giveMode(ctx context.Context, z *zone, name string, who wire.Au
 		defer d.mu.Unlock()
 		return z.answered(&wire.View{Declined: true})
 	}
-	view, err := d.orderAtPace(ctx, z, wire.Ask{Mode: &number, Author: who}, pause)
+	view, err := d.orderAtPace(ctx, z, wire.Ask{Mode: &number, Author: who}, time.Now(), pause)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err != nil {

@@ -68,16 +68,17 @@ func (d *Client) give(ctx context.Context, z *zone, build func(now node.Time) *o
 
 // order returns the view of an epoch in which a zone has dealt with an order. The zone is asked for that until it has.
 func (d *Client) order(ctx context.Context, z *zone, order wire.Ask) (*wire.View, error) {
-	return d.orderAtPace(ctx, z, order, 0)
+	return d.orderAtPace(ctx, z, order, time.Now(), 0)
 }
 
-func (d *Client) orderAtPace(ctx context.Context, z *zone, order wire.Ask, pause time.Duration) (view *wire.View, err error) {
+// orderAtPace dates an order from when its request arrived, however long it has waited since.
+func (d *Client) orderAtPace(ctx context.Context, z *zone, order wire.Ask, arrived time.Time, pause time.Duration) (view *wire.View, err error) {
 	if !d.give(ctx, z, func(now node.Time) *operator.Request {
 		// A repeat of an order that has just timed out goes on waiting for that one.
 		if last := z.unconfirmed; last != nil && now-last.asked < repeatWithin && reflect.DeepEqual(wordsOf(last.Ask), wordsOf(order)) {
 			order = last.Ask
 		} else {
-			order.Number, order.Given = d.operator.Next(), now
+			order.Number, order.Given = d.operator.Next(), max(1, now-time.Since(arrived))
 		}
 		z.unconfirmed = &unconfirmed{order, now}
 		d.asReading(z, &order, true) // so that each order has its event

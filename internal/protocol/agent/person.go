@@ -93,7 +93,7 @@ func (l *leader) expects(r int, report *wire.RelayReport) bool {
 // chosen lists people's groups for the next epoch, so that they outlast both the relay's node and this leader.
 func (l *leader) chosen() (groups []plan.Group) {
 	for r := range l.relays {
-		if relay := &l.relays[r]; relay.chosen != plan.Inactive && len(l.zone.Modes) > 0 || relay.release != nil {
+		if relay := &l.relays[r]; relay.chosen != plan.Inactive && (len(l.zone.Modes) > 0 || relay.chosen >= l.zone.Relays[r].Default()) || relay.release != nil {
 			if groups == nil {
 				groups = make([]plan.Group, len(l.relays))
 			}
