@@ -75,8 +75,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} relays of {{ $labels.zone }} are not believed, or have overrun their write bound."
+      # A leader's series vanish while it is unheard, which must not restart a long wait.
       - alert: EpochrelayRelayUncommissioned
-        expr: epochrelay_relays_uncommissioned > 0
+        expr: last_over_time(epochrelay_relays_uncommissioned[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -119,13 +120,13 @@ groups:
         annotations:
           summary: "{{ $labels.zone }} keeps changing its leader."
       - alert: EpochrelaySiteUnbound
-        expr: epochrelay_sites_unbound > 0
+        expr: last_over_time(epochrelay_sites_unbound[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.zone }} counts {{ $value }} sites or ties at nameplate, for want of their status."
       - alert: EpochrelayHoldForgotten
-        expr: epochrelay_zone_holds > 0
+        expr: last_over_time(epochrelay_zone_holds[5m]) > 0
         for: 12h
         labels: {severity: info}
         annotations:

@@ -134,3 +134,17 @@ func TestAnOrderIsLoggedBeforeItsAnswer(t *testing.T) {
 		require.Regexp(t, `msg=order .*method=PUT .* by=Ada reason=crew`, string(text))
 	})
 }
+
+func TestARelayThatCannotHearIsShownAsSilent(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		network := newNetwork(w)
+		c, head := running(t, network).alone(), node.Relay(0, 0)
+		c.sever(network, head, c.agents()...)
+		network.counting.Lock()
+		network.severed = slices.DeleteFunc(network.severed, func(h hop) bool { return h.from == head })
+		network.counting.Unlock()
+		time.Sleep(5 * time.Second)
+		require.True(t, decoded[control.Relay](c, "GET", c.relay, "").Stale)
+		require.Contains(t, c.notices(), "1 relay is silent")
+	})
+}

@@ -221,6 +221,10 @@ func TestTheConsoleTakesOnlyTimesThatHaveBeen(t *testing.T) {
 		})
 		require.Regexp(t, `events-F1.*-2026-06-01T\d+\.000Z\.csv$`, saved[0])
 
+		tab.InZone("Europe/Berlin")
+		require.Contains(t, form.ask("Which group?", "2025-10-26 02:30"), "came twice")
+		require.Equal(t, "2025-10-26T01:30:00.000Z", tab.Eval(`pastTime('2025-10-26 02:30+01:00').toISOString()`))
+
 		// Just after midnight, on the browser's own calendar and in another zone.
 		tab.Eval(`Date.now = () => new Date(2026, 2, 1, 0, 0, 9).getTime()`)
 		for text, want := range map[string]string{"23:59:28": "1, 28, 23, 59, 28", "0:00:05": "2, 1, 0, 0, 5", "9:05": "1, 28, 9, 5"} {

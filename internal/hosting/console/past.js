@@ -24,6 +24,8 @@ function pastTime(text) {
   const days = day ? [day] : [1, 0, -1, -2].map(ahead => new Date(now + ahead * dayMs).toISOString().slice(0, 10));
   const real = days.flatMap(day => on(day) ?? []), at = real.find(at => at.getTime() <= now);
   if (!at) throw new Error(real.length > 0 ? 'that time is in the future' : 'there is no such date or time');
+  const again = [1800000, 3600000].some(ms => new Date(at.getTime() + ms).toLocaleString('sv') === at.toLocaleString('sv'));
+  if (again && !zone) throw new Error('that time came twice, as summer time ended; add its offset, such as +02:00');
   return at;
 }
 

@@ -36,10 +36,11 @@ func (r Row) Text(column string) string {
 	}
 	i := r.table.columns[key(column)]
 	r.used[i] = true
-	if rest, guarded := strings.CutPrefix(r.cells[i], "'"); guarded && needsGuard(rest) {
+	text := innerGuard.ReplaceAllString(r.cells[i], "$1$2")
+	if rest, guarded := strings.CutPrefix(text, "'"); guarded && needsGuard(rest) {
 		return rest
 	}
-	return r.cells[i]
+	return text
 }
 
 // Name returns a cell that must not be empty.

@@ -112,12 +112,13 @@ func TestNamesStayTextAndComeBack(t *testing.T) {
 	var out strings.Builder
 	writer := NewWriter(&out, "relay", "fault_a")
 	want := map[string]float64{}
-	for _, name := range []string{"=1+1", "@x", "-2", "'q", " =a", "a,\"b\""} {
+	for _, name := range []string{"=1+1", "@x", "-2", "'q", " =a", "a,\"b\"", "x;=1+1", "x;'-1", "x;\"=1", "x; y"} {
 		writer.Row(name, -1.125)
 		want[name] = -1.125
 	}
 	require.NoError(t, writer.Flush())
 	require.Contains(t, out.String(), "\n'=1+1,-1.125\n")
+	require.NotRegexp(t, `;"*=`, out.String(), "where the separator is a semicolon, a cell starts there")
 	amps, err := currents(saved(t, out.String()))
 	require.NoError(t, err)
 	require.Equal(t, want, amps)

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -29,7 +30,7 @@ func (w *Writer) Row(values ...any) {
 		case int:
 			cells[i] = strconv.Itoa(value)
 		default:
-			if cells[i] = fmt.Sprint(value); needsGuard(cells[i]) {
+			if cells[i] = innerFormula.ReplaceAllString(fmt.Sprint(value), "$1'$2"); needsGuard(cells[i]) {
 				cells[i] = "'" + cells[i]
 			}
 		}
@@ -42,6 +43,12 @@ func (w *Writer) Flush() error {
 	w.csv.Flush()
 	return w.csv.Error()
 }
+
+// A spreadsheet that takes another separator sees no quotes, and starts a cell in the middle of ours.
+var (
+	innerFormula = regexp.MustCompile(`([;\t\r\n])([=+\-@'"])`)
+	innerGuard   = regexp.MustCompile(`([;\t\r\n])'([=+\-@'"])`)
+)
 
 func needsGuard(text string) bool {
 	return strings.IndexAny(text, "=+-@'\t\r\n ") == 0

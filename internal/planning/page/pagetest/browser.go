@@ -151,6 +151,12 @@ func (tab *Tab) Until(what string, done func() bool) {
 	}
 }
 
+// InZone puts the browser in a time zone.
+func (tab *Tab) InZone(name string) {
+	tab.t.Helper()
+	tab.call("Emulation.setTimezoneOverride", map[string]any{"timezoneId": name})
+}
+
 // OnPaper lays the page out as a print does, in the width of A4 less its margins.
 func (tab *Tab) OnPaper() {
 	tab.t.Helper()
