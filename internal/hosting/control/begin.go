@@ -139,7 +139,8 @@ func (d *Client) begin(ctx context.Context, z *zone, mode string, out node.ID) (
 		stated = &number
 	}
 	unknown := false
-	d.give(ctx, z, func(now node.Time) *operator.Request {
+	// It does not queue behind the zone's orders, since they wait for it.
+	d.await(ctx, func(now node.Time) *operator.Request {
 		order := operator.Beginning{Agents: z.ids, Origin: time.Now().Add(-now), Out: out, Mode: stated}
 		if last := z.view; last != nil {
 			order.Known, order.Holds = max(last.Term, last.Certificate.Epoch), z.book.Standing()
