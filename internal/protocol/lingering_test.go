@@ -47,3 +47,36 @@ func TestAnInverterThatIsNotBeingReadIsNotShownAsKnown(t *testing.T) {
 	p.machine.(*site.Site).Changed(p.w.now, nil)
 	require.True(t, unread(p.w))
 }
+
+func TestAnInverterWhoseAnswersAreLostIsNotHeldBackForGood(t *testing.T) {
+	p, _ := limitedSlowly()
+	s := p.machine.(*site.Site)
+	s.Changed(p.w.now, nil)
+	if !p.polling && p.command == nil && len(p.requests) > 0 {
+		p.command = new(device.SiteCommand) // one that was under way
+	}
+	for range 300 {
+		if p.w.now < p.restFrom || p.w.now >= p.restUntil {
+			p.inverter.Read()
+		}
+		if p.command != nil {
+			p.command, p.due = nil, 0
+			s.Answered(p.w.now, device.SiteAnswer{})
+		}
+		p.w.run(100 * tick)
+	}
+	require.EqualValues(t, 2, p.limit)
+}
+
+// Its gateway needs some seconds of requests on end to find its models.
+func TestANodeWithNoReadingYetKeepsItsLeadersWordFresh(t *testing.T) {
+	w := newWorld(3)
+	w.setOutput(100)
+	w.run(time.Second)
+	p := w.pace()
+	w.run(4 * time.Second)
+	for range 5000 {
+		w.run(tick)
+		require.Less(t, w.now, p.restFrom)
+	}
+}

@@ -13,7 +13,7 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// failuresToGiveUp is how many writes must fail in a row before the site promises nothing.
 	failuresToGiveUp = 3
-	// stuckFor is how long failed writes may hold a site below its level, before its limit is left to end by itself.
+	// stuckFor is how long failed reads or writes may hold a site back, before its limit is left to end by itself.
 	stuckFor = 10 * time.Second
 	// meterError is how far a measured output may be above a limit that it is sitting on.
 	meterError = 5
@@ -45,14 +45,16 @@ type driver struct {
 	kept plan.Level
 	// failures counts the writes since the last that worked.
 	failures int
-	// failingSince is when the first of them was sent.
-	failingSince node.Time
-	rest         rest
+	// failingSince is when the first of them was sent, and readUntil when there last was a reading.
+	failingSince, readUntil node.Time
+	// rested is set if the last step was in a rest, which does not count as failing.
+	rested bool
+	rest   rest
 }
 
 // newDriver assumes that the node's previous life wrote to the equipment in its last instant.
 func newDriver(now node.Time, site *plan.Site, spec device.SiteSpec, equipment device.Site) *driver {
-	l := &driver{spec: spec, site: site, equipment: equipment, sent: now - retryInterval, obeyAt: make([]node.Time, site.Top())}
+	l := &driver{spec: spec, site: site, equipment: equipment, sent: now - retryInterval, readUntil: now, obeyAt: make([]node.Time, site.Top())}
 	if site.Control == plan.Permit {
 		l.quietUntil = now + node.AtMost(spec.WriteBound)
 	}
@@ -183,21 +185,33 @@ func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Tim
 		// Its timer has run out, so the last reading is stale.
 		l.rest.limited, l.rest.leftUntil, l.failures, l.settled, l.reading = false, 0, 0, false, nil
 	}
+	if l.reading != nil || l.rested {
+		l.readUntil = now
+	}
 	if l.reading != nil && l.reading.Level < l.site.Top() {
 		l.rest.limit(now) // it may be one that this life did not write
 	}
-	if r := l.reading; r != nil && l.rest.applies && !l.pending &&
-		(r.Lingering || r.Level < level && l.failures >= failuresToGiveUp && now-l.failingSince >= stuckFor) {
+	if l.rest.applies && !l.pending && l.stuck(now, level) {
 		l.rest.leave(now)
 	}
 	from, to := l.announceRest()
-	switch {
-	case now >= from:
+	switch l.rested = now >= from; {
+	case l.rested:
 		return to
 	case l.pending:
 		return from
 	}
 	return min(from, l.drive(now, level, until))
+}
+
+// stuck reports whether requests may be keeping up a limit that the node cannot lift.
+func (l *driver) stuck(now node.Time, level plan.Level) bool {
+	r := l.reading
+	if r == nil {
+		from, _ := l.rest.span()
+		return l.rest.limited && now < from && now-l.readUntil >= stuckFor
+	}
+	return r.Lingering || r.Level < level && l.failures >= failuresToGiveUp && now-l.failingSince >= stuckFor
 }
 
 // announceRest tells the driver when the equipment must be left alone, and returns that.

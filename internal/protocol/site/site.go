@@ -262,13 +262,13 @@ func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
 }
 
 // putOffRest takes in a leader's word. One that cannot hear the site is no coordinator, so the word counts from the last datagram
-// that it had. If that is too old it gets another, since equipment at rest may have no reading to report.
+// that it had. It gets another if that is too old, or if there is no reading to report: a slow one takes longer than a word lasts.
 func (s *Site) putOffRest(now node.Time, leader node.ID) {
 	if s.driver == nil {
 		return
 	}
 	s.driver.rest.hear(now, s.link.Echoed(leader))
-	if from, _ := s.driver.rest.span(); now >= from {
+	if from, _ := s.driver.rest.span(); now >= from || from != node.Never && (s.seq == 0 || s.driver.reading == nil) {
 		s.link.Send(now, leader, nil)
 	}
 }
