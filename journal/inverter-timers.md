@@ -1,5 +1,7 @@
 # Believing an inverter's revert timer
 
+[Later](bug-inverters-and-their-owners.md) the trial was reordered, and disconnection taken out.
+
 **The problem.** A site's promise rests on a timer that the gateway had only read back as a number. On mocks of reported behaviours, one that restarts only when the limit
 changes gave full output under a 30% cap for 2.2 s after its gateway died. One that reverts nothing, or whose limit does not read back, stayed at 30% in full sun. An owner's
 `WSetPct` outranked the limit. Model 123 has no point that shows the timer at all.

@@ -1,5 +1,7 @@
 # Keeping a person's choice
 
+[Later](bug-write-on-an-old-reading.md) nodes got a memory, and the wait between selections was put back.
+
 ## Problem
 
 A group that a person chose must stay until an operator releases that relay. Seeds 10956 and 11127793 broke that, and the docs listed three more cases as caveats.

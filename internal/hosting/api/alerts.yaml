@@ -64,7 +64,7 @@ groups:
         expr: epochrelay_relays_revoked > 0
         labels: {severity: critical}
         annotations:
-          summary: "A relay of {{ $labels.zone }} did not fall back as it should, and has lost its pass."
+          summary: "A relay of {{ $labels.zone }} has lost its pass, since its fallback is in doubt."
       - alert: EpochrelayRelayUnwritable
         expr: epochrelay_relays_unwritable > 0
         labels: {severity: critical}

@@ -47,7 +47,7 @@ func zoneMetrics() []zoneMetric {
 		{"relays_in_doubt", "Relays that answer but are not believed, or that have overrun their write bound.", true, func(s z) int { return s.InDoubt }},
 		{"relays_unwritable", "Relays that can be read but not written.", true, func(s z) int { return s.Unwritable }},
 		{"relays_uncommissioned", "Relays with no pass for their present device and settings.", true, func(s z) int { return s.Uncommissioned }},
-		{"relays_revoked", "Relays that have lost their pass, since they did not fall back as they should.", true, func(s z) int { return s.Revoked }},
+		{"relays_revoked", "Relays that have lost their pass, since their fallback is in doubt.", true, func(s z) int { return s.Revoked }},
 		{"sites_unbound", "Sites and ties with no known status, which count at nameplate.", true, func(s z) int { return s.Unbound }},
 		{"agents", "Agents in the plan.", false, func(s z) int { return s.Agents }},
 		{"agents_ready", "Agents that answer, have recovered, can write, and are heard by their leader.", false, func(s z) int { return s.AgentsReady }},

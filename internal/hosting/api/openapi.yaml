@@ -560,7 +560,7 @@ components:
       properties:
         name: {type: string}
         node: {type: string}
-        known: {type: boolean, description: False until its node has been given a status since it started}
+        known: {type: boolean, description: "False until its node has been given a status since it started, and while its inverter is not being read"}
         connected: {type: boolean}
         output: {type: number}
         saved: {type: boolean, description: Each of its zones has certified the status}
@@ -832,7 +832,7 @@ components:
         commissioning:
           type: string
           enum: [passed, missing, changed, revoked]
-          description: "Left out if it is never leased. Changed: the pass is for another device or other settings. Revoked: it did not fall back as it should"
+          description: "Left out if it is never leased. Changed: the pass is for another device or other settings. Revoked: its fallback is in doubt"
         astray: {type: boolean, description: It is on a default that no leader gave it}
         why:
           type: object

@@ -29,6 +29,8 @@ const (
 	benchLead = 30 * time.Millisecond
 	// benchTries is how often a fallback is timed before giving up. On a busy machine most tries are late.
 	benchTries = 25
+	// connectWithin allows for a relay that drops a connection's first requests.
+	connectWithin = 6 * time.Second
 	// powerTries is how often the person is asked to cycle the power.
 	powerTries = 3
 	// benchPatience is how long the person has to cycle the power, and the relay to boot.
@@ -44,6 +46,9 @@ func Commission(spec Spec, bench Bench, tell func(step string)) error {
 	}
 	c, home := commissioning{spec, bench}, spec.Default
 	found, err := c.look()
+	for end := c.Now() + connectWithin; errors.Is(err, errUnread) && c.Now() < end; found, err = c.look() {
+		c.SleepUntil(c.Now() + retryInterval)
+	}
 	if err != nil {
 		return err
 	}
@@ -105,18 +110,24 @@ func (c commissioning) restore(home plan.Group) error {
 
 // write returns when it was sent and answered, having seen the relay on the group a write bound later.
 func (c commissioning) write(op device.Op, group plan.Group) (sent, answered node.Time, err error) {
-	sent = c.Now()
-	if c.Do(device.Command{Op: op, Group: group, By: node.Never}).Outcome != device.Done {
+	outcome := device.Refused
+	for try := 0; try < 2 && outcome == device.Refused; try++ { // a driver may learn from a refusal
+		sent = c.Now()
+		outcome = c.Do(device.Command{Op: op, Group: group, By: node.Never}).Outcome
+	}
+	if outcome != device.Done {
 		return 0, 0, errors.New("the relay did not accept a write")
 	}
 	answered = c.Now()
 	return sent, answered, c.expect(answered+node.AtMost(c.WriteBound), group, "a write bound after a write")
 }
 
+var errUnread = errors.New("the relay cannot be read")
+
 func (c commissioning) look() (plan.Group, error) {
 	switch r := c.Do(device.Command{Op: device.Read}).Reading; {
 	case r == nil:
-		return 0, errors.New("the relay cannot be read")
+		return 0, errUnread
 	case r.Local || r.PickedUp:
 		return 0, errors.New("the relay is in local control, or picked up")
 	default:

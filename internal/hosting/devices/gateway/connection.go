@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ const (
 	// The time between two attempts to connect doubles from redial to longestRedial, until a connection lasts that long.
 	redial        = 100 * time.Millisecond
 	longestRedial = time.Second
+	// longestGrace is the longest that a new connection is left unused, for a device that drops its first requests.
+	longestGrace = 2 * time.Second
 	// reminder is how often a failure that lasts is logged.
 	reminder = 10 * time.Second
 	// unacknowledgedFor is short of the 200 ms after which Linux first sends a lost packet again.
@@ -113,6 +116,8 @@ type dialer struct {
 	complained time.Time
 	// refusing is set from a refused write until one is accepted, so that each spell is logged once.
 	refusing bool
+	// grace is how long the next connection is left unused.
+	grace time.Duration
 }
 
 func newDialer(host Host, d Device) dialer {
@@ -166,7 +171,18 @@ func (d *dialer) once(ctx context.Context, serve func(connection) error) error {
 			return err
 		}
 	}
-	return serve(c)
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d.grace):
+	}
+	err = serve(c)
+	if unanswered := !d.working && errors.Is(err, os.ErrDeadlineExceeded); unanswered && d.grace < longestGrace {
+		d.grace = max(2*d.grace, longestGrace/4)
+	} else {
+		d.grace = 0
+	}
+	return err
 }
 
 // reached notes an exchange that worked.

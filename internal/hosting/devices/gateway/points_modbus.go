@@ -26,6 +26,8 @@ type modbusSession struct {
 	inputs []register
 	// twice has each request made again. If replies are one request behind, the second is then to the same question.
 	twice bool
+	// many is set once the device has turned down function 6. It outlasts a connection.
+	many *bool
 }
 
 func newModbus(d Device, conn net.Conn) *modbus.Client {
@@ -33,8 +35,9 @@ func newModbus(d Device, conn net.Conn) *modbus.Client {
 }
 
 func modbusOpener(d Device) (relayOpener, error) {
+	many := new(bool)
 	return opener(d, parseRegister, func(conn connection, w *wiring[register], _ func(error)) (session[register], error) {
-		return modbusSession{newModbus(d, conn), w.inputs, d.unvouched()}, nil
+		return modbusSession{newModbus(d, conn), w.inputs, d.unvouched(), many}, nil
 	})
 }
 
@@ -86,7 +89,17 @@ func (s modbusSession) read() (values []int64, err error) {
 }
 
 func (s modbusSession) set(point register, value int64) (armed, error) {
-	return armed{send: func() error { return written(s.WriteRegister(point.address, uint16(value)), modbusDoubt) }}, nil
+	return armed{send: func() error {
+		var err error
+		if *s.many {
+			err = s.WriteRegisters(point.address, uint16(value))
+		} else {
+			err = s.WriteRegister(point.address, uint16(value))
+		}
+		// The next try has the other function, and its own look at the clock.
+		*s.many = *s.many != errors.Is(err, modbus.IllegalFunction)
+		return written(err, modbusDoubt)
+	}}, nil
 }
 
 func (s modbusSession) pulse(point register) (armed, error) {

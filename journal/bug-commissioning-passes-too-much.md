@@ -1,0 +1,12 @@
+# Commissioning passed what it had not seen
+
+Found by an independent test of the connectors, on real processes.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A relay that powers up on group 1 passed 3 times in 20 | A call to a dark port waited longer than T, and nothing checked how late the look was | Calls are given up early. A look counts only within T of the start of the last that failed | `TestALateLookAtAPowerUpPassesNothing` |
+| A timer that a change of group does not restart passed | Only a pulse was timed | Both are, which doubles the time | `TestAChangeOfGroupMustRestartTheTimer` |
+| In fast trip, the relay was left on normal's default | The power-up ends there | It goes back to the default that it was found on, and must stay there for T | `TestCommissioningLeavesARelayOnTheModesGroupThatItFound` |
+| A device that drops its first requests was never reached, and one with only function 16 never written | Each connection was used at once, with function 6 | It tries a pause, and the other function | `TestARelayThatIsDeafAtFirstAndTakesOnlyFunction16IsMoved` |
+
+A port that turns calls down for more than T after the protection is up still hides a wrong group. Every answer is then that of a sound relay with a longer boot: `TestAPortThatComesUpLateHidesNoWrongGroup`.

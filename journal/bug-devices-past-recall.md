@@ -1,0 +1,11 @@
+# Faults of devices that no node can prevent
+
+Found by an independent audit. Each has a test that is expected to fail, in `protocol/open_devices_test.go` unless another is named.
+
+| What goes wrong | Why no node can stop it | What is done |
+|---|---|---|
+| A write is held past W, by a frozen gateway, a paused relay or a converter | Take a run in which it is lost, and one in which it is held for ever longer. No answer differs, so a zone that ever moves on does so in both | A relay with `arm` or a select refuses it. Otherwise it is undone when seen, 60 ms later on emulators, and the pass goes |
+| A relay begins to ignore pulses | Its answers are a sound relay's until it falls back | The first early fallback takes the pass |
+| A relay's logic and its node are both dead | Nothing is left that reaches it | |
+| An inverter restarts and forgets its limit | It rises before any request can show that | The reading before a write now counts too |
+| An owner writes a limit and no time, while the gateway is down | The revert time is one register for both, and must be set while a limit is in force | It is cleared once the gateway is back. `TestADeadGatewaysTimeEndsNoLimitOfAnOwners` |

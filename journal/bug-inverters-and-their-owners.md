@@ -1,0 +1,21 @@
+# A gateway undid an inverter's owner, or held the plant back for good
+
+Found by independent tests of the connectors, on mocks and emulators. No real inverter was used.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A plant stayed off: with no timer on its disconnection, under an owner's limit, after a broken trial, or since it never said that it was ready | Disconnecting at night needed four things of a device | It is taken out | `TestEveryInverterIsLimitedAndFreesItself` |
+| A restart lifted an owner's limit of an hour | Any timed limit at a band was adopted | Only one of up to 13 s | `TestARestartTakesNoOwnersTimedLimitForItsOwn` |
+| The gateway's revert time ended an owner's limit | It was left running, or left behind | It is cleared | `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestATimeThatALastLifeLeftIsCleared` |
+| Its own limit passed for the owner's | Rounding, or a copy in model 704 | Both are allowed for | `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestReadsEachLayout` |
+| Its polls kept up a limit that it could not lift | It rested only without a leader | It also rests then | `lingering_test.go` |
+| A slow inverter was never found | Discovery takes longer than a leader's word lasts, and a node with no reading asked for none | It answers each | `TestANodeWithNoReadingYetKeepsItsLeadersWordFresh` |
+| A battery promised a cap; one exception hid the controls | Each was looked for once | Ratings are polled, and the walk is repeated | `TestABatteryThatWakesLaterIsNoticed`, `TestOneFailedReadDoesNotEndTheListOfModels` |
+| A throttled plant never wished for more; a charging one was shown as giving; an unreadable one as known | Estimates | See each test | `inverter_owner_test.go`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown` |
+| The audit's `inverters follow` failed on the real clock | The test of the timer left the inverter unread and unlimited for 11 s after each start, and one slow or ignored write failed it for good | It reads throughout, uses the site's own limit after 5 s, is tried again, and is remembered | `inverter_timers_test.go` |
+
+Which of that last row's two causes failed the audit was not told apart: both were mended before it was run again.
+
+The time under an owner's limit is cleared only if every limit of the gateway's that may be in force has read back as written. Otherwise a device that clamps a limit would have it made permanent.
+
+Without disconnection, relays are set all night for each `permit` site's lowest band. That was already so for the 700 series.
