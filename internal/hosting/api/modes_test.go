@@ -143,7 +143,7 @@ func TestASwitchIsPermittedOnlyOnItsOwnGroups(t *testing.T) {
 			require.Equal(t, []any{true, "away"}, []any{s.Permitted, s.Position})
 			require.Equal(t, control.ModeRefused, c.call("PUT", c.zone+"/mode", fastTrip).code)
 			require.Equal(t, control.TransferConflict, c.call("PUT", other+longWait, "").code)
-			c.must("DELETE", other+longWait, "")
+			require.Equal(t, control.NotPermitted, c.call("DELETE", other, "").code, "that would be leave to close the line that both open")
 			require.Equal(t, "home", decoded[control.Standing](c, "DELETE", path+longWait, "").Position)
 			for r, group := range c.groups() {
 				require.LessOrEqual(t, group, c.defaults()[r])

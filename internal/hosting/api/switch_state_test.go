@@ -1,13 +1,16 @@
 package api_test
 
 import (
+	"bytes"
+	"context"
+	"net"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -69,7 +72,6 @@ func TestSlowSwitchgearIsNotSaidToHaveDroppedARequestThatItMayTake(t *testing.T)
 }
 
 func TestARepeatOfATransferWaitsWithTheFirst(t *testing.T) {
-	bugtest.Open(t, "transfer_conflict")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, w)
 		time.AfterFunc(3*time.Second, c.freeze(c.nodeAt(there)))
@@ -95,5 +97,46 @@ func TestATransferDoesNotFreeItselfOverAPersonWhileTheAPIIsDown(t *testing.T) {
 		time.Sleep(3 * plan.Promise)
 		back()
 		require.False(t, decoded[control.Standing](c, "GET", there+longWait, "").Permitted)
+	})
+}
+
+// tapped is a world that keeps what is sent on the connections that it dials.
+type tapped struct {
+	host.World
+	mutex sync.Mutex
+	sent  []byte
+}
+
+type tappedConn struct {
+	net.Conn
+	in *tapped
+}
+
+func (w *tapped) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := w.World.Dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return tappedConn{conn, w}, nil
+}
+
+func (c tappedConn) Write(b []byte) (int, error) {
+	c.in.mutex.Lock()
+	c.in.sent = append(c.in.sent, b...)
+	c.in.mutex.Unlock()
+	return c.Conn.Write(b)
+}
+
+func TestAClosingOverMMSAsksForSynchronismAndInterlocking(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		tap := &tapped{World: w}
+		g := runningGeared(t, tap, plan.Restoration, gateway.MMS)
+		g.must("PUT", g.path+longWait, "")
+		g.must("DELETE", g.path+longWait, "")
+		g.made("open", "away", "open", "home")
+		tap.mutex.Lock()
+		defer tap.mutex.Unlock()
+		const notATestThenBothChecks = "\x83\x01\x00\x84\x02\x06\xc0"
+		require.Equal(t, 2, bytes.Count(tap.sent, []byte(notATestThenBothChecks)))
 	})
 }

@@ -65,7 +65,7 @@ func (d *Client) foreseeDecline(ctx context.Context, site *plan.Site) (idle bool
 }
 
 func staysAsked(s Standing) error {
-	return Refuse(declineCode(s.reason), "%s is declined by %s. It stays asked for, and will not close: withdraw it, or ask again", s.Name, s.Declined)
+	return Refuse(declineCode(s.reason), "%s is declined by %s. It stays asked for: withdraw it, or ask again", s.Name, s.Declined)
 }
 
 // retract takes back a request that has been declined, unless it has been permitted meanwhile.

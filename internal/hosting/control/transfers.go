@@ -144,10 +144,10 @@ func (d *Client) interlock(ctx context.Context, planned *plan.Site) (free func()
 	if len(others) == 0 {
 		return func() {}, nil
 	}
-	if !d.claim(feeders, true) {
+	if !d.claim(feeders, planned) {
 		return nil, Refuse(TransferConflict, "another request for a transfer is under way on a feeder of %s", planned.Name)
 	}
-	free = func() { d.claim(feeders, false) }
+	free = func() { d.unclaim(feeders) }
 	for _, other := range others {
 		switch s, failure := d.Standing(ctx, other.Index); {
 		case failure != nil:
@@ -166,15 +166,24 @@ func (d *Client) interlock(ctx context.Context, planned *plan.Site) (free func()
 	return free, nil
 }
 
-// claim takes or frees all of some feeders, and reports whether it could.
-func (d *Client) claim(feeders []int, claimed bool) bool {
+// claim takes all of some feeders for a transfer, and reports whether it could. A repeat shares the first's claim.
+func (d *Client) claim(feeders []int, site *plan.Site) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if slices.ContainsFunc(feeders, func(f int) bool { return d.zones[f].claimed == claimed }) {
+	if slices.ContainsFunc(feeders, func(f int) bool { return d.zones[f].claims > 0 && d.zones[f].claimant != site }) {
 		return false
 	}
 	for _, f := range feeders {
-		d.zones[f].claimed = claimed
+		d.zones[f].claimant = site
+		d.zones[f].claims++
 	}
 	return true
+}
+
+func (d *Client) unclaim(feeders []int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, f := range feeders {
+		d.zones[f].claims--
+	}
 }

@@ -39,8 +39,9 @@ type zone struct {
 	stepped time.Time
 	stalled bool
 	stall   string
-	// claimed is set while a transfer is being asked for.
-	claimed bool
+	// claims counts the requests that are under way for one transfer, the claimant.
+	claims   int
+	claimant *plan.Site
 }
 
 type agent struct {

@@ -110,8 +110,9 @@ func (s Switch) Changed(node.Time) { s.gear.stale = true }
 func (s *Site) tell(now node.Time, asks, already bool) {
 	g := s.gear
 	reading := device.SwitchReading{Position: g.Position, Asks: asks}
-	// A repeat changes nothing, but a position that had no permit must not pass for leave to close there again.
-	if !g.known || asks != g.Asks || g.byHand {
+	// A repeated request changes nothing, unless it had no permit. The section may have been opened since the last
+	// withdrawal, as for a request that was refused before it came here, so each needs its own leave to close.
+	if !g.known || !asks || !g.Asks || g.byHand {
 		reading.Position = plan.Open
 	}
 	if asks && already {

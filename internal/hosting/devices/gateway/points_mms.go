@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/mms"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
@@ -19,6 +20,8 @@ type mmsSession struct {
 	surveyed bool
 	// unreported is why reports were not enabled.
 	unreported error
+	// closings are the controls that close switchgear.
+	closings []mms.Name
 }
 
 // early reports whether the group that is read may change before the settings do, as ActSG or any other setting may.
@@ -39,6 +42,9 @@ func mmsOpener(d Device) (relayOpener, error) {
 	return opener(d, parseMMS, func(conn connection, w *wiring[mms.Name], notify func(error)) (session[mms.Name], error) {
 		client, err := mms.Open(conn, mms.Options{Address: address, Timeout: d.timeout(), Notify: notify})
 		s := &mmsSession{Client: client, wiring: w}
+		if d.Switch != nil {
+			s.closings = []mms.Name{w.selectors[plan.Home], w.selectors[plan.Away]}
+		}
 		if err == nil && d.reports() {
 			if err = client.Subscribe(block, w.inputs[w.alive.to:]); mms.Answered(err) {
 				s.unreported, err = err, nil
@@ -145,7 +151,11 @@ func (s *mmsSession) set(name mms.Name, value int64) (armed, error) {
 }
 
 func (s *mmsSession) pulse(name mms.Name) (armed, error) {
-	operation, err := s.Prepare(name)
+	prepare := s.Prepare
+	if slices.Contains(s.closings, name) {
+		prepare = s.PrepareClosing
+	}
+	operation, err := prepare(name)
 	return armed{
 		send:   func() error { return written(operation.Operate(), mmsDoubt) },
 		cancel: func() error { return mmsDoubt(operation.Cancel()) },

@@ -10,8 +10,8 @@ import (
 const (
 	controlSuffix = "$Oper"
 	controlValue  = "$ctlVal"
-	// noChecks asks for neither synchronism nor interlocking.
-	noChecks = "\x06\x00"
+	// noChecks asks for neither synchronism nor interlocking, and bothChecks for both.
+	noChecks, bothChecks = "\x06\x00", "\x06\xc0"
 	// lastError names the variable that comes first in the report of a control that failed.
 	lastError = "LastApplError"
 	// numberAt is the place of ctlNum in a control's request.
@@ -61,12 +61,20 @@ type Operation struct {
 	model   ControlModel
 	number  int64
 	began   time.Time
+	checks  string
 }
 
 // Prepare changes nothing. It selects a control that needs it, which the server then holds for its sboTimeout.
-func (c *Client) Prepare(control Name) (o Operation, err error) {
+func (c *Client) Prepare(control Name) (Operation, error) { return c.prepare(control, noChecks) }
+
+// PrepareClosing is Prepare for a control that closes a switch, which the server is to check first.
+func (c *Client) PrepareClosing(control Name) (Operation, error) {
+	return c.prepare(control, bothChecks)
+}
+
+func (c *Client) prepare(control Name, checks string) (o Operation, err error) {
 	c.operated++
-	o = Operation{client: c, control: control, number: int64(c.operated), began: time.Now()}
+	o = Operation{client: c, control: control, number: int64(c.operated), began: time.Now(), checks: checks}
 	if o.model, err = c.model(control); err != nil {
 		return o, err
 	}
@@ -77,7 +85,7 @@ func (c *Client) Prepare(control Name) (o Operation, err error) {
 			err = fmt.Errorf("selecting %s: %w", control, TemporarilyUnavailable)
 		}
 	case SelectedEnhanced:
-		err = c.write(control.object().member("SBOw"), o.request(text(byte(Bits), noChecks)))
+		err = c.write(control.object().member("SBOw"), o.request(text(byte(Bits), o.checks)))
 	default:
 	}
 	return o, err
@@ -106,7 +114,7 @@ func (o Operation) Cancel() error {
 func (o Operation) Operate() error {
 	c := o.client
 	drain(c.endings)
-	if err := c.write(o.control, o.request(text(byte(Bits), noChecks))); err != nil || o.model < DirectEnhanced {
+	if err := c.write(o.control, o.request(text(byte(Bits), o.checks))); err != nil || o.model < DirectEnhanced {
 		return err
 	}
 	timeout := time.NewTimer(c.options.Timeout)
