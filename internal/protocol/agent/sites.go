@@ -234,7 +234,7 @@ func (l *leader) answerSites(now node.Time) {
 		var permits wire.Permits
 		if s.plan.Control == plan.Switched {
 			permits = l.permits(s)
-		} else if waiting {
+		} else if s.status.Status.Connected {
 			permits.Declined = l.declinesPlain(s)
 		}
 		ask = ask || permits != s.sent.Permits

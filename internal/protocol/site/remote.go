@@ -30,7 +30,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		} else if s.gear != nil {
 			s.tell(now, tell.Status.Connected, tell.Formed)
 		} else {
-			s.declined = node.Declined{}
+			s.veto = veto{idle: s.veto.idle || !tell.Status.Connected}
 			s.Set(now, *tell.Status)
 		}
 	}
@@ -41,7 +41,10 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 	}
 	told := &wire.Told{
 		Number: tell.Number, Remote: remote, Seq: s.seq, Status: s.status, Wish: s.wish, Limit: s.limit,
-		Epochs: make([]uint64, len(s.zones)), Declined: s.declined,
+		Epochs: make([]uint64, len(s.zones)),
+	}
+	if s.veto.stands(now) {
+		told.Declined = s.veto.Declined
 	}
 	if g := s.gear; g != nil {
 		told.Position, told.Declined, told.State = g.Position, s.refusal(), g.State
@@ -57,14 +60,6 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		}
 	}
 	s.link.Send(now, m.From, told)
-}
-
-// decline refuses a transfer that waits. One that has its permit may be in force.
-func (s *Site) decline(why node.Declined) {
-	if s.told != nil && s.wish > 0 && s.limit == 0 && s.declined.Reason == 0 {
-		s.declined = why
-		s.cfg.Outside.Emit(why)
-	}
 }
 
 // pass hands an operator's request to the switchgear, which keeps it. Each repeat of the request earns

@@ -52,8 +52,7 @@ type Site struct {
 	driver *driver
 	// gear is set at a switch.
 	gear *gear
-	// declined keeps a remote transfer that has no logged permits at 0, until its operator next speaks.
-	declined node.Declined
+	veto veto
 
 	status      plan.Status
 	seq         uint64
@@ -198,9 +197,10 @@ func (s *Site) settle(now node.Time) {
 			limit = s.site.Top()
 		}
 	}
-	if s.declined.Reason != 0 {
+	if s.veto.stands(now) {
 		limit = 0
 	}
+	s.veto.idle = s.veto.idle && limit == 0
 	if limit != s.limit {
 		s.limit = limit
 		s.cfg.Outside.Emit(node.Limited{Level: limit})
@@ -255,8 +255,8 @@ func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
 	}
 	if s.gear != nil && g.Switch != nil {
 		s.permit(p, g)
-	} else if g.Switch != nil && g.Switch.Declined != 0 && g.WishNumber == s.wishNumber {
-		s.decline(node.Declined{Zone: p.leader.Zone, Reason: g.Switch.Declined})
+	} else if g.Switch != nil && g.WishNumber == s.wishNumber {
+		s.decline(now, node.Declined{Zone: p.leader.Zone, Reason: g.Switch.Declined})
 	}
 	p.asked = p.asked || g.Ask
 }
@@ -290,6 +290,9 @@ func (s *Site) renew(now node.Time, p *promise, stamp node.Time) {
 func (s *Site) Step(now node.Time) node.Time {
 	s.settle(now)
 	next := s.restrict(now)
+	if s.veto.stands(now) {
+		next = min(next, s.veto.until)
+	}
 	for i := range s.zones {
 		p := &s.zones[i]
 		for a := 0; !s.greeted && a < p.leader.Agents; a++ {
