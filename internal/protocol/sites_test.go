@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -76,6 +77,18 @@ func TestASlowSiteCostsGainOnce(t *testing.T) {
 		w.events = nil
 		w.runSlow(90*time.Second, func(id node.ID) bool { return id == node.Site(0) }, func() time.Duration { return each * tick })
 		require.LessOrEqual(t, w.headMoves(), 5, "at %d ms each way", each)
+	}
+}
+
+func TestASiteWithAnyDelayAndJitterStopsMovingRelays(t *testing.T) {
+	for seed := range uint64(8) {
+		w, random := newWorld(3), rand.New(rand.NewPCG(seed, 1))
+		least, jitter := time.Duration(random.IntN(3)*random.IntN(1000))*tick, time.Duration(1+random.IntN(2500))*tick
+		w.events = nil
+		w.runSlow(4*time.Minute, func(id node.ID) bool { return id == node.Site(0) }, func() time.Duration {
+			return least + time.Duration(random.Int64N(int64(jitter)))
+		})
+		require.LessOrEqual(t, w.headMoves(), 5, "in four minutes at %v, and up to %v more", least, jitter)
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	promiseWarning = 500 * time.Millisecond
 	// promiseReserve is what a renewal leaves for losses and an election.
 	promiseReserve = time.Second
+	// slowTrip is the round trip above which a site whose promise has lapsed is not counted on again.
+	slowTrip = 500 * time.Millisecond
 	// floodInterval is how often one site can start an epoch, after a burst.
 	floodInterval = 10 * time.Millisecond
 )
@@ -132,7 +134,9 @@ func (l *leader) unbound(now node.Time, s *siteState) bool {
 	lapsed := l.lapsed(now, s)
 	// It is no fault of its link if the site has said that it vouches for nothing.
 	said := s.report.Seq == 0 || s.plan.Control == plan.Permit && s.report.Remaining == 0
-	return l.unsteady(now, &s.steadiness, lapsed && (!said || s.steadiness.down)) || lapsed
+	// A link that has been too slow once will be again, for as long as it stays slow.
+	slow := s.steadiness.resting && s.plan.Control == plan.Permit && min(l.link.RoundTrip(s.id), l.link.LastTrip(s.id)) > slowTrip
+	return l.unsteady(now, &s.steadiness, lapsed && (!said || s.steadiness.down) || slow) || lapsed
 }
 
 // lapsed reports whether the zone has no word of a site's that it can go by.

@@ -61,4 +61,6 @@ func (s *steadiness) lapse(now node.Time) {
 }
 
 // restarted leaves a short rest at most, so that whoever has mended a link can end a long one.
-func (s *steadiness) restarted(now node.Time) { s.first, s.rest = now, min(s.rest, shortRest) }
+func (s *steadiness) restarted(now node.Time) {
+	s.lapses, s.first, s.rest = min(s.lapses, len(s.last)), now, min(s.rest, shortRest)
+}

@@ -38,6 +38,7 @@ type process struct {
 	// amongAgents are those of the cuts that leave an agent its relays and sites.
 	amongAgents cuts
 	fullDisks   int
+	dropOuts    dropOuts
 	// hobbles counts the failures that keep a site's node from limiting it.
 	hobbles int
 	// overruled holds while its inverter has an owner's limit, and owners counts those.
@@ -176,6 +177,7 @@ func (p *part) apply(f failure, count int) {
 		case "wipe":
 			target.wiped = target.wiped || count > 0
 		}
+		target.dropOuts.suffer(f.Kind, count, p.now)
 		if id.Role() == node.RoleRelay && zones != nil {
 			p.relay(id).suffer(f.Kind, count)
 		}

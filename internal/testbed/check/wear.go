@@ -38,6 +38,8 @@ func (r *relay) reviewRest() {
 	case !r.above.on:
 	case r.zone.holds.keepsUp(r):
 		r.rested = now
+	case r.zone.restsANode():
+		r.rested = now
 	case r.watchdogDead || r.doubted || r.passLapsed || r.suspect || r.zone.part.devices && !r.Leased():
 		r.rested = now
 	case r.DailySwitches > 0 && r.made+int(r.top) > r.DailySwitches:
@@ -49,7 +51,7 @@ func (r *relay) reviewRest() {
 	r.above.set(r.group > r.oracle && r.group <= r.top, now)
 }
 
-// putOff reports whether its dwell time, its budget, its watchdog or a hold has kept the relay up since a moment.
+// putOff reports whether its dwell time, its budget, its watchdog, a hold or a link that keeps dropping out has kept the relay up since a moment.
 func (r *relay) putOff(since time.Duration) bool {
 	r.reviewRest()
 	return r.rested > since

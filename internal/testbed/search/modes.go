@@ -204,7 +204,7 @@ func (s *script) lostWithABypass() {
 	mended := lost + s.span(time.Second, 8*time.Second)
 	forgotten := s.chance(0.7)
 	if s.event(time.Second, mended-time.Second, "bypass", "count = 3\nforgotten = %t", forgotten); !forgotten {
-		s.event(lost, s.blink(), "kill", "target = \"relay\"\ncount = 100")
+		s.event(lost, s.blink(), "wipe", "target = \"relay\"\ncount = 100")
 	}
 	s.event(time.Second+s.blink(), s.span(time.Second, 8*time.Second), "mode", "")
 	s.event(lost, s.blink(), "wipe", "target = \"agent\"\ncount = 100")
