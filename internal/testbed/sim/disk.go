@@ -97,11 +97,16 @@ func (d *disk) losePower() {
 	d.unsynced = nil
 }
 
-// forget empties the disk, or puts back one of its old copies.
+// forget empties the disk, or puts back one of its old copies. Every second agent's spare is not empty,
+// but has the log of the next feeder, if the substation has one.
 func (d *disk) forget(everything bool) {
 	s := d.process.station
 	d.copies = slices.DeleteFunc(d.copies, func(c diskCopy) bool { return everything || s.now-c.at < world.StaleAge })
 	if d.slots = [2][]byte{}; len(d.copies) > 0 {
 		d.slots = d.copies[s.random.IntN(len(d.copies))].slots
+	}
+	id := d.process.id
+	if next := s.processes[node.Agent(id.Zone()+1, id.Index())]; everything && next != nil && id.Index()%2 == 0 {
+		d.slots = next.disk.slots
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/world"
@@ -80,6 +81,7 @@ func (p *process) start() {
 		if p.agent, err = agent.Open(now, config, s.world.Zone(p.id.Zone(), p.id), p.disk, p.disk.load()); err != nil {
 			panic(err)
 		}
+		p.agent.Own(replica.Owner{Label: replica.Label{Deployment: "sim", Feeder: planned.Zones[p.id.Zone()].Name}})
 		if p.machine = p.agent; s.run.Control == history.Unordered {
 			p.agent.OrderBy(world.Unordered(planned.Zones[p.id.Zone()]))
 		}
