@@ -2,7 +2,7 @@ package wire
 
 import "github.com/epochrelay/epochrelay/internal/protocol/codec"
 
-// Canvass, from a leader, has a follower count how well it reaches the zone's relays and sites. The
+// Canvass is a leader's word to count how well a follower reaches the relays and sites. The
 // follower's has the result.
 type Canvass struct {
 	Term, Number uint64
