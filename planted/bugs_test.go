@@ -131,7 +131,7 @@ var bugs = []bug{
 	planting("enter-any-mode-with-a-relay-out", "P1", change{"agent/bypass.go", "return l.modes.Out == 0 || mode > 0 &&", "return true || mode > 0 &&"}),
 	planting("lease-with-a-relay-out", "Invariants", leaseWithOneOut),
 	planting("return-before-it-is-set", "P1", returnUnset),
-	planting("return-without-an-answer", "P1", returnUnanswered),
+	planting("return-without-an-answer", "P1", returnUnanswered, change{"agent/bypass.go", " || relay.lost || report.Answered < relay.askedBack", ""}),
 	planting("return-in-mid-change", "P1", returnInChange),
 	planting("begin-without-the-bypass", "P1|Invariants", beginWithoutBypass),
 	planting("grants-hide-the-bypass", "P1|Invariants", grantHidesBypass),

@@ -100,8 +100,8 @@ func (s Standing) without(leftOut func(Stand) bool) Standing {
 		if leftOut(stand) {
 			s = s.with(r, s.Zone.Relays[r].Default())
 			s.Mode = s.Mode.Without(r)
-			for i, mode := range s.Others {
-				s.Others[i] = mode.Without(r)
+			for i := range len(s.Others) {
+				s.Others[i] = s.Others[i].Without(r)
 			}
 		}
 	}
