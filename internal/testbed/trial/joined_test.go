@@ -158,3 +158,18 @@ func (j *joiner) bank(bus int) {
 func TestJoinedSubstationsHoldOnTheTrueGrid(t *testing.T) {
 	require.Greater(t, searchFamily(t, joined, 0, 24, 3000), 10)
 }
+
+// Each of these was once proven, and failed.
+func TestJoinedCornersHoldOnTheTrueGrid(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"a bank carries the imbalance that another feeder's breaker leaves": 75,
+		"solar elsewhere drives current into a machine":                     380,
+		"a transfer brings a series capacitor nearer to its busbar":         657,
+		"an open feeder moves the star point in a cold start":               841,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, 1, searchFamily(t, joined, seed, 1, 30_000))
+		})
+	}
+}

@@ -61,7 +61,7 @@ func movesOf(part *grid.Part) (moves []move, err error) {
 		if solver == nil {
 			solver = fault.NewNetwork(part).NewSolver()
 		}
-		if bus := busbar(part.Grid, normal, opened); bus == grid.None || bus != busbar(part.Grid, tree, closed) || alters(part, solver, index, bus) {
+		if bus := busbar(part.Grid, normal, opened); bus == grid.None || bus != busbar(part.Grid, tree, closed) || hasCompensation(part) || alters(part, solver, index, bus) {
 			moves = append(moves, move{index, root(normal, opened), root(tree, closed)})
 		}
 	}
@@ -69,7 +69,7 @@ func movesOf(part *grid.Part) (moves []move, err error) {
 }
 
 // alters says whether a transfer between two feeders of one busbar changes it for the others by more than a small part of the guard.
-// All that they see of the two is its voltage and its impedances. Those change most with the weakest source, at peak load.
+// Without a series capacitor, all that they see of the two is its voltage and its impedances. Those change most with the weakest source, at peak load.
 func alters(part *grid.Part, solver *fault.Solver, transfer, bus int) bool {
 	const slight = (guard - 1) / 4
 	machines := make([]fault.SiteState, len(part.Grid.Sites))

@@ -72,6 +72,8 @@ type topology struct {
 
 	// leading are the devices that take away more capacitors than load, and opened those that the solvers have open.
 	leading, opened []int
+	// devices are the buses just beyond breakers, fuses and switches, in a part that is not balanced.
+	devices []int
 	// uneven are the buses just beyond regulators whose units are on different taps.
 	uneven []int
 	// running are the machines that the solvers have connected.

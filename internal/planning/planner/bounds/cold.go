@@ -17,10 +17,15 @@ func (t *topology) coldA(section int) [2]float64 {
 	for i := range sub.branches {
 		residualA = max(residualA, chilled(sub.residual.minus(sub.branches[i].flow)))
 	}
+	var returnedA float64
+	for _, residual := range sub.returned {
+		returnedA = max(returnedA, guard*chilled(residual)/sub.strongSag)
+	}
 	amps := [2]float64{guard * phaseA / sub.strongSag, guard * residualA / sub.strongSag}
 	for kind := 0; kind < len(amps) && sub.solvedColdA != nil; kind++ {
 		amps[kind] = min(amps[kind], sub.solvedColdA[kind])
 	}
+	amps[study.Ground] = max(amps[study.Ground], returnedA)
 	return amps
 }
 
@@ -42,6 +47,10 @@ func (t *topology) solveColdStarts() {
 				}
 			}
 		}
+	}
+	// Loads in wye return part of the imbalance of other feeders too.
+	for _, line := range t.shifting(listed) {
+		openings = append(openings, []int{line})
 	}
 	state := t.conditions(true, cold, nil)
 	for _, state.Opened = range openings {

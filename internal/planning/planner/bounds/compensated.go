@@ -19,6 +19,10 @@ func isCompensated(g *grid.Grid, line int) bool {
 	return false
 }
 
+func hasCompensation(part *grid.Part) bool {
+	return slices.ContainsFunc(part.Lines, func(line int) bool { return isCompensated(part.Grid, line) })
+}
+
 // endsOf gives the places at both ends of some lines.
 func endsOf(lines []int) (places []place) {
 	for _, line := range lines {

@@ -15,6 +15,14 @@ func (t *topology) between(primary, backup int) *subtree {
 		between.load, between.shunt = between.load.minus(beyond.load), between.shunt.minus(beyond.shunt)
 		between.straying, between.pull = between.straying.minus(beyond.straying), between.pull.minus(beyond.pull)
 		between.residual, between.drained = between.residual.minus(beyond.residual), between.drained.minus(beyond.drained)
+		between.returned = slices.Clone(between.returned)
+		for i := range between.returned {
+			if beyond.returned == nil {
+				between.returned[i] = between.returned[i].minus(beyond.residual)
+			} else {
+				between.returned[i] = between.returned[i].minus(beyond.returned[i])
+			}
+		}
 	}
 	// Opening a line on the way to the primary leaves no fault to see, and one below it changes both alike.
 	apart := map[int]bool{}

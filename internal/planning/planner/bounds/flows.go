@@ -48,6 +48,8 @@ type subtree struct {
 	pull     pull
 	// branches are the breakers, fuses and switches below, any one of which may be open.
 	branches []branch
+	// returned has the residual for each case of the source and each open device, if a ground source lies below.
+	returned []span
 	// sites are places in Part.Sites.
 	sites []int
 	// machines and inverters are those of a busbar and all below it.
@@ -170,8 +172,10 @@ func (t *topology) measureDrained() {
 			grounded = append(grounded, i)
 		}
 	}
+	t.measureReturned()
 	if len(grounded) > 0 {
 		t.set(grounded)
+		t.measureReturned()
 		defer t.set(nil)
 	}
 	idle, peak := t.strong.LinearFlow(), t.loaded.LinearFlow()

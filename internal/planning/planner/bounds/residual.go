@@ -66,6 +66,7 @@ func (t *topology) listBranches() {
 		if _, guarded := fed[feed.Line]; feed.Line == grid.None || t.secondary[bus] || !guarded && !isSwitch(t.Part, t.wiring, feed.Line) {
 			continue
 		}
+		t.devices = append(t.devices, bus)
 		sign := 1.0
 		if t.g.Lines[feed.Line].From == bus {
 			sign = -1

@@ -13,6 +13,9 @@ import (
 // leastGroundShare keeps a ground pickup above a tenth of the load, for imbalance that no model has.
 const leastGroundShare = 0.1
 
+// lifted allows for sites anywhere, which can lift the healthy phases by a tenth. A pickup may lie just above a neighbour's fault.
+const lifted = 1.1
+
 // addStanding bounds what a relay sees with no fault ahead of it, in the direction away from the
 // source and, if behind is set, in the other. One that is not directional sees both.
 func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
@@ -49,12 +52,7 @@ func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
 		}
 		t.withEachMachineSet(section, solve)
 		if capacitors := t.capacitorsBelow(section); len(capacitors) > 0 && t.groundedBelow(section) {
-			t.inEachState(batch{lostShunts: capacitors}, section, func() {
-				before := [2]sympathy{seen, lasting}
-				solve()
-				seen.keepPhase(&before[0])
-				lasting.keepPhase(&before[1])
-			})
+			t.inEachState(batch{lostShunts: capacitors}, section, solve)
 		}
 	}
 	var backwardsA [2]float64
@@ -92,8 +90,7 @@ func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
 // setStanding keeps pickups above all that a relay can see. Where something can feed a neighbour's fault, and
 // that gives much more than anything lasting does, the relay may instead outwait the longest that the fault can take.
 func (t *topology) setStanding(section int, duty *study.Duty, all, lasting [2]*sum) {
-	// A pickup may lie just above such a fault's current, and sites anywhere can lift the healthy phases by a tenth.
-	const muchMore, lifted = 1.15, 1.1
+	const muchMore = 1.15
 	seconds := t.g.Limits.PrimaryS + study.MarginS
 	if study.Remembers(t.relay(section)) {
 		seconds *= float64(t.mostShots)
@@ -128,6 +125,9 @@ func (t *topology) drawn(section int, sub *subtree, directional bool) (phase, gr
 	imbalanceA := t.imbalanceA(sub.residual, sub.branches)
 	if sub.drained != sub.residual {
 		imbalanceA = max(imbalanceA, t.imbalanceA(sub.drained, sub.branches))
+	}
+	for _, residual := range sub.returned {
+		imbalanceA = max(imbalanceA, t.imbalanceA(residual, nil))
 	}
 	imbalanceA += t.apartA(sub, imbalanceA)
 	phase, ground = t.newSum(loadA), t.newSum(guard*t.rise(sub)*imbalanceA)

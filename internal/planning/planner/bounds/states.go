@@ -93,7 +93,7 @@ func networksOf(part *grid.Part) (networks []*grid.Part, err error) {
 // sourceCases gives the part itself, in which the normal source is solved as the strongest and its outage as the weakest.
 // That holds for a factor on a network without series capacitors. Otherwise each case is solved as both too.
 func sourceCases(part *grid.Part) []*grid.Part {
-	compensated := slices.ContainsFunc(part.Lines, func(line int) bool { return isCompensated(part.Grid, line) })
+	compensated := hasCompensation(part)
 	if !slices.ContainsFunc(part.Sources, func(i int) bool {
 		return part.Grid.Sources[i].Outage != nil || compensated && part.Grid.Sources[i].OutageFactor > 0
 	}) {

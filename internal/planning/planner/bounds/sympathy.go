@@ -3,7 +3,9 @@ package bounds
 import (
 	"math"
 	"math/cmplx"
+	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -20,10 +22,6 @@ type sympathy struct {
 	// at any angle, of which slackA could turn a reverse current forward.
 	loadA, exportA, outputA, otherA float64
 	slackA                          [2]float64
-}
-
-func (s *sympathy) keepPhase(of *sympathy) {
-	s.onward[study.Phase], s.any[study.Phase], s.fedA = of.onward[study.Phase], of.any[study.Phase], of.fedA
 }
 
 // addSympathy solves faults at a place. With lasting, it solves only those
@@ -79,6 +77,8 @@ func (t *topology) addSympathy(seen *sympathy, section int, p place, lasting boo
 			for phase := range idleA {
 				note(study.Phase, span{idleA[phase], peakA[phase]}, sees.Prefault[phase])
 			}
+			t.addAbsorbed(seen, section, idle, wider)
+			t.addAbsorbed(seen, section, peak, wider)
 			// With next to no residual voltage the direction is anyone's guess.
 			polarising := phases(sees.Prefault).minus(sees.V).residual()
 			if protection.Magnitude(polarising) < 0.02*phases(sees.Prefault).largest() || !p.Type.Grounded() || blurred {
@@ -93,6 +93,27 @@ func (t *topology) addSympathy(seen *sympathy, section int, p place, lasting boo
 				}
 				note(study.Ground, residual.minus(taken), polarising)
 			}
+		}
+	}
+}
+
+// addAbsorbed allows for the inverters elsewhere that drive current into the machines below a relay, where that is more than lifted allows for.
+func (t *topology) addAbsorbed(seen *sympathy, section int, linear *fault.Linear, wider float64) {
+	below := func(i int) bool { return slices.Contains(t.sections[section].sites, i) }
+	if !slices.ContainsFunc(t.running, below) {
+		return
+	}
+	at := &t.tree.Sections[section]
+	inverters := slices.DeleteFunc(slices.Clone(t.sections[t.root(section)].inverters), below)
+	gains, volts := t.gains(linear, at.Relay, inverters), linear.Phasors(at.Relay).Prefault
+	for phase, z := range t.onward(section, linear) {
+		amps, along := wider*protection.Magnitude(z), newCone(linear.Base(at.Relay)[phase], 0)
+		for _, i := range inverters {
+			amps += t.push(i, gains[i][phase], along) * injectedA(t.site(i))
+		}
+		seen.any[study.Phase] = max(seen.any[study.Phase], amps/lifted)
+		if nearlyForward(z*cmplx.Conj(direction(volts[phase])), seen.slackA[study.Phase]) {
+			seen.fedA = max(seen.fedA, amps/lifted)
 		}
 	}
 }
