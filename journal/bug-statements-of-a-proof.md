@@ -9,6 +9,7 @@ An independent test of the protection engineer's commands found each.
 | A refusal's advice gave no plan | Its trial also left the secondary's lines unprotected | The advice says so |
 | A restoration's `unprotected` tie was named nowhere | Coverage went through only the transfers that normal covers | It is counted and named |
 | `verify` dropped a restoration named `Bridge` | Keywords won, in any letter case | An exact name wins. A name that still fits two modes is refused |
+| A line that shorts a regulator was refused for the `kv` of a bus | Only the voltage that results was looked at | The error names the line |
 | An open shunt that is not `switched`, the guess at residual inrush, and the dropped factor on delayed stages were not named | | The proof names them |
 
-The tests are in `commands/proof_test.go`, and `TestAMarginMayBeKeptExactly`.
+The tests are in `commands/proof_test.go`, `TestAMarginMayBeKeptExactly` and `TestALineThatShortsARegulatorIsNamed`.

@@ -29,11 +29,26 @@ lines from it, and that do either. One between two feeders of one busbar is pass
 
 A capacitor that cancels all the reactance before it is refused. Currents beyond it lead, so directional relays take them for reverse, and the place of resonance moves with every state.
 
+## What the new trials found
+
+`joined` draws two substations with ties between them. Its first 900 grids, and a reading of the islands' code, showed five more. Each is a test.
+
+| What went wrong | Fix |
+|---|---|
+| A bank below a relay carried other feeders' imbalance, which grew with a breaker open there and the source in its outage. The relay tripped on cold load | `bounds/returned.go` adds each device's share, for both cases of the source |
+| Loads in wye did the same, by a few per cent, where a fast trip's cold start is solved closely | It is solved with the devices open that move the star point most |
+| Solar on other feeders drove current into a machine, and its relay tripped on a neighbour's fault. A tenth had been allowed for that | The inverters' own gains are used where they give more |
+| A transfer on one busbar brought a series capacitor nearer to it | With such a capacitor, no transfer is passed over |
+| An island's weakest faults were solved with its rings closed | Its corners take each position |
+
+Phase currents are now also solved with the capacitor beside a bank cut off, which had been left out to keep one model's plan.
+
 ## Cost
 
 Planning the mixed utility of seed 7 takes about twice the processor time, and the uniform one no more. The old allowance for moved sites was loose where it applied at all,
-so the mixed utility's defaults are about as fast as before. The public feeders are proven to the same resistances.
+so the mixed utility's defaults are about as fast as before. It has 7 of its 90 restorations refused where it had 5, and one fast trip of the head alone fewer.
+Both restorations fail on the time for a ground fault of 10 ohms. No true fault was looked for in their old groups, so wider bounds may be all that refuses them. The public feeders are proven to the same resistances.
 
 ## Tests
 
-`testbed/trial/states_test.go`, on the grids in its `testdata/states`.
+`testbed/trial/states_test.go`, on the grids in its `testdata/states`, and `joined_test.go`.

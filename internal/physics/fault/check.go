@@ -1,8 +1,10 @@
 package fault
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -94,7 +96,36 @@ func (s *Solver) checkBuses() error {
 			return fmt.Errorf("[[bus]] %q: name: its network has no solution, since some impedances cancel", bus.Name)
 		}
 		if s.Phases(index) == [3]bool{true, true, true} && between > 0.1*bus.KV && !regulated(toGround/bus.KV) && !regulated(between/bus.KV) {
-			return fmt.Errorf("[[bus]] %q: kv: is %g, but the sources and transformers put it at %.4g kV", bus.Name, bus.KV, between)
+			return cmp.Or(s.checkShorts(), fmt.Errorf("[[bus]] %q: kv: is %g, but the sources and transformers put it at %.4g kV", bus.Name, bus.KV, between))
+		}
+	}
+	return nil
+}
+
+// checkShorts finds a line that joins the two sides of a regulator which is off its neutral tap.
+func (s *Solver) checkShorts() error {
+	g, wired := s.part.Grid, *s.part
+	wired.Transformers = nil
+	for _, index := range s.part.Transformers {
+		t := &g.Transformers[index]
+		from, to := &t.Windings[0], &t.Windings[1]
+		if from.CoilKV == to.CoilKV || g.Buses[from.Bus].KV != g.Buses[to.Bus].KV {
+			continue
+		}
+		carries := func(place int) bool {
+			line := &g.Lines[wired.Lines[place]]
+			return !line.Open && slices.Contains(line.Nodes, from.Legs[0][0])
+		}
+		joined := func(without int) bool {
+			return wired.Reached([]int{from.Bus}, func(place int) bool { return place != without && carries(place) })[grid.Local(wired.Buses, to.Bus)]
+		}
+		if !joined(grid.None) {
+			continue
+		}
+		for place, line := range wired.Lines {
+			if l := &g.Lines[line]; (l.From == to.Bus || l.To == to.Bus) && !joined(place) {
+				return fmt.Errorf("[[line]] %q: name: it shorts transformer %q, which is off its neutral tap; open the line, or take it out", l.Name, t.Name)
+			}
 		}
 	}
 	return nil

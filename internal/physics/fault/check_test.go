@@ -149,3 +149,16 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+func TestALineThatShortsARegulatorIsNamed(t *testing.T) {
+	g := edited(t, plainPath)
+	line := g.Lines[0]
+	winding := func(bus int, kv float64) grid.Winding {
+		return grid.Winding{Bus: bus, Legs: grid.Wye(grid.Ground), CoilKV: kv}
+	}
+	g.Lines[0].LengthKm = 0.0001
+	g.Transformers = append(g.Transformers, grid.Transformer{
+		Name: "boost", KVA: 10_000, XPercent: []float64{0.01}, Windings: []grid.Winding{winding(line.From, 7.2), winding(line.To, 7.9)},
+	})
+	require.ErrorContains(t, fault.Check(g), `[[line]] "`+line.Name+`": name: it shorts transformer "boost"`)
+}

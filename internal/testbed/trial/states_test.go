@@ -135,3 +135,27 @@ func TestALargeTransformerHasTheLinkForTwiceItsCurrent(t *testing.T) {
 	g := small(t, "default-link")
 	require.EqualValues(t, "694K", g.LinkOf(&g.Transformers[0]))
 }
+
+func TestAnIslandIsProvenWithItsRingOpen(t *testing.T) {
+	g := small(t, "island-grid-side")
+	g.Limits.ColdLoad, g.Limits.Inrush = 1, 0
+	g.Loads[1].KW, g.Loads[1].KVAr = 50, 10
+	start, near, far := g.Lines[2].To, len(g.Buses), len(g.Buses)+1
+	g.Buses = append(g.Buses, grid.Bus{Name: "near", KV: 12.47}, grid.Bus{Name: "far", KV: 12.47})
+	for _, line := range []grid.Line{{Name: "switch", From: start, To: near, LengthKm: 0.001}, {Name: "out", From: near, To: far, LengthKm: 50}, {Name: "back", From: start, To: far, LengthKm: 50}} {
+		line.Nodes = grid.ThreePhase()
+		g.Lines = append(g.Lines, line)
+	}
+	for i := range g.Relays {
+		g.Relays[i].NoBackup = "the ring is too long"
+	}
+	rows := definite("A1", 0.8, 300, 300) + definite("A2", 0.45, 200, 200) + definite("A3", 0.11, 20, 20) + "A2,2,none,,,,village\n"
+	for amps := 200; amps > 20; amps -= 5 {
+		if p, err := verified(t, g, rows+fmt.Sprintf("A3,2,phase,definite,0.11,%d,village\nA3,2,ground,definite,0.11,20,village\n", amps)); err == nil {
+			refusesNothing(t, p)
+			require.Empty(t, search(t, g, p, 20_000).Findings)
+			return
+		}
+	}
+	t.Fatal("no pickup is proven")
+}

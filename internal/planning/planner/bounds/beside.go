@@ -40,20 +40,20 @@ func Reaching(part *grid.Part) (transfers []int) {
 }
 
 func movesOf(part *grid.Part) (moves []move, err error) {
-	if len(part.Feeders) < 3 {
-		return nil, nil
-	}
 	normal, err := part.Tree()
 	if err != nil {
 		return nil, err
 	}
 	var solver *fault.Solver
 	for _, index := range part.Permitted() {
+		t := &part.Grid.Transfers[index]
+		if !slices.ContainsFunc(part.Feeders, func(feeder int) bool { return !isParty(t, feeder) }) {
+			continue
+		}
 		tree, err := part.Tree(index)
 		if err != nil {
 			return nil, err
 		}
-		t := &part.Grid.Transfers[index]
 		opened, closed := normal.OfLine(t.Open), tree.OfLine(t.Close)
 		if opened == grid.None || closed == grid.None {
 			continue // its line is a switch of a ring, and is open already

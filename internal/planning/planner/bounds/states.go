@@ -81,7 +81,7 @@ func overStates[T any](states []state, solve func(*topology) T, widen func(all, 
 
 // networksOf lists a part with each case of its sources, each position of its rings' switches, and each extreme of its switched shunts.
 func networksOf(part *grid.Part) (networks []*grid.Part, err error) {
-	rings, err := ringPositions(part)
+	rings, err := RingPositions(part)
 	for _, ring := range rings {
 		for _, supplied := range sourceCases(ring) {
 			networks = append(networks, supplied.Switchings()...)
@@ -116,8 +116,8 @@ func sourceCases(part *grid.Part) []*grid.Part {
 // mostPositions bounds the positions of a part's rings that are solved.
 const mostPositions = 256
 
-// ringPositions gives the part with each set of switches open that leaves all of it fed. A coupler between two sources closes a ring too.
-func ringPositions(part *grid.Part) ([]*grid.Part, error) {
+// RingPositions gives the part itself, and then with each set of switches open that leaves all of it fed. A coupler between two sources closes a ring too.
+func RingPositions(part *grid.Part) ([]*grid.Part, error) {
 	g, whole := part.Grid, wiring.Trace(part)
 	var sources, switches []int
 	for _, source := range part.Sources {

@@ -17,12 +17,24 @@ import (
 // superposition loses half of them. So it solves the corners of the states, and takes off a share.
 type battery struct {
 	part *grid.Part
-	// corners has each of the states on each of the networks, which are the switchings of the shunts.
-	corners  []*fault.Solver
+	// corners has each of the states on each of the networks, which are the positions of the rings and the switchings of the shunts.
+	corners  []corner
 	networks []*fault.Network
 	states   []fault.State
 	// own are the lines with no relay between them and the battery.
 	own []int
+}
+
+// corner is a solver in its state.
+type corner struct {
+	*fault.Solver
+	state fault.State
+	lines []grid.Line
+}
+
+// feeding lists the corners in which a line is closed.
+func (b *battery) feeding(line int) []corner {
+	return slices.DeleteFunc(slices.Clone(b.corners), func(c corner) bool { return c.lines[line].Open })
 }
 
 // cornerShare is what is kept of the least current at any corner, for the states between them.
@@ -30,7 +42,8 @@ const cornerShare = 0.85
 
 // newBattery takes a part that is one island. Its corners have the least and the most load,
 // dark and in full sun, with the other batteries off, giving and charging.
-func newBattery(part *grid.Part) *battery {
+// Rings has the same island with each other position of its switches.
+func newBattery(part *grid.Part, rings ...*grid.Part) *battery {
 	g, b := part.Grid, &battery{part: part}
 	for _, load := range [...]float64{g.Limits.MinLoad, g.Limits.MaxLoad} {
 		for _, outputs := range [...][2]float64{{0, 0}, {1, 1}, {1, -1}, {0, -1}} {
@@ -45,13 +58,20 @@ func newBattery(part *grid.Part) *battery {
 			b.states = append(b.states, state)
 		}
 	}
-	for _, switched := range part.Switchings() {
+	networks := part.Switchings()
+	for _, ring := range rings {
+		opened := *part
+		opened.Grid = new(*g)
+		opened.Grid.Lines = ring.Grid.Lines
+		networks = append(networks, opened.Switchings()...)
+	}
+	for _, switched := range networks {
 		network := fault.NewNetwork(switched)
 		b.networks = append(b.networks, network)
 		for _, state := range b.states {
 			solver := network.NewSolver()
 			solver.Set(state)
-			b.corners = append(b.corners, solver)
+			b.corners = append(b.corners, corner{solver, state, switched.Grid.Lines})
 		}
 	}
 	return b
@@ -128,11 +148,11 @@ func (b *battery) mostLoadOn(solver *fault.Solver) float64 {
 // lopsided gives the corners' sites, with the machines on or off, and the single-phase sites off on any of the phases.
 func (b *battery) lopsided() (states []fault.State) {
 	g := b.part.Grid
-	for _, corner := range b.states {
+	for _, usual := range b.states {
 		// Each bit of off is a phase, and the fourth the machines.
 		for off := range 1 << 4 {
-			state := corner
-			state.Sites = slices.Clone(corner.Sites)
+			state := usual
+			state.Sites = slices.Clone(usual.Sites)
 			for _, index := range b.part.Sites {
 				site := &g.Sites[index]
 				if site.Rotating() && off>>3 == 1 || site.Leg != nil && slices.ContainsFunc(site.Leg[:], func(n grid.Node) bool { return n.IsPhase() && off>>(n-1)&1 == 1 }) {
@@ -213,7 +233,7 @@ func (b *battery) weakest(sights []bounds.Sight) map[bounds.Sight][]study.Weak {
 // least gives what each of some relays is sure to see of a fault.
 func (b *battery) least(f fault.Fault, posts []*bounds.Post) [][2]float64 {
 	least := slices.Repeat([][2]float64{{math.Inf(1), math.Inf(1)}}, len(posts))
-	for _, solver := range b.corners {
+	for _, solver := range b.feeding(f.Line) {
 		result := solver.Solve(f)
 		for i, post := range posts {
 			amps := b.seen(result, post)
@@ -243,7 +263,7 @@ func (b *battery) seen(result *fault.Result, post *bounds.Post) [2]float64 {
 func (b *battery) clears(lines []int) *proof.Failure {
 	g := b.part.Grid
 	for _, f := range b.faults(lines) {
-		for _, solver := range b.corners {
+		for _, solver := range b.feeding(f.Line) {
 			if g.Islands[0].Trips.Time(solver.Solve(f).IslandInfeed(0)) > g.Limits.PrimaryS {
 				return &proof.Failure{
 					Problem: fmt.Sprintf("the battery's own trips do not clear a fault within %g s", g.Limits.PrimaryS),
@@ -262,8 +282,8 @@ func (b *battery) lingering(lines []int) (names []string) {
 	for _, site := range b.part.Sites {
 		machine := &g.Sites[site]
 		late := func(f fault.Fault) bool {
-			for i, solver := range b.corners {
-				if result := solver.Solve(f); b.states[i%len(b.states)].Sites[site].Connected &&
+			for _, solver := range b.feeding(f.Line) {
+				if result := solver.Solve(f); solver.state.Sites[site].Connected &&
 					min(machine.Trips.Time(result.Infeed(site)), g.Islands[0].Trips.Time(result.IslandInfeed(0))+machine.Trips.RunOnS()) > g.Limits.PrimaryS {
 					return true
 				}

@@ -69,7 +69,11 @@ func (p *part) islandWorld(index int) (*world, error) {
 		return nil, err
 	}
 	w := p.newWorld(chain, "island "+island.Name+", from dark to full sun", alone.Relays, plan.Island, false)
-	b := newBattery(limited)
+	rings, err := bounds.RingPositions(alone)
+	if err != nil {
+		return nil, err
+	}
+	b := newBattery(limited, rings[1:]...)
 	if pu := b.capacitance(); pu > mostCapacitance {
 		return nil, fmt.Errorf("its capacitors draw %.0f%% of the battery's rating, and over %.0f%% they can resonate with it in a fault", 100*pu, 100*mostCapacitance)
 	}
