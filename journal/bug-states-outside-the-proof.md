@@ -47,7 +47,9 @@ Phase currents are now also solved with the capacitor beside a bank cut off, whi
 
 Planning the mixed utility of seed 7 takes about twice the processor time, and the uniform one no more. The old allowance for moved sites was loose where it applied at all,
 so the mixed utility's defaults are about as fast as before. It has 7 of its 90 restorations refused where it had 5, and one fast trip of the head alone fewer.
-Both restorations fail on the time for a ground fault of 10 ohms. No true fault was looked for in their old groups, so wider bounds may be all that refuses them. The public feeders are proven to the same resistances.
+Both fail on the time for a ground fault of 10 ohms. `F8-to-F9` is lost to the imbalance that a ground source returns, and `F48-to-F47` was not traced.
+60,000 trial faults on each one's old groups showed no failure, so wider bounds may be all that refuses them.
+The public feeders are proven to the same resistances.
 
 ## Tests
 

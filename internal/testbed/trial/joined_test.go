@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
 )
 
 // joiner builds a small grid of two substations, with ties between their feeders.
@@ -171,5 +173,13 @@ func TestJoinedCornersHoldOnTheTrueGrid(t *testing.T) {
 			t.Parallel()
 			require.Equal(t, 1, searchFamily(t, joined, seed, 1, 30_000))
 		})
+	}
+}
+
+func TestNoRelayTripsOutOfTurnOnLinesThatOnlyMachinesFeed(t *testing.T) {
+	bugtest.Open(t, "which only machines feed")
+	g := joined(t, 58)
+	for _, finding := range search(t, g, planned(t, g, planner.Leases), 3000).Unproven {
+		require.NotContains(t, finding, "only machines")
 	}
 }

@@ -98,7 +98,7 @@ func (l *lone) coldResidualA() (amps float64) {
 }
 
 func TestAHeadTakesTwoBridgesRatherThanKeepAThirdLevel(t *testing.T) {
-	l := planLone(t, 559, "F115")
+	l := planLone(t, 561, "F108")
 	require.Len(t, l.paths[0], 4)
 	require.InDelta(t, 0.34, l.end(0).Phase.BackstopS, 0)
 	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 6)
