@@ -3,6 +3,7 @@ package agent
 import (
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -26,6 +27,18 @@ func newDesk(saved *ledger.Entry) desk {
 		d.write(note)
 	}
 	return d
+}
+
+// liftGone ends the holds on equipment that a change of plan has taken out of the zone, since nobody could release them.
+func (d *desk) liftGone(zone *plan.Zone) (lifted bool) {
+	for _, note := range d.book.Standing() {
+		if !holdable(zone, note.Hold) || note.Subject == wire.OneRelay && zone.Relays[note.Index].Vacant() && zone.Relays[note.Index].IsFuse() {
+			note.Lifted, note.Lifter = d.book.Count()+1, wire.Author{Reason: "its equipment has left the feeder"}
+			d.write(note)
+			lifted = true
+		}
+	}
+	return lifted
 }
 
 func (d *desk) write(note wire.Note) {

@@ -109,6 +109,9 @@ func newLeader(now node.Time, a *Agent) *leader {
 		permitted: newTable(zone), wished: newTable(zone), trial: newTable(zone), target: newTable(zone),
 	}
 	l.holds, l.desk, l.elected = l.saved.Holds, newDesk(l.saved), now
+	if l.desk.liftGone(zone) {
+		l.holds = l.desk.book.Holds()
+	}
 	for r := range zone.Relays {
 		l.passes = append(l.passes, l.saved.Pass(r))
 	}

@@ -129,6 +129,8 @@ func (s *state) keep(now node.Time) node.Time {
 		due, act = s.probe()
 	case s.Local || s.foreign && !s.released || s.lapsed():
 		due = s.sent + personInterval
+	case s.alone && s.asked > s.expired():
+		due = s.sent + personInterval
 	case s.asked > s.expired() && !s.PickedUp:
 		due, act = s.asked, s.fallBack
 		if s.command.Op != device.Read {

@@ -65,6 +65,7 @@ func Start(now node.Time, cfg node.Config, spec Spec, pass uint64, relay device.
 		leader: node.KnownLeader{Zone: cfg.ID.Zone(), Agents: spec.Agents}, ahead: ahead{signed: map[int]*wire.Signed{}},
 	}
 	n.state = newState(now, &n.spec, relay)
+	n.state.alone = true
 	n.recall(now)
 	n.recallOut(cfg.Memory)
 	return n
@@ -76,6 +77,7 @@ func (n *Node) Receive(now node.Time, datagram []byte) {
 	if !ok {
 		return
 	}
+	n.state.alone = n.state.alone && m.From.Role() != node.RoleAgent
 	switch body := n.reader.Read(&m).(type) {
 	case *wire.Grant:
 		if c := body.Certificate; c == nil || len(c.Signatures) >= node.Majority(n.spec.Agents) {

@@ -53,6 +53,10 @@ type state struct {
 	// found is set from the node's start until a grant moves the device or restores it. Its base may be a person's until then.
 	found bool
 
+	// alone is set from the node's start until it hears an agent on its own plan. Till then it writes nothing: the device
+	// may hold another plan's groups, or be leased through another gateway. Its own logic ends any lease that is left.
+	alone bool
+
 	// recalled is where its earlier lives left the device, if it remembers.
 	recalled place
 
