@@ -58,7 +58,7 @@ func (o *amendOptions) run(cmd *cobra.Command, args []string) error {
 	case d.Rollout == nil || d.Rollout.Taken == 0:
 		err = o.begin(cmd, d, g, inv)
 	case d.Rollout.Zones != nil && resumes(d, g):
-		err = printRollout(cmd.OutOrStdout(), d, d.Rollout)
+		err = mend(cmd, d, inv, o.inventoryFile)
 	default:
 		err = d.Idle()
 	}
@@ -83,38 +83,38 @@ func (o *amendOptions) begin(cmd *cobra.Command, d *deploy.Deployment, g *grid.G
 	if err != nil {
 		return err
 	}
-	var next *plan.Plan
-	var route planner.Route
+	var change *deploy.Prepared
 	out := newPlanOutput(g)
 	out.partial = true
-	err = out.save(o.out, planFiles(), func() (_ *plan.Plan, err error) {
-		next, route, err = planner.Amend(running, g, planner.Options{Scheme: planner.Scheme(o.scheme), EveryGroup: o.everyGroup, Inspect: out.inspect})
+	err = out.save(o.out, planFiles(), func() (*plan.Plan, error) {
+		next, route, err := planner.Amend(running, g, planner.Options{Scheme: planner.Scheme(o.scheme), EveryGroup: o.everyGroup, Inspect: out.inspect})
 		if errors.Is(err, planner.ErrNoOrder) {
 			return nil, broken(fmt.Errorf("%s: %w", o.gridFile, err))
+		} else if err != nil {
+			return nil, unproven(o.gridFile, err)
 		}
-		return next, unproven(o.gridFile, err)
+		// A refusal must leave the output alone, which may have the running plan.
+		change, err = d.Prepare(deploy.Change{From: running, To: planner.Running{Grid: g, Plan: next}, Route: route}, inv)
+		return next, changeError(o.inventoryFile, err)
 	})
 	if err != nil {
 		return err
 	}
-	layout, err := d.Amend(running.Plan, next, g, route, inv)
-	if _, its := errors.AsType[*deploy.InventoryError](err); its {
-		return fmt.Errorf("%s: %w", o.inventoryFile, err)
-	} else if err != nil {
-		return deployError(err)
+	if err := begin(cmd, d, change); err != nil {
+		return err
 	}
+	next, route := change.To.Plan, change.Route
 	w := cmd.OutOrStdout()
 	fmt.Fprintf(w, "Planned %s. Left running: %s.\n", strings.Join(d.Rollout.ZoneNames, ", "), words.Count(len(next.Zones)-len(route.Zones), "other zone"))
 	out.summary.Coverage.Print(w, &g.Limits)
 	printInherited(w, route.Inherited)
-	printDifferences(w, running.Plan, next, route.Zones)
+	printDifferences(w, &change.Change)
 	fmt.Fprintf(w, "Wrote the plan, and %s for these zones, in %s.\n\n", groups.FileName, o.out)
-	printNotes(cmd, layout.Notes())
 	return printRollout(w, d, d.Rollout)
 }
 
-func printDifferences(w io.Writer, from, to *plan.Plan, zones []int) {
-	changes, same := deploy.Differences(from, to, zones)
+func printDifferences(w io.Writer, c *deploy.Change) {
+	changes, same := c.Differences()
 	fmt.Fprintln(w, "What changes:")
 	for _, change := range changes {
 		fmt.Fprintf(w, "  %s\t%s\n", change.Name, change.What)

@@ -51,10 +51,10 @@ func TestNodesKeepTheirNamesAndPortsThroughAnAmendmentAndALaterRollout(t *testin
 	amend := append(inventory, "amend", at("site"), "--grid", at("less.toml"), "--out", at("less"), "--unchecked")
 	require.Contains(t, run(0, "\ny\n2\n", amend...), "goes: disconnect it before step 1")
 	require.Contains(t, run(0, "", "rollout", "abandon", at("site")), "No rollout is under way", "none of those answers took a step")
-	run(0, "1\n", amend...)
-	run(2, "", "rollout", "abandon", at("site"))
+	run(0, "1\n2\n", amend...)
+	require.Contains(t, run(2, "", "rollout", "abandon", at("site")), "no way back")
 	require.Contains(t, run(2, "", append(amend, "--grid", example+"grid.toml")...), "middle of a rollout")
-	require.Contains(t, run(0, "2\n3\n4\n5\n6\n7\n8\n", amend...), "That is the last step")
+	require.Contains(t, run(0, "3\n4\n5\n6\n7\n8\n", amend...), "That is the last step")
 	require.Equal(t, want, sites())
 	require.NoFileExists(t, at("site", "machines", "farm", "s0.key"))
 	target, err := os.ReadFile(at("site", "machines", "farm", "systemd", "epochrelay.target"))
@@ -69,7 +69,8 @@ func TestNodesKeepTheirNamesAndPortsThroughAnAmendmentAndALaterRollout(t *testin
 	require.Contains(t, run(0, "", "rollout", "status", at("site")), "No rollout is under way")
 	require.Equal(t, want, sites())
 
-	// The site comes back in one sitting, and has its old number.
+	// The site comes back in one sitting, and inherits nothing.
 	require.Contains(t, run(0, "1\n2\n3\n4\n5\n6\n7\n8\n9\n", append(amend, "--grid", example+"grid.toml", "--scheme", "fixed")...), "That is the last step")
-	require.FileExists(t, at("site", "machines", "farm", "s0.key"))
+	require.NoFileExists(t, at("site", "machines", "farm", "s0.key"))
+	require.Len(t, sites(), len(want)+1)
 }

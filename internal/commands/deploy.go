@@ -33,7 +33,7 @@ func newDeploy() *cobra.Command {
 				return err
 			}
 			lay := deploy.Lay
-			if d, err := deploy.Open(out); err == nil && d.Plan == p.Digest {
+			if d, err := deploy.Reopen(out); err == nil && d.Plan == p.Digest {
 				lay = d.Lay
 			}
 			layout, err := lay(p, inv)
@@ -82,7 +82,7 @@ func deployError(err error) error {
 	if errors.Is(err, deploy.ErrNoGrid) {
 		return fmt.Errorf("%w: give it with --grid", err)
 	}
-	for _, mistake := range []error{deploy.ErrOccupied, deploy.ErrOtherPlan, deploy.ErrOutOfTurn, deploy.ErrRollout, deploy.ErrRevoked} {
+	for _, mistake := range []error{deploy.ErrOccupied, deploy.ErrOtherPlan, deploy.ErrOutOfTurn, deploy.ErrRollout, deploy.ErrRevoked, deploy.ErrUnplanned} {
 		if errors.Is(err, mistake) {
 			return err
 		}

@@ -112,7 +112,7 @@ func unproven(path string, err error) error {
 
 // planFiles describe one plan, so they are replaced together.
 func planFiles() []string {
-	return []string{plan.FileName, groups.FileName, figures.FileName, studypage.FileName}
+	return []string{plan.FileName, plan.GridFileName, groups.FileName, figures.FileName, studypage.FileName}
 }
 
 // planOutput gathers what plan and verify say of a proven plan.
@@ -143,10 +143,10 @@ func (o *planOutput) save(dir string, names []string, makePlan func() (*plan.Pla
 		if p, unplanned = makePlan(); unplanned != nil {
 			return unplanned
 		}
-		o.summary, o.modes = o.collector.Summary(p), modes.Summary(p)
+		p.Grid, o.summary, o.modes = o.g.Digest(), o.collector.Summary(p), modes.Summary(p)
 		var writers errgroup.Group
 		for _, name := range names {
-			if !o.partial || name == plan.FileName || name == groups.FileName {
+			if !o.partial || name == plan.FileName || name == plan.GridFileName || name == groups.FileName {
 				writers.Go(func() error { return o.write(filepath.Join(stage, name), p) })
 			}
 		}
@@ -165,6 +165,8 @@ func (o *planOutput) write(path string, p *plan.Plan) error {
 	switch filepath.Base(path) {
 	case plan.FileName:
 		return p.Save(path)
+	case plan.GridFileName:
+		return o.g.WriteFile(path)
 	case groups.FileName:
 		return files.Stream(path, files.Public, func(w io.Writer) error { return o.table.Write(w, p) })
 	case figures.FileName:

@@ -14,13 +14,9 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
-	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/ready"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
 func init() { subcommands = append(subcommands, newRollout) }
@@ -43,65 +39,25 @@ func newRollout() *cobra.Command {
 			return printRollout(cmd.OutOrStdout(), d, d.Rollout)
 		},
 	}, &cobra.Command{
-		Use: "abandon DIR", Short: "Forget a rollout or an amendment of which no step has been taken",
-		Args: cobra.ExactArgs(1), RunE: func(cmd *cobra.Command, args []string) error {
-			d, err := deploy.Open(args[0])
-			if err != nil {
-				return err
-			}
-			if err := d.Abandon(); err != nil {
-				return deployError(err)
-			}
-			return printRollout(cmd.OutOrStdout(), d, nil)
-		},
+		Use: "abandon DIR", Short: "Go back from a rollout or an amendment that has yet to load a relay or change the grid",
+		Args: cobra.ExactArgs(1), RunE: abandon,
 	})
 	return cmd
 }
 
-func newRolloutBegin() *cobra.Command {
-	var fromFile, toFile, gridFile, inventoryFile string
-	cmd := &cobra.Command{
-		Use:   "begin DIR --from PLAN --to PLAN --grid GRID --inventory INVENTORY.toml",
-		Short: "Prove an order of change, or refuse; nothing running is touched",
-		Args:  cobra.ExactArgs(1),
+func abandon(cmd *cobra.Command, args []string) error {
+	d, err := deploy.Open(args[0])
+	if err != nil {
+		return err
 	}
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		d, openErr := deploy.Open(args[0])
-		from, fromErr := plan.Load(fromFile)
-		to, toErr := plan.Load(toFile)
-		g, gridErr := scenario.ReadGrid(gridFile)
-		inv, inventoryErr := inventory.Read(inventoryFile)
-		switch err := errors.Join(openErr, fromErr, toErr, gridErr, inventoryErr); {
-		case err != nil:
-			return err
-		case from.Digest != d.Plan:
-			return fmt.Errorf("%s is not the plan that %s runs", fromFile, args[0])
-		case to.Digest == d.Plan:
-			return fmt.Errorf("%s runs %s already", args[0], toFile)
-		}
-		route, err := planner.Changeover(g, from, to)
-		if errors.Is(err, planner.ErrNoOrder) {
-			return broken(fmt.Errorf("%w\nTo choose settings for a safe order, run plan again with --after %s --after-grid %s", err, fromFile, gridFile))
-		} else if err != nil {
-			return err
-		}
-		layout, err := d.Lay(to, inv)
-		if err != nil {
-			return fmt.Errorf("%s: %w", inventoryFile, err)
-		}
-		if err := d.Begin(layout, g, to, deploy.Steps(from, to, route, layout.Roster)); err != nil {
-			return deployError(err)
-		}
-		printNotes(cmd, layout.Notes())
-		printInherited(cmd.OutOrStdout(), route.Inherited)
-		return printRollout(cmd.OutOrStdout(), d, d.Rollout)
+	restored, err := d.Abandon()
+	if err != nil {
+		return deployError(err)
 	}
-	cmd.Flags().StringVar(&fromFile, "from", "", "the plan `file` that is running")
-	cmd.Flags().StringVar(&toFile, "to", "", "the new plan `file`")
-	cmd.Flags().StringVar(&gridFile, "grid", "", "the grid `file`, as the grid will be during the rollout")
-	cmd.Flags().StringVar(&inventoryFile, "inventory", "", "the `file` that lists machines and devices")
-	requireFlags(cmd, "from", "to", "grid", "inventory")
-	return cmd
+	if len(restored) > 0 {
+		fmt.Fprintf(cmd.OutOrStdout(), "Copy every machine's folder to it. Then start those of these agents that are stopped, and restart any transfer's node: %s\n", deploy.Spaced(restored))
+	}
+	return printRollout(cmd.OutOrStdout(), d, nil)
 }
 
 // printInherited gives each relay's first failure. verify lists them all.
@@ -118,6 +74,7 @@ type stepOptions struct {
 	ctlOptions
 	wait      time.Duration
 	unchecked bool
+	unheard   []string
 }
 
 func newRolloutStep() *cobra.Command {
@@ -134,6 +91,7 @@ func (o *stepOptions) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	o.ctlOptions.addFlags(flags, "where the deployment has it listen", ", or the deployment's")
 	flags.DurationVar(&o.wait, "wait", 0, "how long to keep checking, besides the time for leases and promises to end")
+	flags.StringSliceVar(&o.unheard, "unheard", nil, "`nodes`, patterns or machines to go on without if they are silent; you answer for each")
 	flags.BoolVar(&o.unchecked, "unchecked", false, "do not look at the running system; its safety then rests on you")
 }
 
@@ -151,8 +109,13 @@ func (o *stepOptions) await(cmd *cobra.Command, d *deploy.Deployment) ([]node.ID
 	}
 	gate, err := d.Gate()
 	if err != nil {
-		return nil, failed(err)
+		return nil, deployError(err)
 	}
+	answeredFor, err := d.Select(o.unheard)
+	if err != nil {
+		return nil, fmt.Errorf("--unheard: %w", err)
+	}
+	gate.Unseen = slices.Concat(gate.Unseen, answeredFor)
 	for deadline := time.Now().Add(o.wait); ; {
 		unseen, err := gate.Check(cmd.Context(), client.Get)
 		early, known := errors.AsType[*ready.TooEarly](err)
@@ -198,7 +161,7 @@ func (o *stepOptions) step(cmd *cobra.Command, d *deploy.Deployment, number int)
 		}
 	}
 	if len(unseen) > 0 {
-		printNotes(cmd, []string{fmt.Sprintf("the API does not hear %s, such as %s. Later steps cannot check those, so see to them yourself", words.Count(len(unseen), "node"), unseen[0])})
+		printNotes(cmd, []string{"no step can check these nodes, so see to them yourself, and let none start before it has its new folder: " + deploy.Spaced(unseen)})
 	}
 	return deployError(d.Take(number, unseen...))
 }

@@ -64,6 +64,20 @@ type credentials struct {
 	// tokens are hashed, so that comparing takes the same time at any length.
 	tokens      [Operate + 1][sha256.Size]byte
 	certificate *tls.Certificate
+	// plain has the tokens as they were read, to look for in a later list of revoked ones.
+	plain [Operate + 1]string
+}
+
+// Revoke stops accepting tokens that have been revoked, whether or not there are others to take their place.
+func (s *Server) Revoke() {
+	old := s.credentials.Load()
+	left := *old
+	for _, level := range []Access{Read, Operate} {
+		if s.revoked(old.plain[level]) {
+			left.tokens[level] = [sha256.Size]byte{} // the hash of no token
+		}
+	}
+	s.credentials.CompareAndSwap(old, &left) // any newer ones were checked as they were read
 }
 
 func loadCredentials(c *service.Config, revoked func(token string) bool) (*credentials, error) {
@@ -79,7 +93,7 @@ func loadCredentials(c *service.Config, revoked func(token string) bool) (*crede
 		if revoked(token) {
 			return nil, fmt.Errorf("%s has been revoked, so the folder is an older one: copy the newest, or give epochrelay keys revoke again for %s", level.TokenFile(), c.Node)
 		}
-		loaded.tokens[level] = sha256.Sum256([]byte(token))
+		loaded.tokens[level], loaded.plain[level] = sha256.Sum256([]byte(token)), token
 	}
 	if loaded.tokens[Read] == loaded.tokens[Operate] {
 		return nil, fmt.Errorf("%s and %s hold the same token", Read.TokenFile(), Operate.TokenFile())

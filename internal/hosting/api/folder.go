@@ -9,17 +9,18 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
-const gridFile = "grid.toml"
+// GridFile has the grid that the plan was made for.
+const GridFile = "grid.toml"
 
 // Files lists what the API keeps beside its configuration.
 func Files() []string {
-	return []string{plan.FileName, gridFile, rolloutFile, gateFile, Read.TokenFile(), Operate.TokenFile()}
+	return []string{plan.FileName, GridFile, rolloutFile, gateFile, Read.TokenFile(), Operate.TokenFile()}
 }
 
 // Furnish writes those files. Tokens that are there already are kept.
 func Furnish(dir string, g *grid.Grid, p *plan.Plan) error {
 	return errors.Join(
-		p.Save(filepath.Join(dir, plan.FileName)), g.WriteFile(filepath.Join(dir, gridFile)),
+		p.Save(filepath.Join(dir, plan.FileName)), g.WriteFile(filepath.Join(dir, GridFile)),
 		makeToken(filepath.Join(dir, Read.TokenFile())), makeToken(filepath.Join(dir, Operate.TokenFile())),
 	)
 }
@@ -39,12 +40,12 @@ func ReadUtility(dir, digest string) (*grid.Grid, *plan.Plan, error) {
 	if p.Digest != digest {
 		return nil, nil, fmt.Errorf("%s is not the plan that the configuration names", planFile)
 	}
-	g, err := grid.ReadFile(filepath.Join(dir, gridFile))
+	g, err := grid.ReadFile(filepath.Join(dir, GridFile))
 	if err != nil {
 		return nil, nil, err
 	}
 	if err := p.Fits(g); err != nil {
-		return nil, nil, fmt.Errorf("%s does not fit %s: %w", planFile, gridFile, err)
+		return nil, nil, fmt.Errorf("%s does not fit %s: %w", planFile, GridFile, err)
 	}
 	return g, p, nil
 }

@@ -81,6 +81,9 @@ func (s *Server) chosen(c *call) (mode string, zones []int, err error) {
 
 func (s *Server) orderMode(c *call) (any, error) {
 	mode, zones, err := s.chosen(c)
+	if err == nil {
+		err = s.mayOrder(mode, zones)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +100,9 @@ func (s *Server) preview(c *call) (any, error) {
 
 func (s *Server) transfer(c *call, site int) (any, error) {
 	already, err := c.flag("already")
+	if err == nil && !already {
+		err = s.mayTransfer(site)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +118,9 @@ func (s *Server) withdraw(c *call, site int) (any, error) {
 }
 
 func (s *Server) bypass(c *call, relay node.ID) (any, error) {
+	if err := s.mayBypass(relay); err != nil {
+		return nil, err
+	}
 	return s.Client.Bypass(c, relay, c.author)
 }
 

@@ -96,22 +96,28 @@ type NextStep struct {
 	WaitsFor []string `json:"waits_for"`
 }
 
+func (s *Server) readGate() (*ready.Gate, error) {
+	gate, file := storedGate{Gate: new(ready.Gate)}, filepath.Join(s.dir, gateFile)
+	err := files.ReadJSONUpTo(file, &gate, files.MaxJSONBytes)
+	if err == nil && gate.Version != rolloutVersion {
+		err = fmt.Errorf("%s is not a rollout of version %d", file, rolloutVersion)
+	}
+	return gate.Gate, err
+}
+
 // nextStep runs the command's own check, on this server's own answers.
 func (s *Server) nextStep(c *call) (any, error) {
-	gate, file := storedGate{Gate: new(ready.Gate)}, filepath.Join(s.dir, gateFile)
-	switch err := files.ReadJSONUpTo(file, &gate, files.MaxJSONBytes); {
-	case errors.Is(err, fs.ErrNotExist):
+	gate, err := s.readGate()
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, control.Refuse(control.NotFound, "no rollout is under way")
-	case err != nil:
+	} else if err != nil {
 		return nil, err
-	case gate.Version != rolloutVersion:
-		return nil, fmt.Errorf("%s is not a rollout of version %d", file, rolloutVersion)
 	}
 	ctx, cancel := context.WithTimeout(c.request.Context(), longestWait)
 	defer cancel()
 	_, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
 	self := Client{base: "http://localhost", token: token, http: http.Client{Transport: inProcess{s.handler()}}}
-	_, err := gate.Check(ctx, self.Get)
+	_, err = gate.Check(ctx, self.Get)
 	if ctx.Err() != nil { // nodes that were not given their time would pass for stopped
 		return nil, control.Refuse(control.Unreachable, "the nodes could not all be asked in %v; epochrelay rollout step takes as long as that needs", longestWait)
 	}

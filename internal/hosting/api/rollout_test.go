@@ -35,12 +35,12 @@ func TestEachStepOfARolloutIsRefusedUntilTheLastIsDone(t *testing.T) {
 		for id := range c.relays {
 			route.Waves[min(1, id.Index())] = append(route.Waves[min(1, id.Index())], planner.Place{Zone: id.Zone(), Relay: id.Index()})
 		}
-		steps := deploy.Steps(c.plan, next, route, nil)
-		layout, err := deploy.Lay(next, inv)
-		require.NoError(t, err)
 		d, err := deploy.Open(dir)
 		require.NoError(t, err)
-		require.NoError(t, d.Begin(layout, g, next, steps))
+		change, err := d.Prepare(deploy.Change{From: planner.Running{Grid: g, Plan: c.plan}, To: planner.Running{Grid: g, Plan: next}, Route: route}, inv)
+		require.NoError(t, err)
+		require.NoError(t, change.Begin())
+		steps := d.Rollout.Steps
 
 		step := func(number, status int, cause string, more ...string) {
 			t.Helper()

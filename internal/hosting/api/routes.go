@@ -87,7 +87,7 @@ func (s *Server) routes() []route {
 
 		read("/v1/relays/{name}", asking(d.FindRelay, d.Relay), "wait"),
 		read("/v1/relays/{name}/record", named(d.FindRelay, s.recorded), "at", "wait"),
-		order(http.MethodPut, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay), "id"),
+		order(http.MethodPut, "/v1/relays/{name}/hold", holding(d.FindRelay, s.holdRelay), "id"),
 		order(http.MethodDelete, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay), "id", "anyones"),
 		order(http.MethodPut, "/v1/relays/{name}/bypass", named(d.FindRelay, s.bypass)),
 		order(http.MethodDelete, "/v1/relays/{name}/bypass", named(d.FindRelay, s.reinstate), "already"),
@@ -97,7 +97,7 @@ func (s *Server) routes() []route {
 		read("/v1/sites/{name}", asking(d.FindSite, d.Standing), "wait"),
 		status("/v1/sites/{name}/status", d.Report),
 		status("/v1/sites/{name}/permit", d.Permit),
-		order(http.MethodPut, "/v1/sites/{name}/hold", holding(d.FindSite, d.HoldSite), "id"),
+		order(http.MethodPut, "/v1/sites/{name}/hold", holding(d.FindSite, s.holdSite), "id"),
 		order(http.MethodDelete, "/v1/sites/{name}/hold", holding(d.FindSite, d.HoldSite), "id", "anyones"),
 
 		read("/v1/transfers/{name}", asking(d.FindTransfer, d.Standing), "wait"),

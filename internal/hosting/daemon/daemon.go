@@ -32,7 +32,7 @@ func (d *Daemon) apiWork(n *service.Node, log *slog.Logger) (_ service.Work, err
 	if d.API, err = api.Open(n, log); err != nil {
 		return service.Work{}, err
 	}
-	return service.Work{Machine: d.API.Client, Prepare: d.API.Prepare, Talk: func(ctx context.Context) {
+	return service.Work{Machine: d.API.Client, Prepare: d.API.Prepare, Revoke: d.API.Revoke, Talk: func(ctx context.Context) {
 		err := d.API.Serve(ctx)
 		n.Loop().Post(func() { n.Loop().Stop(err) })
 	}}, nil

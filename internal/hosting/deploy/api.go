@@ -4,13 +4,18 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -25,7 +30,7 @@ func (l *Layout) addAPI(planned, p *plan.Plan, inv *inventory.Inventory, pin inv
 	}
 	m := &inv.Machines[machine]
 	c := service.Configure(p, node.Operator(0), m.ListenAddress(m.FirstPort), peer)
-	c.API, c.Roster = inv.API, l.Roster
+	c.API, c.Roster, c.Turn = inv.API, l.Roster, l.turn()
 	operator := service.Peer{Address: m.Address(m.FirstPort)}
 	operator.ID = c.Node
 	digests := map[node.ID]string{}
@@ -63,7 +68,7 @@ func (l *Layout) Draw(g *grid.Grid) error {
 	if l.api == nil {
 		return nil
 	}
-	if err := l.api.plan.Fits(g); err != nil {
+	if err := l.api.plan.MadeFor(g); err != nil {
 		return fmt.Errorf("the plan is not this grid's: %w", err)
 	}
 	l.api.grid = g
@@ -75,4 +80,41 @@ func (a *apiLayout) furnish(d *Deployment) error {
 		return nil
 	}
 	return api.Furnish(d.Folder(a.machine), a.grid, a.plan)
+}
+
+// ErrUnplanned says that a grid has been changed since it was planned.
+var ErrUnplanned = errors.New("give the grid that was planned, and make other changes with epochrelay amend or rollout")
+
+// suits judges a changed grid by the proof, for a plan that does not say which grid it was made for.
+// A plan that today's proof faults on the deployment's own grid too is left to run.
+func (a *apiLayout) suits(d *Deployment) error {
+	if a == nil || a.plan.Grid != "" {
+		return nil
+	}
+	machine, _ := d.machineOf(node.Operator(0))
+	file := filepath.Join(d.Folder(machine), api.GridFile)
+	held, err := grid.ReadFile(file)
+	if files.Release(file); err != nil || held.Digest() == a.grid.Digest() {
+		return nil //nolint:nilerr // there is nothing to compare it with
+	}
+	if flaw := planner.Suits(a.grid, a.plan); flaw != nil && planner.Suits(held, a.plan) == nil {
+		return fmt.Errorf("the grid has changed, and %w: %w", flaw, ErrUnplanned)
+	}
+	return nil
+}
+
+// carryTokens lets clients keep their tokens when the API gets another folder.
+func (d *Deployment) carryTokens(before *Deployment) error {
+	from, had := before.machineOf(node.Operator(0))
+	to, has := d.machineOf(node.Operator(0))
+	if !had || !has || from == to {
+		return nil
+	}
+	err := os.MkdirAll(d.Folder(to), 0o700)
+	for _, level := range []api.Access{api.Read, api.Operate} {
+		if failure := os.Rename(filepath.Join(d.Folder(from), level.TokenFile()), filepath.Join(d.Folder(to), level.TokenFile())); !errors.Is(failure, fs.ErrNotExist) {
+			err = cmp.Or(err, failure)
+		}
+	}
+	return err
 }

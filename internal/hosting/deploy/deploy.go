@@ -3,6 +3,9 @@
 package deploy
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,8 +51,10 @@ type Deployment struct {
 }
 
 // Open reads a deployment.
-func Open(dir string) (*Deployment, error) {
-	file := filepath.Join(dir, manifestFile)
+func Open(dir string) (*Deployment, error) { return open(dir, manifestFile) }
+
+func open(dir, manifest string) (*Deployment, error) {
+	file := filepath.Join(dir, manifest)
 	d := &Deployment{dir: dir}
 	switch err := files.ReadJSON(file, d); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -92,14 +97,9 @@ func Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) { return lay(p
 
 // Lay is the function of that name for this deployment, whose nodes keep their names, machines and ports.
 func (d *Deployment) Lay(p *plan.Plan, inv *inventory.Inventory) (*Layout, error) {
-	_, pins, err := d.installed()
+	_, n, err := d.installed()
 	if err != nil {
 		return nil, err
-	}
-	n := Numbering{d.Roster, pins}
-	if n.Roster != nil && p.Digest != d.Plan {
-		n.Roster = n.Roster.With(p)
-		n.Roster.Digests = nil
 	}
 	return lay(p, inv, n)
 }
@@ -134,14 +134,21 @@ func lay(planned *plan.Plan, inv *inventory.Inventory, n Numbering) (*Layout, er
 		peer.ID, peer.Address = id, inv.Machines[placement[id].Machine].Address(placement[id].Port)
 		return peer
 	}
-	layout := &Layout{digest: p.Digest, machines: map[string][]*service.Config{}, moved: moved, Numbering: Numbering{n.Roster, inventory.Pins{}}}
+	layout := &Layout{digest: p.Digest, machines: map[string][]*service.Config{}, moved: moved, Numbering: n}
+	layout.Pins, layout.RecordDays = inventory.Pins{}, map[node.ID]int{}
 	for _, id := range slices.Concat(byZone...) {
 		if id.Role() == node.RoleRelay && devices[id] == nil {
 			continue // a fuse
 		}
 		machine := &inv.Machines[placement[id].Machine]
 		c := service.Configure(p, id, machine.ListenAddress(placement[id].Port), peer)
-		c.Plan = n.Roster.Digest(p, c.Zones()[0])
+		c.Plan, c.Turn = n.Roster.Digest(p, c.Zones()[0]), n.turn(c.Zones()...)
+		if days := cmp.Or(inv.RecordDays, n.RecordDays[id]); days > 0 && c.Zone != nil {
+			c.RecordDays, layout.RecordDays[id] = days, days
+		}
+		if c.Relay != nil {
+			c.Relay.Settings += 2 * uint64(n.Loads[id]) // still odd, and so never 0
+		}
 		if c.Device = devices[id]; c.Data != "" {
 			// Apart from the machine's folder, so that copying a new one cannot remove it.
 			c.Data = path.Join(service.StateFolder, c.Data)
@@ -169,8 +176,8 @@ func (l *Layout) nodes() map[string][]node.ID {
 // Notes says which nodes move, and what in the layout will keep relays on their defaults.
 func (l *Layout) Notes() (notes []string) {
 	if len(l.moved) > 0 {
-		notes = append(notes, "these nodes move to another machine, agents without their disks. Stop them on the old one, and replace the keys "+
-			"that it has with `epochrelay keys revoke`: "+spaced(l.moved))
+		notes = append(notes, "these nodes move to another machine, agents without their disks. Stop them on the old one before they start on the new, and replace the keys "+
+			"that it has with `epochrelay keys revoke`: "+Spaced(l.moved))
 	}
 	if l.api == nil {
 		notes = append(notes, "no relay can leave its default, since zones are begun and relays commissioned through the API: "+
@@ -203,14 +210,20 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 	d := &Deployment{dir: dir}
 	return d, d.change(func(draft *Deployment) error {
 		before := *draft
-		entries, _ := os.ReadDir(dir)
+		if before.Version == 0 {
+			var empty bool
+			if empty, before.Upgraded = vacant(dir); !empty {
+				return fmt.Errorf("%s: %w", dir, ErrOccupied)
+			}
+		}
 		switch {
-		case before.Version == 0 && slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != files.Staging }):
-			return fmt.Errorf("%s: %w", dir, ErrOccupied)
 		case before.Rollout != nil:
 			return d.Idle()
 		case before.Plan != "" && before.Plan != l.digest, !reflect.DeepEqual(before.Roster, l.Roster):
 			return fmt.Errorf("%s: %w", dir, ErrOtherPlan)
+		}
+		if err := l.api.suits(d); err != nil {
+			return err
 		}
 		*draft = Deployment{Version: version, Identity: before.Identity, Plan: l.digest, Machines: l.nodes(), Numbering: l.Numbering, dir: draft.dir}
 		if err := draft.populate(&before); err != nil {
@@ -232,7 +245,7 @@ func (d *Deployment) change(edit func(draft *Deployment) error) error {
 	}
 	var draft Deployment
 	err := files.EditSet(d.dir, members, func(stage string) error {
-		if now, err := Open(d.dir); err == nil {
+		if now, err := Reopen(d.dir); err == nil {
 			*d = *now
 		} else if d.Version != 0 || !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -242,7 +255,7 @@ func (d *Deployment) change(edit func(draft *Deployment) error) error {
 		if err := edit(&draft); err != nil {
 			return err
 		}
-		return files.ReplaceJSON(filepath.Join(stage, manifestFile), &draft, files.Public)
+		return draft.saveManifest()
 	})
 	if err == nil {
 		draft.dir = d.dir
@@ -251,9 +264,28 @@ func (d *Deployment) change(edit func(draft *Deployment) error) error {
 	return err
 }
 
+// changeAsRead is change, for a command that has judged by what it read earlier.
+func (d *Deployment) changeAsRead(edit func(draft *Deployment) error) error {
+	read := *d
+	return d.change(func(draft *Deployment) error {
+		if err := read.sameAs(d); err != nil {
+			return err
+		}
+		return edit(draft)
+	})
+}
+
+func (d *Deployment) sameAs(now *Deployment) error {
+	was, _ := json.Marshal(d) // it is plain data
+	if is, _ := json.Marshal(now); !bytes.Equal(was, is) {
+		return fmt.Errorf("another command has changed %s meanwhile: %w", d.dir, ErrRollout)
+	}
+	return nil
+}
+
 // populate gives each machine its units, and takes away what it no longer runs.
 func (d *Deployment) populate(before *Deployment) error {
-	err := d.evict(before)
+	err := cmp.Or(d.carryTokens(before), d.evict(before))
 	for machine, nodes := range d.Machines {
 		err = errors.Join(err, writeUnits(d.Folder(machine), nodes))
 	}

@@ -4,11 +4,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
-	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 )
 
 // Differences lists all that people must do to equipment, and what the zones can no longer do. It counts the other relays.
-func Differences(from, to *plan.Plan, zones []int) (changes []api.Change, same int) {
+func (c *Change) Differences() (changes []api.Change, same int) {
+	from, to, rewired := c.From.Plan, c.To.Plan, planner.Rewired(c.From.Grid, c.To.Grid)
 	say := func(name, what string) { changes = append(changes, api.Change{Name: name, What: what}) }
 	before, after := new(plan.Roster).With(from), new(plan.Roster).With(to)
 	for i := range from.Sites {
@@ -24,7 +24,7 @@ func Differences(from, to *plan.Plan, zones []int) (changes []api.Change, same i
 			say(to.Sites[i].Name, "is new: it must not connect before change-grid")
 		}
 	}
-	for _, z := range zones {
+	for _, z := range c.Route.Zones {
 		old, next := from.Zones[z], to.Zones[z]
 		for _, mode := range old.Modes {
 			if _, kept := next.ModeNamed(mode.Name); !kept {
@@ -41,9 +41,11 @@ func Differences(from, to *plan.Plan, zones []int) (changes []api.Change, same i
 			switch {
 			case was < 0:
 				say(r.Name, "is new: it must stay bypassed until change-grid")
+			case rewired[r.Name]:
+				say(r.Name, "has new CTs or a new type: make that change as it is loaded, and not before")
 			case !planner.SameSettings(&old.Relays[was], r):
 				say(r.Name, "has new settings")
-			case r.Leased() && new(relay.SpecOf(old, was)).Pass("") != new(relay.SpecOf(next, i)).Pass(""):
+			case r.Leased() && losesPass(old, next, r.Name):
 				say(r.Name, "keeps its settings, but must be commissioned again")
 			default:
 				same++

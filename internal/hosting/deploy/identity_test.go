@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -46,9 +47,8 @@ func TestADeploymentKeepsItsIdentityAndSharesItWithNoOther(t *testing.T) {
 func TestARolloutRenamesNoFeeder(t *testing.T) {
 	d, renamed := write(t, t.TempDir()), smallPlan()
 	renamed.Zones[0].Name = "F9"
-	layout, err := lay(t, renamed)
-	require.NoError(t, err)
-	require.ErrorContains(t, d.Begin(layout, nil, renamed, nil), `cannot rename feeder "" to "F9"`)
+	_, err := d.Prepare(deploy.Change{From: planner.Running{Plan: smallPlan()}, To: planner.Running{Plan: renamed}}, nil)
+	require.ErrorContains(t, err, `cannot rename feeder "" to "F9"`)
 }
 
 func TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused(t *testing.T) {

@@ -119,7 +119,13 @@ func (d *Deployment) retire() error {
 // Revoke replaces every key of some nodes at once. Each is cut off from a peer from when one
 // of the two has its new files until both have. Whoever has the API's key has its tokens, so they go too.
 func (d *Deployment) Revoke(nodes []node.ID) error {
-	return d.rekey(func(draft *Deployment) error { return draft.revoke(nodes) })
+	// It cannot wait for a rollout to end.
+	return d.change(func(draft *Deployment) error {
+		if err := draft.revoke(nodes); err != nil {
+			return err
+		}
+		return draft.reissue()
+	})
 }
 
 func (d *Deployment) revoke(nodes []node.ID) error {
@@ -155,7 +161,9 @@ func (d *Deployment) reissue() error {
 	for machine, nodes := range d.Machines {
 		for _, id := range nodes {
 			c, err := service.Load(d.ConfigFile(machine, id))
-			if err != nil {
+			if d.Rollout != nil && errors.Is(err, fs.ErrNotExist) {
+				continue // it must not run yet
+			} else if err != nil {
 				return err
 			}
 			c.Key = keys.FileName(id)
@@ -174,18 +182,8 @@ func (d *Deployment) issue(machines map[string][]*service.Config) error {
 	if d.Deployment == "" {
 		d.Deployment = identify(public)
 	}
-	also := map[node.ID]*keys.Public{}
-	for _, state := range []string{old, next} {
-		for _, id := range d.having(state) {
-			key, err := keys.Load(d.key(state, id), id)
-			if err != nil {
-				return err
-			}
-			also[id] = new(key.Public())
-		}
-	}
-	revoked, err := d.revoked()
-	if err = cmp.Or(err, d.refuseRevoked(public, also, revoked)); err != nil {
+	also, revoked, err := d.secondKeys(public)
+	if err != nil {
 		return err
 	}
 	// An older folder would bring back a node that has gone, as a peer of those that its amendment concerned.
@@ -204,6 +202,42 @@ func (d *Deployment) issue(machines map[string][]*service.Config) error {
 		}
 	}
 	return group.Wait()
+}
+
+// secondKeys returns the keys that peers accept beside those in use, and all that are revoked. None may be both.
+func (d *Deployment) secondKeys(public keys.Directory) (map[node.ID]*keys.Public, keys.Revoked, error) {
+	also := map[node.ID]*keys.Public{}
+	for _, state := range []string{old, next} {
+		for _, id := range d.having(state) {
+			key, err := d.public(state, id)
+			if err != nil {
+				return nil, nil, err
+			}
+			also[id] = &key
+		}
+	}
+	revoked, err := d.revoked()
+	return also, revoked, cmp.Or(err, d.refuseRevoked(public, also, revoked))
+}
+
+func (d *Deployment) public(state string, id node.ID) (keys.Public, error) {
+	key, err := keys.Load(d.key(state, id), id)
+	if err != nil {
+		return keys.Public{}, err
+	}
+	return key.Public(), nil
+}
+
+// checkKeys refuses, before anything is stopped, keys that could not be issued afterwards.
+func (d *Deployment) checkKeys() (err error) {
+	public := keys.Directory{}
+	for _, id := range d.having(inUse) {
+		if public[id], err = d.public(inUse, id); err != nil {
+			return err
+		}
+	}
+	_, _, err = d.secondKeys(public)
+	return err
 }
 
 // identify names a deployment after the keys that it has when it is first named. So two copies of an

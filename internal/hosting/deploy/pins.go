@@ -16,9 +16,12 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// installed returns every node's configuration, if its folder has one, and its place. Earlier releases
-// kept no pins, so the configurations come first.
-func (d *Deployment) installed() (map[node.ID]*service.Config, inventory.Pins, error) {
+// installed returns every node's configuration, if its folder has one, and what it keeps. Earlier releases
+// kept no pins, and users may have set record_days, so the configurations come first.
+func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error) {
+	n := d.Numbering
+	n.RecordDays = map[node.ID]int{}
+	maps.Copy(n.RecordDays, d.RecordDays)
 	configs, pins, hosts := map[node.ID]*service.Config{}, inventory.Pins{}, map[node.ID]string{}
 	for machine, nodes := range d.Machines {
 		for _, id := range nodes {
@@ -28,14 +31,17 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, inventory.Pins, e
 				pins[id] = inventory.Pin{Machine: machine, Port: d.Pins[id].Port}
 				continue
 			} else if err != nil {
-				return nil, nil, fmt.Errorf("%w; remove that file to have it written afresh", err)
+				return nil, n, fmt.Errorf("%w; remove that file to have it written afresh", err)
 			}
 			_, text, _ := net.SplitHostPort(c.Listen)
 			port, err := strconv.Atoi(text)
 			if err != nil {
-				return nil, nil, fmt.Errorf("%s: listen has no port", file)
+				return nil, n, fmt.Errorf("%s: listen has no port", file)
 			}
 			configs[id], pins[id] = c, inventory.Pin{Machine: machine, Port: port}
+			if c.RecordDays > 0 {
+				n.RecordDays[id] = c.RecordDays
+			}
 			for _, peer := range c.Peers {
 				hosts[peer.ID], _, _ = net.SplitHostPort(peer.Address)
 			}
@@ -45,7 +51,8 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, inventory.Pins, e
 		pin.Host = hosts[id]
 		pins[id] = pin
 	}
-	return configs, pins, nil
+	n.Pins = pins
+	return configs, n, nil
 }
 
 // moves lists the nodes that a placement takes to another machine. It refuses one that takes

@@ -1,14 +1,12 @@
 package deploy
 
 import (
-	"errors"
-	"path/filepath"
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/ready"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -16,33 +14,21 @@ import (
 // mostNamed keeps a whole utility's step short enough for the console to poll.
 const mostNamed = 200
 
-// LocalAPI gives the API's address on its own machine, and the file of its reading token.
-func (d *Deployment) LocalAPI() (address, tokenFile string, err error) {
-	machine, found := d.machineOf(node.Operator(0))
-	if !found {
-		return "", "", errors.New("the deployment has no API")
-	}
-	c, err := service.Load(d.ConfigFile(machine, node.Operator(0)))
-	if err != nil {
-		return "", "", err
-	}
-	if address = "http://"; c.API.Certificate != "" {
-		address = "https://"
-	}
-	return address + c.API.Listen, filepath.Join(d.Folder(machine), api.Read.TokenFile()), nil
-}
-
 // Gate returns the check before the rollout's next step.
 func (d *Deployment) Gate() (*ready.Gate, error) {
 	next, err := d.NextPlan()
-	if err != nil {
+	now, openErr := Open(d.dir)
+	if err = cmp.Or(err, openErr); err != nil {
+		return nil, err
+	}
+	if err := d.sameAs(now); err != nil {
 		return nil, err
 	}
 	return d.Rollout.gate(d.Plan, next), nil
 }
 
 func (r *Rollout) gate(from string, next *plan.Plan) *ready.Gate {
-	g := &ready.Gate{Step: r.Taken + 1, From: from, To: r.Plan, Zones: r.Zones, Unseen: r.Unseen, Taken: map[node.ID]int{}}
+	g := &ready.Gate{Step: r.Taken + 1, From: from, To: r.Plan, Zones: r.Zones, Unseen: r.Unseen, Home: r.Home, Moving: r.Moving, Taken: map[node.ID]int{}}
 	g.Needs = map[Action]ready.Stage{
 		Withdraw: ready.Normal, StopAgents: ready.Withdrawn, LoadRelays: ready.Stopped, ChangeGrid: ready.Stopped, ChangeSites: ready.Stopped, StartAgents: ready.Restarted,
 	}[r.Steps[r.Taken].Action]
@@ -55,9 +41,7 @@ func (r *Rollout) gate(from string, next *plan.Plan) *ready.Gate {
 			case step.Action == Withdraw:
 				g.Withdrawn = append(g.Withdrawn, id)
 			case step.Action != ChangeGrid:
-			case !Leaves(next, id):
-				g.Coming = append(g.Coming, id)
-			default:
+			case Leaves(next, id):
 				if g.Going = append(g.Going, id); id.Role() == node.RoleSite {
 					g.Gone = append(g.Gone, ready.Site{Node: id, Kind: "site", Name: r.Name(next, id)})
 				}

@@ -114,10 +114,10 @@ func (d *Deployment) tellRevoked(machine string, c *service.Config, all, gone ke
 func (d *Deployment) refuseRevoked(public keys.Directory, also map[node.ID]*keys.Public, all keys.Revoked) error {
 	stale := slices.DeleteFunc(d.nodes(), func(id node.ID) bool { return !all.Has(public[id]) && (also[id] == nil || !all.Has(*also[id])) })
 	if len(stale) > 0 {
-		return fmt.Errorf("its folder %s has revoked or retired keys of %s: %w", inUse, spaced(stale), ErrRevoked)
+		return fmt.Errorf("its folder %s has revoked or retired keys of %s: %w", inUse, Spaced(stale), ErrRevoked)
 	}
 	return nil
 }
 
-// spaced lists nodes as a command takes them.
-func spaced(nodes []node.ID) string { return strings.Trim(fmt.Sprint(nodes), "[]") }
+// Spaced lists nodes as a command takes them.
+func Spaced(nodes []node.ID) string { return strings.Trim(fmt.Sprint(nodes), "[]") }

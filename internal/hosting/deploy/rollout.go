@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,8 +34,11 @@ type Rollout struct {
 	Steps []Step `json:"steps"`
 	// Taken counts the steps that the machines' folders show.
 	Taken int `json:"taken"`
-	// Unseen are the gateways and sites that did not answer the API before the agents stopped.
+	// Unseen are the gateways and sites that did not answer the API, and that the operator has answered for.
 	Unseen []node.ID `json:"unseen,omitempty"`
+	// Home are the switches that normal's defaults do not cover under both plans. Moving are the sites that get other zones.
+	Home   []node.ID `json:"home,omitempty"`
+	Moving []node.ID `json:"moving,omitempty"`
 	// Numbering is the new plan's.
 	Numbering
 	// An amendment concerns only some Zones, and gives the machines other nodes.
@@ -85,60 +87,12 @@ func Leaves(next *plan.Plan, id node.ID) bool { return nameOf(next, id) == "" }
 
 func (r *Rollout) concerns(zone int) bool { return r.Zones == nil || slices.Contains(r.Zones, zone) }
 
-// Begin records a rollout to a plan that has been laid out. It changes no node's configuration, so
-// it can be given again until the first step is taken.
-func (d *Deployment) Begin(l *Layout, g *grid.Grid, to *plan.Plan, steps []Step) error {
-	same := func(a, b []node.ID) bool {
-		return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
-	}
-	if !maps.EqualFunc(l.nodes(), d.Machines, same) {
-		return fmt.Errorf("a rollout cannot add, remove or move nodes, as this plan and inventory would; epochrelay amend adds and removes them: %w", ErrRollout)
-	}
-	configs, _, err := d.installed()
-	if err != nil {
-		return err
-	}
-	for i, zone := range to.Zones {
-		if c := configs[node.Agent(i, 0)]; c != nil && c.Zone.Name != zone.Name {
-			return fmt.Errorf("a rollout cannot rename feeder %q to %q, since its log and its holds are kept under its name: %w", c.Zone.Name, zone.Name, ErrRollout)
-		}
-	}
-	return d.begin(l, g, to, &Rollout{Plan: to.Digest, Steps: steps}, d.Plan)
+// has reports whether a step of some action has been taken.
+func (r *Rollout) has(action Action) bool {
+	return slices.ContainsFunc(r.Steps[:r.Taken], func(s Step) bool { return s.Action == action })
 }
 
-func (d *Deployment) begin(l *Layout, g *grid.Grid, to *plan.Plan, r *Rollout, from string) error {
-	machines := d.Machines
-	return d.change(func(draft *Deployment) error {
-		if d.Rollout != nil && d.Rollout.Taken > 0 {
-			return d.Idle()
-		}
-		if d.Plan != from || !maps.EqualFunc(machines, d.Machines, slices.Equal) {
-			return fmt.Errorf("another command has changed %s meanwhile: %w", d.dir, ErrRollout)
-		}
-		if err := os.MkdirAll(draft.staged(""), 0o700); err != nil {
-			return err
-		}
-		r.Numbering, draft.Rollout, draft.Finished = l.Numbering, r, nil
-		if err := cmp.Or(to.Save(draft.staged(plan.FileName)), g.WriteFile(draft.staged(stagedGrid)),
-			files.ReplaceJSON(draft.staged(stagedConfigs), l.machines, files.Secret)); err != nil {
-			return err
-		}
-		return draft.tellAPI()
-	})
-}
-
-// Abandon forgets a rollout of which no step has been taken.
-func (d *Deployment) Abandon() error {
-	return d.change(func(draft *Deployment) error {
-		if d.Rollout != nil && d.Rollout.Taken > 0 {
-			return fmt.Errorf("after step 1 there is no way back but to finish: %w", ErrRollout)
-		}
-		draft.Rollout = nil
-		return draft.tellAPI()
-	})
-}
-
-// NextGrid reads the grid that was given with the rollout.
+// NextGrid reads the grid that the new plan was made for.
 func (d *Deployment) NextGrid() (*grid.Grid, error) { return grid.ReadFile(d.staged(stagedGrid)) }
 
 // IsNext reports whether a step is the next one.
@@ -147,7 +101,7 @@ func (d *Deployment) IsNext(number int) bool { return d.Rollout != nil && number
 // Take brings the machines' folders to a step, counted from 1: the next, or the last again. A
 // node that must not run has no configuration, so that no restart can bring it back. unseen is from Check.
 func (d *Deployment) Take(number int, unseen ...node.ID) error {
-	return d.change(func(draft *Deployment) error {
+	return d.changeAsRead(func(draft *Deployment) error {
 		switch r := d.Rollout; {
 		case r == nil && d.Finished != nil && number == d.Finished.Taken:
 			return nil
@@ -157,7 +111,7 @@ func (d *Deployment) Take(number int, unseen ...node.ID) error {
 			return fmt.Errorf("step %d is next, not %d: %w", r.Taken+1, number, ErrRollout)
 		}
 		r := *d.Rollout
-		r.Unseen = slices.Concat(r.Unseen, unseen)
+		r.Unseen = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Unseen, unseen))))
 		return draft.take(r, number)
 	})
 }
@@ -165,46 +119,45 @@ func (d *Deployment) Take(number int, unseen ...node.ID) error {
 func (d *Deployment) take(r Rollout, number int) error {
 	var err error
 	r.Taken, d.Rollout = number, &r
-	switch step := r.Steps[number-1]; step.Action {
+	step := r.Steps[number-1]
+	if step.reversible() {
+		if err := d.setAside(step.Nodes); err != nil {
+			return err
+		}
+	}
+	switch step.Action {
 	case StopAgents, LoadRelays, ChangeGrid:
-		err = d.withhold(step.Nodes)
-	case Withdraw, StartAgents:
-		err = d.handOut(func(id node.ID) bool { return slices.Contains(step.Nodes, id) })
+		err = d.eachOf(step.Nodes, func(machine string, id node.ID) error { return os.RemoveAll(d.ConfigFile(machine, id)) })
+	case Withdraw:
+		err = d.handOut(func(c *service.Config) bool {
+			c.Turn = d.turn(c.Zones()...) // so that it would take the old plan back
+			return slices.Contains(step.Nodes, c.Node)
+		})
+	case StartAgents:
+		err = d.handOut(func(c *service.Config) bool { return c.Node.Role() == node.RoleAgent })
 	case ChangeSites:
 		if r.Machines != nil {
 			err = d.repopulate(r.Machines)
 		}
 		// A gateway selects its default by number, so it must not run before its relay is loaded.
-		err = errors.Join(err, d.handOut(func(id node.ID) bool { return id.Role() != node.RoleAgent }))
+		err = errors.Join(err, d.handOut(func(c *service.Config) bool { return c.Node.Role() != node.RoleAgent }))
 	}
 	if number == len(r.Steps) {
 		d.Plan, d.Numbering, d.Rollout, d.Finished = r.Plan, r.Numbering, nil, &r
-		r.Pins, r.Machines, r.Changes = nil, nil, nil
+		r.Numbering, r.Machines, r.Changes = Numbering{Roster: r.Roster}, nil, nil
+		err = errors.Join(err, os.RemoveAll(d.staged(asideFolder)))
 	}
 	return errors.Join(err, d.tellAPI())
 }
 
-func (d *Deployment) withhold(nodes []node.ID) error {
-	for machine, own := range d.Machines {
-		for _, id := range own {
-			if slices.Contains(nodes, id) {
-				if err := os.RemoveAll(d.ConfigFile(machine, id)); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return nil
-}
-
 // handOut gives some nodes their configurations under the new plan.
-func (d *Deployment) handOut(wanted func(node.ID) bool) error {
+func (d *Deployment) handOut(wanted func(*service.Config) bool) error {
 	var machines map[string][]*service.Config
 	if err := files.ReadJSONUpTo(d.staged(stagedConfigs), &machines, files.MaxJSONBytes); err != nil {
 		return err
 	}
 	for machine, configs := range machines {
-		machines[machine] = slices.DeleteFunc(configs, func(c *service.Config) bool { return !wanted(c.Node) })
+		machines[machine] = slices.DeleteFunc(configs, func(c *service.Config) bool { return !wanted(c) })
 		if slices.ContainsFunc(machines[machine], func(c *service.Config) bool { return c.API != nil }) {
 			g, gridErr := d.NextGrid()
 			p, planErr := plan.Load(d.staged(plan.FileName))

@@ -16,8 +16,8 @@ type Action string
 // The actions, in their order. With no agent running, every relay goes to its default, which
 // needs nothing of any site, and nothing can take it off again until the last step.
 const (
-	// Withdraw gives the new plan to the transfers that it refuses or the route withholds, once they
-	// are not in force. The API cannot reach them, and so permits none, until it has that plan too.
+	// Withdraw gives the new plan to the transfers that it refuses or first logs, or that the route withholds,
+	// once they are not in force. The API permits none of them until it has that plan too.
 	Withdraw Action = "withdraw"
 	// StopAgents ends only when the last lease and promise have: see ready.Quiet.
 	StopAgents Action = "stop-agents"
@@ -75,6 +75,8 @@ func Steps(from, to *plan.Plan, route planner.Route, roster *plan.Roster) []Step
 		}
 		switch {
 		case site.Vacant() || amends && !slices.ContainsFunc(site.Zones, route.Concerns):
+		case site.Control == plan.Switched && from.Sites[i].Control != plan.Switched: // its zones' logs have no permit for it
+			fallthrough
 		case site.Refused != "" && from.Sites[i].Refused == "" || from.NormalCovers(i) && !to.NormalCovers(i) || slices.Contains(withheld, i):
 			withdrawn = append(withdrawn, node.Site(i))
 		default:
@@ -94,7 +96,7 @@ func (r *Rollout) Instruction() string {
 		every, each = "these agents, and no others", "Restart the API, and stop any node whose file has gone. Start or restart these nodes and no others: each site"
 	}
 	return map[Action]string{
-		Withdraw:   "These transfers must not be in force during the rollout. Return each to its normal position, and then restart its node:",
+		Withdraw:   "These transfers must stay in their normal position during the rollout. Restart the node of each:",
 		StopAgents: fmt.Sprintf("Stop %s, and leave the API and the gateways running. The next step waits %v for leases and promises to end.", every, ready.Quiet),
 		LoadRelays: "For each of these relays, in any order: stop its gateway, and then load all of its groups, other modes' too, from the new groups.csv\n" +
 			"in one change, with normal's default active, and as the group that its heartbeat logic falls back to. Leave the gateway stopped.",

@@ -32,7 +32,9 @@ type Inventory struct {
 	Version int `toml:"version" json:"version"`
 	// Sockets holds the defaults for all machines.
 	Sockets
-	Machines []Machine `toml:"machine" json:"machines"`
+	// RecordDays is how long agents keep their records. With 0, each keeps what it has been given.
+	RecordDays int       `toml:"record_days,omitempty" json:"-"`
+	Machines   []Machine `toml:"machine" json:"machines"`
 	// Profiles describe kinds of device, and Devices gives each relay and site its own.
 	Profiles map[string]gateway.Device `toml:"profile" json:"-"`
 	Devices  []Device                  `toml:"device" json:"-"`
@@ -92,6 +94,9 @@ func Read(file string) (*Inventory, error) {
 func (inv *Inventory) complete() error {
 	if inv.Version != version {
 		return fmt.Errorf("version must be %d", version)
+	}
+	if inv.RecordDays < 0 {
+		return errors.New("record_days is negative")
 	}
 	if len(inv.Machines) == 0 {
 		return errors.New("there is no [[machine]]")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
 	"strings"
@@ -78,13 +79,25 @@ type Gate struct {
 	// Sites have nodes in those zones under the new plan, and Gone have none any more.
 	Sites []Site `json:"sites,omitempty"`
 	Gone  []Site `json:"gone,omitempty"`
-	// Coming and Going are an amendment's relays and sites.
-	Coming    []node.ID `json:"coming,omitempty"`
-	Going     []node.ID `json:"going,omitempty"`
+	// Going are the relays and sites that an amendment removes, and Moving the sites that get other zones.
+	Going  []node.ID `json:"going,omitempty"`
+	Moving []node.ID `json:"moving,omitempty"`
+	// Coming is read from earlier files, and not used.
+	Coming []node.ID `json:"coming,omitempty"`
+	// Withdrawn and Home are the switches that must not be in force. The first have the new plan after step 1.
 	Withdrawn []node.ID `json:"withdrawn,omitempty"`
-	// Unseen did not answer before the agents stopped. Taken has the last earlier step that lists each node.
+	Home      []node.ID `json:"home,omitempty"`
+	// Unseen are those for whose silence the operator answers. Taken has the last earlier step that lists each node.
 	Unseen []node.ID       `json:"unseen,omitempty"`
 	Taken  map[node.ID]int `json:"taken,omitempty"`
+}
+
+// Concerns reports whether a zone takes part.
+func (g *Gate) Concerns(zone int) bool { return g.Zones == nil || slices.Contains(g.Zones, zone) }
+
+// Leaves reports whether a hold on a relay or a site would be left behind.
+func (g *Gate) Leaves(id node.ID) bool {
+	return slices.Contains(g.Going, id) || slices.Contains(g.Moving, id)
 }
 
 // API decodes the answer to a GET of a path.
@@ -98,13 +111,37 @@ type survey struct {
 
 	mu     sync.Mutex
 	causes []string
-	unseen []node.ID
+	silent map[node.ID]string
 }
 
 func (s *survey) object(format string, args ...any) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.causes = append(s.causes, fmt.Sprintf(format, args...))
+}
+
+// miss notes a node that has not shown how it stands.
+func (s *survey) miss(id node.ID, name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.silent[id] = name
+}
+
+// unanswered objects to the silent nodes that the operator has not answered for, and returns the rest.
+func (s *survey) unanswered() (unseen []node.ID) {
+	var names []string
+	for _, id := range slices.Sorted(maps.Keys(s.silent)) {
+		if slices.Contains(s.Unseen, id) {
+			unseen = append(unseen, id)
+		} else {
+			names = append(names, fmt.Sprintf("%s (%s)", s.silent[id], id))
+		}
+	}
+	if len(names) > 0 {
+		s.causes = slices.Insert(s.causes, 0, "the API does not hear, or has no status from: "+strings.Join(names, ", ")+
+			". Start each or give its status, or else see to it yourself and name it with --unheard")
+	}
+	return unseen
 }
 
 func get[T any](ctx context.Context, s *survey, path string) (value T, err error) {
@@ -122,9 +159,9 @@ func each[T any](things []T, look func(T) error) error {
 }
 
 // Check asks the API whether the step before the gate's is done everywhere, and returns a *TooEarly if it is
-// not. Before the agents stop, it notes the nodes that the API cannot see, since their silence will show nothing.
+// not. Silence shows nothing, so it also returns those of Unseen that it has had to take on trust.
 func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error) {
-	s := &survey{Gate: g, api: api}
+	s := &survey{Gate: g, api: api, silent: map[node.ID]string{}}
 	utility, err := get[struct {
 		Plan  string
 		Zones []control.Summary
@@ -133,16 +170,16 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 		return nil, err
 	}
 	for zone, summary := range utility.Zones {
-		if g.Zones == nil || slices.Contains(g.Zones, zone) {
+		if g.Concerns(zone) {
 			s.zones = append(s.zones, summary)
 		}
 	}
 	early := &TooEarly{Step: g.Step}
 	switch {
+	case g.Needs == Restarted && utility.Plan == g.To: // an amendment may leave the digest as it was
+		err = s.restarted(ctx)
 	case g.Needs == Restarted && utility.Plan == g.From:
 		s.object("the API still has the old plan: restart it")
-	case g.Needs == Restarted && utility.Plan == g.To:
-		err = s.restarted(ctx)
 	case g.Needs == Restarted || utility.Plan != g.From:
 		s.object("the API has plan %s, which is not this step's", utility.Plan)
 	case g.Needs == Stopped:
@@ -151,11 +188,11 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 		err = s.running(ctx)
 	}
 	slices.Sort(s.causes)
-	slices.Sort(s.unseen)
+	unseen = s.unanswered()
 	if early.Causes = s.causes; err == nil && len(early.Causes) > 0 {
 		err = early
 	}
-	return s.unseen, err
+	return unseen, err
 }
 
 // inNormal objects to a zone whose relays do not all fall back to the defaults that the order was proven for.
@@ -180,64 +217,83 @@ func (s *survey) running(ctx context.Context) error {
 			s.object("%s is %s, so its mode is not known", z.Name, z.State)
 		}
 	}
-	if err := s.leaving(ctx); err != nil || s.Needs == Normal || len(s.causes) > 0 {
+	if err := errors.Join(s.guarded(ctx), s.logs(ctx)); err != nil {
 		return err
-	}
-	miss := func(id node.ID) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.unseen = append(s.unseen, id)
 	}
 	err := s.gateways(ctx, func(g control.Gateway) {
 		if !g.Answers {
-			miss(g.Node)
+			s.miss(g.Node, g.Name)
 		}
 	})
-	return errors.Join(err, s.withdrawn(ctx), s.sites(ctx, func(site Site, answers bool) {
-		switch withdrawn := slices.Contains(s.Withdrawn, site.Node); {
-		case withdrawn && answers:
+	return errors.Join(err, s.sites(ctx, slices.Concat(s.Sites, s.Gone), func(site Site, standing *control.Standing) {
+		switch restarted := s.Needs == Withdrawn && slices.Contains(s.Withdrawn, site.Node); {
+		case restarted && standing != nil:
 			s.object("the node of %s (%s) still has the old plan: restart it", site.Name, site.Node)
-		case !withdrawn && !answers && !slices.Contains(s.Coming, site.Node):
-			miss(site.Node)
+		case !restarted:
+			s.keptOff(site, standing)
 		}
 	}))
 }
 
-// leaving objects to a site that is to go and still gives, and to a hold that nobody could release afterwards.
-func (s *survey) leaving(ctx context.Context) error {
-	leaves := func(id node.ID) bool { return slices.Contains(s.Going, id) }
-	if len(s.Going) == 0 {
+// guarded objects to an API that does not know of step 1, and so takes the orders that would undo it.
+func (s *survey) guarded(ctx context.Context) error {
+	if s.Step == 1 {
 		return nil
 	}
+	progress, err := get[struct {
+		Rollout struct {
+			Plan  string
+			Taken int
+		}
+	}](ctx, s, "rollout")
+	if err == nil && (progress.Rollout.Plan != s.To || progress.Rollout.Taken == 0) {
+		s.object("the API's folder has not been copied since step 1")
+	}
+	return err
+}
+
+// staysOff reports whether a site must be disconnected, or a switch in its normal position.
+func (s *survey) staysOff(id node.ID) bool {
+	return slices.Contains(s.Going, id) || slices.Contains(s.Withdrawn, id) || slices.Contains(s.Home, id)
+}
+
+// keptOff judges a node's own word, or the want of one.
+func (s *survey) keptOff(site Site, standing *control.Standing) {
+	switch off := s.staysOff(site.Node); {
+	case standing == nil || off && !standing.Known:
+		s.miss(site.Node, site.Name)
+	case off && standing.Connected && site.Kind == "site":
+		s.object("%s is connected: disconnect it for good", site.Name)
+	case off && (standing.Connected || standing.Position == "away"):
+		s.object("%s is asked for or in force, and the change is not proven for that: return it to its normal position", site.Name)
+	}
+}
+
+// logs looks at what the zones last had: a hold that nobody could release afterwards, and while
+// they run, a status that would stay in the log, or an agent that the others would wait for at their start.
+func (s *survey) logs(ctx context.Context) error {
+	running := s.Needs != Stopped
 	return each(s.zones, func(z control.Summary) error {
-		zone, err := get[control.Zone](ctx, s, "zones/"+url.PathEscape(z.Name))
-		for _, site := range zone.Sites {
-			if leaves(site.Node) && site.Connected != nil && *site.Connected {
-				s.object("%s last heard that %s is connected: disconnect it for good", z.Name, site.Name)
+		if len(s.Going)+len(s.Moving)+len(s.Withdrawn) == 0 && (!running || z.AgentsReady == z.Agents) {
+			return nil
+		}
+		zone, err := get[control.Zone](ctx, s, "zones/"+url.PathEscape(z.Name)+silence)
+		for _, agent := range zone.Agents {
+			if running && agent.Health != "ready" {
+				s.object("agent %s of %s is %s, and the others would not start again without it: mend or replace it first", agent.Node, z.Name, agent.Health)
 			}
-			if leaves(site.Node) && site.Held {
+		}
+		for _, site := range zone.Sites {
+			if running && s.staysOff(site.Node) && site.Connected != nil && *site.Connected {
+				s.object("%s last heard that %s is connected or in force", z.Name, site.Name)
+			}
+			if s.Leaves(site.Node) && site.Held {
 				s.object("%s holds %s: release it", z.Name, site.Name)
 			}
 		}
 		for _, relay := range zone.Relays {
-			if leaves(relay.Node) && relay.Held {
+			if s.Leaves(relay.Node) && relay.Held {
 				s.object("%s holds %s: release it", z.Name, relay.Name)
-			}
-		}
-		return err
-	})
-}
-
-// withdrawn objects to a transfer that must not be in force, and whose last word was that it is.
-func (s *survey) withdrawn(ctx context.Context) error {
-	if len(s.Withdrawn) == 0 {
-		return nil
-	}
-	return each(s.zones, func(z control.Summary) error {
-		zone, err := get[control.Zone](ctx, s, "zones/"+url.PathEscape(z.Name))
-		for _, site := range zone.Sites {
-			if slices.Contains(s.Withdrawn, site.Node) && site.Connected != nil && *site.Connected {
-				s.object("%s last heard that %s is in force: it must be withdrawn before its node restarts", z.Name, site.Name)
 			}
 		}
 		return err
@@ -246,6 +302,9 @@ func (s *survey) withdrawn(ctx context.Context) error {
 
 // stopped checks that nothing can move a relay, and that the waves before this step are out of service.
 func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err error) {
+	if err := errors.Join(s.guarded(ctx), s.logs(ctx)); err != nil {
+		return 0, err
+	}
 	for i := range s.zones {
 		z := &s.zones[i]
 		if s.inNormal(z); z.State != control.Unheard {
@@ -260,26 +319,27 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 		s.object("leases and promises may run for another %v", remaining.Round(time.Second))
 		return remaining, nil
 	}
-	for _, site := range s.Gone {
-		if step := s.Taken[site.Node]; step > 0 {
-			if answers, err := s.answers(ctx, site); err != nil {
-				return 0, err
-			} else if answers {
-				s.object("the node of %s (%s) still runs, so step %d is not done", site.Name, site.Node, step)
-			}
+	watched := slices.DeleteFunc(slices.Concat(s.Sites, s.Gone), func(site Site) bool { return !s.staysOff(site.Node) || slices.Contains(s.Withdrawn, site.Node) })
+	err = s.sites(ctx, watched, func(site Site, standing *control.Standing) {
+		if step := s.Taken[site.Node]; step == 0 {
+			s.keptOff(site, standing)
+		} else if standing != nil {
+			s.object("the node of %s (%s) still runs, so step %d is not done", site.Name, site.Node, step)
 		}
-	}
-	return 0, s.gateways(ctx, func(g control.Gateway) {
+	})
+	return 0, errors.Join(err, s.gateways(ctx, func(g control.Gateway) {
 		switch step := s.Taken[g.Node]; {
+		case !g.Answers && step == 0:
+			s.miss(g.Node, g.Name)
 		case !g.Answers:
 		case step > 0:
 			s.object("the gateway of %s (%s) still runs, so step %d is not done", g.Name, g.Node, step)
 		case g.Group == nil:
-			s.object("the gateway of %s (%s) cannot read it: see that it is on its default, and then stop that gateway", g.Name, g.Node)
+			s.object("the gateway of %s (%s) cannot read it: see that it is on its default, stop that gateway, and name it with --unheard", g.Name, g.Node)
 		case *g.Group != g.Default:
 			s.object("%s is on group %d, and not on its default, %d", g.Name, *g.Group, g.Default)
 		}
-	})
+	}))
 }
 
 // restarted checks that every node has the new plan, and every relay its new default.
@@ -295,8 +355,8 @@ func (s *survey) restarted(ctx context.Context) error {
 			s.object("%s is on group %d, and not on its new default, %d: has it been loaded?", g.Name, *g.Group, g.Default)
 		}
 	})
-	return errors.Join(err, s.sites(ctx, func(site Site, answers bool) {
-		if !answers && !slices.Contains(s.Unseen, site.Node) {
+	return errors.Join(err, s.sites(ctx, s.Sites, func(site Site, standing *control.Standing) {
+		if standing == nil && !slices.Contains(s.Unseen, site.Node) {
 			s.object("the node of %s (%s) does not run on the new plan", site.Name, site.Node)
 		}
 	}))
@@ -312,22 +372,22 @@ func (s *survey) gateways(ctx context.Context, look func(control.Gateway)) error
 	})
 }
 
-// sites looks at each site that has a node in the zones concerned.
-func (s *survey) sites(ctx context.Context, look func(site Site, answers bool)) error {
-	return each(s.Sites, func(site Site) error {
-		answers, err := s.answers(ctx, site)
-		if err == nil {
-			look(site, answers)
+// sites asks each site that has a node under the API's plan. The standing of one that is silent is nil.
+func (s *survey) sites(ctx context.Context, sites []Site, look func(Site, *control.Standing)) error {
+	return each(sites, func(site Site) error {
+		standing, err := get[control.Standing](ctx, s, site.Kind+"s/"+url.PathEscape(site.Name)+silence)
+		switch refusal, refused := errors.AsType[*control.Refusal](err); {
+		case err == nil:
+			look(site, &standing)
+		case refused && refusal.Code == control.Unreachable:
+			look(site, nil)
+		case refused && (refusal.Code == control.NotFound || refusal.Code == control.NotGoverned):
+			if s.Needs == Restarted {
+				look(site, nil)
+			}
+		default:
+			return err
 		}
-		return err
+		return nil
 	})
-}
-
-// answers is false too for a site that has no node under the API's plan.
-func (s *survey) answers(ctx context.Context, site Site) (bool, error) {
-	_, err := get[control.Standing](ctx, s, site.Kind+"s/"+url.PathEscape(site.Name)+silence)
-	if refusal, ok := errors.AsType[*control.Refusal](err); ok && slices.Contains([]control.Code{control.Unreachable, control.NotFound, control.NotGoverned}, refusal.Code) {
-		return false, nil
-	}
-	return err == nil, err
 }

@@ -35,6 +35,8 @@ type Config struct {
 	Name string `json:"name,omitempty"`
 	// Plan is the plan's digest, in hex.
 	Plan string `json:"plan"`
+	// Turn counts the deployment's changes of plan, up to the one that brought Plan.
+	Turn int `json:"turn,omitempty"`
 	// Listen is host:port.
 	Listen string `json:"listen"`
 	// Key is the node's key file, and Data the folder for all that it keeps. Relative paths start at the folder

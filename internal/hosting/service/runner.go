@@ -33,6 +33,8 @@ type Work struct {
 	Talk func(context.Context)
 	// Prepare, if set, checks a reloaded configuration off the loop, and returns what takes it up.
 	Prepare func(*Config) (adopt func(), err error)
+	// Revoke, if set, gives up whatever has been revoked. It is called off the loop at each reload, even a refused one.
+	Revoke func()
 }
 
 // NewRunner checks the configuration of an agent, a relay or a site, reads its key and opens its
@@ -134,6 +136,9 @@ func (r *Runner) Reload(path string) {
 		adopt, err = r.work.Prepare(c)
 	}
 	rekey, err := r.Node.prepare(c, err)
+	if r.work.Revoke != nil {
+		r.work.Revoke()
+	}
 	r.Node.Post(func(node.Time) {
 		if rekey(); err != nil {
 			r.log.Error("not reloaded", "error", err)

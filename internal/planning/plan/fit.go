@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
@@ -13,8 +14,8 @@ func (p *Plan) Fits(g *grid.Grid) error {
 		return fmt.Errorf("it has %s and %d sites and transfers, and the grid has %d and %d", words.Count(len(p.Zones), "feeder"), len(p.Sites), len(g.Feeders), sites)
 	}
 	for i := range p.Sites {
-		if p.Sites[i].Transfer != (i >= len(g.Sites)) || i < len(g.Sites) && p.Sites[i].Name != g.Sites[i].Name {
-			return fmt.Errorf("the grid has no site %s in its place", p.Sites[i].Name)
+		if site := &p.Sites[i]; site.Transfer != (i >= len(g.Sites)) || site.Name != siteName(g, i) {
+			return fmt.Errorf("the grid has no %s %s in its place, but %s", site.Kind(), site.Name, siteName(g, i))
 		}
 	}
 	counted := make([]int, len(g.Feeders))
@@ -31,4 +32,23 @@ func (p *Plan) Fits(g *grid.Grid) error {
 		}
 	}
 	return nil
+}
+
+// siteName is that of the site, transfer or island at a place of Plan.Sites.
+func siteName(g *grid.Grid, place int) string {
+	if place < len(g.Sites) {
+		return g.Sites[place].Name
+	} else if place -= len(g.Sites); place < len(g.Transfers) {
+		return g.Transfers[place].Name
+	}
+	return g.Islands[place-len(g.Transfers)].Name
+}
+
+// MadeFor is Fits, and also refuses a grid other than the one that the plan says it was proven for.
+func (p *Plan) MadeFor(g *grid.Grid) error {
+	err := p.Fits(g)
+	if err == nil && p.Grid != "" && p.Grid != g.Digest() {
+		err = errors.New("it was proven for a grid that differs in more than labels, and that plan wrote beside it as " + GridFileName)
+	}
+	return err
 }

@@ -24,6 +24,8 @@ type Plan struct {
 	Version int `json:"version"`
 	// Digest is the SHA-256 of the rest, in hex. Nodes with different digests do not work together.
 	Digest string `json:"digest"`
+	// Grid is the digest of the grid that it was proven for, and no part of its own. Earlier releases' plans have none.
+	Grid string `json:"grid,omitempty"`
 	// Sites lists the grid's sites in order, then its transfers, and then the boundaries of its islands.
 	Sites []Site `json:"sites"`
 	// Zones has one zone for each of the grid's feeders, in order.

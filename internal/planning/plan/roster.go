@@ -60,6 +60,26 @@ func (r *Roster) With(p *Plan) *Roster {
 	return more
 }
 
+// Only returns the roster without the names that a plan lacks. Their numbers stay unused, so
+// that other equipment of the same name inherits nothing.
+func (r *Roster) Only(p *Plan) *Roster {
+	only, has := &Roster{Sites: make([]string, len(r.Sites)), Digests: r.Digests}, new(Roster).With(p).siteNumbers()
+	for number, listing := range r.Sites {
+		if _, stays := has[listing]; stays {
+			only.Sites[number] = listing
+		}
+	}
+	for z, zone := range p.Zones {
+		only.Relays = append(only.Relays, slices.Clone(r.Relays[z]))
+		for number, name := range r.Relays[z] {
+			if zone.RelayNamed(name) == nil {
+				only.Relays[z][number] = ""
+			}
+		}
+	}
+	return only
+}
+
 func (r *Roster) siteNumbers() map[string]int {
 	numbers := make(map[string]int, len(r.Sites))
 	for number, listing := range r.Sites {

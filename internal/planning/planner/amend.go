@@ -60,11 +60,12 @@ func Amend(running Running, g *grid.Grid, options Options) (p *plan.Plan, route 
 		}
 	}
 	route.Zones = zones
+	rewired := Rewired(running.Grid, g)
 	for i, wave := range route.Waves {
 		route.Waves[i] = slices.DeleteFunc(wave, func(at Place) bool {
 			old := &running.Plan.Zones[at.Zone].Relays[at.Relay]
 			next := p.Zones[at.Zone].RelayNamed(old.Name)
-			return next == nil || SameSettings(old, next)
+			return next == nil || SameSettings(old, next) && !rewired[old.Name]
 		})
 	}
 	route.Waves = slices.DeleteFunc(route.Waves, func(wave []Place) bool { return len(wave) == 0 })
@@ -83,6 +84,22 @@ func SameSettings(a, b *plan.Relay) bool {
 		return string(text)
 	}
 	return entered(a) == entered(b)
+}
+
+// Rewired names the relays that have other CTs, or are of another type, in the second grid. The same
+// settings in primary amps must be entered in those anew.
+func Rewired(before, after *grid.Grid) map[string]bool {
+	was, rewired := map[string]*grid.Relay{}, map[string]bool{}
+	for i := range before.Relays {
+		was[before.Relays[i].Name] = &before.Relays[i]
+	}
+	for i := range after.Relays {
+		is := &after.Relays[i]
+		if old := was[is.Name]; old != nil && (old.CTRatio != is.CTRatio || old.Spec().Name != is.Spec().Name) {
+			rewired[is.Name] = true
+		}
+	}
+	return rewired
 }
 
 // keeper returns what copies a part from the running plan, unless it has one of some zones.

@@ -1,0 +1,301 @@
+package commands_test
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
+)
+
+// office has the five-machine example deployed in folders, with nothing running. Each grid and its plan go by one name.
+type office struct {
+	*testing.T
+	dir string
+}
+
+func newOffice(t *testing.T) *office {
+	o := &office{t, t.TempDir()}
+	require.NoError(t, os.CopyFS(o.dir, os.DirFS("../../examples/five-machines")))
+	o.grid("first", func(*grid.Grid) {})
+	o.run(0, "plan", o.at("first.toml"), "--out", o.at("first"))
+	o.deploy(0, "first", "first")
+	return o
+}
+
+func (o *office) at(names ...string) string { return filepath.Join(o.dir, filepath.Join(names...)) }
+
+func (o *office) converse(status int, typed io.Reader, args ...string) string {
+	o.Helper()
+	var said bytes.Buffer
+	require.Equal(o, status, commands.Converse(args, typed, &said, &said), "%v: %s", args, &said)
+	return said.String()
+}
+
+func (o *office) run(status int, args ...string) string {
+	o.Helper()
+	return o.converse(status, strings.NewReader(""), args...)
+}
+
+func (o *office) grid(name string, change func(*grid.Grid)) *grid.Grid {
+	g, err := scenario.ReadGrid(o.at("grid.toml"))
+	require.NoError(o, err)
+	change(g)
+	require.NoError(o, g.WriteFile(o.at(name+".toml")))
+	return g
+}
+
+func (o *office) read(names ...string) string {
+	text, err := os.ReadFile(o.at(names...))
+	require.NoError(o, err)
+	return string(text)
+}
+
+func (o *office) replace(file, old, with string) {
+	require.Contains(o, o.read(file), old)
+	require.NoError(o, os.WriteFile(o.at(file), []byte(strings.ReplaceAll(o.read(file), old, with)), 0o600))
+}
+
+func (o *office) deploy(status int, planned, g string) string {
+	o.Helper()
+	return o.run(status, "deploy", o.at(planned, plan.FileName), "--grid", o.at(g+".toml"), "--inventory", o.at("inventory.toml"), "--out", o.at("site"))
+}
+
+func (o *office) amendment(g, out string) []string {
+	return []string{"amend", o.at("site"), "--grid", o.at(g + ".toml"), "--inventory", o.at("inventory.toml"), "--out", o.at(out), "--unchecked"}
+}
+
+func (o *office) planAfter(from, to string) {
+	o.run(0, "plan", o.at(to+".toml"), "--out", o.at(to), "--after", o.at(from, plan.FileName), "--after-grid", o.at(from+".toml"))
+}
+
+func (o *office) begin(status int, from, to, g string, more ...string) string {
+	o.Helper()
+	return o.run(status, append([]string{"rollout", "begin", o.at("site"), "--from", o.at(from, plan.FileName), "--to", o.at(to, plan.FileName),
+		"--grid", o.at(g + ".toml"), "--inventory", o.at("inventory.toml")}, more...)...)
+}
+
+func (o *office) open() *deploy.Deployment {
+	d, err := deploy.Open(o.at("site"))
+	require.NoError(o, err)
+	return d
+}
+
+// upTo takes steps until one of some action has been taken.
+func (o *office) upTo(action deploy.Action) {
+	for taken := deploy.Action(""); taken != action; {
+		r := o.open().Rollout
+		o.run(0, "rollout", "step", o.at("site"), strconv.Itoa(r.Taken+1), "--unchecked")
+		taken = r.Steps[r.Taken].Action
+	}
+}
+
+// configs has each node that has a file.
+func (o *office) configs() map[node.ID]*service.Config {
+	d, all := o.open(), map[node.ID]*service.Config{}
+	for machine, nodes := range d.Machines {
+		for _, id := range nodes {
+			if c, err := service.Load(d.ConfigFile(machine, id)); err == nil {
+				all[id] = c
+			}
+		}
+	}
+	return all
+}
+
+func grow(g *grid.Grid) { g.Limits.MaxLoad *= 1.1 }
+
+func lessOneSite(g *grid.Grid) { g.Sites = g.Sites[1:] }
+
+func TestARolloutLeavesTheGridThatItsPlanWasMadeFor(t *testing.T) {
+	o := newOffice(t)
+	next := o.grid("next", grow)
+	o.planAfter("first", "next")
+	require.Contains(t, o.begin(2, "first", "next", "first", "--to-grid", o.at("first.toml")), "needs the grid that it was made for")
+	o.begin(0, "first", "next", "first")
+	o.upTo(deploy.StartAgents)
+	running, err := o.open().Running()
+	require.NoError(t, err)
+	require.Equal(t, next.Limits, running.Grid.Limits)
+}
+
+func TestDeployRefusesAGridThatWasNotPlanned(t *testing.T) {
+	o := newOffice(t)
+	o.grid("labelled", func(g *grid.Grid) { g.Name, g.Buses[0].X, g.Feeders[0].Substation = "another", 99, "North" })
+	o.deploy(0, "first", "labelled")
+	o.grid("grown", func(g *grid.Grid) { g.Limits.MaxLoad *= 3 })
+	require.Contains(t, o.deploy(2, "first", "grown"), "the plan is not this grid's")
+
+	// An earlier release's plan does not say, so the proof decides.
+	p, err := plan.Load(o.at("first", plan.FileName))
+	require.NoError(t, err)
+	p.Grid = ""
+	require.NoError(t, p.Save(o.at("first", plan.FileName)))
+	require.Contains(t, o.deploy(2, "first", "grown"), "the grid has changed")
+	o.deploy(0, "first", "first")
+}
+
+func TestATransferKeepsItsNumberAndItsName(t *testing.T) {
+	o := newOffice(t)
+	for _, change := range []func(*grid.Grid){
+		func(g *grid.Grid) { slices.Reverse(g.Transfers) },
+		func(g *grid.Grid) { g.Transfers[0].Name = "renamed" },
+	} {
+		o.grid("next", change)
+		o.run(0, "plan", o.at("next.toml"), "--out", o.at("next"))
+		for _, g := range []string{"first", "next"} {
+			require.Contains(t, o.begin(2, "first", "next", g), "the grid has no transfer")
+		}
+	}
+}
+
+func TestARelayWithNewCTsIsLoadedAndCommissionedAgain(t *testing.T) {
+	o, head := newOffice(t), node.Relay(0, 0)
+	pass := o.configs()[head].Pass()
+	g := o.grid("next", func(g *grid.Grid) { g.Relays[0].CTRatio /= 2 })
+	require.Contains(t, o.run(0, o.amendment("next", "next")...), g.Relays[0].Name+"\thas new CTs")
+	require.Contains(t, o.open().Rollout.Steps, deploy.Step{Action: deploy.LoadRelays, Nodes: []node.ID{head}})
+	o.upTo(deploy.StartAgents)
+	require.NotEqual(t, pass, o.configs()[head].Pass())
+}
+
+func TestAPassDoesNotComeBackWithItsPlan(t *testing.T) {
+	o := newOffice(t)
+	first := o.configs()
+	o.grid("next", grow)
+	o.planAfter("first", "next")
+	o.begin(0, "first", "next", "first")
+	o.upTo(deploy.StartAgents)
+	between := o.configs()
+	o.begin(0, "next", "first", "first")
+	o.upTo(deploy.StartAgents)
+	reloaded := 0
+	for id, c := range o.configs() {
+		if c.Relay != nil && between[id].Pass() != first[id].Pass() {
+			require.NotEqual(t, first[id].Pass(), c.Pass(), id)
+			reloaded++
+		}
+	}
+	require.NotZero(t, reloaded)
+	last := o.configs()
+	o.deploy(0, "first", "first")
+	require.Equal(t, last, o.configs())
+}
+
+// interloper does something once the command waits for its first answer.
+type interloper struct {
+	io.Reader
+	meanwhile func()
+}
+
+func (i *interloper) Read(b []byte) (int, error) {
+	i.meanwhile()
+	i.meanwhile = func() {}
+	return i.Reader.Read(b)
+}
+
+func TestAnAmendmentTakesNoStepOfAnother(t *testing.T) {
+	o := newOffice(t)
+	o.grid("one", lessOneSite)
+	o.grid("other", func(g *grid.Grid) { g.Sites = g.Sites[:len(g.Sites)-1] })
+	typed := &interloper{strings.NewReader("1\n"), func() { require.Contains(t, o.run(0, o.amendment("other", "other")...), "replaces another") }}
+	require.Contains(t, o.converse(2, typed, o.amendment("one", "one")...), "another command has changed")
+	require.Zero(t, o.open().Rollout.Taken)
+}
+
+func TestARefusedAmendmentLeavesItsOutputAlone(t *testing.T) {
+	o := newOffice(t)
+	before := o.read("first", plan.FileName)
+	o.grid("next", lessOneSite)
+	o.replace("inventory.toml", "[api]", "[[device]]\nnode = 'nobody'\nprofile = 'none'\n[api]")
+	require.Contains(t, o.run(2, o.amendment("next", "first")...), "inventory.toml")
+	require.Equal(t, before, o.read("first", plan.FileName))
+}
+
+func TestAnAmendmentTakesUpAMendedInventory(t *testing.T) {
+	o, head := newOffice(t), node.Relay(0, 0)
+	address := o.configs()[head].Device.Address
+	o.grid("next", lessOneSite)
+	o.run(0, o.amendment("next", "next")...)
+	o.upTo(deploy.ChangeSites)
+	o.replace("inventory.toml", address, "127.0.0.9:9")
+	require.Contains(t, o.run(0, o.amendment("next", "next")...), "restart: r0.0\n")
+	o.upTo(deploy.StartAgents)
+	require.Equal(t, "127.0.0.9:9", o.configs()[head].Device.Address)
+}
+
+func TestTheDaysOfTheRecordOutlastEveryCommand(t *testing.T) {
+	o, agent := newOffice(t), node.Agent(0, 0)
+	file, err := filepath.Rel(o.dir, filepath.Join(o.configs()[agent].Dir, service.FileName(agent)))
+	require.NoError(t, err)
+	o.replace(file, `"peers"`, `"record_days": 365, "peers"`)
+	o.deploy(0, "first", "first")
+	o.grid("next", lessOneSite)
+	o.run(0, o.amendment("next", "next")...)
+	o.upTo(deploy.StartAgents)
+	require.Equal(t, 365, o.configs()[agent].RecordDays)
+	o.replace("inventory.toml", "version = 1", "version = 1\nrecord_days = 400")
+	o.deploy(0, "next", "next")
+	require.Equal(t, 400, o.configs()[node.Agent(1, 2)].RecordDays)
+}
+
+// backUp copies a folder, and returns how to put the copy in the place of another.
+func (o *office) backUp(folder string) (putBack func(lost string)) {
+	copied := o.TempDir()
+	require.NoError(o, os.CopyFS(copied, os.DirFS(o.at(folder))))
+	return func(lost string) {
+		require.NoError(o, os.RemoveAll(o.at(lost)))
+		require.NoError(o, os.CopyFS(o.at(folder), os.DirFS(copied)))
+		require.NoError(o, filepath.WalkDir(o.at(folder), func(path string, _ os.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
+	}
+}
+
+func TestACopyOfTheKeysRestoresADeployment(t *testing.T) {
+	o := newOffice(t)
+	o.run(0, "keys", "revoke", o.at("site"), "a0.0")
+	o.grid("next", lessOneSite)
+	o.run(0, o.amendment("next", "next")...)
+	o.upTo(deploy.StartAgents)
+	before := o.configs()
+	o.backUp("site/keys")("site")
+	o.deploy(0, "next", "next")
+	require.Equal(t, before, o.configs())
+}
+
+func TestOlderKeysAreRefusedBeforeAnythingStopsAndCanBeRevokedAfter(t *testing.T) {
+	o := newOffice(t)
+	older := o.backUp("site/keys")
+	o.run(0, "keys", "revoke", o.at("site"), "a0.0")
+	older("site/keys")
+	o.grid("next", lessOneSite)
+	require.Contains(t, o.run(2, o.amendment("next", "next")...), "revoked or retired keys of a0.0")
+	o.run(0, "keys", "revoke", o.at("site"), "a0.0")
+	o.run(0, o.amendment("next", "next")...)
+	o.upTo(deploy.ChangeGrid)
+	older("site/keys")
+	o.run(0, "keys", "revoke", o.at("site"), "a0.0")
+	require.NotContains(t, o.configs(), node.Agent(0, 0))
+	o.upTo(deploy.StartAgents)
+}
+
+func TestTheTokensFollowTheAPIToAnotherFolder(t *testing.T) {
+	o := newOffice(t)
+	was := filepath.Base(o.configs()[node.Operator(0)].Dir)
+	token := o.read("site", "machines", was, "operate.token")
+	o.replace("inventory.toml", strconv.Quote(was), `"renamed"`)
+	o.deploy(0, "first", "first")
+	require.Equal(t, token, o.read("site", "machines", "renamed", "operate.token"))
+}

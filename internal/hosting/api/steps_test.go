@@ -1,0 +1,217 @@
+package api_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+func amending(t *testing.T, w host.World, utility func() (*grid.Grid, *plan.Plan)) *amender {
+	a := &amender{scratch: t.TempDir()}
+	a.cluster = deployedOn(t, w, utility, func(_ *plan.Plan, used *inventory.Inventory) { a.inv = used }).run()
+	a.dir = filepath.Dir(filepath.Dir(a.folder))
+	return a
+}
+
+// command gives a subcommand of rollout.
+func (a *amender) command(status int, name string, more ...string) string {
+	a.t.Helper()
+	var said bytes.Buffer
+	require.Equal(a.t, status, commands.Main(append([]string{"rollout", name, a.dir}, more...), &said, &said), "%s", &said)
+	return said.String()
+}
+
+// next gives the next step.
+func (a *amender) next(status int, more ...string) string {
+	a.t.Helper()
+	return a.command(status, "step", append(more, strconv.Itoa(a.open().Rollout.Taken+1), "--api", a.url)...)
+}
+
+func (a *amender) stop(ids ...node.ID) {
+	for _, id := range ids {
+		a.stops[id]()
+	}
+}
+
+// beginByHand begins a rollout to a plan with the same settings, in one wave.
+func (a *amender) beginByHand(g *grid.Grid, change func(*plan.Plan)) []deploy.Step {
+	next, route := new(*a.plan), planner.Route{Waves: make([][]planner.Place, 1)}
+	change(next)
+	for id := range a.relays {
+		route.Waves[0] = append(route.Waves[0], planner.Place{Zone: id.Zone(), Relay: id.Index()})
+	}
+	d := a.open()
+	prepared, err := d.Prepare(deploy.Change{From: planner.Running{Grid: g, Plan: a.plan}, To: planner.Running{Grid: g, Plan: next}, Route: route}, a.inv)
+	require.NoError(a.t, err)
+	require.NoError(a.t, prepared.Begin())
+	return d.Rollout.Steps
+}
+
+func TestNoStepTakesSilenceForConsent(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, utility)
+		g, _ := utility()
+		first, second, agent := node.Relay(0, 1), node.Relay(0, 2), node.Agent(1, 2)
+		a.write(without(g, g.Sites[0].Name, ""))
+		a.give(0, "")
+		a.stop(first, agent, node.Site(0))
+		time.Sleep(10 * time.Second)
+		said := a.next(2)
+		for _, id := range []node.ID{first, agent, node.Site(0)} {
+			require.Contains(t, said, id.String())
+		}
+		require.Contains(t, a.next(2, "--unheard", "*"), "agent a1.2")
+		a.start(agent)
+		require.Contains(t, a.next(0, "--unheard", "*", "--wait", "30s"), "new folder: r0.1 s0\n")
+
+		a.stop(append(a.open().Rollout.Steps[0].Nodes, second)...)
+		require.Contains(t, a.next(2, "--wait", "10s"), "(r0.2). Start each")
+		a.next(0, "--unheard", "r0.2")
+	})
+}
+
+func TestARolloutRefusesWhatItCannotBearAndHasAWayBack(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, withModes)
+		g, _ := withModes()
+		tie, island := a.switchOf(plan.Restoration), a.switchOf(plan.Island)
+		index := slices.IndexFunc(a.plan.Sites, func(s plan.Site) bool { return s.Name == tie })
+		steps := a.beginByHand(g, func(p *plan.Plan) { changeSite(t, p, index, func(s *plan.Site) { s.Refused = "no settings cover it" }) })
+		a.must("PUT", "/v1/transfers/"+tie+longWait, "")
+		require.Contains(t, a.next(2), tie+" is asked for or in force")
+		a.must("DELETE", "/v1/transfers/"+tie+longWait, "")
+		a.next(0, "--wait", "30s")
+		require.Equal(t, control.TransferRefused, a.call("PUT", "/v1/transfers/"+tie, "").code)
+		require.Equal(t, control.TransferRefused, a.call("PUT", "/v1/islands/"+island, "").code)
+		require.Equal(t, control.ModeRefused, a.call("PUT", "/v1/mode", fastTrip).code)
+		require.Equal(t, control.BypassRefused, a.call("PUT", a.relay+"/bypass", "").code)
+		a.restart(node.Site(index))
+		a.next(0, "--wait", "30s")
+
+		// The island forms by itself while no agent runs.
+		a.stop(steps[1].Nodes...)
+		a.call("PUT", "/v1/islands/"+island+"?already=true&wait=1s", "")
+		require.Contains(t, a.next(2, "--wait", "10s"), island+" is asked for or in force")
+		require.Contains(t, a.command(0, "abandon"), "a0.0")
+		a.restart(append(steps[1].Nodes, node.Site(index))...)
+		a.await("the island's settings", func() bool {
+			return slices.ContainsFunc(decoded[struct{ Zones []control.Summary }](a.cluster, "GET", "/v1/utility", "").Zones, func(z control.Summary) bool {
+				return z.State == control.Live && z.Mode != nil && *z.Mode != plan.Normal
+			})
+		})
+		a.must("GET", "/v1/transfers/"+tie, "")
+	})
+}
+
+func TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode(t *testing.T) {
+	_, from := utility()
+	to, index := new(*from), slices.IndexFunc(from.Sites, func(s plan.Site) bool { return s.Transfer })
+	to.Sites = slices.Clone(from.Sites)
+	to.Sites[index].Control = plan.Switched
+	require.Equal(t, deploy.Step{Action: deploy.Withdraw, Nodes: []node.ID{node.Site(index)}}, deploy.Steps(from, to, planner.Route{}, nil)[0])
+}
+
+func TestNoHoldIsLeftOnWhatHasGone(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, utility)
+		g, _ := utility()
+		a.write(without(g, g.Sites[0].Name, ""))
+		a.give(0, "")
+		a.next(0)
+		require.Equal(t, control.NotGoverned, a.call("PUT", a.site+"/hold?by=Ada", "").code)
+
+		// One gets in before the API's folder is copied.
+		putBack := a.backUp(a.folder)
+		require.NoError(t, api.Announce(a.folder, nil, nil))
+		a.must("PUT", a.site+"/hold?by=Ada", "")
+		require.Contains(t, a.next(2), "has not been copied")
+		putBack()
+		steps := a.open().Rollout.Steps
+		a.stop(steps[0].Nodes...)
+		require.Contains(t, a.next(2, "--wait", "10s"), "release it")
+		for range steps[1:] {
+			a.next(0, "--unchecked")
+		}
+		a.restart(append(steps[0].Nodes, operator)...)
+		a.await("a leader", func() bool { return decoded[control.Zone](a.cluster, "GET", a.zone, "").State == control.Live })
+		require.Empty(t, a.holdsOf(0))
+	})
+}
+
+func TestAHeldSiteDoesNotChangeZones(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		far := planned("testdata/substations.toml")
+		a := amending(t, w, far)
+		g, _ := far()
+		moved := without(g, "", "")
+		moved.Sites[0].Bus = g.Sites[len(g.Sites)-1].Bus
+		a.must("PUT", "/v1/sites/"+url.PathEscape(g.Sites[0].Name)+"/hold?by=Ada", "")
+		a.write(moved)
+		require.Contains(t, a.give(0, "1\n"), "holds "+g.Sites[0].Name+": release it")
+	})
+}
+
+func TestAnAmendmentThatLeavesThePlanAsItIsFinishes(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, utility)
+		g, _ := utility()
+		moved := *g
+		moved.Buses = slices.Clone(g.Buses)
+		moved.Buses[2].X++
+		a.write(&moved)
+		a.give(0, "")
+		require.Equal(t, a.plan.Digest, a.open().Rollout.Plan)
+		for _, step := range a.open().Rollout.Steps {
+			if a.next(0, "--wait", "30s"); step.Action == deploy.StopAgents {
+				a.stop(step.Nodes...)
+			}
+		}
+	})
+}
+
+func TestANodeRefusesAPlanThatItHasBeenTakenFrom(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, utility)
+		g, _ := utility()
+		older := a.backUp(a.dir)
+		a.write(without(g, g.Sites[0].Name, ""))
+		a.give(0, "")
+		a.finish(func(deploy.Action) {})
+		older()
+		for _, id := range []node.ID{node.Agent(0, 0), node.Relay(0, 0), node.Site(1)} {
+			a.stop(id)
+			require.ErrorContains(t, a.refusedStart(id, func(*service.Config) {}), fmt.Sprint(id, " has since been given plan"))
+		}
+	})
+}
+
+func TestARevokedTokenEndsThoughTheReloadIsRefused(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployed(t, w, nil)
+		c.start(operator)
+		require.NoError(t, c.deployment.Revoke([]node.ID{operator}))
+		require.NoError(t, os.WriteFile(c.files[operator], []byte("{"), 0o600))
+		c.reload(operator)
+		require.EqualValues(t, "unauthenticated", c.call("GET", c.zone, "").code)
+	})
+}

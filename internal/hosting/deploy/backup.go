@@ -1,0 +1,41 @@
+package deploy
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+)
+
+// keptManifest is the manifest as it last was with no rollout under way. Beside the keys, it lets a copy of
+// their folder alone restore the deployment, with its name and every node's number and place.
+const keptManifest = inUse + "/" + manifestFile
+
+func (d *Deployment) saveManifest() error {
+	err := files.ReplaceJSON(filepath.Join(d.dir, manifestFile), d, files.Public)
+	if err == nil && d.Rollout == nil {
+		err = files.ReplaceJSON(filepath.Join(d.dir, keptManifest), d, files.Secret)
+	}
+	return err
+}
+
+// Reopen is Open, but also for a folder of which only the keys have been put back.
+func Reopen(dir string) (*Deployment, error) {
+	d, err := Open(dir)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return d, err
+	}
+	defer files.Release(filepath.Join(dir, keptManifest))
+	return open(dir, keptManifest)
+}
+
+// vacant reports whether a folder with no manifest holds nothing, or only an earlier release's keys.
+func vacant(dir string) (is, withKeys bool) {
+	entries, _ := os.ReadDir(dir)
+	found, _ := fs.Glob(os.DirFS(dir), inUse+"/a0.0.key")
+	withKeys = len(found) > 0
+	return !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != files.Staging && (!withKeys || e.Name() != inUse) }), withKeys
+}

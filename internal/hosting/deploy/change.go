@@ -1,0 +1,231 @@
+package deploy
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+)
+
+// Change is a proven way between two plans, each with the grid that it was made for.
+// It is an amendment if its route has zones.
+type Change struct {
+	From, To planner.Running
+	Route    planner.Route
+}
+
+// Prepared is a change that the deployment can take. Nothing has been written for it.
+type Prepared struct {
+	*Layout
+	Change
+	d       *Deployment
+	rollout *Rollout
+}
+
+// InventoryError is a fault of the inventory's.
+type InventoryError struct{ error }
+
+// Prepare lays a change out, or refuses it. An inventory's errors are an *InventoryError.
+func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, error) {
+	configs, n, err := d.installed()
+	if err = cmp.Or(err, d.replaceable(), d.checkKeys(), c.keepsMeanings()); err != nil {
+		return nil, err
+	}
+	n = c.renumber(n)
+	l, err := lay(c.To.Plan, inv, n)
+	if err != nil {
+		return nil, &InventoryError{err}
+	}
+	r := &Rollout{Plan: c.To.Plan.Digest, Steps: Steps(c.From.Plan, c.To.Plan, c.Route, n.Roster), Numbering: l.Numbering, Zones: c.Route.Zones}
+	r.watch(n.Roster.Number(c.From.Plan), n.Roster.Number(c.To.Plan))
+	if r.Zones != nil {
+		r.Machines = l.nodes()
+		r.Changes, _ = c.Differences()
+	}
+	for _, zone := range r.Zones {
+		r.ZoneNames = append(r.ZoneNames, c.To.Plan.Zones[zone].Name)
+	}
+	return &Prepared{l, c, d, r}, d.confine(l, r, configs, n.Pins)
+}
+
+// keepsMeanings refuses a change after which a zone's log would be about other equipment.
+func (c *Change) keepsMeanings() error {
+	for i, zone := range c.To.Plan.Zones {
+		if was := c.From.Plan.Zones[i].Name; was != zone.Name {
+			return fmt.Errorf("a rollout cannot rename feeder %q to %q, since its log and its holds are kept under its name: %w", was, zone.Name, ErrRollout)
+		}
+	}
+	for i, is := range c.To.Grid.Transfers {
+		if was := c.From.Grid.Transfers[i]; was.From != is.From || was.To != is.To {
+			return fmt.Errorf("a rollout cannot give the transfer %s other feeders: %w", is.Name, ErrRollout)
+		}
+	}
+	for i, is := range c.To.Grid.Islands[:min(len(c.From.Grid.Islands), len(c.To.Grid.Islands))] {
+		if c.From.Grid.Islands[i].Feeder != is.Feeder {
+			return fmt.Errorf("a rollout cannot give the island %s another feeder: %w", is.Name, ErrRollout)
+		}
+	}
+	return nil
+}
+
+// renumber returns the numbering after the change.
+func (c *Change) renumber(n Numbering) Numbering {
+	from, to, before := c.From.Plan, c.To.Plan, n.Roster
+	if before != nil || c.Route.Zones != nil {
+		n.Roster = before.With(from).Only(from).With(to)
+		n.Roster.Digests = nil
+	}
+	if c.Route.Zones != nil {
+		n.Roster.Digests = make([]string, len(to.Zones))
+	}
+	turns, loads := make([]int, len(to.Zones)), map[node.ID]int{}
+	maps.Copy(loads, n.Loads)
+	numbered, rewired := n.Roster.Number(to), planner.Rewired(c.From.Grid, c.To.Grid)
+	for z, zone := range to.Zones {
+		if turns[z] = n.turn() + 1; !c.Route.Concerns(z) {
+			turns[z], n.Roster.Digests[z] = n.turn(z), before.Digest(from, z)
+			continue
+		}
+		for i := range numbered.Zones[z].Relays {
+			if name := numbered.Zones[z].Relays[i].Name; rewired[name] || losesPass(from.Zones[z], zone, name) {
+				loads[node.Relay(z, i)]++
+			}
+		}
+	}
+	n.Turns, n.Loads = turns, loads
+	return n
+}
+
+// losesPass reports whether a relay that two plans have must be commissioned again.
+func losesPass(from, to *plan.Zone, name string) bool {
+	named := func(r plan.Relay) bool { return r.Name == name }
+	was, is := slices.IndexFunc(from.Relays, named), slices.IndexFunc(to.Relays, named)
+	return was >= 0 && is >= 0 &&
+		(!planner.SameSettings(&from.Relays[was], &to.Relays[is]) || new(relay.SpecOf(from, was)).Pass("") != new(relay.SpecOf(to, is)).Pass(""))
+}
+
+// watch notes what the steps must look at besides their own nodes. Both plans are numbered as the nodes are.
+func (r *Rollout) watch(from, to *plan.Plan) {
+	for i := range min(len(from.Sites), len(to.Sites)) {
+		was, is := &from.Sites[i], &to.Sites[i]
+		if !slices.ContainsFunc(was.Zones, r.concerns) || is.Vacant() {
+			continue
+		}
+		if is.Transfer && (!from.NormalCovers(i) || !to.NormalCovers(i)) {
+			r.Home = append(r.Home, node.Site(i))
+		}
+		if !slices.Equal(was.Zones, is.Zones) {
+			r.Moving = append(r.Moving, node.Site(i))
+		}
+	}
+}
+
+// confine refuses a layout that does more than a rollout may, and leaves it only the nodes that get new files.
+func (d *Deployment) confine(l *Layout, r *Rollout, configs map[node.ID]*service.Config, pins inventory.Pins) error {
+	if r.Zones == nil {
+		if !sameNodes(l.nodes(), d.Machines) {
+			return fmt.Errorf("a rollout cannot add, remove or move nodes, as this plan and inventory would; epochrelay amend adds and removes them: %w", ErrRollout)
+		}
+		return nil
+	}
+	if l.api == nil {
+		return &InventoryError{errNoAPI}
+	}
+	handed := map[string][]*service.Config{}
+	for _, machine := range slices.Sorted(maps.Keys(l.machines)) {
+		for _, c := range l.machines[machine] {
+			switch pin, runs := pins[c.Node]; {
+			case runs && pin.Machine != machine || runs && c.API == nil && pin.Port != l.Pins[c.Node].Port:
+				return &InventoryError{fmt.Errorf("it would move %s: do that apart from this change, with deploy", c.Node)}
+			case c.API != nil || slices.ContainsFunc(c.Zones(), r.concerns):
+				handed[machine] = append(handed[machine], c)
+			case configs[c.Node] == nil || !slices.Equal(keyless(c), keyless(configs[c.Node])):
+				return &InventoryError{fmt.Errorf("it would also change %s, which is in none of the zones concerned: do that apart from this change, with deploy", c.Node)}
+			}
+		}
+	}
+	for _, name := range api.Files() { // Running has read some, which a later step replaces
+		files.Release(filepath.Join(d.Folder(l.api.machine), name))
+	}
+	l.machines = handed
+	return nil
+}
+
+func sameNodes(a, b map[string][]node.ID) bool {
+	return maps.EqualFunc(a, b, func(a, b []node.ID) bool {
+		return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+	})
+}
+
+// replaceable returns an error once a rollout has had a step.
+func (d *Deployment) replaceable() error {
+	if d.Rollout != nil && d.Rollout.Taken > 0 {
+		return d.Idle()
+	}
+	return nil
+}
+
+// Begin records the change. It alters no node's configuration, so another can replace it until its first step is taken.
+func (p *Prepared) Begin() error {
+	return p.d.changeAsRead(func(draft *Deployment) error {
+		if err := cmp.Or(os.RemoveAll(draft.staged("")), os.MkdirAll(draft.staged(""), 0o700)); err != nil {
+			return err
+		}
+		draft.Rollout, draft.Finished = p.rollout, nil
+		if err := cmp.Or(p.To.Plan.Save(draft.staged(plan.FileName)), p.To.Grid.WriteFile(draft.staged(stagedGrid)),
+			files.ReplaceJSON(draft.staged(stagedConfigs), p.machines, files.Secret)); err != nil {
+			return err
+		}
+		return draft.tellAPI()
+	})
+}
+
+// Mend lays the rollout under way out again, on an inventory that has been put right. It returns the nodes
+// whose files in the machines' folders have changed. An inventory's errors are an *InventoryError.
+func (d *Deployment) Mend(inv *inventory.Inventory) (mended []node.ID, err error) {
+	to, planErr := plan.Load(d.staged(plan.FileName))
+	configs, now, err := d.installed()
+	if err = cmp.Or(planErr, err); err != nil {
+		return nil, err
+	}
+	r := *d.Rollout
+	maps.Copy(now.Pins, r.Pins)
+	r.Pins = now.Pins
+	l, err := lay(to, inv, r.Numbering)
+	if err != nil {
+		return nil, &InventoryError{err}
+	}
+	if r.Zones != nil && !sameNodes(l.nodes(), r.Machines) {
+		return nil, &InventoryError{fmt.Errorf("it would move nodes, which can be done only after the last step: %w", ErrRollout)}
+	}
+	if err := d.confine(l, &r, configs, r.Pins); err != nil {
+		return nil, err
+	}
+	for _, own := range l.machines {
+		for _, c := range own {
+			if c.Node.Role() != node.RoleAgent && r.has(ChangeSites) && (configs[c.Node] == nil || !slices.Equal(keyless(c), keyless(configs[c.Node]))) {
+				mended = append(mended, c.Node)
+			}
+		}
+	}
+	slices.Sort(mended)
+	return mended, d.changeAsRead(func(draft *Deployment) error {
+		r.Numbering, draft.Rollout = l.Numbering, &r
+		files.Release(d.staged(stagedConfigs))
+		if err := files.ReplaceJSON(draft.staged(stagedConfigs), l.machines, files.Secret); err != nil || len(mended) == 0 {
+			return err
+		}
+		return draft.handOut(func(c *service.Config) bool { return slices.Contains(mended, c.Node) })
+	})
+}

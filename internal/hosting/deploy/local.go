@@ -1,0 +1,57 @@
+package deploy
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// LocalAPI gives the API's address on its own machine, and the file of its reading token.
+func (d *Deployment) LocalAPI() (address, tokenFile string, err error) {
+	machine, found := d.machineOf(node.Operator(0))
+	if !found {
+		return "", "", errors.New("the deployment has no API")
+	}
+	c, err := service.Load(d.ConfigFile(machine, node.Operator(0)))
+	if err != nil {
+		return "", "", err
+	}
+	tokenFile = filepath.Join(d.Folder(machine), api.Read.TokenFile())
+	if c.API.Certificate == "" {
+		return "http://" + c.API.Listen, tokenFile, nil
+	}
+	host, port, _ := net.SplitHostPort(c.API.Listen)
+	hosts := []string{host}
+	if ip, _ := netip.ParseAddr(host); ip.IsUnspecified() {
+		hosts = []string{"localhost", "127.0.0.1"}
+	}
+	return "https://" + net.JoinHostPort(certified(c.Path(c.API.Certificate), hosts), port), tokenFile, nil
+}
+
+// certified returns the first of some hosts that a certificate is for, or else the first that it names.
+func certified(file string, hosts []string) string {
+	text, _ := os.ReadFile(file) // it may be on the API's machine alone
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return hosts[0]
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return hosts[0]
+	}
+	hosts = append(hosts, certificate.DNSNames...)
+	for _, ip := range certificate.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts[max(0, slices.IndexFunc(hosts, func(host string) bool { return !strings.Contains(host, "*") && certificate.VerifyHostname(host) == nil }))]
+}

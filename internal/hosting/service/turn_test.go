@@ -1,0 +1,21 @@
+package service
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheFirstVersionOfANodesPlansIsRead(t *testing.T) {
+	data := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(data, turnsFile), []byte(`{"version": 1, "newest": {"ours": {"turn": 2, "plan": "b"}}}`), 0o600))
+	claim := func(deployment string, turn int, plan string) error {
+		return claimTurn(&Config{Data: data, Identity: Identity{Deployment: deployment}, Turn: turn, Plan: plan})
+	}
+	require.ErrorContains(t, claim("ours", 1, "a"), "has since been given plan b")
+	require.NoError(t, claim("theirs", 1, "a"))
+	require.NoError(t, claim("ours", 3, "a"), "a plan may be rolled out again")
+	require.Error(t, claim("ours", 2, "b"))
+}

@@ -1,0 +1,26 @@
+package grid
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+)
+
+// Digest covers what a proof reads of a valid grid. Labels, places on the map and types that no relay has are left out.
+func (g *Grid) Digest() string {
+	bare := *g
+	bare.Name, bare.LeftOut, bare.RelayTypes, bare.Curves = "", nil, nil, nil
+	bare.Buses, bare.Feeders, bare.Loads = slices.Clone(g.Buses), slices.Clone(g.Feeders), slices.Clone(g.Loads)
+	for i := range bare.Buses {
+		bare.Buses[i].X, bare.Buses[i].Y = 0, 0
+	}
+	for i := range bare.Feeders {
+		bare.Feeders[i].Substation, bare.Feeders[i].Rural = "", false
+	}
+	for i := range bare.Loads {
+		bare.Loads[i].Customers = 0
+	}
+	text, _ := bare.Text() // a valid grid can be written
+	sum := sha256.Sum256(text)
+	return hex.EncodeToString(sum[:])
+}

@@ -1,0 +1,28 @@
+package planner
+
+import (
+	"fmt"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
+)
+
+// Suits gives the first way in which a plan's defaults fail on a grid.
+func Suits(g *grid.Grid, p *plan.Plan) error {
+	if err := p.Fits(g); err != nil {
+		return err
+	}
+	running := &Running{Grid: g, Plan: p}
+	for _, part := range g.Parts() {
+		s, err := bounds.Study(running.permitting(part))
+		if err != nil {
+			return err
+		}
+		if failures := proof.Defaults(s.Without(running.refuses), laddersOf(part, p)); len(failures) > 0 {
+			return fmt.Errorf("%v", &failures[0])
+		}
+	}
+	return nil
+}
