@@ -13,6 +13,9 @@ That shows that the client was still waiting after the request arrived, so the t
 Through a proxy or on HTTP/2 that shows nothing, so each answer has a ticket, which `ctl` and the console send back. An old ticket is refused only if the order was overtaken.
 Plain expiry would have refused every order on a slow link.
 
-**Left.** A client behind a proxy that sends no ticket. And an order that has passed the gate and waits for a reading, if its client's close is lost too.
+An independent test of that fix found an order that passed, waited for a reading, and drew its number after the opposite was confirmed. So the check is made again
+before an order goes to a node, if another has come meanwhile.
 
-**Tests.** `hosting/api/late_test.go`.
+**Left.** A client behind a proxy that sends no ticket.
+
+**Tests.** `hosting/api/late_test.go`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne`.

@@ -104,15 +104,18 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		c := &call{request: r, access: s.credentials.Load().accessOf(r), name: r.PathValue("name")}
 		wait, err := c.admit(w, rt)
+		ctx := r.Context()
 		if err == nil && rt.access == Operate {
-			if err = s.gate.pass(w, r); err == nil {
+			order := s.gate.open(w, r)
+			ctx = control.WithWanted(ctx, order.wanted)
+			if err = order.pass(); err == nil {
 				s.log.Info("order", append(c.origin(), c.words()...)...) // it may take effect though the API ends before its answer
 			}
 		}
 		var answer any
 		if err == nil {
 			var cancel context.CancelFunc
-			c.Context, cancel = context.WithTimeout(r.Context(), wait)
+			c.Context, cancel = context.WithTimeout(ctx, wait)
 			defer cancel()
 			answer, err = rt.answer(c)
 		}

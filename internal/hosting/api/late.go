@@ -11,6 +11,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -86,24 +87,58 @@ func (g *gate) issue(next http.Handler) http.Handler {
 	})
 }
 
-// pass lets an order go on, unless it could undo one that was given after its client gave it up.
-func (g *gate) pass(w http.ResponseWriter, r *http.Request) error {
+// passage is one order's way through the gate.
+type passage struct {
+	*gate
+	w    http.ResponseWriter
+	r    *http.Request
+	last *atomic.Int64
+	// checking is for an order that goes to several zones at once. seen is the last order that it is known not to precede.
+	checking sync.Mutex
+	seen     int64
+}
+
+func (g *gate) open(w http.ResponseWriter, r *http.Request) *passage {
 	subject := r.PathValue("name")
 	if path.Base(r.Pattern) == "mode" {
 		subject = "" // one order may list any zones
 	}
-	last := &g.ordered[maphash.String(g.seed, subject)%subjects]
+	return &passage{gate: g, w: w, r: r, last: &g.ordered[maphash.String(g.seed, subject)%subjects]}
+}
+
+// pass lets an order go on, unless it could undo one that was given after its client gave it up.
+func (p *passage) pass() error {
+	err := p.check()
+	if err == nil {
+		p.seen = max(p.now(), p.last.Load()+1)
+		p.last.Store(p.seen)
+	}
+	return err
+}
+
+// wanted is pass again, for an order that has yet to go to its node.
+func (p *passage) wanted() bool {
+	p.checking.Lock()
+	defer p.checking.Unlock()
+	last := p.last.Load()
+	if last != p.seen && p.check() == nil {
+		p.seen = last
+	}
+	return last == p.seen
+}
+
+func (p *passage) check() error {
+	r, last := p.r, p.last.Load()
 	if ticket := r.Header.Get(ticketHeader); ticket != "" {
 		boot, text, _ := strings.Cut(ticket, ".")
 		issued, err := strconv.ParseInt(text, 10, 64)
-		if err != nil || boot != g.boot || last.Load() > issued && g.now()-issued > int64(ticketLife) {
+		if err != nil || boot != p.boot || last > issued && p.now()-issued > int64(ticketLife) {
 			return control.Refuse(late, "the ticket has expired, so nothing was done; give the order again with this answer's")
 		}
 	}
-	if c, ok := r.Context().Value(callerKey{}).(*caller); r.Context().Err() != nil || ok && !c.waits(w, r, last.Load() > c.quiet.Load()) {
+	if c, ok := r.Context().Value(callerKey{}).(*caller); r.Context().Err() != nil || ok && !c.waits(p.w, r, last > c.quiet.Load()) {
 		return control.Refuse(late, "the connection has closed, or does not answer, so nothing was done")
 	}
-	last.Store(g.now())
 	return nil
 }
 

@@ -17,7 +17,7 @@ import (
 // gated serves orders on real sockets, and returns whether each was let through.
 func gated(t *testing.T) (dial func() *net.TCPConn, passed <-chan bool) {
 	g, mux, outcomes := newGate(), http.NewServeMux(), make(chan bool, 4)
-	mux.HandleFunc("/{name}", func(w http.ResponseWriter, r *http.Request) { outcomes <- g.pass(w, r) == nil })
+	mux.HandleFunc("/{name}", func(w http.ResponseWriter, r *http.Request) { outcomes <- g.open(w, r).pass() == nil })
 	server := httptest.NewUnstartedServer(g.issue(mux))
 	server.Config.ConnContext = g.meet
 	server.Start()
@@ -77,7 +77,7 @@ func TestAnOrderWithAnOldTicketNeverFollowsALaterOne(t *testing.T) {
 			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", nil)
 			r.SetPathValue("name", name)
 			r.Header.Set(ticketHeader, ticket)
-			g.issue(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { passed = g.pass(w, r) == nil })).ServeHTTP(w, r)
+			g.issue(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { passed = g.open(w, r).pass() == nil })).ServeHTTP(w, r)
 			return passed, w.Header().Get(ticketHeader)
 		}
 		passed, old := give("F1", "another-boot.1")

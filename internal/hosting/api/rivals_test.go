@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // slowDisks runs a feeder whose followers take some time over each write.
@@ -79,5 +82,25 @@ func TestRepeatsOfAnOrderThatOutlastsItsWaitAreConfirmedInTheEnd(t *testing.T) {
 		require.True(t, c.insist(c.site+"/status?wait=500ms", output(0.2)), "a status")
 		require.True(t, c.insist(c.zone+"/hold?wait=500ms&by=crew", ""), "a hold")
 		require.Len(t, decoded[control.Zone](c, "GET", c.zone, "").HoldList, 1)
+	})
+}
+
+func TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := running(t, w)
+		response, err := c.http.Get(c.url + "/healthz")
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		other := slices.IndexFunc(c.plan.Sites, func(s plan.Site) bool { return s.Name == "F2-to-F1" })
+		thaw := c.freeze(node.Site(other))
+		var givenUp sync.WaitGroup
+		givenUp.Go(func() { // through a tunnel, which keeps its connection open
+			c.call("PUT", "/v1/transfers/F1-to-F2?wait=10s", "", "Epochrelay-Ticket", response.Header.Get("Epochrelay-Ticket"))
+		})
+		time.Sleep(2500 * time.Millisecond)
+		c.must("DELETE", "/v1/transfers/F1-to-F2", "")
+		thaw()
+		givenUp.Wait()
+		require.False(t, decoded[control.Standing](c, "GET", "/v1/transfers/F1-to-F2", "").Connected)
 	})
 }

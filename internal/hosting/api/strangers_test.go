@@ -27,16 +27,22 @@ func (c *cluster) identify(change func(*service.Identity)) {
 }
 
 func TestASpareMachinesDiskFromARehearsalIsSetAside(t *testing.T) {
-	for name, labelled := range map[string]bool{"labelled": true, "of an earlier release": false} {
+	for name, own := range map[string]func(*service.Identity){
+		"labelled":                 nil,
+		"of an earlier release":    func(i *service.Identity) { i.Upgraded = true },
+		"and never deployed again": func(i *service.Identity) { *i = service.Identity{} },
+	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
 				c, spare := deployed(t, w, nil), node.Agent(0, 0)
-				c.identify(func(i *service.Identity) { i.Upgraded = !labelled })
+				if own != nil {
+					c.identify(own)
+				}
 				c.run().must("PUT", c.zone+"/hold?by=crew", "")
 				before := decoded[control.Zone](c, "GET", c.zone, "")
 
 				rehearsal := deployed(t, w, nil)
-				if !labelled {
+				if own != nil {
 					rehearsal.identify(func(i *service.Identity) { *i = service.Identity{} })
 				}
 				for _, stop := range rehearsal.run().stops {
@@ -86,5 +92,13 @@ func TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld(t *testing.T) {
 		holds := decoded[control.Zone](c, "GET", c.zone, "").HoldList
 		require.Len(t, holds, 1)
 		require.Equal(t, "lost-log", holds[0].ID)
+	})
+}
+
+func TestAConfigurationWithNoIdentityRefusesADiskThatHasOne(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c, agent := running(t, w), node.Agent(0, 0)
+		c.stops[agent]()
+		require.ErrorContains(t, c.refusedStart(agent, func(c *service.Config) { c.Identity = service.Identity{} }), "names none")
 	})
 }

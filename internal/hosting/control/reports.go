@@ -62,6 +62,9 @@ func (q *reports) begin(site int, r *report) bool {
 
 // report gives a site a status in its turn, until its standing is enough or time is up.
 func (d *Client) report(ctx context.Context, site int, status plan.Status, enough func(Standing) bool) (Standing, error) {
+	if !wanted(ctx) {
+		return Standing{}, unwanted(d.Plan.Sites[site].Name)
+	}
 	own, ahead := d.reports.join(site, status, d.next)
 	if ahead != nil {
 		wait := longestTurn - time.Since(ahead.began)

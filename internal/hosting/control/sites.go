@@ -93,6 +93,9 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 	err := Refuse(Unreachable, "the node of %s (%s) does not answer", site.Name, node.Site(index))
 	status := message.Status
 	if message.Number == 0 {
+		if status != nil && !wanted(ctx) {
+			return Standing{}, unwanted(site.Name)
+		}
 		message.Number = d.next()
 	}
 	ask(ctx, d, &message, func(told *wire.Told) bool {

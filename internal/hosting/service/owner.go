@@ -44,6 +44,10 @@ func (a *Agent) claim(stored []byte) ([]byte, error) {
 			label = own
 		}
 	}
+	if c.Deployment == "" && label.Deployment != "" { // either may be the stranger
+		return nil, fmt.Errorf("%s is of the deployment %s, and the configuration is an earlier release's, which names none: "+
+			"copy the newest folder to this machine, or move the data folder away if it is another deployment's", c.Data, label.Deployment)
+	}
 	if used && c.owner().Disowns(label) {
 		err, stored = a.setAside(stored, label), nil
 	} else {

@@ -25,6 +25,8 @@ type Owner struct {
 	Label
 	// Upgraded says that the deployment is older than its identity, so that what has none may be its own.
 	Upgraded bool
+	// Key names the agent's key. A deployment with no identity has not changed its keys since its upgrade, since that gives it one.
+	Key string
 }
 
 // Disowns reports whether a label is a stranger's.
@@ -32,19 +34,21 @@ func (o Owner) Disowns(l Label) bool {
 	if l.Feeder != "" && l.Feeder != o.Feeder {
 		return true
 	}
-	return o.Deployment != "" && l.Deployment != o.Deployment && (l.Deployment != "" || !o.Upgraded)
+	return l.Deployment != o.Deployment && (l.Deployment != "" || !o.Upgraded)
 }
 
 // labelled is a blob as it goes to disk.
 type labelled struct {
 	Label
+	// key is the Key of the agent that wrote it.
+	key   string
 	state []byte
 }
 
 func (l *labelled) Fields(c *codec.Codec) {
 	version := uint64(labelledVersion)
 	codec.Whole(c, &version)
-	for _, text := range []*string{&l.Deployment, &l.Feeder} {
+	for _, text := range []*string{&l.Deployment, &l.Feeder, &l.key} {
 		raw := []byte(*text)
 		codec.Bytes(c, &raw)
 		*text = string(raw)
@@ -53,40 +57,39 @@ func (l *labelled) Fields(c *codec.Codec) {
 }
 
 // decodeStored reads a blob of this version or an earlier one.
-func decodeStored(blob []byte) (Label, *durable, error) {
+func decodeStored(blob []byte) (labelled, *durable, error) {
 	l := labelled{state: blob}
 	if version, _ := binary.Uvarint(blob); version == labelledVersion && (codec.Decode(blob, &l) != nil || len(l.state) == 0) {
-		return Label{}, nil, errUnreadable
+		return labelled{}, nil, errUnreadable
 	}
 	d, err := decodeDurable(l.state)
-	return l.Label, d, err
+	l.state = nil
+	return l, d, err
 }
 
 // LabelOf says whose a stored blob is.
 func LabelOf(blob []byte) (Label, error) {
-	label, _, err := decodeStored(blob)
-	return label, err
+	l, _, err := decodeStored(blob)
+	return l.Label, err
 }
 
 // stored is the log as it goes to disk.
 func (r *Replica) stored() []byte {
-	return codec.Append(nil, &labelled{r.label, codec.Append(nil, r.log.durable())})
+	return codec.Append(nil, &labelled{r.label.Label, r.label.key, codec.Append(nil, r.log.durable())})
 }
 
 // Own says whom the agent works for. A stranger's stored state counts as none. Call it before the first step.
 func (r *Replica) Own(owner Owner) {
-	if !r.log.durable().isBlank() && owner.Disowns(r.label) {
-		r.log, r.label = newLog(blank(), r.agents), Label{}
+	if !r.log.durable().isBlank() && owner.Disowns(r.label.Label) {
+		r.log, r.label = newLog(blank(), r.agents), labelled{}
 	}
-	r.recovery.labelled = r.label.Deployment != ""
-	if r.label.Feeder = owner.Feeder; owner.Deployment != "" {
-		r.label.Deployment = owner.Deployment
-	}
+	r.recovery.labelled = owner.Deployment != "" && r.label.Deployment == owner.Deployment || owner.Key != "" && r.label.key == owner.Key
+	r.label = labelled{Label: owner.Label, key: owner.Key}
 }
 
 // logIsLabelled reports whether this agent's log is known to be the zone's.
 func (r *Replica) logIsLabelled() bool {
-	return r.recovery.labelled || r.recovery.adopted && r.label.Deployment != ""
+	return r.recovery.labelled || r.recovery.adopted && (r.label.Deployment != "" || r.label.key != "")
 }
 
 // passOverStrangers takes a log with no label for none, if labelled ones show that it is not the zone's.

@@ -29,7 +29,7 @@ type Replica struct {
 
 	log *log
 	// label goes on what is stored.
-	label Label
+	label labelled
 	// raft is nil until recovery ends.
 	raft  *raft.RawNode
 	lead  uint64
@@ -57,7 +57,7 @@ func agentIndex(id uint64) int { return int(id) - 1 }
 // Open returns a replica that has just started, with what its disk has, if anything. A blob that
 // does not decode is an error, since starting would overwrite it.
 func Open(now node.Time, cfg node.Config, l *link.Link, agents int, disk Disk, stored []byte) (*Replica, error) {
-	d, label := blank(), Label{}
+	d, label := blank(), labelled{}
 	if len(stored) > 0 {
 		var err error
 		if label, d, err = decodeStored(stored); err != nil {
