@@ -252,3 +252,13 @@ func TestALockoutThatNoZoneHeardOfOutlastsARestart(t *testing.T) {
 		require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, 5*time.Second), before)
 	}
 }
+
+func TestEventsDoNotKeepSwitchgearFromMoving(t *testing.T) {
+	w := withTie()
+	w.play(t, "ask s1")
+	m := w.members[boundary]
+	for end := w.now + time.Second; w.now < end; w.run(tick) {
+		m.machine.(site.Switch).Changed(w.now)
+	}
+	require.Equal(t, plan.Away, w.position(boundary))
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
@@ -138,5 +139,20 @@ func TestAClosingOverMMSAsksForSynchronismAndInterlocking(t *testing.T) {
 		defer tap.mutex.Unlock()
 		const notATestThenBothChecks = "\x83\x01\x00\x84\x02\x06\xc0"
 		require.Equal(t, 2, bytes.Count(tap.sent, []byte(notATestThenBothChecks)))
+	})
+}
+
+func TestTheConsoleDoesNotTakeASilentGatewayForNoSwitchgear(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		tab := pagetest.NewTab(t)
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		g.operate(tab)
+		g.openFeeder(tab)
+		thaw := g.freeze(g.id)
+		press(tab, "Ask for "+g.name)
+		tab.Await(`document.querySelector('dialog')?.textContent.includes('not known whether it has switchgear')`)
+		thaw()
+		sign(tab, "Ada", "a fault at the head")
+		tab.Await(outcome("done", "its switchgear has closed"))
 	})
 }

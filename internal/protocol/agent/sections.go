@@ -14,7 +14,7 @@ func (s *siteState) inForce() bool {
 	if s.plan.Control == plan.Switched {
 		return s.standing.Position == plan.Away
 	}
-	return s.plan.Transfer && s.plan.Refused == "" && s.status.Status.Connected
+	return s.plan.Transfer && s.plan.Refused == "" && s.status.Wish > 0
 }
 
 // declinesPlain says why a transfer without logged permits is turned down. Its node then keeps it open, though its promise ends.

@@ -44,7 +44,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		Epochs: make([]uint64, len(s.zones)),
 	}
 	if s.veto.stands(now) {
-		told.Declined = s.veto.Declined
+		told.Declined, told.Wish = s.veto.Declined, s.site.Top()
 	}
 	if g := s.gear; g != nil {
 		told.Position, told.Declined, told.State = g.Position, s.refusal(), g.State

@@ -156,6 +156,9 @@ func (s *Site) measure(now node.Time) {
 func (s *Site) Set(now node.Time, status plan.Status) {
 	s.settle(now)
 	wish := s.site.Wish(s.wish, status)
+	if s.veto.final() {
+		wish = 0 // so that no zone makes ready for it
+	}
 	if wish < s.wish {
 		s.wishNumber++
 	}

@@ -15,17 +15,20 @@ type veto struct {
 
 func (v *veto) stands(now node.Time) bool { return v.Reason != 0 && now < v.until }
 
+func (v *veto) final() bool { return v.until == node.Never }
+
 // decline takes in whether a zone declines a transfer. A refusal stands until its operator next speaks. But one that may be
 // in force needs a permit to go back, so it is kept only for as long as the zone says so.
 func (s *Site) decline(now node.Time, why node.Declined) {
 	switch v := &s.veto; {
-	case s.told == nil || s.wish == 0 || s.limit > 0 || v.until == node.Never:
+	case s.told == nil || s.wish == 0 || s.limit > 0 || v.final():
 	case why.Reason == 0:
 		if why.Zone == v.Zone {
 			v.Declined = why
 		}
 	case v.idle:
 		v.Declined, v.until = why, node.Never
+		s.Set(now, s.status)
 		s.cfg.Outside.Emit(why)
 	default:
 		v.Declined, v.until = why, now+plan.Promise

@@ -103,6 +103,9 @@ func (p *part) decline(r *history.Record) {
 		p.figures.activity.Restorations.Asked--
 	}
 	s.declined.set(true, p.now)
+	if s.reported.Connected && s.status.Connected && len(s.unreported) == 0 && s.position != plan.Away {
+		s.refusedIn = s.lastReported
+	}
 	s.counts, s.rises = false, nil
 	s.want(0, nil)
 	s.publish()

@@ -59,6 +59,9 @@ type site struct {
 	// declined is set while its request stands refused, and counts while that counts as a restoration asked for.
 	declined spell
 	counts   bool
+	// refusedIn is the status that has its refusal, and refusalSaved is set once a zone has saved that.
+	refusedIn, lastReported serial
+	refusalSaved            bool
 	// asked is when its request last changed, and stirred when that or its position did.
 	asked, stirred time.Duration
 	// exposed holds while a site that is believed gives more than its zones must yet allow for.
@@ -158,6 +161,7 @@ func (s *site) take(r *history.Record) {
 				l.acknowledge(r)
 			}
 		}
+		s.refusalSaved = s.refusalSaved || s.refusedIn != 0 && s.serial(r.Boot, r.Seq) == s.refusedIn
 		return
 	case history.Limited:
 		if int(r.Level) > len(s.Bands) {
@@ -203,6 +207,7 @@ func (s *site) schedule(status plan.Status) {
 	}
 	s.status, s.asked, s.stirred = status, p.now, p.now
 	s.declined.set(false, p.now)
+	s.refusedIn, s.refusalSaved = 0, false
 	if s.counts = status.Connected && s.restores() && p.covers(p.now); s.counts {
 		p.figures.activity.Restorations.Asked++
 	}
@@ -272,6 +277,7 @@ func (s *site) report(r *history.Record) {
 	}
 	polled := s.part.header.Polled > 0 && s.Control != plan.Switched
 	serial, covered := s.serial(r.Boot, r.Seq), last()+1
+	s.lastReported = serial
 	s.skipped = s.skipped || s.equipped && covered > 1
 	if r.Status == s.status && (polled || s.skipped || s.equipped && s.away.since(s.part.now-time.Second)) {
 		// Which of two bands it is in depends on statuses that its node may have missed.
@@ -303,6 +309,9 @@ func (s *site) move(r *history.Record) {
 	if position == plan.Away && !r.ByHand && s.Control == plan.Switched {
 		for _, z := range s.zones() {
 			z.judgeClosing(s)
+		}
+		if s.refusalSaved && !slices.Contains(p.header.Attended, node.Site(s.Index)) { // an operator who asks again gives a new order
+			s.links[0].zone.violate(invariants, p.now, "Unordered: %s closed on a request whose refusal had been saved", s)
 		}
 	}
 	if r.ByHand {
