@@ -22,7 +22,7 @@ The first order has the new flag, and not the second. An older API therefore sti
 | Lost in an election | Then |
 |---|---|
 | A person's group, and its release | Both are in the log |
-| That a relay is a person's, while they have it in its place | Its node says so again. A silent one is not known to be right, so no switch that needs it is permitted |
+| That a person has a relay, on a group that needs no release | With its node down, a refused transfer was then permitted. It is in the log now (`TestAnElectionDoesNotForgetThatAPersonHasARelay`) |
 | When a choice was heard | It counts as made now, so an earlier release is void |
 | A move of a released relay that is on its way | Assumed, until the relay answers |
 | The word to let a relay in | The API gives it again, or fails |

@@ -17,7 +17,11 @@ Relays and sites share one rule for lapses (`agent/steadiness.go`). A rest count
 | A minute from the fourth lapse | Broke convergence in seed 243, and in `TestCutOffRelaysFallBackAndCatchUp`, which cuts relays off every 25 s and wants them back in 2 s |
 | **4 s after three lapses in 20 s. A minute, and doubling, after five over two minutes** | Chosen |
 
+With up to 1.6 s of jitter a promise lapsed at random, and the head still switched 29 times in ten minutes. So a site that has lapsed also stays out while its round trip is over 500 ms.
+
 "Back on its best group within 10 s of any failure" and "never switches again and again" cannot both hold for drop-outs that are over 10 s apart.
 So the first holds for two minutes, and the second from then on.
 
-Tests: `TestASlowSiteCostsGainOnce` and `TestALinkThatKeepsDroppingOutStopsMovingRelays`.
+`TestALinksFirstDropOutsCostGainOnce` shows what is left. The checker allows the long rest, and no other.
+
+Tests: `TestASlowSiteCostsGainOnce`, `TestASiteWithAnyDelayAndJitterStopsMovingRelays` and `TestALinkThatKeepsDroppingOutStopsMovingRelays`.

@@ -31,3 +31,13 @@ func TestAPersonsChoiceOfTheDefaultStaysUntilItIsReleased(t *testing.T) {
 		require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
 	}
 }
+
+func TestAnElectionDoesNotForgetThatAPersonHasARelay(t *testing.T) {
+	p := chain(3)
+	p.Sites[0].Transfer = true
+	w := worldOf(p)
+	w.play(t, "panel-2 r0.0; run 200ms; kill r0.0; kill leader; run 8s; output 900; run 3s")
+	require.Zero(t, w.members[node.Site(0)].limit)
+	w.play(t, "hand-back r0.0; run 8s; start r0.0; run 8s")
+	require.EqualValues(t, 2, w.members[node.Site(0)].limit)
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -45,6 +46,14 @@ func (w *world) runSlow(d time.Duration, slow func(node.ID) bool, delay func() t
 
 // headMoves counts the head's changes of group since the events were last cleared.
 func (w *world) headMoves() int { return strings.Count(strings.Join(w.events, ""), "r0.0 on group") }
+
+// dropOut cuts a node off for a time, and then leaves its zone 16 s to converge.
+func (w *world) dropOut(id node.ID, gone time.Duration) {
+	w.members[id].cut = true
+	w.run(gone)
+	w.members[id].cut = false
+	w.run(16 * time.Second)
+}
 
 func TestAReportingSiteCountsAtNameplateFromItsRestartUntilItsNextReport(t *testing.T) {
 	p := chain(3)
@@ -99,13 +108,19 @@ func TestALinkThatKeepsDroppingOutStopsMovingRelays(t *testing.T) {
 			if drop == 8 {
 				w.events = nil
 			}
-			w.members[id].cut = true
-			w.run(gone)
-			w.members[id].cut = false
-			w.run(16 * time.Second)
+			w.dropOut(id, gone)
 		}
 		require.Zero(t, w.headMoves(), "after two minutes of drop-outs of %s", id)
 		w.run(time.Minute)
 		require.Equal(t, []plan.Group{1, 1, 1}, w.groups(), "once %s has been steady", id)
 	}
+}
+
+func TestALinksFirstDropOutsCostGainOnce(t *testing.T) {
+	bugtest.Open(t, "it switches at each drop-out")
+	w := newWorld(3)
+	for range 6 {
+		w.dropOut(node.Relay(0, 2), 2*time.Second)
+	}
+	require.LessOrEqual(t, w.headMoves(), 5, "it switches at each drop-out")
 }

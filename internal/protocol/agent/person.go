@@ -32,6 +32,9 @@ func (l *leader) meetPeople() {
 	}
 	for r, group := range l.saved.Chosen {
 		l.relays[r].chosen, l.relays[r].local = group, group != plan.Inactive
+		if group == ledger.Manned {
+			l.relays[r].chosen = plan.Inactive
+		}
 	}
 	for _, release := range l.saved.Released {
 		// The last leader's move may be on its way until the relay answers this one.
@@ -93,11 +96,15 @@ func (l *leader) expects(r int, report *wire.RelayReport) bool {
 // chosen lists people's groups for the next epoch, so that they outlast both the relay's node and this leader.
 func (l *leader) chosen() (groups []plan.Group) {
 	for r := range l.relays {
-		if relay := &l.relays[r]; relay.chosen != plan.Inactive && (len(l.zone.Modes) > 0 || relay.chosen >= l.zone.Relays[r].Default()) || relay.release != nil {
+		relay, group := &l.relays[r], l.relays[r].chosen
+		if relay.local && (group == plan.Inactive || len(l.zone.Modes) == 0 && group < l.zone.Relays[r].Default()) {
+			group = ledger.Manned // it needs no release, but no leader may take it for the zone's
+		}
+		if group != plan.Inactive || relay.release != nil {
 			if groups == nil {
 				groups = make([]plan.Group, len(l.relays))
 			}
-			groups[r] = relay.chosen
+			groups[r] = group
 		}
 	}
 	return groups

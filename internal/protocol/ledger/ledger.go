@@ -30,7 +30,7 @@ type Entry struct {
 	Modes node.Modes
 	// Notes are those that change. They say whose the holds are.
 	Notes Book
-	// Chosen has, for each relay, the group that a person has left it on or Inactive. It is empty if there is none.
+	// Chosen has, for each relay, the group that a person has left it on, Manned or Inactive. It is empty if there is none.
 	Chosen []plan.Group
 	// Released has the releases that stand, in order of relay.
 	Released []Release
@@ -40,6 +40,9 @@ type Entry struct {
 	// allNotes is set in an entry of version 2 that has an order, since its notes replace all others.
 	allNotes bool
 }
+
+// Manned stands in Chosen for a relay that a person has, on a group that needs no release. No relay has such a group.
+const Manned plan.Group = 255
 
 // Release is an operator's word to undo one choice, which a boot of the relay's node has numbered.
 type Release struct {
