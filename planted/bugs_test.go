@@ -110,6 +110,7 @@ var bugs = []bug{
 	planting("permit-before-the-last-move", "P1", permitWhileOpen),
 	planting("leave-under-a-permit", "P1|Invariants", leaveUnderPermit),
 	planting("revoke-without-an-answer", "P1|Invariants", revokeUnanswered),
+	planting("close-on-a-refused-request", "Invariants", foundIsOrder),
 	planting("close-on-one-zone", "P1", closeOnOneZone),
 	planting("obey-an-older-permit", "P1|Invariants", obeyOlderPermit),
 	planting("empty-log-is-normal", "P1", emptyIsNormal),

@@ -147,7 +147,7 @@ var rules = []rule{
 	without("HOLD_REVOKES", "AHoldRevokesAPermitAndReversesItsChange", change{"agent/switches.go", "\t\treturn node.Held\n", "if l.modes.Serves != s.id {\nreturn node.Held\n}\n"}),
 	without("HOLD_STOPS_RECLOSING", "agent/AHoldTakesThePermitOfATieThatHasClosed", change{"agent/switches.go", "has(next) && s.wants() && l.stops(s) == 0", "has(next) && s.wants() && (l.stops(s) == 0 || s.standing.Position == plan.Away)"}),
 	without("HOLD_WAITS", "AHoldIsNotInForceUntilItsSwitchHasAnswered", change{"agent/switches.go", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(l.holds) == 0"}),
-	without("FOUND_IS_NO_ORDER", "ARefusalOutlastsRestarts", change{"site/course.go", "\tcase refused >= 0:\n", "case g.Asks:\ns.enter(now, node.Course{State: node.Requested})\ncase refused >= 0:\n"}),
+	without("FOUND_IS_NO_ORDER", "ARefusalOutlastsRestarts", foundIsOrder),
 	without("LOG_USE_FIRST", "AnOrderIsUsedOnceThoughNoZoneHearsThatItWas", change{"site/course.go", "was == node.Closing && g.Position == plan.Home", "was == node.Closing"}),
 	without("HALT_WHEN_OPENED", "ASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder", change{"site/course.go", "return node.Course{State: node.Halted}", "return node.Course{State: node.Returning}"}),
 	without("READ_BEFORE_MOVE", "NoMoveRestsOnAReadingFromBeforeAPause", change{"site/switch.go", "return g.readAt + freshFor + 4*g.usual", "return g.readAt + time.Hour"}),

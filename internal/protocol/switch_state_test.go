@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -261,4 +262,24 @@ func TestEventsDoNotKeepSwitchgearFromMoving(t *testing.T) {
 		m.machine.(site.Switch).Changed(w.now)
 	}
 	require.Equal(t, plan.Away, w.position(boundary))
+}
+
+func TestAVisitToOpenSwitchgearThatItsGatewayMissesStopsItsOrder(t *testing.T) {
+	bugtest.Open(t, "it closed after the visit")
+	w := withTie()
+	w.play(t, "output 900; run 2s; pickup r0.0; ask s1; run 1s; kill s1")
+	w.members[boundary].handle(plan.Open, true)
+	w.members[boundary].handle(plan.Open, false)
+	w.play(t, "start s1; dropout r0.0; run 3s")
+	require.Equal(t, plan.Open, w.position(boundary), "it closed after the visit")
+}
+
+func TestASectionClosesAgainThoughARelayIsLostAsItOpens(t *testing.T) {
+	bugtest.Open(t, "its load is still cut off")
+	w := withTie()
+	for w.play(t, "ask s1"); w.position(boundary) != plan.Open; {
+		w.run(tick)
+	}
+	w.play(t, "cut r0.1; run 5s; withdraw s1; run 20s")
+	require.Equal(t, plan.Home, w.position(boundary), "its load is still cut off")
 }

@@ -310,7 +310,7 @@ func (s *site) move(r *history.Record) {
 		for _, z := range s.zones() {
 			z.judgeClosing(s)
 		}
-		if s.refusalSaved && !slices.Contains(p.header.Attended, node.Site(s.Index)) { // an operator who asks again gives a new order
+		if s.refusalSaved && !s.attended() { // an operator who asks again gives a new order
 			s.links[0].zone.violate(invariants, p.now, "Unordered: %s closed on a request whose refusal had been saved", s)
 		}
 	}
