@@ -10,5 +10,8 @@ is no cure: one lost part spoils a message, and a burst overruns the same queue 
 **Fix.** Holds are bounded by their encoded size. Recovery folds in every entry that its leader followed with another, since that one was certified, which also
 shrinks a disk that 253d071 left. Repeats of a long message fill each other's gaps, and each starts at another part. A datagram is at most 1,200 bytes.
 
-**Tests.** `TestHoldsAreBoundedByTheirSizeYetEverythingCanBeHeld`, `TestALogOfManyLargeEntriesIsSentInAFewDatagrams`, `TestTheRepeatsOfALongMessageFillEachOthersGaps`,
+An independent test of that fix found that a state which changes never crossed a short queue, since each try was another message. So recovery fetches a kept answer
+in pieces, dated by its first question, and a leader offers one snapshot for as long as it keeps the entries after it.
+
+**Tests.** `TestALargeStateThatKeepsChangingCrossesAShortQueue`, `TestHoldsAreBoundedByTheirSizeYetEverythingCanBeHeld`, `TestALogOfManyLargeEntriesIsSentInAFewDatagrams`, `TestTheRepeatsOfALongMessageFillEachOthersGaps`,
 `TestLargeMessagesTravelInPartsThatFit`.

@@ -13,8 +13,8 @@ has that name and the feeder's. A stranger's state and record go into `foreign`,
 A released state has no label. An upgraded deployment cannot simply drop it once one agent has a label, since the others' are then still unlabelled. So the base of a log
 stands in for its identity: an unlabelled log whose base no labelled one has is a stranger's. The first release's logs all have the base 0, and are passed over once a majority has labels.
 
-An independent test of that fix found that a deployment which is upgraded without a new `deploy` has no identity, and took a stranger's label for proof. Such an agent
-now refuses a disk that has an identity, since it cannot tell which is the stranger. Its own disk is labelled with its key, which cannot change until it has an identity.
+An independent test of that fix found that a deployment which is upgraded without a new `deploy` has no identity, and took a stranger's label for proof. So a label
+also names the agent's key, which cannot change until the deployment has an identity.
 
 | Option | Why not |
 |---|---|

@@ -94,11 +94,3 @@ func TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld(t *testing.T) {
 		require.Equal(t, "lost-log", holds[0].ID)
 	})
 }
-
-func TestAConfigurationWithNoIdentityRefusesADiskThatHasOne(t *testing.T) {
-	inBubble(t, func(t *testing.T, w host.World) {
-		c, agent := running(t, w), node.Agent(0, 0)
-		c.stops[agent]()
-		require.ErrorContains(t, c.refusedStart(agent, func(c *service.Config) { c.Identity = service.Identity{} }), "names none")
-	})
-}

@@ -19,8 +19,11 @@ type Identity struct {
 	Upgraded bool `json:"upgraded,omitempty"`
 }
 
-func (c *Config) owner() replica.Owner {
-	return replica.Owner{Label: replica.Label{Deployment: c.Deployment, Feeder: c.Zone.Name}, Upgraded: c.Upgraded}
+func (a *Agent) owner() replica.Owner {
+	a.node.keys.Lock()
+	defer a.node.keys.Unlock()
+	c, key := a.node.Config, a.node.keys.own.Public()
+	return replica.Owner{Label: replica.Label{Deployment: c.Deployment, Feeder: c.Zone.Name, Key: string(key.Exchange[:])}, Upgraded: c.Upgraded}
 }
 
 // claim makes the data folder this agent's, and returns the stored blob unless that was a stranger's.
@@ -40,15 +43,11 @@ func (a *Agent) claim(stored []byte) ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", c.Data, err)
 		}
-		if used = true; own != (replica.Label{}) || !c.owner().Disowns(label) {
+		if used = true; own != (replica.Label{}) || !a.owner().Disowns(label) {
 			label = own
 		}
 	}
-	if c.Deployment == "" && label.Deployment != "" { // either may be the stranger
-		return nil, fmt.Errorf("%s is of the deployment %s, and the configuration is an earlier release's, which names none: "+
-			"copy the newest folder to this machine, or move the data folder away if it is another deployment's", c.Data, label.Deployment)
-	}
-	if used && c.owner().Disowns(label) {
+	if used && a.owner().Disowns(label) {
 		err, stored = a.setAside(stored, label), nil
 	} else {
 		a.unproven.Store(len(stored) > 0 && label.Deployment == "")

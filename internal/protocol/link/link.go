@@ -241,7 +241,7 @@ func (l *Link) admit(now node.Time, p *peer, h *header, body []byte, newBoot boo
 	if newBoot {
 		l.Send(now, p.id, nil) // the peer may not know this boot yet
 	}
-	body, whole := p.parts.add(h, body)
+	body, whole := p.parts[sizeOf(h.lastPart)].add(h, body)
 	return Message{
 		From: h.from, Boot: h.boot, Body: body, NewBoot: newBoot,
 		Newest: h.start()+uint64(h.lastPart) >= p.seen.highest,

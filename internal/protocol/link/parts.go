@@ -13,32 +13,40 @@ const (
 	partSize = maxSent - maxHeader - tagSize
 	// maxParts bounds a message at 8 MB, far above any zone's state.
 	maxParts = 1 << 13
-	// earlierParts is the most that earlier releases take, and they take them only in order of counter.
-	earlierParts = 64
+	// The multiples of golden spread evenly over 32 bits.
+	golden = 0x9E3779B9
 )
 
 // A long message seldom arrives whole, since any loss spoils it and a burst overruns queues. So
-// the parts of its repeats fill each other's gaps, and each repeat starts at another part.
+// the parts of its repeats fill each other's gaps, and every second repeat starts at another part.
 
-// repeats is the last message that went to a peer in parts.
+// Messages of few parts and of many are kept apart, so that those do not spoil the repeats of these.
+const sizes, fewParts = 2, 4
+
+func sizeOf(lastPart int) int { return min(lastPart/fewParts, sizes-1) }
+
+// repeats is the last message of its size that went to a peer in parts.
 type repeats struct {
 	digest [sha256.Size]byte
-	// first is the counter at which it was first sent, and turn the part with which it last started.
+	// first is the counter at which it was first sent, and count how often it has been since.
 	first uint64
-	turn  int
+	count uint32
 }
 
 // sendParts sends a body that is too long for one datagram.
 func (l *Link) sendParts(p *peer, h header, body []byte) {
-	parts, r := slices.Collect(slices.Chunk(body, partSize)), &p.repeats
+	parts := slices.Collect(slices.Chunk(body, partSize))
+	r := &p.repeats[sizeOf(len(parts)-1)]
 	if digest := sha256.Sum256(body); digest != r.digest {
 		*r = repeats{digest: digest, first: p.sent + 1}
-	} else if len(parts) > earlierParts {
-		r.turn = (r.turn + earlierParts/2) % len(parts)
+	} else {
+		r.count++
 	}
-	h.lastPart, h.message, h.turn = len(parts)-1, r.first, r.turn
+	if h.lastPart, h.message = len(parts)-1, r.first; r.count%2 == 0 { // earlier releases take only those that start at 0
+		h.turn = int(uint64(r.count*golden) * uint64(len(parts)) >> 32)
+	}
 	for i := range parts {
-		h.part = (r.turn + i) % len(parts)
+		h.part = (h.turn + i) % len(parts)
 		l.seal(p, h, parts[h.part])
 	}
 }

@@ -15,21 +15,21 @@ type peer struct {
 	secrets    []secret
 	generation uint64
 	sent       uint64
-	repeats    repeats
+	repeats    [sizes]repeats
 
 	// boot was first heard from at met.
 	boot                uint64
 	met                 node.Time
 	stamp, stampArrived node.Time
 	seen                window
-	parts               assembly
+	parts               [sizes]assembly
 	trips               roundTrips
 	// echoed is the latest of this node's stamps that it has sent back.
 	echoed, nextRefusal node.Time
 }
 
 func (p *peer) meet(now node.Time, boot uint64) {
-	p.boot, p.met, p.seen, p.parts = boot, now, window{}, assembly{}
+	p.boot, p.met, p.seen, p.parts = boot, now, window{}, [sizes]assembly{}
 }
 
 // window admits each counter once, and none that is 64 or more behind the highest.

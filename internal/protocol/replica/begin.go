@@ -103,6 +103,6 @@ func (r *Replica) found(now node.Time, t *tally) {
 	state.Holds = state.Notes.Holds()
 	r.adopt(&durable{index: f.at, logTerm: f.at, state: state}, f.at)
 	for _, id := range r.others {
-		r.answerRecovery(now, id)
+		r.serve(now, id, new(wire.Recover))
 	}
 }

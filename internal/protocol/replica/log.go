@@ -14,6 +14,9 @@ import (
 // keptEntries is how far a follower may lag and still catch up without a snapshot.
 const keptEntries = 64
 
+// A long snapshot is offered unchanged for offeredEntries, so that its repeats can fill each other's gaps.
+const offeredEntries = 4096
+
 // log is Raft's storage. It runs ahead of the disk; nothing is acknowledged from it until
 // the disk has caught up.
 type log struct {
@@ -23,6 +26,8 @@ type log struct {
 	// state is the fold of every entry up to applied.
 	state   ledger.Entry
 	applied uint64
+	// offered is that snapshot. The entries after it are kept.
+	offered *pb.Snapshot
 }
 
 func newLog(d *durable, agents int) *log {
@@ -55,12 +60,20 @@ func (l *log) snapshotOf(index, term uint64, state *ledger.Entry) *pb.Snapshot {
 
 // Snapshot implements raft.Storage, making one on demand.
 func (l *log) Snapshot() (*pb.Snapshot, error) {
-	return l.snapshotOf(l.applied, l.termAt(l.applied), &l.state), nil
+	if l.offered != nil {
+		return l.offered, nil
+	}
+	s := l.snapshotOf(l.applied, l.termAt(l.applied), &l.state)
+	if len(s.GetData()) > pieceSize {
+		l.offered = s
+	}
+	return s, nil
 }
 
 func (l *log) restore(s *pb.Snapshot) {
 	node.Assert(s.GetMetadata().GetIndex() >= l.applied, "a snapshot undoes nothing that is applied")
 	must(l.ApplySnapshot(s))
+	l.offered = nil
 	l.state, l.applied = *decodeEntry(s.GetData()), s.GetMetadata().GetIndex()
 }
 
@@ -72,7 +85,10 @@ func (l *log) apply(entries []*pb.Entry) {
 			l.applied = e.GetIndex()
 		}
 	}
-	if first, _ := l.FirstIndex(); l.applied > first+2*keptEntries {
+	if l.applied > l.offered.GetMetadata().GetIndex()+offeredEntries {
+		l.offered = nil
+	}
+	if first, _ := l.FirstIndex(); l.offered == nil && l.applied > first+2*keptEntries {
 		must(l.Compact(l.applied - keptEntries))
 	}
 }

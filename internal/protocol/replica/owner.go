@@ -18,6 +18,8 @@ const labelledVersion = 3
 type Label struct {
 	Deployment string `json:"deployment,omitempty"`
 	Feeder     string `json:"feeder,omitempty"`
+	// Key names the agent's key. A deployment with no identity has not changed its keys since its upgrade, since that gives it one.
+	Key string `json:"-"`
 }
 
 // Owner is whom an agent keeps its state for.
@@ -25,8 +27,6 @@ type Owner struct {
 	Label
 	// Upgraded says that the deployment is older than its identity, so that what has none may be its own.
 	Upgraded bool
-	// Key names the agent's key. A deployment with no identity has not changed its keys since its upgrade, since that gives it one.
-	Key string
 }
 
 // Disowns reports whether a label is a stranger's.
@@ -34,21 +34,22 @@ func (o Owner) Disowns(l Label) bool {
 	if l.Feeder != "" && l.Feeder != o.Feeder {
 		return true
 	}
+	if o.Deployment == "" && l.Deployment != "" { // it is this agent's if an older configuration has been put back
+		return l.Key != o.Key
+	}
 	return l.Deployment != o.Deployment && (l.Deployment != "" || !o.Upgraded)
 }
 
 // labelled is a blob as it goes to disk.
 type labelled struct {
 	Label
-	// key is the Key of the agent that wrote it.
-	key   string
 	state []byte
 }
 
 func (l *labelled) Fields(c *codec.Codec) {
 	version := uint64(labelledVersion)
 	codec.Whole(c, &version)
-	for _, text := range []*string{&l.Deployment, &l.Feeder, &l.key} {
+	for _, text := range []*string{&l.Deployment, &l.Feeder, &l.Key} {
 		raw := []byte(*text)
 		codec.Bytes(c, &raw)
 		*text = string(raw)
@@ -57,39 +58,38 @@ func (l *labelled) Fields(c *codec.Codec) {
 }
 
 // decodeStored reads a blob of this version or an earlier one.
-func decodeStored(blob []byte) (labelled, *durable, error) {
+func decodeStored(blob []byte) (Label, *durable, error) {
 	l := labelled{state: blob}
 	if version, _ := binary.Uvarint(blob); version == labelledVersion && (codec.Decode(blob, &l) != nil || len(l.state) == 0) {
-		return labelled{}, nil, errUnreadable
+		return Label{}, nil, errUnreadable
 	}
 	d, err := decodeDurable(l.state)
-	l.state = nil
-	return l, d, err
+	return l.Label, d, err
 }
 
 // LabelOf says whose a stored blob is.
 func LabelOf(blob []byte) (Label, error) {
-	l, _, err := decodeStored(blob)
-	return l.Label, err
+	label, _, err := decodeStored(blob)
+	return label, err
 }
 
 // stored is the log as it goes to disk.
 func (r *Replica) stored() []byte {
-	return codec.Append(nil, &labelled{r.label.Label, r.label.key, codec.Append(nil, r.log.durable())})
+	return codec.Append(nil, &labelled{r.label, codec.Append(nil, r.log.durable())})
 }
 
 // Own says whom the agent works for. A stranger's stored state counts as none. Call it before the first step.
 func (r *Replica) Own(owner Owner) {
-	if !r.log.durable().isBlank() && owner.Disowns(r.label.Label) {
-		r.log, r.label = newLog(blank(), r.agents), labelled{}
+	if !r.log.durable().isBlank() && owner.Disowns(r.label) {
+		r.log, r.label = newLog(blank(), r.agents), Label{}
 	}
-	r.recovery.labelled = owner.Deployment != "" && r.label.Deployment == owner.Deployment || owner.Key != "" && r.label.key == owner.Key
-	r.label = labelled{Label: owner.Label, key: owner.Key}
+	r.recovery.labelled = owner.Deployment != "" && r.label.Deployment == owner.Deployment || owner.Key != "" && r.label.Key == owner.Key
+	r.label = owner.Label
 }
 
 // logIsLabelled reports whether this agent's log is known to be the zone's.
 func (r *Replica) logIsLabelled() bool {
-	return r.recovery.labelled || r.recovery.adopted && (r.label.Deployment != "" || r.label.key != "")
+	return r.recovery.labelled || r.recovery.adopted && (r.label.Deployment != "" || r.label.Key != "")
 }
 
 // passOverStrangers takes a log with no label for none, if labelled ones show that it is not the zone's.

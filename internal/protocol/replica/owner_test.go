@@ -16,13 +16,13 @@ func TestOpensVersionThree(t *testing.T) {
 	require.NoError(t, err)
 	label, d, err := decodeStored(append([]byte{3, 1, 'd', 2, 'F', '1', 1, 'k', byte(len(state))}, state...))
 	require.NoError(t, err)
-	require.Equal(t, []any{labelled{Label: Label{"d", "F1"}, key: "k"}, state}, []any{label, codec.Append(nil, d)})
+	require.Equal(t, []any{Label{"d", "F1", "k"}, state}, []any{label, codec.Append(nil, d)})
 }
 
 func TestOnlyAnUpgradedDeploymentTakesWhatHasNoLabel(t *testing.T) {
-	own := Label{"d", "F1"}
+	own := Label{"d", "F1", "k"}
 	for label, want := range map[Label][2]bool{
-		own: {false, false}, {"e", "F1"}: {true, true}, {"d", "F2"}: {true, true}, {"", "F2"}: {true, true}, {"", "F1"}: {true, false}, {}: {true, false},
+		own: {false, false}, {"e", "F1", "k"}: {true, true}, {"d", "F2", "k"}: {true, true}, {"", "F2", "k"}: {true, true}, {"", "F1", "k"}: {true, false}, {}: {true, false},
 	} {
 		require.Equal(t, want, [2]bool{Owner{Label: own}.Disowns(label), Owner{Label: own, Upgraded: true}.Disowns(label)}, label)
 	}
@@ -42,9 +42,15 @@ func TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers(t *testing.T) {
 		"a majority that has them": {wire.Recovery{State: log(0, 1), Labelled: true}, 1},
 	} {
 		s := newStage(3)
-		s.Own(Owner{Label: Label{"d", "F1"}, Upgraded: true})
+		s.Own(Owner{Label: Label{"d", "F1", "k"}, Upgraded: true})
 		s.answer(wire.Recovery{State: log(0, min(9, c.term)), Labelled: true}, 1)
 		s.answer(c.second, 2)
 		require.Equal(t, []any{true, c.term}, []any{s.Recovered(), s.Term()}, name)
 	}
+}
+
+func TestAnAgentWithNoIdentityTellsALabelByItsKey(t *testing.T) {
+	owner := Owner{Label: Label{"", "F1", "k"}}
+	require.False(t, owner.Disowns(Label{"d", "F1", "k"}))
+	require.True(t, owner.Disowns(Label{"d", "F1", "another"}))
 }

@@ -66,7 +66,7 @@ func (r *Replica) recover(now node.Time) node.Time {
 	}
 	if now >= rec.askAt {
 		for _, id := range r.others {
-			r.link.Send(now, id, &wire.Recover{Base: rec.founding.base(), OldestBase: r.oldestBase})
+			r.ask(now, id)
 		}
 		rec.asked++
 		r.complain(now)
@@ -97,13 +97,13 @@ func (rec *recovery) startOver(now node.Time) {
 	rec.met, rec.askAt = now, now
 }
 
-func (r *Replica) answerRecovery(now node.Time, to node.ID) {
+func (r *Replica) recoveryAnswer(to node.ID) *wire.Recovery {
 	reply := &wire.Recovery{Recovered: r.Recovered(), Leads: r.leads, State: codec.Append(nil, r.log.durable().compact())}
 	reply.Distrusted, reply.OldestBase, reply.Labelled = r.recovery.distrusted, r.oldestBase, r.logIsLabelled()
 	if r.promise.to == to {
 		reply.Promised = r.promise.base
 	}
-	r.link.Send(now, to, reply)
+	return reply
 }
 
 func (r *Replica) takeRecovery(now node.Time, m *link.Message, body *wire.Recovery) {

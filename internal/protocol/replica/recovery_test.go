@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 func TestOnlyEntriesThatTheirLeaderHasFollowedAreFolded(t *testing.T) {
@@ -44,6 +45,6 @@ func TestALogOfManyLargeEntriesIsSentInAFewDatagrams(t *testing.T) {
 		d.entries = append(d.entries, storedEntry{2, codec.Append(nil, &ledger.Entry{Floors: make([]plan.Group, 40<<10)})})
 	}
 	s.log = newLog(d, 3)
-	s.answerRecovery(s.now, s.others[0])
+	s.serve(s.now, s.others[0], new(wire.Recover))
 	require.InDelta(t, 75, len(s.flying), 5)
 }

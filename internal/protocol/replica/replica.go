@@ -29,7 +29,7 @@ type Replica struct {
 
 	log *log
 	// label goes on what is stored.
-	label labelled
+	label Label
 	// raft is nil until recovery ends.
 	raft  *raft.RawNode
 	lead  uint64
@@ -39,6 +39,10 @@ type Replica struct {
 
 	// oldestBase is the least base of a log that no witness has shown to be old.
 	oldestBase uint64
+
+	// fetching and served are by agent. fetches counts this boot's.
+	fetching, served []fetch
+	fetches          uint64
 
 	writer      writer
 	survey      survey
@@ -57,7 +61,7 @@ func agentIndex(id uint64) int { return int(id) - 1 }
 // Open returns a replica that has just started, with what its disk has, if anything. A blob that
 // does not decode is an error, since starting would overwrite it.
 func Open(now node.Time, cfg node.Config, l *link.Link, agents int, disk Disk, stored []byte) (*Replica, error) {
-	d, label := blank(), labelled{}
+	d, label := blank(), Label{}
 	if len(stored) > 0 {
 		var err error
 		if label, d, err = decodeStored(stored); err != nil {
@@ -67,6 +71,7 @@ func Open(now node.Time, cfg node.Config, l *link.Link, agents int, disk Disk, s
 	r := &Replica{
 		cfg: cfg, link: l, id: raftID(cfg.ID.Index()), agents: agents, log: newLog(d, agents), label: label,
 		writer:   writer{disk: disk},
+		fetching: make([]fetch, agents), served: make([]fetch, agents),
 		recovery: recovery{started: now, answers: make([]*answer, agents)},
 		election: election{jitter: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))), backed: map[uint64]uint64{}},
 	}
@@ -85,7 +90,7 @@ func (r *Replica) startRaft(now node.Time) {
 		ID: r.id, Storage: r.log, Applied: r.log.applied,
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: 1024, MaxInflightMsgs: 32, MaxCommittedSizePerReady: math.MaxInt32,
+		MaxSizePerMsg: 900, MaxInflightMsgs: 32, MaxCommittedSizePerReady: math.MaxInt32,
 		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
 	})
 	must(err)
@@ -113,6 +118,7 @@ func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
 	if m.NewBoot {
 		r.recovery.startOver(now)
 		r.survey.begun = false
+		r.served[m.From.Index()], r.fetching[m.From.Index()] = fetch{}, fetch{}
 	}
 	r.detector.hear(now, m)
 	switch body := body.(type) {
@@ -121,7 +127,9 @@ func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
 	case *wire.Recover:
 		r.outdate(body.OldestBase, m.From)
 		r.promiseTo(now, m.From, body.Base)
-		r.answerRecovery(now, m.From)
+		r.serve(now, m.From, body)
+	case *wire.Piece:
+		r.takePiece(now, m.From, body)
 	case *wire.Recovery:
 		r.takeRecovery(now, m, body)
 	case *wire.Raft:

@@ -36,6 +36,9 @@ type Recover struct {
 	Base uint64
 	// OldestBase says that every log with a lower base lacks something that was certified.
 	OldestBase uint64
+	// Fetch, unless it is 0, has a long answer sent as Pieces. It is higher for each new answer. Offset is how much of this one has come.
+	Fetch  uint64
+	Offset int
 }
 
 // Fields implements codec.Value.
@@ -43,6 +46,25 @@ func (m *Recover) Fields(c *codec.Codec) {
 	kindRecover.fields(c)
 	codec.Whole(c, &m.Base)
 	codec.Whole(c, &m.OldestBase)
+	codec.Whole(c, &m.Fetch)
+	codec.Whole(c, &m.Offset)
+}
+
+// Piece is part of a long Recovery.
+type Piece struct {
+	Fetch  uint64
+	Offset int
+	Bytes  []byte
+	Last   bool
+}
+
+// Fields implements codec.Value.
+func (m *Piece) Fields(c *codec.Codec) {
+	kindPiece.fields(c)
+	codec.Whole(c, &m.Fetch)
+	codec.Whole(c, &m.Offset)
+	codec.Bytes(c, &m.Bytes)
+	codec.Flags(c, &m.Last)
 }
 
 // Recovery answers Recover. An agent gives its log. Any other node gives only the fields from Term on.

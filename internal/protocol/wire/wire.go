@@ -34,6 +34,7 @@ const (
 	kindSigned
 	kindClock
 	kindCanvass
+	kindPiece
 )
 
 func (k kind) fields(c *codec.Codec) { codec.Whole(c, &k) }
@@ -75,6 +76,8 @@ func (k kind) new() codec.Value {
 		return new(Probe)
 	case kindCanvass:
 		return new(Canvass)
+	case kindPiece:
+		return new(Piece)
 	case kindClock:
 		return new(Clock)
 	case kindWaiting:
