@@ -31,7 +31,7 @@ var bugs = []bug{
 	planting("vote-after-a-wipe", "P[23]", change{"replica/recovery.go", "case t.everyone && !t.unbegun ||", "case !t.best.isBlank() ||"}, askNoWitness),
 	planting("keep-any-log-on-recovery", "P[23]", change{"replica/recovery.go", "if a.state.moreUpToDate(best) {", "if best.isBlank() {"}, askNoWitness),
 	planting("keep-own-log-on-recovery", "P2", change{"replica/recovery.go", "if a.state.moreUpToDate(best) {", "if a.state.moreUpToDate(best) && r.promise.awaits(a.state) {"}, askNoWitness),
-	planting("take-a-strangers-disk", "P[23]", change{"replica/owner.go", " && owner.Disowns(r.label.Label) {", " && false {"}),
+	planting("take-a-strangers-disk", "P[23]", change{"replica/owner.go", " && owner.Disowns(r.label) {", " && false {"}),
 	planting("skip-the-stagger", "P1|Invariants", skipStagger),
 	planting("primary-slows-first", "P1", primarySlowsFirst),
 	planting("new-leader-forgets-old-leases", "P1", forgetOldLeases),
