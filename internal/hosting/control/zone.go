@@ -51,6 +51,9 @@ type agent struct {
 	// cutOff says that the leader does not hear it, and rejoined when it last could not have.
 	cutOff   bool
 	rejoined time.Time
+	// deaf lists those that it does not hear as a follower. parted is set for one of two that do not hear each other.
+	deaf     []int
+	parted   bool
 	troubles wire.Troubles
 	// origin is when its clock read 0, by the least delayed of its views.
 	origin time.Time
@@ -94,7 +97,7 @@ func (a *agent) healthAt(now time.Time) string {
 		return agentDiskFailing
 	case !a.recovered, a.cutOff && now.Sub(a.rejoined) < staleAfter:
 		return agentRecovering
-	case a.cutOff:
+	case a.cutOff, a.parted:
 		return agentCutOff
 	}
 	return agentReady
@@ -118,6 +121,9 @@ func (z *zone) age(now time.Time) {
 	for i := range z.agents {
 		a := &z.agents[i]
 		a.cutOff = a.cutOff && !z.stale
+		a.parted = slices.ContainsFunc(a.deaf, func(j int) bool {
+			return j < i && slices.Contains(z.agents[j].deaf, i) && z.agents[j].healthAt(now) == agentReady
+		})
 		if health := a.healthAt(now); health != a.health && (a.health != "" || health == agentReady) {
 			if a.health != "" {
 				z.notable(Event{At: now, Kind: "agent", Text: fmt.Sprintf("agent %s: %s", z.ids[i], health)})
@@ -130,6 +136,9 @@ func (z *zone) age(now time.Time) {
 // hear takes in an agent's view. next is a number above that of every read so far.
 func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.View, next uint64) {
 	a := &z.agents[from]
+	if a.deaf = nil; view.Certificate == nil {
+		a.deaf = view.CutOff
+	}
 	a.readClock(now, delay, view.Now)
 	if !a.recovered || now.Sub(a.heard) > staleAfter {
 		a.rejoined = now

@@ -13,6 +13,7 @@ import (
 // A leader that reaches its followers but not the field would lead for ever, and do nothing. It cannot tell
 // that from a field that is down. So while many nodes fail to answer it, every agent asks each of them
 // the same few questions, and the leader makes way if a follower gets clearly more answers.
+// It does the same for a follower that the API reaches while it does not, unless the field would lose by that.
 
 const (
 	canvassRounds = 8
@@ -25,6 +26,8 @@ const (
 	ailingLook, ailingWithin = 500 * time.Millisecond, 2 * time.Second
 	// Unless more of them ail than before, it canvasses only every canvassRest: they may well be dead.
 	canvassRest = 20 * time.Second
+	// The API reaches an agent that it has answered within operatedWithin, and does not reach one after unoperatedAfter.
+	operatedWithin, unoperatedAfter = 3 * time.Second, 5 * time.Second
 	// leastLead is the fewest answers that make a difference, in a zone of few nodes.
 	leastLead = 6
 	// An agent that has made way does not do so again for yieldPause, so leadership cannot swing fast.
@@ -39,11 +42,12 @@ type canvass struct {
 	started, askAt node.Time
 	rounds         int
 	answered       map[node.ID]int
+	operators      []node.ID
 
 	// The rest is a leader's.
-	lookAt, ailingUntil, quietUntil node.Time
-	ailed                           int
-	results                         [][2]int
+	lookAt, ailingUntil, operatedUntil, quietUntil node.Time
+	ailed                                          int
+	results                                        []wire.Canvass
 }
 
 func (c *canvass) start(now node.Time, asker node.ID, term, number uint64) {
@@ -65,11 +69,18 @@ func (a *Agent) hearCanvass(now node.Time, m *link.Message, body codec.Value) {
 		same := body.Term == c.Term && body.Number == c.Number
 		switch {
 		case m.From.Role() != node.RoleAgent || body.Term != a.replica.Term():
+		case body.Number == 0 && body.Done:
+			c.operatedUntil = now + ailingWithin
+		case body.Number == 0:
+			if a.operated(now - operatedWithin) {
+				a.link.Send(now, m.From, &wire.Canvass{Term: body.Term, Done: true, Operated: true})
+			}
 		case body.Done && same && a.leader != nil:
-			c.results = append(c.results, body.Answers)
+			c.results = append(c.results, *body)
 		case body.Done || !a.replica.Recovered() || a.replica.DiskFailing():
 		case !same && m.Newest:
 			c.start(now, m.From, body.Term, body.Number)
+			c.Operated = a.operated(now - operatedWithin)
 		case same && c.Done:
 			a.link.Send(now, m.From, &c.Canvass)
 		}
@@ -87,9 +98,16 @@ func kindOf(id node.ID) int {
 func (a *Agent) stepCanvass(now node.Time) node.Time {
 	c := &a.canvass
 	if l := a.leader; l != nil && now >= max(c.lookAt, c.quietUntil) {
-		if c.lookAt = now + ailingLook; l.ailing() > 0 {
-			if now < c.ailingUntil && (l.ailing() > c.ailed || c.Term != l.term || now >= c.started+canvassRest) {
-				c.ailed = l.ailing()
+		ailing := l.ailing()
+		if a.unoperated(now) {
+			a.askFollowers(now, 0)
+			if now < c.operatedUntil {
+				ailing++
+			}
+		}
+		if c.lookAt = now + ailingLook; ailing > 0 {
+			if now < c.ailingUntil && (ailing > c.ailed || c.Term != l.term || now >= c.started+canvassRest) {
+				c.ailed = ailing
 				c.start(now, a.cfg.ID, l.term, c.Number+1)
 				c.quietUntil = now + canvassLength + canvassWait + canvassPause
 			}
@@ -104,9 +122,9 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 		c.askAt = now + canvassGap
 		a.askAround(now, own)
 	}
-	if own && c.Done && a.outreached() {
+	if own && c.Done && a.outreached(now) {
 		c.asker, c.quietUntil = 0, now+yieldPause
-		a.cfg.Outside.Emit(node.Resigned{Reason: "another agent reaches more of the relays and sites"})
+		a.cfg.Outside.Emit(node.Resigned{Reason: "another agent reaches more of the relays and sites, or the API"})
 		a.replica.MakeWay(now, now+yieldPause)
 		a.followRole(now)
 	}
@@ -122,18 +140,23 @@ func (a *Agent) askAround(now node.Time, own bool) {
 		}
 	}
 	if c.Done = now >= c.started+canvassLength; own {
-		for _, id := range node.Agents(a.zone) {
-			if id != a.cfg.ID {
-				a.link.Send(now, id, &wire.Canvass{Term: c.Term, Number: c.Number})
-			}
-		}
+		a.askFollowers(now, c.Number)
 	} else if c.Done {
+		c.Operated = c.Operated && a.operated(now-operatedWithin)
 		a.link.Send(now, c.asker, &c.Canvass)
 	}
 }
 
-// outreached reports whether a follower does clearly better with the relays or the sites, and not clearly worse with the others.
-func (a *Agent) outreached() bool {
+func (a *Agent) askFollowers(now node.Time, number uint64) {
+	for _, id := range node.Agents(a.zone) {
+		if id != a.cfg.ID {
+			a.link.Send(now, id, &wire.Canvass{Term: a.replica.Term(), Number: number})
+		}
+	}
+}
+
+// outreached reports whether a follower does clearly better with the relays, the sites or the API, and not clearly worse in the field.
+func (a *Agent) outreached(now node.Time) bool {
 	var asked [2]int
 	for _, id := range fieldNodes(a.zone) {
 		asked[kindOf(id)] += canvassRounds
@@ -147,7 +170,19 @@ func (a *Agent) outreached() bool {
 		return false
 	}
 	own := a.canvass.Answers
-	return slices.ContainsFunc(a.canvass.results, func(other [2]int) bool { return beats(other, own) && !beats(own, other) })
+	return slices.ContainsFunc(a.canvass.results, func(other wire.Canvass) bool {
+		return (beats(other.Answers, own) || other.Operated && a.unoperated(now)) && !beats(own, other.Answers)
+	})
+}
+
+// operated reports whether the API has had something that this agent sent after a time, and has been heard since.
+func (a *Agent) operated(since node.Time) bool {
+	return slices.ContainsFunc(a.canvass.operators, func(id node.ID) bool { return a.link.Echoed(id) > max(0, since) })
+}
+
+// unoperated reports whether this leader has an API, and has long been out of touch with it.
+func (a *Agent) unoperated(now node.Time) bool {
+	return len(a.canvass.operators) > 0 && now > a.leader.elected+unoperatedAfter && !a.operated(now-unoperatedAfter)
 }
 
 // ailing counts the relays that are being asked again if they are many, and likewise the sites.

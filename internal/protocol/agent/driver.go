@@ -29,7 +29,10 @@ func fieldNodes(zone *plan.Zone) (ids []node.ID) {
 
 // AddWitness has an operator asked too, beside the relays and sites, whether the zone has gone
 // further than its disks say. Call it first.
-func (a *Agent) AddWitness(operator node.ID) { a.replica.AddWitnesses(operator) }
+func (a *Agent) AddWitness(operator node.ID) {
+	a.replica.AddWitnesses(operator)
+	a.canvass.operators = append(a.canvass.operators, operator)
+}
 
 // Own says whom the agent works for. A stranger's stored blob counts as none. Call it first.
 func (a *Agent) Own(owner replica.Owner) { a.replica.Own(owner) }

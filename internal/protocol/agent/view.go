@@ -72,6 +72,9 @@ func (a *Agent) show(now node.Time, r read) {
 		view.Unbegun = new(a.beginning.refusal)
 		view.Unbegun.Boot = a.cfg.Boot
 	}
+	if a.leader == nil && a.replica.Recovered() {
+		view.CutOff = a.replica.Parted(now)
+	}
 	view.Troubles = a.troubles
 	a.link.Send(now, r.by, view)
 }

@@ -17,6 +17,7 @@ const (
 	slowDisk = 300 * time.Millisecond
 	// cutOffAfter is how long a follower may leave heartbeats unanswered, besides its link's delay, and still count as a spare.
 	cutOffAfter = 2 * time.Second
+	partedAfter = 12 * time.Second
 )
 
 // leaderState is a leader's heartbeats, and what their answers show.
@@ -40,6 +41,16 @@ func (r *Replica) CutOff(now node.Time) (agents []int) {
 	g := &r.leaderState
 	for _, id := range r.others {
 		if now-max(g.elected, g.inTerm[id.Index()]) > cutOffAfter+min(r.link.RoundTrip(id), 2*cutOffAfter) {
+			agents = append(agents, id.Index())
+		}
+	}
+	return agents
+}
+
+// Parted lists, by index, the agents that have long shown no sign of hearing this one. Their drivers speak every 2 s.
+func (r *Replica) Parted(now node.Time) (agents []int) {
+	for _, id := range r.others {
+		if now-max(r.recovery.started, r.link.Echoed(id)) > partedAfter {
 			agents = append(agents, id.Index())
 		}
 	}

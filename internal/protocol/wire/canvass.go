@@ -5,10 +5,13 @@ import "github.com/epochrelay/epochrelay/internal/protocol/codec"
 // Canvass is a leader's word to count how well a follower reaches the relays and sites. The
 // follower's has the result.
 type Canvass struct {
+	// With the Number 0 nothing is counted, and a follower answers only if the API reaches it.
 	Term, Number uint64
 	// Done marks the result: how many answers came from relays, and from sites.
 	Done    bool
 	Answers [2]int
+	// Operated says that the API reached the follower both before and after the count.
+	Operated bool
 }
 
 // Fields implements codec.Value.
@@ -16,7 +19,7 @@ func (m *Canvass) Fields(c *codec.Codec) {
 	kindCanvass.fields(c)
 	codec.Whole(c, &m.Term)
 	codec.Whole(c, &m.Number)
-	codec.Flags(c, &m.Done)
+	codec.Flags(c, &m.Done, &m.Operated)
 	codec.Whole(c, &m.Answers[0])
 	codec.Whole(c, &m.Answers[1])
 }

@@ -162,7 +162,7 @@ type View struct {
 	// Saving and Settling are over the whole term.
 	Saving, Settling Histogram
 	Troubles         Troubles
-	// CutOff lists the agents that the leader does not hear.
+	// CutOff lists the agents that the sender does not hear.
 	CutOff []int
 }
 
