@@ -10,3 +10,6 @@
 | Older keys stopped a rollout after its relays were loaded | Keys were first checked when they were issued | They are checked at the start, and can be revoked at any step | `TestOlderKeysAreRefusedBeforeAnythingStopsAndCanBeRevokedAfter` |
 | Renaming the API's machine replaced its tokens | They were deleted with the old folder | They follow the API | `TestTheTokensFollowTheAPIToAnotherFolder` |
 | A revoked token outlived a refused reload | Only a whole new set of credentials replaced it | Every reload ends it | `TestARevokedTokenEndsThoughTheReloadIsRefused` |
+| A revocation that a node had not taken looked done | The units sent a signal, which cannot fail | They ask over a socket, and get the outcome | `TestAReloadThatFailsIsNoSuccess` |
+| An API that `deploy` had dropped came back with its old key | Only an amendment gave up the keys of what went | Both do | `TestTheKeyOfANodeThatDeployDropsDoesNotComeBack` |
+| An inventory that counted its nodes afresh swapped relays' devices in an amendment | Nothing compared them | It is refused | `TestAnAmendmentSwapsNoDevices` |

@@ -108,6 +108,9 @@ func (o *operator) takeSteps(ctx context.Context, list string, follow func(ctx c
 	o.refused(ctx, "step 1 is next", take("2", "0s")...)
 	o.awaitLease(ctx)
 	for i, step := range steps {
+		if step[2] == "withdraw" { // the ties are withdrawn first, and nobody asks for one until its node has restarted
+			o.transferring.Lock()
+		}
 		said := o.give(ctx, take(step[1], "30s")...)
 		if i+1 < len(steps) {
 			// A step can be given again, and status repeats it.
@@ -126,6 +129,9 @@ func (o *operator) takeSteps(ctx context.Context, list string, follow func(ctx c
 		o.script.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 		if o.ship(o.machines()...); o.err == nil {
 			follow(ctx, step[2], nodes)
+		}
+		if step[2] == "withdraw" {
+			o.transferring.Unlock()
 		}
 	}
 	o.awaitLease(ctx)
@@ -182,8 +188,6 @@ func (o *operator) follow(ctx context.Context, action string, nodes []string, ne
 
 // withdraw leaves the ties' clients to go on asking afterwards.
 func (o *operator) withdraw(ctx context.Context, nodes []string) {
-	o.transferring.Lock()
-	defer o.transferring.Unlock()
 	o.restart(ctx, nodes...)
 	o.withdrawn = nodes
 }

@@ -11,6 +11,6 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "epochrelay-node", Short: "Run an agent, or the gateway to a relay or a site"}
-	root.AddCommand(cli.Agent(), cli.Relay(), cli.Site())
+	root.AddCommand(cli.Agent(), cli.Relay(), cli.Site(), cli.Reload())
 	os.Exit(cli.Main(root, os.Args[1:], os.Stdout, os.Stderr))
 }

@@ -58,7 +58,9 @@ func (o *amendOptions) run(cmd *cobra.Command, args []string) error {
 	case d.Rollout == nil || d.Rollout.Taken == 0:
 		err = o.begin(cmd, d, g, inv)
 	case d.Rollout.Zones != nil && resumes(d, g):
-		err = mend(cmd, d, inv, o.inventoryFile)
+		if err = mend(cmd, d, inv, o.inventoryFile); errors.Is(err, deploy.ErrNothingToMend) {
+			err = printRollout(cmd.OutOrStdout(), d, d.Rollout)
+		}
 	default:
 		err = d.Idle()
 	}

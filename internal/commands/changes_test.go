@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -298,4 +299,24 @@ func TestTheTokensFollowTheAPIToAnotherFolder(t *testing.T) {
 	o.replace("inventory.toml", strconv.Quote(was), `"renamed"`)
 	o.deploy(0, "first", "first")
 	require.Equal(t, token, o.read("site", "machines", "renamed", "operate.token"))
+}
+
+func TestAnAmendmentSwapsNoDevices(t *testing.T) {
+	o := newOffice(t)
+	first, second := o.configs()[node.Relay(0, 0)].Name, o.configs()[node.Relay(0, 1)].Name
+	o.replace("inventory.toml", strconv.Quote(first), `"r0.1"`)
+	o.replace("inventory.toml", strconv.Quote(second), `"r0.0"`)
+	o.grid("next", lessOneSite)
+	require.Contains(t, o.run(2, o.amendment("next", "next")...), "it gives r0.0 the device that r0.1 has")
+}
+
+func TestTheKeyOfANodeThatDeployDropsDoesNotComeBack(t *testing.T) {
+	o := newOffice(t)
+	key, whole := o.read("site", "keys", "o0.key"), o.read("inventory.toml")
+	less := regexp.MustCompile(`\[api\].*\n(.+\n)*`).ReplaceAllString(whole, "")
+	o.replace("inventory.toml", whole, less)
+	o.deploy(0, "first", "first")
+	o.replace("inventory.toml", less, whole)
+	o.deploy(0, "first", "first")
+	require.NotEqual(t, key, o.read("site", "keys", "o0.key"))
 }

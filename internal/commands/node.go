@@ -11,7 +11,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-func init() { subcommands = append(subcommands, cli.Agent, cli.Relay, cli.Site, newAPI) }
+func init() { subcommands = append(subcommands, cli.Agent, cli.Relay, cli.Site, cli.Reload, newAPI) }
 
 func newAPI() *cobra.Command {
 	return cli.Node("api", "Serve the API and the console", node.RoleOperator, func(c *service.Config, log *slog.Logger) (*service.Runner, error) {

@@ -46,7 +46,10 @@ func (o *beginOptions) run(cmd *cobra.Command, args []string) error {
 	case to.Digest == d.Plan:
 		return fmt.Errorf("%s runs %s already; deploy takes a changed grid that leaves the plan as it is", args[0], o.toFile)
 	case d.Rollout != nil && d.Rollout.Taken > 0 && d.Rollout.Plan == to.Digest:
-		return mend(cmd, d, inv, o.inventoryFile)
+		if err := mend(cmd, d, inv, o.inventoryFile); !errors.Is(err, deploy.ErrNothingToMend) {
+			return err
+		}
+		return d.Idle()
 	}
 	route, err := planner.Changeover(g, from, to)
 	if errors.Is(err, planner.ErrNoOrder) {

@@ -33,8 +33,8 @@ func Site() *cobra.Command {
 // Node returns a command that runs a node of one role.
 func Node(name, short string, role node.Role, open func(*service.Config, *slog.Logger) (*service.Runner, error)) *cobra.Command {
 	var (
-		data  string
-		level slog.Level
+		data, socket string
+		level        slog.Level
 	)
 	cmd := &cobra.Command{
 		Use:   name + " CONFIG.json",
@@ -62,6 +62,13 @@ func Node(name, short string, role node.Role, open func(*service.Config, *slog.L
 			if err != nil {
 				return err
 			}
+			if socket != "" {
+				listener, err := serveReloads(socket, func() error { return d.TryReload(args[0]) })
+				if err != nil {
+					return err
+				}
+				defer func() { _ = listener.Close() }()
+			}
 			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 			defer stop()
 			go func() {
@@ -74,5 +81,6 @@ func Node(name, short string, role node.Role, open func(*service.Config, *slog.L
 	}
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "least `level` logged: debug, info, warn or error")
 	cmd.Flags().StringVar(&data, "data", "", "keep the node's state in this `folder`, not under "+service.StateFolder)
+	cmd.Flags().StringVar(&socket, "reload-socket", "", "also reload when the command reload is given this `path`")
 	return cmd
 }

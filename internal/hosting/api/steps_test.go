@@ -74,6 +74,7 @@ func TestNoStepTakesSilenceForConsent(t *testing.T) {
 		first, second, agent := node.Relay(0, 1), node.Relay(0, 2), node.Agent(1, 2)
 		a.write(without(g, g.Sites[0].Name, ""))
 		a.give(0, "")
+		a.must("PUT", a.site+"/status"+longWait, full)
 		a.stop(first, agent, node.Site(0))
 		time.Sleep(10 * time.Second)
 		said := a.next(2)
@@ -112,6 +113,9 @@ func TestARolloutRefusesWhatItCannotBearAndHasAWayBack(t *testing.T) {
 		a.stop(steps[1].Nodes...)
 		a.call("PUT", "/v1/islands/"+island+"?already=true&wait=1s", "")
 		require.Contains(t, a.next(2, "--wait", "10s"), island+" is asked for or in force")
+		a.call("DELETE", "/v1/islands/"+island+"?already=true&wait=1s", "")
+		a.await("the way on", func() bool { return decoded[api.NextStep](a.cluster, "GET", "/v1/rollout/next", "").Ready })
+		a.call("PUT", "/v1/islands/"+island+"?already=true&wait=1s", "")
 		require.Contains(t, a.command(0, "abandon"), "a0.0")
 		a.restart(append(steps[1].Nodes, node.Site(index))...)
 		a.await("the island's settings", func() bool {

@@ -68,7 +68,7 @@ func keyless(c *service.Config) []byte {
 	return text
 }
 
-// repopulate gives the machines an amendment's nodes. Those that have gone lose their keys.
+// repopulate gives the machines other nodes. Those that have gone lose their keys.
 func (d *Deployment) repopulate(machines map[string][]node.ID) error {
 	before := *d
 	d.Machines = machines

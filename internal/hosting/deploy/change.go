@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -142,6 +143,9 @@ func (d *Deployment) confine(l *Layout, r *Rollout, configs map[node.ID]*service
 	if l.api == nil {
 		return &InventoryError{errNoAPI}
 	}
+	if err := keepsDevices(l, configs); err != nil {
+		return &InventoryError{err}
+	}
 	handed := map[string][]*service.Config{}
 	for _, machine := range slices.Sorted(maps.Keys(l.machines)) {
 		for _, c := range l.machines[machine] {
@@ -159,6 +163,29 @@ func (d *Deployment) confine(l *Layout, r *Rollout, configs map[node.ID]*service
 		files.Release(filepath.Join(d.Folder(l.api.machine), name))
 	}
 	l.machines = handed
+	return nil
+}
+
+// keepsDevices refuses to give a relay or a site the device of another that stays. An inventory
+// does that if its nodes' names have been counted again by their places in the grid.
+func keepsDevices(l *Layout, configs map[node.ID]*service.Config) error {
+	var driving []*service.Config
+	owners := map[string]node.ID{}
+	for _, machine := range slices.Sorted(maps.Keys(l.machines)) {
+		for _, c := range l.machines[machine] {
+			if was := configs[c.Node]; was != nil && was.Device != nil && was.Turn < l.turn() { // one that has its new file may be mended
+				owners[was.Device.Place()] = c.Node
+			}
+			if c.Device != nil {
+				driving = append(driving, c)
+			}
+		}
+	}
+	for _, c := range driving {
+		if owner, owned := owners[c.Device.Place()]; owned && owner != c.Node {
+			return fmt.Errorf("it gives %s the device that %s has, at %s. Nodes keep their names through an amendment; to swap devices, use deploy", c.Node, owner, c.Device.Address)
+		}
+	}
 	return nil
 }
 
@@ -191,12 +218,16 @@ func (p *Prepared) Begin() error {
 	})
 }
 
+// ErrNothingToMend says that an inventory is as the rollout under way has it.
+var ErrNothingToMend = errors.New("nothing has changed")
+
 // Mend lays the rollout under way out again, on an inventory that has been put right. It returns the nodes
 // whose files in the machines' folders have changed. An inventory's errors are an *InventoryError.
 func (d *Deployment) Mend(inv *inventory.Inventory) (mended []node.ID, err error) {
 	to, planErr := plan.Load(d.staged(plan.FileName))
+	staged, stagedErr := d.stagedConfigs()
 	configs, now, err := d.installed()
-	if err = cmp.Or(planErr, err); err != nil {
+	if err = cmp.Or(planErr, stagedErr, err); err != nil {
 		return nil, err
 	}
 	r := *d.Rollout
@@ -212,9 +243,13 @@ func (d *Deployment) Mend(inv *inventory.Inventory) (mended []node.ID, err error
 	if err := d.confine(l, &r, configs, r.Pins); err != nil {
 		return nil, err
 	}
+	same := func(a, b *service.Config) bool { return b != nil && slices.Equal(keyless(a), keyless(b)) }
+	if maps.EqualFunc(l.machines, staged, func(a, b []*service.Config) bool { return slices.EqualFunc(a, b, same) }) {
+		return nil, ErrNothingToMend
+	}
 	for _, own := range l.machines {
 		for _, c := range own {
-			if c.Node.Role() != node.RoleAgent && r.has(ChangeSites) && (configs[c.Node] == nil || !slices.Equal(keyless(c), keyless(configs[c.Node]))) {
+			if c.Node.Role() != node.RoleAgent && r.has(ChangeSites) && !same(c, configs[c.Node]) {
 				mended = append(mended, c.Node)
 			}
 		}

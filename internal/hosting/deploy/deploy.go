@@ -225,8 +225,8 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 		if err := l.api.suits(d); err != nil {
 			return err
 		}
-		*draft = Deployment{Version: version, Identity: before.Identity, Plan: l.digest, Machines: l.nodes(), Numbering: l.Numbering, dir: draft.dir}
-		if err := draft.populate(&before); err != nil {
+		*draft = Deployment{Version: version, Identity: before.Identity, Plan: l.digest, Machines: before.Machines, Numbering: l.Numbering, dir: draft.dir}
+		if err := draft.repopulate(l.nodes()); err != nil {
 			return err
 		}
 		if err := l.api.furnish(draft); err != nil {

@@ -150,10 +150,15 @@ func (d *Deployment) take(r Rollout, number int) error {
 	return errors.Join(err, d.tellAPI())
 }
 
+func (d *Deployment) stagedConfigs() (machines map[string][]*service.Config, err error) {
+	err = files.ReadJSONUpTo(d.staged(stagedConfigs), &machines, files.MaxJSONBytes)
+	return machines, err
+}
+
 // handOut gives some nodes their configurations under the new plan.
 func (d *Deployment) handOut(wanted func(*service.Config) bool) error {
-	var machines map[string][]*service.Config
-	if err := files.ReadJSONUpTo(d.staged(stagedConfigs), &machines, files.MaxJSONBytes); err != nil {
+	machines, err := d.stagedConfigs()
+	if err != nil {
 		return err
 	}
 	for machine, configs := range machines {

@@ -41,8 +41,9 @@ PartOf=epochrelay.target
 StartLimitIntervalSec=0
 
 [Service]
-ExecStart=/usr/local/bin/%[4]s %[1]s %[2]s/%%i.json
-ExecReload=/bin/kill -HUP $MAINPID
+ExecStart=/usr/local/bin/%[4]s %[1]s %[2]s/%%i.json --reload-socket %%t/epochrelay-%%i/reload
+ExecReload=/usr/local/bin/%[4]s reload %%t/epochrelay-%%i/reload
+RuntimeDirectory=epochrelay-%%i
 Restart=always
 RestartSec=1
 User=epochrelay

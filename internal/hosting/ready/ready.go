@@ -263,7 +263,7 @@ func (s *survey) keptOff(site Site, standing *control.Standing) {
 	case standing == nil || off && !standing.Known:
 		s.miss(site.Node, site.Name)
 	case off && standing.Connected && site.Kind == "site":
-		s.object("%s is connected: disconnect it for good", site.Name)
+		s.object("%s is connected: disconnect it for good, and if it has a device, stop its node and name it with --unheard", site.Name)
 	case off && (standing.Connected || standing.Position == "away"):
 		s.object("%s is asked for or in force, and the change is not proven for that: return it to its normal position", site.Name)
 	}
@@ -284,8 +284,8 @@ func (s *survey) logs(ctx context.Context) error {
 			}
 		}
 		for _, site := range zone.Sites {
-			if running && s.staysOff(site.Node) && site.Connected != nil && *site.Connected {
-				s.object("%s last heard that %s is connected or in force", z.Name, site.Name)
+			if running && s.staysOff(site.Node) && !slices.Contains(s.Unseen, site.Node) && site.Connected != nil && *site.Connected {
+				s.object("%s last heard that %s is connected or in force; if its node can say no more, stop it and name it with --unheard", z.Name, site.Name)
 			}
 			if s.Leaves(site.Node) && site.Held {
 				s.object("%s holds %s: release it", z.Name, site.Name)

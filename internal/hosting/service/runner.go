@@ -129,7 +129,10 @@ func (r *Runner) close() {
 
 // Reload takes keys and peers' addresses from a configuration file, and logs the outcome.
 // Any goroutine may call it.
-func (r *Runner) Reload(path string) {
+func (r *Runner) Reload(path string) { _ = r.TryReload(path) }
+
+// TryReload is Reload, and also returns the outcome.
+func (r *Runner) TryReload(path string) error {
 	c, err := Load(path)
 	adopt := func() {}
 	if err == nil && r.work.Prepare != nil {
@@ -150,4 +153,5 @@ func (r *Runner) Reload(path string) {
 			r.log.Warn("its own address or its device has changed, which takes a restart")
 		}
 	})
+	return err
 }

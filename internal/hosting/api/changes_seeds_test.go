@@ -1,0 +1,251 @@
+package api_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+var (
+	changeSeeds = flag.Int("change.seeds", 2, "how many `seeds` TestRandomChangesOfPlanKeepEveryMeaning plays")
+	changeFirst = flag.Int("change.first", 1, "its first `seed`")
+)
+
+// changer takes a running deployment through changes of plan with the commands alone, and keeps its own account of it.
+type changer struct {
+	*amender
+	*rand.Rand
+	// truth is the grid as it is, and planned the running plan, which is in planFile.
+	truth    *grid.Grid
+	planned  *plan.Plan
+	planFile string
+	// held has the names of the relays and sites that are, and uncommissioned those of relays that were loaded.
+	held, uncommissioned map[string]bool
+	// closed is the transfer that is in force, if any.
+	closed string
+	gone   []grid.Site
+}
+
+func (c *changer) main(args ...string) (status int, said string) {
+	var out bytes.Buffer
+	return commands.Main(args, &out, &out), out.String()
+}
+
+// propose edits the grid at random, and begins a rollout or an amendment to it.
+func (c *changer) propose() (next *grid.Grid, planFile string, begun bool) {
+	next, out := without(c.truth, "", ""), c.t.TempDir()
+	gridFile, inventoryFile := filepath.Join(c.scratch, "grid.toml"), filepath.Join(c.scratch, "inventory.toml")
+	kind, harmful := c.IntN(7), false
+	switch i := c.IntN(len(next.Sites)); {
+	case kind == 0 && len(next.Sites) > 2:
+		c.gone, next.Sites = append(c.gone, next.Sites[i]), slices.Delete(next.Sites, i, i+1)
+	case kind <= 1:
+		site := next.Sites[i]
+		site.Name, site.KVA = fmt.Sprint("site-", c.Uint32()), site.KVA/2
+		if len(c.gone) > 0 && !slices.ContainsFunc(next.Sites, func(s grid.Site) bool { return s.Name == c.gone[0].Name }) {
+			site.Name = c.gone[0].Name
+		}
+		next.Sites = slices.Insert(next.Sites, c.IntN(len(next.Sites)), site)
+	case kind == 2:
+		next.Relays[c.IntN(len(next.Relays))].CTRatio *= 2
+	case kind == 3:
+		next.Sites[i].Name = fmt.Sprint("renamed-", c.Uint32())
+	case kind == 4:
+		next.Transfers, harmful = slices.Clone(next.Transfers), true
+		if slices.Reverse(next.Transfers); c.IntN(2) == 0 {
+			next.Transfers[0].Name = "renamed"
+		}
+	default:
+		next.Limits.MaxLoad *= 0.9 + c.Float64()/5
+	}
+	c.write(next)
+	planFile = filepath.Join(out, plan.FileName)
+	var status int
+	var said string
+	if kind <= 3 {
+		status, said = c.main("amend", c.dir, "--grid", gridFile, "--inventory", inventoryFile, "--out", out)
+	} else {
+		now := filepath.Join(out, "now.toml")
+		require.NoError(c.t, c.truth.WriteFile(now))
+		planning := []string{"plan", gridFile, "--out", out, "--after", c.planFile, "--after-grid", now}
+		if harmful {
+			planning = planning[:4]
+		}
+		if status, said = c.main(planning...); status == 0 {
+			status, said = c.main("rollout", "begin", c.dir, "--from", c.planFile, "--to", planFile, "--grid", now, "--inventory", inventoryFile)
+		}
+	}
+	c.t.Logf("change of kind %d exits %d", kind, status)
+	require.True(c.t, harmful && status == 2 || !harmful && status <= 1 || strings.Contains(said, "already"), said)
+	return next, planFile, status == 0
+}
+
+// clearTheWay does what step 1 may ask for.
+func (c *changer) clearTheWay(next *grid.Grid, first deploy.Step) {
+	for _, site := range c.truth.Sites {
+		if c.held[site.Name] && !slices.ContainsFunc(next.Sites, func(s grid.Site) bool { return s.Name == site.Name }) {
+			require.Contains(c.t, c.next(2), "release it")
+			c.must("DELETE", "/v1/sites/"+url.PathEscape(site.Name)+"/hold?by=Ada", "")
+			delete(c.held, site.Name)
+		}
+	}
+	if c.closed != "" && first.Action == deploy.Withdraw {
+		c.must("DELETE", "/v1/transfers/"+c.closed+longWait, "")
+		c.closed = ""
+	}
+}
+
+// carryOut reports whether it went on to the end.
+func (c *changer) carryOut(next *grid.Grid, planFile string) bool {
+	steps := c.open().Rollout.Steps
+	to, err := c.open().NextPlan()
+	require.NoError(c.t, err)
+	c.clearTheWay(next, steps[0])
+	holding := c.copyOf(c.planned)
+	var touched []node.ID
+	for i, step := range steps {
+		if c.next(0, "--wait", "30s"); c.IntN(3) == 0 {
+			c.command(0, "step", strconv.Itoa(i+1))
+		}
+		c.open()
+		switch touched = append(touched, step.Nodes...); step.Action {
+		case deploy.Withdraw:
+			c.restart(step.Nodes...)
+		case deploy.StopAgents:
+			if c.stop(step.Nodes...); c.IntN(4) == 0 {
+				c.command(0, "abandon")
+				c.restart(touched...)
+				return false
+			}
+		case deploy.LoadRelays:
+			for _, at := range c.Perm(len(step.Nodes)) {
+				c.loadSafely(step.Nodes[at], to, holding)
+			}
+		case deploy.ChangeGrid:
+			c.stop(slices.DeleteFunc(slices.Clone(step.Nodes), func(id node.ID) bool { return !deploy.Leaves(to, id) })...)
+		case deploy.ChangeSites:
+			for _, id := range slices.Concat(step.Nodes, slices.Sorted(maps.Keys(c.relays)), []node.ID{operator}) {
+				if c.stops[id] != nil {
+					c.stops[id]()
+				}
+				c.start(id)
+			}
+		case deploy.StartAgents:
+			c.restart(step.Nodes...)
+		}
+	}
+	c.planned, err = plan.Load(planFile)
+	require.NoError(c.t, err)
+	c.truth, c.planFile, c.plan = next, planFile, to
+	return true
+}
+
+func (*changer) copyOf(p *plan.Plan) *plan.Plan {
+	copied := *p
+	copied.Zones = nil
+	for _, zone := range p.Zones {
+		copied.Zones = append(copied.Zones, new(*zone))
+		copied.Zones[zone.Index].Relays = slices.Clone(zone.Relays)
+	}
+	return &copied
+}
+
+// loadSafely loads a relay, and proves what all then hold on the true grid.
+func (c *changer) loadSafely(id node.ID, to, holding *plan.Plan) {
+	c.stop(id)
+	c.load(id, to)
+	loaded := to.Zones[id.Zone()].Relays[id.Index()]
+	held := holding.Zones[id.Zone()].RelayNamed(loaded.Name)
+	c.uncommissioned[loaded.Name] = c.uncommissioned[loaded.Name] || !planner.SameSettings(held, &loaded)
+	*held = loaded
+	require.NoError(c.t, planner.Suits(c.truth, holding), "with %s loaded", loaded.Name)
+}
+
+// judge gives the nodes their statuses again, and compares the zones with the account.
+func (c *changer) judge() {
+	for zone := range c.plan.Zones {
+		c.await("a leader", func() bool {
+			return decoded[control.Zone](c.cluster, "GET", c.zonePath(zone), "").State == control.Live
+		})
+	}
+	for _, site := range c.plan.Sites {
+		if path := "/v1/" + site.Kind() + "s/" + url.PathEscape(site.Name); site.Transfer && site.Name != c.closed {
+			c.must("DELETE", path+longWait, "")
+		} else if !site.Transfer && len(site.Zones) > 0 {
+			c.must("PUT", path+"/status"+longWait, `{"connected": false}`)
+		}
+	}
+	if c.closed != "" {
+		c.must("PUT", "/v1/transfers/"+c.closed+longWait, "")
+	}
+	time.Sleep(8 * time.Second)
+	held := map[string]bool{}
+	for _, zone := range c.plan.Zones {
+		for _, hold := range c.holdsOf(zone.Index) {
+			require.Equal(c.t, hold.Reason, hold.Relay+hold.Site)
+			held[hold.Reason] = true
+		}
+		for r := range zone.Relays {
+			if relay := &zone.Relays[r]; c.uncommissioned[relay.Name] {
+				require.Equal(c.t, relay.Default(), c.relays[node.Relay(zone.Index, r)].Group(), relay.Name)
+			}
+		}
+	}
+	require.Equal(c.t, c.held, held)
+	running, err := c.open().Running()
+	require.NoError(c.t, err)
+	require.Equal(c.t, c.truth.Digest(), running.Grid.Digest())
+}
+
+// operateAtRandom places two holds, each with its equipment's name as the reason, and may ask for a transfer.
+func (c *changer) operateAtRandom() {
+	for kind, name := range map[string]string{"relays": c.truth.Relays[c.IntN(len(c.truth.Relays))].Name, "sites": c.truth.Sites[c.IntN(len(c.truth.Sites))].Name} {
+		if !c.held[name] {
+			c.must("PUT", "/v1/"+kind+"/"+url.PathEscape(name)+"/hold?by=Ada&reason="+url.QueryEscape(name), "")
+			c.held[name] = true
+		}
+	}
+	if place := len(c.truth.Sites) + c.IntN(len(c.truth.Transfers)); c.closed == "" && c.planned.NormalCovers(place) && c.IntN(2) == 0 {
+		c.closed = c.planned.Sites[place].Name
+		c.must("PUT", "/v1/transfers/"+c.closed+longWait, "")
+	}
+}
+
+func TestRandomChangesOfPlanKeepEveryMeaning(t *testing.T) {
+	for seed := *changeFirst; seed < *changeFirst+*changeSeeds; seed++ {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				c := &changer{amender: amending(t, w, utility), Rand: rand.New(rand.NewPCG(uint64(seed), 0)), held: map[string]bool{}, uncommissioned: map[string]bool{}}
+				c.truth, c.planned = utility()
+				c.planFile = filepath.Join(t.TempDir(), plan.FileName)
+				require.NoError(t, c.planned.Save(c.planFile))
+				for finished := 0; finished < 3; c.judge() {
+					c.operateAtRandom()
+					if next, planFile, begun := c.propose(); begun && c.carryOut(next, planFile) {
+						finished++
+					}
+				}
+			})
+		})
+	}
+}
