@@ -18,7 +18,7 @@ var directWriters = map[string]string{
 	"files/files.go":             "the atomic path itself",
 	"hosting/disk/store.go":      "two slots with checksums, written in turn",
 	"hosting/record/recorder.go": "appends lines, and a reader drops a torn one",
-	"hosting/record/copy.go":     "the same",
+	"hosting/record/shelf.go":    "the same",
 	"hosting/keys/file.go":       "never replaces a file, and is given only staged and temporary folders",
 	"testbed/history/header.go":  "writes into a run's stage",
 	"testbed/history/stream.go":  "the same",

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -146,5 +147,26 @@ func TestARelayThatCannotHearIsShownAsSilent(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.True(t, decoded[control.Relay](c, "GET", c.relay, "").Stale)
 		require.Contains(t, c.notices(), "1 relay is silent")
+	})
+}
+
+func TestAnAgentThatCannotCatchUpIsNoSpare(t *testing.T) {
+	bugtest.Open(t, "ready agents")
+	inBubble(t, func(t *testing.T, w host.World) {
+		network := newNetwork(w)
+		c := running(t, network).alone()
+		follower := c.agents()[(c.leader().Index()+1)%3]
+		network.narrow.Store(follower, true)
+		c.must("PUT", c.zone+"/hold?reason="+strings.Repeat("x", 200), "")
+		ready := func() (count int) {
+			for range 10 {
+				time.Sleep(time.Second / 2)
+				count = decoded[control.Zone](c, "GET", c.zone, "").AgentsReady
+			}
+			return count
+		}
+		require.Equal(t, 2, ready(), "ready agents")
+		network.narrow.Clear()
+		require.Equal(t, 3, ready())
 	})
 }

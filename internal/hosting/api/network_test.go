@@ -15,6 +15,8 @@ type network struct {
 	counting       sync.Mutex
 	cuts, received map[node.ID]int
 	severed        []hop
+	// narrow has the nodes that no long datagram reaches.
+	narrow sync.Map
 }
 
 // hop is the way from a node to an address.
@@ -76,7 +78,7 @@ func (a attached) passes(received int) bool {
 
 func (a attached) Bind(address host.Address, arrive func([]byte)) (host.Port, error) {
 	port, err := a.lossy.Bind(address, func(datagram []byte) {
-		if a.passes(len(datagram)) {
+		if _, narrow := a.narrow.Load(a.id); a.passes(len(datagram)) && (!narrow || len(datagram) < 300) {
 			arrive(datagram)
 		}
 	})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -228,4 +229,40 @@ func TestEveryAgentComesToHoldEachFile(t *testing.T) {
 		require.True(t, z.behind, "a new agent says that it is catching up")
 		require.Less(t, z.run(time.Minute), 1000, "agents that have everything say little")
 	}
+}
+
+func TestACopyLeavesRoomForHeartbeatsOnANarrowLink(t *testing.T) {
+	bugtest.Open(t, "queued")
+	const perByte = 8 * time.Second / 256_000
+	l, follower := elect(t, 1, 0), elect(t, 0, 0)
+	original := filepath.Join(l.settings.Dir, noon.Format(fileLayout))
+	require.NoError(t, appendTo(original, make([]byte, 200_000)))
+	server, copier := copierOf(l, leading), copierOf(follower, following)
+	type queued struct {
+		text    []byte
+		arrives time.Time
+	}
+	var queue []queued
+	free := noon
+	for now := noon; now.Sub(noon) < 15*time.Second; now = now.Add(time.Millisecond) {
+		questions, err := copier.Step(now)
+		for ; len(queue) > 0 && !queue[0].arrives.After(now) && err == nil; queue = queue[1:] {
+			var next []Note
+			next, err = copier.Hear(now, leading, queue[0].text)
+			questions = append(questions, next...)
+		}
+		require.NoError(t, err)
+		for _, question := range questions {
+			replies, err := server.Hear(now, following, question.Text)
+			require.NoError(t, err)
+			for _, reply := range replies {
+				free = slices.MaxFunc([]time.Time{free, now}, time.Time.Compare).Add(time.Duration(100+len(reply.Text)) * perByte)
+				queue = append(queue, queued{reply.Text, free})
+				require.Less(t, free.Sub(now), 120*time.Millisecond, "a heartbeat would be queued for so long")
+			}
+		}
+	}
+	copied, err := extentOf(filepath.Join(follower.settings.copiesOf(leading), filepath.Base(original)))
+	require.NoError(t, err)
+	require.EqualValues(t, 200_000, copied.Size)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
@@ -159,4 +160,31 @@ func TestANameThatFitsTwoThingsIsAnError(t *testing.T) {
 	require.ErrorContains(t, err, `column site: "barn" fits 2 of the model's; in its order they are barn~1, barn~3`)
 	g, _ := read(t, twins, Options{})
 	require.Equal(t, "barn~3", g.Islands[0].Site)
+}
+
+func TestAGeneratorThatMayBeDispatchedBelowZeroIsALoad(t *testing.T) {
+	bugtest.Open(t, "kW drawn")
+	for controllable, kw := range map[bool]float64{true: 3000, false: 0} {
+		net := smallNet()
+		net["gen"] = []cells{{"bus": 2, "sn_mva": 2, "p_mw": 1, "xdss_pu": 0.2, "controllable": controllable, "min_p_mw": -3, "max_p_mw": 4}}
+		g, _ := read(t, save(t, "n.json", net.text(t)), Options{})
+		require.InDelta(t, kw, totalKW(g), 0.001, "kW drawn")
+		require.InDelta(t, map[bool]float64{true: 4000, false: 2000}[controllable], g.Sites[0].KVA, 0)
+	}
+}
+
+func TestARelayMayMeasureInABanksBushings(t *testing.T) {
+	bugtest.Open(t, "it measures one current")
+	const file, own = "relay-across-bank.dss", "monitoredterm=1 switchedobj=Transformer.bank switchedterm=2"
+	for _, options := range []Options{keepSettings, {}} {
+		g, _ := read(t, edited(t, file, own, "monitoredterm=2 switchedobj=Line.head switchedterm=1"), options)
+		require.Equal(t, "head", g.Lines[relaysByName(g)["main"].Line].Name)
+		for _, other := range [][]string{
+			{own, "monitoredterm=1 switchedobj=Line.head switchedterm=1"},
+			{own, "monitoredterm=2 switchedobj=Line.head switchedterm=1", "Load.town bus1=f", "Load.town bus1=sub"},
+		} {
+			_, _, err := Read(edited(t, file, other...), options)
+			require.ErrorContains(t, err, "it measures one current and opens another")
+		}
+	}
 }
