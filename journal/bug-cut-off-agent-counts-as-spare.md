@@ -8,4 +8,6 @@
 
 **Fix.** The leader's view lists the followers that have answered no heartbeat for 2 s beyond their link's delay. They are `cut_off`, and no spare. This goes by answers, so it sees a cut in either direction.
 
-**Test.** `TestAnAgentThatItsLeaderDoesNotHearIsNoSpare`.
+An independent test of that fix found a follower that answered heartbeats and could not catch up. So one whose log is behind, and has not grown for as long, is `cut_off` too.
+
+**Tests.** `TestAnAgentThatItsLeaderDoesNotHearIsNoSpare` and `TestAnAgentThatCannotCatchUpIsNoSpare`.

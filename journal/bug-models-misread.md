@@ -19,6 +19,9 @@ a running motor, a motor given as an `sgen`, a shape in kW, a scaled site, and a
 **The same mistakes elsewhere.** Any pandapower generator with negative power drew nothing, and not only a motor (`TestAnyGeneratorWithNegativePowerIsALoad`).
 Two lines counted as carrying one current though a load lay between them. A grid-forming battery that shared its name with a solar site lost its island.
 
+**What a test of the fix found.** A `controllable` generator's `min_p_mw` and `max_p_mw` were passed over (`TestAGeneratorThatMayBeDispatchedBelowZeroIsALoad`).
+And the new refusal caught a relay that measures in a bank's bushings and opens the one line behind them (`TestARelayMayMeasureInABanksBushings`).
+
 **Options that lost.** A machine's neutral could have been a `grounding` on its star point, with no new key. But that stays connected when the
 machine is off, so the proof would have missed that state. An autotransformer's neutral could have gone into `own_zero`, which cannot hold a floating or shared one.
 

@@ -16,7 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -151,7 +150,6 @@ func TestARelayThatCannotHearIsShownAsSilent(t *testing.T) {
 }
 
 func TestAnAgentThatCannotCatchUpIsNoSpare(t *testing.T) {
-	bugtest.Open(t, "ready agents")
 	inBubble(t, func(t *testing.T, w host.World) {
 		network := newNetwork(w)
 		c := running(t, network).alone()

@@ -17,8 +17,8 @@ import (
 const (
 	// CopyEvery is how often an agent asks the others for what they have added.
 	CopyEvery = 2 * time.Second
-	// leastPatience is the soonest that a question is repeated.
-	leastPatience = 50 * time.Millisecond
+	// leastPatience is the soonest that a question is repeated, and firstPatience that until one has been answered.
+	leastPatience, firstPatience = 100 * time.Millisecond, 500 * time.Millisecond
 	// behindAfter is how long a copy may take to catch up before that is told.
 	behindAfter = 5 * time.Second
 	// failingFor lets a failure, or being behind, outlast a peer that says nothing for a while.
@@ -49,6 +49,7 @@ type stream struct {
 	first, number uint64
 	asked, due    time.Time
 	patience      time.Duration
+	pace          pace
 	// path is where its answers go. early has those that have overtaken one before them, by offset.
 	path  string
 	early map[int64]note
@@ -98,6 +99,7 @@ func (c *Copier) Step(now time.Time) (notes []Note, err error) {
 		}
 		if s.number != 0 {
 			s.patience *= 2
+			s.pace.end()
 		}
 		if s.number == 0 || s.inheritance == nil {
 			s.rewind(now)
@@ -134,6 +136,9 @@ func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
 	n := note{File: s.day}
 	if s.inheritance == nil {
 		s.aim(filepath.Join(c.settings.copiesOf(s.peer), s.day))
+	} else if c.catchingUp(now) {
+		s.rest(now, false) // an original comes first, and has the link to itself
+		return nil, nil
 	} else if n = c.inherit(s); n.File == "" && !n.List {
 		s.rest(now, true)
 		return nil, nil
@@ -145,10 +150,16 @@ func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
 		}
 	}
 	c.numbered++
-	s.patience = min(max(s.patience, leastPatience), CopyEvery)
+	s.patience, n.Pieces = min(cmp.Or(s.patience, firstPatience), CopyEvery), s.pace.pieces()
 	n.Number, s.number, s.asked, s.due = c.numbered, c.numbered, now, now.Add(s.patience)
 	s.first = cmp.Or(s.first, s.number)
 	return []Note{n.to(s.peer)}, nil
+}
+
+func (c *Copier) catchingUp(now time.Time) bool {
+	return slices.ContainsFunc(c.streams, func(s *stream) bool {
+		return s.inheritance == nil && !s.behind.IsZero() && now.Sub(s.behind) > firstPatience && now.Sub(s.fetched) < CopyEvery
+	})
 }
 
 func (s *stream) aim(path string) {
@@ -198,12 +209,16 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 		s.rest(now, false)
 		return nil, err
 	}
+	if current && len(n.Text) == pieceBytes {
+		s.pace.take(now)
+	}
 	// Only one answer to a question leads to the next, or repeats would multiply.
 	if n.More || !current && (n.Number != 0 || !fits) {
 		return nil, nil
 	}
+	s.pace.end()
 	if s.first = 0; n.Number == s.number {
-		s.patience = 2 * now.Sub(s.asked)
+		s.patience = max(leastPatience, 2*now.Sub(s.asked))
 	}
 	if s.inheritance == nil && fits && len(n.Text) == 0 && n.Next == "" && !n.Differs {
 		s.rest(now, true)
@@ -244,7 +259,7 @@ func (c *Copier) extend(now time.Time, s *stream, piece note) error {
 	}
 	for {
 		have, err := extentOf(s.path)
-		maps.DeleteFunc(s.early, func(at int64, _ note) bool { return at < have.Size || at > have.Size+window*pieceBytes })
+		maps.DeleteFunc(s.early, func(at int64, _ note) bool { return at < have.Size || at > have.Size+mostPieces*pieceBytes })
 		next, came := s.early[have.Size]
 		if delete(s.early, have.Size); err != nil || !came || next.extent != have {
 			return err

@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -232,7 +231,6 @@ func TestEveryAgentComesToHoldEachFile(t *testing.T) {
 }
 
 func TestACopyLeavesRoomForHeartbeatsOnANarrowLink(t *testing.T) {
-	bugtest.Open(t, "queued")
 	const perByte = 8 * time.Second / 256_000
 	l, follower := elect(t, 1, 0), elect(t, 0, 0)
 	original := filepath.Join(l.settings.Dir, noon.Format(fileLayout))

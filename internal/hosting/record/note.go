@@ -14,8 +14,9 @@ import (
 type note struct {
 	Version int
 	Reply   bool `json:",omitempty"`
-	// Number pairs replies with their question. An earlier release has none, and takes one piece at a time.
+	// Number pairs replies with their question. Pieces is how many may answer it. An earlier release has neither.
 	Number uint64 `json:",omitempty"`
+	Pieces int    `json:",omitempty"`
 	// Of is set if it is about the server's copy of that agent's record, and not about its own.
 	Of node.ID `json:",omitzero"`
 	// The copy of this file has Size bytes, which end with the checksum Tail.

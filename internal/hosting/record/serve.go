@@ -9,12 +9,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-const (
-	// pieceBytes fits a datagram, in base64.
-	pieceBytes = 696
-	// window is how many pieces answer one question: enough for a long link, and too few to delay heartbeats on a narrow one.
-	window = 16
-)
+// pieceBytes fits a datagram, in base64.
+const pieceBytes = 696
 
 // serve answers a question about the agent's own record, or about its copies.
 func (s Settings) serve(n note) ([]note, error) {
@@ -47,11 +43,7 @@ func (s Settings) serve(n note) ([]note, error) {
 
 // pieces returns what follows a copy's end in a file. Each says where it belongs, so that one can wait for another that was lost.
 func pieces(path string, n note) (replies []note, err error) {
-	most := int64(window * pieceBytes)
-	if n.Number == 0 {
-		most = pieceBytes
-	}
-	before, after, err := around(path, n.Size, most)
+	before, after, err := around(path, n.Size, int64(min(max(n.Pieces, 1), mostPieces))*pieceBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return []note{n}, nil
 	}

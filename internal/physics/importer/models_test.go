@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
@@ -163,7 +162,6 @@ func TestANameThatFitsTwoThingsIsAnError(t *testing.T) {
 }
 
 func TestAGeneratorThatMayBeDispatchedBelowZeroIsALoad(t *testing.T) {
-	bugtest.Open(t, "kW drawn")
 	for controllable, kw := range map[bool]float64{true: 3000, false: 0} {
 		net := smallNet()
 		net["gen"] = []cells{{"bus": 2, "sn_mva": 2, "p_mw": 1, "xdss_pu": 0.2, "controllable": controllable, "min_p_mw": -3, "max_p_mw": 4}}
@@ -174,7 +172,6 @@ func TestAGeneratorThatMayBeDispatchedBelowZeroIsALoad(t *testing.T) {
 }
 
 func TestARelayMayMeasureInABanksBushings(t *testing.T) {
-	bugtest.Open(t, "it measures one current")
 	const file, own = "relay-across-bank.dss", "monitoredterm=1 switchedobj=Transformer.bank switchedterm=2"
 	for _, options := range []Options{keepSettings, {}} {
 		g, _ := read(t, edited(t, file, own, "monitoredterm=2 switchedobj=Line.head switchedterm=1"), options)

@@ -30,20 +30,37 @@ type leaderState struct {
 	// inTerm[i] is a time at or after which agent i was still in this leader's term.
 	inTerm    []node.Time
 	confirmed node.Time
+	// progress is each agent's, as of when an operator last looked.
+	progress []progress
+	looked   node.Time
 }
 
 // Confirmed is a time at which a majority still followed this leader. No later leader can
 // have been elected before it.
 func (r *Replica) Confirmed() node.Time { return r.leaderState.confirmed }
 
-// CutOff lists, by index, the followers that this leader does not hear.
+// progress is how far a follower's log matches, and when it last grew or had all that is committed.
+type progress struct {
+	match uint64
+	at    node.Time
+}
+
+// CutOff lists, by index, the followers that this leader does not hear, or cannot bring up to date.
 func (r *Replica) CutOff(now node.Time) (agents []int) {
-	g := &r.leaderState
+	g, status := &r.leaderState, r.raft.Status()
+	if g.progress == nil {
+		g.progress = slices.Repeat([]progress{{at: now}}, r.agents)
+	}
 	for _, id := range r.others {
-		if now-max(g.elected, g.inTerm[id.Index()]) > cutOffAfter+min(r.link.RoundTrip(id), 2*cutOffAfter) {
+		p, match := &g.progress[id.Index()], status.Progress[raftID(id.Index())].Match
+		if match != p.match || match >= status.GetCommit() || now-g.looked > cutOffAfter {
+			*p = progress{match, now}
+		}
+		if now-max(g.elected, min(g.inTerm[id.Index()], p.at)) > cutOffAfter+min(r.link.RoundTrip(id), 2*cutOffAfter) {
 			agents = append(agents, id.Index())
 		}
 	}
+	g.looked = now
 	return agents
 }
 

@@ -40,7 +40,7 @@ func (b *builder) addDevice(o *script.Object) {
 	}
 	watched, measured := o.Monitored()
 	apart := watched != nil && (watched != element || measured != terminal)
-	elsewhere := apart && !b.inSeries(watched, element)
+	elsewhere := apart && !b.inSeries(watched, measured, element, terminal)
 	relay, placed := b.place(element, terminal)
 	if !placed {
 		if element.Enabled() {
@@ -54,8 +54,8 @@ func (b *builder) addDevice(o *script.Object) {
 	}
 	b.deviceNames[relay.Name] = true
 	d := device{builder: b, Object: o, name: relay.Name}
-	if apart && !elsewhere {
-		b.CTs[relay.Name] = draft.LineEnd{Line: b.Lines[b.lines[watched].line].Name, AtTo: measured == 2}
+	if at, onLine := b.lines[watched]; apart && !elsewhere && onLine {
+		b.CTs[relay.Name] = draft.LineEnd{Line: b.Lines[at.line].Name, AtTo: measured == 2}
 	}
 	switch {
 	case elsewhere:
@@ -90,23 +90,31 @@ func (b *builder) place(element *script.Object, terminal int) (relay grid.Relay,
 	return grid.Relay{Line: b.SwitchBefore(b.Transformers[t.index].Windings[terminal-1].Bus, t.index)}, true
 }
 
-// inSeries reports whether two lines are one, or meet at a bus that has nothing else, and so carry one current.
-func (b *builder) inSeries(one, other *script.Object) bool {
-	first, isLine := b.lines[one]
-	second, isAlso := b.lines[other]
-	if !isLine || !isAlso || one == other {
-		return isLine && isAlso
+// inSeries reports whether two terminals carry one current: they are on one line, or their elements meet at a bus that has nothing else.
+func (b *builder) inSeries(one *script.Object, at int, other *script.Object, otherAt int) bool {
+	if _, isLine := b.lines[one]; one == other {
+		return isLine
 	}
-	ends := func(l grid.Line) []int { return []int{l.From, l.To} }
-	return slices.ContainsFunc(ends(b.Lines[first.line]), func(bus int) bool {
-		count := 0
+	return slices.ContainsFunc(b.busesOf(one, at), func(bus int) bool {
+		count := len(b.tapping(bus, grid.Node.IsPhase))
 		for _, line := range b.Lines {
-			if !line.Open && slices.Contains(ends(line), bus) {
+			if !line.Open && (line.From == bus || line.To == bus) {
 				count++
 			}
 		}
-		return count == 2 && slices.Contains(ends(b.Lines[second.line]), bus) && b.tappedBy(bus, grid.Node.IsPhase) == ""
+		return count == 2 && slices.Contains(b.busesOf(other, otherAt), bus)
 	})
+}
+
+// busesOf lists the buses at which an element carries the current of one of its terminals.
+func (b *builder) busesOf(element *script.Object, terminal int) []int {
+	if at, isLine := b.lines[element]; isLine {
+		return []int{b.Lines[at.line].From, b.Lines[at.line].To}
+	}
+	if t := b.banks[element]; t != nil && terminal <= len(t.windings) {
+		return []int{b.Transformers[t.index].Windings[terminal-1].Bus}
+	}
+	return nil
 }
 
 // device reads the settings of a relay, recloser or fuse. None of OpenDSS's has a sense of direction.

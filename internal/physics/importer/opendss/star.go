@@ -1,7 +1,9 @@
 package opendss
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
@@ -51,33 +53,33 @@ func (b *builder) joinedTo(bus int, node grid.Node) string {
 			return "line " + l.Name
 		}
 	}
-	return b.tappedBy(bus, func(n grid.Node) bool { return n == node })
+	return cmp.Or(b.tapping(bus, func(n grid.Node) bool { return n == node })...)
 }
 
-// tappedBy names something other than a line that has a terminal on one of a bus's nodes, or returns "".
-func (b *builder) tappedBy(bus int, counts func(grid.Node) bool) string {
+// tapping names all but the lines that have a terminal on one of a bus's nodes. A bank's core is part of the bank.
+func (b *builder) tapping(bus int, counts func(grid.Node) bool) (names []string) {
 	on := func(at int, legs []grid.Leg) bool {
 		return at == bus && slices.ContainsFunc(legs, func(leg grid.Leg) bool { return counts(leg[0]) || counts(leg[1]) })
 	}
 	for _, t := range b.Transformers {
 		if slices.ContainsFunc(t.Windings, func(w grid.Winding) bool { return on(w.Bus, w.Legs) }) {
-			return "transformer " + t.Name
+			names = append(names, "transformer "+t.Name)
 		}
 	}
 	for _, l := range b.Loads {
 		if on(l.Bus, l.Legs) {
-			return "load " + l.Name
+			names = append(names, "load "+l.Name)
 		}
 	}
 	for _, s := range b.Shunts {
-		if on(s.Bus, s.Legs) {
-			return s.Name
+		if on(s.Bus, s.Legs) && !strings.HasSuffix(s.Name, coreSuffix) {
+			names = append(names, s.Name)
 		}
 	}
 	for _, s := range b.Sites {
 		if s.Bus == bus && slices.ContainsFunc(s.Nodes(), counts) {
-			return "site " + s.Name
+			names = append(names, "site "+s.Name)
 		}
 	}
-	return ""
+	return names
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
 
+// coreSuffix ends the name of a bank's magnetising branch.
+const coreSuffix = ".core"
+
 // bank is a transformer as its properties leave it.
 type bank struct {
 	index, phases, active int
@@ -206,7 +209,7 @@ func (b *builder) addTransformer(o *script.Object) {
 	}
 	if second := out.Windings[1]; t.magnetising != 0 {
 		baseOhm := second.CoilKV * second.CoilKV * 1000 * float64(t.phases) / out.KVA
-		b.AddShunt(o.String()+".core", second.Bus, second.Legs, complex(100*baseOhm, 0)/atRatio(t.magnetising, 1/ratio))
+		b.AddShunt(o.String()+coreSuffix, second.Bus, second.Legs, complex(100*baseOhm, 0)/atRatio(t.magnetising, 1/ratio))
 	}
 	b.banks[o], b.Transformers, b.ratedKV = t, append(b.Transformers, out), append(b.ratedKV, ratedKV)
 }

@@ -26,9 +26,18 @@ func (r row) peak(column string, otherwise float64) float64 {
 	return further(r.numberOr(column, otherwise), r.builder.series[cellKey{r.name, r.index, column}])
 }
 
-// least is the lowest value that a cell has, or that a time series gives it, and never above zero.
+// least is the lowest value that a cell has, or that a time series or a dispatch gives it, and never above zero.
 func (r row) least(column string) float64 {
-	return min(r.numberOr(column, 0), r.builder.lows[cellKey{r.name, r.index, column}])
+	return min(r.numberOr(column, 0), r.builder.lows[cellKey{r.name, r.index, column}], r.dispatched("min_"+column))
+}
+
+// dispatched is a limit that a dispatch may take the element to, or 0. pandapower's own stand-in for no limit is none.
+func (r row) dispatched(column string) float64 {
+	const noLimit = 1e6
+	if limit := r.numberOr(column, 0); r.flag("controllable", r.name == "gen") && math.Abs(limit) < noLimit {
+		return limit
+	}
+	return 0
 }
 
 // scaling is the most by which an element's power is multiplied: by its own column, and by its profile.

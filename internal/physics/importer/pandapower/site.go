@@ -15,7 +15,7 @@ func (b *builder) site(r row, kind grid.Kind) grid.Site {
 	bus, output := r.bus("bus"), cmplx.Abs(r.power("p_mw", "q_mvar"))
 	mva := cmp.Or(r.size("sn_mva", 0), max(output, r.numberOr("max_p_mw", 0)))
 	const wrongUnit = 100
-	switch given := math.Abs(r.peak("p_mw", 0) * r.scaling()); {
+	switch given := max(math.Abs(r.peak("p_mw", 0)*r.scaling()), r.dispatched("max_p_mw"), -r.dispatched("min_p_mw")); {
 	case given > wrongUnit*mva:
 		r.failf("it gives %g MW, which is far above its sn_mva of %g", given, mva)
 	case given > mva:
@@ -62,7 +62,7 @@ func (b *builder) addStaticGenerator(r row) {
 	case model == "async", kind == "motor":
 		r.moot("current_source", "kappa", "max_ik_ka")
 		if site = induction(r, site); kind == "motor" || r.least("p_mw") < 0 {
-			b.drawAsMotor(r, site, complex(math.Abs(r.peak("p_mw", 0)), math.Abs(r.peak("q_mvar", 0))))
+			b.drawAsMotor(r, site, complex(max(math.Abs(r.peak("p_mw", 0)), -r.least("p_mw")), math.Abs(r.peak("q_mvar", 0))))
 			b.keep(r, site)
 			return
 		}
