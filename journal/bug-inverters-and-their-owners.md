@@ -18,4 +18,7 @@ Which of that last row's two causes failed the audit was not told apart: both we
 
 The time under an owner's limit is cleared only if every limit of the gateway's that may be in force has read back as written. Otherwise a device that clamps a limit would have it made permanent.
 
+A limit was first left to end after 10 s of failed writes, even if they had landed. Seed 42020428 showed that holding a site back after its fault was over. The wait now counts from when
+the site is held back, and is 30 s. No wait avoids that altogether, since any look at the inverter restarts its timer.
+
 Without disconnection, relays are set all night for each `permit` site's lowest band. That was already so for the 700 series.

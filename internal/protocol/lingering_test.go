@@ -19,7 +19,7 @@ func TestAnInverterThatTakesNoWriteIsNotHeldBackForGood(t *testing.T) {
 	p, _ := limitedSlowly()
 	p.inverter.Fail(model.Failures{Writes: model.WritesRefused})
 	p.w.setOutput(900)
-	p.run(30 * time.Second)
+	p.run(50 * time.Second)
 	require.EqualValues(t, 2, p.limit)
 	require.Equal(t, []plan.Group{3, 3, 3}, p.w.groups())
 }
@@ -55,7 +55,7 @@ func TestAnInverterWhoseAnswersAreLostIsNotHeldBackForGood(t *testing.T) {
 	if !p.polling && p.command == nil && len(p.requests) > 0 {
 		p.command = new(device.SiteCommand) // one that was under way
 	}
-	for range 300 {
+	for range 500 {
 		if p.w.now < p.restFrom || p.w.now >= p.restUntil {
 			p.inverter.Read()
 		}

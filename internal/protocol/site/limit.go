@@ -14,7 +14,8 @@ const (
 	// failuresToGiveUp is how many writes must fail in a row before the site promises nothing.
 	failuresToGiveUp = 3
 	// stuckFor is how long failed reads or writes may hold a site back, before its limit is left to end by itself.
-	stuckFor = 10 * time.Second
+	// That takes 14 s even if the fault ends at once, so it is only for one that has lasted much longer.
+	stuckFor = 30 * time.Second
 	// meterError is how far a measured output may be above a limit that it is sitting on.
 	meterError = 5
 )
@@ -45,8 +46,8 @@ type driver struct {
 	kept plan.Level
 	// failures counts the writes since the last that worked.
 	failures int
-	// failingSince is when the first of them was sent, and readUntil when there last was a reading.
-	failingSince, readUntil node.Time
+	// freeAt is when it was last read, and not below the level that it may give.
+	freeAt node.Time
 	// rested is set if the last step was in a rest, which does not count as failing.
 	rested bool
 	rest   rest
@@ -54,7 +55,7 @@ type driver struct {
 
 // newDriver assumes that the node's previous life wrote to the equipment in its last instant.
 func newDriver(now node.Time, site *plan.Site, spec device.SiteSpec, equipment device.Site) *driver {
-	l := &driver{spec: spec, site: site, equipment: equipment, sent: now - retryInterval, readUntil: now, obeyAt: make([]node.Time, site.Top())}
+	l := &driver{spec: spec, site: site, equipment: equipment, sent: now - retryInterval, freeAt: now, obeyAt: make([]node.Time, site.Top())}
 	if site.Control == plan.Permit {
 		l.quietUntil = now + node.AtMost(spec.WriteBound)
 	}
@@ -103,9 +104,6 @@ func (l *driver) obedient() bool {
 func (l *driver) answered(now node.Time, a device.SiteAnswer) {
 	node.Assert(l.pending, "an answer follows a command")
 	l.pending, l.reading = false, a.Reading
-	if l.failures == 0 {
-		l.failingSince = l.sent
-	}
 	switch {
 	case !l.command.Write:
 		l.settled = a.Reading != nil && l.sent >= l.quietUntil
@@ -185,13 +183,13 @@ func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Tim
 		// Its timer has run out, so the last reading is stale.
 		l.rest.limited, l.rest.leftUntil, l.failures, l.settled, l.reading = false, 0, 0, false, nil
 	}
-	if l.reading != nil || l.rested {
-		l.readUntil = now
+	if l.reading != nil && l.reading.Level >= level || l.rested {
+		l.freeAt = now
 	}
 	if l.reading != nil && l.reading.Level < l.site.Top() {
 		l.rest.limit(now) // it may be one that this life did not write
 	}
-	if l.rest.applies && !l.pending && l.stuck(now, level) {
+	if l.rest.applies && !l.pending && l.stuck(now) {
 		l.rest.leave(now)
 	}
 	from, to := l.announceRest()
@@ -205,13 +203,9 @@ func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Tim
 }
 
 // stuck reports whether requests may be keeping up a limit that the node cannot lift.
-func (l *driver) stuck(now node.Time, level plan.Level) bool {
-	r := l.reading
-	if r == nil {
-		from, _ := l.rest.span()
-		return l.rest.limited && now < from && now-l.readUntil >= stuckFor
-	}
-	return r.Lingering || r.Level < level && l.failures >= failuresToGiveUp && now-l.failingSince >= stuckFor
+func (l *driver) stuck(now node.Time) bool {
+	from, _ := l.rest.span()
+	return l.reading != nil && l.reading.Lingering || l.rest.limited && now < from && now-l.freeAt >= stuckFor
 }
 
 // announceRest tells the driver when the equipment must be left alone, and returns that.
