@@ -11,6 +11,6 @@ One `amend` took another's step on its own check. With one agent dead a rollout 
 All agents must be ready. From step 1 the API refuses modes, bypasses and those switches, and step 2 checks that it knows of step 1. A step is taken only if the manifest is as the command read it.
 The command also finds the API by a name that its certificate has.
 
-A withdrawn tie has the new plan, so its silence cannot be told from a restart. That is why the API refuses it by itself.
+A withdrawn tie has the new plan, so its silence cannot be told from a restart. That is why the API refuses it by itself. One with switchgear keeps the old plan until `change-sites`, so that it can be read.
 
-**Tests.** In `api/steps_test.go`: `TestNoStepTakesSilenceForConsent`, `TestARolloutRefusesWhatItCannotBearAndHasAWayBack`. Also `TestAnAmendmentTakesNoStepOfAnother`.
+**Tests.** In `api/steps_test.go`: `TestNoStepTakesSilenceForConsent`, `TestARolloutRefusesWhatItCannotBearAndHasAWayBack`, `TestATieClosedByHandStopsTheLoading`. Also `TestAnAmendmentTakesNoStepOfAnother`.

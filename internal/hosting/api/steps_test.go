@@ -17,6 +17,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -217,5 +218,28 @@ func TestARevokedTokenEndsThoughTheReloadIsRefused(t *testing.T) {
 		require.NoError(t, os.WriteFile(c.files[operator], []byte("{"), 0o600))
 		c.reload(operator)
 		require.EqualValues(t, "unauthenticated", c.call("GET", c.zone, "").code)
+	})
+}
+
+func TestATieClosedByHandStopsTheLoading(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		geared := runningGeared(t, w, plan.Restoration, gateway.DNP3)
+		a := &amender{cluster: geared.cluster, inv: geared.inventory, dir: filepath.Dir(filepath.Dir(geared.folder))}
+		g, _ := withModes()
+		steps := a.beginByHand(g, func(p *plan.Plan) {
+			changeSite(t, p, geared.id.Index(), func(s *plan.Site) { s.Refused = "no settings cover it" })
+		})
+		for _, step := range steps[:slices.IndexFunc(steps, func(s deploy.Step) bool { return s.Action == deploy.LoadRelays })] {
+			if a.next(0, "--wait", "30s"); step.Action == deploy.Withdraw {
+				a.restart(step.Nodes...)
+			} else {
+				a.stop(step.Nodes...)
+			}
+		}
+		geared.turn("hand away")
+		require.Contains(t, a.next(2, "--wait", "10s"), geared.name+" is asked for or in force")
+		geared.turn("hand home")
+		a.next(0, "--wait", "10s")
+		require.Contains(t, steps[len(steps)-2].Nodes, geared.id)
 	})
 }

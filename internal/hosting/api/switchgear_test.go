@@ -24,6 +24,7 @@ type geared struct {
 	gear       *emulate.SwitchBench
 	name, path string
 	id         node.ID
+	inventory  *inventory.Inventory
 
 	mutex sync.Mutex
 	moves []string
@@ -44,7 +45,7 @@ func runningGearedAs(t *testing.T, w host.World, kind plan.Kind, profile gateway
 		g.name = (&cluster{t: t, plan: p}).switchOf(kind)
 		site := &p.Sites[slices.IndexFunc(p.Sites, func(s plan.Site) bool { return s.Name == g.name })]
 		g.id, g.path = node.Site(site.Index), "/v1/"+site.Kind()+"s/"+g.name
-		inv.Profiles["switchgear"] = profile
+		g.inventory, inv.Profiles["switchgear"] = inv, profile
 		inv.Devices = append(inv.Devices, inventory.Device{Node: g.name, Profile: "switchgear", Address: port.Address()})
 	})
 	g.run()

@@ -50,6 +50,7 @@ func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, err
 	}
 	r := &Rollout{Plan: c.To.Plan.Digest, Steps: Steps(c.From.Plan, c.To.Plan, c.Route, n.Roster), Numbering: l.Numbering, Zones: c.Route.Zones}
 	r.watch(n.Roster.Number(c.From.Plan), n.Roster.Number(c.To.Plan))
+	r.keepInSight(configs)
 	if r.Zones != nil {
 		r.Machines = l.nodes()
 		r.Changes, _ = c.Differences()
@@ -129,6 +130,25 @@ func (r *Rollout) watch(from, to *plan.Plan) {
 		if !slices.Equal(was.Zones, is.Zones) {
 			r.Moving = append(r.Moving, node.Site(i))
 		}
+	}
+}
+
+// keepInSight leaves withdrawn transfers that have switchgear on the old plan until change-sites, so that every step
+// can read their position. They close only on a leader's permit, and the steps would see that request.
+func (r *Rollout) keepInSight(configs map[node.ID]*service.Config) {
+	if r.Steps[0].Action != Withdraw {
+		return
+	}
+	restart := &r.Steps[len(r.Steps)-2] // change-sites
+	r.Steps[0].Nodes = slices.DeleteFunc(r.Steps[0].Nodes, func(id node.ID) bool {
+		geared := configs[id] != nil && configs[id].Device != nil
+		if geared {
+			r.Home, restart.Nodes = append(r.Home, id), append(restart.Nodes, id)
+		}
+		return geared
+	})
+	if len(r.Steps[0].Nodes) == 0 {
+		r.Steps = r.Steps[1:]
 	}
 }
 

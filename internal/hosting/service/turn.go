@@ -23,12 +23,14 @@ type turns struct {
 type turn struct {
 	Turn int    `json:"turn"`
 	Plan string `json:"plan"`
+	// Inherited is the plan that an earlier release left. A backup from then does not name its deployment.
+	Inherited string `json:"inherited,omitempty"`
 }
 
 // claimTurn refuses a plan that the node has been taken from. Its relays hold the newer one's groups, under the same numbers.
 // A file that cannot be read or written stops no start.
 func claimTurn(c *Config) error {
-	if c.Data == "" || c.Deployment == "" {
+	if c.Data == "" {
 		return nil
 	}
 	path, known := filepath.Join(c.Data, turnsFile), turns{}
@@ -36,14 +38,20 @@ func claimTurn(c *Config) error {
 	if files.Release(path); errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	switch newest := known.Newest[c.Deployment]; {
-	case c.Turn < newest.Turn && c.Plan != newest.Plan:
-		return fmt.Errorf("%s has since been given plan %s, as %s says, so its folder is an older one: copy the newest, or install afresh", c.Node, newest.Plan, path)
-	case c.Turn > newest.Turn:
+	for deployment, newest := range known.Newest {
+		ours := deployment == c.Deployment || (c.Deployment == "" || c.Upgraded) && c.Plan == newest.Inherited
+		if ours && c.Turn < newest.Turn && c.Plan != newest.Plan {
+			return fmt.Errorf("%s has since been given plan %s, as %s says, so its folder is an older one: copy the newest, or install afresh", c.Node, newest.Plan, path)
+		}
+	}
+	if newest, has := known.Newest[c.Deployment]; c.Turn > newest.Turn || c.Upgraded && !has {
 		if known.Version = Version; known.Newest == nil {
 			known.Newest = map[string]turn{}
 		}
-		known.Newest[c.Deployment] = turn{c.Turn, c.Plan}
+		if newest.Turn, newest.Plan = c.Turn, c.Plan; c.Turn == 0 {
+			newest.Inherited = c.Plan
+		}
+		known.Newest[c.Deployment] = newest
 		err = errors.Join(err, os.MkdirAll(c.Data, 0o700), files.ReplaceJSON(path, known, files.Public))
 	}
 	if err != nil {

@@ -19,3 +19,17 @@ func TestTheFirstVersionOfANodesPlansIsRead(t *testing.T) {
 	require.NoError(t, claim("ours", 3, "a"), "a plan may be rolled out again")
 	require.Error(t, claim("ours", 2, "b"))
 }
+
+func TestABackupFromAnEarlierReleaseBringsNoPlanBack(t *testing.T) {
+	data := t.TempDir()
+	claim := func(deployment string, turn int, plan string) error {
+		return claimTurn(&Config{Data: data, Identity: Identity{Deployment: deployment, Upgraded: deployment != ""}, Turn: turn, Plan: plan})
+	}
+	require.NoError(t, claim("", 0, "a"))
+	require.NoError(t, claim("ours", 0, "a"))
+	require.NoError(t, claim("", 0, "a"))
+	require.NoError(t, claim("ours", 1, "b"))
+	require.Error(t, claim("", 0, "a"))
+	require.Error(t, claim("named anew", 0, "a"))
+	require.NoError(t, claim("another", 0, "c"))
+}
