@@ -170,6 +170,7 @@ func (o *operator) jam(ctx context.Context) error {
 func (o *operator) meddle(ctx context.Context) error {
 	defer o.stray(ctx)()
 	var people sync.WaitGroup
+	var defaulted []*relay
 	for _, v := range o.inverters {
 		people.Go(func() {
 			v.own(120)
@@ -178,16 +179,34 @@ func (o *operator) meddle(ctx context.Context) error {
 		})
 	}
 	for _, r := range o.relays {
+		d := o.dice("person", r.name)
+		wait, group := d.below(o.scale(6*time.Second)), 1+d.IntN(len(r.planned.Ladder))
+		if group == len(r.planned.Ladder) {
+			defaulted = append(defaulted, r)
+		}
 		people.Go(func() {
-			d := o.dice("person", r.name)
-			sleep(ctx, d.below(o.scale(6*time.Second)))
-			r.visit(ctx, 1+d.IntN(len(r.planned.Ladder)), d.below(o.scale(time.Second)))
+			sleep(ctx, wait)
+			r.visit(ctx, group, d.below(o.scale(time.Second)))
 		})
 	}
 	people.Wait()
 	sleep(ctx, o.scale(spec.Fallback)) // until their groups have lapsed
+	for _, r := range defaulted {
+		o.releaseDefault(ctx, r)
+	}
 	o.slipBy(ctx)
 	return ctx.Err()
+}
+
+// releaseDefault has a relay that a person has left on its default released, since that choice stays too.
+func (o *operator) releaseDefault(ctx context.Context, r *relay) {
+	o.try(await(ctx, "the release of "+r.name, func() bool {
+		answer := o.request(diary.Entry{Op: "relay", Path: "GET /relays/" + r.planned.Name}, "")
+		if answer != nil && answer.Local {
+			o.request(diary.Entry{Op: "release", Node: r.name, Path: "DELETE /relays/" + r.planned.Name + "/hold"}, "")
+		}
+		return answer != nil && !answer.Local
+	}))
 }
 
 // slipBy has a person leave the relay with no heartbeat on a leased group, between two of its gateway's readings.
