@@ -58,6 +58,8 @@ func TestEveryStateOfASmallGridIsProven(t *testing.T) {
 }
 
 func TestTheHighestPickupThatIsProvenSeesEveryFault(t *testing.T) {
+	// These are the currents of faults within reach, in the transfer and with the switch open.
+	leastA := map[string]int{"transfer-sags-busbar": 544, "ring-switch-open": 865}
 	for name, rows := range map[string]func(amps int) string{
 		"transfer-sags-busbar": func(amps int) string {
 			return definite("A1", 0.2, 420, 100) + definite("B1", 0.2, 420, 100) + definite("C1", 0.2, amps, 100)
@@ -69,6 +71,7 @@ func TestTheHighestPickupThatIsProvenSeesEveryFault(t *testing.T) {
 			g := small(t, name)
 			for amps := 1000; amps > 300; amps -= 10 {
 				if p, err := verified(t, g, rows(amps)); err == nil {
+					require.Less(t, amps, leastA[name])
 					refusesNothing(t, p)
 					require.Empty(t, search(t, g, p, 20_000).Findings)
 					return
