@@ -31,12 +31,12 @@ A capacitor that cancels all the reactance before it is refused. Currents beyond
 
 ## What the new trials found
 
-`joined` draws two substations with ties between them. Its first 900 grids, and a reading of the islands' code, showed five more. Each is a test.
+`joined` draws two substations with ties between them. Its first 1,700 grids, and a reading of the islands' code, showed five more. Each is a test.
 
 | What went wrong | Fix |
 |---|---|
 | A bank below a relay carried other feeders' imbalance, which grew with a breaker open there and the source in its outage. The relay tripped on cold load | `bounds/returned.go` adds each device's share, for both cases of the source |
-| Loads in wye did the same, by a few per cent, where a fast trip's cold start is solved closely | It is solved with the devices open that move the star point most |
+| Loads in wye did the same in a cold start, by up to a fifth | It is solved for both cases of the source, with the devices open that move the star point most |
 | Solar on other feeders drove current into a machine, and its relay tripped on a neighbour's fault. A tenth had been allowed for that | The inverters' own gains are used where they give more |
 | A transfer on one busbar brought a series capacitor nearer to it | With such a capacitor, no transfer is passed over |
 | An island's weakest faults were solved with its rings closed | Its corners take each position |

@@ -168,6 +168,7 @@ func TestJoinedCornersHoldOnTheTrueGrid(t *testing.T) {
 		"solar elsewhere drives current into a machine":                     380,
 		"a transfer brings a series capacitor nearer to its busbar":         657,
 		"an open feeder moves the star point in a cold start":               841,
+		"the outage moves it further":                                       5425,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

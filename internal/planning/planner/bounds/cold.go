@@ -25,7 +25,7 @@ func (t *topology) coldA(section int) [2]float64 {
 	for kind := 0; kind < len(amps) && sub.solvedColdA != nil; kind++ {
 		amps[kind] = min(amps[kind], sub.solvedColdA[kind])
 	}
-	amps[study.Ground] = max(amps[study.Ground], returnedA)
+	amps[study.Ground] = max(amps[study.Ground], returnedA, sub.shiftedA)
 	return amps
 }
 
@@ -47,10 +47,6 @@ func (t *topology) solveColdStarts() {
 				}
 			}
 		}
-	}
-	// Loads in wye return part of the imbalance of other feeders too.
-	for _, line := range t.shifting(listed) {
-		openings = append(openings, []int{line})
 	}
 	state := t.conditions(true, cold, nil)
 	for _, state.Opened = range openings {

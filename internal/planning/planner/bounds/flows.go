@@ -50,6 +50,8 @@ type subtree struct {
 	branches []branch
 	// returned has the residual for each case of the source and each open device, if a ground source lies below.
 	returned []span
+	// shiftedA is the most residual current that measureShifted has solved.
+	shiftedA float64
 	// sites are places in Part.Sites.
 	sites []int
 	// machines and inverters are those of a busbar and all below it.
@@ -130,6 +132,7 @@ func (t *topology) measureFlows() {
 	t.measureReactors()
 	t.measureProfiles()
 	t.listBranches()
+	t.measureShifted()
 	t.measureSites()
 	t.measureDrained()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
 
@@ -62,8 +63,32 @@ func (t *topology) residualTo(bus int, idle, peak *fault.Solver) (flow span) {
 	return flow
 }
 
-// shifting lists the lines of the devices, other than some, whose opening moves the star point furthest each way.
-func (t *topology) shifting(listed map[int]bool) (lines []int) {
+// measureShifted solves the most load with each case of the source, and the star point moved furthest each way.
+// Loads in wye then return part of the imbalance of other feeders, which grows faster than the load does.
+func (t *topology) measureShifted() {
+	if t.balanced {
+		return
+	}
+	limits, openings := &t.g.Limits, [][]int{nil}
+	for _, line := range t.shifting() {
+		openings = append(openings, []int{line})
+	}
+	state := t.conditions(true, limits.MaxLoad*max(1, limits.ColdLoad), nil)
+	for _, state.Outage = range slices.Compact([]bool{false, t.Part.HasOutage()}) {
+		for _, state.Opened = range openings {
+			t.loaded.Set(state)
+			for s, section := range t.tree.Sections {
+				if sub := &t.sections[s]; section.Relay != grid.None {
+					sub.shiftedA = max(sub.shiftedA, guard*protection.Magnitude(t.onward(s, t.loaded.LinearFlow()).residual()))
+				}
+			}
+		}
+	}
+	t.set(nil)
+}
+
+// shifting lists the lines of the devices whose opening moves the star point furthest each way.
+func (t *topology) shifting() (lines []int) {
 	const ways = 6
 	type best struct {
 		line int
@@ -72,7 +97,7 @@ func (t *topology) shifting(listed map[int]bool) (lines []int) {
 	furthest := map[[2]int]best{}
 	for _, bus := range t.devices {
 		line, flow := t.wiring.Feed(bus).Line, t.residualTo(bus, t.strong, t.loaded)
-		for way := 0; way < ways && !listed[line]; way++ {
+		for way := range ways {
 			key := [2]int{t.root(t.tree.OfBus(bus)), way}
 			if amps := along(flow[1], 2*directions*way/ways); amps > max(1, furthest[key].amps) {
 				furthest[key] = best{line, amps}

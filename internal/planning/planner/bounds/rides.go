@@ -22,6 +22,8 @@ func (t *topology) addLoadRides(section int, duty *study.Duty) {
 	}
 	if limits.ColdLoad > 1 {
 		add("cold load", math.Inf(1), t.coldA(section))
+	} else {
+		add("load", math.Inf(1), [2]float64{study.Ground: t.sections[section].shiftedA})
 	}
 	if limits.Inrush > 0 && limits.InrushS > 0 {
 		kva, kv := t.energised(t.relay(section).Line), t.kv(section)/math.Sqrt(3)
