@@ -24,7 +24,7 @@ A third feeder is not asked about a transfer, so no permit can move its relays f
 
 A transfer that then leaves a third feeder no plan cannot be refused by dropping its duties. `barring.go` solves the part again without it.
 
-Transfers with no feeder in common can be in force together. Each one and each two are solved, and the largest sets that bring lines to a source, that take
+Transfers with no feeder in common can be in force together. Each one is solved, each two of up to eight, and for each the largest sets that bring lines to a source, that take
 lines from it, and that do either. One between two feeders of one busbar is passed over if it moves that busbar's voltages and fault currents by under a quarter of the 2% guard.
 
 A capacitor that cancels all the reactance before it is refused. Currents beyond it lead, so directional relays take them for reverse, and the place of resonance moves with every state.
@@ -42,6 +42,15 @@ A capacitor that cancels all the reactance before it is refused. Currents beyond
 | An island's weakest faults were solved with its rings closed | Its corners take each position |
 
 Phase currents are now also solved with the capacitor beside a bank cut off, which had been left out to keep one model's plan.
+
+## What a second independent test found
+
+| What went wrong | Cause | Fix |
+|---|---|---|
+| `verify` permitted a transfer that its table fails | Where the planner found no settings even without the suspect transfers, they were barred from the proof and not refused | They are refused |
+| With a neighbour open, a ground fault was never cleared | A bank grounded through a reactor was never lost, nor were cables and shunt reactors | Such a bank is. Where a busbar's ground fault draws on its feeders, each relay's weakest faults are solved with all beside it open |
+| Ten pairs of tied feeders had safe transfers refused | Every set of transfers was listed, up to a limit, before the extremes were picked | The extremes are built directly |
+| A series capacitor could panic the planner | A list was compacted twice | Once |
 
 ## Cost
 

@@ -109,3 +109,8 @@ func TestAnIslandExcusesNoFaultThatTheGridFeeds(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "grid.toml"), []byte(text), 0o600))
 	require.Contains(t, exitsWith(t, 1, "sim", scenario, "--out", t.TempDir()), "no relay between it and the substation was set to trip")
 }
+
+func TestATransferThatIsLeftOutOfAProofIsRefused(t *testing.T) {
+	grid := smallGrid("verify-permits-unproven-transfer")
+	require.Contains(t, exitsWith(t, 0, "verify", grid, "--groups", strings.TrimSuffix(grid, "toml")+"csv"), "Transfers: 1, of which 1 are refused")
+}

@@ -24,10 +24,14 @@ func orBarring(part *grid.Part, solve func(*grid.Part) outcome) outcome {
 	if len(suspects) == 0 {
 		return o
 	}
-	if whyNoPlan(part.Barring(suspects...)) != nil {
-		return solve(part.Barring(suspects...))
-	}
 	barred := map[int]string{}
+	if whyNoPlan(part.Barring(suspects...)) != nil {
+		// The planner's own settings cannot tell which is to blame. Given ones may yet hold without them all.
+		for _, transfer := range suspects {
+			part, barred[transfer] = part.Barring(transfer), reasonOf(o.err)
+		}
+		suspects = nil
+	}
 	for i, transfer := range suspects {
 		if err := whyNoPlan(part.Barring(suspects[i+1:]...)); err != nil {
 			part, barred[transfer] = part.Barring(transfer), reasonOf(err)

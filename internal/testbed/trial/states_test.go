@@ -46,6 +46,7 @@ func TestEveryStateOfASmallGridIsProven(t *testing.T) {
 	for _, name := range []string{
 		"transfer-brings-ground", "transfer-bus-section", "island-leaves-imbalance", "restoration-leaves-imbalance",
 		"outage-neighbour", "outage-stronger", "reactor-load", "isolation-inrush", "rolled-inrush", "disk-two-levels",
+		"lost-bank-with-neutral", "lost-neighbours-cable",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -125,6 +126,10 @@ func TestAGridWithNoTruePlanGetsNone(t *testing.T) {
 			require.ErrorContains(t, err, cause)
 		})
 	}
+}
+
+func TestManyTiesAreAllPermitted(t *testing.T) {
+	refusesNothing(t, planned(t, small(t, "many-ties-refused"), planner.Leases))
 }
 
 func TestASmallSeriesCapacitorIsProven(t *testing.T) {

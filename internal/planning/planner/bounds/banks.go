@@ -47,12 +47,27 @@ func (b *builder) listBanks() {
 			}
 		}
 		delta := slices.ContainsFunc(t.Windings, func(w grid.Winding) bool { return w.Legs[0].BetweenPhases() && len(deltaLegs[w.Bus]) == 3 })
-		if !delta && !t.OwnZero || !slices.Contains(fed.Legs[0][:], grid.Ground) {
+		if !delta && !t.OwnZero || !b.earthed(fed) {
 			continue
 		}
 		feeds := slices.ContainsFunc(t.Windings, func(w grid.Winding) bool { return w.Bus != fed.Bus && !b.secondary[w.Bus] && lined[w.Bus] })
 		b.banks = append(b.banks, bank{bus: fed.Bus, grounding: grid.None, transformer: index, feeds: feeds})
 	}
+}
+
+// earthed says whether a winding's star point is on the ground, or may reach it through a shunt or a neutral wire.
+func (b *builder) earthed(w *grid.Winding) bool {
+	star := slices.IndexFunc(w.Legs[0][:], func(n grid.Node) bool { return !n.IsPhase() })
+	if star < 0 {
+		return false
+	}
+	node := w.Legs[0][star]
+	return node == grid.Ground || slices.ContainsFunc(b.Part.Shunts, func(i int) bool {
+		return b.g.Shunts[i].Bus == w.Bus && slices.Contains(b.g.Shunts[i].Legs[0][:], node)
+	}) || slices.ContainsFunc(b.Part.Lines, func(i int) bool {
+		line := &b.g.Lines[i]
+		return line.From == w.Bus && slices.Contains(line.Nodes, node) || line.To == w.Bus && slices.Contains(line.NodesAtTo(), node)
+	})
 }
 
 // passes says whether some step of the way from the source to a bus is of a kind.

@@ -1,7 +1,6 @@
 package bounds
 
 import (
-	"fmt"
 	"maps"
 	"math/cmplx"
 	"slices"
@@ -120,11 +119,7 @@ func (s *state) besides(feeders []int) (states []state, err error) {
 			return m.from != source && m.to != source || s.transfer != study.Normal && excludes(g, s.transfer, m.transfer) ||
 				!slices.ContainsFunc(under[at], func(feeder int) bool { return !isParty(&g.Transfers[m.transfer], feeder) })
 		})
-		sets, err := together(g, unheard, source)
-		if err != nil {
-			return nil, err
-		}
-		for _, set := range sets {
+		for _, set := range together(g, unheard, source) {
 			i := slices.IndexFunc(states, func(other state) bool { return slices.Equal(other.others, set) })
 			if i < 0 {
 				i, states = len(states), append(states, state{part: s.part, transfer: s.transfer, others: set})
@@ -142,38 +137,31 @@ func excludes(g *grid.Grid, a, b int) bool {
 	return isParty(&g.Transfers[a], g.Transfers[b].From) || isParty(&g.Transfers[a], g.Transfers[b].To)
 }
 
-// together lists the sets of some moves that can be in force at once, and are extremes for a source: each alone, each two, and as
-// many as can be of those that bring it lines, of those that take lines from it, and of all. Each brings or takes its own load,
-// machines and banks, which a state's own variations take off again.
-func together(g *grid.Grid, moves []move, source int) (sets [][]int, err error) {
-	const mostSets = 1 << 14
-	fits := func(set []move, m move) bool {
-		return !slices.ContainsFunc(set, func(other move) bool { return excludes(g, other.transfer, m.transfer) })
-	}
-	all := [][]move{nil}
-	for _, m := range moves {
-		for _, set := range all {
-			if fits(set, m) {
-				all = append(all, append(slices.Clip(set), m))
+// together lists the sets of some moves that can be in force at once, and are extremes for a source. It has each alone, each two
+// if they are few, and each with as many more as can be: of those that bring the source lines, of those that take lines from it,
+// and of all. Each brings or takes its own load, machines and banks, which a state's own variations take off again.
+func together(g *grid.Grid, moves []move, source int) (sets [][]int) {
+	const few = 8
+	add := func(first move, others []move) {
+		set := []int{first.transfer}
+		for _, m := range others {
+			if !slices.ContainsFunc(set, func(transfer int) bool { return excludes(g, transfer, m.transfer) }) {
+				set = append(set, m.transfer)
 			}
 		}
-		if len(all) > mostSets {
-			return nil, fmt.Errorf("%w: the transfers round one source can be made in over %d combinations", ErrUnsolvable, mostSets)
+		if slices.Sort(set); !slices.ContainsFunc(sets, func(other []int) bool { return slices.Equal(other, set) }) {
+			sets = append(sets, set)
 		}
 	}
-	kinds := []func(move) bool{
-		func(m move) bool { return m.to == source }, func(m move) bool { return m.from == source }, func(move) bool { return true },
-	}
-	for _, set := range all[1:] {
-		if len(set) <= 2 || slices.ContainsFunc(kinds, func(is func(move) bool) bool {
-			return !slices.ContainsFunc(set, func(m move) bool { return !is(m) }) && !slices.ContainsFunc(moves, func(m move) bool { return is(m) && fits(set, m) })
-		}) {
-			transfers := make([]int, len(set))
-			for i, m := range set {
-				transfers[i] = m.transfer
-			}
-			sets = append(sets, transfers)
+	bringing := slices.DeleteFunc(slices.Clone(moves), func(m move) bool { return m.to != source })
+	taking := slices.DeleteFunc(slices.Clone(moves), func(m move) bool { return m.from != source })
+	for i, m := range moves {
+		for _, others := range [...][]move{nil, bringing, taking, moves} {
+			add(m, others)
+		}
+		for j := 0; j < i && len(moves) <= few; j++ {
+			add(m, moves[j:j+1])
 		}
 	}
-	return sets, nil
+	return sets
 }

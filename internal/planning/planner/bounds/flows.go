@@ -60,6 +60,8 @@ type subtree struct {
 	compensated []int
 	// strongSag and weakSag are the factors that peak load puts on the relay's voltage.
 	strongSag, weakSag float64
+	// relies is set for a busbar by measureReliance.
+	relies bool
 	// heavy is set by weigh, and solvedColdA by solveColdStarts.
 	heavy       bool
 	solvedColdA *[2]float64
@@ -110,8 +112,9 @@ func (t *topology) onward(section int, linear *fault.Linear) phases {
 
 // measureFlows sets the solvers, and fills the subtrees and the sites' voltages.
 func (t *topology) measureFlows() {
-	t.set(nil)
 	t.sections = make([]subtree, len(t.tree.Sections))
+	t.measureReliance()
+	t.set(nil)
 	for s, section := range slices.Backward(t.tree.Sections) {
 		sub := &t.sections[s]
 		for _, line := range section.Lines {

@@ -8,7 +8,7 @@ type batch struct {
 	machines []int
 	// lost are places in the builder's banks, and lostShunts the grid's shunts.
 	lost, lostShunts []int
-	// opened, if it has one, is a line that is isolated.
+	// opened are lines that are isolated: one at most, if machines are running.
 	opened []int
 	work   []func()
 }
