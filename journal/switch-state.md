@@ -15,8 +15,8 @@ The node proposes each change as a new status, so "saved" means logged, and a ne
 
 ## What cannot be kept
 
-"After a lockout or a person's move, close neither way until a new order" needs the node to read the switchgear between the two. The `blind` model has the shortest case:
-the request goes off, the section trips, and one reading shows both. That is also what a trip and then a withdrawal shows, and a withdrawal must close. Likewise:
+"After a lockout or a person's move, close neither way until a new order" needs the node to read the switchgear while `local` is on, or a position that it did not expect.
+The `blind` model fails for want of that:
 
 - A person comes and goes at switchgear that is open already, while its gateway is down.
 - The gateway dies as it closes at home, and the section trips and is reset before it is back. Logging that use first would not help with the case above, and a live island must rejoin with no agent.
@@ -28,4 +28,5 @@ The log alone was not enough either: a gateway that was cut off, saw a lockout a
 ## Wrong guesses
 
 - A tie that isolates nothing first opened its section, and then logged its use. Cut off in between, it left the load dead. It now logs first.
+- A request that came on, or went off, during a lockout counted as a new order, for restoration schemes' sake. But a person who closes a tie onto a fault sets it too. Now nothing closes as `local` goes off.
 - A request that was withdrawn while the section was opening left the state idle and the section open (seed 280).

@@ -283,3 +283,60 @@ func TestASectionClosesAgainThoughARelayIsLostAsItOpens(t *testing.T) {
 	w.play(t, "cut r0.1; run 5s; withdraw s1; run 20s")
 	require.Equal(t, plan.Home, w.position(boundary), "its load is still cut off")
 }
+
+func TestNothingClosesAsALockoutEnds(t *testing.T) {
+	for before, meanwhile := range map[string]string{"run 1s": "ask s1", "ask s1; run 1s": "withdraw s1"} {
+		w := withTie()
+		w.play(t, before)
+		w.members[boundary].handle(plan.Open, true)
+		w.play(t, meanwhile+"; run 1s")
+		w.members[boundary].handle(plan.Open, false)
+		require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, 3*time.Second), meanwhile)
+	}
+}
+
+func TestASwitchThatOpensUnseenIsNotTakenForWithdrawn(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		w := withTie()
+		w.play(t, "ask s1; run 1s")
+		m := w.members[boundary]
+		m.pauseFor(5*time.Second, func() { m.gear.Position, m.gear.Asks = plan.Open, false })
+		if restart {
+			m.start()
+		}
+		require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, 3*time.Second))
+	}
+}
+
+func TestALockoutKeepsTheFeedersOtherSwitchesFromClosing(t *testing.T) {
+	w := withTie()
+	w.members[boundary].handle(plan.Open, true)
+	w.play(t, "ask s2; run 1s")
+	require.Equal(t, plan.Home, w.position(tie), "the feeder has no supply to give")
+
+	p := planWithTie()
+	p.Zones[0].Modes[2].Isolated = true
+	w = worldOf(p)
+	w.members[boundary].handle(plan.Open, true)
+	w.members[tie].handle(plan.Open, false) // the two share a line
+	w.play(t, "ask s2; run 1s")
+	require.Equal(t, plan.Away, w.position(tie), "it may be restored")
+	w.play(t, "withdraw s2; run 2s")
+	require.Equal(t, plan.Open, w.position(tie))
+
+	w = worldOf(p)
+	w.play(t, "ask s2; run 1s")
+	w.members[tie].handle(plan.Open, true)
+	w.play(t, "run 1s; ask s1; run 2s")
+	require.Equal(t, plan.Home, w.position(boundary), "the tie has locked out on this feeder's fault")
+}
+
+func TestASwitchThatShowsAnothersOpenLineDoesNotKeepItOpen(t *testing.T) {
+	p := planWithTie()
+	p.Zones[0].Modes[2].Isolated = true
+	w := worldOf(p)
+	w.play(t, "ask s2; run 1s")
+	w.members[boundary].handle(plan.Open, false)
+	w.play(t, "withdraw s2; run 2s")
+	require.Equal(t, plan.Home, w.position(tie))
+}

@@ -24,7 +24,7 @@ mtype at = Home, order;
 bool request, unread, restarted;
 /* The node's reading and state, and those that the log and its disk have. */
 mtype seen = Home, state = Idle, logged = Idle, kept = Idle;
-bool asked;
+bool asked, ours;
 
 #define ORDERED(s) (s == Requested || s == Closing)
 #define UNUSED(s) (s == Requested || s == Closing && at == Home)
@@ -33,15 +33,19 @@ bool asked;
 
 inline keep() { when(state != Unrecalled, kept = state) }
 
+/* Another hand has opened it, and not as the first move of a new order. */
+#define OPENED (at != seen && !ours && !(seen == Home && request && !asked))
+
 inline read(first, bidden) {
+	ours = bidden;
 	if
 	:: at == Home && !request -> state = Idle
 	:: at == Away -> state = (request -> InForce : Returning)
 	:: else ->
 		if
 		:: first -> state = Unrecalled
-		:: !first && request != asked -> state = (request -> Requested : Returning)
-		:: !first && request == asked && at != seen && !bidden ->
+		:: !first && request != asked && !OPENED -> state = (request -> Requested : Returning)
+		:: !first && OPENED ->
 			if
 			:: RULE(HALT_WHEN_OPENED) -> state = (request -> Void : Halted)
 			:: else -> state = (request -> Requested : Returning)
@@ -49,7 +53,7 @@ inline read(first, bidden) {
 		:: else
 		fi
 	fi;
-	seen = at; asked = request; unread = false;
+	seen = at; asked = request; unread = false; ours = false;
 	keep()
 }
 

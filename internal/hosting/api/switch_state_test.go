@@ -156,3 +156,41 @@ func TestTheConsoleDoesNotTakeASilentGatewayForNoSwitchgear(t *testing.T) {
 		tab.Await(outcome("done", "its switchgear has closed"))
 	})
 }
+
+func TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		thaw := g.freeze(g.moverOf(g.name))
+		answer := make(chan control.Code)
+		go func() { answer <- g.call("PUT", g.path+longWait, "").code }()
+		time.Sleep(2 * time.Second)
+		g.stops[g.id]()
+		g.turn("hand open")
+		g.start(g.id)
+		thaw()
+		time.Sleep(4 * time.Second)
+		g.turn("local off")
+		require.Equal(t, control.TransferDeclined, <-answer)
+		time.Sleep(5 * time.Second)
+		g.made()
+	})
+}
+
+func TestADeclinedRestorationDoesNotCloseASectionThatWasLockedOutSinceItsGatewayOpenedIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		mover := g.moverOf(g.name)
+		g.cluster.turn(mover, "pickup on")
+		g.turn("request on")
+		g.awaitShown("open")
+		for _, knob := range []string{"local on", "request off", "local off"} {
+			g.turn(knob)
+			time.Sleep(time.Second)
+		}
+		time.AfterFunc(time.Second, func() { g.call("PUT", g.zone+"/hold?wait=1s", "") })
+		require.Equal(t, control.TransferDeclined, g.call("PUT", g.path+longWait, "").code)
+		g.cluster.turn(mover, "pickup off")
+		time.Sleep(10 * time.Second)
+		g.made("open")
+	})
+}

@@ -51,7 +51,7 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 	s := Standing{
 		Name: site.Name, Node: node.Site(site.Index), Known: told.Seq > 0 && !told.Unread, Driven: told.Driven, Connected: told.Status.Connected, Output: share(told.Status.Output),
 		Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread && site.Refused == "",
-		state: told.State, untaken: told.Untaken,
+		state: told.State, untaken: told.Untaken && !told.Dropped,
 	}
 	for i, epoch := range told.Epochs {
 		if epoch > 0 && s.Known {
@@ -102,6 +102,9 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 		if told.Number != message.Number || len(told.Epochs) != len(site.Zones) {
 			return false
 		}
+		if told.Driven && !told.Untaken {
+			message.Status = nil // the switchgear has it, and a gateway that restarts would take a repeat for a new order
+		}
 		switch standing, err = d.standing(site, told), nil; {
 		case status != nil && !told.Remote:
 			err = Refuse(HasDevice, "%s takes its status from its own equipment", site.Name)
@@ -110,7 +113,9 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 			return false
 		case status != nil && told.Untaken:
 			err = Refuse(NotTaken, "the switchgear of %s does not show the request: it is in local control, locked out or out of reach", site.Name)
-			return false
+			return told.Dropped
+		case status != nil && told.Driven && told.Seq == 0:
+			return false // it has restarted, and has yet to read its switchgear
 		case status != nil && told.Status != *status:
 			err = Refuse(Superseded, "a later request has given %s another status", site.Name)
 		}

@@ -17,6 +17,22 @@ func (s *siteState) inForce() bool {
 	return s.plan.Transfer && s.plan.Refused == "" && s.status.Wish > 0
 }
 
+// lockedOut reports whether protection or a person may need a switch to stay open. One that has only
+// halted may just be showing a line that another switch has opened.
+func (s *siteState) lockedOut() bool {
+	return s.standing.Position == plan.Open && (s.course.Reason == node.Overtaken || s.course.Reason == node.NoOrder)
+}
+
+// leftOpen reports whether another switch has stopped open: under an order, so that the feeder may have a fault or a crew
+// on it, or else so that the zone has no supply to give. A feeder whose own section has tripped may still be restored.
+func (l *leader) leftOpen(s *siteState) bool {
+	supplies := !s.plan.Island && !l.isolates(s)
+	return slices.ContainsFunc(l.sites, func(other siteState) bool {
+		stopped := other.course.State == node.Void && other.lockedOut() || other.course.State == node.Halted && supplies
+		return other.id != s.id && stopped && l.cutsOff(&other)
+	})
+}
+
 // declinesPlain says why a transfer without logged permits is turned down. Its node then keeps it open, though its promise ends.
 func (l *leader) declinesPlain(s *siteState) node.Reason {
 	switch {
@@ -27,6 +43,8 @@ func (l *leader) declinesPlain(s *siteState) node.Reason {
 		return node.ServingAnother
 	case slices.ContainsFunc(l.sites, func(other siteState) bool { return other.plan.Control == plan.Switched && other.inForce() }):
 		return node.ServingAnother
+	case l.leftOpen(s):
+		return node.CutOff
 	}
 	return 0
 }
@@ -47,7 +65,7 @@ func (l *leader) bars(s *siteState, epochs ...*node.Modes) bool {
 		switch {
 		case other == s || !other.plan.Transfer || !l.cutsOff(other):
 		case s.plan.Island && other.plan.Island && s.standing.Position == plan.Away && other.course.State == node.Returning: // or each would wait for the other
-		case other.inForce() || slices.ContainsFunc(epochs, needs):
+		case other.inForce() || other.lockedOut() || slices.ContainsFunc(epochs, needs):
 			return true
 		}
 	}

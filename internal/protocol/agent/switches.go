@@ -116,6 +116,9 @@ func (l *leader) stops(s *siteState) (why node.Reason) {
 	if why == 0 && l.zone.ModeOf(s.plan.Index) != 0 && slices.ContainsFunc(l.holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite }) {
 		return node.Held
 	}
+	if why == 0 && l.leftOpen(s) {
+		return node.CutOff
+	}
 	return why
 }
 

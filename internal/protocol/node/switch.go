@@ -31,7 +31,7 @@ func (s SwitchState) Ordered() bool { return s == Requested || s == Closing }
 // Homing reports whether the switch has an order to go home that it has not carried out.
 func (s SwitchState) Homing() bool { return s == Returning || s == Barred }
 
-// Course is a switch's state, with the reason for one that is Void.
+// Course is a switch's state, with the reason for one that is Void. One that is Halted has Overtaken if it has shown a lockout or a person.
 type Course struct {
 	State  SwitchState
 	Reason Reason

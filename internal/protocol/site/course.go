@@ -15,8 +15,8 @@ import (
 // latchTime is how long a controller that has gone away by itself has to set its request.
 const latchTime = time.Second
 
-// lastState is one more than the state that the node last had. It can only void what a log has, which may be older.
-const lastState node.Fact = "switch.state"
+// The node remembers its last state, plus one, and its position. They can only void what a log has, which may be older.
+const lastState, lastPosition node.Fact = "switch.state", "switch.position"
 
 // stand takes in how the switch stands.
 func (s *Site) stand(now node.Time, is device.SwitchReading) {
@@ -36,7 +36,12 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 		g.ordered = false // or the operator's next repeat would be a second order
 	}
 	course := g.after(was, is, first, unbidden)
-	g.SwitchReading = is
+	g.SwitchReading, g.opened = is, g.opened && !is.Local
+	// An operator's order does not wait for a person to leave, nor outlast their move.
+	needed := is.Asks != g.wanted || stopped(course.State, is.Position)
+	if g.ordered && needed && (is.Local && g.readAt >= g.orderedAt || unbidden && stopped(course.State, is.Position)) {
+		g.dropped, g.order = true, device.SwitchCommand{}
+	}
 	g.unaided = course.State == node.Returning && (g.unaided || was.Position == plan.Away || is.Position == plan.Away)
 	if first || course != g.Course || is.Position != was.Position || is.Asks != was.Asks {
 		s.enter(now, course)
@@ -46,7 +51,6 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 // after is the course that follows from a new reading.
 func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) node.Course {
 	asked, withdrawn := is.Asks && !was.Asks, was.Asks && !is.Asks
-	lockedOut := is.Local && is.Position == plan.Open && (!was.Local || was.Position != plan.Open)
 	state := g.State
 	switch {
 	case is.Position == plan.Home && !is.Asks:
@@ -63,16 +67,19 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) node.Co
 		} else if asked || state == node.InForce {
 			state = node.Requested
 		}
-	case first && !lockedOut:
-		state = node.Unrecalled
-	case asked && !first: // a restoration scheme asks within one reading of the lockout that calls for it
-		state = node.Requested
-	case lockedOut:
+	case is.Local && is.Position == plan.Open: // whatever its request does meanwhile, so the end of that closes nothing
 		return halted(is)
-	case withdrawn, state == node.Idle && !unbidden: // or withdrawn as it was being opened
+	case first:
+		state = node.Unrecalled
+	// A section that opens under an order, or along with one, has only made that order's first move.
+	case unbidden && (was.Position != plan.Home || !is.Asks || !asked && !state.Ordered() && state != node.Unrecalled):
+		return halted(is)
+	case asked:
+		state = node.Requested
+	case withdrawn, state == node.Idle: // or withdrawn as it was being opened
 		state = node.Returning
-	case state == node.InForce, unbidden && (was.Position != plan.Home || !state.Ordered() && state != node.Unrecalled):
-		return halted(is) // but a section that opens under an order has only made that order's first move
+	case state == node.InForce:
+		return halted(is)
 	}
 	if state == g.State {
 		return g.Course
@@ -80,9 +87,17 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) node.Co
 	return node.Course{State: state}
 }
 
+// stopped reports whether a switch needs a new order to close.
+func stopped(state node.SwitchState, at plan.Position) bool {
+	return state == node.Void && at != plan.Away || state == node.Halted || state == node.Unrecalled
+}
+
 func halted(is device.SwitchReading) node.Course {
 	if is.Asks {
 		return node.Course{State: node.Void, Reason: node.Overtaken}
+	}
+	if is.Local {
+		return node.Course{State: node.Halted, Reason: node.Overtaken}
 	}
 	return node.Course{State: node.Halted}
 }
@@ -105,6 +120,7 @@ func (s *Site) enterFor(now node.Time, course node.Course, zone int) {
 	}
 	if g.equipment != nil && course.State != node.Unrecalled {
 		s.cfg.Memory.Set(lastState, uint64(course.State)+1)
+		s.cfg.Memory.Set(lastPosition, uint64(g.Position))
 	}
 	if s.Set(now, status); refused {
 		g.refusedBy = zone
@@ -120,11 +136,14 @@ func (s *Site) recall(now node.Time) {
 		own := s.cfg.Memory.Get(lastState)
 		return (own == 0 || holds(node.SwitchState(own-1))) && s.all(func(p permits) bool { return holds(p.Logged.State) })
 	}
+	// If it was neither open nor on its way home, another hand has opened it.
+	wasOpen := s.cfg.Memory.Get(lastPosition) == uint64(plan.Open)
+	homing := node.SwitchState(s.cfg.Memory.Get(lastState)-1).Homing() || every(node.SwitchState.Homing)
 	switch {
-	case !g.Asks && every(func(was node.SwitchState) bool { return was != node.Idle && was != node.Halted }):
+	case !g.Asks && (wasOpen || homing) && every(func(was node.SwitchState) bool { return was != node.Idle && was != node.Halted }):
 		s.enter(now, node.Course{State: node.Returning}) // it was withdrawn, then or since
 	case !g.Asks:
-		s.enter(now, halted(g.SwitchReading))
+		s.enter(now, halted(device.SwitchReading{Local: !s.all(func(p permits) bool { return p.Logged.Reason != node.Overtaken })}))
 	case every(func(was node.SwitchState) bool {
 		return was == node.Requested || was == node.Closing && g.Position == plan.Home
 	}):

@@ -18,7 +18,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 	}
 	driven := s.gear != nil && s.gear.equipment != nil
 	// A withdrawal closes the section, which is for an operator to order unless it is this node that opened it.
-	if tell.Retract && s.seq > 0 && s.limit == 0 && (!driven || s.gear.Position == plan.Home || s.gear.opened && !s.gear.Local && s.gear.Reason != node.Overtaken) {
+	if tell.Retract && s.seq > 0 && s.limit == 0 && (!driven || s.gear.Position == plan.Home || s.gear.opened) {
 		tell.Status = new(plan.Status)
 	}
 	remote := s.told != nil && (!driven || !tell.Formed) // switchgear speaks for its own position
@@ -27,6 +27,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		s.told[m.From] = request{m.Boot, tell.Number}
 		if driven {
 			s.gear.ordered, s.gear.wanted, s.gear.order = true, tell.Status.Connected, device.SwitchCommand{}
+			s.gear.dropped, s.gear.orderedAt, s.gear.stale = false, now, true
 		} else if s.gear != nil {
 			s.tell(now, tell.Status.Connected, tell.Formed)
 		} else {
@@ -35,7 +36,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		}
 	}
 	if g := s.gear; driven {
-		if g.age(now); g.ordered && tell.Status != nil && s.told[m.From] == (request{m.Boot, tell.Number}) {
+		if g.age(now); g.ordered && !g.dropped && tell.Status != nil && s.told[m.From] == (request{m.Boot, tell.Number}) {
 			s.pass(now, tell.Status.Connected)
 		}
 	}
@@ -51,7 +52,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 	}
 	if g := s.gear; driven {
 		told.Driven, told.Unread, told.Untaken = true, !g.known, g.ordered
-		told.Passing = g.moving.Ask || g.pending && g.command.Ask
+		told.Passing, told.Dropped = g.moving.Ask || g.pending && g.command.Ask, g.dropped
 	}
 	told.Unread = told.Unread || s.driver != nil && !s.driver.read(now)
 	for i, p := range s.zones {
@@ -69,12 +70,11 @@ func (s *Site) pass(now node.Time, asks bool) {
 	if asks {
 		to, state = plan.Away, node.Requested
 	}
-	stopped := g.State == node.Void && g.Position != plan.Away || g.State == node.Halted || g.State == node.Unrecalled
 	switch {
 	case !g.known:
 	case g.Asks != asks:
 		g.order = device.SwitchCommand{Ask: true, To: to}
-	case !stopped:
+	case !stopped(g.State, g.Position):
 		g.ordered, g.order = false, device.SwitchCommand{}
 	case !g.Local: // the bit is as it should be, but was no order
 		g.ordered, g.order = false, device.SwitchCommand{}

@@ -50,7 +50,10 @@ type gear struct {
 	usual  time.Duration
 	// ordered is set from an operator's request, which is wanted, until the switchgear is seen to have it. order is its next write.
 	ordered, wanted bool
-	order           device.SwitchCommand
+	// dropped is set once that request, which came at orderedAt, has met a person or a lockout.
+	dropped   bool
+	orderedAt node.Time
+	order     device.SwitchCommand
 }
 
 // permits is what one zone allows a switch, by the newest grant of its newest term.

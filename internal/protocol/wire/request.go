@@ -41,9 +41,9 @@ type Told struct {
 	// Driven says that the node works switchgear, so that Position is where that is, unless it is Unread just now.
 	// Untaken says that the switchgear does not show the last request yet.
 	Driven, Unread, Untaken bool
-	// Passing says that it has been sent a request, and may yet show it.
-	Passing bool
-	State   node.SwitchState
+	// Passing says that it has been sent a request, and may yet show it. Dropped says that it never will.
+	Passing, Dropped bool
+	State            node.SwitchState
 }
 
 // Fields implements codec.Value.
@@ -59,7 +59,7 @@ func (m *Told) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Position)
 	codec.Whole(c, &m.Declined.Zone)
 	codec.Whole(c, &m.Declined.Reason)
-	codec.Flags(c, &m.Driven, &m.Unread, &m.Untaken, &m.Passing)
+	codec.Flags(c, &m.Driven, &m.Unread, &m.Untaken, &m.Passing, &m.Dropped)
 	codec.Whole(c, &m.State)
 }
 

@@ -330,6 +330,11 @@ func (s *site) move(r *history.Record) {
 		}
 	}
 	s.judgeWithdrawal()
+	for _, other := range s.neighbours() {
+		if s.Island && other.position == plan.Open {
+			other.publish()
+		}
+	}
 }
 
 // publish puts what the site may now give into its zones' envelopes.
@@ -395,10 +400,27 @@ func (s *site) followed(z *zone) bool {
 
 func (s *site) giving() bool { return s.equipped || !s.down }
 
+// neighbours lists the other switches of a switch's zones.
+func (s *site) neighbours() (others []*site) {
+	for _, z := range s.zones() {
+		for _, l := range z.links {
+			if l.site != s && l.site.Control == plan.Switched {
+				others = append(others, l.site)
+			}
+		}
+	}
+	return others
+}
+
+// keptOpen reports whether a switch is open on a feeder that is an island, whose boundary its section may be.
+func (s *site) keptOpen() bool {
+	return s.position == plan.Open && slices.ContainsFunc(s.neighbours(), func(other *site) bool { return other.Island && other.position == plan.Away })
+}
+
 // heldBack reports whether the system is keeping the site from giving what it would.
 func (s *site) heldBack() bool {
 	if s.Control == plan.Switched {
-		return s.wish > 0 && s.position != plan.Away || !s.status.Connected && s.position != plan.Home
+		return s.wish > 0 && s.position != plan.Away || !s.status.Connected && s.position != plan.Home && !s.keptOpen()
 	}
 	if s.equipped {
 		return !s.owned && s.withheld(s.status) > 0
