@@ -15,3 +15,5 @@ name some of those commits: as the build that a figure was measured on, or as th
 | **Commit the tree whole, keep the hashes, and say what they are** | They still tell which figures share a build, but cannot be checked out |
 
 The last was chosen. The losing designs of that time survive only as their descriptions and numbers here. The next release measures every figure again, on one commit.
+
+The same befell the work between 253d071 and 9c82d2f, whose last commit was d95f000. CI refused it for [the linter's cache](bug-linters-cache.md), and its tree is 9c82d2f.
