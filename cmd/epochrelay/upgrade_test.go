@@ -63,7 +63,7 @@ func (u *upgrade) restart(pattern string) {
 	u.stop(pattern)
 	for _, config := range u.glob("site/machines/*/" + pattern + ".json") {
 		name := strings.TrimSuffix(filepath.Base(config), ".json")
-		u.running[name] = u.command(map[byte]string{'a': "agent --data ./disks/" + name, 'r': "relay --data ./disks/" + name, 's': "site --data ./disks/" + name, 'o': "api"}[name[0]] + " " + config)
+		u.running[name] = u.command(map[byte]string{'a': "agent --data ./disks/" + name, 'r': "relay --data ./disks/" + name, 's': "site --data ./disks/" + name, 'o': "api --data ./disks/" + name}[name[0]] + " " + config)
 	}
 }
 
