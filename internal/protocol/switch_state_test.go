@@ -340,3 +340,17 @@ func TestASwitchThatShowsAnothersOpenLineDoesNotKeepItOpen(t *testing.T) {
 	w.play(t, "withdraw s2; run 2s")
 	require.Equal(t, plan.Home, w.position(tie))
 }
+
+func TestASectionThatOpensUnseenVoidsItsOrder(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		w := withTie()
+		w.play(t, "cut r0.1; ask s1; run 1s")
+		m := w.members[boundary]
+		m.pauseFor(5*time.Second, func() { m.gear.Position = plan.Open })
+		if restart {
+			m.start()
+		}
+		w.play(t, "heal r0.1")
+		require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, 10*time.Second))
+	}
+}

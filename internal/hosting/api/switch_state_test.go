@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -192,5 +193,35 @@ func TestADeclinedRestorationDoesNotCloseASectionThatWasLockedOutSinceItsGateway
 		g.cluster.turn(mover, "pickup off")
 		time.Sleep(10 * time.Second)
 		g.made("open")
+	})
+}
+
+func TestAHoldDoesNotCloseASectionThatItsGatewayHasOpened(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		mover := g.moverOf(g.name)
+		g.cluster.turn(mover, "pickup on")
+		time.AfterFunc(15*time.Second, func() { g.call("PUT", g.zone+"/hold?wait=1s", "") })
+		require.Contains(t, g.call("PUT", g.path+longWait, "").refusal().Message, "It stays asked for")
+		g.cluster.turn(mover, "pickup off")
+		time.Sleep(10 * time.Second)
+		g.made("open")
+	})
+}
+
+func TestARefusalOfATransferWhoseNodeHasRestartedOutlastsItsZone(t *testing.T) {
+	bugtest.Open(t, "it has freed itself")
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		c := running(t, n)
+		agents := []node.ID{node.Agent(1, 0), node.Agent(1, 1), node.Agent(1, 2)}
+		heal := n.cut(agents...)
+		c.restart(c.nodeAt(there))
+		c.turn(node.Relay(1, 0), "panel 1")
+		time.AfterFunc(3*time.Second, heal)
+		require.Equal(t, control.TransferDeclined, c.call("PUT", there+longWait, "").code)
+		n.cut(agents...)
+		time.Sleep(3 * plan.Promise)
+		require.False(t, decoded[control.Standing](c, "GET", there, "").Permitted, "it has freed itself")
 	})
 }

@@ -29,14 +29,11 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 	} else if unbidden && g.equipment != nil {
 		g.latching = now + latchTime
 	}
-	if is.Position != was.Position {
-		g.opened = !first && !unbidden && was.Position == plan.Home
-	}
 	if g.moving.Ask && g.moving.Shown(is) && is.Asks == g.wanted {
 		g.ordered = false // or the operator's next repeat would be a second order
 	}
 	course := g.after(was, is, first, unbidden)
-	g.SwitchReading, g.opened = is, g.opened && !is.Local
+	g.SwitchReading = is
 	// An operator's order does not wait for a person to leave, nor outlast their move.
 	needed := is.Asks != g.wanted || stopped(course.State, is.Position)
 	if g.ordered && needed && (is.Local && g.readAt >= g.orderedAt || unbidden && stopped(course.State, is.Position)) {
@@ -71,8 +68,8 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) node.Co
 		return halted(is)
 	case first:
 		state = node.Unrecalled
-	// A section that opens under an order, or along with one, has only made that order's first move.
-	case unbidden && (was.Position != plan.Home || !is.Asks || !asked && !state.Ordered() && state != node.Unrecalled):
+	// A section that opens under an order, or along with one, has only made that order's first move, unless a person can have come and gone.
+	case unbidden && (g.gap || was.Position != plan.Home || !is.Asks || !asked && !state.Ordered() && state != node.Unrecalled):
 		return halted(is)
 	case asked:
 		state = node.Requested
@@ -144,6 +141,8 @@ func (s *Site) recall(now node.Time) {
 		s.enter(now, node.Course{State: node.Returning}) // it was withdrawn, then or since
 	case !g.Asks:
 		s.enter(now, halted(device.SwitchReading{Local: !s.all(func(p permits) bool { return p.Logged.Reason != node.Overtaken })}))
+	case g.Position == plan.Open && !wasOpen && s.cfg.Memory.Get(lastState) != 0 && refused < 0:
+		s.enter(now, node.Course{State: node.Void, Reason: node.NoOrder})
 	case every(func(was node.SwitchState) bool {
 		return was == node.Requested || was == node.Closing && g.Position == plan.Home
 	}):

@@ -17,8 +17,8 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		return // a request that was given up must not take effect after a later answer
 	}
 	driven := s.gear != nil && s.gear.equipment != nil
-	// A withdrawal closes the section, which is for an operator to order unless it is this node that opened it.
-	if tell.Retract && s.seq > 0 && s.limit == 0 && (!driven || s.gear.Position == plan.Home || s.gear.opened) {
+	// A withdrawal closes the section, which only an operator may order.
+	if tell.Retract && s.seq > 0 && s.limit == 0 && (!driven || s.gear.Position == plan.Home) {
 		tell.Status = new(plan.Status)
 	}
 	remote := s.told != nil && (!driven || !tell.Formed) // switchgear speaks for its own position

@@ -33,8 +33,10 @@ type gear struct {
 	// since is the first status of that course, and refusedBy the zone that a refusal came from.
 	since     uint64
 	refusedBy int
-	// opened is set while it is open since this node cut its load off. unaided is set while it is on its way home from away.
-	opened, unaided bool
+	// unaided is set while it is on its way home from away.
+	unaided bool
+	// gap says that the switchgear had gone unread for too long before the last reading.
+	gap bool
 	// latching is when a controller that went away by itself will have set its request.
 	latching node.Time
 	// byHand is set while a remote switch is closed on its operator's word alone, with no permit yet.
@@ -92,6 +94,7 @@ func (s Switch) Answered(now node.Time, a device.SwitchAnswer) {
 	if g.moving.Shown(*a.Reading) && !a.Reading.Local {
 		g.quietUntil = min(g.quietUntil, g.sent)
 	}
+	g.gap = now > g.freshUntil()+watchInterval
 	g.known, g.readAt, g.usual = g.sent >= g.quietUntil, g.sent, min(now-g.sent, 2*g.usual+retryInterval)
 	if s.stand(now, *a.Reading); g.known {
 		g.moving = device.SwitchCommand{}
@@ -184,7 +187,9 @@ func (s *Site) operate(now node.Time) node.Time {
 	}
 	if command.Writes() {
 		g.last, g.written, g.known = command, now, false
-		command.By = g.freshUntil()
+		if command.By = g.freshUntil(); command.Move && command.To == plan.Open {
+			s.cfg.Memory.Set(lastPosition, uint64(plan.Open)) // so that its next life knows whose move that was
+		}
 	} else if g.stale = false; now >= g.retryAt(write) {
 		g.next = write
 	}
