@@ -22,3 +22,14 @@ A limit was first left to end after 10 s of failed writes, even if they had land
 the site is held back, and is 30 s. No wait avoids that altogether, since any look at the inverter restarts its timer.
 
 Without disconnection, relays are set all night for each `permit` site's lowest band. That was already so for the 700 series.
+
+## What a test of these fixes found
+
+| How it showed | Cause | Fix | Test, in `gateway/inverter_test.go` |
+|---|---|---|---|
+| A late write of the gateway's was made permanent | It had been forgotten once a later one read back | No time is cleared under a limit that was written in the last minute | `TestAGatewaysOwnLateWriteKeepsItsTimer` |
+| A dead timer went untested after an upgrade, or a swap of inverters | A limit that was found excused the test, and the identity was read once | Neither holds now | `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestAnotherInverterAtTheSameAddressIsTested` |
+| An owner who disconnected and then set a limit lost it | The gateway rested, with its time in the register | It keeps reading, and lifts its own limit | `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted` |
+
+Two stay open, with tests that are expected to fail. An owner's limit with no time, written under the trial's first limit, ends with it: any look would restart the timer, and enabling
+it again afterwards would hold for good a device that reverts to a value of its own. An owner's time that equals the gateway's gives the very registers of a limit with no time.

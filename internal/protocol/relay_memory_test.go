@@ -1,11 +1,13 @@
 package protocol_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -161,4 +163,53 @@ func TestTheDailyBudgetOutlastsARestart(t *testing.T) {
 		w.play(t, "output 900; run 1s; kill r0.0; start r0.0; run 2s; output 0; run 20s")
 	}
 	require.LessOrEqual(t, head.selections, 8)
+}
+
+func TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget(t *testing.T) {
+	p := chain(3)
+	p.Zones[0].Relays[0].DailySwitches = 8
+	w := worldOf(p)
+	w.events = nil
+	for range 8 {
+		w.play(t, "kill r0.0; run 6s; start r0.0; run 15s")
+	}
+	require.LessOrEqual(t, strings.Count(strings.Join(w.events, ""), "r0.0 on group"), 8)
+}
+
+func TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass(t *testing.T) {
+	w := newWorld(3)
+	w.play(t, "dead-watchdog r0.0; kill r0.0; run 12s; start r0.0; run 1s")
+	require.False(t, w.headIsLeased())
+}
+
+// A new pass has the digest of the old.
+func TestADoubtThatNoLeaderHeardRevokesNoLaterPass(t *testing.T) {
+	bugtest.Open(t, "the new pass is revoked")
+	w := newWorld(3)
+	w.play(t, "dead-watchdog r0.0; cut r0.0; run 6s; kill r0.0; heal r0.0")
+	w.members[headRelay].device.Fail(model.Failures{})
+	w.begin()
+	w.play(t, "start r0.0")
+	require.True(t, w.headIsLeased(), "the new pass is revoked")
+}
+
+func TestADoubtOutlastsTheLossOfTheWholeDataFolder(t *testing.T) {
+	bugtest.Open(t, "it is leased again")
+	w := newWorld(3)
+	w.play(t, "dead-watchdog r0.0; cut r0.0; run 6s; kill r0.0")
+	w.members[headRelay].memory = nil
+	w.play(t, "start r0.0; heal r0.0")
+	require.False(t, w.headIsLeased(), "it is leased again")
+}
+
+func TestASelectionThatLandsAfterARestartIsNoPersons(t *testing.T) {
+	bugtest.Open(t, "it waits for a release")
+	w := worldOf(chainWithModes(3))
+	w.play(t, "output 900; run 2s")
+	last := w.members[lastRelay]
+	last.device.Fail(model.Failures{Writes: model.WritesStranded, Delay: 3 * time.Second})
+	w.play(t, "order fast-trip; run 100ms; order normal; kill r0.2; run 100ms")
+	last.device.Fail(model.Failures{})
+	w.play(t, "start r0.2; run 20s")
+	require.EqualValues(t, 3, w.groups()[2], "it waits for a release")
 }

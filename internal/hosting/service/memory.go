@@ -35,7 +35,7 @@ type storedMemory struct {
 }
 
 // memoryStore keeps a node.Memory in the node's data folder. Two deployments may share that, since it has a default and
-// both have an r0.0. So a memory is named for its configuration's folder, and follows its key if that folder is moved.
+// both have an r0.0. So may two nodes. So a memory is named for its node and its configuration's folder, and follows its key if that folder is moved.
 type memoryStore struct {
 	folder  string
 	writing sync.WaitGroup
@@ -51,7 +51,7 @@ func (n *Node) remember() error {
 	if err != nil {
 		return err
 	}
-	digest, closed := sha256.Sum256([]byte(home)), make(chan struct{})
+	digest, closed := sha256.Sum256([]byte(filepath.Join(home, c.Node.String()))), make(chan struct{})
 	s := &memoryStore{folder: filepath.Join(c.Data, fmt.Sprintf("%s%x", memoryPrefix, digest[:6])), closed: closed, close: sync.OnceFunc(func() { close(closed) })}
 	facts, err := s.load(n.ownKey())
 	if err != nil {

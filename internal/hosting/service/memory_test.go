@@ -30,7 +30,11 @@ func (s setter) Step(node.Time) node.Time {
 // live runs one life of a relay's node, which leaves a value. It returns the one that it found.
 func live(t *testing.T, home, data string, key byte, value uint64) (found uint64, lost bool) {
 	t.Helper()
-	id := node.Relay(0, 0)
+	return liveAs(t, node.Relay(0, 0), home, data, key, value)
+}
+
+func liveAs(t *testing.T, id node.ID, home, data string, key byte, value uint64) (found uint64, lost bool) {
+	t.Helper()
 	c := &Config{Node: id, Plan: strings.Repeat("0", 64), Listen: "127.0.0.1:0", Key: filepath.Join(t.TempDir(), "key"), Data: data, Dir: home}
 	require.NoError(t, keys.FromSeed(id, [32]byte{key}).Save(c.Key))
 	p, err := NewProcess()
@@ -81,4 +85,13 @@ func TestOnlyAMemoryThatWasMadeCanBeLost(t *testing.T) {
 		require.False(t, lost, damage)
 		require.EqualValues(t, 2, found, damage)
 	}
+}
+
+func TestNodesThatShareADataFolderKeepTheirOwnFacts(t *testing.T) {
+	data := t.TempDir()
+	live(t, "/etc/a", data, 1, 7)
+	found, _ := liveAs(t, node.Relay(0, 1), "/etc/a", data, 2, 8)
+	require.Zero(t, found)
+	found, _ = live(t, "/etc/a", data, 1, 7)
+	require.EqualValues(t, 7, found)
 }

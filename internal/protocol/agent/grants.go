@@ -139,6 +139,9 @@ func (l *leader) number(now node.Time, r int, o offer) *wire.Grant {
 	if o.group != plan.Inactive {
 		grant.Group, grant.From, grant.Stamp, grant.Lease = o.group, o.from, relay.usable.value, o.lease
 		relay.granted, relay.moved = o.group, relay.number
+		if o.lease > 0 {
+			relay.lastLease = max(relay.lastLease, relay.usable.arrived)
+		}
 		if o.group != relay.report.Group {
 			relay.attempt.granted(o.group, relay.number)
 		}

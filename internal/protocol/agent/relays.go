@@ -32,6 +32,8 @@ type relayState struct {
 	toldOut node.ID
 	// leased is about the earliest that its grants let its device stay on a leased group.
 	leased node.Time
+	// lastLease is the latest that any lease which it was granted can count from.
+	lastLease node.Time
 	// behind, unless it is 0, is when it began to wait for a move down. It has been told of no epoch since.
 	behind node.Time
 	// cramped is set while a move waits for a fresher stamp.
@@ -112,7 +114,7 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 		relay.sureAt = m.Arrived
 	}
 	relay.pass = cmp.Or(report.Pass, relay.pass)
-	if report.WatchdogFailed && relay.pass == l.pass(r) {
+	if (report.WatchdogFailed || l.overstayed(m.SentAfter, r, report)) && relay.pass == l.pass(r) {
 		l.revoke(r)
 	}
 	relay.leased = m.SentAfter + node.AtLeast(min(report.Remaining, l.zone.Relays[r].Lease))
@@ -136,6 +138,14 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	} else {
 		relay.granted = plan.Inactive
 	}
+}
+
+// overstayed reports whether a node that has started finds its device on a leased group that no lease can account for.
+// The node cannot tell how long it was down.
+func (l *leader) overstayed(sentAfter node.Time, r int, report *wire.RelayReport) bool {
+	planned := &l.zone.Relays[r]
+	onLease := report.Group != plan.Inactive && report.Group < planned.Default() && !report.Local && !report.Unsure
+	return report.Found && onLease && sentAfter > max(l.elected, l.relays[r].lastLease)+node.AtMost(planned.Lease+planned.Stagger)+leastSilence
 }
 
 // watchRelays starts each round of renewals, and decides which relays the next epoch pins.

@@ -131,9 +131,10 @@ func (n *Node) Answered(now node.Time, answer device.Answer) {
 	}
 	n.stays.watch(now, &n.state, answer.Reading, n.epoch)
 	if cause, moved := n.state.answered(now, answer); moved {
-		if cause != node.CauseStart {
+		if cause != node.CauseStart || n.wear.leftOn != plan.Inactive && n.wear.leftOn != n.state.Group {
 			n.wear.count(now, &n.spec)
 		}
+		n.wear.leftOn = n.state.Group
 		n.reportDue = n.answered > 0
 		n.cfg.Outside.Emit(node.Switched{Group: n.state.Group, Epoch: n.epoch, Cause: cause})
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -13,14 +14,19 @@ type wear struct {
 	switches []node.Time
 	// rememberAt is when their ages are next stored.
 	rememberAt node.Time
+	// leftOn is the group last seen, so that a change while no node ran is counted too.
+	leftOn plan.Group
 }
 
 // The memory has the number of changes in each of the last hours. Time in which no node runs does not age them.
 const hoursKept = 25
 
+const groupFact node.Fact = "last_group"
+
 func hourFact(hours int) node.Fact { return node.Fact(fmt.Sprint("switches_hours_ago_", hours)) }
 
 func (w *wear) recall(now node.Time, spec *Spec, memory *node.Memory) {
+	w.leftOn = plan.Group(memory.Get(groupFact))
 	for hours := hoursKept - 1; hours >= 0 && spec.DailySwitches > 0; hours-- {
 		for range min(memory.Get(hourFact(hours)), uint64(spec.DailySwitches)) {
 			w.count(now-time.Duration(hours)*time.Hour, spec)
@@ -29,7 +35,10 @@ func (w *wear) recall(now node.Time, spec *Spec, memory *node.Memory) {
 }
 
 func (w *wear) remember(now node.Time, spec *Spec, memory *node.Memory) {
-	if spec.DailySwitches == 0 || now < w.rememberAt {
+	if spec.DailySwitches == 0 {
+		return
+	}
+	if memory.Set(groupFact, uint64(w.leftOn)); now < w.rememberAt {
 		return
 	}
 	var counts [hoursKept + 1]uint64

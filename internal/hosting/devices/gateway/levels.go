@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/sunspec"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -11,6 +13,9 @@ import (
 
 // A measured output may be meterError below a limit that it is sitting on, in thousandths, or throttleError if the inverter says that it is.
 const meterError, throttleError = 5, 50
+
+// landsWithin is how long a limit that was written may yet turn up, though a later one has read back.
+const landsWithin = time.Minute
 
 // levels translates between a site's levels and its inverter's limits, and tells a node's from an owner's.
 type levels struct {
@@ -21,10 +26,14 @@ type levels struct {
 	// been read, any that is brief and is a band's may be of the node's last life.
 	asked []askedLevel
 	known bool
+	// written is when each limit last was.
+	written map[float64]time.Time
 
-	// These are of the last reading. stray is set if it showed a limit of ours that keeps no promise, and
-	// overwritten if it showed an owner's under our revert time.
-	stray, overwritten bool
+	// These are of the last reading. stray is set if it showed a limit of ours that keeps no promise, shadowed if one of ours
+	// beside a restriction of the owner's, and overwritten if an owner's under our revert time.
+	stray, shadowed, overwritten bool
+	// unliftable is set once a shadowed limit could not be lifted.
+	unliftable bool
 }
 
 type askedLevel struct {
@@ -44,6 +53,17 @@ func (l *levels) limit(level plan.Level, inverter *sunspec.Inverter) float64 {
 
 // note returns a limit that is about to be written. One with the top level is a trial's.
 func (l *levels) note(limit float64, level plan.Level) float64 {
+	l.written[limit] = time.Now()
+	return l.expect(limit, level)
+}
+
+func (l *levels) wroteLately(limit float64) bool {
+	maps.DeleteFunc(l.written, func(_ float64, at time.Time) bool { return time.Since(at) > landsWithin })
+	return slices.ContainsFunc(slices.Collect(maps.Keys(l.written)), func(w float64) bool { return sunspec.Near(w, limit) })
+}
+
+// expect takes a limit for ours.
+func (l *levels) expect(limit float64, level plan.Level) float64 {
 	seen := slices.ContainsFunc(l.asked, func(old askedLevel) bool { return old.limit == limit && old.seen })
 	l.asked = append(slices.DeleteFunc(l.asked, func(old askedLevel) bool { return old.limit == limit }), askedLevel{limit, level, seen})
 	return limit
@@ -74,15 +94,16 @@ func (l *levels) level(limit float64) plan.Level {
 // judge says whose the restrictions are.
 func (l *levels) judge(r sunspec.Restrictions, inverter *sunspec.Inverter) device.SiteReading {
 	reading, limited := device.SiteReading{Level: l.site.Top(), Local: r.Owned}, r.Limit != sunspec.NoLimit
-	l.stray, l.overwritten = false, false
+	l.unliftable = l.unliftable && l.shadowed
+	l.stray, l.shadowed, l.overwritten = false, false, false
 	if inverter.CanWrite() != nil {
 		reading.Local = r.Owned || limited
 		return reading
 	}
 	if !l.known && limited {
-		l.note(inverter.Slightest(), l.site.Top())
+		l.expect(inverter.Slightest(), l.site.Top())
 		for level := l.site.Top() - 1; level > 0; level-- {
-			l.note(l.limit(level, inverter), level)
+			l.expect(l.limit(level, inverter), level)
 		}
 	}
 	l.known = true
@@ -90,8 +111,11 @@ func (l *levels) judge(r sunspec.Restrictions, inverter *sunspec.Inverter) devic
 	switch ours := i >= 0 && (inverter.Revert() <= sunspec.LongestRevert || inverter.HasOwnTime()); {
 	case limited && !ours:
 		reading.Local = true
-		l.overwritten = inverter.HasOwnTime() && len(l.asked) > 0 && !slices.ContainsFunc(l.asked, func(a askedLevel) bool { return !a.seen })
-	case limited && !r.Owned:
+		l.overwritten = inverter.HasOwnTime() && len(l.asked) > 0 && !l.wroteLately(r.Limit) &&
+			!slices.ContainsFunc(l.asked, func(a askedLevel) bool { return !a.seen })
+	case limited && r.Owned:
+		l.shadowed = true
+	case limited:
 		if inverter.CanLimit() == nil {
 			// With a coarse scale, neighbouring bands may have one value.
 			reading.Level = max(l.level(r.Limit), l.asked[i].level)
@@ -115,7 +139,7 @@ func (l *levels) reading(r sunspec.Reading, inverter *sunspec.Inverter) device.S
 	}
 	l.unit = size / r.WMax / plan.FullOutput
 	reading := l.judge(r.Restrictions, inverter)
-	reading.Lingering = reading.Local && r.Brief && !l.overwritten
+	reading.Lingering = reading.Local && r.Brief && !l.overwritten && (!l.shadowed || l.unliftable)
 	status := func(watts float64) plan.Status {
 		return plan.Status{Connected: true, Output: int16(math.Round(max(-1, min(1, watts/size)) * plan.FullOutput))}
 	}

@@ -22,6 +22,9 @@ const shortestRetrial, longestRetrial = time.Second, time.Hour
 type trials struct {
 	// passed is the identity that last passed, and identity that of the inverter, or 0 until it has been read.
 	passed, identity uint64
+	// identified is set once that has been read on this connection. It has been the same since.
+	identified bool
+	since      time.Time
 	// level is the last that a trial stood in the way of. due is set until that trial starts, and running while it runs.
 	level        plan.Level
 	due, running bool
@@ -31,14 +34,20 @@ type trials struct {
 	pause time.Duration
 }
 
-// untested refuses a limit until the timer has passed. One that already holds the inverter back is left
-// alone, since a promise rests on it.
+// inherits reports whether the inverter is under a limit whose timer is untested, and on which a promise may still rest.
+// That limit is kept up to date, but no write counts, so no new promise is made.
+func (s *SiteDriver) inherits() bool {
+	return !s.trials.running && s.told.Level < s.levels.site.Top() && time.Since(s.trials.since) <= outlasted
+}
+
+// untested refuses a limit until the timer has passed.
 func (s *SiteDriver) untested(level plan.Level) error {
 	t := &s.trials
 	switch t.level = level; {
 	case t.running:
-	case s.device.TimersTested || t.passed == t.identity || s.told.Level < s.levels.site.Top():
+	case s.device.TimersTested || t.passed == t.identity:
 		return nil
+	case s.inherits():
 	case errors.Is(t.fault, sunspec.ErrNoRevert):
 		return refusal{fmt.Errorf(`%w: plan the site with control = "nameplate"`, t.fault)}
 	case time.Now().Before(t.next):
@@ -49,12 +58,12 @@ func (s *SiteDriver) untested(level plan.Level) error {
 	return refusal{errors.New("it waits for a test of the inverter's revert timer")}
 }
 
-// identify follows a discovery. An inverter that does not say what it is gets an identity for this life alone.
-func (s *SiteDriver) identify(inverter *sunspec.Inverter) error {
-	if s.levels.site.Control != plan.Permit || s.device.TimersTested {
+// identify follows a connection or a discovery. An inverter that does not say what it is gets an identity for this life alone.
+func (s *SiteDriver) identify() error {
+	if s.trials.identified || s.levels.site.Control != plan.Permit || s.device.TimersTested {
 		return nil
 	}
-	text, err := inverter.Identity()
+	text, err := s.inverter.Identity()
 	if err != nil {
 		return err
 	}
@@ -62,7 +71,10 @@ func (s *SiteDriver) identify(inverter *sunspec.Inverter) error {
 	if fmt.Fprint(sum, s.device.Place(), text); text == nil {
 		fmt.Fprint(sum, s.started)
 	}
-	s.trials.identity = sum.Sum64() | 1
+	if identity := sum.Sum64() | 1; identity != s.trials.identity {
+		s.trials = trials{passed: s.trials.passed, identity: identity, since: time.Now()}
+	}
+	s.trials.identified = true
 	return nil
 }
 
@@ -78,8 +90,15 @@ func (s *SiteDriver) try(ctx context.Context) error {
 		}
 		return s.attend(ctx, until)
 	}}
-	s.levels.note(s.inverter.Slightest(), top)
-	err := trial.Lifts()
+	var err error
+	if s.told.Level < top || s.levels.stray {
+		if err = s.lift(); err == nil && s.told.Local {
+			err = sunspec.ErrSpoiled
+		}
+	}
+	if s.levels.note(s.inverter.Slightest(), top); err == nil {
+		err = trial.Lifts()
+	}
 	level := t.level
 	if err == nil {
 		limit := s.levels.note(min(s.levels.limit(level, s.inverter), s.inverter.Slightest()), top)
@@ -96,9 +115,8 @@ func (s *SiteDriver) try(ctx context.Context) error {
 		return nil
 	case errors.Is(err, sunspec.ErrNoRevert):
 		t.fault = err
-		_, err = s.inverter.Restrict(s.levels.note(sunspec.NoLimit, top), 0)
 		s.log.Error("the inverter is never limited", "because", t.fault)
-		return err
+		return s.lift()
 	}
 	t.pause = min(max(shortestRetrial, 4*t.pause), longestRetrial)
 	t.fault, t.next = err, time.Now().Add(t.pause)
