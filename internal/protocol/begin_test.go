@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -180,6 +181,17 @@ func TestBeginRefusesIfANodeKnowsAHigherNumber(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []wire.Hold{zoneHold}, begun.View.Holds, "%s knew that it had run", knows)
 	}
+}
+
+func TestAClockThatWasOnceAheadDoesNotStopALaterBeginning(t *testing.T) {
+	bugtest.Open(t, "set the API's clock right")
+	w := newWorld(3)
+	w.wipe(w.agents()...)
+	_, err := w.beginAt(epoch0.Add(time.Hour))
+	require.NoError(t, err)
+	w.wipe(w.agents()...)
+	_, err = w.beginAt(epoch0)
+	require.NoError(t, err)
 }
 
 func TestBeginNeedsEveryAgentButNoRelay(t *testing.T) {
