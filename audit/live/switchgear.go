@@ -142,9 +142,17 @@ func (o *operator) interruptDrives(ctx context.Context) {
 				}
 				o.behead(ctx, move, func() { g.want(position) }, during)
 				o.arrive(ctx, s, position)
+				o.awaitReading(ctx, s)
 			}
 		}
 	}
+}
+
+// awaitReading waits for a gateway that has just started. A request that it finds on at its first reading is no order.
+func (o *operator) awaitReading(ctx context.Context, s spec.Site) {
+	o.try(await(ctx, s.Name+" to be read", func() bool {
+		return o.obtain(ctx, diary.Entry{Op: "site", Path: "GET " + switchPath(s)}).Known || o.err != nil
+	}))
 }
 
 // spoilDrives has the controllers misbehave, over a rough network, while a request is made and taken back.
