@@ -16,6 +16,10 @@ A case shows that the checker catches the bug, and not that the draws still reac
 An event's random draws came from its place in the file, so dropping one changed all the later ones. The key `draw` pins them.
 The run keeps its length, since convergence is judged only after a healed phase, and idle time costs little.
 
+Shrinking on one seed keeps whatever luck that seed had. After an afternoon of fixes to the protocol, five such cases showed their bug on none of 200 seeds,
+though each bug was as real as before. They, and four that had grown rare, were replaced by cases that show it on about a quarter of their seeds or more: written by hand
+with the failure repeated, or shrunk only as far as several seeds still broke.
+
 ## Holes that this found
 
 | Bug | Why the search missed it | Widened by |
@@ -26,5 +30,7 @@ The run keeps its length, since convergence is judged only after a healed phase,
 | A restore over a later choice | A grant now names the group that it starts from, which hides it unless two people choose alike | They do, and the delay begins once the release is logged |
 | A zone resumed with a switch unheard | It now also waits while a relay is a person's, and the operator's crew had been what made it unsafe | It is planted with that guard out too |
 | Four mistakes in recovery | A zone now waits when a relay's node knows more than the disks | They are planted with that guard out too |
+| A logged choice that is forgotten | A node now stores its place, and tells a person's group by that | The node loses its memory too |
+| A fallback that passes for a selection | No selection now leaves while the last may land, unless the device showed that one within 50 ms. That leaves a tenth of the window | It is planted with that guard out too. With only the guard out, its case passes on 60 seeds |
 
 An agent that keeps its blank log cannot join a founding, and floods most runs at their launch. `keep-own-log-on-recovery` therefore spares a founding.

@@ -25,6 +25,9 @@ var leaveUnheard = change{"agent/courses.go", "s.standing.Position = logged.Cour
 // askNoWitness takes away another, which has a zone wait when a relay's node knows more than the disks.
 var askNoWitness = change{"replica/recovery.go", "t.running || r.witnessed(now, t.best)", "true"}
 
+// selectAtOnce takes away a third, by which no selection leaves while the last may still land.
+var selectAtOnce = change{"relay/fresh.go", "max(s.selectable, n.announce(now, g.Group))", "n.announce(now, g.Group)"}
+
 var bugs = []bug{
 	planting("acknowledge-before-the-sync", "P2", ackBeforeSync),
 	planting("ignore-a-failed-sync", "P2", change{"replica/disk.go", "if w.failing {", "if w.failing = false; w.failing {"}, askNoWitness),
@@ -79,7 +82,7 @@ var bugs = []bug{
 	planting("pulse-out-of-time", "P1|Invariants", pulseOutOfTime),
 	planting("pulse-in-a-pickup", "P1|Invariants", pulseInPickup),
 	planting("pulse-unanswered", "P1|Invariants", pulseUnanswered),
-	planting("fallback-passes-for-a-selection", "P1|Invariants", defaultAtOnce),
+	planting("fallback-passes-for-a-selection", "P1|Invariants", defaultAtOnce, selectAtOnce),
 	planting("boot-within-the-timeout", "P1|Invariants", change{"../testbed/world/relay.go", "Boot: planned.Boot", "Boot: planned.Boot / 10"}, anyBootTime),
 	planting("power-up-on-a-leased-group", "P[14]|Invariants", change{"../testbed/world/relay.go", "Boot: planned.Boot", "KeepsGroup: true, Boot: planned.Boot"}, powerUpAnywhere),
 	planting("overrule-a-person", "Invariants", overrulePerson),

@@ -112,12 +112,13 @@ func (s *script) restoreIsLate(at time.Duration) {
 }
 
 // personIsForgotten restarts a node and its leader just as a person leaves, who has held a change up. It is then reversed.
+// Only a node that loses its memory too depends on the log.
 func (s *script) personIsForgotten(at time.Duration) {
 	s.event(at, 1500*time.Millisecond, "mode", "name = \"fast-trip\"")
 	s.event(at+time.Second, 2*time.Second, "local_control", "count = 1\ngroup = %d", oneOf(s.Rand, 1, 1, 2, 3))
 	s.event(at+3700*time.Millisecond, time.Second, "mode", "name = \"fast-trip\"")
 	a := aim{s, at + 2*time.Second, "remote"}
-	a.strike(0, s.blink(), "kill", "target = \"subject\"")
+	a.strike(0, s.blink(), oneOf(s.Rand, "kill", "wipe", "wipe"), "target = \"subject\"")
 	a.strike(s.blink(), s.blink(), "kill", "target = \"leader\"")
 }
 
