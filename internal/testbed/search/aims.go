@@ -109,6 +109,26 @@ func (s *script) risesUnderStrain() {
 	}
 }
 
+// movesAreIgnored silences some leased relays, time after time, while their backups ignore the moves to slower groups.
+// Those come with long leases, which the fast groups must not get.
+func (s *script) movesAreIgnored() {
+	for at := 2 * time.Second; at < s.rough; at += 6 * time.Second {
+		s.event(at, 3*time.Second, "bad_writes", "count = 100\nmode = \"ignored\"")
+		s.event(at, 3*time.Second, "partition", "target = \"relay\"\nleased = true\ncount = %d", s.feeders*(1+s.IntN(2)))
+	}
+}
+
+// restartsOnSlowTimers restarts every node while writes are on their way to relays whose timers lose on the agents' clocks.
+// A leader then has only the nodes' word for when each lease ends.
+func (s *script) restartsOnSlowTimers() {
+	s.event(0, s.rough, "device_clock", "count = 100\ndrift = -0.01")
+	s.event(0, s.rough, "clock", "target = \"agent\"\ncount = 100\ndrift = 0.01")
+	s.event(0, s.rough, "bad_writes", "count = 100\nmode = \"slow\"")
+	for at := time.Second; at < s.rough; at += 4 * time.Second {
+		aim{s, at, "completed"}.strike(oneOf(s.Rand, 0, s.blink()), s.blink(), "kill", "target = \"relay\"\ncount = 100")
+	}
+}
+
 // longestLease has everything conspire to keep a relay on its group: slow clocks, the slowest
 // writes, and a silence that begins just after its newest stamp has left.
 func (s *script) longestLease(at time.Duration) {

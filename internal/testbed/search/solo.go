@@ -16,6 +16,7 @@ func (s *script) solo(turn uint64, planned *plan.Plan) {
 		s.racesTheFallback, s.racesTheFallback, s.racesTheFallback, s.risesUnderStrain, s.risesUnderStrain,
 		s.watchdogsDie, s.personStays, s.reportOutlivesItsTerm, s.leaderForgets,
 		s.oftenAhead, s.readingOutlivesItsTerm, s.fullThenCut, func() { s.longestLease(s.moment()) }, s.longHold,
+		s.movesAreIgnored, s.restartsOnSlowTimers,
 	}
 	if s.modal {
 		solos = []func(){s.lostAtThePermit, s.lostUnderAnIsland, s.lostUnderATransfer, s.foundAndLost, s.lostWithABypass, s.lostAmongPeople, s.often(s.reversals, 3*time.Second), s.personStays, s.watchdogsDie, s.peopleAreOverlooked, s.afterTheStorm(s.restoreIsLate), s.lostWithABypass,
