@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // dropOuts follows the manual's rule for a node that keeps dropping out: after five times, over two minutes,
@@ -10,8 +12,8 @@ import (
 type dropOuts struct {
 	count       int
 	first, last time.Duration
-	// rest is how long after last that may be.
-	rest time.Duration
+	// rest is how long after last that may be, and grew when it last became longer.
+	rest, grew time.Duration
 }
 
 // suffer counts in, or out, a failure of the node.
@@ -25,20 +27,16 @@ func (d *dropOuts) suffer(kind string, count int, now time.Duration) {
 				*d = dropOuts{first: now}
 			}
 			d.count++
-		} else if d.count >= 5 && now-d.first >= 2*time.Minute {
-			d.rest = min(max(time.Minute, 2*d.rest), time.Hour)
+		} else if d.count >= 5 && now-d.first >= 2*time.Minute && now-d.grew >= node.AtLeast(d.rest) {
+			// A drop-out within a rest starts that again, and makes it no longer.
+			d.rest, d.grew = min(max(time.Minute, 2*d.rest), time.Hour), now
 		}
 		d.last = now
 	}
 }
 
-// restsANode reports whether the zone may be doing without one of its relays or sites for that reason.
-func (z *zone) restsANode() bool {
-	rests := func(d dropOuts) bool { return d.rest > 0 && z.part.now < d.last+d.rest+d.rest/50 }
-	for i := range z.relays {
-		if rests(z.relays[i].dropOuts) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(z.links, func(l *link) bool { return rests(l.site.dropOuts) })
+// restedByZone reports whether its zone may be doing without this relay, or one of its sites, for that reason.
+func (r *relay) restedByZone() bool {
+	rests := func(d dropOuts) bool { return d.rest > 0 && r.zone.part.now < d.last+node.AtMost(d.rest) }
+	return rests(r.dropOuts) || slices.ContainsFunc(r.zone.links, func(l *link) bool { return rests(l.site.dropOuts) })
 }

@@ -412,9 +412,16 @@ func (s *site) neighbours() (others []*site) {
 	return others
 }
 
-// keptOpen reports whether a switch is open on a feeder that is an island, whose boundary its section may be.
+// keptOpen reports whether a switch is open while the feeder with its section is an island, whose boundary that may be.
 func (s *site) keptOpen() bool {
-	return s.position == plan.Open && slices.ContainsFunc(s.neighbours(), func(other *site) bool { return other.Island && other.position == plan.Away })
+	isolates := func(z *zone) bool {
+		mode := z.ModeOf(s.Index)
+		return mode > 0 && z.Modes[mode-1].Isolated
+	}
+	parted := func(l *link) bool { return l.site.Island && l.site.position == plan.Away }
+	return s.position == plan.Open && slices.ContainsFunc(s.zones(), func(z *zone) bool {
+		return (isolates(z) || !slices.ContainsFunc(s.zones(), isolates)) && slices.ContainsFunc(z.links, parted)
+	})
 }
 
 // heldBack reports whether the system is keeping the site from giving what it would.

@@ -38,7 +38,7 @@ func (r *relay) reviewRest() {
 	case !r.above.on:
 	case r.zone.holds.keepsUp(r):
 		r.rested = now
-	case r.zone.restsANode():
+	case r.restedByZone():
 		r.rested = now
 	case r.watchdogDead || r.doubted || r.passLapsed || r.suspect || r.zone.part.devices && !r.Leased():
 		r.rested = now
