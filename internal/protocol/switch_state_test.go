@@ -118,7 +118,7 @@ func TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder(t *testing.
 		w.play(t, c.before)
 		m := w.members[boundary]
 		m.handle(plan.Open, c.local)
-		m.handle(plan.Open, false)
+		m.handle(m.gear.Position, false)
 		w.play(t, "dropout r0.0; run 2s")
 		require.Equal(t, plan.Open, w.position(boundary), name)
 		w.shake(boundary)
@@ -248,7 +248,7 @@ func TestALockoutThatNoZoneHeardOfOutlastsARestart(t *testing.T) {
 		w := withTie()
 		w.play(t, before+"; run 1s; cut s1")
 		w.members[boundary].handle(plan.Open, true)
-		w.members[boundary].handle(plan.Open, false)
+		w.members[boundary].handle(w.position(boundary), false)
 		w.play(t, "start s1; heal s1; dropout r0.0")
 		require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, 5*time.Second), before)
 	}
@@ -269,7 +269,7 @@ func TestAVisitToOpenSwitchgearThatItsGatewayMissesStopsItsOrder(t *testing.T) {
 	w := withTie()
 	w.play(t, "output 900; run 2s; pickup r0.0; ask s1; run 1s; kill s1")
 	w.members[boundary].handle(plan.Open, true)
-	w.members[boundary].handle(plan.Open, false)
+	w.members[boundary].handle(w.position(boundary), false)
 	w.play(t, "start s1; dropout r0.0; run 3s")
 	require.Equal(t, plan.Open, w.position(boundary), "it closed after the visit")
 }
@@ -286,12 +286,18 @@ func TestASectionClosesAgainThoughARelayIsLostAsItOpens(t *testing.T) {
 
 func TestNothingClosesAsALockoutEnds(t *testing.T) {
 	for before, meanwhile := range map[string]string{"run 1s": "ask s1", "ask s1; run 1s": "withdraw s1"} {
-		w := withTie()
-		w.play(t, before)
-		w.members[boundary].handle(plan.Open, true)
-		w.play(t, meanwhile+"; run 1s")
-		w.members[boundary].handle(plan.Open, false)
-		require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, 3*time.Second), meanwhile)
+		for _, refuses := range []bool{false, true} {
+			w := withTie()
+			m := w.members[boundary]
+			w.play(t, before)
+			m.gear.stuck = refuses
+			m.handle(plan.Open, true)
+			w.play(t, meanwhile)
+			require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, time.Second), "%s, in the lockout", meanwhile)
+			m.gear.stuck = false
+			m.handle(plan.Open, false)
+			require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, 3*time.Second), "%s, after the lockout", meanwhile)
+		}
 	}
 }
 

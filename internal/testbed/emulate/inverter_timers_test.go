@@ -90,7 +90,7 @@ func TestAnInverterWhoseTimerFailsItsTestIsNeverLimited(t *testing.T) {
 				inVirtualTime(t, func(t *testing.T, n network) {
 					p := untested(t, n, newInverter(t, n, append(others, quirk)...))
 					require.Equal(t, device.Refused, p.tries())
-					time.Sleep(20 * time.Second)
+					time.Sleep(5 * time.Second) // a second test may be under way, whose limit lasts 4 s
 					require.Equal(t, 1000, p.limit())
 					require.Equal(t, &device.SiteReading{Offered: giving(900), Output: giving(900), Level: top}, p.last.Load())
 				})
