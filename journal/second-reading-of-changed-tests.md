@@ -1,0 +1,53 @@
+# A second reading of the tests that changed
+
+An independent reader, who wrote none of the change, read each edit to an existing test, checker, story, planted bug or tester's script from 9c82d2f to 233aad6.
+Was the old test wrong under the promises, and is the new one as strict? No edit was found to hide a wrong answer. Four go with a narrower promise, and one planted bug is now easier to find.
+
+## Checkers
+
+| What changed | Verdict | What the reader did |
+|---|---|---|
+| `dropouts.go` lets relays stay slow while a chronic link rests | **Narrows convergence and P4's 500 ms,** never towards a faster group. It was too loose: one relay's rest excused its whole zone, and each drop-out doubled it. One every 20 s earned an hour within five minutes, where the zone rests for one | A relay's rest now excuses only it and its backups, and doubles once per rest at most. Added `TestOnlyAChronicLinkExcusesASlowGroupAndOnlyForItsRest`. The checker still counts a failure that is too brief for the zone to notice |
+| `keptOpen` lets a withdrawn switch stay open beside an island | Right, as closing it could join the island to the grid. Too loose: an island on either feeder would do | Only the feeder with its section counts now. 1,500 fresh seeds pass. It has no test of its own |
+| `cutFrom` excuses `waited` | Sound. It was excused before the report and after the epoch, and only from the sample of P4 | |
+| A fuse-saving shot, and relays off a fault's path | The old verdicts were wrong. The last shot is still judged, and so is a trip before any nearer relay | |
+| Faults beside an island, rises that were followed, `Unordered`, an unfinished audit, the trials' inrush and reset | Stricter, but for inrush on dead buses, which draw none | |
+| The test bed's dispatcher withdraws a halted switch | Needed. But it acts at once, so no seed keeps a switch halted, or notices a needless halt | Saw that the tests of `HALT_WHEN_OPENED` and `REMEMBER_HALT` fail without their rules |
+
+## Tests
+
+| What changed | Verdict | What the reader did |
+|---|---|---|
+| `TestAMoveIsNotPutOff…` has 10 ms more | As strict | It fails without its fix |
+| `TestAnOvertakenGrantAhead…` has W more | No looser. But it passes without `known.Only` in `agent/grants.go`, as it did at 9c82d2f | Left: no test under `internal/protocol` misses that condition |
+| Relay puppets read first, or wait out T | Only their setting changed | `TestAFallbackDoesNotPass…` fails without its rule |
+| The stories | Their commands and final groups are the same. A second move waits W | |
+| An inverter whose timer fails got 20 s to be free | Too loose. **It also narrows D11's "never limited":** a timer that a renewal does not restart has the site limited for 4 s at each new test | Cut to 5 s |
+| The cases of disconnection went | Nothing is disconnected now, and a test says so | |
+| A plain Modbus profile is leased | **Narrower than 9c82d2f,** and as 253d071 had it. A converter that stores gets no pass, but one that is added later at the same address keeps it | |
+| The audit waits for a restarted gateway's first reading | **Narrows D8:** a request that is set while the gateway is down is no order. That is the safe side, and the changelog says so | |
+| The audit and two tests release a person's default, and the audit withdraws ties before a step | The old ones were wrong under M15, or follow the manual | |
+| Switchgear is stalled by a pickup, not a silent relay, in two tests and two scripts | As strict. Silence has its own tests | They fail without their fixes |
+| A 504 for the other switch, an unproven tie blocks, each withdrawal needs leave, a reinstate has two orders | The old expectations were the bugs | |
+| Nodes are wiped where they were restarted | The same loss as before they had memories. A restart has its own case | |
+| Another feeder's disk is set aside, `abandon` works until step 2, numbers are not reused | They follow the new rules, and each refusal is still tested | |
+| Seed 559 became 561, `LinkFor(900)`, `tap_neutral`, unsolvable grids are passed over | Sound. The assertions and the least counts of proven grids are the same | |
+| The console's past, the record's copies, a calm instant for a hold | As strict, or stricter | |
+| The other mended scripts | As strict. Three are stricter, and the random grids have more features | Read, not run |
+
+## Planted bugs
+
+| What changed | Verdict | What the reader did |
+|---|---|---|
+| Fifteen cases have other seeds or events | Their bugs are the same | Played the old cases on the sound build. All pass, so none was dropped for a real failure |
+| `HOLD_STOPS_RECLOSING` names another test; `return-without-an-answer` and `leaveUnheard` take out other lines | They follow the code | |
+| `fallback-passes-for-a-selection` is planted with a second guard out | **Weaker.** The bug alone can still happen, in a tenth of its old window, and the search is no longer shown to find it. The search should have been widened | Left open. Its unit test does catch it alone |
+
+## New tests, with their fixes taken out
+
+| Fix | Result |
+|---|---|
+| A section is barred; no permit rests on a silent relay; load is not cut off; an island outlasts its leader; a lockout outlasts a restart | Each test fails |
+| A stranger's disk; what recovery folds; how soon it asks again | Each test fails. The spare machine's needs both of its guards out |
+| Nothing closes as a lockout ends | **The test passed on the code that had the bug.** The switch closed, and the step that ended the lockout opened it again. It now watches throughout, and fails without the fix. Three more tests ended a visit that way, and no longer do |
+| An answer in pieces is dated by its first question | **No test missed it,** though recovery's safety rests on it. Added `TestAnAnswerInPiecesIsAsOldAsItsFirstQuestion` and `TestANewBootVoidsAnAnswerThatIsHalfFetched` |
