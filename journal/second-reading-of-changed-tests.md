@@ -42,6 +42,7 @@ Was the old test wrong under the promises, and is the new one as strict? No edit
 | Fifteen cases have other seeds or events | Their bugs are the same | Played the old cases on the sound build. All pass, so none was dropped for a real failure |
 | `HOLD_STOPS_RECLOSING` names another test; `return-without-an-answer` and `leaveUnheard` take out other lines | They follow the code | |
 | `fallback-passes-for-a-selection` is planted with a second guard out | **Weaker.** The bug alone can still happen, in a tenth of its old window, and the search is no longer shown to find it. The search should have been widened | Left open. Its unit test does catch it alone |
+| The same bug's case was emptied | An accident, which made `-plant` fail | Put the old case back. It shows the bug as it is now planted |
 
 ## New tests, with their fixes taken out
 
