@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -319,4 +321,39 @@ func TestTheKeyOfANodeThatDeployDropsDoesNotComeBack(t *testing.T) {
 	o.replace("inventory.toml", less, whole)
 	o.deploy(0, "first", "first")
 	require.NotEqual(t, key, o.read("site", "keys", "o0.key"))
+}
+
+func TestAnEarlierReleasesPlanTakesNoOtherGridThoughItsDefaultsSuit(t *testing.T) {
+	bugtest.Open(t, "expected: 2")
+	o := newOffice(t)
+	p, err := plan.Load(o.at("first", plan.FileName))
+	require.NoError(t, err)
+	p.Grid = ""
+	require.NoError(t, p.Save(o.at("first", plan.FileName)))
+	o.grid("unbound", func(g *grid.Grid) { g.Sites[0].Control = grid.Nameplate })
+	require.Contains(t, o.deploy(2, "first", "unbound"), "the grid has changed")
+
+	// That release's rollouts left the grid before them, so after one the true grid differs.
+	d := o.open()
+	d.Finished = new(deploy.Rollout)
+	require.NoError(t, files.ReplaceJSON(o.at("site", "deployment.json"), d, files.Public))
+	o.deploy(0, "first", "unbound")
+	o.deploy(2, "first", "first")
+}
+
+func TestAnEarlierReleasesKeysRestoreOnlyTheNodesThatTheyAreFor(t *testing.T) {
+	bugtest.Open(t, "expected: 2")
+	restored := func(o *office) {
+		require.NoError(t, os.Remove(o.at("site", "keys", "deployment.json")))
+		o.backUp("site/keys")("site")
+	}
+	o := newOffice(t)
+	restored(o)
+	o.deploy(0, "first", "first")
+
+	o.grid("next", lessOneSite)
+	o.run(0, o.amendment("next", "next")...)
+	o.upTo(deploy.StartAgents)
+	restored(o)
+	require.Contains(t, o.deploy(2, "next", "next"), "its keys are those of other nodes")
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -242,4 +243,13 @@ func TestATieClosedByHandStopsTheLoading(t *testing.T) {
 		a.next(0, "--wait", "10s")
 		require.Contains(t, steps[len(steps)-2].Nodes, geared.id)
 	})
+}
+
+func TestATransferIsWithdrawnBeforeItsFeedersLoseTheirLastMode(t *testing.T) {
+	bugtest.Open(t, "stop-agents")
+	_, to := utility()
+	from, index := new(*to), slices.IndexFunc(to.Sites, func(s plan.Site) bool { return s.Transfer })
+	from.Sites = slices.Clone(to.Sites)
+	from.Sites[index].Control = plan.Switched
+	require.Equal(t, deploy.Step{Action: deploy.Withdraw, Nodes: []node.ID{node.Site(index)}}, deploy.Steps(from, to, planner.Route{}, nil)[0])
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
@@ -273,4 +274,10 @@ func TestAZoneThatHasLeftASilentSwitchsModeStaysInNormal(t *testing.T) {
 	l.saved.Modes = l.modes
 	l.certifyModes(long, node.Modes{})
 	require.Zero(t, l.next(2*long))
+}
+
+func TestAZoneServesNoSwitchThatItsPlanNoLongerLogs(t *testing.T) {
+	bugtest.Open(t, "Should be zero")
+	l := electedOn(node.Modes{Serves: boundary, Away: true}, withdrawn, func(z *plan.Zone) { z.Modes, z.Sites[0].Control = nil, "permit" })
+	require.Zero(t, l.modes)
 }
