@@ -15,7 +15,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -324,7 +323,6 @@ func TestTheKeyOfANodeThatDeployDropsDoesNotComeBack(t *testing.T) {
 }
 
 func TestAnEarlierReleasesPlanTakesNoOtherGridThoughItsDefaultsSuit(t *testing.T) {
-	bugtest.Open(t, "expected: 2")
 	o := newOffice(t)
 	p, err := plan.Load(o.at("first", plan.FileName))
 	require.NoError(t, err)
@@ -342,7 +340,6 @@ func TestAnEarlierReleasesPlanTakesNoOtherGridThoughItsDefaultsSuit(t *testing.T
 }
 
 func TestAnEarlierReleasesKeysRestoreOnlyTheNodesThatTheyAreFor(t *testing.T) {
-	bugtest.Open(t, "expected: 2")
 	restored := func(o *office) {
 		require.NoError(t, os.Remove(o.at("site", "keys", "deployment.json")))
 		o.backUp("site/keys")("site")

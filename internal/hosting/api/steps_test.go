@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -246,7 +245,6 @@ func TestATieClosedByHandStopsTheLoading(t *testing.T) {
 }
 
 func TestATransferIsWithdrawnBeforeItsFeedersLoseTheirLastMode(t *testing.T) {
-	bugtest.Open(t, "stop-agents")
 	_, to := utility()
 	from, index := new(*to), slices.IndexFunc(to.Sites, func(s plan.Site) bool { return s.Transfer })
 	from.Sites = slices.Clone(to.Sites)

@@ -85,8 +85,8 @@ func (a *apiLayout) furnish(d *Deployment) error {
 // ErrUnplanned says that a grid has been changed since it was planned.
 var ErrUnplanned = errors.New("give the grid that was planned, and make other changes with epochrelay amend or rollout")
 
-// suits judges a changed grid by the proof, for a plan that does not say which grid it was made for.
-// A plan that today's proof faults on the deployment's own grid too is left to run.
+// suits judges a grid for a plan that does not say which it was made for. It must be the one that the deployment holds,
+// unless that may be wrong: an earlier release's rollout left the grid before it, and its deploy took any. Then the proof decides.
 func (a *apiLayout) suits(d *Deployment) error {
 	if a == nil || a.plan.Grid != "" {
 		return nil
@@ -97,8 +97,12 @@ func (a *apiLayout) suits(d *Deployment) error {
 	if files.Release(file); err != nil || held.Digest() == a.grid.Digest() {
 		return nil //nolint:nilerr // there is nothing to compare it with
 	}
-	if flaw := planner.Suits(a.grid, a.plan); flaw != nil && planner.Suits(held, a.plan) == nil {
+	rolledOut, heldSuits := d.Finished != nil && d.Finished.Zones == nil, planner.Suits(held, a.plan) == nil
+	switch flaw := planner.Suits(a.grid, a.plan); {
+	case flaw != nil && (heldSuits || !rolledOut):
 		return fmt.Errorf("the grid has changed, and %w: %w", flaw, ErrUnplanned)
+	case heldSuits && !rolledOut:
+		return fmt.Errorf("the grid has changed from %s: %w", file, ErrUnplanned)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 )
 
 // keptManifest is the manifest as it last was with no rollout under way. Beside the keys, it lets a copy of
@@ -38,4 +39,20 @@ func vacant(dir string) (is, withKeys bool) {
 	found, _ := fs.Glob(os.DirFS(dir), inUse+"/a0.0.key")
 	withKeys = len(found) > 0
 	return !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != files.Staging && (!withKeys || e.Name() != inUse) }), withKeys
+}
+
+// ErrOtherKeys keeps a folder's keys from naming other equipment than they did.
+var ErrOtherKeys = errors.New("its keys are those of other nodes than this plan and inventory give, as after an amendment: put " + manifestFile + " back too")
+
+// fitsKeys reports whether keys that came with no manifest are those of the layout's nodes, and of no others.
+func (l *Layout) fitsKeys(dir string) bool {
+	found, _ := fs.Glob(os.DirFS(filepath.Join(dir, inUse)), "*.key") // the pattern is sound
+	var needed []string
+	for _, nodes := range l.nodes() {
+		for _, id := range nodes {
+			needed = append(needed, keys.FileName(id))
+		}
+	}
+	slices.Sort(needed)
+	return slices.Equal(found, needed)
 }

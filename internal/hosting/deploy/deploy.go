@@ -215,6 +215,9 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 			if empty, before.Upgraded = vacant(dir); !empty {
 				return fmt.Errorf("%s: %w", dir, ErrOccupied)
 			}
+			if before.Upgraded && !l.fitsKeys(dir) {
+				return fmt.Errorf("%s: %w", dir, ErrOtherKeys)
+			}
 		}
 		switch {
 		case before.Rollout != nil:

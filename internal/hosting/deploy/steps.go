@@ -16,7 +16,7 @@ type Action string
 // The actions, in their order. With no agent running, every relay goes to its default, which
 // needs nothing of any site, and nothing can take it off again until the last step.
 const (
-	// Withdraw gives the new plan to the transfers that it refuses or first logs, or that the route withholds,
+	// Withdraw gives the new plan to the transfers that it refuses, or begins or ceases to log, or that the route withholds,
 	// once they are not in force. The API permits none of them until it has that plan too.
 	Withdraw Action = "withdraw"
 	// StopAgents ends only when the last lease and promise have: see ready.Quiet.
@@ -75,7 +75,7 @@ func Steps(from, to *plan.Plan, route planner.Route, roster *plan.Roster) []Step
 		}
 		switch {
 		case site.Vacant() || amends && !slices.ContainsFunc(site.Zones, route.Concerns):
-		case site.Control == plan.Switched && from.Sites[i].Control != plan.Switched: // its zones' logs have no permit for it
+		case (site.Control == plan.Switched) != (from.Sites[i].Control == plan.Switched): // only one of the plans logs its permit
 			fallthrough
 		case site.Refused != "" && from.Sites[i].Refused == "" || from.NormalCovers(i) && !to.NormalCovers(i) || slices.Contains(withheld, i):
 			withdrawn = append(withdrawn, node.Site(i))

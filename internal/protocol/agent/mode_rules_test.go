@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
@@ -277,7 +276,6 @@ func TestAZoneThatHasLeftASilentSwitchsModeStaysInNormal(t *testing.T) {
 }
 
 func TestAZoneServesNoSwitchThatItsPlanNoLongerLogs(t *testing.T) {
-	bugtest.Open(t, "Should be zero")
 	l := electedOn(node.Modes{Serves: boundary, Away: true}, withdrawn, func(z *plan.Zone) { z.Modes, z.Sites[0].Control = nil, "permit" })
 	require.Zero(t, l.modes)
 }

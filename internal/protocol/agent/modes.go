@@ -12,7 +12,8 @@ import (
 func (l *leader) meetModes(now node.Time) {
 	m := l.meetSwitches(l.saved.Modes)
 	l.phased = now
-	if _, listed := l.siteAt[m.Serves.Index()]; max(m.Ordered, m.In) > len(l.zone.Modes) || m.Serves != 0 && !listed || m.Out != 0 && m.Out.Index() >= len(l.relays) {
+	if _, listed := l.siteAt[m.Serves.Index()]; max(m.Ordered, m.In) > len(l.zone.Modes) ||
+		m.Serves != 0 && (!listed || l.sites[l.siteAt[m.Serves.Index()]].plan.Control != plan.Switched) || m.Out != 0 && m.Out.Index() >= len(l.relays) {
 		m = node.Modes{Unknown: true}
 	}
 	m.Unknown = m.Unknown && modal(l.zone)
