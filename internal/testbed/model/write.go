@@ -124,8 +124,8 @@ func (r *Relay) write(sent time.Duration, op device.Op, group plan.Group, droppe
 	case f.Writes != WritesLost && f.Writes != WritesStranded && r.refuses(op, group):
 		return device.Refused
 	}
-	if r.spec.NoteLeases && op == device.Select && group == r.group && outcome == device.Done {
-		r.record(history.Record{Kind: history.Idle})
+	if r.spec.NoteLeases && op == device.Select {
+		r.noteIdle(group, outcome, delay)
 	}
 	if delay < 0 {
 		return outcome
@@ -156,6 +156,23 @@ func (r *Relay) write(sent time.Duration, op device.Op, group plan.Group, droppe
 		}
 	})
 	return outcome
+}
+
+// noteIdle records a selection that does nothing, though its node finds the relay on that group afterwards.
+func (r *Relay) noteIdle(group plan.Group, outcome device.Outcome, delay time.Duration) {
+	note := func() {
+		if group == r.group {
+			r.record(history.Record{Kind: history.Idle})
+		}
+	}
+	switch {
+	case outcome == device.Done:
+		note()
+	case outcome == device.Unknown && delay < 0:
+		// Its node waits W for an answer, and W more for the write to land.
+		r.after(r.spec.WriteBound, note)
+		r.after(2*r.spec.WriteBound, note)
+	}
 }
 
 func (r *Relay) refuses(op device.Op, group plan.Group) bool {

@@ -1,11 +1,17 @@
 package search
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
 func TestSeeds(t *testing.T) {
@@ -19,6 +25,20 @@ func TestSeeds(t *testing.T) {
 	} {
 		require.Greater(t, count, 20, "the seeds hardly try %s", what)
 	}
+}
+
+// Only a last pulse that leaves at its last chance shows it, so the case gets many seeds.
+func TestANodeFallsBackForADeadWatchdogWithinFiveSeconds(t *testing.T) {
+	bugtest.Open(t, "without contact")
+	text, err := os.ReadFile("testdata/open/dead-watchdog-falls-back-late.toml")
+	require.NoError(t, err)
+	s, line := new(Search), regexp.MustCompile(`(?m)^seed = \d+$`)
+	sweep := Sweep{First: 53201623, Count: 1000, MostFailures: 1, Play: func(ctx context.Context, seed uint64) (*report.Report, error) {
+		return s.Try(ctx, line.ReplaceAllString(string(text), fmt.Sprint("seed = ", seed)))
+	}}
+	tally, err := sweep.Run(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, tally.Failures)
 }
 
 // TestRegressions plays the scenarios of seeds that once failed. They are kept as files

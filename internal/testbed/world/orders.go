@@ -101,6 +101,7 @@ func (r *relayDevice) takeBack(left plan.Group, tries int) {
 	w.chores.Add(w.now+time.Second, func() {
 		groups, on := r.Spec().Groups, r.Read().Group
 		if r.local != nil || tries == 0 || int(left) > len(groups) { // a rollout may have taken the group away
+			r.unreleased = r.local != nil && (r.unreleased || int(left) == len(groups))
 			return
 		}
 		want := w.standing[r.id.Zone()]
@@ -111,7 +112,7 @@ func (r *relayDevice) takeBack(left plan.Group, tries int) {
 			return
 		case fallback != 0:
 			// A node that missed the person cannot know that the fallback is not of their choice.
-			if (on == left || on == fallback) && int(fallback) < len(groups) {
+			if (on == left || on == fallback) && (int(fallback) < len(groups) || r.unreleased) {
 				r.takeBack(on, tries-1)
 			}
 			return
@@ -121,6 +122,7 @@ func (r *relayDevice) takeBack(left plan.Group, tries int) {
 			}
 			return
 		case tries < releases-polled && left == w.Zone(r.id.Zone(), r.id).Relays[r.id.Index()].Default() && want.logged == node.Modes{} && want.given == want.wanted && !refused:
+			r.unreleased = false
 			return // it is where it belongs, and the zone has answered
 		}
 		release := wire.Hold{Subject: wire.OneRelay, Index: r.id.Index()}
