@@ -2,7 +2,7 @@
 
 **Found by** a sweep of fresh seeds, once in 18,000. It is open.
 
-**Showed as** P4 broken by 22 ms, on a relay whose heartbeat logic had failed in service and which was then cut off.
+**Showed as** P4 broken by 22 ms, on a relay whose heartbeat logic had failed in service and which was then cut off. With slow writes and a W of 150 ms it is 120 ms.
 
 **Cause.** The last pulse may leave a timeout and a write bound before the deadline, which is right for the relay's own timer. The node steps in only once
 that timer has surely run out, so as not to take a sound relay's pass. That is 2% of the timeout later, and then it must read and write. A lease of 4.9 s leaves 100 ms for all that.
