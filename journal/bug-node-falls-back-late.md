@@ -19,4 +19,4 @@ that timer has surely run out, so as not to take a sound relay's pass. That is 2
 | Showed as | Cause | Now | Case |
 |---|---|---|---|
 | A sound relay was never leased again | A hidden pickup ended while its node's own fallback was lost on the way. The node cannot tell that from dead logic, and must revoke. The checker knew this only of a write that was accepted | The model records the lost one too | `lost-fallback-meets-a-dropout`, `lost-fallback-meets-a-later-dropout` |
-| A relay took no more epochs | The log keeps a person's default until its release. The operator gave that up when a second person came, and chose a leased group while the node was down | The operator goes on releasing it | `unseen-lease-ends-on-an-unreleased-default` |
+| A relay took no more epochs | The log keeps a person's default until its release. The operator gave that up when a second person came, and chose a leased group while the node was down | The operator goes on releasing it | `unseen-lease-ends-on-an-unreleased-default`, `brief-visit-to-an-unreleased-default` |

@@ -100,29 +100,32 @@ func (r *relayDevice) takeBack(left plan.Group, tries int) {
 	w := r.world
 	w.chores.Add(w.now+time.Second, func() {
 		groups, on := r.Spec().Groups, r.Read().Group
-		if r.local != nil || tries == 0 || int(left) > len(groups) { // a rollout may have taken the group away
-			r.unreleased = r.local != nil && (r.unreleased || int(left) == len(groups))
+		// Whatever the next person chooses ends on a relay's only default, so its release is still owed.
+		only := int(left) == len(groups) && cmp.Or(groups[0].Fallback, 1) == left
+		if r.local != nil && !only || tries == 0 || int(left) > len(groups) { // a rollout may have taken the group away
 			return
 		}
 		want := w.standing[r.id.Zone()]
 		refused := r.id.Index() < len(want.relays) && mayNeedRelease(&want.relays[r.id.Index()])
 		switch fallback := groups[left-1].Fallback; {
-		case !r.Up():
-			r.takeBack(left, tries) // nothing shows until it has power
+		case !r.Up() || r.local != nil:
+			r.takeBack(left, tries) // nothing shows until it has power, and is handed back
 			return
 		case fallback != 0:
 			// A node that missed the person cannot know that the fallback is not of their choice.
-			if (on == left || on == fallback) && (int(fallback) < len(groups) || r.unreleased) {
+			if (on == left || on == fallback) && int(fallback) < len(groups) {
 				r.takeBack(on, tries-1)
 			}
 			return
 		case on != left:
-			if groups[on-1].Fallback == 0 && r.id.Index() < len(want.groups) && int(on) != want.groups[r.id.Index()] {
+			astray := r.id.Index() < len(want.groups) && int(on) != want.groups[r.id.Index()]
+			if astray && groups[on-1].Fallback == 0 {
 				r.takeBack(on, tries) // it is only part of the way back, and its release may have ended there
+			} else if astray && only {
+				r.takeBack(left, tries)
 			}
 			return
 		case tries < releases-polled && left == w.Zone(r.id.Zone(), r.id).Relays[r.id.Index()].Default() && want.logged == node.Modes{} && want.given == want.wanted && !refused:
-			r.unreleased = false
 			return // it is where it belongs, and the zone has answered
 		}
 		release := wire.Hold{Subject: wire.OneRelay, Index: r.id.Index()}

@@ -23,8 +23,6 @@ type relayDevice struct {
 	// declared is set from their word that it is bypassed until it is let back in. unnamed is set if they
 	// do not name it in beginning its zone.
 	declared, unnamed bool
-	// unreleased is set if the next person came while the operator was still releasing the last one's default.
-	unreleased bool
 }
 
 func (w *World) addRelay(id node.ID) {
