@@ -2,6 +2,7 @@ package commands_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -353,4 +355,30 @@ func TestAnEarlierReleasesKeysRestoreOnlyTheNodesThatTheyAreFor(t *testing.T) {
 	o.upTo(deploy.StartAgents)
 	restored(o)
 	require.Contains(t, o.deploy(2, "next", "next"), "its keys are those of other nodes")
+}
+
+func TestAMachineCanBeReplacedAtAnyStepOfAChange(t *testing.T) {
+	bugtest.Open(t, "127.0.1.1:")
+	for _, begin := range []func(*office){
+		func(o *office) { o.begin(0, "first", "grown", "first") },
+		func(o *office) { o.run(0, o.amendment("less", "less")...) },
+	} {
+		o := newOffice(t)
+		o.grid("less", lessOneSite)
+		o.grid("grown", grow)
+		o.planAfter("first", "grown")
+		begin(o)
+		o.upTo(deploy.StopAgents)
+		o.replace("inventory.toml", `"127.0.1.1"`, `"127.0.1.9"`)
+		begin(o)
+		reachNew := func() {
+			for id, c := range o.configs() {
+				require.NotContains(t, fmt.Sprint(c.Listen, c.Peers), "127.0.1.1:", id)
+			}
+		}
+		reachNew()
+		o.run(0, "rollout", "abandon", o.at("site"))
+		require.Contains(t, o.configs(), node.Agent(0, 0))
+		reachNew()
+	}
 }

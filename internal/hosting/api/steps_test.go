@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -25,6 +26,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
 )
 
 func amending(t *testing.T, w host.World, utility func() (*grid.Grid, *plan.Plan)) *amender {
@@ -250,4 +252,42 @@ func TestATransferIsWithdrawnBeforeItsFeedersLoseTheirLastMode(t *testing.T) {
 	from.Sites = slices.Clone(to.Sites)
 	from.Sites[index].Control = plan.Switched
 	require.Equal(t, deploy.Step{Action: deploy.Withdraw, Nodes: []node.ID{node.Site(index)}}, deploy.Steps(from, to, planner.Route{}, nil)[0])
+}
+
+func TestAnAPIThatHasRestartedVouchesForNoStoppedZone(t *testing.T) {
+	bugtest.Open(t, "expected: 2")
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, utility)
+		g, _ := utility()
+		a.write(without(g, g.Sites[0].Name, ""))
+		a.give(0, "")
+		a.next(0)
+		putBack := a.backUp(a.folder)
+		require.NoError(t, api.Announce(a.folder, nil, nil))
+		a.must("PUT", a.site+"/hold?by=Ada", "")
+		putBack()
+		a.stop(a.open().Rollout.Steps[0].Nodes...)
+		a.restart(operator)
+		require.Contains(t, a.next(2, "--wait", "30s"), "has not heard "+a.plan.Zones[0].Name)
+		a.next(0, "--unheard", "a*")
+	})
+}
+
+func TestAWithdrawnTransferTakesUpAMendedInventory(t *testing.T) {
+	bugtest.Open(t, "does not contain")
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, withModes)
+		g, _ := withModes()
+		tie := a.switchOf(plan.Restoration)
+		index := slices.IndexFunc(a.plan.Sites, func(s plan.Site) bool { return s.Name == tie })
+		a.beginByHand(g, func(p *plan.Plan) { changeSite(t, p, index, func(s *plan.Site) { s.Refused = "no settings cover it" }) })
+		a.next(0, "--wait", "30s")
+		gear := emulate.SwitchProfile(gateway.DNP3)
+		gear.SwitchMS = 200
+		a.inv.Profiles["gear"] = gear
+		a.inv.Devices = append(a.inv.Devices, inventory.Device{Node: tie, Profile: "gear", Address: "127.0.0.9:9"})
+		mended, err := a.open().Mend(a.inv)
+		require.NoError(t, err)
+		require.Contains(t, mended, node.Site(index))
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -58,4 +59,15 @@ func TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused(t *testing.T) {
 	}
 	_, err := lay(t, p)
 	require.ErrorContains(t, err, "has 1025 relays and fuses, and at most 1024")
+}
+
+func TestAnEarlierReleasesFolderIsNamedBeforeItsKeysChange(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	dir := t.TempDir()
+	d := write(t, dir)
+	named := service.Identity{Deployment: d.Deployment, Upgraded: true}
+	d.Identity = service.Identity{}
+	require.NoError(t, files.ReplaceJSON(filepath.Join(dir, "deployment.json"), d, files.Public))
+	require.NoError(t, d.Revoke([]node.ID{node.Relay(0, 0)}))
+	require.Equal(t, named, identityOf(t, d))
 }
