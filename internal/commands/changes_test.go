@@ -16,7 +16,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -358,7 +357,6 @@ func TestAnEarlierReleasesKeysRestoreOnlyTheNodesThatTheyAreFor(t *testing.T) {
 }
 
 func TestAMachineCanBeReplacedAtAnyStepOfAChange(t *testing.T) {
-	bugtest.Open(t, "127.0.1.1:")
 	for _, begin := range []func(*office){
 		func(o *office) { o.begin(0, "first", "grown", "first") },
 		func(o *office) { o.run(0, o.amendment("less", "less")...) },

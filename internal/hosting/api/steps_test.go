@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -255,7 +254,6 @@ func TestATransferIsWithdrawnBeforeItsFeedersLoseTheirLastMode(t *testing.T) {
 }
 
 func TestAnAPIThatHasRestartedVouchesForNoStoppedZone(t *testing.T) {
-	bugtest.Open(t, "expected: 2")
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, utility)
 		g, _ := utility()
@@ -274,7 +272,6 @@ func TestAnAPIThatHasRestartedVouchesForNoStoppedZone(t *testing.T) {
 }
 
 func TestAWithdrawnTransferTakesUpAMendedInventory(t *testing.T) {
-	bugtest.Open(t, "does not contain")
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, withModes)
 		g, _ := withModes()

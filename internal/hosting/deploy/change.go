@@ -2,7 +2,6 @@ package deploy
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -235,52 +234,5 @@ func (p *Prepared) Begin() error {
 			return err
 		}
 		return draft.tellAPI()
-	})
-}
-
-// ErrNothingToMend says that an inventory is as the rollout under way has it.
-var ErrNothingToMend = errors.New("nothing has changed")
-
-// Mend lays the rollout under way out again, on an inventory that has been put right. It returns the nodes
-// whose files in the machines' folders have changed. An inventory's errors are an *InventoryError.
-func (d *Deployment) Mend(inv *inventory.Inventory) (mended []node.ID, err error) {
-	to, planErr := plan.Load(d.staged(plan.FileName))
-	staged, stagedErr := d.stagedConfigs()
-	configs, now, err := d.installed()
-	if err = cmp.Or(planErr, stagedErr, err); err != nil {
-		return nil, err
-	}
-	r := *d.Rollout
-	maps.Copy(now.Pins, r.Pins)
-	r.Pins = now.Pins
-	l, err := lay(to, inv, r.Numbering)
-	if err != nil {
-		return nil, &InventoryError{err}
-	}
-	if r.Zones != nil && !sameNodes(l.nodes(), r.Machines) {
-		return nil, &InventoryError{fmt.Errorf("it would move nodes, which can be done only after the last step: %w", ErrRollout)}
-	}
-	if err := d.confine(l, &r, configs, r.Pins); err != nil {
-		return nil, err
-	}
-	same := func(a, b *service.Config) bool { return b != nil && slices.Equal(keyless(a), keyless(b)) }
-	if maps.EqualFunc(l.machines, staged, func(a, b []*service.Config) bool { return slices.EqualFunc(a, b, same) }) {
-		return nil, ErrNothingToMend
-	}
-	for _, own := range l.machines {
-		for _, c := range own {
-			if c.Node.Role() != node.RoleAgent && r.has(ChangeSites) && !same(c, configs[c.Node]) {
-				mended = append(mended, c.Node)
-			}
-		}
-	}
-	slices.Sort(mended)
-	return mended, d.changeAsRead(func(draft *Deployment) error {
-		r.Numbering, draft.Rollout = l.Numbering, &r
-		files.Release(d.staged(stagedConfigs))
-		if err := files.ReplaceJSON(draft.staged(stagedConfigs), l.machines, files.Secret); err != nil || len(mended) == 0 {
-			return err
-		}
-		return draft.handOut(func(c *service.Config) bool { return slices.Contains(mended, c.Node) })
 	})
 }

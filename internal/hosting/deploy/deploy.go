@@ -254,7 +254,13 @@ func (d *Deployment) change(edit func(draft *Deployment) error) error {
 			return err
 		}
 		draft = *d
-		draft.dir, draft.Upgraded = stage, d.Upgraded || d.Version != 0 && d.Deployment == ""
+		if draft.dir = stage; d.Version != 0 && d.Deployment == "" {
+			public, err := draft.publicKeys() // as they are found, whichever command comes first
+			if err != nil {
+				return err
+			}
+			draft.Identity = service.Identity{Deployment: identify(public), Upgraded: true}
+		}
 		if err := edit(&draft); err != nil {
 			return err
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -62,7 +61,6 @@ func TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused(t *testing.T) {
 }
 
 func TestAnEarlierReleasesFolderIsNamedBeforeItsKeysChange(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	dir := t.TempDir()
 	d := write(t, dir)
 	named := service.Identity{Deployment: d.Deployment, Upgraded: true}

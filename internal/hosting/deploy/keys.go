@@ -229,15 +229,23 @@ func (d *Deployment) public(state string, id node.ID) (keys.Public, error) {
 }
 
 // checkKeys refuses, before anything is stopped, keys that could not be issued afterwards.
-func (d *Deployment) checkKeys() (err error) {
-	public := keys.Directory{}
+func (d *Deployment) checkKeys() error {
+	public, err := d.publicKeys()
+	if err == nil {
+		_, _, err = d.secondKeys(public)
+	}
+	return err
+}
+
+// publicKeys has those that are in use.
+func (d *Deployment) publicKeys() (public keys.Directory, err error) {
+	public = keys.Directory{}
 	for _, id := range d.having(inUse) {
 		if public[id], err = d.public(inUse, id); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	_, _, err = d.secondKeys(public)
-	return err
+	return public, nil
 }
 
 // identify names a deployment after the keys that it has when it is first named. So two copies of an

@@ -32,6 +32,7 @@ func (r *Rollout) gate(from string, next *plan.Plan) *ready.Gate {
 	g.Needs = map[Action]ready.Stage{
 		Withdraw: ready.Normal, StopAgents: ready.Withdrawn, LoadRelays: ready.Stopped, ChangeGrid: ready.Stopped, ChangeSites: ready.Stopped, StartAgents: ready.Restarted,
 	}[r.Steps[r.Taken].Action]
+	g.Turning = g.Needs == ready.Stopped && r.Steps[r.Taken-1].reversible()
 	for i, step := range r.Steps {
 		for _, id := range step.Nodes {
 			if i < r.Taken && g.Needs == ready.Stopped {

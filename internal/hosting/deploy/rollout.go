@@ -129,10 +129,7 @@ func (d *Deployment) take(r Rollout, number int) error {
 	case StopAgents, LoadRelays, ChangeGrid:
 		err = d.eachOf(step.Nodes, func(machine string, id node.ID) error { return os.RemoveAll(d.ConfigFile(machine, id)) })
 	case Withdraw:
-		err = d.handOut(func(c *service.Config) bool {
-			c.Turn = d.turn(c.Zones()...) // so that it would take the old plan back
-			return slices.Contains(step.Nodes, c.Node)
-		})
+		err = d.handOut(d.hasNext)
 	case StartAgents:
 		err = d.handOut(func(c *service.Config) bool { return c.Node.Role() == node.RoleAgent })
 	case ChangeSites:
@@ -140,7 +137,7 @@ func (d *Deployment) take(r Rollout, number int) error {
 			err = d.repopulate(r.Machines)
 		}
 		// A gateway selects its default by number, so it must not run before its relay is loaded.
-		err = errors.Join(err, d.handOut(func(c *service.Config) bool { return c.Node.Role() != node.RoleAgent }))
+		err = errors.Join(err, d.handOut(d.hasNext))
 	}
 	if number == len(r.Steps) {
 		d.Plan, d.Numbering, d.Rollout, d.Finished = r.Plan, r.Numbering, nil, &r
@@ -148,6 +145,17 @@ func (d *Deployment) take(r Rollout, number int) error {
 		err = errors.Join(err, os.RemoveAll(d.staged(asideFolder)))
 	}
 	return errors.Join(err, d.tellAPI())
+}
+
+// hasNext reports whether the steps so far give a node other than an agent its staged configuration. A transfer
+// that has it only because it is withdrawn keeps its turn, so that it would take the old plan back.
+func (d *Deployment) hasNext(c *service.Config) bool {
+	r := d.Rollout
+	if r.has(ChangeSites) {
+		return c.Node.Role() != node.RoleAgent
+	}
+	c.Turn = d.turn(c.Zones()...)
+	return r.has(Withdraw) && slices.Contains(r.Steps[0].Nodes, c.Node)
 }
 
 func (d *Deployment) stagedConfigs() (machines map[string][]*service.Config, err error) {

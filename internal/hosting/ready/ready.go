@@ -72,6 +72,8 @@ type Site struct {
 type Gate struct {
 	Step  int   `json:"step"`
 	Needs Stage `json:"needs"`
+	// Turning is set before the first step from which there is no way back.
+	Turning bool `json:"turning,omitempty"`
 	// From and To are the plans' digests. Zones are those concerned, unless all are.
 	From  string `json:"from"`
 	To    string `json:"to"`
@@ -172,6 +174,7 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 	for zone, summary := range utility.Zones {
 		if g.Concerns(zone) {
 			s.zones = append(s.zones, summary)
+			s.lastWord(zone, &summary)
 		}
 	}
 	early := &TooEarly{Step: g.Step}
@@ -193,6 +196,19 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 		err = early
 	}
 	return unseen, err
+}
+
+// lastWord objects to a stopped zone that the API has not heard since it started. The zone may have taken an order
+// between the check before step 1 and its stop.
+func (s *survey) lastWord(zone int, z *control.Summary) {
+	switch agent := node.Agent(zone, 0); {
+	case !s.Turning || z.Epoch != nil:
+	case slices.Contains(s.Unseen, agent):
+		s.miss(agent, z.Name)
+	default:
+		s.object("the API has not heard %s since it started, and so knows neither its mode nor its holds: abandon the rollout and start again, "+
+			"or see that it took no order after step 1 and give --unheard %s", z.Name, agent)
+	}
 }
 
 // inNormal objects to a zone whose relays do not all fall back to the defaults that the order was proven for.

@@ -1,0 +1,104 @@
+package deploy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// ErrNothingToMend says that an inventory is as the rollout under way has it.
+var ErrNothingToMend = errors.New("nothing has changed")
+
+// Mend lays the rollout under way out again, on an inventory that has been put right. It returns the nodes
+// whose files in the machines' folders have changed. An inventory's errors are an *InventoryError.
+func (d *Deployment) Mend(inv *inventory.Inventory) (mended []node.ID, err error) {
+	to, planErr := plan.Load(d.staged(plan.FileName))
+	staged, stagedErr := d.stagedConfigs()
+	configs, now, err := d.installed()
+	if err = cmp.Or(planErr, stagedErr, err); err != nil {
+		return nil, err
+	}
+	r := *d.Rollout
+	maps.Copy(now.Pins, r.Pins)
+	r.Pins = now.Pins
+	l, err := lay(to, inv, r.Numbering)
+	if err != nil {
+		return nil, &InventoryError{err}
+	}
+	if r.Zones != nil && !sameNodes(l.nodes(), r.Machines) {
+		return nil, &InventoryError{fmt.Errorf("it would move nodes, which can be done only after the last step: %w", ErrRollout)}
+	}
+	// The steps to come are checked on the nodes that run now, so those must find a replaced machine.
+	readdressed := map[string][]*service.Config{}
+	for id, c := range configs {
+		if machine := r.Pins[id].Machine; readdress(c, inv, r.Pins) {
+			readdressed[machine], mended = append(readdressed[machine], c), append(mended, id)
+		}
+	}
+	if err := d.confine(l, &r, configs, r.Pins); err != nil {
+		return nil, err
+	}
+	if maps.EqualFunc(l.machines, staged, func(a, b []*service.Config) bool { return slices.EqualFunc(a, b, sameConfig) }) {
+		return nil, ErrNothingToMend
+	}
+	var outdated []node.ID
+	for _, own := range l.machines {
+		for _, c := range own {
+			if given := *c; d.hasNext(&given) && !sameConfig(&given, configs[c.Node]) {
+				outdated = append(outdated, c.Node)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(mended, outdated)))), d.changeAsRead(func(draft *Deployment) error {
+		r.Numbering, draft.Rollout = l.Numbering, &r
+		files.Release(d.staged(stagedConfigs))
+		err := cmp.Or(files.ReplaceJSON(draft.staged(stagedConfigs), l.machines, files.Secret), draft.issue(readdressed), draft.readdressAside(inv, now.Pins))
+		if err != nil || len(outdated) == 0 {
+			return err
+		}
+		return draft.handOut(func(c *service.Config) bool { return draft.hasNext(c) && slices.Contains(outdated, c.Node) })
+	})
+}
+
+func sameConfig(a, b *service.Config) bool { return b != nil && slices.Equal(keyless(a), keyless(b)) }
+
+// readdress gives a configuration of either plan the hosts that an inventory has, and reports whether that changes it.
+func readdress(c *service.Config, inv *inventory.Inventory, pins inventory.Pins) bool {
+	before := keyless(c)
+	if m := inv.MachineOf(pins[c.Node]); m >= 0 {
+		c.Listen = inv.Machines[m].ListenAddress(pins[c.Node].Port)
+	}
+	for i, peer := range c.Peers {
+		if m := inv.MachineOf(pins[peer.ID]); m >= 0 {
+			c.Peers[i].Address = inv.Machines[m].Address(pins[peer.ID].Port)
+		}
+	}
+	if c.API != nil {
+		c.API = inv.API
+	}
+	return !slices.Equal(before, keyless(c))
+}
+
+// readdressAside keeps the way back open.
+func (d *Deployment) readdressAside(inv *inventory.Inventory, pins inventory.Pins) error {
+	for _, id := range d.nodes() {
+		c := new(service.Config)
+		err := files.ReadJSON(d.aside(id), c)
+		if files.Release(d.aside(id)); err == nil && readdress(c, inv, pins) {
+			err = files.ReplaceJSON(d.aside(id), c, c.Mode())
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
