@@ -111,14 +111,17 @@ func begin(cmd *cobra.Command, d *deploy.Deployment, change *deploy.Prepared) er
 
 // mend takes up the inventory as it now is, in a rollout that is under way.
 func mend(cmd *cobra.Command, d *deploy.Deployment, inv *inventory.Inventory, file string) error {
-	mended, err := d.Mend(inv)
+	restart, err := d.Mend(inv)
 	if err != nil {
 		return changeError(file, err)
 	}
-	if err := printRollout(cmd.OutOrStdout(), d, d.Rollout); err != nil || len(mended) == 0 {
+	if err := printRollout(cmd.OutOrStdout(), d, d.Rollout); err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "\n%s has changed. Copy the folders again, and restart: %s\n", file, deploy.Spaced(mended))
+	fmt.Fprintf(cmd.OutOrStdout(), "\n%s has changed. Copy the folders again, and reload the nodes.\n", file)
+	if len(restart) > 0 {
+		fmt.Fprintf(cmd.OutOrStdout(), "These need a restart: %s\n", deploy.Spaced(restart))
+	}
 	return nil
 }
 

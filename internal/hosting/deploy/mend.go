@@ -19,8 +19,8 @@ import (
 var ErrNothingToMend = errors.New("nothing has changed")
 
 // Mend lays the rollout under way out again, on an inventory that has been put right. It returns the nodes
-// whose files in the machines' folders have changed. An inventory's errors are an *InventoryError.
-func (d *Deployment) Mend(inv *inventory.Inventory) (mended []node.ID, err error) {
+// that must restart, where a reload serves the rest. An inventory's errors are an *InventoryError.
+func (d *Deployment) Mend(inv *inventory.Inventory) (restart []node.ID, err error) {
 	to, planErr := plan.Load(d.staged(plan.FileName))
 	staged, stagedErr := d.stagedConfigs()
 	configs, now, err := d.installed()
@@ -40,8 +40,12 @@ func (d *Deployment) Mend(inv *inventory.Inventory) (mended []node.ID, err error
 	// The steps to come are checked on the nodes that run now, so those must find a replaced machine.
 	readdressed := map[string][]*service.Config{}
 	for id, c := range configs {
-		if machine := r.Pins[id].Machine; readdress(c, inv, r.Pins) {
-			readdressed[machine], mended = append(readdressed[machine], c), append(mended, id)
+		machine, was := r.Pins[id].Machine, *c
+		if readdress(c, inv, r.Pins) {
+			readdressed[machine] = append(readdressed[machine], c)
+		}
+		if was.Peers = c.Peers; !sameConfig(c, &was) {
+			restart = append(restart, id)
 		}
 	}
 	if err := d.confine(l, &r, configs, r.Pins); err != nil {
@@ -58,7 +62,7 @@ func (d *Deployment) Mend(inv *inventory.Inventory) (mended []node.ID, err error
 			}
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(mended, outdated)))), d.changeAsRead(func(draft *Deployment) error {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(restart, outdated)))), d.changeAsRead(func(draft *Deployment) error {
 		r.Numbering, draft.Rollout = l.Numbering, &r
 		files.Release(d.staged(stagedConfigs))
 		err := cmp.Or(files.ReplaceJSON(draft.staged(stagedConfigs), l.machines, files.Secret), draft.issue(readdressed), draft.readdressAside(inv, now.Pins))
