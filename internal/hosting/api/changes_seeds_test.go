@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -27,7 +28,7 @@ import (
 )
 
 var (
-	changeSeeds = flag.Int("change.seeds", 2, "how many `seeds` TestRandomChangesOfPlanKeepEveryMeaning plays")
+	changeSeeds = flag.Int("change.seeds", 3, "how many `seeds` TestRandomChangesOfPlanKeepEveryMeaning plays")
 	changeFirst = flag.Int("change.first", 1, "its first `seed`")
 )
 
@@ -115,12 +116,34 @@ func (c *changer) clearTheWay(next *grid.Grid, first deploy.Step) {
 	}
 }
 
+// leaveNormal orders a mode or a switch that needs one, which must keep step 1 waiting until it has ended.
+func (c *changer) leaveNormal() {
+	zone := c.plan.Zones[c.IntN(len(c.plan.Zones))]
+	if len(zone.Modes) == 0 {
+		return
+	}
+	mode := &zone.Modes[c.IntN(len(zone.Modes))]
+	path, order, back := c.zonePath(zone.Index)+"/mode"+longWait, fmt.Sprintf(`{"mode": %q}`, mode.Name), `{"mode": "normal"}`
+	method := "PUT"
+	if i := slices.IndexFunc(c.plan.Sites, func(s plan.Site) bool {
+		return s.Transfer && zone.ModeOf(s.Index) > 0 && &zone.Modes[zone.ModeOf(s.Index)-1] == mode
+	}); i >= 0 {
+		path, order, back, method = "/v1/"+c.plan.Sites[i].Kind()+"s/"+url.PathEscape(c.plan.Sites[i].Name)+longWait, "", "", "DELETE"
+	}
+	a := c.call("PUT", path, order)
+	if c.t.Logf("%s: %d %s", mode.Name, a.status, a.code); a.status == http.StatusOK {
+		c.next(2)
+	}
+	c.must(method, path, back)
+}
+
 // carryOut reports whether it went on to the end.
 func (c *changer) carryOut(next *grid.Grid, planFile string) bool {
 	steps := c.open().Rollout.Steps
 	to, err := c.open().NextPlan()
 	require.NoError(c.t, err)
 	c.clearTheWay(next, steps[0])
+	c.leaveNormal()
 	holding := c.copyOf(c.planned)
 	var touched []node.ID
 	for i, step := range steps {
@@ -132,6 +155,7 @@ func (c *changer) carryOut(next *grid.Grid, planFile string) bool {
 		case deploy.Withdraw:
 			c.restart(step.Nodes...)
 		case deploy.StopAgents:
+			require.NotEqual(c.t, http.StatusOK, c.call("PUT", "/v1/mode", fastTrip).status)
 			if c.stop(step.Nodes...); c.IntN(4) == 0 {
 				c.command(0, "abandon")
 				c.restart(touched...)
@@ -189,6 +213,11 @@ func (c *changer) judge() {
 		})
 	}
 	for _, site := range c.plan.Sites {
+		if site.Control == plan.Switched { // none is confirmed until the zone has heard from all
+			c.call("DELETE", "/v1/"+site.Kind()+"s/"+url.PathEscape(site.Name)+"?wait=100ms", "")
+		}
+	}
+	for _, site := range c.plan.Sites {
 		if path := "/v1/" + site.Kind() + "s/" + url.PathEscape(site.Name); site.Transfer && site.Name != c.closed {
 			c.must("DELETE", path+longWait, "")
 		} else if !site.Transfer && len(site.Zones) > 0 {
@@ -212,13 +241,34 @@ func (c *changer) judge() {
 		}
 	}
 	require.Equal(c.t, c.held, held)
+	c.judgeModes()
 	running, err := c.open().Running()
 	require.NoError(c.t, err)
 	require.Equal(c.t, c.truth.Digest(), running.Grid.Digest())
 }
 
+// judgeModes requires that fast trip still takes each relay to the group that the running plan has for it.
+func (c *changer) judgeModes() {
+	for _, zone := range c.plan.Zones {
+		at := slices.IndexFunc(zone.Modes, func(m plan.Mode) bool { return m.Kind == plan.FastTrip })
+		if at < 0 || c.closed != "" {
+			continue
+		}
+		c.must("PUT", c.zonePath(zone.Index)+"/mode"+longWait, fastTrip)
+		for r, path := range zone.Paths(&zone.Modes[at]) {
+			if device := c.relays[node.Relay(zone.Index, r)]; device != nil && len(path) > 1 {
+				require.Equal(c.t, path[len(path)-1], device.Group(), zone.Relays[r].Name)
+			}
+		}
+		c.must("PUT", c.zonePath(zone.Index)+"/mode"+longWait, `{"mode": "normal"}`)
+	}
+}
+
 // operateAtRandom places two holds, each with its equipment's name as the reason, and may ask for a transfer.
 func (c *changer) operateAtRandom() {
+	if len(c.plan.Zones[0].Modes) > 0 && c.IntN(3) > 0 {
+		return // a hold stops the switches that need a mode
+	}
 	for kind, name := range map[string]string{"relays": c.truth.Relays[c.IntN(len(c.truth.Relays))].Name, "sites": c.truth.Sites[c.IntN(len(c.truth.Sites))].Name} {
 		if !c.held[name] {
 			c.must("PUT", "/v1/"+kind+"/"+url.PathEscape(name)+"/hold?by=Ada&reason="+url.QueryEscape(name), "")
@@ -235,8 +285,9 @@ func TestRandomChangesOfPlanKeepEveryMeaning(t *testing.T) {
 	for seed := *changeFirst; seed < *changeFirst+*changeSeeds; seed++ {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
-				c := &changer{amender: amending(t, w, utility), Rand: rand.New(rand.NewPCG(uint64(seed), 0)), held: map[string]bool{}, uncommissioned: map[string]bool{}}
-				c.truth, c.planned = utility()
+				first := []func() (*grid.Grid, *plan.Plan){withModes, utility, utility}[seed%3]
+				c := &changer{amender: amending(t, w, first), Rand: rand.New(rand.NewPCG(uint64(seed), 0)), held: map[string]bool{}, uncommissioned: map[string]bool{}}
+				c.truth, c.planned = first()
 				c.planFile = filepath.Join(t.TempDir(), plan.FileName)
 				require.NoError(t, c.planned.Save(c.planFile))
 				for finished := 0; finished < 3; c.judge() {
