@@ -96,12 +96,13 @@ func (r *Rollout) Instruction() string {
 		every, each = "these agents, and no others", "Restart the API, and stop any node whose file has gone. Start or restart these nodes and no others: each site"
 	}
 	return map[Action]string{
-		Withdraw:   "These transfers must stay in their normal position during the rollout. Restart the node of each:",
+		Withdraw:   "These transfers must stay in their normal position during the rollout, which no step can check. Restart the node of each:",
 		StopAgents: fmt.Sprintf("Stop %s, and leave the API and the gateways running. The next step waits %v for leases and promises to end.", every, ready.Quiet),
 		LoadRelays: "For each of these relays, in any order: stop its gateway, and then load all of its groups, other modes' too, from the new groups.csv\n" +
-			"in one change, with normal's default active, and as the group that its heartbeat logic falls back to. Leave the gateway stopped.",
+			"in one change, with normal's default active, and as the group that its heartbeat logic falls back to. Leave the gateway stopped.\n" +
+			"No step reads a relay's settings, so compare them with groups.csv yourself.",
 		ChangeGrid: "Make the grid the new one, and stop the nodes that go. Bypass a relay that goes. Load a new relay from the new groups.csv,\n" +
-			"with normal's default active, and then put it in service. Connect a new site last.",
+			"with normal's default active, and then put it in service. Connect a new site last. No step checks this work in the field.",
 		ChangeSites: each + ", once its inverter is no longer\nlimited. Give any site that has no device its status again, and each transfer its position.",
 		StartAgents: "Start " + every + ", each on the disk that it had. That is the last step. A relay that is new, or whose settings have changed,\n" +
 			"stays on its default until it is commissioned.",
