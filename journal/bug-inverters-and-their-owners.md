@@ -31,5 +31,36 @@ Without disconnection, relays are set all night for each `permit` site's lowest 
 | A dead timer went untested after an upgrade, or a swap of inverters | A limit that was found excused the test, and the identity was read once | Neither holds now | `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestAnotherInverterAtTheSameAddressIsTested` |
 | An owner who disconnected and then set a limit lost it | The gateway rested, with its time in the register | It keeps reading, and lifts its own limit | `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted` |
 
-Two stay open, with tests that are expected to fail. An owner's limit with no time, written under the trial's first limit, ends with it: any look would restart the timer, and enabling
-it again afterwards would hold for good a device that reverts to a value of its own. An owner's time that equals the gateway's gives the very registers of a limit with no time.
+## One rule in place of the guesses
+
+A third independent test showed five more on the real programs. Three came from guessing whose a limit was by how lately its value had been written.
+
+Now `sunspec/ledger.go` lists the writes that were not seen to land. **A limit that none of them can explain is the owner's. One that any can is left to end.** A write that was answered and
+then read back explains nothing more. A life that may have had a forerunner counts every band as such a write, for a minute.
+
+| How it showed | Cause | Fix | Test, in `gateway/inverter_test.go` |
+|---|---|---|---|
+| An owner's 5 s disconnection lasted for good | The node was not told of the reading after a lift | Every reading goes through one place. The rest is as long as the owner's time | `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
+| A last life's late write lost its timer | Only this life's writes were known | The rule | `TestAGatewaysOwnLateWriteKeepsItsTimer` |
+| An owner's limit at a recent band ended | Any write of the last minute explained it | The rule | `TestAnOwnersLimitThatEqualsARecentBandLasts` |
+| A leftover time ended the limit of an owner who had disconnected | Nothing was tidied while the owner had any control, and a last life's time was nobody's | Each control is judged alone, and the time is adopted | `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected` |
+| A replacement with storage was capped | The models were walked once | They are walked again if the identity or the list's end changes | `TestStorageThatComesWithAnotherInverterIsNoticed` |
+
+The same reading found four more. A doubt ran out while its limit stood, which then became permanent. A late clearing of the time made the gateway's limit look like the owner's. Each write cleared an owner's
+own time of disconnection. An inverter that gave no `WMax` at night could not be read until morning. The test of the timer now watches first, and looks away only if that kept the limit up.
+
+| Not taken | Why |
+|---|---|
+| Limits that no owner would choose, such as 29% for 30% | It costs yield on every site, and is one more guess about owners |
+| A revert time that names the life | Only 12 and 13 s both outlast a promise and keep P6, and they already tell one write from the next |
+| Leaving an inverter alone at once for an owner's hour | Most devices' reads restart nothing, and they would go unread for no gain |
+
+## What no gateway can mend
+
+Each has a test that is expected to fail. In each, two histories leave the same registers and need opposite answers.
+
+| The owner writes | The other history | Test |
+|---|---|---|
+| A limit with a time that equals the gateway's | They wrote no time, and want the limit to last | `TestAnOwnersTimeThatEqualsTheGatewaysIsKept` |
+| A limit with no time, at the value of a lost write | That write landed, and must end for P6 | `TestAnOwnersLimitThatEqualsALostWriteLasts` |
+| A limit with no time, in 1.5 s of the test of a timer that reads restart | Any look would spoil the test. Afterwards: they ended it themselves, or the device reverts to a value of its own | `TestTheTestOfATimerThatReadsRestartEndsNoLimitOfAnOwners` |

@@ -29,12 +29,25 @@ func TestALimitThatLingersUnderAnOwnersIsLeftToEnd(t *testing.T) {
 	for !p.polling {
 		p.run(tick)
 	}
-	p.machine.(*site.Site).Changed(p.w.now, &device.SiteReading{Offered: p.inverter.Output(), Level: 2, Local: true, Lingering: true})
+	p.machine.(*site.Site).Changed(p.w.now, &device.SiteReading{Offered: p.inverter.Output(), Level: 2, Local: true, Lingers: plan.Promise})
 	p.requests, p.due = nil, 0
 	p.run(13500 * tick)
 	require.EqualValues(t, 2, p.limit)
 	p.run(10 * time.Second)
 	require.EqualValues(t, 1, p.limit, "it is governed again")
+}
+
+// The rest ends before the node's own limit does, so no request may follow it without a leader's word.
+func TestARestForAnOwnersShortTimeProlongsNoLimit(t *testing.T) {
+	p, _ := limitedSlowly()
+	for !p.polling {
+		p.run(tick)
+	}
+	p.w.cutAgents()
+	p.machine.(*site.Site).Changed(p.w.now, &device.SiteReading{Offered: p.inverter.Output(), Level: 2, Local: true, Lingers: 5 * time.Second})
+	p.requests, p.due = nil, 0
+	p.run(15 * time.Second)
+	require.EqualValues(t, 2, p.limit)
 }
 
 func TestAnInverterThatIsNotBeingReadIsNotShownAsKnown(t *testing.T) {

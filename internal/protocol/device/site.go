@@ -31,8 +31,8 @@ type SiteReading struct {
 	Level plan.Level
 	// Local says that its owner has limited it or switched it off.
 	Local bool
-	// Lingering says that a restriction which may be a node's is in force all the same, and that its timer is yet to end it.
-	Lingering bool `json:",omitempty"`
+	// Lingers, unless it is 0, is the revert time of a restriction that no write will lift, and that reads may be keeping up.
+	Lingers time.Duration `json:",omitempty"`
 }
 
 // SiteAnswer ends a command, as Answer does. A write is Done only if the equipment accepted all of it.

@@ -179,9 +179,9 @@ func (l *driver) due(level plan.Level, until node.Time) bool {
 // step keeps the equipment to a level until a time, or only watches it if that time is 0. It returns
 // when to look again.
 func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Time {
-	if _, over := l.rest.quiet(); now >= over {
-		// Its timer has run out, so the last reading is stale.
-		l.rest.limited, l.rest.leftUntil, l.failures, l.settled, l.reading = false, 0, 0, false, nil
+	if l.rest.end(now) {
+		// A timer has run out, so the last reading is stale.
+		l.failures, l.settled, l.reading = 0, false, nil
 	}
 	if l.reading != nil && l.reading.Level >= level || l.rested {
 		l.freeAt = now
@@ -189,8 +189,8 @@ func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Tim
 	if l.reading != nil && l.reading.Level < l.site.Top() {
 		l.rest.limit(now) // it may be one that this life did not write
 	}
-	if l.rest.applies && !l.pending && l.stuck(now) {
-		l.rest.leave(now)
+	if lasts := l.stuck(now); lasts > 0 && l.rest.applies && !l.pending {
+		l.rest.leave(now, lasts)
 	}
 	from, to := l.announceRest()
 	switch l.rested = now >= from; {
@@ -202,16 +202,23 @@ func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Tim
 	return min(from, l.drive(now, level, until))
 }
 
-// stuck reports whether requests may be keeping up a limit that the node cannot lift.
-func (l *driver) stuck(now node.Time) bool {
-	from, _ := l.rest.span()
-	return l.reading != nil && l.reading.Lingering || l.rest.limited && now < from && now-l.freeAt >= stuckFor
+// stuck is the revert time of a restriction that the node cannot lift and that requests may be keeping up, or 0.
+func (l *driver) stuck(now node.Time) (lasts time.Duration) {
+	if l.reading != nil {
+		lasts = l.reading.Lingers
+	}
+	if from, _ := l.rest.span(); l.rest.limited && now < from && now-l.freeAt >= stuckFor {
+		lasts = max(lasts, plan.Promise)
+	}
+	return lasts
 }
 
 // announceRest tells the driver when the equipment must be left alone, and returns that.
 func (l *driver) announceRest() (from, until node.Time) {
 	from, until = l.rest.quiet()
-	if polled, ok := l.equipment.(device.Polled); ok {
+	if polled, ok := l.equipment.(device.Polled); ok && l.rest.leftUntil != 0 {
+		polled.Rest(from, node.Never) // a rest for want of a leader's word may follow, with no request between
+	} else if ok {
 		polled.Rest(from, until)
 	}
 	return from, until

@@ -61,11 +61,20 @@ func (r *rest) mayLimit(now node.Time) bool {
 	return !r.wanted
 }
 
-// leave begins a rest now, so that a limit which the node cannot lift ends by itself. A request may be on its way.
-func (r *rest) leave(now node.Time) {
+// leave begins a rest now, so that a restriction which the node cannot lift ends by itself. A request may be on its way.
+func (r *rest) leave(now node.Time, lasts time.Duration) {
 	if r.leftUntil == 0 {
-		r.leftAt, r.leftUntil = now, now+node.AtMost(plan.Promise+time.Second)
+		r.leftAt, r.leftUntil = now, now+node.AtMost(lasts+time.Second)
 	}
+}
+
+// end reports whether a rest has just run its time. A short one may have left a limit of the node's in force.
+func (r *rest) end(now node.Time) bool {
+	_, until := r.quiet()
+	if now >= until {
+		r.limited, r.leftUntil = r.limited && r.leftUntil != 0 && r.leftUntil-r.leftAt < node.AtMost(plan.Promise+time.Second) && now < r.until, 0
+	}
+	return now >= until
 }
 
 // quiet is the time for which the equipment must be sent nothing.

@@ -27,7 +27,7 @@ func TestARestartTakesNoOwnersTimedLimitForItsOwn(t *testing.T) {
 		answer := p.write(top, 0)
 		require.Equal(t, device.Refused, answer.Outcome)
 		require.True(t, answer.Reading.Local)
-		require.False(t, answer.Reading.Lingering)
+		require.Zero(t, answer.Reading.Lingers)
 		time.Sleep(time.Minute)
 		require.Equal(t, 250, p.limit())
 	})

@@ -90,7 +90,8 @@ func reply(c *codec.Codec, v *world.Reply) {
 		codec.Flags(c, &r.PickedUp, &r.Local, &r.Early)
 	})
 	codec.Optional(c, &v.Site, func(c *codec.Codec, r *device.SiteReading) {
-		codec.Flags(c, &r.Offered.Connected, &r.Output.Connected, &r.Local, &r.Lingering)
+		codec.Flags(c, &r.Offered.Connected, &r.Output.Connected, &r.Local)
+		instant(c, &r.Lingers)
 		codec.Signed(c, &r.Offered.Output)
 		codec.Signed(c, &r.Output.Output)
 		codec.Whole(c, &r.Level)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,24 +23,35 @@ import (
 
 // Where a mock's points are. It has models 1, 103, 121 and 123 from address 0.
 const (
-	atSerial, atState, atWMax           = 52, 108, 124
-	atConn, atLimit, atRevert, atEnable = 158, 159, 161, 163
+	atSerial, atState, atWMax   = 52, 108, 124
+	atConnRevert, atConn        = 157, 158
+	atLimit, atRevert, atEnable = 159, 161, 163
 )
 
-// mock is an inverter of bare registers, which a test may write as its owner would. Any request restarts its timer.
+// mock is an inverter of bare registers, which a test may write as its owner would. Any request restarts its timer,
+// unless onWrite is set.
 type mock struct {
 	sync.Mutex
-	registers []uint16
-	ends      time.Time
-	deadTimer bool
-	conn      net.Conn
+	registers          []uint16
+	ends               time.Time
+	deadTimer, onWrite bool
+	conn               net.Conn
+	// While hold is set, the next write is answered and kept in held. unheard leaves it unanswered too.
+	hold, unheard bool
+	held          func()
+	// unread is set from a write until the controls are read.
+	unread atomic.Bool
 
+	t       *testing.T
+	memory  *node.Memory
+	stop    func()
+	told    atomic.Pointer[device.SiteReading]
 	driver  *SiteDriver
 	answers chan device.SiteAnswer
 }
 
 func (m *mock) Answered(_ node.Time, answer device.SiteAnswer) { m.answers <- answer }
-func (*mock) Changed(node.Time, *device.SiteReading)           {}
+func (m *mock) Changed(_ node.Time, r *device.SiteReading)     { m.told.Store(r) }
 
 // access runs one request, or one write of the owner's.
 func (m *mock) access(do func()) {
@@ -48,7 +60,10 @@ func (m *mock) access(do func()) {
 	if !m.deadTimer && !m.ends.IsZero() && time.Now().After(m.ends) {
 		m.registers[atEnable] = 0
 	}
-	do()
+	before := slices.Clone(m.registers)
+	if do(); m.onWrite && slices.Equal(before, m.registers) {
+		return
+	}
 	if m.ends = (time.Time{}); m.registers[atRevert] > 0 {
 		m.ends = time.Now().Add(time.Duration(m.registers[atRevert]) * time.Second)
 	}
@@ -82,10 +97,16 @@ func (m *mock) serve(conn net.Conn) {
 			switch {
 			case at+count > len(m.registers):
 			case pdu[0] == 3:
+				m.unread.CompareAndSwap(at+count > atEnable, false)
 				reply, _ = binary.Append([]byte{3, byte(2 * count)}, binary.BigEndian, m.registers[at:at+count]) // of a fixed size
 			case pdu[0] == 16:
-				_, _ = binary.Decode(pdu[6:], binary.BigEndian, m.registers[at:at+count]) // the client sent that many
-				reply = pdu[:5]
+				m.unread.Store(true)
+				land := func() { _, _ = binary.Decode(pdu[6:], binary.BigEndian, m.registers[at:at+count]) } // the client sent that many
+				if reply = pdu[:5]; !m.hold {
+					land()
+				} else if m.hold, m.held = false, land; m.unheard {
+					_ = conn.Close() // a pipe's never fails
+				}
 			}
 		})
 		head[5] = byte(1 + len(reply))
@@ -96,33 +117,58 @@ func (m *mock) serve(conn net.Conn) {
 // withMock starts a gateway once the inverter has been prepared. Its levels are 30%, 65% and all.
 func withMock(t *testing.T, prepare, test func(*mock)) {
 	synctest.Test(t, func(t *testing.T) {
-		m, began := &mock{registers: []uint16{0x5375, 0x6e53}, answers: make(chan device.SiteAnswer, 1)}, time.Now()
+		m := &mock{t: t, registers: []uint16{0x5375, 0x6e53}, answers: make(chan device.SiteAnswer, 1), memory: node.NewMemory(nil, false, nil), stop: func() {}}
 		for _, header := range [][]uint16{{1, 66}, {103, 50}, {121, 30}, {123, 24}, {0xffff, 0}} {
 			m.registers = slices.Concat(m.registers, header, make([]uint16, header[1]))
 		}
 		m.set(map[int]uint16{atState: 4, atWMax: 1000, atConn: 1, atLimit: 100})
 		prepare(m)
-		var running sync.WaitGroup
-		now := func() node.Time { return time.Since(began) }
-		var err error
-		m.driver, err = NewSiteDriver(Host{
-			Now: now, Post: func(input func(node.Time)) { input(now()) }, Log: slog.New(slog.DiscardHandler),
-			Dial: func(context.Context, string, string) (net.Conn, error) {
-				near, far := net.Pipe()
-				m.Lock()
-				defer m.Unlock()
-				m.conn = far
-				running.Go(func() { m.serve(far) })
-				return near, nil
-			},
-		}, Device{Protocol: SunSpec, Address: "inverter:502", SwitchMS: 100}, &plan.Site{Control: plan.Permit, Bands: []uint16{300, 650, 1000}})
-		require.NoError(t, err)
-		ctx, cancel := context.WithCancel(t.Context())
-		defer running.Wait()
-		defer cancel()
-		running.Go(func() { m.driver.Run(ctx, m) })
+		m.restart()
+		defer func() { m.stop() }()
 		test(m)
 	})
+}
+
+// restart begins the gateway's next life.
+func (m *mock) restart() {
+	m.stop()
+	var running sync.WaitGroup
+	began := time.Now()
+	now := func() node.Time { return time.Since(began) }
+	driver, err := NewSiteDriver(Host{
+		Now: now, Post: func(input func(node.Time)) { input(now()) }, Log: slog.New(slog.DiscardHandler), Memory: m.memory,
+		Dial: func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			m.Lock()
+			defer m.Unlock()
+			m.conn = far
+			running.Go(func() { m.serve(far) })
+			return near, nil
+		},
+	}, Device{Protocol: SunSpec, Address: "inverter:502", SwitchMS: 100}, &plan.Site{Control: plan.Permit, Bands: []uint16{300, 650, 1000}})
+	require.NoError(m.t, err)
+	ctx, cancel := context.WithCancel(m.t.Context())
+	running.Go(func() { driver.Run(ctx, m) })
+	m.driver, m.stop = driver, func() { cancel(); running.Wait() }
+}
+
+func (m *mock) point(at int) (value uint16) {
+	m.access(func() { value = m.registers[at] })
+	return value
+}
+
+// strand writes a level that does not land yet, and returns what lands it under the revert time that is then in force.
+func (m *mock) strand(level plan.Level, unheard bool) (land func()) {
+	m.access(func() { m.hold, m.unheard = true, unheard })
+	require.NotEqual(m.t, device.Done, m.write(level).Outcome)
+	return func() {
+		m.access(func() {
+			revert := m.registers[atRevert]
+			if m.held(); m.registers[atRevert] != 0 {
+				m.registers[atRevert] = revert
+			}
+		})
+	}
 }
 
 func asItIs(*mock) {}
@@ -171,14 +217,104 @@ func TestAnotherInverterAtTheSameAddressIsTested(t *testing.T) {
 	})
 }
 
+// Each lands just before it would be forgotten, and is watched until long after.
 func TestAGatewaysOwnLateWriteKeepsItsTimer(t *testing.T) {
+	for _, c := range []struct{ unheard, repeated, restarts bool }{{}, {unheard: true}, {repeated: true}, {unheard: true, repeated: true}, {restarts: true}} {
+		withMock(t, asItIs, func(m *mock) {
+			require.True(t, m.governs(2))
+			land, held := m.strand(2, c.unheard), time.Now()
+			if c.restarts {
+				m.restart()
+			}
+			require.True(t, !c.repeated || m.governs(2))
+			require.True(t, m.governs(1))
+			time.Sleep(time.Until(held.Add(55 * time.Second)))
+			land()
+			time.Sleep(time.Minute)
+			require.NotZero(t, m.told.Load().Lingers, "%+v", c)
+			require.NotZero(t, m.point(atRevert), "%+v", c)
+		})
+	}
+}
+
+func TestALimitWhoseTimeALateWriteClearedIsStillTheGateways(t *testing.T) {
 	withMock(t, asItIs, func(m *mock) {
 		require.True(t, m.governs(2))
+		m.strand(3, true)
 		require.True(t, m.governs(1))
-		m.set(map[int]uint16{atLimit: 65})
-		require.True(t, m.write(1).Reading.Lingering)
-		m.access(func() { require.NotZero(t, m.registers[atRevert]) })
+		m.set(map[int]uint16{atRevert: 0}) // as the last of a lift's single writes does
+		require.True(t, m.governs(1))
+		require.NotZero(t, m.point(atRevert))
 	})
+}
+
+func TestAnOwnersLimitThatEqualsARecentBandLasts(t *testing.T) {
+	withMock(t, asItIs, func(m *mock) {
+		require.True(t, m.governs(1))
+		require.True(t, m.governs(2))
+		m.set(map[int]uint16{atLimit: 30})
+		require.Equal(t, device.Refused, m.write(2).Outcome)
+		require.Equal(t, []uint16{30, 0}, []uint16{m.limit(), m.point(atRevert)})
+	})
+}
+
+// Its registers are those that the write would leave by landing late.
+func TestAnOwnersLimitThatEqualsALostWriteLasts(t *testing.T) {
+	bugtest.Open(t, "it is left to end")
+	withMock(t, asItIs, func(m *mock) {
+		require.True(t, m.governs(1))
+		m.strand(1, true)
+		require.True(t, m.governs(2))
+		m.set(map[int]uint16{atLimit: 30})
+		time.Sleep(2 * time.Second)
+		require.Zero(t, m.point(atRevert), "it is left to end")
+	})
+}
+
+func TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected(t *testing.T) {
+	for _, after := range []time.Duration{4 * time.Second, 25 * time.Second} {
+		for _, ended := range []uint16{0, 1} {
+			withMock(t, func(m *mock) { m.set(map[int]uint16{atConn: 0, atLimit: 65, atRevert: 12, atEnable: 1 - ended}) }, func(m *mock) {
+				time.Sleep(after)
+				m.set(map[int]uint16{atLimit: 10, atEnable: 1})
+				time.Sleep(2 * time.Second)
+				require.Equal(t, []uint16{10, 0, 0}, []uint16{m.limit(), m.point(atRevert), m.point(atConn)})
+			})
+		}
+	}
+}
+
+func TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd(t *testing.T) {
+	for lasts, within := range map[uint16]time.Duration{5: time.Second, 12: 17 * time.Second, 20: 22 * time.Second} {
+		withMock(t, asItIs, func(m *mock) {
+			require.True(t, m.governs(1))
+			m.set(map[int]uint16{atConnRevert: lasts, atConn: 0})
+			time.Sleep(within)
+			require.Equal(t, time.Duration(lasts)*time.Second, m.told.Load().Lingers)
+			m.set(map[int]uint16{atConn: 1})
+			require.True(t, m.governs(1))
+			require.Equal(t, lasts, m.point(atConnRevert), "the owner's time is theirs")
+		})
+	}
+}
+
+func TestStorageThatComesWithAnotherInverterIsNoticed(t *testing.T) {
+	for _, c := range []struct{ sameSerial, sameConnection bool }{{}, {true, false}, {false, true}, {true, true}} {
+		withMock(t, asItIs, func(m *mock) {
+			require.True(t, m.governs(1))
+			m.access(func() {
+				m.registers = slices.Concat(m.registers[:len(m.registers)-2], []uint16{124, 24, 5000}, make([]uint16, 23))
+				if m.registers[atEnable] = 0; !c.sameSerial {
+					m.registers[atSerial] = 2
+				}
+				if !c.sameConnection {
+					require.NoError(t, m.conn.Close())
+				}
+			})
+			require.False(t, m.governs(1), "%+v", c)
+			require.EqualValues(t, 100, m.limit())
+		})
+	}
 }
 
 func TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted(t *testing.T) {
@@ -186,7 +322,7 @@ func TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted(t *testing.T) {
 		withMock(t, asItIs, func(m *mock) {
 			require.True(t, m.governs(1))
 			m.set(map[int]uint16{atConn: 0})
-			require.False(t, m.write(1).Reading.Lingering)
+			require.Zero(t, m.write(1).Reading.Lingers)
 			require.EqualValues(t, 30, m.limit())
 			if want < 100 {
 				m.set(map[int]uint16{atLimit: want, atConn: 1})
@@ -198,16 +334,29 @@ func TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted(t *testing.T) {
 	}
 }
 
+func ownerComesInATest(t *testing.T, onWrite bool) {
+	for after := time.Duration(0); after < 16*time.Second; after += 130 * time.Millisecond {
+		var limit uint16
+		withMock(t, func(m *mock) { m.onWrite = onWrite }, func(m *mock) {
+			m.write(1)
+			// What a new limit first reads back as may be what the device makes of it.
+			for time.Sleep(after + time.Millisecond/2); m.unread.Load(); {
+				time.Sleep(time.Millisecond)
+			}
+			m.set(map[int]uint16{atLimit: 10, atEnable: 1})
+			time.Sleep(30 * time.Second)
+			limit = m.limit()
+		})
+		require.EqualValues(t, 10, limit, "the owner's limit has ended, having come after %v", after)
+	}
+}
+
+func TestTheTestOfATimerEndsNoLimitOfAnOwners(t *testing.T) { ownerComesInATest(t, true) }
+
 // Any look at it would restart the timer that is being watched.
-func TestTheTestOfATimerEndsNoLimitOfAnOwners(t *testing.T) {
+func TestTheTestOfATimerThatReadsRestartEndsNoLimitOfAnOwners(t *testing.T) {
 	bugtest.Open(t, "the owner's limit has ended")
-	withMock(t, asItIs, func(m *mock) {
-		m.write(1)
-		time.Sleep(2 * time.Second)
-		m.set(map[int]uint16{atLimit: 10, atEnable: 1})
-		time.Sleep(30 * time.Second)
-		require.EqualValues(t, 10, m.limit(), "the owner's limit has ended")
-	})
+	ownerComesInATest(t, false)
 }
 
 // The registers are then those of a limit that is written with no time.
@@ -222,9 +371,11 @@ func TestAnOwnersTimeThatEqualsTheGatewaysIsKept(t *testing.T) {
 }
 
 func TestAnInverterThatGivesNoWMaxAsleepIsReadFromTheStart(t *testing.T) {
-	bugtest.Open(t, "it cannot be read")
 	withMock(t, func(m *mock) { m.set(map[int]uint16{atState: 2, atWMax: 0xffff}) }, func(m *mock) {
 		m.driver.Do(device.SiteCommand{})
-		require.NotNil(t, (<-m.answers).Reading, "it cannot be read")
+		require.NotNil(t, (<-m.answers).Reading)
+		require.Equal(t, device.Refused, m.write(1).Outcome)
+		m.set(map[int]uint16{atState: 4, atWMax: 1000})
+		require.True(t, m.governs(1))
 	})
 }

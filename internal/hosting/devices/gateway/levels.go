@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -14,24 +13,30 @@ import (
 // A measured output may be meterError below a limit that it is sitting on, in thousandths, or throttleError if the inverter says that it is.
 const meterError, throttleError = 5, 50
 
-// landsWithin is how long a limit that was written may yet turn up, though a later one has read back.
-const landsWithin = time.Minute
+// lookAhead is how long before its own revert time ends a gateway must be back from a rest, to see what an owner has written under it.
+const lookAhead = 3 * time.Second
 
 // levels translates between a site's levels and its inverter's limits, and tells a node's from an owner's.
 type levels struct {
 	site *plan.Site
 	// unit is the share of WMax that is a thousandth of the site.
 	unit float64
-	// asked has the limits of ours that may be in force, with the newest last. Until the controls have
-	// been read, any that is brief and is a band's may be of the node's last life.
+	// asked has the limit of ours that is in force, and those written since, with the newest last.
 	asked []askedLevel
-	known bool
-	// written is when each limit last was.
-	written map[float64]time.Time
+	// found is when the inverter was, and known is set once its controls have been read. Unless this life
+	// is the first to write to it, a write of any band may have been on its way then.
+	found        time.Time
+	known, first bool
+	// untidy is set while a revert time of a gateway's may be left in the inverter.
+	untidy bool
 
-	// These are of the last reading. stray is set if it showed a limit of ours that keeps no promise, shadowed if one of ours
-	// beside a restriction of the owner's, and overwritten if an owner's under our revert time.
-	stray, shadowed, overwritten bool
+	// shown is the limit of the last reading, at read. watched is the longest revert time that readings have shown since a time.
+	shown       float64
+	watched     time.Duration
+	read, since time.Time
+	// stray is set if that showed a limit of ours that keeps no promise, shadowed if one of ours beside a restriction
+	// of the owner's, overwritten if an owner's under our revert time, and doubted if one that may be either's.
+	stray, shadowed, overwritten, doubted bool
 	// unliftable is set once a shadowed limit could not be lifted.
 	unliftable bool
 }
@@ -39,8 +44,6 @@ type levels struct {
 type askedLevel struct {
 	limit float64
 	level plan.Level
-	// seen is set once it has read back, which shows that the device does not turn it into another.
-	seen bool
 }
 
 // limit is a level's, which must not be 0: a gateway disconnects nothing.
@@ -51,31 +54,33 @@ func (l *levels) limit(level plan.Level, inverter *sunspec.Inverter) float64 {
 	return inverter.Settable(float64(l.site.Bands[level-1]) * l.unit)
 }
 
-// note returns a limit that is about to be written. One with the top level is a trial's.
-func (l *levels) note(limit float64, level plan.Level) float64 {
-	l.written[limit] = time.Now()
-	return l.expect(limit, level)
-}
-
-func (l *levels) wroteLately(limit float64) bool {
-	maps.DeleteFunc(l.written, func(_ float64, at time.Time) bool { return time.Since(at) > landsWithin })
-	return slices.ContainsFunc(slices.Collect(maps.Keys(l.written)), func(w float64) bool { return sunspec.Near(w, limit) })
-}
-
-// expect takes a limit for ours.
+// expect takes a limit for ours, and returns it. One with the top level is a trial's, or a lift.
 func (l *levels) expect(limit float64, level plan.Level) float64 {
-	seen := slices.ContainsFunc(l.asked, func(old askedLevel) bool { return old.limit == limit && old.seen })
-	l.asked = append(slices.DeleteFunc(l.asked, func(old askedLevel) bool { return old.limit == limit }), askedLevel{limit, level, seen})
+	l.asked = append(slices.DeleteFunc(l.asked, func(old askedLevel) bool { return old.limit == limit }), askedLevel{limit, level})
 	return limit
 }
 
-// find returns the index of what was asked for, or -1.
-func (l *levels) find(limit float64) int {
+// expectsLimit reports whether the last write set one.
+func (l *levels) expectsLimit() bool {
+	return len(l.asked) > 0 && l.asked[len(l.asked)-1].limit != sunspec.NoLimit
+}
+
+// writable lists the limits that any life may write, from the highest.
+func (l *levels) writable(inverter *sunspec.Inverter) []askedLevel {
+	all := []askedLevel{{inverter.Slightest(), l.site.Top()}}
+	for level := l.site.Top() - 1; level > 0; level-- {
+		all = append(all, askedLevel{l.limit(level, inverter), level})
+	}
+	return all
+}
+
+// find returns the index of the last that a limit may be, or -1.
+func find(among []askedLevel, limit float64) int {
 	found := -1
-	for i, a := range l.asked {
+	for i, a := range slices.Backward(among) {
 		if a.limit == limit {
 			return i
-		} else if sunspec.Near(a.limit, limit) && (a.limit == sunspec.NoLimit) == (limit == sunspec.NoLimit) {
+		} else if found < 0 && sunspec.Near(a.limit, limit) && (a.limit == sunspec.NoLimit) == (limit == sunspec.NoLimit) {
 			found = i
 		}
 	}
@@ -91,44 +96,80 @@ func (l *levels) level(limit float64) plan.Level {
 	return level
 }
 
-// judge says whose the restrictions are.
+// inherit takes what the first reading shows for the last life's, if that can have written it.
+func (l *levels) inherit(r sunspec.Restrictions, inverter *sunspec.Inverter) {
+	l.known, l.first = true, l.first && !inverter.HasTimeLeft()
+	if inverter.Revert() > sunspec.LongestRevert {
+		return
+	}
+	bands := l.writable(inverter)
+	if i := find(bands, r.Limit); i >= 0 {
+		l.asked = bands[i : i+1]
+	}
+	if len(l.asked) > 0 || inverter.Unlimited() {
+		inverter.AdoptTime()
+	}
+}
+
+// judge says whose the restrictions are. A limit that no write of a gateway's can explain is the owner's.
 func (l *levels) judge(r sunspec.Restrictions, inverter *sunspec.Inverter) device.SiteReading {
 	reading, limited := device.SiteReading{Level: l.site.Top(), Local: r.Owned}, r.Limit != sunspec.NoLimit
-	l.unliftable = l.unliftable && l.shadowed
-	l.stray, l.shadowed, l.overwritten = false, false, false
+	stillDoubted := l.doubted && r.Limit == l.shown
+	l.shown, l.stray, l.shadowed, l.overwritten, l.doubted = r.Limit, false, false, false, false
+	defer func() { l.unliftable = l.unliftable && l.shadowed }()
 	if inverter.CanWrite() != nil {
 		reading.Local = r.Owned || limited
 		return reading
 	}
-	if !l.known && limited {
-		l.expect(inverter.Slightest(), l.site.Top())
-		for level := l.site.Top() - 1; level > 0; level-- {
-			l.expect(l.limit(level, inverter), level)
-		}
+	if !l.known {
+		l.inherit(r, inverter)
 	}
-	l.known = true
-	i := l.find(r.Limit)
-	switch ours := i >= 0 && (inverter.Revert() <= sunspec.LongestRevert || inverter.HasOwnTime()); {
-	case limited && !ours:
-		reading.Local = true
-		l.overwritten = inverter.HasOwnTime() && len(l.asked) > 0 && !l.wroteLately(r.Limit) &&
-			!slices.ContainsFunc(l.asked, func(a askedLevel) bool { return !a.seen })
-	case limited && r.Owned:
+	i, brief := find(l.asked, r.Limit), r.Lasts <= sunspec.LongestRevert || inverter.HasOwnTime()
+	switch {
+	case !limited && inverter.Unlimited():
+		l.untidy = l.untidy && (inverter.HasTimeLeft() || l.expectsLimit())
+	case !limited:
+		l.asked, i = nil, -1
+	case i < 0 || !brief:
+		inherited := !l.first && inverter.MayHaveLanded(l.found) && find(l.writable(inverter), r.Limit) >= 0
+		l.doubted = brief && (stillDoubted || inherited || inverter.Explains(r.Limit))
+		l.overwritten, l.untidy = !l.doubted && inverter.HasOwnTime(), l.untidy || l.doubted
+		reading.Local, l.asked, i = true, nil, -1
+	case r.Owned:
 		l.shadowed = true
-	case limited:
+	default:
 		if inverter.CanLimit() == nil {
 			// With a coarse scale, neighbouring bands may have one value.
 			reading.Level = max(l.level(r.Limit), l.asked[i].level)
 		}
 		l.stray = reading.Level == l.site.Top()
 	}
-	if i >= 0 {
-		// Once the newest is in force, no older one can come back.
-		if l.asked[i].seen = true; i == len(l.asked)-1 {
-			l.asked = l.asked[i:]
-		}
+	if i >= 0 && i == len(l.asked)-1 {
+		l.asked = l.asked[i:]
 	}
 	return reading
+}
+
+// lingers is how long the inverter must be left alone, if reads restart its timers, for what no write will lift to end.
+// A long restriction is first watched for its time, since reads may restart nothing.
+func (l *levels) lingers(r sunspec.Restrictions, local bool) (longest time.Duration) {
+	times := []time.Duration{r.OtherLasts, r.ConnLasts}
+	if !l.shadowed || l.unliftable {
+		times = append(times, r.Lasts)
+	}
+	if most := slices.Max(times); most != l.watched || time.Since(l.read) > most {
+		l.watched, l.since = most, time.Now()
+	}
+	l.read = time.Now()
+	for _, lasts := range times {
+		if local && (lasts <= sunspec.LongestRevert || time.Since(l.since) > lasts) {
+			longest = max(longest, lasts)
+		}
+	}
+	if l.shadowed && !l.unliftable && longest > r.Lasts-lookAhead {
+		return 0
+	}
+	return longest
 }
 
 // reading gives an inverter's state in the site's terms.
@@ -137,9 +178,15 @@ func (l *levels) reading(r sunspec.Reading, inverter *sunspec.Inverter) device.S
 	if l.site.KVA > 0 {
 		size = min(size, 1000*l.site.KVA)
 	}
-	l.unit = size / r.WMax / plan.FullOutput
+	if r.WMax > 0 {
+		l.unit = size / r.WMax / plan.FullOutput
+	}
 	reading := l.judge(r.Restrictions, inverter)
-	reading.Lingering = reading.Local && r.Brief && !l.overwritten && (!l.shadowed || l.unliftable)
+	reading.Lingers = l.lingers(r.Restrictions, reading.Local)
+	if r.WMax == 0 { // it is asleep
+		reading.Offered.Connected = l.site.Control == plan.Permit
+		return reading
+	}
 	status := func(watts float64) plan.Status {
 		return plan.Status{Connected: true, Output: int16(math.Round(max(-1, min(1, watts/size)) * plan.FullOutput))}
 	}

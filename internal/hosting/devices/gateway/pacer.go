@@ -3,9 +3,11 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/modbus"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/sunspec"
 )
 
 // pacer is sunspec.Registers at a limited rate, from one connection to the next. A write does not
@@ -23,7 +25,7 @@ type pacer struct {
 
 var (
 	errGaveWay = errors.New("the read gave way")
-	errResting = errors.New("the inverter is being left to its timer")
+	errResting = fmt.Errorf("%w: the inverter is being left to its timer", sunspec.ErrUnsent)
 )
 
 // savedUp is how much idle time counts towards later requests. A device that takes hundreds a second so gets

@@ -22,9 +22,8 @@ const shortestRetrial, longestRetrial = time.Second, time.Hour
 type trials struct {
 	// passed is the identity that last passed, and identity that of the inverter, or 0 until it has been read.
 	passed, identity uint64
-	// identified is set once that has been read on this connection. It has been the same since.
-	identified bool
-	since      time.Time
+	// since is when that was first read.
+	since time.Time
 	// level is the last that a trial stood in the way of. due is set until that trial starts, and running while it runs.
 	level        plan.Level
 	due, running bool
@@ -58,15 +57,9 @@ func (s *SiteDriver) untested(level plan.Level) error {
 	return refusal{errors.New("it waits for a test of the inverter's revert timer")}
 }
 
-// identify follows a connection or a discovery. An inverter that does not say what it is gets an identity for this life alone.
-func (s *SiteDriver) identify() error {
-	if s.trials.identified || s.levels.site.Control != plan.Permit || s.device.TimersTested {
-		return nil
-	}
-	text, err := s.inverter.Identity()
-	if err != nil {
-		return err
-	}
+// identify follows a discovery. An inverter that does not say what it is gets an identity for this life alone.
+func (s *SiteDriver) identify() {
+	text := s.inverter.Identity()
 	sum := fnv.New64a()
 	if fmt.Fprint(sum, s.device.Place(), text); text == nil {
 		fmt.Fprint(sum, s.started)
@@ -74,8 +67,6 @@ func (s *SiteDriver) identify() error {
 	if identity := sum.Sum64() | 1; identity != s.trials.identity {
 		s.trials = trials{passed: s.trials.passed, identity: identity, since: time.Now()}
 	}
-	s.trials.identified = true
-	return nil
 }
 
 // try tests the timer, and goes on reading for the node meanwhile. Once the timer has been seen to lift a limit, the
@@ -83,7 +74,7 @@ func (s *SiteDriver) identify() error {
 func (s *SiteDriver) try(ctx context.Context) error {
 	t, top := &s.trials, s.levels.site.Top()
 	t.due, t.running = false, true
-	defer func() { t.running, s.untidy, s.wrote = false, true, time.Now() }()
+	defer func() { t.running, s.levels.untidy, s.wrote = false, true, time.Now() }()
 	trial := sunspec.Trial{Inverter: s.inverter, Gap: s.pacer.gap, Obey: s.device.SiteSpec().Obey, Wait: func(until time.Time, quiet bool) error {
 		if quiet {
 			return s.pacer.waitUntil(until)
@@ -96,14 +87,14 @@ func (s *SiteDriver) try(ctx context.Context) error {
 			err = sunspec.ErrSpoiled
 		}
 	}
-	if s.levels.note(s.inverter.Slightest(), top); err == nil {
+	if s.levels.expect(s.inverter.Slightest(), top); err == nil {
 		err = trial.Lifts()
 	}
 	level := t.level
 	if err == nil {
-		limit := s.levels.note(min(s.levels.limit(level, s.inverter), s.inverter.Slightest()), top)
+		limit := s.levels.expect(min(s.levels.limit(level, s.inverter), s.inverter.Slightest()), top)
 		if err = trial.Restarts(limit); err == nil {
-			s.levels.note(limit, level)
+			s.levels.expect(limit, level)
 			t.passed, t.fault = t.identity, nil
 			passed := t.passed
 			s.host.Post(func(node.Time) { s.host.Memory.Set(testedFact, passed) })

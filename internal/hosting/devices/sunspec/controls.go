@@ -22,6 +22,12 @@ func Near(a, b float64) bool { return math.Abs(a-b) < 0.01-1e-9 }
 // ErrUntouched marks a failure to restrict that changed no restriction, and never will.
 var ErrUntouched = errors.New("not written")
 
+// ErrUnsent marks an error of Registers that came before the request could leave.
+var ErrUnsent = errors.New("no request was sent")
+
+// ErrNoWMax lasts until the inverter has once given what its limits are shares of.
+var ErrNoWMax = errors.New("the inverter gives no WMax")
+
 // limitPoints is where a model keeps its power limit. revert is the low register of its time.
 type limitPoints struct{ enable, percent, revert, scale int }
 
@@ -58,6 +64,8 @@ func (v *Inverter) CanWrite() error {
 	switch model := v.controls(); {
 	case model == 0:
 		return errors.New("the device has no power limit with a revert timer (SunSpec model 123 or 704)")
+	case v.wMax == 0:
+		return ErrNoWMax
 	case !(v.full(model) >= 1 && v.full(model) < noUnsigned):
 		return errors.New("the device has no usable WMaxLimPct_SF")
 	}
@@ -76,8 +84,9 @@ type Restrictions struct {
 	Limit float64
 	// Owned is set if anything else holds it back, which no node of this version can have set.
 	Owned bool
-	// Brief is set if any restriction would end within LongestRevert of the last request.
-	Brief bool
+	// Lasts is the revert time of Limit. OtherLasts and ConnLasts are those of a limit in another model, and of a disconnection.
+	// Each is 0 if there is no such restriction, or it has no timer.
+	Lasts, OtherLasts, ConnLasts time.Duration
 }
 
 func brief(seconds uint32) bool {
@@ -111,18 +120,21 @@ func (v *Inverter) limitIn(model uint16) (limit float64, reverts bool) {
 // restrictions sorts what was last read, each control by itself.
 func (v *Inverter) restrictions() Restrictions {
 	r, written := Restrictions{Limit: NoLimit}, v.controls()
-	if limit, reverts := v.limitIn(written); reverts {
-		r.Limit = limit
+	if limit, reverts := v.limitIn(written); reverts || limit != NoLimit && v.lostItsTime(limit) {
+		r.Limit, r.Lasts = limit, v.Revert()
 	}
 	for model := range limits {
 		limit, reverts := v.limitIn(model)
 		// A device with both models may show one limit in each.
-		same := reverts && r.Limit != NoLimit && Near(limit, r.Limit) && v.revertTime(model) == v.revertTime(written)
-		r.Owned = r.Owned || limit != NoLimit && !same
-		r.Brief = r.Brief || reverts && brief(v.revertTime(model))
+		same := r.Limit != NoLimit && Near(limit, r.Limit) && (model == written || reverts && v.revertTime(model) == v.revertTime(written))
+		if r.Owned = r.Owned || limit != NoLimit && !same; reverts && !same {
+			r.OtherLasts = time.Duration(v.revertTime(model)) * time.Second
+		}
 	}
 	if points := v.last[modelControls]; points != nil && points[conn] == 0 {
-		r.Owned, r.Brief = true, r.Brief || brief(uint32(points[connRevert]))
+		if r.Owned = true; points[connRevert] != noUnsigned {
+			r.ConnLasts = time.Duration(points[connRevert]) * time.Second
+		}
 	}
 	service := v.last[modelEnterService]
 	r.Owned = r.Owned || v.hasSetPoint() || service != nil && service[servicePermitted] == 0
@@ -140,8 +152,11 @@ func (v *Inverter) Revert() time.Duration {
 	return time.Duration(v.revertTime(v.controls())) * time.Second
 }
 
-// HasOwnTime reports whether the revert time is the last that was written to this Inverter.
-func (v *Inverter) HasOwnTime() bool { return v.wroteRevert != 0 && v.Revert() == v.wroteRevert }
+// Unlimited reports whether the model that is written has no limit at all, so that a lift undoes nobody's.
+func (v *Inverter) Unlimited() bool {
+	limit, _ := v.limitIn(v.controls())
+	return limit == NoLimit
+}
 
 // HasTimeLeft reports whether a revert time is set that a gateway may have written. It would end a later restriction of the owner's.
 func (v *Inverter) HasTimeLeft() bool {
@@ -151,7 +166,7 @@ func (v *Inverter) HasTimeLeft() bool {
 // hasConnTimeLeft finds the time of a disconnection, which gateways of the last release wrote.
 func (v *Inverter) hasConnTimeLeft() bool {
 	points := v.last[modelControls]
-	return v.controls() == modelControls && points[conn] == 1 && brief(uint32(points[connRevert]))
+	return v.controls() == modelControls && points[conn] == 1 && brief(uint32(v.ledger.connTime))
 }
 
 // setting is a value for a point of the controls.
@@ -217,20 +232,23 @@ func (v *Inverter) StopTimer() error {
 
 // write sets neighbouring points in one request, or one by one on a device that takes nothing else.
 func (v *Inverter) write(settings []setting) (err error) {
-	defer func(before time.Duration) {
-		if errors.Is(err, ErrUntouched) {
-			v.wroteRevert = before
-		}
-	}(v.wroteRevert)
 	model := v.controls()
 	points, base := slices.Clone(v.last[model]), v.models[model]
-	first, last := len(points), 0
+	first, last, w := len(points), 0, sent{limit: NoLimit, at: time.Now()}
 	for _, s := range settings {
-		if s.offset == limits[model].revert {
-			v.wroteRevert = time.Duration(s.value) * time.Second
+		switch s.offset {
+		case limits[model].revert:
+			w.revert = time.Duration(s.value) * time.Second
+		case limits[model].percent:
+			w.limit = float64(s.value) / v.full(model)
 		}
 		points[s.offset], first, last = s.value, min(first, s.offset), max(last, s.offset)
 	}
+	defer func() {
+		if !errors.Is(err, ErrUntouched) {
+			v.enter(w, err == nil)
+		}
+	}()
 	if !v.writesSingly {
 		err := v.Registers.WriteRegisters(uint16(base+first), points[first:last+1]...)
 		if exception, _ := errors.AsType[modbus.Exception](err); exception < modbus.IllegalFunction || exception > modbus.IllegalValue {
@@ -256,9 +274,9 @@ func (v *Inverter) write(settings []setting) (err error) {
 	return nil
 }
 
-// untouched marks an exception that comes before a device acts.
+// untouched marks a failure that comes before a device acts.
 func untouched(err error) error {
-	if exception, _ := errors.AsType[modbus.Exception](err); exception.DidNothing() {
+	if exception, _ := errors.AsType[modbus.Exception](err); exception.DidNothing() || errors.Is(err, ErrUnsent) {
 		return fmt.Errorf("%w: %w", ErrUntouched, err)
 	}
 	return err

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/modbus"
 )
@@ -25,6 +24,9 @@ type Inverter struct {
 
 	// models gives the address of each model's ID register.
 	models map[uint16]int
+	// end is the address at which the list of models ended, and identity the common model's text then.
+	end      int
+	identity []uint16
 	// meter is the ID of the model that is measured.
 	meter uint16
 	// polled has the start of each model that a reading needs, in the order of addresses but
@@ -35,7 +37,7 @@ type Inverter struct {
 
 	// What has been learnt of the device: that it reads one model at a time, and that it writes one register at a time.
 	readsApart, writesSingly bool
-	wroteRevert              time.Duration
+	ledger                   ledger
 	// last has the polled models as they were last read, and wMax the last WMax that was given.
 	last map[uint16][]uint16
 	wMax float64
@@ -58,8 +60,12 @@ func isRefusal(err error) bool {
 
 // Discover walks a device's models.
 func Discover(registers Registers) (*Inverter, error) {
-	v := &Inverter{Registers: registers, models: map[uint16]int{}}
-	if err := v.walk(); err != nil {
+	v := &Inverter{Registers: registers, models: map[uint16]int{}, ledger: ledger{faithful: map[float64]bool{}}}
+	err := v.walk()
+	if err == nil {
+		v.identity, err = v.readIdentity()
+	}
+	if err != nil {
 		return nil, err
 	}
 	for _, id := range slices.Sorted(maps.Keys(meters)) {
@@ -96,17 +102,11 @@ func (v *Inverter) walk() error {
 		return err
 	}
 	for count := 0; count < mostModels && address+modelHeader <= math.MaxUint16; count++ {
-		header, err := v.Registers.Read(modbus.Holding, uint16(address), modelHeader)
-		// Some devices end their list with this exception, and others give it when they falter.
-		for try := 0; try < 2 && errors.Is(err, modbus.DeviceFailure); try++ {
-			header, err = v.Registers.Read(modbus.Holding, uint16(address), modelHeader)
-		}
+		header, err := v.readHeader(address)
 		switch {
-		// The end marker may be missing, lack its length, or be zero.
-		case isRefusal(err) || err == nil && (header[0] == modelEnd || header[0] == 0):
-			return nil
-		case err != nil:
-			return fmt.Errorf("reading the SunSpec model at %d: %w", address, err)
+		case err != nil || header == nil:
+			v.end = address
+			return err
 		case v.has(header[0]) && (header[0] == modelControls || header[0] == modelDERControls):
 			return errors.New("several inverters share this unit ID; a site must be one")
 		}
@@ -114,6 +114,34 @@ func (v *Inverter) walk() error {
 		address += modelHeader + int(header[1])
 	}
 	return errors.New("the list of SunSpec models does not end")
+}
+
+// readHeader returns a model's ID and length, or nil at the end of the list.
+func (v *Inverter) readHeader(address int) ([]uint16, error) {
+	header, err := v.Registers.Read(modbus.Holding, uint16(address), modelHeader)
+	// Some devices end their list with this exception, and others give it when they falter.
+	for try := 0; try < 2 && errors.Is(err, modbus.DeviceFailure); try++ {
+		header, err = v.Registers.Read(modbus.Holding, uint16(address), modelHeader)
+	}
+	switch {
+	// The end marker may be missing, lack its length, or be zero.
+	case isRefusal(err) || err == nil && (header[0] == modelEnd || header[0] == 0):
+		return nil, nil
+	case err != nil:
+		return nil, fmt.Errorf("reading the SunSpec model at %d: %w", address, err)
+	}
+	return header, nil
+}
+
+// Unchanged reports whether this is still the device that was discovered, with no model added.
+// Each reading checks the places of those that it uses.
+func (v *Inverter) Unchanged() (bool, error) {
+	identity, err := v.readIdentity()
+	if err != nil || !slices.Equal(identity, v.identity) {
+		return false, err
+	}
+	header, err := v.readHeader(v.end)
+	return header == nil, err
 }
 
 // findMarker returns the address of the first model. At a wrong base, devices give any exception.
@@ -131,7 +159,9 @@ func findMarker(registers Registers) (int, error) {
 }
 
 // Identity is the maker, model, firmware and serial number, as the common model gives them. It is nil without that.
-func (v *Inverter) Identity() ([]uint16, error) {
+func (v *Inverter) Identity() []uint16 { return v.identity }
+
+func (v *Inverter) readIdentity() ([]uint16, error) {
 	if !v.has(modelCommon) {
 		return nil, nil
 	}

@@ -10,6 +10,7 @@ const idleShare = 0.005
 
 // Reading is an inverter's state. Powers are in watts.
 type Reading struct {
+	// WMax is 0 while it has been asleep since it was found, and has given none.
 	WMax, Output float64
 	// Available is what it could give, or 0 if it does not say.
 	Available float64
@@ -40,8 +41,8 @@ func (v *Inverter) Read() (r Reading, err error) {
 	// An inverter that is asleep may give no values.
 	if most := v.readWMax(); most > 0 {
 		v.wMax = most
-	} else if r.OnGrid || v.wMax == 0 {
-		return r, errors.New("the inverter gives no WMax")
+	} else if r.OnGrid || v.wMax == 0 && r.Output > 0 {
+		return r, ErrNoWMax
 	}
 	if r.WMax = v.wMax; math.IsNaN(r.Output) || math.IsInf(r.Output, 0) {
 		if r.Output = 0; r.OnGrid {
@@ -62,6 +63,7 @@ func (v *Inverter) Read() (r Reading, err error) {
 			v.storage = max(v.storage, id)
 		}
 	}
+	v.sight()
 	r.Restrictions = v.restrictions()
 	return r, nil
 }

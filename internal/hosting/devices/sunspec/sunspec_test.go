@@ -90,20 +90,20 @@ func TestReadsEachLayout(t *testing.T) {
 		"fault":    {device(0, block(101, 50, map[int]uint16{14: 1250, 38: 7}), settings), func(*Reading) {}}, // as a plant with one unit out may say
 		"off":      {device(0, block(701, 153, map[int]uint16{10: 1250}), capacity), func(*Reading) {}},
 		"standby":  {device(0, block(101, 50, map[int]uint16{14: minus(20), 38: 8}), settings), func(r *Reading) { r.Output, r.OnGrid = -20, false }},
-		"timed":    {device(0, measured, capacity, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})), func(r *Reading) { r.Limit, r.Brief = 0.25, true }},
+		"timed":    {device(0, measured, capacity, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})), func(r *Reading) { r.Limit, r.Lasts = 0.25, 9*time.Second }},
 		"run out":  {device(0, measured, capacity, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9})), func(r *Reading) { r.Owned = true }},
 		"barred":   {device(0, measured, capacity, block(703, 17, nil)), func(r *Reading) { r.Owned = true }},
 		"limited in the other model": {
-			device(0, measured, capacity, settings, free, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})), func(r *Reading) { r.Owned, r.Brief = true, true },
+			device(0, measured, capacity, settings, free, block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})), func(r *Reading) { r.Owned, r.OtherLasts = true, 9*time.Second },
 		},
 		"one limit in both models": {
 			device(0, measured, capacity, settings, block(123, 24, map[int]uint16{4: 1, 5: 25, 7: 9, 9: 1}), block(704, 65, map[int]uint16{14: 1, 15: 25, 19: 9, 21: 3})),
-			func(r *Reading) { r.Limit, r.Brief = 0.25, true },
+			func(r *Reading) { r.Limit, r.Lasts = 0.25, 9*time.Second },
 		},
 		"disconnected by the last release": {
-			device(0, measured, settings, block(123, 24, map[int]uint16{3: 12})), func(r *Reading) { r.Owned, r.Brief = true, true },
+			device(0, measured, settings, block(123, 24, map[int]uint16{3: 12})), func(r *Reading) { r.Owned, r.ConnLasts = true, 12*time.Second },
 		},
-		"disconnected for an hour": {device(0, measured, settings, block(123, 24, map[int]uint16{3: 3600})), func(r *Reading) { r.Owned = true }},
+		"disconnected for an hour": {device(0, measured, settings, block(123, 24, map[int]uint16{3: 3600})), func(r *Reading) { r.Owned, r.ConnLasts = true, time.Hour }},
 	} {
 		want := running
 		c.differ(&want)
@@ -225,7 +225,7 @@ func FuzzMaps(f *testing.F) {
 		if err != nil {
 			return
 		}
-		require.True(t, r.WMax > 0 && !math.IsNaN(r.Output) && r.Limit >= 0 && r.Limit <= 1)
+		require.True(t, (r.WMax > 0 || !r.OnGrid) && !math.IsNaN(r.Output) && r.Limit >= 0 && r.Limit <= 1)
 		if v.CanLimit() == nil {
 			require.LessOrEqual(t, v.Settable(0.25), 0.25)
 			_, _ = v.Restrict(v.Settable(0.25), time.Second)

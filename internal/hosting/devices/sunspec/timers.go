@@ -50,7 +50,7 @@ func (t Trial) Lifts() error {
 	if err := t.write([]setting{{limits[t.controls()].revert, lasts, true}}); err != nil {
 		return err
 	}
-	if err := t.await(NoLimit, t.HasOwnTime, "the revert time that is written does not stay"); err != nil {
+	if err := t.await(NoLimit, func() bool { return t.Inverter.shows(t.ledger.last) }, "the revert time that is written does not stay"); err != nil {
 		return err
 	}
 	if err := t.write(t.settings(limit, lasts)); err != nil {
@@ -59,13 +59,13 @@ func (t Trial) Lifts() error {
 	if err := t.await(limit, func() bool { return t.shows(limit) }, "the limit that is written does not read back"); err != nil {
 		return err
 	}
-	if err := t.look(time.Now().Add(time.Duration(lasts)*time.Second+lookAfter), true, limit); err != nil {
-		return err
+	// Only where reads restart the timer must it be left alone, and so miss an owner who writes under it.
+	for _, quiet := range [...]bool{false, true} {
+		if err := t.look(time.Now().Add(time.Duration(lasts)*time.Second+lookAfter), quiet, limit); err != nil || !t.shows(limit) {
+			return err
+		}
 	}
-	if t.shows(limit) {
-		return ErrNoRevert
-	}
-	return nil
+	return ErrNoRevert
 }
 
 // Restarts watches a limit outlast its time when it is written again. That is left in force, for a few seconds.
@@ -126,6 +126,7 @@ func (t Trial) look(at time.Time, quiet bool, limit float64) error {
 	if t.controls() != controls.model || t.CanWrite() != nil {
 		return ErrSpoiled
 	}
+	t.sight()
 	r := t.restrictions()
 	if t.shows(limit) && controls.model == modelDERControls {
 		r.Owned = t.hasSetPoint() // a trial that outlives its countdown looks like an owner's limit
@@ -139,5 +140,5 @@ func (t Trial) look(at time.Time, quiet bool, limit float64) error {
 // shows reports whether the controls hold a limit as it was written.
 func (t Trial) shows(limit float64) bool {
 	found, _ := t.limitIn(t.controls())
-	return found != NoLimit && Near(found, limit) && t.HasOwnTime()
+	return found != NoLimit && Near(found, limit) && t.Revert() == t.ledger.last.revert
 }
