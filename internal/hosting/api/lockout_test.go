@@ -1,0 +1,62 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+func TestARequestThatLandsAfterALockoutIsNoOrder(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.DNP3)
+		g.turn("slow 180ms")
+		go func() {
+			time.Sleep(40 * time.Millisecond)
+			g.turn("hand open")
+			time.Sleep(60 * time.Millisecond)
+			g.turn("local off")
+		}()
+		g.call("PUT", g.path+"?wait=5s", "")
+		time.Sleep(5 * time.Second)
+		g.made()
+	})
+}
+
+func TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped(t *testing.T) {
+	for _, method := range []string{"PUT", "DELETE"} {
+		for _, fault := range []string{"pause", "restart"} {
+			t.Run(method+"/"+fault, func(t *testing.T) {
+				bugtest.Open(t, "Not equal")
+				inBubble(t, func(t *testing.T, w host.World) {
+					g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+					g.turn("hand open")
+					g.awaitShown("open")
+					back := func() { g.start(g.id) }
+					if fault == "pause" {
+						back = g.freeze(g.id)
+					} else {
+						g.stops[g.id]()
+					}
+					answer := make(chan control.Code, 1)
+					go func() { answer <- g.call(method, g.path+longWait, "").code }()
+					time.Sleep(time.Second)
+					g.turn("local off")
+					time.Sleep(time.Second)
+					back()
+					require.Equal(t, control.NotTaken, <-answer)
+					time.Sleep(time.Hour / 60)
+					g.made()
+					g.must(method, g.path+longWait, "")
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// These tests are of a line that one switch has cut off, and another could energise.
+
+// sharingALine has an island and a tie that both cut the chain off.
+func sharingALine(live bool) *world {
+	p := planWithTie()
+	p.Zones[0].Modes[1].Isolated, p.Zones[0].Modes[2].Isolated = !live, true
+	return worldOf(p)
+}
+
+// lockOut is a lockout or a person's opening, and its reset.
+func (m *member) lockOut() {
+	m.handle(plan.Open, true)
+	m.handle(plan.Open, false)
+}
+
+func (w *world) stays(t *testing.T, id node.ID, at plan.Position, why ...any) {
+	t.Helper()
+	require.Equal(t, []plan.Position{at}, w.moves(id, 3*time.Second), why...)
+}
+
+func TestALockoutBarsOthersWhateverIsAskedOfItsSwitch(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	for _, story := range []string{"pickup r0.0; ask s2; run 1s", "order hold; run 500ms; ask s2; run 1s"} {
+		w := sharingALine(false)
+		w.members[tie].lockOut()
+		w.members[boundary].handle(plan.Open, false)
+		w.play(t, "ask s1; run 200ms; withdraw s1; run 1s; "+story)
+		w.stays(t, boundary, plan.Open, story)
+	}
+}
+
+func TestASwitchThatIsDeclinedWhileOpenKeepsItsLineOpen(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := sharingALine(false)
+	w.play(t, "pickup r0.0; output 900; run 2s; ask s2; run 12s; order hold; run 1s; dropout r0.0; run 2s")
+	require.Equal(t, plan.Open, w.position(tie))
+	w.members[boundary].handle(plan.Open, false)
+	w.play(t, "ask s1; run 200ms; withdraw s1")
+	w.stays(t, boundary, plan.Open)
+	w.play(t, "withdraw s2; run 2s")
+	require.Equal(t, plan.Home, w.position(boundary))
+}
+
+func TestAFeederThatIsCutOffSuppliesNoOther(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := withTie()
+	w.play(t, "order fast-trip; run 500ms")
+	w.members[boundary].lockOut()
+	w.play(t, "ask s1; run 500ms; order normal; run 1s; ask s2")
+	w.stays(t, tie, plan.Home)
+}
+
+func TestALockoutUnderAnOrderBarsOthersUntilItIsWithdrawn(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := sharingALine(true)
+	w.play(t, "ask s2; run 1s")
+	w.members[tie].handle(plan.Open, true)
+	w.play(t, "withdraw s2; run 1s; ask s1")
+	w.stays(t, boundary, plan.Home)
+	w.members[tie].handle(plan.Open, false)
+	for _, shake := range []func(node.ID){func(node.ID) {}, w.shake} {
+		shake(tie)
+		w.play(t, "withdraw s1; run 200ms; ask s1")
+		w.stays(t, boundary, plan.Home)
+	}
+}
+
+func TestARequestThatMayHaveChangedInALockoutIsNoOrder(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	for _, before := range []string{"run 1s", "ask s1; run 1s"} {
+		for _, restart := range []bool{false, true} {
+			for _, pause := range []time.Duration{1100 * tick, 5 * time.Second} {
+				w := withTie()
+				w.play(t, before)
+				m := w.members[boundary]
+				m.handle(plan.Open, true)
+				m.pauseFor(pause, func() { m.gear.Asks, m.gear.Local = !m.gear.Asks, false })
+				if restart {
+					m.start()
+				}
+				w.stays(t, boundary, plan.Open, "%s, %v, %v", before, restart, pause)
+			}
+		}
+	}
+}
+
+func TestNoSwitchClosesALineWhoseOtherSwitchIsNotHeard(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	for _, gone := range []string{"kill s2", "cut s2"} {
+		w := sharingALine(false)
+		w.play(t, gone)
+		w.members[tie].lockOut()
+		w.members[boundary].handle(plan.Open, false)
+		w.play(t, "ask s1; run 10ms; withdraw s1")
+		w.stays(t, boundary, plan.Open, gone)
+		w.play(t, "heal s2; start s2")
+		w.stays(t, boundary, plan.Open, "%s, and back", gone)
+	}
+}
+
+func TestAClosingWaitsForAFreshReadingOfTheOtherSwitch(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := sharingALine(true)
+	w.play(t, "ask s1; run 1300ms")
+	w.members[tie].gear.Position, w.members[tie].gear.Local = plan.Open, true // its report is lost
+	w.play(t, "withdraw s1")
+	w.stays(t, boundary, plan.Away)
+}
+
+func TestALiveIslandDoesNotCloseALineThatMayBeLockedOut(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	for _, gone := range []string{"kill s2", "kill leader follower1", "kill leader follower1; start s1; run 1s"} {
+		w := sharingALine(true)
+		w.play(t, "ask s1; run 1s; "+gone)
+		w.members[tie].handle(plan.Open, true)
+		w.play(t, "withdraw s1")
+		w.stays(t, boundary, plan.Away, gone)
+	}
+}
+
+func TestALiveIslandWithNoOtherSwitchgearReturnsWithNoAgent(t *testing.T) {
+	for _, gone := range []string{"kill leader follower1", "kill leader follower1; start s1; run 1s"} {
+		p := planWithTie()
+		p.Zones[0].Modes[1].Isolated = false
+		w := worldOf(p)
+		w.play(t, "ask s1; run 1s; "+gone+"; withdraw s1; run 1s")
+		require.Equal(t, plan.Home, w.position(boundary), gone)
+	}
+}
+
+func TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := withTie()
+	w.play(t, "cut r0.1; ask s1; run 1s; kill s1")
+	m := w.members[boundary]
+	m.memory, m.gear.Position = nil, plan.Open
+	w.play(t, "start s1; heal r0.1")
+	w.stays(t, boundary, plan.Open)
+}
+
+func TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := withTie()
+	m := w.members[boundary]
+	m.gear.stuck = true
+	w.play(t, "ask s1; run 500ms; cut r0.1; run 5s; kill s1")
+	m.gear.stuck, m.gear.Position = false, plan.Open
+	w.play(t, "start s1; heal r0.1")
+	w.stays(t, boundary, plan.Open)
+}
+
+func TestALockoutOutlastsALostLog(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	for _, gateway := range []string{"kill s2", "start s2"} {
+		w := sharingALine(false)
+		w.members[tie].lockOut()
+		w.members[boundary].handle(plan.Open, false)
+		w.play(t, "kill leader follower1 follower2; wipe leader follower1 follower2; "+gateway+"; start leader follower1 follower2; run 3s")
+		w.begin()
+		w.play(t, "run 12s; ask s1; run 2ms; withdraw s1")
+		w.stays(t, boundary, plan.Open, gateway)
+		w.play(t, "start s2; run 1s; ask s2; run 2ms; withdraw s2; run 2s")
+		require.Equal(t, plan.Home, w.position(boundary), gateway)
+	}
+}
+
+func TestAWithdrawnTieStaysClosedWhileItsSectionMayNot(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := sharingALine(false)
+	w.play(t, "ask s2; run 1s")
+	w.members[boundary].lockOut()
+	w.play(t, "withdraw s2")
+	w.stays(t, tie, plan.Away)
+	w.play(t, "ask s1; run 200ms; withdraw s1; run 2s")
+	require.Equal(t, plan.Home, w.position(tie))
+}
+
+func TestATransferIsNotDeclinedForTheLineThatItHasOpened(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	p := planWithTie()
+	p.Zones[0].Modes = p.Zones[0].Modes[:2]
+	w := worldOf(p)
+	for w.play(t, "ask s2"); w.position(tie) != plan.Open; {
+		w.run(tick)
+	}
+	w.members[tie].gear.stuck = true
+	w.members[boundary].handle(plan.Open, false)
+	w.members[tie].gear.stuck = false
+	w.run(2 * time.Second)
+	require.Equal(t, plan.Away, w.position(tie))
+}
