@@ -2,6 +2,7 @@ package models_test
 
 func orderChecks() []check {
 	watched := configuration{"watched", "order", "BLIND=0"}
+	line := configuration{"line", "line", ""}
 	return []check{
 		{watched, "", holds},
 
@@ -10,10 +11,24 @@ func orderChecks() []check {
 		{watched, "WITHOUT=HALT_WHEN_OPENED", unordered},
 		{watched, "WITHOUT=READ_BEFORE_MOVE", unordered},
 		{watched, "WITHOUT=REMEMBER_HALT", unordered},
+		{watched, "WITHOUT=SEEN_AFTER_HALT", unordered},
+		{watched, "WITHOUT=OWN_WRITE_IS_OLDER", unordered},
+		{watched, "WITHOUT=WORD_HAS_AGE", unordered},
 
 		// No rule can answer for what the node never reads.
 		{configuration{"blind", "order", "BLIND=1"}, "", unordered},
 
 		{watched, "REACH=CLOSES_AFTER_RESTART", reached},
+
+		{line, "", holds},
+
+		{line, "WITHOUT=OPEN_BARS", energised},
+		{line, "WITHOUT=LOCKOUT_STICKS", energised},
+		{line, "WITHOUT=ROLL_CALL", energised},
+		{line, "WITHOUT=READ_FOR_ROLL", energised},
+		{line, "WITHOUT=UNRECALLED_IS_UNHEARD", energised},
+
+		{line, "REACH=RESTORES_AFTER_TRIP", reached},
+		{line, "REACH=RETURNS_ONCE_WITHDRAWN", reached},
 	}
 }

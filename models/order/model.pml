@@ -1,7 +1,7 @@
 /* protocol/site/course.go. A switch closes only on an order that is still unused, whatever restarts.
  * The model of modes has the permits, so here they are always given. The zone's log and the node's disk are one each.
  * Unless BLIND, the node reads its switchgear between any two things that others do to it, and no disk is lost
- * that knows more than the log. */
+ * that knows more than the log. But once it has seen a lockout, that may end and the request may change unread. */
 
 #include "../common.pml"
 
@@ -11,6 +11,9 @@
 #define HALT_WHEN_OPENED 3
 #define READ_BEFORE_MOVE 4
 #define REMEMBER_HALT 5
+#define SEEN_AFTER_HALT 6
+#define OWN_WRITE_IS_OLDER 7
+#define WORD_HAS_AGE 8
 
 /* Situations. */
 #define CLOSES_AFTER_RESTART 1
@@ -21,20 +24,26 @@ mtype = { Home, Open, Away, Idle, Requested, Closing, InForce, Void, Returning, 
 
 /* The switchgear, and where the last order that nothing has overtaken says to go. */
 mtype at = Home, order;
-bool request, unread, restarted;
+bool request, unread, restarted, locked;
+/* An operator's word that waits for the node, and the node's write of the request, with whether a lockout has overtaken each. */
+mtype word, write;
+bool wordOver, writeOver;
 /* The node's reading and state, and those that the log and its disk have. */
 mtype seen = Home, state = Idle, logged = Idle, kept = Idle;
-bool asked, ours;
+bool asked, ours, manned, early, spoilt;
 
 #define ORDERED(s) (s == Requested || s == Closing)
 #define UNUSED(s) (s == Requested || s == Closing && at == Home)
-#define WITHDRAWN(s) (s != Idle && s != Halted)
+#define WITHDRAWN(s) (s != Idle && s != Halted && (s != Void || !RULE(SEEN_AFTER_HALT)))
 #define OWN(holds) (!RULE(REMEMBER_HALT) || holds)
 
 inline keep() { when(state != Unrecalled, kept = state) }
 
 /* Another hand has opened it, and not as the first move of a new order. */
 #define OPENED (at != seen && !ours && !(seen == Home && request && !asked))
+
+/* The request may have changed in a lockout, or by a write from before one. */
+#define MANNED (manned && RULE(SEEN_AFTER_HALT) || spoilt && request != asked && RULE(OWN_WRITE_IS_OLDER))
 
 inline read(first, bidden) {
 	ours = bidden;
@@ -43,9 +52,10 @@ inline read(first, bidden) {
 	:: at == Away -> state = (request -> InForce : Returning)
 	:: else ->
 		if
-		:: first -> state = Unrecalled
-		:: !first && request != asked && !OPENED -> state = (request -> Requested : Returning)
-		:: !first && OPENED ->
+		:: first && !locked -> state = Unrecalled
+		:: locked || !first && MANNED -> state = (request -> Void : Halted)
+		:: !locked && !first && !MANNED && request != asked && !OPENED -> state = (request -> Requested : Returning)
+		:: !locked && !first && !MANNED && OPENED ->
 			if
 			:: RULE(HALT_WHEN_OPENED) -> state = (request -> Void : Halted)
 			:: else -> state = (request -> Requested : Returning)
@@ -53,7 +63,9 @@ inline read(first, bidden) {
 		:: else
 		fi
 	fi;
-	seen = at; asked = request; unread = false; ours = false;
+	early = word && (early || first || locked || manned);
+	spoilt = write && (spoilt || first || locked);
+	seen = at; asked = request; manned = locked; unread = false; ours = false;
 	keep()
 }
 
@@ -78,23 +90,38 @@ inline move(to) {
 }
 
 #define UP (state != Down)
-#define MAY_HAPPEN (BLIND || !unread)
-#define FRESH (!RULE(READ_BEFORE_MOVE) || !unread)
+#define MAY_HAPPEN (BLIND || !unread || locked && manned)
+#define AT_REST (UP && state != Unrecalled && !unread && !write)
+#define FRESH (!write && !locked && (!RULE(READ_BEFORE_MOVE) || !unread))
 
 active proctype world() {
 end:
 	do
-	:: atomic { MAY_HAPPEN -> request = !request; order = (request -> Away : Home); unread = true; restarted = false }
+	:: atomic { MAY_HAPPEN && !write -> request = !request; order = (locked -> 0 : (request -> Away : Home)); unread = true; restarted = false }
 	/* Protection or a person opens it. One that opens under an order for the other side has made that order's first move. */
 	:: atomic { MAY_HAPPEN && at != Open -> when(order == at, order = 0); at = Open; unread = true }
-	/* A person comes and goes while it is open. The node sees that only as it happens. */
-	:: atomic { at == Open && (BLIND || UP) -> order = 0; when(UP, read(false, false); state = (request -> Void : Halted); keep()) }
+	/* A person comes while it is open, or it locks out. That lasts until the node has seen it. */
+	:: atomic { at == Open && !locked && MAY_HAPPEN -> locked = true; order = 0; wordOver = word != 0; writeOver = write != 0; unread = true }
+	:: atomic { locked && (BLIND || manned) -> locked = false; unread = true }
+	/* An operator's word waits for the node, which writes the request if that differs. Slow switchgear takes it later. */
+	:: atomic { !word && at == Open -> if :: word = Home :: word = Away fi; wordOver = locked }
+	:: atomic { word && AT_REST && !locked && at == Open ->
+		if
+		:: early && RULE(WORD_HAS_AGE)
+		:: else ->
+			if
+			:: request != (word == Away) -> write = word; writeOver = wordOver
+			:: else -> state = (request -> Requested : Returning); order = (wordOver -> 0 : word); keep()
+			fi
+		fi;
+		word = 0; wordOver = false; early = false }
+	:: atomic { write && MAY_HAPPEN -> request = write == Away; order = (writeOver -> 0 : write); write = 0; writeOver = false; unread = true }
 	:: atomic { UP && unread -> read(false, false) }
 	:: atomic { UP && state != Unrecalled -> logged = state }
 	:: atomic { UP -> state = Down }
 	:: atomic { !UP && (BLIND || kept == logged || kept == Closing) -> kept = logged }
 	:: atomic { !UP -> restarted = true; read(true, false) }
-	:: atomic { state == Unrecalled -> recall() }
+	:: atomic { state == Unrecalled && !write && !unread -> recall() }
 	/* The zone declines. The order is over once that is logged, since only then is it told. */
 	:: atomic { ORDERED(state) && !unread -> state = Void; keep(); logged = Void; order = 0 }
 	:: atomic { state == Requested -> state = Closing; keep() }
