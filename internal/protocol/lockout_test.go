@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
 )
 
 // These tests are of a line that one switch has cut off, and another could energise.
@@ -26,24 +26,29 @@ func (m *member) lockOut() {
 	m.handle(plan.Open, false)
 }
 
+// attend takes a switch's switchgear away. Its new node has not been told its position.
+func (w *world) attend(id node.ID) {
+	m, spec := w.members[id], site.SpecOf(w.plan, id.Index())
+	spec.Remote = true
+	m.machine, m.gear.command, m.due = site.New(w.now, m.config(), spec), nil, 0
+}
+
 func (w *world) stays(t *testing.T, id node.ID, at plan.Position, why ...any) {
 	t.Helper()
 	require.Equal(t, []plan.Position{at}, w.moves(id, 3*time.Second), why...)
 }
 
 func TestALockoutBarsOthersWhateverIsAskedOfItsSwitch(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	for _, story := range []string{"pickup r0.0; ask s2; run 1s", "order hold; run 500ms; ask s2; run 1s"} {
 		w := sharingALine(false)
 		w.members[tie].lockOut()
 		w.members[boundary].handle(plan.Open, false)
-		w.play(t, "ask s1; run 200ms; withdraw s1; run 1s; "+story)
+		w.play(t, "ask s1; run 3ms; withdraw s1; run 1s; "+story)
 		w.stays(t, boundary, plan.Open, story)
 	}
 }
 
 func TestASwitchThatIsDeclinedWhileOpenKeepsItsLineOpen(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := sharingALine(false)
 	w.play(t, "pickup r0.0; output 900; run 2s; ask s2; run 12s; order hold; run 1s; dropout r0.0; run 2s")
 	require.Equal(t, plan.Open, w.position(tie))
@@ -55,7 +60,6 @@ func TestASwitchThatIsDeclinedWhileOpenKeepsItsLineOpen(t *testing.T) {
 }
 
 func TestAFeederThatIsCutOffSuppliesNoOther(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := withTie()
 	w.play(t, "order fast-trip; run 500ms")
 	w.members[boundary].lockOut()
@@ -64,7 +68,6 @@ func TestAFeederThatIsCutOffSuppliesNoOther(t *testing.T) {
 }
 
 func TestALockoutUnderAnOrderBarsOthersUntilItIsWithdrawn(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := sharingALine(true)
 	w.play(t, "ask s2; run 1s")
 	w.members[tie].handle(plan.Open, true)
@@ -79,7 +82,6 @@ func TestALockoutUnderAnOrderBarsOthersUntilItIsWithdrawn(t *testing.T) {
 }
 
 func TestARequestThatMayHaveChangedInALockoutIsNoOrder(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	for _, before := range []string{"run 1s", "ask s1; run 1s"} {
 		for _, restart := range []bool{false, true} {
 			for _, pause := range []time.Duration{1100 * tick, 5 * time.Second} {
@@ -98,7 +100,6 @@ func TestARequestThatMayHaveChangedInALockoutIsNoOrder(t *testing.T) {
 }
 
 func TestNoSwitchClosesALineWhoseOtherSwitchIsNotHeard(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	for _, gone := range []string{"kill s2", "cut s2"} {
 		w := sharingALine(false)
 		w.play(t, gone)
@@ -111,8 +112,16 @@ func TestNoSwitchClosesALineWhoseOtherSwitchIsNotHeard(t *testing.T) {
 	}
 }
 
+func TestNoSwitchWaitsForANodeThatHasNoSwitchgear(t *testing.T) {
+	w := sharingALine(false)
+	w.attend(tie)
+	w.play(t, "run 1s; kill s2; ask s1; run 5s")
+	require.Equal(t, plan.Away, w.position(boundary))
+	w.play(t, "withdraw s1; run 1s")
+	require.Equal(t, plan.Home, w.position(boundary))
+}
+
 func TestAClosingWaitsForAFreshReadingOfTheOtherSwitch(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := sharingALine(true)
 	w.play(t, "ask s1; run 1300ms")
 	w.members[tie].gear.Position, w.members[tie].gear.Local = plan.Open, true // its report is lost
@@ -121,7 +130,6 @@ func TestAClosingWaitsForAFreshReadingOfTheOtherSwitch(t *testing.T) {
 }
 
 func TestALiveIslandDoesNotCloseALineThatMayBeLockedOut(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	for _, gone := range []string{"kill s2", "kill leader follower1", "kill leader follower1; start s1; run 1s"} {
 		w := sharingALine(true)
 		w.play(t, "ask s1; run 1s; "+gone)
@@ -142,7 +150,6 @@ func TestALiveIslandWithNoOtherSwitchgearReturnsWithNoAgent(t *testing.T) {
 }
 
 func TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := withTie()
 	w.play(t, "cut r0.1; ask s1; run 1s; kill s1")
 	m := w.members[boundary]
@@ -152,7 +159,6 @@ func TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost(t *testing.T) {
 }
 
 func TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := withTie()
 	m := w.members[boundary]
 	m.gear.stuck = true
@@ -163,7 +169,6 @@ func TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn(t *testing.T) {
 }
 
 func TestALockoutOutlastsALostLog(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	for _, gateway := range []string{"kill s2", "start s2"} {
 		w := sharingALine(false)
 		w.members[tie].lockOut()
@@ -178,7 +183,6 @@ func TestALockoutOutlastsALostLog(t *testing.T) {
 }
 
 func TestAWithdrawnTieStaysClosedWhileItsSectionMayNot(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := sharingALine(false)
 	w.play(t, "ask s2; run 1s")
 	w.members[boundary].lockOut()
@@ -189,7 +193,6 @@ func TestAWithdrawnTieStaysClosedWhileItsSectionMayNot(t *testing.T) {
 }
 
 func TestATransferIsNotDeclinedForTheLineThatItHasOpened(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	p := planWithTie()
 	p.Zones[0].Modes = p.Zones[0].Modes[:2]
 	w := worldOf(p)

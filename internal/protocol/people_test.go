@@ -84,7 +84,8 @@ func TestAHoldRevokesAPermitAndReversesItsChange(t *testing.T) {
 
 func TestAHoldIsNotInForceUntilItsSwitchHasAnswered(t *testing.T) {
 	w := permittedAndStuck(t)
-	w.play(t, "cut s2; order hold; run 500ms")
+	w.attend(boundary) // or the tie could not close without calling the roll
+	w.play(t, "run 1s; cut s2; order hold; run 500ms")
 	w.replaceLeader(t)
 	require.True(t, w.view(t).MayClose())
 	w.members[tie].gear.stuck = false

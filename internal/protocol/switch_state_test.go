@@ -326,9 +326,12 @@ func TestALockoutKeepsTheFeedersOtherSwitchesFromClosing(t *testing.T) {
 	w.members[boundary].handle(plan.Open, true)
 	w.members[tie].handle(plan.Open, false) // the two share a line
 	w.play(t, "ask s2; run 1s")
+	require.Equal(t, plan.Open, w.position(tie), "a person may be on the line")
+	w.members[boundary].handle(plan.Open, false)
+	w.play(t, "withdraw s2; run 200ms; ask s2; run 1s")
 	require.Equal(t, plan.Away, w.position(tie), "it may be restored")
-	w.play(t, "withdraw s2; run 2s")
-	require.Equal(t, plan.Open, w.position(tie))
+	w.play(t, "withdraw s2")
+	require.NotContains(t, w.moves(tie, 2*time.Second), plan.Home)
 
 	w = worldOf(p)
 	w.play(t, "ask s2; run 1s")

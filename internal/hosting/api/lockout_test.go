@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -14,7 +13,6 @@ import (
 )
 
 func TestARequestThatLandsAfterALockoutIsNoOrder(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	inBubble(t, func(t *testing.T, w host.World) {
 		g := runningGeared(t, w, plan.Restoration, gateway.DNP3)
 		g.turn("slow 180ms")
@@ -34,7 +32,6 @@ func TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped(t *testing.T) {
 	for _, method := range []string{"PUT", "DELETE"} {
 		for _, fault := range []string{"pause", "restart"} {
 			t.Run(method+"/"+fault, func(t *testing.T) {
-				bugtest.Open(t, "Not equal")
 				inBubble(t, func(t *testing.T, w host.World) {
 					g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
 					g.turn("hand open")

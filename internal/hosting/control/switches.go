@@ -37,6 +37,10 @@ func (z *zone) unshed() (names []string) {
 	return names
 }
 
+func barred(name, position string) string {
+	return name + " is withdrawn, but must stay " + position + " while another switch may need its section open, or its gateway is not heard"
+}
+
 // stopped tells of the switches that will not close by themselves.
 func (z *zone) stopped() (notices []Notice) {
 	for i, heard := range z.view.Sites {
@@ -44,7 +48,7 @@ func (z *zone) stopped() (notices []Notice) {
 		case course.State == node.Halted:
 			notices = append(notices, Notice{"alarm", name + " was opened by its protection or a person, and stays open until it is withdrawn or asked for"})
 		case course.State == node.Barred:
-			notices = append(notices, Notice{"warning", name + " is withdrawn, but must stay open while another switch may need its section open"})
+			notices = append(notices, Notice{"warning", barred(name, positions[heard.Position])})
 		case course.State != node.Void || heard.Position == plan.Away:
 		case heard.Position == plan.Open:
 			notices = append(notices, Notice{"alarm", name + " stays open until it is withdrawn or asked for again: " + course.Reason.String()})

@@ -23,7 +23,7 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 	case planned.Refused != "" && !already:
 		return Standing{}, Refuse(TransferRefused, "the plan refuses %s: %s", planned.Name, planned.Refused)
 	}
-	idle := false
+	idle, given := false, d.node.Now()
 	if !already {
 		free, err := d.interlock(ctx, planned)
 		if err != nil {
@@ -35,7 +35,7 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 		}
 	}
 	unproven := planned.Refused != "" // it is only reported, and has no permit to wait for
-	tell := wire.Tell{Status: &plan.Status{Connected: true, Output: plan.FullOutput}, Formed: already}
+	tell := wire.Tell{Status: &plan.Status{Connected: true, Output: plan.FullOutput}, Formed: already, Given: given}
 	s, err := d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool {
 		return s.Saved && (s.Permitted || unproven) || s.Declined != "" && !already
 	})
@@ -66,11 +66,12 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 	planned := &d.Plan.Sites[site]
 	logged := planned.Control == plan.Switched
 	home := func(s Standing) bool { return !logged || s.Position == positions[plan.Home] }
-	s, err := d.orderSwitch(ctx, planned, who, wire.Tell{Status: new(plan.Status), Formed: already && logged}, func(s Standing) bool { return s.Saved && home(s) })
+	tell := wire.Tell{Status: new(plan.Status), Formed: already && logged, Given: d.node.Now()}
+	s, err := d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool { return s.Saved && home(s) })
 	switch {
 	case err != nil:
 	case s.state == node.Barred:
-		err = Refuse(NotPermitted, "%s is withdrawn, but must stay open while another switch may need its section open", s.Name)
+		err = Refuse(NotPermitted, "%s", barred(s.Name, s.Position))
 	case !home(s) && s.Driven:
 		err = Refuse(NotPermitted, "%s is withdrawn, but its switchgear is not back yet", s.Name)
 	case !home(s):

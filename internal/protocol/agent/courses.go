@@ -23,6 +23,7 @@ func (l *leader) meetSwitches(m node.Modes) node.Modes {
 		if logged.Served {
 			m.Serves = s.id
 		}
+		s.cut, s.standing.Cut = logged.Cut, logged.Cut
 		s.course, s.standing.Course, s.standing.Position = logged.Course, logged.Course, logged.Position
 		s.standing.Asking = logged.Served && (logged.State.Ordered() || logged.State == node.InForce)
 	}
@@ -43,7 +44,7 @@ func unlisted(m node.Modes, s *siteState) ledger.Switch {
 	logged := ledger.Switch{Served: true, Position: plan.Open}
 	switch {
 	case !s.saved.Status.Connected:
-		logged.State = node.Returning
+		logged.State, logged.Cut = node.Returning, node.Opened
 	case m.Phase == node.Leaving:
 		logged.Course = node.Course{State: node.Void, Reason: node.NoOrder}
 	case m.Away:
@@ -63,7 +64,7 @@ func (l *leader) noteCourses() {
 		case s.standing.State == node.Idle && s.standing.Asking: // an older release's node has no state
 			s.course = node.Course{State: node.Closing}
 		default:
-			s.course = s.standing.Course
+			s.course, s.cut = s.standing.Course, s.standing.Cut
 		}
 	}
 }
@@ -72,7 +73,7 @@ func (l *leader) noteCourses() {
 func (l *leader) switches() (list []ledger.Switch) {
 	for i := range l.sites {
 		s := &l.sites[i]
-		if logged := (ledger.Switch{Position: s.standing.Position, Course: s.course, Served: l.modes.Serves == s.id}); logged != (ledger.Switch{}) {
+		if logged := (ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: l.modes.Serves == s.id}); logged != (ledger.Switch{}) {
 			logged.Name = s.plan.Name
 			list = append(list, logged)
 		}
@@ -81,9 +82,9 @@ func (l *leader) switches() (list []ledger.Switch) {
 }
 
 // recalled is what a node that has just started is told. It needs a usable stamp, or a deposed leader could revive an order.
-func (s *siteState) recalled() node.Course {
+func (s *siteState) recalled() (node.Course, node.Cut) {
 	if s.usable.set && s.standing.State == node.Unrecalled {
-		return s.course
+		return s.course, s.cut
 	}
-	return node.Course{State: node.Unrecalled}
+	return node.Course{State: node.Unrecalled}, node.Uncut
 }

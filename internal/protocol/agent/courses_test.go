@@ -12,9 +12,9 @@ import (
 
 func TestAHoldTakesThePermitOfATieThatHasClosed(t *testing.T) {
 	l := withSwitches(node.Modes{In: supplying, Serves: tie, Away: true}, switches{tieAt: closed})
-	require.True(t, l.permits(&l.sites[tieAt]).Away)
+	require.True(t, l.permits(long, &l.sites[tieAt]).Away)
 	l.holds = zoneHold
-	require.False(t, l.permits(&l.sites[tieAt]).Away)
+	require.False(t, l.permits(long, &l.sites[tieAt]).Away)
 }
 
 func TestALeaderFindsTheLogsSwitchesByName(t *testing.T) {
@@ -43,7 +43,7 @@ func TestOnlyAConfirmedLeaderTellsANodeWhatTheLogHas(t *testing.T) {
 	l := withSwitches(entering, switches{islandAt: {Course: node.Course{State: node.Unrecalled}}})
 	s := &l.sites[islandAt]
 	s.course.State = node.Requested
-	require.Equal(t, node.Requested, l.permits(s).Logged.State)
+	require.Equal(t, node.Requested, l.permits(long, s).Logged.State)
 	s.usable.set = false
-	require.Equal(t, node.Unrecalled, l.permits(s).Logged.State)
+	require.Equal(t, node.Unrecalled, l.permits(long, s).Logged.State)
 }

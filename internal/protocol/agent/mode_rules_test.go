@@ -110,9 +110,9 @@ func TestAPermitIsSentOnlyOnceItIsLogged(t *testing.T) {
 	l := electedOn(entering, asking)
 	l.change.Answered(0, 0, 3)
 	require.Equal(t, permitted, l.next(long))
-	require.False(t, l.permits(&l.sites[0]).Away)
+	require.False(t, l.permits(long, &l.sites[0]).Away)
 	l.saved.Modes = l.modes
-	require.True(t, l.permits(&l.sites[0]).Away)
+	require.True(t, l.permits(long, &l.sites[0]).Away)
 }
 
 func TestAModeIsLeftOnlyOnTheAnswerToTheRevocation(t *testing.T) {
@@ -125,18 +125,18 @@ func TestAModeIsLeftOnlyOnTheAnswerToTheRevocation(t *testing.T) {
 
 func TestASwitchClosesHomeOnlyOnceTheRelaysAreBack(t *testing.T) {
 	l := electedOn(node.Modes{In: island, Phase: node.Leaving, Serves: boundary, Locked: true}, withdrawn)
-	require.False(t, l.permits(&l.sites[0]).Home)
+	require.False(t, l.permits(long, &l.sites[0]).Home)
 	l = electedOn(node.Modes{}, withdrawn)
-	require.True(t, l.permits(&l.sites[0]).Home)
+	require.True(t, l.permits(long, &l.sites[0]).Home)
 }
 
 func TestASwitchsPermitsNeedAStamp(t *testing.T) {
 	for _, logged := range []node.Modes{permitted, {}} {
 		l := electedOn(logged, asking)
-		permits := l.permits(&l.sites[0])
+		permits := l.permits(long, &l.sites[0])
 		require.True(t, permits.Away || permits.Home)
 		l.sites[0].usable.set = false
-		permits = l.permits(&l.sites[0])
+		permits = l.permits(long, &l.sites[0])
 		require.False(t, permits.Away || permits.Home)
 	}
 }
@@ -144,7 +144,7 @@ func TestASwitchsPermitsNeedAStamp(t *testing.T) {
 func TestAnEmptyLogIsNotTakenForNormal(t *testing.T) {
 	l := electedOn(node.Modes{Unknown: true}, withdrawn)
 	require.False(t, l.leasing())
-	require.False(t, l.permits(&l.sites[0]).Home)
+	require.False(t, l.permits(long, &l.sites[0]).Home)
 }
 
 func TestAZoneFoundInASwitchsModeAssumesItsPermit(t *testing.T) {
@@ -172,7 +172,7 @@ func TestAZoneWhoseGroupsFitTwoModesTakesNeither(t *testing.T) {
 	l := electedOn(node.Modes{Unknown: true}, withdrawn)
 	l.relays[0].report.Group = 3
 	require.Equal(t, node.Modes{Unknown: true}, l.next(long), "the group of fast trip is the island's too")
-	require.False(t, l.permits(&l.sites[0]).Home)
+	require.False(t, l.permits(long, &l.sites[0]).Home)
 }
 
 func TestAZoneFoundInTheModeOfAnOpenSwitchKeepsItFromClosingHome(t *testing.T) {
@@ -180,7 +180,7 @@ func TestAZoneFoundInTheModeOfAnOpenSwitchKeepsItFromClosingHome(t *testing.T) {
 	l.zone.Modes[fastTrip-1].Moves, l.relays[0].report.Group = nil, 3
 	l.saved.Modes = l.next(long)
 	require.Equal(t, island, l.modes.In)
-	require.False(t, l.permits(&l.sites[0]).Home)
+	require.False(t, l.permits(long, &l.sites[0]).Home)
 }
 
 func TestAZoneFoundOffNormalWaitsForEveryLease(t *testing.T) {
@@ -237,10 +237,10 @@ func TestAZoneLeavesTheModeThatItIsFoundInOnlyIfAnotherIsStated(t *testing.T) {
 func TestNoPermitIsSentThatTheEpochInFlightTakesAway(t *testing.T) {
 	l := electedOn(permitted, asking)
 	l.flight = new(ledger.Entry)
-	require.False(t, l.permits(&l.sites[0]).Away)
+	require.False(t, l.permits(long, &l.sites[0]).Away)
 	l = electedOn(node.Modes{}, withdrawn)
 	l.flight = &ledger.Entry{Modes: node.Modes{Serves: boundary, Locked: true}}
-	require.False(t, l.permits(&l.sites[0]).Home)
+	require.False(t, l.permits(long, &l.sites[0]).Home)
 }
 
 func TestAPersonCountsThoughTheDeviceCanNoLongerBeRead(t *testing.T) {

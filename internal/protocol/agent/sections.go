@@ -17,20 +17,36 @@ func (s *siteState) inForce() bool {
 	return s.plan.Transfer && s.plan.Refused == "" && s.status.Wish > 0
 }
 
-// lockedOut reports whether protection or a person may need a switch to stay open. One that has only
-// halted may just be showing a line that another switch has opened.
-func (s *siteState) lockedOut() bool {
-	return s.standing.Position == plan.Open && (s.course.Reason == node.Overtaken || s.course.Reason == node.NoOrder)
+// leavesOpen reports whether a switch is open, for whatever reason, with no order to go home. An older release's node has that order if it is Idle.
+func (s *siteState) leavesOpen() bool {
+	return s.standing.Position == plan.Open && !s.course.State.Homing() && s.standing.State != node.Idle
 }
 
-// leftOpen reports whether another switch has stopped open: under an order, so that the feeder may have a fault or a crew
+// keepsOpen reports whether a switch needs its line to stay open. One that follows another leaves that to the other.
+func (s *siteState) keepsOpen() bool { return s.leavesOpen() && s.cut != node.Follows }
+
+// leftOpen reports whether another switch has stopped open: locked out, so that the feeder may have a fault or a crew
 // on it, or else so that the zone has no supply to give. A feeder whose own section has tripped may still be restored.
 func (l *leader) leftOpen(s *siteState) bool {
 	supplies := !s.plan.Island && !l.isolates(s)
-	return slices.ContainsFunc(l.sites, func(other siteState) bool {
-		stopped := other.course.State == node.Void && other.lockedOut() || other.course.State == node.Halted && supplies
-		return other.id != s.id && stopped && l.cutsOff(&other)
-	})
+	for i := range l.sites {
+		other := &l.sites[i]
+		if other.id != s.id && other.leavesOpen() && l.cutsOff(other) &&
+			(other.cut == node.LockedOut || supplies && (other.keepsOpen() || l.modes.Serves != s.id)) {
+			return true
+		}
+	}
+	return false
+}
+
+// keeps reports whether another switch needs a switch's section to stay open, or may for all that is heard of it.
+func (l *leader) keeps(now node.Time, s *siteState) bool {
+	for i := range l.sites {
+		if other := &l.sites[i]; other != s && other.keepsOpen() && l.cutsOff(other) || l.watches(s, other) && l.silent(now, &other.contact) {
+			return true
+		}
+	}
+	return false
 }
 
 // declinesPlain says why a transfer without logged permits is turned down. Its node then keeps it open, though its promise ends.
@@ -64,8 +80,8 @@ func (l *leader) bars(s *siteState, epochs ...*node.Modes) bool {
 		needs := func(m *node.Modes) bool { return m.Serves == other.id && (m.Locked || m.Away || other.wants()) }
 		switch {
 		case other == s || !other.plan.Transfer || !l.cutsOff(other):
-		case s.plan.Island && other.plan.Island && s.standing.Position == plan.Away && other.course.State == node.Returning: // or each would wait for the other
-		case other.inForce() || other.lockedOut() || slices.ContainsFunc(epochs, needs):
+		case s.plan.Island && other.plan.Island && s.standing.Position == plan.Away && other.course.State.Homing(): // or each would wait for the other
+		case other.inForce() || other.keepsOpen() || slices.ContainsFunc(epochs, needs):
 			return true
 		}
 	}

@@ -82,6 +82,9 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 		s.report.Saved, s.report.WishNumber, s.renewAt, s.standing.Answered = 0, 0, 0, 0
 	}
 	report, ok := body.(*wire.SiteReport)
+	if ok && report.Switch != nil && report.Switch.Attended {
+		s.attended = m.Boot
+	}
 	if !ok || !m.Newest || report.Term != l.term || max(report.Wish, report.Cap) > s.plan.Top() ||
 		report.Switch != nil && report.Switch.Answered > s.sent.Number {
 		return
@@ -237,7 +240,7 @@ func (l *leader) answerSites(now node.Time) {
 		ask := renew || l.overdue(now, &s.contact)
 		var permits wire.Permits
 		if s.plan.Control == plan.Switched {
-			permits = l.permits(s)
+			permits = l.permits(now, s)
 		} else if s.status.Status.Connected {
 			permits.Declined = l.declinesPlain(s)
 		}

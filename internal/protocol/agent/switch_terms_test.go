@@ -140,7 +140,7 @@ func TestAPermitNeedsBothTheSavedEpochAndTheNext(t *testing.T) {
 	permits := func(saved, next node.Modes, at int) wire.Permits {
 		l := withSwitches(saved, switches{at: asking})
 		l.modes = next
-		return l.permits(&l.sites[at])
+		return l.permits(long, &l.sites[at])
 	}
 	require.True(t, permits(node.Modes{}, node.Modes{}, islandAt).Home)
 	for _, other := range []node.Modes{{Unknown: true}, {Serves: boundary}} {
@@ -153,11 +153,11 @@ func TestAPermitNeedsBothTheSavedEpochAndTheNext(t *testing.T) {
 	l := withSwitches(permitted, switches{islandAt: asking})
 	l.flight = new(ledger.Entry)
 	l.flight.Modes, l.modes.Away = permitted, false
-	require.False(t, l.permits(&l.sites[islandAt]).Away)
+	require.False(t, l.permits(long, &l.sites[islandAt]).Away)
 	l = withSwitches(node.Modes{}, nil)
 	l.flight, l.modes.Serves = new(ledger.Entry), boundary
-	require.False(t, l.permits(&l.sites[islandAt]).Home)
+	require.False(t, l.permits(long, &l.sites[islandAt]).Home)
 	l = withSwitches(node.Modes{}, nil)
 	l.sites[islandAt].answered = false
-	require.False(t, l.permits(&l.sites[islandAt]).Home)
+	require.False(t, l.permits(long, &l.sites[islandAt]).Home)
 }

@@ -14,14 +14,17 @@ import (
 
 // switchState is what the leader keeps for a site that is a switch.
 type switchState struct {
-	// standing is the last report, or else what the log has. course is as the next epoch will have it.
+	// standing is the last report, or else what the log has. course and cut are as the next epoch will have them.
 	standing wire.SwitchReport
 	course   node.Course
+	cut      node.Cut
 	// sent is the last grant, and owed the number of the last that differed from the one before.
 	sent wire.SwitchGrant
 	owed uint64
 	// homeAt and awayAt are the numbers of the last grants that had those permits.
 	homeAt, awayAt uint64
+
+	rollCall
 }
 
 func (s *siteState) wants() bool { return s.standing.Asking || s.standing.Position == plan.Away }
@@ -41,6 +44,7 @@ func (l *leader) serving() bool {
 func (l *leader) watchSwitches(now node.Time) {
 	m := &l.modes
 	l.noteCourses()
+	l.callRolls()
 	if l.clear = false; m.Unknown {
 		return
 	}
@@ -137,20 +141,22 @@ func (l *leader) mayBeAway(s *siteState) bool {
 }
 
 // permits is what a switch is allowed now. Like a site's, they need a usable stamp from its present boot.
-func (l *leader) permits(s *siteState) wire.Permits {
+func (l *leader) permits(now node.Time, s *siteState) wire.Permits {
 	next, saved := &l.modes, &l.saved.Modes
 	// The next leader may find either the certified epoch or the one in flight, which can differ from both of its neighbours.
 	flying := next
 	if l.flight != nil {
 		flying = &l.flight.Modes
 	}
-	p := wire.Permits{Accepted: saved.Serves == s.id, Barred: l.bars(s, next, saved, flying), Obstructed: true, Logged: s.recalled()}
+	p := wire.Permits{Accepted: saved.Serves == s.id, Barred: l.bars(s, next, saved, flying), Kept: l.keeps(now, s), Obstructed: true}
+	p.Logged, p.LoggedCut = s.recalled()
+	p.Shared, p.Cleared, p.Roll = l.anyWatched(s, func(*siteState) bool { return true }), l.cleared(s), s.roll
 	if next.Unknown || saved.Unknown || !s.answered {
 		return p
 	}
 	ours := next.Serves == s.id || saved.Serves == s.id || flying.Serves == s.id
 	has := func(m *node.Modes) bool { return m.Serves == s.id && m.Away }
-	p.Home = s.usable.set && (!ours || !l.isolates(s)) && !l.anyLocal() && !p.Barred
+	p.Home = s.usable.set && (!ours || !l.isolates(s)) && !l.anyLocal() && !p.Barred && !p.Kept
 	p.Away = s.usable.set && has(saved) && has(flying) && has(next) && s.wants() && l.stops(s) == 0 && !l.anyLocal() && !l.doubts(l.goal())
 	p.Obstructed, p.Declined = ours && l.isolates(s) && s.standing.Position == plan.Home && !l.clear, l.declines(s)
 	return p
@@ -158,7 +164,10 @@ func (l *leader) permits(s *siteState) wire.Permits {
 
 // number makes permits the next grant to a switch, and notes what it may lead to.
 func (s *switchState) number(p wire.Permits) *wire.SwitchGrant {
-	if s.sent.Number++; p != s.sent.Permits {
+	if s.sent.Number++; p.Roll != s.sent.Roll {
+		s.rolledAt = s.sent.Number
+	}
+	if p != s.sent.Permits {
 		s.sent.Permits, s.owed = p, s.sent.Number
 	}
 	if p.Home {

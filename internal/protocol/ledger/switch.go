@@ -16,13 +16,20 @@ type Switch struct {
 	node.Course
 	// Served marks the one that Modes.Serves numbers.
 	Served bool
+	Cut    node.Cut
 }
 
 func switchFields(c *codec.Codec, s *Switch) {
 	wire.Text(c, &s.Name)
 	codec.Whole(c, &s.Position)
 	wire.Course(c, &s.Course)
-	codec.Flags(c, &s.Served)
+	bits := uint8(s.Cut) << 1 // the cut shares a field with the flag, so entries from before it still open
+	if s.Served {
+		bits |= 1
+	}
+	if codec.Whole(c, &bits); c.Reading() {
+		s.Served, s.Cut = bits&1 == 1, node.Cut(bits>>1)
+	}
 }
 
 // Switch returns the switch of a name. One that is not listed is idle at home, unless the log is an older release's.

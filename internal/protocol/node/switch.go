@@ -31,8 +31,23 @@ func (s SwitchState) Ordered() bool { return s == Requested || s == Closing }
 // Homing reports whether the switch has an order to go home that it has not carried out.
 func (s SwitchState) Homing() bool { return s == Returning || s == Barred }
 
-// Course is a switch's state, with the reason for one that is Void. One that is Halted has Overtaken if it has shown a lockout or a person.
+// Course is a switch's state, with the reason for one that is Void.
 type Course struct {
 	State  SwitchState
 	Reason Reason
 }
+
+// Cut says what an open switch needs of others that could energise its line. Only its closing, or an order to go home, lowers it.
+type Cut uint8
+
+// The cuts, from the least to the most that they bar. A log stores their numbers.
+const (
+	// Uncut is not open.
+	Uncut Cut = iota
+	// Follows only shows a line that another switch has opened.
+	Follows
+	// Opened keeps the feeder from its own source, and from supplying another. It may be restored.
+	Opened
+	// LockedOut keeps it from every source: it was stopped under a request, or a person or a lockout has it now.
+	LockedOut
+)

@@ -15,9 +15,6 @@ import (
 // latchTime is how long a controller that has gone away by itself has to set its request.
 const latchTime = time.Second
 
-// The node remembers its last state, plus one, and its position. They can only void what a log has, which may be older.
-const lastState, lastPosition node.Fact = "switch.state", "switch.position"
-
 // stand takes in how the switch stands.
 func (s *Site) stand(now node.Time, is device.SwitchReading) {
 	g, first := s.gear, s.seq == 0
@@ -32,8 +29,17 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 	if g.moving.Ask && g.moving.Shown(is) && is.Asks == g.wanted {
 		g.ordered = false // or the operator's next repeat would be a second order
 	}
-	course := g.after(was, is, first, unbidden)
-	g.SwitchReading = is
+	course, overtaken := g.after(was, is, first, unbidden)
+	if g.SwitchReading = is; first && g.equipment != nil {
+		g.cut = s.rememberedCut()
+	}
+	if overtaken {
+		course, g.cut = halted(is), max(g.cut, s.cutBy(was, first))
+	}
+	if overtaken || first || g.gap {
+		g.freeAt = g.readAt
+	}
+	g.spoilt = !g.known && (g.spoilt || overtaken || first && is.Position == plan.Open)
 	// An operator's order does not wait for a person to leave, nor outlast their move.
 	needed := is.Asks != g.wanted || stopped(course.State, is.Position)
 	if g.ordered && needed && (is.Local && g.readAt >= g.orderedAt || unbidden && stopped(course.State, is.Position)) {
@@ -43,17 +49,20 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 	if first || course != g.Course || is.Position != was.Position || is.Asks != was.Asks {
 		s.enter(now, course)
 	}
+	g.settleCut()
 }
 
-// after is the course that follows from a new reading.
-func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) node.Course {
+// after is the course that follows from a new reading, unless another hand has overtaken its order.
+func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course node.Course, overtaken bool) {
 	asked, withdrawn := is.Asks && !was.Asks, was.Asks && !is.Asks
 	state := g.State
 	switch {
 	case is.Position == plan.Home && !is.Asks:
 		state = node.Idle
 	case is.Position == plan.Away && !is.Asks:
-		state = node.Returning
+		if !state.Homing() {
+			state = node.Returning
+		}
 	case is.Position == plan.Away:
 		if state != node.Void || was.Position != plan.Away {
 			state = node.InForce
@@ -64,24 +73,47 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) node.Co
 		} else if asked || state == node.InForce {
 			state = node.Requested
 		}
-	case is.Local && is.Position == plan.Open: // whatever its request does meanwhile, so the end of that closes nothing
-		return halted(is)
+	case (is.Local || was.Local) && is.Position == plan.Open: // whatever its request does until that is seen to be over
+		return course, true
 	case first:
 		state = node.Unrecalled
+	case (asked || withdrawn) && (g.spoilt || g.gap && stopped(state, is.Position) && is.Position == plan.Open):
+		return course, true // it is not known to have been made since the switch was stopped
 	// A section that opens under an order, or along with one, has only made that order's first move, unless a person can have come and gone.
-	case unbidden && (g.gap || was.Position != plan.Home || !is.Asks || !asked && !state.Ordered() && state != node.Unrecalled):
-		return halted(is)
+	case unbidden && (g.gap || g.moving.Ask || was.Position != plan.Home || !is.Asks || !asked && !state.Ordered() && state != node.Unrecalled):
+		return course, true
 	case asked:
 		state = node.Requested
 	case withdrawn, state == node.Idle: // or withdrawn as it was being opened
 		state = node.Returning
 	case state == node.InForce:
-		return halted(is)
+		return course, true
 	}
 	if state == g.State {
-		return g.Course
+		return g.Course, false
 	}
-	return node.Course{State: state}
+	return node.Course{State: state}, false
+}
+
+// cutBy is the cut that another hand has made since a reading.
+func (s *Site) cutBy(was device.SwitchReading, first bool) node.Cut {
+	switch g := s.gear; {
+	case was.Position == plan.Home && !first && !g.gap && !was.Local && !g.Local && !s.all(func(p permits) bool { return !p.Barred }):
+		return node.Follows
+	case g.Asks || was.Asks || was.Position == plan.Away:
+		return node.LockedOut
+	}
+	return node.Opened
+}
+
+// settleCut makes the cut fit the position and the course.
+func (g *gear) settleCut() {
+	switch {
+	case g.Position != plan.Open:
+		g.cut = node.Uncut
+	case g.State.Homing(), g.cut == node.Uncut, g.cut == node.Follows && !stopped(g.State, g.Position):
+		g.cut = node.Opened
+	}
 }
 
 // stopped reports whether a switch needs a new order to close.
@@ -92,9 +124,6 @@ func stopped(state node.SwitchState, at plan.Position) bool {
 func halted(is device.SwitchReading) node.Course {
 	if is.Asks {
 		return node.Course{State: node.Void, Reason: node.Overtaken}
-	}
-	if is.Local {
-		return node.Course{State: node.Halted, Reason: node.Overtaken}
 	}
 	return node.Course{State: node.Halted}
 }
@@ -115,42 +144,11 @@ func (s *Site) enterFor(now node.Time, course node.Course, zone int) {
 	if course != g.Course || s.seq == 0 {
 		g.Course, g.since = course, s.seq+1
 	}
-	if g.equipment != nil && course.State != node.Unrecalled {
-		s.cfg.Memory.Set(lastState, uint64(course.State)+1)
-		s.cfg.Memory.Set(lastPosition, uint64(g.Position))
-	}
+	g.settleCut()
+	g.roll.lasts = 0
 	if s.Set(now, status); refused {
 		g.refusedBy = zone
 		s.cfg.Outside.Emit(node.Declined{Zone: zone, Reason: course.Reason})
-	}
-}
-
-// recall takes up the course that the zones' logs have. They may lag each other, so an order needs them all.
-func (s *Site) recall(now node.Time) {
-	g := s.gear
-	refused := slices.IndexFunc(s.zones, func(p promise) bool { return p.permits.Logged.State == node.Void })
-	every := func(holds func(node.SwitchState) bool) bool {
-		own := s.cfg.Memory.Get(lastState)
-		return (own == 0 || holds(node.SwitchState(own-1))) && s.all(func(p permits) bool { return holds(p.Logged.State) })
-	}
-	// If it was neither open nor on its way home, another hand has opened it.
-	wasOpen := s.cfg.Memory.Get(lastPosition) == uint64(plan.Open)
-	homing := node.SwitchState(s.cfg.Memory.Get(lastState)-1).Homing() || every(node.SwitchState.Homing)
-	switch {
-	case !g.Asks && (wasOpen || homing) && every(func(was node.SwitchState) bool { return was != node.Idle && was != node.Halted }):
-		s.enter(now, node.Course{State: node.Returning}) // it was withdrawn, then or since
-	case !g.Asks:
-		s.enter(now, halted(device.SwitchReading{Local: !s.all(func(p permits) bool { return p.Logged.Reason != node.Overtaken })}))
-	case g.Position == plan.Open && !wasOpen && s.cfg.Memory.Get(lastState) != 0 && refused < 0:
-		s.enter(now, node.Course{State: node.Void, Reason: node.NoOrder})
-	case every(func(was node.SwitchState) bool {
-		return was == node.Requested || was == node.Closing && g.Position == plan.Home
-	}):
-		s.enter(now, node.Course{State: node.Requested})
-	case refused >= 0:
-		s.enterFor(now, s.zones[refused].permits.Logged, s.site.Zones[refused])
-	default:
-		s.enter(now, node.Course{State: node.Void, Reason: node.NoOrder})
 	}
 }
 
@@ -166,10 +164,10 @@ func (s *Site) advance(now node.Time) {
 		s.enterFor(now, node.Course{State: node.Void, Reason: s.zones[declining].permits.Declined}, s.site.Zones[declining])
 	case g.State == node.Requested && s.permitted():
 		s.enter(now, node.Course{State: node.Closing})
-	case g.State == node.Returning && g.Position == plan.Open && s.barred():
+	case g.State == node.Returning && s.stuck():
 		g.unaided = false
 		s.enter(now, node.Course{State: node.Barred})
-	case g.State == node.Barred && !s.barred():
+	case g.State == node.Barred && !s.stuck():
 		s.enter(now, node.Course{State: node.Returning})
 	}
 }
@@ -185,13 +183,29 @@ func (s *Site) live() bool { return s.site.Island && !s.isolated() }
 
 // barred reports whether a zone that may have its section needs that open for another switch.
 func (s *Site) barred() bool {
-	return !s.all(func(p permits) bool { return !p.Barred || !p.isolates && s.isolated() })
+	return !s.all(func(p permits) bool { return !p.Barred && !p.Kept || !s.hasSection(p) })
+}
+
+func (s *Site) hasSection(p permits) bool { return p.isolates || !s.isolated() }
+
+// stuck reports whether it must not take its next step home. A tie keeps its load supplied while its section may not close,
+// but not for a switch that is closed too, which would wait for this one in turn.
+func (s *Site) stuck() bool {
+	if s.gear.Position == plan.Open || s.live() {
+		return s.barred()
+	}
+	return !s.all(func(p permits) bool { return !p.Kept || !s.hasSection(p) })
+}
+
+// islanded reports whether a zone cannot follow an island until this tie is open.
+func (s *Site) islanded() bool {
+	return s.gear.Position == plan.Away && !s.all(func(p permits) bool { return p.Declined != node.Islanded })
 }
 
 // logged reports whether a zone has saved the present course. The grant that said so had the permits that count.
 func (s *Site) logged(p promise) bool { return p.saved >= s.gear.since }
 
-// mayReturn reports whether it may close at home. One that was in force, and isolates nothing, needs no agent for that.
+// mayReturn reports whether it may close at home. One that was in force, and isolates nothing, needs no agent but for its roll.
 func (s *Site) mayReturn() bool {
 	return !s.barred() && !slices.ContainsFunc(s.zones, func(p promise) bool {
 		if p.permits.isolates {
@@ -207,14 +221,13 @@ func (s *Site) destination(now node.Time) plan.Position {
 	ordered := g.State.Ordered() && s.site.Refused == ""
 	switch {
 	case now < g.latching:
+	case s.islanded() && g.equipment != nil: // a remote one is open only on its operator's word
+		return plan.Open
 	case g.State == node.Returning && (g.Position == plan.Open || s.live()):
 		if s.mayReturn() {
 			return plan.Home
 		}
 	case g.State == node.Returning:
-		return plan.Open
-	// A zone cannot follow an island until its tie is open. A remote one is open only on its operator's word.
-	case g.Position == plan.Away && g.equipment != nil && !s.all(func(p permits) bool { return p.Declined != node.Islanded }):
 		return plan.Open
 	case ordered && g.State == node.Closing:
 		if !s.permitted() || slices.ContainsFunc(s.zones, func(p promise) bool { return !s.logged(p) }) {

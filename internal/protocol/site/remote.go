@@ -1,6 +1,8 @@
 package site
 
 import (
+	"cmp"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
@@ -37,7 +39,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 	}
 	if g := s.gear; driven {
 		if g.age(now); g.ordered && !g.dropped && tell.Status != nil && s.told[m.From] == (request{m.Boot, tell.Number}) {
-			s.pass(now, tell.Status.Connected)
+			s.pass(now, m, tell)
 		}
 	}
 	told := &wire.Told{
@@ -65,13 +67,19 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 
 // pass hands an operator's request to the switchgear, which keeps it. Each repeat of the request earns
 // one write at most, so none is made long after its operator has given up.
-func (s *Site) pass(now node.Time, asks bool) {
-	g, to, state := s.gear, plan.Home, node.Returning
+func (s *Site) pass(now node.Time, m *link.Message, tell *wire.Tell) {
+	g, to, state, asks := s.gear, plan.Home, node.Returning, tell.Status.Connected
 	if asks {
 		to, state = plan.Away, node.Requested
 	}
+	// Switchgear that has stopped open takes only an order that was given once it was free, give or take a reading.
+	halted, free := g.Position == plan.Open && stopped(g.State, g.Position), g.freeAt-freshFor-4*g.usual
+	waited := m.Stamp - cmp.Or(tell.Given, m.Stamp)
 	switch {
 	case !g.known:
+	case halted && m.Arrived-waited < free:
+		g.dropped, g.order = true, device.SwitchCommand{}
+	case halted && (m.SentAfter-waited < free || g.Local || g.State == node.Unrecalled): // a repeat, a reading or the log will tell
 	case g.Asks != asks:
 		g.order = device.SwitchCommand{Ask: true, To: to}
 	case !stopped(g.State, g.Position):

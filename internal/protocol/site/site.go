@@ -257,7 +257,7 @@ func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
 		s.renew(now, p, g.Stamp)
 	}
 	if s.gear != nil && g.Switch != nil {
-		s.permit(p, g)
+		s.permit(now, p, g)
 	} else if g.Switch != nil && g.WishNumber == s.wishNumber {
 		s.decline(now, node.Declined{Zone: p.leader.Zone, Reason: g.Switch.Declined})
 	}
@@ -305,8 +305,10 @@ func (s *Site) Step(now node.Time) node.Time {
 			next = min(next, p.deadline)
 		}
 		// Each new leader asks. To a zone, equipment that cannot be read is a silent site.
-		if p.leader.Leader != 0 && (s.driver == nil || s.seq > 0 && s.driver.reading != nil) && (s.gear == nil || s.gear.known) {
+		if p.leader.Leader != 0 && (s.driver == nil || s.seq > 0 && s.driver.reading != nil) && (s.gear == nil || s.gear.speaks()) {
 			next = min(next, s.inform(now, p))
+		} else if s.gear != nil {
+			s.excuse(now, p)
 		}
 	}
 	s.greeted = true

@@ -33,6 +33,14 @@ type gear struct {
 	// since is the first status of that course, and refusedBy the zone that a refusal came from.
 	since     uint64
 	refusedBy int
+	cut       node.Cut
+	roll      roll
+	// rolledAt is when a zone last wanted a new reading, for another switch's roll.
+	rolledAt node.Time
+	// freeAt is the first reading since which it is known that no other hand has had it.
+	freeAt node.Time
+	// spoilt is set while a write from before another hand had it may still land.
+	spoilt bool
 	// unaided is set while it is on its way home from away.
 	unaided bool
 	// gap says that the switchgear had gone unread for too long before the last reading.
@@ -74,7 +82,7 @@ func StartSwitch(now node.Time, cfg node.Config, spec Spec, write time.Duration,
 	s.gear.equipment, s.gear.write, s.gear.quietUntil = equipment, write, now+node.AtMost(write)
 	s.told = map[node.ID]request{}
 	for i := range s.zones {
-		s.zones[i].permits.Logged.State = node.Unrecalled
+		s.zones[i].permits.Logged.State, s.zones[i].permits.Shared = node.Unrecalled, cfg.Memory.Get(lastAlone) == 0
 	}
 	return Switch{s}
 }
@@ -134,9 +142,12 @@ func (s *Site) tell(now node.Time, asks, already bool) {
 }
 
 // permit takes in a zone's newest permits.
-func (s *Site) permit(p *promise, grant *wire.SiteGrant) {
+func (s *Site) permit(now node.Time, p *promise, grant *wire.SiteGrant) {
 	if grant.Term == p.permits.term && grant.Switch.Number <= p.permits.Number {
 		return
+	}
+	if roll := grant.Switch.Roll; roll != 0 && (roll != p.permits.Roll || grant.Term != p.permits.term) {
+		s.gear.rolledAt, s.gear.stale = now, true
 	}
 	p.permits.term, p.permits.SwitchGrant, p.permits.wishNumber = grant.Term, *grant.Switch, grant.WishNumber
 }
@@ -150,17 +161,18 @@ func (s *Site) operate(now node.Time) node.Time {
 	g := s.gear
 	g.age(now)
 	if s.advance(now); g.equipment == nil {
-		for g.known && s.destination(now) != g.Position {
-			s.stand(now, device.SwitchReading{Position: s.destination(now), Asks: g.Asks})
+		for g.known && s.next(now) != g.Position {
+			s.stand(now, device.SwitchReading{Position: s.next(now), Asks: g.Asks})
 		}
 		g.byHand = g.byHand && !s.all(func(p permits) bool { return g.Asks && p.Away || !g.Asks && p.Home })
 		return node.Never
 	}
+	defer s.remember()
 	if g.pending {
 		return node.Never
 	}
 	write := g.order
-	if to := s.destination(now); !write.Ask && to != g.Position {
+	if to := s.next(now); !write.Ask && to != g.Position {
 		write = device.SwitchCommand{Move: true, To: to}
 	}
 	// Each write follows a read that began once it was called for. Nothing comes between, so events cannot starve it.
@@ -187,9 +199,7 @@ func (s *Site) operate(now node.Time) node.Time {
 	}
 	if command.Writes() {
 		g.last, g.written, g.known = command, now, false
-		if command.By = g.freshUntil(); command.Move && command.To == plan.Open {
-			s.cfg.Memory.Set(lastPosition, uint64(plan.Open)) // so that its next life knows whose move that was
-		}
+		command.By = g.freshUntil()
 	} else if g.stale = false; now >= g.retryAt(write) {
 		g.next = write
 	}
@@ -206,11 +216,25 @@ func (g *gear) retryAt(write device.SwitchCommand) node.Time {
 	return g.written
 }
 
+// excuse answers a zone for a remote switch that has yet to be told its position, so that no roll waits for it.
+func (s *Site) excuse(now node.Time, p *promise) {
+	if s.gear.equipment == nil && p.asked {
+		p.asked = false
+		s.link.Send(now, p.leader.Leader, &wire.SiteReport{Switch: &wire.SwitchReport{Attended: true}})
+	}
+}
+
 // standing is a switch's part of a report to a zone. Zones are asked in ascending order, each once
 // those before it have accepted, so two switches cannot each get half of what both need.
 func (s *Site) standing(p *promise) wire.SwitchReport {
 	g := s.gear
-	report := wire.SwitchReport{Position: g.Position, Asking: g.State.Ordered() || g.State == node.InForce, Course: g.Course}
+	report := wire.SwitchReport{
+		Position: g.Position, Asking: g.State.Ordered() || g.State == node.InForce, Course: g.Course,
+		Cut: g.cut, Call: g.roll.number, Attended: g.equipment == nil,
+	}
+	if g.Local && g.Position == plan.Open {
+		report.Cut = node.LockedOut
+	}
 	if p.permits.term == p.leader.Term {
 		report.Answered = p.permits.Number
 	}

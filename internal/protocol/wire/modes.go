@@ -29,8 +29,13 @@ type Permits struct {
 	Declined node.Reason
 	// Barred says that another switch may need this one's section open. Obstructed says that a relay could not follow if it opened.
 	Barred, Obstructed bool
+	// Shared says that other switchgear may be on its line. Kept says that another switch is left open, or cannot be heard.
+	Shared, Kept bool
 	// Logged is for a switch that is Unrecalled. It is that too, unless the leader is sure of its log.
-	Logged node.Course
+	Logged    node.Course
+	LoggedCut node.Cut
+	// Cleared is its last call that all other switchgear has answered. Roll rises when it must answer another's, with a new reading.
+	Cleared, Roll uint64
 }
 
 // Course lays out a switch's state.
@@ -50,9 +55,12 @@ type SwitchGrant struct {
 
 func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Number)
-	codec.Flags(c, &g.Home, &g.Away, &g.Accepted, &g.Barred, &g.Obstructed)
+	codec.Flags(c, &g.Home, &g.Away, &g.Accepted, &g.Barred, &g.Obstructed, &g.Shared, &g.Kept)
 	codec.Whole(c, &g.Declined)
 	Course(c, &g.Logged)
+	codec.Whole(c, &g.LoggedCut)
+	codec.Whole(c, &g.Cleared)
+	codec.Whole(c, &g.Roll)
 }
 
 // SwitchReport is the part of a SiteReport that only a switch gives. No move of its own is on its way,
@@ -63,11 +71,18 @@ type SwitchReport struct {
 	// Asking says that it is this zone's turn to take up its request.
 	Asking bool
 	node.Course
+	Cut node.Cut
+	// Call numbers its last call of the roll.
+	Call uint64
+	// Attended says that it has no switchgear. One that does not know its position says only that, in a report of no term.
+	Attended bool
 }
 
 func switchReport(c *codec.Codec, r *SwitchReport) {
 	codec.Whole(c, &r.Answered)
 	codec.Whole(c, &r.Position)
-	codec.Flags(c, &r.Asking)
+	codec.Flags(c, &r.Asking, &r.Attended)
 	Course(c, &r.Course)
+	codec.Whole(c, &r.Cut)
+	codec.Whole(c, &r.Call)
 }

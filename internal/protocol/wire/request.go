@@ -15,6 +15,8 @@ type Tell struct {
 	Formed bool
 	// Retract, with no status, withdraws a request unless it has its permit, on which someone may have acted.
 	Retract bool
+	// Given is when a switch's order was first given, on the sender's clock, if it says.
+	Given node.Time
 }
 
 // Fields implements codec.Value.
@@ -23,6 +25,7 @@ func (m *Tell) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Number)
 	codec.Optional(c, &m.Status, status)
 	codec.Flags(c, &m.Formed, &m.Retract)
+	codec.Whole(c, &m.Given)
 }
 
 // Told answers Tell with the site's present state, which a later request may have set.
