@@ -44,7 +44,7 @@ var (
 	permitWhileOpen     = change{"agent/switches.go", " && m.Phase == node.Closed && s.wants()", " && s.wants()"}
 	leaveUnderPermit    = change{"agent/modes.go", "if !m.Away {", "if true {"}
 	revokeUnanswered    = change{"agent/switches.go", "s.standing.Answered <= s.awayAt || ", ""}
-	foundIsOrder        = change{"site/course.go", "\tcase refused >= 0:\n", "case g.Asks:\ns.enter(now, node.Course{State: node.Requested})\ncase refused >= 0:\n"}
+	foundIsOrder        = change{"site/recall.go", "\tcase refused >= 0:\n", "case g.Asks:\ns.enter(now, node.Course{State: node.Requested})\ncase refused >= 0:\n"}
 	closeOnOneZone      = change{"site/course.go", "return s.all(func(p permits) bool { return p.Away })", "return s.zones[0].permits.Away"}
 	obeyOlderPermit     = change{"site/switch.go", "grant.Switch.Number <= p.permits.Number", "false"}
 	emptyIsNormal       = change{"agent/modes.go", "m.Unknown = m.Unknown && modal(l.zone)", "m.Unknown = false"}

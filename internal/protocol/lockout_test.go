@@ -84,12 +84,17 @@ func TestALockoutUnderAnOrderBarsOthersUntilItIsWithdrawn(t *testing.T) {
 func TestARequestThatMayHaveChangedInALockoutIsNoOrder(t *testing.T) {
 	for _, before := range []string{"run 1s", "ask s1; run 1s"} {
 		for _, restart := range []bool{false, true} {
-			for _, pause := range []time.Duration{1100 * tick, 5 * time.Second} {
+			for _, pause := range []time.Duration{0, 5 * time.Second} {
 				w := withTie()
 				w.play(t, before)
 				m := w.members[boundary]
 				m.handle(plan.Open, true)
-				m.pauseFor(pause, func() { m.gear.Asks, m.gear.Local = !m.gear.Asks, false })
+				both := func() { m.gear.Asks, m.gear.Local = !m.gear.Asks, false }
+				if pause == 0 {
+					both()
+				} else {
+					m.pauseFor(pause, both)
+				}
 				if restart {
 					m.start()
 				}

@@ -8,6 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 func TestAHoldTakesThePermitOfATieThatHasClosed(t *testing.T) {
@@ -46,4 +47,19 @@ func TestOnlyAConfirmedLeaderTellsANodeWhatTheLogHas(t *testing.T) {
 	require.Equal(t, node.Requested, l.permits(long, s).Logged.State)
 	s.usable.set = false
 	require.Equal(t, node.Unrecalled, l.permits(long, s).Logged.State)
+}
+
+func TestARollWaitsForANodeThatHasYetToRecallItsState(t *testing.T) {
+	for state, want := range map[node.SwitchState]uint64{node.Idle: 7, node.Unrecalled: 0} {
+		answered := wire.SwitchReport{Answered: 1}
+		l := withSwitches(node.Modes{}, switches{
+			tieAt: {Call: 7}, islandAt: {Answered: 1, Course: node.Course{State: state}}, coveredAt: answered, coveredIslandAt: answered, unprovenAt: answered,
+		})
+		l.callRolls()
+		require.Zero(t, l.cleared(&l.sites[tieAt]), "they have not been asked")
+		for i := range l.sites {
+			l.sites[i].number(l.permits(long, &l.sites[i]))
+		}
+		require.Equal(t, want, l.cleared(&l.sites[tieAt]))
+	}
 }

@@ -1,0 +1,14 @@
+# An order from before the end of a lockout closed the switch
+
+Found by an independent test of the switches, on the real programs. The node took an order to be as new as the moment at which it learnt of it.
+Now an order counts only if it is known to have been made after the node saw the switch free. `models/order` has the rule.
+
+| It showed as | Fix | Test |
+|---|---|---|
+| The request changed in a lockout while the gateway was down or paused | A change counts only between two readings in a row that have `local` off | `TestARequestThatMayHaveChangedInALockoutIsNoOrder` |
+| Slow switchgear took the gateway's own request after a lockout | No change counts while a write from before may land | `TestARequestThatLandsAfterALockoutIsNoOrder` |
+| `ctl transfer` or `ctl withdraw` waited for the gateway through a lockout | An order carries the time at which it was given | `TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped` |
+| A gateway with no disk took a section that had opened unseen for its own move | The log says whether it was open | `TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost` |
+| So did one whose move had been refused | It forgets a move that cannot land | `TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn` |
+
+An order's age is judged to within one reading, about 250 ms, since one that follows `local` off at once must count.
