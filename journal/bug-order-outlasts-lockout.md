@@ -12,3 +12,9 @@ Now an order counts only if it is known to have been made after the node saw the
 | So did one whose move had been refused | It forgets a move that cannot land | `TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn` |
 
 An order's age is judged to within one reading, about 250 ms, since one that follows `local` off at once must count.
+
+## A visit that nobody reads
+
+A person can come and go at open switchgear while its gateway is down, and that looks just like a plain restart. Voiding the order at every restart would leave a
+feeder dead each time, and a withdrawal that waits must still close at home. So the order lapses after 10 s unread, which is less than any work on a line takes.
+The node times a pause, and the zone's leader a dead node (`TestAnOrderLapsesIfItsSwitchStandsOpenUnreadForLong`). A shorter outage, or one that takes the agents too, stays a known issue.

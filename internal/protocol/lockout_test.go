@@ -173,6 +173,26 @@ func TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn(t *testing.T) {
 	w.stays(t, boundary, plan.Open)
 }
 
+func TestAnOrderLapsesIfItsSwitchStandsOpenUnreadForLong(t *testing.T) {
+	for before, order := range map[string]string{"output 900; run 2s; pickup r0.0; ask s1": "withdraw s1", "ask s1; run 1s; pickup r0.0; withdraw s1": "ask s1"} {
+		for _, fault := range []string{"pause", "restart", "restart with the leader"} {
+			w := withTie()
+			w.play(t, before+"; run 1s")
+			if fault == "pause" {
+				w.members[boundary].pauseFor(15*time.Second, func() {})
+			} else if w.play(t, "kill s1; run 15s"); fault == "restart" {
+				w.play(t, "start s1")
+			} else {
+				w.shake(boundary)
+			}
+			w.play(t, "dropout r0.0")
+			w.stays(t, boundary, plan.Open, "%s: %s", before, fault)
+			w.play(t, order+"; run 2s")
+			require.NotEqual(t, plan.Open, w.position(boundary), "%s: %s", before, fault)
+		}
+	}
+}
+
 func TestALockoutOutlastsALostLog(t *testing.T) {
 	for _, gateway := range []string{"kill s2", "start s2"} {
 		w := sharingALine(false)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -210,7 +209,6 @@ func TestAHoldDoesNotCloseASectionThatItsGatewayHasOpened(t *testing.T) {
 }
 
 func TestARefusalOfATransferWhoseNodeHasRestartedOutlastsItsZone(t *testing.T) {
-	bugtest.Open(t, "it has freed itself")
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)
 		c := running(t, n)

@@ -45,11 +45,11 @@ func barred(name, position string) string {
 func (z *zone) stopped() (notices []Notice) {
 	for i, heard := range z.view.Sites {
 		switch name, course := z.plan.Sites[i].Name, heard.Course; {
-		case course.State == node.Halted:
+		case course.State == node.Halted && course.Reason == 0:
 			notices = append(notices, Notice{"alarm", name + " was opened by its protection or a person, and stays open until it is withdrawn or asked for"})
 		case course.State == node.Barred:
 			notices = append(notices, Notice{"warning", barred(name, positions[heard.Position])})
-		case course.State != node.Void || heard.Position == plan.Away:
+		case course.State != node.Void && course.State != node.Halted || heard.Position == plan.Away:
 		case heard.Position == plan.Open:
 			notices = append(notices, Notice{"alarm", name + " stays open until it is withdrawn or asked for again: " + course.Reason.String()})
 		default:

@@ -23,7 +23,7 @@ func (l *leader) meetSwitches(m node.Modes) node.Modes {
 		if logged.Served {
 			m.Serves = s.id
 		}
-		s.cut, s.standing.Cut = logged.Cut, logged.Cut
+		s.cut, s.standing.Cut, s.unheard = logged.Cut, logged.Cut, logged.Unheard
 		s.course, s.standing.Course, s.standing.Position = logged.Course, logged.Course, logged.Position
 		s.standing.Asking = logged.Served && (logged.State.Ordered() || logged.State == node.InForce)
 	}
@@ -56,9 +56,13 @@ func unlisted(m node.Modes, s *siteState) ledger.Switch {
 }
 
 // noteCourses takes the switches' reports into the next epoch. A node that has just started knows less than the log.
-func (l *leader) noteCourses() {
+func (l *leader) noteCourses(now node.Time) {
 	for i := range l.sites {
-		switch s := &l.sites[i]; {
+		s := &l.sites[i]
+		recalled := s.answered && s.standing.State != node.Unrecalled
+		s.unheard = (s.course.State.Ordered() || s.course.State.Homing()) &&
+			(s.unheard && !recalled || s.awaited && l.reached(now, s.askedAt+node.LongestUnread))
+		switch {
 		case s.standing.State == node.Unrecalled:
 			s.standing.Asking = l.modes.Serves == s.id && s.course.State.Ordered() && s.status.Status.Connected
 		case s.standing.State == node.Idle && s.standing.Asking: // an older release's node has no state
@@ -73,7 +77,8 @@ func (l *leader) noteCourses() {
 func (l *leader) switches() (list []ledger.Switch) {
 	for i := range l.sites {
 		s := &l.sites[i]
-		if logged := (ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: l.modes.Serves == s.id}); logged != (ledger.Switch{}) {
+		logged := ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: l.modes.Serves == s.id, Unheard: s.unheard}
+		if logged != (ledger.Switch{}) {
 			logged.Name = s.plan.Name
 			list = append(list, logged)
 		}
@@ -83,8 +88,11 @@ func (l *leader) switches() (list []ledger.Switch) {
 
 // recalled is what a node that has just started is told. It needs a usable stamp, or a deposed leader could revive an order.
 func (s *siteState) recalled() (node.Course, node.Cut) {
-	if s.usable.set && s.standing.State == node.Unrecalled {
-		return s.course, s.cut
+	switch {
+	case !s.usable.set || s.standing.State != node.Unrecalled:
+		return node.Course{State: node.Unrecalled}, node.Uncut
+	case s.unheard && s.standing.Position == plan.Open:
+		return node.Course{State: node.Void, Reason: node.Unwatched}, s.cut
 	}
-	return node.Course{State: node.Unrecalled}, node.Uncut
+	return s.course, s.cut
 }

@@ -18,6 +18,8 @@ type switchState struct {
 	standing wire.SwitchReport
 	course   node.Course
 	cut      node.Cut
+	// unheard is set once it has been silent for too long to keep an order while open.
+	unheard bool
 	// sent is the last grant, and owed the number of the last that differed from the one before.
 	sent wire.SwitchGrant
 	owed uint64
@@ -43,7 +45,7 @@ func (l *leader) serving() bool {
 // watchSwitches takes up a request, and brings the permits that the next epoch logs up to date.
 func (l *leader) watchSwitches(now node.Time) {
 	m := &l.modes
-	l.noteCourses()
+	l.noteCourses(now)
 	l.callRolls()
 	if l.clear = false; m.Unknown {
 		return

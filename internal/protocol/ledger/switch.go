@@ -17,18 +17,19 @@ type Switch struct {
 	// Served marks the one that Modes.Serves numbers.
 	Served bool
 	Cut    node.Cut
+	// Unheard says that it had an order, and has been silent for longer than that lasts if it is open.
+	Unheard bool
 }
 
 func switchFields(c *codec.Codec, s *Switch) {
 	wire.Text(c, &s.Name)
 	codec.Whole(c, &s.Position)
 	wire.Course(c, &s.Course)
-	bits := uint8(s.Cut) << 1 // the cut shares a field with the flag, so entries from before it still open
-	if s.Served {
-		bits |= 1
-	}
-	if codec.Whole(c, &bits); c.Reading() {
-		s.Served, s.Cut = bits&1 == 1, node.Cut(bits>>1)
+	// The cut is among the flags, so that entries from before it still open.
+	follows, opened, lockedOut := s.Cut == node.Follows, s.Cut == node.Opened, s.Cut == node.LockedOut
+	codec.Flags(c, &s.Served, &follows, &opened, &lockedOut, &s.Unheard)
+	if c.Reading() {
+		s.Cut = node.Cut(max(0, slices.Index([]bool{false, follows, opened, lockedOut}, true)))
 	}
 }
 

@@ -1,5 +1,10 @@
 package node
 
+import "time"
+
+// LongestUnread is how long a switch may stand open and unread, and keep its order. No reading shows a person who came and went meanwhile.
+const LongestUnread = 10 * time.Second
+
 // SwitchState says what has become of a switch's last order. Its zones log it, and its node keeps it only while it runs.
 type SwitchState uint8
 
@@ -31,7 +36,7 @@ func (s SwitchState) Ordered() bool { return s == Requested || s == Closing }
 // Homing reports whether the switch has an order to go home that it has not carried out.
 func (s SwitchState) Homing() bool { return s == Returning || s == Barred }
 
-// Course is a switch's state, with the reason for one that is Void.
+// Course is a switch's state, with the reason for one that is Void. One that is Halted has a reason only if it is Unwatched.
 type Course struct {
 	State  SwitchState
 	Reason Reason

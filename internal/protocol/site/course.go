@@ -82,6 +82,9 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course
 	// A section that opens under an order, or along with one, has only made that order's first move, unless a person can have come and gone.
 	case unbidden && (g.gap || g.moving.Ask || was.Position != plan.Home || !is.Asks || !asked && !state.Ordered() && state != node.Unrecalled):
 		return course, true
+	case g.lapsed && is.Position == plan.Open && !stopped(state, is.Position):
+		course.State, course.Reason = halted(is).State, node.Unwatched
+		return course, false
 	case asked:
 		state = node.Requested
 	case withdrawn, state == node.Idle: // or withdrawn as it was being opened

@@ -64,6 +64,8 @@ func (s *Site) recall(now node.Time) {
 	switch {
 	case !g.Asks && wasOpen && every(func(was node.SwitchState) bool { return was != node.Idle && !stopped(was, plan.Open) }):
 		s.enter(now, node.Course{State: node.Returning}) // it was withdrawn, then or since
+	case !g.Asks && wasOpen && !s.all(func(p permits) bool { return p.Logged.Reason != node.Unwatched }):
+		s.enter(now, node.Course{State: node.Halted, Reason: node.Unwatched})
 	case !g.Asks:
 		s.enter(now, node.Course{State: node.Halted})
 	case (wasOpen || g.Position == plan.Home) && every(func(was node.SwitchState) bool {

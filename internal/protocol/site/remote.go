@@ -46,7 +46,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		Number: tell.Number, Remote: remote, Seq: s.seq, Status: s.status, Wish: s.wish, Limit: s.limit,
 		Epochs: make([]uint64, len(s.zones)),
 	}
-	if s.veto.stands(now) {
+	if s.veto.stands() {
 		told.Declined, told.Wish = s.veto.Declined, s.site.Top()
 	}
 	if g := s.gear; g != nil {

@@ -156,7 +156,7 @@ func (s *Site) measure(now node.Time) {
 func (s *Site) Set(now node.Time, status plan.Status) {
 	s.settle(now)
 	wish := s.site.Wish(s.wish, status)
-	if s.veto.final() {
+	if s.veto.final {
 		wish = 0 // so that no zone makes ready for it
 	}
 	if wish < s.wish {
@@ -200,7 +200,7 @@ func (s *Site) settle(now node.Time) {
 			limit = s.site.Top()
 		}
 	}
-	if s.veto.stands(now) {
+	if s.veto.stands() {
 		limit = 0
 	}
 	s.veto.idle = s.veto.idle && limit == 0
@@ -293,9 +293,6 @@ func (s *Site) renew(now node.Time, p *promise, stamp node.Time) {
 func (s *Site) Step(now node.Time) node.Time {
 	s.settle(now)
 	next := s.restrict(now)
-	if s.veto.stands(now) {
-		next = min(next, s.veto.until)
-	}
 	for i := range s.zones {
 		p := &s.zones[i]
 		for a := 0; !s.greeted && a < p.leader.Agents; a++ {

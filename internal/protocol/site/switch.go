@@ -43,8 +43,8 @@ type gear struct {
 	spoilt bool
 	// unaided is set while it is on its way home from away.
 	unaided bool
-	// gap says that the switchgear had gone unread for too long before the last reading.
-	gap bool
+	// gap says that the switchgear had gone unread for too long before the last reading, and lapsed that no order of an open switch lasts so long.
+	gap, lapsed bool
 	// latching is when a controller that went away by itself will have set its request.
 	latching node.Time
 	// byHand is set while a remote switch is closed on its operator's word alone, with no permit yet.
@@ -102,7 +102,7 @@ func (s Switch) Answered(now node.Time, a device.SwitchAnswer) {
 	if g.moving.Shown(*a.Reading) && !a.Reading.Local {
 		g.quietUntil = min(g.quietUntil, g.sent)
 	}
-	g.gap = now > g.freshUntil()+watchInterval
+	g.gap, g.lapsed = now > g.freshUntil()+watchInterval, now > max(g.readAt, g.quietUntil)+node.LongestUnread
 	g.known, g.readAt, g.usual = g.sent >= g.quietUntil, g.sent, min(now-g.sent, 2*g.usual+retryInterval)
 	if s.stand(now, *a.Reading); g.known {
 		g.moving = device.SwitchCommand{}

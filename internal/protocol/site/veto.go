@@ -1,36 +1,32 @@
 package site
 
-import (
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
-)
+import "github.com/epochrelay/epochrelay/internal/protocol/node"
 
 // veto keeps a remote transfer that has no logged permits at 0 once a zone has declined it, though its promise ends.
 type veto struct {
 	node.Declined
-	until node.Time
+	// final says that only its operator's next word ends it.
+	final bool
 	// idle is set while the transfer is known not to be in force: it has been withdrawn, and has had no permit since.
 	idle bool
 }
 
-func (v *veto) stands(now node.Time) bool { return v.Reason != 0 && now < v.until }
-
-func (v *veto) final() bool { return v.until == node.Never }
+func (v *veto) stands() bool { return v.Reason != 0 }
 
 // decline takes in whether a zone declines a transfer. A refusal stands until its operator next speaks. But one that may be
-// in force needs a permit to go back, so it is kept only for as long as the zone says so.
+// in force needs a permit to go back, so the zone may lift it too.
 func (s *Site) decline(now node.Time, why node.Declined) {
 	switch v := &s.veto; {
-	case s.told == nil || s.wish == 0 || s.limit > 0 || v.final():
+	case s.told == nil || s.wish == 0 || s.limit > 0 || v.final:
 	case why.Reason == 0:
 		if why.Zone == v.Zone {
 			v.Declined = why
 		}
 	case v.idle:
-		v.Declined, v.until = why, node.Never
+		v.Declined, v.final = why, true
 		s.Set(now, s.status)
 		s.cfg.Outside.Emit(why)
 	default:
-		v.Declined, v.until = why, now+plan.Promise
+		v.Declined = why
 	}
 }
