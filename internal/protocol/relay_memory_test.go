@@ -182,6 +182,35 @@ func TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass(t *testing.T) {
 	require.False(t, w.headIsLeased())
 }
 
+func TestAFallbackThatIsMissedRevokesThePassThoughTheLeaderIsNew(t *testing.T) {
+	bugtest.Open(t, "it is leased again")
+	for name, story := range map[string]string{
+		"a new leader":     "kill r0.0; run 12s; kill leader; start leader; run 1s; start r0.0",
+		"everything":       "kill r0.0 a0.0 a0.1 a0.2 s0; run 12s; start r0.0 a0.0 a0.1 a0.2 s0",
+		"within a stagger": "kill r0.0; run 3s; start r0.0",
+		"sites that rise":  "kill r0.0 a0.0 a0.1 a0.2; output 900; run 12s; start r0.0 a0.0 a0.1 a0.2; run 3s; output 0",
+	} {
+		for _, dead := range []bool{false, true} {
+			w := newWorld(3)
+			w.members[headRelay].device.Fail(model.Failures{NeverFallsBack: dead})
+			w.play(t, story+"; run 3s")
+			require.Equal(t, !dead, w.headIsLeased(), "it is leased again: %s", name)
+			require.Equal(t, dead, w.view(t).Relays[0].Revoked, name)
+		}
+	}
+}
+
+func TestASoundRelayThatRestartsWithItsLeaderKeepsItsPass(t *testing.T) {
+	for down := time.Duration(0); down < 5*time.Second; down += 250 * tick {
+		w := newWorld(3)
+		w.play(t, "kill r0.0 r0.1 r0.2 leader")
+		w.run(down)
+		w.play(t, "start r0.0 r0.1 r0.2 leader")
+		w.requireOrderFor(t, 8*time.Second)
+		require.Equal(t, []plan.Group{1, 1, 1}, w.groups(), down)
+	}
+}
+
 // A new pass has the digest of the old.
 func TestADoubtThatNoLeaderHeardRevokesNoLaterPass(t *testing.T) {
 	bugtest.Open(t, "the new pass is revoked")
