@@ -9,10 +9,10 @@ Found by an independent audit and by a test of the connectors, on real processes
 | A relay that ignored pulses was leased a second time | One early fallback might be a person's | The first revokes | `TestTheFirstEarlyFallbackEndsThePass` |
 | `daily_switches` began again at each restart | The same as the first | The count for each hour is stored | `TestTheDailyBudgetOutlastsARestart` |
 
-A new pass has the digest of the old, so the node cannot tell them apart. Having `commission` clear the file would need the node's data folder, and would fail silently without it. So the leader acknowledges.
+A new pass has the digest of the old, so the node cannot tell them apart. So the leader acknowledges a doubt, and [`commission` clears one](bug-memory-misplaced.md).
 
 More sound relays now lose their pass, so the alarm says only that the fallback is in doubt.
 
 A test of these fixes found three more. A fallback that was missed while the node was down went unseen, since only the leader knows how old the lease is: it now revokes
 (`TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass`). Such fallbacks were not counted against the budget (`TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget`).
-Nodes with one data folder shared a memory (`TestNodesThatShareADataFolderKeepTheirOwnFacts`). A doubt that no leader heard still revokes the next pass, which costs only gain.
+Nodes with one data folder shared a memory (`TestNodesThatShareADataFolderKeepTheirOwnFacts`).

@@ -21,6 +21,7 @@ func newCommission() *cobra.Command {
 	var (
 		options           ctlOptions
 		bypassed, offline bool
+		data              string
 	)
 	cmd := &cobra.Command{
 		Use:   "commission CONFIG.json --bypassed",
@@ -37,6 +38,7 @@ An earlier pass is removed first. Exit status 1 means that the relay failed.`,
 			if err != nil {
 				return err
 			}
+			c.KeepIn(data)
 			bench, err := service.OpenBench(c, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})))
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
@@ -55,6 +57,7 @@ An earlier pass is removed first. Exit status 1 means that the relay failed.`,
 	flags := cmd.Flags()
 	flags.BoolVar(&bypassed, "bypassed", false, "state that the relay is bypassed, and protects nothing")
 	flags.BoolVar(&offline, "offline", false, "print the pass for ctl pass, and do not call the API")
+	flags.StringVar(&data, "data", "", "the gateway's own --data `folder`, if it is given one")
 	options.addFlags(flags, "http://"+inventory.DefaultAPIAddress, "")
 	return cmd
 }
@@ -78,6 +81,9 @@ func commission(cmd *cobra.Command, c *service.Config, bench *service.Bench, cli
 	bench.Ask = func() { fmt.Fprintln(out, "Cut the relay's power now, and restore it at once.") }
 	if err := relay.Commission(*c.Relay, bench, func(step string) { fmt.Fprintln(out, step) }); err != nil {
 		return broken(fmt.Errorf("%s failed: %w", c.Name, err))
+	}
+	if err := service.Acquit(c); err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The gateway's memory cannot be written, and any doubt that it has of %s will revoke this pass: %v\n", c.Name, err)
 	}
 	if client == nil {
 		fmt.Fprintf(out, "%s passed with digest %s, which epochrelay ctl pass can log.\n", c.Name, digest)

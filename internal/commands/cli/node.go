@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -53,7 +51,7 @@ func Node(name, short string, role node.Role, open func(*service.Config, *slog.L
 			if c.Node.Role() != role {
 				return fmt.Errorf("%s is the configuration of %s, which is no %s", args[0], c.Node, cmd.Name())
 			}
-			c.Data = cmp.Or(data, c.Data, filepath.Join(service.StateFolder, c.Node.String()))
+			c.KeepIn(data)
 			signal.Ignore(syscall.SIGPIPE) // or a log's reader would take the node with it
 			log := service.NewLogQueue(cmd.ErrOrStderr())
 			defer log.Flush()

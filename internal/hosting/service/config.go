@@ -3,6 +3,7 @@
 package service
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -171,6 +172,11 @@ func Load(path string) (*Config, error) {
 	}
 	c.Key, c.Data = c.Path(c.Key), c.Path(c.Data)
 	return c, nil
+}
+
+// KeepIn sets Data to the folder that was given, or else the configuration's, or else the usual one.
+func (c *Config) KeepIn(given string) {
+	c.Data = cmp.Or(given, c.Data, filepath.Join(StateFolder, c.Node.String()))
 }
 
 // Path makes a path in the configuration usable from the current folder.

@@ -15,6 +15,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 )
 
 const (
@@ -30,40 +31,70 @@ const (
 type storedMemory struct {
 	Version int `json:"version"`
 	// Key is the node's, as of the last write.
-	Key   keys.Point           `json:"key"`
+	Key keys.Point `json:"key"`
+	// Owner names the node and its deployment, if that has a name.
+	Owner string               `json:"owner,omitempty"`
 	Facts map[node.Fact]uint64 `json:"facts"`
 }
 
 // memoryStore keeps a node.Memory in the node's data folder. Two deployments may share that, since it has a default and
-// both have an r0.0. So may two nodes. So a memory is named for its node and its configuration's folder, and follows its key if that folder is moved.
+// both have an r0.0. So may two nodes. So a memory is named for its node and its configuration's folder, and follows its owner or its key if that folder is moved.
 type memoryStore struct {
-	folder  string
-	writing sync.WaitGroup
-	closed  chan struct{}
-	close   func()
-	failing bool
+	folder, owner string
+	writing       sync.WaitGroup
+	closed        chan struct{}
+	close         func()
+	failing       bool
+}
+
+func newMemoryStore(c *Config) (*memoryStore, error) {
+	home, err := filepath.Abs(c.Dir)
+	digest, closed := sha256.Sum256([]byte(filepath.Join(home, c.Node.String()))), make(chan struct{})
+	s := &memoryStore{folder: filepath.Join(c.Data, fmt.Sprintf("%s%x", memoryPrefix, digest[:6])), closed: closed, close: sync.OnceFunc(func() { close(closed) })}
+	if c.Deployment != "" {
+		s.owner = fmt.Sprint(c.Deployment, "/", c.Node)
+	}
+	return s, err
 }
 
 // remember gives the node's machine its memory.
 func (n *Node) remember() error {
 	c := n.Config
-	home, err := filepath.Abs(c.Dir)
+	s, err := newMemoryStore(c)
 	if err != nil {
 		return err
 	}
-	digest, closed := sha256.Sum256([]byte(filepath.Join(home, c.Node.String()))), make(chan struct{})
-	s := &memoryStore{folder: filepath.Join(c.Data, fmt.Sprintf("%s%x", memoryPrefix, digest[:6])), closed: closed, close: sync.OnceFunc(func() { close(closed) })}
 	facts, err := s.load(n.ownKey())
 	if err != nil {
 		slog.Error("what this node remembered is lost, so it assumes the worst", "node", c.Node, "error", err)
 	}
 	n.memory, n.Setup.Memory = s, node.NewMemory(facts, err != nil, func(facts map[node.Fact]uint64) {
 		s.writing.Go(func() {
-			worked := s.write(c.Node, storedMemory{Version: memoryVersion, Key: n.ownKey(), Facts: facts})
+			worked := s.write(c.Node, n.ownKey(), facts)
 			n.Post(func(node.Time) { n.Setup.Memory.Stored(worked) })
 		})
 	})
 	return nil
+}
+
+// Acquit ends the doubt that a stopped relay's node has of its device, which has just passed commissioning. Its memory may be damaged.
+func Acquit(c *Config) error {
+	s, err := newMemoryStore(c)
+	own, keyErr := keys.Load(c.Key, c.Node)
+	if err != nil {
+		return err
+	}
+	var key keys.Point
+	if keyErr == nil { // commissioning does not need it
+		key = own.Public().Exchange
+	}
+	facts, lost := s.load(key)
+	memory := node.NewMemory(facts, false, func(facts map[node.Fact]uint64) { err = s.put(key, facts) })
+	if relay.Acquit(memory); lost != nil {
+		return s.put(key, nil)
+	}
+	memory.Flush()
+	return err
 }
 
 func (n *Node) ownKey() keys.Point {
@@ -84,8 +115,11 @@ func (s *memoryStore) load(key keys.Point) (map[node.Fact]uint64, error) {
 	}
 	for _, entry := range entries {
 		if other := filepath.Join(data, entry.Name()); strings.HasPrefix(entry.Name(), memoryPrefix) {
-			if stored, err := readMemory(other); err == nil && stored.Key == key {
-				return stored.Facts, os.Rename(other, s.folder)
+			if stored, err := readMemory(other); err == nil && (stored.Key == key || s.owner != "" && stored.Owner == s.owner) {
+				if os.Rename(other, s.folder) != nil {
+					s.folder = other
+				}
+				return stored.Facts, nil
 			}
 		}
 	}
@@ -106,8 +140,8 @@ func readMemory(folder string) (storedMemory, error) {
 }
 
 // write reports whether it worked, and if not takes its time.
-func (s *memoryStore) write(id node.ID, stored storedMemory) bool {
-	err := s.put(stored)
+func (s *memoryStore) write(id node.ID, key keys.Point, facts map[node.Fact]uint64) bool {
+	err := s.put(key, facts)
 	if err != nil && !s.failing {
 		slog.Error("the data folder cannot be written, so a restart would forget what this node has seen", "node", id, "error", err)
 	}
@@ -120,7 +154,8 @@ func (s *memoryStore) write(id node.ID, stored storedMemory) bool {
 	return err == nil
 }
 
-func (s *memoryStore) put(stored storedMemory) error {
+func (s *memoryStore) put(key keys.Point, facts map[node.Fact]uint64) error {
+	stored := storedMemory{Version: memoryVersion, Key: key, Owner: s.owner, Facts: facts}
 	if _, err := os.Stat(s.folder); !errors.Is(err, fs.ErrNotExist) {
 		return files.ReplaceJSON(filepath.Join(s.folder, memoryFile), stored, files.Public)
 	}
@@ -139,21 +174,27 @@ func (s *memoryStore) put(stored storedMemory) error {
 	return errors.Join(files.Sync(data), files.Sync(filepath.Dir(filepath.Clean(data))))
 }
 
-// remembering is a machine whose memory is stored after each step.
+// remembering is a machine whose memory is stored after each step, and under each new key.
 type remembering struct {
 	node.Machine
-	memory *node.Memory
+	node       *Node
+	generation uint64
 }
 
-func (r remembering) Step(now node.Time) node.Time {
-	defer r.memory.Flush()
+func (r *remembering) Step(now node.Time) node.Time {
+	memory := r.node.Setup.Memory
+	if generation := r.node.keyring.generation; generation != r.generation {
+		r.generation = generation
+		memory.Touch()
+	}
+	defer memory.Flush()
 	return r.Machine.Step(now)
 }
 
 // Start runs a machine on the node.
 func (n *Node) Start(machine node.Machine) error {
 	if n.memory != nil {
-		machine = remembering{machine, n.Setup.Memory}
+		machine = &remembering{Machine: machine, node: n}
 	}
 	return n.Node.Start(machine)
 }

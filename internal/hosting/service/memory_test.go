@@ -1,6 +1,8 @@
 package service
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,16 +14,23 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// setter sets a fact, and stops its loop once that is kept.
+// setter sets a fact, does one more thing once that is kept, and stops its loop once all is kept.
 type setter struct {
 	*Node
-	value uint64
+	value     uint64
+	meanwhile func(*Node)
 }
 
-func (setter) Receive(node.Time, []byte) {}
+func (*setter) Receive(node.Time, []byte) {}
 
-func (s setter) Step(node.Time) node.Time {
-	if s.Setup.Memory.Set("fact", s.value); s.Setup.Memory.Kept() {
+func (s *setter) Step(now node.Time) node.Time {
+	switch s.Setup.Memory.Set("fact", s.value); {
+	case !s.Setup.Memory.Kept():
+	case s.meanwhile != nil:
+		s.meanwhile(s.Node)
+		s.meanwhile = nil
+		return now + 1
+	default:
 		s.Loop().Stop(nil)
 	}
 	return node.Never
@@ -35,8 +44,18 @@ func live(t *testing.T, home, data string, key byte, value uint64) (found uint64
 
 func liveAs(t *testing.T, id node.ID, home, data string, key byte, value uint64) (found uint64, lost bool) {
 	t.Helper()
+	return liveOn(t, configured(t, id, home, data, key), value, func(*Node) {})
+}
+
+func configured(t *testing.T, id node.ID, home, data string, key byte) *Config {
 	c := &Config{Node: id, Plan: strings.Repeat("0", 64), Listen: "127.0.0.1:0", Key: filepath.Join(t.TempDir(), "key"), Data: data, Dir: home}
 	require.NoError(t, keys.FromSeed(id, [32]byte{key}).Save(c.Key))
+	return c
+}
+
+// liveOn calls meanwhile on the loop, once the value is kept.
+func liveOn(t *testing.T, c *Config, value uint64, meanwhile func(*Node)) (found uint64, lost bool) {
+	t.Helper()
 	p, err := NewProcess()
 	require.NoError(t, err)
 	defer p.Close()
@@ -44,7 +63,7 @@ func liveAs(t *testing.T, id node.ID, home, data string, key byte, value uint64)
 	require.NoError(t, err)
 	defer n.Close()
 	found, lost = n.Setup.Memory.Get("fact"), n.Setup.Memory.Lost()
-	require.NoError(t, n.Start(setter{n, value}))
+	require.NoError(t, n.Start(&setter{n, value, meanwhile}))
 	require.NoError(t, p.Run())
 	return found, lost
 }
@@ -94,4 +113,65 @@ func TestNodesThatShareADataFolderKeepTheirOwnFacts(t *testing.T) {
 	require.Zero(t, found)
 	found, _ = live(t, "/etc/a", data, 1, 7)
 	require.EqualValues(t, 7, found)
+}
+
+func TestAMemoryFollowsAMoveAfterANewKeyThoughNoFactHasChanged(t *testing.T) {
+	id := node.Relay(0, 0)
+	for name, rotate := range map[string]func(data string){
+		"at a start": func(data string) { live(t, "/etc/a", data, 2, 7) },
+		"by a reload": func(data string) {
+			liveOn(t, configured(t, id, "/etc/a", data, 1), 7, func(n *Node) { require.NoError(t, n.Reload(configured(t, id, "/etc/a", data, 2))) })
+		},
+	} {
+		data := t.TempDir()
+		live(t, "/etc/a", data, 1, 7)
+		rotate(data)
+		found, _ := live(t, "/etc/b", data, 2, 7)
+		require.EqualValues(t, 7, found, name)
+	}
+}
+
+func TestAMemoryFollowsItsDeploymentThroughANewKeyAndAMoveAtOnce(t *testing.T) {
+	data := t.TempDir()
+	for key, life := range []struct {
+		deployment string
+		finds      uint64
+	}{{"ours", 0}, {"ours", 7}, {"theirs", 0}} {
+		c := configured(t, node.Relay(0, 0), fmt.Sprint("/etc/", key), data, byte(key))
+		c.Deployment = life.deployment
+		found, _ := liveOn(t, c, 7, nil)
+		require.Equal(t, life.finds, found, key)
+	}
+}
+
+func TestAMemoryThatCannotBeRenamedIsNotLost(t *testing.T) {
+	data := t.TempDir()
+	live(t, "/etc/a", data, 1, 7)
+	// No disk takes a name so long, and root cannot be kept from writing.
+	s := &memoryStore{folder: filepath.Join(data, strings.Repeat("m", 300))}
+	facts, err := s.load(keys.FromSeed(node.Relay(0, 0), [32]byte{1}).Public().Exchange)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, facts["fact"])
+}
+
+func TestCommissioningEndsADoubtAndNothingElseOrSaysThatItCannot(t *testing.T) {
+	data := t.TempDir()
+	c := configured(t, node.Relay(0, 0), "/etc/a", data, 1)
+	require.NoError(t, Acquit(c))
+	made, _ := os.ReadDir(data)
+	require.Empty(t, made)
+
+	liveOn(t, c, 7, func(n *Node) { n.Setup.Memory.Set("logic_in_doubt", 1) })
+	require.NoError(t, Acquit(c))
+	found, _ := liveOn(t, c, 7, func(n *Node) { require.Zero(t, n.Setup.Memory.Get("logic_in_doubt")) })
+	require.EqualValues(t, 7, found)
+
+	paths, _ := filepath.Glob(filepath.Join(data, "*", memoryFile))
+	require.NoError(t, os.WriteFile(paths[0], nil, 0o600))
+	require.NoError(t, Acquit(c))
+	_, lost := liveOn(t, c, 7, nil)
+	require.False(t, lost)
+
+	require.NoError(t, errors.Join(os.Remove(paths[0]), os.MkdirAll(filepath.Join(paths[0], "in the way"), 0o700)))
+	require.Error(t, Acquit(c))
 }

@@ -9,12 +9,17 @@ import (
 	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // turnsFile, in a node's data folder, has the newest plan that it has run. A machine's folder may be replaced by an older one, and this is not.
-const turnsFile = "plans.json"
+// Nodes may share a data folder, and change plan one by one.
+func turnsFile(id node.ID) string { return "plans-" + id.String() + ".json" }
 
-// turns goes by deployment, since two may share a data folder.
+// sharedTurnsFile is read by a node that has yet to write its own.
+const sharedTurnsFile = "plans.json"
+
+// turns goes by deployment, since two may share a data folder too.
 type turns struct {
 	Version int             `json:"version"`
 	Newest  map[string]turn `json:"newest"`
@@ -33,7 +38,11 @@ func claimTurn(c *Config) error {
 	if c.Data == "" {
 		return nil
 	}
-	path, known := filepath.Join(c.Data, turnsFile), turns{}
+	own, known := filepath.Join(c.Data, turnsFile(c.Node)), turns{}
+	path := own
+	if _, err := os.Stat(own); errors.Is(err, fs.ErrNotExist) {
+		path = filepath.Join(c.Data, sharedTurnsFile)
+	}
 	err := files.ReadJSON(path, &known)
 	if files.Release(path); errors.Is(err, fs.ErrNotExist) {
 		err = nil
@@ -52,7 +61,7 @@ func claimTurn(c *Config) error {
 			newest.Inherited = c.Plan
 		}
 		known.Newest[c.Deployment] = newest
-		err = errors.Join(err, os.MkdirAll(c.Data, 0o700), files.ReplaceJSON(path, known, files.Public))
+		err = errors.Join(err, os.MkdirAll(c.Data, 0o700), files.ReplaceJSON(own, known, files.Public))
 	}
 	if err != nil {
 		slog.Error("the list of plans that this node has run cannot be read or kept", "node", c.Node, "error", err)

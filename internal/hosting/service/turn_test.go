@@ -6,13 +6,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 func TestTheFirstVersionOfANodesPlansIsRead(t *testing.T) {
 	data := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(data, turnsFile), []byte(`{"version": 1, "newest": {"ours": {"turn": 2, "plan": "b"}}}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(data, "plans.json"), []byte(`{"version": 1, "newest": {"ours": {"turn": 2, "plan": "b"}}}`), 0o600))
 	claim := func(deployment string, turn int, plan string) error {
-		return claimTurn(&Config{Data: data, Identity: Identity{Deployment: deployment}, Turn: turn, Plan: plan})
+		return claimTurn(&Config{Node: node.Relay(0, 0), Data: data, Identity: Identity{Deployment: deployment}, Turn: turn, Plan: plan})
 	}
 	require.ErrorContains(t, claim("ours", 1, "a"), "has since been given plan b")
 	require.NoError(t, claim("theirs", 1, "a"))
@@ -23,7 +25,7 @@ func TestTheFirstVersionOfANodesPlansIsRead(t *testing.T) {
 func TestABackupFromAnEarlierReleaseBringsNoPlanBack(t *testing.T) {
 	data := t.TempDir()
 	claim := func(deployment string, turn int, plan string) error {
-		return claimTurn(&Config{Data: data, Identity: Identity{Deployment: deployment, Upgraded: deployment != ""}, Turn: turn, Plan: plan})
+		return claimTurn(&Config{Node: node.Relay(0, 0), Data: data, Identity: Identity{Deployment: deployment, Upgraded: deployment != ""}, Turn: turn, Plan: plan})
 	}
 	require.NoError(t, claim("", 0, "a"))
 	require.NoError(t, claim("ours", 0, "a"))
@@ -32,4 +34,14 @@ func TestABackupFromAnEarlierReleaseBringsNoPlanBack(t *testing.T) {
 	require.Error(t, claim("", 0, "a"))
 	require.Error(t, claim("named anew", 0, "a"))
 	require.NoError(t, claim("another", 0, "c"))
+}
+
+func TestNodesThatShareADataFolderChangePlanOneByOne(t *testing.T) {
+	data := t.TempDir()
+	claim := func(relay, turn int, plan string) error {
+		return claimTurn(&Config{Node: node.Relay(0, relay), Data: data, Identity: Identity{Deployment: "ours"}, Turn: turn, Plan: plan})
+	}
+	require.NoError(t, claim(0, 1, "b"))
+	require.NoError(t, claim(1, 0, "a"))
+	require.Error(t, claim(0, 0, "a"))
 }

@@ -32,8 +32,14 @@ func (n *Node) recall(now node.Time) {
 	if n.tag = n.placeTag(); memory.Get(placeFact)&^0xffff == n.tag {
 		s.recalled = place{plan.Group(memory.Get(placeFact) & 0xff), plan.Group(memory.Get(placeFact) >> 8 & 0xff)}
 	}
+	if next := s.recalled.next; next != plan.Inactive {
+		s.abandoned[next] = failures{count: 1, first: now, last: now} // the last life's selection may yet land
+	}
 	n.wear.recall(now, &n.spec, memory)
 }
+
+// Acquit ends the doubt in the memory of a stopped node, whose device has just passed commissioning.
+func Acquit(memory *node.Memory) { memory.Set(doubtFact, 0) }
 
 // remember stores what a restart must not forget.
 func (n *Node) remember(now node.Time) {
