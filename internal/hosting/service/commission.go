@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
@@ -27,6 +28,9 @@ type Bench struct {
 	calls   *calls
 	// doubted is set if the last answer with no reading came from the relay itself, or its converter.
 	doubted bool
+	// witness is given up at giveWayAt, unless the relay has been read by then. It may take only one connection.
+	witness   *witness
+	giveWayAt node.Time
 	// Close ends the connection, and lets the relay's node start.
 	Close func()
 }
@@ -56,11 +60,13 @@ func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	b := &Bench{driver: driver, calls: calls, answers: make(chan device.Answer, 1), Close: func() {
+	b := &Bench{driver: driver, calls: calls, answers: make(chan device.Answer, 1), witness: newWitness(c.Device.Address)}
+	b.giveWayAt, b.Close = host.Now()+time.Second, func() {
 		cancel()
 		running.Wait()
+		b.witness.close()
 		_ = port.Close() // nothing was sent on it
-	}}
+	}
 	running.Go(func() { driver.Run(ctx, b) })
 	return b, nil
 }
@@ -79,8 +85,12 @@ func (*Bench) SleepUntil(at node.Time) {
 func (b *Bench) Do(command device.Command) device.Answer {
 	b.driver.Do(command)
 	answer := <-b.answers
-	if answer.Reading == nil {
-		b.doubted = answer.Doubt != device.NoDoubt
+	if answer.Reading != nil {
+		b.giveWayAt = node.Never
+		return answer
+	}
+	if b.doubted = answer.Doubt != device.NoDoubt; host.Now() >= b.giveWayAt {
+		b.witness.close()
 	}
 	return answer
 }
@@ -94,7 +104,13 @@ func (b *Bench) AwayAt(given node.Time) node.Time {
 }
 
 // CyclePower implements relay.Bench.
-func (b *Bench) CyclePower() { b.Ask() }
+func (b *Bench) CyclePower() {
+	b.calls.unreached.Store(false)
+	b.Ask()
+}
+
+// StayedUp implements relay.Bench. If every call was answered, the far end may be a converter with a supply of its own.
+func (b *Bench) StayedUp() bool { return b.calls.unreached.Load() && b.witness.alive() }
 
 // Answered implements device.RelayNode.
 func (b *Bench) Answered(_ node.Time, answer device.Answer) { b.answers <- answer }
@@ -112,6 +128,8 @@ type calls struct {
 	// began is when the last attempt began, and failed when the one before it did.
 	began  node.Time
 	failed atomic.Int64
+	// unreached is set by an attempt that nothing answered.
+	unreached atomic.Bool
 }
 
 func (c *calls) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -120,6 +138,8 @@ func (c *calls) dial(ctx context.Context, network, address string) (net.Conn, er
 	conn, err := (&net.Dialer{Timeout: c.patience}).DialContext(ctx, network, address)
 	if err == nil {
 		c.patience = min(c.patience, max(shortestCall, 3*(host.Now()-c.began)))
+	} else if !errors.Is(err, syscall.ECONNREFUSED) {
+		c.unreached.Store(true)
 	}
 	return conn, err
 }

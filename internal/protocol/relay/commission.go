@@ -22,6 +22,8 @@ type Bench interface {
 	// AwayAt is the last moment at which the relay is known to have been away, once it is back. The last
 	// command that brought no reading was given at a time, but may have waited for an older attempt to connect.
 	AwayAt(given node.Time) node.Time
+	// StayedUp reports whether the relay, once it is back, is known only to have been out of reach. It may take seconds.
+	StayedUp() bool
 }
 
 const (
@@ -38,7 +40,7 @@ const (
 )
 
 // Commission watches a relay do all that a lease relies on: in each leased group, fall back a timeout after
-// its selection or the last pulse, no sooner; and power up on its default. It tells of each step, and leaves
+// its selection or the last pulse, no sooner; keep each mode's group; and power up on its default. It tells of each step, and leaves
 // the relay on the default that it found. Unless it returns an error, Spec.Pass may be logged.
 func Commission(spec Spec, bench Bench, tell func(step string)) error {
 	if !spec.Leased() {
@@ -83,6 +85,12 @@ func (c commissioning) run(tell func(string)) error {
 			return fmt.Errorf("group %d: %w", group, err)
 		}
 	}
+	for group := c.Default + 1; group <= c.Default+c.Others; group++ {
+		tell(fmt.Sprintf("group %d: staying with no pulse", group))
+		if err := c.restore(group); err != nil {
+			return fmt.Errorf("group %d: %w", group, err)
+		}
+	}
 	tell("powering up on the default")
 	if err := retry(powerTries, c.powersUp); err != nil {
 		return fmt.Errorf("power-up: %w", err)
@@ -90,10 +98,10 @@ func (c commissioning) run(tell func(string)) error {
 	return nil
 }
 
-// retry repeats a test whose reading came too late.
+// retry repeats a test that showed nothing.
 func retry(tries int, test func() error) error {
 	err := errLate
-	for ; tries > 0 && errors.Is(err, errLate); tries-- {
+	for ; tries > 0 && (errors.Is(err, errLate) || errors.Is(err, errNotCut)); tries-- {
 		err = test()
 	}
 	return err
@@ -147,6 +155,8 @@ func (c commissioning) expect(at node.Time, group plan.Group, when string) error
 // errLate says that a reading came too late to show anything.
 var errLate = errors.New("the relay answered too late to time its fallback")
 
+var errNotCut = errors.New("the relay was out of reach for a while, but did not restart")
+
 // fallsBack selects a first group, restarts the timer with a second write, and times the fallback from that.
 func (c commissioning) fallsBack(first plan.Group, op device.Op, group plan.Group) error {
 	selected, _, err := c.write(device.Select, first)
@@ -191,17 +201,20 @@ func (c commissioning) powersUp() error {
 		if gone != node.Never {
 			op = device.Read
 		}
-		switch r := c.Do(device.Command{Op: op, By: node.Never}).Reading; {
+		r := c.Do(device.Command{Op: op, By: node.Never}).Reading
+		switch now, awayAt := c.Now(), c.AwayAt(missed); {
 		case r == nil:
 			gone, missed = min(gone, at), at
 		case gone == node.Never && r.Group == 1:
+		case gone != node.Never && c.StayedUp():
+			return errNotCut
 		case r.Group != c.Default:
 			return fmt.Errorf("the relay came up on group %d and not %d", r.Group, c.Default)
 		case gone == node.Never:
 			return errors.New("the relay left its group without being seen to lose power")
-		case c.Primary && c.Now()-gone < c.Timeout:
+		case c.Primary && now-gone < c.Timeout:
 			return fmt.Errorf("the relay was back in under %v, which its backups rely on", c.Timeout)
-		case c.Now()-c.AwayAt(missed) >= node.AtLeast(c.Timeout):
+		case now-awayAt >= node.AtLeast(c.Timeout):
 			return fmt.Errorf("%w, which would hide where it came up; a timeout_ms well below %v may help", errLate, c.Timeout)
 		default:
 			return nil

@@ -34,6 +34,14 @@ func TestCommissioningLeavesARelayOnTheModesGroupThatItFound(t *testing.T) {
 	}
 }
 
+func TestAModesGroupThatFallsBackGetsNoPass(t *testing.T) {
+	spec, b := threeGroups, newModelBench(false, 5*time.Second)
+	entered := b.Spec()
+	spec.Others, entered.Groups = 2, append(entered.Groups, model.Group{}, model.Group{Fallback: 3})
+	b.Load(entered)
+	require.ErrorContains(t, Commission(spec, b, func(string) {}), "on group 3 and not 5")
+}
+
 // darkBench is a relay whose port is found only a while after its protection is up.
 type darkBench struct {
 	modelBench
@@ -66,6 +74,34 @@ func TestALateLookAtAPowerUpPassesNothing(t *testing.T) {
 func TestAPortThatComesUpLateHidesNoWrongGroup(t *testing.T) {
 	bugtest.Open(t, "An error is expected but got nil")
 	require.Error(t, Commission(threeGroups, darkBench{newModelBench(true, 5*time.Second), 1100 * ms, false}, func(string) {}))
+}
+
+// unpluggedBench is a relay whose link drops for a while, each time that its power is to be cut.
+type unpluggedBench struct {
+	modelBench
+	backAt *node.Time
+	// witnessed says that a connection to it outlasts that.
+	witnessed bool
+}
+
+func (b unpluggedBench) CyclePower()    { *b.backAt = b.Now() + 2500*ms }
+func (b unpluggedBench) StayedUp() bool { return b.witnessed }
+
+func (b unpluggedBench) Do(command device.Command) device.Answer {
+	if b.Now() < *b.backAt {
+		return device.Answer{}
+	}
+	return b.modelBench.Do(command)
+}
+
+func TestALinkThatDropsDoesNotPassForAPowerCut(t *testing.T) {
+	require.ErrorIs(t, Commission(threeGroups, unpluggedBench{newModelBench(true, 5*time.Second), new(node.Time), true}, func(string) {}), errNotCut)
+}
+
+// Its relay has closed the idle connection, or the link is the one behind a converter. Every answer is then that of a power cut.
+func TestALinkThatDropsUnwitnessedDoesNotPassForAPowerCut(t *testing.T) {
+	bugtest.Open(t, "An error is expected but got nil")
+	require.Error(t, Commission(threeGroups, unpluggedBench{newModelBench(true, 5*time.Second), new(node.Time), false}, func(string) {}))
 }
 
 // oneTimerBench is a relay whose timer is not restarted by a change between leased groups.

@@ -155,6 +155,7 @@ type modelBench struct{ *model.Relay }
 func (modelBench) Add(*history.Record)              {}
 func (b modelBench) SleepUntil(at node.Time)        { b.Advance(at) }
 func (modelBench) AwayAt(given node.Time) node.Time { return given }
+func (modelBench) StayedUp() bool                   { return false }
 func (b modelBench) CyclePower()                    { b.PowerOff(); b.PowerOn() }
 
 func (b modelBench) Do(command device.Command) device.Answer {

@@ -147,6 +147,8 @@ func (bench) Add(*history.Record) {}
 
 func (bench) AwayAt(given node.Time) node.Time { return given }
 
+func (bench) StayedUp() bool { return false }
+
 func (b bench) SleepUntil(at node.Time) { b.Advance(at) }
 
 func (b bench) Do(command device.Command) device.Answer {
