@@ -6,6 +6,9 @@ Found by an independent audit. Each has a test that is expected to fail, in `pro
 |---|---|---|
 | A write is held past W, by a frozen gateway, a paused relay or a converter | Take a run in which it is lost, and one in which it is held for ever longer. No answer differs, so a zone that ever moves on does so in both | A relay with `arm` or a select refuses it. Otherwise it is undone when seen, 60 ms later on emulators, and the pass goes |
 | A relay begins to ignore pulses | Its answers are a sound relay's until it falls back | The first early fallback takes the pass |
+| An MMS pulse with normal security fails after its answer | That model sends nothing more, and no point shows the timer. So it is a relay that ignores pulses, and has that test | The same. Enhanced security shows it |
+| A Modbus device with neither `alive` nor `direct` dies behind a store while idle | Every read is answered as before. Only a write would reach it, and selecting its group again would blind it, or undo a person whom the store hides | Its next move finds it out. `TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen` |
+| A person, unseen, chooses a group whose selection was given up in the last 30 s | The readings are those of that selection landing late. After 30 s the mistake is the other way, which costs a release | It is undone, with an alarm. `TestAnUnseenChoiceOfAGroupThatWasGivenUpStays` |
 | A relay's logic and its node are both dead | Nothing is left that reaches it | |
 | An inverter restarts and forgets its limit | It rises before any request can show that | The reading before a write now counts too |
 | An owner writes a limit and no time, while the gateway is down | The revert time is one register for both, and must be set while a limit is in force | It is cleared once the gateway is back. `TestADeadGatewaysTimeEndsNoLimitOfAnOwners` |

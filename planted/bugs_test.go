@@ -57,7 +57,7 @@ var bugs = []bug{
 	planting("believe-any-alert", "P2", change{"agent/sites.go", "o.Boot == status.Boot && o.Seq > status.Seq", "o.Seq > 0"}),
 	planting("no-allowance-for-a-slow-clock", "P4", change{"../planning/plan/timing.go", "LongestLease = 4900", "LongestLease = 5000"}),
 	planting("pulse-until-the-deadline", "P4", pulseToTheEnd),
-	planting("sleep-past-the-deadline", "P4", change{"relay/lease.go", "due = max(s.expired()+1, retry)", "due = node.Never"}),
+	planting("sleep-past-the-deadline", "P4", change{"relay/lease.go", "due = max(s.stepIn()+1, retry)", "due = node.Never"}),
 	planting("leave-a-late-write", "P1|Invariants", change{"relay/lease.go", "case s.undo != plan.Inactive:", "case false:"}),
 	planting("permit-without-a-stamp", "P1", permitWithoutStamp),
 	planting("permit-with-leases-out-of-order", "Invariants", permitOutOfOrder),

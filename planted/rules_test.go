@@ -134,7 +134,7 @@ var rules = []rule{
 	without("RELEASE_IN_LOG", "agent/AReleaseActsOnlyOnceItIsLogged", change{"agent/release.go", " && slices.Contains(l.saved.Released, *l.relays[r].release)", " && !slices.Contains([]int{}, r)"}),
 	without("RELEASE_IN_LOG", "AReleaseWaitsForTheRelayAheadUnderAnyLeader", change{"agent/person.go", "range l.saved.Released {", "range l.saved.Released[:0] {"}),
 	without("LAPSE_IS_A_RELEASE", "RelaysWhosePeoplesLeasesHaveEndedMoveInTheProvenOrder", change{"relay/lease.go", " || s.lapsed():", ":"},
-		change{"relay/lease.go", "case s.asked > s.expired() && ", "case (s.asked > s.expired() || s.lapsed()) && "}, change{"relay/lease.go", "s.spec.fallback(s.Group), 0", "s.spec.fallback(s.base), 0"}),
+		change{"relay/lease.go", "case s.asked > s.stepIn() && ", "case (s.asked > s.stepIn() || s.lapsed()) && "}, change{"relay/lease.go", "s.spec.fallback(s.Group), 0", "s.spec.fallback(s.base), 0"}),
 	without("CHOICE_ENDS_RELEASE", "AReleaseWithNoWriteIsAboutOneVisit", change{"relay/state.go", " || s.borrowed)", ")"}),
 	without("HOLD_REVOKES", "ATieDoesNotCloseOverARelayInLocalControl", change{"agent/switches.go", " && !l.anyLocal() && !l.doubts(l.goal())", " && !l.doubts(l.goal())"}),
 	without("LEASES_END_FIRST", "switching/NoReleasedRelayLeavesNormalBesideAPersonsLease", change{"switching/release.go", "stand.Leased && other != r", "stand.Leased && false"}),

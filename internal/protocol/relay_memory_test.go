@@ -10,6 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
@@ -183,7 +184,6 @@ func TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass(t *testing.T) {
 }
 
 func TestAFallbackThatIsMissedRevokesThePassThoughTheLeaderIsNew(t *testing.T) {
-	bugtest.Open(t, "it is leased again")
 	for name, story := range map[string]string{
 		"a new leader":     "kill r0.0; run 12s; kill leader; start leader; run 1s; start r0.0",
 		"everything":       "kill r0.0 a0.0 a0.1 a0.2 s0; run 12s; start r0.0 a0.0 a0.1 a0.2 s0",
@@ -211,15 +211,19 @@ func TestASoundRelayThatRestartsWithItsLeaderKeepsItsPass(t *testing.T) {
 	}
 }
 
-// A new pass has the digest of the old.
-func TestADoubtThatNoLeaderHeardRevokesNoLaterPass(t *testing.T) {
-	bugtest.Open(t, "the new pass is revoked")
-	w := newWorld(3)
-	w.play(t, "dead-watchdog r0.0; cut r0.0; run 6s; kill r0.0; heal r0.0")
-	w.members[headRelay].device.Fail(model.Failures{})
-	w.begin()
-	w.play(t, "start r0.0")
-	require.True(t, w.headIsLeased(), "the new pass is revoked")
+// After a lost log an operator logs the old passes again, and a new pass has the digest of the old.
+func TestOnlyCommissioningEndsADoubtThatNoLeaderHeard(t *testing.T) {
+	for _, commissioned := range []bool{false, true} {
+		w := newWorld(3)
+		head := w.members[headRelay]
+		w.play(t, "dead-watchdog r0.0; cut r0.0; run 6s; kill r0.0; heal r0.0")
+		if head.device.Fail(model.Failures{}); commissioned {
+			relay.Acquit(head.memory)
+		}
+		w.begin()
+		w.play(t, "start r0.0")
+		require.Equal(t, commissioned, w.headIsLeased())
+	}
 }
 
 func TestADoubtOutlastsTheLossOfTheWholeDataFolder(t *testing.T) {
@@ -232,7 +236,6 @@ func TestADoubtOutlastsTheLossOfTheWholeDataFolder(t *testing.T) {
 }
 
 func TestASelectionThatLandsAfterARestartIsNoPersons(t *testing.T) {
-	bugtest.Open(t, "it waits for a release")
 	w := worldOf(chainWithModes(3))
 	w.play(t, "output 900; run 2s")
 	last := w.members[lastRelay]
@@ -241,4 +244,15 @@ func TestASelectionThatLandsAfterARestartIsNoPersons(t *testing.T) {
 	last.device.Fail(model.Failures{})
 	w.play(t, "start r0.2; run 20s")
 	require.EqualValues(t, 3, w.groups()[2], "it waits for a release")
+}
+
+// No reading differs from those of a late selection.
+func TestAnUnseenChoiceOfAGroupThatWasGivenUpStays(t *testing.T) {
+	bugtest.Open(t, "their choice is undone")
+	w := worldOf(chainWithModes(3))
+	w.play(t, "output 900; run 2s; writes-lost r0.2; order fast-trip; run 500ms; order normal; run 2s; writes- r0.2; run 2s")
+	last := w.members[lastRelay]
+	w.frozen(last, func() { last.visit(5) })
+	w.run(5 * time.Second)
+	require.EqualValues(t, 5, w.groups()[2], "their choice is undone")
 }

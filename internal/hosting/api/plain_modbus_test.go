@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -53,7 +54,6 @@ func (c *cluster) losesWrites(id node.ID, order string, length time.Duration) {
 }
 
 func TestAPlainModbusRelaysPassOutlastsItsGateway(t *testing.T) {
-	bugtest.Open(t, "the change has stalled")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c, id, _ := plainMover(t, w)
 		c.losesWrites(id, fastTrip, 20*time.Second)
@@ -64,7 +64,6 @@ func TestAPlainModbusRelaysPassOutlastsItsGateway(t *testing.T) {
 }
 
 func TestALostWriteDoesNotStallAPlainModbusRelayWithNoPass(t *testing.T) {
-	bugtest.Open(t, "the change has stalled")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c, id, path := plainMover(t, w)
 		c.must("DELETE", path+"/pass", "")
@@ -74,23 +73,14 @@ func TestALostWriteDoesNotStallAPlainModbusRelayWithNoPass(t *testing.T) {
 	})
 }
 
-// Its gateway sees neither its own move nor the person, so it must have stopped trying before one can come.
-func TestAMoveIsNotRepeatedOverAPersonBehindAStore(t *testing.T) {
+// journal/bug-devices-past-recall.md says why this is open.
+func TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen(t *testing.T) {
+	bugtest.Open(t, "it looks healthy")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c, id, path := plainMover(t, w)
-		c.must("DELETE", path+"/pass", "")
-		time.Sleep(10 * time.Second)
-		c.stops[id]()
-		c.start(id)
-		time.Sleep(time.Second)
+		c.must("PUT", c.zone+"/mode?wait=30s", fastTrip)
 		c.turn(id, "converter stores")
-		c.call("PUT", c.zone+"/mode?wait=8s", fastTrip)
-		chosen := c.defaults()[id.Index()]
-		require.NotEqual(t, chosen, c.relays[id].Group())
-		c.turn(id, fmt.Sprint("panel ", chosen))
-		time.Sleep(time.Second)
-		c.turn(id, "local off")
-		time.Sleep(30 * time.Second)
-		require.Equal(t, chosen, c.relays[id].Group())
+		time.Sleep(time.Minute)
+		require.True(t, decoded[control.Relay](c, "GET", path, "").Stale, "it looks healthy")
 	})
 }

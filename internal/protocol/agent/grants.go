@@ -53,6 +53,9 @@ func (l *leader) move(now node.Time, r int, target plan.Group) offer {
 	if l.isOut(r) {
 		return l.set(now, r)
 	}
+	if relay.proving {
+		return offer{}
+	}
 	if l.change != nil || relay.local || target > l.zone.Relays[r].Default() {
 		return l.shift(now, r)
 	}
@@ -93,7 +96,7 @@ func (l *leader) offer(now node.Time, t *plan.Table, r int, group plan.Group) of
 	if group == plan.Inactive || !relay.usable.set && relay.report.Epoch == 0 {
 		return offer{}
 	}
-	if relay.report.Unsure || relay.local || l.isOut(r) || l.change != nil || l.modes.Unknown || group != l.zone.Relays[r].Default() && !l.leasable(r) {
+	if relay.report.Unsure || relay.proving || relay.local || l.isOut(r) || l.change != nil || l.modes.Unknown || group != l.zone.Relays[r].Default() && !l.leasable(r) {
 		return offer{}
 	}
 	limit, ok := l.known.MayGrant(now, t, r, group)
@@ -136,6 +139,7 @@ func (l *leader) number(now node.Time, r int, o offer) *wire.Grant {
 	relay.sent, relay.toldOut = now, l.saved.Modes.Out
 	grant := &wire.Grant{Term: l.term, Number: relay.number, Out: l.saved.Modes.Out, Unknown: l.saved.Modes.Unknown}
 	grant.Revoked = relay.report.WatchdogFailed && relay.pass != 0 && relay.pass != l.passes[r].Digest && relay.pass != l.certifiedPasses[r].Digest
+	grant.Passed = relay.pass != 0 && relay.pass == l.pass(r)
 	if o.group != plan.Inactive {
 		grant.Group, grant.From, grant.Stamp, grant.Lease = o.group, o.from, relay.usable.value, o.lease
 		relay.granted, relay.moved = o.group, relay.number

@@ -34,6 +34,9 @@ type relayState struct {
 	leased node.Time
 	// lastLease is the latest that any lease which it was granted can count from.
 	lastLease node.Time
+	// proving is set while its device is left to end, by its own timer, a lease that it may already have overstayed.
+	// read is set once this boot has given a reading.
+	proving, read bool
 	// behind, unless it is 0, is when it began to wait for a move down. It has been told of no epoch since.
 	behind node.Time
 	// cramped is set while a move waits for a fresher stamp.
@@ -100,6 +103,7 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	relay, top := &l.relays[r], l.zone.Relays[r].Groups()
 	if relay.meet(m) {
 		relay.report, relay.granted, relay.told, relay.pass, relay.leased = wire.RelayReport{}, plan.Inactive, 0, 0, 0
+		relay.read = false
 		relay.steadiness.restarted(m.Arrived)
 		l.known.Restarted(r)
 	}
@@ -110,6 +114,7 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	l.hearOfLogs(report.First)
 	l.hearOfPerson(m.Arrived, r, report)
 	l.followRelease(m, r, report)
+	l.watchFoundLease(m.SentAfter, r, report)
 	if !report.Unsure || !relay.answered {
 		relay.sureAt = m.Arrived
 	}
@@ -138,14 +143,6 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	} else {
 		relay.granted = plan.Inactive
 	}
-}
-
-// overstayed reports whether a node that has started finds its device on a leased group that no lease can account for.
-// The node cannot tell how long it was down.
-func (l *leader) overstayed(sentAfter node.Time, r int, report *wire.RelayReport) bool {
-	planned := &l.zone.Relays[r]
-	onLease := report.Group != plan.Inactive && report.Group < planned.Default() && !report.Local && !report.Unsure
-	return report.Found && onLease && sentAfter > max(l.elected, l.relays[r].lastLease)+node.AtMost(planned.Lease+planned.Stagger)+leastSilence
 }
 
 // watchRelays starts each round of renewals, and decides which relays the next epoch pins.

@@ -27,6 +27,8 @@ type Command struct {
 	// By is the last moment, on the node's clock, at which a write may leave for the relay.
 	// A driver that is later, as after a freeze, answers Refused and sends nothing.
 	By node.Time
+	// Passed says that commissioning has seen nothing answer for the relay while its power was off.
+	Passed bool
 }
 
 // Outcome is what became of a command.
@@ -82,6 +84,8 @@ type Answer struct {
 	// if the relay does not vouch for all of it, and Doubt then says why.
 	Reading *Reading
 	Doubt   Doubt `json:",omitempty"`
+	// Unmoved says that the only doubt is that the relay, idle, still shows the group from before the last selection.
+	Unmoved bool `json:",omitempty"`
 }
 
 // Relay takes commands. Do neither blocks nor calls back into the node.

@@ -52,7 +52,13 @@ func (s *state) leaveBy(now node.Time) node.Time {
 // seenTaken takes in a selection that the device shows. One that it showed before anybody could have come and gone has landed.
 // The wait is kept all the same where it is short.
 func (s *state) seenTaken(now node.Time, w *write) {
-	if w.Op == device.Select && now-w.sent <= quickestVisit && s.spec.WriteBound > quickestVisit {
+	switch {
+	case w.Op != device.Select:
+	case s.retries(w):
+		// What shows may be an earlier try that came late, at any time since the last reading. This one is then still to come.
+		w.sent = w.read
+		s.abandon(now, w)
+	case now-w.sent <= quickestVisit && s.spec.WriteBound > quickestVisit:
 		s.selectable = now
 	}
 }

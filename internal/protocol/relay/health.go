@@ -88,7 +88,7 @@ func (s *state) watchLogic(now node.Time, cause node.Cause, continuous bool) {
 	case cause != node.CauseFallback:
 	case s.selecting() && s.write.cause == node.CauseFallback:
 		// The node may have had to do it. A pickup that the device did not show looks the same, and revoking costs only gain.
-		s.watchdogFailed = true
+		s.watchdogFailed = s.watchdogFailed || s.write.overdue
 	case continuous && s.pulsed > s.doubtUntil && now < s.pulsed+node.AtLeast(s.spec.Timeout):
 		// It fell back in spite of a pulse. A person who came and went unseen looks the same.
 		s.watchdogFailed = true

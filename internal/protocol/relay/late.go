@@ -71,6 +71,12 @@ func (s *state) abandon(now node.Time, w *write) {
 	s.abandoned[w.Group] = tries
 }
 
+// retries reports whether a selection follows one of the same group that has just been given up.
+func (s *state) retries(w *write) bool {
+	tries, tried := s.abandoned[w.Group]
+	return tried && tries.last <= w.sent && w.sent-tries.last <= runGap
+}
+
 // watchLateness takes a move that nothing else explains for a selection that was given up, if it fits one.
 // It returns the move's cause.
 func (s *state) watchLateness(now node.Time, before device.Reading, cause node.Cause) node.Cause {

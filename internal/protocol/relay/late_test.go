@@ -156,3 +156,49 @@ func TestASluggishRelayIsTriedUntilItMends(t *testing.T) {
 	}
 	require.False(t, p.sluggish())
 }
+
+// A store that hides the move would hide a person too.
+func TestAMoveThatIsNotShownIsRepeatedOnlyForAWhile(t *testing.T) {
+	for unmoved, want := range map[bool]int{true: 4, false: 0} {
+		p := leasedPuppet(0)
+		p.choose(p.now, 3, 0, node.CauseGrant)
+		began, repeats := p.now, 0
+		for p.now < began+time.Minute {
+			if p.now += 10 * ms; p.pending {
+				p.answered(p.now, device.Answer{Outcome: []device.Outcome{device.Done, device.Refused}[repeats%2], Doubt: device.Stale, Unmoved: unmoved})
+			}
+			if !p.settled() {
+				p.settle(p.now)
+			} else if p.keep(p.now); p.pending && p.command.Op == device.Select {
+				repeats++
+				require.Less(t, p.now-began, repeatFor)
+			}
+		}
+		require.Equal(t, want, repeats)
+	}
+}
+
+// retried has a selection given up, and shown as soon as its retry has been accepted.
+func retried() (p *puppet, lastRead node.Time) {
+	p, spec := leasedPuppet(0), threeGroups
+	spec.WriteBound, p.spec = 200*ms, &spec
+	p.choose(p.now, 2, p.now+spec.Lease, node.CauseGrant)
+	p.answer(device.Unknown, device.Reading{Group: 1})
+	p.look(device.Reading{Group: 1})
+	lastRead = p.readAt
+	p.now += 100 * ms
+	p.choose(p.now, 2, p.now+spec.Lease, node.CauseGrant)
+	p.answer(device.Done, device.Reading{Group: 2})
+	return p, lastRead
+}
+
+func TestALateSelectionDoesNotPassForItsRetry(t *testing.T) {
+	p, lastRead := retried()
+	require.GreaterOrEqual(t, p.selectable, p.wrote+p.spec.WriteBound, "the retry may yet land")
+	require.Equal(t, lastRead, p.pulsed, "the first may have restarted the timer")
+
+	p.now += longestWrite - 50*ms
+	p.Group, p.base = 3, 3
+	p.look(device.Reading{Group: 2})
+	require.True(t, p.overran, "the retry may be as late")
+}

@@ -27,6 +27,8 @@ type lease struct {
 	// doubtUntil follows a pulse that may have come after the timer ran out. A pickup, which the device
 	// may not show, can hide that for a stagger.
 	doubtUntil node.Time
+	// offered is the latest deadline of any grant that was acted on, and renewed is when a write that may restart the timer was last sent.
+	offered, renewed node.Time
 }
 
 func (s *state) doubtful() bool { return s.doubtUntil != 0 && s.asked <= s.doubtUntil }
@@ -59,14 +61,14 @@ func (s *state) choose(now node.Time, group plan.Group, deadline node.Time, caus
 	by := s.leaveBy(now)
 	if s.spec.leases(group) {
 		node.Assert(s.mayLease(now, deadline), "a leased selection ends by its deadline")
-		by = min(by, s.lastChance(deadline), s.lastMove())
+		by, s.offered = min(by, s.lastChance(deadline), s.lastMove()), max(s.offered, deadline)
 	}
 	s.begin(now, write{Command: device.Command{Op: device.Select, Group: group, By: by}, deadline: deadline, cause: cause})
 }
 
 // renew takes a deadline for the group in force, and reports whether it pulsed.
 func (s *state) renew(now, deadline node.Time) bool {
-	s.deadline = deadline
+	s.deadline, s.offered = deadline, max(s.offered, deadline)
 	if !s.onLease() || !s.mayLease(now, deadline) {
 		return false
 	}
@@ -113,6 +115,25 @@ func (s *state) remaining(now node.Time) time.Duration {
 // expired is when the device's timer has surely run out.
 func (s *state) expired() node.Time { return s.restarted + node.AtMost(s.spec.Timeout) }
 
+// lastLook is the last moment for the reading before a fallback of the node's own, if that is to land within 5 s of the leader's last word.
+func (s *state) lastLook() node.Time {
+	return s.offered - s.spec.Lease + plan.LongestLease - s.spec.WriteBound - min(s.took[0], s.took[1])
+}
+
+// stepIn is when the node makes the fallback that its device has not. It waits until that shows the logic to be dead, if there
+// is time. If not, it tries once as soon as no backup relies on the group, and learns nothing of the logic.
+func (s *state) stepIn() node.Time {
+	if s.offered != 0 && s.wrote == s.renewed && s.expired() > s.lastLook() {
+		return s.renewed + s.spec.Timeout
+	}
+	return s.expired()
+}
+
+// lastPulse is the last moment for a pulse that no grant has asked for. It leaves the time to see that the logic is dead.
+func (s *state) lastPulse() node.Time {
+	return min(s.lastChance(s.deadline), s.lastLook()-node.AtMost(s.spec.Timeout)-node.AtMost(s.spec.WriteBound))
+}
+
 // keep does what a settled device needs between grants. It returns when to look again.
 func (s *state) keep(now node.Time) node.Time {
 	retry := s.sent + retryInterval
@@ -121,6 +142,8 @@ func (s *state) keep(now node.Time) node.Time {
 	switch {
 	case s.mustLook():
 		due = now
+	case s.mayRepeat(now):
+		due, act = s.sent, s.repeat
 	case !s.readable:
 		due = retry
 	case s.undo != plan.Inactive:
@@ -131,16 +154,16 @@ func (s *state) keep(now node.Time) node.Time {
 		due = s.sent + personInterval
 	case s.alone && s.asked > s.expired():
 		due = s.sent + personInterval
-	case s.asked > s.expired() && !s.PickedUp:
+	case s.asked > s.stepIn() && !s.PickedUp:
 		due, act = s.asked, s.fallBack
 		if s.command.Op != device.Read {
 			due, act = retry, s.read
 		}
 	default:
-		due = max(s.expired()+1, retry)
-		last := s.lastChance(s.deadline) - lastPulseLead
-		if at := max(now, s.pulseAfter(), min(s.pulsed+s.spec.Timeout/3, last)); !s.foreign && last > s.pulsed+s.spec.Timeout/4 && s.mayLease(at, s.deadline) {
-			due, act = at, func(now node.Time) { s.pulse(now, s.lastChance(s.deadline)) }
+		due = max(s.stepIn()+1, retry)
+		last := s.lastPulse() - lastPulseLead
+		if at := max(now, s.pulseAfter(), min(s.pulsed+s.spec.Timeout/3, last)); !s.foreign && last > s.pulsed+s.spec.Timeout/4 && s.mayLease(at, s.deadline) && at <= s.lastPulse() {
+			due, act = at, func(now node.Time) { s.pulse(now, s.lastPulse()) }
 		}
 	}
 	if s.PickedUp && retry < due {

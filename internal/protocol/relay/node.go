@@ -110,6 +110,8 @@ func (n *Node) take(from node.ID, g *wire.Grant) {
 	}
 	n.readForGrant = n.readForGrant && n.waiting != nil && n.waiting.Group == g.Group
 	n.revoked = n.revoked || g.Revoked && n.distrusted()
+	// An earlier release's leader shows the pass only by granting a lease.
+	n.state.passed = n.state.passed || g.Passed || g.Group != plan.Inactive && n.spec.leases(g.Group)
 	n.waiting, n.newest = g, g.Number
 	if g.Out != 0 || !g.Unknown {
 		n.hearOut(g, n.cfg.Memory)

@@ -33,6 +33,8 @@ type state struct {
 	stale, looked bool
 	// doubt is why the last command brought no reading, if the device answered.
 	doubt device.Doubt
+	// unmoved and passed are as in device.Answer and device.Command.
+	unmoved, passed bool
 
 	// write is the last one, while its outcome is open. Until quietUntil it may yet take effect.
 	write      *write
@@ -69,12 +71,15 @@ type state struct {
 // write is a selection or a pulse.
 type write struct {
 	device.Command
-	sent     node.Time
-	from     plan.Group
-	accepted bool
+	// read is when the reading before it was asked for.
+	read, sent node.Time
+	from       plan.Group
+	accepted   bool
 	// deadline is that of a selection's grant. It must not lengthen the lease of the group before.
 	deadline node.Time
 	cause    node.Cause
+	// overdue is set if the reading before it came after the device's timer had surely run out.
+	overdue bool
 }
 
 // newState assumes that the node's previous life wrote to the device in its last instant.
@@ -131,6 +136,7 @@ func (s *state) read(now node.Time) { s.do(now, device.Command{Op: device.Read})
 
 func (s *state) do(now node.Time, command device.Command) {
 	node.Assert(!s.pending, "a relay has one command at a time")
+	command.Passed = s.passed
 	s.looked = s.stale && command.Op == device.Read
 	s.command, s.sent, s.pending, s.stale = command, now, true, false
 	s.relay.Do(command)
@@ -143,8 +149,11 @@ func (s *state) begin(now node.Time, w write) {
 		s.read(now)
 		return
 	}
-	w.sent, w.from, s.write = now, s.Group, &w
-	s.wrote = now
+	w.read, w.sent, w.from, s.write = s.readAt, now, s.Group, &w
+	w.overdue, s.wrote = s.asked > s.expired(), now
+	if s.spec.leases(w.Group) {
+		s.renewed = now
+	}
 	s.do(now, w.Command)
 }
 
@@ -156,7 +165,7 @@ func (s *state) answered(now node.Time, a device.Answer) (cause node.Cause, move
 	if s.local() && (!continuous || now-s.asked > 2*personInterval) {
 		s.choices++ // it has not been watching, so this may be the next person
 	}
-	s.readable, s.asked, s.doubt = a.Reading != nil, s.sent, a.Doubt
+	s.readable, s.asked, s.doubt, s.unmoved = a.Reading != nil, s.sent, a.Doubt, a.Unmoved
 	if s.command.Op != device.Read {
 		s.written(now, a)
 	}
@@ -184,7 +193,9 @@ func (s *state) answered(now node.Time, a device.Answer) (cause node.Cause, move
 // written notes what a write may yet do. It left no later than its answer came, nor than its By.
 func (s *state) written(now node.Time, a device.Answer) {
 	if a.Outcome == device.Refused {
-		s.blocked, s.write = now, nil
+		if s.blocked = now; s.write.sent == s.sent { // a repeat says nothing of the tries before it
+			s.write = nil
+		}
 		if r := a.Reading; r != nil && !r.PickedUp && !r.Local {
 			s.failed(now, s.command.Op)
 		}
@@ -283,8 +294,8 @@ func (s *state) confirm(now node.Time) {
 	switch {
 	case worked:
 		s.quietUntil, s.write = min(s.quietUntil, s.asked), nil
-		s.extend(w)
 		s.seenTaken(now, w)
+		s.extend(w)
 		s.succeeded(w)
 	case over:
 		s.write = nil

@@ -35,6 +35,8 @@ type Grant struct {
 	Unknown bool
 	// Choices is that of the report which the operator's word is about.
 	Choices uint64
+	// Passed says that the log has that device's pass. A brief grant leaves it out.
+	Passed bool
 }
 
 // Fields implements codec.Value.
@@ -50,7 +52,7 @@ func (m *Grant) Fields(c *codec.Codec) {
 	codec.Flags(c, &m.Restore, &m.Revoked)
 	codec.Whole(c, &m.Stay)
 	codec.Whole(c, &m.Out)
-	codec.Flags(c, &m.Unknown)
+	codec.Flags(c, &m.Unknown, &m.Passed)
 	codec.Whole(c, &m.Choices)
 }
 

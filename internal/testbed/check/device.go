@@ -16,6 +16,9 @@ import (
 // timeToLog is ample for a zone with no failure to log a person's choice.
 const timeToLog = time.Second
 
+// stepInLag covers a sound relay's answers to one reading and one write.
+const stepInLag = 10 * time.Millisecond
+
 // device is a relay's own standing.
 type device struct {
 	// band is its place within what its settings leave open, from 0 for the fastest to 1.
@@ -111,9 +114,9 @@ func (r *relay) watch(rec *history.Record) {
 	case rec.Group < r.top:
 		r.judgeTrust()
 	case r.watchdogDead && r.leased() && !r.hinderedAtHome(p.now-2*r.Stagger-r.Timeout):
-		// Unless an epoch asked for it, its node has had to do the watchdog's work.
-		e := z.certificate(r.held)
-		r.distrusted = r.distrusted || e != nil && e.Groups[r.index] != int(r.top)
+		// Unless an epoch asked for it, its node has had to do the watchdog's work. That shows nothing before the timer is due on any clock.
+		e, due := z.certificate(r.held), p.now > rec.Until+node.AtMost(r.Timeout)-r.Timeout+stepInLag
+		r.distrusted = r.distrusted || due && e != nil && e.Groups[r.index] != int(r.top)
 	}
 	if rec.Cause != node.CauseGrant {
 		r.movedUnasked = p.now

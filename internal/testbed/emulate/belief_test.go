@@ -366,7 +366,7 @@ func TestAnUnvouchedRelayIsNotTakenToHaveStayed(t *testing.T) {
 		m.turn("converter stores")
 		time.Sleep(2 * time.Second)
 		require.EqualValues(t, 3, m.Group())
-		require.Equal(t, device.Answer{Doubt: device.Stale}, m.read())
+		require.Equal(t, device.Answer{Doubt: device.Stale, Unmoved: true}, m.read())
 		m.turn("converter sound")
 		m.hears(device.Reading{Group: 3})
 	})

@@ -146,6 +146,10 @@ func (r *Relay) noteLease() {
 
 // change puts a group in force, whatever the relay is doing, and restarts the heartbeat's timer.
 func (r *Relay) change(group plan.Group, cause node.Cause) {
+	var due time.Duration
+	if r.failures.NeverFallsBack && cause == node.CauseGrant {
+		due = r.timerEnd(r.spec.Heartbeat)
+	}
 	r.pulsed = r.now
 	defer r.noteLease()
 	if group == r.group && cause != node.CauseStart {
@@ -160,7 +164,7 @@ func (r *Relay) change(group plan.Group, cause node.Cause) {
 		first := r.spec.Groups[group-1].Settings.Shot(0)
 		r.settings = new(first.Within(r.spec.Band))
 	}
-	r.record(history.Record{Kind: history.Active, Group: group, Cause: cause, Share: r.spec.Band})
+	r.record(history.Record{Kind: history.Active, Group: group, Cause: cause, Share: r.spec.Band, Until: due})
 	r.dropOut()
 	r.lookAt = r.now + r.spec.Blind
 	r.report()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
@@ -29,8 +28,7 @@ func TestSeeds(t *testing.T) {
 
 // It takes a pulse late in a lease, which most seeds of the case have.
 func TestANodeFallsBackForADeadWatchdogWithinFiveSeconds(t *testing.T) {
-	bugtest.Open(t, "without contact")
-	text, err := os.ReadFile("testdata/open/dead-watchdog-falls-back-late.toml")
+	text, err := os.ReadFile("testdata/dead-watchdog-falls-back-late.toml")
 	require.NoError(t, err)
 	s, line := new(Search), regexp.MustCompile(`(?m)^seed = \d+$`)
 	sweep := Sweep{Count: 20, MostFailures: 1, Play: func(ctx context.Context, seed uint64) (*report.Report, error) {

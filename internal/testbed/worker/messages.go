@@ -76,6 +76,7 @@ func command(c *codec.Codec, v *world.Command) {
 	codec.Whole(c, &v.Relay.Op)
 	codec.Whole(c, &v.Relay.Group)
 	instant(c, &v.Relay.By)
+	codec.Flags(c, &v.Relay.Passed)
 	codec.Whole(c, &v.Site.Level)
 	instant(c, &v.Site.Revert)
 	codec.Whole(c, &v.Switch.To)

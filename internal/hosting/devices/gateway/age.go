@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -74,18 +75,24 @@ func (d *dater) readSince(moment time.Time) (dated, error) {
 // unshown is a move that an unvouched device may have made. Its group is then the only point that must change: an
 // answer that shows the move is newer than the write, and any other may be a stored one. So it is never taken to have stayed.
 type unshown struct {
-	group plan.Group
-	due   time.Time
-	// passed says that commissioning has seen nothing answer for the relay while its power was off.
-	passed bool
+	from, group plan.Group
+	due         time.Time
 }
 
-// note takes in a write. Only a relay with a pass is given a group below its default.
-func (u *unshown) note(d Device, command device.Command, outcome device.Outcome, normal plan.Group) {
+var (
+	errUnshown = doubt{errors.New("it does not show its last move, so the answers may be stored ones: give alive, or direct = true if there is no converter"), device.Stale}
+	// errUnmoved is that from a device that is idle, and shows the group that it had before.
+	errUnmoved = fmt.Errorf("%w", errUnshown)
+)
+
+// note takes in a command, and how the device stood before it.
+func (u *unshown) note(d Device, command device.Command, outcome device.Outcome, before standing) {
 	moves := command.Op == device.Select && (d.Switch == nil || command.Group < askBit)
-	u.passed = u.passed || moves && command.Group < normal
-	if d.unvouched() && !u.passed && moves && outcome != device.Refused {
-		u.group, u.due = command.Group, time.Now().Add(max(d.WriteBound(), d.timeout()))
+	switch {
+	case command.Passed:
+		u.group = plan.Inactive
+	case d.unvouched() && moves && outcome != device.Refused:
+		u.from, u.group, u.due = cmp.Or(before.Group, u.from), command.Group, time.Now().Add(max(d.WriteBound(), d.timeout()))
 	}
 }
 
@@ -97,6 +104,8 @@ func (u *unshown) check(r device.Reading) error {
 		return nil
 	case time.Now().Before(u.due):
 		return errBetween
+	case r.Group == u.from && !r.PickedUp:
+		return errUnmoved
 	}
-	return doubt{errors.New("it does not show its last move, so the answers may be stored ones: give alive, or direct = true if there is no converter"), device.Stale}
+	return errUnshown
 }

@@ -37,8 +37,9 @@ type RelayDriver struct {
 // standing is a reading if it is known, and otherwise any doubt.
 type standing struct {
 	device.Reading
-	known bool
-	doubt device.Doubt
+	known   bool
+	doubt   device.Doubt
+	unmoved bool
 }
 
 // NewRelayDriver returns a driver that is not yet connected. Run must be started too.
@@ -148,8 +149,8 @@ func (v *visit) carry(command device.Command) (err error) {
 	var answer device.Answer
 	if command.Op != device.Read {
 		answer.Outcome, err = v.outcome(v.write(command))
-		v.unshown.note(v.device, command, answer.Outcome, v.host.Default)
 	}
+	v.unshown.note(v.device, command, answer.Outcome, v.seen)
 	changed := false
 	if err == nil {
 		changed, err = v.see(v.readSince(time.Now()))
@@ -159,7 +160,7 @@ func (v *visit) carry(command device.Command) (err error) {
 		v.answer(answer)
 		return err
 	}
-	if answer.Doubt = v.seen.doubt; v.seen.known {
+	if answer.Doubt, answer.Unmoved = v.seen.doubt, v.seen.unmoved; v.seen.known {
 		answer.Reading = new(v.seen.Reading)
 		if command.Op == device.Read {
 			answer.Outcome = device.Done
@@ -213,7 +214,7 @@ func (r *RelayDriver) see(reading dated, err error) (changed bool, _ error) {
 	}
 	switch why, doubted := errors.AsType[doubt](err); {
 	case doubted:
-		r.seen = standing{doubt: why.kind}
+		r.seen = standing{doubt: why.kind, unmoved: errors.Is(err, errUnmoved)}
 		if !errors.Is(err, errBetween) {
 			r.warn("device in doubt", err, reminder)
 		}
