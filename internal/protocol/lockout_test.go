@@ -8,7 +8,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/site"
 )
 
 // These tests are of a line that one switch has cut off, and another could energise.
@@ -28,9 +27,8 @@ func (m *member) lockOut() {
 
 // attend takes a switch's switchgear away. Its new node has not been told its position.
 func (w *world) attend(id node.ID) {
-	m, spec := w.members[id], site.SpecOf(w.plan, id.Index())
-	spec.Remote = true
-	m.machine, m.gear.command, m.due = site.New(w.now, m.config(), spec), nil, 0
+	w.members[id].gear.attended = true
+	w.members[id].start()
 }
 
 func (w *world) stays(t *testing.T, id node.ID, at plan.Position, why ...any) {

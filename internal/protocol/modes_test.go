@@ -80,28 +80,44 @@ func (w *world) order(t *testing.T, name string) {
 type gear struct {
 	device.SwitchReading
 	command *device.SwitchCommand
-	// stuck has it refuse to move.
-	stuck bool
+	// stuck has it refuse to move. attended says that it is not its node's to work.
+	stuck, attended bool
+	// closing, if set, sees each closing before it is made.
+	closing func(plan.Position)
 }
 
 func (g *gear) Do(command device.SwitchCommand) { g.command = &command }
 
 func (m *member) startSwitch() {
-	m.gear.command = nil
-	m.machine = site.StartSwitch(m.w.now, m.config(), site.SpecOf(m.w.plan, m.id.Index()), 50*tick, &m.gear)
+	spec := site.SpecOf(m.w.plan, m.id.Index())
+	if m.gear.command, spec.Remote = nil, m.gear.attended; spec.Remote {
+		m.machine = site.New(m.w.now, m.config(), spec)
+	} else {
+		m.machine = site.StartSwitch(m.w.now, m.config(), spec, 50*tick, &m.gear)
+	}
 }
 
 func (m *member) advanceSwitch() {
 	if c := m.gear.command; c != nil {
 		outcome := device.Done
-		if m.gear.command = nil; c.Move && m.gear.stuck {
+		if m.gear.command = nil; c.Move && m.gear.stuck || c.Writes() && m.gear.Local {
 			outcome = device.Refused
 		} else if c.Move {
-			m.stand(c.To)
+			m.move(c.To)
+		} else if c.Ask {
+			m.gear.Asks = c.To == plan.Away
 		}
 		m.machine.(site.Switch).Answered(m.w.now, device.SwitchAnswer{Outcome: outcome, Reading: new(m.gear.SwitchReading)})
 		m.due = 0
 	}
+}
+
+// move is one that the node commands, or gives leave for.
+func (m *member) move(to plan.Position) {
+	if to != plan.Open && m.gear.closing != nil {
+		m.gear.closing(to)
+	}
+	m.stand(to)
 }
 
 func (m *member) stand(position plan.Position) {

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -56,4 +57,20 @@ func TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARepeatGivesNoLeaveToCloseOntoALockout(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Island, gateway.Modbus)
+		zone := g.plan.Zones[g.plan.Sites[g.id.Index()].Zones[0]]
+		mode := slices.IndexFunc(zone.Modes, func(m plan.Mode) bool { return m.Kind == plan.Restoration })
+		tie := "/v1/transfers/" + g.plan.Sites[zone.Modes[mode].Switch].Name + longWait
+		g.must("PUT", tie, "")
+		g.turn("hand open")
+		time.Sleep(time.Second)
+		require.Equal(t, control.TransferDeclined, g.call("PUT", tie, "").code)
+		g.turn("local off")
+		time.Sleep(time.Second)
+		g.must("PUT", tie, "")
+	})
 }

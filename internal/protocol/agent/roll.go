@@ -18,20 +18,8 @@ type rollCall struct {
 	attended uint64
 }
 
-// watches reports whether a switch must hear of another before it moves.
-func (l *leader) watches(s, other *siteState) bool {
-	return other != s && other.plan.Control == plan.Switched && l.cutsOff(other) && (other.boot == 0 || other.attended != other.boot)
-}
-
-// anyWatched reports whether something holds of a switch that another must hear of.
-func (l *leader) anyWatched(s *siteState, holds func(*siteState) bool) bool {
-	for i := range l.sites {
-		if other := &l.sites[i]; l.watches(s, other) && holds(other) {
-			return true
-		}
-	}
-	return false
-}
+// geared reports whether a switch may have switchgear, and so must be heard before another moves.
+func (s *siteState) geared() bool { return s.boot == 0 || s.attended != s.boot }
 
 // callRolls passes on each new call.
 func (l *leader) callRolls() {
@@ -51,8 +39,9 @@ func (l *leader) callRolls() {
 
 // cleared is a switch's last call, if every other has answered it.
 func (l *leader) cleared(s *siteState) uint64 {
-	if s.caller != s.boot || l.anyWatched(s, func(other *siteState) bool {
-		return other.sent.Roll != other.roll || other.standing.Answered < max(1, other.rolledAt) || other.standing.State == node.Unrecalled
+	if s.caller != s.boot || l.anyOther(s, func(other *siteState) bool {
+		owes := other.sent.Roll != other.roll || other.standing.Answered < max(1, other.rolledAt)
+		return other.geared() && (owes || other.standing.State == node.Unrecalled)
 	}) {
 		return 0
 	}

@@ -25,28 +25,33 @@ func (s *siteState) leavesOpen() bool {
 // keepsOpen reports whether a switch needs its line to stay open. One that follows another leaves that to the other.
 func (s *siteState) keepsOpen() bool { return s.leavesOpen() && s.cut != node.Follows }
 
-// leftOpen reports whether another switch has stopped open: locked out, so that the feeder may have a fault or a crew
-// on it, or else so that the zone has no supply to give. A feeder whose own section has tripped may still be restored.
-func (l *leader) leftOpen(s *siteState) bool {
-	supplies := !s.plan.Island && !l.isolates(s)
+// anyOther reports whether something holds of another switch whose section may be in the zone.
+func (l *leader) anyOther(s *siteState, holds func(*siteState) bool) bool {
 	for i := range l.sites {
-		other := &l.sites[i]
-		if other.id != s.id && other.leavesOpen() && l.cutsOff(other) &&
-			(other.cut == node.LockedOut || supplies && (other.keepsOpen() || l.modes.Serves != s.id)) {
+		if other := &l.sites[i]; other.plan.Control == plan.Switched && other.id != s.id && holds(other) && l.cutsOff(other) {
 			return true
 		}
 	}
 	return false
 }
 
+// lockedOut reports whether another switch shows that the feeder may have a fault or a crew on it.
+func (l *leader) lockedOut(s *siteState) bool {
+	return l.anyOther(s, func(other *siteState) bool { return other.leavesOpen() && other.cut == node.LockedOut })
+}
+
+// leftOpen reports whether another switch is locked out, or leaves the zone with no supply to give. A feeder whose own
+// section has tripped may still be restored.
+func (l *leader) leftOpen(s *siteState) bool {
+	supplies := !s.plan.Island && !l.isolates(s)
+	return l.lockedOut(s) || supplies && l.anyOther(s, func(other *siteState) bool { return other.keepsOpen() || other.leavesOpen() && l.modes.Serves != s.id })
+}
+
 // keeps reports whether another switch needs a switch's section to stay open, or may for all that is heard of it.
 func (l *leader) keeps(now node.Time, s *siteState) bool {
-	for i := range l.sites {
-		if other := &l.sites[i]; other != s && other.keepsOpen() && l.cutsOff(other) || l.watches(s, other) && l.silent(now, &other.contact) {
-			return true
-		}
-	}
-	return false
+	return l.anyOther(s, func(other *siteState) bool {
+		return other.keepsOpen() || other.geared() && l.silent(now, &other.contact)
+	})
 }
 
 // declinesPlain says why a transfer without logged permits is turned down. Its node then keeps it open, though its promise ends.

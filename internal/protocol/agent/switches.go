@@ -152,7 +152,7 @@ func (l *leader) permits(now node.Time, s *siteState) wire.Permits {
 	}
 	p := wire.Permits{Accepted: saved.Serves == s.id, Barred: l.bars(s, next, saved, flying), Kept: l.keeps(now, s), Obstructed: true}
 	p.Logged, p.LoggedCut = s.recalled()
-	p.Shared, p.Cleared, p.Roll = l.anyWatched(s, func(*siteState) bool { return true }), l.cleared(s), s.roll
+	p.Shared, p.Cleared, p.Roll = l.anyOther(s, (*siteState).geared), l.cleared(s), s.roll
 	if next.Unknown || saved.Unknown || !s.answered {
 		return p
 	}

@@ -34,10 +34,10 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 		g.cut = s.rememberedCut()
 	}
 	if overtaken {
-		course, g.cut = halted(is), max(g.cut, s.cutBy(was, first))
+		course, g.cut, g.freeAt = halted(is), max(g.cut, s.cutBy(was, first)), g.readAt
 	}
-	if overtaken || first || g.gap {
-		g.freeAt = g.readAt
+	if first || g.gap {
+		g.watchedAt = g.readAt
 	}
 	g.spoilt = !g.known && (g.spoilt || overtaken || first && is.Position == plan.Open)
 	// An operator's order does not wait for a person to leave, nor outlast their move.

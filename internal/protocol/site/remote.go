@@ -72,14 +72,18 @@ func (s *Site) pass(now node.Time, m *link.Message, tell *wire.Tell) {
 	if asks {
 		to, state = plan.Away, node.Requested
 	}
-	// Switchgear that has stopped open takes only an order that was given once it was free, give or take a reading.
-	halted, free := g.Position == plan.Open && stopped(g.State, g.Position), g.freeAt-freshFor-4*g.usual
+	// An order counts only if it was given once the switchgear was free, give or take a reading.
+	halted, free := g.Position == plan.Open && stopped(g.State, g.Position), g.freeAt
+	if halted {
+		free = max(free, g.watchedAt)
+	}
 	waited := m.Stamp - cmp.Or(tell.Given, m.Stamp)
+	early := func(sent node.Time) bool { return free != 0 && sent-waited < free-freshFor-4*g.usual }
 	switch {
 	case !g.known:
-	case halted && m.Arrived-waited < free:
+	case early(m.Arrived):
 		g.dropped, g.order = true, device.SwitchCommand{}
-	case halted && (m.SentAfter-waited < free || g.Local || g.State == node.Unrecalled): // a repeat, a reading or the log will tell
+	case early(m.SentAfter) || halted && (g.Local || g.State == node.Unrecalled): // a repeat, a reading or the log will tell
 	case g.Asks != asks:
 		g.order = device.SwitchCommand{Ask: true, To: to}
 	case !stopped(g.State, g.Position):

@@ -37,8 +37,8 @@ type gear struct {
 	roll      roll
 	// rolledAt is when a zone last wanted a new reading, for another switch's roll.
 	rolledAt node.Time
-	// freeAt is the first reading since which it is known that no other hand has had it.
-	freeAt node.Time
+	// freeAt is the last reading by which another hand had had it, and watchedAt the first since which none can have, unseen.
+	freeAt, watchedAt node.Time
 	// spoilt is set while a write from before another hand had it may still land.
 	spoilt bool
 	// unaided is set while it is on its way home from away.
