@@ -18,3 +18,8 @@ An order's age is judged to within one reading, about 250 ms, since one that fol
 A person can come and go at open switchgear while its gateway is down, and that looks just like a plain restart. Voiding the order at every restart would leave a
 feeder dead each time, and a withdrawal that waits must still close at home. So the order lapses after 10 s unread, which is less than any work on a line takes.
 The node times a pause, and the zone's leader a dead node (`TestAnOrderLapsesIfItsSwitchStandsOpenUnreadForLong`). A shorter outage, or one that takes the agents too, stays a known issue.
+
+## What the search then found
+
+`TestSwitchesInAnyOrder` found that an order which was given in a lockout still acted, if a later one had closed the switch before it arrived. Its age now counts in every state.
+It also showed that repeating a transfer with no switchgear gave leave to close beside a lockout, if the permit had come after the first answer. The API now refuses that (`TestARepeatGivesNoLeaveToCloseOntoALockout`).

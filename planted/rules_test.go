@@ -160,6 +160,8 @@ var rules = []rule{
 	without("ROLL_CALL", "ALiveIslandDoesNotCloseALineThatMayBeLockedOut", change{"site/roll.go", " && s.cleared(now, to)", ""}),
 	without("READ_FOR_ROLL", "AClosingWaitsForAFreshReadingOfTheOtherSwitch", change{"site/switch.go", "s.gear.rolledAt, s.gear.stale = now, true", ""}),
 	without("UNRECALLED_IS_UNHEARD", "agent/ARollWaitsForANodeThatHasYetToRecallItsState", change{"agent/roll.go", "other.standing.State == node.Unrecalled", "other.standing.State > node.Unrecalled"}),
+	without("FOUND_IS_NO_ORDER", "SwitchesInAnyOrder", foundIsOrder),
+	without("OPEN_BARS", "SwitchesInAnyOrder", change{"agent/sections.go", "s.cut != node.Follows", "s.cut == node.LockedOut"}),
 	without("ISLAND_OPENS_TIE", "IslandWhileServingATie", change{"site/course.go", "p.Declined != node.Islanded", "true"}),
 
 	without("RECOVER_AT_START", "replica/AnAgentVotesOnlyOnceItHasRecovered", change{"replica/replica.go", "\tfor i := range agents {\n\t\tif i != cfg", "\tr.startRaft(now)\n\tfor i := range agents {\n\t\tif i != cfg"}),
