@@ -2,6 +2,7 @@ package commands_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -379,4 +381,20 @@ func TestAMachineCanBeReplacedAtAnyStepOfAChange(t *testing.T) {
 		require.Contains(t, o.configs(), node.Agent(0, 0))
 		reachNew()
 	}
+}
+
+func TestTheFirstReleasesRolloutIsKnownByWhatItStaged(t *testing.T) {
+	bugtest.Open(t, "the grid has changed")
+	o := newOffice(t)
+	p, err := plan.Load(o.at("first", plan.FileName))
+	require.NoError(t, err)
+	p.Grid = ""
+	require.NoError(t, os.Mkdir(o.at("site", "rollout"), 0o700))
+	require.NoError(t, errors.Join(p.Save(o.at("first", plan.FileName)), p.Save(o.at("site", "rollout", plan.FileName))))
+	d := o.open()
+	d.Pins = nil
+	require.NoError(t, files.ReplaceJSON(o.at("site", "deployment.json"), d, files.Public))
+	o.grid("unbound", func(g *grid.Grid) { g.Sites[0].Control = grid.Nameplate })
+	o.deploy(0, "first", "unbound")
+	o.deploy(2, "first", "first")
 }

@@ -1,11 +1,14 @@
 package api_test
 
 import (
+	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
@@ -126,5 +129,28 @@ func TestAReloadDoesNotHideAnOrderThatWaits(t *testing.T) {
 		tab.Await(outcome("waiting", "Hold"))
 		tab.Eval(`window.old = true; location.reload()`)
 		tab.Await("!window.old && " + outcome("failed", "Hold "+c.plan.Zones[0].Name+": NOT KNOWN"))
+	})
+}
+
+func TestAReinstatementsOutcomeFollowsItsRelay(t *testing.T) {
+	bugtest.Open(t, "ask again")
+	inConsole(t, runningModes, func(_ *testing.T, c *cluster, tab *pagetest.Tab) {
+		id, name := c.firstMover()
+		c.stops[id]()
+		c.call("PUT", c.zone+"/mode?wait=1s", fastTrip)
+		time.Sleep(10 * time.Second)
+		c.must("PUT", "/v1/relays/"+url.PathEscape(name)+"/bypass"+longWait, "")
+		press(tab, "Reinstate "+name)
+		sign(tab, "Ada", "it is mended")
+		tab.Await(outcome("failed", "ask again"))
+		tab.Eval(`window.old = true; location.reload()`)
+		tab.Await("!window.old && " + outcome("failed", "NOT KNOWN TO BE CURRENT") + " && " + shows("ask again"))
+
+		c.start(id)
+		press(tab, "Reinstate "+name)
+		sign(tab, "Ada", "it is mended")
+		tab.Await(outcome("done", "its bypass may come off"))
+		c.turn(id, "panel 1")
+		tab.Await(outcome("past", outdated) + " && !" + shows("its bypass may come off"))
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -286,5 +287,17 @@ func TestAWithdrawnTransferTakesUpAMendedInventory(t *testing.T) {
 		mended, err := a.open().Mend(a.inv)
 		require.NoError(t, err)
 		require.Contains(t, mended, node.Site(index))
+	})
+}
+
+func TestAStepIsNotCheckedOnAnotherDeployment(t *testing.T) {
+	bugtest.Open(t, "expected: 2")
+	inBubble(t, func(t *testing.T, w host.World) {
+		own, rehearsal := &amender{}, amending(t, w, utility)
+		own.cluster = deployedOn(t, w, utility, func(_ *plan.Plan, used *inventory.Inventory) { own.inv = used })
+		own.dir, own.url = filepath.Dir(filepath.Dir(own.folder)), rehearsal.url
+		g, _ := utility()
+		own.beginByHand(g, func(*plan.Plan) {})
+		require.Contains(t, own.next(2, "--token-file", filepath.Join(rehearsal.folder, api.Read.TokenFile())), "another deployment")
 	})
 }
