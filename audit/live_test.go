@@ -185,6 +185,7 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"record true":                slices.Concat(entries{{Kind: diary.Call, ID: -1, Op: "record", Node: "r0.0", Value: 1 << 30}}, exchange("", "", 200, `{"group":9}`)[1:]),
 		"bad requests refused":       exchange("bad", "", 200, "{}"),
 		"P2 majority":                slices.Concat(lost, saved),
+		"P2 majority: repeated":      slices.Concat(lost, exchange("status", "s1", 504, "{}"), saved),
 		"five agents":                {{Kind: diary.Call, ID: -1, Code: 200}, {Kind: diary.Reply, ID: -1, Code: 504}},
 		"fastest allowed: too slow":  read(`"groups":\[[\d,]*\](.*"relays":)\[.*`, `"groups":`+string(defaults)+`${1}[{"node":"r0.0"}]}`),
 		"fastest allowed: too fast":  read(`"groups":\[\d(.*"sites":).*`, `"groups":[1${1}[{"node":"s12","held":true}]}`),

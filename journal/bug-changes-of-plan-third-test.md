@@ -1,6 +1,6 @@
-# Four more holes in the changes of plan
+# More holes in the changes of plan
 
-**Found by** an independent test of the fixes for changes of plan.
+**Found by** an independent test of the fixes for changes of plan, and the last two by one of the operator's tools.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -8,6 +8,8 @@
 | Two copies of an earlier release's folder became two deployments, if one began with `keys revoke` | The name came from the keys after the command had changed them | Any command names it first, from the keys as it finds them | `TestAnEarlierReleasesFolderIsNamedBeforeItsKeysChange` |
 | With the API's machine replaced in mid-rollout, only `--unchecked` went on. An amendment refused the new host outright | A mended inventory reached only the new plan's files, and the checks run on the old plan's | A new host goes into every file at once, those kept for the way back too | `TestAMachineCanBeReplacedAtAnyStepOfAChange` |
 | A withdrawn transfer kept its file when the inventory was mended | Mending had its own list of who has the new plan | It shares the steps' list | `TestAWithdrawnTransferTakesUpAMendedInventory` |
+| With `EPOCHRELAY_API` left at a rehearsal's, a step passed while the real agents ran | The check compared only the plan's digest | The API states its deployment, and the check compares that | `TestAStepIsNotCheckedOnAnotherDeployment` |
+| After a rollout by af57824, the upgrade's `deploy` took only the wrong grid | That release's manifest does not say that a rollout has finished | The plan that it left staged does | `TestTheFirstReleasesRolloutIsKnownByWhatItStaged` |
 
 The API could have stored each zone's last view instead. That lost because its machine may be the one that is replaced, so the question would still be needed.
 

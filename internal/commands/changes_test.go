@@ -17,7 +17,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -384,7 +383,6 @@ func TestAMachineCanBeReplacedAtAnyStepOfAChange(t *testing.T) {
 }
 
 func TestTheFirstReleasesRolloutIsKnownByWhatItStaged(t *testing.T) {
-	bugtest.Open(t, "the grid has changed")
 	o := newOffice(t)
 	p, err := plan.Load(o.at("first", plan.FileName))
 	require.NoError(t, err)

@@ -66,6 +66,8 @@ type credentials struct {
 	certificate *tls.Certificate
 	// plain has the tokens as they were read, to look for in a later list of revoked ones.
 	plain [Operate + 1]string
+	// deployment is whose they are. An earlier release's folder has no name for it.
+	deployment string
 }
 
 // Revoke stops accepting tokens that have been revoked, whether or not there are others to take their place.
@@ -84,7 +86,7 @@ func loadCredentials(c *service.Config, revoked func(token string) bool) (*crede
 	if err := c.API.Check(); err != nil {
 		return nil, err
 	}
-	loaded := new(credentials)
+	loaded := &credentials{deployment: c.Deployment}
 	for _, level := range []Access{Read, Operate} {
 		token, err := ReadToken(filepath.Join(c.Dir, level.TokenFile()))
 		if err != nil {

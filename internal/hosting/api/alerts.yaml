@@ -56,7 +56,7 @@ groups:
         annotations:
           summary: "One more agent's restart would stop {{ $labels.zone }}."
       - alert: EpochrelayRelayLocal
-        expr: epochrelay_relays_local > 0
+        expr: epochrelay_relays_local > epochrelay_relays_astray
         labels: {severity: critical}
         annotations:
           summary: "A relay of {{ $labels.zone }} is in local control. Its pairs may not be coordinated, and the feeder has no leases."

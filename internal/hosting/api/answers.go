@@ -29,6 +29,8 @@ func (s *Server) ready(*call) (any, error) {
 type Utility struct {
 	Name string `json:"name"`
 	Plan string `json:"plan"`
+	// Deployment tells two that run one plan apart.
+	Deployment string `json:"deployment,omitempty"`
 	// Access is that of the caller's token.
 	Access string            `json:"access"`
 	Drills []string          `json:"drills"`
@@ -38,7 +40,7 @@ type Utility struct {
 }
 
 func (s *Server) utility(c *call) (any, error) {
-	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, c.access.String(), s.drills(), s.Client.Summaries(c), s.Client.Holds()}, nil
+	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, c.access.String(), s.drills(), s.Client.Summaries(c), s.Client.Holds()}, nil
 }
 
 func (s *Server) drills() []string {
@@ -64,10 +66,14 @@ func (s *Server) study(_ *call, zone int) (any, error) { return s.atlas.Feeder(z
 // faults solves the study's faults for the groups and caps that a zone has now.
 func (s *Server) faults(c *call, zone int) (any, error) {
 	picture := s.Client.Zone(c, zone)
-	now := studypage.Moment{Caps: map[int]float64{}}
+	if picture.Mode != nil && *picture.Mode != plan.Normal || slices.ContainsFunc(picture.Relays, func(r control.Relay) bool { return r.Group != nil && *r.Group > r.Default }) {
+		return nil, control.Refuse(control.ModeRefused, "faults are solved only while %s and all of its relays are in normal; the study has the other modes", picture.Name)
+	}
+	now := studypage.Moment{Assumed: picture.State != control.Live, Caps: map[int]float64{}}
 	planned := s.planned.Zones[zone]
 	for i := 0; i < len(planned.Relays) && len(picture.Relays) > 0; i++ {
 		relay := picture.Relays[slices.IndexFunc(picture.Relays, func(r control.Relay) bool { return r.Name == planned.Relays[i].Name })]
+		now.Assumed = now.Assumed || !relay.Fuse && (relay.Stale || relay.Group == nil || *relay.Group == plan.Inactive)
 		if relay.Group == nil || relay.Stale && relay.LeaseS == 0 && *relay.Group < relay.Default {
 			relay.Group = &relay.Default
 		}

@@ -187,6 +187,7 @@ paths:
     get:
       operationId: solveFaults
       summary: Each pair's times for the present groups, with sites at their caps
+      description: Its name is Now, or starts with Assumed if some relay is not known to be on its group. Outside normal it is refused with mode_refused.
       parameters: [$ref: "#/components/parameters/wait"]
       responses:
         "200": {$ref: "#/components/responses/Drawing"}
@@ -734,6 +735,7 @@ components:
       properties:
         name: {type: string}
         plan: {type: string, description: The plan's digest}
+        deployment: {type: string, description: "Its identity, unless its folder is from 253d071 or earlier"}
         access: {type: string, enum: [read, operate]}
         drills: {type: array, items: {type: string}, description: Empty but on a training cluster}
         zones: {type: array, items: {$ref: "#/components/schemas/Summary"}}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
@@ -133,7 +132,6 @@ func TestAReloadDoesNotHideAnOrderThatWaits(t *testing.T) {
 }
 
 func TestAReinstatementsOutcomeFollowsItsRelay(t *testing.T) {
-	bugtest.Open(t, "ask again")
 	inConsole(t, runningModes, func(_ *testing.T, c *cluster, tab *pagetest.Tab) {
 		id, name := c.firstMover()
 		c.stops[id]()

@@ -7,14 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 func TestARelayThatIsAstrayIsCountedAsOne(t *testing.T) {
-	bugtest.Open(t, "relays_astray")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c, head := running(t, w), node.Relay(0, 0)
 		c.awaitHead(true)
@@ -33,7 +31,6 @@ func TestARelayThatIsAstrayIsCountedAsOne(t *testing.T) {
 }
 
 func TestFaultsAreSolvedOnlyForGroupsThatTheRelaysHave(t *testing.T) {
-	bugtest.Open(t, "it answers for other groups")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)
 		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
@@ -47,18 +44,19 @@ func TestFaultsAreSolvedOnlyForGroupsThatTheRelaysHave(t *testing.T) {
 }
 
 func TestWhatARelayDidUnheardIsDatedWithDoubt(t *testing.T) {
-	bugtest.Open(t, "its time is given as sure")
 	for _, cut := range []node.ID{operator, node.Relay(0, 3)} {
-		inBubble(t, func(t *testing.T, w host.World) {
-			n := newNetwork(w)
-			c := running(t, n)
-			time.Sleep(5 * time.Second)
-			heal := n.cut(cut)
-			c.turn(node.Relay(0, 3), "panel 1")
-			time.Sleep(8 * time.Second)
-			heal()
-			c.await("the event", func() bool { return len(c.events("local")) > 0 })
-			require.NotEmpty(t, c.events("local")[0].Doubt, "its time is given as sure")
+		t.Run(cut.String(), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				n := newNetwork(w)
+				c := running(t, n)
+				time.Sleep(5 * time.Second)
+				heal := n.cut(cut)
+				c.turn(node.Relay(0, 3), "panel 1")
+				time.Sleep(8 * time.Second)
+				heal()
+				c.await("the event", func() bool { return len(c.events("local")) > 0 })
+				require.NotEmpty(t, c.events("local")[0].Doubt, "its time is given as sure")
+			})
 		})
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -291,7 +290,6 @@ func TestAWithdrawnTransferTakesUpAMendedInventory(t *testing.T) {
 }
 
 func TestAStepIsNotCheckedOnAnotherDeployment(t *testing.T) {
-	bugtest.Open(t, "expected: 2")
 	inBubble(t, func(t *testing.T, w host.World) {
 		own, rehearsal := &amender{}, amending(t, w, utility)
 		own.cluster = deployedOn(t, w, utility, func(_ *plan.Plan, used *inventory.Inventory) { own.inv = used })

@@ -4,6 +4,16 @@
 const replayStepMs = 250, markedMs = 5000;
 
 /**
+ * Outside normal the API solves no faults, and none are drawn.
+ * @param {unknown} failure
+ * @returns {State}
+ */
+function unsolved(failure) {
+  if (failure instanceof Refusal && failure.code === 'mode_refused') return { name: '', groups: [], closed: -1, opened: -1, cases: [] };
+  throw failure;
+}
+
+/**
  * Reads a zone, and whatever else has to change with it.
  * @param {string} name
  * @param {Watch | undefined} before
@@ -13,12 +23,12 @@ async function watchZone(name, before) {
   /** @type {Zone} */
   const zone = await request(['zones', name], look);
   if (before?.zone.name !== name || before.zone.certificate?.plan !== zone.certificate?.plan) before = undefined;
-  const solvedFor = JSON.stringify([zone.relays.map(r => [r.group, r.stale && r.lease_s === 0]), zone.sites.map(s => s.cap)]);
+  const solvedFor = JSON.stringify([zone.mode, zone.relays.map(r => [r.group, r.stale && r.lease_s === 0]), zone.sites.map(s => s.cap)]);
   // A permit needs every zone of the transfer, so only its own node knows of one. Only a live zone can say that none is asked for.
   const idle = new Set(zone.sites.filter(s => zone.state === 'live' && !s.connected && (s.position ?? 'home') === 'home').map(s => s.name));
   const asked = zone.transfers.filter(tie => !idle.has(tie.name) && (!tie.refused || zone.sites.some(s => s.name === tie.name && s.connected)));
   const [feeder, state, ...standings] = await Promise.all([
-    before?.feeder ?? request(['zones', name, 'study']), before?.solvedFor === solvedFor ? before.state : request(['zones', name, 'faults'], look),
+    before?.feeder ?? request(['zones', name, 'study']), before?.solvedFor === solvedFor ? before.state : request(['zones', name, 'faults'], look).catch(unsolved),
     ...asked.map(tie => request(switchPath(tie), { wait: `${lookMs / 2}ms` }).catch(() => undefined))]);
   const ties = new Map(asked.map((tie, i) => [tie.name, standings[i]]));
   const moves = zone.relays.flatMap((r, relay) => {
@@ -119,7 +129,7 @@ function relayTable({ zone, feeder }) {
       html('td', { title: r.epoch ?? false }, r.fuse ? '' : brief(r.epoch)),
       planned && leased(r) ? meter(leaseShare(r, planned), `${r.lease_s.toFixed(1)} s`) : '', r.round_trip_s === null ? '' : `${(1000 * r.round_trip_s).toFixed(1)} ms`,
       [r.silent ? chip('warning', 'silent') : r.group === 0 && chip('alarm', 'inactive'), r.held && chip('note', 'held'), r.name === zone.bypassed && chip('alarm', 'declared out'),
-        r.local ? chip('alarm', 'local control') : r.astray && chip('alarm', 'on a group that it was not given'), r.unwritable && chip('alarm', 'cannot be written'),
+        r.astray ? chip('alarm', 'on a group that it was not given') : r.local && chip('alarm', 'local control'), r.unwritable && chip('alarm', 'cannot be written'),
         r.commissioning === 'revoked' ? chip('alarm', 'lost its pass') : r.commissioning && r.commissioning !== 'passed' && chip('warning', 'not commissioned'),
         why && html('div', { class: 'note why' }, `Because ${why.text}`)],
       [!r.fuse && holdButton(zone.name, { relay: r.name }), (r.local || r.astray) && putBackButton(zone.name, r.name), r.name === zone.bypassed && reinstateButton(zone.name, r.name)]];

@@ -2,7 +2,7 @@
 
 /** @type {Outcome[]} */
 let outcomes = JSON.parse(sessionStorage.getItem('outcomes') ?? '[]').map(/** @param {Outcome} o */ o => o.state === 'waiting'
-  ? { ...o, state: 'failed', verdict: 'NOT KNOWN', text: 'the page was reloaded before the answer came; it may have taken effect, or may yet' } : { ...o, past: true });
+  ? { ...o, state: 'failed', verdict: 'NOT KNOWN', text: 'the page was reloaded before the answer came; it may have taken effect, or may yet' } : { ...o, unsure: true });
 
 /**
  * Those that a reload must not hide are kept with the token.
@@ -68,7 +68,8 @@ function checkOutcomes(turn) {
 /** @param {Outcome} o */
 function outcomeText(o) {
   if (o.past) return `${o.verdict ?? 'answered'} at the time. NO LONGER CURRENT: go by the page below`;
-  const unsure = o.check && o.state !== 'failed' && (o.unsure || isStale());
+  // One that has come through a reload has lost its check.
+  const unsure = o.check ? o.state !== 'failed' && (o.unsure || isStale()) : o.unsure;
   return [unsure && 'NOT KNOWN TO BE CURRENT', o.verdict, o.text].filter(part => part).join(': ');
 }
 
@@ -123,6 +124,7 @@ const modeFacts = (mode, names) => async answer => {
 
 /** @type {(feeder: string, relay: string) => Facts} */
 const bypassFacts = (feeder, relay) => async (/** @type {{out: boolean} | undefined} */ answer) => {
-  const out = (await currentZone(feeder)).bypassed === relay;
-  return { contradict: answer && answer.out !== out, detail: out };
+  const zone = await currentZone(feeder), out = zone.bypassed === relay, r = zone.relays.find(r => r.name === relay);
+  const unset = answer && !answer.out && (r?.local || r?.stale);
+  return { contradict: answer && answer.out !== out || unset, detail: out };
 };

@@ -173,7 +173,7 @@ func (z *zone) trouble(r int) Wait {
 	case z.words[r].fuse:
 	case heard.Released && heard.WaitsFor != 0:
 		wait.Why, wait.Remedy = "is released, and comes after "+z.plan.Relays[ahead(z.view, r)].Name, "see to that relay"
-	case heard.Local && !heard.Released:
+	case heard.Local && !heard.Astray && !heard.Released:
 		wait.Why, wait.Remedy = "is in local control", "have it handed back, and then release the relay"
 	case heard.Unreadable:
 		wait.Why, wait.Remedy = "cannot be read", "check its power and its cable"

@@ -92,14 +92,16 @@ func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 }
 
 // compareRelays announces all but the switches.
-func (z *zone) compareRelays(now time.Time, before *wire.View) {
+func (z *zone) compareRelays(unseen span, before *wire.View) {
+	now := unseen.to
 	for r := range z.view.Relays {
 		was, is, word, planned := &before.Relays[r], &z.view.Relays[r], &z.words[r], &z.plan.Relays[r]
 		if word.fuse {
 			continue
 		}
+		doubt := unseen.doubt()
 		tell := func(kind, text string) Event {
-			return Event{At: now, Kind: kind, Relay: planned.Name, Epoch: is.Epoch, Text: planned.Name + " " + text}
+			return Event{At: now, Doubt: doubt, Kind: kind, Relay: planned.Name, Epoch: is.Epoch, Text: planned.Name + " " + text}
 		}
 		if before == z.view {
 			word.silent = is.Silent || is.Unheard
@@ -118,6 +120,7 @@ func (z *zone) compareRelays(now time.Time, before *wire.View) {
 			word.silent = false
 			z.blinds.add(span{word.heard.Add(-silenceLag), now})
 			z.notable(tell("heard", "is heard"))
+			doubt = "it may have been at any time while the relay was silent"
 		case is.Busy && !was.Busy && is.Group == was.Group:
 			z.routine(tell("busy", "is picked up"))
 		}

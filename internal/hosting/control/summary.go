@@ -54,7 +54,7 @@ type Tallies struct {
 	Unwritable int `json:"relays_unwritable"`
 	InDoubt    int `json:"relays_in_doubt"`
 	Astray     int `json:"relays_astray"`
-	// Exposed counts the relays in local control, and the switches that are in force without their settings.
+	// Local includes Astray. Exposed counts those relays, and the switches that are in force without their settings.
 	Exposed int `json:"exposures"`
 	// Uncommissioned relays need a pass that they lack, and Revoked ones have lost theirs.
 	Uncommissioned int `json:"relays_uncommissioned"`
@@ -150,7 +150,7 @@ func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 		say("alarm", s.Astray, "1 relay is on a group that it was not given, until it is released",
 			"relays are on groups that they were not given, until they are released")
 		say("alarm", s.Inactive, "1 relay is inactive", "relays are inactive")
-		say("alarm", s.Local, "1 relay is in local control, so faults may find less than the margin", "relays are in local control, so faults may find less than the margin")
+		say("alarm", s.Local-s.Astray, "1 relay is in local control, so faults may find less than the margin", "relays are in local control, so faults may find less than the margin")
 		say("alarm", s.Revoked, "1 relay has lost its pass", "relays have lost their passes")
 		say("alarm", s.Unwritable, "1 relay can be read but not written", "relays can be read but not written")
 		s.Attention = append(s.Attention, z.doubted()...)
@@ -233,7 +233,7 @@ func (z *zone) tally() *Tallies {
 		if heard.Local {
 			c.Local++
 		}
-		if heard.Astray && !heard.Local {
+		if heard.Astray {
 			c.Astray++
 		}
 		if z.inDoubt(r) {

@@ -176,7 +176,7 @@ func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 		z.notable(Event{At: now, Kind: "elected", Epoch: view.Certificate.Epoch, Text: fmt.Sprintf("agent %s leads in term %d", z.ids[from], view.Term)})
 	}
 	switched := z.takeMoves(now, before != view)
-	z.compareRelays(now, before)
+	z.compareRelays(unseen, before)
 	// Causes are not timed, and should not be listed after their effects. A fallback under an old epoch is no effect.
 	if i := slices.IndexFunc(switched, func(e Event) bool { return e.Epoch > before.Certificate.Epoch }); i >= 0 {
 		unseen.to = switched[i].At

@@ -97,7 +97,7 @@ func (a *apiLayout) suits(d *Deployment) error {
 	if files.Release(file); err != nil || held.Digest() == a.grid.Digest() {
 		return nil //nolint:nilerr // there is nothing to compare it with
 	}
-	rolledOut, heldSuits := d.Finished != nil && d.Finished.Zones == nil, planner.Suits(held, a.plan) == nil
+	rolledOut, heldSuits := d.rolledOut(), planner.Suits(held, a.plan) == nil
 	switch flaw := planner.Suits(a.grid, a.plan); {
 	case flaw != nil && (heldSuits || !rolledOut):
 		return fmt.Errorf("the grid has changed, and %w: %w", flaw, ErrUnplanned)
@@ -105,6 +105,16 @@ func (a *apiLayout) suits(d *Deployment) error {
 		return fmt.Errorf("the grid has changed from %s: %w", file, ErrUnplanned)
 	}
 	return nil
+}
+
+// rolledOut reports whether the last change was a rollout. The first release, which kept no pins, left only its staged plan.
+func (d *Deployment) rolledOut() bool {
+	if d.Finished != nil || d.Pins != nil {
+		return d.Finished != nil && d.Finished.Zones == nil
+	}
+	staged, err := plan.Load(d.staged(plan.FileName))
+	files.Release(d.staged(plan.FileName))
+	return err == nil && staged.Digest == d.Plan
 }
 
 // carryTokens lets clients keep their tokens when the API gets another folder.

@@ -24,11 +24,12 @@ func (d *Deployment) Gate() (*ready.Gate, error) {
 	if err := d.sameAs(now); err != nil {
 		return nil, err
 	}
-	return d.Rollout.gate(d.Plan, next), nil
+	return d.gate(next), nil
 }
 
-func (r *Rollout) gate(from string, next *plan.Plan) *ready.Gate {
-	g := &ready.Gate{Step: r.Taken + 1, From: from, To: r.Plan, Zones: r.Zones, Unseen: r.Unseen, Home: r.Home, Moving: r.Moving, Taken: map[node.ID]int{}}
+func (d *Deployment) gate(next *plan.Plan) *ready.Gate {
+	r := d.Rollout
+	g := &ready.Gate{Step: r.Taken + 1, Deployment: d.Deployment, From: d.Plan, To: r.Plan, Zones: r.Zones, Unseen: r.Unseen, Home: r.Home, Moving: r.Moving, Taken: map[node.ID]int{}}
 	g.Needs = map[Action]ready.Stage{
 		Withdraw: ready.Normal, StopAgents: ready.Withdrawn, LoadRelays: ready.Stopped, ChangeGrid: ready.Stopped, ChangeSites: ready.Stopped, StartAgents: ready.Restarted,
 	}[r.Steps[r.Taken].Action]
@@ -71,7 +72,7 @@ func (d *Deployment) tellAPI() error {
 	if err != nil {
 		return err
 	}
-	return api.Announce(d.Folder(machine), r.progress(next), r.gate(d.Plan, next))
+	return api.Announce(d.Folder(machine), r.progress(next), d.gate(next))
 }
 
 func (r *Rollout) progress(next *plan.Plan) *api.Rollout {

@@ -74,6 +74,8 @@ type Gate struct {
 	Needs Stage `json:"needs"`
 	// Turning is set before the first step from which there is no way back.
 	Turning bool `json:"turning,omitempty"`
+	// Deployment is the one whose folder takes the step.
+	Deployment string `json:"deployment,omitempty"`
 	// From and To are the plans' digests. Zones are those concerned, unless all are.
 	From  string `json:"from"`
 	To    string `json:"to"`
@@ -165,8 +167,8 @@ func each[T any](things []T, look func(T) error) error {
 func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error) {
 	s := &survey{Gate: g, api: api, silent: map[node.ID]string{}}
 	utility, err := get[struct {
-		Plan  string
-		Zones []control.Summary
+		Plan, Deployment string
+		Zones            []control.Summary
 	}](ctx, s, "utility")
 	if err != nil {
 		return nil, err
@@ -179,6 +181,8 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 	}
 	early := &TooEarly{Step: g.Step}
 	switch {
+	case utility.Deployment != g.Deployment && utility.Deployment != "" && g.Deployment != "":
+		s.object("the API that was asked is another deployment's: look at --api and EPOCHRELAY_API")
 	case g.Needs == Restarted && utility.Plan == g.To: // an amendment may leave the digest as it was
 		err = s.restarted(ctx)
 	case g.Needs == Restarted && utility.Plan == g.From:

@@ -44,6 +44,8 @@ type Moment struct {
 	Groups []plan.Group
 	// Caps are shares of nameplate, by the site's index in the plan. Other sites are at nameplate.
 	Caps map[int]float64
+	// Assumed says that some relay is not known to be on its group.
+	Assumed bool
 }
 
 // Solve returns what the script calls a State, for the normal topology at a moment.
@@ -53,6 +55,9 @@ func (a *Atlas) Solve(zone int, m Moment) (any, error) {
 		return nil, err
 	}
 	s, part, st := a.study, a.partOf[zone], state{name: "Now", share: 1}
+	if m.Assumed {
+		st.name = "Assumed: not every relay is known to be on its group"
+	}
 	physical := s.physical(part, st)
 	for _, site := range part.Sites {
 		if limit, capped := m.Caps[site]; capped {
