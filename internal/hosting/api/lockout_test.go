@@ -74,3 +74,16 @@ func TestARepeatGivesNoLeaveToCloseOntoALockout(t *testing.T) {
 		g.must("PUT", tie, "")
 	})
 }
+
+func TestASwitchThatIsOnlyReportedIsNotPermittedUntilItsRelaysHaveMoved(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		name := c.switchOf(plan.Island)
+		thaw, path := c.freeze(c.moverOf(name)), "/v1/islands/"+name+longWait
+		s := decoded[control.Standing](c, "PUT", path+"&already=true", "")
+		require.Equal(t, "away", s.Position)
+		require.False(t, s.Permitted)
+		thaw()
+		c.await("its permit", func() bool { return decoded[control.Standing](c, "GET", path, "").Permitted })
+	})
+}

@@ -58,7 +58,7 @@ func (d *Client) foreseeDecline(ctx context.Context, site *plan.Site) (idle bool
 		return s.Known && !s.Connected, nil
 	case s.Permitted && site.Control == plan.Switched && !s.Driven && declined.Reason == node.CutOff:
 		return false, Refuse(TransferDeclined, "%s counts as in force. If it is still open, do not close it: %s", site.Name, d.words(declined))
-	case s.Permitted:
+	case s.inForce:
 		return false, nil // a repeat
 	case s.Connected:
 		return false, Refuse(declineCode(declined.Reason), "%s is declined by %s. An earlier request for it stands until it is withdrawn", site.Name, d.words(declined))

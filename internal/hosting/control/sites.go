@@ -35,6 +35,8 @@ type Standing struct {
 
 	reason node.Reason
 	state  node.SwitchState
+	// inForce is Permitted, or else closed away without a permit.
+	inForce bool
 	// untaken is set while the switchgear has yet to show the last order.
 	untaken bool
 }
@@ -53,6 +55,7 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 		Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread && site.Refused == "",
 		state: told.State, untaken: told.Untaken && !told.Dropped,
 	}
+	s.inForce, s.Permitted = s.Permitted, s.Permitted && !told.Unpermitted
 	for i, epoch := range told.Epochs {
 		if epoch > 0 && s.Known {
 			s.Epochs = append(s.Epochs, Epoch{d.Plan.Zones[site.Zones[i]].Name, epoch})

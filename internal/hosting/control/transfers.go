@@ -37,13 +37,15 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 	unproven := planned.Refused != "" // it is only reported, and has no permit to wait for
 	tell := wire.Tell{Status: &plan.Status{Connected: true, Output: plan.FullOutput}, Formed: already, Given: given}
 	s, err := d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool {
-		return s.Saved && (s.Permitted || unproven) || s.Declined != "" && !already
+		return s.Saved && (s.Permitted || s.inForce && already || unproven) || s.Declined != "" && !already
 	})
 	switch {
 	case err != nil:
 	case already && !s.Saved:
 		err = Refuse(NotSaved, "%s has the report, but not all of its zones have saved it yet", s.Name)
-	case s.Permitted || unproven:
+	case s.Permitted || s.inForce && already || unproven:
+	case s.inForce:
+		err = Refuse(NotPermitted, "%s is closed away, but has no permit yet", s.Name)
 	case s.Declined != "" && idle:
 		return d.retract(ctx, planned, s)
 	case s.Declined != "":

@@ -39,6 +39,7 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 	if first || g.gap {
 		g.watchedAt = g.readAt
 	}
+	g.unpermitted = is.Position == plan.Away && (g.unpermitted || first || unbidden) && !s.permitted()
 	g.spoilt = !g.known && (g.spoilt || overtaken || first && is.Position == plan.Open)
 	// An operator's order does not wait for a person to leave, nor outlast their move.
 	needed := is.Asks != g.wanted || stopped(course.State, is.Position)
@@ -158,6 +159,7 @@ func (s *Site) enterFor(now node.Time, course node.Course, zone int) {
 // advance makes the changes of state that follow from the zones' permits.
 func (s *Site) advance(now node.Time) {
 	g := s.gear
+	g.unpermitted = g.unpermitted && !s.permitted()
 	if g.State == node.Unrecalled && s.all(func(p permits) bool { return p.Logged.State != node.Unrecalled }) {
 		s.recall(now)
 	}

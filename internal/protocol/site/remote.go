@@ -50,7 +50,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		told.Declined, told.Wish = s.veto.Declined, s.site.Top()
 	}
 	if g := s.gear; g != nil {
-		told.Position, told.Declined, told.State = g.Position, s.refusal(), g.State
+		told.Position, told.Declined, told.State, told.Unpermitted = g.Position, s.refusal(), g.State, g.unpermitted
 	}
 	if g := s.gear; driven {
 		told.Driven, told.Unread, told.Untaken = true, !g.known, g.ordered

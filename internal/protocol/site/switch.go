@@ -47,6 +47,8 @@ type gear struct {
 	gap, lapsed bool
 	// latching is when a controller that went away by itself will have set its request.
 	latching node.Time
+	// unpermitted is set from when it is found Away until every zone permits that.
+	unpermitted bool
 	// byHand is set while a remote switch is closed on its operator's word alone, with no permit yet.
 	byHand bool
 

@@ -47,6 +47,8 @@ type Told struct {
 	// Passing says that it has been sent a request, and may yet show it. Dropped says that it never will.
 	Passing, Dropped bool
 	State            node.SwitchState
+	// Unpermitted says that a switch is Away, and has had no permit for that.
+	Unpermitted bool
 }
 
 // Fields implements codec.Value.
@@ -62,7 +64,7 @@ func (m *Told) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Position)
 	codec.Whole(c, &m.Declined.Zone)
 	codec.Whole(c, &m.Declined.Reason)
-	codec.Flags(c, &m.Driven, &m.Unread, &m.Untaken, &m.Passing, &m.Dropped)
+	codec.Flags(c, &m.Driven, &m.Unread, &m.Untaken, &m.Passing, &m.Dropped, &m.Unpermitted)
 	codec.Whole(c, &m.State)
 }
 
