@@ -132,9 +132,12 @@ func TestTwoOperatorsWhoseOrdersShareAnEpochAreBothAnswered(t *testing.T) {
 }
 
 // fill places as many holds as a zone takes, with the longest words that the API lets through.
-func (c *clerk) fill() {
+func (c *clerk) fill() { c.fillWith(zoneHold) }
+
+func (c *clerk) fillWith(hold wire.Hold) {
+	who := wire.Author{By: strings.Repeat("𠮷", 60), Reason: strings.Repeat("𠮷", 200)}
 	for i := range ledger.MostHolds {
-		require.Equal(c.t, wire.Taken, c.place(fmt.Sprint(i), strings.Repeat("𠮷", 60), strings.Repeat("𠮷", 200)), i)
+		require.Equal(c.t, wire.Taken, c.give(wire.Ask{Place: []wire.Hold{hold}, ID: fmt.Sprint(i), Author: who}).Outcome, i)
 	}
 }
 

@@ -1,12 +1,16 @@
 package protocol_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // churn runs with an epoch every 20 ms, while a queue takes only the first dozen of each burst for an agent.
@@ -44,5 +48,73 @@ func TestALargeStateThatKeepsChangingCrossesAShortQueue(t *testing.T) {
 		before := w.latest.Epoch
 		w.churn(100*tick, behind)
 		require.Greater(t, w.latest.Epoch, before+2, name)
+	}
+}
+
+// thinLinks lets each agent send 256 kbit/s in all, through a queue that never drops.
+type thinLinks struct {
+	*world
+	delay time.Duration
+	free  map[node.ID]node.Time
+	late  map[node.Time][]datagram
+}
+
+// run has the site report now and then, with no relay to move for it.
+func (l *thinLinks) run(d time.Duration) {
+	const perByte, headers = time.Second / 32000, 42
+	for end := l.now + d; l.now < end; l.world.run(tick) {
+		if l.now%(700*tick) == 0 {
+			l.setOutput(100 + int(l.now/(700*tick)%2)*100)
+		}
+		for _, sent := range l.flying {
+			at := l.now
+			if sent.from.Role() == node.RoleAgent {
+				l.free[sent.from] = max(l.now, l.free[sent.from]) + time.Duration(len(sent.bytes)+headers)*perByte
+				at = l.free[sent.from].Truncate(tick)
+			}
+			l.late[at+l.delay] = append(l.late[at+l.delay], sent)
+		}
+		l.flying = l.late[l.now]
+		delete(l.late, l.now)
+	}
+}
+
+func TestAnAgentCatchesUpOnThinLinksAndDisturbsNobody(t *testing.T) {
+	bugtest.Open(t, "leads term")
+	away := func(w *world, id node.ID, do func()) {
+		w.members[id].cut = true
+		do()
+		w.members[id].cut = false
+	}
+	for name, fallBehind := range map[string]func(w *world, fill func(), id node.ID){
+		"a restart": func(w *world, fill func(), id node.ID) { fill(); w.members[id].start() },
+		"entries":   func(w *world, fill func(), id node.ID) { away(w, id, fill) },
+		"a snapshot": func(w *world, fill func(), id node.ID) {
+			fill()
+			away(w, id, func() { w.churn(4*time.Second, id) })
+		},
+	} {
+		for _, agents := range []int{3, 5} {
+			for _, delay := range []time.Duration{0, 10 * tick, 40 * tick} {
+				w := newWorld(agents)
+				w.setOutput(100)
+				w.run(3 * time.Second)
+				behind, links := w.aliases["follower2"], &thinLinks{w, delay, map[node.ID]node.Time{}, map[node.Time][]datagram{}}
+				fallBehind(w, func() { w.clerk(t, 0).fillWith(wire.Hold{Subject: wire.OneRelay}) }, behind)
+				away(w, behind, func() { links.run(8 * time.Second) })
+				w.events = nil
+				links.run(12 * time.Second)
+				story, which := strings.Join(w.events, ""), fmt.Sprintf("%s, %d agents, %v away", name, agents, delay)
+				require.NotContains(t, story, "leads term", which)
+				require.NotContains(t, story, "on group", which)
+
+				for _, id := range w.agents() { // so that there is no majority without it
+					w.members[id].cut = id != w.leader && id != behind && (agents == 3 || id != w.aliases["follower1"])
+				}
+				before := w.latest.Epoch
+				links.run(1500 * tick)
+				require.Greater(t, w.latest.Epoch, before, which)
+			}
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,8 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/agent"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // between reports whether a datagram passes between an agent and a node of one of some roles.
@@ -37,6 +43,28 @@ func TestALeaderMakesWayForAFollowerThatReachesTheField(t *testing.T) {
 		term := w.latest.Term
 		w.runWithout(30*time.Second, lose)
 		require.Equal(t, []any{term, []plan.Group{1, 1, 1}}, []any{w.latest.Term, w.groups()}, name)
+	}
+}
+
+func TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter(t *testing.T) {
+	bugtest.Open(t, "falls back")
+	for _, agents := range []int{3, 5} {
+		for fieldless := 1; fieldless < agents; fieldless++ {
+			w := newWorld(agents)
+			old, useless, api := w.leader, w.aliases[fmt.Sprint("follower", fieldless)], w.desk(0)
+			poll := &operator.Request{To: w.agents(), Message: new(wire.Ask), Until: node.Never, Reply: func(node.Time, node.ID, codec.Value) bool { return false }}
+			for _, id := range w.agents() {
+				w.members[id].machine.(*agent.Agent).AddWitness(node.Operator(0))
+			}
+			api.Start(poll)
+			w.run(2 * time.Second)
+			w.events = nil
+			w.runWithout(20*time.Second, func(d datagram) bool {
+				return between(d, old, node.RoleOperator) || between(d, useless, node.RoleRelay, node.RoleSite)
+			})
+			require.Zero(t, w.headMoves(), "the head falls back: %v", w.events)
+			require.NotContains(t, []node.ID{old, useless}, w.leader)
+		}
 	}
 }
 

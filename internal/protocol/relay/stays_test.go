@@ -1,0 +1,68 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// watcher is a puppet that keeps stays.
+type watcher struct {
+	*puppet
+	stays
+}
+
+func newWatcher() *watcher {
+	w := &watcher{puppet: &puppet{now: time.Hour}}
+	w.state = newState(w.now, &threeGroups, w.puppet)
+	return w
+}
+
+func (w *watcher) shows(group plan.Group) {
+	w.watch(w.now+ms, &w.state, &device.Reading{Group: group}, 1)
+	w.answer(device.Done, device.Reading{Group: group})
+}
+
+func (w *watcher) readAfter(pause time.Duration, group plan.Group) {
+	w.now += pause
+	w.read(w.now)
+	w.shows(group)
+}
+
+func (w *watcher) vouchesFor(at node.Time) bool {
+	return w.before.from <= at && at <= w.before.until || w.present.from <= at && at <= w.present.until
+}
+
+func TestNoStayCoversAPauseInWhichASelectionMayHaveComeAndGone(t *testing.T) {
+	bugtest.Open(t, "vouches")
+	for name, write := range map[string]func(*watcher){
+		"its own": func(w *watcher) {
+			w.readAfter(100*ms, 3)
+			w.choose(w.now, 1, w.now+3*time.Second, node.CauseGrant)
+			w.shows(3)
+		},
+		"its last life's": func(w *watcher) { w.readAfter(0, 3) },
+		"from a leased group": func(w *watcher) {
+			w.readAfter(100*ms, 3)
+			w.choose(w.now, 2, w.now+3*time.Second, node.CauseGrant)
+			w.shows(2)
+			w.readAfter(100*ms, 2)
+			w.choose(w.now, 1, w.now+3*time.Second, node.CauseGrant)
+			w.shows(2)
+		},
+	} {
+		for _, pause := range []time.Duration{10 * ms, threeGroups.Timeout, 4 * time.Second} {
+			w := newWatcher()
+			write(w)
+			wrote, brief := w.now, pause < threeGroups.Timeout
+			w.readAfter(pause, map[bool]plan.Group{true: w.Group, false: 3}[brief])
+			require.Equal(t, brief, w.vouchesFor(wrote+pause/2), "whether it vouches for %v after a write: %s", pause, name)
+		}
+	}
+}
