@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
 )
 
 // How many events are kept. Notable ones and each zone's have room of their own, so that a storm
@@ -62,6 +64,10 @@ type Log struct {
 	all, notable recent
 	zones        []recent
 	grown        chan struct{}
+	// origin is the time of day at which the steady clock read 0. When that last changed, it was set,
+	// and the last event was numbered misdated.
+	origin, set time.Time
+	misdated    int64
 }
 
 // recent holds the events after the one numbered dropped.
@@ -90,6 +96,28 @@ func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, 
 func newLog(zones int) *Log {
 	before := recent{dropped: time.Now().UnixMicro(), since: time.Now()}
 	return &Log{last: before.dropped, all: before, notable: before, zones: slices.Repeat([]recent{before}, zones)}
+}
+
+// watchClock notes a step of the time of day, after which no earlier time can be looked up.
+func (l *Log) watchClock(wall time.Time, steady time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch origin := wall.Round(0).Add(-steady); {
+	case l.origin.IsZero():
+		l.origin = origin
+	case origin.Sub(l.origin).Abs() > record.Tolerance:
+		l.origin, l.set, l.misdated = origin, wall.Round(0), l.last
+	}
+}
+
+// dated is an event as it is shown.
+func (l *Log) dated(e *Event) *Event {
+	if e.ID > l.misdated || e.Doubt != "" {
+		return e
+	}
+	doubted := *e
+	doubted.Doubt = "the API's clock has been set since"
+	return &doubted
 }
 
 func (l *Log) add(zone int, e *Event) {
@@ -142,11 +170,11 @@ func (l *Log) Read(f Filter) (Page, <-chan struct{}) {
 	if f.After > l.last { // it is of an earlier life, whose clock was ahead
 		f.After = 1
 	}
-	page := Page{Events: []*Event{}, Gap: f.After > 0 && f.After < from.dropped, Last: l.last, Since: from.since.UTC()}
+	page := Page{Events: []*Event{}, Gap: f.After > 0 && f.After < from.dropped, Last: l.last, Since: later(from.since, l.set).UTC()}
 	first, _ := slices.BinarySearchFunc(from.events, f.After, func(e *Event, after int64) int { return int(e.ID - 1 - after) })
 	for _, e := range from.events[first:] {
 		if (e.Notable || !f.Notable) && e.isFor(f.Zone) {
-			page.Events = append(page.Events, e)
+			page.Events = append(page.Events, l.dated(e))
 		}
 		if f.Most > 0 && len(page.Events) == f.Most {
 			page.Last = e.ID
@@ -178,5 +206,9 @@ func (l *Log) Between(zone *int, from, to time.Time) (events []*Event, whole tim
 		}
 	}
 	slices.SortFunc(events, func(a, b *Event) int { return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.ID, b.ID)) })
-	return slices.Compact(events), whole
+	events = slices.Compact(events)
+	for i, e := range events {
+		events[i] = l.dated(e)
+	}
+	return events, later(whole, l.set)
 }

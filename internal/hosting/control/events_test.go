@@ -40,3 +40,16 @@ func TestAReaderFromALifeWithALaterClockIsToldOfAGap(t *testing.T) {
 	require.True(t, page.Gap)
 	require.Len(t, page.Events, 1)
 }
+
+func TestNoTimeBeforeAStepOfTheClockIsVouchedFor(t *testing.T) {
+	for _, step := range []time.Duration{0, time.Hour, -time.Hour} {
+		log, began := newLog(1), time.Now().Round(0)
+		log.watchClock(began, 0)
+		log.add(0, &Event{At: began, Kind: "switched"})
+		now := began.Add(time.Minute + step)
+		log.watchClock(now, time.Minute)
+		events, whole := log.Between(nil, began.Add(-time.Second), began.Add(time.Second))
+		require.Equal(t, step != 0, events[0].Doubt != "")
+		require.Equal(t, step != 0, !whole.Before(now))
+	}
+}

@@ -61,6 +61,9 @@ func (d *Client) Export(ctx context.Context, only *int, from, to time.Time) []*E
 			}
 		}
 	}
+	if from.After(time.Now()) {
+		gap.At, gap.Doubt = to, "the API's clock has yet to reach that time"
+	}
 	if gap.At.After(from) {
 		events = slices.Insert(events, 0, gap)
 	}

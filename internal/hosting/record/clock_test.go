@@ -2,11 +2,14 @@ package record
 
 import (
 	"maps"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -115,4 +118,47 @@ func TestAHoldIsUnknownWithinWhatTheAPIsClockMayDiffer(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, unknown, stay.HeldUnknown, "%v after the hold", after)
 	}
+}
+
+func TestDaysThatOneClockMakesUpPushNoTrueDayOut(t *testing.T) {
+	l, other := elect(t, 1, 0), elect(t, 1, 0)
+	copier := copierOf(other, following)
+	for i, days := range []time.Duration{0, 1, 400, 800, 1200, 1600, 2} {
+		l.Date(Dating{At: noon.Add(days * day), Unsure: days > 2})
+		l.certify(days*day, uint64(10+i), plan.Group(1+i))
+		l.flush(days * day)
+		copyRound(t, l, copier, min(days, 1)*day+time.Duration(i)*time.Minute, 1000)
+	}
+	for _, dir := range []string{l.settings.Dir, other.settings.copiesOf(leading)} {
+		require.FileExists(t, filepath.Join(dir, noon.Format(fileLayout)))
+	}
+}
+
+func TestClocksThatAreAllWrongAlikeGiveDoubt(t *testing.T) {
+	bugtest.Open(t, "Should be true")
+	var clocks Clocks
+	for _, peer := range []node.ID{node.Agent(4, 1), node.Agent(4, 2), node.Operator(0)} {
+		clocks.Hear(node.Clocked{By: peer, Wall: noon.Add(time.Minute)})
+	}
+	dating := clocks.Date(0, noon.Add(time.Minute))
+	require.True(t, dating.Unsure || dating.At.Equal(noon))
+}
+
+func TestAnOldCopyOfADayAndTheNextDayVouchForNoHoldBetweenThem(t *testing.T) {
+	const s, midnight = time.Second, 12 * time.Hour
+	l, old := elect(t, 1, 0), elect(t, 0, 0)
+	l.Led(0)
+	l.certify(0, 10, 2)
+	l.confirm(0, 0, 10, 2)
+	l.flush(0)
+	copyRound(t, l, copierOf(old, following), 0, 100)
+	for i, at := range []time.Duration{midnight - 6*s, midnight - 3*s} {
+		l.Observe(noon.Add(at), node.Certified{Certificate: node.Certificate{Epoch: uint64(11 + i), Term: 1, Groups: []plan.Group{1, 2}}, ZoneHeld: i == 0})
+		l.flush(at)
+	}
+	l.flush(midnight + 3*s)
+	require.NoError(t, os.Remove(filepath.Join(l.settings.Dir, noon.Format(fileLayout))))
+	stay, err := Query([]string{l.settings.Dir, old.settings.Dir}, relay, noon.Add(midnight-5*s))
+	require.NoError(t, err)
+	require.True(t, stay.HeldUnknown)
 }

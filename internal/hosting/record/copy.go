@@ -50,6 +50,8 @@ type stream struct {
 	asked, due    time.Time
 	patience      time.Duration
 	pace          pace
+	// resting is set while it leaves a narrow link to others, in mid-round.
+	resting bool
 	// path is where its answers go. early has those that have overtaken one before them, by offset.
 	path  string
 	early map[int64]note
@@ -101,9 +103,10 @@ func (c *Copier) Step(now time.Time) (notes []Note, err error) {
 			s.patience *= 2
 			s.pace.end()
 		}
-		if s.number == 0 || s.inheritance == nil {
+		if !s.resting && (s.number == 0 || s.inheritance == nil) {
 			s.rewind(now)
 		}
+		s.resting = false
 		asked, failure := c.ask(now, s)
 		notes, err = append(notes, asked...), errors.Join(err, failure)
 	}
@@ -139,7 +142,7 @@ func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
 	} else if c.catchingUp(now) {
 		s.rest(now, false) // an original comes first, and has the link to itself
 		return nil, nil
-	} else if n = c.inherit(s); n.File == "" && !n.List {
+	} else if n = c.inherit(now, s); n.File == "" && !n.List {
 		s.rest(now, true)
 		return nil, nil
 	}
@@ -210,18 +213,22 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 		return nil, err
 	}
 	if current && len(n.Text) == pieceBytes {
-		s.pace.take(now)
+		s.pace.take(now, n.Size)
 	}
 	// Only one answer to a question leads to the next, or repeats would multiply.
 	if n.More || !current && (n.Number != 0 || !fits) {
 		return nil, nil
 	}
-	s.pace.end()
+	rest := s.pace.end()
 	if s.first = 0; n.Number == s.number {
 		s.patience = max(leastPatience, 2*now.Sub(s.asked))
 	}
 	if s.inheritance == nil && fits && len(n.Text) == 0 && n.Next == "" && !n.Differs {
 		s.rest(now, true)
+		return nil, nil
+	}
+	if s.resting = rest > 0; s.resting {
+		s.number, s.due = 0, now.Add(rest)
 		return nil, nil
 	}
 	return c.ask(now, s)
@@ -270,7 +277,7 @@ func (c *Copier) extend(now time.Time, s *stream, piece note) error {
 		if s.failed, c.unsynced[s.path] = (time.Time{}), true; have.Size == 0 {
 			dir := filepath.Dir(s.path)
 			c.unsynced[dir], c.unsynced[filepath.Dir(dir)], c.unsynced[c.settings.Dir] = true, true, true
-			if err := prune(dir, c.settings.Days, s.day); err != nil {
+			if err := prune(dir, c.settings.Days, now, s.day); err != nil {
 				return err
 			}
 		}

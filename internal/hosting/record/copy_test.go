@@ -230,7 +230,11 @@ func TestEveryAgentComesToHoldEachFile(t *testing.T) {
 	}
 }
 
-func TestACopyLeavesRoomForHeartbeatsOnANarrowLink(t *testing.T) {
+func TestACopyLeavesRoomForHeartbeatsOnANarrowLink(t *testing.T) { copyOnANarrowLink(t, 0) }
+
+func TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough(t *testing.T) { copyOnANarrowLink(t, 2500) }
+
+func copyOnANarrowLink(t *testing.T, burst time.Duration) {
 	const perByte = 8 * time.Second / 256_000
 	l, follower := elect(t, 1, 0), elect(t, 0, 0)
 	original := filepath.Join(l.settings.Dir, noon.Format(fileLayout))
@@ -254,9 +258,9 @@ func TestACopyLeavesRoomForHeartbeatsOnANarrowLink(t *testing.T) {
 			replies, err := server.Hear(now, following, question.Text)
 			require.NoError(t, err)
 			for _, reply := range replies {
-				free = slices.MaxFunc([]time.Time{free, now}, time.Time.Compare).Add(time.Duration(100+len(reply.Text)) * perByte)
+				free = slices.MaxFunc([]time.Time{free, now.Add(-burst * perByte)}, time.Time.Compare).Add(time.Duration(100+len(reply.Text)) * perByte)
 				queue = append(queue, queued{reply.Text, free})
-				require.Less(t, free.Sub(now), 120*time.Millisecond, "a heartbeat would be queued for so long")
+				require.Less(t, free.Sub(now), 120*time.Millisecond+burst*perByte, "a heartbeat would be queued for so long")
 			}
 		}
 	}

@@ -32,8 +32,8 @@ func (s *stream) restart(now time.Time) {
 }
 
 // inherit returns the next question, and aims the stream at the file for its answers. It is empty at the walk's end.
-func (c *Copier) inherit(s *stream) note {
-	for s.listed && len(s.wanted) > 0 && !c.lacks(s.day, s.wanted[0]) {
+func (c *Copier) inherit(now time.Time, s *stream) note {
+	for s.listed && len(s.wanted) > 0 && !c.lacks(now, s.day, s.wanted[0]) {
 		s.wanted, s.others = s.wanted[1:], nil
 	}
 	switch {
@@ -50,7 +50,7 @@ func (c *Copier) inherit(s *stream) note {
 }
 
 // lacks reports whether a file has anything that is not here, and that would be kept.
-func (c *Copier) lacks(day string, h holding) bool {
+func (c *Copier) lacks(now time.Time, day string, h holding) bool {
 	dirs := []string{c.settings.copiesOf(h.Of)}
 	if h.Of == c.self {
 		dirs = append(dirs, c.settings.Dir)
@@ -61,7 +61,10 @@ func (c *Copier) lacks(day string, h holding) bool {
 		}
 	}
 	names, _ := daysIn(dirs...) // writing will show the failure
-	return len(names) <= c.settings.Days || day >= names[len(names)-1-c.settings.Days]
+	if i, there := slices.BinarySearch(names, day); !there {
+		names = slices.Insert(names, i, day)
+	}
+	return !slices.Contains(expired(names, c.settings.Days, now), day)
 }
 
 // placeFor returns the longest copy here that may be the start of a file, or else a new one.

@@ -12,7 +12,7 @@ import (
 const (
 	// recentEpochs is how many certificates are at hand, in case a relay says that it moved under one.
 	recentEpochs = 64
-	// markEvery is how often a leader with nothing else to say notes how far its relays' words reach.
+	// markEvery is how often a leader at least notes how far its relays' words reach.
 	markEvery = 5 * time.Second
 	// lagging is how long a relay may go unheard before it is left out of those notes.
 	lagging = 4 * time.Second
@@ -27,7 +27,7 @@ type journal struct {
 	// term is 0 unless the agent leads.
 	term    uint64
 	pending []entry
-	noted   time.Time
+	marked  time.Time
 	recent  []*epoch
 	// assignment and relays are the latest entries of the term, with which each file begins.
 	assignment *entry
@@ -49,7 +49,7 @@ type epoch struct {
 }
 
 func (j *journal) add(e entry) entry {
-	e.Term, e.Stretch, e.Unsure, j.noted = j.term, j.stretch, j.dating.Unsure, e.At
+	e.Term, e.Stretch, e.Unsure = j.term, j.stretch, j.dating.Unsure
 	j.pending = append(j.pending, e)
 	return e
 }
@@ -131,6 +131,7 @@ func (j *journal) keep(e *epoch, timed bool) entry {
 
 // mark notes how far the relays' words reach, given how long ago each was heard.
 func (j *journal) mark(now time.Time, ago []node.Time) {
+	j.marked = now
 	oldest := node.Time(-1)
 	all := new(heard)
 	if j.led != nil {

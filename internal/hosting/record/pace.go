@@ -7,35 +7,53 @@ const (
 	mostPieces = 16
 	// longestTrain is how long an answer's further pieces may take up a link, since heartbeats wait behind them.
 	longestTrain = 40 * time.Millisecond
+	// What an answer shows of its link is taken to hold for lessonLasts more.
+	lessonLasts = 8
 )
 
 // pace sizes a stream's answers by the least time between two of their pieces. That shows how narrow
-// the link is, whatever its delay and its loss.
+// the link is, whatever its delay and its loss. A shaper lets a burst through, so on a link that keeps
+// pieces in order only the later half counts.
 type pace struct {
 	// extra is how many pieces are asked for beyond one.
 	extra int
-	// came counts the full pieces of the answer under way, the last of which came at last.
-	came  int
-	last  time.Time
-	least time.Duration
+	// came has the times of the full pieces of the answer under way, and reached the offset of the last.
+	came    []time.Time
+	reached int64
+	// narrow and shuffled count down the answers for which the link is taken to be so. gap is that of a narrow one.
+	narrow, shuffled int
+	gap              time.Duration
 }
 
 func (p *pace) pieces() int { return 1 + p.extra }
 
-func (p *pace) take(now time.Time) {
-	if p.came++; p.came == 2 || now.Sub(p.last) < p.least {
-		p.least = now.Sub(p.last)
+func (p *pace) take(now time.Time, offset int64) {
+	if len(p.came) > 0 && offset < p.reached {
+		p.shuffled, p.narrow = 4*lessonLasts, 0
 	}
-	p.last = now
+	p.came, p.reached = append(p.came, now), offset
 }
 
-// end takes in that the answer is over, or overdue.
-func (p *pace) end() {
-	switch {
-	case p.came > 1:
-		p.extra = min(p.extra+1, int(longestTrain/max(p.least, 1)), mostPieces-1)
-	case p.came == 1:
-		p.extra = max(p.extra, 1)
+// end takes in that the answer is over, or overdue. It returns how long to leave a narrow link to others.
+func (p *pace) end() (rest time.Duration) {
+	came := p.came
+	if p.came = p.came[:0]; len(came) < 2 {
+		p.extra = max(p.extra, len(came))
+		return 0
 	}
-	p.came = 0
+	least, first := 2*longestTrain, (len(came)+1)/2
+	if p.shuffled = max(0, p.shuffled-1); p.shuffled > 0 {
+		first = 1
+	}
+	for i := first; i < len(came); i++ {
+		least = min(least, came[i].Sub(came[i-1]))
+	}
+	if p.narrow = max(0, p.narrow-1); least >= longestTrain/2 && least <= longestTrain && p.shuffled == 0 { // beyond that, one piece is asked for
+		p.gap, p.narrow = least, lessonLasts
+	}
+	if p.narrow > 0 {
+		least, rest = max(least, p.gap), time.Duration(len(came))*p.gap/3
+	}
+	p.extra = min(p.extra+1, int(longestTrain/max(least, 1)), mostPieces-1)
+	return rest
 }

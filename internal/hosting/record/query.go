@@ -153,13 +153,14 @@ func (q *query) searchFile(f *dayFile, name string) error {
 		spans = q.excerpt(f)
 	}
 	var last word
+	read := map[string]bool{}
 	return f.read(spans, func(e *entry, offset int64) {
 		if at := (place{name, offset}); q.Second {
 			q.findCertificate(e)
 			q.findMoves(e, at)
 		} else {
 			q.findWord(e, at, &last)
-			q.findState(e)
+			q.findState(e, read)
 		}
 	})
 }
@@ -312,15 +313,19 @@ func (q *query) extend(w *word, until time.Time) {
 	q.Latest, q.Place, q.Until = w.entry, w.place, w.until
 }
 
-// findState looks for the epoch in force, and for how far the record goes.
-func (q *query) findState(e *entry) {
+// findState looks for the epoch in force, and for how far the record goes. read has the eras of which the file has had one.
+func (q *query) findState(e *entry, read map[string]bool) {
 	if e.Term != 0 && e.At.After(q.Reach[e.Term]) {
 		q.Reach[e.Term] = e.At
 	}
 	if e.Unsure {
 		return
 	}
-	if led := e.led(); e.Term != 0 && !led.Before(q.At) {
+	// A later line, or one in another file, would not show that all from the epoch in force have been read.
+	if e.Certified != nil && !e.At.After(q.At) {
+		read[e.era()] = true
+	}
+	if led := e.led(); !led.Before(q.At) && e.At.Sub(q.At) <= nearby && read[e.era()] {
 		q.Led[e.era()] = led
 	}
 	q.Changing = q.Changing || e.At.Sub(q.At).Abs() < e.Slack

@@ -69,12 +69,15 @@ func (f *dayFile) bytes(from, count int64) []byte {
 // latest is the latest time among the lines of a probe, or zero if none is as this package writes them.
 func (f *dayFile) latest(offset int64) (latest time.Time) {
 	for line := range bytes.Lines(f.bytes(offset, probeBytes)) {
-		if at := timeOf(line); at.After(latest) {
+		if at := timeOf(line); at.After(latest) && !isHeader(line) {
 			latest = at
 		}
 	}
 	return latest
 }
+
+// isHeader finds the one kind of line that is later than those after it, which have waited for the disk.
+func isHeader(line []byte) bool { return bytes.Contains(line, []byte(`"header":`)) }
 
 // timeOf reads a line's time without decoding the rest. A torn line has none.
 func timeOf(line []byte) (at time.Time) {
@@ -124,7 +127,7 @@ func (f *dayFile) around(from, to time.Time) span {
 		if s.from < 0 && !at.Before(from) {
 			s.from = offset
 		}
-		if offset += int64(len(line)); at.After(to) && !bytes.Contains(line, []byte(`"header":`)) {
+		if offset += int64(len(line)); at.After(to) && !isHeader(line) {
 			break
 		}
 	}

@@ -140,3 +140,49 @@ func TestASearchReadsOnlyWhatLiesAroundItsTime(t *testing.T) {
 	_, err = Query([]string{l.settings.Dir}, relay, damaged)
 	require.ErrorContains(t, err, "the record is damaged")
 }
+
+// spellOfHolds has a line every second, and a hold from the 30th minute to the 31st. upset comes before each flush, and may prevent it.
+func spellOfHolds(t *testing.T, minutes time.Duration, upset func(l *leader, at time.Duration) bool) Stay {
+	l := elect(t, 1, 0)
+	for at := time.Duration(0); at < minutes*time.Minute; at += time.Second {
+		c := node.Certificate{Epoch: uint64(1 + at/time.Second), Term: 1, Groups: []plan.Group{plan.Group(1 + at/time.Second%2), 2}}
+		l.Observe(noon.Add(at), node.Certified{Certificate: c, ZoneHeld: at/time.Minute == 30})
+		if at == 0 {
+			l.confirm(0, 0, 1, 2)
+		}
+		if l.Led(0); !upset(l, at) {
+			l.flush(at)
+		}
+	}
+	l.flush(day)
+	stay, err := Query([]string{l.settings.Dir}, relay, noon.Add(30*time.Minute+30*time.Second))
+	require.NoError(t, err)
+	return stay
+}
+
+func TestLinesThatWaitedForAFullDiskAreFound(t *testing.T) {
+	for minutes := time.Duration(33); minutes < 60; minutes += 2 {
+		stay := spellOfHolds(t, minutes, func(l *leader, at time.Duration) bool {
+			full := at >= 20*time.Minute && at < 32*time.Minute
+			if full {
+				l.failing, l.done = true, make(chan error)
+				l.Flush(noon.Add(at), nil)
+				l.finish(os.ErrPermission)
+			}
+			return full
+		})
+		require.Equal(t, []bool{true, false}, []bool{stay.Held, stay.HeldUnknown}, minutes)
+	}
+}
+
+func TestALineThatIsDatedAheadHidesNoHoldWithoutDoubt(t *testing.T) {
+	for wrong := time.Minute; wrong < 30*time.Minute; wrong += 2 * time.Minute {
+		stay := spellOfHolds(t, 40, func(l *leader, at time.Duration) bool {
+			if at == wrong {
+				l.journal.pending = append(l.journal.pending, entry{At: noon.Add(time.Hour), Term: 1, Unsure: true})
+			}
+			return false
+		})
+		require.True(t, stay.Held || stay.HeldUnknown, wrong)
+	}
+}

@@ -74,7 +74,7 @@ func (r *Recorder) Failing() bool { return r.failing || r.waited > int(syncEvery
 func (r *Recorder) Flush(now time.Time, heard []node.Time) bool {
 	now = now.UTC()
 	j := &r.journal
-	if j.term != 0 && (len(j.pending) > 0 && !r.failing || now.Sub(j.noted).Abs() >= markEvery) {
+	if j.term != 0 && (len(j.pending) > 0 && !r.failing || now.Sub(j.marked).Abs() >= markEvery) {
 		j.mark(now, heard)
 	}
 	if len(r.done) > 0 {
@@ -108,9 +108,9 @@ func (r *Recorder) start(now time.Time) {
 	if sync {
 		r.synced = now
 	}
-	done := make(chan error, 1)
+	done, sure := make(chan error, 1), !j.dating.Unsure
 	r.file, r.done = file, done
-	go func() { done <- r.settings.write(file, entries, sync) }()
+	go func() { done <- r.settings.write(file, entries, sync, sure) }()
 }
 
 func (r *Recorder) finish(err error) {
@@ -140,7 +140,7 @@ func (r *Recorder) Close(now time.Time, heard []node.Time) error {
 	return err
 }
 
-func (s Settings) write(name string, entries []entry, sync bool) error {
+func (s Settings) write(name string, entries []entry, sync, sure bool) error {
 	var text bytes.Buffer
 	opening := entries[0].Header != nil
 	if opening {
@@ -169,13 +169,25 @@ func (s Settings) write(name string, entries []entry, sync bool) error {
 	if err = errors.Join(err, file.Close()); err != nil || !opening {
 		return err
 	}
-	return errors.Join(prune(s.Dir, s.Days, name), files.Sync(s.Dir))
+	if sure {
+		err = prune(s.Dir, s.Days, entries[0].At, name)
+	}
+	return errors.Join(err, files.Sync(s.Dir))
 }
 
-// prune counts files and not dates, so that a wall clock that jumps ahead cannot empty the record.
-func prune(dir string, keep int, current string) error {
+// expired counts files and not dates, so that a wall clock that jumps ahead cannot empty the record.
+// Nor can the days that another clock has dated ahead, which do not count until they come.
+func expired(names []string, keep int, now time.Time) []string {
+	past, today := slices.BinarySearch(names, now.UTC().Format(fileLayout))
+	if !today {
+		past--
+	}
+	return names[:max(0, past-keep)]
+}
+
+func prune(dir string, keep int, now time.Time, current string) error {
 	names, err := days(dir)
-	for _, name := range names[:max(0, len(names)-keep-1)] {
+	for _, name := range expired(names, keep, now) {
 		if name != current {
 			for _, path := range versions(filepath.Join(dir, name)) {
 				err = errors.Join(err, os.Remove(path))

@@ -37,7 +37,7 @@ func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch ui
 		return
 	}
 	last := &w.present
-	watched := s.readable && now-s.asked <= longestUnwatched
+	watched := s.readable && now-s.asked <= longestUnwatched && !mayHaveStrayed(now, s, reading)
 	next := stay{number: last.number + 1, epoch: epoch, group: reading.Group, since: now, from: now, until: s.sent, mover: moverOf(now, s, reading)}
 	leased, earliest := s.spec.leases(last.group), s.pulsed+node.AtLeast(s.spec.Timeout)
 	switch {
@@ -62,6 +62,13 @@ func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch ui
 		}
 	}
 	w.before, w.present = *last, next
+}
+
+// mayHaveStrayed reports whether a selection may have put the device on a leased group since the last
+// reading, and its timer have taken it off again. The node's previous life may have made one too.
+func mayHaveStrayed(now node.Time, s *state, reading *device.Reading) bool {
+	open := !s.started && s.spec.Leased() || s.selecting() && s.spec.leases(s.write.Group) && s.write.Group != reading.Group
+	return open && now-s.asked >= node.AtLeast(s.spec.Timeout)
 }
 
 // moverOf says who moved a device onto a group that the state has yet to take in.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -40,7 +39,6 @@ func (w *watcher) vouchesFor(at node.Time) bool {
 }
 
 func TestNoStayCoversAPauseInWhichASelectionMayHaveComeAndGone(t *testing.T) {
-	bugtest.Open(t, "vouches")
 	for name, write := range map[string]func(*watcher){
 		"its own": func(w *watcher) {
 			w.readAfter(100*ms, 3)
