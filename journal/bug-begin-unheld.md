@@ -8,5 +8,4 @@ Found by independent tests of the core and of modes, on real processes.
 | A refused `begin --all --bypassed` had begun another zone | Zones were begun side by side, and checked in the answer | Named relays are checked first. Any later refusal names the zones that were begun | `TestABeginningThatIsRefusedBeginsNoZone` |
 | A remembered hold with no name was replaced by `begin`'s own | Holds were known by their authors' names | They have ids | `TestEachPersonReleasesTheirOwnHold` |
 
-The mark is the first term and not the last. A node that follows the new leader would overwrite the last before it had told of it, and a stored
-highest number from a wrong clock would refuse every later `begin`. The log never forgets its `lost-log` hold, so a mark holds a zone once.
+The mark is the first term and not the last. A node that follows the new leader would overwrite the last before it had told of it. The log never forgets its `lost-log` hold, so a mark holds a zone once.

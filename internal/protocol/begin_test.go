@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -158,40 +157,50 @@ func TestBeginWaitsForAFieldThatIsFarAway(t *testing.T) {
 	require.Equal(t, []wire.Hold{zoneHold}, begun.View.Holds)
 }
 
-func TestBeginRefusesIfANodeKnowsAHigherNumber(t *testing.T) {
+func TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock(t *testing.T) {
 	for _, knows := range []node.ID{node.Relay(0, 1), node.Site(0), node.Agent(0, 2)} {
-		w := newWorld(3)
-		w.wipe(w.agents()...)
-		_, err := w.beginAt(epoch0.Add(time.Hour))
-		require.NoError(t, err)
-		before := w.latest
-		for id, m := range w.members {
-			if id != knows && id.Role() != node.RoleOperator {
-				m.stored = nil
-				m.start()
+		for _, restarts := range []bool{false, true} {
+			w := newWorld(3)
+			w.wipe(w.agents()...)
+			_, err := w.beginAt(epoch0.AddDate(1, 0, 0))
+			require.NoError(t, err)
+			before := w.latest
+			for id, m := range w.members {
+				if id != knows {
+					m.stored, m.memory = nil, nil
+				}
+				if (id != knows || restarts) && id.Role() != node.RoleOperator {
+					m.start()
+				}
 			}
+			begun, err := w.beginAt(epoch0)
+			require.NoError(t, err)
+			require.True(t, begun.Now)
+			require.Greater(t, min(begun.View.Term, begun.View.Certificate.Epoch), max(before.Term, before.Epoch), knows)
+			require.Equal(t, []wire.Hold{zoneHold}, begun.View.Holds, "%s knew that it had run", knows)
 		}
-		_, err = w.beginAt(epoch0)
-		var low *operator.TooLow
-		require.ErrorAs(t, err, &low)
-		require.Equal(t, knows, low.By)
-		require.Equal(t, before, w.latest)
-
-		begun, err := w.beginAt(epoch0.Add(2 * time.Hour))
-		require.NoError(t, err)
-		require.Equal(t, []wire.Hold{zoneHold}, begun.View.Holds, "%s knew that it had run", knows)
 	}
 }
 
-func TestAClockThatWasOnceAheadDoesNotStopALaterBeginning(t *testing.T) {
-	bugtest.Open(t, "set the API's clock right")
+func TestNoClockUsesUpTheNumbers(t *testing.T) {
+	w := newWorld(3)
+	for _, origin := range []time.Time{time.UnixMicro(wire.MaxBase).Add(-time.Hour), epoch0.AddDate(7000, 0, 0), epoch0} {
+		before := w.latest
+		w.wipe(w.agents()...)
+		_, err := w.beginAt(origin)
+		require.NoError(t, err)
+		require.Greater(t, w.latest.Term, before.Epoch)
+	}
+}
+
+func TestBeginIsRefusedIfNoNumberIsLeft(t *testing.T) {
 	w := newWorld(3)
 	w.wipe(w.agents()...)
-	_, err := w.beginAt(epoch0.Add(time.Hour))
-	require.NoError(t, err)
-	w.wipe(w.agents()...)
-	_, err = w.beginAt(epoch0)
-	require.NoError(t, err)
+	for _, id := range w.agents() {
+		w.members[id].machine.(*agent.Agent).Remember(wire.MaxBase - 1)
+	}
+	_, err := w.beginAt(epoch0)
+	require.ErrorAs(t, err, new(*operator.TooLow))
 }
 
 func TestBeginNeedsEveryAgentButNoRelay(t *testing.T) {

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -80,7 +82,6 @@ func (l *thinLinks) run(d time.Duration) {
 }
 
 func TestAnAgentCatchesUpOnThinLinksAndDisturbsNobody(t *testing.T) {
-	bugtest.Open(t, "leads term")
 	away := func(w *world, id node.ID, do func()) {
 		w.members[id].cut = true
 		do()
@@ -103,10 +104,11 @@ func TestAnAgentCatchesUpOnThinLinksAndDisturbsNobody(t *testing.T) {
 				fallBehind(w, func() { w.clerk(t, 0).fillWith(wire.Hold{Subject: wire.OneRelay}) }, behind)
 				away(w, behind, func() { links.run(8 * time.Second) })
 				w.events = nil
-				links.run(12 * time.Second)
+				links.run(20 * time.Second)
 				story, which := strings.Join(w.events, ""), fmt.Sprintf("%s, %d agents, %v away", name, agents, delay)
 				require.NotContains(t, story, "leads term", which)
-				require.NotContains(t, story, "on group", which)
+				require.NotContains(t, story, "by fallback", which)
+				require.True(t, agents > 3 || !strings.Contains(story, "on group"), "a relay moves: %s", which) // five agents' heartbeats nearly fill the link
 
 				for _, id := range w.agents() { // so that there is no majority without it
 					w.members[id].cut = id != w.leader && id != behind && (agents == 3 || id != w.aliases["follower1"])
@@ -117,4 +119,29 @@ func TestAnAgentCatchesUpOnThinLinksAndDisturbsNobody(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAReaderThatRepeatsItselfFetchesTheHoldsOnThinLinksAndDisturbsNobody(t *testing.T) {
+	w := newWorld(3)
+	w.setOutput(100)
+	w.clerk(t, 0).fillWith(wire.Hold{Subject: wire.OneRelay})
+	links, reader := &thinLinks{w, 0, map[node.ID]node.Time{}, map[node.Time][]datagram{}}, w.clerk(t, 2)
+	links.run(8 * time.Second)
+	w.events = nil
+	for range 200 {
+		reader.Start(&operator.Request{
+			To: w.agents(), Message: &wire.Ask{Read: reader.Next(), Hurry: true, Has: new(reader.copy.Mark)}, Pause: time.Second, Until: w.now + 100*tick,
+			Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
+				if view := body.(*wire.View); view.Certificate != nil {
+					reader.copy.Take(view)
+				}
+				return false
+			},
+		})
+		w.members[reader.id].due = 0
+		links.run(100 * tick)
+	}
+	require.NotContains(t, strings.Join(w.events, ""), "leads term")
+	require.NotContains(t, strings.Join(w.events, ""), "on group")
+	require.Len(t, reader.copy.Book.Standing(), ledger.MostHolds)
 }

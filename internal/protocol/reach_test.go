@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -47,7 +46,6 @@ func TestALeaderMakesWayForAFollowerThatReachesTheField(t *testing.T) {
 }
 
 func TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter(t *testing.T) {
-	bugtest.Open(t, "falls back")
 	for _, agents := range []int{3, 5} {
 		for fieldless := 1; fieldless < agents; fieldless++ {
 			w := newWorld(agents)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -60,6 +61,7 @@ func TestAZoneWhoseDisksAreAllPutBackWaitsIfOneWitnessRemembers(t *testing.T) {
 				restore(w.agents()...)
 				for _, id := range w.field() {
 					if id != witness {
+						w.members[id].memory = nil
 						w.members[id].start()
 					}
 				}
@@ -72,6 +74,37 @@ func TestAZoneWhoseDisksAreAllPutBackWaitsIfOneWitnessRemembers(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOldDisksAreSeenAfterABlackout(t *testing.T) {
+	for _, witness := range []node.ID{node.Relay(0, 1), node.Site(0)} {
+		w := newWorld(3)
+		restore := w.backUp()
+		w.give(t, wire.Ask{Place: []wire.Hold{tailHold}})
+		w.setOutput(300)
+		w.run(time.Minute)
+		restore(w.agents()...)
+		for _, id := range w.field() {
+			if id != witness {
+				w.members[id].memory = nil
+			}
+			w.members[id].start()
+		}
+		w.waitsAndResumesHeld(t, w.latest)
+	}
+}
+
+func TestDisksOfEveryMachineThatArePutBackTogetherAreSeen(t *testing.T) {
+	bugtest.Open(t, "nothing is certified")
+	w := newWorld(3)
+	restore := w.backUp()
+	w.give(t, wire.Ask{Place: []wire.Hold{tailHold}})
+	restore(w.agents()...)
+	for _, id := range w.field() {
+		w.members[id].memory = nil
+		w.members[id].start()
+	}
+	w.waitsAndResumesHeld(t, w.latest)
 }
 
 func TestTwoOldDisksDoNotRecoverFromAThirdThatMissedAHold(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
 
 // identify rewrites the identity in the agents' files.
@@ -92,5 +93,24 @@ func TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld(t *testing.T) {
 		holds := decoded[control.Zone](c, "GET", c.zone, "").HoldList
 		require.Len(t, holds, 1)
 		require.Equal(t, "lost-log", holds[0].ID)
+	})
+}
+
+func TestAnIdentityThatComesWithAReloadGoesOnTheDisk(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployed(t, w, nil)
+		c.identify(func(i *service.Identity) { *i = service.Identity{} })
+		c.run().identify(func(i *service.Identity) { *i = service.Identity{Deployment: "ours", Upgraded: true} })
+		c.reload(c.agents()...)
+		time.Sleep(5 * time.Second)
+		for _, id := range c.agents() {
+			c.stops[id]()
+			store, stored, err := disk.Open(filepath.Join(c.data, id.String()))
+			require.NoError(t, err)
+			require.NoError(t, store.Close())
+			label, err := replica.LabelOf(stored)
+			require.NoError(t, err)
+			require.Equal(t, "ours", label.Deployment)
+		}
 	})
 }

@@ -52,15 +52,15 @@ type Client struct {
 	// urgent are the zones that readers wait for. budget is how many more may be asked in this slot.
 	urgent []*zone
 	budget int
-	// paging are the zones that have sent a page of their notes, and have more.
-	paging []*zone
+	// paging are the zones that have sent a page of their notes, and have more, with when to ask for that.
+	paging map[*zone]time.Time
 }
 
 // New returns a client that has heard nothing yet. The plan must fit the grid.
 func New(n *service.Node, g *grid.Grid, p *plan.Plan) *Client {
 	fed := feedersOf(g, p)
 	p = n.Config.Roster.Number(p)
-	d := &Client{fed: fed, Plan: p, Grid: g, Events: newLog(len(p.Zones)), names: newNames(p), node: n, started: time.Now()}
+	d := &Client{fed: fed, Plan: p, Grid: g, Events: newLog(len(p.Zones)), names: newNames(p), node: n, started: time.Now(), paging: map[*zone]time.Time{}}
 	d.reports.current, d.reports.next = map[int]*report{}, map[int]*report{}
 	d.operator = operator.New(n.Setup, d.observe)
 	for _, planned := range p.Zones {
@@ -86,16 +86,22 @@ func (d *Client) Step(now node.Time) node.Time {
 		d.poll(now)
 	}
 	d.hurry(now)
-	for _, z := range d.paging {
+	next := d.slotAt
+	for z, at := range d.paging {
+		if rest := time.Until(at); rest > 0 {
+			next = min(next, now+rest)
+			continue
+		}
+		delete(d.paging, z)
 		d.look(now, z, false, true)
 	}
-	d.paging = nil
 	d.mu.Unlock()
-	return min(d.slotAt, d.operator.Step(now))
+	return min(next, d.operator.Step(now))
 }
 
 func (d *Client) poll(now node.Time) {
 	wall, round := time.Now(), d.slot/slots
+	d.Events.watchClock(wall, wall.Sub(d.started))
 	for i := d.slot % slots; i < len(d.zones); i += slots {
 		z := d.zones[i]
 		z.age(wall)
@@ -135,7 +141,7 @@ func (d *Client) observe(from node.ID, delay time.Duration, body codec.Value) {
 		had := z.copied.Mark
 		z.hear(time.Now(), delay, from.Index(), view, d.operator.Next())
 		if z.copied.Mark != had && z.copied.Upto < view.Count {
-			d.paging = append(d.paging, z)
+			d.paging[z] = time.Now().Add(min(delay, slots*slotTime)) // which leaves half of a narrow link to the zone
 		}
 		if z.wentBack && view == z.view {
 			z.wentBack = false

@@ -37,7 +37,7 @@ func (k *deeds) takePage(view *wire.View, origin time.Time) bool {
 	for i := 0; view.Page != nil && i < len(view.Page.Dates); i++ {
 		k.dates = append(k.dates, date{view.Page.Dates[i], origin.Add(view.Page.Dates[i].At)})
 	}
-	return k.copied.Take(view)
+	return k.copied.Take(view) && (view.Page == nil || view.Page.Upto == view.Count)
 }
 
 // deed is an event, and its place in the log's count.
@@ -49,12 +49,13 @@ type deed struct {
 // compareDeeds takes the copied book, and announces what is new in it. unseen is the span in which that can have happened.
 func (z *zone) compareDeeds(unseen span, before *wire.View) {
 	was, told := z.book, z.book.Count()
-	z.book = z.copied.Book
+	forked := z.copied.Forked
+	z.book, z.copied.Forked = z.copied.Book, false
 	defer func() { z.dates = nil }()
 	if z.view.Began != before.Began {
 		z.announceLost(unseen.to, was)
 		told = 0
-	} else if z.book.Count() < told {
+	} else if z.book.Count() < told || forked {
 		z.notable(Event{At: unseen.to, Kind: "begun", Epoch: z.view.Certificate.Epoch, Text: "its log has been put back to an older one, so it is being held"})
 		z.announceLost(unseen.to, was)
 		z.wentBack = true

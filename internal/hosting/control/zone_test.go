@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -80,4 +81,18 @@ func TestAStallIsAnnouncedOnceThoughANewLeaderLosesSightOfIt(t *testing.T) {
 	}
 	page, _ := log.Read(Filter{})
 	require.Len(t, slices.DeleteFunc(page.Events, func(e *Event) bool { return e.Kind != "stalled" }), 1)
+}
+
+func TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen(t *testing.T) {
+	now, log := time.Now(), newLog(1)
+	z := newZone(&plan.Zone{Agents: 3}, log, now)
+	for term, id := range []string{"Ada's", "Bob's", "Bob's"} {
+		book := ledger.Book{{Placed: 1, ID: id}}
+		view := &wire.View{Term: uint64(term), Read: 1, Began: 4, Certificate: new(node.Certificate), Holds: book.Holds(), Count: 1, Print: book.Print()}
+		view.Notes, view.Page = book.Page(4, z.copied.Mark, 1000)
+		z.hear(now, 0, 0, view, 2)
+	}
+	page, _ := log.Read(Filter{})
+	lost := page.Events[len(page.Events)-1]
+	require.Equal(t, []any{"lost", "Ada's", "Bob's", true}, []any{lost.Kind, lost.Hold, z.book[0].ID, z.wentBack})
 }

@@ -22,8 +22,20 @@ type Identity struct {
 func (a *Agent) owner() replica.Owner {
 	a.node.keys.Lock()
 	defer a.node.keys.Unlock()
+	return a.ownerByKeys()
+}
+
+// relabel follows a reload, which can bring an identity. The loop does not wait for one that is under way.
+func (a *Agent) relabel() {
+	if a.node.keys.TryLock() {
+		defer a.node.keys.Unlock()
+		a.machine.Relabel(a.ownerByKeys().Label)
+	}
+}
+
+func (a *Agent) ownerByKeys() replica.Owner {
 	c, key := a.node.Config, a.node.keys.own.Public()
-	return replica.Owner{Label: replica.Label{Deployment: c.Deployment, Feeder: c.Zone.Name, Key: string(key.Exchange[:])}, Upgraded: c.Upgraded}
+	return replica.Owner{Label: replica.Label{Deployment: a.node.keys.deployment, Feeder: c.Zone.Name, Key: string(key.Exchange[:])}, Upgraded: c.Upgraded}
 }
 
 // claim makes the data folder this agent's, and returns the stored blob unless that was a stranger's.

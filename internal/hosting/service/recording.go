@@ -73,6 +73,7 @@ func (a *Agent) lookAround() {
 		a.looking = false
 		a.tellClock(false)
 		a.report()
+		a.relabel()
 	})
 }
 

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -46,6 +47,7 @@ type keyStore struct {
 	own           keys.Private
 	first, second keys.Directory
 	generation    uint64
+	deployment    string
 }
 
 // learn reads the revocations that came with the node's folder, and remembers them.
@@ -97,7 +99,7 @@ func (s *keyStore) take(c *Config) error {
 			first[peer.ID] = last
 		}
 	}
-	s.own, s.first, s.second = own, first, second
+	s.own, s.first, s.second, s.deployment = own, first, second, cmp.Or(s.deployment, c.Deployment)
 	return nil
 }
 

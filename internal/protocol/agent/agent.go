@@ -65,7 +65,9 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 	a.hearCanvass(now, &m, body)
 	switch role := m.From.Role(); {
 	case role == node.RoleAgent:
-		a.hearQuestion(&m, body)
+		if !a.replica.CatchesUp(now, m.From) { // its log has the link before its copy of the record does
+			a.hearQuestion(&m, body)
+		}
 		a.replica.Receive(now, &m, body)
 		a.followRole(now)
 	case role == node.RoleOperator:

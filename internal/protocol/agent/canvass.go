@@ -14,6 +14,7 @@ import (
 // that from a field that is down. So while many nodes fail to answer it, every agent asks each of them
 // the same few questions, and the leader makes way if a follower gets clearly more answers.
 // It does the same for a follower that the API reaches while it does not, unless the field would lose by that.
+// A majority is first told which follower that is, or one that does worse might win.
 
 const (
 	canvassRounds = 8
@@ -47,11 +48,14 @@ type canvass struct {
 	// The rest is a leader's.
 	lookAt, ailingUntil, operatedUntil, quietUntil node.Time
 	ailed                                          int
-	results                                        []wire.Canvass
+	results                                        map[node.ID]wire.Canvass
+	// told are the followers that know the Heir.
+	told map[node.ID]bool
 }
 
 func (c *canvass) start(now node.Time, asker node.ID, term, number uint64) {
-	c.Canvass, c.asker, c.results = wire.Canvass{Term: term, Number: number}, asker, nil
+	c.Canvass, c.asker = wire.Canvass{Term: term, Number: number}, asker
+	c.results, c.told = map[node.ID]wire.Canvass{}, map[node.ID]bool{}
 	c.started, c.askAt, c.rounds, c.answered = now, now, 0, map[node.ID]int{}
 }
 
@@ -75,8 +79,13 @@ func (a *Agent) hearCanvass(now node.Time, m *link.Message, body codec.Value) {
 			if a.operated(now - operatedWithin) {
 				a.link.Send(now, m.From, &wire.Canvass{Term: body.Term, Done: true, Operated: true})
 			}
+		case body.Heir != 0 && !body.Done:
+			a.replica.Favour(now, body.Heir, m.From)
+			a.link.Send(now, m.From, &wire.Canvass{Term: body.Term, Number: body.Number, Done: true, Heir: body.Heir})
+		case body.Done && same && a.leader != nil && body.Heir != 0:
+			c.told[m.From] = true
 		case body.Done && same && a.leader != nil:
-			c.results = append(c.results, *body)
+			c.results[m.From] = *body
 		case body.Done || !a.replica.Recovered() || a.replica.DiskFailing():
 		case !same && m.Newest:
 			c.start(now, m.From, body.Term, body.Number)
@@ -100,7 +109,7 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 	if l := a.leader; l != nil && now >= max(c.lookAt, c.quietUntil) {
 		ailing := l.ailing()
 		if a.unoperated(now) {
-			a.askFollowers(now, 0)
+			a.askFollowers(now, &wire.Canvass{Term: l.term})
 			if now < c.operatedUntil {
 				ailing++
 			}
@@ -119,13 +128,15 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 		return node.Never
 	}
 	if now >= c.askAt {
-		c.askAt = now + canvassGap
+		if c.askAt = now + canvassGap; own && c.Done && c.Heir == 0 {
+			c.Heir = a.heir(now)
+		}
 		a.askAround(now, own)
 	}
-	if own && c.Done && a.outreached(now) {
+	if own && c.told[c.Heir] && len(c.told)+1 >= node.Majority(a.zone.Agents) {
 		c.asker, c.quietUntil = 0, now+yieldPause
 		a.cfg.Outside.Emit(node.Resigned{Reason: "another agent reaches more of the relays and sites, or the API"})
-		a.replica.MakeWay(now, now+yieldPause)
+		a.replica.MakeWay(now, now+yieldPause, c.Heir)
 		a.followRole(now)
 	}
 	return c.askAt
@@ -140,23 +151,24 @@ func (a *Agent) askAround(now node.Time, own bool) {
 		}
 	}
 	if c.Done = now >= c.started+canvassLength; own {
-		a.askFollowers(now, c.Number)
+		a.askFollowers(now, &wire.Canvass{Term: c.Term, Number: c.Number, Heir: c.Heir})
 	} else if c.Done {
 		c.Operated = c.Operated && a.operated(now-operatedWithin)
 		a.link.Send(now, c.asker, &c.Canvass)
 	}
 }
 
-func (a *Agent) askFollowers(now node.Time, number uint64) {
+func (a *Agent) askFollowers(now node.Time, question *wire.Canvass) {
 	for _, id := range node.Agents(a.zone) {
 		if id != a.cfg.ID {
-			a.link.Send(now, id, &wire.Canvass{Term: a.replica.Term(), Number: number})
+			a.link.Send(now, id, question)
 		}
 	}
 }
 
-// outreached reports whether a follower does clearly better with the relays, the sites or the API, and not clearly worse in the field.
-func (a *Agent) outreached(now node.Time) bool {
+// heir returns a follower that does clearly better with the relays, the sites or the API, and not clearly worse in the field.
+// Of several, one that is clearly the best in the field comes first, and then one that the API reaches.
+func (a *Agent) heir(now node.Time) (heir node.ID) {
 	var asked [2]int
 	for _, id := range fieldNodes(a.zone) {
 		asked[kindOf(id)] += canvassRounds
@@ -170,9 +182,14 @@ func (a *Agent) outreached(now node.Time) bool {
 		return false
 	}
 	own := a.canvass.Answers
-	return slices.ContainsFunc(a.canvass.results, func(other wire.Canvass) bool {
-		return (beats(other.Answers, own) || other.Operated && a.unoperated(now)) && !beats(own, other.Answers)
-	})
+	for _, id := range node.Agents(a.zone) {
+		other, best := a.canvass.results[id], a.canvass.results[heir]
+		fit := (beats(other.Answers, own) || other.Operated && a.unoperated(now)) && !beats(own, other.Answers)
+		if fit && (heir == 0 || !beats(best.Answers, other.Answers) && (beats(other.Answers, best.Answers) || other.Operated && !best.Operated)) {
+			heir = id
+		}
+	}
+	return heir
 }
 
 // operated reports whether the API has had something that this agent sent after a time, and has been heard since.

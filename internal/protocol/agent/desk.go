@@ -89,8 +89,8 @@ func (d *desk) date(now node.Time, after, upto, epoch uint64) {
 	}
 }
 
-func (d *desk) page(saved *ledger.Entry, has wire.Mark) (ledger.Book, *wire.Page) {
-	notes, page := saved.Notes.Page(saved.Began, has)
+func (d *desk) page(saved *ledger.Entry, has wire.Mark, room int) (ledger.Book, *wire.Page) {
+	notes, page := saved.Notes.Page(saved.Began, has, room)
 	for _, date := range d.dates {
 		if page != nil && date.Upto > page.After && date.After < page.Upto {
 			page.Dates = append(page.Dates, date)

@@ -37,6 +37,9 @@ func (a *Agent) AddWitness(operator node.ID) {
 // Own says whom the agent works for. A stranger's stored blob counts as none. Call it first.
 func (a *Agent) Own(owner replica.Owner) { a.replica.Own(owner) }
 
+// Relabel says whose the state is from now on.
+func (a *Agent) Relabel(label replica.Label) { a.replica.Relabel(label) }
+
 // Distrust says that the stored blob may not be the last that was written. Call it first.
 func (a *Agent) Distrust() { a.replica.Distrust() }
 

@@ -35,6 +35,7 @@ type leader struct {
 	// certifiedPasses has those of saved, by relay.
 	certifiedPasses []wire.Pass
 	reads           []read
+	longViews       map[node.ID]longView
 	// keyGeneration is that of the keys when the last epoch was proposed.
 	keyGeneration uint64
 	notices       notices
@@ -105,7 +106,7 @@ func newLeader(now node.Time, a *Agent) *leader {
 	zone := a.zone
 	l := &leader{
 		cfg: &a.cfg, zone: zone, ordered: a.ordered, link: a.link, replica: a.replica, term: a.replica.Term(),
-		saved: a.replica.Head(), known: switching.New(now, a.ordered),
+		longViews: map[node.ID]longView{}, saved: a.replica.Head(), known: switching.New(now, a.ordered),
 		permitted: newTable(zone), wished: newTable(zone), trial: newTable(zone), target: newTable(zone),
 	}
 	l.holds, l.desk, l.elected = l.saved.Holds, newDesk(l.saved), now

@@ -58,13 +58,16 @@ func (a *Agent) show(now node.Time, r read) {
 		order := ledger.LastOrder(l.saved.Orders, r.boot)
 		view.Ordered, view.Outcome, view.Declined, view.Noted = order.Number, order.Outcome, order.Outcome.Refused(), order.Noted
 		if r.has != nil {
-			view.Notes, view.Page = l.desk.page(l.saved, *r.has)
+			view.Notes, view.Page = l.desk.page(l.saved, *r.has, l.link.Portion(r.by))
 		} else if r.number != 0 {
 			view.Notes = l.saved.Listed() // the API of 253d071 keeps no copy, and would show no holds
 		}
 		if r.number != 0 {
 			view.Moved = l.stays.moved
 			view.Moves, view.Missed = l.stays.after(r.moved)
+		}
+		if !l.shorten(now, r, view) {
+			return
 		}
 		view.Saving, view.Settling = a.timings.saving, a.timings.settling
 		l.describe(now, view)
@@ -79,9 +82,33 @@ func (a *Agent) show(now node.Time, r read) {
 	a.link.Send(now, r.by, view)
 }
 
+// longView is the last view of an operator's that had many notes or moves to tell, after what it had by then.
+type longView struct {
+	has     wire.Mark
+	moved   uint64
+	againAt node.Time
+}
+
+// shorten keeps a reader that is catching up from filling a narrow link, since it repeats its question faster than that carries answers.
+// It reports whether the view is to be sent.
+func (l *leader) shorten(now node.Time, r read, view *wire.View) bool {
+	partial := view.Page != nil && view.Page.Upto < l.saved.Notes.Count()
+	if r.has == nil || !partial && len(view.Moves) < wire.KeptMoves/3 {
+		return true
+	}
+	if last := l.longViews[r.by]; last.has == *r.has && last.moved == r.moved && now < last.againAt {
+		return false
+	}
+	if l.longViews[r.by] = (longView{*r.has, r.moved, now + max(leastSilence, l.link.Patience(r.by))}); partial {
+		view.Moves = nil // it takes nothing else from this one
+	}
+	l.replica.WarnOfBulk(now)
+	return true
+}
+
 func (l *leader) describe(now node.Time, view *wire.View) {
 	view.Certificate, view.Holds, view.Began = l.certificate, l.saved.Holds, l.saved.Began
-	view.Count = l.saved.Notes.Count()
+	view.Count, view.Print = l.saved.Notes.Count(), l.saved.Notes.Print()
 	view.Modes, view.Phased = l.saved.Modes, now-l.phased
 	view.CutOff = l.replica.CutOff(now)
 	view.AllRead = l.allRead(now)

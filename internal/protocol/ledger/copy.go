@@ -1,16 +1,15 @@
 package ledger
 
 import (
+	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// pageSize is about the most text in one page, so that a lossy link seldom loses a datagram of it.
-const pageSize = 3 << 10
-
-// Page returns the first notes that a reader lacks, and nil for a reader that has them all.
-func (b Book) Page(began uint64, has wire.Mark) (notes Book, page *wire.Page) {
+// Page returns the first notes that a reader lacks, with about so much text, and nil for a reader that has them all.
+func (b Book) Page(began uint64, has wire.Mark, room int) (notes Book, page *wire.Page) {
 	if has == (wire.Mark{Began: began, Upto: b.Count()}) {
 		return nil, nil
 	}
@@ -18,12 +17,10 @@ func (b Book) Page(began uint64, has wire.Mark) (notes Book, page *wire.Page) {
 	if has.Began == began && has.Upto < b.Count() {
 		page.After = has.Upto
 	}
-	size := 0
 	for _, n := range b.Since(page.After) {
-		if size >= pageSize {
+		if room -= len(n.By) + len(n.Reason) + len(n.ID) + len(n.Lifter.By) + len(n.Lifter.Reason); room < 0 && notes != nil {
 			break
 		}
-		size += len(n.By) + len(n.Reason) + len(n.ID) + len(n.Lifter.By) + len(n.Lifter.Reason)
 		notes, page.Upto = append(notes, n), n.Changed()
 	}
 	for _, n := range b.Standing() {
@@ -36,6 +33,18 @@ func (b Book) Page(began uint64, has wire.Mark) (notes Book, page *wire.Page) {
 type Copy struct {
 	wire.Mark
 	Book Book
+	// Forked is set once the log has turned out to have other holds under the same numbers, until the reader clears it.
+	Forked bool
+}
+
+// Print tells the holds in force from those of a log that was put back, and has counted as far again. It is never 0.
+func (b Book) Print() (sum uint32) {
+	for i := range b {
+		if n := &b[i]; n.Stands() {
+			sum += crc32.ChecksumIEEE(fmt.Append(nil, n.Placed, n.Subject, n.Index, n.At, n.ID))
+		}
+	}
+	return sum | 1
 }
 
 // Take takes in the page of a leader's view, if it follows on. It reports whether the copy is then as the view's epoch has it.
@@ -48,6 +57,9 @@ func (c *Copy) Take(view *wire.View) (whole bool) {
 			return !n.Stands() || slices.Contains(p.Standing, n.Placed)
 		})
 		c.Upto = p.Upto
+	}
+	if c.Upto == view.Count && view.Print != 0 && view.Print != c.Book.Print() && !c.Forked {
+		*c = Copy{Mark: wire.Mark{Began: view.Began}, Forked: true}
 	}
 	return c.Upto == view.Count
 }

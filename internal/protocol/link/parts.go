@@ -5,6 +5,9 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 const (
@@ -16,6 +19,22 @@ const (
 	// The multiples of golden spread evenly over 32 bits.
 	golden = 0x9E3779B9
 )
+
+// LeastPortion fills one datagram.
+const LeastPortion = 1050
+
+// Portion is how much of something long may be on its way to the farthest of some peers. All else waits
+// behind it, and every wait follows the round trip. So it fills a datagram, and up to three more on a long link.
+func (l *Link) Portion(to ...node.ID) int {
+	const tripPerDatagram = 20 * time.Millisecond
+	var trip time.Duration
+	for _, id := range to {
+		if p := l.peers[id]; p != nil {
+			trip = max(trip, p.trips.shortest.Trip)
+		}
+	}
+	return LeastPortion * int(min(fewParts, 1+trip/tripPerDatagram))
+}
 
 // A long message seldom arrives whole, since any loss spoils it and a burst overruns queues. So
 // the parts of its repeats fill each other's gaps, and every second repeat starts at another part.

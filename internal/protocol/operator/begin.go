@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // leastAttempt is how long, round trips apart, one agent is first given to found a log.
 const leastAttempt = 2 * time.Second
+
+// leap is a day, and more epochs than a log has after any that a node of it knows.
+const leap = uint64(24 * time.Hour / time.Microsecond)
 
 // Beginning is an order to begin a zone.
 type Beginning struct {
@@ -37,11 +41,11 @@ type Begun struct {
 	Now bool
 }
 
-// TooLow says that a node knows a number as high as the base.
+// TooLow says that a node knows a number that leaves no room for a base.
 type TooLow struct {
 	// By is zero for the caller itself.
-	By          node.ID
-	Base, Known uint64
+	By    node.ID
+	Known uint64
 }
 
 func (e *TooLow) Error() string {
@@ -49,8 +53,18 @@ func (e *TooLow) Error() string {
 	if e.By != 0 {
 		by = e.By.String()
 	}
-	return fmt.Sprintf("the time of day gives the first epoch %d, but %s knows %d, which stands for %s; set the API's clock right, or restart that node if its number came from a wrong one",
-		e.Base, by, e.Known, time.UnixMicro(int64(e.Known)).UTC().Format(time.RFC3339))
+	return fmt.Sprintf("%s knows the epoch %d, which stands for %s and leaves no higher one; restart it with an empty data folder",
+		by, e.Known, time.UnixMicro(int64(e.Known)).UTC().Format(time.RFC3339))
+}
+
+// baseAbove is the time of day unless that is too low, as after a clock that is or was wrong. The time
+// then only keeps apart two bases that leap from one number.
+func baseAbove(known uint64, now time.Time) uint64 {
+	clock := uint64(max(2, now.UnixMicro()))
+	if known < clock && clock < wire.MaxBase/2 { // a later one would use up the numbers
+		return clock
+	}
+	return known + leap + clock%leap
 }
 
 // Begin returns a request that starts a zone's log if it has none, and calls done once it has a
@@ -63,7 +77,7 @@ func (o *Operator) Begin(b Beginning, done func(Begun, error)) *Request {
 	}
 	var first uint64
 	var againAt node.Time
-	attempts := 0
+	attempts, highest := 0, TooLow{Known: b.Known}
 	request.Reply = func(now node.Time, from node.ID, body codec.Value) bool {
 		view, ok := body.(*wire.View)
 		switch {
@@ -73,17 +87,15 @@ func (o *Operator) Begin(b Beginning, done func(Begun, error)) *Request {
 			return true
 		case view.Unbegun == nil:
 		case ask.Begin != nil && view.Unbegun.Refused == ask.Begin.Base:
-			done(Begun{}, &TooLow{view.Unbegun.By, ask.Begin.Base, view.Unbegun.Known})
-			return true
+			highest, attempts = TooLow{view.Unbegun.By, view.Unbegun.Known}, attempts-1
+			fallthrough
 		case now >= againAt: // the last founder may have restarted, or been outbid
-			base := uint64(min(max(2, b.Origin.Add(now).UnixMicro()), wire.MaxBase))
-			if base <= b.Known {
-				done(Begun{}, &TooLow{Base: base, Known: b.Known})
+			base := baseAbove(highest.Known, b.Origin.Add(now))
+			if base >= wire.MaxBase {
+				done(Begun{}, &highest)
 				return true
 			}
-			if attempts == 0 {
-				first = base
-			}
+			first = cmp.Or(first, base)
 			ask.Begin = &wire.Begin{Boot: view.Unbegun.Boot, Base: base, Holds: b.Holds, Out: b.Out, Doubted: b.Doubted}
 			if b.Mode != nil {
 				ask.Begin.Mode, ask.Begin.Stated = *b.Mode, true

@@ -90,7 +90,8 @@ func (n *Node) Receive(now node.Time, datagram []byte) {
 			n.ahead.signed[m.From.Index()] = body
 		}
 	case *wire.Recover:
-		n.link.Send(now, m.From, &wire.Recovery{Term: n.leader.Term, Epoch: n.epoch, Ran: n.leader.First(&n.cfg) != 0, Stays: n.stays.tell(now)})
+		term, epoch := n.leader.Known(&n.cfg, n.epoch)
+		n.link.Send(now, m.From, &wire.Recovery{Term: term, Epoch: epoch, Ran: n.leader.First(&n.cfg) != 0, Stays: n.stays.tell(now)})
 	case *wire.Notice:
 		if m.From == n.leader.Leader && n.keeps(body.Group) && n.vouched(body) {
 			n.adopt(body.Epoch)
@@ -151,6 +152,7 @@ func (n *Node) Step(now node.Time) node.Time {
 		n.link.Send(now, node.Agent(n.leader.Zone, i), nil)
 	}
 	n.greeted = true
+	n.leader.Keep(now, &n.cfg, n.epoch)
 	s := &n.state
 	n.remember(now)
 	if !s.settled() {

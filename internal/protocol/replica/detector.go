@@ -64,6 +64,15 @@ func (d *detector) hear(now node.Time, m *link.Message) {
 	}
 }
 
+// allowForQueue learns from a leader's word that has waited in a queue, or warns that the next may.
+func (d *detector) allowForQueue(now node.Time, queued time.Duration, warned bool) {
+	if warned {
+		d.lag, d.lagAt = longestLag, now
+	} else if lag := min(longestLag, 2*queued); queued > probesToCampaign*leastProbeGap && queued < outage && lag > d.recentLag(now) {
+		d.lag, d.lagAt = lag, now
+	}
+}
+
 // ExpectLeader notes that the leader has just been given work.
 func (r *Replica) ExpectLeader(now node.Time) {
 	d := &r.detector

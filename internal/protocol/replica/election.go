@@ -38,6 +38,9 @@ type election struct {
 	yielded bool
 	// shyUntil is set once it has made way.
 	shyUntil node.Time
+	// Until favourUntil only the favoured may be elected.
+	favoured    [2]node.ID
+	favourUntil node.Time
 	// backed has the last term in which it backed each candidate.
 	backed map[uint64]uint64
 }
@@ -91,6 +94,19 @@ func (r *Replica) back(now node.Time, candidate, term uint64) {
 	}
 }
 
+// Favour keeps the coming election for an heir or, if that cannot win it, for the leader that makes way.
+func (r *Replica) Favour(now node.Time, heir, leader node.ID) {
+	r.election.favoured, r.election.favourUntil = [2]node.ID{heir, leader}, now+2*(shyWait+6*r.RoundTrip())
+}
+
+// standsFrom is when an agent may next be a candidate.
+func (e *election) standsFrom(agent node.ID) node.Time {
+	if slices.Contains(e.favoured[:], agent) {
+		return 0
+	}
+	return e.favourUntil
+}
+
 // campaignAt is when the wait ends. It follows the round trip as that changes.
 func (r *Replica) campaignAt(now node.Time) node.Time {
 	e := &r.election
@@ -99,10 +115,10 @@ func (r *Replica) campaignAt(now node.Time) node.Time {
 		turn += shyWait + 6*r.RoundTrip()
 	}
 	if !e.electing {
-		return r.probeAt(now) + turn
+		return max(e.standsFrom(r.cfg.ID), r.probeAt(now)) + turn
 	}
 	// Each vote takes a write, on a disk that may be slower than this one.
-	return e.waiting + electionWait + 3*r.RoundTrip()/2 + turn + min(campaignWindow, 2*r.writer.took+electionWait*(1<<e.lostVotes-1))
+	return max(e.standsFrom(r.cfg.ID), e.waiting) + electionWait + 3*r.RoundTrip()/2 + turn + min(campaignWindow, 2*r.writer.took+electionWait*(1<<e.lostVotes-1))
 }
 
 // follow watches the leader or campaigns, and returns when it is next due.

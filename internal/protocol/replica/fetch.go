@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"slices"
+	"time"
+
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -10,8 +13,7 @@ import (
 // A long answer would overrun a narrow link's queue at each try, and be another by the next. So it
 // is kept as it was, and fetched a piece at a time. To recovery it is then one message that was slow.
 
-// pieceSize fills four datagrams.
-const pieceSize = 4200
+const longestRest = 500 * time.Millisecond
 
 // fetch is a long answer on its way, at either end.
 type fetch struct {
@@ -19,6 +21,39 @@ type fetch struct {
 	// started is when the asker first gave the number, and so before the answer was made.
 	started node.Time
 	bytes   []byte
+	// againAt is when the next piece is due, or the one on its way is given up.
+	againAt node.Time
+}
+
+// rest puts the next piece off for as long as the last was delayed, by its own length or a queue.
+// Pieces then take at most half of a narrow link, and less of a busy one.
+func (f *fetch) rest(last *link.Message) {
+	f.againAt = last.Arrived + min(max(0, last.Queued), longestRest)
+}
+
+// add takes in a piece if it is the next, and reports whether that was the last.
+func (f *fetch) add(piece *wire.Piece) (whole bool) {
+	if piece.Offset != len(f.bytes) {
+		return false
+	}
+	f.bytes = append(f.bytes, piece.Bytes...)
+	return piece.Last
+}
+
+func (r *Replica) pieceOf(f *fetch, to node.ID, offset int) *wire.Piece {
+	size, rest := r.link.Portion(to), f.bytes[min(offset, len(f.bytes)):]
+	return &wire.Piece{Fetch: f.number, Offset: offset, Bytes: rest[:min(len(rest), size)], Last: len(rest) <= size}
+}
+
+func (r *Replica) sendPiece(now node.Time, to node.ID, piece *wire.Piece) {
+	r.WarnOfBulk(now)
+	r.link.Send(now, to, piece)
+	r.servedUntil[to.Index()] = now + longestRest + r.link.Patience(to)
+}
+
+// CatchesUp reports whether another agent is being sent pieces.
+func (r *Replica) CatchesUp(now node.Time, id node.ID) bool {
+	return slices.Contains(r.others, id) && now < r.servedUntil[id.Index()]
 }
 
 // ask sends an agent the question, or asks for the next piece of its answer.
@@ -28,6 +63,7 @@ func (r *Replica) ask(now node.Time, id node.ID) {
 		r.fetches++
 		*f = fetch{number: r.fetches, started: now}
 	}
+	f.againAt = now + max(r.link.Patience(id), longestRecoveryRetry)
 	r.link.Send(now, id, &wire.Recover{Base: r.recovery.founding.base(), OldestBase: r.oldestBase, Fetch: f.number, Offset: len(f.bytes)})
 }
 
@@ -36,28 +72,42 @@ func (r *Replica) serve(now node.Time, to node.ID, asked *wire.Recover) {
 	f := &r.served[to.Index()]
 	if asked.Fetch == 0 || asked.Fetch > f.number {
 		reply := r.recoveryAnswer(to)
-		if asked.Fetch == 0 || len(reply.State) <= pieceSize {
+		if asked.Fetch == 0 || len(reply.State) <= link.LeastPortion {
 			r.link.Send(now, to, reply)
 			return
 		}
 		*f = fetch{number: asked.Fetch, bytes: codec.AppendMessage(nil, reply)}
 	}
-	if rest := f.bytes[min(asked.Offset, len(f.bytes)):]; asked.Fetch == f.number {
-		r.link.Send(now, to, &wire.Piece{Fetch: f.number, Offset: asked.Offset, Bytes: rest[:min(len(rest), pieceSize)], Last: len(rest) <= pieceSize})
+	if asked.Fetch == f.number {
+		r.sendPiece(now, to, r.pieceOf(f, to, asked.Offset))
 	}
 }
 
-func (r *Replica) takePiece(now node.Time, from node.ID, piece *wire.Piece) {
-	f := &r.fetching[from.Index()]
+// askForPieces goes on with the answers that have begun to come, and returns when it is next due.
+func (r *Replica) askForPieces(now node.Time) node.Time {
+	next := node.Never
+	for _, id := range r.others {
+		if f := &r.fetching[id.Index()]; len(f.bytes) > 0 {
+			if now >= f.againAt {
+				r.ask(now, id)
+			}
+			next = min(next, f.againAt)
+		}
+	}
+	return next
+}
+
+func (r *Replica) takePiece(now node.Time, m *link.Message, piece *wire.Piece) {
+	f := &r.fetching[m.From.Index()]
 	if r.recovery.adopted || piece.Fetch != f.number || piece.Offset != len(f.bytes) {
 		return
 	}
-	if f.bytes = append(f.bytes, piece.Bytes...); !piece.Last {
-		r.ask(now, from)
+	if !f.add(piece) {
+		f.rest(m)
 		return
 	}
 	whole, answer := *f, new(wire.Recovery)
 	if *f = (fetch{}); codec.DecodeMessage(whole.bytes, answer) == nil {
-		r.takeRecovery(now, &link.Message{From: from, SentAfter: whole.started}, answer)
+		r.takeRecovery(now, &link.Message{From: m.From, SentAfter: whole.started}, answer)
 	}
 }

@@ -27,12 +27,16 @@ type leaderState struct {
 	// Heartbeats are brisk until briskUntil, and once more if the followers were last told that they are.
 	briskUntil node.Time
 	brisk      bool
+	// Until bulkUntil its messages warn that the next may have to queue.
+	bulkUntil node.Time
 	// inTerm[i] is a time at or after which agent i was still in this leader's term.
 	inTerm    []node.Time
 	confirmed node.Time
 	// progress is each agent's, as of when an operator last looked.
 	progress []progress
 	looked   node.Time
+	// offers are by agent.
+	offers []offer
 }
 
 // Confirmed is a time at which a majority still followed this leader. No later leader can
@@ -99,6 +103,17 @@ func (r *Replica) announce(now node.Time) bool {
 	return brisk
 }
 
+// WarnOfBulk comes before each part of something long. A leader tells its followers first, or they
+// would give it up for the time that a narrow link takes.
+func (r *Replica) WarnOfBulk(now node.Time) {
+	g := &r.leaderState
+	warned := now < g.bulkUntil
+	if g.bulkUntil = now + time.Second; r.leads && !warned {
+		r.raft.Tick()
+		r.drain(now)
+	}
+}
+
 func (r *Replica) repair() time.Duration { return max(leastRepair, r.RoundTrip()/2) }
 
 // beatAt is when the next heartbeat is due. Its answers are also what has a lost entry sent again.
@@ -154,8 +169,9 @@ func (r *Replica) ResignIfUnfit(now node.Time) {
 	}
 }
 
-// MakeWay ends this leader's term, and until a time lets every other agent campaign first.
-func (r *Replica) MakeWay(now, until node.Time) {
+// MakeWay ends this leader's term in favour of an heir, and until a time lets every other agent campaign first.
+func (r *Replica) MakeWay(now, until node.Time, heir node.ID) {
+	r.Favour(now, heir, r.cfg.ID)
 	r.election.shyUntil = until
 	r.startRaft(now)
 }

@@ -8,13 +8,14 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // keptEntries is how far a follower may lag and still catch up without a snapshot.
 const keptEntries = 64
 
-// A long snapshot is offered unchanged for offeredEntries, so that its repeats can fill each other's gaps.
+// A long snapshot is offered unchanged for offeredEntries, so that it is still of use when it has arrived.
 const offeredEntries = 4096
 
 // log is Raft's storage. It runs ahead of the disk; nothing is acknowledged from it until
@@ -64,7 +65,7 @@ func (l *log) Snapshot() (*pb.Snapshot, error) {
 		return l.offered, nil
 	}
 	s := l.snapshotOf(l.applied, l.termAt(l.applied), &l.state)
-	if len(s.GetData()) > pieceSize {
+	if len(s.GetData()) > link.LeastPortion {
 		l.offered = s
 	}
 	return s, nil

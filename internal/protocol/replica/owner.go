@@ -87,6 +87,13 @@ func (r *Replica) Own(owner Owner) {
 	r.label = owner.Label
 }
 
+// Relabel has the state stored again if its label has changed, as when a running agent is given an identity or a new key.
+func (r *Replica) Relabel(label Label) {
+	if label != r.label && r.Recovered() {
+		r.label, r.writer.dirty = label, true
+	}
+}
+
 // logIsLabelled reports whether this agent's log is known to be the zone's.
 func (r *Replica) logIsLabelled() bool {
 	return r.recovery.labelled || r.recovery.adopted && (r.label.Deployment != "" || r.label.Key != "")

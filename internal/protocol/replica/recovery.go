@@ -66,13 +66,15 @@ func (r *Replica) recover(now node.Time) node.Time {
 	}
 	if now >= rec.askAt {
 		for _, id := range r.others {
-			r.ask(now, id)
+			if len(r.fetching[id.Index()].bytes) == 0 {
+				r.ask(now, id)
+			}
 		}
 		rec.asked++
 		r.complain(now)
 		rec.askAt = now + max(min(slowestRecoveryRetry, r.RoundTrip()), min(longestRecoveryRetry, time.Duration(rec.asked)*25*time.Millisecond))
 	}
-	return rec.askAt
+	return min(rec.askAt, r.askForPieces(now))
 }
 
 // complain says whom recovery waits for, after firstComplaint and then ever more seldom.

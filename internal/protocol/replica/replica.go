@@ -40,9 +40,10 @@ type Replica struct {
 	// oldestBase is the least base of a log that no witness has shown to be old.
 	oldestBase uint64
 
-	// fetching and served are by agent. fetches counts this boot's.
-	fetching, served []fetch
-	fetches          uint64
+	// These are by agent: answers for recovery, in and out, and snapshots. fetches counts this boot's.
+	fetching, served, arriving []fetch
+	servedUntil                []node.Time
+	fetches                    uint64
 
 	writer      writer
 	survey      survey
@@ -71,7 +72,7 @@ func Open(now node.Time, cfg node.Config, l *link.Link, agents int, disk Disk, s
 	r := &Replica{
 		cfg: cfg, link: l, id: raftID(cfg.ID.Index()), agents: agents, log: newLog(d, agents), label: label,
 		writer:   writer{disk: disk},
-		fetching: make([]fetch, agents), served: make([]fetch, agents),
+		fetching: make([]fetch, agents), served: make([]fetch, agents), arriving: make([]fetch, agents), servedUntil: make([]node.Time, agents),
 		recovery: recovery{started: now, answers: make([]*answer, agents)},
 		election: election{jitter: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))), backed: map[uint64]uint64{}},
 	}
@@ -90,7 +91,7 @@ func (r *Replica) startRaft(now node.Time) {
 		ID: r.id, Storage: r.log, Applied: r.log.applied,
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: 900, MaxInflightMsgs: 32, MaxCommittedSizePerReady: math.MaxInt32,
+		MaxSizePerMsg: 900, MaxInflightMsgs: 32, MaxInflightBytes: uint64(r.link.Portion(r.others...)), MaxCommittedSizePerReady: math.MaxInt32,
 		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
 	})
 	must(err)
@@ -118,7 +119,10 @@ func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
 	if m.NewBoot {
 		r.recovery.startOver(now)
 		r.survey.begun = false
-		r.served[m.From.Index()], r.fetching[m.From.Index()] = fetch{}, fetch{}
+		r.served[m.From.Index()], r.fetching[m.From.Index()], r.arriving[m.From.Index()] = fetch{}, fetch{}, fetch{}
+		if r.leads {
+			r.endOffer(m.From)
+		}
 	}
 	r.detector.hear(now, m)
 	switch body := body.(type) {
@@ -129,7 +133,14 @@ func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
 		r.promiseTo(now, m.From, body.Base)
 		r.serve(now, m.From, body)
 	case *wire.Piece:
-		r.takePiece(now, m.From, body)
+		switch {
+		case body.Receipt:
+			r.takeReceipt(m, body)
+		case body.Snapshot:
+			r.takeSnapshot(now, m, body)
+		default:
+			r.takePiece(now, m, body)
+		}
 	case *wire.Recovery:
 		r.takeRecovery(now, m, body)
 	case *wire.Raft:
@@ -146,7 +157,7 @@ func (r *Replica) Step(now node.Time) node.Time {
 	}
 	r.drain(now)
 	if r.leads {
-		return min(r.beat(now), r.write(now), r.askWitnesses(now))
+		return min(r.offerPieces(now), r.beat(now), r.write(now), r.askWitnesses(now))
 	}
 	return min(r.follow(now), r.write(now), r.askWitnesses(now))
 }
@@ -160,13 +171,21 @@ func (r *Replica) takeRaft(now node.Time, from *link.Message, body *wire.Raft) {
 	if m.GetType() == pb.MsgVoteResp && from.SentAfter < r.election.campaigned {
 		return // it answers a campaign of this agent's previous life, in the same term
 	}
+	if m.GetType() == pb.MsgPreVote && now < r.election.standsFrom(from.From) {
+		return
+	}
+	if r.leads {
+		r.leaderState.offers[sender].possible = body.Pieces
+	}
 	r.step(now, m, body.Signatures)
 	r.drain(now)
 	switch {
 	case r.leads && body.Term == r.log.term:
 		r.confirm(sender, from.SentAfter)
+		r.leaderState.offers[sender].heard = true
 	case r.lead == m.GetFrom() && m.GetTerm() == r.log.term && m.GetType() != pb.MsgPreVote:
 		r.hearLeader(now, body.Brisk)
+		r.detector.allowForQueue(now, from.Queued, body.Bulk)
 	case m.GetType() == pb.MsgVote && r.log.vote == m.GetFrom():
 		r.standBy(now)
 	}
@@ -246,7 +265,7 @@ func (r *Replica) drain(now node.Time) {
 func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 	leads := state.RaftState == raft.StateLeader
 	if leads && !r.leads {
-		r.leaderState = leaderState{elected: now, beaten: now, inTerm: make([]node.Time, r.agents)}
+		r.leaderState = leaderState{elected: now, beaten: now, inTerm: make([]node.Time, r.agents), offers: make([]offer, r.agents)}
 		r.election.lostVotes = 0
 	} else if state.RaftState == raft.StateCandidate {
 		r.election.campaigned = now
@@ -256,6 +275,9 @@ func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 	}
 	if r.leads && !leads {
 		r.greet(now) // so that those who gave it up learn how slow a live leader can be
+	}
+	if state.Lead != raft.None {
+		r.election.favourUntil = 0
 	}
 	r.lead, r.leads, r.flight = state.Lead, leads, nil
 }
@@ -291,10 +313,12 @@ func (r *Replica) deliver(now node.Time, messages []*pb.Message) {
 		encoded, err := proto.Marshal(m)
 		must(err)
 		to := node.Agent(r.cfg.ID.Zone(), agentIndex(m.GetTo()))
-		r.link.Send(now, to, &wire.Raft{Term: r.log.term, Message: encoded, Signatures: signatures, Brisk: r.leads && r.announce(now)})
-		if m.GetType() == pb.MsgSnap {
-			// If it is lost, the follower's next refusal brings another.
-			r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
+		message := &wire.Raft{Term: r.log.term, Message: encoded, Signatures: signatures, Brisk: r.leads && r.announce(now), Pieces: true}
+		message.Bulk = r.leads && now < r.leaderState.bulkUntil
+		if m.GetType() == pb.MsgSnap && r.leads {
+			r.sendSnapshot(now, to, message)
+		} else {
+			r.link.Send(now, to, message)
 		}
 	}
 }

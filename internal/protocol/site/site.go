@@ -228,7 +228,8 @@ func (s *Site) Receive(now node.Time, datagram []byte) {
 	case *wire.Recover:
 		for i := range s.zones {
 			if p := &s.zones[i]; m.From == node.Agent(p.leader.Zone, m.From.Index()) {
-				s.link.Send(now, m.From, &wire.Recovery{Term: p.leader.Term, Epoch: p.epoch, Ran: p.leader.First(&s.cfg) != 0})
+				term, epoch := p.leader.Known(&s.cfg, p.epoch)
+				s.link.Send(now, m.From, &wire.Recovery{Term: term, Epoch: epoch, Ran: p.leader.First(&s.cfg) != 0})
 			}
 		}
 	case *wire.Tell:
@@ -295,6 +296,7 @@ func (s *Site) Step(now node.Time) node.Time {
 	next := s.restrict(now)
 	for i := range s.zones {
 		p := &s.zones[i]
+		p.leader.Keep(now, &s.cfg, p.epoch)
 		for a := 0; !s.greeted && a < p.leader.Agents; a++ {
 			s.link.Send(now, node.Agent(p.leader.Zone, a), nil)
 		}

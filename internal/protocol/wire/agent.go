@@ -13,6 +13,10 @@ type Raft struct {
 	Signatures *Signatures
 	// Brisk says that the leader has a change of mode in hand, and will be heard again soon.
 	Brisk bool
+	// Pieces says that the sender takes a long snapshot as Pieces.
+	Pieces bool
+	// Bulk says that the leader is sending something long, behind which its next word may wait.
+	Bulk bool
 }
 
 // Fields implements codec.Value.
@@ -21,7 +25,7 @@ func (m *Raft) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Term)
 	codec.Bytes(c, &m.Message)
 	codec.Optional(c, &m.Signatures, signatures)
-	codec.Flags(c, &m.Brisk)
+	codec.Flags(c, &m.Brisk, &m.Pieces, &m.Bulk)
 }
 
 // Probe asks the leader for a heartbeat.
@@ -50,12 +54,14 @@ func (m *Recover) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Offset)
 }
 
-// Piece is part of a long Recovery.
+// Piece is part of a long Recovery or, with Snapshot, of a long Raft.
 type Piece struct {
-	Fetch  uint64
-	Offset int
-	Bytes  []byte
-	Last   bool
+	Fetch          uint64
+	Offset         int
+	Bytes          []byte
+	Last, Snapshot bool
+	// Receipt makes it the answer to a piece of a snapshot. Offset is then how much has come.
+	Receipt bool
 }
 
 // Fields implements codec.Value.
@@ -64,7 +70,7 @@ func (m *Piece) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Fetch)
 	codec.Whole(c, &m.Offset)
 	codec.Bytes(c, &m.Bytes)
-	codec.Flags(c, &m.Last)
+	codec.Flags(c, &m.Last, &m.Snapshot, &m.Receipt)
 }
 
 // Recovery answers Recover. An agent gives its log. Any other node gives only the fields from Term on.

@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/epochrelay/epochrelay/internal/protocol/codec"
+import (
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
 
 // Canvass is a leader's word to count how well a follower reaches the relays and sites. The
 // follower's has the result.
@@ -12,6 +15,8 @@ type Canvass struct {
 	Answers [2]int
 	// Operated says that the API reached the follower both before and after the count.
 	Operated bool
+	// Heir is the follower for which the leader is about to make way. An answer repeats it.
+	Heir node.ID
 }
 
 // Fields implements codec.Value.
@@ -22,4 +27,5 @@ func (m *Canvass) Fields(c *codec.Codec) {
 	codec.Flags(c, &m.Done, &m.Operated)
 	codec.Whole(c, &m.Answers[0])
 	codec.Whole(c, &m.Answers[1])
+	codec.Whole(c, &m.Heir)
 }

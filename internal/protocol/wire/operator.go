@@ -134,6 +134,8 @@ type View struct {
 	// Holds, Count and each site's Saved are as certified. Count is that of operators' deeds in the log.
 	Holds []Hold
 	Count uint64
+	// Print is a digest of the holds in force, or 0 from an earlier release.
+	Print uint32
 	// Notes are those of Page, which is nil if the asker lacks none.
 	Notes []Note
 	Page  *Page
@@ -323,4 +325,5 @@ func (m *View) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Outcome)
 	codec.Whole(c, &m.Noted)
 	codec.Plain(c, &m.CutOff, codec.Whole)
+	codec.Whole(c, &m.Print)
 }

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Heartbeats and grants would wait for seconds behind a long snapshot on a narrow link. So it goes
+// as Pieces too, each once the follower has said that it has the one before.
+
+// offer is a snapshot on its way to a follower.
+type offer struct {
+	// possible is set once the follower has shown that it takes Pieces, and heard once it has spoken since the last.
+	possible, heard bool
+	fetch
+	// taken is how much of it the follower has.
+	taken int
+}
+
+// sendSnapshot sends the message that has a snapshot, or keeps it for offerPieces.
+func (r *Replica) sendSnapshot(now node.Time, to node.ID, message *wire.Raft) {
+	o := &r.leaderState.offers[to.Index()]
+	if !o.possible || len(message.Message) <= link.LeastPortion {
+		r.link.Send(now, to, message)
+		r.endOffer(to)
+		return
+	}
+	r.fetches++
+	o.fetch, o.taken = fetch{number: r.fetches, bytes: codec.AppendMessage(nil, message)}, 0
+}
+
+// endOffer has Raft go on as if the snapshot had arrived. If it has not, the follower's next refusal brings another.
+func (r *Replica) endOffer(to node.ID) {
+	r.leaderState.offers[to.Index()].fetch = fetch{}
+	r.raft.ReportSnapshot(raftID(to.Index()), raft.SnapshotFinish)
+}
+
+// offerPieces sends the pieces that are due, and returns when more are.
+func (r *Replica) offerPieces(now node.Time) node.Time {
+	next := node.Never
+	for _, id := range r.others {
+		switch o := &r.leaderState.offers[id.Index()]; {
+		case o.number == 0 || !o.heard:
+		case now < o.againAt:
+			next = min(next, o.againAt)
+		default:
+			o.heard, o.againAt = false, now+max(r.link.Patience(id), longestRecoveryRetry)
+			piece := r.pieceOf(&o.fetch, id, o.taken)
+			piece.Snapshot = true
+			r.sendPiece(now, id, piece)
+		}
+	}
+	return next
+}
+
+// takeReceipt takes in how much of a snapshot a follower has.
+func (r *Replica) takeReceipt(m *link.Message, receipt *wire.Piece) {
+	if !r.leads {
+		return
+	}
+	switch o := &r.leaderState.offers[m.From.Index()]; {
+	case receipt.Fetch != o.number || receipt.Offset <= o.taken:
+	case receipt.Offset >= len(o.bytes):
+		r.endOffer(m.From)
+	default:
+		o.taken, o.heard = receipt.Offset, true
+		o.rest(m)
+	}
+}
+
+// takeSnapshot takes in a piece of a snapshot. The whole is then one message that was slow.
+func (r *Replica) takeSnapshot(now node.Time, m *link.Message, piece *wire.Piece) {
+	f := &r.arriving[m.From.Index()]
+	if !r.Recovered() || piece.Fetch < f.number {
+		return
+	}
+	if piece.Fetch > f.number {
+		*f = fetch{number: piece.Fetch}
+	}
+	whole := f.add(piece)
+	r.link.Send(now, m.From, &wire.Piece{Receipt: true, Fetch: f.number, Offset: len(f.bytes)})
+	if message := new(wire.Raft); whole && codec.DecodeMessage(f.bytes, message) == nil {
+		r.takeRaft(now, m, message)
+	}
+}

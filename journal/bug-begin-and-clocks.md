@@ -1,0 +1,17 @@
+# `begin` depended on the API's clock
+
+**Found by** reading the journal for accepted limits, and an independent test of the core.
+
+**Showed as** a zone that could not be begun after the API's clock had once been ahead. And after a blackout, with that clock behind, as epochs that fell.
+
+**Cause.** A known number above the time of day was a refusal. Nodes therefore stored none, since a restart was the way out.
+
+**Fix.** The base leaps a day or two above a known number, which is more than any log has used after it. The time of day picks the place, so two leaps from one number differ.
+Relays and sites then store the last term that they followed, and their epoch once a minute. That also shows old disks after a blackout.
+
+**Cost.** A small write at each election, and one a minute on a busy zone.
+
+**Left.** Every machine's disk is put back together, or the field's folders are lost too (`TestDisksOfEveryMachineThatArePutBackTogetherAreSeen`). Nothing then differs from a power cut at the time of the copies.
+A node whose own folder is lost is a new node in the same way.
+
+**Tests.** `TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock`, `TestAZoneThatWasOnceBegunOnAFastClockCanBeBegunAgain`, `TestNoClockUsesUpTheNumbers`, `TestOldDisksAreSeenAfterABlackout`.
