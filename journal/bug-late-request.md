@@ -10,7 +10,7 @@
 its connection's last answer. If another order about the same thing has come since then, the API sends `100 Continue` and waits for TCP to acknowledge it: a closed socket resets instead.
 That shows that the client was still waiting after the request arrived, so the two orders were concurrent.
 
-Through a proxy or on HTTP/2 that shows nothing, so each answer has a ticket, which `ctl` and the console send back. An old ticket is refused only if the order was overtaken.
+Through a proxy that shows nothing, so each answer has a ticket, which `ctl` and the console send back. An old ticket is refused only if the order was overtaken.
 Plain expiry would have refused every order on a slow link.
 
 An independent test of that fix found an order that passed, waited for a reading, and drew its number after the opposite was confirmed. So the check is made again

@@ -106,7 +106,7 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 		wait, err := c.admit(w, rt)
 		ctx := r.Context()
 		if err == nil && rt.access == Operate {
-			order := s.gate.open(w, r)
+			order := s.gate.open(w, r, s.modesSetBy(rt, c)...)
 			ctx = control.WithWanted(ctx, order.wanted)
 			if err = order.pass(); err == nil {
 				s.log.Info("order", append(c.origin(), c.words()...)...) // it may take effect though the API ends before its answer
@@ -275,7 +275,7 @@ func (s *Server) finish(w http.ResponseWriter, c *call, answer any, err error) {
 		}
 		code, status, answer = refusal.Code, StatusOf(refusal.Code), Failure{refusal}
 	}
-	if c.request.ContentLength != 0 && c.body == nil && c.request.ProtoMajor == 1 {
+	if c.request.ContentLength != 0 && c.body == nil {
 		w.Header().Set("Connection", "close") // or the answer would wait for the body
 	}
 	s.answers.WithLabelValues(string(code)).Inc()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -80,8 +81,8 @@ func (g *gate) issue(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(ticketHeader, fmt.Sprint(g.boot, ".", g.now()))
 		next.ServeHTTP(w, r)
-		// The answer is still in its buffer. HTTP/2 sends a request without waiting for the last.
-		if c, ok := r.Context().Value(callerKey{}).(*caller); ok && r.ProtoMajor == 1 {
+		// The answer is still in its buffer.
+		if c, ok := r.Context().Value(callerKey{}).(*caller); ok {
 			c.quiet.Store(g.now())
 		}
 	})
@@ -90,45 +91,74 @@ func (g *gate) issue(next http.Handler) http.Handler {
 // passage is one order's way through the gate.
 type passage struct {
 	*gate
-	w    http.ResponseWriter
-	r    *http.Request
-	last *atomic.Int64
-	// checking is for an order that goes to several zones at once. seen is the last order that it is known not to precede.
+	w http.ResponseWriter
+	r *http.Request
+	// about has what it orders: by zone for a mode, and otherwise one thing under no name.
+	about map[string]*subject
+	// checking is for an order that goes to several zones at once.
 	checking sync.Mutex
-	seen     int64
 }
 
-func (g *gate) open(w http.ResponseWriter, r *http.Request) *passage {
-	subject := r.PathValue("name")
-	if path.Base(r.Pattern) == "mode" {
-		subject = "" // one order may list any zones
+// subject is one thing that is ordered. seen is the last order about it that this one is known not to precede.
+type subject struct {
+	last *atomic.Int64
+	seen int64
+}
+
+// open takes the zones whose mode an order sets, if it does.
+func (g *gate) open(w http.ResponseWriter, r *http.Request, zones ...string) *passage {
+	p := &passage{gate: g, w: w, r: r, about: map[string]*subject{}}
+	of := func(kind, name string) *subject {
+		return &subject{last: &g.ordered[maphash.String(g.seed, kind+" "+name)%subjects]}
 	}
-	return &passage{gate: g, w: w, r: r, last: &g.ordered[maphash.String(g.seed, subject)%subjects]}
+	for _, zone := range zones {
+		p.about[zone] = of("mode", zone)
+	}
+	if len(zones) == 0 { // a permit is a status
+		p.about[""] = of(strings.Replace(path.Base(r.Pattern), "permit", "status", 1), r.PathValue("name"))
+	}
+	return p
 }
 
 // pass lets an order go on, unless it could undo one that was given after its client gave it up.
 func (p *passage) pass() error {
-	err := p.check()
-	if err == nil {
-		p.seen = max(p.now(), p.last.Load()+1)
-		p.last.Store(p.seen)
+	var last int64
+	for _, s := range p.about {
+		last = max(last, s.last.Load())
 	}
-	return err
+	if err := p.check(last); err != nil {
+		return err
+	}
+	seen := p.now()
+	for _, s := range p.about {
+		seen = max(seen, s.last.Load()+1)
+	}
+	for _, s := range p.about {
+		s.seen = seen
+		s.last.Store(seen)
+	}
+	return nil
 }
 
 // wanted is pass again, for an order that has yet to go to its node.
-func (p *passage) wanted() bool {
+func (p *passage) wanted(zone string) bool {
 	p.checking.Lock()
 	defer p.checking.Unlock()
-	last := p.last.Load()
-	if last != p.seen && p.check() == nil {
-		p.seen = last
+	s := cmp.Or(p.about[zone], p.about[""])
+	if s == nil {
+		return true
 	}
-	return last == p.seen
+	last := s.last.Load()
+	if last != s.seen && p.check(last) == nil {
+		for _, other := range p.about { // its client has been shown to wait since then
+			other.seen = max(other.seen, min(last, other.last.Load()))
+		}
+	}
+	return last <= s.seen
 }
 
-func (p *passage) check() error {
-	r, last := p.r, p.last.Load()
+func (p *passage) check(last int64) error {
+	r := p.r
 	if ticket := r.Header.Get(ticketHeader); ticket != "" {
 		boot, text, _ := strings.Cut(ticket, ".")
 		issued, err := strconv.ParseInt(text, 10, 64)

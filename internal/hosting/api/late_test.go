@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 )
 
 // gated serves orders on real sockets, and returns whether each was let through.
@@ -90,4 +92,34 @@ func TestAnOrderWithAnOldTicketNeverFollowsALaterOne(t *testing.T) {
 		passed, _ = give("F1", fresh)
 		require.True(t, passed)
 	})
+}
+
+func TestAnOrderIsOvertakenOnlyByOneAboutTheSameThing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate()
+		give := func(pattern string, zones ...string) *passage {
+			r := httptest.NewRequest(http.MethodPut, "/", nil)
+			r.Pattern = pattern
+			r.SetPathValue("name", "F1")
+			r.Header.Set(ticketHeader, fmt.Sprint(g.boot, ".", g.now()))
+			p := g.open(httptest.NewRecorder(), r, zones...)
+			require.NoError(t, p.pass())
+			return p
+		}
+		mode, hold, permit := give("/mode", "F1", "F2"), give("/hold"), give("/permit")
+		time.Sleep(2 * ticketLife)
+		give("/mode", "F2", "F3")
+		give("/status")
+		require.Equal(t, []bool{true, false, true, false}, []bool{mode.wanted("F1"), mode.wanted("F2"), hold.wanted("F1"), permit.wanted("")})
+	})
+}
+
+func TestAnOrderThatAProxyDeliversLateWithNoTicketIsDropped(t *testing.T) {
+	bugtest.Open(t, "Should be false")
+	dial, passed := gated(t)
+	proxy := dial()
+	order(t, dial())
+	<-passed
+	order(t, proxy) // its own client gave this one up before the other was sent
+	require.False(t, <-passed)
 }

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"encoding/json"
+	"path"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
@@ -77,6 +79,23 @@ func (s *Server) chosen(c *call) (mode string, zones []int, err error) {
 	}
 	zones, err = s.zonesNamed(body.Zones)
 	return body.Mode, zones, err
+}
+
+// modesSetBy names the zones whose mode an order may set.
+func (s *Server) modesSetBy(rt route, c *call) []string {
+	if kind := path.Base(rt.path); kind != "mode" && kind != "begin" {
+		return nil
+	}
+	var body Mode
+	if c.name != "" {
+		return []string{c.name}
+	} else if json.Unmarshal(c.body, &body) != nil || len(body.Zones) > 0 {
+		return body.Zones
+	}
+	for _, zone := range s.Client.Plan.Zones {
+		body.Zones = append(body.Zones, zone.Name)
+	}
+	return body.Zones
 }
 
 func (s *Server) orderMode(c *call) (any, error) {

@@ -562,8 +562,8 @@ components:
         name: {type: string}
         node: {type: string}
         known: {type: boolean, description: "False until its node has been given a status since it started, and while its inverter is not being read"}
-        connected: {type: boolean}
-        output: {type: number}
+        connected: {type: [boolean, "null"], description: "Null unless known, or unless switchgear that cannot be read is asked for"}
+        output: {type: [number, "null"], description: Null when connected is}
         saved: {type: boolean, description: Each of its zones has certified the status}
         epochs: {$ref: "#/components/schemas/Epochs"}
         limit: {type: number, description: "The most that it may give, as a share of nameplate. At 0 it stays disconnected"}

@@ -95,12 +95,13 @@ func TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne(t *testing.T) {
 		thaw := c.freeze(node.Site(other))
 		var givenUp sync.WaitGroup
 		givenUp.Go(func() { // through a tunnel, which keeps its connection open
-			c.call("PUT", "/v1/transfers/F1-to-F2?wait=10s", "", "Epochrelay-Ticket", response.Header.Get("Epochrelay-Ticket"))
+			c.call("PUT", "/v1/transfers/F1-to-F2?wait=10s&by=Ada", "", "Epochrelay-Ticket", response.Header.Get("Epochrelay-Ticket"))
 		})
 		time.Sleep(2500 * time.Millisecond)
 		c.must("DELETE", "/v1/transfers/F1-to-F2", "")
 		thaw()
 		givenUp.Wait()
 		require.False(t, decoded[control.Standing](c, "GET", "/v1/transfers/F1-to-F2", "").Connected)
+		require.Empty(t, c.events("ordered"), "it was never sent")
 	})
 }

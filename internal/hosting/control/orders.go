@@ -63,7 +63,7 @@ func (d *Client) give(ctx context.Context, z *zone, build func(now node.Time) *o
 	case <-ctx.Done():
 		return false
 	}
-	return wanted(ctx) && d.await(ctx, build)
+	return wantedIn(ctx, z.plan.Name) && d.await(ctx, build)
 }
 
 // order returns the view of an epoch in which a zone has dealt with an order. The zone is asked for that until it has.
