@@ -35,6 +35,11 @@ var bugs = []bug{
 	planting("keep-any-log-on-recovery", "P[23]", change{"replica/recovery.go", "if a.state.moreUpToDate(best) {", "if best.isBlank() {"}, askNoWitness),
 	planting("keep-own-log-on-recovery", "P2", change{"replica/recovery.go", "if a.state.moreUpToDate(best) {", "if a.state.moreUpToDate(best) && r.promise.awaits(a.state) {"}, askNoWitness),
 	planting("take-a-strangers-disk", "P[23]", change{"replica/owner.go", " && owner.Disowns(r.label) {", " && false {"}),
+	planting("leader-without-the-field-stays", "Convergence", change{"agent/canvass.go", "c.Heir = a.heir(now)", "_ = a.heir"}),
+	planting("count-on-a-slow-site-again", "Convergence", change{"agent/sites.go", "return l.unsteady(now, &s.steadiness, lapsed && (!said || s.steadiness.down) || slow) || lapsed", "return lapsed || said && slow"},
+		change{"agent/sites.go", "max(2*l.relayTrip, 2*l.link.RoundTrip(s.id), s.lag-promiseReserve/2)", "2 * l.relayTrip"}),
+	planting("drop-a-large-state", "Convergence", change{"link/parts.go", "maxParts = 1 << 13", "maxParts = 74"},
+		change{"replica/fetch.go", "asked.Fetch == 0 || len(reply.State) <= link.LeastPortion", "true"}),
 	planting("skip-the-stagger", "P1|Invariants", skipStagger),
 	planting("primary-slows-first", "P1", primarySlowsFirst),
 	planting("new-leader-forgets-old-leases", "P1", forgetOldLeases),
@@ -96,7 +101,8 @@ var bugs = []bug{
 	planting("lease-without-a-pass", "Invariants", leaseWithoutPass),
 	planting("answer-without-reading", "Invariants", answerFromMemory),
 	planting("report-from-an-earlier-term", "P1|Invariants", reportOfAnyTerm),
-	planting("begin-at-the-old-epoch", "P[23]|Convergence", change{"operator/begin.go", "b.Origin.Add(now).UnixMicro()", "b.Origin.Add(0*now).UnixMicro()"}),
+	planting("begin-at-the-old-epoch", "P[23]|Convergence", change{"operator/begin.go", "b.Origin.Add(now))", "b.Origin.Add(0*now))"},
+		change{"operator/begin.go", "return known + leap + clock%leap", "return wire.MaxBase"}), // the leap would make up for it
 
 	planting("move-before-its-turn", "P1", moveOutOfTurn),
 	planting("move-back-before-its-turn", "P1", backOutOfTurn),

@@ -117,8 +117,11 @@ func (p *part) inject(r *history.Record) {
 	if whole := f.Kind == "network" || len(f.Nodes) == 0; p.covers(p.now) && (!whole || p == p.parts[0]) {
 		p.figures.activity.Failures++
 	}
-	if f.Kind == "network" {
+	switch f.Kind {
+	case "network":
 		p.transit = max(p.transit, transit(f.Network))
+	case "slow_link":
+		p.transit += f.Delay
 	}
 	p.failures = append(p.failures, f)
 	p.apply(f, +1)
@@ -162,6 +165,9 @@ func (p *part) apply(f failure, count int) {
 		}
 		switch f.Kind {
 		case "partition":
+			if f.FieldOnly {
+				break // it still backs a leader, and the field may be in touch through another
+			}
 			if target.cuts.add(f.Direction, count); f.AgentsOnly {
 				target.amongAgents.add(f.Direction, count)
 			}
@@ -183,13 +189,14 @@ func (p *part) apply(f failure, count int) {
 		}
 		for _, z := range zones {
 			z.harms += harm
+			z.bad.suffer(f, count, p.now)
 		}
 	}
 	for _, z := range p.ownZones {
 		if len(f.Nodes) == 0 {
 			z.harms += harm
 		}
-		if f.Kind == "partition" {
+		if f.Kind == "partition" && !f.FieldOnly {
 			z.fence(f, count)
 		}
 	}
@@ -228,7 +235,7 @@ func (p *part) review() {
 
 func (z *zone) review() {
 	p := z.part
-	present, able, troubled := 0, 0, z.harms > 0
+	present, able, troubled := 0, 0, z.harmed()
 	for i := range z.agents {
 		a := &z.agents[i]
 		a.review(p)

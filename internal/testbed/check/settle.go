@@ -27,6 +27,8 @@ type following struct {
 	// received counts the zone's deliveries that it has reached.
 	received int
 	switches int
+	// swings are the switches since the last that had a reason.
+	swings []time.Duration
 
 	// healing is set from the return of contact until it is current: on the oracle's group, at epoch healedTo.
 	healing  bool
@@ -49,7 +51,7 @@ type move struct {
 // consult asks the oracle again, after a change in the sites' wishes or from a mode.
 func (z *zone) consult(cause *delivery, from int) {
 	p := z.part
-	if z.goal == 0 {
+	if z.bad.wished = p.now; z.goal == 0 {
 		z.wished.Fastest(z.fastest)
 	}
 	var whole *switchover
@@ -260,6 +262,7 @@ func (r *relay) account() {
 
 func (r *relay) countSwitch(cause node.Cause) {
 	z, changes := r.zone, &r.zone.part.figures.changes
+	r.judgeSwings()
 	if !z.covers(z.part.now) {
 		return
 	}

@@ -49,6 +49,7 @@ type zone struct {
 
 	// harms counts the failures that name the zone or its nodes.
 	harms int
+	bad   links
 	// gone holds while no majority of agents is in reach, stalled while none can save,
 	// and troubled during any failure at all.
 	gone, stalled, troubled spell
@@ -147,6 +148,9 @@ func (z *zone) calm(since time.Duration) bool {
 
 func (z *zone) sweep() {
 	p := z.part
+	if z.bad.fieldCuts > 0 {
+		z.review()
+	}
 	for i := range z.relays {
 		z.relays[i].sweep()
 	}

@@ -151,7 +151,9 @@ type Failure struct {
 	Direction string `json:"direction,omitzero"`
 	// AgentsOnly is set if a partition leaves its targets their relays and sites.
 	AgentsOnly bool `json:"agents_only,omitzero"`
-	// Network replaces Header.Network; Delay is also a slow disk's.
+	// FieldOnly is set if it leaves them only their fellow agents.
+	FieldOnly bool `json:"field_only,omitzero"`
+	// Network replaces Header.Network; Delay is also a slow disk's or link's.
 	Network
 	Step  time.Duration `json:"step_ns,omitzero"`
 	Drift float64       `json:"drift,omitzero"`

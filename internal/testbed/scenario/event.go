@@ -19,7 +19,7 @@ const (
 func (s *Scenario) readEvent(t *table) (Event, error) {
 	t.require("kind")
 	e := Event{Kind: choice(t, "kind", append([]Kind{Churn, CloudFront, Day, MassTrip, Switching, ShortCircuit, OpenSwitch, Outage, Mode, Island, Restoration, Machines, Hold,
-		Kill, Pause, Wipe, StaleDisk, Partition, NetworkFault, Clock, SlowDisk, FullDisk}, deviceKinds...)...)}
+		Kill, Pause, Wipe, StaleDisk, Partition, NetworkFault, Clock, SlowLink, SlowDisk, FullDisk}, deviceKinds...)...)}
 	if t.err != nil {
 		return e, t.err
 	}
@@ -104,6 +104,8 @@ func (e *Event) readFailure(t *table) {
 		targets = append(targets, Zone)
 	case Hold:
 		targets = []Target{Zone, Relay, Site}
+	case SlowLink:
+		targets = []Target{Site}
 	case SlowDisk, FullDisk:
 		targets = []Target{Leader, Agent}
 	default:
@@ -139,12 +141,15 @@ func (e *Event) readFailure(t *table) {
 		if e.AgentsOnly = t.flag("agents_only"); e.AgentsOnly && e.Target != Leader && e.Target != Agent {
 			t.fail("agents_only", "needs the target leader or agent")
 		}
+		if e.FieldOnly = t.flag("field_only"); e.FieldOnly && (e.AgentsOnly || e.Target != Leader && e.Target != Agent) {
+			t.fail("field_only", "needs the target leader or agent, and cannot go with agents_only")
+		}
 	case Clock:
 		e.Step, e.Drift = t.duration("step", -longestRun, longestRun), t.number("drift", -mostDrift, mostDrift)
 		if !t.has("step") && !t.has("drift") {
 			t.fail("step", "is missing, and so is drift")
 		}
-	case SlowDisk:
+	case SlowDisk, SlowLink:
 		t.require("delay")
 		fallthrough
 	case FullDisk:
@@ -176,7 +181,7 @@ func (e *Event) readFailure(t *table) {
 	case DeadWatchdog:
 		e.Mode = cmp.Or(choice(t, "mode", NeverFallsBack, IgnoresPulses), NeverFallsBack)
 	case Hold:
-		e.Delay = t.duration("unheard", 0, time.Minute)
+		e.Delay, e.Wordy = t.duration("unheard", 0, time.Minute), t.flag("wordy")
 		// To lift a relay's hold by name is to release the relay from a person's choice too.
 		if e.Target == Zone || e.Target == Site {
 			e.By = choice(t, "by", "crew-1", "crew-2")

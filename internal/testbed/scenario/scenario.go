@@ -97,6 +97,7 @@ const (
 	Partition    Kind = "partition"
 	NetworkFault Kind = "network"
 	Clock        Kind = "clock"
+	SlowLink     Kind = "slow_link"
 	SlowDisk     Kind = "slow_disk"
 	FullDisk     Kind = "full_disk"
 )
@@ -188,6 +189,10 @@ type Event struct {
 	OneWay bool
 	// AgentsOnly cuts an agent off from its fellows, and leaves it its relays and sites.
 	AgentsOnly bool
+	// FieldOnly does the opposite.
+	FieldOnly bool
+	// Wordy gives a hold the longest name and reason.
+	Wordy bool
 	// Direction is drawn from the seed if it is empty.
 	Direction Direction
 	Network   Network

@@ -48,10 +48,17 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	if s.modal {
 		duration += lastOrder / 2
 	}
+	if seed%linkEvery == linkEvery/2 {
+		duration += slowSpell
+	}
 	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, duration)
 	s.grid(gridOf(seed))
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.workload()
+	if seed%linkEvery == linkEvery/2 {
+		s.badLink(seed / linkEvery)
+		return s.text.String()
+	}
 	if seed%soloEvery == soloEvery-1 {
 		s.solo(seed/soloEvery, planned)
 		return s.text.String()

@@ -108,7 +108,7 @@ func (d *Director) Apply(f timeline.Failure) (history.Record, []Order) {
 
 func (d *Director) record(f timeline.Failure) history.Record {
 	failure := &history.Failure{
-		Kind: string(f.Event.Kind), Nodes: []node.ID{f.Node}, Direction: string(f.Direction), AgentsOnly: f.Event.AgentsOnly,
+		Kind: string(f.Event.Kind), Nodes: []node.ID{f.Node}, Direction: string(f.Direction), AgentsOnly: f.Event.AgentsOnly, FieldOnly: f.Event.FieldOnly,
 		Network: f.Event.Network, Step: f.Event.Step, Drift: f.Event.Drift, Mode: f.Event.Mode,
 	}
 	failure.Delay += f.Event.Delay
@@ -213,9 +213,11 @@ func (d *Director) Conditions(id node.ID) Conditions {
 		switch e := f.Event; e.Kind {
 		case scenario.NetworkFault:
 			m.Network = e.Network
+		case scenario.SlowLink:
+			m.Network.Delay += e.Delay
 		case scenario.Partition:
 			cut := CutAll
-			if e.Target == scenario.Zone {
+			if e.Target == scenario.Zone || e.FieldOnly {
 				cut = CutOutsiders
 			} else if e.AgentsOnly {
 				cut = CutAgents

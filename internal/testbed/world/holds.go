@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -107,6 +108,9 @@ func (d *desk) send(now node.Time, o holdOrder) {
 	ask := wire.Ask{Author: wire.Author{By: cmp.Or(o.Event.By, "a crew")}}
 	if o.Event.By == "" {
 		ask.ID = fmt.Sprint("job-", o.Number)
+	}
+	if o.Event.Wordy {
+		ask.Author.Reason = strings.Repeat("𠮷", 260) // as much as the API takes in a name and a reason
 	}
 	record := history.Record{At: w.now, Kind: history.Hold, Zone: o.zone.Index, Node: o.Node, ID: w.holding.orders, Text: cmp.Or(ask.ID, o.Event.By)}
 	hold := []wire.Hold{{Subject: wire.OneRelay, Index: o.Node.Index()}}

@@ -1,0 +1,62 @@
+package search
+
+import "time"
+
+// One seed in linkEvery has a link, or a load on it, that the zone must work around and cannot wait out.
+const linkEvery = 20
+
+// slowSpell is added to those seeds, for a link to stay slow after the storm.
+const slowSpell = 25 * time.Second
+
+func (s *script) badLink(turn uint64) {
+	[]func(){s.leaderLosesTheField, s.siteStaysSlow, s.largestState, s.linksFailTogether}[turn%4]()
+}
+
+// linksFailTogether mixes such links with other failures.
+func (s *script) linksFailTogether() {
+	for range 1 + s.IntN(4) {
+		s.cutFromTheField(s.moment())
+		s.slowSite(s.moment(), s.length())
+		oneOf(s.Rand, plots...)(s, s.moment())
+	}
+}
+
+// leaderLosesTheField leaves a leader its followers alone, for good.
+func (s *script) leaderLosesTheField() {
+	s.forGood(s.moment()/2, "partition", "target = \"leader\"\ncount = 100\nfield_only = true\none_way = %t", s.chance(0.5))
+}
+
+func (s *script) cutFromTheField(at time.Duration) {
+	s.event(at, s.length(), "partition", "target = %q\ncount = %d\nfield_only = true\none_way = %t", oneOf(s.Rand, "leader", "leader", "agent"), s.count(), s.chance(0.5))
+}
+
+func (s *script) slowSite(at, length time.Duration) {
+	s.event(at, length, "slow_link", "target = \"site\"\ncount = %d\ndelay = %q", s.count(), s.span(300*time.Millisecond, 3*time.Second))
+}
+
+// siteStaysSlow does that once the sites are at rest, so that every switch is the link's doing.
+func (s *script) siteStaysSlow() {
+	at := s.rough
+	s.rough += slowSpell
+	s.slowSite(at, slowSpell)
+}
+
+// largestState has nearly as many holds as a zone takes, with the longest words, while agents start again or fall behind.
+func (s *script) largestState() {
+	const holds = 90
+	for i := time.Duration(0); i < holds && !s.operating; i++ {
+		s.forGood(i*10*time.Millisecond, "hold", "target = \"zone\"\ncount = 100\nwordy = true")
+	}
+	at := 2*time.Second + s.moment()/2
+	if s.chance(0.3) {
+		s.badNetwork(at, s.length())
+	}
+	switch s.IntN(3) {
+	case 0:
+		s.event(at, s.blink(), "kill", "target = \"agent\"\ncount = 100")
+	case 1:
+		s.loseDisk(at, s.blink(), oneOf(s.Rand, "leader", "agent"))
+	default:
+		s.event(at, s.length(), "partition", "target = \"agent\"\ncount = %d", s.feeders)
+	}
+}
