@@ -185,3 +185,72 @@ func TestARelayMayMeasureInABanksBushings(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatMeasuresAnotherBranchOfItsBusIsRefused(t *testing.T) {
+	for _, model := range []string{
+		"new line.a s a\nnew line.b s b\nnew relay.r monitoredobj=line.a switchedobj=line.b",
+		"new transformer.a buses=[s a]\nnew line.b s b\nnew relay.r monitoredobj=transformer.a switchedobj=line.b",
+		"new line.a s a\nnew transformer.b buses=[s b]\nnew relay.r monitoredobj=line.a switchedobj=transformer.b",
+		"new line.a s a\nnew line.b a b\nnew line.tie a b enabled=no\nnew relay.r monitoredobj=line.tie switchedobj=line.b",
+	} {
+		_, _, err := Read(save(t, "m.dss", stiff+model), Options{})
+		require.ErrorContains(t, err, "it measures one current and opens another", model)
+	}
+}
+
+func TestARelayThatMeasuresInABankDoesNotProtectTheLineBeforeIt(t *testing.T) {
+	const model = "new line.a s a\nnew transformer.b buses=[a b]\nnew line.c b c\nnew relay.r monitoredobj=transformer.b switchedobj=line.a"
+	g, _ := read(t, save(t, "m.dss", stiff+model), Options{})
+	require.Equal(t, "a.switch", g.Lines[relaysByName(g)["r"].Line].Name)
+}
+
+func TestReactivePowerCountsAtBothEndsOfItsRange(t *testing.T) {
+	for _, c := range []struct {
+		table            string
+		row              cells
+		lagging, leading float64
+	}{
+		{"load", cells{"p_mw": 0.1, "controllable": true, "min_q_mvar": -3, "max_q_mvar": 0.5}, 500, 3000},
+		{"load", cells{"p_mw": 0.1, "q_mvar": -1, "controllable": true, "min_q_mvar": -1, "max_q_mvar": 0.5}, 500, 1000},
+		{"load", cells{"p_mw": 0.1, "q_mvar": 0.2, "controllable": false, "min_q_mvar": -3}, 200, 0},
+		{"sgen", cells{"p_mw": 1, "q_mvar": -3, "k": 1.2}, 3000, 0},
+		{"sgen", cells{"p_mw": 1, "sn_mva": 4, "controllable": true, "min_q_mvar": -3, "k": 1.2}, 3000, 0},
+		{"gen", cells{"p_mw": 1, "sn_mva": 2, "min_q_mvar": -999, "xdss_pu": 0.2}, 2000, 0},
+	} {
+		net := smallNet()
+		c.row["bus"], net[c.table] = 2, []cells{c.row}
+		g, _ := read(t, save(t, "n.json", net.text(t)), Options{})
+		var lagging, leading float64
+		for _, load := range g.Loads {
+			lagging += load.KVAr
+		}
+		for _, shunt := range g.Shunts {
+			require.True(t, shunt.Switched)
+			leading -= 3000 * math.Pow(g.Buses[shunt.Bus].KV, 2) / shunt.XOhm
+		}
+		require.InDelta(t, c.lagging, lagging, 0.1, "lagging kvar of %s %v", c.table, c.row)
+		require.InDelta(t, c.leading, leading, 0.1, "leading kvar of %s %v", c.table, c.row)
+	}
+}
+
+func TestALoadThatMayBeDispatchedBelowZeroIsASiteToo(t *testing.T) {
+	net := smallNet()
+	net["load"] = []cells{{"bus": 2, "p_mw": 0.5, "controllable": true, "min_p_mw": -3, "max_p_mw": 1}}
+	g, _ := read(t, save(t, "n.json", net.text(t)), Options{})
+	require.InDelta(t, 1000, totalKW(g), 0.001)
+	require.Len(t, g.Sites, 1)
+	require.InDelta(t, 3000, g.Sites[0].KVA, 0)
+}
+
+func TestWhatASiteIsSetToAbsorbIsALoad(t *testing.T) {
+	for site, kvar := range map[string]float64{
+		"generator.g kw=1000 kva=4000 kvar=-3000": 3000, "pvsystem.g kva=1000 pmpp=1000 pf=-0.8": 600, "pvsystem.g kva=1000 pmpp=1000 pf=0.8": 0,
+	} {
+		g, _ := read(t, save(t, "m.dss", stiff+"new line.a s a\nnew load.l bus1=a kw=100 kvar=0\nnew "+site+" bus1=a"), Options{})
+		var drawn float64
+		for _, load := range g.Loads {
+			drawn += load.KVAr
+		}
+		require.InDelta(t, kvar, drawn, 0.1, site)
+	}
+}

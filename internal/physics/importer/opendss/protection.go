@@ -56,6 +56,9 @@ func (b *builder) addDevice(o *script.Object) {
 	d := device{builder: b, Object: o, name: relay.Name}
 	if at, onLine := b.lines[watched]; apart && !elsewhere && onLine {
 		b.CTs[relay.Name] = draft.LineEnd{Line: b.Lines[at.line].Name, AtTo: measured == 2}
+	} else if at, opensLine := b.lines[element]; apart && !elsewhere && opensLine { // a bank's bushings are at one end of that line
+		line := &b.Lines[at.line]
+		b.CTs[relay.Name] = draft.LineEnd{Line: line.Name, AtTo: slices.Contains(b.busesOf(watched, measured), line.To)}
 	}
 	switch {
 	case elsewhere:
@@ -92,17 +95,18 @@ func (b *builder) place(element *script.Object, terminal int) (relay grid.Relay,
 
 // inSeries reports whether two terminals carry one current: they are on one line, or their elements meet at a bus that has nothing else.
 func (b *builder) inSeries(one *script.Object, at int, other *script.Object, otherAt int) bool {
-	if _, isLine := b.lines[one]; one == other {
-		return isLine
+	if line, isLine := b.lines[one]; one == other || isLine && b.Lines[line.line].Open {
+		return one == other && isLine
 	}
 	return slices.ContainsFunc(b.busesOf(one, at), func(bus int) bool {
 		count := len(b.tapping(bus, grid.Node.IsPhase))
 		for _, line := range b.Lines {
-			if !line.Open && (line.From == bus || line.To == bus) {
+			if line.From == bus || line.To == bus { // an open one may be a tie
 				count++
 			}
 		}
-		return count == 2 && slices.Contains(b.busesOf(other, otherAt), bus)
+		supplied := slices.ContainsFunc(b.Sources, func(s grid.Source) bool { return s.Bus == bus })
+		return count == 2 && !supplied && slices.Contains(b.busesOf(other, otherAt), bus)
 	})
 }
 

@@ -51,6 +51,7 @@ func (b *builder) addSite(o *script.Object) {
 		b.Note("these sites count at their kva, although their power is well above it", o.String())
 	}
 	b.coverOutput(o, &site, c)
+	b.coverAbsorbed(o, &site, c)
 	if site.Rotating() {
 		o.Replace("vminpu") // below it, only the load flow changes
 	} else {
@@ -72,6 +73,25 @@ func (b *builder) addSite(o *script.Object) {
 		b.AddSite(site)
 	}
 	b.JoinLegs(first)
+}
+
+// coverAbsorbed adds a load for the reactive power that a generator is set to absorb, which a relay takes for forward current.
+func (b *builder) coverAbsorbed(o *script.Object, site *grid.Site, c connection) {
+	p, given := o.Last("kvar", "pf")
+	if !given || o.Class == "storage" || o.Class == "indmach012" || p.Number() >= 0 {
+		return
+	}
+	kvar := -p.Number()
+	if p.Name == "pf" {
+		kvar = site.KVA * math.Sqrt(max(0, 1-kvar*kvar))
+	} else if o.Class == "pvsystem" {
+		kvar = min(kvar, site.KVA)
+	}
+	if kvar > 0 {
+		b.shares, b.Loads = append(b.shares, coursesOf(1, [3]*shape{})), append(b.Loads, grid.Load{
+			Name: b.Unique("load", o.Name), Bus: c.bus, Legs: c.legs, LegKV: draft.Round(c.legKV), KVAr: draft.Round(kvar),
+		})
+	}
 }
 
 // readFormer records a battery that can supply an island.

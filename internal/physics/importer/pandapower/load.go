@@ -28,18 +28,40 @@ func (b *builder) draw(r row, legs []grid.Leg, legPU float64, mva complex128) {
 }
 
 func (b *builder) addLoad(r row) {
-	mva := r.power("p_mw", "q_mvar")
-	if r.flag("controllable", false) { // a dispatch may take it to its limits
-		mva = complex(max(real(mva), r.numberOr("max_p_mw", 0)), further(imag(mva), r.numberOr("max_q_mvar", 0)))
+	b.drawBalanced(r, b.demand(r, nil, 1, "p_mw", "q_mvar"))
+}
+
+// demand is the most that a load draws, on one leg or on all. What it gives at other times would hide other loads if it were netted,
+// so that becomes a site and a switched capacitor.
+func (b *builder) demand(r row, leg *grid.Leg, legPU float64, p, q string) complex128 {
+	bus, mw, mvar := r.bus("bus"), r.numberOr(p, 0), r.numberOr(q, 0)
+	kv, legs := b.Buses[bus].KV*legPU, grid.Delta()
+	if leg != nil {
+		legs = []grid.Leg{*leg}
 	}
-	if real(mva) < 0 {
+	if r.varies(p) {
+		mw = r.most(p)
+		if kva := draft.Round(-1000 * r.least(p) * r.scaling()); kva > 0 {
+			b.Note("loads that can go below zero are sites as well", r.String())
+			b.AddSite(grid.Site{Name: r.title(), Kind: grid.Solar, Bus: bus, Leg: leg, KV: draft.Round(kv), KVA: kva, LimitPU: 1})
+		}
+	} else if mw < 0 {
 		b.LeaveOut("as negative loads feed no fault (make a generator an sgen)", "the infeed of "+r.String())
 	}
-	b.drawBalanced(r, mva)
+	if r.varies(q) {
+		mvar = r.most(q)
+		if leading, first := r.least(q)*r.scaling(), len(b.Shunts); leading < 0 {
+			b.AddShunt(r.title(), bus, legs, complex(0, float64(len(legs))*kv*kv/leading))
+			for i := first; i < len(b.Shunts); i++ {
+				b.Shunts[i].Switched = true
+			}
+		}
+	}
+	return complex(mw, mvar)
 }
 
 func (b *builder) addWard(r row) {
-	b.drawBalanced(r, r.power("ps_mw", "qs_mvar")+r.power("pz_mw", "qz_mvar"))
+	b.drawBalanced(r, b.demand(r, nil, 1, "ps_mw", "qs_mvar")+b.demand(r, nil, 1, "pz_mw", "qz_mvar"))
 }
 
 // eachPhase visits the legs of an unbalanced element with their voltage per unit of the bus's.
@@ -57,7 +79,9 @@ func eachPhase(r row, visit func(phase string, leg grid.Leg, legPU float64, mva 
 }
 
 func (b *builder) addUnbalancedLoad(r row) {
-	eachPhase(r, func(_ string, leg grid.Leg, legPU float64, mva complex128) { b.draw(r, []grid.Leg{leg}, legPU, mva) })
+	eachPhase(r, func(phase string, leg grid.Leg, legPU float64, _ complex128) {
+		b.draw(r, []grid.Leg{leg}, legPU, b.demand(r, &leg, legPU, "p_"+phase+"_mw", "q_"+phase+"_mvar"))
+	})
 }
 
 func (b *builder) addShunt(r row) {

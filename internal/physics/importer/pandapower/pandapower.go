@@ -34,8 +34,8 @@ type builder struct {
 	// guarded holds the place of a device on each switch, by the switch's index.
 	guarded map[string]grid.Relay
 	hot     map[heated]int
-	// series and lows have the peak and the trough to which a controller takes a cell, timed the rows that have such a cell, and profiles each profile's peak.
-	series   map[cellKey]float64
+	// highs and lows have the extremes to which a controller takes a cell, timed the rows that have such a cell, and profiles each profile's peak.
+	highs    map[cellKey]float64
 	lows     map[cellKey]float64
 	timed    map[[2]string]bool
 	profiles map[string]float64
@@ -53,7 +53,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	b := &builder{
 		path: path, supplied: supplied, buses: map[string]int{}, outOfService: map[string]bool{},
 		switches: map[[2]string][]row{}, guarded: map[string]grid.Relay{}, hot: map[heated]int{}, missing: map[string][]string{},
-		series: map[cellKey]float64{}, lows: map[cellKey]float64{}, timed: map[[2]string]bool{}, profiles: map[string]float64{},
+		highs: map[cellKey]float64{}, lows: map[cellKey]float64{}, timed: map[[2]string]bool{}, profiles: map[string]float64{},
 	}
 	if err := b.decode(text); err != nil {
 		return nil, err

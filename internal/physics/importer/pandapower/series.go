@@ -23,12 +23,24 @@ func further(a, b float64) float64 {
 
 // peak is a cell's value, or the furthest from zero that a time series gives it.
 func (r row) peak(column string, otherwise float64) float64 {
-	return further(r.numberOr(column, otherwise), r.builder.series[cellKey{r.name, r.index, column}])
+	key := cellKey{r.name, r.index, column}
+	return further(r.numberOr(column, otherwise), further(r.builder.highs[key], r.builder.lows[key]))
 }
 
 // least is the lowest value that a cell has, or that a time series or a dispatch gives it, and never above zero.
 func (r row) least(column string) float64 {
 	return min(r.numberOr(column, 0), r.builder.lows[cellKey{r.name, r.index, column}], r.dispatched("min_"+column))
+}
+
+// most is the highest, and never below zero.
+func (r row) most(column string) float64 {
+	return max(r.numberOr(column, 0), r.builder.highs[cellKey{r.name, r.index, column}], r.dispatched("max_"+column))
+}
+
+// varies says whether a time series or a dispatch can change a cell.
+func (r row) varies(column string) bool {
+	_, timed := r.builder.lows[cellKey{r.name, r.index, column}]
+	return timed || r.flag("controllable", false) && (r.has("min_"+column) || r.has("max_"+column))
 }
 
 // dispatched is a limit that a dispatch may take the element to, or 0. pandapower's own stand-in for no limit is none.
@@ -135,14 +147,15 @@ func (b *builder) follow(control map[string]any) bool {
 	frame := b.attributes(control["data_source"])["df"]
 	factor, _ := b.plain(control["scale_factor"]).(float64)
 	factor = cmp.Or(factor, 1)
-	peaks, lows := b.peaks(frame), b.fold(frame, func(low, value float64) float64 { return min(low, value*factor) })
+	highs := b.fold(frame, func(high, value float64) float64 { return max(high, value*factor) })
+	lows := b.fold(frame, func(low, value float64) float64 { return min(low, value*factor) })
 	for i, index := range indexes {
-		peak, found := peaks[names[i%len(names)]]
+		high, found := highs[names[i%len(names)]]
 		if !found {
 			return false
 		}
 		key := cellKey{table, index, column}
-		b.series[key], b.timed[[2]string{table, index}] = further(b.series[key], peak*factor), true
+		b.highs[key], b.timed[[2]string{table, index}] = max(b.highs[key], high), true
 		b.lows[key] = min(b.lows[key], lows[names[i%len(names)]])
 	}
 	return true

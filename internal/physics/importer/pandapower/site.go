@@ -15,7 +15,7 @@ func (b *builder) site(r row, kind grid.Kind) grid.Site {
 	bus, output := r.bus("bus"), cmplx.Abs(r.power("p_mw", "q_mvar"))
 	mva := cmp.Or(r.size("sn_mva", 0), max(output, r.numberOr("max_p_mw", 0)))
 	const wrongUnit = 100
-	switch given := max(math.Abs(r.peak("p_mw", 0)*r.scaling()), r.dispatched("max_p_mw"), -r.dispatched("min_p_mw")); {
+	switch given := max(math.Abs(r.peak("p_mw", 0)*r.scaling()), math.Abs(r.peak("q_mvar", 0)*r.scaling()), r.dispatched("max_p_mw"), -r.dispatched("min_p_mw")); {
 	case given > wrongUnit*mva:
 		r.failf("it gives %g MW, which is far above its sn_mva of %g", given, mva)
 	case given > mva:
@@ -78,12 +78,14 @@ func (b *builder) addStaticGenerator(r row) {
 	b.drawBalanced(r, r.drawn("p_mw", "q_mvar"))
 }
 
-// drawn is what a generator takes from the grid, if its power goes below zero.
+// drawn is what a generator takes from the grid, if its active or its reactive power goes below zero.
+// A limit for a dispatch may be a mere placeholder, and counts only up to the rating.
 func (r row) drawn(p, q string) complex128 {
-	if r.least(p) == 0 {
-		return 0
+	absorbed := -r.least(q)
+	if rated := r.size("sn_mva", 0); rated > 0 {
+		absorbed = min(absorbed, max(rated, math.Abs(r.peak(q, 0))))
 	}
-	return complex(-r.least(p), -r.peak(q, 0))
+	return complex(-r.least(p), absorbed)
 }
 
 func behind(r row, site grid.Site, perUnit float64) grid.Site {
