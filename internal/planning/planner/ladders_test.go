@@ -20,3 +20,5 @@ func (onlyLadders) Restores(int) bool { return false }
 func verifyLadders(g *grid.Grid, ladders func(*study.Study) ([]study.Ladder, error), leaveOut []int, inspect planner.Inspector) (*plan.Plan, error) {
 	return planner.Verify(g, onlyLadders(ladders), leaveOut, inspect)
 }
+
+func (onlyLadders) MayRestoreAll() bool { return false }

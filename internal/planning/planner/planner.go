@@ -78,21 +78,28 @@ func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 	}
 	p, err := build(g, options, func(part *grid.Part) outcome {
 		o := options.solve(part)
-		if o.err != nil || len(o.refused) == 0 || options.Scheme == Fixed {
+		if options.Scheme == Fixed {
 			return o
 		}
-		// What the normal groups cannot cover may yet have a mode of its own.
-		uncovered, again := slices.Collect(maps.Keys(o.refused)), *part
-		again.Grid = restoring(g, func(transfer int) bool { return o.refused[transfer] != "" })
-		if restored := options.solve(&again); restored.err == nil && slices.ContainsFunc(uncovered, restored.modes.Restores) {
-			return restored
-		}
-		return o
+		return orRestoring(part, o, options.solve)
 	})
 	if refusal, refused := errors.AsType[*Refusal](err); refused && options.After == nil {
 		refusal.Attainable = attainable(g.Limits, refusal.parts)
 	}
 	return p, err
+}
+
+// orRestoring solves a part again if its outcome refuses transfers: what the normal groups cannot cover may yet have a mode of its own.
+func orRestoring(part *grid.Part, o outcome, solve func(*grid.Part) outcome) outcome {
+	if o.err != nil || len(o.refused) == 0 {
+		return o
+	}
+	uncovered, again := slices.Collect(maps.Keys(o.refused)), *part
+	again.Grid = restoring(part.Grid, func(transfer int) bool { return o.refused[transfer] != "" })
+	if restored := solve(&again); restored.err == nil && slices.ContainsFunc(uncovered, restored.modes.Restores) {
+		return restored
+	}
+	return o
 }
 
 // restoring returns a grid in which some more transfers are restorations.

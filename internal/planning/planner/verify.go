@@ -19,12 +19,32 @@ type Table interface {
 	Given(*study.Study) []modes.Given
 	// Restores says whether it has a mode for a transfer.
 	Restores(transfer int) bool
+	// MayRestoreAll says whether normal's groups may be meant to cover no transfer.
+	MayRestoreAll() bool
 }
 
 // Verify is Plan for groups from elsewhere. Normal's must cover every transfer, but for those that
 // have a mode, those that are left out on purpose, and those that Plan's normal groups cannot cover either.
 func Verify(g *grid.Grid, table Table, leaveOut []int, inspect Inspector) (*plan.Plan, error) {
-	return build(restoring(g, table.Restores), Options{Inspect: inspect}, func(part *grid.Part) (o outcome) {
+	g = restoring(g, table.Restores)
+	verify := verifier(table, leaveOut)
+	if !table.MayRestoreAll() {
+		return build(g, Options{Inspect: inspect}, verify)
+	}
+	all := restoring(g, func(int) bool { return true })
+	return build(g, Options{Inspect: inspect}, func(part *grid.Part) outcome {
+		o := verify(part)
+		if o.err == nil || len(part.Transfers) == 0 {
+			return orRestoring(part, o, verify)
+		}
+		again := *part
+		again.Grid = all
+		return verify(&again)
+	})
+}
+
+func verifier(table Table, leaveOut []int) func(*grid.Part) outcome {
+	return func(part *grid.Part) (o outcome) {
 		s, err := bounds.Study(part.Barring(leaveOut...))
 		if err == nil {
 			o.ladders, err = table.Ladders(s)
@@ -50,5 +70,5 @@ func Verify(g *grid.Grid, table Table, leaveOut []int, inspect Inspector) (*plan
 			o.modes.NameUnformed(o.proveFormed())
 		}
 		return o
-	})
+	}
 }

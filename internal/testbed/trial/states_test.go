@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -166,4 +167,14 @@ func TestAnIslandIsProvenWithItsRingOpen(t *testing.T) {
 		}
 	}
 	t.Fatal("no pickup is proven")
+}
+
+func TestATransferThatNormalCoversIsNoRestoration(t *testing.T) {
+	rows := definite("A1", 0.2, 420, 100) + definite("B1", 0.2, 420, 100) + definite("C1", 0.2, 420, 100)
+	p, err := verified(t, small(t, "transfer-sags-busbar"), strings.ReplaceAll(rows, ",\n", ",normal\n"))
+	require.NoError(t, err)
+	refusesNothing(t, p)
+	for _, zone := range p.Zones {
+		require.Empty(t, zone.Modes, zone.Name)
+	}
 }

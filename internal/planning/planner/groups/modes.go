@@ -141,22 +141,32 @@ func checkModes(groups []group) error {
 	return nil
 }
 
-// Restores says whether the table has a mode for a transfer. One with the column mode and no
-// leased group or reverse element in normal treats every transfer so, as the scheme that leases nothing does.
+// Restores says whether the table has a mode for a transfer.
 func (t *Table) Restores(transfer int) bool {
-	if t.named == nil {
-		t.named = map[string]bool{}
-		for _, groups := range t.relays {
-			for i := range groups {
-				reverse := groups[i].ReversePhase.PickupA+groups[i].ReverseGround.PickupA > 0
-				t.coversTransfers = t.coversTransfers || groups[i].isNormal() && (i+1 < defaultOf(groups) || reverse)
-				for _, name := range groups[i].modes {
-					t.named[name] = true
-				}
+	t.listModes()
+	return t.named[t.g.Transfers[transfer].Name]
+}
+
+// MayRestoreAll says whether the table has the column mode, and no leased group or reverse element in normal, as under the scheme that leases nothing.
+func (t *Table) MayRestoreAll() bool {
+	t.listModes()
+	return t.named[plan.Normal] && !t.coversTransfers
+}
+
+func (t *Table) listModes() {
+	if t.named != nil {
+		return
+	}
+	t.named = map[string]bool{}
+	for _, groups := range t.relays {
+		for i := range groups {
+			reverse := groups[i].ReversePhase.PickupA+groups[i].ReverseGround.PickupA > 0
+			t.coversTransfers = t.coversTransfers || groups[i].isNormal() && (i+1 < defaultOf(groups) || reverse)
+			for _, name := range groups[i].modes {
+				t.named[name] = true
 			}
 		}
 	}
-	return t.named[plan.Normal] && !t.coversTransfers || t.named[t.g.Transfers[transfer].Name]
 }
 
 // Given returns the groups of one part's other modes.
