@@ -3,7 +3,6 @@ package bounds
 import (
 	"slices"
 
-	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
@@ -82,7 +81,7 @@ func (t *topology) passes(bus int, is func(*wiring.Feed) bool) bool {
 
 // behindLost says whether a line is dead for want of a bank that the solvers do without.
 func (t *topology) behindLost(line int) bool {
-	return slices.ContainsFunc(t.lost, func(i int) bool {
+	return slices.ContainsFunc(t.lost.banks, func(i int) bool {
 		return t.banks[i].feeds && t.passes(t.g.Lines[line].From, func(feed *wiring.Feed) bool { return feed.Transformer == t.banks[i].transformer })
 	})
 }
@@ -92,11 +91,12 @@ func (t *topology) behindLost(line int) bool {
 func (t *topology) losses(section int) [][]int {
 	var below, others []int
 	for i, bank := range t.banks {
-		switch at := t.tree.OfBus(bank.bus); {
-		case t.below(at, section):
+		switch t.sideOf(bank.bus, section) {
+		case beyond:
 			below = append(below, i)
-		case t.root(at) == t.root(section) && (!t.below(section, at) || t.switchedOff(bank.bus, section)):
+		case aside:
 			others = append(others, i)
+		case onTheWay:
 		}
 	}
 	sets := [][]int{nil}
@@ -139,24 +139,4 @@ func (t *topology) switchedOff(bus, section int) bool {
 		}
 	}
 	return false
-}
-
-// dropSolvers frees what they have kept, which is most of a chain's memory. lose makes new ones.
-func (b *builder) dropSolvers() { b.strong, b.loaded, b.weak, b.weakLoaded = nil, nil, nil, nil }
-
-// lose gives the builder solvers for the part without some banks and shunts.
-func (b *builder) lose(lost, lostShunts []int) {
-	if b.strong != nil && slices.Equal(lost, b.lost) && slices.Equal(lostShunts, b.lostShunts) {
-		return
-	}
-	part := *b.Part
-	part.Groundings, part.Transformers = slices.Clone(part.Groundings), slices.Clone(part.Transformers)
-	for _, i := range lost {
-		part.Groundings = slices.DeleteFunc(part.Groundings, func(index int) bool { return index == b.banks[i].grounding })
-		part.Transformers = slices.DeleteFunc(part.Transformers, func(index int) bool { return index == b.banks[i].transformer })
-	}
-	part.Shunts = slices.DeleteFunc(slices.Clone(part.Shunts), func(index int) bool { return slices.Contains(lostShunts, index) })
-	b.lostShunts = lostShunts
-	network := fault.NewNetwork(&part)
-	b.lost, b.strong, b.loaded, b.weak, b.weakLoaded = lost, network.NewSolver(), network.NewSolver(), network.NewSolver(), network.NewSolver()
 }

@@ -37,9 +37,9 @@ type builder struct {
 	services  []grid.Service
 	// units counts the service transformers that feed each secondary, by its first bus.
 	units map[int]int
-	// lost are the places in banks that the solvers do without, and lostShunts the grid's shunts.
-	banks            []bank
-	lost, lostShunts []int
+	banks []bank
+	// lost is what the solvers do without.
+	lost loss
 	// mostShots is the most trips of any relay before it locks out.
 	mostShots int
 	// secondary marks the buses behind service transformers.
@@ -67,6 +67,8 @@ type topology struct {
 	ratings []rating
 	// names is what atSource has found.
 	names [][3]grid.Node
+	// retuned keeps what retunings has found.
+	retuned map[int][]loss
 	// residuals keeps what residualPU has found.
 	residuals map[int]float64
 
@@ -141,7 +143,7 @@ func newBuilder(part *grid.Part) (*builder, error) {
 	}
 	b.spareGains, b.spareAmps = make([][3]complex128, len(part.Sites)), make([][study.Levels]float64, len(part.Sites))
 	b.listBanks()
-	b.lose(nil, nil)
+	b.lose(loss{})
 	return b, nil
 }
 
@@ -250,7 +252,7 @@ func (s *state) topology() (*topology, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &topology{builder: b, state: s, residuals: map[int]float64{}, sights: map[sightKey][]study.Weak{}}
+	t := &topology{builder: b, state: s, retuned: map[int][]loss{}, residuals: map[int]float64{}, sights: map[sightKey][]study.Weak{}}
 	if t.tree, err = s.part.Tree(s.inForce()...); err != nil {
 		return nil, err
 	}

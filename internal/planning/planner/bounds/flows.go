@@ -60,8 +60,8 @@ type subtree struct {
 	compensated []int
 	// strongSag and weakSag are the factors that peak load puts on the relay's voltage.
 	strongSag, weakSag float64
-	// relies is set for a busbar by measureReliance.
-	relies bool
+	// tuned is set for a busbar by measureTuning.
+	tuned bool
 	// heavy is set by weigh, and solvedColdA by solveColdStarts.
 	heavy       bool
 	solvedColdA *[2]float64
@@ -113,7 +113,7 @@ func (t *topology) onward(section int, linear *fault.Linear) phases {
 // measureFlows sets the solvers, and fills the subtrees and the sites' voltages.
 func (t *topology) measureFlows() {
 	t.sections = make([]subtree, len(t.tree.Sections))
-	t.measureReliance()
+	t.measureTuning()
 	t.set(nil)
 	for s, section := range slices.Backward(t.tree.Sections) {
 		sub := &t.sections[s]

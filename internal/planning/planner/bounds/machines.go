@@ -1,13 +1,16 @@
 package bounds
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
 
 // batch is the work that needs the solvers with one set of machines running. Machines are part
 // of the network's matrix, so each change of them is costly and is made once.
 type batch struct {
 	machines []int
-	// lost are places in the builder's banks, and lostShunts the grid's shunts.
-	lost, lostShunts []int
+	lost     loss
 	// opened are lines that are isolated: one at most, if machines are running.
 	opened []int
 	work   []func()
@@ -18,9 +21,17 @@ type batch struct {
 // current from it while the others add to that, so each kind also runs alone.
 func (t *topology) withEachMachineSet(section int, work func()) {
 	t.inEachState(batch{}, section, work)
+	t.withEachTuning(section, section, work)
 }
 
-// inEachState is withEachMachineSet with the shunts lost, and the line opened, of a batch.
+// withEachTuning queues work for the retunings of one section, with the machines and banks that matter to another.
+func (t *topology) withEachTuning(tuned, section int, work func()) {
+	for _, lost := range t.retunings(tuned) {
+		t.inEachState(batch{lost: lost}, section, work)
+	}
+}
+
+// inEachState is withEachMachineSet with the losses, and the line opened, of a batch.
 func (t *topology) inEachState(state batch, section int, work func()) {
 	var below, others []int
 	all := t.sections[t.root(section)].machines
@@ -46,7 +57,11 @@ func (t *topology) inEachState(state batch, section int, work func()) {
 			}
 		}
 	}
-	for _, state.lost = range t.losses(section) {
+	losses := t.losses(section)
+	if state.lost.standIn != (grid.Grounding{}) {
+		losses = [][]int{state.lost.banks} // it stands for any of those too
+	}
+	for _, state.lost.banks = range losses {
 		for _, state.machines = range sets {
 			t.queue(state, work)
 		}
@@ -55,8 +70,7 @@ func (t *topology) inEachState(state batch, section int, work func()) {
 
 func (t *topology) queue(state batch, work func()) {
 	i := slices.IndexFunc(t.batches, func(b batch) bool {
-		return slices.Equal(b.machines, state.machines) && slices.Equal(b.lost, state.lost) && slices.Equal(b.lostShunts, state.lostShunts) &&
-			slices.Equal(b.opened, state.opened)
+		return slices.Equal(b.machines, state.machines) && b.lost.equal(&state.lost) && slices.Equal(b.opened, state.opened)
 	})
 	if i < 0 {
 		i, t.batches = len(t.batches), append(t.batches, state)
@@ -69,14 +83,14 @@ func (t *topology) afterwards(work func()) { t.finishing = append(t.finishing, w
 
 func (t *topology) runQueued() {
 	for _, b := range t.batches {
-		t.lose(b.lost, b.lostShunts)
+		t.lose(b.lost)
 		t.opened = b.opened
 		t.set(b.machines)
 		for _, work := range b.work {
 			work()
 		}
 	}
-	t.lose(nil, nil)
+	t.lose(loss{})
 	t.opened = nil
 	for _, work := range t.finishing {
 		work()

@@ -52,7 +52,7 @@ func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
 		}
 		t.withEachMachineSet(section, solve)
 		if capacitors := t.capacitorsBelow(section); len(capacitors) > 0 && t.groundedBelow(section) {
-			t.inEachState(batch{lostShunts: capacitors}, section, solve)
+			t.inEachState(batch{lost: loss{shunts: capacitors}}, section, solve)
 		}
 	}
 	var backwardsA [2]float64

@@ -45,7 +45,7 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 	excess[study.Phase], excess[study.Ground] = t.drawn(backup, between, false)
 	var leadA float64
 	_, below := t.drawn(primary, &t.sections[primary], false)
-	t.withEachMachineSet(backup, func() {
+	solve := func() {
 		for _, p := range places {
 			ohm := t.impedance(p)
 			if t.directional(primary) && (len(t.sections[primary].sites) > 0 || t.sections[primary].shunt.largest() > 1) {
@@ -67,7 +67,9 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 				}
 			}
 		}
-	})
+	}
+	t.withEachMachineSet(backup, solve)
+	t.withEachTuning(primary, backup, solve)
 	t.afterwards(func() {
 		for kind := range peaks {
 			if len(peaks[kind].sums) == 0 {

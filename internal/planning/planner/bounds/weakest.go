@@ -129,9 +129,6 @@ func (t *topology) leastWith(section int, faults []fault.Fault, asBackup, finely
 	for _, line := range t.leading {
 		t.queue(batch{opened: []int{line}}, lower)
 	}
-	if t.sections[t.root(section)].relies {
-		t.queue(batch{opened: t.aside(section)}, lower)
-	}
 	for _, b := range solved {
 		t.inEachState(batch{opened: []int{b.line}}, section, lower)
 	}

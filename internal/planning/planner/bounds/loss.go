@@ -1,0 +1,55 @@
+package bounds
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+// loss is what open devices take from a network. Every line stays live, so a fault can be solved anywhere.
+type loss struct {
+	// banks are places in the builder's. Shunts are the grid's, and so are the cables, which lose their capacitance.
+	banks, shunts, cables []int
+	// standIn, if set, is a reactance in zero sequence that stands for any share of all those.
+	standIn grid.Grounding
+}
+
+func (l *loss) equal(other *loss) bool {
+	return slices.Equal(l.banks, other.banks) && slices.Equal(l.shunts, other.shunts) && slices.Equal(l.cables, other.cables) && l.standIn == other.standIn
+}
+
+// lose gives the builder solvers for the part with a loss.
+func (b *builder) lose(lost loss) {
+	if b.strong != nil && lost.equal(&b.lost) {
+		return
+	}
+	network := b.without(&lost)
+	b.lost, b.strong, b.loaded, b.weak, b.weakLoaded = lost, network.NewSolver(), network.NewSolver(), network.NewSolver(), network.NewSolver()
+}
+
+// dropSolvers frees what they have kept, which is most of a chain's memory. lose makes new ones.
+func (b *builder) dropSolvers() { b.strong, b.loaded, b.weak, b.weakLoaded = nil, nil, nil, nil }
+
+func (b *builder) without(lost *loss) *fault.Network {
+	part, g := *b.Part, *b.g
+	part.Grid, part.Groundings, part.Transformers = &g, slices.Clone(part.Groundings), slices.Clone(part.Transformers)
+	for _, i := range lost.banks {
+		part.Groundings = slices.DeleteFunc(part.Groundings, func(index int) bool { return index == b.banks[i].grounding })
+		part.Transformers = slices.DeleteFunc(part.Transformers, func(index int) bool { return index == b.banks[i].transformer })
+	}
+	part.Shunts = slices.DeleteFunc(slices.Clone(part.Shunts), func(index int) bool { return slices.Contains(lost.shunts, index) })
+	if len(lost.cables) > 0 {
+		g.Lines, g.Conductors = slices.Clone(g.Lines), slices.Concat(g.Conductors, g.Conductors)
+		for i := range b.g.Conductors {
+			g.Conductors[len(b.g.Conductors)+i].BMicroSPerKm = nil
+		}
+		for _, line := range lost.cables {
+			g.Lines[line].Conductor += len(b.g.Conductors)
+		}
+	}
+	if lost.standIn != (grid.Grounding{}) {
+		part.Groundings, g.Groundings = append(part.Groundings, len(g.Groundings)), append(slices.Clip(g.Groundings), lost.standIn)
+	}
+	return fault.NewNetwork(&part)
+}
