@@ -226,7 +226,7 @@ func TestReactivePowerCountsAtBothEndsOfItsRange(t *testing.T) {
 		}
 		for _, shunt := range g.Shunts {
 			require.True(t, shunt.Switched)
-			leading -= 3000 * math.Pow(g.Buses[shunt.Bus].KV, 2) / shunt.XOhm
+			leading -= 3000 * g.Buses[shunt.Bus].KV * g.Buses[shunt.Bus].KV / shunt.XOhm
 		}
 		require.InDelta(t, c.lagging, lagging, 0.1, "lagging kvar of %s %v", c.table, c.row)
 		require.InDelta(t, c.leading, leading, 0.1, "leading kvar of %s %v", c.table, c.row)
