@@ -22,6 +22,15 @@ Two lines counted as carrying one current though a load lay between them. A grid
 **What a test of the fix found.** A `controllable` generator's `min_p_mw` and `max_p_mw` were passed over (`TestAGeneratorThatMayBeDispatchedBelowZeroIsALoad`).
 And the new refusal caught a relay that measures in a bank's bushings and opens the one line behind them (`TestARelayMayMeasureInABanksBushings`).
 
+**What a third test found.**
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A relay that measures one branch of the source's bus and opens another was proven | The source did not count as a third branch. Nor did an open line | Both count | `TestARelayThatMeasuresAnotherBranchOfItsBusIsRefused` |
+| Found beside it: one that measures in a bank was credited with the line before the bank | Only CTs on a line moved a relay | It is placed at the bank | `TestARelayThatMeasuresInABankDoesNotProtectTheLineBeforeIt` |
+| A pickup of 24 A under 87 A of load | `min_q_mvar` was passed over. A series kept only its extreme furthest from zero | A load draws its highest values. What it may give is a switched capacitor and a site, so that it hides no other load | `TestReactivePowerCountsAtBothEndsOfItsRange`, `TestALoadThatMayBeDispatchedBelowZeroIsASiteToo` |
+| A pickup of 28 A before a generator that absorbs 3 Mvar | A site's current counts as reverse, but lagging current is forward | What it absorbs is a load, from pandapower and from OpenDSS. The proof names it for grids written by hand | The first of those, and `TestWhatASiteIsSetToAbsorbIsALoad` |
+
 **Options that lost.** A machine's neutral could have been a `grounding` on its star point, with no new key. But that stays connected when the
 machine is off, so the proof would have missed that state. An autotransformer's neutral could have gone into `own_zero`, which cannot hold a floating or shared one.
 

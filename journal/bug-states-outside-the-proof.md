@@ -24,7 +24,7 @@ A third feeder is not asked about a transfer, so no permit can move its relays f
 
 A transfer that then leaves a third feeder no plan cannot be refused by dropping its duties. `barring.go` solves the part again without it.
 
-Transfers with no feeder in common can be in force together. Each one is solved, each two of up to eight, and for each the largest sets that bring lines to a source, that take
+Transfers with no feeder in common can be in force together. Every set is solved, up to 64. Beyond that, each one is, each two of up to eight, and for each the largest sets that bring lines to a source, that take
 lines from it, and that do either. One between two feeders of one busbar is passed over if it moves that busbar's voltages and fault currents by under a quarter of the 2% guard.
 
 A capacitor that cancels all the reactance before it is refused. Currents beyond it lead, so directional relays take them for reverse, and the place of resonance moves with every state.
@@ -51,6 +51,32 @@ Phase currents are now also solved with the capacitor beside a bank cut off, whi
 | With a neighbour open, a ground fault was never cleared | A bank grounded through a reactor was never lost, nor were cables and shunt reactors | Such a bank is. Where a busbar's ground fault draws on its feeders, each relay's weakest faults are solved with all beside it open |
 | Ten pairs of tied feeders had safe transfers refused | Every set of transfers was listed, up to a limit, before the extremes were picked | The extremes are built directly |
 | A series capacitor could panic the planner | A list was compacted twice | Once |
+
+## A coil that neighbours retune
+
+A third independent test had a neutral reactor and cable feeders. With one neighbour open, a ground fault drew 60 A against a pickup of 72 A. The proof solved all neighbours in and all out,
+and resonance lay between. Random grids of that kind then showed the other half: an open neighbour can also raise the current, and 8 of the first 40 lost a margin.
+
+| Option | Result |
+|---|---|
+| Solve every set of open devices | Exact, but twenty devices have a million sets |
+| Refuse a range that holds resonance | A coil with a resistor beside it has a true plan |
+| **Replace all that lies beside a relay with one reactance in zero sequence, and step it through the range** | About a dozen solutions for each relay. It may refuse a grid whose few sets all miss resonance |
+
+`bounds/tuning.go` does that for every duty, and only where such equipment changes a ground fault by over 2%. The generated utilities and the public feeders keep their settings.
+A first version also took a relay's own cables away, which no device can do, and lost a true plan. Tests: `trial/tuned_test.go`.
+
+## `verify` made a restoration of a covered transfer
+
+A table with no leased group and no reverse element was taken for one of the scheme `modes`. It is now first tried as covering its transfers (`TestATransferThatNormalCoversIsNoRestoration`).
+
+## What stays outside
+
+| What | Why | Marked test |
+|---|---|---|
+| Relays trip out of turn on lines that only machines feed | A relay that must clear some current within `primary_s` cannot also hold it for the 2 s that a machine runs on. Where the machine can give that current, no setting does both. The lines have lost their supply already | `TestNoRelayTripsOutOfTurnOnLinesThatOnlyMachinesFeed` |
+| Over 64 sets of other feeders' transfers | They double with each transfer, and each is a whole study. No grid has been found that fails between the extremes | `TestEverySetOfManyTransfersIsSolved` |
+| The margin after a site trips in mid-fault | A table written by hand left 0.036 s. The planner's own left 0.3 s in every trial. A proof needs a bound on the step and grading over two currents and a time, in the optimiser too. That can be done, and was not | `TestEveryProvenTableKeepsItsMarginsAsSitesTripInMidFault` |
 
 ## Cost
 

@@ -15,7 +15,7 @@ func (p *Part) WithShunts(in func(s *Shunt) bool) *Part {
 }
 
 // Switchings returns the part at each extreme of its switched shunts, the first with all of them in service.
-// Those of one sign on the same phases push every current the same way, so they go in and out together.
+// Those of one sign on the same phases go in and out together. A proof also parts them at each relay.
 func (p *Part) Switchings() []*Part {
 	type class struct {
 		leading bool

@@ -24,8 +24,12 @@ func small(t *testing.T, name string) *grid.Grid {
 }
 
 func verified(t *testing.T, g *grid.Grid, rows string) (*plan.Plan, error) {
+	return verifiedTable(t, g, "relay,group,element,curve,tms,pickup_a,mode\n"+rows)
+}
+
+func verifiedTable(t *testing.T, g *grid.Grid, text string) (*plan.Plan, error) {
 	path := filepath.Join(t.TempDir(), "groups.csv")
-	require.NoError(t, os.WriteFile(path, []byte("relay,group,element,curve,tms,pickup_a,mode\n"+rows), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	table, err := groups.Read(path, g)
 	require.NoError(t, err)
 	return planner.Verify(g, table, nil, nil)
@@ -60,13 +64,14 @@ func TestEveryStateOfASmallGridIsProven(t *testing.T) {
 }
 
 func TestTheHighestPickupThatIsProvenSeesEveryFault(t *testing.T) {
-	// These are the currents of faults within reach, in the transfer and with the switch open.
-	leastA := map[string]int{"transfer-sags-busbar": 544, "ring-switch-open": 865}
+	// These are the currents of faults within reach, in the transfer, with the switch open, and with one capacitor out.
+	leastA := map[string]int{"transfer-sags-busbar": 544, "ring-switch-open": 865, "mixed-capacitors": 451}
 	for name, rows := range map[string]func(amps int) string{
 		"transfer-sags-busbar": func(amps int) string {
 			return definite("A1", 0.2, 420, 100) + definite("B1", 0.2, 420, 100) + definite("C1", 0.2, amps, 100)
 		},
 		"ring-switch-open": func(amps int) string { return definite("A1", 0.2, amps, 150) },
+		"mixed-capacitors": func(amps int) string { return definite("A1", 0.2, amps, 100) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -137,11 +137,33 @@ func excludes(g *grid.Grid, a, b int) bool {
 	return isParty(&g.Transfers[a], g.Transfers[b].From) || isParty(&g.Transfers[a], g.Transfers[b].To)
 }
 
-// together lists the sets of some moves that can be in force at once, and are extremes for a source. It has each alone, each two
+// mostSets is how many sets of other feeders' transfers are all solved.
+const mostSets = 64
+
+// everySet lists all sets of some moves that can be in force at once, unless they are too many.
+func everySet(g *grid.Grid, moves []move) (sets [][]int, listed bool) {
+	sets = [][]int{nil}
+	for _, m := range moves {
+		for _, set := range sets {
+			if !slices.ContainsFunc(set, func(transfer int) bool { return excludes(g, transfer, m.transfer) }) {
+				sets = append(sets, append(slices.Clip(set), m.transfer))
+			}
+		}
+		if len(sets) > 1+mostSets {
+			return nil, false
+		}
+	}
+	return sets[1:], true
+}
+
+// together lists the sets of some moves that can be in force at once. If those are too many, it gives the extremes for a source: each alone, each two
 // if they are few, and each with as many more as can be: of those that bring the source lines, of those that take lines from it,
 // and of all. Each brings or takes its own load, machines and banks, which a state's own variations take off again.
 func together(g *grid.Grid, moves []move, source int) (sets [][]int) {
 	const few = 8
+	if every, listed := everySet(g, moves); listed {
+		return every
+	}
 	add := func(first move, others []move) {
 		set := []int{first.transfer}
 		for _, m := range others {

@@ -19,6 +19,29 @@ func (l *loss) equal(other *loss) bool {
 	return slices.Equal(l.banks, other.banks) && slices.Equal(l.shunts, other.shunts) && slices.Equal(l.cables, other.cables) && l.standIn == other.standIn
 }
 
+// mixes gives the switched shunts of a state apart, where some of one sign lie below a relay and some do not. Those elsewhere
+// move its voltage, and those below its current as well, so each can be worst while the others are out.
+func (t *topology) mixes(section int) []loss {
+	var lowering, raising loss
+	placed, mixed := map[[2]bool]bool{}, false
+	for _, index := range t.Part.Shunts {
+		shunt := &t.g.Shunts[index]
+		if at := t.tree.OfBus(shunt.Bus); shunt.Switched && !shunt.Open && t.root(at) == t.root(section) {
+			leading, below := shunt.XOhm < 0, t.below(at, section)
+			placed[[2]bool{leading, below}], mixed = true, mixed || placed[[2]bool{leading, !below}]
+			if leading != below {
+				lowering.shunts = append(lowering.shunts, index)
+			} else {
+				raising.shunts = append(raising.shunts, index)
+			}
+		}
+	}
+	if !mixed {
+		return nil
+	}
+	return []loss{lowering, raising}
+}
+
 // lose gives the builder solvers for the part with a loss.
 func (b *builder) lose(lost loss) {
 	if b.strong != nil && lost.equal(&b.lost) {

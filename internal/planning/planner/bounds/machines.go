@@ -21,12 +21,12 @@ type batch struct {
 // current from it while the others add to that, so each kind also runs alone.
 func (t *topology) withEachMachineSet(section int, work func()) {
 	t.inEachState(batch{}, section, work)
-	t.withEachTuning(section, section, work)
+	t.withEachLoss(section, section, work)
 }
 
-// withEachTuning queues work for the retunings of one section, with the machines and banks that matter to another.
-func (t *topology) withEachTuning(tuned, section int, work func()) {
-	for _, lost := range t.retunings(tuned) {
+// withEachLoss queues work for the retunings and the mixes of one section, with the machines and banks that matter to another.
+func (t *topology) withEachLoss(of, section int, work func()) {
+	for _, lost := range slices.Concat(t.retunings(of), t.mixes(of)) {
 		t.inEachState(batch{lost: lost}, section, work)
 	}
 }

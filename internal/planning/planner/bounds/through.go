@@ -69,7 +69,7 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 		}
 	}
 	t.withEachMachineSet(backup, solve)
-	t.withEachTuning(primary, backup, solve)
+	t.withEachLoss(primary, backup, solve)
 	t.afterwards(func() {
 		for kind := range peaks {
 			if len(peaks[kind].sums) == 0 {

@@ -171,6 +171,9 @@ func isJumper(g *grid.Grid, line *grid.Line) bool {
 
 func (a *audit) sources() {
 	a.Sources = len(a.Part.Sources) + len(a.Part.Sites)
+	if len(a.Part.Sites) > 0 {
+		a.omit("the margin once a site has tripped in mid-fault")
+	}
 	for i, index := range a.Part.Sites {
 		site := &a.g.Sites[index]
 		if !a.Counted[i] && len(a.Part.Relays) > 0 {
@@ -181,6 +184,8 @@ func (a *audit) sources() {
 			a.omit("the reactive output of machines, below a power factor of 0.98", site.Name)
 		} else if !site.Support && site.Kind != grid.Battery {
 			a.omit("the reactive output of solar and wind that the grid does not give support", site.Name)
+		} else if site.Kind != grid.Battery {
+			a.omit("the reactive power that solar and wind with support absorb outside a fault, unless the grid has it as a load", site.Name)
 		}
 	}
 }
