@@ -17,6 +17,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -395,4 +396,14 @@ func TestTheFirstReleasesRolloutIsKnownByWhatItStaged(t *testing.T) {
 	o.grid("unbound", func(g *grid.Grid) { g.Sites[0].Control = grid.Nameplate })
 	o.deploy(0, "first", "unbound")
 	o.deploy(2, "first", "first")
+}
+
+func TestACopyOfTheKeysRestoresWhatWasRevoked(t *testing.T) {
+	bugtest.Open(t, "no such file")
+	o := newOffice(t)
+	o.run(0, "keys", "revoke", o.at("site"), "r0.0")
+	before := o.read("site", "machines", "control", "a0.0.revoked")
+	o.backUp("site/keys")("site")
+	o.deploy(0, "first", "first")
+	require.Equal(t, before, o.read("site", "machines", "control", "a0.0.revoked"))
 }

@@ -121,22 +121,28 @@ func (a *amender) finish(during func(deploy.Action)) {
 			a.refusals += a.give(0, fmt.Sprintln(i+2))
 			require.Equal(a.t, i+1, a.open().Rollout.Taken, "%s was not done", step.Action)
 		}
-		if during(step.Action); step.Action == deploy.ChangeSites {
-			step.Nodes = append(step.Nodes, operator)
-		}
-		for _, id := range step.Nodes {
-			if a.stops[id] != nil {
-				a.stops[id]()
-			}
-			switch {
-			case step.Action == deploy.Withdraw || step.Action == deploy.ChangeSites || step.Action == deploy.StartAgents:
-				a.start(id)
-			case id.Role() == node.RoleRelay && !deploy.Leaves(next, id):
-				a.load(id, next)
-			}
-		}
+		during(step.Action)
+		a.follow(step, next)
 	}
 	a.plan = next
+}
+
+// follow does what a step asks.
+func (a *amender) follow(step deploy.Step, next *plan.Plan) {
+	if step.Action == deploy.ChangeSites {
+		step.Nodes = append(step.Nodes, operator)
+	}
+	for _, id := range step.Nodes {
+		if a.stops[id] != nil {
+			a.stops[id]()
+		}
+		switch {
+		case step.Action == deploy.Withdraw || step.Action == deploy.ChangeSites || step.Action == deploy.StartAgents:
+			a.start(id)
+		case id.Role() == node.RoleRelay && !deploy.Leaves(next, id):
+			a.load(id, next)
+		}
+	}
 }
 
 func (a *amender) showsRelays(zone string) (names []string) {

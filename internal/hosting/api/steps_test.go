@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -298,4 +299,46 @@ func TestAStepIsNotCheckedOnAnotherDeployment(t *testing.T) {
 		own.beginByHand(g, func(*plan.Plan) {})
 		require.Contains(t, own.next(2, "--token-file", filepath.Join(rehearsal.folder, api.Read.TokenFile())), "another deployment")
 	})
+}
+
+func TestARelayThatHasDiedCanBeRemoved(t *testing.T) {
+	bugtest.Open(t, "too early for step 1")
+	for name, die := range map[string]func(*amender, node.ID, string){
+		"bypassed": func(a *amender, id node.ID, name string) {
+			a.declareOut(id, name)
+			a.must("PUT", a.zone+"/mode"+longWait, normal)
+		},
+		"in local control": func(a *amender, id node.ID, _ string) {
+			a.turn(id, "local on")
+			time.Sleep(2 * time.Second)
+			a.stop(id)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				a := amending(t, w, withModes)
+				g, _ := withModes()
+				id, name := a.firstMover()
+				die(a, id, name)
+				a.inv.Devices = slices.DeleteFunc(a.inv.Devices, func(d inventory.Device) bool { return d.Node == id.String() || d.Node == name })
+				a.write(without(g, "", name))
+				a.give(0, "")
+				a.next(2)
+				a.next(0, "--wait", "30s", "--unheard", id.String())
+				next, err := a.open().NextPlan()
+				require.NoError(t, err)
+				steps := a.open().Rollout.Steps
+				for i, step := range steps {
+					if i > 0 {
+						a.next(0, "--wait", "30s")
+					}
+					a.open()
+					a.follow(step, next)
+				}
+				a.await("a leader", func() bool { return decoded[control.Zone](a.cluster, "GET", a.zone, "").State == control.Live })
+				a.must("PUT", a.zone+"/mode"+longWait, fastTrip)
+				require.Zero(t, decoded[control.Zone](a.cluster, "GET", a.zone, "").Local)
+			})
+		})
+	}
 }
