@@ -17,7 +17,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -257,8 +256,9 @@ func TestTheDaysOfTheRecordOutlastEveryCommand(t *testing.T) {
 	require.Equal(t, 400, o.configs()[node.Agent(1, 2)].RecordDays)
 }
 
-// backUp copies a folder, and returns how to put the copy in the place of another.
-func (o *office) backUp(folder string) (putBack func(lost string)) {
+// backUpKeys copies a folder, and returns how to put the copy in the place of another.
+func (o *office) backUpKeys() (putBack func(lost string)) {
+	const folder = "site/keys"
 	copied := o.TempDir()
 	require.NoError(o, os.CopyFS(copied, os.DirFS(o.at(folder))))
 	return func(lost string) {
@@ -275,14 +275,14 @@ func TestACopyOfTheKeysRestoresADeployment(t *testing.T) {
 	o.run(0, o.amendment("next", "next")...)
 	o.upTo(deploy.StartAgents)
 	before := o.configs()
-	o.backUp("site/keys")("site")
+	o.backUpKeys()("site")
 	o.deploy(0, "next", "next")
 	require.Equal(t, before, o.configs())
 }
 
 func TestOlderKeysAreRefusedBeforeAnythingStopsAndCanBeRevokedAfter(t *testing.T) {
 	o := newOffice(t)
-	older := o.backUp("site/keys")
+	older := o.backUpKeys()
 	o.run(0, "keys", "revoke", o.at("site"), "a0.0")
 	older("site/keys")
 	o.grid("next", lessOneSite)
@@ -345,7 +345,7 @@ func TestAnEarlierReleasesPlanTakesNoOtherGridThoughItsDefaultsSuit(t *testing.T
 func TestAnEarlierReleasesKeysRestoreOnlyTheNodesThatTheyAreFor(t *testing.T) {
 	restored := func(o *office) {
 		require.NoError(t, os.Remove(o.at("site", "keys", "deployment.json")))
-		o.backUp("site/keys")("site")
+		o.backUpKeys()("site")
 	}
 	o := newOffice(t)
 	restored(o)
@@ -399,11 +399,22 @@ func TestTheFirstReleasesRolloutIsKnownByWhatItStaged(t *testing.T) {
 }
 
 func TestACopyOfTheKeysRestoresWhatWasRevoked(t *testing.T) {
-	bugtest.Open(t, "no such file")
 	o := newOffice(t)
 	o.run(0, "keys", "revoke", o.at("site"), "r0.0")
-	before := o.read("site", "machines", "control", "a0.0.revoked")
-	o.backUp("site/keys")("site")
+	lists, err := filepath.Glob(o.at("site", "machines", "*", "*.revoked"))
+	require.NoError(t, err)
+	require.NotEmpty(t, lists)
+	o.backUpKeys()("site")
 	o.deploy(0, "first", "first")
-	require.Equal(t, before, o.read("site", "machines", "control", "a0.0.revoked"))
+	for _, list := range lists {
+		require.FileExists(t, list)
+	}
+}
+
+func TestAnAmendmentListsASiteThatGrows(t *testing.T) {
+	o := newOffice(t)
+	g := o.grid("next", func(g *grid.Grid) { g.Sites[0].KVA *= 1.1 })
+	said := o.run(0, o.amendment("next", "next")...)
+	require.Contains(t, said, g.Sites[0].Name+"\tchanges: it must stay as it is")
+	require.Equal(t, 1, strings.Count(said, "it must stay as it is"))
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -302,7 +301,6 @@ func TestAStepIsNotCheckedOnAnotherDeployment(t *testing.T) {
 }
 
 func TestARelayThatHasDiedCanBeRemoved(t *testing.T) {
-	bugtest.Open(t, "too early for step 1")
 	for name, die := range map[string]func(*amender, node.ID, string){
 		"bypassed": func(a *amender, id node.ID, name string) {
 			a.declareOut(id, name)

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -15,8 +16,15 @@ import (
 // their folder alone restore the deployment, with its name and every node's number and place.
 const keptManifest = inUse + "/" + manifestFile
 
+// keptRevoked is the list of revoked keys, for the same purpose.
+const keptRevoked = inUse + "/" + revokedFile
+
 func (d *Deployment) saveManifest() error {
-	err := files.ReplaceJSON(filepath.Join(d.dir, manifestFile), d, files.Public)
+	revoked, err := keys.LoadRevoked(filepath.Join(d.dir, revokedFile))
+	if err == nil && len(revoked) > 0 {
+		err = revoked.Save(filepath.Join(d.dir, keptRevoked))
+	}
+	err = cmp.Or(err, files.ReplaceJSON(filepath.Join(d.dir, manifestFile), d, files.Public))
 	if err == nil && d.Rollout == nil {
 		err = files.ReplaceJSON(filepath.Join(d.dir, keptManifest), d, files.Secret)
 	}

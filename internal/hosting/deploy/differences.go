@@ -1,7 +1,11 @@
 package deploy
 
 import (
+	"reflect"
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 )
@@ -22,6 +26,11 @@ func (c *Change) Differences() (changes []api.Change, same int) {
 	for i := range to.Sites {
 		if before.Site(&to.Sites[i]) < 0 {
 			say(to.Sites[i].Name, "is new: it must not connect before change-grid")
+		}
+	}
+	for _, is := range c.To.Grid.Sites {
+		if i := slices.IndexFunc(c.From.Grid.Sites, func(was grid.Site) bool { return was.Name == is.Name }); i >= 0 && !c.sameSite(c.From.Grid.Sites[i], is) {
+			say(is.Name, "changes: it must stay as it is until change-grid")
 		}
 	}
 	for _, z := range c.Route.Zones {
@@ -53,4 +62,11 @@ func (c *Change) Differences() (changes []api.Change, same int) {
 		}
 	}
 	return changes, same
+}
+
+// sameSite compares buses by name, since the two grids may number them otherwise.
+func (c *Change) sameSite(was, is grid.Site) bool {
+	moved := c.From.Grid.Buses[was.Bus].Name != c.To.Grid.Buses[is.Bus].Name
+	was.Bus = is.Bus
+	return !moved && reflect.DeepEqual(was, is)
 }

@@ -24,9 +24,12 @@ func (d *Deployment) revokedFileOf(machine string, id node.ID) string {
 	return filepath.Join(d.Folder(machine), keys.RevokedFileName(id))
 }
 
-// revoked reads the deployment's list, with whatever more the machines' folders know.
+// revoked reads the deployment's list, with whatever more its copy and the machines' folders know.
 func (d *Deployment) revoked() (keys.Revoked, error) {
 	all, err := keys.LoadRevoked(filepath.Join(d.dir, revokedFile))
+	kept, keptErr := keys.LoadRevoked(filepath.Join(d.dir, keptRevoked))
+	all.Join(kept)
+	err = errors.Join(err, keptErr)
 	for machine, nodes := range d.Machines {
 		for _, id := range nodes {
 			own, ownErr := keys.LoadRevoked(d.revokedFileOf(machine, id))

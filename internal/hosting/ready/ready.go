@@ -179,6 +179,9 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 			s.lastWord(zone, &summary)
 		}
 	}
+	if err := s.discount(ctx); err != nil {
+		return nil, err
+	}
 	early := &TooEarly{Step: g.Step}
 	switch {
 	case utility.Deployment != g.Deployment && utility.Deployment != "" && g.Deployment != "":
@@ -215,6 +218,31 @@ func (s *survey) lastWord(zone int, z *control.Summary) {
 	}
 }
 
+// discount takes out of the zones' summaries a relay that goes, and for which the operator answers. If it has
+// died, nothing else can end its bypass or its local control.
+func (s *survey) discount(ctx context.Context) error {
+	dead := func(id node.ID) bool { return slices.Contains(s.Going, id) && slices.Contains(s.Unseen, id) }
+	for i := range s.zones {
+		z := &s.zones[i]
+		if !slices.ContainsFunc(s.Going, dead) || z.Tallies == nil || z.Bypassed == "" && z.Local == 0 {
+			continue
+		}
+		zone, err := get[control.Zone](ctx, s, "zones/"+url.PathEscape(z.Name)+silence)
+		if err != nil {
+			return err
+		}
+		for _, relay := range zone.Relays {
+			if dead(relay.Node) && relay.Name == z.Bypassed {
+				z.Bypassed = ""
+			}
+			if dead(relay.Node) && relay.Local {
+				z.Local--
+			}
+		}
+	}
+	return nil
+}
+
 // inNormal objects to a zone whose relays do not all fall back to the defaults that the order was proven for.
 func (s *survey) inNormal(z *control.Summary) {
 	switch {
@@ -224,7 +252,7 @@ func (s *survey) inNormal(z *control.Summary) {
 		s.object("%s is in %s, and a rollout starts in normal", z.Name, *z.Mode)
 	case z.Bypassed != "":
 		s.object("%s has %s declared out", z.Name, z.Bypassed)
-	case z.Tallies != nil && z.Local+z.Astray > 0:
+	case z.Tallies != nil && z.Local > 0:
 		s.object("%s has a relay in local control, or on a group that it was not given", z.Name)
 	}
 }

@@ -16,6 +16,9 @@ func (l *leader) meetModes(now node.Time) {
 		m.Serves != 0 && (!listed || l.sites[l.siteAt[m.Serves.Index()]].plan.Control != plan.Switched) || m.Out != 0 && m.Out.Index() >= len(l.relays) {
 		m = node.Modes{Unknown: true}
 	}
+	if m.Out != 0 && l.gone(m.Out.Index()) {
+		m.Out, m.Returning = 0, false
+	}
 	m.Unknown = m.Unknown && modal(l.zone)
 	if !m.Unknown {
 		m.Doubted, m.Stated = 0, false
@@ -28,6 +31,9 @@ func (l *leader) meetModes(now node.Time) {
 		}
 	}
 }
+
+// gone reports whether an amendment has removed a relay. Nobody could end its bypass, or release it.
+func (l *leader) gone(r int) bool { return l.zone.Relays[r].Vacant() && l.zone.Relays[r].IsFuse() }
 
 // modal reports whether a zone's log can hold a mode, or a permit that never runs out.
 func modal(zone *plan.Zone) bool {

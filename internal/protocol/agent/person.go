@@ -31,12 +31,18 @@ func (l *leader) meetPeople() {
 		return // there are none, or they are from an earlier plan
 	}
 	for r, group := range l.saved.Chosen {
+		if l.gone(r) {
+			continue
+		}
 		l.relays[r].chosen, l.relays[r].local = group, group != plan.Inactive
 		if group == ledger.Manned {
 			l.relays[r].chosen = plan.Inactive
 		}
 	}
 	for _, release := range l.saved.Released {
+		if l.gone(release.Relay) {
+			continue
+		}
 		// The last leader's move may be on its way until the relay answers this one.
 		l.relays[release.Relay].release, l.relays[release.Relay].puttingBack = &release, 1
 	}
