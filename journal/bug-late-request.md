@@ -7,7 +7,7 @@
 **Cause.** An order was numbered when its handler ran, and was carried out though its connection had closed.
 
 **Fix.** The API asks the kernel whether the connection is open. The end of a connection can come a round trip after the request, so that is not enough. A request was sent after
-its connection's last answer. If another order about the same thing has come since then, the API sends `100 Continue` and waits for TCP to acknowledge it: a closed socket resets instead.
+its connection's last answer. If another order about the same thing has come since then, the API sends the first byte of its answer and waits for TCP to acknowledge it: a closed socket resets instead.
 That shows that the client was still waiting after the request arrived, so the two orders were concurrent.
 
 Through a proxy that shows nothing, so each answer has a ticket, which `ctl` and the console send back. An old ticket is refused only if the order was overtaken.

@@ -125,7 +125,7 @@ func (c *credentials) accessOf(r *http.Request) Access {
 // fromElsewhere reports whether a browser sent a request for a page of another origin.
 func fromElsewhere(r *http.Request) bool {
 	own := "http://" + r.Host
-	if r.TLS != nil {
+	if c, ok := r.Context().Value(callerKey{}).(*caller); ok && c.isSecured() {
 		own = "https://" + r.Host
 	}
 	origin, site := r.Header.Get("Origin"), r.Header.Get("Sec-Fetch-Site")

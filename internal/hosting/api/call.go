@@ -105,9 +105,10 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 		c := &call{request: r, access: s.credentials.Load().accessOf(r), name: r.PathValue("name")}
 		wait, err := c.admit(w, rt)
 		ctx := r.Context()
+		answered := func() {}
 		if err == nil && rt.access == Operate {
-			order := s.gate.open(w, r, s.modesSetBy(rt, c)...)
-			ctx = control.WithWanted(ctx, order.wanted)
+			order := s.gate.open(r, s.modesSetBy(rt, c)...)
+			ctx, answered = control.WithWanted(ctx, order.wanted), order.close
 			if err = order.pass(); err == nil {
 				s.log.Info("order", append(c.origin(), c.words()...)...) // it may take effect though the API ends before its answer
 			}
@@ -119,6 +120,7 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 			defer cancel()
 			answer, err = rt.answer(c)
 		}
+		answered()
 		s.finish(w, c, answer, err)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"fmt"
 	"hash/maphash"
 	"net"
@@ -14,10 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 )
@@ -53,25 +49,11 @@ func newGate() *gate {
 
 func (g *gate) now() int64 { return int64(time.Since(g.started)) }
 
-// caller is a connection.
-type caller struct {
-	// socket is nil in memory.
-	socket syscall.RawConn
-	// quiet is a time before which its next request was not sent.
-	quiet atomic.Int64
-}
-
 type callerKey struct{}
 
-// meet is the server's ConnContext.
+// meet is the ConnContext of a server that listens for callers.
 func (g *gate) meet(ctx context.Context, conn net.Conn) context.Context {
-	if secured, ok := conn.(*tls.Conn); ok {
-		conn = secured.NetConn()
-	}
-	c := new(caller)
-	if socket, ok := conn.(syscall.Conn); ok {
-		c.socket, _ = socket.SyscallConn() // it fails only for a nil connection
-	}
+	c := conn.(*caller)
 	c.quiet.Store(g.now() - int64(handshakeLife))
 	return context.WithValue(ctx, callerKey{}, c)
 }
@@ -91,12 +73,12 @@ func (g *gate) issue(next http.Handler) http.Handler {
 // passage is one order's way through the gate.
 type passage struct {
 	*gate
-	w http.ResponseWriter
 	r *http.Request
 	// about has what it orders: by zone for a mode, and otherwise one thing under no name.
 	about map[string]*subject
 	// checking is for an order that goes to several zones at once.
 	checking sync.Mutex
+	answered bool
 }
 
 // subject is one thing that is ordered. seen is the last order about it that this one is known not to precede.
@@ -106,8 +88,8 @@ type subject struct {
 }
 
 // open takes the zones whose mode an order sets, if it does.
-func (g *gate) open(w http.ResponseWriter, r *http.Request, zones ...string) *passage {
-	p := &passage{gate: g, w: w, r: r, about: map[string]*subject{}}
+func (g *gate) open(r *http.Request, zones ...string) *passage {
+	p := &passage{gate: g, r: r, about: map[string]*subject{}}
 	of := func(kind, name string) *subject {
 		return &subject{last: &g.ordered[maphash.String(g.seed, kind+" "+name)%subjects]}
 	}
@@ -140,6 +122,13 @@ func (p *passage) pass() error {
 	return nil
 }
 
+// close comes before the answer, after which nothing can be sent ahead of it.
+func (p *passage) close() {
+	p.checking.Lock()
+	defer p.checking.Unlock()
+	p.answered = true
+}
+
 // wanted is pass again, for an order that has yet to go to its node.
 func (p *passage) wanted(zone string) bool {
 	p.checking.Lock()
@@ -166,36 +155,8 @@ func (p *passage) check(last int64) error {
 			return control.Refuse(late, "the ticket has expired, so nothing was done; give the order again with this answer's")
 		}
 	}
-	if c, ok := r.Context().Value(callerKey{}).(*caller); r.Context().Err() != nil || ok && !c.waits(p.w, r, last > c.quiet.Load()) {
+	if c, ok := r.Context().Value(callerKey{}).(*caller); p.answered || r.Context().Err() != nil || ok && !c.waits(r.Context(), last > c.quiet.Load()) {
 		return control.Refuse(late, "the connection has closed, or does not answer, so nothing was done")
 	}
 	return nil
-}
-
-// waits reports whether the connection is open. To prove it, an interim answer is sent: an open
-// socket acknowledges that, and a closed one resets the connection.
-func (c *caller) waits(w http.ResponseWriter, r *http.Request, prove bool) bool {
-	if c.socket == nil {
-		return true
-	}
-	open, before := c.state()
-	if !open || !prove || !r.ProtoAtLeast(1, 1) {
-		return open
-	}
-	w.WriteHeader(http.StatusContinue)
-	ctx, cancel := context.WithTimeout(r.Context(), defaultWait)
-	defer cancel()
-	for pause := 100 * time.Microsecond; ctx.Err() == nil; pause = min(2*pause, 10*time.Millisecond) {
-		if open, now := c.state(); !open || now.Bytes_acked > before.Bytes_acked && now.Unacked == 0 {
-			return open && ctx.Err() == nil
-		}
-		time.Sleep(pause)
-	}
-	return false
-}
-
-func (c *caller) state() (open bool, info *unix.TCPInfo) {
-	var err error
-	closed := c.socket.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
-	return closed == nil && err == nil && info.State == unix.BPF_TCP_ESTABLISHED, info
 }

@@ -19,9 +19,9 @@ import (
 // gated serves orders on real sockets, and returns whether each was let through.
 func gated(t *testing.T) (dial func() *net.TCPConn, passed <-chan bool) {
 	g, mux, outcomes := newGate(), http.NewServeMux(), make(chan bool, 4)
-	mux.HandleFunc("/{name}", func(w http.ResponseWriter, r *http.Request) { outcomes <- g.open(w, r).pass() == nil })
+	mux.HandleFunc("/{name}", func(_ http.ResponseWriter, r *http.Request) { outcomes <- g.open(r).pass() == nil })
 	server := httptest.NewUnstartedServer(g.issue(mux))
-	server.Config.ConnContext = g.meet
+	server.Config.ConnContext, server.Listener = g.meet, callers{Listener: server.Listener}
 	server.Start()
 	t.Cleanup(server.Close)
 	return func() *net.TCPConn {
@@ -56,15 +56,12 @@ func TestAnOrderThatMayHaveBeenOvertakenNeedsItsClientToAnswer(t *testing.T) {
 	t.Parallel()
 	dial, passed := gated(t)
 	first, second, gone := dial(), dial(), dial()
-	for _, c := range []struct {
-		conn   net.Conn
-		status int
-	}{{first, http.StatusOK}, {first, http.StatusOK}, {second, http.StatusContinue}} {
-		order(t, c.conn)
-		response, err := http.ReadResponse(bufio.NewReader(c.conn), nil)
+	for _, conn := range []net.Conn{first, first, second, first, second} {
+		order(t, conn)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
-		require.Equal(t, []any{true, c.status}, []any{<-passed, response.StatusCode})
+		require.Equal(t, []any{true, "HTTP/1.1", http.StatusOK}, []any{<-passed, response.Proto, response.StatusCode}, "no client gets an interim answer")
 	}
 	deaf := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
 	onSocket(t, gone, func(fd int) error { return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, deaf) })
@@ -79,7 +76,7 @@ func TestAnOrderWithAnOldTicketNeverFollowsALaterOne(t *testing.T) {
 			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", nil)
 			r.SetPathValue("name", name)
 			r.Header.Set(ticketHeader, ticket)
-			g.issue(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { passed = g.open(w, r).pass() == nil })).ServeHTTP(w, r)
+			g.issue(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { passed = g.open(r).pass() == nil })).ServeHTTP(w, r)
 			return passed, w.Header().Get(ticketHeader)
 		}
 		passed, old := give("F1", "another-boot.1")
@@ -102,7 +99,7 @@ func TestAnOrderIsOvertakenOnlyByOneAboutTheSameThing(t *testing.T) {
 			r.Pattern = pattern
 			r.SetPathValue("name", "F1")
 			r.Header.Set(ticketHeader, fmt.Sprint(g.boot, ".", g.now()))
-			p := g.open(httptest.NewRecorder(), r, zones...)
+			p := g.open(r, zones...)
 			require.NoError(t, p.pass())
 			return p
 		}
