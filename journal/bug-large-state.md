@@ -15,3 +15,5 @@ in pieces, dated by its first question, and a leader offers one snapshot for as 
 
 **Tests.** `TestALargeStateThatKeepsChangingCrossesAShortQueue`, `TestHoldsAreBoundedByTheirSizeYetEverythingCanBeHeld`, `TestALogOfManyLargeEntriesIsSentInAFewDatagrams`, `TestTheRepeatsOfALongMessageFillEachOthersGaps`,
 `TestLargeMessagesTravelInPartsThatFit`.
+
+A view is another message each time too, and that of 1,024 relays never crossed such a queue. So only eight of its datagrams go at once (`TestTheViewOfTheLargestZoneCrossesAShortQueue`).

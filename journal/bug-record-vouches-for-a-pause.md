@@ -10,5 +10,7 @@
 | One machine's jumping clock deleted today's record from every agent | The highest names were kept, whoever had dated them | Days ahead of an agent's own clock do not count, and a leader prunes nothing while clocks disagree | `TestDaysThatOneClockMakesUpPushNoTrueDayOut` |
 | After the API's clock was stepped, exports were empty with no gap | Nothing compared it with the steady clock | All before a step is a gap, and those events have `doubt`. So is a span that its clock has yet to reach | `TestNoTimeBeforeAStepOfTheClockIsVouchedFor` |
 
+Its leads were right too: a file dated ahead made copies miss the end of each day, and pruning waited for a write that a full disk refused.
+
 **Left.** Clocks that are all wrong alike (`TestClocksThatAreAllWrongAlikeGiveDoubt`). Every node then reads and sends exactly what it would at that other time with right clocks,
 so no rule can tell the two runs apart.

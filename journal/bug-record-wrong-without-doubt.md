@@ -9,4 +9,5 @@
 | A feeder was said to be held up to 76 ms before the hold was asked for | Clocks that agreed within a round trip counted as equal | A hold or a mode is unknown for as long around its change as the API's clock may differ | `TestAHoldIsUnknownWithinWhatTheAPIsClockMayDiffer` |
 | A relay was said to have moved under an epoch that only named the same group | Its leader had failed before it had the signatures, and another certificate stood in with no word | The answer has the `epoch` that the relay reported, and the console says when the certificate is another | `TestAStayNamesTheEpochThatItsLeaderNeverRecorded` |
 
-In the last case the signed certificate itself is still not recorded. Only the relay ever held a majority's signatures on it.
+In the last case only the relay may ever have held a majority's signatures. So one that has just moved gives its certificate to the next leader, which checks and records it
+(`TestARelayGivesTheNextLeaderTheCertificateOfItsMove`). That fails only if its node dies too.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -144,4 +146,19 @@ func TestAReaderThatRepeatsItselfFetchesTheHoldsOnThinLinksAndDisturbsNobody(t *
 	require.NotContains(t, strings.Join(w.events, ""), "leads term")
 	require.NotContains(t, strings.Join(w.events, ""), "on group")
 	require.Len(t, reader.copy.Book.Standing(), ledger.MostHolds)
+}
+
+func TestTheViewOfTheLargestZoneCrossesAShortQueue(t *testing.T) {
+	p := chain(3)
+	for zone := p.Zones[0]; len(zone.Relays) < 1024; {
+		zone.Relays = append(zone.Relays, plan.Relay{Ladder: make([]protection.Settings, 1), Valid: make([]plan.Conditions, 1)})
+	}
+	w := worldOf(p)
+	reader, relays := w.clerk(t, 0), 0
+	reader.Start(&operator.Request{To: w.agents(), Message: new(wire.Ask), Until: node.Never, Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
+		relays = len(body.(*wire.View).Relays)
+		return relays > 0
+	}})
+	w.churn(time.Second, reader.id)
+	require.Equal(t, 1024, relays)
 }

@@ -94,6 +94,8 @@ type world struct {
 	latest node.Certificate
 	// confirmed has the groups that leaders have given to the record.
 	confirmed []plan.Group
+	// recalled has the epochs whose certificates relays have given to a later leader.
+	recalled []uint64
 	// aliases name the agents by the parts that they had at first.
 	aliases map[string]node.ID
 }
@@ -279,6 +281,9 @@ func (m *member) Emit(event node.Event) {
 	switch e := event.(type) {
 	case node.Stayed:
 		m.w.confirmed = append(m.w.confirmed, e.Group)
+		return
+	case node.Recalled:
+		m.w.recalled = append(m.w.recalled, e.Certificate.Epoch)
 		return
 	case node.Adopted:
 		m.epoch = e.Epoch

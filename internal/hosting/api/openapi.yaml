@@ -881,6 +881,7 @@ components:
         mode: {type: string, description: "In the record only, and left out for normal"}
         phase: {type: string, enum: [entering, leaving, unknown], description: In the record only}
         zone_held: {type: boolean, description: In the record only}
+        from_relay: {type: boolean, description: "Its leader never recorded it, so the other keys of the record are not known"}
     Stay:
       type: object
       required: [group, since]

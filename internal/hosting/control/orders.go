@@ -73,10 +73,11 @@ func (d *Client) order(ctx context.Context, z *zone, order wire.Ask) (*wire.View
 
 // orderAtPace dates an order from when its request arrived, however long it has waited since.
 func (d *Client) orderAtPace(ctx context.Context, z *zone, order wire.Ask, arrived time.Time, pause time.Duration) (view *wire.View, err error) {
+	given, repeated := order, false
 	if !d.give(ctx, z, func(now node.Time) *operator.Request {
 		// A repeat of an order that has just timed out goes on waiting for that one.
 		if last := z.unconfirmed; last != nil && now-last.asked < repeatWithin && reflect.DeepEqual(wordsOf(last.Ask), wordsOf(order)) {
-			order = last.Ask
+			order, repeated = last.Ask, true
 		} else {
 			order.Number, order.Given = d.operator.Next(), max(1, now-time.Since(arrived))
 		}
@@ -93,6 +94,9 @@ func (d *Client) orderAtPace(ctx context.Context, z *zone, order wire.Ask, arriv
 		return request
 	}) {
 		return nil, Refuse(NotCertified, "%s has not certified the order; it may yet, so repeat it or its opposite", z.plan.Name)
+	}
+	if repeated && view.Declined { // perhaps before this request began, and for a cause that has gone
+		return d.orderAtPace(ctx, z, given, arrived, pause)
 	}
 	return view, nil
 }

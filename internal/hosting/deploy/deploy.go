@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net/netip"
 	"os"
 	"path"
 	"path/filepath"
@@ -160,7 +161,23 @@ func lay(planned *plan.Plan, inv *inventory.Inventory, n Numbering) (*Layout, er
 	for id, place := range placement {
 		layout.Pins[id] = inventory.Pin{Machine: inv.Machines[place.Machine].Name, Port: place.Port}
 	}
-	return layout, nil
+	return layout, layout.checkFamilies()
+}
+
+// checkFamilies refuses a node whose socket cannot send to a peer's address. Names are resolved only when it runs.
+func (l *Layout) checkFamilies() error {
+	for _, machine := range slices.Sorted(maps.Keys(l.machines)) {
+		for _, c := range l.machines[machine] {
+			from, err := netip.ParseAddrPort(c.Listen)
+			for i := 0; err == nil && from.Addr() != netip.IPv6Unspecified() && i < len(c.Peers); i++ {
+				if to, err := netip.ParseAddrPort(c.Peers[i].Address); err == nil && to.Addr().Unmap().Is4() != from.Addr().Unmap().Is4() {
+					return fmt.Errorf(`%s on machine %s listens on %s, and so cannot reach %s at %s: use one kind of IP address, or give both machines listen = "::"`,
+						c.Node, machine, from.Addr(), c.Peers[i].ID, to.Addr())
+				}
+			}
+		}
+	}
+	return nil
 }
 
 func (l *Layout) nodes() map[string][]node.ID {

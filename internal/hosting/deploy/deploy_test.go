@@ -132,11 +132,17 @@ func TestBadInventories(t *testing.T) {
 		"a site speaks \"sunspec\"":                       {`profile = "solar"`, `profile = "old"`},
 		"a transfer takes no device":                      {`node = "barn"`, `node = "tie"`},
 		"ied: its profile has no {ied}":                   {`profile = "old"`, "profile = 'old'\nied = 'SPUR'"},
+		"listens on fd00::5, and so cannot":               {"127.0.1.5", "fd00::5"},
 		"unknown key":                                     {`pickup =`, `pick_up =`},
 	} {
 		_, err := lay(t, smallPlan(), change...)
 		require.ErrorContains(t, err, want)
 	}
+}
+
+func TestMachinesThatListenOnEveryAddressMayMixFamilies(t *testing.T) {
+	_, err := lay(t, smallPlan(), "127.0.1.5", "fd00::5", "[[machine]]\n", "[[machine]]\nlisten = '::'\n")
+	require.NoError(t, err)
 }
 
 // holding is what one machine's files say of its agent and of the relay r0.0.

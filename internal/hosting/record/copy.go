@@ -115,7 +115,10 @@ func (c *Copier) Step(now time.Time) (notes []Note, err error) {
 
 // rewind begins a round. A file that a wrong clock dated ahead must not hide today's.
 func (s *stream) rewind(now time.Time) {
-	if s.day = min(s.day, now.UTC().Format(fileLayout)); s.inheritance != nil {
+	if s.day > now.UTC().Format(fileLayout) {
+		s.day = now.Add(-time.Minute).UTC().Format(fileLayout) // nor the last lines of yesterday's
+	}
+	if s.inheritance != nil {
 		s.restart(now)
 	}
 }

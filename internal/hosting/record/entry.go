@@ -37,6 +37,8 @@ type entry struct {
 
 	Header    *header      `json:"header,omitzero"`
 	Certified *Certificate `json:"certified,omitzero"`
+	// Recalled is of an earlier term, and says nothing of what is in force.
+	Recalled  *Certificate `json:"recalled,omitzero"`
 	Confirmed *confirmed   `json:"confirmed,omitzero"`
 	Heard     *heard       `json:"heard,omitzero"`
 	// LostSince says that the entries from then until At could not be written.
@@ -50,7 +52,7 @@ func (e *entry) led() time.Time {
 		return *e.Heard.Led
 	case e.Heard != nil:
 		return e.Heard.Until
-	case e.Certified != nil, e.LostSince != nil, e.Confirmed != nil && !e.Confirmed.From.IsZero():
+	case e.Certified != nil, e.Recalled != nil, e.LostSince != nil, e.Confirmed != nil && !e.Confirmed.From.IsZero():
 		return time.Time{}
 	}
 	return e.At
@@ -136,6 +138,8 @@ type Certificate struct {
 	// Mode is empty in normal. Phase is entering or leaving while a change is open, and unknown until the relays are read.
 	Mode  string `json:"mode,omitempty"`
 	Phase string `json:"phase,omitempty"`
+	// FromRelay says that it was had from a relay, and so lacks the fields from Pinned on.
+	FromRelay bool `json:"from_relay,omitempty"`
 }
 
 // CertificateOf puts an epoch into the record's form.

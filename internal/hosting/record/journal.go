@@ -62,6 +62,10 @@ func (j *journal) observe(now time.Time, event node.Event) {
 		j.term = 0
 	case node.Certified:
 		j.certified(now, e)
+	case node.Recalled:
+		c := CertificateOf(&node.Certified{Certificate: e.Certificate}, j.plan)
+		c.FromRelay = true
+		j.add(entry{At: now, Recalled: c})
 	case node.Stayed:
 		if i := slices.IndexFunc(j.recent, func(r *epoch) bool { return r.Certificate.Epoch == e.Epoch }); i >= 0 && !j.recent[i].kept {
 			j.keep(j.recent[i], false)

@@ -25,7 +25,7 @@ type Stay struct {
 	Since time.Time  `json:"since"`
 	// MovedBy is who or what put it there. It is empty in the record of an earlier release.
 	MovedBy string `json:"moved_by,omitempty"`
-	// Epoch is the one that it moved under, if its leader moved it. A leader that fails at once may not have recorded that.
+	// Epoch is the one that it moved under, if its leader moved it.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Certificate named that group. It is nil if the relay went there by itself, or was put there by hand.
 	Certificate *Certificate `json:"certificate,omitempty"`
@@ -345,6 +345,10 @@ func (q *query) findCertificate(e *entry) {
 	c, stay, index := e.Certified, q.Latest.Confirmed, q.Relay.Index()
 	if c != nil && c.Term == q.Latest.Term {
 		q.Plan = c.Plan
+	}
+	if r := e.Recalled; r != nil && r.Epoch == stay.Epoch && index < len(r.Groups) && r.Groups[index] == int(stay.Group) &&
+		(q.Certificate == nil || q.Certificate.Epoch != r.Epoch) {
+		q.Certificate = r
 	}
 	if c == nil || index >= len(c.Groups) || c.Groups[index] != int(stay.Group) || e.Unsure && !q.Latest.Unsure {
 		return

@@ -271,4 +271,10 @@ func TestAStayNamesTheEpochThatItsLeaderNeverRecorded(t *testing.T) {
 	stay, err := Query([]string{old.settings.Dir, next.settings.Dir}, relay, noon.Add(time.Second*3/4))
 	require.NoError(t, err)
 	require.Equal(t, []uint64{9, 7}, []uint64{stay.Epoch, stay.Certificate.Epoch})
+
+	next.Observe(noon.Add(2*time.Second), node.Recalled{Certificate: node.Certificate{Epoch: 9, Term: 1, Groups: []plan.Group{1, 4}}})
+	next.flush(2 * time.Second)
+	stay, err = Query([]string{old.settings.Dir, next.settings.Dir}, relay, noon.Add(time.Second*3/4))
+	require.NoError(t, err)
+	require.Equal(t, []any{uint64(9), true}, []any{stay.Certificate.Epoch, stay.Certificate.FromRelay})
 }

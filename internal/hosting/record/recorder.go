@@ -149,6 +149,10 @@ func (s Settings) write(name string, entries []entry, sync, sure bool) error {
 			return err
 		}
 	}
+	var unpruned error
+	if opening && sure { // first, since the disk may be full
+		unpruned = prune(s.Dir, s.Days, entries[0].At, name)
+	}
 	encoder := json.NewEncoder(&text)
 	for i := range entries {
 		if err := encoder.Encode(&entries[i]); err != nil {
@@ -169,19 +173,13 @@ func (s Settings) write(name string, entries []entry, sync, sure bool) error {
 	if err = errors.Join(err, file.Close()); err != nil || !opening {
 		return err
 	}
-	if sure {
-		err = prune(s.Dir, s.Days, entries[0].At, name)
-	}
-	return errors.Join(err, files.Sync(s.Dir))
+	return errors.Join(unpruned, files.Sync(s.Dir))
 }
 
 // expired counts files and not dates, so that a wall clock that jumps ahead cannot empty the record.
 // Nor can the days that another clock has dated ahead, which do not count until they come.
 func expired(names []string, keep int, now time.Time) []string {
-	past, today := slices.BinarySearch(names, now.UTC().Format(fileLayout))
-	if !today {
-		past--
-	}
+	past, _ := slices.BinarySearch(names, now.UTC().Format(fileLayout))
 	return names[:max(0, past-keep)]
 }
 

@@ -36,7 +36,7 @@ func (a *Agent) record(event node.Event) {
 		if a.node.Post(func(node.Time) { a.tellClock(true) }); !a.flushing {
 			a.flush()
 		}
-	case node.Deposed, node.Certified, node.Stayed:
+	case node.Deposed, node.Certified, node.Stayed, node.Recalled:
 		a.recorder.Observe(a.date(), event)
 	}
 }

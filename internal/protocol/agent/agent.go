@@ -81,6 +81,7 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 	case role == node.RoleRelay:
 		a.leader.hearRelay(&m, body)
 		a.leader.hearStays(&m, body)
+		a.leader.hearEvidence(body)
 		a.timings.hearRelay(now, a.leader, m.From)
 	case role == node.RoleSite:
 		before := a.leader.status(m.From)
@@ -114,7 +115,7 @@ func (a *Agent) Step(now node.Time) node.Time {
 	} else {
 		next = min(next, a.begin(now))
 	}
-	next = min(next, a.replica.Step(now))
+	next = min(next, a.replica.Step(now), a.link.Pump(now))
 	a.followRole(now)
 	return next
 }

@@ -61,7 +61,9 @@ type leader struct {
 	known  *switching.Zone
 	relays []relayState
 	stays  stays
-	sites  []siteState
+	// recalled are the epochs of earlier terms whose certificates relays have given.
+	recalled []uint64
+	sites    []siteState
 	// siteAt maps a site's index in the plan to its place in sites.
 	siteAt map[int]int
 	// horizon is how far ahead a lease granted now can reach.

@@ -79,7 +79,7 @@ func (a *Agent) show(now node.Time, r read) {
 		view.CutOff = a.replica.Parted(now)
 	}
 	view.Troubles = a.troubles
-	a.link.Send(now, r.by, view)
+	a.link.Drip(now, r.by, view)
 }
 
 // longView is the last view of an operator's that had many notes or moves to tell, after what it had by then.

@@ -51,6 +51,7 @@ type Link struct {
 	cfg      node.Config
 	rotating node.Rotating
 	peers    map[node.ID]*peer
+	dripping []*peer
 	// These are kept here so that a datagram costs no allocation.
 	body, covered, datagram, opened []byte
 	in, out                         header
@@ -170,7 +171,7 @@ func (l *Link) transmit(p *peer, head, body []byte, tagSize int) {
 	size := len(l.datagram)
 	for i := range p.secrets {
 		l.datagram = p.secrets[i].seal(l.datagram[:size], head, body, tagSize)
-		l.cfg.Outside.Send(p.id, l.datagram)
+		l.put(p, l.datagram)
 	}
 }
 

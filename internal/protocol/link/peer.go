@@ -16,6 +16,7 @@ type peer struct {
 	generation uint64
 	sent       uint64
 	repeats    [sizes]repeats
+	drip       drip
 
 	// boot was first heard from at met.
 	boot                uint64

@@ -35,3 +35,8 @@ const (
 )
 
 func (Stayed) event() {}
+
+// Recalled says that a relay has given the leader the certificate, from an earlier term, under which it last moved. It is for the record too.
+type Recalled struct{ Certificate Certificate }
+
+func (Recalled) event() {}

@@ -47,9 +47,10 @@ type Node struct {
 	// stayKnown is the stay that it named.
 	stayKnown uint64
 
-	state state
-	wear  wear
-	stays stays
+	state    state
+	wear     wear
+	stays    stays
+	evidence evidence
 
 	greeted, reportDue bool
 	reported           wire.RelayReport
@@ -199,6 +200,7 @@ func (n *Node) obey(now node.Time, g *wire.Grant) bool {
 		n.adopt(c.Epoch)
 	}
 	if moving {
+		n.evidence.keep(now, c)
 		s.choose(now, g.Group, deadline, node.CauseGrant)
 		return true
 	}
@@ -227,6 +229,7 @@ func (n *Node) report(now node.Time) node.Time {
 		last.Local != r.Local || last.InControl != r.InControl || last.Unwritable != r.Unwritable || last.WatchdogFailed != r.WatchdogFailed || last.Doubt != r.Doubt
 	if n.answered > 0 && (n.reportDue || news) {
 		n.reported, n.reportDue = r, false
+		n.giveEvidence(now) // first, since a report counts only if it is the newest
 		n.send(now, &n.reported)
 	}
 	next := node.Never

@@ -35,6 +35,7 @@ const (
 	kindClock
 	kindCanvass
 	kindPiece
+	kindMovedUnder
 )
 
 func (k kind) fields(c *codec.Codec) { codec.Whole(c, &k) }
@@ -78,6 +79,8 @@ func (k kind) new() codec.Value {
 		return new(Canvass)
 	case kindPiece:
 		return new(Piece)
+	case kindMovedUnder:
+		return new(MovedUnder)
 	case kindClock:
 		return new(Clock)
 	case kindWaiting:
