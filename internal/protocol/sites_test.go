@@ -124,3 +124,23 @@ func TestALinksFirstDropOutsCostGainOnce(t *testing.T) {
 	}
 	require.LessOrEqual(t, w.headMoves(), 5, "it switches at each drop-out")
 }
+
+// The other relays' renewals set the pace, so it has never answered the newest grant.
+func TestARelayOnARadioLinkIsToldAgainOfAnEpochThatItMissed(t *testing.T) {
+	for each := 300 * tick; each < 900*tick; each += 100 * tick {
+		w, far := newWorld(3), node.Relay(0, 0)
+		w.setOutput(400)
+		missAt, missed := w.now+20*time.Second, false
+		w.runSlow(30*time.Second, func(id node.ID) bool { return id == far }, func() time.Duration {
+			if w.now >= missAt && !missed {
+				w.setOutput(401)
+				missed = true
+			}
+			if missed && w.now < missAt+50*tick {
+				return time.Hour
+			}
+			return each
+		})
+		require.Equal(t, w.latest.Epoch, w.members[far].epoch, "at %v each way", each)
+	}
+}

@@ -177,7 +177,9 @@ func (l *leader) send(now node.Time, r int, o offer) {
 			relay.told = l.certificate.Epoch
 		}
 	}
-	relay.owed = relay.told
+	if relay.owed != relay.told {
+		relay.owed, relay.owedBy = relay.told, relay.number
+	}
 	// A relay whose answer is late may have restarted, and could then not read a brief grant.
 	if late := relay.awaited && now >= relay.askedAt+l.link.Patience(relay.id); grant.Certificate == nil && !grant.Restore && !grant.Revoked && grant.Out == 0 && !grant.Unknown && !late {
 		grant.Stay = l.datedStay(r)

@@ -47,11 +47,11 @@ type relayState struct {
 	number  uint64
 	granted plan.Group
 	told    uint64
-	// owed is what told was at the last grant. An answer with an older epoch shows that it missed a notice,
+	// owed is what told has been since grant owedBy. An answer to that or a later one with an older epoch shows that it missed a notice,
 	// which is sent again. After two misses, its vouchers may be at fault, and it gets the certificate.
-	owed   uint64
-	misses int
-	sent   node.Time
+	owed, owedBy uint64
+	misses       int
+	sent         node.Time
 	// moved is the number of the last grant that named a group.
 	moved uint64
 	// ahead is set once it has a grant for the epoch in flight, and so may hold that epoch.
@@ -131,8 +131,8 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	relay.report, relay.heardAt = *report, m.Arrived
 	if report.Epoch >= relay.owed {
 		relay.misses = 0
-	} else if report.Answered == relay.number {
-		relay.told, relay.owed, relay.misses = report.Epoch, report.Epoch+1, relay.misses+1
+	} else if report.Answered >= relay.owedBy { // on a slow link, a later grant may always be on its way
+		relay.told, relay.owed, relay.owedBy, relay.misses = report.Epoch, report.Epoch+1, relay.number, relay.misses+1
 	}
 	l.known.Answered(r, report, m)
 	if wait := relay.attempt.answered(report, l.period/4); wait > 0 {
