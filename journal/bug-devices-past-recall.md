@@ -13,6 +13,4 @@ Found by an independent audit. Each has a test that is expected to fail, in `pro
 | An inverter restarts and forgets its limit | It rises before any request can show that | The reading before a write now counts too |
 | An owner writes a limit and no time, while the gateway is down | The revert time is one register for both, and must be set while a limit is in force | It is cleared once the gateway is back. `TestADeadGatewaysTimeEndsNoLimitOfAnOwners` |
 
-One more is open, though a cure may exist. With no agent, a site with no device whose node restarts within every 13 s stays held back. Its memory could store how much of the wait is left.
-But a copy of that file from an earlier outage, put back while the site is cut off from a live zone, reads just the same, and the site would rise under fast relays. A cure needs a file that
-is sealed as an agent's is, void after a reboot, and cleared before each promise. That was not built.
+A site whose node kept restarting is [now freed](bug-restarting-site.md).

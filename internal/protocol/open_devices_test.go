@@ -7,9 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
-	"github.com/epochrelay/epochrelay/internal/protocol/site"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
@@ -59,20 +57,4 @@ func TestAnInverterThatForgetsItsLimitNeverPassesItsCap(t *testing.T) {
 		p.run(tick)
 		require.False(t, p.limit == 2 && p.w.groups()[2] < 3, "it gives more than the relays are set for")
 	}
-}
-
-func TestASiteWhoseNodeKeepsRestartingIsFreedWithoutACoordinator(t *testing.T) {
-	bugtest.Open(t, "it is still held back")
-	w := newWorld(3)
-	m, spec := w.members[solarSite], site.SpecOf(w.plan, 0)
-	spec.Remote = true
-	w.cutAgents()
-	var s *site.Site
-	for range 3 {
-		s = site.New(w.now, m.config(), spec)
-		m.machine, m.due = s, 0
-		s.Set(w.now, plan.Status{Connected: true, Output: 900})
-		w.run(10 * time.Second)
-	}
-	require.EqualValues(t, 2, s.Limit(), "it is still held back")
 }

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"hash/fnv"
+	"os"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -12,6 +14,18 @@ import (
 // kernel will do for leases. Those that count suspension follow NTP, which may slew them by 8.3%.
 func Now() time.Duration {
 	return machine.now(read(unix.CLOCK_BOOTTIME), slewed(), read(unix.CLOCK_MONOTONIC_RAW))
+}
+
+// ClockID names the clock that Now reads, which starts afresh when the machine boots. It is 0 if that cannot be told.
+func ClockID() uint64 {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return 0
+	}
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // a kernel without the file has none
+	sum := fnv.New64a()
+	_, _ = sum.Write(append(boot, offsets...)) // documented never to fail
+	return sum.Sum64() | 1
 }
 
 var machine clock

@@ -70,6 +70,8 @@ type Config struct {
 	Outside Outside
 	// Memory is a relay's or a site's.
 	Memory *Memory
+	// Clock names the node's clock, if that runs on from one life to the next, and is otherwise 0.
+	Clock uint64
 }
 
 // PlanOf is the digest that a peer must have.

@@ -95,7 +95,7 @@ func (s *Site) inform(now node.Time, p *promise) node.Time {
 func (s *Site) promised(now node.Time, p *promise) time.Duration {
 	remaining, l := max(0, p.deadline-now), s.driver
 	switch {
-	case p.doubtful || l != nil && !l.obedient():
+	case p.doubtful || now < s.abstention.until || l != nil && !l.obedient():
 		return 0
 	case l == nil || max(p.cap, l.keeps(now)) == s.site.Top():
 		return remaining

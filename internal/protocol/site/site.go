@@ -51,8 +51,9 @@ type Site struct {
 	// driver is nil at a remote site, whose operator keeps it to its limit.
 	driver *driver
 	// gear is set at a switch.
-	gear *gear
-	veto veto
+	gear       *gear
+	veto       veto
+	abstention abstention
 
 	status      plan.Status
 	seq         uint64
@@ -96,6 +97,9 @@ func New(now node.Time, cfg node.Config, spec Spec) *Site {
 		}
 		p.permits.isolates = i >= len(spec.Isolates) || spec.Isolates[i]
 		s.zones = append(s.zones, p)
+	}
+	if spec.Remote {
+		s.recallPromises(now)
 	}
 	if s.site.Control == plan.Switched {
 		s.gear = &gear{sent: now - watchInterval}
@@ -223,6 +227,7 @@ func (s *Site) Receive(now node.Time, datagram []byte) {
 			if p := &s.zones[i]; p.leader.Admit(&s.cfg, m.From, body.Term, body.Certificate) {
 				s.obey(now, p, body)
 				s.putOffRest(now, m.From)
+				s.abstention.last = 0
 			}
 		}
 	case *wire.Recover:
@@ -293,7 +298,7 @@ func (s *Site) renew(now node.Time, p *promise, stamp node.Time) {
 // Step implements node.Machine.
 func (s *Site) Step(now node.Time) node.Time {
 	s.settle(now)
-	next := s.restrict(now)
+	next := min(s.abstain(now), s.restrict(now))
 	for i := range s.zones {
 		p := &s.zones[i]
 		p.leader.Keep(now, &s.cfg, p.epoch)

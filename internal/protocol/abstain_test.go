@@ -1,0 +1,107 @@
+package protocol_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
+)
+
+// remoteSite is a site with no device, and every copy of its memory that was ever stored.
+type remoteSite struct {
+	*member
+	*site.Site
+	copies []map[node.Fact]uint64
+}
+
+func newRemoteSite() *remoteSite {
+	r := &remoteSite{member: newWorld(3).members[solarSite], copies: make([]map[node.Fact]uint64, 1)}
+	r.boot(0, 1, 100)
+	r.w.run(5 * time.Second)
+	return r
+}
+
+// boot starts its node on a clock, from a copy that is some writes old.
+func (r *remoteSite) boot(age int, clock uint64, output int16) {
+	r.memory = node.NewMemory(r.copies[max(0, len(r.copies)-1-age)], false, func(facts map[node.Fact]uint64) { r.copies = append(r.copies, facts) })
+	cfg, spec := r.config(), site.SpecOf(r.w.plan, 0)
+	cfg.Clock, spec.Remote = clock, true
+	r.Site = site.New(r.w.now, cfg, spec)
+	r.machine, r.due = r.Site, 0
+	r.Set(r.w.now, plan.Status{Connected: true, Output: output})
+}
+
+func TestASiteWhoseNodeKeepsRestartingIsFreedWithoutACoordinator(t *testing.T) {
+	r := newRemoteSite()
+	r.w.cutAgents()
+	for life := range 6 {
+		r.boot(0, 1, 900)
+		r.w.run(4 * time.Second)
+		require.Equal(t, life >= 2, r.Limit() == 2, "in life %d", life)
+		r.machine = nil
+		r.w.run(time.Second)
+	}
+	for _, m := range r.w.members {
+		m.cut = false
+	}
+	r.boot(0, 1, 100)
+	r.w.run(6 * time.Second)
+	require.EqualValues(t, 1, r.w.counted(), "it promises again")
+}
+
+func TestAnAbstentionOnAnotherClockFreesNoSite(t *testing.T) {
+	for clock, want := range map[uint64]plan.Level{1: 2, 2: 0, 0: 0} {
+		r := newRemoteSite()
+		r.w.cutAgents()
+		r.boot(0, 1, 900)
+		r.w.run(15 * time.Second)
+		r.boot(0, clock, 900)
+		require.Equal(t, want, r.Limit())
+	}
+}
+
+// Its zone runs throughout, and it is cut off, killed and given old copies at random.
+func TestNoCopyOfItsMemoryLetsASiteRiseUnderFastRelays(t *testing.T) {
+	t.Parallel()
+	relied, freed := 0, 0
+	for seed := range uint64(20) {
+		r, random := newRemoteSite(), rand.New(rand.NewPCG(seed, 2))
+		watch := func(most time.Duration) {
+			for range random.Int64N(int64(most / (10 * tick))) {
+				r.w.run(10 * tick)
+				require.False(t, r.machine != nil && r.Limit() == 2 && r.w.groups()[2] < 3, "seed %d at %v", seed, r.w.now)
+			}
+		}
+		for range 8 {
+			r.cut = false
+			r.boot(random.IntN(2)*random.IntN(4), 1, 100)
+			watch(7 * time.Second)
+			relied += int(3 - r.w.groups()[2])
+			for range 1 + random.IntN(3) {
+				r.cut, r.machine = true, nil
+				watch(time.Second)
+				r.boot(random.IntN(2)*random.IntN(4), 1, 900)
+				watch(9 * time.Second)
+				freed += int(r.Limit())
+			}
+		}
+	}
+	require.Greater(t, min(relied, freed), 20, "or this tests nothing")
+}
+
+// It cannot know that no leader renewed its promise as it died, and no copy that says so can be believed.
+func TestASiteWhoseNodeRestartsOnceInAnOutageIsFreedInTime(t *testing.T) {
+	bugtest.Open(t, "it is still held back")
+	r := newRemoteSite()
+	r.w.cutAgents()
+	r.w.run(3 * time.Second)
+	r.boot(0, 1, 900)
+	r.w.run(12 * time.Second)
+	require.EqualValues(t, 2, r.Limit(), "it is still held back")
+}

@@ -1,0 +1,19 @@
+# A site whose node kept restarting was held back for ever
+
+Found by an independent audit. With no agent, a site with no device waited out a full promise after each start, so one that restarted every 10 s never gave anything.
+
+A node must assume that its last life was renewed as it died. It cannot tell a dead zone from a partition, behind which relays rely on that promise.
+
+| Option | Result |
+|---|---|
+| Store "no promise stands", and clear that before the next | A copy that is put back releases a live promise. The model with `-DMARK` fails so |
+| Store the promises' end with "and none is made for 3 s", only after a leader has been silent | A random test broke P1: a life on an older copy promised, and the next was given the newer |
+| Every life abstains from its start, by ignoring renewals | The same test broke P1 again: the deadline that a life assumes was itself reported as a promise |
+| **Every life reports no promise until its abstention is over** | Chosen. The stored statement is true for ever, whichever copy is read |
+
+It is stored with the name of the machine's boot, since it is about that clock. The price is 3 s at nameplate after each start of such a node, and a write each second for up to a minute if no leader speaks.
+
+One restart in an outage still costs 13 s from that start. Knowing sooner needs a stored word that each renewal makes false, which is the first option.
+`TestASiteWhoseNodeRestartsOnceInAnOutageIsFreedInTime` is expected to fail.
+
+The tests are in `protocol/abstain_test.go`. The models and the seeded search have no abstention: their clocks end with a node's life.
