@@ -81,6 +81,45 @@ func TestAnInverterWhoseAnswersAreLostIsNotHeldBackForGood(t *testing.T) {
 	require.EqualValues(t, 2, p.limit)
 }
 
+// away has the inverter's gateway fail to reach it for a time.
+func (p *pacedPlant) away(d time.Duration) {
+	s := p.machine.(*site.Site)
+	s.Changed(p.w.now, nil)
+	if !p.polling && p.command == nil && len(p.requests) > 0 {
+		p.command = new(device.SiteCommand) // one that was under way
+	}
+	for range d / (100 * tick) {
+		if p.due = 0; p.command != nil {
+			p.command = nil
+			s.Answered(p.w.now, device.SiteAnswer{})
+		}
+		p.w.run(100 * tick)
+	}
+	p.requests, p.polling = nil, true
+}
+
+func TestRelaysAreReadyForAnInverterThatComesBackWithNoLimit(t *testing.T) {
+	for gone, want := range map[time.Duration]plan.Group{time.Second: 2, 2200 * tick: 3} {
+		p, _ := limitedSlowly()
+		p.away(gone)
+		require.Equal(t, want, p.w.groups()[2], "after %v", gone)
+		p.run(10 * time.Second)
+		require.EqualValues(t, 2, p.w.groups()[2])
+	}
+}
+
+func TestAnInverterThatKeepsDroppingOutStopsMovingRelays(t *testing.T) {
+	p, _ := limitedSlowly()
+	for drop := range 14 {
+		if drop == 10 {
+			p.w.events = nil
+		}
+		p.away(3 * time.Second)
+		p.run(15 * time.Second)
+	}
+	require.Zero(t, p.w.headMoves())
+}
+
 // Its gateway needs some seconds of requests on end to find its models.
 func TestANodeWithNoReadingYetKeepsItsLeadersWordFresh(t *testing.T) {
 	w := newWorld(3)

@@ -16,6 +16,8 @@ const (
 	// stuckFor is how long failed reads or writes may hold a site back, before its limit is left to end by itself.
 	// That takes 14 s even if the fault ends at once, so it is only for one that has lasted much longer.
 	stuckFor = 30 * time.Second
+	// awayFor is longer than a new connection and its first reading take, and shorter than an inverter's restart.
+	awayFor = 2 * time.Second
 	// meterError is how far a measured output may be above a limit that it is sitting on.
 	meterError = 5
 )
@@ -34,8 +36,9 @@ type driver struct {
 	// Until quietUntil a write may yet take effect. settled is set by a reading asked for after that.
 	quietUntil node.Time
 	settled    bool
-	// reading is the last, or nil while the equipment is away.
+	// reading is the last, or nil while the equipment is away, as it has been since lostAt.
 	reading *device.SiteReading
+	lostAt  node.Time
 
 	// written is the last write that worked, at writtenAt. Its Revert is 0 if there is none in force.
 	written   device.SiteCommand
@@ -182,6 +185,9 @@ func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Tim
 	if l.rest.end(now) {
 		// A timer has run out, so the last reading is stale.
 		l.failures, l.settled, l.reading = 0, false, nil
+	}
+	if l.lostAt = min(l.lostAt, now); l.reading != nil {
+		l.lostAt = node.Never
 	}
 	if l.reading != nil && l.reading.Level >= level || l.rested {
 		l.freeAt = now

@@ -34,6 +34,8 @@ type reporting struct {
 	alerted node.Time
 	alerts  int
 	pace    node.Pace
+	// reliedUntil is when the last promise that it reported ends.
+	reliedUntil node.Time
 	// backlog is how much longer than usual the zone has said that a save may take.
 	backlog time.Duration
 }
@@ -79,6 +81,7 @@ func (s *Site) inform(now node.Time, p *promise) node.Time {
 		}
 		p.last, p.reportDue, p.asked, next = report, false, renewing, node.Never
 		s.link.Send(now, p.leader.Leader, &p.last)
+		p.reliedUntil = now + report.Remaining
 		p.retryAt = now + p.backlog + p.backOff(s.link.Patience(p.leader.Leader))
 		p.retries = min(p.retries+1, 12)
 	}
@@ -89,6 +92,20 @@ func (s *Site) inform(now node.Time, p *promise) node.Time {
 		return next
 	}
 	return min(next, p.retryAt, s.alert(now, p))
+}
+
+// recant cuts short the promise of equipment that has been out of reach for a while, since it may be restarting, and
+// would come back with no limit. The zone takes that for a lapse, and so rests a link that keeps dropping out.
+func (s *Site) recant(now node.Time, p *promise) node.Time {
+	if now >= p.reliedUntil || p.last.Cap == s.site.Top() {
+		return node.Never
+	}
+	if at := max(s.driver.lostAt+awayFor, p.retryAt); now < at {
+		return at
+	}
+	p.last.Remaining, p.reportDue, p.retryAt = time.Millisecond, true, now+longestRetry
+	s.link.Send(now, p.leader.Leader, &p.last)
+	return p.retryAt
 }
 
 // promised is how long the site keeps to the cap that it reports, even if its node dies now.

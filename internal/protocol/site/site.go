@@ -311,6 +311,8 @@ func (s *Site) Step(now node.Time) node.Time {
 		// Each new leader asks. To a zone, equipment that cannot be read is a silent site.
 		if p.leader.Leader != 0 && (s.driver == nil || s.seq > 0 && s.driver.reading != nil) && (s.gear == nil || s.gear.speaks()) {
 			next = min(next, s.inform(now, p))
+		} else if s.driver != nil {
+			next = min(next, s.recant(now, p))
 		} else if s.gear != nil {
 			s.excuse(now, p)
 		}
