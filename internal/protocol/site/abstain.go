@@ -15,8 +15,8 @@ const (
 	// clockFact names the clock of the other two.
 	clockFact, endFact, abstainFact node.Fact = "clock", "promises_end", "abstains_until"
 
-	// abstainFor covers a restart, and abstainEvery a write.
-	abstainFor, abstainEvery = 3 * time.Second, time.Second
+	// AbstainFor covers a restart, and abstainEvery a write.
+	AbstainFor, abstainEvery = 3 * time.Second, time.Second
 	// abstainUpTo spares the disk in a long outage. A node that has run for so long is not one that keeps restarting.
 	abstainUpTo = time.Minute
 )
@@ -34,7 +34,7 @@ func (s *Site) recallPromises(now node.Time) {
 	if s.cfg.Clock == 0 || memory == nil || s.site.Control != plan.Permit {
 		return
 	}
-	s.abstention = abstention{until: now + abstainFor, next: now, last: now + abstainUpTo}
+	s.abstention = abstention{until: now + AbstainFor, next: now, last: now + abstainUpTo}
 	if memory.Get(clockFact) == s.cfg.Clock && now < node.Time(memory.Get(abstainFact)) {
 		for i := range s.zones {
 			s.zones[i].deadline = min(s.zones[i].deadline, node.Time(memory.Get(endFact)))
@@ -50,7 +50,7 @@ func (s *Site) abstain(now node.Time) node.Time {
 		for i := range s.zones {
 			end = max(end, s.zones[i].deadline)
 		}
-		a.until, a.next = now+abstainFor, now+abstainEvery
+		a.until, a.next = now+AbstainFor, now+abstainEvery
 		s.cfg.Memory.Set(clockFact, s.cfg.Clock)
 		s.cfg.Memory.Set(endFact, uint64(end))
 		s.cfg.Memory.Set(abstainFact, uint64(a.until))

@@ -17,6 +17,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 	"github.com/epochrelay/epochrelay/internal/testbed/worker"
@@ -93,8 +94,10 @@ type launcher struct {
 
 	launched, zero, said time.Duration
 	ready                bool
-	meter                meter
-	failures             atomic.Int64
+	// unsettled is when a relay last had no epoch.
+	unsettled node.Time
+	meter     meter
+	failures  atomic.Int64
 }
 
 // Play runs the share to the scenario's end, and leaves its raw history in the work folder. No
@@ -239,9 +242,12 @@ func (l *launcher) look() {
 	}
 	now := host.Now()
 	state := fmt.Sprintf("%d processes run, and %d relays have yet to hold an epoch", len(l.processes), waiting)
+	if waiting > 0 || l.unsettled == 0 {
+		l.unsettled = now
+	}
 	if l.ready {
 		state = "waiting for other machines"
-	} else if l.ready = waiting == 0; l.ready {
+	} else if l.ready = waiting == 0 && now >= l.unsettled+l.warmUp(); l.ready {
 		l.Say("%d processes run, and every relay holds an epoch, after %.1f s", len(l.processes), (now - l.launched).Seconds())
 		l.said = now
 		l.Machine.Ready()
@@ -251,6 +257,14 @@ func (l *launcher) look() {
 	}
 	l.sayNowAndThen(state)
 	l.loop.At(now+lookEvery, l.look)
+}
+
+// warmUp is how long after their leaders' first word the sites take to promise anything.
+func (l *launcher) warmUp() time.Duration {
+	if slices.ContainsFunc(l.Timeline.Plan.Sites, func(s plan.Site) bool { return s.Control == plan.Permit && l.Timeline.Remote(&s) }) {
+		return site.AbstainFor
+	}
+	return 0
 }
 
 // begin sets the scenario going.
