@@ -49,6 +49,9 @@ then read back explains nothing more. A life that may have had a forerunner coun
 The same reading found four more. A doubt ran out while its limit stood, which then became permanent. A late clearing of the time made the gateway's limit look like the owner's. Each write cleared an owner's
 own time of disconnection. An inverter that gave no `WMax` at night could not be read until morning. The test of the timer now watches first, and looks away only if that kept the limit up.
 
+An independent test of the clients found that the gateway's own polls passed a timer which a renewal does not restart, if reads restart it. The site then gave full output under a cap of 30%.
+Such an inverter is now left alone after the second write, until the first time must be over. `TestReadsThatRestartATimerPassNoBadOne` shows it.
+
 | Not taken | Why |
 |---|---|
 | Limits that no owner would choose, such as 29% for 30% | It costs yield on every site, and is one more guess about owners |

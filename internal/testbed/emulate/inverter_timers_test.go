@@ -99,6 +99,21 @@ func TestAnInverterWhoseTimerFailsItsTestIsNeverLimited(t *testing.T) {
 	}
 }
 
+func TestReadsThatRestartATimerPassNoBadOne(t *testing.T) {
+	t.Parallel()
+	for want, quirks := range map[device.Outcome][]emulate.Quirk{device.Done: nil, device.Refused: {emulate.TimerOnChange}} {
+		inVirtualTime(t, func(t *testing.T, n network) {
+			bench, err := emulate.NewInverterBenchIn(n, n.anyPort, solar.KVA, device.SiteSpec{WriteBound: time.Second, ReadsRestart: true}, quiet, quirks...)
+			require.NoError(t, err)
+			t.Cleanup(bench.Close)
+			bench.Offer(giving(900))
+			p := untested(t, n, bench)
+			p.tries()
+			require.Equal(t, want, p.tries())
+		})
+	}
+}
+
 func TestARenewalCountsOnlyIfTheTimerShowsIt(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T, n network) {

@@ -288,6 +288,7 @@ func TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd(t *testing.T) {
 	for lasts, within := range map[uint16]time.Duration{5: time.Second, 12: 17 * time.Second, 20: 22 * time.Second} {
 		withMock(t, asItIs, func(m *mock) {
 			require.True(t, m.governs(1))
+			m.write(1) // the first waited for the test, and so had a short time
 			m.set(map[int]uint16{atConnRevert: lasts, atConn: 0})
 			time.Sleep(within)
 			require.Equal(t, time.Duration(lasts)*time.Second, m.told.Load().Lingers)

@@ -33,6 +33,9 @@ type Trial struct {
 	Gap, Obey time.Duration
 	// Wait returns at a time. Unless it must be quiet, it may read the inverter meanwhile.
 	Wait func(until time.Time, quiet bool) error
+
+	// readsRestart is set once Lifts has seen reads keep a limit up.
+	readsRestart bool
 }
 
 // Slightest is the least that the inverter can be limited, whatever it rounds. CanWrite must hold.
@@ -41,11 +44,11 @@ func (v *Inverter) Slightest() float64 { return v.Settable(0.99) }
 func seconds(d time.Duration) uint16 { return uint16(math.Ceil(d.Seconds())) }
 
 // lead is long enough for a write to show, and for a look at it.
-func (t Trial) lead() time.Duration { return min(max(shortestTrial, 3*t.Gap, t.Obey), 5*time.Second) }
+func (t *Trial) lead() time.Duration { return min(max(shortestTrial, 3*t.Gap, t.Obey), 5*time.Second) }
 
 // Lifts watches the slightest limit read back, and end by itself. Its time is written alone first, or a device
 // that ignores that would be left under a limit for good.
-func (t Trial) Lifts() error {
+func (t *Trial) Lifts() error {
 	lasts, limit := seconds(max(shortestTrial, min(4*t.Gap, 8*time.Second))), t.Slightest()
 	if err := t.write([]setting{{limits[t.controls()].revert, lasts, true}}); err != nil {
 		return err
@@ -60,8 +63,8 @@ func (t Trial) Lifts() error {
 		return err
 	}
 	// Only where reads restart the timer must it be left alone, and so miss an owner who writes under it.
-	for _, quiet := range [...]bool{false, true} {
-		if err := t.look(time.Now().Add(time.Duration(lasts)*time.Second+lookAfter), quiet, limit); err != nil || !t.shows(limit) {
+	for _, t.readsRestart = range [...]bool{false, true} {
+		if err := t.look(time.Now().Add(time.Duration(lasts)*time.Second+lookAfter), t.readsRestart, limit); err != nil || !t.shows(limit) {
 			return err
 		}
 	}
@@ -69,35 +72,35 @@ func (t Trial) Lifts() error {
 }
 
 // Restarts watches a limit outlast its time when it is written again. That is left in force, for a few seconds.
-func (t Trial) Restarts(limit float64) error {
+func (t *Trial) Restarts(limit float64) error {
 	first := time.Duration(seconds(t.lead()+2*leeway)) * time.Second
-	second, began := first+lookAfter-t.lead()+2*leeway, time.Now()
-	for _, stage := range []struct {
-		lasts, lookAt time.Duration
-		fault         string
-	}{
-		{first, t.lead(), "the limit that is written does not read back"},
-		{second, first + lookAfter, "writing again does not restart it"},
-	} {
-		writtenAt := time.Now()
-		if err := t.write(t.settings(limit, seconds(stage.lasts))); err != nil {
+	end, lookAt := time.Now().Add(first+lookAfter), time.Now().Add(t.lead())
+	for stage, fault := range [...]string{"the limit that is written does not read back", "writing again does not restart it"} {
+		lasts, writtenAt, quiet := first, time.Now(), stage > 0 && t.readsRestart
+		if quiet { // the last request may have restarted the first time in full, and any other would hide that the second does not run
+			lookAt = writtenAt.Add(first + lookAfter)
+			lasts = first + lookAfter + 2*leeway
+		} else if stage > 0 {
+			lasts, lookAt = first+lookAfter-t.lead()+2*leeway, end
+		}
+		if err := t.write(t.settings(limit, seconds(lasts))); err != nil {
 			return err
 		}
-		switch err := t.look(began.Add(stage.lookAt), false, limit); {
+		switch err := t.look(lookAt, quiet, limit); {
 		case err != nil:
 			return err
 		case t.shows(limit):
-		case time.Since(writtenAt) > stage.lasts-leeway:
+		case time.Since(writtenAt) > lasts-leeway:
 			return ErrSpoiled
 		default:
-			return fmt.Errorf("%w: %s", ErrUnproven, stage.fault)
+			return fmt.Errorf("%w: %s", ErrUnproven, fault)
 		}
 	}
 	return nil
 }
 
 // await looks until a write shows, for as long as the device may take.
-func (t Trial) await(limit float64, shown func() bool, fault string) error {
+func (t *Trial) await(limit float64, shown func() bool, fault string) error {
 	for at, end := time.Now(), time.Now().Add(t.Obey); ; at = time.Now().Add(100 * time.Millisecond) {
 		if err := t.look(at, true, limit); err != nil || shown() {
 			return err
@@ -109,7 +112,7 @@ func (t Trial) await(limit float64, shown func() bool, fault string) error {
 }
 
 // look reads the controls at a time. Any restriction but the trial's limit spoils the test.
-func (t Trial) look(at time.Time, quiet bool, limit float64) error {
+func (t *Trial) look(at time.Time, quiet bool, limit float64) error {
 	if err := t.Wait(at, quiet); err != nil {
 		return err
 	}
@@ -138,7 +141,7 @@ func (t Trial) look(at time.Time, quiet bool, limit float64) error {
 }
 
 // shows reports whether the controls hold a limit as it was written.
-func (t Trial) shows(limit float64) bool {
+func (t *Trial) shows(limit float64) bool {
 	found, _ := t.limitIn(t.controls())
 	return found != NoLimit && Near(found, limit) && t.Revert() == t.ledger.last.revert
 }
