@@ -261,8 +261,11 @@ func (l *launcher) look() {
 
 // warmUp is how long after their leaders' first word the sites take to promise anything.
 func (l *launcher) warmUp() time.Duration {
-	if slices.ContainsFunc(l.Timeline.Plan.Sites, func(s plan.Site) bool { return s.Control == plan.Permit && l.Timeline.Remote(&s) }) {
-		return site.AbstainFor
+	abstains := func(s plan.Site) bool { return s.Control == plan.Permit && l.Timeline.Remote(&s) }
+	for _, s := range l.stations {
+		if slices.ContainsFunc(s.Zones, func(z *plan.Zone) bool { return slices.ContainsFunc(z.Sites, abstains) }) {
+			return site.AbstainFor
+		}
 	}
 	return 0
 }
