@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -227,4 +228,89 @@ func TestATransferIsNotDeclinedForTheLineThatItHasOpened(t *testing.T) {
 	w.members[tie].gear.stuck = false
 	w.run(2 * time.Second)
 	require.Equal(t, plan.Away, w.position(tie))
+}
+
+func TestNoSwitchWaitsForADeadNodeThatTheLogHasWithNoSwitchgear(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := sharingALine(false)
+	w.attend(tie)
+	w.play(t, "ask s1; run 1s; kill s2")
+	w.replaceLeader(t)
+	w.play(t, "withdraw s1; run 2s")
+	require.Equal(t, plan.Home, w.position(boundary))
+}
+
+func TestASwitchThatTripsWhileAnotherIsInForceDoesNotFollowIt(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := sharingALine(false)
+	w.play(t, "ask s2; run 8s")
+	w.members[boundary].handle(plan.Open, false)
+	w.play(t, "withdraw s2")
+	w.stays(t, tie, plan.Away)
+}
+
+func TestASwitchThatStaysOpenAsAnotherClosesDidNotFollowIt(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := sharingALine(false)
+	w.play(t, "ask s2; run 1s")
+	w.members[boundary].handle(plan.Open, false)
+	w.play(t, "withdraw s2; run 2s")
+	w.members[tie].lockOut()
+	w.play(t, "ask s2; run 3ms; withdraw s2")
+	w.stays(t, tie, plan.Open)
+}
+
+func TestAnAnswerToARollDoesNotLastLongerForAMoveThatIsRefused(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := sharingALine(true)
+	w.play(t, "ask s1; run 1s")
+	w.members[boundary].gear.stuck = true
+	w.play(t, "withdraw s1; run 18s; kill leader follower1")
+	w.members[tie].handle(plan.Open, true)
+	w.run(time.Second)
+	w.members[boundary].gear.stuck = false
+	w.stays(t, boundary, plan.Away)
+}
+
+func TestASwitchWaitsForSwitchgearThatIsSlowToRead(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := sharingALine(false)
+	w.members[boundary].gear.lag = 700 * tick
+	w.play(t, "run 10s; ask s2; run 10s")
+	require.Equal(t, plan.Away, w.position(tie))
+	w.play(t, "withdraw s2; run 10s")
+	require.Equal(t, plan.Home, w.position(tie))
+}
+
+func TestAnOrderLapsesWhileItsNodeWaitsForTheLog(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	w := withTie()
+	w.play(t, "ask s1; run 1s; pickup r0.0; withdraw s1; run 1s; kill leader follower1; start s1; run 1s")
+	w.members[boundary].pauseFor(15*time.Second, func() {})
+	w.play(t, "start leader follower1; dropout r0.0; run 3s")
+	w.stays(t, boundary, plan.Open)
+}
+
+func TestARequestThatLapsesBarsAsALockoutDoes(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	for _, restart := range []bool{false, true} {
+		w := sharingALine(true)
+		w.play(t, "output 900; run 2s; pickup r0.0; ask s2; run 1s")
+		if w.members[tie].pauseFor(15*time.Second, func() {}); restart {
+			w.play(t, "kill s2; run 15s; start s2")
+		}
+		w.play(t, "dropout r0.0; run 3s; ask s1")
+		w.stays(t, boundary, plan.Home)
+	}
+}
+
+func TestAWithdrawnTieStaysClosedWhileItsRelaysCannotGoBack(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	for trouble, end := range map[string]string{"cut r0.0": "heal r0.0", "panel-4 r0.0": "hand-back r0.0; run 100ms; order r0.0"} {
+		w := sharingALine(false)
+		w.play(t, "ask s2; run 1s; "+trouble+"; run 8s; withdraw s2")
+		w.stays(t, tie, plan.Away, trouble)
+		w.play(t, end+"; run 3s")
+		require.Equal(t, plan.Home, w.position(tie), trouble)
+	}
 }

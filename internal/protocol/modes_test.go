@@ -82,6 +82,8 @@ type gear struct {
 	command *device.SwitchCommand
 	// stuck has it refuse to move. attended says that it is not its node's to work.
 	stuck, attended bool
+	// lag is added to each answer's time, of which waited has passed.
+	lag, waited time.Duration
 	// closing, if set, sees each closing before it is made.
 	closing func(plan.Position)
 }
@@ -98,8 +100,11 @@ func (m *member) startSwitch() {
 }
 
 func (m *member) advanceSwitch() {
-	if c := m.gear.command; c != nil {
+	if c := m.gear.command; c != nil && m.gear.waited < m.gear.lag {
+		m.gear.waited += tick
+	} else if c != nil {
 		outcome := device.Done
+		m.gear.waited = 0
 		if m.gear.command = nil; c.Move && m.gear.stuck || c.Writes() && m.gear.Local {
 			outcome = device.Refused
 		} else if c.Move {

@@ -1,16 +1,19 @@
 package api_test
 
 import (
+	"net/url"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 func TestARequestThatLandsAfterALockoutIsNoOrder(t *testing.T) {
@@ -85,5 +88,40 @@ func TestASwitchThatIsOnlyReportedIsNotPermittedUntilItsRelaysHaveMoved(t *testi
 		require.False(t, s.Permitted)
 		thaw()
 		c.await("its permit", func() bool { return decoded[control.Standing](c, "GET", path, "").Permitted })
+	})
+}
+
+func TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		thaw := g.freeze(operator)
+		g.turn("hand open")
+		time.Sleep(2 * time.Second)
+		g.turn("local off")
+		time.Sleep(2 * time.Second)
+		thaw() // an order in its socket is read only now
+		require.Equal(t, control.NotTaken, g.call("DELETE", g.path+longWait, "").code)
+		time.Sleep(3 * time.Second)
+		g.made()
+		g.must("DELETE", g.path+longWait, "")
+	})
+}
+
+func TestAWithdrawnTieWaitsClosedForARelayToBeBypassed(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		g.must("PUT", g.path+longWait, "")
+		zone := g.plan.Zones[0]
+		mode := &zone.Modes[zone.ModeOf(g.id.Index())-1]
+		r := mode.Moves[slices.IndexFunc(mode.Moves, func(m plan.Move) bool { return slices.Contains(mode.Spares, m.Relay) })].Relay
+		g.stops[node.Relay(0, r)]()
+		time.Sleep(10 * time.Second)
+		refusal := g.call("DELETE", g.path+"?wait=2s", "").refusal()
+		g.made("open", "away")
+		require.Contains(t, refusal.Message, zone.Relays[r].Name+", which is silent")
+		g.must("PUT", "/v1/relays/"+url.PathEscape(zone.Relays[r].Name)+"/bypass"+longWait, "")
+		g.awaitShown("home")
 	})
 }
