@@ -23,3 +23,10 @@ The node times a pause, and the zone's leader a dead node (`TestAnOrderLapsesIfI
 
 `TestSwitchesInAnyOrder` found that an order which was given in a lockout still acted, if a later one had closed the switch before it arrived. Its age now counts in every state.
 It also showed that repeating a transfer with no switchgear gave leave to close beside a lockout, if the permit had come after the first answer. The API now refuses that (`TestARepeatGivesNoLeaveToCloseOntoALockout`).
+
+## What a second test found
+
+| It showed as | Fix | Test |
+|---|---|---|
+| An order waited in the socket of a paused API | One that is read within 2 s of a pause counts as given before it. A ticket cannot date it: `ctl` fetches that after the pause too | `TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped` |
+| No order lapsed while a restarted node waited for its log, and a lapsed request barred less than a lockout | A lapse is one more way of being overtaken | `TestAnOrderLapsesWhileItsNodeWaitsForTheLog`, `TestARequestThatLapsesBarsAsALockoutDoes` |

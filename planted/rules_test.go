@@ -149,7 +149,7 @@ var rules = []rule{
 	without("HOLD_WAITS", "AHoldIsNotInForceUntilItsSwitchHasAnswered", change{"agent/switches.go", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(l.holds) == 0"}),
 	without("FOUND_IS_NO_ORDER", "ARefusalOutlastsRestarts", foundIsOrder),
 	without("LOG_USE_FIRST", "AnOrderIsUsedOnceThoughNoZoneHearsThatItWas", change{"site/recall.go", "was == node.Closing && g.Position == plan.Home", "was == node.Closing"}),
-	without("HALT_WHEN_OPENED", "ASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder", change{"site/course.go", "return node.Course{State: node.Halted}", "return node.Course{State: node.Returning}"}),
+	without("HALT_WHEN_OPENED", "ASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder", change{"site/course.go", "return node.Course{State: node.Halted, Reason: why}", "return node.Course{State: node.Returning}"}),
 	without("READ_BEFORE_MOVE", "NoMoveRestsOnAReadingFromBeforeAPause", change{"site/switch.go", "return g.readAt + freshFor + 4*g.usual", "return g.readAt + time.Hour"}),
 	without("REMEMBER_HALT", "ALockoutThatNoZoneHeardOfOutlastsARestart", change{"site/recall.go", "(own == 0 || ", "(true || "}),
 	without("SEEN_AFTER_HALT", "ARequestThatMayHaveChangedInALockoutIsNoOrder", change{"site/course.go", "(is.Local || was.Local) && ", "is.Local && "}),

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -231,7 +230,6 @@ func TestATransferIsNotDeclinedForTheLineThatItHasOpened(t *testing.T) {
 }
 
 func TestNoSwitchWaitsForADeadNodeThatTheLogHasWithNoSwitchgear(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := sharingALine(false)
 	w.attend(tie)
 	w.play(t, "ask s1; run 1s; kill s2")
@@ -241,7 +239,6 @@ func TestNoSwitchWaitsForADeadNodeThatTheLogHasWithNoSwitchgear(t *testing.T) {
 }
 
 func TestASwitchThatTripsWhileAnotherIsInForceDoesNotFollowIt(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := sharingALine(false)
 	w.play(t, "ask s2; run 8s")
 	w.members[boundary].handle(plan.Open, false)
@@ -250,7 +247,6 @@ func TestASwitchThatTripsWhileAnotherIsInForceDoesNotFollowIt(t *testing.T) {
 }
 
 func TestASwitchThatStaysOpenAsAnotherClosesDidNotFollowIt(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := sharingALine(false)
 	w.play(t, "ask s2; run 1s")
 	w.members[boundary].handle(plan.Open, false)
@@ -261,7 +257,6 @@ func TestASwitchThatStaysOpenAsAnotherClosesDidNotFollowIt(t *testing.T) {
 }
 
 func TestAnAnswerToARollDoesNotLastLongerForAMoveThatIsRefused(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := sharingALine(true)
 	w.play(t, "ask s1; run 1s")
 	w.members[boundary].gear.stuck = true
@@ -273,7 +268,6 @@ func TestAnAnswerToARollDoesNotLastLongerForAMoveThatIsRefused(t *testing.T) {
 }
 
 func TestASwitchWaitsForSwitchgearThatIsSlowToRead(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := sharingALine(false)
 	w.members[boundary].gear.lag = 700 * tick
 	w.play(t, "run 10s; ask s2; run 10s")
@@ -283,7 +277,6 @@ func TestASwitchWaitsForSwitchgearThatIsSlowToRead(t *testing.T) {
 }
 
 func TestAnOrderLapsesWhileItsNodeWaitsForTheLog(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	w := withTie()
 	w.play(t, "ask s1; run 1s; pickup r0.0; withdraw s1; run 1s; kill leader follower1; start s1; run 1s")
 	w.members[boundary].pauseFor(15*time.Second, func() {})
@@ -292,7 +285,6 @@ func TestAnOrderLapsesWhileItsNodeWaitsForTheLog(t *testing.T) {
 }
 
 func TestARequestThatLapsesBarsAsALockoutDoes(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	for _, restart := range []bool{false, true} {
 		w := sharingALine(true)
 		w.play(t, "output 900; run 2s; pickup r0.0; ask s2; run 1s")
@@ -305,7 +297,6 @@ func TestARequestThatLapsesBarsAsALockoutDoes(t *testing.T) {
 }
 
 func TestAWithdrawnTieStaysClosedWhileItsRelaysCannotGoBack(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	for trouble, end := range map[string]string{"cut r0.0": "heal r0.0", "panel-4 r0.0": "hand-back r0.0; run 100ms; order r0.0"} {
 		w := sharingALine(false)
 		w.play(t, "ask s2; run 1s; "+trouble+"; run 8s; withdraw s2")

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -92,7 +91,6 @@ func TestASwitchThatIsOnlyReportedIsNotPermittedUntilItsRelaysHaveMoved(t *testi
 }
 
 func TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	inBubble(t, func(t *testing.T, w host.World) {
 		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
 		thaw := g.freeze(operator)
@@ -109,7 +107,6 @@ func TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped(t *testing.T)
 }
 
 func TestAWithdrawnTieWaitsClosedForARelayToBeBypassed(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	inBubble(t, func(t *testing.T, w host.World) {
 		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
 		g.must("PUT", g.path+longWait, "")
@@ -121,6 +118,9 @@ func TestAWithdrawnTieWaitsClosedForARelayToBeBypassed(t *testing.T) {
 		refusal := g.call("DELETE", g.path+"?wait=2s", "").refusal()
 		g.made("open", "away")
 		require.Contains(t, refusal.Message, zone.Relays[r].Name+", which is silent")
+		g.mutex.Lock()
+		g.bypassed = zone.Relays[r].Name
+		g.mutex.Unlock()
 		g.must("PUT", "/v1/relays/"+url.PathEscape(zone.Relays[r].Name)+"/bypass"+longWait, "")
 		g.awaitShown("home")
 	})

@@ -28,6 +28,8 @@ type geared struct {
 
 	mutex sync.Mutex
 	moves []string
+	// bypassed names a relay that trips nothing, and so may be on any group.
+	bypassed string
 }
 
 func runningGeared(t *testing.T, w host.World, kind plan.Kind, protocol gateway.Protocol) *geared {
@@ -68,6 +70,7 @@ func (g *geared) moved(to string, byHand bool) {
 		mode := &zone.Modes[number-1]
 		for r, path := range zone.Paths(mode) {
 			switch group, name := g.relays[node.Relay(zone.Index, r)].Group(), zone.Relays[r].Name; {
+			case name == g.bypassed:
 			case to == "away" && len(path) > 1:
 				assert.Equal(g.t, path[len(path)-1], group, "it closed away before %s was ready", name)
 			case to == "home" && mode.Isolated:

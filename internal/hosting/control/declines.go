@@ -38,15 +38,18 @@ func (d *Client) declines(site *plan.Site, read uint64) node.Declined {
 	return node.Declined{}
 }
 
-// foreseeDecline refuses a transfer or an island that one of its zones would turn down, before its node has
-// the request. Otherwise it reports whether the node knows it to be neither asked for nor in force.
-func (d *Client) foreseeDecline(ctx context.Context, site *plan.Site) (idle bool, err error) {
-	var zones []*zone
+func (d *Client) zonesOf(site *plan.Site) (zones []*zone) {
 	for _, index := range site.Zones {
 		zones = append(zones, d.zones[index])
 	}
+	return zones
+}
+
+// foreseeDecline refuses a transfer or an island that one of its zones would turn down, before its node has
+// the request. Otherwise it reports whether the node knows it to be neither asked for nor in force.
+func (d *Client) foreseeDecline(ctx context.Context, site *plan.Site) (idle bool, err error) {
 	// A switch waits for a zone that is not heard. Any other would free itself, so there the last word counts.
-	read := d.lookFirst(ctx, zones...)
+	read := d.lookFirst(ctx, d.zonesOf(site)...)
 	if site.Control != plan.Switched {
 		read = 0
 	}

@@ -37,8 +37,21 @@ func (z *zone) unshed() (names []string) {
 	return names
 }
 
-func barred(name, position string) string {
-	return name + " is withdrawn, but must stay " + position + " while another switch may need its section open, or its gateway is not heard"
+// barred says what a switch that is withdrawn waits for, in some of its zones.
+func barred(site *plan.Site, position string, zones ...*zone) string {
+	text := site.Name + " is withdrawn, but must stay " + position
+	for _, z := range zones {
+		mode := z.plan.ModeOf(site.Index)
+		if z.view == nil || position != positions[plan.Away] || mode == 0 || !z.plan.Modes[mode-1].Isolated {
+			continue
+		}
+		for r, heard := range z.view.Relays {
+			if wait := z.trouble(r); wait.Why != "" && r != z.out() && !heard.Busy {
+				return text + " while its relays could not go back. They wait for " + wait.Name + ", which " + wait.Why + ": " + wait.Remedy + ", or bypass it"
+			}
+		}
+	}
+	return text + " while another switch may need its section open, or its gateway is not heard"
 }
 
 // stopped tells of the switches that will not close by themselves.
@@ -48,7 +61,7 @@ func (z *zone) stopped() (notices []Notice) {
 		case course.State == node.Halted && course.Reason == 0:
 			notices = append(notices, Notice{"alarm", name + " was opened by its protection or a person, and stays open until it is withdrawn or asked for"})
 		case course.State == node.Barred:
-			notices = append(notices, Notice{"warning", barred(name, positions[heard.Position])})
+			notices = append(notices, Notice{"warning", barred(&z.plan.Sites[i], positions[heard.Position], z)})
 		case course.State != node.Void && course.State != node.Halted || heard.Position == plan.Away:
 		case heard.Position == plan.Open:
 			notices = append(notices, Notice{"alarm", name + " stays open until it is withdrawn or asked for again: " + course.Reason.String()})

@@ -23,7 +23,7 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 	case planned.Refused != "" && !already:
 		return Standing{}, Refuse(TransferRefused, "the plan refuses %s: %s", planned.Name, planned.Refused)
 	}
-	idle, given := false, d.node.Now()
+	idle, given := false, d.given()
 	if !already {
 		free, err := d.interlock(ctx, planned)
 		if err != nil {
@@ -68,12 +68,14 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 	planned := &d.Plan.Sites[site]
 	logged := planned.Control == plan.Switched
 	home := func(s Standing) bool { return !logged || s.Position == positions[plan.Home] }
-	tell := wire.Tell{Status: new(plan.Status), Formed: already && logged, Given: d.node.Now()}
+	tell := wire.Tell{Status: new(plan.Status), Formed: already && logged, Given: d.given()}
 	s, err := d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool { return s.Saved && home(s) })
 	switch {
 	case err != nil:
 	case s.state == node.Barred:
-		err = Refuse(NotPermitted, "%s", barred(s.Name, s.Position))
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		err = Refuse(NotPermitted, "%s", barred(planned, s.Position, d.zonesOf(planned)...))
 	case !home(s) && s.Driven:
 		err = Refuse(NotPermitted, "%s is withdrawn, but its switchgear is not back yet", s.Name)
 	case !home(s):

@@ -53,7 +53,7 @@ func (l *leader) orderBypass(now node.Time, b *wire.Bypass) bool {
 	case !b.Out:
 		l.relays[b.Relay].askBack()
 		return m.Phase == node.Closed // after a lost log, it may have yet to be set
-	case m.Out != 0 || l.saved.Modes.Out != 0 || !l.zone.MayBypass(b.Relay, m.Changing(l.goal(), len(l.zone.Modes))...):
+	case m.Out != 0 || l.saved.Modes.Out != 0 || !l.zone.MayBypass(b.Relay, m.Changing(l.goal(), len(l.zone.Modes))...) && !l.returnsWithout(b.Relay):
 		return false
 	case m.Unknown && !l.declarable(now, id):
 		return false

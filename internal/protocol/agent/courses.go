@@ -23,7 +23,7 @@ func (l *leader) meetSwitches(m node.Modes) node.Modes {
 		if logged.Served {
 			m.Serves = s.id
 		}
-		s.cut, s.standing.Cut, s.unheard = logged.Cut, logged.Cut, logged.Unheard
+		s.cut, s.standing.Cut, s.unheard, s.attended = logged.Cut, logged.Cut, logged.Unheard, logged.Attended
 		s.course, s.standing.Course, s.standing.Position = logged.Course, logged.Course, logged.Position
 		s.standing.Asking = logged.Served && (logged.State.Ordered() || logged.State == node.InForce)
 	}
@@ -77,7 +77,7 @@ func (l *leader) noteCourses(now node.Time) {
 func (l *leader) switches() (list []ledger.Switch) {
 	for i := range l.sites {
 		s := &l.sites[i]
-		logged := ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: l.modes.Serves == s.id, Unheard: s.unheard}
+		logged := ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: l.modes.Serves == s.id, Unheard: s.unheard, Attended: s.attended}
 		if logged != (ledger.Switch{}) {
 			logged.Name = s.plan.Name
 			list = append(list, logged)

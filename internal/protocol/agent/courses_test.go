@@ -55,7 +55,7 @@ func TestARollWaitsForANodeThatHasYetToRecallItsState(t *testing.T) {
 		l := withSwitches(node.Modes{}, switches{
 			tieAt: {Call: 7}, islandAt: {Answered: 1, Course: node.Course{State: state}}, coveredAt: answered, coveredIslandAt: answered, unprovenAt: answered,
 		})
-		l.callRolls()
+		l.callRolls(long)
 		require.Zero(t, l.cleared(&l.sites[tieAt]), "they have not been asked")
 		for i := range l.sites {
 			l.sites[i].number(l.permits(long, &l.sites[i]))

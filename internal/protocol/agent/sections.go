@@ -50,7 +50,7 @@ func (l *leader) leftOpen(s *siteState) bool {
 // keeps reports whether another switch needs a switch's section to stay open, or may for all that is heard of it.
 func (l *leader) keeps(now node.Time, s *siteState) bool {
 	return l.anyOther(s, func(other *siteState) bool {
-		return other.keepsOpen() || other.geared() && l.silent(now, &other.contact)
+		return other.keepsOpen() || other.geared() && other.awaited && l.reached(now, other.askedAt+longestAnswer)
 	})
 }
 
@@ -137,6 +137,24 @@ func (l *leader) doubts(mode int) bool {
 func (l *leader) obstructs(r, mode int) bool {
 	relay := &l.relays[r]
 	return (relay.unheard() || relay.heardAt < l.takenUp || relay.report.Unsure || relay.report.Unwritable) && l.mustMove(r, mode)
+}
+
+// wayHomeIsBlocked reports whether a switch that is Away would leave its load dead if it opened, since the relays could not go back.
+func (l *leader) wayHomeIsBlocked(s *siteState) bool {
+	if !l.isolates(s) || !s.inForce() || l.modes.Serves != s.id || l.modes.In != l.goal() || l.modes.Phase != node.Closed {
+		return false
+	}
+	for r := range l.relays {
+		if l.obstructs(r, l.modes.In) {
+			return true
+		}
+	}
+	return l.anyLocal()
+}
+
+// returnsWithout reports whether a withdrawn switch waits closed for the relays, whose way back is proven without one of them.
+func (l *leader) returnsWithout(r int) bool {
+	return l.modes.Serves != 0 && l.served().course.State.Homing() && l.wayHomeIsBlocked(l.served()) && l.zone.MayBypass(r, l.modes.In)
 }
 
 // wayIsClear reports whether nothing is known that would keep the zone from a mode, once its load has been cut off for it.

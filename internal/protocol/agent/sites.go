@@ -82,8 +82,8 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 		s.report.Saved, s.report.WishNumber, s.renewAt, s.standing.Answered = 0, 0, 0, 0
 	}
 	report, ok := body.(*wire.SiteReport)
-	if ok && report.Switch != nil && report.Switch.Attended {
-		s.attended = m.Boot
+	if ok && report.Switch != nil {
+		s.attended = report.Switch.Attended && s.plan.Control == plan.Switched
 	}
 	if !ok || !m.Newest || report.Term != l.term || max(report.Wish, report.Cap) > s.plan.Top() ||
 		report.Switch != nil && report.Switch.Answered > s.sent.Number {

@@ -46,7 +46,7 @@ func (l *leader) serving() bool {
 func (l *leader) watchSwitches(now node.Time) {
 	m := &l.modes
 	l.noteCourses(now)
-	l.callRolls()
+	l.callRolls(now)
 	if l.clear = false; m.Unknown {
 		return
 	}
@@ -150,9 +150,9 @@ func (l *leader) permits(now node.Time, s *siteState) wire.Permits {
 	if l.flight != nil {
 		flying = &l.flight.Modes
 	}
-	p := wire.Permits{Accepted: saved.Serves == s.id, Barred: l.bars(s, next, saved, flying), Kept: l.keeps(now, s), Obstructed: true}
+	p := wire.Permits{Accepted: saved.Serves == s.id, Barred: l.bars(s, next, saved, flying), Kept: l.keeps(now, s), Obstructed: !s.inForce()}
 	p.Logged, p.LoggedCut = s.recalled()
-	p.Shared, p.Cleared, p.Roll = l.anyOther(s, (*siteState).geared), l.cleared(s), s.roll
+	p.Shared, p.Cleared, p.Roll, p.Lead = l.anyOther(s, (*siteState).geared), l.cleared(s), s.roll, l.lead(now, s)
 	if next.Unknown || saved.Unknown || !s.answered {
 		return p
 	}
@@ -160,7 +160,7 @@ func (l *leader) permits(now node.Time, s *siteState) wire.Permits {
 	has := func(m *node.Modes) bool { return m.Serves == s.id && m.Away }
 	p.Home = s.usable.set && (!ours || !l.isolates(s)) && !l.anyLocal() && !p.Barred && !p.Kept
 	p.Away = s.usable.set && has(saved) && has(flying) && has(next) && s.wants() && l.stops(s) == 0 && !l.anyLocal() && !l.doubts(l.goal())
-	p.Obstructed, p.Declined = ours && l.isolates(s) && s.standing.Position == plan.Home && !l.clear, l.declines(s)
+	p.Obstructed, p.Declined = ours && l.isolates(s) && s.standing.Position == plan.Home && !l.clear || l.wayHomeIsBlocked(s), l.declines(s)
 	return p
 }
 

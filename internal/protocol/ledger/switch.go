@@ -19,6 +19,8 @@ type Switch struct {
 	Cut    node.Cut
 	// Unheard says that it had an order, and has been silent for longer than that lasts if it is open.
 	Unheard bool
+	// Attended says that it has no switchgear.
+	Attended bool
 }
 
 func switchFields(c *codec.Codec, s *Switch) {
@@ -27,7 +29,7 @@ func switchFields(c *codec.Codec, s *Switch) {
 	wire.Course(c, &s.Course)
 	// The cut is among the flags, so that entries from before it still open.
 	follows, opened, lockedOut := s.Cut == node.Follows, s.Cut == node.Opened, s.Cut == node.LockedOut
-	codec.Flags(c, &s.Served, &follows, &opened, &lockedOut, &s.Unheard)
+	codec.Flags(c, &s.Served, &follows, &opened, &lockedOut, &s.Unheard, &s.Attended)
 	if c.Reading() {
 		s.Cut = node.Cut(max(0, slices.Index([]bool{false, follows, opened, lockedOut}, true)))
 	}

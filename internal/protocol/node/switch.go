@@ -49,7 +49,7 @@ type Cut uint8
 const (
 	// Uncut is not open.
 	Uncut Cut = iota
-	// Follows only shows a line that another switch has opened.
+	// Follows only shows a line that another switch has opened: it opened as that one did, which is not back yet.
 	Follows
 	// Opened keeps the feeder from its own source, and from supplying another. It may be restored.
 	Opened

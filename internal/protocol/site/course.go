@@ -1,12 +1,14 @@
 package site
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // A request bit is no order. An order is a change of that bit which the node has seen, an operator's word, or one that
@@ -34,7 +36,7 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 		g.cut = s.rememberedCut()
 	}
 	if overtaken {
-		course, g.cut, g.freeAt = halted(is), max(g.cut, s.cutBy(was, first)), g.readAt
+		course, g.cut, g.freeAt = halted(is, course.Reason), max(g.cut, s.cutBy(was, first)), g.readAt
 	}
 	if first || g.gap {
 		g.watchedAt = g.readAt
@@ -76,6 +78,8 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course
 		}
 	case (is.Local || was.Local) && is.Position == plan.Open: // whatever its request does until that is seen to be over
 		return course, true
+	case g.lapsed && is.Position == plan.Open && !unbidden:
+		return node.Course{Reason: node.Unwatched}, true
 	case first:
 		state = node.Unrecalled
 	case (asked || withdrawn) && (g.spoilt || g.gap && stopped(state, is.Position) && is.Position == plan.Open):
@@ -83,9 +87,6 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course
 	// A section that opens under an order, or along with one, has only made that order's first move, unless a person can have come and gone.
 	case unbidden && (g.gap || g.moving.Ask || was.Position != plan.Home || !is.Asks || !asked && !state.Ordered() && state != node.Unrecalled):
 		return course, true
-	case g.lapsed && is.Position == plan.Open && !stopped(state, is.Position):
-		course.State, course.Reason = halted(is).State, node.Unwatched
-		return course, false
 	case asked:
 		state = node.Requested
 	case withdrawn, state == node.Idle: // or withdrawn as it was being opened
@@ -102,7 +103,7 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course
 // cutBy is the cut that another hand has made since a reading.
 func (s *Site) cutBy(was device.SwitchReading, first bool) node.Cut {
 	switch g := s.gear; {
-	case was.Position == plan.Home && !first && !g.gap && !was.Local && !g.Local && !s.all(func(p permits) bool { return !p.Barred }):
+	case was.Position == plan.Home && !first && !g.gap && !was.Local && !g.Local && !s.all(func(p permits) bool { return p.Lead != wire.Opening }):
 		return node.Follows
 	case g.Asks || was.Asks || was.Position == plan.Away:
 		return node.LockedOut
@@ -125,11 +126,11 @@ func stopped(state node.SwitchState, at plan.Position) bool {
 	return state == node.Void && at != plan.Away || state == node.Halted || state == node.Unrecalled
 }
 
-func halted(is device.SwitchReading) node.Course {
+func halted(is device.SwitchReading, why node.Reason) node.Course {
 	if is.Asks {
-		return node.Course{State: node.Void, Reason: node.Overtaken}
+		return node.Course{State: node.Void, Reason: cmp.Or(why, node.Overtaken)}
 	}
-	return node.Course{State: node.Halted}
+	return node.Course{State: node.Halted, Reason: why}
 }
 
 // enter makes a course, and the last reading, the site's status.
@@ -160,6 +161,9 @@ func (s *Site) enterFor(now node.Time, course node.Course, zone int) {
 func (s *Site) advance(now node.Time) {
 	g := s.gear
 	g.unpermitted = g.unpermitted && !s.permitted()
+	if g.cut == node.Follows && s.all(func(p permits) bool { return p.term != 0 && p.Lead == 0 }) {
+		g.cut = node.Opened
+	}
 	if g.State == node.Unrecalled && s.all(func(p permits) bool { return p.Logged.State != node.Unrecalled }) {
 		s.recall(now)
 	}
@@ -199,7 +203,7 @@ func (s *Site) stuck() bool {
 	if s.gear.Position == plan.Open || s.live() {
 		return s.barred()
 	}
-	return !s.all(func(p permits) bool { return !p.Kept || !s.hasSection(p) })
+	return !s.all(func(p permits) bool { return !p.Kept && !p.Obstructed || !s.hasSection(p) })
 }
 
 // islanded reports whether a zone cannot follow an island until this tie is open.

@@ -73,6 +73,9 @@ func (s *Site) recall(now node.Time) {
 	}):
 		s.enter(now, node.Course{State: node.Requested})
 	case refused >= 0:
+		if s.zones[refused].permits.Logged.Reason == node.Unwatched {
+			g.cut = node.LockedOut
+		}
 		s.enterFor(now, s.zones[refused].permits.Logged, s.site.Zones[refused])
 	default:
 		if !wasOpen || g.cut != node.Follows {

@@ -10,14 +10,14 @@ import (
 // Other switchgear may open the same line, and a permit says only what its zone last heard of that. So before each move
 // the node calls the roll: its zones have all such switchgear read again, and answer with the permits that follow.
 
-// A call is good for callLasts, besides the time that the links take. That doubles while the move is not made, up to longestCall.
-const callLasts, longestCall = time.Second, 16 * time.Second
+// An answer is good for answerLasts, besides the time that the links take. So is a call, unless the last took longer to answer.
+const answerLasts, longestCall = time.Second, 16 * time.Second
 
 // roll is a switch's last call. It is over if it lasts no time.
 type roll struct {
-	number uint64
-	at     node.Time
-	lasts  time.Duration
+	number         uint64
+	at, answeredAt node.Time
+	lasts          time.Duration
 }
 
 // cleared reports whether the roll has just been called for a move, and otherwise sees to that.
@@ -29,14 +29,17 @@ func (s *Site) cleared(now node.Time, to plan.Position) bool {
 			trip = max(trip, s.link.RoundTrip(p.leader.Leader))
 		}
 	}
-	switch r := &g.roll; {
+	switch r, lasts := &g.roll, min(longestCall, answerLasts+4*(trip+g.usual)); {
 	case !shared || to == plan.Open && s.islanded():
 		return true
-	case r.lasts == 0 || answered && now > r.at+r.lasts:
-		*r = roll{r.number + 1, now, min(longestCall, max(2*r.lasts, callLasts+4*(trip+g.usual)))}
-		return false
+	case r.lasts == 0:
+		*r = roll{number: r.number + 1, at: now, lasts: lasts}
+	case answered && now > min(r.at+r.lasts, r.answeredAt+lasts):
+		*r = roll{number: r.number + 1, at: now, lasts: min(longestCall, max(lasts, 2*(r.answeredAt-r.at)))}
+	default:
+		return answered
 	}
-	return answered
+	return false
 }
 
 // next is where the switch may move to now, or else where it is.

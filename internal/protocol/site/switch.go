@@ -151,6 +151,9 @@ func (s *Site) permit(now node.Time, p *promise, grant *wire.SiteGrant) {
 	if roll := grant.Switch.Roll; roll != 0 && (roll != p.permits.Roll || grant.Term != p.permits.term) {
 		s.gear.rolledAt, s.gear.stale = now, true
 	}
+	if grant.Switch.Cleared == s.gear.roll.number && grant.Switch.Cleared != p.permits.Cleared {
+		s.gear.roll.answeredAt = now
+	}
 	p.permits.term, p.permits.SwitchGrant, p.permits.wishNumber = grant.Term, *grant.Switch, grant.WishNumber
 }
 

@@ -36,7 +36,17 @@ type Permits struct {
 	LoggedCut node.Cut
 	// Cleared is its last call that all other switchgear has answered. Roll rises when it must answer another's, with a new reading.
 	Cleared, Roll uint64
+	Lead          Lead
 }
+
+// Lead says whether another switch may have opened a switch's line. With 0, all are at home.
+type Lead uint8
+
+// The leads.
+const (
+	Opening Lead = iota + 1
+	StillOpen
+)
 
 // Course lays out a switch's state.
 func Course(c *codec.Codec, v *node.Course) {
@@ -61,6 +71,7 @@ func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.LoggedCut)
 	codec.Whole(c, &g.Cleared)
 	codec.Whole(c, &g.Roll)
+	codec.Whole(c, &g.Lead)
 }
 
 // SwitchReport is the part of a SiteReport that only a switch gives. No move of its own is on its way,
