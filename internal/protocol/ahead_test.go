@@ -139,10 +139,12 @@ func TestAnOvertakenGrantAheadHoldsNothingUp(t *testing.T) {
 		return func(d datagram) bool { return d.to.Role() == node.RoleRelay && d.from != w.leader }
 	}
 	// The site comes back at each moment of the epoch that took note of its trip.
-	for gap := range time.Duration(8) {
-		w := newWorld(3)
+	for _, c := range []struct{ gap, lag time.Duration }{{0, 0}, {1, 0}, {2, 0}, {3, 0}, {4, 0}, {5, 0}, {6, 0}, {7, 0}, {6, 15}, {10, 15}, {14, 15}} {
+		w, gap, lag := newWorld(3), c.gap, c.lag*tick
 		w.setOutput(400)
 		w.run(time.Second)
+		// Only slow followers leave it the time to come back between the grant and its certificate.
+		w.members[w.aliases["follower1"]].sync, w.members[w.aliases["follower2"]].sync = lag, lag
 		w.setOutput(0)
 		w.runWithout(gap*tick, signatures(w))
 		w.setOutput(400)
