@@ -256,3 +256,37 @@ func TestAnUnseenChoiceOfAGroupThatWasGivenUpStays(t *testing.T) {
 	w.run(5 * time.Second)
 	require.EqualValues(t, 5, w.groups()[2], "their choice is undone")
 }
+
+func TestAChoiceOfTheDefaultOutlastsARestartInMidVisit(t *testing.T) {
+	bugtest.Open(t, "their choice is undone")
+	for _, story := range []string{"start r0.0; run 2s; hand-back r0.0", "hand-back r0.0; run 1s; start r0.0", "kill leader; start leader r0.0; run 3s; hand-back r0.0"} {
+		for _, p := range []*plan.Plan{chain(3), chainWithModes(3)} {
+			w := worldOf(p)
+			w.play(t, "panel-3 r0.0; run 2s; kill r0.0; "+story)
+			require.False(t, w.headIsLeased(), "their choice is undone: %s", story)
+			w.play(t, "order r0.0")
+			require.True(t, w.headIsLeased(), story)
+		}
+	}
+}
+
+// As from a backup, from a machine that it has left and come back to, or from a disk that has been full.
+func TestAnOldMemoryMakesNoPersonsGroupOfTheZonesOwn(t *testing.T) {
+	bugtest.Open(t, "it waits for a release")
+	for _, restarts := range []string{"r0.1", "r0.1 leader"} {
+		w := worldOf(chainWithModes(3))
+		middle := w.members[node.Relay(0, 1)]
+		for _, c := range []struct {
+			mode string
+			want []plan.Group
+		}{{"fast-trip", []plan.Group{4, 4, 4}}, {"normal", []plan.Group{1, 1, 1}}, {"fast-trip", []plan.Group{4, 4, 4}}} {
+			old := middle.memory
+			middle.memory = nil
+			w.play(t, "kill r0.1; start r0.1; run 5s; order "+c.mode+"; run 8s")
+			require.Equal(t, c.want, w.groups(), "it waits for a release")
+			middle.memory = old
+			w.play(t, "kill "+restarts+"; start "+restarts+"; run 8s")
+			require.False(t, w.view(t).Relays[1].Local, "it waits for a release")
+		}
+	}
+}
