@@ -1,6 +1,6 @@
 # A node's memory was lost, shared or kept too long
 
-An independent test of the devices found the first four by reading. The others were known issues.
+Independent tests of the devices and of the clients found these by reading, but for the last, which was a known issue.
 
 | What went wrong | Fix | Test |
 |---|---|---|
@@ -8,6 +8,8 @@ An independent test of the devices found the first four by reading. The others w
 | After a new key and then such a move, it was not found | It is stored again under each key, and names its deployment | `TestAMemoryFollowsAMoveAfterANewKeyThoughNoFactHasChanged`, `TestAMemoryFollowsItsDeploymentThroughANewKeyAndAMoveAtOnce` |
 | Nodes with one data folder had one list of plans, so those yet to be rolled out would not start | A file for each node | `TestNodesThatShareADataFolderChangePlanOneByOne` |
 | A doubt that no leader had heard, or that a failing disk could not clear, revoked later passes | `commission` clears it, or says that it cannot | `TestOnlyCommissioningEndsADoubtThatNoLeaderHeard`, `TestCommissioningEndsADoubtAndNothingElseOrSaysThatItCannot` |
+| A data folder that could not be listed counted as empty | It counts as lost, unless it is absent or closed to the node | `TestADataFolderThatCannotBeListedIsNotTakenForEmpty` |
+| A data disk that hung held up the reload that revokes a key | A reload waits 2 s for it | `TestADiskThatHangsHoldsUpNoRevocation` |
 | A selection that landed after its node had restarted passed for a person's | The move that the memory names counts as given up | `TestASelectionThatLandsAfterARestartIsNoPersons` |
 
 Letting a newer pass in the log end the doubt would need no data folder. But after a lost log an operator logs the old passes again, and that would clear a true doubt. So only the test itself counts,

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
@@ -106,7 +107,11 @@ func (n *Node) ownKey() keys.Point {
 // load returns no facts and no error if nothing was ever stored.
 func (s *memoryStore) load(key keys.Point) (map[node.Fact]uint64, error) {
 	data := filepath.Dir(s.folder)
-	entries, _ := os.ReadDir(data) // nothing was stored in a folder that the node cannot use
+	entries, err := os.ReadDir(data)
+	// Nothing was stored in a folder that the node cannot use.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.ENOTDIR) {
+		return nil, err
+	}
 	for _, entry := range entries {
 		if entry.Name() == filepath.Base(s.folder) {
 			stored, err := readMemory(s.folder)

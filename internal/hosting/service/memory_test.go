@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -174,4 +175,30 @@ func TestCommissioningEndsADoubtAndNothingElseOrSaysThatItCannot(t *testing.T) {
 
 	require.NoError(t, errors.Join(os.Remove(paths[0]), os.MkdirAll(filepath.Join(paths[0], "in the way"), 0o700)))
 	require.Error(t, Acquit(c))
+}
+
+func TestADataFolderThatCannotBeListedIsNotTakenForEmpty(t *testing.T) {
+	data := filepath.Join(t.TempDir(), "data")
+	require.NoError(t, os.Symlink(data, data))
+	_, err := (&memoryStore{folder: filepath.Join(data, memoryPrefix)}).load(keys.Point{})
+	require.Error(t, err)
+}
+
+func TestADiskThatHangsHoldsUpNoRevocation(t *testing.T) {
+	c := configured(t, node.Relay(0, 0), "/etc/a", t.TempDir(), 1)
+	s, stolen := &keyStore{started: c, revoked: keys.Revoked{}, generation: 1}, keys.FromSeed(node.Agent(0, 0), [32]byte{2}).Public()
+	told, hung := keys.Revoked{}, filepath.Join(c.Data, rememberedFile)
+	told.Add(stolen)
+	require.NoError(t, told.Save(filepath.Join(filepath.Dir(c.Key), keys.RevokedFileName(c.Node))))
+	require.NoError(t, syscall.Mkfifo(hung, 0o600))
+	s.learn()
+	require.True(t, s.grown && s.revoked.Has(stolen))
+
+	pipe, err := os.OpenFile(hung, os.O_WRONLY, 0)
+	require.NoError(t, errors.Join(err, os.Remove(hung), pipe.Close()))
+	s.generation = 0
+	s.learn()
+	remembered, err := keys.LoadRevoked(hung)
+	require.NoError(t, err)
+	require.True(t, remembered.Has(stolen), "it is stored once the disk answers")
 }

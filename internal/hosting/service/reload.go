@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -17,6 +18,9 @@ import (
 // rememberedFile, in a node's data folder, lists every revoked key that it has been told of. A machine's
 // folder is replaced whole, perhaps by an older one, and this is not.
 const rememberedFile = "revoked"
+
+// diskPatience is how long a reload waits for that file.
+const diskPatience = 2 * time.Second
 
 // keyring is a node's keys, which can change while it runs. It is node.Rotating.
 type keyring struct {
@@ -41,6 +45,8 @@ type keyStore struct {
 	started  *Config
 	verifier *keys.Verifier
 	revoked  keys.Revoked
+	// disk is held for the file in the data folder.
+	disk sync.Mutex
 	// grown says that more keys have been revoked since the last keyring.
 	grown bool
 	// The rest is as last taken.
@@ -57,15 +63,36 @@ func (s *keyStore) learn() {
 	told, err := keys.LoadRevoked(filepath.Join(filepath.Dir(c.Key), keys.RevokedFileName(c.Node)))
 	s.grown = s.revoked.Join(told) || s.grown
 	if c.Data != "" {
-		path := filepath.Join(c.Data, rememberedFile)
-		remembered, readErr := keys.LoadRevoked(path)
-		s.grown, err = s.revoked.Join(remembered) || s.grown, errors.Join(err, readErr)
-		if remembered.Join(s.revoked) {
-			err = errors.Join(err, os.MkdirAll(c.Data, 0o700), remembered.Save(path))
-		}
+		err = errors.Join(err, s.share(filepath.Join(c.Data, rememberedFile)))
 	}
 	if err != nil {
 		slog.Error("a list of revoked keys cannot be read or kept", "node", c.Node, "error", err)
+	}
+}
+
+// share joins the revocations with those of a file. Only a start waits for a disk that hangs, since only it has yet to read them.
+func (s *keyStore) share(path string) error {
+	known, done := keys.Revoked{}, make(chan error, 1)
+	known.Join(s.revoked)
+	go func() {
+		s.disk.Lock()
+		defer s.disk.Unlock()
+		remembered, err := keys.LoadRevoked(path)
+		if known.Join(remembered); remembered.Join(known) {
+			err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), remembered.Save(path))
+		}
+		done <- err
+	}()
+	var overdue <-chan time.Time
+	if s.generation > 0 {
+		overdue = time.After(diskPatience)
+	}
+	select {
+	case err := <-done:
+		s.grown = s.revoked.Join(known) || s.grown
+		return err
+	case <-overdue:
+		return fmt.Errorf("%s: the disk has not answered in %v", path, diskPatience)
 	}
 }
 
