@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -258,7 +259,6 @@ func TestAnUnseenChoiceOfAGroupThatWasGivenUpStays(t *testing.T) {
 }
 
 func TestAChoiceOfTheDefaultOutlastsARestartInMidVisit(t *testing.T) {
-	bugtest.Open(t, "their choice is undone")
 	for _, story := range []string{"start r0.0; run 2s; hand-back r0.0", "hand-back r0.0; run 1s; start r0.0", "kill leader; start leader r0.0; run 3s; hand-back r0.0"} {
 		for _, p := range []*plan.Plan{chain(3), chainWithModes(3)} {
 			w := worldOf(p)
@@ -272,7 +272,6 @@ func TestAChoiceOfTheDefaultOutlastsARestartInMidVisit(t *testing.T) {
 
 // As from a backup, from a machine that it has left and come back to, or from a disk that has been full.
 func TestAnOldMemoryMakesNoPersonsGroupOfTheZonesOwn(t *testing.T) {
-	bugtest.Open(t, "it waits for a release")
 	for _, restarts := range []string{"r0.1", "r0.1 leader"} {
 		w := worldOf(chainWithModes(3))
 		middle := w.members[node.Relay(0, 1)]
@@ -289,4 +288,48 @@ func TestAnOldMemoryMakesNoPersonsGroupOfTheZonesOwn(t *testing.T) {
 			require.False(t, w.view(t).Relays[1].Local, "it waits for a release")
 		}
 	}
+}
+
+func TestANodeThatCannotStoreSaysSoAndSpendsNoBudget(t *testing.T) {
+	p := chain(3)
+	p.Zones[0].Relays[0].DailySwitches = 8
+	w := worldOf(p)
+	head := w.members[headRelay]
+	head.diskFull = true
+	for range 8 {
+		head.memory = nil
+		w.play(t, "output 900; run 1s; kill r0.0; start r0.0; run 2s; output 0; run 20s")
+	}
+	require.LessOrEqual(t, head.selections, 2)
+	require.Equal(t, device.Forgetful, w.view(t).Relays[0].Doubt)
+	head.diskFull = false
+	require.True(t, w.headIsLeased())
+	require.Equal(t, device.NoDoubt, w.view(t).Relays[0].Doubt)
+}
+
+func TestAMoveThatItsNodeDoesNotLiveToSeeCountsAgainstTheBudget(t *testing.T) {
+	p := chain(3)
+	p.Zones[0].Relays[0].DailySwitches = 8
+	w := worldOf(p)
+	w.play(t, "kill r0.0; run 6s")
+	w.events = nil
+	for range 8 {
+		w.play(t, "start r0.0")
+		for end := w.now + 40*time.Second; w.groups()[0] == 3 && w.now < end; {
+			w.run(tick)
+		}
+		w.play(t, "kill r0.0; run 6s")
+	}
+	require.LessOrEqual(t, strings.Count(strings.Join(w.events, ""), "r0.0 on group"), 8)
+}
+
+func TestALeasedGroupThatAPersonLeavesWhileTheNodeIsDownIsNotRenewed(t *testing.T) {
+	w := newWorld(3)
+	w.play(t, "panel-3 r0.2; run 8s; hand-back r0.2; run 1s; kill r0.2; panel-1 r0.2; run 1s; hand-back r0.2; start r0.2")
+	fell := false
+	for range 5000 {
+		w.run(tick)
+		fell = fell || w.groups()[2] == 3
+	}
+	require.True(t, fell)
 }

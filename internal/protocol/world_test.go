@@ -351,7 +351,7 @@ func (m *member) advance(arriving []datagram) {
 	if now >= m.due {
 		m.due = m.machine.Step(now)
 		if m.memory.Flush(); !m.memory.Kept() {
-			m.memory.Stored(true)
+			m.memory.Stored(!m.diskFull)
 			m.due = 0
 		}
 	}

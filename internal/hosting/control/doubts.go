@@ -28,7 +28,7 @@ func (z *zone) whyDoubted(r int) *Reason {
 // it up, since it may show no group for a moment as it changes.
 func (z *zone) inDoubt(r int) bool {
 	heard := &z.view.Relays[r]
-	return heard.Doubt == device.Overran || heard.Doubt != device.NoDoubt && heard.Unreadable && heard.Silent
+	return heard.Doubt == device.Overran || z.whyDoubted(r) != nil && heard.Unreadable && heard.Silent
 }
 
 // doubted names each relay that is in doubt, or kept from a lease by its profile or its speed.
@@ -36,6 +36,8 @@ func (z *zone) doubted() (notices []Notice) {
 	for r := range z.view.Relays {
 		why, name := z.whyDoubted(r), z.plan.Relays[r].Name
 		switch {
+		case z.view.Relays[r].Doubt == device.Forgetful:
+			notices = append(notices, Notice{"warning", "the node of " + name + " cannot write its data folder, so a restart would forget what it has seen"})
 		case why == nil:
 		case z.inDoubt(r):
 			notices = append(notices, Notice{"alarm", name + " is in doubt: " + why.Text})

@@ -74,7 +74,7 @@ func (l *leader) hearOfPerson(arrived node.Time, r int, report *wire.RelayReport
 
 // isChoice reports whether a relay that is a person's needs a release to leave its group. It may not, while they have it in its place.
 func (l *leader) isChoice(r int, report *wire.RelayReport) bool {
-	left := !report.InControl && report.Group >= l.zone.Relays[r].Default()
+	left := (!report.InControl || report.Chose) && report.Group >= l.zone.Relays[r].Default()
 	return left || report.Group == l.relays[r].chosen || l.modes.Unknown || !l.inPlace(r, report.Group)
 }
 
@@ -84,6 +84,19 @@ func (l *leader) inPlace(r int, group plan.Group) bool {
 		return l.change.Only(r, group)
 	}
 	return group == l.zone.Relays[r].Default()
+}
+
+// placeOf is wire.Grant.Place.
+func (l *leader) placeOf(r int) plan.Group {
+	if relay := &l.relays[r]; relay.read || relay.local || len(l.zone.Modes) == 0 || l.modes.Unknown || l.isOut(r) {
+		return plan.Inactive
+	}
+	for group := l.zone.Relays[r].Default(); group <= l.zone.Relays[r].Groups(); group++ {
+		if l.inPlace(r, group) {
+			return group
+		}
+	}
+	return plan.Inactive
 }
 
 // expects takes in the group of a report, and reports whether the zone's leaders can have put the relay on it.

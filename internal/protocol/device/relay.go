@@ -75,6 +75,8 @@ const (
 	Unfit
 	// Sluggish: it answers writes too slowly for a lease. Only a node finds this.
 	Sluggish
+	// Forgetful: its node cannot store what it must remember. Nothing is wrong with the relay.
+	Forgetful
 )
 
 // Answer ends a command. Every command gets exactly one, if only Unknown after a timeout.

@@ -13,6 +13,8 @@ type Memory struct {
 	// store starts a write, which the driver ends with Stored.
 	store          func(map[Fact]uint64)
 	dirty, storing bool
+	// Writes are numbered. begun is the last to start, and last the last to work.
+	begun, last uint64
 }
 
 // NewMemory returns a memory as it was found. store owns the map that it is given, and must not call back at once.
@@ -54,10 +56,30 @@ func (m *Memory) Kept() bool { return m == nil || !m.dirty && !m.storing }
 // Flush starts a write if one is due. The driver calls it after each step, so that a step's facts are stored together.
 func (m *Memory) Flush() {
 	if m != nil && m.dirty && !m.storing {
-		m.dirty, m.storing = false, true
+		m.dirty, m.storing, m.begun = false, true, m.begun+1
 		m.store(maps.Clone(m.facts))
 	}
 }
 
 // Stored ends a write. The driver steps the machine next.
-func (m *Memory) Stored(worked bool) { m.storing, m.dirty = false, m.dirty || !worked }
+func (m *Memory) Stored(worked bool) {
+	if m.storing, m.dirty = false, m.dirty || !worked; worked {
+		m.last = m.begun
+	}
+}
+
+// Next numbers the first write that will have what has been set so far.
+func (m *Memory) Next() uint64 {
+	if m == nil {
+		return 1
+	}
+	return m.begun + 1
+}
+
+// Last numbers the last write that has worked, or is 0.
+func (m *Memory) Last() uint64 {
+	if m == nil {
+		return 0
+	}
+	return m.last
+}

@@ -72,6 +72,11 @@ func (n *Node) readyAt(now node.Time) node.Time {
 	if at := max(s.selectable, n.announce(now, g.Group)); now < at {
 		return at
 	}
+	if g.Group < s.Group && n.spec.leases(g.Group) && !n.resting(now) {
+		if at := n.wear.book(now, &n.spec, n.cfg.Memory); now < at {
+			return at
+		}
+	}
 	if !n.readForGrant || !s.fresh(now, device.Select) {
 		n.readForGrant = true
 		s.read(now)

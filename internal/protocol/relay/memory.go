@@ -19,6 +19,8 @@ const (
 // ahead without it may pass for a person's.
 const storeWait = 100 * time.Millisecond
 
+const forgetfulAfter = 2 * time.Second
+
 // place is what placeFact holds.
 type place struct{ base, next plan.Group }
 
@@ -35,6 +37,7 @@ func (n *Node) recall(now node.Time) {
 	if next := s.recalled.next; next != plan.Inactive {
 		s.abandoned[next] = failures{count: 1, first: now, last: now} // the last life's selection may yet land
 	}
+	n.keptAt = now
 	n.wear.recall(now, &n.spec, memory)
 }
 
@@ -44,6 +47,12 @@ func Acquit(memory *node.Memory) { memory.Set(doubtFact, 0) }
 // remember stores what a restart must not forget.
 func (n *Node) remember(now node.Time) {
 	s, doubt := &n.state, uint64(0)
+	if last := n.cfg.Memory.Last(); n.cfg.Memory.Kept() || last != n.lastKept {
+		n.keptAt, n.lastKept = now, last
+	}
+	if s.write == nil && n.waiting == nil && now > n.wear.bookedAt+bookedFor {
+		n.wear.unbook(n.cfg.Memory)
+	}
 	if n.distrusted() && !n.revoked {
 		doubt = n.pass
 	}
@@ -78,4 +87,21 @@ func (n *Node) announce(now node.Time, group plan.Group) node.Time {
 func (s *state) foundElsewhere() bool {
 	found := s.spec.fallback(s.Group)
 	return s.recalled.base != plan.Inactive && found != s.recalled.base && found != s.recalled.next
+}
+
+// trustZone sets the memory aside if the device is just where the zone has it. The memory may be an old one.
+func (s *state) trustZone() {
+	if s.elsewhere && s.spec.has(s.Group) && s.spec.fallback(s.Group) == s.told {
+		s.base, s.foreign, s.released, s.elsewhere = s.told, false, false, false
+	}
+}
+
+// forgetful reports whether the disk has failed, or hung.
+func (n *Node) forgetful(now node.Time) bool {
+	return !n.cfg.Memory.Kept() && now-n.keptAt > forgetfulAfter
+}
+
+// resting reports whether a move down must wait. One that cannot be counted on the disk is not made.
+func (n *Node) resting(now node.Time) bool {
+	return n.wear.resting(now, n.state.since, &n.spec) || n.spec.DailySwitches > 0 && n.forgetful(now)
 }

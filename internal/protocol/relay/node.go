@@ -41,6 +41,9 @@ type Node struct {
 	next                plan.Group
 	nextUntil, storedBy node.Time
 	tag                 uint64
+	// keptAt is when the disk last took a write, which is numbered lastKept, or owed none.
+	keptAt   node.Time
+	lastKept uint64
 	// answered is the last grant dealt with. It asked for the pass if it had a certificate.
 	answered  uint64
 	passAsked bool
@@ -114,7 +117,7 @@ func (n *Node) take(from node.ID, g *wire.Grant) {
 	n.revoked = n.revoked || g.Revoked && n.distrusted()
 	// An earlier release's leader shows the pass only by granting a lease.
 	n.state.passed = n.state.passed || g.Passed || g.Group != plan.Inactive && n.spec.leases(g.Group)
-	n.waiting, n.newest = g, g.Number
+	n.waiting, n.newest, n.state.told = g, g.Number, g.Place
 	if g.Out != 0 || !g.Unknown {
 		n.hearOut(g, n.cfg.Memory)
 	}
@@ -138,7 +141,9 @@ func (n *Node) Answered(now node.Time, answer device.Answer) {
 		if cause != node.CauseStart || n.wear.leftOn != plan.Inactive && n.wear.leftOn != n.state.Group {
 			n.wear.count(now, &n.spec)
 		}
-		n.wear.leftOn = n.state.Group
+		if n.wear.leftOn = n.state.Group; cause == node.CauseGrant {
+			n.wear.unbook(n.cfg.Memory)
+		}
 		n.reportDue = n.answered > 0
 		n.cfg.Outside.Emit(node.Switched{Group: n.state.Group, Epoch: n.epoch, Cause: cause})
 	}
@@ -159,6 +164,7 @@ func (n *Node) Step(now node.Time) node.Time {
 	if !s.settled() {
 		return s.settle(now)
 	}
+	s.trustZone()
 	// First, so that a stream of grants to a slow device cannot keep the leader from any answer.
 	next := n.report(now)
 	if g := n.waiting; g != nil && !s.mustLook() {
@@ -190,7 +196,7 @@ func (n *Node) obey(now node.Time, g *wire.Grant) bool {
 	if moving && (!named || s.busy(now) || n.spec.fallback(g.From) != n.spec.fallback(s.Group)) {
 		return false
 	}
-	if moving && n.spec.leases(g.Group) && (!s.mayLease(now, deadline) || g.Group < s.Group && n.wear.resting(now, s.since, &n.spec)) {
+	if moving && n.spec.leases(g.Group) && (!s.mayLease(now, deadline) || g.Group < s.Group && (n.resting(now) || !n.wear.booked(&n.spec, n.cfg.Memory))) {
 		return false
 	}
 	if moving && n.spec.leases(g.Group) && (s.overran || n.pass == NoPass || now > s.lastMove()) {
@@ -218,11 +224,11 @@ func (n *Node) report(now node.Time) node.Time {
 	r := wire.RelayReport{
 		Term: n.leader.Term, Answered: n.answered, Epoch: n.epoch, Group: s.Group,
 		Assured: s.assured(now), Remaining: s.remaining(now),
-		Busy: s.busy(now), Resting: n.wear.resting(now, s.since, &n.spec) || s.sluggish(), Unsure: !s.sure(), Doubt: n.doubt(),
+		Busy: s.busy(now), Resting: n.resting(now) || s.sluggish(), Unsure: !s.sure(), Doubt: n.doubt(now),
 		Local: s.local(), Found: s.found, Unwritable: s.unwritable(), WatchdogFailed: n.distrusted(),
 	}
 	if r.Local {
-		r.Choices, r.InControl, r.Lapsed = s.choices, s.Local, s.lapsed()
+		r.Choices, r.InControl, r.Lapsed, r.Chose = s.choices, s.Local, s.lapsed(), s.borrowed
 	}
 	r.Settling = r.Busy && !s.PickedUp && n.spec.SwitchTime <= briefSwitch
 	news := last.Choices != r.Choices || last.Busy && !last.Settling && !r.Busy || last.Resting && !r.Resting || last.Unsure != r.Unsure ||
@@ -245,7 +251,7 @@ func (n *Node) report(now node.Time) node.Time {
 func (n *Node) distrusted() bool { return n.state.watchdogFailed || n.state.overran && n.spec.Leased() }
 
 // doubt is what people should be told is wrong with the device.
-func (n *Node) doubt() device.Doubt {
+func (n *Node) doubt(now node.Time) device.Doubt {
 	switch s := &n.state; {
 	case s.doubt != device.NoDoubt:
 		return s.doubt
@@ -255,6 +261,8 @@ func (n *Node) doubt() device.Doubt {
 		return device.Unfit
 	case s.sluggish():
 		return device.Sluggish
+	case n.forgetful(now):
+		return device.Forgetful
 	}
 	return device.NoDoubt
 }

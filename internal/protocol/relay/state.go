@@ -61,6 +61,9 @@ type state struct {
 
 	// recalled is where its earlier lives left the device, if it remembers.
 	recalled place
+	// told is the last grant's Place. elsewhere is set while nothing but that memory says that a person has chosen the group.
+	told      plan.Group
+	elsewhere bool
 
 	lease
 	health
@@ -233,7 +236,7 @@ func (s *state) watchPerson(now node.Time, before device.Reading, cause node.Cau
 	chosen := cause != "" && s.selecting() && s.Group == s.write.Group && (!s.foreign || cause != node.CauseFallback)
 	switch {
 	case cause == node.CauseStart && s.foundElsewhere():
-		s.base, s.foreign, s.released = s.recalled.base, true, false
+		s.base, s.foreign, s.released, s.elsewhere = s.recalled.base, true, false, true
 	case chosen, cause == node.CauseStart && !s.Local && s.spec.has(s.Group):
 		s.base, s.foreign, s.released = s.spec.fallback(s.Group), false, false
 	case cause == node.CauseStart && s.spec.Others == 0:
@@ -254,6 +257,7 @@ func (s *state) watchPerson(now node.Time, before device.Reading, cause node.Cau
 	slowed := s.Local && cause == node.CauseOutside && s.spec.leases(before.Group)
 	s.borrowed = (s.borrowed || overtaken || slowed) && !chosen && cause != node.CauseFallback
 	s.foreign = s.foreign && (s.Group != s.base || s.borrowed)
+	s.elsewhere = s.elsewhere && s.foreign && !s.Local && cause != node.CauseOutside
 	if s.Local && !before.Local || s.local() && cause != "" {
 		s.choices++
 	}

@@ -14,24 +14,63 @@ type wear struct {
 	switches []node.Time
 	// rememberAt is when their ages are next stored.
 	rememberAt node.Time
+	// hourEnd is when the present hour of the node's running time ends.
+	hourEnd node.Time
 	// leftOn is the group last seen, so that a change while no node ran is counted too.
 	leftOn plan.Group
+	// A move down is booked on the disk from bookedAt, by the write that is numbered booking.
+	bookedAt node.Time
+	booking  uint64
 }
 
 // The memory has the number of changes in each of the last hours. Time in which no node runs does not age them.
 const hoursKept = 25
 
-const groupFact node.Fact = "last_group"
+// movingFact is set from before a move down until that has been counted. A node that dies meanwhile sees neither it nor its fallback.
+const groupFact, movingFact node.Fact = "last_group", "moving_down"
+
+// bookedFor outlasts a slow disk, and the leader's next try.
+const bookedFor = 10 * time.Second
+
+// minutesFact is how much of the present hour has run.
+const minutesFact node.Fact = "minutes_of_hour"
 
 func hourFact(hours int) node.Fact { return node.Fact(fmt.Sprint("switches_hours_ago_", hours)) }
 
 func (w *wear) recall(now node.Time, spec *Spec, memory *node.Memory) {
 	w.leftOn = plan.Group(memory.Get(groupFact))
+	w.hourEnd = now + time.Hour - time.Duration(memory.Get(minutesFact)%60)*time.Minute
 	for hours := hoursKept - 1; hours >= 0 && spec.DailySwitches > 0; hours-- {
 		for range min(memory.Get(hourFact(hours)), uint64(spec.DailySwitches)) {
-			w.count(now-time.Duration(hours)*time.Hour, spec)
+			w.count(min(now, w.hourEnd-1-time.Duration(hours)*time.Hour), spec)
 		}
 	}
+	if memory.Get(movingFact) != 0 {
+		w.count(now, spec)
+		w.count(now, spec)
+		w.unbook(memory)
+	}
+}
+
+// book stores that a move down is coming, and returns when it may be made, or refused for now.
+func (w *wear) book(now node.Time, spec *Spec, memory *node.Memory) node.Time {
+	if spec.DailySwitches > 0 && w.booking == 0 {
+		memory.Set(movingFact, 1)
+		w.bookedAt, w.booking = now, memory.Next()
+	}
+	if w.booked(spec, memory) {
+		return now
+	}
+	return w.bookedAt + storeWait
+}
+
+func (w *wear) booked(spec *Spec, memory *node.Memory) bool {
+	return spec.DailySwitches == 0 || w.booking != 0 && (memory.Kept() || memory.Last() >= w.booking)
+}
+
+func (w *wear) unbook(memory *node.Memory) {
+	w.booking = 0
+	memory.Set(movingFact, 0)
 }
 
 func (w *wear) remember(now node.Time, spec *Spec, memory *node.Memory) {
@@ -41,9 +80,15 @@ func (w *wear) remember(now node.Time, spec *Spec, memory *node.Memory) {
 	if memory.Set(groupFact, uint64(w.leftOn)); now < w.rememberAt {
 		return
 	}
+	for now >= w.hourEnd {
+		w.hourEnd += time.Hour
+	}
+	if len(w.switches) > 0 {
+		memory.Set(minutesFact, uint64((now+time.Hour-w.hourEnd)/time.Minute))
+	}
 	var counts [hoursKept + 1]uint64
 	for _, at := range w.switches {
-		counts[min((now-at)/time.Hour, hoursKept)]++
+		counts[min((w.hourEnd-1-at)/time.Hour, hoursKept)]++
 	}
 	for hours := range hoursKept {
 		memory.Set(hourFact(hours), counts[hours])

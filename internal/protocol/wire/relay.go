@@ -37,6 +37,8 @@ type Grant struct {
 	Choices uint64
 	// Passed says that the log has that device's pass. A brief grant leaves it out.
 	Passed bool
+	// Place is the one default that the zone can have left it on or under, if that is known, until its boot has given a reading.
+	Place plan.Group
 }
 
 // Fields implements codec.Value.
@@ -54,6 +56,7 @@ func (m *Grant) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Out)
 	codec.Flags(c, &m.Unknown, &m.Passed)
 	codec.Whole(c, &m.Choices)
+	codec.Whole(c, &m.Place)
 }
 
 // Notice tells a relay of an epoch that leaves it where it is. It is not answered.
@@ -120,6 +123,8 @@ type RelayReport struct {
 	Choices uint64
 	// InControl says, with Local, that they have yet to hand control back, and Lapsed that their leased group has ended.
 	InControl, Lapsed bool
+	// Chose says, with Local, that its group will need a release even if it is the default that it had.
+	Chose bool
 }
 
 // Fields implements codec.Value.
@@ -138,7 +143,7 @@ func (m *RelayReport) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Until)
 	codec.Whole(c, &m.Out)
 	codec.Whole(c, &m.Choices)
-	codec.Flags(c, &m.InControl, &m.Lapsed)
+	codec.Flags(c, &m.InControl, &m.Lapsed, &m.Chose)
 	codec.Whole(c, &m.Doubt)
 	codec.Whole(c, &m.OutBefore)
 	codec.Whole(c, &m.First)
