@@ -14,4 +14,6 @@ shows within 50 ms counts as landed: no hand takes control, chooses and hands ba
 
 A move to another default waits for the disk for 100 ms at most, since a full disk must not stop a change of mode. A node that then restarts takes its own move for a person's, which costs a release.
 
+The search draws visits to frozen nodes, and the checker no longer excuses a node that was only paused (`select-on-an-old-reading`). It needs lost reports too, since a report makes a node read first.
+
 Each move costs one more reading. In the stories, fast trip takes 150 ms where it took 63.

@@ -16,6 +16,9 @@ import (
 // timeToLog is ample for a zone with no failure to log a person's choice.
 const timeToLog = time.Second
 
+// longestStray is how long a node takes a group for that of a selection which it gave up.
+const longestStray = 30 * time.Second
+
 // stepInLag covers a sound relay's answers to one reading and one write.
 const stepInLag = 10 * time.Millisecond
 
@@ -30,6 +33,14 @@ type device struct {
 	// suspect is set once its node may have missed a person's coming or going. It may then take their group for a
 	// failed watchdog, or wait for them to put the relay back.
 	suspect bool
+	// overslept is set if its node was only paused for the last visit, with no move under way, and so can read what was chosen.
+	overslept           bool
+	pausedAt, shiftedAt time.Duration
+	// miswritten holds while its writes fail.
+	miswritten spell
+	miswrites  int
+	// fellEarly is when it fell back in spite of pulses, until it is next leased.
+	fellEarly time.Duration
 	// impaired holds while its writes or its reports fail.
 	impaired    spell
 	impairments int
@@ -79,6 +90,10 @@ func (r *relay) suffer(kind string, count int) {
 	case "bad_writes", "stuck_pickup", "lost_reports":
 		r.impairments += count
 		r.impaired.set(r.impairments > 0, p.now)
+		if kind != "lost_reports" {
+			r.miswrites += count
+			r.miswritten.set(r.miswrites > 0, p.now)
+		}
 	case "drop_connection", "bypass":
 		r.drops += count
 		r.dropped.set(r.drops > 0, p.now)
@@ -109,14 +124,21 @@ func (r *relay) watch(rec *history.Record) {
 	case r.local.on && (rec.Cause == node.CauseGrant || rec.Cause == node.CauseFallback):
 		z.violate(invariants, p.now, "Undone: %s was moved from group %d to %d in local control", r, r.group, rec.Group)
 	case rec.Cause != node.CauseGrant:
-	case r.chosen && r.group >= r.top && r.resting != r.taken && !r.released && (!r.suspect || r.logged && z.wiped < r.chosenAt):
+	case r.chosen && r.group >= r.top && r.resting != r.taken && !r.released && (!r.suspect || (r.logged || r.overslept) && z.wiped < r.chosenAt):
 		z.violate(invariants, p.now, "Undone: %s was taken off group %d, where a person had left it, without a release", r, r.group)
 	case rec.Group < r.top:
+		// A selection that was already on its way hides the fallback.
+		r.distrusted, r.fellEarly = r.distrusted || r.fellEarly != 0 && p.now > r.fellEarly+r.WriteBound, 0
 		r.judgeTrust()
 	case r.watchdogDead && r.leased() && !r.hinderedAtHome(p.now-2*r.Stagger-r.Timeout):
 		// Unless an epoch asked for it, its node has had to do the watchdog's work. That shows nothing before the timer is due on any clock.
 		e, due := z.certificate(r.held), p.now > rec.Until+node.AtMost(r.Timeout)-r.Timeout+stepInLag
 		r.distrusted = r.distrusted || due && e != nil && e.Groups[r.index] != int(r.top)
+	}
+	if rec.Cause == node.CauseFallback && p.now+r.Timeout/4 < rec.Until && !r.hinderedAtHome(p.now-r.Timeout) && !r.away.since(p.now-r.Timeout) {
+		r.fellEarly = p.now
+	} else if rec.Cause == node.CauseGrant {
+		r.fellEarly = 0
 	}
 	if rec.Cause != node.CauseGrant {
 		r.movedUnasked = p.now
@@ -191,6 +213,8 @@ func (r *relay) hinderedAtHome(since time.Duration) bool {
 func (r *relay) control(local bool) {
 	z, p := r.zone, r.zone.part
 	began := r.local.edge
+	r.overslept = !local && r.paused && r.pausedAt < began && r.out.edge == began && r.shiftedAt < r.pausedAt-2*r.WriteBound &&
+		!r.miswritten.since(began-longestStray) && !r.dropped.since(began-longestStray)
 	if r.local.set(local, p.now); local {
 		p.verdicts[invariants].Checked++
 		r.out.set(true, p.now)

@@ -156,7 +156,9 @@ func (z *zone) judgeLogged(logged *node.Modes) {
 func (r *relay) judgeEarly(rec *history.Record) {
 	z, p := r.zone, r.zone.part
 	e := z.certificate(r.held)
-	unasked := rec.Cause == node.CauseFallback || rec.Cause == node.CauseGrant && e != nil && e.Groups[r.index] != int(r.top)
+	// Nobody can foresee that a relay will ignore its pulses. That must then harm nothing.
+	foreseen := rec.Cause == node.CauseFallback && (rec.Until == 0 || len(r.backups) > 0)
+	unasked := foreseen || rec.Cause == node.CauseGrant && e != nil && e.Groups[r.index] != int(r.top)
 	if rec.Group == r.top && p.now < r.earliest && !r.out.on && (unasked && r.leased() || rec.Cause == node.CauseStart && r.lostLease && len(r.backups) > 0) {
 		z.violate(invariants, p.now, "Early: %s was on its default %v before its leader counted on that", r, (r.earliest - p.now).Round(time.Microsecond))
 	}

@@ -124,6 +124,7 @@ func (r *relay) take(rec *history.Record) {
 		r.bound(rec)
 		return
 	case history.Idle:
+		r.fellEarly = 0 // its node takes the fallback for that selection
 		// A hidden pickup ended between its node's reading and its write, so the node takes the fallback for its own work.
 		r.doubted = r.doubted || r.group == r.top && r.impaired.since(rec.At-r.WriteBound) && r.picked.since(rec.At-r.WriteBound)
 		return
@@ -179,6 +180,13 @@ func (r *relay) disturb(kind history.Kind) {
 	if restarts {
 		r.held, r.distrusted = 0, r.distrusted && !r.passed
 	}
+	if kind == history.Down {
+		r.made += 2 // it may have booked a move down, and its fallback
+	}
+	if kind == history.Pause {
+		r.pausedAt = p.now
+	}
+	r.overslept = r.overslept && !restarts
 	if kind == history.Start && p.devices {
 		r.reviewRest()
 		r.suspect = r.suspect || r.chosen && r.out.on // it adopts the person's group
@@ -253,6 +261,7 @@ func (r *relay) switchTo(rec *history.Record) {
 	}
 	shifts := rec.Cause == node.CauseGrant && max(group, r.top) != r.resting
 	if shifts {
+		r.shiftedAt = p.now
 		r.judgeAsked(group)
 	}
 	r.strayed = r.strayed || group != plan.Inactive && max(group, r.top) != r.resting && r.out.on && !r.bypassed.on

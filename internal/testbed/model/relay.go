@@ -59,6 +59,8 @@ type Relay struct {
 
 	group  plan.Group
 	pulsed time.Duration
+	// ignored is when it last took a pulse and did nothing.
+	ignored time.Duration
 	// bootAt is when it will be up: 0 if it is, and Never while it has no power.
 	bootAt time.Duration
 	boots  int
@@ -139,7 +141,7 @@ func (r *Relay) timerEnd(setting time.Duration) time.Duration {
 
 // noteLease records when a leased relay would fall back if it were left alone.
 func (r *Relay) noteLease() {
-	if r.spec.NoteLeases && r.fallbackAt() != node.Never {
+	if r.spec.NoteLeases && r.fallbackAt() != node.Never && !r.failures.IgnoresPulses {
 		r.record(history.Record{Kind: history.Leased, Until: r.timerEnd(r.spec.Heartbeat)})
 	}
 }
@@ -149,6 +151,8 @@ func (r *Relay) change(group plan.Group, cause node.Cause) {
 	var due time.Duration
 	if r.failures.NeverFallsBack && cause == node.CauseGrant {
 		due = r.timerEnd(r.spec.Heartbeat)
+	} else if cause == node.CauseFallback && r.ignored > r.pulsed {
+		due = r.ignored + r.spec.Heartbeat
 	}
 	r.pulsed = r.now
 	defer r.noteLease()

@@ -150,7 +150,9 @@ func (r *Relay) write(sent time.Duration, op device.Op, group plan.Group, droppe
 			r.change(group, node.CauseGrant)
 		case r.fallbackAt() != node.Never && r.now >= r.timerEnd(r.spec.Heartbeat):
 			// The timer has run out in a pickup, and the logic has latched.
-		case !r.failures.IgnoresPulses:
+		case r.failures.IgnoresPulses:
+			r.ignored = r.now
+		default:
 			r.pulsed = r.now
 			r.noteLease()
 		}

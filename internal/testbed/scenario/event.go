@@ -126,7 +126,7 @@ func (e *Event) readFailure(t *table) {
 		e.Count = 1
 	}
 	if e.Target == Relay {
-		e.Leased = t.flag("leased")
+		e.Leased, e.Unrelied = t.flag("leased"), t.flag("unrelied")
 	}
 	if e.SameFeeder = t.flag("same_feeder"); e.SameFeeder {
 		e.Name = t.text("with_mode")

@@ -180,6 +180,8 @@ type Event struct {
 	SameFeeder bool
 	// Leased picks only among the relays that the plan leases.
 	Leased bool
+	// Unrelied picks only among those that are the primary of no ordered pair.
+	Unrelied bool
 	// Forgotten has the operator leave a bypassed relay out of an order to begin.
 	Forgotten bool
 	// Doubted has a relay that cannot be read go on answering, and taking writes.

@@ -185,3 +185,30 @@ func (s *script) writesLandLate() {
 		}
 	}
 }
+
+// againstRelays gives the plot, if any, that has one of each lateEvery seeds to itself. Any other failure would excuse what it looks for.
+func (s *script) againstRelays(turn uint64) func() {
+	switch {
+	case s.modal && (turn == 20 || turn == 44):
+		return s.visitsFrozenNodes
+	case !s.modal && turn == 34:
+		return s.pulsesGoUnheeded
+	}
+	return nil
+}
+
+// visitsFrozenNodes freezes nodes as a change of mode reaches them, some between a reading and its write. People come and go meanwhile.
+func (s *script) visitsFrozenNodes() {
+	for at := time.Second; at+6*time.Second < s.rough; at += 7 * time.Second {
+		s.event(at, 2*time.Second, "mode", "name = \"fast-trip\"")
+		a, lag := aim{s, oneOf(s.Rand, at, at+2*time.Second), oneOf(s.Rand, "certified", "active")}, s.span(500*time.Microsecond, 10*time.Millisecond)
+		a.strike(lag, s.span(time.Second, 3*time.Second), "pause", "target = \"relay\"\ncount = 100")
+		a.strike(lag, time.Second, "lost_reports", "count = %d", oneOf(s.Rand, 0, 100, 100, 100))
+		a.strike(lag+100*time.Millisecond, 550*time.Millisecond, "local_control", "count = %d", oneOf(s.Rand, 100, s.count()))
+	}
+}
+
+// pulsesGoUnheeded has relays begin to ignore pulses in service. A backup that relied on one would lose its margin, which is a known issue.
+func (s *script) pulsesGoUnheeded() {
+	s.forGood(s.moment()/4+time.Second, "dead_watchdog", "count = %d\nmode = \"ignores_pulses\"\nleased = true\nunrelied = true", s.count())
+}

@@ -67,6 +67,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 		s.writesLandLate()
 		return s.text.String()
 	}
+	if plot := s.againstRelays(seed % lateEvery); plot != nil {
+		plot()
+		return s.text.String()
+	}
 	// Leaving most kinds out of each run lets the rest go deep.
 	for range 1 + s.IntN(4) {
 		plot := oneOf(s.Rand, plots...)

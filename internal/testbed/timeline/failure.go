@@ -3,6 +3,7 @@ package timeline
 import (
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
@@ -62,6 +63,11 @@ func (s *Stream) targets(o *occurrence) (targets []node.ID) {
 		members, first, all := s.members(o.Target, local)
 		if o.Leased {
 			members, all = slices.DeleteFunc(members, func(id node.ID) bool { return !zone.Relays[id.Index()].Leased() }), 0
+		}
+		if o.Unrelied {
+			members, all = slices.DeleteFunc(members, func(id node.ID) bool {
+				return slices.ContainsFunc(zone.Pairs, func(p plan.Pair) bool { return p.Ordered && p.Primary == id.Index() })
+			}), 0
 		}
 		for i, id := range members {
 			var rank int
