@@ -80,6 +80,8 @@ func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 			}
 			if move.Stay == 1 {
 				e.Doubt = "it switched at some time before this, while its node was down"
+			} else if move.HeldUp > 0 {
+				e.Doubt = fmt.Sprintf("it may have been up to %.1f s earlier, since its report was held up", move.HeldUp.Seconds())
 			} else if move.Unwatched > dateSlack {
 				e.Doubt = fmt.Sprintf("the time is reckoned: its node saw that only %.1f s later", move.Unwatched.Seconds())
 			}

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// A report that was delayed dates a stay too late. A later one corrects that if it gains redateBy,
-	// and the stay is too young for drift to explain it.
-	redateBy, redateWithin = 200 * time.Millisecond, 10 * time.Second
+	// A report that was delayed dates a stay too late. A later one corrects that if it gains redateBy, and more than
+	// drift explains. On a slow link none may, so the leader asks for redateWithin, or for a few times a longer delay.
+	redateBy, redateWithin, redateDelays = 200 * time.Millisecond, 10 * time.Second, 5
 )
 
 // stays is what the relays have said of their groups in this term, for operators and the record.
@@ -46,16 +46,20 @@ func (l *leader) hearStays(m *link.Message, body codec.Value) {
 	if m.Boot == known.Boot && report.Stay == known.Stay {
 		known.until = max(known.until, m.SentAfter-node.AtMost(report.Until))
 	}
+	heldUp := m.Arrived - m.SentAfter
+	if heldUp < redateBy {
+		heldUp = 0
+	}
 	for _, s := range report.Stays {
 		told := stay{
-			Move:  wire.Move{Relay: r, Boot: m.Boot, Stay: s.Number, Group: s.Group, Epoch: s.Epoch, Unwatched: max(0, s.Since-s.From), Mover: s.Mover},
+			Move:  wire.Move{Relay: r, Boot: m.Boot, Stay: s.Number, Group: s.Group, Epoch: s.Epoch, Unwatched: max(0, s.Since-s.From), HeldUp: heldUp, Mover: s.Mover},
 			since: m.Arrived - s.Since, from: m.Arrived - node.AtLeast(s.From), until: m.SentAfter - node.AtMost(s.Until),
-			dated: m.Arrived-m.SentAfter < redateBy || s.Since > redateWithin,
+			dated: heldUp == 0 || s.Since > max(redateWithin, redateDelays*heldUp),
 		}
 		if told.Boot == known.Boot && told.Stay == known.Stay {
 			known.until, known.dated = max(known.until, told.until), known.dated || told.dated
 			told.from, told.until = min(told.from, known.from), known.until
-			if s.Since > redateWithin || told.since > known.since-redateBy {
+			if told.since > known.since-max(redateBy, s.Since-node.AtLeast(s.Since)) {
 				continue
 			}
 		} else if told.Boot == known.Boot && told.Stay < known.Stay {

@@ -197,10 +197,10 @@ type Move struct {
 	Boot, Stay uint64
 	Group      plan.Group
 	Epoch      uint64
-	// It began Ago before Seen, by the leader's clock, or up to Unwatched later.
-	Seen           node.Time
-	Ago, Unwatched time.Duration
-	Mover          node.Mover
+	// It began Ago before Seen, by the leader's clock, or up to Unwatched later, or up to HeldUp earlier.
+	Seen                   node.Time
+	Ago, Unwatched, HeldUp time.Duration
+	Mover                  node.Mover
 }
 
 // Unbegun is what an agent says while it waits for a Begin.
@@ -314,6 +314,7 @@ func (m *View) Fields(c *codec.Codec) {
 		codec.Whole(c, &v.Ago)
 		codec.Whole(c, &v.Unwatched)
 		codec.Whole(c, &v.Mover)
+		codec.Whole(c, &v.HeldUp)
 	})
 	codec.Whole(c, &m.Moved)
 	Notes(c, &m.Notes)
