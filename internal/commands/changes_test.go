@@ -368,15 +368,23 @@ func TestAMachineCanBeReplacedAtAnyStepOfAChange(t *testing.T) {
 		o.grid("grown", grow)
 		o.planAfter("first", "grown")
 		begin(o)
-		o.upTo(deploy.StopAgents)
-		o.replace("inventory.toml", `"127.0.1.1"`, `"127.0.1.9"`)
-		begin(o)
+		var dead []string
 		reachNew := func() {
 			for id, c := range o.configs() {
-				require.NotContains(t, fmt.Sprint(c.Listen, c.Peers), "127.0.1.1:", id)
+				for _, host := range dead {
+					require.NotContains(t, fmt.Sprint(c.Listen, c.Peers), host+":", id)
+				}
 			}
 		}
-		reachNew()
+		replace := func(host string) {
+			o.replace("inventory.toml", `"`+host+`"`, `"`+host+`0"`)
+			begin(o)
+			dead = append(dead, host)
+			reachNew()
+		}
+		replace("127.0.1.2")
+		o.upTo(deploy.StopAgents)
+		replace("127.0.1.1")
 		o.run(0, "rollout", "abandon", o.at("site"))
 		require.Contains(t, o.configs(), node.Agent(0, 0))
 		reachNew()

@@ -12,6 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
@@ -105,6 +106,9 @@ func begin(cmd *cobra.Command, d *deploy.Deployment, change *deploy.Prepared) er
 	if err := change.Begin(); err != nil {
 		return deployError(err)
 	}
+	if len(change.Readdressed) > 0 {
+		notes = append(notes, "a machine has a new host. "+reloadAdvice(change.Restart))
+	}
 	printNotes(cmd, notes)
 	return nil
 }
@@ -118,11 +122,16 @@ func mend(cmd *cobra.Command, d *deploy.Deployment, inv *inventory.Inventory, fi
 	if err := printRollout(cmd.OutOrStdout(), d, d.Rollout); err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "\n%s has changed. Copy the folders again, and reload the nodes.\n", file)
-	if len(restart) > 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "These need a restart: %s\n", deploy.Spaced(restart))
-	}
+	fmt.Fprintf(cmd.OutOrStdout(), "\n%s has changed. %s\n", file, reloadAdvice(restart))
 	return nil
+}
+
+func reloadAdvice(restart []node.ID) string {
+	const reload = "Copy the folders again, and reload the nodes."
+	if len(restart) == 0 {
+		return reload
+	}
+	return reload + " These need a restart: " + deploy.Spaced(restart)
 }
 
 func changeError(inventoryFile string, err error) error {

@@ -31,6 +31,9 @@ type Prepared struct {
 	Change
 	d       *Deployment
 	rollout *Rollout
+	// Readdressed has the running nodes' files that get a new host, in a change that is begun again. Restart is as from Mend.
+	Readdressed map[string][]*service.Config
+	Restart     []node.ID
 }
 
 // InventoryError is a fault of the inventory's.
@@ -57,7 +60,11 @@ func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, err
 	for _, zone := range r.Zones {
 		r.ZoneNames = append(r.ZoneNames, c.To.Plan.Zones[zone].Name)
 	}
-	return &Prepared{l, c, d, r}, d.confine(l, r, configs, n.Pins)
+	p := &Prepared{Layout: l, Change: c, d: d, rollout: r}
+	if d.Rollout != nil { // deploy, which would give a machine its new host, is refused by now
+		p.Readdressed, p.Restart = readdressAll(configs, inv, n.Pins)
+	}
+	return p, d.confine(l, r, configs, n.Pins)
 }
 
 // keepsMeanings refuses a change after which a zone's log would be about other equipment.
@@ -222,7 +229,7 @@ func (d *Deployment) replaceable() error {
 	return nil
 }
 
-// Begin records the change. It alters no node's configuration, so another can replace it until its first step is taken.
+// Begin records the change. It alters no node's plan, so another can replace it until its first step is taken.
 func (p *Prepared) Begin() error {
 	return p.d.changeAsRead(func(draft *Deployment) error {
 		if err := cmp.Or(os.RemoveAll(draft.staged("")), os.MkdirAll(draft.staged(""), 0o700)); err != nil {
@@ -230,7 +237,7 @@ func (p *Prepared) Begin() error {
 		}
 		draft.Rollout, draft.Finished = p.rollout, nil
 		if err := cmp.Or(p.To.Plan.Save(draft.staged(plan.FileName)), p.To.Grid.WriteFile(draft.staged(stagedGrid)),
-			files.ReplaceJSON(draft.staged(stagedConfigs), p.machines, files.Secret)); err != nil {
+			files.ReplaceJSON(draft.staged(stagedConfigs), p.machines, files.Secret), draft.issue(p.Readdressed)); err != nil {
 			return err
 		}
 		return draft.tellAPI()

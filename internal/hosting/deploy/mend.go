@@ -37,17 +37,7 @@ func (d *Deployment) Mend(inv *inventory.Inventory) (restart []node.ID, err erro
 	if r.Zones != nil && !sameNodes(l.nodes(), r.Machines) {
 		return nil, &InventoryError{fmt.Errorf("it would move nodes, which can be done only after the last step: %w", ErrRollout)}
 	}
-	// The steps to come are checked on the nodes that run now, so those must find a replaced machine.
-	readdressed := map[string][]*service.Config{}
-	for id, c := range configs {
-		machine, was := r.Pins[id].Machine, *c
-		if readdress(c, inv, r.Pins) {
-			readdressed[machine] = append(readdressed[machine], c)
-		}
-		if was.Peers = c.Peers; !sameConfig(c, &was) {
-			restart = append(restart, id)
-		}
-	}
+	readdressed, restart := readdressAll(configs, inv, r.Pins)
 	if err := d.confine(l, &r, configs, r.Pins); err != nil {
 		return nil, err
 	}
@@ -74,6 +64,23 @@ func (d *Deployment) Mend(inv *inventory.Inventory) (restart []node.ID, err erro
 }
 
 func sameConfig(a, b *service.Config) bool { return b != nil && slices.Equal(keyless(a), keyless(b)) }
+
+// readdressAll returns, by machine, the configurations that it has changed, and the nodes whose own address is new.
+// The steps to come are checked on the nodes that run now, so those must find a replaced machine.
+func readdressAll(configs map[node.ID]*service.Config, inv *inventory.Inventory, pins inventory.Pins) (changed map[string][]*service.Config, restart []node.ID) {
+	changed = map[string][]*service.Config{}
+	for _, id := range slices.Sorted(maps.Keys(configs)) {
+		c, machine := configs[id], pins[id].Machine
+		was := *c
+		if readdress(c, inv, pins) {
+			changed[machine] = append(changed[machine], c)
+		}
+		if was.Peers = c.Peers; !sameConfig(c, &was) {
+			restart = append(restart, id)
+		}
+	}
+	return changed, restart
+}
 
 // readdress gives a configuration of either plan the hosts that an inventory has, and reports whether that changes it.
 func readdress(c *service.Config, inv *inventory.Inventory, pins inventory.Pins) bool {
