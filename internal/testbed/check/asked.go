@@ -30,7 +30,7 @@ func (z *zone) judgeFollowing() {
 	p := z.part
 	for _, l := range z.links {
 		s, since := l.site, p.now-followWithin
-		if !s.Island || !s.byHand || s.stirred > since || z.formedWithout || !z.quiet(since) || z.awaitsAttendant(since) {
+		if !s.Island || !s.byHand || s.stirred > since || z.formedWithout || !z.quiet(since) || z.bad.syncsUntil > since || z.awaitsAttendant(since) {
 			continue
 		}
 		p.verdicts[invariants].Checked++

@@ -20,12 +20,16 @@ type links struct {
 	fieldCuts, slowSites int
 	// wished is when a site last asked for anything.
 	changed, wished time.Duration
+	// syncsUntil is when the last sync can end that began on a slow disk.
+	syncsUntil time.Duration
 }
 
 func (l *links) suffer(f failure, count int, now time.Duration) {
 	switch l.changed = now; {
 	case f.FieldOnly:
 		l.fieldCuts += count
+	case f.Kind == "slow_disk" && count < 0:
+		l.syncsUntil = max(l.syncsUntil, now+f.Delay)
 	case f.Kind == "slow_link":
 		l.slowSites += count
 	}
