@@ -208,9 +208,11 @@ func TestALockoutOutlastsALostLog(t *testing.T) {
 func TestAWithdrawnTieStaysClosedWhileItsSectionMayNot(t *testing.T) {
 	w := sharingALine(false)
 	w.play(t, "ask s2; run 1s")
-	w.members[boundary].lockOut()
+	w.members[boundary].handle(plan.Open, true)
 	w.play(t, "withdraw s2")
 	w.stays(t, tie, plan.Away)
+	require.Zero(t, w.view(t).Sites[2].Declines, "the withdrawal may be taken back")
+	w.members[boundary].handle(plan.Open, false)
 	w.play(t, "ask s1; run 200ms; withdraw s1; run 2s")
 	require.Equal(t, plan.Home, w.position(tie))
 }

@@ -125,3 +125,15 @@ func TestAWithdrawnTieWaitsClosedForARelayToBeBypassed(t *testing.T) {
 		g.awaitShown("home")
 	})
 }
+
+func TestAWithdrawalThatWaitsClosedCanBeTakenBack(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		g.must("PUT", g.path+longWait, "")
+		g.cluster.turn(g.moverOf(g.name), "panel 1")
+		time.Sleep(time.Second)
+		require.Equal(t, control.NotPermitted, g.call("DELETE", g.path+"?wait=1s", "").code)
+		require.True(t, decoded[control.Standing](g.cluster, "PUT", g.path+longWait, "").Connected)
+		g.made("open", "away")
+	})
+}

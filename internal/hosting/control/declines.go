@@ -59,7 +59,7 @@ func (d *Client) foreseeDecline(ctx context.Context, site *plan.Site) (idle bool
 	switch s, _ := d.Standing(ctx, site.Index); { // a node that does not answer is not known to be idle
 	case declined.Reason == 0:
 		return s.Known && !s.Connected, nil
-	case s.Permitted && site.Control == plan.Switched && !s.Driven && declined.Reason == node.CutOff:
+	case s.Permitted && site.Control == plan.Switched && declined.Reason == node.CutOff:
 		return false, Refuse(TransferDeclined, "%s counts as in force. If it is still open, do not close it: %s", site.Name, d.words(declined))
 	case s.inForce:
 		return false, nil // a repeat

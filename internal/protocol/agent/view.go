@@ -128,7 +128,7 @@ func (l *leader) describe(now node.Time, view *wire.View) {
 // wouldDecline lets an operator be refused before a request is made, which would stand until it is withdrawn.
 func (l *leader) wouldDecline(s *siteState) node.Reason {
 	if s.plan.Control == plan.Switched {
-		if s.inForce() && l.lockedOut(s) {
+		if s.inForce() && s.attended && l.lockedOut(s) {
 			return node.CutOff // an operator may have yet to act on its permit
 		}
 		asking := *s
