@@ -38,3 +38,5 @@ Two earlier fixes added cases. `models/line` has these instead.
 | Switchgear that took 400 ms to read kept the others from ever going home | Its silence barred them, which voided their call. Silence now counts after 5 s; safety rests on the call | `TestASwitchWaitsForSwitchgearThatIsSlowToRead` |
 | After an election, a dead node with no switchgear stopped the others | Only the leader knew that it had none. The log has it | `TestNoSwitchWaitsForADeadNodeThatTheLogHasWithNoSwitchgear` |
 | A withdrawn tie opened though a relay could not go back, and left the feeder dead | Only the way out looked at the relays. The tie now waits closed, and that relay may be bypassed | `TestAWithdrawnTieStaysClosedWhileItsRelaysCannotGoBack` |
+
+Seed 25715 of `TestSwitchesInAnyOrder` then lifted a new log's bar by restarting the one relay that was not in normal. A relay that is unheard now keeps it (`TestANewLogDoesNotTakeASilentRelayToBeInNormal`).

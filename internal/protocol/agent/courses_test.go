@@ -63,3 +63,13 @@ func TestARollWaitsForANodeThatHasYetToRecallItsState(t *testing.T) {
 		require.Equal(t, want, l.cleared(&l.sites[tieAt]))
 	}
 }
+
+func TestANewLogDoesNotTakeASilentRelayToBeInNormal(t *testing.T) {
+	for _, answered := range []bool{true, false} {
+		l := withSwitches(node.Modes{Unknown: true}, nil)
+		for r := range l.relays {
+			l.relays[r].answered = answered || r > 0
+		}
+		require.Equal(t, !answered, l.bars(&l.sites[coveredAt]))
+	}
+}

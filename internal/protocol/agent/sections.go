@@ -77,7 +77,7 @@ func (l *leader) cutsOff(s *siteState) bool {
 
 // bars reports whether another switch may need a switch's section open, by any of the epochs that a leader can find.
 func (l *leader) bars(s *siteState, epochs ...*node.Modes) bool {
-	if l.modes.Unknown && slices.ContainsFunc(l.relays, func(r relayState) bool { return r.report.Group > l.zone.Relays[r.id.Index()].Default() }) {
+	if l.modes.Unknown && slices.ContainsFunc(l.relays, l.mayBeInAMode) {
 		return true
 	}
 	for i := range l.sites {
@@ -91,6 +91,12 @@ func (l *leader) bars(s *siteState, epochs ...*node.Modes) bool {
 		}
 	}
 	return false
+}
+
+// mayBeInAMode reports whether a relay is not known to be on normal's groups.
+func (l *leader) mayBeInAMode(r relayState) bool {
+	planned := &l.zone.Relays[r.id.Index()]
+	return r.report.Group > planned.Default() || !r.answered && len(planned.Others) > 0
 }
 
 // anyReturning reports whether a switch may be about to close its section. A node that has restarted since holds no permit.
