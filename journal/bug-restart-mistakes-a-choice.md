@@ -12,4 +12,6 @@ Found by independent tests of the clients and of the operator's tools, on real p
 Removing the file when a write fails would cure only the first of the three causes of an old memory, and would lose a doubt with it. In an open change the zone may allow for two defaults, and the memory then
 still decides: an old one costs a release.
 
+If they go on to a leased group and no leader hears of that, the logged default still needs its release (`logged-default-outlasts-its-visit`).
+
 A booking that a restart finds counts as two switches, whether or not they were made. The checker allows for that.

@@ -108,6 +108,10 @@ func (r *relayDevice) alter(state deviceState) {
 			r.PowerOn()
 		}
 		if chosen {
+			// The log may keep a choice of the only default, though they go on to another group.
+			if shown := r.Read(); shown.Local && int(shown.Group) == len(r.Spec().Groups) && r.Spec().Groups[0].Fallback == shown.Group {
+				r.takeBack(shown.Group, releases)
+			}
 			r.TakeControl(r.choice(state.local.Event))
 		} else if shown := r.Read(); state.local == nil && shown.Local {
 			r.ReturnControl()
