@@ -19,6 +19,9 @@ func planting(name, breaks string, changes ...change) bug { return bug{name, bre
 
 var pulseToTheEnd = change{"relay/lease.go", "deadline - s.spec.Timeout - s.spec.WriteBound", "deadline"}
 
+// neverHurry takes away a second guard, by which a node ends its pulses in time to fall back for its relay.
+var neverHurry = change{"relay/lease.go", "return s.offered - s.spec.Lease", "return time.Hour + s.offered - s.spec.Lease"}
+
 // leaveUnheard is safe alone. It takes away a second guard, which hides the loss of a logged permit.
 var leaveUnheard = change{"agent/courses.go", "s.standing.Position = logged.Course, logged.Course, logged.Position\n\t\ts.standing.Asking = logged.Served && ", "_ = logged.Course, logged.Course, logged.Position\ns.standing.Asking = false && "}
 
@@ -175,6 +178,6 @@ duration = "11s"
 grid = {feeders = 2, relays = 12, sites = 6, seed = 7}
 event = [{kind = "churn", rate = 10, for = "9s"}, {kind = "partition", at = "1500ms", for = "8s", target = "relay", count = 100}]
 `), 0o600))
-	output, _ := exec.CommandContext(t.Context(), build(t, "./cmd/epochrelay", pulseToTheEnd), "run", scenario, "--out", filepath.Join(dir, "run")).Output()
+	output, _ := exec.CommandContext(t.Context(), build(t, "./cmd/epochrelay", pulseToTheEnd, neverHurry), "run", scenario, "--out", filepath.Join(dir, "run")).Output()
 	require.Regexp(t, "P4 at .* without contact", string(output))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -70,4 +71,34 @@ func TestOnlyADwellTimeLimitsAMoveBetweenLeases(t *testing.T) {
 	p.choose(p.now, 2, p.now+3*time.Second, node.CauseGrant)
 	p.answer(device.Done, device.Reading{Group: 2})
 	require.False(t, p.doubtful(), "a selection restarts it for sure")
+}
+
+func TestAFallbackWithNoTimeToSpareIsMadeOnceAndJudgesNothing(t *testing.T) {
+	for lands, doubted := range map[bool]bool{true: false, false: true} {
+		p, spec := leasedPuppet(0), threeGroups
+		spec.Lease, spec.WriteBound, p.spec = plan.LongestLease, 200*ms, &spec
+		p.offered, p.deadline = 0, 0
+		pulsed, group := p.now, plan.Group(1)
+		require.True(t, p.renew(p.now, p.now+spec.Timeout+spec.WriteBound), "at its last chance")
+		p.answer(device.Done, device.Reading{Group: group})
+		for tries := 0; p.Group == 1; p.now += ms {
+			if !p.settled() {
+				p.settle(p.now)
+			} else {
+				p.keep(p.now)
+			}
+			if p.pending && p.command.Op == device.Select {
+				if tries++; tries == 1 {
+					require.InDelta(t, spec.Timeout+3*ms, p.now-pulsed, float64(3*ms))
+				}
+				if lands || tries > 1 {
+					group = 3
+				}
+			}
+			if p.pending {
+				p.answer(device.Done, device.Reading{Group: group})
+			}
+		}
+		require.Equal(t, doubted, p.watchdogFailed)
+	}
 }
