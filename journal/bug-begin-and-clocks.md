@@ -9,6 +9,9 @@
 **Fix.** The base leaps a day or two above a known number, which is more than any log has used after it. The time of day picks the place, so two leaps from one number differ.
 Relays and sites then store the last term that they followed, and their epoch once a minute. That also shows old disks after a blackout.
 
+A test of that fix began a zone too low while its field was away. So no life of a node follows a lower term, and the founder goes on asking those that it has not heard.
+One that knows a higher log sends the zone back to be begun (`TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain`). A machine forgets the terms of another deployment.
+
 **Cost.** A small write at each election, and one a minute on a busy zone.
 
 **Left.** Every machine's disk is put back together, or the field's folders are lost too (`TestDisksOfEveryMachineThatArePutBackTogetherAreSeen`). Nothing then differs from a power cut at the time of the copies.

@@ -7,7 +7,8 @@
 | Cause | Fix |
 |---|---|
 | A snapshot went whole, again at each refusal | It goes in pieces, each once the last is confirmed. An earlier release still gets it whole |
-| Recovery asked again while a piece was on its way, and 32 entries could be | One portion at a time: a datagram, and up to three more on a long link |
+| Recovery asked again while a piece was on its way | One portion at a time: a datagram, and up to three more on a long link |
+| 32 long entries went in a burst | Only four are kept, so a follower that lacks more gets a snapshot |
 | Pieces took the whole link | Each waits for as long as the last was delayed |
 | Each repeat of the API's question brought 3 KB of holds and 5 KB of moves | Such a view is sent once in 300 ms, and the API rests between pages |
 | On a short link, followers gave a leader up after 20 ms, which one datagram takes | The leader warns them first, and they allow for any queue that they have seen |
@@ -15,8 +16,10 @@
 
 **A wrong guess.** A heartbeat ahead of each piece kept followers calm, and so hid the queue from them until a site's alert made them look.
 
+Limiting the entries on their way to a portion was tried too. Raft takes that limit once, so a test of it found a follower whose link grew long, and that fell thousands behind.
+
 **Cost.** The largest state takes 8 s on such a link, and would take 4 at full speed. For some seconds after a long transfer, a dead leader is given up 200 ms later.
 
-**Left.** Five agents' heartbeats nearly fill such a link, so a relay may be moved to its default for a moment.
+**Left.** Five agents' heartbeats nearly fill such a link, so a relay may be moved to its default for a moment. At 128 kbit/s a restarted API and the copies of the record together still end leases: each is paced apart, and one shared pace would cure it.
 
 **Tests.** `protocol/narrow_test.go`, `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough`.

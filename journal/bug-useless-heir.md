@@ -9,4 +9,6 @@
 **Fix.** The leader names its heir, and resigns once a majority with the heir has confirmed that. For 2 s those agents back only the heir or, if that cannot win, the old leader.
 Telling only the heir to campaign at once was rejected: if its log is an entry short, the useless follower wins all the same.
 
-**Test.** `TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter`.
+A test of that fix found an heir with no links to the other followers, named again every 23 s. A leader that is elected again now names another, after 3 s.
+
+**Tests.** `TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter`, `TestALeaderNamesAnotherHeirIfOneCannotWin`.

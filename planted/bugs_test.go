@@ -38,7 +38,7 @@ var bugs = []bug{
 	planting("keep-any-log-on-recovery", "P[23]", change{"replica/recovery.go", "if a.state.moreUpToDate(best) {", "if best.isBlank() {"}, askNoWitness),
 	planting("keep-own-log-on-recovery", "P2", change{"replica/recovery.go", "if a.state.moreUpToDate(best) {", "if a.state.moreUpToDate(best) && r.promise.awaits(a.state) {"}, askNoWitness),
 	planting("take-a-strangers-disk", "P[23]", change{"replica/owner.go", " && owner.Disowns(r.label) {", " && false {"}),
-	planting("leader-without-the-field-stays", "Convergence", change{"agent/canvass.go", "c.Heir = a.heir(now)", "_ = a.heir"}),
+	planting("leader-without-the-field-stays", "Convergence", change{"agent/canvass.go", "c.Heir = a.heir(now);", "c.Heir = 0;"}),
 	planting("count-on-a-slow-site-again", "Convergence", change{"agent/sites.go", "return l.unsteady(now, &s.steadiness, lapsed && (!said || s.steadiness.down) || slow) || lapsed", "return lapsed || said && slow"},
 		change{"agent/sites.go", "max(2*l.relayTrip, 2*l.link.RoundTrip(s.id), s.lag-promiseReserve/2)", "2 * l.relayTrip"}),
 	planting("drop-a-large-state", "Convergence", change{"link/parts.go", "maxParts = 1 << 13", "maxParts = 74"},

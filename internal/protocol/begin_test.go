@@ -182,6 +182,30 @@ func TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock(t *testing.T)
 	}
 }
 
+func TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := newWorld(3)
+		w.wipe(w.agents()...)
+		_, err := w.beginAt(epoch0.Add(time.Hour))
+		require.NoError(t, err)
+		used := w.latest
+		w.wipe(w.agents()...)
+		for _, cut := range []bool{true, false} {
+			for _, id := range w.field() {
+				if w.members[id].cut = cut; restarts {
+					w.members[id].start()
+				}
+			}
+			w.run(3 * time.Second)
+			require.GreaterOrEqual(t, w.members[node.Relay(0, 0)].epoch, used.Term)
+			begun, err := w.beginAt(epoch0)
+			require.NoError(t, err)
+			require.True(t, begun.Now)
+		}
+		require.Greater(t, w.latest.Term, used.Epoch)
+	}
+}
+
 func TestNoClockUsesUpTheNumbers(t *testing.T) {
 	w := newWorld(3)
 	for _, origin := range []time.Time{time.UnixMicro(wire.MaxBase).Add(-time.Hour), epoch0.AddDate(7000, 0, 0), epoch0} {

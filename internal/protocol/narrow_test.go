@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -161,4 +162,30 @@ func TestTheViewOfTheLargestZoneCrossesAShortQueue(t *testing.T) {
 	}})
 	w.churn(time.Second, reader.id)
 	require.Equal(t, 1024, relays)
+}
+
+func TestAFollowerWhoseLinkGrowsLongKeepsUp(t *testing.T) {
+	w := newWorld(3)
+	w.clerk(t, 0).fill()
+	far, late := w.aliases["follower1"], map[node.Time][]datagram{}
+	run := func(d time.Duration) {
+		for i := range d / tick {
+			if i%10 == 0 {
+				w.setOutput(100 + int(i/10%2)*100)
+			}
+			w.runWithout(tick, func(d datagram) bool {
+				held := (d.to == far || d.from == far) && !slices.ContainsFunc(late[w.now], func(due datagram) bool { return &due.bytes[0] == &d.bytes[0] })
+				if held {
+					late[w.now+400*tick] = append(late[w.now+400*tick], d)
+				}
+				return held
+			})
+			w.flying = append(w.flying, late[w.now]...)
+		}
+	}
+	run(30 * time.Second)
+	w.members[w.aliases["follower2"]].cut = true
+	before := w.latest.Epoch
+	run(6 * time.Second)
+	require.Greater(t, w.latest.Epoch, before+2)
 }

@@ -66,6 +66,16 @@ func TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter(t *testing.T) {
 	}
 }
 
+func TestALeaderNamesAnotherHeirIfOneCannotWin(t *testing.T) {
+	w := newWorld(5)
+	old, lonely := w.leader, slices.DeleteFunc(w.agents(), func(id node.ID) bool { return id == w.leader })[0]
+	w.runWithout(20*time.Second, func(d datagram) bool {
+		return between(d, old, node.RoleRelay, node.RoleSite) || between(d, lonely, node.RoleAgent) && d.from != old && d.to != old
+	})
+	require.NotContains(t, []node.ID{old, lonely}, w.leader)
+	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
+}
+
 func TestALeaderStaysWhereNoFollowerDoesBetter(t *testing.T) {
 	for name, lost := range map[string]func(d datagram) bool{
 		"the field is down": func(d datagram) bool { return d.to.Role() != node.RoleAgent },

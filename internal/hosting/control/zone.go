@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -122,7 +123,8 @@ func (z *zone) age(now time.Time) {
 		a := &z.agents[i]
 		a.cutOff = a.cutOff && !z.stale
 		a.parted = slices.ContainsFunc(a.deaf, func(j int) bool {
-			return j < i && slices.Contains(z.agents[j].deaf, i) && z.agents[j].healthAt(now) == agentReady
+			worse := cmp.Or(len(a.deaf)-len(z.agents[j].deaf), i-j) > 0
+			return worse && slices.Contains(z.agents[j].deaf, i) && z.agents[j].healthAt(now) == agentReady
 		})
 		if health := a.healthAt(now); health != a.health && (a.health != "" || health == agentReady) {
 			if a.health != "" {

@@ -96,3 +96,15 @@ func TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen(t *testing.T) {
 	lost := page.Events[len(page.Events)-1]
 	require.Equal(t, []any{"lost", "Ada's", "Bob's", true}, []any{lost.Kind, lost.Hold, z.book[0].ID, z.wentBack})
 }
+
+func TestOfAgentsThatCannotReachEachOtherTheWorstLinkedIsCutOff(t *testing.T) {
+	now := time.Now()
+	z := newZone(&plan.Zone{Agents: 5}, newLog(1), now)
+	for from, deaf := range [][]int{{1, 2, 3}, {0}, {0}, {0}, nil} {
+		z.hear(now, 0, from, &wire.View{Recovered: true, CutOff: deaf}, 1)
+	}
+	z.age(now)
+	for i := range z.agents {
+		require.Equal(t, i == 0, z.agents[i].parted, i)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -115,12 +116,15 @@ func (s *memoryStore) load(key keys.Point) (map[node.Fact]uint64, error) {
 	for _, entry := range entries {
 		if entry.Name() == filepath.Base(s.folder) {
 			stored, err := readMemory(s.folder)
+			if !s.owns(stored, key) { // the machine has served another deployment, whose terms may be higher
+				maps.DeleteFunc(stored.Facts, func(fact node.Fact, _ uint64) bool { return fact.IsOfALog() })
+			}
 			return stored.Facts, err
 		}
 	}
 	for _, entry := range entries {
 		if other := filepath.Join(data, entry.Name()); strings.HasPrefix(entry.Name(), memoryPrefix) {
-			if stored, err := readMemory(other); err == nil && (stored.Key == key || s.owner != "" && stored.Owner == s.owner) {
+			if stored, err := readMemory(other); err == nil && s.owns(stored, key) {
 				if os.Rename(other, s.folder) != nil {
 					s.folder = other
 				}
@@ -129,6 +133,10 @@ func (s *memoryStore) load(key keys.Point) (map[node.Fact]uint64, error) {
 		}
 	}
 	return nil, nil
+}
+
+func (s *memoryStore) owns(stored storedMemory, key keys.Point) bool {
+	return stored.Key == key || s.owner != "" && stored.Owner == s.owner
 }
 
 func readMemory(folder string) (storedMemory, error) {

@@ -31,7 +31,7 @@ const (
 	operatedWithin, unoperatedAfter = 3 * time.Second, 5 * time.Second
 	// leastLead is the fewest answers that make a difference, in a zone of few nodes.
 	leastLead = 6
-	// An agent that has made way does not do so again for yieldPause, so leadership cannot swing fast.
+	// An agent that has made way for every follower that does better does not do so again for yieldPause, so leadership cannot swing fast.
 	yieldPause = 20 * time.Second
 )
 
@@ -51,6 +51,8 @@ type canvass struct {
 	results                                        map[node.ID]wire.Canvass
 	// told are the followers that know the Heir.
 	told map[node.ID]bool
+	// tried are the heirs that it has named. One may be unable to win, for want of links to the others.
+	tried []node.ID
 }
 
 func (c *canvass) start(now node.Time, asker node.ID, term, number uint64) {
@@ -129,12 +131,17 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 	}
 	if now >= c.askAt {
 		if c.askAt = now + canvassGap; own && c.Done && c.Heir == 0 {
-			c.Heir = a.heir(now)
+			if c.Heir = a.heir(now); c.Heir == 0 {
+				c.tried = nil
+			}
 		}
 		a.askAround(now, own)
 	}
 	if own && c.told[c.Heir] && len(c.told)+1 >= node.Majority(a.zone.Agents) {
-		c.asker, c.quietUntil = 0, now+yieldPause
+		c.asker, c.quietUntil, c.tried = 0, now+canvassPause, append(c.tried, c.Heir)
+		if a.heir(now) == 0 {
+			c.quietUntil, c.tried = now+yieldPause, nil
+		}
 		a.cfg.Outside.Emit(node.Resigned{Reason: "another agent reaches more of the relays and sites, or the API"})
 		a.replica.MakeWay(now, now+yieldPause, c.Heir)
 		a.followRole(now)
@@ -185,7 +192,7 @@ func (a *Agent) heir(now node.Time) (heir node.ID) {
 	for _, id := range node.Agents(a.zone) {
 		other, best := a.canvass.results[id], a.canvass.results[heir]
 		fit := (beats(other.Answers, own) || other.Operated && a.unoperated(now)) && !beats(own, other.Answers)
-		if fit && (heir == 0 || !beats(best.Answers, other.Answers) && (beats(other.Answers, best.Answers) || other.Operated && !best.Operated)) {
+		if fit && !slices.Contains(a.canvass.tried, id) && (heir == 0 || !beats(best.Answers, other.Answers) && (beats(other.Answers, best.Answers) || other.Operated && !best.Operated)) {
 			heir = id
 		}
 	}

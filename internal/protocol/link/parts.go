@@ -23,15 +23,13 @@ const (
 // LeastPortion fills one datagram.
 const LeastPortion = 1050
 
-// Portion is how much of something long may be on its way to the farthest of some peers. All else waits
+// Portion is how much of something long may be on its way to a peer. All else waits
 // behind it, and every wait follows the round trip. So it fills a datagram, and up to three more on a long link.
-func (l *Link) Portion(to ...node.ID) int {
+func (l *Link) Portion(to node.ID) int {
 	const tripPerDatagram = 20 * time.Millisecond
 	var trip time.Duration
-	for _, id := range to {
-		if p := l.peers[id]; p != nil {
-			trip = max(trip, p.trips.shortest.Trip)
-		}
+	if p := l.peers[to]; p != nil {
+		trip = p.trips.shortest.Trip
 	}
 	return LeastPortion * int(min(fewParts, 1+trip/tripPerDatagram))
 }

@@ -15,6 +15,9 @@ import (
 // keptEntries is how far a follower may lag and still catch up without a snapshot.
 const keptEntries = 64
 
+// Raft sends entries in bursts, and a snapshot is paced. So only keptLong of those that are kept are long.
+const keptLong, longEntry = 4, link.LeastPortion / 3
+
 // A long snapshot is offered unchanged for offeredEntries, so that it is still of use when it has arrived.
 const offeredEntries = 4096
 
@@ -29,6 +32,8 @@ type log struct {
 	applied uint64
 	// offered is that snapshot. The entries after it are kept.
 	offered *pb.Snapshot
+	// long has the indexes of the last long entries.
+	long []uint64
 }
 
 func newLog(d *durable, agents int) *log {
@@ -83,7 +88,9 @@ func (l *log) apply(entries []*pb.Entry) {
 		if e.GetIndex() > l.applied {
 			node.Assert(e.GetIndex() == l.applied+1 && e.GetTerm() >= l.termAt(l.applied), "entries are applied in order, and none is left out")
 			fold(&l.state, e.GetData())
-			l.applied = e.GetIndex()
+			if l.applied = e.GetIndex(); len(e.GetData()) > longEntry {
+				l.long = append(l.long[max(0, len(l.long)-keptLong):], l.applied)
+			}
 		}
 	}
 	if l.applied > l.offered.GetMetadata().GetIndex()+offeredEntries {
@@ -91,6 +98,9 @@ func (l *log) apply(entries []*pb.Entry) {
 	}
 	if first, _ := l.FirstIndex(); l.offered == nil && l.applied > first+2*keptEntries {
 		must(l.Compact(l.applied - keptEntries))
+	}
+	if first, _ := l.FirstIndex(); l.offered == nil && len(l.long) > keptLong && l.long[0] >= first {
+		must(l.Compact(l.long[0]))
 	}
 }
 

@@ -91,7 +91,7 @@ func (r *Replica) startRaft(now node.Time) {
 		ID: r.id, Storage: r.log, Applied: r.log.applied,
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: 900, MaxInflightMsgs: 32, MaxInflightBytes: uint64(r.link.Portion(r.others...)), MaxCommittedSizePerReady: math.MaxInt32,
+		MaxSizePerMsg: 900, MaxInflightMsgs: 32, MaxCommittedSizePerReady: math.MaxInt32,
 		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
 	})
 	must(err)

@@ -20,6 +20,8 @@ const (
 	witnessWait = time.Second
 	// A witness is asked at witnessInterval meanwhile, and at lateInterval afterwards.
 	witnessInterval, lateInterval = 50 * time.Millisecond, time.Second
+	// mostTerms is more than an agent can have missed of its own log.
+	mostTerms = 1 << 20
 )
 
 // survey is what the witnesses have said.
@@ -41,6 +43,9 @@ func (s *survey) outruns(d *durable) bool { return s.term > d.lastTerm() || s.ep
 func (r *Replica) AddWitnesses(ids ...node.ID) {
 	r.survey.witnesses = append(r.survey.witnesses, ids...)
 }
+
+// AwaitWitnesses goes on asking those that a new log was begun without. One may know a log that began higher.
+func (r *Replica) AwaitWitnesses(ids []node.ID) { r.survey.unheard = slices.Clone(ids) }
 
 // Distrust says that the stored state may not be the last that was written. Call it before the first step.
 func (r *Replica) Distrust() { r.recovery.distrusted = true }
@@ -123,7 +128,7 @@ func (r *Replica) HearWitness(now node.Time, from node.ID, known *wire.Recovery)
 // then is sure to have every certificate. The others learn of it when that agent asks to recover.
 func (r *Replica) heedWitnesses(now node.Time) {
 	s := &r.survey
-	if r.leads && r.Confirmed() > s.heard && (s.term > r.log.term || s.epoch > r.log.last()) {
+	if r.leads && r.Confirmed() > s.heard && (s.term > r.log.term || s.epoch > r.log.last()) || r.Recovered() && s.term > r.log.term+mostTerms {
 		r.outdate(r.log.state.Began+1, s.by)
 	}
 	if r.Recovered() && r.log.state.Began < r.oldestBase && r.writer.idle() {
