@@ -25,21 +25,6 @@ type battery struct {
 	own []int
 }
 
-// corner is a solver in its state.
-type corner struct {
-	*fault.Solver
-	state fault.State
-	lines []grid.Line
-}
-
-// feeding lists the corners in which a line is closed.
-func (b *battery) feeding(line int) []corner {
-	return slices.DeleteFunc(slices.Clone(b.corners), func(c corner) bool { return c.lines[line].Open })
-}
-
-// cornerShare is what is kept of the least current at any corner, for the states between them.
-const cornerShare = 0.85
-
 // newBattery takes a part that is one island. Its corners have the least and the most load,
 // dark and in full sun, with the other batteries off, giving and charging.
 // Rings has the same island with each other position of its switches.
@@ -65,13 +50,14 @@ func newBattery(part *grid.Part, rings ...*grid.Part) *battery {
 		opened.Grid.Lines = ring.Grid.Lines
 		networks = append(networks, opened.Switchings()...)
 	}
+	wanted := b.listCorners()
 	for _, switched := range networks {
 		network := fault.NewNetwork(switched)
 		b.networks = append(b.networks, network)
-		for _, state := range b.states {
-			solver := network.NewSolver()
-			solver.Set(state)
-			b.corners = append(b.corners, corner{solver, state, switched.Grid.Lines})
+		for _, c := range wanted {
+			c.Solver, c.dead = network.NewSolver(), deadLines(switched, c.state)
+			c.Set(c.state)
+			b.corners = append(b.corners, c)
 		}
 	}
 	return b
@@ -240,7 +226,7 @@ func (b *battery) least(f fault.Fault, posts []*bounds.Post) [][2]float64 {
 			if !f.Type.Grounded() {
 				amps[study.Ground] = 0
 			}
-			least[i] = [2]float64{min(least[i][0], cornerShare*amps[0]), min(least[i][1], cornerShare*amps[1])}
+			least[i] = [2]float64{min(least[i][0], solver.share*amps[0]), min(least[i][1], solver.share*amps[1])}
 		}
 	}
 	return least

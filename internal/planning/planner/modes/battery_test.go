@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -23,27 +24,50 @@ func TestNoStateOfAnIslandGivesLessThanItsCornersAllow(t *testing.T) {
 	for seed := range uint64(*islandSeeds) {
 		g, err := generate.Utility(generate.Shape{Mixed: true, Feeders: 4, Relays: 160, Sites: 44, Seed: 900 + seed, NoTies: true, Islands: new(1.0), Machines: new(0.5)})
 		require.NoError(t, err)
-		for _, whole := range g.Parts() {
-			for _, index := range whole.Islands {
-				alone, limited := (&part{Study: &study.Study{Part: whole}}).islanded(index)
-				chain, err := bounds.NewChain(alone, bounds.Scope{Transfer: study.Normal, Feeders: alone.Feeders, MayRest: func(int) bool { return false }})
-				require.NoError(t, err)
-				b, random, worst, where := newBattery(limited), rand.New(rand.NewPCG(seed, 1)), 2.0, ""
-				for _, post := range chain.Posts {
-					faults := b.faults(post.Lines)
-					for range 2 {
-						f, by := faults[random.IntN(len(faults))], post
-						for by.Parent != nil && random.IntN(2) == 0 {
-							by = by.Parent
-						}
-						if share, state := b.descend(random, f, post, by); share < worst {
-							worst, where = share, fmt.Sprintf("%s sees %v on %s in %+v", chain.Name(by.Unit), f, limited.Grid.Lines[f.Line].Name, state)
-						}
+		requireCornersHold(t, g, seed, 2)
+	}
+}
+
+func islandGrid(t *testing.T, name string) *grid.Grid {
+	g, err := grid.ReadFile("testdata/islands/" + name + ".toml")
+	require.NoError(t, err)
+	return g
+}
+
+// Each of these once gave less than was claimed.
+func TestTheCornersOfAnUnevenIslandHold(t *testing.T) {
+	for _, name := range []string{"machines-on-both-sides", "an-idle-machine", "a-device-open", "one-phase-alone"} {
+		t.Run(name, func(t *testing.T) { requireCornersHold(t, islandGrid(t, name), 1, 8) })
+	}
+}
+
+func TestTheCornersOfEveryIslandHold(t *testing.T) {
+	bugtest.Open(t, "sees less of")
+	requireCornersHold(t, islandGrid(t, "a-turned-residual"), 1, 8)
+}
+
+// requireCornersHold tries some faults on the lines of each relay in each island.
+func requireCornersHold(t *testing.T, g *grid.Grid, seed uint64, tries int) {
+	for _, whole := range g.Parts() {
+		for _, index := range whole.Islands {
+			alone, limited := (&part{Study: &study.Study{Part: whole}}).islanded(index)
+			chain, err := bounds.NewChain(alone, bounds.Scope{Transfer: study.Normal, Feeders: alone.Feeders, MayRest: func(int) bool { return false }})
+			require.NoError(t, err)
+			b, random, worst, where := newBattery(limited), rand.New(rand.NewPCG(seed, 1)), 2.0, ""
+			for _, post := range chain.Posts {
+				faults := b.faults(post.Lines)
+				for range tries {
+					f, by := faults[random.IntN(len(faults))], post
+					for by.Parent != nil && random.IntN(2) == 0 {
+						by = by.Parent
+					}
+					if share, state := b.descend(random, f, post, by); share < worst {
+						worst, where = share, fmt.Sprintf("%s sees less of %v on %s in %+v", chain.Name(by.Unit), f, limited.Grid.Lines[f.Line].Name, state)
 					}
 				}
-				t.Logf("seed %d, %s: %.3f of the least at a corner", seed, g.Islands[index].Name, worst*cornerShare)
-				require.GreaterOrEqual(t, worst, 1.0, where)
 			}
+			t.Logf("seed %d, %s: %.3f of the least at a corner", seed, g.Islands[index].Name, worst*cornerShare)
+			require.GreaterOrEqual(t, worst, 1.0, where)
 		}
 	}
 }

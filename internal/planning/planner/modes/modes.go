@@ -177,10 +177,21 @@ func (a *Ahead) Plan(s *study.Study, ladders []study.Ladder) (*Modes, error) {
 		return nil, err
 	}
 	m.preferLive()
-	for _, c := range m.list {
-		m.admit(c)
+	for i, c := range m.list {
+		if m.admit(c); c.refused != "" && c.kind == plan.Island {
+			m.list[i] = p.orUnmoved(c)
+		}
 	}
 	return m, nil
+}
+
+// orUnmoved gives an island that has no groups of its own the normal defaults, if those are proven in it.
+func (p *part) orUnmoved(refused *change) *change {
+	c := &change{name: refused.name, kind: refused.kind, feeder: refused.feeder, index: refused.index, site: refused.site}
+	if refused.ending == nil || len((&verifier{p, make([]Given, len(p.normal))}).judge(c)) > 0 {
+		return refused
+	}
+	return c
 }
 
 // design gives a change its paths and its order and proves them, or else refuses it.

@@ -258,3 +258,11 @@ func TestNormalMustHaveTheLowestNumbersToBeRun(t *testing.T) {
 	require.NotNil(t, p, "it is proven all the same")
 	require.ErrorContains(t, err, "its groups for normal must have the lowest numbers")
 }
+
+func TestAnIslandWithNoGroupToSpareKeepsDefaultsThatSuitIt(t *testing.T) {
+	g, err := grid.ReadFile("testdata/islands/no-group-to-spare.toml")
+	require.NoError(t, err)
+	p, err := planner.Plan(g, planner.Options{Scheme: planner.Modes})
+	require.NoError(t, err)
+	require.Empty(t, p.Sites[len(p.Sites)-1].Refused)
+}

@@ -1,0 +1,135 @@
+package modes
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+// corner is a solver in its state.
+type corner struct {
+	*fault.Solver
+	state fault.State
+	// dead marks the grid's lines that are open or cut off.
+	dead []bool
+	// share is what is kept of its currents.
+	share float64
+}
+
+// feeding lists the corners in which a line is live.
+func (b *battery) feeding(line int) []corner {
+	return slices.DeleteFunc(slices.Clone(b.corners), func(c corner) bool { return c.dead[line] })
+}
+
+// cornerShare is what is kept of the least current at any corner, for the states between them.
+// Part of that is for an open device or an idle machine, so furtherShare is kept of a corner that has one.
+const cornerShare, furtherShare = 0.85, 0.95
+
+// listCorners gives the battery's states, and each again with what is uneven running in part, or with a device open. They have no solvers yet.
+func (b *battery) listCorners() (corners []corner) {
+	add := func(state fault.State, share float64) {
+		if !slices.ContainsFunc(corners, func(c corner) bool {
+			return c.state.Load == state.Load && slices.Equal(c.state.Sites, state.Sites) && slices.Equal(c.state.Tripped, state.Tripped) && slices.Equal(c.state.Opened, state.Opened)
+		}) {
+			corners = append(corners, corner{state: state, share: share})
+		}
+	}
+	for _, state := range b.states {
+		add(state, cornerShare)
+	}
+	uneven := b.unevenSites()
+	for _, set := range b.splits(uneven) {
+		share := cornerShare
+		if len(set) == 0 || len(set) == len(uneven) {
+			share = furtherShare
+		}
+		for _, state := range b.states {
+			for _, output := range [...]float64{0, 1} {
+				state.Sites = slices.Clone(state.Sites)
+				for _, site := range uneven {
+					if state.Sites[site] = (fault.SiteState{}); slices.Contains(set, site) {
+						state.Sites[site] = fault.SiteState{Connected: true, Output: output}
+					}
+				}
+				add(state, share)
+			}
+		}
+	}
+	for _, opening := range b.weightyOpenings() {
+		for _, state := range b.states {
+			state.Tripped, state.Opened = opening.Tripped, opening.Opened
+			add(state, furtherShare)
+		}
+	}
+	return corners
+}
+
+// unevenSites are the machines and the single-phase sites, each of which can blind a relay that another helps.
+func (b *battery) unevenSites() []int {
+	return slices.DeleteFunc(slices.Clone(b.part.Sites), func(index int) bool {
+		site := &b.part.Grid.Sites[index]
+		return !site.Rotating() && site.Leg == nil
+	})
+}
+
+// splits lists all of some sites and none, each machine and each leg's sites alone and left out, and the machines on each side of each relay.
+func (b *battery) splits(sites []int) (sets [][]int) {
+	g := b.part.Grid
+	split := func(in func(site *grid.Site) bool) {
+		for _, side := range [...]bool{true, false} {
+			set := slices.DeleteFunc(slices.Clone(sites), func(index int) bool { return in(&g.Sites[index]) != side })
+			if !slices.ContainsFunc(sets, func(other []int) bool { return slices.Equal(other, set) }) {
+				sets = append(sets, set)
+			}
+		}
+	}
+	split(func(*grid.Site) bool { return true })
+	for _, index := range sites {
+		own := &g.Sites[index]
+		split(func(site *grid.Site) bool {
+			return site == own || !own.Rotating() && !site.Rotating() && *site.Leg == *own.Leg
+		})
+	}
+	for i := range b.part.Relays {
+		before := fed(b.part, fault.State{Tripped: b.part.Relays[i : i+1]})
+		split(func(site *grid.Site) bool { return site.Rotating() && before(site.Bus) })
+	}
+	return sets
+}
+
+// fed says which of an island's buses its battery reaches, with a state's devices open.
+func fed(part *grid.Part, state fault.State) func(bus int) bool {
+	g := part.Grid
+	reached := part.Reached([]int{g.Islands[0].Bus}, func(place int) bool { return !isOpen(g, part.Lines[place], state) })
+	return func(bus int) bool { return reached[grid.Local(part.Buses, bus)] }
+}
+
+func isOpen(g *grid.Grid, line int, state fault.State) bool {
+	return g.Lines[line].Open || slices.Contains(state.Opened, line) || slices.ContainsFunc(state.Tripped, func(relay int) bool { return g.Relays[relay].Line == line })
+}
+
+func deadLines(part *grid.Part, state fault.State) []bool {
+	dead, live := make([]bool, len(part.Grid.Lines)), fed(part, state)
+	for _, line := range part.Lines {
+		dead[line] = isOpen(part.Grid, line, state) || !live(part.Grid.Lines[line].From)
+	}
+	return dead
+}
+
+// weightyOpenings are those that take away a bank, a machine or much of the load. Loads in wye ground an island as well.
+func (b *battery) weightyOpenings() []fault.State {
+	const much = 0.2
+	g := b.part.Grid
+	return slices.DeleteFunc(b.openings(), func(opening fault.State) bool {
+		live, lostKW, allKW := fed(b.part, opening), 0.0, 0.0
+		for _, load := range b.part.Loads {
+			if allKW += g.Loads[load].KW; !live(g.Loads[load].Bus) {
+				lostKW += g.Loads[load].KW
+			}
+		}
+		return lostKW <= much*allKW &&
+			!slices.ContainsFunc(b.part.Groundings, func(i int) bool { return !live(g.Groundings[i].Bus) }) &&
+			!slices.ContainsFunc(b.part.Sites, func(i int) bool { return g.Sites[i].Rotating() && !live(g.Sites[i].Bus) })
+	})
+}
