@@ -11,4 +11,16 @@ An independent test of the protection engineer's commands found each.
 | A table's timers were not those of the plan beside it | Both columns were ignored | `verify` fails on them, unless it writes a new table |
 | A fast trip was said to give up reclosing, and a recloser with one group still reclosed | The list was fixed text | It follows the groups, and the recloser is named |
 
-The tests are in `testbed/trial/states_test.go` and `commands/proof_test.go`.
+A later test of the planner found these.
+
+| What went wrong | Cause | Fix | Test |
+|---|---|---|---|
+| `amend` kept a relay's numbers under a new type, with a margin of 0.053 s. New reclosures were not proven either | A plan's groups carry the flat point, reset and shots of the relay that they were made for | A relay on which they would behave otherwise gets new groups | `TestAnAmendmentProvesARelayAsItWillBehave` |
+| A relay was loaded with reclosing before the disk two levels above it | The order was proven on the running grid's relays, which have no such pair | `loading.go` proves each half of a pair as it is once loaded | `TestADiskIsLoadedBeforeARelayThatGainsShots`, `TestABackupIsLoadedBeforeARelayWithASlowerBreaker` |
+| A cable before a recloser took 1.45 times its withstand | A wire was graded only with its own relay's shots | A recloser answers for the wires on its way too | `TestAWireMustStandTheShotsOfARecloserBeyondIt` |
+| A motor's start blacked out a proven island | Only the relays were proven for it | The mode names it, as it does cold load. No setting of a relay can help | `TestAnIslandNamesAMotorWhoseStartTripsItsBattery` |
+| An imported relay lost its slow breaker | That went with the settings | It is kept | `TestAnAdaptiveRelayKeepsItsBreakersTime` |
+| A listed relay deleted a fuse on a transformer of its line's name | Seats were matched by name alone | They must touch the line, and each replacement has a note | `TestAListedRelayReplacesNoDeviceElsewhere` |
+| `2.500` kVA was read as 2.5, and `N` waived a backup | Tabs were taken to mean a decimal point, and names as evidence of one | It is refused. `N`, `none` and the like mean no | `TestErrorsNameThePlaceAndCause`, and the test above |
+
+The tests of the first table are in `testbed/trial/states_test.go` and `commands/proof_test.go`.

@@ -254,3 +254,17 @@ func TestWhatASiteIsSetToAbsorbIsALoad(t *testing.T) {
 		require.InDelta(t, kvar, drawn, 0.1, site)
 	}
 }
+
+func TestAnAdaptiveRelayKeepsItsBreakersTime(t *testing.T) {
+	g, _ := read(t, save(t, "m.dss", stiff+"new line.a s a\nnew relay.r monitoredobj=line.a breakertime=0.167"), Options{})
+	require.InDelta(t, 0.167, relaysByName(g)["r"].BreakerS, 0)
+}
+
+func TestAListedRelayReplacesNoDeviceElsewhere(t *testing.T) {
+	const model = "new line.1 s a\nnew line.2 a b\nnew transformer.1 buses=[b c]\nnew line.3 c d\nnew fuse.f ratedcurrent=65 "
+	for _, at := range []string{"monitoredobj=transformer.1", "monitoredobj=line.1 monitoredterm=2"} {
+		g, _ := read(t, save(t, "m.dss", stiff+model+at), Options{RelayList: save(t, "relays.csv", "relay,line,no_backup\nhead,1,N\n")})
+		require.Contains(t, relaysByName(g), "f", at)
+		require.Empty(t, relaysByName(g)["head"].NoBackup)
+	}
+}

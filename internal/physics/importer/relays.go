@@ -34,15 +34,10 @@ func readRelays(d *draft.Draft, t *tree, options Options) (map[int]sheet.Row, er
 		rows[line], listed = row, append(listed, relay)
 	})
 	d.Relays = slices.DeleteFunc(d.Relays, func(r grid.Relay) bool {
-		_, replaced := rows[r.Line]
-		if seat := d.Lines[r.Line]; !replaced && !seat.Open { // it may have been given a switch at the end of a listed line
-			name, _, moved := strings.Cut(seat.Name, draft.SwitchSuffix)
-			if line, found := lines.index[draft.Key(name)]; moved && found {
-				_, replaced = rows[line]
-			}
-		}
+		replaced := slices.ContainsFunc(listed, func(by grid.Relay) bool { return by.Line == r.Line || replacesOnSeat(d, t, &by, &r) })
 		if replaced {
 			delete(d.Unset, r.Name)
+			d.Note("the list of relays replaces these devices of the model's", r.Name)
 		}
 		return replaced
 	})
@@ -50,9 +45,20 @@ func readRelays(d *draft.Draft, t *tree, options Options) (map[int]sheet.Row, er
 	return rows, err
 }
 
+// replacesOnSeat says whether a listed device replaces one that was given a switch at an end of its line.
+// One with settings of its own at the far end is another device, unless it has the same name.
+func replacesOnSeat(d *draft.Draft, t *tree, by, own *grid.Relay) bool {
+	seat, line := &d.Lines[own.Line], &d.Lines[by.Line]
+	name, _, moved := strings.Cut(seat.Name, draft.SwitchSuffix)
+	if !moved || seat.Open || draft.Key(name) != draft.Key(line.Name) || seat.To != line.From && seat.To != line.To {
+		return false
+	}
+	return t.beyond[by.Line] != seat.To || own.Fixed == nil || draft.Key(own.Name) == draft.Key(by.Name)
+}
+
 func readRelay(d *draft.Draft, row sheet.Row, options Options) grid.Relay {
 	relay := grid.Relay{NoBackup: row.Text("no_backup")}
-	if slices.Contains([]string{"no", "false", "0"}, strings.ToLower(relay.NoBackup)) {
+	if slices.Contains([]string{"no", "n", "false", "0", "none", "n/a", "na", "-"}, strings.ToLower(relay.NoBackup)) {
 		relay.NoBackup = ""
 	}
 	if row.Filled("ct_ratio") {

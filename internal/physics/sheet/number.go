@@ -9,8 +9,11 @@ import (
 // decimalMarks says which marks the file's unambiguous numbers use.
 type decimalMarks struct{ point, comma bool }
 
+// naming lists the columns in which 1.2 is a name or a remark, and shows no decimal mark.
+const naming = "site relay bus line feeder name type mode primary backup transfer island boundary from to open close no_backup note notes comment"
+
 // number reads a cell with a decimal point or comma. 1,234 could be either of two numbers, and so
-// could 1.234 in a file with semicolons: the file's other numbers must settle which.
+// could 1.234 in a file with semicolons, tabs or bars: the file's other numbers must settle which.
 func (t *Table) number(cell string) (float64, error) {
 	value, ok := plainNumber(cell)
 	if !ok {
@@ -25,7 +28,7 @@ func (t *Table) number(cell string) (float64, error) {
 	marks := t.decimalMarks()
 	settled := marks.comma && !marks.point
 	if strings.Contains(cell, ".") {
-		settled = !marks.comma && (marks.point || t.separator != ';')
+		settled = !marks.comma && (marks.point || !strings.ContainsRune(";\t|", t.separator))
 	}
 	if !settled {
 		return 0, fmt.Errorf("%q could have a decimal mark or a thousands separator; write it without the separator, or with a fourth decimal", cell)
@@ -57,9 +60,15 @@ func (t *Table) decimalMarks() decimalMarks {
 		return *t.marks
 	}
 	t.marks = &decimalMarks{}
+	named := map[int]bool{}
+	for _, column := range strings.Fields(naming) {
+		if i, found := t.columns[key(column)]; found {
+			named[i] = true
+		}
+	}
 	for _, row := range t.Rows {
-		for _, cell := range row.cells {
-			if _, ok := plainNumber(cell); ok && !mayBeThousands(cell) {
+		for i, cell := range row.cells {
+			if _, ok := plainNumber(cell); ok && !mayBeThousands(cell) && !named[i] {
 				t.marks.point = t.marks.point || strings.Contains(cell, ".")
 				t.marks.comma = t.marks.comma || strings.Contains(cell, ",")
 			}

@@ -63,6 +63,8 @@ func TestErrorsNameThePlaceAndCause(t *testing.T) {
 		"relay,fault_a\na,1,5\n":                 ":2: 3 fields where 2 are expected",
 		"relay,fault_a\na,\"1,978\"\n":           "decimal mark or a thousands separator",
 		"relay;fault_a\na;1.978\n":               "decimal mark or a thousands separator",
+		"relay\tfault_a\na\t1.978\n":             "decimal mark or a thousands separator",
+		"relay;fault_a\n1.1;1.978\n":             "decimal mark or a thousands separator",
 		"relay;fault_a\na;1.978\nb;2,5\n":        "decimal mark or a thousands separator",
 		"relay;fault_a\na;1.978,9\n":             "has thousands separators",
 		"relay,fault_a\n\"a,1\nb,2\n":            ":2: extraneous or missing",

@@ -8,7 +8,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -51,20 +50,20 @@ func changeover(parts []*grid.Part, from, to *Running) (route Route, err error) 
 	g := from.Grid
 	places, waveOf := placesOf(g), make([]int, len(g.Relays))
 	for _, part := range parts {
-		s, err := bounds.Study(to.permitting(from.permitting(part)))
+		old, next := laddersOf(part, from.Plan), laddersOf(part, to.Plan, from.Plan)
+		s, err := studyLoading(to.permitting(from.permitting(part)), to.Grid, next)
 		if err != nil {
 			return Route{}, err
 		}
-		old, next := laddersOf(part, from.Plan), laddersOf(part, to.Plan, from.Plan)
-		allowed := s.Without(refused)
-		if failures := proof.Defaults(allowed, next); len(failures) > 0 {
+		allowed := s.without(refused)
+		if failures := proof.Defaults(allowed.backups, next); len(failures) > 0 {
 			return Route{}, fmt.Errorf("%w: the new plan's defaults must suit this grid, but %v", ErrNoOrder, &failures[0])
 		}
-		route.Inherited = append(route.Inherited, proof.Defaults(allowed, old)...)
-		if arrange(part, proof.Cross(allowed, old, next), waveOf) == nil {
+		route.Inherited = append(route.Inherited, proof.Defaults(allowed.running, old)...)
+		if arrange(part, allowed.crossings(old, next), waveOf) == nil {
 			continue
 		}
-		if err := arrange(part, proof.Cross(s.Without(func(int) bool { return true }), old, next), waveOf); err != nil {
+		if err := arrange(part, s.without(func(int) bool { return true }).crossings(old, next), waveOf); err != nil {
 			return Route{}, err
 		}
 		for _, transfer := range part.Transfers {

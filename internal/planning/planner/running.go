@@ -3,9 +3,11 @@ package planner
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
@@ -59,7 +61,7 @@ func (o *outcome) keeping(old []study.Ladder) outcome {
 		return renewed
 	}
 	for r := range old {
-		if relay := s.Relay(study.UnitOf(r, false)); old[r] == nil || relay.Fixed != nil {
+		if relay := s.Relay(study.UnitOf(r, false)); old[r] == nil || relay.Fixed != nil || !behavesAsBefore(s.Part.Grid, relay, *old[r].Default()) {
 			renew(relay.Name)
 		}
 	}
@@ -76,6 +78,25 @@ func (o *outcome) keeping(old []study.Ladder) outcome {
 		}
 	}
 	return kept
+}
+
+// behavesAsBefore says whether a planned group's numbers mean the same on a grid's relay: with its curves' points, its flat point, its reset, its direction and its shots.
+func behavesAsBefore(g *grid.Grid, relay *grid.Relay, planned protection.Settings) bool {
+	entered := planned.Map(func(e protection.Element) protection.Element {
+		e.FlatAt, e.FlatUpTo, e.Reset = 0, 0, ""
+		_, e.Table, _ = g.CurveNamed(string(e.Curve))
+		return e
+	})
+	entered.Fuse = false
+	return slices.Equal(openS(&planned), relay.OpenS) && planned.FastShots() == relay.FastShots &&
+		reflect.DeepEqual(study.Complete(relay, entered), planned.Map(func(e protection.Element) protection.Element { return e }))
+}
+
+func openS(s *protection.Settings) []float64 {
+	if s.Reclosing == nil {
+		return nil
+	}
+	return s.Reclosing.OpenS
 }
 
 // refuses says whether the running plan's normal groups do not cover a transfer.

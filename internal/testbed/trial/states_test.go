@@ -183,3 +183,11 @@ func TestATransferThatNormalCoversIsNoRestoration(t *testing.T) {
 		require.Empty(t, zone.Modes, zone.Name)
 	}
 }
+
+func TestAWireMustStandTheShotsOfARecloserBeyondIt(t *testing.T) {
+	g := small(t, "cable-before-recloser")
+	_, err := planner.Plan(g, planner.Options{})
+	require.ErrorContains(t, err, "R2, group 1, lets a fault damage conductor cable")
+	g.Relays[1].OpenS = nil
+	planned(t, g, planner.Leases)
+}

@@ -64,6 +64,9 @@ func (b *builder) addDevice(o *script.Object) {
 	case elsewhere:
 		d.refuse("it measures one current and opens another")
 	case !keeps:
+		if o.Class == "relay" { // its breaker's time is no setting
+			relay.BreakerS = o.Number("breakertime", 0)
+		}
 		b.pass(o, "the planner replaces the model's settings (--keep-settings keeps them, as fixed devices)")
 	case kind == "doc":
 		d.refuse("a relay of type=doc trips only on reverse flow, by a characteristic that is not supported")

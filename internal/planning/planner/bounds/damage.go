@@ -18,15 +18,24 @@ const damageStep = 1.04
 // exposure is what faults can do to one wire, and what a relay sees of that.
 type exposure struct {
 	line int
+	// through are the places of those faults, if they lie beyond the wire's own section.
+	through []place
 	// The wire carries at most mostA, and at most ratio times the relay's current, each plus what inverters give.
 	mostA, ratio float64
 }
 
-// addDamage asks a relay to clear each fault on a section's lines before the wire is damaged. Each shot heats it further.
+// addDamage asks a relay to clear each fault on a section's lines before the wire is damaged. Each shot heats it further,
+// and the wires on the way there too, whose own relay may have fewer shots.
 func (t *topology) addDamage(section, by int, duty *study.Duty) {
 	var wires []*exposure
 	for _, line := range t.thinnest(section) {
 		wires = append(wires, &exposure{line: line})
+	}
+	if study.Shots(t.relay(by)) > 1 {
+		through := append([]place{t.beside(section, true)}, endsOf(t.sections[section].compensated)...)
+		for _, line := range t.thinnestBefore(section) {
+			wires = append(wires, &exposure{line: line, through: through})
+		}
 	}
 	if len(wires) == 0 {
 		return
@@ -92,6 +101,19 @@ func (t *topology) thinnest(section int) (lines []int) {
 	return lines
 }
 
+// thinnestBefore lists the protected lines on a section's way from the source that stand less than all after them at their voltage.
+func (t *topology) thinnestBefore(section int) (lines []int) {
+	least := map[int]float64{}
+	for bus := t.wiring.Feed(t.wiring.Beyond(t.relay(section).Line)).Parent; t.tree.Sections[t.tree.OfBus(bus)].Relay != grid.None; bus = t.wiring.Feed(bus).Parent {
+		if feed := t.wiring.Feed(bus); feed.Line != grid.None {
+			if withstand := t.g.Conductors[t.g.Lines[feed.Line].Conductor].WithstandKA; withstand > 0 && withstand < cmp.Or(least[feed.Level], math.Inf(1)) {
+				least[feed.Level], lines = withstand, append(lines, feed.Line)
+			}
+		}
+	}
+	return lines
+}
+
 // expose widens a wire's exposure by the bolted faults at its ends and at series capacitors beyond it, with the machines that are running.
 func (t *topology) expose(wire *exposure, by int) {
 	lines := []int{wire.line}
@@ -100,12 +122,19 @@ func (t *topology) expose(wire *exposure, by int) {
 			lines = append(lines, line)
 		}
 	}
-	for _, p := range endsOf(lines) {
+	places := wire.through
+	if places == nil {
+		places = endsOf(lines)
+	}
+	for _, p := range places {
 		for _, p.Type = range t.typesAt(p) {
 			for _, solver := range [...]*fault.Solver{t.strong, t.weak} {
 				linear := p.solve(solver)
 				relayA := t.onward(by, linear).largest()
 				faultA := phases(linear.Silent().Fault).largest()
+				if wire.through != nil {
+					faultA = phases(linear.Silent().Line(wire.line)).largest()
+				}
 				wire.mostA, wire.ratio = max(wire.mostA, guard*faultA), max(wire.ratio, guard*faultA/max(1, relayA))
 			}
 		}

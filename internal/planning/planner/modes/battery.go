@@ -1,6 +1,7 @@
 package modes
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/cmplx"
@@ -129,6 +130,44 @@ func (b *battery) mostLoadOn(solver *fault.Solver) float64 {
 		}
 	}
 	return most
+}
+
+// startOf comes before the name of a motor whose start an island gives up.
+const startOf = "the start of motor "
+
+// stalling names the motors whose start at peak load would trip the battery.
+func (b *battery) stalling() (names []string) {
+	// A rotor at rest has a power factor from 0.1 to 0.5.
+	factors := []float64{0.1, 0.5}
+	for _, index := range b.part.Loads {
+		motor := b.part.Grid.Loads[index]
+		if motor.StartKVA > 0 && slices.ContainsFunc(factors, func(factor float64) bool {
+			part, g := *b.part, *b.part.Grid
+			part.Grid, g.Loads = &g, slices.Clone(g.Loads)
+			kva := cmplx.Rect(motor.StartKVA/g.Limits.MaxLoad, math.Acos(factor))
+			g.Loads[index].KW, g.Loads[index].KVAr = real(kva), imag(kva)
+			return slices.ContainsFunc(part.Switchings(), func(switched *grid.Part) bool {
+				return b.tripsWithin(fault.NewNetwork(switched).NewSolver(), cmp.Or(motor.StartS, grid.UsualStartS))
+			})
+		}) {
+			names = append(names, motor.Name)
+		}
+	}
+	return names
+}
+
+// tripsWithin says whether the battery can trip so soon at peak load.
+func (b *battery) tripsWithin(solver *fault.Solver, seconds float64) bool {
+	g := b.part.Grid
+	for _, state := range b.lopsided() {
+		for _, state.SourcePU = range [...]float64{g.Limits.MinSourcePU, g.Limits.MaxSourcePU} {
+			state.Load = g.Limits.MaxLoad
+			if solver.Set(state); g.Islands[0].Trips.Time(solver.Flow().IslandInfeed(0)) <= seconds {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // lopsided gives the corners' sites, with the machines on or off, and the single-phase sites off on any of the phases.

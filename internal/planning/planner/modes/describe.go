@@ -133,7 +133,7 @@ func Summary(p *plan.Plan) (sentences []string) {
 			if mode.Kind == plan.Island {
 				tallies[at].givesUp = nil
 				for _, own := range usual {
-					if own != MarginsUntilMoved && own != BackFedUntilMoved {
+					if own != MarginsUntilMoved && own != BackFedUntilMoved && !strings.HasPrefix(own, startOf) {
 						own += ", cold load included"
 					}
 					lacks = append(lacks, fmt.Sprintf("%s to %s also gives up %s.", zone.Name, mode.Name, own))

@@ -89,6 +89,9 @@ func (p *part) islandWorld(index int) (*world, error) {
 	case most < limits.MaxLoad*limits.ColdLoad:
 		w.givesUp = append(w.givesUp, fmt.Sprintf("load above %.0f%% of peak", math.Floor(100*most)))
 	}
+	for _, motor := range b.stalling() {
+		w.givesUp = append(w.givesUp, startOf+motor)
+	}
 	b.replaceWeakest(chain)
 	w.battery = b
 	tree, err := alone.Tree()

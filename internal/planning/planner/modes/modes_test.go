@@ -266,3 +266,14 @@ func TestAnIslandWithNoGroupToSpareKeepsDefaultsThatSuitIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, p.Sites[len(p.Sites)-1].Refused)
 }
+
+func TestAnIslandNamesAMotorWhoseStartTripsItsBattery(t *testing.T) {
+	g, err := grid.ReadFile("testdata/islands/pump.toml")
+	require.NoError(t, err)
+	for kva, named := range map[float64]bool{3000: true, 700: false} {
+		g.Loads[2].StartKVA = kva
+		p, err := planner.Plan(g, planner.Options{})
+		require.NoError(t, err)
+		require.Equal(t, named, slices.Contains(p.Zones[0].Modes[0].GivesUp, "the start of motor pump"))
+	}
+}
