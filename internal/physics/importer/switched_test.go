@@ -23,6 +23,10 @@ func TestAControlMakesEveryStepOfItsCapacitorSwitched(t *testing.T) {
 	require.Equal(t, [4]bool{true, false, true, true}, [4]bool{in.Switched, in.Open, out.Switched, out.Open})
 	require.InEpsilon(t, in.XOhm/2, out.XOhm, 1e-6)
 	require.InEpsilon(t, ampsAt(t, fixed, "l2", fault.AG), ampsAt(t, switched, "l2", fault.AG), 1e-9, "the steps that are out draw nothing")
+
+	opened := with(control + "\nopen capacitor.c 1")
+	require.Len(t, opened.Shunts, 1)
+	require.True(t, opened.Shunts[0].Switched && opened.Shunts[0].Open)
 }
 
 func TestAShuntWithStepsIsSwitched(t *testing.T) {

@@ -131,7 +131,11 @@ func (b *builder) addCapacitor(o *script.Object) {
 			c.derive()
 		}
 	}
-	if c.derive(); b.isCutOff(o, c.phases) {
+	if c.derive(); b.switched[o] && (o.Open(1, c.phases) || o.Open(2, c.phases)) { // its control may close it
+		for i := range c.steps {
+			c.steps[i].on = 0
+		}
+	} else if b.isCutOff(o, c.phases) {
 		return
 	}
 	b.noteDefault(o, "kvar", "cuf", "cmatrix")
