@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -52,16 +53,18 @@ func (o *beginOptions) run(cmd *cobra.Command, args []string) error {
 		}
 		return d.Idle()
 	}
-	route, err := planner.Changeover(g, from, to)
+	c := deploy.Change{From: planner.Running{Grid: g, Plan: from}, To: planner.Running{Plan: to}}
+	var toGridErr error
+	if c.To.Grid, toGridErr = o.gridOf(to, g); toGridErr != nil {
+		c.To.Grid = g // a plan that has no order is told first
+	}
+	route, err := c.From.ChangeoverTo(&c.To)
 	if errors.Is(err, planner.ErrNoOrder) {
 		return broken(fmt.Errorf("%w\nTo choose settings for a safe order, run plan again with --after %s --after-grid %s", err, o.fromFile, o.gridFile))
-	} else if err != nil {
+	} else if err := cmp.Or(err, toGridErr); err != nil {
 		return err
 	}
-	c := deploy.Change{From: planner.Running{Grid: g, Plan: from}, To: planner.Running{Plan: to}, Route: route}
-	if c.To.Grid, err = o.gridOf(to, g); err != nil {
-		return err
-	}
+	c.Route = route
 	if running, err := d.Running(); err == nil { // only a deployment with an API keeps its grid
 		c.From = running
 	}

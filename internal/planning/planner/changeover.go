@@ -37,11 +37,16 @@ func (r *Route) Concerns(zone int) bool { return r.Zones == nil || slices.Contai
 
 // Changeover finds a route. A transfer can make a relay the backup of its own backup, so where
 // there is no order with a substation's transfers, it tries without them.
-func Changeover(g *grid.Grid, from, to *plan.Plan) (route Route, err error) {
-	if err := errors.Join(from.Fits(g), to.Fits(g)); err != nil {
+func Changeover(g *grid.Grid, from, to *plan.Plan) (Route, error) {
+	return (&Running{Grid: g, Plan: from}).ChangeoverTo(&Running{Grid: g, Plan: to})
+}
+
+// ChangeoverTo is Changeover to a plan of another grid, whose breakers come with the relays as those are loaded.
+func (r *Running) ChangeoverTo(next *Running) (Route, error) {
+	if err := errors.Join(r.Plan.Fits(r.Grid), next.Plan.Fits(r.Grid)); err != nil {
 		return Route{}, fmt.Errorf("both plans must have the grid's relays, sites and agents: %w", err)
 	}
-	return changeover(g.Parts(), &Running{Grid: g, Plan: from}, &Running{Grid: g, Plan: to})
+	return changeover(r.Grid.Parts(), r, next)
 }
 
 // changeover goes through some parts of the first grid, and numbers the route as its plan does.

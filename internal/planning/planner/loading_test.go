@@ -57,7 +57,10 @@ func TestADiskIsLoadedBeforeARelayThatGainsShots(t *testing.T) {
 
 func TestABackupIsLoadedBeforeARelayWithASlowerBreaker(t *testing.T) {
 	running, after := changing(t, "disk", func(g *grid.Grid) { g.Relays[3].BreakerS, g.Relays[3].CTRatio = 0.17, 120 })
-	_, route, err := planner.Amend(running, after, planner.Options{})
+	p, route, err := planner.Amend(running, after, planner.Options{})
+	require.NoError(t, err)
+	require.Equal(t, []planner.Place{{Relay: 3}}, route.Waves[len(route.Waves)-1])
+	route, err = running.ChangeoverTo(&planner.Running{Grid: after, Plan: p})
 	require.NoError(t, err)
 	require.Equal(t, []planner.Place{{Relay: 3}}, route.Waves[len(route.Waves)-1])
 }
