@@ -146,6 +146,11 @@ func TestAListsRowReplacesEveryLegOfASite(t *testing.T) {
 	require.Nil(t, g.Sites[0].Leg)
 }
 
+func TestAListedSiteMayHaveItsClass(t *testing.T) {
+	g, _ := read(t, models+"two-leg-site.dss", Options{SiteList: edited(t, "two-leg-site.csv", "barn", "PVSystem.barn")})
+	require.Len(t, g.Sites, 1)
+}
+
 func TestANameThatFitsTwoThingsIsAnError(t *testing.T) {
 	_, _, err := Read(models+"twin-names.json", Options{SiteList: models + "twin-names.csv"})
 	require.ErrorContains(t, err, `twin-names.csv:2: column bus: "Mill" fits 2 of the model's; in its order they are Mill~1, Mill~2`)

@@ -237,7 +237,7 @@ func (a *Account) Close(g *grid.Grid) {
 	}
 	a.unrated = nil
 	if slices.ContainsFunc(g.Conductors, func(c grid.Conductor) bool { return c.WithstandKA > 0 }) {
-		a.omit("damage to neutrals and screens, and to any conductor while a backup clears the fault")
+		a.omit("damage to neutrals and screens, and to any conductor while a backup or an island's battery clears the fault")
 	}
 	a.omit("faults on busbars and inside transformers, the failure of a feeder's first breaker, broken conductors, " +
 		"two faults at once, other taps than the grid's, and the imbalance from more than one open device")

@@ -221,12 +221,13 @@ func (b *battery) faults(lines []int) (faults []fault.Fault) {
 	return faults
 }
 
-// replaceWeakest gives each span of the linear island the weakest faults of the limited one.
+// replaceWeakest gives each span of the linear island the weakest faults of the limited one. Damage stays as that of a battery with no limit.
 func (b *battery) replaceWeakest(chain *bounds.Chain) {
 	for _, post := range chain.Posts {
 		var covering []*bounds.Post
 		for by := post; by != nil && by.Spans[post] != nil && by.Spans[post].Cover != nil; by = by.Parent {
-			covering, by.Spans[post].Cover.Weakest = append(covering, by), nil
+			cover := by.Spans[post].Cover
+			covering, cover.Weakest = append(covering, by), slices.DeleteFunc(cover.Weakest, func(weak study.Weak) bool { return !weak.Damage })
 		}
 		for _, f := range b.faults(post.Lines) {
 			for i, amps := range b.least(f, covering) {

@@ -46,6 +46,17 @@ func TestTheCornersOfEveryIslandHold(t *testing.T) {
 	requireCornersHold(t, islandGrid(t, "a-turned-residual"), 1, 8)
 }
 
+func TestAnIslandKeepsItsDutiesAgainstDamage(t *testing.T) {
+	g := islandGrid(t, "pump")
+	g.Conductors[0].WithstandKA = 0.3
+	alone, limited := (&part{Study: &study.Study{Part: g.Parts()[0]}}).islanded(0)
+	chain, err := bounds.NewChain(alone, bounds.Scope{Transfer: study.Normal, Feeders: alone.Feeders, MayRest: func(int) bool { return false }})
+	require.NoError(t, err)
+	newBattery(limited).replaceWeakest(chain)
+	post := chain.Posts[0]
+	require.True(t, slices.ContainsFunc(post.Spans[post].Cover.Weakest, func(weak study.Weak) bool { return weak.Damage }))
+}
+
 // requireCornersHold tries some faults on the lines of each relay in each island.
 func requireCornersHold(t *testing.T, g *grid.Grid, seed uint64, tries int) {
 	for _, whole := range g.Parts() {
