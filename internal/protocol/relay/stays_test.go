@@ -64,3 +64,12 @@ func TestNoStayCoversAPauseInWhichASelectionMayHaveComeAndGone(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveWhileTheDeviceCouldNotBeReadIsNotDatedByTheNextReading(t *testing.T) {
+	w := newWatcher()
+	w.readAfter(100*ms, 2)
+	w.read(w.now)
+	w.answered(w.now, device.Answer{})
+	w.readAfter(600*ms, 3)
+	require.InDelta(t, 300*ms, w.present.from-w.present.since, float64(5*ms))
+}
