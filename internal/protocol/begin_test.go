@@ -16,6 +16,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -190,6 +191,9 @@ func TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain(t *testing.T) {
 		require.NoError(t, err)
 		used := w.latest
 		w.wipe(w.agents()...)
+		for _, id := range w.agents() {
+			w.members[id].machine.(*agent.Agent).Own(replica.Owner{Label: replica.Label{Deployment: "ours"}})
+		}
 		for _, cut := range []bool{true, false} {
 			for _, id := range w.field() {
 				if w.members[id].cut = cut; restarts {
@@ -203,6 +207,7 @@ func TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain(t *testing.T) {
 			require.True(t, begun.Now)
 		}
 		require.Greater(t, w.latest.Term, used.Epoch)
+		require.NotContains(t, fmt.Sprint(w.events), "stranger")
 	}
 }
 

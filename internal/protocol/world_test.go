@@ -298,6 +298,8 @@ func (m *member) Emit(event node.Event) {
 	case node.Elected:
 		m.w.leader = m.id
 		text = fmt.Sprintf("leads term %d", e.Term)
+	case node.Disowned:
+		text = "takes its state for a stranger's"
 	case node.Deposed:
 		text = "steps down"
 	case node.Recovered:

@@ -133,6 +133,6 @@ func (r *Replica) heedWitnesses(now node.Time) {
 	}
 	if r.Recovered() && r.log.state.Began < r.oldestBase && r.writer.idle() {
 		r.raft, r.lead, r.leads, r.flight, r.promise = nil, 0, false, nil, promise{}
-		r.recovery = recovery{started: now, met: now, answers: make([]*answer, r.agents)}
+		r.recovery = recovery{started: now, met: now, labelled: r.logIsLabelled(), answers: make([]*answer, r.agents)}
 	}
 }
