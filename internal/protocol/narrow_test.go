@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -56,9 +57,10 @@ func TestALargeStateThatKeepsChangingCrossesAShortQueue(t *testing.T) {
 	}
 }
 
-// thinLinks lets each agent send 256 kbit/s in all, through a queue that never drops.
+// thinLinks lets each agent send so many kbit/s in all, through a queue that never drops.
 type thinLinks struct {
 	*world
+	rate  time.Duration
 	delay time.Duration
 	free  map[node.ID]node.Time
 	late  map[node.Time][]datagram
@@ -66,7 +68,8 @@ type thinLinks struct {
 
 // run has the site report now and then, with no relay to move for it.
 func (l *thinLinks) run(d time.Duration) {
-	const perByte, headers = time.Second / 32000, 42
+	const headers = 42
+	perByte := 8 * time.Millisecond / l.rate
 	for end := l.now + d; l.now < end; l.world.run(tick) {
 		if l.now%(700*tick) == 0 {
 			l.setOutput(100 + int(l.now/(700*tick)%2)*100)
@@ -103,7 +106,7 @@ func TestAnAgentCatchesUpOnThinLinksAndDisturbsNobody(t *testing.T) {
 				w := newWorld(agents)
 				w.setOutput(100)
 				w.run(3 * time.Second)
-				behind, links := w.aliases["follower2"], &thinLinks{w, delay, map[node.ID]node.Time{}, map[node.Time][]datagram{}}
+				behind, links := w.aliases["follower2"], &thinLinks{w, 256, delay, map[node.ID]node.Time{}, map[node.Time][]datagram{}}
 				fallBehind(w, func() { w.clerk(t, 0).fillWith(wire.Hold{Subject: wire.OneRelay}) }, behind)
 				away(w, behind, func() { links.run(8 * time.Second) })
 				w.events = nil
@@ -125,10 +128,19 @@ func TestAnAgentCatchesUpOnThinLinksAndDisturbsNobody(t *testing.T) {
 }
 
 func TestAReaderThatRepeatsItselfFetchesTheHoldsOnThinLinksAndDisturbsNobody(t *testing.T) {
+	fetchHolds(t, 256)
+}
+
+func TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody(t *testing.T) {
+	bugtest.Open(t, "should not contain")
+	fetchHolds(t, 128)
+}
+
+func fetchHolds(t *testing.T, rate time.Duration) {
 	w := newWorld(3)
 	w.setOutput(100)
 	w.clerk(t, 0).fillWith(wire.Hold{Subject: wire.OneRelay})
-	links, reader := &thinLinks{w, 0, map[node.ID]node.Time{}, map[node.Time][]datagram{}}, w.clerk(t, 2)
+	links, reader := &thinLinks{w, rate, 0, map[node.ID]node.Time{}, map[node.Time][]datagram{}}, w.clerk(t, 2)
 	links.run(8 * time.Second)
 	w.events = nil
 	for range 200 {
