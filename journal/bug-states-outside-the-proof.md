@@ -64,7 +64,8 @@ and resonance lay between. Random grids of that kind then showed the other half:
 | **Replace all that lies beside a relay with one reactance in zero sequence, and step it through the range** | About a dozen solutions for each relay. It may refuse a grid whose few sets all miss resonance |
 
 `bounds/tuning.go` does that for every duty, and only where such equipment changes a ground fault by over 2%. The generated utilities and the public feeders keep their settings.
-A first version also took a relay's own cables away, which no device can do, and lost a true plan. Tests: `trial/tuned_test.go`.
+A first version also took a relay's own cables away, which no device can do, and lost a true plan. So a line that is opened with no switch is named as left out:
+of 441 proven grids of this kind, 6 fail with such a line open, and none with only breakers open. Tests: `trial/tuned_test.go`.
 
 ## `verify` made a restoration of a covered transfer
 
@@ -74,7 +75,7 @@ A table with no leased group and no reverse element was taken for one of the sch
 
 | What | Why | Marked test |
 |---|---|---|
-| Relays trip out of turn on lines that only machines feed | A relay that must clear some current within `primary_s` cannot also hold it for the 2 s that a machine runs on. Where the machine can give that current, no setting does both. The lines have lost their supply already | `TestNoRelayTripsOutOfTurnOnLinesThatOnlyMachinesFeed` |
+| Relays trip out of turn on lines that only machines feed | A relay that must clear some current within `primary_s` cannot also hold it for the 2 s that a machine runs on. Where the machine can give that current, no setting does both. The lines have lost their supply already. Smaller currents could be ridden through, which is not built. `sim` shows it as a breach of P1 on about 1 in 100 random grids | `TestNoRelayTripsOutOfTurnOnLinesThatOnlyMachinesFeed` |
 | Over 64 sets of other feeders' transfers | They double with each transfer, and each is a whole study. No grid has been found that fails between the extremes | `TestEverySetOfManyTransfersIsSolved` |
 | The margin after a site trips in mid-fault | A table written by hand left 0.036 s. The planner's own left 0.3 s in every trial. A proof needs a bound on the step and grading over two currents and a time, in the optimiser too. That can be done, and was not | `TestEveryProvenTableKeepsItsMarginsAsSitesTripInMidFault` |
 

@@ -240,7 +240,7 @@ func (a *Account) Close(g *grid.Grid) {
 		a.omit("damage to neutrals and screens, and to any conductor while a backup or an island's battery clears the fault")
 	}
 	a.omit("faults on busbars and inside transformers, the failure of a feeder's first breaker, broken conductors, " +
-		"two faults at once, other taps than the grid's, and the imbalance from more than one open device")
+		"two faults at once, other taps than the grid's, a line opened where it has no breaker or switch, and the imbalance from more than one open device")
 }
 
 // Sentence says how much is covered.
