@@ -16,6 +16,6 @@ An agent that was sent back like that forgot that its log was labelled, and set 
 **Cost.** A small write at each election, and one a minute on a busy zone.
 
 **Left.** Every machine's disk is put back together, or the field's folders are lost too (`TestDisksOfEveryMachineThatArePutBackTogetherAreSeen`). Nothing then differs from a power cut at the time of the copies.
-A node whose own folder is lost is a new node in the same way.
+A node whose own folder is lost cannot tell an old plan either (`TestAnOldPlanIsRefusedThoughTheDataFolderIsLost`): it has what it had at its first start. Agents on the new plan still refuse it.
 
 **Tests.** `TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock`, `TestAZoneThatWasOnceBegunOnAFastClockCanBeBegunAgain`, `TestNoClockUsesUpTheNumbers`, `TestOldDisksAreSeenAfterABlackout`.
