@@ -13,4 +13,7 @@ Found by an independent audit. Each has a test that is expected to fail, in `pro
 | An inverter restarts and forgets its limit | It rises before any request can show that | One that is out of reach for 2 s counts at nameplate, so only a quicker restart is exposed. The reading before a write counts too |
 | An owner writes a limit and no time, while the gateway is down | The revert time is one register for both, and must be set while a limit is in force | It is cleared once the gateway is back. `TestADeadGatewaysTimeEndsNoLimitOfAnOwners` |
 
+The reports by which an inverter that is out of reach cuts its promise short at first earned it renewals. Seed 9301317 had one limited again just as it came back and the agents went.
+It now takes none while it is away (`away-inverter-is-not-renewed.toml`).
+
 A site whose node kept restarting is [now freed](bug-restarting-site.md).

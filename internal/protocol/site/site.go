@@ -285,7 +285,8 @@ func (s *Site) putOffRest(now node.Time, leader node.ID) {
 // renew extends a promise from a stamp. A repeat adds nothing, or each would cost the equipment another write.
 func (s *Site) renew(now node.Time, p *promise, stamp node.Time) {
 	deadline := stamp + plan.Promise
-	if deadline <= p.renewedTo {
+	// The reports that recant a promise bring new stamps, and must not earn another.
+	if deadline <= p.renewedTo || s.driver != nil && now-s.driver.lostAt >= awayFor {
 		return
 	}
 	p.renewedTo = deadline
