@@ -52,6 +52,9 @@ own time of disconnection. An inverter that gave no `WMax` at night could not be
 An independent test of the clients found that the gateway's own polls passed a timer which a renewal does not restart, if reads restart it. The site then gave full output under a cap of 30%.
 Such an inverter is now left alone after the second write, until the first time must be over. `TestReadsThatRestartATimerPassNoBadOne` shows it.
 
+A test of these fixes found that only `permit` sites were left alone, so the polls of any other kept its owner's timed limit for good. All now are, and a `report` site falls silent meanwhile,
+so that it counts at nameplate. `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd` shows it.
+
 | Not taken | Why |
 |---|---|
 | Limits that no owner would choose, such as 29% for 30% | It costs yield on every site, and is one more guess about owners |

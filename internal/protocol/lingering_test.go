@@ -37,6 +37,29 @@ func TestALimitThatLingersUnderAnOwnersIsLeftToEnd(t *testing.T) {
 	require.EqualValues(t, 1, p.limit, "it is governed again")
 }
 
+func TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd(t *testing.T) {
+	for _, control := range []plan.Control{plan.Nameplate, plan.Report} {
+		planned := chain(3)
+		planned.Sites[0].Control = control
+		w := worldOf(planned)
+		p := w.pace()
+		w.setOutput(100)
+		for p.run(5 * time.Second); !p.polling; {
+			p.run(tick)
+		}
+		p.inverter.Write(device.SiteCommand{Write: true, Level: 1, Revert: 12 * time.Second})
+		p.machine.(*site.Site).Changed(w.now, &device.SiteReading{Offered: p.inverter.Output(), Level: 2, Local: true, Lingers: 12 * time.Second})
+		p.requests, p.due = nil, 0
+		p.run(11 * time.Second)
+		require.EqualValues(t, 1, p.limit)
+		require.EqualValues(t, 2, w.counted(), "%v counts at nameplate before it rises", control)
+		p.run(2 * time.Second)
+		require.EqualValues(t, 2, p.limit)
+		p.run(2 * time.Second)
+		require.Less(t, w.now, p.restFrom, "it is read again")
+	}
+}
+
 // The rest ends before the node's own limit does, so no request may follow it without a leader's word.
 func TestARestForAnOwnersShortTimeProlongsNoLimit(t *testing.T) {
 	p, _ := limitedSlowly()

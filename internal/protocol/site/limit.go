@@ -195,8 +195,11 @@ func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Tim
 	if l.reading != nil && l.reading.Level < l.site.Top() {
 		l.rest.limit(now) // it may be one that this life did not write
 	}
-	if lasts := l.stuck(now); lasts > 0 && l.rest.applies && !l.pending {
+	if lasts := l.stuck(now); lasts > 0 && l.spec.ReadsRestart && !l.pending {
 		l.rest.leave(now, lasts)
+	}
+	if l.rest.leftUntil != 0 && l.site.Control == plan.Report {
+		l.reading = nil // it will rise unseen, so its zones must not go by its last word
 	}
 	from, to := l.announceRest()
 	switch l.rested = now >= from; {

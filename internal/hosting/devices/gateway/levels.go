@@ -117,7 +117,7 @@ func (l *levels) judge(r sunspec.Restrictions, inverter *sunspec.Inverter) devic
 	stillDoubted := l.doubted && r.Limit == l.shown
 	l.shown, l.stray, l.shadowed, l.overwritten, l.doubted = r.Limit, false, false, false, false
 	defer func() { l.unliftable = l.unliftable && l.shadowed }()
-	if inverter.CanWrite() != nil {
+	if l.site.Control != plan.Permit || inverter.CanWrite() != nil {
 		reading.Local = r.Owned || limited
 		return reading
 	}
