@@ -83,14 +83,24 @@ func (*Bench) SleepUntil(at node.Time) {
 
 // Do implements relay.Bench.
 func (b *Bench) Do(command device.Command) device.Answer {
+	answer := b.do(command)
+	if answer.Reading != nil || b.doubted {
+		b.giveWayAt = node.Never
+	} else if host.Now() >= b.giveWayAt && command.Op == device.Read {
+		b.giveWayAt = node.Never
+		// The witness may have had the only place, which a port can be slow to free.
+		for end, held := host.Now()+freedWithin, b.witness.close(); held && answer.Reading == nil && !b.doubted && host.Now() < end; answer = b.do(command) {
+			time.Sleep(shortestCall)
+		}
+	}
+	return answer
+}
+
+func (b *Bench) do(command device.Command) device.Answer {
 	b.driver.Do(command)
 	answer := <-b.answers
-	if answer.Reading != nil {
-		b.giveWayAt = node.Never
-		return answer
-	}
-	if b.doubted = answer.Doubt != device.NoDoubt; host.Now() >= b.giveWayAt {
-		b.witness.close()
+	if answer.Reading == nil {
+		b.doubted = answer.Doubt != device.NoDoubt
 	}
 	return answer
 }
@@ -117,6 +127,8 @@ func (b *Bench) Answered(_ node.Time, answer device.Answer) { b.answers <- answe
 
 // Changed implements device.RelayNode. Commissioning reads at times of its own.
 func (*Bench) Changed(node.Time) {}
+
+const freedWithin = 30 * time.Second
 
 // A bench waits between these for a connection.
 const shortestCall, longestCall = 100 * time.Millisecond, 10 * time.Second

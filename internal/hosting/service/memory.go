@@ -91,9 +91,9 @@ func Acquit(c *Config) error {
 		key = own.Public().Exchange
 	}
 	facts, lost := s.load(key)
-	memory := node.NewMemory(facts, false, func(facts map[node.Fact]uint64) { err = s.put(key, facts) })
+	memory := node.NewMemory(facts, false, func(facts map[node.Fact]uint64) { err = s.putForOwner(key, facts) })
 	if relay.Acquit(memory); lost != nil {
-		return s.put(key, nil)
+		return s.putForOwner(key, nil)
 	}
 	memory.Flush()
 	return err
@@ -185,6 +185,18 @@ func (s *memoryStore) put(key keys.Point, facts map[node.Fact]uint64) error {
 		return err
 	}
 	return errors.Join(files.Sync(data), files.Sync(filepath.Dir(filepath.Clean(data))))
+}
+
+// putForOwner is put by another user than the node's, such as root. The node must still be able to read the file.
+func (s *memoryStore) putForOwner(key keys.Point, facts map[node.Fact]uint64) error {
+	var folder syscall.Stat_t
+	if err := syscall.Stat(s.folder, &folder); err != nil {
+		return &fs.PathError{Op: "stat", Path: s.folder, Err: err}
+	}
+	if err := s.put(key, facts); err != nil || int(folder.Uid) == os.Geteuid() {
+		return err
+	}
+	return os.Lchown(filepath.Join(s.folder, memoryFile), int(folder.Uid), int(folder.Gid))
 }
 
 // remembering is a machine whose memory is stored after each step, and under each new key.

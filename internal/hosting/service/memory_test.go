@@ -202,3 +202,17 @@ func TestADiskThatHangsHoldsUpNoRevocation(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, remembered.Has(stolen), "it is stored once the disk answers")
 }
+
+func TestCommissioningAsRootLeavesTheMemoryToItsNode(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	const user = 4711
+	c := configured(t, node.Relay(0, 0), "/etc/a", t.TempDir(), 1)
+	liveOn(t, c, 7, func(n *Node) { n.Setup.Memory.Set("logic_in_doubt", 1) })
+	paths, _ := filepath.Glob(filepath.Join(c.Data, "*", memoryFile))
+	require.NoError(t, errors.Join(os.Chown(filepath.Dir(paths[0]), user, user), os.Chown(paths[0], user, user), Acquit(c)))
+	var file syscall.Stat_t
+	require.NoError(t, syscall.Stat(paths[0], &file))
+	require.EqualValues(t, user, file.Uid)
+}

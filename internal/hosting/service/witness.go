@@ -42,8 +42,16 @@ func (w *witness) alive() bool {
 	}
 }
 
-func (w *witness) close() {
-	if w != nil {
-		_ = w.conn.Close() // nothing was sent on it
+// close reports whether it was still open.
+func (w *witness) close() (open bool) {
+	if w == nil {
+		return false
 	}
+	select {
+	case <-w.ended:
+	default:
+		open = true
+	}
+	_ = w.conn.Close() // nothing was sent on it
+	return open
 }

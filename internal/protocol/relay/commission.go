@@ -40,7 +40,7 @@ const (
 )
 
 // Commission watches a relay do all that a lease relies on: in each leased group, fall back a timeout after
-// its selection or the last pulse, no sooner; keep each mode's group; and power up on its default. It tells of each step, and leaves
+// its selection or the last pulse, no sooner; and power up on its default. It tells of each step, and leaves
 // the relay on the default that it found. Unless it returns an error, Spec.Pass may be logged.
 func Commission(spec Spec, bench Bench, tell func(step string)) error {
 	if !spec.Leased() {
@@ -82,12 +82,6 @@ func (c commissioning) run(tell func(string)) error {
 			err = retry(benchTries, func() error { return c.fallsBack(other, device.Select, group) })
 		}
 		if err != nil {
-			return fmt.Errorf("group %d: %w", group, err)
-		}
-	}
-	for group := c.Default + 1; group <= c.Default+c.Others; group++ {
-		tell(fmt.Sprintf("group %d: staying with no pulse", group))
-		if err := c.restore(group); err != nil {
 			return fmt.Errorf("group %d: %w", group, err)
 		}
 	}
