@@ -8,10 +8,11 @@ Found by independent tests of the clients and of the operator's tools, on real p
 | After a full disk, a backup, or a move to another machine and back, relays in fast trip were all "in local control" | The memory had an older default, and outranked the zone | A starting node is told the one default that the zone can have left it on. If it is there, the memory is set aside | `TestAnOldMemoryMakesNoPersonsGroupOfTheZonesOwn` |
 | With a full disk each restart brought a new `daily_switches`, and nothing said so | A move was counted after it was made, and only if the disk took that | A move down is booked on the disk first, or not made. The zone gives a warning | `TestANodeThatCannotStoreSaysSoAndSpendsNoBudget`, `TestAMoveThatItsNodeDoesNotLiveToSeeCountsAgainstTheBudget` |
 | A node that restarted more often than hourly never aged that count, found by reading | Ages were stored in whole hours | The minutes of the present hour are stored too | `TestTheDailyCountAgesADayHoweverOftenTheNodeRestarts` |
+| A move down and its fallback, both hidden by a drop-out, were not counted, as a test of the fix found | Only what was read counted | A selection that had the time to run out unseen counts as two, and starts the dwell time | `TestAMoveThatADropOutHidesCountsAgainstTheBudget` |
 
 Removing the file when a write fails would cure only the first of the three causes of an old memory, and would lose a doubt with it. In an open change the zone may allow for two defaults, and the memory then
 still decides: an old one costs a release.
 
 If they go on to a leased group and no leader hears of that, the logged default still needs its release (`logged-default-outlasts-its-visit`).
 
-A booking that a restart finds counts as two switches, whether or not they were made. The checker allows for that.
+Such a selection, and a booking that a restart finds, count as two switches, whether or not they were made. The checker allows for that.

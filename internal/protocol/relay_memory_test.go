@@ -333,3 +333,20 @@ func TestALeasedGroupThatAPersonLeavesWhileTheNodeIsDownIsNotRenewed(t *testing.
 	}
 	require.True(t, fell)
 }
+
+func TestAMoveThatADropOutHidesCountsAgainstTheBudget(t *testing.T) {
+	p := chain(3)
+	p.Zones[0].Relays[0].DailySwitches = 6
+	w := worldOf(p)
+	head := w.members[headRelay]
+	w.play(t, "output 900; run 2s; output 0")
+	for range 8 {
+		head.device.Fail(model.Failures{Writes: model.WritesLate})
+		for end := w.now + 40*time.Second; w.groups()[0] == 3 && w.now < end; {
+			w.run(tick)
+		}
+		head.device.Fail(model.Failures{Doubt: device.BadPoint})
+		w.run(3 * time.Second)
+	}
+	require.LessOrEqual(t, strings.Count(strings.Join(w.events, ""), "r0.0 on group"), 6-1, "one was made in settling")
+}

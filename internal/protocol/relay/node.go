@@ -147,6 +147,10 @@ func (n *Node) Answered(now node.Time, answer device.Answer) {
 		n.reportDue = n.answered > 0
 		n.cfg.Outside.Emit(node.Switched{Group: n.state.Group, Epoch: n.epoch, Cause: cause})
 	}
+	if n.state.unseen {
+		n.state.unseen = false
+		n.wear.countUnseen(now, &n.spec, n.cfg.Memory)
+	}
 }
 
 // Changed implements device.RelayNode.

@@ -59,6 +59,9 @@ type state struct {
 	// may hold another plan's groups, or be leased through another gateway. Its own logic ends any lease that is left.
 	alone bool
 
+	// unseen is set by a move and its fallback that may have come between two readings, until they are counted.
+	unseen bool
+
 	// recalled is where its earlier lives left the device, if it remembers.
 	recalled place
 	// told is the last grant's Place. elsewhere is set while nothing but that memory says that a person has chosen the group.
@@ -302,7 +305,9 @@ func (s *state) confirm(now node.Time) {
 		s.extend(w)
 		s.succeeded(w)
 	case over:
-		s.write = nil
+		if s.write = nil; s.mayHaveLapsed(now, w) {
+			s.unseen, s.since = true, now
+		}
 		s.abandon(now, w)
 		if !s.PickedUp && !s.Local {
 			s.failed(now, w.Op)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -46,9 +47,7 @@ func (w *wear) recall(now node.Time, spec *Spec, memory *node.Memory) {
 		}
 	}
 	if memory.Get(movingFact) != 0 {
-		w.count(now, spec)
-		w.count(now, spec)
-		w.unbook(memory)
+		w.countUnseen(now, spec, memory)
 	}
 }
 
@@ -110,4 +109,17 @@ func (w *wear) resting(now, since node.Time, spec *Spec) bool {
 		w.switches = w.switches[1:]
 	}
 	return now-since < spec.restFor() || spec.DailySwitches > 0 && len(w.switches)+int(spec.Default) > spec.DailySwitches
+}
+
+// mayHaveLapsed reports whether a selection that is not shown has had the time to take effect, and to run out.
+func (s *state) mayHaveLapsed(now node.Time, w *write) bool {
+	wears := s.spec.Dwell > 0 || s.spec.DailySwitches > 0
+	return wears && w.Op == device.Select && s.spec.leases(w.Group) && s.Group == s.spec.Default && now >= w.sent+node.AtLeast(s.spec.Timeout)
+}
+
+// countUnseen takes a move down, and its fallback, to have been made.
+func (w *wear) countUnseen(now node.Time, spec *Spec, memory *node.Memory) {
+	w.count(now, spec)
+	w.count(now, spec)
+	w.unbook(memory)
 }

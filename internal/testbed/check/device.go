@@ -16,6 +16,9 @@ import (
 // timeToLog is ample for a zone with no failure to log a person's choice.
 const timeToLog = time.Second
 
+// unseenMoves is what a node may count against the budget when it loses sight of its relay: a move down, and its fallback.
+const unseenMoves = 2
+
 // longestStray is how long a node takes a group for that of a selection which it gave up.
 const longestStray = 30 * time.Second
 
@@ -95,7 +98,7 @@ func (r *relay) suffer(kind string, count int) {
 			r.miswritten.set(r.miswrites > 0, p.now)
 		}
 	case "drop_connection", "bypass":
-		r.drops += count
+		r.drops, r.made = r.drops+count, r.made+unseenMoves*max(0, count)
 		r.dropped.set(r.drops > 0, p.now)
 	case "dead_watchdog":
 		r.watchdogDead, r.until = true, 0
@@ -136,7 +139,10 @@ func (r *relay) watch(rec *history.Record) {
 		r.distrusted = r.distrusted || due && e != nil && e.Groups[r.index] != int(r.top)
 	}
 	if rec.Cause == node.CauseFallback && p.now+r.Timeout/4 < rec.Until && !r.hinderedAtHome(p.now-r.Timeout) && !r.away.since(p.now-r.Timeout) {
-		r.fellEarly = p.now
+		// Its node takes a fallback for its own selection of the default, if an epoch has asked for that.
+		if e := z.certificate(r.held); e != nil && e.Groups[r.index] != int(r.top) {
+			r.fellEarly = p.now
+		}
 	} else if rec.Cause == node.CauseGrant {
 		r.fellEarly = 0
 	}

@@ -180,8 +180,8 @@ func (r *relay) disturb(kind history.Kind) {
 	if restarts {
 		r.held, r.distrusted = 0, r.distrusted && !r.passed
 	}
-	if kind == history.Down {
-		r.made += 2 // it may have booked a move down, and its fallback
+	if kind == history.Down || kind == history.Pause {
+		r.made += unseenMoves
 	}
 	if kind == history.Pause {
 		r.pausedAt = p.now
@@ -266,6 +266,9 @@ func (r *relay) switchTo(rec *history.Record) {
 	}
 	r.strayed = r.strayed || group != plan.Inactive && max(group, r.top) != r.resting && r.out.on && !r.bypassed.on
 	inTurn := shifts && z.manned.on && z.knowsItsPeople() && z.onAnOrder(r)
+	if rec.Kind == history.PowerOff {
+		r.made += unseenMoves
+	}
 	r.leave(before)
 	r.group, r.until, r.overrated = group, 0, spell{}
 	if r.shifting = r.armed() && r.resting != max(group, r.top); r.armed() {
