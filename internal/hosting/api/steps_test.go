@@ -137,19 +137,23 @@ func TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode(t *testing.T) {
 	require.Equal(t, deploy.Step{Action: deploy.Withdraw, Nodes: []node.ID{node.Site(index)}}, deploy.Steps(from, to, planner.Route{}, nil)[0])
 }
 
+// heldAfterStepOne gets a hold on a site that goes past an API whose folder has yet to be copied, and returns how to copy it.
+func heldAfterStepOne(t *testing.T, w host.World) (a *amender, copyFolder func()) {
+	a = amending(t, w, utility)
+	g, _ := utility()
+	a.write(without(g, g.Sites[0].Name, ""))
+	a.give(0, "")
+	a.next(0)
+	require.Equal(t, control.NotGoverned, a.call("PUT", a.site+"/hold?by=Ada", "").code)
+	copyFolder = a.backUp(a.folder)
+	require.NoError(t, api.Announce(a.folder, nil, nil))
+	a.must("PUT", a.site+"/hold?by=Ada", "")
+	return a, copyFolder
+}
+
 func TestNoHoldIsLeftOnWhatHasGone(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
-		a := amending(t, w, utility)
-		g, _ := utility()
-		a.write(without(g, g.Sites[0].Name, ""))
-		a.give(0, "")
-		a.next(0)
-		require.Equal(t, control.NotGoverned, a.call("PUT", a.site+"/hold?by=Ada", "").code)
-
-		// One gets in before the API's folder is copied.
-		putBack := a.backUp(a.folder)
-		require.NoError(t, api.Announce(a.folder, nil, nil))
-		a.must("PUT", a.site+"/hold?by=Ada", "")
+		a, putBack := heldAfterStepOne(t, w)
 		require.Contains(t, a.next(2), "has not been copied")
 		putBack()
 		steps := a.open().Rollout.Steps
@@ -255,14 +259,7 @@ func TestATransferIsWithdrawnBeforeItsFeedersLoseTheirLastMode(t *testing.T) {
 
 func TestAnAPIThatHasRestartedVouchesForNoStoppedZone(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
-		a := amending(t, w, utility)
-		g, _ := utility()
-		a.write(without(g, g.Sites[0].Name, ""))
-		a.give(0, "")
-		a.next(0)
-		putBack := a.backUp(a.folder)
-		require.NoError(t, api.Announce(a.folder, nil, nil))
-		a.must("PUT", a.site+"/hold?by=Ada", "")
+		a, putBack := heldAfterStepOne(t, w)
 		putBack()
 		a.stop(a.open().Rollout.Steps[0].Nodes...)
 		a.restart(operator)

@@ -1,0 +1,218 @@
+package ready
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// lastWord objects to a stopped zone that the API has not heard since it started. The zone may have taken an order
+// between the check before step 1 and its stop.
+func (s *survey) lastWord(zone int, z *control.Summary) {
+	switch agent := node.Agent(zone, 0); {
+	case !s.Turning || z.Epoch != nil:
+	case slices.Contains(s.Unseen, agent):
+		s.miss(agent, z.Name)
+	default:
+		s.object("the API has not heard %s since it started, and so knows neither its mode nor its holds: abandon the rollout and start again, "+
+			"or see that it took no order after step 1 and give --unheard %s", z.Name, agent)
+	}
+}
+
+// discount takes out of the zones' summaries a relay that goes, and for which the operator answers. If it has
+// died, nothing else can end its bypass or its local control.
+func (s *survey) discount(ctx context.Context) error {
+	dead := func(id node.ID) bool { return slices.Contains(s.Going, id) && slices.Contains(s.Unseen, id) }
+	for i := range s.zones {
+		z := &s.zones[i]
+		if !slices.ContainsFunc(s.Going, dead) || z.Tallies == nil || z.Bypassed == "" && z.Local == 0 {
+			continue
+		}
+		zone, err := get[control.Zone](ctx, s, "zones/"+url.PathEscape(z.Name)+silence)
+		if err != nil {
+			return err
+		}
+		for _, relay := range zone.Relays {
+			if dead(relay.Node) && relay.Name == z.Bypassed {
+				z.Bypassed = ""
+			}
+			if dead(relay.Node) && relay.Local {
+				z.Local--
+			}
+		}
+	}
+	return nil
+}
+
+// inNormal objects to a zone whose relays do not all fall back to the defaults that the order was proven for.
+func (s *survey) inNormal(z *control.Summary) {
+	switch {
+	case z.Change != nil:
+		s.object("%s has not finished changing to %s", z.Name, z.Change.To)
+	case z.Mode != nil && *z.Mode != plan.Normal:
+		s.object("%s is in %s, and a rollout starts in normal", z.Name, *z.Mode)
+	case z.Bypassed != "":
+		s.object("%s has %s declared out", z.Name, z.Bypassed)
+	case z.Tallies != nil && z.Local > 0:
+		s.object("%s has a relay in local control, or on a group that it was not given", z.Name)
+	}
+}
+
+func (s *survey) running(ctx context.Context) error {
+	for i := range s.zones {
+		if z := &s.zones[i]; z.State == control.Live {
+			s.inNormal(z)
+		} else {
+			s.object("%s is %s, so its mode is not known", z.Name, z.State)
+		}
+	}
+	if err := errors.Join(s.guarded(ctx), s.logs(ctx)); err != nil {
+		return err
+	}
+	err := s.gateways(ctx, func(g control.Gateway) {
+		if !g.Answers {
+			s.miss(g.Node, g.Name)
+		}
+	})
+	return errors.Join(err, s.sites(ctx, slices.Concat(s.Sites, s.Gone), func(site Site, standing *control.Standing) {
+		switch restarted := s.Needs == Withdrawn && slices.Contains(s.Withdrawn, site.Node); {
+		case restarted && standing != nil:
+			s.object("the node of %s (%s) still has the old plan: restart it", site.Name, site.Node)
+		case !restarted:
+			s.keptOff(site, standing)
+		}
+	}))
+}
+
+// guarded objects to an API that does not know of step 1, and so takes the orders that would undo it.
+func (s *survey) guarded(ctx context.Context) error {
+	if s.Step == 1 {
+		return nil
+	}
+	progress, err := get[struct {
+		Rollout struct {
+			Plan  string
+			Taken int
+		}
+	}](ctx, s, "rollout")
+	if err == nil && (progress.Rollout.Plan != s.To || progress.Rollout.Taken == 0) {
+		s.object("the API's folder has not been copied since step 1")
+	}
+	return err
+}
+
+// staysOff reports whether a site must be disconnected, or a switch in its normal position.
+func (s *survey) staysOff(id node.ID) bool {
+	return slices.Contains(s.Going, id) || slices.Contains(s.Withdrawn, id) || slices.Contains(s.Home, id)
+}
+
+// keptOff judges a node's own word, or the want of one.
+func (s *survey) keptOff(site Site, standing *control.Standing) {
+	switch off := s.staysOff(site.Node); {
+	case standing == nil || off && !standing.Known:
+		s.miss(site.Node, site.Name)
+	case off && standing.Connected && site.Kind == "site":
+		s.object("%s is connected: disconnect it for good, and if it has a device, stop its node and name it with --unheard", site.Name)
+	case off && (standing.Connected || standing.Position == "away"):
+		s.object("%s is asked for or in force, and the change is not proven for that: return it to its normal position", site.Name)
+	}
+}
+
+// logs looks at what the zones last had: a hold that nobody could release afterwards, and while
+// they run, a status that would stay in the log, or an agent that the others would wait for at their start.
+func (s *survey) logs(ctx context.Context) error {
+	running := s.Needs != Stopped
+	return each(s.zones, func(z control.Summary) error {
+		if len(s.Going)+len(s.Moving)+len(s.Withdrawn) == 0 && (!running || z.AgentsReady == z.Agents) {
+			return nil
+		}
+		zone, err := get[control.Zone](ctx, s, "zones/"+url.PathEscape(z.Name)+silence)
+		for _, agent := range zone.Agents {
+			if running && agent.Health != "ready" {
+				s.object("agent %s of %s is %s, and the others would not start again without it: mend or replace it first", agent.Node, z.Name, agent.Health)
+			}
+		}
+		for _, site := range zone.Sites {
+			if running && s.staysOff(site.Node) && !slices.Contains(s.Unseen, site.Node) && site.Connected != nil && *site.Connected {
+				s.object("%s last heard that %s is connected or in force; if its node can say no more, stop it and name it with --unheard", z.Name, site.Name)
+			}
+			if s.Leaves(site.Node) && site.Held {
+				s.object("%s holds %s: release it", z.Name, site.Name)
+			}
+		}
+		for _, relay := range zone.Relays {
+			if s.Leaves(relay.Node) && relay.Held {
+				s.object("%s holds %s: release it", z.Name, relay.Name)
+			}
+		}
+		return err
+	})
+}
+
+// stopped checks that nothing can move a relay, and that the waves before this step are out of service.
+func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err error) {
+	if err := errors.Join(s.guarded(ctx), s.logs(ctx)); err != nil {
+		return 0, err
+	}
+	for i := range s.zones {
+		z := &s.zones[i]
+		if s.inNormal(z); z.State != control.Unheard {
+			s.object("an agent of %s still runs", z.Name)
+		}
+		remaining = max(remaining, Quiet-time.Duration(z.AgeS*float64(time.Second)))
+	}
+	if len(s.causes) > 0 {
+		return 0, nil
+	}
+	if remaining > 0 {
+		s.object("leases and promises may run for another %v", remaining.Round(time.Second))
+		return remaining, nil
+	}
+	watched := slices.DeleteFunc(slices.Concat(s.Sites, s.Gone), func(site Site) bool { return !s.staysOff(site.Node) || slices.Contains(s.Withdrawn, site.Node) })
+	err = s.sites(ctx, watched, func(site Site, standing *control.Standing) {
+		if step := s.Taken[site.Node]; step == 0 {
+			s.keptOff(site, standing)
+		} else if standing != nil {
+			s.object("the node of %s (%s) still runs, so step %d is not done", site.Name, site.Node, step)
+		}
+	})
+	return 0, errors.Join(err, s.gateways(ctx, func(g control.Gateway) {
+		switch step := s.Taken[g.Node]; {
+		case !g.Answers && step == 0:
+			s.miss(g.Node, g.Name)
+		case !g.Answers:
+		case step > 0:
+			s.object("the gateway of %s (%s) still runs, so step %d is not done", g.Name, g.Node, step)
+		case g.Group == nil:
+			s.object("the gateway of %s (%s) cannot read it: see that it is on its default, stop that gateway, and name it with --unheard", g.Name, g.Node)
+		case *g.Group != g.Default:
+			s.object("%s is on group %d, and not on its default, %d", g.Name, *g.Group, g.Default)
+		}
+	}))
+}
+
+// restarted checks that every node has the new plan, and every relay its new default.
+func (s *survey) restarted(ctx context.Context) error {
+	err := s.gateways(ctx, func(g control.Gateway) {
+		switch {
+		case !g.Answers && slices.Contains(s.Unseen, g.Node):
+		case !g.Answers:
+			s.object("the gateway of %s (%s) does not run on the new plan", g.Name, g.Node)
+		case g.Group == nil:
+			s.object("the gateway of %s (%s) cannot read it", g.Name, g.Node)
+		case *g.Group != g.Default:
+			s.object("%s is on group %d, and not on its new default, %d: has it been loaded?", g.Name, *g.Group, g.Default)
+		}
+	})
+	return errors.Join(err, s.sites(ctx, s.Sites, func(site Site, standing *control.Standing) {
+		if standing == nil && !slices.Contains(s.Unseen, site.Node) {
+			s.object("the node of %s (%s) does not run on the new plan", site.Name, site.Node)
+		}
+	}))
+}
