@@ -10,6 +10,7 @@
 | One machine's jumping clock deleted today's record from every agent | The highest names were kept, whoever had dated them | Days ahead of an agent's own clock do not count, and a leader prunes nothing while clocks disagree | `TestDaysThatOneClockMakesUpPushNoTrueDayOut` |
 | After the API's clock was stepped, exports were empty with no gap | Nothing compared it with the steady clock | All before a step is a gap, and those events have `doubt`. So is a span that its clock has yet to reach | `TestNoTimeBeforeAStepOfTheClockIsVouchedFor` |
 | A relay that restarted had its switch dated 0.23 s late, with no doubt | It was dated by the first reading after the device could not be read | It is dated in the middle of that gap, which gives doubt | `TestAMoveWhileTheDeviceCouldNotBeReadIsNotDatedByTheNextReading` |
+| A relay that took a group and restarted at once had no event | Its node read the same group before and after | It skips a number, which gives `missed` | `TestASelectionThatMayHaveComeAndGoneUnreadLeavesAGapInTheNumbers` |
 
 Its leads were right too: a file dated ahead made copies miss the end of each day, and pruning waited for a write that a full disk refused.
 

@@ -61,6 +61,9 @@ func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch ui
 			next.since = max(last.until, min(now, s.pulsed+s.spec.Timeout))
 		}
 	}
+	if !watched && s.selecting() && reading.Group != s.write.Group {
+		next.number++ // for the stay that the selection may have begun, so that operators are told of a gap
+	}
 	if !watched && last.number > 0 && next.since == now {
 		next.since -= (now - last.until) / 2 // nothing dates it, and this shows how little is known
 	}

@@ -73,3 +73,12 @@ func TestAMoveWhileTheDeviceCouldNotBeReadIsNotDatedByTheNextReading(t *testing.
 	w.readAfter(600*ms, 3)
 	require.InDelta(t, 300*ms, w.present.from-w.present.since, float64(5*ms))
 }
+
+func TestASelectionThatMayHaveComeAndGoneUnreadLeavesAGapInTheNumbers(t *testing.T) {
+	w := newWatcher()
+	w.readAfter(100*ms, 3)
+	w.choose(w.now, 1, w.now+3*time.Second, node.CauseGrant)
+	w.answered(w.now, device.Answer{Outcome: device.Done})
+	w.readAfter(600*ms, 3)
+	require.Equal(t, w.before.number+2, w.present.number)
+}
