@@ -11,4 +11,8 @@
 A status that is not known was also shown as `false` and 0, against the manual. It is `null` (`TestAStatusThatIsNotKnownIsNull`).
 And an identity that came with a reload reached the disk only after a restart (`TestAnIdentityThatComesWithAReloadGoesOnTheDisk`).
 
+A site's hold that was repeated after it had gone to only one zone got another id in the rest (`TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones`).
+
+**Left.** Orders for passes are not counted, so the API misses a lost removal of one (`TestALogThatWasPutBackToBeforeAPassWasRemovedIsSeen`). Counting them would cure it.
+
 **Test.** `TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -222,6 +223,8 @@ func (h *holding) ask() wire.Ask {
 		// A repeat that reaches a site's other zones gives them the ID that the first ones have.
 		if note, outcome := h.try(z); outcome == wire.Needless && len(h.zones) > 1 {
 			ask.ID = note.ID
+		} else if last := z.unconfirmed; last != nil && len(h.zones) > 1 && reflect.DeepEqual(wordsOf(last.Ask), wordsOf(ask)) {
+			ask.ID = last.ID // or may yet have
 		}
 	}
 	ask.ID = cmp.Or(ask.ID, strings.ToLower(rand.Text()[:idLength]))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
@@ -107,4 +108,25 @@ func TestOfAgentsThatCannotReachEachOtherTheWorstLinkedIsCutOff(t *testing.T) {
 	for i := range z.agents {
 		require.Equal(t, i == 0, z.agents[i].parted, i)
 	}
+}
+
+func TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones(t *testing.T) {
+	d, log := new(Client), newLog(2)
+	for i := range 2 {
+		d.zones = append(d.zones, newZone(&plan.Zone{Index: i, Agents: 3}, log, time.Now()))
+	}
+	h := d.holding(wire.Hold{Subject: wire.OneSite}, HoldOrder{Author: wire.Author{By: "Ada"}}, 0, 1)
+	first := h.ask()
+	d.zones[1].unconfirmed = &unconfirmed{Ask: first}
+	require.Equal(t, first.ID, h.ask().ID)
+}
+
+func TestALogThatWasPutBackToBeforeAPassWasRemovedIsSeen(t *testing.T) {
+	bugtest.Open(t, "Should be true")
+	now := time.Now()
+	z := newZone(&plan.Zone{Agents: 3, Relays: []plan.Relay{{Name: "head", Ladder: make([]protection.Settings, 2)}}}, newLog(1), now)
+	for term, pass := range []uint64{7, 0, 7} {
+		z.hear(now, 0, 0, &wire.View{Term: uint64(term), Read: 1, Certificate: &node.Certificate{Groups: []plan.Group{2}}, Relays: []wire.RelayView{{Pass: pass}}}, 2)
+	}
+	require.True(t, z.wentBack)
 }
