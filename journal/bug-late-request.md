@@ -16,6 +16,9 @@ Plain expiry would have refused every order on a slow link.
 An independent test of that fix found an order that passed, waited for a reading, and drew its number after the opposite was confirmed. So the check is made again
 before an order goes to a node, if another has come meanwhile.
 
+Another delayed the acknowledgement by 1.8 s. The client gave up meanwhile, its hold was placed again, and the old release then took that acknowledgement for proof.
+A proof counts only for orders that had arrived when it began, and is made again if a later one has passed (`TestAProofShowsNothingAboutAnOrderThatPassesMeanwhile`).
+
 **Left.** A client behind a proxy that sends no ticket.
 
 **Tests.** `hosting/api/late_test.go`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne`.

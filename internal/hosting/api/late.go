@@ -6,13 +6,14 @@ import (
 	"crypto/rand"
 	"fmt"
 	"hash/maphash"
+	"maps"
 	"net"
 	"net/http"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
@@ -40,7 +41,8 @@ type gate struct {
 	boot    string
 	started time.Time
 	seed    maphash.Seed
-	ordered [subjects]atomic.Int64
+	mu      sync.Mutex
+	ordered [subjects]subject
 }
 
 func newGate() *gate {
@@ -79,20 +81,17 @@ type passage struct {
 	// checking is for an order that goes to several zones at once.
 	checking sync.Mutex
 	answered bool
+	// No order that arrived by shown was given after this one was given up.
+	shown int64
 }
 
-// subject is one thing that is ordered. seen is the last order about it that this one is known not to precede.
-type subject struct {
-	last *atomic.Int64
-	seen int64
-}
+// subject is one thing that is ordered. It has the arrival of the last order about it, and of the last that passed.
+type subject struct{ arrived, passed int64 }
 
 // open takes the zones whose mode an order sets, if it does.
 func (g *gate) open(r *http.Request, zones ...string) *passage {
 	p := &passage{gate: g, r: r, about: map[string]*subject{}}
-	of := func(kind, name string) *subject {
-		return &subject{last: &g.ordered[maphash.String(g.seed, kind+" "+name)%subjects]}
-	}
+	of := func(kind, name string) *subject { return &g.ordered[maphash.String(g.seed, kind+" "+name)%subjects] }
 	for _, zone := range zones {
 		p.about[zone] = of("mode", zone)
 	}
@@ -104,22 +103,63 @@ func (g *gate) open(r *http.Request, zones ...string) *passage {
 
 // pass lets an order go on, unless it could undo one that was given after its client gave it up.
 func (p *passage) pass() error {
-	var last int64
-	for _, s := range p.about {
-		last = max(last, s.last.Load())
+	last, err := p.arrive()
+	if err == nil {
+		err = p.checkClient(last)
 	}
-	if err := p.check(last); err != nil {
+	arrived, all := p.shown, slices.Collect(maps.Values(p.about))
+	if err == nil {
+		err = p.outlast(all...) // a proof takes time, and shows only that its client waited as it began
+	}
+	if err != nil {
 		return err
 	}
-	seen := p.now()
-	for _, s := range p.about {
-		seen = max(seen, s.last.Load()+1)
-	}
-	for _, s := range p.about {
-		s.seen = seen
-		s.last.Store(seen)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range all {
+		s.passed = max(s.passed, arrived)
 	}
 	return nil
+}
+
+// arrive returns when the last order about the same things did. One that its ticket refuses does not count, or its repeat would be refused too.
+func (p *passage) arrive() (last int64, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.about {
+		last = max(last, s.arrived)
+	}
+	if err := p.checkTicket(last); err != nil {
+		return 0, err
+	}
+	p.shown = max(p.now(), last+1)
+	for _, s := range p.about {
+		s.arrived = p.shown
+	}
+	return last, nil
+}
+
+// outlast shows that the client has waited since the arrival of each order about some things that has passed.
+func (p *passage) outlast(things ...*subject) error {
+	for {
+		var last int64
+		p.mu.Lock()
+		for _, s := range things {
+			last = max(last, s.passed)
+		}
+		p.mu.Unlock()
+		if last <= p.shown {
+			return nil
+		}
+		began := max(last, p.now()-1) // one may yet arrive in this instant
+		if err := p.checkTicket(last); err != nil {
+			return err
+		}
+		if err := p.checkClient(last); err != nil {
+			return err
+		}
+		p.shown = began
+	}
 }
 
 // close comes before the answer, after which nothing can be sent ahead of it.
@@ -134,28 +174,23 @@ func (p *passage) wanted(zone string) bool {
 	p.checking.Lock()
 	defer p.checking.Unlock()
 	s := cmp.Or(p.about[zone], p.about[""])
-	if s == nil {
-		return true
-	}
-	last := s.last.Load()
-	if last != s.seen && p.check(last) == nil {
-		for _, other := range p.about { // its client has been shown to wait since then
-			other.seen = max(other.seen, min(last, other.last.Load()))
-		}
-	}
-	return last <= s.seen
+	return s == nil || p.outlast(s) == nil
 }
 
-func (p *passage) check(last int64) error {
-	r := p.r
-	if ticket := r.Header.Get(ticketHeader); ticket != "" {
+func (p *passage) checkTicket(last int64) error {
+	if ticket := p.r.Header.Get(ticketHeader); ticket != "" {
 		boot, text, _ := strings.Cut(ticket, ".")
 		issued, err := strconv.ParseInt(text, 10, 64)
 		if err != nil || boot != p.boot || last > issued && p.now()-issued > int64(ticketLife) {
 			return control.Refuse(late, "the ticket has expired, so nothing was done; give the order again with this answer's")
 		}
 	}
-	if c, ok := r.Context().Value(callerKey{}).(*caller); p.answered || r.Context().Err() != nil || ok && !c.waits(r.Context(), last > c.quiet.Load()) {
+	return nil
+}
+
+func (p *passage) checkClient(last int64) error {
+	ctx := p.r.Context()
+	if c, ok := ctx.Value(callerKey{}).(*caller); p.answered || ctx.Err() != nil || ok && !c.waits(ctx, last > c.quiet.Load()) {
 		return control.Refuse(late, "the connection has closed, or does not answer, so nothing was done")
 	}
 	return nil

@@ -120,3 +120,36 @@ func TestAnOrderThatAProxyDeliversLateWithNoTicketIsDropped(t *testing.T) {
 	order(t, proxy) // its own client gave this one up before the other was sent
 	require.False(t, <-passed)
 }
+
+// hesitant is a connection whose writes take as long as a test likes.
+type hesitant struct {
+	net.Conn
+	write func()
+}
+
+func (h hesitant) Write(text []byte) (int, error) {
+	h.write()
+	return h.Conn.Write(text)
+}
+
+func TestAProofShowsNothingAboutAnOrderThatPassesMeanwhile(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	client, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	conn, err := callers{Listener: listener}.Accept()
+	require.NoError(t, err)
+	defer func() { _, _ = listener.Close(), conn.Close() }()
+
+	g, plain, slow := newGate(), httptest.NewRequest(http.MethodPut, "/", nil), conn.(*caller)
+	require.NoError(t, g.open(plain).pass())
+	proofs := 0
+	slow.Conn = hesitant{slow.Conn, func() {
+		if proofs++; proofs == 1 {
+			require.NoError(t, g.open(plain).pass())
+		} else {
+			require.NoError(t, client.Close()) // it gave up before that order, and only now does that show
+		}
+	}}
+	require.Error(t, g.open(plain.WithContext(g.meet(t.Context(), slow))).pass())
+}
