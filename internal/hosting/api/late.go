@@ -5,7 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"hash/maphash"
+	"hash/crc32"
 	"maps"
 	"net"
 	"net/http"
@@ -40,13 +40,12 @@ const late control.Code = "late"
 type gate struct {
 	boot    string
 	started time.Time
-	seed    maphash.Seed
 	mu      sync.Mutex
 	ordered [subjects]subject
 }
 
 func newGate() *gate {
-	return &gate{boot: rand.Text(), started: time.Now().Add(-handshakeLife - time.Second), seed: maphash.MakeSeed()}
+	return &gate{boot: rand.Text(), started: time.Now().Add(-handshakeLife - time.Second)}
 }
 
 func (g *gate) now() int64 { return int64(time.Since(g.started)) }
@@ -91,7 +90,9 @@ type subject struct{ arrived, passed int64 }
 // open takes the zones whose mode an order sets, if it does.
 func (g *gate) open(r *http.Request, zones ...string) *passage {
 	p := &passage{gate: g, r: r, about: map[string]*subject{}}
-	of := func(kind, name string) *subject { return &g.ordered[maphash.String(g.seed, kind+" "+name)%subjects] }
+	of := func(kind, name string) *subject {
+		return &g.ordered[crc32.ChecksumIEEE([]byte(kind+" "+name))%subjects]
+	}
 	for _, zone := range zones {
 		p.about[zone] = of("mode", zone)
 	}
