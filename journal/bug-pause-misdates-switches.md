@@ -8,6 +8,8 @@
 
 **Fix.** A move says how long its report may have been held up, if that is 200 ms or more, and its event then has a doubt. A correction is taken at any age, if it gains more than drift explains.
 
+A second test found that this doubt hid the one for a switch that its node saw late. An event now has both (`TestAMoveThatWasUnwatchedAndHeldUpHasBothDoubts`).
+
 **Cost.** On links with a round trip of 200 ms or more, every switch's event has that doubt.
 
 **Test.** `TestAReportThatWaitedOutAPauseIsInDoubtAndIsDatedAgain`. A test of a whole cluster in virtual time was tried first and passed without the fix, since there the leader always woke deposed.

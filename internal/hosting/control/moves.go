@@ -75,15 +75,8 @@ func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 		}
 		if announce && word.Stay != 0 && move.Group != word.Group {
 			e := Event{
-				At: at, Kind: "switched", Relay: planned.Name, Group: new(int(move.Group)), Epoch: move.Epoch,
+				At: at, Kind: "switched", Relay: planned.Name, Group: new(int(move.Group)), Epoch: move.Epoch, Doubt: doubtOf(&move),
 				Text: planned.Name + " is on " + groupName(z.plan, move.Relay, move.Group),
-			}
-			if move.Stay == 1 {
-				e.Doubt = "it switched at some time before this, while its node was down"
-			} else if move.HeldUp > 0 {
-				e.Doubt = fmt.Sprintf("it may have been up to %.1f s earlier, since its report was held up", move.HeldUp.Seconds())
-			} else if move.Unwatched > dateSlack {
-				e.Doubt = fmt.Sprintf("the time is reckoned: its node saw that only %.1f s later", move.Unwatched.Seconds())
 			}
 			switched = append(switched, e)
 		}
@@ -91,6 +84,21 @@ func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 	}
 	slices.SortStableFunc(switched, func(a, b Event) int { return a.At.Compare(b.At) })
 	return switched
+}
+
+// doubtOf gives every reason why a move may not have come at its time.
+func doubtOf(move *wire.Move) string {
+	if move.Stay == 1 {
+		return "it switched at some time before this, while its node was down"
+	}
+	var reasons []string
+	if move.Unwatched > dateSlack {
+		reasons = append(reasons, fmt.Sprintf("the time is reckoned: its node saw that only %.1f s later", move.Unwatched.Seconds()))
+	}
+	if move.HeldUp > 0 {
+		reasons = append(reasons, fmt.Sprintf("it may have been up to %.1f s earlier, since its report was held up", move.HeldUp.Seconds()))
+	}
+	return strings.Join(reasons, "; ")
 }
 
 // compareRelays announces all but the switches.

@@ -1,0 +1,17 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+func TestAMoveThatWasUnwatchedAndHeldUpHasBothDoubts(t *testing.T) {
+	doubt := doubtOf(&wire.Move{Stay: 2, Unwatched: 6 * time.Second, HeldUp: time.Second / 2})
+	require.Contains(t, doubt, "6.0 s later")
+	require.Contains(t, doubt, "0.5 s earlier")
+	require.Empty(t, doubtOf(&wire.Move{Stay: 2}))
+}
