@@ -11,6 +11,7 @@ Relays and sites then store the last term that they followed, and their epoch on
 
 A test of that fix began a zone too low while its field was away. So no life of a node follows a lower term, and the founder goes on asking those that it has not heard.
 One that knows a higher log sends the zone back to be begun (`TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain`). A machine forgets the terms of another deployment.
+The founder forgot them when it restarted, so a leader that canvasses a silent field heeds such a term too (`TestALogThatWasBegunTooLowIsSeenThoughItsFounderHasRestarted`).
 An agent that was sent back like that forgot that its log was labelled, and set its own record aside as a stranger's. It now remembers.
 
 **Cost.** A small write at each election, and one a minute on a busy zone.

@@ -24,7 +24,7 @@ var assumptions = []string{"MINORITY_LOST"}
 var (
 	noLeaderAnswers = change{"replica/recovery.go", " && leaderTerm == countedTerm,", ","}
 	noWindow        = change{"replica/recovery.go", " && m.SentAfter > rec.started+node.AtMost(campaignWindow),", ","}
-	followAnyTerm   = change{"node/leader.go", "if term > a.Term &&", "if term != a.Term &&"}
+	followAnyTerm   = change{"node/leader.go", `if term > a.Term && term >= cfg.Memory.Get(a.fact("last_term")) &&`, "if term != a.Term &&"}
 )
 
 var rules = []rule{

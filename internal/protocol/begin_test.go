@@ -211,6 +211,34 @@ func TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain(t *testing.T) {
 	}
 }
 
+func TestALogThatWasBegunTooLowIsSeenThoughItsFounderHasRestarted(t *testing.T) {
+	w := newWorld(3)
+	begin := func(origin time.Time) {
+		begun, err := w.beginAt(origin)
+		require.NoError(t, err)
+		require.True(t, begun.Now)
+	}
+	cutField := func(cut bool) {
+		for _, id := range w.field() {
+			w.members[id].cut = cut
+		}
+	}
+	w.wipe(w.agents()...)
+	begin(epoch0.Add(time.Hour))
+	used := w.latest
+	cutField(true)
+	w.wipe(w.agents()...)
+	begin(epoch0)
+	for _, id := range w.agents() {
+		w.members[id].start()
+		w.run(time.Second)
+	}
+	cutField(false)
+	w.run(25 * time.Second)
+	begin(epoch0)
+	require.Greater(t, w.latest.Term, used.Epoch)
+}
+
 func TestNoClockUsesUpTheNumbers(t *testing.T) {
 	w := newWorld(3)
 	for _, origin := range []time.Time{time.UnixMicro(wire.MaxBase).Add(-time.Hour), epoch0.AddDate(7000, 0, 0), epoch0} {

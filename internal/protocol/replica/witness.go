@@ -124,6 +124,13 @@ func (r *Replica) HearWitness(now node.Time, from node.ID, known *wire.Recovery)
 	}
 }
 
+// HearStranded takes in the term of a node that has never followed this leader, and will not if it knows a log that began higher.
+func (r *Replica) HearStranded(from node.ID, term uint64) {
+	if s := &r.survey; term > r.log.term+mostTerms {
+		s.term, s.by = term, from
+	}
+}
+
 // heedWitnesses acts on a witness that answered late. Only a leader that has been confirmed since
 // then is sure to have every certificate. The others learn of it when that agent asks to recover.
 func (r *Replica) heedWitnesses(now node.Time) {
