@@ -10,5 +10,6 @@
 Telling only the heir to campaign at once was rejected: if its log is an entry short, the useless follower wins all the same.
 
 A test of that fix found an heir with no links to the other followers, named again every 23 s. A leader that is elected again now names another, after 3 s.
+Another found an heir that had just made way itself, and still held back (`TestAnHeirThatHasJustMadeWayItselfIsElected`).
 
 **Tests.** `TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter`, `TestALeaderNamesAnotherHeirIfOneCannotWin`.

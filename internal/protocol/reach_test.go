@@ -76,6 +76,18 @@ func TestALeaderNamesAnotherHeirIfOneCannotWin(t *testing.T) {
 	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
 }
 
+func TestAnHeirThatHasJustMadeWayItselfIsElected(t *testing.T) {
+	w := newWorld(3)
+	first, second := w.leader, w.aliases["follower1"]
+	for _, useful := range []node.ID{second, first, second, first} {
+		w.runWithout(6*time.Second, func(d datagram) bool {
+			return slices.ContainsFunc(w.agents(), func(id node.ID) bool { return id != useful && between(d, id, node.RoleRelay, node.RoleSite) })
+		})
+		require.Equal(t, useful, w.leader)
+		w.run(7 * time.Second)
+	}
+}
+
 func TestALeaderStaysWhereNoFollowerDoesBetter(t *testing.T) {
 	for name, lost := range map[string]func(d datagram) bool{
 		"the field is down": func(d datagram) bool { return d.to.Role() != node.RoleAgent },

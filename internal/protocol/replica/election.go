@@ -97,6 +97,9 @@ func (r *Replica) back(now node.Time, candidate, term uint64) {
 // Favour keeps the coming election for an heir or, if that cannot win it, for the leader that makes way.
 func (r *Replica) Favour(now node.Time, heir, leader node.ID) {
 	r.election.favoured, r.election.favourUntil = [2]node.ID{heir, leader}, now+2*(shyWait+6*r.RoundTrip())
+	if heir == r.cfg.ID {
+		r.election.shyUntil = 0
+	}
 }
 
 // standsFrom is when an agent may next be a candidate.
