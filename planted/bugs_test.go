@@ -31,9 +31,6 @@ var askNoWitness = change{"replica/recovery.go", "t.running || r.witnessed(now, 
 // selectAtOnce takes away a third, by which no selection leaves while the last may still land.
 var selectAtOnce = change{"relay/fresh.go", "max(s.selectable, n.announce(now, g.Group))", "n.announce(now, g.Group)"}
 
-// forgetTheTerm takes away a fourth, by which a node that restarts follows no earlier leader. One whose folder is lost lacks it too.
-var forgetTheTerm = change{"node/leader.go", ` && term >= cfg.Memory.Get(a.fact("last_term"))`, ""}
-
 var bugs = []bug{
 	planting("acknowledge-before-the-sync", "P2", ackBeforeSync),
 	planting("ignore-a-failed-sync", "P2", change{"replica/disk.go", "if w.failing {", "if w.failing = false; w.failing {"}, askNoWitness),
@@ -64,13 +61,13 @@ var bugs = []bug{
 	planting("ahead-without-the-followers", "P3", change{"relay/node.go", "n.ahead.grant = body", "n.adopt(c.Epoch)"}),
 	planting("ahead-of-the-rule", "P1", change{"agent/ahead.go", "l.move(now, r, c.Groups[r])", "(offer{group: c.Groups[r], lease: l.zone.Relays[r].Lease})"}),
 	planting("ahead-of-a-newer-grant", "P1", change{"relay/node.go", "n.take(node.Agent(n.leader.Zone, g.Certificate.Leader), g)", "n.waiting = g"}),
-	planting("move-a-new-boot-without-a-stamp", "P[13]", moveWithoutStamp, forgetTheTerm),
+	planting("move-a-new-boot-without-a-stamp", "P[13]", moveWithoutStamp),
 	planting("believe-any-alert", "P2", change{"agent/sites.go", "o.Boot == status.Boot && o.Seq > status.Seq", "o.Seq > 0"}),
 	planting("no-allowance-for-a-slow-clock", "P4", change{"../planning/plan/timing.go", "LongestLease = 4900", "LongestLease = 5000"}),
 	planting("pulse-until-the-deadline", "P4", pulseToTheEnd),
 	planting("sleep-past-the-deadline", "P4", change{"relay/lease.go", "due = max(s.stepIn()+1, retry)", "due = node.Never"}),
 	planting("leave-a-late-write", "P1|Invariants", change{"relay/lease.go", "case s.undo != plan.Inactive:", "case false:"}),
-	planting("permit-without-a-stamp", "P1", permitWithoutStamp, forgetTheTerm),
+	planting("permit-without-a-stamp", "P1", permitWithoutStamp),
 	planting("permit-with-leases-out-of-order", "Invariants", permitOutOfOrder),
 	planting("earliest-from-arrival", "Invariants", earliestAtArrival),
 	planting("no-allowance-for-drift", "Invariants", noDrift),
@@ -138,7 +135,7 @@ var bugs = []bug{
 	planting("permit-against-the-epoch-in-flight", "P1|Invariants", flightUnseen),
 	planting("report-in-mid-move", "P1|Invariants", reportInMidMove, change{"site/switch.go", "due = max(g.quietUntil, g.sent+retryInterval/2)", "due = g.sent + time.Millisecond"}),
 	planting("home-before-the-relays", "P1", homeWhileLocked),
-	planting("switch-permit-without-a-stamp", "P1|Invariants", awayWithoutStamp, forgetTheTerm),
+	planting("switch-permit-without-a-stamp", "P1|Invariants", awayWithoutStamp),
 	planting("resume-without-the-permit", "P1|Invariants", resumeWithoutPermit, leaveUnheard),
 	planting("resume-with-a-switch-unheard", "P1|Invariants", switchUnheard, change{"agent/discover.go", " || l.anyLocal()) {", ") {"}),
 	planting("lease-with-a-tie-unheard", "P1|Invariants", tieUnheard),
@@ -168,7 +165,7 @@ var bugs = []bug{
 	planting("begin-in-normal", "Invariants", change{"agent/begin.go", "Stated: order.Stated && ", "Stated: "}),
 	planting("one-last-order-for-all", "Invariants", change{"ledger/ledger.go", "if i := slices.IndexFunc(orders, func(o Order) bool { return o.Boot == boot }); i >= 0 {", "if i := len(orders) - 1; i >= 0 && orders[i].Boot == boot {"}),
 	planting("follow-any-term", "P1|Convergence", followAnyTerm),
-	planting("shift-without-a-stamp", "P[13]", shiftWithoutStamp, forgetTheTerm),
+	planting("shift-without-a-stamp", "P[13]", shiftWithoutStamp),
 }
 
 // The allowances that a real process gets must not hide a late fallback.
