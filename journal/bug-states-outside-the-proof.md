@@ -71,6 +71,11 @@ of 441 proven grids of this kind, 6 fail with such a line open, and none with on
 
 A table with no leased group and no reverse element was taken for one of the scheme `modes`. It is now first tried as covering its transfers (`TestATransferThatNormalCoversIsNoRestoration`).
 
+## One of two tertiaries
+
+A sweep of random grids found a backup that trailed by 0.08 s with one of two tertiaries cut off. The banks below a relay were lost only together, which took the faulted line with them.
+Each that feeds lines is now also kept while the rest are lost (`TestAMarginHoldsWithOneOfTwoTertiariesCutOff`).
+
 ## What stays outside
 
 | What | Why | Marked test |

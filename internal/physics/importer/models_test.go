@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
@@ -147,8 +148,15 @@ func TestAListsRowReplacesEveryLegOfASite(t *testing.T) {
 }
 
 func TestAListedSiteMayHaveItsClass(t *testing.T) {
+	bugtest.Open(t, "should have 1 item(s)")
 	g, _ := read(t, models+"two-leg-site.dss", Options{SiteList: edited(t, "two-leg-site.csv", "barn", "PVSystem.barn")})
 	require.Len(t, g.Sites, 1)
+}
+
+func TestAListedSiteReplacesNoneOfAnotherClass(t *testing.T) {
+	model := save(t, "m.dss", stiff+"new line.a s a\nnew generator.farm bus1=a kva=5000")
+	g, _ := read(t, model, Options{SiteList: save(t, "sites.csv", "site,bus,kind,kva\nStorage.farm,a,battery,250\n")})
+	require.Len(t, g.Sites, 2)
 }
 
 func TestANameThatFitsTwoThingsIsAnError(t *testing.T) {

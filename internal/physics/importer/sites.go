@@ -5,16 +5,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
-
-// siteClasses are OpenDSS's, which a list may have before a site's name.
-func siteClasses() []string { return strings.Fields("generator pvsystem storage indmach012 windgen") }
 
 // readSites adds a list's sites, each in place of any that the model has of that name.
 func readSites(d *draft.Draft, options Options) error {
@@ -46,9 +42,6 @@ func readSites(d *draft.Draft, options Options) error {
 			}
 		}
 		readSource(row, &site, options)
-		if class, bare, found := strings.Cut(name, "."); found && len(d.Twins("site", name)) == 0 && slices.Contains(siteClasses(), strings.ToLower(class)) {
-			name = bare
-		}
 		if i, replaces := sites.index[sites.resolve(row, "site", name)]; replaces {
 			if draft.Key(name) != draft.Key(d.Sites[i].Name) { // it was numbered
 				site.Name = d.Sites[i].Name

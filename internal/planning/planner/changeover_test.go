@@ -37,7 +37,8 @@ func provenThroughout(g *grid.Grid, from, to *plan.Plan, order []planner.Place, 
 				ladders = append(ladders, study.Ladder{{Settings: r.Ladder[r.Default()-1], Anchor: study.Unstated}})
 			}
 			return ladders, nil
-		}, leaveOut, nil)
+		}, leaveOut)
+
 		if err != nil {
 			return false
 		}

@@ -205,7 +205,7 @@ func missedPlans(t testing.TB, kind *grid.RelayType, seed uint64) (proven, misse
 		if ladders == nil {
 			continue
 		}
-		_, err := verifyLadders(g, func(*study.Study) ([]study.Ladder, error) { return ladders, nil }, nil, nil)
+		_, err := verifyLadders(g, func(*study.Study) ([]study.Ladder, error) { return ladders, nil }, nil)
 		require.NoError(t, err, "seed %d", seed)
 		proven++
 		if _, err := planner.Plan(g, planner.Options{}); err != nil {

@@ -17,8 +17,8 @@ func (onlyLadders) Given(s *study.Study) []modes.Given {
 }
 func (onlyLadders) Restores(int) bool { return false }
 
-func verifyLadders(g *grid.Grid, ladders func(*study.Study) ([]study.Ladder, error), leaveOut []int, inspect planner.Inspector) (*plan.Plan, error) {
-	return planner.Verify(g, onlyLadders(ladders), leaveOut, inspect)
+func verifyLadders(g *grid.Grid, ladders func(*study.Study) ([]study.Ladder, error), leaveOut []int) (*plan.Plan, error) {
+	return planner.Verify(g, onlyLadders(ladders), leaveOut, nil)
 }
 
 func (onlyLadders) MayRestoreAll() bool { return false }

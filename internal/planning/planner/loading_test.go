@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
 // changing gives a running grid with its plan, and the grid after a change.
@@ -63,4 +65,53 @@ func TestABackupIsLoadedBeforeARelayWithASlowerBreaker(t *testing.T) {
 	route, err = running.ChangeoverTo(&planner.Running{Grid: after, Plan: p})
 	require.NoError(t, err)
 	require.Equal(t, []planner.Place{{Relay: 3}}, route.Waves[len(route.Waves)-1])
+}
+
+// requireSafeOnceLoaded proves an amendment's defaults with its own relays, on the network that still runs.
+func requireSafeOnceLoaded(t *testing.T, before, after *grid.Grid) {
+	from, err := planner.Plan(before, planner.Options{})
+	require.NoError(t, err)
+	to, _, err := planner.Amend(planner.Running{Grid: before, Plan: from}, after, planner.Options{})
+	if err != nil {
+		return
+	}
+	loaded := *before
+	loaded.Relays = after.Relays
+	_, err = verifyLadders(&loaded, func(*study.Study) (ladders []study.Ladder, _ error) {
+		for _, r := range to.Zones[0].Relays {
+			ladders = append(ladders, study.Ladder{{Settings: r.Ladder[r.Default()-1], Anchor: study.Unstated}})
+		}
+		return ladders, nil
+	}, nil)
+
+	require.NoError(t, err, "unsafe once loaded")
+}
+
+func TestNewShotsAreProvenOnTheRunningNetwork(t *testing.T) {
+	bugtest.Open(t, "unsafe once loaded")
+	running, after := changing(t, "three", func(g *grid.Grid) { g.Relays[2].OpenS, g.Sources[0].X1Ohm = []float64{1, 2, 5}, 1.44 })
+	requireSafeOnceLoaded(t, running.Grid, after)
+}
+
+func TestALossOfDirectionIsProvenOnTheRunningNetwork(t *testing.T) {
+	bugtest.Open(t, "unsafe once loaded")
+	running, after := changing(t, "flat", func(g *grid.Grid) { g.Relays[2].NonDirectional = true })
+	for g, kva := range map[*grid.Grid]float64{running.Grid: 2500, after: 300} {
+		g.Relays[0].Type, g.Relays[1].Type, g.Relays[2].Type = nil, nil, nil
+		g.Sites = []grid.Site{{Name: "mill", Kind: grid.Machine, Bus: 3, KVA: kva, KV: 12.47, Control: grid.Nameplate, XPU: 0.2}}
+	}
+	requireSafeOnceLoaded(t, running.Grid, after)
+}
+
+func TestASlowBreakerCanBeReplaced(t *testing.T) {
+	bugtest.Open(t, "no safe order")
+	running, after := changing(t, "disk", func(*grid.Grid) {})
+	running.Grid.Relays[3].BreakerS = 0.15
+	var err error
+	running.Plan, err = planner.Plan(running.Grid, planner.Options{})
+	require.NoError(t, err)
+	p, err := planner.Plan(after, planner.Options{After: &running})
+	require.NoError(t, err)
+	_, err = running.ChangeoverTo(&planner.Running{Grid: after, Plan: p})
+	require.NoError(t, err)
 }

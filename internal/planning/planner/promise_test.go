@@ -88,7 +88,8 @@ func verify(g *grid.Grid, settings []protection.Settings) error {
 			ladders = append(ladders, study.Ladder{{Settings: *cmp.Or(g.Relays[index].Fixed, &settings[index]), Anchor: study.Unstated}})
 		}
 		return ladders, nil
-	}, nil, nil)
+	}, nil)
+
 	return err
 }
 

@@ -134,6 +134,11 @@ func TestAGridWithNoTruePlanGetsNone(t *testing.T) {
 	}
 }
 
+func TestAMarginHoldsWithOneOfTwoTertiariesCutOff(t *testing.T) {
+	g := small(t, "two-tertiaries")
+	require.Empty(t, search(t, g, planned(t, g, planner.Leases), 100_000).Findings)
+}
+
 func TestManyTiesAreAllPermitted(t *testing.T) {
 	refusesNothing(t, planned(t, small(t, "many-ties-refused"), planner.Leases))
 }

@@ -102,7 +102,19 @@ func (t *topology) losses(section int) [][]int {
 	sets := [][]int{nil}
 	// The faults behind a bank must be solved without the rest too.
 	idle := slices.DeleteFunc(slices.Clone(below), func(i int) bool { return t.banks[i].feeds })
-	for _, lost := range [...][]int{below, others, slices.Concat(below, others), idle, slices.Concat(idle, others)} {
+	all := [][]int{below, others, slices.Concat(below, others), idle, slices.Concat(idle, others)}
+	// A fault behind one bank keeps that, and may lose those on every other branch.
+	for _, i := range below {
+		if t.banks[i].feeds {
+			rest := slices.DeleteFunc(slices.Clone(below), func(other int) bool {
+				return other == i || t.passes(t.banks[i].bus, func(feed *wiring.Feed) bool {
+					return t.banks[other].feeds && feed.Transformer == t.banks[other].transformer
+				})
+			})
+			all = append(all, rest, slices.Concat(rest, others))
+		}
+	}
+	for _, lost := range all {
 		if !slices.ContainsFunc(sets, func(set []int) bool { return slices.Equal(set, lost) }) {
 			sets = append(sets, lost)
 		}
