@@ -15,7 +15,6 @@ import (
 const energised, cutOff = "it has energised the line", "it has cut its load off"
 
 func TestSwitchgearThatIsNewlyFittedIsInTheRollAtOnce(t *testing.T) {
-	bugtest.Open(t, energised)
 	w := sharingALine(false)
 	w.attend(tie)
 	w.play(t, "ask s1; run 2s")
@@ -26,7 +25,6 @@ func TestSwitchgearThatIsNewlyFittedIsInTheRollAtOnce(t *testing.T) {
 }
 
 func TestAnOldMemoryLowersNoLoggedLockout(t *testing.T) {
-	bugtest.Open(t, energised)
 	w := sharingALine(true)
 	m := w.members[tie]
 	w.play(t, "ask s2; run 1s")

@@ -68,7 +68,10 @@ func (l *leader) noteCourses(now node.Time) {
 		case s.standing.State == node.Idle && s.standing.Asking: // an older release's node has no state
 			s.course = node.Course{State: node.Closing}
 		default:
-			s.course, s.cut = s.standing.Course, s.standing.Cut
+			s.course = s.standing.Course
+			if s.inherited = s.inherited && s.leavesOpen(); !s.inherited {
+				s.cut = s.standing.Cut
+			}
 		}
 	}
 }

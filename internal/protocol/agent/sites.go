@@ -78,7 +78,8 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 	s := &l.sites[i]
 	if s.meet(m) {
 		s.steadiness.restarted(m.Arrived)
-		s.renewing = 0
+		s.renewing, s.attended = 0, false // it may have been given switchgear, until it says otherwise
+		s.inherited = s.cut == node.LockedOut
 		s.report.Saved, s.report.WishNumber, s.renewAt, s.standing.Answered = 0, 0, 0, 0
 	}
 	report, ok := body.(*wire.SiteReport)

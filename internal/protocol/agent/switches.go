@@ -18,6 +18,8 @@ type switchState struct {
 	standing wire.SwitchReport
 	course   node.Course
 	cut      node.Cut
+	// inherited is set while a lockout stands that was logged before the leader met this life of the node, whose memory may be older.
+	inherited bool
 	// unheard is set once it has been silent for too long to keep an order while open.
 	unheard bool
 	// sent is the last grant, and owed the number of the last that differed from the one before.
