@@ -52,3 +52,24 @@ Was the old test wrong under the promises, and is the new one as strict? No edit
 | A stranger's disk; what recovery folds; how soon it asks again | Each test fails. The spare machine's needs both of its guards out |
 | Nothing closes as a lockout ends | **The test passed on the code that had the bug.** The switch closed, and the step that ended the lockout opened it again. It now watches throughout, and fails without the fix. Three more tests ended a visit that way, and no longer do |
 | An answer in pieces is dated by its first question | **No test missed it,** though recovery's safety rests on it. Added `TestAnAnswerInPiecesIsAsOldAsItsFirstQuestion` and `TestANewBootVoidsAnAnswerThatIsHalfFetched` |
+
+## From 2909a51 to b88c14a
+
+Another independent reader did the same, by reading alone, but for the planted bugs' old cases. Nothing was tightened. No edit was found to hide a wrong answer of today's build.
+
+| What changed | Verdict |
+|---|---|
+| The audit's `P2 majority` dates a repeated status from its first giving | Right for one whose wait ran out. **Too loose:** any earlier call of that value with no receipt counts, even a refused one |
+| `Early` spares a relay that ignores pulses and has no ordered backup | Fair: nobody can foresee it. But the search draws only such relays, so **it never shows the lost margin of the others** |
+| A dead watchdog is known only once its timer was due | Fair, and P4's 5 s is now tested with no mark |
+| Each kill, pause, drop-out, bypass or loss of power counts two switches | **Too loose:** also for a relay that could not have moved. It excuses only a slow group, under `daily_switches` |
+| `Unfollowed` waits for a slow sync | Fair, and bounded. **A little loose:** one slow disk will do, though a majority is sound |
+| `noteIdle`, `takeBack`, and the release of a default that was left in mid-visit | Fair. But the operator releases so readily that a needless wait for a release would pass |
+| `run` waits 3 s more if a site abstains at its start | **Narrower:** its scenarios no longer begin in that time |
+| A paused node may not undo a choice; an early fallback ends leases; a zone must work round an agent without the field | Stricter |
+| The timers' real-time bug, `begin-at-the-old-epoch` and `followAnyTerm` take out a second guard | Fair if that guard makes up for the bug, which was not tried. None is shown to be found alone |
+| Four cases have other events, and four wipe a node that they killed | The eight old cases pass on the sound build, so none was dropped for a real failure |
+| A withdrawn tie must not reach home, in `TestALockoutKeeps…` | Follows the new rule. **Loose:** open and away both pass |
+| A copy behind a shaper may queue 120 ms and a burst | **Loose by 78 ms:** the burst is credited to the queue and to the limit. The old case is as it was |
+| `begin` leaps; only commissioning ends a doubt; no interim answer; an inverter's late write and timer; a bypassed relay's group | They follow the new rules, and are as strict |
+| The mended scripts | As strict, or stricter, with two exceptions. `operator-departing-site-unheard` starts from any saved status, not only off. `check-procedures` answers a question about a bypass, so a needless one would pass |
