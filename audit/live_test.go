@@ -186,6 +186,7 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"bad requests refused":       exchange("bad", "", 200, "{}"),
 		"P2 majority":                slices.Concat(lost, saved),
 		"P2 majority: repeated":      slices.Concat(lost, exchange("status", "s1", 504, "{}"), saved),
+		"P2 majority: refused":       slices.Concat(entries{{Kind: diary.Call, ID: -2, Op: "status", Node: "s1"}, {Kind: diary.Reply, ID: -2, Code: 409, Body: []byte("{}")}}, later, lost, saved),
 		"five agents":                {{Kind: diary.Call, ID: -1, Code: 200}, {Kind: diary.Reply, ID: -1, Code: 504}},
 		"fastest allowed: too slow":  read(`"groups":\[[\d,]*\](.*"relays":)\[.*`, `"groups":`+string(defaults)+`${1}[{"node":"r0.0"}]}`),
 		"fastest allowed: too fast":  read(`"groups":\[\d(.*"sites":).*`, `"groups":[1${1}[{"node":"s12","held":true}]}`),

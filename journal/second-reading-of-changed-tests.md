@@ -59,7 +59,7 @@ Another independent reader did the same, by reading alone, but for the planted b
 
 | What changed | Verdict |
 |---|---|
-| The audit's `P2 majority` dates a repeated status from its first giving | Right for one whose wait ran out. **Too loose:** any earlier call of that value with no receipt counts, even a refused one |
+| The audit's `P2 majority` dates a repeated status from its first giving | Right for one whose wait ran out. It was too loose, since a refused call counted too. That is mended |
 | `Early` spares a relay that ignores pulses and has no ordered backup | Fair: nobody can foresee it. But the search draws only such relays, so **it never shows the lost margin of the others** |
 | A dead watchdog is known only once its timer was due | Fair, and P4's 5 s is now tested with no mark |
 | Each kill, pause, drop-out, bypass or loss of power counts two switches | **Too loose:** also for a relay that could not have moved. It excuses only a slow group, under `daily_switches` |
