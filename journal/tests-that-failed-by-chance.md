@@ -84,3 +84,10 @@ write in a pickup. One cluster for each two cores had changed only concurrency. 
 
 `scripts/real-clock` takes six minutes on 32 idle cores. It failed once, on `undisturbed` above, and passes at 926d281. With a sleep of 300 ms before each sync of an agent's state,
 `TestOperationsOnRealProcesses` fails there: 16 of 32 moves take over 500 ms. The tutorial and the tests of shares and of starved relays do not notice that sleep.
+
+## A wait of one millisecond
+
+`TestEventsAreDatedToWhenTheyWereCertified` failed about one run in 50. It gave a status with a wait of 1 ms, and took it for passed to the node. The API now first makes sure that its client waits,
+so that wait could end too soon. The test now waits 100 ms, and requires `not_saved`, which shows that the node has the status. It then passed 48 runs of 48.
+
+The API's tests also hung once, at 74b5957, with a request outstanding. That was not traced, and has not come again since the API stopped sending `100 Continue`.

@@ -160,7 +160,7 @@ func TestEventsAreDatedToWhenTheyWereCertified(t *testing.T) {
 		c := running(t, n)
 		heal := n.cut(c.agents()...)
 		time.Sleep(13 * time.Second)
-		c.call("PUT", c.site+"/status?wait=1ms", full)
+		require.Equal(t, control.NotSaved, c.call("PUT", c.site+"/status?wait=100ms", full).code)
 		time.AfterFunc(2*time.Second, heal)
 		healed := time.Now().Add(2 * time.Second)
 		c.must("PUT", c.zone+"/hold"+longWait, "")
