@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
@@ -73,4 +74,21 @@ func TestAStatusThatANodeHasMissedDoesNotHoldASiteInItsBand(t *testing.T) {
 	}
 	require.NoError(t, stays(false))
 	require.ErrorContains(t, stays(true), "has not been on the right one")
+}
+
+func TestAnInverterThatMayWakeIsJudgedAtItsLowestBand(t *testing.T) {
+	bugtest.Open(t, "has not been on the right one")
+	onlyWhileOff := func(p *plan.Plan) { p.Zones[0].Relays[1].Valid[0][0].AtMost = 1000 }
+	sleeps := func(wakeful bool, group plan.Group, remote ...node.ID) error {
+		s := install(t, heartbeats, onlyWhileOff)
+		s.header.Wakeful, s.header.Remote = wakeful, remote
+		s.change(low).commit(2, 2).grant(head, 2).grant(tail, 2).emit(farm, node.Limited{Level: 1}).wait(second).do(history.Begin)
+		s.seq, s.status = s.seq+1, plan.Status{Connected: true}
+		s.add(history.Record{Kind: history.Change, Node: farm}).emit(farm, node.Reported{Boot: s.boot, Seq: s.seq, Status: s.status, Wish: 1})
+		return s.commit(group, group).grant(tail, group).grant(head, group).wait(12 * second).end().Broken()
+	}
+	require.NoError(t, sleeps(true, 2))
+	require.ErrorContains(t, sleeps(true, 1), "P1", "a group that needs it to be off")
+	require.Error(t, sleeps(false, 2), "one that can be kept off")
+	require.Error(t, sleeps(true, 2, farm), "a site with no inverter")
 }

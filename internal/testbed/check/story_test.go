@@ -66,6 +66,14 @@ type story struct {
 // begin returns a story at time zero, with the site low and both relays on group 1.
 func begin(t *testing.T, edits ...func(*plan.Plan)) *story {
 	t.Helper()
+	s := install(t, edits...)
+	s.change(low).commit(1, 1).grant(tail, 1).grant(head, 1).emit(farm, node.Limited{Level: 1})
+	return s.wait(time.Second).do(history.Begin)
+}
+
+// install returns a story in which no node has said anything yet.
+func install(t *testing.T, edits ...func(*plan.Plan)) *story {
+	t.Helper()
 	s := &story{t: t, plan: feeder(), term: 1, boot: 77}
 	for _, edit := range edits {
 		edit(s.plan)
@@ -84,8 +92,7 @@ func begin(t *testing.T, edits ...func(*plan.Plan)) *story {
 		s.header.Version = 2
 		s.do(history.Commissioned, head, tail)
 	}
-	s.change(low).commit(1, 1).grant(tail, 1).grant(head, 1).emit(farm, node.Limited{Level: 1})
-	return s.wait(time.Second).do(history.Begin)
+	return s
 }
 
 func (s *story) wait(d time.Duration) *story { s.now += d; return s }

@@ -54,6 +54,8 @@ type Header struct {
 	// Polled is set if sites are read by polling. A status that is back within this time to the
 	// one last reported may never be seen.
 	Polled time.Duration `json:"polled_ns,omitzero"`
+	// Wakeful is set if nothing can keep an inverter off, so that one which needs a permit always holds its lowest band.
+	Wakeful bool `json:"wakeful,omitzero"`
 	// Obey is how long an inverter takes to obey a limit.
 	Obey time.Duration `json:"obey_ns,omitzero"`
 	// Remote lists the sites that have no inverter: each keeps to its node's limit, and gives nothing while
