@@ -7,6 +7,3 @@
 **44332372** never converges. People take every relay of a feeder, and some are then cut off, and all lose power. Two are released, several seconds apart.
 The test bed's operator stops repeating the other three releases at 23 s, and the feeder is still on its defaults at 70 s. It is not known whether those releases were void or are stuck.
 `TestAZoneConvergesAfterManyReleasesAndRestarts` is expected to fail.
-
-`scripts/real-clock` also fails P4's 500 ms, in the `add_site` run of `TestOperationsOnRealProcesses`. It did so twice alike, at b795cea and 8f7d34b: 9 of 28 moves, the first at 7.000 s in a zone that the amendment leaves alone.
-So it is no chance of load. The same scenario passes in virtual time, which has no emulated devices. It is not traced.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
@@ -77,7 +76,6 @@ func TestAStatusThatANodeHasMissedDoesNotHoldASiteInItsBand(t *testing.T) {
 }
 
 func TestAnInverterThatMayWakeIsJudgedAtItsLowestBand(t *testing.T) {
-	bugtest.Open(t, "has not been on the right one")
 	onlyWhileOff := func(p *plan.Plan) { p.Zones[0].Relays[1].Valid[0][0].AtMost = 1000 }
 	sleeps := func(wakeful bool, group plan.Group, remote ...node.ID) error {
 		s := install(t, heartbeats, onlyWhileOff)

@@ -202,6 +202,9 @@ func (s *site) take(r *history.Record) {
 
 func (s *site) schedule(status plan.Status) {
 	p := s.part
+	if p.header.Wakeful && s.equipped && s.Control == plan.Permit && !status.Connected {
+		status = plan.Status{Connected: true}
+	}
 	if status == s.status {
 		return
 	}

@@ -50,7 +50,7 @@ func (s Secret) key(id node.ID, number int) keys.Private {
 func Header(t *timeline.Timeline, options *Options, secret Secret) *history.Header {
 	h := t.Header(options.Control)
 	if h.Breaker = truegrid.Breaker; len(options.Devices) > 0 {
-		h.Polled = polled
+		h.Polled, h.Wakeful = polled, true
 	}
 	for _, station := range t.Stations {
 		world.ListKeys(h, t, station, func(id node.ID, number int) history.Hash {

@@ -1,0 +1,11 @@
+# The checker asked for a group that needs an inverter to stay off
+
+**Found by** `scripts/real-clock`, in the `add_site` run of `TestOperationsOnRealProcesses`: 9 of 28 moves "missed" P4's 500 ms, always from 7.000 s.
+
+**Cause.** A mass trip takes three inverters off the grid at that moment. Since nothing is disconnected any more, a gateway holds its inverter's lowest band, as it may wake at any time.
+The zone rightly stayed on the groups for that band. The checker's oracle still counted the sites as off, and asked for groups that would have been unsafe.
+
+**Wrong guesses.** That the amendment disturbed a zone which it leaves alone, and that the emulated devices were slow.
+
+**Fix.** A history's header says `wakeful`, and the checker then takes such an inverter's "off" for "connected, with no output". Older histories are judged as before.
+A group that needs the inverter to be off still breaks P1. `TestAnInverterThatMayWakeIsJudgedAtItsLowestBand` shows both.
