@@ -1,0 +1,92 @@
+package importer
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+)
+
+func scripted(t *testing.T, script string, supplied draft.Supplied) *grid.Grid {
+	t.Helper()
+	g, _ := read(t, withSeries(t, script), Options{Supplied: supplied})
+	return g
+}
+
+func TestAFlagForMissingDataReplacesNothingThatIsStated(t *testing.T) {
+	bugtest.Open(t, "its own limit")
+	sites := scripted(t, "new pvsystem.a bus1=f kva=100 limitcurrent=yes vminpu=0.5;new pvsystem.b bus1=f kva=100", draft.Supplied{InverterLimitPU: 1.1}).Sites
+	require.Equal(t, []float64{2, 1.1}, []float64{sites[0].LimitPU, sites[1].LimitPU}, "its own limit")
+
+	earthed := scripted(t, "edit vsource.source r0=40.1", draft.Supplied{SourceMVA: 100}).Sources[0]
+	require.InDelta(t, earthed.R1Ohm+40, earthed.R0Ohm, 0.001, "another strength leaves the earthing resistor")
+	require.InDelta(t, earthed.X1Ohm, earthed.X0Ohm, 0.001)
+
+	net := smallNet()
+	net["ext_grid"][0] = cells{"bus": 0, "s_sc_max_mva": 1000, "rx_max": 0.5, "x0x_max": 2, "r0x0_max": 40}
+	plain, _ := read(t, net.path(t), Options{})
+	flagged, _ := read(t, net.path(t), Options{Supplied: draft.Supplied{SourceXR: 20, SourceZ0Z1: 1}})
+	require.Equal(t, plain.Sources, flagged.Sources)
+
+	net["ext_grid"][0] = cells{"bus": 0, "s_sc_max_mva": 1000}
+	g, _ := read(t, net.path(t), Options{Supplied: draft.Supplied{SourceXR: 20, SourceZ0Z1: 3}})
+	s := g.Sources[0]
+	require.InEpsilonSlice(t, []float64{20, 3, 3}, []float64{s.X1Ohm / s.R1Ohm, s.X0Ohm / s.X1Ohm, s.R0Ohm / s.R1Ohm}, 1e-4, "they still supply what is missing")
+}
+
+func TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment(t *testing.T) {
+	bugtest.Open(t, "Max difference")
+	for moves, kw := range map[string]float64{"compile later/m.dss": 400, "cd later": 400, "set datapath=later": 400, "redirect later/m.dss": 250} {
+		path := withSeries(t, moves+";new loadshape.s npts=2 mult=(file=one.csv);new loadshape.c npts=2 csvfile=one.csv;cd ..;"+
+			"new load.a bus1=f kw=100 daily=s;new load.b bus1=f kw=100 daily=c")
+		later := filepath.Join(filepath.Dir(path), "later")
+		require.NoError(t, os.Mkdir(later, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(later, "m.dss"), nil, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(later, "one.csv"), []byte("1\n4\n"), 0o600))
+		g, _ := read(t, path, Options{})
+		require.InDeltaSlice(t, []float64{kw, kw}, []float64{g.Loads[0].KW, g.Loads[1].KW}, 1e-6, moves)
+	}
+}
+
+func TestALoadCountsAtTheMostThatAnySolutionHad(t *testing.T) {
+	bugtest.Open(t, "Max difference")
+	for script, want := range map[string]complex128{
+		"solve;edit load.f kw=100 kvar=10;solve":                               400 + 40i,
+		"solve;batchedit load..* kw=100 kvar=90":                               400 + 90i,
+		"edit load.f kw=100 kvar=10;solve":                                     100 + 10i,
+		"calcvoltagebases;edit load.f kw=100 kvar=10":                          100 + 10i,
+		"disable load.f;solve;edit load.f kw=100 kvar=10 enabled=yes":          100 + 10i,
+		"edit load.f pf=1 xfkva=800;solve;set allocationfactors=0.1;solve":     400,
+		"solve;new load.g like=f bus1=f kw=100 kvar=10;edit load.f kw=1 pf=1;": 400 + 40i,
+	} {
+		loads := scripted(t, "new load.f bus1=f kw=400 kvar=40;"+script, draft.Supplied{}).Loads
+		require.InDeltaSlice(t, []float64{real(want), imag(want)}, []float64{loads[0].KW, loads[0].KVAr}, 1e-6, script)
+		if strings.Contains(script, "like") {
+			require.InDelta(t, 100, loads[1].KW, 1e-6, "a copy was in no solution before it")
+		}
+	}
+	require.Len(t, scripted(t, "new load.f bus1=f kw=400;solve;disable load.f;solve", draft.Supplied{}).Loads, 1)
+	require.Empty(t, scripted(t, "new load.f bus1=f kw=400;disable load.f;solve", draft.Supplied{}).Loads)
+}
+
+func TestALimitOfADispatchIsNotScaled(t *testing.T) {
+	bugtest.Open(t, "Max difference")
+	net := smallNet()
+	net["load"] = []cells{{"bus": 2, "p_mw": 2, "q_mvar": 1, "scaling": 0.3, "controllable": true, "max_p_mw": 5, "min_p_mw": -1, "max_q_mvar": 0.1}}
+	net["sgen"] = []cells{{"bus": 2, "p_mw": 1, "sn_mva": 3, "k": 1.2, "scaling": 0.1, "controllable": true, "min_p_mw": -2}}
+	g, _ := read(t, net.path(t), Options{})
+	loads, sites := map[string]grid.Load{}, map[string]float64{}
+	for _, load := range g.Loads {
+		loads[load.Name] = load
+	}
+	for _, site := range g.Sites {
+		sites[site.Name] = site.KVA
+	}
+	require.InDeltaSlice(t, []float64{5000, 300, 1000, 2000}, []float64{loads["load 0"].KW, loads["load 0"].KVAr, sites["load 0"], loads["sgen 0"].KW}, 1e-6)
+}
