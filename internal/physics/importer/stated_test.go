@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
@@ -20,7 +19,6 @@ func scripted(t *testing.T, script string, supplied draft.Supplied) *grid.Grid {
 }
 
 func TestAFlagForMissingDataReplacesNothingThatIsStated(t *testing.T) {
-	bugtest.Open(t, "its own limit")
 	sites := scripted(t, "new pvsystem.a bus1=f kva=100 limitcurrent=yes vminpu=0.5;new pvsystem.b bus1=f kva=100", draft.Supplied{InverterLimitPU: 1.1}).Sites
 	require.Equal(t, []float64{2, 1.1}, []float64{sites[0].LimitPU, sites[1].LimitPU}, "its own limit")
 
@@ -41,7 +39,6 @@ func TestAFlagForMissingDataReplacesNothingThatIsStated(t *testing.T) {
 }
 
 func TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment(t *testing.T) {
-	bugtest.Open(t, "Max difference")
 	for moves, kw := range map[string]float64{"compile later/m.dss": 400, "cd later": 400, "set datapath=later": 400, "redirect later/m.dss": 250} {
 		path := withSeries(t, moves+";new loadshape.s npts=2 mult=(file=one.csv);new loadshape.c npts=2 csvfile=one.csv;cd ..;"+
 			"new load.a bus1=f kw=100 daily=s;new load.b bus1=f kw=100 daily=c")
@@ -55,7 +52,6 @@ func TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment(t *testing.T) {
 }
 
 func TestALoadCountsAtTheMostThatAnySolutionHad(t *testing.T) {
-	bugtest.Open(t, "Max difference")
 	for script, want := range map[string]complex128{
 		"solve;edit load.f kw=100 kvar=10;solve":                               400 + 40i,
 		"solve;batchedit load..* kw=100 kvar=90":                               400 + 90i,
@@ -76,7 +72,6 @@ func TestALoadCountsAtTheMostThatAnySolutionHad(t *testing.T) {
 }
 
 func TestALimitOfADispatchIsNotScaled(t *testing.T) {
-	bugtest.Open(t, "Max difference")
 	net := smallNet()
 	net["load"] = []cells{{"bus": 2, "p_mw": 2, "q_mvar": 1, "scaling": 0.3, "controllable": true, "max_p_mw": 5, "min_p_mw": -1, "max_q_mvar": 0.1}}
 	net["sgen"] = []cells{{"bus": 2, "p_mw": 1, "sn_mva": 3, "k": 1.2, "scaling": 0.1, "controllable": true, "min_p_mw": -2}}

@@ -76,24 +76,42 @@ func (d *demand) derive(newFactor bool) {
 	}
 }
 
-func (b *builder) addLoad(o *script.Object) {
-	if b.isCutOff(o, o.Int("phases", 3, 3)) {
-		return
-	}
-	c := b.connection(o)
-	b.noteDefault(o, "kw", "kva", "xfkva", "kwh", "yearly", "daily", "duty")
+// demandOf is the most that a load is given: at the script's end, or at any solution before.
+func (b *builder) demandOf(o *script.Object) demand {
 	d, newFactor := demand{by: "kw", kw: 10, factor: 0.88, allocation: 0.5, days: 30, peaks: 4}, false
 	d.derive(false)
-	for _, p := range o.All() {
+	solved, kws, kvars := o.Solved(), []float64{}, []float64{}
+	for i, p := range o.All() {
+		if len(solved) > 0 && solved[0] == i {
+			solved, kws, kvars = solved[1:], append(kws, d.kw), append(kvars, d.kvar)
+		}
 		d.set(p, b)
 		if newFactor = newFactor || p.Name == "pf"; p.Ends {
 			d.derive(newFactor)
 			newFactor = false
 		}
 	}
-	if d.derive(newFactor); !draft.Finite(complex(d.kw, d.kvar)) {
+	if d.derive(newFactor); o.Enabled() {
+		kws, kvars = append(kws, d.kw), append(kvars, d.kvar)
+	}
+	kw, kvar := slices.Max(kws), kvars[furthest(kvars)]
+	if !draft.Finite(complex(d.kw, d.kvar), complex(kw, kvar)) {
 		o.Failf("its data give no finite power; its power factor must not be 0")
 	}
+	if d.kw >= 0 && (kw != d.kw || math.Abs(kvar) != math.Abs(d.kvar) || !o.Enabled()) { // one that ends as a source is refused
+		b.Note("these loads are taken as an earlier Solve had them, which is more than the script ends with", o.Name)
+		d.kw, d.kvar = kw, kvar
+	}
+	return d
+}
+
+func (b *builder) addLoad(o *script.Object) {
+	if b.isCutOff(o, o.Int("phases", 3, 3)) {
+		return
+	}
+	c := b.connection(o)
+	b.noteDefault(o, "kw", "kva", "xfkva", "kwh", "yearly", "daily", "duty")
+	d := b.demandOf(o)
 	kw, kvar, shares, reactive := b.peakOf(o, &d)
 	ratio := b.frequencyRatio(o)
 	if ohm := complex(o.Number("rneut", -1), o.Number("xneut", 0)); !c.delta {

@@ -89,7 +89,7 @@ func (b *builder) addElement(o *script.Object) {
 		b.addLine(o)
 		return
 	}
-	if !o.Enabled() {
+	if !o.Enabled() && (o.Class != "load" || len(o.Solved()) == 0) {
 		o.Replace()
 		return
 	}

@@ -158,7 +158,10 @@ func (b *builder) readInverter(o *script.Object, site *grid.Site, limited bool) 
 	if amps := o.Number("amplimit", 0); amps > 0 {
 		statedPU = max(statedPU, amps/site.RatedA())
 	}
-	if site.LimitPU = cmp.Or(b.supplied.InverterLimitPU, draft.Round(max(statedPU, grid.InverterLimitPU))); b.supplied.InverterLimitPU == 0 && statedPU < grid.InverterLimitPU {
+	if site.LimitPU = draft.Round(statedPU); statedPU >= grid.InverterLimitPU {
+		return
+	}
+	if site.LimitPU = max(site.LimitPU, cmp.Or(b.supplied.InverterLimitPU, grid.InverterLimitPU)); b.supplied.InverterLimitPU == 0 {
 		b.Note(fmt.Sprintf("inverters are taken to give %g times rated current (supply --inverter-limit)", grid.InverterLimitPU), o.String())
 	}
 }

@@ -16,7 +16,7 @@ func (b *builder) drawBalanced(r row, mva complex128) { b.draw(r, grid.Delta(), 
 
 func (b *builder) draw(r row, legs []grid.Leg, legPU float64, mva complex128) {
 	bus := r.bus("bus")
-	if kva := mva * complex(1000*r.scaling(), 0); kva != 0 {
+	if kva := mva * 1000; kva != 0 {
 		b.Loads = append(b.Loads, grid.Load{
 			Name: b.Unique("load", r.title()), Bus: bus, Legs: legs,
 			KW: draft.Round(real(kva)), KVAr: draft.Round(imag(kva)), LegKV: draft.Round(b.Buses[bus].KV * legPU),
@@ -34,14 +34,14 @@ func (b *builder) addLoad(r row) {
 // demand is the most that a load draws, on one leg or on all. What it gives at other times would hide other loads if it were netted,
 // so that becomes a site and a switched capacitor.
 func (b *builder) demand(r row, leg *grid.Leg, legPU float64, p, q string) complex128 {
-	bus, mw, mvar := r.bus("bus"), r.numberOr(p, 0), r.numberOr(q, 0)
+	bus, mw, mvar := r.bus("bus"), r.numberOr(p, 0)*r.scaling(), r.numberOr(q, 0)*r.scaling()
 	kv, legs := b.Buses[bus].KV*legPU, grid.Delta()
 	if leg != nil {
 		legs = []grid.Leg{*leg}
 	}
 	if r.varies(p) {
 		mw = r.most(p)
-		if kva := draft.Round(-1000 * r.least(p) * r.scaling()); kva > 0 {
+		if kva := draft.Round(-1000 * r.least(p)); kva > 0 {
 			b.Note("loads that can go below zero are sites as well", r.String())
 			b.AddSite(grid.Site{Name: r.title(), Kind: grid.Solar, Bus: bus, Leg: leg, KV: draft.Round(kv), KVA: kva, LimitPU: 1})
 		}
@@ -50,7 +50,7 @@ func (b *builder) demand(r row, leg *grid.Leg, legPU float64, p, q string) compl
 	}
 	if r.varies(q) {
 		mvar = r.most(q)
-		if leading, first := r.least(q)*r.scaling(), len(b.Shunts); leading < 0 {
+		if leading, first := r.least(q), len(b.Shunts); leading < 0 {
 			b.AddShunt(r.title(), bus, legs, complex(0, float64(len(legs))*kv*kv/leading))
 			for i := first; i < len(b.Shunts); i++ {
 				b.Shunts[i].Switched = true

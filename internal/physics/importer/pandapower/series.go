@@ -27,14 +27,20 @@ func (r row) peak(column string, otherwise float64) float64 {
 	return further(r.numberOr(column, otherwise), further(r.builder.highs[key], r.builder.lows[key]))
 }
 
-// least is the lowest value that a cell has, or that a time series or a dispatch gives it, and never above zero.
+// scaled lists a cell's value and the extremes of its time series, as the element's scaling leaves them.
+func (r row) scaled(column string) []float64 {
+	key, by := cellKey{r.name, r.index, column}, r.scaling()
+	return []float64{by * r.numberOr(column, 0), by * r.builder.lows[key], by * r.builder.highs[key]}
+}
+
+// least is the lowest power that the element has by a cell, and never above zero. A dispatch's limit is not scaled.
 func (r row) least(column string) float64 {
-	return min(r.numberOr(column, 0), r.builder.lows[cellKey{r.name, r.index, column}], r.dispatched("min_"+column))
+	return min(slices.Min(r.scaled(column)), r.dispatched("min_"+column))
 }
 
 // most is the highest, and never below zero.
 func (r row) most(column string) float64 {
-	return max(r.numberOr(column, 0), r.builder.highs[cellKey{r.name, r.index, column}], r.dispatched("max_"+column))
+	return max(slices.Max(r.scaled(column)), r.dispatched("max_"+column))
 }
 
 // varies says whether a time series or a dispatch can change a cell.

@@ -62,7 +62,7 @@ func (b *builder) addStaticGenerator(r row) {
 	case model == "async", kind == "motor":
 		r.moot("current_source", "kappa", "max_ik_ka")
 		if site = induction(r, site); kind == "motor" || r.least("p_mw") < 0 {
-			b.drawAsMotor(r, site, complex(max(math.Abs(r.peak("p_mw", 0)), -r.least("p_mw")), math.Abs(r.peak("q_mvar", 0))))
+			b.drawAsMotor(r, site, complex(max(math.Abs(r.peak("p_mw", 0)*r.scaling()), -r.least("p_mw")), math.Abs(r.peak("q_mvar", 0)*r.scaling())))
 			b.keep(r, site)
 			return
 		}
@@ -83,7 +83,7 @@ func (b *builder) addStaticGenerator(r row) {
 func (r row) drawn(p, q string) complex128 {
 	absorbed := -r.least(q)
 	if rated := r.size("sn_mva", 0); rated > 0 {
-		absorbed = min(absorbed, max(rated, math.Abs(r.peak(q, 0))))
+		absorbed = min(absorbed, max(rated, math.Abs(r.peak(q, 0)*r.scaling())))
 	}
 	return complex(-r.least(p), absorbed)
 }
@@ -127,12 +127,12 @@ func (b *builder) addMotor(r row) {
 	site.KV = r.ratedOrBus("vn_kv", site.Bus)
 	site = induction(r, site)
 	b.keep(r, site)
-	b.drawAsMotor(r, site, cmplx.Rect(shaftMW/efficiency/cosPhi*r.size("loading_percent", 100)/100, math.Acos(cosPhi)))
+	b.drawAsMotor(r, site, cmplx.Rect(shaftMW/efficiency/cosPhi*r.size("loading_percent", 100)/100*r.scaling(), math.Acos(cosPhi)))
 }
 
 // drawAsMotor adds the load of an induction machine. It starts behind the impedance with which it feeds a fault, however lightly it then runs.
 func (b *builder) drawAsMotor(r row, site grid.Site, mva complex128) {
-	kva, kv := mva*complex(1000*r.scaling(), 0), b.Buses[site.Bus].KV
+	kva, kv := mva*1000, b.Buses[site.Bus].KV
 	b.Loads = append(b.Loads, grid.Load{
 		Name: b.Unique("load", r.title()), Bus: site.Bus, Legs: grid.Delta(), KW: draft.Round(real(kva)), KVAr: draft.Round(imag(kva)), LegKV: kv,
 		StartKVA: draft.Round(site.KVA / math.Hypot(site.RPU, site.XPU) * kv * kv / (site.KV * site.KV)),

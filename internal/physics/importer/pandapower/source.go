@@ -13,11 +13,8 @@ const idealMVA = 1e7
 // strength is one of an external grid's two cases.
 type strength struct{ mva, rx, x0x, r0x0 float64 }
 
-func (s strength) impedances(kv float64, supplied draft.Supplied) (z1, z0 complex128) {
-	z1 = draft.Impedance(kv*kv/min(s.mva, idealMVA), cmp.Or(supplied.SourceXR, 1/s.rx))
-	if supplied.SourceZ0Z1 != 0 {
-		return z1, z1 * complex(supplied.SourceZ0Z1, 0)
-	}
+func (s strength) impedances(kv float64) (z1, z0 complex128) {
+	z1 = draft.Impedance(kv*kv/min(s.mva, idealMVA), 1/s.rx)
 	r0x0 := s.r0x0
 	if r0x0 < 0 {
 		r0x0 = real(z1) / imag(z1)
@@ -46,7 +43,7 @@ func (b *builder) addSource(r row) {
 	}
 	const likePositiveSequence = -1
 	mva := r.need("s_sc_max_mva", b.supplied.SourceMVA, "source strength (s_sc_max_mva): supply --source-mva")
-	most := readStrength(r, "max", strength{mva: mva, rx: 0.1, x0x: 1, r0x0: likePositiveSequence})
+	most := readStrength(r, "max", strength{mva: mva, rx: 1 / cmp.Or(b.supplied.SourceXR, 10), x0x: cmp.Or(b.supplied.SourceZ0Z1, 1), r0x0: likePositiveSequence})
 	least := readStrength(r, "min", most)
 	if least.mva > most.mva && r.has("s_sc_max_mva") {
 		r.failf("s_sc_min_mva is above s_sc_max_mva")
@@ -58,11 +55,11 @@ func (b *builder) addSource(r row) {
 	}
 	source := grid.Source{Name: b.Unique("source", r.title()), Bus: bus, KV: draft.Round(kv * perUnit), AngleDeg: r.numberOr("va_degree", 0)}
 	if least != most {
-		z1, z0 := least.impedances(kv, b.supplied)
+		z1, z0 := least.impedances(kv)
 		draft.SetImpedance(&source, z1, z0)
 		source.Outage = &grid.Sequences{R1Ohm: source.R1Ohm, X1Ohm: source.X1Ohm, R0Ohm: source.R0Ohm, X0Ohm: source.X0Ohm}
 	}
-	z1, z0 := most.impedances(kv, b.supplied)
+	z1, z0 := most.impedances(kv)
 	draft.SetImpedance(&source, z1, z0)
 	b.Sources = append(b.Sources, source)
 }

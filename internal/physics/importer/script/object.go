@@ -106,6 +106,20 @@ func (o *Object) Enabled() bool {
 	return enabled
 }
 
+// Solved returns the places in All before which the circuit was solved with the object in it, as it then stood.
+func (o *Object) Solved() (places []int) {
+	enabled, solves := true, 0
+	for i, p := range o.properties {
+		if i > 0 && p.Solves > solves && enabled {
+			places = append(places, i)
+		}
+		if solves = max(solves, p.Solves); p.Name == "enabled" {
+			enabled = p.Bool()
+		}
+	}
+	return places
+}
+
 // Inert reports whether the object's class cannot change a fault current.
 func (o *Object) Inert() bool { return o.script.inert[o.Class] }
 
@@ -136,7 +150,7 @@ func (o *Object) add(p Property) Property {
 	if len(o.properties) == maxPerObject {
 		s.failf(p.Place, "%s has more than the limit of %d assignments", o, maxPerObject)
 	}
-	p.owner, p.Order, p.Builds = o, len(s.read), s.builds
+	p.owner, p.Order, p.Builds, p.Solves = o, len(s.read), s.builds, s.solves
 	o.properties, s.read = append(o.properties, p), append(s.read, false)
 	return p
 }

@@ -48,13 +48,13 @@ type Script struct {
 	solvedAt *Property
 
 	// read says, by Order, which assignments have been consumed.
-	read                []bool
-	consulted, controls []*Object
-	inert               map[string]bool
-	builds, steps       int
-	files               reading
-	quit                bool
-	err                 error
+	read                  []bool
+	consulted, controls   []*Object
+	inert                 map[string]bool
+	builds, solves, steps int
+	files                 reading
+	quit                  bool
+	err                   error
 }
 
 // Run runs a master file and everything that it redirects to.
@@ -164,7 +164,7 @@ func (s *Script) edit(at Place, object *Object, fields []field) {
 			s.failf(at, "%s has no property for %.60q", object, strings.TrimPrefix(f.name+"="+f.text, "="))
 			return
 		}
-		p := Property{Place: at, Name: names[index], Text: f.text, owner: object}
+		p := Property{Place: at, Name: names[index], Text: f.text, owner: object, folder: s.files.folder}
 		p.requireWhole(f, fields[i+1:])
 		switch p.Name {
 		case "like":

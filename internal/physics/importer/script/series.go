@@ -5,7 +5,6 @@ import (
 	bin "encoding/binary"
 	"io"
 	"math"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -51,7 +50,7 @@ func (p Property) Columns(width, count int) (columns [][]float64) {
 }
 
 func (p Property) content(name string) []byte {
-	path, err := (&reading{folder: filepath.Dir(p.File)}).find(name)
+	path, err := (&reading{folder: p.folder}).find(name)
 	var content []byte
 	if err == nil {
 		content, err = p.owner.script.files.readBytes(path)

@@ -166,7 +166,7 @@ func (s *Script) resetGear(at Place) {
 
 // solve records which regulators have had the chance to move.
 func (s *Script) solve(at Place) {
-	s.builds++
+	s.builds, s.solves = s.builds+1, s.solves+1
 	s.spend(at, len(s.controls)/8)
 	for _, o := range s.controls {
 		if !s.ControlsOff && o.Class == "regcontrol" && o.Enabled() && o.Number("maxtapchange", 16) != 0 {
