@@ -27,6 +27,6 @@ A later test of the planner found these.
 | `2.500` kVA was read as 2.5, and `N` waived a backup | Tabs were taken to mean a decimal point, and names as evidence of one | It is refused. `N`, `none` and the like mean no | `TestErrorsNameThePlaceAndCause`, and the test above |
 
 A test of `loading.go` found that no study has both relays of a pair new on the running network. New shots or a loss of direction are then not proven there, if the network changes in the
-same step, and some upgrades of a relay are refused. One study with all the new relays should mend these. They are open, with marked tests in `loading_test.go`.
+same step, and some upgrades of a relay are refused. `bug-old-and-new-relays.md` has the fix.
 
 The tests of the first table are in `testbed/trial/states_test.go` and `commands/proof_test.go`.

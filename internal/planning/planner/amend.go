@@ -61,6 +61,9 @@ func Amend(running Running, g *grid.Grid, options Options) (p *plan.Plan, route 
 	}
 	route.Zones = zones
 	rewired := Rewired(running.Grid, g)
+	for _, was := range running.Grid.Relays { // the order counts on a breaker's changing in its relay's wave
+		rewired[was.Name] = rewired[was.Name] || replaced(was, g).BreakerS != was.BreakerS
+	}
 	for i, wave := range route.Waves {
 		route.Waves[i] = slices.DeleteFunc(wave, func(at Place) bool {
 			old := &running.Plan.Zones[at.Zone].Relays[at.Relay]

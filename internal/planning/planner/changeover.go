@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,7 +42,7 @@ func Changeover(g *grid.Grid, from, to *plan.Plan) (Route, error) {
 	return (&Running{Grid: g, Plan: from}).ChangeoverTo(&Running{Grid: g, Plan: to})
 }
 
-// ChangeoverTo is Changeover to a plan of another grid, whose breakers come with the relays as those are loaded.
+// ChangeoverTo is Changeover to a plan of another grid, whose relays take the place of the running ones as those are loaded.
 func (r *Running) ChangeoverTo(next *Running) (Route, error) {
 	if err := errors.Join(r.Plan.Fits(r.Grid), next.Plan.Fits(r.Grid)); err != nil {
 		return Route{}, fmt.Errorf("both plans must have the grid's relays, sites and agents: %w", err)
@@ -56,15 +57,15 @@ func changeover(parts []*grid.Part, from, to *Running) (route Route, err error) 
 	places, waveOf := placesOf(g), make([]int, len(g.Relays))
 	for _, part := range parts {
 		old, next := laddersOf(part, from.Plan), laddersOf(part, to.Plan, from.Plan)
-		s, err := studyLoading(to.permitting(from.permitting(part)), to.Grid, next)
+		s, err := studyLoading(to.permitting(from.permitting(part)), to.Grid, old, next)
 		if err != nil {
 			return Route{}, err
 		}
 		allowed := s.without(refused)
-		if failures := proof.Defaults(allowed.backups, next); len(failures) > 0 {
+		if failures := proof.Defaults(allowed.last(), next); len(failures) > 0 {
 			return Route{}, fmt.Errorf("%w: the new plan's defaults must suit this grid, but %v", ErrNoOrder, &failures[0])
 		}
-		route.Inherited = append(route.Inherited, proof.Defaults(allowed.running, old)...)
+		route.Inherited = append(route.Inherited, proof.Defaults(allowed.first(), old)...)
 		if arrange(part, allowed.crossings(old, next), waveOf) == nil {
 			continue
 		}
@@ -122,7 +123,7 @@ func arrange(part *grid.Part, crossings []proof.Crossing, waveOf []int) error {
 			after[backup] = append(after[backup], primary)
 		default:
 			return fmt.Errorf("%w: neither %s nor its primary %s can change first\n  with the backup first: %v\n  with the primary first: %v",
-				ErrNoOrder, c.BackupFirst.Relay, c.BackupFirst.Primary, c.BackupFirst, c.PrimaryFirst)
+				ErrNoOrder, c.BackupFirst.Relay, cmp.Or(c.BackupFirst.Primary, part.Grid.Relays[primary].Name), c.BackupFirst, c.PrimaryFirst)
 		}
 	}
 	for _, relay := range part.Relays {

@@ -1,12 +1,13 @@
 package planner_test
 
 import (
+	"flag"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -72,9 +73,7 @@ func requireSafeOnceLoaded(t *testing.T, before, after *grid.Grid) {
 	from, err := planner.Plan(before, planner.Options{})
 	require.NoError(t, err)
 	to, _, err := planner.Amend(planner.Running{Grid: before, Plan: from}, after, planner.Options{})
-	if err != nil {
-		return
-	}
+	require.NoError(t, err)
 	loaded := *before
 	loaded.Relays = after.Relays
 	_, err = verifyLadders(&loaded, func(*study.Study) (ladders []study.Ladder, _ error) {
@@ -88,13 +87,11 @@ func requireSafeOnceLoaded(t *testing.T, before, after *grid.Grid) {
 }
 
 func TestNewShotsAreProvenOnTheRunningNetwork(t *testing.T) {
-	bugtest.Open(t, "unsafe once loaded")
 	running, after := changing(t, "three", func(g *grid.Grid) { g.Relays[2].OpenS, g.Sources[0].X1Ohm = []float64{1, 2, 5}, 1.44 })
 	requireSafeOnceLoaded(t, running.Grid, after)
 }
 
 func TestALossOfDirectionIsProvenOnTheRunningNetwork(t *testing.T) {
-	bugtest.Open(t, "unsafe once loaded")
 	running, after := changing(t, "flat", func(g *grid.Grid) { g.Relays[2].NonDirectional = true })
 	for g, kva := range map[*grid.Grid]float64{running.Grid: 2500, after: 300} {
 		g.Relays[0].Type, g.Relays[1].Type, g.Relays[2].Type = nil, nil, nil
@@ -104,7 +101,6 @@ func TestALossOfDirectionIsProvenOnTheRunningNetwork(t *testing.T) {
 }
 
 func TestASlowBreakerCanBeReplaced(t *testing.T) {
-	bugtest.Open(t, "no safe order")
 	running, after := changing(t, "disk", func(*grid.Grid) {})
 	running.Grid.Relays[3].BreakerS = 0.15
 	var err error
@@ -114,4 +110,73 @@ func TestASlowBreakerCanBeReplaced(t *testing.T) {
 	require.NoError(t, err)
 	_, err = running.ChangeoverTo(&planner.Running{Grid: after, Plan: p})
 	require.NoError(t, err)
+}
+
+var upgrades = flag.Uint64("upgrades", 12, "how many random upgrades of relays to try")
+
+// refit gives some relays another type, direction, reclosing or breaker.
+func refit(g *grid.Grid, rng *rand.Rand) {
+	for i := range g.Relays {
+		switch relay := &g.Relays[i]; rng.IntN(8) {
+		case 0:
+			relay.OpenS = []float64{1, 2, 5}[:1+rng.IntN(3)]
+		case 1:
+			relay.BreakerS = 0.15
+		case 2:
+			relay.NonDirectional = true
+		case 3:
+			relay.Type = g.TypeNamed([]string{"disk", "default"}[rng.IntN(2)])
+			relay.Groups = 1
+		}
+	}
+}
+
+func TestEveryStateOfAnUpgradeOfRelaysIsProven(t *testing.T) {
+	amended := 0
+	for seed := range *upgrades {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		var grids [2]*grid.Grid
+		for i := range grids {
+			g, err := grid.ReadFile("testdata/loading/disk.toml")
+			require.NoError(t, err)
+			g.Lines[2].From = int(seed%2) * 2 // R3 is beyond R2, or on the busbar
+			g.Sources[0].X1Ohm *= 1 + 0.5*rng.Float64()
+			g.Sites = []grid.Site{{Name: "mill", Kind: grid.Machine, Bus: 2, KVA: 100 + 1500*rng.Float64(), KV: 12.47, Control: grid.Nameplate, XPU: 0.2}}
+			refit(g, rng)
+			grids[i] = g
+		}
+		from, err := planner.Plan(grids[0], planner.Options{Scheme: planner.Fixed})
+		if err != nil {
+			continue
+		}
+		to, route, err := planner.Amend(planner.Running{Grid: grids[0], Plan: from}, grids[1], planner.Options{Scheme: planner.Fixed})
+		if err != nil {
+			_, afresh := planner.Plan(grids[1], planner.Options{Scheme: planner.Fixed})
+			t.Logf("seed %d, which has a plan afresh: %t: %.300v", seed, afresh == nil, err)
+			continue
+		}
+		amended++
+		var done uint
+		for _, wave := range route.Waves {
+			var members uint
+			for _, at := range wave {
+				members |= 1 << at.Relay
+			}
+			for some := members; some > 0; some = (some - 1) & members {
+				mixed := *grids[0]
+				mixed.Relays = slices.Clone(mixed.Relays)
+				var ladders []study.Ladder
+				for r, relay := range from.Zones[0].Relays {
+					if (done|some)>>r&1 == 1 {
+						mixed.Relays[r], relay = grids[1].Relays[r], to.Zones[0].Relays[r]
+					}
+					ladders = append(ladders, study.Ladder{{Settings: relay.Ladder[relay.Default()-1], Anchor: study.Unstated}})
+				}
+				_, err := verifyLadders(&mixed, func(*study.Study) ([]study.Ladder, error) { return ladders, nil }, nil)
+				require.NoError(t, err, "seed %d, with relays %b loaded", seed, done|some)
+			}
+			done |= members
+		}
+	}
+	require.Greater(t, amended, int(*upgrades/2))
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -33,12 +32,13 @@ func (r *Running) solver(g *grid.Grid, choices optimiser.Options) (func(*study.S
 		if i < 0 {
 			return outcome{err: errors.New("both grids must have their feeders on the same substations")}
 		}
-		before, err := bounds.Study(r.permitting(parts[i]))
+		old := laddersOf(parts[i], r.Plan)
+		mixtures, err := studyLoading(r.permitting(parts[i]), g, old, nil)
 		if err != nil {
 			return outcome{err: err}
 		}
 		own := choices
-		own.Running = &optimiser.Running{Study: before.Without(r.refuses), Ladders: laddersOf(parts[i], r.Plan)}
+		own.Running = &optimiser.Running{Mixtures: mixtures.without(r.refuses), Ladders: old}
 		o := admit(s, own)
 		if o.err == nil && r.thrifty {
 			return o.keeping(laddersOf(s.Part, r.Plan))

@@ -6,10 +6,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// Running is a part as it is before a change of plan. Its relays are known by their names.
+// Running is a part while its plan is changed, with its old ladders. Its relays are known by their names.
 type Running struct {
-	Study   *study.Study
-	Ladders []study.Ladder
+	Mixtures []study.Mixture
+	Ladders  []study.Ladder
 }
 
 // counterpart finds one study's unit in another.
@@ -25,40 +25,41 @@ func counterpart(from *study.Study, u study.Unit, in *study.Study) (study.Unit, 
 // addRunningNeeds makes a default suit the running grid too, and trail its primaries' old
 // defaults in the normal topology. It returns the standing current there.
 func (o *optimiser) addRunningNeeds(t *task, kind study.Kind) (standingA float64) {
-	before := o.Running.Study
-	was, runs := counterpart(o.Study, t.unit, before)
-	if !runs {
-		return 0
-	}
-	for _, duty := range before.Duties[was] {
-		if !slices.ContainsFunc(o.Duties[t.unit], func(own study.Duty) bool { return own.Transfer == duty.Transfer }) {
-			continue // the new plan refuses that transfer
+	for _, m := range o.Running.Mixtures {
+		was, runs := counterpart(o.Study, t.unit, m.Study)
+		if !runs || !m.New[was.Relay()] {
+			continue
 		}
-		links := duty.Links
-		duty.Links = nil
-		standingA = max(standingA, o.addDuty(t, &duty, kind, before.Top()))
-		for _, link := range links {
-			if link.Kind == kind {
-				o.addRunningLink(t, was, link, duty.Transfer)
+		for _, duty := range m.Duties[was] {
+			if !slices.ContainsFunc(o.Duties[t.unit], func(own study.Duty) bool { return own.Transfer == duty.Transfer }) {
+				continue // the new plan refuses that transfer
+			}
+			links := duty.Links
+			duty.Links = nil
+			standingA = max(standingA, o.addDuty(t, &duty, kind, m.Top()))
+			for _, link := range links {
+				if link.Kind == kind {
+					o.addRunningLink(t, m, was, link, duty.Transfer)
+				}
 			}
 		}
 	}
 	return standingA
 }
 
-func (o *optimiser) addRunningLink(t *task, was study.Unit, link study.Link, transfer int) {
-	before, ladder := o.Running.Study, o.Running.Ladders[link.Primary.Relay()]
-	relay := before.Relay(link.Primary)
-	old := study.Complete(relay, *ladder.Default())
-	primary, stays := counterpart(before, link.Primary, o.Study)
-	if !stays { // it keeps its old default until it is taken out
-		for _, n := range before.Needs(was, &link, link.Primary.Shots(&old, link.Against), before.Top(), study.BlindS(relay, len(ladder))) {
-			o.fitting.add(need{Need: n})
-		}
-		return
+func (o *optimiser) addRunningLink(t *task, m study.Mixture, was study.Unit, link study.Link, transfer int) {
+	r := link.Primary.Relay()
+	relay, ladder := m.Relay(link.Primary), o.Running.Ladders[r]
+	blindS := study.BlindS(relay, len(ladder))
+	primary, stays := counterpart(m.Study, link.Primary, o.Study)
+	if stays && m.New[r] {
+		next := link
+		next.Primary = primary
+		o.addLink(t, &next, t.primary(primary), m.Top())
 	}
-	link.Primary = primary
-	if o.addLink(t, &link, t.primary(primary), before.Top()); transfer == study.Normal {
-		o.addLink(t, &link, &old, before.Top())
+	// One that goes keeps its old default until it is taken out.
+	if m.Old[r] && (transfer == study.Normal || !stays) {
+		old := study.Complete(relay, *ladder.Default())
+		o.addNeeds(t, &link, &old, m.Needs(was, &link, link.Primary.Shots(&old, link.Against), m.Top(), blindS))
 	}
 }

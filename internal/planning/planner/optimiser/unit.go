@@ -126,11 +126,14 @@ func (o *optimiser) addDuty(t *task, duty *study.Duty, kind study.Kind, anchor i
 }
 
 func (o *optimiser) addLink(t *task, link *study.Link, primary *group, anchor int) {
+	o.addNeeds(t, link, primary, o.needs(t.unit, link, primary, anchor))
+}
+
+func (o *optimiser) addNeeds(t *task, link *study.Link, primary *group, needs []grading.Need) {
 	// The last shot always waits for the fuses.
 	if t.fast && link.Saved && o.Relay(t.unit).FastShots <= len(o.Relay(t.unit).OpenS) {
 		return
 	}
-	needs := o.needs(t.unit, link, primary, anchor)
 	for _, n := range needs {
 		if len(needs) == 1 {
 			o.fitting.add(need{n, link.Primary.Element(primary, link.Against)})
