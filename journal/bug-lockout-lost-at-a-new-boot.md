@@ -11,8 +11,4 @@ The first try never let a report lower a lockout. That broke an ordinary restora
 
 **Cost.** If the gateway restarts, or the leader changes, while `local` is on at an open switch, its bar on restorations and islands now outlasts `local`.
 
-**Left open,** for lack of time, with tests in `protocol/open_switches_test.go`:
-
-- A trip is taken to follow a switch that has not moved, or is on the supplying feeder. `Lead` should count only in the zone of the section, and only if that switch does open within 3 s.
-- After a lost log, an island closes under a tie with no device whose node has restarted.
-- A withdrawn tie opens on the last grant's "not obstructed", which a new leader or a restarted node also gives. It should need a fresh word from its zone, after the relays have answered.
+What the same test left open is in [one rule for a move](one-rule-for-a-move.md).

@@ -3,6 +3,7 @@ package models_test
 func orderChecks() []check {
 	watched := configuration{"watched", "order", "BLIND=0"}
 	line := configuration{"line", "line", ""}
+	opening := configuration{"opening", "opening", ""}
 	return []check{
 		{watched, "", holds},
 
@@ -30,5 +31,14 @@ func orderChecks() []check {
 
 		{line, "REACH=RESTORES_AFTER_TRIP", reached},
 		{line, "REACH=RETURNS_ONCE_WITHDRAWN", reached},
+
+		{opening, "", holds},
+
+		{opening, "WITHOUT=CALL_TO_OPEN", stranded},
+		{opening, "WITHOUT=CALL_RELAYS", stranded},
+		{opening, "WITHOUT=MAJORITY_SINCE_CALL", stranded},
+		{opening, "WITHOUT=UNKNOWN_OBSTRUCTS", stranded},
+
+		{opening, "REACH=OPENS_AFTER_TROUBLE", reached},
 	}
 }

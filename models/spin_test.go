@@ -29,6 +29,7 @@ const (
 	stuck            = "Stuck"
 	unordered        = "Unordered"
 	energised        = "Energised"
+	stranded         = "Stranded"
 	unasked          = "Unasked"
 	held             = "Held"
 	unfollowed       = "Unfollowed"

@@ -162,6 +162,10 @@ var rules = []rule{
 	without("UNRECALLED_IS_UNHEARD", "agent/ARollWaitsForANodeThatHasYetToRecallItsState", change{"agent/roll.go", "other.standing.State == node.Unrecalled", "other.standing.State > node.Unrecalled"}),
 	without("FOUND_IS_NO_ORDER", "SwitchesInAnyOrder", foundIsOrder),
 	without("OPEN_BARS", "SwitchesInAnyOrder", change{"agent/sections.go", "s.cut != node.Follows", "s.cut == node.LockedOut"}),
+	without("CALL_TO_OPEN", "AWithdrawnTieAsksItsRelaysBeforeItOpens", change{"site/roll.go", " || p.permits.Answers && s.isolated()", ""}),
+	without("CALL_RELAYS", "AWithdrawnTieAsksItsRelaysBeforeItOpens", change{"agent/roll.go", "relay.report.Answered < number", "relay.report.Answered < min(1, number)"}),
+	without("MAJORITY_SINCE_CALL", "agent/ARollWaitsForAMajority", change{"agent/roll.go", " || s.usable.arrived < s.calledAt", ""}),
+	without("UNKNOWN_OBSTRUCTS", "AWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack", change{"agent/switches.go", " || unknown && (l.isolates(s) || p.Barred)", ""}),
 	without("ISLAND_OPENS_TIE", "IslandWhileServingATie", change{"site/course.go", "p.Declined != node.Islanded", "true"}),
 
 	without("RECOVER_AT_START", "replica/AnAgentVotesOnlyOnceItHasRecovered", change{"replica/replica.go", "\tfor i := range agents {\n\t\tif i != cfg", "\tr.startRaft(now)\n\tfor i := range agents {\n\t\tif i != cfg"}),

@@ -331,7 +331,7 @@ func TestALockoutKeepsTheFeedersOtherSwitchesFromClosing(t *testing.T) {
 	w.play(t, "withdraw s2; run 200ms; ask s2; run 1s")
 	require.Equal(t, plan.Away, w.position(tie), "it may be restored")
 	w.play(t, "withdraw s2")
-	require.NotContains(t, w.moves(tie, 2*time.Second), plan.Home)
+	w.stays(t, tie, plan.Away, "its section may not close, so it keeps the load supplied")
 
 	w = worldOf(p)
 	w.play(t, "ask s2; run 1s")

@@ -64,6 +64,23 @@ func TestARollWaitsForANodeThatHasYetToRecallItsState(t *testing.T) {
 	}
 }
 
+func TestARollWaitsForAMajority(t *testing.T) {
+	l := electedOn(node.Modes{}, wire.SwitchReport{})
+	s := &l.sites[0]
+	s.call, s.calledAt = 7, long
+	require.Zero(t, l.cleared(s))
+	s.usable.arrived = long
+	require.EqualValues(t, 7, l.cleared(s))
+}
+
+func TestOnlyASwitchWhoseSectionIsInTheZoneLeadsAnother(t *testing.T) {
+	for supplied, want := range map[bool]wire.Lead{false: wire.StillOpen, true: 0} {
+		l := withSwitches(node.Modes{}, switches{coveredAt: {Position: plan.Open, Supplied: supplied}, islandAt: withdrawn, tieAt: withdrawn})
+		require.Equal(t, want, l.lead(long, &l.sites[islandAt]))
+		require.Zero(t, l.lead(long, &l.sites[tieAt]), "the zone only supplies it")
+	}
+}
+
 func TestANewLogDoesNotTakeASilentRelayToBeInNormal(t *testing.T) {
 	for _, answered := range []bool{true, false} {
 		l := withSwitches(node.Modes{Unknown: true}, nil)

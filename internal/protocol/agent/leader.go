@@ -52,9 +52,6 @@ type leader struct {
 	change *switching.Change
 	// phased is when this leader last certified another phase, or was elected.
 	phased node.Time
-	// takenUp is when this leader last took up a switch's request. clear is set while that switch may cut its load off.
-	takenUp node.Time
-	clear   bool
 	// changing is set while the log has the zone anywhere but in the mode that it is making for.
 	changing bool
 

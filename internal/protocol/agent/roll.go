@@ -8,11 +8,12 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// Switchgear opens by itself, so silence says nothing of it. A switch calls the roll before each move, and is
-// cleared once all other switchgear that may share its line has been read since. site/roll.go is the other half.
+// Switchgear opens by itself and nodes fail, so silence says nothing. A switch calls the roll before each move, and is cleared
+// once all that the move rests on has been heard since: a majority of the agents, all other switchgear that may share its
+// line and, if it would cut load off, each relay that must then move. site/roll.go is the other half.
 
 const (
-	// followsWithin is how soon after a switch opens another may show the same line.
+	// followsWithin is how close in time to a switch's opening another may show the same line.
 	followsWithin = 3 * time.Second
 	// longestAnswer is how long switchgear may take over a move or a reading, before others are said to wait for it.
 	longestAnswer = 5 * time.Second
@@ -22,12 +23,29 @@ const (
 type rollCall struct {
 	// call is its last that the leader has passed on, from the boot caller.
 	call, caller uint64
+	// calledAt is when its last call arrived. relaysCalled has the number of the grant that passed it on to each relay.
+	calledAt     node.Time
+	relaysCalled map[int]uint64
 	// roll counts the others' calls, and rolledAt is the number of its first grant since the last.
 	roll, rolledAt uint64
 	// attended says that it has no switchgear, so that its node knows no more than the log.
 	attended bool
 	// opensUntil is when another switch's controller will have shown the line that this one opens.
 	opensUntil node.Time
+	// leftAt is when this leader heard that it had left home.
+	leftAt node.Time
+}
+
+// hearStanding takes in a switch's part of a report.
+func (l *leader) hearStanding(now node.Time, s *siteState, report wire.SwitchReport) {
+	if report.Call != 0 && report.Call != s.standing.Call {
+		s.calledAt = now
+		l.replica.Reconfirm(now)
+	}
+	if s.standing.Position == plan.Home && report.Position != plan.Home {
+		s.leftAt = now
+	}
+	s.standing, s.awaited, s.askedAt = report, report.Answered < s.owed, now
 }
 
 // geared reports whether a switch may have switchgear, and so must be heard before another moves.
@@ -47,6 +65,7 @@ func (l *leader) callRolls(now node.Time) {
 			continue
 		}
 		s.call, s.caller = s.standing.Call, s.boot
+		l.callRelays(now, s)
 		for j := range l.sites {
 			if j != i && l.sites[j].plan.Control == plan.Switched && l.cutsOff(&l.sites[j]) {
 				l.sites[j].roll++
@@ -55,9 +74,25 @@ func (l *leader) callRolls(now node.Time) {
 	}
 }
 
-// cleared is a switch's last call, if every other has answered it.
+// callRelays asks the relays that must move if a switch opens.
+func (l *leader) callRelays(now node.Time, s *siteState) {
+	s.relaysCalled = map[int]uint64{}
+	for r := range l.relays {
+		if l.isolates(s) && s.standing.Position != plan.Open && l.mustMove(r, l.zone.ModeOf(s.plan.Index)) {
+			l.send(now, r, offer{})
+			s.relaysCalled[r] = l.relays[r].number
+		}
+	}
+}
+
+// cleared is a switch's last call, if all have answered it. A relay that has been given up is in the permits instead.
 func (l *leader) cleared(s *siteState) uint64 {
-	if s.caller != s.boot || l.anyOther(s, func(other *siteState) bool {
+	for r, number := range s.relaysCalled {
+		if relay := &l.relays[r]; relay.report.Answered < number && !relay.lost && !l.isOut(r) {
+			return 0
+		}
+	}
+	if s.caller != s.boot || s.usable.arrived < s.calledAt || l.anyOther(s, func(other *siteState) bool {
 		owes := other.sent.Roll != other.roll || other.standing.Answered < max(1, other.rolledAt)
 		return other.geared() && (owes || other.standing.State == node.Unrecalled)
 	}) {
@@ -66,12 +101,19 @@ func (l *leader) cleared(s *siteState) uint64 {
 	return s.call
 }
 
-// lead tells a switch whether another may have opened its line.
+// lead tells a switch whether another may have opened its line: one whose section is here too, and that opens along with it.
 func (l *leader) lead(now node.Time, s *siteState) wire.Lead {
-	switch {
-	case l.anyOther(s, func(other *siteState) bool { return !l.reached(now, other.opensUntil) }):
+	leads := func(holds func(*siteState) bool) bool {
+		return l.cutsOff(s) && l.anyOther(s, func(other *siteState) bool { return !other.standing.Supplied && holds(other) })
+	}
+	switch home := s.standing.Position == plan.Home; {
+	case leads(func(other *siteState) bool {
+		return !l.reached(now, other.opensUntil) && (home || !l.reached(now, s.leftAt+followsWithin))
+	}):
 		return wire.Opening
-	case l.anyOther(s, func(other *siteState) bool { return other.standing.Position != plan.Home }):
+	case !home && leads(func(other *siteState) bool {
+		return other.standing.Position != plan.Home && (other.leftAt-s.leftAt).Abs() <= followsWithin
+	}):
 		return wire.StillOpen
 	}
 	return 0

@@ -86,7 +86,8 @@ func (l *leader) bars(s *siteState, epochs ...*node.Modes) bool {
 		switch {
 		case other == s || !other.plan.Transfer || !l.cutsOff(other):
 		case s.plan.Island && other.plan.Island && s.standing.Position == plan.Away && other.course.State.Homing(): // or each would wait for the other
-		case other.inForce() || other.keepsOpen() || slices.ContainsFunc(epochs, needs):
+		case l.modes.Unknown && other.plan.Control == plan.Switched && !other.answered, // a new log does not have its position
+			other.inForce() || other.keepsOpen() || slices.ContainsFunc(epochs, needs):
 			return true
 		}
 	}
@@ -109,19 +110,6 @@ func (l *leader) anyReturning() bool {
 	return false
 }
 
-// callRelays asks the relays for a report, if a switch will wait for those before it opens.
-func (l *leader) callRelays(now node.Time, s *siteState) {
-	if !l.isolates(s) || s.standing.Position != plan.Home {
-		return
-	}
-	l.takenUp = now
-	for r := range l.relays {
-		if relay := &l.relays[r]; l.mustMove(r, l.goal()) && !relay.awaited {
-			relay.awaited, relay.askedAt, relay.retryAt = true, now, now
-		}
-	}
-}
-
 func (l *leader) mustMove(r, mode int) bool {
 	return mode != 0 && !l.isOut(r) && slices.ContainsFunc(l.zone.Modes[mode-1].Moves, func(m plan.Move) bool { return m.Relay == r })
 }
@@ -139,10 +127,10 @@ func (l *leader) doubts(mode int) bool {
 	return false
 }
 
-// obstructs reports whether a relay is not known, since the request was taken up, to be able to make a mode's moves.
+// obstructs reports whether a relay is not known to be able to make a mode's moves.
 func (l *leader) obstructs(r, mode int) bool {
 	relay := &l.relays[r]
-	return (relay.unheard() || relay.heardAt < l.takenUp || relay.report.Unsure || relay.report.Unwritable) && l.mustMove(r, mode)
+	return (relay.unheard() || relay.report.Unsure || relay.report.Unwritable) && l.mustMove(r, mode)
 }
 
 // wayHomeIsBlocked reports whether a switch that is Away would leave its load dead if it opened, since the relays could not go back.
@@ -163,12 +151,13 @@ func (l *leader) returnsWithout(r int) bool {
 	return l.modes.Serves != 0 && l.served().course.State.Homing() && l.wayHomeIsBlocked(l.served()) && l.zone.MayBypass(r, l.modes.In)
 }
 
-// wayIsClear reports whether nothing is known that would keep the zone from a mode, once its load has been cut off for it.
-func (l *leader) wayIsClear(now node.Time, mode int) bool {
+// wayIsClear reports whether nothing is known that would keep the zone from a switch's mode, once its load has been cut off for that.
+func (l *leader) wayIsClear(now node.Time, s *siteState) bool {
+	mode := l.zone.ModeOf(s.plan.Index)
 	for r := range l.relays {
 		if l.obstructs(r, mode) {
 			return false
 		}
 	}
-	return (l.modes.In == mode || l.modes.In == 0 && l.leasesEnded(now)) && l.spares(mode) && !l.anyLocal()
+	return l.modes.Serves == s.id && l.serving() && (l.modes.In == mode || l.modes.In == 0 && l.leasesEnded(now)) && l.spares(mode) && !l.anyLocal()
 }

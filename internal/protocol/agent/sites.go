@@ -80,7 +80,7 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 		s.steadiness.restarted(m.Arrived)
 		s.renewing, s.attended = 0, false // it may have been given switchgear, until it says otherwise
 		s.inherited = s.cut == node.LockedOut
-		s.report.Saved, s.report.WishNumber, s.renewAt, s.standing.Answered = 0, 0, 0, 0
+		s.report.Saved, s.report.WishNumber, s.renewAt, s.standing.Answered, s.standing.Call = 0, 0, 0, 0, 0
 	}
 	report, ok := body.(*wire.SiteReport)
 	if ok && report.Switch != nil {
@@ -100,7 +100,7 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 	}
 	l.measure(m.Arrived, &l.queue, m.Queued)
 	if report.Switch != nil && s.plan.Control == plan.Switched {
-		s.standing, s.awaited, s.askedAt = *report.Switch, report.Switch.Answered < s.owed, m.Arrived
+		l.hearStanding(m.Arrived, s, *report.Switch)
 	}
 	s.report, s.promised = *report, m.SentAfter+node.AtLeast(min(report.Remaining, plan.Promise))
 

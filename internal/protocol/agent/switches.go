@@ -49,13 +49,12 @@ func (l *leader) watchSwitches(now node.Time) {
 	m := &l.modes
 	l.noteCourses(now)
 	l.callRolls(now)
-	if l.clear = false; m.Unknown {
+	if m.Unknown {
 		return
 	}
 	for i := range l.sites {
 		if s := &l.sites[i]; m.Serves == 0 && s.wants() && l.declines(s) == 0 && (s.standing.Position == plan.Away || !l.anyReturning()) {
 			m.Serves = s.id
-			l.callRelays(now, s)
 		}
 	}
 	if m.Serves == 0 {
@@ -71,7 +70,6 @@ func (l *leader) watchSwitches(now node.Time) {
 		}
 		return
 	}
-	l.clear = s.standing.Position == plan.Home && l.wayIsClear(now, mode)
 	if l.isolates(s) && s.standing.Answered > s.homeAt && s.standing.Position != plan.Home {
 		m.Locked = true
 	}
@@ -152,17 +150,18 @@ func (l *leader) permits(now node.Time, s *siteState) wire.Permits {
 	if l.flight != nil {
 		flying = &l.flight.Modes
 	}
-	p := wire.Permits{Accepted: saved.Serves == s.id, Barred: l.bars(s, next, saved, flying), Kept: l.keeps(now, s), Obstructed: !s.inForce()}
+	p := wire.Permits{Accepted: saved.Serves == s.id, Barred: l.bars(s, next, saved, flying), Kept: l.keeps(now, s), Answers: true}
 	p.Logged, p.LoggedCut = s.recalled()
 	p.Shared, p.Cleared, p.Roll, p.Lead = l.anyOther(s, (*siteState).geared), l.cleared(s), s.roll, l.lead(now, s)
-	if next.Unknown || saved.Unknown || !s.answered {
+	if unknown := next.Unknown || saved.Unknown; unknown || !s.answered {
+		p.Obstructed = !s.inForce() || unknown && (l.isolates(s) || p.Barred)
 		return p
 	}
 	ours := next.Serves == s.id || saved.Serves == s.id || flying.Serves == s.id
 	has := func(m *node.Modes) bool { return m.Serves == s.id && m.Away }
 	p.Home = s.usable.set && (!ours || !l.isolates(s)) && !l.anyLocal() && !p.Barred && !p.Kept
 	p.Away = s.usable.set && has(saved) && has(flying) && has(next) && s.wants() && l.stops(s) == 0 && !l.anyLocal() && !l.doubts(l.goal())
-	p.Obstructed, p.Declined = ours && l.isolates(s) && s.standing.Position == plan.Home && !l.clear || l.wayHomeIsBlocked(s), l.declines(s)
+	p.Obstructed, p.Declined = ours && l.isolates(s) && s.standing.Position == plan.Home && !l.wayIsClear(now, s) || l.wayHomeIsBlocked(s), l.declines(s)
 	return p
 }
 

@@ -103,12 +103,17 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course
 // cutBy is the cut that another hand has made since a reading.
 func (s *Site) cutBy(was device.SwitchReading, first bool) node.Cut {
 	switch g := s.gear; {
-	case was.Position == plan.Home && !first && !g.gap && !was.Local && !g.Local && !s.all(func(p permits) bool { return p.Lead != wire.Opening }):
+	case was.Position == plan.Home && !first && !g.gap && !was.Local && !g.Local && s.led(wire.Opening):
 		return node.Follows
 	case g.Asks || was.Asks || was.Position == plan.Away:
 		return node.LockedOut
 	}
 	return node.Opened
+}
+
+// led reports whether a zone that may have its section gives a lead.
+func (s *Site) led(lead wire.Lead) bool {
+	return !s.all(func(p permits) bool { return p.Lead != lead || !s.hasSection(p) })
 }
 
 // settleCut makes the cut fit the position and the course.
@@ -161,7 +166,7 @@ func (s *Site) enterFor(now node.Time, course node.Course, zone int) {
 func (s *Site) advance(now node.Time) {
 	g := s.gear
 	g.unpermitted = g.unpermitted && !s.permitted()
-	if g.cut == node.Follows && s.all(func(p permits) bool { return p.term != 0 && p.Lead == 0 }) {
+	if g.cut == node.Follows && s.all(func(p permits) bool { return p.term != 0 }) && !s.led(wire.Opening) && !s.led(wire.StillOpen) {
 		g.cut = node.Opened
 	}
 	if g.State == node.Unrecalled && s.all(func(p permits) bool { return p.Logged.State != node.Unrecalled }) {
@@ -237,7 +242,9 @@ func (s *Site) destination(now node.Time) plan.Position {
 			return plan.Home
 		}
 	case g.State == node.Returning:
-		return plan.Open
+		if !slices.ContainsFunc(s.zones, func(p promise) bool { return p.permits.isolates && !s.logged(p) }) {
+			return plan.Open
+		}
 	case ordered && g.State == node.Closing:
 		if !s.permitted() || slices.ContainsFunc(s.zones, func(p promise) bool { return !s.logged(p) }) {
 			break

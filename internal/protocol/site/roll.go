@@ -1,14 +1,16 @@
 package site
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// Other switchgear may open the same line, and a permit says only what its zone last heard of that. So before each move
-// the node calls the roll: its zones have all such switchgear read again, and answer with the permits that follow.
+// A permit says only what its zone last heard, and outlives its leader. So before each move the node calls the roll: its zones
+// hear again from all that the move rests on, and answer with the permits that follow. Only a switch that isolates nothing,
+// and shares its line with no other switchgear, has nothing to ask.
 
 // An answer is good for answerLasts, besides the time that the links take. So is a call, unless the last took longer to answer.
 const answerLasts, longestCall = time.Second, 16 * time.Second
@@ -20,26 +22,56 @@ type roll struct {
 	lasts          time.Duration
 }
 
-// cleared reports whether the roll has just been called for a move, and otherwise sees to that.
-func (s *Site) cleared(now node.Time, to plan.Position) bool {
-	g, shared, answered, trip := s.gear, false, true, time.Duration(0)
+// calls reports whether the switch's next move needs a zone's answer.
+func (s *Site) calls(p promise) bool {
+	outward := s.gear.State.Ordered() || s.gear.State == node.InForce
+	return (p.permits.Shared || p.permits.Answers && s.isolated()) && (outward || s.hasSection(p.permits))
+}
+
+// answerLife is how long an answer is good for.
+func (s *Site) answerLife() time.Duration {
+	var trip time.Duration
 	for _, p := range s.zones {
-		if p.permits.Shared && (g.State.Ordered() || s.hasSection(p.permits)) {
-			shared, answered = true, answered && p.permits.Cleared == g.roll.number
+		if s.calls(p) {
 			trip = max(trip, s.link.RoundTrip(p.leader.Leader))
 		}
 	}
-	switch r, lasts := &g.roll, min(longestCall, answerLasts+4*(trip+g.usual)); {
-	case !shared || to == plan.Open && s.islanded():
+	return min(longestCall, answerLasts+4*(trip+s.gear.usual))
+}
+
+// answerEnds is the last time at which a move may rest on the answer to the last call.
+func (s *Site) answerEnds() node.Time {
+	if r := s.gear.roll; slices.ContainsFunc(s.zones, s.calls) {
+		return min(r.at+r.lasts, r.answeredAt+s.answerLife())
+	}
+	return node.Never
+}
+
+// cleared reports whether the roll has just been called for a move, and otherwise sees to that.
+func (s *Site) cleared(now node.Time, to plan.Position) bool {
+	r := &s.gear.roll
+	answered := !slices.ContainsFunc(s.zones, func(p promise) bool { return s.calls(p) && p.permits.Cleared != r.number })
+	switch {
+	case !slices.ContainsFunc(s.zones, s.calls) || to == plan.Open && s.islanded():
 		return true
 	case r.lasts == 0:
-		*r = roll{number: r.number + 1, at: now, lasts: lasts}
-	case answered && now > min(r.at+r.lasts, r.answeredAt+lasts):
-		*r = roll{number: r.number + 1, at: now, lasts: min(longestCall, max(lasts, 2*(r.answeredAt-r.at)))}
+		*r = roll{number: r.number + 1, at: now, lasts: s.answerLife()}
+	case answered && now > s.answerEnds():
+		*r = roll{number: r.number + 1, at: now, lasts: min(longestCall, max(s.answerLife(), 2*(r.answeredAt-r.at)))}
 	default:
 		return answered
 	}
 	return false
+}
+
+// leaveStands reports whether the operator of a remote switch may still be told to close it. They act on the answer that reaches
+// them, which may be to a late repeat of their order, so that needs as fresh a roll as any move.
+func (s *Site) leaveStands(now node.Time) bool {
+	g := s.gear
+	if g.Position == plan.Open || now <= g.leaveEnds {
+		return true
+	}
+	return s.cleared(now, g.Position) && (g.Position == plan.Away && s.permitted() || g.Position == plan.Home && s.mayReturn())
 }
 
 // next is where the switch may move to now, or else where it is.

@@ -51,6 +51,8 @@ type gear struct {
 	unpermitted bool
 	// byHand is set while a remote switch is closed on its operator's word alone, with no permit yet.
 	byHand bool
+	// leaveEnds is when the answer ends on which a remote switch was given leave to close.
+	leaveEnds node.Time
 
 	// known says that the reading is the last, and that no write can still take effect.
 	known, pending, stale bool
@@ -84,7 +86,8 @@ func StartSwitch(now node.Time, cfg node.Config, spec Spec, write time.Duration,
 	s.gear.equipment, s.gear.write, s.gear.quietUntil = equipment, write, now+node.AtMost(write)
 	s.told = map[node.ID]request{}
 	for i := range s.zones {
-		s.zones[i].permits.Logged.State, s.zones[i].permits.Shared = node.Unrecalled, cfg.Memory.Get(lastAlone) == 0
+		p := &s.zones[i].permits
+		p.Logged.State, p.Shared, p.Answers = node.Unrecalled, cfg.Memory.Get(lastAlone) == 0, true
 	}
 	return Switch{s}
 }
@@ -136,7 +139,10 @@ func (s *Site) tell(now node.Time, asks, already bool) {
 	} else if already {
 		reading.Position = plan.Home
 	}
-	g.known, g.byHand = true, already
+	// One who repeats a request may not have closed yet, and other switchgear may have opened since.
+	if g.known, g.byHand = true, already; already || s.all(func(p permits) bool { return !p.Shared }) {
+		g.leaveEnds = node.Never
+	}
 	if s.stand(now, reading); g.State == node.Void && g.Position == plan.Open {
 		s.enter(now, node.Course{State: node.Requested}) // it is a new order
 	}
@@ -167,7 +173,9 @@ func (s *Site) operate(now node.Time) node.Time {
 	g.age(now)
 	if s.advance(now); g.equipment == nil {
 		for g.known && s.next(now) != g.Position {
-			s.stand(now, device.SwitchReading{Position: s.next(now), Asks: g.Asks})
+			to, until := s.next(now), s.answerEnds()
+			s.stand(now, device.SwitchReading{Position: to, Asks: g.Asks})
+			g.leaveEnds = until
 		}
 		g.byHand = g.byHand && !s.all(func(p permits) bool { return g.Asks && p.Away || !g.Asks && p.Home })
 		return node.Never
@@ -235,7 +243,7 @@ func (s *Site) standing(p *promise) wire.SwitchReport {
 	g := s.gear
 	report := wire.SwitchReport{
 		Position: g.Position, Asking: g.State.Ordered() || g.State == node.InForce, Course: g.Course,
-		Cut: g.cut, Call: g.roll.number, Attended: g.equipment == nil,
+		Cut: g.cut, Call: g.roll.number, Attended: g.equipment == nil, Supplied: !s.hasSection(p.permits),
 	}
 	if g.Local && g.Position == plan.Open {
 		report.Cut = node.LockedOut

@@ -31,15 +31,17 @@ type Permits struct {
 	Barred, Obstructed bool
 	// Shared says that other switchgear may be on its line. Kept says that another switch is left open, or cannot be heard.
 	Shared, Kept bool
+	// Answers says that the leader answers calls, which that of 253d071 does not.
+	Answers bool
 	// Logged is for a switch that is Unrecalled. It is that too, unless the leader is sure of its log.
 	Logged    node.Course
 	LoggedCut node.Cut
-	// Cleared is its last call that all other switchgear has answered. Roll rises when it must answer another's, with a new reading.
+	// Cleared is its last call since which the zone has heard all that these permits rest on. Roll rises when it must answer another's, with a new reading.
 	Cleared, Roll uint64
 	Lead          Lead
 }
 
-// Lead says whether another switch may have opened a switch's line. With 0, all are at home.
+// Lead says whether another switch may have opened a switch's line. With 0, none has.
 type Lead uint8
 
 // The leads.
@@ -65,7 +67,7 @@ type SwitchGrant struct {
 
 func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Number)
-	codec.Flags(c, &g.Home, &g.Away, &g.Accepted, &g.Barred, &g.Obstructed, &g.Shared, &g.Kept)
+	codec.Flags(c, &g.Home, &g.Away, &g.Accepted, &g.Barred, &g.Obstructed, &g.Shared, &g.Kept, &g.Answers)
 	codec.Whole(c, &g.Declined)
 	Course(c, &g.Logged)
 	codec.Whole(c, &g.LoggedCut)
@@ -87,12 +89,14 @@ type SwitchReport struct {
 	Call uint64
 	// Attended says that it has no switchgear. One that does not know its position says only that, in a report of no term.
 	Attended bool
+	// Supplied says that its section is in another zone.
+	Supplied bool
 }
 
 func switchReport(c *codec.Codec, r *SwitchReport) {
 	codec.Whole(c, &r.Answered)
 	codec.Whole(c, &r.Position)
-	codec.Flags(c, &r.Asking, &r.Attended)
+	codec.Flags(c, &r.Asking, &r.Attended, &r.Supplied)
 	Course(c, &r.Course)
 	codec.Whole(c, &r.Cut)
 	codec.Whole(c, &r.Call)

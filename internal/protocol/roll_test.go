@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -38,7 +37,6 @@ func TestAnOldMemoryLowersNoLoggedLockout(t *testing.T) {
 }
 
 func TestATripDoesNotFollowASwitchThatHasNotMoved(t *testing.T) {
-	bugtest.Open(t, energised)
 	w := sharingALine(false)
 	w.members[tie].gear.stuck = true
 	w.play(t, "ask s2; run 8s")
@@ -50,7 +48,6 @@ func TestATripDoesNotFollowASwitchThatHasNotMoved(t *testing.T) {
 }
 
 func TestANewLogWaitsForThePositionOfATieWithNoSwitchgear(t *testing.T) {
-	bugtest.Open(t, energised)
 	p := planWithTie()
 	p.Zones[0].Modes = p.Zones[0].Modes[:2]
 	p.Zones[0].Modes[1].Isolated = false
@@ -69,15 +66,60 @@ func TestANewLogWaitsForThePositionOfATieWithNoSwitchgear(t *testing.T) {
 }
 
 func TestAWithdrawnTieDoesNotOpenWhileItsZoneHasNoLeader(t *testing.T) {
-	bugtest.Open(t, cutOff)
 	w := withTie()
 	w.play(t, "ask s1; run 1s; kill leader follower1; run 2s; withdraw s1; run 3s")
 	require.Equal(t, plan.Away, w.position(boundary), cutOff)
 }
 
 func TestAWithdrawnTieAsksItsRelaysBeforeItOpens(t *testing.T) {
-	bugtest.Open(t, cutOff)
 	w := withTie()
 	w.play(t, "ask s1; run 500ms; cut r0.0; run 200ms; withdraw s1; run 3s")
 	require.Equal(t, plan.Away, w.position(boundary), cutOff)
+}
+
+func TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack(t *testing.T) {
+	for trouble, end := range map[string]string{
+		"kill follower1 follower2":                     "start follower1 follower2",
+		"fill-disk follower1 follower2":                "free-disk follower1 follower2",
+		"cut r0.0; kill leader":                        "heal r0.0",
+		"cut r0.0; kill s1; withdraw s1; start s1":     "heal r0.0",
+		"kill leader follower1; withdraw s1; start s1": "start leader follower1",
+		"cut r0.0; wipe leader follower1 follower2; start leader follower1 follower2; run 3s; begin zone": "heal r0.0",
+	} {
+		w := withTie()
+		w.play(t, "ask s1; run 1s; "+trouble+"; withdraw s1")
+		w.stays(t, boundary, plan.Away, trouble)
+		w.play(t, end+"; run 5s")
+		require.Equal(t, plan.Home, w.position(boundary), trouble)
+	}
+}
+
+func TestATripDoesNotFollowASwitchThatOpensLongAfterIt(t *testing.T) {
+	w := sharingALine(false)
+	w.members[tie].gear.stuck = true
+	w.play(t, "ask s2; run 1s")
+	w.members[boundary].handle(plan.Open, false)
+	w.play(t, "cut s1; run 4s")
+	w.members[tie].handle(plan.Open, false)
+	w.members[tie].gear.stuck = false
+	w.play(t, "heal s1; run 2s; withdraw s2")
+	require.NotContains(t, w.moves(tie, 3*time.Second), plan.Home, energised)
+}
+
+func TestALateRepeatOfAnOrderGetsNoLeaveToCloseOntoALockout(t *testing.T) {
+	for to, status := range map[plan.Position]plan.Status{plan.Home: {}, plan.Away: {Connected: true, Output: plan.FullOutput}} {
+		w := sharingALine(false)
+		w.attend(tie)
+		w.run(time.Second)
+		order := &wire.Tell{Number: 1, Status: &status}
+		leave := func(told *wire.Told) bool { return told.Position == to }
+		ask(t, w, order, leave, tie) // this answer is lost
+		w.members[boundary].handle(plan.Open, true)
+		w.run(3 * time.Second)
+		since := w.now
+		ask(t, w, order, func(told *wire.Told) bool {
+			require.Equal(t, plan.Open, told.Position, energised)
+			return w.now > since+100*tick
+		}, tie)
+	}
 }
