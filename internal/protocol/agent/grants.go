@@ -68,22 +68,41 @@ func (l *leader) move(now node.Time, r int, target plan.Group) offer {
 	if target == planned.Default() {
 		return l.offer(now, l.permitted.get(), r, target)
 	}
-	// A leased selection is a renewal, so the lease must have a timeout and a write left in it.
-	t, trip, needs := &l.permitted, l.link.RoundTrip(relay.id), planned.Timeout+planned.WriteBound
-	if target < relay.report.Group {
-		// A move down must not delay a waiting permit, nor start on a lease that is about to end.
-		if relay.report.Resting || !l.leasing() {
-			return offer{}
-		}
-		t, needs = &l.wished, max(needs, 2*relay.period)
+	if target < relay.report.Group && (relay.report.Resting || !l.leasing()) {
+		return offer{}
 	}
-	move := l.offer(now, t.get(), r, target)
-	stamped := min(relay.usable.arrived, relay.usable.sentAfter+trip)
-	if max(relay.leased, stamped+move.lease) < now+needs+trip {
+	move, fits := l.leasedMove(now, r, target)
+	if !fits {
 		relay.cramped = move.lease == planned.Lease
 		return offer{}
 	}
 	return move
+}
+
+// leasedMove returns the grant of another leased group, and whether the lease leaves the time to select it.
+func (l *leader) leasedMove(now node.Time, r int, target plan.Group) (move offer, fits bool) {
+	relay, planned := &l.relays[r], &l.zone.Relays[r]
+	// A leased selection is a renewal, so the lease must have a timeout and a write left in it.
+	t, trip, needs := &l.permitted, l.link.RoundTrip(relay.id), planned.Timeout+planned.WriteBound
+	if target < relay.report.Group {
+		// A move down must not delay a waiting permit, nor start on a lease that is about to end.
+		t, needs = &l.wished, max(needs, 2*relay.period)
+	}
+	move = l.offer(now, t.get(), r, target)
+	stamped := min(relay.usable.arrived, relay.usable.sentAfter+trip)
+	return move, max(relay.leased, stamped+move.lease) >= now+needs+trip
+}
+
+// starves reports whether a relay can get up its ladder only by way of its default. Its lease is bound by that of a primary
+// which cannot be renewed until it has moved up too, and which waits for this one.
+func (l *leader) starves(now node.Time, r int) bool {
+	relay, planned, target := &l.relays[r], &l.zone.Relays[r], l.certificate.Groups[r]
+	due := relay.report.Group < target && target < planned.Default() && !relay.report.Busy
+	if !relay.starved && !due || relay.report.Group >= planned.Default() || !l.known.Stranded(l.permitted.get(), r) {
+		return false
+	}
+	move, fits := l.leasedMove(now, r, target)
+	return relay.starved || move.group != plan.Inactive && !fits && move.lease < planned.Lease && relay.usable.set
 }
 
 // offer returns the grant of a group with the longest lease that the rule allows.

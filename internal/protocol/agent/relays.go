@@ -39,8 +39,8 @@ type relayState struct {
 	proving, read bool
 	// behind, unless it is 0, is when it began to wait for a move down. It has been told of no epoch since.
 	behind node.Time
-	// cramped is set while a move waits for a fresher stamp.
-	cramped bool
+	// cramped is set while a move waits for a fresher stamp, and starved while no stamp would do.
+	cramped, starved bool
 	// sureAt is when it last said that its device could be read.
 	sureAt node.Time
 	// number and granted are those of the last grant; told is the last epoch sent that names its group.
@@ -163,8 +163,8 @@ func (l *leader) watchRelays(now node.Time) {
 		if relay.lost = lost; relay.awaited && !lost {
 			l.owing++
 		}
-		switch {
-		case unsteady || !leasing || relay.answered && !l.leasable(r) || relay.slow || l.relayHeld(r):
+		switch relay.starved = l.starves(now, r); {
+		case unsteady || relay.starved || !leasing || relay.answered && !l.leasable(r) || relay.slow || l.relayHeld(r):
 			relay.floor = l.zone.Relays[r].Default()
 		case !relay.answered: // keep what the last epoch had until it is heard, or given up
 		case relay.report.Resting:

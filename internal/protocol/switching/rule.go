@@ -1,6 +1,8 @@
 package switching
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -32,6 +34,14 @@ func (z *Zone) MayPermit(now node.Time, t *plan.Table) bool {
 		}
 	}
 	return true
+}
+
+// Stranded reports whether some relay beyond r is on a group that the table no longer allows, and so gets no more lease.
+func (z *Zone) Stranded(t *plan.Table, r int) bool {
+	return slices.ContainsFunc(z.relays[r].primaries, func(p neighbour) bool {
+		_, ok := z.primariesAllow(t, p.relay, z.relays[p.relay].highest())
+		return !ok || z.Stranded(t, p.relay)
+	})
 }
 
 // backupsAllow reports whether each backup of r trails it, with r on g.

@@ -43,6 +43,8 @@ type Order struct {
 	Verb Verb
 	// Failure numbers the failure that takes a disk.
 	Failure int
+	// ProcessOnly is as in that failure's event.
+	ProcessOnly bool
 }
 
 // Record returns what a driver records just before it obeys, if anything.
@@ -163,7 +165,7 @@ func (d *Director) Forgotten(zone int) bool { return !d.soundWithout(zone, 0) }
 func (d *Director) orders(f timeline.Failure, targets []node.ID, before State) (orders []Order) {
 	order := func(due bool, verb Verb) {
 		if due {
-			orders = append(orders, Order{f.Node, verb, f.Number})
+			orders = append(orders, Order{f.Node, verb, f.Number, f.Event.ProcessOnly})
 		}
 	}
 	switch kind := f.Event.Kind; kind {

@@ -88,63 +88,6 @@ func (w *World) want(zone int, release ...wire.Hold) {
 	w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake})
 }
 
-// releases is how often the operator releases a relay that is within reach.
-const releases = 10
-
-// polled of them outlast the leader's wait to ask an idle relay, by when it knows of any visit.
-const polled = 4
-
-// takeBack has the operator release a relay that a person has left on a default, which nothing else
-// would end. A release can be lost with its leader, so it is repeated while the relay stays there.
-func (r *relayDevice) takeBack(left plan.Group, tries int) {
-	w := r.world
-	w.chores.Add(w.now+time.Second, func() {
-		groups, on := r.Spec().Groups, r.Read().Group
-		// Whatever the next person chooses ends on a relay's only default, so its release is still owed.
-		only := int(left) == len(groups) && cmp.Or(groups[0].Fallback, 1) == left
-		if r.local != nil && !only || tries == 0 || int(left) > len(groups) { // a rollout may have taken the group away
-			return
-		}
-		want := w.standing[r.id.Zone()]
-		refused := r.id.Index() < len(want.relays) && mayNeedRelease(&want.relays[r.id.Index()])
-		switch fallback := groups[left-1].Fallback; {
-		case !r.Up() || r.local != nil:
-			r.takeBack(left, tries) // nothing shows until it has power, and is handed back
-			return
-		case fallback != 0:
-			// A node that missed the person cannot know that the fallback is not of their choice.
-			if (on == left || on == fallback) && int(fallback) < len(groups) {
-				r.takeBack(on, tries-1)
-			}
-			return
-		case on != left:
-			astray := r.id.Index() < len(want.groups) && int(on) != want.groups[r.id.Index()]
-			if astray && groups[on-1].Fallback == 0 {
-				r.takeBack(on, tries) // it is only part of the way back, and its release may have ended there
-			} else if astray && only {
-				r.takeBack(left, tries)
-			}
-			return
-		case tries < releases-polled && left == w.Zone(r.id.Zone(), r.id).Relays[r.id.Index()].Default() && want.logged == node.Modes{} && want.given == want.wanted && !refused:
-			return // it is where it belongs, and the zone has answered
-		}
-		release := wire.Hold{Subject: wire.OneRelay, Index: r.id.Index()}
-		if !slices.Contains(want.release, release) {
-			if c := w.Conditions(r.id); c.In|c.Out == 0 && w.State(r.id) == (State{}) && r.Up() && !r.disconnected {
-				tries--
-			}
-			w.note(history.Released, r.id)
-			w.want(r.id.Zone(), release)
-		}
-		r.takeBack(left, tries)
-	})
-}
-
-// mayNeedRelease reports whether a relay is a person's with no release standing, or has not said.
-func mayNeedRelease(heard *wire.RelayView) bool {
-	return heard.Local && !heard.Released || heard.Silent || heard.Unheard || heard.Unreadable
-}
-
 // giveOrders tells each zone what is wanted of it, one order at a time.
 func (s *starter) giveOrders(now node.Time) {
 	w := s.world

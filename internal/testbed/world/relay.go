@@ -23,6 +23,7 @@ type relayDevice struct {
 	// declared is set from their word that it is bypassed until it is let back in. unnamed is set if they
 	// do not name it in beginning its zone.
 	declared, unnamed bool
+	visits            visits
 }
 
 func (w *World) addRelay(id node.ID) {
@@ -112,10 +113,9 @@ func (r *relayDevice) alter(state deviceState) {
 			if shown := r.Read(); shown.Local && int(shown.Group) == len(r.Spec().Groups) && r.Spec().Groups[0].Fallback == shown.Group {
 				r.takeBack(shown.Group, releases)
 			}
-			r.TakeControl(r.choice(state.local.Event))
-		} else if shown := r.Read(); state.local == nil && shown.Local {
-			r.ReturnControl()
-			r.takeBack(shown.Group, releases)
+			r.takeControl(r.choice(state.local.Event))
+		} else if state.local == nil && r.Read().Local {
+			r.returnControl()
 		}
 		if r.Up() != wasUp || r.disconnected != wasDisconnected {
 			r.world.driver.Tell(r.id, Reply{Report: true})

@@ -8,6 +8,7 @@ package world
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -48,6 +49,8 @@ type World struct {
 	random *rand.Rand
 
 	now, zero time.Duration
+	// troubledAt is when a failure that troubles was last seen in force.
+	troubledAt time.Duration
 	// chores are what people and devices will do.
 	chores   timeline.Agenda[func()]
 	failures *timeline.Stream
@@ -208,6 +211,9 @@ func (w *World) Inflict(f timeline.Failure) {
 	if f.Event != nil && f.Event.Kind == scenario.Hold { // the end of a failure may come by its number alone
 		w.orderHold(f)
 		return
+	}
+	if slices.ContainsFunc(w.inForce, troubles) {
+		w.troubledAt = w.now
 	}
 	record, orders := w.Apply(f)
 	record.At = w.now

@@ -1,0 +1,114 @@
+package world
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
+
+// This file has the operator release relays that people have left. Where nothing has failed they give only
+// the releases that the manual asks for, so that a zone which waits for any other does not converge.
+
+// visits is what the operator knows of the people who have been at a relay.
+type visits struct {
+	// found is the group that the last one found, at began. They left at ended.
+	found        plan.Group
+	began, ended time.Duration
+	// changed is set once any has chosen a default. released is set by a release since the last left.
+	changed, released bool
+}
+
+// lingers is how long a failure may bear on what a node makes of a visit.
+const lingers = 35 * time.Second
+
+func (r *relayDevice) takeControl(group plan.Group) {
+	if shown := r.Read(); !shown.Local {
+		r.visits.found, r.visits.began = shown.Group, r.world.now
+	}
+	r.visits.changed = r.visits.changed || group != r.visits.found && r.Spec().Groups[group-1].Fallback == 0
+	r.TakeControl(group)
+}
+
+func (r *relayDevice) returnControl() {
+	left := r.Read().Group
+	r.visits.ended, r.visits.released = r.world.now, false
+	r.ReturnControl()
+	r.takeBack(left, releases)
+}
+
+// owesNothing reports whether the relay must come back with no further release.
+func (r *relayDevice) owesNothing() bool {
+	w, v := r.world, &r.visits
+	s := w.config.Timeline.Scenario
+	sound := w.config.NoteLeases && s.Operation.Kind == "" && s.Network.Loss == 0 && !slices.ContainsFunc(w.inForce, troubles)
+	return sound && (w.troubledAt == 0 || w.troubledAt < v.began-lingers) && (v.released || !v.changed)
+}
+
+// troubles reports whether a failure can hide a visit, or lose a release.
+func troubles(f timeline.Failure) bool {
+	return !slices.Contains([]scenario.Kind{scenario.LocalControl, scenario.Clock, scenario.DeviceClock}, f.Event.Kind)
+}
+
+// releases is how often the operator releases a relay that is within reach.
+const releases = 10
+
+// polled of them outlast the leader's wait to ask an idle relay, by when it knows of any visit.
+const polled = 4
+
+// takeBack has the operator release a relay that a person has left on a default, which nothing else
+// would end. A release can be lost with its leader, so it is repeated while the relay stays there.
+func (r *relayDevice) takeBack(left plan.Group, tries int) {
+	w := r.world
+	w.chores.Add(w.now+time.Second, func() {
+		groups, on := r.Spec().Groups, r.Read().Group
+		// Whatever the next person chooses ends on a relay's only default, so its release is still owed.
+		only := int(left) == len(groups) && cmp.Or(groups[0].Fallback, 1) == left
+		if r.local != nil && !only || tries == 0 || int(left) > len(groups) { // a rollout may have taken the group away
+			return
+		}
+		want, heard := w.standing[r.id.Zone()], wire.RelayView{}
+		if r.id.Index() < len(want.relays) {
+			heard = want.relays[r.id.Index()]
+		}
+		// A release that stands is not the end of it, since it may yet be void.
+		back := !heard.Local && !heard.Silent && !heard.Unheard && !heard.Unreadable
+		switch fallback := groups[left-1].Fallback; {
+		case !r.Up() || r.local != nil:
+			r.takeBack(left, tries) // nothing shows until it has power, and is handed back
+			return
+		case fallback != 0:
+			// A node that missed the person cannot know that the fallback is not of their choice.
+			if (on == left || on == fallback) && int(fallback) < len(groups) {
+				r.takeBack(on, tries-1)
+			}
+			return
+		case on != left:
+			astray := r.id.Index() < len(want.groups) && int(on) != want.groups[r.id.Index()]
+			if astray && groups[on-1].Fallback == 0 {
+				r.takeBack(on, tries) // it is only part of the way back, and its release may have ended there
+			} else if astray && only {
+				r.takeBack(left, tries)
+			}
+			return
+		case tries < releases-polled && left == w.Zone(r.id.Zone(), r.id).Relays[r.id.Index()].Default() && want.logged == node.Modes{} && want.given == want.wanted && back:
+			return // it is where it belongs, and the zone has answered
+		}
+		release := wire.Hold{Subject: wire.OneRelay, Index: r.id.Index()}
+		if !slices.Contains(want.release, release) && !r.owesNothing() {
+			if c := w.Conditions(r.id); c.In|c.Out == 0 && w.State(r.id) == (State{}) && r.Up() && !r.disconnected && !heard.Released {
+				tries--
+			}
+			r.visits.released = w.now >= r.visits.ended+time.Second
+			w.note(history.Released, r.id)
+			w.want(r.id.Zone(), release)
+		}
+		r.takeBack(left, tries)
+	})
+}
