@@ -31,9 +31,9 @@ type election struct {
 	waiting  node.Time
 	// turn is its place among the candidates, so that the first campaign usually wins.
 	turn float64
-	// campaigned is when it last asked for real votes.
-	campaigned, greetAt node.Time
-	lostVotes           int
+	// campaigned is when it last asked for real votes, and voted when it last did that or gave one.
+	campaigned, voted, greetAt node.Time
+	lostVotes                  int
 	// yielded is set once it has backed a rival's campaign in place of its own.
 	yielded bool
 	// shyUntil is set once it has made way.
@@ -120,8 +120,14 @@ func (r *Replica) campaignAt(now node.Time) node.Time {
 	if !e.electing {
 		return max(e.standsFrom(r.cfg.ID), r.probeAt(now)) + turn
 	}
-	// Each vote takes a write, on a disk that may be slower than this one.
-	return max(e.standsFrom(r.cfg.ID), e.waiting) + electionWait + 3*r.RoundTrip()/2 + turn + min(campaignWindow, 2*r.writer.took+electionWait*(1<<e.lostVotes-1))
+	// Each vote takes a write, on a disk that may be slower than this one. A long one puts off only the
+	// campaign that follows a vote, since the disks may be sound again.
+	writes, backOff := 2*r.writer.took, electionWait*(1<<e.lostVotes-1)
+	from := max(e.standsFrom(r.cfg.ID), e.waiting) + min(writes, electionWait) + backOff
+	if e.voted != 0 {
+		from = max(from, e.voted+min(campaignWindow, writes+backOff))
+	}
+	return from + electionWait + 3*r.RoundTrip()/2 + turn
 }
 
 // follow watches the leader or campaigns, and returns when it is next due.

@@ -187,6 +187,7 @@ func (r *Replica) takeRaft(now node.Time, from *link.Message, body *wire.Raft) {
 		r.hearLeader(now, body.Brisk)
 		r.detector.allowForQueue(now, from.Queued, body.Bulk)
 	case m.GetType() == pb.MsgVote && r.log.vote == m.GetFrom():
+		r.election.voted = now
 		r.standBy(now)
 	}
 }
@@ -268,7 +269,7 @@ func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 		r.leaderState = leaderState{elected: now, beaten: now, inTerm: make([]node.Time, r.agents), offers: make([]offer, r.agents)}
 		r.election.lostVotes = 0
 	} else if state.RaftState == raft.StateCandidate {
-		r.election.campaigned = now
+		r.election.campaigned, r.election.voted = now, now
 		r.standBy(now)
 	} else if !leads && (r.leads || state.Lead == raft.None && !r.election.electing) {
 		r.standBy(now)

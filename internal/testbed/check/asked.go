@@ -22,7 +22,7 @@ const (
 func (z *zone) quiet(since time.Duration) bool {
 	p := z.part
 	return healthy(p.header.Network) && !p.burning.since(since) && (!p.options.SlowRelays || z.switchedBy <= since) &&
-		!slices.ContainsFunc(append(z.partners(since), z), func(z *zone) bool { return !z.calm(since) })
+		!slices.ContainsFunc(append(z.partners(since), z), func(z *zone) bool { return z.hampered.since(since) || z.manned.since(since) })
 }
 
 // judgeFollowing requires that an island which has formed by itself is followed, whatever its zone was doing.
@@ -30,7 +30,7 @@ func (z *zone) judgeFollowing() {
 	p := z.part
 	for _, l := range z.links {
 		s, since := l.site, p.now-followWithin
-		if !s.Island || !s.byHand || s.stirred > since || z.formedWithout || !z.quiet(since) || z.bad.syncsUntil > since || z.awaitsAttendant(since) {
+		if !s.Island || !s.byHand || s.stirred > since || z.formedWithout || !z.quiet(since) || z.awaitsAttendant(since) {
 			continue
 		}
 		p.verdicts[invariants].Checked++

@@ -43,6 +43,7 @@ func (r *relay) complete(rec *history.Record) {
 		z.completed = map[uint64]*epoch{}
 	}
 	z.completed[e.number] = e
+	r.noteSent(e)
 	if e.number > z.forgotten {
 		p.require(p2, z, func() string {
 			if !z.onDisk(e) {

@@ -16,9 +16,6 @@ import (
 // timeToLog is ample for a zone with no failure to log a person's choice.
 const timeToLog = time.Second
 
-// unseenMoves is what a node may count against the budget when it loses sight of its relay: a move down, and its fallback.
-const unseenMoves = 2
-
 // longestStray is how long a node takes a group for that of a selection which it gave up.
 const longestStray = 30 * time.Second
 
@@ -98,7 +95,9 @@ func (r *relay) suffer(kind string, count int) {
 			r.miswritten.set(r.miswrites > 0, p.now)
 		}
 	case "drop_connection", "bypass":
-		r.drops, r.made = r.drops+count, r.made+unseenMoves*max(0, count)
+		if r.drops += count; count > 0 {
+			r.loseSight(false)
+		}
 		r.dropped.set(r.drops > 0, p.now)
 	case "dead_watchdog":
 		r.watchdogDead, r.until = true, 0

@@ -38,6 +38,7 @@ type process struct {
 	// amongAgents are those of the cuts that leave an agent its relays and sites.
 	amongAgents cuts
 	fullDisks   int
+	slowDisks   int
 	dropOuts    dropOuts
 	// hobbles counts the failures that keep a site's node from limiting it.
 	hobbles int
@@ -173,6 +174,8 @@ func (p *part) apply(f failure, count int) {
 			}
 		case "full_disk":
 			target.fullDisks += count
+		case "slow_disk":
+			target.slowDisks += count
 		case "drop_connection", "bypass":
 			target.cuts.add("", count)
 		case "local_control":
@@ -235,7 +238,7 @@ func (p *part) review() {
 
 func (z *zone) review() {
 	p := z.part
-	present, able, troubled := 0, 0, z.harmed()
+	present, able, troubled := 0, 0, false
 	for i := range z.agents {
 		a := &z.agents[i]
 		a.review(p)
@@ -261,5 +264,7 @@ func (z *zone) review() {
 		l.contact.review(&l.site.process, z)
 		troubled = troubled || l.site.away.on
 	}
-	z.troubled.set(troubled || z.emptied || present < z.Agents, p.now)
+	troubled = troubled || z.emptied || present < z.Agents
+	z.troubled.set(troubled || z.harmed(), p.now)
+	z.hampered.set(troubled || z.harmed() && !z.onlySparesAreSlow(), p.now)
 }

@@ -92,6 +92,9 @@ func TestAZoneChangesModeWhenItMustAndOnlyThen(t *testing.T) {
 	tellWithModes(t, []tale{
 		{name: "an island is followed", play: func(s *story) { formed(s).fallBack(head).commit(2, 3).grant(tail, 3).wait(4 * second) }},
 		{name: "it is not", breaks: "Invariants", says: "Unfollowed", play: func(s *story) { formed(s).wait(4 * second) }},
+		{name: "a follower's disk is slow", breaks: "Invariants", says: "Unfollowed", play: func(s *story) { formed(s).fail("slow_disk", agents[1]).wait(4 * second) }},
+		{name: "the leader's is", play: func(s *story) { formed(s).fail("slow_disk", agents[0]).wait(4 * second) }},
+		{name: "most are", play: func(s *story) { formed(s).fail("slow_disk", agents[1], agents[2]).wait(4 * second) }},
 		{name: "a relay is out of reach", play: func(s *story) { formed(s).fallBack(head).fallBack(tail).cut(tail).wait(4 * second) }},
 		{name: "a new log leaves fast trip", breaks: "Invariants", says: "Unasked: head [r0.0] was moved to group 2, out of fast-trip", play: func(s *story) {
 			rested(s).loseEveryDisk().do(history.Begun).commit(2, 2).grant(head, 2)

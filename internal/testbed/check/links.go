@@ -20,16 +20,12 @@ type links struct {
 	fieldCuts, slowSites int
 	// wished is when a site last asked for anything.
 	changed, wished time.Duration
-	// syncsUntil is when the last sync can end that began on a slow disk.
-	syncsUntil time.Duration
 }
 
 func (l *links) suffer(f failure, count int, now time.Duration) {
 	switch l.changed = now; {
 	case f.FieldOnly:
 		l.fieldCuts += count
-	case f.Kind == "slow_disk" && count < 0:
-		l.syncsUntil = max(l.syncsUntil, now+f.Delay)
 	case f.Kind == "slow_link":
 		l.slowSites += count
 	}
@@ -39,6 +35,17 @@ func (l *links) suffer(f failure, count int, now time.Duration) {
 func (z *zone) harmed() bool {
 	spared := z.harms == 1 && z.bad.fieldCuts == 1 && z.part.now-z.bad.changed > timeToMakeWay
 	return z.harms > 0 && !spared
+}
+
+// onlySparesAreSlow reports whether its only harms are slow disks that neither its leader nor a majority needs.
+func (z *zone) onlySparesAreSlow() bool {
+	harms, agents := 0, 0
+	for i := range z.agents {
+		if slow := z.agents[i].slowDisks; slow > 0 && i != z.leader {
+			harms, agents = harms+slow, agents+1
+		}
+	}
+	return z.harms == harms && 2*agents < z.Agents
 }
 
 // judgeSwings counts a switch that only a slow site can have caused.

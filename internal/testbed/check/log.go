@@ -60,7 +60,10 @@ func (a *agent) take(r *history.Record) {
 			z.notePermit(&r.Certificate.Modes)
 		}
 	case history.Elected:
-		z.elected = p.now
+		if z.elected = p.now; r.Term >= z.term {
+			z.leader = r.Node.Index()
+			z.review()
+		}
 		if z.term = max(z.term, r.Term); z.covers(p.now) {
 			p.figures.activity.Elections++
 		}
@@ -187,6 +190,7 @@ func (z *zone) certify(e *epoch) {
 	z.enter(e)
 	z.logHolds(e.Certificate)
 	for i := range z.relays {
+		z.relays[i].reviewSent()
 		// Only a relay on a machine with a slower clock is there already.
 		if r := &z.relays[i]; r.held >= e.number {
 			r.receive()

@@ -181,7 +181,7 @@ func (r *relay) disturb(kind history.Kind) {
 		r.held, r.distrusted = 0, r.distrusted && !r.passed
 	}
 	if kind == history.Down || kind == history.Pause {
-		r.made += unseenMoves
+		r.loseSight(kind == history.Down)
 	}
 	if kind == history.Pause {
 		r.pausedAt = p.now
@@ -210,6 +210,7 @@ func (r *relay) disturb(kind history.Kind) {
 // moved follows any change in what the relay would trip on.
 func (r *relay) moved() {
 	r.fast.set(r.leased(), r.zone.part.now)
+	r.reviewSent()
 	for _, rule := range r.rules {
 		rule.judge()
 	}
@@ -267,7 +268,7 @@ func (r *relay) switchTo(rec *history.Record) {
 	r.strayed = r.strayed || group != plan.Inactive && max(group, r.top) != r.resting && r.out.on && !r.bypassed.on
 	inTurn := shifts && z.manned.on && z.knowsItsPeople() && z.onAnOrder(r)
 	if rec.Kind == history.PowerOff {
-		r.made += unseenMoves
+		r.loseSight(false)
 	}
 	r.leave(before)
 	r.group, r.until, r.overrated = group, 0, spell{}

@@ -3,12 +3,23 @@ package check
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// unseenMoves is what a node may count against the budget when it loses sight of its relay: a move, and its fallback.
+	unseenMoves = 2
+	// A node keeps a move down booked for bookedFor if it is not made. timeToSee is ample to see, and store, one that is.
+	bookedFor, timeToSee = 11 * time.Second, 100 * time.Millisecond
 )
 
 // wear follows a relay's dwell time and switch budget, which may put off its moves down.
 type wear struct {
 	made int
+	// sent holds while its zone names another leased group for it, and sentDown a faster one. sentTo is the last of those.
+	sent, sentDown spell
+	sentTo         plan.Group
 	// doubted is set if its node cannot tell its watchdog from a dead one.
 	doubted bool
 	// above holds while it is on a slower group than the oracle's.
@@ -23,6 +34,29 @@ func (r *relay) rest() {
 	r.reviewRest()
 	r.made++
 	r.dwellFrom(0)
+}
+
+func (r *relay) reviewSent() {
+	if e := r.zone.epoch(r.zone.latest()); e != nil {
+		r.noteSent(e)
+	}
+}
+
+func (r *relay) noteSent(e *epoch) {
+	now, named := r.zone.part.now, plan.Group(e.Groups[r.index])
+	r.sent.set(named < r.top && named != r.group && r.armed(), now)
+	if r.sentDown.set(r.sent.on && named < r.group, now); r.sentDown.on {
+		r.sentTo = named
+	}
+}
+
+// loseSight counts what a node must, if a selection may be on its way as it loses its relay, or one is booked as it dies.
+func (r *relay) loseSight(dies bool) {
+	p := r.zone.part
+	lately := p.now - p.transit - p.lag - 2*r.WriteBound - timeToSee
+	if r.sent.since(lately) || dies && r.group != r.sentTo && r.sentDown.since(lately-bookedFor) {
+		r.made += unseenMoves
+	}
 }
 
 // dwellFrom starts the dwell time after a wait. The node allows for a fast clock, and may have a slow one.

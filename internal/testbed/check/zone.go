@@ -39,7 +39,8 @@ type zone struct {
 	epochs    []*epoch
 	forgotten uint64
 	// term is the newest that has had a leader.
-	term uint64
+	term   uint64
+	leader int
 	// completed holds those that so far only a relay has had.
 	completed map[uint64]*epoch
 	// spreading holds the certified changes that some relay has not reached, by epoch;
@@ -51,10 +52,10 @@ type zone struct {
 	harms int
 	bad   links
 	// gone holds while no majority of agents is in reach, stalled while none can save,
-	// and troubled during any failure at all.
-	gone, stalled, troubled spell
-	fences                  cuts
-	hears, speaks           bool
+	// and troubled during any failure at all. hampered leaves out slow disks that it can do without.
+	gone, stalled, troubled, hampered spell
+	fences                            cuts
+	hears, speaks                     bool
 	// backed is the last time that a majority can have confirmed, one agent after another, to one that relays can hear.
 	backed time.Duration
 	// manned holds while a relay is out of the zone's control.
