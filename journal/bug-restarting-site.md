@@ -16,4 +16,4 @@ It is stored with the name of the machine's boot, since it is about that clock. 
 One restart in an outage still costs 13 s from that start. Knowing sooner needs a stored word that each renewal makes false, which is the first option.
 `TestASiteWhoseNodeRestartsOnceInAnOutageIsFreedInTime` is expected to fail.
 
-The tests are in `protocol/abstain_test.go`. The models and the seeded search have no abstention: their clocks end with a node's life.
+The tests are in `protocol/abstain_test.go`. One seed in 50 of the search restarts such nodes on one clock, and finds `promise-while-abstaining` and `trust-an-abstention-that-is-over`.

@@ -144,6 +144,10 @@ func (e *Event) readFailure(t *table) {
 		if e.FieldOnly = t.flag("field_only"); e.FieldOnly && (e.AgentsOnly || e.Target != Leader && e.Target != Agent) {
 			t.fail("field_only", "needs the target leader or agent, and cannot go with agents_only")
 		}
+	case Kill, StaleDisk:
+		if e.Target == Site {
+			e.ProcessOnly = t.flag("process_only")
+		}
 	case Clock:
 		e.Step, e.Drift = t.duration("step", -longestRun, longestRun), t.number("drift", -mostDrift, mostDrift)
 		if !t.has("step") && !t.has("drift") {

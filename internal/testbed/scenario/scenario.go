@@ -170,6 +170,8 @@ type Event struct {
 	Name string
 	// Planned has an island wait for its relays.
 	Planned bool
+	// ProcessOnly restarts a site's node on a machine, and a clock, that run on.
+	ProcessOnly bool
 	// ByHand closes ties, or an island's boundary, without asking for a permit.
 	ByHand bool
 	// DuringSwitch is the share of faults that are aimed at a feeder in mid-switch.

@@ -19,6 +19,8 @@ const (
 	healed = 23 * time.Second
 	// One seed in lateEvery breaks the write bound, and does nothing else, since that puts relays out.
 	lateEvery = 50
+	// So many later, one has only sites with no device, whose nodes keep restarting.
+	remoteTurn = 12
 	// Relays that take longer than slowSwitch to switch are given that time on top of P4's 500 ms.
 	slowSwitch = 100 * time.Millisecond
 )
@@ -32,6 +34,8 @@ type script struct {
 	feeders, sites, agents int
 	// modal is set if the grid is to have modes, and operating if a procedure is carried out.
 	modal, operating bool
+	// remote is set if no site is to have a device.
+	remote bool
 }
 
 func gridOf(seed uint64) int { return int(seed / seedsPerGrid % poolSize) }
@@ -42,7 +46,7 @@ func modal(seed uint64) bool { return gridOf(seed)%3 == 2 }
 // workload and a random mix of failures, all within the stated assumptions, and then a
 // healed phase. The grid does not depend on its plan, which may be nil until that has been made.
 func Scenario(seed uint64, planned *plan.Plan) string {
-	s := &script{Rand: timeline.Dice(seed).For(1).Rand(), modal: modal(seed)}
+	s := &script{Rand: timeline.Dice(seed).For(1).Rand(), modal: modal(seed), remote: seed%lateEvery == remoteTurn}
 	s.rough = s.span(10*time.Second, 35*time.Second)
 	duration := s.rough + healed
 	if s.modal {
@@ -65,6 +69,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	}
 	if seed%lateEvery == lateEvery-2 {
 		s.writesLandLate()
+		return s.text.String()
+	}
+	if s.remote {
+		s.sitesKeepRestarting()
 		return s.text.String()
 	}
 	if plot := s.againstRelays(seed % lateEvery); plot != nil {
@@ -102,7 +110,11 @@ func (s *script) grid(number int) {
 		s.line("switch_time = %q", oneOf(random, "4ms", "4ms", "4ms", "4ms", "4ms", "1ms", "20ms", "20ms", "200ms", "1s"))
 	}
 	s.line("write_bound = %q\nboot = %q", oneOf(random, "50ms", "50ms", "50ms", "20ms", "150ms", "500ms"), oneOf(random, "5s", "5s", "5s", "2s", "3s", "8s"))
-	s.line("remote = %v\nobey = %q\nreads_restart = %t", oneOf(s.Rand, 0, 0, 0.5, 1), oneOf(s.Rand, "0s", "0s", "10ms", "100ms"), s.chance(0.5))
+	remote := oneOf(s.Rand, 0, 0, 0.5, 1)
+	if s.remote {
+		remote = 1
+	}
+	s.line("remote = %v\nobey = %q\nreads_restart = %t", remote, oneOf(s.Rand, "0s", "0s", "10ms", "100ms"), s.chance(0.5))
 	s.line("every_group = %t", random.IntN(4) > 0)
 	if extra := oneOf(random, "", "", "", "", "", "", "ties = false", "ties = false", `dwell = "2s"`, "daily_switches = 12", `control = "nameplate"`); extra != "" {
 		s.line("%s", extra)

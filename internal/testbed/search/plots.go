@@ -144,6 +144,27 @@ func (s *script) restartInTheDark(at time.Duration) {
 	s.hit(at+s.span(time.Millisecond, time.Second), s.span(time.Millisecond, time.Second), "kill", oneOf(s.Rand, "relay", "site"))
 }
 
+// sitesKeepRestarting starts nodes again on one clock, within their abstention or long after it, and some on old copies of their memory.
+// At last they start in the dark, with relays that count on them to stay low, and want to rise.
+func (s *script) sitesKeepRestarting() {
+	restart := func(at time.Duration) {
+		s.event(at, s.span(time.Millisecond, 300*time.Millisecond), oneOf(s.Rand, "kill", "kill", "stale_disk"), "target = \"site\"\ncount = 100\nprocess_only = %t", s.chance(0.97))
+	}
+	longest, last := oneOf(s.Rand, 2900*time.Millisecond, 2900*time.Millisecond, 8*time.Second, 30*time.Second), s.rough-s.span(time.Second, 6*time.Second)
+	for at := s.blink(); at < last; at += s.span(longest/2, longest) {
+		restart(at)
+	}
+	s.event(max(0, last-5*time.Second), 5*time.Second, "mass_trip", "fraction = 1")
+	s.event(last, s.rough, "partition", "target = \"site\"\ncount = 100")
+	restart(last)
+	for range s.IntN(2) * s.IntN(4) {
+		s.cut(s.moment(), s.length(), oneOf(s.Rand, "site", "site", "relay", "zone"))
+	}
+	if s.chance(0.3) {
+		s.drift()
+	}
+}
+
 // halfConnectedLeader leaves a leader its relays and sites while the others replace it, or cannot.
 func (s *script) halfConnectedLeader(at time.Duration) {
 	if s.chance(0.3) {

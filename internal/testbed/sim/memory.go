@@ -9,9 +9,13 @@ import (
 // memoryRetry is how long a node waits to write again to a full disk.
 const memoryRetry = time.Second
 
+const memoryCopies = 4
+
 // memory is the file of a relay's or a site's node. A write is whole or absent, and draws nothing.
 type memory struct {
 	facts map[node.Fact]uint64
+	// copies are the last that were stored, of which any may be put back.
+	copies []map[node.Fact]uint64
 	// live is the present life's. unsynced is its write under way, until syncAt.
 	live     *node.Memory
 	unsynced map[node.Fact]uint64
@@ -37,7 +41,7 @@ func (m *memory) finish(now time.Duration) {
 		return
 	}
 	if !m.full {
-		m.facts = m.unsynced
+		m.facts, m.copies = m.unsynced, append(m.copies[max(0, len(m.copies)+1-memoryCopies):], m.unsynced)
 	}
 	m.unsynced = nil
 	m.live.Stored(!m.full)

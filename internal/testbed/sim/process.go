@@ -35,6 +35,8 @@ type process struct {
 	agent   *agent.Agent
 	field   world.Field
 
+	// clockName is 0 until a life of the node has had the clock of the last.
+	clockName  uint64
 	clock      world.Clock
 	relayBytes int64
 	crystal    float64
@@ -62,16 +64,20 @@ func (s *station) newProcess(id node.ID) *process {
 	return p
 }
 
-func (p *process) start() {
+func (p *process) start(sameClock bool) {
 	s := p.station
 	planned, digest := s.Plan, s.run.digests[0]
 	if s.world.Setup(p.id).Replanned {
 		planned, digest = s.Next, s.run.digests[1]
 	}
-	p.clock = world.NewClock(s.now, s.within(longestUptime))
+	if sameClock {
+		p.clockName = max(1, p.clockName)
+	} else if p.clock = world.NewClock(s.now, s.within(longestUptime)); p.clockName != 0 {
+		p.clockName++
+	}
 	p.recondition()
 	now := p.clock.Read(s.now)
-	config := node.Config{ID: p.id, Boot: s.random.Uint64() | 1, Plan: digest, Keys: &p.keys, Outside: p}
+	config := node.Config{ID: p.id, Boot: s.random.Uint64() | 1, Plan: digest, Keys: &p.keys, Outside: p, Clock: p.clockName}
 	if p.disk == nil {
 		config.Memory = p.memory.open(p)
 	}
@@ -106,10 +112,10 @@ func (p *process) start() {
 	p.wakeBy(s.now)
 }
 
-func (p *process) obey(verb world.Verb) {
-	switch verb {
+func (p *process) obey(o world.Order) {
+	switch verb := o.Verb; verb {
 	case world.Start:
-		p.start()
+		p.start(o.ProcessOnly)
 	case world.Kill:
 		p.kill()
 	case world.Wipe, world.RollBack:
@@ -117,6 +123,8 @@ func (p *process) obey(verb world.Verb) {
 			p.disk.forget(verb == world.Wipe)
 		} else if verb == world.Wipe {
 			p.memory.facts = nil
+		} else if copies := p.memory.copies; o.ProcessOnly && len(copies) > 0 {
+			p.memory.facts = copies[p.station.random.IntN(len(copies))]
 		}
 	case world.Pause:
 		p.paused = true

@@ -102,7 +102,7 @@ func (s *station) Obey(o world.Order) {
 	if record, ok := o.Record(s.now); ok {
 		s.world.Add(&record)
 	}
-	s.processes[o.Node].obey(o.Verb)
+	s.processes[o.Node].obey(o)
 }
 
 func (s *station) Present() time.Duration { return s.now }
