@@ -13,7 +13,15 @@ A node must assume that its last life was renewed as it died. It cannot tell a d
 
 It is stored with the name of the machine's boot, since it is about that clock. The price is 3 s at nameplate after each start of such a node, and a write each second for up to a minute if no leader speaks.
 
-One restart in an outage still costs 13 s from that start. Knowing sooner needs a stored word that each renewal makes false, which is the first option.
+## Given up: the first restart in an outage
+
+It still costs 13 s from that start. No rule ends that in general. A life that starts at s, on a copy written at w, cannot tell a dead zone from this: its last life was renewed just
+before s, the link was then cut, and the copy is an old one. So it may be free sooner only if the copy binds every life until s, and a life that is bound reports no promise.
+No bound covers any time for which a node may be down, and none outlasts a reboot, which takes the clock.
+
+A brief restart alone could be covered. The node would have to abstain after every 2 s without a leader's word, or after 3 s if promises were cut to 12 s, which an upgraded node may not assume of its last life.
+Leaders renew less often than that, so it takes more traffic, and each such gap would put the site at nameplate for 3 s and switch relays twice. That was not built.
+
 `TestASiteWhoseNodeRestartsOnceInAnOutageIsFreedInTime` is expected to fail.
 
-The tests are in `protocol/abstain_test.go`. One seed in 50 of the search restarts such nodes on one clock, and finds `promise-while-abstaining` and `trust-an-abstention-that-is-over`.
+The tests are in `protocol/abstain_test.go`. `models/abstain` has the rule. One seed in 50 of the search restarts such nodes on one clock, and finds `promise-while-abstaining` and `trust-an-abstention-that-is-over`.

@@ -22,6 +22,7 @@ var (
 	latePermits   = configuration{"source-succession-late", "switching", "LATE=1 ANY_LATE=0 RELAYS=1 SITE=SOURCE TERMS=2" + noRestarts}
 	tie           = configuration{"tie", "switching", "LATE=0 SITE=TRANSFER RELAY_RESTARTS=0"}
 	twoZones      = configuration{"two-zones", "switching", "LATE=0 ZONES=2 SITE=TRANSFER" + noRestarts}
+	abstaining    = configuration{"abstaining", "abstain", ""}
 
 	three         = configuration{"three", "recovery", "RESTARTS=2"}
 	threeRestarts = configuration{"three-restarts", "recovery", "RESTARTS=4 WORST_CASE=1 ORPHANS=1"}
@@ -40,7 +41,7 @@ func checks() []check {
 	all := slices.Concat(deviceChecks(), personChecks(), restoreChecks(), peopleChecks(), modesChecks(), orderChecks())
 	for _, c := range []configuration{
 		pair, pairLossy, pairTwoLate, threeGroups, chain, succession, lateGrants, stampless,
-		source, sourcePair, sourceLeaders, latePermits, tie, twoZones,
+		source, sourcePair, sourceLeaders, latePermits, tie, twoZones, abstaining,
 		three, threeRestarts, threeBlackout, fiveEntries, fiveRivals, fiveVotes, fiveBlackout,
 		threeAhead, secondAhead, fiveAhead,
 	} {
@@ -95,6 +96,11 @@ func checks() []check {
 		{sourceLeaders, "WITHOUT=SITE_FOLLOWS_TERM", invalid},
 		{twoZones, "WITHOUT=EVERY_ZONE", invalid},
 		{tie, "WITHOUT=TRANSFER_KEEPS_CAP", uncoordinated},
+		{abstaining, "WITHOUT=ABSTAIN", invalid},
+		{abstaining, "WITHOUT=ABSTAIN_FROM_START", invalid},
+		{abstaining, "WITHOUT=ABSTENTION_ENDS", invalid},
+		{abstaining, "WITHOUT=SAME_CLOCK", invalid},
+		{abstaining, "REACH=FREED_SOONER", reached},
 
 		// The leader's signature shows relays who leads. The log does not need it.
 		{three, "LEADER_SIGNS=0", holds},

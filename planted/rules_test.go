@@ -22,9 +22,11 @@ func without(name, test string, changes ...change) rule { return rule{name, test
 var assumptions = []string{"MINORITY_LOST"}
 
 var (
-	noLeaderAnswers = change{"replica/recovery.go", " && leaderTerm == countedTerm,", ","}
-	noWindow        = change{"replica/recovery.go", " && m.SentAfter > rec.started+node.AtMost(campaignWindow),", ","}
-	followAnyTerm   = change{"node/leader.go", `if term > a.Term && term >= cfg.Memory.Get(a.fact("last_term")) &&`, "if term != a.Term &&"}
+	noLeaderAnswers    = change{"replica/recovery.go", " && leaderTerm == countedTerm,", ","}
+	promiseAbstaining  = change{"site/report.go", " || now < s.abstention.until", ""}
+	trustOldAbstention = change{"site/abstain.go", " && now < node.Time(memory.Get(abstainFact))", ""}
+	noWindow           = change{"replica/recovery.go", " && m.SentAfter > rec.started+node.AtMost(campaignWindow),", ","}
+	followAnyTerm      = change{"node/leader.go", `if term > a.Term && term >= cfg.Memory.Get(a.fact("last_term")) &&`, "if term != a.Term &&"}
 )
 
 var rules = []rule{
@@ -57,6 +59,10 @@ var rules = []rule{
 	without("PROMISE_HORIZON", "agent/APromiseCountsOnlyIfItOutlastsANewLease", trustLapsing),
 	without("WISH_NUMBERS", "AFallVoidsEarlierPermits", honourVoidPermit),
 	without("SITE_SITS_OUT", "ARestartedSiteKeepsAnyPromiseOfItsLastLife", restartUnbound),
+	without("ABSTAIN", "NoCopyOfItsMemoryLetsASiteRiseUnderFastRelays", promiseAbstaining),
+	without("ABSTAIN_FROM_START", "ALifeAbstainsWhateverItsMemorySays", change{"site/abstain.go", "until: now + AbstainFor, next: now,", "until: node.Time(memory.Get(abstainFact)), next: now + abstainEvery,"}),
+	without("ABSTENTION_ENDS", "NoCopyOfItsMemoryLetsASiteRiseUnderFastRelays", trustOldAbstention),
+	without("SAME_CLOCK", "AnAbstentionOnAnotherClockFreesNoSite", change{"site/abstain.go", "memory.Get(clockFact) == s.cfg.Clock && ", ""}),
 	without("PERMIT_NEEDS_STAMP", "ALeaderWithoutAMajorityPermitsARestartedSiteNothing", permitWithoutStamp),
 	without("SITE_FOLLOWS_TERM", "ASiteObeysOnlyItsNewestLeader", followAnyTerm),
 	without("EVERY_ZONE", "ASiteWaitsForEveryZone", oneZonePermits),

@@ -66,6 +66,15 @@ func TestAnAbstentionOnAnotherClockFreesNoSite(t *testing.T) {
 	}
 }
 
+func TestALifeAbstainsWhateverItsMemorySays(t *testing.T) {
+	r := newRemoteSite()
+	r.boot(len(r.copies), 1, 100)
+	r.w.run(site.AbstainFor - time.Second)
+	require.EqualValues(t, 2, r.w.counted())
+	r.w.run(3 * time.Second)
+	require.EqualValues(t, 1, r.w.counted())
+}
+
 // Its zone runs throughout, and it is cut off, killed and given old copies at random.
 func TestNoCopyOfItsMemoryLetsASiteRiseUnderFastRelays(t *testing.T) {
 	t.Parallel()
