@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -208,6 +209,44 @@ func TestNoRequestKeepsAnInverterPastFifteenSeconds(t *testing.T) {
 				require.EqualValues(t, 2, p.limit, "the agents went at %v", phase)
 			}
 		})
+	}
+}
+
+// logged runs for a time, while its owner's logger reads the inverter each second and so restarts its timer.
+func (p *pacedPlant) logged(d time.Duration) {
+	for range d / time.Second {
+		p.inverter.Read()
+		p.run(time.Second)
+	}
+}
+
+func TestALimitThatALoggerKeepsUpIsLiftedWithoutACoordinator(t *testing.T) {
+	bugtest.Open(t, "still held back")
+	for _, c := range []struct {
+		gap, within time.Duration
+		restarts    bool
+	}{{gap: 200 * tick, within: 17 * time.Second}, {gap: time.Second, within: 21 * time.Second}, {gap: 200 * tick, within: 17 * time.Second, restarts: true}} {
+		p, _ := limitedSlowly()
+		if p.w.cutAgents(); c.restarts {
+			p = p.w.pace()
+		}
+		p.gap = c.gap
+		p.logged(10 * time.Second)
+		require.EqualValues(t, 1, p.limit)
+		p.logged(c.within - 10*time.Second)
+		require.EqualValues(t, 2, p.limit, "still held back: %+v", c)
+	}
+}
+
+// The tries at a lift must not keep the limit up in their turn.
+func TestALimitThatCannotBeLiftedEndsOnceItsLoggerStops(t *testing.T) {
+	for _, writes := range []model.Writes{model.WritesRefused, model.WritesLost} {
+		p, _ := limitedSlowly()
+		p.w.cutAgents()
+		p.inverter.Fail(model.Failures{Writes: writes})
+		p.logged(10 * time.Second)
+		p.run(20 * time.Second)
+		require.EqualValues(t, 2, p.limit, "writes were %s", writes)
 	}
 }
 

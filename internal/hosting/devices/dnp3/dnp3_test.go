@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
@@ -200,6 +201,39 @@ func TestAnOperateNeedsItsSelect(t *testing.T) {
 	require.Zero(t, s.group.Load())
 	require.Equal(t, []Status{0, 0}, []Status{status(selectControl, 2), status(operate, 2)})
 	require.EqualValues(t, 2, s.group.Load())
+}
+
+// A device profile gives the control modes point by point. The pulse's point here takes only a direct operate.
+func TestAPointThatTakesNoSelectCostsNoOtherItsSelect(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	functions := make(chan byte, 20)
+	m, _ := open(t, connect(t, func(conn io.ReadWriter) error {
+		for l := (link{in: bufio.NewReader(conn), out: conn}); ; {
+			request, err := l.receive()
+			if err != nil {
+				return err
+			}
+			answer := slices.Concat([]byte{request[0], response, 0, 0}, request[requestHeader:])
+			if functions <- request[1]; request[1] == selectControl && bytes.HasSuffix(request, Pulse(0)) {
+				answer[len(answer)-1] = byte(NotSupported)
+			}
+			if err := l.send(answer); err != nil {
+				return err
+			}
+		}
+	}), false)
+	<-functions
+	sent := func(c Control) (all []byte) {
+		require.NoError(t, do(m, c))
+		for len(functions) > 0 {
+			all = append(all, <-functions)
+		}
+		return all
+	}
+	require.Equal(t, []byte{selectControl, directOperate}, sent(Pulse(0)))
+	require.Equal(t, []byte{selectControl, operate}, sent(Set(0, 1)))
+	require.Equal(t, []byte{selectControl, operate}, sent(Pulse(1)))
+	require.Equal(t, []byte{directOperate}, sent(Pulse(0)))
 }
 
 func TestOnlyAStatusThatMeansNotDoneIsTakenSo(t *testing.T) {
