@@ -221,7 +221,6 @@ func (p *pacedPlant) logged(d time.Duration) {
 }
 
 func TestALimitThatALoggerKeepsUpIsLiftedWithoutACoordinator(t *testing.T) {
-	bugtest.Open(t, "still held back")
 	for _, c := range []struct {
 		gap, within time.Duration
 		restarts    bool
@@ -235,6 +234,18 @@ func TestALimitThatALoggerKeepsUpIsLiftedWithoutACoordinator(t *testing.T) {
 		require.EqualValues(t, 1, p.limit)
 		p.logged(c.within - 10*time.Second)
 		require.EqualValues(t, 2, p.limit, "still held back: %+v", c)
+	}
+}
+
+// Any earlier request would restart the timer of an inverter that has no logger and takes no write.
+func TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds(t *testing.T) {
+	bugtest.Open(t, "still held back")
+	for phase := time.Duration(0); phase < 3*time.Second; phase += 300 * tick {
+		p, run := limitedSlowly()
+		run(phase)
+		p.w.cutAgents()
+		p.logged(15 * time.Second)
+		require.EqualValues(t, 2, p.limit, "still held back")
 	}
 }
 

@@ -106,7 +106,9 @@ func (l *driver) obedient() bool {
 // answered takes in the answer to the last command.
 func (l *driver) answered(now node.Time, a device.SiteAnswer) {
 	node.Assert(l.pending, "an answer follows a command")
-	l.pending, l.reading = false, a.Reading
+	if l.pending, l.reading = false, a.Reading; l.command.Write {
+		l.rest.tried(now)
+	}
 	switch {
 	case !l.command.Write:
 		l.settled = a.Reading != nil && l.sent >= l.quietUntil
@@ -192,8 +194,8 @@ func (l *driver) step(now node.Time, level plan.Level, until node.Time) node.Tim
 	if l.reading != nil && l.reading.Level >= level || l.rested {
 		l.freeAt = now
 	}
-	if l.reading != nil && l.reading.Level < l.site.Top() {
-		l.rest.limit(now) // it may be one that this life did not write
+	if l.reading != nil {
+		l.rest.see(now, l.reading.Level < l.site.Top())
 	}
 	if lasts := l.stuck(now); lasts > 0 && l.spec.ReadsRestart && !l.pending {
 		l.rest.leave(now, lasts)

@@ -16,10 +16,13 @@ const (
 	talkFor = freedWithin - plan.Promise
 	// askAhead is how long before a rest, a round trip apart, the site asks for a word that would put it off.
 	askAhead = 400 * time.Millisecond
+	// liftWithin allows for a reading and a write at a request a second.
+	liftWithin = 10 * time.Second
 )
 
 // rest leaves equipment alone whose revert timer restarts at any request. Under a limit, it is sent one
-// only within talkFor of a leader's word. So P6 needs no write to work, at any speed.
+// only within talkFor of a leader's word. So P6 needs no write to work, at any speed. Another reader's requests
+// can keep the limit up through a whole rest, so one that is then found gets one try at a lift.
 type rest struct {
 	applies bool
 	// limited is set while it may have a limit of a node's, and wanted while one waits for a leader's word.
@@ -28,6 +31,9 @@ type rest struct {
 	from, until node.Time
 	// leftUntil, unless it is 0, ends a rest that began at leftAt, and that no leader's word puts off.
 	leftAt, leftUntil node.Time
+	// ranOut is set from the end of a rest until the next reading. liftBy, unless it is 0, puts off the next for that try.
+	ranOut bool
+	liftBy node.Time
 }
 
 // newRest assumes that the node's previous life made a request in its last instant, with no time to spare.
@@ -41,14 +47,31 @@ func newRest(now node.Time, applies bool) rest {
 func (r *rest) hear(now, asked node.Time) {
 	r.from, r.wanted = max(r.from, asked+talkFor), false
 	if now < r.from {
-		r.until = r.from + node.AtMost(plan.Promise)
+		r.liftBy, r.until = 0, r.from+node.AtMost(plan.Promise)
+	}
+}
+
+// see takes in a reading. A limit may be one that this life did not write.
+func (r *rest) see(now node.Time, limited bool) {
+	if limited && r.ranOut && now >= r.from {
+		r.liftBy = now + liftWithin
+	}
+	if r.ranOut = false; limited {
+		r.limit(now)
+	}
+}
+
+// tried follows the answer to a write.
+func (r *rest) tried(now node.Time) {
+	if r.liftBy != 0 {
+		r.liftBy, r.until = 0, now+node.AtMost(plan.Promise)
 	}
 }
 
 // limit counts on a limit being in force, whose timer may have restarted just now.
 func (r *rest) limit(now node.Time) {
 	if r.applies && !r.limited {
-		r.limited, r.until = true, max(now, r.from)+node.AtMost(plan.Promise)
+		r.limited, r.until = true, max(now, r.from, r.liftBy)+node.AtMost(plan.Promise)
 	}
 }
 
@@ -73,6 +96,7 @@ func (r *rest) end(now node.Time) bool {
 	_, until := r.quiet()
 	if now >= until {
 		r.limited, r.leftUntil = r.limited && r.leftUntil != 0 && r.leftUntil-r.leftAt < node.AtMost(plan.Promise+time.Second) && now < r.until, 0
+		r.ranOut, r.liftBy = !r.limited, 0
 	}
 	return now >= until
 }
@@ -90,7 +114,7 @@ func (r *rest) span() (from, until node.Time) {
 	if !r.limited {
 		return node.Never, node.Never
 	}
-	return r.from, r.until
+	return max(r.from, r.liftBy), r.until
 }
 
 // askAt is when the site must ask for a leader's word.

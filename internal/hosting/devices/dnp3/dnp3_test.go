@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
@@ -205,10 +204,10 @@ func TestAnOperateNeedsItsSelect(t *testing.T) {
 
 // A device profile gives the control modes point by point. The pulse's point here takes only a direct operate.
 func TestAPointThatTakesNoSelectCostsNoOtherItsSelect(t *testing.T) {
-	bugtest.Open(t, "Not equal")
 	functions := make(chan byte, 20)
 	m, _ := open(t, connect(t, func(conn io.ReadWriter) error {
-		for l := (link{in: bufio.NewReader(conn), out: conn}); ; {
+		l := link{in: bufio.NewReader(conn), out: conn}
+		for {
 			request, err := l.receive()
 			if err != nil {
 				return err

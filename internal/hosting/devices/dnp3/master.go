@@ -49,7 +49,9 @@ type Master struct {
 	clearAt    time.Time
 	clearPause time.Duration
 	// What the outstation has turned out to do.
-	subscribed, keepsRestart, refusesFlags, refusesSelect bool
+	subscribed, keepsRestart, refusesFlags bool
+	// direct has the controls that it takes only with no select. That differs from point to point.
+	direct map[string]bool
 }
 
 // Errors after which the connection is still sound.
@@ -67,7 +69,7 @@ func Open(conn io.ReadWriter, options Options) (*Master, error) {
 	const mostFragments = 16
 	m := &Master{
 		link:    link{in: bufio.NewReader(conn), out: conn, aside: options.Aside, direction: fromMaster, addressed: true, own: options.Master, peer: options.Outstation},
-		options: options, responses: make(chan []byte, mostFragments),
+		options: options, responses: make(chan []byte, mostFragments), direct: map[string]bool{},
 	}
 	go func() {
 		m.lost = m.listen()
@@ -270,19 +272,16 @@ func Pulse(index uint16) Control {
 }
 
 // Select changes nothing, and returns what operates the control. The outstation refuses that once its select
-// timeout has passed. One that cannot select is operated directly.
+// timeout has passed. A control that it cannot select is operated directly, for as long as that works.
 func (m *Master) Select(c Control) (func() error, error) {
-	direct := func() error { return m.control(directOperate, c) }
-	if m.refusesSelect {
-		return direct, nil
-	}
-	err := m.control(selectControl, c)
-	if !errors.Is(err, NotSupported) {
-		return func() error { return m.control(operate, c) }, err
+	if !m.direct[string(c)] {
+		if err := m.control(selectControl, c); !errors.Is(err, NotSupported) {
+			return func() error { return m.control(operate, c) }, err
+		}
 	}
 	return func() error {
-		err := direct()
-		m.refusesSelect = err == nil // otherwise it may be only this point that it lacks
+		err := m.control(directOperate, c)
+		m.direct[string(c)] = err == nil
 		return err
 	}, nil
 }
