@@ -22,7 +22,7 @@ A later test of the planner found these.
 | An imported relay lost its slow breaker | That went with the settings | It is kept | `TestAnAdaptiveRelayKeepsItsBreakersTime` |
 | A controlled capacitor that the script left open was dropped | Its terminal was looked at before its control | It is switched, and out | `TestAControlMakesEveryStepOfItsCapacitorSwitched` |
 | An island's relays had no duty against damage | It went with the linear island's weakest faults | It stays | `TestAnIslandKeepsItsDutiesAgainstDamage` |
-| A site listed as `PVSystem.pv1` stood beside the model's `pv1` | Only lines and buses could have their class | Open. Cutting the class off let `Storage.farm` replace `Generator.farm`, which is worse, and was undone | `TestAListedSiteMayHaveItsClass`, `TestAListedSiteReplacesNoneOfAnotherClass` |
+| A site listed as `PVSystem.pv1` stood beside the model's `pv1` | Only lines and buses could have their class | The model's sites keep their classes. Cutting the class off let `Storage.farm` replace `Generator.farm`, which is worse, and was undone | `TestAListedSiteMayHaveItsClass`, `TestAListedSiteReplacesNoneOfAnotherClass` |
 | A listed relay deleted a fuse on a transformer of its line's name | Seats were matched by name alone | They must touch the line, and each replacement has a note | `TestAListedRelayReplacesNoDeviceElsewhere` |
 | `2.500` kVA was read as 2.5, and `N` waived a backup | Tabs were taken to mean a decimal point, and names as evidence of one | It is refused. `N`, `none` and the like mean no | `TestErrorsNameThePlaceAndCause`, and the test above |
 

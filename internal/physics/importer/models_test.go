@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
@@ -148,9 +147,16 @@ func TestAListsRowReplacesEveryLegOfASite(t *testing.T) {
 }
 
 func TestAListedSiteMayHaveItsClass(t *testing.T) {
-	bugtest.Open(t, "should have 1 item(s)")
 	g, _ := read(t, models+"two-leg-site.dss", Options{SiteList: edited(t, "two-leg-site.csv", "barn", "PVSystem.barn")})
 	require.Len(t, g.Sites, 1)
+
+	model := save(t, "m.dss", stiff+"new line.a s a\nnew generator.farm bus1=a kva=5000\nnew storage.farm bus1=a kva=100")
+	const list = "site,bus,kind,kva\nStorage.farm,a,battery,250\n"
+	g, _ = read(t, model, Options{SiteList: save(t, "sites.csv", list)})
+	require.Len(t, g.Sites, 2)
+	require.ElementsMatch(t, []float64{5000, 250}, []float64{g.Sites[0].KVA, g.Sites[1].KVA})
+	_, _, err := Read(model, Options{SiteList: save(t, "sites.csv", list+"farm~1,a,battery,1\nfarm~2,a,battery,1\n")})
+	require.ErrorContains(t, err, "an earlier row gives the model's")
 }
 
 func TestAListedSiteReplacesNoneOfAnotherClass(t *testing.T) {

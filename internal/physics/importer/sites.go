@@ -42,17 +42,24 @@ func readSites(d *draft.Draft, options Options) error {
 			}
 		}
 		readSource(row, &site, options)
-		if i, replaces := sites.index[sites.resolve(row, "site", name)]; replaces {
-			if draft.Key(name) != draft.Key(d.Sites[i].Name) { // it was numbered
+		key := sites.resolve(row, "site", name)
+		if own, classed := d.Classed[key]; classed && len(d.Twins("site", name)) == 0 {
+			key = draft.Key(own)
+		}
+		if i, replaces := sites.index[key]; replaces {
+			if replaced[key] {
+				row.Failf("site", "an earlier row gives the model's %s too", d.Sites[i].Name)
+			}
+			if draft.Key(name) != draft.Key(d.Sites[i].Name) { // it was numbered, or has its class
 				site.Name = d.Sites[i].Name
 			}
 			delete(d.LegOf, d.Sites[i].Name)
-			replaced[d.Sites[i].Name], d.Sites[i] = true, site
+			replaced[key], d.Sites[i] = true, site
 		} else {
 			d.Sites = append(d.Sites, site)
 		}
 	})
-	d.Sites = slices.DeleteFunc(d.Sites, func(s grid.Site) bool { return replaced[d.LegOf[s.Name]] })
+	d.Sites = slices.DeleteFunc(d.Sites, func(s grid.Site) bool { return replaced[draft.Key(d.LegOf[s.Name])] })
 	return err
 }
 

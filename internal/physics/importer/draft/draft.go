@@ -105,6 +105,8 @@ type Draft struct {
 	CTs map[string]LineEnd
 	// LegOf gives, by name, the first leg of a site that each further one belongs to.
 	LegOf map[string]string
+	// Classed gives the name of a site by the Key of its class and name, as in pvsystem.barn.
+	Classed map[string]string
 	// FreeAngles says that the model's own fault study takes all sources to be in phase, whatever angles they have.
 	FreeAngles bool
 	// Notes tell the user what was assumed or left out.
@@ -120,7 +122,7 @@ type Draft struct {
 func New(name string) *Draft {
 	d := &Draft{
 		GridForming: map[string]Former{}, Links: map[string]protection.Link{}, Unset: map[string]error{}, LegOf: map[string]string{}, CTs: map[string]LineEnd{},
-		taken: map[[2]string][]string{}, conductors: map[string]int{}, noted: map[string]*[]string{},
+		Classed: map[string]string{}, taken: map[[2]string][]string{}, conductors: map[string]int{}, noted: map[string]*[]string{},
 	}
 	d.Grid = &grid.Grid{Name: d.Unique("grid", name), Limits: grid.DefaultLimits()}
 	return d

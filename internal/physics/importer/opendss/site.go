@@ -58,6 +58,11 @@ func (b *builder) addSite(o *script.Object) {
 		b.readInverter(o, &site, limited)
 	}
 	first := len(b.Sites)
+	defer func() {
+		if first < len(b.Sites) {
+			b.Classed[draft.Key(o.Class+"."+o.Name)] = b.Sites[first].Name
+		}
+	}()
 	if len(c.legs) == 3 {
 		if star := c.legs[0][1]; o.Class == "generator" && site.Rotating() && !c.delta && star != grid.Ground {
 			b.stars = append(b.stars, starPoint{o, first, star})
