@@ -132,7 +132,7 @@ func (t *topology) capacitorsBelow(section int) []int {
 
 // groundedBelow says whether a bank or a grounded machine lies below a relay.
 func (t *topology) groundedBelow(section int) bool {
-	return slices.ContainsFunc(t.sections[section].sites, func(i int) bool { return t.site(i).X0PU > 0 }) || t.bankBelow(section)
+	return slices.ContainsFunc(t.sections[section].sites, func(i int) bool { return t.grounds(i) }) || t.bankBelow(section)
 }
 
 func (t *topology) bankBelow(section int) bool {

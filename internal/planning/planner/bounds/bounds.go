@@ -65,6 +65,9 @@ type topology struct {
 	askew   []bool
 
 	ratings []rating
+	// profiles are the loads' names for theirs, in order, if any has one. strayingBeyond is by the line of a device.
+	profiles       []string
+	strayingBeyond map[int]straying
 	// names is what atSource has found.
 	names [][3]grid.Node
 	// retuned keeps what retunings has found.
@@ -277,7 +280,7 @@ func (t *topology) withDuties() *study.Study {
 			behind[s] = &study.Duty{Transfer: t.transfer}
 		}
 		t.addStanding(s, ahead[s], behind[s])
-		t.addLoadRides(s, ahead[s])
+		t.addLoadRides(s, ahead[s], behind[s])
 		t.addServices(s, t.servicesOf(s), ahead[s])
 		t.addWeakest(s, ahead[s], ahead[section.Parent])
 		t.addDamage(s, s, ahead[s])

@@ -124,7 +124,7 @@ func (t *topology) post(section int, parent *Post) *Post {
 		p.Behind = &study.Duty{Transfer: t.transfer}
 	}
 	t.addStanding(section, p.Own, p.Behind)
-	t.addLoadRides(section, p.Own)
+	t.addLoadRides(section, p.Own, p.Behind)
 	return p
 }
 

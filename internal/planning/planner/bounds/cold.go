@@ -26,6 +26,7 @@ func (t *topology) coldA(section int) [2]float64 {
 		amps[kind] = min(amps[kind], sub.solvedColdA[kind])
 	}
 	amps[study.Ground] = max(amps[study.Ground], returnedA, sub.shiftedA)
+	amps[study.Ground] += guard * t.apartA(sub, amps[study.Ground], cold)
 	return amps
 }
 

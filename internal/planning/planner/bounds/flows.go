@@ -46,10 +46,14 @@ type subtree struct {
 	drained  span
 	straying straying
 	pull     pull
+	// strayA is the most that the profiles below move the residual from that of level loads, and returnedStrayA those elsewhere.
+	strayA, returnedStrayA float64
 	// branches are the breakers, fuses and switches below, any one of which may be open.
 	branches []branch
 	// returned has the residual for each case of the source and each open device, if a ground source lies below.
 	returned []span
+	// returnedGains has the residual for an amp from each site that is not below, for each case of the source.
+	returnedGains [][]complex128
 	// shiftedA is the most residual current that measureShifted has solved.
 	shiftedA float64
 	// sites are places in Part.Sites.
@@ -133,8 +137,8 @@ func (t *topology) measureFlows() {
 		parent.sites, parent.compensated = append(parent.sites, sub.sites...), append(parent.compensated, sub.compensated...)
 	}
 	t.measureReactors()
-	t.measureProfiles()
 	t.listBranches()
+	t.measureProfiles()
 	t.measureShifted()
 	t.measureSites()
 	t.measureDrained()
@@ -174,7 +178,7 @@ func (t *topology) measureReactors() {
 func (t *topology) measureDrained() {
 	var grounded []int
 	for i := range t.Part.Sites {
-		if t.site(i).X0PU > 0 && !t.balanced {
+		if t.grounds(i) && !t.balanced {
 			grounded = append(grounded, i)
 		}
 	}

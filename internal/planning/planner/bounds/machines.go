@@ -49,14 +49,15 @@ func (t *topology) inEachState(state batch, section int, work func()) {
 	if len(below) > 0 && len(others) > 0 {
 		sets = append(sets, below, others)
 	}
-	if grounded := slices.DeleteFunc(slices.Clone(below), func(i int) bool { return t.site(i).X0PU == 0 }); len(all) > 1 {
-		floating := slices.DeleteFunc(slices.Clone(all), func(i int) bool { return t.site(i).X0PU > 0 })
+	if grounded := slices.DeleteFunc(slices.Clone(below), func(i int) bool { return !t.grounds(i) }); len(all) > 1 {
+		floating := slices.DeleteFunc(slices.Clone(all), func(i int) bool { return t.grounds(i) })
 		for _, machines := range [...][]int{grounded, floating} {
 			if !slices.ContainsFunc(sets, func(set []int) bool { return slices.Equal(set, machines) }) {
 				sets = append(sets, machines)
 			}
 		}
 	}
+	sets = t.byLeg(sets, below)
 	losses := t.losses(section)
 	if state.lost.standIn != (grid.Grounding{}) {
 		losses = [][]int{state.lost.banks} // it stands for any of those too
@@ -66,6 +67,36 @@ func (t *topology) inEachState(state batch, section int, work func()) {
 			t.queue(state, work)
 		}
 	}
+}
+
+// byLeg adds to some sets of machines each with the single-phase ones of only one leg, and of all legs but one: together their residuals cancel.
+// The single-phase ones below a relay also run with no others.
+func (t *topology) byLeg(sets [][]int, below []int) [][]int {
+	legs := map[int]grid.Leg{}
+	var order []grid.Leg
+	for i := range t.Part.Sites {
+		if site := t.site(i); site.Rotating() && site.Leg != nil && t.tree.OfBus(site.Bus) != grid.None {
+			legs[i] = t.atSource(site.Bus, []grid.Leg{*site.Leg})[0]
+			if !slices.Contains(order, legs[i]) {
+				order = append(order, legs[i])
+			}
+		}
+	}
+	if len(legs) == 0 {
+		return sets
+	}
+	single := slices.DeleteFunc(slices.Clone(below), func(i int) bool { return t.site(i).Leg == nil })
+	for _, whole := range append(slices.Clone(sets), single) {
+		for _, leg := range order {
+			for _, alone := range [...]bool{true, false} {
+				some := slices.DeleteFunc(slices.Clone(whole), func(i int) bool { return t.site(i).Leg != nil && (legs[i] == leg) != alone })
+				if !slices.ContainsFunc(sets, func(set []int) bool { return slices.Equal(set, some) }) {
+					sets = append(sets, some)
+				}
+			}
+		}
+	}
+	return sets
 }
 
 func (t *topology) queue(state batch, work func()) {

@@ -2,24 +2,42 @@ package bounds
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"math/cmplx"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// straying is the residual current that each profile's loads put on a relay at their peak.
-type straying map[string]complex128
+// straying is the kVA that each profile's loads return through the ground at their peak. Loads with no profile count as one more.
+type straying []complex128
 
-func (s straying) minus(other straying) straying {
-	rest := maps.Clone(s)
-	for profile, amps := range other {
-		rest[profile] -= amps
+func (s straying) minus(other straying) straying { return less(s, other) }
+
+// less takes one list of phasors from another, or nothing if it is empty.
+func less(all, some []complex128) []complex128 {
+	rest := slices.Clone(all)
+	for i, z := range some {
+		rest[i] -= z
 	}
 	return rest
+}
+
+// most is what they return if each rises or falls by its peak, whichever is worse.
+func (s straying) most() (kva float64) {
+	s = slices.DeleteFunc(slices.Clone(s), func(z complex128) bool { return z == 0 })
+	for d := range directions {
+		var all float64
+		turn := cmplx.Rect(1, math.Pi*float64(d)/directions)
+		for _, z := range s {
+			all += math.Abs(real(z * turn))
+		}
+		kva = max(kva, all)
+	}
+	return kva
 }
 
 // directions is how many the half turn is cut into, to find a residual's largest.
@@ -39,10 +57,21 @@ func (p pull) minus(other pull) pull {
 	return p
 }
 
-// measureProfiles fills each subtree's straying and pull, from the loads' ratings.
+// measureProfiles fills what each subtree's profiles do to its residual, from the loads' ratings.
 func (t *topology) measureProfiles() {
-	if !slices.ContainsFunc(t.Part.Loads, func(load int) bool { return t.g.Loads[load].Profile != "" }) {
+	if !hasProfiles(t.Part) {
 		return
+	}
+	for _, index := range t.Part.Loads {
+		t.profiles = append(t.profiles, t.g.Loads[index].Profile)
+	}
+	slices.Sort(t.profiles)
+	t.profiles, t.strayingBeyond = slices.Compact(t.profiles), map[int]straying{}
+	for s := range t.sections {
+		t.sections[s].straying = make(straying, len(t.profiles))
+	}
+	for _, bus := range t.devices {
+		t.strayingBeyond[t.wiring.Feed(bus).Line] = make(straying, len(t.profiles))
 	}
 	banks := t.bankLegs()
 	for _, index := range t.Part.Loads {
@@ -66,20 +95,65 @@ func (t *topology) measureProfiles() {
 		for d := range own {
 			own[d] = max(0, along(kva, d))
 		}
-		for s := t.tree.OfBus(load.Bus); s != grid.None && t.tree.Sections[s].Relay != grid.None; s = t.tree.Sections[s].Parent {
-			sub, perKVA := &t.sections[s], math.Sqrt(3)/t.kv(s)
-			for d := range own {
-				sub.pull[d] += perKVA * own[d]
+		profile, _ := slices.BinarySearch(t.profiles, load.Profile)
+		for s := t.tree.OfBus(load.Bus); s != grid.None; s = t.tree.Sections[s].Parent {
+			sub := &t.sections[s]
+			sub.straying[profile] += kva
+			for d := 0; d < len(own) && t.tree.Sections[s].Relay != grid.None; d++ {
+				sub.pull[d] += math.Sqrt(3) / t.kv(s) * own[d]
 			}
-			if load.Profile == "" {
-				continue
+		}
+		for bus := load.Bus; bus != grid.None; bus = t.wiring.Feed(bus).Parent {
+			if beyond := t.strayingBeyond[t.wiring.Feed(bus).Line]; beyond != nil {
+				beyond[profile] += kva
 			}
-			if sub.straying == nil {
-				sub.straying = straying{}
-			}
-			sub.straying[load.Profile] += scaled(kva, perKVA)
 		}
 	}
+	for s, section := range t.tree.Sections {
+		if section.Relay != grid.None {
+			t.measureStray(s, &t.sections[s])
+			t.sections[s].returnedStrayA = t.returnedStrayA(s)
+		}
+	}
+}
+
+// spread is the most by which two profiles differ, as a share of their peaks.
+func (t *topology) spread() float64 { return cmp.Or(t.g.Limits.ProfileSpread, 1) }
+
+// strayedA is a relay's current for some straying, with each profile half the spread from their middle.
+func (t *topology) strayedA(section int, s straying) float64 {
+	return s.most() * math.Sqrt(3) / t.kv(section) * t.spread() / 2 * t.g.Limits.MaxLoad * t.g.Limits.MaxSourcePU
+}
+
+// measureStray sets a subtree's strayA. Profiles that are even in all may not be with a branch open.
+func (t *topology) measureStray(section int, sub *subtree) {
+	if sub.straying == nil {
+		return
+	}
+	sub.strayA = t.strayedA(section, sub.straying)
+	for _, b := range sub.branches {
+		sub.strayA = max(sub.strayA, t.strayedA(section, sub.straying.minus(t.strayingBeyond[b.line])))
+	}
+}
+
+// returnedStrayA is what a ground source below a relay carries of the straying of the loads that are not below it.
+// Its share is at most that of a faint ground fault just before the relay, with the weakest source.
+func (t *topology) returnedStrayA(section int) (amps float64) {
+	if !t.groundedBelow(section) {
+		return 0
+	}
+	feed := t.wiring.Feed(t.wiring.Beyond(t.relay(section).Line))
+	phase := max(0, slices.Index(t.wiring.Feed(feed.Parent).Live[:], true))
+	below := slices.DeleteFunc(slices.Clone(t.sections[section].sites), func(i int) bool { return !t.site(i).Rotating() })
+	t.weak.Set(t.conditions(false, 0, below))
+	defer t.weak.Set(t.conditions(false, 0, nil))
+	idleA := t.onward(section, t.weak.LinearFlow()).residual()
+	probe := t.weak.LinearBus(feed.Parent, fault.AG+fault.Type(phase), faintOhm)
+	if drawn := probe.Silent().Fault[phase]; drawn != 0 {
+		share := protection.Magnitude((t.onward(section, probe).residual() - idleA) / drawn)
+		amps = share * t.strayedA(section, t.sections[t.root(section)].straying.minus(t.sections[section].straying))
+	}
+	return amps
 }
 
 // bankLegs lists the primary legs of all the transformers that feed each level, since a bank may be given unit by unit.
@@ -112,27 +186,78 @@ func (t *topology) primaryLegs(load *grid.Load) []grid.Leg {
 	return t.atSource(load.Bus, load.Legs)
 }
 
-// apartA is what a subtree's residual can gain over imbalanceA, which is for loads that rise and fall as one.
+// apartA is what a subtree's residual can gain over imbalanceA, which is for loads that rise and fall as one, at some times their peak.
 // Each profile is within half the spread of their middle, and in all they give no more than the worst choice of them does.
-func (t *topology) apartA(sub *subtree, imbalanceA float64) float64 {
-	if len(sub.straying) == 0 {
+func (t *topology) apartA(sub *subtree, imbalanceA, times float64) float64 {
+	if sub.straying == nil {
 		return 0
 	}
-	limits, profiles := &t.g.Limits, slices.Sorted(maps.Keys(sub.straying))
-	var most float64
-	for d := range directions {
-		var amps float64
-		for _, profile := range profiles {
-			amps += math.Abs(along(sub.straying[profile], d))
-		}
-		most = max(most, amps)
-	}
-	most *= cmp.Or(limits.ProfileSpread, 1) / 2 * limits.MaxLoad * limits.MaxSourcePU
 	// Two phases with unlike power factors give more than either draws, and capacitors add theirs at any load.
+	limits := &t.g.Limits
 	loadsA := max(sub.load.largest(), slices.Max(sub.pull[:])*limits.MaxLoad*limits.MaxSourcePU)
 	idleA := protection.Magnitude(sub.residual[0])
 	for _, b := range sub.branches {
 		idleA = max(idleA, protection.Magnitude(sub.residual[0]-b.flow[0]))
 	}
-	return min(most, max(0, loadsA+idleA-imbalanceA))
+	return min(times*sub.strayA, max(0, times*loadsA+idleA-imbalanceA)) + times*sub.returnedStrayA
+}
+
+// strayed lists what other hours add to the residual of a subtree's loads, with the least load and with the most. The loads draw
+// some currents at their peak, as a fault's voltages drive them. The first is the hour at which they are level.
+func (t *topology) strayed(sub *subtree, loadA phases) []span {
+	hours := []span{{}}
+	if sub.strayA == 0 || sub.load.largest() == 0 {
+		return hours
+	}
+	share := min(t.spread(), 2*sub.strayA/sub.load.largest())
+	for _, amps := range loadA {
+		alone, rest := scaled(amps, share), scaled(loadA.residual()-amps, share)
+		hours = append(hours, span{alone, -rest}, span{rest, -alone})
+	}
+	return hours
+}
+
+// opposingA is what profiles can take from a ground fault's residual, beyond the less of that with no load and with level peaks.
+// Profiles that are apart have their middle half the spread from each of those, which differ by levelA.
+func (t *topology) opposingA(sub *subtree, at protection.Phasors, levelA float64) float64 {
+	if sub.straying == nil {
+		return 0
+	}
+	volts := phases(at.V).largest() / phases(at.Prefault).largest() * t.g.Limits.MinSourcePU / t.g.Limits.MaxSourcePU
+	return max(0, volts*(sub.strayA+sub.returnedStrayA)-t.spread()/2*math.Abs(levelA))
+}
+
+// Hours gives a part with one source at the hours that unbalance it the most in each direction. It has none if its loads rise as one.
+func Hours(part *grid.Part) (hours []*grid.Part) {
+	if !hasProfiles(part) {
+		return nil
+	}
+	t, err := (&state{part: part, transfer: study.Normal}).topology()
+	if err != nil {
+		return nil // its chain gives the error
+	}
+	var listed [][]bool
+	for d := 0; d < 2*directions; d += directions / 6 {
+		var low []bool
+		for _, kva := range t.sections[t.root(0)].straying {
+			low = append(low, along(kva, d) < -1e-6)
+		}
+		if !slices.Contains(low, true) || slices.ContainsFunc(listed, func(other []bool) bool { return slices.Equal(other, low) }) {
+			continue
+		}
+		hour, g := *part, *part.Grid
+		hour.Grid, g.Loads = &g, slices.Clone(g.Loads)
+		for _, index := range part.Loads {
+			load := &g.Loads[index]
+			if profile, _ := slices.BinarySearch(t.profiles, load.Profile); low[profile] {
+				load.KW, load.KVAr = (1-t.spread())*load.KW, (1-t.spread())*load.KVAr
+			}
+		}
+		listed, hours = append(listed, low), append(hours, &hour)
+	}
+	return hours
+}
+
+func hasProfiles(part *grid.Part) bool {
+	return slices.ContainsFunc(part.Loads, func(load int) bool { return part.Grid.Loads[load].Profile != "" })
 }

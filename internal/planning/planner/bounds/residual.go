@@ -185,22 +185,33 @@ func (t *topology) addSiteResiduals(ground *sum, section int, sites []int) {
 	if t.balanced {
 		return
 	}
-	const directions, worthSaving = 12, 0.8
+	const worthSaving = 0.8
 	idle, relay := t.strong.LinearFlow(), t.tree.Sections[section].Relay
-	var along [directions]float64
+	gains := make([]complex128, len(t.Part.Sites))
 	var totalA float64
 	for _, i := range sites {
-		gain, amps := phases(idle.Gain(relay, t.Part.Sites[i])).residual(), guard*injectedA(t.site(i))
-		ground.sites[i] = atEveryLevel(protection.Magnitude(gain) * amps)
-		totalA += ground.sites[i][study.Levels-1]
-		for d := 0; d < directions && ground.sites[i][0] > 0.01; d++ {
-			along[d] += amps * t.push(i, gain, newCone(cmplx.Rect(1, 2*math.Pi*float64(d)/directions), 0))
+		gain := phases(idle.Gain(relay, t.Part.Sites[i])).residual()
+		ground.sites[i] = atEveryLevel(protection.Magnitude(gain) * guard * injectedA(t.site(i)))
+		if totalA += ground.sites[i][study.Levels-1]; ground.sites[i][0] > 0.01 {
+			gains[i] = gain
 		}
 	}
-	if togetherA := slices.Max(along[:])/math.Cos(math.Pi/directions) + 0.01*float64(len(sites)); togetherA < worthSaving*totalA {
+	if togetherA := t.togetherA(gains) + 0.01*float64(len(sites)); togetherA < worthSaving*totalA {
 		clear(ground.sites)
 		ground.base += togetherA
 	}
+}
+
+// togetherA is the most current that the sites can give at once, with a gain for each.
+func (t *topology) togetherA(gains []complex128) float64 {
+	const directions = 12
+	var along [directions]float64
+	for i, gain := range gains {
+		for d := 0; d < directions && gain != 0; d++ {
+			along[d] += guard * injectedA(t.site(i)) * t.push(i, gain, newCone(cmplx.Rect(1, 2*math.Pi*float64(d)/directions), 0))
+		}
+	}
+	return slices.Max(along[:]) / math.Cos(math.Pi/directions)
 }
 
 func (t *topology) lacksPhases(section int) bool {
@@ -221,7 +232,8 @@ func (t *topology) blurredA(section int) float64 {
 		}
 	}
 	if sub := &t.sections[section]; amps > 0 && t.directional(section) {
-		return math.Sqrt2 * (amps + t.rise(sub)*t.imbalanceA(sub.residual, sub.branches))
+		imbalanceA := t.imbalanceA(sub.residual, sub.branches)
+		return math.Sqrt2 * (amps + t.rise(sub)*(imbalanceA+t.apartA(sub, imbalanceA, 1)))
 	}
 	return 0
 }

@@ -12,6 +12,9 @@ import (
 // A ground source below a relay carries a share of the imbalance of every feeder round it. That grows as the source weakens,
 // and changes when a device opens anywhere.
 
+// faintOhm is a ground fault that moves no voltage to speak of.
+const faintOhm = 1000
+
 // measureReturned adds to what each relay with a ground source below it may carry, with the machines that are running.
 // The share of a device's residual that reaches the relay is that of a faint ground fault there.
 func (t *topology) measureReturned() {
@@ -28,7 +31,6 @@ func (t *topology) measureReturned() {
 }
 
 func (t *topology) addReturned(sections []int, idle, peak *fault.Solver, rise float64) {
-	const faintOhm = 1000
 	add := func(s int, amps span) {
 		t.sections[s].returned = append(t.sections[s].returned, span{scaled(amps[0], rise), scaled(amps[1], rise)})
 	}
@@ -36,6 +38,7 @@ func (t *topology) addReturned(sections []int, idle, peak *fault.Solver, rise fl
 	for i, s := range sections {
 		whole[i] = span{t.onward(s, idle.LinearFlow()).residual(), t.onward(s, peak.LinearFlow()).residual()}
 		add(s, whole[i])
+		t.sections[s].returnedGains = append(t.sections[s].returnedGains, t.gainsFromElsewhere(s, idle.LinearFlow()))
 	}
 	for _, bus := range t.devices {
 		feed := t.wiring.Feed(bus)
@@ -50,6 +53,28 @@ func (t *topology) addReturned(sections []int, idle, peak *fault.Solver, rise fl
 			add(s, whole[i].minus(span{share * flow[0], share * flow[1]}))
 		}
 	}
+}
+
+// gainsFromElsewhere gives what each site that is not below a relay adds to its residual, away from the source.
+func (t *topology) gainsFromElsewhere(section int, flow *fault.Linear) []complex128 {
+	gains, at, busbar := make([]complex128, len(t.Part.Sites)), &t.tree.Sections[section], &t.sections[t.root(section)]
+	for _, i := range slices.Concat(busbar.inverters, busbar.machines) {
+		if slices.Contains(t.sections[section].sites, i) {
+			continue
+		}
+		if gains[i] = phases(flow.Gain(at.Relay, t.Part.Sites[i])).residual(); at.Reversed {
+			gains[i] = -gains[i]
+		}
+	}
+	return gains
+}
+
+// returnedSitesA is the most that a subtree's ground sources return of the residual of sites elsewhere.
+func (t *topology) returnedSitesA(sub *subtree) (amps float64) {
+	for _, gains := range sub.returnedGains {
+		amps = max(amps, t.togetherA(gains))
+	}
+	return amps
 }
 
 // residualTo is the residual current that a line carries to the bus that it feeds.

@@ -10,20 +10,23 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// addLoadRides lists cold load, inrush and the starts of motors.
-func (t *topology) addLoadRides(section int, duty *study.Duty) {
+// addLoadRides lists cold load, inrush and the starts of motors. The residual of a load has no sure direction,
+// so the ground element that looks behind must ride that too.
+func (t *topology) addLoadRides(section int, duty, behind *study.Duty) {
 	limits := &t.g.Limits
-	add := func(cause string, seconds float64, amps [2]float64) {
+	add := func(duty *study.Duty, cause string, seconds float64, amps [2]float64) {
 		for _, kind := range study.Kinds() {
 			if amps[kind] >= 1 {
 				duty.Rides = append(duty.Rides, study.Ride{Kind: kind, Cause: cause, UpToA: amps[kind], Seconds: seconds})
 			}
 		}
 	}
+	cause, loadA := "load", [2]float64{study.Ground: t.sections[section].shiftedA}
 	if limits.ColdLoad > 1 {
-		add("cold load", math.Inf(1), t.coldA(section))
-	} else {
-		add("load", math.Inf(1), [2]float64{study.Ground: t.sections[section].shiftedA})
+		cause, loadA = "cold load", t.coldA(section)
+	}
+	if add(duty, cause, math.Inf(1), loadA); behind != nil {
+		add(behind, cause, math.Inf(1), [2]float64{study.Ground: loadA[study.Ground]})
 	}
 	if limits.Inrush > 0 && limits.InrushS > 0 {
 		kva, kv := t.energised(t.relay(section).Line), t.kv(section)/math.Sqrt(3)
@@ -31,7 +34,7 @@ func (t *topology) addLoadRides(section int, duty *study.Duty) {
 		for _, b := range t.sections[section].branches {
 			residualKVA = max(residualKVA, kva.residual(t.energised(b.line)))
 		}
-		add("inrush", limits.InrushS, [2]float64{limits.Inrush * slices.Max(kva[study.Phase][:]) / kv, limits.Inrush * residualKVA / kv})
+		add(duty, "inrush", limits.InrushS, [2]float64{limits.Inrush * slices.Max(kva[study.Phase][:]) / kv, limits.Inrush * residualKVA / kv})
 	}
 	t.addStarts(section, duty)
 }

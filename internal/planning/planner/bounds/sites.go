@@ -21,6 +21,12 @@ const machineSpread = 10 * math.Pi / 180
 
 func (t *topology) site(i int) *grid.Site { return &t.g.Sites[t.Part.Sites[i]] }
 
+// grounds says whether a site is a machine with a path to ground: by its star point, or on one leg.
+func (t *topology) grounds(i int) bool {
+	site := t.site(i)
+	return site.X0PU > 0 || site.Rotating() && site.Leg != nil && !site.Leg.BetweenPhases()
+}
+
 // follows says whether a site's current reaches its relays as export, against their voltage.
 func (t *topology) follows(i int) bool {
 	return !t.site(i).Support && t.site(i).Kind != grid.Battery && !t.askew[i]

@@ -16,18 +16,21 @@ const leastGroundShare = 0.1
 // lifted allows for sites anywhere, which can lift the healthy phases by a tenth. A pickup may lie just above a neighbour's fault.
 const lifted = 1.1
 
+// swell is how far a ground fault can raise the healthy phases.
+const swell = 1.4
+
 // addStanding bounds what a relay sees with no fault ahead of it, in the direction away from the
 // source and, if behind is set, in the other. One that is not directional sees both.
 func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
 	sub, directional := &t.sections[section], t.directional(section)
 	phase, ground := t.drawn(section, sub, directional)
 	ground.base = max(ground.base, leastGroundShare*sub.load.largest()/study.Security)
+	returnedA := t.returnedSitesA(sub)
 	either := phase
 	if directional {
 		either, _ = t.drawn(section, sub, false)
 	}
-	const swell = 1.4
-	seen := sympathy{loadA: swell * either.base, slackA: [2]float64{study.Ground: ground.most() - ground.base}}
+	seen := sympathy{loadA: swell * either.base, slackA: [2]float64{study.Ground: ground.most() - ground.base + returnedA}}
 	for _, i := range sub.sites {
 		site, amps := t.site(i), limitA(t.site(i), t.kv(section))
 		if site.Rotating() {
@@ -67,10 +70,10 @@ func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
 				backfeed.sites[i] = atEveryLevel(limitA(t.site(i), t.kv(section)))
 			}
 		}
-		return [2]*sum{merge([]*sum{either.atLeast(0), backfeed}), ground.atLeast(seen.any[study.Ground])}
+		return [2]*sum{merge([]*sum{either.atLeast(0), backfeed}), ground.atLeast(seen.any[study.Ground] + returnedA)}
 	}
 	onward := func(seen *sympathy) [2]*sum {
-		return [2]*sum{merge([]*sum{phase.atLeast(seen.onward[study.Phase]), t.newSum(seen.fedA)}), ground.atLeast(seen.onward[study.Ground])}
+		return [2]*sum{merge([]*sum{phase.atLeast(seen.onward[study.Phase]), t.newSum(seen.fedA)}), ground.atLeast(seen.onward[study.Ground] + returnedA)}
 	}
 	t.afterwards(func() {
 		if directional {
@@ -129,9 +132,10 @@ func (t *topology) drawn(section int, sub *subtree, directional bool) (phase, gr
 	for _, residual := range sub.returned {
 		imbalanceA = max(imbalanceA, t.imbalanceA(residual, nil))
 	}
-	imbalanceA += t.apartA(sub, imbalanceA)
+	imbalanceA += t.apartA(sub, imbalanceA, 1)
 	phase, ground = t.newSum(loadA), t.newSum(guard*t.rise(sub)*imbalanceA)
 	t.addSiteResiduals(ground, section, sub.sites)
+	ground.base += t.returnedSitesA(sub)
 
 	var exportA, supportA, chargingA float64
 	for _, i := range sub.sites {

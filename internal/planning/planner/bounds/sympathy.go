@@ -49,6 +49,9 @@ func (t *topology) addSympathy(seen *sympathy, section int, p place, lasting boo
 			} else if i == len(some) {
 				continue
 			}
+			if kind == study.Ground {
+				size += factor * sub.returnedStrayA
+			}
 			if seen.any[kind] = max(seen.any[kind], size); size <= seen.onward[kind] {
 				continue
 			}
@@ -85,13 +88,19 @@ func (t *topology) addSympathy(seen *sympathy, section int, p place, lasting boo
 				polarising = 0
 			}
 			residual := span{idleA.residual(), peakA.residual()}
-			note(study.Ground, residual, polarising)
+			hours := t.strayed(sub, peakA.minus(idleA))
+			noteHours := func(residual span) {
+				for _, hour := range hours {
+					note(study.Ground, span{residual[0] + hour[0], residual[1] + hour[1]}, polarising)
+				}
+			}
+			noteHours(residual)
 			for i := range sub.branches {
 				taken := span{0, sub.branches[i].takes(peak)}
 				if idleA.largest() >= negligibleA {
 					taken[0] = sub.branches[i].takes(idle)
 				}
-				note(study.Ground, residual.minus(taken), polarising)
+				noteHours(residual.minus(taken))
 			}
 		}
 	}

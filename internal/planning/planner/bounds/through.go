@@ -190,7 +190,7 @@ func (t *topology) addFault(peaks *[2]peak, primary, backup int, f place) {
 			if size := protection.Magnitude(phasor); size > most/2 || phase == 0 && p.kind == study.Ground {
 				s := t.newSum(guard * max(size, protection.Magnitude(seen(p.kind, loaded)[phase])/t.sections[backup].strongSag))
 				if p.kind == study.Ground {
-					s.base += lossA(t.sections[backup].branches, -phasor)
+					s.base += lossA(t.sections[backup].branches, -phasor) + swell*(t.sections[backup].strayA+t.sections[backup].returnedStrayA)
 				}
 				t.addInfeed(s, injectors, phasor, func(i int) complex128 { return seen(p.kind, gains[i])[phase] }, siteA)
 				p.sums = append(p.sums, s)
@@ -201,16 +201,29 @@ func (t *topology) addFault(peaks *[2]peak, primary, backup int, f place) {
 
 // addPairings notes what both relays see of a fault under load, with any one branch between them open.
 func (t *topology) addPairings(peaks *[2]peak, primary, backup int, between *subtree, f place) {
+	var idleA phases
 	for _, solver := range [...]*fault.Solver{t.strong, t.loaded} {
 		linear := f.solve(solver)
 		before, beyond := t.onward(backup, linear), t.onward(primary, linear)
 		primaryA := [2]float64{beyond.largest(), protection.Magnitude(beyond.residual())}
-		residualA := protection.Magnitude(before.residual())
 		if solver == t.strong && before.minus(beyond).largest() < negligibleA {
 			continue
 		}
-		for i := range between.branches {
-			residualA = max(residualA, protection.Magnitude(before.residual()-between.branches[i].takes(linear)))
+		hours := []span{{}}
+		if solver == t.strong {
+			idleA = before.minus(beyond)
+		} else if between.strayA > 0 && t.alike(primary, backup) {
+			hours = t.strayed(between, before.minus(beyond).minus(idleA))
+		}
+		var residualA float64
+		for i := -1; i < len(between.branches); i++ {
+			left := before.residual()
+			if i >= 0 {
+				left -= between.branches[i].takes(linear)
+			}
+			for _, hour := range hours {
+				residualA = max(residualA, protection.Magnitude(left+hour[1]))
+			}
 		}
 		peaks[study.Phase].loaded = append(peaks[study.Phase].loaded, pairing{t.withOutput(before, linear, primary, backup), primaryA})
 		peaks[study.Ground].loaded = append(peaks[study.Ground].loaded, pairing{residualA, primaryA})

@@ -196,10 +196,14 @@ func (t *topology) leastOf(section int, f fault.Fault, branches []branch) (least
 			}
 			atPeak := seen(kind, loaded)[phase]
 			idleA, peakA := protection.Magnitude(phasor)*sub.weakSag, protection.Magnitude(atPeak)
+			var strayA float64
+			if kind == study.Ground {
+				strayA = t.opposingA(sub, at, peakA-idleA)
+			}
 			if sub.heavy {
-				least[kind] = max(least[kind], min(blinded(idleA, phasor, gains), blinded(peakA, atPeak, peakGains)))
+				least[kind] = max(least[kind], min(blinded(idleA, phasor, gains), blinded(peakA, atPeak, peakGains))-strayA)
 			} else {
-				least[kind] = max(least[kind], blinded(min(idleA, peakA), phasor, gains))
+				least[kind] = max(least[kind], blinded(min(idleA, peakA), phasor, gains)-strayA)
 			}
 		}
 	}

@@ -18,7 +18,7 @@ import (
 // superposition loses half of them. So it solves the corners of the states, and takes off a share.
 type battery struct {
 	part *grid.Part
-	// corners has each of the states on each of the networks, which are the positions of the rings and the switchings of the shunts.
+	// corners has each of the states on each of the networks, which are the positions of the rings, the hours and the switchings of the shunts.
 	corners  []corner
 	networks []*fault.Network
 	states   []fault.State
@@ -28,8 +28,8 @@ type battery struct {
 
 // newBattery takes a part that is one island. Its corners have the least and the most load,
 // dark and in full sun, with the other batteries off, giving and charging.
-// Rings has the same island with each other position of its switches.
-func newBattery(part *grid.Part, rings ...*grid.Part) *battery {
+// Variants have the same island with each other position of its switches, and at each uneven hour.
+func newBattery(part *grid.Part, variants ...*grid.Part) *battery {
 	g, b := part.Grid, &battery{part: part}
 	for _, load := range [...]float64{g.Limits.MinLoad, g.Limits.MaxLoad} {
 		for _, outputs := range [...][2]float64{{0, 0}, {1, 1}, {1, -1}, {0, -1}} {
@@ -45,11 +45,11 @@ func newBattery(part *grid.Part, rings ...*grid.Part) *battery {
 		}
 	}
 	networks := part.Switchings()
-	for _, ring := range rings {
-		opened := *part
-		opened.Grid = new(*g)
-		opened.Grid.Lines = ring.Grid.Lines
-		networks = append(networks, opened.Switchings()...)
+	for _, variant := range variants {
+		varied := *part
+		varied.Grid = new(*g)
+		varied.Grid.Lines, varied.Grid.Loads = variant.Grid.Lines, variant.Grid.Loads
+		networks = append(networks, varied.Switchings()...)
 	}
 	wanted := b.listCorners()
 	for _, switched := range networks {

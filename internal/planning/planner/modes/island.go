@@ -73,7 +73,7 @@ func (p *part) islandWorld(index int) (*world, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := newBattery(limited, rings[1:]...)
+	b := newBattery(limited, append(rings[1:], bounds.Hours(alone)...)...)
 	if pu := b.capacitance(); pu > mostCapacitance {
 		return nil, fmt.Errorf("its capacitors draw %.0f%% of the battery's rating, and over %.0f%% they can resonate with it in a fault", 100*pu, 100*mostCapacitance)
 	}
