@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -237,6 +238,44 @@ func TestALogThatWasBegunTooLowIsSeenThoughItsFounderHasRestarted(t *testing.T) 
 	w.run(25 * time.Second)
 	begin(epoch0)
 	require.Greater(t, w.latest.Term, used.Epoch)
+}
+
+func TestALoneNodeShowsThatALogWasBegunTooLowThoughItsFounderHasRestarted(t *testing.T) {
+	bugtest.Open(t, "the zone waits to be begun")
+	p := chain(3)
+	zone := p.Zones[0]
+	zone.Relays = append(zone.Relays, slices.Repeat(zone.Relays[2:], 5)...) // so that one silent relay starts no canvass
+	w, field := worldOf(p), []node.ID{node.Site(0)}
+	for r := range zone.Relays {
+		id := node.Relay(0, r)
+		field, w.members[id] = append(field, id), &member{w: w, id: id}
+		w.members[id].start()
+	}
+	begin := func(origin time.Time) {
+		begun, err := w.beginAt(origin)
+		require.NoError(t, err)
+		require.True(t, begun.Now, "the zone waits to be begun")
+	}
+	w.wipe(w.agents()...)
+	begin(epoch0.Add(time.Hour))
+	w.run(time.Second)
+	used, lone := w.latest, w.members[field[len(field)-1]]
+	lone.cut = true
+	w.wipe(w.agents()...)
+	for _, id := range field[:len(field)-1] {
+		w.members[id].memory = nil
+		w.members[id].start()
+	}
+	begin(epoch0)
+	for _, id := range w.agents() {
+		w.members[id].start()
+		w.run(time.Second)
+	}
+	lone.cut = false
+	w.run(5 * time.Second)
+	begin(epoch0)
+	w.run(time.Second)
+	require.Greater(t, lone.epoch, used.Epoch)
 }
 
 func TestNoClockUsesUpTheNumbers(t *testing.T) {
