@@ -110,23 +110,43 @@ func TestOlderCopiesOfEveryDiskMakeAZoneWait(t *testing.T) {
 	}
 }
 
+// putBackUnseen restores the agents' disks while the API is cut off, and lets the zone pass the API's numbers.
+func (c *cluster) putBackUnseen(n *network, restore func()) {
+	defer n.cut(operator)()
+	others := slices.DeleteFunc(slices.Collect(maps.Keys(c.files)), func(id node.ID) bool { return id == operator })
+	for _, id := range others {
+		c.stops[id]()
+	}
+	restore()
+	for range 3 {
+		c.restart(others...)
+		time.Sleep(5 * time.Second)
+	}
+}
+
+func TestAnAPIThatWasOutOfReachRemovesAPassThatCameBack(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		c := running(t, n)
+		restore := c.snapshot()
+		c.must("DELETE", c.relay+"/pass"+longWait, "")
+		c.restart(operator) // so it has never seen the pass
+		c.leader()
+		c.putBackUnseen(n, restore)
+		c.await("a hold", func() bool {
+			return len(c.events("begun")) > 0 && *decoded[control.Zone](c, "GET", c.zone, "").Held || idle()
+		})
+		require.Empty(t, decoded[control.Relay](c, "GET", c.relay, "").Pass)
+	})
+}
+
 func TestAnAPIThatWasOutOfReachHoldsAZoneThatWentBack(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)
 		c := running(t, n)
 		restore := c.snapshot()
 		c.must("PUT", c.relay+"/hold"+longWait+"&by=Ada", "")
-		heal := n.cut(operator)
-		others := slices.DeleteFunc(slices.Collect(maps.Keys(c.files)), func(id node.ID) bool { return id == operator })
-		for _, id := range others {
-			c.stops[id]()
-		}
-		restore()
-		for range 3 { // until the zone has passed the API's numbers
-			c.restart(others...)
-			time.Sleep(5 * time.Second)
-		}
-		heal()
+		c.putBackUnseen(n, restore)
 		c.await("a hold", func() bool { return len(c.events("lost")) == 1 && *decoded[control.Zone](c, "GET", c.zone, "").Held })
 		require.Equal(t, "Ada", c.events("lost")[0].By)
 		require.Empty(t, c.events("released"))

@@ -145,8 +145,8 @@ func (d *Client) observe(from node.ID, delay time.Duration, body codec.Value) {
 			d.paging[z] = time.Now().Add(min(delay, slots*slotTime)) // which leaves half of a narrow link to the zone
 		}
 		if z.wentBack && view == z.view {
-			z.wentBack = false
-			go d.holdAfterLoss(z)
+			go d.holdAfterLoss(z, z.unordered)
+			z.wentBack, z.unordered = false, nil
 		}
 	}
 }

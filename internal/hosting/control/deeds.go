@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -19,8 +18,6 @@ type deeds struct {
 	copied ledger.Copy
 	// dates are those that came with the pages since the last view was taken.
 	dates []date
-	// wentBack is set from when the log is seen to have lost deeds until a hold is on its way.
-	wentBack bool
 }
 
 // date is a wire.Date on this machine's clock.
@@ -58,7 +55,7 @@ func (z *zone) compareDeeds(unseen span, before *wire.View) {
 	} else if z.book.Count() < told || forked {
 		z.notable(Event{At: unseen.to, Kind: "begun", Epoch: z.view.Certificate.Epoch, Text: "its log has been put back to an older one, so it is being held"})
 		z.announceLost(unseen.to, was)
-		z.wentBack = true
+		z.wentBack, z.unordered = true, append(z.unordered, z.unorderedPasses(before, z.view)...)
 		return
 	} else if z.book.Count() == told {
 		return
@@ -87,16 +84,6 @@ func (z *zone) compareDeeds(unseen span, before *wire.View) {
 			z.notable(d.Event)
 		}
 	}
-}
-
-// holdAfterLoss holds a zone that runs on an older log. Its agents would have waited, had a witness been in reach.
-func (d *Client) holdAfterLoss(z *zone) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	defer cancel()
-	_, err := d.order(ctx, z, wire.Ask{Place: []wire.Hold{ledger.Relearned.Hold}, Author: ledger.Relearned.Author})
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	z.wentBack = z.wentBack || err != nil
 }
 
 // holdsStill reports whether a book has a hold in force, as it may if a new log has carried that over.

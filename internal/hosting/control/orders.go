@@ -82,6 +82,7 @@ func (d *Client) orderAtPace(ctx context.Context, z *zone, order wire.Ask, arriv
 			order.Number, order.Given = d.operator.Next(), max(1, now-time.Since(arrived))
 		}
 		z.unconfirmed = &unconfirmed{order, now}
+		z.notePasses(&order)
 		d.asReading(z, &order, true) // so that each order has its event
 		request := d.operator.Order(z.ids, order, func(v *wire.View) {
 			d.mu.Lock()

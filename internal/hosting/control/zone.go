@@ -23,6 +23,7 @@ type zone struct {
 	stale bool
 	reading
 	deeds
+	continuity
 	// ordering is full while the zone is being given an order, and searching while its record has all the searches that it may.
 	ordering, searching chan struct{}
 	unconfirmed         *unconfirmed
@@ -76,6 +77,7 @@ func newZone(planned *plan.Zone, log *Log, now time.Time) *zone {
 	for r := range planned.Relays {
 		z.words[r].fuse, z.words[r].normal = planned.Relays[r].IsFuse(), planned.Relays[r].Default()
 	}
+	z.passOrders = map[int]uint64{}
 	z.ids, z.agents = node.Agents(planned), make([]agent, planned.Agents)
 	return z
 }
@@ -153,6 +155,7 @@ func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 		len(view.Relays) != len(z.plan.Relays) || len(view.Certificate.Groups) != len(view.Relays) || len(view.Sites) != len(z.plan.Sites) || view.Certificate.Leader != from || !fits(view.Modes, z.plan) {
 		return
 	}
+	z.checkLog(before, view)
 	if !z.takePage(view, a.origin) {
 		return // a reading has every hold
 	}

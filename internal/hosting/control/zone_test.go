@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
@@ -122,11 +121,35 @@ func TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones(t *testing.T) {
 }
 
 func TestALogThatWasPutBackToBeforeAPassWasRemovedIsSeen(t *testing.T) {
-	bugtest.Open(t, "Should be true")
 	now := time.Now()
 	z := newZone(&plan.Zone{Agents: 3, Relays: []plan.Relay{{Name: "head", Ladder: make([]protection.Settings, 2)}}}, newLog(1), now)
 	for term, pass := range []uint64{7, 0, 7} {
 		z.hear(now, 0, 0, &wire.View{Term: uint64(term), Read: 1, Certificate: &node.Certificate{Groups: []plan.Group{2}}, Relays: []wire.RelayView{{Pass: pass}}}, 2)
 	}
 	require.True(t, z.wentBack)
+}
+
+func TestALogThatLacksAnOrderIsSeenAndOneThatHasThemAllIsNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		later    wire.View
+		pass     uint64
+		wentBack bool
+	}{
+		"an election":                   {wire.View{Ordered: 5, Noted: 1}, 0, false},
+		"a pass that was ordered":       {wire.View{Ordered: 6}, 7, false},
+		"an order that is gone":         {wire.View{Ordered: 4, Noted: 1}, 0, true},
+		"an order in the place of one":  {wire.View{Ordered: 6, Noted: 1}, 0, true},
+		"an order that changed nothing": {wire.View{Ordered: 6, Noted: 1, Outcome: wire.Needless}, 0, false},
+	} {
+		now, book := time.Now(), ledger.Book{{Hold: wire.Hold{Subject: wire.ModeOrder}, Placed: 1}}
+		z := newZone(&plan.Zone{Agents: 3, Relays: []plan.Relay{{Ladder: make([]protection.Settings, 2)}}}, newLog(1), now)
+		z.notePasses(&wire.Ask{Number: 6, Passes: []wire.Pass{{Digest: 7}}})
+		for i, view := range []wire.View{{Ordered: 5, Noted: 1}, c.later, c.later} {
+			view.Term, view.Read, view.Count, view.Certificate = uint64(min(i, 1)), 1, 1, &node.Certificate{Groups: []plan.Group{2}}
+			view.Relays = []wire.RelayView{{HadPass: true, Pass: c.pass * view.Term}}
+			view.Notes, view.Page = book.Page(0, z.copied.Mark, 1000)
+			z.hear(now, 0, 0, &view, 2)
+		}
+		require.Equal(t, c.wentBack, z.wentBack, name)
+	}
 }

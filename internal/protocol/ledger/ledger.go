@@ -194,6 +194,12 @@ func (e *Entry) Pass(relay int) wire.Pass {
 	return wire.Pass{Relay: relay}
 }
 
+// HadPass reports whether a relay's pass has ever changed.
+func (e *Entry) HadPass(relay int) bool {
+	_, found := e.findPass(relay)
+	return found
+}
+
 // PutPass replaces a relay's pass.
 func (e *Entry) PutPass(p wire.Pass) {
 	if i, ok := e.findPass(p.Relay); ok {

@@ -1,0 +1,69 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// A zone whose disks were put back runs on if no witness is in reach, and may pass the client's epochs before it is
+// heard again. But every order comes from this client, so a log that lacks one, or has undone one, still shows.
+
+// continuity is what the client keeps in order to notice that, and to make the zone safe.
+type continuity struct {
+	// passOrders has, by relay, the number of the last order that gave it a pass.
+	passOrders map[int]uint64
+	// wentBack is set from when the log is seen to have lost deeds until a hold is on its way. unordered are the passes that go with that.
+	wentBack  bool
+	unordered []wire.Pass
+}
+
+func (p *continuity) notePasses(order *wire.Ask) {
+	for _, pass := range order.Passes {
+		if pass.Digest != 0 {
+			p.passOrders[pass.Relay] = order.Number
+		}
+	}
+}
+
+// unorderedPasses returns a removal for each pass that has come into a log between two views with no order.
+// A relay's first may be from an earlier life of the client.
+func (p *continuity) unorderedPasses(before, view *wire.View) (removals []wire.Pass) {
+	for r := range view.Relays {
+		was, is := &before.Relays[r], &view.Relays[r]
+		if is.Pass != 0 && is.Pass != was.Pass && (was.HadPass || was.Pass != 0) && p.passOrders[r] <= before.Ordered {
+			removals = append(removals, wire.Pass{Relay: r})
+		}
+	}
+	return removals
+}
+
+// checkLog has the book fetched again, as that of another log, if a view cannot follow from the last.
+func (z *zone) checkLog(before, view *wire.View) {
+	if before == nil || view.Began != before.Began {
+		return
+	}
+	for r := range view.Relays { // an earlier release does not say
+		view.Relays[r].HadPass = view.Relays[r].HadPass || before.Relays[r].HadPass || before.Relays[r].Pass != 0
+	}
+	if z.copied.Forked || view.Term == before.Term && !z.stale {
+		return
+	}
+	recounted := view.Ordered > before.Ordered && view.Outcome == wire.Taken && view.Noted != 0 && view.Count <= before.Count
+	if view.Ordered < before.Ordered || recounted || len(z.unorderedPasses(before, view)) > 0 {
+		z.copied = ledger.Copy{Mark: wire.Mark{Began: view.Began}, Forked: true}
+	}
+}
+
+// holdAfterLoss holds a zone that runs on an older log, and removes some passes. Its agents would have waited, had a witness been in reach.
+func (d *Client) holdAfterLoss(z *zone, removals []wire.Pass) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	if _, err := d.order(ctx, z, wire.Ask{Place: []wire.Hold{ledger.Relearned.Hold}, Author: ledger.Relearned.Author, Passes: removals}); err != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		z.wentBack, z.unordered = true, append(z.unordered, removals...)
+	}
+}
