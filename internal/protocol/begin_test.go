@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -241,7 +240,6 @@ func TestALogThatWasBegunTooLowIsSeenThoughItsFounderHasRestarted(t *testing.T) 
 }
 
 func TestALoneNodeShowsThatALogWasBegunTooLowThoughItsFounderHasRestarted(t *testing.T) {
-	bugtest.Open(t, "the zone waits to be begun")
 	p := chain(3)
 	zone := p.Zones[0]
 	zone.Relays = append(zone.Relays, slices.Repeat(zone.Relays[2:], 5)...) // so that one silent relay starts no canvass

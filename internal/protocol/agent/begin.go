@@ -87,7 +87,7 @@ func (a *Agent) begin(now node.Time) node.Time {
 		b.refusal = wire.Unbegun{Refused: b.base, Known: highest, By: by}
 	} else {
 		a.replica.Found(now, b.base, holds, modes)
-		a.replica.AwaitWitnesses(b.unheard)
+		a.replica.AwaitWitnesses(b.unheard...)
 	}
 	return node.Never
 }

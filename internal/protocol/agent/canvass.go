@@ -70,9 +70,6 @@ func (a *Agent) hearCanvass(now node.Time, m *link.Message, body codec.Value) {
 		if role := m.From.Role(); c.counting() && c.answered[m.From] < c.rounds && (role == node.RoleRelay || role == node.RoleSite) {
 			c.answered[m.From]++
 			c.Answers[kindOf(m.From)]++
-			if a.leader != nil && !a.leader.hasHeard(m.From) {
-				a.replica.HearStranded(m.From, body.Term)
-			}
 		}
 	case *wire.Canvass:
 		same := body.Term == c.Term && body.Number == c.Number
@@ -210,17 +207,6 @@ func (a *Agent) operated(since node.Time) bool {
 // unoperated reports whether this leader has an API, and has long been out of touch with it.
 func (a *Agent) unoperated(now node.Time) bool {
 	return len(a.canvass.operators) > 0 && now > a.leader.elected+unoperatedAfter && !a.operated(now-unoperatedAfter)
-}
-
-// hasHeard reports whether a node's present boot has reported in this term.
-func (l *leader) hasHeard(id node.ID) bool {
-	for r := range l.relays {
-		if l.relays[r].id == id {
-			return l.relays[r].answered
-		}
-	}
-	i, ours := l.siteAt[id.Index()]
-	return !ours || id.Role() != node.RoleSite || l.sites[i].answered
 }
 
 // ailing counts the relays that are being asked again if they are many, and likewise the sites.

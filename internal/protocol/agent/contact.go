@@ -18,6 +18,8 @@ const (
 	perAnswer = 3 * time.Millisecond
 	// maxUnconfirmed is more than the renewals in one round trip of the slowest link.
 	maxUnconfirmed = 12
+	// A node that has not followed the leader after strandedAfter is asked what it knows, since it follows no lower term.
+	strandedAfter = 2 * time.Second
 )
 
 // contact is the leader's conversation with one relay or site.
@@ -81,6 +83,9 @@ func (l *leader) asked(now node.Time, c *contact) {
 	patience := l.link.Patience(c.id)
 	if !c.awaited {
 		c.awaited, c.askedAt = true, now
+	}
+	if !c.answered && now-c.askedAt > strandedAfter {
+		l.replica.AwaitWitnesses(c.id)
 	}
 	c.silence = max(leastSilence, 3*patience+3*c.write)
 	c.retryAt = now + max(patience, min(longestRetry, patience<<(c.retries/2)))

@@ -44,8 +44,14 @@ func (r *Replica) AddWitnesses(ids ...node.ID) {
 	r.survey.witnesses = append(r.survey.witnesses, ids...)
 }
 
-// AwaitWitnesses goes on asking those that a new log was begun without. One may know a log that began higher.
-func (r *Replica) AwaitWitnesses(ids []node.ID) { r.survey.unheard = slices.Clone(ids) }
+// AwaitWitnesses asks nodes that have not followed this log until they answer. One may know a log that began higher.
+func (r *Replica) AwaitWitnesses(ids ...node.ID) {
+	for _, id := range ids {
+		if s := &r.survey; !slices.Contains(s.unheard, id) {
+			s.unheard = append(s.unheard, id)
+		}
+	}
+}
 
 // Distrust says that the stored state may not be the last that was written. Call it before the first step.
 func (r *Replica) Distrust() { r.recovery.distrusted = true }
@@ -121,13 +127,6 @@ func (r *Replica) HearWitness(now node.Time, from node.ID, known *wire.Recovery)
 	s.term, s.epoch, s.by, s.heard = max(s.term, known.Term), max(s.epoch, known.Epoch), from, now
 	if !r.recovery.adopted && s.outruns(r.tally().best) {
 		r.recovery.startOver(now) // that certificate may be newer than the agents' answers
-	}
-}
-
-// HearStranded takes in the term of a node that has never followed this leader, and will not if it knows a log that began higher.
-func (r *Replica) HearStranded(from node.ID, term uint64) {
-	if s := &r.survey; term > r.log.term+mostTerms {
-		s.term, s.by = term, from
 	}
 }
 
