@@ -176,15 +176,11 @@ func TestTheViewOfTheLargestZoneCrossesAShortQueue(t *testing.T) {
 	require.Equal(t, 1024, relays)
 }
 
-func TestAFollowerWhoseLinkGrowsLongKeepsUp(t *testing.T) {
-	w := newWorld(3)
-	w.clerk(t, 0).fill()
-	far, late := w.aliases["follower1"], map[node.Time][]datagram{}
-	run := func(d time.Duration) {
-		for i := range d / tick {
-			if i%10 == 0 {
-				w.setOutput(100 + int(i/10%2)*100)
-			}
+// distant returns how to run with 400 ms each way to one agent.
+func (w *world) distant(far node.ID) (run func(time.Duration)) {
+	late := map[node.Time][]datagram{}
+	return func(d time.Duration) {
+		for range d / tick {
 			w.runWithout(tick, func(d datagram) bool {
 				held := (d.to == far || d.from == far) && !slices.ContainsFunc(late[w.now], func(due datagram) bool { return &due.bytes[0] == &d.bytes[0] })
 				if held {
@@ -193,6 +189,41 @@ func TestAFollowerWhoseLinkGrowsLongKeepsUp(t *testing.T) {
 				return held
 			})
 			w.flying = append(w.flying, late[w.now]...)
+		}
+	}
+}
+
+func TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader(t *testing.T) {
+	bugtest.Open(t, "no epoch is certified")
+	w := newWorld(3)
+	c := w.clerk(t, 0)
+	c.fill()
+	run := w.distant(w.aliases["follower2"])
+	run(5 * time.Second)
+	who := wire.Author{By: strings.Repeat("𠮷", 60), Reason: strings.Repeat("𠮷", 200)}
+	for i := range 200 {
+		for _, order := range []wire.Ask{
+			{Release: []wire.Hold{zoneHold}, ID: fmt.Sprint(i), Author: who}, {Place: []wire.Hold{zoneHold}, ID: fmt.Sprint(ledger.MostHolds + i), Author: who},
+		} {
+			c.Start(c.Order([]node.ID{w.leader}, order, func(*wire.View) {}))
+			w.members[c.id].due = 0
+			run(10 * tick)
+		}
+	}
+	w.members[w.leader].machine = nil
+	term := w.latest.Term
+	run(20 * time.Second)
+	require.Greater(t, w.latest.Term, term, "no epoch is certified")
+}
+
+func TestAFollowerWhoseLinkGrowsLongKeepsUp(t *testing.T) {
+	w := newWorld(3)
+	w.clerk(t, 0).fill()
+	afar := w.distant(w.aliases["follower1"])
+	run := func(d time.Duration) {
+		for i := range d / (10 * tick) {
+			w.setOutput(100 + int(i%2)*100)
+			afar(10 * tick)
 		}
 	}
 	run(30 * time.Second)
