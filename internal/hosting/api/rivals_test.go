@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -103,5 +104,24 @@ func TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne(t *testing.T) {
 		givenUp.Wait()
 		require.False(t, decoded[control.Standing](c, "GET", "/v1/transfers/F1-to-F2", "").Connected)
 		require.Empty(t, c.events("ordered"), "it was never sent")
+	})
+}
+
+func TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken(t *testing.T) {
+	bugtest.Open(t, "the older request is in force")
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := running(t, w)
+		id := decoded[control.Standing](c, "GET", c.site, "").Node
+		for relay := range c.relays {
+			c.turn(relay, "pickup on") // so that the permit waits
+		}
+		older := make(chan control.Code)
+		go func() { older <- c.call("PUT", c.site+"/permit?wait=10s", output(1)).code }()
+		time.Sleep(1500 * time.Millisecond)
+		c.must("PUT", c.site+"/status", `{"connected": false}`)
+		c.restart(id)
+		code := <-older
+		require.False(t, decoded[control.Standing](c, "GET", c.site, "").Connected, "the older request is in force")
+		require.Equal(t, control.Superseded, code)
 	})
 }

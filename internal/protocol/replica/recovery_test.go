@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -47,4 +49,21 @@ func TestALogOfManyLargeEntriesIsSentInAFewDatagrams(t *testing.T) {
 	s.log = newLog(d, 3)
 	s.serve(s.now, s.others[0], new(wire.Recover))
 	require.InDelta(t, 75, len(s.flying), 5)
+}
+
+func TestOnlyAnswersThatFollowAWitnessCanShowThatALogIsOld(t *testing.T) {
+	bugtest.Open(t, "a late answer makes it give the log up")
+	for _, old := range []bool{false, true} {
+		s, witness := newStage(3), node.Relay(0, 0)
+		s.AddWitnesses(witness)
+		s.answer(forgetful, 1, 2)
+		late := s.delay(1, &forgetful)
+		s.answer(following, 1)
+		s.now += time.Millisecond
+		s.HearWitness(s.now, witness, &wire.Recovery{Term: 2, Epoch: 3})
+		late()
+		require.Zero(t, s.oldestBase, "a late answer makes it give the log up")
+		s.answer(map[bool]wire.Recovery{false: following, true: forgetful}[old], 1, 2)
+		require.Equal(t, old, s.oldestBase > 0)
+	}
 }
