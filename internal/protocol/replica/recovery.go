@@ -93,7 +93,7 @@ func (r *Replica) complain(now node.Time) {
 	}
 }
 
-// startOver forgets the answers so far, on meeting a new boot.
+// startOver forgets the answers so far, and takes none that was sent before now.
 func (rec *recovery) startOver(now node.Time) {
 	clear(rec.answers)
 	rec.met, rec.askAt = now, now

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
@@ -52,7 +51,6 @@ func TestALogOfManyLargeEntriesIsSentInAFewDatagrams(t *testing.T) {
 }
 
 func TestOnlyAnswersThatFollowAWitnessCanShowThatALogIsOld(t *testing.T) {
-	bugtest.Open(t, "a late answer makes it give the log up")
 	for _, old := range []bool{false, true} {
 		s, witness := newStage(3), node.Relay(0, 0)
 		s.AddWitnesses(witness)

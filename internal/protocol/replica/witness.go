@@ -79,11 +79,15 @@ func (r *Replica) witnessed(now node.Time, best *durable) bool {
 	if !s.begun {
 		s.begun, s.started, s.askAt, s.unheard = true, now, now, slices.Clone(s.witnesses)
 	}
-	if s.outruns(best) {
+	switch {
+	case !s.outruns(best):
+		return len(s.unheard) == 0 || !s.unanswered() && now >= r.surveyEnd()
+	case r.recovery.met < s.heard:
+		r.recovery.startOver(now) // that certificate may be newer than the agents' answers
+	default:
 		r.outdate(best.state.Began+1, s.by)
-		return false
 	}
-	return len(s.unheard) == 0 || !s.unanswered() && now >= r.surveyEnd()
+	return false
 }
 
 func (r *Replica) surveyEnd() node.Time { return r.survey.started + witnessWait + 4*r.RoundTrip() }
@@ -121,12 +125,8 @@ func (r *Replica) HearWitness(now node.Time, from node.ID, known *wire.Recovery)
 		s.started, s.askAt = now, min(s.askAt, now+witnessInterval)
 	}
 	s.unheard = slices.DeleteFunc(s.unheard, func(id node.ID) bool { return id == from })
-	if known.Term <= s.term && known.Epoch <= s.epoch {
-		return
-	}
-	s.term, s.epoch, s.by, s.heard = max(s.term, known.Term), max(s.epoch, known.Epoch), from, now
-	if !r.recovery.adopted && s.outruns(r.tally().best) {
-		r.recovery.startOver(now) // that certificate may be newer than the agents' answers
+	if known.Term > s.term || known.Epoch > s.epoch {
+		s.term, s.epoch, s.by, s.heard = max(s.term, known.Term), max(s.epoch, known.Epoch), from, now
 	}
 }
 
