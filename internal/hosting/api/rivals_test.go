@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -108,7 +107,6 @@ func TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne(t *testing.T) {
 }
 
 func TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken(t *testing.T) {
-	bugtest.Open(t, "the older request is in force")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, w)
 		id := decoded[control.Standing](c, "GET", c.site, "").Node

@@ -45,6 +45,7 @@ type Client struct {
 	slot     int
 	slotAt   node.Time
 	reports  reports
+	newest   newest
 
 	// mu also guards the operator's numbers.
 	mu    sync.Mutex
@@ -63,6 +64,7 @@ func New(n *service.Node, g *grid.Grid, p *plan.Plan) *Client {
 	p = n.Config.Roster.Number(p)
 	d := &Client{fed: fed, Plan: p, Grid: g, Events: newLog(len(p.Zones)), names: newNames(p), node: n, started: time.Now(), paging: map[*zone]time.Time{}}
 	d.reports.current, d.reports.next = map[int]*report{}, map[int]*report{}
+	d.newest.of = map[int]wish{}
 	d.operator = operator.New(n.Setup, d.observe)
 	for _, planned := range p.Zones {
 		d.zones = append(d.zones, newZone(planned, d.Events, time.Now()))

@@ -101,7 +101,7 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 		}
 		message.Number = d.next()
 	}
-	ask(ctx, d, &message, func(told *wire.Told) bool {
+	ask(ctx, d, d.newest.begin(index, &message), func(told *wire.Told) bool {
 		if told.Number != message.Number || len(told.Epochs) != len(site.Zones) {
 			return false
 		}

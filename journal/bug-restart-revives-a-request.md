@@ -1,0 +1,12 @@
+# A node's restart revived a request that had been overtaken
+
+**Found by** an independent test of the core.
+
+**Showed as** two feeders back on normal's groups under a tie's confirmed permit. An earlier withdrawal was still waiting when the tie's node restarted. A site's permit did the same.
+
+**Cause.** The API repeated a request until the node said that it was superseded, and the node's memory of the last number ends with its life.
+
+**Fix.** Once the API has begun a request for another status, each older one is sent as a mere question. That is decided as each repeat is encoded, so there is no window.
+Storing the number in the node was rejected: its disk may be lost, and the API knows already. Orders to a zone go one at a time, and their numbers are in its log.
+
+**Test.** `TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken`.
