@@ -70,6 +70,6 @@ Another independent reader did the same, by reading alone, but for the planted b
 | The timers' real-time bug, `begin-at-the-old-epoch` and `followAnyTerm` take out a second guard | Fair if that guard makes up for the bug, which was not tried. None is shown to be found alone |
 | Four cases have other events, and four wipe a node that they killed | The eight old cases pass on the sound build, so none was dropped for a real failure |
 | A withdrawn tie must not reach home, in `TestALockoutKeeps…` | Follows the new rule. **Loose:** open and away both passed. It now requires away |
-| A copy behind a shaper may queue 120 ms and a burst | **Loose by 78 ms:** the burst is credited to the queue and to the limit. The old case is as it was |
+| A copy behind a shaper may queue 120 ms and a burst | **Loose by 78 ms:** the burst is credited to the queue and to the limit. The old case is as it was. [Since tightened](bug-copy-overruns-a-shaper.md) |
 | `begin` leaps; only commissioning ends a doubt; no interim answer; an inverter's late write and timer; a bypassed relay's group | They follow the new rules, and are as strict |
 | The mended scripts | As strict, or stricter, with two exceptions. `operator-departing-site-unheard` starts from any saved status, not only off. `check-procedures` answers a question about a bypass, so a needless one would pass |

@@ -101,7 +101,7 @@ func (c *Copier) Step(now time.Time) (notes []Note, err error) {
 		}
 		if s.number != 0 {
 			s.patience *= 2
-			s.pace.end()
+			s.pace.end(s.asked)
 		}
 		if !s.resting && (s.number == 0 || s.inheritance == nil) {
 			s.rewind(now)
@@ -217,12 +217,15 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 	}
 	if current && len(n.Text) == pieceBytes {
 		s.pace.take(now, n.Size)
+		if soonest := now.Add(2 * longestTrain); s.due.Before(soonest) {
+			s.due = soonest // the rest may only be queued, and asking again would add to that
+		}
 	}
 	// Only one answer to a question leads to the next, or repeats would multiply.
 	if n.More || !current && (n.Number != 0 || !fits) {
 		return nil, nil
 	}
-	rest := s.pace.end()
+	rest := s.pace.end(s.asked)
 	if s.first = 0; n.Number == s.number {
 		s.patience = max(leastPatience, 2*now.Sub(s.asked))
 	}

@@ -232,7 +232,11 @@ func TestEveryAgentComesToHoldEachFile(t *testing.T) {
 
 func TestACopyLeavesRoomForHeartbeatsOnANarrowLink(t *testing.T) { copyOnANarrowLink(t, 0) }
 
-func TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough(t *testing.T) { copyOnANarrowLink(t, 2500) }
+func TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough(t *testing.T) {
+	for _, burst := range []time.Duration{2500, 4000, 16000} {
+		copyOnANarrowLink(t, burst)
+	}
+}
 
 func copyOnANarrowLink(t *testing.T, burst time.Duration) {
 	const perByte = 8 * time.Second / 256_000
@@ -245,7 +249,7 @@ func copyOnANarrowLink(t *testing.T, burst time.Duration) {
 		arrives time.Time
 	}
 	var queue []queued
-	free := noon
+	free := noon.Add(-burst * perByte) // the shaper starts full
 	for now := noon; now.Sub(noon) < 15*time.Second; now = now.Add(time.Millisecond) {
 		questions, err := copier.Step(now)
 		for ; len(queue) > 0 && !queue[0].arrives.After(now) && err == nil; queue = queue[1:] {
@@ -260,7 +264,7 @@ func copyOnANarrowLink(t *testing.T, burst time.Duration) {
 			for _, reply := range replies {
 				free = slices.MaxFunc([]time.Time{free, now.Add(-burst * perByte)}, time.Time.Compare).Add(time.Duration(100+len(reply.Text)) * perByte)
 				queue = append(queue, queued{reply.Text, free})
-				require.Less(t, free.Sub(now), 120*time.Millisecond+burst*perByte, "a heartbeat would be queued for so long")
+				require.Less(t, free.Sub(now), 120*time.Millisecond, "a heartbeat would be queued for so long")
 			}
 		}
 	}

@@ -7,6 +7,9 @@ const (
 	mostPieces = 16
 	// longestTrain is how long an answer's further pieces may take up a link, since heartbeats wait behind them.
 	longestTrain = 40 * time.Millisecond
+	// A short link gains little by more than fewPieces, and may be a narrow one whose shaper is letting a burst through.
+	// It gets another for each tripPerPiece.
+	fewPieces, tripPerPiece = 3, 2 * time.Millisecond
 	// What an answer shows of its link is taken to hold for lessonLasts more.
 	lessonLasts = 8
 )
@@ -34,8 +37,8 @@ func (p *pace) take(now time.Time, offset int64) {
 	p.came, p.reached = append(p.came, now), offset
 }
 
-// end takes in that the answer is over, or overdue. It returns how long to leave a narrow link to others.
-func (p *pace) end() (rest time.Duration) {
+// end takes in that the answer to a question is over, or overdue. It returns how long to leave a narrow link to others.
+func (p *pace) end(asked time.Time) (rest time.Duration) {
 	came := p.came
 	if p.came = p.came[:0]; len(came) < 2 {
 		p.extra = max(p.extra, len(came))
@@ -54,6 +57,6 @@ func (p *pace) end() (rest time.Duration) {
 	if p.narrow > 0 {
 		least, rest = max(least, p.gap), time.Duration(len(came))*p.gap/3
 	}
-	p.extra = min(p.extra+1, int(longestTrain/max(least, 1)), mostPieces-1)
+	p.extra = min(p.extra+1, int(longestTrain/max(least, 1)), mostPieces-1, fewPieces-1+int(max(0, came[0].Sub(asked))/tripPerPiece))
 	return rest
 }
