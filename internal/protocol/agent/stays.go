@@ -14,6 +14,8 @@ const (
 	// A report that was delayed dates a stay too late. A later one corrects that if it gains redateBy, and more than
 	// drift explains. On a slow link none may, so the leader asks for redateWithin, or for a few times a longer delay.
 	redateBy, redateWithin, redateDelays = 200 * time.Millisecond, 10 * time.Second, 5
+	// A delay of lateBy counts too, unless the link is known to be about that long.
+	lateBy = 100 * time.Millisecond
 )
 
 // stays is what the relays have said of their groups in this term, for operators and the record.
@@ -47,7 +49,7 @@ func (l *leader) hearStays(m *link.Message, body codec.Value) {
 		known.until = max(known.until, m.SentAfter-node.AtMost(report.Until))
 	}
 	heldUp := m.Arrived - m.SentAfter
-	if heldUp < redateBy {
+	if usual := m.Queued != link.Untimed && m.Queued < lateBy/2; heldUp < lateBy || usual && heldUp < redateBy {
 		heldUp = 0
 	}
 	for _, s := range report.Stays {
@@ -59,7 +61,11 @@ func (l *leader) hearStays(m *link.Message, body codec.Value) {
 		if told.Boot == known.Boot && told.Stay == known.Stay {
 			known.until, known.dated = max(known.until, told.until), known.dated || told.dated
 			told.from, told.until = min(told.from, known.from), known.until
-			if told.since > known.since-max(redateBy, s.Since-node.AtLeast(s.Since)) {
+			gain := redateBy
+			if known.HeldUp > 0 && told.HeldUp == 0 {
+				gain = lateBy
+			}
+			if told.since > known.since-max(gain, s.Since-node.AtLeast(s.Since)) {
 				continue
 			}
 		} else if told.Boot == known.Boot && told.Stay < known.Stay {
