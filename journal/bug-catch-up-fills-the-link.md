@@ -20,6 +20,6 @@ Limiting the entries on their way to a portion was tried too. Raft takes that li
 
 **Cost.** The largest state takes 8 s on such a link, and would take 4 at full speed. For some seconds after a long transfer, a dead leader is given up 200 ms later.
 
-**Left.** Five agents' heartbeats nearly fill such a link, so a relay may be moved to its default for a moment. A restarted API and the copies of the record together still end leases, at 256 kbit/s in two runs of three: each is paced apart, and one shared pace should cure it (`TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody`).
+**Left.** Five agents' heartbeats nearly fill such a link, so a relay may be moved to its default for a moment. [Pages of holds](bug-pages-fill-the-link.md) and [distant followers](bug-distant-follower.md) were mended later.
 
 **Tests.** `protocol/narrow_test.go`, `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough`.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -132,7 +131,6 @@ func TestAReaderThatRepeatsItselfFetchesTheHoldsOnThinLinksAndDisturbsNobody(t *
 }
 
 func TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody(t *testing.T) {
-	bugtest.Open(t, "should not contain")
 	fetchHolds(t, 128)
 }
 
@@ -143,7 +141,7 @@ func fetchHolds(t *testing.T, rate time.Duration) {
 	links, reader := &thinLinks{w, rate, 0, map[node.ID]node.Time{}, map[node.Time][]datagram{}}, w.clerk(t, 2)
 	links.run(8 * time.Second)
 	w.events = nil
-	for range 200 {
+	for range 200 * 256 / rate { // so that the holds need the same share of each link
 		reader.Start(&operator.Request{
 			To: w.agents(), Message: &wire.Ask{Read: reader.Next(), Hurry: true, Has: new(reader.copy.Mark)}, Pause: time.Second, Until: w.now + 100*tick,
 			Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
@@ -194,7 +192,6 @@ func (w *world) distant(far node.ID) (run func(time.Duration)) {
 }
 
 func TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader(t *testing.T) {
-	bugtest.Open(t, "no epoch is certified")
 	w := newWorld(3)
 	c := w.clerk(t, 0)
 	c.fill()

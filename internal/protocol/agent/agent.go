@@ -27,6 +27,7 @@ type Agent struct {
 	overheard map[int]node.Change
 	beginning beginning
 	canvass   canvass
+	room      room
 	timings   timings
 	troubles  wire.Troubles
 	// ordered is the zone whose pairs and moves say what waits for what.
@@ -68,6 +69,7 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 		if !a.replica.CatchesUp(now, m.From) { // its log has the link before its copy of the record does
 			a.hearQuestion(&m, body)
 		}
+		a.room.hear(m.Queued)
 		a.replica.Receive(now, &m, body)
 		a.followRole(now)
 	case role == node.RoleOperator:
@@ -111,7 +113,7 @@ func (a *Agent) Step(now node.Time) node.Time {
 	if a.leader != nil {
 		next = min(next, a.leader.step(now))
 		a.timings.follow(now, a.leader)
-		a.answerReads(now)
+		next = min(next, a.answerReads(now))
 	} else {
 		next = min(next, a.begin(now))
 	}

@@ -38,17 +38,32 @@ func (l *leader) putOff(m *link.Message, ask *wire.Ask) {
 }
 
 // answerReads answers those that a majority has confirmed. One view serves an operator's earlier reads too.
-func (a *Agent) answerReads(now node.Time) {
+// One of several pages waits for room on the link, so it returns when it is next due.
+func (a *Agent) answerReads(now node.Time) node.Time {
 	l := a.leader
 	for len(l.reads) > 0 && l.reads[0].arrived <= a.replica.Confirmed() {
 		r := l.reads[0]
-		l.reads = slices.Delete(l.reads, 0, 1)
-		if !slices.ContainsFunc(l.reads, func(later read) bool {
+		if !slices.ContainsFunc(l.reads[1:], func(later read) bool {
 			return later.by == r.by && later.number >= r.number && later.arrived <= a.replica.Confirmed()
 		}) {
+			if at := a.room.at(); now < at && a.pages(now, r) {
+				return at
+			}
 			a.show(now, r)
 		}
+		l.reads = slices.Delete(l.reads, 0, 1)
 	}
+	return node.Never
+}
+
+// pages reports whether a reader is due one of several pages of notes, which may be the last.
+func (a *Agent) pages(now node.Time, r read) bool {
+	if r.has == nil {
+		return false
+	}
+	saved := a.leader.saved
+	_, page := saved.Notes.Page(saved.Began, *r.has, a.link.Portion(r.by))
+	return page != nil && (page.Upto < saved.Notes.Count() || now < a.room.lastBy)
 }
 
 // show sends an operator a view of the zone.
@@ -66,10 +81,18 @@ func (a *Agent) show(now node.Time, r read) {
 			view.Moved = l.stays.moved
 			view.Moves, view.Missed = l.stays.after(r.moved)
 		}
-		if !l.shorten(now, r, view) {
+		paged := a.pages(now, r)
+		if (paged || r.has != nil && len(view.Moves) >= wire.KeptMoves/3) && !l.sendsLong(now, r) {
 			return
 		}
-		view.Saving, view.Settling = a.timings.saving, a.timings.settling
+		if paged {
+			a.room.paged, a.room.queued = now, 0
+		}
+		if paged && view.Page.Upto < l.saved.Notes.Count() {
+			a.room.lastBy, view.Moves = now+2*longestPageGap, nil // it takes nothing else from this one
+		} else {
+			view.Saving, view.Settling = a.timings.saving, a.timings.settling
+		}
 		l.describe(now, view)
 	} else if a.replica.Unbegun() {
 		view.Unbegun = new(a.beginning.refusal)
@@ -89,19 +112,12 @@ type longView struct {
 	againAt node.Time
 }
 
-// shorten keeps a reader that is catching up from filling a narrow link, since it repeats its question faster than that carries answers.
-// It reports whether the view is to be sent.
-func (l *leader) shorten(now node.Time, r read, view *wire.View) bool {
-	partial := view.Page != nil && view.Page.Upto < l.saved.Notes.Count()
-	if r.has == nil || !partial && len(view.Moves) < wire.KeptMoves/3 {
-		return true
-	}
+// sendsLong reports whether a long view is to be sent. A reader that is catching up repeats its question faster than a narrow link carries answers.
+func (l *leader) sendsLong(now node.Time, r read) bool {
 	if last := l.longViews[r.by]; last.has == *r.has && last.moved == r.moved && now < last.againAt {
 		return false
 	}
-	if l.longViews[r.by] = (longView{*r.has, r.moved, now + max(leastSilence, l.link.Patience(r.by))}); partial {
-		view.Moves = nil // it takes nothing else from this one
-	}
+	l.longViews[r.by] = longView{*r.has, r.moved, now + max(leastSilence, l.link.Patience(r.by))}
 	l.replica.WarnOfBulk(now)
 	return true
 }

@@ -8,6 +8,7 @@ package link
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -105,6 +106,14 @@ func (l *Link) RoundTrip(to node.ID) time.Duration {
 func (l *Link) LastTrip(to node.ID) time.Duration {
 	if p := l.peers[to]; p != nil && p.trips.count > 0 {
 		return p.trips.last[(p.trips.count-1)%len(p.trips.last)]
+	}
+	return 0
+}
+
+// LeastTrip is the least of the last few round trips to a peer, or 0 before any.
+func (l *Link) LeastTrip(to node.ID) time.Duration {
+	if p := l.peers[to]; p != nil && p.trips.count > 0 {
+		return slices.Min(p.trips.last[:min(p.trips.count, len(p.trips.last))])
 	}
 	return 0
 }

@@ -26,12 +26,17 @@ const LeastPortion = 1050
 // Portion is how much of something long may be on its way to a peer. All else waits
 // behind it, and every wait follows the round trip. So it fills a datagram, and up to three more on a long link.
 func (l *Link) Portion(to node.ID) int {
-	const tripPerDatagram = 20 * time.Millisecond
 	var trip time.Duration
-	if p := l.peers[to]; p != nil {
-		trip = p.trips.shortest.Trip
+	if p := l.peers[to]; p != nil { // a queue that lasts creeps into the shortest, and must not pass for length
+		trip = max(0, min(p.trips.shortest.Trip, 2*p.trips.shortest.Trip-p.trips.median))
 	}
-	return LeastPortion * int(min(fewParts, 1+trip/tripPerDatagram))
+	return min(fewParts*LeastPortion, PortionFor(trip))
+}
+
+// PortionFor is the most that it is worth sending in one round trip.
+func PortionFor(trip time.Duration) int {
+	const tripPerDatagram = 20 * time.Millisecond
+	return LeastPortion * (1 + int(trip/tripPerDatagram))
 }
 
 // A long message seldom arrives whole, since any loss spoils it and a burst overruns queues. So

@@ -13,7 +13,12 @@ import (
 // A long answer would overrun a narrow link's queue at each try, and be another by the next. So it
 // is kept as it was, and fetched a piece at a time. To recovery it is then one message that was slow.
 
-const longestRest = 500 * time.Millisecond
+const (
+	longestRest = 500 * time.Millisecond
+	// A piece that takes less than wideCost longer than an empty datagram shows a wide link. The next is doubled, up to widestPiece.
+	wideCost    = 30 * time.Millisecond
+	widestPiece = 16 * link.LeastPortion
+)
 
 // fetch is a long answer on its way, at either end.
 type fetch struct {
@@ -23,6 +28,26 @@ type fetch struct {
 	bytes   []byte
 	// againAt is when the next piece is due, or the one on its way is given up.
 	againAt node.Time
+	// The sender's piece at offset has a size. It first went at sentAt, if it has gone.
+	offset, size int
+	sent         bool
+	sentAt       node.Time
+	// trip is the least round trip since just before the first piece.
+	trip time.Duration
+}
+
+// advance takes in that what follows an offset is wanted, and reports whether the last piece showed a wide link.
+func (f *fetch) advance(now node.Time, offset int) (wide bool) {
+	if offset == f.offset {
+		return false
+	}
+	if wide = f.sent && now-f.sentAt < f.trip+wideCost; wide {
+		f.size = min(2*f.size, link.PortionFor(f.trip), widestPiece)
+	} else {
+		f.size /= 2
+	}
+	f.offset, f.sent = offset, false
+	return wide
 }
 
 // rest puts the next piece off for as long as the last was delayed, by its own length or a queue.
@@ -40,9 +65,16 @@ func (f *fetch) add(piece *wire.Piece) (whole bool) {
 	return piece.Last
 }
 
-func (r *Replica) pieceOf(f *fetch, to node.ID, offset int) *wire.Piece {
-	size, rest := r.link.Portion(to), f.bytes[min(offset, len(f.bytes)):]
-	return &wire.Piece{Fetch: f.number, Offset: offset, Bytes: rest[:min(len(rest), size)], Last: len(rest) <= size}
+// pieceOf returns the piece that is due. A repeat is the same, so that it fills the gaps in the last.
+func (r *Replica) pieceOf(now node.Time, f *fetch, to node.ID) *wire.Piece {
+	if trip := r.link.LeastTrip(to); f.size == 0 || trip < f.trip {
+		f.trip = trip
+	}
+	if !f.sent {
+		f.size, f.sent, f.sentAt = max(f.size, r.link.Portion(to)), true, now
+	}
+	rest := f.bytes[min(f.offset, len(f.bytes)):]
+	return &wire.Piece{Fetch: f.number, Offset: f.offset, Bytes: rest[:min(len(rest), f.size)], Last: len(rest) <= f.size}
 }
 
 func (r *Replica) sendPiece(now node.Time, to node.ID, piece *wire.Piece) {
@@ -79,7 +111,8 @@ func (r *Replica) serve(now node.Time, to node.ID, asked *wire.Recover) {
 		*f = fetch{number: asked.Fetch, bytes: codec.AppendMessage(nil, reply)}
 	}
 	if asked.Fetch == f.number {
-		r.sendPiece(now, to, r.pieceOf(f, to, asked.Offset))
+		f.advance(now, asked.Offset)
+		r.sendPiece(now, to, r.pieceOf(now, f, to))
 	}
 }
 

@@ -120,6 +120,9 @@ func (r *Replica) repair() time.Duration { return max(leastRepair, r.RoundTrip()
 func (r *Replica) beatAt() node.Time {
 	g := &r.leaderState
 	repair := r.repair()
+	if g.beaten < g.bulkUntil && !g.brisk {
+		repair = max(repair, longestLag) // an answer is then only in the queue, which repeats would lengthen
+	}
 	switch {
 	case g.hurried:
 		return g.beaten + time.Millisecond

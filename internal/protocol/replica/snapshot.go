@@ -17,8 +17,6 @@ type offer struct {
 	// possible is set once the follower has shown that it takes Pieces, and heard once it has spoken since the last.
 	possible, heard bool
 	fetch
-	// taken is how much of it the follower has.
-	taken int
 }
 
 // sendSnapshot sends the message that has a snapshot, or keeps it for offerPieces.
@@ -30,7 +28,7 @@ func (r *Replica) sendSnapshot(now node.Time, to node.ID, message *wire.Raft) {
 		return
 	}
 	r.fetches++
-	o.fetch, o.taken = fetch{number: r.fetches, bytes: codec.AppendMessage(nil, message)}, 0
+	o.fetch = fetch{number: r.fetches, bytes: codec.AppendMessage(nil, message)}
 }
 
 // endOffer has Raft go on as if the snapshot had arrived. If it has not, the follower's next refusal brings another.
@@ -49,7 +47,7 @@ func (r *Replica) offerPieces(now node.Time) node.Time {
 			next = min(next, o.againAt)
 		default:
 			o.heard, o.againAt = false, now+max(r.link.Patience(id), longestRecoveryRetry)
-			piece := r.pieceOf(&o.fetch, id, o.taken)
+			piece := r.pieceOf(now, &o.fetch, id)
 			piece.Snapshot = true
 			r.sendPiece(now, id, piece)
 		}
@@ -63,12 +61,13 @@ func (r *Replica) takeReceipt(m *link.Message, receipt *wire.Piece) {
 		return
 	}
 	switch o := &r.leaderState.offers[m.From.Index()]; {
-	case receipt.Fetch != o.number || receipt.Offset <= o.taken:
+	case receipt.Fetch != o.number || receipt.Offset <= o.offset:
 	case receipt.Offset >= len(o.bytes):
 		r.endOffer(m.From)
 	default:
-		o.taken, o.heard = receipt.Offset, true
-		o.rest(m)
+		if o.heard, o.againAt = true, m.Arrived; !o.advance(m.Arrived, receipt.Offset) {
+			o.rest(m)
+		}
 	}
 }
 
