@@ -13,6 +13,6 @@ And an identity that came with a reload reached the disk only after a restart (`
 
 A site's hold that was repeated after it had gone to only one zone got another id in the rest (`TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones`).
 
-**Left.** Orders for passes are not counted, so the API misses a lost removal of one (`TestALogThatWasPutBackToBeforeAPassWasRemovedIsSeen`). Counting them would cure it.
+A lost removal of a pass was [mended later](bug-pass-comes-back.md).
 
 **Test.** `TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen`.

@@ -11,12 +11,12 @@ Relays and sites then store the last term that they followed, and their epoch on
 
 A test of that fix began a zone too low while its field was away. So no life of a node follows a lower term, and the founder goes on asking those that it has not heard.
 One that knows a higher log sends the zone back to be begun (`TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain`). A machine forgets the terms of another deployment.
-The founder forgot them when it restarted, so a leader that canvasses a silent field heeds such a term too (`TestALogThatWasBegunTooLowIsSeenThoughItsFounderHasRestarted`).
+The founder forgot them when it restarted, so [any leader asks](bug-lone-node-stays-silent.md) a node that does not follow it.
 An agent that was sent back like that forgot that its log was labelled, and set its own record aside as a stranger's. It now remembers.
 
 **Cost.** A small write at each election, and one a minute on a busy zone.
 
-**Left.** Every machine's disk is put back together, or the field's folders are lost too (`TestDisksOfEveryMachineThatArePutBackTogetherAreSeen`). Nothing then differs from a power cut at the time of the copies.
+**Left.** Every machine's disk is put back together, or the field's folders are lost too (`TestDisksOfEveryMachineThatArePutBackTogetherAreSeen`). [No fix exists](what-the-log-cannot-know.md).
 A node whose own folder is lost cannot tell an old plan either (`TestAnOldPlanIsRefusedThoughTheDataFolderIsLost`): it has what it had at its first start. Agents on the new plan still refuse it.
 
 **Tests.** `TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock`, `TestAZoneThatWasOnceBegunOnAFastClockCanBeBegunAgain`, `TestNoClockUsesUpTheNumbers`, `TestOldDisksAreSeenAfterABlackout`.

@@ -19,6 +19,6 @@ before an order goes to a node, if another has come meanwhile.
 Another delayed the acknowledgement by 1.8 s. The client gave up meanwhile, its hold was placed again, and the old release then took that acknowledgement for proof.
 A proof counts only for orders that had arrived when it began, and is made again if a later one has passed (`TestAProofShowsNothingAboutAnOrderThatPassesMeanwhile`).
 
-**Left.** A client behind a proxy that sends no ticket.
+**Left.** A client behind a proxy that sends no ticket. [No fix exists](what-the-log-cannot-know.md).
 
 **Tests.** `hosting/api/late_test.go`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne`.

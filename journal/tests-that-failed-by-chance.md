@@ -91,3 +91,4 @@ write in a pickup. One cluster for each two cores had changed only concurrency. 
 so that wait could end too soon. The test now waits 100 ms, and requires `not_saved`, which shows that the node has the status. It then passed 48 runs of 48.
 
 The API's tests also hung once, at 74b5957, with a request outstanding. That was not traced, and has not come again since the API stopped sending `100 Continue`.
+A later reading found no wait in today's API that lacks a deadline. The tests' requests had none, so in virtual time a lost answer would spin for ever. They now fail after five minutes, with their address.
