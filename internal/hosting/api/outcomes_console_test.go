@@ -126,8 +126,8 @@ func TestAReloadDoesNotHideAnOrderThatWaits(t *testing.T) {
 		press(tab, "Hold "+c.plan.Zones[0].Name)
 		sign(tab, "Ada", "pole 12")
 		tab.Await(outcome("waiting", "Hold"))
-		tab.Eval(`window.old = true; location.reload()`)
-		tab.Await("!window.old && " + outcome("failed", "Hold "+c.plan.Zones[0].Name+": NOT KNOWN"))
+		tab.Reload()
+		tab.Await(outcome("failed", "Hold "+c.plan.Zones[0].Name+": NOT KNOWN"))
 	})
 }
 
@@ -141,8 +141,8 @@ func TestAReinstatementsOutcomeFollowsItsRelay(t *testing.T) {
 		press(tab, "Reinstate "+name)
 		sign(tab, "Ada", "it is mended")
 		tab.Await(outcome("failed", "ask again"))
-		tab.Eval(`window.old = true; location.reload()`)
-		tab.Await("!window.old && " + outcome("failed", "NOT KNOWN TO BE CURRENT") + " && " + shows("ask again"))
+		tab.Reload()
+		tab.Await(outcome("failed", "NOT KNOWN TO BE CURRENT") + " && " + shows("ask again"))
 
 		c.start(id)
 		press(tab, "Reinstate "+name)

@@ -127,6 +127,17 @@ func (tab *Tab) Open(address string) {
 	})
 }
 
+// Reload loads the page again, and waits for its document as Open does.
+func (tab *Tab) Reload() {
+	tab.t.Helper()
+	before := tab.loaded
+	tab.call("Page.reload", nil)
+	tab.Until("the page to load again", func() bool {
+		tab.call("Page.enable", nil)
+		return tab.loaded != before
+	})
+}
+
 // Eval returns the value of a JavaScript expression, or of its promise.
 func (tab *Tab) Eval(expression string) any {
 	tab.t.Helper()
