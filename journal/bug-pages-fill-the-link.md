@@ -8,7 +8,7 @@
 |---|---|
 | Pages went as fast as they were asked for, whatever else was on the link | They are three times as far apart as a heartbeat is delayed, and at most 1 s. Heartbeats wait behind snapshots and copies too, so that is one shared pace |
 | A heartbeat that was only queued was repeated every 30 ms | Every 100 ms while something long is going |
-| A lasting queue crept into the shortest round trip, so pages grew to four datagrams | A portion does not grow while the usual trip is far above the shortest |
+| A lasting queue crept into the shortest round trip, so pages grew to four datagrams | A portion does not grow while the usual trip is far above the shortest, and under 300 ms. Without that limit a long link with jitter took over 30 s for its holds |
 | The last page was neither paced nor spared its repeats | It is, if it follows others |
 
 A read waits for its turn and is not dropped, or each page would cost the API a round of 300 ms.

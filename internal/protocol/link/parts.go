@@ -26,9 +26,13 @@ const LeastPortion = 1050
 // Portion is how much of something long may be on its way to a peer. All else waits
 // behind it, and every wait follows the round trip. So it fills a datagram, and up to three more on a long link.
 func (l *Link) Portion(to node.ID) int {
+	const beyondNarrow = 300 * time.Millisecond
 	var trip time.Duration
-	if p := l.peers[to]; p != nil { // a queue that lasts creeps into the shortest, and must not pass for length
-		trip = max(0, min(p.trips.shortest.Trip, 2*p.trips.shortest.Trip-p.trips.median))
+	if p := l.peers[to]; p != nil {
+		// A page's own time on a narrow link creeps into the shortest trip, and must not pass for length.
+		if trip = p.trips.shortest.Trip; p.trips.median < beyondNarrow {
+			trip = max(0, min(trip, 2*trip-p.trips.median))
+		}
 	}
 	return min(fewParts*LeastPortion, PortionFor(trip))
 }
