@@ -15,9 +15,7 @@ An order's age is judged to within one reading, about 250 ms, since one that fol
 
 ## A visit that nobody reads
 
-A person can come and go at open switchgear while its gateway is down, and that looks just like a plain restart. Voiding the order at every restart would leave a
-feeder dead each time, and a withdrawal that waits must still close at home. So the order lapses after 10 s unread, which is less than any work on a line takes.
-The node times a pause, and the zone's leader a dead node (`TestAnOrderLapsesIfItsSwitchStandsOpenUnreadForLong`). A shorter outage, or one that takes the agents too, stays a known issue.
+That has [its own page](bug-visit-while-the-gateway-is-down.md).
 
 ## What the search then found
 

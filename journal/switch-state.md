@@ -21,7 +21,7 @@ The `blind` model fails for want of that:
 - A person comes and goes at switchgear that is open already, while its gateway is down.
 - The gateway dies as it closes at home, and the section trips and is reset before it is back. Logging that use first would not help with the case above, and a live island must rejoin with no agent.
 
-`local` that is still on at the next reading halts the switch in each of them.
+Both are now closed by [giving up the order](bug-visit-while-the-gateway-is-down.md) of switchgear that is found open.
 
 The log alone was not enough either: a gateway that was cut off, saw a lockout and restarted took up the older order. So its own disk has its last state, which can only void one.
 

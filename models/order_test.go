@@ -8,7 +8,7 @@ func orderChecks() []check {
 		{watched, "", holds},
 
 		{watched, "WITHOUT=FOUND_IS_NO_ORDER", unordered},
-		{watched, "WITHOUT=LOG_USE_FIRST", unordered},
+		{watched, "WITHOUT=OPEN_LAPSES", unordered},
 		{watched, "WITHOUT=HALT_WHEN_OPENED", unordered},
 		{watched, "WITHOUT=READ_BEFORE_MOVE", unordered},
 		{watched, "WITHOUT=REMEMBER_HALT", unordered},

@@ -72,11 +72,15 @@ func TestASwitchSaysNothingWhileAMoveMayLand(t *testing.T) {
 	m.memory = nil
 	s := site.StartSwitch(w.now, m.config(), site.SpecOf(w.plan, 1), 50*tick, slow)
 	m.machine, m.gear.command = s, nil
+	reading := device.SwitchReading{Position: plan.Open}
 	answer := func(outcome device.Outcome) {
 		w.run(60 * tick)
-		s.Answered(w.now, device.SwitchAnswer{Outcome: outcome, Reading: &device.SwitchReading{Position: plan.Open, Asks: true}})
+		s.Answered(w.now, device.SwitchAnswer{Outcome: outcome, Reading: new(reading)})
 		m.due = 0
 	}
+	answer(device.Done)
+	reading.Asks = true
+	s.Changed(w.now)
 	answer(device.Done)
 	u.meet(boundary)
 	u.permitAway(1000)

@@ -13,6 +13,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // These tests are of what becomes of a switch's order. s1 is an island's boundary, which isolates the chain, and s2 a tie that the chain supplies.
@@ -71,21 +72,39 @@ func TestARequestThatIsFoundOnIsNoOrder(t *testing.T) {
 	require.Contains(t, strings.Join(w.events, ""), "is refused: "+node.NoOrder.String())
 }
 
-func TestAnUnusedOrderOutlastsRestarts(t *testing.T) {
+func TestAnUnusedOrderOutlastsRestartsWhileItsSwitchIsClosed(t *testing.T) {
 	w := withTie()
-	w.play(t, "output 900; run 2s; pickup r0.0; ask s1; run 1s")
-	require.Equal(t, plan.Open, w.position(boundary))
+	w.play(t, "cut r0.1; ask s1; run 1s")
 	w.shake(boundary)
-	w.play(t, "dropout r0.0; run 2s")
+	w.play(t, "heal r0.1; run 2s")
 	require.Equal(t, plan.Away, w.position(boundary))
+	w.play(t, "cut r0.1; withdraw s1; run 1s")
+	w.shake(boundary)
+	w.play(t, "heal r0.1; run 2s")
+	require.Equal(t, plan.Home, w.position(boundary))
 }
 
-func TestAWithdrawalOutlastsRestarts(t *testing.T) {
-	w := withTie()
-	w.play(t, "ask s1; run 1s; pickup r0.0; withdraw s1; run 1s")
-	w.shake(boundary)
-	w.play(t, "dropout r0.0; run 2s")
-	require.Equal(t, plan.Home, w.position(boundary))
+// halfway has stories that leave the boundary open, on its way to each position.
+var halfway = map[plan.Position]string{plan.Away: "output 900; run 2s; pickup r0.0; ask s1; run 1s", plan.Home: "ask s1; run 1s; pickup r0.0; withdraw s1; run 1s"}
+
+func TestAnOpenSwitchsOrderOutlastsItsLeader(t *testing.T) {
+	for to, story := range halfway {
+		w := withTie()
+		w.play(t, story)
+		require.Equal(t, plan.Open, w.position(boundary))
+		w.replaceLeader(t)
+		w.play(t, "run 15s; dropout r0.0; run 2s")
+		require.Equal(t, to, w.position(boundary))
+	}
+}
+
+// orderAgain is an operator's order, which a switch's request need not show as a change.
+func (w *world) orderAgain(t *testing.T, id node.ID, to plan.Position) {
+	status := new(plan.Status)
+	if to == plan.Away {
+		status = &plan.Status{Connected: true, Output: plan.FullOutput}
+	}
+	ask(t, w, &wire.Tell{Number: 1, Status: status}, func(told *wire.Told) bool { return !told.Untaken }, id)
 }
 
 func TestAnOrderIsUsedOnceThoughNoZoneHearsThatItWas(t *testing.T) {
@@ -130,8 +149,15 @@ func TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder(t *testing.
 
 // The pause is at each instant of a transfer in turn. What was sent to the node waits for it, as does a reading.
 func TestNoMoveRestsOnAReadingFromBeforeAPause(t *testing.T) {
+	pauseAtEachInstant(t, planWithTie())
+	live := planWithTie() // it calls no roll, which would hide an old reading
+	live.Zones[0].Modes[1].Isolated = false
+	pauseAtEachInstant(t, live)
+}
+
+func pauseAtEachInstant(t *testing.T, p *plan.Plan) {
 	for after := time.Duration(0); ; after += tick {
-		w := withTie()
+		w := worldOf(p)
 		w.play(t, "ask s1")
 		w.run(after)
 		m := w.members[boundary]
@@ -141,6 +167,11 @@ func TestNoMoveRestsOnAReadingFromBeforeAPause(t *testing.T) {
 		}
 		m.pauseFor(5*time.Second, func() { m.gear.Asks = false })
 		require.NotContains(t, w.moves(boundary, time.Second), plan.Away, "paused after %v", after)
+		if w.position(boundary) == plan.Open {
+			require.Equal(t, node.Halted, w.view(t).Sites[1].Course.State)
+			w.orderAgain(t, boundary, plan.Home)
+			w.run(time.Second)
+		}
 		require.Equal(t, plan.Home, w.position(boundary))
 	}
 }
@@ -189,7 +220,8 @@ func TestASectionStaysOpenWhileAnotherSwitchNeedsIt(t *testing.T) {
 		w.members[boundary].handle(plan.Open, false) // the two share a line
 		w.play(t, "withdraw s1; run 1s")
 		w.shake(boundary)
-		require.Equal(t, plan.Open, w.position(boundary))
+		w.orderAgain(t, boundary, plan.Home)
+		w.stays(t, boundary, plan.Open)
 		w.play(t, "withdraw s2; run 2s")
 		require.Equal(t, plan.Home, w.position(boundary))
 	}
@@ -254,6 +286,15 @@ func TestALockoutThatNoZoneHeardOfOutlastsARestart(t *testing.T) {
 	}
 }
 
+func TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand(t *testing.T) {
+	w := withTie()
+	w.play(t, "cut r0.1; ask s1; run 1s; cut s1")
+	w.members[boundary].handle(plan.Open, true)
+	w.members[boundary].handle(plan.Home, false)
+	w.play(t, "start s1; heal s1 r0.1")
+	w.stays(t, boundary, plan.Home)
+}
+
 func TestEventsDoNotKeepSwitchgearFromMoving(t *testing.T) {
 	w := withTie()
 	w.play(t, "ask s1")
@@ -265,13 +306,41 @@ func TestEventsDoNotKeepSwitchgearFromMoving(t *testing.T) {
 }
 
 func TestAVisitToOpenSwitchgearThatItsGatewayMissesStopsItsOrder(t *testing.T) {
-	bugtest.Open(t, "it closed after the visit")
+	for to, story := range halfway {
+		for _, down := range []string{"s1", "s1 leader follower1 follower2", "paused"} {
+			w := withTie()
+			m := w.members[boundary]
+			if w.play(t, story); down == "paused" {
+				m.pauseFor(1500*tick, func() {})
+			} else {
+				w.play(t, "kill "+down)
+				m.handle(plan.Open, true)
+				m.handle(plan.Open, false)
+				w.play(t, "start "+down)
+			}
+			w.play(t, "dropout r0.0; run 3s")
+			require.Equal(t, plan.Open, w.position(boundary), "it closed after the visit: %s, %s", story, down)
+			require.Equal(t, node.Unwatched, w.view(t).Sites[1].Course.Reason)
+			w.orderAgain(t, boundary, to)
+			w.run(3 * time.Second)
+			require.Equal(t, to, w.position(boundary), "%s, %s", story, down)
+		}
+	}
+}
+
+func TestSwitchgearThatShowsNoPositionAsItTravelsKeepsItsOrder(t *testing.T) {
 	w := withTie()
-	w.play(t, "output 900; run 2s; pickup r0.0; ask s1; run 1s; kill s1")
-	w.members[boundary].handle(plan.Open, true)
-	w.members[boundary].handle(w.position(boundary), false)
-	w.play(t, "start s1; dropout r0.0; run 3s")
-	require.Equal(t, plan.Open, w.position(boundary), "it closed after the visit")
+	m := w.members[boundary]
+	m.machine, m.gear.command = site.StartSwitch(w.now, m.config(), site.SpecOf(w.plan, 1), 5*time.Second, &m.gear), nil
+	w.play(t, "run 6s; ask s1")
+	for m.gear.command == nil || !m.gear.command.Move {
+		w.run(tick)
+	}
+	m.gear.lag = 4 * time.Second
+	w.run(3900 * tick)
+	m.gear.lag = 0
+	w.run(7 * time.Second)
+	require.Equal(t, plan.Away, w.position(boundary))
 }
 
 func TestASectionClosesAgainThoughARelayIsLostAsItOpens(t *testing.T) {

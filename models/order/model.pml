@@ -1,13 +1,14 @@
 /* protocol/site/course.go. A switch closes only on an order that is still unused, whatever restarts.
  * The model of modes has the permits, so here they are always given. The zone's log and the node's disk are one each.
  * Unless BLIND, the node reads its switchgear between any two things that others do to it, and no disk is lost
- * that knows more than the log. But once it has seen a lockout, that may end and the request may change unread. */
+ * that knows more than the log. But once it has seen a lockout, that may end and the request may change unread,
+ * and a person may come and go at open switchgear while the node is down. */
 
 #include "../common.pml"
 
 /* Rules. */
 #define FOUND_IS_NO_ORDER 1
-#define LOG_USE_FIRST 2
+#define OPEN_LAPSES 2
 #define HALT_WHEN_OPENED 3
 #define READ_BEFORE_MOVE 4
 #define REMEMBER_HALT 5
@@ -33,8 +34,6 @@ mtype seen = Home, state = Idle, logged = Idle, kept = Idle;
 bool asked, ours, manned, early, spoilt;
 
 #define ORDERED(s) (s == Requested || s == Closing)
-#define UNUSED(s) (s == Requested || s == Closing && at == Home)
-#define WITHDRAWN(s) (s != Idle && s != Halted && (s != Void || !RULE(SEEN_AFTER_HALT)))
 #define OWN(holds) (!RULE(REMEMBER_HALT) || holds)
 
 inline keep() { when(state != Unrecalled, kept = state) }
@@ -71,8 +70,8 @@ inline read(first, bidden) {
 
 inline recall() {
 	if
-	:: !asked -> state = (WITHDRAWN(logged) && OWN(WITHDRAWN(kept)) -> Returning : Halted)
-	:: else -> state = (!RULE(FOUND_IS_NO_ORDER) || UNUSED(logged) && OWN(UNUSED(kept)) -> Requested : Void)
+	:: !asked -> state = (!RULE(OPEN_LAPSES) && logged == Returning && kept == Returning -> Returning : Halted)
+	:: else -> state = (!RULE(FOUND_IS_NO_ORDER) || (seen == Home || !RULE(OPEN_LAPSES)) && ORDERED(logged) && OWN(ORDERED(kept)) -> Requested : Void)
 	fi;
 	keep()
 }
@@ -103,6 +102,9 @@ end:
 	/* A person comes while it is open, or it locks out. That lasts until the node has seen it. */
 	:: atomic { at == Open && !locked && MAY_HAPPEN -> locked = true; order = 0; wordOver = word != 0; writeOver = write != 0; unread = true }
 	:: atomic { locked && (BLIND || manned) -> locked = false; unread = true }
+	/* They may leave it closed at home. Or they come and go while the node is down. */
+	:: atomic { at == Open && locked && manned && !unread && !write -> at = Home; locked = false; unread = true }
+	:: atomic { at == Open && !UP && !unread && !write -> order = 0; wordOver = word != 0 }
 	/* An operator's word waits for the node, which writes the request if that differs. Slow switchgear takes it later. */
 	:: atomic { !word && at == Open -> if :: word = Home :: word = Away fi; wordOver = locked }
 	:: atomic { word && AT_REST && !locked && at == Open ->
@@ -126,7 +128,7 @@ end:
 	:: atomic { ORDERED(state) && !unread -> state = Void; keep(); logged = Void; order = 0 }
 	:: atomic { state == Requested -> state = Closing; keep() }
 	:: atomic { FRESH && ORDERED(state) && seen == Home -> move(Open) }
-	:: atomic { FRESH && state == Closing && seen == Open && (logged == Closing || !RULE(LOG_USE_FIRST)) -> move(Away) }
+	:: atomic { FRESH && state == Closing && seen == Open && logged == Closing -> move(Away) }
 	:: atomic { FRESH && state == Returning && seen == Away -> move(Open) }
 	:: atomic { FRESH && state == Returning && seen == Open -> move(Home) }
 	od

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -129,6 +130,9 @@ func TestSwitchgearClosesOnlyOnceItsRelaysAreReady(t *testing.T) {
 
 				g.turn("late 100ms") // from now on it hangs up on each write, and then obeys it
 				g.start(mover)
+				time.Sleep(10 * time.Second)
+				g.made() // a person may have had it while its node was down
+				g.must("PUT", g.path+longWait, "")
 				g.awaitShown("away")
 				g.made("away")
 				g.turn("drop 1h")

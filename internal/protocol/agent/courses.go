@@ -23,7 +23,7 @@ func (l *leader) meetSwitches(m node.Modes) node.Modes {
 		if logged.Served {
 			m.Serves = s.id
 		}
-		s.cut, s.standing.Cut, s.unheard, s.attended = logged.Cut, logged.Cut, logged.Unheard, logged.Attended
+		s.cut, s.standing.Cut, s.attended = logged.Cut, logged.Cut, logged.Attended
 		s.course, s.standing.Course, s.standing.Position = logged.Course, logged.Course, logged.Position
 		s.standing.Asking = logged.Served && (logged.State.Ordered() || logged.State == node.InForce)
 	}
@@ -56,12 +56,9 @@ func unlisted(m node.Modes, s *siteState) ledger.Switch {
 }
 
 // noteCourses takes the switches' reports into the next epoch. A node that has just started knows less than the log.
-func (l *leader) noteCourses(now node.Time) {
+func (l *leader) noteCourses() {
 	for i := range l.sites {
 		s := &l.sites[i]
-		recalled := s.answered && s.standing.State != node.Unrecalled
-		s.unheard = (s.course.State.Ordered() || s.course.State.Homing()) &&
-			(s.unheard && !recalled || s.awaited && l.reached(now, s.askedAt+node.LongestUnread))
 		switch {
 		case s.standing.State == node.Unrecalled:
 			s.standing.Asking = l.modes.Serves == s.id && s.course.State.Ordered() && s.status.Status.Connected
@@ -80,7 +77,7 @@ func (l *leader) noteCourses(now node.Time) {
 func (l *leader) switches() (list []ledger.Switch) {
 	for i := range l.sites {
 		s := &l.sites[i]
-		logged := ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: l.modes.Serves == s.id, Unheard: s.unheard, Attended: s.attended}
+		logged := ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: l.modes.Serves == s.id, Attended: s.attended}
 		if logged != (ledger.Switch{}) {
 			logged.Name = s.plan.Name
 			list = append(list, logged)
@@ -94,7 +91,7 @@ func (s *siteState) recalled() (node.Course, node.Cut) {
 	switch {
 	case !s.usable.set || s.standing.State != node.Unrecalled:
 		return node.Course{State: node.Unrecalled}, node.Uncut
-	case s.unheard && s.standing.Position == plan.Open:
+	case s.standing.Position == plan.Open && (s.course.State.Ordered() || s.course.State.Homing()):
 		return node.Course{State: node.Void, Reason: node.Unwatched}, s.cut
 	}
 	return s.course, s.cut

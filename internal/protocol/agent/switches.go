@@ -20,8 +20,6 @@ type switchState struct {
 	cut      node.Cut
 	// inherited is set while a lockout stands that was logged before the leader met this life of the node, whose memory may be older.
 	inherited bool
-	// unheard is set once it has been silent for too long to keep an order while open.
-	unheard bool
 	// sent is the last grant, and owed the number of the last that differed from the one before.
 	sent wire.SwitchGrant
 	owed uint64
@@ -47,7 +45,7 @@ func (l *leader) serving() bool {
 // watchSwitches takes up a request, and brings the permits that the next epoch logs up to date.
 func (l *leader) watchSwitches(now node.Time) {
 	m := &l.modes
-	l.noteCourses(now)
+	l.noteCourses()
 	l.callRolls(now)
 	if m.Unknown {
 		return

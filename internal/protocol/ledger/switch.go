@@ -17,8 +17,6 @@ type Switch struct {
 	// Served marks the one that Modes.Serves numbers.
 	Served bool
 	Cut    node.Cut
-	// Unheard says that it had an order, and has been silent for longer than that lasts if it is open.
-	Unheard bool
 	// Attended says that it has no switchgear.
 	Attended bool
 }
@@ -29,7 +27,7 @@ func switchFields(c *codec.Codec, s *Switch) {
 	wire.Course(c, &s.Course)
 	// The cut is among the flags, so that entries from before it still open.
 	follows, opened, lockedOut := s.Cut == node.Follows, s.Cut == node.Opened, s.Cut == node.LockedOut
-	codec.Flags(c, &s.Served, &follows, &opened, &lockedOut, &s.Unheard, &s.Attended)
+	codec.Flags(c, &s.Served, &follows, &opened, &lockedOut, new(bool), &s.Attended) // the fifth is no longer used
 	if c.Reading() {
 		s.Cut = node.Cut(max(0, slices.Index([]bool{false, follows, opened, lockedOut}, true)))
 	}

@@ -1,10 +1,5 @@
 package node
 
-import "time"
-
-// LongestUnread is how long a switch may stand open and unread, and keep its order. No reading shows a person who came and went meanwhile.
-const LongestUnread = 10 * time.Second
-
 // SwitchState says what has become of a switch's last order. Its zones log it, and its node keeps it only while it runs.
 type SwitchState uint8
 

@@ -78,7 +78,7 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course
 		}
 	case (is.Local || was.Local) && is.Position == plan.Open: // whatever its request does until that is seen to be over
 		return course, true
-	case g.lapsed && is.Position == plan.Open && !unbidden:
+	case g.lapsed && is.Position == plan.Open && !unbidden && !first && !stopped(state, plan.Open):
 		return node.Course{Reason: node.Unwatched}, true
 	case first:
 		state = node.Unrecalled

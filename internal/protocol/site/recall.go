@@ -9,7 +9,7 @@ import (
 
 // What a switch's node remembers can only void what a log has, which may be older.
 const (
-	// lastState is stored plus one. lastPosition is Open too while the node's own move there may land.
+	// lastState is stored plus one.
 	lastState, lastPosition, lastCut node.Fact = "switch.state", "switch.position", "switch.cut"
 	// lastAlone is 1 if no zone knew of other switchgear on its line, nor barred it.
 	lastAlone node.Fact = "switch.alone"
@@ -21,18 +21,11 @@ func (s *Site) remember() {
 	if s.seq == 0 || g.State == node.Unrecalled {
 		return
 	}
-	position, write := g.Position, g.moving
-	if g.pending && g.command.Writes() {
-		write = g.command
-	}
-	if write.Move && write.To == plan.Open {
-		position = plan.Open
-	}
 	if s.all(func(p permits) bool { return !p.Shared && !p.Barred }) {
 		alone = 1
 	}
 	memory.Set(lastState, uint64(g.State)+1)
-	memory.Set(lastPosition, uint64(position))
+	memory.Set(lastPosition, uint64(g.Position))
 	memory.Set(lastCut, uint64(g.cut))
 	memory.Set(lastAlone, alone)
 }
@@ -46,31 +39,23 @@ func (s *Site) rememberedCut() node.Cut {
 	return node.LockedOut
 }
 
-// recall takes up the course that the zones' logs have. They may lag each other, so an order needs them all.
+// recall takes up the course that the zones' logs have. They may lag each other, so an order needs them all. Switchgear that
+// is found open has none: no reading shows a person who came and went while the node was down.
 func (s *Site) recall(now node.Time) {
 	g, own := s.gear, s.cfg.Memory.Get(lastState)
 	refused := slices.IndexFunc(s.zones, func(p promise) bool { return p.permits.Logged.State == node.Void })
-	every := func(holds func(node.SwitchState) bool) bool {
-		return (own == 0 || holds(node.SwitchState(own-1))) && s.all(func(p permits) bool { return holds(p.Logged.State) })
-	}
-	// If it was not open, another hand has opened it.
-	wasOpen := s.cfg.Memory.Get(lastPosition) == uint64(plan.Open)
 	if own == 0 && s.all(func(p permits) bool { return p.LoggedCut != node.Uncut }) {
-		wasOpen, g.cut = true, node.Uncut
+		g.cut = node.Uncut // the logs know how it came to be open
 	}
 	for _, p := range s.zones {
 		g.cut = max(g.cut, p.permits.LoggedCut)
 	}
 	switch {
-	case !g.Asks && wasOpen && every(func(was node.SwitchState) bool { return was != node.Idle && !stopped(was, plan.Open) }):
-		s.enter(now, node.Course{State: node.Returning}) // it was withdrawn, then or since
-	case !g.Asks && wasOpen && !s.all(func(p permits) bool { return p.Logged.Reason != node.Unwatched }):
+	case !g.Asks && !s.all(func(p permits) bool { return p.Logged.Reason != node.Unwatched }):
 		s.enter(now, node.Course{State: node.Halted, Reason: node.Unwatched})
 	case !g.Asks:
 		s.enter(now, node.Course{State: node.Halted})
-	case (wasOpen || g.Position == plan.Home) && every(func(was node.SwitchState) bool {
-		return was == node.Requested || was == node.Closing && g.Position == plan.Home
-	}):
+	case g.Position == plan.Home && (own == 0 || node.SwitchState(own-1).Ordered()) && s.all(func(p permits) bool { return p.Logged.State.Ordered() }):
 		s.enter(now, node.Course{State: node.Requested})
 	case refused >= 0:
 		if s.zones[refused].permits.Logged.Reason == node.Unwatched {
@@ -78,7 +63,7 @@ func (s *Site) recall(now node.Time) {
 		}
 		s.enterFor(now, s.zones[refused].permits.Logged, s.site.Zones[refused])
 	default:
-		if !wasOpen || g.cut != node.Follows {
+		if g.cut != node.Follows {
 			g.cut = node.LockedOut // it may have closed, and tripped
 		}
 		s.enter(now, node.Course{State: node.Void, Reason: node.NoOrder})

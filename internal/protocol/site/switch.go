@@ -43,7 +43,7 @@ type gear struct {
 	spoilt bool
 	// unaided is set while it is on its way home from away.
 	unaided bool
-	// gap says that the switchgear had gone unread for too long before the last reading, and lapsed that no order of an open switch lasts so long.
+	// gap says that the switchgear had gone unread for too long before the last reading, and lapsed that no write of the node's explains that.
 	gap, lapsed bool
 	// latching is when a controller that went away by itself will have set its request.
 	latching node.Time
@@ -107,7 +107,7 @@ func (s Switch) Answered(now node.Time, a device.SwitchAnswer) {
 	if g.moving.Shown(*a.Reading) && !a.Reading.Local {
 		g.quietUntil = min(g.quietUntil, g.sent)
 	}
-	g.gap, g.lapsed = now > g.freshUntil()+watchInterval, now > max(g.readAt, g.quietUntil)+node.LongestUnread
+	g.gap, g.lapsed = now > g.freshUntil()+watchInterval, now > g.freshUntil()+watchInterval+g.travel()
 	g.known, g.readAt, g.usual = g.sent >= g.quietUntil, g.sent, min(now-g.sent, 2*g.usual+retryInterval)
 	if s.stand(now, *a.Reading); g.known {
 		g.moving = device.SwitchCommand{}
@@ -116,6 +116,14 @@ func (s Switch) Answered(now node.Time, a device.SwitchAnswer) {
 
 // freshUntil is the last time at which a write may be sent on the reading.
 func (g *gear) freshUntil() node.Time { return g.readAt + freshFor + 4*g.usual }
+
+// travel is how much later than the last reading the next may be, for a move of the node's in which no position shows.
+func (g *gear) travel() time.Duration {
+	if !g.moving.Writes() && g.written < g.readAt {
+		return 0
+	}
+	return max(0, g.written+node.AtMost(g.write)-g.readAt)
+}
 
 // age gives up a reading that should have been replaced by now, as after a pause.
 func (g *gear) age(now node.Time) {
@@ -203,6 +211,8 @@ func (s *Site) operate(now node.Time) node.Time {
 		due = max(now, g.retryAt(write))
 	case now < g.latching:
 		due = min(due, g.latching)
+	case g.Position == plan.Open && !stopped(g.State, g.Position):
+		due = g.sent + freshFor // so that one slow reading does not end its order
 	}
 	if g.next = (device.SwitchCommand{}); now < due {
 		return due
