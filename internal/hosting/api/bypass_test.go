@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -199,5 +200,24 @@ func TestABeginningThatIsRefusedBeginsNoZone(t *testing.T) {
 		require.Equal(t, control.BypassRefused, c.call("PUT", "/v1/begin"+longWait, fmt.Sprintf(`{"all": true, "bypassed": [%q]}`, name)).code)
 		time.Sleep(3 * time.Second)
 		require.True(t, unbegun())
+	})
+}
+
+func TestAReinstateThatHasFailedUndoesNoLaterChoice(t *testing.T) {
+	bugtest.Open(t, "the crew's choice")
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		id, name := c.firstMover()
+		path := c.declareOut(id, name)
+		require.Equal(t, control.NotFinished, c.call("DELETE", path+"?wait=1s", "").code)
+		c.start(id)
+		c.awaitGroups(c.inMode(plan.FastTrip))
+		time.Sleep(10 * time.Second)
+		chosen := c.defaults()[id.Index()]
+		c.setAtPanel(id, chosen)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, chosen, c.groups()[id.Index()], "the crew's choice")
+		c.must("DELETE", path+longWait, "")
+		require.Equal(t, c.inMode(plan.FastTrip), c.groups())
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -63,5 +64,56 @@ func TestATransferThatMayBeInForceIsNotTakenBack(t *testing.T) {
 		time.AfterFunc(3*time.Second, heal)
 		require.Contains(t, c.call("PUT", there+longWait, "").refusal().Message, "It stays asked for")
 		require.True(t, decoded[control.Standing](c, "GET", there, "").Connected)
+	})
+}
+
+// The operator's wait ran out before the permit came, so the tie is still open when they ask again.
+func TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet(t *testing.T) {
+	bugtest.Open(t, "leave to close")
+	for name, meanwhile := range map[string]func(*cluster){
+		"nothing":    nil,
+		"an island":  func(c *cluster) { c.call("PUT", "/v1/islands/"+c.switchOf(plan.Island)+"?already=true&wait=2s", "") },
+		"a hold":     func(c *cluster) { c.must("PUT", c.zone+"/hold"+longWait, "") },
+		"a person's": func(c *cluster) { c.turn(c.moverOf(c.switchOf(plan.Restoration)), "panel 1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				c := runningModes(t, w)
+				tie := "/v1/transfers/" + c.switchOf(plan.Restoration)
+				c.must("PUT", tie+longWait, "")
+				if meanwhile == nil {
+					require.True(t, decoded[control.Standing](c, "PUT", tie+longWait, "").Permitted)
+					return
+				}
+				meanwhile(c)
+				time.Sleep(2 * time.Second)
+				repeat := c.call("PUT", tie+longWait, "")
+				require.Equal(t, control.TransferDeclined, repeat.code, "leave to close")
+				require.Contains(t, repeat.refusal().Message, "If it is still open, do not close it")
+				shown := decoded[control.Standing](c, "GET", tie, "")
+				require.True(t, shown.Connected, "it may be closed, so its request stands")
+				require.False(t, shown.Permitted && shown.Declined != "")
+			})
+		})
+	}
+}
+
+func TestADeclinedRestorationSaysWhileItsSectionMustStayOpen(t *testing.T) {
+	bugtest.Open(t, "must stay open")
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		name := c.switchOf(plan.Restoration)
+		tie, moved := "/v1/transfers/"+name, c.moverOf(name)
+		supplier := c.plan.Zones[1]
+		number, _ := supplier.ModeNamed(name)
+		c.stops[node.Relay(1, supplier.Modes[number-1].Moves[0].Relay)]()
+		time.AfterFunc(15*time.Second, func() {
+			c.stops[moved]()
+			c.call("PUT", "/v1/zones/"+supplier.Name+"/hold?wait=1s", "")
+		})
+		answer := c.call("PUT", tie+"?wait=30s", "")
+		require.Equal(t, control.TransferDeclined, answer.code)
+		require.Equal(t, c.inMode(name)[moved.Index()], c.groups()[moved.Index()])
+		require.Contains(t, answer.refusal().Message, "must stay open")
 	})
 }

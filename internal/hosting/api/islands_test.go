@@ -4,12 +4,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 func (c *cluster) alarmed(text string) bool {
@@ -76,5 +79,19 @@ func TestALiveIslandMayCloseItsBoundaryWithNoLeader(t *testing.T) {
 			c.start(id)
 		}
 		c.awaitGroups(c.fastest())
+	})
+}
+
+func TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent(t *testing.T) {
+	bugtest.Open(t, "it may have formed")
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployedOn(t, w, planned("testdata/machine.toml"), nil).run()
+		c.must("PUT", c.site+"/permit"+longWait, full)
+		c.stops[node.Site(c.plan.Zones[0].Modes[0].Switch)]()
+		require.Equal(t, control.Shed, c.call("PUT", c.site+"/permit"+longWait, full).code, "it may have formed")
+
+		asked := time.Now()
+		require.False(t, decoded[control.Standing](c, "GET", c.site+"?wait=100ms", "").Permitted)
+		require.Less(t, time.Since(asked), 500*time.Millisecond)
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
@@ -278,4 +279,23 @@ func TestAZoneThatHasLeftASilentSwitchsModeStaysInNormal(t *testing.T) {
 func TestAZoneServesNoSwitchThatItsPlanNoLongerLogs(t *testing.T) {
 	l := electedOn(node.Modes{Serves: boundary, Away: true}, withdrawn, func(z *plan.Zone) { z.Modes, z.Sites[0].Control = nil, "permit" })
 	require.Zero(t, l.modes)
+}
+
+// An entry can be left uncertified on one disk while another plan is rolled out.
+func TestAModeThatAnotherPlanNumberedIsNotTakenForThisOnes(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	meets := func(logged node.Modes, ordered string) node.Modes {
+		l := electedOn(node.Modes{}, wire.SwitchReport{}, func(z *plan.Zone) { z.Modes[fastTrip-1].Name = "fast-trip" })
+		l.saved.Modes = logged
+		l.desk.write(wire.Note{Hold: wire.Hold{Subject: wire.ModeOrder, Index: logged.Ordered}, ID: ordered, Placed: 1})
+		l.meetModes(0)
+		return l.modes
+	}
+	unknown, sound := node.Modes{Unknown: true}, node.Modes{Ordered: fastTrip, In: fastTrip}
+	require.Equal(t, sound, meets(sound, "fast-trip"))
+	require.Equal(t, sound, meets(sound, ""), "an older release noted no name")
+	require.Equal(t, permitted, meets(permitted, ""))
+	require.Equal(t, unknown, meets(sound, "fast-trip-head"))
+	require.Equal(t, unknown, meets(node.Modes{Ordered: island}, ""), "nobody can order an island")
+	require.Equal(t, unknown, meets(node.Modes{In: island, Phase: node.Entering}, ""), "and none is entered without its switch")
 }
