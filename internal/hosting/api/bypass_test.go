@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -204,7 +203,6 @@ func TestABeginningThatIsRefusedBeginsNoZone(t *testing.T) {
 }
 
 func TestAReinstateThatHasFailedUndoesNoLaterChoice(t *testing.T) {
-	bugtest.Open(t, "the crew's choice")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)
 		id, name := c.firstMover()

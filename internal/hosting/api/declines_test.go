@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -69,7 +68,6 @@ func TestATransferThatMayBeInForceIsNotTakenBack(t *testing.T) {
 
 // The operator's wait ran out before the permit came, so the tie is still open when they ask again.
 func TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet(t *testing.T) {
-	bugtest.Open(t, "leave to close")
 	for name, meanwhile := range map[string]func(*cluster){
 		"nothing":    nil,
 		"an island":  func(c *cluster) { c.call("PUT", "/v1/islands/"+c.switchOf(plan.Island)+"?already=true&wait=2s", "") },
@@ -99,7 +97,6 @@ func TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet(t *testing.T) {
 }
 
 func TestADeclinedRestorationSaysWhileItsSectionMustStayOpen(t *testing.T) {
-	bugtest.Open(t, "must stay open")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)
 		name := c.switchOf(plan.Restoration)

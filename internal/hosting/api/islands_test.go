@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -83,7 +82,6 @@ func TestALiveIslandMayCloseItsBoundaryWithNoLeader(t *testing.T) {
 }
 
 func TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent(t *testing.T) {
-	bugtest.Open(t, "it may have formed")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := deployedOn(t, w, planned("testdata/machine.toml"), nil).run()
 		c.must("PUT", c.site+"/permit"+longWait, full)

@@ -59,8 +59,8 @@ func (d *Client) foreseeDecline(ctx context.Context, site *plan.Site) (idle bool
 	switch s, _ := d.Standing(ctx, site.Index); { // a node that does not answer is not known to be idle
 	case declined.Reason == 0:
 		return s.Known && !s.Connected, nil
-	case s.Permitted && site.Control == plan.Switched && declined.Reason == node.CutOff:
-		return false, Refuse(TransferDeclined, "%s counts as in force. If it is still open, do not close it: %s", site.Name, d.words(declined))
+	case s.inForce && site.Control == plan.Switched && !s.Driven:
+		return false, mayBeOpen(site, d.words(declined))
 	case s.inForce:
 		return false, nil // a repeat
 	case s.Connected:
@@ -69,13 +69,22 @@ func (d *Client) foreseeDecline(ctx context.Context, site *plan.Site) (idle bool
 	return false, Refuse(declineCode(declined.Reason), "%s is declined by %s", site.Name, d.words(declined))
 }
 
+// mayBeOpen refuses a switch with no device that has its permit, since its operator may not have acted on that yet.
+func mayBeOpen(site *plan.Site, declined string) error {
+	return Refuse(TransferDeclined, "%s counts as in force. If it is still open, do not close it: %s", site.Name, declined)
+}
+
 func staysAsked(s Standing) error {
 	return Refuse(declineCode(s.reason), "%s is declined by %s. It stays asked for: withdraw it, or ask again", s.Name, s.Declined)
 }
 
 // retract takes back a request that has been declined, unless it has been permitted meanwhile.
 func (d *Client) retract(ctx context.Context, site *plan.Site, declined Standing) (Standing, error) {
-	s, err := d.tell(ctx, site.Index, wire.Tell{Retract: true}, func(s Standing) bool { return !s.untaken && (s.Known || !s.Driven) || s.Permitted })
+	// Its operator has opened the section, and takes the answer as leave to close it again.
+	waits := func(s Standing) bool {
+		return site.Control == plan.Switched && !s.Driven && s.Known && !s.Connected && (!s.Saved || s.Position != positions[plan.Home])
+	}
+	s, err := d.tell(ctx, site.Index, wire.Tell{Retract: true}, func(s Standing) bool { return !s.untaken && (s.Known || !s.Driven) && !waits(s) || s.Permitted })
 	switch {
 	case s.Permitted:
 		return s, nil
@@ -85,6 +94,9 @@ func (d *Client) retract(ctx context.Context, site *plan.Site, declined Standing
 	text := site.Name + " is declined by " + declined.Declined + ", and its request is withdrawn"
 	for i, zone := range site.Zones {
 		d.zones[zone].notable(Event{At: time.Now(), Kind: "ordered", Site: site.Name, Text: text, echo: i > 0})
+	}
+	if waits(s) {
+		text += `. It must stay open until withdrawing it gives "home"`
 	}
 	return s, Refuse(declineCode(declined.reason), "%s", text)
 }

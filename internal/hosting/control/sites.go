@@ -55,7 +55,7 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 		Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread && site.Refused == "",
 		state: told.State, untaken: told.Untaken && !told.Dropped,
 	}
-	s.inForce, s.Permitted = s.Permitted, s.Permitted && !told.Unpermitted
+	s.inForce, s.Permitted = s.Permitted, s.Permitted && !told.Unpermitted && (told.Driven || told.Declined.Reason == 0)
 	for i, epoch := range told.Epochs {
 		if epoch > 0 && s.Known {
 			s.Epochs = append(s.Epochs, Epoch{d.Plan.Zones[site.Zones[i]].Name, epoch})

@@ -43,6 +43,8 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 	case err != nil:
 	case already && !s.Saved:
 		err = Refuse(NotSaved, "%s has the report, but not all of its zones have saved it yet", s.Name)
+	case s.inForce && !already && s.Declined != "" && !s.Driven && planned.Control == plan.Switched:
+		err = mayBeOpen(planned, s.Declined)
 	case s.Permitted || s.inForce && already || unproven:
 	case s.inForce:
 		err = Refuse(NotPermitted, "%s is closed away, but has no permit yet", s.Name)

@@ -45,6 +45,7 @@ func (l *leader) orderBypass(now node.Time, b *wire.Bypass) bool {
 		relay := &l.relays[b.Relay]
 		if relay.letIn = l.letsIn(b); !b.Out && !relay.letIn {
 			relay.askBack()
+			relay.overruled = true
 		}
 		m.Returning = !b.Out
 		return true
@@ -115,11 +116,11 @@ func (l *leader) returning() bool {
 	return m.Returning && !m.Unknown && m.Phase == node.Closed && *m == l.saved.Modes
 }
 
-// set returns the grant that puts a returning relay in its place. The operator's word overrules a person's choice.
+// set returns the grant that puts a returning relay in its place. The operator's word overrules a person's choice, once.
 func (l *leader) set(now node.Time, r int) offer {
 	relay, place := &l.relays[r], l.place(r)
 	if report := &relay.report; !l.returning() || !relay.usable.set || report.Unsure || report.Busy || l.certificate.Groups[r] != place ||
-		report.Group == place && !relay.local || !l.reached(now, relay.moveAfter) {
+		report.Group == place && !relay.local || relay.local && !relay.overruled || !l.reached(now, relay.moveAfter) {
 		return offer{}
 	}
 	relay.moveAfter = now + leastSilence // it refuses while a person still has control
@@ -148,8 +149,8 @@ func (l *leader) readmit(now node.Time) bool {
 	if m.Out == 0 {
 		return false
 	}
-	relay := &l.relays[m.Out.Index()]
-	if relay.letIn && l.readInPlace(now, m.Out.Index()) {
+	relay, set := &l.relays[m.Out.Index()], l.readInPlace(now, m.Out.Index())
+	if relay.overruled = relay.overruled && (!set || relay.local); relay.letIn && set {
 		if m.Out, m.Returning, relay.moveAfter = 0, false, 0; m.In != 0 {
 			l.change = l.newChange(m.In).Closed(switching.Forward)
 		}

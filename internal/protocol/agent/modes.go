@@ -2,17 +2,19 @@ package agent
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/switching"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // meetModes takes up the log's modes, which may be from an earlier plan.
 func (l *leader) meetModes(now node.Time) {
 	m := l.meetSwitches(l.saved.Modes)
 	l.phased = now
-	if _, listed := l.siteAt[m.Serves.Index()]; max(m.Ordered, m.In) > len(l.zone.Modes) ||
+	if _, listed := l.siteAt[m.Serves.Index()]; l.renumbered(m) ||
 		m.Serves != 0 && (!listed || l.sites[l.siteAt[m.Serves.Index()]].plan.Control != plan.Switched) || m.Out != 0 && m.Out.Index() >= len(l.relays) {
 		m = node.Modes{Unknown: true}
 	}
@@ -30,6 +32,34 @@ func (l *leader) meetModes(now node.Time) {
 			l.change.Closed(switching.Forward)
 		}
 	}
+}
+
+// modeID and a mode's name are the ID of a note on its order. An older log's has some other.
+const modeID = "mode "
+
+// renumbered reports whether logged modes cannot mean what they did. A rollout checks only what is certified,
+// and an entry that is not can outlast it on one disk.
+func (l *leader) renumbered(m node.Modes) bool {
+	if max(m.Ordered, m.In) > len(l.zone.Modes) {
+		return true
+	}
+	switched := func(mode int) bool { return mode != 0 && l.zone.Modes[mode-1].Kind != plan.Ordered }
+	note, _ := l.desk.book.LastMode()
+	return m.Ordered != 0 && note.Index == m.Ordered && strings.HasPrefix(note.ID, modeID) && note.ID != modeID+l.zone.ModeName(m.Ordered) ||
+		!m.Unknown && switched(m.Ordered) || switched(m.In) && m.Serves != node.Site(l.zone.Modes[m.In-1].Switch)
+}
+
+// takeMode carries out an order for a mode, and notes it by name as well as by number.
+func (l *leader) takeMode(now node.Time, mode int, who wire.Author) {
+	if !l.orderMode(now, mode) {
+		l.desk.decide(wire.Note{}, wire.Impossible)
+		return
+	}
+	note := l.desk.deed(wire.ModeOrder, mode, who)
+	if mode != 0 && l.zone.Modes[mode-1].Kind == plan.Ordered {
+		note.ID = modeID + l.zone.ModeName(mode)
+	}
+	l.desk.decide(note, wire.Taken)
 }
 
 // gone reports whether an amendment has removed a relay. Nobody could end its bypass, or release it.

@@ -93,7 +93,7 @@ func (l *leader) takeOrder(m *link.Message, ask *wire.Ask) {
 		l.takeRestore(m, ask)
 	}
 	if ask.Mode != nil {
-		d.record(wire.ModeOrder, *ask.Mode, ask.Author, l.orderMode(m.Arrived, *ask.Mode))
+		l.takeMode(m.Arrived, *ask.Mode, ask.Author)
 	}
 	if ask.Bypass != nil {
 		l.takeBypass(m, ask)

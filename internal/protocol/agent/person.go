@@ -21,6 +21,8 @@ type person struct {
 	// release is an operator's word to put it back, and puttingBack the number of such a move that is yet to be answered.
 	release     *ledger.Release
 	puttingBack uint64
+	// overruled is set from an operator's word to set a relay that is out, until it has been set. A choice after that stays.
+	overruled bool
 	// detoured is set while people have left it, though it is the zone's, on another mode's order.
 	detoured bool
 }

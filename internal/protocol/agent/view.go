@@ -144,8 +144,11 @@ func (l *leader) describe(now node.Time, view *wire.View) {
 // wouldDecline lets an operator be refused before a request is made, which would stand until it is withdrawn.
 func (l *leader) wouldDecline(s *siteState) node.Reason {
 	if s.plan.Control == plan.Switched {
-		if s.inForce() && s.attended && l.lockedOut(s) {
-			return node.CutOff // an operator may have yet to act on its permit
+		if s.inForce() && s.attended { // an operator may have yet to act on its permit
+			if l.anyLocal() {
+				return node.InLocalControl
+			}
+			return l.stops(s)
 		}
 		asking := *s
 		asking.standing.Asking = true
