@@ -167,3 +167,32 @@ func TestAConverterThatAnswersForADeadRelayGetsNoPass(t *testing.T) {
 	err := Commission(threeGroups, storeBench{newModelBench(false, 5*time.Second), new(device.Answer)}, func(string) {})
 	require.ErrorContains(t, err, "without being seen to lose power")
 }
+
+// expiringBench is behind a converter that fails writes while the relay has no power, and answers reads from its store for a time.
+type expiringBench struct {
+	modelBench
+	keeps    time.Duration
+	stored   **device.Reading
+	storedAt *node.Time
+}
+
+func (b expiringBench) Do(command device.Command) device.Answer {
+	answer := b.modelBench.Do(command)
+	if answer.Reading != nil {
+		*b.stored, *b.storedAt = answer.Reading, b.Now()
+	} else if b.Now() < *b.storedAt+b.keeps {
+		answer.Reading = *b.stored
+	}
+	return answer
+}
+
+func TestAConverterWhoseStoreExpiresGetsNoPass(t *testing.T) {
+	bugtest.Open(t, "An error is expected but got nil")
+	commission := func(keeps time.Duration) error {
+		return Commission(threeGroups, expiringBench{newModelBench(false, 5*time.Second), keeps, new(*device.Reading), new(node.Time)}, func(string) {})
+	}
+	require.NoError(t, commission(0))
+	for _, keeps := range []time.Duration{3 * time.Second, 300 * ms} {
+		require.ErrorContains(t, commission(keeps), "stored")
+	}
+}
