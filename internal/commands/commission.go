@@ -26,7 +26,7 @@ func newCommission() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "commission CONFIG.json --bypassed",
 		Short: "Watch a bypassed relay fall back, and log the pass",
-		Long: `Watch a bypassed relay fall back from each leased group and power up on its default, and log the pass.
+		Long: `Watch a bypassed relay fall back from each leased group, power up on its default and stay on each mode's group, and log the pass.
 Run it on the relay's gateway, with the gateway stopped. It asks once for the relay's power to be cycled.
 An earlier pass is removed first. Exit status 1 means that the relay failed.`,
 		Args: cobra.ExactArgs(1),

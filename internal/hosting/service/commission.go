@@ -28,6 +28,12 @@ type Bench struct {
 	calls   *calls
 	// doubted is set if the last answer with no reading came from the relay itself, or its converter.
 	doubted bool
+	// tells is set if the relay's protocol tells of a restart. untold lasts from asking for one until it does, or a converter answers for it.
+	tells  bool
+	untold atomic.Bool
+	// asking is set from then until an answer has no reading.
+	asking bool
+	note
 	// witness is given up at giveWayAt, unless the relay has been read by then. It may take only one connection.
 	witness   *witness
 	giveWayAt node.Time
@@ -47,9 +53,13 @@ func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
 	case !c.Relay.Leased():
 		return nil, errors.New("the plan never leases this relay, so it needs no commissioning")
 	}
-	calls := &calls{patience: longestCall}
+	b := &Bench{
+		calls: &calls{patience: longestCall}, answers: make(chan device.Answer, 1), tells: c.Device.Protocol == gateway.DNP3,
+		note: note{path: c.Path(c.Node.String() + ".commissioning"), log: log},
+	}
 	driver, err := gateway.NewRelayDriver(gateway.Host{
-		Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log, Dial: calls.dial, Eager: true,
+		Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log, Dial: b.calls.dial, Eager: true,
+		Restarted: func() { b.untold.Store(false) },
 	}, *c.Device)
 	if err != nil {
 		return nil, err
@@ -60,7 +70,7 @@ func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	b := &Bench{driver: driver, calls: calls, answers: make(chan device.Answer, 1), witness: newWitness(c.Device.Address)}
+	b.driver, b.witness = driver, newWitness(c.Device.Address, time.Second)
 	b.giveWayAt, b.Close = host.Now()+time.Second, func() {
 		cancel()
 		running.Wait()
@@ -84,6 +94,9 @@ func (*Bench) SleepUntil(at node.Time) {
 // Do implements relay.Bench.
 func (b *Bench) Do(command device.Command) device.Answer {
 	answer := b.do(command)
+	if b.asking = b.asking && answer.Reading != nil; b.asking {
+		b.witness = b.witness.renewed(renewedWithin)
+	}
 	if answer.Reading != nil || b.doubted {
 		b.giveWayAt = node.Never
 	} else if host.Now() >= b.giveWayAt && command.Op == device.Read {
@@ -92,6 +105,7 @@ func (b *Bench) Do(command device.Command) device.Answer {
 		for end, held := host.Now()+freedWithin, b.witness.close(); held && answer.Reading == nil && !b.doubted && host.Now() < end; answer = b.do(command) {
 			time.Sleep(shortestCall)
 		}
+		b.witness = nil
 	}
 	return answer
 }
@@ -100,7 +114,9 @@ func (b *Bench) do(command device.Command) device.Answer {
 	b.driver.Do(command)
 	answer := <-b.answers
 	if answer.Reading == nil {
-		b.doubted = answer.Doubt != device.NoDoubt
+		if b.doubted = answer.Doubt != device.NoDoubt; b.doubted {
+			b.untold.Store(false)
+		}
 	}
 	return answer
 }
@@ -115,12 +131,17 @@ func (b *Bench) AwayAt(given node.Time) node.Time {
 
 // CyclePower implements relay.Bench.
 func (b *Bench) CyclePower() {
-	b.calls.unreached.Store(false)
+	b.calls.unreached.Store(0)
+	b.untold.Store(b.tells)
+	b.witness, b.asking = b.witness.renewed(renewedWithin), true
 	b.Ask()
 }
 
 // StayedUp implements relay.Bench. If every call was answered, the far end may be a converter with a supply of its own.
-func (b *Bench) StayedUp() bool { return b.calls.unreached.Load() && b.witness.alive() }
+func (b *Bench) StayedUp() bool {
+	unreached := node.Time(b.calls.unreached.Load())
+	return b.untold.Load() || unreached != 0 && b.witness.outlived(unreached)
+}
 
 // Answered implements device.RelayNode.
 func (b *Bench) Answered(_ node.Time, answer device.Answer) { b.answers <- answer }
@@ -140,8 +161,8 @@ type calls struct {
 	// began is when the last attempt began, and failed when the one before it did.
 	began  node.Time
 	failed atomic.Int64
-	// unreached is set by an attempt that nothing answered.
-	unreached atomic.Bool
+	// unreached is when the first attempt that nothing answered was given up, or 0.
+	unreached atomic.Int64
 }
 
 func (c *calls) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -151,7 +172,7 @@ func (c *calls) dial(ctx context.Context, network, address string) (net.Conn, er
 	if err == nil {
 		c.patience = min(c.patience, max(shortestCall, 3*(host.Now()-c.began)))
 	} else if !errors.Is(err, syscall.ECONNREFUSED) {
-		c.unreached.Store(true)
+		c.unreached.CompareAndSwap(0, int64(host.Now()))
 	}
 	return conn, err
 }

@@ -24,6 +24,11 @@ type Bench interface {
 	AwayAt(given node.Time) node.Time
 	// StayedUp reports whether the relay, once it is back, is known only to have been out of reach. It may take seconds.
 	StayedUp() bool
+	// Leave notes a relay's default before it is put on other modes' groups, and holds off interruptions. The
+	// note outlasts this test unless it ends with the relay back there.
+	Leave(home plan.Group) (end func(back bool))
+	// Left is the default in a note that an earlier test left, or Inactive, and where that note is.
+	Left() (home plan.Group, note string)
 }
 
 const (
@@ -40,7 +45,7 @@ const (
 )
 
 // Commission watches a relay do all that a lease relies on: in each leased group, fall back a timeout after
-// its selection or the last pulse, no sooner; and power up on its default. It tells of each step, and leaves
+// its selection or the last pulse, no sooner; power up on its default; and stay on each mode's group. It tells of each step, and leaves
 // the relay on the default that it found. Unless it returns an error, Spec.Pass may be logged.
 func Commission(spec Spec, bench Bench, tell func(step string)) error {
 	if !spec.Leased() {
@@ -55,13 +60,23 @@ func Commission(spec Spec, bench Bench, tell func(step string)) error {
 		return err
 	}
 	if spec.has(found) && found > home {
+		if left, note := c.Left(); left != plan.Inactive && left != found {
+			return fmt.Errorf("an earlier test found it on group %d and was cut short, and it is now on %d: remove %s if it belongs there, "+
+				"or else put it on group %[1]d by hand before it returns to service", left, found, note)
+		}
 		home = found
 		tell(fmt.Sprintf("it is on a mode's group %d, and must be put back there if this test is cut short", home))
 	}
-	if err = c.run(tell); err == nil && home == spec.Default {
+	if err = c.run(tell); err == nil && spec.Others == 0 {
 		return nil
 	}
-	if restoreErr := c.restore(home); restoreErr != nil {
+	end := func(bool) {}
+	if err == nil {
+		end = c.Leave(home)
+		err = c.keepsModes(home, tell)
+	}
+	restoreErr := c.settle(home)
+	if end(restoreErr == nil); restoreErr != nil {
 		return fmt.Errorf("%w; put it on group %d by hand before it returns to service", cmp.Or(err, restoreErr), home)
 	}
 	return err
@@ -92,17 +107,31 @@ func (c commissioning) run(tell func(string)) error {
 	return nil
 }
 
+// keepsModes tries each mode's group but the relay's own, which is tried as it is put back.
+func (c commissioning) keepsModes(home plan.Group, tell func(string)) error {
+	for group := c.Default + 1; group <= c.Default+c.Others; group++ {
+		if group == home {
+			continue
+		}
+		tell(fmt.Sprintf("group %d: staying with no pulse; put it back on group %d if this test is cut short", group, home))
+		if err := c.settle(group); err != nil {
+			return fmt.Errorf("group %d: %w", group, err)
+		}
+	}
+	return nil
+}
+
 // retry repeats a test that showed nothing.
 func retry(tries int, test func() error) error {
 	err := errLate
-	for ; tries > 0 && (errors.Is(err, errLate) || errors.Is(err, errNotCut)); tries-- {
+	for ; tries > 0 && (errors.Is(err, errLate) || errors.Is(err, errNotCut) || errors.Is(err, errStored)); tries-- {
 		err = test()
 	}
 	return err
 }
 
-// restore puts the relay on a default. A mode's must outlast the heartbeat's timer.
-func (c commissioning) restore(home plan.Group) error {
+// settle puts the relay on a default. A mode's must outlast the heartbeat's timer.
+func (c commissioning) settle(home plan.Group) error {
 	_, answered, err := c.write(device.Select, home)
 	if err != nil || home == c.Default {
 		return err
@@ -151,6 +180,8 @@ var errLate = errors.New("the relay answered too late to time its fallback")
 
 var errNotCut = errors.New("the relay was out of reach for a while, but did not restart")
 
+var errStored = errors.New("it could still be read once it had stopped taking pulses, so its answers are a converter's stored ones: give alive, or turn the store off")
+
 // fallsBack selects a first group, restarts the timer with a second write, and times the fallback from that.
 func (c commissioning) fallsBack(first plan.Group, op device.Op, group plan.Group) error {
 	selected, _, err := c.write(device.Select, first)
@@ -189,17 +220,20 @@ func (c commissioning) powersUp() error {
 		return err
 	}
 	c.CyclePower()
-	gone, missed := node.Never, node.Never
+	gone, missed, stored := node.Never, node.Never, false
 	for end := c.Now() + benchPatience; c.Now() < end; c.SleepUntil(c.Now() + retryInterval) {
 		op, at := device.Pulse, c.Now()
 		if gone != node.Never {
 			op = device.Read
 		}
-		r := c.Do(device.Command{Op: op, By: node.Never}).Reading
-		switch now, awayAt := c.Now(), c.AwayAt(missed); {
+		answer := c.Do(device.Command{Op: op, By: node.Never})
+		switch r, now, awayAt := answer.Reading, c.Now(), c.AwayAt(missed); {
 		case r == nil:
 			gone, missed = min(gone, at), at
 		case gone == node.Never && r.Group == 1:
+			stored = answer.Outcome != device.Done
+		case stored:
+			return errStored
 		case gone != node.Never && c.StayedUp():
 			return errNotCut
 		case r.Group != c.Default:

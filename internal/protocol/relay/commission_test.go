@@ -34,9 +34,7 @@ func TestCommissioningLeavesARelayOnTheModesGroupThatItFound(t *testing.T) {
 	}
 }
 
-// Trying it would leave the relay there for good if the test were cut short.
 func TestAModesGroupThatFallsBackGetsNoPass(t *testing.T) {
-	bugtest.Open(t, "An error is expected but got nil")
 	spec, b := threeGroups, newModelBench(false, 5*time.Second)
 	entered := b.Spec()
 	spec.Others, entered.Groups = 2, append(entered.Groups, model.Group{}, model.Group{Fallback: 3})
@@ -44,24 +42,63 @@ func TestAModesGroupThatFallsBackGetsNoPass(t *testing.T) {
 	require.ErrorContains(t, Commission(spec, b, func(string) {}), "on group 3 and not 5")
 }
 
-// watchedBench notes the highest group that is selected.
-type watchedBench struct {
+// mortalBench keeps a note, and is killed once it has given a number of commands.
+type mortalBench struct {
 	modelBench
-	highest *plan.Group
+	commands int
+	note     plan.Group
 }
 
-func (b watchedBench) Do(command device.Command) device.Answer {
-	*b.highest = max(*b.highest, command.Group)
-	return b.modelBench.Do(command)
+func (b *mortalBench) Do(command device.Command) device.Answer {
+	answer := b.modelBench.Do(command)
+	if b.commands--; b.commands == 0 {
+		panic(b)
+	}
+	return answer
 }
 
-func TestCommissioningThatIsCutShortLeavesNoRelayOnAnotherModesGroup(t *testing.T) {
-	spec, b := threeGroups, watchedBench{newModelBench(false, 5*time.Second), new(plan.Group)}
-	entered := b.Spec()
-	spec.Others, entered.Groups = 1, append(entered.Groups, model.Group{})
-	b.Load(entered)
-	require.NoError(t, Commission(spec, b, func(string) {}))
-	require.LessOrEqual(t, *b.highest, spec.Default)
+func (b *mortalBench) Left() (plan.Group, string) { return b.note, "the note" }
+
+func (b *mortalBench) Leave(home plan.Group) func(bool) {
+	b.note = home
+	return func(back bool) {
+		if back {
+			b.note = plan.Inactive
+		}
+	}
+}
+
+func TestNoTestTakesTheGroupThatAKilledOneLeftForTheRelaysMode(t *testing.T) {
+	spec := threeGroups
+	spec.Others = 2
+	commission := func(b *mortalBench) (killed bool, err error) {
+		defer func() { killed = recover() == b }()
+		return false, Commission(spec, b, func(string) {})
+	}
+	stranded := 0
+	for commands := 1; ; commands++ {
+		b := &mortalBench{modelBench: newModelBench(false, 5*time.Second), commands: commands}
+		entered := b.Spec()
+		entered.Groups = append(entered.Groups, model.Group{}, model.Group{})
+		b.Load(entered)
+		killed, err := commission(b)
+		if b.SleepUntil(b.Now() + time.Minute); killed && b.Read().Group != spec.Default {
+			stranded++
+			_, err = commission(b)
+			require.ErrorContains(t, err, "put it on group 3 by hand")
+			b.Do(device.Command{Op: device.Select, Group: spec.Default, By: node.Never})
+			b.SleepUntil(b.Now() + time.Minute)
+		}
+		if killed {
+			_, err = commission(b)
+		}
+		require.NoError(t, err)
+		require.Equal(t, []plan.Group{spec.Default, plan.Inactive}, []plan.Group{b.Read().Group, b.note})
+		if !killed {
+			break
+		}
+	}
+	require.NotZero(t, stranded)
 }
 
 // darkBench is a relay whose port is found only a while after its protection is up.
@@ -120,7 +157,7 @@ func TestALinkThatDropsDoesNotPassForAPowerCut(t *testing.T) {
 	require.ErrorIs(t, Commission(threeGroups, unpluggedBench{newModelBench(true, 5*time.Second), new(node.Time), true}, func(string) {}), errNotCut)
 }
 
-// Its relay has closed the idle connection, or the link is the one behind a converter. Every answer is then that of a power cut.
+// It does not speak DNP3, and takes no second connection or is behind a converter. Every answer is then that of a power cut.
 func TestALinkThatDropsUnwitnessedDoesNotPassForAPowerCut(t *testing.T) {
 	bugtest.Open(t, "An error is expected but got nil")
 	require.Error(t, Commission(threeGroups, unpluggedBench{newModelBench(true, 5*time.Second), new(node.Time), false}, func(string) {}))
@@ -187,7 +224,6 @@ func (b expiringBench) Do(command device.Command) device.Answer {
 }
 
 func TestAConverterWhoseStoreExpiresGetsNoPass(t *testing.T) {
-	bugtest.Open(t, "An error is expected but got nil")
 	commission := func(keeps time.Duration) error {
 		return Commission(threeGroups, expiringBench{newModelBench(false, 5*time.Second), keeps, new(*device.Reading), new(node.Time)}, func(string) {})
 	}

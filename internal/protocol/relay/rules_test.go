@@ -156,6 +156,8 @@ func (modelBench) Add(*history.Record)              {}
 func (b modelBench) SleepUntil(at node.Time)        { b.Advance(at) }
 func (modelBench) AwayAt(given node.Time) node.Time { return given }
 func (modelBench) StayedUp() bool                   { return false }
+func (modelBench) Leave(plan.Group) func(bool)      { return func(bool) {} }
+func (modelBench) Left() (plan.Group, string)       { return plan.Inactive, "" }
 func (b modelBench) CyclePower()                    { b.PowerOff(); b.PowerOn() }
 
 func (b modelBench) Do(command device.Command) device.Answer {

@@ -149,6 +149,10 @@ func (bench) AwayAt(given node.Time) node.Time { return given }
 
 func (bench) StayedUp() bool { return false }
 
+func (bench) Leave(plan.Group) func(bool) { return func(bool) {} }
+
+func (bench) Left() (plan.Group, string) { return plan.Inactive, "" }
+
 func (b bench) SleepUntil(at node.Time) { b.Advance(at) }
 
 func (b bench) Do(command device.Command) device.Answer {

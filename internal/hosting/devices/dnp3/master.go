@@ -32,6 +32,8 @@ type Options struct {
 	// Notify is called with nil for each event or restart, and with the cause once the
 	// connection is lost. It is called from another goroutine, and must not block.
 	Notify func(lost error)
+	// Restarted, if it is set, is called for each reading that indicates a restart.
+	Restarted func()
 }
 
 // Master talks to one outstation, for one goroutine. After any error but a Status, ErrUnusable or
@@ -179,7 +181,9 @@ func (m *Master) recover() error {
 		m.keepsRestart = false
 		return nil
 	}
-	m.keepsRestart = m.clearPause != 0
+	if m.keepsRestart = m.clearPause != 0; m.options.Restarted != nil {
+		m.options.Restarted()
+	}
 	if time.Now().Before(m.clearAt) {
 		return nil
 	}

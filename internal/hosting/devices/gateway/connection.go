@@ -30,6 +30,8 @@ type Host struct {
 	Memory *node.Memory
 	// Eager dials without backing off, for commissioning, which must see a relay as soon as it is back.
 	Eager bool
+	// Restarted, if it is set, is called when a reading says that the device has restarted. Only DNP3 says so.
+	Restarted func()
 	// Default is the group that a relay in service falls back to.
 	Default plan.Group
 }
@@ -54,6 +56,8 @@ type connection struct {
 	unsent *atomic.Pointer[time.Timer]
 	// behind counts the bytes that have been sent aside since then.
 	behind *atomic.Int64
+	// restarted is the host's.
+	restarted func()
 }
 
 // aside is for what a protocol sends by itself, such as the confirmation of an event, which a guard is not about.
@@ -109,6 +113,8 @@ type dialer struct {
 	device Device
 	dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	log    *slog.Logger
+	// restarted is the host's.
+	restarted func()
 	// longest is the most that it backs off.
 	longest time.Duration
 	// working is set from an exchange that worked until one fails.
@@ -128,7 +134,7 @@ func newDialer(host Host, d Device) dialer {
 	if host.Eager {
 		longest = redial
 	}
-	return dialer{device: d, dial: host.Dial, log: host.Log.With("device", d.Address), longest: longest}
+	return dialer{device: d, dial: host.Dial, restarted: host.Restarted, log: host.Log.With("device", d.Address), longest: longest}
 }
 
 // repeat serves one connection after another until the context ends. It calls lost after each
@@ -162,7 +168,7 @@ func (d *dialer) once(ctx context.Context, serve func(connection) error) error {
 	if err != nil {
 		return err
 	}
-	c := connection{conn, new(atomic.Pointer[time.Timer]), new(atomic.Int64)}
+	c := connection{conn, new(atomic.Pointer[time.Timer]), new(atomic.Int64), d.restarted}
 	reset := func() { _ = c.Close() } // the reason for leaving is the one to log
 	defer reset()
 	defer context.AfterFunc(ctx, reset)()
