@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -81,4 +82,21 @@ func TestASelectionThatMayHaveComeAndGoneUnreadLeavesAGapInTheNumbers(t *testing
 	w.answered(w.now, device.Answer{Outcome: device.Done})
 	w.readAfter(600*ms, 3)
 	require.Equal(t, w.before.number+2, w.present.number)
+}
+
+// It may have lost its power, and have come up on its default much later.
+func TestADeviceThatCouldNotBeReadIsNotSaidToHaveFallenBack(t *testing.T) {
+	bugtest.Open(t, "Not equal")
+	for unread, want := range map[bool]node.Mover{false: node.ByFallback, true: node.AtStart} {
+		w := newWatcher()
+		w.readAfter(100*ms, 3)
+		w.choose(w.now, 2, w.now+3*time.Second, node.CauseGrant)
+		w.shows(2)
+		if w.readAfter(100*ms, 2); unread {
+			w.read(w.now)
+			w.answered(w.now, device.Answer{})
+		}
+		w.readAfter(15*time.Second, 3)
+		require.Equal(t, want, w.present.mover)
+	}
 }
