@@ -94,13 +94,13 @@ const (
 	ByFallback = "fallback"
 	ByPerson   = "person"
 	ByOutside  = "outside"
-	// ByUnknown says that its node found it there when it started.
+	// ByUnknown says that its node found it there when it started, or when it could read it again.
 	ByUnknown = "unknown"
 )
 
 func moverName(m node.Mover) string {
 	return map[node.Mover]string{
-		node.ByGrant: ByGrant, node.ByFallback: ByFallback, node.ByPerson: ByPerson, node.ByOutside: ByOutside, node.AtStart: ByUnknown,
+		node.ByGrant: ByGrant, node.ByFallback: ByFallback, node.ByPerson: ByPerson, node.ByOutside: ByOutside, node.Found: ByUnknown,
 	}[m]
 }
 

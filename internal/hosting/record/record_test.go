@@ -253,12 +253,23 @@ func TestACertificateOfAnotherPlanIsNotGiven(t *testing.T) {
 	old.flush(0)
 	next.journal.plan = "cd"
 	next.certify(time.Minute, 9, 4)
-	next.Observe(noon.Add(time.Minute), node.Stayed{Relay: 1, Group: 4, Mover: node.AtStart, Since: 30 * time.Second, From: 30 * time.Second, Left: node.Never})
+	next.Observe(noon.Add(time.Minute), node.Stayed{Relay: 1, Group: 4, Mover: node.Found, Since: 30 * time.Second, From: 30 * time.Second, Left: node.Never})
 	next.flush(time.Minute)
 	group, epoch, doubt := ask(t, 45*time.Second, old, next)
 	require.Equal(t, []any{plan.Group(4), uint64(0), ""}, []any{group, epoch, doubt})
 	_, epoch, _ = ask(t, time.Minute, old, next)
 	require.EqualValues(t, 9, epoch)
+}
+
+func TestAMoveThatNobodySawIsDatedByTheFirstReading(t *testing.T) {
+	for mover, since := range map[node.Mover]time.Duration{node.ByFallback: 5 * time.Second, node.Found: 19 * time.Second, node.ByOutside: 19 * time.Second} {
+		l := elect(t, 1, 0)
+		l.Observe(noon.Add(20*time.Second), node.Stayed{Relay: 1, Group: 4, Mover: mover, Since: 15 * time.Second, From: time.Second, Left: node.Never})
+		l.flush(20 * time.Second)
+		stay, err := Query([]string{l.settings.Dir}, relay, noon.Add(20*time.Second))
+		require.NoError(t, err)
+		require.Equal(t, since, stay.Since.Sub(noon), stay.MovedBy)
+	}
 }
 
 func TestAStayNamesTheEpochThatItsLeaderNeverRecorded(t *testing.T) {

@@ -23,8 +23,8 @@ type Mover uint8
 const (
 	// Unsaid is that of a node of an earlier release.
 	Unsaid Mover = iota
-	// AtStart says that the node found it there when it started.
-	AtStart
+	// Found says that the node found it there when it started, or when it could read it again.
+	Found
 	ByGrant
 	// ByFallback is the end of its lease.
 	ByFallback

@@ -82,7 +82,7 @@ func moverOf(now node.Time, s *state, reading *device.Reading) node.Mover {
 	written := s.selecting() && reading.Group == s.write.Group
 	switch {
 	case !s.started:
-		return node.AtStart
+		return node.Found
 	case reading.Local:
 		return node.ByPerson
 	case written && s.write.cause == node.CauseGrant:
@@ -92,6 +92,9 @@ func moverOf(now node.Time, s *state, reading *device.Reading) node.Mover {
 	case s.Local: // it was handed back between two readings
 		return node.ByPerson
 	case s.spec.leases(s.Group) && reading.Group == s.spec.Default && now >= s.pulsed+node.AtLeast(s.spec.Timeout):
+		if !s.readable { // it may have restarted instead
+			return node.Found
+		}
 		return node.ByFallback
 	}
 	return node.ByOutside

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -86,8 +85,7 @@ func TestASelectionThatMayHaveComeAndGoneUnreadLeavesAGapInTheNumbers(t *testing
 
 // It may have lost its power, and have come up on its default much later.
 func TestADeviceThatCouldNotBeReadIsNotSaidToHaveFallenBack(t *testing.T) {
-	bugtest.Open(t, "Not equal")
-	for unread, want := range map[bool]node.Mover{false: node.ByFallback, true: node.AtStart} {
+	for unread, want := range map[bool]node.Mover{false: node.ByFallback, true: node.Found} {
 		w := newWatcher()
 		w.readAfter(100*ms, 3)
 		w.choose(w.now, 2, w.now+3*time.Second, node.CauseGrant)
