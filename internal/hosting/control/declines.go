@@ -96,7 +96,7 @@ func (d *Client) retract(ctx context.Context, site *plan.Site, declined Standing
 		d.zones[zone].notable(Event{At: time.Now(), Kind: "ordered", Site: site.Name, Text: text, echo: i > 0})
 	}
 	if waits(s) {
-		text += `. It must stay open until withdrawing it gives "home"`
+		text += `. It must stay open for now: withdraw it again, and wait for "home"`
 	}
 	return s, Refuse(declineCode(declined.reason), "%s", text)
 }
