@@ -60,7 +60,7 @@ func (s *Solver) siteAt(i int) *grid.Site { return &s.part.Grid.Sites[s.part.Sit
 // allows, in phase with a reference.
 func (s *Solver) holdPower(i int, pu, reference complex128) complex128 {
 	site, output := s.siteAt(i), s.sites[i].Output
-	if output == 0 {
+	if output == 0 || squared(reference) == 0 { // a battery that charges from too weak a source can collapse its own voltage
 		return 0
 	}
 	multiple := max(-site.LimitPU, min(site.LimitPU, output/protection.Magnitude(pu)))
@@ -73,7 +73,7 @@ func (s *Solver) beforeFault(i int, pu complex128) complex128 { return s.holdPow
 // Reactive support is at its limit in any fault, as IEC 60909 has it.
 func (s *Solver) inFault(i int, pu complex128) complex128 {
 	before := s.flowPU[i]
-	if site := s.siteAt(i); site.Support {
+	if site := s.siteAt(i); site.Support && squared(before) > 0 {
 		return scale(-1i*before, site.LimitPU*site.RatedA()/protection.Magnitude(before))
 	}
 	return s.holdPower(i, pu, before)

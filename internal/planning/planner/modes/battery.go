@@ -263,13 +263,22 @@ func (b *battery) least(f fault.Fault, posts []*bounds.Post) [][2]float64 {
 		result := solver.Solve(f)
 		for i, post := range posts {
 			amps := b.seen(result, post)
-			if !f.Type.Grounded() {
+			if measuredBy(f.Type) == study.Phase || amps[study.Ground] < 1 {
 				amps[study.Ground] = 0
 			}
 			least[i] = [2]float64{min(least[i][0], solver.share*amps[0]), min(least[i][1], solver.share*amps[1])}
 		}
 	}
 	return least
+}
+
+// measuredBy is Ground for a fault whose residual is relied on. That of two phases to ground is a small difference
+// of large currents, which has no least value near a corner. It is left to the phase element, as the same two alone are.
+func measuredBy(kind fault.Type) study.Kind {
+	if kind >= fault.AG && kind <= fault.CG {
+		return study.Ground
+	}
+	return study.Phase
 }
 
 // seen gives a relay's currents in the direction that looks away from the battery.

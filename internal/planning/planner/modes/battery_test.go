@@ -3,6 +3,7 @@ package modes
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -36,14 +37,17 @@ func islandGrid(t *testing.T, name string) *grid.Grid {
 
 // Each of these once gave less than was claimed.
 func TestTheCornersOfAnUnevenIslandHold(t *testing.T) {
-	for _, name := range []string{"machines-on-both-sides", "an-idle-machine", "a-device-open", "one-phase-alone"} {
-		t.Run(name, func(t *testing.T) { requireCornersHold(t, islandGrid(t, name), 1, 8) })
+	for _, name := range []string{
+		"machines-on-both-sides", "an-idle-machine", "a-device-open", "one-phase-alone",
+		"a-turned-residual", "a-device-open-and-one-machine", "large-inverters-on-both-sides", "two-phases-to-ground",
+	} {
+		t.Run(name, func(t *testing.T) { requireCornersHold(t, islandGrid(t, name), 1, 24) })
 	}
 }
 
 func TestTheCornersOfEveryIslandHold(t *testing.T) {
 	bugtest.Open(t, "sees less of")
-	requireCornersHold(t, islandGrid(t, "a-turned-residual"), 1, 8)
+	requireCornersHold(t, islandGrid(t, "inverters-outweigh-the-battery"), 1, 24)
 }
 
 func TestAnIslandKeepsItsDutiesAgainstDamage(t *testing.T) {
@@ -85,11 +89,11 @@ func requireCornersHold(t *testing.T, g *grid.Grid, seed uint64, tries int) {
 
 // descend returns the least that a relay was found to see of a fault on a post's lines, as a share of what is claimed.
 func (b *battery) descend(random *rand.Rand, f fault.Fault, post, by *bounds.Post) (float64, fault.State) {
-	g, solver, kind := b.part.Grid, b.corners[0].NewSolver(), study.Phase
-	if f.Type.Grounded() {
-		kind = study.Ground
-	}
+	g, solver, kind := b.part.Grid, b.corners[0].NewSolver(), measuredBy(f.Type)
 	claimed := b.least(f, []*bounds.Post{by})[0][kind]
+	if claimed == 0 {
+		return math.Inf(1), fault.State{}
+	}
 	share := func(state fault.State, f fault.Fault) float64 {
 		solver.Set(state)
 		return b.seen(solver.Solve(f), by)[kind] / claimed

@@ -56,20 +56,30 @@ func (b *battery) listCorners() (corners []corner) {
 			}
 		}
 	}
+	// No corner has a device open while only some of those run.
+	share := furtherShare
+	if len(uneven) > 1 {
+		share = cornerShare
+	}
 	for _, opening := range b.weightyOpenings() {
 		for _, state := range b.states {
 			state.Tripped, state.Opened = opening.Tripped, opening.Opened
-			add(state, furtherShare)
+			add(state, share)
 		}
 	}
 	return corners
 }
 
-// unevenSites are the machines and the single-phase sites, each of which can blind a relay that another helps.
+// large says whether an inverter can give over half of the battery's rating.
+func (b *battery) large(site *grid.Site) bool {
+	return site.KVA*site.LimitPU > b.part.Grid.Islands[0].KVA/2
+}
+
+// unevenSites are the machines, the large inverters and the single-phase sites, each of which can blind a relay that another helps.
 func (b *battery) unevenSites() []int {
 	return slices.DeleteFunc(slices.Clone(b.part.Sites), func(index int) bool {
 		site := &b.part.Grid.Sites[index]
-		return !site.Rotating() && site.Leg == nil
+		return !site.Rotating() && site.Leg == nil && (site.Kind == grid.Battery || !b.large(site))
 	})
 }
 
@@ -88,12 +98,12 @@ func (b *battery) splits(sites []int) (sets [][]int) {
 	for _, index := range sites {
 		own := &g.Sites[index]
 		split(func(site *grid.Site) bool {
-			return site == own || !own.Rotating() && !site.Rotating() && *site.Leg == *own.Leg
+			return site == own || !own.Rotating() && !site.Rotating() && site.Leg != nil && own.Leg != nil && *site.Leg == *own.Leg
 		})
 	}
 	for i := range b.part.Relays {
 		before := fed(b.part, fault.State{Tripped: b.part.Relays[i : i+1]})
-		split(func(site *grid.Site) bool { return site.Rotating() && before(site.Bus) })
+		split(func(site *grid.Site) bool { return (site.Rotating() || b.large(site)) && before(site.Bus) })
 	}
 	return sets
 }
