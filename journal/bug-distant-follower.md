@@ -9,6 +9,6 @@
 **Fix.** A piece is timed against the link's round trip from just before the first. If it adds under 30 ms, the next is twice as large and follows at once, up to 16 KB and to a datagram for each 20 ms of that trip.
 Otherwise it is halved, down to the old portion. One datagram takes longer than that on 256 kbit/s, so narrow links are treated as before. Recovery's pieces grow in the same way.
 
-**Cost.** That case still takes 15 s. Relays are on their defaults meanwhile.
+**Cost.** That case still takes 15 s. On real processes the next order was confirmed after 20 s, for 54. Relays are on their defaults meanwhile.
 
 **Test.** `TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader`.

@@ -134,6 +134,20 @@ func TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody(t *testing.T)
 	fetchHolds(t, 128)
 }
 
+// askForPage asks once for the notes that the clerk lacks, and takes any that come within a time.
+func (c *clerk) askForPage(within time.Duration) {
+	c.Start(&operator.Request{
+		To: c.w.agents(), Message: &wire.Ask{Read: c.Next(), Hurry: true, Has: new(c.copy.Mark)}, Pause: time.Second, Until: c.w.now + within,
+		Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
+			if view := body.(*wire.View); view.Certificate != nil {
+				c.copy.Take(view)
+			}
+			return false
+		},
+	})
+	c.w.members[c.id].due = 0
+}
+
 func fetchHolds(t *testing.T, rate time.Duration) {
 	w := newWorld(3)
 	w.setOutput(100)
@@ -142,16 +156,7 @@ func fetchHolds(t *testing.T, rate time.Duration) {
 	links.run(8 * time.Second)
 	w.events = nil
 	for range 200 * 256 / rate { // so that the holds need the same share of each link
-		reader.Start(&operator.Request{
-			To: w.agents(), Message: &wire.Ask{Read: reader.Next(), Hurry: true, Has: new(reader.copy.Mark)}, Pause: time.Second, Until: w.now + 100*tick,
-			Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
-				if view := body.(*wire.View); view.Certificate != nil {
-					reader.copy.Take(view)
-				}
-				return false
-			},
-		})
-		w.members[reader.id].due = 0
+		reader.askForPage(100 * tick)
 		links.run(100 * tick)
 	}
 	require.NotContains(t, strings.Join(w.events, ""), "leads term")
@@ -211,6 +216,18 @@ func TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader(t 
 	term := w.latest.Term
 	run(20 * time.Second)
 	require.Greater(t, w.latest.Term, term, "no epoch is certified")
+}
+
+func TestADistantFollowerDoesNotSlowAReaderOfTheHolds(t *testing.T) {
+	w := newWorld(3)
+	w.clerk(t, 0).fill()
+	run, reader := w.distant(w.aliases["follower2"]), w.clerk(t, 2)
+	run(2 * time.Second)
+	for range 2 * ledger.MostHolds {
+		reader.askForPage(10 * tick)
+		run(10 * tick)
+	}
+	require.Len(t, reader.copy.Book.Standing(), ledger.MostHolds)
 }
 
 func TestAFollowerWhoseLinkGrowsLongKeepsUp(t *testing.T) {

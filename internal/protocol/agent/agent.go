@@ -69,7 +69,7 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 		if !a.replica.CatchesUp(now, m.From) { // its log has the link before its copy of the record does
 			a.hearQuestion(&m, body)
 		}
-		a.room.hear(m.Queued)
+		a.hearQueue(&m)
 		a.replica.Receive(now, &m, body)
 		a.followRole(now)
 	case role == node.RoleOperator:

@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -19,6 +20,11 @@ type room struct {
 	lastBy node.Time
 }
 
-func (r *room) hear(queued time.Duration) { r.queued = max(r.queued, queued) }
+// hearQueue takes in an agent's message. Only the nearest majority counts: any other's delay is its own link's.
+func (a *Agent) hearQueue(m *link.Message) {
+	if m.Queued > a.room.queued && a.link.RoundTrip(m.From) <= a.replica.RoundTrip() {
+		a.room.queued = m.Queued
+	}
+}
 
 func (r *room) at() node.Time { return r.paged + min(restPerQueue*r.queued, longestPageGap) }
