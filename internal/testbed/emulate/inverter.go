@@ -46,12 +46,14 @@ const (
 	Undershoot Quirk = "undershoot"
 	// FullWAval gives WMax as WAval, as a battery may.
 	FullWAval Quirk = "full-waval"
+	// NoWMaxAsleep leaves WMax out while there is no sun.
+	NoWMaxAsleep Quirk = "no-wmax-asleep"
 	// SetPoint is an owner's request for full output in model 704, which outranks any limit.
 	SetPoint Quirk = "set-point"
 )
 
 // Quirks lists them all.
-var Quirks = slices.Concat(BearableQuirks, []Quirk{DeadTimers, TimerOnChange, NoRevert, HiddenLimit, SetPoint, WholePercent, Undershoot, FullWAval})
+var Quirks = slices.Concat(BearableQuirks, []Quirk{DeadTimers, TimerOnChange, NoRevert, HiddenLimit, SetPoint, WholePercent, Undershoot, FullWAval, NoWMaxAsleep})
 
 // BearableQuirks keep no inverter from being limited.
 var BearableQuirks = []Quirk{
@@ -74,6 +76,17 @@ type InverterFront struct {
 	set      controls
 	pending  *controls
 	revertAt time.Time
+	habits
+}
+
+// habits are what an inverter's knobs have set.
+type habits struct {
+	answerAfter time.Duration
+	// failing is the model whose header fails its next read, or 0.
+	failing uint16
+	// serial counts its replacements.
+	serial  uint16
+	storage bool
 }
 
 // controls are the writable points. The limit is in thousandths of WMax, and times in seconds.
@@ -91,11 +104,15 @@ func serveInverter(world host.World, address string, site *plan.Site, access Inv
 		}
 	}
 	f := &InverterFront{site: site, quirks: quirks, access: access}
-	f.set = controls{connected: 1, enabled: bit(f.has(StuckEnable)), limit: plan.FullOutput}
+	f.set = f.unrestricted()
 	f.Port, err = Listen(world, address, func(stream io.ReadWriter) error {
 		return serveModbus(stream, f, func(unit byte) bool { return unit == 0 || !f.has(UnitZero) })
 	})
 	return f, err
+}
+
+func (f *InverterFront) unrestricted() controls {
+	return controls{connected: 1, enabled: bit(f.has(StuckEnable)), limit: plan.FullOutput}
 }
 
 func (f *InverterFront) has(quirk Quirk) bool { return slices.Contains(f.quirks, quirk) }

@@ -105,13 +105,49 @@ func (b *InverterBench) limitAsOwner(edit func(*controls)) func(string) error {
 	})
 }
 
+func (b *InverterBench) alter(edit func()) { b.Access(func(*model.Inverter) { edit() }) }
+
+// restart forgets every restriction, and is out of reach for a time.
+func (b *InverterBench) restart(away time.Duration) {
+	b.Drop(away)
+	b.Access(func(v *model.Inverter) {
+		b.set, b.pending = b.unrestricted(), nil
+		v.Own(b.site.Top())
+	})
+}
+
+func (b *InverterBench) failRead(word string) error {
+	id, err := strconv.ParseUint(word, 10, 16)
+	if err != nil {
+		return errors.New("give a model's number")
+	}
+	b.alter(func() { b.failing = uint16(id) })
+	return nil
+}
+
 // Knobs returns the inverter's knobs.
 func (b *InverterBench) Knobs() Knobs {
 	return Knobs{
-		"sun":        share(b.Offer),
-		"drop":       lasting(b.Drop),
-		"refuse":     toggle(func(on bool) { b.writes(model.WritesRefused, 0, on) }),
-		"slow":       lasting(func(delay time.Duration) { b.writes(model.WritesSlow, delay, delay > 0) }),
+		"sun":          share(b.Offer),
+		"drop":         lasting(b.Drop),
+		"refuse":       toggle(func(on bool) { b.writes(model.WritesRefused, 0, on) }),
+		"slow":         lasting(func(delay time.Duration) { b.writes(model.WritesSlow, delay, delay > 0) }),
+		"charge":       share(func(s plan.Status) { b.Offer(plan.Status{Connected: s.Connected, Output: -s.Output}) }),
+		"writes":       choice(func(fate string) { b.writes(model.Writes(fate), 0, fate != "sound") }, "sound", "refused", "lost", "ignored"),
+		"answer-after": lasting(func(wait time.Duration) { b.alter(func() { b.answerAfter = wait }) }),
+		"fail-read":    b.failRead,
+		"storage":      toggle(func(on bool) { b.alter(func() { b.storage = on }) }),
+		"restart":      lasting(b.restart),
+		"replace": lasting(func(away time.Duration) {
+			b.alter(func() { b.serial++ })
+			b.restart(away)
+		}),
+		"owner-off": lasting(func(lasts time.Duration) {
+			b.change(func(c *controls) exception {
+				c.connected, c.connRevert = 0, uint16(min(lasts/time.Second, math.MaxUint16-1))
+				return 0
+			})
+		}),
 		"owner-bare": b.limitAsOwner(func(*controls) {}),
 		"owner-hour": b.limitAsOwner(func(c *controls) { c.limitRevert = uint16(time.Hour.Seconds()) }),
 		// An owner sets the same points with no timer, so nothing but a gateway's care keeps them.

@@ -2,6 +2,7 @@ package emulate
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -28,9 +29,9 @@ func block(id uint16, length int, points map[int]uint16) []uint16 {
 	return registers
 }
 
-func commonModel() []uint16 {
+func commonModel(serial uint16) []uint16 {
 	registers := block(1, 66, nil)
-	for offset, text := range map[int]string{2: "epochrelay", 18: "inverter emulator", 50: "2"} {
+	for offset, text := range map[int]string{2: "epochrelay", 18: "inverter emulator", 50: fmt.Sprint(2 + serial)} {
 		for i, c := range []byte(text) {
 			registers[offset+i/2] |= uint16(c) << (8 - 8*(i%2))
 		}
@@ -84,10 +85,13 @@ func (f *InverterFront) blocks(v *model.Inverter) [][]uint16 {
 	if f.has(SilentAsleep) && !r.Offered.Connected {
 		watts = missingSigned
 	}
+	if f.has(NoWMaxAsleep) && !r.Offered.Connected {
+		most = missing
+	}
 	if f.has(HiddenLimit) {
 		c.limit = missing
 	}
-	all := [][]uint16{{0x5375, 0x6e53}, commonModel()}
+	all := [][]uint16{{0x5375, 0x6e53}, commonModel(f.serial)}
 	add := func(present bool, id uint16, length int, points map[int]uint16) {
 		if present {
 			all = append(all, block(id, length, points))
@@ -96,8 +100,9 @@ func (f *InverterFront) blocks(v *model.Inverter) [][]uint16 {
 	old := !f.has(Series700)
 	add(old, 103, 50, map[int]uint16{14: watts, 15: scale, 38: 1 + operatingState(r)})
 	add(!old, 701, 153, map[int]uint16{3: bit(r.Output.Connected), 4: operatingState(r), 5: bit(r.Output.Connected), 10: watts, 116: scale})
-	add(old && f.has(EmptyStorage), 124, 24, nil)
-	add(!old && f.has(EmptyStorage), 713, 7, map[int]uint16{2: missing})
+	rating := bit(f.storage) * power(f.wMax())
+	add(old && (f.storage || f.has(EmptyStorage)), 124, 24, map[int]uint16{2: rating})
+	add(!old && (f.storage || f.has(EmptyStorage)), 713, 7, map[int]uint16{2: cmp.Or(rating, missing)})
 	add(old, 121, 30, map[int]uint16{2: most, 22: scale})
 	add(old && !f.has(NoStatus), 122, 44, map[int]uint16{
 		2: bit(r.Offered.Connected)<<1 | bit(r.Output.Connected)*0b101, 31: available, 32: scale,
@@ -127,8 +132,18 @@ func (f *InverterFront) readRegisters(function byte, address, count int) ([]uint
 	if address -= f.base(); function != readHolding || address < 0 && f.has(OtherBase) {
 		return nil, illegalFunction
 	}
-	var blocks [][]uint16
-	f.access(func(v *model.Inverter) { blocks = f.blocks(v) })
+	var (
+		blocks [][]uint16
+		failed bool
+		wait   time.Duration
+	)
+	f.access(func(v *model.Inverter) {
+		blocks, wait = f.blocks(v), f.answerAfter
+		failed = f.fails(blocks, address, count)
+	})
+	if time.Sleep(wait); failed {
+		return nil, deviceFailure
+	}
 	for ; f.has(SingleModels) && len(blocks) > 1; blocks = blocks[1:] {
 		if address < len(blocks[0]) {
 			return span(blocks[0], address, count)
@@ -138,16 +153,30 @@ func (f *InverterFront) readRegisters(function byte, address, count int) ([]uint
 	return span(slices.Concat(blocks...), address, count)
 }
 
+// fails reports whether a read is the one that is to fail.
+func (f *InverterFront) fails(blocks [][]uint16, address, count int) bool {
+	for _, b := range blocks {
+		if f.failing != 0 && len(b) > 0 && b[0] == f.failing && address <= 0 && address+count > 0 {
+			f.failing = 0
+			return true
+		}
+		address -= len(b)
+	}
+	return false
+}
+
 func (*InverterFront) writeCoil(int, bool) exception { return illegalFunction }
 
 func (f *InverterFront) writeRegisters(function byte, address int, values []uint16) exception {
 	if function == writeMany && f.has(SingleWrites) {
 		return illegalFunction
 	}
+	var wait time.Duration
 	f.access(func(v *model.Inverter) {
 		blocks := f.blocks(v)
-		address -= f.base() + len(slices.Concat(blocks[:len(blocks)-2]...))
+		address, wait = address-f.base()-len(slices.Concat(blocks[:len(blocks)-2]...)), f.answerAfter
 	})
+	defer time.Sleep(wait)
 	return f.change(func(c *controls) exception {
 		ignored := new(uint16)
 		points := map[int]*uint16{2: ignored, 3: &c.connRevert, 4: &c.connected, 5: &c.limit, 6: ignored, 7: &c.limitRevert, 8: ignored, 9: &c.enabled}

@@ -296,7 +296,7 @@ func relayed(t *testing.T, n network, address string, there, back io.Writer) str
 func TestKnobsRefuseBadLines(t *testing.T) {
 	knobs := newInverter(t, sockets(t)).Knobs()
 	for line, want := range map[string]string{
-		"": "drop, owner, owner-bare, owner-hour, refuse, slow, sun", "wind 1": "give one of", "sun NaN": "from 0 to 1", "slow 3": "missing unit", "refuse yes": "on or off", "drop -1s": "not negative",
+		"": "owner, owner-bare, owner-hour, owner-off, refuse, replace, restart, slow, storage, sun", "wind 1": "give one of", "sun NaN": "from 0 to 1", "slow 3": "missing unit", "refuse yes": "on or off", "drop -1s": "not negative",
 	} {
 		require.ErrorContains(t, knobs.Turn(line), want)
 	}
