@@ -40,6 +40,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A tie or an island of {{ $labels.zone }} is closed without its settings."
+      - alert: EpochrelaySwitchStuckOpen
+        expr: epochrelay_zone_switches_stuck_open > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A switch of {{ $labels.zone }} has load cut off, and does not close by itself."
       - alert: EpochrelayRelayBypassed
         expr: epochrelay_relays_bypassed > 0
         labels: {severity: critical}

@@ -37,6 +37,7 @@ func zoneMetrics() []zoneMetric {
 		{"zone_holds", "Operators' holds in force.", true, func(s z) int { return s.Holds }},
 		{"zone_change_stalled", "1 if a change of mode is stalled.", true, func(s z) int { return one(s.Change != nil && s.Change.Stalled) }},
 		{"zone_exposures", "Relays in local control, and switches in force without their settings.", true, func(s z) int { return s.Exposed }},
+		{"zone_switches_stuck_open", "Switches that have load cut off, and do not close by themselves.", true, func(s z) int { return s.StuckOpen }},
 		{"relays", "Relays, without fuses.", false, func(s z) int { return s.Relays }},
 		{"relays_adapted", "Relays on a group faster than their default.", true, func(s z) int { return s.Adapted }},
 		{"relays_silent", "Relays that the leader does not hear.", true, func(s z) int { return s.Silent }},

@@ -61,6 +61,8 @@ type Tallies struct {
 	Revoked        int `json:"relays_revoked"`
 	Unbound        int `json:"sites_unbound"`
 	Holds          int `json:"holds"`
+	// StuckOpen counts the switches that have load cut off and will not close by themselves. Clients have their alarms.
+	StuckOpen int `json:"-"`
 }
 
 // Counts are what the client knows by itself.
@@ -244,6 +246,11 @@ func (z *zone) tally() *Tallies {
 		}
 	}
 	c.Exposed = c.Local + len(z.uncovered())
+	for _, notice := range z.stopped() {
+		if notice.Severity == "alarm" {
+			c.StuckOpen++
+		}
+	}
 	for i := range z.view.Sites {
 		if site := &z.plan.Sites[i]; z.view.Sites[i].Saved.Unbound && site.Refused == "" && !z.held(wire.OneSite, site.Index) {
 			c.Unbound++

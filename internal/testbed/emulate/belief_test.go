@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/bubble"
@@ -309,6 +310,23 @@ func TestAnArmedRelayRefusesAWriteThatWasHeld(t *testing.T) {
 			require.EqualValues(t, 2, m.Group())
 		})
 	}
+}
+
+// A bit cannot say which write it is for.
+func TestTheArmOfAPulseAdmitsNoOlderWrite(t *testing.T) {
+	bugtest.Open(t, "the held write has landed")
+	fenced[len(fenced)-1].meet(t, "", func(t *testing.T, m meeting) {
+		m.turn("arming 50ms")
+		m.moves(2)
+		m.turn("hold 3s")
+		require.Equal(t, device.Unknown, m.do(device.Select, 1).Outcome)
+		m.turn("hold 0s")
+		for range 100 {
+			m.do(device.Pulse, 0)
+			time.Sleep(40 * time.Millisecond)
+		}
+		require.EqualValues(t, 2, m.Group(), "the held write has landed")
+	})
 }
 
 func TestTheGrantIsCheckedAfterArming(t *testing.T) {

@@ -46,6 +46,8 @@ type RelayFront struct {
 	restarted atomic.Bool
 	// lastAnswer is what a terminal server's outstation remembers between connections.
 	lastAnswer atomic.Pointer[[]byte]
+	// armed is when its bit was last pulsed. Unlike a select, that holds for every connection.
+	armed atomic.Int64
 
 	mutex   sync.Mutex
 	manners manners
@@ -211,7 +213,7 @@ func (c *client) write(op device.Op, group plan.Group) (err error) {
 	switch {
 	case m.converter == "stores":
 		return nil
-	case m.arming > 0 && time.Since(c.armedAt) > m.arming:
+	case m.arming > 0 && min(time.Since(c.armedAt), time.Since(time.Unix(0, c.front.armed.Load()))) > m.arming:
 		return errBlocked
 	}
 	c.reach(func(r panel) (mute, cut bool) {
@@ -249,7 +251,7 @@ func (c *client) pulse(output int64) error {
 	case 0:
 		return c.write(device.Pulse, 0)
 	case armOutput:
-		c.arm()
+		c.front.armed.Store(time.Now().UnixNano())
 		return nil
 	}
 	return c.choose(output)
