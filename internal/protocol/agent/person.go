@@ -18,6 +18,8 @@ type person struct {
 	// chosen is the group that a person has left it on, unless that is its place. chosenBy is when the leader heard of the last choice.
 	chosen   plan.Group
 	chosenBy node.Time
+	// own is the last group on which this boot of its node has shown it as the zone's.
+	own plan.Group
 	// release is an operator's word to put it back, and puttingBack the number of such a move that is yet to be answered.
 	release     *ledger.Release
 	puttingBack uint64
@@ -66,7 +68,9 @@ func (l *leader) hearOfPerson(arrived node.Time, r int, report *wire.RelayReport
 	if relay.local && !report.Local && !relay.astray {
 		relay.moveAfter = 0
 	}
-	relay.local = report.Local || relay.astray
+	if relay.local = report.Local || relay.astray; !relay.local {
+		relay.own = report.Group
+	}
 	if relay.local && l.isChoice(r, report) {
 		relay.chosen = report.Group
 	} else {
@@ -106,7 +110,7 @@ func (l *leader) expects(r int, report *wire.RelayReport) bool {
 	switch {
 	case l.isOut(r):
 		return true
-	case report.Found && report.Group == l.relays[r].chosen && report.Group >= l.zone.Relays[r].Default():
+	case report.Found && report.Group == l.relays[r].chosen && report.Group != l.relays[r].own && report.Group >= l.zone.Relays[r].Default():
 		return false // its node has restarted since, so only the log can say that none did
 	case l.change != nil:
 		return l.change.Answered(r, report.Answered, report.Group)

@@ -103,7 +103,7 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 	relay, top := &l.relays[r], l.zone.Relays[r].Groups()
 	if relay.meet(m) {
 		relay.report, relay.granted, relay.told, relay.pass, relay.leased = wire.RelayReport{}, plan.Inactive, 0, 0, 0
-		relay.read = false
+		relay.read, relay.own = false, plan.Inactive
 		relay.steadiness.restarted(m.Arrived)
 		l.known.Restarted(r)
 	}

@@ -253,7 +253,8 @@ func (l *driver) drive(now node.Time, level plan.Level, until node.Time) node.Ti
 			command.Revert = (until - now + time.Second - 1).Truncate(time.Second)
 		}
 	case l.kept > level:
-		if next = l.obeyAt[level]; next <= l.sent {
+		// An earlier limit, on the way to this one, is obeyed sooner.
+		if next = l.obeyAt[l.kept-1]; next <= l.sent {
 			next = retry
 		}
 	default:
