@@ -21,5 +21,6 @@ These tests required the closing, which is the bug. Each now requires that the s
 
 - `TestAnUnusedOrderOutlastsRestarts` and `TestAWithdrawalOutlastsRestarts`. What still holds of them is in `TestAnUnusedOrderOutlastsRestartsWhileItsSwitchIsClosed` and `TestAnOpenSwitchsOrderOutlastsItsLeader`.
 - `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestASectionStaysOpenWhileAnotherSwitchNeedsIt` and `TestSwitchgearClosesOnlyOnceItsRelaysAreReady`.
+- The audit's `interruptDrives`, which we had missed until CI failed on it. It now also requires the alarm.
 
 **What is left.** A visit that fits between two readings, at most about 1.25 s apart, is not seen. No gateway that reads can see it.

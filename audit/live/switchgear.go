@@ -137,15 +137,31 @@ func (o *operator) interruptDrives(ctx context.Context) {
 		for _, move := range o.steps(o.movesFor(s), 6) {
 			for _, position := range []int{spec.Away, spec.Home} {
 				var during func()
+				var foundOpen bool
 				if move%2 == 0 {
-					during = func() { o.unplug(g.name); o.boot(g.name) }
+					during = func() { o.unplug(g.name); foundOpen = g.at(spec.Open); o.boot(g.name) }
 				}
-				o.behead(ctx, move, func() { g.want(position) }, during)
+				if o.behead(ctx, move, func() { g.want(position) }, during); foundOpen {
+					o.orderAgain(ctx, s, position)
+				}
 				o.arrive(ctx, s, position)
 				o.awaitReading(ctx, s)
 			}
 		}
 	}
+}
+
+// orderAgain wants switchgear that its gateway found open to stay so, with an alarm, since a person may have come and gone.
+func (o *operator) orderAgain(ctx context.Context, s spec.Site, position int) {
+	o.expect(ctx, "switch follows", func() bool {
+		zone := o.request(diary.Entry{Op: "zone", Path: "GET /zones/" + o.plan.Zones[s.Zones[0]].Name}, "")
+		return o.err != nil || zone != nil && slices.ContainsFunc(zone.Attention, func(n diary.Notice) bool {
+			return n.Severity == "alarm" && strings.HasPrefix(n.Text, s.Name+" ") && strings.Contains(n.Text, "stays open")
+		})
+	}, "an alarm says that %s stays open", s.Name)
+	sleep(ctx, o.scale(6*time.Second))
+	o.outcome("switch left alone", bit(!o.controllers[s.Index].at(spec.Open)), 0, "closings of %s after its gateway found it open", s.Name)
+	o.obtain(ctx, switchCall(s, position, ""))
 }
 
 // awaitReading waits for a gateway that has just started. A request that it finds on at its first reading is no order.
