@@ -9,3 +9,6 @@ The zone rightly stayed on the groups for that band. The checker's oracle still 
 
 **Fix.** A history's header says `wakeful`, and the checker then takes such an inverter's "off" for "connected, with no output". Older histories are judged as before.
 A group that needs the inverter to be off still breaks P1. `TestAnInverterThatMayWakeIsJudgedAtItsLowestBand` shows both.
+
+**The same mistake elsewhere.** `sim` and `run` still let a node keep its modelled inverter off, and so showed gain that no deployment gets. Their inverters now ask for the lowest band too:
+`TestASimulatedInverterKeepsItsLowestBandAsARealOneDoes`. The search and its stored cases set `kept_off`, so that each plays exactly as it did and still shows its bug. Their relays move more that way, never less.

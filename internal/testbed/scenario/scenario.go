@@ -62,6 +62,8 @@ type Grid struct {
 	Remote       float64
 	Obey         time.Duration
 	ReadsRestart bool
+	// KeptOff lets a node keep its inverter off, as no gateway does. Relays then move over more of their ladders.
+	KeptOff bool
 }
 
 // SiteSpec is how each inverter behaves.

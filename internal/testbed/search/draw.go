@@ -114,7 +114,7 @@ func (s *script) grid(number int) {
 	if s.remote {
 		remote = 1
 	}
-	s.line("remote = %v\nobey = %q\nreads_restart = %t", remote, oneOf(s.Rand, "0s", "0s", "10ms", "100ms"), s.chance(0.5))
+	s.line("remote = %v\nobey = %q\nreads_restart = %t\nkept_off = true", remote, oneOf(s.Rand, "0s", "0s", "10ms", "100ms"), s.chance(0.5))
 	s.line("every_group = %t", random.IntN(4) > 0)
 	if extra := oneOf(random, "", "", "", "", "", "", "ties = false", "ties = false", `dwell = "2s"`, "daily_switches = 12", `control = "nameplate"`); extra != "" {
 		s.line("%s", extra)

@@ -34,9 +34,9 @@ at = "1s"
 // Each blunder breaks a promise in a scenario that holds without it.
 func TestBlundersAreCaught(t *testing.T) {
 	const (
-		rollout = "kind = 'rollout'\npace = '10s'\nload_growth = 0.5\n%s\n[grid]\nfeeders = 1\nrelays = 8\nsites = 3\nseed = 20\nevery_group = true"
+		rollout = "kind = 'rollout'\npace = '10s'\nload_growth = 0.5\n%s\n[grid]\nfeeders = 1\nrelays = 8\nsites = 3\nseed = 20\nevery_group = true\nkept_off = true"
 		// The links must be down for long enough to hold up well over 1% of the moves.
-		rotation = "kind = 'rotate_keys'\npace = '40s'\n%s\n[grid]\nfeeders = 2\nrelays = 14\nsites = 6\nseed = 4\nevery_group = true"
+		rotation = "kind = 'rotate_keys'\npace = '40s'\n%s\n[grid]\nfeeders = 2\nrelays = 14\nsites = 6\nseed = 4\nevery_group = true\nkept_off = true"
 	)
 	for _, c := range []struct {
 		operation string

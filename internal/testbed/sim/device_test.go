@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,6 +51,16 @@ func TestAnInverterFreesItselfWithoutItsNode(t *testing.T) {
 		}
 	}
 	require.Greater(t, freed, 10)
+}
+
+func TestASimulatedInverterKeepsItsLowestBandAsARealOneDoes(t *testing.T) {
+	keptOff := func(grid string) bool {
+		records := recorded(t, "5s", grid, `kind = "mass_trip"; for = "2s"; fraction = 1`)
+		require.Greater(t, len(records[history.Limited]), 10)
+		return slices.ContainsFunc(records[history.Limited], func(r history.Record) bool { return r.Level == 0 })
+	}
+	require.False(t, keptOff(substation), "an inverter was kept off")
+	require.True(t, keptOff(substation+"; kept_off = true"))
 }
 
 func TestADeadWatchdogFailsCommissioning(t *testing.T) {

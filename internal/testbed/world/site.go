@@ -54,7 +54,19 @@ func (v *inverter) writeBound() time.Duration {
 }
 
 func (v *inverter) do(_ time.Duration, command Command, answer func(Reply)) {
-	v.Do(command.Site, func(a device.SiteAnswer) { answer(Reply{Outcome: a.Outcome, Site: a.Reading}) })
+	v.Do(command.Site, func(a device.SiteAnswer) { answer(Reply{Outcome: a.Outcome, Site: v.judged(a.Reading)}) })
+}
+
+func (v *inverter) report(reading *device.SiteReading) { v.installed.report(v.judged(reading)) }
+
+// judged is a reading as a gateway gives it to its node: an inverter may wake at any time, so it asks for its lowest band.
+func (v *inverter) judged(reading *device.SiteReading) *device.SiteReading {
+	if reading == nil || v.site.Control != plan.Permit || v.world.config.Timeline.Scenario.Grid.KeptOff {
+		return reading
+	}
+	awake := *reading
+	awake.Offered.Connected = true
+	return &awake
 }
 
 func (v *inverter) alter(state deviceState) {
