@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -306,4 +307,16 @@ func TestAWithdrawnTieStaysClosedWhileItsRelaysCannotGoBack(t *testing.T) {
 		w.play(t, end+"; run 3s")
 		require.Equal(t, plan.Home, w.position(tie), trouble)
 	}
+}
+
+func TestAClosingThatIsOnItsWayDoesNotOutlastALockout(t *testing.T) {
+	bugtest.Open(t, energised)
+	w := withTie()
+	m := w.members[boundary]
+	for w.play(t, "ask s1"); m.gear.command == nil || m.gear.command.To != plan.Away; {
+		w.run(tick)
+	}
+	m.gear.lag = 500 * tick
+	m.lockOut()
+	require.NotContains(t, w.moves(boundary, time.Second), plan.Away, energised)
 }

@@ -84,8 +84,8 @@ type gear struct {
 	stuck, attended bool
 	// lag is added to each answer's time, of which waited has passed.
 	lag, waited time.Duration
-	// closing, if set, sees each closing before it is made.
-	closing func(plan.Position)
+	// moving, if set, sees each move before it is made.
+	moving func(plan.Position)
 }
 
 func (g *gear) Do(command device.SwitchCommand) { g.command = &command }
@@ -119,8 +119,8 @@ func (m *member) advanceSwitch() {
 
 // move is one that the node commands, or gives leave for.
 func (m *member) move(to plan.Position) {
-	if to != plan.Open && m.gear.closing != nil {
-		m.gear.closing(to)
+	if m.gear.moving != nil {
+		m.gear.moving(to)
 	}
 	m.stand(to)
 }

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -122,4 +124,63 @@ func TestALateRepeatOfAnOrderGetsNoLeaveToCloseOntoALockout(t *testing.T) {
 			return w.now > since+100*tick
 		}, tie)
 	}
+}
+
+// besideSwitchgear makes s0 a transfer with no logged permits, whose operator has said that it is at home.
+func besideSwitchgear(t *testing.T) (w *world, restart func()) {
+	p := planWithTie()
+	p.Sites[0].Transfer = true
+	w = worldOf(p)
+	m, spec := w.members[node.Site(0)], site.SpecOf(p, 0)
+	spec.Remote = true
+	restart = func() {
+		m.machine, m.due = site.New(w.now, m.config(), spec), 0
+		ask(t, w, &wire.Tell{Number: 1, Status: new(plan.Status)}, func(*wire.Told) bool { return true }, m.id)
+		w.run(5 * time.Second)
+	}
+	restart()
+	return w, restart
+}
+
+// leaveOf asks for that transfer, and reports whether it may close once its promise has ended.
+func leaveOf(t *testing.T, w *world) bool {
+	ask(t, w, &wire.Tell{Number: 1, Status: &plan.Status{Connected: true, Output: plan.FullOutput}}, func(*wire.Told) bool { return true }, node.Site(0))
+	w.run(plan.Promise + time.Second)
+	return w.members[node.Site(0)].machine.(*site.Site).Limit() > 0
+}
+
+func TestATransferWithoutLoggedPermitsCallsTheRoll(t *testing.T) {
+	for gone, back := range map[string]string{"cut s1": "heal s1", "kill leader follower1": "start leader follower1"} {
+		for _, lockout := range []bool{false, true} {
+			w, restart := besideSwitchgear(t)
+			if w.play(t, gone); lockout {
+				w.members[boundary].handle(plan.Open, true)
+				restart()
+			}
+			require.False(t, leaveOf(t, w), "%s: %s", gone, energised)
+			w.play(t, back+"; run 5s")
+			require.Equal(t, !lockout, w.members[node.Site(0)].machine.(*site.Site).Limit() > 0, back)
+		}
+	}
+}
+
+func TestATransferWithoutLoggedPermitsGetsNoLateLeave(t *testing.T) {
+	w, _ := besideSwitchgear(t)
+	require.True(t, leaveOf(t, w))
+	w.members[boundary].handle(plan.Open, true)
+	since := w.now
+	ask(t, w, &wire.Tell{Number: 1, Status: &plan.Status{Connected: true, Output: plan.FullOutput}}, func(told *wire.Told) bool {
+		require.Zero(t, told.Limit, energised)
+		return w.now > since+100*tick
+	}, node.Site(0))
+}
+
+func TestATransferThatLosesItsDiskInAnOutageCallsTheRoll(t *testing.T) {
+	bugtest.Open(t, energised)
+	w, restart := besideSwitchgear(t)
+	w.play(t, "kill leader follower1")
+	w.members[boundary].handle(plan.Open, true)
+	w.members[node.Site(0)].memory = nil
+	restart()
+	require.False(t, leaveOf(t, w), energised)
 }

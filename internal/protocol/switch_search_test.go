@@ -25,14 +25,19 @@ var (
 )
 
 // Two switches of one feeder meet requests, orders, lockouts, holds, modes, a bypass and failures, in any order. Nobody tidies up after them.
-func TestSwitchesInAnyOrder(t *testing.T) {
-	for seed := *firstSwitchSeed; seed < *firstSwitchSeed+*switchSeeds; seed++ {
+func TestSwitchesInAnyOrder(t *testing.T) { playYards(t, *switchSeeds, (*yard).act) }
+
+// So they do while a relay and the agents' majority are lost, and people come and go unseen.
+func TestSwitchesInRoughWeather(t *testing.T) { playYards(t, *switchSeeds/3, (*yard).actRoughly) }
+
+func playYards(t *testing.T, seeds int, act func(*yard)) {
+	for seed := *firstSwitchSeed; seed < *firstSwitchSeed+seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			y := newYard(t, seed)
 			for range 2 {
 				for range 4 + y.IntN(16) {
-					y.act()
+					act(y)
 					y.run([]time.Duration{3 * tick, 30 * tick, 300 * tick, 1500 * tick}[y.IntN(4)])
 				}
 				y.restartsChangeNothing()
@@ -56,6 +61,8 @@ type yard struct {
 	paused   map[*member]node.Machine
 	closings int
 	wiped    bool
+	// strandedAt is since when the relays could not have been moved, or 0.
+	strandedAt node.Time
 }
 
 type yardSwitch struct {
@@ -84,7 +91,7 @@ func newYard(t *testing.T, seed int) *yard {
 	m.machine, y.members[m.id] = y.operator, m
 	for i, id := range []node.ID{boundary, tie} {
 		s := &yardSwitch{member: y.members[id], cutsOff: id == boundary || kind != 1}
-		y.switches[i], s.gear.closing = s, func(to plan.Position) { y.judge(s, y.switches[1-i], to) }
+		y.switches[i], s.gear.moving = s, func(to plan.Position) { y.judge(s, y.switches[1-i], to) }
 	}
 	if y.IntN(3) == 0 {
 		y.attend(y.switches[y.IntN(2)].id)
@@ -101,6 +108,10 @@ func (y *yard) check(holds bool, format string, args ...any) {
 }
 
 func (y *yard) judge(s, other *yardSwitch, to plan.Position) {
+	if to == plan.Open {
+		y.judgeOpening(s)
+		return
+	}
 	stood := func(since node.Time) bool { return other.cutsOff && since != 0 && y.now > since+sightTime }
 	y.check(s.ordered[to], "Unordered: %s closes with no order since its lockout", s.id)
 	if to == plan.Home && s.cutsOff {
@@ -112,6 +123,49 @@ func (y *yard) judge(s, other *yardSwitch, to plan.Position) {
 		y.check(s.cutsOff || !stood(other.lockedAt), "Unsupplied: %s closes onto a feeder that %s has cut off", s.id, other.id)
 	}
 	s.lockedAt, s.closedAt, y.closings = 0, y.now, y.closings+1
+}
+
+func (y *yard) judgeOpening(s *yardSwitch) {
+	zone := y.plan.Zones[0]
+	mode := zone.ModeOf(s.id.Index())
+	y.check(mode == 0 || !zone.Modes[mode-1].Isolated || y.strandedAt == 0 || y.now <= y.strandedAt+sightTime, "Stranded: %s cuts off load whose relays cannot move", s.id)
+}
+
+func (y *yard) actRoughly() {
+	switch s, lot := y.switches[y.IntN(2)], y.IntN(12); {
+	case lot < 2:
+		lost := [][]node.ID{{node.Relay(0, 1)}, {node.Agent(0, 0), node.Agent(0, 1)}, {node.Agent(0, 1), node.Agent(0, 2)}}[y.IntN(3)]
+		for _, id := range lost {
+			y.members[id].tell("is cut off")
+			y.members[id].cut = true
+		}
+		y.strandedAt = y.now
+		y.run(time.Duration(y.IntN(3)) * 700 * tick)
+		y.command(s, y.IntN(2) == 0)
+		y.run(time.Duration(1+y.IntN(4)) * time.Second)
+		y.strandedAt = 0
+		for _, id := range lost {
+			y.revive(y.members[id])
+		}
+	case lot < 4 && s.gear.Position == plan.Open && !s.gear.attended && !s.gear.Local:
+		if s.machine != nil && y.IntN(2) == 0 {
+			y.pause(s.member)
+		} else {
+			s.machine = nil
+		}
+		y.run(time.Second)
+		if s.gear.Position == plan.Open {
+			s.tell("is visited unseen")
+			s.ordered = [3]bool{}
+		}
+		y.run(time.Second)
+		y.revive(s.member)
+	case lot < 6:
+		y.command(s, y.IntN(3) > 0)
+		y.run(300 * tick)
+	default:
+		y.act()
+	}
 }
 
 func (y *yard) act() {

@@ -109,7 +109,10 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 		if err == nil && rt.access == Operate {
 			order := s.gate.open(r, s.modesSetBy(rt, c)...)
 			ctx, answered = control.WithWanted(ctx, order.wanted), order.close
-			if err = order.pass(); err == nil {
+			if ctx, err = order.dated(ctx); err == nil {
+				err = order.pass()
+			}
+			if err == nil {
 				s.log.Info("order", append(c.origin(), c.words()...)...) // it may take effect though the API ends before its answer
 			}
 		}

@@ -25,6 +25,8 @@ import (
 const (
 	// ticketHeader is in every answer, and says when that was given. An order that has it was sent later.
 	ticketHeader = "Epochrelay-Ticket"
+	// givenHeader says how many milliseconds after that answer came an order was first given, or with a minus before.
+	givenHeader = "Epochrelay-Given"
 	// ticketLife is far less than any client that sends tickets waits.
 	ticketLife = 2 * time.Second
 	// handshakeLife is the longest that Linux lets a connection take to open.
@@ -178,15 +180,34 @@ func (p *passage) wanted(zone string) bool {
 	return s == nil || p.outlast(s) == nil
 }
 
+// issued is when the order's ticket was, if it is one of this gate's.
+func (p *passage) issued() (at int64, ours bool) {
+	boot, text, _ := strings.Cut(p.r.Header.Get(ticketHeader), ".")
+	at, err := strconv.ParseInt(text, 10, 64)
+	return at, err == nil && boot == p.boot
+}
+
 func (p *passage) checkTicket(last int64) error {
-	if ticket := p.r.Header.Get(ticketHeader); ticket != "" {
-		boot, text, _ := strings.Cut(ticket, ".")
-		issued, err := strconv.ParseInt(text, 10, 64)
-		if err != nil || boot != p.boot || last > issued && p.now()-issued > int64(ticketLife) {
-			return control.Refuse(late, "the ticket has expired, so nothing was done; give the order again with this answer's")
-		}
+	if issued, ours := p.issued(); p.r.Header.Get(ticketHeader) != "" && (!ours || last > issued && p.now()-issued > int64(ticketLife)) {
+		return control.Refuse(late, "the ticket has expired, so nothing was done; give the order again with this answer's")
 	}
 	return nil
+}
+
+// dated tells a context how long ago its order may have been given, if its client says.
+func (p *passage) dated(ctx context.Context) (context.Context, error) {
+	text := p.r.Header.Get(givenHeader)
+	if text == "" {
+		return ctx, nil
+	}
+	ms, err := strconv.ParseInt(text, 10, 40)
+	if err != nil {
+		return ctx, control.Refuse(badRequest, "the header %s is %q, which is not a whole number of milliseconds", givenHeader, text)
+	}
+	if issued, ours := p.issued(); ours {
+		ctx = control.WithGiven(ctx, p.started.Add(time.Duration(issued)).Add(time.Duration(ms)*time.Millisecond))
+	}
+	return ctx, nil
 }
 
 func (p *passage) checkClient(last int64) error {

@@ -1,13 +1,21 @@
 package api_test
 
 import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
 	"net/url"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -135,5 +143,99 @@ func TestAWithdrawalThatWaitsClosedCanBeTakenBack(t *testing.T) {
 		require.Equal(t, control.NotPermitted, g.call("DELETE", g.path+"?wait=1s", "").code)
 		require.True(t, decoded[control.Standing](g.cluster, "PUT", g.path+longWait, "").Connected)
 		g.made("open", "away")
+	})
+}
+
+// heldUp is a network that keeps each request for a time, in which a lockout comes and goes.
+func (g *geared) heldUp(w host.World) slowWorld {
+	lockOut := sync.OnceFunc(func() {
+		time.Sleep(time.Second)
+		g.turn("hand open")
+		time.Sleep(2 * time.Second)
+		g.turn("local off")
+		time.Sleep(2 * time.Second)
+	})
+	return slowWorld{w, lockOut}
+}
+
+// slowWorld opens a connection only after something has happened.
+type slowWorld struct {
+	host.World
+	first func()
+}
+
+func (w slowWorld) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	w.first()
+	return w.World.Dial(ctx, network, address)
+}
+
+func TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		address, err := url.Parse(g.url)
+		require.NoError(t, err)
+		api.Worlds.Store(address.Hostname(), g.heldUp(w))
+		client, err := api.NewClient(g.url, g.tokens[api.Operate], "")
+		require.NoError(t, err)
+		_, err = client.Do(t.Context(), "DELETE", g.path+longWait, nil)
+		refusal, _ := errors.AsType[*control.Refusal](err)
+		require.NotNil(t, refusal, "it closed after the lockout: %v", err)
+		require.Equal(t, control.NotTaken, refusal.Code)
+		time.Sleep(3 * time.Second)
+		g.made()
+
+		answer, err := client.Do(t.Context(), "DELETE", g.path+longWait, nil)
+		require.NoError(t, err)
+		require.NoError(t, answer.Close())
+		g.made("home")
+		require.Equal(t, http.StatusBadRequest, g.call("DELETE", g.path, "", "Epochrelay-Given", "soon").status)
+	})
+}
+
+func TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped(t *testing.T) {
+	bugtest.Open(t, "it closed after the lockout")
+	var position string
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		g.http = &http.Client{Transport: &http.Transport{DialContext: g.heldUp(w).Dial}}
+		g.call("DELETE", g.path+longWait, "")
+		position = g.gear.Position()
+	})
+	require.Equal(t, "open", position, "it closed after the lockout")
+}
+
+func TestASectionThatWasOpenedForARefusedRequestBarsOthers(t *testing.T) {
+	bugtest.Open(t, "it has energised the line")
+	var position string
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Island, gateway.Modbus)
+		g.turn("hand open")
+		time.Sleep(time.Second)
+		require.Equal(t, control.TransferDeclined, g.call("PUT", "/v1/transfers/"+g.switchOf(plan.Restoration)+longWait, "").code)
+		g.turn("local off")
+		time.Sleep(time.Second)
+		g.call("DELETE", g.path+"?wait=2s", "")
+		position = g.gear.Position()
+	})
+	require.Equal(t, "open", position, "it has energised the line")
+}
+
+func TestSwitchgearThatRefusesToCloseRaisesAnAlarm(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		alarmed := func() bool {
+			return strings.Contains(string(g.must("GET", g.zone, "")), g.name+" has cut its load off")
+		}
+		mover := g.moverOf(g.name)
+		g.cluster.turn(mover, "pickup on")
+		g.turn("request on")
+		g.awaitShown("open")
+		g.turn("writes refused")
+		g.cluster.turn(mover, "pickup off")
+		require.False(t, alarmed())
+		g.await("the alarm", alarmed)
+		g.turn("writes sound")
+		g.awaitShown("away")
+		g.await("its end", func() bool { return !alarmed() })
 	})
 }

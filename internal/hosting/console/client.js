@@ -5,7 +5,8 @@ const timeoutMs = 4000, orderTimeoutMs = 17000, orderWait = '15s';
 const lookMs = 1000, look = { wait: `${lookMs}ms` };
 
 // The last answer's ticket keeps an order that arrives late from undoing a later one.
-let ticket = '';
+// With the time at which it came, it also dates the order.
+let ticket = '', ticketAt = 0;
 const lateTries = 3;
 
 class Refusal extends Error {
@@ -27,12 +28,14 @@ class Refusal extends Error {
  * @param {object} [body]
  */
 async function send(path, query = {}, method = 'GET', body = undefined, patienceMs = method === 'GET' ? timeoutMs : orderTimeoutMs) {
-  const signal = AbortSignal.timeout(patienceMs);
+  const signal = AbortSignal.timeout(patienceMs), given = performance.now();
   for (let tries = 1; ; tries++) {
     const response = await fetch(`v1/${path.map(encodeURIComponent).join('/')}?${new URLSearchParams(query)}`, {
-      method, headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}`, 'Epochrelay-Ticket': ticket }, body: JSON.stringify(body), signal,
+      method, body: JSON.stringify(body), signal,
+      headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}`, 'Epochrelay-Ticket': ticket, 'Epochrelay-Given': `${Math.round(given - ticketAt)}` },
     });
-    ticket = response.headers.get('Epochrelay-Ticket') ?? ticket;
+    const fresh = response.headers.get('Epochrelay-Ticket');
+    if (fresh) [ticket, ticketAt] = [fresh, performance.now()];
     if (response.ok) return response;
     const refusal = new Refusal((await response.json()).error, response.status);
     if (refusal.code !== 'late' || tries === lateTries) throw refusal;

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -23,13 +24,24 @@ func (d *Client) notePause(now node.Time) {
 	d.paused.until = now
 }
 
-// given is the earliest that an order which has just been read may have arrived.
-func (d *Client) given() node.Time {
+type givenKey struct{}
+
+// WithGiven says when an order was given, by its client's word.
+func WithGiven(ctx context.Context, at time.Time) context.Context {
+	return context.WithValue(ctx, givenKey{}, at)
+}
+
+// given is the earliest that an order which has just been read may have been given, as far as can be told.
+func (d *Client) given(ctx context.Context) node.Time {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.node.Now()
+	given := now
 	if d.notePause(now); d.paused.until != 0 && now < d.paused.until+pauseBacklog {
-		return d.paused.from
+		given = d.paused.from
 	}
-	return now
+	if at, said := ctx.Value(givenKey{}).(time.Time); said {
+		given = max(1, min(given, now-time.Since(at)))
+	}
+	return given
 }

@@ -23,7 +23,7 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 	case planned.Refused != "" && !already:
 		return Standing{}, Refuse(TransferRefused, "the plan refuses %s: %s", planned.Name, planned.Refused)
 	}
-	idle, given := false, d.given()
+	idle, given := false, d.given(ctx)
 	if !already {
 		free, err := d.interlock(ctx, planned)
 		if err != nil {
@@ -70,7 +70,7 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 	planned := &d.Plan.Sites[site]
 	logged := planned.Control == plan.Switched
 	home := func(s Standing) bool { return !logged || s.Position == positions[plan.Home] }
-	tell := wire.Tell{Status: new(plan.Status), Formed: already && logged, Given: d.given()}
+	tell := wire.Tell{Status: new(plan.Status), Formed: already && logged, Given: d.given(ctx)}
 	s, err := d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool { return s.Saved && home(s) })
 	switch {
 	case err != nil:

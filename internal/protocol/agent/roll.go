@@ -32,8 +32,8 @@ type rollCall struct {
 	attended bool
 	// opensUntil is when another switch's controller will have shown the line that this one opens.
 	opensUntil node.Time
-	// leftAt is when this leader heard that it had left home.
-	leftAt node.Time
+	// leftAt and openedAt are when this leader heard that it had left home, and that it had opened.
+	leftAt, openedAt node.Time
 }
 
 // hearStanding takes in a switch's part of a report.
@@ -44,6 +44,9 @@ func (l *leader) hearStanding(now node.Time, s *siteState, report wire.SwitchRep
 	}
 	if s.standing.Position == plan.Home && report.Position != plan.Home {
 		s.leftAt = now
+	}
+	if s.standing.Position != plan.Open && report.Position == plan.Open {
+		s.openedAt = now
 	}
 	s.standing, s.awaited, s.askedAt = report, report.Answered < s.owed, now
 }
@@ -99,6 +102,15 @@ func (l *leader) cleared(s *siteState) uint64 {
 		return 0
 	}
 	return s.call
+}
+
+// plainPermits is all that a transfer without logged permits is told, besides its cap.
+func (l *leader) plainPermits(s *siteState) wire.Permits {
+	p := wire.Permits{Shared: l.anyOther(s, (*siteState).geared)}
+	if s.status.Status.Connected {
+		p.Declined, p.Cleared = l.declinesPlain(s), l.cleared(s)
+	}
+	return p
 }
 
 // lead tells a switch whether another may have opened its line: one whose section is here too, and that opens along with it.

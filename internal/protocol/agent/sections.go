@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -20,6 +21,15 @@ func (s *siteState) inForce() bool {
 // leavesOpen reports whether a switch is open, for whatever reason, with no order to go home. An older release's node has that order if it is Idle.
 func (s *siteState) leavesOpen() bool {
 	return s.standing.Position == plan.Open && !s.course.State.Homing() && s.standing.State != node.Idle
+}
+
+// longestOpen is how long switchgear may stand open on its way, before that needs attention.
+const longestOpen = 10 * time.Second
+
+// stranded reports whether switchgear has cut its load off, and is not closing. One that a leader finds open may have been so for any time.
+func (s *siteState) stranded(now node.Time) bool {
+	waits := s.course.State.Ordered() || s.course.State == node.Returning
+	return waits && s.geared() && s.standing.Position == plan.Open && (s.openedAt == 0 || now > s.openedAt+longestOpen)
 }
 
 // keepsOpen reports whether a switch needs its line to stay open. One that follows another leaves that to the other.

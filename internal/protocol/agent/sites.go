@@ -99,7 +99,7 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 		s.lag, s.renewing = max(min(m.Arrived-s.renewing, plan.Promise), s.lag-s.lag/8), 0
 	}
 	l.measure(m.Arrived, &l.queue, m.Queued)
-	if report.Switch != nil && s.plan.Control == plan.Switched {
+	if report.Switch != nil && s.plan.Transfer {
 		l.hearStanding(m.Arrived, s, *report.Switch)
 	}
 	s.report, s.promised = *report, m.SentAfter+node.AtLeast(min(report.Remaining, plan.Promise))
@@ -242,8 +242,8 @@ func (l *leader) answerSites(now node.Time) {
 		var permits wire.Permits
 		if s.plan.Control == plan.Switched {
 			permits = l.permits(now, s)
-		} else if s.status.Status.Connected {
-			permits.Declined = l.declinesPlain(s)
+		} else if s.plan.Transfer {
+			permits = l.plainPermits(s)
 		}
 		ask = ask || permits != s.sent.Permits
 		if !ask && !s.replyDue {

@@ -155,7 +155,6 @@ func (s *Site) enterFor(now node.Time, course node.Course, zone int) {
 		g.Course, g.since = course, s.seq+1
 	}
 	g.settleCut()
-	g.roll.lasts = 0
 	if s.Set(now, status); refused {
 		g.refusedBy = zone
 		s.cfg.Outside.Emit(node.Declined{Zone: zone, Reason: course.Reason})

@@ -51,9 +51,9 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 	}
 	if g := s.gear; g != nil {
 		told.Position, told.Declined, told.State, told.Unpermitted = g.Position, s.refusal(), g.State, g.unpermitted
-		if !driven && s.told[m.From] == (request{m.Boot, tell.Number}) && !s.leaveStands(now) {
-			told.Position, told.Limit = plan.Open, 0
-		}
+	}
+	if s.told[m.From] == (request{m.Boot, tell.Number}) && !s.leaveStands(now) {
+		told.Position, told.Limit = plan.Open, 0
 	}
 	if g := s.gear; driven {
 		told.Driven, told.Unread, told.Untaken = true, !g.known, g.ordered

@@ -49,11 +49,11 @@ func (s *Site) inform(now node.Time, p *promise) node.Time {
 	if p.stranger {
 		report.First = p.leader.First(&s.cfg)
 	}
-	waiting := p.saved < s.seq || p.cap < s.wish
+	waiting := p.saved < s.seq || p.cap < s.wish || s.owed(*p)
 	// A zone that gave a permit counts on it already, and needs no word that it was taken up.
 	news := report.Cap < p.last.Cap || report.Cap > p.cap && report.Cap != p.last.Cap ||
 		(report.Remaining == 0) != (p.last.Remaining == 0)
-	if s.gear != nil {
+	if s.gear != nil || s.roll.number != 0 {
 		standing := s.standing(p)
 		news, p.standing, report.Switch = news || standing != p.standing, standing, &p.standing
 	}

@@ -24,7 +24,7 @@ type roll struct {
 
 // calls reports whether the switch's next move needs a zone's answer.
 func (s *Site) calls(p promise) bool {
-	outward := s.gear.State.Ordered() || s.gear.State == node.InForce
+	outward := s.gear == nil || s.gear.State.Ordered() || s.gear.State == node.InForce
 	return (p.permits.Shared || p.permits.Answers && s.isolated()) && (outward || s.hasSection(p.permits))
 }
 
@@ -36,12 +36,20 @@ func (s *Site) answerLife() time.Duration {
 			trip = max(trip, s.link.RoundTrip(p.leader.Leader))
 		}
 	}
-	return min(longestCall, answerLasts+4*(trip+s.gear.usual))
+	if s.gear != nil {
+		trip += s.gear.usual
+	}
+	return min(longestCall, answerLasts+4*trip)
+}
+
+// owed reports whether a zone has yet to answer the last call.
+func (s *Site) owed(p promise) bool {
+	return s.roll.lasts != 0 && s.calls(p) && p.permits.Cleared != s.roll.number
 }
 
 // answerEnds is the last time at which a move may rest on the answer to the last call.
 func (s *Site) answerEnds() node.Time {
-	if r := s.gear.roll; slices.ContainsFunc(s.zones, s.calls) {
+	if r := s.roll; slices.ContainsFunc(s.zones, s.calls) {
 		return min(r.at+r.lasts, r.answeredAt+s.answerLife())
 	}
 	return node.Never
@@ -49,8 +57,8 @@ func (s *Site) answerEnds() node.Time {
 
 // cleared reports whether the roll has just been called for a move, and otherwise sees to that.
 func (s *Site) cleared(now node.Time, to plan.Position) bool {
-	r := &s.gear.roll
-	answered := !slices.ContainsFunc(s.zones, func(p promise) bool { return s.calls(p) && p.permits.Cleared != r.number })
+	r := &s.roll
+	answered := !slices.ContainsFunc(s.zones, s.owed)
 	switch {
 	case !slices.ContainsFunc(s.zones, s.calls) || to == plan.Open && s.islanded():
 		return true
@@ -67,11 +75,14 @@ func (s *Site) cleared(now node.Time, to plan.Position) bool {
 // leaveStands reports whether the operator of a remote switch may still be told to close it. They act on the answer that reaches
 // them, which may be to a late repeat of their order, so that needs as fresh a roll as any move.
 func (s *Site) leaveStands(now node.Time) bool {
-	g := s.gear
-	if g.Position == plan.Open || now <= g.leaveEnds {
-		return true
+	switch g := s.gear; {
+	case now <= s.leaveEnds:
+	case s.plain() && s.limit > 0:
+		return s.cleared(now, plan.Away) && s.all(func(p permits) bool { return p.Declined == 0 })
+	case g != nil && g.equipment == nil && g.Position != plan.Open:
+		return s.cleared(now, g.Position) && (g.Position == plan.Away && s.permitted() || g.Position == plan.Home && s.mayReturn())
 	}
-	return s.cleared(now, g.Position) && (g.Position == plan.Away && s.permitted() || g.Position == plan.Home && s.mayReturn())
+	return true
 }
 
 // next is where the switch may move to now, or else where it is.

@@ -52,6 +52,7 @@ type Site struct {
 	driver *driver
 	// gear is set at a switch.
 	gear       *gear
+	roll       roll
 	veto       veto
 	abstention abstention
 
@@ -62,6 +63,8 @@ type Site struct {
 	greeted     bool
 	// told has each operator's last request, at a remote site or a switch; elsewhere it is nil.
 	told map[node.ID]request
+	// leaveEnds is when the answer ends on which a remote transfer or island was given leave to close.
+	leaveEnds node.Time
 }
 
 // promise is the site's standing with one zone: until the deadline, it passes cap only on a permit.
@@ -100,6 +103,7 @@ func New(now node.Time, cfg node.Config, spec Spec) *Site {
 	}
 	if spec.Remote {
 		s.recallPromises(now)
+		s.recallSharing()
 	}
 	if s.site.Control == plan.Switched {
 		s.gear = &gear{sent: now - watchInterval}
@@ -166,7 +170,7 @@ func (s *Site) Set(now node.Time, status plan.Status) {
 	if wish < s.wish {
 		s.wishNumber++
 	}
-	s.status, s.wish = status, wish
+	s.status, s.wish, s.roll.lasts = status, wish, 0
 	s.seq++
 	s.cfg.Outside.Emit(node.Reported{Boot: s.cfg.Boot, Seq: s.seq, Status: status, Wish: wish})
 	for i := range s.zones {
@@ -204,10 +208,13 @@ func (s *Site) settle(now node.Time) {
 			limit = s.site.Top()
 		}
 	}
-	if s.veto.stands() {
+	if s.veto.stands() || limit > s.limit && s.plain() && !s.cleared(now, plan.Away) {
 		limit = 0
 	}
 	s.veto.idle = s.veto.idle && limit == 0
+	if limit > s.limit && s.plain() {
+		s.leaveEnds = s.answerEnds()
+	}
 	if limit != s.limit {
 		s.limit = limit
 		s.cfg.Outside.Emit(node.Limited{Level: limit})
@@ -266,6 +273,7 @@ func (s *Site) obey(now node.Time, p *promise, g *wire.SiteGrant) {
 		s.permit(now, p, g)
 	} else if g.Switch != nil && g.WishNumber == s.wishNumber {
 		s.decline(now, node.Declined{Zone: p.leader.Zone, Reason: g.Switch.Declined})
+		s.hearRoll(now, p, g)
 	}
 	p.asked = p.asked || g.Ask
 }

@@ -34,7 +34,6 @@ type gear struct {
 	since     uint64
 	refusedBy int
 	cut       node.Cut
-	roll      roll
 	// rolledAt is when a zone last wanted a new reading, for another switch's roll.
 	rolledAt node.Time
 	// freeAt is the last reading by which another hand had had it, and watchedAt the first since which none can have, unseen.
@@ -51,8 +50,6 @@ type gear struct {
 	unpermitted bool
 	// byHand is set while a remote switch is closed on its operator's word alone, with no permit yet.
 	byHand bool
-	// leaveEnds is when the answer ends on which a remote switch was given leave to close.
-	leaveEnds node.Time
 
 	// known says that the reading is the last, and that no write can still take effect.
 	known, pending, stale bool
@@ -149,7 +146,7 @@ func (s *Site) tell(now node.Time, asks, already bool) {
 	}
 	// One who repeats a request may not have closed yet, and other switchgear may have opened since.
 	if g.known, g.byHand = true, already; already || s.all(func(p permits) bool { return !p.Shared }) {
-		g.leaveEnds = node.Never
+		s.leaveEnds = node.Never
 	}
 	if s.stand(now, reading); g.State == node.Void && g.Position == plan.Open {
 		s.enter(now, node.Course{State: node.Requested}) // it is a new order
@@ -162,11 +159,11 @@ func (s *Site) permit(now node.Time, p *promise, grant *wire.SiteGrant) {
 	if grant.Term == p.permits.term && grant.Switch.Number <= p.permits.Number {
 		return
 	}
-	if roll := grant.Switch.Roll; roll != 0 && (roll != p.permits.Roll || grant.Term != p.permits.term) {
+	if roll := grant.Switch.Roll; s.gear != nil && roll != 0 && (roll != p.permits.Roll || grant.Term != p.permits.term) {
 		s.gear.rolledAt, s.gear.stale = now, true
 	}
-	if grant.Switch.Cleared == s.gear.roll.number && grant.Switch.Cleared != p.permits.Cleared {
-		s.gear.roll.answeredAt = now
+	if grant.Switch.Cleared == s.roll.number && grant.Switch.Cleared != p.permits.Cleared {
+		s.roll.answeredAt = now
 	}
 	p.permits.term, p.permits.SwitchGrant, p.permits.wishNumber = grant.Term, *grant.Switch, grant.WishNumber
 }
@@ -183,7 +180,7 @@ func (s *Site) operate(now node.Time) node.Time {
 		for g.known && s.next(now) != g.Position {
 			to, until := s.next(now), s.answerEnds()
 			s.stand(now, device.SwitchReading{Position: to, Asks: g.Asks})
-			g.leaveEnds = until
+			s.leaveEnds = until
 		}
 		g.byHand = g.byHand && !s.all(func(p permits) bool { return g.Asks && p.Away || !g.Asks && p.Home })
 		return node.Never
@@ -250,16 +247,17 @@ func (s *Site) excuse(now node.Time, p *promise) {
 // standing is a switch's part of a report to a zone. Zones are asked in ascending order, each once
 // those before it have accepted, so two switches cannot each get half of what both need.
 func (s *Site) standing(p *promise) wire.SwitchReport {
-	g := s.gear
-	report := wire.SwitchReport{
-		Position: g.Position, Asking: g.State.Ordered() || g.State == node.InForce, Course: g.Course,
-		Cut: g.cut, Call: g.roll.number, Attended: g.equipment == nil, Supplied: !s.hasSection(p.permits),
-	}
-	if g.Local && g.Position == plan.Open {
-		report.Cut = node.LockedOut
-	}
+	g, report := s.gear, wire.SwitchReport{Call: s.roll.number}
 	if p.permits.term == p.leader.Term {
 		report.Answered = p.permits.Number
+	}
+	if g == nil {
+		return report
+	}
+	report.Position, report.Course, report.Cut, report.Asking = g.Position, g.Course, g.cut, g.State.Ordered() || g.State == node.InForce
+	report.Attended, report.Supplied = g.equipment == nil, !s.hasSection(p.permits)
+	if g.Local && g.Position == plan.Open {
+		report.Cut = node.LockedOut
 	}
 	for i := 0; &s.zones[i] != p; i++ {
 		// A zone that has accepted is kept, whatever the others' leaders have said lately.

@@ -1,6 +1,12 @@
 package site
 
-import "github.com/epochrelay/epochrelay/internal/protocol/node"
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
 
 // veto keeps a remote transfer that has no logged permits at 0 once a zone has declined it, though its promise ends.
 type veto struct {
@@ -29,4 +35,30 @@ func (s *Site) decline(now node.Time, why node.Declined) {
 	default:
 		v.Declined = why
 	}
+}
+
+// lastShared is 1 if a zone of such a transfer had switchgear that may share its line.
+const lastShared node.Fact = "transfer.shared"
+
+// plain reports whether it is a remote transfer without logged permits. Beside switchgear it too closes only on the answer to a call.
+func (s *Site) plain() bool {
+	return s.site.Transfer && s.site.Control != plan.Switched && s.told != nil
+}
+
+func (s *Site) recallSharing() {
+	for i := range s.zones {
+		s.zones[i].permits.Shared = s.plain() && s.cfg.Memory.Get(lastShared) == 1
+	}
+}
+
+// hearRoll takes in what a zone tells such a transfer of the roll.
+func (s *Site) hearRoll(now node.Time, p *promise, grant *wire.SiteGrant) {
+	if !s.plain() {
+		return
+	}
+	var shared uint64
+	if s.permit(now, p, grant); slices.ContainsFunc(s.zones, s.calls) {
+		shared = 1
+	}
+	s.cfg.Memory.Set(lastShared, shared)
 }

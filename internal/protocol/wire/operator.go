@@ -258,6 +258,8 @@ type SiteView struct {
 	Declines node.Reason
 	// MayClose says that it needs a mode of this zone, and may hold a permit to close Away.
 	MayClose bool
+	// Stranded says that it has stood open for long, with an order that it has not carried out.
+	Stranded bool
 }
 
 // MayClose reports whether any switch may. A hold is in force only once none may.
@@ -302,7 +304,7 @@ func (m *View) Fields(c *codec.Codec) {
 		codec.Whole(c, &s.Cap)
 		codec.Whole(c, &s.Promise)
 		codec.Whole(c, &s.Position)
-		codec.Flags(c, &s.Positioned, &s.MayClose)
+		codec.Flags(c, &s.Positioned, &s.MayClose, &s.Stranded)
 		codec.Whole(c, &s.Declines)
 		Course(c, &s.Course)
 	})
