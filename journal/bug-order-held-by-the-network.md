@@ -11,5 +11,8 @@ only towards too early. The ticket alone would not do: `ctl` fetches one through
 
 **Test.** `TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped`. **Cost.** One header.
 
+**A wrong first try.** The ticket was made as a request arrived, so an answer that had waited 6 s aged the next order by as much, and a sound one was dropped.
+It is now made as the answer leaves (`TestAnOrderIsNotAgedByTheWaitForTheLastAnswer`).
+
 **Left open.** Nothing in a request with no date shows its age, and refusing those would break every program that follows the released docs
 (`TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped`).

@@ -97,7 +97,7 @@ func (s *Server) handler() http.Handler {
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		refuse(w, r, control.Refuse(control.NotFound, "there is no such path; /openapi.yaml lists them"))
 	})
-	return s.gate.issue(mux)
+	return s.gate.watch(mux)
 }
 
 func (s *Server) guard(rt route) http.HandlerFunc {
@@ -285,6 +285,7 @@ func (s *Server) finish(w http.ResponseWriter, c *call, answer any, err error) {
 	}
 	s.answers.WithLabelValues(string(code)).Inc()
 	s.logCall(c, code, answer)
+	w.Header().Set(ticketHeader, s.gate.ticket())
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if own, ok := answer.(http.Handler); ok {

@@ -61,10 +61,12 @@ func (g *gate) meet(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, callerKey{}, c)
 }
 
-// issue gives every answer a ticket.
-func (g *gate) issue(next http.Handler) http.Handler {
+// ticket is for an answer that is about to be sent. One from the start of its wait would age the next order.
+func (g *gate) ticket() string { return fmt.Sprint(g.boot, ".", g.now()) }
+
+// watch notes when each caller was last answered.
+func (g *gate) watch(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(ticketHeader, fmt.Sprint(g.boot, ".", g.now()))
 		next.ServeHTTP(w, r)
 		// The answer is still in its buffer.
 		if c, ok := r.Context().Value(callerKey{}).(*caller); ok {

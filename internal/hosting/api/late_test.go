@@ -20,7 +20,7 @@ import (
 func gated(t *testing.T) (dial func() *net.TCPConn, passed <-chan bool) {
 	g, mux, outcomes := newGate(), http.NewServeMux(), make(chan bool, 4)
 	mux.HandleFunc("/{name}", func(_ http.ResponseWriter, r *http.Request) { outcomes <- g.open(r).pass() == nil })
-	server := httptest.NewUnstartedServer(g.issue(mux))
+	server := httptest.NewUnstartedServer(g.watch(mux))
 	server.Config.ConnContext, server.Listener = g.meet, callers{Listener: server.Listener}
 	server.Start()
 	t.Cleanup(server.Close)
@@ -73,11 +73,10 @@ func TestAnOrderWithAnOldTicketNeverFollowsALaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGate()
 		give := func(name, ticket string) (passed bool, next string) {
-			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", nil)
+			r := httptest.NewRequest(http.MethodPut, "/", nil)
 			r.SetPathValue("name", name)
 			r.Header.Set(ticketHeader, ticket)
-			g.issue(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { passed = g.open(r).pass() == nil })).ServeHTTP(w, r)
-			return passed, w.Header().Get(ticketHeader)
+			return g.open(r).pass() == nil, g.ticket()
 		}
 		passed, old := give("F1", "another-boot.1")
 		require.False(t, passed)

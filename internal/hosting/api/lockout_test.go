@@ -192,6 +192,24 @@ func TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped(t *testing.T) {
 	})
 }
 
+func TestAnOrderIsNotAgedByTheWaitForTheLastAnswer(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		client, err := api.NewClient(g.url, g.tokens[api.Operate], "")
+		require.NoError(t, err)
+		g.turn("hand open")
+		time.Sleep(time.Second)
+		time.AfterFunc(3*time.Second, func() { g.turn("local off") })
+		_, err = client.Do(t.Context(), "DELETE", "/v1/islands/"+g.switchOf(plan.Island)+"?wait=6s", nil)
+		require.ErrorContains(t, err, "must stay open")
+
+		answer, err := client.Do(t.Context(), "DELETE", g.path+longWait, nil)
+		require.NoError(t, err)
+		require.NoError(t, answer.Close())
+		g.made("home")
+	})
+}
+
 func TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped(t *testing.T) {
 	bugtest.Open(t, "it closed after the lockout")
 	var position string
