@@ -71,6 +71,38 @@ func TestALoadCountsAtTheMostThatAnySolutionHad(t *testing.T) {
 	require.Empty(t, scripted(t, "new load.f bus1=f kw=400;disable load.f;solve", draft.Supplied{}).Loads)
 }
 
+func TestLoadsThatDifferBetweenSolutionsHaveProfilesOfTheirOwn(t *testing.T) {
+	const loads = "new load.a bus1=f.1 phases=1 kw=400 pf=0.9;new load.b bus1=f.2 phases=1 kw=400 pf=0.9;solve;"
+	for script, want := range map[string]struct {
+		profiles []string
+		spread   float64
+	}{
+		"disable load.b;solve":                    {[]string{"steady", "b"}, 1},
+		"edit load.b kw=100":                      {[]string{"steady", "b"}, 0.75},
+		"edit load.b kw=800;solve":                {[]string{"steady", "b"}, 0.5},
+		"edit load.b pf=1":                        {[]string{"steady", "steady", "b~2"}, 1},
+		"new load.c bus1=f.3 phases=1 kw=400":     {[]string{"steady", "steady", "c"}, 1},
+		"batchedit load..* kw=100;solve":          {[]string{"", ""}, 0},
+		"edit load.b kw=100;edit load.b kw=400":   {[]string{"", ""}, 0},
+		"new load.c bus1=f kw=400;disable load.c": {[]string{"", ""}, 0},
+	} {
+		g := scripted(t, loads+script, draft.Supplied{})
+		var profiles []string
+		for _, load := range g.Loads {
+			profiles = append(profiles, load.Profile)
+		}
+		require.Equal(t, want.profiles, profiles, script)
+		require.InDelta(t, want.spread, g.Limits.ProfileSpread, 1e-9, script)
+	}
+}
+
+func TestAFaultStudyHasTheLoadsThatTheScriptEndsWith(t *testing.T) {
+	path := withSeries(t, "new load.a bus1=f kw=400;new load.b bus1=f kw=400;solve;disable load.a;edit load.b kw=100;solve")
+	g, _ := read(t, path, Options{CurrentsOnly: true})
+	require.Len(t, g.Loads, 1)
+	require.InDelta(t, 100, g.Loads[0].KW, 1e-6)
+}
+
 func TestALimitOfADispatchIsNotScaled(t *testing.T) {
 	net := smallNet()
 	net["load"] = []cells{{"bus": 2, "p_mw": 2, "q_mvar": 1, "scaling": 0.3, "controllable": true, "max_p_mw": 5, "min_p_mw": -1, "max_q_mvar": 0.1}}

@@ -1,6 +1,7 @@
 package opendss
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -76,23 +77,39 @@ func (d *demand) derive(newFactor bool) {
 	}
 }
 
-// demandOf is the most that a load is given: at the script's end, or at any solution before.
-func (b *builder) demandOf(o *script.Object) demand {
-	d, newFactor := demand{by: "kw", kw: 10, factor: 0.88, allocation: 0.5, days: 30, peaks: 4}, false
-	d.derive(false)
-	solved, kws, kvars := o.Solved(), []float64{}, []float64{}
-	for i, p := range o.All() {
-		if len(solved) > 0 && solved[0] == i {
-			solved, kws, kvars = solved[1:], append(kws, d.kw), append(kvars, d.kvar)
-		}
-		d.set(p, b)
-		if newFactor = newFactor || p.Name == "pf"; p.Ends {
-			d.derive(newFactor)
-			newFactor = false
-		}
+// casesOf lists a load's cases that count. A fault study has only the last.
+func (b *builder) casesOf(o *script.Object) []script.Case {
+	cases := o.Cases()
+	if b.supplied.Snapshot {
+		return cases[len(cases)-1:]
 	}
-	if d.derive(newFactor); o.Enabled() {
-		kws, kvars = append(kws, d.kw), append(kvars, d.kvar)
+	return cases
+}
+
+func (b *builder) wasDrawn(o *script.Object) bool {
+	return slices.ContainsFunc(b.casesOf(o), func(c script.Case) bool { return c.Enabled })
+}
+
+// demandOf is the most that a load is given, at the script's end or at any solution before, and the histories of its kW and kvar.
+func (b *builder) demandOf(o *script.Object) (d demand, active, reactive history) {
+	d = demand{by: "kw", kw: 10, factor: 0.88, allocation: 0.5, days: 30, peaks: 4}
+	d.derive(false)
+	cases, all, done, newFactor := b.casesOf(o), o.All(), 0, false
+	kws, kvars := make([]float64, len(cases)), make([]float64, len(cases))
+	for i, c := range cases {
+		for _, p := range all[done:c.Place] {
+			d.set(p, b)
+			if newFactor = newFactor || p.Name == "pf"; p.Ends {
+				d.derive(newFactor)
+				newFactor = false
+			}
+		}
+		if done = c.Place; i == len(cases)-1 {
+			d.derive(newFactor)
+		}
+		if c.Enabled {
+			kws[i], kvars[i] = d.kw, d.kvar
+		}
 	}
 	kw, kvar := slices.Max(kws), kvars[furthest(kvars)]
 	if !draft.Finite(complex(d.kw, d.kvar), complex(kw, kvar)) {
@@ -102,7 +119,7 @@ func (b *builder) demandOf(o *script.Object) demand {
 		b.Note("these loads are taken as an earlier Solve had them, which is more than the script ends with", o.Name)
 		d.kw, d.kvar = kw, kvar
 	}
-	return d
+	return d, historyOf(cases, kws, d.kw), historyOf(cases, kvars, d.kvar)
 }
 
 func (b *builder) addLoad(o *script.Object) {
@@ -111,7 +128,7 @@ func (b *builder) addLoad(o *script.Object) {
 	}
 	c := b.connection(o)
 	b.noteDefault(o, "kw", "kva", "xfkva", "kwh", "yearly", "daily", "duty")
-	d := b.demandOf(o)
+	d, kwHistory, kvarHistory := b.demandOf(o)
 	kw, kvar, shares, reactive := b.peakOf(o, &d)
 	ratio := b.frequencyRatio(o)
 	if ohm := complex(o.Number("rneut", -1), o.Number("xneut", 0)); !c.delta {
@@ -121,23 +138,26 @@ func (b *builder) addLoad(o *script.Object) {
 	legs := slices.DeleteFunc(slices.Clone(c.legs), func(leg grid.Leg) bool { return leg[0] == leg[1] })
 	scale := float64(len(legs)) / float64(len(c.legs))
 	customers := int(min(max(o.Number("numcust", 0), 0), 1e6))
-	add := func(kw, kvar float64, shares profile) {
+	add := func(kw, kvar float64, h habit) {
 		if scale != 0 && (kw != 0 || kvar != 0) {
-			b.shares, b.Loads = append(b.shares, shares), append(b.Loads, grid.Load{
+			b.habits, b.Loads = append(b.habits, h), append(b.Loads, grid.Load{
 				Name: b.Unique("load", o.Name), Bus: c.bus, Legs: legs, Customers: customers,
 				KW: draft.Round(kw * scale), KVAr: draft.Round(kvar * scale / ratio), LegKV: draft.Round(c.legKV),
 			})
 			customers = 0
 		}
 	}
-	if reactive == nil || len(legs) >= 3 {
-		add(kw, kvar, shares)
+	ofKW, ofKVAr := habit{shares, kwHistory}, habit{*cmp.Or(reactive, &shares), kvarHistory}
+	if ofKW == ofKVAr || kvar == 0 || len(legs) >= 3 {
+		add(kw, kvar, ofKW)
 		return
 	}
 	// Each part unbalances the feeder at its own hours.
-	add(kw, 0, shares)
-	add(0, kvar, *reactive)
-	if least, _ := extremes(reactive[:]...); least < 0 {
+	add(kw, 0, ofKW)
+	add(0, kvar, ofKVAr)
+	if kvarHistory.fall > 1 {
+		b.LeaveOut("as it changes sign between solutions", "the imbalance from the reversed kvar of load "+o.Name)
+	} else if least, _ := extremes(ofKVAr.profile[:]...); least < 0 && reactive != nil {
 		b.LeaveOut("as its shape changes sign", "the imbalance from the reversed kvar of load "+o.Name)
 	}
 }

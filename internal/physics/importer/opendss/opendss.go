@@ -37,8 +37,8 @@ type builder struct {
 	switched map[*script.Object]bool
 	shapes   map[*script.Object]*shape
 	builtIn  *shape
-	// shares has a profile for each load.
-	shares  []profile
+	// habits has one for each load.
+	habits  []habit
 	ratings []rating
 	stars   []starPoint
 	// ratedKV holds the line-to-line voltage that each transformer's windings imply, without taps.
@@ -89,7 +89,7 @@ func (b *builder) addElement(o *script.Object) {
 		b.addLine(o)
 		return
 	}
-	if !o.Enabled() && (o.Class != "load" || len(o.Solved()) == 0) {
+	if !o.Enabled() && (o.Class != "load" || !b.wasDrawn(o)) {
 		o.Replace()
 		return
 	}

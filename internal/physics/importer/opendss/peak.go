@@ -4,15 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
-
-// profile is a load's courses, as shares of its peak.
-type profile [4]course
 
 // peakOf returns the most kW and kvar that a load draws: as it is given, or at any point of its shapes.
 // The kvar has shares of its own if it does not follow the kW.
@@ -96,66 +92,6 @@ func (b *builder) growth(o *script.Object) float64 {
 	return b.script.Growth()
 }
 
-// setProfiles tells the loads that keep different hours apart. Only those that return through the neutral can unbalance a feeder by it.
-func (b *builder) setProfiles() {
-	var profiles []profile
-	names, given := map[profile]string{}, map[int]string{}
-	// An open bank puts a three-phase load on two phases and the neutral.
-	open := slices.ContainsFunc(b.Transformers, func(t grid.Transformer) bool {
-		return len(t.Windings[0].Legs) < 3 && slices.ContainsFunc(t.Windings, func(w grid.Winding) bool { return w.Legs[0].BetweenPhases() })
-	})
-	for i, shares := range b.shares {
-		if load := &b.Loads[i]; len(load.Legs) < 3 || open {
-			if names[shares] == "" {
-				name := "steady"
-				if at := slices.IndexFunc(shares[:], func(c course) bool { return c.shape != nil }); at >= 0 {
-					name = shares[at].shape.name
-				}
-				names[shares], profiles = b.Unique("profile", name), append(profiles, shares)
-			}
-			given[i] = names[shares]
-		}
-	}
-	if len(profiles) < 2 {
-		return
-	}
-	for mode := range len(profile{}) {
-		var courses []course
-		for _, shares := range profiles {
-			courses = append(courses, shares[mode])
-		}
-		b.Limits.ProfileSpread = max(b.Limits.ProfileSpread, min(1, math.Ceil(100*spread(courses))/100))
-	}
-	for i, name := range given {
-		if b.Limits.ProfileSpread > 0 {
-			b.Loads[i].Profile = name
-		}
-	}
-}
-
-// spread is the most by which two courses differ at one time. If their points fall at different times, any two may meet.
-func spread(courses []course) (widest float64) {
-	clock, points := "", 1
-	for _, c := range courses {
-		if c.shape == nil {
-			continue
-		}
-		if clock != "" && clock != c.shape.clock {
-			least, most := extremes(courses...)
-			return most - least
-		}
-		clock, points = c.shape.clock, len(c.shape.p)
-	}
-	for point := range points {
-		least, most := math.Inf(1), math.Inf(-1)
-		for _, c := range courses {
-			least, most = min(least, c.at(point)), max(most, c.at(point))
-		}
-		widest = max(widest, most-least)
-	}
-	return widest
-}
-
 // coverLoadLevels raises the grid's limit to the most load that the script solves for, or that its load-duration curve has.
 func (b *builder) coverLoadLevels() {
 	level := b.script.MostSolved
@@ -224,7 +160,7 @@ func (b *builder) coverOutput(o *script.Object, site *grid.Site, c connection) {
 		for i := range courses {
 			courses[i].kw = draft.Round(math.Abs(courses[i].kw) / drawn)
 		}
-		b.shares, b.Loads = append(b.shares, courses), append(b.Loads, load)
+		b.habits, b.Loads = append(b.habits, habit{profile: courses}), append(b.Loads, load)
 	}
 	if growth := max(most, -least) / site.KVA; growth > 1 {
 		b.Note("these sites are rated at the most that they give, which is above their kva", o.String())

@@ -106,18 +106,27 @@ func (o *Object) Enabled() bool {
 	return enabled
 }
 
-// Solved returns the places in All before which the circuit was solved with the object in it, as it then stood.
-func (o *Object) Solved() (places []int) {
-	enabled, solves := true, 0
+// A Case is an object as it stood from one solution on: with the assignments before Place in All.
+type Case struct {
+	Solves, Place int
+	Enabled       bool
+}
+
+// Cases lists how the circuit was solved with the object, or before it was defined, and last how the script leaves it.
+func (o *Object) Cases() (cases []Case) {
+	var now Case
 	for i, p := range o.properties {
-		if i > 0 && p.Solves > solves && enabled {
-			places = append(places, i)
+		if p.Solves > now.Solves {
+			cases, now.Solves = append(cases, now), p.Solves
 		}
-		if solves = max(solves, p.Solves); p.Name == "enabled" {
-			enabled = p.Bool()
+		if now.Place = i + 1; p.Name == "enabled" {
+			now.Enabled = p.Bool()
+		} else if i == 0 {
+			now.Enabled = true
 		}
 	}
-	return places
+	now.Enabled = o.Enabled()
+	return append(cases, now)
 }
 
 // Inert reports whether the object's class cannot change a fault current.
