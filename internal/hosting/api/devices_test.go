@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -129,5 +130,24 @@ func TestARelayWithNoPulseIsNotLeased(t *testing.T) {
 		c.commission(lone)
 		c.awaitLone("old_profile")
 		require.False(t, c.loneRelay().Stale)
+	})
+}
+
+func TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed(t *testing.T) {
+	bugtest.Open(t, "it is said to have its pass")
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		c := running(t, n)
+		path, body := fmt.Sprint("/v1/relays/", c.loneRelay().Name, "/pass"), fmt.Sprintf(`{"digest": %q}`, c.loneRelay().Pass)
+		c.must("DELETE", path, "")
+		time.Sleep(6 * time.Second)
+		c.turn(lone, "overrun 7s")
+		n.narrow.Store(operator, true) // its orders arrive, and no view does
+		for range 2 {
+			require.Equal(t, control.NotCertified, c.call("PUT", path+"?wait=5s", body).code)
+		}
+		n.narrow.Delete(operator)
+		c.awaitLone("pass_revoked")
+		require.Equal(t, control.Superseded, c.call("PUT", path, body).code, "it is said to have its pass")
 	})
 }

@@ -8,11 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -271,4 +273,24 @@ func copyOnANarrowLink(t *testing.T, burst time.Duration) {
 	copied, err := extentOf(filepath.Join(follower.settings.copiesOf(leading), filepath.Base(original)))
 	require.NoError(t, err)
 	require.EqualValues(t, 200_000, copied.Size)
+}
+
+func TestANewAgentIsBehindUntilItHasWhatNoOriginalHas(t *testing.T) {
+	bugtest.Open(t, "its alert has ended")
+	z := &zone{t: t, random: rand.New(rand.NewPCG(1, 0)), now: noon}
+	for i := range z.copiers {
+		z.replace(i)
+	}
+	texts := []string{strings.Repeat("only in copies", 100), strings.Repeat("an original", 30_000)}
+	for i, text := range texts {
+		require.NoError(t, appendTo(filepath.Join(z.copiers[i].settings.Dir, noon.Format(fileLayout)), []byte(text)))
+	}
+	z.run(time.Minute)
+	z.replace(0)
+	z.run(behindAfter + time.Second)
+	for began := z.now; z.copiers[0].Behind(z.now); z.run(50 * time.Millisecond) {
+		require.Less(t, z.now.Sub(began), time.Minute)
+	}
+	held := z.holds(0)
+	require.True(t, slices.Contains(held, texts[0]) && slices.Contains(held, texts[1]), "its alert has ended")
 }
