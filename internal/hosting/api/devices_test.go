@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -134,7 +133,6 @@ func TestARelayWithNoPulseIsNotLeased(t *testing.T) {
 }
 
 func TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed(t *testing.T) {
-	bugtest.Open(t, "it is said to have its pass")
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)
 		c := running(t, n)

@@ -75,10 +75,11 @@ func (c *Copier) Failing(now time.Time) bool {
 	return slices.ContainsFunc(c.streams, func(s *stream) bool { return now.Sub(s.failed) < failingFor })
 }
 
-// Behind reports whether a copy has been catching up for some time.
+// Behind reports whether a copy has been catching up for some time, or has yet to have its turn.
 func (c *Copier) Behind(now time.Time) bool {
 	return slices.ContainsFunc(c.streams, func(s *stream) bool {
-		return !s.behind.IsZero() && s.fetched.Sub(s.behind) > behindAfter && now.Sub(s.fetched) < failingFor
+		owed := s.inheritance != nil && s.putOff && !s.walked && now.Sub(s.began) > behindAfter
+		return owed || !s.behind.IsZero() && s.fetched.Sub(s.behind) > behindAfter && now.Sub(s.fetched) < failingFor
 	})
 }
 
@@ -143,9 +144,11 @@ func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
 	if s.inheritance == nil {
 		s.aim(filepath.Join(c.settings.copiesOf(s.peer), s.day))
 	} else if c.catchingUp(now) {
+		s.putOff = true
 		s.rest(now, false) // an original comes first, and has the link to itself
 		return nil, nil
 	} else if n = c.inherit(now, s); n.File == "" && !n.List {
+		s.walked = true
 		s.rest(now, true)
 		return nil, nil
 	}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -276,7 +275,6 @@ func copyOnANarrowLink(t *testing.T, burst time.Duration) {
 }
 
 func TestANewAgentIsBehindUntilItHasWhatNoOriginalHas(t *testing.T) {
-	bugtest.Open(t, "its alert has ended")
 	z := &zone{t: t, random: rand.New(rand.NewPCG(1, 0)), now: noon}
 	for i := range z.copiers {
 		z.replace(i)

@@ -17,6 +17,8 @@ const (
 type inheritance struct {
 	// began is when it last started from the first day.
 	began time.Time
+	// putOff is set once its first walk has had to wait for an original, and walked once that has ended.
+	putOff, walked bool
 	// listed says that wanted has the rest of the day's files. next is the day after.
 	listed bool
 	wanted []holding
