@@ -14,6 +14,8 @@ const (
 	// vouches. watchInterval keeps a device that nothing else asks about within that.
 	longestUnwatched = 5 * time.Second
 	watchInterval    = 4 * time.Second
+	// A switch that is seen over promptReading after it could have been is dated to the middle of that time.
+	promptReading = 50 * time.Millisecond
 )
 
 // stays is what the node can tell the record: its device's last two stays. It decides nothing.
@@ -49,7 +51,7 @@ func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch ui
 		next.epoch, next.since, next.mover = last.epoch, last.since, last.mover
 	case reading.Local || s.local():
 	case s.selecting() && reading.Group == s.write.Group && s.write.cause != node.CauseFallback:
-		next.since = max(last.until, min(now, s.write.sent+s.spec.WriteBound))
+		next.since = max(last.until, likeliest(max(last.until, s.write.sent)+s.spec.SwitchTime, min(now, s.write.sent+s.spec.WriteBound)))
 		if watched && (!leased || s.write.sent < earliest) {
 			last.until = max(last.until, s.write.sent)
 		}
@@ -57,6 +59,7 @@ func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch ui
 		// A fallback that the node saw late is dated by the device's timer, unless a pickup was holding it up.
 		if prompt := now <= s.expired()+s.spec.WriteBound; prompt && watched {
 			last.until = max(last.until, earliest)
+			next.since = likeliest(last.until+s.spec.SwitchTime, now)
 		} else if !s.PickedUp || !watched {
 			next.since = max(last.until, min(now, s.pulsed+s.spec.Timeout))
 		}
@@ -68,6 +71,14 @@ func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch ui
 		next.since -= (now - last.until) / 2 // nothing dates it, and this shows how little is known
 	}
 	w.before, w.present = *last, next
+}
+
+// likeliest dates a switch that came between two times.
+func likeliest(soonest, latest node.Time) node.Time {
+	if latest-soonest <= promptReading {
+		return latest
+	}
+	return soonest + (latest-soonest)/2
 }
 
 // mayHaveStrayed reports whether a selection may have put the device on a leased group since the last

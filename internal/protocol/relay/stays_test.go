@@ -98,3 +98,31 @@ func TestADeviceThatCouldNotBeReadIsNotSaidToHaveFallenBack(t *testing.T) {
 		require.Equal(t, want, w.present.mover)
 	}
 }
+
+func TestASwitchThatIsReadLateIsDatedWithinATenthOfASecondOrIsInDoubt(t *testing.T) {
+	for _, wait := range []time.Duration{10 * ms, 180 * ms, 240 * ms} {
+		w, spec := newWatcher(), threeGroups
+		spec.WriteBound, spec.SwitchTime = 250*ms, 0
+		w.state = newState(w.now, &spec, w.puppet)
+		w.readAfter(time.Second, 3)
+		w.readAfter(100*ms, 3)
+		w.choose(w.now, 1, w.now+3*time.Second, node.CauseGrant)
+		switched := w.now
+		w.now += wait
+		w.shows(1)
+		stay := w.present
+		require.GreaterOrEqual(t, stay.since, switched)
+		require.True(t, stay.since-switched <= 100*ms || stay.from-stay.since > 100*ms, "it is late with no doubt after %v", wait)
+	}
+}
+
+func TestAFallbackThatIsReadLateIsDatedByTheDevicesTimer(t *testing.T) {
+	w := newWatcher()
+	w.readAfter(100*ms, 3)
+	w.choose(w.now, 2, w.now+3*time.Second, node.CauseGrant)
+	w.shows(2)
+	w.readAfter(100*ms, 2)
+	fell := w.pulsed + threeGroups.Timeout
+	w.readAfter(4*time.Second, 3)
+	require.Equal(t, fell, w.present.since)
+}
