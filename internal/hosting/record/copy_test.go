@@ -142,6 +142,8 @@ type zone struct {
 	now     time.Time
 	copiers [3]*Copier
 	behind  bool
+	// watch, if set, is called after each step.
+	watch func()
 }
 
 func (z *zone) replace(i int) {
@@ -182,6 +184,9 @@ func (z *zone) run(length time.Duration) (sent int) {
 			notes, err := c.Step(z.now)
 			send(c, notes, err)
 			z.behind = z.behind || c.Behind(z.now)
+		}
+		if z.watch != nil {
+			z.watch()
 		}
 	}
 	return sent
@@ -279,16 +284,20 @@ func TestANewAgentIsBehindUntilItHasWhatNoOriginalHas(t *testing.T) {
 	for i := range z.copiers {
 		z.replace(i)
 	}
-	texts := []string{strings.Repeat("only in copies", 100), strings.Repeat("an original", 30_000)}
+	texts := []string{strings.Repeat("only in copies", 1500), strings.Repeat("an original", 30_000)}
 	for i, text := range texts {
 		require.NoError(t, appendTo(filepath.Join(z.copiers[i].settings.Dir, noon.Format(fileLayout)), []byte(text)))
 	}
 	z.run(time.Minute)
 	z.replace(0)
 	z.run(behindAfter + time.Second)
-	for began := z.now; z.copiers[0].Behind(z.now); z.run(50 * time.Millisecond) {
-		require.Less(t, z.now.Sub(began), time.Minute)
+	z.watch = func() {
+		if !z.copiers[0].Behind(z.now) {
+			held := z.holds(0)
+			require.True(t, slices.Contains(held, texts[0]) && slices.Contains(held, texts[1]), "its alert has ended")
+			z.watch = nil
+		}
 	}
-	held := z.holds(0)
-	require.True(t, slices.Contains(held, texts[0]) && slices.Contains(held, texts[1]), "its alert has ended")
+	z.run(time.Minute)
+	require.Nil(t, z.watch, "its alert lasts")
 }
