@@ -100,7 +100,10 @@ func (d *Client) orderAtPace(ctx context.Context, z *zone, order wire.Ask, arriv
 	if repeated && view.Declined { // perhaps before this request began, and for a cause that has gone
 		return d.orderAtPace(ctx, z, given, arrived, pause)
 	}
-	if repeated && slices.ContainsFunc(order.Passes, func(p wire.Pass) bool { return p.Digest != 0 && p.Relay < len(view.Relays) && view.Relays[p.Relay].Revoked }) {
+	revoked := func(p wire.Pass) bool {
+		return p.Digest != 0 && p.Relay < len(view.Relays) && view.Relays[p.Relay].Revoked
+	}
+	if repeated && slices.ContainsFunc(order.Passes, revoked) {
 		return nil, Refuse(Superseded, "%s logged the pass when it was first given, and has since revoked it; commission the relay again", z.plan.Name)
 	}
 	return view, nil
