@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -77,4 +78,28 @@ func TestAnAmendmentIsProvenAtEveryStepAndTouchesOneSubstation(t *testing.T) {
 	}
 	require.Positive(t, adding)
 	require.Less(t, removing, 6, "settings that suit a site mostly suit its absence")
+}
+
+func TestAnAmendmentDoesNotMoveARelay(t *testing.T) {
+	bugtest.Open(t, "An error is expected")
+	before, err := generate.Utility(generate.Shape{Feeders: 2, Relays: 10, Sites: 2, Seed: 1})
+	require.NoError(t, err)
+	p, err := planner.Plan(before, planner.Options{})
+	require.NoError(t, err)
+	amend := func(change func(*grid.Grid, *grid.Relay)) error {
+		g := *before
+		g.Relays, g.Lines, g.Buses = slices.Clone(g.Relays), slices.Clone(g.Lines), slices.Clone(g.Buses)
+		change(&g, &g.Relays[3])
+		_, _, err := planner.Amend(planner.Running{Grid: before, Plan: p}, &g, planner.Options{})
+		return err
+	}
+	for _, move := range []func(*grid.Grid, *grid.Relay){
+		func(_ *grid.Grid, r *grid.Relay) { r.Line = 8 },
+		func(_ *grid.Grid, r *grid.Relay) { r.Line, r.Feeder = 19, 1 },
+		func(_ *grid.Grid, r *grid.Relay) { r.AtTo = true },
+	} {
+		require.ErrorContains(t, amend(move), "it moves "+before.Relays[3].Name)
+	}
+	require.NoError(t, amend(func(g *grid.Grid, r *grid.Relay) { g.Lines[r.Line].Name += " north" }))
+	require.NoError(t, amend(func(g *grid.Grid, r *grid.Relay) { g.Buses[g.Lines[r.Line].From].Name += " north" }))
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -179,4 +181,24 @@ func TestEveryStateOfAnUpgradeOfRelaysIsProven(t *testing.T) {
 		}
 	}
 	require.Greater(t, amended, int(*upgrades/2))
+}
+
+func TestAPlanThatIsMadeAfterAnotherHasASafeOrder(t *testing.T) {
+	bugtest.Open(t, "no safe order")
+	var grids [2]*grid.Grid
+	for i := range grids {
+		var err error
+		grids[i], err = generate.Utility(generate.Shape{Mixed: true, Feeders: 1, Relays: 7, Sites: 2, Seed: 2112, FireRisk: new(0.0), Islands: new(0.0)})
+		require.NoError(t, err)
+	}
+	for i := range grids[1].Loads {
+		grids[1].Loads[i].KW *= 0.6
+	}
+	from, err := planner.Plan(grids[0], planner.Options{})
+	require.NoError(t, err)
+	running := planner.Running{Grid: grids[0], Plan: from}
+	to, err := planner.Plan(grids[1], planner.Options{After: &running})
+	require.NoError(t, err)
+	_, err = running.ChangeoverTo(&planner.Running{Grid: grids[1], Plan: to})
+	require.NoError(t, err)
 }
