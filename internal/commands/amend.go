@@ -90,9 +90,7 @@ func (o *amendOptions) begin(cmd *cobra.Command, d *deploy.Deployment, g *grid.G
 	out.partial = true
 	err = out.save(o.out, planFiles(), func() (*plan.Plan, error) {
 		next, route, err := planner.Amend(running, g, planner.Options{Scheme: planner.Scheme(o.scheme), EveryGroup: o.everyGroup, Inspect: out.inspect})
-		if errors.Is(err, planner.ErrNoOrder) {
-			return nil, broken(fmt.Errorf("%s: %w", o.gridFile, err))
-		} else if err != nil {
+		if err != nil {
 			return nil, unproven(o.gridFile, err)
 		}
 		// A refusal must leave the output alone, which may have the running plan.

@@ -56,6 +56,9 @@ func newPlan() *cobra.Command {
 			if refusal, refused := errors.AsType[*planner.Refusal](err); refused && after == nil {
 				advise(cmd.ErrOrStderr(), g, refusal)
 			}
+			if err == nil && after != nil {
+				_, err = after.ChangeoverTo(&planner.Running{Grid: g, Plan: p})
+			}
 			return p, unproven(args[0], err)
 		})
 		if err != nil {
@@ -104,7 +107,7 @@ func unproven(path string, err error) error {
 		return nil
 	}
 	err = fmt.Errorf("%s: %w", path, err)
-	if _, refused := errors.AsType[*planner.Refusal](err); refused {
+	if _, refused := errors.AsType[*planner.Refusal](err); refused || errors.Is(err, planner.ErrNoOrder) {
 		return broken(err)
 	}
 	return err

@@ -160,6 +160,9 @@ func changedParts(before, after *grid.Grid) (changed []*grid.Part, err error) {
 		if len(moved) > 1 {
 			return nil, fmt.Errorf("it adds or removes both %s and %s at the substation of %s: make those changes one at a time", moved[0], moved[1], name)
 		}
+		if name, moves := movedRelay(old, parts[i]); moves {
+			return nil, fmt.Errorf("it moves %s, and no plan covers the time in between: remove it with one amendment, and add it with another", name)
+		}
 		changed = append(changed, old)
 	}
 	if len(changed) == 0 {
@@ -183,4 +186,44 @@ func relayNames(part *grid.Part) (names []string) {
 		}
 	}
 	return names
+}
+
+// post is where a relay stands: on a line, at its near bus.
+type post struct{ line, near, far string }
+
+func postAt(g *grid.Grid, line int, atTo bool) post {
+	l := &g.Lines[line]
+	if atTo {
+		return post{l.Name, g.Buses[l.To].Name, g.Buses[l.From].Name}
+	}
+	return post{l.Name, g.Buses[l.From].Name, g.Buses[l.To].Name}
+}
+
+func (p post) is(other post) bool {
+	return p.near == other.near && (p.line == other.line || p.far == other.far)
+}
+
+func (p post) isIn(g *grid.Grid) bool {
+	for line := range g.Lines {
+		if p.is(postAt(g, line, false)) || p.is(postAt(g, line, true)) {
+			return true
+		}
+	}
+	return false
+}
+
+// movedRelay names a relay that a part has in another place. One whose line is only split or renamed has not left its post.
+func movedRelay(before, after *grid.Part) (name string, moves bool) {
+	for _, was := range before.Grid.Relays {
+		i := slices.IndexFunc(after.Grid.Relays, func(is grid.Relay) bool { return is.Name == was.Name })
+		if i < 0 || !slices.Contains(before.Feeders, was.Feeder) || !slices.Contains(after.Feeders, after.Grid.Relays[i].Feeder) {
+			continue
+		}
+		is := &after.Grid.Relays[i]
+		from, to := postAt(before.Grid, was.Line, was.AtTo), postAt(after.Grid, is.Line, is.AtTo)
+		if is.Feeder != was.Feeder || !from.is(to) && (from.isIn(after.Grid) || to.isIn(before.Grid)) {
+			return was.Name, true
+		}
+	}
+	return "", false
 }

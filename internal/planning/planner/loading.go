@@ -63,14 +63,14 @@ func mixings(count int) []func(relay int) bool {
 	return append(ways, func(int) bool { return true })
 }
 
-// replaced returns the device that another grid has under a relay's name, in the relay's own place. One that goes stays as it is.
+// replaced returns the device that another grid has under a relay's name, in the relay's own place. One that leaves its feeder stays as it is.
 func replaced(relay grid.Relay, after *grid.Grid) grid.Relay {
-	i := slices.IndexFunc(after.Relays, func(r grid.Relay) bool { return r.Name == relay.Name })
+	i := slices.IndexFunc(after.Relays, func(r grid.Relay) bool { return r.Name == relay.Name && r.Feeder == relay.Feeder })
 	if i < 0 {
 		return relay
 	}
 	is := after.Relays[i]
-	is.Feeder, is.Line, is.AtTo, is.NoBackup = relay.Feeder, relay.Line, relay.AtTo, relay.NoBackup
+	is.Line, is.AtTo, is.NoBackup = relay.Line, relay.AtTo, relay.NoBackup
 	return is
 }
 

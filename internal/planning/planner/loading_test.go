@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -184,7 +183,6 @@ func TestEveryStateOfAnUpgradeOfRelaysIsProven(t *testing.T) {
 }
 
 func TestAPlanThatIsMadeAfterAnotherHasASafeOrder(t *testing.T) {
-	bugtest.Open(t, "no safe order")
 	var grids [2]*grid.Grid
 	for i := range grids {
 		var err error

@@ -12,22 +12,16 @@ import (
 // relay would do. It says whether it added any.
 func (o *optimiser) press(units []study.Unit, defaults []group) (pressed bool) {
 	for _, u := range units {
-		for _, duty := range o.Duties[u] {
-			for i := range duty.Weakest {
-				weak := &duty.Weakest[i]
-				if u.Seconds(&defaults[u], weak.Amps) <= o.limitS(u, weak) {
-					continue
-				}
-				kind := study.Phase
-				if o.ideal().Element(u, study.Ground, weak.Amps[study.Ground]) < o.ideal().Element(u, kind, weak.Amps[kind]) {
-					kind = study.Ground
-				}
-				if !o.ideal().Late(u, weak) {
-					o.pressDown(u, kind, weak.Amps[kind], o.limitS(u, weak), defaults)
-					pressed = true
-				}
+		o.eachLate(u, &defaults[u], func(weak *study.Weak) {
+			kind := study.Phase
+			if o.ideal().Element(u, study.Ground, weak.Amps[study.Ground]) < o.ideal().Element(u, kind, weak.Amps[kind]) {
+				kind = study.Ground
 			}
-		}
+			if !o.ideal().Late(u, weak) {
+				o.pressDown(u, kind, weak.Amps[kind], o.limitS(u, weak), defaults)
+				pressed = true
+			}
+		})
 	}
 	return pressed
 }

@@ -22,28 +22,38 @@ func counterpart(from *study.Study, u study.Unit, in *study.Study) (study.Unit, 
 	return study.UnitOf(place, u.Reverse()), place >= 0
 }
 
-// addRunningNeeds makes a default suit the running grid too, and trail its primaries' old
-// defaults in the normal topology. It returns the standing current there.
-func (o *optimiser) addRunningNeeds(t *task, kind study.Kind) (standingA float64) {
+// eachRunningDuty visits what a unit's new default must do on the running grid, where it is the unit was.
+func (o *optimiser) eachRunningDuty(u study.Unit, visit func(m study.Mixture, was study.Unit, duty study.Duty)) {
+	if o.Running == nil {
+		return
+	}
 	for _, m := range o.Running.Mixtures {
-		was, runs := counterpart(o.Study, t.unit, m.Study)
+		was, runs := counterpart(o.Study, u, m.Study)
 		if !runs || !m.New[was.Relay()] {
 			continue
 		}
 		for _, duty := range m.Duties[was] {
-			if !slices.ContainsFunc(o.Duties[t.unit], func(own study.Duty) bool { return own.Transfer == duty.Transfer }) {
-				continue // the new plan refuses that transfer
-			}
-			links := duty.Links
-			duty.Links = nil
-			standingA = max(standingA, o.addDuty(t, &duty, kind, m.Top()))
-			for _, link := range links {
-				if link.Kind == kind {
-					o.addRunningLink(t, m, was, link, duty.Transfer)
-				}
+			// The new plan may refuse its transfer.
+			if slices.ContainsFunc(o.Duties[u], func(own study.Duty) bool { return own.Transfer == duty.Transfer }) {
+				visit(m, was, duty)
 			}
 		}
 	}
+}
+
+// addRunningNeeds makes a default suit the running grid too, and trail its primaries' old
+// defaults in the normal topology. It returns the standing current there.
+func (o *optimiser) addRunningNeeds(t *task, kind study.Kind) (standingA float64) {
+	o.eachRunningDuty(t.unit, func(m study.Mixture, was study.Unit, duty study.Duty) {
+		links := duty.Links
+		duty.Links = nil
+		standingA = max(standingA, o.addDuty(t, &duty, kind, m.Top()))
+		for _, link := range links {
+			if link.Kind == kind {
+				o.addRunningLink(t, m, was, link, duty.Transfer)
+			}
+		}
+	})
 	return standingA
 }
 

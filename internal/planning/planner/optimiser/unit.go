@@ -101,7 +101,7 @@ func (o *optimiser) listNeeds(t *task, kind study.Kind) (standingA float64) {
 			standingA = max(standingA, o.addDuty(t, duty, kind, t.anchor))
 		}
 	}
-	if t.everywhere && o.Running != nil {
+	if t.everywhere {
 		standingA = max(standingA, o.addRunningNeeds(t, kind))
 	}
 	return standingA
@@ -249,14 +249,23 @@ func (o *optimiser) costOf(u study.Unit, g *group) (cost float64) {
 
 // late counts the weakest faults that a group clears too late, after being blind for its time.
 func (o *optimiser) late(u study.Unit, g *group) (count int) {
-	for _, duty := range o.Duties[u] {
-		for i := range duty.Weakest {
-			if weak := &duty.Weakest[i]; u.Seconds(g, weak.Amps) > o.limitS(u, weak) {
-				count++
+	o.eachLate(u, g, func(*study.Weak) { count++ })
+	return count
+}
+
+// eachLate visits them, those of the running grid too.
+func (o *optimiser) eachLate(u study.Unit, g *group, visit func(*study.Weak)) {
+	among := func(weakest []study.Weak) {
+		for i := range weakest {
+			if weak := &weakest[i]; u.Seconds(g, weak.Amps) > o.limitS(u, weak) {
+				visit(weak)
 			}
 		}
 	}
-	return count
+	for _, duty := range o.Duties[u] {
+		among(duty.Weakest)
+	}
+	o.eachRunningDuty(u, func(_ study.Mixture, _ study.Unit, duty study.Duty) { among(duty.Weakest) })
 }
 
 func (o *optimiser) limitS(u study.Unit, weak *study.Weak) float64 {
