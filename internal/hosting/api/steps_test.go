@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -336,4 +337,27 @@ func TestARelayThatHasDiedCanBeRemoved(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAgentsThatWereOnlyPausedMoveNoRelayInARollout(t *testing.T) {
+	bugtest.Open(t, "leased while others are loaded")
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, utility)
+		g, _ := utility()
+		a.awaitHead(true)
+		steps := a.beginByHand(g, func(*plan.Plan) {})
+		var thaws []func()
+		a.next(0)
+		for _, id := range steps[0].Nodes {
+			thaws = append(thaws, a.freeze(id))
+		}
+		a.next(0, "--wait", "30s")
+		for _, thaw := range thaws {
+			thaw()
+		}
+		for range 300 {
+			time.Sleep(100 * time.Millisecond)
+			require.Equal(t, a.defaults(), a.groups(), "leased while others are loaded")
+		}
+	})
 }
