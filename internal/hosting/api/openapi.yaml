@@ -649,13 +649,14 @@ components:
           type: array
           items:
             type: object
-            required: [name, node, answers, group, default]
+            required: [name, node, answers, group, default, obeys]
             properties:
               name: {type: string}
               node: {type: string}
               answers: {type: boolean, description: "It runs, on the API's plan"}
               group: {type: [integer, "null"], description: Null unless it has read its relay in the last 5 s}
               default: {type: integer}
+              obeys: {type: boolean, description: "An agent could still move its relay: no change of plan has fenced it, or it has heard one in the last 13 s"}
     Found:
       type: object
       required: [found, more]

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -340,7 +339,6 @@ func TestARelayThatHasDiedCanBeRemoved(t *testing.T) {
 }
 
 func TestAgentsThatWereOnlyPausedMoveNoRelayInARollout(t *testing.T) {
-	bugtest.Open(t, "leased while others are loaded")
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, utility)
 		g, _ := utility()
@@ -359,5 +357,22 @@ func TestAgentsThatWereOnlyPausedMoveNoRelayInARollout(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			require.Equal(t, a.defaults(), a.groups(), "leased while others are loaded")
 		}
+	})
+}
+
+func TestNoRelayIsLoadedUntilEveryGatewayIsFenced(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a, head := amending(t, w, utility), node.Relay(0, 0)
+		g, _ := utility()
+		steps := a.beginByHand(g, func(*plan.Plan) {})
+		a.next(0)
+		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(a.files[head]), service.FenceFileName(head))))
+		a.stop(steps[0].Nodes...)
+		require.Contains(t, a.next(2, "--wait", "30s"), "(r0.0) could still obey")
+		a.command(0, "step", "1")
+		a.await("the way on", func() bool { return decoded[api.NextStep](a.cluster, "GET", "/v1/rollout/next", "").Ready })
+		a.command(0, "abandon")
+		a.restart(steps[0].Nodes...)
+		a.awaitHead(true)
 	})
 }

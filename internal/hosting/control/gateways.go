@@ -28,6 +28,8 @@ type Gateway struct {
 	// Group is nil unless it has read its relay lately.
 	Group   *plan.Group `json:"group"`
 	Default plan.Group  `json:"default"`
+	// Obeys says that an agent could still move its relay. A gateway of an earlier release does not say.
+	Obeys bool `json:"obeys"`
 }
 
 // Gateways asks until all have answered, or the context ends. Fuses have none.
@@ -50,6 +52,7 @@ func (d *Client) Gateways(ctx context.Context, zone int) (Gateways, error) {
 				if n := len(known.Stays); n > 0 && known.Stays[n-1].Until < freshReading {
 					gateway.Group = &known.Stays[n-1].Group
 				}
+				gateway.Obeys = known.Obeys
 				gateway.Answers, request.To = true, slices.DeleteFunc(request.To, func(id node.ID) bool { return id == from })
 			}
 			return len(request.To) == 0

@@ -65,7 +65,7 @@ func (d *Deployment) Abandon() (restored []node.ID, err error) {
 				return err
 			}
 		}
-		return draft.tellAPI()
+		return errors.Join(draft.fence(), draft.tellAPI())
 	})
 	return restored, err
 }

@@ -260,7 +260,7 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 // in one step. So the machines' folders always agree with each other, and with the manifest.
 func (d *Deployment) change(edit func(draft *Deployment) error) error {
 	members := []string{manifestFile, revokedFile, inUse, stagingFolder}
-	for _, name := range append(api.Files(), unitsFolder, "[a-z][0-9]*.json", "[a-z][0-9]*.key", "[a-z][0-9]*.revoked") {
+	for _, name := range append(api.Files(), unitsFolder, "[a-z][0-9]*.json", "[a-z][0-9]*.key", "[a-z][0-9]*.revoked", "r[0-9]*.fence") {
 		members = append(members, path.Join(machinesFolder, "*", name))
 	}
 	var draft Deployment
@@ -324,7 +324,7 @@ func (d *Deployment) evict(before *Deployment) error {
 		var gone []string
 		for _, id := range nodes {
 			if !slices.Contains(d.Machines[machine], id) {
-				gone = append(gone, d.ConfigFile(machine, id), keyFile(d.Folder(machine), id), d.revokedFileOf(machine, id))
+				gone = append(gone, d.ConfigFile(machine, id), keyFile(d.Folder(machine), id), d.revokedFileOf(machine, id), d.fenceFile(machine, id))
 				if id.Role() == node.RoleOperator {
 					for _, name := range api.Files() {
 						gone = append(gone, filepath.Join(d.Folder(machine), name))

@@ -144,7 +144,7 @@ func (d *Deployment) take(r Rollout, number int) error {
 		r.Numbering, r.Machines, r.Changes = Numbering{Roster: r.Roster}, nil, nil
 		err = errors.Join(err, os.RemoveAll(d.staged(asideFolder)))
 	}
-	return errors.Join(err, d.tellAPI())
+	return errors.Join(err, d.fence(), d.tellAPI())
 }
 
 // hasNext reports whether the steps so far give a node other than an agent its staged configuration. A transfer

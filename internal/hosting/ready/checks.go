@@ -189,6 +189,8 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 		case !g.Answers:
 		case step > 0:
 			s.object("the gateway of %s (%s) still runs, so step %d is not done", g.Name, g.Node, step)
+		case g.Obeys:
+			s.object("the gateway of %s (%s) could still obey an agent that is only paused or cut off: give step %d again, and copy its machine's folder", g.Name, g.Node, s.Step-1)
 		case g.Group == nil:
 			s.object("the gateway of %s (%s) cannot read it: see that it is on its default, stop that gateway, and name it with --unheard", g.Name, g.Node)
 		case *g.Group != g.Default:

@@ -43,5 +43,9 @@ func (n *Node) relayWork(log *slog.Logger) (Work, error) {
 		log.Warn("the relay stays on its default", "because", why)
 	}
 	machine := relay.Start(n.Now(), n.Setup, *n.Config.Relay, pass, driver)
-	return Work{Machine: machine, Talk: func(ctx context.Context) { driver.Run(ctx, machine) }}, nil
+	follow := n.followFence(machine, log)
+	return Work{Machine: machine, Talk: func(ctx context.Context) {
+		go follow(ctx) // a disk that hangs must not keep the node from stopping
+		driver.Run(ctx, machine)
+	}}, nil
 }

@@ -29,6 +29,7 @@ type Node struct {
 	ahead  ahead
 	epoch  uint64
 	bypasses
+	fence fence
 
 	// waiting is the leader's newest grant, until the device is free for it. newest is its number.
 	waiting *wire.Grant
@@ -78,7 +79,7 @@ func Start(now node.Time, cfg node.Config, spec Spec, pass uint64, relay device.
 // Receive implements node.Machine.
 func (n *Node) Receive(now node.Time, datagram []byte) {
 	m, ok := n.link.OpenInTerm(now, n.leader.Term, datagram)
-	if !ok {
+	if !ok || !n.fence.admits(now, m.From) {
 		return
 	}
 	n.state.alone = n.state.alone && m.From.Role() != node.RoleAgent
@@ -95,7 +96,7 @@ func (n *Node) Receive(now node.Time, datagram []byte) {
 		}
 	case *wire.Recover:
 		term, epoch := n.leader.Known(&n.cfg, n.epoch)
-		n.link.Send(now, m.From, &wire.Recovery{Term: term, Epoch: epoch, Ran: n.leader.First(&n.cfg) != 0, Stays: n.stays.tell(now)})
+		n.link.Send(now, m.From, &wire.Recovery{Term: term, Epoch: epoch, Ran: n.leader.First(&n.cfg) != 0, Stays: n.stays.tell(now), Obeys: n.fence.obeys(now)})
 	case *wire.Notice:
 		if m.From == n.leader.Leader && n.keeps(body.Group) && n.vouched(body) {
 			n.adopt(body.Epoch)

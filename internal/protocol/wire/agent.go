@@ -91,12 +91,14 @@ type Recovery struct {
 	Ran bool
 	// Stays are a relay's, for an operator who has no leader to ask.
 	Stays []Stay
+	// Obeys says that a relay's node has no fence, or that an order from before it may yet act.
+	Obeys bool
 }
 
 // Fields implements codec.Value.
 func (m *Recovery) Fields(c *codec.Codec) {
 	kindRecovery.fields(c)
-	codec.Flags(c, &m.Recovered, &m.Leads, &m.Distrusted, &m.Ran, &m.Labelled)
+	codec.Flags(c, &m.Recovered, &m.Leads, &m.Distrusted, &m.Ran, &m.Labelled, &m.Obeys)
 	codec.Bytes(c, &m.State)
 	codec.Whole(c, &m.Promised)
 	codec.Whole(c, &m.Term)
