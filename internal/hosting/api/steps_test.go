@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -374,5 +375,37 @@ func TestNoRelayIsLoadedUntilEveryGatewayIsFenced(t *testing.T) {
 		a.command(0, "abandon")
 		a.restart(steps[0].Nodes...)
 		a.awaitHead(true)
+	})
+}
+
+// islandAfterAWave takes an amendment that loads every relay through its first wave, and then has an island form by itself.
+func islandAfterAWave(t *testing.T, w host.World, begin func(*amender, *grid.Grid)) (*amender, *geared) {
+	geared := runningGeared(t, w, plan.Island, gateway.DNP3)
+	a := &amender{cluster: geared.cluster, inv: geared.inventory, dir: filepath.Dir(filepath.Dir(geared.folder)), scratch: t.TempDir()}
+	g, _ := withModes()
+	begin(a, g)
+	for _, step := range a.open().Rollout.Steps[:2] {
+		a.next(0, "--wait", "30s")
+		a.stop(step.Nodes...)
+	}
+	require.Equal(t, deploy.LoadRelays, a.open().Rollout.Steps[2].Action)
+	geared.turn("hand away")
+	time.Sleep(5 * time.Second)
+	return a, geared
+}
+
+func TestAnIslandThatFormsBetweenWavesStopsNoStep(t *testing.T) {
+	bugtest.Open(t, "in force")
+	inBubble(t, func(t *testing.T, w host.World) {
+		a, _ := islandAfterAWave(t, w, func(a *amender, g *grid.Grid) {
+			next := without(g, "", "")
+			next.Limits.MaxLoad *= 1.1
+			a.write(next)
+			a.give(0, "")
+		})
+		for steps := a.open().Rollout.Steps[2:]; steps[0].Action != deploy.StartAgents; steps = steps[1:] {
+			a.next(0, "--wait", "30s")
+			a.stop(steps[0].Nodes...)
+		}
 	})
 }
