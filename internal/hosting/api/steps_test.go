@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -378,7 +377,7 @@ func TestNoRelayIsLoadedUntilEveryGatewayIsFenced(t *testing.T) {
 	})
 }
 
-// islandAfterAWave takes an amendment that loads every relay through its first wave, and then has an island form by itself.
+// islandAfterAWave takes a change through its first wave, and then has an island form by itself.
 func islandAfterAWave(t *testing.T, w host.World, begin func(*amender, *grid.Grid)) (*amender, *geared) {
 	geared := runningGeared(t, w, plan.Island, gateway.DNP3)
 	a := &amender{cluster: geared.cluster, inv: geared.inventory, dir: filepath.Dir(filepath.Dir(geared.folder)), scratch: t.TempDir()}
@@ -395,7 +394,6 @@ func islandAfterAWave(t *testing.T, w host.World, begin func(*amender, *grid.Gri
 }
 
 func TestAnIslandThatFormsBetweenWavesStopsNoStep(t *testing.T) {
-	bugtest.Open(t, "in force")
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, _ := islandAfterAWave(t, w, func(a *amender, g *grid.Grid) {
 			next := without(g, "", "")
@@ -407,5 +405,20 @@ func TestAnIslandThatFormsBetweenWavesStopsNoStep(t *testing.T) {
 			a.next(0, "--wait", "30s")
 			a.stop(steps[0].Nodes...)
 		}
+	})
+}
+
+func TestAnIslandStopsAWaveThatIsNotProvenInIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a, geared := islandAfterAWave(t, w, func(a *amender, g *grid.Grid) {
+			running := planner.Running{Grid: g, Plan: a.plan}
+			prepared, err := a.open().Prepare(deploy.Change{From: running, To: running, Route: planner.Route{Waves: [][]planner.Place{{{Relay: 0}}, {{Relay: 1}}}}}, a.inv)
+			require.NoError(t, err)
+			require.NoError(t, prepared.Begin())
+		})
+		require.Contains(t, a.next(2), geared.name+" is asked for or in force")
+		a.next(0, "--unchecked")
+		a.stop(node.Relay(0, 1))
+		a.next(0) // change-sites loads nothing
 	})
 }

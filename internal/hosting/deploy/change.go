@@ -53,6 +53,15 @@ func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, err
 	r := &Rollout{Plan: c.To.Plan.Digest, Steps: Steps(c.From.Plan, c.To.Plan, c.Route, n.Roster), Numbering: l.Numbering, Zones: c.Route.Zones}
 	r.watch(n.Roster.Number(c.From.Plan), n.Roster.Number(c.To.Plan))
 	r.keepInSight(configs)
+	for _, place := range c.Route.Borne {
+		if place >= len(c.From.Plan.Sites) {
+			continue // a plan from before there were islands
+		}
+		if n.Roster != nil {
+			place = n.Roster.Site(&c.From.Plan.Sites[place])
+		}
+		r.Borne = append(r.Borne, node.Site(place))
+	}
 	if r.Zones != nil {
 		r.Machines = l.nodes()
 		r.Changes, _ = c.Differences()

@@ -53,6 +53,11 @@ func (d *Deployment) gate(next *plan.Plan) *ready.Gate {
 	for i := range next.Sites {
 		if site := &next.Sites[i]; slices.ContainsFunc(site.Zones, r.concerns) {
 			g.Sites = append(g.Sites, ready.Site{Node: node.Site(i), Kind: site.Kind(), Name: site.Name})
+			// While there is a way back, that gives a formed island its own groups.
+			if g.Needs == ready.Stopped && !g.Turning && site.Island && site.Refused == "" &&
+				(slices.Contains(r.Borne, node.Site(i)) || r.Steps[r.Taken].Action == ChangeSites) {
+				g.Borne = append(g.Borne, node.Site(i))
+			}
 		}
 	}
 	return g

@@ -39,6 +39,8 @@ type Rollout struct {
 	// Home are the switches that normal's defaults do not cover under both plans. Moving are the sites that get other zones.
 	Home   []node.ID `json:"home,omitempty"`
 	Moving []node.ID `json:"moving,omitempty"`
+	// Borne are the islands of Home in which the order is proven too.
+	Borne []node.ID `json:"borne,omitempty"`
 	// Numbering is the new plan's.
 	Numbering
 	// An amendment concerns only some Zones, and gives the machines other nodes.

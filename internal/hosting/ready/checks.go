@@ -109,7 +109,7 @@ func (s *survey) guarded(ctx context.Context) error {
 
 // staysOff reports whether a site must be disconnected, or a switch in its normal position.
 func (s *survey) staysOff(id node.ID) bool {
-	return slices.Contains(s.Going, id) || slices.Contains(s.Withdrawn, id) || slices.Contains(s.Home, id)
+	return slices.Contains(s.Going, id) || slices.Contains(s.Withdrawn, id) || slices.Contains(s.Home, id) && !slices.Contains(s.Borne, id)
 }
 
 // keptOff judges a node's own word, or the want of one.
@@ -120,7 +120,7 @@ func (s *survey) keptOff(site Site, standing *control.Standing) {
 	case off && standing.Connected && site.Kind == "site":
 		s.object("%s is connected: disconnect it for good, and if it has a device, stop its node and name it with --unheard", site.Name)
 	case off && (standing.Connected || standing.Position == "away"):
-		s.object("%s is asked for or in force, and the change is not proven for that: return it to its normal position", site.Name)
+		s.object("%s is asked for or in force, and the change is not proven for that: return it to its normal position, by hand if it waits for stopped agents", site.Name)
 	}
 }
 

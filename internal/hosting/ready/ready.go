@@ -91,6 +91,8 @@ type Gate struct {
 	// Withdrawn and Home are the switches that must not be in force. The first have the new plan after step 1.
 	Withdrawn []node.ID `json:"withdrawn,omitempty"`
 	Home      []node.ID `json:"home,omitempty"`
+	// Borne are the islands of Home that may be in force at this step after all.
+	Borne []node.ID `json:"borne,omitempty"`
 	// Unseen are those for whose silence the operator answers. Taken has the last earlier step that lists each node.
 	Unseen []node.ID       `json:"unseen,omitempty"`
 	Taken  map[node.ID]int `json:"taken,omitempty"`

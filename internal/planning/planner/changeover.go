@@ -26,6 +26,9 @@ type Route struct {
 	// Withheld lists, by their places in Plan.Sites, transfers that both plans allow but that must
 	// not be in force on the way.
 	Withheld []int
+	// Borne lists, likewise, the islands that may form by themselves on the way: every state keeps the margins in them
+	// that normal's groups keep. With no agent running, one may be unable to return.
+	Borne []int
 	// Inherited are the ways in which the old defaults fail on this grid. They are in force already, and each
 	// ends when a relay that it names changes, so they are a reason to go on and not to refuse.
 	Inherited []proof.Failure
@@ -66,15 +69,22 @@ func changeover(parts []*grid.Part, from, to *Running) (route Route, err error) 
 			return Route{}, fmt.Errorf("%w: the new plan's defaults must suit this grid, but %v", ErrNoOrder, &failures[0])
 		}
 		route.Inherited = append(route.Inherited, proof.Defaults(allowed.first(), old)...)
-		if arrange(part, allowed.crossings(old, next), waveOf) == nil {
-			continue
+		if arrange(part, allowed.crossings(old, next), waveOf) != nil {
+			allowed = s.without(func(int) bool { return true })
+			if err := arrange(part, allowed.crossings(old, next), waveOf); err != nil {
+				return Route{}, err
+			}
+			for _, transfer := range part.Transfers {
+				if !refused(transfer) {
+					route.Withheld = append(route.Withheld, len(g.Sites)+transfer)
+				}
+			}
 		}
-		if err := arrange(part, s.without(func(int) bool { return true }).crossings(old, next), waveOf); err != nil {
-			return Route{}, err
-		}
-		for _, transfer := range part.Transfers {
-			if !refused(transfer) {
-				route.Withheld = append(route.Withheld, len(g.Sites)+transfer)
+		formed, islands := allowed.formed(old)
+		if waves := slices.Clone(waveOf); islands != nil && len(proof.Defaults(formed.last(), next)) == 0 && arrange(part, formed.crossings(old, next), waves) == nil {
+			waveOf = waves
+			for _, island := range islands {
+				route.Borne = append(route.Borne, len(g.Sites)+len(g.Transfers)+island)
 			}
 		}
 	}

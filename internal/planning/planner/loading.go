@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"math/bits"
 	"reflect"
+	"runtime"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/crew"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -102,6 +105,25 @@ func (l loading) without(refused func(transfer int) bool) (fewer loading) {
 		fewer = append(fewer, m.Without(refused))
 	}
 	return fewer
+}
+
+// formed adds the margins in the part's islands, and lists those.
+func (l loading) formed(old []study.Ladder) (wider loading, islands []int) {
+	part := l.first().Part
+	if len(part.Islands) == 0 {
+		return nil, nil
+	}
+	ahead := modes.Begin(part, modes.Room(part.Grid), crew.New(runtime.GOMAXPROCS(0)))
+	defer ahead.End()
+	m, err := ahead.Plan(l.first(), proof.Prove(l.first(), old).Ladders())
+	if err != nil || m.FormedIslands() == nil { // today's proof may fault the running plan
+		return nil, nil
+	}
+	for _, mixture := range l {
+		mixture.Study = m.Formed(mixture.Study)
+		wider = append(wider, mixture)
+	}
+	return wider, m.FormedIslands()
 }
 
 // crossings lists each two relays of which one may not be loaded first.

@@ -10,6 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -37,14 +38,40 @@ func (r *Running) solver(g *grid.Grid, choices optimiser.Options) (func(*study.S
 		if err != nil {
 			return outcome{err: err}
 		}
-		own := choices
-		own.Running = &optimiser.Running{Mixtures: mixtures.without(r.refuses), Ladders: old}
-		o := admit(s, own)
+		after := func(l loading) outcome {
+			own := choices
+			own.Running = &optimiser.Running{Mixtures: l, Ladders: old}
+			return admit(s, own)
+		}
+		mixtures = mixtures.without(r.refuses)
+		o := after(mixtures)
+		// An island may form between two waves. Allow for that, unless it costs a transfer or a fault of the running grid.
+		if formed, islands := mixtures.formed(old); o.err == nil && islands != nil {
+			if wider := after(formed); wider.err == nil && len(wider.refused) <= len(o.refused) && wider.suits(mixtures, old) {
+				o = wider
+			}
+		}
 		if o.err == nil && r.thrifty {
 			return o.keeping(laddersOf(s.Part, r.Plan))
 		}
 		return o
 	}, nil
+}
+
+// suits says whether the new defaults hold on the running grid once all are loaded. A relay that goes keeps its old one.
+func (o *outcome) suits(l loading, old []study.Ladder) bool {
+	running, planned, ladders := l.last(), o.proof.Study, slices.Clone(old)
+	for was := range ladders {
+		for is := range o.ladders {
+			if running.Name(study.UnitOf(was, false)) == planned.Name(study.UnitOf(is, false)) {
+				ladders[was] = slices.Clone(o.ladders[is])
+				for group := range ladders[was] {
+					ladders[was][group].Anchor = study.Unstated // the running grid has other anchors
+				}
+			}
+		}
+	}
+	return len(proof.Defaults(running.Without(func(transfer int) bool { return !slices.Contains(planned.Transfers, transfer) }), ladders)) == 0
 }
 
 // keeping starts from the old ladders, and gives relays their new ones only as the proof blames them.

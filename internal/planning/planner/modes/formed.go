@@ -44,6 +44,14 @@ func (m *Modes) Formed(s *study.Study) *study.Study {
 	return &formed
 }
 
+// FormedIslands lists the grid's islands that Formed covers.
+func (m *Modes) FormedIslands() (islands []int) {
+	for _, c := range m.islands() {
+		islands = append(islands, c.index)
+	}
+	return islands
+}
+
 // NameUnformed has each island say which margins of normal's groups are not proven in it. Proven says that they hold in
 // the Formed study. A relay that is fed backwards may pick up forwards, since the battery's limit turns the currents.
 func (m *Modes) NameUnformed(proven bool) {
