@@ -16,7 +16,7 @@ import (
 // fencePoll is how often a gateway looks for its fence. Copying a folder is all that a step asks, so no reload tells it.
 const fencePoll = time.Second
 
-// Fence, beside a gateway's configuration, says that a change of plan has stopped its agents. One that is only
+// Fence lies beside a gateway's configuration once a change of plan has stopped its agents. One that is only
 // paused or cut off looks stopped too, so the gateway takes no more of their orders.
 type Fence struct {
 	Version int `json:"version"`
