@@ -1,0 +1,27 @@
+package importer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+)
+
+func TestAnotherStrengthLeavesAnExternalGridsEarthing(t *testing.T) {
+	bugtest.Open(t, "the resistor changed")
+	net := smallNet()
+	net["ext_grid"][0] = cells{"bus": 0, "s_sc_max_mva": 1000, "s_sc_min_mva": 500, "x0x_max": 1, "r0x0_max": 40, "r0x0_min": 30}
+	stated, _ := read(t, net.path(t), Options{})
+	was := stated.Sources[0]
+	for _, mva := range []float64{250, 4000} {
+		g, _ := read(t, net.path(t), Options{Supplied: draft.Supplied{SourceMVA: mva}})
+		is := g.Sources[0]
+		require.InEpsilon(t, was.X1Ohm*1000/mva, is.X1Ohm, 1e-4)
+		require.InEpsilon(t, was.R0Ohm-was.R1Ohm, is.R0Ohm-is.R1Ohm, 1e-4, "the resistor changed")
+		require.InEpsilon(t, is.X1Ohm, is.X0Ohm, 1e-4)
+		require.InEpsilon(t, was.Outage.R0Ohm-was.Outage.R1Ohm, is.Outage.R0Ohm-is.Outage.R1Ohm, 1e-4)
+		require.InEpsilon(t, is.X1Ohm, is.Outage.X1Ohm, 1e-4)
+	}
+}
