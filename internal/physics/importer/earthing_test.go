@@ -5,12 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
 
 func TestAnotherStrengthLeavesAnExternalGridsEarthing(t *testing.T) {
-	bugtest.Open(t, "the resistor changed")
 	net := smallNet()
 	net["ext_grid"][0] = cells{"bus": 0, "s_sc_max_mva": 1000, "s_sc_min_mva": 500, "x0x_max": 1, "r0x0_max": 40, "r0x0_min": 30}
 	stated, _ := read(t, net.path(t), Options{})

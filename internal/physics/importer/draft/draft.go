@@ -245,5 +245,13 @@ func SetImpedance(source *grid.Source, z1, z0 complex128) {
 	source.R1Ohm, source.X1Ohm, source.R0Ohm, source.X0Ohm = Round(real(z1)), Round(imag(z1)), Round(real(z0)), Round(imag(z0))
 }
 
+// Earthing is what a source's zero sequence has above its positive one, which another strength does not change. It is 0 if that is the smaller.
+func Earthing(z1, z0 complex128) complex128 {
+	if cmplx.Abs(z0) <= cmplx.Abs(z1) {
+		return 0
+	}
+	return complex(max(0, real(z0-z1)), max(0, imag(z0-z1)))
+}
+
 // Impedance has the given size and ratio of reactance to resistance.
 func Impedance(ohm, xOverR float64) complex128 { return cmplx.Rect(ohm, math.Atan(xOverR)) }

@@ -142,9 +142,8 @@ func (b *builder) sourceImpedance(o *script.Object, e *equivalent) (z1, z0 compl
 	switch {
 	case b.supplied.SourceMVA > 0:
 		z1 = draft.Impedance(e.kv*e.kv/b.supplied.SourceMVA, cmp.Or(b.supplied.SourceXR, 10))
-		if b.supplied.SourceZ0Z1 == 0 && e.zeroStated && !isIdeal && draft.Finite(e.z[:]...) && cmplx.Abs(e.z[0]) > cmplx.Abs(e.z[1]) {
-			earthing := atRatio(e.z[0]-e.z[1], ratio) // which another strength does not change
-			return z1, z1 + complex(max(0, real(earthing)), max(0, imag(earthing)))
+		if b.supplied.SourceZ0Z1 == 0 && e.zeroStated && !isIdeal && draft.Finite(e.z[:]...) {
+			return z1, z1 + atRatio(draft.Earthing(e.z[1], e.z[0]), ratio)
 		}
 		return z1, z1 * complex(cmp.Or(b.supplied.SourceZ0Z1, 1), 0)
 	case isIdeal && ratio > 1:

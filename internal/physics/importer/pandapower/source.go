@@ -11,7 +11,10 @@ import (
 const idealMVA = 1e7
 
 // strength is one of an external grid's two cases.
-type strength struct{ mva, rx, x0x, r0x0 float64 }
+type strength struct {
+	mva, rx, x0x, r0x0 float64
+	zeroStated         bool
+}
 
 func (s strength) impedances(kv float64) (z1, z0 complex128) {
 	z1 = draft.Impedance(kv*kv/min(s.mva, idealMVA), 1/s.rx)
@@ -22,9 +25,23 @@ func (s strength) impedances(kv float64) (z1, z0 complex128) {
 	return z1, complex(r0x0, 1) * complex(imag(z1)*s.x0x, 0)
 }
 
+// at gives its impedances at the strength that the user supplies, if any.
+func (s strength) at(kv, mva float64) (z1, z0 complex128) {
+	earthing := draft.Earthing(s.impedances(kv))
+	if mva == 0 || mva == s.mva {
+		return s.impedances(kv)
+	}
+	s.mva = mva
+	if z1, z0 = s.impedances(kv); earthing != 0 && s.zeroStated {
+		z0 = z1 + earthing
+	}
+	return z1, z0
+}
+
 // readStrength reads the columns of a case over those of another.
 func readStrength(r row, which string, s strength) strength {
 	s.mva, s.rx = r.positiveOr("s_sc_"+which+"_mva", s.mva), r.size("rx_"+which, s.rx)
+	s.zeroStated = s.zeroStated || r.has("x0x_"+which) || r.has("r0x0_"+which)
 	if s.x0x = r.positiveOr("x0x_"+which, s.x0x); r.has("r0x0_" + which) {
 		s.r0x0 = r.size("r0x0_"+which, 0)
 	}
@@ -45,7 +62,7 @@ func (b *builder) addSource(r row) {
 	mva := r.need("s_sc_max_mva", b.supplied.SourceMVA, "source strength (s_sc_max_mva): supply --source-mva")
 	most := readStrength(r, "max", strength{mva: mva, rx: 1 / cmp.Or(b.supplied.SourceXR, 10), x0x: cmp.Or(b.supplied.SourceZ0Z1, 1), r0x0: likePositiveSequence})
 	least := readStrength(r, "min", most)
-	if least.mva > most.mva && r.has("s_sc_max_mva") {
+	if least.mva > most.mva && b.supplied.SourceMVA == 0 {
 		r.failf("s_sc_min_mva is above s_sc_max_mva")
 	}
 	bus := r.bus("bus")
@@ -54,20 +71,19 @@ func (b *builder) addSource(r row) {
 		r.failf("vm_pu must be from 0.5 to 1.5, not %g", perUnit)
 	}
 	source := grid.Source{Name: b.Unique("source", r.title()), Bus: bus, KV: draft.Round(kv * perUnit), AngleDeg: r.numberOr("va_degree", 0)}
-	if least != most {
-		z1, z0 := least.impedances(kv)
-		draft.SetImpedance(&source, z1, z0)
+	z1, z0 := most.at(kv, b.supplied.SourceMVA)
+	if weak1, weak0 := least.at(kv, b.supplied.SourceMVA); weak1 != z1 || weak0 != z0 {
+		draft.SetImpedance(&source, weak1, weak0)
 		source.Outage = &grid.Sequences{R1Ohm: source.R1Ohm, X1Ohm: source.X1Ohm, R0Ohm: source.R0Ohm, X0Ohm: source.X0Ohm}
 	}
-	z1, z0 := most.impedances(kv)
 	draft.SetImpedance(&source, z1, z0)
 	b.Sources = append(b.Sources, source)
 }
 
-// supersede empties cells that one of the user's flags replaces.
+// supersede empties cells that one of the user's flags replaces, if they hold no strength.
 func (r row) supersede(columns ...string) {
 	for _, column := range columns {
-		if i, ok := r.columns[column]; ok {
+		if i, ok := r.columns[column]; ok && r.numberOr(column, 0) <= 0 {
 			r.cells[i] = nil
 		}
 	}
