@@ -43,6 +43,10 @@ func TestAudit(t *testing.T) {
 		t.Parallel()
 		forgeHistory(t, b, "bypass", []forgery{{"mode order", `"k":"bypassed"`, `"k":"load"`}})
 	})
+	t.Run("history of tabulated curves", func(t *testing.T) {
+		t.Parallel()
+		forgeHistory(t, b, "curves", []forgery{{"P1 curve", `"operate_s":`, `"operate_s":1`}, {"P1 margin", `("ahead":"[^"]*","phase_a":)`, `${1}9`}})
+	})
 	t.Run("history of an amendment", func(t *testing.T) {
 		t.Parallel()
 		forgeHistory(t, b, "amendment", []forgery{{"P2 acknowledged", `("k":"saved","n":"s2".*"seq":)`, `${1}9`}})

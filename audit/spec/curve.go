@@ -31,6 +31,7 @@ type element struct {
 	FlatAt   float64 `json:"flat_at"`
 	FlatUpTo float64 `json:"flat_up_to"`
 	Stages   []stage
+	Table    *table
 }
 
 type stage struct {
@@ -73,19 +74,11 @@ func (e *element) operateS(amps float64, edge Edge) float64 {
 	if e.PickupA == 0 || amps < e.PickupA {
 		return math.Inf(1)
 	}
-	c, known := curves[e.Curve]
-	if !known {
-		return math.NaN()
-	}
-	if e.melts() && edge == Slow {
+	if e.melts() && edge == Slow && (e.Table == nil || e.Table.Clearing == nil) {
 		const spread, arcingS = 1.2, 0.013
 		return e.operateS(amps/spread, Fast) + arcingS
 	}
-	unitS := c[1]
-	if c[0] > 0 {
-		unitS += c[0] / (math.Pow(min(amps/e.PickupA, e.flat(edge)), c[2]) - 1)
-	}
-	seconds := e.TMS*unitS + e.AdderS
+	seconds := e.TMS*e.unitS(amps/e.PickupA, edge) + e.AdderS
 	if e.BackstopS > 0 {
 		seconds = min(seconds, e.BackstopS)
 	}
@@ -95,6 +88,20 @@ func (e *element) operateS(amps float64, edge Edge) float64 {
 		}
 	}
 	return seconds
+}
+
+// unitS is the curve's time with a TMS of 1.
+func (e *element) unitS(multiple float64, edge Edge) float64 {
+	c, known := curves[e.Curve]
+	switch {
+	case e.Table != nil:
+		return e.Table.unitS(multiple, edge)
+	case !known:
+		return math.NaN()
+	case c[0] == 0:
+		return c[1]
+	}
+	return c[1] + c[0]/(math.Pow(min(multiple, e.flat(edge)), c[2])-1)
 }
 
 // flat is the multiple of pickup from which the curve falls no further.
@@ -110,7 +117,12 @@ func (e *element) flat(edge Edge) float64 {
 	return e.FlatAt
 }
 
-func (e *element) melts() bool { return strings.HasPrefix(e.Curve, "fuse") }
+func (e *element) melts() bool {
+	if e.Table != nil {
+		return e.Table.Fuse
+	}
+	return strings.HasPrefix(e.Curve, "fuse")
+}
 
 // DueMarginS is how far a backup that takes so long must trail a primary.
 func DueMarginS(primary, backup *Settings, backupS float64) float64 {
