@@ -32,5 +32,6 @@ with the failure repeated, or shrunk only as far as several seeds still broke.
 | Four mistakes in recovery | A zone now waits when a relay's node knows more than the disks | They are planted with that guard out too |
 | A logged choice that is forgotten | A node now stores its place, and tells a person's group by that | The node loses its memory too |
 | A fallback that passes for a selection | No selection now leaves while the last may land, unless the device showed that one within 50 ms. That leaves a tenth of the window | It is planted with that guard out too. With only the guard out, its case passes on 60 seeds |
+| A switch permitted without a stamp | The plot restarted the node as it moved, and kept its stored term. An island that isolates now moves only once a new leader has answered its call | The old leader misses the whole return, and the node mostly loses its memory. Seed 140 finds it |
 
 An agent that keeps its blank log cannot join a founding, and floods most runs at their launch. `keep-own-log-on-recovery` therefore spares a founding.

@@ -26,6 +26,9 @@ func (a aim) strike(lag, length time.Duration, kind, fields string, args ...any)
 
 func (s *script) blink() time.Duration { return s.span(100*time.Microsecond, 20*time.Millisecond) }
 
+// restart is mostly one that loses a field node's memory, since only then does it follow a deposed leader.
+func (s *script) restart() string { return oneOf(s.Rand, "kill", "wipe", "wipe") }
+
 // anyAim strikes a few blows of any kind after any step.
 func (s *script) anyAim(at time.Duration) {
 	a := aim{s, at, oneOf(s.Rand, "stored", "certified", "completed", "active", "reported", "limited", "moved", "pickup", "elected", "recovered", "start")}
@@ -44,7 +47,7 @@ func (s *script) twoLeaders(at time.Duration) {
 	s.event(at, 2*time.Second, "partition", "target = \"leader\"\ncount = 100\nagents_only = true")
 	s.event(at, s.span(100*time.Millisecond, 400*time.Millisecond), "mass_trip", "fraction = 1")
 	a, lag := aim{s, at, "elected"}, s.span(10*time.Millisecond, 200*time.Millisecond)
-	a.strike(lag, s.blink(), "kill", "target = %q\ncount = 100", oneOf(s.Rand, "site", "site", "relay"))
+	a.strike(lag, s.blink(), s.restart(), "target = %q\ncount = 100", oneOf(s.Rand, "site", "site", "relay"))
 	a.strike(lag, s.length(), oneOf(s.Rand, "partition", "pause"), "target = \"leader\"")
 }
 

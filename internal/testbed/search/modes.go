@@ -116,17 +116,17 @@ func (s *script) twoLeadersInAChange(at time.Duration) {
 	s.twoLeaders(at + s.span(time.Millisecond, 100*time.Millisecond))
 }
 
-// twoLeadersAtASwitch has an island return and ask again while its leader is deposed and does not know
-// it. The switch restarts in between, and then hears only that leader.
+// twoLeadersAtASwitch has an island return and ask again, unheard by a leader that is deposed and does not know
+// it. The switch restarts in between, perhaps with no memory of terms, and then hears only that leader.
 func (s *script) twoLeadersAtASwitch(at time.Duration) {
-	deposed := at + time.Second
-	returns := deposed + s.span(100*time.Millisecond, 300*time.Millisecond)
-	s.event(at, returns-at, "island", "planned = true")
-	s.event(deposed, 2*time.Second, "partition", "target = \"leader\"\ncount = 100\nagents_only = true")
-	a, lag := aim{s, deposed, "moved"}, s.span(20*time.Millisecond, 80*time.Millisecond)
-	a.strike(lag, s.blink(), "kill", "target = \"subject\"")
-	a.strike(lag, time.Second, "pause", "target = \"leader\"")
-	s.event(returns+lag, time.Second, "island", "planned = true")
+	const leaders = "target = \"leader\"\ncount = 100"
+	deposed, deaf := at+time.Second, s.span(100*time.Millisecond, 250*time.Millisecond)
+	s.event(at, time.Second+s.blink(), "island", "planned = true")
+	s.event(deposed, 2*time.Second, "partition", leaders+"\nagents_only = true")
+	s.event(deposed, deaf, "partition", leaders)
+	s.event(deposed+deaf, s.blink(), s.restart(), "target = \"site\"\ncount = 100")
+	s.event(deposed+deaf, time.Second, "pause", leaders)
+	s.event(deposed+deaf+s.span(50*time.Millisecond, 200*time.Millisecond), time.Second, "island", "planned = true")
 }
 
 // lostInAMode empties every disk while feeders are in a mode or on their way, and some nodes are out of reach.
