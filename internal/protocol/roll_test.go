@@ -108,6 +108,43 @@ func TestATripDoesNotFollowASwitchThatOpensLongAfterIt(t *testing.T) {
 	require.NotContains(t, w.moves(tie, 3*time.Second), plan.Home, energised)
 }
 
+func TestATripThatIsHeardLateDoesNotFollowASwitchThatWaitedForIt(t *testing.T) {
+	bugtest.Open(t, energised)
+	for _, meanwhile := range []string{"run 1ms", "start s1", "kill leader"} {
+		w := sharingALine(false)
+		w.run(time.Second)
+		w.members[boundary].mute = true
+		w.play(t, "ask s2; run 2s")
+		w.members[boundary].handle(plan.Open, false)
+		w.play(t, "run 10s; "+meanwhile)
+		w.members[boundary].mute = false
+		w.play(t, "run 5s; withdraw s2")
+		require.NotContains(t, w.moves(tie, 3*time.Second), plan.Home, "%s: %s", meanwhile, energised)
+	}
+}
+
+func TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate(t *testing.T) {
+	bugtest.Open(t, "it cannot be withdrawn")
+	for _, story := range [][2]string{
+		{"kill leader", "run 5s"},
+		{"kill leader; run 400ms", "run 5s"},
+		{"cut s1", "run 5s; heal s1"},
+		{"cut s2", "run 5s; heal s2"},
+		{"cut s1; kill leader", "run 5s; heal s1"},
+		{"cut s2; kill leader", "run 5s; heal s2"},
+		{"run 1ms", "run 5s; start s1; run 1s; start s2; run 1s; kill leader"},
+	} {
+		w := sharingALine(false)
+		for w.play(t, "run 1s; ask s2"); w.position(tie) == plan.Home; {
+			w.run(tick)
+		}
+		w.play(t, "run 500ms; "+story[0])
+		w.members[boundary].handle(plan.Open, false)
+		w.play(t, story[1]+"; run 4s; withdraw s2; run 3s")
+		require.Equal(t, plan.Home, w.position(tie), "%s: it cannot be withdrawn", story)
+	}
+}
+
 func TestALateRepeatOfAnOrderGetsNoLeaveToCloseOntoALockout(t *testing.T) {
 	for to, status := range map[plan.Position]plan.Status{plan.Home: {}, plan.Away: {Connected: true, Output: plan.FullOutput}} {
 		w := sharingALine(false)

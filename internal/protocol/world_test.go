@@ -108,6 +108,7 @@ type member struct {
 	due     node.Time
 
 	cut, diskFull   bool
+	mute            bool
 	stored, writing []byte
 	// sync is how much longer than a tick a write takes, and synced when the one under way ends.
 	sync       time.Duration
@@ -205,7 +206,7 @@ func (m *member) start() {
 }
 
 func (m *member) Send(to node.ID, b []byte) {
-	if d := (datagram{m.id, to, bytes.Clone(b)}); !m.cut {
+	if d := (datagram{m.id, to, bytes.Clone(b)}); !m.cut && !m.mute {
 		m.w.flying, m.w.tape = append(m.w.flying, d), append(m.w.tape, d)
 	}
 }
