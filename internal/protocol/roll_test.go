@@ -109,7 +109,6 @@ func TestATripDoesNotFollowASwitchThatOpensLongAfterIt(t *testing.T) {
 }
 
 func TestATripThatIsHeardLateDoesNotFollowASwitchThatWaitedForIt(t *testing.T) {
-	bugtest.Open(t, energised)
 	for _, meanwhile := range []string{"run 1ms", "start s1", "kill leader"} {
 		w := sharingALine(false)
 		w.run(time.Second)
@@ -124,7 +123,6 @@ func TestATripThatIsHeardLateDoesNotFollowASwitchThatWaitedForIt(t *testing.T) {
 }
 
 func TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate(t *testing.T) {
-	bugtest.Open(t, "it cannot be withdrawn")
 	for _, story := range [][2]string{
 		{"kill leader", "run 5s"},
 		{"kill leader; run 400ms", "run 5s"},

@@ -26,6 +26,7 @@ func (l *leader) meetSwitches(m node.Modes) node.Modes {
 		s.cut, s.standing.Cut, s.attended = logged.Cut, logged.Cut, logged.Attended
 		s.course, s.standing.Course, s.standing.Position = logged.Course, logged.Course, logged.Position
 		s.standing.Asking = logged.Served && (logged.State.Ordered() || logged.State == node.InForce)
+		s.inherit(logged)
 	}
 	return m
 }

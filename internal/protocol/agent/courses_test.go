@@ -56,11 +56,11 @@ func TestARollWaitsForANodeThatHasYetToRecallItsState(t *testing.T) {
 			tieAt: {Call: 7}, islandAt: {Answered: 1, Course: node.Course{State: state}}, coveredAt: answered, coveredIslandAt: answered, unprovenAt: answered,
 		})
 		l.callRolls(long)
-		require.Zero(t, l.cleared(&l.sites[tieAt]), "they have not been asked")
+		require.Zero(t, l.cleared(0, &l.sites[tieAt]), "they have not been asked")
 		for i := range l.sites {
 			l.sites[i].number(l.permits(long, &l.sites[i]))
 		}
-		require.Equal(t, want, l.cleared(&l.sites[tieAt]))
+		require.Equal(t, want, l.cleared(0, &l.sites[tieAt]))
 	}
 }
 
@@ -68,9 +68,9 @@ func TestARollWaitsForAMajority(t *testing.T) {
 	l := electedOn(node.Modes{}, wire.SwitchReport{})
 	s := &l.sites[0]
 	s.call, s.calledAt = 7, long
-	require.Zero(t, l.cleared(s))
+	require.Zero(t, l.cleared(0, s))
 	s.usable.arrived = long
-	require.EqualValues(t, 7, l.cleared(s))
+	require.EqualValues(t, 7, l.cleared(0, s))
 }
 
 func TestOnlyASwitchWhoseSectionIsInTheZoneLeadsAnother(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -12,12 +13,8 @@ import (
 // once all that the move rests on has been heard since: a majority of the agents, all other switchgear that may share its
 // line and, if it would cut load off, each relay that must then move. site/roll.go is the other half.
 
-const (
-	// followsWithin is how close in time to a switch's opening another may show the same line.
-	followsWithin = 3 * time.Second
-	// longestAnswer is how long switchgear may take over a move or a reading, before others are said to wait for it.
-	longestAnswer = 5 * time.Second
-)
+// longestAnswer is how long switchgear may take over a move or a reading, before others are said to wait for it.
+const longestAnswer = 5 * time.Second
 
 // rollCall is a switch's part in that.
 type rollCall struct {
@@ -30,21 +27,20 @@ type rollCall struct {
 	roll, rolledAt uint64
 	// attended says that it has no switchgear, so that its node knows no more than the log.
 	attended bool
-	// opensUntil is when another switch's controller will have shown the line that this one opens.
-	opensUntil node.Time
-	// leftAt and openedAt are when this leader heard that it had left home, and that it had opened.
-	leftAt, openedAt node.Time
+	// openedAt is when this leader heard that it had opened.
+	openedAt node.Time
+
+	departure
 }
 
 // hearStanding takes in a switch's part of a report.
-func (l *leader) hearStanding(now node.Time, s *siteState, report wire.SwitchReport) {
+func (l *leader) hearStanding(m *link.Message, s *siteState, report wire.SwitchReport) {
+	now := m.Arrived
 	if report.Call != 0 && report.Call != s.standing.Call {
 		s.calledAt = now
 		l.replica.Reconfirm(now)
 	}
-	if s.standing.Position == plan.Home && report.Position != plan.Home {
-		s.leftAt = now
-	}
+	s.date(m, report)
 	if s.standing.Position != plan.Open && report.Position == plan.Open {
 		s.openedAt = now
 	}
@@ -89,7 +85,7 @@ func (l *leader) callRelays(now node.Time, s *siteState) {
 }
 
 // cleared is a switch's last call, if all have answered it. A relay that has been given up is in the permits instead.
-func (l *leader) cleared(s *siteState) uint64 {
+func (l *leader) cleared(now node.Time, s *siteState) uint64 {
 	for r, number := range s.relaysCalled {
 		if relay := &l.relays[r]; relay.report.Answered < number && !relay.lost && !l.isOut(r) {
 			return 0
@@ -97,7 +93,7 @@ func (l *leader) cleared(s *siteState) uint64 {
 	}
 	if s.caller != s.boot || s.usable.arrived < s.calledAt || l.anyOther(s, func(other *siteState) bool {
 		owes := other.sent.Roll != other.roll || other.standing.Answered < max(1, other.rolledAt)
-		return other.geared() && (owes || other.standing.State == node.Unrecalled)
+		return other.geared() && (owes || other.standing.State == node.Unrecalled || l.misled(now, other))
 	}) {
 		return 0
 	}
@@ -105,28 +101,10 @@ func (l *leader) cleared(s *siteState) uint64 {
 }
 
 // plainPermits is all that a transfer without logged permits is told, besides its cap.
-func (l *leader) plainPermits(s *siteState) wire.Permits {
+func (l *leader) plainPermits(now node.Time, s *siteState) wire.Permits {
 	p := wire.Permits{Shared: l.anyOther(s, (*siteState).geared)}
 	if s.status.Status.Connected {
-		p.Declined, p.Cleared = l.declinesPlain(s), l.cleared(s)
+		p.Declined, p.Cleared = l.declinesPlain(s), l.cleared(now, s)
 	}
 	return p
-}
-
-// lead tells a switch whether another may have opened its line: one whose section is here too, and that opens along with it.
-func (l *leader) lead(now node.Time, s *siteState) wire.Lead {
-	leads := func(holds func(*siteState) bool) bool {
-		return l.cutsOff(s) && l.anyOther(s, func(other *siteState) bool { return !other.standing.Supplied && holds(other) })
-	}
-	switch home := s.standing.Position == plan.Home; {
-	case leads(func(other *siteState) bool {
-		return !l.reached(now, other.opensUntil) && (home || !l.reached(now, s.leftAt+followsWithin))
-	}):
-		return wire.Opening
-	case !home && leads(func(other *siteState) bool {
-		return other.standing.Position != plan.Home && (other.leftAt-s.leftAt).Abs() <= followsWithin
-	}):
-		return wire.StillOpen
-	}
-	return 0
 }

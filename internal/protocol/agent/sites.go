@@ -100,7 +100,7 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 	}
 	l.measure(m.Arrived, &l.queue, m.Queued)
 	if report.Switch != nil && s.plan.Transfer {
-		l.hearStanding(m.Arrived, s, *report.Switch)
+		l.hearStanding(m, s, *report.Switch)
 	}
 	s.report, s.promised = *report, m.SentAfter+node.AtLeast(min(report.Remaining, plan.Promise))
 
@@ -243,7 +243,7 @@ func (l *leader) answerSites(now node.Time) {
 		if s.plan.Control == plan.Switched {
 			permits = l.permits(now, s)
 		} else if s.plan.Transfer {
-			permits = l.plainPermits(s)
+			permits = l.plainPermits(now, s)
 		}
 		ask = ask || permits != s.sent.Permits
 		if !ask && !s.replyDue {

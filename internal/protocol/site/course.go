@@ -23,6 +23,11 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 	was := g.SwitchReading
 	// unbidden is a move that this node did not command.
 	unbidden := !first && is.Position != was.Position && (!g.moving.Move || g.moving.To != is.Position)
+	if is.Position == plan.Home {
+		g.leftAt = 0
+	} else if was.Position == plan.Home && !first {
+		g.leftAt = now
+	}
 	if is.Asks || is.Position != plan.Away {
 		g.latching = 0
 	} else if unbidden && g.equipment != nil {
@@ -103,7 +108,7 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course
 // cutBy is the cut that another hand has made since a reading.
 func (s *Site) cutBy(was device.SwitchReading, first bool) node.Cut {
 	switch g := s.gear; {
-	case was.Position == plan.Home && !first && !g.gap && !was.Local && !g.Local && s.led(wire.Opening):
+	case was.Position == plan.Home && !first && !g.gap && !was.Local && !g.Local && s.led():
 		return node.Follows
 	case g.Asks || was.Asks || was.Position == plan.Away:
 		return node.LockedOut
@@ -111,9 +116,14 @@ func (s *Site) cutBy(was device.SwitchReading, first bool) node.Cut {
 	return node.Opened
 }
 
-// led reports whether a zone that may have its section gives a lead.
-func (s *Site) led(lead wire.Lead) bool {
-	return !s.all(func(p permits) bool { return p.Lead != lead || !s.hasSection(p) })
+// led reports whether another switch is being opened in a zone that may have its section.
+func (s *Site) led() bool {
+	return !s.all(func(p permits) bool { return p.Lead != wire.Opening || !s.hasSection(p) })
+}
+
+// mayLead reports whether a zone that may have its section gives a lead, or has yet to hear that it has opened.
+func (s *Site) mayLead(p promise) bool {
+	return s.hasSection(p.permits) && (p.permits.Lead != 0 || !s.logged(p))
 }
 
 // settleCut makes the cut fit the position and the course.
@@ -165,7 +175,7 @@ func (s *Site) enterFor(now node.Time, course node.Course, zone int) {
 func (s *Site) advance(now node.Time) {
 	g := s.gear
 	g.unpermitted = g.unpermitted && !s.permitted()
-	if g.cut == node.Follows && s.all(func(p permits) bool { return p.term != 0 }) && !s.led(wire.Opening) && !s.led(wire.StillOpen) {
+	if g.cut == node.Follows && !slices.ContainsFunc(s.zones, s.mayLead) {
 		g.cut = node.Opened
 	}
 	if g.State == node.Unrecalled && s.all(func(p permits) bool { return p.Logged.State != node.Unrecalled }) {

@@ -34,6 +34,8 @@ type gear struct {
 	since     uint64
 	refusedBy int
 	cut       node.Cut
+	// leftAt is when it was seen to leave home, or 0.
+	leftAt node.Time
 	// rolledAt is when a zone last wanted a new reading, for another switch's roll.
 	rolledAt node.Time
 	// freeAt is the last reading by which another hand had had it, and watchedAt the first since which none can have, unseen.
@@ -255,7 +257,7 @@ func (s *Site) standing(p *promise) wire.SwitchReport {
 		return report
 	}
 	report.Position, report.Course, report.Cut, report.Asking = g.Position, g.Course, g.cut, g.State.Ordered() || g.State == node.InForce
-	report.Attended, report.Supplied = g.equipment == nil, !s.hasSection(p.permits)
+	report.Attended, report.Supplied, report.Left = g.equipment == nil, !s.hasSection(p.permits), g.leftAt
 	if g.Local && g.Position == plan.Open {
 		report.Cut = node.LockedOut
 	}

@@ -91,6 +91,8 @@ type SwitchReport struct {
 	Attended bool
 	// Supplied says that its section is in another zone.
 	Supplied bool
+	// Left is when it was seen to leave home, on its node's clock. It is 0 at home, and if this life did not see that.
+	Left node.Time
 }
 
 func switchReport(c *codec.Codec, r *SwitchReport) {
@@ -100,4 +102,5 @@ func switchReport(c *codec.Codec, r *SwitchReport) {
 	Course(c, &r.Course)
 	codec.Whole(c, &r.Cut)
 	codec.Whole(c, &r.Call)
+	codec.Whole(c, &r.Left)
 }
