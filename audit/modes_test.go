@@ -105,12 +105,26 @@ func testSwitchgear(t *testing.T, b *bench) {
 func testLateOrders(t *testing.T, dir, stream string) {
 	run, err := replay.Open(dir)
 	require.NoError(t, err)
-	sheet := new(verdict.Sheet)
-	require.NoError(t, run.Stream(0, strings.NewReader(restamp(t, stream, func(r *stamped) {
+	failed := func(forge func(*stamped)) []string {
+		sheet := new(verdict.Sheet)
+		require.NoError(t, run.Stream(0, strings.NewReader(restamp(t, stream, forge)), sheet))
+		replay.Conclude(sheet)
+		return sheet.Failed()
+	}
+	require.Contains(t, failed(func(r *stamped) {
 		if r.is("active") && r.at > time.Second {
 			r.at += 600 * time.Millisecond
 		}
-	})), sheet))
-	replay.Conclude(sheet)
-	require.Contains(t, sheet.Failed(), "P4 500 ms, modes")
+	}), "P4 500 ms, modes")
+
+	// A machine that loses its power leaves no record of an injected failure.
+	for _, dark := range []bool{false, true} {
+		require.Equal(t, !dark, slices.Contains(failed(func(r *stamped) {
+			if r.is("active") && r.at > 185*time.Second {
+				r.rest = `"k":"load"}` + "\n"
+			} else if dark && r.is("adopted") && r.at > 185*time.Second && r.at < 188*time.Second {
+				r.rest = strings.Replace(r.rest, "adopted", "down", 1)
+			}
+		}), "P4 500 ms, modes"), "relays that do not follow the last orders, with nodes that are dark: %t", dark)
+	}
 }

@@ -109,7 +109,9 @@ func (p *part) giveUp(z *zone) {
 }
 
 func (p *part) noteFollowing(z *zone) {
-	if p.calm(z, z.orderedAt-spec.Fallback) && z.faultAt < z.orderedAt-p.lag {
+	// A machine that has lost its power is a failure that nobody injected.
+	dark := slices.ContainsFunc(z.relays, func(r *relay) bool { return !r.awake })
+	if !dark && p.calm(z, z.orderedAt-spec.Fallback) && z.faultAt < z.orderedAt-p.lag {
 		p.sheet.Note(followOrder, 1000*(p.now-z.orderedAt).Seconds())
 	}
 }
