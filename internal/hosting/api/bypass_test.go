@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -218,4 +219,43 @@ func TestAReinstateThatHasFailedUndoesNoLaterChoice(t *testing.T) {
 		c.must("DELETE", path+longWait, "")
 		require.Equal(t, c.inMode(plan.FastTrip), c.groups())
 	})
+}
+
+func TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice(t *testing.T) {
+	bugtest.Open(t, "the crew's choice")
+	for _, story := range []string{"its gateway is down", "its gateway goes down after an earlier choice", "it takes no write"} {
+		t.Run(story, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				c := runningModes(t, w)
+				zone := c.plan.Zones[0]
+				spares := zone.Modes[slices.IndexFunc(zone.Modes, func(m plan.Mode) bool { return m.Name == plan.FastTrip })].Spares
+				r := spares[slices.IndexFunc(spares, func(r int) bool { return len(zone.Relays[r].Others) > 1 })]
+				id, chosen := node.Relay(0, r), zone.Relays[r].Groups()
+				if chosen == c.inMode(plan.FastTrip)[r] {
+					chosen--
+				}
+				path := c.declareOut(id, zone.Relays[r].Name)
+				if story != "its gateway is down" {
+					c.turn(id, "refuse on")
+					c.start(id)
+					time.Sleep(5 * time.Second)
+				}
+				if story == "its gateway goes down after an earlier choice" {
+					c.setAtPanel(id, chosen)
+					c.awaitTheirs(id)
+					c.stops[id]()
+				}
+				require.Equal(t, control.NotFinished, c.call("DELETE", path+"?wait=1s", "").code)
+				time.Sleep(10 * time.Second)
+				c.setAtPanel(id, chosen)
+				if c.turn(id, "refuse off"); story != "it takes no write" {
+					c.start(id)
+				}
+				time.Sleep(20 * time.Second)
+				require.Equal(t, chosen, c.groups()[r], "the crew's choice")
+				c.must("DELETE", path+longWait, "")
+				require.Equal(t, c.inMode(plan.FastTrip), c.groups())
+			})
+		})
+	}
 }
