@@ -56,7 +56,7 @@ var (
 	reportOfAnyTerm     = change{"agent/relays.go", " || report.Term != l.term", ""}
 	powerUpAnywhere     = change{"relay/commission.go", "case r.Group != c.Default:", "case false:"}
 	overrulePerson      = change{"relay/lease.go", "case s.Local || s.foreign && !s.released || s.lapsed():\n\t\tdue = s.sent + personInterval", "case s.local():\ndue, act = retry, func(now node.Time) { s.choose(now, s.spec.fallback(s.base), 0, node.CauseFallback) }"}
-	releaseAnyChoice    = change{"agent/release.go", " && relay.chosenBy <= given {", " && given < node.Never {"}
+	releaseAnyChoice    = change{"agent/release.go", " && relay.chosenBy <= givenAfter(m, ask) {", " {"}
 	releaseStands       = change{"agent/release.go", " || report.Local && report.Choices != release.Choices) {", ") {"}
 	restoreAnyChoice    = change{"relay/node.go", "(!g.Restore || g.Choices != s.choices)", "!g.Restore"}
 	choiceUnlogged      = change{"agent/person.go", "= group, group != plan.Inactive", "= plan.Inactive, group < plan.Inactive"}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -222,7 +221,6 @@ func TestAReinstateThatHasFailedUndoesNoLaterChoice(t *testing.T) {
 }
 
 func TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice(t *testing.T) {
-	bugtest.Open(t, "the crew's choice")
 	for _, story := range []string{"its gateway is down", "its gateway goes down after an earlier choice", "it takes no write"} {
 		t.Run(story, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {

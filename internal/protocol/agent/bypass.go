@@ -45,7 +45,6 @@ func (l *leader) orderBypass(now node.Time, b *wire.Bypass) bool {
 		relay := &l.relays[b.Relay]
 		if relay.letIn = l.letsIn(b); !b.Out && !relay.letIn {
 			relay.askBack()
-			relay.overruled = true
 		}
 		m.Returning = !b.Out
 		return true
@@ -84,7 +83,11 @@ func (l *leader) takeBypass(m *link.Message, ask *wire.Ask) {
 	}
 	done := l.orderBypass(m.Arrived, b)
 	l.desk.record(subjectOf(b), b.Relay, ask.Author, done)
-	if done && b.Prepare && !l.isOut(b.Relay) {
+	switch {
+	case !done || b.Out || b.InService:
+	case l.modes.Out == l.relays[b.Relay].id:
+		l.relays[b.Relay].overruledAt = max(l.relays[b.Relay].overruledAt, givenAfter(m, ask))
+	case b.Prepare:
 		l.restoreRelay(m, ask, b.Relay) // a crew may have bypassed it, and never had it declared out
 	}
 }
@@ -116,11 +119,11 @@ func (l *leader) returning() bool {
 	return m.Returning && !m.Unknown && m.Phase == node.Closed && *m == l.saved.Modes
 }
 
-// set returns the grant that puts a returning relay in its place. The operator's word overrules a person's choice, once.
+// set returns the grant that puts a returning relay in its place. The operator's word overrules a choice that was known before it.
 func (l *leader) set(now node.Time, r int) offer {
 	relay, place := &l.relays[r], l.place(r)
 	if report := &relay.report; !l.returning() || !relay.usable.set || report.Unsure || report.Busy || l.certificate.Groups[r] != place ||
-		report.Group == place && !relay.local || relay.local && !relay.overruled || !l.reached(now, relay.moveAfter) {
+		report.Group == place && !relay.local || relay.local && relay.chosenBy > relay.overruledAt || !l.reached(now, relay.moveAfter) {
 		return offer{}
 	}
 	relay.moveAfter = now + leastSilence // it refuses while a person still has control
@@ -150,7 +153,7 @@ func (l *leader) readmit(now node.Time) bool {
 		return false
 	}
 	relay, set := &l.relays[m.Out.Index()], l.readInPlace(now, m.Out.Index())
-	if relay.overruled = relay.overruled && (!set || relay.local); relay.letIn && set {
+	if relay.letIn && set {
 		if m.Out, m.Returning, relay.moveAfter = 0, false, 0; m.In != 0 {
 			l.change = l.newChange(m.In).Closed(switching.Forward)
 		}

@@ -23,8 +23,8 @@ type person struct {
 	// release is an operator's word to put it back, and puttingBack the number of such a move that is yet to be answered.
 	release     *ledger.Release
 	puttingBack uint64
-	// overruled is set from an operator's word to set a relay that is out, until it has been set. A choice after that stays.
-	overruled bool
+	// overruledAt is when an operator last said to set a relay that is out. A choice that is heard of later stays.
+	overruledAt node.Time
 	// detoured is set while people have left it, though it is the zone's, on another mode's order.
 	detoured bool
 }

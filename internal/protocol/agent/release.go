@@ -26,13 +26,17 @@ func (l *leader) restore(m *link.Message, ask *wire.Ask) {
 
 // restoreRelay takes one. An order is repeated until it is certified, so it can arrive after the next person has left.
 func (l *leader) restoreRelay(m *link.Message, ask *wire.Ask, r int) {
-	given := m.SentAfter - node.AtMost(m.Stamp-cmp.Or(ask.Given, m.Stamp))
 	relay := &l.relays[r]
 	handedBack := relay.local && relay.answered && !relay.report.InControl
-	if handedBack && relay.release == nil && relay.chosenBy <= given {
+	if handedBack && relay.release == nil && relay.chosenBy <= givenAfter(m, ask) {
 		relay.release = &ledger.Release{Relay: r, Boot: relay.boot, Choices: relay.report.Choices}
 		relay.moveAfter = 0
 	}
+}
+
+// givenAfter is the earliest that an order can first have been given.
+func givenAfter(m *link.Message, ask *wire.Ask) node.Time {
+	return m.SentAfter - node.AtMost(m.Stamp-cmp.Or(ask.Given, m.Stamp))
 }
 
 // followRelease takes in a report, after hearOfPerson and before it replaces the last.
