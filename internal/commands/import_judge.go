@@ -11,7 +11,7 @@ import (
 // proposalJudge lets the importer try its proposals on the planner.
 type proposalJudge struct{}
 
-func (judge proposalJudge) Try(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap) {
+func (proposalJudge) Try(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap) {
 	// Switching the shunts only adds to what must be met. Where it takes many times as long, most tries are cheaper to fail without it.
 	const fewSwitchings = 2
 	if slices.ContainsFunc(g.Parts(), func(p *grid.Part) bool { return len(p.Switchings()) > fewSwitchings }) {
@@ -20,10 +20,14 @@ func (judge proposalJudge) Try(g *grid.Grid, persist bool) (planned bool, gaps [
 		for i := range still.Shunts {
 			still.Shunts[i].Switched = false
 		}
-		if planned, gaps = judge.Try(&still, persist); !planned {
+		if planned, gaps = tryProposal(&still, persist); !planned {
 			return false, gaps
 		}
 	}
+	return tryProposal(g, persist)
+}
+
+func tryProposal(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap) {
 	// The search that follows a hasty fit takes ten times as long, which only a small grid can afford.
 	const smallLines, nearly = 500, 1.1
 	hopeless, failures, err := planner.Try(g, len(g.Lines) > smallLines && !persist)

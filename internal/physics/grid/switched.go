@@ -14,9 +14,38 @@ func (p *Part) WithShunts(in func(s *Shunt) bool) *Part {
 	return &part
 }
 
-// Switchings returns the part at each extreme of its switched shunts, the first with all of them in service.
-// Those of one sign on the same phases go in and out together. A proof also parts them at each relay.
-func (p *Part) Switchings() []*Part {
+// Switchings returns the part at each extreme of its switched shunts and of its loads' kvar. The first has all of them in service.
+func (p *Part) Switchings() (parts []*Part) {
+	for _, loaded := range p.reactiveExtremes() {
+		parts = append(parts, loaded.shuntExtremes()...)
+	}
+	return parts
+}
+
+// reactiveExtremes parts the kvar that leads from that which lags. Each hides the other, and either may be off, or behind an open device.
+func (p *Part) reactiveExtremes() []*Part {
+	has := func(sign float64) bool {
+		return slices.ContainsFunc(p.Loads, func(i int) bool { return sign*p.Grid.Loads[i].KVAr > 0 })
+	}
+	parts := []*Part{p}
+	if !has(1) || !has(-1) {
+		return parts
+	}
+	for _, sign := range [...]float64{1, -1} {
+		part, g := *p, *p.Grid
+		part.Grid, g.Loads = &g, slices.Clone(g.Loads)
+		for _, i := range p.Loads {
+			if sign*g.Loads[i].KVAr < 0 {
+				g.Loads[i].KVAr = 0
+			}
+		}
+		parts = append(parts, &part)
+	}
+	return parts
+}
+
+// shuntExtremes has the shunts of one sign on the same phases go in and out together. A proof also parts them at each relay.
+func (p *Part) shuntExtremes() []*Part {
 	type class struct {
 		leading bool
 		phases  [3]bool

@@ -96,6 +96,17 @@ func TestLoadsThatDifferBetweenSolutionsHaveProfilesOfTheirOwn(t *testing.T) {
 	}
 }
 
+func TestKvarThatChangesSignHasAPeakEachWay(t *testing.T) {
+	for _, script := range []string{
+		"new loadshape.s npts=3 mult=(1 1 1) qmult=(1 0 -0.9);new load.f bus1=f kw=10 kvar=-1200 daily=s",
+		"new load.f bus1=f kw=10 kvar=-1200;solve;edit load.f kvar=1080",
+	} {
+		loads := scripted(t, script, draft.Supplied{}).Loads
+		require.Len(t, loads, 2, script)
+		require.InDeltaSlice(t, []float64{-1200, 1080}, []float64{loads[0].KVAr, loads[1].KVAr}, 1e-6, script)
+	}
+}
+
 func TestAFaultStudyHasTheLoadsThatTheScriptEndsWith(t *testing.T) {
 	path := withSeries(t, "new load.a bus1=f kw=400;new load.b bus1=f kw=400;solve;disable load.a;edit load.b kw=100;solve")
 	g, _ := read(t, path, Options{CurrentsOnly: true})

@@ -79,7 +79,10 @@ func TestUnevenLoadsAndMachinesHoldOnTheTrueGrid(t *testing.T) {
 
 // Each of these was once proven, and failed.
 func TestUnevenCornersHoldOnTheTrueGrid(t *testing.T) {
-	for _, name := range []string{"one-phase-machines", "bank-returns-solar", "bank-returns-profiles", "three-profiles"} {
+	for _, name := range []string{
+		"one-phase-machines", "three-profiles", "leading-load", "wye-returns-solar", "wye-returns-profiles",
+		"bank-returns-solar", "bank-returns-profiles", "bank-returns-alone", "bank-returns-an-open-branch",
+	} {
 		t.Run(name, func(t *testing.T) { require.True(t, requireEveryHourHolds(t, small(t, name), 2000)) })
 	}
 }

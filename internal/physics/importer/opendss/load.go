@@ -150,14 +150,17 @@ func (b *builder) addLoad(o *script.Object) {
 	ofKW, ofKVAr := habit{shares, kwHistory}, habit{*cmp.Or(reactive, &shares), kvarHistory}
 	if ofKW == ofKVAr || kvar == 0 || len(legs) >= 3 {
 		add(kw, kvar, ofKW)
-		return
+	} else { // each part unbalances the feeder at its own hours
+		add(kw, 0, ofKW)
+		add(0, kvar, ofKVAr)
 	}
-	// Each part unbalances the feeder at its own hours.
-	add(kw, 0, ofKW)
-	add(0, kvar, ofKVAr)
-	if kvarHistory.fall > 1 {
-		b.LeaveOut("as it changes sign between solutions", "the imbalance from the reversed kvar of load "+o.Name)
-	} else if least, _ := extremes(ofKVAr.profile[:]...); least < 0 && reactive != nil {
-		b.LeaveOut("as its shape changes sign", "the imbalance from the reversed kvar of load "+o.Name)
+	// Kvar that changes sign has a peak each way.
+	least := 1 - kvarHistory.fall
+	if reactive != nil {
+		byShape, _ := extremes(reactive[:]...)
+		least = min(least, byShape)
+	}
+	if least < 0 {
+		add(0, least*kvar, habit{ofKVAr.profile, history{steps: "reversed " + kvarHistory.steps, fall: 1}})
 	}
 }

@@ -1,6 +1,8 @@
 package bounds
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -18,15 +20,17 @@ func (t *topology) coldA(section int) [2]float64 {
 		residualA = max(residualA, chilled(sub.residual.minus(sub.branches[i].flow)))
 	}
 	var returnedA float64
-	for _, residual := range sub.returned {
+	for _, residual := range slices.Concat(sub.returned, sub.unshared) {
 		returnedA = max(returnedA, guard*chilled(residual)/sub.strongSag)
 	}
 	amps := [2]float64{guard * phaseA / sub.strongSag, guard * residualA / sub.strongSag}
 	for kind := 0; kind < len(amps) && sub.solvedColdA != nil; kind++ {
 		amps[kind] = min(amps[kind], sub.solvedColdA[kind])
 	}
-	amps[study.Ground] = max(amps[study.Ground], returnedA, sub.shiftedA)
-	amps[study.Ground] += guard * t.apartA(sub, amps[study.Ground], cold)
+	others := foreign{sub.coldForeign.sitesA, cold * sub.coldForeign.strayA}
+	amps[study.Phase] = max(amps[study.Phase], sub.shiftedA[study.Phase]) + others.phaseA()
+	amps[study.Ground] = max(amps[study.Ground], returnedA, sub.shiftedA[study.Ground])
+	amps[study.Ground] += guard*(t.apartA(sub, amps[study.Ground], cold)+others.strayA) + others.sitesA
 	return amps
 }
 

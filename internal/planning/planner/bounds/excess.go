@@ -15,12 +15,7 @@ func (t *topology) between(primary, backup int) *subtree {
 		between.load, between.shunt = between.load.minus(beyond.load), between.shunt.minus(beyond.shunt)
 		between.straying, between.pull = between.straying.minus(beyond.straying), between.pull.minus(beyond.pull)
 		between.residual, between.drained = between.residual.minus(beyond.residual), between.drained.minus(beyond.drained)
-		if beyond.returnedGains != nil {
-			between.returnedGains = slices.Clone(between.returnedGains)
-			for i := range between.returnedGains {
-				between.returnedGains[i] = less(between.returnedGains[i], beyond.returnedGains[i])
-			}
-		}
+		between.foreign, between.unshared = foreign{}, nil // addLinks solves what the two differ by
 		between.returned = slices.Clone(between.returned)
 		for i := range between.returned {
 			if beyond.returned == nil {

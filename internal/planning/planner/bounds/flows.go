@@ -46,16 +46,18 @@ type subtree struct {
 	drained  span
 	straying straying
 	pull     pull
-	// strayA is the most that the profiles below move the residual from that of level loads, and returnedStrayA those elsewhere.
-	strayA, returnedStrayA float64
+	// strayA is the most that the profiles below move the residual from that of level loads. asideA is the same for those that branch off in the section before.
+	strayA, asideA float64
 	// branches are the breakers, fuses and switches below, any one of which may be open.
 	branches []branch
 	// returned has the residual for each case of the source and each open device, if a ground source lies below.
 	returned []span
-	// returnedGains has the residual for an amp from each site that is not below, for each case of the source.
-	returnedGains [][]complex128
-	// shiftedA is the most residual current that measureShifted has solved.
-	shiftedA float64
+	// unshared has it with other ground sources lost.
+	unshared []span
+	// foreign is what it carries for sites and profiles elsewhere, and coldForeign the same in a cold start.
+	foreign, coldForeign foreign
+	// shiftedA is the most that measureShifted has solved for each element.
+	shiftedA [2]float64
 	// sites are places in Part.Sites.
 	sites []int
 	// machines and inverters are those of a busbar and all below it.
@@ -142,6 +144,7 @@ func (t *topology) measureFlows() {
 	t.measureShifted()
 	t.measureSites()
 	t.measureDrained()
+	t.measureForeign()
 }
 
 func (t *topology) measureReactors() {

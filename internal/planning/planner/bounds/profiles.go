@@ -6,7 +6,6 @@ import (
 	"math/cmplx"
 	"slices"
 
-	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
@@ -15,12 +14,9 @@ import (
 // straying is the kVA that each profile's loads return through the ground at their peak. Loads with no profile count as one more.
 type straying []complex128
 
-func (s straying) minus(other straying) straying { return less(s, other) }
-
-// less takes one list of phasors from another, or nothing if it is empty.
-func less(all, some []complex128) []complex128 {
-	rest := slices.Clone(all)
-	for i, z := range some {
+func (s straying) minus(other straying) straying {
+	rest := slices.Clone(s)
+	for i, z := range other {
 		rest[i] -= z
 	}
 	return rest
@@ -112,7 +108,7 @@ func (t *topology) measureProfiles() {
 	for s, section := range t.tree.Sections {
 		if section.Relay != grid.None {
 			t.measureStray(s, &t.sections[s])
-			t.sections[s].returnedStrayA = t.returnedStrayA(s)
+			t.sections[s].asideA = t.asideA(s)
 		}
 	}
 }
@@ -136,22 +132,18 @@ func (t *topology) measureStray(section int, sub *subtree) {
 	}
 }
 
-// returnedStrayA is what a ground source below a relay carries of the straying of the loads that are not below it.
-// Its share is at most that of a faint ground fault just before the relay, with the weakest source.
-func (t *topology) returnedStrayA(section int) (amps float64) {
-	if !t.groundedBelow(section) {
-		return 0
+// asideA is the straying of all that branches off in the section before a relay, with any one device there open.
+func (t *topology) asideA(section int) float64 {
+	parent, onTheWay := t.tree.Sections[section].Parent, map[int]bool{}
+	for bus := t.wiring.Beyond(t.relay(section).Line); bus != grid.None; bus = t.wiring.Feed(bus).Parent {
+		onTheWay[bus] = true
 	}
-	feed := t.wiring.Feed(t.wiring.Beyond(t.relay(section).Line))
-	phase := max(0, slices.Index(t.wiring.Feed(feed.Parent).Live[:], true))
-	below := slices.DeleteFunc(slices.Clone(t.sections[section].sites), func(i int) bool { return !t.site(i).Rotating() })
-	t.weak.Set(t.conditions(false, 0, below))
-	defer t.weak.Set(t.conditions(false, 0, nil))
-	idleA := t.onward(section, t.weak.LinearFlow()).residual()
-	probe := t.weak.LinearBus(feed.Parent, fault.AG+fault.Type(phase), faintOhm)
-	if drawn := probe.Silent().Fault[phase]; drawn != 0 {
-		share := protection.Magnitude((t.onward(section, probe).residual() - idleA) / drawn)
-		amps = share * t.strayedA(section, t.sections[t.root(section)].straying.minus(t.sections[section].straying))
+	aside := t.sections[parent].straying.minus(t.sections[section].straying)
+	amps := t.strayedA(section, aside)
+	for _, bus := range t.devices {
+		if at := t.tree.OfBus(bus); !onTheWay[bus] && t.below(at, parent) && !t.below(at, section) {
+			amps = max(amps, t.strayedA(section, aside.minus(t.strayingBeyond[t.wiring.Feed(bus).Line])))
+		}
 	}
 	return amps
 }
@@ -186,7 +178,7 @@ func (t *topology) primaryLegs(load *grid.Load) []grid.Leg {
 	return t.atSource(load.Bus, load.Legs)
 }
 
-// apartA is what a subtree's residual can gain over imbalanceA, which is for loads that rise and fall as one, at some times their peak.
+// apartA is what a subtree's own residual can gain over imbalanceA, which is for loads that rise and fall as one, at some times their peak.
 // Each profile is within half the spread of their middle, and in all they give no more than the worst choice of them does.
 func (t *topology) apartA(sub *subtree, imbalanceA, times float64) float64 {
 	if sub.straying == nil {
@@ -199,7 +191,7 @@ func (t *topology) apartA(sub *subtree, imbalanceA, times float64) float64 {
 	for _, b := range sub.branches {
 		idleA = max(idleA, protection.Magnitude(sub.residual[0]-b.flow[0]))
 	}
-	return min(times*sub.strayA, max(0, times*loadsA+idleA-imbalanceA)) + times*sub.returnedStrayA
+	return min(times*sub.strayA, max(0, times*loadsA+idleA-imbalanceA))
 }
 
 // strayed lists what other hours add to the residual of a subtree's loads, with the least load and with the most. The loads draw
@@ -224,7 +216,7 @@ func (t *topology) opposingA(sub *subtree, at protection.Phasors, levelA float64
 		return 0
 	}
 	volts := phases(at.V).largest() / phases(at.Prefault).largest() * t.g.Limits.MinSourcePU / t.g.Limits.MaxSourcePU
-	return max(0, volts*(sub.strayA+sub.returnedStrayA)-t.spread()/2*math.Abs(levelA))
+	return max(0, volts*(sub.strayA+sub.foreign.strayA)-t.spread()/2*math.Abs(levelA))
 }
 
 // Hours gives a part with one source at the hours that unbalance it the most in each direction. It has none if its loads rise as one.

@@ -233,7 +233,7 @@ func (t *topology) blurredA(section int) float64 {
 	}
 	if sub := &t.sections[section]; amps > 0 && t.directional(section) {
 		imbalanceA := t.imbalanceA(sub.residual, sub.branches)
-		return math.Sqrt2 * (amps + t.rise(sub)*(imbalanceA+t.apartA(sub, imbalanceA, 1)))
+		return math.Sqrt2 * (amps + t.rise(sub)*(imbalanceA+t.apartA(sub, imbalanceA, 1)+sub.foreign.strayA))
 	}
 	return 0
 }

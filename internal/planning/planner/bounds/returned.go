@@ -5,7 +5,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
 
@@ -38,7 +38,6 @@ func (t *topology) addReturned(sections []int, idle, peak *fault.Solver, rise fl
 	for i, s := range sections {
 		whole[i] = span{t.onward(s, idle.LinearFlow()).residual(), t.onward(s, peak.LinearFlow()).residual()}
 		add(s, whole[i])
-		t.sections[s].returnedGains = append(t.sections[s].returnedGains, t.gainsFromElsewhere(s, idle.LinearFlow()))
 	}
 	for _, bus := range t.devices {
 		feed := t.wiring.Feed(bus)
@@ -53,28 +52,6 @@ func (t *topology) addReturned(sections []int, idle, peak *fault.Solver, rise fl
 			add(s, whole[i].minus(span{share * flow[0], share * flow[1]}))
 		}
 	}
-}
-
-// gainsFromElsewhere gives what each site that is not below a relay adds to its residual, away from the source.
-func (t *topology) gainsFromElsewhere(section int, flow *fault.Linear) []complex128 {
-	gains, at, busbar := make([]complex128, len(t.Part.Sites)), &t.tree.Sections[section], &t.sections[t.root(section)]
-	for _, i := range slices.Concat(busbar.inverters, busbar.machines) {
-		if slices.Contains(t.sections[section].sites, i) {
-			continue
-		}
-		if gains[i] = phases(flow.Gain(at.Relay, t.Part.Sites[i])).residual(); at.Reversed {
-			gains[i] = -gains[i]
-		}
-	}
-	return gains
-}
-
-// returnedSitesA is the most that a subtree's ground sources return of the residual of sites elsewhere.
-func (t *topology) returnedSitesA(sub *subtree) (amps float64) {
-	for _, gains := range sub.returnedGains {
-		amps = max(amps, t.togetherA(gains))
-	}
-	return amps
 }
 
 // residualTo is the residual current that a line carries to the bus that it feeds.
@@ -104,7 +81,10 @@ func (t *topology) measureShifted() {
 			t.loaded.Set(state)
 			for s, section := range t.tree.Sections {
 				if sub := &t.sections[s]; section.Relay != grid.None {
-					sub.shiftedA = max(sub.shiftedA, guard*protection.Magnitude(t.onward(s, t.loaded.LinearFlow()).residual()))
+					amps := t.onward(s, t.loaded.LinearFlow())
+					for _, kind := range study.Kinds() {
+						sub.shiftedA[kind] = max(sub.shiftedA[kind], guard*seen(kind, amps).largest())
+					}
 				}
 			}
 		}

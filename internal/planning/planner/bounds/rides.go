@@ -21,7 +21,7 @@ func (t *topology) addLoadRides(section int, duty, behind *study.Duty) {
 			}
 		}
 	}
-	cause, loadA := "load", [2]float64{study.Ground: t.sections[section].shiftedA}
+	cause, loadA := "load", t.sections[section].shiftedA
 	if limits.ColdLoad > 1 {
 		cause, loadA = "cold load", t.coldA(section)
 	}

@@ -25,7 +25,7 @@ func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
 	sub, directional := &t.sections[section], t.directional(section)
 	phase, ground := t.drawn(section, sub, directional)
 	ground.base = max(ground.base, leastGroundShare*sub.load.largest()/study.Security)
-	returnedA := t.returnedSitesA(sub)
+	returnedA := sub.foreign.sitesA
 	either := phase
 	if directional {
 		either, _ = t.drawn(section, sub, false)
@@ -129,13 +129,13 @@ func (t *topology) drawn(section int, sub *subtree, directional bool) (phase, gr
 	if sub.drained != sub.residual {
 		imbalanceA = max(imbalanceA, t.imbalanceA(sub.drained, sub.branches))
 	}
-	for _, residual := range sub.returned {
+	for _, residual := range slices.Concat(sub.returned, sub.unshared) {
 		imbalanceA = max(imbalanceA, t.imbalanceA(residual, nil))
 	}
-	imbalanceA += t.apartA(sub, imbalanceA, 1)
-	phase, ground = t.newSum(loadA), t.newSum(guard*t.rise(sub)*imbalanceA)
+	imbalanceA += t.apartA(sub, imbalanceA, 1) + sub.foreign.strayA
+	phase, ground = t.newSum(loadA+sub.foreign.phaseA()), t.newSum(guard*t.rise(sub)*imbalanceA)
 	t.addSiteResiduals(ground, section, sub.sites)
-	ground.base += t.returnedSitesA(sub)
+	ground.base += sub.foreign.sitesA
 
 	var exportA, supportA, chargingA float64
 	for _, i := range sub.sites {

@@ -50,7 +50,7 @@ func (t *topology) addSympathy(seen *sympathy, section int, p place, lasting boo
 				continue
 			}
 			if kind == study.Ground {
-				size += factor * sub.returnedStrayA
+				size += factor * sub.foreign.strayA
 			}
 			if seen.any[kind] = max(seen.any[kind], size); size <= seen.onward[kind] {
 				continue

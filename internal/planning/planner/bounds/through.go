@@ -45,7 +45,11 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 	excess[study.Phase], excess[study.Ground] = t.drawn(backup, between, false)
 	var leadA float64
 	_, below := t.drawn(primary, &t.sections[primary], false)
+	var apart foreign
 	solve := func() {
+		if t.alike(primary, backup) {
+			apart.widen(t.foreignTo(backup, primary, 1))
+		}
 		for _, p := range places {
 			ohm := t.impedance(p)
 			if t.directional(primary) && (len(t.sections[primary].sites) > 0 || t.sections[primary].shunt.largest() > 1) {
@@ -71,6 +75,7 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 	t.withEachMachineSet(backup, solve)
 	t.withEachLoss(primary, backup, solve)
 	t.afterwards(func() {
+		excess[study.Ground].base += guard*t.rise(between)*apart.strayA + apart.sitesA
 		for kind := range peaks {
 			if len(peaks[kind].sums) == 0 {
 				continue
@@ -190,7 +195,7 @@ func (t *topology) addFault(peaks *[2]peak, primary, backup int, f place) {
 			if size := protection.Magnitude(phasor); size > most/2 || phase == 0 && p.kind == study.Ground {
 				s := t.newSum(guard * max(size, protection.Magnitude(seen(p.kind, loaded)[phase])/t.sections[backup].strongSag))
 				if p.kind == study.Ground {
-					s.base += lossA(t.sections[backup].branches, -phasor) + swell*(t.sections[backup].strayA+t.sections[backup].returnedStrayA)
+					s.base += lossA(t.sections[backup].branches, -phasor) + swell*(t.sections[backup].strayA+t.sections[backup].foreign.strayA)
 				}
 				t.addInfeed(s, injectors, phasor, func(i int) complex128 { return seen(p.kind, gains[i])[phase] }, siteA)
 				p.sums = append(p.sums, s)
