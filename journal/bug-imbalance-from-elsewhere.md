@@ -15,3 +15,4 @@ so the share is solved at each section on the way. Sites elsewhere were missing 
 The first fix left out the third of that current which each phase carries, and a phase element tripped on cold load.
 
 **Cost.** A grid with both leading and lagging loads takes three times as long to plan.
+On 24 mixed feeders of seed 7, planning takes a sixth longer and 47 of 3,708 rows change. None of 73 proven grids of the new family `shifted` failed.

@@ -41,6 +41,22 @@ func uneven(t testing.TB, seed uint64) *grid.Grid {
 	return g
 }
 
+// shifted is uneven on a source whose star point moves, and with some loads that lead.
+func shifted(t testing.TB, seed uint64) *grid.Grid {
+	g := uneven(t, seed)
+	w := &grower{Grid: g, Rand: rand.New(rand.NewPCG(seed, 10))}
+	g.Limits.GroundFaultOhm = min(g.Limits.GroundFaultOhm, 1)
+	for i := range g.Sources {
+		g.Sources[i].R0Ohm += w.between(2, 20)
+	}
+	for i, leads := 0, w.chance(0.3); i < len(g.Loads) && leads; i++ {
+		if w.chance(0.3) {
+			g.Loads[i].KVAr = -g.Loads[i].KW * w.between(0, 1.5)
+		}
+	}
+	return g
+}
+
 // requireEveryHourHolds tries a plan with each set of three profiles at their least.
 func requireEveryHourHolds(t testing.TB, g *grid.Grid, faults int) (proven bool) {
 	if g.Validate() != nil || fault.Check(g) != nil {
@@ -117,11 +133,15 @@ func TestAGroundElementThatLooksBehindRidesAColdStart(t *testing.T) {
 
 // BenchmarkUneven searches more of them. It is run with -benchtime 1x.
 func BenchmarkUneven(b *testing.B) {
-	proven := 0.0
-	for seed := range *grids {
-		if requireEveryHourHolds(b, uneven(b, *firstSeed+seed), 1000) {
-			proven++
-		}
+	for name, build := range map[string]family{"uneven": uneven, "shifted": shifted} {
+		b.Run(name, func(b *testing.B) {
+			proven := 0.0
+			for seed := range *grids {
+				if requireEveryHourHolds(b, build(b, *firstSeed+seed), 1000) {
+					proven++
+				}
+			}
+			b.ReportMetric(proven, "proven")
+		})
 	}
-	b.Logf("%g proven", proven)
 }
