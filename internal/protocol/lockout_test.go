@@ -320,3 +320,26 @@ func TestAClosingThatIsOnItsWayDoesNotOutlastALockout(t *testing.T) {
 	m.lockOut()
 	require.NotContains(t, w.moves(boundary, time.Second), plan.Away, energised)
 }
+
+// Its protection opens it again before any reading, and does not lock it out.
+func TestAClosingThatNeverShowsIsGivenUp(t *testing.T) {
+	bugtest.Open(t, "it goes on closing")
+	for order, to := range map[string]plan.Position{"ask s1": plan.Away, "ask s1; run 1s; withdraw s1": plan.Home} {
+		w, closings := withTie(), 0
+		m := w.members[boundary]
+		w.play(t, order)
+		m.gear.tripsFree, m.gear.moving = true, func(at plan.Position) {
+			if at == to {
+				closings++
+			}
+		}
+		w.run(5 * time.Second)
+		require.Equal(t, 3, closings, "it goes on closing")
+		require.Contains(t, w.view(t).Sites[1].Course.Reason.String(), "did not stay closed")
+		m.gear.tripsFree = false
+		w.shake(boundary)
+		require.Equal(t, plan.Open, w.position(boundary))
+		w.play(t, "withdraw s1; run 1s; ask s1; run 1s")
+		require.Equal(t, plan.Away, w.position(boundary), "it has a new order")
+	}
+}

@@ -82,6 +82,8 @@ type gear struct {
 	command *device.SwitchCommand
 	// stuck has it refuse to move. attended says that it is not its node's to work.
 	stuck, attended bool
+	// tripsFree has it open again as it closes.
+	tripsFree bool
 	// lag is added to each answer's time, of which waited has passed.
 	lag, waited time.Duration
 	// moving, if set, sees each move before it is made.
@@ -121,6 +123,9 @@ func (m *member) advanceSwitch() {
 func (m *member) move(to plan.Position) {
 	if m.gear.moving != nil {
 		m.gear.moving(to)
+	}
+	if m.gear.tripsFree {
+		to = plan.Open
 	}
 	m.stand(to)
 }

@@ -1,0 +1,106 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const staleLeave = "it is told to close"
+
+// slowSupplier freezes a relay of the feeder that supplies a restoration, so that its request waits.
+func (c *cluster) slowSupplier() (tie string, thaw func()) {
+	name, supplier := c.switchOf(plan.Restoration), c.plan.Zones[1]
+	number, _ := supplier.ModeNamed(name)
+	return "/v1/transfers/" + name, c.freeze(node.Relay(1, supplier.Modes[number-1].Moves[0].Relay))
+}
+
+func TestALeaveThatNobodyHeardLapsesWithNoSwitchgearAbout(t *testing.T) {
+	bugtest.Open(t, staleLeave)
+	var read, repeat bool
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		tie, thaw := c.slowSupplier()
+		require.Equal(t, control.NotPermitted, c.call("PUT", tie+"?wait=2s", "").code)
+		thaw()
+		c.await("the permit, for one who polls", func() bool { return decoded[control.Standing](c, "GET", tie, "").Permitted })
+		c.turn(node.Relay(1, 0), "panel 1")
+		time.Sleep(3 * time.Second)
+		shown := decoded[control.Standing](c, "GET", tie, "")
+		require.True(t, shown.Connected, "it may be closed, so its request stands")
+		read, repeat = shown.Permitted || shown.Position != "", c.call("PUT", tie+"?wait=2s", "").code == ""
+	})
+	require.Equal(t, []bool{false, false}, []bool{read, repeat}, staleLeave)
+}
+
+func TestAReadingShowsALeaveThatAnOrderWasGivenWhateverComesAfter(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		tie := "/v1/transfers/" + c.switchOf(plan.Restoration)
+		c.must("PUT", tie+longWait, "")
+		c.turn(node.Relay(1, 0), "panel 1")
+		time.Sleep(3 * time.Second)
+		require.NotEmpty(t, c.call("PUT", tie+"?wait=2s", "").code, staleLeave)
+		shown := decoded[control.Standing](c, "GET", tie, "")
+		require.Equal(t, []any{true, "away"}, []any{shown.Permitted, shown.Position})
+	})
+}
+
+// waitsThrough has the API lose a tie's node while that takes its leave, and the island's switchgear then moves.
+func waitsThrough(t *testing.T, knob string, repeated bool) {
+	var code control.Code
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		g := runningGeared(t, n, plan.Island, gateway.Modbus)
+		tie, thaw := g.slowSupplier()
+		first := make(chan control.Code)
+		go func() { first <- g.call("PUT", tie+"?wait=15s", "").code }()
+		if time.Sleep(time.Second); repeated {
+			g.call("PUT", tie+"?wait=1s", "")
+		}
+		heal := g.sever(n, node.Operator(0), g.nodeAt(tie))
+		thaw()
+		time.Sleep(3 * time.Second)
+		g.turn(knob)
+		time.Sleep(2 * time.Second)
+		heal()
+		code = <-first
+	})
+	require.NotEmpty(t, code, staleLeave)
+}
+
+func TestAnOrderThatHasBeenRepeatedGetsNoLeaveOntoALockout(t *testing.T) {
+	bugtest.Open(t, staleLeave)
+	waitsThrough(t, "hand open", true)
+}
+
+func TestARetractionGetsNoLeaveOntoAnIsland(t *testing.T) {
+	bugtest.Open(t, staleLeave)
+	waitsThrough(t, "hand away", false)
+}
+
+// Its zones are down, so the transfer frees itself, and its order waits in vain for a save.
+func TestAnOrderThatRunsOutGetsNoLeaveFromAnOldAnswer(t *testing.T) {
+	bugtest.Open(t, staleLeave)
+	var code control.Code
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		c := running(t, n)
+		heal := n.cut(node.Agent(1, 0), node.Agent(1, 1), node.Agent(1, 2))
+		time.AfterFunc(plan.Promise+3*time.Second, func() {
+			c.sever(n, node.Operator(0), c.nodeAt(there))
+			heal()
+			c.turn(node.Relay(1, 0), "panel 1")
+		})
+		code = c.call("PUT", there+"?wait=30s", "").code
+	})
+	require.Equal(t, control.NotPermitted, code, staleLeave)
+}
