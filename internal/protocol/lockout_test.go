@@ -323,7 +323,6 @@ func TestAClosingThatIsOnItsWayDoesNotOutlastALockout(t *testing.T) {
 
 // Its protection opens it again before any reading, and does not lock it out.
 func TestAClosingThatNeverShowsIsGivenUp(t *testing.T) {
-	bugtest.Open(t, "it goes on closing")
 	for order, to := range map[string]plan.Position{"ask s1": plan.Away, "ask s1; run 1s; withdraw s1": plan.Home} {
 		w, closings := withTie(), 0
 		m := w.members[boundary]

@@ -83,7 +83,6 @@ func TestAnOrderThatHasBeenRepeatedGetsNoLeaveOntoALockout(t *testing.T) {
 }
 
 func TestARetractionGetsNoLeaveOntoAnIsland(t *testing.T) {
-	bugtest.Open(t, staleLeave)
 	waitsThrough(t, "hand away", false)
 }
 

@@ -65,6 +65,7 @@ const (
 	NoOrder
 	CutOff
 	Unwatched
+	NeverClosed
 )
 
 func (r Reason) String() string {
@@ -72,7 +73,7 @@ func (r Reason) String() string {
 		"the feeder is serving another switch", "a relay of the feeder is in local control", "it is not proven without the relay that is bypassed",
 		"an island has formed on the feeder", "its protection or a person has moved it since it was asked for",
 		"its gateway started with the request on, and the log has no unused order", "another switch has left the feeder's section open",
-		"it stood open for a while in which its gateway could not see whether a person had it"}
+		"it stood open for a while in which its gateway could not see whether a person had it", "it was told to close again and again, and did not stay closed"}
 	if int(r) >= len(texts) {
 		return "a reason that this release does not know"
 	}

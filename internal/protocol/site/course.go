@@ -43,6 +43,9 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 	if overtaken {
 		course, g.cut, g.freeAt = halted(is, course.Reason), max(g.cut, s.cutBy(was, first)), g.readAt
 	}
+	if overtaken || is.Position != plan.Open || was.Position != plan.Open {
+		g.closings = 0
+	}
 	if first || g.gap {
 		g.watchedAt = g.readAt
 	}
@@ -85,6 +88,8 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course
 		return course, true
 	case g.lapsed && is.Position == plan.Open && !unbidden && !first && !stopped(state, plan.Open):
 		return node.Course{Reason: node.Unwatched}, true
+	case g.known && g.closings >= mostClosings && is.Position == plan.Open && was.Position == plan.Open:
+		return node.Course{Reason: node.NeverClosed}, true
 	case first:
 		state = node.Unrecalled
 	case (asked || withdrawn) && (g.spoilt || g.gap && stopped(state, is.Position) && is.Position == plan.Open):

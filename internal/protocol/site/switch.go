@@ -15,6 +15,8 @@ const (
 	watchInterval = time.Second
 	// freshFor is how long after a reading a write may be sent on it, besides the time that the link takes.
 	freshFor = 250 * time.Millisecond
+	// mostClosings is how many closings that never show one order is good for. Each may have been made, and have tripped.
+	mostClosings = 3
 )
 
 // Switch is the node of a transfer or an island in zones that have modes. It makes no promise that
@@ -34,6 +36,8 @@ type gear struct {
 	since     uint64
 	refusedBy int
 	cut       node.Cut
+	// closings counts those that the switchgear may have made since it opened, or was last stopped.
+	closings int
 	// leftAt is when it was seen to leave home, or 0.
 	leftAt node.Time
 	// rolledAt is when a zone last wanted a new reading, for another switch's roll.
@@ -98,6 +102,9 @@ func (s Switch) Answered(now node.Time, a device.SwitchAnswer) {
 	g.pending = false
 	if g.command.Writes() && a.Outcome != device.Refused {
 		g.moving, g.quietUntil = g.command, now+node.AtMost(g.write)
+		if g.command.Move && g.command.To != plan.Open {
+			g.closings++
+		}
 	}
 	if g.known = false; a.Reading == nil {
 		return
