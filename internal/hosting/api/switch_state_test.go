@@ -223,3 +223,17 @@ func TestARefusalOfATransferWhoseNodeHasRestartedOutlastsItsZone(t *testing.T) {
 		require.False(t, decoded[control.Standing](c, "GET", there, "").Permitted, "it has freed itself")
 	})
 }
+
+func TestANewLogNamesTheSwitchThatItWaitsFor(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		name := c.switchOf(plan.Restoration)
+		tie := "/v1/transfers/" + name
+		c.must("PUT", tie+longWait, "")
+		c.stops[c.nodeAt(tie)]()
+		c.loseLog(0)
+		c.call("PUT", "/v1/begin?wait=5s", `{"all": true}`)
+		c.await("its name", func() bool { return c.alarmed(name) && c.alarmed("has not said where it stands") })
+		require.Nil(t, decoded[control.Zone](c, "GET", c.zone, "").Mode)
+	})
+}
