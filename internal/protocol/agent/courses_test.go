@@ -76,6 +76,9 @@ func TestARollWaitsForAMajority(t *testing.T) {
 func TestOnlyASwitchWhoseSectionIsInTheZoneLeadsAnother(t *testing.T) {
 	for supplied, want := range map[bool]wire.Lead{false: wire.StillOpen, true: 0} {
 		l := withSwitches(node.Modes{}, switches{coveredAt: {Position: plan.Open, Supplied: supplied}, islandAt: withdrawn, tieAt: withdrawn})
+		for i := range l.sites {
+			l.sites[i].left = 1 // all at one instant
+		}
 		require.Equal(t, want, l.lead(long, &l.sites[islandAt]))
 		require.Zero(t, l.lead(long, &l.sites[tieAt]), "the zone only supplies it")
 	}
