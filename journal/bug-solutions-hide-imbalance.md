@@ -9,3 +9,9 @@
 | A ground pickup was 152 A where the engine puts 42 A in the neutral | Two shapes with the same points were two profiles, free to part. Once cold load counted profiles, that needless imbalance was doubled | Shapes with the same points are one | `TestNoGroundElementPicksUpAsLoadsPartCompany`, unchanged |
 
 In the last, the proof was right for the grid that it was given, and the test's limit was right for the model.
+
+## Other edits after a solution
+
+The same test noted that a new `daily=` or `like=` after a `Solve` dropped the earlier load. So did an edit of the shape. A load that had been negative lost its export with no note,
+or was refused if it was then disabled. Only assignments of power had been replayed for each solution. The script now keeps each object as each solution saw it, and a load's peak is worked out whole for each
+(`TestALoadCountsWithTheShapesAndPropertiesOfEachSolution`). An earlier export is named as left out, since nothing says what it feeds a fault (`TestALoadThatWasASourceInAnEarlierSolutionIsNamed`).

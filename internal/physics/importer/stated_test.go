@@ -96,6 +96,28 @@ func TestLoadsThatDifferBetweenSolutionsHaveProfilesOfTheirOwn(t *testing.T) {
 	}
 }
 
+func TestALoadCountsWithTheShapesAndPropertiesOfEachSolution(t *testing.T) {
+	const first = "new loadshape.high npts=2 mult=(1 3);new loadshape.low npts=2 mult=(1 0.5);new load.small bus1=f kw=1;" +
+		"new load.f bus1=f kw=400 pf=1 daily=high;solve;"
+	for _, script := range []string{"edit load.f daily=low", "edit load.f like=small", "edit load.f status=fixed", "edit loadshape.high mult=(1 1)"} {
+		require.InDelta(t, 1200, scripted(t, first+script+";solve", draft.Supplied{}).Loads[1].KW, 1e-6, script)
+	}
+
+	// The two part company only in the first solution.
+	g := scripted(t, "new loadshape.s npts=2 mult=(1 0);new load.a bus1=f.1 phases=1 kw=400 daily=s;new load.b bus1=f.2 phases=1 kw=400;"+
+		"solve;edit load.b daily=s", draft.Supplied{})
+	require.NotEqual(t, g.Loads[0].Profile, g.Loads[1].Profile)
+	require.InDelta(t, 1, g.Limits.ProfileSpread, 1e-9)
+}
+
+func TestALoadThatWasASourceInAnEarlierSolutionIsNamed(t *testing.T) {
+	for script, loads := range map[string]int{"edit load.f kw=100": 1, "disable load.f": 0} {
+		g := scripted(t, "new load.f bus1=f kw=-400;solve;"+script, draft.Supplied{})
+		require.Len(t, g.Loads, loads, script)
+		require.Contains(t, strings.Join(g.LeftOut, ";"), "the export of load f", script)
+	}
+}
+
 func TestKvarThatChangesSignHasAPeakEachWay(t *testing.T) {
 	for _, script := range []string{
 		"new loadshape.s npts=3 mult=(1 1 1) qmult=(1 0 -0.9);new load.f bus1=f kw=10 kvar=-1200 daily=s",

@@ -1,7 +1,6 @@
 package opendss
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -77,49 +76,20 @@ func (d *demand) derive(newFactor bool) {
 	}
 }
 
-// casesOf lists a load's cases that count. A fault study has only the last.
-func (b *builder) casesOf(o *script.Object) []script.Case {
-	cases := o.Cases()
-	if b.supplied.Snapshot {
-		return cases[len(cases)-1:]
-	}
-	return cases
-}
-
-func (b *builder) wasDrawn(o *script.Object) bool {
-	return slices.ContainsFunc(b.casesOf(o), func(c script.Case) bool { return c.Enabled })
-}
-
-// demandOf is the most that a load is given, at the script's end or at any solution before, and the histories of its kW and kvar.
-func (b *builder) demandOf(o *script.Object) (d demand, active, reactive history) {
-	d = demand{by: "kw", kw: 10, factor: 0.88, allocation: 0.5, days: 30, peaks: 4}
+func (b *builder) demandOf(o *script.Object) demand {
+	d, newFactor := demand{by: "kw", kw: 10, factor: 0.88, allocation: 0.5, days: 30, peaks: 4}, false
 	d.derive(false)
-	cases, all, done, newFactor := b.casesOf(o), o.All(), 0, false
-	kws, kvars := make([]float64, len(cases)), make([]float64, len(cases))
-	for i, c := range cases {
-		for _, p := range all[done:c.Place] {
-			d.set(p, b)
-			if newFactor = newFactor || p.Name == "pf"; p.Ends {
-				d.derive(newFactor)
-				newFactor = false
-			}
-		}
-		if done = c.Place; i == len(cases)-1 {
+	for _, p := range o.All() {
+		d.set(p, b)
+		if newFactor = newFactor || p.Name == "pf"; p.Ends {
 			d.derive(newFactor)
-		}
-		if c.Enabled {
-			kws[i], kvars[i] = d.kw, d.kvar
+			newFactor = false
 		}
 	}
-	kw, kvar := slices.Max(kws), kvars[furthest(kvars)]
-	if !draft.Finite(complex(d.kw, d.kvar), complex(kw, kvar)) {
+	if d.derive(newFactor); !draft.Finite(complex(d.kw, d.kvar)) {
 		o.Failf("its data give no finite power; its power factor must not be 0")
 	}
-	if d.kw >= 0 && (kw != d.kw || math.Abs(kvar) != math.Abs(d.kvar) || !o.Enabled()) { // one that ends as a source is refused
-		b.Note("these loads are taken as an earlier Solve had them, which is more than the script ends with", o.Name)
-		d.kw, d.kvar = kw, kvar
-	}
-	return d, historyOf(cases, kws, d.kw), historyOf(cases, kvars, d.kvar)
+	return d
 }
 
 func (b *builder) addLoad(o *script.Object) {
@@ -128,8 +98,10 @@ func (b *builder) addLoad(o *script.Object) {
 	}
 	c := b.connection(o)
 	b.noteDefault(o, "kw", "kva", "xfkva", "kwh", "yearly", "daily", "duty")
-	d, kwHistory, kvarHistory := b.demandOf(o)
-	kw, kvar, shares, reactive := b.peakOf(o, &d)
+	if !o.Enabled() {
+		b.peakOf(o, lastCase) // so that all its properties are read
+	}
+	kw, kvar, reversed, ofKW, ofKVAr := b.envelopeOf(o)
 	ratio := b.frequencyRatio(o)
 	if ohm := complex(o.Number("rneut", -1), o.Number("xneut", 0)); !c.delta {
 		b.groundNeutral(o, c.bus, c.legs[0][1], ohm)
@@ -147,20 +119,11 @@ func (b *builder) addLoad(o *script.Object) {
 			customers = 0
 		}
 	}
-	ofKW, ofKVAr := habit{shares, kwHistory}, habit{*cmp.Or(reactive, &shares), kvarHistory}
 	if ofKW == ofKVAr || kvar == 0 || len(legs) >= 3 {
 		add(kw, kvar, ofKW)
 	} else { // each part unbalances the feeder at its own hours
 		add(kw, 0, ofKW)
 		add(0, kvar, ofKVAr)
 	}
-	// Kvar that changes sign has a peak each way.
-	least := 1 - kvarHistory.fall
-	if reactive != nil {
-		byShape, _ := extremes(reactive[:]...)
-		least = min(least, byShape)
-	}
-	if least < 0 {
-		add(0, least*kvar, habit{ofKVAr.profile, history{steps: "reversed " + kvarHistory.steps, fall: 1}})
-	}
+	add(0, reversed, habit{ofKVAr.profile, history{steps: "reversed " + ofKVAr.history.steps, fall: 1}})
 }

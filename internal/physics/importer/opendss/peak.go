@@ -4,22 +4,32 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
 
-// peakOf returns the most kW and kvar that a load draws: as it is given, or at any point of its shapes.
-// The kvar has shares of its own if it does not follow the kW.
-func (b *builder) peakOf(o *script.Object, d *demand) (kw, kvar float64, shares profile, reactive *profile) {
+// peak is the most that a load draws in one case: as it is given, or at any point of its shapes.
+type peak struct {
+	kw, kvar float64
+	// active and reactive are the courses of each, and reversed is the most kvar of the other sign.
+	active, reactive profile
+	reversed         float64
+	// source is set if its power is given as negative, exports if a shape takes it there, and raised if one takes it above that.
+	source, exports, raised bool
+}
+
+func (b *builder) peakOf(o *script.Object, solves int) (p peak) {
+	d := b.demandOf(o)
 	const variable, fixed, exempt = 0, 1, 2
 	status, shapes, scale := variable, [3]*shape{}, b.growth(o)
 	if p, given := o.Last("status"); given {
 		status = p.Choice("variable", "fixed", "exempt")
 	}
 	if status != fixed && !b.supplied.Snapshot {
-		shapes = b.shapesOf(o)
+		shapes = b.shapesOf(o, solves)
 	}
 	switch {
 	case status == variable:
@@ -28,13 +38,12 @@ func (b *builder) peakOf(o *script.Object, d *demand) (kw, kvar float64, shares 
 		scale *= max(1, b.script.LoadMultiplier)
 	}
 	if d.kw*scale < 0 {
-		o.Failf("its power is negative, so it is a source; make it a Generator or a PVSystem, whose fault current is known")
+		return peak{source: true}
 	}
-	shares = coursesOf(d.kw*scale, shapes)
-	least, most := extremes(shares[:]...)
-	if kw = max(most, -least); least < 0 {
-		b.LeaveOut("as its shape goes below zero, and nothing says what it then feeds a fault", "the export of load "+o.Name)
-	}
+	p.active = coursesOf(d.kw*scale, shapes)
+	least, most := extremes(p.active[:]...)
+	p.kw = max(most, -least)
+	p.exports, p.raised = least < 0, p.kw > d.kw*scale
 	kvars := []float64{d.kvar * scale}
 	for _, s := range shapes {
 		switch {
@@ -47,16 +56,65 @@ func (b *builder) peakOf(o *script.Object, d *demand) (kw, kvar float64, shares 
 			kvars = append(kvars, s.mostQ)
 		}
 	}
-	if kw > d.kw*scale {
+	for i := range p.active {
+		p.active[i].kw = draft.Round(p.active[i].kw / cmp.Or(p.kw, 1))
+	}
+	if p.kvar, p.reactive = kvars[furthest(kvars)], p.active; p.kvar == 0 {
+		return p
+	}
+	if own := reactiveShares(&d, scale, p.kvar, shapes, p.active); own != nil {
+		least, _ = extremes(own[:]...)
+		p.reactive, p.reversed = *own, min(0, least)*p.kvar
+	}
+	return p
+}
+
+// casesOf lists the script's cases in which a load differs. A fault study has only the last.
+func (b *builder) casesOf(o *script.Object) []int {
+	if b.supplied.Snapshot {
+		return []int{lastCase}
+	}
+	return o.Cases()
+}
+
+func drawsIn(o *script.Object, solves int) bool { return o.In(solves) != nil && o.In(solves).Enabled() }
+
+// wasDrawn says whether a load is enabled in any case.
+func (b *builder) wasDrawn(o *script.Object) bool {
+	return slices.ContainsFunc(b.casesOf(o), func(solves int) bool { return drawsIn(o, solves) })
+}
+
+// envelopeOf gives a load's most kW, kvar and kvar of the other sign over all cases, and the habits of the first two.
+func (b *builder) envelopeOf(o *script.Object) (kw, kvar, reversed float64, ofKW, ofKVAr habit) {
+	cases := b.casesOf(o)
+	active, reactive := make([]use, len(cases)), make([]use, len(cases))
+	var last peak
+	var kvars []float64
+	var exports, raised bool
+	for i, solves := range cases {
+		if last = (peak{}); drawsIn(o, solves) {
+			last = b.peakOf(o.In(solves), solves)
+		}
+		kw, kvars = max(kw, last.kw), append(kvars, last.kvar, last.reversed)
+		active[i], reactive[i] = use{solves, last.kw, last.active}, use{solves, last.kvar, last.reactive}
+		exports, raised = exports || last.exports || last.source, raised || last.raised
+	}
+	if kvar, reversed = kvars[furthest(kvars)], min(0, slices.Min(kvars)); kvar < 0 {
+		reversed = max(0, slices.Max(kvars))
+	}
+	if last.source {
+		o.Failf("its power is negative, so it is a source; make it a Generator or a PVSystem, whose fault current is known")
+	}
+	if exports {
+		b.LeaveOut("as its power goes below zero, and nothing says what it then feeds a fault", "the export of load "+o.Name)
+	}
+	if raised {
 		b.Note("these loads are taken at the peaks of their shapes, which are above their own kW", o.Name)
 	}
-	for i := range shares {
-		shares[i].kw = draft.Round(shares[i].kw / cmp.Or(kw, 1))
+	if kw > last.kw || math.Abs(kvar) > math.Abs(last.kvar) {
+		b.Note("these loads are taken as an earlier Solve had them, which is more than the script ends with", o.Name)
 	}
-	if kvar = kvars[furthest(kvars)]; kvar != 0 {
-		reactive = reactiveShares(d, scale, kvar, shapes, shares)
-	}
-	return kw, kvar, shares, reactive
+	return kw, kvar, reversed, habitOf(active, kw), habitOf(reactive, kvar)
 }
 
 // reactiveShares gives the courses of a load's kvar as shares of their peak, or nil if they keep within a hundredth of its kW's.
@@ -96,7 +154,7 @@ func (b *builder) growth(o *script.Object) float64 {
 func (b *builder) coverLoadLevels() {
 	level := b.script.MostSolved
 	if p := b.script.DurationCurve; p != nil {
-		if s := b.shapeNamed(*p); s != nil {
+		if s := b.shapeNamed(*p, lastCase); s != nil {
 			level = max(level, s.size()*b.script.Growth())
 		}
 	}
@@ -113,7 +171,7 @@ func (b *builder) coverLoadLevels() {
 
 // coverSourceShapes widens the grid's range of source voltage to that of a source's shapes, which take the place of its pu.
 func (b *builder) coverSourceShapes(o *script.Object, baseKV, kv float64) {
-	for _, s := range b.shapesOf(o) {
+	for _, s := range b.shapesOf(o, lastCase) {
 		if s == nil {
 			continue
 		}
@@ -136,7 +194,7 @@ func (b *builder) coverOutput(o *script.Object, site *grid.Site, c connection) {
 	if o.Class == "pvsystem" || o.Class == "storage" {
 		return
 	}
-	shapes, kw := b.shapesOf(o), o.Number("kw", min(1000, site.KVA))
+	shapes, kw := b.shapesOf(o, lastCase), o.Number("kw", min(1000, site.KVA))
 	if p, given := o.Last("status"); given && p.Choice("variable", "fixed") == 1 {
 		shapes = [3]*shape{}
 	} else if o.Class != "indmach012" {

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
 
 // profile is a load's courses, as shares of its peak.
@@ -20,16 +19,34 @@ type history struct {
 	fall  float64
 }
 
-func historyOf(cases []script.Case, powers []float64, peak float64) (h history) {
-	var steps strings.Builder
-	last := 1.0
-	for i := 0; i < len(cases) && peak != 0; i++ {
-		if share := math.Round(1000*powers[i]/peak) / 1000; share != last {
-			fmt.Fprintln(&steps, cases[i].Solves, share)
-			last, h.fall = share, max(h.fall, 1-share)
+// use is a load's peak and courses from one of the script's cases on.
+type use struct {
+	solves  int
+	power   float64
+	courses profile
+}
+
+// habitOf has the courses of the last case in which a load draws. Other courses in an earlier one may lie anywhere.
+func habitOf(uses []use, most float64) (h habit) {
+	h.profile = uses[len(uses)-1].courses
+	for _, u := range uses {
+		if u.power != 0 {
+			h.profile = u.courses
 		}
 	}
-	h.steps = steps.String()
+	var steps strings.Builder
+	last := use{power: 1, courses: h.profile}
+	for i := 0; i < len(uses) && most != 0; i++ {
+		now := use{power: math.Round(1000*uses[i].power/most) / 1000, courses: h.profile}
+		if now.power != 0 && uses[i].courses != h.profile {
+			now.courses, h.history.fall = uses[i].courses, 1
+		}
+		if now != last {
+			fmt.Fprintln(&steps, uses[i].solves, now)
+			last, h.history.fall = now, max(h.history.fall, 1-now.power)
+		}
+	}
+	h.history.steps = steps.String()
 	return h
 }
 

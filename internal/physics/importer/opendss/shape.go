@@ -1,6 +1,7 @@
 package opendss
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -32,8 +33,11 @@ func builtInShape() *shape {
 // size is the largest p, whatever its sign.
 func (s *shape) size() float64 { return max(s.most, -s.least) }
 
-// shapeNamed returns the shape that a property names, as the whole script leaves it. It is nil for none, or for one with no points.
-func (b *builder) shapeNamed(p script.Property) *shape {
+// lastCase is the circuit as the script leaves it.
+const lastCase = math.MaxInt32
+
+// shapeNamed returns the shape that a property names, in one of the script's cases. It is nil for none, or for one with no points.
+func (b *builder) shapeNamed(p script.Property, solves int) *shape {
 	name := p.Word()
 	o := b.script.Find("loadshape", name)
 	switch {
@@ -46,17 +50,17 @@ func (b *builder) shapeNamed(p script.Property) *shape {
 		p.Failf("no loadshape of that name has been defined, so its peak is not known")
 		return nil
 	}
-	if s := b.readShape(o); len(s.p) > 0 {
+	if s := b.readShape(cmp.Or(o.In(solves), o)); len(s.p) > 0 {
 		return s
 	}
 	return nil
 }
 
 // shapesOf returns an element's daily, yearly and duty shapes. The first stands in for each other that it lacks.
-func (b *builder) shapesOf(o *script.Object) (shapes [3]*shape) {
+func (b *builder) shapesOf(o *script.Object, solves int) (shapes [3]*shape) {
 	for i, name := range [...]string{"daily", "yearly", "duty"} {
 		if p, given := o.Last(name); given {
-			shapes[i] = b.shapeNamed(p)
+			shapes[i] = b.shapeNamed(p, solves)
 		}
 		if shapes[i] == nil {
 			shapes[i] = shapes[0]

@@ -23,6 +23,9 @@ type Object struct {
 	consulted, isCopy bool
 	script            *Script
 	frozen            *Object
+	// since counts the solutions before its last edit, and earlier has it as those saw it.
+	since   int
+	earlier []*Object
 }
 
 func (o *Object) String() string { return o.Class + "." + o.Name }
@@ -106,29 +109,6 @@ func (o *Object) Enabled() bool {
 	return enabled
 }
 
-// A Case is an object as it stood from one solution on: with the assignments before Place in All.
-type Case struct {
-	Solves, Place int
-	Enabled       bool
-}
-
-// Cases lists how the circuit was solved with the object, or before it was defined, and last how the script leaves it.
-func (o *Object) Cases() (cases []Case) {
-	var now Case
-	for i, p := range o.properties {
-		if p.Solves > now.Solves {
-			cases, now.Solves = append(cases, now), p.Solves
-		}
-		if now.Place = i + 1; p.Name == "enabled" {
-			now.Enabled = p.Bool()
-		} else if i == 0 {
-			now.Enabled = true
-		}
-	}
-	now.Enabled = o.Enabled()
-	return append(cases, now)
-}
-
 // Inert reports whether the object's class cannot change a fault current.
 func (o *Object) Inert() bool { return o.script.inert[o.Class] }
 
@@ -156,10 +136,10 @@ func (o *Object) freeze() *Object {
 // add records an assignment.
 func (o *Object) add(p Property) Property {
 	s := o.script
-	if len(o.properties) == maxPerObject {
+	if o.keep(); len(o.properties) == maxPerObject {
 		s.failf(p.Place, "%s has more than the limit of %d assignments", o, maxPerObject)
 	}
-	p.owner, p.Order, p.Builds, p.Solves = o, len(s.read), s.builds, s.solves
+	p.owner, p.Order, p.Builds = o, len(s.read), s.builds
 	o.properties, s.read = append(o.properties, p), append(s.read, false)
 	return p
 }
@@ -177,6 +157,7 @@ func isCopiedInPart(p Property) bool {
 // copies only a part keep the assignment, and replay it themselves.
 func (o *Object) like(p Property) {
 	other := o.script.Named(p, o.Class)
+	o.keep()
 	o.script.copied, o.isCopy = true, true
 	if listed(o.Class, "line linecode transformer xfmrcode autotrans") {
 		p.Code = other.freeze()

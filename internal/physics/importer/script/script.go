@@ -134,7 +134,7 @@ func (s *Script) define(at Place, class, name string, fields []field) {
 	s.requireClass(at, class)
 	object := s.Find(class, name)
 	if object == nil {
-		object = &Object{Place: at, Class: class, Name: name, EarthModel: s.earthModel, FrequencyHz: s.FrequencyHz, script: s}
+		object = &Object{Place: at, Class: class, Name: name, EarthModel: s.earthModel, FrequencyHz: s.FrequencyHz, script: s, since: s.solves}
 		object.terminals.builds = s.builds
 		s.byName[[2]string{class, name}], s.Objects = object, append(s.Objects, object)
 		if object.isGear() || class == "regcontrol" {

@@ -24,8 +24,6 @@ type Property struct {
 	Code *Object
 	// Order counts the script's assignments, and Builds the times that the circuit's matrix was built before this one.
 	Order, Builds int
-	// Solves counts the solutions before it.
-	Solves int
 	// Ends marks the last assignment of a command, after which OpenDSS works out the values that depend on others.
 	Ends bool
 
