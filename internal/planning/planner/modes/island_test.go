@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -72,4 +73,23 @@ func TestAnIslandSaysThatBackFedRelaysMayLoseAMarginInIt(t *testing.T) {
 	_, g.Islands[0].Bus = g.Ends(2)
 	p, _ = planned(t, g, planner.Leases)
 	require.Contains(t, named(t, p.Zones[0], "F1.island").GivesUp, modes.BackFedUntilMoved)
+}
+
+func TestVerifyCrossesTheBridgesOfALiveIsland(t *testing.T) {
+	bugtest.Open(t, "outside island I")
+	g, err := grid.ReadFile("testdata/islands/a-bridge-before-the-boundary.toml")
+	require.NoError(t, err)
+	p, text := planned(t, g, planner.Leases)
+	require.Contains(t, text, modes.Bridge)
+	again, err := verified(t, g, text)
+	require.NoError(t, err)
+	require.False(t, named(t, again.Zones[0], "I").Isolated)
+	require.ElementsMatch(t, p.Zones[0].Paths(named(t, p.Zones[0], "I")), again.Zones[0].Paths(named(t, again.Zones[0], "I")))
+
+	// The grid feeds the bridge's relay even while the island is dead.
+	g.Islands[0].DeadTransfer = true
+	again, err = verified(t, g, text)
+	require.NoError(t, err)
+	require.True(t, named(t, again.Zones[0], "I").Isolated)
+	require.Len(t, again.Zones[0].Paths(named(t, again.Zones[0], "I"))[0], 3)
 }
