@@ -166,7 +166,7 @@ func (d *designer) island(c *change) *proof.Failure {
 			}, w)
 			if first = cmp.Or(first, failure); failure == nil {
 				c.paths = p
-				c.order, _ = d.gentlest(c, p) // nothing outside it moves
+				c.order, _ = gentlest(c, p, d.trunk) // nothing outside it moves
 				d.enliven(c)
 				return nil
 			}
@@ -177,15 +177,15 @@ func (d *designer) island(c *change) *proof.Failure {
 
 // gentlest orders the moves of an island that has formed by itself, and is live meanwhile.
 // They break no margin that the normal defaults keep in it, if there is such an order. They must be safe on the rest of its feeder.
-func (part *part) gentlest(c *change, p paths) (order, *hazard) {
+func gentlest(c *change, p paths, choosy []bool) (order, *hazard) {
 	var outside []hazard
 	if c.rest != nil {
 		outside = c.rest.hazards(p)
 	}
-	if o, stuck := findOrder(p, slices.Concat(outside, c.ending.furtherMargins(p)), part.trunk); stuck == nil {
+	if o, stuck := findOrder(p, slices.Concat(outside, c.ending.furtherMargins(p)), choosy); stuck == nil {
 		return o, nil
 	}
-	return findOrder(p, outside, part.trunk)
+	return findOrder(p, outside, choosy)
 }
 
 // addRest gives an island the relays of its feeder that the grid still feeds, if any of them moves.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -76,7 +75,6 @@ func TestAnIslandSaysThatBackFedRelaysMayLoseAMarginInIt(t *testing.T) {
 }
 
 func TestVerifyCrossesTheBridgesOfALiveIsland(t *testing.T) {
-	bugtest.Open(t, "outside island I")
 	g, err := grid.ReadFile("testdata/islands/a-bridge-before-the-boundary.toml")
 	require.NoError(t, err)
 	p, text := planned(t, g, planner.Leases)
@@ -84,7 +82,7 @@ func TestVerifyCrossesTheBridgesOfALiveIsland(t *testing.T) {
 	again, err := verified(t, g, text)
 	require.NoError(t, err)
 	require.False(t, named(t, again.Zones[0], "I").Isolated)
-	require.ElementsMatch(t, p.Zones[0].Paths(named(t, p.Zones[0], "I")), again.Zones[0].Paths(named(t, again.Zones[0], "I")))
+	require.Equal(t, p.Zones[0].Paths(named(t, p.Zones[0], "I")), again.Zones[0].Paths(named(t, again.Zones[0], "I")))
 
 	// The grid feeds the bridge's relay even while the island is dead.
 	g.Islands[0].DeadTransfer = true

@@ -36,7 +36,7 @@ func (d *designer) enliven(c *change) {
 		if failure != nil {
 			continue
 		}
-		if o, found := d.liveOrder(home, c.ending, p); found {
+		if o, found := liveOrder(home, c.ending, p, d.trunk); found {
 			live := *c
 			if live.paths, live.order, live.ordered = p, o, home; len(live.failures()) == 0 {
 				c.live = &live
@@ -56,8 +56,8 @@ func (p *part) onGrid(c *change) *world {
 }
 
 // liveOrder finds one that is safe on the grid, and breaks no further margin in the island.
-func (p *part) liveOrder(home, island *world, paths paths) (order, bool) {
-	o, stuck := findOrder(paths, slices.Concat(home.hazards(paths), island.furtherMargins(paths)), p.trunk)
+func liveOrder(home, island *world, paths paths, choosy []bool) (order, bool) {
+	o, stuck := findOrder(paths, slices.Concat(home.hazards(paths), island.furtherMargins(paths)), choosy)
 	return o, stuck == nil && o.depth() <= mostLiveWaves
 }
 

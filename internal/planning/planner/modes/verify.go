@@ -1,6 +1,7 @@
 package modes
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -163,14 +164,8 @@ func (v *verifier) judge(c *change) []proof.Failure {
 	case len(failures) > 0:
 		return failures
 	case c.kind == plan.Island:
-		var stuck *hazard
-		if c.order, stuck = v.gentlest(c, c.paths); stuck != nil {
-			return []proof.Failure{*stuck.explain()}
-		}
-		if home := v.onGrid(c); home != nil {
-			if o, found := v.liveOrder(home, c.ending, c.paths); found {
-				c.order, c.ordered = o, home
-			}
+		if failure := v.orderIsland(c); failure != nil {
+			return []proof.Failure{*failure}
 		}
 	default:
 		if failure := v.order(c); failure != nil {
@@ -182,36 +177,63 @@ func (v *verifier) judge(c *change) []proof.Failure {
 	return c.failures()
 }
 
-// order tries the paths as they are, then with each choice of bridges, those with the fewest first.
-func (v *verifier) order(c *change) *proof.Failure {
+// cross gives a change the first order that is found: for its paths as they are, then with each choice of bridges
+// for the relays of a world, those with the fewest first.
+func (v *verifier) cross(c *change, w *world, find func(p paths, choosy []bool) (order, bool)) bool {
 	const mostTries, mostBridges = 2000, 2
-	o, stuck := findOrder(c.paths, c.ordered.hazards(c.paths), v.trunk)
 	type choice struct {
-		paths paths
+		paths  paths
+		choosy []bool
 		// from is the first relay that may still take a bridge.
 		from int
 	}
-	choosy := slices.Clone(v.trunk)
-	queue := []choice{{c.paths, 0}}
-	for i := 0; stuck != nil && i < len(queue); i++ {
-		for r := queue[i].from; r < len(v.given) && len(queue) < mostTries; r++ {
-			path := queue[i].paths[r]
-			for g := 0; g < len(v.given[r].Groups) && len(path) > 1 && len(path) < 2+mostBridges && c.ordered.postOf(r) != nil; g++ {
-				bridge := &v.given[r].Groups[g]
-				if !slices.Contains(bridge.Modes, Bridge) || slices.Contains(path, &bridge.Group) {
-					continue
+	queue := []choice{{c.paths, v.trunk, 0}}
+	for i := 0; i < len(queue); i++ {
+		tried := queue[i]
+		if o, found := find(tried.paths, tried.choosy); found {
+			c.paths, c.order = tried.paths, o
+			return true
+		}
+		for r := tried.from; w != nil && r < len(v.given) && len(queue) < mostTries; r++ {
+			path := tried.paths[r]
+			for g := 0; g < len(v.given[r].Groups) && len(path) > 1 && len(path) < 2+mostBridges && w.postOf(r) != nil; g++ {
+				if bridge := &v.given[r].Groups[g]; slices.Contains(bridge.Modes, Bridge) && !slices.Contains(path, &bridge.Group) {
+					next := choice{slices.Clone(tried.paths), slices.Clone(tried.choosy), r}
+					next.paths[r], next.choosy[r] = slices.Insert(slices.Clone(path), len(path)-1, &bridge.Group), true
+					queue = append(queue, next)
 				}
-				p := slices.Clone(queue[i].paths)
-				p[r], choosy[r] = slices.Insert(slices.Clone(path), len(path)-1, &bridge.Group), true
-				if o, also := findOrder(p, c.ordered.hazards(p), choosy); also == nil {
-					c.paths, c.order = p, o
-					return nil
-				}
-				queue = append(queue, choice{p, r})
 			}
 		}
 	}
-	if c.order = o; stuck == nil {
+	return false
+}
+
+// orderIsland makes an island live if it can be. Otherwise only the rest of its feeder must be safe on the way.
+func (v *verifier) orderIsland(c *change) *proof.Failure {
+	if home := v.onGrid(c); home != nil && home.proveEnd(c.paths) == nil &&
+		v.cross(c, home, func(p paths, choosy []bool) (order, bool) { return liveOrder(home, c.ending, p, choosy) }) {
+		c.ordered = home
+		return nil
+	}
+	var stuck *hazard
+	if v.cross(c, c.rest, func(p paths, choosy []bool) (order, bool) {
+		o, also := gentlest(c, p, choosy)
+		stuck = cmp.Or(stuck, also)
+		return o, also == nil
+	}) {
+		return nil
+	}
+	return stuck.explain()
+}
+
+// order finds one for a change that is no island.
+func (v *verifier) order(c *change) *proof.Failure {
+	var stuck *hazard
+	if v.cross(c, c.ordered, func(p paths, choosy []bool) (order, bool) {
+		o, also := findOrder(p, c.ordered.hazards(p), choosy)
+		stuck = cmp.Or(stuck, also)
+		return o, also == nil
+	}) {
 		return nil
 	}
 	failure := *stuck.explain()
