@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -91,5 +92,39 @@ func TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent(t *testing
 		asked := time.Now()
 		require.False(t, decoded[control.Standing](c, "GET", c.site+"?wait=100ms", "").Permitted)
 		require.Less(t, time.Since(asked), 500*time.Millisecond)
+	})
+}
+
+func TestAMachineHasNoPermitOnAnOldViewOfItsIsland(t *testing.T) {
+	bugtest.Open(t, "the island has formed")
+	inBubble(t, func(t *testing.T, w host.World) {
+		network := newNetwork(w)
+		c := deployedOn(t, network, planned("testdata/machine.toml"), nil).run()
+		island := c.plan.Zones[0].Modes[0]
+		c.must("PUT", c.site+"/permit"+longWait, full)
+		c.sever(network, node.Operator(0), c.agents()...)
+		c.must("PUT", "/v1/islands/"+island.Name+longWait, "")
+		c.restart(node.Site(island.Switch))
+		require.Equal(t, control.Shed, c.call("PUT", c.site+"/permit"+longWait, full).code, "the island has formed")
+	})
+}
+
+func TestARequestThatStillWaitsUndoesNoLaterReportOfAnIsland(t *testing.T) {
+	bugtest.Open(t, "it was reported as formed")
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		name := c.switchOf(plan.Island)
+		path, older := "/v1/islands/"+name, make(chan control.Code)
+		id := decoded[control.Standing](c, "GET", path, "").Node
+		c.stops[c.moverOf(name)]()
+		go func() { older <- c.call("PUT", path+"?wait=30s", "").code }()
+		time.Sleep(3 * time.Second)
+		c.must("PUT", path+"?already=true&wait=10s", "")
+		c.restart(id)
+		time.Sleep(5 * time.Second)
+		position, exposed, code := decoded[control.Standing](c, "GET", path, "").Position, c.alarmed("without its settings"), <-older
+		require.NotEqual(t, "open", position, "it was reported as formed")
+		require.True(t, exposed)
+		require.Equal(t, control.Superseded, code)
 	})
 }
