@@ -10,3 +10,6 @@
 
 **Cost.** A repeat for a tie that is closed already gets 409 while its feeder is held or a person has a relay; the answer says that it counts as in force. A declined restoration is answered only once its relays are back.
 A machine that an island sheds has no permit while that island's node is down.
+
+A later independent test of the clients cut the API off from the agents, and restarted the node of an island with no device. The API then went by its last view of the zone, of any age, and permitted the machine.
+It now needs a current one: `TestAMachineHasNoPermitOnAnOldViewOfItsIsland`.

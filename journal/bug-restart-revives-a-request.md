@@ -10,3 +10,10 @@
 Storing the number in the node was rejected: its disk may be lost, and the API knows already. Orders to a zone go one at a time, and their numbers are in its log.
 
 **Test.** `TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken`.
+
+## A status is not all that a request says
+
+An independent test of the clients asked for an island, and then reported it with `--already`. The two have one status, so the first was still repeated, and the node's next life took it to mean "open".
+The feeder then went back to normal's groups under a formed island. Requests are now compared by all that they say (`TestARequestThatStillWaitsUndoesNoLaterReportOfAnIsland`).
+
+Looking for the same mistake, we found that the API's own retraction of a declined request could follow such a report, and undo it. It is then not sent (`TestARetractionUndoesNoReportThatCameAfterItsRequest`).

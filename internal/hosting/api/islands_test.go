@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -96,7 +95,6 @@ func TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent(t *testing
 }
 
 func TestAMachineHasNoPermitOnAnOldViewOfItsIsland(t *testing.T) {
-	bugtest.Open(t, "the island has formed")
 	inBubble(t, func(t *testing.T, w host.World) {
 		network := newNetwork(w)
 		c := deployedOn(t, network, planned("testdata/machine.toml"), nil).run()
@@ -110,7 +108,6 @@ func TestAMachineHasNoPermitOnAnOldViewOfItsIsland(t *testing.T) {
 }
 
 func TestARequestThatStillWaitsUndoesNoLaterReportOfAnIsland(t *testing.T) {
-	bugtest.Open(t, "it was reported as formed")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)
 		name := c.switchOf(plan.Island)

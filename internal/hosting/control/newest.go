@@ -9,7 +9,7 @@ import (
 )
 
 // A site's node takes no request after a later one, but forgets that when it restarts. So a request that
-// is still being repeated becomes a mere question, once a later one for another status has begun.
+// is still being repeated becomes a mere question, once a later one that says anything else has begun.
 
 // newest has the last request that each site was given.
 type newest struct {
@@ -17,10 +17,16 @@ type newest struct {
 	of map[int]wish
 }
 
-// wish is what a request asks for. A retraction has the status of a withdrawal.
+// wish is a numbered request.
 type wish struct {
 	number uint64
+	says
+}
+
+// says is all that a request tells its node. A retraction has the status of a withdrawal.
+type says struct {
 	status plan.Status
+	formed bool
 }
 
 // repeated is a request as it is sent, each time.
@@ -36,12 +42,16 @@ func (n *newest) begin(site int, tell *wire.Tell) codec.Value {
 	if tell.Status == nil && !tell.Retract {
 		return tell
 	}
-	r := &repeated{Tell: tell, wish: wish{number: tell.Number}, site: site, all: n}
+	r := &repeated{Tell: tell, wish: wish{tell.Number, says{formed: tell.Formed}}, site: site, all: n}
 	if tell.Status != nil {
 		r.status = *tell.Status
 	}
 	n.Lock()
 	defer n.Unlock()
+	if tell.Retract && n.of[site].formed {
+		tell.Retract = false // it is about the request that was declined, and not about a report since
+		return tell
+	}
 	if r.number > n.of[site].number {
 		n.of[site] = r.wish
 	}
@@ -52,7 +62,7 @@ func (n *newest) begin(site int, tell *wire.Tell) codec.Value {
 func (r *repeated) Fields(c *codec.Codec) {
 	r.all.Lock()
 	defer r.all.Unlock()
-	if r.all.of[r.site].status != r.status {
+	if r.all.of[r.site].says != r.says {
 		r.Status, r.Retract = nil, false
 	}
 	r.Tell.Fields(c)

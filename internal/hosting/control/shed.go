@@ -40,7 +40,7 @@ func (d *Client) atHome(ctx context.Context, z *zone, place int) bool {
 	if s, err := d.Standing(ctx, index); err != nil || s.Known || s.Driven {
 		return s.Position == positions[plan.Home]
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return z.view != nil && !z.view.Modes.Unknown && z.view.Modes.Serves != node.Site(index) && z.view.Sites[place].Position == plan.Home
+	return d.confirm(ctx, z, func() bool {
+		return !z.view.Modes.Unknown && z.view.Modes.Serves != node.Site(index) && z.view.Sites[place].Position == plan.Home
+	})
 }
