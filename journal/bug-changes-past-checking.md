@@ -1,4 +1,4 @@
-# Three slips in a change that no node can see
+# Two slips in a change that no node can see
 
 **Found by** a reading of the documented limits, and two independent tests of the operator's tools. Each has a test in `api/open_changes_test.go` that is expected to fail.
 
@@ -7,7 +7,3 @@ so a loaded relay and an unloaded one answer alike. Each step now says what it d
 
 **A machine that is first installed from an older folder accepts revoked keys.** It has no memory, and all that it is given predates the revocation. Its peers refuse those keys,
 so it takes a thief who can reach that machine. An expiry on keys would bound it, and would stop a sound deployment whose clock is wrong.
-
-**A gateway that is left running on its old machine writes one fallback.** Cut off from the agents, it finds its relay still on the leased group, because the new gateway pulses it.
-That is just what dead heartbeat logic looks like, where it must write the default. Having a gateway with no memory let the lease lapse first would cover most cases. It was not built, since every
-gateway of an upgrade has no memory, and an upgrade must end no lease. `deploy` names the nodes that move, and the manual stops them first.

@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"net/netip"
 	"path/filepath"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -53,27 +51,5 @@ func TestAMachineThatIsInstalledFromAnOlderFolderRefusesRevokedKeys(t *testing.T
 		c.start(head)
 		time.Sleep(20 * time.Second)
 		require.Equal(t, c.defaults()[0], c.groups()[0], "revoked keys lease it")
-	})
-}
-
-func TestAGatewayThatIsLeftRunningOnItsOldMachineWritesNothing(t *testing.T) {
-	bugtest.Open(t, "it fell back under its new gateway's lease")
-	inBubble(t, func(t *testing.T, w host.World) {
-		c, head := running(t, w), node.Relay(0, 0)
-		c.awaitHead(true)
-		config, err := service.Load(c.files[head])
-		require.NoError(t, err)
-		was := netip.MustParseAddrPort(config.Listen)
-		moved := netip.AddrPortFrom(was.Addr().Next().Next(), was.Port())
-		config.Listen = moved.String()
-		require.NoError(t, config.Save(c.files[head]))
-		c.rename(head, moved.Addr().String())
-		c.data = t.TempDir()
-		c.start(head)
-		c.reload(c.agents()...)
-		for range 1000 {
-			time.Sleep(10 * time.Millisecond)
-			require.NotEqual(t, c.defaults()[0], c.groups()[0], "it fell back under its new gateway's lease")
-		}
 	})
 }

@@ -144,6 +144,7 @@ func lay(planned *plan.Plan, inv *inventory.Inventory, n Numbering) (*Layout, er
 		machine := &inv.Machines[placement[id].Machine]
 		c := service.Configure(p, id, machine.ListenAddress(placement[id].Port), peer)
 		c.Plan, c.Turn = n.Roster.Digest(p, c.Zones()[0]), n.turn(c.Zones()...)
+		c.Moves = movesOn(inv, placement[id].Machine, id, n.Pins[id])
 		if days := cmp.Or(inv.RecordDays, n.RecordDays[id]); days > 0 && c.Zone != nil {
 			c.RecordDays, layout.RecordDays[id] = days, days
 		}
@@ -159,7 +160,7 @@ func lay(planned *plan.Plan, inv *inventory.Inventory, n Numbering) (*Layout, er
 	}
 	layout.addAPI(planned, p, inv, n.Pins[node.Operator(0)], peer)
 	for id, place := range placement {
-		layout.Pins[id] = inventory.Pin{Machine: inv.Machines[place.Machine].Name, Port: place.Port}
+		layout.Pins[id] = inventory.Pin{Machine: inv.Machines[place.Machine].Name, Port: place.Port, Moves: movesOn(inv, place.Machine, id, n.Pins[id])}
 	}
 	return layout, layout.checkFamilies()
 }

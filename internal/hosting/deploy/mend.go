@@ -28,7 +28,10 @@ func (d *Deployment) Mend(inv *inventory.Inventory) (restart []node.ID, err erro
 		return nil, err
 	}
 	r := *d.Rollout
-	maps.Copy(now.Pins, r.Pins)
+	for id, pin := range r.Pins {
+		pin.Host = now.Pins[id].Host
+		now.Pins[id] = pin
+	}
 	r.Pins = now.Pins
 	l, err := lay(to, inv, r.Numbering)
 	if err != nil {
@@ -86,7 +89,7 @@ func readdressAll(configs map[node.ID]*service.Config, inv *inventory.Inventory,
 func readdress(c *service.Config, inv *inventory.Inventory, pins inventory.Pins) bool {
 	before := keyless(c)
 	if m := inv.MachineOf(pins[c.Node]); m >= 0 {
-		c.Listen = inv.Machines[m].ListenAddress(pins[c.Node].Port)
+		c.Listen, c.Moves = inv.Machines[m].ListenAddress(pins[c.Node].Port), movesOn(inv, m, c.Node, pins[c.Node])
 	}
 	for i, peer := range c.Peers {
 		if m := inv.MachineOf(pins[peer.ID]); m >= 0 {

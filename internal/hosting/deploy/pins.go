@@ -28,7 +28,7 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error)
 			c, file := new(service.Config), d.ConfigFile(machine, id)
 			err := files.ReadJSON(file, c)
 			if files.Release(file); errors.Is(err, fs.ErrNotExist) {
-				pins[id] = inventory.Pin{Machine: machine, Port: d.Pins[id].Port}
+				pins[id] = inventory.Pin{Machine: machine, Port: d.Pins[id].Port, Moves: d.Pins[id].Moves}
 				continue
 			} else if err != nil {
 				return nil, n, fmt.Errorf("%w; remove that file to have it written afresh", err)
@@ -38,7 +38,7 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error)
 			if err != nil {
 				return nil, n, fmt.Errorf("%s: listen has no port", file)
 			}
-			configs[id], pins[id] = c, inventory.Pin{Machine: machine, Port: port}
+			configs[id], pins[id] = c, inventory.Pin{Machine: machine, Port: port, Moves: c.Moves}
 			if c.RecordDays > 0 {
 				n.RecordDays[id] = c.RecordDays
 			}
@@ -53,6 +53,14 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error)
 	}
 	n.Pins = pins
 	return configs, n, nil
+}
+
+// movesOn is the count of a node's moves once it is on a machine. Only a relay's node needs it.
+func movesOn(inv *inventory.Inventory, machine int, id node.ID, pin inventory.Pin) uint64 {
+	if id.Role() == node.RoleRelay && pin.Machine != "" && (machine != inv.MachineOf(pin) || pin.Host != "" && pin.Host != inv.Machines[machine].Host) {
+		return pin.Moves + 1
+	}
+	return pin.Moves
 }
 
 // moves lists the nodes that a placement takes to another machine. It refuses one that takes

@@ -38,6 +38,8 @@ type Config struct {
 	Plan string `json:"plan"`
 	// Turn counts the deployment's changes of plan, up to the one that brought Plan.
 	Turn int `json:"turn,omitempty"`
+	// Moves counts the times that a relay's node has been given another machine or host.
+	Moves uint64 `json:"moves,omitempty"`
 	// Listen is host:port.
 	Listen string `json:"listen"`
 	// Key is the node's key file, and Data the folder for all that it keeps. Relative paths start at the folder

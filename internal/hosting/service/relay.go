@@ -42,7 +42,10 @@ func (n *Node) relayWork(log *slog.Logger) (Work, error) {
 		pass = relay.NoPass
 		log.Warn("the relay stays on its default", "because", why)
 	}
+	// An earlier release kept no memory, and an upgrade ends no lease.
+	stranger := n.Setup.Memory.Blank() && (n.Config.Turn > 0 || n.Config.Deployment != "" && !n.Config.Upgraded)
 	machine := relay.Start(n.Now(), n.Setup, *n.Config.Relay, pass, driver)
+	machine.Succeed(n.Config.Moves, stranger)
 	follow := n.followFence(machine, log)
 	return Work{Machine: machine, Talk: func(ctx context.Context) {
 		go follow(ctx) // a disk that hangs must not keep the node from stopping

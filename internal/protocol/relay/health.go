@@ -82,7 +82,7 @@ func (s *state) afterRead(due node.Time, gap time.Duration, probe func(node.Time
 func (s *state) watchLogic(now node.Time, cause node.Cause, continuous bool) {
 	stagger := node.AtMost(max(0, s.spec.Stagger))
 	switch {
-	case !s.spec.Leased() || s.local():
+	case !s.spec.Leased() || s.local() || s.shared:
 	case s.spec.leases(s.Group):
 		s.watchdogFailed = s.watchdogFailed || cause == "" && !s.selecting() && s.asked > s.expired()+stagger
 	case cause != node.CauseFallback:

@@ -29,7 +29,8 @@ type Node struct {
 	ahead  ahead
 	epoch  uint64
 	bypasses
-	fence fence
+	fence     fence
+	successor successor
 
 	// waiting is the leader's newest grant, until the device is free for it. newest is its number.
 	waiting *wire.Grant
@@ -170,6 +171,9 @@ func (n *Node) Step(now node.Time) node.Time {
 		return s.settle(now)
 	}
 	s.trustZone()
+	if n.standsBack(now) {
+		return s.keep(now)
+	}
 	// First, so that a stream of grants to a slow device cannot keep the leader from any answer.
 	next := n.report(now)
 	if g := n.waiting; g != nil && !s.mustLook() {

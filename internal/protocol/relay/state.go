@@ -58,6 +58,8 @@ type state struct {
 	// alone is set from the node's start until it hears an agent on its own plan. Till then it writes nothing: the device
 	// may hold another plan's groups, or be leased through another gateway. Its own logic ends any lease that is left.
 	alone bool
+	// shared is set while another gateway may be pulsing the device, so that a lease which lasts shows nothing of its logic.
+	shared bool
 
 	// unseen is set by a move and its fallback that may have come between two readings, until they are counted.
 	unseen bool

@@ -1,0 +1,139 @@
+package api_test
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// mover moves the gateway of a relay on whose leased group its backup relies.
+type mover struct {
+	*amender
+	id node.ID
+	// undercut reports whether that backup is too fast for it.
+	undercut func([]plan.Group) bool
+}
+
+func moving(t *testing.T, w host.World) *mover {
+	a := amending(t, w, utility)
+	zone := a.plan.Zones[0]
+	table := zone.NewTable()
+	table.Evaluate(make(plan.Envelope, len(zone.Sites)))
+	index := slices.IndexFunc(zone.Pairs, func(p plan.Pair) bool { return p.Ordered })
+	pair, fallen := zone.Pairs[index], a.fastest()
+	m := &mover{amender: a, id: node.Relay(0, pair.Primary), undercut: func(groups []plan.Group) bool {
+		return groups[pair.Backup] < table.Least(index, groups[pair.Primary])
+	}}
+	for i, machine := range a.inv.Machines { // no two may name it
+		if nodes := a.deployment.Machines[machine.Name]; slices.Contains(nodes, m.id) {
+			a.inv.Machines[i].Nodes = strings.Fields(deploy.Spaced(slices.DeleteFunc(slices.Clone(nodes), func(id node.ID) bool { return id == m.id })))
+		}
+	}
+	fallen[pair.Primary] = a.defaults()[pair.Primary]
+	require.True(t, m.undercut(fallen))
+	return m
+}
+
+// moveTo deploys the gateway on a machine of its own, some addresses after the last.
+func (m *mover) moveTo(after int) {
+	m.inv.Machines = slices.DeleteFunc(m.inv.Machines, func(machine inventory.Machine) bool { return machine.Name == "own" })
+	own := m.inv.Machines[len(m.inv.Machines)-1]
+	address := netip.MustParseAddr(own.Host)
+	for range after {
+		address = address.Next()
+	}
+	own.Name, own.Host, own.Nodes, own.Runs = "own", address.String(), []string{m.id.String()}, nil
+	m.inv.Machines = append(m.inv.Machines, own)
+	layout, err := m.open().Lay(m.plan, m.inv)
+	require.NoError(m.t, err)
+	g, _ := utility()
+	require.NoError(m.t, layout.Draw(g))
+	_, err = layout.Write(m.dir)
+	require.NoError(m.t, err)
+	m.open()
+}
+
+// watch requires that the pair stays coordinated, and counts the looks that find the relay on its default.
+func (m *mover) watch(span time.Duration) (fallen int) {
+	for start := time.Now(); time.Since(start) < span; time.Sleep(5 * time.Millisecond) {
+		groups := m.groups()
+		require.False(m.t, m.undercut(groups), "it fell back under its backup: %v", groups)
+		if groups[m.id.Index()] == m.defaults()[m.id.Index()] {
+			fallen++
+		}
+	}
+	return fallen
+}
+
+// takeOver starts the gateway beside the one that runs. The leader is the last to learn of it.
+func (m *mover) takeOver(data string, leaderAfter time.Duration) {
+	m.data = data
+	leader := m.leader()
+	m.reload(append(slices.DeleteFunc(m.agents(), func(id node.ID) bool { return id == leader }), operator)...)
+	m.start(m.id)
+	m.watch(leaderAfter)
+	m.reload(leader)
+	m.watch(12 * time.Second)
+	m.awaitGroups(m.fastest())
+}
+
+func TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew(t *testing.T) {
+	for name, move := range map[string]func(*mover){
+		"to a new machine": func(m *mover) {
+			m.moveTo(1)
+			m.takeOver(m.t.TempDir(), 0)
+		},
+		"with a leader that learns of it late": func(m *mover) {
+			m.moveTo(1)
+			m.takeOver(m.t.TempDir(), 7*time.Second)
+		},
+		"with a copy of its data, and back to a host that it has had": func(m *mover) {
+			for _, after := range []int{1, 2, 1} {
+				copied, stopOld := m.t.TempDir(), m.stops[m.id]
+				require.NoError(m.t, copyFolder(copied, m.data))
+				m.moveTo(after)
+				m.takeOver(copied, 0)
+				stopOld()
+			}
+			m.restart(m.id)
+			require.Zero(m.t, m.watch(6*time.Second), "a restart is no move")
+		},
+		"with no deploy, as when a name gets another address": func(m *mover) {
+			config, err := service.Load(m.files[m.id])
+			require.NoError(m.t, err)
+			was := netip.MustParseAddrPort(config.Listen)
+			moved := netip.AddrPortFrom(was.Addr().Next().Next(), was.Port())
+			config.Listen = moved.String()
+			require.NoError(m.t, config.Save(m.files[m.id]))
+			m.rename(m.id, moved.Addr().String())
+			m.takeOver(m.t.TempDir(), 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { inBubble(t, func(t *testing.T, w host.World) { move(moving(t, w)) }) })
+	}
+}
+
+func TestAGatewayThatHasMovedStillEndsALeaseThatDeadLogicKeeps(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		m := moving(t, w)
+		require.NoError(t, m.relays[m.id].Knobs().Turn("watchdog never-falls-back"))
+		m.moveTo(1)
+		m.stops[m.id]()
+		m.data = t.TempDir()
+		m.start(m.id)
+		m.reload(m.agents()...)
+		m.watch(plan.LongestFallback)
+		require.Equal(t, 1000, m.watch(5*time.Second), "it stays on its default")
+	})
+}

@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// movesFact is how often the node had changed machines when it last took its device over on this one.
+const movesFact node.Fact = "moves"
+
+// successor is a node whose device may be leased through another that still runs, on its old machine. That one would
+// take this one's pulses for dead logic, and write the default under its lease.
+type successor struct {
+	waits, foundLease bool
+	moves             uint64
+	// The leader of term has turned to this node. By until, the last write of the other has landed.
+	term  uint64
+	until node.Time
+}
+
+// Succeed tells a node that has yet to start how often it has changed machines. If that is news here, or it is a
+// stranger here, it lets a lease that it finds run out.
+func (n *Node) Succeed(moves uint64, stranger bool) {
+	n.successor = successor{waits: stranger || n.cfg.Memory.Get(movesFact) != moves, moves: moves}
+}
+
+// standsBack reports whether the node must still answer no grant, as if it were cut off.
+func (n *Node) standsBack(now node.Time) bool {
+	h, s := &n.successor, &n.state
+	if !h.waits || !s.started {
+		return false
+	}
+	leased := s.spec.has(s.Group) && s.spec.leases(s.Group)
+	if n.waiting != nil && h.term != n.leader.Term {
+		h.term, h.until = n.leader.Term, now+node.AtMost(plan.LongestLease+s.spec.WriteBound)
+		s.restarted = max(s.restarted, now+node.AtMost(s.spec.Lease-s.spec.Timeout)) // the other's last pulse
+	}
+	if leased && s.PickedUp { // that puts the other's write off
+		h.until = max(h.until, now+plan.LongestLease)
+	}
+	h.foundLease = h.foundLease || leased
+	if h.waits = h.foundLease && (n.waiting == nil || now < h.until); !h.waits {
+		n.cfg.Memory.Set(movesFact, h.moves)
+		return false
+	}
+	s.shared = h.term == 0
+	n.waiting, s.alone = nil, s.shared
+	return true
+}
