@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 )
 
 // Under the plan that its relay now holds, the group that it finds may be the default, and its own default another mode's.
@@ -24,7 +22,6 @@ func TestANodeThatHasHeardNoAgentSelectsNoGroup(t *testing.T) {
 
 // A machine that was off through a rollout, or has been replaced, boots with one agent that is as stale as its gateway.
 func TestANodeThatHearsOnlyALoneAgentSelectsNoGroup(t *testing.T) {
-	bugtest.Open(t, "it selected its default")
 	w := newWorld(3)
 	w.play(t, "dead-watchdog r0.0; kill r0.0; kill a0.0; kill a0.1; kill a0.2")
 	found := w.groups()[0]

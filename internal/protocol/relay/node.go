@@ -83,7 +83,6 @@ func (n *Node) Receive(now node.Time, datagram []byte) {
 	if !ok || !n.fence.admits(now, m.From) {
 		return
 	}
-	n.state.alone = n.state.alone && m.From.Role() != node.RoleAgent
 	switch body := n.reader.Read(&m).(type) {
 	case *wire.Grant:
 		if c := body.Certificate; c == nil || len(c.Signatures) >= node.Majority(n.spec.Agents) {
@@ -115,6 +114,7 @@ func (n *Node) take(from node.ID, g *wire.Grant) {
 	if !n.leader.Admit(&n.cfg, from, g.Term, g.Certificate) || g.Term == term && g.Number <= n.newest {
 		return
 	}
+	n.state.alone = false
 	n.readForGrant = n.readForGrant && n.waiting != nil && n.waiting.Group == g.Group
 	n.revoked = n.revoked || g.Revoked && n.distrusted()
 	// An earlier release's leader shows the pass only by granting a lease.

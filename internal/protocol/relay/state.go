@@ -55,7 +55,7 @@ type state struct {
 	// found is set from the node's start until a grant moves the device or restores it. Its base may be a person's until then.
 	found bool
 
-	// alone is set from the node's start until it hears an agent on its own plan. Till then it writes nothing: the device
+	// alone is set from the node's start until it follows a leader, since a lone agent may be as stale as it is. Till then it writes nothing: the device
 	// may hold another plan's groups, or be leased through another gateway. Its own logic ends any lease that is left.
 	alone bool
 	// shared is set while another gateway may be pulsing the device, so that a lease which lasts shows nothing of its logic.

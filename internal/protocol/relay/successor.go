@@ -43,7 +43,6 @@ func (n *Node) standsBack(now node.Time) bool {
 		n.cfg.Memory.Set(movesFact, h.moves)
 		return false
 	}
-	s.shared = h.term == 0
-	n.waiting, s.alone = nil, s.shared
+	n.waiting, s.shared = nil, h.term == 0
 	return true
 }
