@@ -36,6 +36,8 @@ var (
 type changer struct {
 	*amender
 	*rand.Rand
+	// slips has draws of its own, so that a seed's changes are the same without them.
+	slips *rand.Rand
 	// truth is the grid as it is, and planned the running plan, which is in planFile.
 	truth    *grid.Grid
 	planned  *plan.Plan
@@ -153,21 +155,29 @@ func (c *changer) carryOut(next *grid.Grid, planFile string) bool {
 		c.open()
 		switch touched = append(touched, step.Nodes...); step.Action {
 		case deploy.Withdraw:
-			c.restart(step.Nodes...)
+			c.restart(step.Nodes[1:]...)
+			c.halfDone()
+			c.restart(step.Nodes[0])
 		case deploy.StopAgents:
 			require.NotEqual(c.t, http.StatusOK, c.call("PUT", "/v1/mode", fastTrip).status)
+			c.stop(step.Nodes[1:]...)
+			c.halfDone()
 			if c.stop(step.Nodes...); c.IntN(4) == 0 {
 				c.command(0, "abandon")
 				c.restart(touched...)
 				return false
 			}
 		case deploy.LoadRelays:
-			for _, at := range c.Perm(len(step.Nodes)) {
+			for done, at := range c.Perm(len(step.Nodes)) {
+				if done == len(step.Nodes)-1 {
+					c.halfDone()
+				}
 				c.loadSafely(step.Nodes[at], to, holding)
 			}
 		case deploy.ChangeGrid:
 			c.stop(slices.DeleteFunc(slices.Clone(step.Nodes), func(id node.ID) bool { return !deploy.Leaves(to, id) })...)
 		case deploy.ChangeSites:
+			c.halfDone()
 			for _, id := range slices.Concat(step.Nodes, slices.Sorted(maps.Keys(c.relays)), []node.ID{operator}) {
 				if c.stops[id] != nil {
 					c.stops[id]()
@@ -177,6 +187,7 @@ func (c *changer) carryOut(next *grid.Grid, planFile string) bool {
 		case deploy.StartAgents:
 			c.restart(step.Nodes...)
 		}
+		c.slip(planFile)
 	}
 	c.planned, err = plan.Load(planFile)
 	require.NoError(c.t, err)
@@ -287,6 +298,7 @@ func TestRandomChangesOfPlanKeepEveryMeaning(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
 				first := []func() (*grid.Grid, *plan.Plan){withModes, utility, utility}[seed%3]
 				c := &changer{amender: amending(t, w, first), Rand: rand.New(rand.NewPCG(uint64(seed), 0)), held: map[string]bool{}, uncommissioned: map[string]bool{}}
+				c.slips = rand.New(rand.NewPCG(uint64(seed), 1))
 				c.truth, c.planned = first()
 				c.planFile = filepath.Join(t.TempDir(), plan.FileName)
 				require.NoError(t, c.planned.Save(c.planFile))
