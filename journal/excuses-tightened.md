@@ -14,3 +14,8 @@ It never converged. A release stood, waiting for a cut-off relay's lease, and th
 cannot rule out another visit, so the release was void, as it must be if it is never to undo a later choice. The zone showed the relay as a person's and not released, and nobody looked.
 
 The operator now goes on until the relay is back. The manual had named only a restart of the node, and now names this too. The case is `search/testdata/many-releases-stall.toml`.
+
+## So was seed 92010120
+
+A person took a relay from its default to a leased group, and back to the default. The manual calls that a choice, the zone showed it as one, and the operator gave no release since the relay stood as it was found.
+It now releases after any choice of a default that moved the relay. The case is `search/testdata/person-returns-to-the-default.toml`.

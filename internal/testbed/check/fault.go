@@ -159,6 +159,9 @@ func (z *zone) suitsRises() bool {
 		}
 	}
 	return !slices.ContainsFunc(z.rules, func(r rule) bool {
+		if r.between() {
+			return false // no table has its groups
+		}
 		conditions, _ := r.conditions()
 		return !risen.Allows(conditions)
 	})

@@ -29,10 +29,11 @@ type visits struct {
 const lingers = 35 * time.Second
 
 func (r *relayDevice) takeControl(group plan.Group) {
-	if shown := r.Read(); !shown.Local {
+	shown := r.Read()
+	if !shown.Local {
 		r.visits.found, r.visits.began = shown.Group, r.world.now
 	}
-	r.visits.changed = r.visits.changed || group != r.visits.found && r.Spec().Groups[group-1].Fallback == 0
+	r.visits.changed = r.visits.changed || (group != r.visits.found || group != shown.Group) && r.Spec().Groups[group-1].Fallback == 0
 	r.TakeControl(group)
 }
 
