@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -24,7 +23,6 @@ func (c *cluster) slowSupplier() (tie string, thaw func()) {
 }
 
 func TestALeaveThatNobodyHeardLapsesWithNoSwitchgearAbout(t *testing.T) {
-	bugtest.Open(t, staleLeave)
 	var read, repeat bool
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)
@@ -78,7 +76,6 @@ func waitsThrough(t *testing.T, knob string, repeated bool) {
 }
 
 func TestAnOrderThatHasBeenRepeatedGetsNoLeaveOntoALockout(t *testing.T) {
-	bugtest.Open(t, staleLeave)
 	waitsThrough(t, "hand open", true)
 }
 
@@ -88,7 +85,6 @@ func TestARetractionGetsNoLeaveOntoAnIsland(t *testing.T) {
 
 // Its zones are down, so the transfer frees itself, and its order waits in vain for a save.
 func TestAnOrderThatRunsOutGetsNoLeaveFromAnOldAnswer(t *testing.T) {
-	bugtest.Open(t, staleLeave)
 	var code control.Code
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)

@@ -568,8 +568,8 @@ components:
         epochs: {$ref: "#/components/schemas/Epochs"}
         limit: {type: number, description: "The most that it may give, as a share of nameplate. At 0 it stays disconnected"}
         permitted: {type: boolean, description: "It is to be connected, and the limit covers its output"}
-        position: {type: string, enum: [home, open, away], description: "Where a switch of feeders with modes may now be: normal, open on both sides, or in force"}
-        declined: {type: string, description: "Which feeder has turned it down, and why"}
+        position: {type: string, enum: [home, open, away], description: "Where a switch of feeders with modes may now be: normal, open on both sides, or in force. A reading leaves it out while a leave to close has lapsed that no order was answered with"}
+        declined: {type: string, description: "Which feeder has turned it down, and why; or that its leave has lapsed"}
         driven: {type: boolean, description: "Its node works the switchgear, so position is as read. known is false while that moves or cannot be read"}
         live: {type: boolean, description: "An island's groups suit the grid too: it may part once it is permitted, and close its boundary at any time"}
         sheds: {type: array, items: {type: string}, description: The machines that must be kept off while an island is not at home}

@@ -100,11 +100,11 @@ func (s *Server) routes() []route {
 		order(http.MethodPut, "/v1/sites/{name}/hold", holding(d.FindSite, s.holdSite), "id"),
 		order(http.MethodDelete, "/v1/sites/{name}/hold", holding(d.FindSite, d.HoldSite), "id", "anyones"),
 
-		read("/v1/transfers/{name}", asking(d.FindTransfer, d.Standing), "wait"),
+		read("/v1/transfers/{name}", asking(d.FindTransfer, d.ShowSwitch), "wait"),
 		order(http.MethodPut, "/v1/transfers/{name}", named(d.FindTransfer, s.transfer), "already"),
 		order(http.MethodDelete, "/v1/transfers/{name}", named(d.FindTransfer, s.withdraw)),
 
-		read("/v1/islands/{name}", asking(d.FindIsland, d.Standing), "wait"),
+		read("/v1/islands/{name}", asking(d.FindIsland, d.ShowSwitch), "wait"),
 		order(http.MethodPut, "/v1/islands/{name}", named(d.FindIsland, s.transfer), "already"),
 		order(http.MethodDelete, "/v1/islands/{name}", named(d.FindIsland, s.withdraw), "already"),
 	}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -39,6 +40,11 @@ type Standing struct {
 	inForce bool
 	// untaken is set while the switchgear has yet to show the last order.
 	untaken bool
+	// lapsed is set if it has had leave to close, which does not stand.
+	lapsed bool
+	// seq numbers the status, and heardAt is when its node answered.
+	seq     uint64
+	heardAt time.Time
 }
 
 var positions = map[plan.Position]string{plan.Home: "home", plan.Open: "open", plan.Away: "away"}
@@ -53,7 +59,7 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 	s := Standing{
 		Name: site.Name, Node: node.Site(site.Index), Known: told.Seq > 0 && !told.Unread, Driven: told.Driven, Connected: told.Status.Connected, Output: share(told.Status.Output),
 		Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread && site.Refused == "",
-		state: told.State, untaken: told.Untaken && !told.Dropped,
+		state: told.State, untaken: told.Untaken && !told.Dropped, lapsed: told.Lapsed, seq: told.Seq, heardAt: time.Now(),
 	}
 	s.inForce, s.Permitted = s.Permitted, s.Permitted && !told.Unpermitted && (told.Driven || told.Declined.Reason == 0)
 	for i, epoch := range told.Epochs {
@@ -124,6 +130,9 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 		}
 		return err != nil || enough(standing)
 	}, node.Site(index))
+	if site.Transfer && !message.Formed {
+		standing.expire()
+	}
 	if err == nil {
 		if why := d.whyShed(ctx, site); why != "" {
 			standing.Limit, standing.Permitted, standing.Declined = 0, false, why

@@ -46,12 +46,15 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 	case s.inForce && !already && s.Declined != "" && !s.Driven && planned.Control == plan.Switched:
 		err = mayBeOpen(planned, s.Declined)
 	case s.Permitted || s.inForce && already || unproven:
+		d.noteHeard(ctx, planned, s)
 	case s.inForce:
 		err = Refuse(NotPermitted, "%s is closed away, but has no permit yet", s.Name)
 	case s.Declined != "" && idle:
 		return d.retract(ctx, planned, s)
 	case s.Declined != "":
 		err = staysAsked(s)
+	case s.lapsed:
+		err = Refuse(NotPermitted, "%s has had its permit, but its feeders do not confirm that now. If it is still open, do not close it. The request stands", s.Name)
 	case s.Driven:
 		err = Refuse(NotPermitted, "%s has not closed yet, and the request stands", s.Name)
 	default:
@@ -78,6 +81,8 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		err = Refuse(NotPermitted, "%s", barred(planned, s.Position, d.zonesOf(planned)...))
+	case s.lapsed:
+		err = Refuse(NotPermitted, "%s is withdrawn, but its feeders do not confirm now that its section may close. If it is still open, do not close it", s.Name)
 	case !home(s) && s.Driven:
 		err = Refuse(NotPermitted, "%s is withdrawn, but its switchgear is not back yet", s.Name)
 	case !home(s):
@@ -85,6 +90,8 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 			"A feeder that has just been begun first needs the position of each of its other transfers", s.Name)
 	case !s.Saved:
 		err = Refuse(NotSaved, "%s is withdrawn, but not all of its zones have saved that yet", s.Name)
+	default:
+		d.noteHeard(ctx, planned, s)
 	}
 	return s, err
 }

@@ -52,8 +52,11 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 	if g := s.gear; g != nil {
 		told.Position, told.Declined, told.State, told.Unpermitted = g.Position, s.refusal(), g.State, g.unpermitted
 	}
-	if s.told[m.From] == (request{m.Boot, tell.Number}) && !s.leaveStands(now) {
-		told.Position, told.Limit = plan.Open, 0
+	// An order that a later one has overtaken is repeated with no status.
+	last := s.told[m.From]
+	order := tell.Status != nil || tell.Retract || m.Boot == last.boot && tell.Number <= last.number
+	if s.leave.unheard = s.leave.unheard && tell.Heard != s.seq; (order || tell.Shows && s.leave.unheard) && !s.leaveStands(now) {
+		told.Position, told.Limit, told.Lapsed = plan.Open, 0, true
 	}
 	if g := s.gear; driven {
 		told.Driven, told.Unread, told.Untaken = true, !g.known, g.ordered

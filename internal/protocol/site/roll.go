@@ -72,19 +72,6 @@ func (s *Site) cleared(now node.Time, to plan.Position) bool {
 	return false
 }
 
-// leaveStands reports whether the operator of a remote switch may still be told to close it. They act on the answer that reaches
-// them, which may be to a late repeat of their order, so that needs as fresh a roll as any move.
-func (s *Site) leaveStands(now node.Time) bool {
-	switch g := s.gear; {
-	case now <= s.leaveEnds:
-	case s.plain() && s.limit > 0:
-		return s.cleared(now, plan.Away) && s.all(func(p permits) bool { return p.Declined == 0 })
-	case g != nil && g.equipment == nil && g.Position != plan.Open:
-		return s.cleared(now, g.Position) && (g.Position == plan.Away && s.permitted() || g.Position == plan.Home && s.mayReturn())
-	}
-	return true
-}
-
 // next is where the switch may move to now, or else where it is.
 func (s *Site) next(now node.Time) plan.Position {
 	if to := s.destination(now); to != s.gear.Position && s.cleared(now, to) {

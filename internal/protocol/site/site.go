@@ -62,9 +62,8 @@ type Site struct {
 	wishNumber  uint64
 	greeted     bool
 	// told has each operator's last request, at a remote site or a switch; elsewhere it is nil.
-	told map[node.ID]request
-	// leaveEnds is when the answer ends on which a remote transfer or island was given leave to close.
-	leaveEnds node.Time
+	told  map[node.ID]request
+	leave leave
 }
 
 // promise is the site's standing with one zone: until the deadline, it passes cap only on a permit.
@@ -213,7 +212,7 @@ func (s *Site) settle(now node.Time) {
 	}
 	s.veto.idle = s.veto.idle && limit == 0
 	if limit > s.limit && s.plain() {
-		s.leaveEnds = s.answerEnds()
+		s.leave = s.newLeave(now)
 	}
 	if limit != s.limit {
 		s.limit = limit

@@ -153,10 +153,7 @@ func (s *Site) tell(now node.Time, asks, already bool) {
 	} else if already {
 		reading.Position = plan.Home
 	}
-	// One who repeats a request may not have closed yet, and other switchgear may have opened since.
-	if g.known, g.byHand = true, already; already || s.all(func(p permits) bool { return !p.Shared }) {
-		s.leaveEnds = node.Never
-	}
+	g.known, g.byHand, s.leave.needless = true, already, already
 	if s.stand(now, reading); g.State == node.Void && g.Position == plan.Open {
 		s.enter(now, node.Course{State: node.Requested}) // it is a new order
 	}
@@ -187,9 +184,9 @@ func (s *Site) operate(now node.Time) node.Time {
 	g.age(now)
 	if s.advance(now); g.equipment == nil {
 		for g.known && s.next(now) != g.Position {
-			to, until := s.next(now), s.answerEnds()
+			to, taken := s.next(now), s.newLeave(now)
 			s.stand(now, device.SwitchReading{Position: to, Asks: g.Asks})
-			s.leaveEnds = until
+			s.leave = taken
 		}
 		g.byHand = g.byHand && !s.all(func(p permits) bool { return g.Asks && p.Away || !g.Asks && p.Home })
 		return node.Never

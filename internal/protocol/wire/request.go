@@ -17,6 +17,10 @@ type Tell struct {
 	Retract bool
 	// Given is when a switch's order was first given, on the sender's clock, if it says.
 	Given node.Time
+	// Shows says that a question's answer goes to a user, who may take it for leave to close.
+	Shows bool
+	// Heard is the status whose leave to close an operator has been given, or 0.
+	Heard uint64
 }
 
 // Fields implements codec.Value.
@@ -24,8 +28,9 @@ func (m *Tell) Fields(c *codec.Codec) {
 	kindTell.fields(c)
 	codec.Whole(c, &m.Number)
 	codec.Optional(c, &m.Status, status)
-	codec.Flags(c, &m.Formed, &m.Retract)
+	codec.Flags(c, &m.Formed, &m.Retract, &m.Shows)
 	codec.Whole(c, &m.Given)
+	codec.Whole(c, &m.Heard)
 }
 
 // Told answers Tell with the site's present state, which a later request may have set.
@@ -49,6 +54,8 @@ type Told struct {
 	State            node.SwitchState
 	// Unpermitted says that a switch is Away, and has had no permit for that.
 	Unpermitted bool
+	// Lapsed says that it has had leave to close, which does not stand just now. Position and Limit then give none.
+	Lapsed bool
 }
 
 // Fields implements codec.Value.
@@ -64,7 +71,7 @@ func (m *Told) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Position)
 	codec.Whole(c, &m.Declined.Zone)
 	codec.Whole(c, &m.Declined.Reason)
-	codec.Flags(c, &m.Driven, &m.Unread, &m.Untaken, &m.Passing, &m.Dropped, &m.Unpermitted)
+	codec.Flags(c, &m.Driven, &m.Unread, &m.Untaken, &m.Passing, &m.Dropped, &m.Unpermitted, &m.Lapsed)
 	codec.Whole(c, &m.State)
 }
 

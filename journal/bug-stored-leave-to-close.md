@@ -1,0 +1,21 @@
+# An operator was given a stored leave to close
+
+**Found by** an independent test of the third fixes to switches, and the last row by reading.
+
+| How it showed | Cause | Test, in `api/leave_test.go` |
+|---|---|---|
+| With no switchgear about, a repeat was permitted past a person or a hold | A repeat made the leave endless, and so hid the permits too | `TestALeaveThatNobodyHeardLapsesWithNoSwitchgearAbout` |
+| `ctl show` said "permitted" or "home" throughout a lockout | Readings were not checked | The same |
+| A waiting order that somebody had repeated was told to close onto a lockout | Only the newest request was checked | `TestAnOrderThatHasBeenRepeatedGetsNoLeaveOntoALockout` |
+| An order's own retraction was permitted onto an island | The same. An earlier fix had hidden this one | `TestARetractionGetsNoLeaveOntoAnIsland` |
+| An order that ran out was permitted on an answer from long before | The API kept its last | `TestAnOrderThatRunsOutGetsNoLeaveFromAnOldAnswer` |
+
+**Fix.** One rule, in `site/leave.go`: any answer on which somebody may close needs the present permits, and a fresh roll. The API drops the leave from an answer that is 1.5 s old.
+
+| For readings | Verdict |
+|---|---|
+| Leave them alone | A program that polls after a 504 closes onto the lockout |
+| Check each | A tie that has been closed for weeks would read as not permitted at every hold |
+| Check them until the API has answered an order with the leave | Chosen. The node cannot tell whether a poller has closed, so a lapsed leave has no position, where "open" could be false |
+
+**Cost.** A repeated request for a restoration that is in force needs the agents. One for any transfer is refused while a person has a relay. One more datagram follows each order.
