@@ -9,7 +9,9 @@
 **Fix.** Once the API has begun a request for another status, each older one is sent as a mere question. That is decided as each repeat is encoded, so there is no window.
 Storing the number in the node was rejected: its disk may be lost, and the API knows already. Orders to a zone go one at a time, and their numbers are in its log.
 
-**Test.** `TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken`.
+Running that case again showed that such a withdrawal then waited its time out, and said "is withdrawn": a node with no status reads as disconnected. It now gets `superseded`.
+
+**Tests.** `TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken`, `TestADisconnectionThatWasOvertakenIsToldSoThoughItsNodeRestarts`.
 
 ## A status is not all that a request says
 

@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -245,4 +246,63 @@ func TestAFollowerWhoseLinkGrowsLongKeepsUp(t *testing.T) {
 	before := w.latest.Epoch
 	run(6 * time.Second)
 	require.Greater(t, w.latest.Epoch, before+2)
+}
+
+// jittery returns how to run with each datagram delayed by 20 to 120 ms.
+func (w *world) jittery() (run func(time.Duration)) {
+	random, late := rand.New(rand.NewPCG(1, 2)), map[node.Time][]datagram{}
+	return func(d time.Duration) {
+		for end := w.now + d; w.now < end; w.run(tick) {
+			for _, sent := range w.flying {
+				at := w.now + time.Duration(20+random.IntN(101))*tick
+				late[at] = append(late[at], sent)
+			}
+			w.flying = late[w.now]
+			delete(late, w.now)
+		}
+	}
+}
+
+func TestAZoneWithLongHoldsIsBegunOnBadLinksByAnOrderThatIsRepeated(t *testing.T) {
+	for name, links := range map[string]func(*world) func(time.Duration){
+		"jitter": (*world).jittery,
+		"thin": func(w *world) func(time.Duration) {
+			return (&thinLinks{w, 256, 10 * tick, map[node.ID]node.Time{}, map[node.Time][]datagram{}}).run
+		},
+	} {
+		w := newWorld(3)
+		c := w.clerk(t, 0)
+		c.fill()
+		c.standing()
+		w.wipe(w.agents()[:2]...)
+		order := operator.Beginning{Agents: w.agents(), Origin: epoch0, Known: w.latest.Epoch, Holds: c.copy.Book.Standing()}
+		run, begun := links(w), false
+		for try := 0; !begun; try++ {
+			require.Less(t, try, 10, "it is never begun: %s", name)
+			request := c.Begin(order, func(operator.Begun, error) { begun = true })
+			request.Until, w.members[c.id].due = w.now+10*time.Second, 0
+			c.Start(request)
+			run(10 * time.Second)
+		}
+		w.run(time.Second)
+		require.Len(t, w.clerk(t, 2).standing(), ledger.MostHolds+1, name)
+	}
+}
+
+func TestABeginningThatARestartSpoilsMakesWayForTheNext(t *testing.T) {
+	for _, after := range []time.Duration{2 * time.Second, 10 * time.Second, 25 * time.Second} {
+		for restarted := range 3 {
+			w := newWorld(3)
+			c := w.clerk(t, 0)
+			c.fill()
+			w.wipe(w.agents()[:2]...)
+			run, begun := w.jittery(), false
+			c.Start(c.Begin(operator.Beginning{Agents: w.agents(), Origin: epoch0}, func(operator.Begun, error) { begun = true }))
+			w.members[c.id].due = 0
+			run(after + 15*time.Second)
+			w.members[w.agents()[restarted]].start()
+			w.run(15 * time.Second)
+			require.True(t, begun, "agent %d restarted after %v", restarted, after)
+		}
+	}
 }

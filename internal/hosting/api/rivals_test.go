@@ -123,3 +123,18 @@ func TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken(t *testing.T) {
 		require.Equal(t, control.Superseded, code)
 	})
 }
+
+// A node that has no status answers as if it were disconnected.
+func TestADisconnectionThatWasOvertakenIsToldSoThoughItsNodeRestarts(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := running(t, w)
+		id := decoded[control.Standing](c, "GET", c.site, "").Node
+		c.stops[id]()
+		older := make(chan control.Code)
+		go func() { older <- c.call("PUT", c.site+"/status?wait=10s", `{"connected": false}`).code }()
+		time.Sleep(3 * time.Second)
+		c.call("PUT", c.site+"/status?wait=1s", output(1))
+		c.start(id)
+		require.Equal(t, control.Superseded, <-older)
+	})
+}

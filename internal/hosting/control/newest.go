@@ -58,6 +58,13 @@ func (n *newest) begin(site int, tell *wire.Tell) codec.Value {
 	return r
 }
 
+// overtook reports whether a site's last request is for another status than one that has begun.
+func (n *newest) overtook(site int, status plan.Status) bool {
+	n.Lock()
+	defer n.Unlock()
+	return n.of[site].says.status != status
+}
+
 // Fields implements codec.Value.
 func (r *repeated) Fields(c *codec.Codec) {
 	r.all.Lock()

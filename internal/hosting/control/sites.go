@@ -125,7 +125,7 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 			return told.Dropped
 		case status != nil && told.Driven && told.Seq == 0:
 			return false // it has restarted, and has yet to read its switchgear
-		case status != nil && told.Status != *status:
+		case status != nil && (told.Status != *status || told.Seq == 0 && d.newest.overtook(index, *status)): // no status reads as a disconnected one
 			err = Refuse(Superseded, "a later request has given %s another status", site.Name)
 		}
 		return err != nil || enough(standing)

@@ -96,7 +96,7 @@ func (a *Agent) show(now node.Time, r read) {
 		l.describe(now, view)
 	} else if a.replica.Unbegun() {
 		view.Unbegun = new(a.beginning.refusal)
-		view.Unbegun.Boot = a.cfg.Boot
+		view.Unbegun.Boot, view.Unbegun.Founding = a.cfg.Boot, a.beginning.order != nil || a.replica.Founding()
 	}
 	if a.leader == nil && a.replica.Recovered() {
 		view.CutOff = a.replica.Parted(now)

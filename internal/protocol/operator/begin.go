@@ -70,13 +70,15 @@ func baseAbove(known uint64, now time.Time) uint64 {
 // Begin returns a request that starts a zone's log if it has none, and calls done once it has a
 // leader. A zone that has a log is left as it is.
 func (o *Operator) Begin(b Beginning, done func(Begun, error)) *Request {
-	ask := &wire.Ask{Read: o.Next(), Hurry: true}
+	ask := &wire.Ask{Read: o.Next(), Hurry: true, Has: new(wire.Mark)} // with no mark each view would have every hold
 	request := &Request{To: b.Agents, Message: ask, Until: node.Never}
 	if b.Known > 0 {
 		b.Holds = append([]wire.Note{ledger.Relearned}, b.Holds...)
 	}
 	var first uint64
-	var againAt node.Time
+	var againAt, resendAt node.Time
+	var founder node.ID
+	var order *wire.Begin
 	attempts, highest := 0, TooLow{Known: b.Known}
 	request.Reply = func(now node.Time, from node.ID, body codec.Value) bool {
 		view, ok := body.(*wire.View)
@@ -85,8 +87,8 @@ func (o *Operator) Begin(b Beginning, done func(Begun, error)) *Request {
 		case view.Certificate != nil && view.Read >= ask.Read:
 			done(Begun{View: view, Now: first != 0 && view.Began >= first}, nil)
 			return true
-		case view.Unbegun == nil:
-		case ask.Begin != nil && view.Unbegun.Refused == ask.Begin.Base:
+		case view.Unbegun == nil || view.Unbegun.Founding:
+		case order != nil && view.Unbegun.Refused == order.Base:
 			highest, attempts = TooLow{view.Unbegun.By, view.Unbegun.Known}, attempts-1
 			fallthrough
 		case now >= againAt: // the last founder may have restarted, or been outbid
@@ -95,14 +97,21 @@ func (o *Operator) Begin(b Beginning, done func(Begun, error)) *Request {
 				done(Begun{}, &highest)
 				return true
 			}
-			first = cmp.Or(first, base)
-			ask.Begin = &wire.Begin{Boot: view.Unbegun.Boot, Base: base, Holds: b.Holds, Out: b.Out, Doubted: b.Doubted}
+			first, founder, resendAt = cmp.Or(first, base), from, now
+			order = &wire.Begin{Boot: view.Unbegun.Boot, Base: base, Holds: b.Holds, Out: b.Out, Doubted: b.Doubted}
 			if b.Mode != nil {
-				ask.Begin.Mode, ask.Begin.Stated = *b.Mode, true
+				order.Mode, order.Stated = *b.Mode, true
 			}
 			againAt = now + (leastAttempt+10*o.link.RoundTrip(from))<<min(attempts, 4)
 			attempts++
 			request.repeatAt, request.repeats = now, 0
+			fallthrough
+		default:
+			// Its holds can be long, so it goes only to the founder, and only in reply to that one's word that it lacks it.
+			if from == founder && now >= resendAt {
+				resendAt = now + o.link.Patience(from)
+				o.link.Send(now, from, &wire.Ask{Begin: order})
+			}
 		}
 		return false
 	}

@@ -44,10 +44,25 @@ func (f *founding) base() uint64 {
 	return f.at
 }
 
+// spoiledBy reports whether an agent can no longer promise the base, since it has restarted or been asked for a higher one.
+func (f *founding) spoiledBy(a *answer) bool {
+	return a != nil && (a.state.term > f.at || a.state.term == f.at && a.promised != f.at)
+}
+
 // Unbegun reports whether every agent has answered, and most of them have no log.
 func (r *Replica) Unbegun() bool {
 	t := r.tally()
 	return !r.recovery.adopted && t.everyone && t.unbegun
+}
+
+// Founding reports whether this agent has a part in a founding that can still succeed. With a long log that may take minutes.
+func (r *Replica) Founding() bool { return r.recovery.founding != nil || r.recovery.expects }
+
+// watchFounder takes in the base that an agent is now trying to found, or 0.
+func (r *Replica) watchFounder(agent node.ID, base uint64) {
+	if agent == r.promise.to {
+		r.recovery.expects = base == r.promise.base
+	}
 }
 
 // Highest returns the highest term or index that an agent is known to have, and that agent.
@@ -66,6 +81,7 @@ func (r *Replica) Found(now node.Time, base uint64, holds []wire.Note, modes nod
 	if rec := &r.recovery; !rec.adopted {
 		r.promiseTo(now, r.cfg.ID, base)
 		rec.founding, rec.askAt, rec.asked = &founding{base, holds, modes}, now, 0
+		clear(r.fetching) // answers that are on their way have no promise
 	}
 }
 
@@ -74,7 +90,7 @@ func (r *Replica) promiseTo(now node.Time, founder node.ID, base uint64) {
 	if base <= max(r.log.term, r.log.last()) || base >= wire.MaxBase {
 		return
 	}
-	r.promise = promise{base, founder}
+	r.promise, r.recovery.expects = promise{base, founder}, founder != r.cfg.ID
 	if r.raft == nil {
 		r.log.setHardState(base, r.id, r.log.applied)
 		r.recovery.askAt, r.recovery.asked = now, 0
@@ -88,6 +104,10 @@ func (r *Replica) promiseTo(now node.Time, founder node.ID, base uint64) {
 // found writes the first snapshot, once every agent has promised its term and none has left it.
 func (r *Replica) found(now node.Time, t *tally) {
 	f := r.recovery.founding
+	if f != nil && (r.promise.base != f.at || slices.ContainsFunc(r.recovery.answers, f.spoiledBy)) {
+		r.recovery.founding = nil
+		return
+	}
 	if f == nil || r.promise != (promise{f.at, r.cfg.ID}) || t.term != f.at ||
 		slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.promised != f.at }) {
 		return

@@ -44,6 +44,8 @@ type recovery struct {
 	labelled bool
 	// founding is the log that this agent is trying to begin, if any.
 	founding *founding
+	// expects is set while the agent that it has promised a base is not known to have given that up.
+	expects bool
 }
 
 type answer struct {

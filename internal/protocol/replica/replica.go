@@ -119,6 +119,7 @@ func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
 	if m.NewBoot {
 		r.recovery.startOver(now)
 		r.survey.begun = false
+		r.watchFounder(m.From, 0)
 		r.served[m.From.Index()], r.fetching[m.From.Index()], r.arriving[m.From.Index()] = fetch{}, fetch{}, fetch{}
 		if r.leads {
 			r.endOffer(m.From)
@@ -131,6 +132,9 @@ func (r *Replica) Receive(now node.Time, m *link.Message, body codec.Value) {
 	case *wire.Recover:
 		r.outdate(body.OldestBase, m.From)
 		r.promiseTo(now, m.From, body.Base)
+		if m.Newest {
+			r.watchFounder(m.From, body.Base)
+		}
 		r.serve(now, m.From, body)
 	case *wire.Piece:
 		switch {

@@ -209,6 +209,8 @@ type Unbegun struct {
 	// Refused is the last Base that it gave up, because the node By knows the number Known.
 	Refused, Known uint64
 	By             node.ID
+	// Founding is set while it takes part in a beginning that can still succeed, and which another would undo.
+	Founding bool
 }
 
 // RelayView is what the leader last heard from a relay.
@@ -285,6 +287,7 @@ func (m *View) Fields(c *codec.Codec) {
 		codec.Whole(c, &u.Refused)
 		codec.Whole(c, &u.Known)
 		codec.Whole(c, &u.By)
+		codec.Flags(c, &u.Founding)
 	})
 	codec.List(c, &m.Relays, func(c *codec.Codec, r *RelayView) {
 		codec.Whole(c, &r.Group)
