@@ -286,7 +286,7 @@ func (c *Copier) extend(now time.Time, s *stream, piece note) error {
 		if s.failed, c.unsynced[s.path] = (time.Time{}), true; have.Size == 0 {
 			dir := filepath.Dir(s.path)
 			c.unsynced[dir], c.unsynced[filepath.Dir(dir)], c.unsynced[c.settings.Dir] = true, true, true
-			if err := prune(dir, c.settings.Days, now, s.day); err != nil {
+			if err := prune(dir, c.settings.Days(), now, s.day); err != nil {
 				return err
 			}
 		}

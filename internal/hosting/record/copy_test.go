@@ -148,7 +148,7 @@ type zone struct {
 
 func (z *zone) replace(i int) {
 	agents := []node.ID{node.Agent(4, 0), node.Agent(4, 1), node.Agent(4, 2)}
-	z.copiers[i] = NewCopier(Settings{Dir: z.t.TempDir(), Zone: 4, Days: 5}, agents[i], agents)
+	z.copiers[i] = NewCopier(Settings{Dir: z.t.TempDir(), Zone: 4, Days: func() int { return 5 }}, agents[i], agents)
 }
 
 func (z *zone) run(length time.Duration) (sent int) {

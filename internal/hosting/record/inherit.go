@@ -66,7 +66,7 @@ func (c *Copier) lacks(now time.Time, day string, h holding) bool {
 	if i, there := slices.BinarySearch(names, day); !there {
 		names = slices.Insert(names, i, day)
 	}
-	return !slices.Contains(expired(names, c.settings.Days, now), day)
+	return !slices.Contains(expired(names, c.settings.Days(), now), day)
 }
 
 // placeFor returns the longest copy here that may be the start of a file, or else a new one.

@@ -27,7 +27,7 @@ type leader struct {
 }
 
 func elect(t *testing.T, term uint64, at time.Duration) *leader {
-	l := &leader{NewRecorder(Settings{Dir: filepath.Join(t.TempDir(), Folder), Zone: 4, Plan: "ab", Days: 2}), term}
+	l := &leader{NewRecorder(Settings{Dir: filepath.Join(t.TempDir(), Folder), Zone: 4, Plan: "ab", Days: func() int { return 2 }}), term}
 	l.Observe(noon.Add(at), node.Elected{Term: term})
 	return l
 }

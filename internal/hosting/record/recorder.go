@@ -32,8 +32,8 @@ type Settings struct {
 	// Plan is the plan's digest.
 	Plan  string
 	Modes []plan.Mode
-	// Days is how many days are kept besides the present one.
-	Days int
+	// Days says, to any goroutine, how many days are now to be kept besides the present one.
+	Days func() int
 }
 
 // Recorder writes one agent's record. Its methods belong to one goroutine and, but for Close, never
@@ -151,7 +151,7 @@ func (s Settings) write(name string, entries []entry, sync, sure bool) error {
 	}
 	var unpruned error
 	if opening && sure { // first, since the disk may be full
-		unpruned = prune(s.Dir, s.Days, entries[0].At, name)
+		unpruned = prune(s.Dir, s.Days(), entries[0].At, name)
 	}
 	encoder := json.NewEncoder(&text)
 	for i := range entries {

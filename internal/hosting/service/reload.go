@@ -173,11 +173,12 @@ func (n *Node) prepare(c *Config, refused error) (adopt func(), err error) {
 		}
 		if n.keyring = ring; err == nil {
 			n.address(c.Peers)
+			n.recordDays.Store(int64(c.RecordDays))
 		}
 	}, err
 }
 
-// Reload takes new keys and peers' addresses, on the loop. The machine runs on, and keeps its
+// Reload takes new keys, peers' addresses and the days to keep, on the loop. The machine runs on, and keeps its
 // leases and promises.
 func (n *Node) Reload(c *Config) error {
 	adopt, err := n.prepare(c, nil)
