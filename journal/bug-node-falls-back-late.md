@@ -23,4 +23,5 @@ sees that the logic is dead. The checker now holds a dead watchdog to be known o
 | Showed as | Cause | Now | Case |
 |---|---|---|---|
 | A sound relay was never leased again | A hidden pickup ended while its node's own fallback was lost on the way. The node cannot tell that from dead logic, and must revoke. The checker knew this only of a write that was accepted | The model records the lost one too | `lost-fallback-meets-a-dropout`, `lost-fallback-meets-a-later-dropout` |
+| The same, on 4 of 600 seeds of that case | The model left out a write that broke its connection, a lost one that came just after the dropout, and the drift in the node's wait | It records those too | The second of those cases |
 | A relay took no more epochs | The log keeps a person's default until its release. The operator gave that up when a second person came, and chose a leased group while the node was down | The operator goes on releasing it | `unseen-lease-ends-on-an-unreleased-default`, `brief-visit-to-an-unreleased-default` |

@@ -11,8 +11,8 @@ const (
 // time Until, when it asked. Only a search records it.
 const Believed Kind = "believed"
 
-// Idle is an accepted selection of the group that the relay Node was on already, or a lost one of a group that it
-// reached by itself within twice W. Only a search records it.
+// Idle is a selection, not refused, of the group that the relay Node was on already, or a lost one of a group that it
+// reached by itself before its node could give that up. Only a search records it.
 const Idle Kind = "idle"
 
 // Counted is the Level up to which the leader of Term, in Zone, allows for the site Node. Only a search records it.

@@ -167,13 +167,14 @@ func (r *Relay) noteIdle(group plan.Group, outcome device.Outcome, delay time.Du
 			r.record(history.Record{Kind: history.Idle})
 		}
 	}
-	switch {
-	case outcome == device.Done:
+	if outcome != device.Refused {
 		note()
-	case outcome == device.Unknown && delay < 0:
-		// Its node waits W for an answer, and W more for the write to land.
-		r.after(r.spec.WriteBound, note)
-		r.after(2*r.spec.WriteBound, note)
+	}
+	if outcome == device.Unknown && delay < 0 {
+		// Its node waits W for an answer and W more for the write to land, by its own clock, and then reads.
+		for _, wait := range []time.Duration{r.spec.WriteBound, 2 * r.spec.WriteBound, node.AtMost(2*r.spec.WriteBound) + WriteTime} {
+			r.after(wait, note)
+		}
 	}
 }
 
