@@ -90,7 +90,7 @@ var bugs = []bug{
 	planting("commission-without-a-pulse", "Invariants", change{"relay/commission.go", `"just short of the timeout after "+after); err != nil`, `""); err != nil && false`}),
 	planting("forgive-an-early-fallback", "Invariants", change{"relay/health.go", "case continuous && ", "case false && "}),
 	planting("select-on-an-old-reading", "Invariants", change{"relay/fresh.go", "return now-s.readAt <= freshFor+s.allowance()", "return true"}),
-	planting("trust-a-failed-watchdog", "Invariants", change{"relay/health.go", "case !s.spec.Leased() || s.local():", "case true:"}),
+	planting("trust-a-failed-watchdog", "Invariants", change{"relay/health.go", "case !s.spec.Leased() || s.local() || s.shared:", "case true:"}),
 	planting("lease-on-in-local-control", "Invariants", change{"agent/modes.go", "l.goal() == 0 && !l.anyLocal()", "l.goal() == 0"}),
 	planting("pulse-out-of-time", "P1|Invariants", pulseOutOfTime),
 	planting("pulse-in-a-pickup", "P1|Invariants", pulseInPickup),

@@ -148,8 +148,10 @@ func TestAShortGrantCutsNoLease(t *testing.T) {
 
 func TestARestartedPrimaryIsNotOnItsDefaultUnderAFastBackup(t *testing.T) {
 	w := newWorld(3)
-	w.usurp(w.leader, w.latest.Term)
+	u := w.usurp(w.leader, w.latest.Term)
 	w.members[lastRelay].start()
+	u.meet(lastRelay)
+	u.grant(lastRelay, 1000, plan.Inactive, 0) // it renews nothing, but the node may now write
 	for w.groups()[1] != 3 {
 		require.NotEqualValues(t, 3, w.groups()[2])
 		w.run(tick)
