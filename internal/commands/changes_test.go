@@ -426,3 +426,24 @@ func TestAnAmendmentListsASiteThatGrows(t *testing.T) {
 	require.Contains(t, said, g.Sites[0].Name+"\tchanges: it must stay as it is")
 	require.Equal(t, 1, strings.Count(said, "it must stay as it is"))
 }
+
+func TestAnAmendmentListsANewBreaker(t *testing.T) {
+	o := newOffice(t)
+	g := o.grid("next", func(g *grid.Grid) { g.Relays[1].BreakerS = 0.04 })
+	require.Regexp(t, g.Relays[1].Name+`\s+has a new breaker: make that change as it is loaded`, o.run(0, o.amendment("next", "next")...))
+}
+
+func TestDeployTakesNoNewRelayThoughThePlanIsTheSame(t *testing.T) {
+	o := newOffice(t)
+	g := o.grid("next", func(g *grid.Grid) {
+		twin := g.Relays[1].Spec()
+		twin.Name = "twin"
+		g.Relays[1].Type = &twin
+	})
+	o.run(0, "plan", o.at("next.toml"), "--out", o.at("next"))
+	next, err := plan.Load(o.at("next", plan.FileName))
+	require.NoError(t, err)
+	require.Equal(t, o.open().Plan, next.Digest)
+	require.Contains(t, o.deploy(2, "next", "next"), g.Relays[1].Name+" has new CTs")
+	o.run(0, o.amendment("next", "next")...)
+}

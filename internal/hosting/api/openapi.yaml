@@ -737,6 +737,7 @@ components:
         name: {type: string}
         plan: {type: string, description: The plan's digest}
         deployment: {type: string, description: "Its identity, unless its folder is from 253d071 or earlier"}
+        turn: {type: integer, description: "How many changes of plan came before the API started, if any"}
         access: {type: string, enum: [read, operate]}
         drills: {type: array, items: {type: string}, description: Empty but on a training cluster}
         zones: {type: array, items: {$ref: "#/components/schemas/Summary"}}

@@ -422,3 +422,26 @@ func TestAnIslandStopsAWaveThatIsNotProvenInIt(t *testing.T) {
 		a.next(0) // change-sites loads nothing
 	})
 }
+
+func TestTheAPIMustRestartThoughThePlanIsTheSame(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, utility)
+		g, _ := utility()
+		next := without(g, "", "")
+		next.Limits.MaxLoad *= 1 + 1e-9
+		a.write(next)
+		a.give(0, "")
+		d := a.open()
+		require.Equal(t, d.Plan, d.Rollout.Plan)
+		for _, step := range d.Rollout.Steps[:len(d.Rollout.Steps)-1] {
+			if a.next(0, "--wait", "30s"); step.Action == deploy.ChangeSites {
+				a.restart(step.Nodes...)
+			} else {
+				a.stop(step.Nodes...)
+			}
+		}
+		require.Contains(t, a.next(2, "--wait", "5s"), "the API still has the old plan: restart it")
+		a.restart(operator)
+		a.next(0, "--wait", "30s")
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,10 +86,10 @@ func (a *apiLayout) furnish(d *Deployment) error {
 // ErrUnplanned says that a grid has been changed since it was planned.
 var ErrUnplanned = errors.New("give the grid that was planned, and make other changes with epochrelay amend or rollout")
 
-// suits judges a grid for a plan that does not say which it was made for. It must be the one that the deployment holds,
+// suits judges the grid that comes with the running plan. If that does not say which it was made for, it must be the one that the deployment holds,
 // unless that may be wrong: an earlier release's rollout left the grid before it, and its deploy took any. Then the proof decides.
 func (a *apiLayout) suits(d *Deployment) error {
-	if a == nil || a.plan.Grid != "" {
+	if a == nil {
 		return nil
 	}
 	machine, _ := d.machineOf(node.Operator(0))
@@ -96,6 +97,13 @@ func (a *apiLayout) suits(d *Deployment) error {
 	held, err := grid.ReadFile(file)
 	if files.Release(file); err != nil || held.Digest() == a.grid.Digest() {
 		return nil //nolint:nilerr // there is nothing to compare it with
+	}
+	if a.plan.Grid != "" {
+		// Such a relay can leave the plan's digest as it was, and must not keep its pass.
+		if names := slices.Sorted(maps.Keys(planner.Rewired(held, a.grid))); len(names) > 0 {
+			return fmt.Errorf("%s has new CTs or a new type: %w", names[0], ErrUnplanned)
+		}
+		return nil
 	}
 	rolledOut, heldSuits := d.rolledOut(), planner.Suits(held, a.plan) == nil
 	switch flaw := planner.Suits(a.grid, a.plan); {

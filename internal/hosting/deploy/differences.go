@@ -13,6 +13,7 @@ import (
 // Differences lists all that people must do to equipment, and what the zones can no longer do. It counts the other relays.
 func (c *Change) Differences() (changes []api.Change, same int) {
 	from, to, rewired := c.From.Plan, c.To.Plan, planner.Rewired(c.From.Grid, c.To.Grid)
+	breakers := planner.NewBreakers(c.From.Grid, c.To.Grid)
 	say := func(name, what string) { changes = append(changes, api.Change{Name: name, What: what}) }
 	before, after := new(plan.Roster).With(from), new(plan.Roster).With(to)
 	for i := range from.Sites {
@@ -47,6 +48,9 @@ func (c *Change) Differences() (changes []api.Change, same int) {
 		}
 		for i := range next.Relays {
 			r, was := &next.Relays[i], before.Relay(z, next.Relays[i].Name)
+			if breakers[r.Name] {
+				say(r.Name, "has a new breaker: make that change as it is loaded, and not before")
+			}
 			switch {
 			case was < 0:
 				say(r.Name, "is new: it must stay bypassed until change-grid")
@@ -56,7 +60,7 @@ func (c *Change) Differences() (changes []api.Change, same int) {
 				say(r.Name, "has new settings")
 			case r.Leased() && losesPass(old, next, r.Name):
 				say(r.Name, "keeps its settings, but must be commissioned again")
-			default:
+			case !breakers[r.Name]:
 				same++
 			}
 		}

@@ -80,6 +80,8 @@ type Gate struct {
 	From  string `json:"from"`
 	To    string `json:"to"`
 	Zones []int  `json:"zones,omitempty"`
+	// Turn is the API's under the new plan. It tells the two apart if their digests are the same.
+	Turn int `json:"turn,omitempty"`
 	// Sites have nodes in those zones under the new plan, and Gone have none any more.
 	Sites []Site `json:"sites,omitempty"`
 	Gone  []Site `json:"gone,omitempty"`
@@ -170,6 +172,7 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 	s := &survey{Gate: g, api: api, silent: map[node.ID]string{}}
 	utility, err := get[struct {
 		Plan, Deployment string
+		Turn             int
 		Zones            []control.Summary
 	}](ctx, s, "utility")
 	if err != nil {
@@ -188,7 +191,7 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 	switch {
 	case utility.Deployment != g.Deployment && utility.Deployment != "" && g.Deployment != "":
 		s.object("the API that was asked is another deployment's: look at --api and EPOCHRELAY_API")
-	case g.Needs == Restarted && utility.Plan == g.To: // an amendment may leave the digest as it was
+	case g.Needs == Restarted && utility.Plan == g.To && (g.From != g.To || utility.Turn >= g.Turn):
 		err = s.restarted(ctx)
 	case g.Needs == Restarted && utility.Plan == g.From:
 		s.object("the API still has the old plan: restart it")

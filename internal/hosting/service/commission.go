@@ -55,7 +55,7 @@ func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
 	}
 	b := &Bench{
 		calls: &calls{patience: longestCall}, answers: make(chan device.Answer, 1), tells: c.Device.Protocol == gateway.DNP3,
-		note: note{path: c.Path(c.Node.String() + ".commissioning"), log: log},
+		note: noteOf(c, log),
 	}
 	driver, err := gateway.NewRelayDriver(gateway.Host{
 		Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log, Dial: b.calls.dial, Eager: true,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
@@ -48,7 +49,7 @@ func TestADNP3RelayThatIndicatesNoRestartHasStayedUp(t *testing.T) {
 }
 
 func TestANoteOfARelaysDefaultLastsUntilItIsBack(t *testing.T) {
-	n := note{path: filepath.Join(t.TempDir(), "r0.0.commissioning"), log: slog.New(slog.DiscardHandler)}
+	n := noteOf(&Config{Node: node.Relay(0, 0), Dir: t.TempDir(), Data: filepath.Join(t.TempDir(), "missing")}, slog.New(slog.DiscardHandler))
 	for _, c := range []struct {
 		back bool
 		want plan.Group
@@ -57,4 +58,15 @@ func TestANoteOfARelaysDefaultLastsUntilItIsBack(t *testing.T) {
 		left, _ := n.Left()
 		require.Equal(t, c.want, left)
 	}
+}
+
+func TestANoteOutlastsACopyOfTheMachinesFolderButNotItsPlan(t *testing.T) {
+	c, log := &Config{Node: node.Relay(0, 0), Dir: t.TempDir(), Data: t.TempDir(), Plan: "a"}, slog.New(slog.DiscardHandler)
+	noteOf(c, log).Leave(3)(false)
+	c.Dir = t.TempDir()
+	left, _ := noteOf(c, log).Left()
+	require.EqualValues(t, 3, left)
+	c.Plan = "b"
+	left, _ = noteOf(c, log).Left()
+	require.Equal(t, plan.Inactive, left)
 }

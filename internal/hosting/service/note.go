@@ -1,41 +1,64 @@
 package service
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
+	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
-// note is a file beside a relay's configuration. It has the relay's default while commissioning tries other modes'
-// groups, which nothing but a write would end.
+// note is a file that has a relay's default while commissioning tries other modes' groups, which nothing but a write would end.
 type note struct {
-	path string
-	log  *slog.Logger
+	// paths are its places, the best first.
+	paths []string
+	log   *slog.Logger
+}
+
+// noteOf prefers the data folder, since a copy of the machine's folder deletes what lies beside the configuration.
+// Another plan numbers the groups otherwise.
+func noteOf(c *Config, log *slog.Logger) note {
+	n := note{paths: []string{c.Path(c.Node.String() + ".commissioning")}, log: log}
+	if c.Data != "" {
+		n.paths = slices.Insert(n.paths, 0, filepath.Join(c.Data, fmt.Sprintf("%s-%.12s.commissioning", c.Node, c.Plan)))
+	}
+	return n
 }
 
 // Leave implements relay.Bench.
 func (n note) Leave(home plan.Group) (end func(back bool)) {
 	held := make(chan os.Signal, 1)
 	signal.Notify(held, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
-	if err := files.ReplaceJSON(n.path, int(home), files.Public); err != nil {
+	var err error
+	for _, path := range n.paths {
+		if err = files.ReplaceJSON(path, int(home), files.Public); err == nil {
+			break
+		}
+	}
+	if err != nil {
 		n.log.Warn("if this test is killed, the next will not know the relay's group", "error", err)
 	}
 	return func(back bool) {
 		if signal.Stop(held); back {
-			_ = os.Remove(n.path) // one that stays is named to the person
+			for _, path := range n.paths {
+				_ = os.Remove(path) // one that stays is named to the person
+			}
 		}
 	}
 }
 
 // Left implements relay.Bench.
 func (n note) Left() (home plan.Group, path string) {
-	defer files.Release(n.path)
-	if files.ReadJSON(n.path, &home) != nil {
-		return plan.Inactive, n.path
+	for _, path := range n.paths {
+		err := files.ReadJSON(path, &home)
+		if files.Release(path); err == nil {
+			return home, path
+		}
 	}
-	return home, n.path
+	return plan.Inactive, ""
 }

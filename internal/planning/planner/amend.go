@@ -60,15 +60,12 @@ func Amend(running Running, g *grid.Grid, options Options) (p *plan.Plan, route 
 		}
 	}
 	route.Zones = zones
-	rewired := Rewired(running.Grid, g)
-	for _, was := range running.Grid.Relays { // the order counts on a breaker's changing in its relay's wave
-		rewired[was.Name] = rewired[was.Name] || replaced(was, g).BreakerS != was.BreakerS
-	}
+	rewired, breakers := Rewired(running.Grid, g), NewBreakers(running.Grid, g)
 	for i, wave := range route.Waves {
 		route.Waves[i] = slices.DeleteFunc(wave, func(at Place) bool {
 			old := &running.Plan.Zones[at.Zone].Relays[at.Relay]
 			next := p.Zones[at.Zone].RelayNamed(old.Name)
-			return next == nil || SameSettings(old, next) && !rewired[old.Name]
+			return next == nil || SameSettings(old, next) && !rewired[old.Name] && !breakers[old.Name]
 		})
 	}
 	route.Waves = slices.DeleteFunc(route.Waves, func(wave []Place) bool { return len(wave) == 0 })
@@ -103,6 +100,15 @@ func Rewired(before, after *grid.Grid) map[string]bool {
 		}
 	}
 	return rewired
+}
+
+// NewBreakers names the relays whose breaker takes another time in the second grid. An order counts on its changing in that relay's wave.
+func NewBreakers(before, after *grid.Grid) map[string]bool {
+	names := map[string]bool{}
+	for _, was := range before.Relays {
+		names[was.Name] = replaced(was, after).BreakerS != was.BreakerS
+	}
+	return names
 }
 
 // keeper returns what copies a part from the running plan, unless it has one of some zones.
