@@ -194,6 +194,8 @@ func TestAnAmendmentThatLeavesThePlanAsItIsFinishes(t *testing.T) {
 		for _, step := range a.open().Rollout.Steps {
 			if a.next(0, "--wait", "30s"); step.Action == deploy.StopAgents {
 				a.stop(step.Nodes...)
+			} else if step.Action == deploy.ChangeSites {
+				a.restart(operator)
 			}
 		}
 	})
