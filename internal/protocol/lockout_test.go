@@ -342,3 +342,18 @@ func TestAClosingThatNeverShowsIsGivenUp(t *testing.T) {
 		require.Equal(t, plan.Away, w.position(boundary), "it has a new order")
 	}
 }
+
+func TestASwitchThatIsBarredWithItsLoadCutOffIsStranded(t *testing.T) {
+	bugtest.Open(t, "it has no alarm")
+	w := sharingALine(false)
+	w.members[boundary].lockOut()
+	w.play(t, "kill s2; ask s1; run 3ms; withdraw s1; run 12s")
+	require.Equal(t, node.Barred, w.view(t).Sites[1].Course.State)
+	require.True(t, w.view(t).Sites[1].Stranded, "it has no alarm")
+
+	w.play(t, "start s2; run 3s; ask s2; run 1s")
+	w.members[boundary].handle(plan.Open, false)
+	w.play(t, "ask s1; run 3ms; withdraw s1; run 12s")
+	require.Equal(t, []any{node.Barred, plan.Away}, []any{w.view(t).Sites[1].Course.State, w.position(tie)})
+	require.False(t, w.view(t).Sites[1].Stranded, "the other supplies its line")
+}

@@ -432,3 +432,27 @@ func TestASectionThatOpensUnseenVoidsItsOrder(t *testing.T) {
 		require.Equal(t, []plan.Position{plan.Open}, w.moves(boundary, 10*time.Second))
 	}
 }
+
+func TestOnlyItsOwnOpeningExcusesOpenSwitchgearForGoingUnread(t *testing.T) {
+	bugtest.Open(t, "it closed after the visit")
+	for write, trouble := range map[string]func(*gear){
+		"has shown":  func(*gear) {},
+		"is refused": func(g *gear) { g.stuck = true },
+		"is ignored": func(g *gear) { g.tripsFree = true },
+	} {
+		w := withTie()
+		m := w.members[boundary]
+		m.machine, m.gear.command = site.StartSwitch(w.now, m.config(), site.SpecOf(w.plan, 1), 10*time.Second, &m.gear), nil
+		for w.play(t, "run 11s; ask s1"); w.position(boundary) == plan.Home; {
+			w.run(tick)
+		}
+		for trouble(&m.gear); write != "has shown" && (m.gear.command == nil || !m.gear.command.Move); {
+			w.run(tick)
+		}
+		w.run(tick)
+		m.gear.lag = time.Hour
+		w.run(8 * time.Second)
+		m.gear.lag, m.gear.stuck, m.gear.tripsFree = 0, false, false
+		require.NotContains(t, w.moves(boundary, 5*time.Second), plan.Away, "its last write %s: it closed after the visit", write)
+	}
+}
