@@ -344,7 +344,6 @@ func TestAClosingThatNeverShowsIsGivenUp(t *testing.T) {
 }
 
 func TestASwitchThatIsBarredWithItsLoadCutOffIsStranded(t *testing.T) {
-	bugtest.Open(t, "it has no alarm")
 	w := sharingALine(false)
 	w.members[boundary].lockOut()
 	w.play(t, "kill s2; ask s1; run 3ms; withdraw s1; run 12s")

@@ -434,7 +434,6 @@ func TestASectionThatOpensUnseenVoidsItsOrder(t *testing.T) {
 }
 
 func TestOnlyItsOwnOpeningExcusesOpenSwitchgearForGoingUnread(t *testing.T) {
-	bugtest.Open(t, "it closed after the visit")
 	for write, trouble := range map[string]func(*gear){
 		"has shown":  func(*gear) {},
 		"is refused": func(g *gear) { g.stuck = true },

@@ -27,8 +27,8 @@ func (s *siteState) leavesOpen() bool {
 const longestOpen = 10 * time.Second
 
 // stranded reports whether switchgear has cut its load off, and is not closing. One that a leader finds open may have been so for any time.
-func (s *siteState) stranded(now node.Time) bool {
-	waits := s.course.State.Ordered() || s.course.State == node.Returning
+func (l *leader) stranded(now node.Time, s *siteState) bool {
+	waits := s.course.State.Ordered() || s.course.State == node.Returning || s.course.State == node.Barred && !l.anyOther(s, (*siteState).inForce)
 	return waits && s.geared() && s.standing.Position == plan.Open && (s.openedAt == 0 || now > s.openedAt+longestOpen)
 }
 

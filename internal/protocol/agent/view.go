@@ -136,7 +136,7 @@ func (l *leader) describe(now node.Time, view *wire.View) {
 		view.Sites = append(view.Sites, wire.SiteView{
 			Saved: s.saved, Cap: l.cap(now, s), Promise: max(0, s.promised-now),
 			Position: s.standing.Position, Positioned: s.answered && s.report.Seq > 0, Declines: l.wouldDecline(s), MayClose: l.mayClose(s),
-			Course: s.course, Stranded: s.stranded(now),
+			Course: s.course, Stranded: l.stranded(now, s),
 		})
 	}
 }

@@ -48,8 +48,10 @@ type gear struct {
 	spoilt bool
 	// unaided is set while it is on its way home from away.
 	unaided bool
-	// gap says that the switchgear had gone unread for too long before the last reading, and lapsed that no write of the node's explains that.
+	// gap says that the switchgear had gone unread for too long before the last reading, and lapsed that no opening of the node's explains that.
 	gap, lapsed bool
+	// opensBy is when that opening's travel, in which no position shows, was over or will be.
+	opensBy node.Time
 	// latching is when a controller that went away by itself will have set its request.
 	latching node.Time
 	// unpermitted is set from when it is found Away until every zone permits that.
@@ -102,7 +104,9 @@ func (s Switch) Answered(now node.Time, a device.SwitchAnswer) {
 	g.pending = false
 	if g.command.Writes() && a.Outcome != device.Refused {
 		g.moving, g.quietUntil = g.command, now+node.AtMost(g.write)
-		if g.command.Move && g.command.To != plan.Open {
+		if g.command.Move && g.command.To == plan.Open {
+			g.opensBy = g.written + node.AtMost(g.write)
+		} else if g.command.Move {
 			g.closings++
 		}
 	}
@@ -113,7 +117,10 @@ func (s Switch) Answered(now node.Time, a device.SwitchAnswer) {
 	if g.moving.Shown(*a.Reading) && !a.Reading.Local {
 		g.quietUntil = min(g.quietUntil, g.sent)
 	}
-	g.gap, g.lapsed = now > g.freshUntil()+watchInterval, now > g.freshUntil()+watchInterval+g.travel()
+	g.gap, g.lapsed = now > g.freshUntil()+watchInterval, now > g.freshUntil()+watchInterval+max(0, g.opensBy-g.readAt)
+	if a.Reading.Position == plan.Open {
+		g.opensBy = min(g.opensBy, now)
+	}
 	g.known, g.readAt, g.usual = g.sent >= g.quietUntil, g.sent, min(now-g.sent, 2*g.usual+retryInterval)
 	if s.stand(now, *a.Reading); g.known {
 		g.moving = device.SwitchCommand{}
@@ -122,14 +129,6 @@ func (s Switch) Answered(now node.Time, a device.SwitchAnswer) {
 
 // freshUntil is the last time at which a write may be sent on the reading.
 func (g *gear) freshUntil() node.Time { return g.readAt + freshFor + 4*g.usual }
-
-// travel is how much later than the last reading the next may be, for a move of the node's in which no position shows.
-func (g *gear) travel() time.Duration {
-	if !g.moving.Writes() && g.written < g.readAt {
-		return 0
-	}
-	return max(0, g.written+node.AtMost(g.write)-g.readAt)
-}
 
 // age gives up a reading that should have been replaced by now, as after a pause.
 func (g *gear) age(now node.Time) {
