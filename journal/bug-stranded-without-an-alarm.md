@@ -6,8 +6,8 @@
 
 **Cause.** Alarms went by the switch's state, which was an ordinary one.
 
-**Fix.** The leader flags switchgear that has stood open with an order for 10 s, whatever holds it up, unless another switch is in force and may supply its line. A new leader flags one that it finds open at once, so an election clears no alarm.
+**Fix.** The leader flags switchgear that has stood open with an order for 10 s, whatever holds it up, unless another switch is in force and may supply its line. So it does one that falls silent for as long with an order to open. A new leader flags one that it finds open at once, so an election clears no alarm.
 
-**Tests.** `TestSwitchgearThatRefusesToCloseRaisesAnAlarm` and `TestASwitchThatIsBarredWithItsLoadCutOffIsStranded`.
+**Tests.** `TestSwitchgearThatRefusesToCloseRaisesAnAlarm`, `TestASwitchWhoseGatewayDiesAsItOpensIsStranded` and `TestASwitchThatIsBarredWithItsLoadCutOffIsStranded`.
 
 **Cost.** An election in the middle of a sound move raises the alarm until the switch closes.

@@ -356,3 +356,20 @@ func TestASwitchThatIsBarredWithItsLoadCutOffIsStranded(t *testing.T) {
 	require.Equal(t, []any{node.Barred, plan.Away}, []any{w.view(t).Sites[1].Course.State, w.position(tie)})
 	require.False(t, w.view(t).Sites[1].Stranded, "the other supplies its line")
 }
+
+func TestASwitchWhoseGatewayDiesAsItOpensIsStranded(t *testing.T) {
+	for _, order := range []string{"ask s1", "ask s1; run 1s; withdraw s1"} {
+		w := withTie()
+		m := w.members[boundary]
+		w.play(t, order)
+		m.gear.moving = func(plan.Position) { m.cut = true }
+		w.play(t, "run 1s; kill s1; run 1s")
+		require.Equal(t, plan.Open, w.position(boundary))
+		require.NotEqual(t, plan.Open, w.view(t).Sites[1].Position, "the zone has not heard")
+		require.False(t, w.view(t).Sites[1].Stranded)
+		for _, then := range []string{"run 12s", "kill leader; run 2s"} {
+			w.play(t, then)
+			require.True(t, w.view(t).Sites[1].Stranded, "%s; %s", order, then)
+		}
+	}
+}

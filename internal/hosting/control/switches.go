@@ -60,6 +60,8 @@ func (z *zone) stopped() (notices []Notice) {
 		switch name, course := z.plan.Sites[i].Name, heard.Course; {
 		case course.State == node.Halted && course.Reason == 0:
 			notices = append(notices, Notice{"alarm", name + " was opened by its protection or a person, and stays open until it is withdrawn or asked for"})
+		case heard.Stranded && heard.Position != plan.Open:
+			notices = append(notices, Notice{"alarm", name + " may have cut its load off: it had an order to move, and its gateway is not heard or cannot read it"})
 		case heard.Stranded && course.State == node.Barred:
 			notices = append(notices, Notice{"alarm", barred(&z.plan.Sites[i], positions[heard.Position], z)})
 		case heard.Stranded:

@@ -26,10 +26,13 @@ func (s *siteState) leavesOpen() bool {
 // longestOpen is how long switchgear may stand open on its way, before that needs attention.
 const longestOpen = 10 * time.Second
 
-// stranded reports whether switchgear has cut its load off, and is not closing. One that a leader finds open may have been so for any time.
+// stranded reports whether switchgear has, or may have, cut its load off, and is not closing. One that a leader finds open may have been so for any time.
 func (l *leader) stranded(now node.Time, s *siteState) bool {
 	waits := s.course.State.Ordered() || s.course.State == node.Returning || s.course.State == node.Barred && !l.anyOther(s, (*siteState).inForce)
-	return waits && s.geared() && s.standing.Position == plan.Open && (s.openedAt == 0 || now > s.openedAt+longestOpen)
+	if s.standing.Position != plan.Open { // it says nothing while it travels
+		return waits && s.geared() && l.isolates(s) && s.awaited && (s.heardOf == 0 || now > s.askedAt+longestOpen)
+	}
+	return waits && s.geared() && (s.openedAt == 0 || now > s.openedAt+longestOpen)
 }
 
 // keepsOpen reports whether a switch needs its line to stay open. One that follows another leaves that to the other.
