@@ -225,3 +225,20 @@ func TestHoldsThat253d071StoredCarryOver(t *testing.T) {
 	require.Equal(t, wire.Taken, c.release(bo.ID, "Bo", false))
 	require.Equal(t, []wire.Hold{tailHold}, c.give(wire.Ask{}).Holds)
 }
+
+func TestAViewSaysWhileAnothersOrderIsBeingSaved(t *testing.T) {
+	w := newWorld(3)
+	w.members[w.aliases["follower1"]].sync, w.members[w.aliases["follower2"]].sync = 300*tick, 300*tick
+	c, reader := w.clerk(t, 0), w.clerk(t, 2)
+	c.Start(c.Order(w.agents(), wire.Ask{Passes: []wire.Pass{{Digest: 7}}}, func(*wire.View) {}))
+	for _, wait := range []time.Duration{50 * tick, time.Second} {
+		w.run(wait)
+		var view *wire.View
+		reader.play(&operator.Request{To: []node.ID{w.leader}, Message: new(wire.Ask), Until: node.Never, Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
+			view = body.(*wire.View)
+			return true
+		}}, func() bool { return view != nil })
+		require.Equal(t, wait < time.Second, view.Ordering)
+		require.Equal(t, view.Ordering, view.Relays[0].Pass != 7)
+	}
+}

@@ -29,8 +29,11 @@ func (p *continuity) notePasses(order *wire.Ask) {
 }
 
 // unorderedPasses returns a removal for each pass that has come into a log between two views with no order.
-// A relay's first may be from an earlier life of the client.
+// A relay's first may be from an earlier life of the client, and so may any if an order was being saved before this life had one certified.
 func (p *continuity) unorderedPasses(before, view *wire.View) (removals []wire.Pass) {
+	if before.Ordering && before.Ordered == 0 {
+		return nil
+	}
 	for r := range view.Relays {
 		was, is := &before.Relays[r], &view.Relays[r]
 		if is.Pass != 0 && is.Pass != was.Pass && (was.HadPass || was.Pass != 0) && p.passOrders[r] <= before.Ordered {

@@ -73,6 +73,9 @@ func (z *zone) relay(now time.Time, r int, live bool) Relay {
 	}
 	if word.Stay != 0 {
 		relay.Group, relay.Since = new(word.Group), word.since.UTC()
+		if word.Mover != node.ByGrant && word.Mover != node.ByFallback { // as in the record, a reading stands for a guess
+			relay.Since = relay.Since.Add(word.Unwatched)
+		}
 	}
 	if word.Stay != 0 && word.Group < relay.Default && !heard.Local {
 		relay.LeaseS = z.left(now, heard.Lease)

@@ -153,3 +153,15 @@ func TestALogThatLacksAnOrderIsSeenAndOneThatHasThemAllIsNot(t *testing.T) {
 		require.Equal(t, c.wentBack, z.wentBack, name)
 	}
 }
+
+func TestAPassThatTheAPIsLastLifeOrderedShowsNoOldLog(t *testing.T) {
+	for _, c := range []struct {
+		before wire.View
+		old    bool
+	}{{wire.View{Ordering: true}, false}, {wire.View{}, true}, {wire.View{Ordering: true, Ordered: 1}, true}} {
+		z := newZone(&plan.Zone{Agents: 3}, newLog(1), time.Now())
+		c.before.Relays = []wire.RelayView{{HadPass: true}}
+		z.checkLog(&c.before, &wire.View{Term: 1, Ordered: c.before.Ordered, Relays: []wire.RelayView{{Pass: 7}}})
+		require.Equal(t, c.old, z.copied.Forked)
+	}
+}

@@ -80,7 +80,7 @@ func Gather(relay node.ID, at time.Time, tour func(search []byte) ([]byte, error
 	word := q.Latest.Confirmed
 	stay := Stay{Group: word.Group, Since: word.Since, MovedBy: word.By}
 	// A move that nobody saw has only an estimated time, which an answer with no doubt must not give.
-	if (word.By == ByUnknown || word.By == ByOutside) && word.From.After(word.Since) && !word.From.After(at) {
+	if slices.Contains([]string{ByUnknown, ByOutside, ByPerson}, word.By) && word.From.After(word.Since) && !word.From.After(at) {
 		stay.Since = word.From
 	}
 	for _, doubt := range q.doubts() {

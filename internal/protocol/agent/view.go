@@ -127,7 +127,7 @@ func (l *leader) describe(now node.Time, view *wire.View) {
 	view.Count, view.Print = l.saved.Notes.Count(), l.saved.Notes.Print()
 	view.Modes, view.Phased = l.saved.Modes, now-l.phased
 	view.CutOff = l.replica.CutOff(now)
-	view.AllRead = l.allRead(now)
+	view.AllRead, view.Ordering = l.allRead(now), !slices.Equal(l.desk.orders, l.saved.Orders)
 	for r := range l.relays {
 		view.Relays = append(view.Relays, l.describeRelay(now, r))
 	}

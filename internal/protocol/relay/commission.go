@@ -221,20 +221,23 @@ func (c commissioning) powersUp() error {
 	}
 	c.CyclePower()
 	gone, missed, stored := node.Never, node.Never, false
+	// A doubt may be the relay's own, so pulses go on through one, or its timer would pass for a power-up.
+	doubted, silent, pulsed := false, false, false
 	for end := c.Now() + benchPatience; c.Now() < end; c.SleepUntil(c.Now() + retryInterval) {
 		op, at := device.Pulse, c.Now()
-		if gone != node.Never {
+		if gone != node.Never && !doubted {
 			op = device.Read
 		}
 		answer := c.Do(device.Command{Op: op, By: node.Never})
 		switch r, now, awayAt := answer.Reading, c.Now(), c.AwayAt(missed); {
 		case r == nil:
-			gone, missed = min(gone, at), at
+			gone, missed, doubted = min(gone, at), at, answer.Doubt != device.NoDoubt
+			silent, pulsed = silent || !doubted, pulsed || op == device.Pulse && answer.Outcome == device.Done
 		case gone == node.Never && r.Group == 1:
 			stored = answer.Outcome != device.Done
 		case stored:
 			return errStored
-		case gone != node.Never && c.StayedUp():
+		case gone != node.Never && (pulsed && !silent && r.Group == 1 || c.StayedUp()):
 			return errNotCut
 		case r.Group != c.Default:
 			return fmt.Errorf("the relay came up on group %d and not %d", r.Group, c.Default)

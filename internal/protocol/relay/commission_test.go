@@ -232,3 +232,19 @@ func TestAConverterWhoseStoreExpiresGetsNoPass(t *testing.T) {
 		require.ErrorContains(t, commission(keeps), "stored")
 	}
 }
+
+// doubtedBench is a relay that takes writes and gives no reading for a while, each time that its power is to be cut.
+type doubtedBench struct{ unpluggedBench }
+
+func (b doubtedBench) Do(command device.Command) device.Answer {
+	answer := b.modelBench.Do(command)
+	if b.Now() < *b.backAt {
+		answer.Reading, answer.Doubt = nil, device.OutOfService
+	}
+	return answer
+}
+
+func TestASpellOfDoubtDoesNotPassForAPowerCut(t *testing.T) {
+	b := doubtedBench{unpluggedBench{modelBench: newModelBench(true, 5*time.Second), backAt: new(node.Time)}}
+	require.ErrorIs(t, Commission(threeGroups, b, func(string) {}), errNotCut)
+}

@@ -91,17 +91,21 @@ func mayHaveStrayed(now node.Time, s *state, reading *device.Reading) bool {
 // moverOf says who moved a device onto a group that the state has yet to take in.
 func moverOf(now node.Time, s *state, reading *device.Reading) node.Mover {
 	written := s.selecting() && reading.Group == s.write.Group
+	person, gap := node.ByPerson, now-s.asked
+	if !s.readable || gap > longestUnwatched || s.spec.leases(s.Group) && reading.Group == s.spec.Default && gap >= node.AtLeast(s.spec.Timeout) {
+		person = node.Found // it may have moved before or after their visit
+	}
 	switch {
 	case !s.started:
 		return node.Found
 	case reading.Local:
-		return node.ByPerson
+		return person
 	case written && s.write.cause == node.CauseGrant:
 		return node.ByGrant
 	case written:
 		return node.ByFallback
 	case s.Local: // it was handed back between two readings
-		return node.ByPerson
+		return person
 	case s.spec.leases(s.Group) && reading.Group == s.spec.Default && now >= s.pulsed+node.AtLeast(s.spec.Timeout):
 		if !s.readable { // it may have restarted instead
 			return node.Found

@@ -126,3 +126,23 @@ func TestAFallbackThatIsReadLateIsDatedByTheDevicesTimer(t *testing.T) {
 	w.readAfter(4*time.Second, 3)
 	require.Equal(t, fell, w.present.since)
 }
+
+func TestAMoveThatNoReadingSawIsNotPutDownToAPerson(t *testing.T) {
+	for _, visit := range [][2]device.Reading{{{Group: 3}, {Group: 2, Local: true}}, {{Group: 2, Local: true}, {Group: 3}}} {
+		for unread, want := range map[bool]node.Mover{false: node.ByPerson, true: node.Found} {
+			w := newWatcher()
+			w.readAfter(100*ms, 3)
+			for i, reading := range visit {
+				if w.now += 100 * ms; unread && i > 0 {
+					w.read(w.now)
+					w.answered(w.now, device.Answer{})
+					w.now += 20 * time.Second
+				}
+				w.read(w.now)
+				w.watch(w.now+ms, &w.state, &reading, 1)
+				w.answer(device.Done, reading)
+			}
+			require.Equal(t, want, w.present.mover, visit)
+		}
+	}
+}

@@ -150,6 +150,8 @@ type View struct {
 	Phased time.Duration
 	// AllRead says, while the mode is unknown, that the zone waits for no device and for no word on a bypass.
 	AllRead bool
+	// Ordering says that the leader has taken an order, of anyone's, that is not certified yet.
+	Ordering bool
 	// Read is that of an Ask, and says that no other agent had been elected when that arrived.
 	Read uint64
 	// Now is the agent's clock.
@@ -273,7 +275,7 @@ func (m *View) MayClose() bool {
 func (m *View) Fields(c *codec.Codec) {
 	kindView.fields(c)
 	codec.Whole(c, &m.Term)
-	codec.Flags(c, &m.Recovered, &m.DiskFailing, &m.Missed, &m.Declined, &m.AllRead)
+	codec.Flags(c, &m.Recovered, &m.DiskFailing, &m.Missed, &m.Declined, &m.AllRead, &m.Ordering)
 	Modes(c, &m.Modes)
 	codec.Whole(c, &m.Phased)
 	codec.Whole(c, &m.Now)
