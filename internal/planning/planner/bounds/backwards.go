@@ -15,8 +15,10 @@ import (
 // imbalance, what a grounding source returns on a healthy phase, or a weak fault's current that sites turn.
 func (t *topology) addBackwards(most *[2]float64, section int, sites *sympathy) {
 	factor := guard * t.rise(&t.sections[section])
-	for _, p := range t.placesAhead(section) {
-		ohm := t.impedance(p)
+	for i, p := range t.placesAhead(section) {
+		// One bank stands for all, whose impedances have other angles, and sites behind them turn their currents further.
+		const sin15 = 0.26
+		ohm, spread := t.impedance(p), sin15*float64(min(i, 1))
 		for _, p.Type = range t.typesAt(p) {
 			for _, share := range [...]float64{0, 0.3, 1, 2, 3, 4.5, 6.5, 10, 15, 30, 100, 300} {
 				p.Ohm = share * ohm
@@ -24,7 +26,7 @@ func (t *topology) addBackwards(most *[2]float64, section int, sites *sympathy) 
 					linear := p.solve(solver)
 					sees, onward := linear.Phasors(t.tree.Sections[section].Relay), t.onward(section, linear)
 					for _, z := range relative(onward, sees.Prefault) {
-						most[study.Phase] = max(most[study.Phase], guard*sites.backwardsA(z))
+						most[study.Phase] = max(most[study.Phase], guard*sites.backwardsA(z, spread))
 					}
 					z := onward.residual() * cmplx.Conj(direction(phases(sees.Prefault).minus(sees.V).residual()))
 					if nearlyForward(-z, sites.slackA[study.Ground]) || slices.Contains(t.uneven, p.bus) && !p.Type.Grounded() {
@@ -64,11 +66,9 @@ func (t *topology) placesAhead(section int) []place {
 	return places
 }
 
-// backwardsA is the size of a current once sites have made it reverse, or 0 if they cannot.
-func (s *sympathy) backwardsA(z complex128) float64 {
-	// A few places stand for all, whose impedances have other angles, and sites there turn their currents further.
-	const sin15 = 0.26
-	slackA := sin15 * protection.Magnitude(z)
+// backwardsA is the size of a current once sites have made it reverse, or 0 if they cannot. Spread is the sine of an angle that it may be out by.
+func (s *sympathy) backwardsA(z complex128, spread float64) float64 {
+	slackA := spread * protection.Magnitude(z)
 	z -= complex(max(0, min(s.exportA+s.outputA, math.Sqrt2*inside(z))), 0)
 	if left := max(0, inside(z)-slackA); left <= s.otherA+1e-6 {
 		return protection.Magnitude(z) + math.Sqrt(max(0, s.otherA*s.otherA-left*left))
