@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -195,4 +196,16 @@ func TestAWireMustStandTheShotsOfARecloserBeyondIt(t *testing.T) {
 	require.ErrorContains(t, err, "R2, group 1, lets a fault damage conductor cable")
 	g.Relays[1].OpenS = nil
 	planned(t, g, planner.Leases)
+}
+
+func TestTheLowestGroundPickupThatIsProvenRidesANeighboursFaultInPartSun(t *testing.T) {
+	bugtest.Open(t, "A2 trips")
+	g := small(t, "solar-on-each-phase")
+	for amps := 60; amps < 300; amps += 4 {
+		if p, err := verified(t, g, definite("A1", 0.8, 450, 400)+definite("A2", 0.2, 300, amps)); err == nil {
+			require.Empty(t, search(t, g, p, 20_000).Findings)
+			return
+		}
+	}
+	t.Fatal("no pickup is proven")
 }
