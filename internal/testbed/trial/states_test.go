@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -199,7 +198,6 @@ func TestAWireMustStandTheShotsOfARecloserBeyondIt(t *testing.T) {
 }
 
 func TestTheLowestGroundPickupThatIsProvenRidesANeighboursFaultInPartSun(t *testing.T) {
-	bugtest.Open(t, "A2 trips")
 	g := small(t, "solar-on-each-phase")
 	for amps := 60; amps < 300; amps += 4 {
 		if p, err := verified(t, g, definite("A1", 0.8, 450, 400)+definite("A2", 0.2, 300, amps)); err == nil {

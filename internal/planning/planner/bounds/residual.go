@@ -198,7 +198,7 @@ func (t *topology) addSiteResiduals(ground *sum, section int, sites []int) {
 	}
 	if togetherA := t.togetherA(gains) + 0.01*float64(len(sites)); togetherA < worthSaving*totalA {
 		clear(ground.sites)
-		ground.base += togetherA
+		ground.addSites(togetherA)
 	}
 }
 

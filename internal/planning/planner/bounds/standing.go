@@ -25,12 +25,11 @@ func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
 	sub, directional := &t.sections[section], t.directional(section)
 	phase, ground := t.drawn(section, sub, directional)
 	ground.base = max(ground.base, leastGroundShare*sub.load.largest()/study.Security)
-	returnedA := sub.foreign.sitesA
 	either := phase
 	if directional {
 		either, _ = t.drawn(section, sub, false)
 	}
-	seen := sympathy{loadA: swell * either.base, slackA: [2]float64{study.Ground: ground.most() - ground.base + returnedA}}
+	seen := sympathy{loadA: swell * either.base, slackA: [2]float64{study.Ground: ground.most() - ground.base + ground.sitesA}}
 	for _, i := range sub.sites {
 		site, amps := t.site(i), limitA(t.site(i), t.kv(section))
 		if site.Rotating() {
@@ -70,10 +69,10 @@ func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
 				backfeed.sites[i] = atEveryLevel(limitA(t.site(i), t.kv(section)))
 			}
 		}
-		return [2]*sum{merge([]*sum{either.atLeast(0), backfeed}), ground.atLeast(seen.any[study.Ground] + returnedA)}
+		return [2]*sum{merge([]*sum{either.atLeast(0), backfeed}), ground.atLeast(seen.any[study.Ground])}
 	}
 	onward := func(seen *sympathy) [2]*sum {
-		return [2]*sum{merge([]*sum{phase.atLeast(seen.onward[study.Phase]), t.newSum(seen.fedA)}), ground.atLeast(seen.onward[study.Ground] + returnedA)}
+		return [2]*sum{merge([]*sum{phase.atLeast(seen.onward[study.Phase]), t.newSum(seen.fedA)}), ground.atLeast(seen.onward[study.Ground])}
 	}
 	t.afterwards(func() {
 		if directional {
@@ -135,7 +134,7 @@ func (t *topology) drawn(section int, sub *subtree, directional bool) (phase, gr
 	imbalanceA += t.apartA(sub, imbalanceA, 1) + sub.foreign.strayA
 	phase, ground = t.newSum(loadA+sub.foreign.phaseA()), t.newSum(guard*t.rise(sub)*imbalanceA)
 	t.addSiteResiduals(ground, section, sub.sites)
-	ground.base += sub.foreign.sitesA
+	ground.addSites(sub.foreign.sitesA)
 
 	var exportA, supportA, chargingA float64
 	for _, i := range sub.sites {

@@ -13,6 +13,8 @@ import (
 type sum struct {
 	base  float64
 	sites [][study.Levels]float64
+	// sitesA is the part of base that stands for sites with no terms.
+	sitesA float64
 }
 
 func (t *topology) newSum(base float64) *sum {
@@ -53,7 +55,7 @@ func (t *topology) bound(section int, s *sum) *study.Bound {
 const mostA = 1e8
 
 func (s *sum) add(other *sum) {
-	s.base += other.base
+	s.base, s.sitesA = s.base+other.base, s.sitesA+other.sitesA
 	for i := range s.sites {
 		for level := range s.sites[i] {
 			s.sites[i][level] += other.sites[i][level]
@@ -91,5 +93,10 @@ func merge(sums []*sum) *sum {
 	return merged
 }
 
-// atLeast returns a copy whose base is no lower than some amps.
-func (s *sum) atLeast(amps float64) *sum { return &sum{max(s.base, amps), slices.Clone(s.sites)} }
+// addSites counts some sites in the base, whatever their caps.
+func (s *sum) addSites(amps float64) { s.base, s.sitesA = s.base+amps, s.sitesA+amps }
+
+// atLeast returns a copy that is no lower than some amps before its sites are added.
+func (s *sum) atLeast(amps float64) *sum {
+	return &sum{max(s.base, amps+s.sitesA), slices.Clone(s.sites), s.sitesA}
+}

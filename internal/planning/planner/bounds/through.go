@@ -75,7 +75,8 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 	t.withEachMachineSet(backup, solve)
 	t.withEachLoss(primary, backup, solve)
 	t.afterwards(func() {
-		excess[study.Ground].base += guard*t.rise(between)*apart.strayA + apart.sitesA
+		excess[study.Ground].base += guard * t.rise(between) * apart.strayA
+		excess[study.Ground].addSites(apart.sitesA)
 		for kind := range peaks {
 			if len(peaks[kind].sums) == 0 {
 				continue
@@ -116,7 +117,7 @@ func (t *topology) link(primary, backup int, p *peak, excess, below *sum) study.
 	against := t.against(primary, backup, p.kind)
 	ratio := math.Ceil(max(p.ratio[against], t.kv(primary)/t.kv(backup))*1e3-1e-3) / 1e3
 	for _, pair := range p.loaded {
-		excess.base = max(excess.base, guard*t.rise(&t.sections[backup])*(pair.backupA-ratio*pair.primaryA[against]))
+		excess.base = max(excess.base, excess.sitesA+guard*t.rise(&t.sections[backup])*(pair.backupA-ratio*pair.primaryA[against]))
 	}
 	// The residual of what hangs below passes a primary of several phases without adding to the faulted one.
 	// And sites below it take from its phase current, but not from the residual.
