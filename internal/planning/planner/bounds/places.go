@@ -97,6 +97,9 @@ func (t *topology) placesBehind(section int) []place {
 			places = append(places, place{bus: bus})
 		}
 	}
+	if fed {
+		places = append(places, t.atReactors(section)...)
+	}
 	// Just beyond a series capacitor, a fault can pull the busbar further than one on the busbar does.
 	places = append(places, endsOf(slices.DeleteFunc(slices.Clone(t.sections[t.root(section)].compensated), func(line int) bool {
 		return slices.Contains(t.sections[section].compensated, line)
@@ -105,6 +108,20 @@ func (t *topology) placesBehind(section int) []place {
 	for bus := near; !fed && t.tree.OfBus(bus) != t.root(section); bus = t.wiring.Feed(bus).Parent {
 		if t.wiring.Feed(bus).Transformer != grid.None {
 			places = append(places, place{bus: bus})
+		}
+	}
+	return places
+}
+
+// atReactors are the ends of the series reactors that are not below a relay. A fault there turns the voltages as no resistance does.
+func (t *topology) atReactors(section int) (places []place) {
+	const leastRatio, leastOhm = 8, 0.05
+	for _, index := range t.Part.Lines {
+		line := &t.g.Lines[index]
+		wire, at := &t.g.Conductors[line.Conductor], t.tree.OfLine(index)
+		if x := wire.XOhmPerKm[0][0]; x > leastRatio*wire.ROhmPerKm[0][0] && x*line.LengthKm > leastOhm &&
+			at != grid.None && t.root(at) == t.root(section) && !t.below(at, section) && !t.secondary[line.From] {
+			places = append(places, endsOf([]int{index})...)
 		}
 	}
 	return places

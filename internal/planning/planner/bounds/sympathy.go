@@ -36,10 +36,10 @@ func (t *topology) addSympathy(seen *sympathy, section int, p place, lasting boo
 	blurred := t.lacksPhases(section) && t.blurredA(section) > 0
 	note := func(kind study.Kind, amps span, polarising complex128) {
 		some := amps.over(&t.g.Limits)
-		// Load can outweigh capacitors and turn a residual reverse. It is largest just before it does.
+		// Load can outweigh capacitors and turn a residual reverse. It is largest just before it does, which an open device can bring below the least load.
 		edge := some[0]
-		if from, to := inside(some[0]*cmplx.Conj(polarising)), inside(some[2]*cmplx.Conj(polarising)); from*to < 0 {
-			edge += scaled(some[2]-some[0], from/(from-to))
+		if from, to := inside(amps[0]*cmplx.Conj(polarising)), inside(amps[1]*cmplx.Conj(polarising)); from*to < 0 {
+			edge = amps[0] + scaled(amps[1]-amps[0], from/(from-to))
 		}
 		for i, z := range [...]complex128{some[0], some[1], some[2], amps[0], edge} {
 			// With no load at all the voltage has risen already, and only what is more than load counts.
@@ -106,22 +106,28 @@ func (t *topology) addSympathy(seen *sympathy, section int, p place, lasting boo
 	}
 }
 
-// addAbsorbed allows for the inverters elsewhere that drive current into the machines below a relay, where that is more than lifted allows for.
+// addAbsorbed allows for the sites elsewhere that drive current into the machines below a relay, where that is more than lifted allows for.
 func (t *topology) addAbsorbed(seen *sympathy, section int, linear *fault.Linear, wider float64) {
 	below := func(i int) bool { return slices.Contains(t.sections[section].sites, i) }
 	if !slices.ContainsFunc(t.running, below) {
 		return
 	}
-	at := &t.tree.Sections[section]
-	inverters := slices.DeleteFunc(slices.Clone(t.sections[t.root(section)].inverters), below)
-	gains, volts := t.gains(linear, at.Relay, inverters), linear.Phasors(at.Relay).Prefault
+	at, sign := &t.tree.Sections[section], 1.0
+	if at.Reversed {
+		sign = -1
+	}
+	others := slices.DeleteFunc(slices.Clone(t.injectors(section)), below)
+	gains, volts := t.gains(linear, at.Relay, others), linear.Phasors(at.Relay).Prefault
 	for phase, z := range t.onward(section, linear) {
 		amps, along := wider*protection.Magnitude(z), newCone(linear.Base(at.Relay)[phase], 0)
-		for _, i := range inverters {
+		// They can also turn it forward.
+		slackA, inward := seen.slackA[study.Phase], newCone(scaled(volts[phase]*(1-1i), sign), 0)
+		for _, i := range others {
 			amps += t.push(i, gains[i][phase], along) * injectedA(t.site(i))
+			slackA += t.push(i, gains[i][phase], inward) * injectedA(t.site(i))
 		}
 		seen.any[study.Phase] = max(seen.any[study.Phase], amps/lifted)
-		if nearlyForward(z*cmplx.Conj(direction(volts[phase])), seen.slackA[study.Phase]) {
+		if nearlyForward(z*cmplx.Conj(direction(volts[phase])), slackA) {
 			seen.fedA = max(seen.fedA, amps/lifted)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
@@ -14,7 +13,6 @@ import (
 
 // In each of these a neighbour's fault once gave a relay more than the least pickup that was proven.
 func TestARelayIsProvenAgainstAllThatItSeesOfANeighboursFault(t *testing.T) {
-	bugtest.Open(t, "is not less than")
 	off, idle, full := fault.SiteState{}, fault.SiteState{Connected: true}, fault.SiteState{Connected: true, Output: 1}
 	for name, c := range map[string]struct {
 		relay int

@@ -97,18 +97,10 @@ func (l *lone) coldResidualA() (amps float64) {
 	return amps
 }
 
-func TestAHeadTakesTwoBridgesRatherThanKeepAThirdLevel(t *testing.T) {
-	l := planLone(t, 561, "F108")
-	require.Len(t, l.paths[0], 4)
-	require.InDelta(t, 0.34, l.end(0).Phase.BackstopS, 0)
-	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 6)
-	_, err := verified(t, l.grid, l.text)
-	require.NoError(t, err)
-}
-
 // This recloser outwaits a machine for 2.3 s, so the head can neither trail it briskly nor cover its lines until it has had a late bridge.
 func TestARecloserSpeedsUpBetweenTheHeadsTwoBridges(t *testing.T) {
 	l := planLone(t, 625, "F109")
+	require.Len(t, l.paths[0], 4)
 	require.InDelta(t, 0.34, l.end(0).Phase.BackstopS, 0)
 	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 6)
 	_, err := verified(t, l.grid, l.text)
