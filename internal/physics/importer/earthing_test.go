@@ -23,3 +23,11 @@ func TestAnotherStrengthLeavesAnExternalGridsEarthing(t *testing.T) {
 		require.InEpsilon(t, is.X1Ohm, is.Outage.X1Ohm, 1e-4)
 	}
 }
+
+func TestAStrengthInPlaceOfAPlaceholderKeepsTheStatedRatio(t *testing.T) {
+	net := smallNet()
+	net["ext_grid"][0] = cells{"bus": 0, "s_sc_max_mva": 1e5, "rx_max": 0.1, "x0x_max": 3, "r0x0_max": 0.1}
+	g, _ := read(t, net.path(t), Options{Supplied: draft.Supplied{SourceMVA: 100}})
+	s := g.Sources[0]
+	require.InEpsilonSlice(t, []float64{3, 3}, []float64{s.X0Ohm / s.X1Ohm, s.R0Ohm / s.R1Ohm}, 1e-4)
+}

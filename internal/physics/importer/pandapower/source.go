@@ -33,7 +33,8 @@ func (s strength) at(kv, mva float64) (z1, z0 complex128) {
 	}
 	s.mva = mva
 	if z1, z0 = s.impedances(kv); earthing != 0 && s.zeroStated {
-		z0 = z1 + earthing
+		// A weaker source keeps its stated ratio too, which says nothing of a resistor.
+		z0 = complex(max(real(z1+earthing), min(real(z0), real(z1)*s.x0x)), max(imag(z1+earthing), imag(z0)))
 	}
 	return z1, z0
 }
