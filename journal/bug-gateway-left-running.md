@@ -15,6 +15,7 @@ A gateway knows that it has moved by a count that `deploy` keeps, or by an empty
 **Cost.** 5 s with no order after a move or the loss of a data folder. A plain restart and an upgrade cost nothing.
 
 **Left.** A move that `deploy` is not told of, with the data copied or on the plan of an earlier release, looks like a restart. So the manual still stops the old one first.
+`TestAGatewayThatMovesWithItsDataAndNoDeployEndsNoLeaseOfTheNew` is expected to fail.
 
 **Tests.** `TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew`, `TestAGatewayThatHasMovedStillEndsALeaseThatDeadLogicKeeps`.
 The first replaces a marked test that forbade any fallback, even one in order, of a head on which no relay relies. It moves a primary, and checks its pair.

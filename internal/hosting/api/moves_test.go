@@ -64,6 +64,17 @@ func (m *mover) moveTo(after int) {
 	m.open()
 }
 
+// readdress gives the gateway another address, with no word to deploy.
+func (m *mover) readdress() {
+	config, err := service.Load(m.files[m.id])
+	require.NoError(m.t, err)
+	was := netip.MustParseAddrPort(config.Listen)
+	moved := netip.AddrPortFrom(was.Addr().Next().Next(), was.Port())
+	config.Listen = moved.String()
+	require.NoError(m.t, config.Save(m.files[m.id]))
+	m.rename(m.id, moved.Addr().String())
+}
+
 // watch requires that the pair stays coordinated, and counts the looks that find the relay on its default.
 func (m *mover) watch(span time.Duration) (fallen int) {
 	for start := time.Now(); time.Since(start) < span; time.Sleep(5 * time.Millisecond) {
@@ -110,13 +121,7 @@ func TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew(t *testing.
 			require.Zero(m.t, m.watch(6*time.Second), "a restart is no move")
 		},
 		"with no deploy, as when a name gets another address": func(m *mover) {
-			config, err := service.Load(m.files[m.id])
-			require.NoError(m.t, err)
-			was := netip.MustParseAddrPort(config.Listen)
-			moved := netip.AddrPortFrom(was.Addr().Next().Next(), was.Port())
-			config.Listen = moved.String()
-			require.NoError(m.t, config.Save(m.files[m.id]))
-			m.rename(m.id, moved.Addr().String())
+			m.readdress()
 			m.takeOver(m.t.TempDir(), 0)
 		},
 	} {

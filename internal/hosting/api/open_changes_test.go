@@ -11,6 +11,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -51,5 +52,47 @@ func TestAMachineThatIsInstalledFromAnOlderFolderRefusesRevokedKeys(t *testing.T
 		c.start(head)
 		time.Sleep(20 * time.Second)
 		require.Equal(t, c.defaults()[0], c.groups()[0], "revoked keys lease it")
+	})
+}
+
+func TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup(t *testing.T) {
+	bugtest.Open(t, "it selected the old plan's default")
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, utility)
+		g, _ := utility()
+		next := without(g, "", "")
+		next.Relays[0].CTRatio *= 2
+		a.write(next)
+		a.give(0, "")
+		steps := a.open().Rollout.Steps
+		older := a.backUp(a.dir)
+		for _, step := range steps[:len(steps)-1] {
+			switch a.next(0, "--wait", "30s"); step.Action {
+			case deploy.StopAgents, deploy.LoadRelays:
+				a.stop(step.Nodes...)
+			case deploy.ChangeSites:
+				a.restart(append(step.Nodes, operator)...)
+			}
+		}
+		older()
+		a.open()
+		// Under the next plan, a number that was leased can be a default, which has no timer.
+		head := node.Relay(0, 0)
+		a.stop(head)
+		a.turn(head, "watchdog never-falls-back")
+		a.setAtPanel(head, 1)
+		a.restart(append(a.agents(), head)...)
+		time.Sleep(30 * time.Second)
+		require.Equal(t, plan.Group(1), a.groups()[0], "it selected the old plan's default")
+	})
+}
+
+func TestAGatewayThatMovesWithItsDataAndNoDeployEndsNoLeaseOfTheNew(t *testing.T) {
+	bugtest.Open(t, "it fell back under its backup")
+	inBubble(t, func(t *testing.T, w host.World) {
+		m, copied := moving(t, w), t.TempDir()
+		require.NoError(t, copyFolder(copied, m.data))
+		m.readdress()
+		m.takeOver(copied, 0)
 	})
 }
