@@ -52,7 +52,7 @@ func (t *movesTaken) take(view *wire.View) (moves []wire.Move, missed bool) {
 func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 	moves, missed := z.moved.take(z.view)
 	if missed && announce {
-		z.notable(Event{At: now, Kind: "missed", Text: "some switches went unseen; ask the record"})
+		z.announceUnseen(now)
 	}
 	for _, move := range moves {
 		if move.Relay >= len(z.words) {
@@ -84,6 +84,10 @@ func (z *zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 	}
 	slices.SortStableFunc(switched, func(a, b Event) int { return a.At.Compare(b.At) })
 	return switched
+}
+
+func (z *zone) announceUnseen(now time.Time) {
+	z.notable(Event{At: now, Kind: "missed", Text: "some switches went unseen; ask the record"})
 }
 
 // doubtOf gives every reason why a move may not have come at its time.

@@ -62,7 +62,7 @@ func (n *newest) begin(site int, tell *wire.Tell) codec.Value {
 func (n *newest) overtook(site int, status plan.Status) bool {
 	n.Lock()
 	defer n.Unlock()
-	return n.of[site].says.status != status
+	return n.of[site].status != status
 }
 
 // Fields implements codec.Value.

@@ -167,6 +167,10 @@ func (z *zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 	z.wake()
 	if z.stale {
 		z.notable(Event{At: now, Kind: "live", Epoch: view.Certificate.Epoch, Text: "a leader answers"})
+		// Switches are told afterwards, but not those before a first view.
+		if before == nil && slices.ContainsFunc(view.Moves, func(m wire.Move) bool { return m.Stay > 1 && a.origin.Add(m.Seen).After(z.heard) }) {
+			z.announceUnseen(now)
+		}
 	}
 	z.view, z.heard, z.stale = view, now, false
 	for i := range z.agents {

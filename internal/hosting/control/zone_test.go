@@ -165,3 +165,17 @@ func TestAPassThatTheAPIsLastLifeOrderedShowsNoOldLog(t *testing.T) {
 		require.Equal(t, c.old, z.copied.Forked)
 	}
 }
+
+func TestSwitchesBeforeALateFirstViewAreSaidToBeMissed(t *testing.T) {
+	for moved, want := range map[node.Time]bool{time.Second: false, 12 * time.Second: true} {
+		zero, log := time.Now(), newLog(1)
+		z := newZone(&plan.Zone{Agents: 3, Relays: []plan.Relay{{Ladder: make([]protection.Settings, 3)}}}, log, zero.Add(10*time.Second))
+		z.stale = true
+		z.hear(zero.Add(14*time.Second), 0, 0, &wire.View{
+			Term: 1, Read: 1, Now: 14 * time.Second, Certificate: &node.Certificate{Groups: []plan.Group{1}},
+			Relays: []wire.RelayView{{Group: 1}}, Moved: 1, Moves: []wire.Move{{Stay: 2, Group: 1, Seen: moved}},
+		}, 2)
+		page, _ := log.Read(Filter{})
+		require.Equal(t, want, slices.ContainsFunc(page.Events, func(e *Event) bool { return e.Kind == "missed" }))
+	}
+}
