@@ -15,3 +15,12 @@ In the last, the proof was right for the grid that it was given, and the test's 
 The same test noted that a new `daily=` or `like=` after a `Solve` dropped the earlier load. So did an edit of the shape. A load that had been negative lost its export with no note,
 or was refused if it was then disabled. Only assignments of power had been replayed for each solution. The script now keeps each object as each solution saw it, and a load's peak is worked out whole for each
 (`TestALoadCountsWithTheShapesAndPropertiesOfEachSolution`). An earlier export is named as left out, since nothing says what it feeds a fault (`TestALoadThatWasASourceInAnEarlierSolutionIsNamed`).
+
+## A test of that fix
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Shapes that were given after a base case made the spread 1, and a model lost its plan | Any change of shape was taken to put a load anywhere | The spread is worked out within each case, and the widest counts |
+| A `fixed` or `exempt` load on one phase, with a `Solve` at another `LoadMult`, tripped a proven ground element | All loads were taken to follow `LoadMult` | The status is part of a profile, and the range of `LoadMult` adds to the spread |
+
+Test: `TestTheSpreadIsTheWidestOfAnyOneSolution`.

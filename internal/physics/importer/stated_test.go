@@ -110,6 +110,19 @@ func TestALoadCountsWithTheShapesAndPropertiesOfEachSolution(t *testing.T) {
 	require.InDelta(t, 1, g.Limits.ProfileSpread, 1e-9)
 }
 
+func TestTheSpreadIsTheWidestOfAnyOneSolution(t *testing.T) {
+	const loads = "new load.a bus1=f.1 phases=1 kw=400;new load.b bus1=f.2 phases=1 kw=400;"
+	for script, want := range map[string]float64{
+		"solve;new loadshape.x npts=2 mult=(0.5 1);new loadshape.y npts=2 mult=(0.25 1);edit load.a daily=x;edit load.b daily=y": 0.25,
+		"edit load.a status=fixed;set loadmult=0.25;solve;set loadmult=1;solve":                                                  0.75,
+		"edit load.a status=exempt;set loadmult=2;solve;set loadmult=1":                                                          0.5,
+		"edit load.a status=fixed;solve":               0,
+		"set loadmult=0.25;solve;set loadmult=1;solve": 0,
+	} {
+		require.InDelta(t, want, scripted(t, loads+script, draft.Supplied{}).Limits.ProfileSpread, 1e-9, script)
+	}
+}
+
 func TestALoadThatWasASourceInAnEarlierSolutionIsNamed(t *testing.T) {
 	for script, loads := range map[string]int{"edit load.f kw=100": 1, "disable load.f": 0} {
 		g := scripted(t, "new load.f bus1=f kw=-400;solve;"+script, draft.Supplied{})

@@ -166,8 +166,8 @@ func changedParts(before, after *grid.Grid) (changed []*grid.Part, err error) {
 		if len(moved) > 1 {
 			return nil, fmt.Errorf("it adds or removes both %s and %s at the substation of %s: make those changes one at a time", moved[0], moved[1], name)
 		}
-		if name, moves := movedRelay(old, parts[i]); moves {
-			return nil, fmt.Errorf("it moves %s, and no plan covers the time in between: remove it with one amendment, and add it with another", name)
+		if err := checkPosts(old, parts[i]); err != nil {
+			return nil, err
 		}
 		changed = append(changed, old)
 	}
@@ -209,7 +209,11 @@ func (p post) is(other post) bool {
 	return p.near == other.near && (p.line == other.line || p.far == other.far)
 }
 
-func (p post) isIn(g *grid.Grid) bool {
+// isIn says whether a grid has this post apart from another. A bus of its name is enough, unless both stand on that.
+func (p post) isIn(g *grid.Grid, other post) bool {
+	if p.near != other.near {
+		return slices.ContainsFunc(g.Buses, func(bus grid.Bus) bool { return bus.Name == p.near })
+	}
 	for line := range g.Lines {
 		if p.is(postAt(g, line, false)) || p.is(postAt(g, line, true)) {
 			return true
@@ -218,8 +222,8 @@ func (p post) isIn(g *grid.Grid) bool {
 	return false
 }
 
-// movedRelay names a relay that a part has in another place. One whose line is only split or renamed has not left its post.
-func movedRelay(before, after *grid.Part) (name string, moves bool) {
+// checkPosts refuses a relay that a part has in another place. One whose line is only split or renamed has not left its post.
+func checkPosts(before, after *grid.Part) error {
 	for _, was := range before.Grid.Relays {
 		i := slices.IndexFunc(after.Grid.Relays, func(is grid.Relay) bool { return is.Name == was.Name })
 		if i < 0 || !slices.Contains(before.Feeders, was.Feeder) || !slices.Contains(after.Feeders, after.Grid.Relays[i].Feeder) {
@@ -227,9 +231,9 @@ func movedRelay(before, after *grid.Part) (name string, moves bool) {
 		}
 		is := &after.Grid.Relays[i]
 		from, to := postAt(before.Grid, was.Line, was.AtTo), postAt(after.Grid, is.Line, is.AtTo)
-		if is.Feeder != was.Feeder || !from.is(to) && (from.isIn(after.Grid) || to.isIn(before.Grid)) {
-			return was.Name, true
+		if is.Feeder != was.Feeder || !from.is(to) && (from.isIn(after.Grid, to) || to.isIn(before.Grid, from)) {
+			return fmt.Errorf("it moves %s, and no plan covers the time in between: remove it with one amendment, and add it with another", was.Name)
 		}
 	}
-	return "", false
+	return nil
 }

@@ -95,9 +95,22 @@ func TestAnAmendmentDoesNotMoveARelay(t *testing.T) {
 		func(_ *grid.Grid, r *grid.Relay) { r.Line = 8 },
 		func(_ *grid.Grid, r *grid.Relay) { r.Line, r.Feeder = 19, 1 },
 		func(_ *grid.Grid, r *grid.Relay) { r.AtTo = true },
+		func(g *grid.Grid, r *grid.Relay) { // half way along its line, and both halves get new names
+			first := &g.Lines[r.Line]
+			first.Name, first.LengthKm = first.Name+" near", first.LengthKm/2
+			second, pole := *first, g.Buses[first.To]
+			second.Name, pole.Name, first.To, second.From = "far", "pole", len(g.Buses), len(g.Buses)
+			r.Line, g.Lines, g.Buses = len(g.Lines), append(g.Lines, second), append(g.Buses, pole)
+		},
 	} {
 		require.ErrorContains(t, amend(move), "it moves "+before.Relays[3].Name)
 	}
 	require.NoError(t, amend(func(g *grid.Grid, r *grid.Relay) { g.Lines[r.Line].Name += " north" }))
 	require.NoError(t, amend(func(g *grid.Grid, r *grid.Relay) { g.Buses[g.Lines[r.Line].From].Name += " north" }))
+
+	moved := *before
+	moved.Relays = slices.Clone(moved.Relays)
+	moved.Relays[3].Line = 8
+	_, err = planner.Plan(&moved, planner.Options{After: &planner.Running{Grid: before, Plan: p}})
+	require.ErrorContains(t, err, "it moves "+before.Relays[3].Name, "nor does a rollout")
 }

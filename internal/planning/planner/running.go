@@ -33,6 +33,9 @@ func (r *Running) solver(g *grid.Grid, choices optimiser.Options) (func(*study.S
 		if i < 0 {
 			return outcome{err: errors.New("both grids must have their feeders on the same substations")}
 		}
+		if err := checkPosts(parts[i], s.Part); err != nil {
+			return outcome{err: err}
+		}
 		old := laddersOf(parts[i], r.Plan)
 		mixtures, err := studyLoading(r.permitting(parts[i]), g, old, nil)
 		if err != nil {

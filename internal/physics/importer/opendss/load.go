@@ -119,11 +119,11 @@ func (b *builder) addLoad(o *script.Object) {
 			customers = 0
 		}
 	}
-	if ofKW == ofKVAr || kvar == 0 || len(legs) >= 3 {
+	if slices.Equal(ofKW, ofKVAr) || kvar == 0 || len(legs) >= 3 {
 		add(kw, kvar, ofKW)
 	} else { // each part unbalances the feeder at its own hours
 		add(kw, 0, ofKW)
 		add(0, kvar, ofKVAr)
 	}
-	add(0, reversed, habit{ofKVAr.profile, history{steps: "reversed " + ofKVAr.history.steps, fall: 1}})
+	add(0, reversed, nil)
 }

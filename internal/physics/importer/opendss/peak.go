@@ -17,6 +17,7 @@ type peak struct {
 	// active and reactive are the courses of each, and reversed is the most kvar of the other sign.
 	active, reactive profile
 	reversed         float64
+	status           int
 	// source is set if its power is given as negative, exports if a shape takes it there, and raised if one takes it above that.
 	source, exports, raised bool
 }
@@ -40,7 +41,7 @@ func (b *builder) peakOf(o *script.Object, solves int) (p peak) {
 	if d.kw*scale < 0 {
 		return peak{source: true}
 	}
-	p.active = coursesOf(d.kw*scale, shapes)
+	p.active, p.status = coursesOf(d.kw*scale, shapes), status
 	least, most := extremes(p.active[:]...)
 	p.kw = max(most, -least)
 	p.exports, p.raised = least < 0, p.kw > d.kw*scale
@@ -87,16 +88,16 @@ func (b *builder) wasDrawn(o *script.Object) bool {
 // envelopeOf gives a load's most kW, kvar and kvar of the other sign over all cases, and the habits of the first two.
 func (b *builder) envelopeOf(o *script.Object) (kw, kvar, reversed float64, ofKW, ofKVAr habit) {
 	cases := b.casesOf(o)
-	active, reactive := make([]use, len(cases)), make([]use, len(cases))
+	var peaks []peak
 	var last peak
 	var kvars []float64
 	var exports, raised bool
-	for i, solves := range cases {
+	for _, solves := range cases {
 		if last = (peak{}); drawsIn(o, solves) {
 			last = b.peakOf(o.In(solves), solves)
 		}
 		kw, kvars = max(kw, last.kw), append(kvars, last.kvar, last.reversed)
-		active[i], reactive[i] = use{solves, last.kw, last.active}, use{solves, last.kvar, last.reactive}
+		peaks = append(peaks, last)
 		exports, raised = exports || last.exports || last.source, raised || last.raised
 	}
 	if kvar, reversed = kvars[furthest(kvars)], min(0, slices.Min(kvars)); kvar < 0 {
@@ -114,7 +115,15 @@ func (b *builder) envelopeOf(o *script.Object) (kw, kvar, reversed float64, ofKW
 	if kw > last.kw || math.Abs(kvar) > math.Abs(last.kvar) {
 		b.Note("these loads are taken as an earlier Solve had them, which is more than the script ends with", o.Name)
 	}
-	return kw, kvar, reversed, habitOf(active, kw), habitOf(reactive, kvar)
+	for i, p := range peaks {
+		from := cases[i]
+		if i == 0 {
+			from = 0
+		}
+		ofKW = ofKW.with(use{from, p.active, p.status}, p.kw/cmp.Or(kw, 1))
+		ofKVAr = ofKVAr.with(use{from, p.reactive, p.status}, p.kvar/cmp.Or(kvar, 1))
+	}
+	return kw, kvar, reversed, ofKW, ofKVAr
 }
 
 // reactiveShares gives the courses of a load's kvar as shares of their peak, or nil if they keep within a hundredth of its kW's.
@@ -218,7 +227,7 @@ func (b *builder) coverOutput(o *script.Object, site *grid.Site, c connection) {
 		for i := range courses {
 			courses[i].kw = draft.Round(math.Abs(courses[i].kw) / drawn)
 		}
-		b.habits, b.Loads = append(b.habits, habit{profile: courses}), append(b.Loads, load)
+		b.habits, b.Loads = append(b.habits, always(courses)), append(b.Loads, load)
 	}
 	if growth := max(most, -least) / site.KVA; growth > 1 {
 		b.Note("these sites are rated at the most that they give, which is above their kva", o.String())

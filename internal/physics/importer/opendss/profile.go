@@ -4,56 +4,44 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
+	"sort"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
 
 // profile is a load's courses, as shares of its peak.
 type profile [4]course
 
-// history is how a load's power differs between a script's solutions. It is zero for one that is always at its peak.
-type history struct {
-	// steps gives each change, and fall the most by which it is under its peak, as a share of that.
-	steps string
-	fall  float64
-}
-
-// use is a load's peak and courses from one of the script's cases on.
+// use is a load's courses from one of the script's cases on.
 type use struct {
 	solves  int
-	power   float64
 	courses profile
+	// status says how it follows LoadMult.
+	status int
 }
 
-// habitOf has the courses of the last case in which a load draws. Other courses in an earlier one may lie anywhere.
-func habitOf(uses []use, most float64) (h habit) {
-	h.profile = uses[len(uses)-1].courses
-	for _, u := range uses {
-		if u.power != 0 {
-			h.profile = u.courses
-		}
+// Loads of one habit rise and fall together. It has a use for each case in which they change. With none, they may be anywhere.
+type habit []use
+
+func always(courses profile) habit { return habit{{courses: courses}} }
+
+// with adds a case in which a load's courses are for some share of its peak.
+func (h habit) with(u use, share float64) habit {
+	for i := range u.courses {
+		u.courses[i].kw = draft.Round(u.courses[i].kw * math.Round(1000*share) / 1000)
 	}
-	var steps strings.Builder
-	last := use{power: 1, courses: h.profile}
-	for i := 0; i < len(uses) && most != 0; i++ {
-		now := use{power: math.Round(1000*uses[i].power/most) / 1000, courses: h.profile}
-		if now.power != 0 && uses[i].courses != h.profile {
-			now.courses, h.history.fall = uses[i].courses, 1
-		}
-		if now != last {
-			fmt.Fprintln(&steps, uses[i].solves, now)
-			last, h.history.fall = now, max(h.history.fall, 1-now.power)
-		}
+	if share == 0 {
+		u = use{solves: u.solves}
 	}
-	h.history.steps = steps.String()
-	return h
+	if last := len(h) - 1; last >= 0 && h[last].courses == u.courses && h[last].status == u.status {
+		return h
+	}
+	return append(h, u)
 }
 
-// Loads of one habit rise and fall together.
-type habit struct {
-	profile profile
-	history history
+func (h habit) in(solves int) *use {
+	return &h[sort.Search(len(h), func(i int) bool { return h[i].solves > solves })-1]
 }
 
 // twins has one shape for all that have the same points.
@@ -84,48 +72,82 @@ func (t *twins) plain(p profile) profile {
 // setProfiles tells the loads that keep different hours apart. Only those that return through the neutral can unbalance a feeder by it.
 func (b *builder) setProfiles() {
 	var habits []habit
-	names, given, shapes := map[habit]string{}, map[int]string{}, twins{of: map[*shape]*shape{}}
+	names, given, shapes := map[string]string{}, map[int]string{}, twins{of: map[*shape]*shape{}}
+	multipliers := append(slices.Clone(b.script.Multipliers), b.script.LoadMultiplier)
+	var levels float64 // how far LoadMult moves the loads that follow it from those that do not
+	if most := slices.Max(multipliers); b.script.DurationCurve != nil {
+		levels = 1
+	} else if most > 0 {
+		levels = 1 - slices.Min(multipliers)/most
+	}
 	// An open bank puts a three-phase load on two phases and the neutral.
 	open := slices.ContainsFunc(b.Transformers, func(t grid.Transformer) bool {
 		return len(t.Windings[0].Legs) < 3 && slices.ContainsFunc(t.Windings, func(w grid.Winding) bool { return w.Legs[0].BetweenPhases() })
 	})
-	for i, h := range b.habits {
-		if load := &b.Loads[i]; len(load.Legs) < 3 || open {
-			if h.profile = shapes.plain(h.profile); names[h] == "" {
-				name := "steady"
-				if at := slices.IndexFunc(h.profile[:], func(c course) bool { return c.shape != nil }); at >= 0 {
-					name = h.profile[at].shape.name
-				} else if h.history.steps != "" {
-					name = load.Name
-				}
-				names[h], habits = b.Unique("profile", name), append(habits, h)
-			}
-			given[i] = names[h]
+	for i, own := range b.habits {
+		load := &b.Loads[i]
+		if len(load.Legs) >= 3 && !open {
+			continue
 		}
+		var h habit
+		name := "steady"
+		if len(own) != 1 {
+			name = load.Name
+		}
+		for _, u := range own {
+			if u.courses = shapes.plain(u.courses); levels == 0 {
+				u.status = 0
+			}
+			if at := slices.IndexFunc(u.courses[:], func(c course) bool { return c.shape != nil }); at >= 0 {
+				name = u.courses[at].shape.name
+			}
+			h = h.with(u, 1)
+		}
+		key := fmt.Sprint(h)
+		if h == nil {
+			key = load.Name
+		}
+		if names[key] == "" {
+			names[key], habits = b.Unique("profile", name), append(habits, h)
+		}
+		given[i] = names[key]
 	}
-	if b.Limits.ProfileSpread = min(1, math.Ceil(100*widest(habits))/100); b.Limits.ProfileSpread > 0 {
+	if b.Limits.ProfileSpread = min(1, math.Ceil(100*widest(habits, levels))/100); b.Limits.ProfileSpread > 0 {
 		for i, name := range given {
 			b.Loads[i].Profile = name
 		}
 	}
 }
 
-// widest bounds how far loads of some habits are apart, at any hour of any solution.
-func widest(habits []habit) float64 {
-	var byShape, bySolution float64
-	for mode := range len(profile{}) {
-		var courses []course
-		for _, h := range habits {
-			courses = append(courses, h.profile[mode])
-		}
-		byShape = max(byShape, spread(courses))
-	}
+// widest bounds how far loads of some habits are apart, at any hour of any case.
+func widest(habits []habit, levels float64) (apart float64) {
+	const mostUses = 100_000 // beyond that, the answer is not worth its time
+	var cases []int
 	for _, h := range habits {
-		if first := habits[0].history; h.history != first {
-			bySolution = max(bySolution, h.history.fall, first.fall)
+		if h == nil {
+			return 1
+		}
+		for _, u := range h {
+			cases = append(cases, u.solves)
 		}
 	}
-	return byShape + bySolution
+	slices.Sort(cases)
+	if cases = slices.Compact(cases); len(cases) > 1 && len(cases)*len(habits) > mostUses {
+		return 1
+	}
+	for _, solves := range cases {
+		var byStatus float64
+		for mode := range len(profile{}) {
+			var courses []course
+			for _, h := range habits {
+				if courses = append(courses, h.in(solves).courses[mode]); h.in(solves).status != habits[0].in(solves).status {
+					byStatus = levels
+				}
+			}
+			apart = max(apart, spread(courses)+byStatus)
+		}
+	}
+	return apart
 }
 
 // spread is the most by which two courses differ at one time. If their points fall at different times, any two may meet.

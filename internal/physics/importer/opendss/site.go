@@ -93,7 +93,7 @@ func (b *builder) coverAbsorbed(o *script.Object, site *grid.Site, c connection)
 		kvar = min(kvar, site.KVA)
 	}
 	if kvar > 0 {
-		b.habits, b.Loads = append(b.habits, habit{profile: coursesOf(1, [3]*shape{})}), append(b.Loads, grid.Load{
+		b.habits, b.Loads = append(b.habits, always(coursesOf(1, [3]*shape{}))), append(b.Loads, grid.Load{
 			Name: b.Unique("load", o.Name), Bus: c.bus, Legs: c.legs, LegKV: draft.Round(c.legKV), KVAr: draft.Round(kvar),
 		})
 	}

@@ -46,6 +46,7 @@ func (s *Script) execute(at Place, line string) {
 		s.setOptions(at, args)
 		s.solve(at)
 		s.MostSolved = max(s.MostSolved, s.LoadMultiplier*s.Growth())
+		s.Multipliers = append(s.Multipliers, s.LoadMultiplier)
 	case "calcvoltagebases", "_solvenocontrol", "_solvedirect", "_solvepflow":
 		s.builds++
 	case "reset":
