@@ -11,7 +11,16 @@
 
 The descent now judges a fault of two phases to ground by its phase current, since that is what is claimed, and passes over a claim of nothing.
 
-**Still open.** Of 1,040 random islands, 2 have such a state. One is short by 0.4%. In the other, inverters as large as the battery force more than its limit through it, the model's voltages reach 20 pu,
-and the current jumps between neighbouring states. Adding bolted faults to the corners did not catch that, and was taken out. `TestTheCornersOfEveryIslandHold` is marked for it.
+**Later.** One island gave a third of the claimed current, at voltages of 20 pu. That was put down to inverters that outweigh the battery, and bolted faults were added to the corners in vain.
+The fault was the solver's. A descent in 2,684 more random islands found the other four.
 
-**Cost.** Of 150 random grids, the same 77 have an island. The mixed utility of seed 7 keeps its modes, and 85 rows of its table change.
+| How it showed | Cause | Fix | Grid |
+|---|---|---|---|
+| 0.34, and the current jumped between neighbouring states | The search for the battery's virtual impedance stepped by a factor of 4, over the least one that meets the limit. The inverters then never settled | It steps by a tenth | `inverters-outweigh-the-battery` |
+| No residual, for a ground fault behind a delta | The few amps that were claimed were the load's, with no sure direction | A residual under a tenth of the phase current is not relied on | `a-fault-behind-a-delta` |
+| 0.95 and 0.99, with one of two batteries charging | Batteries charged all together and in full. The least current lies in between | Each also charges alone, and all a little | `one-battery-charging`, `a-battery-and-one-phase` |
+| 0.99, with a device open and one of two machines idling alone | No corner had both | Each machine also runs alone with a device open | `a-device-open-and-an-idle-machine` |
+
+The corners are still a sample, and `plan` says so. The last of these was the only one in 1,453 fresh islands, once the others were fixed.
+
+**Cost.** Of 150 random grids, the same 77 have an island. The mixed utility of seed 7 keeps its modes, and 85 rows of its table change. Those figures are from before the later fixes, which add corners for each other battery and each machine.

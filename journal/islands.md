@@ -24,7 +24,7 @@ backfeed into a relay's forward sector: 92 A against a bound of 88. A relay with
 Random islands were less kind: in about 1 in 12 some element saw less than was claimed, down to 0.57 of it. Machines beyond a relay blind it while those before it help, and
 all ran together. Loads in wye ground an island, and no corner had a device open. `corners.go` adds both, and single-phase sites by leg. The generated utilities keep their plans.
 Of 647 fresh islands, 6 still had such a state; `bug-island-corners.md` has those. The limit is not linear, so no list of corners is a bound,
-and a bound by superposition loses half of the current and most islands with it. `TestTheCornersOfEveryIslandHold` is marked for that.
+and a bound by superposition loses half of the current and most islands with it.
 
 An island that was refused for want of a group, though the normal defaults suit it, now keeps those: `verify` had proven what `plan` refused.
 

@@ -99,7 +99,7 @@ type held struct {
 	amps   pair
 }
 
-// virtualFactor solves amps = free - factor * gain * amps, for the factor that just meets the limit.
+// virtualFactor solves amps = free - factor * gain * amps, for the least factor that meets the limit.
 func virtualFactor(free pair, gain [2]pair, limitA float64) (float64, pair) {
 	at := func(factor float64) pair {
 		a, b := 1+scale(gain[0][0], factor), scale(gain[1][0], factor)
@@ -108,9 +108,11 @@ func virtualFactor(free pair, gain [2]pair, limitA float64) (float64, pair) {
 		return pair{(d*free[0] - b*free[1]) / det, (a*free[1] - c*free[0]) / det}
 	}
 	const mostFactor = 1e6 // reached only if other sources force more than the limit through it
+	// Capacitors and inverters can raise the current again past that factor, so the steps are short.
+	const step = 1.1
 	low, high := 0.0, 1.0
 	for at(high).largest() > limitA && high < mostFactor {
-		low, high = high, 4*high
+		low, high = high, step*high
 	}
 	for range 36 {
 		if middle := (low + high) / 2; at(middle).largest() > limitA {

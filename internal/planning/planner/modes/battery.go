@@ -263,7 +263,8 @@ func (b *battery) least(f fault.Fault, posts []*bounds.Post) [][2]float64 {
 		result := solver.Solve(f)
 		for i, post := range posts {
 			amps := b.seen(result, post)
-			if measuredBy(f.Type) == study.Phase || amps[study.Ground] < 1 {
+			// So small a residual is the load's, as for a fault behind a delta, and has no sure direction.
+			if measuredBy(f.Type) == study.Phase || amps[study.Ground] < max(1, amps[study.Phase]/10) {
 				amps[study.Ground] = 0
 			}
 			least[i] = [2]float64{min(least[i][0], solver.share*amps[0]), min(least[i][1], solver.share*amps[1])}

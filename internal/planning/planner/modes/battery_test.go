@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -40,14 +39,10 @@ func TestTheCornersOfAnUnevenIslandHold(t *testing.T) {
 	for _, name := range []string{
 		"machines-on-both-sides", "an-idle-machine", "a-device-open", "one-phase-alone",
 		"a-turned-residual", "a-device-open-and-one-machine", "large-inverters-on-both-sides", "two-phases-to-ground",
+		"inverters-outweigh-the-battery", "a-fault-behind-a-delta", "one-battery-charging", "a-battery-and-one-phase", "a-device-open-and-an-idle-machine",
 	} {
 		t.Run(name, func(t *testing.T) { requireCornersHold(t, islandGrid(t, name), 1, 24) })
 	}
-}
-
-func TestTheCornersOfEveryIslandHold(t *testing.T) {
-	bugtest.Open(t, "sees less of")
-	requireCornersHold(t, islandGrid(t, "inverters-outweigh-the-battery"), 1, 24)
 }
 
 func TestAnIslandKeepsItsDutiesAgainstDamage(t *testing.T) {

@@ -38,6 +38,9 @@ func (b *battery) listCorners() (corners []corner) {
 	for _, state := range b.states {
 		add(state, cornerShare)
 	}
+	for _, state := range b.partlyCharging() {
+		add(state, cornerShare)
+	}
 	uneven := b.unevenSites()
 	for _, set := range b.splits(uneven) {
 		share := cornerShare
@@ -56,7 +59,8 @@ func (b *battery) listCorners() (corners []corner) {
 			}
 		}
 	}
-	// No corner has a device open while only some of those run.
+	// With a device open, the corners have each machine alone, but no other set of those.
+	machines := slices.DeleteFunc(slices.Clone(uneven), func(index int) bool { return !b.part.Grid.Sites[index].Rotating() })
 	share := furtherShare
 	if len(uneven) > 1 {
 		share = cornerShare
@@ -65,9 +69,40 @@ func (b *battery) listCorners() (corners []corner) {
 		for _, state := range b.states {
 			state.Tripped, state.Opened = opening.Tripped, opening.Opened
 			add(state, share)
+			for _, running := range machines {
+				alone := state
+				alone.Sites = slices.Clone(state.Sites)
+				for _, site := range machines {
+					alone.Sites[site] = fault.SiteState{Connected: site == running}
+				}
+				add(alone, share)
+			}
 		}
 	}
 	return corners
+}
+
+// partlyCharging gives the battery's states with the other batteries charging a little, and with each charging alone.
+// A current is least in between: some charging takes from it, and more turns it and adds to it again.
+func (b *battery) partlyCharging() (states []fault.State) {
+	const little = -0.25 // in a deep sag that is about half of their limit
+	batteries := slices.DeleteFunc(slices.Clone(b.part.Sites), func(index int) bool { return b.part.Grid.Sites[index].Kind != grid.Battery })
+	with := func(charging []int, output float64) {
+		for _, state := range b.states {
+			state.Sites = slices.Clone(state.Sites)
+			for _, index := range batteries {
+				if state.Sites[index] = (fault.SiteState{}); slices.Contains(charging, index) {
+					state.Sites[index] = fault.SiteState{Connected: true, Output: output}
+				}
+			}
+			states = append(states, state)
+		}
+	}
+	with(batteries, little)
+	for i := range batteries {
+		with(batteries[i:i+1], -1)
+	}
+	return states
 }
 
 // large says whether an inverter can give over half of the battery's rating.
