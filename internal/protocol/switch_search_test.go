@@ -61,7 +61,7 @@ type yard struct {
 	paused   map[*member]node.Machine
 	closings int
 	wiped    bool
-	// strandedAt is since when the relays could not have been moved, or 0.
+	// strandedAt is from when a switch must know that the relays cannot be moved, or 0.
 	strandedAt node.Time
 }
 
@@ -128,26 +128,38 @@ func (y *yard) judge(s, other *yardSwitch, to plan.Position) {
 func (y *yard) judgeOpening(s *yardSwitch) {
 	zone := y.plan.Zones[0]
 	mode := zone.ModeOf(s.id.Index())
-	y.check(mode == 0 || !zone.Modes[mode-1].Isolated || y.strandedAt == 0 || y.now <= y.strandedAt+sightTime, "Stranded: %s cuts off load whose relays cannot move", s.id)
+	y.check(mode == 0 || !zone.Modes[mode-1].Isolated || y.strandedAt == 0 || y.now <= y.strandedAt, "Stranded: %s cuts off load whose relays cannot move", s.id)
 }
 
 func (y *yard) actRoughly() {
 	switch s, lot := y.switches[y.IntN(2)], y.IntN(12); {
 	case lot < 2:
 		lost := [][]node.ID{{node.Relay(0, 1)}, {node.Agent(0, 0), node.Agent(0, 1)}, {node.Agent(0, 1), node.Agent(0, 2)}}[y.IntN(3)]
+		away, grace := y.IntN(2) == 0, sightTime
+		if y.IntN(3) > 0 {
+			y.calm(s, !away)
+			grace = 10 * tick // no node has an answer that it has yet to use
+		}
 		for _, id := range lost {
 			y.members[id].tell("is cut off")
 			y.members[id].cut = true
 		}
-		y.strandedAt = y.now
+		y.strandedAt = y.now + grace
 		y.run(time.Duration(y.IntN(3)) * 700 * tick)
-		y.command(s, y.IntN(2) == 0)
+		y.command(s, away)
 		y.run(time.Duration(1+y.IntN(4)) * time.Second)
 		y.strandedAt = 0
 		for _, id := range lost {
 			y.revive(y.members[id])
 		}
-	case lot < 4 && s.gear.Position == plan.Open && !s.gear.attended && !s.gear.Local:
+	case lot < 4 && !s.gear.attended && !s.gear.Local:
+		if s.gear.Position != plan.Open { // a pickup holds it halfway
+			away := y.IntN(2) == 0
+			y.calm(s, !away)
+			y.members[headRelay].device.SetPickup(true)
+			y.command(s, away)
+			y.run(300 * tick)
+		}
 		if s.machine != nil && y.IntN(2) == 0 {
 			y.pause(s.member)
 		} else {
@@ -160,12 +172,27 @@ func (y *yard) actRoughly() {
 		}
 		y.run(time.Second)
 		y.revive(s.member)
+		y.members[headRelay].device.SetPickup(false)
 	case lot < 6:
 		y.command(s, y.IntN(3) > 0)
 		y.run(300 * tick)
 	default:
 		y.act()
 	}
+}
+
+// calm mends and withdraws all, and gives a switch time to carry out an order, so that the next trouble finds it able to move.
+func (y *yard) calm(s *yardSwitch, away bool) {
+	y.mend()
+	y.ask(wire.Ask{Release: []wire.Hold{{Subject: wire.WholeZone}}})
+	y.ask(wire.Ask{Mode: new(0)})
+	for _, each := range y.switches {
+		y.reset(each)
+		y.command(each, false)
+	}
+	y.run(500 * tick)
+	y.command(s, away)
+	y.run(500 * tick)
 }
 
 func (y *yard) act() {
