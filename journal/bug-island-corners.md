@@ -24,3 +24,4 @@ The fault was the solver's. A descent in 2,684 more random islands found the oth
 The corners are still a sample, and `plan` says so. The last of these was the only one in 1,453 fresh islands, once the others were fixed.
 
 **Cost.** Of 150 random grids, the same 77 have an island. The mixed utility of seed 7 keeps its modes, and 85 rows of its table change. Those figures are from before the later fixes, which add corners for each other battery and each machine.
+Those, with the fixes of `bug-sites-in-the-base.md` and `bug-forward-on-a-neighbours-fault.md`, change 35 of that utility's 18,634 rows. It keeps every mode, and is planned in the same processor time.
