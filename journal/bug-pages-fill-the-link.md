@@ -18,4 +18,4 @@ A read waits for its turn and is not dropped, or each page would cost the API a 
 At first every follower's delay counted. On real processes one distant follower then slowed the API to a page a second (`TestADistantFollowerDoesNotSlowAReaderOfTheHolds`).
 
 **Test.** `TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody`. It now runs for 40 s, and its twin at 256 kbit/s for 20 as before. In 20 s it needed a page in every second round with no slip,
-and the fetch takes 20.1 s. The longer run is what showed the last page's fault.
+and the fetch takes 20.1 s. The longer run is what showed the last page's fault. Since a [second reading](second-reading-of-changed-tests.md), both must have the holds in 20 s, and both run for 40.

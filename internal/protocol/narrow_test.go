@@ -156,13 +156,15 @@ func fetchHolds(t *testing.T, rate time.Duration) {
 	links, reader := &thinLinks{w, rate, 0, map[node.ID]node.Time{}, map[node.Time][]datagram{}}, w.clerk(t, 2)
 	links.run(8 * time.Second)
 	w.events = nil
-	for range 200 * 256 / rate { // so that the holds need the same share of each link
-		reader.askForPage(100 * tick)
-		links.run(100 * tick)
+	for range 2 { // the last page may disturb the zone after it has come
+		for range 200 {
+			reader.askForPage(100 * tick)
+			links.run(100 * tick)
+		}
+		require.NotContains(t, strings.Join(w.events, ""), "leads term")
+		require.NotContains(t, strings.Join(w.events, ""), "on group")
+		require.Len(t, reader.copy.Book.Standing(), ledger.MostHolds)
 	}
-	require.NotContains(t, strings.Join(w.events, ""), "leads term")
-	require.NotContains(t, strings.Join(w.events, ""), "on group")
-	require.Len(t, reader.copy.Book.Standing(), ledger.MostHolds)
 }
 
 func TestTheViewOfTheLargestZoneCrossesAShortQueue(t *testing.T) {
