@@ -11,5 +11,5 @@ The zone rightly stayed on the groups for that band. The checker's oracle still 
 A group that needs the inverter to be off still breaks P1. `TestAnInverterThatMayWakeIsJudgedAtItsLowestBand` shows both.
 
 **The same mistake elsewhere.** `sim` and `run` still let a node keep its modelled inverter off, and so showed gain that no deployment gets. Their inverters now ask for the lowest band too:
-`TestASimulatedInverterKeepsItsLowestBandAsARealOneDoes`. The search, its stored cases and the audit's scenarios set `kept_off`, so that each plays exactly as it did and still shows its bug. Their relays move more that way, never less.
+`TestASimulatedInverterKeepsItsLowestBandAsARealOneDoes`. The search at first, its stored cases and the audit's scenarios set `kept_off`, so that each plays exactly as it did and still shows its bug. Their relays move more that way, never less.
 Without it the audit's `failures.toml` has 54 calm moves for 339, too few to judge the 500 ms.

@@ -40,6 +40,9 @@ type script struct {
 
 func gridOf(seed uint64) int { return int(seed / seedsPerGrid % poolSize) }
 
+// keptOff alternates with each pass through the pool. Relays move more with it, but no deployment has it.
+func keptOff(seed uint64) bool { return seed/(seedsPerGrid*poolSize)%2 == 0 }
+
 func modal(seed uint64) bool { return gridOf(seed)%3 == 2 }
 
 // Scenario returns the scenario file that a seed stands for: a small grid under a random
@@ -56,7 +59,7 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 		duration += slowSpell
 	}
 	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, duration)
-	s.grid(gridOf(seed))
+	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.workload()
 	if seed%linkEvery == linkEvery/2 {
@@ -92,7 +95,8 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	return s.text.String()
 }
 
-func (s *script) grid(number int) {
+func (s *script) grid(seed uint64) {
+	number := gridOf(seed)
 	random := timeline.Dice(number).For(2).Rand()
 	s.feeders = oneOf(random, 1, 1, 2, 2, 2, 3)
 	s.sites = s.feeders * (2 + random.IntN(4))
@@ -114,7 +118,7 @@ func (s *script) grid(number int) {
 	if s.remote {
 		remote = 1
 	}
-	s.line("remote = %v\nobey = %q\nreads_restart = %t\nkept_off = true", remote, oneOf(s.Rand, "0s", "0s", "10ms", "100ms"), s.chance(0.5))
+	s.line("remote = %v\nobey = %q\nreads_restart = %t\nkept_off = %t", remote, oneOf(s.Rand, "0s", "0s", "10ms", "100ms"), s.chance(0.5), keptOff(seed))
 	s.line("every_group = %t", random.IntN(4) > 0)
 	if extra := oneOf(random, "", "", "", "", "", "", "ties = false", "ties = false", `dwell = "2s"`, "daily_switches = 12", `control = "nameplate"`); extra != "" {
 		s.line("%s", extra)

@@ -20,7 +20,7 @@ func Operating(procedure scenario.Procedure, seed uint64) string {
 		end += healed // a rollout first waits for normal
 	}
 	s.line("name = \"%s-%d\"\nseed = %d\nduration = %q", procedure, seed, seed, end+healed)
-	s.grid(gridOf(seed))
+	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	at, pace := s.span(100*time.Millisecond, 4*time.Second), s.span(50*time.Millisecond, 2*time.Second)
 	s.line("\n[operation]\nkind = %q\nat = %q\npace = %q", procedure, at, pace)

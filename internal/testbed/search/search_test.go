@@ -26,6 +26,16 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestSeedsWithInvertersThatMayWake(t *testing.T) {
+	s, sweep := new(Search), Sweep{First: seedsPerGrid * poolSize, Count: 100, MostFailures: 3}
+	require.Contains(t, s.Scenario(sweep.First), "kept_off = false")
+	sweep.Play = s.Play
+	tally, err := sweep.Run(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, tally.Failures)
+	require.Greater(t, tally.GroupChanges, 20)
+}
+
 // It takes a pulse late in a lease, which most seeds of the case have.
 func TestANodeFallsBackForADeadWatchdogWithinFiveSeconds(t *testing.T) {
 	text, err := os.ReadFile("testdata/dead-watchdog-falls-back-late.toml")
