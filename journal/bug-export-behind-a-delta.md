@@ -7,6 +7,8 @@ The load between the relays turned one phase forward at the backup: 82 A against
 
 **Cause.** `turning`, in `bounds/excess.go`, takes export to leave the primary another phase that is forward, as in a fault between two phases. Behind such a bank the phases carry the fault as 2, 1 and 1, and none need be.
 
-**Not tried yet.** The backup's pickup could be kept above all the export beyond such a bank. That would also raise it for every service transformer with solar, so it needs a closer bound: the largest current at the edge of the sector.
+**Tried.** Faults beyond the bank were solved over a range of resistances, for the largest current that export can take to the edge of the primary's sector while no larger one stays inside.
+The backup's pickup was kept above that. It asked for 282 A where the grid's weakest fault gives 102 A, so the grid lost its plan. Whether a true fault needs so much was not checked, and the bound was taken out.
+The next step is to compare it with true currents, and to let the primary's smaller forward phases count.
 
 **Test.** `TestABackupSeesNoFaintFaultThatExportBehindADeltaHidesFromItsPrimary`, marked.
