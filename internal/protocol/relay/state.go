@@ -194,6 +194,9 @@ func (s *state) answered(now node.Time, a device.Answer) (cause node.Cause, move
 	s.watchPerson(now, before, cause)
 	s.watchLogic(now, cause, continuous)
 	s.confirm(now)
+	if s.found && s.spec.leases(s.Group) && !s.fresh(now, device.Select) {
+		s.quietUntil = max(s.quietUntil, now) // the leader would take an old reading for a lease that has overstayed
+	}
 	s.started = s.started || s.settled()
 	return cause, moved
 }

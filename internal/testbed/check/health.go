@@ -49,8 +49,8 @@ type process struct {
 	backing spell
 	// wiped is set from the loss of its disk until it has recovered.
 	wiped bool
-	// awoke is when it last started or resumed.
-	awoke time.Duration
+	// awoke is when it last started or resumed, and reconnected when its device last came back.
+	awoke, reconnected time.Duration
 	// away holds while it is dead, frozen or cut off.
 	away spell
 }
@@ -177,7 +177,9 @@ func (p *part) apply(f failure, count int) {
 		case "slow_disk":
 			target.slowDisks += count
 		case "drop_connection", "bypass":
-			target.cuts.add("", count)
+			if target.cuts.add("", count); count < 0 {
+				target.reconnected = p.now
+			}
 		case "local_control":
 			target.hobbles, target.owners = target.hobbles+count, target.owners+count
 			target.overruled.set(target.owners > 0, p.now)

@@ -47,6 +47,10 @@ func (s *site) judgeIsolation() {
 	}
 	for _, l := range s.links {
 		since = max(since, l.contact.last(p))
+		// Its node went on hearing the zone without the device, and may now pass on the last word.
+		if gone := l.zone.gone; gone.on && gone.edge < s.reconnected && s.isolated.edge < s.reconnected {
+			since = max(since, gone.edge)
+		}
 	}
 	if p.now-since <= releaseWithin+p.slack {
 		return
