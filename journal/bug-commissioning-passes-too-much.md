@@ -12,6 +12,7 @@ Found by an independent test of the connectors, on real processes.
 | A relay passed behind a converter that fails writes and answers reads for 3 s more, found by an independent test of the connectors. The record later vouched for a stored group | Any silence in the outage was enough | A reading that follows a failed pulse, just before the silence, is a stored one | `TestAConverterWhoseStoreExpiresGetsNoPass` |
 | A dropped link passed if the relay closed idle connections, or spoke DNP3 behind a converter | The argument that no answer differs had three holes | DNP3 indicates each restart. A connection that was closed for being idle is opened again. One that is closed in order after the outage began was still known to the relay | `TestADNP3RelayThatIndicatesNoRestartHasStayedUp`, `TestARelayThatClosesIdleConnectionsIsStillSeenToStayUp` |
 | A spell out of service, or of bad quality, passed for the power cut, found by an independent test of the clients | Pulses stopped at the first answer with no reading, so the relay's timer took it to its default | They go on while the far end answers. A relay that is then still on its group has not restarted | `TestASpellOfDoubtDoesNotPassForAPowerCut` |
+| A doubt and a dropped link together passed on DNP3, found by an independent test of that fix | Any doubt excused the missing restart indication | Only one in which no more pulses are accepted than not. A converter that accepts writes for a dead relay must now indicate the restart | `TestADNP3RelayThatIndicatesNoRestartHasStayedUp` |
 | A mode's group with the heartbeat logic in it passed | See below | Each is tried for T, under a note | `TestAModesGroupThatFallsBackGetsNoPass` |
 
 A dropped link still passes for the power cut on Modbus and MMS, if the relay takes one connection, resets the idle one during the outage, or is behind a converter. No answer differs then, and asking the person would hang programs that follow the

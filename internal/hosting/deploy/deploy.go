@@ -261,7 +261,7 @@ func (l *Layout) Write(dir string) (*Deployment, error) {
 // in one step. So the machines' folders always agree with each other, and with the manifest.
 func (d *Deployment) change(edit func(draft *Deployment) error) error {
 	members := []string{manifestFile, revokedFile, inUse, stagingFolder}
-	for _, name := range append(api.Files(), unitsFolder, "[a-z][0-9]*.json", "[a-z][0-9]*.key", "[a-z][0-9]*.revoked", "r[0-9]*.fence") {
+	for _, name := range append(api.Files(), unitsFolder, "[a-z][0-9]*.json", "[a-z][0-9]*.key", "[a-z][0-9]*.revoked", "[rs][0-9]*.fence") {
 		members = append(members, path.Join(machinesFolder, "*", name))
 	}
 	var draft Deployment

@@ -28,9 +28,13 @@ type Bench struct {
 	calls   *calls
 	// doubted is set if the last answer with no reading came from the relay itself, or its converter.
 	doubted bool
-	// tells is set if the relay's protocol tells of a restart. untold lasts from asking for one until it does, or a converter answers for it.
+	// tells is set if the relay's protocol tells of a restart. untold lasts from asking for one until it does.
 	tells  bool
 	untold atomic.Bool
+	// relayed is set if an answer since then was in doubt, and taken is how many more of such pulses were accepted than not.
+	// A converter answers so for a dead relay, whose pulses it cannot pass on.
+	relayed bool
+	taken   int
 	// asking is set from then until an answer has no reading.
 	asking bool
 	note
@@ -114,8 +118,9 @@ func (b *Bench) do(command device.Command) device.Answer {
 	b.driver.Do(command)
 	answer := <-b.answers
 	if answer.Reading == nil {
-		if b.doubted = answer.Doubt != device.NoDoubt; b.doubted {
-			b.untold.Store(false)
+		b.doubted = answer.Doubt != device.NoDoubt
+		if b.relayed = b.relayed || b.doubted; b.doubted && command.Op == device.Pulse {
+			b.taken += map[bool]int{true: 1, false: -1}[answer.Outcome == device.Done]
 		}
 	}
 	return answer
@@ -133,6 +138,7 @@ func (b *Bench) AwayAt(given node.Time) node.Time {
 func (b *Bench) CyclePower() {
 	b.calls.unreached.Store(0)
 	b.untold.Store(b.tells)
+	b.relayed, b.taken = false, 0
 	b.witness, b.asking = b.witness.renewed(renewedWithin), true
 	b.Ask()
 }
@@ -140,7 +146,7 @@ func (b *Bench) CyclePower() {
 // StayedUp implements relay.Bench. If every call was answered, the far end may be a converter with a supply of its own.
 func (b *Bench) StayedUp() bool {
 	unreached := node.Time(b.calls.unreached.Load())
-	return b.untold.Load() || unreached != 0 && b.witness.outlived(unreached)
+	return b.untold.Load() && (!b.relayed || b.taken > 0) || unreached != 0 && b.witness.outlived(unreached)
 }
 
 // Answered implements device.RelayNode.

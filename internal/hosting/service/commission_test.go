@@ -46,6 +46,21 @@ func TestADNP3RelayThatIndicatesNoRestartHasStayedUp(t *testing.T) {
 		b.calls.unreached.Store(0) // on a busy machine a call may have been given up
 		require.Equal(t, outage[0] != "power off", b.StayedUp(), outage[0])
 	}
+
+	// Only a doubt in which pulses are refused may be a converter's.
+	for _, writes := range []string{"writes sound", "writes refused"} {
+		b.CyclePower()
+		turn("service off")
+		turn(writes)
+		await(false)
+		for range 5 {
+			b.Do(device.Command{Op: device.Pulse, By: node.Never})
+		}
+		turn("service sound")
+		await(true)
+		b.calls.unreached.Store(0)
+		require.Equal(t, writes == "writes sound", b.StayedUp(), writes)
+	}
 }
 
 func TestANoteOfARelaysDefaultLastsUntilItIsBack(t *testing.T) {

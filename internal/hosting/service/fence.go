@@ -10,7 +10,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 )
 
 // fencePoll is how often a gateway looks for its fence. Copying a folder is all that a step asks, so no reload tells it.
@@ -38,7 +37,7 @@ func readFence(c *Config) (bool, error) {
 }
 
 // followFence fences a machine that has yet to start if its folder says so, and returns what keeps the two in step.
-func (n *Node) followFence(machine *relay.Node, log *slog.Logger) func(context.Context) {
+func (n *Node) followFence(machine interface{ Fence(up bool) }, log *slog.Logger) func(context.Context) {
 	var fenced, failing bool
 	changed := func() bool {
 		is, err := readFence(n.Config)

@@ -78,7 +78,11 @@ func (n *Node) NewWork(log *slog.Logger) (Work, error) {
 			return Work{}, err
 		}
 		machine := site.StartSwitch(n.Now(), n.Setup, *c.Site, c.Device.WriteBound(), driver)
-		return Work{Machine: machine, Talk: func(ctx context.Context) { driver.Run(ctx, machine) }}, nil
+		follow := n.followFence(machine, log)
+		return Work{Machine: machine, Talk: func(ctx context.Context) {
+			go follow(ctx)
+			driver.Run(ctx, machine)
+		}}, nil
 	case role == node.RoleSite && c.Device != nil:
 		driver, err := gateway.NewSiteDriver(n.deviceHost(log), *c.Device, &c.Site.Site)
 		if err != nil {

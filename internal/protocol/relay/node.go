@@ -29,7 +29,7 @@ type Node struct {
 	ahead  ahead
 	epoch  uint64
 	bypasses
-	fence     fence
+	fence     link.Fence
 	successor successor
 
 	// waiting is the leader's newest grant, until the device is free for it. newest is its number.
@@ -77,10 +77,13 @@ func Start(now node.Time, cfg node.Config, spec Spec, pass uint64, relay device.
 	return n
 }
 
+// Fence has the node ignore its agents, or hear them again.
+func (n *Node) Fence(up bool) { n.fence.Up = up }
+
 // Receive implements node.Machine.
 func (n *Node) Receive(now node.Time, datagram []byte) {
 	m, ok := n.link.OpenInTerm(now, n.leader.Term, datagram)
-	if !ok || !n.fence.admits(now, m.From) {
+	if !ok || !n.fence.Admits(now, m.From) {
 		return
 	}
 	switch body := n.reader.Read(&m).(type) {
@@ -96,7 +99,7 @@ func (n *Node) Receive(now node.Time, datagram []byte) {
 		}
 	case *wire.Recover:
 		term, epoch := n.leader.Known(&n.cfg, n.epoch)
-		n.link.Send(now, m.From, &wire.Recovery{Term: term, Epoch: epoch, Ran: n.leader.First(&n.cfg) != 0, Stays: n.stays.tell(now), Obeys: n.fence.obeys(now)})
+		n.link.Send(now, m.From, &wire.Recovery{Term: term, Epoch: epoch, Ran: n.leader.First(&n.cfg) != 0, Stays: n.stays.tell(now), Obeys: n.fence.Obeys(now)})
 	case *wire.Notice:
 		if m.From == n.leader.Leader && n.keeps(body.Group) && n.vouched(body) {
 			n.adopt(body.Epoch)

@@ -47,6 +47,7 @@ type Site struct {
 	cfg   node.Config
 	site  plan.Site
 	link  *link.Link
+	fence link.Fence
 	zones []promise
 	// driver is nil at a remote site, whose operator keeps it to its limit.
 	driver *driver
@@ -220,10 +221,13 @@ func (s *Site) settle(now node.Time) {
 	}
 }
 
+// Fence has the node ignore its agents, or hear them again.
+func (s *Site) Fence(up bool) { s.fence.Up = up }
+
 // Receive implements node.Machine.
 func (s *Site) Receive(now node.Time, datagram []byte) {
 	m, ok := s.link.Open(now, datagram)
-	if !ok {
+	if !ok || !s.fence.Admits(now, m.From) {
 		return
 	}
 	s.settle(now)
