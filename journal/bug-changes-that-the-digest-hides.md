@@ -11,3 +11,6 @@
 
 Three other leads showed nothing, on real processes. Gateways were started on data folders from another mode, in both directions. A rollout of 253d071 was finished by this release from four points.
 Each site of 8 generated feeders was split in two, and `verify` took the same table.
+
+A later independent test killed a commissioning before its gateway had ever run. With no data folder the note lay beside the configuration, and a copy deleted it.
+It now lies beside the data folder, which only the gateway may make: `TestANoteOutlastsACopyThoughItsGatewayHasNeverRun`.

@@ -17,6 +17,8 @@ import (
 type note struct {
 	// paths are its places, the best first.
 	paths []string
+	// above has the data folder in it. Only the gateway may make that one, as it must own it.
+	above string
 	log   *slog.Logger
 }
 
@@ -25,7 +27,9 @@ type note struct {
 func noteOf(c *Config, log *slog.Logger) note {
 	n := note{paths: []string{c.Path(c.Node.String() + ".commissioning")}, log: log}
 	if c.Data != "" {
-		n.paths = slices.Insert(n.paths, 0, filepath.Join(c.Data, fmt.Sprintf("%s-%.12s.commissioning", c.Node, c.Plan)))
+		name := fmt.Sprintf("%s-%.12s.commissioning", c.Node, c.Plan)
+		n.above = filepath.Dir(c.Data)
+		n.paths = slices.Insert(n.paths, 0, filepath.Join(c.Data, name), filepath.Join(n.above, name))
 	}
 	return n
 }
@@ -34,6 +38,7 @@ func noteOf(c *Config, log *slog.Logger) note {
 func (n note) Leave(home plan.Group) (end func(back bool)) {
 	held := make(chan os.Signal, 1)
 	signal.Notify(held, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	_ = os.MkdirAll(n.above, 0o755) // the last place needs none
 	var err error
 	for _, path := range n.paths {
 		if err = files.ReplaceJSON(path, int(home), files.Public); err == nil {
