@@ -9,6 +9,8 @@
 **Fix.** An order is good for three closings that the controller has not refused. The switch is then stopped as after a trip. A refused write closed nothing, and is still repeated.
 One try would leave load dead for a single lost write.
 
-**Test.** `TestAClosingThatNeverShowsIsGivenUp`.
+The first fix counted only closings from open. An independent test showed that a live island closes its boundary from away.
+
+**Tests.** `TestAClosingThatNeverShowsIsGivenUp` and `TestALiveIslandsClosingThatNeverShowsIsGivenUp`.
 
 **Cost.** Switchgear that loses three writes in a row needs a new order.

@@ -1,6 +1,6 @@
 # An operator was given a stored leave to close
 
-**Found by** an independent test of the third fixes to switches, and the last row by reading.
+**Found by** an independent test of the third fixes to switches, the fifth row by reading, and the last two by a test of this fix.
 
 | How it showed | Cause | Test, in `api/leave_test.go` |
 |---|---|---|
@@ -9,8 +9,10 @@
 | A waiting order that somebody had repeated was told to close onto a lockout | Only the newest request was checked | `TestAnOrderThatHasBeenRepeatedGetsNoLeaveOntoALockout` |
 | An order's own retraction was permitted onto an island | The same. An earlier fix had hidden this one | `TestARetractionGetsNoLeaveOntoAnIsland` |
 | An order that ran out was permitted on an answer from long before | The API kept its last | `TestAnOrderThatRunsOutGetsNoLeaveFromAnOldAnswer` |
+| A leave that the network had held for 4 s was given | The API dated it by its arrival | `TestALeaveThatTheNetworkHoldsUpIsNotGiven` |
+| A reading gave the leave that a repeat had just been denied | It still counted as heard | `TestAReadingGivesNoLeaveThatARepeatHasBeenDenied` |
 
-**Fix.** One rule, in `site/leave.go`: any answer on which somebody may close needs the present permits, and a fresh roll. The API drops the leave from an answer that is 1.5 s old.
+**Fix.** One rule, in `site/leave.go`: any answer on which somebody may close needs the present permits, and a fresh roll. The API drops the leave from an answer that is 1.5 s old, beyond its link's usual time.
 
 | For readings | Verdict |
 |---|---|
@@ -19,3 +21,4 @@
 | Check them until the API has answered an order with the leave | Chosen. The node cannot tell whether a poller has closed, so a lapsed leave has no position, where "open" could be false |
 
 **Cost.** A repeated request for a restoration that is in force needs the agents. One for any transfer is refused while a person has a relay. One more datagram follows each order.
+A link that has just become 1.5 s slower gives no leave until its new round trip is learnt.

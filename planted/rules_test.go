@@ -159,7 +159,7 @@ var rules = []rule{
 	without("HALT_WHEN_OPENED", "ASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder", change{"site/course.go", "return node.Course{State: node.Halted, Reason: why}", "return node.Course{State: node.Returning}"}),
 	without("READ_BEFORE_MOVE", "NoMoveRestsOnAReadingFromBeforeAPause", change{"site/switch.go", "return g.readAt + freshFor + 4*g.usual", "return g.readAt + time.Hour"}),
 	without("REMEMBER_HALT", "ALockoutThatNoZoneHeardOfOutlastsAClosingByHand", change{"site/recall.go", "(own == 0 || ", "(true || "}),
-	without("SEEN_AFTER_HALT", "ARequestThatMayHaveChangedInALockoutIsNoOrder", change{"site/course.go", "(is.Local || was.Local) && ", "is.Local && "}),
+	without("SEEN_AFTER_HALT", "ARequestThatMayHaveChangedInALockoutIsNoOrder", change{"site/course.go", "g.State, is.Local || was.Local", "g.State, is.Local"}),
 	without("OWN_WRITE_IS_OLDER", "../hosting/api/ARequestThatLandsAfterALockoutIsNoOrder", change{"site/course.go", "(g.spoilt || g.gap", "(g.gap"}),
 	without("WORD_HAS_AGE", "../hosting/api/AnOrderThatWaitedForItsGatewayThroughALockoutIsDropped", change{"site/remote.go", "cmp.Or(tell.Given, m.Stamp)", "cmp.Or(m.Stamp)"}),
 	without("OPEN_BARS", "ASwitchThatIsDeclinedWhileOpenKeepsItsLineOpen", change{"agent/sections.go", "s.cut != node.Follows", "s.cut == node.LockedOut"}),

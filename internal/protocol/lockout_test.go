@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // These tests are of a line that one switch has cut off, and another could energise.
@@ -372,4 +373,45 @@ func TestASwitchWhoseGatewayDiesAsItOpensIsStranded(t *testing.T) {
 			require.True(t, w.view(t).Sites[1].Stranded, "%s; %s", order, then)
 		}
 	}
+}
+
+func TestALockoutStopsAnOrderWhereverItsSwitchStands(t *testing.T) {
+	for _, live := range []bool{false, true} {
+		for at, story := range map[plan.Position][2]string{plan.Home: {"run 1s", "ask s1"}, plan.Away: {"ask s1; run 1s", "withdraw s1"}} {
+			w := sharingALine(live)
+			m := w.members[boundary]
+			w.play(t, story[0])
+			m.handle(at, true)
+			w.play(t, story[1]+"; run 1s")
+			m.handle(at, false)
+			w.stays(t, boundary, at, story)
+			w.play(t, "start s1")
+			w.stays(t, boundary, at, "after a restart")
+			w.orderAgain(t, boundary, plan.Away-at)
+			w.run(3 * time.Second)
+			require.Equal(t, plan.Away-at, w.position(boundary), "it has a new order")
+		}
+	}
+}
+
+func TestAnOrderFromBeforeALockoutsEndIsDroppedWhereverItsSwitchStands(t *testing.T) {
+	w := sharingALine(true)
+	w.play(t, "ask s1; run 1s")
+	given := w.now
+	w.members[boundary].handle(plan.Away, true)
+	w.run(2 * time.Second)
+	w.members[boundary].handle(plan.Away, false)
+	w.run(time.Second)
+	ask(t, w, &wire.Tell{Number: 1, Status: new(plan.Status), Given: given}, func(told *wire.Told) bool { return told.Dropped || !told.Untaken }, boundary)
+	w.stays(t, boundary, plan.Away)
+}
+
+func TestALiveIslandsClosingThatNeverShowsIsGivenUp(t *testing.T) {
+	w, closings := sharingALine(true), 0
+	m := w.members[boundary]
+	w.play(t, "ask s1; run 1s")
+	m.gear.ignores, m.gear.moving = true, func(plan.Position) { closings++ }
+	w.play(t, "withdraw s1; run 5s")
+	require.Equal(t, 3, closings)
+	require.Equal(t, node.Course{State: node.Halted, Reason: node.NeverClosed}, w.view(t).Sites[1].Course)
 }

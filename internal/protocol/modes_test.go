@@ -82,8 +82,8 @@ type gear struct {
 	command *device.SwitchCommand
 	// stuck has it refuse to move. attended says that it is not its node's to work.
 	stuck, attended bool
-	// tripsFree has it open again as it closes.
-	tripsFree bool
+	// tripsFree has it open again as it closes, and ignores accept a move and stay where it is.
+	tripsFree, ignores bool
 	// lag is added to each answer's time, of which waited has passed.
 	lag, waited time.Duration
 	// moving, if set, sees each move before it is made.
@@ -126,6 +126,8 @@ func (m *member) move(to plan.Position) {
 	}
 	if m.gear.tripsFree {
 		to = plan.Open
+	} else if m.gear.ignores {
+		return
 	}
 	m.stand(to)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -46,9 +47,50 @@ func TestAReadingShowsALeaveThatAnOrderWasGivenWhateverComesAfter(t *testing.T) 
 		c.must("PUT", tie+longWait, "")
 		c.turn(node.Relay(1, 0), "panel 1")
 		time.Sleep(3 * time.Second)
-		require.NotEmpty(t, c.call("PUT", tie+"?wait=2s", "").code, staleLeave)
 		shown := decoded[control.Standing](c, "GET", tie, "")
 		require.Equal(t, []any{true, "away"}, []any{shown.Permitted, shown.Position})
+	})
+}
+
+func TestAReadingGivesNoLeaveThatARepeatHasBeenDenied(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		tie := "/v1/transfers/" + c.switchOf(plan.Restoration)
+		c.must("PUT", tie+longWait, "")
+		for _, id := range c.agents() {
+			c.stops[id]()
+		}
+		time.Sleep(2 * time.Second)
+		require.Equal(t, control.NotPermitted, c.call("PUT", tie+"?wait=5s", "").code)
+		require.False(t, decoded[control.Standing](c, "GET", tie, "").Permitted, staleLeave)
+	})
+}
+
+func TestAReadingAfterALostAnswerGivesNoLapsedLeave(t *testing.T) {
+	bugtest.Open(t, staleLeave)
+	var shown control.Standing
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		tie := "/v1/transfers/" + c.switchOf(plan.Restoration)
+		c.call("PUT", tie+longWait, "") // the API cannot tell that this answer is lost
+		c.turn(c.moverOf(c.switchOf(plan.Restoration)), "panel 1")
+		time.Sleep(3 * time.Second)
+		shown = decoded[control.Standing](c, "GET", tie, "")
+	})
+	require.False(t, shown.Permitted, staleLeave)
+}
+
+func TestALeaveThatTheNetworkHoldsUpIsNotGiven(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		c := running(t, n)
+		c.must("PUT", there+longWait, "")
+		n.spoil(time.Second, time.Second, 0)
+		shown := decoded[control.Standing](c, "GET", there+"?wait=5s", "")
+		require.True(t, shown.Connected)
+		require.False(t, shown.Permitted, staleLeave)
+		n.spoil(time.Millisecond, time.Millisecond, 0)
+		require.True(t, decoded[control.Standing](c, "GET", there, "").Permitted)
 	})
 }
 

@@ -11,10 +11,11 @@ import (
 
 // A switch with no device is closed on an answer, so none gives a leave that has lapsed. protocol/site/leave.go is the other half.
 
-// expire takes the leave out of an answer that a request has kept while its node was silent.
-func (s *Standing) expire() {
+// expire takes the leave out of an answer that the network has held up, or that a request has kept while its node was silent.
+func (s *Standing) expire(site *plan.Site, asked *wire.Tell) {
 	closes := s.inForce || s.Position == positions[plan.Home]
-	if closes && !s.Driven && time.Since(s.heardAt) > staleAfter {
+	actedOn := asked.Status != nil && !asked.Formed || asked.Retract || asked.Shows
+	if closes && actedOn && site.Transfer && !s.Driven && time.Since(s.heardAt) > staleAfter {
 		s.Permitted, s.inForce, s.Limit, s.Position, s.lapsed = false, false, 0, "", true
 	}
 }

@@ -59,7 +59,7 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 	s := Standing{
 		Name: site.Name, Node: node.Site(site.Index), Known: told.Seq > 0 && !told.Unread, Driven: told.Driven, Connected: told.Status.Connected, Output: share(told.Status.Output),
 		Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread && site.Refused == "",
-		state: told.State, untaken: told.Untaken && !told.Dropped, lapsed: told.Lapsed, seq: told.Seq, heardAt: time.Now(),
+		state: told.State, untaken: told.Untaken && !told.Dropped, lapsed: told.Lapsed, seq: told.Seq, heardAt: time.Now().Add(-told.HeldUp),
 	}
 	s.inForce, s.Permitted = s.Permitted, s.Permitted && !told.Unpermitted && (told.Driven || told.Declined.Reason == 0)
 	for i, epoch := range told.Epochs {
@@ -114,7 +114,8 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 		if told.Driven && !told.Untaken {
 			message.Status = nil // the switchgear has it, and a gateway that restarts would take a repeat for a new order
 		}
-		switch standing, err = d.standing(site, told), nil; {
+		standing, err = d.standing(site, told), nil
+		switch standing.expire(site, &message); {
 		case status != nil && !told.Remote:
 			err = Refuse(HasDevice, "%s takes its status from its own equipment", site.Name)
 		case status != nil && told.Untaken && told.Passing:
@@ -130,9 +131,7 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 		}
 		return err != nil || enough(standing)
 	}, node.Site(index))
-	if site.Transfer && !message.Formed {
-		standing.expire()
-	}
+	standing.expire(site, &message)
 	if err == nil {
 		if why := d.whyShed(ctx, site); why != "" {
 			standing.Limit, standing.Permitted, standing.Declined = 0, false, why

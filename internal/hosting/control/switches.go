@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -58,6 +59,8 @@ func barred(site *plan.Site, position string, zones ...*zone) string {
 func (z *zone) stopped() (notices []Notice) {
 	for i, heard := range z.view.Sites {
 		switch name, course := z.plan.Sites[i].Name, heard.Course; {
+		case course.State == node.Halted && heard.Position == plan.Away:
+			notices = append(notices, Notice{"alarm", name + " stays away until it is withdrawn again: " + cmp.Or(course.Reason.String(), "a person or a lockout has had it since")})
 		case course.State == node.Halted && course.Reason == 0:
 			notices = append(notices, Notice{"alarm", name + " was opened by its protection or a person, and stays open until it is withdrawn or asked for"})
 		case heard.Stranded && heard.Position != plan.Open:

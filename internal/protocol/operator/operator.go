@@ -72,6 +72,9 @@ func (o *Operator) Receive(now node.Time, datagram []byte) {
 		return
 	}
 	body := wire.Read(&m)
+	if told, ok := body.(*wire.Told); ok {
+		told.HeldUp = max(0, m.Queued)
+	}
 	o.witness(now, m.From, body)
 	if body != nil && m.Newest {
 		o.observe(m.From, m.Arrived-m.SentAfter, body)

@@ -39,11 +39,15 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 	course, overtaken := g.after(was, is, first, unbidden)
 	if g.SwitchReading = is; first && g.equipment != nil {
 		g.cut = s.rememberedCut()
+		overtaken = overtaken || course.State == node.Returning && s.wasHaltedAway()
+	}
+	if is.Local || was.Local {
+		g.freeAt = g.readAt
 	}
 	if overtaken {
 		course, g.cut, g.freeAt = halted(is, course.Reason), max(g.cut, s.cutBy(was, first)), g.readAt
 	}
-	if overtaken || is.Position != plan.Open || was.Position != plan.Open {
+	if overtaken || is.Position != was.Position || is.Asks != was.Asks {
 		g.closings = 0
 	}
 	if first || g.gap {
@@ -66,12 +70,16 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 // after is the course that follows from a new reading, unless another hand has overtaken its order.
 func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course node.Course, overtaken bool) {
 	asked, withdrawn := is.Asks && !was.Asks, was.Asks && !is.Asks
-	state := g.State
+	state, local := g.State, is.Local || was.Local
 	switch {
 	case is.Position == plan.Home && !is.Asks:
 		state = node.Idle
+	case g.known && g.closings >= mostClosings && is.Position == was.Position && is.Asks == was.Asks:
+		return node.Course{Reason: node.NeverClosed}, true
 	case is.Position == plan.Away && !is.Asks:
-		if !state.Homing() {
+		if local && g.latching == 0 {
+			return course, true
+		} else if !state.Homing() && (state != node.Halted || was.Position != plan.Away) {
 			state = node.Returning
 		}
 	case is.Position == plan.Away:
@@ -84,12 +92,10 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course
 		} else if asked || state == node.InForce {
 			state = node.Requested
 		}
-	case (is.Local || was.Local) && is.Position == plan.Open: // whatever its request does until that is seen to be over
+	case local: // whatever its request does until that is seen to be over
 		return course, true
 	case g.lapsed && is.Position == plan.Open && !unbidden && !first && !stopped(state, plan.Open):
 		return node.Course{Reason: node.Unwatched}, true
-	case g.known && g.closings >= mostClosings && is.Position == plan.Open && was.Position == plan.Open:
-		return node.Course{Reason: node.NeverClosed}, true
 	case first:
 		state = node.Unrecalled
 	case (asked || withdrawn) && (g.spoilt || g.gap && stopped(state, is.Position) && is.Position == plan.Open):

@@ -30,6 +30,11 @@ func (s *Site) remember() {
 	memory.Set(lastAlone, alone)
 }
 
+// wasHaltedAway reports whether the last life left it away with its request off, and no order to go home.
+func (s *Site) wasHaltedAway() bool {
+	return s.cfg.Memory.Get(lastState) == uint64(node.Halted)+1 && s.cfg.Memory.Get(lastPosition) == uint64(plan.Away)
+}
+
 // rememberedCut is the cut of switchgear that is found open.
 func (s *Site) rememberedCut() node.Cut {
 	memory := s.cfg.Memory

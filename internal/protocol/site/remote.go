@@ -57,6 +57,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 	order := tell.Status != nil || tell.Retract || m.Boot == last.boot && tell.Number <= last.number
 	if s.leave.unheard = s.leave.unheard && tell.Heard != s.seq; (order || tell.Shows && s.leave.unheard) && !s.leaveStands(now) {
 		told.Position, told.Limit, told.Lapsed = plan.Open, 0, true
+		s.leave.unheard = s.leave.unheard || tell.Status != nil // one who asks again may not have closed
 	}
 	if g := s.gear; driven {
 		told.Driven, told.Unread, told.Untaken = true, !g.known, g.ordered

@@ -36,7 +36,7 @@ type gear struct {
 	since     uint64
 	refusedBy int
 	cut       node.Cut
-	// closings counts those that the switchgear may have made since it opened, or was last stopped.
+	// closings counts those that the switchgear may have made since it last moved, had an order, or was stopped.
 	closings int
 	// leftAt is when it was seen to leave home, or 0.
 	leftAt node.Time
@@ -106,7 +106,7 @@ func (s Switch) Answered(now node.Time, a device.SwitchAnswer) {
 		g.moving, g.quietUntil = g.command, now+node.AtMost(g.write)
 		if g.command.Move && g.command.To == plan.Open {
 			g.opensBy = g.written + node.AtMost(g.write)
-		} else if g.command.Move {
+		} else if g.command.Move && g.Position != plan.Home {
 			g.closings++
 		}
 	}

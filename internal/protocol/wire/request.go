@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -56,6 +58,8 @@ type Told struct {
 	Unpermitted bool
 	// Lapsed says that it has had leave to close, which does not stand just now. Position and Limit then give none.
 	Lapsed bool
+	// HeldUp is not sent. It is how much longer than usual this answer took, by its receiver's link.
+	HeldUp time.Duration
 }
 
 // Fields implements codec.Value.

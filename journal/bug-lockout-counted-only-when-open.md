@@ -1,0 +1,13 @@
+# A lockout stopped orders only at open
+
+**Found by** an independent test of the fourth fixes to switches.
+
+**How it showed.** A live island formed with its boundary locked out, and its request was cleared meanwhile. The boundary closed as `local` went off. A dated order that the network had held through a lockout at home or away closed too.
+
+**Cause.** `local` counted as another hand only at open, though each position has a switch that is open.
+
+**Fix.** It counts wherever the switchgear stands. One that is away with its request off is then halted there, with an alarm, and its node remembers that.
+
+**Tests.** `TestALockoutStopsAnOrderWhereverItsSwitchStands` and `TestAnOrderFromBeforeALockoutsEndIsDroppedWhereverItsSwitchStands`.
+
+**Cost.** A request that is changed, or waits, while a person has the controller must be given again. A gateway that loses its disk takes away with no request for a withdrawal, as it does one made while it was down.
