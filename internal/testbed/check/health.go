@@ -53,6 +53,9 @@ type process struct {
 	awoke, reconnected time.Duration
 	// away holds while it is dead, frozen or cut off.
 	away spell
+	// severed leaves out the failures of its device, and partitions counts the rest of its cuts.
+	severed    spell
+	partitions int
 }
 
 func (n *process) running() bool { return !n.down && !n.paused }
@@ -76,7 +79,10 @@ func (n *process) follow(r *history.Record) bool {
 
 func (n *process) unreachable(p *part) bool { return !n.running() || n.cuts != cuts{} || p.blackout() }
 
-func (n *process) review(p *part) { n.away.set(n.unreachable(p) || n.hobbles > 0, p.now) }
+func (n *process) review(p *part) {
+	n.away.set(n.unreachable(p) || n.hobbles > 0, p.now)
+	n.severed.set(!n.running() || n.partitions > 0 || p.blackout(), p.now)
+}
 
 // failure is an injected failure that has not healed.
 type failure struct {
@@ -169,6 +175,7 @@ func (p *part) apply(f failure, count int) {
 			if f.FieldOnly {
 				break // it still backs a leader, and the field may be in touch through another
 			}
+			target.partitions += count
 			if target.cuts.add(f.Direction, count); f.AgentsOnly {
 				target.amongAgents.add(f.Direction, count)
 			}

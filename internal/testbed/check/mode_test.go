@@ -171,6 +171,12 @@ func TestAnInverterOutlivesItsNode(t *testing.T) {
 		{name: "it stays held", edit: heartbeats, breaks: "P6", says: "still held", play: func(s *story) {
 			s.do(history.Down, farm).add(history.Record{Kind: history.Change, Node: farm, Status: high}).wait(16 * second)
 		}},
+		{name: "its link returns after the agents have gone", edit: heartbeats, play: func(s *story) { relinked(s).wait(14 * second) }},
+		{name: "and it stays held", edit: heartbeats, breaks: "P6", says: "still held", play: func(s *story) { relinked(s).wait(16 * second) }},
+		{name: "its node had died before", edit: heartbeats, breaks: "P6", says: "still held", play: func(s *story) {
+			relinked(s.do(history.Down, farm)).wait(14 * second)
+		}},
+		{name: "or been cut off", edit: heartbeats, breaks: "P6", says: "still held", play: func(s *story) { relinked(s.oneWay(3, "", farm)).wait(14 * second) }},
 		{name: "bad writes are no excuse", edit: heartbeats, breaks: "P6", says: "still held", play: func(s *story) {
 			s.fail("bad_writes", farm).do(history.Down, farm).add(history.Record{Kind: history.Change, Node: farm, Status: high}).wait(16 * second)
 		}},
@@ -243,4 +249,10 @@ func TestOnlyAPickupAheadInTheOrderExcusesALateChangeOfMode(t *testing.T) {
 			s.stand(plan.Away, true).commit(2, 3).strike(900, 900).wait(50*ms).clear().wait(500*ms).grant(tail, 3)
 		}},
 	})
+}
+
+// relinked drops the inverter's link, loses the agents 3 s later, and has the link return at once.
+func relinked(s *story) *story {
+	s.fail("drop_connection", farm).add(history.Record{Kind: history.Change, Node: farm, Status: high}).wait(3 * second)
+	return s.cut(agents...).fallBack(head).fallBack(tail).wait(ms).add(history.Record{Kind: history.Heal, ID: 2})
 }

@@ -49,7 +49,11 @@ func (s *site) judgeIsolation() {
 		since = max(since, l.contact.last(p))
 		// Its node went on hearing the zone without the device, and may now pass on the last word.
 		if gone := l.zone.gone; gone.on && gone.edge < s.reconnected && s.isolated.edge < s.reconnected {
-			since = max(since, gone.edge)
+			heard := gone.edge
+			if s.severed.on {
+				heard = min(heard, s.severed.edge)
+			}
+			since = max(since, heard)
 		}
 	}
 	if p.now-since <= releaseWithin+p.slack {
