@@ -8,6 +8,6 @@
 
 **Fix.** The gateway of each switch that must stay at home gets the same fence.
 
-**Left.** No step asks those gateways whether they have it, so a folder that was not copied goes unseen. A site's answer to the API could say so, as a relay's does; that has not been tried. `TestNoRelayIsLoadedUntilSwitchgearIsFenced` is expected to fail.
+Its answer to the API says when that has taken hold, and the next step waits for it. At first no step asked, so a folder that was not copied went unseen.
 
-**Test.** `TestSwitchgearThatMustStayAtHomeHearsNoAgentThatWasNotStopped`.
+**Tests.** `TestSwitchgearThatMustStayAtHomeHearsNoAgentThatWasNotStopped`, `TestNoRelayIsLoadedUntilSwitchgearIsFenced`.

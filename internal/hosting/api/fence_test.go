@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
@@ -42,12 +41,14 @@ func TestSwitchgearThatMustStayAtHomeHearsNoAgentThatWasNotStopped(t *testing.T)
 }
 
 func TestNoRelayIsLoadedUntilSwitchgearIsFenced(t *testing.T) {
-	bugtest.Open(t, "the step may be taken")
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, tie, agents := tieKeptHome(t, w)
 		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(a.files[tie.id]), service.FenceFileName(tie.id))))
 		a.stop(agents...)
 		time.Sleep(20 * time.Second)
 		require.False(t, decoded[api.NextStep](a.cluster, "GET", "/v1/rollout/next", "").Ready, "the step may be taken")
+		a.command(0, "step", "1")
+		time.Sleep(20 * time.Second)
+		require.True(t, decoded[api.NextStep](a.cluster, "GET", "/v1/rollout/next", "").Ready)
 	})
 }

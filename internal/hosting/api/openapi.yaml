@@ -571,6 +571,7 @@ components:
         position: {type: string, enum: [home, open, away], description: "Where a switch of feeders with modes may now be: normal, open on both sides, or in force. A reading leaves it out while a leave to close has lapsed that no order was answered with"}
         declined: {type: string, description: "Which feeder has turned it down, and why; or that its leave has lapsed"}
         driven: {type: boolean, description: "Its node works the switchgear, so position is as read. known is false while that moves or cannot be read"}
+        fenced: {type: boolean, description: "A change of plan has fenced that node, and it has heard no agent in the last 13 s"}
         live: {type: boolean, description: "An island's groups suit the grid too: it may part once it is permitted, and close its boundary at any time"}
         sheds: {type: array, items: {type: string}, description: The machines that must be kept off while an island is not at home}
     Holding:

@@ -29,6 +29,8 @@ type Standing struct {
 	Declined string `json:"declined,omitempty"`
 	// Driven says that its node works the switchgear. Position is then as read, and Known is false while it cannot be.
 	Driven bool `json:"driven,omitempty"`
+	// Fenced says that a change of plan has cut that node off from its agents.
+	Fenced bool `json:"fenced,omitempty"`
 	// Live says that an island may part and return with no outage.
 	Live bool `json:"live,omitempty"`
 	// Sheds names the machines that must be kept off while an island is not at home.
@@ -58,7 +60,7 @@ type Epoch struct {
 func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 	s := Standing{
 		Name: site.Name, Node: node.Site(site.Index), Known: told.Seq > 0 && !told.Unread, Driven: told.Driven, Connected: told.Status.Connected, Output: share(told.Status.Output),
-		Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread && site.Refused == "",
+		Fenced: told.Fenced, Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread && site.Refused == "",
 		state: told.State, untaken: told.Untaken && !told.Dropped, lapsed: told.Lapsed, seq: told.Seq, heardAt: time.Now().Add(-told.HeldUp),
 	}
 	s.inForce, s.Permitted = s.Permitted, s.Permitted && !told.Unpermitted && (told.Driven || told.Declined.Reason == 0)

@@ -155,6 +155,10 @@ func (s *survey) logs(ctx context.Context) error {
 	})
 }
 
+func (s *survey) unfenced(name string, id node.ID) {
+	s.object("the gateway of %s (%s) could still obey an agent that is only paused or cut off: give step %d again, and copy its machine's folder", name, id, s.Step-1)
+}
+
 // stopped checks that nothing can move a relay, and that the waves before this step are out of service.
 func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err error) {
 	if err := errors.Join(s.guarded(ctx), s.logs(ctx)); err != nil {
@@ -177,7 +181,9 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 	watched := slices.DeleteFunc(slices.Concat(s.Sites, s.Gone), func(site Site) bool { return !s.staysOff(site.Node) || slices.Contains(s.Withdrawn, site.Node) })
 	err = s.sites(ctx, watched, func(site Site, standing *control.Standing) {
 		if step := s.Taken[site.Node]; step == 0 {
-			s.keptOff(site, standing)
+			if s.keptOff(site, standing); standing != nil && standing.Driven && !standing.Fenced && slices.Contains(s.Home, site.Node) {
+				s.unfenced(site.Name, site.Node)
+			}
 		} else if standing != nil {
 			s.object("the node of %s (%s) still runs, so step %d is not done", site.Name, site.Node, step)
 		}
@@ -190,7 +196,7 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 		case step > 0:
 			s.object("the gateway of %s (%s) still runs, so step %d is not done", g.Name, g.Node, step)
 		case g.Obeys:
-			s.object("the gateway of %s (%s) could still obey an agent that is only paused or cut off: give step %d again, and copy its machine's folder", g.Name, g.Node, s.Step-1)
+			s.unfenced(g.Name, g.Node)
 		case g.Group == nil:
 			s.object("the gateway of %s (%s) cannot read it: see that it is on its default, stop that gateway, and name it with --unheard", g.Name, g.Node)
 		case *g.Group != g.Default:

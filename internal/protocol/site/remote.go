@@ -60,7 +60,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		s.leave.unheard = s.leave.unheard || tell.Status != nil // one who asks again may not have closed
 	}
 	if g := s.gear; driven {
-		told.Driven, told.Unread, told.Untaken = true, !g.known, g.ordered
+		told.Driven, told.Unread, told.Untaken, told.Fenced = true, !g.known, g.ordered, !s.fence.Obeys(now)
 		told.Passing, told.Dropped = g.moving.Ask || g.pending && g.command.Ask, g.dropped
 	}
 	told.Unread = told.Unread || s.driver != nil && !s.driver.read(now)

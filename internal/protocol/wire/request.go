@@ -58,6 +58,8 @@ type Told struct {
 	Unpermitted bool
 	// Lapsed says that it has had leave to close, which does not stand just now. Position and Limit then give none.
 	Lapsed bool
+	// Fenced says that no agent can move its switchgear.
+	Fenced bool
 	// HeldUp is not sent. It is how much longer than usual this answer took, by its receiver's link.
 	HeldUp time.Duration
 }
@@ -75,7 +77,7 @@ func (m *Told) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Position)
 	codec.Whole(c, &m.Declined.Zone)
 	codec.Whole(c, &m.Declined.Reason)
-	codec.Flags(c, &m.Driven, &m.Unread, &m.Untaken, &m.Passing, &m.Dropped, &m.Unpermitted, &m.Lapsed)
+	codec.Flags(c, &m.Driven, &m.Unread, &m.Untaken, &m.Passing, &m.Dropped, &m.Unpermitted, &m.Lapsed, &m.Fenced)
 	codec.Whole(c, &m.State)
 }
 
