@@ -146,4 +146,11 @@ func (s *state) timeAnswer(now node.Time) {
 func (s *state) sluggish() bool { return s.slow.count > 1 && s.spec.Leased() }
 
 // retime is when to see whether a sluggish device has mended. Each try is a silence, so they grow rare.
-func (s *state) retime() node.Time { return s.slow.last + min(s.slow.last-s.slow.first, longestWrite) }
+// The first comes soon, since the node may have been frozen twice.
+func (s *state) retime() node.Time {
+	longest := longestWrite
+	if s.slow.count == 2 {
+		longest = time.Second
+	}
+	return s.slow.last + min(s.slow.last-s.slow.first, longest)
+}
