@@ -74,16 +74,17 @@ Another independent reader did the same, by reading alone, but for the planted b
 | `begin` leaps; only commissioning ends a doubt; no interim answer; an inverter's late write and timer; a bypassed relay's group | They follow the new rules, and are as strict |
 | The mended scripts | As strict, or stricter, with two exceptions. `operator-departing-site-unheard` starts from any saved status, not only off. `check-procedures` answers a question about a bypass, so a needless one would pass |
 
-## From b66dada to 74f3bd1
+## From b66dada to 10be4b0
 
-A third independent reader did the same. No edit was found to hide a wrong answer. Three were too loose, and are tightened. Two go with a narrower promise.
+A third independent reader did the same. No edit was found to hide a wrong answer. Four were too loose, and are tightened. Two go with a narrower promise.
 
 | What changed | Verdict | What the reader did |
 |---|---|---|
 | Every seed, stored case and audit scenario sets `kept_off` | Each plays as it did. **Too loose:** no seed tried inverters that may wake, which are the only kind that a gateway has | Every other 10,000 seeds now do, and `go test` plays 100 of them. The search's stored cases pass without `kept_off` too. Of 9,500 such seeds, **two break P4's 500 ms**: see below |
 | P6 counts from the loss of the agents, if an inverter's link returns after it | The old verdict was wrong. **Too loose:** it also excused a node that had died, or been cut off, before them | It counts from the earlier of the two. `TestAnInverterOutlivesItsNode` has four more cases, two of which failed before |
 | The holds got 40 s for 20 on the thinnest link | **A limit was doubled,** though the longer watch is stricter | They must come in 20 s again, and the watch lasts 40. They come in its last tenth of a second, on every run |
-| A test that is cut short may leave a relay on another mode's group | **Narrower.** The old test forbade that, and was not wrong. It gave way to a worse bug, and the changelog says so. The new one kills after each command | |
+| `TestAReadingShowsALeave…` no longer repeats its order before the reading | Right, as a denied repeat now ends the leave. **Too loose:** the denial itself went untested in that case | It repeats the order after the reading |
+| Commissioning that is killed may leave a relay on another mode's group | **Narrower.** The old test forbade that, and was not wrong. It gave way to a worse bug, and the changelog says so. The new one kills after each command | |
 | Open switchgear loses its order when its gateway restarts, in five tests, the audit and `models/order` | The old ones required the bug. **Narrows D8,** to the safe side. `LOG_USE_FIRST` went with its code | The tests of `OPEN_LAPSES`, `REMEMBER_HALT`, `READ_BEFORE_MOVE` and `CALL_TO_OPEN` fail without their rules |
 | A moved gateway's relay may fall back, in order | The old test still fails, but asked for more than P1. The new one judges a pair, in four kinds of move | All four fail without the fix |
 | The oracle takes a sleeping inverter for its lowest band; `suitsRises` passes over pairs between plans | The old one asked for unsafe groups, or crashed. Neither excuses a lost margin | |
@@ -97,4 +98,5 @@ A third independent reader did the same. No edit was found to hide a wrong answe
 | One seed in 50 has only restarting sites; three stories; a restarted primary gets an empty grant; the API restarts in an amendment; the console's reload | They follow the new rules, and are as strict | The primary's test fails without its rule |
 
 **The two seeds** are 93019243 and 93018706, both played by `epochrelay search --seed N --seeds 1`. In the first, a relay whose node was paused twice stays on its default for 9 s after it wakes.
-In the second, with a W of 500 ms, one move is late just after a fault on the next feeder. The reader did not find either cause.
+Each pause held up the answer to a write, so the node takes its relay for a slow one, and waits as long as lay between them before it tries again.
+In the second, with a W of 500 ms, one move is late just after a fault on the next feeder. Its cause was not found.

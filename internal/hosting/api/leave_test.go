@@ -49,6 +49,7 @@ func TestAReadingShowsALeaveThatAnOrderWasGivenWhateverComesAfter(t *testing.T) 
 		time.Sleep(3 * time.Second)
 		shown := decoded[control.Standing](c, "GET", tie, "")
 		require.Equal(t, []any{true, "away"}, []any{shown.Permitted, shown.Position})
+		require.NotEmpty(t, c.call("PUT", tie+"?wait=2s", "").code, staleLeave)
 	})
 }
 
