@@ -74,7 +74,7 @@ Another independent reader did the same, by reading alone, but for the planted b
 | `begin` leaps; only commissioning ends a doubt; no interim answer; an inverter's late write and timer; a bypassed relay's group | They follow the new rules, and are as strict |
 | The mended scripts | As strict, or stricter, with two exceptions. `operator-departing-site-unheard` starts from any saved status, not only off. `check-procedures` answers a question about a bypass, so a needless one would pass |
 
-## From b66dada to 10be4b0
+## From b66dada to e28f143
 
 A third independent reader did the same. No edit was found to hide a wrong answer. Four were too loose, and are tightened. Two go with a narrower promise.
 
@@ -97,6 +97,4 @@ A third independent reader did the same. No edit was found to hide a wrong answe
 | `twoLeadersAtASwitch`, the rough search of switches, and two planted cases have other events | Their bugs are the same, and the rough search allows less time | Both old cases and the old rough search pass on the sound build, so none was dropped for a real failure. Both bugs are found |
 | One seed in 50 has only restarting sites; three stories; a restarted primary gets an empty grant; the API restarts in an amendment; the console's reload | They follow the new rules, and are as strict | The primary's test fails without its rule |
 
-**The two seeds** are 93019243 and 93018706, both played by `epochrelay search --seed N --seeds 1`. In the first, a relay whose node was paused twice stays on its default for 9 s after it wakes.
-Each pause held up the answer to a write, so the node takes its relay for a slow one, and waits as long as lay between them before it tries again.
-In the second, with a W of 500 ms, one move is late just after a fault on the next feeder. Its cause was not found.
+**The two seeds** are 93019243 and 93018706. [The first is fixed, and the second has a marked test](bug-two-late-moves.md). Both cost time, and no margin.
