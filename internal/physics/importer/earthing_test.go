@@ -24,10 +24,15 @@ func TestAnotherStrengthLeavesAnExternalGridsEarthing(t *testing.T) {
 	}
 }
 
-func TestAStrengthInPlaceOfAPlaceholderKeepsTheStatedRatio(t *testing.T) {
+func TestAnotherStrengthCoversAStatedRatioAndANeutralReactor(t *testing.T) {
 	net := smallNet()
-	net["ext_grid"][0] = cells{"bus": 0, "s_sc_max_mva": 1e5, "rx_max": 0.1, "x0x_max": 3, "r0x0_max": 0.1}
-	g, _ := read(t, net.path(t), Options{Supplied: draft.Supplied{SourceMVA: 100}})
-	s := g.Sources[0]
-	require.InEpsilonSlice(t, []float64{3, 3}, []float64{s.X0Ohm / s.X1Ohm, s.R0Ohm / s.R1Ohm}, 1e-4)
+	net["ext_grid"][0] = cells{"bus": 0, "s_sc_max_mva": 1000, "rx_max": 0.1, "x0x_max": 3, "r0x0_max": 0.1}
+	stated, _ := read(t, net.path(t), Options{})
+	reactor := stated.Sources[0].X0Ohm - stated.Sources[0].X1Ohm
+	for _, mva := range []float64{100, 5000} {
+		g, _ := read(t, net.path(t), Options{Supplied: draft.Supplied{SourceMVA: mva}})
+		s := g.Sources[0]
+		require.InEpsilon(t, min(3*s.X1Ohm, s.X1Ohm+reactor), s.X0Ohm, 1e-4)
+		require.InEpsilon(t, max(3*s.X1Ohm, s.X1Ohm+reactor), s.Outage.X0Ohm, 1e-4)
+	}
 }

@@ -25,18 +25,18 @@ func (s strength) impedances(kv float64) (z1, z0 complex128) {
 	return z1, complex(r0x0, 1) * complex(imag(z1)*s.x0x, 0)
 }
 
-// at gives its impedances at the strength that the user supplies, if any.
-func (s strength) at(kv, mva float64) (z1, z0 complex128) {
+// at gives its impedances at the strength that the user supplies, if any. Nothing says whether a stated ratio is the
+// network's or a neutral reactor's, so the two readings give the least and the most Z0. A resistor is never the network's.
+func (s strength) at(kv, mva float64) (z1, least0, most0 complex128) {
 	earthing := draft.Earthing(s.impedances(kv))
-	if mva == 0 || mva == s.mva {
-		return s.impedances(kv)
+	same := mva == 0 || mva == s.mva
+	s.mva = cmp.Or(mva, s.mva)
+	z1, z0 := s.impedances(kv)
+	if same || earthing == 0 || !s.zeroStated {
+		return z1, z0, z0
 	}
-	s.mva = mva
-	if z1, z0 = s.impedances(kv); earthing != 0 && s.zeroStated {
-		// A weaker source keeps its stated ratio too, which says nothing of a resistor.
-		z0 = complex(max(real(z1+earthing), min(real(z0), real(z1)*s.x0x)), max(imag(z1+earthing), imag(z0)))
-	}
-	return z1, z0
+	kept, scaled := z1+earthing, complex(min(real(z0), real(z1)*s.x0x), imag(z0))
+	return z1, complex(real(kept), min(imag(kept), imag(scaled))), complex(max(real(kept), real(scaled)), max(imag(kept), imag(scaled)))
 }
 
 // readStrength reads the columns of a case over those of another.
@@ -72,8 +72,8 @@ func (b *builder) addSource(r row) {
 		r.failf("vm_pu must be from 0.5 to 1.5, not %g", perUnit)
 	}
 	source := grid.Source{Name: b.Unique("source", r.title()), Bus: bus, KV: draft.Round(kv * perUnit), AngleDeg: r.numberOr("va_degree", 0)}
-	z1, z0 := most.at(kv, b.supplied.SourceMVA)
-	if weak1, weak0 := least.at(kv, b.supplied.SourceMVA); weak1 != z1 || weak0 != z0 {
+	z1, z0, _ := most.at(kv, b.supplied.SourceMVA)
+	if weak1, _, weak0 := least.at(kv, b.supplied.SourceMVA); weak1 != z1 || weak0 != z0 {
 		draft.SetImpedance(&source, weak1, weak0)
 		source.Outage = &grid.Sequences{R1Ohm: source.R1Ohm, X1Ohm: source.X1Ohm, R0Ohm: source.R0Ohm, X0Ohm: source.X0Ohm}
 	}
