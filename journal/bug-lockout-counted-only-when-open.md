@@ -11,3 +11,12 @@
 **Tests.** `TestALockoutStopsAnOrderWhereverItsSwitchStands` and `TestAnOrderFromBeforeALockoutsEndIsDroppedWhereverItsSwitchStands`.
 
 **Cost.** A request that is changed, or waits, while a person has the controller must be given again. A gateway that loses its disk takes away with no request for a withdrawal, as it does one made while it was down.
+
+## Two gaps in that fix
+
+A later independent test, on real processes, had switchgear go home with no new order in two more ways.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A person closed it by hand and cleared the request, with `local` on | A lockout was passed over while the controller still had time to set its request, and that time never ended | A lockout always counts. A request that follows still makes the switch in force | `TestALockoutStopsASwitchThatWasClosedByHandWithNoRequest` |
+| It was halted away, and its gateway lost its data folder | Only the node's own memory was asked | With no memory it asks its zones' logs. So it then needs the agents to go home | `TestASwitchThatWasHaltedAwayStaysSoWithoutItsDisk` |

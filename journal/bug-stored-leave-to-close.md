@@ -22,3 +22,12 @@
 
 **Cost.** A repeated request for a restoration that is in force needs the agents. One for any transfer is refused while a person has a relay. One more datagram follows each order.
 A link that has just become 1.5 s slower gives no leave until its new round trip is learnt.
+
+## The rule for held-up answers went too far
+
+A later independent test slowed the link between the API and a tie's node, or paused that node for 2 s. A reading of a tie that had long been closed then said that its leave had lapsed.
+The node now says whether an order has been answered with the leave, and a reading is doubted only until then.
+
+`TestALeaveThatTheNetworkHoldsUpIsNotGiven` had required that false reading. It now requires the true one, and that an order gets no leave on that link. It fails with either rule taken out.
+
+The same test had a withdrawal refused for 43 s, once the link had gone to a steady 1.5 s each way. That stays. The API cannot tell a slow question from an old answer until it has learnt the link's new delay.

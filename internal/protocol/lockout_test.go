@@ -415,3 +415,35 @@ func TestALiveIslandsClosingThatNeverShowsIsGivenUp(t *testing.T) {
 	require.Equal(t, 3, closings)
 	require.Equal(t, node.Course{State: node.Halted, Reason: node.NeverClosed}, w.view(t).Sites[1].Course)
 }
+
+func TestALockoutStopsASwitchThatWasClosedByHandWithNoRequest(t *testing.T) {
+	for _, live := range []bool{false, true} {
+		w := sharingALine(live)
+		m := w.members[boundary]
+		w.run(time.Second)
+		m.handle(plan.Away, true)
+		m.gear.Asks = false
+		w.run(3 * time.Second)
+		m.gear.Local = false
+		w.stays(t, boundary, plan.Away)
+	}
+}
+
+func TestASwitchThatWasHaltedAwayStaysSoWithoutItsDisk(t *testing.T) {
+	for _, live := range []bool{false, true} {
+		for halted, ends := range map[bool]plan.Position{true: plan.Away, false: plan.Home} {
+			w := sharingALine(live)
+			m := w.members[boundary]
+			if w.play(t, "ask s1; run 1s"); halted {
+				m.handle(plan.Away, true)
+				w.play(t, "withdraw s1; run 1s")
+				m.handle(plan.Away, false)
+				w.run(time.Second)
+			}
+			w.play(t, "kill s1; withdraw s1")
+			m.memory = nil
+			w.play(t, "start s1; run 3s")
+			w.stays(t, boundary, ends)
+		}
+	}
+}

@@ -14,7 +14,7 @@ import (
 // expire takes the leave out of an answer that the network has held up, or that a request has kept while its node was silent.
 func (s *Standing) expire(site *plan.Site, asked *wire.Tell) {
 	closes := s.inForce || s.Position == positions[plan.Home]
-	actedOn := asked.Status != nil && !asked.Formed || asked.Retract || asked.Shows
+	actedOn := asked.Status != nil && !asked.Formed || asked.Retract || asked.Shows && s.unheard
 	if closes && actedOn && site.Transfer && !s.Driven && time.Since(s.heardAt) > staleAfter {
 		s.Permitted, s.inForce, s.Limit, s.Position, s.lapsed = false, false, 0, "", true
 	}

@@ -44,6 +44,8 @@ type Standing struct {
 	untaken bool
 	// lapsed is set if it has had leave to close, which does not stand.
 	lapsed bool
+	// unheard is set until its operator has been given that leave.
+	unheard bool
 	// seq numbers the status, and heardAt is when its node answered.
 	seq     uint64
 	heardAt time.Time
@@ -61,7 +63,7 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 	s := Standing{
 		Name: site.Name, Node: node.Site(site.Index), Known: told.Seq > 0 && !told.Unread, Driven: told.Driven, Connected: told.Status.Connected, Output: share(told.Status.Output),
 		Fenced: told.Fenced, Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread && site.Refused == "",
-		state: told.State, untaken: told.Untaken && !told.Dropped, lapsed: told.Lapsed, seq: told.Seq, heardAt: time.Now().Add(-told.HeldUp),
+		state: told.State, untaken: told.Untaken && !told.Dropped, lapsed: told.Lapsed, unheard: told.Unheard, seq: told.Seq, heardAt: time.Now().Add(-told.HeldUp),
 	}
 	s.inForce, s.Permitted = s.Permitted, s.Permitted && !told.Unpermitted && (told.Driven || told.Declined.Reason == 0)
 	for i, epoch := range told.Epochs {

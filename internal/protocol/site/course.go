@@ -40,6 +40,9 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 	if g.SwitchReading = is; first && g.equipment != nil {
 		g.cut = s.rememberedCut()
 		overtaken = overtaken || course.State == node.Returning && s.wasHaltedAway()
+		if course.State == node.Returning && s.cfg.Memory.Get(lastState) == 0 {
+			course.State = node.Unrecalled // only its zones know whether it was halted
+		}
 	}
 	if is.Local || was.Local {
 		g.freeAt = g.readAt
@@ -77,9 +80,9 @@ func (g *gear) after(was, is device.SwitchReading, first, unbidden bool) (course
 	case g.known && g.closings >= mostClosings && is.Position == was.Position && is.Asks == was.Asks:
 		return node.Course{Reason: node.NeverClosed}, true
 	case is.Position == plan.Away && !is.Asks:
-		if local && g.latching == 0 {
+		if local {
 			return course, true
-		} else if !state.Homing() && (state != node.Halted || was.Position != plan.Away) {
+		} else if !state.Homing() && (!stopped(state, plan.Away) || was.Position != plan.Away) {
 			state = node.Returning
 		}
 	case is.Position == plan.Away:

@@ -56,6 +56,8 @@ func (s *Site) recall(now node.Time) {
 		g.cut = max(g.cut, p.permits.LoggedCut)
 	}
 	switch {
+	case g.Position == plan.Away && s.all(func(p permits) bool { return p.Logged.State != node.Halted }):
+		s.enter(now, node.Course{State: node.Returning})
 	case !g.Asks && !s.all(func(p permits) bool { return p.Logged.Reason != node.Unwatched }):
 		s.enter(now, node.Course{State: node.Halted, Reason: node.Unwatched})
 	case !g.Asks:

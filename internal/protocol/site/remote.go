@@ -59,6 +59,7 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 		told.Position, told.Limit, told.Lapsed = plan.Open, 0, true
 		s.leave.unheard = s.leave.unheard || tell.Status != nil // one who asks again may not have closed
 	}
+	told.Unheard = s.leave.unheard
 	if g := s.gear; driven {
 		told.Driven, told.Unread, told.Untaken, told.Fenced = true, !g.known, g.ordered, !s.fence.Obeys(now)
 		told.Passing, told.Dropped = g.moving.Ask || g.pending && g.command.Ask, g.dropped

@@ -58,6 +58,8 @@ type Told struct {
 	Unpermitted bool
 	// Lapsed says that it has had leave to close, which does not stand just now. Position and Limit then give none.
 	Lapsed bool
+	// Unheard says that no order is known to have been answered with that leave.
+	Unheard bool
 	// Fenced says that no agent can move its switchgear.
 	Fenced bool
 	// HeldUp is not sent. It is how much longer than usual this answer took, by its receiver's link.
@@ -68,7 +70,7 @@ type Told struct {
 func (m *Told) Fields(c *codec.Codec) {
 	kindTold.fields(c)
 	codec.Whole(c, &m.Number)
-	codec.Flags(c, &m.Remote)
+	codec.Flags(c, &m.Remote, &m.Unheard)
 	codec.Whole(c, &m.Seq)
 	status(c, &m.Status)
 	codec.Whole(c, &m.Wish)
