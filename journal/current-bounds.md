@@ -96,7 +96,7 @@ we grew feeders at random from the parts that public models have. About one prov
 | An open branch's residual was carried through a regulator at nominal ratio | Each unit's tap | |
 | A grounding bank feeds twice as much without the capacitor beside it | Solved without, for the residual | For phase currents too: a 123-node model lost its plan |
 | Export between two phases lies 30 or 60 degrees from their voltages, and looked forward | Such a site takes any angle | |
-| A site behind a delta turned a fault's smaller phase current reverse | 15 degrees of slack behind banks | Everywhere: it was built, and changed no setting of 24 mixed feeders, but a relay of the uniform utility lost every fast group. No grid has failed without it, so it was taken out |
+| A site behind a delta turned a fault's smaller phase current reverse | 15 degrees of slack behind banks | Everywhere: it was built, and changed no setting of 24 mixed feeders, but a relay of the uniform utility lost every fast group. It was taken out, which [bared a gap between samples](bug-export-peaks-between-samples.md) |
 | Unequal taps drive a residual through a grounded machine | Imbalance is solved with those running too | |
 | They also give a fault between phases a residual, which tripped a reverse element | Faults beyond each such regulator are solved | |
 

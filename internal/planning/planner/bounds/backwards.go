@@ -20,19 +20,57 @@ func (t *topology) addBackwards(most *[2]float64, section int, sites *sympathy) 
 		const sin15 = 0.26
 		ohm, spread := t.impedance(p), sin15*float64(min(i, 1))
 		for _, p.Type = range t.typesAt(p) {
-			for _, share := range [...]float64{0, 0.3, 1, 2, 3, 4.5, 6.5, 10, 15, 30, 100, 300} {
-				p.Ohm = share * ohm
-				for _, solver := range [...]*fault.Solver{t.strong, t.loaded} {
+			for _, solver := range [...]*fault.Solver{t.strong, t.loaded} {
+				solve := func(share float64) (protection.Phasors, phases) {
+					p.Ohm = share * ohm
 					linear := p.solve(solver)
-					sees, onward := linear.Phasors(t.tree.Sections[section].Relay), t.onward(section, linear)
-					for _, z := range relative(onward, sees.Prefault) {
-						most[study.Phase] = max(most[study.Phase], guard*sites.backwardsA(z, spread))
+					return linear.Phasors(t.tree.Sections[section].Relay), t.onward(section, linear)
+				}
+				turned := func(sees protection.Phasors, onward phases) (amps [3]float64) {
+					for phase, z := range relative(onward, sees.Prefault) {
+						amps[phase] = guard * sites.backwardsA(z, spread)
+						most[study.Phase] = max(most[study.Phase], amps[phase])
 					}
+					return amps
+				}
+				var last turning
+				next := func(now turning) {
+					last.seekEdges(now, func(share float64) [3]float64 { return turned(solve(share)) })
+					last = now
+				}
+				for _, share := range [...]float64{0, 0.3, 1, 2, 3, 4.5, 6.5, 10, 15, 30, 100, 300} {
+					sees, onward := solve(share)
+					next(turning{share, turned(sees, onward)})
 					z := onward.residual() * cmplx.Conj(direction(phases(sees.Prefault).minus(sees.V).residual()))
 					if nearlyForward(-z, sites.slackA[study.Ground]) || slices.Contains(t.uneven, p.bus) && !p.Type.Grounded() {
 						most[study.Ground] = max(most[study.Ground], factor*protection.Magnitude(onward.residual()))
 					}
 				}
+				const faintest = 3000 // a small export turns only such a fault
+				next(turning{faintest, turned(solve(faintest))})
+			}
+		}
+	}
+}
+
+// turning is each phase's reverse current, in a fault whose resistance is some share of its place's impedance.
+type turning struct {
+	share float64
+	amps  [3]float64
+}
+
+// seekEdges tries resistances ever nearer to that at which sites just suffice to turn a phase, since its reverse current peaks there.
+func (low turning) seekEdges(high turning, try func(share float64) [3]float64) {
+	const leastA, within = 1, 0.01
+	for phase := range low.amps {
+		if low.amps[phase] > 0 || high.amps[phase] < leastA {
+			continue
+		}
+		for forward, reverse := low.share, high.share; reverse-forward > within*max(1, forward); {
+			if middle := (forward + reverse) / 2; try(middle)[phase] > 0 {
+				reverse = middle
+			} else {
+				forward = middle
 			}
 		}
 	}
