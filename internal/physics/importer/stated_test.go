@@ -123,6 +123,15 @@ func TestTheSpreadIsTheWidestOfAnyOneSolution(t *testing.T) {
 	}
 }
 
+func TestAnExemptLoadWithAShapeLeavesTheOthersAtAnyLoadMultButOne(t *testing.T) {
+	const loads = "new loadshape.s npts=2 mult=(0.5 1);new load.a bus1=f.1 phases=1 kw=400 daily=s status=exempt;new load.b bus1=f.2 phases=1 kw=400 daily=s;"
+	for multiplier, want := range map[string]float64{"2": 0.5, "0.25": 0.75, "1": 0} {
+		g := scripted(t, loads+"set loadmult="+multiplier+";solve", draft.Supplied{})
+		require.InDelta(t, want, g.Limits.ProfileSpread, 1e-9, multiplier)
+		require.Equal(t, want > 0, g.Loads[0].Profile != g.Loads[1].Profile, multiplier)
+	}
+}
+
 func TestALoadThatWasASourceInAnEarlierSolutionIsNamed(t *testing.T) {
 	for script, loads := range map[string]int{"edit load.f kw=100": 1, "disable load.f": 0} {
 		g := scripted(t, "new load.f bus1=f kw=-400;solve;"+script, draft.Supplied{})

@@ -11,6 +11,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
 
+// A load's status says how it follows LoadMult.
+const variable, fixed, exempt = 0, 1, 2
+
 // peak is the most that a load draws in one case: as it is given, or at any point of its shapes.
 type peak struct {
 	kw, kvar float64
@@ -24,7 +27,6 @@ type peak struct {
 
 func (b *builder) peakOf(o *script.Object, solves int) (p peak) {
 	d := b.demandOf(o)
-	const variable, fixed, exempt = 0, 1, 2
 	status, shapes, scale := variable, [3]*shape{}, b.growth(o)
 	if p, given := o.Last("status"); given {
 		status = p.Choice("variable", "fixed", "exempt")
