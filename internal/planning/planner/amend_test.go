@@ -114,3 +114,18 @@ func TestAnAmendmentDoesNotMoveARelay(t *testing.T) {
 	_, err = planner.Plan(&moved, planner.Options{After: &planner.Running{Grid: before, Plan: p}})
 	require.ErrorContains(t, err, "it moves "+before.Relays[3].Name, "nor does a rollout")
 }
+
+func TestARolloutOfAPlainPlanDoesNotMoveARelay(t *testing.T) {
+	before, err := generate.Utility(generate.Shape{Feeders: 2, Relays: 10, Sites: 2, Seed: 1})
+	require.NoError(t, err)
+	moved := *before
+	moved.Relays = slices.Clone(moved.Relays)
+	moved.Relays[3].Line = 8
+	from, to := planner.Running{Grid: before}, planner.Running{Grid: &moved}
+	for _, r := range []*planner.Running{&from, &to} {
+		r.Plan, err = planner.Plan(r.Grid, planner.Options{})
+		require.NoError(t, err)
+	}
+	_, err = from.ChangeoverTo(&to)
+	require.ErrorContains(t, err, "it moves "+before.Relays[3].Name)
+}

@@ -50,7 +50,15 @@ func (r *Running) ChangeoverTo(next *Running) (Route, error) {
 	if err := errors.Join(r.Plan.Fits(r.Grid), next.Plan.Fits(r.Grid)); err != nil {
 		return Route{}, fmt.Errorf("both plans must have the grid's relays, sites and agents: %w", err)
 	}
-	return changeover(r.Grid.Parts(), r, next)
+	parts := r.Grid.Parts()
+	for _, after := range next.Grid.Parts() {
+		for _, before := range parts {
+			if err := checkPosts(before, after); err != nil {
+				return Route{}, fmt.Errorf("the new plan's grid will not do: %w", err)
+			}
+		}
+	}
+	return changeover(parts, r, next)
 }
 
 // changeover goes through some parts of the first grid, and numbers the route as its plan does.
