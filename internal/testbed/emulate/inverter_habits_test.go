@@ -38,7 +38,7 @@ func TestAnInverterThatGainsStorageIsNoLongerLimited(t *testing.T) {
 func TestAWriteThatIsLostIgnoredOrAnsweredLateIsNotDone(t *testing.T) {
 	t.Parallel()
 	for _, line := range []string{"writes lost", "writes ignored", "answer-after 6s"} {
-		inVirtualTime(t, func(t *testing.T, n network) {
+		besideOthers(t, line, func(t *testing.T, n network) {
 			p := unhurried(t, n, newInverter(t, n))
 			p.sets(3, device.UsualRevert, 750)
 			p.turn(line)

@@ -86,14 +86,12 @@ func TestAnInverterWhoseTimerFailsItsTestIsNeverLimited(t *testing.T) {
 	t.Parallel()
 	for _, quirk := range []emulate.Quirk{emulate.TimerOnChange, emulate.NoRevert, emulate.HiddenLimit} {
 		for _, others := range [][]emulate.Quirk{nil, {emulate.Series700}, {emulate.SingleWrites}} {
-			t.Run(fmt.Sprint(quirk, others), func(t *testing.T) {
-				inVirtualTime(t, func(t *testing.T, n network) {
-					p := untested(t, n, newInverter(t, n, append(others, quirk)...))
-					require.Equal(t, device.Refused, p.tries())
-					time.Sleep(5 * time.Second) // a second test may be under way, whose limit lasts 4 s
-					require.Equal(t, 1000, p.limit())
-					require.Equal(t, &device.SiteReading{Offered: giving(900), Output: giving(900), Level: top}, p.last.Load())
-				})
+			besideOthers(t, fmt.Sprint(quirk, others), func(t *testing.T, n network) {
+				p := untested(t, n, newInverter(t, n, append(others, quirk)...))
+				require.Equal(t, device.Refused, p.tries())
+				time.Sleep(5 * time.Second) // a second test may be under way, whose limit lasts 4 s
+				require.Equal(t, 1000, p.limit())
+				require.Equal(t, &device.SiteReading{Offered: giving(900), Output: giving(900), Level: top}, p.last.Load())
 			})
 		}
 	}
@@ -151,7 +149,7 @@ func TestAnOwnersLimitOutlastsTheTestOfATimer(t *testing.T) {
 func TestNothingIsWrittenOnceAnOwnersLimitHasBeenRead(t *testing.T) {
 	t.Parallel()
 	for after := 2 * time.Second; after < 14*time.Second; after += 170 * time.Millisecond {
-		inVirtualTime(t, func(t *testing.T, n network) {
+		besideOthers(t, after.String(), func(t *testing.T, n network) {
 			bench, requests := newInverter(t, n), new(counter)
 			d := bench.Device()
 			d.TimersTested, d.RequestsPerS, d.Address = false, 5, relayed(t, n, bench.Address(), requests, io.Discard)

@@ -46,6 +46,14 @@ func inVirtualTime(t *testing.T, test func(*testing.T, network)) {
 	bubble.Test(t, func(t *testing.T, world *bubble.World) { test(t, network{world, "127.0.0.1:0"}) })
 }
 
+// besideOthers is inVirtualTime for one case of many, which on the real clock would add up to minutes.
+func besideOthers(t *testing.T, name string, test func(*testing.T, network)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		inVirtualTime(t, test)
+	})
+}
+
 // direct calls a node from its driver's own goroutine.
 func (n network) direct() gateway.Host {
 	return gateway.Host{Now: now, Post: func(input func(node.Time)) { input(now()) }, Log: quiet, Dial: n.Dial}
