@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
@@ -171,4 +172,36 @@ func TestALimitOfADispatchIsNotScaled(t *testing.T) {
 		sites[site.Name] = site.KVA
 	}
 	require.InDeltaSlice(t, []float64{5000, 300, 1000, 2000}, []float64{loads["load 0"].KW, loads["load 0"].KVAr, sites["load 0"], loads["sgen 0"].KW}, 1e-6)
+}
+
+func TestAnExemptLoadWithNoShapeFollowsLoadMultInAYearlyRun(t *testing.T) {
+	bugtest.Open(t, "Max difference")
+	const loads = "new load.a bus1=f.1 phases=1 kw=400 status=exempt;new load.b bus1=f.2 phases=1 kw=400;"
+	for script, want := range map[string]struct{ kw, spread float64 }{
+		"set loadmult=2;solve mode=yearly":                                       {800, 0.5},
+		"set loadmult=2 mode=y;solve;set mode=snap;solve":                        {800, 0.5},
+		"set loadmult=0.25;solve mode=yearly":                                    {400, 0.75},
+		"new loadshape.s npts=2 mult=(1 1);edit load.b yearly=s;set loadmult=2 ": {800, 0.5},
+		"solve mode=yearly":                                                      {400, 0},
+	} {
+		g := scripted(t, loads+script, draft.Supplied{})
+		require.InDelta(t, want.kw, g.Loads[0].KW, 1e-6, script)
+		require.InDelta(t, want.spread, g.Limits.ProfileSpread, 1e-9, script)
+	}
+}
+
+func TestAMotorCountsAsEachSolutionHadIt(t *testing.T) {
+	bugtest.Open(t, "the motor is gone")
+	const motor = "new indmach012.m bus1=f kw=400 kva=500 puxs=0.1 puxr=0.1 puxm=1e9;"
+	for _, script := range []string{"disable indmach012.m;solve", "edit indmach012.m kw=100 kva=125", "edit indmach012.m kw=-100"} {
+		g := scripted(t, motor+"solve;"+script, draft.Supplied{})
+		require.Len(t, g.Loads, 1, "the motor is gone after %s", script)
+		require.InDelta(t, 400, g.Loads[0].KW, 1e-6, script)
+		require.InDelta(t, 2500, g.Loads[0].StartKVA, 0.01, script)
+		require.Len(t, g.Sites, 1, script)
+	}
+	g := scripted(t, motor+"disable indmach012.m;solve", draft.Supplied{})
+	require.Empty(t, g.Loads)
+	require.Empty(t, g.Sites)
+	require.Empty(t, scripted(t, motor+"solve;disable indmach012.m", draft.Supplied{Snapshot: true}).Sites)
 }
