@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
@@ -175,8 +174,7 @@ func TestALimitOfADispatchIsNotScaled(t *testing.T) {
 }
 
 func TestAnExemptLoadWithNoShapeFollowsLoadMultInAYearlyRun(t *testing.T) {
-	bugtest.Open(t, "Max difference")
-	const loads = "new load.a bus1=f.1 phases=1 kw=400 status=exempt;new load.b bus1=f.2 phases=1 kw=400;"
+	const loads = "new load.a bus1=f.1 phases=1 kv=7.2 kw=400 status=exempt;new load.b bus1=f.2 phases=1 kv=7.2 kw=400;"
 	for script, want := range map[string]struct{ kw, spread float64 }{
 		"set loadmult=2;solve mode=yearly":                                       {800, 0.5},
 		"set loadmult=2 mode=y;solve;set mode=snap;solve":                        {800, 0.5},
@@ -191,7 +189,6 @@ func TestAnExemptLoadWithNoShapeFollowsLoadMultInAYearlyRun(t *testing.T) {
 }
 
 func TestAMotorCountsAsEachSolutionHadIt(t *testing.T) {
-	bugtest.Open(t, "the motor is gone")
 	const motor = "new indmach012.m bus1=f kw=400 kva=500 puxs=0.1 puxr=0.1 puxm=1e9;"
 	for _, script := range []string{"disable indmach012.m;solve", "edit indmach012.m kw=100 kva=125", "edit indmach012.m kw=-100"} {
 		g := scripted(t, motor+"solve;"+script, draft.Supplied{})
@@ -203,5 +200,6 @@ func TestAMotorCountsAsEachSolutionHadIt(t *testing.T) {
 	g := scripted(t, motor+"disable indmach012.m;solve", draft.Supplied{})
 	require.Empty(t, g.Loads)
 	require.Empty(t, g.Sites)
-	require.Empty(t, scripted(t, motor+"solve;disable indmach012.m", draft.Supplied{Snapshot: true}).Sites)
+	g, _ = read(t, withSeries(t, motor+"solve;disable indmach012.m"), Options{CurrentsOnly: true})
+	require.Empty(t, g.Sites, "a fault study has only the last case")
 }

@@ -89,7 +89,7 @@ func (b *builder) addElement(o *script.Object) {
 		b.addLine(o)
 		return
 	}
-	if !o.Enabled() && (o.Class != "load" || !b.wasDrawn(o)) {
+	if draws := o.Class == "load" || o.Class == "indmach012"; !o.Enabled() && (!draws || !b.wasDrawn(o)) {
 		o.Replace()
 		return
 	}

@@ -37,7 +37,7 @@ func (b *builder) peakOf(o *script.Object, solves int) (p peak) {
 	switch {
 	case status == variable:
 		scale *= b.script.LoadMultiplier
-	case status == exempt && shapes[1] != nil: // a yearly run exempts none
+	case status == exempt && !b.supplied.Snapshot: // a yearly run exempts none, with a shape or without
 		scale *= max(1, b.script.LoadMultiplier)
 	}
 	if d.kw*scale < 0 {
@@ -205,31 +205,13 @@ func (b *builder) coverOutput(o *script.Object, site *grid.Site, c connection) {
 	if o.Class == "pvsystem" || o.Class == "storage" {
 		return
 	}
-	shapes, kw := b.shapesOf(o, lastCase), o.Number("kw", min(1000, site.KVA))
-	if p, given := o.Last("status"); given && p.Choice("variable", "fixed") == 1 {
-		shapes = [3]*shape{}
-	} else if o.Class != "indmach012" {
-		kw *= max(1, b.script.MostGenerated)
-	}
-	courses := coursesOf(kw, shapes)
+	courses := b.outputOf(o, site.KVA, lastCase)
 	least, most := extremes(courses[:]...)
-	drawn := -least
-	if o.Class == "indmach012" { // its power is a motor's
-		drawn = most
-	}
-	if drawn > 0 {
-		factor := max(math.Abs(o.Number("pf", 0.88)), 0.1)
-		load := grid.Load{
-			Name: b.Unique("load", o.Name), Bus: c.bus, Legs: c.legs, LegKV: draft.Round(c.legKV),
-			KW: draft.Round(drawn), KVAr: draft.Round(drawn * math.Sqrt(max(0, 1-factor*factor)) / factor),
-		}
-		if o.Class == "indmach012" {
-			load.StartKVA = draft.Round(site.KVA / site.XPU)
-		}
-		for i := range courses {
-			courses[i].kw = draft.Round(math.Abs(courses[i].kw) / drawn)
-		}
-		b.habits, b.Loads = append(b.habits, always(courses)), append(b.Loads, load)
+	if o.Class == "indmach012" {
+		b.addMotor(o, c)
+	} else if least < 0 {
+		load, shares := drawing(o, -least, courses)
+		b.addDrawn(o, c, load, always(shares))
 	}
 	if growth := max(most, -least) / site.KVA; growth > 1 {
 		b.Note("these sites are rated at the most that they give, which is above their kva", o.String())
@@ -238,4 +220,30 @@ func (b *builder) coverOutput(o *script.Object, site *grid.Site, c connection) {
 			*value = draft.Round(*value * growth)
 		}
 	}
+}
+
+// outputOf gives the courses of a machine's power in one case.
+func (b *builder) outputOf(o *script.Object, kva float64, solves int) profile {
+	shapes, kw := b.shapesOf(o, solves), o.Number("kw", min(1000, kva))
+	if p, given := o.Last("status"); given && p.Choice("variable", "fixed") == 1 {
+		shapes = [3]*shape{}
+	} else if o.Class != "indmach012" {
+		kw *= max(1, b.script.MostGenerated)
+	}
+	return coursesOf(kw, shapes)
+}
+
+// drawing gives the power of a machine that draws some kW at most, and its courses as shares of that.
+func drawing(o *script.Object, kw float64, courses profile) (grid.Load, profile) {
+	for i := range courses {
+		courses[i].kw = draft.Round(math.Abs(courses[i].kw) / kw)
+	}
+	factor := max(math.Abs(o.Number("pf", 0.88)), 0.1)
+	return grid.Load{KW: draft.Round(kw), KVAr: draft.Round(kw * math.Sqrt(max(0, 1-factor*factor)) / factor)}, courses
+}
+
+// addDrawn adds a load of some power where a site stands.
+func (b *builder) addDrawn(o *script.Object, c connection, load grid.Load, h habit) {
+	load.Name, load.Bus, load.Legs, load.LegKV = b.Unique("load", o.Name), c.bus, c.legs, draft.Round(c.legKV)
+	b.habits, b.Loads = append(b.habits, h), append(b.Loads, load)
 }

@@ -75,7 +75,7 @@ func (b *builder) setProfiles() {
 	names, given, shapes := map[string]string{}, map[int]string{}, twins{of: map[*shape]*shape{}}
 	multipliers := append(slices.Clone(b.script.Multipliers), b.script.LoadMultiplier)
 	isExempt := func(h habit) bool { return slices.ContainsFunc(h, func(u use) bool { return u.status == exempt }) }
-	if len(b.shapes) > 0 && slices.ContainsFunc(b.habits, isExempt) {
+	if slices.ContainsFunc(b.habits, isExempt) {
 		multipliers = append(multipliers, 1) // it follows LoadMult in a yearly run, and stays at 1 in any other
 	}
 	var levels float64 // how far LoadMult moves the loads that follow it from those that do not

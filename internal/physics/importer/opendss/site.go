@@ -30,9 +30,7 @@ func (b *builder) addSite(o *script.Object) {
 	case "storage":
 		site.Kind, site.KVA = grid.Battery, o.Number("kva", o.Number("kwrated", 25))
 	case "indmach012":
-		site.Kind, site.KVA = grid.Machine, o.Number("kva", 1200)
-		rotor, core := o.Positive("puxr", 0.12), o.Positive("puxm", 4)
-		site.RPU, site.XPU = o.Number("purs", 0.0053), draft.Round(o.Number("puxs", 0.106)+rotor*core/(rotor+core))
+		readInduction(o, &site)
 	case "windgen":
 		site.Kind, site.KVA = grid.Wind, ratedKVA(o)*float64(o.Int("n_wtg", 1, 10_000))
 		site.RPU, site.XPU = o.Number("rthev", 0), b.reactance(o, o.Positive("xthev", 0))
@@ -93,9 +91,7 @@ func (b *builder) coverAbsorbed(o *script.Object, site *grid.Site, c connection)
 		kvar = min(kvar, site.KVA)
 	}
 	if kvar > 0 {
-		b.habits, b.Loads = append(b.habits, always(coursesOf(1, [3]*shape{}))), append(b.Loads, grid.Load{
-			Name: b.Unique("load", o.Name), Bus: c.bus, Legs: c.legs, LegKV: draft.Round(c.legKV), KVAr: draft.Round(kvar),
-		})
+		b.addDrawn(o, c, grid.Load{KVAr: draft.Round(kvar)}, always(coursesOf(1, [3]*shape{})))
 	}
 }
 

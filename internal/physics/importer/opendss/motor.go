@@ -1,0 +1,48 @@
+package opendss
+
+import (
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
+)
+
+// readInduction makes a site the machine that an IndMach012 is.
+func readInduction(o *script.Object, site *grid.Site) {
+	site.Kind, site.KVA = grid.Machine, o.Number("kva", 1200)
+	rotor, core := o.Positive("puxr", 0.12), o.Positive("puxm", 4)
+	site.RPU, site.XPU = o.Number("purs", 0.0053), draft.Round(o.Number("puxs", 0.106)+rotor*core/(rotor+core))
+}
+
+// addMotor adds a load for the most that an induction machine draws in any case, running and starting. Its power is a motor's.
+func (b *builder) addMotor(o *script.Object, c connection) {
+	var most grid.Load
+	var first profile
+	alike := true
+	for i, solves := range b.casesOf(o) {
+		var load grid.Load
+		var shares profile
+		if drawsIn(o, solves) {
+			var machine grid.Site
+			seen := o.In(solves)
+			readInduction(seen, &machine)
+			courses := b.outputOf(seen, machine.KVA, solves)
+			if _, drawn := extremes(courses[:]...); drawn > 0 {
+				load, shares = drawing(seen, drawn, courses)
+				load.StartKVA = draft.Round(machine.KVA / machine.XPU)
+			}
+		}
+		if i == 0 {
+			first = shares
+		} else if shares != first || load.KW != most.KW || load.KVAr != most.KVAr {
+			alike = false
+		}
+		most.KW, most.KVAr, most.StartKVA = max(most.KW, load.KW), max(most.KVAr, load.KVAr), max(most.StartKVA, load.StartKVA)
+	}
+	var h habit
+	if alike {
+		h = always(first)
+	}
+	if most.KW > 0 {
+		b.addDrawn(o, c, most, h)
+	}
+}
