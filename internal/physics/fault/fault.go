@@ -44,6 +44,25 @@ type Fault struct {
 	// Ohm lies in each phase for ABC and AllPhase, between the phases for two phases alone,
 	// and otherwise in the path to ground.
 	Ohm float64 `json:"ohm"`
+	// OnBus puts it on the bus at the nearer end instead, which can be live while the line is open.
+	OnBus bool `json:"on_bus,omitempty"`
+}
+
+// Bus is the one at the nearer end of its line.
+func (f Fault) Bus(g *grid.Grid) int {
+	if f.At > 0.5 {
+		return g.Lines[f.Line].To
+	}
+	return g.Lines[f.Line].From
+}
+
+// Place names where it lies.
+func (f Fault) Place(g *grid.Grid) string {
+	line, bus := g.Lines[f.Line].Name, g.Buses[f.Bus(g)].Name
+	if f.OnBus {
+		return fmt.Sprintf("bus %s with %s open", bus, line)
+	}
+	return line + " near " + bus
 }
 
 // Types lists the ten types that name their phases.

@@ -25,6 +25,10 @@ type tap struct {
 }
 
 func (s *Solver) locate(f Fault) {
+	if f.OnBus {
+		s.locateBus(f.Bus(s.part.Grid), f.Type, f.Ohm)
+		return
+	}
 	p := s.startPoint()
 	if p.line = grid.Local(s.part.Lines, f.Line); p.line < 0 {
 		return

@@ -79,10 +79,10 @@ func (t *topology) passes(bus int, is func(*wiring.Feed) bool) bool {
 	return false
 }
 
-// behindLost says whether a line is dead for want of a bank that the solvers do without.
-func (t *topology) behindLost(line int) bool {
+// behindLost says whether a bus is dead for want of a bank that the solvers do without.
+func (t *topology) behindLost(bus int) bool {
 	return slices.ContainsFunc(t.lost.banks, func(i int) bool {
-		return t.banks[i].feeds && t.passes(t.g.Lines[line].From, func(feed *wiring.Feed) bool { return feed.Transformer == t.banks[i].transformer })
+		return t.banks[i].feeds && t.passes(bus, func(feed *wiring.Feed) bool { return feed.Transformer == t.banks[i].transformer })
 	})
 }
 

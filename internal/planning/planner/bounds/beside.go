@@ -122,7 +122,7 @@ func (s *state) besides(feeders []int) (states []state, err error) {
 		for _, set := range together(g, unheard, source) {
 			i := slices.IndexFunc(states, func(other state) bool { return slices.Equal(other.others, set) })
 			if i < 0 {
-				i, states = len(states), append(states, state{part: s.part, transfer: s.transfer, others: set})
+				i, states = len(states), append(states, state{part: s.part, given: s.given, transfer: s.transfer, others: set})
 			}
 			states[i].heads = append(states[i].heads, tree.Sections[at].Relay)
 		}

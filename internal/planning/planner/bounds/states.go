@@ -22,6 +22,8 @@ var ErrUnsolvable = errors.New("no proof is possible")
 type state struct {
 	// part has one case of the sources, one position of the rings' switches, and one of the switched shunts.
 	part *grid.Part
+	// given is the grid with its switches as the file has them.
+	given *grid.Grid
 	// transfer is in force, or is study.Normal.
 	transfer int
 	// others are other feeders' transfers that are in force too. The relays under heads do not hear of those, and must suit them on any group.
@@ -35,7 +37,7 @@ func statesOf(part *grid.Part, transfer int, feeders []int) (states []state, err
 		return nil, err
 	}
 	for _, network := range networks {
-		own := state{part: network, transfer: transfer}
+		own := state{part: network, given: part.Grid, transfer: transfer}
 		if len(wiring.Trace(network, own.inForce()...).Order) < len(network.Buses) {
 			continue // the transfer opens the same ring
 		}

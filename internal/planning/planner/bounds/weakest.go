@@ -8,6 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
 
 // addWeakest gives a section's faults with the least currents to its relay and to its backup.
@@ -78,7 +79,7 @@ func (t *topology) farFaults(section int) (faults []fault.Fault) {
 			}
 		}
 	}
-	return faults
+	return append(faults, t.terminalFaults(section)...)
 }
 
 // markReached records the lines for which a fault stands: its own, and those on the way to it.
@@ -117,7 +118,7 @@ func (t *topology) leastWith(section int, faults []fault.Fault, asBackup, finely
 	}
 	lower := func() {
 		for w := range weakest {
-			if len(t.opened) > 0 && t.cutsOff(t.opened[0], faults[w]) || t.behindLost(faults[w].Line) {
+			if len(t.opened) > 0 && t.cutsOff(t.opened[0], faults[w]) || t.behindLost(faults[w].Bus(t.g)) {
 				continue
 			}
 			for kind, amps := range t.leastOf(section, faults[w], branches) {
@@ -140,12 +141,11 @@ func (t *topology) cutsOff(opened int, f fault.Fault) bool {
 	if len(t.running) == 0 {
 		return phases(t.weak.Linear(f).Silent().Fault).largest() < 1
 	}
-	for bus := t.wiring.Beyond(f.Line); bus != grid.None; bus = t.wiring.Feed(bus).Parent {
-		if t.wiring.Feed(bus).Line == opened {
-			return true
-		}
+	bus := t.wiring.Beyond(f.Line)
+	if f.OnBus {
+		bus = f.Bus(t.g)
 	}
-	return false
+	return t.passes(bus, func(feed *wiring.Feed) bool { return feed.Line == opened })
 }
 
 // leastOf has the weakest source, peak load behind the relay, the worse of none and peak ahead

@@ -24,6 +24,8 @@ type battery struct {
 	states   []fault.State
 	// own are the lines with no relay between them and the battery.
 	own []int
+	// terminal, if set, is the boundary's inner end, for which no line stands. The boundary then counts among its section's lines.
+	terminal *fault.Fault
 }
 
 // newBattery takes a part that is one island. Its corners have the least and the most load,
@@ -56,7 +58,7 @@ func newBattery(part *grid.Part, variants ...*grid.Part) *battery {
 		network := fault.NewNetwork(switched)
 		b.networks = append(b.networks, network)
 		for _, c := range wanted {
-			c.Solver, c.dead = network.NewSolver(), deadLines(switched, c.state)
+			c.Solver, c.feeds = network.NewSolver(), feeds(switched, c.state)
 			c.Set(c.state)
 			b.corners = append(b.corners, c)
 		}
@@ -215,6 +217,10 @@ func (b *battery) faults(lines []int) (faults []fault.Fault) {
 			if kind.Grounded() {
 				ohm = g.Limits.GroundFaultOhm
 			}
+			if b.terminal != nil && line == b.terminal.Line {
+				faults = append(faults, fault.Fault{Type: kind, Line: line, At: b.terminal.At, Ohm: ohm, OnBus: true})
+				continue
+			}
 			faults = append(faults, fault.Fault{Type: kind, Line: line, Ohm: ohm}, fault.Fault{Type: kind, Line: line, At: 1, Ohm: ohm})
 		}
 	}
@@ -259,7 +265,7 @@ func (b *battery) weakest(sights []bounds.Sight) map[bounds.Sight][]study.Weak {
 // least gives what each of some relays is sure to see of a fault.
 func (b *battery) least(f fault.Fault, posts []*bounds.Post) [][2]float64 {
 	least := slices.Repeat([][2]float64{{math.Inf(1), math.Inf(1)}}, len(posts))
-	for _, solver := range b.feeding(f.Line) {
+	for _, solver := range b.feeding(f) {
 		result := solver.Solve(f)
 		for i, post := range posts {
 			amps := b.seen(result, post)
@@ -299,11 +305,11 @@ func (b *battery) seen(result *fault.Result, post *bounds.Post) [2]float64 {
 func (b *battery) clears(lines []int) *proof.Failure {
 	g := b.part.Grid
 	for _, f := range b.faults(lines) {
-		for _, solver := range b.feeding(f.Line) {
+		for _, solver := range b.feeding(f) {
 			if g.Islands[0].Trips.Time(solver.Solve(f).IslandInfeed(0)) > g.Limits.PrimaryS {
 				return &proof.Failure{
 					Problem: fmt.Sprintf("the battery's own trips do not clear a fault within %g s", g.Limits.PrimaryS),
-					Fault:   fmt.Sprintf("%v through %g ohm on %s", f.Type, f.Ohm, g.Lines[f.Line].Name),
+					Fault:   fmt.Sprintf("%v through %g ohm on %s", f.Type, f.Ohm, f.Place(g)),
 					Advice:  "make the island's trips more sensitive, or add a relay next to the battery",
 				}
 			}
@@ -318,7 +324,7 @@ func (b *battery) lingering(lines []int) (names []string) {
 	for _, site := range b.part.Sites {
 		machine := &g.Sites[site]
 		late := func(f fault.Fault) bool {
-			for _, solver := range b.feeding(f.Line) {
+			for _, solver := range b.feeding(f) {
 				if result := solver.Solve(f); solver.state.Sites[site].Connected &&
 					min(machine.Trips.Time(result.Infeed(site)), g.Islands[0].Trips.Time(result.IslandInfeed(0))+machine.Trips.RunOnS()) > g.Limits.PrimaryS {
 					return true

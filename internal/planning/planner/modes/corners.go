@@ -11,15 +11,15 @@ import (
 type corner struct {
 	*fault.Solver
 	state fault.State
-	// dead marks the grid's lines that are open or cut off.
-	dead []bool
+	// feeds is false for a fault on a line that is open, or in a place that is cut off.
+	feeds func(fault.Fault) bool
 	// share is what is kept of its currents.
 	share float64
 }
 
-// feeding lists the corners in which a line is live.
-func (b *battery) feeding(line int) []corner {
-	return slices.DeleteFunc(slices.Clone(b.corners), func(c corner) bool { return c.dead[line] })
+// feeding lists the corners in which a fault's place is live.
+func (b *battery) feeding(f fault.Fault) []corner {
+	return slices.DeleteFunc(slices.Clone(b.corners), func(c corner) bool { return !c.feeds(f) })
 }
 
 // cornerShare is what is kept of the least current at any corner, for the states between them.
@@ -154,12 +154,11 @@ func isOpen(g *grid.Grid, line int, state fault.State) bool {
 	return g.Lines[line].Open || slices.Contains(state.Opened, line) || slices.ContainsFunc(state.Tripped, func(relay int) bool { return g.Relays[relay].Line == line })
 }
 
-func deadLines(part *grid.Part, state fault.State) []bool {
-	dead, live := make([]bool, len(part.Grid.Lines)), fed(part, state)
-	for _, line := range part.Lines {
-		dead[line] = isOpen(part.Grid, line, state) || !live(part.Grid.Lines[line].From)
+func feeds(part *grid.Part, state fault.State) func(fault.Fault) bool {
+	live := fed(part, state)
+	return func(f fault.Fault) bool {
+		return (f.OnBus || !isOpen(part.Grid, f.Line, state)) && live(f.Bus(part.Grid))
 	}
-	return dead
 }
 
 // weightyOpenings are those that take away a bank, a machine or much of the load. Loads in wye ground an island as well.

@@ -12,6 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
 
 // islanded returns an island as a network of its own, twice and numbered alike. In the linear one the battery
@@ -92,12 +93,11 @@ func (p *part) islandWorld(index int) (*world, error) {
 	for _, motor := range b.stalling() {
 		w.givesUp = append(w.givesUp, startOf+motor)
 	}
-	b.replaceWeakest(chain)
-	w.battery = b
 	tree, err := alone.Tree()
 	if err != nil {
 		return nil, err
 	}
+	w.battery = b
 	w.addBackfeed(tree)
 	secondary := map[int]bool{}
 	for _, service := range alone.Services() {
@@ -105,11 +105,25 @@ func (p *part) islandWorld(index int) (*world, error) {
 			secondary[line] = true
 		}
 	}
-	b.own = slices.DeleteFunc(tree.Sections[0].Lines, func(line int) bool { return secondary[line] })
+	b.own = slices.DeleteFunc(slices.Clone(tree.Sections[0].Lines), func(line int) bool { return secondary[line] })
+	w.addTerminal(tree)
+	b.replaceWeakest(chain)
 	if failure := b.clears(b.own); failure != nil {
 		return nil, errors.New(failure.String())
 	}
 	return w, nil
+}
+
+// addTerminal has the boundary's inner end protected, if a transformer alone keeps it live.
+func (w *world) addTerminal(tree *grid.Tree) {
+	b := w.battery
+	for _, end := range bounds.Terminals(w.Part, tree, wiring.Trace(w.Part), b.part.Grid.Islands[0].Boundary) {
+		lines := &b.own
+		if relay := tree.Sections[tree.OfBus(end.Bus(w.Part.Grid))].Relay; relay != grid.None {
+			lines = &w.postOf(relay).Lines
+		}
+		b.terminal, *lines = &end, append(slices.Clip(*lines), end.Line)
+	}
 }
 
 // addBackfeed has a directional relay ride through all that a machine beyond it can feed back. The

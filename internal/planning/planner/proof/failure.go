@@ -66,12 +66,7 @@ func (p *Proof) state(transfer, anchor int) string {
 }
 
 func (p *Proof) describe(f fault.Fault) string {
-	line := &p.Part.Grid.Lines[f.Line]
-	bus := line.From
-	if f.At > 0.5 {
-		bus = line.To
-	}
-	return fmt.Sprintf("%s through %.3g ohm on %s near %s", strings.ToUpper(f.Type.String()), f.Ohm, line.Name, p.Part.Grid.Buses[bus].Name)
+	return fmt.Sprintf("%s through %.3g ohm on %s", strings.ToUpper(f.Type.String()), f.Ohm, f.Place(p.Part.Grid))
 }
 
 // failMargin looks for the least margin above the current at which the proof stopped.
