@@ -18,7 +18,7 @@
 |---|---|
 | Leave them alone | A program that polls after a 504 closes onto the lockout |
 | Check each | A tie that has been closed for weeks would read as not permitted at every hold |
-| Check them until the API has answered an order with the leave | Chosen. The node cannot tell whether a poller has closed, so a lapsed leave has no position, where "open" could be false |
+| Check them until the API has answered an order with the leave | Chosen, and [later given up](bug-reading-after-a-lost-answer.md). The node cannot tell whether a poller has closed, so a lapsed leave has no position, where "open" could be false |
 
 **Cost.** A repeated request for a restoration that is in force needs the agents. One for any transfer is refused while a person has a relay. One more datagram follows each order.
 A link that has just become 1.5 s slower gives no leave until its new round trip is learnt.

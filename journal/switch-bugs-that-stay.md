@@ -5,4 +5,3 @@
 | A closing lands after `local` came and went | A write that has been sent cannot be recalled, and the gateway may send nothing while `local` is on. Only the controller can drop it, as its rule 4 says. Opening it again would come after the line was energised | `TestAClosingThatIsOnItsWayDoesNotOutlastALockout` |
 | A section stays open if a relay is lost as it opens | A relay that was granted its move, and is silent, is on one of two groups, and neither closing is proven on both. Asking it once more before the grant would shorten the window, and could not close it | `TestASectionClosesAgainThoughARelayIsLostAsItOpens` |
 | A switch with no device bars nothing if its request is refused | Nothing tells a request from one who has opened the section from a request from one who asks first, or by mistake. Counting both as open would let each refusal stop the feeder's other switches until somebody withdrew it. The time between opening and asking would stay unknown anyway. We did not try it | `TestASectionThatWasOpenedForARefusedRequestBarsOthers` |
-| A reading gives a lapsed leave after an order's answer was lost | The API cannot tell a lost answer from one that was acted on. Checking every reading would show each closed tie as not permitted at any hold or outage, to programs that follow the released docs. It needs a receipt from the client, which we did not try | `TestAReadingAfterALostAnswerGivesNoLapsedLeave` |

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -40,17 +39,41 @@ func TestALeaveThatNobodyHeardLapsesWithNoSwitchgearAbout(t *testing.T) {
 	require.Equal(t, []bool{false, false}, []bool{read, repeat}, staleLeave)
 }
 
-func TestAReadingShowsALeaveThatAnOrderWasGivenWhateverComesAfter(t *testing.T) {
-	inBubble(t, func(t *testing.T, w host.World) {
-		c := runningModes(t, w)
-		tie := "/v1/transfers/" + c.switchOf(plan.Restoration)
-		c.must("PUT", tie+longWait, "")
-		c.turn(node.Relay(1, 0), "panel 1")
-		time.Sleep(3 * time.Second)
-		shown := decoded[control.Standing](c, "GET", tie, "")
-		require.Equal(t, []any{true, "away"}, []any{shown.Permitted, shown.Position})
-		require.NotEmpty(t, c.call("PUT", tie+"?wait=2s", "").code, staleLeave)
-	})
+func TestAReadingShowsALeaveForAsLongAsItStands(t *testing.T) {
+	for name, tc := range map[string]struct {
+		start    func(*testing.T, host.World) (*cluster, string)
+		position string
+	}{
+		"a restoration": {func(t *testing.T, w host.World) (*cluster, string) {
+			c := runningModes(t, w)
+			return c, "/v1/transfers/" + c.switchOf(plan.Restoration)
+		}, "away"},
+		"a transfer with no modes": {func(t *testing.T, w host.World) (*cluster, string) { return running(t, w), there }, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				c, tie := tc.start(t, w)
+				requireShown := func(permitted bool, position string) {
+					time.Sleep(3 * time.Second)
+					asked := time.Now()
+					s := decoded[control.Standing](c, "GET", tie, "")
+					require.Equal(t, []any{true, permitted, position, !permitted, ""}, []any{s.Connected, s.Permitted, s.Position, s.Doubt != "", s.Declined})
+					require.Less(t, time.Since(asked), 500*time.Millisecond)
+				}
+				c.must("PUT", tie+longWait, "")
+				requireShown(true, tc.position)
+				time.AfterFunc(3*time.Second, c.freeze(c.nodeAt(tie)))
+				require.True(t, decoded[control.Standing](c, "GET", tie, "").Permitted, "a pause of its node ends no leave")
+				c.turn(node.Relay(1, 0), "panel 1")
+				requireShown(false, "")
+				require.NotEmpty(t, c.call("PUT", tie+"?wait=2s", "").code, staleLeave)
+				c.turn(node.Relay(1, 0), "local off")
+				time.Sleep(time.Second)
+				c.must("DELETE", "/v1/relays/"+c.plan.Zones[1].Relays[0].Name+"/hold"+longWait, "")
+				requireShown(true, tc.position)
+			})
+		})
+	}
 }
 
 func TestAReadingGivesNoLeaveThatARepeatHasBeenDenied(t *testing.T) {
@@ -68,7 +91,6 @@ func TestAReadingGivesNoLeaveThatARepeatHasBeenDenied(t *testing.T) {
 }
 
 func TestAReadingAfterALostAnswerGivesNoLapsedLeave(t *testing.T) {
-	bugtest.Open(t, staleLeave)
 	var shown control.Standing
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)
@@ -81,14 +103,47 @@ func TestAReadingAfterALostAnswerGivesNoLapsedLeave(t *testing.T) {
 	require.False(t, shown.Permitted, staleLeave)
 }
 
+func TestAReadingAfterALostAnswerGivesNoLeaveOntoALockout(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Island, gateway.Modbus)
+		tie := "/v1/transfers/" + g.switchOf(plan.Restoration)
+		g.must("PUT", tie+longWait, "")
+		g.must("DELETE", tie+longWait, "")
+		time.Sleep(3 * time.Second)
+		require.Equal(t, "home", decoded[control.Standing](g.cluster, "GET", tie, "").Position)
+		g.turn("hand open")
+		time.Sleep(3 * time.Second)
+		require.Empty(t, decoded[control.Standing](g.cluster, "GET", tie, "").Position, staleLeave)
+	})
+}
+
+// The withdrawal never arrives, so the repeat that it overtakes finds its own status at the node.
+func TestAnOrderThatIsOvertakenGetsNoLapsedLeave(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		c := runningModes(t, n)
+		tie := "/v1/transfers/" + c.switchOf(plan.Restoration)
+		c.must("PUT", tie+longWait, "")
+		heal := c.sever(n, node.Operator(0), c.nodeAt(tie))
+		repeat := make(chan control.Code)
+		go func() { repeat <- c.call("PUT", tie+"?wait=15s", "").code }()
+		time.Sleep(3 * time.Second)
+		require.Equal(t, control.Unreachable, c.call("DELETE", tie+"?wait=1s", "").code)
+		c.turn(node.Relay(1, 0), "panel 1")
+		time.Sleep(3 * time.Second)
+		heal()
+		require.NotEmpty(t, <-repeat, staleLeave)
+	})
+}
+
 func TestALeaveThatTheNetworkHoldsUpIsNotGiven(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)
 		c := running(t, n)
 		c.must("PUT", there+longWait, "")
-		time.Sleep(time.Second)
 		n.spoil(time.Second, time.Second, 0)
-		require.True(t, decoded[control.Standing](c, "GET", there+"?wait=5s", "").Permitted, "its operator has had the leave, and nothing has lapsed")
+		shown := decoded[control.Standing](c, "GET", there+"?wait=5s", "")
+		require.Equal(t, []any{true, false, true, ""}, []any{shown.Connected, shown.Permitted, shown.Doubt != "", shown.Declined}, staleLeave)
 		require.Equal(t, control.NotPermitted, c.call("PUT", there+"?wait=8s", "").code, staleLeave)
 		n.spoil(time.Millisecond, time.Millisecond, 0)
 		time.Sleep(5 * time.Second)

@@ -568,8 +568,9 @@ components:
         epochs: {$ref: "#/components/schemas/Epochs"}
         limit: {type: number, description: "The most that it may give, as a share of nameplate. At 0 it stays disconnected"}
         permitted: {type: boolean, description: "It is to be connected, and the limit covers its output"}
-        position: {type: string, enum: [home, open, away], description: "Where a switch of feeders with modes may now be: normal, open on both sides, or in force. A reading leaves it out while a leave to close has lapsed that no order was answered with"}
-        declined: {type: string, description: "Which feeder has turned it down, and why; or that its leave has lapsed"}
+        position: {type: string, enum: [home, open, away], description: "Where a switch of feeders with modes may now be: normal, open on both sides, or in force. Left out while there is `doubt`"}
+        declined: {type: string, description: "Which feeder has turned it down, and why"}
+        doubt: {type: string, description: "In a reading of a switch with no device: it has had leave to close, which its feeders do not confirm now. It may have been closed. `permitted` is false, and `connected` says whether it counts as in force"}
         driven: {type: boolean, description: "Its node works the switchgear, so position is as read. known is false while that moves or cannot be read"}
         fenced: {type: boolean, description: "A change of plan has fenced that node, and it has heard no agent in the last 13 s"}
         live: {type: boolean, description: "An island's groups suit the grid too: it may part once it is permitted, and close its boundary at any time"}
@@ -866,7 +867,7 @@ components:
         held: {type: boolean}
         island: {type: boolean}
         logged: {type: boolean, description: "It is a switch of feeders with modes, whose permits are logged"}
-        position: {type: string, enum: [home, open, away]}
+        position: {type: string, enum: [home, open, away], description: Where the switch counts as standing. It is no leave to close}
         refused: {type: string, description: Why the plan refuses a transfer}
     Certificate:
       type: object

@@ -56,7 +56,7 @@ interface Zone extends Summary {
   agents: { node: string; health: string; leads: boolean }[]; relays: LiveRelay[]; sites: LiveSite[]; transfers: Switch[];
 }
 
-interface Standing { known: boolean; connected: boolean; permitted: boolean; position?: string; declined?: string; driven?: boolean; live?: boolean; sheds?: string[] }
+interface Standing { known: boolean; connected: boolean; permitted: boolean; position?: string; declined?: string; doubt?: string; driven?: boolean; live?: boolean; sheds?: string[] }
 
 interface ZoneEvent { id: number; at: string; kind: string; notable: boolean; zone: string; epoch?: number; text: string; doubt?: string; by?: string; reason?: string }
 

@@ -147,6 +147,7 @@ function switchText({ zone, ties }, s) {
   if (!tie?.known) return tie?.driven ? 'its switchgear is moving, or cannot be read' : 'its node does not say if it is permitted';
   if (tie.position === 'away' && zone.change?.to === s.name) return chip('alarm', 'in force without its settings');
   if (tie.driven && !tie.declined) return `its switchgear is ${tie.position}, and is asked to be ${tie.connected ? 'away' : 'home'}`;
+  if (tie.doubt && !tie.declined) return tie.doubt;
   if (tie.connected) return tie.permitted ? 'permitted' : tie.declined ? `declined by ${tie.declined}` : 'asked for, NOT permitted';
   return tie.position === 'open' ? 'withdrawn; it must stay open' : 'not asked for';
 }

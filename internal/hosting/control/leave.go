@@ -1,8 +1,8 @@
 package control
 
 import (
-	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -14,30 +14,25 @@ import (
 // expire takes the leave out of an answer that the network has held up, or that a request has kept while its node was silent.
 func (s *Standing) expire(site *plan.Site, asked *wire.Tell) {
 	closes := s.inForce || s.Position == positions[plan.Home]
-	actedOn := asked.Status != nil && !asked.Formed || asked.Retract || asked.Shows && s.unheard
-	if closes && actedOn && site.Transfer && !s.Driven && time.Since(s.heardAt) > staleAfter {
-		s.Permitted, s.inForce, s.Limit, s.Position, s.lapsed = false, false, 0, "", true
+	if closes && asked.Shows && site.Transfer && !s.Driven && time.Since(s.heardAt) > staleAfter {
+		s.Permitted, s.inForce, s.Limit, s.Position, s.lapsed, s.undecided = false, false, 0, "", true, true
 	}
 }
 
 // ShowSwitch is Standing for a user. Whether a switch was closed on a leave that has lapsed is not known, so it has no position.
+// Once the node has answered, its feeders have half of the wait that is left, or staleAfter, to confirm the leave.
 func (d *Client) ShowSwitch(ctx context.Context, site int) (Standing, error) {
-	asked := time.Now()
-	s, err := d.tell(ctx, site, wire.Tell{Shows: true}, func(s Standing) bool { return !s.lapsed || time.Since(asked) > staleAfter })
+	patience := sync.OnceValue(func() time.Time {
+		deadline, _ := ctx.Deadline()
+		return time.Now().Add(max(staleAfter, time.Until(deadline)/2))
+	})
+	s, err := d.tell(ctx, site, wire.Tell{Shows: true}, func(s Standing) bool { return !s.undecided || time.Now().After(patience()) })
 	if s.lapsed {
-		s.Position, s.Declined = "", cmp.Or(s.Declined, "its leave to close has lapsed: give the order again")
+		counts := "withdrawn"
+		if s.Connected {
+			counts = "in force"
+		}
+		s.Position, s.Doubt = "", "it counts as "+counts+", but its feeders do not confirm now that it may close. If it is open, do not close it"
 	}
 	return s, err
-}
-
-// noteHeard tells a switch's node that an order is being answered with its leave. If that is lost, readings go on calling the roll.
-func (d *Client) noteHeard(ctx context.Context, site *plan.Site, s Standing) {
-	if s.Driven || s.Position == "" && !s.Permitted {
-		return
-	}
-	go func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), staleAfter)
-		defer cancel()
-		_, _ = d.tell(ctx, site.Index, wire.Tell{Heard: s.seq}, func(Standing) bool { return true })
-	}()
 }

@@ -27,6 +27,8 @@ type Standing struct {
 	// Position is where a switch with logged permits may now be, and Declined which zone has turned it down, and why.
 	Position string `json:"position,omitempty"`
 	Declined string `json:"declined,omitempty"`
+	// Doubt says why a reading gives no leave to close, though an order has had one.
+	Doubt string `json:"doubt,omitempty"`
 	// Driven says that its node works the switchgear. Position is then as read, and Known is false while it cannot be.
 	Driven bool `json:"driven,omitempty"`
 	// Fenced says that a change of plan has cut that node off from its agents.
@@ -42,12 +44,9 @@ type Standing struct {
 	inForce bool
 	// untaken is set while the switchgear has yet to show the last order.
 	untaken bool
-	// lapsed is set if it has had leave to close, which does not stand.
-	lapsed bool
-	// unheard is set until its operator has been given that leave.
-	unheard bool
-	// seq numbers the status, and heardAt is when its node answered.
-	seq     uint64
+	// lapsed is set if it has had leave to close, which does not stand, and undecided if that is for want of a fresh answer.
+	lapsed, undecided bool
+	// heardAt is when its node answered.
 	heardAt time.Time
 }
 
@@ -63,7 +62,7 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 	s := Standing{
 		Name: site.Name, Node: node.Site(site.Index), Known: told.Seq > 0 && !told.Unread, Driven: told.Driven, Connected: told.Status.Connected, Output: share(told.Status.Output),
 		Fenced: told.Fenced, Epochs: []Epoch{}, Limit: top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread && site.Refused == "",
-		state: told.State, untaken: told.Untaken && !told.Dropped, lapsed: told.Lapsed, unheard: told.Unheard, seq: told.Seq, heardAt: time.Now().Add(-told.HeldUp),
+		state: told.State, untaken: told.Untaken && !told.Dropped, lapsed: told.Lapsed, undecided: told.Calling, heardAt: time.Now().Add(-told.HeldUp),
 	}
 	s.inForce, s.Permitted = s.Permitted, s.Permitted && !told.Unpermitted && (told.Driven || told.Declined.Reason == 0)
 	for i, epoch := range told.Epochs {
@@ -105,6 +104,8 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 	var standing Standing
 	err := Refuse(Unreachable, "the node of %s (%s) does not answer", site.Name, node.Site(index))
 	status := message.Status
+	// An order that is overtaken goes on as a question, but its answer is still acted on.
+	message.Shows = message.Shows || status != nil && !message.Formed || message.Retract
 	if message.Number == 0 {
 		if status != nil && !wanted(ctx) {
 			return Standing{}, unwanted(site.Name)

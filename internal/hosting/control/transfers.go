@@ -46,7 +46,6 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 	case s.inForce && !already && s.Declined != "" && !s.Driven && planned.Control == plan.Switched:
 		err = mayBeOpen(planned, s.Declined)
 	case s.Permitted || s.inForce && already || unproven:
-		d.noteHeard(ctx, planned, s)
 	case s.inForce:
 		err = Refuse(NotPermitted, "%s is closed away, but has no permit yet", s.Name)
 	case s.Declined != "" && idle:
@@ -90,8 +89,6 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 			"A feeder that has just been begun first needs the position of each of its other transfers", s.Name)
 	case !s.Saved:
 		err = Refuse(NotSaved, "%s is withdrawn, but not all of its zones have saved that yet", s.Name)
-	default:
-		d.noteHeard(ctx, planned, s)
 	}
 	return s, err
 }

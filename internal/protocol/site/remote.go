@@ -52,14 +52,10 @@ func (s *Site) hearOperator(now node.Time, m *link.Message, tell *wire.Tell) {
 	if g := s.gear; g != nil {
 		told.Position, told.Declined, told.State, told.Unpermitted = g.Position, s.refusal(), g.State, g.unpermitted
 	}
-	// An order that a later one has overtaken is repeated with no status.
-	last := s.told[m.From]
-	order := tell.Status != nil || tell.Retract || m.Boot == last.boot && tell.Number <= last.number
-	if s.leave.unheard = s.leave.unheard && tell.Heard != s.seq; (order || tell.Shows && s.leave.unheard) && !s.leaveStands(now) {
-		told.Position, told.Limit, told.Lapsed = plan.Open, 0, true
-		s.leave.unheard = s.leave.unheard || tell.Status != nil // one who asks again may not have closed
+	// An older API marks no order, and repeats one that a later one has overtaken with no status.
+	if last := s.told[m.From]; tell.Shows || tell.Status != nil || tell.Retract || m.Boot == last.boot && tell.Number <= last.number {
+		s.checkLeave(now, told)
 	}
-	told.Unheard = s.leave.unheard
 	if g := s.gear; driven {
 		told.Driven, told.Unread, told.Untaken, told.Fenced = true, !g.known, g.ordered, !s.fence.Obeys(now)
 		told.Passing, told.Dropped = g.moving.Ask || g.pending && g.command.Ask, g.dropped

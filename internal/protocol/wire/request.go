@@ -19,10 +19,8 @@ type Tell struct {
 	Retract bool
 	// Given is when a switch's order was first given, on the sender's clock, if it says.
 	Given node.Time
-	// Shows says that a question's answer goes to a user, who may take it for leave to close.
+	// Shows says that the answer goes to a user, who may take it for leave to close.
 	Shows bool
-	// Heard is the status whose leave to close an operator has been given, or 0.
-	Heard uint64
 }
 
 // Fields implements codec.Value.
@@ -32,7 +30,6 @@ func (m *Tell) Fields(c *codec.Codec) {
 	codec.Optional(c, &m.Status, status)
 	codec.Flags(c, &m.Formed, &m.Retract, &m.Shows)
 	codec.Whole(c, &m.Given)
-	codec.Whole(c, &m.Heard)
 }
 
 // Told answers Tell with the site's present state, which a later request may have set.
@@ -58,8 +55,8 @@ type Told struct {
 	Unpermitted bool
 	// Lapsed says that it has had leave to close, which does not stand just now. Position and Limit then give none.
 	Lapsed bool
-	// Unheard says that no order is known to have been answered with that leave.
-	Unheard bool
+	// Calling says that its zones have yet to answer the call that could renew that leave.
+	Calling bool
 	// Fenced says that no agent can move its switchgear.
 	Fenced bool
 	// HeldUp is not sent. It is how much longer than usual this answer took, by its receiver's link.
@@ -70,7 +67,7 @@ type Told struct {
 func (m *Told) Fields(c *codec.Codec) {
 	kindTold.fields(c)
 	codec.Whole(c, &m.Number)
-	codec.Flags(c, &m.Remote, &m.Unheard)
+	codec.Flags(c, &m.Remote, &m.Calling)
 	codec.Whole(c, &m.Seq)
 	status(c, &m.Status)
 	codec.Whole(c, &m.Wish)
