@@ -1,13 +1,13 @@
 package api_test
 
 import (
+	"net/url"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -23,7 +23,6 @@ func (c *cluster) waiting(method, path, body string) <-chan control.Code {
 }
 
 func TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise(t *testing.T) {
-	bugtest.Open(t, "the earlier order has undone the later")
 	const undone = "the earlier order has undone the later"
 	for name, test := range map[string]func(*testing.T, host.World){
 		"a transfer and its withdrawal": func(t *testing.T, w host.World) {
@@ -56,6 +55,33 @@ func TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise(t *testing.T) 
 			thaw()
 			code, confirmed := <-earlier, <-later
 			require.False(t, decoded[control.Standing](c, "GET", c.site, "").Connected, undone)
+			require.Equal(t, []control.Code{control.Superseded, ""}, []control.Code{code, confirmed})
+		},
+		"a release and the next hold": func(t *testing.T, w host.World) {
+			c := runningModes(t, w)
+			id, name := c.firstMover()
+			path := "/v1/relays/" + url.PathEscape(name) + "/hold?by=Ada"
+			c.turn(id, "local on")
+			c.awaitTheirs(id)
+			earlier := c.waiting("DELETE", path, "")
+			c.must("PUT", path+"&id=job-42", "")
+			code := <-earlier
+			require.Len(t, decoded[control.Zone](c, "GET", c.zone, "").HoldList, 1, undone)
+			require.Equal(t, control.Superseded, code)
+		},
+		"normal and fast trip, as an island ends": func(t *testing.T, w host.World) {
+			network := newNetwork(w)
+			c := deployedOn(t, network, withModes, nil).run()
+			island := "/v1/islands/" + c.switchOf(plan.Island) + longWait
+			c.must("PUT", island, "")
+			c.must("GET", c.zone, "")
+			heal := c.sever(network, node.Operator(0), c.agents()...)
+			c.must("DELETE", island, "")
+			earlier := c.waiting("PUT", c.zone+"/mode"+longWait, normal)
+			later := c.waiting("PUT", c.zone+"/mode"+longWait, fastTrip)
+			heal()
+			code, confirmed := <-earlier, <-later
+			require.Equal(t, c.inMode(plan.FastTrip), c.groups(), undone)
 			require.Equal(t, []control.Code{control.Superseded, ""}, []control.Code{code, confirmed})
 		},
 	} {

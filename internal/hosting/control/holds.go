@@ -151,12 +151,20 @@ func (d *Client) holding(on wire.Hold, order HoldOrder, zones ...int) *holding {
 }
 
 func (h *holding) run(ctx context.Context) (Holding, error) {
-	arrived := time.Now()
+	arrived, unnamed := time.Now(), h.Release && h.ID == ""
+	if !h.Release {
+		ctx = h.newest.arrive(ctx, holdsOf{h.By, h.on}, placing{})
+	} else if unnamed { // it would lift whichever hold its author has by then
+		ctx = h.newest.arrive(ctx, holdsOf{h.By, h.on}, nil)
+	}
 	if err := h.foresee(ctx); err != nil {
 		return Holding{}, err
 	}
-	if h.Release && h.ID == "" && h.on.Subject == wire.OneRelay {
+	if unnamed && h.on.Subject == wire.OneRelay {
 		h.awaitHandBack(ctx, h.zones[0], h.on.Index)
+	}
+	if unnamed && slices.ContainsFunc(h.zones, func(z *zone) bool { return !wantedIn(ctx, z.plan.Name) }) {
+		return Holding{}, unwanted("that hold")
 	}
 	ask, views := h.ask(), make([]*wire.View, len(h.zones))
 	inTurns(len(views), func(i int) {

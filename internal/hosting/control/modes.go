@@ -148,6 +148,7 @@ func (d *Client) OrderMode(ctx context.Context, name string, chosen []int, who w
 	if err != nil {
 		return Ordering{}, err
 	}
+	ctx = d.newest.arrive(ctx, theMode{}, name)
 	result := Ordering{Mode: name, Zones: make([]Ordered, len(zones))}
 	var least time.Duration
 	if len(zones) > orderedAtOnce {
@@ -173,6 +174,11 @@ func (d *Client) giveMode(ctx context.Context, z *zone, name string, who wire.Au
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		return z.answered(&wire.View{Declined: true})
+	}
+	if !wantedIn(ctx, z.plan.Name) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return Ordered{Zone: z.plan.Name, Outcome: overruled, Why: "a later order has overtaken this one, which it was not sent", Holds: z.holds()}
 	}
 	view, err := d.orderAtPace(ctx, z, wire.Ask{Mode: &number, Author: who}, time.Now(), pause)
 	d.mu.Lock()

@@ -15,6 +15,7 @@ import (
 type newest struct {
 	sync.Mutex
 	of map[int]wish
+	arrivals
 }
 
 // wish is a numbered request.

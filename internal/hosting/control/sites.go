@@ -152,6 +152,7 @@ func (d *Client) Standing(ctx context.Context, site int) (Standing, error) {
 
 // Report gives a site its status, and waits until every one of its zones has saved it.
 func (d *Client) Report(ctx context.Context, site int, status plan.Status) (Standing, error) {
+	ctx = d.newest.arrive(ctx, statusOf(site), says{status: status})
 	s, err := d.report(ctx, site, status, func(s Standing) bool { return s.Saved })
 	if err == nil && !s.Saved {
 		err = Refuse(NotSaved, "%s has the status, but not all of its zones have saved it yet", s.Name)
@@ -165,6 +166,7 @@ func (d *Client) Permit(ctx context.Context, site int, status plan.Status) (Stan
 	if !status.Connected {
 		return d.Report(ctx, site, status)
 	}
+	ctx = d.newest.arrive(ctx, statusOf(site), says{status: status})
 	if why := d.whyShed(ctx, &d.Plan.Sites[site]); why != "" {
 		return Standing{}, Refuse(Shed, "%s must stay off: %s", d.Plan.Sites[site].Name, why)
 	}

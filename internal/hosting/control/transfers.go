@@ -23,6 +23,8 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 	case planned.Refused != "" && !already:
 		return Standing{}, Refuse(TransferRefused, "the plan refuses %s: %s", planned.Name, planned.Refused)
 	}
+	status := plan.Status{Connected: true, Output: plan.FullOutput}
+	ctx = d.newest.arrive(ctx, statusOf(site), says{status, already})
 	idle, given := false, d.given(ctx)
 	if !already {
 		free, err := d.interlock(ctx, planned)
@@ -35,7 +37,7 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, who wire.
 		}
 	}
 	unproven := planned.Refused != "" // it is only reported, and has no permit to wait for
-	tell := wire.Tell{Status: &plan.Status{Connected: true, Output: plan.FullOutput}, Formed: already, Given: given}
+	tell := wire.Tell{Status: &status, Formed: already, Given: given}
 	s, err := d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool {
 		return s.Saved && (s.Permitted || s.inForce && already || unproven) || s.Declined != "" && !already
 	})
@@ -73,6 +75,7 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 	logged := planned.Control == plan.Switched
 	home := func(s Standing) bool { return !logged || s.Position == positions[plan.Home] }
 	tell := wire.Tell{Status: new(plan.Status), Formed: already && logged, Given: d.given(ctx)}
+	ctx = d.newest.arrive(ctx, statusOf(site), says{formed: tell.Formed})
 	s, err := d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool { return s.Saved && home(s) })
 	switch {
 	case err != nil:

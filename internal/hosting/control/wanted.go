@@ -1,6 +1,11 @@
 package control
 
-import "context"
+import (
+	"context"
+	"sync"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
 
 type wantedKey struct{}
 
@@ -20,4 +25,58 @@ func wantedIn(ctx context.Context, zone string) bool {
 
 func unwanted(name string) error {
 	return Refuse(Superseded, "a later order about %s has overtaken this one, which was not sent; repeat it if it is still meant", name)
+}
+
+// arrivals has the last to arrive of the orders that have gone to each subject.
+type arrivals struct {
+	mu    sync.Mutex
+	count uint64
+	sent  map[subject]arrival
+}
+
+// subject is what an order sets, and in which zone if it goes to agents.
+type subject struct {
+	about any
+	zone  string
+}
+
+type arrival struct {
+	number uint64
+	says   any
+}
+
+// These are what an order can be about.
+type (
+	statusOf int
+	theMode  struct{}
+	holdsOf  struct {
+		by string
+		on wire.Hold
+	}
+)
+
+// placing is what every hold says. No order keeps one from being sent.
+type placing struct{}
+
+// arrive is for an order that has just come. Each waits for readings of its own, so one is no
+// longer wanted once a later one that says otherwise has been sent.
+func (a *arrivals) arrive(ctx context.Context, about, says any) context.Context {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.count++; a.sent == nil {
+		a.sent = map[subject]arrival{}
+	}
+	own := arrival{a.count, says}
+	return WithWanted(ctx, func(zone string) bool {
+		if !wantedIn(ctx, zone) {
+			return false
+		}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if last := a.sent[subject{about, zone}]; last.number > own.number {
+			return says == last.says || says == placing{}
+		}
+		a.sent[subject{about, zone}] = own
+		return true
+	})
 }
