@@ -10,7 +10,7 @@
 
 **Tests.** `TestALockoutStopsAnOrderWhereverItsSwitchStands` and `TestAnOrderFromBeforeALockoutsEndIsDroppedWhereverItsSwitchStands`.
 
-**Cost.** A request that is changed, or waits, while a person has the controller must be given again. A gateway that loses its disk takes away with no request for a withdrawal, as it does one made while it was down.
+**Cost.** A request that is changed, or waits, while a person has the controller must be given again. What a restart does to that is on [its own page](bug-restart-hides-a-lockout.md).
 
 ## Two gaps in that fix
 

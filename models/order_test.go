@@ -8,6 +8,7 @@ func orderChecks() []check {
 		{watched, "", holds},
 
 		{watched, "WITHOUT=FOUND_IS_NO_ORDER", unordered},
+		{watched, "WITHOUT=FOUND_OFF_IS_NO_ORDER", unordered},
 		{watched, "WITHOUT=OPEN_LAPSES", unordered},
 		{watched, "WITHOUT=HALT_WHEN_OPENED", unordered},
 		{watched, "WITHOUT=READ_BEFORE_MOVE", unordered},

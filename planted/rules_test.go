@@ -154,6 +154,7 @@ var rules = []rule{
 	without("HOLD_STOPS_RECLOSING", "agent/AHoldTakesThePermitOfATieThatHasClosed", change{"agent/switches.go", "has(next) && s.wants() && l.stops(s) == 0", "has(next) && s.wants() && (l.stops(s) == 0 || s.standing.Position == plan.Away)"}),
 	without("HOLD_WAITS", "AHoldIsNotInForceUntilItsSwitchHasAnswered", change{"agent/switches.go", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(l.holds) == 0"}),
 	without("FOUND_IS_NO_ORDER", "ARefusalOutlastsRestarts", foundIsOrder),
+	without("FOUND_OFF_IS_NO_ORDER", "ARequestThatIsFoundOffIsNoOrder", change{"site/recall.go", " && unused(node.SwitchState.Homing)", ""}),
 	without("OPEN_LAPSES", "AVisitToOpenSwitchgearThatItsGatewayMissesStopsItsOrder", change{"site/course.go", "case g.lapsed && ", "case false && "}),
 	without("OPEN_LAPSES", "SwitchesInRoughWeather", change{"site/course.go", "case g.lapsed && ", "case false && "}),
 	without("HALT_WHEN_OPENED", "ASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder", change{"site/course.go", "return node.Course{State: node.Halted, Reason: why}", "return node.Course{State: node.Returning}"}),

@@ -429,21 +429,61 @@ func TestALockoutStopsASwitchThatWasClosedByHandWithNoRequest(t *testing.T) {
 	}
 }
 
-func TestASwitchThatWasHaltedAwayStaysSoWithoutItsDisk(t *testing.T) {
+func TestASwitchThatWasHaltedAwayStaysSoWhateverItsDiskSays(t *testing.T) {
 	for _, live := range []bool{false, true} {
-		for halted, ends := range map[bool]plan.Position{true: plan.Away, false: plan.Home} {
+		for _, disk := range []string{"lost", "old"} {
 			w := sharingALine(live)
 			m := w.members[boundary]
-			if w.play(t, "ask s1; run 1s"); halted {
-				m.handle(plan.Away, true)
-				w.play(t, "withdraw s1; run 1s")
-				m.handle(plan.Away, false)
-				w.run(time.Second)
-			}
-			w.play(t, "kill s1; withdraw s1")
+			w.play(t, "ask s1; run 1s")
+			old := m.memory
 			m.memory = nil
-			w.play(t, "start s1; run 3s")
-			w.stays(t, boundary, ends)
+			w.play(t, "start s1; run 1s")
+			m.handle(plan.Away, true)
+			w.play(t, "withdraw s1; run 1s")
+			m.handle(plan.Away, false)
+			w.play(t, "run 1s; kill s1")
+			if m.memory = old; disk == "lost" {
+				m.memory = nil
+			}
+			w.play(t, "start s1")
+			w.stays(t, boundary, plan.Away, disk)
+			require.Equal(t, node.Halted, w.view(t).Sites[1].Course.State)
 		}
 	}
+}
+
+// Nothing shows whether that was in a lockout.
+func TestARequestThatIsFoundOffIsNoOrder(t *testing.T) {
+	for _, live := range []bool{false, true} {
+		w := sharingALine(live)
+		w.play(t, "ask s1; run 1s; kill s1; withdraw s1; start s1")
+		w.stays(t, boundary, plan.Away)
+		require.Equal(t, node.Halted, w.view(t).Sites[1].Course.State)
+		w.orderAgain(t, boundary, plan.Home)
+		w.run(3 * time.Second)
+		require.Equal(t, plan.Home, w.position(boundary), "it has a new order")
+	}
+}
+
+func TestAnIslandThatFormsAsItsGatewayStartsIsNotUndone(t *testing.T) {
+	w := sharingALine(true)
+	m := w.members[boundary]
+	w.play(t, "run 1s; kill s1")
+	m.stand(plan.Away)
+	w.play(t, "start s1")
+	require.Equal(t, []plan.Position{plan.Away}, w.moves(boundary, 900*time.Millisecond))
+	w.play(t, "ask s1")
+	w.stays(t, boundary, plan.Away)
+	require.Equal(t, node.InForce, w.view(t).Sites[1].Course.State)
+}
+
+func TestALiveIslandThatRestartsWithNoAgentTakesAnOperatorsOrder(t *testing.T) {
+	p := chainWithModes(3)
+	p.Zones[0].Modes[1].Isolated = false
+	w := worldOf(p)
+	w.play(t, "ask s1; run 1s; kill leader follower1 follower2 s1; withdraw s1; start s1")
+	w.stays(t, boundary, plan.Away)
+	w.orderAgain(t, boundary, plan.Home)
+	w.run(3 * time.Second)
+	require.Equal(t, plan.Home, w.position(boundary))
 }

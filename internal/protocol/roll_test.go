@@ -81,11 +81,11 @@ func TestAWithdrawnTieAsksItsRelaysBeforeItOpens(t *testing.T) {
 
 func TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack(t *testing.T) {
 	for trouble, end := range map[string]string{
-		"kill follower1 follower2":                     "start follower1 follower2",
-		"fill-disk follower1 follower2":                "free-disk follower1 follower2",
-		"cut r0.0; kill leader":                        "heal r0.0",
-		"cut r0.0; kill s1; withdraw s1; start s1":     "heal r0.0",
-		"kill leader follower1; withdraw s1; start s1": "start leader follower1",
+		"kill follower1 follower2":                "start follower1 follower2",
+		"fill-disk follower1 follower2":           "free-disk follower1 follower2",
+		"cut r0.0; kill leader":                   "heal r0.0",
+		"cut r0.0; withdraw s1; run 1s; start s1": "heal r0.0",
+		"cut r0.0; withdraw s1; run 1s; kill leader follower1; start s1; heal r0.0":                       "start leader follower1",
 		"cut r0.0; wipe leader follower1 follower2; start leader follower1 follower2; run 3s; begin zone": "heal r0.0",
 	} {
 		w := withTie()

@@ -2,7 +2,7 @@
  * The model of modes has the permits, so here they are always given. The zone's log and the node's disk are one each.
  * Unless BLIND, the node reads its switchgear between any two things that others do to it, and no disk is lost
  * that knows more than the log. But once it has seen a lockout, that may end and the request may change unread,
- * and a person may come and go at open switchgear while the node is down. */
+ * and a person may come and go while the node is down: at open switchgear, or to clear the request of any that is away. */
 
 #include "../common.pml"
 
@@ -15,6 +15,7 @@
 #define SEEN_AFTER_HALT 6
 #define OWN_WRITE_IS_OLDER 7
 #define WORD_HAS_AGE 8
+#define FOUND_OFF_IS_NO_ORDER 9
 
 /* Situations. */
 #define CLOSES_AFTER_RESTART 1
@@ -48,7 +49,12 @@ inline read(first, bidden) {
 	ours = bidden;
 	if
 	:: at == Home && !request -> state = Idle
-	:: at == Away -> state = (request -> InForce : Returning)
+	:: at == Away ->
+		if
+		:: request -> state = InForce
+		:: !request && first -> state = (RULE(FOUND_OFF_IS_NO_ORDER) -> Unrecalled : Returning)
+		:: !request && !first -> when(asked, state = Returning)
+		fi
 	:: else ->
 		if
 		:: first && !locked -> state = Unrecalled
@@ -70,7 +76,7 @@ inline read(first, bidden) {
 
 inline recall() {
 	if
-	:: !asked -> state = (!RULE(OPEN_LAPSES) && logged == Returning && kept == Returning -> Returning : Halted)
+	:: !asked -> state = ((seen == Away || !RULE(OPEN_LAPSES)) && logged == Returning && kept == Returning -> Returning : Halted)
 	:: else -> state = (!RULE(FOUND_IS_NO_ORDER) || (seen == Home || !RULE(OPEN_LAPSES)) && ORDERED(logged) && OWN(ORDERED(kept)) -> Requested : Void)
 	fi;
 	keep()
@@ -105,6 +111,7 @@ end:
 	/* They may leave it closed at home. Or they come and go while the node is down. */
 	:: atomic { at == Open && locked && manned && !unread && !write -> at = Home; locked = false; unread = true }
 	:: atomic { at == Open && !UP && !unread && !write -> order = 0; wordOver = word != 0 }
+	:: atomic { at == Away && request && !UP && !unread && !write -> request = false; order = 0 }
 	/* An operator's word waits for the node, which writes the request if that differs. Slow switchgear takes it later. */
 	:: atomic { !word && at == Open -> if :: word = Home :: word = Away fi; wordOver = locked }
 	:: atomic { word && AT_REST && !locked && at == Open ->

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -20,7 +22,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
 func TestARequestThatLandsAfterALockoutIsNoOrder(t *testing.T) {
@@ -67,6 +72,76 @@ func TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnOrderThatWaitedForARestartIsDroppedWhereverItsSwitchStands(t *testing.T) {
+	for name, c := range map[string]struct {
+		method string
+		knobs  []string
+	}{
+		"idle":        {"PUT", []string{"local on"}},
+		"void":        {"PUT", []string{"local on", "request on"}},
+		"in force":    {"DELETE", []string{"local on"}},
+		"halted away": {"DELETE", []string{"local on", "request off"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+				if c.method == "DELETE" {
+					g.must("PUT", g.path+longWait, "")
+					g.made("open", "away")
+				}
+				g.turn(c.knobs...)
+				time.Sleep(time.Second)
+				g.stops[g.id]()
+				require.NoError(t, os.RemoveAll(filepath.Join(g.data, g.id.String())))
+				answer := make(chan control.Code, 1)
+				go func() { answer <- g.call(c.method, g.path+longWait, "").code }()
+				time.Sleep(3 * time.Second)
+				g.turn("local off")
+				time.Sleep(time.Second)
+				g.start(g.id)
+				require.Equal(t, control.NotTaken, <-answer)
+				time.Sleep(3 * time.Second)
+				g.made()
+				g.must(c.method, g.path+longWait, "")
+			})
+		})
+	}
+}
+
+func TestAnOrderThatWaitedForARestartIsAnsweredIfItsSwitchHasItAlready(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		for _, method := range []string{"PUT", "DELETE"} {
+			g.must(method, g.path+longWait, "")
+			g.stops[g.id]()
+			answer := make(chan control.Code, 1)
+			go func() { answer <- g.call(method, g.path+longWait, "").code }()
+			time.Sleep(3 * time.Second)
+			g.start(g.id)
+			require.Empty(t, <-answer)
+		}
+	})
+}
+
+func TestALockoutStopsAnOrderThoughItsSwitchShowsNoPosition(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		profile := emulate.SwitchProfile(gateway.Modbus)
+		profile.Switch.AtOpen = "discrete:5" // which is never on
+		g := runningGearedAs(t, w, plan.Restoration, profile)
+		g.turn("request on")
+		time.Sleep(time.Second)
+		g.made("open")
+		g.turn("local on")
+		time.Sleep(time.Second)
+		g.turn("local off")
+		time.Sleep(time.Second)
+		g.gear.Access(func(s *model.Switch) { s.Set(device.SwitchReading{Position: plan.Home, Asks: true}) })
+		time.Sleep(3 * time.Second)
+		g.made()
+		require.Contains(t, string(g.must("GET", g.zone, "")), "will not be carried out")
+	})
 }
 
 func TestARepeatGivesNoLeaveToCloseOntoALockout(t *testing.T) {

@@ -60,7 +60,7 @@ func (z *zone) stopped() (notices []Notice) {
 	for i, heard := range z.view.Sites {
 		switch name, course := z.plan.Sites[i].Name, heard.Course; {
 		case course.State == node.Halted && heard.Position == plan.Away:
-			notices = append(notices, Notice{"alarm", name + " stays away until it is withdrawn again: " + cmp.Or(course.Reason.String(), "a person or a lockout has had it since")})
+			notices = append(notices, Notice{"alarm", name + " stays away until it is withdrawn again: " + cmp.Or(course.Reason.String(), "a person or a lockout has had it since, or may have while its gateway was down")})
 		case course.State == node.Halted && course.Reason == 0:
 			notices = append(notices, Notice{"alarm", name + " was opened by its protection or a person, and stays open until it is withdrawn or asked for"})
 		case heard.Stranded && heard.Position != plan.Open:

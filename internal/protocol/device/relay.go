@@ -88,6 +88,8 @@ type Answer struct {
 	Doubt   Doubt `json:",omitempty"`
 	// Unmoved says that the only doubt is that the relay, idle, still shows the group from before the last selection.
 	Unmoved bool `json:",omitempty"`
+	// Local says that it shows local control, for all the doubt.
+	Local bool `json:",omitempty"`
 }
 
 // Relay takes commands. Do neither blocks nor calls back into the node.

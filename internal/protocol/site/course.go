@@ -40,11 +40,11 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 	if g.SwitchReading = is; first && g.equipment != nil {
 		g.cut = s.rememberedCut()
 		overtaken = overtaken || course.State == node.Returning && s.wasHaltedAway()
-		if course.State == node.Returning && s.cfg.Memory.Get(lastState) == 0 {
-			course.State = node.Unrecalled // only its zones know whether it was halted
+		if course.State == node.Returning {
+			course.State = node.Unrecalled // only its zones know whether it has an order
 		}
 	}
-	if is.Local || was.Local {
+	if is.Local || was.Local || first {
 		g.freeAt = g.readAt
 	}
 	if overtaken {

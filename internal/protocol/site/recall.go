@@ -55,14 +55,17 @@ func (s *Site) recall(now node.Time) {
 	for _, p := range s.zones {
 		g.cut = max(g.cut, p.permits.LoggedCut)
 	}
+	unused := func(is func(node.SwitchState) bool) bool {
+		return (own == 0 || is(node.SwitchState(own-1))) && s.all(func(p permits) bool { return is(p.Logged.State) })
+	}
 	switch {
-	case g.Position == plan.Away && s.all(func(p permits) bool { return p.Logged.State != node.Halted }):
+	case g.Position == plan.Away && unused(node.SwitchState.Homing):
 		s.enter(now, node.Course{State: node.Returning})
 	case !g.Asks && !s.all(func(p permits) bool { return p.Logged.Reason != node.Unwatched }):
 		s.enter(now, node.Course{State: node.Halted, Reason: node.Unwatched})
 	case !g.Asks:
 		s.enter(now, node.Course{State: node.Halted})
-	case g.Position == plan.Home && (own == 0 || node.SwitchState(own-1).Ordered()) && s.all(func(p permits) bool { return p.Logged.State.Ordered() }):
+	case g.Position == plan.Home && unused(node.SwitchState.Ordered):
 		s.enter(now, node.Course{State: node.Requested})
 	case refused >= 0:
 		if s.zones[refused].permits.Logged.Reason == node.Unwatched {

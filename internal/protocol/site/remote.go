@@ -77,7 +77,7 @@ func (s *Site) pass(now node.Time, m *link.Message, tell *wire.Tell) {
 		to, state = plan.Away, node.Requested
 	}
 	// An order counts only if it was given once the switchgear was free, give or take a reading.
-	halted, free := g.Position == plan.Open && stopped(g.State, g.Position), g.freeAt
+	halted, free := stopped(g.State, g.Position), g.freeAt
 	if halted {
 		free = max(free, g.watchedAt)
 	}
@@ -85,13 +85,13 @@ func (s *Site) pass(now node.Time, m *link.Message, tell *wire.Tell) {
 	early := func(sent node.Time) bool { return free != 0 && sent-waited < free-freshFor-4*g.usual }
 	switch {
 	case !g.known:
-	case early(m.Arrived):
+	case g.Asks == asks && !halted: // it has this order already
+		g.ordered, g.order = false, device.SwitchCommand{}
+	case early(m.Arrived) && (g.State != node.Unrecalled || g.Position == plan.Open): // or else the log may have it
 		g.dropped, g.order = true, device.SwitchCommand{}
-	case early(m.SentAfter) || halted && (g.Local || g.State == node.Unrecalled): // a repeat, a reading or the log will tell
+	case early(m.SentAfter) || halted && g.Position == plan.Open && (g.Local || g.State == node.Unrecalled): // a repeat, a reading or the log will tell
 	case g.Asks != asks:
 		g.order = device.SwitchCommand{Ask: true, To: to}
-	case !stopped(g.State, g.Position):
-		g.ordered, g.order = false, device.SwitchCommand{}
 	case !g.Local: // the bit is as it should be, but was no order
 		g.ordered, g.order = false, device.SwitchCommand{}
 		s.enter(now, node.Course{State: state})

@@ -42,7 +42,7 @@ type gear struct {
 	leftAt node.Time
 	// rolledAt is when a zone last wanted a new reading, for another switch's roll.
 	rolledAt node.Time
-	// freeAt is the last reading by which another hand had had it, and watchedAt the first since which none can have, unseen.
+	// freeAt is the first reading, or the last by which another hand had had it, and watchedAt the first since which none can have, unseen.
 	freeAt, watchedAt node.Time
 	// spoilt is set while a write from before another hand had it may still land.
 	spoilt bool
@@ -111,6 +111,7 @@ func (s Switch) Answered(now node.Time, a device.SwitchAnswer) {
 		}
 	}
 	if g.known = false; a.Reading == nil {
+		g.Local = g.Local || a.Local // which the next reading takes for a lockout
 		return
 	}
 	// A write takes effect once, so one that shows is over. A person's move shows nothing of it.
@@ -201,7 +202,7 @@ func (s *Site) operate(now node.Time) node.Time {
 	// Each write follows a read that began once it was called for. Nothing comes between, so events cannot starve it.
 	due, command := g.sent+watchInterval, device.SwitchCommand{}
 	switch {
-	case !g.known && !g.moving.Writes():
+	case !g.known && (!g.moving.Writes() || g.sent >= g.quietUntil):
 		due = max(g.quietUntil, g.sent+retryInterval/2)
 	case g.known && write.Writes() && write == g.next && now <= g.freshUntil():
 		due, command = now, write

@@ -40,7 +40,7 @@ func (d *dater) read() (dated, error) {
 	}
 	if err != nil {
 		d.run, d.asOf, d.waiting = 0, time.Time{}, time.Time{}
-		return dated{}, err
+		return dated{Reading: s.Reading}, err
 	}
 	switch {
 	// Replies that are one request behind put the changing point in another's place. The first after a failure may be anything.
@@ -55,7 +55,7 @@ func (d *dater) read() (dated, error) {
 	if d.waiting.IsZero() || d.run <= 2 {
 		d.waiting = time.Now()
 	} else if asked.Sub(d.waiting) > 2*limit {
-		return dated{}, doubt{fmt.Errorf("alive, which is %s, must change every %v and does not, so the answers may be stored or late ones", d.profile.Alive, limit), device.Stale}
+		return dated{Reading: s.Reading}, doubt{fmt.Errorf("alive, which is %s, must change every %v and does not, so the answers may be stored or late ones", d.profile.Alive, limit), device.Stale}
 	}
 	return dated{s.Reading, d.asOf}, nil
 }

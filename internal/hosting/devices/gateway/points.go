@@ -165,22 +165,21 @@ func (p *points[P]) read() (sample, error) {
 	for i, value := range values {
 		on[i] = value != 0 != p.inverted[i]
 	}
+	// A lockout counts though the rest is in doubt.
+	s := sample{Reading: device.Reading{Local: slices.Contains(within(on, p.local), true)}}
 	if slices.Contains(within(on, p.healthy), false) {
-		return sample{}, doubt{fmt.Errorf("healthy, which is %s, is off", p.device.Healthy), device.OutOfService}
+		return s, doubt{fmt.Errorf("healthy, which is %s, is off", p.device.Healthy), device.OutOfService}
 	}
 	shown := values[p.active.from]
 	number := shown - p.firstGroup() + 1
 	if bits := within(on, p.active); p.device.Active == "" {
 		if number = int64(slices.Index(bits, true) + 1); number == 0 || slices.Contains(bits[number:], true) {
-			return sample{}, errBetween
+			return s, errBetween
 		}
 	} else if number < 1 || number > mostGroups {
 		return sample{}, doubt{fmt.Errorf("active, which is %s, reads %d, and that is no group", p.device.Active, shown), device.NoGroup}
 	}
-	s := sample{Reading: device.Reading{
-		Group: plan.Group(number), Early: p.device.early(),
-		PickedUp: slices.Contains(within(on, p.pickups), true), Local: slices.Contains(within(on, p.local), true),
-	}}
+	s.Group, s.Early, s.PickedUp = plan.Group(number), p.device.early(), slices.Contains(within(on, p.pickups), true)
 	if p.device.Alive != "" {
 		s.alive = values[p.alive.from]
 	}

@@ -40,6 +40,8 @@ type standing struct {
 	known   bool
 	doubt   device.Doubt
 	unmoved bool
+	// localInDoubt is set if it shows local control though it is not known.
+	localInDoubt bool
 }
 
 // NewRelayDriver returns a driver that is not yet connected. Run must be started too.
@@ -160,7 +162,7 @@ func (v *visit) carry(command device.Command) (err error) {
 		v.answer(answer)
 		return err
 	}
-	if answer.Doubt, answer.Unmoved = v.seen.doubt, v.seen.unmoved; v.seen.known {
+	if answer.Doubt, answer.Unmoved, answer.Local = v.seen.doubt, v.seen.unmoved, v.seen.localInDoubt; v.seen.known {
 		answer.Reading = new(v.seen.Reading)
 		if command.Op == device.Read {
 			answer.Outcome = device.Done
@@ -214,7 +216,7 @@ func (r *RelayDriver) see(reading dated, err error) (changed bool, _ error) {
 	}
 	switch why, doubted := errors.AsType[doubt](err); {
 	case doubted:
-		r.seen = standing{doubt: why.kind, unmoved: errors.Is(err, errUnmoved)}
+		r.seen = standing{doubt: why.kind, unmoved: errors.Is(err, errUnmoved), localInDoubt: reading.Local && r.device.Switch != nil}
 		if !errors.Is(err, errBetween) {
 			r.warn("device in doubt", err, reminder)
 		}
