@@ -39,8 +39,11 @@ func (t *topology) addLoadRides(section int, duty, behind *study.Duty) {
 	t.addStarts(section, duty)
 }
 
-// rating is the kVA that transformers put on each phase: all of them, and those that return through ground.
-type rating [2][3]float64
+// rating is the kVA that transformers put on each phase: all of them, those that return through ground, and those of these with no delta on the way.
+type rating [3][3]float64
+
+// unblocked is the last of those. What lies behind a delta may offset none of it.
+const unblocked = 2
 
 func (r *rating) add(kva float64, legs []grid.Leg) {
 	for _, leg := range legs {
@@ -54,6 +57,7 @@ func (r *rating) add(kva float64, legs []grid.Leg) {
 			if node.IsPhase() {
 				if r[study.Phase][node-grid.A] += share; !leg.BetweenPhases() {
 					r[study.Ground][node-grid.A] += share
+					r[unblocked][node-grid.A] += share
 				}
 			}
 		}
@@ -62,12 +66,15 @@ func (r *rating) add(kva float64, legs []grid.Leg) {
 
 // residual is what returns through ground while a part of the rating is cut off.
 // Cores do not saturate alike, so half of what the three phases share counts too.
-func (r *rating) residual(less rating) float64 {
-	left := r[study.Ground]
-	for phase := range left {
-		left[phase] -= less[study.Ground][phase]
+func (r *rating) residual(less rating) (kva float64) {
+	for _, kind := range [...]study.Kind{study.Ground, unblocked} {
+		left := r[kind]
+		for phase := range left {
+			left[phase] -= less[kind][phase]
+		}
+		kva = max(kva, slices.Max(left[:])-slices.Min(left[:])/2)
 	}
-	return slices.Max(left[:]) - slices.Min(left[:])/2
+	return kva
 }
 
 // energised gives the transformers beyond a line. A load that is drawn without its transformer
@@ -100,10 +107,11 @@ func (t *topology) addUpRatings() {
 		}
 	}
 	for _, bus := range slices.Backward(t.wiring.Order) {
+		feed := t.wiring.Feed(bus)
 		for kind, all := range at(bus) {
 			for phase, kva := range all {
-				if parent := t.wiring.Feed(bus).Parent; parent != grid.None {
-					at(parent)[kind][phase] += kva
+				if feed.Parent != grid.None && (kind != unblocked || t.passesResidual(feed)) {
+					at(feed.Parent)[kind][phase] += kva
 				}
 			}
 		}
