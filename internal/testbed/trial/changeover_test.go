@@ -12,6 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/testbed/trial"
 )
 
 // halfway is a grid in mid-rollout: in normal, each relay on its default, and those that are loaded on the next plan's.
@@ -72,4 +73,33 @@ func TestARolloutHoldsOnTheTrueGridAfterEachRelayAndItsReverseDoesNot(t *testing
 		}
 	}
 	require.Greater(t, 2*caught, ordered)
+}
+
+// formedFindings tries a grid's one island after each relay of an order is loaded.
+func formedFindings(t *testing.T, g *grid.Grid, from, to *plan.Plan, order []planner.Place) (findings []string) {
+	for loaded := range len(order) + 1 {
+		v, err := trial.New(g.Parts()[0], halfway(from, to, order[:loaded], nil), 1).SearchFormed(0, 100)
+		require.NoError(t, err)
+		findings = append(findings, v.Findings...)
+	}
+	return findings
+}
+
+func TestAnIslandThatARolloutBearsKeepsItsMarginsAfterEachRelayAndNotInReverse(t *testing.T) {
+	t.Parallel()
+	for _, seed := range [...]uint64{0, 4} {
+		g := utility(t, mixed(generate.Shape{Feeders: 1, Relays: 12, Sites: 4, Seed: seed, NoTies: true, FireRisk: new(0.0), Islands: new(1.0)}))
+		grown := *g
+		grown.Limits.MaxLoad *= 1.2
+		from := planned(t, g, planner.Leases)
+		to, err := planner.Plan(&grown, planner.Options{After: &planner.Running{Grid: g, Plan: from}})
+		require.NoError(t, err)
+		route, err := planner.Changeover(g, from, to)
+		require.NoError(t, err)
+		require.Len(t, route.Borne, 1)
+		order := slices.Concat(route.Waves...)
+		require.Empty(t, formedFindings(t, g, from, to, order), seed)
+		slices.Reverse(order)
+		require.NotEmpty(t, formedFindings(t, g, from, to, order), seed)
+	}
 }
