@@ -6,24 +6,43 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-func TestABackupSeesNoFaintFaultThatExportBehindADeltaHidesFromItsPrimary(t *testing.T) {
-	bugtest.Open(t, "the backup leads")
-	const backup, primary, sibling, pastTheBank = 1, 2, 3, 7
-	g := small(t, "export-behind-a-delta")
+// requireTrailsInFaintFaults sweeps the resistance of each type of fault at a bus of that grid, in full sun.
+func requireTrailsInFaintFaults(t *testing.T, g *grid.Grid, bus int) {
+	const backup, primary, sibling = 1, 2, 3
 	relays := planned(t, g, planner.Leases).Zones[0].Relays
 	solver := fault.NewNetwork(g.Parts()[0]).NewSolver()
-	solver.Set(fault.State{
-		Load: g.Limits.MaxLoad, SourcePU: 1, Tripped: []int{sibling}, Sites: slices.Repeat([]fault.SiteState{{Connected: true, Output: 1}}, len(g.Sites)),
-	})
-	for ohm := 30.0; ohm < 60; ohm++ {
-		result := solver.SolveBus(pastTheBank, fault.BG, ohm)
-		seconds := func(r int) float64 { return relays[r].Settings(relays[r].Default()).Shortest(result.Relay(r), 0) }
-		require.GreaterOrEqual(t, seconds(backup), seconds(primary)+study.MarginS, "the backup leads at %g ohm", ohm)
+	for _, load := range [...]float64{g.Limits.MinLoad, g.Limits.MaxLoad} {
+		solver.Set(fault.State{
+			Load: load, SourcePU: 1, Tripped: []int{sibling}, Sites: slices.Repeat([]fault.SiteState{{Connected: true, Output: 1}}, len(g.Sites)),
+		})
+		for _, kind := range fault.Types() {
+			for ohm := 10.0; ohm < 400; ohm *= 1.005 {
+				result := solver.SolveBus(bus, kind, ohm)
+				seconds := func(r int) float64 { return relays[r].Settings(relays[r].Default()).Shortest(result.Relay(r), 0) }
+				require.GreaterOrEqual(t, seconds(backup), seconds(primary)+study.MarginS, "the backup leads for %v through %g ohm", kind, ohm)
+			}
+		}
 	}
+}
+
+func TestABackupSeesNoFaintFaultThatExportBehindADeltaHidesFromItsPrimary(t *testing.T) {
+	const pastTheBank = 7
+	g := small(t, "export-behind-a-delta")
+	_, err := planner.Plan(g, planner.Options{})
+	require.ErrorContains(t, err, "R1, group 1, does not see a fault as backup", "what it must see gives less than what it must not")
+	g.Limits.GroundFaultOhm = 5
+	requireTrailsInFaintFaults(t, g, pastTheBank)
+}
+
+func TestABackupSeesNoFaintFaultBetweenPhasesThatExportHidesFromItsPrimary(t *testing.T) {
+	const pastThePrimary = 6
+	g := small(t, "export-behind-a-delta")
+	g.Transformers[0].Windings[0].Legs, g.Transformers[0].Windings[0].CoilKV = grid.Wye(grid.Ground), 12.7
+	requireTrailsInFaintFaults(t, g, pastThePrimary)
 }

@@ -72,6 +72,8 @@ type topology struct {
 	names [][3]grid.Node
 	// retuned keeps what retunings has found.
 	retuned map[int][]loss
+	// bolted keeps what boltedA has found.
+	bolted map[int]float64
 	// residuals keeps what residualPU has found.
 	residuals map[int]float64
 

@@ -44,6 +44,7 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 	var excess [2]*sum
 	excess[study.Phase], excess[study.Ground] = t.drawn(backup, between, false)
 	var leadA float64
+	lagged, laggedThrough := t.lagging(between, primary, backup)
 	_, below := t.drawn(primary, &t.sections[primary], false)
 	var apart foreign
 	solve := func() {
@@ -91,6 +92,13 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 			}
 			if duty.Links = append(duty.Links, link); link.Kind != study.Phase || !t.directional(primary) {
 				continue
+			}
+			if lagged != nil {
+				faint := link
+				lagged.add(excess[kind])
+				laggedThrough.add(excess[kind])
+				faint.Excess, faint.Through, faint.Turned, faint.Lagging = t.bound(backup, lagged), t.bound(backup, laggedThrough), true, true
+				duty.Links = append(duty.Links, faint)
 			}
 			if turned, through := t.turning(excess[kind], between, primary, backup, leadA); turned != nil {
 				if link.Excess, link.Turned = t.bound(backup, turned), true; through.most() < link.Through.At[0] {

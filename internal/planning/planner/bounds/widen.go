@@ -80,7 +80,7 @@ func widenDuty(s *study.Study, duty, other *study.Duty) {
 
 func widerLinks(s *study.Study, links, others []study.Link) []study.Link {
 	return fold(links, others, func(a *study.Link, b study.Link) bool {
-		if a.Primary != b.Primary || a.Kind != b.Kind || a.Against != b.Against || a.Turned != b.Turned {
+		if a.Primary != b.Primary || a.Kind != b.Kind || a.Against != b.Against || a.Turned != b.Turned || a.Lagging != b.Lagging {
 			return false
 		}
 		a.Through, a.Excess, a.Ratio = higher(s, a.Through, b.Through), higher(s, a.Excess, b.Excess), max(a.Ratio, b.Ratio)

@@ -130,6 +130,8 @@ type Link struct {
 	Ratio           float64
 	// Turned marks a second link, for the weak faults in which sites turn the primary's current backwards.
 	Turned bool
+	// Lagging marks the turned link in which export takes the most lagging phase out of the primary's sector.
+	Lagging bool
 	// Saved is set for a fuse that the backup's fast shots need not wait for.
 	Saved bool
 	// Worst is the fault that gives the most current.

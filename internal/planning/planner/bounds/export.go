@@ -1,0 +1,125 @@
+package bounds
+
+import (
+	"math"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// A faint fault draws about as much as the sites below a directional primary export. Its most lagging phase then lies at
+// the edge of the forward sector, where it can be reverse at the primary and still forward at the backup.
+
+// By pairLag a fault between two phases puts one behind its voltage. Through a bank, or with one that returns
+// the residual, a fault puts one bankLag behind, while a third carries twice as much.
+const pairLag, bankLag = math.Pi / 6, math.Pi / 3
+
+// edgeShare is the size of a current at that edge for each amp of export, if the fault's lags by one angle and the export leads by up to another.
+func edgeShare(lag, lead float64) float64 {
+	lag = min(lag, math.Pi/2)
+	lead = min(lead, math.Pi/2-lag) // more turns the export itself past the edge
+	return math.Sqrt2 * math.Sin(lag+lead) / (math.Sin(lag) + math.Cos(lag))
+}
+
+// lagging bounds what the sites add to a backup's current in such a fault, and to its excess over the primary's. Both are nil with no export.
+func (t *topology) lagging(between *subtree, primary, backup int) (excess, through *sum) {
+	sites, kv := t.sections[primary].sites, t.kv(backup)
+	if !t.directional(primary) || !slices.ContainsFunc(sites, t.follows) {
+		return nil, nil
+	}
+	// The impedance from the backup to the sites turns their export by lead. That from the source turns the fault's current by turn.
+	var lead, exportA float64
+	near := t.wiring.Feed(t.wiring.Beyond(t.relay(backup).Line)).Parent
+	for _, i := range sites {
+		if t.follows(i) {
+			amps := t.exportA(i, kv)[study.Levels-1]
+			exportA, lead = exportA+amps, lead+amps*max(0, 1/t.boltedA(t.site(i).Bus, kv)-1/t.boltedA(near, kv))
+		}
+	}
+	turn := math.Asin(min(1, exportA/t.leastBoltedA(primary, kv)))
+	bound := func(lag float64) *sum {
+		s := t.newSum(0)
+		for _, i := range sites {
+			share := edgeShare(lag+turn, lead)
+			if t.site(i).Rotating() {
+				share = edgeShare(lag+turn, lead+machineSpread)
+			}
+			if s.sites[i] = atEveryLevel(limitA(t.site(i), kv)); t.follows(i) {
+				for level, amps := range t.exportA(i, kv) {
+					s.sites[i][level] = share * amps
+				}
+			}
+		}
+		return s
+	}
+	lag := pairLag
+	if t.groundedBelow(primary) || t.shiftsBelow(primary) {
+		lag = bankLag
+	}
+	return bound(pairLag), besideLoad(bound(lag), between)
+}
+
+// besideLoad leaves of a current at the edge what it adds to the load between two relays. That is at a right angle to it or more,
+// unless it lags by over 45 degrees. Their sum is convex in the current, so its chord keeps the bound a sum over sites.
+func besideLoad(edge *sum, between *subtree) *sum {
+	if between.reactorsA > 0 || slices.ContainsFunc(between.load[:], func(load complex128) bool { return -imag(load) > real(load) }) {
+		return edge
+	}
+	edgeA, loadA := edge.most(), between.load.largest()
+	for i := range edge.sites {
+		for level := range edge.sites[i] {
+			edge.sites[i][level] *= (math.Hypot(edgeA, loadA) - loadA) / edgeA
+		}
+	}
+	return edge
+}
+
+// exportA is what a site gives a phase at each level, while no fault sags its voltage.
+func (t *topology) exportA(i int, kv float64) (amps [study.Levels]float64) {
+	site := t.site(i)
+	if site.Rotating() {
+		return atEveryLevel(limitA(site, kv))
+	}
+	for level, band := range study.Bands() {
+		amps[level] = limitA(site, kv) / max(site.LimitPU, grid.InverterLimitPU) * guard * float64(band) / plan.FullOutput / t.g.Limits.MinSourcePU
+	}
+	return amps
+}
+
+// boltedA is the current of a bolted fault at a bus from the weakest source, as it would be at some voltage.
+func (t *topology) boltedA(bus int, kv float64) float64 {
+	if t.bolted == nil {
+		t.bolted = map[int]float64{}
+	}
+	if _, known := t.bolted[bus]; !known {
+		t.bolted[bus] = max(1, phases(t.weak.LinearBus(bus, fault.AllPhase, 0).Silent().Fault).largest())
+	}
+	return t.bolted[bus] * t.g.Buses[bus].KV / kv
+}
+
+// leastBoltedA is the least of those below a relay, on lines of several phases.
+func (t *topology) leastBoltedA(section int, kv float64) float64 {
+	amps := math.Inf(1)
+	for _, bus := range t.tree.Sections[section].Buses {
+		if !t.secondary[bus] && len(study.TypesWith(t.wiring.Feed(bus).Live)) > 1 {
+			amps = min(amps, t.boltedA(bus, kv))
+		}
+	}
+	for _, child := range t.tree.Sections[section].Children {
+		amps = min(amps, t.leastBoltedA(child, kv))
+	}
+	return amps
+}
+
+// shiftsBelow says whether a transformer between wye and delta feeds lines below a relay.
+func (t *topology) shiftsBelow(section int) bool {
+	return slices.ContainsFunc(t.Part.Transformers, func(index int) bool {
+		windings := t.g.Transformers[index].Windings
+		return t.below(t.tree.OfBus(windings[0].Bus), section) && slices.ContainsFunc(windings, func(w grid.Winding) bool {
+			return w.Legs[0].BetweenPhases() != windings[0].Legs[0].BetweenPhases()
+		}) && !slices.ContainsFunc(windings, func(w grid.Winding) bool { return t.secondary[w.Bus] })
+	})
+}
