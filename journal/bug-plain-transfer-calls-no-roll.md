@@ -13,5 +13,9 @@ or the agents, were down. The transfer was permitted onto the feeder all the sam
 
 **Cost.** Beside switchgear, such a transfer waits for the agents and for that gateway.
 
-**Left open.** A node that has lost its disk, and reaches no agent, does not know of the switchgear (`TestATransferThatLosesItsDiskInAnOutageCallsTheRoll`).
-Waiting there too would stop every ordinary transfer whose node is new in an outage. The cure is to put it in each node's configuration, which we had no time for.
+## A node without its disk
+
+One that had lost its disk, and reached no agent, did not know of the switchgear. Its configuration now lists the zones that have any switch, and it calls the roll there until they say that it need not.
+`TestATransferThatLosesItsDiskInAnOutageCallsTheRoll` shows it.
+
+**Cost.** The plan does not say which switches have devices. So beside one that has none, such a transfer waits for the agents too, if its node starts while they are down.

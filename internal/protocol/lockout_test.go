@@ -406,6 +406,24 @@ func TestAnOrderFromBeforeALockoutsEndIsDroppedWhereverItsSwitchStands(t *testin
 	w.stays(t, boundary, plan.Away)
 }
 
+func TestSlowSwitchgearTakesNoOrderFromWhenItWasReadToBeLockedOut(t *testing.T) {
+	w := sharingALine(true)
+	m := w.members[boundary]
+	w.play(t, "ask s1; run 1s")
+	m.gear.lag = 900 * time.Millisecond
+	w.run(10 * time.Second)
+	m.handle(plan.Away, true)
+	w.run(3 * time.Second)
+	given := w.now
+	w.run(2500 * time.Millisecond)
+	m.handle(plan.Away, false)
+	w.run(3 * time.Second)
+	ask(t, w, &wire.Tell{Number: 1, Status: new(plan.Status), Given: given}, func(told *wire.Told) bool {
+		require.True(t, told.Dropped)
+		return true
+	}, boundary)
+}
+
 func TestALiveIslandsClosingThatNeverShowsIsGivenUp(t *testing.T) {
 	w, closings := sharingALine(true), 0
 	m := w.members[boundary]

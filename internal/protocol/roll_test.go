@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
@@ -211,7 +210,6 @@ func TestATransferWithoutLoggedPermitsGetsNoLateLeave(t *testing.T) {
 }
 
 func TestATransferThatLosesItsDiskInAnOutageCallsTheRoll(t *testing.T) {
-	bugtest.Open(t, energised)
 	w, restart := besideSwitchgear(t)
 	w.play(t, "kill leader follower1")
 	w.members[boundary].handle(plan.Open, true)

@@ -125,6 +125,25 @@ func TestAnOrderThatWaitedForARestartIsAnsweredIfItsSwitchHasItAlready(t *testin
 	})
 }
 
+func TestAReportThatIsRefusedCancelsNoOrder(t *testing.T) {
+	for _, method := range []string{"PUT", "DELETE"} {
+		t.Run(method, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				n := newNetwork(w)
+				g := runningGeared(t, n, plan.Island, gateway.Modbus)
+				heal := g.sever(n, node.Operator(0), g.id)
+				order, report := make(chan control.Code), make(chan control.Code)
+				go func() { order <- g.call("PUT", g.path+longWait, "").code }()
+				time.Sleep(3 * time.Second)
+				go func() { report <- g.call(method, g.path+"?already=true&wait=30s", "").code }()
+				time.Sleep(time.Second)
+				heal()
+				require.Equal(t, []control.Code{control.HasDevice, ""}, []control.Code{<-report, <-order})
+			})
+		})
+	}
+}
+
 func TestALockoutStopsAnOrderThoughItsSwitchShowsNoPosition(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		profile := emulate.SwitchProfile(gateway.Modbus)

@@ -16,6 +16,8 @@ type newest struct {
 	sync.Mutex
 	of map[int]wish
 	arrivals
+	// driven has, by site, whether its node last said that it works switchgear.
+	driven sync.Map
 }
 
 // wish is a numbered request.

@@ -95,6 +95,10 @@ func governed(site *plan.Site) error {
 	return nil
 }
 
+func hasDevice(site *plan.Site) error {
+	return Refuse(HasDevice, "%s takes its status from its own equipment", site.Name)
+}
+
 // tell gives a site a status, or with none only asks, until its standing is enough or time is up.
 func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough func(Standing) bool) (Standing, error) {
 	site := &d.Plan.Sites[index]
@@ -116,13 +120,13 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 		if told.Number != message.Number || len(told.Epochs) != len(site.Zones) {
 			return false
 		}
-		if told.Driven && !told.Untaken {
+		if d.newest.driven.Store(index, told.Driven); told.Driven && !told.Untaken {
 			message.Status = nil // the switchgear has it, and a gateway that restarts would take a repeat for a new order
 		}
 		standing, err = d.standing(site, told), nil
 		switch standing.expire(site, &message); {
 		case status != nil && !told.Remote:
-			err = Refuse(HasDevice, "%s takes its status from its own equipment", site.Name)
+			err = hasDevice(site)
 		case status != nil && told.Untaken && told.Passing:
 			err = Refuse(NotPermitted, "the switchgear of %s has been sent the order, and may yet carry it out", site.Name)
 			return false

@@ -99,6 +99,11 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 // orderSwitch is tell, with an event that says who gave the order and why, since its node has no place for that.
 // An order that the node refuses has none.
 func (d *Client) orderSwitch(ctx context.Context, site *plan.Site, who wire.Author, tell wire.Tell, enough func(Standing) bool) (Standing, error) {
+	if tell.Formed {
+		if err := d.takesReports(ctx, site); err != nil {
+			return Standing{}, err
+		}
+	}
 	e := Event{Kind: "ordered", Site: site.Name, Text: "an operator withdraws " + site.Name, By: who.By, Reason: who.Reason}
 	if tell.Status.Connected {
 		e.Text = "an operator asks for " + site.Name
@@ -118,6 +123,18 @@ func (d *Client) orderSwitch(ctx context.Context, site *plan.Site, who wire.Auth
 		note()
 	}
 	return s, err
+}
+
+// takesReports refuses a report of where switchgear stands before that is sent, and so overtakes an order.
+func (d *Client) takesReports(ctx context.Context, site *plan.Site) error {
+	if driven, _ := d.newest.driven.Load(site.Index); driven == false {
+		return nil
+	}
+	s, err := d.Standing(ctx, site.Index) // it has not been heard, or its device may have been taken away since
+	if err == nil && s.Driven {
+		return hasDevice(site)
+	}
+	return err
 }
 
 // feeders are those that a transfer or an island changes, or the one that a site is on.

@@ -156,7 +156,7 @@ func (s *survey) logs(ctx context.Context) error {
 }
 
 func (s *survey) unfenced(name string, id node.ID) {
-	s.object("the gateway of %s (%s) could still obey an agent that is only paused or cut off: give step %d again, and copy its machine's folder", name, id, s.Step-1)
+	s.object("the gateway of %s (%s) could still obey an agent that is only paused or cut off: give step %d again, and copy its machine's folder. One of an earlier release must be updated", name, id, s.Step-1)
 }
 
 // stopped checks that nothing can move a relay, and that the waves before this step are out of service.

@@ -44,6 +44,9 @@ func (s *Site) stand(now node.Time, is device.SwitchReading) {
 			course.State = node.Unrecalled // only its zones know whether it has an order
 		}
 	}
+	if is.Local {
+		g.localAt = g.readAt
+	}
 	if is.Local || was.Local || first {
 		g.freeAt = g.readAt
 	}

@@ -7,6 +7,7 @@
 package site
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -26,6 +27,8 @@ type Spec struct {
 	Agents []int `json:"agents"`
 	// Isolates[i], at a switch, says that its mode in Site.Zones[i] is not proven with it Home.
 	Isolates []bool `json:"isolates,omitempty"`
+	// Beside, at a transfer without logged permits, lists its zones that have a switch, which may have switchgear.
+	Beside []int `json:"beside,omitempty"`
 	// Remote sites take their status from an operator's gateway, which passes their limit back.
 	Remote bool `json:"remote,omitempty"`
 }
@@ -37,6 +40,8 @@ func SpecOf(p *plan.Plan, index int) Spec {
 		spec.Agents = append(spec.Agents, p.Zones[z].Agents)
 		if mode := p.Zones[z].ModeOf(index); spec.Site.Control == plan.Switched {
 			spec.Isolates = append(spec.Isolates, mode > 0 && p.Zones[z].Modes[mode-1].Isolated)
+		} else if spec.Site.Transfer && slices.ContainsFunc(p.Zones[z].Sites, func(s plan.Site) bool { return s.Control == plan.Switched }) {
+			spec.Beside = append(spec.Beside, z)
 		}
 	}
 	return spec
@@ -103,7 +108,7 @@ func New(now node.Time, cfg node.Config, spec Spec) *Site {
 	}
 	if spec.Remote {
 		s.recallPromises(now)
-		s.recallSharing()
+		s.recallSharing(spec.Beside)
 	}
 	if s.site.Control == plan.Switched {
 		s.gear = &gear{sent: now - watchInterval}

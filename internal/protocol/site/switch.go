@@ -44,6 +44,8 @@ type gear struct {
 	rolledAt node.Time
 	// freeAt is the first reading, or the last by which another hand had had it, and watchedAt the first since which none can have, unseen.
 	freeAt, watchedAt node.Time
+	// localAt is the last reading that had local on.
+	localAt node.Time
 	// spoilt is set while a write from before another hand had it may still land.
 	spoilt bool
 	// unaided is set while it is on its way home from away.

@@ -45,9 +45,10 @@ func (s *Site) plain() bool {
 	return s.site.Transfer && s.site.Control != plan.Switched && s.told != nil
 }
 
-func (s *Site) recallSharing() {
-	for i := range s.zones {
-		s.zones[i].permits.Shared = s.plain() && s.cfg.Memory.Get(lastShared) == 1
+// recallSharing assumes switchgear wherever there may be any, until that zone is heard. An older configuration does not say where.
+func (s *Site) recallSharing(beside []int) {
+	for i, z := range s.site.Zones {
+		s.zones[i].permits.Shared = s.plain() && (slices.Contains(beside, z) || s.cfg.Memory.Get(lastShared) == 1)
 	}
 }
 
