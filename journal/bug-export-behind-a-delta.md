@@ -1,6 +1,6 @@
 # A backup saw a faint fault that its primary took for reverse
 
-**Found by** the sweep of random grids, on seed 9900082, in `plan`'s own table.
+**Found by** the sweep of random grids, on seed 9900082, in `plan`'s own table. An independent test of the proofs then showed it with two relays and no bank.
 
 **How it showed.** 5 MW of inverters lie behind a delta-wye bank. A ground fault of 41 ohms there, where 8.8 is stated, left every phase reverse at the primary.
 The load between the relays turned one phase forward at the backup: 82 A against a pickup of 78 A.
@@ -11,12 +11,14 @@ We first blamed the bank. True currents showed the same with none: 86 A at the b
 **Fix.** `bounds/export.go` gives each such pair one more link. At that edge a current is √2 times its lagging part, which makes it 0.52 of the export for a fault between phases, and 0.9 behind a bank that shifts them or returns the residual.
 The reactance to the sites and to the weakest bus raises both. Each site counts by its cap, so leased groups keep their gain.
 
-**Checked** by sweeping the resistance in 5% steps on 348 random grids with export, and 100 times on the first. The grids of the generated utilities, `varied` and `joined` had no current outside the links.
-Four of the 122 `grown` and `crowded` did, by 2 to 55%. Each has a small export, and we take them for the leading edge, where `turning` leaves part of the current to the primary's own pickup. No plan of theirs was searched for a failure there.
+A first version added the load between the relays in full, and two rural feeders with 5 MVA machines lost their plans. That load is at a right angle to the current or more, and now counts so.
+
+**Checked** by sweeping the resistance in 4% steps on the plans of 534 small random grids. Five had a backup that led without the link, none has with it, and none lost its plan.
+A like sweep of the links themselves, on 348 grids, leaves six with a true current outside them, by 2 to 56%. We take those for the leading edge, where `turning` leaves part of the current to the primary's own pickup.
 
 **A wrong guess.** A first attempt solved a range of resistances, asked for 282 A, and was taken out because the grid lost its plan. That grid does lose it: the backup truly sees 126 A while its primary sees 35 A,
 and is sure of only 102 A in a fault that it must clear. At 5 ohms it has a plan.
 
-**Cost.** On seed 7, 57 rows of the plain utility's table and 249 of the mixed one's change, and neither mean time does. The mixed one loses one restoration of 83, by 0.05 s.
+**Cost.** On seed 7, 24 rows of the plain utility's table and 104 of the mixed one's change, and neither mean time does. The mixed one loses one restoration of 83.
 
 **Tests.** `testbed/trial/turned_test.go`.

@@ -78,6 +78,8 @@ Each that feeds lines is now also kept while the rest are lost (`TestAMarginHold
 
 ## What stays outside
 
+Each of these was [later tried](limits-of-the-proof.md).
+
 | What | Why | Marked test |
 |---|---|---|
 | Relays trip out of turn on lines that only machines feed | A relay that must clear some current within `primary_s` cannot also hold it for the 2 s that a machine runs on. Where the machine can give that current, no setting does both. The lines have lost their supply already. Smaller currents could be ridden through, which is not built. `sim` shows it as a breach of P1 on about 1 in 100 random grids | `TestNoRelayTripsOutOfTurnOnLinesThatOnlyMachinesFeed` |

@@ -18,7 +18,13 @@ import (
 
 // around returns the substations around one feeder of the mixed utility of 120, with no islands.
 func around(t *testing.T, seed uint64, name string) *grid.Grid {
-	g := utility(t, generate.Shape{Mixed: true, Feeders: 120, Relays: 4800, Sites: 1300, Seed: seed})
+	return aroundIn(t, generate.Shape{Seed: seed}, name)
+}
+
+// aroundIn is around, with the shares of a shape.
+func aroundIn(t *testing.T, shape generate.Shape, name string) *grid.Grid {
+	shape.Mixed, shape.Feeders, shape.Relays, shape.Sites = true, 120, 4800, 1300
+	g := utility(t, shape)
 	feeder, parts := slices.IndexFunc(g.Feeders, func(f grid.Feeder) bool { return f.Name == name }), g.Parts()
 	g = parts[slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Contains(part.Feeders, feeder) })].Excerpt()
 	g.Islands = nil
@@ -36,8 +42,13 @@ type lone struct {
 }
 
 func planLone(t *testing.T, seed uint64, name string) *lone {
-	l := &lone{grid: around(t, seed, name)}
-	l.grid.Transfers = nil
+	g := around(t, seed, name)
+	g.Transfers = nil
+	return planLoneIn(t, g, name)
+}
+
+func planLoneIn(t *testing.T, g *grid.Grid, name string) *lone {
+	l := &lone{grid: g}
 	for i := range l.grid.Feeders {
 		if l.grid.Feeders[i].FireRisk = l.grid.Feeders[i].Name == name; l.grid.Feeders[i].FireRisk {
 			l.zone = i
@@ -95,6 +106,18 @@ func (l *lone) coldResidualA() (amps float64) {
 		}
 	}
 	return amps
+}
+
+// With the recloser on a late bridge instead, it takes six waves.
+func TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo(t *testing.T) {
+	l := planLoneIn(t, aroundIn(t, generate.Shape{Seed: 625, FireRisk: new(1.0)}, "F109"), "F109")
+	require.Len(t, l.paths[0], 4)
+	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 5)
+	_, err := verified(t, l.grid, l.text)
+	require.NoError(t, err)
+	v, err := trial.Search(l.grid, l.plan, 1, 3000)
+	require.NoError(t, err)
+	require.Empty(t, v.Findings)
 }
 
 // This recloser outwaits a machine for 2.3 s, so the head can neither trail it briskly nor cover its lines until it has had a late bridge.
