@@ -14,9 +14,6 @@ import (
 // around is how far the time that is given for a switch may be from the relay's own.
 const around = 500 * time.Millisecond
 
-// clocksApart is allowed between the audit's clock and that of a leader on another machine, which dates the record.
-const clocksApart = 150 * time.Millisecond
-
 // groupsBetween lists the groups that a relay was on in a span.
 func (j *judge) groupsBetween(node string, from, to time.Duration) []int {
 	_, _, relay := j.relay(node)
@@ -42,11 +39,7 @@ func (j *judge) readRecord(call Entry, answer *Answer) {
 	if groups := j.groupsBetween(call.Node, at-around, at+around); len(groups) == 1 && answer.Doubt == "" {
 		j.check("record true", answer.Group == groups[0], "the record has %s on group %d at t=%v with no doubt, and it was on %d", call.Node, answer.Group, at, groups[0])
 	}
-	var skew time.Duration
-	if j.part == "machines" {
-		skew = clocksApart
-	}
-	own, whole := j.inForce(call.Node, at-skew, at+skew), j.inForce(fmt.Sprint("z", zone), at-skew, at+skew)
+	own, whole := j.inForce(call.Node, at, at), j.inForce(fmt.Sprint("z", zone), at, at)
 	j.judgeRecordedMode(j.plan.Zones[zone], at, answer)
 	switch {
 	case answer.HeldUnknown || strings.Contains(answer.Doubt, "could not be read"):

@@ -118,7 +118,7 @@ func (d *Client) poll(now node.Time) {
 
 // look asks a zone's leader, or all of its agents, for a view, and returns the question's number.
 func (d *Client) look(now node.Time, z *zone, everyone, hurry bool) uint64 {
-	ask := &wire.Ask{Origin: wire.OriginOf(d.node.Now(), time.Now())}
+	ask := new(wire.Ask)
 	d.asReading(z, ask, hurry)
 	for a, id := range z.ids {
 		if everyone || z.view == nil || z.stale || a == z.view.Certificate.Leader {
@@ -130,6 +130,7 @@ func (d *Client) look(now node.Time, z *zone, everyone, hurry bool) uint64 {
 
 // asReading has a question answered with a view that a majority has confirmed, and the moves and notes that are new.
 func (d *Client) asReading(z *zone, ask *wire.Ask, hurry bool) {
+	ask.Origin = wire.OriginOf(d.node.Now(), time.Now()) // an order may be the first that a leader hears of this clock
 	ask.Read, ask.Hurry, ask.Has = d.operator.Next(), hurry, new(z.copied.Mark)
 	if z.view != nil {
 		ask.Term, ask.Moved = z.view.Term, z.view.Moved

@@ -91,6 +91,9 @@ func (c *Clocks) Date(now node.Time, wall time.Time) Dating {
 			d.Slack = max(d.Slack, chosen.Sub(o.earliest), o.latest.Sub(chosen))
 		}
 	}
+	if !slices.ContainsFunc(all, func(o origin) bool { return o.of.Role() == node.RoleOperator }) {
+		d.Spread = Tolerance // as on a link too slow for a reading, which still carries orders
+	}
 	d.Skewed = best.gap(own) > Tolerance || d.Unsure && most < len(all)
 	d.Slack += node.AtMost(now-best.at) - (now - best.at)
 	return d

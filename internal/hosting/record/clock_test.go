@@ -27,10 +27,10 @@ func TestTheTimeIsSureOnlyIfEnoughClocksAgree(t *testing.T) {
 		"its own is outvoted": {[4]time.Duration{-60 * s}, Dating{Skewed: true}},
 		"another is outvoted": {[4]time.Duration{0, 60 * s}, Dating{}},
 		"two against two":     {[4]time.Duration{0, 60 * s, 60 * s}, Dating{Unsure: true, Skewed: true}},
-		"two against one":     {[4]time.Duration{60 * s, 0, 0, none}, Dating{Unsure: true, Skewed: true}},
+		"two against one":     {[4]time.Duration{60 * s, 0, 0, none}, Dating{Spread: Tolerance, Unsure: true, Skewed: true}},
 		"the API differs":     {[4]time.Duration{0, 0, 0, 60 * s}, Dating{Unsure: true, Skewed: true}},
-		"two are left":        {[4]time.Duration{0, 0, none, none}, Dating{}},
-		"it hears none":       {[4]time.Duration{0, none, none, none}, Dating{Unsure: true}},
+		"two are left":        {[4]time.Duration{0, 0, none, none}, Dating{Spread: Tolerance}},
+		"it hears none":       {[4]time.Duration{0, none, none, none}, Dating{Spread: Tolerance, Unsure: true}},
 	} {
 		var clocks Clocks
 		for i, peer := range peers {
@@ -118,6 +118,13 @@ func TestAHoldIsUnknownWithinWhatTheAPIsClockMayDiffer(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, unknown, stay.HeldUnknown, "%v after the hold", after)
 	}
+}
+
+func TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo(t *testing.T) {
+	var clocks Clocks
+	clocks.Hear(node.Clocked{By: node.Agent(4, 1), Wall: noon, SentAfter: time.Minute, Arrived: time.Minute})
+	clocks.Hear(node.Clocked{By: node.Operator(0), Wall: noon, SentAfter: time.Minute - 2*slowestReading, Arrived: time.Minute})
+	require.Equal(t, Tolerance, clocks.Date(time.Minute, noon).Spread)
 }
 
 func TestDaysThatOneClockMakesUpPushNoTrueDayOut(t *testing.T) {
