@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -33,4 +34,25 @@ func TestAHoldThatFollowsTheAPIsStartIsNotRecordedBeforeItWasAskedFor(t *testing
 			})
 		})
 	}
+}
+
+// The feeder may have had modes under the plan of that time.
+func TestAModeThatIsNotRecordedIsUnknownThoughThePlanHasNone(t *testing.T) {
+	bugtest.Open(t, "it reads as normal")
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployedOn(t, w, utility, nil).run().alone()
+		require.Empty(t, c.plan.Zones[0].Modes)
+		time.Sleep(10 * time.Second)
+		for _, id := range c.agents() {
+			c.stops[id]()
+		}
+		time.Sleep(2 * time.Second)
+		dark := time.Now()
+		time.Sleep(2 * time.Second)
+		c.restart(c.agents()...)
+		time.Sleep(10 * time.Second)
+		stay := decoded[record.Stay](c, "GET", c.relay+"/record?at="+dark.UTC().Format(time.RFC3339Nano), "")
+		require.True(t, stay.HeldUnknown)
+		require.Equal(t, "unknown", stay.Mode, "it reads as normal")
+	})
 }
