@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -38,7 +37,6 @@ func TestAHoldThatFollowsTheAPIsStartIsNotRecordedBeforeItWasAskedFor(t *testing
 
 // The feeder may have had modes under the plan of that time.
 func TestAModeThatIsNotRecordedIsUnknownThoughThePlanHasNone(t *testing.T) {
-	bugtest.Open(t, "it reads as normal")
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := deployedOn(t, w, utility, nil).run().alone()
 		require.Empty(t, c.plan.Zones[0].Modes)

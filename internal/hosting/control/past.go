@@ -47,9 +47,6 @@ func (d *Client) Recorded(ctx context.Context, relay node.ID, at time.Time) (rec
 	case len(missing) > 0:
 		stay.AddDoubt(gap)
 	}
-	if len(z.plan.Modes) == 0 && stay.Mode == "unknown" {
-		stay.Mode = ""
-	}
 	return stay, err
 }
 
