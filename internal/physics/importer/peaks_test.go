@@ -43,7 +43,7 @@ func TestALoadIsTakenAtItsPeak(t *testing.T) {
 		"mult=(1 1)" + load + "daily=s;edit loadshape.s mult=(1 2.5)":                        250 + 25i,
 		"mult=(1 2.5);new loadshape.copy like=s" + load + "daily=copy":                       250 + 25i,
 		"mult=(1 2.5)" + load + "daily=s status=fixed":                                       100 + 10i,
-		"mult=(1 2.5)" + load + "daily=s daily=none":                                         100 + 10i,
+		"mult=(1 2.5)" + load + "duty=s duty=none":                                           100 + 10i,
 		"mult=(1 2.5) action=normalize" + load + "daily=s":                                   100 + 10i,
 		"mult=(1 2.5) pbase=0.5 action=normalize" + load + "daily=s":                         500 + 50i,
 		"mult=(1 2.5)" + load + "daily=s;set loadmult=2 year=2 %growth=10":                   550 + 55i,

@@ -22,13 +22,13 @@ func (b *builder) addMotor(o *script.Object, c connection) {
 		var load grid.Load
 		var shares profile
 		if drawsIn(o, solves) {
-			var machine grid.Site
+			var site grid.Site
 			seen := o.In(solves)
-			readInduction(seen, &machine)
-			courses := b.outputOf(seen, machine.KVA, solves)
+			readInduction(seen, &site)
+			courses := b.outputOf(seen, site.KVA, solves)
 			if _, drawn := extremes(courses[:]...); drawn > 0 {
 				load, shares = drawing(seen, drawn, courses)
-				load.StartKVA = draft.Round(machine.KVA / machine.XPU)
+				load.StartKVA = draft.Round(site.KVA / site.XPU)
 			}
 		}
 		if i == 0 {

@@ -11,8 +11,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
 
-// A load's status says how it follows LoadMult.
-const variable, fixed, exempt = 0, 1, 2
+// A load's status says how it follows LoadMult and the years' growth. A machine follows neither.
+const variable, fixed, exempt, machine = 0, 1, 2, 3
+
+// metered is added to a status, shifted by the place of each shape that is in kW. With that shape the load follows neither.
+const metered = 4
 
 // peak is the most that a load draws in one case: as it is given, or at any point of its shapes.
 type peak struct {
@@ -44,6 +47,11 @@ func (b *builder) peakOf(o *script.Object, solves int) (p peak) {
 		return peak{source: true}
 	}
 	p.active, p.status = coursesOf(d.kw*scale, shapes), status
+	for i, s := range shapes {
+		if s != nil && s.actual {
+			p.status += metered << i
+		}
+	}
 	least, most := extremes(p.active[:]...)
 	p.kw = max(most, -least)
 	p.exports, p.raised = least < 0, p.kw > d.kw*scale
@@ -161,12 +169,37 @@ func (b *builder) growth(o *script.Object) float64 {
 	return b.script.Growth()
 }
 
-// coverLoadLevels raises the grid's limit to the most load that the script solves for, or that its load-duration curve has.
+// growths has the growth of each solution, and of the script's end.
+func (b *builder) growths() []float64 {
+	return append(slices.Clone(b.script.Growths), b.script.Growth())
+}
+
+// coverLoadLevels raises the grid's limit to the most load that the script solves for, or that a load-duration curve has.
 func (b *builder) coverLoadLevels() {
-	level := b.script.MostSolved
-	if p := b.script.DurationCurve; p != nil {
-		if s := b.shapeNamed(*p, lastCase); s != nil {
-			level = max(level, s.size()*b.script.Growth())
+	level, growth := b.script.MostSolved, slices.Max(b.growths())
+	if b.script.Unmultiplied {
+		level = max(level, growth)
+	}
+	if b.has(fixed) || b.has(exempt) { // those grow however low LoadMult is
+		level = max(level, b.script.LoadMultiplier*growth)
+	}
+	if b.script.Random {
+		b.LeaveOut("as they have no bound, and may unbalance a feeder", "the loads that a Monte Carlo solution draws")
+	}
+	read := map[string]bool{}
+	for _, p := range b.script.DurationCurves {
+		if read[p.Word()] {
+			continue
+		}
+		read[p.Word()] = true
+		cases := []int{lastCase}
+		if o := b.script.Find("loadshape", p.Word()); o != nil {
+			cases = o.Cases()
+		}
+		for _, solves := range cases {
+			if s := b.shapeNamed(p, solves); s != nil {
+				level = max(level, s.size()*growth)
+			}
 		}
 	}
 	last := b.script.LoadMultiplier * b.script.Growth()

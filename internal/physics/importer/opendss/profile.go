@@ -24,7 +24,8 @@ type use struct {
 // Loads of one habit rise and fall together. It has a use for each case in which they change. With none, they may be anywhere.
 type habit []use
 
-func always(courses profile) habit { return habit{{courses: courses}} }
+// always is the habit of a machine's load.
+func always(courses profile) habit { return habit{{courses: courses, status: machine}} }
 
 // with adds a case in which a load's courses are for some share of its peak.
 func (h habit) with(u use, share float64) habit {
@@ -73,17 +74,7 @@ func (t *twins) plain(p profile) profile {
 func (b *builder) setProfiles() {
 	var habits []habit
 	names, given, shapes := map[string]string{}, map[int]string{}, twins{of: map[*shape]*shape{}}
-	multipliers := append(slices.Clone(b.script.Multipliers), b.script.LoadMultiplier)
-	isExempt := func(h habit) bool { return slices.ContainsFunc(h, func(u use) bool { return u.status == exempt }) }
-	if slices.ContainsFunc(b.habits, isExempt) {
-		multipliers = append(multipliers, 1) // it follows LoadMult in a yearly run, and stays at 1 in any other
-	}
-	var levels float64 // how far LoadMult moves the loads that follow it from those that do not
-	if most := slices.Max(multipliers); b.script.DurationCurve != nil {
-		levels = 1
-	} else if most > 0 {
-		levels = 1 - slices.Min(multipliers)/most
-	}
+	levels := b.levels()
 	// An open bank puts a three-phase load on two phases and the neutral.
 	open := slices.ContainsFunc(b.Transformers, func(t grid.Transformer) bool {
 		return len(t.Windings[0].Legs) < 3 && slices.ContainsFunc(t.Windings, func(w grid.Winding) bool { return w.Legs[0].BetweenPhases() })
@@ -121,6 +112,27 @@ func (b *builder) setProfiles() {
 			b.Loads[i].Profile = name
 		}
 	}
+}
+
+// has says whether any load ever has a status.
+func (b *builder) has(status int) bool {
+	return slices.ContainsFunc(b.habits, func(h habit) bool {
+		return slices.ContainsFunc(h, func(u use) bool { return u.status%metered == status })
+	})
+}
+
+// levels bounds how far LoadMult and growth move the loads that follow them from those that do not.
+func (b *builder) levels() float64 {
+	multipliers, growths := append(slices.Clone(b.script.Multipliers), b.script.LoadMultiplier), b.growths()
+	if b.script.Unmultiplied || b.has(exempt) {
+		multipliers = append(multipliers, 1) // an exempt load follows LoadMult in a yearly run, and stays at 1 in any other
+	}
+	if b.script.DurationCurves != nil {
+		return 1
+	} else if most := slices.Max(multipliers) * slices.Max(growths); most > 0 {
+		return 1 - slices.Min(multipliers)*slices.Min(growths)/most
+	}
+	return 0
 }
 
 // widest bounds how far loads of some habits are apart, at any hour of any case.

@@ -56,7 +56,7 @@ func (b *builder) shapeNamed(p script.Property, solves int) *shape {
 	return nil
 }
 
-// shapesOf returns an element's daily, yearly and duty shapes. The first stands in for each other that it lacks.
+// shapesOf returns an element's daily, yearly and duty shapes. The first stands in for another that it lacks.
 func (b *builder) shapesOf(o *script.Object, solves int) (shapes [3]*shape) {
 	for i, name := range [...]string{"daily", "yearly", "duty"} {
 		if p, given := o.Last(name); given {
@@ -66,7 +66,26 @@ func (b *builder) shapesOf(o *script.Object, solves int) (shapes [3]*shape) {
 			shapes[i] = shapes[0]
 		}
 	}
+	if o.Class == "load" || o.Class == "vsource" {
+		shapes[1] = b.yearlyOf(o, solves)
+	}
 	return shapes
+}
+
+// yearlyOf follows a load's or a source's assignments. A daily shape becomes its yearly one if it has none, and stays so.
+func (b *builder) yearlyOf(o *script.Object, solves int) (yearly *shape) {
+	lastDaily, _ := o.Last("daily")
+	lastYearly, _ := o.Last("yearly")
+	for _, p := range o.All() {
+		if p.Name != "yearly" && (p.Name != "daily" || yearly != nil) {
+			continue
+		}
+		yearly = nil
+		if p.Order == lastDaily.Order || p.Order == lastYearly.Order || p.Word() == "default" || b.script.Find("loadshape", p.Word()) != nil {
+			yearly = b.shapeNamed(p, solves)
+		}
+	}
+	return yearly
 }
 
 func (b *builder) readShape(o *script.Object) *shape {

@@ -46,7 +46,7 @@ func (s *Script) execute(at Place, line string) {
 		s.setOptions(at, args)
 		s.solve(at)
 		s.MostSolved = max(s.MostSolved, s.LoadMultiplier*s.Growth())
-		s.Multipliers = append(s.Multipliers, s.LoadMultiplier)
+		s.Multipliers, s.Growths = append(s.Multipliers, s.LoadMultiplier), append(s.Growths, s.Growth())
 	case "calcvoltagebases", "_solvenocontrol", "_solvedirect", "_solvepflow":
 		s.builds++
 	case "reset":

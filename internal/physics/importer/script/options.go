@@ -29,6 +29,9 @@ func (s *Script) setOption(p Property) {
 		}
 	case "mode":
 		s.resetGear(p.Place)
+		begins := func(prefix string) bool { return strings.HasPrefix(p.Word(), prefix) }
+		s.Random = s.Random || begins("m") && !begins("mf")                       // Monte Carlo, but for that of faults
+		s.Unmultiplied = s.Unmultiplied || s.Random || begins("p") || begins("a") // PeakDay and AutoAdd
 	case "type", "class":
 		s.activeClass = p.Word()
 		s.requireClass(p.Place, s.activeClass)
@@ -37,7 +40,7 @@ func (s *Script) setOption(p Property) {
 	case "genmult":
 		s.MostGenerated = max(s.MostGenerated, p.Number())
 	case "ldcurve":
-		s.DurationCurve = &p
+		s.DurationCurves = append(s.DurationCurves, p)
 	case "year":
 		s.Year = p.Int(0, 10_000)
 	case "%growth":

@@ -27,10 +27,12 @@ type Script struct {
 
 	// MostSolved is the largest factor on the loads at any solution, and MostGenerated the largest ever set on the generators.
 	MostSolved, MostGenerated float64
-	// Multipliers has the LoadMult of each solution.
-	Multipliers []float64
-	// DurationCurve names the shape whose points are load multipliers, if any.
-	DurationCurve *Property
+	// Multipliers and Growths have the LoadMult and the growth of each solution.
+	Multipliers, Growths []float64
+	// DurationCurves name the shapes whose points are load multipliers.
+	DurationCurves []Property
+	// Unmultiplied is set by a mode of solution that ignores LoadMult, and Random by one that draws the loads by lot.
+	Unmultiplied, Random bool
 
 	FrequencyHz, LoadMultiplier float64
 	VoltageBasesKV              []float64
@@ -100,7 +102,8 @@ func (s *Script) clear() {
 	s.Coordinates, s.byName, s.variables = map[string][2]float64{}, map[[2]string]*Object{}, map[string]string{}
 	s.LoadMultiplier, s.Year, s.GrowthPercent, s.earthModel = 1, 0, 2.5, Deri
 	s.FrequencyHz, s.solvedAt, s.consulted, s.controls, s.Notes = s.defaultHz, nil, nil, nil, nil
-	s.MostSolved, s.MostGenerated, s.Multipliers, s.DurationCurve = 0, 0, nil, nil
+	s.MostSolved, s.MostGenerated, s.Multipliers, s.Growths, s.DurationCurves = 0, 0, nil, nil, nil
+	s.Unmultiplied, s.Random = false, false
 	s.read = append(s.read, true) // no assignment has Order 0
 }
 
