@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
@@ -155,4 +156,32 @@ func TestARegulatorInReverseFlow(t *testing.T) {
 		g, _ := read(t, save(t, "m.dss", string(text)+"\nedit regcontrol.reg "+edit), Options{})
 		require.InEpsilon(t, want, ampsAt(t, g, "f", fault.ABC), 0.01, edit)
 	}
+}
+
+func TestAProfileCountsWithItsSignAndItsHours(t *testing.T) {
+	bugtest.Open(t, "a generator that pumps is a load")
+	frame := saved(t, "DataFrame", cells{"columns": []string{"both", "low_pload", "lead_qload"}, "index": []int{0, 1}, "data": [][]float64{{1, 1, 1}, {-0.5, 0.3, -1}}})
+	profiles, err := json.Marshal(cells{"load": frame})
+	require.NoError(t, err)
+	with := func(table string, element cells) *grid.Grid {
+		net := smallNet()
+		net["load"], net["sgen"] = nil, nil
+		net[table] = []cells{element}
+		g, _ := read(t, save(t, "net.json", strings.Replace(net.text(t), `"f_hz"`, `"profiles":`+string(profiles)+`,"f_hz"`, 1)), Options{})
+		return g
+	}
+	g := with("sgen", cells{"bus": 2, "p_mw": 4, "sn_mva": 4, "k": 1.2, "profile": "both"})
+	require.Len(t, g.Loads, 1, "a generator that pumps is a load")
+	require.Equal(t, 2000.0, g.Loads[0].KW)
+
+	g = with("load", cells{"bus": 2, "p_mw": 1, "profile": "both"})
+	require.Len(t, g.Sites, 1)
+	require.Equal(t, []float64{1000, 500}, []float64{g.Loads[0].KW, g.Sites[0].KVA})
+
+	g = with("load", cells{"bus": 2, "p_mw": 1, "q_mvar": 0.5, "profile": "lead"})
+	require.Empty(t, g.Sites)
+	require.NotEmpty(t, g.Shunts)
+
+	require.NotEmpty(t, with("asymmetric_load", cells{"bus": 2, "p_a_mw": 1, "profile": "low"}).Loads[0].Profile)
+	require.Empty(t, with("asymmetric_load", cells{"bus": 2, "p_a_mw": 1}).Loads[0].Profile)
 }
