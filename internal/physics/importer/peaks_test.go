@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
@@ -159,7 +158,6 @@ func TestARegulatorInReverseFlow(t *testing.T) {
 }
 
 func TestAProfileCountsWithItsSignAndItsHours(t *testing.T) {
-	bugtest.Open(t, "a generator that pumps is a load")
 	frame := saved(t, "DataFrame", cells{"columns": []string{"both", "low_pload", "lead_qload"}, "index": []int{0, 1}, "data": [][]float64{{1, 1, 1}, {-0.5, 0.3, -1}}})
 	profiles, err := json.Marshal(cells{"load": frame})
 	require.NoError(t, err)

@@ -21,7 +21,7 @@ func (b *builder) draw(r row, legs []grid.Leg, legPU float64, mva complex128) {
 			Name: b.Unique("load", r.title()), Bus: bus, Legs: legs,
 			KW: draft.Round(real(kva)), KVAr: draft.Round(imag(kva)), LegKV: draft.Round(b.Buses[bus].KV * legPU),
 		})
-		if load := &b.Loads[len(b.Loads)-1]; len(legs) == 1 && b.timed[[2]string{r.name, r.index}] {
+		if load := &b.Loads[len(b.Loads)-1]; len(legs) == 1 && r.keepsHours() {
 			load.Profile = load.Name
 		}
 	}

@@ -34,14 +34,15 @@ type builder struct {
 	// guarded holds the place of a device on each switch, by the switch's index.
 	guarded map[string]grid.Relay
 	hot     map[heated]int
-	// highs and lows have the extremes to which a controller takes a cell, timed the rows that have such a cell, and profiles each profile's peak.
-	highs    map[cellKey]float64
-	lows     map[cellKey]float64
-	timed    map[[2]string]bool
-	profiles map[string]float64
-	missing  map[string][]string
-	unread   []string
-	err      error
+	// highs and lows have the extremes to which a controller takes a cell, timed the rows that have such a cell.
+	highs map[cellKey]float64
+	lows  map[cellKey]float64
+	timed map[[2]string]bool
+	// profiles has each profile's peak, and troughs its least value, or 0.
+	profiles, troughs map[string]float64
+	missing           map[string][]string
+	unread            []string
+	err               error
 }
 
 // Read builds the network in a file. It fails with a list of all the data that fault currents need and it lacks.
@@ -53,7 +54,8 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	b := &builder{
 		path: path, supplied: supplied, buses: map[string]int{}, outOfService: map[string]bool{},
 		switches: map[[2]string][]row{}, guarded: map[string]grid.Relay{}, hot: map[heated]int{}, missing: map[string][]string{},
-		highs: map[cellKey]float64{}, lows: map[cellKey]float64{}, timed: map[[2]string]bool{}, profiles: map[string]float64{},
+		highs: map[cellKey]float64{}, lows: map[cellKey]float64{}, timed: map[[2]string]bool{},
+		profiles: map[string]float64{}, troughs: map[string]float64{},
 	}
 	if err := b.decode(text); err != nil {
 		return nil, err

@@ -13,6 +13,9 @@ import (
 // cellKey names one cell of the net.
 type cellKey struct{ table, index, column string }
 
+// A profile has one column under its name, or one for each kind of power.
+var profileSuffixes = []string{"", "_pload", "_qload"}
+
 // further returns whichever value is further from zero.
 func further(a, b float64) float64 {
 	if math.Abs(b) > math.Abs(a) {
@@ -27,10 +30,27 @@ func (r row) peak(column string, otherwise float64) float64 {
 	return further(r.numberOr(column, otherwise), further(r.builder.highs[key], r.builder.lows[key]))
 }
 
-// scaled lists a cell's value and the extremes of its time series, as the element's scaling leaves them.
-func (r row) scaled(column string) []float64 {
+// scaled lists a cell's value and the extremes of its time series, as the element's scaling and profile leave them.
+func (r row) scaled(column string) (values []float64) {
 	key, by := cellKey{r.name, r.index, column}, r.scaling()
-	return []float64{by * r.numberOr(column, 0), by * r.builder.lows[key], by * r.builder.highs[key]}
+	for _, value := range [...]float64{r.numberOr(column, 0), r.builder.lows[key], r.builder.highs[key]} {
+		values = append(values, by*value, r.trough(column)*r.peak("scaling", 1)*value)
+	}
+	return values
+}
+
+// trough is the least by which the element's profile multiplies a cell, and never above zero.
+func (r row) trough(column string) float64 {
+	name := r.text("profile")
+	return min(r.builder.troughs[name], r.builder.troughs[name+"_"+column[:1]+"load"])
+}
+
+// keepsHours says whether a controller or a profile changes the element's power.
+func (r row) keepsHours() bool {
+	return r.builder.timed[[2]string{r.name, r.index}] || slices.ContainsFunc(profileSuffixes, func(suffix string) bool {
+		_, found := r.builder.profiles[r.text("profile")+suffix]
+		return found
+	})
 }
 
 // least is the lowest power that the element has by a cell, and never above zero. A dispatch's limit is not scaled.
@@ -43,10 +63,10 @@ func (r row) most(column string) float64 {
 	return max(slices.Max(r.scaled(column)), r.dispatched("max_"+column))
 }
 
-// varies says whether a time series or a dispatch can change a cell.
+// varies says whether a time series or a dispatch can change a cell, or a profile its sign.
 func (r row) varies(column string) bool {
 	_, timed := r.builder.lows[cellKey{r.name, r.index, column}]
-	return timed || r.flag("controllable", false) && (r.has("min_"+column) || r.has("max_"+column))
+	return timed || r.trough(column) < 0 || r.flag("controllable", false) && (r.has("min_"+column) || r.has("max_"+column))
 }
 
 // dispatched is a limit that a dispatch may take the element to, or 0. pandapower's own stand-in for no limit is none.
@@ -61,7 +81,7 @@ func (r row) dispatched(column string) float64 {
 // scaling is the most by which an element's power is multiplied: by its own column, and by its profile.
 func (r row) scaling() float64 {
 	name, most := r.text("profile"), 1.0
-	for _, suffix := range [...]string{"", "_pload", "_qload"} {
+	for _, suffix := range profileSuffixes {
 		most = max(most, math.Abs(r.builder.profiles[name+suffix]))
 	}
 	return most * r.peak("scaling", 1)
@@ -125,6 +145,9 @@ func (b *builder) readSeries() {
 	for _, frame := range b.attributes(profiles) {
 		for name, peak := range b.peaks(frame) {
 			b.profiles[name] = further(b.profiles[name], peak)
+		}
+		for name, least := range b.fold(frame, math.Min) {
+			b.troughs[name] = min(b.troughs[name], least)
 		}
 	}
 	peaks := b.peaks(cases)
