@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -113,6 +114,29 @@ func TestAnAmendmentDoesNotMoveARelay(t *testing.T) {
 	moved.Relays[3].Line = 8
 	_, err = planner.Plan(&moved, planner.Options{After: &planner.Running{Grid: before, Plan: p}})
 	require.ErrorContains(t, err, "it moves "+before.Relays[3].Name, "nor does a rollout")
+}
+
+func TestNewNamesHideNoMoveOfARelay(t *testing.T) {
+	bugtest.Open(t, "An error is expected")
+	before, err := generate.Utility(generate.Shape{Feeders: 2, Relays: 10, Sites: 2, Seed: 1})
+	require.NoError(t, err)
+	p, err := planner.Plan(before, planner.Options{})
+	require.NoError(t, err)
+	for _, suffix := range []string{"", " north"} {
+		g := *before
+		g.Relays, g.Lines, g.Buses = slices.Clone(g.Relays), slices.Clone(g.Lines), slices.Clone(g.Buses)
+		for i := range g.Buses {
+			g.Buses[i].Name += " north"
+		}
+		for i := range g.Lines {
+			g.Lines[i].Name += suffix
+		}
+		_, err = (&planner.Running{Grid: before, Plan: p}).ChangeoverTo(&planner.Running{Grid: &g, Plan: p})
+		require.NoError(t, err, "new names alone move nothing")
+		g.Relays[3].Line = 8
+		_, _, err = planner.Amend(planner.Running{Grid: before, Plan: p}, &g, planner.Options{})
+		require.ErrorContains(t, err, "it moves "+before.Relays[3].Name)
+	}
 }
 
 func TestARolloutOfAPlainPlanDoesNotMoveARelay(t *testing.T) {
