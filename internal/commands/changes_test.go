@@ -447,3 +447,12 @@ func TestDeployTakesNoNewRelayThoughThePlanIsTheSame(t *testing.T) {
 	require.Contains(t, o.deploy(2, "next", "next"), g.Relays[1].Name+" has new CTs")
 	o.run(0, o.amendment("next", "next")...)
 }
+
+// A relay that has been moved in the field already is past any order. The rollout is then what mends its feeder.
+func TestARolloutOnAGridWhereARelayHasMovedNamesWhatThatBroke(t *testing.T) {
+	o := newOffice(t)
+	o.grid("moved", func(g *grid.Grid) { g.Relays[3].Line = 8 })
+	o.run(0, "plan", o.at("moved.toml"), "--out", o.at("moved"), "--after", o.at("first", plan.FileName), "--after-grid", o.at("moved.toml"))
+	require.Contains(t, o.begin(2, "first", "moved", "first"), "it moves")
+	require.Contains(t, o.begin(0, "first", "moved", "moved"), "F1.R3 trails F1.R4")
+}

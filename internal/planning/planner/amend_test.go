@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -117,7 +116,6 @@ func TestAnAmendmentDoesNotMoveARelay(t *testing.T) {
 }
 
 func TestNewNamesHideNoMoveOfARelay(t *testing.T) {
-	bugtest.Open(t, "An error is expected")
 	before, err := generate.Utility(generate.Shape{Feeders: 2, Relays: 10, Sites: 2, Seed: 1})
 	require.NoError(t, err)
 	p, err := planner.Plan(before, planner.Options{})
