@@ -120,6 +120,14 @@ func TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew(t *testing.
 			m.restart(m.id)
 			require.Zero(m.t, m.watch(6*time.Second), "a restart is no move")
 		},
+		"with a copy of its data, and no deploy": func(m *mover) {
+			copied := m.t.TempDir()
+			require.NoError(m.t, copyFolder(copied, m.data))
+			m.readdress()
+			m.takeOver(copied, 0)
+			m.restart(m.id)
+			require.Zero(m.t, m.watch(6*time.Second), "a restart is no move")
+		},
 		"with no deploy, as when a name gets another address": func(m *mover) {
 			m.readdress()
 			m.takeOver(m.t.TempDir(), 0)

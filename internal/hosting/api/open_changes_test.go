@@ -87,12 +87,11 @@ func TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup(t *testing.T) {
 	})
 }
 
-func TestAGatewayThatMovesWithItsDataAndNoDeployEndsNoLeaseOfTheNew(t *testing.T) {
+func TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew(t *testing.T) {
 	bugtest.Open(t, "it fell back under its backup")
 	inBubble(t, func(t *testing.T, w host.World) {
-		m, copied := moving(t, w), t.TempDir()
-		require.NoError(t, copyFolder(copied, m.data))
+		m := moving(t, w)
 		m.readdress()
-		m.takeOver(copied, 0)
+		m.takeOver(m.data, 0) // an image of a disk has the same inodes
 	})
 }

@@ -35,7 +35,9 @@ type storedMemory struct {
 	// Key is the node's, as of the last write.
 	Key keys.Point `json:"key"`
 	// Owner names the node and its deployment, if that has a name.
-	Owner string               `json:"owner,omitempty"`
+	Owner string `json:"owner,omitempty"`
+	// Inode is the memory's folder's. A copy of the folder has another.
+	Inode uint64               `json:"inode,omitempty"`
 	Facts map[node.Fact]uint64 `json:"facts"`
 }
 
@@ -149,7 +151,17 @@ func readMemory(folder string) (storedMemory, error) {
 	if err != nil {
 		return storedMemory{}, err
 	}
+	if stored.Inode != 0 && stored.Inode != inodeOf(folder) && stored.Facts != nil {
+		relay.Transplant(stored.Facts)
+	}
 	return stored, nil
+}
+
+// inodeOf is 0 for a folder that cannot be seen.
+func inodeOf(folder string) uint64 {
+	var stat syscall.Stat_t
+	_ = syscall.Stat(folder, &stat)
+	return stat.Ino
 }
 
 // write reports whether it worked, and if not takes its time.
@@ -168,14 +180,14 @@ func (s *memoryStore) write(id node.ID, key keys.Point, facts map[node.Fact]uint
 }
 
 func (s *memoryStore) put(key keys.Point, facts map[node.Fact]uint64) error {
-	stored := storedMemory{Version: memoryVersion, Key: key, Owner: s.owner, Facts: facts}
+	stored := storedMemory{Version: memoryVersion, Key: key, Owner: s.owner, Inode: inodeOf(s.folder), Facts: facts}
 	if _, err := os.Stat(s.folder); !errors.Is(err, fs.ErrNotExist) {
 		return files.ReplaceJSON(filepath.Join(s.folder, memoryFile), stored, files.Public)
 	}
 	data, name := filepath.Split(s.folder)
 	draft := filepath.Join(data, "."+name)
 	err := os.MkdirAll(draft, 0o700)
-	if err == nil {
+	if stored.Inode = inodeOf(draft); err == nil {
 		err = files.ReplaceJSON(filepath.Join(draft, memoryFile), stored, files.Public)
 	}
 	if err == nil {

@@ -1,12 +1,17 @@
 package relay
 
 import (
+	"math"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // movesFact is how often the node had changed machines when it last took its device over on this one.
 const movesFact node.Fact = "moves"
+
+// Transplant marks facts that have been copied, perhaps from a machine where their node still runs. No count of moves matches them.
+func Transplant(facts map[node.Fact]uint64) { facts[movesFact] = math.MaxUint32 }
 
 // successor is a node whose device may be leased through another that still runs, on its old machine. That one would
 // take this one's pulses for dead logic, and write the default under its lease.
