@@ -6,10 +6,10 @@
 
 **Cause.** The allowance for the API's clock came from its polls. The first poll of a new start cannot be timed, so an order could be certified before any reading, with no allowance.
 
-**Fix.** Every order carries the API's clock, as a poll does. A leader that still has no reading, as after an election or on a very slow link, allows all by which two clocks that agree can differ.
+**Fix.** Every order carries the API's clock, as a poll does. A leader that still has no reading, as on a very slow link, allows all by which two clocks that agree can differ.
 The audit allows nothing, so `attend` must run on the API's host. That has not been run across machines.
 
-**Cost.** Seven more bytes in an order. With no API heard, holds and the mode are unknown for 0.5 s on each side of a change, and of a term's first epoch.
+**Cost.** Seven more bytes in an order. With no API heard, holds and the mode are unknown for 0.5 s on each side of a change. A term's first epoch is spared, since an order that outlives its leader is repeated to every agent.
 
 **Left.** An API's clock that is further out than that, and cannot be read, is one of [the clocks that no node can check](what-the-log-cannot-know.md#all-clocks-are-wrong-alike).
 

@@ -46,6 +46,8 @@ type Dating struct {
 	Slack time.Duration
 	// Spread is how far from At the API's clock may be, by which orders are timed.
 	Spread time.Duration
+	// Unheard says that there is no reading of the API's clock, as on a link that is too slow for one but still carries orders.
+	Unheard bool
 	// Unsure says that too few agree for At to be relied on.
 	Unsure bool
 	// Skewed says that this node's own clock is outvoted, or that clocks disagree and none is.
@@ -91,9 +93,7 @@ func (c *Clocks) Date(now node.Time, wall time.Time) Dating {
 			d.Slack = max(d.Slack, chosen.Sub(o.earliest), o.latest.Sub(chosen))
 		}
 	}
-	if !slices.ContainsFunc(all, func(o origin) bool { return o.of.Role() == node.RoleOperator }) {
-		d.Spread = Tolerance // as on a link too slow for a reading, which still carries orders
-	}
+	d.Unheard = !slices.ContainsFunc(all, func(o origin) bool { return o.of.Role() == node.RoleOperator })
 	d.Skewed = best.gap(own) > Tolerance || d.Unsure && most < len(all)
 	d.Slack += node.AtMost(now-best.at) - (now - best.at)
 	return d

@@ -27,10 +27,10 @@ func TestTheTimeIsSureOnlyIfEnoughClocksAgree(t *testing.T) {
 		"its own is outvoted": {[4]time.Duration{-60 * s}, Dating{Skewed: true}},
 		"another is outvoted": {[4]time.Duration{0, 60 * s}, Dating{}},
 		"two against two":     {[4]time.Duration{0, 60 * s, 60 * s}, Dating{Unsure: true, Skewed: true}},
-		"two against one":     {[4]time.Duration{60 * s, 0, 0, none}, Dating{Spread: Tolerance, Unsure: true, Skewed: true}},
+		"two against one":     {[4]time.Duration{60 * s, 0, 0, none}, Dating{Unheard: true, Unsure: true, Skewed: true}},
 		"the API differs":     {[4]time.Duration{0, 0, 0, 60 * s}, Dating{Unsure: true, Skewed: true}},
-		"two are left":        {[4]time.Duration{0, 0, none, none}, Dating{Spread: Tolerance}},
-		"it hears none":       {[4]time.Duration{0, none, none, none}, Dating{Spread: Tolerance, Unsure: true}},
+		"two are left":        {[4]time.Duration{0, 0, none, none}, Dating{Unheard: true}},
+		"it hears none":       {[4]time.Duration{0, none, none, none}, Dating{Unheard: true, Unsure: true}},
 	} {
 		var clocks Clocks
 		for i, peer := range peers {
@@ -121,10 +121,22 @@ func TestAHoldIsUnknownWithinWhatTheAPIsClockMayDiffer(t *testing.T) {
 }
 
 func TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo(t *testing.T) {
-	var clocks Clocks
-	clocks.Hear(node.Clocked{By: node.Agent(4, 1), Wall: noon, SentAfter: time.Minute, Arrived: time.Minute})
-	clocks.Hear(node.Clocked{By: node.Operator(0), Wall: noon, SentAfter: time.Minute - 2*slowestReading, Arrived: time.Minute})
-	require.Equal(t, Tolerance, clocks.Date(time.Minute, noon).Spread)
+	l := elect(t, 1, 0)
+	for i, held := range []bool{false, true} {
+		var clocks Clocks
+		at := time.Duration(i) * 10 * time.Second
+		clocks.Hear(node.Clocked{By: node.Agent(4, 1), Wall: noon.Add(at), SentAfter: at, Arrived: at})
+		clocks.Hear(node.Clocked{By: node.Operator(0), Wall: noon.Add(at), SentAfter: at - 2*slowestReading, Arrived: at})
+		l.Date(clocks.Date(at, noon.Add(at)))
+		l.Observe(noon.Add(at), node.Certified{Certificate: node.Certificate{Epoch: uint64(1 + i), Term: 1, Groups: []plan.Group{1, 1}}, ZoneHeld: held})
+	}
+	l.confirm(11*time.Second, 11*time.Second, 1, 1)
+	l.flush(20 * time.Second)
+	for after, unknown := range map[time.Duration]bool{Tolerance / 2: true, 2 * Tolerance: false} {
+		stay, err := Query([]string{l.settings.Dir}, relay, noon.Add(10*time.Second+after))
+		require.NoError(t, err)
+		require.Equal(t, unknown, stay.HeldUnknown, "%v after the hold", after)
+	}
 }
 
 func TestDaysThatOneClockMakesUpPushNoTrueDayOut(t *testing.T) {

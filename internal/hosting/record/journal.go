@@ -129,6 +129,9 @@ func (j *journal) keep(e *epoch, timed bool) entry {
 	kept := entry{At: e.at, Certified: c}
 	if timed {
 		kept.Slack = max(j.dating.Slack, j.dating.Spread)
+		if j.dating.Unheard && j.assignment != nil { // a term's first epoch brings no order of its own
+			kept.Slack = max(kept.Slack, Tolerance)
+		}
 	}
 	return j.add(kept)
 }
