@@ -6,14 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 func TestABackupThatIsPutBackInMidRolloutLiftsNoFence(t *testing.T) {
-	bugtest.Open(t, "the old plan moves a relay")
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, utility)
 		g, _ := utility()
@@ -48,6 +47,24 @@ func TestABackupThatIsPutBackInMidRolloutLiftsNoFence(t *testing.T) {
 		for range 200 {
 			time.Sleep(100 * time.Millisecond)
 			require.Equal(t, a.defaults(), a.groups(), "the old plan moves a relay")
+		}
+
+		a.give(0, "")
+		for _, step := range a.open().Rollout.Steps {
+			switch a.next(0, "--wait", "30s", "--unheard", "r*"); step.Action {
+			case deploy.StopAgents, deploy.LoadRelays:
+				a.stop(step.Nodes...)
+			case deploy.ChangeSites:
+				a.restart(append(step.Nodes, operator)...)
+			case deploy.StartAgents:
+				a.restart(step.Nodes...)
+			}
+		}
+		time.Sleep(15 * time.Second)
+		zone := decoded[control.Zone](a.cluster, "GET", a.zone, "")
+		require.NotEmpty(t, zone.Relays)
+		for _, relay := range zone.Relays {
+			require.False(t, relay.Silent, "%s is still fenced", relay.Name)
 		}
 	})
 }

@@ -65,7 +65,7 @@ func (d *Deployment) Abandon() (restored []node.ID, err error) {
 				return err
 			}
 		}
-		return errors.Join(draft.fence(), draft.tellAPI())
+		return errors.Join(draft.liftFences(), draft.fence(), draft.tellAPI())
 	})
 	return restored, err
 }

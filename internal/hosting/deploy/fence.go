@@ -14,21 +14,42 @@ func (d *Deployment) fenceFile(machine string, id node.ID) string {
 	return filepath.Join(d.Folder(machine), service.FenceFileName(id))
 }
 
+// fenceOf reads a node's fence. One that cannot be read counts as none.
+func (d *Deployment) fenceOf(machine string, id node.ID) (fence service.Fence, found bool) {
+	found = files.ReadJSON(d.fenceFile(machine, id), &fence) == nil
+	return fence, found
+}
+
 // fence gives a service.Fence to each relay's gateway whose agents the rollout has stopped, to each switch that must stay at home, and to no other.
+// One that is lifted stays, for a gateway that has yet to see that.
 func (d *Deployment) fence() error {
 	r := d.Rollout
 	return d.eachOf(d.nodes(), func(machine string, id node.ID) error {
 		file := d.fenceFile(machine, id)
-		switch _, missing := os.Stat(file); {
-		case r == nil || !r.has(StopAgents) || (id.Role() != node.RoleRelay || !r.concerns(id.Zone())) && !slices.Contains(r.Home, id):
-			return os.RemoveAll(file)
-		case missing == nil:
+		last, found := d.fenceOf(machine, id)
+		due := r != nil && r.has(StopAgents) && (id.Role() == node.RoleRelay && r.concerns(id.Zone()) || slices.Contains(r.Home, id))
+		switch {
+		case found && due != last.Lifted:
 			return nil
+		case !due:
+			return os.RemoveAll(file)
 		}
 		turn := d.turn()
 		if id.Role() == node.RoleRelay {
 			turn = d.turn(id.Zone())
 		}
-		return files.ReplaceJSON(file, service.Fence{Version: service.Version, Turn: turn}, files.Public)
+		return files.ReplaceJSON(file, service.Fence{Version: service.Version, Turn: turn, Number: last.Number + 1}, files.Public)
+	})
+}
+
+// liftFences tells the relays' gateways, which remember their fences, that no relay has been loaded.
+func (d *Deployment) liftFences() error {
+	return d.eachOf(d.nodes(), func(machine string, id node.ID) error {
+		fence, found := d.fenceOf(machine, id)
+		if !found || id.Role() != node.RoleRelay {
+			return nil
+		}
+		fence.Lifted = true
+		return files.ReplaceJSON(d.fenceFile(machine, id), fence, files.Public)
 	})
 }

@@ -21,30 +21,40 @@ type Fence struct {
 	Version int `json:"version"`
 	// Turn is the old plan's. A gateway that has started on a later one is not fenced.
 	Turn int `json:"turn"`
+	// Number counts the fences of that turn.
+	Number int `json:"number,omitempty"`
+	// Lifted says that the change was abandoned. A folder that only lacks the file may be an older one.
+	Lifted bool `json:"lifted,omitempty"`
 }
 
 // FenceFileName is that file's name.
 func FenceFileName(id node.ID) string { return id.String() + ".fence" }
 
-// readFence reports whether a gateway is fenced.
-func readFence(c *Config) (bool, error) {
-	var fence Fence
-	err := files.ReadJSON(filepath.Join(c.Dir, FenceFileName(c.Node)), &fence)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+// readFence returns the fence in a gateway's folder, or nil if there is none for its turn.
+func readFence(c *Config) (*Fence, error) {
+	fence := new(Fence)
+	err := files.ReadJSON(filepath.Join(c.Dir, FenceFileName(c.Node)), fence)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil || c.Turn > fence.Turn:
+		return nil, err
 	}
-	return err == nil && c.Turn <= fence.Turn, err
+	return fence, nil
 }
 
 // followFence fences a machine that has yet to start if its folder says so, and returns what keeps the two in step.
 func (n *Node) followFence(machine interface{ Fence(up bool) }, log *slog.Logger) func(context.Context) {
 	var fenced, failing bool
+	seen := recallFence(n.Config, log)
 	changed := func() bool {
-		is, err := readFence(n.Config)
+		fence, err := readFence(n.Config)
 		if err != nil && !failing {
 			log.Error("the fence cannot be read", "error", err)
 		}
-		if failing = err != nil; failing || is == fenced {
+		failing = err != nil
+		is := seen.stands(fence) || failing && fenced
+		if is == fenced {
 			return false
 		}
 		fenced = is
