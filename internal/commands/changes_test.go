@@ -342,6 +342,23 @@ func TestAnEarlierReleasesPlanTakesNoOtherGridThoughItsDefaultsSuit(t *testing.T
 	o.deploy(2, "first", "first")
 }
 
+func TestAnUpgradeKeepsTheGridThatAnEarlierReleaseGenerated(t *testing.T) {
+	o := newOffice(t)
+	then := o.grid("then", grow)
+	o.run(0, "plan", o.at("then.toml"), "--out", o.at("then"))
+	p, err := plan.Load(o.at("then", plan.FileName))
+	require.NoError(t, err)
+	p.Grid = ""
+	require.NoError(t, p.Save(o.at("then", plan.FileName)))
+	require.NoError(t, os.RemoveAll(o.at("site")))
+	o.deploy(0, "then", "then")
+
+	require.Contains(t, o.deploy(0, "then", "grid"), "keeps its own")
+	running, err := o.open().Running()
+	require.NoError(t, err)
+	require.Equal(t, then.Digest(), running.Grid.Digest())
+}
+
 func TestAnEarlierReleasesKeysRestoreOnlyTheNodesThatTheyAreFor(t *testing.T) {
 	restored := func(o *office) {
 		require.NoError(t, os.Remove(o.at("site", "keys", "deployment.json")))

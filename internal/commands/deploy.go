@@ -67,9 +67,16 @@ func drawGrid(layout *deploy.Layout, file string) error {
 	if file == "" {
 		return nil
 	}
-	g, err := scenario.ReadGrid(file)
+	s, err := scenario.LoadGrid(file)
 	if err != nil {
 		return err
+	}
+	g, err := s.BuildGrid()
+	if err != nil {
+		return err
+	}
+	if s.Grid.File == "" {
+		layout.Generated()
 	}
 	if err := layout.Draw(g); err != nil {
 		return fmt.Errorf("%s: %w", file, err)

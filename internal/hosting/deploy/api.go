@@ -59,6 +59,8 @@ type apiLayout struct {
 	machine string
 	plan    *plan.Plan
 	grid    *grid.Grid
+	// generated says that the grid was made from a [grid] table, and superseded that the deployment's own has been kept for that reason.
+	generated, superseded bool
 }
 
 // ErrNoGrid says that a layout has an API, and has not been given the grid that it draws.
@@ -74,6 +76,13 @@ func (l *Layout) Draw(g *grid.Grid) error {
 	}
 	l.api.grid = g
 	return nil
+}
+
+// Generated says that the grid comes of a [grid] table, from which an earlier release may have made another.
+func (l *Layout) Generated() {
+	if l.api != nil {
+		l.api.generated = true
+	}
 }
 
 func (a *apiLayout) furnish(d *Deployment) error {
@@ -107,8 +116,11 @@ func (a *apiLayout) suits(d *Deployment) error {
 	}
 	rolledOut, heldSuits := d.rolledOut(), planner.Suits(held, a.plan) == nil
 	switch flaw := planner.Suits(a.grid, a.plan); {
+	case a.generated && !rolledOut && a.plan.Fits(held) == nil:
+		a.grid, a.superseded = held, true
 	case flaw != nil && (heldSuits || !rolledOut):
-		return fmt.Errorf("the grid has changed, and %w: %w", flaw, ErrUnplanned)
+		return fmt.Errorf("the grid has changed, or an earlier release's proof was false, for %w: %w. If this is that grid, give a copy of %s for now, and then roll out a new plan for this one",
+			flaw, ErrUnplanned, file)
 	case heldSuits && !rolledOut:
 		return fmt.Errorf("the grid has changed from %s: %w", file, ErrUnplanned)
 	}

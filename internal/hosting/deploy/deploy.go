@@ -197,6 +197,9 @@ func (l *Layout) Notes() (notes []string) {
 		notes = append(notes, "these nodes move to another machine, agents without their disks. Stop them on the old one before they start on the new, and replace the keys "+
 			"that it has with `epochrelay keys revoke`: "+Spaced(l.moved))
 	}
+	if l.api != nil && l.api.superseded {
+		notes = append(notes, "this release generates another grid from that [grid] table than the deployment holds, which keeps its own")
+	}
 	if l.api == nil {
 		notes = append(notes, "no relay can leave its default, since zones are begun and relays commissioned through the API: "+
 			"add [api] to the inventory, and deploy again with --grid")
