@@ -65,7 +65,8 @@ func TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup(t *testing.T) {
 		a.write(next)
 		a.give(0, "")
 		steps := a.open().Rollout.Steps
-		older := a.backUp(a.dir)
+		head := node.Relay(0, 0)
+		older, unaware := a.backUp(a.dir), a.backUp(filepath.Join(a.data, head.String()))
 		for _, step := range steps[:len(steps)-1] {
 			switch a.next(0, "--wait", "30s"); step.Action {
 			case deploy.StopAgents, deploy.LoadRelays:
@@ -77,8 +78,8 @@ func TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup(t *testing.T) {
 		older()
 		a.open()
 		// Under the next plan, a number that was leased can be a default, which has no timer.
-		head := node.Relay(0, 0)
 		a.stop(head)
+		unaware() // it was off, and saw no fence
 		a.turn(head, "watchdog never-falls-back")
 		a.setAtPanel(head, 1)
 		a.restart(append(a.agents(), head)...)

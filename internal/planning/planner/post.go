@@ -84,8 +84,11 @@ func coversOthers(before, after *grid.Part, was, is *grid.Relay) bool {
 // checkPosts refuses a relay that a part has in another place. One whose line is only split or renamed has not left its post.
 func checkPosts(before, after *grid.Part) error {
 	for _, was := range before.Grid.Relays {
+		if !slices.Contains(before.Feeders, was.Feeder) {
+			continue
+		}
 		i := slices.IndexFunc(after.Grid.Relays, func(is grid.Relay) bool { return is.Name == was.Name })
-		if i < 0 || !slices.Contains(before.Feeders, was.Feeder) || !slices.Contains(after.Feeders, after.Grid.Relays[i].Feeder) {
+		if i < 0 || !slices.Contains(after.Feeders, after.Grid.Relays[i].Feeder) {
 			continue
 		}
 		is := &after.Grid.Relays[i]
