@@ -17,6 +17,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -357,6 +358,25 @@ func TestAnUpgradeKeepsTheGridThatAnEarlierReleaseGenerated(t *testing.T) {
 	running, err := o.open().Running()
 	require.NoError(t, err)
 	require.Equal(t, then.Digest(), running.Grid.Digest())
+}
+
+func TestAnEarlierReleasesKeysAloneRenumberNothingAfterAnAddition(t *testing.T) {
+	bugtest.Open(t, "its nodes stand for other sites")
+	o := newOffice(t)
+	o.grid("less", lessOneSite)
+	o.run(0, "plan", o.at("less.toml"), "--out", o.at("less"))
+	require.NoError(t, os.RemoveAll(o.at("site")))
+	o.deploy(0, "less", "less")
+	o.run(0, o.amendment("first", "next")...)
+	o.upTo(deploy.StartAgents)
+	name := o.configs()[node.Site(0)].Site.Site.Name
+
+	require.NoError(t, os.Remove(o.at("site", "keys", "deployment.json")))
+	o.backUpKeys()("site")
+	args := []string{"deploy", o.at("next", plan.FileName), "--grid", o.at("first.toml"), "--inventory", o.at("inventory.toml"), "--out", o.at("site")}
+	if commands.Main(args, io.Discard, io.Discard) == 0 {
+		require.Equal(t, name, o.configs()[node.Site(0)].Site.Site.Name, "its nodes stand for other sites")
+	}
 }
 
 func TestAnEarlierReleasesKeysRestoreOnlyTheNodesThatTheyAreFor(t *testing.T) {

@@ -240,3 +240,15 @@ func TestALoadsFirstDailyShapeStaysItsYearlyOne(t *testing.T) {
 		require.InDelta(t, want, scripted(t, first+script, draft.Supplied{}).Loads[0].KW, 1e-6, script)
 	}
 }
+
+func TestASuppliedStrengthKeepsAWeakerOutageCase(t *testing.T) {
+	net := smallNet()
+	delete(net["ext_grid"][0], "s_sc_max_mva")
+	net["ext_grid"][0]["s_sc_min_mva"] = 100
+	g, _ := read(t, net.path(t), Options{Supplied: draft.Supplied{SourceMVA: 1000}})
+	require.NotNil(t, g.Sources[0].Outage)
+	require.InEpsilon(t, 10*g.Sources[0].X1Ohm, g.Sources[0].Outage.X1Ohm, 1e-3)
+
+	_, _, err := Read(net.path(t), Options{})
+	require.ErrorContains(t, err, "--source-mva")
+}

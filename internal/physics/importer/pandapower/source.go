@@ -63,7 +63,7 @@ func (b *builder) addSource(r row) {
 	mva := r.need("s_sc_max_mva", b.supplied.SourceMVA, "source strength (s_sc_max_mva): supply --source-mva")
 	most := readStrength(r, "max", strength{mva: mva, rx: 1 / cmp.Or(b.supplied.SourceXR, 10), x0x: cmp.Or(b.supplied.SourceZ0Z1, 1), r0x0: likePositiveSequence})
 	least := readStrength(r, "min", most)
-	if least.mva > most.mva && b.supplied.SourceMVA == 0 {
+	if r.has("s_sc_max_mva") && least.mva > most.mva && b.supplied.SourceMVA == 0 {
 		r.failf("s_sc_min_mva is above s_sc_max_mva")
 	}
 	bus := r.bus("bus")
@@ -73,7 +73,11 @@ func (b *builder) addSource(r row) {
 	}
 	source := grid.Source{Name: b.Unique("source", r.title()), Bus: bus, KV: draft.Round(kv * perUnit), AngleDeg: r.numberOr("va_degree", 0)}
 	z1, z0, _ := most.at(kv, b.supplied.SourceMVA)
-	if weak1, _, weak0 := least.at(kv, b.supplied.SourceMVA); weak1 != z1 || weak0 != z0 {
+	weakest := b.supplied.SourceMVA
+	if r.has("s_sc_min_mva") && !r.has("s_sc_max_mva") { // the flag then only fills a gap
+		weakest = min(weakest, least.mva)
+	}
+	if weak1, _, weak0 := least.at(kv, weakest); weak1 != z1 || weak0 != z0 {
 		draft.SetImpedance(&source, weak1, weak0)
 		source.Outage = &grid.Sequences{R1Ohm: source.R1Ohm, X1Ohm: source.X1Ohm, R0Ohm: source.R0Ohm, X0Ohm: source.X0Ohm}
 	}
