@@ -108,7 +108,7 @@ type member struct {
 	due     node.Time
 
 	cut, diskFull   bool
-	mute            bool
+	mute, deaf      bool
 	stored, writing []byte
 	// sync is how much longer than a tick a write takes, and synced when the one under way ends.
 	sync       time.Duration
@@ -346,7 +346,7 @@ func (m *member) advance(arriving []datagram) {
 	}
 	m.advanceSwitch()
 	for _, d := range arriving {
-		if d.to == m.id && !m.cut {
+		if d.to == m.id && !m.cut && !m.deaf {
 			m.machine.Receive(now, d.bytes)
 			m.due = 0
 		}
