@@ -6,6 +6,11 @@
 It then waited as long as lay between the two, 8 s, before it tried again, with the relay on its default. The first try now comes within a second. A relay that is truly slow has one more try in all.
 The test is `search/testdata/two-pauses-pass-for-a-slow-relay.toml`.
 
-**A move waits for the W of the last** (93018706). This one stays. Its relays have a W of 500 ms, and one moved 516 ms after its last move. With 150 ms the case passes.
-A node waits W after a selection that it did not see land at once, since [a person may have hidden it](people-at-relays.md). We take that to be the wait, but did not trace why that selection was not seen at once.
-It costs time and no margin. `TestARelayWithALongWriteBoundMakesEachMoveInTime` is expected to fail.
+**A move waits for the W of the last** (93018706). Its relays have a W of 500 ms, and one moved 516 ms after its last move.
+We first took that for the wait after a selection that [a person may have hidden](people-at-relays.md), which must stay. A trace showed that the selection had been seen within 5 ms.
+
+The cause was a write that had been lost 6 s before. What shows after a retry may be the first try, landing late, so the node waits W and remembers the retry as given up too.
+That made the next selection of that group a retry in its turn, for as long as they came within 2 s of each other. Now a retry that shows ends the run. It is still watched for, in case it lands late.
+
+On real processes, 6 to 12 s after one ignored write, the longest move took 0.50 s, and now 0.08 s.
+The tests are `TestOneLostWriteHoldsUpOnlyTheMoveAfterItsRetry` and `search/testdata/second-move-waits-a-long-bound.toml`.

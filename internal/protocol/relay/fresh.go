@@ -57,7 +57,7 @@ func (s *state) seenTaken(now node.Time, w *write) {
 	case s.retries(w):
 		// What shows may be an earlier try that came late, at any time since the last reading. This one is then still to come.
 		w.sent = w.read
-		s.abandon(now, w)
+		s.abandon(now, w, true)
 	case now-w.sent <= quickestVisit && s.spec.WriteBound > quickestVisit:
 		s.selectable = now
 	}

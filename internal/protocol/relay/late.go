@@ -23,7 +23,7 @@ type lateness struct {
 	announced      plan.Group
 	announcedUntil node.Time
 	// abandoned has, for each group, the last run of its selections that were given up.
-	abandoned map[plan.Group]failures
+	abandoned map[plan.Group]run
 	// overran lasts for the node's life, as a failed watchdog does. overrun is the most that it can have been by.
 	overran bool
 	overrun time.Duration
@@ -31,6 +31,12 @@ type lateness struct {
 	undo plan.Group
 	// slow counts the writes in a row that were accepted too slowly.
 	slow failures
+}
+
+// run is the tries at one selection that may yet land. shown is set if the device showed their group after the last.
+type run struct {
+	failures
+	shown bool
 }
 
 // premature takes in an answer whose group may be ahead of the settings, and reports whether it was one.
@@ -59,7 +65,7 @@ func (s *state) premature(now node.Time, a device.Answer) bool {
 	return true
 }
 
-func (s *state) abandon(now node.Time, w *write) {
+func (s *state) abandon(now node.Time, w *write, shown bool) {
 	if w.Op != device.Select || s.Local {
 		return
 	}
@@ -68,13 +74,14 @@ func (s *state) abandon(now node.Time, w *write) {
 		tries.count = 0
 	}
 	tries.add(now)
-	s.abandoned[w.Group] = tries
+	s.abandoned[w.Group] = run{tries.failures, shown}
 }
 
 // retries reports whether a selection follows one of the same group that has just been given up.
+// A retry that showed ends the run, or one lost write would put every later selection of that group in doubt.
 func (s *state) retries(w *write) bool {
 	tries, tried := s.abandoned[w.Group]
-	return tried && tries.last <= w.sent && w.sent-tries.last <= runGap
+	return tried && !tries.shown && tries.last <= w.sent && w.sent-tries.last <= runGap
 }
 
 // watchLateness takes a move that nothing else explains for a selection that was given up, if it fits one.

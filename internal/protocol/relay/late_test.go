@@ -202,3 +202,14 @@ func TestALateSelectionDoesNotPassForItsRetry(t *testing.T) {
 	p.look(device.Reading{Group: 2})
 	require.True(t, p.overran, "the retry may be as late")
 }
+
+func TestOneLostWriteHoldsUpOnlyTheMoveAfterItsRetry(t *testing.T) {
+	p, _ := retried()
+	for _, group := range []plan.Group{1, 2, 1, 2} {
+		p.now = max(p.now, p.selectable)
+		p.look(p.Reading)
+		p.choose(p.now, group, p.now+p.spec.Lease, node.CauseGrant)
+		p.answer(device.Done, device.Reading{Group: group})
+		require.LessOrEqual(t, p.selectable, p.now, "the next move waits")
+	}
+}

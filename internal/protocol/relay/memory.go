@@ -35,7 +35,7 @@ func (n *Node) recall(now node.Time) {
 		s.recalled = place{plan.Group(memory.Get(placeFact) & 0xff), plan.Group(memory.Get(placeFact) >> 8 & 0xff)}
 	}
 	if next := s.recalled.next; next != plan.Inactive {
-		s.abandoned[next] = failures{count: 1, first: now, last: now} // the last life's selection may yet land
+		s.abandoned[next] = run{failures: failures{count: 1, first: now, last: now}} // the last life's selection may yet land
 	}
 	n.keptAt = now
 	n.wear.recall(now, &n.spec, memory)

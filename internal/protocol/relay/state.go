@@ -96,7 +96,7 @@ func newState(now node.Time, spec *Spec, relay device.Relay) state {
 	return state{
 		spec: spec, relay: relay, found: true, sent: longAgo, wrote: longAgo, asked: longAgo, since: now, quietUntil: settledAt,
 		lease: lease{pulsed: longAgo, restarted: settledAt}, health: health{blocked: longAgo},
-		lateness: lateness{abandoned: map[plan.Group]failures{}},
+		lateness: lateness{abandoned: map[plan.Group]run{}},
 	}
 }
 
@@ -298,7 +298,7 @@ func (s *state) confirm(now node.Time) {
 		// The device may have got there by itself, with the write still to come.
 		worked = timely && !s.doubtful() || over
 		if worked && !w.accepted {
-			s.abandon(now, w) // nothing shows that it has landed
+			s.abandon(now, w, false) // nothing shows that it has landed
 		}
 	default:
 		worked = w.accepted || over
@@ -313,7 +313,7 @@ func (s *state) confirm(now node.Time) {
 		if s.write = nil; s.mayHaveLapsed(now, w) {
 			s.unseen, s.since = true, now
 		}
-		s.abandon(now, w)
+		s.abandon(now, w, false)
 		if !s.PickedUp && !s.Local {
 			s.failed(now, w.Op)
 		}

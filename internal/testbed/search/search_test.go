@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
@@ -66,13 +65,4 @@ func TestRegressions(t *testing.T) {
 			require.NoError(t, r.Broken())
 		})
 	}
-}
-
-func TestARelayWithALongWriteBoundMakesEachMoveInTime(t *testing.T) {
-	bugtest.Open(t, "P4 broken")
-	text, err := os.ReadFile("testdata/open/second-move-waits-a-long-bound.toml")
-	require.NoError(t, err)
-	r, err := new(Search).Try(t.Context(), string(text))
-	require.NoError(t, err)
-	require.NoError(t, r.Broken())
 }
