@@ -198,6 +198,8 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"dwell: panel":               append(entries{{T: time.Minute, Kind: diary.Group, Node: "r1.2", Value: 2}}, afterPanel("r1.2", 1)...),
 		"daily switches: panel":      slices.Repeat(append(afterPanel("r1.3", 1), afterPanel("r1.3", 2)...), 16),
 		"readings true: picked up":   slices.Concat(pickedOnDefault, showing(`"stale":true`)),
+		"readings true: in a pickup": slices.Concat(fast, pickedOnDefault[1:], showing(`"stale":true`)),
+		"readings true: deaf":        slices.Concat(fast, entries{{Kind: diary.Fail, Op: "deafen", Node: "r0.0"}}, later, showing(`"group":1`)),
 		"epoch learned":              slices.Concat(read("^", ""), pickedOnDefault, showing(`"epoch":1`)),
 		"retention":                  {{Kind: diary.Days, Body: []byte(`["2001-04-10.jsonl","2030-01-01.jsonl"]`)}},
 		"readings true":              slices.Concat(lost, showing(`"group":1`)),

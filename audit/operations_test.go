@@ -15,7 +15,7 @@ import (
 )
 
 // timedOperations are the operator's checks that a busy machine can break. The whole audit judges them.
-var timedOperations = []string{"undisturbed", "leases end", "local shown", "new keys sign", "service resumes", "inverters follow"}
+var timedOperations = []string{"undisturbed", "leases end", "local shown", "new keys sign", "service resumes", "inverters follow", "unwritable shown"}
 
 func testOperations(t *testing.T, b *bench) {
 	p, entries := playShort(t, b, live.Operations, slices.Concat(timed, timedOperations))
@@ -52,7 +52,10 @@ func forgedOperations(good []diary.Entry, rollout diary.Entry) map[string][]diar
 	mistyped.Body = regexp.MustCompile(`"TMS":`).ReplaceAll(load.Body, []byte(`"TMS":-`))
 	fast, steady := diary.Entry{Kind: diary.Group, Node: "r0.1", Value: 1}, diary.Entry{Kind: diary.Steady, Value: 1}
 	person := entries{{Kind: diary.Local, Node: "r0.0", Value: 1}, {Kind: diary.Panel, Node: "r0.0", Value: 1}}
+	denying := entries{{Kind: diary.Fail, Op: "deny", Node: "r0.0"}}
+	denying = append(denying, slices.Repeat(entries{{T: 2 * time.Second, Kind: diary.Denied, Op: diary.Select, Node: "r0.0"}}, 3)...)
 	endings := map[string]entries{
+		"unwritable shown":            append(denying, exchange("zone", 200, regexp.MustCompile(`"(stale|unwritable)":true`).ReplaceAll(picture, []byte(`"$1":false`)))...),
 		"undisturbed: lease":          {steady, {Kind: diary.Lapse, Node: "r0.0"}},
 		"undisturbed: status":         append(entries{steady}, exchange("status", 504, nil)...),
 		"undisturbed: no lease":       {steady, {Kind: diary.Steady}},

@@ -22,7 +22,7 @@ type judge struct {
 	// values has each relay's groups and each site's caps so far.
 	values                map[string][]Entry
 	picked                map[string]bool
-	pickedAt              map[string]time.Duration
+	denied                map[string][]Entry
 	outages               map[string]spec.Outage
 	judged, healed        map[string]time.Duration
 	visits                map[string]visit
@@ -60,7 +60,7 @@ var Checks = []string{
 // Check judges a diary.
 func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 	j := &judge{
-		plan: p, sheet: new(verdict.Sheet), values: map[string][]Entry{}, picked: map[string]bool{}, pickedAt: map[string]time.Duration{},
+		plan: p, sheet: new(verdict.Sheet), values: map[string][]Entry{}, picked: map[string]bool{}, denied: map[string][]Entry{},
 		outages: map[string]spec.Outage{}, judged: map[string]time.Duration{}, clients: newClients(), lives: newLives(),
 		modes:      modes{positions: map[int]Entry{}, ordered: map[int]*spec.Mode{}, asked: map[int]int{}, out: map[int]Entry{}},
 		switchgear: switchgear{requests: map[string]Entry{}, moves: map[string][]Entry{}},
@@ -161,7 +161,9 @@ func (j *judge) take(e Entry) {
 			j.judgeInterlock()
 		}
 	case Pickup:
-		j.picked[e.Node], j.pickedAt[e.Node] = e.Value == 1, e.T
+		j.picked[e.Node] = e.Value == 1
+	case Denied:
+		j.denied[e.Node] = append(j.denied[e.Node], e)
 	case Select:
 		j.judgeSelection("P5 pickup", e.Node, "a pickup", e.Value)
 	case Fail:

@@ -33,6 +33,7 @@ const (
 	Power   = "power"   // the relay Node has booted on group Value, or with 0 has lost its power
 	Pickup  = "pickup"  // Value is 1 at pickup and 0 at dropout
 	Select  = "select"  // a gateway wrote a group; Value is Late or Again if it had read a pickup, and Code if local control
+	Denied  = "denied"  // the relay Node turned down the write Op, with no pickup or person to explain that
 	Cap     = "cap"     // the site Node may give Value
 	Sun     = "sun"     // the inverter Node now shows that it could give Value
 	Fail    = "fail"    // Op begins for Node

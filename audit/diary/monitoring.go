@@ -19,25 +19,39 @@ import (
 // notice is how long the API has to show a failure or a switch. No alert waits for less.
 const notice = 5 * time.Second
 
-// unheard is since when a relay's reports have not got out. A deaf one still tells of its fallback,
-// and one that takes no write can still be read.
+// An unwritable relay has turned down three writes of one kind over deniedFor, and the API has toShow to say so.
+const deniedFor, toShow = 2100 * time.Millisecond, 1500 * time.Millisecond
+
+// unheard is since when a relay has not answered its zone. One that only takes no write does answer.
 func (j *judge) unheard(node string) time.Duration {
 	outage := maps.Clone(j.outage(node))
-	delete(outage, "deafen")
 	delete(outage, "deny")
 	return outage.Since()
 }
 
-// hushed reports whether a relay is in a pickup, or just was, on a group from which it could move up.
-// Its gateway keeps silent through one that has come between such a grant and its write.
-func (j *judge) hushed(node string, at time.Duration) bool {
-	return (j.picked[node] || j.pickedAt[node] > at-around) && !j.onDefault(node, slices.Min(j.groupsBetween(node, at-notice, j.now)))
+// unwritable reports whether a relay's gateway, with nothing else wrong, had found it so by some time, and it still is.
+func (j *judge) unwritable(node string, by time.Duration) bool {
+	since, denies := j.outage(node)["deny"]
+	if !denies || len(j.outage(node)) > 1 {
+		return false
+	}
+	since = max(since, j.healed[node], j.starts[node])
+	tries := map[string][]time.Duration{}
+	for _, e := range j.denied[node] {
+		if since < e.T && e.T < by {
+			tries[e.Op] = append(tries[e.Op], e.T)
+		}
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(tries)), func(at []time.Duration) bool { return len(at) >= 3 && at[len(at)-1]-at[0] >= deniedFor })
 }
 
 func (j *judge) judgeShownGroups(call Entry, answer *Answer) {
 	for _, r := range answer.Relays {
-		if r.Stale && j.late[call.ID] {
-			j.check("readings true", j.hushed(r.Node, call.T), "%s is shown as stale, long after the last failure", r.Node)
+		if j.late[call.ID] {
+			j.check("readings true", !r.Stale, "%s is shown as stale, long after the last failure", r.Node)
+		}
+		if j.unwritable(r.Node, call.T-toShow) {
+			j.check("unwritable shown", r.Unwritable || r.Stale, "%s has long turned its writes down, and is not shown as unwritable", r.Node)
 		}
 		if due := j.toldBy(answer.Name, call.T-spec.Patience); j.late[call.ID] && !r.Stale {
 			j.check("epoch learned", r.Epoch >= due, "%s has epoch %d, long after %d", r.Node, r.Epoch, due)
@@ -115,16 +129,16 @@ func (j *judge) judgeMetrics(call Entry, z *spec.Zone, text string) {
 		j.check("metrics true", !given, "%s is not live, and its leader's old figures are given", z.Name)
 		return
 	}
-	within("relays_silent", t.relaysOut, max(t.hushed, upTo(len(z.Relays))))
+	within("relays_silent", t.relaysOut, upTo(len(z.Relays)))
 	within("relays_inactive", 0, upTo(len(z.Relays)))
-	within("relays_adapted", t.keptAdapted-max(t.hushed, upTo(t.keptAdapted)), t.everAdapted)
+	within("relays_adapted", t.keptAdapted-upTo(t.keptAdapted), t.everAdapted)
 	within("sites_unbound", t.sitesOut, len(z.Sites))
 	within("zone_holds", t.holds, t.holds+t.unsureHolds)
 }
 
 // tally counts what has been so in a zone for long enough to be noticed.
 type tally struct {
-	agentsOut, badDisks, relaysOut, sitesOut, hushed int
+	agentsOut, badDisks, relaysOut, sitesOut int
 	// keptAdapted were off their defaults all that time, and everAdapted for some of it.
 	keptAdapted, everAdapted int
 	holds, unsureHolds       int
@@ -156,7 +170,6 @@ func (j *judge) tally(z *spec.Zone, at time.Duration) (t tally) {
 		count(&t.keptAdapted, slices.Max(groups) < len(z.Relays[i].Ladder))
 		count(&t.everAdapted, slices.Min(groups) < len(z.Relays[i].Ladder))
 		count(&t.relaysOut, j.unheard(node) < at-notice)
-		count(&t.hushed, j.hushed(node, at))
 		free(node)
 	}
 	for _, site := range z.Sites {

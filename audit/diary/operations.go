@@ -37,7 +37,7 @@ const Withdrawn = "withdrawn"
 var OperationChecks = []string{
 	"undisturbed", "reloads", "new keys sign", "old keys refused", "service resumes", "stops cleanly", "missteps refused", "log format",
 	"groups.csv", "rollout margin", "rollout on defaults", "rollout withdraws", "rollout finished", "hold assigned", "person wins", "leases end", "local shown", "inverters follow",
-	"plant left alone", "owner wins", "pass revoked", "unwritable freed",
+	"plant left alone", "owner wins", "pass revoked", "unwritable freed", "unwritable shown",
 }
 
 // AmendmentChecks are those that a whole run of an amendment must have made.

@@ -135,10 +135,18 @@ func (r *relay) defies(point int) int {
 	return diary.Late * bit(r.now-r.seen[point] > r.planned.WriteBound)
 }
 
+// denies reports whether it turns every write down, and notes one that its gateway must count as failed.
+func (r *relay) denies(op string) bool {
+	if r.fault == deny && !r.picked && !r.local {
+		r.write(diary.Entry{Kind: diary.Denied, Op: op, Node: r.name})
+	}
+	return r.fault == deny
+}
+
 // choose reports whether a selection is accepted.
 func (r *relay) choose(group int) (accepted bool) {
 	r.do(func() {
-		if r.fault == deny {
+		if r.denies(diary.Select) {
 			return
 		}
 		if !r.bypassed {
@@ -153,7 +161,7 @@ func (r *relay) choose(group int) (accepted bool) {
 
 func (r *relay) pulse(bit int) (accepted bool) {
 	r.do(func() {
-		if accepted = bit == 0 && r.fault != deny; accepted {
+		if accepted = bit == 0 && !r.denies("pulse"); accepted {
 			r.act(r.renew)
 		}
 	})

@@ -6,13 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // It still tells of its fallback, which answers no grant.
 func TestARelayThatCannotHearStaysSilent(t *testing.T) {
-	bugtest.Open(t, "it passes for heard")
 	w := newWorld(3)
 	w.members[lastRelay].deaf = true
 	w.run(2 * time.Second)

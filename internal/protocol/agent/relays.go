@@ -123,6 +123,10 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 		l.revoke(r)
 	}
 	relay.leased = m.SentAfter + node.AtLeast(min(report.Remaining, l.zone.Relays[r].Lease))
+	// A node that cannot hear still tells its news. That ends no silence.
+	if !relay.awaited || report.Answered > relay.report.Answered {
+		relay.askedAt = m.Arrived
+	}
 	relay.heard(m)
 	l.measure(m.Arrived, &l.queue, m.Queued)
 	if report.Group != relay.report.Group && report.Group == relay.granted {
@@ -139,7 +143,7 @@ func (l *leader) hearRelay(m *link.Message, body codec.Value) {
 		relay.moveAfter = m.Arrived + wait
 	}
 	if report.Answered < relay.number {
-		relay.awaited, relay.askedAt = true, m.Arrived
+		relay.awaited = true
 	} else {
 		relay.granted = plan.Inactive
 	}
