@@ -11,7 +11,7 @@ Found by an independent audit. Each has a test that is expected to fail, in `pro
 | A Modbus device with neither `alive` nor `direct` dies behind a store while idle | Every read is answered as before. Only a write would reach it, and selecting its group again would blind it, or undo a person whom the store hides | Its next move finds it out. `TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen` |
 | A person, unseen, chooses a group whose selection was given up in the last 30 s | The readings are those of that selection landing late. After 30 s the mistake is the other way, which costs a release | It is undone, with an alarm. `TestAnUnseenChoiceOfAGroupThatWasGivenUpStays` |
 | A relay's logic and its node are both dead | Nothing is left that reaches it | |
-| An inverter restarts and forgets its limit | It rises before any request can show that | One that is out of reach for 2 s counts at nameplate, so only a quicker restart is exposed. The reading before a write counts too |
+| An inverter restarts and forgets its limit | It rises before any request can show that | One that is out of reach for 2 s counts at nameplate, so only a restart that is back [before its relays have moved](bug-restarting-inverters.md) is exposed. The reading before a write counts too |
 | An owner writes a limit and no time, while the gateway is down | The revert time is one register for both, and must be set while a limit is in force | It is cleared once the gateway is back. `TestADeadGatewaysTimeEndsNoLimitOfAnOwners` |
 
 The reports by which an inverter that is out of reach cuts its promise short at first earned it renewals. Seed 9301317 had one limited again just as it came back and the agents went.

@@ -107,8 +107,10 @@ type member struct {
 	machine node.Machine
 	due     node.Time
 
-	cut, diskFull   bool
-	mute, deaf      bool
+	cut, diskFull bool
+	mute, deaf    bool
+	// away loses the answers of a site's inverter.
+	away            bool
 	stored, writing []byte
 	// sync is how much longer than a tick a write takes, and synced when the one under way ends.
 	sync       time.Duration
@@ -253,7 +255,7 @@ func (p plant) Do(command device.SiteCommand) {
 	s := p.machine.(*site.Site)
 	p.inverter.Do(command, func(a device.SiteAnswer) {
 		if p.machine == s {
-			s.Answered(p.w.now, a)
+			s.Answered(p.w.now, p.reached(a))
 			p.due = 0
 		}
 	})

@@ -102,6 +102,9 @@ func (l *leader) hearSite(m *link.Message, body codec.Value) {
 	if report.Switch != nil && s.plan.Transfer {
 		l.hearStanding(m, s, *report.Switch)
 	}
+	if s.report.Remaining == wire.Recanted && report.Remaining > wire.Recanted {
+		s.renewAt = 0 // it has let renewals pass, and what is left of its promise would soon lapse
+	}
 	s.report, s.promised = *report, m.SentAfter+node.AtLeast(min(report.Remaining, plan.Promise))
 
 	// The link delivers no boot after a later one, and a boot numbers its own statuses.

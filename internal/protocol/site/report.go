@@ -97,13 +97,13 @@ func (s *Site) inform(now node.Time, p *promise) node.Time {
 // recant cuts short the promise of equipment that has been out of reach for a while, since it may be restarting, and
 // would come back with no limit. The zone takes that for a lapse, and so rests a link that keeps dropping out.
 func (s *Site) recant(now node.Time, p *promise) node.Time {
-	if now >= p.reliedUntil || p.last.Cap == s.site.Top() {
+	if now >= p.reliedUntil || min(p.last.Cap, p.last.Wish) == s.site.Top() { // relays are assigned by its wish
 		return node.Never
 	}
 	if at := max(s.driver.lostAt+awayFor, p.retryAt); now < at {
 		return at
 	}
-	p.last.Remaining, p.reportDue, p.retryAt = time.Millisecond, true, now+longestRetry
+	p.last.Remaining, p.reportDue, p.retryAt = wire.Recanted, true, now+longestRetry
 	s.link.Send(now, p.leader.Leader, &p.last)
 	return p.retryAt
 }

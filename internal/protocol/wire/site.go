@@ -45,6 +45,9 @@ func (m *SiteGrant) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Backlog)
 }
 
+// Recanted is the Remaining of a site whose equipment is out of reach, and which takes no renewal meanwhile.
+const Recanted = time.Millisecond
+
 // SiteReport is a site's status, wish and promise.
 type SiteReport struct {
 	Term uint64

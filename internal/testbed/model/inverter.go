@@ -63,6 +63,11 @@ func (v *Inverter) Offer(status plan.Status) {
 // Own is its owner limiting it to a level, in place of any limit of a node's. The top level hands it back.
 func (v *Inverter) Own(level plan.Level) {
 	v.owners = level
+	v.Forget()
+}
+
+// Forget drops a node's limit, as a restart does.
+func (v *Inverter) Forget() {
 	v.apply(v.site.Top(), 0)
 	v.report()
 }

@@ -179,6 +179,8 @@ func (e *Event) readFailure(t *table) {
 	case DropConnection:
 		if e.Target != Site {
 			e.Doubted = t.flag("doubted")
+		} else {
+			e.Restarts = t.flag("restarts")
 		}
 	case StuckPickup:
 		e.Delay = cmp.Or(t.duration("delay", time.Microsecond, time.Hour), 200*time.Millisecond)

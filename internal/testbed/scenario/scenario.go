@@ -190,6 +190,8 @@ type Event struct {
 	Forgotten bool
 	// Doubted has a relay that cannot be read go on answering, and taking writes.
 	Doubted bool
+	// Restarts has an inverter that cannot be reached come back with no limit.
+	Restarts bool
 	// Fenced has a relay refuse a stranded write.
 	Fenced bool
 	OneWay bool

@@ -3,6 +3,8 @@ package search
 import (
 	"fmt"
 	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // This file has the plots against relays themselves, as opposed to their nodes.
@@ -183,6 +185,19 @@ func (s *script) writesLandLate() {
 		if s.modal {
 			s.event(at, s.span(100*time.Millisecond, 3*time.Second), "mode", "name = \"fast-trip\"")
 		}
+	}
+}
+
+// invertersRestart has them come back with no limit. One that is back any sooner could pass its cap, which is a known issue.
+func (s *script) invertersRestart(planned *plan.Plan) {
+	quickestRestart := 2*time.Second + plan.LongestLease
+	if s.faultless && planned != nil && planned.Zones[0].Relays[0].SwitchTime <= slowSwitch {
+		quickestRestart = 3 * time.Second
+	}
+	for at := s.moment() / 4; at+quickestRestart < s.rough; at += s.span(time.Second, 8*time.Second) {
+		length := min(quickestRestart+oneOf(s.Rand, 0, s.blink(), s.length()), s.rough-at)
+		s.event(at, length, "drop_connection", "target = \"site\"\ncount = %d\nrestarts = true", oneOf(s.Rand, 100, s.count()))
+		at += length
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	lateEvery = 50
 	// So many later, one has only sites with no device, whose nodes keep restarting.
 	remoteTurn = 12
+	// And so many later, one has inverters that restart.
+	restartTurn = 26
 	// Relays that take longer than slowSwitch to switch are given that time on top of P4's 500 ms.
 	slowSwitch = 100 * time.Millisecond
 )
@@ -36,6 +38,8 @@ type script struct {
 	modal, operating bool
 	// remote is set if no site is to have a device.
 	remote bool
+	// faultless is set if no pickup is to hold a move up.
+	faultless bool
 }
 
 func gridOf(seed uint64) int { return int(seed / seedsPerGrid % poolSize) }
@@ -50,6 +54,7 @@ func modal(seed uint64) bool { return gridOf(seed)%3 == 2 }
 // healed phase. The grid does not depend on its plan, which may be nil until that has been made.
 func Scenario(seed uint64, planned *plan.Plan) string {
 	s := &script{Rand: timeline.Dice(seed).For(1).Rand(), modal: modal(seed), remote: seed%lateEvery == remoteTurn}
+	s.faultless = seed%lateEvery == restartTurn && !s.modal
 	s.rough = s.span(10*time.Second, 35*time.Second)
 	duration := s.rough + healed
 	if s.modal {
@@ -72,6 +77,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	}
 	if seed%lateEvery == lateEvery-2 {
 		s.writesLandLate()
+		return s.text.String()
+	}
+	if seed%lateEvery == restartTurn {
+		s.invertersRestart(planned)
 		return s.text.String()
 	}
 	if s.remote {
@@ -131,7 +140,9 @@ func (s *script) workload() {
 	}
 	// Whatever the failures leave undone shows only if the workload stops with them.
 	s.event(0, s.rough, "churn", "rate = %.3f\nskew = %.2f", s.spread(0.5, 30), 2*s.Float64())
-	s.event(0, s.rough, "short_circuit", "rate = %.3f\nduring_switch = %.2f", s.spread(0.1, 2), s.Float64())
+	if !s.faultless {
+		s.event(0, s.rough, "short_circuit", "rate = %.3f\nduring_switch = %.2f", s.spread(0.1, 2), s.Float64())
+	}
 	if s.feeders > 1 && s.chance(0.8) {
 		s.event(0, s.rough, "switching", "rate = %.3f", s.spread(0.2, 3))
 	}

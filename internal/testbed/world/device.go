@@ -110,7 +110,7 @@ type deviceState struct {
 	failures                         model.Failures
 	off, mixed, disconnected, broken bool
 	local                            *timeline.Failure
-	forgotten                        bool
+	forgotten, restarting            bool
 }
 
 func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
@@ -136,6 +136,7 @@ func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
 		case scenario.DeviceClock:
 			wrong.Drift = e.Drift
 		case scenario.DropConnection:
+			s.restarting = s.restarting || e.Restarts
 			if s.disconnected = s.disconnected || !e.Doubted; e.Doubted {
 				wrong.Doubt = device.BadPoint
 			}

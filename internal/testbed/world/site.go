@@ -54,7 +54,12 @@ func (v *inverter) writeBound() time.Duration {
 }
 
 func (v *inverter) do(_ time.Duration, command Command, answer func(Reply)) {
-	v.Do(command.Site, func(a device.SiteAnswer) { answer(Reply{Outcome: a.Outcome, Site: v.judged(a.Reading)}) })
+	v.Do(command.Site, func(a device.SiteAnswer) {
+		if v.disconnected {
+			a = device.SiteAnswer{} // the answer has gone with the connection
+		}
+		answer(Reply{Outcome: a.Outcome, Site: v.judged(a.Reading)})
+	})
 }
 
 func (v *inverter) report(reading *device.SiteReading) { v.installed.report(v.judged(reading)) }
@@ -70,7 +75,7 @@ func (v *inverter) judged(reading *device.SiteReading) *device.SiteReading {
 }
 
 func (v *inverter) alter(state deviceState) {
-	w, wasDisconnected, wasOwned := v.world, v.disconnected, v.person != 0
+	w, wasDisconnected, wasRestarting, wasOwned := v.world, v.disconnected, v.restarting, v.person != 0
 	v.use(func() {
 		switch chosen := v.take(state); {
 		case chosen:
@@ -81,6 +86,9 @@ func (v *inverter) alter(state deviceState) {
 		case wasOwned && v.person == 0:
 			w.note(history.Remote, v.id)
 			v.Own(v.site.Top())
+		}
+		if wasRestarting && !v.restarting {
+			v.Forget()
 		}
 	})
 	switch {
