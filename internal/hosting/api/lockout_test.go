@@ -125,6 +125,34 @@ func TestAnOrderThatWaitedForARestartIsAnsweredIfItsSwitchHasItAlready(t *testin
 	})
 }
 
+func TestAnOrderThatOutlastsARestartIsStillUndoneByALaterOne(t *testing.T) {
+	bugtest.Open(t, "the older order has won")
+	for _, slow := range []time.Duration{0, 10 * time.Second} {
+		t.Run(slow.String(), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				n := newNetwork(w)
+				g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
+				site := g.plan.Sites[g.id.Index()]
+				thaw := g.freeze(g.moverOf(site.Name))
+				require.Equal(t, control.NotPermitted, g.call("PUT", g.path+"?wait=700ms", "").code)
+				g.stops[g.id]()
+				thaw()
+				answer := g.waiting("DELETE", g.path+longWait, "")
+				if slow > 0 {
+					time.AfterFunc(slow, g.sever(n, node.Operator(0), g.id))
+				}
+				g.start(g.id)
+				require.Empty(t, <-answer, "the older order has won")
+				if slow == 0 {
+					g.made()
+				} else {
+					g.made("open", "away", "open", "home")
+				}
+			})
+		})
+	}
+}
+
 func TestAReportThatIsRefusedCancelsNoOrder(t *testing.T) {
 	for _, method := range []string{"PUT", "DELETE"} {
 		t.Run(method, func(t *testing.T) {
