@@ -126,7 +126,6 @@ func TestAnOrderThatWaitedForARestartIsAnsweredIfItsSwitchHasItAlready(t *testin
 }
 
 func TestAnOrderThatOutlastsARestartIsStillUndoneByALaterOne(t *testing.T) {
-	bugtest.Open(t, "the older order has won")
 	for _, slow := range []time.Duration{0, 10 * time.Second} {
 		t.Run(slow.String(), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -60,13 +61,13 @@ func (s *Site) recall(now node.Time) {
 	}
 	switch {
 	case g.Position == plan.Away && unused(node.SwitchState.Homing):
-		s.enter(now, node.Course{State: node.Returning})
+		s.resume(now, node.Returning)
 	case !g.Asks && !s.all(func(p permits) bool { return p.Logged.Reason != node.Unwatched }):
 		s.enter(now, node.Course{State: node.Halted, Reason: node.Unwatched})
 	case !g.Asks:
 		s.enter(now, node.Course{State: node.Halted})
 	case g.Position == plan.Home && unused(node.SwitchState.Ordered):
-		s.enter(now, node.Course{State: node.Requested})
+		s.resume(now, node.Requested)
 	case refused >= 0:
 		if s.zones[refused].permits.Logged.Reason == node.Unwatched {
 			g.cut = node.LockedOut
@@ -77,5 +78,14 @@ func (s *Site) recall(now node.Time) {
 			g.cut = node.LockedOut // it may have closed, and tripped
 		}
 		s.enter(now, node.Course{State: node.Void, Reason: node.NoOrder})
+	}
+}
+
+// resume goes on with a logged order. An operator's that undoes it is no older, so the restart voids neither, and one that waits goes first.
+func (s *Site) resume(now node.Time, state node.SwitchState) {
+	g := s.gear
+	s.enter(now, node.Course{State: state})
+	if g.freeAt = 0; g.ordered && !g.dropped && g.wanted != g.Asks {
+		g.order = device.SwitchCommand{Ask: true, To: g.Position}
 	}
 }
