@@ -12,6 +12,7 @@ We first blamed the bank. True currents showed the same with none: 86 A at the b
 The reactance to the sites and to the weakest bus raises both. Each site counts by its cap, so leased groups keep their gain.
 
 A first version added the load between the relays in full, and two rural feeders with 5 MVA machines lost their plans. That load is at a right angle to the current or more, and now counts so.
+A third still lost its plan, though no true current came near the bound. A running machine takes much of the fault's lag, so where only one lies below the primary, that lag is now solved.
 
 **Checked** by sweeping the resistance in 4% steps on the plans of 534 small random grids. Five had a backup that led without the link, none has with it, and none lost its plan.
 A like sweep of the links themselves, on 348 grids, leaves six with a true current outside them, by 2 to 56%. We take those for the leading edge, where `turning` leaves part of the current to the primary's own pickup.

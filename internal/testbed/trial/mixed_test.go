@@ -38,6 +38,16 @@ func TestRuralFeedersWithLargeMachinesHavePlansThatHold(t *testing.T) {
 	}
 }
 
+// The machine takes much of a faint fault's lag, and the backup cannot also be kept above all of that.
+func TestARuralFeederKeepsItsPlanThoughItsMachineExports(t *testing.T) {
+	shape := mixed(larkspur(1))
+	shape.FireRisk, shape.Islands, shape.NoTies = new(1.0), new(0.0), true
+	g := utility(t, shape)
+	feeder, parts := slices.IndexFunc(g.Feeders, func(f grid.Feeder) bool { return f.Name == "F103" }), g.Parts()
+	g = parts[slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Contains(part.Feeders, feeder) })].Excerpt()
+	require.Empty(t, search(t, g, planned(t, g, planner.Fixed), 2000).Findings)
+}
+
 // BenchmarkMixed gives the mixed utility's clearing times on the true grid over a day, beside the
 // bound for ideal relays, and searches for broken margins. It is run with -benchtime 1x.
 func BenchmarkMixed(b *testing.B) {

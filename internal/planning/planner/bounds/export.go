@@ -2,10 +2,12 @@ package bounds
 
 import (
 	"math"
+	"math/cmplx"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -24,28 +26,77 @@ func edgeShare(lag, lead float64) float64 {
 	return math.Sqrt2 * math.Sin(lag+lead) / (math.Sin(lag) + math.Cos(lag))
 }
 
-// lagging bounds what the sites add to a backup's current in such a fault, and to its excess over the primary's. Both are nil with no export.
-func (t *topology) lagging(between *subtree, primary, backup int) (excess, through *sum) {
+// export is what the sites below a directional primary do to its faint faults.
+type export struct {
+	primary, backup int
+	// amps is all of it, at the backup's voltage. The impedance from the backup to the sites turns it by lead, and that from the source turns the fault's current by turn.
+	amps, lead, turn float64
+	// machine is the only one below the primary, or grid.None. It takes much of a fault's lag, so the turn while it runs is solved, as running.
+	machine int
+	running float64
+}
+
+// exportBelow is nil if there is none.
+func (t *topology) exportBelow(primary, backup int) *export {
 	sites, kv := t.sections[primary].sites, t.kv(backup)
 	if !t.directional(primary) || !slices.ContainsFunc(sites, t.follows) {
-		return nil, nil
+		return nil
 	}
-	// The impedance from the backup to the sites turns their export by lead. That from the source turns the fault's current by turn.
-	var lead, exportA float64
+	e := &export{primary: primary, backup: backup, machine: grid.None}
+	if machines := slices.DeleteFunc(slices.Clone(sites), func(i int) bool { return !t.site(i).Rotating() }); len(machines) == 1 && !t.shiftsBelow(primary) {
+		e.machine = machines[0]
+	}
+	var othersA float64
 	near := t.wiring.Feed(t.wiring.Beyond(t.relay(backup).Line)).Parent
 	for _, i := range sites {
-		if t.follows(i) {
-			amps := t.exportA(i, kv)[study.Levels-1]
-			exportA, lead = exportA+amps, lead+amps*max(0, 1/t.boltedA(t.site(i).Bus, kv)-1/t.boltedA(near, kv))
+		if !t.follows(i) {
+			continue
+		}
+		amps := t.exportA(i, kv)[study.Levels-1]
+		e.amps, e.lead = e.amps+amps, e.lead+amps*max(0, 1/t.boltedA(t.site(i).Bus, kv)-1/t.boltedA(near, kv))
+		if i != e.machine {
+			othersA += amps
 		}
 	}
-	turn := math.Asin(min(1, exportA/t.leastBoltedA(primary, kv)))
+	for _, bus := range t.busesBelow(primary) {
+		e.turn = max(e.turn, math.Asin(min(1, othersA/t.boltedA(bus, kv))))
+	}
+	return e
+}
+
+// solveRunning finds how far a fault that draws the export through the backup lags there, if the machine runs in the solvers.
+func (t *topology) solveRunning(e *export) {
+	if e == nil || !slices.Contains(t.running, e.machine) {
+		return
+	}
+	idle := t.onward(e.backup, t.weak.LinearFlow())
+	for _, bus := range t.busesBelow(e.primary) {
+		probeA := t.onward(e.backup, t.weak.LinearBus(bus, fault.AllPhase, faintOhm)).minus(idle).largest()
+		for ohm := faintOhm * probeA / e.amps; ; ohm *= 0.9 {
+			linear := t.weak.LinearBus(bus, fault.AllPhase, ohm)
+			drawn := relative(t.onward(e.backup, linear).minus(idle), linear.Phasors(t.tree.Sections[e.backup].Relay).Prefault)
+			if drawn.largest() < e.amps && ohm > 0.1 {
+				continue
+			}
+			for _, z := range drawn {
+				if protection.Magnitude(z) > 0.8*drawn.largest() {
+					e.running = max(e.running, -cmplx.Phase(z))
+				}
+			}
+			break
+		}
+	}
+}
+
+// lagging bounds what the sites add to a backup's current in such a fault, and to its excess over the primary's.
+func (t *topology) lagging(e *export, between *subtree) (excess, through *sum) {
+	kv, turn := t.kv(e.backup), max(e.turn, e.running)
 	bound := func(lag float64) *sum {
 		s := t.newSum(0)
-		for _, i := range sites {
-			share := edgeShare(lag+turn, lead)
+		for _, i := range t.sections[e.primary].sites {
+			share := edgeShare(lag+turn, e.lead)
 			if t.site(i).Rotating() {
-				share = edgeShare(lag+turn, lead+machineSpread)
+				share = edgeShare(lag+turn, e.lead+machineSpread)
 			}
 			if s.sites[i] = atEveryLevel(limitA(t.site(i), kv)); t.follows(i) {
 				for level, amps := range t.exportA(i, kv) {
@@ -56,7 +107,7 @@ func (t *topology) lagging(between *subtree, primary, backup int) (excess, throu
 		return s
 	}
 	lag := pairLag
-	if t.groundedBelow(primary) || t.shiftsBelow(primary) {
+	if t.groundedBelow(e.primary) || t.shiftsBelow(e.primary) {
 		lag = bankLag
 	}
 	return bound(pairLag), besideLoad(bound(lag), between)
@@ -100,18 +151,15 @@ func (t *topology) boltedA(bus int, kv float64) float64 {
 	return t.bolted[bus] * t.g.Buses[bus].KV / kv
 }
 
-// leastBoltedA is the least of those below a relay, on lines of several phases.
-func (t *topology) leastBoltedA(section int, kv float64) float64 {
-	amps := math.Inf(1)
-	for _, bus := range t.tree.Sections[section].Buses {
-		if !t.secondary[bus] && len(study.TypesWith(t.wiring.Feed(bus).Live)) > 1 {
-			amps = min(amps, t.boltedA(bus, kv))
-		}
-	}
+// busesBelow lists those of several phases below a relay.
+func (t *topology) busesBelow(section int) []int {
+	buses := slices.DeleteFunc(slices.Clone(t.tree.Sections[section].Buses), func(bus int) bool {
+		return t.secondary[bus] || len(study.TypesWith(t.wiring.Feed(bus).Live)) < 2
+	})
 	for _, child := range t.tree.Sections[section].Children {
-		amps = min(amps, t.leastBoltedA(child, kv))
+		buses = append(buses, t.busesBelow(child)...)
 	}
-	return amps
+	return buses
 }
 
 // shiftsBelow says whether a transformer between wye and delta feeds lines below a relay.

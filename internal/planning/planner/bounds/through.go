@@ -44,10 +44,11 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 	var excess [2]*sum
 	excess[study.Phase], excess[study.Ground] = t.drawn(backup, between, false)
 	var leadA float64
-	lagged, laggedThrough := t.lagging(between, primary, backup)
+	exported := t.exportBelow(primary, backup)
 	_, below := t.drawn(primary, &t.sections[primary], false)
 	var apart foreign
 	solve := func() {
+		t.solveRunning(exported)
 		if t.alike(primary, backup) {
 			apart.widen(t.foreignTo(backup, primary, 1))
 		}
@@ -93,8 +94,9 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 			if duty.Links = append(duty.Links, link); link.Kind != study.Phase || !t.directional(primary) {
 				continue
 			}
-			if lagged != nil {
+			if exported != nil {
 				faint := link
+				lagged, laggedThrough := t.lagging(exported, between)
 				lagged.add(excess[kind])
 				laggedThrough.add(excess[kind])
 				faint.Excess, faint.Through, faint.Turned, faint.Lagging = t.bound(backup, lagged), t.bound(backup, laggedThrough), true, true
