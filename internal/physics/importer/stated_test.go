@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
@@ -251,4 +252,24 @@ func TestASuppliedStrengthKeepsAWeakerOutageCase(t *testing.T) {
 
 	_, _, err := Read(net.path(t), Options{})
 	require.ErrorContains(t, err, "--source-mva")
+}
+
+func TestWhatAnEarlierSolutionDrewIsKeptHoweverItEnds(t *testing.T) {
+	bugtest.Open(t, "what was drawn is lost")
+	for script, want := range map[string]complex128{
+		"new load.b bus1=f kw=400 kvar=0;solve;open load.b 1;solve":                                     400,
+		"new load.b bus1=f kw=400 kvar=0;open load.b 1;solve":                                           0,
+		"new load.b bus1=f kw=400 kvar=0;new swtcontrol.s switchedobj=load.b;solve;~ action=open;solve": 400,
+		"new indmach012.m bus1=f kw=400 kva=500 pf=1;solve;open indmach012.m 1;solve":                   400,
+		"new generator.g bus1=f kw=-400 kva=500 pf=1;solve;edit generator.g kw=400":                     400,
+		"new generator.g bus1=f kw=400 kva=500 kvar=-100;solve;edit generator.g kvar=0":                 100i,
+	} {
+		var drawn complex128
+		for _, load := range scripted(t, script, draft.Supplied{}).Loads {
+			drawn += complex(load.KW, load.KVAr)
+		}
+		require.Equal(t, want, drawn, "what was drawn is lost: %s", script)
+	}
+	_, _, err := Read(withSeries(t, "new growthshape.g npts=1 year=(1) mult=(1.15);new load.b bus1=f growth=g;set year=12;solve;set year=0"), Options{})
+	require.ErrorContains(t, err, "growth shapes are not supported", "what was drawn is lost")
 }
