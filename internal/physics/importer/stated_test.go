@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
@@ -255,7 +254,6 @@ func TestASuppliedStrengthKeepsAWeakerOutageCase(t *testing.T) {
 }
 
 func TestWhatAnEarlierSolutionDrewIsKeptHoweverItEnds(t *testing.T) {
-	bugtest.Open(t, "what was drawn is lost")
 	for script, want := range map[string]complex128{
 		"new load.b bus1=f kw=400 kvar=0;solve;open load.b 1;solve":                                     400,
 		"new load.b bus1=f kw=400 kvar=0;open load.b 1;solve":                                           0,

@@ -98,7 +98,7 @@ func (b *builder) addLoad(o *script.Object) {
 	}
 	c := b.connection(o)
 	b.noteDefault(o, "kw", "kva", "xfkva", "kwh", "yearly", "daily", "duty")
-	if !o.Enabled() {
+	if !drawsIn(o, lastCase) {
 		b.peakOf(o, lastCase) // so that all its properties are read
 	}
 	kw, kvar, reversed, ofKW, ofKVAr := b.envelopeOf(o)

@@ -89,7 +89,7 @@ func (b *builder) addElement(o *script.Object) {
 		b.addLine(o)
 		return
 	}
-	if draws := o.Class == "load" || o.Class == "indmach012"; !o.Enabled() && (!draws || !b.wasDrawn(o)) {
+	if !o.Enabled() && !b.wasDrawn(o) {
 		o.Replace()
 		return
 	}
@@ -135,9 +135,11 @@ func (b *builder) noteDefault(o *script.Object, names ...string) {
 	}
 }
 
+func isOpen(o *script.Object, phases int) bool { return o.Open(1, phases) || o.Open(2, phases) }
+
 // isCutOff passes over an element through which no current can flow, since one of its terminals is open.
 func (b *builder) isCutOff(o *script.Object, phases int) bool {
-	open := o.Open(1, phases) || o.Open(2, phases)
+	open := isOpen(o, phases) && !b.wasDrawn(o)
 	if open {
 		b.pass(o, "left out because a terminal is open")
 	}

@@ -88,11 +88,14 @@ func (b *builder) casesOf(o *script.Object) []int {
 	return o.Cases()
 }
 
-func drawsIn(o *script.Object, solves int) bool { return o.In(solves) != nil && o.In(solves).Enabled() }
+func drawsIn(o *script.Object, solves int) bool {
+	seen := o.In(solves)
+	return seen != nil && seen.Enabled() && !isOpen(seen, seen.Int("phases", 3, 3))
+}
 
-// wasDrawn says whether a load is enabled in any case.
+// wasDrawn says whether an element is a load or a motor that is connected in any case.
 func (b *builder) wasDrawn(o *script.Object) bool {
-	return slices.ContainsFunc(b.casesOf(o), func(solves int) bool { return drawsIn(o, solves) })
+	return (o.Class == "load" || o.Class == "indmach012") && slices.ContainsFunc(b.casesOf(o), func(solves int) bool { return drawsIn(o, solves) })
 }
 
 // envelopeOf gives a load's most kW, kvar and kvar of the other sign over all cases, and the habits of the first two.
@@ -163,8 +166,8 @@ func reactiveShares(d *demand, scale, peak float64, shapes [3]*shape, active pro
 
 // growth is what the years do to a load.
 func (b *builder) growth(o *script.Object) float64 {
-	if o.Word("growth", "") != "" && b.script.Year > 0 {
-		o.Failf("growth shapes are not supported; set year=0, and scale the loads with loadmult")
+	if o.Word("growth", "") != "" && (b.script.Year > 0 || b.script.LastYearSolved > 0 && !b.supplied.Snapshot) {
+		o.Failf("growth shapes are not supported; solve only with year=0, and scale the loads with loadmult")
 	}
 	return b.script.Growth()
 }
@@ -242,9 +245,8 @@ func (b *builder) coverOutput(o *script.Object, site *grid.Site, c connection) {
 	least, most := extremes(courses[:]...)
 	if o.Class == "indmach012" {
 		b.addMotor(o, c)
-	} else if least < 0 {
-		load, shares := drawing(o, -least, courses)
-		b.addDrawn(o, c, load, always(shares))
+	} else {
+		b.addPumping(o, site.KVA, c)
 	}
 	if growth := max(most, -least) / site.KVA; growth > 1 {
 		b.Note("these sites are rated at the most that they give, which is above their kva", o.String())
@@ -252,6 +254,28 @@ func (b *builder) coverOutput(o *script.Object, site *grid.Site, c connection) {
 		for _, value := range [...]*float64{&site.KVA, &site.RPU, &site.XPU, &site.X0PU} {
 			*value = draft.Round(*value * growth)
 		}
+	}
+}
+
+// addPumping adds the most that a generator draws in any case. Its hours count only if it has one case.
+func (b *builder) addPumping(o *script.Object, kva float64, c connection) {
+	var most grid.Load
+	var h habit
+	cases := b.casesOf(o)
+	for _, solves := range cases {
+		if !drawsIn(o, solves) {
+			continue
+		}
+		courses := b.outputOf(o.In(solves), kva, solves)
+		if least, _ := extremes(courses[:]...); least < 0 {
+			load, shares := drawing(o.In(solves), -least, courses)
+			if most.KW, most.KVAr = max(most.KW, load.KW), max(most.KVAr, load.KVAr); len(cases) == 1 {
+				h = always(shares)
+			}
+		}
+	}
+	if most.KW > 0 {
+		b.addDrawn(o, c, most, h)
 	}
 }
 

@@ -80,18 +80,27 @@ func (b *builder) addSite(o *script.Object) {
 
 // coverAbsorbed adds a load for the reactive power that a generator is set to absorb, which a relay takes for forward current.
 func (b *builder) coverAbsorbed(o *script.Object, site *grid.Site, c connection) {
-	p, given := o.Last("kvar", "pf")
-	if !given || o.Class == "storage" || o.Class == "indmach012" || p.Number() >= 0 {
-		return
-	}
-	kvar := -p.Number()
-	if p.Name == "pf" {
-		kvar = site.KVA * math.Sqrt(max(0, 1-kvar*kvar))
-	} else if o.Class == "pvsystem" {
-		kvar = min(kvar, site.KVA)
+	var kvar float64
+	for _, solves := range b.casesOf(o) {
+		if drawsIn(o, solves) {
+			kvar = max(kvar, absorbed(o.In(solves), site.KVA))
+		}
 	}
 	if kvar > 0 {
 		b.addDrawn(o, c, grid.Load{KVAr: draft.Round(kvar)}, always(coursesOf(1, [3]*shape{})))
+	}
+}
+
+func absorbed(o *script.Object, kva float64) float64 {
+	switch p, given := o.Last("kvar", "pf"); {
+	case !given || o.Class == "storage" || o.Class == "indmach012" || p.Number() >= 0:
+		return 0
+	case p.Name == "pf":
+		return kva * math.Sqrt(max(0, 1-p.Number()*p.Number()))
+	case o.Class == "pvsystem":
+		return min(-p.Number(), kva)
+	default:
+		return -p.Number()
 	}
 }
 

@@ -45,6 +45,7 @@ func (s *Script) execute(at Place, line string) {
 	case "solve", "solveall":
 		s.setOptions(at, args)
 		s.solve(at)
+		s.LastYearSolved = max(s.LastYearSolved, s.Year)
 		s.MostSolved = max(s.MostSolved, s.LoadMultiplier*s.Growth())
 		s.Multipliers, s.Growths = append(s.Multipliers, s.LoadMultiplier), append(s.Growths, s.Growth())
 	case "calcvoltagebases", "_solvenocontrol", "_solvedirect", "_solvepflow":

@@ -27,6 +27,8 @@ type Script struct {
 
 	// MostSolved is the largest factor on the loads at any solution, and MostGenerated the largest ever set on the generators.
 	MostSolved, MostGenerated float64
+	// LastYearSolved is the highest Year of any solution.
+	LastYearSolved int
 	// Multipliers and Growths have the LoadMult and the growth of each solution.
 	Multipliers, Growths []float64
 	// DurationCurves name the shapes whose points are load multipliers.
@@ -100,7 +102,7 @@ func (s *Script) failf(at Place, format string, args ...any) {
 func (s *Script) clear() {
 	s.Circuit, s.Objects, s.active, s.VoltageBasesKV, s.ControlsOff = "", nil, nil, nil, false
 	s.Coordinates, s.byName, s.variables = map[string][2]float64{}, map[[2]string]*Object{}, map[string]string{}
-	s.LoadMultiplier, s.Year, s.GrowthPercent, s.earthModel = 1, 0, 2.5, Deri
+	s.LoadMultiplier, s.Year, s.LastYearSolved, s.GrowthPercent, s.earthModel = 1, 0, 0, 2.5, Deri
 	s.FrequencyHz, s.solvedAt, s.consulted, s.controls, s.Notes = s.defaultHz, nil, nil, nil, nil
 	s.MostSolved, s.MostGenerated, s.Multipliers, s.Growths, s.DurationCurves = 0, 0, nil, nil, nil
 	s.Unmultiplied, s.Random = false, false

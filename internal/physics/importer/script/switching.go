@@ -33,6 +33,7 @@ func (s *Script) operate(at Place, object *Object, open bool, args []field) {
 	for i, f := range args[:min(len(args), 2)] {
 		numbers[i] = Property{Place: at, Name: []string{"term", "cond"}[i], Text: f.text, owner: object}.Int(0, []int{3, 16}[i])
 	}
+	object.keep()
 	t, which := &object.terminals, allConductors
 	if numbers[0] > 0 && (numbers[0] < 3 || listed(object.Class, "transformer autotrans")) {
 		t.active = numbers[0] - 1
@@ -148,6 +149,7 @@ func (o *Object) driveGear(at Place) {
 
 func (o *Object) drive(at Place) {
 	if element := o.gear.element; element != nil {
+		element.keep()
 		t := &element.terminals
 		t.open[o.gear.terminal], t.active, t.at, t.builds = o.gear.open, o.gear.terminal, at, o.script.builds
 	}
