@@ -343,6 +343,21 @@ func TestAnEarlierReleasesPlanTakesNoOtherGridThoughItsDefaultsSuit(t *testing.T
 	o.deploy(2, "first", "first")
 }
 
+// 253d071 left the grid before a rollout in the API's folder, and could pass a plan that today's proof faults on the true one.
+func TestAnUpgradeTakesTheTrueGridThoughTheOldProofWasFalse(t *testing.T) {
+	bugtest.Open(t, "an earlier release's proof was false")
+	o := newOffice(t)
+	p, err := plan.Load(o.at("first", plan.FileName))
+	require.NoError(t, err)
+	p.Grid = ""
+	require.NoError(t, p.Save(o.at("first", plan.FileName)))
+	d := o.open()
+	d.Finished = new(deploy.Rollout)
+	require.NoError(t, files.ReplaceJSON(o.at("site", "deployment.json"), d, files.Public))
+	o.grid("grown", func(g *grid.Grid) { g.Limits.MaxLoad *= 3 })
+	o.deploy(0, "first", "grown")
+}
+
 func TestAnUpgradeKeepsTheGridThatAnEarlierReleaseGenerated(t *testing.T) {
 	o := newOffice(t)
 	then := o.grid("then", grow)
