@@ -78,7 +78,6 @@ func TestABackupThatIsPutBackInMidRolloutLiftsNoFence(t *testing.T) {
 }
 
 func TestAnAbandonmentFollowsAGatewayToAnotherMachine(t *testing.T) {
-	bugtest.Open(t, "a lease: true")
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, utility)
 		g, _ := utility()
@@ -107,7 +106,6 @@ func TestAnAbandonmentFollowsAGatewayToAnotherMachine(t *testing.T) {
 }
 
 func TestTheLastStepWaitsForAGatewayThatIsStillFenced(t *testing.T) {
-	bugtest.Open(t, "That is the last step")
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, late := amending(t, w, utility), node.Relay(0, 1)
 		g, _ := utility()

@@ -195,7 +195,7 @@ func TestAnAmendmentThatLeavesThePlanAsItIsFinishes(t *testing.T) {
 			if a.next(0, "--wait", "30s"); step.Action == deploy.StopAgents {
 				a.stop(step.Nodes...)
 			} else if step.Action == deploy.ChangeSites {
-				a.restart(operator)
+				a.restart(append(step.Nodes, operator)...)
 			}
 		}
 	})

@@ -315,7 +315,7 @@ func (d *Deployment) sameAs(now *Deployment) error {
 
 // populate gives each machine its units, and takes away what it no longer runs.
 func (d *Deployment) populate(before *Deployment) error {
-	err := cmp.Or(d.carryTokens(before), d.evict(before))
+	err := cmp.Or(d.carryTokens(before), d.carryFences(before), d.evict(before))
 	for machine, nodes := range d.Machines {
 		err = errors.Join(err, writeUnits(d.Folder(machine), nodes))
 	}

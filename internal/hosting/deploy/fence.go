@@ -1,6 +1,8 @@
 package deploy
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,6 +42,30 @@ func (d *Deployment) fence() error {
 		}
 		return files.ReplaceJSON(file, service.Fence{Version: service.Version, Turn: turn, Number: last.Number + 1}, files.Public)
 	})
+}
+
+// carryFences moves each fence with its node, since a data folder on any machine may remember what it lifts.
+func (d *Deployment) carryFences(before *Deployment) error {
+	from := map[node.ID]string{}
+	for machine, nodes := range before.Machines {
+		for _, id := range nodes {
+			from[id] = machine
+		}
+	}
+	for machine, nodes := range d.Machines {
+		for _, id := range nodes {
+			if was, ran := from[id]; !ran || was == machine {
+				continue
+			}
+			if err := os.MkdirAll(d.Folder(machine), 0o700); err != nil {
+				return err
+			}
+			if err := os.Rename(d.fenceFile(from[id], id), d.fenceFile(machine, id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // liftFences tells the relays' gateways, which remember their fences, that no relay has been loaded.

@@ -200,7 +200,7 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 		case g.Group == nil:
 			s.object("the gateway of %s (%s) cannot read it: see that it is on its default, stop that gateway, and name it with --unheard", g.Name, g.Node)
 		case *g.Group != g.Default:
-			s.object("%s is on group %d, and not on its default, %d", g.Name, *g.Group, g.Default)
+			s.object("%s is on group %d, and not on its default, %d. If it has been loaded already, leave it so: stop its gateway, and name that with --unheard", g.Name, *g.Group, g.Default)
 		}
 	}))
 }
@@ -212,6 +212,8 @@ func (s *survey) restarted(ctx context.Context) error {
 		case !g.Answers && slices.Contains(s.Unseen, g.Node):
 		case !g.Answers:
 			s.object("the gateway of %s (%s) does not run on the new plan", g.Name, g.Node)
+		case s.From == s.To && !g.Obeys: // with the same digest, one that has not restarted answers too
+			s.object("the gateway of %s (%s) is still fenced: copy its machine's folder, and restart it. One of an earlier release must be updated", g.Name, g.Node)
 		case g.Group == nil:
 			s.object("the gateway of %s (%s) cannot read it", g.Name, g.Node)
 		case *g.Group != g.Default:
