@@ -9,6 +9,10 @@
 **Fix.** A relay's gateway keeps its fence in its data folder. Only a later plan ends it, or the same fence marked as lifted, which `abandon` leaves in the machine's folder.
 Fences are numbered, so an earlier abandonment lifts no later one. The test is `TestABackupThatIsPutBackInMidRolloutLiftsNoFence`.
 
+**Transfers.** A second independent test then had leave to close a tie that the old defaults covered and the loaded ones did not. Switchgear now remembers its fence too.
+A fence cannot stop a tie that needs no agent's word, so a withdrawn transfer's node keeps the fence only to refuse a start on the old plan. Having the API ask the relays' gateways would have failed whenever those were stopped.
+The tests are `TestABackupGivesAWithdrawnTransferNoOldPlanBack` and `TestABackupLiftsNoFenceOfSwitchgear`.
+
 **Cost.** After such a restore the zones have fixed settings until the change is begun again and finished, even if no relay was loaded.
 
 **Left.** The restored folder does not know that relays were loaded, so it would let the second try be abandoned. A gateway that loses its data folder too forgets its fence, as it does [its plan](bug-begin-and-clocks.md).

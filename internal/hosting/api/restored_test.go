@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -129,7 +128,6 @@ func TestTheLastStepWaitsForAGatewayThatIsStillFenced(t *testing.T) {
 }
 
 func TestABackupGivesAWithdrawnTransferNoOldPlanBack(t *testing.T) {
-	bugtest.Open(t, "An error is expected")
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, utility)
 		g, _ := utility()
@@ -155,7 +153,6 @@ func TestABackupGivesAWithdrawnTransferNoOldPlanBack(t *testing.T) {
 }
 
 func TestABackupLiftsNoFenceOfSwitchgear(t *testing.T) {
-	bugtest.Open(t, "it hears the old plan's agents")
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, tie, _ := tieKeptHome(t, w)
 		time.Sleep(3 * time.Second)

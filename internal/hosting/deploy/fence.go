@@ -22,14 +22,14 @@ func (d *Deployment) fenceOf(machine string, id node.ID) (fence service.Fence, f
 	return fence, found
 }
 
-// fence gives a service.Fence to each relay's gateway whose agents the rollout has stopped, to each switch that must stay at home, and to no other.
+// fence gives a service.Fence to each relay's gateway whose agents the rollout has stopped, to each switch that is withdrawn or must stay at home, and to no other.
 // One that is lifted stays, for a gateway that has yet to see that.
 func (d *Deployment) fence() error {
 	r := d.Rollout
 	return d.eachOf(d.nodes(), func(machine string, id node.ID) error {
 		file := d.fenceFile(machine, id)
 		last, found := d.fenceOf(machine, id)
-		due := r != nil && r.has(StopAgents) && (id.Role() == node.RoleRelay && r.concerns(id.Zone()) || slices.Contains(r.Home, id))
+		due := r != nil && r.has(StopAgents) && (id.Role() == node.RoleRelay && r.concerns(id.Zone()) || slices.Contains(r.Home, id) || r.withdraws(id))
 		switch {
 		case found && due != last.Lifted:
 			return nil
@@ -68,11 +68,11 @@ func (d *Deployment) carryFences(before *Deployment) error {
 	return nil
 }
 
-// liftFences tells the relays' gateways, which remember their fences, that no relay has been loaded.
+// liftFences tells the nodes, which remember their fences, that no relay has been loaded.
 func (d *Deployment) liftFences() error {
 	return d.eachOf(d.nodes(), func(machine string, id node.ID) error {
 		fence, found := d.fenceOf(machine, id)
-		if !found || id.Role() != node.RoleRelay {
+		if !found {
 			return nil
 		}
 		fence.Lifted = true

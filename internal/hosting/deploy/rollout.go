@@ -94,6 +94,11 @@ func (r *Rollout) has(action Action) bool {
 	return slices.ContainsFunc(r.Steps[:r.Taken], func(s Step) bool { return s.Action == action })
 }
 
+// withdraws reports whether a transfer has been given the new plan ahead of the rest.
+func (r *Rollout) withdraws(id node.ID) bool {
+	return r.has(Withdraw) && slices.Contains(r.Steps[0].Nodes, id)
+}
+
 // NextGrid reads the grid that the new plan was made for.
 func (d *Deployment) NextGrid() (*grid.Grid, error) { return grid.ReadFile(d.staged(stagedGrid)) }
 
@@ -157,7 +162,7 @@ func (d *Deployment) hasNext(c *service.Config) bool {
 		return c.Node.Role() != node.RoleAgent
 	}
 	c.Turn = d.turn(c.Zones()...)
-	return r.has(Withdraw) && slices.Contains(r.Steps[0].Nodes, c.Node)
+	return r.withdraws(c.Node)
 }
 
 func (d *Deployment) stagedConfigs() (machines map[string][]*service.Config, err error) {

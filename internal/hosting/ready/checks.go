@@ -223,6 +223,8 @@ func (s *survey) restarted(ctx context.Context) error {
 	return errors.Join(err, s.sites(ctx, s.Sites, func(site Site, standing *control.Standing) {
 		if standing == nil && !slices.Contains(s.Unseen, site.Node) {
 			s.object("the node of %s (%s) does not run on the new plan", site.Name, site.Node)
+		} else if standing != nil && standing.Fenced {
+			s.object("the gateway of %s (%s) is still fenced: copy its machine's folder, and restart it", site.Name, site.Node)
 		}
 	}))
 }

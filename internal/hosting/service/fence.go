@@ -62,16 +62,33 @@ func (n *Node) followFence(machine interface{ Fence(up bool) }, log *slog.Logger
 		return true
 	}
 	machine.Fence(changed())
+	return polling(func() {
+		if changed() {
+			up := fenced
+			n.Post(func(node.Time) { machine.Fence(up) })
+		}
+	})
+}
+
+// noteFences only keeps the fences of a transfer that has no switchgear, for staysWithdrawn.
+func (n *Node) noteFences(log *slog.Logger) func(context.Context) {
+	seen := recallFence(n.Config, log)
+	look := func() {
+		fence, _ := readFence(n.Config) // the next look tries again
+		seen.note(fence)
+	}
+	look()
+	return polling(look)
+}
+
+func polling(look func()) func(context.Context) {
 	return func(ctx context.Context) {
 		for tick := time.Tick(fencePoll); ; {
 			select {
 			case <-ctx.Done():
 				return
 			case <-tick:
-			}
-			if changed() {
-				up := fenced
-				n.Post(func(node.Time) { machine.Fence(up) })
+				look()
 			}
 		}
 	}

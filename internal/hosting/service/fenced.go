@@ -2,6 +2,7 @@ package service
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -11,14 +12,14 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// keptFence, in a relay's gateway's data folder, is the last fence that it saw. Its relay may have been loaded since.
+// keptFence, in a node's data folder, is the last fence that it saw. Relays may have been loaded since.
 type keptFence struct {
 	Fence
 	Deployment string `json:"deployment,omitempty"`
 	Plan       string `json:"plan"`
 }
 
-// seenFence keeps a relay's gateway fenced, whatever folder it is given, until the change is abandoned or it starts on a later plan.
+// seenFence keeps a gateway fenced, whatever folder it is given, until the change is abandoned or it starts on a later plan.
 type seenFence struct {
 	config *Config
 	log    *slog.Logger
@@ -26,41 +27,77 @@ type seenFence struct {
 	told   bool
 }
 
-func (s *seenFence) file() string {
-	return filepath.Join(s.config.Data, "fence-"+s.config.Node.String()+".json")
+func keptFenceFile(c *Config) string {
+	return filepath.Join(c.Data, "fence-"+c.Node.String()+".json")
+}
+
+// readKeptFence returns the fence that a node has kept, or nil if there is none for its deployment and turn.
+func readKeptFence(c *Config) (*keptFence, error) {
+	if c.Data == "" {
+		return nil, nil
+	}
+	kept := new(keptFence)
+	err := files.ReadJSON(keptFenceFile(c), kept)
+	// A folder of an earlier release does not name its deployment.
+	ours := kept.Deployment == c.Deployment || c.Deployment == "" || kept.Deployment == "" && c.Upgraded
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil || !ours || c.Turn > kept.Turn:
+		return nil, err
+	}
+	return kept, nil
+}
+
+// yieldsTo reports whether the fence in a folder takes the place of one that was seen before.
+func (f *Fence) yieldsTo(now *Fence) bool {
+	return now != nil && (!now.Lifted || now.Number >= f.Number)
+}
+
+// staysWithdrawn refuses a withdrawn transfer the old plan, unless the change was abandoned. A fence would
+// not do: that plan's defaults may cover it, and then it needs no agent's word to close.
+func staysWithdrawn(c *Config) error {
+	if c.Node.Role() != node.RoleSite {
+		return nil
+	}
+	kept, _ := readKeptFence(c) // recallFence reports it
+	if kept == nil || kept.Lifted || kept.Plan == c.Plan {
+		return nil
+	}
+	if now, _ := readFence(c); kept.yieldsTo(now) {
+		return nil
+	}
+	return fmt.Errorf("%s was withdrawn for a change of plan that was not abandoned, as %s says, so its folder is an older one: copy the newest, or begin that change again with --unheard %[1]s",
+		c.Node, keptFenceFile(c))
 }
 
 func recallFence(c *Config, log *slog.Logger) *seenFence {
 	s := &seenFence{config: c, log: log}
-	if c.Data == "" {
-		return s
-	}
-	var kept keptFence
-	err := files.ReadJSON(s.file(), &kept)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	kept, err := readKeptFence(c)
+	if err != nil {
 		log.Error("the last fence that this node saw cannot be read", "error", err)
 	}
-	// A folder of an earlier release does not name its deployment.
-	ours := kept.Deployment == c.Deployment || c.Deployment == "" || kept.Deployment == "" && c.Upgraded
-	if err == nil && ours && kept.Plan == c.Plan && c.Turn <= kept.Turn {
+	if kept != nil && kept.Plan == c.Plan {
 		s.last = &kept.Fence
 	}
 	return s
 }
 
-// stands takes in the fence that the folder has now, if any, and reports whether the gateway is fenced.
-func (s *seenFence) stands(now *Fence) bool {
-	if s.config.Node.Role() != node.RoleRelay {
-		return now != nil && !now.Lifted
-	}
-	if now != nil && (s.last == nil || *now != *s.last && (!now.Lifted || now.Number >= s.last.Number)) {
+// note takes in the fence that the folder has now, if any.
+func (s *seenFence) note(now *Fence) {
+	if now != nil && (s.last == nil || *now != *s.last && s.last.yieldsTo(now)) {
 		s.last = now
 		s.keep()
 	}
+}
+
+// stands is note, and reports whether the gateway is fenced.
+func (s *seenFence) stands(now *Fence) bool {
+	s.note(now)
 	stands := s.last != nil && !s.last.Lifted
 	older := stands && (now == nil || now.Lifted)
 	if older && !s.told {
-		s.log.Error("a change of plan has stopped this node's agents and was not abandoned, so they are ignored: finish it, or restart the node if it is finished", "kept", s.file())
+		s.log.Error("a change of plan has stopped this node's agents and was not abandoned, so they are ignored: finish it, or restart the node if it is finished", "kept", keptFenceFile(s.config))
 	}
 	s.told = older
 	return stands
@@ -71,7 +108,7 @@ func (s *seenFence) keep() {
 	if c.Data == "" {
 		return
 	}
-	if err := errors.Join(os.MkdirAll(c.Data, 0o700), files.ReplaceJSON(s.file(), keptFence{*s.last, c.Deployment, c.Plan}, files.Public)); err != nil {
+	if err := errors.Join(os.MkdirAll(c.Data, 0o700), files.ReplaceJSON(keptFenceFile(c), keptFence{*s.last, c.Deployment, c.Plan}, files.Public)); err != nil {
 		s.log.Error("the fence cannot be kept, so a restart would forget it", "error", err)
 	}
 }

@@ -94,7 +94,15 @@ func (n *Node) NewWork(log *slog.Logger) (Work, error) {
 		// Operators give it its status.
 		spec := *c.Site
 		spec.Remote = true
-		return Work{Machine: site.New(n.Now(), n.Setup, spec)}, nil
+		work := Work{Machine: site.New(n.Now(), n.Setup, spec)}
+		if spec.Site.Transfer {
+			note := n.noteFences(log)
+			work.Talk = func(ctx context.Context) {
+				go note(ctx) // a disk that hangs must not keep the node from stopping
+				<-ctx.Done()
+			}
+		}
+		return work, nil
 	}
 	return Work{}, errors.New("only an agent, a site, or a relay with a device can be run")
 }
