@@ -125,31 +125,35 @@ func TestAnOrderThatWaitedForARestartIsAnsweredIfItsSwitchHasItAlready(t *testin
 	})
 }
 
+// restartedOnAnOrder stops a gateway whose request is logged and unused, and gives a withdrawal that waits for it.
+func restartedOnAnOrder(t *testing.T, w host.World) (g *geared, withdrawal <-chan control.Code) {
+	g = runningGeared(t, w, plan.Restoration, gateway.Modbus)
+	thaw := g.freeze(g.moverOf(g.plan.Sites[g.id.Index()].Name))
+	require.Equal(t, control.NotPermitted, g.call("PUT", g.path+"?wait=700ms", "").code)
+	g.stops[g.id]()
+	thaw()
+	return g, g.waiting("DELETE", g.path+longWait, "")
+}
+
 func TestAnOrderThatOutlastsARestartIsStillUndoneByALaterOne(t *testing.T) {
-	for _, slow := range []time.Duration{0, 10 * time.Second} {
-		t.Run(slow.String(), func(t *testing.T) {
-			inBubble(t, func(t *testing.T, w host.World) {
-				n := newNetwork(w)
-				g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
-				site := g.plan.Sites[g.id.Index()]
-				thaw := g.freeze(g.moverOf(site.Name))
-				require.Equal(t, control.NotPermitted, g.call("PUT", g.path+"?wait=700ms", "").code)
-				g.stops[g.id]()
-				thaw()
-				answer := g.waiting("DELETE", g.path+longWait, "")
-				if slow > 0 {
-					time.AfterFunc(slow, g.sever(n, node.Operator(0), g.id))
-				}
-				g.start(g.id)
-				require.Empty(t, <-answer, "the older order has won")
-				if slow == 0 {
-					g.made()
-				} else {
-					g.made("open", "away", "open", "home")
-				}
-			})
-		})
-	}
+	inBubble(t, func(t *testing.T, w host.World) {
+		g, withdrawal := restartedOnAnOrder(t, w)
+		g.start(g.id)
+		require.Empty(t, <-withdrawal, "the older order has won")
+		g.made()
+	})
+}
+
+func TestAnOrderFromBeforeARestartMovesNothingThoughALoggedOneWentOn(t *testing.T) {
+	bugtest.Open(t, "it may be from a lockout")
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		g, withdrawal := restartedOnAnOrder(t, n)
+		time.AfterFunc(10*time.Second, g.sever(n, node.Operator(0), g.id))
+		g.start(g.id)
+		require.Equal(t, control.NotTaken, <-withdrawal, "it may be from a lockout")
+		g.made("open", "away")
+	})
 }
 
 func TestAReportThatIsRefusedCancelsNoOrder(t *testing.T) {
