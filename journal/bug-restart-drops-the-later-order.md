@@ -6,9 +6,13 @@
 
 **Cause.** That fix drops an operator's order from before the first reading, since a lockout may have come and gone. But an unused order in the log goes on, and it is older still.
 
-**Fix.** Where a logged order goes on, the restart voids no later one. An opposite order that is already waiting is written to the controller before any move.
-If it arrives only afterwards, the switchgear goes back to where it was found, which is all that such an order can ask.
+**Fix.** An order from before the restart counts if it only calls off a move that has not begun. One that is already waiting is written to the controller before the logged order goes on.
 
-**Options.** Taking any early order that moves nothing loses the race if the section opens before its next repeat. Halting the logged order would then leave load cut off.
+**A wrong first fix.** We let any order count once a logged one had gone on, reasoning that the operator's was the later. Another independent test showed that it need not be:
+the logged order can come from the controller, after a lockout. A transfer from before that lockout then closed the tie. So no order from before a restart ever makes a move.
 
-**Test.** `TestAnOrderThatOutlastsARestartIsStillUndoneByALaterOne`.
+**Left.** An order that reaches the gateway only after the logged one has begun to move gets `not_taken`, and must be given again. Halting instead would leave load cut off.
+An old order can call off a newer one of the controller's, if a restart has hidden the lockout between them. The switchgear then stays where it is.
+
+**Tests.** `TestAnOrderThatOutlastsARestartIsStillUndoneByALaterOne` and `TestAnOrderFromBeforeARestartMovesNothingThoughALoggedOneWentOn`.
+The second replaces a case of the first, which required the wrong fix.

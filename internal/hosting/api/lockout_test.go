@@ -145,7 +145,6 @@ func TestAnOrderThatOutlastsARestartIsStillUndoneByALaterOne(t *testing.T) {
 }
 
 func TestAnOrderFromBeforeARestartMovesNothingThoughALoggedOneWentOn(t *testing.T) {
-	bugtest.Open(t, "it may be from a lockout")
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)
 		g, withdrawal := restartedOnAnOrder(t, n)

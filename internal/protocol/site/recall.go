@@ -81,11 +81,11 @@ func (s *Site) recall(now node.Time) {
 	}
 }
 
-// resume goes on with a logged order. An operator's that undoes it is no older, so the restart voids neither, and one that waits goes first.
+// resume goes on with a logged order. An operator's that waits to undo it goes first, since that moves nothing.
 func (s *Site) resume(now node.Time, state node.SwitchState) {
 	g := s.gear
 	s.enter(now, node.Course{State: state})
-	if g.freeAt = 0; g.ordered && !g.dropped && g.wanted != g.Asks {
+	if g.ordered && !g.dropped && g.wanted != g.Asks {
 		g.order = device.SwitchCommand{Ask: true, To: g.Position}
 	}
 }

@@ -81,6 +81,8 @@ func (s *Site) pass(now node.Time, m *link.Message, tell *wire.Tell) {
 	halted, free := stopped(g.State, g.Position), g.freeAt
 	if halted {
 		free = max(free, g.watchedAt)
+	} else if to == g.Position && g.localAt == 0 {
+		free = 0 // it only calls a move off, and no lockout has been seen
 	}
 	waited := m.Stamp - cmp.Or(tell.Given, m.Stamp)
 	early := func(sent node.Time) bool { return free != 0 && sent-waited < max(free-4*g.usual, g.localAt)-freshFor }
