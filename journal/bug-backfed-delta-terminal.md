@@ -7,7 +7,7 @@
 **Cause.** Reach was proven for faults on live lines, and that terminal has none. With a line there the transfer was refused. An island's boundary and a ring's switch left the same gap.
 We first read it as one of the "faults on busbars" that a proof leaves out, but the bus is part of the feeder until the line opens.
 
-**Fix.** `bounds/terminals.go` adds the faults on each end of an opened line that a transformer keeps live, unless a line of its section ends there too. They are bounded as any others are, in an island by the battery's corners.
+**Fix.** `bounds/terminals.go` adds the faults on each end of an opened line that a transformer keeps live, unless a line of its section with all its phases ends there too. They are bounded as any others are, in an island by the battery's corners.
 
 | Option | Result |
 |---|---|

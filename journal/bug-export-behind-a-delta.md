@@ -13,6 +13,7 @@ The reactance to the sites and to the weakest bus raises both. Each site counts 
 
 A first version added the load between the relays in full, and two rural feeders with 5 MVA machines lost their plans. That load is at a right angle to the current or more, and now counts so.
 A third still lost its plan, though no true current came near the bound. A running machine takes much of the fault's lag, so where only one lies below the primary, that lag is now solved.
+An independent test of the fix then showed that it left out load below the primary that lags by more than the fault: 2,300 kvar beside 7 MW of solar gave 280 A against a pickup of 252 A. Such loads and reactors now add their share.
 
 **Checked** by sweeping the resistance in 4% steps on the plans of 534 small random grids. Five had a backup that led without the link, none has with it, and none lost its plan.
 A like sweep of the links themselves, on 348 grids, leaves six with a true current outside them, by 2 to 56%. We take those for the leading edge, where `turning` leaves part of the current to the primary's own pickup.
@@ -20,6 +21,6 @@ A like sweep of the links themselves, on 348 grids, leaves six with a true curre
 **A wrong guess.** A first attempt solved a range of resistances, asked for 282 A, and was taken out because the grid lost its plan. That grid does lose it: the backup truly sees 126 A while its primary sees 35 A,
 and is sure of only 102 A in a fault that it must clear. At 5 ohms it has a plan.
 
-**Cost.** On seed 7, 24 rows of the plain utility's table and 104 of the mixed one's change, and neither mean time does. The mixed one loses one restoration of 83.
+**Cost.** On seed 7, 24 rows of the plain utility's table and about 200 of the mixed one's change, and neither mean time does. The mixed one loses one restoration of 83.
 
 **Tests.** `testbed/trial/turned_test.go`.

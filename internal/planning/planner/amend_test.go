@@ -132,6 +132,8 @@ func TestNewNamesHideNoMoveOfARelay(t *testing.T) {
 		_, err = (&planner.Running{Grid: before, Plan: p}).ChangeoverTo(&planner.Running{Grid: &g, Plan: p})
 		require.NoError(t, err, "new names alone move nothing")
 		g.Relays[3].Line = 8
+		_, err = (&planner.Running{Grid: before, Plan: p}).ChangeoverTo(&planner.Running{Grid: &g, Plan: p})
+		require.ErrorContains(t, err, "it moves "+before.Relays[3].Name)
 		_, _, err = planner.Amend(planner.Running{Grid: before, Plan: p}, &g, planner.Options{})
 		require.ErrorContains(t, err, "it moves "+before.Relays[3].Name)
 	}

@@ -50,19 +50,19 @@ func (r *Running) ChangeoverTo(next *Running) (Route, error) {
 	if err := errors.Join(r.Plan.Fits(r.Grid), next.Plan.Fits(r.Grid)); err != nil {
 		return Route{}, fmt.Errorf("both plans must have the grid's relays, sites and agents: %w", err)
 	}
-	if err := checkPosts(allFeeders(r.Grid), allFeeders(next.Grid)); err != nil {
-		return Route{}, fmt.Errorf("the new plan's grid will not do: %w", err)
+	parts := r.Grid.Parts()
+	for _, after := range next.Grid.Parts() {
+		for _, before := range parts {
+			// Both plans fit one list of relays, so a part that shares no feeder with another shares no relay.
+			if !slices.ContainsFunc(before.Feeders, func(feeder int) bool { return slices.Contains(after.Feeders, feeder) }) {
+				continue
+			}
+			if err := checkPosts(before, after); err != nil {
+				return Route{}, fmt.Errorf("the new plan's grid will not do: %w", err)
+			}
+		}
 	}
-	return changeover(r.Grid.Parts(), r, next)
-}
-
-// allFeeders stands for every part of a grid, where only their feeders matter.
-func allFeeders(g *grid.Grid) *grid.Part {
-	all := &grid.Part{Grid: g}
-	for _, part := range g.Parts() {
-		all.Feeders = append(all.Feeders, part.Feeders...)
-	}
-	return all
+	return changeover(parts, r, next)
 }
 
 // changeover goes through some parts of the first grid, and numbers the route as its plan does.

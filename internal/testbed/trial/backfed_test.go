@@ -9,6 +9,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
 
 func refusalOf(t *testing.T, g *grid.Grid, name string) string {
@@ -44,4 +46,15 @@ func TestABankInWyeMayBeFedBackwards(t *testing.T) {
 	g.Islands[0].Boundary = g.Transfers[0].Open
 	g.Transformers[0].Windings[0].Legs, g.Transformers[0].Windings[0].CoilKV = grid.Wye(grid.Ground), 7.2
 	refusesNothing(t, planned(t, g, planner.Leases))
+}
+
+func TestALateralOfOnePhaseDoesNotStandForABanksTerminal(t *testing.T) {
+	g := small(t, "backfed-delta")
+	opened := g.Transfers[0].Open
+	g.Lines = append(g.Lines, grid.Line{Name: "lateral", From: g.Lines[opened].To, To: len(g.Buses), LengthKm: 0.1, Nodes: []grid.Node{grid.A}})
+	g.Buses = append(g.Buses, grid.Bus{Name: "end", KV: 12.47})
+	part := g.Parts()[0]
+	tree, err := part.Tree(0)
+	require.NoError(t, err)
+	require.Len(t, bounds.Terminals(part, tree, wiring.Trace(part, 0), opened), 1)
 }

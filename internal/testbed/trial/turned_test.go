@@ -12,14 +12,14 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// requireTrailsInFaintFaults sweeps the resistance of each type of fault at a bus of that grid, in full sun.
-func requireTrailsInFaintFaults(t *testing.T, g *grid.Grid, bus int) {
-	const backup, primary, sibling = 1, 2, 3
+// requireTrailsInFaintFaults sweeps the resistance of each type of fault at a bus, in full sun. The relay after the backup is its primary.
+func requireTrailsInFaintFaults(t *testing.T, g *grid.Grid, backup, bus int, tripped ...int) {
+	primary := backup + 1
 	relays := planned(t, g, planner.Leases).Zones[0].Relays
 	solver := fault.NewNetwork(g.Parts()[0]).NewSolver()
 	for _, load := range [...]float64{g.Limits.MinLoad, g.Limits.MaxLoad} {
 		solver.Set(fault.State{
-			Load: load, SourcePU: 1, Tripped: []int{sibling}, Sites: slices.Repeat([]fault.SiteState{{Connected: true, Output: 1}}, len(g.Sites)),
+			Load: load, SourcePU: g.Limits.MinSourcePU, Tripped: tripped, Sites: slices.Repeat([]fault.SiteState{{Connected: true, Output: 1}}, len(g.Sites)),
 		})
 		for _, kind := range fault.Types() {
 			for ohm := 10.0; ohm < 400; ohm *= 1.005 {
@@ -32,17 +32,22 @@ func requireTrailsInFaintFaults(t *testing.T, g *grid.Grid, bus int) {
 }
 
 func TestABackupSeesNoFaintFaultThatExportBehindADeltaHidesFromItsPrimary(t *testing.T) {
-	const pastTheBank = 7
+	const backup, sibling, pastTheBank = 1, 3, 7
 	g := small(t, "export-behind-a-delta")
 	_, err := planner.Plan(g, planner.Options{})
 	require.ErrorContains(t, err, "R1, group 1, does not see a fault as backup", "what it must see gives less than what it must not")
 	g.Limits.GroundFaultOhm = 5
-	requireTrailsInFaintFaults(t, g, pastTheBank)
+	requireTrailsInFaintFaults(t, g, backup, pastTheBank, sibling)
 }
 
 func TestABackupSeesNoFaintFaultBetweenPhasesThatExportHidesFromItsPrimary(t *testing.T) {
-	const pastThePrimary = 6
+	const backup, sibling, pastThePrimary = 1, 3, 6
 	g := small(t, "export-behind-a-delta")
 	g.Transformers[0].Windings[0].Legs, g.Transformers[0].Windings[0].CoilKV = grid.Wye(grid.Ground), 12.7
-	requireTrailsInFaintFaults(t, g, pastThePrimary)
+	requireTrailsInFaintFaults(t, g, backup, pastThePrimary, sibling)
+}
+
+func TestABackupSeesNoFaintFaultThatExportBesideALaggingLoadHidesFromItsPrimary(t *testing.T) {
+	const backup, end = 0, 3
+	requireTrailsInFaintFaults(t, small(t, "export-beside-kvar"), backup, end)
 }

@@ -110,7 +110,30 @@ func (t *topology) lagging(e *export, between *subtree) (excess, through *sum) {
 	if t.groundedBelow(e.primary) || t.shiftsBelow(e.primary) {
 		lag = bankLag
 	}
-	return bound(pairLag), besideLoad(bound(lag), between)
+	excess, through = bound(pairLag), besideLoad(bound(lag), between)
+	excess.base, through.base = t.laggardsA(e, pairLag+turn), t.laggardsA(e, lag+turn)
+	return excess, through
+}
+
+// laggardsA is what the reactors below a primary add at that edge, and the loads that lag by more than the fault does.
+// Loads count as they add up on each phase, and also one by one, since those that lag less may be cut off.
+func (t *topology) laggardsA(e *export, lag float64) float64 {
+	lag = min(lag, math.Pi/2)
+	adds := func(amps complex128) float64 {
+		return math.Sqrt2 * max(0, -imag(amps)*math.Cos(lag)-real(amps)*math.Sin(lag)) / (math.Sin(lag) + math.Cos(lag))
+	}
+	sub := &t.sections[e.primary]
+	var togetherA, apartA float64
+	for _, load := range sub.load {
+		togetherA = max(togetherA, adds(load))
+	}
+	for _, index := range t.Part.Loads {
+		if load := &t.g.Loads[index]; t.below(t.tree.OfBus(load.Bus), e.primary) {
+			perKVA := t.g.Limits.MaxLoad * t.g.Limits.MaxSourcePU * math.Sqrt(3) / t.kv(e.primary) / float64(len(load.Legs))
+			apartA += adds(scaled(complex(load.KW, -load.KVAr), perKVA))
+		}
+	}
+	return guard * t.rise(sub) * (max(togetherA, apartA) + adds(complex(0, -sub.reactorsA))) * t.kv(e.primary) / t.kv(e.backup)
 }
 
 // besideLoad leaves of a current at the edge what it adds to the load between two relays. That is at a right angle to it or more,

@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
 
@@ -20,7 +21,7 @@ func Terminals(part *grid.Part, tree *grid.Tree, w *wiring.Wiring, opened int) (
 		}
 		if !slices.ContainsFunc(tree.Sections[tree.OfBus(bus)].Lines, func(index int) bool {
 			line := &g.Lines[index]
-			return line.Unprotected == "" && (line.From == bus || line.To == bus)
+			return line.Unprotected == "" && (line.From == bus || line.To == bus) && len(study.TypesWith(w.Live(index))) == len(study.TypesWith(w.Feed(bus).Live))
 		}) {
 			ends = append(ends, end)
 		}
