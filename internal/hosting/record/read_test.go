@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -184,5 +185,33 @@ func TestALineThatIsDatedAheadHidesNoHoldWithoutDoubt(t *testing.T) {
 			return false
 		})
 		require.True(t, stay.Held || stay.HeldUnknown, wrong)
+	}
+}
+
+func TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt(t *testing.T) {
+	bugtest.Open(t, "the search has passed it")
+	var text []byte
+	line := func(at time.Duration, key string) {
+		text = fmt.Appendf(text, `{"at":"%s","%s":"%0250d"}`+"\n", noon.Add(at).Format(time.RFC3339Nano), key, 0)
+	}
+	const repeatedAt = 2000 * time.Second
+	path := filepath.Join(t.TempDir(), "day")
+	for at := time.Duration(0); at < 2*repeatedAt; at += time.Second {
+		if at == repeatedAt {
+			line(at, "header")
+			for range 1024 {
+				line(0, "confirmed")
+			}
+		}
+		if line(at, "certified"); at <= repeatedAt || at%(100*time.Second) != 0 {
+			continue
+		}
+		require.NoError(t, os.WriteFile(path, text, 0o600))
+		require.NoError(t, withFile(path, 0, func(f *dayFile) error {
+			wanted := noon.Add(repeatedAt - 20*time.Second)
+			found := f.around(wanted, wanted)
+			require.Equal(t, wanted, timeOf(f.bytes(found.from, longestLine)), "the search has passed it, in %d bytes", f.size)
+			return nil
+		}))
 	}
 }
