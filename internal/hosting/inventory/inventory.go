@@ -121,7 +121,10 @@ func (m *Machine) validate(earlier []Machine) error {
 		return name != "" && len(name) <= 200 && strings.Trim(name, nameLetters) == "" && name[0] != '.' && name[0] != '-'
 	}
 	isIP := func(text string) bool { _, err := netip.ParseAddr(text); return err == nil }
+	linkLocal := func(text string) bool { ip, _ := netip.ParseAddr(text); return ip.Is6() && ip.IsLinkLocalUnicast() }
 	switch {
+	case linkLocal(m.Host) || linkLocal(m.Listen):
+		return errors.New("a link-local IPv6 address needs an interface, which differs between machines; give a routed address")
 	case !plain(m.Host) && !isIP(m.Host):
 		return errors.New("host must be a host name or an IP address, with no port")
 	case !plain(m.Name):

@@ -95,6 +95,7 @@ func TestBadInventories(t *testing.T) {
 		"no [[machine]]":                "version = 1",
 		":8: machine.hots: unknown key": three + "hots = 'x'",
 		"with no port":                  three + "[[machine]]; host = 'm4:7000'",
+		"link-local":                    three + "[[machine]]; name = 'm4'; host = 'fe80::2%lo'",
 		"name may hold only":            three + "name = '../x'",
 		"has that name":                 three + machines(1),
 		"shares its host":               three + "[[machine]]; host = 'm0'; name = 'twin'",

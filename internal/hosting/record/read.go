@@ -9,15 +9,18 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sort"
 	"time"
 )
 
 const (
 	// wholeUpTo is the size up to which a file is simply read.
-	wholeUpTo = 64 << 10
-	// probeBytes is more than the state that follows a header, whose times are older.
+	wholeUpTo  = 64 << 10
 	probeBytes = 32 << 10
 	chunkBytes = 256 << 10
+	// longestState is far more than the state that follows a header, whose times are older.
+	longestState = 1 << 20
+	headerKey    = `"header":`
 	// longestLine is far more than a certificate takes.
 	longestLine = 16 << 10
 	// samples is at how many places a file's times are seen to rise, before they are relied on.
@@ -77,7 +80,7 @@ func (f *dayFile) latest(offset int64) (latest time.Time) {
 }
 
 // isHeader finds the one kind of line that is later than those after it, which have waited for the disk.
-func isHeader(line []byte) bool { return bytes.Contains(line, []byte(`"header":`)) }
+func isHeader(line []byte) bool { return bytes.Contains(line, []byte(headerKey)) }
 
 // timeOf reads a line's time without decoding the rest. A torn line has none.
 func timeOf(line []byte) (at time.Time) {
@@ -106,15 +109,20 @@ func (f *dayFile) searchable() bool {
 
 // reaching is the offset of the first probe that has a line at or after a time, or else of the last.
 func (f *dayFile) reaching(at time.Time) int64 {
-	low, high := int64(0), max(0, f.size/probeBytes-1)
-	for low < high {
-		if middle := (low + high) / 2; f.latest(middle * probeBytes).Before(at) {
-			low = middle + 1
-		} else {
-			high = middle
+	for last := max(0, f.size/probeBytes-1); ; {
+		offset := probeBytes * int64(sort.Search(int(last), func(i int) bool { return !f.latest(int64(i) * probeBytes).Before(at) }))
+		// A probe within a repeated state may have led past the lines before its header.
+		from := max(0, offset-longestState)
+		key := bytes.LastIndex(f.bytes(from, offset-from), []byte(headerKey))
+		if key < 0 {
+			return offset
 		}
+		header := f.line(from + int64(key)).from
+		if header < probeBytes || f.latest(header-probeBytes).Before(at) {
+			return offset
+		}
+		last = header / probeBytes
 	}
-	return low * probeBytes
 }
 
 // around has every line between two times, and the line or two after them.

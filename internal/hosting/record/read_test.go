@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -189,7 +188,6 @@ func TestALineThatIsDatedAheadHidesNoHoldWithoutDoubt(t *testing.T) {
 }
 
 func TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt(t *testing.T) {
-	bugtest.Open(t, "the search has passed it")
 	var text []byte
 	line := func(at time.Duration, key string) {
 		text = fmt.Appendf(text, `{"at":"%s","%s":"%0250d"}`+"\n", noon.Add(at).Format(time.RFC3339Nano), key, 0)
