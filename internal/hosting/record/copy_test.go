@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -300,4 +302,42 @@ func TestANewAgentIsBehindUntilItHasWhatNoOriginalHas(t *testing.T) {
 	}
 	z.run(time.Minute)
 	require.Nil(t, z.watch, "its alert lasts")
+}
+
+func TestACopyThatIsSetAsideOnceListedIsFetchedOnce(t *testing.T) {
+	bugtest.Open(t, "it asks without end")
+	const today = "2030-05-01.jsonl"
+	l, follower, third := elect(t, 0, 0), elect(t, 0, 0), node.Agent(4, 2)
+	path := filepath.Join(l.settings.copiesOf(third), today)
+	old, fresh := []byte(strings.Repeat("old\n", 500)), []byte(strings.Repeat("new\n", 2000))
+	require.NoError(t, appendTo(path, old))
+	server, copier := copierOf(l, leading), copierOf(follower, following)
+	replace := sync.OnceFunc(func() {
+		require.NoError(t, os.Rename(path, setAside(path, 1)))
+		require.NoError(t, appendTo(path, fresh))
+	})
+	for round, asked := 0, 0; round < 2; round++ { // the first shows that the peer has copies
+		now := noon.Add(time.Duration(round) * time.Millisecond)
+		questions, err := copier.Step(now)
+		for require.NoError(t, err); len(questions) > 0; questions, asked = questions[1:], asked+1 {
+			require.Less(t, asked, 100, "it asks without end")
+			replies, err := server.Hear(now, following, questions[0].Text)
+			require.NoError(t, err)
+			for _, reply := range replies {
+				if strings.Contains(string(reply.Text), `"Held"`) {
+					replace()
+				}
+				next, err := copier.Hear(now, leading, reply.Text)
+				require.NoError(t, err)
+				questions = append(questions, next...)
+			}
+		}
+	}
+	var copies [][]byte
+	for _, version := range versions(filepath.Join(follower.settings.copiesOf(third), today)) {
+		text, err := os.ReadFile(version)
+		require.NoError(t, err)
+		copies = append(copies, text)
+	}
+	require.ElementsMatch(t, [][]byte{old, fresh}, copies)
 }
