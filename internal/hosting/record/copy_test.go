@@ -15,7 +15,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -305,7 +304,6 @@ func TestANewAgentIsBehindUntilItHasWhatNoOriginalHas(t *testing.T) {
 }
 
 func TestACopyThatIsSetAsideOnceListedIsFetchedOnce(t *testing.T) {
-	bugtest.Open(t, "it asks without end")
 	const today = "2030-05-01.jsonl"
 	l, follower, third := elect(t, 0, 0), elect(t, 0, 0), node.Agent(4, 2)
 	path := filepath.Join(l.settings.copiesOf(third), today)
