@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
@@ -65,4 +66,13 @@ func TestRegressions(t *testing.T) {
 			require.NoError(t, r.Broken())
 		})
 	}
+}
+
+func TestTwoSitesThatGoSlowTogetherSwingNoRelay(t *testing.T) {
+	bugtest.Open(t, "for nothing but a slow link")
+	text, err := os.ReadFile("testdata/open/two-sites-go-slow-together.toml")
+	require.NoError(t, err)
+	r, err := new(Search).Try(t.Context(), string(text))
+	require.NoError(t, err)
+	require.NoError(t, r.Broken())
 }
