@@ -6,16 +6,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
 // requireTrailsInFaintFaults sweeps the resistance of each type of fault at a bus, in full sun. The relay after the backup is its primary.
 func requireTrailsInFaintFaults(t *testing.T, g *grid.Grid, backup, bus int, tripped ...int) {
+	requireTheseTrail(t, g, planned(t, g, planner.Leases).Zones[0].Relays, backup, bus, tripped...)
+}
+
+func requireTheseTrail(t *testing.T, g *grid.Grid, relays []plan.Relay, backup, bus int, tripped ...int) {
 	primary := backup + 1
-	relays := planned(t, g, planner.Leases).Zones[0].Relays
 	solver := fault.NewNetwork(g.Parts()[0]).NewSolver()
 	for _, load := range [...]float64{g.Limits.MinLoad, g.Limits.MaxLoad} {
 		solver.Set(fault.State{
@@ -50,4 +55,13 @@ func TestABackupSeesNoFaintFaultBetweenPhasesThatExportHidesFromItsPrimary(t *te
 func TestABackupSeesNoFaintFaultThatExportBesideALaggingLoadHidesFromItsPrimary(t *testing.T) {
 	const backup, end = 0, 3
 	requireTrailsInFaintFaults(t, small(t, "export-beside-kvar"), backup, end)
+}
+
+func TestABackupSeesNoFaintFaultThatExportHidesBesideALoadBetweenTwoPhases(t *testing.T) {
+	bugtest.Open(t, "the backup leads")
+	const backup, end = 0, 2
+	g := small(t, "export-beside-a-pair-load")
+	relays := planned(t, g, planner.Leases).Zones[0].Relays
+	g.Loads = g.Loads[:2] // the switch before the last has opened
+	requireTheseTrail(t, g, relays, backup, end)
 }
