@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -58,7 +57,6 @@ func TestABackupSeesNoFaintFaultThatExportBesideALaggingLoadHidesFromItsPrimary(
 }
 
 func TestABackupSeesNoFaintFaultThatExportHidesBesideALoadBetweenTwoPhases(t *testing.T) {
-	bugtest.Open(t, "the backup leads")
 	const backup, end = 0, 2
 	g := small(t, "export-beside-a-pair-load")
 	relays := planned(t, g, planner.Leases).Zones[0].Relays

@@ -130,7 +130,12 @@ func (t *topology) laggardsA(e *export, lag float64) float64 {
 	for _, index := range t.Part.Loads {
 		if load := &t.g.Loads[index]; t.below(t.tree.OfBus(load.Bus), e.primary) {
 			perKVA := t.g.Limits.MaxLoad * t.g.Limits.MaxSourcePU * math.Sqrt(3) / t.kv(e.primary) / float64(len(load.Legs))
-			apartA += adds(scaled(complex(load.KW, -load.KVAr), perKVA))
+			amps := scaled(complex(load.KW, -load.KVAr), perKVA)
+			most := adds(amps)
+			if len(load.Legs) < 3 && slices.ContainsFunc(load.Legs, grid.Leg.BetweenPhases) { // one of each leg's phases lags by pairLag more
+				most = max(most, adds(amps*cmplx.Rect(float64(len(load.Legs))/math.Sqrt(3), -pairLag)))
+			}
+			apartA += most
 		}
 	}
 	return guard * t.rise(sub) * (max(togetherA, apartA) + adds(complex(0, -sub.reactorsA))) * t.kv(e.primary) / t.kv(e.backup)
