@@ -14,3 +14,6 @@ A generator's load is the most of all its cases.
 **Left.** Lines, transformers and generators are in the grid or not as the script ends, since a grid has one topology. The expected figures were worked out by hand, without the OpenDSS engine.
 
 **Test.** `TestWhatAnEarlierSolutionDrewIsKeptHoweverItEnds`.
+
+**A slip in the fix,** which the next test found: it refused a script that had one conductor open in an earlier solution only. Such an element now counts as connected there.
+A generator that ends switched off, or with a smaller rating, still loses its earlier load.

@@ -256,6 +256,8 @@ func TestASuppliedStrengthKeepsAWeakerOutageCase(t *testing.T) {
 func TestWhatAnEarlierSolutionDrewIsKeptHoweverItEnds(t *testing.T) {
 	for script, want := range map[string]complex128{
 		"new load.b bus1=f kw=400 kvar=0;solve;open load.b 1;solve":                                     400,
+		"new load.b bus1=f kw=400 kvar=0;open load.b 1 1;solve;close load.b 1 1;solve":                  400,
+		"new pvsystem.p bus1=f kva=100;open pvsystem.p 1 1;solve;close pvsystem.p 1 1":                  0,
 		"new load.b bus1=f kw=400 kvar=0;open load.b 1;solve":                                           0,
 		"new load.b bus1=f kw=400 kvar=0;new swtcontrol.s switchedobj=load.b;solve;~ action=open;solve": 400,
 		"new indmach012.m bus1=f kw=400 kva=500 pf=1;solve;open indmach012.m 1;solve":                   400,

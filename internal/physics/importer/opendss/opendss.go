@@ -135,11 +135,9 @@ func (b *builder) noteDefault(o *script.Object, names ...string) {
 	}
 }
 
-func isOpen(o *script.Object, phases int) bool { return o.Open(1, phases) || o.Open(2, phases) }
-
 // isCutOff passes over an element through which no current can flow, since one of its terminals is open.
 func (b *builder) isCutOff(o *script.Object, phases int) bool {
-	open := isOpen(o, phases) && !b.wasDrawn(o)
+	open := (o.Open(1, phases) || o.Open(2, phases)) && !b.wasDrawn(o)
 	if open {
 		b.pass(o, "left out because a terminal is open")
 	}

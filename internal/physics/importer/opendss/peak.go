@@ -90,7 +90,11 @@ func (b *builder) casesOf(o *script.Object) []int {
 
 func drawsIn(o *script.Object, solves int) bool {
 	seen := o.In(solves)
-	return seen != nil && seen.Enabled() && !isOpen(seen, seen.Int("phases", 3, 3))
+	if seen == nil || !seen.Enabled() {
+		return false
+	}
+	phases := seen.Int("phases", 3, 3)
+	return !seen.WhollyOpen(1, phases) && !seen.WhollyOpen(2, phases)
 }
 
 // wasDrawn says whether an element is a load or a motor that is connected in any case.

@@ -24,7 +24,13 @@ func (o *Object) Open(terminal, phases int) bool {
 	if open != 0 && open&all != all && open != allConductors&^all && open != 7&^all {
 		o.script.failf(o.terminals.at, "%s: opening or closing one conductor of several is not supported", o)
 	}
-	return open&all == all
+	return o.WhollyOpen(terminal, phases)
+}
+
+// WhollyOpen reports whether every phase of a terminal is open.
+func (o *Object) WhollyOpen(terminal, phases int) bool {
+	all := conductors(1)<<phases - 1
+	return o.terminals.open[terminal-1]&all == all
 }
 
 // operate runs Open or Close.
