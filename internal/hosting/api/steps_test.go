@@ -270,21 +270,47 @@ func TestAnAPIThatHasRestartedVouchesForNoStoppedZone(t *testing.T) {
 	})
 }
 
-func TestAWithdrawnTransferTakesUpAMendedInventory(t *testing.T) {
-	inBubble(t, func(t *testing.T, w host.World) {
-		a := amending(t, w, withModes)
-		g, _ := withModes()
-		tie := a.switchOf(plan.Restoration)
-		index := slices.IndexFunc(a.plan.Sites, func(s plan.Site) bool { return s.Name == tie })
+// withdrawing returns how to begin a rollout that withdraws a tie, and how to list switchgear for that.
+func withdrawing(t *testing.T, w host.World) (a *amender, id node.ID, begin, fit func()) {
+	a = amending(t, w, withModes)
+	g, _ := withModes()
+	tie := a.switchOf(plan.Restoration)
+	index := slices.IndexFunc(a.plan.Sites, func(s plan.Site) bool { return s.Name == tie })
+	begin = func() {
 		a.beginByHand(g, func(p *plan.Plan) { changeSite(t, p, index, func(s *plan.Site) { s.Refused = "no settings cover it" }) })
-		a.next(0, "--wait", "30s")
+	}
+	return a, node.Site(index), begin, func() {
 		gear := emulate.SwitchProfile(gateway.DNP3)
 		gear.SwitchMS = 200
 		a.inv.Profiles["gear"] = gear
 		a.inv.Devices = append(a.inv.Devices, inventory.Device{Node: tie, Profile: "gear", Address: "127.0.0.9:9"})
+	}
+}
+
+func (a *amender) restartedAtChangeSites() []node.ID {
+	steps := a.open().Rollout.Steps
+	return steps[slices.IndexFunc(steps, func(s deploy.Step) bool { return s.Action == deploy.ChangeSites })].Nodes
+}
+
+func TestAWithdrawnTransferTakesUpAMendedInventory(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a, id, begin, fit := withdrawing(t, w)
+		begin()
+		a.next(0, "--wait", "30s")
+		fit()
 		mended, err := a.open().Mend(a.inv)
 		require.NoError(t, err)
-		require.Contains(t, mended, node.Site(index))
+		require.Contains(t, mended, id)
+		require.Contains(t, a.restartedAtChangeSites(), id)
+	})
+}
+
+func TestAWithdrawnTransferThatGetsSwitchgearIsRestartedPastItsFence(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a, id, begin, fit := withdrawing(t, w)
+		fit()
+		begin()
+		require.Contains(t, a.restartedAtChangeSites(), id)
 	})
 }
 

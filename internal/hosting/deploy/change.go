@@ -53,6 +53,7 @@ func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, err
 	r := &Rollout{Plan: c.To.Plan.Digest, Steps: Steps(c.From.Plan, c.To.Plan, c.Route, n.Roster), Numbering: l.Numbering, Zones: c.Route.Zones}
 	r.watch(n.Roster.Number(c.From.Plan), n.Roster.Number(c.To.Plan))
 	r.keepInSight(configs)
+	r.restartNewGear(l.machines)
 	for _, place := range c.Route.Borne {
 		if place >= len(c.From.Plan.Sites) {
 			continue // a plan from before there were islands
@@ -144,6 +145,17 @@ func (r *Rollout) watch(from, to *plan.Plan) {
 		}
 		if !slices.Equal(was.Zones, is.Zones) {
 			r.Moving = append(r.Moving, node.Site(i))
+		}
+	}
+}
+
+// restartNewGear has change-sites restart each withdrawn transfer that the new plan gives switchgear, which obeys its fence until then.
+func (r *Rollout) restartNewGear(machines map[string][]*service.Config) {
+	r.Steps = slices.Clone(r.Steps)
+	first, restart := r.Steps[0], &r.Steps[len(r.Steps)-2]
+	for _, c := range slices.Concat(slices.Collect(maps.Values(machines))...) {
+		if first.Action == Withdraw && c.Device != nil && slices.Contains(first.Nodes, c.Node) && !slices.Contains(restart.Nodes, c.Node) {
+			restart.Nodes = slices.Sorted(slices.Values(append(slices.Clip(restart.Nodes), c.Node)))
 		}
 	}
 }

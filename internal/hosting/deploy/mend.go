@@ -47,6 +47,7 @@ func (d *Deployment) Mend(inv *inventory.Inventory) (restart []node.ID, err erro
 	if maps.EqualFunc(l.machines, staged, func(a, b []*service.Config) bool { return slices.EqualFunc(a, b, sameConfig) }) {
 		return nil, ErrNothingToMend
 	}
+	r.restartNewGear(l.machines)
 	var outdated []node.ID
 	for _, own := range l.machines {
 		for _, c := range own {
