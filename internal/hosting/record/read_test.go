@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -211,5 +212,41 @@ func TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt(t *testing.T) {
 			require.Equal(t, wanted, timeOf(f.bytes(found.from, longestLine)), "the search has passed it, in %d bytes", f.size)
 			return nil
 		}))
+	}
+}
+
+func TestWhatADiskHasDroppedIsNotTakenForNoChange(t *testing.T) {
+	bugtest.Open(t, "it is from before the loss")
+	const lostAt, askedAt = 20 * time.Minute, 25 * time.Minute
+	for _, ordersGoOn := range []bool{false, true} {
+		l := elect(t, 1, 0)
+		certify := func(at time.Duration, group plan.Group) {
+			c := node.Certificate{Epoch: uint64(1 + at/time.Second), Term: 1, Groups: []plan.Group{group, plan.Group(1 + at/time.Second%2)}}
+			l.Observe(noon.Add(at), node.Certified{Certificate: c, ZoneHeld: at >= lostAt})
+		}
+		for at, group := time.Duration(0), plan.Group(1); at < 30*time.Minute; at += time.Second {
+			if at == lostAt {
+				group = 4
+			}
+			if at <= lostAt || ordersGoOn {
+				certify(at, group)
+			}
+			if at == 0 || at == lostAt {
+				l.confirm(at, 0, uint64(1+at/time.Second), group)
+			}
+			for i := 0; at == lostAt && i < mostPending; i++ {
+				l.confirm(at, 1, uint64(1+at/time.Second), 2)
+			}
+			if l.Led(0); at < lostAt || at > askedAt+time.Minute {
+				l.flush(at)
+				continue
+			}
+			l.failing, l.done = true, make(chan error)
+			l.Flush(noon.Add(at), []node.Time{0, 0})
+			l.finish(os.ErrPermission)
+		}
+		stay, err := Query([]string{l.settings.Dir}, relay, noon.Add(askedAt))
+		require.NoError(t, err)
+		require.Equal(t, []any{plan.Group(4), "", true}, []any{stay.Group, stay.Doubt, stay.Held}, "it is from before the loss")
 	}
 }
