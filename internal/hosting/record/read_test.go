@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -216,13 +215,15 @@ func TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt(t *testing.T) {
 }
 
 func TestWhatADiskHasDroppedIsNotTakenForNoChange(t *testing.T) {
-	bugtest.Open(t, "it is from before the loss")
 	const lostAt, askedAt = 20 * time.Minute, 25 * time.Minute
 	for _, ordersGoOn := range []bool{false, true} {
 		l := elect(t, 1, 0)
 		certify := func(at time.Duration, group plan.Group) {
-			c := node.Certificate{Epoch: uint64(1 + at/time.Second), Term: 1, Groups: []plan.Group{group, plan.Group(1 + at/time.Second%2)}}
+			c := node.Certificate{Epoch: uint64(1 + at/time.Second), Term: 1, Groups: []plan.Group{plan.Group(1 + at/time.Second%2), group}}
 			l.Observe(noon.Add(at), node.Certified{Certificate: c, ZoneHeld: at >= lostAt})
+		}
+		stayed := func(at time.Duration, r int, group plan.Group) {
+			l.Observe(noon.Add(at), node.Stayed{Relay: r, Group: group, Epoch: uint64(1 + at/time.Second), Left: node.Never})
 		}
 		for at, group := time.Duration(0), plan.Group(1); at < 30*time.Minute; at += time.Second {
 			if at == lostAt {
@@ -232,13 +233,13 @@ func TestWhatADiskHasDroppedIsNotTakenForNoChange(t *testing.T) {
 				certify(at, group)
 			}
 			if at == 0 || at == lostAt {
-				l.confirm(at, 0, uint64(1+at/time.Second), group)
+				stayed(at, 1, group)
 			}
 			for i := 0; at == lostAt && i < mostPending; i++ {
-				l.confirm(at, 1, uint64(1+at/time.Second), 2)
+				stayed(at, 0, 2)
 			}
 			if l.Led(0); at < lostAt || at > askedAt+time.Minute {
-				l.flush(at)
+				l.flush(at, 0, 0)
 				continue
 			}
 			l.failing, l.done = true, make(chan error)

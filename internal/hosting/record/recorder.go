@@ -83,11 +83,8 @@ func (r *Recorder) Flush(now time.Time, heard []node.Time) bool {
 		r.waited++
 	}
 	if len(j.pending) > mostPending {
-		since := j.pending[0].At
-		if earlier := j.pending[0].LostSince; earlier != nil {
-			since = *earlier
-		}
-		j.pending, r.file = []entry{{At: now, Term: j.term, Stretch: j.stretch, LostSince: &since}}, ""
+		j.drop(now)
+		r.file = ""
 	}
 	if r.done == nil && len(j.pending) > 0 {
 		r.start(now)

@@ -28,16 +28,36 @@ func (j *journal) date(d Dating) {
 	if j.term == 0 || d.Unsure == was.Unsure && jump.Abs() <= Tolerance+node.AtMost(passed)-passed {
 		return
 	}
-	j.stretch++
-	// An epoch that was left out has its time from the last stretch.
-	j.recent = slices.Delete(j.recent, 0, max(0, len(j.recent)-1))
-	for _, last := range j.recent {
-		last.at = d.At
-		j.assignment = new(j.keep(last, true))
-	}
+	j.beginStretch(d.At)
 	for _, e := range j.words() {
 		word := *e.Confirmed
 		word.Since, word.From, word.Until = word.Since.Add(jump), d.At.Add(d.Slack), word.Until.Add(jump)
 		j.relays[word.Relay] = j.add(entry{At: d.At, Confirmed: &word})
+	}
+}
+
+// drop gives up all that has gathered. Nothing from before that may reach past it, so a stretch begins.
+func (j *journal) drop(now time.Time) {
+	since := j.pending[0].At
+	if earlier := j.pending[0].LostSince; earlier != nil {
+		since = *earlier
+	}
+	if j.pending = []entry{{At: now, Term: j.term, Stretch: j.stretch, LostSince: &since}}; j.term == 0 {
+		return
+	}
+	j.beginStretch(now)
+	for _, e := range j.words() {
+		j.relays[e.Confirmed.Relay] = j.add(entry{At: now, Confirmed: e.Confirmed})
+	}
+}
+
+// beginStretch repeats the epoch in force. The relays' words must follow.
+func (j *journal) beginStretch(now time.Time) {
+	j.stretch++
+	// An epoch that was left out has its time from the last stretch.
+	j.recent = slices.Delete(j.recent, 0, max(0, len(j.recent)-1))
+	for _, last := range j.recent {
+		last.at = now
+		j.assignment = new(j.keep(last, true))
 	}
 }
