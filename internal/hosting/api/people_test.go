@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -171,5 +172,18 @@ func TestAHoldSaysWhatBecameOfItsFeedersSwitch(t *testing.T) {
 		c.stops[node.Site(slices.IndexFunc(c.plan.Sites, func(s plan.Site) bool { return s.Name == tie }))]()
 		c.stops[c.leader()]()
 		require.Equal(t, []string{tie}, decoded[control.Holding](c, "PUT", c.zone+"/hold?wait=3s", "").Unconfirmed)
+	})
+}
+
+func TestAnOrderDoesNotFinishPastASilentRelayThatAPersonHasMoved(t *testing.T) {
+	bugtest.Open(t, "it is on another mode's group")
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		id, _ := c.firstMover()
+		c.must("PUT", c.zone+"/mode"+longWait, normal)
+		c.stops[id]()
+		time.Sleep(10 * time.Second)
+		c.setAtPanel(id, c.inMode(plan.FastTrip)[id.Index()])
+		require.NotEmpty(t, c.call("PUT", c.zone+"/mode", normal).code, "it is on another mode's group")
 	})
 }

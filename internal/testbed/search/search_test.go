@@ -70,7 +70,16 @@ func TestRegressions(t *testing.T) {
 
 func TestTwoSitesThatGoSlowTogetherSwingNoRelay(t *testing.T) {
 	bugtest.Open(t, "for nothing but a slow link")
-	text, err := os.ReadFile("testdata/open/two-sites-go-slow-together.toml")
+	requireOpenCaseHolds(t, "two-sites-go-slow-together")
+}
+
+func TestASoundRelayKeepsItsPassThoughAHiddenPickupEndsAtItsNodesWrite(t *testing.T) {
+	bugtest.Open(t, "has not been on the right one")
+	requireOpenCaseHolds(t, "hidden-pickup-outlasts-its-failure")
+}
+
+func requireOpenCaseHolds(t *testing.T, name string) {
+	text, err := os.ReadFile(filepath.Join("testdata", "open", name+".toml"))
 	require.NoError(t, err)
 	r, err := new(Search).Try(t.Context(), string(text))
 	require.NoError(t, err)
