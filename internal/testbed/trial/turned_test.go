@@ -1,6 +1,7 @@
 package trial_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -62,4 +63,44 @@ func TestABackupSeesNoFaintFaultThatExportHidesBesideALoadBetweenTwoPhases(t *te
 	relays := planned(t, g, planner.Leases).Zones[0].Relays
 	g.Loads = g.Loads[:2] // the switch before the last has opened
 	requireTheseTrail(t, g, relays, backup, end)
+}
+
+// behindServices puts the test grid's load between two phases behind fifty service transformers.
+func behindServices(t *testing.T, primary grid.Winding, secondaries [][]grid.Leg, load []grid.Leg) *grid.Grid {
+	g := small(t, "export-beside-a-pair-load")
+	pair, last := g.Loads[1], g.Loads[2]
+	g.Loads, primary.Bus, primary.RPercent = g.Loads[:1], pair.Bus, 0.5
+	for i := range 50 {
+		name, bus := fmt.Sprint("house", i), len(g.Buses)
+		unit := grid.Transformer{Name: name, KVA: 15, XPercent: []float64{2, 2, 2}[:2*len(secondaries)-1], Windings: []grid.Winding{primary}}
+		for _, legs := range secondaries {
+			unit.Windings = append(unit.Windings, grid.Winding{Bus: bus, Legs: legs, CoilKV: 0.24 / float64(len(secondaries)), RPercent: 0.5})
+		}
+		g.Buses, g.Transformers = append(g.Buses, grid.Bus{Name: name, KV: 0.4157 / float64(len(secondaries))}), append(g.Transformers, unit)
+		g.Loads = append(g.Loads, grid.Load{Name: name, Bus: bus, Legs: load, KW: pair.KW / 50, KVAr: pair.KVAr / 50, LegKV: 0.24 / float64(len(load))})
+	}
+	g.Loads = append(g.Loads, last)
+	return g
+}
+
+func TestALoadLagsBesideExportAsItsServiceTransformerIsConnected(t *testing.T) {
+	const backup, end = 0, 2
+	single := []grid.Leg{{grid.A, grid.Ground}}
+	t.Run("between two phases", func(t *testing.T) {
+		g := behindServices(t, grid.Winding{Legs: []grid.Leg{{grid.C, grid.A}}, CoilKV: 12.47}, [][]grid.Leg{single}, single)
+		relays := planned(t, g, planner.Leases).Zones[0].Relays
+		g.Loads = g.Loads[:len(g.Loads)-1]
+		requireTheseTrail(t, g, relays, backup, end)
+	})
+	t.Run("on one, with a centre tap", func(t *testing.T) {
+		pickup := func(load ...grid.Leg) float64 {
+			g := behindServices(t, grid.Winding{Legs: single, CoilKV: 7.2}, [][]grid.Leg{single, {{grid.Ground, grid.B}}}, load)
+			for i := range g.Transformers { // spread over the phases
+				g.Transformers[i].Windings[0].Legs = []grid.Leg{{grid.A + grid.Node(i%3), grid.Ground}}
+			}
+			relay := planned(t, g, planner.Leases).Zones[0].Relays[backup]
+			return relay.Settings(relay.Default()).Phase.PickupA
+		}
+		require.InDelta(t, pickup(grid.Leg{grid.A, grid.Ground}, grid.Leg{grid.B, grid.Ground}), pickup(grid.Leg{grid.A, grid.B}), 1e-9)
+	})
 }

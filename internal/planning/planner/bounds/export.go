@@ -132,13 +132,28 @@ func (t *topology) laggardsA(e *export, lag float64) float64 {
 			perKVA := t.g.Limits.MaxLoad * t.g.Limits.MaxSourcePU * math.Sqrt(3) / t.kv(e.primary) / float64(len(load.Legs))
 			amps := scaled(complex(load.KW, -load.KVAr), perKVA)
 			most := adds(amps)
-			if len(load.Legs) < 3 && slices.ContainsFunc(load.Legs, grid.Leg.BetweenPhases) { // one of each leg's phases lags by pairLag more
+			if legs := t.legsOnFeeder(load); len(legs) < 3 && slices.ContainsFunc(legs, grid.Leg.BetweenPhases) { // one of each leg's phases lags by pairLag more
 				most = max(most, adds(amps*cmplx.Rect(float64(len(load.Legs))/math.Sqrt(3), -pairLag)))
 			}
 			apartA += most
 		}
 	}
 	return guard * t.rise(sub) * (max(togetherA, apartA) + adds(complex(0, -sub.reactorsA))) * t.kv(e.primary) / t.kv(e.backup)
+}
+
+// legsOnFeeder are those by which a load draws from the feeder: its service transformer's, unless that has all three phases.
+func (t *topology) legsOnFeeder(load *grid.Load) []grid.Leg {
+	legs := load.Legs
+	for bus := load.Bus; t.secondary[bus]; bus = t.wiring.Feed(bus).Parent {
+		if feed := t.wiring.Feed(bus); feed.Transformer != grid.None {
+			for _, w := range t.g.Transformers[feed.Transformer].Windings {
+				if w.Bus == feed.Parent && len(w.Legs) < 3 {
+					legs = w.Legs
+				}
+			}
+		}
+	}
+	return legs
 }
 
 // besideLoad leaves of a current at the edge what it adds to the load between two relays. That is at a right angle to it or more,
