@@ -95,6 +95,8 @@ func TestALoadLagsBesideExportAsItsServiceTransformerIsConnected(t *testing.T) {
 	t.Run("on one, with a centre tap", func(t *testing.T) {
 		pickup := func(load ...grid.Leg) float64 {
 			g := behindServices(t, grid.Winding{Legs: single, CoilKV: 7.2}, [][]grid.Leg{single, {{grid.Ground, grid.B}}}, load)
+			g.Loads = g.Loads[:len(g.Loads)-1] // the last is between two phases
+			g.Sites[0].KVA = 9000
 			for i := range g.Transformers { // spread over the phases
 				g.Transformers[i].Windings[0].Legs = []grid.Leg{{grid.A + grid.Node(i%3), grid.Ground}}
 			}
