@@ -1,6 +1,6 @@
 # Two sites that go slow together swing a relay seven times
 
-**Found by** the search, in seed 9514510. It is older than the last fixes, and is open.
+**Found by** the search, in seed 9514510. It is older than the last fixes, and is open. Seeds 9555790 and 9600790 fail in the same words, with several slow sites, and were not traced.
 
 **How it showed.** Both sites' links slowed to 2.8 s each way. One relay switched seven times in 3 s, where the checker allows six, and then stayed until the links mended. No margin was lost.
 
