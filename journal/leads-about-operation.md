@@ -21,3 +21,6 @@ These were not tried: a restore of the keys alone may leave removed nodes' revoc
 
 One run of the audit failed `events true`. A gateway that had just restarted lost its relay for 2.4 s, and dated a fallback 0.73 s early, with `doubt`.
 It cannot know its last life's pulse, and said so, but the check allows 0.5 s even then. We left the check as it is.
+
+One whole audit (seed 1319232407, at 3473b4f) exited 1 on a machine with twice as many runnable threads as cores. The head relay with the shortest timeout, 320 ms, lost its lease three times, which fails `others run on`.
+The audit itself was starved for 61 to 92 ms within 6 s of each. A wait for a core can end a lease, which is a known issue. No other check failed.
