@@ -45,7 +45,7 @@ var peer = node.Site(1)
 // pair returns a node that can send to another, which runs machine.
 func pair(t *testing.T, loop *Loop, ip string, machine node.Machine, failures Failures) (from, to *Node) {
 	anyPort := netip.AddrPortFrom(netip.MustParseAddr(ip), 0)
-	to, err := loop.Listen(anyPort, nil, failures)
+	to, err := loop.Listen(peer, anyPort, failures)
 	if errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.EAFNOSUPPORT) {
 		t.Skip("this machine has no", ip)
 	}
@@ -53,14 +53,15 @@ func pair(t *testing.T, loop *Loop, ip string, machine node.Machine, failures Fa
 	t.Cleanup(to.Close)
 	require.NoError(t, to.Start(machine))
 	var port int
-	switch name, _ := unix.Getsockname(int(to.socket)); name := name.(type) {
+	switch name, _ := unix.Getsockname(int(to.port.socket)); name := name.(type) {
 	case *unix.SockaddrInet4:
 		port = name.Port
 	case *unix.SockaddrInet6:
 		port = name.Port
 	}
-	from, err = loop.Listen(anyPort, map[node.ID]netip.AddrPort{peer: netip.AddrPortFrom(anyPort.Addr(), uint16(port))}, nil)
+	from, err = loop.Listen(node.Agent(0, 0), anyPort, nil)
 	require.NoError(t, err)
+	require.NoError(t, from.SetPeer(peer, netip.AddrPortFrom(anyPort.Addr(), uint16(port))))
 	t.Cleanup(from.Close)
 	return from, to
 }
@@ -115,11 +116,11 @@ func TestSuspendedNodeTakesItsInputsOnResume(t *testing.T) {
 	from, to := pair(t, loop, hosttest.Subnet(t)+"1", machine, nil)
 	to.Suspend()
 	from.Send(peer, []byte("queued"))
-	to.Deliver([]byte("delayed"))
+	to.Deliver(to.Now(), []byte("delayed"))
 	loop.At(Now()+5*time.Millisecond, func() {
 		require.Equal(t, 1, machine.steps)
 		require.Empty(t, machine.received)
-		require.NoError(t, to.Resume())
+		to.Resume()
 	})
 	machine.onStep = func() {
 		if len(machine.received) == 2 {

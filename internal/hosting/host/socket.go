@@ -46,7 +46,25 @@ func NewAddress(to, local netip.AddrPort) (Address, error) {
 }
 
 // Bind opens a UDP socket.
-func Bind(address Address) (Socket, error) {
+func Bind(address Address) (Socket, error) { return bind(address, 0) }
+
+// twin opens a second socket at the same address. No other can come between, since only a twin asks to share one.
+func (s Socket) twin() (Socket, error) {
+	address := make(Address, unix.SizeofSockaddrInet6)
+	size := uint32(len(address))
+	if _, _, errno := unix.RawSyscall(unix.SYS_GETSOCKNAME, uintptr(s), uintptr(unsafe.Pointer(&address[0])), uintptr(unsafe.Pointer(&size))); errno != 0 {
+		return -1, errno
+	}
+	s.shareAddress(1)
+	defer s.shareAddress(0)
+	return bind(address[:size], 1)
+}
+
+func (s Socket) shareAddress(shared int) {
+	_ = unix.SetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_REUSEADDR, shared)
+}
+
+func bind(address Address, shared int) (Socket, error) {
 	family := int(binary.NativeEndian.Uint16(address))
 	fd, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -58,10 +76,12 @@ func Bind(address Address) (Socket, error) {
 	}
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer)
+	Socket(fd).shareAddress(shared)
 	if _, _, errno := unix.RawSyscall(unix.SYS_BIND, uintptr(fd), uintptr(unsafe.Pointer(&address[0])), uintptr(len(address))); errno != 0 {
 		_ = unix.Close(fd)
 		return -1, errno
 	}
+	Socket(fd).shareAddress(0)
 	return Socket(fd), nil
 }
 
@@ -73,6 +93,36 @@ func (s Socket) Send(to Address, datagram []byte) error {
 		return errno
 	}
 	return nil
+}
+
+// message is the kernel's mmsghdr.
+type message struct {
+	unix.Msghdr
+	length uint32
+}
+
+// sender is room for the arguments of one system call that sends many packets.
+type sender struct {
+	vectors  []unix.Iovec
+	messages []message
+}
+
+// send returns how many of the parcels the kernel took, or why it refused the first.
+func (m *sender) send(s Socket, parcels []*parcel) (int, error) {
+	if len(m.messages) < len(parcels) {
+		m.vectors, m.messages = make([]unix.Iovec, len(parcels)), make([]message, len(parcels))
+	}
+	for i, p := range parcels {
+		to := p.routes[0].address
+		m.vectors[i].Base = &p.bytes[0]
+		m.vectors[i].SetLen(len(p.bytes))
+		m.messages[i].Msghdr = unix.Msghdr{Name: &to[0], Namelen: uint32(len(to)), Iov: &m.vectors[i], Iovlen: 1}
+	}
+	sent, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s), uintptr(unsafe.Pointer(&m.messages[0])), uintptr(len(parcels)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(sent), nil
 }
 
 // stampArrivals has the kernel note when each datagram reaches the socket.
@@ -88,11 +138,8 @@ type Inbox struct {
 	room    int
 	bytes   []byte
 	vectors [batch]unix.Iovec
-	headers [batch]struct {
-		unix.Msghdr
-		length uint32
-	}
-	stamps [batch]struct {
+	headers [batch]message
+	stamps  [batch]struct {
 		unix.Cmsghdr
 		wall unix.Timespec
 	}

@@ -38,8 +38,9 @@ func BenchmarkIdleWake(b *testing.B) {
 		loop, err := NewLoop()
 		require.NoError(b, err)
 		defer loop.Close()
-		n, err := loop.Listen(local, map[node.ID]netip.AddrPort{peer: sink}, nil)
+		n, err := loop.Listen(node.Agent(0, 0), local, nil)
 		require.NoError(b, err)
+		require.NoError(b, n.SetPeer(peer, sink))
 		defer n.Close()
 		for i := range count {
 			due := Now() + time.Duration(i+1)*period

@@ -132,7 +132,7 @@ func (m *member) release() {
 		copy(t.held, t.held[1:])
 		t.held[last], t.held = parcel{}, t.held[:last]
 		if p.to == 0 {
-			m.Deliver(p.bytes)
+			m.Deliver(m.Now(), p.bytes)
 		} else {
 			m.Node.Send(p.to, p.bytes)
 		}

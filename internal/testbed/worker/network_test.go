@@ -49,8 +49,11 @@ func TestEveryDatagramArrivesAndNoneEarly(t *testing.T) {
 			m := &member{id: id, Node: new(service.Node), process: &process{brief: new(Brief), log: new(Log), random: rand.New(rand.NewPCG(1, uint64(id)))}}
 			m.tally, m.transit.timer = new(Tally), loop.NewTimer(m.release)
 			m.recondition(world.Conditions{Network: scenario.Network{Delay: delay, Jitter: time.Millisecond, Duplicate: 1}})
-			m.Node.Node, err = loop.Listen(addresses[id], addresses, m)
+			m.Node.Node, err = loop.Listen(id, addresses[id], m)
 			require.NoError(t, err)
+			for peer, at := range addresses {
+				require.NoError(t, m.SetPeer(peer, at))
+			}
 			defer m.Node.Node.Close()
 			require.NoError(t, m.Start(stopwatch(func(took time.Duration) {
 				require.GreaterOrEqual(t, took, delay)

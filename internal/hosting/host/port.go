@@ -1,0 +1,199 @@
+package host
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// batchesPerTurn bounds what a port takes in at once, so that a flood cannot starve the timers. It is far
+	// above a node's share, since a flood for one node must be cleared from the buffer that all of them need.
+	batchesPerTurn = 256
+	// outdatedEvery bounds the work done for datagrams of older versions, each of which several nodes may try to open.
+	outdatedEvery = 10 * time.Millisecond
+)
+
+// port is the socket of all a loop's nodes that listen on one address.
+type port struct {
+	loop    *Loop
+	address netip.AddrPort
+	nodes   map[node.ID]*Node
+	outbox  outbox
+	socket  Socket
+	// onMedium stands in for the socket, if the loop has a medium.
+	onMedium Port
+	// stamped says that the socket notes when each packet arrives, and dozing that it does not wake the loop.
+	stamped, dozing bool
+	nextOutdated    time.Duration
+}
+
+// portAt returns the loop's port at an address, which it opens if need be. Port 0 stands for a new one.
+func (l *Loop) portAt(address netip.AddrPort) (*port, error) {
+	if p := l.ports[address]; p != nil {
+		return p, nil
+	}
+	own, err := NewAddress(address, address)
+	if err != nil {
+		return nil, err
+	}
+	p := &port{loop: l, address: address, nodes: map[node.ID]*Node{}, outbox: outbox{first: map[netip.AddrPort]*parcel{}}}
+	if l.medium != nil {
+		p.onMedium, err = l.medium.Bind(own, p.arrive)
+	} else {
+		err = p.use(Bind(own))
+	}
+	if err == nil && address.Port() != 0 {
+		l.ports[address] = p
+	}
+	return p, err
+}
+
+// use makes a socket that has just been opened the port's.
+func (p *port) use(s Socket, err error) error {
+	if err != nil {
+		return err
+	}
+	if err := p.loop.Watch(int(s), func() { p.receive(s) }); err != nil {
+		s.Close()
+		return err
+	}
+	if p.stamped {
+		s.stampArrivals()
+	}
+	p.socket, p.dozing = s, false
+	return nil
+}
+
+// renew gives the port an empty send buffer. The kernel charges a socket for what waits for a dead neighbour's
+// link address, so some dozens of those would leave no room for the living. What waits stays with the old socket,
+// within the kernel's bounds for each neighbour and each interface.
+func (p *port) renew() error {
+	old := p.socket
+	if err := p.use(old.twin()); err != nil {
+		return err
+	}
+	// Not at once, since a machine may be at work.
+	p.loop.At(0, func() {
+		p.receive(old)
+		p.release(old)
+	})
+	return nil
+}
+
+func (p *port) release(s Socket) {
+	p.loop.Unwatch(int(s))
+	s.Close()
+}
+
+// leave takes a node off the port, which closes behind the last.
+func (p *port) leave(id node.ID) {
+	delete(p.nodes, id)
+	if len(p.nodes) > 0 {
+		return
+	}
+	p.loop.send()
+	delete(p.loop.ports, p.address)
+	if p.onMedium != nil {
+		p.onMedium.Close()
+	} else {
+		p.release(p.socket)
+	}
+}
+
+// send empties the outbox. A bundle that is refused holds up no other.
+func (p *port) send() {
+	for rest := p.outbox.parcels; len(rest) > 0; {
+		sent, err := p.sendSome(rest)
+		if err != nil {
+			for _, r := range rest[0].routes {
+				r.from.refused(r.to, err)
+			}
+			sent = 1
+		}
+		rest = rest[sent:]
+	}
+	p.outbox.empty()
+}
+
+// sendSome returns how many parcels have left, or why the first cannot.
+func (p *port) sendSome(parcels []*parcel) (int, error) {
+	if p.onMedium != nil {
+		return 1, p.onMedium.Send(parcels[0].routes[0].address, parcels[0].bytes)
+	}
+	sent, err := p.loop.sender.send(p.socket, parcels)
+	if full := errors.Is(err, unix.EAGAIN); !full || len(p.nodes) == 0 {
+		return sent, err
+	}
+	if err := p.renew(); err != nil {
+		return 0, err
+	}
+	return p.loop.sender.send(p.socket, parcels)
+}
+
+func (p *port) receive(s Socket) {
+	inbox := p.loop.inbox
+	for range batchesPerTurn {
+		count := inbox.Fill(s)
+		if count == 0 {
+			return
+		}
+		// In this order, so that no datagram seems older than it is.
+		wall, now := time.Now(), Now()
+		for i := range count {
+			p.deal(inbox.Datagram(i), now, now-inbox.age(i, wall))
+		}
+		if count < batch {
+			return
+		}
+	}
+}
+
+// arrive takes a packet from a Medium.
+func (p *port) arrive(packet []byte) {
+	if len(packet) <= datagramRoom {
+		p.loop.Post(func() { p.deal(packet, p.loop.Now(), p.loop.Now()) })
+	}
+}
+
+// deal gives each datagram of a packet to the node that it names.
+func (p *port) deal(packet []byte, now, reached time.Duration) {
+	if from, outdated := link.Outdated(packet); outdated {
+		p.refuse(from, packet, now)
+		return
+	}
+	for to, datagram, rest := unbundle(packet); len(datagram) > 0; to, datagram, rest = unbundle(rest) {
+		if n := p.nodes[to]; n != nil {
+			n.arrive(datagram, now, reached)
+		}
+	}
+}
+
+// refuse shows an older version's datagram, which names no receiver, to each node that knows its sender.
+// The one that it was sealed for refuses it and says why. Its answer goes with no label, so that the sender can say so too.
+func (p *port) refuse(from node.ID, datagram []byte, now time.Duration) {
+	if now < p.nextOutdated {
+		return
+	}
+	p.nextOutdated = now + outdatedEvery
+	for _, n := range p.nodes {
+		if r := n.peers[from]; r != nil && n.state == running {
+			n.outdated = r
+			n.Give(func(now node.Time) { n.machine.Receive(now, datagram) })
+			n.outdated = nil
+		}
+	}
+}
+
+// sendBare sends a datagram at once, outside any bundle.
+func (p *port) sendBare(to Address, datagram []byte) error {
+	if p.onMedium != nil {
+		return p.onMedium.Send(to, datagram)
+	}
+	return p.socket.Send(to, datagram)
+}
