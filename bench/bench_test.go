@@ -108,3 +108,20 @@ func TestAFeedersFloorIsTwoHopsAndASyncAndThenItsWaves(t *testing.T) {
 		require.InEpsilon(t, (waves-1)*(1+2*float64(2-routes)+100), series[pool.LaterWaves].Percentile(1), 0.01)
 	}
 }
+
+func TestEveryLineHasFrozenPlansThatFitItsGrids(t *testing.T) {
+	b, tried := &bench{options: options{keep: t.TempDir()}}, map[utility]bool{}
+	for _, l := range lines {
+		if tried[l.utility] {
+			continue
+		}
+		tried[l.utility] = true
+		for _, grid := range gridSeeds {
+			_, err := frozen.Open("plans/" + l.utility.planName(grid))
+			require.NoError(t, err)
+			idle := line{name: l.name, utility: l.utility, length: second}
+			_, err = b.prepare(idle, &result{Seed: 1, Grid: grid}, filepath.Join(b.keep, "line.toml"))
+			require.NoError(t, err)
+		}
+	}
+}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/commands/cli"
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
@@ -77,9 +76,12 @@ func (b *bench) play(l line, s *system, run int, r *result) error {
 	return os.RemoveAll(dir)
 }
 
-// prepare writes a run's scenario, and plans its grid unless that has been done.
+// prepare writes a run's scenario, and its plan unless that has been done.
 func (b *bench) prepare(l line, r *result, file string) (*timeline.Timeline, error) {
-	planned := filepath.Join(b.keep, fmt.Sprint(l.utility.name, "-", r.Grid, "-", plan.FileName))
+	planned := filepath.Join(b.keep, l.utility.planName(r.Grid))
+	if err := thaw(planned); err != nil {
+		return nil, err
+	}
 	_, missing := os.Stat(planned)
 	build := func(plan string) (*timeline.Timeline, error) {
 		if err := os.WriteFile(file, []byte(l.scenario(r.Seed, r.Grid, plan)), 0o600); err != nil {
