@@ -259,7 +259,7 @@ func TestAMemoryThatIsRemovedUnderItsNodeIsWrittenAnew(t *testing.T) {
 		require.NoError(t, err)
 		defer s.finish()
 		require.NoError(t, errors.Join(s.put(keys.Point{}, map[node.Fact]uint64{"fact": 7}), os.RemoveAll(data)))
-		time.Sleep(memoryLookEvery)
+		time.Sleep(disk.TendEvery)
 		synctest.Wait()
 		facts, err := s.load(keys.Point{})
 		require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -32,15 +33,19 @@ type storedMemory struct {
 	// Key is the node's, as of the last write.
 	Key keys.Point `json:"key"`
 	// Owner names the node and its deployment, if that has a name.
-	Owner string               `json:"owner,omitempty"`
-	Facts map[node.Fact]uint64 `json:"facts"`
+	Owner  string               `json:"owner,omitempty"`
+	Facts  map[node.Fact]uint64 `json:"facts"`
+	Ticket ticket               `json:"ticket,omitzero"`
 }
 
 // readMemory changes nothing, since the folder may be another node's.
-func readMemory(folder string) (storedMemory, error) {
+func (s *memoryStore) readMemory(folder string) (storedMemory, error) {
 	stored, copied, err := readFirstVersion(folder)
 	if errors.Is(err, fs.ErrNotExist) {
 		stored, copied, err = readSlots(folder)
+	}
+	if err == nil {
+		stored, err = s.redeem(folder, stored, copied)
 	}
 	if err != nil {
 		return storedMemory{}, fmt.Errorf("%s: %w", folder, err)
@@ -59,8 +64,22 @@ func readSlots(folder string) (stored storedMemory, copied bool, err error) {
 	if found.Damaged() || len(found.Blob) == 0 {
 		return stored, false, errors.New("a slot is corrupt or missing")
 	}
-	err = files.DecodeJSON(found.Blob, &stored)
-	return stored, found.Copied(), stored.check(memoryVersion, err)
+	stored, err = decodeMemory(found.Blob)
+	return stored, found.Copied(), err
+}
+
+func decodeMemory(blob []byte) (stored storedMemory, err error) {
+	err = files.DecodeJSON(blob, &stored)
+	return stored, stored.check(memoryVersion, err)
+}
+
+func (m *storedMemory) encode() []byte {
+	blob, _ := json.Marshal(m) //nolint:errchkjson // none of its fields can fail
+	return blob
+}
+
+func (s *memoryStore) stored(key keys.Point, facts map[node.Fact]uint64, t ticket) storedMemory {
+	return storedMemory{Version: memoryVersion, Key: key, Owner: s.owner, Facts: facts, Ticket: t}
 }
 
 func readFirstVersion(folder string) (stored storedMemory, copied bool, err error) {
@@ -83,16 +102,35 @@ func (m *storedMemory) check(version int, decoding error) error {
 	return decoding
 }
 
-// put returns once the facts are on disk.
+// put returns once the facts are in the memory's own slots.
 func (s *memoryStore) put(key keys.Point, facts map[node.Fact]uint64) error {
-	blob, err := json.Marshal(storedMemory{Version: memoryVersion, Key: key, Owner: s.owner, Facts: facts})
+	s.own.Lock()
+	defer s.own.Unlock()
+	t, err := s.newTicket()
 	if err != nil {
 		return err
 	}
+	return s.writeSlots(s.stored(key, facts, t))
+}
+
+// writeSlots stores facts that have a new ticket, or none.
+func (s *memoryStore) writeSlots(stored storedMemory) (err error) {
+	s.ticket.Store(nil)
 	if s.slots == nil {
-		return s.openWith(blob)
+		err = s.openWith(stored.encode())
+	} else {
+		err = s.slots.Write(stored.encode())
 	}
-	return s.slots.Write(blob)
+	if err != nil || s.writer == nil {
+		return err
+	}
+	void, _ := s.writer.Find(s.name(), 0)
+	s.writer.Drop(s.name(), void)
+	s.written = stored
+	if stored.Ticket != (ticket{}) {
+		s.ticket.Store(&stored.Ticket)
+	}
+	return nil
 }
 
 // openWith opens the slots and writes a blob. It makes the folder, or upgrades it, if need be.
@@ -118,14 +156,17 @@ func (s *memoryStore) openWith(blob []byte) error {
 	return nil
 }
 
-// tend keeps a backup program, or a removal, from costing the node its memory at the next start.
+// tend settles what waits in the writer. It also keeps a backup program, or a removal, from costing the node its memory at the next start.
 func (s *memoryStore) tend(slots *disk.Store) {
-	looks := time.NewTicker(memoryLookEvery)
-	defer looks.Stop()
+	// Nodes start together, and must not all come to the disk together.
+	look := time.NewTimer(rand.N(disk.TendEvery))
+	defer look.Stop()
 	for {
 		select {
-		case <-looks.C:
+		case <-look.C:
+			s.settle()
 			_ = slots.Tend() // the next look tries again, and the next write reports it
+			look.Reset(disk.TendEvery)
 		case <-s.closed:
 			return
 		}
@@ -133,6 +174,8 @@ func (s *memoryStore) tend(slots *disk.Store) {
 }
 
 func (s *memoryStore) closeSlots() {
+	s.own.Lock()
+	defer s.own.Unlock()
 	if s.slots != nil {
 		_ = errors.Join(s.slots.Tend(), s.slots.Close()) // every write that counts has been synced
 		s.slots = nil

@@ -51,7 +51,7 @@ func TestAMemoryOfVersion1IsACopyInAnotherFolderThanItNames(t *testing.T) {
 	for inode, place := range map[uint64]uint64{own.Ino: 3, own.Ino + 1: 0} {
 		text := strings.Replace(memoryOfVersion1, `13,"facts":{"fact":7}`, fmt.Sprint(inode, `,"facts":{"place":3}`), 1)
 		require.NoError(t, os.WriteFile(filepath.Join(folder, firstMemoryFile), []byte(text), 0o600))
-		stored, err := readMemory(folder)
+		stored, err := new(memoryStore).readMemory(folder)
 		require.NoError(t, err)
 		require.Equal(t, place, stored.Facts["place"])
 	}
