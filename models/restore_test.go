@@ -2,15 +2,21 @@ package models_test
 
 func restoreChecks() []check {
 	sealed, witnessed := configuration{"sealed", "restore", "SEALED=1"}, configuration{"witnessed", "restore", "SEALED=0"}
+	late := configuration{"late", "restore", "SEALED=0 LATE=1"}
 	return []check{
+		{late, "", holds},
 		{sealed, "", holds},
 		{witnessed, "", holds},
 
 		{sealed, "WITHOUT=DISTRUST_COPIES", entryLost},
 		{witnessed, "WITHOUT=ASK_WITNESSES", entryLost},
 		{witnessed, "WITHOUT=ONLY_A_MAJORITY_RUNS", entryLost},
+		{late, "WITHOUT=TERM_STORED_WHEN_USED", entryLost},
+		{late, "WITHOUT=TERM_STORED_SOON", entryLost},
+		{late, "WITHOUT=NEW_LOG_STORED_AT_ONCE", entryLost},
 
 		{witnessed, "REACH=GOES_ON_AFTER_BEGIN", reached},
 		{sealed, "REACH=RECOVERS_FROM_ONE_COPY", reached},
+		{late, "REACH=UNUSED_TERM_FORGOTTEN", reached},
 	}
 }

@@ -28,5 +28,9 @@ var otherRules = []rule{
 	without("SITE_FOLLOWS_TERM", "ASiteObeysOnlyItsNewestLeader", followAnyTerm),
 	without("DRIFT_ALLOWANCE", "node/BoundsCoverOneFastAndOneSlowClock", noDrift),
 	without("SWITCH_FOLLOWS_TERM", "ASwitchObeysOnlyItsNewestLeader", followAnyTerm),
+	without("TERM_STORED_WHEN_USED", "ATermIsStoredAsSoonAsANodeActsOnIt", change{"relay", "n.cfg.Memory.StoreNotes()", ""}),
+	without("TERM_STORED_WHEN_USED", "ATermIsStoredAsSoonAsANodeActsOnIt", change{"site", "s.cfg.Memory.StoreNotes()", ""}),
+	without("TERM_STORED_SOON", "AQuietTermIsStoredLateButShowsOldDisksAfterABlackout", change{"node", "a.storeAt != 0 && now >= a.storeAt {\n\t\tcfg.Memory.StoreNotes()", "a.storeAt != 0 && now >= a.storeAt {"}),
+	without("NEW_LOG_STORED_AT_ONCE", "ANewLogsTermIsStoredAtOnce", change{"node", " && term < a.Term+nextTerms", ""}),
 	without("DROP_OLD_BOOT", "link/APreviousLifeIsNeverHeardAgain", change{"link", " || newBoot && p.boot != 0 && h.echo <= p.met", ""}),
 }

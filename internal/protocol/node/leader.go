@@ -16,20 +16,33 @@ type KnownLeader struct {
 	// keptEpoch is the last that was stored. keptAt is when Keep last did that.
 	keptEpoch uint64
 	keptAt    Time
+	// storeAt is when what it has noted must be stored, or 0.
+	storeAt Time
 }
 
-// keepEvery spares the disk: a busy zone has many epochs in a second.
-const keepEvery = time.Minute
+const (
+	// keepEvery spares the disk: a busy zone has many epochs in a second.
+	keepEvery = time.Minute
+	// When a machine dies, thousands of nodes meet a new leader at once, and moves would queue behind their writes.
+	// So a node that does nothing on that leader's word stores its term between once and twice storeAfter later.
+	storeAfter = 250 * time.Millisecond
+	// nextTerms is more than elections add between two leaders that a node hears of. A new log leaps further.
+	nextTerms = 1000
+)
 
 // Admit reports whether a message of this term from this node is the leader's. A new leader
-// must show a certificate of its own term, so no agent can claim the part on its own key. No life of the node follows a lower term than the last did.
+// must show a certificate of its own term, so no agent can claim the part on its own key. No life of the node follows a lower term than the last has stored.
 func (a *KnownLeader) Admit(cfg *Config, from ID, term uint64, proof *Certificate) bool {
 	if term > a.Term && term >= cfg.Memory.Get(a.fact("last_term")) && proof != nil && proof.Term == term && from == Agent(a.Zone, proof.Leader) &&
 		proof.Verify(cfg.Keys, cfg.Plan, a.Zone, a.Agents) {
+		sameLog := a.Term != 0 && term < a.Term+nextTerms
 		a.Term, a.Leader, a.keptEpoch = term, from, proof.Epoch
 		cfg.Memory.Set(a.fact("first_term"), cmp.Or(a.First(cfg), term))
-		cfg.Memory.Set(a.fact("last_term"), term)
-		cfg.Memory.Set(a.fact("last_epoch"), proof.Epoch)
+		cfg.Memory.Note(a.fact("last_term"), term)
+		cfg.Memory.Note(a.fact("last_epoch"), proof.Epoch)
+		if !sameLog {
+			cfg.Memory.StoreNotes()
+		}
 	}
 	return term == a.Term && from == a.Leader
 }
@@ -38,12 +51,21 @@ func (a *KnownLeader) Admit(cfg *Config, from ID, term uint64, proof *Certificat
 // that has run, outside its agents' disks.
 func (a *KnownLeader) First(cfg *Config) uint64 { return cfg.Memory.Get(a.fact("first_term")) }
 
-// Keep stores now and then the epoch that the node has reached.
-func (a *KnownLeader) Keep(now Time, cfg *Config, epoch uint64) {
+// Keep stores a new term when that is due, and now and then the epoch that the node has reached. It returns when it is next due.
+func (a *KnownLeader) Keep(now Time, cfg *Config, epoch uint64) Time {
 	if epoch > a.keptEpoch && (a.keptAt == 0 || now >= a.keptAt+keepEvery) {
-		cfg.Memory.Set(a.fact("last_epoch"), epoch)
+		cfg.Memory.Note(a.fact("last_epoch"), epoch)
 		a.keptEpoch, a.keptAt = epoch, now
 	}
+	if a.storeAt != 0 && now >= a.storeAt {
+		cfg.Memory.StoreNotes()
+	}
+	if !cfg.Memory.HasNotes() {
+		a.storeAt = 0
+		return Never
+	}
+	a.storeAt = cmp.Or(a.storeAt, now+storeAfter+time.Duration(cfg.Boot%uint64(storeAfter)))
+	return a.storeAt
 }
 
 // Known is the last term that any life of the node has followed, and an epoch that the zone has reached. Disks that lack them are old.
