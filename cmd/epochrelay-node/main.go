@@ -1,4 +1,4 @@
-// Command epochrelay-node is all that a substation needs: an agent, a relay's gateway, or a site's.
+// Command epochrelay-node is all that a substation needs: agents, and the gateways to relays and sites.
 package main
 
 import (
@@ -10,7 +10,8 @@ import (
 )
 
 func main() {
-	root := &cobra.Command{Use: "epochrelay-node", Short: "Run an agent, or the gateway to a relay or a site"}
-	root.AddCommand(cli.Agent(), cli.Relay(), cli.Site(), cli.Reload())
+	root := &cobra.Command{Use: "epochrelay-node", Short: "Run a machine's agents, and its gateways to relays and sites"}
+	root.AddCommand(cli.Serve(), cli.Agent(), cli.Relay(), cli.Site(), cli.Reload())
+	root.AddCommand(cli.Orders()...)
 	os.Exit(cli.Main(root, os.Args[1:], os.Stdout, os.Stderr))
 }

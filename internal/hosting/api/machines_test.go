@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"net/netip"
 	"os"
@@ -48,7 +47,7 @@ func (c *cluster) restart(ids ...node.ID) {
 
 func (c *cluster) reload(ids ...node.ID) {
 	for _, id := range ids {
-		c.nodes[id].Reload(c.files[id])
+		_ = c.nodes[id].Reload(id)
 	}
 }
 
@@ -182,11 +181,12 @@ func TestAPeerThatCannotBeFoundIsTheOnlyOneLost(t *testing.T) {
 
 // refusedStart is the error with which a node that is stopped would refuse to start.
 func (c *cluster) refusedStart(id node.ID, change func(*service.Config)) error {
-	config, err := service.Load(c.files[id])
+	m := c.member(id)
+	config, err := m.Load()
 	require.NoError(c.t, err)
-	config.World, config.Data = c.world, filepath.Join(c.data, id.String())
 	change(config)
-	d, err := daemon.Open(config, slog.New(slog.DiscardHandler))
+	m.Load = func() (*service.Config, error) { return config, nil }
+	d, err := daemon.Open(config.World, m)
 	if err != nil {
 		return err
 	}

@@ -104,33 +104,22 @@ func (c *cluster) boxes(certified func(node.Certified)) (all []*box) {
 }
 
 func (b *box) start() {
-	c := b.c
-	config, err := service.Load(c.files[b.id])
-	require.NoError(c.t, err)
-	config.World, config.Data = c.world, filepath.Join(c.data, b.id.String())
-	runner, err := service.NewRunner(config, slog.New(slog.DiscardHandler))
-	require.NoError(c.t, err)
-	n, ended := runner.Node, make(chan error)
-	n.Observe(func(event node.Event) {
-		if e, ok := event.(node.Certified); ok && b.certified != nil {
-			b.certified(e)
+	stop := b.c.launch(b.id, func(n *service.Node, _ *slog.Logger) (service.Work, error) {
+		n.Observe(func(event node.Event) {
+			if e, ok := event.(node.Certified); ok && b.certified != nil {
+				b.certified(e)
+			}
+		})
+		return n.AgentWork(b)
+	})
+	b.stopped = false
+	b.c.stops[b.id] = sync.OnceFunc(func() {
+		b.stopped = true
+		if err := stop(); err != nil { // its disk may be full
+			require.NotContains(b.c.t, err.Error(), "panic")
 		}
 	})
-	agent, err := n.StartAgent(b)
-	require.NoError(c.t, err)
-	go func() {
-		err := n.Loop().Run()
-		_ = agent.Close() // its disk may be full
-		n.Loop().Close()
-		ended <- err
-	}()
-	c.nodes[b.id].Runner, b.stopped = runner, false
-	c.stops[b.id] = sync.OnceFunc(func() {
-		b.stopped = true
-		n.Loop().Post(func() { n.Loop().Stop(nil) })
-		require.NoError(c.t, <-ended)
-	})
-	c.t.Cleanup(c.stops[b.id])
+	b.c.t.Cleanup(b.c.stops[b.id])
 }
 
 func (b *box) record() string { return filepath.Join(b.c.data, b.id.String(), record.Folder) }

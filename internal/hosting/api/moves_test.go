@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"net/netip"
@@ -185,21 +184,13 @@ func TestAGatewayKeepsALeaseOnlyWithinOneBootOfItsMachine(t *testing.T) {
 			boot  uint64
 			keeps bool
 		}{{0, true}, {1, false}, {1, true}} {
-			config, err := service.Load(m.files[m.id])
-			require.NoError(t, err)
-			config.World, config.Data = w, filepath.Join(m.data, m.id.String())
-			runner, err := service.NewRunnerFor(config, slog.New(slog.DiscardHandler), func(n *service.Node, log *slog.Logger) (service.Work, error) {
+			stop := m.launch(m.id, func(n *service.Node, log *slog.Logger) (service.Work, error) {
 				n.Setup.Clock = life.boot
 				return n.NewWork(log)
 			})
-			require.NoError(t, err)
-			ctx, stop := context.WithCancel(t.Context())
-			ended := make(chan error, 1)
-			go func() { ended <- runner.Run(ctx) }()
 			require.Equal(t, life.keeps, m.watch(12*time.Second) == 0, "%+v", life)
 			m.awaitGroups(m.fastest())
-			stop()
-			require.NoError(t, <-ended)
+			require.NoError(t, stop())
 		}
 	})
 }

@@ -31,7 +31,7 @@ func TestReloadingRotatedKeysMovesNoRelay(t *testing.T) {
 			for _, agents := range []bool{true, false} {
 				for _, id := range all {
 					if agents == (id.Role() == node.RoleAgent) {
-						c.nodes[id].Reload(c.files[id])
+						_ = c.nodes[id].Reload(id)
 					}
 				}
 				time.Sleep(plan.LongestLease + 100*time.Millisecond)

@@ -132,7 +132,7 @@ func (c *cluster) judgesSince(id node.ID) time.Time {
 // reloadAll reloads the operator, and the first feeder's agents and relays.
 func (c *cluster) reloadAll() {
 	c.reload(append(c.agents(), node.Relays(c.plan.Zones[0])...)...)
-	c.operator.Reload(c.files[operator])
+	_ = c.operator.Reload(operator)
 }
 
 func TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan(t *testing.T) {

@@ -3,37 +3,95 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// Daemon is one node on a loop of its own.
+// Daemon is one life of a node, on a loop of its own, within a program that does other things too.
 type Daemon struct {
 	*service.Runner
-	// API is set for an operator.
+	Node *service.Node
+	// API is set for an operator. It answers no request before Run.
 	API *api.Server
+
+	serving chan struct{}
+	stop    context.CancelFunc
+	ended   chan error
+	failure error
 }
 
-// Open checks a configuration, reads its key and opens its socket. Run must follow.
-func Open(c *service.Config, log *slog.Logger) (d *Daemon, err error) {
-	d = new(Daemon)
-	build := (*service.Node).NewWork
-	if c.Node.Role() == node.RoleOperator {
-		build = d.apiWork
+// Open starts a node. Run must follow.
+func Open(world host.World, m service.Member) (*Daemon, error) {
+	process, err := service.NewProcessIn(world)
+	if err != nil {
+		return nil, err
 	}
-	d.Runner, err = service.NewRunnerFor(c, log, build)
-	return d, err
+	ctx, stop := context.WithCancel(context.Background())
+	d := &Daemon{Runner: service.NewRunner(process), serving: make(chan struct{}), stop: stop, ended: make(chan error, 1)}
+	go func() { d.ended <- d.Serve(ctx) }()
+	build := m.Build
+	m.Build = func(n *service.Node, log *slog.Logger) (service.Work, error) {
+		d.Node = n
+		if build != nil {
+			return build(n, log)
+		}
+		return d.work(n, log)
+	}
+	m.Failed = func(cause error) {
+		d.failure = cause
+		stop()
+	}
+	if err := <-d.Start(m); err != nil {
+		return nil, errors.Join(err, <-d.ended)
+	}
+	return d, nil
 }
 
-func (d *Daemon) apiWork(n *service.Node, log *slog.Logger) (_ service.Work, err error) {
+// Run returns once the context has ended, or the node has failed.
+func (d *Daemon) Run(ctx context.Context) error {
+	close(d.serving)
+	defer context.AfterFunc(ctx, d.stop)()
+	unclosed := <-d.ended
+	return errors.Join(d.failure, unclosed)
+}
+
+func (d *Daemon) work(n *service.Node, log *slog.Logger) (_ service.Work, err error) {
+	if n.Config.Node.Role() != node.RoleOperator {
+		return n.NewWork(log)
+	}
 	if d.API, err = api.Open(n, log); err != nil {
 		return service.Work{}, err
 	}
-	return service.Work{Machine: d.API.Client, Prepare: d.API.Prepare, Revoke: d.API.Revoke, Talk: func(ctx context.Context) {
-		err := d.API.Serve(ctx)
-		n.Loop().Post(func() { n.Loop().Stop(err) })
-	}}, nil
+	work := workOf(n, d.API)
+	serve := work.Talk
+	work.Talk = func(ctx context.Context) {
+		select {
+		case <-d.serving:
+		case <-ctx.Done():
+		}
+		serve(ctx)
+	}
+	return work, nil
+}
+
+// APIWork is the work of an operator's node.
+func APIWork(n *service.Node, log *slog.Logger) (service.Work, error) {
+	server, err := api.Open(n, log)
+	if err != nil {
+		return service.Work{}, err
+	}
+	return workOf(n, server), nil
+}
+
+func workOf(n *service.Node, server *api.Server) service.Work {
+	return service.Work{Machine: server.Client, Prepare: server.Prepare, Revoke: server.Revoke, Talk: func(ctx context.Context) {
+		if err := server.Serve(ctx); err != nil {
+			n.Fail(err)
+		}
+	}}
 }

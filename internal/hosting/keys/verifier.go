@@ -22,6 +22,13 @@ func NewVerifier(capacity int) *Verifier {
 	return &Verifier{capacity: capacity, newer: map[node.Digest]struct{}{}, older: map[node.Digest]struct{}{}}
 }
 
+// Grow raises the verifier's capacity, unless it has that much already.
+func (v *Verifier) Grow(capacity int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.capacity = max(v.capacity, capacity)
+}
+
 // Verify reports whether signature is key's signature on message.
 func (v *Verifier) Verify(key Point, message []byte, signature node.Signature) bool {
 	id := fingerprint(key, message, signature)

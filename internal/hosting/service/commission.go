@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -31,7 +32,7 @@ type Bench struct {
 
 var _ relay.Bench = (*Bench)(nil)
 
-// OpenBench connects to a node's relay. It holds the node's port, so that the node cannot run meanwhile.
+// OpenBench connects to a node's relay. It holds the node's claim, so that the node cannot run meanwhile.
 func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
 	switch why := c.Unleased(); {
 	case c.Relay == nil || c.Device == nil:
@@ -48,7 +49,7 @@ func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
 	if err != nil {
 		return nil, err
 	}
-	port, err := net.ListenPacket("udp", c.Listen)
+	claim, err := claimHere(c)
 	if err != nil {
 		return nil, fmt.Errorf("run this on the machine of %s, with that gateway stopped: %w", c.Node, err)
 	}
@@ -57,10 +58,24 @@ func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
 	b.driver, b.Close = driver, func() {
 		cancel()
 		running.Wait()
-		_ = port.Close() // nothing was sent on it
+		_ = claim.Close() // nothing was sent on it
 	}
 	running.Go(func() { driver.Run(ctx, b) })
 	return b, nil
+}
+
+// claimHere is claimRelay, on the machine that has the node's address and no other.
+func claimHere(c *Config) (io.Closer, error) {
+	name, _, err := splitAddress(c.Listen)
+	if err != nil {
+		return nil, err
+	}
+	port, err := net.ListenPacket("udp", net.JoinHostPort(name, "0"))
+	if err != nil {
+		return nil, err
+	}
+	_ = port.Close() // nothing was sent on it
+	return claimRelay(c)
 }
 
 // Now implements relay.Bench.

@@ -26,6 +26,9 @@ const Version = 1
 // StateFolder has a folder for what each of a machine's nodes keeps.
 const StateFolder = "/var/lib/epochrelay"
 
+// Socket is where the unit of a machine's process has it take orders.
+const Socket = "/run/epochrelay/socket"
+
 // Config is all that one node needs to know. It does not grow with the utility, and holds no
 // secret but a device's password.
 type Config struct {

@@ -58,11 +58,11 @@ func (a *Agent) search(s *search) {
 	l := &a.lookup
 	if l.searcher == nil {
 		l.searcher = new(record.Searcher)
-		l.idle = a.node.Loop().NewTimer(func() { l.searcher = nil })
+		l.idle = a.node.NewTimer(func() { l.searcher = nil })
 	}
 	l.idle.Set(a.node.Loop().Now() + keptLines)
 	searcher := l.searcher
-	go func() {
+	a.node.Go(func() {
 		answer, err := searcher.Advance(s.asked.Question, filepath.Join(a.node.Config.Data, record.Folder))
 		if err != nil {
 			slog.Error("the retained record cannot be searched", "node", a.node.Config.Node, "error", err)
@@ -76,5 +76,5 @@ func (a *Agent) search(s *search) {
 				a.search(l.searches[l.done])
 			}
 		})
-	}()
+	})
 }

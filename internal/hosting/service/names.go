@@ -62,7 +62,7 @@ func (n *Node) address(peers []Peer) {
 		}
 	}
 	for name, there := range names {
-		go n.lookUp(ctx, name, there)
+		n.Go(func() { n.lookUp(ctx, name, there) })
 	}
 }
 
@@ -136,7 +136,12 @@ func resolveIn(world host.World, address string) (netip.AddrPort, error) {
 
 // Close ends the node at once, with no word to its peers.
 func (n *Node) Close() {
+	n.halt()
+	n.memory.finish()
+}
+
+// halt is the part of Close that belongs to the loop. It waits for nothing.
+func (n *Node) halt() {
 	n.addresses.stop()
 	n.Node.Close()
-	n.memory.finish()
 }

@@ -152,7 +152,7 @@ func (s *memoryStore) openWith(blob []byte) error {
 		return errors.Join(err, slots.Close())
 	}
 	s.slots = slots
-	go s.tend(slots)
+	s.tasks.Go(func() { s.tend(slots) })
 	return nil
 }
 

@@ -32,26 +32,41 @@ type turn struct {
 	Inherited string `json:"inherited,omitempty"`
 }
 
-// claimTurn refuses a plan that the node has been taken from. Its relays hold the newer one's groups, under the same numbers.
-// A file that cannot be read or written stops no start.
-func claimTurn(c *Config) error {
+// readTurns returns what it can read of a node's list, and the file that it is in.
+func readTurns(c *Config) (known turns, path string, err error) {
 	if c.Data == "" {
-		return nil
+		return known, "", nil
 	}
-	own, known := filepath.Join(c.Data, turnsFile(c.Node)), turns{}
-	path := own
-	if _, err := os.Stat(own); errors.Is(err, fs.ErrNotExist) {
+	path = filepath.Join(c.Data, turnsFile(c.Node))
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		path = filepath.Join(c.Data, sharedTurnsFile)
 	}
-	err := files.ReadJSON(path, &known)
+	err = files.ReadJSON(path, &known)
 	if files.Release(path); errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	for deployment, newest := range known.Newest {
+	return known, path, err
+}
+
+// admit refuses a plan that the node has been taken from. Its relays hold the newer one's groups, under the same numbers.
+func (t turns) admit(c *Config, path string) error {
+	for deployment, newest := range t.Newest {
 		ours := deployment == c.Deployment || (c.Deployment == "" || c.Upgraded) && c.Plan == newest.Inherited
 		if ours && c.Turn < newest.Turn && c.Plan != newest.Plan {
 			return fmt.Errorf("%s has since been given plan %s, as %s says, so its folder is an older one: copy the newest, or install afresh", c.Node, newest.Plan, path)
 		}
+	}
+	return nil
+}
+
+// claimTurn notes a node's plan, if that is admitted. A file that cannot be read or written stops no start.
+func claimTurn(c *Config) error {
+	if c.Data == "" {
+		return nil
+	}
+	known, path, err := readTurns(c)
+	if err := known.admit(c, path); err != nil {
+		return err
 	}
 	if newest, has := known.Newest[c.Deployment]; c.Turn > newest.Turn || c.Upgraded && !has {
 		if known.Version = Version; known.Newest == nil {
@@ -61,7 +76,7 @@ func claimTurn(c *Config) error {
 			newest.Inherited = c.Plan
 		}
 		known.Newest[c.Deployment] = newest
-		err = errors.Join(err, os.MkdirAll(c.Data, 0o700), files.ReplaceJSON(own, known, files.Public))
+		err = errors.Join(err, os.MkdirAll(c.Data, 0o700), files.ReplaceJSON(filepath.Join(c.Data, turnsFile(c.Node)), known, files.Public))
 	}
 	if err != nil {
 		slog.Error("the list of plans that this node has run cannot be read or kept", "node", c.Node, "error", err)

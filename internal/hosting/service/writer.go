@@ -1,11 +1,22 @@
 package service
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 )
+
+// WriterFolder is that of the process which serves a machine's folder. It is named for that, since two processes
+// may keep their nodes' state under one data folder. data may be empty.
+func WriterFolder(dir, data string) (string, error) {
+	home, err := filepath.Abs(dir)
+	digest := sha256.Sum256([]byte(home))
+	return filepath.Join(cmp.Or(data, StateFolder), fmt.Sprintf("writer-%x", digest[:6])), err
+}
 
 // ShareWrites gives the process's relays and sites one writer, in a folder that is its alone. Call it before any node starts,
 // and what it returns once all have stopped.

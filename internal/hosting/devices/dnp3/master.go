@@ -10,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/task"
 )
 
 // Codes of a binary control.
@@ -32,6 +34,8 @@ type Options struct {
 	// Notify is called with nil for each event or restart, and with the cause once the
 	// connection is lost. It is called from another goroutine, and must not block.
 	Notify func(lost error)
+	// Tasks starts that goroutine.
+	Tasks task.Starter
 }
 
 // Master talks to one outstation, for one goroutine. After any error but a Status, ErrUnusable or
@@ -71,11 +75,11 @@ func Open(conn io.ReadWriter, options Options) (*Master, error) {
 		link:    link{in: bufio.NewReader(conn), out: conn, aside: options.Aside, direction: fromMaster, addressed: true, own: options.Master, peer: options.Outstation},
 		options: options, responses: make(chan []byte, mostFragments), direct: map[string]bool{},
 	}
-	go func() {
+	options.Tasks.Go(func() {
 		m.lost = m.listen()
 		close(m.responses)
 		options.Notify(m.lost)
-	}()
+	})
 	// Behind a terminal server, an outstation takes a request with the last connection's last number for a
 	// repeat, and gives its stored answer. So nothing rests on the first.
 	if _, err := m.call(disableUnsolicited, everyClass); err != nil && !errors.Is(err, errRejected) {

@@ -17,7 +17,7 @@ func dnp3Opener(d Device) (relayOpener, error) {
 	return opener(d, parseDNP3, func(conn connection, w *wiring[dnp3.Point], notify func(error)) (session[dnp3.Point], error) {
 		master, err := dnp3.Open(conn, dnp3.Options{
 			Master: uint16(valueOr(d.Master, 0)), Outstation: uint16(d.unit()), Timeout: d.timeout(),
-			Unsolicited: d.reports(), Unflagged: d.vouched(), Notify: notify, Aside: aside{conn},
+			Unsolicited: d.reports(), Unflagged: d.vouched(), Notify: notify, Aside: aside{conn}, Tasks: conn.tasks,
 		})
 		return dnp3Session{master, w.inputs}, err
 	})

@@ -40,7 +40,7 @@ func mmsOpener(d Device) (relayOpener, error) {
 		return nil, fmt.Errorf("report: %q is not an unbuffered report control block, such as PROT/LLN0$RP$Status01", d.Report)
 	}
 	return opener(d, parseMMS, func(conn connection, w *wiring[mms.Name], notify func(error)) (session[mms.Name], error) {
-		client, err := mms.Open(conn, mms.Options{Address: address, Timeout: d.timeout(), Notify: notify})
+		client, err := mms.Open(conn, mms.Options{Address: address, Timeout: d.timeout(), Notify: notify, Tasks: conn.tasks})
 		s := &mmsSession{Client: client, wiring: w}
 		if d.Switch != nil {
 			s.closings = []mms.Name{w.selectors[plan.Home], w.selectors[plan.Away]}

@@ -12,11 +12,13 @@ import (
 
 func TestAReloadThatFailsIsNoSuccess(t *testing.T) {
 	socket, outcomes := filepath.Join(t.TempDir(), "s"), make(chan error, 2)
-	reload := func() error { return Reload().RunE(nil, []string{socket}) }
+	reload := func() error { return Reload().RunE(Reload(), []string{socket}) }
 	require.Error(t, reload(), "no node runs")
-	listener, err := serveReloads(socket, func() error { return <-outcomes })
+	listener, err := takeOrders(socket, func(order) (string, error) { return "", notReloaded(<-outcomes) })
 	require.NoError(t, err)
 	defer func() { require.NoError(t, listener.Close()) }()
+	_, err = takeOrders(socket, nil)
+	require.ErrorContains(t, err, "another process takes orders")
 	outcomes <- nil
 	outcomes <- errors.New("a0.0.key is missing")
 	require.NoError(t, reload())
@@ -43,9 +45,9 @@ func TestReloadsOutlastAShortageOfDescriptors(t *testing.T) {
 	require.NoError(t, err)
 	go func() {
 		defer close(ended)
-		answerReloads(&starved{Listener: listener}, func() error { return nil })
+		answerOrders(&starved{Listener: listener}, func(order) (string, error) { return "", nil })
 	}()
-	require.NoError(t, Reload().RunE(nil, []string{socket}))
+	require.NoError(t, Reload().RunE(Reload(), []string{socket}))
 	require.NoError(t, listener.Close())
 	<-ended
 }

@@ -1,0 +1,29 @@
+package service
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+)
+
+// claimRelay keeps a relay's gateway and its commissioning from running at once on one machine. A port cannot,
+// since the machine's other nodes may share it. The claim is a name in the kernel, which ends with the process
+// and needs no folder. It returns nil for a node that has no real relay.
+func claimRelay(c *Config) (io.Closer, error) {
+	if c.Relay == nil || c.Device == nil || host.OrLinux(c.World) != (host.Linux{}) {
+		return nil, nil
+	}
+	listen, err := Resolve(c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("%s: listen: %w", c.Node, err)
+	}
+	claim, err := net.ListenPacket("unixgram", fmt.Sprintf("@epochrelay/%s/%s", listen, c.Node))
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("%s is running already, or its relay is being commissioned: %w", c.Node, syscall.EADDRINUSE)
+	}
+	return claim, err
+}

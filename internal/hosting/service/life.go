@@ -1,0 +1,218 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"reflect"
+	"sync"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/task"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// life is one boot of a node. Its files are opened and closed off the loop, so that a slow disk delays no neighbour.
+type life struct {
+	process *Process
+	log     *slog.Logger
+	// alive ends with the first failure, or when the node is stopped.
+	alive context.Context
+	fail  context.CancelCauseFunc
+	// tasks are all of its goroutines. Stopping waits only for talking, since the others may hang on a disk.
+	tasks, talking sync.WaitGroup
+
+	// These are set as far as begin has come.
+	essence [sha256.Size]byte
+	claim   io.Closer
+	node    *Node
+	work    Work
+}
+
+func newLife(wanted context.Context, p *Process, log *slog.Logger) *life {
+	l := &life{process: p, log: log}
+	l.alive, l.fail = context.WithCancelCause(wanted)
+	return l
+}
+
+// guard returns the error of some work. A panic in it also ends the life.
+func (l *life) guard(work func() error) (err error) {
+	panicked := task.Catch(func() error {
+		err = work()
+		return nil
+	})
+	if panicked != nil {
+		l.fail(panicked)
+	}
+	return cmp.Or(panicked, err)
+}
+
+// Go starts a goroutine of the node's. Under a Runner, its panic ends only this node.
+func (n *Node) Go(work func()) {
+	if n.life == nil {
+		go work()
+		return
+	}
+	n.life.tasks.Go(func() {
+		_ = n.life.guard(func() error { // the life's end is logged, with its cause
+			work()
+			return nil
+		})
+	})
+}
+
+// Fail ends the life of a node that a Runner runs. Any goroutine may call it.
+func (n *Node) Fail(cause error) { n.life.fail(cause) }
+
+// begin starts the node, or else ends the life.
+func (l *life) begin(m Member) error {
+	err := l.open(m)
+	if err == nil {
+		err = l.process.Call(l.start)
+	}
+	if err != nil {
+		l.fail(err)
+	}
+	return err
+}
+
+func (l *life) open(m Member) error {
+	c, err := m.Load()
+	if err != nil {
+		return err
+	}
+	l.essence = essence(c)
+	if l.claim, err = claimRelay(c); err != nil {
+		return err
+	}
+	n, err := l.process.read(c)
+	if err != nil {
+		return err
+	}
+	l.node, n.life = n, l
+	n.Observe(func(event node.Event) { logEvent(l.log, event) })
+	n.Observe((&unsent{log: l.log}).observe)
+	if err := l.process.Call(func() error { return l.listen(m) }); err != nil {
+		return err
+	}
+	build := m.Build
+	if build == nil {
+		build = (*Node).NewWork
+	}
+	if l.work, err = build(n, l.log); err != nil {
+		return fmt.Errorf("%s: %w", c.Node, err)
+	}
+	return nil
+}
+
+func (l *life) listen(m Member) error {
+	n := l.node
+	if err := l.process.listen(n, m.Failures); err != nil {
+		return err
+	}
+	n.Unsent, n.Failed = n.Emit, l.fail
+	return nil
+}
+
+// start is the last part of begin, on the loop.
+func (l *life) start() error {
+	if l.alive.Err() != nil {
+		return context.Cause(l.alive)
+	}
+	n, work := l.node, l.work
+	if work.Agent != nil {
+		work.Agent.start()
+	}
+	if work.Started != nil {
+		work.Started()
+	}
+	if err := n.Start(work.Machine); err != nil {
+		return err
+	}
+	l.log.Info("started", "listen", n.Config.Listen, "plan", n.Config.Plan)
+	if work.Talk != nil {
+		l.talking.Add(1)
+		n.Go(func() {
+			defer l.talking.Done()
+			work.Talk(l.alive)
+		})
+	}
+	return context.Cause(l.alive) // its first step may have panicked
+}
+
+// end frees whatever begin has taken, once the life is over.
+func (l *life) end() (err error) {
+	if l.claim != nil {
+		defer func() { err = errors.Join(err, l.claim.Close()) }()
+	}
+	n, agent := l.node, l.work.Agent
+	if n == nil {
+		return nil
+	}
+	defer n.memory.finish()
+	if n.Node == nil {
+		return nil
+	}
+	err = l.process.Call(func() error {
+		n.halt()
+		stopped := errors.Is(context.Cause(l.alive), context.Canceled)
+		if agent != nil && stopped {
+			agent.signOff()
+		}
+		return nil
+	})
+	l.talking.Wait()
+	if agent != nil {
+		err = errors.Join(err, agent.closeFiles())
+	}
+	return err
+}
+
+// reload takes up a configuration, unless loading it has failed. The revocations beside it count all the same.
+func (l *life) reload(c *Config, err error) error {
+	adopt := func() {}
+	if err == nil && l.work.Prepare != nil {
+		adopt, err = l.work.Prepare(c)
+	}
+	rekey, err := l.node.prepare(c, err)
+	if l.work.Revoke != nil {
+		l.work.Revoke()
+	}
+	l.node.Post(func(node.Time) {
+		rekey()
+		if err != nil {
+			l.log.Error("not reloaded", "error", err)
+			return
+		}
+		adopt()
+		l.log.Info("reloaded")
+		old := l.node.Config
+		readdressed := c.Listen != old.Listen || c.API != nil && c.API.Listen != old.API.Listen
+		if readdressed || !reflect.DeepEqual(c.Device, old.Device) {
+			l.log.Warn("its own address or its device has changed, which takes a restart")
+		}
+	})
+	return err
+}
+
+// essence is a digest of all in a configuration that only a restart takes up.
+func essence(c *Config) [sha256.Size]byte {
+	fixed := *c
+	fixed.Peers, fixed.RecordDays, fixed.Identity = nil, 0, Identity{}
+	text, _ := json.Marshal(&fixed) // it is plain data
+	return sha256.Sum256(text)
+}
+
+// couldRestart makes those checks of a start that change nothing, while the node still runs.
+func (n *Node) couldRestart(c *Config) error {
+	n.keys.Lock()
+	defer n.keys.Unlock()
+	_, badKey := n.keys.ownKey(c)
+	_, badPlan := parseDigest(c.Plan)
+	known, path, _ := readTurns(c) // a list that cannot be read stops no start
+	return cmp.Or(badKey, badPlan, known.admit(c, path), staysWithdrawn(c))
+}
