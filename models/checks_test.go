@@ -34,6 +34,7 @@ var (
 	threeAhead    = configuration{"three-ahead", "recovery", "RESTARTS=3 WORST_CASE=1 AHEAD=1"}
 	secondAhead   = configuration{"three-ahead-second", "recovery", "RESTARTS=3 WORST_CASE=1 AHEAD=2"}
 	fiveAhead     = configuration{"five-ahead", "recovery", fiveAgents + " ENTRIES=1 CAMPAIGNS=1 RESTARTS=1 AHEAD=1"}
+	fiveLosable   = configuration{"five-losable", "recovery", fiveAgents + " ENTRIES=2 CAMPAIGNS=1 AHEAD=1 LOSABLE=1"}
 )
 
 // checks lists every search. Each change is made to a configuration that holds without it.
@@ -43,7 +44,7 @@ func checks() []check {
 		pair, pairLossy, pairTwoLate, threeGroups, chain, succession, lateGrants, stampless,
 		source, sourcePair, sourceLeaders, latePermits, tie, twoZones, abstaining,
 		three, threeRestarts, threeBlackout, fiveEntries, fiveRivals, fiveVotes, fiveBlackout,
-		threeAhead, secondAhead, fiveAhead,
+		threeAhead, secondAhead, fiveAhead, fiveLosable,
 	} {
 		all = append(all, check{c, "", holds})
 	}
@@ -62,6 +63,12 @@ func checks() []check {
 		{three, "WITHOUT=SIGN_IN_TERM", entryLost},
 		{three, "WITHOUT=MINORITY_LOST CONFIRMATION=0", entryLost},
 		{threeAhead, "WITHOUT=DROP_OLD_BOOT", entryLost},
+		{three, "WITHOUT=MAJORITY_SIGNS", entryLost},
+		{fiveBlackout, "WITHOUT=MAJORITY_SIGNS", entryLost},
+		{threeRestarts, "WITHOUT=ANSWER_FROM_MEMORY", entryLost},
+		{threeAhead, "WITHOUT=LEADER_SIGNS_OR_GATHERS", entryLost},
+		{fiveLosable, "WITHOUT=LEADER_GATHERS_FIRST", twoContents},
+		{fiveLosable, "WITHOUT=LEADER_ACKNOWLEDGES", entryLost},
 
 		{source, "WITHOUT=VALID_GROUP", invalid},
 		{pair, "WITHOUT=TRAIL_PRIMARIES", uncoordinated},
@@ -102,9 +109,6 @@ func checks() []check {
 		{abstaining, "WITHOUT=SAME_CLOCK", invalid},
 		{abstaining, "REACH=FREED_SOONER", reached},
 
-		// The leader's signature shows relays who leads. The log does not need it.
-		{three, "LEADER_SIGNS=0", holds},
-
 		// Five agents that lose two disks can lose an entry that only a relay has seen certified.
 		{fiveEntries, "AHEAD=1", entryLost},
 
@@ -134,5 +138,7 @@ func checks() []check {
 		{fiveEntries, "REACH=OLD_SIGNATURE_COUNTS", reached},
 		{threeAhead, "REACH=COMPLETED_WITHOUT_LEADER", reached},
 		{fiveAhead, "REACH=COMPLETED_WITHOUT_LEADER", reached},
+		{three, "REACH=LEADER_FORGETS_CERTIFIED", reached},
+		{fiveEntries, "REACH=LEADER_FORGETS_CERTIFIED", reached},
 	}...)
 }

@@ -35,6 +35,7 @@ const (
 	held             = "Held"
 	unfollowed       = "Unfollowed"
 	twoLeaders       = "TwoLeaders"
+	twoContents      = "TwoContents"
 	entryLost        = "EntryLost"
 	deposedConfirmed = "DeposedConfirmed"
 )

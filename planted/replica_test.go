@@ -12,6 +12,8 @@ var (
 
 var replicaBugs = []bug{
 	planting("acknowledge-before-the-sync", "P2", ackBeforeSync),
+	planting("leader-signs-before-its-sync", "P2", change{"replica", "outrun: node.Never}", "outrun: node.Never}\n\tr.collect(now, r.cfg.ID, c.Epoch, r.sign(now, c.Epoch, c.Term))"}),
+	planting("relays-need-the-leaders-signature", "Convergence", change{"node", "return len(c.Signatures) >= Majority(agents)", "return len(c.Signatures) >= Majority(agents) && c.SignedBy(c.Leader)"}),
 	planting("ignore-a-failed-sync", "P2", change{"replica", "if w.failing {", "if w.failing = false; w.failing {"}, askNoWitness),
 	planting("vote-after-a-wipe", "P[23]", change{"replica", "case t.everyone && !t.unbegun ||", "case !t.best.isBlank() ||"}, askNoWitness),
 	planting("keep-any-log-on-recovery", "P[23]", change{"replica", "if a.state.moreUpToDate(best) {", "if best.isBlank() {"}, askNoWitness),
@@ -36,6 +38,12 @@ var replicaRules = []rule{
 	without("SYNC_FIRST", "replica/AnEntryIsSignedOnlyOnceItIsOnDisk", ackBeforeSync),
 	without("SIGN_IN_TERM", "replica/AnEntryIsSignedOnlyInItsOwnTerm",
 		change{"replica", "if term != r.log.term {", "if false {"}, change{"replica", " || entries[0].GetTerm() != r.log.term", ""}),
+	without("MAJORITY_SIGNS", "replica/ALeaderIsNoPartOfTheMajorityUntilItsDiskHasTheEntry", change{"replica", "return len(f.Certificate.Signatures) >=", "return 1+len(f.followers) >="}),
+	without("ANSWER_FROM_MEMORY", "replica/ASignerThatHasLostItsDiskIsGivenTheEntryInFlight",
+		change{"replica", "codec.Append(nil, r.log.durable().compact())}", "codec.Append(nil, &durable{term: r.log.term, index: r.log.applied, logTerm: r.log.termAt(r.log.applied)})}"}),
+	without("LEADER_SIGNS_OR_GATHERS", "ARelayCompletesOnlyWhatItsLeaderHasSigned", change{"relay", " && c.SignedBy(c.Leader)", ""}),
+	without("LEADER_GATHERS_FIRST", "ARelayDoesNotCompleteATermsFirstCertificate", change{"relay/complete.go", " && c.Term == n.leader.Term", ""}),
+	without("LEADER_ACKNOWLEDGES", "ACertificateThatOnlyRelaysHoldSavesNothing", change{"agent", "entry.Put(s.status)", "entry.Put(s.status)\n\t\t\ts.saved, s.replyDue = s.status, true"}),
 	without("DISTRUST_COPIES", "DistrustedDisksCountAsLostButKeepTheirHolds", change{"replica", " && !distrusted", ""}),
 	without("ASK_WITNESSES", "AZoneWhoseDisksAreAllPutBackWaitsIfOneWitnessRemembers", askNoWitness),
 	without("ONLY_A_MAJORITY_RUNS", "TwoOldDisksDoNotRecoverFromAThirdThatMissedAHold", change{"replica", "recovered >= node.Majority(r.agents)", "recovered > 0"}),

@@ -26,7 +26,7 @@ type Signature struct {
 // Keys gives the public keys, in hex, that each agent has had.
 type Keys map[string][]string
 
-// Verify reports whether a majority of distinct agents signed, the leader among them.
+// Verify reports whether a majority of distinct agents signed.
 func (c *Certificate) Verify(p *Plan, zone int, keys Keys) bool {
 	return c.SignedUnder(p, zone, keys) || p.Former != nil && c.Verify(p.Former, zone, keys)
 }
@@ -50,7 +50,7 @@ func (c *Certificate) SignedUnder(p *Plan, zone int, keys Keys) bool {
 			signed[s.Agent] = true
 		}
 	}
-	return signed[c.Leader] && 2*len(signed) > p.Zones[zone].Agents && len(c.Groups) == len(p.Zones[zone].Relays)
+	return 2*len(signed) > p.Zones[zone].Agents && len(c.Groups) == len(p.Zones[zone].Relays)
 }
 
 // Content is equal for two certificates that say the same.

@@ -60,7 +60,8 @@ inline ask() {
 inline stop() {
 	if
 	:: MAY_LOSE_DISK -> loseDisk()
-	:: !WORST_CASE || BLACKOUT || !MAY_LOSE_DISK
+	:: !WORST_CASE || BLACKOUT || !MAY_LOSE_DISK || agent[a].log != agent[a].diskLog ->
+		reach(LEADER_FORGETS_CERTIFIED, agent[a].role == LEADER && certified & agent[a].log & ~agent[a].diskLog)
 	fi;
 	d_step { restart(); skip }
 }
@@ -68,6 +69,9 @@ inline stop() {
 inline check() {
 	for (t : 1 .. TERMS) {
 		require(!HAS(won, t) || (certified & (BIT(t) - 1) & ~logOf[t]) == 0, EntryLost);
+		for (i : 1 .. t - 1) {
+			require(!HAS(certified | completed, t) || !HAS(certified | completed, i) || EPOCH(t) != EPOCH(i), TwoContents)
+		}
 		when(HAS(won, t), b = t)
 	}
 	for (a : 0 .. AGENTS - 1) {
@@ -85,7 +89,8 @@ inline tidy() {
 		when(b != NOBODY && agent[b].role != CANDIDATE && (orphan.term == 0 || orphan.from != b), agent[a].vote = a)
 	}
 	when(restarts == RESTARTS && !REACH, lost = 0);
-	when(HAS(certified, AHEAD), relay.leader = 0; relay.signers = 0; relay.refusers = 0; relay.leaderRestarted = 0);
+	completed = completed & ~certified;
+	when(HAS(certified | completed, AHEAD), relay.leader = 0; relay.signers = 0; relay.refusers = 0; relay.leaderRestarted = 0);
 	when(SORTED, sort());
 	a = 0; b = 0; t = 0; i = 0; n = 0
 }

@@ -55,7 +55,9 @@ inline append() {
 	agent[a].log = MAX(agent[a].log, logOf[t])
 }
 
-#define MAY_CERTIFY (SIZE(agent[b].backers) >= MAJORITY && (HAS(agent[b].backers, b) || !LEADER_SIGNS))
+/* Any majority will do, but the leader is part of it only once its own disk has the entry. */
+#define SIGNERS (agent[b].backers | (RULE(MAJORITY_SIGNS) -> 0 : BIT(b)))
+#define MAY_CERTIFY (SIZE(SIGNERS) >= MAJORITY)
 
 inline certify() {
 	printf("the entry of term %d is certified\n", t);
@@ -68,12 +70,15 @@ inline certify() {
 inline complete() {
 	printf("a relay completes the certificate of term %d\n", t);
 	reach(COMPLETED_WITHOUT_LEADER, relay.leaderRestarted && !HAS(certified, t));
-	certified = certified | BIT(t)
+	if
+	:: LOSABLE && RULE(LEADER_ACKNOWLEDGES) -> completed = completed | BIT(t)
+	:: else -> certified = certified | BIT(t)
+	fi
 }
 
 inline gather() {
 	relay.signers = relay.signers | BIT(a);
-	when(SIZE(relay.signers) >= MAJORITY && relay.signers & relay.leader, complete())
+	when(SIZE(relay.signers) >= MAJORITY && (relay.signers & relay.leader || !RULE(LEADER_SIGNS_OR_GATHERS)), complete())
 }
 
 inline sign() {

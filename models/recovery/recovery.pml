@@ -48,11 +48,14 @@ inline loseDisk() {
 /* Meeting a new boot voids every answer that was sent before, so the asker must start again. */
 #define MAY_ANSWER (b != a && !HAS(agent[a].answered | agent[a].rebooted, b) && (agent[a].way == BY_ALL || COUNTS))
 
+/* A leader may gather a certificate for an entry that only its memory has. */
+#define SHOWN (RULE(ANSWER_FROM_MEMORY) -> agent[b].log : agent[b].diskLog)
+
 inline answer() {
 	printf("agent %d answers %d: term %d, log %d\n", b, a, agent[b].term, agent[b].log);
 	agent[a].answered = agent[a].answered | BIT(b);
 	agent[a].bestTerm = MAX(agent[a].bestTerm, agent[b].term);
-	agent[a].bestLog = MAX(agent[a].bestLog, MAX(agent[a].log, agent[b].log));
+	agent[a].bestLog = MAX(agent[a].bestLog, MAX(agent[a].log, SHOWN));
 	when(agent[a].way == BY_MAJORITY && agent[b].role == LEADER, agent[a].leaderTerm = MAX(agent[a].leaderTerm, agent[b].term));
 	/* Each has met the other's boot, so the link drops what an earlier one sent. */
 	when(orphan.term != 0 && orphan.from == a, orphan.refusers = orphan.refusers | BIT(b));

@@ -27,14 +27,14 @@
 #ifndef CONFIRMATION
 #define CONFIRMATION 1 /* 0: look past a deposed leader's confirmation, for worse */
 #endif
-#ifndef LEADER_SIGNS
-#define LEADER_SIGNS 1 /* 0: any majority makes a certificate */
-#endif
 #ifndef ORPHANS
 #define ORPHANS 0 /* 1: a candidate's request outlives its restart */
 #endif
 #ifndef AHEAD
 #define AHEAD 0 /* the term, if any, whose signatures a relay gathers too */
+#endif
+#ifndef LOSABLE
+#define LOSABLE 0 /* 1: an entry may be lost if only a relay has held its certificate */
 #endif
 
 /* Rules. */
@@ -53,6 +53,11 @@
 #define SIGN_IN_TERM 13
 #define MINORITY_LOST 14 /* an assumption */
 #define DROP_OLD_BOOT 15
+#define MAJORITY_SIGNS 16
+#define LEADER_SIGNS_OR_GATHERS 17
+#define LEADER_GATHERS_FIRST 18
+#define LEADER_ACKNOWLEDGES 19
+#define ANSWER_FROM_MEMORY 20
 
 /* Situations. */
 #define SURVIVES_LOST_DISK 1
@@ -61,10 +66,11 @@
 #define OLD_VOTE_COUNTS 4
 #define OLD_SIGNATURE_COUNTS 5
 #define COMPLETED_WITHOUT_LEADER 6
+#define LEADER_FORGETS_CERTIFIED 7
 
-/* Verdicts: two leaders in one term, a leader without a certified entry, and a majority that
- * would confirm a leader after its successor's election. */
-byte TwoLeaders, EntryLost, DeposedConfirmed;
+/* Verdicts: two leaders in one term, a leader without a certified entry, two certificates of
+ * one epoch, and a majority that would confirm a leader after its successor's election. */
+byte TwoLeaders, EntryLost, TwoContents, DeposedConfirmed;
 
 #define MAJORITY (AGENTS / 2 + 1)
 #define BIT(n) (1 << (n))
@@ -97,7 +103,12 @@ typedef Agent {
 Agent agent[AGENTS];
 byte lost; /* whose disk is empty or old, and has not been made good */
 byte logOf[TERMS + 1]; /* what each term's leader sends, which can arrive at any later time */
-byte won, certified; /* sets of terms */
+/* Sets of terms. A certified entry must never be lost. A completed one is LOSABLE. */
+byte won, certified, completed;
+
+/* An epoch is its entry's index. A term begins with an empty entry, but term 1 is past that: its
+ * leader has gathered a certificate already. */
+#define EPOCH(t) (2 * SIZE(logOf[t]) - (HAS(logOf[t], 1) && RULE(LEADER_GATHERS_FIRST)))
 
 /* The request of a candidate that restarted. A vote for it waits for the voter's disk, and
  * is then sealed to the candidate's new boot. */

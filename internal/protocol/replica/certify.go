@@ -12,7 +12,7 @@ import (
 )
 
 // Proof shows that an epoch is committed: to anyone by its certificate, and more cheaply to each
-// relay by the vouchers of the followers that signed it.
+// relay by the vouchers of followers that signed it.
 type Proof struct {
 	Certificate node.Certificate
 	followers   []follower
@@ -35,8 +35,8 @@ func (p *Proof) Notice(relay int, n *wire.Notice) {
 type flight struct {
 	Proof
 	statement []byte
-	// outrun is when a follower first signed, and outvoted when a majority had without the leader.
-	outrun, outvoted node.Time
+	// outrun is when a follower first signed.
+	outrun node.Time
 }
 
 // signed is an agent's latest signatures, kept in case the acknowledgement is repeated.
@@ -59,7 +59,7 @@ func (r *Replica) Propose(now node.Time, entry *ledger.Entry) {
 	r.hasten(now)
 	r.drain(now)
 	c, _ := r.unsigned(r.log.last())
-	r.flight = &flight{Proof: Proof{Certificate: c}, statement: c.Statement(r.cfg.Plan, r.cfg.ID.Zone()), outrun: node.Never, outvoted: node.Never}
+	r.flight = &flight{Proof: Proof{Certificate: c}, statement: c.Statement(r.cfg.Plan, r.cfg.ID.Zone()), outrun: node.Never}
 }
 
 // Certified returns the proof of the entry in flight, once, when it is complete.
@@ -69,19 +69,19 @@ func (r *Replica) Certified() *Proof {
 	if f == nil || !f.complete(r.agents) {
 		return nil
 	}
-	node.Assert(r.leads && f.Certificate.Term == r.log.term && f.Certificate.Epoch <= r.log.applied, "a certified epoch is committed, in the leader's term")
+	node.Assert(r.leads && f.Certificate.Term == r.log.term && f.Certificate.Epoch <= r.log.committed, "a certified epoch is committed, in the leader's term")
 	r.flight = nil
 	slices.SortFunc(f.Certificate.Signatures, func(a, b node.AgentSignature) int { return a.Agent - b.Agent })
+	// By sending a notice the leader vouches too, whether or not it has signed.
+	f.followers = f.followers[:node.Majority(r.agents)-1]
 	slices.SortFunc(f.followers, func(a, b follower) int { return a.agent - b.agent })
 	return &f.Proof
 }
 
-func (f *flight) signedBy(agent int) bool {
-	return slices.ContainsFunc(f.Certificate.Signatures, func(e node.AgentSignature) bool { return e.Agent == agent })
-}
-
+// complete does not wait for the leader's own disk. A signer that has lost the entry meanwhile has it
+// back from the leader's memory before it takes part again.
 func (f *flight) complete(agents int) bool {
-	return len(f.Certificate.Signatures) >= node.Majority(agents) && f.signedBy(f.Certificate.Leader)
+	return len(f.Certificate.Signatures) >= node.Majority(agents)
 }
 
 // unsigned returns the certificate and the entry of an epoch of the current term. Any other has no entry.
@@ -129,7 +129,7 @@ func (r *Replica) sign(now node.Time, index, term uint64) *wire.Signatures {
 // under a key that has since been retired may not: Raft would never ask for it again.
 func (r *Replica) collect(now node.Time, from node.ID, index uint64, signatures *wire.Signatures) bool {
 	f := r.flight
-	if f == nil || signatures == nil || index != f.Certificate.Epoch || f.complete(r.agents) || f.signedBy(from.Index()) {
+	if f == nil || signatures == nil || index != f.Certificate.Epoch || f.complete(r.agents) || f.Certificate.SignedBy(from.Index()) {
 		return true
 	}
 	if from != r.cfg.ID {
@@ -140,15 +140,16 @@ func (r *Replica) collect(now node.Time, from node.ID, index uint64, signatures 
 		f.outrun = min(f.outrun, now)
 	}
 	f.Certificate.Signatures = append(f.Certificate.Signatures, node.AgentSignature{Agent: from.Index(), Signature: signatures.Signature})
-	if len(f.Certificate.Signatures) == node.Majority(r.agents) {
-		f.outvoted = now
+	if f.complete(r.agents) && !f.Certificate.SignedBy(f.Certificate.Leader) {
+		r.writer.outvoted = min(r.writer.outvoted, now)
 	}
 	return true
 }
 
-// Ahead returns the certificate in flight while the leader alone has signed it.
+// Ahead returns the certificate in flight while the leader alone has signed it. A relay may complete it
+// after the leader has lost its memory, so it goes out only once the leader's disk has the entry.
 func (r *Replica) Ahead() *node.Certificate {
-	if f := r.flight; f != nil && len(f.Certificate.Signatures) == 1 && f.signedBy(f.Certificate.Leader) {
+	if f := r.flight; f != nil && len(f.Certificate.Signatures) == 1 && f.Certificate.SignedBy(f.Certificate.Leader) {
 		return &f.Certificate
 	}
 	return nil

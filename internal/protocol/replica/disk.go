@@ -34,6 +34,8 @@ type writer struct {
 	stuck   bool
 	slowest time.Duration
 	slowAt  node.Time
+	// outvoted is when a majority first certified an entry without waiting for the write under way.
+	outvoted node.Time
 	// held[:covered] wait for the write under way, and the rest for the next.
 	held    []*pb.Message
 	covered int
@@ -60,7 +62,7 @@ func (r *Replica) write(now node.Time) node.Time {
 	}
 	node.Assert(r.recovery.adopted, "nothing is written before recovery")
 	w.dirty, w.writing, w.started, w.covered = false, true, now, len(w.held)
-	w.arriving = nil
+	w.arriving, w.outvoted = nil, node.Never
 	for _, e := range r.log.unapplied() {
 		if len(e.GetData()) > 0 {
 			w.arriving = append(w.arriving, node.Stored{Epoch: e.GetIndex(), Term: e.GetTerm(), Entry: digest(e.GetData())})

@@ -30,6 +30,8 @@ type log struct {
 	// state is the fold of every entry up to applied.
 	state   ledger.Entry
 	applied uint64
+	// committed may be further, since nothing is applied before this agent's disk has it.
+	committed uint64
 	// offered is that snapshot. The entries after it are kept.
 	offered *pb.Snapshot
 	// long has the indexes of the last long entries.
@@ -53,7 +55,7 @@ func (l *log) setHardState(term, vote, commit uint64) {
 	node.Assert(term >= l.term, "an agent's term never falls")
 	node.Assert(term > l.term || l.vote == 0 || vote == l.vote, "an agent votes once in a term")
 	node.Assert(commit <= l.last(), "what is committed is in the log")
-	l.term, l.vote = term, vote
+	l.term, l.vote, l.committed = term, vote, commit
 	must(l.SetHardState(&pb.HardState{Term: &term, Vote: &vote, Commit: &commit}))
 }
 

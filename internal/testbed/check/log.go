@@ -230,7 +230,7 @@ func (z *zone) link(site int) *link {
 	return nil
 }
 
-// signed reports whether a majority of the agents signed an epoch, its leader among them.
+// signed reports whether a majority of the agents signed an epoch.
 func (z *zone) signed(e *epoch) bool {
 	if e.verified {
 		return e.signed
@@ -250,6 +250,6 @@ func (z *zone) signed(e *epoch) bool {
 			signers[s.Agent] = true
 		}
 	}
-	e.verified, e.signed = true, signers[e.Leader] && 2*len(signers) > z.Agents
+	e.verified, e.signed = true, 2*len(signers) > z.Agents
 	return e.signed
 }

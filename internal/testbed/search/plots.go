@@ -18,6 +18,7 @@ var plots = []func(s *script, at time.Duration){
 	(*script).badClocks,
 	(*script).powerCut,
 	(*script).forgetfulMajority,
+	(*script).slowLeaderRestarts,
 	(*script).leaderAfterLeader,
 	(*script).lateThenSilent,
 	(*script).restartInTheDark,
