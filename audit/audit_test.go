@@ -51,6 +51,10 @@ func TestAudit(t *testing.T) {
 		t.Parallel()
 		forgeHistory(t, b, "fuses", []forgery{{"P1 margin", `("ahead":"[^"]*","phase_a":)`, `${1}9`}})
 	})
+	t.Run("history of a fuse with a band", func(t *testing.T) {
+		t.Parallel()
+		forgeHistory(t, b, "band", []forgery{{"P1 margin", `("ahead":"[^"]*","phase_a":)`, `${1}9`}})
+	})
 	t.Run("history of an amendment", func(t *testing.T) {
 		t.Parallel()
 		forgeHistory(t, b, "amendment", []forgery{{"P2 acknowledged", `("k":"saved","n":"s2".*"seq":)`, `${1}9`}})

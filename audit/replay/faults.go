@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -106,7 +107,42 @@ func (f *fault) answers(w *witness) bool {
 
 // beats reports whether a relay on the fault's path need not wait for a fuse ahead of it.
 func (f *fault) beats(w, ahead *witness) bool {
-	return slices.Contains(f.Path, w.name) && w.zones[0].BeatsFuse(w.index, w.group, &ahead.Ladder[0])
+	return slices.Contains(f.Path, w.name) && (w.zones[0].BeatsFuse(w.index, w.group, &ahead.Ladder[0]) || w.outwaits(ahead))
+}
+
+// outwaits reports whether a fuse is in its band, and a relay takes the band's wait and the margin.
+func (w *witness) outwaits(fuse *witness) bool {
+	if fuse.Band == nil || w.Ladder[0].Melts() {
+		return false
+	}
+	seconds := w.operateS(spec.Fast)
+	return fuse.operateS(spec.Slow) > fuse.Band.WaitS && seconds >= fuse.Band.WaitS+spec.DueMarginS(&fuse.Ladder[0], &w.Ladder[0], seconds)-1e-9
+}
+
+// clearers is the fault's path, with the devices that a band lets race in the order of their times.
+// It has only the first if that is the feeder's first breaker, and no fuse is in time.
+func (p *part) clearers(f *fault) []string {
+	seconds := func(name string) float64 {
+		if w := f.witnesses[p.relays[name]]; w != nil && w.group != 0 && !p.excused(w.relay) {
+			return w.operateS(spec.Slow)
+		}
+		return 0 // it is not judged
+	}
+	racing := func(path []string) int {
+		return cmp.Or(slices.IndexFunc(path, func(name string) bool { return p.relays[name].Band == nil })+1, len(path))
+	}
+	path := slices.Clone(f.Path)
+	for i := range min(2, len(path)) {
+		last := racing(f.Path)
+		if i > 0 {
+			last += racing(f.Path[last:])
+		}
+		slices.SortStableFunc(path[i:last], func(a, b string) int { return cmp.Compare(seconds(a), seconds(b)) })
+	}
+	if len(path) > 1 && path[0] == f.Path[len(path)-1] && seconds(path[1]) > f.LimitS {
+		return path[:1]
+	}
+	return path
 }
 
 // judgeMargins treats each moment of a fault, until something trips, as the inception of another.
@@ -142,11 +178,12 @@ func (p *part) judgeMargins(f *fault) {
 }
 
 func (p *part) judgeReach(f *fault) {
+	path := p.clearers(f)
 	for i, limitS := range []float64{f.LimitS, f.BackupLimitS} {
-		if i >= len(f.Path) || f.exposed {
+		if i >= len(path) || f.exposed {
 			return
 		}
-		w := f.witnesses[p.relays[f.Path[i]]]
+		w := f.witnesses[p.relays[path[i]]]
 		if w == nil || w.group == 0 || p.excused(w.relay) {
 			continue
 		}

@@ -130,6 +130,9 @@ func (e *element) melts() bool {
 	return strings.HasPrefix(e.Curve, "fuse")
 }
 
+// Melts reports whether the device is a fuse.
+func (s *Settings) Melts() bool { return s.Phase.melts() }
+
 // DueMarginS is how far a backup that takes so long must trail a primary.
 func DueMarginS(primary, backup *Settings, backupS float64) float64 {
 	switch {

@@ -65,6 +65,10 @@ type Relay struct {
 	Dwell          time.Duration `json:"dwell_ns"`
 	Budget         int           `json:"daily_switches"`
 	Stamp          int
+	// Band is set for a fuse that relays wait for only so long.
+	Band *struct {
+		WaitS float64 `json:"wait_s"`
+	}
 }
 
 // Groups are all that the relay has, in order.

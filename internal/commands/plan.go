@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -68,7 +69,7 @@ func newPlan() *cobra.Command {
 			return p, unproven(args[0], err)
 		})
 		if err != nil {
-			return err
+			return errors.Join(err, saveUnproven(cmd, dir, g, err))
 		}
 		out.summary.Print(cmd.OutOrStdout())
 		for _, sentence := range out.modes {
@@ -120,6 +121,21 @@ func unproven(path string, err error) error {
 	return err
 }
 
+// saveUnproven writes the study of a refusal's settings. It leaves any plan in the folder alone, with its own study.
+func saveUnproven(cmd *cobra.Command, dir string, g *grid.Grid, err error) error {
+	refusal, refused := errors.AsType[*planner.Refusal](err)
+	if !refused || refusal.Draft == nil || dir == "" {
+		return nil
+	}
+	err = files.ReplaceSet(dir, []string{studypage.UnprovenFileName}, func(stage string) error {
+		return studypage.WriteUnproven(filepath.Join(stage, studypage.UnprovenFileName), g, refusal.Draft, refusal.Failures)
+	})
+	if err == nil {
+		cmd.PrintErrf("Wrote %s in %s, with the curves that fail.\n", studypage.UnprovenFileName, dir)
+	}
+	return err
+}
+
 // planFiles describe one plan, so they are replaced together.
 func planFiles() []string {
 	return []string{plan.FileName, plan.GridFileName, groups.FileName, figures.FileName, studypage.FileName}
@@ -145,10 +161,11 @@ func (o *planOutput) inspect(s *study.Study, ladders []study.Ladder) {
 	o.collector.Add(s, ladders)
 }
 
-// save writes some of planFiles. It makes the plan only once it knows that none of them is an input.
+// save writes some of planFiles, and removes the study of an earlier refusal.
+// It makes the plan only once it knows that none of them is an input.
 func (o *planOutput) save(dir string, names []string, makePlan func() (*plan.Plan, error)) error {
 	var unplanned error
-	err := files.ReplaceSet(dir, names, func(stage string) error {
+	err := files.ReplaceSet(dir, append(slices.Clip(names), studypage.UnprovenFileName), func(stage string) error {
 		var p *plan.Plan
 		if p, unplanned = makePlan(); unplanned != nil {
 			return unplanned

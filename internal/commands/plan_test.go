@@ -26,16 +26,7 @@ type planned struct {
 }
 
 func planSmallUtility(t *testing.T) *planned {
-	p := &planned{T: t, dir: t.TempDir()}
-	p.grid = filepath.Join(p.dir, "grid.toml")
-	require.NoError(t, os.WriteFile(p.grid, []byte("[grid]\nfeeders = 2\nrelays = 24\nsites = 12\nseed = 7\n"), 0o600))
-	var output strings.Builder
-	require.Zero(t, Main([]string{"plan", p.grid, "--scheme", "leases", "--out", p.dir}, &output, &output), output.String())
-	text, err := os.ReadFile(filepath.Join(p.dir, groups.FileName))
-	require.NoError(t, err)
-	p.rows, err = csv.NewReader(strings.NewReader(string(text))).ReadAll()
-	require.NoError(t, err)
-	return p
+	return planText(t, "[grid]\nfeeders = 2\nrelays = 24\nsites = 12\nseed = 7\n", "--scheme", "leases")
 }
 
 func (p *planned) cell(row int, column string) *string {

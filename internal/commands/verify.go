@@ -57,7 +57,7 @@ func newVerify() *cobra.Command {
 		}
 		if refusal, refused := errors.AsType[*planner.Refusal](err); refused {
 			printVerdict(cmd.OutOrStdout(), verdict{Failures: refusal.Failures, Lines: refusal.Lines}, nil, asJSON)
-			return broken(fmt.Errorf("%s: not proven; failures: %d", path, len(refusal.Failures)))
+			return errors.Join(broken(fmt.Errorf("%s: not proven; failures: %d", path, len(refusal.Failures))), saveUnproven(cmd, dir, g, err))
 		} else if err != nil {
 			return fmt.Errorf("%s with %s: %w", args[0], path, err)
 		}

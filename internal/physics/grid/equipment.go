@@ -61,6 +61,8 @@ type Relay struct {
 	Fuses string `toml:"fuses,omitempty"`
 	// NoBackup, if set, is the reason for accepting that no relay sees all of this one's faults.
 	NoBackup string `toml:"no_backup,omitempty"`
+	// WaitS, if set, is the longest that the relays before this fuse wait for it. Only the planner sets it, in its own copy of a grid.
+	WaitS float64 `toml:"-"`
 }
 
 // UsualBreakerS is five cycles at 60 Hz.

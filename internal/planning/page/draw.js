@@ -70,7 +70,7 @@ function load(id) {
 function table(headings, rows) {
   /** @param {Child} c */
   const cell = c => c instanceof HTMLTableCellElement ? c : html('td', {}, c);
-  return html('table', {}, html('tr', {}, headings.map(h => html('th', {}, h))),
+  return html('table', {}, html('thead', {}, html('tr', {}, headings.map(h => html('th', {}, h)))),
     rows.map(row => Array.isArray(row) ? html('tr', {}, row.map(cell)) : row));
 }
 

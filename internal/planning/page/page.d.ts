@@ -49,7 +49,7 @@ type Shapes = Record<string, { points: [number, number][]; adder_s: number }[]>;
 /** Amps, and the operate time in seconds or null with no pickup. */
 type Seen = [number, number | null];
 
-interface MarkedFault { name: string; primary: Seen; backup: Seen; needed_s: number }
+interface MarkedFault { name: string; primary: Seen; backup: Seen; needed_s: number; wait_s?: number }
 
 interface Series { colour: string; count: number; steps: { ms: number; share: number }[] }
 

@@ -66,17 +66,21 @@ func (p *Page) Table(rows [][]string) {
 	if len(rows) < 2 {
 		return
 	}
-	p.body.WriteString(`<div class="scroll"><table>`)
-	cell := "th"
-	for _, row := range rows {
-		p.body.WriteString("<tr>")
-		for _, text := range row {
-			p.element(cell, text)
-		}
-		p.body.WriteString("</tr>")
-		cell = "td"
+	p.body.WriteString(`<div class="scroll"><table><thead>`)
+	p.row("th", rows[0])
+	p.body.WriteString("</thead>")
+	for _, row := range rows[1:] {
+		p.row("td", row)
 	}
 	p.body.WriteString("</table></div>\n")
+}
+
+func (p *Page) row(cell string, texts []string) {
+	p.body.WriteString("<tr>")
+	for _, text := range texts {
+		p.element(cell, text)
+	}
+	p.body.WriteString("</tr>")
 }
 
 // Slot adds an empty element for the script to fill.

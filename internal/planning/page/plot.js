@@ -110,7 +110,7 @@ function timeCurrent(title, relays, shapes, faults) {
   });
   const beyond = plot.x(Math.max(...marked));
   if (faults.length > 0) plot.add(svg('path', { d: `M${beyond} ${plot.top}H${plot.right}V${plot.bottom}H${beyond}z`, fill: '#eceff3', opacity: 0.7 }));
-  for (const { name, primary, backup, needed_s } of faults) {
+  for (const { name, primary, backup, needed_s, wait_s } of faults) {
     const x = plot.x(Math.max(1, primary[0]));
     // The fault with less current is the slower one, so its name goes below its times.
     const side = faults.some(other => other.primary[0] > primary[0]) ? -1 : 1;
@@ -118,7 +118,8 @@ function timeCurrent(title, relays, shapes, faults) {
       label(side < 0 ? 5 - plot.bottom : -plot.top - 5, x - 4, `${name} ${amps(primary[0])}`, { class: 'halo', transform: 'rotate(-90)', 'text-anchor': side > 0 && 'end' }),
       [primary, backup].map(([current, seconds], i) => seconds !== null &&
         svg('circle', { cx: plot.x(current), cy: Math.min(plot.bottom, plot.y(seconds)), r: 4, fill: relays[i].colour, stroke: '#fff' })));
-    if (primary[1] === null || backup[1] === null || needed_s === -Infinity) continue; // a fuse that is given up has no margin
+    if (primary[1] === null || backup[1] === null) continue;
+    if (needed_s === -Infinity || primary[1] > (wait_s ?? Infinity)) continue; // a fuse that is given up, or in its band, has no margin
     const margin = backup[1] - primary[1], low = Math.min(plot.bottom, plot.y(primary[1])), high = Math.min(plot.bottom, plot.y(backup[1]));
     const colour = margin < needed_s - 2e-4 ? colours.bad : colours.good;
     plot.add(svg('path', { d: `M${x - 4} ${low}h8m-4 0V${high}m-4 0H${Math.max(x + 4, plot.x(backup[0]))}`, stroke: colour, 'stroke-width': 2, fill: 'none' }),

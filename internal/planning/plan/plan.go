@@ -76,6 +76,8 @@ type Relay struct {
 	// Others are the groups numbered after the ladder: the defaults of other modes, and the bridges to them.
 	// One with no element trips nothing.
 	Others []protection.Settings `json:"others,omitempty"`
+	// Band is set for a fuse that the relays before it need not trail at low currents.
+	Band *Band `json:"band,omitempty"`
 	// Stamp is entered with those groups.
 	Stamp Stamp `json:"stamp,omitempty"`
 	// Baseline is the best fixed setting for all of the feeder's topologies, and Selective the best with which every relay

@@ -131,6 +131,8 @@ func (z *Zone) validateRelay(r *Relay) error {
 		return fmt.Errorf("has %d groups", len(r.Ladder))
 	case min(r.Lease, r.Stagger, r.SwitchTime, r.Dwell, r.Timeout, r.WriteBound, r.Boot) < 0 || r.DailySwitches < 0:
 		return errors.New("has a negative time or budget")
+	case r.Band != nil && !(r.Ladder[0].IsFuse() && r.Band.WaitS > 0):
+		return errors.New("has a band, which needs a fuse and a wait above 0")
 	case len(r.Ladder) > 1 && (r.Lease < ShortestLease(r.WriteBound) || r.Lease > LongestLease || r.Stagger > LongestFallback-r.Lease):
 		return fmt.Errorf("a lease of %v and a stagger of %v are outside the limits", r.Lease, r.Stagger)
 	case r.Leased() && (r.WriteBound == 0 || r.WriteBound > r.Timeout/2 || r.Timeout > r.Lease-r.WriteBound-leastWindow):

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -73,7 +74,23 @@ func newAssembly(g *grid.Grid, parts []*grid.Part, trust bool) (*assembly, error
 	return a, nil
 }
 
-func (a *assembly) add(o *outcome) {
+func (a *assembly) add(o *outcome) { a.addWith(o, o.modes.Fill) }
+
+// addUnproven adds a refused part's groups, and none of its modes.
+func (a *assembly) addUnproven(o *outcome) {
+	refused := outcome{proof: o.proof, refused: map[int]string{}}
+	for _, transfer := range o.proof.Part.Transfers {
+		if o.leavesOut(transfer) {
+			refused.refused[transfer] = cmp.Or(o.refused[transfer], "the groups of normal were not judged for it")
+		}
+	}
+	for _, island := range o.proof.Part.Islands {
+		a.plan.Sites[len(a.g.Sites)+len(a.g.Transfers)+island].Refused = "its substation is not proven"
+	}
+	a.addWith(&refused, o.modes.FillGroups)
+}
+
+func (a *assembly) addWith(o *outcome, fillModes func(p *plan.Plan, slots []int)) {
 	part := o.proof.Part
 	list := func(site *plan.Site) {
 		for _, zone := range site.Zones {
@@ -87,7 +104,7 @@ func (a *assembly) add(o *outcome) {
 	for _, transfer := range part.Transfers {
 		a.plan.Sites[len(a.g.Sites)+transfer].Refused = o.refused[transfer]
 	}
-	o.modes.Fill(a.plan, a.slots)
+	fillModes(a.plan, a.slots)
 	for _, transfer := range part.Transfers {
 		list(&a.plan.Sites[len(a.g.Sites)+transfer])
 	}

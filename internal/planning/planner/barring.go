@@ -65,12 +65,12 @@ func reasonOf(err error) string {
 // normalOnly returns a part with every transfer barred.
 func normalOnly(part *grid.Part) *grid.Part { return part.Barring(part.Transfers...) }
 
-// permitting returns a part with the transfers barred that the plan refuses.
+// permitting returns a part with the transfers barred that the plan refuses, and with the plan's bands.
 func (r *Running) permitting(part *grid.Part) *grid.Part {
 	for _, transfer := range part.Transfers {
 		if r.transfer(transfer).Refused != "" {
 			part = part.Barring(transfer)
 		}
 	}
-	return part
+	return withBands(part, r.Plan)
 }

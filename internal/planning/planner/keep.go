@@ -28,6 +28,7 @@ func (options *Options) solveKeeping(part *grid.Part) outcome {
 			return o
 		}
 	}
+	part = withBands(part, r.Plan)
 	next := options.solvePart(part)
 	if next.err == nil && sameIn(part, next.planned(), r.Plan) {
 		return next // its modes have the planner's own orders

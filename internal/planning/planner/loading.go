@@ -26,6 +26,10 @@ func studyLoading(part *grid.Part, after *grid.Grid, old, next []study.Ladder) (
 	for r, index := range part.Relays {
 		was := part.Grid.Relays[index]
 		is := replaced(was, after)
+		if study.Melts(&was) && study.Melts(&is) { // either plan's band holds meanwhile
+			was.WaitS = shorterWait(was.WaitS, is.WaitS)
+			is.WaitS = was.WaitS
+		}
 		if was = behaving(was, old[r]); next != nil {
 			is = behaving(is, next[r])
 		}

@@ -77,8 +77,13 @@ func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 	return p, err
 }
 
-// solvePart solves a part with as many of its transfers as it can have.
+// solvePart solves a part with relays that wait for its fuses, or else with fuses that yield.
 func (options *Options) solvePart(part *grid.Part) outcome {
+	return orYielding(part, options.solveTransfers)
+}
+
+// solveTransfers solves a part with as many of its transfers as it can have.
+func (options *Options) solveTransfers(part *grid.Part) outcome {
 	return orBarring(part, func(part *grid.Part) outcome {
 		o := options.solve(part)
 		if options.Scheme == Fixed {
@@ -267,6 +272,10 @@ func build(g *grid.Grid, options Options, solve func(*grid.Part) outcome) (*plan
 			return
 		}
 		o := solve(parts[i])
+		if refusal, refused := errors.AsType[*Refusal](o.err); refused {
+			a.addUnproven(&o)
+			o.err = cmp.Or(refusal.survey(o.proof), o.err)
+		}
 		if o.err == nil && options.Compare != nil {
 			o.err = options.findRivals(o.modes)
 		}
@@ -277,7 +286,7 @@ func build(g *grid.Grid, options Options, solve func(*grid.Part) outcome) (*plan
 			}
 		}
 	})
-	if err := gather(errs); err != nil {
+	if err := gather(errs, a.plan); err != nil {
 		return nil, err
 	}
 	a.plan.Scheme, a.plan.EveryGroup = string(options.Scheme), options.EveryGroup
@@ -286,18 +295,13 @@ func build(g *grid.Grid, options Options, solve func(*grid.Part) outcome) (*plan
 }
 
 // verdict is nil only if the ladders are proven, and the study accounts for the whole part.
-func (o *outcome) verdict(s *study.Study) (err error) {
+func (o *outcome) verdict(s *study.Study) error {
 	if o.proof == nil {
 		return o.err
 	}
 	refusal := &Refusal{Failures: append(uncovered(o.proof.Study), o.proof.Failures...), parts: []*grid.Part{s.Part}}
 	if len(refusal.Failures) == 0 {
 		return nil
-	}
-	if slices.ContainsFunc(refusal.Failures, func(f proof.Failure) bool { return f.Late != nil && f.Transfer == study.Normal }) {
-		if refusal.Lines, err = reaches(o.proof); err != nil {
-			return err
-		}
 	}
 	return refusal
 }

@@ -27,6 +27,14 @@ type Reach struct {
 	Ohm float64 `json:"ohm"`
 }
 
+// survey gives a refusal its Lines, if it has a fault that is late in the normal topology.
+func (r *Refusal) survey(p *proof.Proof) (err error) {
+	if slices.ContainsFunc(r.Failures, func(f proof.Failure) bool { return f.Late != nil && f.Transfer == study.Normal }) {
+		r.Lines, err = reaches(p)
+	}
+	return err
+}
+
 // reaches tries every line of a part under the defaults that a proof has judged.
 func reaches(p *proof.Proof) (short []Reach, err error) {
 	shares := []float64{0, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1}
@@ -105,7 +113,7 @@ func Try(g *grid.Grid, hasty bool) (gaps []Gap, failures []proof.Failure, err er
 
 func studiesOf(g *grid.Grid) (studies []*study.Study, err error) {
 	for _, part := range g.Parts() {
-		s, err := bounds.Study(normalOnly(part))
+		s, err := bounds.Study(yieldingAll(normalOnly(part)))
 		if err != nil {
 			return nil, err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -22,6 +23,8 @@ type Refusal struct {
 	Attainable *grid.Limits
 	// Changes, if set, would give one within the grid's own limits. Remedy finds them.
 	Changes []Change
+	// Draft has the settings that were judged, for a study to show. It is not sealed, and nothing may run it.
+	Draft *plan.Plan
 
 	parts []*grid.Part
 }
@@ -56,8 +59,8 @@ func (r *Refusal) Error() string {
 }
 
 // gather returns the first error that is not a refusal, or else all the failures as one.
-func gather(errs []error) error {
-	var all Refusal
+func gather(errs []error, draft *plan.Plan) error {
+	all := Refusal{Draft: draft}
 	for _, err := range errs {
 		if refusal, ok := errors.AsType[*Refusal](err); ok {
 			all.Failures, all.Lines = append(all.Failures, refusal.Failures...), append(all.Lines, refusal.Lines...)

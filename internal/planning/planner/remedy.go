@@ -62,7 +62,7 @@ func (r *remedy) try(changes []Change) *attempted {
 	if len(changes) > 0 && g.Validate() != nil {
 		return a
 	}
-	if a.study, err = bounds.Study(normalOnly(g.Parts()[0])); err != nil {
+	if a.study, err = bounds.Study(yieldingAll(normalOnly(g.Parts()[0]))); err != nil {
 		return a
 	}
 	o := attempt(a.study, optimiser.Options{FixedOnly: true, Hasty: true})

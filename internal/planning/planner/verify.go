@@ -31,7 +31,7 @@ func Verify(g *grid.Grid, table Table, leaveOut []int, inspect Inspector) (*plan
 	g = restoring(g, table.Restores)
 	verify, options := verifier(table, leaveOut), Options{Inspect: inspect, stated: table.Stamps()}
 	if !table.MayRestoreAll() {
-		return build(g, options, func(part *grid.Part) outcome { return orBarring(part, verify) })
+		return build(g, options, lenient(table, verify))
 	}
 	all := restoring(g, func(int) bool { return true })
 	verifyOrRestore := func(part *grid.Part) outcome {
@@ -43,7 +43,36 @@ func Verify(g *grid.Grid, table Table, leaveOut []int, inspect Inspector) (*plan
 		again.Grid = all
 		return verify(&again)
 	}
-	return build(g, options, func(part *grid.Part) outcome { return orBarring(part, verifyOrRestore) })
+	return build(g, options, lenient(table, verifyOrRestore))
+}
+
+// lenient allows a table what Plan allows itself: to bar transfers that leave no plan, and to let fuses yield on a feeder that has none otherwise.
+// The bands are Plan's if the table keeps to those, and else the narrowest that it does keep to.
+func lenient(table Table, verify func(*grid.Part) outcome) func(*grid.Part) outcome {
+	barring := func(part *grid.Part) outcome { return orBarring(part, verify) }
+	return func(part *grid.Part) outcome {
+		strict := barring(part)
+		if !mayYield(part, strict.err) || whyNoPlan(normalOnly(part)) == nil {
+			return strict
+		}
+		planners, wide, _ := findBands(part)
+		if planners != nil {
+			if o := barring(planners); o.err == nil {
+				return o
+			}
+		}
+		widest := barring(wide.on(part))
+		if widest.err != nil {
+			return widest
+		}
+		ladders, _ := table.Ladders(wide.Study) // they have just been proven
+		wide.passes = func(s *study.Study) bool { return len(proof.Prove(s, ladders).Failures) == 0 }
+		wide.narrow()
+		if o := barring(wide.on(part)); o.err == nil {
+			return o
+		}
+		return widest
+	}
 }
 
 func verifier(table Table, leaveOut []int) func(*grid.Part) outcome {

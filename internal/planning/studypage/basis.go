@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/coverage"
 )
 
@@ -48,4 +49,21 @@ func basis(l *grid.Limits) Section {
 			},
 		},
 	}
+}
+
+func bands(p *plan.Plan) Section {
+	s := Section{
+		Heading: "Fuses that a relay may beat",
+		Text: "No settings were found that wait for these fuses at every current. Below the current given, the relay before a fuse takes at least the wait and 0.12 s, " +
+			"and so may trip first. It still trails everything beyond the fuse.",
+		Rows: [][]string{{"Feeder", "Fuse", "Below (A)", "Wait (s)"}},
+	}
+	for _, zone := range p.Zones {
+		for i := range zone.Relays {
+			if fuse := &zone.Relays[i]; fuse.Band != nil {
+				s.Rows = append(s.Rows, []string{zone.Name, fuse.Name, fmt.Sprintf("%.0f", fuse.Band.BelowA), fmt.Sprintf("%.4g", fuse.Band.WaitS)})
+			}
+		}
+	}
+	return s
 }

@@ -12,6 +12,8 @@ import (
 
 // feeder is what the script knows of one zone.
 type feeder struct {
+	// Proven is false in the study of a refusal.
+	Proven bool   `json:"proven"`
 	Busbar string `json:"busbar"`
 	// Relays are the zone's own, parents first, then the other zones' that its pairs name.
 	Relays []relay `json:"relays"`
@@ -95,6 +97,9 @@ func newStudy(g *grid.Grid, p *plan.Plan) *study {
 	return s
 }
 
+// proven says whether the plan is sealed, which no refused one is.
+func (s *study) proven() bool { return s.plan.Digest != "" }
+
 func (s *study) planned(relay int) *plan.Relay {
 	return &s.plan.Zones[s.grid.Relays[relay].Feeder].Relays[s.place[relay]]
 }
@@ -123,7 +128,7 @@ func (s *study) describe(part *grid.Part, packed []page.Packed) (spotCheck, erro
 
 func (s *study) newFeeder(part *grid.Part, tree *grid.Tree, zone *plan.Zone) *feeder {
 	g := s.grid
-	f := &feeder{zone: zone, Busbar: g.Feeders[zone.Index].Substation, OnTies: []int{}, Pairs: []pair{}, Shapes: map[string][2]edge{}}
+	f := &feeder{zone: zone, Proven: s.proven(), Busbar: g.Feeders[zone.Index].Substation, OnTies: []int{}, Pairs: []pair{}, Shapes: map[string][2]edge{}}
 	for i, section := range tree.Sections {
 		if section.Relay == grid.None || g.Relays[section.Relay].Feeder != zone.Index {
 			continue

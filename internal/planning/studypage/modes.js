@@ -26,6 +26,7 @@ function byTripping(feeder, mode, solved, groups) {
     resting: path.slice(0, backup).filter((_, i) => i !== primary).map(p => p.relay),
     faults: solved.faults.map(f => ({
       ...f, primary: seen(f.path[primary], 'slowest'), backup: seen(f.path[backup], 'fastest'),
+      wait_s: feeder.relays[ends[1]]?.is_fuse ? undefined : feeder.relays[ends[0]]?.band?.wait_s,
       needed_s: givenUp ? -Infinity : f.path[primary]?.needed_s?.[backup - primary - 1] ?? 0,
     })),
   };

@@ -5,7 +5,9 @@ const seconds = value => value === null ? 'no pickup' : value.toFixed(3);
 /** @type {Record<ElementName, string>} */
 const elementNames = { phase: 'Phase', ground: 'Ground', reverse_phase: 'Reverse phase', reverse_ground: 'Reverse ground' };
 /** @param {MarkedFault} f */
-const marginOf = f => f.backup[1] === null ? Infinity : f.backup[1] - (f.primary[1] ?? Infinity);
+const marginOf = f => f.backup[1] === null ? Infinity : f.backup[1] - Math.min(f.primary[1] ?? Infinity, f.wait_s ?? Infinity);
+/** @param {MarkedFault} f */
+const inBand = f => f.wait_s !== undefined && (f.primary[1] ?? Infinity) > f.wait_s;
 /** @param {PlannedRelay} relay */
 const groupsOf = relay => [...relay.ladder, ...relay.others ?? []];
 /** @type {(relay: PlannedRelay, group: number) => SettingGroup} */
@@ -34,7 +36,7 @@ function marginCell(faults) {
   const spare = Math.min(...faults.map(f => marginOf(f) - f.needed_s));
   const tightest = faults.find(f => marginOf(f) - f.needed_s === spare), margin = tightest ? marginOf(tightest) : Infinity;
   const text = margin === Infinity ? '–' : margin === -Infinity ? 'none' : margin.toFixed(3);
-  return html('td', { class: spare < -2e-4 && 'bad' }, text);
+  return html('td', { class: spare < -2e-4 && 'bad' }, text, tightest && inBand(tightest) && margin !== Infinity && ' after the wait');
 }
 
 /**

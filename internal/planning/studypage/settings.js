@@ -71,5 +71,5 @@ function settingsTable(feeder, relay, active) {
     ].filter(text => text).join(' ')),
     table(['Group', ...columns.headings, 'Falls back', 'Valid while'], groupsOf(relay).map((group, g) => html('tr', { class: g + 1 === active && 'chosen' },
       [groupName(relay, g + 1), ...columns.cells(relay, group), g + 1 < relay.ladder.length ? fallback : 'No'].map(text => html('td', {}, text)),
-      g < relay.ladder.length ? conditionsCell(relay.bounds ?? feeder.bounds, relay.valid[g]) : html('td', {}, 'its mode\'s order has it there')))));
+      !feeder.proven ? html('td', {}, 'not proven') : g < relay.ladder.length ? conditionsCell(relay.bounds ?? feeder.bounds, relay.valid[g]) : html('td', {}, 'its mode\'s order has it there')))));
 }

@@ -60,6 +60,8 @@ type solved struct {
 	Path []passed `json:"path"`
 	// NeededS is the margin that the rule for these two devices asks.
 	NeededS float64 `json:"needed_s"`
+	// WaitS, if set, stands for the primary's time in the margin wherever that is longer.
+	WaitS float64 `json:"wait_s,omitzero"`
 }
 
 // passed is a relay that carries a fault's current.
@@ -306,8 +308,12 @@ func (w *walk) measure(f solved, result *fault.Result, of *feeder, section *grid
 	primary, backup := &f.Path[0], &f.Path[1]
 	f.Primary = [2]*float64{&primary.Amps, primary.Slowest[w.group(path[0])-1]}
 	f.Backup, f.NeededS = [2]*float64{&backup.Amps, backup.Fastest[w.group(path[1])-1]}, primary.NeededS[0]
+	primaryS := on(path[0]).Longest(result.Relay(path[0]))
+	if band := w.planned(path[0]).Band; band != nil && !on(path[1]).IsFuse() {
+		f.WaitS, primaryS = band.WaitS, band.Awaited(primaryS)
+	}
 	if f.Backup[1] != nil {
-		marginS := *f.Backup[1] - on(path[0]).Longest(result.Relay(path[0]))
+		marginS := *f.Backup[1] - primaryS
 		w.spots.merge(spotCheck{1, marginS, f.NeededS, fmt.Sprintf("%s behind %s, fault %s (%s)", w.grid.Relays[path[1]].Name, w.grid.Relays[path[0]].Name, f.Where, w.name)})
 	}
 	return f

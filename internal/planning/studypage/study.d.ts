@@ -13,7 +13,7 @@ type SettingGroup = Partial<Record<ElementName, Overcurrent>> & {
 interface PlannedRelay {
   name: string; parent: number; ct_ratio: number; hold_ns: number; type: string; stamp?: number; timeout_ns?: number; stagger_ns: number;
   ladder: SettingGroup[]; others?: SettingGroup[]; uses: string[]; link?: string;
-  valid: Conditions[]; bounds?: Bounds; is_fuse?: boolean;
+  valid: Conditions[]; bounds?: Bounds; is_fuse?: boolean; band?: { wait_s: number; below_a: number };
   sites: DrawnSite[];
   ties: { name: string; line: number; transfers: string[] }[];
 }
@@ -32,7 +32,7 @@ interface State { name: string; mode?: string; groups: number[]; closed: number;
 interface Mode { name: string; switched: boolean; beats_fuses: boolean; paths: number[][] }
 
 interface Feeder {
-  busbar: string; relays: PlannedRelay[]; own: number; on_ties: number[]; pairs: Pair[];
+  proven: boolean; busbar: string; relays: PlannedRelay[]; own: number; on_ties: number[]; pairs: Pair[];
   achieved: string[][]; no_fast_trip?: { cause: string; remedy: string };
   bounds: Bounds; states: State[]; modes: Mode[]; shapes: Shapes;
 }

@@ -31,9 +31,11 @@ const gradedCell = (shown, faults) => shown.given_up ? html('td', {}, 'fuse give
  */
 function faultTable(feeder, shown) {
   const [primary, backup] = endsOf(feeder, shown).map(r => feeder.relays[r].name), resting = (shown.resting ?? []).map(r => feeder.relays[r].name);
+  const band = feeder.relays[endsOf(feeder, shown)[0]]?.band;
   return html('div', { id: 'faults' },
     resting.map(name => html('p', {}, `${name} does not trip in this mode.`)),
     shown.given_up && html('p', {}, `This mode gives up line fuses, so ${backup} may trip before ${primary} has cleared.`),
+    band && html('p', {}, `Below ${amps(band.below_a)}, ${primary} can take over ${band.wait_s} s. The relay before it waits only that long and the margin, and so may trip first.`),
     primary && table(['Fault', `${primary} sees`, 'Operates (s)', ...backup ? [`${backup} sees`, 'Operates (s)'] : [], 'Margin (s)'],
       shown.faults.map(f => [f.where, amps(f.primary[0]), seconds(f.primary[1]),
         ...backup ? [amps(f.backup[0]), seconds(f.backup[1]), gradedCell(shown, [f])] : ['no other relay trips']])));
@@ -72,7 +74,7 @@ function pairDetail(feeder, choice, assigned, solved, draw) {
       'Dotted curves are fast shots, faint ones the other groups, and dashed ones the defaults. A dot is the time of the relay\'s fastest element, ' +
       'at the current that it sees with the highest source voltage, and peak load unless the state says otherwise. Currents above that of the close-in fault are shaded.'),
     faultTable(feeder, shown),
-    !choice.mode && tableOfPair(feeder, feeder.pairs[solved.pair], state.groups),
+    !choice.mode && feeder.proven && tableOfPair(feeder, feeder.pairs[solved.pair], state.groups),
     ends.map(r => settingsTable(feeder, feeder.relays[r], state.groups[r])),
   ];
 }
@@ -84,10 +86,10 @@ function pairName(feeder, c) {
 }
 
 /**
- * How long a fault waits for its trip. Where a fuse is given up, the relay may be first.
+ * How long a fault waits for its trip. Where a fuse is given up or in its band, the relay may be first.
  * @type {(c: PairCase, f: MarkedFault) => number}
  */
-const waitOf = (c, f) => Math.min(f.primary[1] ?? Infinity, c.given_up && f.backup[1] || Infinity);
+const waitOf = (c, f) => Math.min(f.primary[1] ?? Infinity, (c.given_up || inBand(f)) && f.backup[1] || Infinity);
 
 /**
  * @param {Feeder} feeder
@@ -158,11 +160,12 @@ async function showFeeder(names, number, first) {
         chooser('Feeder', names, number, other => showFeeder(names, other, { state: base.name, mode: mode?.name })),
         feeder.modes.length > 0 && modeChooser('Mode', feeder, choice, draw),
         chooser('State', states.map(s => s.name), states.indexOf(base), i => draw({ mode, state: states[i], relay: choice.relay })),
-        chooser('Primary / backup', state.cases.map(c => pairName(feeder, c)), shown ? state.cases.indexOf(shown) : 0, i => choose(state.cases[i].relay))),
+        chooser('Primary / backup', state.cases.map(c => pairName(feeder, c)), shown ? state.cases.indexOf(shown) : 0, i => choose(state.cases[i].relay)),
+        shown && html('button', { onclick: printPair }, 'Print this pair')),
       achievedTable(feeder, mode, other => draw({ ...choice, mode: other, wanted: undefined })),
       html('p', { class: 'note' }, `Each square is a relay, with its group ${where}; grey is normal's default. Click one to see it with its backup.`),
       html('div', { class: 'scroll', id: 'diagram' }, oneLine(feeder.busbar, drawnRelays(feeder, state, shown), choose)),
-      shown ? pairDetail(feeder, choice, state, shown, draw) : feeder.relays.slice(0, feeder.own).map((r, i) => settingsTable(feeder, r, state.groups[i])),
+      shown ? html('div', { id: 'pair' }, pairDetail(feeder, choice, state, shown, draw)) : feeder.relays.slice(0, feeder.own).map((r, i) => settingsTable(feeder, r, state.groups[i])),
       shown && [html('h3', {}, `Every pair ${where}`), pairList(feeder, mode, state, shown, choose)],
       feeder.on_ties.filter(r => !shown || !endsOf(feeder, shown).includes(r)).map(r => settingsTable(feeder, feeder.relays[r], state.groups[r])),
       mode && modeDetail(feeder, mode, state, asked.relay));
@@ -173,6 +176,15 @@ async function showFeeder(names, number, first) {
     relay: feeder.relays.findIndex(r => r.name === first.relay), wanted: first.groups?.split(',').map(Number),
   });
 }
+
+/** Prints the pair with the title, the verdict and the block for signatures. */
+function printPair() {
+  document.body.classList.add('pair-alone');
+  print();
+}
+
+window.onafterprint = () => document.body.classList.remove('pair-alone');
+window.onhashchange = () => location.reload();
 
 load('index').then(names => showFeeder(names, Math.max(0, names.indexOf(choices.get('feeder'))),
   { state: choices.get('state'), mode: choices.get('mode'), relay: choices.get('relay'), groups: choices.get('groups') }));

@@ -14,10 +14,14 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/page"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 )
 
-// FileName is the study's name in a plan's directory.
-const FileName = "study.html"
+// FileName is the study's name in a plan's directory, and UnprovenFileName that of a refusal's.
+const (
+	FileName         = "study.html"
+	UnprovenFileName = "study-unproven.html"
+)
 
 var (
 	//go:embed pair.js
@@ -49,6 +53,42 @@ func (s Section) addTo(doc *page.Page) {
 
 // Write saves the study of a grid's plan. The first section goes ahead of the feeders, and the rest, which may be long, after them.
 func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
+	doc := page.New("Coordination study: " + g.Name)
+	doc.Text(fmt.Sprintf("%s Plan %s.", size(g), p.Digest))
+	if err := addStudy(doc, g, p, sections); err != nil {
+		return err
+	}
+	doc.Heading("Approval")
+	doc.Table([][]string{{"", "Name", "Date", "Signature"}, {"Prepared", blank, blank, blank}, {"Checked"}, {"Approved"}})
+	return save(doc, path)
+}
+
+// WriteUnproven saves the study of a plan that is not sealed, since its settings have some failures.
+func WriteUnproven(path string, g *grid.Grid, draft *plan.Plan, failures []proof.Failure) error {
+	doc := page.New("Not proven: " + g.Name)
+	doc.Text(size(g))
+	doc.Verdict(false, fmt.Sprintf("These settings have %s. Do not load them into a relay.", words.Count(len(failures), "failure")))
+	failed := Section{Heading: "What fails", Text: "Choose a relay's pair below to see its curves.", Rows: [][]string{{"Failure"}}}
+	for i := range failures {
+		failed.Rows = append(failed.Rows, []string{failures[i].String()})
+	}
+	if err := addStudy(doc, g, draft, []Section{failed}); err != nil {
+		return err
+	}
+	return save(doc, path)
+}
+
+func size(g *grid.Grid) string {
+	return fmt.Sprintf("%s, %s, %s and %s.", words.Count(len(g.Feeders), "feeder"), words.Count(len(g.Relays), "relay"),
+		words.Count(len(g.Sites), "site"), words.Count(len(g.Transfers), "load transfer"))
+}
+
+func save(doc *page.Page, path string) error {
+	return doc.Save(path, pairScript+settingsScript+modesScript+script)
+}
+
+// addStudy leaves out whatever would vouch for a plan that is not sealed.
+func addStudy(doc *page.Page, g *grid.Grid, p *plan.Plan, sections []Section) error {
 	packed := make([]page.Packed, len(p.Zones))
 	parts := g.Parts()
 	spots := make([]spotCheck, len(parts))
@@ -69,10 +109,7 @@ func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 		all.merge(spot)
 	}
 
-	doc := page.New("Coordination study: " + g.Name)
-	doc.Text(fmt.Sprintf("%s, %s, %s and %s. Plan %s.", words.Count(len(g.Feeders), "feeder"), words.Count(len(g.Relays), "relay"),
-		words.Count(len(g.Sites), "site"), words.Count(len(g.Transfers), "load transfer"), p.Digest))
-	if all.count > 0 {
+	if all.count > 0 && s.proven() {
 		doc.Verdict(all.leastS >= all.neededS-1e-4, all.String())
 	}
 	assumptions(g).addTo(doc)
@@ -81,17 +118,18 @@ func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 	for _, section := range sections[:ahead] {
 		section.addTo(doc)
 	}
-	basis(&g.Limits).addTo(doc)
+	if s.proven() {
+		basis(&g.Limits).addTo(doc)
+		clearingTimes(p).addTo(doc)
+	}
 	faultLevels(g).addTo(doc)
-	clearingTimes(p).addTo(doc)
+	bands(p).addTo(doc)
 	doc.Heading("Feeders")
 	doc.Slot("feeder")
 	for _, section := range sections[ahead:] {
 		section.addTo(doc)
 	}
 	refusals(p).addTo(doc)
-	doc.Heading("Approval")
-	doc.Table([][]string{{"", "Name", "Date", "Signature"}, {"Prepared", blank, blank, blank}, {"Checked"}, {"Approved"}})
 
 	var names []string
 	for i, zone := range p.Zones {
@@ -103,7 +141,7 @@ func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 		return err
 	}
 	doc.Data("index", index)
-	return doc.Save(path, pairScript+settingsScript+modesScript+script)
+	return nil
 }
 
 // blank leaves room to write on paper.

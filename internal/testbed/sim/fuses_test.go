@@ -41,3 +41,18 @@ func TestAFuseThatHasClearedSparesTheOneBeforeIt(t *testing.T) {
 	require.NoError(t, r.Broken())
 	require.Greater(t, r.ByMode[plan.Normal].Faults, 30)
 }
+
+func TestARelayMayBeatAFuseOnlyInItsBand(t *testing.T) {
+	file, err := filepath.Abs("../../planning/planner/testdata/large-fuse.toml")
+	require.NoError(t, err)
+	tl := prepare(t, "400s", fmt.Sprintf("file = %q", file), `kind = "mode"; at = "300s"; for = "60s"`, `kind = "short_circuit"; at = "1s"; for = "390s"; rate = 0.5`)
+	r := play(t, tl, sim.Options{Quick: true})
+	require.NoError(t, r.Broken())
+	require.Greater(t, r.ByMode[plan.Normal].Faults, 50)
+
+	fuse := tl.Plan.Zones[0].RelayNamed("big")
+	for _, fuse.Band = range []*plan.Band{{WaitS: 2 * fuse.Band.WaitS}, nil} {
+		require.NoError(t, tl.Plan.Seal())
+		require.ErrorContains(t, play(t, tl, sim.Options{Quick: true}).Broken(), "P1")
+	}
+}

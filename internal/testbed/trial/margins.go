@@ -62,9 +62,16 @@ func (s *search) checkFault(at spot) {
 			next = next && backup.group(1).IsFuse()
 		}
 	}
+	var primary *device
+	var primaryS float64
+	for i, d := range path[:sharing(path)] {
+		if i == 0 || clearS[i] < primaryS {
+			primary, primaryS = d, clearS[i]
+		}
+	}
 	if !s.live(line.From) {
 		s.during += ", which only machines feed"
-		s.checkNeighbours(result, f, path, 0)
+		s.checkNeighbours(result, f, path, primary, 0)
 		return
 	}
 	if s.sudden {
@@ -72,8 +79,8 @@ func (s *search) checkFault(at spot) {
 	}
 	if island := s.islandOf(at.section); island != grid.None {
 		clearS = append(clearS, s.g.Islands[island].Trips.Time(result.IslandInfeed(island)))
-		if len(path) > 0 && !s.fixed && f.Ohm <= reachOhm && clearS[len(path)] < clearS[0]+marginS-roundingS {
-			s.found("the battery takes %.2f s, and %s %.2f s", clearS[len(path)], path[0].Name, clearS[0])
+		if len(path) > 0 && !s.fixed && f.Ohm <= reachOhm && clearS[len(path)] < primaryS+marginS-roundingS {
+			s.found("the battery takes %.2f s, and %s %.2f s", clearS[len(path)], primary.Name, primaryS)
 		}
 		if len(path) == 0 && f.Ohm <= reachOhm && !s.fixed {
 			s.checkMachines(result, island, clearS[0])
@@ -92,11 +99,11 @@ func (s *search) checkFault(at spot) {
 		s.found("the primary takes %.2f s", firstS)
 	case f.Ohm <= s.reachOhm(f.Type) && firstS > s.longestS(at.section, path)+roundingS:
 		s.found("the fault lasts %.3f s, which is over the plan's longest clearing time", firstS)
-	case len(path) > 1 && path[0].NoBackup == "" && !s.unbacked(at.section, path[0]) && f.Ohm <= s.reachOhm(f.Type) && clearS[1] > s.g.Limits.BackupS+roundingS:
+	case len(path) > 1 && !s.unbacked(at.section, path[0]) && f.Ohm <= s.reachOhm(f.Type) && s.backupS(path, clearS) > s.g.Limits.BackupS+roundingS:
 		s.found("%s takes %.2f s at %+.0f, as the backup of %s", path[1].Name, clearS[1], result.Relay(path[1].index), path[0].Name)
 	}
 	if len(clearS) > 0 {
-		s.checkNeighbours(result, f, path, clearS[0])
+		s.checkNeighbours(result, f, path, primary, cmp.Or(primaryS, clearS[0]))
 	}
 }
 
@@ -116,7 +123,7 @@ func (s *search) checkMachines(result *fault.Result, island int, batteryS float6
 
 // checkNeighbours checks that no relay off a fault's path picks up. Where there is a machine, a capacitor or a grounding
 // bank, one may, if the fault is sure to be cleared, and it outwaits the longest that this may take, in all of its shots.
-func (s *search) checkNeighbours(result *fault.Result, f fault.Fault, path []*device, clearS float64) {
+func (s *search) checkNeighbours(result *fault.Result, f fault.Fault, path []*device, primary *device, clearS float64) {
 	cleared := f.Ohm <= s.reachOhm(f.Type) || f.Type >= fault.ABG && f.Type <= fault.CAG
 	if island := s.islandOf(s.tree.OfLine(f.Line)); island != grid.None {
 		cleared = cleared || s.g.Islands[island].Trips.Time(result.IslandInfeed(island)) <= s.g.Limits.PrimaryS
@@ -126,8 +133,8 @@ func (s *search) checkNeighbours(result *fault.Result, f fault.Fault, path []*de
 		case slices.Contains(path, d):
 		case !cleared || seconds < max(clearS, s.g.Limits.PrimaryS)+marginS-roundingS:
 			s.found("%s trips on group %d in %.2f s at %+.0f, for a neighbour's fault that lasts %.2f s", d.Name, g, seconds, result.Relay(d.index), clearS)
-		case len(path) > 0 && afterShots(path[0].group(path[0].most), d.group(g), result.Relay(path[0].index), result.Relay(d.index), breakerS) < breakerS:
-			s.found("%s trips on group %d over the shots of %s, for a neighbour's fault", d.Name, g, path[0].Name)
+		case primary != nil && afterShots(primary.group(primary.most), d.group(g), result.Relay(primary.index), result.Relay(d.index), breakerS) < breakerS:
+			s.found("%s trips on group %d over the shots of %s, for a neighbour's fault", d.Name, g, primary.Name)
 		case len(s.backfeeds) == 0:
 			s.found("%s picks up on group %d at %+.0f, for a neighbour's fault", d.Name, g, result.Relay(d.index))
 		case !s.backfed(d):
@@ -166,7 +173,11 @@ func (s *search) checkPair(result, after *fault.Result, primary, backup *device)
 				s.LeastMarginS = min(s.LeastMarginS, backupS-primaryS)
 			}
 			needS := marginS + primary.SlowBreakerS()
-			if backupS < protection.LeastBackupS(primaryS, needS, melts, group.IsFuse())-roundingS {
+			awaitedS := primaryS
+			if !group.IsFuse() {
+				awaitedS = primary.planned.Band.Awaited(primaryS)
+			}
+			if backupS < protection.LeastBackupS(awaitedS, needS, melts, group.IsFuse())-roundingS {
 				s.found("%s on group %d at %+.0f trails %s on group %d at %+.0f by %.3f s", backup.Name, g, backupA, primary.Name, p, primaryA, backupS-primaryS)
 			} else if leftS := afterShots(primary.group(p), group, primaryA, backupA, cmp.Or(primary.BreakerS, breakerS)); leftS < needS-roundingS {
 				s.found("%s on group %d has %.3f s left after the shots of %s on group %d", backup.Name, g, leftS, primary.Name, p)

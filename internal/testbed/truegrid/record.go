@@ -18,7 +18,7 @@ func (g *Grid) recordCurrents(solution *fault.Result) {
 		f.recorded, record.Kind = true, history.Fault
 		c.Type, c.Line, c.Along, c.Ohm = f.Type.String(), g.part.Grid.Lines[f.Line].Name, f.At, f.Ohm
 		c.LimitS, c.BackupLimitS = g.part.Grid.Limits.PrimaryS, g.part.Grid.Limits.BackupS
-		if len(f.path) > 0 && g.part.Grid.Relays[f.path[0].index].NoBackup != "" {
+		if g.lacksBackup(f.path) {
 			c.BackupLimitS = 0
 		}
 		if g.part.Grid.Lines[f.Line].Unprotected != "" {
@@ -33,6 +33,11 @@ func (g *Grid) recordCurrents(solution *fault.Result) {
 		c.BatteryS = g.batteryS(f, solution)
 	}
 	g.out.Add(&record)
+}
+
+// lacksBackup says whether the grid accepts that for a device which may be the first on a path to clear a fault.
+func (g *Grid) lacksBackup(path []*relay) bool {
+	return len(path) > 0 && (g.part.Grid.Relays[path[0].index].NoBackup != "" || path[0].yields && g.lacksBackup(path[1:]))
 }
 
 // batteryS is 0 unless an island's battery feeds the fault and would trip on it.

@@ -26,6 +26,8 @@ type relay struct {
 	pickedUp bool
 	// opensIn is the time from its trip until the current stops.
 	opensIn time.Duration
+	// yields is set for a fuse with a band.
+	yields bool
 }
 
 func (g *Grid) addRelays(station *timeline.Station) {
@@ -39,6 +41,7 @@ func (g *Grid) addRelays(station *timeline.Station) {
 			groups = slices.Concat(groups, next.Ladder, next.Others)
 		}
 		g.relays[i] = relay{id: node.Relay(zone.Index, counted[zone]), index: index, floor: floorOf(groups), opensIn: zone.Relays[counted[zone]].OpensIn(Breaker)}
+		g.relays[i].yields = zone.Relays[counted[zone]].Band != nil
 		g.relayOf[g.relays[i].id] = &g.relays[i]
 		counted[zone]++
 	}

@@ -284,12 +284,13 @@ func (t *topology) withDuties() *study.Study {
 		t.addStanding(s, ahead[s], behind[s])
 		t.addLoadRides(s, ahead[s], behind[s])
 		t.addServices(s, t.servicesOf(s), ahead[s])
-		t.addWeakest(s, ahead[s], ahead[section.Parent])
-		t.addDamage(s, s, ahead[s])
-		if ahead[section.Parent] != nil {
-			t.addLinks(s, section.Parent, ahead[section.Parent])
+		t.addWeakest(s, ahead)
+		if by := t.overtaker(s); t.passesOn(s) {
+			t.shareDamage(s, by, ahead[by])
+		} else {
+			t.addDamage(s, s, ahead[s])
 		}
-		for _, by := range t.remembering(s) {
+		for _, by := range t.trailing(s) {
 			if ahead[by] != nil {
 				t.addLinks(s, by, ahead[by])
 			}

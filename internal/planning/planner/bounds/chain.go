@@ -44,6 +44,9 @@ type Span struct {
 	Links []study.Link
 	// Cover holds while it does not, or is the relay itself: the post's weakest faults, and its service transformers.
 	Cover *study.Duty
+	// Share is set if the post is a fuse that yields. It is Cover, with only the faults that the fuse leaves to the relay.
+	// The fuse's own has the rest.
+	Share *study.Duty
 }
 
 // Scope says what a chain is to hold.
@@ -130,7 +133,7 @@ func (t *topology) post(section int, parent *Post) *Post {
 
 // addSpans adds what each relay that can reach a section owes to it.
 func (t *topology) addSpans(section int, posts []*Post, scope *Scope) {
-	rests := func(s int) bool { return scope.MayRest(t.tree.Sections[s].Relay) }
+	rests := func(s int) bool { return scope.MayRest(t.tree.Sections[s].Relay) || study.Yields(t.relay(s)) }
 	for by := section; posts[by] != nil; by = t.tree.Sections[by].Parent {
 		span := &Span{}
 		posts[by].Spans[posts[section]] = span
@@ -167,13 +170,16 @@ func (t *topology) addCover(span *Span, section, by int) {
 		}
 	}
 	t.addServices(by, services, span.Cover)
-	weakest := t.least(by, t.farFaults(section), false)
+	weakest := t.least(by, t.farFaults(section))
 	t.afterwards(func() {
 		for _, weak := range weakest {
 			span.AddWeak(weak)
 		}
 	})
 	t.addDamage(section, by, span.Cover)
+	if study.Yields(t.relay(section)) {
+		t.addShare(span, section, by)
+	}
 }
 
 // Less returns copies of the chain's posts, without some and all beyond them.
@@ -199,3 +205,12 @@ func (c *Chain) Less(dropped func(*Post) bool) (posts []*Post) {
 
 // AddWeak adds a fault to those that a span's cover must clear, unless one of them is weaker.
 func (s *Span) AddWeak(weak study.Weak) { s.Cover.Weakest = withWeak(s.Cover.Weakest, weak) }
+
+// KeepDamage drops a span's weakest faults, but for the steps of its damage curves.
+func (s *Span) KeepDamage() {
+	for _, duty := range [...]*study.Duty{s.Cover, s.Share} {
+		if duty != nil {
+			duty.Weakest = slices.DeleteFunc(duty.Weakest, func(weak study.Weak) bool { return !weak.Damage })
+		}
+	}
+}

@@ -27,6 +27,11 @@ type exposure struct {
 // addDamage asks a relay to clear each fault on a section's lines before the wire is damaged. Each shot heats it further,
 // and the wires on the way there too, whose own relay may have fewer shots.
 func (t *topology) addDamage(section, by int, duty *study.Duty) {
+	t.addDamageUpTo(section, by, duty, t.g.Limits.PrimaryS)
+}
+
+// addDamageUpTo leaves out the currents at which the relay has so many seconds.
+func (t *topology) addDamageUpTo(section, by int, duty *study.Duty, ampleS float64) {
 	var wires []*exposure
 	for _, line := range t.thinnest(section) {
 		wires = append(wires, &exposure{line: line})
@@ -63,7 +68,7 @@ func (t *topology) addDamage(section, by int, duty *study.Duty) {
 				amps := math.Pow(damageStep, float64(step))
 				share := withstandA / (min(wire.mostA, wire.ratio*amps*damageStep) + invertersA)
 				seconds := share*share/shots - breakerS
-				if seconds >= t.g.Limits.PrimaryS {
+				if seconds >= ampleS {
 					break
 				}
 				if other, found := stairs[step]; !found || seconds < other.WithinS {

@@ -119,7 +119,7 @@ func (t *topology) addUpRatings() {
 }
 
 // firstToSee says whether a section's relay must leave a service transformer to its link by itself.
-// Any other trails a device that does. One that saves fuses does not trail those. Nor can a ground element rely on
+// Any other trails a device that does. One that saves or overtakes fuses does not trail those. Nor can a ground element rely on
 // trailing a phase element: a fault behind an open wye gives twice as much residual current as phase current.
 func (t *topology) firstToSee(section int, service *grid.Service) bool {
 	saved := t.relay(section).Fuses == grid.SaveFuses
@@ -127,8 +127,10 @@ func (t *topology) firstToSee(section int, service *grid.Service) bool {
 		if s == grid.None || t.tree.Sections[s].Relay == grid.None {
 			return false
 		}
-		if saved = saved && study.Melts(t.relay(s)); t.tree.Sections[s].Parent == section {
-			return saved || t.units[service.Buses[0]] > 1 && t.against(s, section, study.Ground) == study.Phase
+		saved = saved && study.Melts(t.relay(s))
+		if parent := t.tree.Sections[s].Parent; parent == section || t.overtaker(parent) == section {
+			unshielded := saved || t.overtaker(s) == section
+			return unshielded || t.units[service.Buses[0]] > 1 && t.against(s, section, study.Ground) == study.Phase
 		}
 	}
 	return true

@@ -73,7 +73,7 @@ func (t *topology) queueSight(s sightKey) {
 			faults[i].Ohm = s.groundOhm
 		}
 	}
-	weakest := t.leastWith(section(s.by), faults, false, s.finely)
+	weakest := t.leastWith(section(s.by), faults, s.finely)
 	t.afterwards(func() {
 		for _, weak := range weakest {
 			t.sights[s] = withWeak(t.sights[s], weak)

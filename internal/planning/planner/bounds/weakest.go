@@ -11,20 +11,39 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
 
-// addWeakest gives a section's faults with the least currents to its relay and to its backup.
-func (t *topology) addWeakest(section int, own, backup *study.Duty) {
-	faults := t.farFaults(section)
-	add := func(seenBy int, duty *study.Duty) {
-		weakest := t.least(seenBy, faults, seenBy != section)
+// addWeakest gives a section's faults with the least currents to their primaries and backups. The duties follow the sections.
+func (t *topology) addWeakest(section int, duties []*study.Duty) {
+	first, second := map[int][]study.Weak{}, map[int][]study.Weak{}
+	t.assignFaults(section, t.farFaults(section), func(by, _ int, weak study.Weak) {
+		if weak.AsBackup {
+			second[by] = withWeak(second[by], weak)
+		} else {
+			first[by] = withWeak(first[by], weak)
+		}
+	})
+	t.afterwards(func() {
+		for _, by := range t.clearers(section) {
+			duties[by].Weakest = append(append(duties[by].Weakest, first[by]...), second[by]...)
+		}
+	})
+}
+
+// assignFaults visits each of a section's faults, once the queued work has run, as its primary and its backup see it.
+// Those are its own device and the one before, unless a fuse that yields is too slow.
+func (t *topology) assignFaults(section int, faults []fault.Fault, visit func(by, f int, weak study.Weak)) {
+	owed := make([]role, len(faults))
+	for _, by := range t.clearers(section) {
+		weakest := t.least(by, faults)
 		t.afterwards(func() {
-			first := len(duty.Weakest)
-			for _, weak := range weakest {
-				duty.Weakest = append(duty.Weakest[:first], withWeak(duty.Weakest[first:], weak)...)
+			for f, weak := range weakest {
+				var own role
+				own, owed[f] = t.takes(section, by, owed[f], &weak)
+				weak.AsBackup = own == asBackup
+				if own != settled {
+					visit(by, f, weak)
+				}
 			}
 		})
-	}
-	if add(section, own); backup != nil && t.relay(section).NoBackup == "" {
-		add(t.tree.Sections[section].Parent, backup)
 	}
 }
 
@@ -102,15 +121,15 @@ func (t *topology) markReached(own map[int]bool, line int, kind fault.Type) {
 }
 
 // least bounds a relay's currents from below, once the queued work has run.
-func (t *topology) least(section int, faults []fault.Fault, asBackup bool) []study.Weak {
-	return t.leastWith(section, faults, asBackup, false)
+func (t *topology) least(section int, faults []fault.Fault) []study.Weak {
+	return t.leastWith(section, faults, false)
 }
 
 // leastWith is least, and may solve the faults with each branch open in turn.
-func (t *topology) leastWith(section int, faults []fault.Fault, asBackup, finely bool) []study.Weak {
+func (t *topology) leastWith(section int, faults []fault.Fault, finely bool) []study.Weak {
 	weakest := make([]study.Weak, len(faults))
 	for i, f := range faults {
-		weakest[i] = study.Weak{Fault: f, AsBackup: asBackup, Amps: [2]float64{math.Inf(1), math.Inf(1)}}
+		weakest[i] = study.Weak{Fault: f, Amps: [2]float64{math.Inf(1), math.Inf(1)}}
 	}
 	branches, solved := t.sections[section].branches, []branch(nil)
 	if finely {
@@ -239,22 +258,11 @@ func Survey(part *grid.Part, shares []float64, visit func(u study.Unit, share in
 }
 
 func (t *topology) survey(shares []float64, visit func(u study.Unit, share int, weak *study.Weak)) {
-	for s, section := range t.tree.Sections {
+	for s := range t.tree.Sections {
 		if !t.concerns(s) {
 			continue
 		}
-		faults := t.everyLine(s, shares)
-		for _, seenBy := range [...]int{s, section.Parent} {
-			if seenBy != s && (t.tree.Sections[seenBy].Relay == grid.None || t.relay(s).NoBackup != "") {
-				continue
-			}
-			weakest := t.least(seenBy, faults, seenBy != s)
-			t.afterwards(func() {
-				for i := range weakest {
-					visit(t.unit(seenBy), i%len(shares), &weakest[i])
-				}
-			})
-		}
+		t.assignFaults(s, t.everyLine(s, shares), func(by, f int, weak study.Weak) { visit(t.unit(by), f%len(shares), &weak) })
 	}
 	t.runQueued()
 }

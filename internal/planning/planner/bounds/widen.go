@@ -43,6 +43,7 @@ func widenChain(c, other *Chain) {
 			span := post.Spans[posts[beyond.Unit]]
 			span.Links = widerLinks(c.Study, span.Links, more.Links)
 			widenDuty(c.Study, span.Cover, more.Cover)
+			widenDuty(c.Study, span.Share, more.Share)
 		}
 	}
 }

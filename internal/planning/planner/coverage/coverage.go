@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
 )
@@ -199,6 +200,10 @@ func (a *audit) relays() {
 		relay := &a.g.Relays[index]
 		if relay.NoBackup != "" {
 			a.omit("backup for relays that the grid accepts have none", fmt.Sprintf("%s (%s)", relay.Name, relay.NoBackup))
+		}
+		if study.Yields(relay) {
+			band := plan.NewBand(&relay.Fixed.Phase, relay.WaitS)
+			a.omit("the margin behind large fuses at low currents, where the relay before them may trip first", fmt.Sprintf("%s (%v)", relay.Name, band))
 		}
 		if relay.Fuses == grid.SaveFuses {
 			a.omit("the margin between fuses and the fast shots of reclosers that save them", relay.Name)

@@ -15,6 +15,14 @@ type Clearing struct {
 	Times      []ModeTime `json:"clearing_times"`
 	NoFastTrip []Gap      `json:"no_fast_trip"`
 	Reclosing  []Gap      `json:"still_reclosing"`
+	Bands      []FuseBand `json:"fuse_bands,omitempty"`
+}
+
+// FuseBand is a fuse that the relays before it may beat at low currents.
+type FuseBand struct {
+	Feeder string `json:"feeder"`
+	Fuse   string `json:"fuse"`
+	plan.Band
 }
 
 // ModeTime is one mode of one feeder. LongestS is proven, and leaves out the breaker's time.
@@ -42,6 +50,11 @@ func clearingOf(p *plan.Plan) Clearing {
 			}
 			row.LongestS, _ = z.Longest(mode)
 			m.Times = append(m.Times, row)
+		}
+		for i := range z.Relays {
+			if fuse := &z.Relays[i]; fuse.Band != nil {
+				m.Bands = append(m.Bands, FuseBand{z.Name, fuse.Name, *fuse.Band})
+			}
 		}
 		if !z.FireRisk() {
 			continue

@@ -43,6 +43,8 @@ type Need struct {
 	UpToA, Ratio, ExcessA float64
 	// The backup must take the primary's time divided by Share, if that is set, and MarginS more.
 	Share, MarginS float64
+	// WaitS, if set, stands for the primary's time wherever that is longer. The backup may be first at those currents.
+	WaitS float64
 	// Security is how far the backup's stages must keep from a current at which they would be too fast.
 	Security float64
 	// Tight asks that only of the quick stages, which a fault's offset can trip. Others are graded as a pickup is.
@@ -75,7 +77,15 @@ func (n *Need) Seconds(backupA float64) float64 {
 	if n.Share != 0 {
 		seconds /= n.Share
 	}
-	return seconds + n.MarginS
+	return n.Behind(seconds)
+}
+
+// Behind is the least operate time that the backup may have, if the primary takes so long.
+func (n *Need) Behind(primaryS float64) float64 {
+	if n.WaitS > 0 {
+		primaryS = min(primaryS, n.WaitS)
+	}
+	return primaryS + n.MarginS
 }
 
 // From is the backup's current from which a stage's delay is long enough.
@@ -83,7 +93,7 @@ func (n *Need) From(seconds float64) float64 {
 	const rounding = 1 + 1e-9
 	seconds += ToleranceS - n.MarginS
 	switch {
-	case n.Earlier != nil || n.Primary == nil && seconds >= 0:
+	case n.Earlier != nil || n.Primary == nil && seconds >= 0, n.WaitS > 0 && seconds >= n.WaitS:
 		return 0
 	case n.Primary == nil:
 		return math.Inf(1)

@@ -105,7 +105,7 @@ func (r *Relays) Element(u study.Unit, kind study.Kind, amps float64) float64 {
 			}
 		}
 		if l := &same[0]; !math.IsInf(primaryA, 1) {
-			seconds = max(seconds, r.Element(l.Primary, l.Against, primaryA)+l.need.MarginS)
+			seconds = max(seconds, l.need.Behind(r.Element(l.Primary, l.Against, primaryA)))
 		}
 	}
 	return seconds

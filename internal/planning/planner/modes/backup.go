@@ -57,7 +57,8 @@ type lapse struct {
 func (p *part) lapses(w *world, paths paths, o order) (lapses []lapse) {
 	list := slices.DeleteFunc(w.reliances(paths, o), func(r reliance) bool {
 		// The ladders' own proof has these.
-		return w.Transfer == study.Normal && w.battery == nil && r.group == p.normal[w.place(r.By)] && r.Of.Parent == r.By
+		asInNormal := w.Transfer == study.Normal && w.battery == nil && r.group == p.normal[w.place(r.By)]
+		return asInNormal && r.Of.Parent == r.By && !w.yields(r.By) && !w.yields(r.Of)
 	})
 	sights := make([]bounds.Sight, len(list))
 	for i, r := range list {
@@ -69,7 +70,7 @@ func (p *part) lapses(w *world, paths paths, o order) (lapses []lapse) {
 	}
 	weakest := solve(sights)
 	for _, r := range list {
-		if !w.judge.BacksUp(r.By.Unit, weakest[r.Sight], &r.group.Settings) {
+		if r.standsIn() || !w.judge.BacksUp(r.By.Unit, weakest[r.Sight], &r.group.Settings) {
 			lapses = append(lapses, lapse{r, weakest[r.Sight]})
 		}
 	}

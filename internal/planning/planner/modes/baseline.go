@@ -100,8 +100,13 @@ func (w *world) prolong(seconds float64) {
 	}
 }
 
-// Find searches for both, with so many kicks.
+// Find searches for both, with so many kicks. The search cannot share a fuse's lines, so feeders with a fuse that yields get none.
 func (r *Rival) Find(kicks int) error {
+	for i := range r.modes.normal {
+		if relay := r.modes.relay(i); study.Yields(relay) && slices.Contains(r.Feeders, relay.Feeder) {
+			return nil
+		}
+	}
 	p, err := r.Problem()
 	if err != nil {
 		return err

@@ -232,12 +232,15 @@ func (b *battery) replaceWeakest(chain *bounds.Chain) {
 	for _, post := range chain.Posts {
 		var covering []*bounds.Post
 		for by := post; by != nil && by.Spans[post] != nil && by.Spans[post].Cover != nil; by = by.Parent {
-			cover := by.Spans[post].Cover
-			covering, cover.Weakest = append(covering, by), slices.DeleteFunc(cover.Weakest, func(weak study.Weak) bool { return !weak.Damage })
+			covering = append(covering, by)
+			by.Spans[post].KeepDamage()
 		}
 		for _, f := range b.faults(post.Lines) {
-			for i, amps := range b.least(f, covering) {
+			least, device := b.least(f, covering), chain.Relay(post.Unit)
+			late := study.Yields(device) && post.Unit.Seconds(device.Fixed, least[0]) > chain.Part.Grid.Limits.PrimaryS
+			for i, amps := range least {
 				covering[i].Spans[post].AddWeak(study.Weak{Fault: f, Amps: amps})
+				covering[i].Spans[post].AddShared(study.Weak{Fault: f, Amps: amps}, i == 0, late)
 			}
 		}
 	}

@@ -31,6 +31,8 @@ func (d *designer) setDeadlines(fateOf func(*bounds.Post) fate, worlds []*world)
 			w.eachSpan(w.postOf(r), rest, func(_ *bounds.Post, span *bounds.Span, covered bool) {
 				if covered {
 					own.addFaults(span.Cover.Weakest, &w.Part.Grid.Limits, w.Part.Grid.Limits.PrimaryS-allowedBlindS(d.relay(r)))
+				} else if span.Share != nil {
+					own.addFaults(span.Share.Weakest, &w.Part.Grid.Limits, w.Part.Grid.Limits.PrimaryS-allowedBlindS(d.relay(r)))
 				}
 			})
 		}
@@ -60,7 +62,7 @@ func (w *world) eachSpan(relay *bounds.Post, rest []bool, visit func(post *bound
 		if span == nil || covered && span.Cover == nil {
 			return
 		}
-		if visit(post, span, covered); covered {
+		if visit(post, span, covered); covered || w.overtaken(post, relay) {
 			for _, child := range post.Children {
 				from(child)
 			}

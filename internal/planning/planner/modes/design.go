@@ -145,6 +145,9 @@ func (w *world) addReach(brief *optimiser.Brief, relay, covered *bounds.Post, p 
 				w.addReach(brief, relay, post, p)
 			} else {
 				w.addTrailing(brief, relay, post, group)
+				if w.overtaken(post, relay) {
+					w.addReach(brief, relay, post, p)
+				}
 			}
 		}
 	}

@@ -38,11 +38,9 @@ func (m *Modes) Fill(p *plan.Plan, slots []int) {
 			p.Zones[zone].Modes = append(p.Zones[zone].Modes, mode)
 		}
 	}
-	for r, groups := range m.others {
+	m.FillGroups(p, slots)
+	for r := range m.others {
 		relay := &p.Zones[m.relay(r).Feeder].Relays[slots[m.Part.Relays[r]]]
-		for _, group := range groups {
-			relay.Others = append(relay.Others, group.Settings)
-		}
 		relay.BlindExposes = exposes(m.relay(r)) && len(p.Zones[m.relay(r).Feeder].Modes) > 0
 		if p.Zones[m.relay(r).Feeder].FireRisk() {
 			relay.OnTie, relay.Pin = m.parent[r] == onTie, pinOf(m.relay(r))
@@ -55,6 +53,16 @@ func (m *Modes) Fill(p *plan.Plan, slots []int) {
 		site := &p.Sites[len(m.Part.Grid.Sites)+transfer]
 		if slices.ContainsFunc(site.Zones, func(zone int) bool { return len(p.Zones[zone].Modes) > 0 }) {
 			site.Control = plan.Switched
+		}
+	}
+}
+
+// FillGroups writes only the groups of the modes. The receiver may be nil.
+func (m *Modes) FillGroups(p *plan.Plan, slots []int) {
+	for r := 0; m != nil && r < len(m.others); r++ {
+		relay := &p.Zones[m.relay(r).Feeder].Relays[slots[m.Part.Relays[r]]]
+		for _, group := range m.others[r] {
+			relay.Others = append(relay.Others, group.Settings)
 		}
 	}
 }

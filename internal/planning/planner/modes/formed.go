@@ -81,7 +81,7 @@ func (w *world) flat(s *study.Study, b *study.Bound) *study.Bound {
 
 // links restates for another study those from a relay to the next ones.
 func (w *world) links(s *study.Study, relay *bounds.Post) (links []study.Link) {
-	for _, post := range relay.Children {
+	for _, post := range w.trailed(relay, relay) {
 		for _, link := range relay.Spans[post].Links {
 			link.Primary, link.Through, link.Excess = w.unit(post), w.flat(s, link.Through), w.flat(s, link.Excess)
 			links = append(links, link)

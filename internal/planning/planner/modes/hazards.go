@@ -48,7 +48,12 @@ func (w *world) hazards(p paths) []hazard {
 		for step, group := range p[w.place(post)] {
 			if here := []stance{{w.place(post), step}}; group.Trips() {
 				f.note(here, w.secure(post, group))
-				f.note(here, w.covers(post, post, group))
+				if w.yields(post) {
+					f.note(here, w.takesShare(post, post, group))
+					f.shares(post, post.Parent, here)
+				} else {
+					f.note(here, w.covers(post, post, group))
+				}
 				f.beyond(post, group, post, here)
 				f.outlasts(post, group, here)
 			}
@@ -79,6 +84,9 @@ func (f *finder) beyond(relay *bounds.Post, group *Group, reached *bounds.Post, 
 				f.note(stances, f.covers(relay, post, group))
 				f.beyond(relay, group, post, stances)
 			case f.trails(relay, post, group, other):
+				if f.overtaken(post, relay) {
+					f.beyond(relay, group, post, stances)
+				}
 			case f.givesWay(post, relay) && group != f.normal[f.place(relay)]:
 				f.overtakes(relay, group, post, stances)
 			default:

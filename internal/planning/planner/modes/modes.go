@@ -1,7 +1,7 @@
 // Package modes plans a feeder's other defaults (fast trip, restoration and islands), and proves
 // the way to each as a partial order of moves.
 //
-// Only hazards.go, prove.go and backup.go bear on safety. The rest looks for groups and orders that pass them.
+// Only hazards.go, yield.go, prove.go and backup.go bear on safety. The rest looks for groups and orders that pass them.
 package modes
 
 import (

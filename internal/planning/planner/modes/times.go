@@ -51,7 +51,7 @@ func (w *world) clearingS(post *bounds.Post, ends paths) float64 {
 			first[kind] = min(first[kind], seconds)
 		}
 	}
-	return max(first[study.Phase], first[study.Ground])
+	return min(max(first[study.Phase], first[study.Ground]), w.sharedS(post, func(relay int) *Group { return ends[relay][0] }))
 }
 
 // normalTimes gives the longest clearing time on each relay's lines, with the normal defaults in the normal topology.
@@ -76,7 +76,7 @@ func (m *Modes) normalTimes() []float64 {
 
 func (w *world) normalS(post *bounds.Post) float64 {
 	seconds := slowest(post.Unit, w.normal[w.place(post)], post.Spans[post].Cover.Weakest)
-	return max(seconds[study.Phase], seconds[study.Ground])
+	return min(max(seconds[study.Phase], seconds[study.Ground]), w.sharedS(post, func(relay int) *Group { return w.normal[relay] }))
 }
 
 // clearingTimes is normalTimes for a change that has been made, with its switch in any position that it is proven for.

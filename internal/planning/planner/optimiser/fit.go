@@ -81,7 +81,7 @@ func (f *fitting) leastPickup(standingA, fuseS float64) float64 {
 	for i := range f.needs {
 		n, seconds := &f.needs[i], math.MaxFloat32
 		if n.Primary != nil {
-			seconds = n.MarginS + cmp.Or(n.Primary.BackstopS, max(fuseS, 1.5*n.Primary.Time(math.MaxFloat32)))
+			seconds = n.MarginS + cmp.Or(n.Primary.BackstopS, max(fuseS, n.WaitS, 1.5*n.Primary.Time(math.MaxFloat32)))
 		}
 		amps = max(amps, min(n.UpToA+1, n.From(seconds)), n.HeldFrom(seconds))
 	}

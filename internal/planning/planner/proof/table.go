@@ -22,6 +22,7 @@ func (p *Proof) Fill(zones []*plan.Zone, slots []int) {
 		w := writers[p.Part.Grid.Relays[index].Feeder]
 		relay := &w.zone.Relays[slots[index]]
 		relay.Stagger = p.leases[r].Stagger
+		relay.Band = plan.NewBand(&p.ladders[r].Default().Phase, p.Part.Grid.Relays[index].WaitS)
 		relay.Ladder, relay.Valid = make([]protection.Settings, p.top(r)+1), make([]plan.Conditions, p.top(r)+1)
 		for g := p.top(r); g >= 0; g-- {
 			if relay.Ladder[g] = p.ladders[r][g].Settings; g < p.top(r) {

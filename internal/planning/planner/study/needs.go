@@ -64,6 +64,9 @@ func (s *Study) Needs(backup Unit, link *Link, shots []*protection.Element, anch
 	primary, relay := s.Relay(link.Primary), s.Relay(backup)
 	n := grading.Need{Tight: s.Tight, UpToA: link.Through.At[anchor], Ratio: link.Ratio, ExcessA: link.Excess.At[anchor]}
 	grade(&n, Melts(primary), relay, MarginS+blindS+primary.SlowBreakerS())
+	if !Melts(relay) {
+		n.WaitS = primary.WaitS
+	}
 	if !Melts(primary) && !Melts(relay) {
 		n.MidFault = grading.MidFault{Step: link.Step, LeadS: blindS, Leaves: link.Turned}
 	}

@@ -261,6 +261,9 @@ func Switches(relay *grid.Relay) bool {
 // Melts says whether a device is a fuse.
 func Melts(relay *grid.Relay) bool { return relay.Fixed != nil && relay.Fixed.IsFuse() }
 
+// Yields says whether a device is a fuse that the relays before it wait for only so long.
+func Yields(relay *grid.Relay) bool { return relay.WaitS > 0 }
+
 // Ladder is a relay's groups, the fastest first and the default last.
 type Ladder []Group
 
