@@ -93,10 +93,13 @@ func TestARelayMustTrailAFusesTotalClearing(t *testing.T) {
 }
 
 func TestARefusalNamesTheLinkThatWouldDo(t *testing.T) {
-	for rating, want := range map[string]string{"20": "give F2 a 30T link", "100": "give F2 a 65T link"} {
+	for rating, want := range map[string]struct {
+		status int
+		text   string
+	}{"20": {exitBroken, "give F2 a 30T link"}, "100": {0, "may trip first: F2 (below"}} {
 		list := savedAs(t, "r.csv", "relay,line,kind,rating_a\nCB-A,a1,,\nR-A2,a2,,\nR-A3,a3,,\nCB-B,b1,,\nR-B2,b2,,\nF2,tap2,fuse,"+rating)
-		_, said := importAndPlan(t, exitBroken, "base.dss --ground-fault-ohm 3 --phase-fault-ohm 2 --relays "+list)
-		require.Contains(t, said, want)
+		_, said := importAndPlan(t, want.status, "base.dss --ground-fault-ohm 3 --phase-fault-ohm 2 --relays "+list)
+		require.Contains(t, said, want.text)
 	}
 }
 
