@@ -22,6 +22,10 @@ type roll struct {
 	lasts          time.Duration
 }
 
+func (r *roll) call(now node.Time, lasts time.Duration) {
+	*r = roll{number: r.number + 1, at: now, lasts: lasts}
+}
+
 // calls reports whether the switch's next move needs a zone's answer.
 func (s *Site) calls(p promise) bool {
 	outward := s.gear == nil || s.gear.State.Ordered() || s.gear.State == node.InForce
@@ -63,13 +67,20 @@ func (s *Site) cleared(now node.Time, to plan.Position) bool {
 	case !slices.ContainsFunc(s.zones, s.calls) || to == plan.Open && s.islanded():
 		return true
 	case r.lasts == 0:
-		*r = roll{number: r.number + 1, at: now, lasts: s.answerLife()}
+		r.call(now, s.answerLife())
 	case answered && now > s.answerEnds():
-		*r = roll{number: r.number + 1, at: now, lasts: min(longestCall, max(s.answerLife(), 2*(r.answeredAt-r.at)))}
+		r.call(now, min(longestCall, max(s.answerLife(), 2*(r.answeredAt-r.at))))
 	default:
 		return answered
 	}
 	return false
+}
+
+// callEarly calls the roll for a closing while the relays move. If they outlast the answer, the closing calls it again.
+func (s *Site) callEarly(now node.Time) {
+	if s.roll.lasts == 0 && s.awaitsRelays() && slices.ContainsFunc(s.zones, s.calls) {
+		s.roll.call(now, s.answerLife())
+	}
 }
 
 // next is where the switch may move to now, or else where it is.
