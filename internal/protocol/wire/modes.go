@@ -24,9 +24,9 @@ func Modes(c *codec.Codec, m *node.Modes) {
 // Permits are all that a zone allows a switch. They stand, with no end, until a later grant's replace them.
 type Permits struct {
 	Home, Away bool
-	// Accepted says that the zone has logged that it serves this switch, and Declined why it will not.
-	Accepted bool
-	Declined node.Reason
+	// Taken says that the leader serves this switch, Accepted that the zone has logged that, and Declined why it will not.
+	Taken, Accepted bool
+	Declined        node.Reason
 	// Barred says that another switch may need this one's section open. Obstructed says that a relay could not follow if it opened.
 	Barred, Obstructed bool
 	// Shared says that other switchgear may be on its line. Kept says that another switch is left open, or cannot be heard.
@@ -74,6 +74,7 @@ func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Cleared)
 	codec.Whole(c, &g.Roll)
 	codec.Whole(c, &g.Lead)
+	codec.Flags(c, &g.Taken)
 }
 
 // SwitchReport is the part of a SiteReport that only a switch gives. No move of its own is on its way,
