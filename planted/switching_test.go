@@ -11,7 +11,7 @@ var (
 	moveOutOfTurn     = change{"switching", " && !slices.ContainsFunc(c.moves[p.moves[p.sure]].after, c.mayBeUndone)", ""}
 	backOutOfTurn     = change{"switching", " && !slices.ContainsFunc(c.moves[p.moves[p.sure-1]].before, c.mayBeMade)", ""}
 	forgetGrantedMove = change{"switching", "min(p.least, p.sure+int(d)), max(p.most, p.sure+int(d)), number", "p.least, p.most, number"}
-	narrowByOldAnswer = change{"switching", "if number >= p.granted {", "if true {"}
+	narrowByOldAnswer = change{"switching", "if number >= p.granted ||", "if true ||"}
 	lapseWithoutDrift = change{"switching", "node.AtMost(min(report.Remaining, relay.lease))", "min(report.Remaining, relay.lease)"}
 	putBackAnywhere   = change{"switching", "func (s Standing) Turn(r int) Turn {", "func (s Standing) Turn(r int) Turn {\nif s.Open = false; true {\nreturn s.straight(r)\n}"}
 	leaveForPeople    = change{"switching", "case positions[i] == plan.Away && !own:", "case false:"}

@@ -1,6 +1,7 @@
 package switching
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -28,8 +29,8 @@ type progress struct {
 	moves []int
 	// It is on a step from least to most. sure is the one last confirmed, or unsure.
 	least, most, sure int
-	// granted is the number of the last grant that could move it.
-	granted uint64
+	// granted is the number of the last grant that could move it. Unless first is 0, all from that one on have been of one step.
+	first, granted uint64
 }
 
 const unsure = -1
@@ -67,7 +68,7 @@ func (p *progress) end(d Direction) int {
 	return len(p.path) - 1
 }
 
-func (p *progress) stand(step int) { p.least, p.most, p.sure = step, step, step }
+func (p *progress) stand(step int) { p.least, p.most, p.sure, p.first = step, step, step, 0 }
 
 // Closed notes that the log has every relay at one end.
 func (c *Change) Closed(d Direction) *Change {
@@ -81,7 +82,7 @@ func (c *Change) Closed(d Direction) *Change {
 func (c *Change) Knowing(old *Change, out int) *Change {
 	for r := range c.relays {
 		if p, was := &c.relays[r], &old.relays[r]; r != out {
-			p.least, p.most, p.sure, p.granted = was.least, was.most, was.sure, was.granted
+			p.least, p.most, p.sure, p.first, p.granted = was.least, was.most, was.sure, was.first, was.granted
 		}
 	}
 	return c
@@ -115,6 +116,7 @@ func (c *Change) mayBeUndone(m int) bool { return c.relays[c.moves[m].relay].lea
 // Granted notes a grant of a relay's next step that is about to be sent.
 func (c *Change) Granted(r int, number uint64, d Direction) {
 	p := &c.relays[r]
+	p.first = cmp.Or(p.first, number)
 	p.least, p.most, p.granted = min(p.least, p.sure+int(d)), max(p.most, p.sure+int(d)), number
 }
 
@@ -126,7 +128,9 @@ func (c *Change) Answered(r int, number uint64, group plan.Group) bool {
 	if step < p.least || step > p.most {
 		return false
 	}
-	if number >= p.granted {
+	// A repeat that is still on its way cannot take the relay off the step that it names.
+	stepped := p.first != 0 && number >= p.first && step != p.sure
+	if number >= p.granted || stepped {
 		p.stand(step)
 	}
 	return true
@@ -159,6 +163,6 @@ func (c *Change) May(r int) []plan.Group {
 func (c *Change) Allow(r int, number uint64, group plan.Group) {
 	p := &c.relays[r]
 	if step := slices.Index(p.path, group); step >= 0 {
-		p.least, p.most, p.sure, p.granted = min(p.least, step), max(p.most, step), unsure, number
+		p.least, p.most, p.sure, p.first, p.granted = min(p.least, step), max(p.most, step), unsure, 0, number
 	}
 }
