@@ -10,7 +10,8 @@ import (
 // could pass them on. The rule treats these grants as any other.
 func (l *leader) grantAhead(now node.Time) {
 	c := l.replica.Ahead()
-	if c == nil || l.change != nil || l.saved.Modes.In != 0 {
+	onLadders := l.change == nil && l.saved.Modes.In == 0
+	if c == nil || !onLadders && !l.stepsGoAhead() {
 		return
 	}
 	for r := range l.relays {
@@ -18,12 +19,27 @@ func (l *leader) grantAhead(now node.Time) {
 		if c.Groups[r] == from || relay.ahead || relay.local || relay.report.Epoch == 0 || !l.only(r, from) {
 			continue
 		}
-		if move := l.move(now, r, c.Groups[r]); move.group != plan.Inactive {
-			grant := l.number(now, r, move)
-			grant.Certificate, relay.ahead = c, true
-			l.link.Send(now, relay.id, grant)
+		if onLadders {
+			l.sendAhead(now, r, l.move(now, r, c.Groups[r]), c)
+		} else if l.mayShift(now, r) && !relay.proving && relay.release == nil {
+			l.sendAhead(now, r, l.stepUnder(r, c, l.flight.Modes.Phase), c)
 		}
 	}
+}
+
+// stepsGoAhead reports whether a change of mode may go by the epoch in flight. One that takes a relay out, or lets it back in, changes the order.
+func (l *leader) stepsGoAhead() bool {
+	out := l.saved.Modes.Out
+	return l.change != nil && l.flight.Modes.Out == out && l.modes.Out == out && l.replica.StepsGoAhead()
+}
+
+func (l *leader) sendAhead(now node.Time, r int, move offer, c *node.Certificate) {
+	if move.group == plan.Inactive {
+		return
+	}
+	relay, grant := &l.relays[r], l.number(now, r, move)
+	grant.Certificate, relay.ahead = c, true
+	l.link.Send(now, relay.id, grant)
 }
 
 // catchUp follows a new certificate. The followers' signatures may not have reached a relay, so

@@ -112,7 +112,7 @@ func (r *Replica) sign(now node.Time, index, term uint64) *wire.Signatures {
 		zone := r.cfg.ID.Zone()
 		signatures := &wire.Signatures{Signature: r.cfg.Keys.Sign(c.Statement(r.cfg.Plan, zone))}
 		if !r.leads {
-			if entry.Modes.In == 0 { // in a mode no grant is sent ahead
+			if entry.Modes.In == 0 || r.StepsGoAhead() {
 				r.tellMovers(now, &c, signatures.Signature)
 			}
 			signatures.Vouchers = make([]link.Voucher, len(c.Groups))

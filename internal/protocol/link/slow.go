@@ -1,0 +1,16 @@
+package link
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// slowTrip is longer than any round trip on fibre.
+const slowTrip = 30 * time.Millisecond
+
+// Slow reports whether the way to a peer is long, even with no queue on it. A hop then costs more than a datagram.
+func (l *Link) Slow(to node.ID) bool {
+	p := l.peers[to]
+	return p != nil && p.trips.shortest.Trip > slowTrip
+}
