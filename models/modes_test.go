@@ -16,11 +16,20 @@ func modesChecks() []check {
 		lostPerson       = configuration{"person-lost-log", "modes", "BRIDGE=1 LOCAL=1 TERMS=2 LOST_LOG=1 RESTARTS=0"}
 		lostBoth         = configuration{"bypass-person-lost-log", "modes", "BRIDGE=1 BYPASS=1 MEMORY=1 LOCAL=1 TERMS=2 LOST_LOG=1 RESTARTS=0"}
 		personSwitch     = configuration{"person-switch", "modes", "SWITCH=1 ONE_WAY=1 LOCAL=1 TERMS=2 LOST_LOG=1 RESTARTS=0"}
+		ahead            = configuration{"ahead", "modes", "AHEAD=1 BRIDGE=1 SWITCH=1"}
+		aheadSuccession  = configuration{"ahead-succession", "modes", "AHEAD=1 TERMS=2 RESTARTS=0"}
 	)
 	return []check{
 		{lostBypass, "", holds}, {lostPerson, "", holds}, {personSwitch, "", holds}, {lostBoth, "", holds},
 		{bypass, "", holds}, {bypassSuccession, "", holds}, {bypassLostLog, "", holds}, {bypassSwitch, "", holds},
 		{bridge, "", holds}, {leases, "", holds}, {leaseSuccession, "", holds}, {gear, "", holds}, {switchSuccession, "", holds}, {lostLog, "", holds},
+
+		{ahead, "", holds}, {aheadSuccession, "", holds},
+		{aheadSuccession, "WITHOUT=STEP_AWAITS_MAJORITY", unproven},
+		{aheadSuccession, "WITHOUT=AHEAD_NEEDS_THREE", unproven},
+		{aheadSuccession, "WITHOUT=REPEAT_NEEDS_STEP", unproven},
+		{aheadSuccession, "REACH=REVERSES_AHEAD", reached},
+		{ahead, "REACH=STEPS_UNDER_A_REPEAT", reached},
 
 		{bridge, "WITHOUT=MOVES_IN_ORDER", unproven},
 		{bridge, "WITHOUT=UNDO_IN_ORDER", unproven},

@@ -29,9 +29,12 @@ func orderChecks() []check {
 		{line, "WITHOUT=ROLL_CALL", energised},
 		{line, "WITHOUT=READ_FOR_ROLL", energised},
 		{line, "WITHOUT=UNRECALLED_IS_UNHEARD", energised},
+		{line, "WITHOUT=ANSWER_RUNS_OUT", energised},
+		{line, "WITHOUT=ANSWER_IS_NO_PERMIT", held},
 
 		{line, "REACH=RESTORES_AFTER_TRIP", reached},
 		{line, "REACH=RETURNS_ONCE_WITHDRAWN", reached},
+		{line, "REACH=CLOSES_ON_EARLY_ANSWER", reached},
 
 		{opening, "", holds},
 

@@ -2,6 +2,7 @@ package models_test
 
 func personChecks() []check {
 	visits := configuration{"visits", "person", ""}
+	reading := configuration{"reading", "reading", ""}
 	return []check{
 		{visits, "", holds},
 
@@ -13,5 +14,11 @@ func personChecks() []check {
 		{visits, "WITHOUT=RELEASE_NAMES_BOOT", undone},
 
 		{visits, "REACH=RESTORES_AFTER_BOTH_RESTART", reached},
+
+		{reading, "", holds},
+		{reading, "WITHOUT=READ_AFTER_GRANT", undone},
+		{reading, "WITHOUT=READ_AFTER_STORE", undone},
+		{reading, "WITHOUT=STORE_AFTER_GRANT", undone},
+		{reading, "REACH=READS_WHILE_STORING", reached},
 	}
 }

@@ -15,7 +15,7 @@ var (
 	leaveUnderPermit    = change{"agent", "if !m.Away {", "if true {"}
 	revokeUnanswered    = change{"agent", "s.standing.Answered <= s.awayAt || ", ""}
 	emptyIsNormal       = change{"agent", "m.Unknown = m.Unknown && modal(l.zone)", "m.Unknown = false"}
-	shiftWithoutStamp   = change{"agent", "case !relay.usable.set || ", "case "}
+	shiftWithoutStamp   = change{"agent", "return relay.usable.set && !relay.report.Unsure", "return !relay.report.Unsure"}
 	reportOfAnyTerm     = change{"agent/relays.go", " || report.Term != l.term", ""}
 	releaseAnyChoice    = change{"agent", " && relay.chosenBy <= givenAfter(m, ask) {", " {"}
 	releaseStands       = change{"agent", " || report.Local && report.Choices != release.Choices) {", ") {"}
@@ -25,7 +25,7 @@ var (
 	leaseInChange       = change{"agent", "return l.change == nil && ", "return "}
 	permitUnlogged      = change{"agent", "has(saved) && has(flying) && ", "saved.Serves == s.id && "}
 	flightUnseen        = change{"agent", "flying = &l.flight.Modes", "flying = next"}
-	homeWhileLocked     = change{"agent", "(!ours || !l.isolates(s))", "(ours || true)"}
+	homeWhileLocked     = change{"agent", "(!outward || !l.isolates(s))", "(outward || true)"}
 	awayWithoutStamp    = change{"agent", "p.Away = s.usable.set && ", "p.Away = "}
 	resumeWithoutPermit = change{"agent", "m.Away = slices.Contains(g.Positions, plan.Away) //", "m.Away = false //"}
 	switchUnheard       = change{"agent", " || !g.Normal()) {", ") {"}
@@ -106,7 +106,7 @@ var agentBugs = []bug{
 
 var agentRules = []rule{
 	without("ORIGIN_IN_LOG", "AnOldMemoryInventsNoPersonInAChangeThatWaitsForItsNode", originUnlogged),
-	without("ACCOUNT_FROM_LAST_STEP", "AnOldMemoryInventsNoPersonInAChangeThatIsTurnedRound", change{"agent", "\t\tl.noteLeaving(r)\n", ""}),
+	without("ACCOUNT_FROM_LAST_STEP", "AnOldMemoryInventsNoPersonInAChangeThatIsTurnedRound", change{"agent", "\t\tl.noteLeaving(r, o.epoch)\n", ""}),
 	without("NEWEST_REPORT", "AnOvertakenReportIsNotBelieved", change{"agent/relays.go", " || !m.Newest", ""}),
 	without("CONFIRM_STAMPS", "ALeaderWithoutAMajorityGrantsARestartedRelayNothing", renewUnconfirmed),
 	without("FIRST_GRANT_NEEDS_STAMP", "ALeaderWithoutAMajorityGrantsARestartedRelayNothing", moveWithoutStamp),

@@ -1,6 +1,7 @@
 /* protocol/agent/sections.go and site/roll.go. Two switches open one line, and neither energises it past the other.
  * Switch 0 is the one that closes. Switch 1 is opened, ordered and declined at any time, and its node and the log may be lost.
- * What happens to it after it has been read for a closing is past any rule, so the verdict goes by when that closing fell due. */
+ * What happens to it after it has been read for a closing is past any rule, so the verdict goes by when that closing fell due, or by a second ago.
+ * A closing away falls due while the relays still move, and its roll is called then. An operator may hold the zone meanwhile. */
 
 #include "../common.pml"
 
@@ -10,12 +11,15 @@
 #define ROLL_CALL 3
 #define READ_FOR_ROLL 4
 #define UNRECALLED_IS_UNHEARD 5
+#define ANSWER_RUNS_OUT 6
+#define ANSWER_IS_NO_PERMIT 7
 
 /* Situations. */
 #define RESTORES_AFTER_TRIP 1
 #define RETURNS_ONCE_WITHDRAWN 2
+#define CLOSES_ON_EARLY_ANSWER 3
 
-byte Energised;
+byte Energised, Held;
 
 mtype = { Home, Open, Away, Idle, Requested, InForce, Void, Returning, Halted, Unrecalled, Down };
 
@@ -27,11 +31,15 @@ mtype seen = Home, state = Idle, heardAt = Home, heard = Idle, logged = Idle;
 bool seenLocal, lockedOut, heardLockedOut, unread, overtaken, heardOvertaken;
 /* The closing that is due, and the needs that have stood ever since. */
 bool due, called, readSince, answered, stoodSource, stoodAny;
+/* Its relays have moved, after the answer if early. stopped is set by a hold that was placed before that, and barred by a lockout that was heard of. */
+bool moved, early, stopped, barred;
 
 #define UP (state != Down)
 #define RUNS (UP && state != Unrecalled)
 
-inline settle() { stoodSource = stoodSource && fromSource; stoodAny = stoodAny && (fromAny || locked) }
+inline settle() { stoodSource = stoodSource && fromSource; stoodAny = stoodAny && (fromAny || locked); barred = barred && (fromAny || locked) }
+
+inline forget() { called = false; readSince = false; answered = false; early = false }
 
 inline enter(next) { state = next; overtaken = false; when(!RULE(LOCKOUT_STICKS), lockedOut = false) }
 
@@ -47,6 +55,7 @@ inline read() {
 
 #define BARS_HOME (heardAt == Away || heardAt == Open && (RULE(OPEN_BARS) -> logged != Returning : heardOvertaken))
 #define BARS_AWAY (heardAt == Away || heardAt == Open && heardLockedOut)
+#define PERMITTED (moved && !stopped && !BARS_AWAY)
 #define CLEARED (!RULE(ROLL_CALL) || answered && (heard != Unrecalled || !RULE(UNRECALLED_IS_UNHEARD)))
 
 active proctype world() {
@@ -72,13 +81,19 @@ end:
 	:: atomic { !UP -> state = Unrecalled; read() }
 	:: atomic { state == Unrecalled -> state = (seen == Home -> Idle : (seen == Away -> InForce : Halted)); overtaken = true }
 	/* A new leader, whose log may be empty. */
-	:: atomic { answered = false; called = false; readSince = false;
+	:: atomic { forget();
 		if :: skip :: heardAt = Home; heard = Idle; logged = Idle; heardLockedOut = false; heardOvertaken = false fi }
 	/* The closing. */
 	:: atomic { !due -> due = true; stoodSource = fromSource; stoodAny = fromAny || locked }
 	:: atomic { due && !called -> called = true }
 	:: atomic { due && CLEARED && !BARS_HOME -> require(!stoodSource, Energised); reach(RETURNS_ONCE_WITHDRAWN, at == Open && state == Returning) }
-	:: atomic { due && CLEARED && !BARS_AWAY -> require(!stoodAny, Energised); reach(RESTORES_AFTER_TRIP, stoodSource) }
-	:: atomic { due -> due = false; called = false; readSince = false; answered = false; stoodSource = false; stoodAny = false }
+	:: atomic { due && !moved -> moved = true; early = answered; barred = heardAt == Open && heardLockedOut && (fromAny || locked) }
+	:: atomic { due && !moved -> stopped = true }
+	/* A second passes. */
+	:: atomic { due -> stoodSource = fromSource; stoodAny = fromAny || locked; when(RULE(ANSWER_RUNS_OUT), forget()) }
+	:: atomic { due && CLEARED && (RULE(ANSWER_IS_NO_PERMIT) -> PERMITTED : moved && !BARS_AWAY) ->
+		require(!stoodAny && !barred, Energised); require(!stopped, Held);
+		reach(RESTORES_AFTER_TRIP, stoodSource); reach(CLOSES_ON_EARLY_ANSWER, early) }
+	:: atomic { due -> due = false; forget(); stoodSource = false; stoodAny = false; moved = false; stopped = false; barred = false }
 	od
 }

@@ -15,7 +15,7 @@
 #define MAY_RETURN (RELAYS == 1 || (n == 1 -> !OUT && UNDONE(0, 2) : OUT || KNOWN(0).most == 2 || UNDONE(RELAYS - 1, 1)))
 
 inline send(content) {
-	KNOWN(n).grant = content; KNOWN(n).dealt = 0; KNOWN(n).restores = 0;
+	KNOWN(n).grant = content; KNOWN(n).dealt = 0; KNOWN(n).restores = 0; KNOWN(n).ahead = OURS.flying && content >= STEP;
 	when(n == 1 && content >= STEP, OURS.leftMade = 0);
 	when(MEMORY && n == 0, KNOWN(n).saysOut = OUT; KNOWN(n).saysUnknown = OURS.log.phase == UNKNOWN);
 	when(node[n].follows == l + 1, node[n].toldNewest = 0)
@@ -24,8 +24,19 @@ inline send(content) {
 inline enter(next) {
 	printf("leader %d goes to phase %d\n", l, next);
 	OURS.log.phase = next;
-	when(RULE(OPEN_IN_LOG) || next != ENTERING, stored.phase = next)
+	OURS.flying = AHEAD && (next == ENTERING || next == LEAVING);
+	when(!OURS.flying && (RULE(OPEN_IN_LOG) || next != ENTERING), stored.phase = next)
 }
+
+/* The recovery model shows that three agents keep a signed entry through a lost disk, and that five may not until their leader has it certified. */
+inline fly() {
+	if
+	:: OURS.majority -> OURS.flying = 0; OURS.majority = 0; stored.phase = OURS.log.phase; for (i : 0 .. RELAYS - 1) { KNOWN(i).ahead = 0 }
+	:: else -> OURS.majority = 1; when(RULE(AHEAD_NEEDS_THREE), stored.phase = OURS.log.phase)
+	fi
+}
+
+inline sendStep(step) { send(STEP + (step)); KNOWN(n).going = AHEAD * KNOWN(n).grant }
 
 /* The operator may leave the bypass out only if it is not for them alone to know: the node has had the last grant. */
 inline begin() {
@@ -91,12 +102,13 @@ inline steer() {
 inline turnToRelay() {
 	if
 	:: send(ASK)
+	:: KNOWN(n).going && KNOWN(n).usable && !OURS.flying -> send(KNOWN(n).going)
 	:: OURS.log.phase == ENTERING && MAY_SHIFT && KNOWN(n).most < LAST(n) && (MAY_GO || !RULE(MOVES_IN_ORDER)) ->
-		send(STEP + KNOWN(n).most + 1);
+		sendStep(KNOWN(n).most + 1);
 		when(RULE(COUNT_MOVE), KNOWN(n).most++)
 	:: OURS.log.phase == LEAVING && MAY_SHIFT && KNOWN(n).least > 0 && (MAY_RETURN || !RULE(UNDO_IN_ORDER)) ->
 		reach(SUCCESSOR_REVERSES, l == 1 && n == 0 && leader[0].log.phase == ENTERING);
-		send(STEP + KNOWN(n).least - 1);
+		sendStep(KNOWN(n).least - 1);
 		when(RULE(COUNT_MOVE), KNOWN(n).least--)
 	:: OUT && n == 1 && (CLOSED || !RULE(RETURN_WHEN_CLOSED)) && KNOWN(n).usable ->
 		send(STEP + PLACE); KNOWN(n).restores = OURS.manned;
@@ -127,7 +139,9 @@ inline turnToSwitch() {
 	send(ASK + what)
 }
 
-inline forgetReport() { node[n].told = 0; node[n].toldLease = 0; node[n].toldNewest = 0; node[n].toldOut = 0; node[n].toldLocal = 0 }
+inline forgetReport() { node[n].told = 0; node[n].toldLease = 0; node[n].toldNewest = 0; node[n].toldGoing = 0; node[n].toldOut = 0; node[n].toldLocal = 0 }
+
+#define STEPPED (node[n].toldGoing && (STEP + what == KNOWN(n).going || !RULE(REPEAT_NEEDS_STEP)))
 
 inline hear() {
 	l = node[n].follows - 1; what = node[n].told - 1;
@@ -137,8 +151,9 @@ inline hear() {
 	if
 	:: n == GEAR && (node[n].toldNewest || !RULE(ANSWER_TO_REVOCATION)) ->
 		OURS.notHome = OURS.sent != HOME_PERMIT && what != HOME; OURS.notAway = OURS.sent != AWAY_PERMIT && what != AWAY
-	:: n != GEAR && (node[n].toldNewest || !RULE(ANSWER_TO_MOVE)) && (!node[n].toldLocal || OURS.log.phase == UNKNOWN) ->
-		KNOWN(n).least = what; KNOWN(n).most = what;
+	:: n != GEAR && (node[n].toldNewest || STEPPED || !RULE(ANSWER_TO_MOVE)) && (!node[n].toldLocal || OURS.log.phase == UNKNOWN) ->
+		reach(STEPS_UNDER_A_REPEAT, KNOWN(n).grant >= STEP);
+		KNOWN(n).least = what; KNOWN(n).most = what; KNOWN(n).going = 0; KNOWN(n).dealtGoing = 0;
 		when(n == LEASED_RELAY && node[n].toldNewest && !node[n].toldLease, OURS.lapse = 0)
 	:: else
 	fi;

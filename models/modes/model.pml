@@ -10,7 +10,7 @@ inline take() {
 	if
 	:: node[n].follows <= l + 1 || n == GEAR && !RULE(SWITCH_FOLLOWS_TERM) ->
 		when(node[n].follows != l + 1, forgetReport());
-		node[n].follows = l + 1; KNOWN(n).dealt = 1;
+		node[n].follows = l + 1; KNOWN(n).dealt = 1; KNOWN(n).dealtGoing = KNOWN(n).going != 0;
 		when(MEMORY && n == 0 && (KNOWN(n).saysOut || !KNOWN(n).saysUnknown || !RULE(UNKNOWN_KEEPS_MEMORY)), remembered = KNOWN(n).saysOut && RULE(GRANTS_NAME_OUT));
 		when(MEMORY && n == 0 && l == 0, informed = KNOWN(n).saysOut);
 		if
@@ -19,6 +19,7 @@ inline take() {
 			reach(PUT_BACK_BY_NEW_LOG, l == 1 && n == 1 && chosen && OURS.log.phase == LEAVING);
 			when(n == 1, chosen = 0);
 			printf("relay %d goes to step %d\n", n, what - STEP);
+			reach(REVERSES_AHEAD, KNOWN(n).ahead && DEPOSED && OURS.log.phase == LEAVING);
 			reach(DEPOSED_LEADER_SHIFTS, DEPOSED && node[1 - n].follows == 2);
 			node[n].place = what - STEP; when(n == LEASED_RELAY, lease = 0; drifted = 0)
 		:: n != GEAR && what == LEASE && node[n].place == 0 && OURS.leaseLeft > 0 -> lease = MAX(lease, OURS.leaseLeft + 1); drifted = drifted && lease > OURS.leaseLeft + 1
@@ -26,7 +27,7 @@ inline take() {
 		fi
 	:: else
 	fi;
-	KNOWN(n).saysOut = 0; KNOWN(n).saysUnknown = 0; KNOWN(n).restores = 0
+	KNOWN(n).saysOut = 0; KNOWN(n).saysUnknown = 0; KNOWN(n).restores = 0; KNOWN(n).ahead = 0
 }
 
 inline nodeActs() {
@@ -34,12 +35,12 @@ inline nodeActs() {
 	:: node[n].follows != 0 && (n != GEAR || closing == 0 || !RULE(SWITCH_AT_REST)) ->
 		l = node[n].follows - 1;
 		node[n].told = node[n].place + 1; node[n].toldLease = n == LEASED_RELAY && lease > 0; node[n].toldNewest = KNOWN(n).dealt;
-		node[n].toldOut = n == 0 && remembered; node[n].toldLocal = n == 1 && chosen
+		node[n].toldGoing = KNOWN(n).dealtGoing; node[n].toldOut = n == 0 && remembered; node[n].toldLocal = n == 1 && chosen
 	:: node[n].told != 0 -> hear()
 	:: RESTARTS ->
 		printf("node %d restarts\n", n);
 		node[n].follows = 0; forgetReport(); when(n == GEAR, permits = 0);
-		for (l : 0 .. TERMS - 1) { KNOWN(n).grant = 0; KNOWN(n).dealt = 0; KNOWN(n).usable = 0 }
+		for (l : 0 .. TERMS - 1) { KNOWN(n).grant = 0; KNOWN(n).ahead = 0; KNOWN(n).dealt = 0; KNOWN(n).dealtGoing = 0; KNOWN(n).usable = 0 }
 	:: n == GEAR && closing == 0 -> node[n].place = OPEN
 	:: n == GEAR && closing == 0 && node[n].place == OPEN && permits != 0 -> closing = 1 + (permits == AWAY_PERMIT) * AWAY
 	:: n == GEAR && closing != 0 -> node[n].place = closing - 1; closing = 0; printf("the switch closes to %d\n", node[n].place)
@@ -76,6 +77,7 @@ inline bury() {
 	}
 }
 
+#define SIGNED (!KNOWN(n).ahead || OURS.majority || !RULE(STEP_AWAITS_MAJORITY))
 #define FIRST node[0].place
 #define SECOND node[RELAYS - 1].place
 
@@ -101,13 +103,13 @@ active proctype world() {
 		if
 		:: LEASES -> tick()
 		:: choose(n, ONE_WAY, NODES - 1); nodeActs()
-		:: choose(l, 0, elected - 1); choose(n, ONE_WAY, NODES - 1); when(KNOWN(n).grant != 0, take())
+		:: choose(l, 0, elected - 1); choose(n, ONE_WAY, NODES - 1); when(KNOWN(n).grant != 0 && SIGNED, take())
 		:: choose(l, LOST_LOG * (elected - 1), elected - 1); choose(n, ONE_WAY, NODES - 1);
 			if
 			:: n == GEAR -> turnToSwitch()
 			:: else -> turnToRelay()
 			fi
-		:: l = elected - 1; steer()
+		:: l = elected - 1; if :: OURS.flying -> fly() :: else -> steer() fi
 		:: BYPASS -> person()
 		:: LOCAL -> chosen = 1; choose(SECOND, 0, 1)
 		:: elected < TERMS -> l = elected; elected++; oldStamps = LEASES * HOLD; elect()

@@ -34,6 +34,9 @@
 #ifndef LOCAL
 #define LOCAL 0 /* 1: a person may leave relay 1 on any default */
 #endif
+#ifndef AHEAD
+#define AHEAD 0 /* 1: steps are granted while the entry that opens or reverses their change is in flight */
+#endif
 
 /* Rules. */
 #define MOVES_IN_ORDER 1
@@ -72,6 +75,9 @@
 #define WAIT_IN_DOUBT 34
 #define MEMORY_ONLY_DOUBTS 35
 #define PUT_BACK_AS_OTHERS_ALLOW 36
+#define STEP_AWAITS_MAJORITY 37
+#define AHEAD_NEEDS_THREE 38
+#define REPEAT_NEEDS_STEP 39
 
 /* Situations. */
 #define ENTERED_AFTER_LEASE 1
@@ -83,6 +89,8 @@
 #define RETURNED_IN_MODE 7
 #define DOUBTED_IN_SERVICE 8
 #define PUT_BACK_BY_NEW_LOG 9
+#define REVERSES_AHEAD 10
+#define STEPS_UNDER_A_REPEAT 11
 
 /* Verdicts: the relays are in a state that the plan has not proven; a switch is closed that they do not cover. */
 byte Unproven, Uncovered;
@@ -120,6 +128,7 @@ typedef Node {
 	byte follows; /* a leader plus 1, or 0 */
 	/* A report on its way to that leader: a place plus 1, whether it has a lease, and whether it answers the newest grant. */
 	byte told; bit toldLease, toldNewest;
+	bit toldGoing; /* it answers a grant of the step that the leader has on its way */
 	bit toldOut, toldLocal /* what remembered and chosen were */
 }
 
@@ -127,6 +136,8 @@ typedef Known {
 	byte least, most;
 	byte grant; /* on its way. A newer one takes its place, as if it had arrived just before or never */
 	bit saysOut, saysUnknown, restores; /* of that grant */
+	bit ahead; /* that grant waits for signatures on the entry in flight */
+	byte going; bit dealtGoing; /* a step that it repeats until it is sure, and whether the node has dealt with any grant of it */
 	bit dealt; /* the node has dealt with the newest */
 	bit usable; /* there is a usable stamp from the present boot */
 }
@@ -136,7 +147,8 @@ typedef Leader {
 	byte lapse, leaseLeft;
 	byte sent; /* the switch's last permits */
 	bit notHome, notAway;
-	bit doubts, manned, leftMade
+	bit doubts, manned, leftMade;
+	bit flying, majority /* its last phase is not certified, and a majority has signed it */
 }
 
 Node node[NODES];

@@ -40,6 +40,9 @@ func (l *leader) sendAhead(now node.Time, r int, move offer, c *node.Certificate
 	relay, grant := &l.relays[r], l.number(now, r, move)
 	grant.Certificate, relay.ahead = c, true
 	l.link.Send(now, relay.id, grant)
+	if move.step {
+		l.asked(now, &relay.contact) // no lease is renewed in a change, so nothing else would settle it soon
+	}
 }
 
 // catchUp follows a new certificate. The followers' signatures may not have reached a relay, so

@@ -24,7 +24,7 @@ func TestNoMoveFollowsWhileACopyOfTheLastMayBeHeld(t *testing.T) {
 		p.answered(p.now, device.Answer{Outcome: device.Done, Unfenced: true, Reading: &device.Reading{Group: 2}})
 		require.True(t, p.settled(), "a landing could change nothing, so the zone may go on")
 
-		back := &Node{spec: spec, state: p.state, waiting: &wire.Grant{Group: 1}, readForGrant: true}
+		back := &Node{spec: spec, state: p.state, waiting: &wire.Grant{Group: 1}, look: justLooked}
 		require.Equal(t, copies > 1, back.readyAt(p.now) >= p.now+device.LongestHold-repeatInterval)
 	}
 }

@@ -58,3 +58,18 @@ func TestTheWaitForALeaseAllowsForASlowClock(t *testing.T) {
 	p := elect().on(backup, 1, 3*second)
 	require.GreaterOrEqual(t, p.OnDefault(backup)-p.now, (3*second+stagger)*101/99)
 }
+
+func TestOnlyAnAnswerThatShowsTheStepOutrunsItsRepeat(t *testing.T) {
+	c := inFlight()
+	c.Granted(backup, 3, switching.Forward)
+	c.Answered(backup, 2, 3)
+	require.False(t, c.MayMove(primary, switching.Back), "the repeat may yet move it")
+	c.Answered(backup, 1, 4)
+	require.False(t, c.Complete(), "it has answered no grant of the step")
+	c.Answered(backup, 2, 4)
+	require.True(t, c.Complete())
+
+	c.Granted(backup, 4, switching.Back)
+	c.Answered(backup, 3, 3)
+	require.False(t, c.MayMove(primary, switching.Back), "that answer is to the step before")
+}

@@ -21,6 +21,7 @@ var modePlots = []func(s *script, at time.Duration){
 	(*script).holdMeetsASwitch,
 	(*script).peopleChangeMode,
 	(*script).islandMeetsATie,
+	(*script).stepsGoAhead,
 }
 
 // request asks for a mode of any kind, and for normal again after a while.
@@ -107,6 +108,24 @@ func (s *script) reversals(at time.Duration) {
 		length := s.span(10*time.Millisecond, 600*time.Millisecond)
 		s.request(at, length)
 		at += length + s.span(10*time.Millisecond, 600*time.Millisecond)
+	}
+}
+
+// stepsGoAhead turns changes round on links so slow that steps go ahead of their certificates, and strikes as a relay
+// completes one. The agents restart first, since they would otherwise be long in finding the links slow.
+func (s *script) stepsGoAhead(at time.Duration) {
+	hop := s.span(20*time.Millisecond, 60*time.Millisecond)
+	s.event(at, 8*time.Second, "network", "delay = %q\njitter = %q\nloss = %v", hop, s.span(time.Millisecond, 2*hop), oneOf(s.Rand, 0, 0.05))
+	s.event(at, s.blink(), "kill", "target = \"agent\"\ncount = 100")
+	at += 3 * time.Second
+	for range 1 + s.IntN(4) {
+		length := s.span(hop, 20*hop)
+		s.request(at, length)
+		if s.chance(0.4) {
+			kind, target := oneOf(s.Rand, "wipe", "kill", "pause", "partition"), oneOf(s.Rand, "leader", "leader", "subject")
+			aim{s, at + oneOf(s.Rand, 0, length), "completed"}.strike(oneOf(s.Rand, 0, s.blink()), oneOf(s.Rand, s.blink(), s.length()), kind, "target = %q", target)
+		}
+		at += length + s.span(hop, 20*hop)
 	}
 }
 

@@ -1,0 +1,29 @@
+package planted_test
+
+// Changes to the shortcuts by which a change of mode saves time.
+var (
+	closeOnTheAnswer    = change{"site", "if !s.permitted() || slices", "if slices"}
+	narrowUnderARepeat  = change{"switching", " && step != p.sure", ""}
+	stepAheadOutOfTurn  = change{"agent", "l.stepUnder(r, c, l.flight.Modes.Phase)", "offer{group: c.Groups[r], from: from, step: true}"}
+	stepWithoutMajority = []change{
+		{"relay", "if len(all) < node.Majority(agents) {", "if false {"},
+		{"relay", " && c.Verify(n.cfg.Keys, n.cfg.Plan, n.leader.Zone, n.spec.Agents)", ""},
+	}
+)
+
+var waveBugs = []bug{
+	planting("close-on-the-answer-to-a-roll", "P1", closeOnTheAnswer),
+	planting("refusal-hides-a-repeat", "P1|Invariants", narrowUnderARepeat),
+	planting("step-ahead-out-of-turn", "P1", stepAheadOutOfTurn),
+}
+
+var waveRules = []rule{
+	without("ANSWER_RUNS_OUT", "AnEarlyAnswerRunsOutWhileTheRelaysMove", change{"site", "case answered && now > s.answerEnds():", "case false:"}),
+	without("ANSWER_IS_NO_PERMIT", "AnEarlyAnswerIsNoPermit", closeOnTheAnswer),
+	without("REPEAT_NEEDS_STEP", "switching/OnlyAnAnswerThatShowsTheStepOutrunsItsRepeat", narrowUnderARepeat),
+	without("STEP_AWAITS_MAJORITY", "AStepThatNoFollowerSignsMovesNothing", stepWithoutMajority...),
+	without("AHEAD_NEEDS_THREE", "AStepGoesAheadOnlyAmongThreeDistantAgents", change{"replica", "if r.agents != 3 {", "if false {"}),
+	without("READ_AFTER_GRANT", "AMoveRestsOnAReadingMadeAfterItsGrant", change{"relay", "case n.look != justLooked || !s.fresh(now, device.Select):", "case !s.fresh(now, device.Select):"}),
+	without("READ_AFTER_STORE", "AChoiceMadeWhileAMoveIsBeingStoredStays", change{"relay", "\t\tn.look = lookedTooSoon\n", ""}),
+	without("STORE_AFTER_GRANT", "AStepThatOnlyWentAheadHidesNoPerson", change{"relay", "n.ahead.grant = body", "n.ahead.grant = body\nn.announce(now, body.Group)"}),
+}
