@@ -19,7 +19,7 @@ func readyToClose(t *testing.T) *world {
 	w := sharingALine(false)
 	w.play(t, "output 900; run 2s; pickup r0.1; ask s2; run 200ms")
 	require.Equal(t, plan.Open, w.position(tie))
-	require.Equal(t, node.Closing, w.view(t).Sites[2].State)
+	require.Equal(t, node.Closing, w.view(t).Sites[2].Course.State)
 	return w
 }
 

@@ -31,13 +31,13 @@ mtype seen = Home, state = Idle, heardAt = Home, heard = Idle, logged = Idle;
 bool seenLocal, lockedOut, heardLockedOut, unread, overtaken, heardOvertaken;
 /* The closing that is due, and the needs that have stood ever since. */
 bool due, called, readSince, answered, stoodSource, stoodAny;
-/* Its relays have moved, after the answer if early. stopped is set by a hold that was placed before that, and barred by a lockout that was heard of. */
-bool moved, early, stopped, barred;
+/* Its relays have moved, after the answer if early. stopped is set by a hold that was placed before that. */
+bool moved, early, stopped;
 
 #define UP (state != Down)
 #define RUNS (UP && state != Unrecalled)
 
-inline settle() { stoodSource = stoodSource && fromSource; stoodAny = stoodAny && (fromAny || locked); barred = barred && (fromAny || locked) }
+inline settle() { stoodSource = stoodSource && fromSource; stoodAny = stoodAny && (fromAny || locked) }
 
 inline forget() { called = false; readSince = false; answered = false; early = false }
 
@@ -87,13 +87,13 @@ end:
 	:: atomic { !due -> due = true; stoodSource = fromSource; stoodAny = fromAny || locked }
 	:: atomic { due && !called -> called = true }
 	:: atomic { due && CLEARED && !BARS_HOME -> require(!stoodSource, Energised); reach(RETURNS_ONCE_WITHDRAWN, at == Open && state == Returning) }
-	:: atomic { due && !moved -> moved = true; early = answered; barred = heardAt == Open && heardLockedOut && (fromAny || locked) }
+	:: atomic { due && !moved -> moved = true; early = answered }
 	:: atomic { due && !moved -> stopped = true }
 	/* A second passes. */
 	:: atomic { due -> stoodSource = fromSource; stoodAny = fromAny || locked; when(RULE(ANSWER_RUNS_OUT), forget()) }
 	:: atomic { due && CLEARED && (RULE(ANSWER_IS_NO_PERMIT) -> PERMITTED : moved && !BARS_AWAY) ->
-		require(!stoodAny && !barred, Energised); require(!stopped, Held);
+		require(!stoodAny, Energised); require(!stopped, Held);
 		reach(RESTORES_AFTER_TRIP, stoodSource); reach(CLOSES_ON_EARLY_ANSWER, early) }
-	:: atomic { due -> due = false; forget(); stoodSource = false; stoodAny = false; moved = false; stopped = false; barred = false }
+	:: atomic { due -> due = false; forget(); stoodSource = false; stoodAny = false; moved = false; stopped = false }
 	od
 }
