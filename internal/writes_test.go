@@ -24,7 +24,7 @@ var directWriters = map[string]string{
 	"testbed/history/header.go":  "writes into a run's stage",
 	"testbed/history/stream.go":  "the same",
 	"testbed/history/merge.go":   "the same",
-	"testbed/launch/disk.go":     "damages an agent's disk on purpose",
+	"testbed/worker/disk.go":     "damages an agent's disk on purpose",
 	"testbed/launch/run.go":      "scratch in the work folder",
 	"testbed/launch/work.go":     "a lock, and a log that is appended to",
 	"testbed/spread/memory.go":   "appends readings in the work folder",

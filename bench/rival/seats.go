@@ -1,7 +1,6 @@
 package rival
 
 import (
-	"context"
 	"log/slog"
 	"slices"
 
@@ -74,7 +73,7 @@ func startGateway(seat worker.Seat) error {
 			return err
 		}
 		n := NewRelay(seat.Now(), seat.Setup, *c.Relay, driver)
-		go driver.Run(context.Background(), n)
+		go driver.Run(seat.Life, n)
 		return seat.Start(n)
 	}
 	reporter := NewReporter(seat.Now(), seat.Setup, *c.Site)
@@ -84,7 +83,7 @@ func startGateway(seat worker.Seat) error {
 			return err
 		}
 		n := NewSwitch(reporter, driver)
-		go driver.Run(context.Background(), n)
+		go driver.Run(seat.Life, n)
 		return seat.Start(n)
 	}
 	driver, err := gateway.NewSiteDriver(host, *c.Device, &c.Site.Site)
@@ -92,6 +91,6 @@ func startGateway(seat worker.Seat) error {
 		return err
 	}
 	n := NewSite(reporter, c.Device.SiteSpec(), driver)
-	go driver.Run(context.Background(), n)
+	go driver.Run(seat.Life, n)
 	return seat.Start(n)
 }

@@ -26,6 +26,8 @@ func timelineFlags(cmd *cobra.Command, options *launch.Options, changes ...func(
 	cmd.ValidArgsFunction = completeScenario
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "replaces the scenario's seed")
 	cmd.Flags().IntVar(&options.Pack, "pack", 1, "the most relays and sites in one process")
+	serveFlags(cmd, options)
+	cmd.MarkFlagsMutuallyExclusive("pack", "serve")
 	cmd.Flags().Func("devices", fmt.Sprintf("reach the relays through emulators and the deployed gateway, by these `PROTOCOLS` in turn: any of %v", launch.Protocols()), func(list string) error {
 		for name := range strings.SplitSeq(list, ",") {
 			if options.Devices = append(options.Devices, gateway.Protocol(name)); !slices.Contains(launch.Protocols(), gateway.Protocol(name)) {
@@ -72,6 +74,12 @@ func timelineFlags(cmd *cobra.Command, options *launch.Options, changes ...func(
 		}
 		return t, nil
 	}
+}
+
+func serveFlags(cmd *cobra.Command, options *launch.Options) {
+	cmd.Flags().BoolVar(&options.AgentsApart, "agents-apart", false, "for the benchmark's rival")
+	_ = cmd.Flags().MarkHidden("agents-apart") // it has just been made
+	cmd.Flags().BoolVar(&options.Serve, "serve", false, "run nodes as epochrelay-node serve does: one process and one port for a substation's field, and for each of its agents' machines")
 }
 
 // launching lets a launcher start this program and print progress. Its context ends at Ctrl-C,

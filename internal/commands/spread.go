@@ -53,6 +53,7 @@ func newSpreadPrepare() *cobra.Command {
 
 func newSpreadPlay() *cobra.Command {
 	var name string
+	var options launch.Options
 	var folders spread.Folders
 	cmd := &cobra.Command{
 		Use:   "play PREPARED --machine NAME --out DIR",
@@ -63,7 +64,7 @@ func newSpreadPlay() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var options launch.Options
+			share.Options.Serve = share.Options.Serve || options.Serve
 			ctx, stop, err := launching(cmd, &options)
 			if err != nil {
 				return failed(err)
@@ -73,6 +74,7 @@ func newSpreadPlay() *cobra.Command {
 			return failed(share.Play(ctx, folders, options))
 		},
 	}
+	serveFlags(cmd, &options)
 	requiredText(cmd, &name, "machine", "this machine's name in the inventory")
 	requiredText(cmd, &folders.Out, "out", "directory for this machine's history")
 	cmd.Flags().StringVar(&folders.Data, "data", "", "directory for its agents' disks (default: that of --out)")

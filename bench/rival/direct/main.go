@@ -17,7 +17,11 @@ import (
 
 func main() {
 	if len(os.Args) < 4 || os.Args[1] != "worker" {
-		os.Exit(commands.Main(os.Args[1:], os.Stdout, os.Stderr))
+		args := os.Args[1:]
+		if plays := len(args) > 1 && (args[0] == "run" || args[1] == "play"); plays {
+			args = append(args, "--agents-apart")
+		}
+		os.Exit(commands.Main(args, os.Stdout, os.Stderr))
 	}
 	if err := work(os.Args[3]); err != nil {
 		fmt.Fprintln(os.Stderr, "direct:", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/worker"
 	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
@@ -74,12 +75,11 @@ func (s *station) replaceDisk(m *member, slots [2][]byte) error {
 	if m.process.dying {
 		m.process.reap()
 	}
-	dir := s.launcher.diskOf(m.id)
-	err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
-	for slot, content := range slots {
-		if content != nil {
-			err = errors.Join(err, os.WriteFile(filepath.Join(dir, disk.SlotFile(slot)), content, 0o600))
-		}
+	replacement := &worker.Disk{Dir: s.launcher.diskOf(m.id), Slots: slots}
+	if m.process.alive() && m.process.launched {
+		// Only its process knows when the dead agent's files have closed.
+		s.send(&worker.Order{Node: m.id, Disk: replacement})
+		return nil
 	}
-	return err
+	return replacement.Install()
 }

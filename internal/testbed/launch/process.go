@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/pipe"
 	"github.com/epochrelay/epochrelay/internal/testbed/worker"
 	"github.com/epochrelay/epochrelay/internal/testbed/world"
@@ -33,6 +32,8 @@ type process struct {
 }
 
 func (p *process) packed() bool { return len(p.members) > 1 }
+
+func (p *process) alive() bool { return p.pid != 0 && !p.dying }
 
 // title is what ps shows after the command.
 func (p *process) title() []string {
@@ -70,23 +71,10 @@ func (s *station) spawn(p *process) error {
 	if p.pipe, err = pipe.Attach(s.Loop, ends[0], hear, func() { s.ended(p) }); err != nil {
 		return err
 	}
-	p.pipe.Send(&worker.Order{Brief: &worker.Brief{Log: l.newLog(), Control: l.Control, Inverter: l.Timeline.Scenario.Grid.SiteSpec(), Packed: p.packed()}})
+	p.pipe.Send(&worker.Order{Brief: &worker.Brief{
+		Log: l.newLog(), Control: l.Control, Inverter: l.Timeline.Scenario.Grid.SiteSpec(), Packed: p.packed(), Served: l.Serve, Writes: l.writesOf(p),
+	}})
 	return nil
-}
-
-// pack deals some nodes out to processes.
-func (s *station) pack(members []*member, most int) {
-	roles := map[node.Role]string{node.RoleAgent: "agent", node.RoleRelay: "relay", node.RoleSite: "site"}
-	for together := range slices.Chunk(members, most) {
-		p := &process{role: roles[together[0].id.Role()], members: together}
-		if p.packed() {
-			p.role = "packed"
-		}
-		for _, m := range together {
-			m.process = p
-		}
-		s.processes = append(s.processes, p)
-	}
 }
 
 // launch brings a process whose nodes do not run to the state that they should be in.
@@ -112,7 +100,7 @@ func (s *station) carryOut(m *member, verb world.Verb) {
 	if verb == world.Start && p.dying {
 		p.reap()
 	}
-	if verb != world.Start && (p.pid == 0 || p.dying) {
+	if verb != world.Start && !p.alive() {
 		return
 	}
 	if !p.packed() {

@@ -39,6 +39,11 @@ type Options struct {
 	Devices []gateway.Protocol `json:"devices,omitempty"`
 	// Pack is the most relays and sites that share a process.
 	Pack int `json:"pack"`
+	// Serve gives a substation one process and one port for its field, and one for its agents on each of their machines.
+	Serve bool `json:"serve,omitzero"`
+	// AgentsApart leaves each agent a process under Serve, though they share ports. The benchmark's rival
+	// runs all of a machine's in the first one's, and can be killed only by a signal.
+	AgentsApart bool `json:"-"`
 	// Command starts a process that calls worker.Main.
 	Command []string `json:"-"`
 	// Injected, if set, hears of each failure as it begins.
@@ -51,7 +56,9 @@ type Options struct {
 type Machine interface {
 	// Hosts reports whether a node runs here.
 	Hosts(node.ID) bool
-	// Listen is the address that a node binds here, and Address where any node is reached.
+	// Of numbers the machine that a node runs on, or stands for.
+	Of(node.ID) int
+	// Listen is the address that a node with a port of its own binds here, and Address where any node is reached.
 	Listen(node.ID) string
 	Address(node.ID) string
 	// Join calls begin, once, with the scenario's time zero, and hear with other machines' news.
@@ -77,6 +84,8 @@ type Share struct {
 	// trainer is set on a training cluster, which has no end and keeps no history.
 	trainer *trainer
 	publics sync.Map
+	// hosts has, under Serve, the first node of each node's process, whose port it shares.
+	hosts map[node.ID]node.ID
 }
 
 // launcher is a share at play. What changes belongs to the loop's goroutine, or is atomic.
@@ -104,6 +113,7 @@ type launcher struct {
 // process outlives it, however it ends.
 func (s *Share) Play(ctx context.Context) (usage Usage, err error) {
 	l := &launcher{Share: s, launched: host.Now(), zero: node.Never, plan: world.Doctor(s.Timeline.PartialPlan(), s.Control)}
+	s.findHosts()
 	if l.loop, err = host.NewLoop(); err != nil {
 		return nil, err
 	}
@@ -131,26 +141,6 @@ func (s *Share) Play(ctx context.Context) (usage Usage, err error) {
 		return nil, err
 	}
 	return l.meter.usage, nil
-}
-
-// arrange deals this machine's nodes out to processes, in the order of their start, and counts them.
-func (l *launcher) arrange() (nodes int) {
-	for _, at := range l.Timeline.Stations {
-		s := &station{Station: at, launcher: l, members: map[node.ID]*member{}, stopped: make(chan struct{})}
-		byRole := map[node.Role][]*member{}
-		for _, id := range world.Nodes(at) {
-			if l.Machine.Hosts(id) {
-				m := &member{id: id, slot: nodes}
-				s.members[id], byRole[id.Role()], nodes = m, append(byRole[id.Role()], m), nodes+1
-			}
-		}
-		s.starter = s.members[world.Starter(at)]
-		s.pack(byRole[node.RoleAgent], 1)
-		// Sites first, so that they have their permits by the time that the last relay has an epoch.
-		s.pack(slices.Concat(byRole[node.RoleSite], byRole[node.RoleRelay]), l.Pack)
-		l.stations, l.processes = append(l.stations, s), append(l.processes, s.processes...)
-	}
-	return nodes
 }
 
 // open makes the worlds, the nodes' files and the processes. Those idle until all are there, since on

@@ -158,7 +158,7 @@ func (s *station) hear(news *worker.News) {
 
 // send passes something to a node's process, if there is one.
 func (s *station) send(o *worker.Order) {
-	if p := s.members[o.Node].process; p.pid != 0 && !p.dying {
+	if p := s.members[o.Node].process; p.alive() {
 		p.pipe.Send(o)
 	}
 }

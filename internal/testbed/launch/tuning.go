@@ -27,7 +27,7 @@ func (p *process) environment() []string {
 func (p *process) rank(l *launcher) {
 	_ = unix.Setpriority(unix.PRIO_PGRP, p.pid, l.nice)
 	switch amongPacks := l.Pack > 1; {
-	case len(l.processes) <= crowded*runtime.NumCPU():
+	case l.Serve, len(l.processes) <= crowded*runtime.NumCPU():
 	case p.role == "agent" && amongPacks:
 		// Hundreds of agents would starve a pack of hundreds of relays, take them for silent, and
 		// work all the harder.

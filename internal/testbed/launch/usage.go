@@ -163,7 +163,7 @@ func checkRoom(processes int) error {
 		{"MiB of free memory", processes * kibEach >> 10, procNumber("/proc/meminfo", "MemAvailable:") >> 10},
 	} {
 		if limit.have > 0 && limit.need > limit.have {
-			return fmt.Errorf("%d processes need %d %s, and this machine has %d: use a larger --pack", processes, limit.need, limit.name, limit.have)
+			return fmt.Errorf("%d processes need %d %s, and this machine has %d: use --serve, or a larger --pack", processes, limit.need, limit.name, limit.have)
 		}
 	}
 	return nil

@@ -29,6 +29,8 @@ const (
 type note struct {
 	Version int `json:"v"`
 	From    int `json:"from"`
+	// Serve is its sender's layout, which decides where each node is reached.
+	Serve bool `json:"serve,omitzero"`
 	// A child asks with the time that it Sent, and says whether it and all below it are Ready.
 	Sent  time.Duration `json:"sent,omitzero"`
 	Ready bool          `json:"ready,omitzero"`
@@ -88,7 +90,9 @@ func (s *Share) newMachine(d *memory) (m *machine, err error) {
 	return m, nil
 }
 
-func (m *machine) Hosts(id node.ID) bool { return m.share.Placement[id].Machine == m.index }
+func (m *machine) Hosts(id node.ID) bool { return m.Of(id) == m.index }
+
+func (m *machine) Of(id node.ID) int { return m.share.Placement[id].Machine }
 
 func (m *machine) Listen(id node.ID) string {
 	return netip.AddrPortFrom(m.listen, uint16(m.share.Placement[id].Port)).String()
@@ -171,6 +175,9 @@ func (m *machine) ask() {
 func (m *machine) take(n *note) {
 	_, child := m.children[n.From]
 	switch now := host.Now(); {
+	case n.Serve != m.share.Options.Serve:
+		m.send(n.From, note{}) // so that it stops too
+		m.loop.Stop(fmt.Errorf("only one of this machine and %s was given --serve: give it to all or to none", m.share.Machines[n.From].Name))
 	case n.News != nil:
 		m.hear(n.News)
 	case child:
@@ -199,7 +206,7 @@ func (m *machine) tag(text []byte) []byte {
 }
 
 func (m *machine) send(to int, n note) {
-	n.Version, n.From = version, m.index
+	n.Version, n.From, n.Serve = version, m.index, m.share.Options.Serve
 	text, _ := json.Marshal(n) // numbers and a node's name cannot fail
 	port := uint16(m.share.Machines[to].FirstPort)
 	address, err := host.NewAddress(netip.AddrPortFrom(m.ips[to], port), netip.AddrPortFrom(m.listen, 0))

@@ -29,11 +29,11 @@ type timed struct {
 	due    node.Time
 }
 
-func (m *member) startTimed(machine node.Machine) error {
+func (m *member) timed(machine node.Machine) node.Machine {
 	if m.id.Role() == node.RoleRelay {
-		machine = &timed{machine, m, node.Never}
+		return &timed{machine, m, node.Never}
 	}
-	return m.Start(machine)
+	return machine
 }
 
 func (t *timed) Step(now node.Time) node.Time {

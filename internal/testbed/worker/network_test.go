@@ -3,7 +3,6 @@ package worker
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
@@ -31,11 +30,57 @@ func (s stopwatch) Receive(_ node.Time, datagram []byte) {
 	s(host.Now() - sent)
 }
 
+func testProcess(t *testing.T) *process {
+	base, err := service.NewProcess()
+	require.NoError(t, err)
+	t.Cleanup(base.Close)
+	return newProcess(base)
+}
+
+func testMember(t *testing.T, p *process, id node.ID, at netip.AddrPort, network scenario.Network) *member {
+	p.brief, p.log, p.tallies = new(Brief), new(Log), &Tallies{Slots: make([]Tally, 1)}
+	m := p.newMember(id, &Order{Conditions: world.Conditions{Network: network}})
+	n, err := p.Listen(id, at, m)
+	require.NoError(t, err)
+	t.Cleanup(n.Close)
+	m.surround(&service.Node{Node: n})
+	m.join()
+	return m
+}
+
+func TestABundleHasOneFateAndEachOfItsDatagramsTheUsualOdds(t *testing.T) {
+	p, at := testProcess(t), netip.MustParseAddrPort(hosttest.Subnet(t)+"1:6000")
+	p.transit.salt = 1
+	lte := scenario.Network{Delay: 40 * time.Millisecond, Jitter: 20 * time.Millisecond, Loss: 0.1}
+	first, second := testMember(t, p, node.Relay(0, 0), at, lte), testMember(t, p, node.Relay(0, 1), at, lte)
+	const bundles = 20_000
+	var lost, lostTwice, lastLost int
+	var total time.Duration
+	for i := range bundles {
+		reached := time.Hour + time.Duration(i)*time.Microsecond
+		p.transit.held = nil
+		require.Nil(t, first.Receiving([]byte("x"), reached))
+		require.Nil(t, second.Receiving([]byte("y"), reached))
+		if held := p.transit.held; len(held) > 0 {
+			require.Len(t, held, 2)
+			require.Equal(t, held[0].due, held[1].due)
+			total += held[0].due - reached
+			continue
+		}
+		if lastLost == i-1 {
+			lostTwice++
+		}
+		lost, lastLost = lost+1, i
+	}
+	require.InEpsilon(t, lte.Loss*bundles, lost, 0.1)
+	require.InEpsilon(t, lte.Loss*lte.Loss*bundles, lostTwice, 0.25)
+	require.InEpsilon(t, lte.Delay+lte.Jitter/2, total/time.Duration(bundles-lost), 0.01)
+}
+
 func TestEveryDatagramArrivesAndNoneEarly(t *testing.T) {
 	for _, delay := range []time.Duration{2 * time.Millisecond, 20 * time.Millisecond} {
-		loop, err := host.NewLoop()
-		require.NoError(t, err)
-		defer loop.Close()
+		p := testProcess(t)
+		loop := p.Loop
 		loop.At(host.Now()+20*time.Second, func() { loop.Stop(errors.New("some never arrived")) })
 
 		const rounds = 200
@@ -46,15 +91,10 @@ func TestEveryDatagramArrivesAndNoneEarly(t *testing.T) {
 			addresses[id] = netip.MustParseAddrPort(fmt.Sprintf("%s%d:6000", hosts, i+1))
 		}
 		for _, id := range ids {
-			m := &member{id: id, Node: new(service.Node), process: &process{brief: new(Brief), log: new(Log), random: rand.New(rand.NewPCG(1, uint64(id)))}}
-			m.tally, m.transit.timer = new(Tally), loop.NewTimer(m.release)
-			m.recondition(world.Conditions{Network: scenario.Network{Delay: delay, Jitter: time.Millisecond, Duplicate: 1}})
-			m.Node.Node, err = loop.Listen(id, addresses[id], m)
-			require.NoError(t, err)
+			m := testMember(t, newProcess(p.Process), id, addresses[id], scenario.Network{Delay: delay, Jitter: time.Millisecond, Duplicate: 1})
 			for peer, at := range addresses {
 				require.NoError(t, m.SetPeer(peer, at))
 			}
-			defer m.Node.Node.Close()
 			require.NoError(t, m.Start(stopwatch(func(took time.Duration) {
 				require.GreaterOrEqual(t, took, delay)
 				if awaited--; awaited == 0 {

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"context"
+
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -12,7 +14,27 @@ import (
 type Rival func(id node.ID, take func(node.ID) (Seat, error)) error
 
 // Seat is a node with its socket, keys and history, and no machine yet.
-type Seat struct{ *member }
+type Seat struct {
+	*member
+	// Life ends if the node is killed in a process that lives on.
+	Life context.Context
+}
+
+func (m *member) seat() (Seat, error) {
+	config, err := loadConfig(m.id)
+	if err != nil {
+		return Seat{}, err
+	}
+	n, err := m.process.Open(config, m)
+	if err != nil {
+		return Seat{}, err
+	}
+	m.surround(n)
+	m.join()
+	s := Seat{member: m}
+	s.Life, m.unseat = context.WithCancel(context.Background())
+	return s, nil
+}
 
 // Configuration returns any node's, from within a process.
 func Configuration(id node.ID) (*service.Config, error) { return loadConfig(id) }
@@ -23,7 +45,7 @@ func (s Seat) Command(c world.Command) { s.command(c) }
 // StartField starts a machine that takes its modelled device's replies.
 func (s Seat) StartField(field world.Field) error {
 	s.field = field
-	return s.startTimed(field.Machine)
+	return s.Start(s.timed(field.Machine))
 }
 
 // Conditions are the node's at this moment. Any goroutine may ask.

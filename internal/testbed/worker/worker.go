@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -21,7 +20,7 @@ const (
 	talliesFD  = 3
 )
 
-// process holds an agent, or relays and sites of one substation.
+// process holds agents, or relays and sites, of one substation.
 type process struct {
 	*service.Process
 	launcher *pipe.Pipe
@@ -29,10 +28,19 @@ type process struct {
 	rival    Rival
 	log      *Log
 	tallies  *Tallies
-	random   *rand.Rand
+	runner   *service.Runner
+	transit  transit
 	members  map[node.ID]*member
+	// queued has an entry for each node that is starting, stopping or reloading, with the orders that wait for that.
+	queued map[node.ID][]*Order
 	// record is kept here so that an event costs no allocation.
 	record history.Record
+}
+
+func newProcess(base *service.Process) *process {
+	p := &process{Process: base, runner: service.NewRunner(base), members: map[node.ID]*member{}, queued: map[node.ID][]*Order{}}
+	p.transit.open(p)
+	return p
 }
 
 // Main is the whole life of a process. It ends when the launcher does.
@@ -44,13 +52,9 @@ func MainOf(rival Rival) error {
 	if err != nil {
 		return err
 	}
-	p := &process{Process: base, rival: rival, members: map[node.ID]*member{}, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
-	take := func(o *Order) {
-		if err := p.obey(o); err != nil {
-			p.Stop(err)
-		}
-	}
-	if p.launcher, err = pipe.Attach(p.Loop, launcherFD, take, func() { p.Stop(nil) }); err != nil {
+	p := newProcess(base)
+	p.rival = rival
+	if p.launcher, err = pipe.Attach(p.Loop, launcherFD, p.take, func() { p.Stop(nil) }); err != nil {
 		return fmt.Errorf("only a run starts this command: %w", err)
 	}
 	if err := p.Run(); err != nil || p.brief == nil {
@@ -62,6 +66,9 @@ func MainOf(rival Rival) error {
 func (p *process) begin(o *Order) (err error) {
 	if p.brief = o.Brief; p.brief == nil {
 		return errors.New("the first order has no brief")
+	}
+	if p.brief.Writes != "" {
+		p.ShareWrites(p.brief.Writes) // until the process is killed
 	}
 	if p.log, err = CreateLog(p.Loop, p.brief.Log); err == nil {
 		p.tallies, err = mapTallies(talliesFD)

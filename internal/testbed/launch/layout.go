@@ -1,0 +1,90 @@
+package launch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
+)
+
+// findHosts works out which nodes are served together, on every machine.
+func (s *Share) findHosts() {
+	if !s.Serve {
+		return
+	}
+	type place struct {
+		machine int
+		agents  bool
+	}
+	s.hosts = map[node.ID]node.ID{}
+	for _, at := range s.Timeline.Stations {
+		first := map[place]node.ID{}
+		for _, id := range at.Nodes() {
+			where := place{s.Machine.Of(id), id.Role() == node.RoleAgent}
+			first[where] = cmp.Or(first[where], id)
+			s.hosts[id] = first[where]
+		}
+	}
+}
+
+// hostOf returns the node whose port another uses.
+func (s *Share) hostOf(id node.ID) node.ID { return cmp.Or(s.hosts[id], id) }
+
+// arrange deals this machine's nodes out to processes, in the order of their start, and counts them.
+func (l *launcher) arrange() (nodes int) {
+	for _, at := range l.Timeline.Stations {
+		s := &station{Station: at, launcher: l, members: map[node.ID]*member{}, stopped: make(chan struct{})}
+		byRole := map[node.Role][]*member{}
+		for _, id := range world.Nodes(at) {
+			if l.Machine.Hosts(id) {
+				m := &member{id: id, slot: nodes}
+				s.members[id], byRole[id.Role()], nodes = m, append(byRole[id.Role()], m), nodes+1
+			}
+		}
+		s.starter = s.members[world.Starter(at)]
+		s.deal(byRole[node.RoleAgent], l.Serve && !l.AgentsApart, 1)
+		// Sites first, so that they have their permits by the time that the last relay has an epoch.
+		s.deal(slices.Concat(byRole[node.RoleSite], byRole[node.RoleRelay]), l.Serve, l.Pack)
+		l.stations, l.processes = append(l.stations, s), append(l.processes, s.processes...)
+	}
+	return nodes
+}
+
+// deal gives a process to the members of each port, or else to so many at a time.
+func (s *station) deal(members []*member, byPort bool, most int) {
+	l := s.launcher
+	if !byPort {
+		for together := range slices.Chunk(members, most) {
+			s.addProcess(together)
+		}
+		return
+	}
+	served := map[node.ID][]*member{}
+	for _, m := range members {
+		served[l.hostOf(m.id)] = append(served[l.hostOf(m.id)], m)
+	}
+	for _, m := range members {
+		if together := served[m.id]; together != nil {
+			s.addProcess(together)
+		}
+	}
+}
+
+func (s *station) addProcess(members []*member) {
+	p := &process{members: members}
+	switch role := members[0].id.Role(); {
+	case role == node.RoleAgent:
+		p.role = "agent"
+	case p.packed():
+		p.role = "packed"
+	case role == node.RoleRelay:
+		p.role = "relay"
+	default:
+		p.role = "site"
+	}
+	for _, m := range members {
+		m.process = p
+	}
+	s.processes = append(s.processes, p)
+}
