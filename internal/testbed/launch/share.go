@@ -61,12 +61,28 @@ type Machine interface {
 	// Listen is the address that a node with a port of its own binds here, and Address where any node is reached.
 	Listen(node.ID) string
 	Address(node.ID) string
-	// Join calls begin, once, with the scenario's time zero, and hear with other machines' news.
-	Join(loop *host.Loop, begin func(zero time.Duration), hear func(*history.Record)) error
+	// Join puts it on the launcher's loop, from which the rest are called.
+	Join(*host.Loop, Launcher) error
 	// Ready says that each relay here holds an epoch.
 	Ready()
 	// Tell passes on an agent's news to the machines that have other nodes of its substation.
 	Tell(*history.Record)
+	// Command takes one from a relay's node here to its device, which is with the grid on another machine.
+	Command(id node.ID, sent time.Duration, command world.Command)
+	// Report tells a relay's node on another machine that its device has changed.
+	Report(node.ID)
+}
+
+// Launcher is what a Machine tells.
+type Launcher interface {
+	// Begin gives the scenario's time zero.
+	Begin(zero time.Duration)
+	// Observe takes in the news of an agent on another machine.
+	Observe(*history.Record)
+	// Do gives a relay here the command of its node elsewhere. answer is called on the loop.
+	Do(id node.ID, sent time.Duration, command world.Command, answer func(world.Reply))
+	// Reply gives a relay's node here its device's answer to a command, or a report if sent is 0.
+	Reply(id node.ID, sent time.Duration, reply world.Reply)
 }
 
 // Share is one machine's part in a run.
@@ -182,17 +198,16 @@ func (l *launcher) play(ctx context.Context) error {
 		}
 	}()
 	if l.Zero != 0 {
-		l.begin(l.Zero)
+		l.Begin(l.Zero)
 	}
-	if err := l.Machine.Join(l.loop, l.begin, l.observe); err != nil {
+	if err := l.Machine.Join(l.loop, l); err != nil {
 		return err
 	}
 	l.look()
 	return l.loop.Run()
 }
 
-// observe takes in the news of an agent on another machine.
-func (l *launcher) observe(news *history.Record) {
+func (l *launcher) Observe(news *history.Record) {
 	if s := l.stationOf(news.Node.Zone()); s != nil {
 		s.Post(func() { s.world.Observe(news) })
 	}
@@ -260,8 +275,8 @@ func (l *launcher) warmUp() time.Duration {
 	return 0
 }
 
-// begin sets the scenario going.
-func (l *launcher) begin(zero time.Duration) {
+// Begin sets the scenario going.
+func (l *launcher) Begin(zero time.Duration) {
 	if l.zero != node.Never {
 		return
 	}

@@ -30,9 +30,11 @@ type station struct {
 
 	members   map[node.ID]*member
 	processes []*process
-	// starter is nil on a machine that has only agents of the station.
+	// starter is nil on a machine that does not have the station's grid.
 	starter *member
-	// waiting is the world's, for the launcher to read.
+	// unadopted has the relays with no epoch yet whose nodes are here, if the grid is not.
+	unadopted map[node.ID]bool
+	// waiting counts those or the world's, for the launcher to read.
 	waiting atomic.Int64
 }
 
@@ -68,6 +70,7 @@ func (s *station) open() (err error) {
 	if err != nil {
 		return err
 	}
+	s.awaitOwnRelays()
 	s.waiting.Store(1)
 	return s.emulate()
 }
@@ -121,7 +124,7 @@ func (s *station) enterAt(now time.Duration, act func()) {
 	s.world.Advance(now)
 	act()
 	s.timer.Set(s.world.Due())
-	s.waiting.Store(int64(s.world.Waiting()))
+	s.waiting.Store(int64(s.world.Waiting() + len(s.unadopted)))
 	s.check(s.world.Err)
 }
 
@@ -141,19 +144,24 @@ func (s *station) call(act func()) {
 // hear takes in what a node says.
 func (s *station) hear(news *worker.News) {
 	switch id := news.Node; {
+	case news.Command != nil && s.starter == nil:
+		s.launcher.loop.Post(func() { s.launcher.Machine.Command(id, news.Sent, *news.Command) })
 	case news.Command != nil:
-		// As of its sending, so that the launcher's own wait for a core is not the device's.
-		s.enterAt(news.Sent, func() {
-			s.world.Do(id, news.Sent, *news.Command, func(r world.Reply) { s.send(&worker.Order{Node: id, Reply: &r, Sent: news.Sent}) })
-		})
+		s.do(id, news.Sent, *news.Command, func(r world.Reply) { s.send(&worker.Order{Node: id, Reply: &r, Sent: news.Sent}) })
 	case news.Signal != nil:
 		s.enter(func() { s.world.Signal(*news.Signal) })
 	default:
+		delete(s.unadopted, news.Event.Node)
 		s.enter(func() { s.world.Observe(news.Event) })
 		if news.Event.Kind != history.Adopted {
 			s.launcher.loop.Post(func() { s.launcher.Machine.Tell(news.Event) })
 		}
 	}
+}
+
+// do gives a device a command as of its sending, so that the launcher's own wait for a core is not the device's.
+func (s *station) do(id node.ID, sent time.Duration, command world.Command, answer func(world.Reply)) {
+	s.enterAt(sent, func() { s.world.Do(id, sent, command, answer) })
 }
 
 // send passes something to a node's process, if there is one.
@@ -165,7 +173,7 @@ func (s *station) send(o *worker.Order) {
 
 func (s *station) Add(r *history.Record) {
 	switch {
-	case r.Kind == history.Inject && s.members[r.Failure.Nodes[0]] == nil:
+	case r.Kind == history.Inject && !s.records(r.Failure):
 		// One machine records a failure's start. Each records its end, in case that one is down by then.
 		return
 	case r.Kind == history.Inject:
@@ -184,7 +192,9 @@ func (s *station) Add(r *history.Record) {
 }
 
 func (s *station) Tell(id node.ID, r world.Reply) {
-	if f := s.members[id].front; f != nil {
+	if m := s.members[id]; m == nil {
+		s.launcher.loop.Post(func() { s.launcher.Machine.Report(id) })
+	} else if f := m.front; f != nil {
 		f.changed(s.world.Connected(id))
 	} else {
 		s.send(&worker.Order{Node: id, Reply: &r})

@@ -12,6 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 )
 
 const (
@@ -39,6 +40,8 @@ type note struct {
 	Zero time.Duration `json:"zero,omitzero"`
 
 	News *history.Record `json:"news,omitzero"`
+	// Device comes with the time Now.
+	Device *exchange `json:"device,omitzero"`
 }
 
 // machine is a launch.Machine among others.
@@ -46,16 +49,18 @@ type machine struct {
 	share  *Share
 	index  int
 	memory *memory
+	// grids has the machine of each zone's simulated grid.
+	grids map[int]int
 	// ips has the machines that this one deals with.
 	ips    map[int]netip.Addr
 	listen netip.Addr
 	key    [32]byte
 
-	loop   *host.Loop
-	socket host.Socket
-	inbox  *host.Inbox
-	begin  func(time.Duration)
-	hear   func(*history.Record)
+	loop     *host.Loop
+	socket   host.Socket
+	inbox    *host.Inbox
+	launcher launch.Launcher
+	wires    wires
 
 	ready    bool
 	children map[int]bool
@@ -103,8 +108,8 @@ func (m *machine) Address(id node.ID) string {
 	return netip.AddrPortFrom(m.ips[place.Machine], uint16(place.Port)).String()
 }
 
-func (m *machine) Join(loop *host.Loop, begin func(time.Duration), hear func(*history.Record)) error {
-	m.loop, m.begin, m.hear, m.inbox = loop, begin, hear, host.NewInbox(node.MaxDatagram)
+func (m *machine) Join(loop *host.Loop, launcher launch.Launcher) error {
+	m.loop, m.launcher, m.wires, m.inbox = loop, launcher, newWires(), host.NewInbox(node.MaxDatagram)
 	if m.index > 0 {
 		m.ask()
 	}
@@ -118,7 +123,7 @@ func (m *machine) Ready() {
 
 // Tell sends an agent's news to the machines of its fellow agents.
 func (m *machine) Tell(news *history.Record) {
-	tell := func() {
+	m.twice(func() {
 		for i := 0; ; i++ {
 			place, ok := m.share.Placement[node.Agent(news.Node.Zone(), i)]
 			if !ok {
@@ -128,7 +133,10 @@ func (m *machine) Tell(news *history.Record) {
 				m.send(place.Machine, note{News: news})
 			}
 		}
-	}
+	})
+}
+
+func (m *machine) twice(tell func()) {
 	tell()
 	m.loop.At(host.Now()+tellAgain, tell)
 }
@@ -160,7 +168,7 @@ func (m *machine) setZero(own, parents time.Duration) {
 		m.loop.Stop(err)
 		return
 	}
-	m.begin(own)
+	m.launcher.Begin(own)
 }
 
 func (m *machine) ask() {
@@ -179,7 +187,11 @@ func (m *machine) take(n *note) {
 		m.send(n.From, note{}) // so that it stops too
 		m.loop.Stop(fmt.Errorf("only one of this machine and %s was given --serve: give it to all or to none", m.share.Machines[n.From].Name))
 	case n.News != nil:
-		m.hear(n.News)
+		m.launcher.Observe(n.News)
+	case n.Device != nil && n.Device.Command != nil:
+		m.takeCommand(n, now)
+	case n.Device != nil:
+		m.takeReply(n.Device)
 	case child:
 		m.send(n.From, note{Sent: n.Sent, Now: now, Zero: m.memory.Zero})
 		m.children[n.From] = n.Ready

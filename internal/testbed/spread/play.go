@@ -88,6 +88,7 @@ func (s *Share) play(ctx context.Context, share *launch.Share, d *memory) (launc
 	if share.Timeline, err = timeline.LoadStations(s.dir, s.Scenario, s.Stations); err != nil {
 		return nil, err
 	}
+	m.findGrids(share.Timeline)
 	share.Machine = m
 	return share.Play(ctx)
 }

@@ -1,6 +1,6 @@
 // Package spread plays one scenario across many machines. Each starts its own share from the same
 // prepared files and plays the same timeline, so they exchange only facts: clock readings, who is
-// ready and who leads. Their histories are merged and checked afterwards.
+// ready, who leads, and what passes between a relay and a node that is apart from it. Their histories are merged and checked afterwards.
 package spread
 
 import (
@@ -106,12 +106,16 @@ func deal(t *timeline.Timeline, inv *inventory.Inventory, common terms) ([]*Shar
 	if err != nil {
 		return nil, err
 	}
+	byProtocol := len(common.Options.Devices) > 0
+	if !byProtocol {
+		part(t, inv, placement)
+	}
 	shares := make([]*Share, len(inv.Machines))
 	for i := range shares {
 		shares[i] = newShare(common, inv, i)
 	}
 	for s, nodes := range stations {
-		if err := together(nodes, placement); err != nil {
+		if err := together(t.Stations[s], placement, byProtocol); err != nil {
 			return nil, err
 		}
 		hosts := map[int]bool{}
@@ -128,19 +132,4 @@ func deal(t *timeline.Timeline, inv *inventory.Inventory, common terms) ([]*Shar
 		}
 	}
 	return shares, nil
-}
-
-// together checks that one machine has all of a substation's relays and sites.
-func together(nodes []node.ID, placement inventory.Placement) error {
-	var first node.ID
-	for _, id := range nodes {
-		switch {
-		case id.Role() == node.RoleAgent:
-		case first == 0:
-			first = id
-		case placement[id].Machine != placement[first].Machine:
-			return fmt.Errorf("%s and %s are on different machines; a substation's relays and sites must be with its simulated grid", first, id)
-		}
-	}
-	return nil
 }
