@@ -28,12 +28,15 @@ func causes(records recorded) map[node.Cause]int {
 }
 
 func TestEmulatedDevicesThroughEveryNamedFailure(t *testing.T) {
-	t.Parallel()
+	inBothLayouts(t, "--pack=1", emulateEveryNamedFailure)
+}
+
+func emulateEveryNamedFailure(t *testing.T, layout string) {
 	out := reporttest.Dir(t)
 	scenario := smallScenario(t, 18, "kind = 'short_circuit'; rate = 2; for = '14s'; during_switch = 0.5",
 		"kind = 'restart_device'; leased = true; count = 2; at = '8s'; for = '200ms'", "kind = 'dead_watchdog'; leased = true")
 	require.Greater(t, causes(simulate(t, scenario, reporttest.Mishaps(300*time.Millisecond)))[node.CauseGrant], 10)
-	run := start(t, "emulate", "feeder", scenario, "--out", out, "--gap", "300ms")
+	run := start(t, "emulate", "feeder", scenario, "--out", out, "--gap", "300ms", layout)
 	run.holds(out)
 	for _, kind := range []string{"kill +s", "kill +r", "wipe +a", "bad_writes +r", "bad_writes +s", "drop_connection +r", "drop_connection +s", "local_control +r"} {
 		require.Regexp(t, "(?m)^"+kind, run.output())
