@@ -69,9 +69,9 @@ const mostRowsKept = 48
 
 // responses keeps, until the matrix changes, the fields that one amp causes.
 type responses struct {
-	ofRow, ofSite, ofFormer []*field
-	rowsKept                []int32
-	spare                   []*field
+	ofRow, ofFormer []*field
+	rowsKept        []int32
+	spare           []*field
 }
 
 func (s *Solver) rowResponse(row int32) *field {
@@ -79,13 +79,6 @@ func (s *Solver) rowResponse(row int32) *field {
 		s.ofRow[row], s.rowsKept = s.respond([]int32{row}, []complex128{1}), append(s.rowsKept, row)
 	}
 	return s.ofRow[row]
-}
-
-func (s *Solver) siteResponse(site int) *field {
-	if s.ofSite[site] == nil {
-		s.ofSite[site] = s.respond(s.plants[site].rows[:], s.plants[site].pattern[:])
-	}
-	return s.ofSite[site]
 }
 
 // respond returns the field of some currents into the rows of one bus.
@@ -102,11 +95,9 @@ func (s *Solver) respond(rows []int32, amps []complex128) *field {
 
 func (r *responses) forget() {
 	r.forgetRows()
-	for _, kept := range [...][]*field{r.ofSite, r.ofFormer} {
-		for i, f := range kept {
-			if f != nil {
-				r.spare, kept[i] = append(r.spare, f), nil
-			}
+	for i, f := range r.ofFormer {
+		if f != nil {
+			r.spare, r.ofFormer[i] = append(r.spare, f), nil
 		}
 	}
 }

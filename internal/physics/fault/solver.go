@@ -87,7 +87,7 @@ func (n *Network) NewSolver() *Solver {
 		idlePU: perSite(), machineA: perSite(), change: perSite(), flowPU: perSite(), locked: make([]bool, len(n.plants)),
 		gains: gains{sites: make([]siteGain, len(n.plants))},
 		responses: responses{
-			ofRow: make([]*field, n.ground+1), ofSite: make([]*field, len(n.plants)), ofFormer: make([]*field, 2*len(n.formers)),
+			ofRow: make([]*field, n.ground+1), ofFormer: make([]*field, 2*len(n.formers)),
 		},
 	}
 	for _, r := range []*Result{&s.silent, &s.flow, &s.faulted} {
@@ -210,7 +210,7 @@ func (s *Solver) factor() {
 	}
 	s.matrix.Factor()
 	s.forget()
-	clear(s.gains.sites)
+	s.gains.forget()
 }
 
 func (s *Solver) driveSources(pu float64) {

@@ -126,7 +126,7 @@ func TestLinearPiecesAddUpToTheSolution(t *testing.T) {
 				injected[i] = r.Site(i)[0]
 			}
 		}
-		want, wantPU := make([][3]complex128, len(g.Relays)), r.SiteVoltage(0)
+		want := make([][3]complex128, len(g.Relays))
 		for relay := range want {
 			want[relay] = r.Phasors(relay).I
 		}
@@ -138,9 +138,12 @@ func TestLinearPiecesAddUpToTheSolution(t *testing.T) {
 			}
 			requireClose(t, want[relay], sum, 1e-3)
 		}
-		pu := pieces.SiteVoltage(0)
-		for site, amps := range injected {
-			pu += pieces.VoltageGain(0, site) * amps
+		flow := s.Flow()
+		pu, wantPU := s.LinearFlow().SiteVoltage(0), flow.SiteVoltage(0)
+		for i, site := range g.Sites {
+			if !site.Rotating() {
+				pu += s.VoltageGain(0, i) * flow.Site(i)[0]
+			}
 		}
 		require.InDelta(t, 0, cmplx.Abs(pu-wantPU), 1e-6)
 	})

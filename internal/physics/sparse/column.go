@@ -10,6 +10,7 @@ type Column struct {
 	slot   []int32
 	values []complex128
 	known  []int32
+	path   Path
 }
 
 // Solve starts the column anew, for a factored matrix. The rows must be of one clique, or the row after the last.
@@ -22,23 +23,12 @@ func (c *Column) Solve(m *Matrix, rows []int32, given []complex128) {
 		c.slot[row] = 0
 	}
 	c.m, c.known, c.values = m, c.known[:0], append(c.values[:0], 0)
-	// Elimination carries a clique's entries along one path of rising rows.
-	for j := slices.Min(rows); j < size; j = m.parent(j) {
-		c.keep(j, 0)
+	c.path.Eliminate(m, rows, given)
+	for i, j := range c.path.rows {
+		c.keep(j, c.path.values[i])
 	}
-	path := c.known
 	c.keep(size, 0)
-	for i, row := range rows {
-		if row < size {
-			c.values[c.slot[row]] += given[i]
-		}
-	}
-	for i, j := range path {
-		for e := m.start[j] + 1; e < m.start[j+1]; e++ {
-			c.values[c.slot[m.row[e]]] -= m.Values[e] * c.values[i+1]
-		}
-	}
-	for i, j := range slices.Backward(path) {
+	for i, j := range slices.Backward(c.path.rows) {
 		c.values[i+1] = c.substitute(j, c.values[i+1]*m.Values[m.start[j]])
 	}
 }

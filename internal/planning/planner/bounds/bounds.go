@@ -63,6 +63,7 @@ type topology struct {
 	// heading is the direction of each site's voltage before a fault.
 	heading []complex128
 	askew   []bool
+	infeeds []infeed
 
 	ratings []rating
 	// profiles are the loads' names for theirs, in order, if any has one. strayingBeyond is by the line of a device.

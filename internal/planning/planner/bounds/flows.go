@@ -60,6 +60,8 @@ type subtree struct {
 	shiftedA [2]float64
 	// sites are places in Part.Sites.
 	sites []int
+	// holds marks them, and is nil if there are none.
+	holds []bool
 	// machines and inverters are those of a busbar and all below it.
 	machines, inverters []int
 	// compensated are the lines with a negative reactance.
@@ -71,6 +73,21 @@ type subtree struct {
 	// heavy is set by weigh, and solvedColdA by solveColdStarts.
 	heavy       bool
 	solvedColdA *[2]float64
+}
+
+func (sub *subtree) markSites(count int) {
+	if len(sub.sites) > 0 {
+		sub.holds = make([]bool, count)
+	}
+	for _, i := range sub.sites {
+		sub.holds[i] = true
+	}
+}
+
+// hasSite says whether a site lies below a relay's section.
+func (t *topology) hasSite(section, i int) bool {
+	holds := t.sections[section].holds
+	return holds != nil && holds[i]
 }
 
 // conditions are the strong or the weak source, with the given machines running. Their output is
@@ -136,6 +153,7 @@ func (t *topology) measureFlows() {
 		for _, site := range section.Sites {
 			sub.sites = append(sub.sites, grid.Local(t.Part.Sites, site))
 		}
+		sub.markSites(len(t.Part.Sites))
 		parent.sites, parent.compensated = append(parent.sites, sub.sites...), append(parent.compensated, sub.compensated...)
 	}
 	t.measureReactors()

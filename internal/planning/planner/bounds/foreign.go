@@ -96,7 +96,7 @@ func (t *topology) addGainsFromElsewhere(gains []complex128, section int, flow *
 		sign = -sign
 	}
 	for _, i := range slices.Concat(busbar.inverters, t.running) {
-		if !slices.Contains(t.sections[section].sites, i) {
+		if !t.hasSite(section, i) {
 			gains[i] += scaled(phases(flow.Gain(at.Relay, t.Part.Sites[i])).residual(), sign)
 		}
 	}

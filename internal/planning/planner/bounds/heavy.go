@@ -69,7 +69,7 @@ func (t *topology) leastOfPair(section int, kind fault.Type, linear *fault.Linea
 		left, against := real(project(amps))*sag/guard, newCone(-sign, 0)
 		against.sagged = true
 		for _, i := range injectors {
-			left -= t.push(i, project(gains[i]), against) * injectedA(t.site(i))
+			left -= t.push(i, project(gains[i]), against) * t.infeeds[i].amps
 		}
 		return left
 	}

@@ -36,7 +36,7 @@ func (t *topology) inEachState(state batch, section int, work func()) {
 	var below, others []int
 	all := t.sections[t.root(section)].machines
 	for _, machine := range all {
-		if slices.Contains(t.sections[section].sites, machine) {
+		if t.hasSite(section, machine) {
 			below = append(below, machine)
 		} else {
 			others = append(others, machine)
@@ -132,7 +132,7 @@ func (t *topology) runQueued() {
 // absorbedA is the most that the machines running below a relay draw through it when sites elsewhere move
 // their voltage, and the most of that which is reactive.
 func (t *topology) absorbedA(section int) (amps, reactiveA float64) {
-	below := func(i int) bool { return slices.Contains(t.sections[section].sites, i) }
+	below := func(i int) bool { return t.hasSite(section, i) }
 	if !slices.ContainsFunc(t.running, below) {
 		return 0, 0
 	}
@@ -143,11 +143,11 @@ func (t *topology) absorbedA(section int) (amps, reactiveA float64) {
 			continue
 		}
 		gains := relative(flow.Gain(relay, t.Part.Sites[i]), volts)
-		amps += injectedA(t.site(i)) * gains.largest()
+		amps += t.infeeds[i].amps * gains.largest()
 		for phase := 0; phase < len(gains) && t.follows(i); phase++ {
 			gains[phase] = complex(0, imag(gains[phase]*t.heading[i]))
 		}
-		reactiveA += injectedA(t.site(i)) * gains.largest()
+		reactiveA += t.infeeds[i].amps * gains.largest()
 	}
 	return amps, reactiveA
 }

@@ -156,7 +156,7 @@ func (t *topology) residualPU(bus int) float64 {
 
 // feedsBack says whether a running machine or a grounding bank lies below a relay.
 func (t *topology) feedsBack(section int) bool {
-	return slices.ContainsFunc(t.running, func(i int) bool { return slices.Contains(t.sections[section].sites, i) }) || t.bankBelow(section)
+	return slices.ContainsFunc(t.running, func(i int) bool { return t.hasSite(section, i) }) || t.bankBelow(section)
 }
 
 // servicesBehind lists the secondaries whose faults most disturb a relay that feeds back: the few

@@ -191,7 +191,7 @@ func (t *topology) addSiteResiduals(ground *sum, section int, sites []int) {
 	var totalA float64
 	for _, i := range sites {
 		gain := phases(idle.Gain(relay, t.Part.Sites[i])).residual()
-		ground.sites[i] = atEveryLevel(protection.Magnitude(gain) * guard * injectedA(t.site(i)))
+		ground.sites[i] = atEveryLevel(protection.Magnitude(gain) * guard * t.infeeds[i].amps)
 		if totalA += ground.sites[i][study.Levels-1]; ground.sites[i][0] > 0.01 {
 			gains[i] = gain
 		}
@@ -208,7 +208,7 @@ func (t *topology) togetherA(gains []complex128) float64 {
 	var along [directions]float64
 	for i, gain := range gains {
 		for d := 0; d < directions && gain != 0; d++ {
-			along[d] += guard * injectedA(t.site(i)) * t.push(i, gain, newCone(cmplx.Rect(1, 2*math.Pi*float64(d)/directions), 0))
+			along[d] += guard * t.infeeds[i].amps * t.push(i, gain, newCone(cmplx.Rect(1, 2*math.Pi*float64(d)/directions), 0))
 		}
 	}
 	return slices.Max(along[:]) / math.Cos(math.Pi/directions)

@@ -28,8 +28,12 @@ func (t *topology) grounds(i int) bool {
 }
 
 // follows says whether a site's current reaches its relays as export, against their voltage.
-func (t *topology) follows(i int) bool {
-	return !t.site(i).Support && t.site(i).Kind != grid.Battery && !t.askew[i]
+func (t *topology) follows(i int) bool { return t.infeeds[i].follows }
+
+// infeed is what is asked of a site in every fault, kept close together.
+type infeed struct {
+	amps                       float64
+	follows, support, rotating bool
 }
 
 // isAskew says whether a site on one leg puts its current on phases whose voltages lie elsewhere: it is
@@ -84,7 +88,7 @@ func limitA(site *grid.Site, kv float64) float64 {
 func (t *topology) measureSites() {
 	count := len(t.Part.Sites)
 	t.sagPU, t.swingPU, t.heading = make([]float64, count), make([]float64, count), make([]complex128, count)
-	t.askew = make([]bool, count)
+	t.askew, t.infeeds = make([]bool, count), make([]infeed, count)
 	idle, loaded := t.strong.LinearFlow(), t.loaded.LinearFlow()
 	for i, site := range t.Part.Sites {
 		busbar := &t.sections[t.root(t.tree.OfBus(t.site(i).Bus))]
@@ -94,16 +98,20 @@ func (t *topology) measureSites() {
 			busbar.inverters = append(busbar.inverters, i)
 		}
 		volts := idle.SiteVoltage(site)
-		if t.heading[i] = direction(volts); volts == 0 {
+		t.heading[i] = direction(volts)
+		t.askew[i] = volts != 0 && t.isAskew(i, idle)
+		t.infeeds[i] = infeed{
+			amps: injectedA(t.site(i)), support: t.site(i).Support, rotating: t.site(i).Rotating(), follows: !t.site(i).Support && !t.mayDraw(i),
+		}
+		if volts == 0 {
 			continue
 		}
-		t.askew[i] = t.isAskew(i, idle)
 		t.sagPU[i] = min(1, protection.Magnitude(loaded.SiteVoltage(site))/protection.Magnitude(volts))
 		if t.transfer != study.Normal || t.site(i).Rotating() {
 			continue // all count at nameplate
 		}
 		for _, from := range t.inverters {
-			t.swingPU[i] += protection.Magnitude(idle.VoltageGain(site, t.Part.Sites[from])) * t.site(from).RatedA() * t.site(from).LimitPU
+			t.swingPU[i] += protection.Magnitude(t.strong.VoltageGain(site, t.Part.Sites[from])) * t.site(from).RatedA() * t.site(from).LimitPU
 		}
 	}
 }
@@ -143,11 +151,11 @@ func newCone(centre complex128, slack float64) cone {
 func (t *topology) push(i int, gain complex128, along cone) float64 {
 	size := protection.Magnitude(gain)
 	switch {
-	case along.sagged && t.site(i).Support:
+	case along.sagged && t.infeeds[i].support:
 		gain, along.width = -1i*gain, 1i
 	case !t.follows(i):
 		return size
-	case t.site(i).Rotating():
+	case t.infeeds[i].rotating:
 		along.width = cmplx.Rect(1, min(machineSpread+along.slack, math.Pi))
 	}
 	relative := gain * t.heading[i] * cmplx.Conj(along.centre)

@@ -20,7 +20,7 @@ func (t *topology) steps(primary, backup int) (steps [2]grading.Step) {
 	kv, root := t.kv(backup), &t.sections[t.root(backup)]
 	way := t.wayTo(primary)
 	for _, i := range slices.Concat(root.inverters, root.machines) {
-		site, below := t.site(i), slices.Contains(t.sections[backup].sites, i)
+		site, below := t.site(i), t.hasSite(backup, i)
 		bus := t.junction(site.Bus, primary, way)
 		boltedA, amps := t.boltedA(bus, kv), limitA(site, kv)
 		// Export raises the voltage and offsets what is drawn through the backup, but for the angle by which it may turn.

@@ -108,7 +108,7 @@ func (t *topology) addSympathy(seen *sympathy, section int, p place, lasting boo
 
 // addAbsorbed allows for the sites elsewhere that drive current into the machines below a relay, where that is more than lifted allows for.
 func (t *topology) addAbsorbed(seen *sympathy, section int, linear *fault.Linear, wider float64) {
-	below := func(i int) bool { return slices.Contains(t.sections[section].sites, i) }
+	below := func(i int) bool { return t.hasSite(section, i) }
 	if !slices.ContainsFunc(t.running, below) {
 		return
 	}
@@ -123,8 +123,8 @@ func (t *topology) addAbsorbed(seen *sympathy, section int, linear *fault.Linear
 		// They can also turn it forward.
 		slackA, inward := seen.slackA[study.Phase], newCone(scaled(volts[phase]*(1-1i), sign), 0)
 		for _, i := range others {
-			amps += t.push(i, gains[i][phase], along) * injectedA(t.site(i))
-			slackA += t.push(i, gains[i][phase], inward) * injectedA(t.site(i))
+			amps += t.push(i, gains[i][phase], along) * t.infeeds[i].amps
+			slackA += t.push(i, gains[i][phase], inward) * t.infeeds[i].amps
 		}
 		seen.any[study.Phase] = max(seen.any[study.Phase], amps/lifted)
 		if nearlyForward(z*cmplx.Conj(direction(volts[phase])), slackA) {

@@ -267,8 +267,8 @@ func (t *topology) withOutput(amps phases, linear *fault.Linear, primary, backup
 			continue
 		}
 		for _, i := range t.running {
-			if slices.Contains(t.sections[backup].sites, i) && !slices.Contains(t.sections[primary].sites, i) {
-				size += injectedA(t.site(i)) * t.push(i, linear.Gain(relay, t.Part.Sites[i])[phase], newCone(scaled(phasor, sign), 0))
+			if t.hasSite(backup, i) && !t.hasSite(primary, i) {
+				size += t.infeeds[i].amps * t.push(i, linear.Gain(relay, t.Part.Sites[i])[phase], newCone(scaled(phasor, sign), 0))
 			}
 		}
 		most = max(most, size)

@@ -69,29 +69,30 @@ func (t *topology) limitOhm(kind fault.Type) float64 {
 }
 
 // farFaults lists a section's faults at the stated resistances, wherever lines that can have
-// their type come to an end. In a section with a loop, they lie along every line.
+// their type come to an end. They also lie all along the lines of a loop.
 func (t *topology) farFaults(section int) (faults []fault.Fault) {
 	lines := t.ownLines(section)
-	looped := slices.ContainsFunc(lines, func(line int) bool { return t.wiring.Beyond(line) == grid.None })
+	looped := t.onLoops(lines)
 	own, goesOn := map[int]bool{}, map[int]study.Types{}
 	for _, line := range lines {
-		if own[line] = true; !looped && t.g.Lines[line].ToNodes == nil && !isCompensated(t.g, line) {
+		if own[line] = true; !looped[line] && t.g.Lines[line].ToNodes == nil && !isCompensated(t.g, line) {
 			goesOn[t.wiring.Feed(t.wiring.Beyond(line)).Parent] |= study.TypesOf(t.typesWith(t.wiring.Live(line))...)
 		}
 	}
 	for _, line := range lines {
 		beyond, places := t.wiring.Beyond(line), []float64{1}
 		switch l := &t.g.Lines[line]; {
-		case looped && l.LengthKm > 0.05:
+		case looped[line] && l.LengthKm > 0.05:
 			places = []float64{0, 0.125, 0.25, 0.375, 0.5, 0.625, 0.75, 0.875, 1}
-		case looped:
+		case looped[line]:
 			places = []float64{0, 1}
 		case beyond == l.From:
 			places[0] = 0
 		}
 		for _, at := range places {
 			for _, kind := range t.typesWith(t.wiring.Live(line)) {
-				if limiting(kind) && (goesOn[beyond]&study.TypesOf(kind) == 0 || t.g.Lines[line].ToNodes != nil) {
+				weakerBeyond := !looped[line] && goesOn[beyond]&study.TypesOf(kind) != 0 && t.g.Lines[line].ToNodes == nil
+				if limiting(kind) && !weakerBeyond {
 					faults = append(faults, fault.Fault{Type: kind, Line: line, At: at, Ohm: t.limitOhm(kind)})
 					t.markReached(own, line, kind)
 				}
@@ -99,6 +100,30 @@ func (t *topology) farFaults(section int) (faults []fault.Fault) {
 		}
 	}
 	return append(faults, t.terminalFaults(section)...)
+}
+
+// onLoops marks the lines of the loops that any of some lines close.
+func (t *topology) onLoops(lines []int) map[int]bool {
+	looped := map[int]bool{}
+	for _, line := range lines {
+		if t.wiring.Beyond(line) != grid.None {
+			continue
+		}
+		// The rest of its loop lies on the way from the source to just one of its ends.
+		ways := map[int]int{}
+		for _, end := range [...]int{t.g.Lines[line].From, t.g.Lines[line].To} {
+			for bus := end; bus != grid.None; bus = t.wiring.Feed(bus).Parent {
+				ways[bus]++
+			}
+		}
+		looped[line] = true
+		for bus, count := range ways {
+			if count == 1 {
+				looped[t.wiring.Feed(bus).Line] = true
+			}
+		}
+	}
+	return looped
 }
 
 // markReached records the lines for which a fault stands: its own, and those on the way to it.
@@ -209,7 +234,7 @@ func (t *topology) leastOf(section int, f fault.Fault, branches []branch) (least
 					if amps <= least[kind] {
 						break
 					}
-					amps -= t.push(i, seen(kind, gains[i])[phase], against) * injectedA(t.site(i))
+					amps -= t.push(i, seen(kind, gains[i])[phase], against) * t.infeeds[i].amps
 				}
 				return amps
 			}
