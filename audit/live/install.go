@@ -30,6 +30,7 @@ groups = %d
 `
 
 const inventory = `version = 1
+processes = "node"
 first_port = 20000
 last_port = 20200
 machine = [

@@ -63,7 +63,7 @@ func (f *Fleet) inventory() string {
 	if net.ParseIP(f.API).IsLoopback() {
 		listen = ""
 	}
-	return fmt.Sprintf("version = 1\n%smachine = [\n%s,\n]\napi = {listen = %q, certificate = 'api.crt', key = 'api.key'}\n", listen, strings.Join(machines, ",\n"), bound(f.API, apiPort))
+	return fmt.Sprintf("version = 1\nprocesses = 'node'\n%smachine = [\n%s,\n]\napi = {listen = %q, certificate = 'api.crt', key = 'api.key'}\n", listen, strings.Join(machines, ",\n"), bound(f.API, apiPort))
 }
 
 // Attend puts a prepared deployment into service, and then gives orders for a time, in which machines may lose

@@ -39,9 +39,11 @@ type deployment struct {
 	url, token string
 	client     http.Client
 	configs    map[string]string
-	running    map[string]*exec.Cmd
-	mu         sync.Mutex
-	delays     map[[2]string]time.Duration
+	// served says that a machine's nodes share a process. running goes by the name of the process.
+	served  bool
+	running map[string]*exec.Cmd
+	mu      sync.Mutex
+	delays  map[[2]string]time.Duration
 }
 
 func (d *deployment) command(args ...string) *exec.Cmd {
@@ -52,15 +54,18 @@ func (d *deployment) command(args ...string) *exec.Cmd {
 	return cmd
 }
 
-func deployExample(t *testing.T) *deployment {
+func deployExample(t *testing.T, served bool) *deployment {
 	d := &deployment{
-		t: t, dir: t.TempDir(), configs: map[string]string{}, running: map[string]*exec.Cmd{}, delays: map[[2]string]time.Duration{},
+		t: t, served: served, dir: t.TempDir(), configs: map[string]string{}, running: map[string]*exec.Cmd{}, delays: map[[2]string]time.Duration{},
 		client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}, Timeout: time.Minute},
 	}
 	hosts := hosttest.Subnet(t)
 	d.url = "http://" + hosts + "1:6470"
 	text, err := os.ReadFile(filepath.Join(*otherExample, "inventory.toml"))
 	require.NoError(t, err)
+	if !served && *otherProgram == "" {
+		text = append([]byte("processes = 'node'\n"), text...)
+	}
 	inventory := write(t, "inventory.toml", strings.NewReplacer("127.0.1.", hosts, "[api]", "[api]\nlisten = '"+hosts+"1:6470'").Replace(string(text)))
 	grid, site := filepath.Join(*otherExample, "grid.toml"), filepath.Join(d.dir, "site")
 	for _, args := range [][]string{
@@ -80,7 +85,9 @@ func deployExample(t *testing.T) *deployment {
 		d.interpose(name, path)
 	}
 	for name := range d.configs {
-		d.start(name)
+		if d.process(name) == nil {
+			d.start(name)
+		}
 	}
 	d.await("the API", func() bool {
 		_, ok := d.call("GET", "utility", "")
@@ -94,23 +101,27 @@ func deployExample(t *testing.T) *deployment {
 func (d *deployment) interpose(name, path string) {
 	text, err := os.ReadFile(path)
 	require.NoError(d.t, err)
-	var config struct {
-		Peers []struct{ Node, Address string }
-	}
+	var config map[string]json.RawMessage
+	var peers []map[string]any
 	require.NoError(d.t, json.Unmarshal(text, &config))
-	for _, peer := range config.Peers {
-		if strings.HasPrefix(peer.Node, "r") {
+	require.NoError(d.t, json.Unmarshal(config["peers"], &peers))
+	for _, peer := range peers {
+		other := fmt.Sprint(peer["node"])
+		if strings.HasPrefix(other, "r") {
 			continue
 		}
-		to, err := net.ResolveUDPAddr("udp", peer.Address)
+		to, err := net.ResolveUDPAddr("udp", fmt.Sprint(peer["address"]))
 		require.NoError(d.t, err)
 		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		require.NoError(d.t, err)
 		d.t.Cleanup(func() { _ = socket.Close() })
-		text = bytes.Replace(text, fmt.Appendf(nil, "%q", peer.Address), fmt.Appendf(nil, "%q", socket.LocalAddr()), 1)
-		go d.forward(socket, to, [2]string{name, peer.Node})
+		peer["address"] = socket.LocalAddr().String()
+		go d.forward(socket, to, [2]string{name, other})
 	}
-	require.NoError(d.t, os.WriteFile(path, text, 0o600))
+	config["peers"], err = json.Marshal(peers)
+	require.NoError(d.t, err)
+	text, err = json.Marshal(config)
+	require.NoError(d.t, errors.Join(err, os.WriteFile(path, text, 0o600)))
 }
 
 func (d *deployment) forward(socket *net.UDPConn, to *net.UDPAddr, link [2]string) {
@@ -148,18 +159,31 @@ func (d *deployment) heal() {
 	clear(d.delays)
 }
 
+// processOf names the process of a node.
+func (d *deployment) processOf(name string) string {
+	if d.served && name[0] != 'o' {
+		return filepath.Base(filepath.Dir(d.configs[name]))
+	}
+	return name
+}
+
+func (d *deployment) process(name string) *exec.Cmd { return d.running[d.processOf(name)] }
+
+// start starts the process of a node.
 func (d *deployment) start(name string) {
-	args := map[byte][]string{'a': {"agent", "--data", filepath.Join(d.dir, name)}, 's': {"site", "--data", filepath.Join(d.dir, name)}, 'o': {"api"}}[name[0]]
-	cmd := d.command(append(args, d.configs[name])...)
+	cmd := d.command(map[byte]string{'a': "agent", 's': "site", 'o': "api"}[name[0]], d.configs[name], "--data", filepath.Join(d.dir, name))
+	if d.processOf(name) != name {
+		cmd = d.command("serve", filepath.Dir(d.configs[name]), "--data", d.dir)
+	}
 	log, err := os.OpenFile(d.log(name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(d.t, err)
 	cmd.Stderr = log
 	require.NoError(d.t, errors.Join(cmd.Start(), log.Close()))
-	d.running[name] = cmd
+	d.running[d.processOf(name)] = cmd
 	d.t.Cleanup(func() { _ = cmd.Wait() })
 }
 
-func (d *deployment) log(name string) string { return filepath.Join(d.dir, name+".log") }
+func (d *deployment) log(name string) string { return filepath.Join(d.dir, d.processOf(name)+".log") }
 
 // elected reports whether any of some agents has logged its election in a later term.
 func (d *deployment) elected(agents []string, after uint64) bool {
@@ -168,10 +192,10 @@ func (d *deployment) elected(agents []string, after uint64) bool {
 		require.NoError(d.t, err)
 		for line := range bytes.Lines(text) {
 			var entry struct {
-				Msg  string
-				Term uint64
+				Msg, Node string
+				Term      uint64
 			}
-			if json.Unmarshal(line, &entry) == nil && entry.Msg == "elected" && entry.Term > after {
+			if json.Unmarshal(line, &entry) == nil && entry.Msg == "elected" && entry.Node == agent && entry.Term > after {
 				return true
 			}
 		}
@@ -188,6 +212,6 @@ func (d *deployment) await(what string, holds func() bool) {
 
 func (d *deployment) signal(signal syscall.Signal, names ...string) {
 	for _, name := range names {
-		require.NoError(d.t, d.running[name].Process.Signal(signal))
+		require.NoError(d.t, d.process(name).Process.Signal(signal))
 	}
 }

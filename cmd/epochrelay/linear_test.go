@@ -326,7 +326,7 @@ func (d *deployment) fail(random *rand.Rand) {
 		},
 		func() {
 			d.signal(syscall.SIGKILL, leader)
-			_ = d.running[leader].Wait()
+			_ = d.process(leader).Wait()
 			wait()
 			d.start(leader)
 		},
@@ -341,7 +341,15 @@ func (d *deployment) fail(random *rand.Rand) {
 // A reading that is called live has all that was confirmed before it began, and each order takes
 // effect once, while leaders are paused, cut off, deposed and killed.
 func TestReadsAndOrdersAreLinearizable(t *testing.T) {
-	d := deployExample(t)
+	for layout, served := range map[string]bool{"each": false, "served": true} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			requireLinearizable(t, deployExample(t, served))
+		})
+	}
+}
+
+func requireLinearizable(t *testing.T, d *deployment) {
 	h := &registers{started: time.Now(), ops: map[string][]porcupine.Operation{}}
 	var clients sync.WaitGroup
 	over := make(chan struct{})

@@ -85,8 +85,10 @@ func TestADeploymentOfF9ef0a8IsUpgraded(t *testing.T) {
 		u.running["device-"+name].await("msg=remote")
 	}
 
-	for range 2 { // on the earlier version's disks, and then on what this one has made of them
-		u.restart("[arso]*")
+	// It runs on the earlier version's disks, then on what this one has made of them, and then with a process for each machine.
+	restart := func() { u.restart("[arso]*") }
+	for _, start := range []func(){restart, restart, func() { u.serve("plan") }} {
+		start()
 		for zone, groups := range map[string][]int{"F1": normal, "F2": fastTrip} {
 			before := u.shown(zone)
 			after := u.awaitMode(zone, before.Mode, groups)

@@ -79,6 +79,20 @@ func (u *upgrade) restart(pattern string) {
 	}
 }
 
+// serve takes the manual's step to a process for each machine.
+func (u *upgrade) serve(planned string) {
+	placed := u.glob("site/machines/*/*.json")
+	u.edit(u.path("inventory.toml"), "version = 1", "version = 1\nprocesses = 'machine'")
+	said := u.command("deploy ./" + planned + "/plan.jsonl.gz --out ./site --grid ./grid.toml --inventory ./inventory.toml").exits(0)
+	require.Contains(u.t, said, "there is now a process for each machine")
+	require.Equal(u.t, placed, u.glob("site/machines/*/*.json"))
+	u.stop("[arso]*")
+	for _, folder := range u.glob("site/machines/*") {
+		u.running["machine-"+filepath.Base(folder)] = u.command("serve --data ./disks " + folder)
+	}
+	u.restart("o0")
+}
+
 // load puts each relay's emulator on the settings in its gateway's folder, and returns where to turn its knobs.
 func (u *upgrade) load() map[string]*os.File {
 	u.stop("device-r*")
@@ -103,6 +117,10 @@ type shownZone struct {
 		Commissioning  string
 		Why            struct{ Code string }
 	}
+}
+
+func (z shownZone) leases(relay int) bool {
+	return z.Relays[relay].Group != 0 && z.Relays[relay].Group < z.Relays[relay].Default
 }
 
 func (u *upgrade) await(zone string, holds func(shownZone) bool) (z shownZone) {
@@ -205,8 +223,17 @@ func TestADeploymentOfTheFirstReleaseIsUpgraded(t *testing.T) {
 		bench.exits(0)
 	}
 	u.restart("r0.[012]")
+	u.requireAdapting()
+
+	u.serve("next")
+	u.await("F2", func(z shownZone) bool { return z.Relays[0].Why.Code == "held" })
+	u.requireAdapting() // so the passes still count
+	u.requireRecord("F1.R1", "answers")
+}
+
+func (u *upgrade) requireAdapting() {
 	for _, order := range []string{"withdraw F1-to-F2", "withdraw F2-to-F1", "report F1.wind1 off", "report F1.solar3 off", "report F2.battery3 off"} {
 		u.command("ctl $API " + order + patiently()).exits(0)
 	}
-	u.await("F1", func(z shownZone) bool { return z.Relays[0].Group != 0 && z.Relays[0].Group < z.Relays[0].Default })
+	u.await("F1", func(z shownZone) bool { return z.leases(0) })
 }

@@ -207,6 +207,8 @@ func printRollout(w io.Writer, d *deploy.Deployment, r *deploy.Rollout) error {
 	return printStep(w, d, r)
 }
 
+const servedAdvice = "After the copy, reload each machine. That stops, starts and restarts its nodes as needed, all but the API."
+
 func printStep(w io.Writer, d *deploy.Deployment, r *deploy.Rollout) error {
 	p, err := d.NextPlan()
 	if err != nil {
@@ -228,6 +230,9 @@ func printStep(w io.Writer, d *deploy.Deployment, r *deploy.Rollout) error {
 		default:
 			fmt.Fprintf(w, "  %s\t%s\n", id, r.Name(p, id))
 		}
+	}
+	if d.Served {
+		fmt.Fprintln(w, servedAdvice)
 	}
 	return nil
 }

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -59,7 +61,13 @@ func Node(name, short string, role node.Role, build func(*service.Node, *slog.Lo
 // alone is the program of a process with one node, which ends if that node cannot start at first.
 func alone(runner *service.Runner, member service.Member) program {
 	return program{
-		start: func(context.Context) error { return <-runner.Start(member) },
+		start: func(context.Context) error {
+			err := <-runner.Start(member)
+			if errors.Is(err, syscall.EADDRINUSE) && member.ID.Role() != node.RoleOperator {
+				return fmt.Errorf(`%w. If this machine's nodes share that port, run them with serve, or else deploy with processes = "node" in the inventory`, err)
+			}
+			return err
+		},
 		obey: func(o order) (string, error) {
 			if o.Verb != reloadVerb {
 				return "", fmt.Errorf("%s has a process of its own, which takes no order but %s", member.ID, reloadVerb)

@@ -189,10 +189,15 @@ func (c *changer) carryOut(next *grid.Grid, planFile string) bool {
 		}
 		c.slip(planFile)
 	}
-	c.planned, err = plan.Load(planFile)
-	require.NoError(c.t, err)
-	c.truth, c.planFile, c.plan = next, planFile, to
+	c.adopt(next, planFile, to)
 	return true
+}
+
+// adopt notes that a change has been finished.
+func (c *changer) adopt(next *grid.Grid, planFile string, to *plan.Plan) {
+	planned, err := plan.Load(planFile)
+	require.NoError(c.t, err)
+	c.truth, c.planned, c.planFile, c.plan = next, planned, planFile, to
 }
 
 func (*changer) copyOf(p *plan.Plan) *plan.Plan {
@@ -292,18 +297,22 @@ func (c *changer) operateAtRandom() {
 }
 
 func TestRandomChangesOfPlanKeepEveryMeaning(t *testing.T) {
+	changeAtRandom(t, func(w host.World) host.World { return w }, (*changer).carryOut)
+}
+
+func changeAtRandom(t *testing.T, layout func(host.World) host.World, carryOut func(*changer, *grid.Grid, string) bool) {
 	for seed := *changeFirst; seed < *changeFirst+*changeSeeds; seed++ {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
 				first := []func() (*grid.Grid, *plan.Plan){withModes, utility, utility}[seed%3]
-				c := &changer{amender: amending(t, w, first), Rand: rand.New(rand.NewPCG(uint64(seed), 0)), held: map[string]bool{}, uncommissioned: map[string]bool{}}
+				c := &changer{amender: amending(t, layout(w), first), Rand: rand.New(rand.NewPCG(uint64(seed), 0)), held: map[string]bool{}, uncommissioned: map[string]bool{}}
 				c.slips = rand.New(rand.NewPCG(uint64(seed), 1))
 				c.truth, c.planned = first()
 				c.planFile = filepath.Join(t.TempDir(), plan.FileName)
 				require.NoError(t, c.planned.Save(c.planFile))
 				for finished := 0; finished < 3; c.judge() {
 					c.operateAtRandom()
-					if next, planFile, begun := c.propose(); begun && c.carryOut(next, planFile) {
+					if next, planFile, begun := c.propose(); begun && carryOut(c, next, planFile) {
 						finished++
 					}
 				}

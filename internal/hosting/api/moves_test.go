@@ -59,7 +59,7 @@ func (m *mover) moveTo(after int) {
 	}
 	own.Name, own.Host, own.Nodes, own.Runs = "own", address.String(), []string{m.id.String()}, nil
 	m.inv.Machines = append(m.inv.Machines, own)
-	layout, err := m.open().Lay(m.plan, m.inv)
+	layout, err := deploy.LayIn(m.dir, m.plan, m.inv, nil)
 	require.NoError(m.t, err)
 	g, _ := utility()
 	require.NoError(m.t, layout.Draw(g))

@@ -87,7 +87,7 @@ func TestAnAbandonmentFollowsAGatewayToAnotherMachine(t *testing.T) {
 		spare.Name, spare.Host, spare.Nodes = "spare", hosttest.Subnet(t)+"77", []string{"r0.*"}
 		yard.Nodes = []string{"r1.*"}
 		a.inv.Machines = append(a.inv.Machines, spare)
-		layout, err := a.open().Lay(a.plan, a.inv)
+		layout, err := deploy.LayIn(a.dir, a.plan, a.inv, nil)
 		require.NoError(t, err)
 		require.NoError(t, layout.Draw(g))
 		_, err = layout.Write(a.dir)

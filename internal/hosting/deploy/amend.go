@@ -24,6 +24,15 @@ type Numbering struct {
 	Loads map[node.ID]int `json:"loads,omitempty"`
 	// RecordDays has those agents' that are not the default.
 	RecordDays map[node.ID]int `json:"record_days,omitempty"`
+	// Served says that a machine's nodes share one process and one port.
+	Served bool `json:"served,omitempty"`
+}
+
+func (n *Numbering) processes() inventory.Processes {
+	if n.Served {
+		return inventory.PerMachine
+	}
+	return inventory.PerNode
 }
 
 // turn is the last change of plan that concerned a node of some zones, or with none the last of all.

@@ -26,14 +26,14 @@ func TestTheAPIKeepsItsTokensOnItsOwnMachine(t *testing.T) {
 	inv, err := inventory.Read(example + "inventory.toml")
 	require.NoError(t, err)
 	dir := t.TempDir()
-	layout, err := deploy.Lay(p, inv)
+	layout, err := deploy.Lay(p, inv, nil)
 	require.NoError(t, err)
 	_, err = layout.Write(dir)
 	require.ErrorIs(t, err, deploy.ErrNoGrid)
 	require.ErrorContains(t, layout.Draw(new(grid.Grid)), "not this grid's")
 
 	again := func() *deploy.Deployment {
-		layout, err := deploy.Lay(p, inv)
+		layout, err := deploy.Lay(p, inv, nil)
 		require.NoError(t, err)
 		require.NoError(t, layout.Draw(g))
 		d, err := layout.Write(dir)

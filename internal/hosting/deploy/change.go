@@ -49,7 +49,7 @@ func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, err
 		return nil, err
 	}
 	n = c.renumber(n)
-	l, err := lay(c.To.Plan, inv, n)
+	l, err := lay(c.To.Plan, inv, c.To.Grid, n)
 	if err != nil {
 		return nil, &InventoryError{err}
 	}
@@ -185,6 +185,9 @@ func (r *Rollout) keepInSight(configs map[node.ID]*service.Config) {
 
 // confine refuses a layout that does more than a rollout may, and leaves it only the nodes that get new files.
 func (d *Deployment) confine(l *Layout, r *Rollout, configs map[node.ID]*service.Config, pins inventory.Pins) error {
+	if l.regrouped {
+		return &InventoryError{fmt.Errorf("it has processes = %q, and the deployment %q: change that apart from this change, with deploy", l.processes(), d.processes())}
+	}
 	if r.Zones == nil {
 		if !sameNodes(l.nodes(), d.Machines) {
 			return fmt.Errorf("a rollout cannot add, remove or move nodes, as this plan and inventory would; epochrelay amend adds and removes them: %w", ErrRollout)

@@ -46,7 +46,7 @@ func lay(t *testing.T, p *plan.Plan, replacements ...string) (*deploy.Layout, er
 	if err != nil {
 		return nil, err
 	}
-	return deploy.Lay(p, inv)
+	return deploy.Lay(p, inv, nil)
 }
 
 func write(t *testing.T, dir string, replacements ...string) *deploy.Deployment {
@@ -133,6 +133,7 @@ func TestBadInventories(t *testing.T) {
 		"a transfer takes no device":                      {`node = "barn"`, `node = "tie"`},
 		"ied: its profile has no {ied}":                   {`profile = "old"`, "profile = 'old'\nied = 'SPUR'"},
 		"listens on fd00::5, and so cannot":               {"127.0.1.5", "fd00::5"},
+		`processes is "host"; it may be`:                  {"version = 1", "version = 1\nprocesses = 'host'"},
 		"unknown key":                                     {`pickup =`, `pick_up =`},
 	} {
 		_, err := lay(t, smallPlan(), change...)
@@ -213,13 +214,18 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	if _, err := exec.LookPath("systemd-analyze"); err != nil {
 		t.Skip("systemd-analyze is not installed")
 	}
-	d, units := write(t, t.TempDir()), t.TempDir()
+	requireAccepted(t, write(t, t.TempDir()), "epochrelay-serve.service")
+	requireAccepted(t, write(t, t.TempDir(), "version = 1", "version = 1\nprocesses = 'node'"), "epochrelay-relay@r0.0.service")
+}
+
+func requireAccepted(t *testing.T, d *deploy.Deployment, unit string) {
+	units := t.TempDir()
 	for name, text := range contents(t, filepath.Join(d.Folder("yard"), "systemd")) {
 		// It insists that the programs are installed.
 		text = strings.NewReplacer("/usr/local/bin/epochrelay-node", "/bin/true", "/bin/kill", "/bin/true").Replace(text)
 		require.NoError(t, os.WriteFile(filepath.Join(units, name), []byte(text), 0o644))
 	}
-	complaints, err := exec.Command("systemd-analyze", "verify", filepath.Join(units, "epochrelay.target"), filepath.Join(units, "epochrelay-relay@r0.0.service")).CombinedOutput()
+	complaints, err := exec.Command("systemd-analyze", "verify", filepath.Join(units, "epochrelay.target"), filepath.Join(units, unit)).CombinedOutput()
 	require.NoError(t, err, "%s", complaints)
 	require.NotContains(t, string(complaints), "epochrelay")
 }

@@ -33,7 +33,7 @@ func (d *Deployment) Mend(inv *inventory.Inventory) (restart []node.ID, err erro
 		now.Pins[id] = pin
 	}
 	r.Pins = now.Pins
-	l, err := lay(to, inv, r.Numbering)
+	l, err := lay(to, inv, nil, r.Numbering)
 	if err != nil {
 		return nil, &InventoryError{err}
 	}

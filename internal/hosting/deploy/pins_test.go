@@ -24,6 +24,8 @@ import (
 type estate struct {
 	t   *testing.T
 	dir string
+	// processes is the inventory's.
+	processes inventory.Processes
 }
 
 func machine(name string, host int) string {
@@ -39,7 +41,7 @@ func machines(numbers ...int) (all []string) {
 
 func (e *estate) inventory(machines []string) *inventory.Inventory {
 	file := filepath.Join(e.t.TempDir(), "inventory.toml")
-	require.NoError(e.t, os.WriteFile(file, []byte("version = 1\n"+strings.Join(machines, "")), 0o600))
+	require.NoError(e.t, os.WriteFile(file, fmt.Appendf(nil, "version = 1\nprocesses = %q\n%s", e.processes, strings.Join(machines, "")), 0o600))
 	inv, err := inventory.Read(file)
 	require.NoError(e.t, err)
 	return inv
@@ -51,11 +53,7 @@ func (e *estate) deploy(machines []string) error {
 		p.Sites = append(p.Sites, plan.Site{Index: z, Name: fmt.Sprint("S", z), Control: plan.Permit, Bands: []uint16{1000}, Zones: []int{z}})
 		p.Zones = append(p.Zones, &plan.Zone{Index: z, Name: fmt.Sprint("F", z), Agents: 3, Sites: p.Sites[z : z+1]})
 	}
-	lay := deploy.Lay
-	if d, err := deploy.Open(e.dir); err == nil {
-		lay = d.Lay
-	}
-	layout, err := lay(p, e.inventory(machines))
+	layout, err := deploy.LayIn(e.dir, p, e.inventory(machines), nil)
 	if err == nil {
 		_, err = layout.Write(e.dir)
 	}
@@ -77,6 +75,48 @@ func (e *estate) listening() map[node.ID]string {
 	return all
 }
 
+func (e *estate) ports() []string { return slices.Compact(slices.Sorted(maps.Values(e.listening()))) }
+
+func TestADeploymentKeepsItsProcessesUntilItsInventoryNamesOthers(t *testing.T) {
+	e := &estate{t: t, dir: t.TempDir()}
+	served := []string{"epochrelay-serve.service", "epochrelay.target"}
+	each := []string{"epochrelay-agent@.service", "epochrelay-site@.service", "epochrelay.target"}
+	var placed map[string][]node.ID
+	for i, step := range []struct {
+		processes inventory.Processes
+		ports     int
+		units     []string
+	}{{"", 5, served}, {inventory.PerNode, 48, each}, {"", 48, each}, {inventory.PerMachine, 5, served}, {"", 5, served}} {
+		e.processes = step.processes
+		require.NoError(t, e.deploy(machines(1, 2, 3, 4, 5)))
+		d, err := deploy.Open(e.dir)
+		require.NoError(t, err)
+		if i == 0 {
+			placed = d.Machines
+		}
+		require.Equal(t, placed, d.Machines)
+		require.Len(t, e.ports(), step.ports)
+		require.Equal(t, step.units, slices.Sorted(maps.Keys(contents(t, filepath.Join(d.Folder("m1"), "systemd")))))
+	}
+}
+
+func TestOldKeysAloneKeepTheirNodesMachines(t *testing.T) {
+	for processes, ports := range map[inventory.Processes]int{"": 48, inventory.PerMachine: 5} {
+		e := &estate{t, t.TempDir(), inventory.PerNode}
+		require.NoError(t, e.deploy(machines(1, 2, 3, 4, 5)))
+		configs := filepath.Join(e.dir, "machines", "*", "*.json")
+		before, _ := filepath.Glob(configs)
+		for _, lost := range []string{"machines", "deployment.json", "keys/deployment.json"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(e.dir, lost)))
+		}
+		e.processes = processes
+		require.NoError(t, e.deploy(machines(1, 2, 3, 4, 5)))
+		after, _ := filepath.Glob(configs)
+		require.Equal(t, before, after)
+		require.Len(t, e.ports(), ports)
+	}
+}
+
 // unpin leaves the manifest as the earlier releases wrote it.
 func (e *estate) unpin() {
 	var manifest map[string]any
@@ -89,7 +129,13 @@ func (e *estate) unpin() {
 }
 
 func TestOnlyTheNodesOfAMachineThatGoesEverMove(t *testing.T) {
-	e, listed, random := &estate{t, t.TempDir()}, []int{1, 2, 3, 4}, rand.New(rand.NewPCG(1, 1))
+	for _, processes := range []inventory.Processes{inventory.PerMachine, inventory.PerNode} {
+		t.Run(string(processes), func(t *testing.T) { addAndRemoveMachines(t, processes) })
+	}
+}
+
+func addAndRemoveMachines(t *testing.T, processes inventory.Processes) {
+	e, listed, random := &estate{t, t.TempDir(), processes}, []int{1, 2, 3, 4}, rand.New(rand.NewPCG(1, 1))
 	require.NoError(t, e.deploy(machines(listed...)))
 	for step := range 12 {
 		before, gone := e.listening(), "none"
@@ -105,7 +151,9 @@ func TestOnlyTheNodesOfAMachineThatGoesEverMove(t *testing.T) {
 		}
 		require.NoError(t, e.deploy(machines(listed...)))
 		after := e.listening()
-		require.Len(t, slices.Compact(slices.Sorted(maps.Values(after))), len(before), "no two nodes share a port")
+		if processes == inventory.PerNode {
+			require.Len(t, e.ports(), len(before), "no two nodes share a port")
+		}
 		for id, was := range before {
 			require.Equal(t, !strings.HasPrefix(was, gone), after[id] == was, "step %d: %s went from %s to %s", step, id, was, after[id])
 		}
@@ -113,7 +161,7 @@ func TestOnlyTheNodesOfAMachineThatGoesEverMove(t *testing.T) {
 }
 
 func TestNodesStayThroughNewNamesAndLostFolders(t *testing.T) {
-	e := &estate{t, t.TempDir()}
+	e := &estate{t: t, dir: t.TempDir()}
 	require.NoError(t, e.deploy(machines(1, 2, 3, 4)))
 	before := e.listening()
 	require.NoError(t, os.RemoveAll(filepath.Join(e.dir, "machines")))
@@ -124,7 +172,7 @@ func TestNodesStayThroughNewNamesAndLostFolders(t *testing.T) {
 }
 
 func TestMostOfAZonesAgentsNeverMoveAtOnce(t *testing.T) {
-	e := &estate{t, t.TempDir()}
+	e := &estate{t: t, dir: t.TempDir()}
 	require.NoError(t, e.deploy(machines(1, 2, 3)))
 	before := contents(t, e.dir)
 	for what, listed := range map[string][]string{

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -33,21 +34,20 @@ func processors(role node.Role) int {
 	return 1
 }
 
+// serviceUnit takes a description, the lines that run the program, and its processors.
 const serviceUnit = `[Unit]
-Description=epochrelay %[1]s %%i
+Description=epochrelay %s
 Wants=network-online.target
 After=network-online.target
 PartOf=epochrelay.target
 StartLimitIntervalSec=0
 
 [Service]
-ExecStart=/usr/local/bin/%[4]s %[1]s %[2]s/%%i.json --reload-socket %%t/epochrelay-%%i/reload
-ExecReload=/usr/local/bin/%[4]s reload %%t/epochrelay-%%i/reload
-RuntimeDirectory=epochrelay-%%i
+%s
 Restart=always
 RestartSec=1
 User=epochrelay
-Environment=GOMAXPROCS=%[3]d
+Environment=GOMAXPROCS=%d
 StateDirectory=epochrelay
 UMask=0077
 NoNewPrivileges=yes
@@ -59,6 +59,24 @@ PrivateDevices=yes
 RestrictAddressFamilies=AF_INET AF_INET6 AF_UNIX
 `
 
+// runsNode takes a program, a subcommand and the machine's folder.
+const runsNode = `ExecStart=/usr/local/bin/%[1]s %[2]s %[3]s/%%i.json --reload-socket %%t/epochrelay-%%i/reload
+ExecReload=/usr/local/bin/%[1]s reload %%t/epochrelay-%%i/reload
+RuntimeDirectory=epochrelay-%%i`
+
+// runsMachine keeps its runtime folder, which lists the nodes that a person has stopped.
+const runsMachine = `Type=notify
+ExecStart=/usr/local/bin/epochrelay-node serve ` + configFolder + ` --socket ` + service.Socket + `
+ExecReload=/usr/local/bin/epochrelay-node reload ` + service.Socket + `
+RuntimeDirectory=epochrelay
+RuntimeDirectoryPreserve=yes
+WatchdogSec=10
+TimeoutStopSec=10`
+
+const serveUnit = "epochrelay-serve.service"
+
+func templateUnit(role node.Role) string { return "epochrelay-" + Command(role) + "@.service" }
+
 const targetUnit = `[Unit]
 Description=epochrelay nodes of this machine
 %s
@@ -66,22 +84,35 @@ Description=epochrelay nodes of this machine
 WantedBy=multi-user.target
 `
 
-// writeUnits makes a machine's folder, with a template for each role and a target that
-// starts its nodes.
-func writeUnits(folder string, nodes []node.ID) error {
-	units := map[string]string{}
+// writeUnits makes a machine's folder, with a unit for each kind of process and a target that starts them all.
+func writeUnits(folder string, nodes []node.ID, served bool) error {
+	// An empty one is removed, since the other layout may have left it.
+	units := map[string]string{serveUnit: "", templateUnit(node.RoleAgent): "", templateUnit(node.RoleRelay): "", templateUnit(node.RoleSite): ""}
 	var wants strings.Builder
 	for _, id := range nodes {
-		command := Command(id.Role())
-		units["epochrelay-"+command+"@.service"] = fmt.Sprintf(serviceUnit, command, configFolder, processors(id.Role()), program(id.Role()))
-		fmt.Fprintf(&wants, "Wants=epochrelay-%s@%s.service\n", command, id)
+		role := id.Role()
+		switch command := Command(role); {
+		case !served || role == node.RoleOperator:
+			runs := fmt.Sprintf(runsNode, program(role), command, configFolder)
+			units[templateUnit(role)] = fmt.Sprintf(serviceUnit, command+" %i", runs, processors(role))
+			fmt.Fprintf(&wants, "Wants=epochrelay-%s@%s.service\n", command, id)
+		case units[serveUnit] == "":
+			units[serveUnit] = fmt.Sprintf(serviceUnit, "agents and gateways", runsMachine, processors(role))
+			fmt.Fprintf(&wants, "Wants=%s\n", serveUnit)
+		}
 	}
 	units["epochrelay.target"] = fmt.Sprintf(targetUnit, wants.String())
 	if err := os.MkdirAll(filepath.Join(folder, unitsFolder), 0o700); err != nil {
 		return err
 	}
 	for name, text := range units {
-		if err := files.Replace(filepath.Join(folder, unitsFolder, name), []byte(text), files.Public); err != nil {
+		var err error
+		if file := filepath.Join(folder, unitsFolder, name); text == "" {
+			err = os.RemoveAll(file)
+		} else {
+			err = files.Replace(file, []byte(text), files.Public)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -27,11 +27,22 @@ const (
 	Field = "field"
 )
 
+// Processes says what gets a process, and with it a port.
+type Processes string
+
+// The layouts of a machine.
+const (
+	PerMachine Processes = "machine"
+	PerNode    Processes = "node"
+)
+
 // Inventory is a checked inventory file. Each machine has every setting filled in.
 type Inventory struct {
 	Version int `toml:"version" json:"version"`
 	// Sockets holds the defaults for all machines.
 	Sockets
+	// Processes is empty if the file leaves it out. Placing takes that for PerNode.
+	Processes Processes `toml:"processes,omitempty" json:"-"`
 	// RecordDays is how long agents keep their records. With 0, each keeps what it has been given.
 	RecordDays int       `toml:"record_days,omitempty" json:"-"`
 	Machines   []Machine `toml:"machine" json:"machines"`
@@ -57,7 +68,7 @@ type Device struct {
 type Sockets struct {
 	// Listen is an IP address, such as 0.0.0.0. The default is the address of Host alone.
 	Listen string `toml:"listen" json:"listen,omitempty"`
-	// FirstPort is kept for the machine itself, and its nodes take those that follow.
+	// FirstPort is kept for the machine itself, and its nodes take the next, or those that follow.
 	FirstPort int `toml:"first_port" json:"first_port"`
 	LastPort  int `toml:"last_port" json:"last_port"`
 }
@@ -97,6 +108,9 @@ func (inv *Inventory) complete() error {
 	}
 	if inv.RecordDays < 0 {
 		return errors.New("record_days is negative")
+	}
+	if !slices.Contains([]Processes{"", PerMachine, PerNode}, inv.Processes) {
+		return fmt.Errorf("processes is %q; it may be %q or %q", inv.Processes, PerMachine, PerNode)
 	}
 	if len(inv.Machines) == 0 {
 		return errors.New("there is no [[machine]]")

@@ -54,38 +54,45 @@ func (m *Machine) ListenAddress(port int) string {
 	return net.JoinHostPort(cmp.Or(m.Listen, m.Host), strconv.Itoa(port))
 }
 
+// Stations numbers the substation of every zone, from 0.
+type Stations map[int]int
+
 // Place gives each node a machine and a port. Unless the inventory names them, the relays and sites
 // of one substation go together, and its agents to the machines that follow, so each machine deals
 // with few others however large the utility. No two agents of a zone share a machine.
 func (inv *Inventory) Place(substations [][]node.ID) (Placement, error) {
-	return inv.PlaceAround(substations, nil)
+	stations := Stations{}
+	for s, nodes := range substations {
+		for _, id := range nodes {
+			if id.Role() == node.RoleAgent {
+				stations[id.Zone()] = s
+			}
+		}
+	}
+	return inv.PlaceAround(substations, stations, nil)
 }
 
 // PlaceAround is Place for nodes of which some run already. Each keeps its machine and its port, unless
-// the inventory names it elsewhere, or that machine is gone or no longer runs its kind.
-func (inv *Inventory) PlaceAround(substations [][]node.ID, pins Pins) (Placement, error) {
-	all := slices.Concat(substations...)
+// the inventory names it elsewhere, or that machine is gone or no longer runs its kind. The relays and sites of a group go together.
+func (inv *Inventory) PlaceAround(groups [][]node.ID, stations Stations, pins Pins) (Placement, error) {
+	all := slices.Concat(groups...)
 	placement, err := inv.named(all)
 	if err != nil {
 		return nil, err
 	}
 	held := inv.stay(placement, all, pins)
-	if err := inv.placeAgents(placement, all); err != nil {
+	if err := inv.placeAgents(placement, all, stations); err != nil {
 		return nil, err
 	}
-	field, taken := inv.running(Field), make([]int, len(inv.Machines))
-	pinned := map[Place]bool{}
-	for _, place := range held {
-		pinned[place] = true
-	}
-	for s, nodes := range substations {
+	field := inv.running(Field)
+	for s, nodes := range groups {
 		for _, id := range nodes {
 			place, placed := placement[id]
 			if !placed {
 				if len(field) == 0 {
 					return nil, fmt.Errorf("no machine names %s or runs %q", id, Field)
 				}
-				place.Machine = field[s*len(field)/len(substations)]
+				place.Machine = field[s*len(field)/len(groups)]
 				if i := slices.IndexFunc(nodes, func(other node.ID) bool {
 					at, ok := held[other]
 					return ok && other.Role() != node.RoleAgent && slices.Contains(field, at.Machine)
@@ -93,21 +100,41 @@ func (inv *Inventory) PlaceAround(substations [][]node.ID, pins Pins) (Placement
 					place.Machine = held[nodes[i]].Machine // with the rest of its substation
 				}
 			}
-			m := &inv.Machines[place.Machine]
-			if pin, ok := held[id]; ok && pin.Machine == place.Machine && pin.Port > m.FirstPort && pin.Port <= m.LastPort {
-				place.Port = pin.Port
-			}
-			for fresh := place.Port == 0; fresh; fresh = pinned[place] {
-				taken[place.Machine]++
-				place.Port = m.FirstPort + taken[place.Machine]
-			}
-			if place.Port > m.LastPort {
-				return nil, fmt.Errorf("machine %s has more nodes than its ports, %d to %d, can serve", m.Name, m.FirstPort, m.LastPort)
-			}
 			placement[id] = place
 		}
 	}
+	if err := inv.givePorts(placement, all, held); err != nil {
+		return nil, err
+	}
 	return placement, nil
+}
+
+// givePorts gives each node its machine's one port, or else one of its own: the one that it has, if it can.
+func (inv *Inventory) givePorts(placement Placement, all []node.ID, held Placement) error {
+	pinned, given, taken := map[Place]bool{}, map[Place]bool{}, make([]int, len(inv.Machines))
+	for _, place := range held {
+		pinned[place] = true
+	}
+	for _, id := range all {
+		place, pin := placement[id], held[id]
+		m := &inv.Machines[place.Machine]
+		keepable := pin.Machine == place.Machine && m.FirstPort < pin.Port && pin.Port <= m.LastPort
+		switch {
+		case inv.Processes == PerMachine:
+			place.Port = m.FirstPort + 1
+		case keepable && !given[pin]: // all had the same, if they shared a process
+			place.Port = pin.Port
+		}
+		for fresh := place.Port == 0; fresh; fresh = pinned[place] {
+			taken[place.Machine]++
+			place.Port = m.FirstPort + taken[place.Machine]
+		}
+		if place.Port > m.LastPort {
+			return fmt.Errorf("machine %s has more nodes than its ports, %d to %d, can serve", m.Name, m.FirstPort, m.LastPort)
+		}
+		placement[id], given[place] = place, true
+	}
+	return nil
 }
 
 // stay leaves the nodes that no machine names where they are, if they can stay. It returns each pin whose machine is listed.
@@ -175,7 +202,7 @@ func (inv *Inventory) named(all []node.ID) (Placement, error) {
 	return placement, nil
 }
 
-func (inv *Inventory) placeAgents(placement Placement, all []node.ID) error {
+func (inv *Inventory) placeAgents(placement Placement, all []node.ID, stations Stations) error {
 	var zones [][]node.ID
 	order := map[int]int{}
 	for _, id := range all {
@@ -187,7 +214,10 @@ func (inv *Inventory) placeAgents(placement Placement, all []node.ID) error {
 		}
 		zones[order[id.Zone()]] = append(zones[order[id.Zone()]], id)
 	}
-	machines := inv.running(Agents)
+	machines, substations := inv.running(Agents), 1
+	for _, s := range stations {
+		substations = max(substations, s+1)
+	}
 	for z, agents := range zones {
 		used := map[int]node.ID{}
 		for _, id := range agents {
@@ -200,6 +230,9 @@ func (inv *Inventory) placeAgents(placement Placement, all []node.ID) error {
 		}
 		// Neighbouring zones are busy together, so they do not share machines where there are enough.
 		first := z*len(machines)/len(zones) + 1 + z%neighbours*len(agents)
+		if inv.Processes == PerMachine { // unless they can share a process, and so its datagrams and flushes
+			first = stations[agents[0].Zone()]*len(machines)/substations + 1
+		}
 		for _, id := range agents {
 			_, placed := placement[id]
 			for i := 0; !placed && i < len(machines); i++ {

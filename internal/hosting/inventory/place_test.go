@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,6 +73,26 @@ func TestPlacementKeepsAgentsApartAndSharesSmall(t *testing.T) {
 			}
 			require.Len(t, hosts, 12, "zones that are busy together must not share machines")
 		}
+	}
+}
+
+func TestASubstationsZonesShareTheirAgentsProcesses(t *testing.T) {
+	for _, count := range []int{3, 7, 120, 1000} {
+		inv, err := parse(t, "version = 1; processes = 'machine'; "+machines(count))
+		require.NoError(t, err)
+		placement, err := inv.Place(utility(300))
+		require.NoError(t, err)
+		agents, apart := make([]int, count), map[[2]int]bool{}
+		for id, place := range placement {
+			require.Equal(t, 7001, place.Port)
+			if id.Role() == node.RoleAgent {
+				require.Equal(t, placement[node.Agent(id.Zone()/4*4, id.Index())], place)
+				agents[place.Machine]++
+				apart[[2]int{id.Zone(), place.Machine}] = true
+			}
+		}
+		require.Len(t, apart, 3600)
+		require.LessOrEqual(t, slices.Max(agents), 3600/count+4, "no machine has over a substation more than its share")
 	}
 }
 

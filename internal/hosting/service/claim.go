@@ -23,7 +23,7 @@ func claimRelay(c *Config) (io.Closer, error) {
 	}
 	claim, err := net.ListenPacket("unixgram", fmt.Sprintf("@epochrelay/%s/%s", listen, c.Node))
 	if errors.Is(err, syscall.EADDRINUSE) {
-		return nil, fmt.Errorf("%s is running already, or its relay is being commissioned: %w", c.Node, syscall.EADDRINUSE)
+		return nil, fmt.Errorf("%s is running already, or its relay is being commissioned", c.Node)
 	}
 	return claim, err
 }

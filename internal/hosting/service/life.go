@@ -211,6 +211,7 @@ func essence(c *Config) [sha256.Size]byte {
 func (n *Node) couldRestart(c *Config) error {
 	n.keys.Lock()
 	defer n.keys.Unlock()
+	n.keys.learn()
 	_, badKey := n.keys.ownKey(c)
 	_, badPlan := parseDigest(c.Plan)
 	known, path, _ := readTurns(c) // a list that cannot be read stops no start
