@@ -417,3 +417,30 @@ func TestAWriteThatWasNeverSentIsNotWaitedFor(t *testing.T) {
 		require.False(t, m.unfenced)
 	})
 }
+
+func TestOnlyACalmRelayIsPolledSlowly(t *testing.T) {
+	const requestsInAPoll = 3
+	for name, stir := range map[string]string{"a pickup": "pickup on", "a person": "panel 3"} {
+		on("modbus").meet(t, name, func(t *testing.T, m meeting) {
+			m.rate()
+			require.InDelta(t, 4*requestsInAPoll, m.rate(), requestsInAPoll)
+			m.turn(stir)
+			time.Sleep(gateway.CalmPoll + 10*time.Millisecond)
+			require.Len(t, m.changes, 1)
+			require.Greater(t, m.rate(), int64(40*requestsInAPoll))
+		})
+	}
+}
+
+func TestCalmPollsDoubtADeadDeviceAndNoLiveOne(t *testing.T) {
+	// This point takes turns, far oftener than a calm relay is polled.
+	on("modbus").with(func(d *gateway.Device) { d.Alive, d.AliveMS = "input:4", 50 }).meet(t, "", func(t *testing.T, m meeting) {
+		m.rate()
+		time.Sleep(10 * time.Second)
+		require.Empty(t, m.changes)
+		m.turn("converter stores")
+		time.Sleep(2*gateway.CalmPoll + 200*time.Millisecond)
+		require.Len(t, m.changes, 1)
+		require.Equal(t, device.Stale, m.read().Doubt)
+	})
+}
