@@ -29,8 +29,9 @@ type line struct {
 	// write is how long relays take to switch, if they are slow.
 	write time.Duration
 	// devices names the protocols by which they are reached, if any.
-	devices         string
-	packed, crowded bool
+	devices string
+	// served has a process for each machine, as `epochrelay-node serve` does.
+	served, crowded bool
 	// shows are the measures that it is there for. The first is its headline.
 	shows []pool.Name
 	// rivals is how many of them play it: the direct one, and then the plain one.
@@ -124,7 +125,6 @@ var lines = []line{
 	{name: "storm", utility: every, network: fibre, rate: 50, more: manyFaults, length: 55 * second, shows: storms, rivals: 1},
 	{name: "roomy-storm", utility: plain, network: fibre, rate: 200, more: fewFaults, length: 45 * second, shows: storms, rivals: 2, short: true},
 	{name: "feeder", utility: mixed, network: fibre, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, rivals: 2, short: true},
-	{name: "feeder-packed", utility: mixed, network: fibre, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, packed: true},
 	{name: "feeder-kill", utility: mixed, network: fibre, rate: 50, more: orders(orderGap), length: 14 * second, rivals: 1, short: true,
 		kills: killsWithin(-10*time.Millisecond, 60*time.Millisecond), shows: []pool.Name{pool.Met(check.Feeder)}},
 	{name: "storm-kill", utility: plain, network: fibre, rate: 500, length: 18 * second, kills: killsWithin(0, second/2), shows: killedStorm, rivals: 2, short: true},
@@ -132,14 +132,13 @@ var lines = []line{
 	{name: "mass-trip", utility: plain, network: fibre, more: massTrips, length: 7 * second, shows: storms[:2], rivals: 1, short: true},
 	{name: "restoration", utility: mixed, network: fibre, rate: 50, more: restorations, length: 12 * second, shows: permits, rivals: 1, short: true},
 	{name: "crowded", utility: mixed, rate: 500, more: orders(orderGap), length: 12 * second, crowded: true, shows: feeders, rivals: 1, short: true},
-	{name: "crowded-packed", utility: mixed, rate: 500, more: orders(orderGap), length: 12 * second, crowded: true, packed: true, shows: feeders},
 	// Where links or relays take this long, processes add little to the times, and much to the benchmark's.
-	{name: "storm-lte", utility: plain, packed: true, network: lte, rate: 200, more: fewFaults, length: 45 * second, shows: storms, rivals: 1},
-	{name: "feeder-lte", utility: mixed, packed: true, network: lte, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, rivals: 1},
-	{name: "restoration-lte", utility: mixed, packed: true, network: lte, rate: 50, more: restorations, length: 12 * second, shows: permits, rivals: 1},
-	{name: "feeder-radio", utility: mixed, packed: true, network: radio, rate: 50, more: orders(10 * second), length: 20 * second, shows: feeders, rivals: 1},
+	{name: "storm-lte", utility: plain, served: true, network: lte, rate: 200, more: fewFaults, length: 45 * second, shows: storms, rivals: 1},
+	{name: "feeder-lte", utility: mixed, served: true, network: lte, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, rivals: 1},
+	{name: "restoration-lte", utility: mixed, served: true, network: lte, rate: 50, more: restorations, length: 12 * second, shows: permits, rivals: 1},
+	{name: "feeder-radio", utility: mixed, served: true, network: radio, rate: 50, more: orders(10 * second), length: 20 * second, shows: feeders, rivals: 1},
 	// The checker counts every slow write as blocked.
-	{name: "slow-relays", utility: slow, packed: true, network: fibre, rate: 50, more: orders(9 * second), write: second, length: 18 * second, rivals: 1,
+	{name: "slow-relays", utility: slow, served: true, network: fibre, rate: 50, more: orders(9 * second), write: second, length: 18 * second, rivals: 1,
 		shows: []pool.Name{pool.WithBlocked(check.Feeder)}},
 	{name: "devices", utility: emulated, network: fibre, rate: 200, more: fewFaults, devices: "mms,dnp3", length: 16 * second, shows: storms[:2], rivals: 1},
 	flood(32000),
@@ -152,9 +151,9 @@ var lines = []line{
 
 const costIdle, costPolled, costEpochs, costMoves = "cost-idle", "cost-polled", "cost-epochs", "cost-moves"
 
-// flood is packed, since a process for each node would fill the machine with wake-ups first.
+// flood is served, since a process for each node would fill the machine with wake-ups first.
 func flood(rate int) line {
-	return line{name: fmt.Sprint("flood-", rate), utility: plain, network: fibre, rate: rate, packed: true, length: 5 * second, shows: storms, rivals: 1}
+	return line{name: fmt.Sprint("flood-", rate), utility: plain, network: fibre, rate: rate, served: true, length: 5 * second, shows: storms, rivals: 1}
 }
 
 // choose returns the lines with these names, or all. Any flood can be named.

@@ -41,8 +41,11 @@ func (b *bench) play(l line, s *system, run int, r *result) error {
 		return err
 	}
 	var flags []string
-	if l.packed {
-		flags = append(flags, "--pack=250")
+	switch {
+	case l.served && s.older:
+		flags = append(flags, "--pack=1000") // the nearest that every release has
+	case l.served:
+		flags = append(flags, "--serve")
 	}
 	if l.devices != "" {
 		flags = append(flags, "--devices="+l.devices)

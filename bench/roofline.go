@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/bench/pool"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/testbed/check"
 )
 
@@ -89,14 +90,19 @@ func (b *bench) costs(w io.Writer) {
 	epochsPerStatus := total(of(costEpochs), func(r *result) float64 { return float64(r.Epochs) }) / total(of(costEpochs), func(r *result) float64 { return float64(r.Saved) })
 	// A leased relay needs a datagram each way within P4's 5 s. Its node bears half of each.
 	contact := p.datagram() / 5
-	table(w, "Processor time in ms, with deployed drivers and a process for each node", "Work", "Nodes", "Floor", "Ratio", "Test bed besides")
-	cost("A move", per(costMoves, cores("agent", "relay"), moved), p.move(), short(per(costMoves, testBedCores, moved)))
+	table(w, "Processor time in ms, with deployed drivers and the floors of a process for each node", "Work", "Nodes", "Floor", "Ratio", "Test bed besides")
+	cost("A move", per(costMoves, nodeCores, moved), p.move(), short(per(costMoves, testBedCores, moved)))
 	cost("An epoch", per(costEpochs, nodeCores, epochs), agents+field, short(per(costEpochs, testBedCores, epochs)))
 	cost("Its agents' part", per(costEpochs, cores("agent"), epochs), agents, "")
-	cost("Its relays' and sites' part", per(costEpochs, cores("relay", "site"), epochs), field, "")
+	cost("Its relays' and sites' part", per(costEpochs, cores("relay", "site", "packed"), epochs), field, "")
 	cost("A saved status, in all of its zones", per(costEpochs, nodeCores, saved), time.Duration(epochsPerStatus*float64(agents+field)), short(per(costEpochs, testBedCores, saved)))
-	cost("An idle second: a relay that reports", apiece(costIdle, cores("relay"), relays), contact, "")
-	cost("A relay polled every 20 ms", apiece(costPolled, cores("relay"), relays), 50*p.poll(), short(apiece(costPolled, testBedCores, relays)))
-	cost("A site polled every 100 ms", apiece(costIdle, cores("site"), sites), 10*p.poll(), short(apiece(costIdle, testBedCores, sites)))
+	if b.serve {
+		cost("An idle second: a relay that reports, with its share of the polled sites", apiece(costIdle, cores("packed"), relays), contact, "")
+	} else {
+		cost("An idle second: a site polled every 100 ms", apiece(costIdle, cores("site"), sites), 10*p.poll(), short(apiece(costIdle, testBedCores, sites)))
+		cost("A relay that reports", apiece(costIdle, cores("relay"), relays), contact, "")
+	}
+	relaySeconds := func(r *result) int { return int(float64(r.Size.Relays) * r.Seconds) }
+	cost("A polled relay, beyond that", per(costPolled, nodeCores, relaySeconds), time.Second/gateway.CalmPoll*p.poll(), short(apiece(costPolled, testBedCores, relays)))
 	cost("A zone's agents", apiece(costIdle, cores("agent"), zones), 50*contact, "")
 }

@@ -75,6 +75,7 @@ func (l line) progress(r *result) string {
 	for _, name := range l.shows {
 		parts = append(parts, fmt.Sprint(name, " ", short(r.Series[name].Percentile(50)), "/", short(r.Series[name].Percentile(99))))
 	}
+	parts = append(parts, fmt.Sprint(r.Elections, " elections"), short(nodeCores(r))+" cores")
 	return strings.Join(slices.Concat(parts, r.Broken), ", ")
 }
 
