@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// When a machine dies, many zones have a new leader at once, and few of them have work. So a new leader
+// defers its first word to each node that nothing waits for. To the rule that is only a late message,
+// since an unheard site counts at nameplate, and an unheard relay may be on any group.
+
+// longestDeferral counts from the last leader's last word. Zones' heartbeats are not in step, so neither are the ends of their deferrals.
+const longestDeferral = 250 * time.Millisecond
+
+// spared says which nodes a leader has yet to ask. It only ever falls.
+type spared uint8
+
+const (
+	nobody spared = iota
+	// sources are the sites that are not switches.
+	sources
+	everybody
+)
+
+// deferral is the beginning of a term.
+type deferral struct {
+	spared spared
+	from   node.Time
+	// groups are those of the log as it was found.
+	groups []plan.Group
+}
+
+// newDeferral returns the deferral of a leader whose predecessor last spoke at a time, and may have had work under way.
+func newDeferral(lastWord node.Time, busy bool, groups []plan.Group) deferral {
+	d := deferral{spared: everybody, from: lastWord, groups: slices.Clone(groups)}
+	if lastWord == 0 {
+		d.spareOnly(nobody)
+	} else if busy {
+		d.spareOnly(sources)
+	}
+	return d
+}
+
+func (d *deferral) spareOnly(most spared) { d.spared = min(d.spared, most) }
+
+// spares reports whether a node may wait yet. One that has spoken is answered.
+func (d *deferral) spares(c *contact, source bool) bool {
+	return c.boot == 0 && (d.spared == everybody || d.spared == sources && source)
+}
+
+// watchDeferral ends the deferral of the nodes that something has come to wait for, and of all when the time is up.
+func (l *leader) watchDeferral(now node.Time) {
+	if l.deferral.spared == nobody {
+		return
+	}
+	ladders := slices.ContainsFunc(l.zone.Relays, func(r plan.Relay) bool { return r.Leased() })
+	regrouped := !slices.Equal(l.certificate.Groups, l.deferral.groups) || l.flight != nil && !slices.Equal(l.flight.Groups, l.deferral.groups)
+	if regrouped || l.changesMode() || ladders && slices.ContainsFunc(l.sites, wantsPermit) {
+		l.deferral.spareOnly(sources)
+	}
+	// Only a lease rests on the sources' promises.
+	leases := l.deferral.spared == sources && ladders && l.leasing()
+	if leases || !l.ordinary() || l.reached(now, l.deferral.from+l.deferralLength()) {
+		l.deferral.spareOnly(nobody)
+	}
+}
+
+func wantsPermit(s siteState) bool { return s.rose || s.report.Wish > s.report.Cap }
+
+// ordinary reports whether no person, bypass, switch or lost log needs the zone's attention.
+func (l *leader) ordinary() bool {
+	switchSpoke := slices.ContainsFunc(l.sites, func(s siteState) bool { return s.plan.Transfer && s.boot != 0 })
+	onlyOrdered := l.modes == node.Modes{Ordered: l.modes.Ordered, In: l.modes.In, Phase: l.modes.Phase, Locked: l.modes.Locked}
+	return onlyOrdered && !switchSpoke && !l.anyLocal()
+}
+
+// deferralLength takes at most half of what the tightest lease can spare. Its last renewal may be a period old, and that one's stamp another.
+func (l *leader) deferralLength() time.Duration {
+	length := longestDeferral
+	for r := range l.relays {
+		if relay, planned := &l.relays[r], &l.zone.Relays[r]; planned.Leased() && l.change == nil && !relay.slow {
+			length = min(length, (planned.Lease-planned.WriteBound-2*relay.period-tripsToSpare*relay.trip)/2)
+		}
+	}
+	return length
+}
