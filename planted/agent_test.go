@@ -15,7 +15,7 @@ var (
 	leaveUnderPermit    = change{"agent", "if !m.Away {", "if true {"}
 	revokeUnanswered    = change{"agent", "s.standing.Answered <= s.awayAt || ", ""}
 	emptyIsNormal       = change{"agent", "m.Unknown = m.Unknown && modal(l.zone)", "m.Unknown = false"}
-	shiftWithoutStamp   = change{"agent", "return relay.usable.set && !relay.report.Unsure", "return !relay.report.Unsure"}
+	shiftWithoutStamp   = change{"agent", "return l.confirmedSinceBoot(relay) && !relay.report.Unsure", "return !relay.report.Unsure"}
 	reportOfAnyTerm     = change{"agent/relays.go", " || report.Term != l.term", ""}
 	releaseAnyChoice    = change{"agent", " && relay.chosenBy <= givenAfter(m, ask) {", " {"}
 	releaseStands       = change{"agent", " || report.Local && report.Choices != release.Choices) {", ") {"}

@@ -25,6 +25,7 @@ type Agent struct {
 	greeted bool
 	// overheard has the status that each site last waited with, for this agent's first epoch.
 	overheard map[int]node.Change
+	askers    askers
 	beginning beginning
 	canvass   canvass
 	room      room
@@ -131,5 +132,6 @@ func (a *Agent) followRole(now node.Time) {
 		a.leader = newLeader(now, a)
 		a.timings = timings{changed: node.Never, moves: make([]timedMove, len(a.zone.Relays))}
 		a.cfg.Outside.Emit(node.Elected{Term: a.leader.term})
+		a.recallOrders(now)
 	}
 }
