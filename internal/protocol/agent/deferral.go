@@ -57,7 +57,7 @@ func (l *leader) watchDeferral(now node.Time) {
 		return
 	}
 	ladders := slices.ContainsFunc(l.zone.Relays, func(r plan.Relay) bool { return r.Leased() })
-	regrouped := !slices.Equal(l.certificate.Groups, l.deferral.groups) || l.flight != nil && !slices.Equal(l.flight.Groups, l.deferral.groups)
+	regrouped := !slices.Equal(l.certificate.Groups, l.deferral.groups) || l.regroups()
 	if regrouped || l.changesMode() || ladders && slices.ContainsFunc(l.sites, wantsPermit) {
 		l.deferral.spareOnly(sources)
 	}

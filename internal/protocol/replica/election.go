@@ -73,7 +73,7 @@ func (r *Replica) hearLeader(now node.Time, brisk bool) {
 	e.electing, e.lostVotes, e.greetAt = false, 0, now+greetingInterval
 	e.turn = float64((r.cfg.ID.Index() - agentIndex(r.lead) - 1 + r.agents) % r.agents)
 	if r.detector.expected, r.detector.probes = now+heartbeat, 0; brisk {
-		r.detector.expected = now + min(heartbeat, r.repair())
+		r.detector.expected = now + r.briskGap()
 	}
 }
 
