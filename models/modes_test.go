@@ -3,6 +3,7 @@ package models_test
 func modesChecks() []check {
 	var (
 		bridge           = configuration{"bridge", "modes", "BRIDGE=1 TERMS=2"}
+		resumed          = configuration{"resumed", "modes", "TERMS=2 EPOCHS=1"}
 		leases           = configuration{"leases", "modes", "LEASES=1"}
 		leaseSuccession  = configuration{"leases-succession", "modes", "LEASES=1 TERMS=2 RESTARTS=0"}
 		gear             = configuration{"switch", "modes", "SWITCH=1"}
@@ -20,7 +21,7 @@ func modesChecks() []check {
 		aheadSuccession  = configuration{"ahead-succession", "modes", "AHEAD=1 TERMS=2 RESTARTS=0"}
 	)
 	return []check{
-		{lostBypass, "", holds}, {lostPerson, "", holds}, {personSwitch, "", holds}, {lostBoth, "", holds},
+		{lostBypass, "", holds}, {lostPerson, "", holds}, {personSwitch, "", holds}, {lostBoth, "", holds}, {resumed, "", holds},
 		{bypass, "", holds}, {bypassSuccession, "", holds}, {bypassLostLog, "", holds}, {bypassSwitch, "", holds},
 		{bridge, "", holds}, {leases, "", holds}, {leaseSuccession, "", holds}, {gear, "", holds}, {switchSuccession, "", holds}, {lostLog, "", holds},
 
@@ -42,6 +43,7 @@ func modesChecks() []check {
 		{gear, "WITHOUT=CLOSE_WHEN_ARRIVED", uncovered},
 		{bridge, "WITHOUT=OPEN_CHANGE_UNKNOWN", unproven},
 		{bridge, "WITHOUT=MOVE_NEEDS_STAMP", unproven},
+		{resumed, "WITHOUT=EPOCH_SHOWS_A_STAMP", unproven},
 		{gear, "WITHOUT=LOCKED_FIRST", uncovered},
 		{gear, "WITHOUT=AWAY_WHEN_CLOSED", uncovered},
 		{switchSuccession, "WITHOUT=AWAY_IN_LOG", uncovered},
@@ -73,6 +75,7 @@ func modesChecks() []check {
 		{bypass, "REACH=ENTERED_WITHOUT", reached},
 		{bypassSuccession, "REACH=RETURNED_IN_MODE", reached},
 		{leases, "REACH=ENTERED_AFTER_LEASE", reached},
+		{resumed, "REACH=SHIFTS_WITHOUT_STAMP", reached},
 		{bridge, "REACH=SUCCESSOR_REVERSES", reached},
 		{bridge, "REACH=DEPOSED_LEADER_SHIFTS", reached},
 		{switchSuccession, "REACH=CLOSED_AWAY", reached},

@@ -15,7 +15,8 @@ var (
 	leaveUnderPermit    = change{"agent", "if !m.Away {", "if true {"}
 	revokeUnanswered    = change{"agent", "s.standing.Answered <= s.awayAt || ", ""}
 	emptyIsNormal       = change{"agent", "m.Unknown = m.Unknown && modal(l.zone)", "m.Unknown = false"}
-	shiftWithoutStamp   = change{"agent", "return l.confirmedSinceBoot(relay) && !relay.report.Unsure", "return !relay.report.Unsure"}
+	shiftAnyBoot        = change{"agent", "inService && relay.report.Epoch != 0", "inService"}
+	shiftWithoutStamp   = change{"agent", "return relay.bootedInTime() && !relay.report.Unsure", "return !relay.report.Unsure"}
 	reportOfAnyTerm     = change{"agent/relays.go", " || report.Term != l.term", ""}
 	releaseAnyChoice    = change{"agent", " && relay.chosenBy <= givenAfter(m, ask) {", " {"}
 	releaseStands       = change{"agent", " || report.Local && report.Choices != release.Choices) {", ") {"}
@@ -124,6 +125,10 @@ var agentRules = []rule{
 	without("OPEN_IN_LOG", "AChangeThatIsOpenOutlivesItsLeader", forgetOpenChange),
 	without("CLOSE_WHEN_ARRIVED", "agent/AChangeClosesOnceEveryRelayHasArrived", closeEarly),
 	without("OPEN_CHANGE_UNKNOWN", "agent/ANewLeaderTakesARelayOfAnOpenChangeToBeAnywhere", resumeAsClosed),
+	without("DEFERRAL_FITS_LEASE", "agent/ALeaseThatNeedsItsSpareTimeAllowsNoDeferral", change{"agent", "planned.Leased() && l.change == nil && !relay.slow {", "false {"}),
+	without("DEFERRAL_FROM_LAST_WORD", "ANewLeaderAsksIdleRelaysLaterButTheyLearnItsEpochInTime", change{"agent", "l.deferral.from+l.deferralLength()", "l.elected+l.deferralLength()"}),
+	without("DEFERRAL_AFTER_SETTLED", "ALeaderThatFollowsAShortTermDefersNothing", change{"replica", "p.last-p.first < settledAfter", "false"}),
+	without("EPOCH_SHOWS_A_STAMP", "agent/AMoveBetweenDefaultsNeedsAStamp", shiftAnyBoot),
 	without("MOVE_NEEDS_STAMP", "agent/AMoveBetweenDefaultsNeedsAStamp", shiftWithoutStamp),
 	without("LOCKED_FIRST", "agent/NoRelayMovesUntilTheSwitchIsLockedOut", moveUnlocked),
 	without("AWAY_WHEN_CLOSED", "agent/AChangeClosesOnceEveryRelayHasArrived", permitWhileOpen),

@@ -1,4 +1,4 @@
-/* protocol/agent/deferral.go. Leaders die one after another, and no deferral costs the tightest lease.
+/* protocol/agent/deferral.go. No deferral costs the tightest lease, and none follows another with no renewal between.
  * A tick is 50 ms. The switching model shows that any delay is safe: this one shows that it loses no lease. */
 
 #include "../common.pml"
@@ -13,28 +13,29 @@
 
 /* LEASE is what is left after the write bound. A new leader takes CATCH_UP from its first question to its first renewal. */
 #define LEASE 18
+#define PERIOD 4
 #define HEARTBEAT 3
 #define LONGEST 5
 #define SETTLED 20
 #define SPARE (LEASE - 2 * PERIOD - CATCH_UP)
 #define LENGTH (RULE(DEFERRAL_FITS_LEASE) -> MIN(LONGEST, SPARE / 2) : LONGEST)
 
-byte Lapsed;
+byte Early, Stuck;
 
 /* Zone 0 defers, and zone 1 never does. Both have the same deaths. */
 byte lease[2] = LEASE, renewIn[2] = PERIOD, z;
 /* All count ticks: since the last word of a leader, since its election, and of its term that its successor saw. */
 byte silence, led = SETTLED, seen;
-bool alive = true;
+bool alive = true, owed; /* a deferral has not been followed by a renewal */
 byte deaths, deferrals;
 
 inline tick() {
 	for (z : 0 .. 1) {
 		DOWN(lease[z]);
 		when(alive, DOWN(renewIn[z]));
-		when(alive && renewIn[z] == 0, lease[z] = LEASE - PERIOD; renewIn[z] = PERIOD)
+		when(alive && renewIn[z] == 0, lease[z] = LEASE - PERIOD; renewIn[z] = PERIOD; owed = owed && z)
 	}
-	require(lease[0] > 0 || lease[1] == 0, Lapsed);
+	require(lease[0] > 0 || lease[1] == 0, Early);
 	silence++;
 	when(alive && led < SETTLED, led++)
 }
@@ -44,7 +45,7 @@ inline elect() {
 	if
 	:: seen == SETTLED || !RULE(DEFERRAL_AFTER_SETTLED) ->
 		renewIn[0] = CATCH_UP + LENGTH - RULE(DEFERRAL_FROM_LAST_WORD) * MIN(LENGTH, silence);
-		deferrals = deferrals + (renewIn[0] > CATCH_UP);
+		when(renewIn[0] > CATCH_UP, require(!owed, Stuck); owed = true; deferrals++);
 		reach(DEFERS_TWICE, deferrals == 2)
 	:: else
 	fi;

@@ -97,13 +97,14 @@ inline steer() {
 
 /* A released relay whose turn has come goes on with the change. Only a closed switch makes that matter. */
 #define ITS_TURN (SWITCH && OURS.log.phase == ENTERING && MADE(0, 1))
-#define MAY_SHIFT (SURE(n) && (OUT || !OURS.manned) && (KNOWN(n).usable || !RULE(MOVE_NEEDS_STAMP)))
+#define MAY_SHIFT (SURE(n) && (OUT || !OURS.manned) && (KNOWN(n).usable || KNOWN(n).hasEpoch || !RULE(MOVE_NEEDS_STAMP)))
 
 inline turnToRelay() {
 	if
 	:: send(ASK)
-	:: KNOWN(n).going && KNOWN(n).usable && !OURS.flying -> send(KNOWN(n).going)
+	:: KNOWN(n).going && (KNOWN(n).usable || KNOWN(n).hasEpoch) && !OURS.flying -> send(KNOWN(n).going)
 	:: OURS.log.phase == ENTERING && MAY_SHIFT && KNOWN(n).most < LAST(n) && (MAY_GO || !RULE(MOVES_IN_ORDER)) ->
+		reach(SHIFTS_WITHOUT_STAMP, !KNOWN(n).usable);
 		sendStep(KNOWN(n).most + 1);
 		when(RULE(COUNT_MOVE), KNOWN(n).most++)
 	:: OURS.log.phase == LEAVING && MAY_SHIFT && KNOWN(n).least > 0 && (MAY_RETURN || !RULE(UNDO_IN_ORDER)) ->
@@ -146,6 +147,7 @@ inline forgetReport() { node[n].told = 0; node[n].toldLease = 0; node[n].toldNew
 inline hear() {
 	l = node[n].follows - 1; what = node[n].told - 1;
 	when(!DEPOSED, KNOWN(n).usable = 1);
+	KNOWN(n).hasEpoch = node[n].hasEpoch && !KNOWN(n).usable;
 	when(node[n].toldOut && OURS.log.phase == UNKNOWN, OURS.doubts = 1);
 	when(LOCAL && n == 1, OURS.manned = node[n].toldLocal; OURS.leftMade = OURS.manned && node[n].toldNewest && what == 1);
 	if

@@ -39,8 +39,9 @@ inline nodeActs() {
 	:: node[n].told != 0 -> hear()
 	:: RESTARTS ->
 		printf("node %d restarts\n", n);
-		node[n].follows = 0; forgetReport(); when(n == GEAR, permits = 0);
-		for (l : 0 .. TERMS - 1) { KNOWN(n).grant = 0; KNOWN(n).ahead = 0; KNOWN(n).dealt = 0; KNOWN(n).dealtGoing = 0; KNOWN(n).usable = 0 }
+		node[n].follows = 0; node[n].hasEpoch = 0; forgetReport(); when(n == GEAR, permits = 0);
+		for (l : 0 .. TERMS - 1) { KNOWN(n).grant = 0; KNOWN(n).ahead = 0; KNOWN(n).dealt = 0; KNOWN(n).dealtGoing = 0; KNOWN(n).usable = 0; KNOWN(n).hasEpoch = 0 }
+	:: EPOCHS && node[n].follows != 0 -> l = node[n].follows - 1; when(KNOWN(n).usable || !RULE(EPOCH_SHOWS_A_STAMP), node[n].hasEpoch = 1)
 	:: n == GEAR && closing == 0 -> node[n].place = OPEN
 	:: n == GEAR && closing == 0 && node[n].place == OPEN && permits != 0 -> closing = 1 + (permits == AWAY_PERMIT) * AWAY
 	:: n == GEAR && closing != 0 -> node[n].place = closing - 1; closing = 0; printf("the switch closes to %d\n", node[n].place)

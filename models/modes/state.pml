@@ -37,6 +37,9 @@
 #ifndef AHEAD
 #define AHEAD 0 /* 1: steps are granted while the entry that opens or reverses their change is in flight */
 #endif
+#ifndef EPOCHS
+#define EPOCHS 0 /* 1: a relay that reports an epoch is moved without a stamp */
+#endif
 
 /* Rules. */
 #define MOVES_IN_ORDER 1
@@ -78,6 +81,7 @@
 #define STEP_AWAITS_MAJORITY 37
 #define AHEAD_NEEDS_THREE 38
 #define REPEAT_NEEDS_STEP 39
+#define EPOCH_SHOWS_A_STAMP 40
 
 /* Situations. */
 #define ENTERED_AFTER_LEASE 1
@@ -91,6 +95,7 @@
 #define PUT_BACK_BY_NEW_LOG 9
 #define REVERSES_AHEAD 10
 #define STEPS_UNDER_A_REPEAT 11
+#define SHIFTS_WITHOUT_STAMP 12
 
 /* Verdicts: the relays are in a state that the plan has not proven; a switch is closed that they do not cover. */
 byte Unproven, Uncovered;
@@ -125,6 +130,7 @@ typedef Log { byte phase; bit away, locked, out }
 
 typedef Node {
 	byte place; /* a relay's step, or the switch's position */
+	bit hasEpoch;
 	byte follows; /* a leader plus 1, or 0 */
 	/* A report on its way to that leader: a place plus 1, whether it has a lease, and whether it answers the newest grant. */
 	byte told; bit toldLease, toldNewest;
@@ -140,6 +146,7 @@ typedef Known {
 	byte going; bit dealtGoing; /* a step that it repeats until it is sure, and whether the node has dealt with any grant of it */
 	bit dealt; /* the node has dealt with the newest */
 	bit usable; /* there is a usable stamp from the present boot */
+	bit hasEpoch; /* that boot has reported one */
 }
 
 typedef Leader {

@@ -21,7 +21,7 @@ func (l *leader) grantAhead(now node.Time) {
 		}
 		if onLadders {
 			l.sendAhead(now, r, l.move(now, r, c.Groups[r]), c)
-		} else if l.mayShift(now, r) && !relay.proving && relay.release == nil {
+		} else if relay.usable.set && l.mayShift(now, r) && !relay.proving && relay.release == nil {
 			l.sendAhead(now, r, l.stepUnder(r, c, l.flight.Modes.Phase), c)
 		}
 	}

@@ -96,6 +96,8 @@ func TestAMoveBetweenDefaultsNeedsAStamp(t *testing.T) {
 	require.EqualValues(t, 3, l.shift(long, 0).group)
 	l.relays[0].usable.set = false
 	require.Zero(t, l.shift(long, 0))
+	l.relays[0].report.Epoch = 1
+	require.EqualValues(t, 3, l.shift(long, 0).group, "an epoch shows that some leader has had a stamp")
 }
 
 func TestNoRelayMovesUntilTheSwitchIsLockedOut(t *testing.T) {

@@ -57,10 +57,10 @@ func (l *leader) takeEarlyOrders() {
 	l.early = nil
 }
 
-// confirmedSinceBoot reports whether a majority has followed this leader since a relay's node started. A deposed leader
-// could otherwise move a node that has restarted and forgotten its successor. A usable stamp shows that. A move between
-// defaults has no lease to date, so it need not wait for one if the agent had met that boot before.
-func (l *leader) confirmedSinceBoot(relay *relayState) bool {
-	inService := relay.report.Epoch != 0 && !relay.local && relay.release == nil
-	return relay.usable.set || inService && l.link.Met(relay.id) <= l.replica.Confirmed()
+// bootedInTime reports whether a relay's node started before any later leader was elected. A deposed leader could
+// otherwise move one that has restarted and forgotten its successor. A usable stamp shows that. So does an epoch that
+// it reports in this term, since its first needed the usable stamp of this leader or an earlier one.
+func (relay *relayState) bootedInTime() bool {
+	inService := !relay.local && relay.release == nil
+	return relay.usable.set || inService && relay.report.Epoch != 0
 }

@@ -1,0 +1,22 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+func TestALeaseThatNeedsItsSpareTimeAllowsNoDeferral(t *testing.T) {
+	length := func(trip time.Duration) time.Duration {
+		l := electedOn(node.Modes{}, wire.SwitchReport{})
+		l.relays[0].period = longestPeriod
+		l.relays[0].fitLease(&l.zone.Relays[0], trip)
+		return l.deferralLength()
+	}
+	require.Equal(t, longestDeferral, length(5*time.Millisecond))
+	require.LessOrEqual(t, length(140*time.Millisecond), time.Duration(0))
+}
