@@ -23,5 +23,38 @@ func TestAQueueThatWasSeenOutlastsItsWarning(t *testing.T) {
 	var d detector
 	d.allowForQueue(time.Hour, &link.Message{Newest: true, Queued: queued}, true)
 	d.allowForQueue(time.Hour, &link.Message{Newest: true}, false)
-	require.Equal(t, 2*queued, d.patience(time.Hour))
+	require.Equal(t, queued, d.patience(time.Hour))
+}
+
+func TestOneSpellOfLatenessIsAllowedForOnlyWhileItLasts(t *testing.T) {
+	const late = 80 * time.Millisecond
+	var l lateness
+	now := time.Hour
+	for ; now < time.Hour+5*time.Second; now += calmAfter / 2 {
+		l.note(now, late)
+	}
+	require.Equal(t, late, l.allowed(now))
+	require.Zero(t, l.allowed(now+calmAfter))
+}
+
+func TestLatenessThatComesBackIsAllowedForBetweenSpellsAndThenFades(t *testing.T) {
+	const worse, less = 80 * time.Millisecond, 40 * time.Millisecond
+	for _, spells := range [][2]time.Duration{{worse, less}, {less, worse}} {
+		var l lateness
+		l.note(time.Hour, spells[0])
+		l.note(time.Hour+2*time.Second, spells[1])
+		require.Equal(t, less, l.allowed(time.Hour+20*time.Second))
+		require.Less(t, l.allowed(time.Hour+3*time.Minute), leastProbeGap)
+	}
+}
+
+func TestSlightLatenessDoesNotKeepABadSpellGoing(t *testing.T) {
+	const slight = 10 * time.Millisecond
+	var l lateness
+	now := time.Hour
+	l.note(now, longestLag)
+	for ; now < time.Hour+2*calmAfter; now += calmAfter / 5 {
+		l.note(now, slight)
+	}
+	require.Equal(t, slight, l.allowed(now))
 }

@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 const (
@@ -43,6 +46,14 @@ type election struct {
 	favourUntil node.Time
 	// backed has the last term in which it backed each candidate.
 	backed map[uint64]uint64
+	// challenge has come since the leader's last word, before this agent had given that up.
+	challenge *challenge
+}
+
+// challenge is a request for a pre-vote. Keeping one makes it only a late message, and saves its sender a second campaign.
+type challenge struct {
+	from link.Message
+	body *wire.Raft
 }
 
 // RoundTrip is the round trip to the nearest majority. It leaves out an agent that has stopped
@@ -70,9 +81,10 @@ func (r *Replica) RoundTrip() time.Duration {
 func (r *Replica) hearLeader(now node.Time, brisk bool) {
 	e := &r.election
 	r.predecessor.hear(now, r.log.term, brisk)
-	e.electing, e.lostVotes, e.greetAt = false, 0, now+greetingInterval
+	e.electing, e.lostVotes, e.greetAt, e.challenge = false, 0, now+greetingInterval, nil
 	e.turn = float64((r.cfg.ID.Index() - agentIndex(r.lead) - 1 + r.agents) % r.agents)
-	if r.detector.expected, r.detector.probes = now+heartbeat, 0; brisk {
+	r.detector.expected, r.detector.probes = now+heartbeat+idleSlack, 0
+	if brisk {
 		r.detector.expected = now + r.briskGap()
 	}
 }
@@ -81,6 +93,16 @@ func (r *Replica) hearLeader(now node.Time, brisk bool) {
 func (r *Replica) standBy(now node.Time) {
 	e := &r.election
 	e.electing, e.waiting, e.turn = true, now, float64(e.jitter.IntN(r.agents))+e.jitter.Float64()/3
+}
+
+// answerChallenge follows this agent's answer to a request for a pre-vote. It takes the turn of a candidate whose log is behind.
+func (r *Replica) answerChallenge(now node.Time, answer *pb.Message) {
+	switch {
+	case !answer.GetReject():
+		r.back(now, answer.GetTo(), answer.GetTerm())
+	case !r.election.electing:
+		r.election.turn = max(0, r.election.turn-1)
+	}
 }
 
 // back notes a pre-vote given, and keeps out of that candidate's way. Of two that back each
@@ -120,7 +142,7 @@ func (r *Replica) campaignAt(now node.Time) node.Time {
 		turn += shyWait + 6*r.RoundTrip()
 	}
 	if !e.electing {
-		return max(e.standsFrom(r.cfg.ID), r.probeAt(now)) + turn
+		return max(e.standsFrom(r.cfg.ID), r.detector.probed) + turn
 	}
 	// Each vote takes a write, on a disk that may be slower than this one. A long one puts off only the
 	// campaign that follows a vote, since the disks may be sound again.
@@ -139,7 +161,12 @@ func (r *Replica) follow(now node.Time) node.Time {
 	if now >= e.greetAt {
 		r.greet(now)
 	}
-	if !e.electing && r.probe(now) {
+	probing := !e.electing && r.probe(now)
+	if c := e.challenge; c != nil && !r.hasLeader() {
+		e.challenge = nil
+		r.takeRaft(now, &c.from, c.body)
+	}
+	if probing && !e.electing {
 		return min(r.probeAt(now), e.greetAt)
 	}
 	if now >= r.campaignAt(now) {

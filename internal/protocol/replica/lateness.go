@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Once is an accident, and twice is a habit. A spell of lateness, as when a machine starts, is allowed for only
+// while it lasts. Lateness that comes back, as on a thin link or a crowded core, is allowed for between spells too.
+
+const (
+	// A spell is over once nothing has been a spellShare of its worst for calmAfter.
+	calmAfter, spellShare = 500 * time.Millisecond, 4
+	habitHalfLife         = 30 * time.Second
+	longestLag            = 160 * time.Millisecond
+)
+
+// lateness is how late a leader can be, and yet alive.
+type lateness struct {
+	// spell is the worst of the newest spell, which was last felt at felt.
+	spell time.Duration
+	felt  node.Time
+	// once is the worst of the earlier spells, and twice the worst that two spells have had.
+	once, twice fading
+}
+
+// note takes in how late something has been.
+func (l *lateness) note(now node.Time, late time.Duration) {
+	if now > l.felt+calmAfter {
+		l.once.raise(l.felt, l.spell)
+		l.spell = 0
+	}
+	if late*spellShare >= l.spell {
+		l.spell, l.felt = max(l.spell, min(late, longestLag)), now
+		l.twice.raise(now, min(l.spell, l.once.at(now)))
+	}
+}
+
+// allowed is how late the leader may be now.
+func (l *lateness) allowed(now node.Time) time.Duration {
+	if now > l.felt+calmAfter {
+		return l.twice.at(now)
+	}
+	return max(l.spell, l.twice.at(now))
+}
+
+// fading is a peak that halves in each habitHalfLife.
+type fading struct {
+	peak  time.Duration
+	since node.Time
+}
+
+func (f *fading) at(now node.Time) time.Duration { return f.peak >> ((now - f.since) / habitHalfLife) }
+
+func (f *fading) raise(now node.Time, to time.Duration) {
+	if to >= f.at(now) {
+		f.peak, f.since = to, now
+	}
+}
