@@ -18,5 +18,5 @@ func TestALeaseThatNeedsItsSpareTimeAllowsNoDeferral(t *testing.T) {
 		return l.deferralLength()
 	}
 	require.Equal(t, longestDeferral, length(5*time.Millisecond))
-	require.LessOrEqual(t, length(140*time.Millisecond), time.Duration(0))
+	require.LessOrEqual(t, length(120*time.Millisecond), time.Duration(0))
 }
