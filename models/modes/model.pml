@@ -97,6 +97,7 @@ inline check() {
 active proctype world() {
 	atomic {
 		when(ONE_WAY, node[0].place = 1; node[NODES - 1].place = OPEN; stored.phase = ENTERING; stored.locked = 1);
+		node[0].hasEpoch = EPOCHS; node[RELAYS - 1].hasEpoch = EPOCHS; /* from an earlier leader */
 		elect(); i = 0
 	}
 	do

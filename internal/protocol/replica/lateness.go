@@ -13,7 +13,7 @@ const (
 	// A spell is over once nothing has been a spellShare of its worst for calmAfter.
 	calmAfter, spellShare = 500 * time.Millisecond, 4
 	habitHalfLife         = 30 * time.Second
-	longestLag            = 160 * time.Millisecond
+	longestLag            = 125 * time.Millisecond
 )
 
 // lateness is how late a leader can be, and yet alive.
@@ -51,7 +51,11 @@ type fading struct {
 	since node.Time
 }
 
-func (f *fading) at(now node.Time) time.Duration { return f.peak >> ((now - f.since) / habitHalfLife) }
+func (f *fading) at(now node.Time) time.Duration {
+	age := now - f.since
+	halved := f.peak >> (age / habitHalfLife)
+	return halved - halved/2*(age%habitHalfLife)/habitHalfLife
+}
 
 func (f *fading) raise(now node.Time, to time.Duration) {
 	if to >= f.at(now) {
