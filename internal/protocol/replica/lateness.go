@@ -37,6 +37,11 @@ func (l *lateness) note(now node.Time, late time.Duration) {
 	}
 }
 
+// regret takes in lateness that has cost an election. What was not allowed for counts as a habit at once.
+func (l *lateness) regret(now node.Time, late time.Duration) {
+	l.twice.raise(now, l.twice.at(now)+min(late, longestLag)-l.allowed(now))
+}
+
 // allowed is how late the leader may be now.
 func (l *lateness) allowed(now node.Time) time.Duration {
 	if now > l.felt+calmAfter {
