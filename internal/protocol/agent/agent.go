@@ -24,7 +24,7 @@ type Agent struct {
 	leader  *leader
 	greeted bool
 	// overheard has the status that each site last waited with, for this agent's first epoch.
-	overheard map[int]node.Change
+	overheard map[int]alert
 	askers    askers
 	beginning beginning
 	canvass   canvass
@@ -44,7 +44,7 @@ func Open(now node.Time, cfg node.Config, zone *plan.Zone, disk Disk, stored []b
 		return nil, err
 	}
 	r.AddWitnesses(fieldNodes(zone)...)
-	return &Agent{cfg: cfg, zone: zone, ordered: zone, link: l, replica: r, overheard: map[int]node.Change{}}, nil
+	return &Agent{cfg: cfg, zone: zone, ordered: zone, link: l, replica: r, overheard: map[int]alert{}}, nil
 }
 
 // OrderBy has the agent take the order of moves from another version of its zone. Call it first.
@@ -78,7 +78,7 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 	case a.leader == nil:
 		a.beginning.hear(&m, body)
 		if w, ok := body.(*wire.Waiting); ok && role == node.RoleSite {
-			a.overheard[m.From.Index()] = node.Change{Boot: m.Boot, Seq: w.Seq, Status: w.Status, Wish: w.Wish}
+			a.overheard[m.From.Index()] = alert{node.Change{Boot: m.Boot, Seq: w.Seq, Status: w.Status, Wish: w.Wish}, now}
 			a.replica.ExpectLeader(now)
 		}
 	case role == node.RoleRelay:

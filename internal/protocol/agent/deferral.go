@@ -15,6 +15,12 @@ import (
 // longestDeferral counts from the last leader's last word. Zones' heartbeats are not in step, so neither are the ends of their deferrals.
 const longestDeferral = 250 * time.Millisecond
 
+// alert is the status that a site last told a follower that it waits with.
+type alert struct {
+	node.Change
+	at node.Time
+}
+
 // spared says which nodes a leader has yet to ask. It only ever falls.
 type spared uint8
 
@@ -58,7 +64,7 @@ func (l *leader) watchDeferral(now node.Time) {
 	}
 	ladders := slices.ContainsFunc(l.zone.Relays, func(r plan.Relay) bool { return r.Leased() })
 	regrouped := !slices.Equal(l.certificate.Groups, l.deferral.groups) || l.regroups()
-	if regrouped || l.changesMode() || ladders && slices.ContainsFunc(l.sites, wantsPermit) {
+	if regrouped || l.changesMode() || l.siteNeedsRelays(ladders) {
 		l.deferral.spareOnly(sources)
 	}
 	// Only a lease rests on the sources' promises.
@@ -68,13 +74,22 @@ func (l *leader) watchDeferral(now node.Time) {
 	}
 }
 
-func wantsPermit(s siteState) bool { return s.rose || s.report.Wish > s.report.Cap }
+// siteNeedsRelays reports whether a switch has spoken, or a source wants a permit that a lease could stand in the way of.
+func (l *leader) siteNeedsRelays(ladders bool) bool {
+	for i := range l.sites {
+		s := &l.sites[i]
+		spoke, wants := s.alerted || s.boot != 0, s.rose || s.report.Wish > s.report.Cap
+		if s.plan.Transfer && spoke || ladders && wants {
+			return true
+		}
+	}
+	return false
+}
 
 // ordinary reports whether no person, bypass, switch or lost log needs the zone's attention.
 func (l *leader) ordinary() bool {
-	switchSpoke := slices.ContainsFunc(l.sites, func(s siteState) bool { return s.plan.Transfer && s.boot != 0 })
 	onlyOrdered := l.modes == node.Modes{Ordered: l.modes.Ordered, In: l.modes.In, Phase: l.modes.Phase, Locked: l.modes.Locked}
-	return onlyOrdered && !switchSpoke && !l.anyLocal()
+	return onlyOrdered && !l.anyLocal()
 }
 
 // deferralLength takes at most half of what the tightest lease can spare. Its last renewal may be a period old, and that one's stamp another.

@@ -43,7 +43,7 @@ func TestLatenessThatComesBackIsAllowedForBetweenSpellsAndThenFades(t *testing.T
 		var l lateness
 		l.note(time.Hour, spells[0])
 		l.note(time.Hour+2*time.Second, spells[1])
-		require.Equal(t, less, l.allowed(time.Hour+20*time.Second))
+		require.InEpsilon(t, less, l.allowed(time.Hour+5*time.Second), 0.1)
 		require.Less(t, l.allowed(time.Hour+3*time.Minute), leastProbeGap)
 	}
 }

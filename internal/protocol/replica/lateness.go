@@ -13,7 +13,7 @@ const (
 	// A spell is over once nothing has been a spellShare of its worst for calmAfter.
 	calmAfter, spellShare = 500 * time.Millisecond, 4
 	habitHalfLife         = 30 * time.Second
-	longestLag            = 125 * time.Millisecond
+	longestLag            = 150 * time.Millisecond
 )
 
 // lateness is how late a leader can be, and yet alive.
