@@ -128,3 +128,15 @@ func TestLeadershipRestsThoughEveryDiskIsSlow(t *testing.T) {
 	require.Equal(t, before.Term, after.Term)
 	require.Greater(t, after.Epoch, before.Epoch)
 }
+
+func TestALeaderStaysIfTheFieldComesBackWhileTheAgentsCount(t *testing.T) {
+	for down := 2 * time.Second; down <= 5*time.Second; down += 200 * tick {
+		w := newWorld(3)
+		term, late := w.latest.Term, w.members[w.aliases["follower1"]]
+		late.machine = nil
+		w.runWithout(down, func(d datagram) bool { return d.to.Role() != node.RoleAgent })
+		late.start() // its count begins after the leader's, when there is a field to answer
+		w.run(5 * time.Second)
+		require.Equal(t, term, w.latest.Term, down)
+	}
+}

@@ -49,6 +49,8 @@ type canvass struct {
 	lookAt, ailingUntil, operatedUntil, quietUntil node.Time
 	ailed                                          int
 	results                                        map[node.ID]wire.Canvass
+	// recounted is set if this count is to confirm the last.
+	recounted bool
 	// told are the followers that know the Heir.
 	told map[node.ID]bool
 	// tried are the heirs that it has named. One may be unable to win, for want of links to the others.
@@ -118,9 +120,8 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 		}
 		if c.lookAt = now + ailingLook; ailing > 0 {
 			if now < c.ailingUntil && (ailing > c.ailed || c.Term != l.term || now >= c.started+canvassRest) {
-				c.ailed = ailing
-				c.start(now, a.cfg.ID, l.term, c.Number+1)
-				c.quietUntil = now + canvassLength + canvassWait + canvassPause
+				c.ailed, c.recounted = ailing, false
+				a.callCanvass(now)
 			}
 			c.ailingUntil = now + ailingWithin
 		}
@@ -133,6 +134,9 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 		if c.askAt = now + canvassGap; own && c.Done && c.Heir == 0 {
 			if c.Heir = a.heir(now); c.Heir == 0 {
 				c.tried = nil
+			} else if a.doubtsCount(now) {
+				c.recounted = true
+				a.callCanvass(now)
 			}
 		}
 		a.askAround(now, own)
@@ -147,6 +151,18 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 		a.followRole(now)
 	}
 	return c.askAt
+}
+
+func (a *Agent) callCanvass(now node.Time) {
+	c := &a.canvass
+	c.start(now, a.cfg.ID, a.leader.term, c.Number+1)
+	c.quietUntil = now + canvassLength + canvassWait + canvassPause
+}
+
+// doubtsCount reports whether the trouble seems to have passed. A follower that did better may then only have begun its
+// count later, after the field had come back.
+func (a *Agent) doubtsCount(now node.Time) bool {
+	return !a.canvass.recounted && a.leader.ailing() == 0 && !a.unoperated(now)
 }
 
 func (a *Agent) askAround(now node.Time, own bool) {
