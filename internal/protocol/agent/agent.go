@@ -6,6 +6,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/pace"
 	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -28,7 +29,7 @@ type Agent struct {
 	askers    askers
 	beginning beginning
 	canvass   canvass
-	room      room
+	room      pace.Pages
 	timings   timings
 	troubles  wire.Troubles
 	// ordered is the zone whose pairs and moves say what waits for what.

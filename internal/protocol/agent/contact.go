@@ -12,10 +12,6 @@ const (
 	leastSilence = 300 * time.Millisecond
 	// longestRetry bounds the time to find a node that has come back.
 	longestRetry = 500 * time.Millisecond
-	// queuesToWait is how much longer than the mean an answer may queue.
-	queuesToWait = 4
-	// perAnswer is allowed for each relay that owes one, since so many are seldom all lost.
-	perAnswer = 3 * time.Millisecond
 	// maxUnconfirmed is more than the renewals in one round trip of the slowest link.
 	maxUnconfirmed = 12
 	// A node that has not followed the leader after strandedAfter is asked what it knows, since it follows no lower term.
@@ -96,7 +92,7 @@ func (l *leader) asked(now node.Time, c *contact) {
 // overdue reports whether it is time to ask, or to ask again. An answer that is only in a queue is waited
 // for: asking again would add to that queue, and end in a collapse.
 func (l *leader) overdue(now node.Time, c *contact) bool {
-	queued := min(queuesToWait*l.pace.Queue(), leastSilence) + time.Duration(l.owing)*perAnswer
+	queued := l.pace.Patience(l.owing)
 	return (c.awaited || !c.answered) && l.reached(now, c.retryAt) && (c.retries == 0 || l.reached(now, c.lastAsked+queued))
 }
 

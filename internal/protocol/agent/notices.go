@@ -17,11 +17,11 @@ type notices struct {
 func (l *leader) notify(now node.Time) {
 	n := &l.notices
 	if n.epoch < l.certificate.Epoch {
-		if !l.reached(now, l.pace.NoticesAt(now, l.relayTrip)) {
+		if !l.reached(now, l.pace.NoticesAt()) {
 			return
 		}
 		n.epoch = l.certificate.Epoch
-		l.pace.Noticed(now, l.relayTrip)
+		l.pace.Noticed(now)
 	}
 	for r := range l.relays {
 		if relay := &l.relays[r]; relay.answered && !relay.lost && relay.told < l.certificate.Epoch &&
@@ -31,4 +31,14 @@ func (l *leader) notify(now node.Time) {
 			l.link.SendBrief(now, relay.id, l.term, &n.message)
 		}
 	}
+}
+
+// unmoved counts the relays that have yet to reach the groups of the last epoch.
+func (l *leader) unmoved() (relays int) {
+	for r := range l.relays {
+		if relay := &l.relays[r]; relay.answered && !relay.lost && relay.report.Group != l.certificate.Groups[r] {
+			relays++
+		}
+	}
+	return relays
 }

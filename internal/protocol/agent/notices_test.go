@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/pace"
 )
@@ -16,7 +17,7 @@ func TestAnAnswerThatMayOnlyBeQueueingIsWaitedFor(t *testing.T) {
 	require.True(t, (&leader{pace: pace.New(0)}).overdue(owed.retryAt, owed))
 	queued := pace.New(0)
 	for range 100 {
-		queued.Answered(0, time.Second)
+		queued.Answered(&link.Message{Trip: time.Second, Queued: time.Second})
 	}
 	for _, l := range []*leader{{pace: queued}, {pace: pace.New(0), owing: 40}} {
 		require.False(t, l.overdue(asked+100*time.Millisecond, owed))

@@ -24,6 +24,11 @@ func (p *Pace) Ready(interval time.Duration) Time {
 	return p.spent + time.Duration(max(0, p.owed-(Burst-1))*float64(interval))
 }
 
+// Low reports whether there is no token to spare after the next.
+func (p *Pace) Low(now Time, interval time.Duration) bool {
+	return p.owed-float64(now-p.spent)/float64(interval) > Burst-2
+}
+
 // RetryAfter is how long to leave a write that has been failing for so long. Its recovery is then found at most an
 // eighth late, and always within the 5 s after which a device counts as healthy.
 func RetryAfter(failing time.Duration) time.Duration { return min(failing/8, 4*time.Second) }

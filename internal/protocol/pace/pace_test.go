@@ -1,54 +1,141 @@
 package pace
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-func TestAZoneGivesWayOnlyToAQueueThatLasts(t *testing.T) {
-	l, now := New(0), time.Hour
-	trips := func(count int, apart, queued time.Duration) {
-		for range count {
-			now += apart
-			l.Answered(now, queued)
-		}
-	}
-	trips(40, 0, 0)
-	trips(40, 0, time.Second)
-	require.Zero(t, l.giveWay, "all were held by one stall")
+const (
+	ms       = time.Millisecond
+	saveTime = 5 * ms
+)
 
-	trips(30, 10*time.Millisecond, 20*time.Millisecond)
-	l.noticed = now
-	at, _ := l.noticesAt(0)
-	require.Equal(t, now+longestGiveWay, at)
-	require.True(t, now < l.IdleEpochAt(0))
-
-	trips(30, 10*time.Millisecond, 0)
-	require.Greater(t, l.giveWay, longestGiveWay/2, "giving way is what emptied the queue")
-	trips(150, 10*time.Millisecond, 0)
-	require.Zero(t, l.giveWay)
-	require.False(t, now < l.IdleEpochAt(0))
+// leader drives a Zone in steps of a millisecond, with changes that move no relay.
+type leader struct {
+	*Zone
+	now, savedAt node.Time
+	// These are when the changes came that are at each stage.
+	heard, saving, saved []node.Time
 }
 
-func TestAZoneThatHadToGiveWayRationsItsNoticesForAWhile(t *testing.T) {
-	l, now := New(0), time.Hour
-	interval := func(lasting, queued time.Duration) time.Duration {
-		for end := now + lasting; now < end; now += 10 * time.Millisecond {
-			l.Answered(now, queued)
-		}
-		_, interval := l.noticesAt(0)
-		return interval
-	}
-	require.Equal(t, noticeInterval, interval(time.Second, 0))
-	interval(20*time.Millisecond, 50*time.Millisecond)
-	require.Equal(t, noticeInterval, interval(time.Second, 0), "a brief queue is soon forgotten")
+func newLeader() *leader { return &leader{Zone: New(1), now: time.Hour} }
 
-	interval(time.Second, 20*time.Millisecond)
-	require.Equal(t, longestRation, interval(3*time.Second, 0))
-	require.Zero(t, l.giveWay)
-	l.noticed = now
-	require.False(t, now < l.IdleEpochAt(0), "a burst still passes")
-	require.Equal(t, noticeInterval, interval(20*time.Second, 0))
+// play has a round trip end every 5 ms, and a change come at an interval. It returns the rounds of notices, and the longest
+// that a change waited for one.
+func (l *leader) play(length, interval, shortest time.Duration, queued func() time.Duration) (rounds int, longest time.Duration) {
+	for end := l.now + length; l.now < end; l.now += ms {
+		if l.now%(5*ms) == 0 {
+			q := queued()
+			l.Answered(&link.Message{Arrived: l.now, Trip: shortest + q, Queued: q})
+		}
+		if l.now%interval == 0 {
+			l.Changed(l.now)
+			l.heard = append(l.heard, l.now)
+		}
+		if l.saving != nil && l.now >= l.savedAt {
+			l.Certified()
+			l.saved, l.saving = append(l.saved, l.saving...), nil
+		}
+		if l.heard != nil && l.saving == nil && l.now >= l.IdleEpochAt(l.now) {
+			l.Proposed(l.now, nil)
+			l.saving, l.heard, l.savedAt = l.heard, nil, l.now+saveTime
+		}
+		if l.saved != nil && l.now >= l.NoticesAt() {
+			l.Noticed(l.now)
+			rounds, longest, l.saved = rounds+1, max(longest, l.now-l.saved[0]), nil
+		}
+	}
+	return rounds, longest
+}
+
+func always(queued time.Duration) func() time.Duration { return func() time.Duration { return queued } }
+
+func TestJitterIsNoQueue(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for shortest, eachWay := range map[time.Duration]time.Duration{0: 2 * ms, 4 * ms: ms, 50 * ms: 35 * ms, 400 * ms: 200 * ms} {
+		draw := func() time.Duration {
+			return time.Duration(random.Int64N(int64(eachWay)) + random.Int64N(int64(eachWay)))
+		}
+		_, longest := newLeader().play(time.Minute, 25*ms, shortest, draw)
+		require.Equal(t, saveTime, longest, shortest)
+	}
+}
+
+func TestAZoneHoldsBackInProportionToItsQueue(t *testing.T) {
+	for queued, gap := range map[time.Duration]time.Duration{4 * ms: leastGap, 9 * ms: 80 * ms, 100 * ms: longestHold} {
+		l := newLeader()
+		l.play(3*time.Second, 10*ms, ms, always(queued))
+		rounds, longest := l.play(10*time.Second, 10*ms, ms, always(queued))
+		require.InDelta(t, 1.2, float64(rounds)*gap.Seconds()/10, 0.25, queued) // some go early, since waits do not add up
+		require.LessOrEqual(t, longest, longestHold+saveTime, queued)
+	}
+}
+
+func TestAQuietZoneIsNotHeldBackByItsNeighboursQueue(t *testing.T) {
+	l := newLeader()
+	_, longest := l.play(time.Minute, 250*ms, ms, always(100*ms))
+	require.Equal(t, saveTime, longest)
+}
+
+func TestAQueueThatHasGoneIsSoonForgotten(t *testing.T) {
+	l := newLeader()
+	l.play(5*time.Second, 25*ms, ms, always(time.Second))
+	require.Equal(t, longestHold, l.Backlog())
+	l.play(750*ms, 25*ms, ms, always(0))
+	_, longest := l.play(time.Second, 25*ms, ms, always(0))
+	require.LessOrEqual(t, longest, leastGap+saveTime)
+}
+
+func TestOneStallHoldsNothingBack(t *testing.T) {
+	l := newLeader()
+	l.play(time.Second, time.Second, ms, always(0))
+	for range 40 {
+		l.Answered(&link.Message{Arrived: l.now, Trip: time.Second, Queued: time.Second})
+	}
+	_, longest := l.play(time.Second, 40*ms, ms, always(0))
+	require.Equal(t, saveTime, longest)
+}
+
+func TestWaitsDoNotAddUp(t *testing.T) {
+	l, random := newLeader(), rand.New(rand.NewPCG(3, 4))
+	for range 2000 {
+		l.Changing(l.now, random.IntN(3) == 0)
+		l.Working(random.IntN(2*crowd), random.IntN(2))
+		_, longest := l.play(time.Duration(random.IntN(300))*ms, time.Duration(1+random.IntN(50))*ms, ms, always(time.Duration(random.IntN(60))*ms))
+		require.LessOrEqual(t, longest, longestHold+saveTime)
+	}
+}
+
+func TestNoticesFollowTheMovesOfACrowdButNotThoseOfOneChange(t *testing.T) {
+	for unsaved, waits := range map[int]bool{1: false, crowd: true} {
+		z, now := New(0), time.Hour
+		z.Changed(now)
+		z.Working(unsaved, 0)
+		z.Proposed(now, nil)
+		z.Certified()
+		z.Working(0, 3)
+		require.Equal(t, waits, now < z.NoticesAt())
+		z.Working(0, 0)
+		require.LessOrEqual(t, z.NoticesAt(), now)
+	}
+}
+
+func TestASiteMergesItsNewsOnlyAfterABurstOrALateReport(t *testing.T) {
+	var r Reports
+	const now, trip = time.Hour, 30 * ms
+	r.Sent(now, trip, 0)
+	require.Equal(t, now, r.At(trip, 0, false))
+	require.Equal(t, now, r.At(trip, 80*ms, false))
+	require.Equal(t, now+longestHold/2, r.At(trip, 0, true))
+	for range node.Burst {
+		r.Sent(now, trip, 0)
+	}
+	require.Equal(t, now+trip, r.At(trip, 0, false))
+	require.Equal(t, now+40*ms, r.At(trip, 80*ms, false))
 }

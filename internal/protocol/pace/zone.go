@@ -1,0 +1,124 @@
+package pace
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Zone is one leader's pacing.
+type Zone struct {
+	queue   queue
+	notices node.Pace
+	sites   []node.Pace
+	// These are when the oldest change was heard that is in no epoch, that is in the epoch in flight, and that is
+	// certified but not told to the relays. Each is Never if there is none. A wait counts from then, so waits do not add up.
+	unproposed, inFlight, untold node.Time
+	// heard is when the last change came.
+	heard    node.Time
+	batch    batch
+	changing bool
+}
+
+// batch is how far the zone has got with a crowd of sites' changes.
+type batch uint8
+
+const (
+	noBatch batch = iota
+	savingBatch
+	movingBatch
+)
+
+// New returns the pacing of a zone with so many sites.
+func New(sites int) *Zone {
+	return &Zone{sites: make([]node.Pace, sites), unproposed: node.Never, inFlight: node.Never, untold: node.Never}
+}
+
+// Answered takes in a message from a relay or a site.
+func (z *Zone) Answered(m *link.Message) {
+	if m.Queued != link.Untimed {
+		z.queue.observe(m.Arrived, m.Trip, m.Queued)
+	}
+}
+
+// Changed takes in a site's change.
+func (z *Zone) Changed(now node.Time) { z.heard, z.unproposed = now, min(z.unproposed, now) }
+
+// Working takes in how many sites have changes that are not saved, and how many relays have yet to move.
+func (z *Zone) Working(unsaved, moving int) {
+	switch {
+	case unsaved >= crowd:
+		z.batch = savingBatch
+	case z.batch != noBatch && moving > 0:
+		z.batch = movingBatch
+	default:
+		z.batch = noBatch
+	}
+}
+
+// Changing takes in whether a change of mode is under way, and reports whether that is news.
+func (z *Zone) Changing(_ node.Time, changing bool) bool {
+	news := changing != z.changing
+	z.changing = changing
+	return news
+}
+
+// Proposed notes an epoch, with the places of the sites whose changes it has.
+func (z *Zone) Proposed(now node.Time, sites []int) {
+	z.inFlight, z.unproposed = min(z.unproposed, now), node.Never
+	for _, i := range sites {
+		z.sites[i].Spend(now, leastGap)
+	}
+}
+
+// Certified notes that epoch's certificate.
+func (z *Zone) Certified() { z.untold, z.inFlight = min(z.untold, z.inFlight), node.Never }
+
+// Noticed notes that the relays have been told of the last epoch.
+func (z *Zone) Noticed(now node.Time) {
+	z.untold = node.Never
+	z.notices.Spend(now, z.queue.gap())
+}
+
+// SiteAt is when a site's change may start an epoch. Only a site that floods ever waits.
+func (z *Zone) SiteAt(site int) node.Time { return z.sites[site].Ready(leastGap) }
+
+// IdleEpochAt is when an epoch may start that has only sites' changes, and moves no relay.
+func (z *Zone) IdleEpochAt(now node.Time) (at node.Time) {
+	if z.batch == savingBatch { // the rest of the crowd is on its way
+		at = within(z.heard+jitter, z.unproposed, z.batchDelay())
+	}
+	if z.merges(now) {
+		at = max(at, z.notices.Ready(z.queue.gap()))
+	}
+	return within(at, z.unproposed, longestHold)
+}
+
+// NoticesAt is when the relays may be told of the last epoch. While many relays move, notices would queue among their grants.
+func (z *Zone) NoticesAt() node.Time {
+	at := z.notices.Ready(z.queue.gap())
+	if z.changing {
+		at = node.Never
+	} else if z.batch != noBatch {
+		at = max(at, within(node.Never, z.untold, z.batchDelay()))
+	}
+	return within(at, z.untold, longestHold)
+}
+
+func (z *Zone) batchDelay() time.Duration { return max(z.queue.gap(), longestHold/drain) }
+
+// merges reports whether there is a queue, and the zone has had its burst.
+func (z *Zone) merges(now node.Time) bool {
+	return z.queue.gap() > leastGap && z.notices.Low(now, z.queue.gap())
+}
+
+// Backlog is how much longer than usual a save may take. Sites are told, so that they do not add to the queue by repeating themselves.
+func (z *Zone) Backlog() time.Duration {
+	return min(z.queue.wanted, longestHold).Truncate(time.Millisecond)
+}
+
+// Patience is how long an answer may be in a queue while so many are owed, which are seldom all lost.
+func (z *Zone) Patience(owed int) time.Duration {
+	return min(drain*z.queue.mean, longestHold*3/2) + time.Duration(owed)*jitter
+}
