@@ -38,7 +38,7 @@ func newBench(ctx context.Context, dir string) (*bench, error) {
 		return nil, fmt.Errorf("the audit needs a new folder: %w", err)
 	}
 	b := &bench{dir, filepath.Join(dir, "epochrelay")}
-	build := exec.CommandContext(ctx, "go", "build", "-o", b.program, "github.com/epochrelay/epochrelay/cmd/epochrelay")
+	build := exec.CommandContext(ctx, "go", "build", "-o", dir, "github.com/epochrelay/epochrelay/cmd/...")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("building epochrelay: %w: %s", err, output)
@@ -86,7 +86,7 @@ func all(ctx context.Context, out io.Writer, dir string, seed uint64) error {
 	fmt.Fprintln(out, "This takes about ten minutes.")
 	parts := []live.Part{live.Failures, live.Operations, live.Modes, live.Switchgear, live.Amendments}
 	var names []string
-	errs := make([]error, len(parts)+1)
+	errs := make([]error, len(parts)+2)
 	var alongside sync.WaitGroup
 	for i, part := range parts {
 		names = append(names, string(part))
@@ -97,12 +97,15 @@ func all(ctx context.Context, out io.Writer, dir string, seed uint64) error {
 	alongside.Go(func() {
 		errs[len(parts)] = b.play(ctx, "run-modes", "run", "modes.toml", "--devices", "dnp3,mms,modbus")
 	})
+	alongside.Go(func() {
+		errs[len(parts)+1] = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, "served"), Part: live.Failures, Serve: true, Seed: seed}.Run(ctx)
+	})
 	runErr := b.play(ctx, "run-failures", "run", "failures.toml")
 	for control := range controls {
 		runErr = errors.Join(runErr, b.catch(ctx, "run", control))
 	}
 	alongside.Wait()
-	errs, names = append(errs, runErr), append(names, "run-failures", "run-modes")
+	errs, names = append(errs, runErr), append(names, "served", "run-failures", "run-modes")
 	for _, scenario := range []string{"rollout.toml", "bypass.toml", "chaos", "device-restarts", "partial-switch-partition", "restoration", "islands", "add-site"} {
 		name := "sim-" + strings.TrimSuffix(scenario, ".toml")
 		errs, names = append(errs, b.play(ctx, name, "sim", scenario)), append(names, name)

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/audit/live"
 )
 
 // TestAudit shares one build of the program among the parts of the short audit.
@@ -17,6 +19,10 @@ func TestAudit(t *testing.T) {
 	t.Run("live", func(t *testing.T) {
 		t.Parallel()
 		testLive(t, b)
+	})
+	t.Run("served", func(t *testing.T) {
+		t.Parallel()
+		playShortAs(t, live.Audit{Program: b.program, Dir: filepath.Join(b.dir, "served"), Part: live.Failures, Serve: true}, timed)
 	})
 	t.Run("operations", func(t *testing.T) {
 		t.Parallel()

@@ -29,11 +29,16 @@ var timed = []string{
 
 // playShort wants no check to fail but those that a busy machine excuses. scripts/real-clock excuses none.
 func playShort(t *testing.T, b *bench, part live.Part, excused []string) (*spec.Plan, []diary.Entry) {
+	return playShortAs(t, live.Audit{Program: b.program, Dir: filepath.Join(b.dir, string(part)), Part: part}, excused)
+}
+
+func playShortAs(t *testing.T, audit live.Audit, excused []string) (*spec.Plan, []diary.Entry) {
 	if os.Getenv("EPOCHRELAY_REAL_CLOCK") != "" {
 		excused = nil
 	}
-	dir := filepath.Join(b.dir, string(part))
-	require.NoError(t, live.Audit{Program: b.program, Dir: dir, Short: true, Part: part, Seed: 1}.Run(t.Context()))
+	dir := audit.Dir
+	audit.Short, audit.Seed = true, 1
+	require.NoError(t, audit.Run(t.Context()))
 	p, entries, err := diary.Read(dir)
 	require.NoError(t, err)
 	sheet := diary.Check(p, entries)

@@ -52,17 +52,20 @@ func newRoot() *cobra.Command {
 }
 
 func newLive(name, short string) *cobra.Command {
-	var brief bool
+	var brief, serve bool
 	command := &cobra.Command{
 		Use: name + " PROGRAM DIR", Short: short, Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := (live.Audit{Program: args[0], Dir: args[1], Short: brief, Part: live.Part(name), Seed: seedOf(cmd)}).Run(cmd.Context()); err != nil {
+			if err := (live.Audit{Program: args[0], Dir: args[1], Short: brief, Serve: serve, Part: live.Part(name), Seed: seedOf(cmd)}).Run(cmd.Context()); err != nil {
 				return err
 			}
 			return show(cmd.OutOrStdout(), args[1])
 		},
 	}
 	command.Flags().BoolVar(&brief, "short", false, "play only what go test does")
+	if live.Part(name) == live.Failures {
+		command.Flags().BoolVar(&serve, "serve", false, "run each machine's nodes in one process; it needs PROGRAM-node too")
+	}
 	return withSeed(command)
 }
 

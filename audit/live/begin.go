@@ -35,7 +35,9 @@ func (c *cluster) putIntoService(ctx context.Context) error {
 	c.breakOne()
 	err := errors.Join(o.err, c.commission(ctx, c.toCommission()))
 	for _, r := range c.relays {
-		err = errors.Join(err, c.launch(r.name))
+		if c.processes[r.name].cmd == nil {
+			err = errors.Join(err, c.launch(r.name))
+		}
 	}
 	return err
 }
@@ -115,7 +117,7 @@ func (c *cluster) commissionOne(ctx context.Context, r *relay) (due bool, err er
 		r.move("fallback", len(r.planned.Ladder))
 		r.bypassed = true
 	})
-	args := append([]string{"commission", c.processes[r.name].config, "--bypassed", "--data", c.path("disks", r.name)}, c.ctl()[1:]...)
+	args := append([]string{"commission", c.configOf(r.name), "--bypassed", "--data", c.path("disks", r.name)}, c.ctl()[1:]...)
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, c.Program, args...)

@@ -88,19 +88,36 @@ func (c *cluster) inflict(ctx context.Context, f failure) error {
 	}[f.how]; step != nil {
 		return step(ctx, f.length)
 	}
-	nodes := c.targets(f.whom)
+	targets := c.targets(f.whom)
+	nodes := targets
+	if !slices.Contains([]string{"cut", "mute", "deafen", "stop"}, f.how) {
+		nodes = c.withNeighbours(targets...)
+	}
+	// A node whose neighbour's disk is spoiled only dies with it.
+	how := func(node string) string {
+		if !slices.Contains(targets, node) && slices.Contains([]string{"wipe", "garble", "roll back"}, f.how) {
+			return "kill"
+		}
+		return f.how
+	}
 	for _, node := range nodes {
-		if err := c.begin(f.how, node); err != nil {
+		if err := c.begin(how(node), node); err != nil {
 			return err
 		}
-		c.note(diary.Entry{Kind: diary.Fail, Op: f.how, Node: node})
+		c.note(diary.Entry{Kind: diary.Fail, Op: how(node), Node: node})
 	}
 	rough := c.network.rough.Load()
 	c.network.rough.Store(rough || f.how == "rough")
 	sleep(ctx, f.length)
 	c.network.rough.Store(rough)
+	healed := map[string]bool{}
 	for _, node := range nodes {
-		c.note(diary.Entry{Kind: diary.Heal, Op: f.how, Node: node})
+		for _, other := range c.withNeighbours(node) {
+			if slices.Contains(nodes, other) && !healed[other] {
+				healed[other] = true
+				c.note(diary.Entry{Kind: diary.Heal, Op: how(other), Node: other})
+			}
+		}
 		if err := c.end(f.how, node); err != nil {
 			return err
 		}
@@ -113,6 +130,8 @@ func (c *cluster) begin(how, node string) error {
 	switch how {
 	case "pause":
 		return p.cmd.Process.Signal(syscall.SIGSTOP)
+	case "stop":
+		return c.stopAlone(node)
 	case "kill":
 		p.kill()
 	case "wipe":
@@ -144,6 +163,8 @@ func (c *cluster) end(how, node string) error {
 		return c.launch(node)
 	} else if how == "pause" {
 		return p.cmd.Process.Signal(syscall.SIGCONT)
+	} else if how == "stop" {
+		return c.startAlone(node)
 	} else if how == "fail disk" {
 		return p.limitFiles(unix.RLIM_INFINITY)
 	}

@@ -46,9 +46,11 @@ api = {listen = "%[1]s1:6470", certificate = "api.crt", key = "api.key"}
 
 func (c *cluster) path(parts ...string) string { return filepath.Join(c.Dir, filepath.Join(parts...)) }
 
-func (c *cluster) command(args ...string) error {
-	if output, err := exec.Command(c.Program, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("epochrelay %s: %w: %s", strings.Join(args, " "), err, output)
+func (c *cluster) command(args ...string) error { return c.commandOf(c.Program, args...) }
+
+func (*cluster) commandOf(program string, args ...string) error {
+	if output, err := exec.Command(program, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w: %s", filepath.Base(program), strings.Join(args, " "), err, output)
 	}
 	return nil
 }
@@ -102,6 +104,9 @@ func (c *cluster) makePlan() error {
 
 func (c *cluster) deploy() error {
 	text := fmt.Sprintf(inventory, c.subnet)
+	if c.Serve {
+		text = fmt.Sprintf(servedInventory, c.subnet)
+	}
 	if c.Part == Machines {
 		text = c.fleet.inventory()
 	}
@@ -182,7 +187,7 @@ func (c *cluster) inspectSecrets() error {
 		return err
 	}
 	for node := range c.processes {
-		text, err := os.ReadFile(c.path(node + ".log"))
+		text, err := os.ReadFile(c.logOf(node))
 		if err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func (c *cluster) historian(ctx context.Context, z *spec.Zone) {
 // label makes an agent's folder its deployment's, or a record in it would be set aside as a stranger's.
 func (c *cluster) label(node string) error {
 	var config struct{ Deployment string }
-	text, err := os.ReadFile(c.processes[node].config)
+	text, err := os.ReadFile(c.configOf(node))
 	if err = errors.Join(err, json.Unmarshal(text, &config)); err != nil {
 		return err
 	}
