@@ -63,6 +63,9 @@ func alone(runner *service.Runner, member service.Member) program {
 	return program{
 		start: func(context.Context) error {
 			err := <-runner.Start(member)
+			if _, ofData := errors.AsType[*service.DataError](err); ofData {
+				return Failed(err)
+			}
 			if errors.Is(err, syscall.EADDRINUSE) && member.ID.Role() != node.RoleOperator {
 				return fmt.Errorf(`%w. If this machine's nodes share that port, run them with serve, or else deploy with processes = "node" in the inventory`, err)
 			}

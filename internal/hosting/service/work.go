@@ -26,12 +26,19 @@ type Work struct {
 	Revoke func()
 }
 
+// DataError is a failure to start that lies in an agent's data folder, and not in its configuration.
+type DataError struct{ error }
+
 // NewWork returns the machine of an agent, or that of a relay or a site with the driver of its real device.
 func (n *Node) NewWork(log *slog.Logger) (Work, error) {
 	c := n.Config
 	switch role := c.Node.Role(); {
 	case role == node.RoleAgent:
-		return n.AgentWork(nil)
+		work, err := n.AgentWork(nil)
+		if err != nil {
+			return Work{}, &DataError{err}
+		}
+		return work, nil
 	case role == node.RoleRelay && c.Device != nil:
 		return n.relayWork(log)
 	case role == node.RoleSite && c.Device != nil && c.Site.Site.Control == plan.Switched:
