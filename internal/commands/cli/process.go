@@ -51,15 +51,15 @@ func (p *process) run(cmd *cobra.Command, open func(*service.Runner) (program, e
 	if err != nil {
 		return err
 	}
+	if program.writer != "" {
+		defer loop.ShareWrites(program.writer)()
+	}
 	if p.socket != "" {
 		listener, err := takeOrders(p.socket, program.obey)
 		if err != nil {
 			return err
 		}
 		defer func() { _ = listener.Close() }()
-	}
-	if program.writer != "" {
-		defer loop.ShareWrites(program.writer)()
 	}
 	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
