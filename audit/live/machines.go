@@ -110,7 +110,7 @@ func (o *operator) enlist(ctx context.Context) {
 	}
 	o.try(o.giveBegin(ctx, spec.Normal, false))
 	o.breakOne()
-	// The command binds its gateway's port, and gateways of different machines have the same ones.
+	// The command is run for one machine at a time, to bound the number of processes.
 	for _, machine := range o.machines() {
 		if o.err == nil {
 			o.try(o.commission(ctx, slices.DeleteFunc(o.toCommission(), func(r *relay) bool { return o.machineOf(r.name) != machine })))
