@@ -93,6 +93,7 @@ type stepOptions struct {
 	unchecked bool
 	unheard   []string
 	loaded    []string
+	found     readBack
 }
 
 func newRolloutStep() *cobra.Command {
@@ -108,6 +109,8 @@ func newRolloutStep() *cobra.Command {
 func (o *stepOptions) addFlags(cmd *cobra.Command) {
 	o.addCheckFlags(cmd)
 	cmd.Flags().StringSliceVar(&o.loaded, "loaded", nil, "`nodes`, patterns or machines whose relays the last step has loaded, where no gateway reads their stamp; you answer for each")
+	o.found.addFlags(cmd)
+	cmd.MarkFlagsMutuallyExclusive("found", "unchecked")
 }
 
 func (o *stepOptions) addCheckFlags(cmd *cobra.Command) {
@@ -133,6 +136,11 @@ func (o *stepOptions) await(cmd *cobra.Command, d *deploy.Deployment, gate *read
 	if gate.Loaded, err = d.SelectNext(o.loaded); err != nil {
 		return nil, fmt.Errorf("--loaded: %w", err)
 	}
+	matching, err := o.found.loaded(cmd, d)
+	if err != nil {
+		return nil, err
+	}
+	gate.Loaded = append(gate.Loaded, matching...)
 	answeredFor, err := d.Select(o.unheard)
 	if err != nil {
 		return nil, fmt.Errorf("--unheard: %w", err)

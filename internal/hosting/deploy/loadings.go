@@ -3,7 +3,10 @@ package deploy
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/ready"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -97,4 +100,13 @@ func (l *Layout) unchecked() (nodes []node.ID) {
 // Unread lists the relays that the last step taken has loaded, and of which only the operator can say so.
 func (r *Rollout) Unread() []node.ID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.Loadings)), func(id node.ID) bool { return r.Loadings[id].Step != r.Taken || !r.Loadings[id].NeedsWord() })
+}
+
+// Changed is when the deployment was last written, which is no earlier than its last step.
+func (d *Deployment) Changed() (time.Time, error) {
+	info, err := os.Stat(filepath.Join(d.dir, manifestFile))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
 }

@@ -78,7 +78,7 @@ func (s *survey) unvouched() {
 }
 
 func (s *survey) askWord(names string) {
-	s.object("no gateway reads the stamp of: %s. Compare each relay with the new groups.csv, and name it with --loaded", names)
+	s.object("no gateway reads the stamp of: %s. Give what was read from each with --found, or compare it with the new groups.csv and name it with --loaded", names)
 }
 
 // lostWitness reports whether nobody has told of a new relay's loading, since its profile has been mended to read no stamp.
