@@ -102,6 +102,8 @@ var agentBugs = []bug{
 	planting("serve-a-tie-under-an-island", "Invariants",
 		change{"agent", "\t\t\treturn node.Islanded\n", ""}),
 	planting("begin-in-normal", "Invariants", change{"agent", "Stated: order.Stated && ", "Stated: "}),
+	planting("shift-a-boot-without-an-epoch", "P[13]", shiftAnyBoot),
+	planting("defer-without-end", "P4|Convergence", change{"agent", "l.deferral.from+l.deferralLength()", "l.deferral.from+time.Hour"}),
 	planting("shift-without-a-stamp", "P[13]", shiftWithoutStamp),
 }
 
