@@ -129,7 +129,7 @@ var agentRules = []rule{
 	without("OPEN_CHANGE_UNKNOWN", "agent/ANewLeaderTakesARelayOfAnOpenChangeToBeAnywhere", resumeAsClosed),
 	without("DEFERRAL_FITS_LEASE", "agent/ALeaseThatNeedsItsSpareTimeAllowsNoDeferral", change{"agent", "planned.Leased() && l.change == nil && !relay.slow {", "false {"}),
 	without("DEFERRAL_FROM_LAST_WORD", "ANewLeaderAsksIdleRelaysLaterButTheyLearnItsEpochInTime", change{"agent", "l.deferral.from+l.deferralLength()", "l.elected+l.deferralLength()"}),
-	without("DEFERRAL_AFTER_SETTLED", "ALeaderThatFollowsAShortTermDefersNothing", change{"replica", "p.last-p.first < settledAfter", "false"}),
+	without("DEFERRAL_AFTER_SETTLED", "ALeaderThatFollowsAShortTermDefersNothing", change{"replica", "if !p.settled() {", "if false {"}),
 	without("EPOCH_SHOWS_A_STAMP", "agent/AMoveBetweenDefaultsNeedsAStamp", shiftAnyBoot),
 	without("MOVE_NEEDS_STAMP", "agent/AMoveBetweenDefaultsNeedsAStamp", shiftWithoutStamp),
 	without("LOCKED_FIRST", "agent/NoRelayMovesUntilTheSwitchIsLockedOut", moveUnlocked),

@@ -15,7 +15,7 @@
 #define LEASE 18
 #define PERIOD 4
 #define HEARTBEAT 3
-#define LONGEST 5
+#define LONGEST 8
 #define SETTLED 20
 #define SPARE (LEASE - 2 * PERIOD - CATCH_UP)
 #define LENGTH (RULE(DEFERRAL_FITS_LEASE) -> MIN(LONGEST, SPARE / 2) : LONGEST)

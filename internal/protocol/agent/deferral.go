@@ -12,8 +12,9 @@ import (
 // defers its first word to each node that nothing waits for. To the rule that is only a late message,
 // since an unheard site counts at nameplate, and an unheard relay may be on any group.
 
-// longestDeferral counts from the last leader's last word. Zones' heartbeats are not in step, so neither are the ends of their deferrals.
-const longestDeferral = 250 * time.Millisecond
+// A deferral counts from the last leader's last word. Zones' heartbeats are not in step, so neither are the ends of their deferrals.
+// One lasts longestDeferral at most, or newsDeferral once a site has news, of which relays must learn within P4's 500 ms.
+const longestDeferral, newsDeferral = 400 * time.Millisecond, 250 * time.Millisecond
 
 // alert is the status that a site last told a follower that it waits with.
 type alert struct {
@@ -78,13 +79,15 @@ func (l *leader) watchDeferral(now node.Time) {
 func (l *leader) siteNeedsRelays(ladders bool) bool {
 	for i := range l.sites {
 		s := &l.sites[i]
-		spoke, wants := s.alerted || s.boot != 0, s.rose || s.report.Wish > s.report.Cap
-		if s.plan.Transfer && spoke || ladders && wants {
+		wants := s.rose || s.report.Wish > s.report.Cap
+		if s.plan.Transfer && s.spoke() || ladders && wants {
 			return true
 		}
 	}
 	return false
 }
+
+func (s *siteState) spoke() bool { return s.alerted || s.boot != 0 }
 
 // ordinary reports whether no person, bypass, switch or lost log needs the zone's attention.
 func (l *leader) ordinary() bool {
@@ -95,6 +98,11 @@ func (l *leader) ordinary() bool {
 // deferralLength takes at most half of what the tightest lease can spare. Its last renewal may be a period old, and that one's stamp another.
 func (l *leader) deferralLength() time.Duration {
 	length := longestDeferral
+	for i := range l.sites {
+		if l.sites[i].spoke() {
+			length = newsDeferral
+		}
+	}
 	for r := range l.relays {
 		if relay, planned := &l.relays[r], &l.zone.Relays[r]; planned.Leased() && l.change == nil && !relay.slow {
 			length = min(length, (planned.Lease-planned.WriteBound-2*relay.period-tripsToSpare*relay.trip)/2)

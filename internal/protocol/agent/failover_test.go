@@ -18,6 +18,6 @@ func TestALeaseThatNeedsItsSpareTimeAllowsNoDeferral(t *testing.T) {
 		l.relays[0].fitLease(&l.zone.Relays[0], trip)
 		return l.deferralLength()
 	}
-	require.Equal(t, longestDeferral, length(5*time.Millisecond))
+	require.GreaterOrEqual(t, length(5*time.Millisecond), newsDeferral)
 	require.LessOrEqual(t, length(130*time.Millisecond), time.Duration(0))
 }

@@ -31,7 +31,7 @@ func TestOneSpellOfLatenessIsAllowedForOnlyWhileItLasts(t *testing.T) {
 	var l lateness
 	now := time.Hour
 	for ; now < time.Hour+5*time.Second; now += calmAfter / 2 {
-		l.note(now, late)
+		l.note(now, late, true)
 	}
 	require.Equal(t, late, l.allowed(now))
 	require.Zero(t, l.allowed(now+calmAfter))
@@ -41,8 +41,8 @@ func TestLatenessThatComesBackIsAllowedForBetweenSpellsAndThenFades(t *testing.T
 	const worse, less = 80 * time.Millisecond, 40 * time.Millisecond
 	for _, spells := range [][2]time.Duration{{worse, less}, {less, worse}} {
 		var l lateness
-		l.note(time.Hour, spells[0])
-		l.note(time.Hour+2*time.Second, spells[1])
+		l.note(time.Hour, spells[0], true)
+		l.note(time.Hour+2*time.Second, spells[1], true)
 		require.InEpsilon(t, less, l.allowed(time.Hour+5*time.Second), 0.1)
 		require.Less(t, l.allowed(time.Hour+3*time.Minute), leastProbeGap)
 	}
@@ -52,9 +52,22 @@ func TestSlightLatenessDoesNotKeepABadSpellGoing(t *testing.T) {
 	const slight = 10 * time.Millisecond
 	var l lateness
 	now := time.Hour
-	l.note(now, longestLag)
+	l.note(now, longestLag, true)
 	for ; now < time.Hour+2*calmAfter; now += calmAfter / 5 {
-		l.note(now, slight)
+		l.note(now, slight, true)
 	}
 	require.Equal(t, slight, l.allowed(now))
+}
+
+func TestTheLatenessOfANewTermMakesNoHabit(t *testing.T) {
+	const late = 80 * time.Millisecond
+	var d detector
+	now := time.Hour
+	for term := range uint64(3) {
+		d.leader.hear(now, term+1, false)
+		d.noteDelay(now, late)
+		require.Equal(t, late, d.patience(now))
+		now += 2 * time.Second
+		require.Zero(t, d.patience(now))
+	}
 }

@@ -80,7 +80,7 @@ func (r *Replica) RoundTrip() time.Duration {
 // hearLeader starts the wait for the leader's next word. Its successor is the next agent along.
 func (r *Replica) hearLeader(now node.Time, brisk bool) {
 	e := &r.election
-	r.predecessor.hear(now, r.log.term, brisk)
+	r.detector.leader.hear(now, r.log.term, brisk)
 	e.electing, e.lostVotes, e.greetAt, e.challenge = false, 0, now+greetingInterval, nil
 	e.turn = float64((r.cfg.ID.Index() - agentIndex(r.lead) - 1 + r.agents) % r.agents)
 	r.detector.expected, r.detector.probes = now+heartbeat+idleSlack, 0
@@ -120,7 +120,7 @@ func (r *Replica) back(now node.Time, candidate, term uint64) {
 // Favour keeps the coming election for an heir or, if that cannot win it, for the leader that makes way.
 func (r *Replica) Favour(now node.Time, heir, leader node.ID) {
 	r.election.favoured, r.election.favourUntil = [2]node.ID{heir, leader}, now+2*(shyWait+6*r.RoundTrip())
-	r.predecessor.unsettle(now)
+	r.detector.leader.unsettle(now)
 	if heir == r.cfg.ID {
 		r.election.shyUntil = 0
 	}

@@ -8,6 +8,7 @@ import (
 
 // Once is an accident, and twice is a habit. A spell of lateness, as when a machine starts, is allowed for only
 // while it lasts. Lateness that comes back, as on a thin link or a crowded core, is allowed for between spells too.
+// The start of a term or of an agent is a busy moment that says little about the rest, so it makes no habit.
 
 const (
 	// A spell is over once nothing has been a spellShare of its worst for calmAfter.
@@ -18,22 +19,26 @@ const (
 
 // lateness is how late a leader can be, and yet alive.
 type lateness struct {
-	// spell is the worst of the newest spell, which was last felt at felt.
-	spell time.Duration
-	felt  node.Time
+	// spell is the worst of the newest spell, which was last felt at felt. telling is the worst of it that may make a habit.
+	spell, telling time.Duration
+	felt           node.Time
 	// once is the worst of the earlier spells, and twice the worst that two spells have had.
 	once, twice fading
 }
 
 // note takes in how late something has been.
-func (l *lateness) note(now node.Time, late time.Duration) {
+func (l *lateness) note(now node.Time, late time.Duration, telling bool) {
 	if now > l.felt+calmAfter {
-		l.once.raise(l.felt, l.spell)
-		l.spell = 0
+		l.once.raise(l.felt, l.telling)
+		l.spell, l.telling = 0, 0
 	}
+	late = min(late, longestLag)
 	if late*spellShare >= l.spell {
-		l.spell, l.felt = max(l.spell, min(late, longestLag)), now
-		l.twice.raise(now, min(l.spell, l.once.at(now)))
+		l.spell, l.felt = max(l.spell, late), now
+	}
+	if telling {
+		l.telling = max(l.telling, late)
+		l.twice.raise(now, min(late, l.once.at(now)))
 	}
 }
 

@@ -23,14 +23,16 @@ func (p *predecessor) hear(now node.Time, term uint64, busy bool) {
 	p.last, p.busy = now, busy
 }
 
+func (p *predecessor) settled() bool { return p.last-p.first >= settledAfter }
+
 // unsettle notes that the leader may not be reaching the nodes.
 func (p *predecessor) unsettle(now node.Time) { p.first = now }
 
 // Predecessor returns when the last leader that this agent followed last spoke, and whether it had relays to move.
 // The time is 0 unless that leader had settled.
 func (r *Replica) Predecessor() (lastWord node.Time, busy bool) {
-	p := &r.predecessor
-	if p.last-p.first < settledAfter {
+	p := &r.detector.leader
+	if !p.settled() {
 		return 0, p.busy
 	}
 	return p.last, p.busy
