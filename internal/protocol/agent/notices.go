@@ -32,13 +32,3 @@ func (l *leader) notify(now node.Time) {
 		}
 	}
 }
-
-// unmoved counts the relays that have yet to reach the groups of the last epoch.
-func (l *leader) unmoved() (relays int) {
-	for r := range l.relays {
-		if relay := &l.relays[r]; relay.answered && !relay.lost && relay.report.Group != l.certificate.Groups[r] {
-			relays++
-		}
-	}
-	return relays
-}

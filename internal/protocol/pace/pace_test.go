@@ -105,8 +105,8 @@ func TestOneStallHoldsNothingBack(t *testing.T) {
 func TestWaitsDoNotAddUp(t *testing.T) {
 	l, random := newLeader(), rand.New(rand.NewPCG(3, 4))
 	for range 2000 {
-		l.Changing(l.now, random.IntN(3) == 0)
-		l.Working(random.IntN(2*crowd), random.IntN(2))
+		l.Changing(random.IntN(3) == 0)
+		l.Working(random.IntN(2*crowd), random.IntN(2) == 0)
 		_, longest := l.play(time.Duration(random.IntN(300))*ms, time.Duration(1+random.IntN(50))*ms, ms, always(time.Duration(random.IntN(60))*ms))
 		require.LessOrEqual(t, longest, longestHold+saveTime)
 	}
@@ -116,12 +116,12 @@ func TestNoticesFollowTheMovesOfACrowdButNotThoseOfOneChange(t *testing.T) {
 	for unsaved, waits := range map[int]bool{1: false, crowd: true} {
 		z, now := New(0), time.Hour
 		z.Changed(now)
-		z.Working(unsaved, 0)
+		z.Working(unsaved, false)
 		z.Proposed(now, nil)
 		z.Certified()
-		z.Working(0, 3)
+		z.Working(0, true)
 		require.Equal(t, waits, now < z.NoticesAt())
-		z.Working(0, 0)
+		z.Working(0, false)
 		require.LessOrEqual(t, z.NoticesAt(), now)
 	}
 }

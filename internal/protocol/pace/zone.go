@@ -45,12 +45,12 @@ func (z *Zone) Answered(m *link.Message) {
 // Changed takes in a site's change.
 func (z *Zone) Changed(now node.Time) { z.heard, z.unproposed = now, min(z.unproposed, now) }
 
-// Working takes in how many sites have changes that are not saved, and how many relays have yet to move.
-func (z *Zone) Working(unsaved, moving int) {
+// Working takes in how many sites have changes that are not saved, and whether any relay has yet to move.
+func (z *Zone) Working(unsaved int, moving bool) {
 	switch {
 	case unsaved >= crowd:
 		z.batch = savingBatch
-	case z.batch != noBatch && moving > 0:
+	case z.batch != noBatch && moving:
 		z.batch = movingBatch
 	default:
 		z.batch = noBatch
@@ -58,7 +58,7 @@ func (z *Zone) Working(unsaved, moving int) {
 }
 
 // Changing takes in whether a change of mode is under way, and reports whether that is news.
-func (z *Zone) Changing(_ node.Time, changing bool) bool {
+func (z *Zone) Changing(changing bool) bool {
 	news := changing != z.changing
 	z.changing = changing
 	return news
