@@ -106,7 +106,7 @@ func TestWaitsDoNotAddUp(t *testing.T) {
 	l, random := newLeader(), rand.New(rand.NewPCG(3, 4))
 	for range 2000 {
 		l.Changing(random.IntN(3) == 0)
-		l.Working(random.IntN(2*crowd), random.IntN(2) == 0)
+		l.Working(l.now, random.IntN(2*crowd), random.IntN(2) == 0)
 		_, longest := l.play(time.Duration(random.IntN(300))*ms, time.Duration(1+random.IntN(50))*ms, ms, always(time.Duration(random.IntN(60))*ms))
 		require.LessOrEqual(t, longest, longestHold+saveTime)
 	}
@@ -116,12 +116,12 @@ func TestNoticesFollowTheMovesOfACrowdButNotThoseOfOneChange(t *testing.T) {
 	for unsaved, waits := range map[int]bool{1: false, crowd: true} {
 		z, now := New(0), time.Hour
 		z.Changed(now)
-		z.Working(unsaved, false)
+		z.Working(now, unsaved, false)
 		z.Proposed(now, nil)
 		z.Certified()
-		z.Working(0, true)
+		z.Working(now, 0, true)
 		require.Equal(t, waits, now < z.NoticesAt())
-		z.Working(0, false)
+		z.Working(now, 0, false)
 		require.LessOrEqual(t, z.NoticesAt(), now)
 	}
 }
@@ -138,4 +138,13 @@ func TestASiteMergesItsNewsOnlyAfterABurstOrALateReport(t *testing.T) {
 	}
 	require.Equal(t, now+trip, r.At(trip, 0, false))
 	require.Equal(t, now+40*ms, r.At(trip, 80*ms, false))
+}
+
+func TestAFloodThatQueuesNowhereIsNoBatch(t *testing.T) {
+	l := newLeader()
+	for round := range 20 {
+		l.Working(l.now, crowd, true)
+		_, longest := l.play(100*ms, 20*ms, ms, always(0))
+		require.True(t, round < 2 || longest == saveTime, round)
+	}
 }

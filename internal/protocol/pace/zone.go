@@ -21,15 +21,6 @@ type Zone struct {
 	changing bool
 }
 
-// batch is how far the zone has got with a crowd of sites' changes.
-type batch uint8
-
-const (
-	noBatch batch = iota
-	savingBatch
-	movingBatch
-)
-
 // New returns the pacing of a zone with so many sites.
 func New(sites int) *Zone {
 	return &Zone{sites: make([]node.Pace, sites), unproposed: node.Never, inFlight: node.Never, untold: node.Never}
@@ -46,16 +37,7 @@ func (z *Zone) Answered(m *link.Message) {
 func (z *Zone) Changed(now node.Time) { z.heard, z.unproposed = now, min(z.unproposed, now) }
 
 // Working takes in how many sites have changes that are not saved, and whether any relay has yet to move.
-func (z *Zone) Working(unsaved int, moving bool) {
-	switch {
-	case unsaved >= crowd:
-		z.batch = savingBatch
-	case z.batch != noBatch && moving:
-		z.batch = movingBatch
-	default:
-		z.batch = noBatch
-	}
-}
+func (z *Zone) Working(now node.Time, unsaved int, moving bool) { z.batch.follow(now, unsaved, moving) }
 
 // Changing takes in whether a change of mode is under way, and reports whether that is news.
 func (z *Zone) Changing(changing bool) bool {
@@ -85,10 +67,9 @@ func (z *Zone) Noticed(now node.Time) {
 func (z *Zone) SiteAt(site int) node.Time { return z.sites[site].Ready(leastGap) }
 
 // IdleEpochAt is when an epoch may start that has only sites' changes, and moves no relay.
-func (z *Zone) IdleEpochAt(now node.Time) (at node.Time) {
-	if z.batch == savingBatch { // the rest of the crowd is on its way
-		at = within(z.heard+jitter, z.unproposed, z.batchDelay())
-	}
+func (z *Zone) IdleEpochAt(now node.Time) node.Time {
+	// In a batch, it waits until the rest of the crowd is in.
+	at := within(min(z.batch.until(), z.heard+leastGap+z.queue.mean), z.unproposed, longestHold/2)
 	if z.merges(now) {
 		at = max(at, z.notices.Ready(z.queue.gap()))
 	}
@@ -97,16 +78,12 @@ func (z *Zone) IdleEpochAt(now node.Time) (at node.Time) {
 
 // NoticesAt is when the relays may be told of the last epoch. While many relays move, notices would queue among their grants.
 func (z *Zone) NoticesAt() node.Time {
-	at := z.notices.Ready(z.queue.gap())
+	at := max(z.notices.Ready(z.queue.gap()), z.batch.until())
 	if z.changing {
 		at = node.Never
-	} else if z.batch != noBatch {
-		at = max(at, within(node.Never, z.untold, z.batchDelay()))
 	}
 	return within(at, z.untold, longestHold)
 }
-
-func (z *Zone) batchDelay() time.Duration { return max(z.queue.gap(), longestHold/drain) }
 
 // merges reports whether there is a queue, and the zone has had its burst.
 func (z *Zone) merges(now node.Time) bool {
