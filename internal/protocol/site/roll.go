@@ -78,7 +78,8 @@ func (s *Site) cleared(now node.Time, to plan.Position) bool {
 
 // callEarly calls the roll for a closing while the relays move. If they outlast the answer, the closing calls it again.
 func (s *Site) callEarly(now node.Time) {
-	if s.roll.lasts == 0 && s.awaitsRelays() && slices.ContainsFunc(s.zones, s.calls) {
+	accepted := s.all(func(p permits) bool { return p.Accepted })
+	if s.roll.lasts == 0 && s.gear.waitsOpen() && accepted && slices.ContainsFunc(s.zones, s.calls) {
 		s.roll.call(now, s.answerLife())
 	}
 }
