@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // The node's clock may be slow, so its 50 ms are already too long.
@@ -26,4 +27,33 @@ func TestAnUnansweredSelectionIsWaitedOutHoweverSoonItShows(t *testing.T) {
 	p.choose(p.now, 2, p.now+threeGroups.Lease, node.CauseGrant)
 	p.answer(device.Unknown, device.Reading{Group: 2})
 	require.GreaterOrEqual(t, p.selectable, p.now+threeGroups.WriteBound)
+}
+
+func TestAMoveIsReadWhileItIsStoredUnlessTheDiskWasTheSlower(t *testing.T) {
+	const reading = 4 * ms
+	spec, p := Spec{Default: 1, Others: 1}, &puppet{now: time.Hour}
+	memory := node.NewMemory(nil, false, func(map[node.Fact]uint64) {})
+	p.state = newState(p.now, &spec, p)
+	p.look(device.Reading{Group: 1})
+	n, now := &Node{spec: spec, state: p.state, cfg: node.Config{Memory: memory}}, p.now
+	for i, c := range []struct {
+		disk, ready time.Duration
+		readings    int
+	}{{2 * ms, reading, 1}, {9 * ms, 9*ms + reading, 2}, {9 * ms, 9*ms + reading, 1}, {2 * ms, 2*ms + reading, 1}, {2 * ms, reading, 1}} {
+		n.next, n.waiting, n.look = 0, &wire.Grant{Group: 2}, notLooked
+		memory.Set(placeFact, 0)
+		granted, readings := now, 0
+		for ; n.state.pending || n.readyAt(now) > now; memory.Flush() {
+			now += ms
+			if now == granted+c.disk {
+				memory.Stored(true)
+			}
+			if n.state.pending && now == n.state.sent+reading {
+				n.state.answered(now, device.Answer{Outcome: device.Done, Reading: &device.Reading{Group: 1}})
+				readings++
+			}
+		}
+		require.Equal(t, c.ready, now-granted, i)
+		require.Equal(t, c.readings, readings, i)
+	}
 }
