@@ -94,8 +94,3 @@ func (s *Site) next(now node.Time) plan.Position {
 
 // speaks reports whether a switch's zones may be told how it stands. One that has called its roll is owed a later reading.
 func (g *gear) speaks() bool { return g.known && (g.equipment == nil || g.readAt >= g.rolledAt) }
-
-// urgent reports whether a move may wait for a switch's reports: its own, or that of another which has just called the roll.
-func (g *gear) urgent(now node.Time) bool {
-	return g.State.Ordered() || g.State.Homing() || g.rolledAt != 0 && now < g.rolledAt+answerLasts
-}
