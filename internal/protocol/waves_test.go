@@ -51,18 +51,21 @@ func TestAnEarlyAnswerIsNoPermit(t *testing.T) {
 	}
 }
 
-// distant is a world whose agents are a slow link apart.
+// distant is a world in which all but the relays are a slow link apart.
 type distant struct {
 	*world
 	hop time.Duration
 	// between has their datagrams, by when each arrives.
 	between map[node.Time][]datagram
+	// lossy, if set, is a node on whose links the first datagram of each instant is lost.
+	lossy node.ID
 }
 
-// agentsApart returns a zone on its defaults. Its agents have restarted, and so know of no shorter way.
+// agentsApart returns a zone on its defaults. Its agents and its switch have restarted, and so know of no shorter way.
 func agentsApart(agents int, hop time.Duration) distant {
-	d := distant{worldOf(chainWithModes(agents)), hop, map[node.Time][]datagram{}}
+	d := distant{world: worldOf(chainWithModes(agents)), hop: hop, between: map[node.Time][]datagram{}}
 	d.setOutput(900)
+	d.members[boundary].start()
 	for a := range agents {
 		d.members[node.Agent(0, a)].start()
 	}
@@ -72,9 +75,13 @@ func agentsApart(agents int, hop time.Duration) distant {
 
 func (d distant) runUntil(most time.Duration, done func() bool) {
 	for end := d.now + most; d.now < end && !done(); d.run(tick) {
+		counts := map[[2]node.ID]int{}
 		d.flying = slices.DeleteFunc(d.flying, func(sent datagram) bool {
-			slow := sent.from.Role() == node.RoleAgent && sent.to.Role() == node.RoleAgent
-			if slow {
+			ends := [2]node.ID{sent.from, sent.to}
+			counts[ends]++
+			slow := sent.from.Role() != node.RoleRelay && sent.to.Role() != node.RoleRelay
+			lost := counts[ends] == 1 && slices.Contains(ends[:], d.lossy)
+			if slow && !lost {
 				d.between[d.now+d.hop] = append(d.between[d.now+d.hop], sent)
 			}
 			return slow
@@ -102,6 +109,24 @@ func TestAStepGoesAheadOnlyAmongThreeDistantAgents(t *testing.T) {
 			require.Equal(t, slices.Repeat([]plan.Group{mode.group}, 3), d.groups())
 		}
 	}
+}
+
+func TestOnSlowLinksAllThatASwitchWaitsForGoesTwice(t *testing.T) {
+	d := agentsApart(3, 20*tick)
+	d.lossy = boundary
+	d.play(t, "ask s1")
+	d.runUntil(time.Second, func() bool { return d.position(boundary) == plan.Away })
+	require.Equal(t, plan.Away, d.position(boundary))
+}
+
+func TestOnSlowLinksAnOrderForAModeGoesTwice(t *testing.T) {
+	d := agentsApart(3, 20*tick)
+	d.order(t, "normal")
+	d.runUntil(time.Second, func() bool { return false })
+	d.lossy = node.Operator(0)
+	d.order(t, "fast-trip")
+	d.runUntil(time.Second, func() bool { return false })
+	require.Equal(t, []plan.Group{4, 4, 4}, d.groups())
 }
 
 // unsignedStep has the tail's first step sent ahead by a leader whose entry reaches no follower, and which then dies.
