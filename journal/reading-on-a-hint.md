@@ -26,5 +26,12 @@ or its report is lost, any choice in those 30 ms is written over and never seen.
 
 A slow device, which has most to gain, gains nothing, since its reading is over 50 ms old by the time that it is used. On LTE the hints are only a cost.
 
-**What is left to try.** Use the hint only where the relay's profile has `local`, so that any visit must take control and hand it back, and only on near links. That needs a model with a person who comes and goes between a reading and a grant.
-Storing the step on the hint was not built: a choice of the announced group, while the node is down, would pass for the zone's.
+**The model agrees.** `models/reading` lets a person choose with one press of a key whenever the node waits.
+
+- Without `READ_AFTER_GRANT`: the hint comes, the node reads, a person chooses, the grant comes, and the node writes over them.
+- Without `STORE_AFTER_GRANT`: the hint is stored, the node dies, and a person chooses that group. Its disk and its relay are then just as if it had been granted the move and had made it.
+  A new leader cannot tell either. So any rule for that restart either takes the choice for the zone's, or invents a person.
+
+What is safe is to read while the move is being stored, which [gains 0.6 ms a wave](shortcuts-in-a-change-of-mode.md).
+
+**What is left to try.** Use the hint only where the relay's profile has `local`, so that any visit must take control and hand it back. Since the store must follow the grant, that gains only what a reading takes longer than a store.
