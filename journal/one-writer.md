@@ -35,6 +35,17 @@ Each node keeps its own slots, and the writer only holds facts on their way ther
   A node's folder that is itself a copy is taken for a copy, as before.
 - If its own slots cannot be written, the node's next write goes there, and so fails and raises its alarm.
 
+## A machine's start
+
+The first full-size run under `serve` had a `feeder` median of 66 ms and a p99 of 1,209, and broke P4 in its first second. Each of 6,100 new nodes made its memory with 17 syncs,
+about 180,000 writes in all, and these ran on into the scenario. Each process had up to 415 threads, and its loop queued behind them for its one processor. Three things changed together:
+
+- A new memory's store is renamed while it is open, and not opened twice. That leaves 7 syncs of the 15 that making it took.
+- Four nodes of a process work on their own slots at once. One that hangs gives up its turn after a second.
+- The test bed starts a scenario once every relay's memory has been made, as it does in a deployment long before the first order. This changes the test bed and not the product: a run no longer times a utility's first boot on one disk.
+
+On a busy machine, the same seed's p99s then went from 346 to 119 for `feeder`, and from 391 to 27 for saving.
+
 ## Agents keep their own syncs
 
 An agent's state is kilobytes, changes at every epoch, and cannot be made again. It would never leave the writer, so each flush would

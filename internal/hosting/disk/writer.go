@@ -15,6 +15,8 @@ const (
 	TendEvery = 5 * time.Second
 	// writerReserve has room for the memories of a large substation.
 	writerReserve = 256 << 10
+	// So many owners may work on their own stores at once. One that takes longer than longestTurn holds up no other.
+	turns, longestTurn = 4, time.Second
 )
 
 // Writer makes the small blobs of many stores durable with one write and one flush. It keeps them together in a store of
@@ -23,8 +25,8 @@ const (
 // One flush after a write to each store's own file would be simpler, but the disk would still take each page by itself,
 // and no file system promises that one file's flush covers another. See journal/one-writer.md.
 type Writer struct {
-	store      *Store
-	wake, done chan struct{}
+	store             *Store
+	wake, done, turns chan struct{}
 
 	mu      sync.Mutex
 	waiting Waiting
@@ -39,7 +41,7 @@ func OpenWriter(dir string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: store, wake: make(chan struct{}, 1), done: make(chan struct{})}
+	w := &Writer{store: store, wake: make(chan struct{}, 1), done: make(chan struct{}), turns: make(chan struct{}, turns)}
 	if err := w.resume(blob); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), store.Close())
 	}
@@ -94,6 +96,18 @@ func (w *Writer) Drop(name string, blob []byte) {
 	defer w.mu.Unlock()
 	if bytes.Equal(w.waiting.blobs[name], blob) {
 		delete(w.waiting.blobs, name)
+	}
+}
+
+// Turn waits for an owner's turn at its own store, and returns what ends it. Owners start and stop together, and
+// hundreds of them in system calls would each take a thread, and keep the process's loop from its processor.
+func (w *Writer) Turn() (end func()) {
+	w.turns <- struct{}{}
+	free := sync.OnceFunc(func() { <-w.turns })
+	hung := time.AfterFunc(longestTurn, free)
+	return func() {
+		hung.Stop()
+		free()
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -110,4 +112,20 @@ func TestWaitingWritesAreStoredAsTheirSample(t *testing.T) {
 	sample[0]++
 	_, err = decodeWaiting(sample, false)
 	require.ErrorIs(t, err, errLaterVersion)
+}
+
+func TestFewOwnersHaveTheirTurnAtOnceAndNoneThatHangsKeepsIt(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		w, began := openWriter(t, dir), time.Now()
+		for range 3 * turns {
+			w.Turn()()
+		}
+		for range turns {
+			w.Turn()
+		}
+		require.Zero(t, time.Since(began))
+		w.Turn()()
+		require.Equal(t, longestTurn, time.Since(began))
+	})
 }

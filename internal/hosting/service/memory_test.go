@@ -88,7 +88,7 @@ func TestANodeRemembersAcrossANewKeyOrAMoveAndTakesNoOtherDeploymentsFacts(t *te
 func TestOnlyAMemoryThatWasMadeCanBeLost(t *testing.T) {
 	holding := func(blob string) func(string) error {
 		return func(folder string) error {
-			slots, err := startSlots(folder, []byte(blob))
+			slots, err := reopenMemory(folder, []byte(blob))
 			require.NoError(t, err)
 			return slots.Close()
 		}

@@ -116,6 +116,9 @@ func (s *memoryStore) put(key keys.Point, facts map[node.Fact]uint64) error {
 // writeSlots stores facts that have a new ticket, or none.
 func (s *memoryStore) writeSlots(stored storedMemory) (err error) {
 	s.ticket.Store(nil)
+	if s.writer != nil {
+		defer s.writer.Turn()()
+	}
 	if s.slots == nil {
 		err = s.openWith(stored.encode())
 	} else {
@@ -135,25 +138,26 @@ func (s *memoryStore) writeSlots(stored storedMemory) (err error) {
 
 // openWith opens the slots and writes a blob. It makes the folder, or upgrades it, if need be.
 func (s *memoryStore) openWith(blob []byte) error {
+	open := reopenMemory
 	if _, err := os.Stat(s.folder); errors.Is(err, fs.ErrNotExist) {
-		if err := makeMemory(s.folder, blob); err != nil {
-			return err
-		}
+		open = makeMemory
 	}
-	slots, err := startSlots(s.folder, blob)
+	slots, err := open(s.folder, blob)
 	if err != nil {
 		return err
 	}
-	err = os.Remove(filepath.Join(s.folder, firstMemoryFile))
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = files.Sync(s.folder)
-	}
-	if err != nil {
-		return errors.Join(err, slots.Close())
-	}
 	s.slots = slots
-	s.tasks.Go(func() { s.tend(slots) })
+	go s.tend(slots)
 	return nil
+}
+
+func reopenMemory(folder string, blob []byte) (*disk.Store, error) {
+	return startSlots(folder, blob, func(*disk.Store) error {
+		if err := os.Remove(filepath.Join(folder, firstMemoryFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return files.Sync(folder)
+	})
 }
 
 // tend settles what waits in the writer. It also keeps a backup program, or a removal, from costing the node its memory at the next start.
@@ -183,31 +187,30 @@ func (s *memoryStore) closeSlots() {
 }
 
 // makeMemory has a folder appear with a blob in it.
-func makeMemory(folder string, blob []byte) error {
+func makeMemory(folder string, blob []byte) (*disk.Store, error) {
 	data := filepath.Dir(folder)
 	draft := filepath.Join(data, "."+filepath.Base(folder))
 	if os.Mkdir(data, 0o700) == nil { // otherwise it is there, or is made below
 		if err := handOver(filepath.Dir(data), data); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if err := errors.Join(os.RemoveAll(draft), os.MkdirAll(draft, 0o700)); err != nil {
-		return err
+		return nil, err
 	}
 	if err := handOver(data, draft); err != nil {
-		return err
+		return nil, err
 	}
-	slots, err := startSlots(draft, blob)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(slots.Close(), os.Rename(draft, folder)); err != nil {
-		return err
-	}
-	return errors.Join(files.Sync(data), files.Sync(filepath.Dir(data)))
+	return startSlots(draft, blob, func(slots *disk.Store) error {
+		if err := slots.Rename(folder); err != nil {
+			return err
+		}
+		return errors.Join(files.Sync(data), files.Sync(filepath.Dir(data)))
+	})
 }
 
-func startSlots(folder string, blob []byte) (*disk.Store, error) {
+// startSlots returns slots that have a blob, once a last step has worked too.
+func startSlots(folder string, blob []byte, finish func(*disk.Store) error) (*disk.Store, error) {
 	slots, _, err := disk.OpenSmall(folder)
 	if err != nil {
 		return nil, err
@@ -215,6 +218,9 @@ func startSlots(folder string, blob []byte) (*disk.Store, error) {
 	// Before the write, since a later change of owner would make the slots look like a copy.
 	if err = handOver(folder, filepath.Join(folder, disk.SlotFile(0)), filepath.Join(folder, disk.SlotFile(1))); err == nil {
 		err = slots.Write(blob)
+	}
+	if err == nil {
+		err = finish(slots)
 	}
 	if err != nil {
 		return nil, errors.Join(err, slots.Close())

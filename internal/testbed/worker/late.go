@@ -41,6 +41,7 @@ func (t *timed) Step(now node.Time) node.Time {
 		t.member.noteDue("its timer", t.member.Host(t.due))
 	}
 	next := t.Machine.Step(now)
+	t.member.noteInstalled()
 	t.due = max(next, now)
 	return next
 }
