@@ -62,6 +62,8 @@ These are from longer runs on a grid of three waves, with 110 to 400 samples for
   A move has two stores, and the second cannot be put off: until it is made, a restarted node would take a person's choice of the old default for the zone's.
 - **`restoration`, 96 against 69:** six waves are 1.5 over each, the first certificate takes 5, waiting for the first zone 5, the closing epoch 5, and readings of the switch 2.
   Asking both zones at once would refuse both of two rival switches. A permit that is sent before the closing epoch leaves a tie closed under an open change, which the API and the way home would both have to allow for. Neither was built.
+- **Processor time for a move did not fall.** With the DNP3 driver, three feeders and one run each, it is 2.3 ms with a process each, against 2.1 before, and 1.0 under `--serve`.
+  In a relay's own process the two stores take 23%, the runtime's monitor 18%, the driver 22%, scheduling 14% and signatures 7%.
 - **`feeder-radio`:** the first wave takes up to four hops, probably where the order finds an epoch in flight.
 
 Tests: `internal/protocol/waves_test.go`, `TestOnlyAnAnswerThatShowsTheStepOutrunsItsRepeat` and `TestAMoveIsReadWhileItIsStoredUnlessTheDiskWasTheSlower`.
