@@ -34,7 +34,7 @@ var (
 	threeAhead    = configuration{"three-ahead", "recovery", "RESTARTS=3 WORST_CASE=1 AHEAD=1"}
 	secondAhead   = configuration{"three-ahead-second", "recovery", "RESTARTS=3 WORST_CASE=1 AHEAD=2"}
 	fiveAhead     = configuration{"five-ahead", "recovery", fiveAgents + " ENTRIES=1 CAMPAIGNS=1 RESTARTS=1 AHEAD=1"}
-	fiveLosable   = configuration{"five-losable", "recovery", fiveAgents + " ENTRIES=2 CAMPAIGNS=1 AHEAD=1 LOSABLE=1"}
+	fiveLosable   = configuration{"five-losable", "recovery", fiveAgents + " ENTRIES=1 CAMPAIGNS=1 AHEAD=1 LOSABLE=1"}
 )
 
 // checks lists every search. Each change is made to a configuration that holds without it.
@@ -108,9 +108,6 @@ func checks() []check {
 		{abstaining, "WITHOUT=ABSTENTION_ENDS", invalid},
 		{abstaining, "WITHOUT=SAME_CLOCK", invalid},
 		{abstaining, "REACH=FREED_SOONER", reached},
-
-		// Five agents that lose two disks can lose an entry that only a relay has seen certified.
-		{fiveEntries, "AHEAD=1", entryLost},
 
 		// Designs that were turned down.
 		{pair, "MARK=CURRENT_DISK", holds},

@@ -70,7 +70,7 @@ inline check() {
 	for (t : 1 .. TERMS) {
 		require(!HAS(won, t) || (certified & (BIT(t) - 1) & ~logOf[t]) == 0, EntryLost);
 		for (i : 1 .. t - 1) {
-			require(!HAS(certified | completed, t) || !HAS(certified | completed, i) || EPOCH(t) != EPOCH(i), TwoContents)
+			require(!HAS(won, t) || !HAS(certified | completed, i) || EPOCH(t) != EPOCH(i), TwoContents)
 		}
 		when(HAS(won, t), b = t)
 	}

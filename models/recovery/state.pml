@@ -68,8 +68,8 @@
 #define COMPLETED_WITHOUT_LEADER 6
 #define LEADER_FORGETS_CERTIFIED 7
 
-/* Verdicts: two leaders in one term, a leader without a certified entry, two certificates of
- * one epoch, and a majority that would confirm a leader after its successor's election. */
+/* Verdicts: two leaders in one term, a leader without a certified entry, a leader that would use
+ * an epoch again, and a majority that would confirm a leader after its successor's election. */
 byte TwoLeaders, EntryLost, TwoContents, DeposedConfirmed;
 
 #define MAJORITY (AGENTS / 2 + 1)
@@ -108,7 +108,7 @@ byte won, certified, completed;
 
 /* An epoch is its entry's index. A term begins with an empty entry, but term 1 is past that: its
  * leader has gathered a certificate already. */
-#define EPOCH(t) (2 * SIZE(logOf[t]) - (HAS(logOf[t], 1) && RULE(LEADER_GATHERS_FIRST)))
+#define EPOCH(t) (2 * SIZE(logOf[t] | BIT(t)) - (HAS(logOf[t], 1) && RULE(LEADER_GATHERS_FIRST)))
 
 /* The request of a candidate that restarted. A vote for it waits for the voter's disk, and
  * is then sealed to the candidate's new boot. */
