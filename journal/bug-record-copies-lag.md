@@ -27,4 +27,4 @@ Timing a whole answer, and halving on a loss, was tried first: jitter and loss t
 
 **Cost.** Four more small datagrams for each agent every 2 s, and a sync of each copy that has grown every 10 s.
 
-**Tests.** `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn`, `TestEveryAgentComesToHoldEachFile`, and `TestCopiesGoOnBesideAnEarlierRelease`.
+**Tests.** `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn`, and `TestEveryAgentComesToHoldEachFile`. Copies no longer go on beside an earlier release: see `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`.

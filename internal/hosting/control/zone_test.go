@@ -58,7 +58,7 @@ func TestASiteThatNoZoneGovernsCannotBeHeld(t *testing.T) {
 func TestAHoldThatANewLogLacksWasLostAndNotReleased(t *testing.T) {
 	now, log := time.Now(), newLog(1)
 	z := newZone(&plan.Zone{Agents: 3}, log, now)
-	z.hear(now, 0, 0, &wire.View{Term: 5, Read: 1, Began: 4, Certificate: new(node.Certificate), Holds: []wire.Hold{{}}, Count: 1,
+	z.hear(now, 0, 0, &wire.View{Term: 5, Read: 1, Began: 4, Certificate: new(node.Certificate), Holds: []wire.Hold{{}}, Count: 1, Print: ledger.Book{{Placed: 1}}.Print(),
 		Notes: []wire.Note{{Placed: 1}}, Page: &wire.Page{Upto: 1, Standing: []uint64{1}}}, 2)
 	z.hear(now, 0, 0, &wire.View{Term: 9, Read: 3, Began: 8, Certificate: new(node.Certificate)}, 4)
 	var kinds []string
@@ -124,7 +124,7 @@ func TestALogThatWasPutBackToBeforeAPassWasRemovedIsSeen(t *testing.T) {
 	now := time.Now()
 	z := newZone(&plan.Zone{Agents: 3, Relays: []plan.Relay{{Name: "head", Ladder: make([]protection.Settings, 2)}}}, newLog(1), now)
 	for term, pass := range []uint64{7, 0, 7} {
-		z.hear(now, 0, 0, &wire.View{Term: uint64(term), Read: 1, Certificate: &node.Certificate{Groups: []plan.Group{2}}, Relays: []wire.RelayView{{Pass: pass}}}, 2)
+		z.hear(now, 0, 0, &wire.View{Term: uint64(term), Read: 1, Certificate: &node.Certificate{Groups: []plan.Group{2}}, Relays: []wire.RelayView{{Pass: pass, HadPass: true}}}, 2)
 	}
 	require.True(t, z.wentBack)
 }

@@ -160,7 +160,7 @@ func (s *survey) logs(ctx context.Context) error {
 }
 
 func (s *survey) unfenced(name string, id node.ID) {
-	s.object("the gateway of %s (%s) could still obey an agent that is only paused or cut off: give step %d again, and copy its machine's folder. One of an earlier release must be updated", name, id, s.Step-1)
+	s.object("the gateway of %s (%s) could still obey an agent that is only paused or cut off: give step %d again, and copy its machine's folder", name, id, s.Step-1)
 }
 
 // stopped checks that nothing can move a relay, and that the waves before this step are loaded.
@@ -223,7 +223,7 @@ func (s *survey) restarted(ctx context.Context) error {
 		case !g.Answers:
 			s.object("the gateway of %s (%s) does not run on the new plan", g.Name, g.Node)
 		case s.From == s.To && !g.Obeys: // with the same digest, one that has not restarted answers too
-			s.object("the gateway of %s (%s) is still fenced: copy its machine's folder, and restart it. One of an earlier release must be updated", g.Name, g.Node)
+			s.object("the gateway of %s (%s) is still fenced: copy its machine's folder, and restart it", g.Name, g.Node)
 		case g.Group == nil:
 			s.object("the gateway of %s (%s) cannot read it", g.Name, g.Node)
 		case holdsOtherSettings(g):

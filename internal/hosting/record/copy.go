@@ -204,7 +204,7 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 	if s == nil || s.number == 0 {
 		return nil, nil
 	}
-	if n.Number != 0 && c.stream(from, true) == nil {
+	if c.stream(from, true) == nil {
 		c.streams = append(c.streams, &stream{peer: from, inheritance: new(inheritance), early: map[int64]note{}})
 	}
 	fits, current := false, s.first <= n.Number && n.Number <= s.number
@@ -225,7 +225,7 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 		}
 	}
 	// Only one answer to a question leads to the next, or repeats would multiply.
-	if n.More || !current && (n.Number != 0 || !fits) {
+	if n.More || !current {
 		return nil, nil
 	}
 	rest := s.pace.end(s.asked)
@@ -270,7 +270,8 @@ func (c *Copier) takeOwn(now time.Time, s *stream, n note) (fits bool, err error
 
 // extend adds a piece to the stream's file, with those that have waited for it.
 func (c *Copier) extend(now time.Time, s *stream, piece note) error {
-	if s.early[piece.Size], s.fetched = piece, now; s.behind.IsZero() && piece.Number != 0 {
+	s.early[piece.Size], s.fetched = piece, now
+	if s.behind.IsZero() {
 		s.behind = now
 	}
 	for {

@@ -1,8 +1,6 @@
 package record
 
 import (
-	"encoding/json"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -107,33 +105,6 @@ func TestANoteNamesOnlyADay(t *testing.T) {
 		_, err := copierOf(elect(t, 0, 0), following).Hear(noon, leading, []byte(`{"Version":1,`+fields+`}`))
 		require.ErrorContains(t, err, "not in this build's format")
 	}
-}
-
-// The notes are as 253d071 writes and expects them.
-func TestCopiesGoOnBesideAnEarlierRelease(t *testing.T) {
-	l, follower := elect(t, 1, 0), elect(t, 0, 0)
-	switching(l, 0)
-	const today = "2030-05-01.jsonl"
-	original, err := os.ReadFile(filepath.Join(l.settings.Dir, today))
-	require.NoError(t, err)
-	server, copier := copierOf(l, leading), copierOf(follower, following)
-	questions, err := copier.Step(noon)
-	for len(questions) > 0 {
-		require.NoError(t, err)
-		var asked note
-		require.NoError(t, json.Unmarshal(questions[0].Text, &asked))
-		var replies []Note
-		replies, err = server.Hear(noon, following, fmt.Appendf(nil, `{"Version":1,"File":%q,"Size":%d,"Tail":%d}`, asked.File, asked.Size, asked.Tail))
-		if require.NoError(t, err); asked.Size == int64(len(original)) {
-			require.Empty(t, replies)
-			break
-		}
-		require.Len(t, replies, 1)
-		questions, err = copier.Hear(noon, leading, replies[0].Text)
-	}
-	copied, err := os.ReadFile(filepath.Join(follower.settings.copiesOf(leading), today))
-	require.NoError(t, err)
-	require.Equal(t, original, copied)
 }
 
 // zone is three copiers on a network that loses, repeats and reorders.

@@ -14,7 +14,7 @@ import (
 type note struct {
 	Version int
 	Reply   bool `json:",omitempty"`
-	// Number pairs replies with their question. Pieces is how many may answer it. An earlier release has neither.
+	// Number pairs replies with their question. Pieces is how many may answer it.
 	Number uint64 `json:",omitempty"`
 	Pieces int    `json:",omitempty"`
 	// Of is set if it is about the server's copy of that agent's record, and not about its own.

@@ -35,8 +35,6 @@ func (s Settings) serve(n note) ([]note, error) {
 	}
 	if i < len(names) {
 		n.Next = names[i]
-	} else if n.Number == 0 {
-		return nil, nil // an earlier release would ask again at once
 	}
 	return []note{n}, nil
 }

@@ -60,16 +60,14 @@ func unlisted(m node.Modes, s *siteState) ledger.Switch {
 func (l *leader) noteCourses() {
 	for i := range l.sites {
 		s := &l.sites[i]
-		switch {
-		case s.standing.State == node.Unrecalled:
+		if s.standing.State == node.Unrecalled {
 			s.standing.Asking = l.modes.Serves == s.id && s.course.State.Ordered() && s.status.Status.Connected
-		case s.standing.State == node.Idle && s.standing.Asking: // an older release's node has no state
-			s.course = node.Course{State: node.Closing}
-		default:
-			s.course = s.standing.Course
-			if s.inherited = s.inherited && s.leavesOpen(); !s.inherited {
-				s.cut = s.standing.Cut
-			}
+			continue
+		}
+		s.course = s.standing.Course
+		s.inherited = s.inherited && s.leavesOpen()
+		if !s.inherited {
+			s.cut = s.standing.Cut
 		}
 	}
 }

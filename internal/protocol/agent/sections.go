@@ -18,7 +18,7 @@ func (s *siteState) inForce() bool {
 	return s.plan.Transfer && s.plan.Refused == "" && s.status.Wish > 0
 }
 
-// leavesOpen reports whether a switch is open, for whatever reason, with no order to go home. An older release's node has that order if it is Idle.
+// leavesOpen reports whether a switch is open, for whatever reason, with no order to go home. In an older release's log, Idle is such an order.
 func (s *siteState) leavesOpen() bool {
 	return s.standing.Position == plan.Open && !s.course.State.Homing() && s.standing.State != node.Idle
 }

@@ -44,7 +44,7 @@ func (b Book) Print() (sum uint32) {
 			sum += crc32.ChecksumIEEE(fmt.Append(nil, n.Placed, n.Subject, n.Index, n.At, n.ID))
 		}
 	}
-	return sum | 1
+	return sum
 }
 
 // Take takes in the page of a leader's view, if it follows on. It reports whether the copy is then as the view's epoch has it.
@@ -58,7 +58,7 @@ func (c *Copy) Take(view *wire.View) (whole bool) {
 		})
 		c.Upto = p.Upto
 	}
-	if c.Upto == view.Count && view.Print != 0 && view.Print != c.Book.Print() && !c.Forked {
+	if c.Upto == view.Count && view.Print != c.Book.Print() && !c.Forked {
 		*c = Copy{Mark: wire.Mark{Began: view.Began}, Forked: true}
 	}
 	return c.Upto == view.Count

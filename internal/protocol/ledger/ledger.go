@@ -86,19 +86,9 @@ func LastOrder(orders []Order, boot uint64) Order {
 	return Order{}
 }
 
-// needs is the lowest version of the encoding that can hold an entry. Agents that read only
-// version 2 can thus follow an updated leader for as long as no order is given.
-func (e *Entry) needs() int {
-	if len(e.Orders) > 0 || len(e.Notes) > 0 || len(e.Released) > 0 || len(e.Switches) > 0 {
-		return 3
-	}
-	return 2
-}
-
-// Fields implements codec.Value.
-func (e *Entry) Fields(c *codec.Codec) { e.fields(c, e.needs(), second{}) }
-
-func (e *Entry) fields(c *codec.Codec, v int, old second) {
+// Fields implements codec.Value. It writes version 3 of the encoding, and reads version 2 too.
+func (e *Entry) Fields(c *codec.Codec) {
+	v, old := 3, second{}
 	codec.Whole(c, &v)
 	c.Require(v == 2 || v == 3)
 	(*First)(e).Fields(c)

@@ -2,7 +2,6 @@ package link
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -11,7 +10,7 @@ import (
 )
 
 const (
-	// maxSent fits the least that IPv6 lets a path carry. Earlier releases send up to node.MaxDatagram.
+	// maxSent fits the least that IPv6 lets a path carry.
 	maxSent  = 1200
 	partSize = maxSent - maxHeader - tagSize
 	// maxParts bounds a message at 8 MB, far above any zone's state.
@@ -44,7 +43,7 @@ func PortionFor(trip time.Duration) int {
 }
 
 // A long message seldom arrives whole, since any loss spoils it and a burst overruns queues. So
-// the parts of its repeats fill each other's gaps, and every second repeat starts at another part.
+// the parts of its repeats fill each other's gaps, and each repeat starts at another part.
 
 // Messages of few parts and of many are kept apart, so that those do not spoil the repeats of these.
 const sizes, fewParts = 2, 4
@@ -68,9 +67,8 @@ func (l *Link) sendParts(p *peer, h header, body []byte) {
 	} else {
 		r.count++
 	}
-	if h.lastPart, h.message = len(parts)-1, r.first; r.count%2 == 0 { // earlier releases take only those that start at 0
-		h.turn = int(uint64(r.count*golden) * uint64(len(parts)) >> 32)
-	}
+	h.lastPart, h.message = len(parts)-1, r.first
+	h.turn = int(uint64(r.count*golden) * uint64(len(parts)) >> 32)
 	for i := range parts {
 		h.part = (h.turn + i) % len(parts)
 		l.seal(p, h, parts[h.part])
@@ -95,12 +93,11 @@ func (a *assembly) add(h *header, body []byte) ([]byte, bool) {
 	if h.lastPart == 0 {
 		return body, true
 	}
-	message := cmp.Or(h.message, h.start())
-	if h.start() <= a.delivered || message < a.message {
+	if h.start() <= a.delivered || h.message < a.message {
 		return nil, false
 	}
-	if message > a.message || a.parts == nil {
-		a.message, a.parts, a.missing = message, make([][]byte, h.lastPart+1), h.lastPart+1
+	if h.message > a.message || a.parts == nil {
+		a.message, a.parts, a.missing = h.message, make([][]byte, h.lastPart+1), h.lastPart+1
 	}
 	if h.part >= len(a.parts) || a.parts[h.part] != nil {
 		return nil, false

@@ -14,7 +14,7 @@ type Time = time.Duration
 // Never is later than any time.
 const Never Time = math.MaxInt64
 
-// MaxDatagram is the largest datagram taken in, which earlier releases send.
+// MaxDatagram is the largest datagram taken in.
 const MaxDatagram = 1400
 
 // Machine is an agent, a relay or a site.

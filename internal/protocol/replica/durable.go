@@ -41,13 +41,10 @@ func (d *durable) Fields(c *codec.Codec) {
 	codec.Whole(c, &d.index)
 	codec.Whole(c, &d.logTerm)
 	c.Require(d.index > 0 && d.index < 1<<62)
-	switch {
-	case version == 1:
+	if version == 1 {
 		(*ledger.First)(&d.state).Fields(c)
-	case c.Reading():
+	} else {
 		d.state.Fields(c)
-	default:
-		d.state.Oldest().Fields(c)
 	}
 	codec.List(c, &d.entries, func(c *codec.Codec, e *storedEntry) {
 		codec.Whole(c, &e.term)

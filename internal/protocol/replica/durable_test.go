@@ -33,13 +33,18 @@ func TestOpensVersionOne(t *testing.T) {
 	require.Equal(t, uint64(11), r.log.last())
 	require.Equal(t, []plan.Group{1, 2}, r.Head().Groups)
 	require.False(t, d.isBlank())
-	require.Equal(t, versionTwo, hex.EncodeToString(codec.Append(nil, r.log.durable())))
+	require.Equal(t, thirdEntries, hex.EncodeToString(codec.Append(nil, r.log.durable())))
 }
 
 // versionTwo is the same state as version 2 stores it. Each entry gains a version, passes, an order, a base, modes and notes.
 const versionTwo = "02" + "0502" + "0904" +
 	"02" + "01" + "07024d0301900302" + "00" + "010103" + "020006" + "020106" + "00" + "0000" + "00" + inNormal + "00" +
 	"02" + "0500" + "0514" + "02" + "00000200000201" + "02" + "00" + "0000" + "00" + inNormal + "00"
+
+// thirdEntries is that again, with its entries in their third encoding, which has lists of orders, releases and switches.
+const thirdEntries = "02" + "0502" + "0904" +
+	"03" + "01" + "07024d0301900302" + "00" + "010103" + "020006" + "020106" + "00" + "00" + inNormal + "00000000" +
+	"02" + "0500" + "0515" + "03" + "00000200000201" + "02" + "00" + "00" + inNormal + "00000000"
 
 const inNormal = "00" + "0000000000"
 
@@ -50,7 +55,6 @@ func TestOpensVersionTwo(t *testing.T) {
 	require.NoError(t, err)
 	head := d.head()
 	require.Equal(t, []any{wire.Pass{Relay: 1, Digest: 99}, ledger.Order{Boot: 8, Number: 9}, uint64(7)}, []any{head.Pass(1), ledger.LastOrder(head.Orders, 8), head.Began})
-	require.Equal(t, blob, codec.Append(nil, d), "so that an agent of 253d071 can recover from it")
 	again, err := decodeDurable(codec.Append(nil, d))
 	require.NoError(t, err)
 	require.Equal(t, []any{d.term, d.vote, d.index, d.logTerm, d.entries}, []any{again.term, again.vote, again.index, again.logTerm, again.entries})

@@ -61,7 +61,7 @@ func (l *log) setHardState(term, vote, commit uint64) {
 
 func (l *log) snapshotOf(index, term uint64, state *ledger.Entry) *pb.Snapshot {
 	return &pb.Snapshot{
-		Data:     codec.Append(nil, state.Oldest()),
+		Data:     codec.Append(nil, state),
 		Metadata: &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: &pb.ConfState{Voters: l.voters}},
 	}
 }

@@ -16,7 +16,9 @@ func TestOpensVersionThree(t *testing.T) {
 	require.NoError(t, err)
 	label, d, err := decodeStored(append([]byte{3, 1, 'd', 2, 'F', '1', 1, 'k', byte(len(state))}, state...))
 	require.NoError(t, err)
-	require.Equal(t, []any{Label{"d", "F1", "k"}, state}, []any{label, codec.Append(nil, d)})
+	want, err := decodeDurable(state)
+	require.NoError(t, err)
+	require.Equal(t, []any{Label{"d", "F1", "k"}, want}, []any{label, d})
 }
 
 func TestOnlyAnUpgradedDeploymentTakesWhatHasNoLabel(t *testing.T) {

@@ -14,15 +14,15 @@ import (
 
 // offer is a snapshot on its way to a follower.
 type offer struct {
-	// possible is set once the follower has shown that it takes Pieces, and heard once it has spoken since the last.
-	possible, heard bool
+	// heard is set once the follower has spoken since the last piece.
+	heard bool
 	fetch
 }
 
 // sendSnapshot sends the message that has a snapshot, or keeps it for offerPieces.
 func (r *Replica) sendSnapshot(now node.Time, to node.ID, message *wire.Raft) {
 	o := &r.leaderState.offers[to.Index()]
-	if !o.possible || len(message.Message) <= link.LeastPortion {
+	if len(message.Message) <= link.LeastPortion {
 		r.link.Send(now, to, message)
 		r.endOffer(to)
 		return
