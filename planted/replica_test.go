@@ -4,7 +4,7 @@ package planted_test
 var (
 	noLeaderAnswers = change{"replica", " && leaderTerm == countedTerm,", ","}
 	noWindow        = change{"replica", " && m.SentAfter > rec.started+node.AtMost(campaignWindow),", ","}
-	ackBeforeSync   = change{"replica", "if w.idle() {\n\t\tr.deliver", "if w.idle() || !r.leads && r.lead != 0 {\n\t\tr.deliver"}
+	ackBeforeSync   = change{"replica", "if w.idle() {\n\t\tr.deliver", "if w.idle() || !r.Leads() && r.lead != 0 {\n\t\tr.deliver"}
 	keepOwnLog      = change{"replica", "if a.state.moreUpToDate(best) {", "if false {"}
 	// askNoWitness takes away another, which has a zone wait when a relay's node knows more than the disks.
 	askNoWitness = change{"replica", "t.running || r.witnessed(now, t.best)", "true"}

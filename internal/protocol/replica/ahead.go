@@ -13,7 +13,7 @@ func (r *Replica) StepsGoAhead() bool {
 	if r.agents != 3 {
 		return false
 	}
-	if !r.leads {
+	if !r.Leads() {
 		return r.link.Slow(node.Agent(r.cfg.ID.Zone(), agentIndex(r.lead)))
 	}
 	return !slices.ContainsFunc(r.others, func(id node.ID) bool { return !r.link.Slow(id) })

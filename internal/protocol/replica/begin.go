@@ -49,10 +49,12 @@ func (f *founding) spoiledBy(a *answer) bool {
 	return a != nil && (a.state.term > f.at || a.state.term == f.at && a.promised != f.at)
 }
 
+func (f *founding) unpromisedBy(a *answer) bool { return a != nil && a.promised != f.at }
+
 // Unbegun reports whether every agent has answered, and most of them have no log.
 func (r *Replica) Unbegun() bool {
 	t := r.tally()
-	return !r.recovery.adopted && t.everyone && t.unbegun
+	return r.role == asking && t.everyone && t.unbegun
 }
 
 // Founding reports whether this agent has a part in a founding that can still succeed. With a long log that may take minutes.
@@ -78,7 +80,7 @@ func (r *Replica) Highest() (by node.ID, highest uint64) {
 
 // Found starts to found a log at a base, with some holds, unless this agent has recovered meanwhile.
 func (r *Replica) Found(now node.Time, base uint64, holds []wire.Note, modes node.Modes) {
-	if rec := &r.recovery; !rec.adopted {
+	if rec := &r.recovery; r.role == asking {
 		r.promiseTo(now, r.cfg.ID, base)
 		rec.founding, rec.askAt, rec.asked = &founding{base, holds, modes}, now, 0
 		clear(r.fetching) // answers that are on their way have no promise
@@ -91,8 +93,8 @@ func (r *Replica) promiseTo(now node.Time, founder node.ID, base uint64) {
 		return
 	}
 	r.promise, r.recovery.expects = promise{base, founder}, founder != r.cfg.ID
-	if r.raft == nil {
-		r.log.setHardState(base, r.id, r.log.applied)
+	if !r.Recovered() {
+		r.log.setHardState(base, r.id, r.log.committed)
 		r.recovery.askAt, r.recovery.asked = now, 0
 		return
 	}
@@ -104,12 +106,15 @@ func (r *Replica) promiseTo(now node.Time, founder node.ID, base uint64) {
 // found writes the first snapshot, once every agent has promised its term and none has left it.
 func (r *Replica) found(now node.Time, t *tally) {
 	f := r.recovery.founding
-	if f != nil && (r.promise.base != f.at || slices.ContainsFunc(r.recovery.answers, f.spoiledBy)) {
+	if f == nil {
+		return
+	}
+	if r.promise.base != f.at || slices.ContainsFunc(r.recovery.answers, f.spoiledBy) {
 		r.recovery.founding = nil
 		return
 	}
-	if f == nil || r.promise != (promise{f.at, r.cfg.ID}) || t.term != f.at ||
-		slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.promised != f.at }) {
+	promisedByAll := r.promise.to == r.cfg.ID && !slices.ContainsFunc(r.recovery.answers, f.unpromisedBy)
+	if !promisedByAll || t.term != f.at {
 		return
 	}
 	// Statuses and holds carry over from a log that is left, and a bypass as a doubt. Passes do not: a revocation may be lost.

@@ -54,11 +54,14 @@ func (r *Replica) Head() *ledger.Entry {
 
 // Propose starts to certify an entry. The replica must lead, with no other entry in flight.
 func (r *Replica) Propose(now node.Time, entry *ledger.Entry) {
-	node.Assert(r.leads && r.flight == nil, "only a leader proposes, and one entry at a time")
+	node.Assert(r.Leads() && r.flight == nil, "only a leader proposes, and one entry at a time")
 	must(r.raft.Propose(codec.Append(nil, entry)))
 	r.hasten(now)
 	r.drain(now)
 	c, _ := r.unsigned(r.log.last())
+	before := c.Epoch - 1
+	opensTerm := before > r.log.applied && r.log.termAt(before-1) < c.Term
+	node.Assert(r.log.termAt(before) == c.Term && (opensTerm || before <= r.log.committed), "an epoch follows its term's empty entry, or one that is committed")
 	r.flight = &flight{Proof: Proof{Certificate: c}, statement: c.Statement(r.cfg.Plan, r.cfg.ID.Zone()), outrun: node.Never}
 }
 
@@ -69,7 +72,7 @@ func (r *Replica) Certified() *Proof {
 	if f == nil || !f.complete(r.agents) {
 		return nil
 	}
-	node.Assert(r.leads && f.Certificate.Term == r.log.term && f.Certificate.Epoch <= r.log.committed, "a certified epoch is committed, in the leader's term")
+	node.Assert(r.Leads() && f.Certificate.Term == r.log.term && f.Certificate.Epoch <= r.log.committed, "a certified epoch is committed, in the leader's term")
 	r.flight = nil
 	slices.SortFunc(f.Certificate.Signatures, func(a, b node.AgentSignature) int { return a.Agent - b.Agent })
 	// By sending a notice the leader vouches too, whether or not it has signed.
@@ -109,9 +112,10 @@ func (r *Replica) sign(now node.Time, index, term uint64) *wire.Signatures {
 		if entry == nil {
 			return nil
 		}
+		node.Assert(r.writer.synced.covers(term, index), "an agent signs only what its disk has")
 		zone := r.cfg.ID.Zone()
 		signatures := &wire.Signatures{Signature: r.cfg.Keys.Sign(c.Statement(r.cfg.Plan, zone))}
-		if !r.leads {
+		if !r.Leads() {
 			if entry.Modes.In == 0 || r.StepsGoAhead() {
 				r.tellMovers(now, &c, signatures.Signature)
 			}
@@ -129,7 +133,7 @@ func (r *Replica) sign(now node.Time, index, term uint64) *wire.Signatures {
 // under a key that has since been retired may not: Raft would never ask for it again.
 func (r *Replica) collect(now node.Time, from node.ID, index uint64, signatures *wire.Signatures) bool {
 	f := r.flight
-	if f == nil || signatures == nil || index != f.Certificate.Epoch || f.complete(r.agents) || f.Certificate.SignedBy(from.Index()) {
+	if signatures == nil || !r.awaitsSignature(from, index) {
 		return true
 	}
 	if from != r.cfg.ID {
@@ -144,6 +148,11 @@ func (r *Replica) collect(now node.Time, from node.ID, index uint64, signatures 
 		r.writer.outvoted = min(r.writer.outvoted, now)
 	}
 	return true
+}
+
+func (r *Replica) awaitsSignature(from node.ID, index uint64) bool {
+	f := r.flight
+	return f != nil && index == f.Certificate.Epoch && !f.complete(r.agents) && !f.Certificate.SignedBy(from.Index())
 }
 
 // Ahead returns the certificate in flight while the leader alone has signed it. A relay may complete it

@@ -41,6 +41,16 @@ type writer struct {
 	covered int
 	// arriving are the entries in the write under way; onDisk those in the last good one.
 	arriving, onDisk []node.Stored
+	// syncing and synced are how far those two writes go.
+	syncing, synced extent
+}
+
+// extent is an agent's term, and the last index of its log.
+type extent struct{ term, index uint64 }
+
+// covers reports whether an index has been reached in a term, or that term is over.
+func (e extent) covers(term, index uint64) bool {
+	return e.term > term || e.term == term && e.index >= index
 }
 
 func (w *writer) idle() bool { return !w.dirty && !w.writing }
@@ -60,9 +70,9 @@ func (r *Replica) write(now node.Time) node.Time {
 	if now < w.retryAt {
 		return w.retryAt
 	}
-	node.Assert(r.recovery.adopted, "nothing is written before recovery")
+	node.Assert(r.role != asking, "nothing is written before recovery")
 	w.dirty, w.writing, w.started, w.covered = false, true, now, len(w.held)
-	w.arriving, w.outvoted = nil, node.Never
+	w.arriving, w.syncing, w.outvoted = nil, extent{r.log.term, r.log.last()}, node.Never
 	for _, e := range r.log.unapplied() {
 		if len(e.GetData()) > 0 {
 			w.arriving = append(w.arriving, node.Stored{Epoch: e.GetIndex(), Term: e.GetTerm(), Entry: digest(e.GetData())})
@@ -91,7 +101,8 @@ func (r *Replica) Written(now node.Time, err error) {
 	w := &r.writer
 	node.Assert(w.writing, "an outcome follows a write")
 	w.writing, w.failing, w.took = false, err != nil, now-w.started
-	if w.stuck = false; w.took >= w.slowestLately(now) {
+	w.stuck = false
+	if w.took >= w.slowestLately(now) {
 		w.slowest, w.slowAt = min(campaignWindow, w.took), now
 	}
 	if w.failing {
@@ -103,8 +114,8 @@ func (r *Replica) Written(now node.Time, err error) {
 			r.cfg.Outside.Emit(e)
 		}
 	}
-	w.onDisk = w.arriving
-	if r.raft == nil {
+	w.onDisk, w.synced = w.arriving, w.syncing
+	if r.role == rejoining {
 		r.rejoin(now)
 		return
 	}

@@ -29,9 +29,8 @@ const (
 // count ticks, and their jitter cannot be seeded.
 type election struct {
 	jitter *rand.Rand
-	// electing is set while this agent follows no leader, which it has waited for since waiting.
-	electing bool
-	waiting  node.Time
+	// waiting is when this agent began to wait for a leader.
+	waiting node.Time
 	// turn is its place among the candidates, so that the first campaign usually wins.
 	turn float64
 	// campaigned is when it last asked for real votes, and voted when it last did that or gave one.
@@ -81,7 +80,8 @@ func (r *Replica) RoundTrip() time.Duration {
 func (r *Replica) hearLeader(now node.Time, brisk bool) {
 	e := &r.election
 	r.detector.leader.hear(now, r.log.term, brisk)
-	e.electing, e.lostVotes, e.greetAt, e.challenge = false, 0, now+greetingInterval, nil
+	r.become(following)
+	e.lostVotes, e.greetAt, e.challenge = 0, now+greetingInterval, nil
 	e.turn = float64((r.cfg.ID.Index() - agentIndex(r.lead) - 1 + r.agents) % r.agents)
 	r.detector.expected, r.detector.probes = now+heartbeat+idleSlack, 0
 	if brisk {
@@ -92,7 +92,8 @@ func (r *Replica) hearLeader(now node.Time, brisk bool) {
 // standBy waits out an election.
 func (r *Replica) standBy(now node.Time) {
 	e := &r.election
-	e.electing, e.waiting, e.turn = true, now, float64(e.jitter.IntN(r.agents))+e.jitter.Float64()/3
+	r.become(electing)
+	e.waiting, e.turn = now, float64(e.jitter.IntN(r.agents))+e.jitter.Float64()/3
 }
 
 // answerChallenge follows this agent's answer to a request for a pre-vote. It takes the turn of a candidate whose log is behind.
@@ -100,7 +101,7 @@ func (r *Replica) answerChallenge(now node.Time, answer *pb.Message) {
 	switch {
 	case !answer.GetReject():
 		r.back(now, answer.GetTo(), answer.GetTerm())
-	case !r.election.electing:
+	case r.role == following:
 		r.election.turn = max(0, r.election.turn-1)
 	}
 }
@@ -112,7 +113,7 @@ func (r *Replica) back(now node.Time, candidate, term uint64) {
 	e := &r.election
 	e.yielded = e.yielded || candidate < r.id && e.backed[candidate] != term
 	e.backed[candidate] = term
-	if !e.electing {
+	if r.role == following {
 		r.standBy(now)
 	}
 }
@@ -141,7 +142,7 @@ func (r *Replica) campaignAt(now node.Time) node.Time {
 	if now < e.shyUntil {
 		turn += shyWait + 6*r.RoundTrip()
 	}
-	if !e.electing {
+	if r.role == following {
 		return max(e.standsFrom(r.cfg.ID), r.detector.probed) + turn
 	}
 	// Each vote takes a write, on a disk that may be slower than this one. A long one puts off only the
@@ -161,12 +162,12 @@ func (r *Replica) follow(now node.Time) node.Time {
 	if now >= e.greetAt {
 		r.greet(now)
 	}
-	probing := !e.electing && r.probe(now)
+	probing := r.role == following && r.probe(now)
 	if c := e.challenge; c != nil && !r.hasLeader() {
 		e.challenge = nil
 		r.takeRaft(now, &c.from, c.body)
 	}
-	if probing && !e.electing {
+	if probing && r.role == following {
 		return min(r.probeAt(now), e.greetAt)
 	}
 	if now >= r.campaignAt(now) {

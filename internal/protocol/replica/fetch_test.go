@@ -27,9 +27,9 @@ func TestAnAnswerInPiecesIsAsOldAsItsFirstQuestion(t *testing.T) {
 		}
 		s.now += time.Second
 		s.Step(s.now)
-		finish := s.inPieces(3, leading)
+		finish := s.inPieces(3, ofLeader)
 		s.now += pastTheWindow
-		s.answer(following, 1, 2)
+		s.answer(ofFollower, 1, 2)
 		finish()
 		require.Equal(t, !early, s.Recovered(), "begun while an old campaign could still be won: %t", early)
 	}
@@ -40,11 +40,11 @@ func TestANewBootVoidsAnAnswerThatIsHalfFetched(t *testing.T) {
 		s := newStage(3)
 		s.now += time.Second
 		s.Step(s.now)
-		finish := s.inPieces(1, following)
+		finish := s.inPieces(1, ofFollower)
 		if restarts {
 			s.restart(2)
 		}
-		s.answer(following, 2)
+		s.answer(ofFollower, 2)
 		finish()
 		require.Equal(t, !restarts, s.Recovered())
 	}

@@ -55,6 +55,7 @@ func (l *log) setHardState(term, vote, commit uint64) {
 	node.Assert(term >= l.term, "an agent's term never falls")
 	node.Assert(term > l.term || l.vote == 0 || vote == l.vote, "an agent votes once in a term")
 	node.Assert(commit <= l.last(), "what is committed is in the log")
+	node.Assert(commit >= l.committed, "what is committed stays so")
 	l.term, l.vote, l.committed = term, vote, commit
 	must(l.SetHardState(&pb.HardState{Term: &term, Vote: &vote, Commit: &commit}))
 }
@@ -90,7 +91,8 @@ func (l *log) apply(entries []*pb.Entry) {
 		if e.GetIndex() > l.applied {
 			node.Assert(e.GetIndex() == l.applied+1 && e.GetTerm() >= l.termAt(l.applied), "entries are applied in order, and none is left out")
 			fold(&l.state, e.GetData())
-			if l.applied = e.GetIndex(); len(e.GetData()) > longEntry {
+			l.applied = e.GetIndex()
+			if len(e.GetData()) > longEntry {
 				l.long = append(l.long[max(0, len(l.long)-keptLong):], l.applied)
 			}
 		}

@@ -96,7 +96,7 @@ func (r *Replica) Relabel(label Label) {
 
 // logIsLabelled reports whether this agent's log is known to be the zone's.
 func (r *Replica) logIsLabelled() bool {
-	return r.recovery.labelled || r.recovery.adopted && (r.label.Deployment != "" || r.label.Key != "")
+	return r.recovery.labelled || r.role != asking && (r.label.Deployment != "" || r.label.Key != "")
 }
 
 // passOverStrangers takes a log with no label for none, if labelled ones show that it is not the zone's.

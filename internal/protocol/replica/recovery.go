@@ -36,8 +36,6 @@ type recovery struct {
 	// complaints counts the times that it has said whom it waits for.
 	complaints int
 	answers    []*answer
-	// adopted is set once the answers sufficed; the result must then reach the disk.
-	adopted bool
 	// distrusted is set if the stored state may not be the last that was written.
 	distrusted bool
 	// labelled is set if the stored state names this deployment.
@@ -60,10 +58,10 @@ type answer struct {
 // recover asks the others again if it is time, and returns when it next is.
 func (r *Replica) recover(now node.Time) node.Time {
 	rec := &r.recovery
-	if !rec.adopted && r.survey.begun {
+	if r.role == asking && r.survey.begun {
 		r.conclude(now)
 	}
-	if rec.adopted {
+	if r.role != asking {
 		return node.Never
 	}
 	if now >= rec.askAt {
@@ -102,7 +100,7 @@ func (rec *recovery) startOver(now node.Time) {
 }
 
 func (r *Replica) recoveryAnswer(to node.ID) *wire.Recovery {
-	reply := &wire.Recovery{Recovered: r.Recovered(), Leads: r.leads, State: codec.Append(nil, r.log.durable().compact())}
+	reply := &wire.Recovery{Recovered: r.Recovered(), Leads: r.Leads(), State: codec.Append(nil, r.log.durable().compact())}
 	reply.Distrusted, reply.OldestBase, reply.Labelled = r.recovery.distrusted, r.oldestBase, r.logIsLabelled()
 	if r.promise.to == to {
 		reply.Promised = r.promise.base
@@ -113,7 +111,7 @@ func (r *Replica) recoveryAnswer(to node.ID) *wire.Recovery {
 func (r *Replica) takeRecovery(now node.Time, m *link.Message, body *wire.Recovery) {
 	rec := &r.recovery
 	state, err := decodeDurable(body.State)
-	if rec.adopted || err != nil || m.SentAfter < rec.met {
+	if r.role != asking || err != nil || m.SentAfter < rec.met {
 		return
 	}
 	r.outdate(body.OldestBase, m.From)
@@ -190,11 +188,13 @@ func (r *Replica) tally() tally {
 
 // adopt makes a log this agent's own. It takes part once that is on disk.
 func (r *Replica) adopt(d *durable, term uint64) {
-	node.Assert(!r.recovery.adopted && term >= r.log.term, "an agent recovers once, and to no earlier term")
+	node.Assert(r.role == asking && term >= r.log.term, "an agent recovers once, and to no earlier term")
+	node.Assert(!r.log.durable().moreUpToDate(d), "recovery loses nothing that the disk had")
 	// A vote for itself stands for whichever it may have cast in that term.
 	d.term, d.vote = term, r.id
 	r.log, r.recovery.distrusted = newLog(d, r.agents), false
-	r.recovery.adopted, r.recovery.answers, r.recovery.founding, r.writer.dirty = true, nil, nil, true
+	r.recovery.answers, r.recovery.founding, r.writer.dirty = nil, nil, true
+	r.become(rejoining)
 }
 
 // rejoin starts Raft on the recovered log, which is now on disk.

@@ -56,12 +56,12 @@ func TestOnlyAnswersThatFollowAWitnessCanShowThatALogIsOld(t *testing.T) {
 		s.AddWitnesses(witness)
 		s.answer(forgetful, 1, 2)
 		late := s.delay(1, &forgetful)
-		s.answer(following, 1)
+		s.answer(ofFollower, 1)
 		s.now += time.Millisecond
 		s.HearWitness(s.now, witness, &wire.Recovery{Term: 2, Epoch: 3})
 		late()
 		require.Zero(t, s.oldestBase, "a late answer makes it give the log up")
-		s.answer(map[bool]wire.Recovery{false: following, true: forgetful}[old], 1, 2)
+		s.answer(map[bool]wire.Recovery{false: ofFollower, true: forgetful}[old], 1, 2)
 		require.Equal(t, old, s.oldestBase > 0)
 	}
 }

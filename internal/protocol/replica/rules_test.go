@@ -170,15 +170,15 @@ func (s *stage) votes(term uint64, entries int) bool {
 }
 
 var (
-	forgetful = wire.Recovery{State: state(2, 1)}
-	following = wire.Recovery{State: state(3, 2), Recovered: true}
-	leading   = wire.Recovery{State: state(3, 2), Recovered: true, Leads: true}
+	forgetful  = wire.Recovery{State: state(2, 1)}
+	ofFollower = wire.Recovery{State: state(3, 2), Recovered: true}
+	ofLeader   = wire.Recovery{State: state(3, 2), Recovered: true, Leads: true}
 )
 
 // recovered returns one of three agents that has recovered term 3 and two entries.
 func recovered(t *testing.T) *stage {
 	s := newStage(3)
-	s.answer(following, 1, 2)
+	s.answer(ofFollower, 1, 2)
 	require.True(t, s.Recovered())
 	return s
 }
@@ -186,7 +186,7 @@ func recovered(t *testing.T) *stage {
 func TestAnAgentVotesOnlyOnceItHasRecovered(t *testing.T) {
 	s := newStage(3)
 	require.False(t, s.votes(4, 2))
-	s.answer(following, 1, 2)
+	s.answer(ofFollower, 1, 2)
 	require.True(t, s.votes(5, 2))
 }
 
@@ -194,20 +194,20 @@ func TestRecoveryWaitsForTheLastOfTheOthers(t *testing.T) {
 	s := newStage(5)
 	s.answer(forgetful, 1, 2, 3)
 	require.False(t, s.Recovered())
-	s.answer(following, 4)
+	s.answer(ofFollower, 4)
 	require.True(t, s.Recovered())
 }
 
 func TestANewBootVoidsEveryEarlierAnswer(t *testing.T) {
 	s := newStage(3)
-	s.answer(following, 1)
-	late := s.delay(1, &following)
+	s.answer(ofFollower, 1)
+	late := s.delay(1, &ofFollower)
 	s.restart(2)
 	s.answer(forgetful, 2)
 	require.False(t, s.Recovered(), "on an answer that had arrived")
 	late()
 	require.False(t, s.Recovered(), "on an answer that was on its way")
-	s.answer(following, 1)
+	s.answer(ofFollower, 1)
 	require.True(t, s.Recovered())
 }
 
@@ -215,7 +215,7 @@ func TestANewBootVoidsEveryEarlierAnswer(t *testing.T) {
 func majorityOfFive(wait time.Duration, third, last wire.Recovery) bool {
 	s := newStage(5)
 	s.now += wait
-	s.answer(following, 1)
+	s.answer(ofFollower, 1)
 	s.answer(third, 2)
 	s.answer(last, 3)
 	return s.Recovered()
@@ -224,17 +224,17 @@ func majorityOfFive(wait time.Duration, third, last wire.Recovery) bool {
 const pastTheWindow = 2 * campaignWindow
 
 func TestOnlyRecoveredAgentsMakeAMajority(t *testing.T) {
-	require.True(t, majorityOfFive(pastTheWindow, following, leading))
-	require.False(t, majorityOfFive(pastTheWindow, forgetful, leading))
+	require.True(t, majorityOfFive(pastTheWindow, ofFollower, ofLeader))
+	require.False(t, majorityOfFive(pastTheWindow, forgetful, ofLeader))
 }
 
 func TestAMajorityMustHaveTheLeaderOfItsHighestTerm(t *testing.T) {
-	require.False(t, majorityOfFive(pastTheWindow, following, following))
-	require.False(t, majorityOfFive(pastTheWindow, wire.Recovery{State: state(4, 2), Recovered: true}, leading))
+	require.False(t, majorityOfFive(pastTheWindow, ofFollower, ofFollower))
+	require.False(t, majorityOfFive(pastTheWindow, wire.Recovery{State: state(4, 2), Recovered: true}, ofLeader))
 }
 
 func TestAMajorityMustAnswerAfterOldCampaignsHaveRunOut(t *testing.T) {
-	require.False(t, majorityOfFive(campaignWindow-time.Second, following, leading))
+	require.False(t, majorityOfFive(campaignWindow-time.Second, ofFollower, ofLeader))
 }
 
 func TestRecoveryAdoptsTheLongestLog(t *testing.T) {
@@ -244,7 +244,7 @@ func TestRecoveryAdoptsTheLongestLog(t *testing.T) {
 
 func TestRecoveryAdoptsTheHighestTerm(t *testing.T) {
 	s := newStage(3)
-	s.answer(following, 1)
+	s.answer(ofFollower, 1)
 	s.answer(wire.Recovery{State: state(7, 1)}, 2)
 	require.False(t, s.votes(6, 2))
 	require.True(t, s.votes(8, 2))

@@ -57,7 +57,7 @@ func (r *Replica) offerPieces(now node.Time) node.Time {
 
 // takeReceipt takes in how much of a snapshot a follower has.
 func (r *Replica) takeReceipt(m *link.Message, receipt *wire.Piece) {
-	if !r.leads {
+	if !r.Leads() {
 		return
 	}
 	switch o := &r.leaderState.offers[m.From.Index()]; {
@@ -65,7 +65,9 @@ func (r *Replica) takeReceipt(m *link.Message, receipt *wire.Piece) {
 	case receipt.Offset >= len(o.bytes):
 		r.endOffer(m.From)
 	default:
-		if o.heard, o.againAt = true, m.Arrived; !o.advance(m.Arrived, receipt.Offset) {
+		o.heard, o.againAt = true, m.Arrived
+		wide := o.advance(m.Arrived, receipt.Offset)
+		if !wide {
 			o.rest(m)
 		}
 	}

@@ -108,7 +108,7 @@ func (r *Replica) askWitnesses(now node.Time) node.Time {
 		s.askAt = now + lateInterval
 		if end := r.surveyEnd(); now < end {
 			s.askAt = min(end, now+witnessInterval)
-		} else if s.unanswered() && !r.recovery.adopted {
+		} else if s.unanswered() && r.role == asking {
 			s.askAt = now + longestRecoveryRetry
 		}
 	}
@@ -134,11 +134,15 @@ func (r *Replica) HearWitness(now node.Time, from node.ID, known *wire.Recovery)
 // then is sure to have every certificate. The others learn of it when that agent asks to recover.
 func (r *Replica) heedWitnesses(now node.Time) {
 	s := &r.survey
-	if r.leads && r.Confirmed() > s.heard && (s.term > r.log.term || s.epoch > r.log.last()) || r.Recovered() && s.term > r.log.term+mostTerms {
+	shouldHaveAll := r.Leads() && r.Confirmed() > s.heard
+	lacksOne := s.term > r.log.term || s.epoch > r.log.last()
+	ofAnotherLog := r.Recovered() && s.term > r.log.term+mostTerms
+	if shouldHaveAll && lacksOne || ofAnotherLog {
 		r.outdate(r.log.state.Began+1, s.by)
 	}
 	if r.Recovered() && r.log.state.Began < r.oldestBase && r.writer.idle() {
-		r.raft, r.lead, r.leads, r.flight, r.promise = nil, 0, false, nil, promise{}
+		r.raft, r.lead, r.flight, r.promise = nil, 0, nil, promise{}
 		r.recovery = recovery{started: now, met: now, labelled: r.logIsLabelled(), answers: make([]*answer, r.agents)}
+		r.become(asking)
 	}
 }

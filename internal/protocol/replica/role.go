@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// role is an agent's part in its zone. Raft runs from electing on.
+type role uint8
+
+const (
+	// asking has started, or has given its log up, and asks the others for theirs.
+	asking role = iota
+	// rejoining has adopted a log, which has yet to reach its disk.
+	rejoining
+	// electing waits for a leader, and campaigns in its turn.
+	electing
+	following
+	leading
+)
+
+func (r *Replica) become(next role) {
+	node.Assert(r.role != asking || next == rejoining, "an agent takes no part before it has recovered")
+	node.Assert(next != leading || r.role == electing, "only a candidate becomes leader")
+	node.Assert((r.raft != nil) == (next >= electing), "Raft runs exactly while an agent takes part")
+	r.role = next
+}
+
+// Leads reports whether this agent leads in its current term, as far as it knows.
+func (r *Replica) Leads() bool { return r.role == leading }
+
+// Recovered reports whether it votes, signs and acknowledges.
+func (r *Replica) Recovered() bool { return r.role >= electing }
+
+// changeRole follows a change of Raft's state or leader.
+func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
+	switch {
+	case state.RaftState == raft.StateLeader:
+		r.become(leading)
+		r.leaderState = leaderState{elected: now, beaten: now, inTerm: make([]node.Time, r.agents), offers: make([]offer, r.agents)}
+		r.election.lostVotes = 0
+	case state.RaftState == raft.StateCandidate:
+		r.election.campaigned, r.election.voted = now, now
+		r.standBy(now)
+	case r.Leads():
+		r.standBy(now)
+		r.greet(now) // so that those who gave it up learn how slow a live leader can be
+	case r.role == following && state.Lead == raft.None:
+		r.standBy(now)
+	}
+	if state.Lead != raft.None {
+		r.election.favourUntil = 0
+	}
+	r.lead, r.flight = state.Lead, nil
+}
