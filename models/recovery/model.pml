@@ -9,7 +9,7 @@
 
 inline takePart() {
 	if
-	:: agent[a].term < TERMS && campaigns < CAMPAIGNS -> choose(t, agent[a].term + 1, TERMS); d_step { campaign() }
+	:: agent[a].term < TERMS && campaigns < CAMPAIGNS && (!LOSABLE || certified | completed) -> choose(t, agent[a].term + 1, TERMS); d_step { campaign() }
 	:: d_step { agent[a].role == CANDIDATE -> become(a, FOLLOWER); skip }
 	:: d_step { !WORST_CASE -> sync(a) }
 	:: d_step {

@@ -85,7 +85,7 @@ inline sign() {
 	printf("agent %d signs the entry of term %d\n", a, t);
 	when(RULE(SYNC_FIRST), sync(a));
 	for (b : 0 .. AGENTS - 1) {
-		when(agent[b].role == LEADER && agent[b].term == t && !HAS(certified, t), back(b); when(MAY_CERTIFY, certify()))
+		when(!LOSABLE && agent[b].role == LEADER && agent[b].term == t && !HAS(certified, t), back(b); when(MAY_CERTIFY, certify()))
 	}
 	when(t == AHEAD, gather())
 }

@@ -33,8 +33,9 @@
 #ifndef AHEAD
 #define AHEAD 0 /* the term, if any, whose signatures a relay gathers too */
 #endif
+/* With 1 only a relay gathers, so the entry may be lost. Nobody campaigns until the relay has its certificate. */
 #ifndef LOSABLE
-#define LOSABLE 0 /* 1: an entry may be lost if only a relay has held its certificate */
+#define LOSABLE 0
 #endif
 
 /* Rules. */
