@@ -55,7 +55,7 @@ var siteRules = []rule{
 	without("ROLL_CALL", "ALiveIslandDoesNotCloseALineThatMayBeLockedOut", change{"site", " && s.cleared(now, to)", ""}),
 	without("READ_FOR_ROLL", "AClosingWaitsForAFreshReadingOfTheOtherSwitch", change{"site", "s.gear.rolledAt, s.gear.stale = now, true", ""}),
 	without("FOUND_IS_NO_ORDER", "SwitchesInAnyOrder", foundIsOrder),
-	without("CALL_TO_OPEN", "AWithdrawnTieAsksItsRelaysBeforeItOpens", change{"site", " || p.permits.Answers && s.isolated()", ""}),
-	without("CALL_TO_OPEN", "SwitchesInRoughWeather", change{"site", " || p.permits.Answers && s.isolated()", ""}),
+	without("CALL_TO_OPEN", "AWithdrawnTieAsksItsRelaysBeforeItOpens", change{"site", "s.gear != nil && s.isolated()", "false"}),
+	without("CALL_TO_OPEN", "SwitchesInRoughWeather", change{"site", "s.gear != nil && s.isolated()", "false"}),
 	without("ISLAND_OPENS_TIE", "IslandWhileServingATie", change{"site", "p.Declined != node.Islanded", "true"}),
 }

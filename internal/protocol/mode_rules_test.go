@@ -42,9 +42,13 @@ func (u *usurper) permitAway(number uint64) {
 	grant := &wire.SiteGrant{Term: u.term, Ask: true, Certificate: u.certify(3)}
 	grant.Switch = &wire.SwitchGrant{Number: number, Permits: wire.Permits{Away: true, Accepted: true, Logged: node.Course{State: node.Requested}, LoggedCut: node.Opened}}
 	u.say(boundary, grant)
-	// The switch closes only once it hears that the use of its order is saved.
+	// The switch closes only once it hears that the use of its order is saved, and that its call is answered.
 	for grant.Saved < 10 {
 		grant.Saved++
+		grant.Switch.Number++
+		if u.standing != nil && u.standing.Switch != nil {
+			grant.Switch.Cleared = u.standing.Switch.Call
+		}
 		u.say(boundary, grant)
 	}
 }
@@ -57,7 +61,7 @@ func TestASwitchObeysOnlyItsNewestLeader(t *testing.T) {
 	u.permitAway(1000)
 	require.Equal(t, plan.Open, m.gear.Position)
 	u.term = w.latest.Term + 1
-	u.permitAway(1001)
+	u.permitAway(2000)
 	require.Equal(t, plan.Away, m.gear.Position)
 }
 
@@ -89,12 +93,12 @@ func TestASwitchSaysNothingWhileAMoveMayLand(t *testing.T) {
 	require.True(t, slow.commands[len(slow.commands)-1].Move)
 	answer(device.Unknown)
 	u.standing = nil
-	u.say(boundary, &wire.SiteGrant{Term: u.term, Switch: &wire.SwitchGrant{Number: 1001}, Ask: true})
+	u.say(boundary, &wire.SiteGrant{Term: u.term, Switch: &wire.SwitchGrant{Number: 2000}, Ask: true})
 	require.Nil(t, u.standing)
 	answer(device.Done)
 	w.run(10 * tick)
 	require.Nil(t, u.standing, "that reading was asked for while the move could land")
 	answer(device.Done)
 	w.run(10 * tick)
-	require.EqualValues(t, 1001, u.standing.Switch.Answered)
+	require.EqualValues(t, 2000, u.standing.Switch.Answered)
 }

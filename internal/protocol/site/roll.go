@@ -29,7 +29,8 @@ func (r *roll) call(now node.Time, lasts time.Duration) {
 // calls reports whether the switch's next move needs a zone's answer.
 func (s *Site) calls(p promise) bool {
 	outward := s.gear == nil || s.gear.State.Ordered() || s.gear.State == node.InForce
-	return (p.permits.Shared || p.permits.Answers && s.isolated()) && (outward || s.hasSection(p.permits))
+	cutsOff := s.gear != nil && s.isolated()
+	return (p.permits.Shared || cutsOff) && (outward || s.hasSection(p.permits))
 }
 
 // answerLife is how long an answer is good for.

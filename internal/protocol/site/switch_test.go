@@ -42,6 +42,8 @@ func TestEachWithdrawalNeedsItsOwnLeaveToClose(t *testing.T) {
 		grant := func(p wire.Permits) plan.Position {
 			s.zones[0].permits.Permits, s.zones[0].saved = p, s.seq
 			s.operate(0)
+			s.zones[0].permits.Cleared = s.roll.number
+			s.operate(0)
 			return s.gear.Position
 		}
 		s.tell(0, false, false)

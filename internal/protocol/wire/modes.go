@@ -31,8 +31,6 @@ type Permits struct {
 	Barred, Obstructed bool
 	// Shared says that other switchgear may be on its line. Kept says that another switch is left open, or cannot be heard.
 	Shared, Kept bool
-	// Answers says that the leader answers calls, which that of 253d071 does not.
-	Answers bool
 	// Logged is for a switch that is Unrecalled. It is that too, unless the leader is sure of its log.
 	Logged    node.Course
 	LoggedCut node.Cut
@@ -67,7 +65,7 @@ type SwitchGrant struct {
 
 func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Number)
-	codec.Flags(c, &g.Home, &g.Away, &g.Accepted, &g.Barred, &g.Obstructed, &g.Shared, &g.Kept, &g.Answers)
+	codec.Flags(c, &g.Home, &g.Away, &g.Accepted, &g.Barred, &g.Obstructed, &g.Shared, &g.Kept)
 	codec.Whole(c, &g.Declined)
 	Course(c, &g.Logged)
 	codec.Whole(c, &g.LoggedCut)
