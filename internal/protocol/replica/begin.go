@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -93,14 +91,13 @@ func (r *Replica) promiseTo(now node.Time, founder node.ID, base uint64) {
 		return
 	}
 	r.promise, r.recovery.expects = promise{base, founder}, founder != r.cfg.ID
+	r.log.setHardState(base, r.id, r.log.committed)
 	if !r.Recovered() {
-		r.log.setHardState(base, r.id, r.log.committed)
 		r.recovery.askAt, r.recovery.asked = now, 0
 		return
 	}
-	// Any message of a later term makes Raft follow that term.
-	_ = r.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(raftID(founder.Index())), To: &r.id, Term: &base})
-	r.drain(now)
+	r.writer.dirty = true
+	r.startRaft(now) // which reads its term from the log
 }
 
 // found writes the first snapshot, once every agent has promised its term and none has left it.

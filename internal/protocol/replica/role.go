@@ -18,6 +18,8 @@ const (
 	electing
 	following
 	leading
+	// handingOver is still Raft's leader, but only to have an heir elected.
+	handingOver
 )
 
 func (r *Replica) become(next role) {
@@ -43,7 +45,7 @@ func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 	case state.RaftState == raft.StateCandidate:
 		r.election.campaigned, r.election.voted = now, now
 		r.standBy(now)
-	case r.Leads():
+	case r.role >= leading:
 		r.standBy(now)
 		r.greet(now) // so that those who gave it up learn how slow a live leader can be
 	case r.role == following && state.Lead == raft.None:

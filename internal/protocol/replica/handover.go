@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// slowDisk is how far a leader's disk may lag a majority's before it makes way. Until then it has one spare follower fewer.
+const slowDisk = 300 * time.Millisecond
+
+// handover is a leader's try at having an heir elected. Its term ends by until, whatever comes of that.
+type handover struct {
+	heir  node.ID
+	until node.Time
+}
+
+// ResignIfUnfit ends the term of a leader that is only in the way: it cannot hear a majority,
+// or it cannot write. Any agent whose log has turned out to be old leaves it.
+func (r *Replica) ResignIfUnfit(now node.Time) {
+	r.heedWitnesses(now)
+	w := &r.writer
+	w.stuck = w.writing && now-w.started > w.patience(now)
+	switch {
+	case r.role == handingOver && now >= r.leaderState.handover.until, r.Leads() && r.hasLostMajority(now):
+		r.startRaft(now) // Raft has no call to step down without an heir, but it starts as a follower
+	case r.Leads() && r.diskIsUnfit(now) && len(r.others) > 0:
+		r.cfg.Outside.Emit(node.Resigned{Reason: "its disk fails, or lags the others'"})
+		r.handOver(now, r.furthestFollower())
+	}
+}
+
+func (r *Replica) hasLostMajority(now node.Time) bool {
+	g := &r.leaderState
+	return now-max(g.elected, g.confirmed) > 3*heartbeat+9*r.RoundTrip()/2
+}
+
+// diskIsUnfit leaves out a disk that hangs with all the others': nobody would do better.
+func (r *Replica) diskIsUnfit(now node.Time) bool {
+	w := &r.writer
+	lags := w.writing && now-w.outvoted > slowDisk
+	holdsUp := w.writing && r.flight != nil && now-r.flight.outrun > w.patience(now)
+	return w.failing || lags || holdsUp
+}
+
+// furthestFollower is the one that has most of the log and, of those, the last that was heard.
+func (r *Replica) furthestFollower() node.ID {
+	progress, heard := r.raft.Status().Progress, r.leaderState.inTerm
+	return slices.MaxFunc(r.others, func(a, b node.ID) int {
+		i, j := a.Index(), b.Index()
+		return cmp.Or(cmp.Compare(progress[raftID(i)].Match, progress[raftID(j)].Match), cmp.Compare(heard[i], heard[j]))
+	})
+}
+
+// MakeWay ends this leader's term in favour of an heir, and until a time lets every other agent campaign first.
+func (r *Replica) MakeWay(now, until node.Time, heir node.ID) {
+	r.Favour(now, heir, r.cfg.ID)
+	r.election.shyUntil = until
+	r.handOver(now, heir)
+}
+
+// handOver allows the time to mend one loss, on the way to the heir's log or to its campaign.
+func (r *Replica) handOver(now node.Time, heir node.ID) {
+	r.become(handingOver)
+	r.leaderState.handover, r.flight = handover{heir, now + r.repair() + 2*r.RoundTrip()}, nil
+	r.leaderState.beaten = now
+	r.urgeHeir(now)
+}
+
+// urgeHeir has Raft tell the heir to campaign, as soon as that has the whole log.
+func (r *Replica) urgeHeir(now node.Time) {
+	r.raft.TransferLeader(r.id) // ends the last try, which Raft would not repeat
+	r.raft.TransferLeader(raftID(r.leaderState.handover.heir.Index()))
+	r.drain(now)
+}
+
+// keepHandingOver makes up for a lost message if it is time, and returns when it is next due.
+func (r *Replica) keepHandingOver(now node.Time) node.Time {
+	g := &r.leaderState
+	if now >= g.beaten+r.repair() {
+		g.beaten = now
+		r.raft.Tick()
+		r.urgeHeir(now)
+	}
+	return min(g.beaten+r.repair(), g.handover.until)
+}
