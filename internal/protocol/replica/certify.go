@@ -56,8 +56,9 @@ func (r *Replica) Head() *ledger.Entry {
 func (r *Replica) Propose(now node.Time, entry *ledger.Entry) {
 	node.Assert(r.Leads() && r.flight == nil, "only a leader proposes, and one entry at a time")
 	must(r.raft.Propose(codec.Append(nil, entry)))
-	r.hasten(now)
+	r.leaderState.proposed = now
 	r.drain(now)
+	r.open(now)
 	c, _ := r.unsigned(r.log.last())
 	before := c.Epoch - 1
 	opensTerm := before > r.log.applied && r.log.termAt(before-1) < c.Term

@@ -48,3 +48,17 @@ func TestASignerThatHasLostItsDiskIsGivenTheEntryInFlight(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, s.flight.Certificate.Epoch, shown.lastIndex())
 }
+
+func TestATermsFirstEpochGoesWithItsEmptyEntry(t *testing.T) {
+	s := recovered(t)
+	s.campaign(t)
+	s.say(1, raftFrom(1, pb.MsgVoteResp, 4, new(pb.Message)))
+	s.Propose(s.now, decodeEntry(entry()))
+	s.deliver()
+	sent := s.accepted(pb.MsgApp)
+	require.Len(t, sent, 2)
+	for _, m := range sent {
+		require.Len(t, m.GetEntries(), 2)
+		require.Equal(t, entry(), m.GetEntries()[1].GetData())
+	}
+}

@@ -1,0 +1,28 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Raft opens a term by sending each follower an empty entry, and sends no other until that is answered. The term's
+// first epoch, which is proposed in the same step, would wait a round trip and a sync. So it goes in the same message.
+
+// opensTerm reports whether a message is to wait for the term's first epoch.
+func (r *Replica) opensTerm(m *pb.Message) bool {
+	g := &r.leaderState
+	return r.Leads() && m.GetType() == pb.MsgApp && g.proposed == 0 && len(g.opening) < len(r.others)
+}
+
+// open sends the messages that have waited, with the entry that has just been proposed.
+func (r *Replica) open(now node.Time) {
+	messages := r.leaderState.opening
+	r.leaderState.opening = nil
+	for _, m := range messages {
+		entries, err := r.log.Entries(m.GetIndex()+1, r.log.last()+1, 1<<62)
+		must(err)
+		m.Entries = entries
+	}
+	r.deliver(now, messages)
+}
