@@ -78,9 +78,9 @@ func TestATornWriteLeavesTheMemoryAsItWas(t *testing.T) {
 	}
 	s := &memoryStore{folder: filepath.Join(t.TempDir(), memoryPrefix)}
 	var before, after []byte
-	for value := range uint64(4) { // the first is written to both slots
+	for value := range uint64(4) { // the fourth goes to slot 0
 		require.NoError(t, s.put(keys.Point{}, factsOf(value)))
-		slot, err := os.ReadFile(slotIn(s.folder, 1))
+		slot, err := os.ReadFile(slotIn(s.folder, 0))
 		require.NoError(t, err)
 		before, after = after, slot
 	}
@@ -92,7 +92,7 @@ func TestATornWriteLeavesTheMemoryAsItWas(t *testing.T) {
 				copy(torn[i*sector:][:sector], after[i*sector:])
 			}
 		}
-		require.NoError(t, os.WriteFile(slotIn(s.folder, 1), torn, 0o600))
+		require.NoError(t, os.WriteFile(slotIn(s.folder, 0), torn, 0o600))
 		want := factsOf(2)
 		if reached == 1<<sectors-1 {
 			want = factsOf(3)

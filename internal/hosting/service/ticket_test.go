@@ -51,9 +51,9 @@ func (m *machineDisk) found(relay int) (uint64, error) {
 	return value, err
 }
 
-func (m *machineDisk) has(relay int, want uint64) {
+func (m *machineDisk) has(want uint64) {
 	m.Helper()
-	value, err := m.found(relay)
+	value, err := m.found(0)
 	require.NoError(m, err)
 	require.Equal(m, want, value)
 }
@@ -166,11 +166,11 @@ func TestWaitingFactsFollowAMoveOrACopyOfTheData(t *testing.T) {
 	require.NoError(t, m.writer.Close())
 	require.NoError(t, os.Rename(m.dir, m.dir+"-moved"))
 	require.NoError(t, os.CopyFS(m.dir, os.DirFS(m.dir+"-moved")))
-	m.has(0, 2)
+	m.has(2)
 	require.NoError(t, os.RemoveAll(m.writer.Dir()))
-	m.has(0, 1) // a copy of the node's folder alone is an old copy
+	m.has(1) // a copy of the node's folder alone is an old copy
 	m.dir += "-moved"
-	m.has(0, 2)
+	m.has(2)
 }
 
 func TestSlotsThatCannotBeWrittenAreNotHiddenByTheWriter(t *testing.T) {
@@ -182,7 +182,7 @@ func TestSlotsThatCannotBeWrittenAreNotHiddenByTheWriter(t *testing.T) {
 	require.False(t, store(s, 3))
 	require.NoError(t, os.Remove(s.folder))
 	s.settle()
-	m.has(0, 2)
+	m.has(2)
 	require.True(t, store(s, 4))
-	m.has(0, 4)
+	m.has(4)
 }

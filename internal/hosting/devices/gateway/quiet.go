@@ -25,8 +25,10 @@ func (c quietConn) Read(b []byte) (int, error) {
 }
 
 func (c quietConn) Write(b []byte) (sent int, err error) {
-	for n := 0; sent < len(b) && err == nil; sent += n {
+	for sent < len(b) && err == nil {
+		var n int
 		n, err = transfer(c.raw.Write, unix.SYS_SENDTO, b[sent:])
+		sent += n
 	}
 	return sent, err
 }
