@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -96,13 +97,37 @@ func Load(dir string) (*Run, error) {
 	return r, r.validate(path)
 }
 
+// place puts nodes where a deployment of that layout would. Each still gets a port of its own: a process
+// uses its first node's, and an emulated device that of its node.
+func place(inv inventory.Inventory, stations [][]node.ID, serve bool) (inventory.Placement, error) {
+	if serve {
+		inv.Processes = inventory.PerMachine
+	}
+	placement, err := inv.Place(stations)
+	if err != nil || inv.Processes != inventory.PerMachine {
+		return placement, err
+	}
+	taken := make([]int, len(inv.Machines))
+	for _, id := range slices.Concat(stations...) {
+		at := placement[id]
+		m := &inv.Machines[at.Machine]
+		taken[at.Machine]++
+		at.Port = m.FirstPort + taken[at.Machine]
+		if at.Port > m.LastPort {
+			return nil, fmt.Errorf("machine %s has more nodes than its ports, %d to %d, can serve", m.Name, m.FirstPort, m.LastPort)
+		}
+		placement[id] = at
+	}
+	return placement, nil
+}
+
 // deal places the nodes, and gives each machine its share.
 func deal(t *timeline.Timeline, inv *inventory.Inventory, common terms) ([]*Share, error) {
 	var stations [][]node.ID
 	for _, station := range t.Stations {
 		stations = append(stations, world.Nodes(station))
 	}
-	placement, err := inv.Place(stations)
+	placement, err := place(*inv, stations, common.Options.Serve)
 	if err != nil {
 		return nil, err
 	}

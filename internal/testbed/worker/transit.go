@@ -12,6 +12,9 @@ import (
 
 const unknownDelay time.Duration = -1
 
+// mostSpare keeps the burst at a launch from counting as the nodes' memory for good.
+const mostSpare = 1024
+
 // transit holds the datagrams that are on their way to or from a process's nodes.
 type transit struct {
 	process *process
@@ -132,7 +135,10 @@ func (t *transit) release() {
 		} else {
 			m.Node.Send(p.to, p.bytes)
 		}
-		t.spare = append(t.spare, p.bytes[:0])
+		if len(t.spare) < mostSpare {
+			t.spare = append(t.spare, p.bytes[:0])
+		}
 	}
+	clear(t.due)
 	t.awaitNext(m, now)
 }

@@ -1,0 +1,32 @@
+package spread
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+func TestServedZonesOfASubstationShareThreeMachines(t *testing.T) {
+	var inv inventory.Inventory
+	for i := range 9 {
+		m := inventory.Machine{Name: fmt.Sprint("m", i), Runs: []string{inventory.Agents}}
+		m.FirstPort, m.LastPort = 7000, 7100
+		inv.Machines = append(inv.Machines, m)
+	}
+	var agents []node.ID
+	for i := range 9 {
+		agents = append(agents, node.Agent(i/3, i%3))
+	}
+	placement, err := place(inv, [][]node.ID{agents}, true)
+	require.NoError(t, err)
+	places := map[inventory.Place]bool{}
+	for id, at := range placement {
+		require.Equal(t, placement[node.Agent(0, id.Index())].Machine, at.Machine)
+		places[at] = true
+	}
+	require.Len(t, places, len(agents))
+}
