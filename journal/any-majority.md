@@ -14,7 +14,7 @@ must not be its term's first, and acknowledges nothing. What agents sign is unch
 | At 4d491c3f, on other seeds | 17.2 / 38 | 11.9 / 17.3 | 12.5 / 17.9 |
 | The same, with grants sent ahead unsigned | 16.4 / 38 | 11.9 / 17.3 | 12.5 / 17.9 |
 
-With a process for each node, on 30 feeders and eight cores and with the data in memory, three runs gave a p99 of 40, 43 and 47 ms, and saves took 21 to 25.
+With a process for each node, on 30 feeders and eight cores and with the data in memory, three runs gave a p99 of 40, 43 and 47 ms, and saves took 21 to 25. Under `serve` they gave 35, 37 and 43.
 So a slow disk now costs one to four ms: the second follower's answer, and the hop that a grant sent ahead would save. The rest is what a healthy storm takes.
 A relay's traffic on that line rose from 27 to 60 MB a day, because the zone no longer merges its epochs.
 
