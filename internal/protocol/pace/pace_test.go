@@ -148,3 +148,10 @@ func TestAFloodThatQueuesNowhereIsNoBatch(t *testing.T) {
 		require.True(t, round < 2 || longest == saveTime, round)
 	}
 }
+
+func TestALongQueueLeavesNoBurst(t *testing.T) {
+	l := newLeader()
+	l.play(2*time.Second, time.Minute, ms, always(100*ms))
+	rounds, _ := l.play(time.Second, 10*ms, ms, always(100*ms))
+	require.LessOrEqual(t, rounds, 6)
+}

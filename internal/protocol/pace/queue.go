@@ -34,3 +34,6 @@ func (q *queue) observe(now node.Time, trip, queued time.Duration) {
 
 // gap is the time between two rounds of work that can wait, after a burst.
 func (q *queue) gap() time.Duration { return min(max(leastGap, q.wanted), longestHold) }
+
+// burstGap is that time within a burst. It is 0 unless the queue asks for more than the longest gap.
+func (q *queue) burstGap() time.Duration { return max(0, q.wanted-longestHold) }

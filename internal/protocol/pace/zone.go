@@ -15,10 +15,10 @@ type Zone struct {
 	// These are when the oldest change was heard that is in no epoch, that is in the epoch in flight, and that is
 	// certified but not told to the relays. Each is Never if there is none. A wait counts from then, so waits do not add up.
 	unproposed, inFlight, untold node.Time
-	// heard is when the last change came.
-	heard    node.Time
-	batch    batch
-	changing bool
+	// heard is when the last change came, and noticed when the last notices went.
+	heard, noticed node.Time
+	batch          batch
+	changing       bool
 }
 
 // New returns the pacing of a zone with so many sites.
@@ -59,7 +59,7 @@ func (z *Zone) Certified() { z.untold, z.inFlight = min(z.untold, z.inFlight), n
 
 // Noticed notes that the relays have been told of the last epoch.
 func (z *Zone) Noticed(now node.Time) {
-	z.untold = node.Never
+	z.untold, z.noticed = node.Never, now
 	z.notices.Spend(now, z.queue.gap())
 }
 
@@ -73,12 +73,12 @@ func (z *Zone) IdleEpochAt(now node.Time) node.Time {
 	if z.merges(now) {
 		at = max(at, z.notices.Ready(z.queue.gap()))
 	}
-	return within(at, z.unproposed, longestHold)
+	return within(max(at, z.noticed+z.queue.burstGap()), z.unproposed, longestHold)
 }
 
 // NoticesAt is when the relays may be told of the last epoch. While many relays move, notices would queue among their grants.
 func (z *Zone) NoticesAt() node.Time {
-	at := max(z.notices.Ready(z.queue.gap()), z.batch.until())
+	at := max(z.notices.Ready(z.queue.gap()), z.noticed+z.queue.burstGap(), z.batch.until())
 	if z.changing {
 		at = node.Never
 	}
