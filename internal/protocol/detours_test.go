@@ -44,3 +44,18 @@ func TestARelayDoesNotStopAtAGroupThatTheNextEpochLeaves(t *testing.T) {
 	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
 	require.Equal(t, 1, last.selections)
 }
+
+func TestOnASlowLinkOnlyAReportThatMayMoveRelaysGoesTwice(t *testing.T) {
+	w := newWorld(3)
+	links := &thinLinks{w, 1e6, 20 * tick, map[node.ID]node.Time{}, map[node.Time][]datagram{}}
+	w.members[node.Site(0)].start() // so that it knows of no shorter round trip
+	links.run(5*time.Second + 200*tick)
+	for _, change := range []struct{ output, copies int }{{300, 1}, {plan.FullOutput, 2}} {
+		w.tape = nil
+		w.setOutput(change.output)
+		links.run(3 * tick)
+		reports := slices.DeleteFunc(w.tape, func(d datagram) bool { return d.from != node.Site(0) || d.to != w.leader })
+		require.Len(t, reports, change.copies, change.output)
+		links.run(200 * tick)
+	}
+}
