@@ -71,3 +71,12 @@ func TestTheLatenessOfANewTermMakesNoHabit(t *testing.T) {
 		require.Zero(t, d.patience(now))
 	}
 }
+
+func TestALeaderWithManySitesToAnswerIsGivenLongerForAMoment(t *testing.T) {
+	var d detector
+	d.allowForWork(time.Hour, 3)
+	require.Zero(t, d.patience(time.Hour))
+	d.allowForWork(time.Hour, 30)
+	require.Equal(t, 30*perChange, d.patience(time.Hour))
+	require.Zero(t, d.patience(time.Hour+time.Second))
+}
