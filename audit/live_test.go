@@ -210,6 +210,7 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"readings true":              slices.Concat(lost, showing(`"group":1`)),
 		"metrics true: lost":         slices.Concat(lost, exchange("metrics", "", 200, metrics)),
 		"metrics true: held":         slices.Concat(held, exchange("metrics", "", 200, strings.ReplaceAll(metrics, `holds{zone=\"F1\"} `, `holds{zone=\"F1\"} -`))),
+		"metrics explained":          slices.Concat(exchange("alerts", "", 200, `"epochrelay_unheard_of > 0"`), exchange("metrics", "", 200, metrics)),
 		"health true":                slices.Concat(lost, exchange("readyz", "", 200, "{}")),
 		"events true":                exchange("events", "", 200, `{"events":[{"kind":"switched","relay":"F1.R1","group":9}]}`),
 		"events whole: repeated":     append(newLife, event(fmt.Sprintf(far, 1))),

@@ -51,7 +51,7 @@ var Checks = []string{
 	"P1 table", "P2 every zone", "P2 one log", "P2 never lost", "P2 majority", "P3 signatures", "P3 one content", "P3 epoch rises",
 	"P3 group named", "P4 fallback", "P5 pickup", "P6 release", "P6 permits", "convergence", "five agents", "fastest allowed", "dwell", "daily switches",
 	"hold kept", "hold shown", "one transfer", "record true", "record held", "record copied", "retention", "readings true", "metrics true",
-	"health true", "events true", "events whole", "events told", "orders logged", "bad requests refused", "answers readable",
+	"metrics explained", "health true", "events true", "events whole", "events told", "orders logged", "bad requests refused", "answers readable",
 	"tls and tokens", "ctl", "start refused", "replay ignored", "other plan refused", "secrets",
 	"epoch learned", "P7 current", "P7 unknown", "commissioned", "broken relay fails", "sound relay passes", "waits to be begun", "begins held",
 	"holds stand", "holds lifted", "4xx changes nothing",

@@ -79,10 +79,10 @@ func (j *judge) readMonitor(call, reply Entry) {
 		}
 	case call.Op == "alerts":
 		j.alerted = seriesName.FindAllString(text, -1)
-		j.check("metrics true", len(j.alerted) > 0, "the alerts rest on no series")
+		j.check("metrics explained", len(j.alerted) > 0, "the alerts rest on no series")
 	case reply.Code == http.StatusOK:
 		for _, name := range j.alerted {
-			j.check("metrics true", strings.Contains(text, "# HELP "+name+" ") || !anyLive.MatchString(text), "an alert rests on %s, which is not explained", name)
+			j.check("metrics explained", strings.Contains(text, "# HELP "+name+" ") || !anyLive.MatchString(text), "an alert rests on %s, which is not explained", name)
 		}
 		for _, z := range j.plan.Zones {
 			j.judgeMetrics(call, z, text)

@@ -71,7 +71,7 @@ func (c *cluster) requireStanding(mode, recorded string, shortfalls ...string) {
 	}
 	require.Contains(c.t, metrics, `epochrelay_zone_mode{mode="`+mode+`",zone="F1 `)
 	require.Contains(c.t, metrics, `epochrelay_zone_mode_ordered{mode="fast-trip",zone="F1 `)
-	require.Len(c.t, regexp.MustCompile(`(?m)^epochrelay_zone_mode_shortfall.*zone="F1 `).FindAllString(metrics, -1), len(shortfalls))
+	require.Len(c.t, regexp.MustCompile(`(?m)^epochrelay_zone_mode_shortfall.*zone="F1 .* 1$`).FindAllString(metrics, -1), len(shortfalls))
 	events := slices.DeleteFunc(c.events("mode"), func(e *control.Event) bool { return e.Zone != zone.Name })
 	told := events[len(events)-1].Text
 	require.Equal(c.t, mode == plan.FastTrip, strings.HasPrefix(told, "the feeder is in fast-trip"), told)

@@ -100,7 +100,7 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 func (s *scrape) collectModes(out chan<- prometheus.Metric) {
 	mode := describe("zone_mode", "1 for the mode that the feeder has, or for partial or changing.", "zone", "mode")
 	ordered := describe("zone_mode_ordered", "1 for the mode that was last ordered.", "zone", "mode")
-	shortfall := describe("zone_mode_shortfall", "1 for each way in which the feeder has less than was ordered.", "zone", "code", "relay")
+	shortfall := describe("zone_mode_shortfall", "1 for each way in which the feeder has less than was ordered, or a single 0.", "zone", "code", "relay")
 	for i := range s.zones {
 		z := &s.zones[i]
 		if z.State != control.Live {
@@ -111,6 +111,9 @@ func (s *scrape) collectModes(out chan<- prometheus.Metric) {
 		}
 		if z.OrderedMode != nil {
 			out <- prometheus.MustNewConstMetric(ordered, prometheus.GaugeValue, 1, z.Name, *z.OrderedMode)
+		}
+		if len(z.Shortfalls) == 0 { // so that having none can be told from not being heard
+			out <- prometheus.MustNewConstMetric(shortfall, prometheus.GaugeValue, 0, z.Name, "", "")
 		}
 		for _, f := range z.Shortfalls {
 			out <- prometheus.MustNewConstMetric(shortfall, prometheus.GaugeValue, 1, z.Name, string(f.Code), f.Relay)
