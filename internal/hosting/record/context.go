@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
@@ -61,6 +62,35 @@ func (s Settings) KeepContext(now time.Time, told Keys) error {
 		return err
 	}
 	return files.Replace(path, sealed(after, 0), files.Public)
+}
+
+// ContextKeeper calls KeepContext only if the keys or the file have changed since it last did. A machine may have a thousand agents that keep one.
+type ContextKeeper struct {
+	told Keys
+	file fs.FileInfo
+}
+
+// Keep is Settings.KeepContext.
+func (k *ContextKeeper) Keep(s Settings, now time.Time, told Keys) error {
+	file, err := os.Stat(filepath.Join(s.Dir, contextFile))
+	if err != nil {
+		if _, err := os.Stat(s.Dir); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+	} else if untouched(k.file, file) && reflect.DeepEqual(k.told, told) {
+		return nil
+	}
+	// The file is noted as it was before the reading, so a change at any later time is seen.
+	k.told, k.file = told, file
+	if err := s.KeepContext(now, told); err != nil {
+		k.file = nil
+		return err
+	}
+	return nil
+}
+
+func untouched(was, is fs.FileInfo) bool {
+	return os.SameFile(was, is) && was.Size() == is.Size() && was.ModTime().Equal(is.ModTime())
 }
 
 // termsIn returns those of an epoch's entry.

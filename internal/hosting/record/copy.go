@@ -52,8 +52,9 @@ type stream struct {
 	pace          pace
 	// resting is set while it leaves a narrow link to others, in mid-round.
 	resting bool
-	// path is where its answers go. early has those that have overtaken one before them, by offset.
+	// path is where its answers go, and had how far that went at the last question. early has the answers that have overtaken one before them, by offset.
 	path  string
+	had   extent
 	early map[int64]note
 	// It has had text to fetch from behind until fetched, and last could not write that at failed.
 	behind, fetched, failed time.Time
@@ -158,6 +159,7 @@ func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
 			return nil, err
 		}
 	}
+	s.had = n.extent
 	c.numbered++
 	s.patience, n.Pieces = min(cmp.Or(s.patience, firstPatience), CopyEvery), s.pace.pieces()
 	n.Number, s.number, s.asked, s.due = c.numbered, c.numbered, now, now.Add(s.patience)
@@ -250,14 +252,17 @@ func (c *Copier) stream(peer node.ID, inherited bool) *stream {
 	return nil
 }
 
-// takeOwn takes a reply about the peer's own record, and reports whether it was about the copy as it stood.
+// takeOwn takes a reply about the peer's own record, and reports whether it has no text, and is about the copy as it stands.
 func (c *Copier) takeOwn(now time.Time, s *stream, n note) (fits bool, err error) {
+	if len(n.Text) > 0 {
+		return false, c.extend(now, s, n)
+	}
+	if whole := n.Next == "" && !n.Differs; whole && n.extent == s.had {
+		return true, nil // the next round looks at the file afresh
+	}
 	have, err := extentOf(s.path)
 	switch fits = have == n.extent; {
-	case err != nil:
-	case len(n.Text) > 0:
-		err = c.extend(now, s, n)
-	case !fits:
+	case err != nil, !fits:
 	case n.Next != "":
 		s.day = n.Next
 	case n.Differs:
@@ -274,7 +279,7 @@ func (c *Copier) extend(now time.Time, s *stream, piece note) error {
 	if s.behind.IsZero() {
 		s.behind = now
 	}
-	for {
+	for len(s.early) > 0 {
 		have, err := extentOf(s.path)
 		maps.DeleteFunc(s.early, func(at int64, _ note) bool { return at < have.Size || at > have.Size+mostPieces*pieceBytes })
 		next, came := s.early[have.Size]
@@ -292,4 +297,5 @@ func (c *Copier) extend(now time.Time, s *stream, piece note) error {
 			}
 		}
 	}
+	return nil
 }

@@ -34,7 +34,7 @@ func (a *Agent) relabel() {
 }
 
 func (a *Agent) ownerByKeys() replica.Owner {
-	c, key := a.node.Config, a.node.keys.own.Public()
+	c, key := a.node.Config, a.node.keys.public
 	return replica.Owner{Label: replica.Label{Deployment: a.node.keys.deployment, Feeder: c.Zone.Name, Key: string(key.Exchange[:])}, Upgraded: c.Upgraded}
 }
 
