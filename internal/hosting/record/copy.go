@@ -36,6 +36,9 @@ type Copier struct {
 	numbered uint64
 	unsynced map[string]bool
 	synced   time.Time
+	// term has been the agent's since termSeen.
+	term     uint64
+	termSeen time.Time
 }
 
 // stream is a walk through the days that another agent has.
@@ -146,16 +149,16 @@ func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
 		s.aim(filepath.Join(c.settings.copiesOf(s.peer), s.day))
 	} else if c.catchingUp(now) {
 		s.putOff = true
-		s.rest(now, false) // an original comes first, and has the link to itself
+		s.rest(now) // an original comes first, and has the link to itself
 		return nil, nil
 	} else if n = c.inherit(now, s); n.File == "" && !n.List {
 		s.walked = true
-		s.rest(now, true)
+		c.finish(now, s)
 		return nil, nil
 	}
 	if !n.List {
 		if n.extent, err = extentOf(s.path); err != nil {
-			s.rest(now, false)
+			s.rest(now)
 			return nil, err
 		}
 	}
@@ -180,14 +183,7 @@ func (s *stream) aim(path string) {
 	}
 }
 
-func (s *stream) rest(now time.Time, whole bool) {
-	if s.first, s.number, s.due = 0, 0, now.Add(CopyEvery); s.inheritance != nil {
-		s.due = now.Add(inheritEvery)
-	}
-	if whole {
-		s.behind = time.Time{}
-	}
-}
+func (s *stream) rest(now time.Time) { s.first, s.number, s.due = 0, 0, now.Add(s.every()) }
 
 // Hear takes in an agent's note, and returns those to send back.
 func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, err error) {
@@ -217,7 +213,7 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 	}
 	if err != nil {
 		s.failed = now
-		s.rest(now, false)
+		s.rest(now)
 		return nil, err
 	}
 	if current && len(n.Text) == pieceBytes {
@@ -235,7 +231,7 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 		s.patience = max(leastPatience, 2*now.Sub(s.asked))
 	}
 	if s.inheritance == nil && fits && len(n.Text) == 0 && n.Next == "" && !n.Differs {
-		s.rest(now, true)
+		c.finish(now, s)
 		return nil, nil
 	}
 	if s.resting = rest > 0; s.resting {

@@ -74,6 +74,7 @@ func (a *Agent) lookAround() {
 		a.tellClock(false)
 		a.report()
 		a.relabel()
+		a.term.Store(a.machine.Term())
 	})
 }
 

@@ -43,6 +43,9 @@ func (a *Agent) Relabel(label replica.Label) { a.replica.Relabel(label) }
 // Distrust says that the stored blob may not be the last that was written. Call it first.
 func (a *Agent) Distrust() { a.replica.Distrust() }
 
+// Term is the highest that the agent knows.
+func (a *Agent) Term() uint64 { return a.replica.Term() }
+
 // Report has the agent's views show what is wrong with its machine.
 func (a *Agent) Report(troubles wire.Troubles) { a.troubles = troubles }
 
