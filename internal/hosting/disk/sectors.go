@@ -16,15 +16,18 @@ const (
 )
 
 // heading starts the first sector. It is an empty slot of the next version, which earlier releases refuse.
-var heading = frame(sectorsVersion, 0, nil)
+var heading = frame(nil, sectorsVersion, 0)
 
 // spread lays a slot out in sectors that fill at least size bytes, and a whole number of units.
-func spread(slot []byte, size, unit int) []byte {
-	data := slices.Concat(heading, slot)
-	size = max(size, (len(data)+sectorData-1)/sectorData*sectorSize)
-	file := make([]byte, (size+unit-1)/unit*unit)
+func spread(slot []byte, size, unit int) []byte { return spreadIn(nil, slot, size, unit) }
+
+// spreadIn is spread, in room if that is large enough.
+func spreadIn(room, slot []byte, size, unit int) []byte {
+	size = max(size, (len(heading)+len(slot)+sectorData-1)/sectorData*sectorSize)
+	file := append(room[:0], make([]byte, (size+unit-1)/unit*unit)...)
+	filled := copy(file, heading)
 	for at := 0; at < len(file); at += sectorSize {
-		data = data[copy(file[at:at+sectorData], data):]
+		slot = slot[copy(file[max(at, filled):at+sectorData], slot):]
 		binary.BigEndian.PutUint32(file[at+sectorData:], sectorSum(file, at))
 	}
 	return file

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 )
 
 // A slot is the magic, a CRC-32C of all that follows it, the blob's length, the version, the
@@ -31,15 +32,18 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func SlotOf(number uint64) int { return int(number % 2) }
 
 // Encode returns a slot's content.
-func Encode(number uint64, blob []byte) []byte { return frame(version, number, blob) }
+func Encode(number uint64, blob []byte) []byte { return frame(nil, version, number, blob) }
 
-func frame(version uint32, number uint64, blob []byte) []byte {
-	slot := make([]byte, blobAt, blobAt+len(blob))
+// frame makes a slot of a blob's parts, in room if that is large enough.
+func frame(room []byte, version uint32, number uint64, parts ...[]byte) []byte {
+	slot := slices.Grow(room[:0], blobAt)[:blobAt]
+	for _, part := range parts {
+		slot = append(slot, part...)
+	}
 	copy(slot, magic)
-	binary.BigEndian.PutUint32(slot[lengthAt:], uint32(len(blob)))
+	binary.BigEndian.PutUint32(slot[lengthAt:], uint32(len(slot)-blobAt))
 	binary.BigEndian.PutUint32(slot[versionAt:], version)
 	binary.BigEndian.PutUint64(slot[numberAt:], number)
-	slot = append(slot, blob...)
 	binary.BigEndian.PutUint32(slot[sumAt:], checksum(slot))
 	return slot
 }
