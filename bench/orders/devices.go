@@ -1,0 +1,69 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
+	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
+)
+
+// emulate stands in for every relay that a gateway's configuration names.
+func (d *deployment) emulate() error {
+	configs, err := filepath.Glob(filepath.Join(filepath.Dir(d.folder(0)), "*", "r[0-9]*.json"))
+	if err != nil {
+		return err
+	}
+	d.devices = map[string]*emulate.Bench{}
+	for _, file := range configs {
+		c, err := service.Load(file)
+		if err != nil {
+			return err
+		}
+		d.devices[c.Name] = emulate.NewBench(emulate.SpecFor(*c.Relay), slog.New(slog.DiscardHandler))
+		if _, err := d.devices[c.Name].Serve(c.Device.Protocol, c.Device.Address, ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasFastTrip reports whether an order for fast trip can succeed in a zone.
+func hasFastTrip(zone *plan.Zone) bool {
+	number, takes := zone.Takes(plan.FastTrip)
+	return takes && !achieved.Planned(zone, number).Defeated()
+}
+
+// ordered names the zones that are given orders.
+func (d *deployment) ordered() (names []string) {
+	for _, zone := range d.plan.Zones {
+		if hasFastTrip(zone) {
+			names = append(names, zone.Name)
+		}
+	}
+	return names
+}
+
+// checkRelays asks the devices themselves whether an order's answer was true.
+func (d *deployment) checkRelays(mode string) error {
+	for _, zone := range d.plan.Zones {
+		if !hasFastTrip(zone) {
+			continue
+		}
+		number, _ := zone.Takes(mode)
+		for r := range zone.Relays {
+			relay := &zone.Relays[r]
+			want := relay.Default() // none is commissioned, so none has a lease
+			if number > 0 {
+				want = zone.Ends(number)[r]
+			}
+			if !relay.IsFuse() && d.devices[relay.Name].Group() != want {
+				return fmt.Errorf("the answer is wrong: %s is not on group %d", relay.Name, want)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+// Command orders times the control room's orders and readings on a large deployment, as deploy writes it and serve runs it.
+// Its relays are emulated on DNP3, in this process. Give it its cores with taskset, and its disk with TMPDIR.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// options are the command's flags.
+type options struct {
+	programs, keep         string
+	feeders, relays, yards int
+	seed, rounds           int
+	rest                   time.Duration
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.programs, "programs", ".", "the folder that has epochrelay and epochrelay-node")
+	flag.StringVar(&o.keep, "keep", "", "a folder that keeps plans for later runs")
+	flag.IntVar(&o.feeders, "feeders", 1000, "how many feeders, all with fire risk")
+	flag.IntVar(&o.relays, "relays", 4, "the mean number of relays on a feeder")
+	flag.IntVar(&o.yards, "yards", 20, "how many machines run the relays' nodes, at most 240")
+	flag.IntVar(&o.seed, "seed", 7, "the grid's seed")
+	flag.IntVar(&o.rounds, "rounds", 3, "how often fast trip is ordered, and then normal")
+	flag.DurationVar(&o.rest, "rest", 2*time.Second, "the pause before each order")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, o, os.Stdout)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "orders:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, o options, out io.Writer) error {
+	if o.yards < 1 || o.yards > mostYards {
+		return fmt.Errorf("-yards: %d is not from 1 to %d", o.yards, mostYards)
+	}
+	d := &deployment{options: o}
+	defer d.close()
+	if err := d.start(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintln(out, heading)
+	for _, s := range d.steps() {
+		line, err := d.measure(ctx, s)
+		fmt.Fprintln(out, line)
+		if err != nil {
+			return fmt.Errorf("%s: %w", s.name, err)
+		}
+	}
+	return nil
+}
+
+// step is one thing that is timed. check, if set, comes straight after it.
+type step struct {
+	name  string
+	do    func(context.Context) error
+	check func() error
+}
+
+func (d *deployment) steps() []step {
+	ctl := func(name string, args ...string) step {
+		return step{name: name, do: func(ctx context.Context) error { return d.ctl(ctx, args...) }}
+	}
+	get := func(path string) step {
+		return step{name: path, do: func(ctx context.Context) error { return d.read(ctx, path) }}
+	}
+	idle := step{name: "idle", do: func(ctx context.Context) error { return sleep(ctx, d.rest) }}
+	steps := []step{{name: "start", do: d.awaitAgents}, idle, ctl("begin", "begin", "--all"), {name: "settle", do: d.awaitModes}}
+	for range d.rounds {
+		for _, mode := range []string{plan.FastTrip, plan.Normal} {
+			order := ctl(mode, append([]string{"mode", mode}, d.ordered()...)...)
+			order.check = func() error { return d.checkRelays(mode) }
+			steps = append(steps, idle, order)
+		}
+	}
+	return append(steps, idle, ctl("preview", "mode", plan.FastTrip, "--all", "--preview"), idle, get("/v1/utility"), idle, get("/metrics"))
+}
+
+func sleep(ctx context.Context, length time.Duration) error {
+	select {
+	case <-time.After(length):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+)
+
+// kind is what a process runs.
+type kind int
+
+const (
+	theAPI kind = iota
+	agents
+	field
+	emulators
+	kinds
+)
+
+var kindNames = [kinds]string{"API", "agents", "field", "emulators"}
+
+func kindOf(machine int) kind {
+	if machine < centres {
+		return agents
+	}
+	return field
+}
+
+const (
+	heading = "Step          Time, s   CPU, s: API   agents    field  devices  Elections  Not live"
+	row     = "%-12s %8.3f %13.2f %8.2f %8.2f %8.2f %10d %9d"
+	// longestStart is how long the zones may take to come up.
+	longestStart = 2 * time.Minute
+)
+
+// measure times a step, and returns its row of the table.
+func (d *deployment) measure(ctx context.Context, s step) (string, error) {
+	before, began := d.cpu(), time.Now()
+	err := s.do(ctx)
+	took, used := time.Since(began), d.cpu()
+	if err == nil && s.check != nil {
+		err = s.check()
+	}
+	for k := range used {
+		used[k] -= before[k]
+	}
+	zones, unread := d.zones(ctx)
+	earlier, notLive := d.elections, 0
+	d.elections = 0
+	for i := range zones {
+		d.elections += zones[i].Elections
+		if zones[i].State != control.Live {
+			notLive++
+		}
+	}
+	return fmt.Sprintf(row, s.name, took.Seconds(), used[theAPI], used[agents], used[field], used[emulators], max(d.elections, earlier)-earlier, notLive), cmp.Or(err, unread)
+}
+
+// cpu is the seconds that each kind of process has used so far.
+func (d *deployment) cpu() (used [kinds]float64) {
+	for k, group := range d.processes {
+		for _, cmd := range group {
+			used[k] += cpuOf(cmd.Process.Pid)
+		}
+	}
+	used[emulators] = cpuOf(os.Getpid())
+	return used
+}
+
+// cpuOf reads the clock that clock_getcpuclockid would name. It is 0 for a process that has gone.
+func cpuOf(pid int) float64 {
+	var used unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|2), &used)
+	return time.Duration(used.Nano()).Seconds()
+}
+
+func (d *deployment) zones(ctx context.Context) ([]control.Summary, error) {
+	var utility struct{ Zones []control.Summary }
+	err := d.api.Get(ctx, "/v1/utility", &utility)
+	return utility.Zones, err
+}
+
+func (d *deployment) read(ctx context.Context, path string) error {
+	body, err := d.api.Do(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, body)
+	return cmp.Or(err, body.Close())
+}
+
+func (d *deployment) awaitAgents(ctx context.Context) error {
+	return d.await(ctx, func(z control.Summary) bool { return z.State != control.Unbegun })
+}
+
+func (d *deployment) awaitModes(ctx context.Context) error {
+	return d.await(ctx, func(z control.Summary) bool {
+		return z.State != control.Live || z.Mode == nil || z.AgentsReady < z.Agents
+	})
+}
+
+// await returns once no zone is behind.
+func (d *deployment) await(ctx context.Context, behind func(control.Summary) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, longestStart)
+	defer cancel()
+	for {
+		zones, err := d.zones(ctx)
+		if i := slices.IndexFunc(zones, behind); i >= 0 {
+			err = fmt.Errorf("%s is %s, with %d agents ready", zones[i].Name, zones[i].State, zones[i].AgentsReady)
+		}
+		if err == nil || sleep(ctx, 500*time.Millisecond) != nil {
+			return err
+		}
+	}
+}
