@@ -18,6 +18,8 @@ const (
 	AddRelay        ChangeKind = "add-relay"
 	RemoveRelay     ChangeKind = "remove-relay"
 	MakeDirectional ChangeKind = "make-directional"
+	// DropDirection frees a ground element from the residual voltage, which many single-phase inverters blur.
+	DropDirection ChangeKind = "drop-direction"
 	// FreeSettings lets the planner set a relay whose settings the grid fixes.
 	FreeSettings ChangeKind = "free-settings"
 	// LargerCT gives a relay CTs of four times the ratio, for pickups beyond its range.
@@ -53,6 +55,8 @@ func (c Change) String() string {
 		return "take out " + c.Relay
 	case MakeDirectional:
 		return "make " + c.Relay + " directional"
+	case DropDirection:
+		return "make " + c.Relay + " non-directional"
 	case SmallerLink:
 		return fmt.Sprintf("give transformer %s a %s link", c.Transformer, c.Link)
 	case OtherLink:
@@ -95,6 +99,8 @@ func (c Change) Apply(g *grid.Grid) {
 		if r.NonDirectional = false; !r.Spec().Directional {
 			r.Type, r.Groups = nil, min(r.Groups, grid.DefaultType().Groups)
 		}
+	case DropDirection:
+		r.NonDirectional = true
 	case OtherLink:
 		r.Fixed, _ = c.Link.Settings() // a standard one
 	case LargerCT:

@@ -29,6 +29,9 @@ func (a *attempted) optionsFor(f *proof.Failure) (options []Change) {
 		if relay.Fixed == nil && !relay.Spec().Directional {
 			options = append(options, Change{Kind: MakeDirectional, Relay: relay.Name})
 		}
+		if relay.Fixed == nil && relay.Spec().Directional && slices.ContainsFunc(g.Sites, func(site grid.Site) bool { return site.Support && site.Leg != nil }) {
+			options = append(options, Change{Kind: DropDirection, Relay: relay.Name})
+		}
 		if relay.Fixed != nil && !study.Melts(relay) {
 			options = append(options, Change{Kind: FreeSettings, Relay: relay.Name})
 		}

@@ -175,6 +175,7 @@ func (t *topology) drawn(section int, sub *subtree, directional bool) (phase, gr
 		}
 		phase.sites[i] = atEveryLevel(amps)
 	}
+	t.spreadOverPhases(phase, section, sub.sites)
 	return phase, ground
 }
 
