@@ -55,13 +55,15 @@ func newPlan() *cobra.Command {
 		debug.SetGCPercent(planGCPercent)
 		out := newPlanOutput(g)
 		err = out.save(dir, planFiles(), func() (*plan.Plan, error) {
-			options := planner.Options{Scheme: planner.Scheme(scheme), EveryGroup: everyGroup, After: after, Afresh: afresh, Inspect: out.inspect}
+			progress := showProgress(cmd.ErrOrStderr())
+			defer progress.stop()
+			options := planner.Options{Scheme: planner.Scheme(scheme), EveryGroup: everyGroup, After: after, Afresh: afresh, Inspect: out.inspect, Progress: progress.set}
 			if compare {
 				options.Compare = planner.BestFixed
 			}
 			p, err := planner.Plan(g, options)
 			if refusal, refused := errors.AsType[*planner.Refusal](err); refused && after == nil {
-				advise(cmd.ErrOrStderr(), g, refusal)
+				advise(progress, g, refusal)
 			}
 			if err == nil && after != nil {
 				_, err = after.ChangeoverTo(&planner.Running{Grid: g, Plan: p})
@@ -89,15 +91,13 @@ func newPlan() *cobra.Command {
 	return cmd
 }
 
-// advise adds the changes that would give a plan. On a large grid that takes minutes, so the refusal is shown first.
-func advise(w io.Writer, g *grid.Grid, refusal *planner.Refusal) {
+// advise adds the changes that would give a plan. On a large grid that takes a while, so the refusal is shown first.
+func advise(progress *progress, g *grid.Grid, refusal *planner.Refusal) {
 	const largeBuses = 1000
 	if len(g.Buses) > largeBuses {
-		fmt.Fprintf(w, "%v\nLooking for changes that would give a plan. That can take many minutes, and may be interrupted.\n", refusal)
+		progress.print(fmt.Sprintf("%v\nLooking for changes that would give a plan. That can take a minute, and may be interrupted.", refusal))
 	}
-	if changes, found := planner.Remedy(g, nil); found {
-		refusal.Changes = changes
-	}
+	refusal.Advise(progress.set)
 }
 
 func readRunning(planFile, gridFile string) (*planner.Running, error) {

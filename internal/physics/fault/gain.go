@@ -113,6 +113,7 @@ func (s *Solver) probeAt(at *point) {
 // Gain is what one amp from a site adds to a relay's forward currents.
 func (l *Linear) Gain(relay, site int) [3]complex128 {
 	s, p := l.base.solver, l.base.point
+	s.work += gainWork
 	kept := s.siteGain(site)
 	amps := *s.read(s.meterAt(relay), kept, &kept.amps)
 	if p == nil {

@@ -75,6 +75,7 @@ func (s *Solver) startPoint() *point {
 	none := [3]int32{s.ground, s.ground, s.ground}
 	s.point = point{line: -1, rows: [2][3]int32{none, none}, taps: s.point.taps[:0]}
 	s.gains.relay = grid.None
+	s.work += faultWork
 	return &s.point
 }
 

@@ -66,6 +66,8 @@ type Solver struct {
 	locked []bool
 	flowPU []complex128
 
+	work Work
+
 	responses
 	gains                      gains
 	point                      point
@@ -209,6 +211,7 @@ func (s *Solver) factor() {
 		}
 	}
 	s.matrix.Factor()
+	s.work += rowWork * Work(s.ground)
 	s.forget()
 	s.gains.forget()
 }

@@ -29,6 +29,8 @@ const (
 	// SmallerLink gives a service transformer the least link that carries its load and its inrush.
 	SmallerLink    ChangeKind = "smaller-link"
 	AcceptNoBackup ChangeKind = "accept-no-backup"
+	// AddGrounding puts a grounding bank before a relay, on a network whose ground faults draw nothing.
+	AddGrounding ChangeKind = "add-grounding"
 	// AcceptTrips lets line relays trip for faults behind a transformer too large for its link to beat them.
 	AcceptTrips ChangeKind = "accept-trips"
 )
@@ -57,6 +59,8 @@ func (c Change) String() string {
 		return "make " + c.Relay + " directional"
 	case DropDirection:
 		return "make " + c.Relay + " non-directional"
+	case AddGrounding:
+		return fmt.Sprintf("add a grounding bank of %g ohm in zero sequence on the bus before %s, since the network is ungrounded", usualBankOhm, c.Relay)
 	case SmallerLink:
 		return fmt.Sprintf("give transformer %s a %s link", c.Transformer, c.Link)
 	case OtherLink:
@@ -79,6 +83,9 @@ func (c Change) String() string {
 // usualCTRatio is that of a 600/5 transformer.
 const usualCTRatio = 120
 
+// usualBankOhm is the reactance of a grounding bank that gives a few thousand amps.
+const usualBankOhm = 3.0
+
 // Apply makes the change in a grid, which must have what it names. It replaces the list that it
 // alters, so a copy of the grid keeps its own.
 func (c Change) Apply(g *grid.Grid) {
@@ -99,6 +106,9 @@ func (c Change) Apply(g *grid.Grid) {
 		if r.NonDirectional = false; !r.Spec().Directional {
 			r.Type, r.Groups = nil, min(r.Groups, grid.DefaultType().Groups)
 		}
+	case AddGrounding:
+		bus, _ := g.Ends(index)
+		g.Groundings = append(slices.Clip(g.Groundings), grid.Grounding{Name: r.Name, Bus: bus, R0Ohm: usualBankOhm / 10, X0Ohm: usualBankOhm})
 	case DropDirection:
 		r.NonDirectional = true
 	case OtherLink:

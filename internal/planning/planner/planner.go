@@ -10,9 +10,11 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
@@ -33,8 +35,9 @@ type Options struct {
 	// After, if set, makes defaults that a Changeover can reach from those that are running.
 	After *Running
 	// Afresh designs every relay's groups anew, where After would keep those that are still proven. A change of scheme does so too.
-	Afresh  bool
-	Inspect Inspector
+	Afresh   bool
+	Inspect  Inspector
+	Progress Progress
 	// Compare, if set, finds the fixed settings that reports measure the plan against. It is usually BestFixed, and
 	// is called from several goroutines at once. Only reports need those, and they take longer than the plan, so it
 	// is off unless a run has faults or a user asks (journal/fixed-setting.md).
@@ -72,7 +75,8 @@ func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 	}
 	p, err := build(g, options, solve)
 	if refusal, refused := errors.AsType[*Refusal](err); refused && options.After == nil {
-		refusal.Attainable = attainable(g.Limits, refusal.parts)
+		options.Progress.say("there is no plan; trying lower fault resistances")
+		refusal.Attainable = attainable(g.Limits, refusal.parts, refusal.tries)
 	}
 	return p, err
 }
@@ -267,7 +271,11 @@ func build(g *grid.Grid, options Options, solve func(*grid.Part) outcome) (*plan
 		return nil, err
 	}
 	errs := make([]error, len(parts))
+	var done atomic.Int64
+	report := func(count int64) { options.Progress.say("%d of %s done", count, words.Count(len(parts), "network")) }
+	report(0)
 	inParallel(len(parts), func(i int) {
+		defer func() { report(done.Add(1)) }()
 		if options.keep != nil && options.keep(a.plan, parts[i]) {
 			return
 		}
@@ -299,7 +307,7 @@ func (o *outcome) verdict(s *study.Study) error {
 	if o.proof == nil {
 		return o.err
 	}
-	refusal := &Refusal{Failures: append(uncovered(o.proof.Study), o.proof.Failures...), parts: []*grid.Part{s.Part}}
+	refusal := &Refusal{Failures: append(uncovered(o.proof.Study), o.proof.Failures...), parts: []*grid.Part{s.Part}, tries: affordable(s, attainableWork)}
 	if len(refusal.Failures) == 0 {
 		return nil
 	}

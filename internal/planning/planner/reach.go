@@ -35,9 +35,15 @@ func (r *Refusal) survey(p *proof.Proof) (err error) {
 	return err
 }
 
-// reaches tries every line of a part under the defaults that a proof has judged.
+// reaches tries every line of a part under the defaults that a proof has judged, unless the part is too large for that.
 func reaches(p *proof.Proof) (short []Reach, err error) {
 	shares := []float64{0, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1}
+	if affordable(p.Study, surveyWork) < len(shares) { // each costs about as much as the study did
+		shares = []float64{0, 0.5, 1}
+	}
+	if affordable(p.Study, surveyWork) < len(shares) {
+		return nil, nil
+	}
 	g, places := p.Part.Grid, map[Reach]int{}
 	err = bounds.Survey(p.Part, shares, func(u study.Unit, share int, weak *study.Weak) {
 		if p.LateS(u, weak) <= grading.ToleranceS {

@@ -21,12 +21,16 @@ type Refusal struct {
 	Lines []Reach
 	// Attainable, if set, are limits with lower fault resistances under which there is one.
 	Attainable *grid.Limits
-	// Changes, if set, would give one within the grid's own limits. Remedy finds them.
+	// Changes, if set, would give one within the grid's own limits. Advise finds them.
 	Changes []Change
+	// Unfinished says that the search for those reached its limit.
+	Unfinished bool
 	// Draft has the settings that were judged, for a study to show. It is not sealed, and nothing may run it.
 	Draft *plan.Plan
 
 	parts []*grid.Part
+	// tries is how often the largest of them may be solved again to find Attainable. With none, no changes are tried either.
+	tries int
 }
 
 func (r *Refusal) Error() string {
@@ -52,6 +56,9 @@ func (r *Refusal) Error() string {
 			fmt.Fprintf(&text, "\n  %v", change)
 		}
 	}
+	if r.Unfinished {
+		text.WriteString("\nThe search for changes that would give a plan stopped at its limit.")
+	}
 	if l := r.Attainable; l != nil {
 		fmt.Fprintf(&text, "\nThere is a plan with phase_fault_ohm = %g and ground_fault_ohm = %g under [limits].", l.PhaseFaultOhm, l.GroundFaultOhm)
 	}
@@ -60,11 +67,11 @@ func (r *Refusal) Error() string {
 
 // gather returns the first error that is not a refusal, or else all the failures as one.
 func gather(errs []error, draft *plan.Plan) error {
-	all := Refusal{Draft: draft}
+	all := Refusal{Draft: draft, tries: math.MaxInt}
 	for _, err := range errs {
 		if refusal, ok := errors.AsType[*Refusal](err); ok {
 			all.Failures, all.Lines = append(all.Failures, refusal.Failures...), append(all.Lines, refusal.Lines...)
-			all.parts = append(all.parts, refusal.parts...)
+			all.parts, all.tries = append(all.parts, refusal.parts...), min(all.tries, refusal.tries)
 		} else if err != nil {
 			return err
 		}
@@ -77,7 +84,7 @@ func gather(errs []error, draft *plan.Plan) error {
 
 // attainable looks for the highest fault resistances, up to the grid's own, with which the
 // refused parts have a plan. Each try solves the network again, so it bisects for both at once.
-func attainable(stated grid.Limits, parts []*grid.Part) *grid.Limits {
+func attainable(stated grid.Limits, parts []*grid.Part, tries int) *grid.Limits {
 	limits, excerpts := stated, make([]*grid.Grid, len(parts))
 	for i, part := range parts {
 		excerpts[i] = part.Excerpt()
@@ -110,7 +117,7 @@ func attainable(stated grid.Limits, parts []*grid.Part) *grid.Limits {
 	}
 	ohms := [2][]float64{roundOhms(stated.PhaseFaultOhm), roundOhms(stated.GroundFaultOhm)}
 	var best *grid.Limits
-	for good, bad, at := [2]int{}, [2]int{len(ohms[0]), len(ohms[1])}, [2]int{}; ; {
+	for good, bad, at := [2]int{}, [2]int{len(ohms[0]), len(ohms[1])}, [2]int{}; tries > 0; tries-- {
 		late, hopeless := try(ohms, at)
 		if late == [2]bool{} && !hopeless {
 			best = new(limits)
@@ -130,6 +137,7 @@ func attainable(stated grid.Limits, parts []*grid.Part) *grid.Limits {
 			return best
 		}
 	}
+	return best
 }
 
 // roundOhms lists the series 0, 0.1, 0.15, 0.2, 0.3, 0.5, 0.7, 1, 1.5 and so on below a value, and then the value.

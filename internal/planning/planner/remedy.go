@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
@@ -13,29 +14,49 @@ import (
 )
 
 // Remedy looks for the fewest changes after which a grid has a plan within its own limits. It tries
-// those that allowed permits, or all if that is nil. Each set is planned before it is returned, and no
-// change in it can be spared. If found is false, the changes are those that come nearest.
+// those that allowed permits, or all if that is nil. Each set is planned before it is returned.
+// If found is false, the changes are those that come nearest.
 func Remedy(g *grid.Grid, allowed func(Change) bool) (changes []Change, found bool) {
+	changes, found, _ = remedyParts(g.Parts(), allowed, nil)
+	return changes, found
+}
+
+// Advise gives one of Plan's refusals its Changes, if it finds any.
+func (r *Refusal) Advise(progress Progress) {
+	if r.tries == 0 {
+		r.Unfinished = true
+		return
+	}
+	changes, found, spent := remedyParts(r.parts, nil, progress)
+	r.Unfinished = !found && spent
+	if found {
+		r.Changes = changes
+	}
+}
+
+// remedyParts also says whether any part's search used up its work.
+func remedyParts(parts []*grid.Part, allowed func(Change) bool, progress Progress) (changes []Change, found, spent bool) {
 	if allowed == nil {
 		allowed = func(Change) bool { return true }
 	}
-	parts := g.Parts()
-	byPart, cured := make([][]Change, len(parts)), make([]bool, len(parts))
+	var tried atomic.Int64
+	count := func() { progress.say("looking for changes that would give a plan; %d tried", tried.Add(1)) }
+	byPart, cured, left := make([][]Change, len(parts)), make([]bool, len(parts)), make([]int, len(parts))
 	inParallel(len(parts), func(i int) {
-		// Trying a change solves the network again, once for each switching of its shunts, so a large one gets fewer tries.
-		const leastTries, mostTries, busTries = 120, 600, 1_000_000
-		tries := min(mostTries, max(1, max(leastTries, busTries/len(parts[i].Buses))/len(parts[i].Switchings())))
-		r := &remedy{g: parts[i].Excerpt(), allowed: allowed, tries: tries}
+		r := &remedy{g: parts[i].Excerpt(), allowed: allowed, count: count}
 		byPart[i], cured[i] = r.find()
+		left[i] = r.left
 	})
-	return slices.Concat(byPart...), !slices.Contains(cured, false)
+	return slices.Concat(byPart...), !slices.Contains(cured, false), slices.ContainsFunc(left, func(tries int) bool { return tries <= 0 })
 }
 
 // remedy is the search for one part.
 type remedy struct {
 	g       *grid.Grid
 	allowed func(Change) bool
-	tries   int
+	count   func()
+	// left counts down the tries that its work allows, and tries those of them for changes that give nothing up.
+	left, tries int
 }
 
 // attempted is the part after some changes.
@@ -51,6 +72,7 @@ type attempted struct {
 }
 
 func (r *remedy) try(changes []Change) *attempted {
+	defer r.count()
 	g, a := *r.g, &attempted{changes: changes, shortfall: math.Inf(1)}
 	for _, change := range changes {
 		if change.Relay != "" && !slices.ContainsFunc(g.Relays, func(relay grid.Relay) bool { return relay.Name == change.Relay }) {
@@ -102,10 +124,15 @@ func (a *attempted) plans() bool {
 }
 
 func (r *remedy) find() ([]Change, bool) {
-	now, tries := r.try(nil), r.tries
+	const mostTries = 600
+	now := r.try(nil)
+	if now.study == nil {
+		return nil, false
+	}
+	r.left = affordable(now.study, remedyWork)
 	for _, accepting := range [...]bool{false, true} {
-		r.tries = tries
-		for now.study != nil && !now.plans() && (r.tries > 0 || accepting) {
+		r.tries = min(mostTries, 2*r.left/3)
+		for r.left > 0 && (r.tries > 0 || accepting) && !now.plans() {
 			next := r.step(now, accepting)
 			if next == now {
 				break
@@ -116,7 +143,8 @@ func (r *remedy) find() ([]Change, bool) {
 	if !now.plans() {
 		return now.changes, false
 	}
-	for i := len(now.changes) - 1; i >= 0 && len(now.changes) > 1; i-- {
+	for i := len(now.changes) - 1; i >= 0 && len(now.changes) > 1 && r.left > 0; i-- {
+		r.left--
 		if fewer := r.try(slices.Delete(slices.Clone(now.changes), i, i+1)); fewer.shortfall == 0 {
 			now = fewer
 		}
@@ -133,15 +161,20 @@ func (r *remedy) step(now *attempted, accepting bool) *attempted {
 			return !accepting && c.GivesUp() || !r.allowed(c) || slices.Contains(now.changes, c)
 		})
 		for _, c := range own {
-			if !slices.Contains(options, c) && (len(options) < r.tries || c.GivesUp()) {
+			room := len(options) < r.tries || c.GivesUp() && len(options) < r.left
+			if room && !slices.Contains(options, c) {
 				options = append(options, c)
 			}
 		}
 		byFailure = append(byFailure, own)
 	}
 	results := make([]*attempted, len(options))
-	inParallel(len(options), func(i int) { results[i] = r.try(append(slices.Clone(now.changes), options[i])) })
-	r.tries -= len(options)
+	inParallel(len(options), func(i int) {
+		tried := r.try(append(slices.Clone(now.changes), options[i]))
+		results[i] = &attempted{changes: tried.changes, shortfall: tried.shortfall} // hundreds of studies would take gigabytes
+	})
+	const closing = 2
+	r.tries, r.left = r.tries-len(options), r.left-len(options)-closing
 
 	const worthIt = 0.995
 	best, together := now, slices.Clone(now.changes)
@@ -164,5 +197,8 @@ func (r *remedy) step(now *attempted, accepting bool) *attempted {
 			return all
 		}
 	}
-	return best
+	if best == now {
+		return now
+	}
+	return r.try(best.changes)
 }

@@ -54,6 +54,9 @@ func (a *attempted) optionsFor(f *proof.Failure) (options []Change) {
 			options = append(options, Change{Kind: AcceptNoBackup, Relay: g.Relays[tree.Sections[primary].Relay].Name})
 		}
 	}
+	if tree.Sections[section].Depth == 1 && drawsNothing(f.Late) {
+		options = append(options, Change{Kind: AddGrounding, Relay: f.Relay})
+	}
 	alter(section)
 	for _, kind := range study.Kinds() {
 		if f.Late == nil || f.Late.Amps[kind] == 0 {
@@ -68,6 +71,11 @@ func (a *attempted) optionsFor(f *proof.Failure) (options []Change) {
 		alter(at)
 	}
 	return options
+}
+
+// drawsNothing says whether a fault that is late, if there is one, is to ground and gives no residual current.
+func drawsNothing(late *study.Weak) bool {
+	return late != nil && late.Fault.Type.Grounded() && late.Amps[study.Ground] < 1 && late.Amps[study.Phase] < 1
 }
 
 // chain lists the relays that hold up an element at a current: its slowest primary, that one's, and so on.

@@ -28,6 +28,8 @@ type builder struct {
 	normal *grid.Tree
 	// The strongest and the weakest source, each with no load and with the most.
 	strong, loaded, weak, weakLoaded *fault.Solver
+	// work is that of the solvers that have been dropped.
+	work fault.Work
 	// balanced parts look the same from each phase, so one phase stands for all.
 	balanced bool
 	// types gives the types of fault to solve for each set of live phases.
@@ -309,6 +311,8 @@ func (t *topology) withDuties() *study.Study {
 			}
 		}
 	}
+	t.dropSolvers()
+	t.Work = t.work
 	return t.Study
 }
 

@@ -48,11 +48,17 @@ func (b *builder) lose(lost loss) {
 		return
 	}
 	network := b.without(&lost)
+	b.dropSolvers()
 	b.lost, b.strong, b.loaded, b.weak, b.weakLoaded = lost, network.NewSolver(), network.NewSolver(), network.NewSolver(), network.NewSolver()
 }
 
 // dropSolvers frees what they have kept, which is most of a chain's memory. lose makes new ones.
-func (b *builder) dropSolvers() { b.strong, b.loaded, b.weak, b.weakLoaded = nil, nil, nil, nil }
+func (b *builder) dropSolvers() {
+	if b.strong != nil {
+		b.work += b.strong.Work() + b.loaded.Work() + b.weak.Work() + b.weakLoaded.Work()
+	}
+	b.strong, b.loaded, b.weak, b.weakLoaded = nil, nil, nil, nil
+}
 
 func (b *builder) without(lost *loss) *fault.Network {
 	part, g := *b.Part, *b.g

@@ -10,6 +10,7 @@ import (
 
 // widenStudy makes a study ask all that another does. Each unit keeps one duty for each transfer.
 func widenStudy(s, other *study.Study) {
+	s.Work += other.Work
 	for u, duties := range other.Duties {
 		s.Duties[u] = fold(s.Duties[u], duties, func(duty *study.Duty, more study.Duty) bool {
 			if duty.Transfer == more.Transfer {

@@ -87,6 +87,8 @@ type Study struct {
 	Counted []bool
 	// Samples[unit] are typical faults in its own section.
 	Samples [][]Sample
+	// Work is what it took to solve the network.
+	Work fault.Work
 }
 
 // Relay returns the grid's relay for a unit.

@@ -1,0 +1,36 @@
+package planner
+
+import (
+	"fmt"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// Explaining a refusal solves its part again and again. These limits on that are counted in work, so that the answer is the same on any machine.
+const (
+	surveyWork     = 30 * fault.WorkSecond
+	attainableWork = 30 * fault.WorkSecond
+	remedyWork     = 100 * fault.WorkSecond
+)
+
+// affordable is how often a part like a study's can be bounded and given settings, with so much work.
+func affordable(s *study.Study, work fault.Work) int {
+	const needWork = fault.WorkSecond / 4000
+	each := s.Work + needWork
+	for _, duties := range s.Duties {
+		for i := range duties {
+			each += needWork * fault.Work(len(duties[i].Links)+len(duties[i].Rides))
+		}
+	}
+	return int(work / each)
+}
+
+// Progress is told what the planner is doing, from several goroutines at once. It may be nil.
+type Progress func(doing string)
+
+func (p Progress) say(format string, args ...any) {
+	if p != nil {
+		p(fmt.Sprintf(format, args...))
+	}
+}
