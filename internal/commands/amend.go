@@ -86,10 +86,14 @@ func (o *amendOptions) begin(cmd *cobra.Command, d *deploy.Deployment, g *grid.G
 		return err
 	}
 	var change *deploy.Prepared
-	out := newPlanOutput(g)
+	out, why := newPlanOutput(g), newReasons()
 	out.partial = true
 	err = out.save(o.out, planFiles(), func() (*plan.Plan, error) {
-		next, route, err := planner.Amend(running, g, planner.Options{Scheme: planner.Scheme(o.scheme), EveryGroup: o.everyGroup, Inspect: out.inspect})
+		progress := showProgress(cmd.ErrOrStderr())
+		defer progress.stop()
+		next, route, err := planner.Amend(running, g, planner.Options{
+			Scheme: planner.Scheme(o.scheme), EveryGroup: o.everyGroup, Inspect: out.inspect, Progress: progress.set, Explain: why.add,
+		})
 		if err != nil {
 			return nil, unproven(o.gridFile, err)
 		}
@@ -109,6 +113,7 @@ func (o *amendOptions) begin(cmd *cobra.Command, d *deploy.Deployment, g *grid.G
 	out.summary.Coverage.Print(w, &g.Limits)
 	printInherited(w, route.Inherited)
 	printDifferences(w, &change.Change)
+	why.printReloads(w, &running, &change.To)
 	fmt.Fprintf(w, "Wrote the plan, and %s for these zones, in %s.\n\n", groups.FileName, o.out)
 	return printRollout(w, d, d.Rollout)
 }

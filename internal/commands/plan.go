@@ -1,11 +1,11 @@
 package commands
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -26,11 +26,8 @@ import (
 
 func init() { subcommands = append(subcommands, newPlan) }
 
-// planGCPercent takes half as much memory again, and a fifteenth less time.
-const planGCPercent = 200
-
 func newPlan() *cobra.Command {
-	var dir, scheme, afterPlan, afterGrid string
+	var dir, scheme, afterPlan, afterGrid, keep string
 	var everyGroup, compare, afresh bool
 	cmd := &cobra.Command{
 		Use:   "plan GRID --out DIR",
@@ -42,7 +39,7 @@ func newPlan() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		after, err := readRunning(afterPlan, afterGrid)
+		after, err := readRunning(cmp.Or(afterPlan, keep), afterGrid, g)
 		if err != nil {
 			return err
 		}
@@ -52,16 +49,22 @@ func newPlan() *cobra.Command {
 		if scheme == "" && after == nil {
 			scheme = string(planner.Independent)
 		}
-		debug.SetGCPercent(planGCPercent)
-		out := newPlanOutput(g)
+		out, why := newPlanOutput(g), newReasons()
+		out.collector.Compares = compare
+		var p *plan.Plan
 		err = out.save(dir, planFiles(), func() (*plan.Plan, error) {
 			progress := showProgress(cmd.ErrOrStderr())
 			defer progress.stop()
-			options := planner.Options{Scheme: planner.Scheme(scheme), EveryGroup: everyGroup, After: after, Afresh: afresh, Inspect: out.inspect, Progress: progress.set}
+			options := planner.Options{Scheme: planner.Scheme(scheme), EveryGroup: everyGroup, After: after, Afresh: afresh, Inspect: out.inspect, Progress: progress.set, Explain: why.add}
 			if compare {
 				options.Compare = planner.BestFixed
 			}
-			p, err := planner.Plan(g, options)
+			var err error
+			if keep != "" {
+				p, err = planner.Keep(after.Plan, g, options)
+				return p, unproven(args[0], err)
+			}
+			p, err = planner.Plan(g, options)
 			if refusal, refused := errors.AsType[*planner.Refusal](err); refused && after == nil {
 				advise(progress, g, refusal)
 			}
@@ -77,6 +80,9 @@ func newPlan() *cobra.Command {
 		for _, sentence := range out.modes {
 			fmt.Fprintln(cmd.OutOrStdout(), sentence)
 		}
+		if after != nil {
+			why.printReloads(cmd.OutOrStdout(), after, &planner.Running{Grid: g, Plan: p})
+		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, %s, %s and %s in %s.\n", studypage.FileName, plan.FileName, groups.FileName, figures.FileName, dir)
 		return nil
 	}
@@ -87,6 +93,9 @@ func newPlan() *cobra.Command {
 	cmd.Flags().StringVar(&afterPlan, "after", "", "the plan `file` that is running, so that the new one can be rolled out from it")
 	cmd.Flags().StringVar(&afterGrid, "after-grid", "", "with --after, the grid `file` as the grid will be during the rollout")
 	cmd.Flags().BoolVar(&afresh, "afresh", false, "with --after, design every relay's groups anew, even those that are still proven")
+	cmd.Flags().StringVar(&keep, "keep", "", "keep every setting of this plan `file` that is still proven, on a grid that has changed under it")
+	cmd.MarkFlagsMutuallyExclusive("keep", "after")
+	cmd.MarkFlagsMutuallyExclusive("keep", "afresh")
 	cmd.MarkFlagsRequiredTogether("after", "after-grid")
 	return cmd
 }
@@ -98,15 +107,6 @@ func advise(progress *progress, g *grid.Grid, refusal *planner.Refusal) {
 		progress.print(fmt.Sprintf("%v\nLooking for changes that would give a plan. That can take a minute, and may be interrupted.", refusal))
 	}
 	refusal.Advise(progress.set)
-}
-
-func readRunning(planFile, gridFile string) (*planner.Running, error) {
-	if planFile == "" {
-		return nil, nil
-	}
-	p, planErr := plan.Load(planFile)
-	g, gridErr := scenario.ReadGrid(gridFile)
-	return &planner.Running{Grid: g, Plan: p}, errors.Join(planErr, gridErr)
 }
 
 // unproven names the file, and gives a refusal the status of a failed proof.

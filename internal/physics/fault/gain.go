@@ -135,5 +135,6 @@ func (l *Linear) Gain(relay, site int) [3]complex128 {
 
 // VoltageGain is what one amp from one site adds to another's voltage per unit, with no fault.
 func (s *Solver) VoltageGain(site, from int) complex128 {
+	s.work += gainWork
 	return s.matrix.Between(&s.siteGain(site).terminal, &s.siteGain(from).injected)
 }

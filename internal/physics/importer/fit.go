@@ -46,6 +46,8 @@ type fitter struct {
 	mayAdd bool
 	// accepting is set if any relay may do without its backup. One behind a transformer always may.
 	accepting bool
+	// undirected is set by weighDirection.
+	undirected bool
 	// barred marks the buses before which no relay may be added.
 	barred map[int]bool
 	// own are the relays proposed for transformers, each named after its own.
@@ -74,6 +76,7 @@ func fit(p *proposal, given []grid.Relay, options Options) (f *fitter, found boo
 	if planned || len(gaps) == 0 && options.RelayList != "" {
 		return f, planned
 	}
+	f.weighDirection(gaps)
 	if f.protectTransformers() {
 		given = append(given, f.own...)
 		f.proposal = newProposal(p.Draft, newTree(p.Grid))
@@ -171,7 +174,7 @@ func (f *fitter) search(first []grid.Relay, thorough bool) bool {
 func (f *fitter) trial(relays []grid.Relay) *grid.Grid {
 	trial := draft.New(f.Name)
 	*trial.Grid = *f.Grid
-	trial.Relays = slices.Clone(relays)
+	trial.Relays = f.directed(relays)
 	if formFeeders(trial, f.tree, nil) != nil || trial.Validate() != nil {
 		return nil
 	}
@@ -275,6 +278,10 @@ func (f *fitter) mayAccept(primary grid.Relay, gap Gap) bool {
 }
 
 func (f *fitter) report(usual grid.Limits) {
+	f.Relays = f.directed(f.Relays)
+	if f.undirected {
+		f.Notes = append(f.Notes, "single-phase inverters blur the direction of ground faults, so relays with no machine beyond them are taken to be non-directional")
+	}
 	for _, relay := range f.own {
 		if slices.ContainsFunc(f.Relays, func(r grid.Relay) bool { return r.Line == relay.Line }) {
 			f.Note("these transformers are too large for a fuse link, so each gets a relay of its own", relay.Name)

@@ -36,7 +36,9 @@ const (
 )
 
 // GivesUp says whether the change gives up some protection. Such a one is tried only where nothing else will do.
-func (c Change) GivesUp() bool { return c.Kind == AcceptNoBackup || c.Kind == AcceptTrips }
+func (c Change) GivesUp() bool {
+	return c.Kind == AcceptNoBackup || c.Kind == AcceptTrips || c.Fuse
+}
 
 // Change is one alteration. It names the Line of a new relay, a Transformer, or else the Relay.
 type Change struct {
@@ -45,6 +47,8 @@ type Change struct {
 	Line        string          `json:"line,omitempty"`
 	Transformer string          `json:"transformer,omitempty"`
 	Link        protection.Link `json:"link,omitempty"`
+	// Fuse is set if the device that is taken out is one.
+	Fuse bool `json:"fuse,omitempty"`
 	// Lines is set if the transformer has some behind it, which AcceptTrips leaves unprotected.
 	Lines bool `json:"lines,omitempty"`
 }

@@ -9,7 +9,7 @@ import (
 
 // Explaining a refusal solves its part again and again. These limits on that are counted in work, so that the answer is the same on any machine.
 const (
-	surveyWork     = 30 * fault.WorkSecond
+	surveyWork     = 10 * fault.WorkSecond
 	attainableWork = 30 * fault.WorkSecond
 	remedyWork     = 100 * fault.WorkSecond
 )

@@ -13,6 +13,37 @@ import (
 
 // Loading a relay takes a crew, and commissioning it again. So a plan that follows another keeps whatever is still proven.
 
+// Keep plans a grid that has already changed under a running plan. It may have other sites, but has the same relays.
+// The new defaults can be loaded one at a time on that grid.
+func Keep(running *plan.Plan, g *grid.Grid, options Options) (*plan.Plan, error) {
+	blank, err := newAssembly(g, nil, false)
+	if err != nil {
+		return nil, err
+	}
+	options.After = &Running{Grid: g, Plan: withSitesOf(blank.plan, running)}
+	if err := options.After.Plan.Fits(g); err != nil {
+		return nil, fmt.Errorf("the plan to keep must have the grid's feeders, relays, transfers and islands; amend adds or removes a relay: %w", err)
+	}
+	p, err := Plan(g, options)
+	if err == nil {
+		_, err = options.After.ChangeoverTo(&Running{Grid: g, Plan: p})
+	}
+	return p, err
+}
+
+// withSitesOf returns a plan's settings, transfers and islands along with another's generating sites. Its tables no longer apply.
+func withSitesOf(other, p *plan.Plan) *plan.Plan {
+	isSwitch := func(site plan.Site) bool { return site.Transfer }
+	joined := *p
+	joined.Sites = slices.DeleteFunc(slices.Clone(other.Sites), isSwitch)
+	for _, site := range p.Sites {
+		if isSwitch(site) {
+			joined.Sites = append(joined.Sites, site)
+		}
+	}
+	return &joined
+}
+
 // solveKeeping plans a part with as few changes to the running plan as it can find.
 func (options *Options) solveKeeping(part *grid.Part) outcome {
 	r := options.After
@@ -20,7 +51,7 @@ func (options *Options) solveKeeping(part *grid.Part) outcome {
 	if err != nil {
 		return outcome{err: err}
 	}
-	if isUnchanged(before, part) {
+	if options.replay && isUnchanged(before, part) {
 		// Planning is repeatable, so this gives the very same plan, down to its reasons for what it refuses.
 		alone := *options
 		alone.After = nil
@@ -29,7 +60,30 @@ func (options *Options) solveKeeping(part *grid.Part) outcome {
 		}
 	}
 	part = withBands(part, r.Plan)
-	next := options.solvePart(part)
+	kept := r.verify(before, part)
+	if kept.err == nil && lacksNothing(part, kept.planned()) {
+		return kept
+	}
+	next := options.solveChanged(part, kept)
+	if next.err == nil && options.Explain != nil {
+		r.explain(part, &kept, next.planned(), options.Explain)
+	}
+	return next
+}
+
+// lacksNothing says whether a plan has every transfer and island of a part, and a fast trip of two levels wherever one is asked for.
+func lacksNothing(part *grid.Part, p *plan.Plan) bool {
+	return !slices.ContainsFunc(part.Feeders, func(feeder int) bool {
+		zone := p.Zones[feeder]
+		number, _ := zone.ModeNamed(plan.FastTrip)
+		slow := part.Grid.Feeders[feeder].FireRisk && (number == 0 || zone.Modes[number-1].LongestS > modes.QuickLongestS)
+		return slow || slices.ContainsFunc(zone.Sites, func(site plan.Site) bool { return site.Refused != "" })
+	})
+}
+
+// solveChanged designs what the running groups lack. The outcome of proving those as they are stands if it offers as much.
+func (options *Options) solveChanged(part *grid.Part, kept outcome) outcome {
+	r, next := options.After, options.solvePart(part)
 	if next.err == nil && sameIn(part, next.planned(), r.Plan) {
 		return next // its modes have the planner's own orders
 	}
@@ -40,7 +94,7 @@ func (options *Options) solveKeeping(part *grid.Part) outcome {
 			next = fresh
 		}
 	}
-	if kept := r.verify(before, part); kept.err == nil && (next.err != nil || offersAll(part, kept.planned(), next.planned())) {
+	if kept.err == nil && (next.err != nil || offersAll(part, kept.planned(), next.planned())) {
 		return kept
 	}
 	return next

@@ -38,11 +38,15 @@ type Options struct {
 	Afresh   bool
 	Inspect  Inspector
 	Progress Progress
+	// Explain, if set, is told why a relay does not keep the settings that it has in After, from several goroutines at once.
+	Explain func(relay, why string)
 	// Compare, if set, finds the fixed settings that reports measure the plan against. It is usually BestFixed, and
 	// is called from several goroutines at once. Only reports need those, and they take longer than the plan, so it
 	// is off unless a run has faults or a user asks (journal/fixed-setting.md).
 	Compare func(*modes.Rival) error
 	crew    *crew.Crew
+	// replay says that the running plan may have been made for the running grid.
+	replay bool
 	// keep, if set, may fill in a part that is not to be planned, and says whether it has.
 	keep func(*plan.Plan, *grid.Part) bool
 	// stated has the stamps in a table that is verified, by the relays' names.
@@ -71,7 +75,7 @@ func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 	}
 	solve := options.solvePart
 	if options.After != nil && !options.Afresh {
-		solve = options.solveKeeping
+		solve, options.replay = options.solveKeeping, slices.Contains([]string{"", options.After.Grid.Digest()}, options.After.Plan.Grid)
 	}
 	p, err := build(g, options, solve)
 	if refusal, refused := errors.AsType[*Refusal](err); refused && options.After == nil {
@@ -120,10 +124,30 @@ func restoring(g *grid.Grid, is func(transfer int) bool) *grid.Grid {
 	return &marked
 }
 
-// solve plans one part. Most ladders keep their margins in an island that forms by itself as they
-// are. Others are planned again for it, unless that costs a transfer or a mode.
+// solve plans one part with headroom, but for any feeder whose fast trip is better without.
 func (options *Options) solve(part *grid.Part) outcome {
+	o := options.solveWith(part, nil)
+	if o.err != nil {
+		return o
+	}
+	if blunt := o.modes.Blunt(); len(blunt) > 0 {
+		if tight := options.solveWith(part, blunt); tight.offersAsMuch(&o) && len(tight.modes.Blunt()) < len(blunt) {
+			return tight
+		}
+	}
+	return o
+}
+
+// offersAsMuch says whether an outcome is proven, with as many transfers and modes as another.
+func (o *outcome) offersAsMuch(other *outcome) bool {
+	return o.err == nil && len(o.refused) <= len(other.refused) && o.modes.Proven() >= other.modes.Proven()
+}
+
+// solveWith leaves some feeders no headroom. Most ladders keep their margins in an island that forms by itself as they
+// are. Others are planned again for it, unless that costs a transfer or a mode.
+func (options *Options) solveWith(part *grid.Part, tight []int) outcome {
 	choices := optimiser.Options{
+		Roomy:      func(feeder int) bool { return !slices.Contains(tight, feeder) },
 		EveryGroup: options.EveryGroup, Independent: options.Scheme == Independent,
 		FixedOnly: options.Scheme == Fixed || options.Scheme == Modes, Others: modes.Room(part.Grid),
 	}
@@ -132,6 +156,9 @@ func (options *Options) solve(part *grid.Part) outcome {
 	}
 	ahead := modes.Begin(part, choices.Others, options.crew)
 	defer ahead.End()
+	if options.After != nil && !options.Afresh {
+		ahead.Keep(options.After.Plan, options.After.keepable(part))
+	}
 	var s *study.Study
 	var err error
 	options.crew.Do(crew.First, func() { s, err = bounds.Study(part) })
@@ -155,7 +182,7 @@ func (options *Options) solve(part *grid.Part) outcome {
 	}
 	formed := o.proveFormed()
 	if !formed {
-		if again := solveFor(o.modes.Formed(s)); again.err == nil && len(again.refused) <= len(o.refused) && again.modes.Proven() >= o.modes.Proven() {
+		if again := solveFor(o.modes.Formed(s)); again.offersAsMuch(&o) {
 			o = again
 			formed = o.proveFormed()
 		}

@@ -38,7 +38,7 @@ func (r *Refusal) survey(p *proof.Proof) (err error) {
 // reaches tries every line of a part under the defaults that a proof has judged, unless the part is too large for that.
 func reaches(p *proof.Proof) (short []Reach, err error) {
 	shares := []float64{0, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1}
-	if affordable(p.Study, surveyWork) < len(shares) { // each costs about as much as the study did
+	if affordable(p.Study, surveyWork) < len(shares) { // each can cost a few times what the study did
 		shares = []float64{0, 0.5, 1}
 	}
 	if affordable(p.Study, surveyWork) < len(shares) {

@@ -42,7 +42,7 @@ func (a *attempted) optionsFor(f *proof.Failure) (options []Change) {
 		}
 		options = append(options, linkOptions(s, study.UnitOf(grid.Local(s.Part.Relays, tree.Sections[at].Relay), false))...)
 		if tree.Sections[at].Depth > 1 {
-			options = append(options, Change{Kind: RemoveRelay, Relay: relay.Name})
+			options = append(options, Change{Kind: RemoveRelay, Relay: relay.Name, Fuse: study.Melts(relay)})
 		}
 	}
 	if relay := &g.Relays[tree.Sections[section].Relay]; f.Late == nil && relay.Fixed == nil {

@@ -50,17 +50,31 @@ func (r *Running) solver(part *grid.Part, choices optimiser.Options, afresh bool
 		mixtures = mixtures.without(r.refuses)
 		// An island may form between two waves. Allow for that, unless it costs a transfer or a fault of the running grid.
 		formed, islands := mixtures.formed(old)
-		design := func(inTransfers bool) outcome {
-			o := admitAfter(s, choices, optimiser.Running{Mixtures: mixtures, Ladders: old, InTransfers: inTransfers})
-			if o.err == nil && islands != nil {
-				if wider := admitAfter(s, choices, optimiser.Running{Mixtures: formed, Ladders: old, InTransfers: inTransfers}); wider.mayReplace(&o, mixtures, old) {
-					o = wider
-				}
-			}
-			if o.err != nil || afresh {
+		from := func(running optimiser.Running) outcome {
+			o := admitAfter(s, choices, running)
+			if o.err != nil || islands == nil {
 				return o
 			}
-			if kept := o.keeping(laddersOf(s.Part, r.Plan)); kept.suits(mixtures, old) {
+			running.Mixtures = formed
+			if wider := admitAfter(s, choices, running); wider.mayReplace(&o, mixtures, old) {
+				return wider
+			}
+			return o
+		}
+		design := func(inTransfers bool) outcome {
+			running := optimiser.Running{Mixtures: mixtures, Ladders: old, InTransfers: inTransfers}
+			o := from(running)
+			if afresh {
+				return o
+			}
+			running.Kept = r.keepable(s.Part)
+			if still := from(running); o.err != nil || still.mayReplace(&o, mixtures, old) {
+				o = still
+			}
+			if o.err != nil {
+				return o
+			}
+			if kept := o.keeping(running.Kept); kept.suits(mixtures, old) {
 				return kept
 			}
 			return o
@@ -132,6 +146,17 @@ func (o *outcome) loaded(running *study.Study, old []study.Ladder) []study.Ladde
 	return ladders
 }
 
+// keepable gives the running ladders of a part's relays. It has nil for a relay that is new, is fixed, or would behave otherwise on its own.
+func (r *Running) keepable(part *grid.Part) []study.Ladder {
+	ladders := laddersOf(part, r.Plan)
+	for i, index := range part.Relays {
+		if relay := &part.Grid.Relays[index]; ladders[i] == nil || relay.Fixed != nil || !behavesAsBefore(part.Grid, relay, *ladders[i].Default()) {
+			ladders[i] = nil
+		}
+	}
+	return ladders
+}
+
 // keeping starts from the old ladders, and gives relays their new ones only as the proof blames them.
 func (o *outcome) keeping(old []study.Ladder) outcome {
 	s, kept, fresh := o.proof.Study, outcome{ladders: old, refused: o.refused}, map[string]bool{}
@@ -145,8 +170,8 @@ func (o *outcome) keeping(old []study.Ladder) outcome {
 		return renewed
 	}
 	for r := range old {
-		if relay := s.Relay(study.UnitOf(r, false)); old[r] == nil || relay.Fixed != nil || !behavesAsBefore(s.Part.Grid, relay, *old[r].Default()) {
-			renew(relay.Name)
+		if old[r] == nil {
+			renew(s.Name(study.UnitOf(r, false)))
 		}
 	}
 	for kept.prove(s); kept.err != nil; kept.prove(s) {

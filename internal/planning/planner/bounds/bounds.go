@@ -77,8 +77,8 @@ type topology struct {
 	retuned map[int][]loss
 	// bolted keeps what boltedA has found.
 	bolted map[int]float64
-	// residuals keeps what residualPU has found.
-	residuals map[int]float64
+	// residuals and blurred keep what residualPU and blurredA have found.
+	residuals, blurred map[int]float64
 
 	// leading are the devices that take away more capacitors than load, and opened those that the solvers have open.
 	leading, opened []int
@@ -260,7 +260,7 @@ func (s *state) topology() (*topology, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &topology{builder: b, state: s, retuned: map[int][]loss{}, residuals: map[int]float64{}, sights: map[sightKey][]study.Weak{}}
+	t := &topology{builder: b, state: s, retuned: map[int][]loss{}, residuals: map[int]float64{}, blurred: map[int]float64{}, sights: map[sightKey][]study.Weak{}}
 	if t.tree, err = s.part.Tree(s.inForce()...); err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (t *topology) between(primary, backup int) *subtree {
 	}
 	between.branches = slices.DeleteFunc(slices.Clone(between.branches), func(b branch) bool { return apart[b.line] })
 	between.sites = slices.DeleteFunc(slices.Clone(between.sites), func(site int) bool {
-		return slices.Contains(beyond.sites, site) || t.site(site).Rotating() // its output is paired with what it feeds the fault
+		return t.hasSite(primary, site) || t.site(site).Rotating() // its output is paired with what it feeds the fault
 	})
 	t.measureStray(backup, &between)
 	return &between

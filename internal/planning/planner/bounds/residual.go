@@ -206,9 +206,12 @@ func (t *topology) addSiteResiduals(ground *sum, section int, sites []int) {
 func (t *topology) togetherA(gains []complex128) float64 {
 	const directions = 12
 	var along [directions]float64
-	for i, gain := range gains {
-		for d := 0; d < directions && gain != 0; d++ {
-			along[d] += guard * t.infeeds[i].amps * t.push(i, gain, newCone(cmplx.Rect(1, 2*math.Pi*float64(d)/directions), 0))
+	for d := range along {
+		towards := newCone(cmplx.Rect(1, 2*math.Pi*float64(d)/directions), 0)
+		for i, gain := range gains {
+			if gain != 0 {
+				along[d] += guard * t.infeeds[i].amps * t.push(i, gain, towards)
+			}
 		}
 	}
 	return slices.Max(along[:]) / math.Cos(math.Pi/directions)
@@ -223,6 +226,15 @@ func (t *topology) lacksPhases(section int) bool {
 // Single-phase sites with support change their current in any fault, and so shift the little residual
 // voltage that a weak one leaves. Where the relay's bus lacks a phase, three-phase ones do too. It is 0 if there are none.
 func (t *topology) blurredA(section int) float64 {
+	amps, known := t.blurred[section]
+	if !known {
+		amps = t.measureBlurred(section)
+		t.blurred[section] = amps
+	}
+	return amps
+}
+
+func (t *topology) measureBlurred(section int) float64 {
 	// A site's change is from its output to its limit, at right angles; a sector's edge is 45 degrees away at least.
 	const change = 1.3
 	var amps float64

@@ -25,6 +25,7 @@ func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
 	sub, directional := &t.sections[section], t.directional(section)
 	phase, ground := t.drawn(section, sub, directional)
 	ground.base = max(ground.base, leastGroundShare*sub.load.largest()/study.Security)
+	ahead.Fickle = phase.fickle
 	either := phase
 	if directional {
 		either, _ = t.drawn(section, sub, false)
@@ -158,7 +159,10 @@ func (t *topology) drawn(section int, sub *subtree, directional bool) (phase, gr
 	if supportA > 0 {
 		growth = 2
 	}
-	turned := directional && share*exportA+supportA > (growth-1)*(loadA+chargingA)
+	const nearly = 0.9
+	addedA, turningA := share*exportA+supportA, (growth-1)*(loadA+chargingA)
+	turned := directional && addedA > turningA
+	phase.fickle = directional && !turned && addedA > nearly*turningA
 	if turned {
 		phase.base *= growth
 	}

@@ -15,6 +15,8 @@ type sum struct {
 	sites [][study.Levels]float64
 	// sitesA is the part of base that stands for sites with no terms.
 	sitesA float64
+	// fickle is that of study.Duty.
+	fickle bool
 }
 
 func (t *topology) newSum(base float64) *sum {
@@ -98,5 +100,5 @@ func (s *sum) addSites(amps float64) { s.base, s.sitesA = s.base+amps, s.sitesA+
 
 // atLeast returns a copy that is no lower than some amps before its sites are added.
 func (s *sum) atLeast(amps float64) *sum {
-	return &sum{max(s.base, amps+s.sitesA), slices.Clone(s.sites), s.sitesA}
+	return &sum{base: max(s.base, amps+s.sitesA), sites: slices.Clone(s.sites), sitesA: s.sitesA}
 }

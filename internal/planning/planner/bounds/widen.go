@@ -59,6 +59,7 @@ func widenDuty(s *study.Study, duty, other *study.Duty) {
 			duty.Standing[kind] = higher(s, bound, other.Standing[kind])
 		}
 	}
+	duty.Fickle = duty.Fickle || other.Fickle
 	duty.Links = widerLinks(s, duty.Links, other.Links)
 	duty.Rides = fold(duty.Rides, other.Rides, func(a *study.Ride, b study.Ride) bool {
 		// One link may have a ride with a high ratio and another with a high excess, which together would ask too much.

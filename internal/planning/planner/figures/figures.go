@@ -33,6 +33,8 @@ type Summary struct {
 	// own faults and its model of a clear day. BoundS is the least that any settings could give.
 	OperateS Both `json:"operate_s"`
 	BoundS   Both `json:"bound_s"`
+	// SelectiveS is OperateS for the best fixed setting with which every relay trips, if that was found for every feeder.
+	SelectiveS float64 `json:"selective_s,omitempty"`
 	// Gain is the share of the defaults' time that the groups save.
 	Gain float64 `json:"gain"`
 
@@ -93,6 +95,8 @@ func Count(p *plan.Plan) Counts {
 
 // Collector gathers figures part by part, from any goroutine.
 type Collector struct {
+	// Compares has it keep what it needs to measure a plan's fixed settings too.
+	Compares bool
 	// relays follows the grid's relays, so that sums come out the same in any order of parts.
 	relays   []relayFigures
 	mu       sync.Mutex
@@ -107,6 +111,7 @@ type relayFigures struct {
 	// operate and bound are in km-seconds.
 	km             float64
 	operate, bound Both
+	samples        []study.Sample
 }
 
 // NewCollector returns an empty collector.
@@ -158,6 +163,9 @@ func (c *Collector) addTimes(s *study.Study, ladders []study.Ladder) {
 			if !s.InService(u) {
 				continue
 			}
+			if c.Compares {
+				f.samples = s.Samples[u]
+			}
 			for _, sample := range s.Samples[u] {
 				km := sample.Weight * anchor.Share
 				f.km += km
@@ -170,6 +178,21 @@ func (c *Collector) addTimes(s *study.Study, ladders []study.Ladder) {
 			}
 		}
 	}
+}
+
+// selective is in km-seconds, or 0 if some feeder is not compared.
+func (c *Collector) selective(p *plan.Plan) (sum float64) {
+	for i := range c.relays {
+		relay := &c.g.Relays[i]
+		if !c.Compares || !p.Zones[relay.Feeder].Compared {
+			return 0
+		}
+		fixed := p.Zones[relay.Feeder].RelayNamed(relay.Name).FixedSelective()
+		for _, sample := range c.relays[i].samples {
+			sum += sample.Weight * min(c.g.Limits.BackupS, study.UnitOf(0, false).Seconds(fixed, sample.Amps))
+		}
+	}
+	return sum
 }
 
 func round(value float64, places int) float64 {
@@ -208,6 +231,7 @@ func (c *Collector) Summary(p *plan.Plan) *Summary {
 	if km > 0 {
 		s.OperateS = Both{round(operate.Fixed/km, 4), round(operate.Adaptive/km, 4)}
 		s.BoundS = Both{round(bound.Fixed/km, 4), round(bound.Adaptive/km, 4)}
+		s.SelectiveS = round(c.selective(p)/km, 4)
 		s.Gain = round(1-operate.Adaptive/operate.Fixed, 4)
 	}
 	s.GroundOhm = spread(s.Sensitivity, func(f *Sensitivity) Both { return f.GroundOhm })

@@ -54,9 +54,15 @@ func (s *Summary) Rows() [][]string {
 	}
 }
 
-// Verdict gives the gain in a sentence.
+// Verdict gives the gain, and what a fixed setting would give up to be faster.
 func (s *Summary) Verdict() string {
-	return fmt.Sprintf("The leased groups save %.1f%% of the defaults' mean operate time. A run's report compares the plan with the best fixed setting, which may be faster.", 100*s.Gain)
+	const price = "gives up the reach of backups, conductors' damage curves, the time to change group, and the tripping of every relay under a transfer."
+	saved := fmt.Sprintf("The leased groups save %.1f%% of the defaults' mean operate time.", 100*s.Gain)
+	if s.SelectiveS == 0 {
+		return saved + " The best fixed setting, which plan --compare finds, may be faster, since it " + price
+	}
+	return fmt.Sprintf("%s The plan takes %.0f ms, and the best fixed setting that cuts off the same customers takes %.0f ms. That setting %s",
+		saved, 1e3*s.OperateS.Adaptive, 1e3*s.SelectiveS, price)
 }
 
 // Print writes the summary for a terminal.

@@ -18,6 +18,7 @@ type Ahead struct {
 	urgency int
 	solving sync.WaitGroup
 	ended   atomic.Bool
+	running running
 }
 
 // Begin starts on a part's modes. Only a relay with room moves. The caller must call End.

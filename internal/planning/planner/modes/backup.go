@@ -119,16 +119,7 @@ func (d *designer) widen(c *change, lapses []lapse) {
 // It keeps that, and says so, if more relays then have a backup.
 func (d *designer) backUp(c *change, lapses []lapse) bool {
 	d.backs = lapses
-	ends := c.paths.last()
-	p, failure := d.target(func(post *bounds.Post) fate {
-		switch r := c.ending.place(post); {
-		case !ends[r][0].Trips():
-			return rests
-		case len(c.paths[r]) > 1:
-			return refits
-		}
-		return adapts
-	}, c.ending, c.ordered)
+	p, failure := d.target(func(post *bounds.Post) fate { return c.paths.fateOf(c.ending.place(post)) }, c.ending, c.ordered)
 	wider := *c
 	if wider.order = nil; failure != nil || d.consider(&wider, p) != nil || wider.order.depth() > max(mostWaves, c.order.depth()) {
 		return false

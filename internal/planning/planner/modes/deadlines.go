@@ -30,9 +30,9 @@ func (d *designer) setDeadlines(fateOf func(*bounds.Post) fate, worlds []*world)
 		for _, w := range worlds {
 			w.eachSpan(w.postOf(r), rest, func(_ *bounds.Post, span *bounds.Span, covered bool) {
 				if covered {
-					own.addFaults(span.Cover.Weakest, &w.Part.Grid.Limits, w.Part.Grid.Limits.PrimaryS-allowedBlindS(d.relay(r)))
+					own.addFaults(d.headroom.Weakest(span.Cover.Weakest), &w.Part.Grid.Limits, w.Part.Grid.Limits.PrimaryS-allowedBlindS(d.relay(r)))
 				} else if span.Share != nil {
-					own.addFaults(span.Share.Weakest, &w.Part.Grid.Limits, w.Part.Grid.Limits.PrimaryS-allowedBlindS(d.relay(r)))
+					own.addFaults(d.headroom.Weakest(span.Share.Weakest), &w.Part.Grid.Limits, w.Part.Grid.Limits.PrimaryS-allowedBlindS(d.relay(r)))
 				}
 			})
 		}
@@ -47,7 +47,7 @@ func (d *designer) setDeadlines(fateOf func(*bounds.Post) fate, worlds []*world)
 		for _, w := range worlds {
 			w.eachSpan(w.postOf(r), rest, func(post *bounds.Post, span *bounds.Span, covered bool) {
 				for i := 0; i < len(span.Links) && !covered; i++ {
-					d.deadlines[w.place(post)].addBackup(w, &span.Links[i], own, d.relay(r).CTRatio)
+					d.deadlines[w.place(post)].addBackup(w, new(d.headroom.Link(span.Links[i])), own, d.relay(r).CTRatio)
 				}
 			})
 		}
@@ -119,10 +119,10 @@ func steps(list []optimiser.Deadline, most int) (stairs []optimiser.Deadline) {
 	return stairs
 }
 
-// meets says whether a relay's normal default keeps its deadlines.
-func (d *designer) meets(relay int, w *world) bool {
+// meets says whether a group keeps its relay's deadlines.
+func (d *designer) meets(relay int, group *Group, w *world) bool {
 	for kind, list := range d.deadlines[relay] {
-		e := w.postOf(relay).Unit.Element(&d.normal[relay].Settings, study.Kind(kind)).Slowest()
+		e := w.postOf(relay).Unit.Element(&group.Settings, study.Kind(kind)).Slowest()
 		if slices.ContainsFunc(list, func(d optimiser.Deadline) bool { return e.Time(d.Amps) > d.Seconds }) {
 			return false
 		}

@@ -15,6 +15,7 @@ import (
 type designer struct {
 	*part
 	fitter    optimiser.Fitter
+	headroom  study.Headroom
 	deadlines []deadlines
 	// stepped puts the trunk's pickups as high as its deadlines allow. That gives up sensitivity
 	// beyond the stated resistances, for shorter times.
@@ -36,6 +37,17 @@ const (
 	rests
 )
 
+// fateOf is what some paths do with a relay.
+func (p paths) fateOf(relay int) fate {
+	switch path := p[relay]; {
+	case !path[len(path)-1].Trips():
+		return rests
+	case len(path) > 1:
+		return refits
+	}
+	return adapts
+}
+
 // still returns paths on which no relay moves.
 func (p *part) still() paths {
 	still := make(paths, len(p.normal))
@@ -52,7 +64,7 @@ func (d *designer) target(fateOf func(*bounds.Post) fate, worlds ...*world) (pat
 	for _, post := range slices.Backward(worlds[0].Posts) {
 		r, fate := worlds[0].place(post), fateOf(post)
 		switch {
-		case !d.movable(r) || fate == adapts && d.meets(r, worlds[0]) && suits(r, ends, worlds):
+		case !d.movable(r) || fate == adapts && d.meets(r, d.normal[r], worlds[0]) && suits(r, ends, worlds):
 			continue
 		case fate == rests:
 			ends[r] = []*Group{resting}
@@ -95,14 +107,14 @@ func (d *designer) fit(relay int, p paths, worlds []*world, as crossing) *Group 
 	for _, w := range worlds {
 		if post := w.postOf(relay); post != nil {
 			for kind, bound := range post.Own.Standing {
-				brief.StandingA[kind] = max(brief.StandingA[kind], bound.At[w.Top()])
+				brief.StandingA[kind] = max(brief.StandingA[kind], d.headroom.Load(bound.At[w.Top()]))
 			}
-			w.addRides(&brief, post, post.Own)
-			w.addReach(&brief, post, post, p)
+			d.addRides(w, &brief, post, post.Own)
+			d.addReach(w, &brief, post, post, p)
 			for _, recloser := range w.farReclosers(post) {
 				for _, group := range p[w.place(recloser)] {
 					if group.Shots() > 1 {
-						w.addTrailing(&brief, post, recloser, group)
+						d.addTrailing(w, &brief, post, recloser, group)
 					}
 				}
 			}
@@ -125,28 +137,28 @@ func (d *designer) fit(relay int, p paths, worlds []*world, as crossing) *Group 
 	return &Group{Number: len(d.ladders[relay]) + 1, Settings: complete(d.relay(relay), s, brief.Brisk && as == final)}
 }
 
-func (w *world) addRides(brief *optimiser.Brief, post *bounds.Post, duty *study.Duty) {
+func (d *designer) addRides(w *world, brief *optimiser.Brief, post *bounds.Post, duty *study.Duty) {
 	for _, ride := range w.kept(duty).Rides {
 		if ride.Sympathetic {
 			ride.Seconds = math.Inf(1) // it is better not to pick up at all
 		}
-		brief.Needs[ride.Kind] = append(brief.Needs[ride.Kind], w.RideNeed(post.Unit, &ride))
+		brief.Needs[ride.Kind] = append(brief.Needs[ride.Kind], w.RideNeed(post.Unit, new(d.headroom.Ride(ride))))
 	}
 }
 
 // addReach adds what a relay owes to a post that it covers, and to those beyond.
-func (w *world) addReach(brief *optimiser.Brief, relay, covered *bounds.Post, p paths) {
+func (d *designer) addReach(w *world, brief *optimiser.Brief, relay, covered *bounds.Post, p paths) {
 	brief.Samples = append(brief.Samples, covered.Samples...)
-	w.addRides(brief, relay, relay.Spans[covered].Cover)
+	d.addRides(w, brief, relay, relay.Spans[covered].Cover)
 	for _, post := range covered.Children {
 		span := relay.Spans[post]
 		for _, group := range p[w.place(post)] {
 			if (!group.Trips() || w.givesWay(post, relay)) && span.Cover != nil {
-				w.addReach(brief, relay, post, p)
+				d.addReach(w, brief, relay, post, p)
 			} else {
-				w.addTrailing(brief, relay, post, group)
+				d.addTrailing(w, brief, relay, post, group)
 				if w.overtaken(post, relay) {
-					w.addReach(brief, relay, post, p)
+					d.addReach(w, brief, relay, post, p)
 				}
 			}
 		}
@@ -154,13 +166,13 @@ func (w *world) addReach(brief *optimiser.Brief, relay, covered *bounds.Post, p 
 }
 
 // addTrailing adds what a relay owes to a post on a group.
-func (w *world) addTrailing(brief *optimiser.Brief, relay, post *bounds.Post, group *Group) {
+func (d *designer) addTrailing(w *world, brief *optimiser.Brief, relay, post *bounds.Post, group *Group) {
 	links, blindS := relay.Spans[post].Links, 0.0
 	if w.changes(post.Unit.Relay()) {
 		blindS = w.relay(post).SwitchTime.Seconds()
 	}
 	for i := 0; i < len(links) && group.Trips(); i++ {
-		needs := w.Needs(relay.Unit, &links[i], post.Unit.Shots(&group.Settings, links[i].Against), w.Top(), blindS)
+		needs := w.Needs(relay.Unit, new(d.headroom.Link(links[i])), post.Unit.Shots(&group.Settings, links[i].Against), w.Top(), blindS)
 		brief.Needs[links[i].Kind] = append(brief.Needs[links[i].Kind], needs...)
 	}
 }

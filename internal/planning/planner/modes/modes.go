@@ -189,7 +189,7 @@ func (a *Ahead) Plan(s *study.Study, ladders []study.Ladder) (*Modes, error) {
 	var workers errgroup.Group
 	for _, c := range m.list {
 		workers.Go(func() (err error) {
-			a.crew.Do(crew.First/2+a.urgency, func() { err = (&designer{part: p}).design(c) })
+			a.crew.Do(crew.First/2+a.urgency, func() { err = p.settle(c, a.running) })
 			return err
 		})
 	}
@@ -214,13 +214,38 @@ func (p *part) orUnmoved(refused *change) *change {
 	return c
 }
 
-// design gives a change its paths and its order and proves them, or else refuses it.
-func (d *designer) design(c *change) error {
-	if err := d.solve(c); err != nil {
+// settle gives a change its running groups if they will do, and otherwise new ones with as much headroom as costs it nothing.
+func (p *part) settle(c *change, r running) error {
+	if err := p.solve(c); err != nil {
 		c.refuse(err.Error())
 		c.shortfall = unsolved(err)
 		return nil
 	}
+	solved, kept := *c, r.keep(p, *c)
+	if kept != nil && (c.kind != plan.Ordered || kept.twoLevels() && kept.brief()) {
+		*c = *kept
+		return nil
+	}
+	for i, headroom := range c.headrooms() {
+		tried := solved
+		if err := (&designer{part: p, headroom: headroom}).design(&tried); err != nil {
+			return err
+		}
+		if i == 0 || tried.outdoes(c) {
+			*c = tried
+		}
+		if c.unbeatable() {
+			break
+		}
+	}
+	if kept != nil && !c.outdoes(kept) {
+		*c = *kept
+	}
+	return nil
+}
+
+// design gives a solved change its paths and its order and proves them, or else refuses it.
+func (d *designer) design(c *change) error {
 	find := map[plan.Kind]func(*change) *proof.Failure{plan.Ordered: d.forFire, plan.Restoration: d.restoration, plan.Island: d.island}[c.kind]
 	if failure := find(c); failure != nil {
 		c.refuse(failure.String())

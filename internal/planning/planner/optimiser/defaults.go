@@ -39,9 +39,20 @@ func (o *optimiser) components() (components [][]study.Unit) {
 	return components
 }
 
+// resort is how far a design may go when the usual fit fails. Each includes the one before.
+type resort int
+
+const (
+	fittingOnly resort = iota
+	// outwaiting lets elements pick up on their neighbours' faults.
+	outwaiting
+	searching
+)
+
 // chooseDefaults keeps the style with the fewest failures, and then the least mean time.
-// If it has any failure, the slower search is tried.
-func (o *optimiser) chooseDefaults(units []study.Unit) {
+// If it has any failure, the slower search may be tried. It reports whether there is none.
+func (o *optimiser) chooseDefaults(units []study.Unit, upTo resort) bool {
+	mayOutwait := upTo >= outwaiting && o.anyRide(units, sympathetic)
 	defaults, bestFailures, bestCost := o.tried, math.MaxInt, 0.0
 	var best style
 	var last *style
@@ -53,7 +64,11 @@ func (o *optimiser) chooseDefaults(units []study.Unit) {
 		for i, u := range units {
 			// In the same style, only a unit that has been pressed comes out differently, and those above it.
 			t.unit = u
-			if o.pressed[u] = o.pressed[u] || !again || o.anyPrimaryPressed(u); o.pressed[u] {
+			o.pressed[u] = o.pressed[u] || !again || o.anyPrimaryPressed(u)
+			kept := o.pressed[u] && o.keepDefault(u, defaults)
+			if kept {
+				failed[i], costs[i] = 0, 0 // the fewer that change, the better
+			} else if o.pressed[u] {
 				o.designDefault(t, defaults)
 				if found != nil && !o.suits(u, units, defaults, found) {
 					under := t
@@ -74,7 +89,7 @@ func (o *optimiser) chooseDefaults(units []study.Unit) {
 	}
 	weights := upstreamWeights()
 	for _, outwait := range [...]bool{false, true} {
-		if outwait && (bestFailures == 0 || !o.anyRide(units, sympathetic)) {
+		if outwait && (bestFailures == 0 || !mayOutwait) {
 			break
 		}
 		for _, fuseS := range o.fuseTimes(units) {
@@ -86,7 +101,7 @@ func (o *optimiser) chooseDefaults(units []study.Unit) {
 	}
 	// Each late fault is then given weight, in its own relay and in those that hold that one up.
 	const mostPresses = 6
-	for _, outwait := range slices.Compact([]bool{best.outwait, o.anyRide(units, sympathetic)}) {
+	for _, outwait := range slices.Compact([]bool{best.outwait, mayOutwait}) {
 		for _, fuseS := range slices.Compact([]float64{best.fuseS, slices.Max(o.fuseTimes(units))}) {
 			for round := 0; bestFailures > 0 && round < mostPresses; round++ {
 				if try(style{best.upstream, fuseS, outwait}, nil); !o.press(units, defaults) {
@@ -95,8 +110,8 @@ func (o *optimiser) chooseDefaults(units []study.Unit) {
 			}
 		}
 	}
-	if bestFailures == 0 || o.Hasty || o.Running != nil {
-		return
+	if maySearch := upTo == searching && !o.Hasty && o.Running == nil; bestFailures == 0 || !maySearch {
+		return bestFailures == 0
 	}
 	// What the search finds is only safe. So each relay has its usual setting if that will do, and
 	// otherwise the fastest under the one found.
@@ -105,15 +120,14 @@ func (o *optimiser) chooseDefaults(units []study.Unit) {
 			try(style{upstream, best.fuseS, best.outwait}, found)
 		}
 	}
+	return bestFailures == 0
 }
 
 // suits says whether a unit's default meets its own limits, and leads what was found for its backups.
 func (o *optimiser) suits(u study.Unit, units []study.Unit, defaults, found []group) bool {
 	return o.late(u, &defaults[u])+o.broken(u, defaults) == 0 && !slices.ContainsFunc(units, func(backup study.Unit) bool {
-		return slices.ContainsFunc(o.Duties[backup], func(duty study.Duty) bool {
-			return slices.ContainsFunc(duty.Links, func(link study.Link) bool {
-				return link.Primary == u && !o.holds(backup, &link, &defaults[u], &found[backup], o.Top())
-			})
+		return o.anyLink(backup, func(link study.Link) bool {
+			return link.Primary == u && !o.holds(backup, &link, &defaults[u], &found[backup], o.Top())
 		})
 	})
 }
@@ -151,7 +165,7 @@ func (o *optimiser) pinBlindRelays() {
 		}
 		for _, duty := range o.Duties[u] {
 			for l := range duty.Links {
-				if link := &duty.Links[l]; moves(link.Primary.Relay()) && !o.holdsInEveryShot(u, link) {
+				if link := &duty.Links[l]; moves(link.Primary.Relay()) && !o.holdsInEveryShot(u, link, o.defaults) {
 					pin(link.Primary.Relay())
 				}
 			}
@@ -160,8 +174,8 @@ func (o *optimiser) pinBlindRelays() {
 }
 
 // holdsInEveryShot says whether a unit's default trails its primary's, in its fast shots too unless they save that fuse.
-func (o *optimiser) holdsInEveryShot(u study.Unit, link *study.Link) bool {
-	primary, backup := &o.defaults[link.Primary], &o.defaults[u]
+func (o *optimiser) holdsInEveryShot(u study.Unit, link *study.Link, defaults []group) bool {
+	primary, backup := &defaults[link.Primary], &defaults[u]
 	return o.holds(u, link, primary, backup, o.Top()) && (link.Saved || !slices.ContainsFunc(o.needs(u, link, primary, o.Top()), func(n grading.Need) bool {
 		return slices.ContainsFunc(u.Shots(backup, link.Kind), func(shot *protection.Element) bool { return !n.Holds(shot) })
 	}))

@@ -26,12 +26,16 @@ type Options struct {
 	Others func(*grid.Relay) int
 	// Hasty leaves out the search that follows when the usual defaults fail.
 	Hasty bool
+	// Roomy, if set, says which feeders get headroom if they can have any.
+	Roomy func(feeder int) bool
 	// Running, if set, is what the new defaults must be able to replace, backups first.
 	Running *Running
 }
 
 type optimiser struct {
+	// Study is exact, with headroom in its duties.
 	*study.Study
+	exact *study.Study
 	Options
 	order []study.Unit
 	// height counts the relays below a unit in the normal topology.
@@ -64,7 +68,7 @@ func Optimise(s *study.Study, options Options) ([]study.Ladder, error) {
 		return nil, err
 	}
 	for _, units := range o.components() {
-		o.chooseDefaults(units)
+		o.chooseRoomyDefaults(units)
 	}
 	o.pinBlindRelays()
 	result := make([]study.Ladder, len(s.Part.Relays))
@@ -84,7 +88,8 @@ func newOptimiser(s *study.Study, options Options) (*optimiser, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &optimiser{Study: s, Options: options, order: order, height: make([]int, len(s.Duties))}
+	o := &optimiser{Study: new(*s), exact: s, Options: options, order: order, height: make([]int, len(s.Duties))}
+	o.Duties = slices.Clone(s.Duties)
 	for _, u := range order {
 		for _, primary := range s.Primaries(u) {
 			o.height[u] = max(o.height[u], o.height[primary]+1)

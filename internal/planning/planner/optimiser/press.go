@@ -27,9 +27,7 @@ func (o *optimiser) press(units []study.Unit, defaults []group) (pressed bool) {
 }
 
 func (o *optimiser) anyPrimaryPressed(u study.Unit) bool {
-	return slices.ContainsFunc(o.Duties[u], func(duty study.Duty) bool {
-		return slices.ContainsFunc(duty.Links, func(link study.Link) bool { return o.pressed[link.Primary] })
-	})
+	return o.anyLink(u, func(link study.Link) bool { return o.pressed[link.Primary] })
 }
 
 func (o *optimiser) ideal() *ideal.Relays {

@@ -3,6 +3,7 @@ package optimiser
 import (
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -15,6 +16,31 @@ type Running struct {
 	Capped bool
 	// InTransfers has each default trail its primaries' old ones under transfers too, so that fewer rollouts must withhold those.
 	InTransfers bool
+	// Kept, if set, follows the new Part.Relays. A relay with a ladder there keeps its default wherever that still does its duties.
+	Kept []study.Ladder
+}
+
+// exactly returns the optimiser without headroom, to judge groups with.
+func (o *optimiser) exactly() *optimiser {
+	return &optimiser{Study: o.exact, Options: o.Options, blindS: o.blindS}
+}
+
+func (o *optimiser) mayKeep(u study.Unit) bool {
+	return o.Running != nil && o.Running.Kept != nil && o.Running.Kept[u.Relay()] != nil
+}
+
+// keepDefault gives a unit its running default if it may keep that, and reports whether it has.
+func (o *optimiser) keepDefault(u study.Unit, defaults []group) bool {
+	if !o.mayKeep(u) {
+		return false
+	}
+	defaults[u] = *o.Running.Kept[u.Relay()].Default()
+	for _, kind := range study.Kinds() {
+		*(u ^ 1).Element(&defaults[u], kind) = protection.Element{}
+	}
+	exact := o.exactly()
+	inEveryShot := !exact.anyLink(u, func(link study.Link) bool { return !exact.holdsInEveryShot(u, &link, defaults) })
+	return exact.late(u, &defaults[u])+exact.broken(u, defaults) == 0 && inEveryShot
 }
 
 // designDefault designs a unit's default under its cap, if it has one and can do its duties there.

@@ -39,14 +39,22 @@ type listKey struct {
 	rest string
 }
 
-// searchFor returns defaults for some units, or nil. If only room for changing group is in the way, it gives that up.
-func (o *optimiser) searchFor(units []study.Unit) []group {
+// hopeless says whether not even ideal relays would do for some units.
+func (o *optimiser) hopeless(units []study.Unit) bool {
 	for _, u := range units {
 		for _, duty := range o.Duties[u] {
 			if slices.ContainsFunc(duty.Weakest, func(weak study.Weak) bool { return o.ideal().Late(u, &weak) }) {
-				return nil
+				return true
 			}
 		}
+	}
+	return false
+}
+
+// searchFor returns defaults for some units, or nil. If only room for changing group is in the way, it gives that up.
+func (o *optimiser) searchFor(units []study.Unit) []group {
+	if o.hopeless(units) {
+		return nil
 	}
 	if found := o.newSearch(units).run(); found != nil || !slices.ContainsFunc(units, func(u study.Unit) bool { return o.blindS[u.Relay()] > 0 }) {
 		return found

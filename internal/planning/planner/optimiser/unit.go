@@ -285,7 +285,8 @@ func (o *optimiser) broken(u study.Unit, defaults []group) (count int) {
 			}
 		}
 		for i := range duty.Rides {
-			if ride := &duty.Rides[i]; !new(o.RideNeed(u, ride)).Holds(u.Element(&defaults[u], ride.Kind)) {
+			need := o.RideNeed(u, &duty.Rides[i])
+			if slices.ContainsFunc(slices.Compact(u.Shots(&defaults[u], duty.Rides[i].Kind)), func(shot *protection.Element) bool { return !need.Holds(shot) }) {
 				count++
 			}
 		}

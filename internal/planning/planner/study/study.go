@@ -122,6 +122,8 @@ type Duty struct {
 	Transfer int
 	// Standing bounds what each element sees with no fault ahead of it: load, infeed, imbalance.
 	Standing [2]*Bound
+	// Fickle says that with a little less load, the phase element's would be as high at every anchor as at the last.
+	Fickle bool
 	// Rides are what else it must not trip on.
 	Rides []Ride
 	// Weakest are the faults that it must clear with the least current.

@@ -1,0 +1,49 @@
+package modes
+
+import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// headrooms are those that a change is designed with, in turn. Only a restoration has relays on another feeder, which should
+// not have to change as this one grows. The other modes need their sensitivity more.
+func (c *change) headrooms() []study.Headroom {
+	if c.kind == plan.Restoration {
+		return []study.Headroom{study.Ample, study.Slight, study.None}
+	}
+	return []study.Headroom{study.Slight, study.None}
+}
+
+// unbeatable says whether a design with less headroom is not worth trying.
+func (c *change) unbeatable() bool {
+	switch {
+	case c.refused != "":
+		return false
+	case c.kind == plan.Restoration:
+		return len(c.order) == 0 || c.prompt()
+	case c.kind == plan.Island:
+		return c.live != nil
+	}
+	return c.sharp()
+}
+
+// outdoes says whether a design is enough better than another to be worth its headroom, or its being loaded already.
+func (c *change) outdoes(other *change) bool {
+	switch {
+	case c.refused != "" || other.refused != "":
+		return other.refused != ""
+	case c.kind == plan.Ordered:
+		return !c.renamed && (other.renamed || c.betters(other))
+	}
+	return c.unbeatable()
+}
+
+// Blunt lists the feeders whose fast trip is lacking, has over two levels or takes over three waves. Headroom in normal's groups can cause that.
+func (m *Modes) Blunt() (feeders []int) {
+	for _, c := range m.list {
+		if c.lacksFastTrip() || c.name == plan.FastTrip && (!c.twoLevels() || !c.brief()) {
+			feeders = append(feeders, c.feeder)
+		}
+	}
+	return feeders
+}
