@@ -191,3 +191,13 @@ func TestEveryResultNamesWhatItLeavesOut(t *testing.T) {
 	}
 	require.Contains(t, planned.String(), "sites that do not wait for permits")
 }
+
+func TestKeepListsTheRelaysToLoadAndWhy(t *testing.T) {
+	p := planLargeFuse(t)
+	keep := func(kw string) string {
+		grown := savedAs(t, "grown.toml", strings.Replace(textOf(t, p.grid), "kw = 1200", "kw = "+kw, 1))
+		return exitsWith(t, 0, "plan", grown, "--keep", filepath.Join(p.dir, plan.FileName), "--out", t.TempDir())
+	}
+	require.Contains(t, keep("1220"), "To be loaded: 0 of 2 relays.")
+	require.Regexp(t, `To be loaded: 2 of 2 relays.\n  head: group .*\n  main: group 1 can trip on cold load`, keep("1700"))
+}

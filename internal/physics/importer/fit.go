@@ -142,8 +142,17 @@ func (f *fitter) lowerLimits(step int) (lowered bool) {
 }
 
 // allowance is how many tries a thorough search may make. One takes time in step with the buses and the sites,
-// and counting them keeps the result the same on any machine.
-func (f *fitter) allowance() int { return max(leastTries, 160_000/(len(f.Buses)+50*len(f.Sites))) }
+// and solves them again for each machine. Counting them keeps the result the same on any computer.
+func (f *fitter) allowance() int {
+	const perSite, perMachine = 3, 0.5
+	size, times := float64(len(f.Buses)+perSite*len(f.Sites)), 1.0
+	for i := range f.Sites {
+		if f.Sites[i].Rotating() {
+			times += perMachine
+		}
+	}
+	return max(leastTries, int(160_000/(size*times)))
+}
 
 // search looks for relays that have a plan within the present limits.
 func (f *fitter) search(first []grid.Relay, thorough bool) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/grading"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
@@ -64,7 +65,7 @@ func (d *designer) target(fateOf func(*bounds.Post) fate, worlds ...*world) (pat
 	for _, post := range slices.Backward(worlds[0].Posts) {
 		r, fate := worlds[0].place(post), fateOf(post)
 		switch {
-		case !d.movable(r) || fate == adapts && d.meets(r, d.normal[r], worlds[0]) && suits(r, ends, worlds):
+		case !d.movable(r) || fate == adapts && d.mayStay(r, ends, worlds):
 			continue
 		case fate == rests:
 			ends[r] = []*Group{resting}
@@ -101,8 +102,28 @@ func suits(relay int, p paths, worlds []*world) bool {
 	return true
 }
 
-// fit designs a group that suits every group on the paths of the relays beyond.
-func (d *designer) fit(relay int, p paths, worlds []*world, as crossing) *Group {
+// mayStay says whether a relay's normal default will do against some groups beyond it, with headroom in the mode's own world.
+func (d *designer) mayStay(relay int, ends paths, worlds []*world) bool {
+	w, normal := worlds[0], d.normal[relay]
+	if !d.meets(relay, normal, w) || !suits(relay, ends, worlds) {
+		return false
+	}
+	if d.headroom == study.None || w.Transfer == study.Normal && w.battery == nil {
+		return true
+	}
+	brief := d.brief(relay, ends, worlds[:1], final)
+	for kind, needs := range brief.Needs {
+		e := w.postOf(relay).Unit.Element(&normal.Settings, study.Kind(kind))
+		tooKeen := e.PickupA > 0 && e.PickupA < study.Security*brief.StandingA[kind]
+		if tooKeen || slices.ContainsFunc(needs, func(n grading.Need) bool { return !n.Holds(e) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// brief is what a relay must do to suit every group on the paths of the relays beyond.
+func (d *designer) brief(relay int, p paths, worlds []*world, as crossing) optimiser.Brief {
 	brief := optimiser.Brief{UnseenS: d.Part.Grid.Limits.BackupS, FuseS: fuseS, Deadlines: d.deadlines[relay], Stepped: d.stepped && as == final, Brisk: worlds[0].haste != careful}
 	for _, w := range worlds {
 		if post := w.postOf(relay); post != nil {
@@ -120,6 +141,12 @@ func (d *designer) fit(relay int, p paths, worlds []*world, as crossing) *Group 
 			}
 		}
 	}
+	return brief
+}
+
+// fit designs a group for such a brief.
+func (d *designer) fit(relay int, p paths, worlds []*world, as crossing) *Group {
+	brief := d.brief(relay, p, worlds, as)
 	for _, kind := range study.Kinds() {
 		normal, first := worlds[0].postOf(relay).Unit.Element(&d.normal[relay].Settings, kind), brief.Deadlines[kind]
 		if as == under {

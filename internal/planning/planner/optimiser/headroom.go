@@ -1,19 +1,33 @@
 package optimiser
 
 import (
+	"math"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
+// room is some headroom for the units with up to so many relays below them. That of the others costs the most reach.
 type room struct {
 	headroom study.Headroom
+	upTo     int
 	resort   resort
 }
 
 // rooms are tried in turn.
 func rooms() []room {
-	return []room{{study.Ample, fittingOnly}, {study.Slight, fittingOnly}, {study.Ample, outwaiting}, {study.Slight, searching}, {study.None, searching}}
+	const all = math.MaxInt
+	return []room{
+		{study.Ample, all, fittingOnly}, {study.Slight, all, fittingOnly}, {study.Ample, all, outwaiting}, {study.Slight, all, searching},
+		{study.Slight, 2, outwaiting}, {study.Slight, 1, outwaiting}, {study.Slight, 0, outwaiting}, {study.None, all, searching},
+	}
+}
+
+func (r room) at(height int) study.Headroom {
+	if height > r.upTo {
+		return study.None
+	}
+	return r.headroom
 }
 
 // chooseRoomyDefaults gives some units the most headroom that they can have. Their ladders are then designed with the same.
@@ -24,18 +38,17 @@ func (o *optimiser) chooseRoomyDefaults(units []study.Unit) {
 	}
 	unpressed := slices.Clone(o.objectives)
 	for _, step := range rooms() {
-		headroom := step.headroom
 		o.best = nil
 		for _, u := range units {
 			o.objectives[u] = [2][]weighted{slices.Clone(unpressed[u][study.Phase]), slices.Clone(unpressed[u][study.Ground])}
-			o.leave(u, headroom)
+			o.leave(u, step.at(o.height[u]))
 		}
-		if headroom != study.None && o.hopeless(units) {
+		if step.headroom != study.None && o.hopeless(units) {
 			continue
 		}
 		met := o.chooseDefaults(units, step.resort)
 		if met {
-			o.loosen(units, headroom)
+			o.loosen(units, step)
 			return
 		}
 	}
@@ -50,11 +63,11 @@ func (o *optimiser) leave(u study.Unit, headroom study.Headroom) {
 }
 
 // loosen gives more headroom to each unit whose limits and backups allow it. Usually just one chain of a feeder is tight.
-func (o *optimiser) loosen(units []study.Unit, has study.Headroom) {
+func (o *optimiser) loosen(units []study.Unit, has room) {
 	for _, u := range slices.Backward(units) {
 		duties, tight := o.Duties[u], o.defaults[u]
 		for _, headroom := range [...]study.Headroom{study.Ample, study.Slight} {
-			if headroom <= has || o.mayKeep(u) {
+			if headroom <= has.at(o.height[u]) || o.mayKeep(u) {
 				break
 			}
 			o.leave(u, headroom)

@@ -13,7 +13,7 @@ type Headroom float64
 
 // Designs try these in turn. They are for a tenth and a fiftieth, and a little more since currents do not follow loads exactly.
 const (
-	Ample  Headroom = 0.11
+	Ample  Headroom = 0.13
 	Slight Headroom = 0.03
 	None   Headroom = 0
 )
