@@ -15,7 +15,7 @@ func TestPlanAndVerifyGiveEachModesLongestTime(t *testing.T) {
 	dir := t.TempDir()
 	verify := []string{"verify", grid, "--groups", filepath.Join(dir, "groups.csv")}
 	for _, said := range []string{exitsWith(t, 0, "plan", grid, "--out", dir), exitsWith(t, 0, verify...)} {
-		require.Regexp(t, `canyon +normal +0\.8\d* s\n +canyon +fast-trip +0\.34 s\n`, said)
+		require.Regexp(t, `canyon +normal +1\.08 s\n +canyon +fast-trip +0\.34 s\n`, said)
 		require.Contains(t, said, "It gives up line fuses")
 	}
 	for _, text := range []string{textOf(t, filepath.Join(dir, figures.FileName)), exitsWith(t, 0, append(verify, "--json")...)} {

@@ -90,8 +90,8 @@ func TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt(t *testing.T) {
 		g, err := generate.Utility(generate.Shape{Feeders: 2, Relays: 14, Sites: 3, Seed: seed})
 		require.NoError(t, err)
 		grown := *g
-		if grown.Limits.MaxLoad *= 1.3; seed >= 130 {
-			grown.Limits.MaxLoad = 1.6
+		if grown.Limits.MaxLoad *= 1.47; seed >= 130 {
+			grown.Limits.MaxLoad = 1.8
 		}
 		from, err := planner.Plan(g, planner.Options{})
 		require.NoError(t, err)

@@ -57,7 +57,7 @@ func feederOf(g *grid.Grid, line int) (feeder int) {
 }
 
 func TestFeedersWithLargeFusesHoldOnTheTrueGrid(t *testing.T) {
-	count := sweeptest.Size[uint64](60, 12)
+	count := sweeptest.Size[uint64](120, 40)
 	require.Greater(t, searchFamily(t, linked, 0, count, 1000), int(count)/5)
 }
 
@@ -73,6 +73,8 @@ func TestTheTrialHoldsARelayToTheBand(t *testing.T) {
 	require.Contains(t, findings(func(z *plan.Zone) { z.RelayNamed("big").Band.WaitS *= 2 }), "trails big")
 	require.Regexp(t, "trails big|the primary takes", findings(func(z *plan.Zone) { z.RelayNamed("big").Band = nil }))
 	require.Regexp(t, "head .* trails small", findings(func(z *plan.Zone) {
-		z.RelayNamed("small").Ladder[0].Phase.TMS *= 200
+		big, small := &z.RelayNamed("big").Ladder[0].Phase, &z.RelayNamed("small").Ladder[0].Phase
+		*small = *big
+		small.PickupA, small.TMS = big.PickupA/2, big.TMS/2
 	}))
 }

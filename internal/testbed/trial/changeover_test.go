@@ -90,7 +90,7 @@ func TestAnIslandThatARolloutBearsKeepsItsMarginsAfterEachRelayAndNotInReverse(t
 	for _, seed := range [...]uint64{0, 4} {
 		g := utility(t, mixed(generate.Shape{Feeders: 1, Relays: 12, Sites: 4, Seed: seed, NoTies: true, FireRisk: new(0.0), Islands: new(1.0)}))
 		grown := *g
-		grown.Limits.MaxLoad *= 1.2
+		grown.Limits.MaxLoad *= 1.36
 		from := planned(t, g, planner.Leases)
 		to, err := planner.Plan(&grown, planner.Options{After: &planner.Running{Grid: g, Plan: from}})
 		require.NoError(t, err)

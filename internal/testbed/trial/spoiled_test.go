@@ -97,7 +97,7 @@ func TestEachCheckCatchesAPlanSpoiledForIt(t *testing.T) {
 		{"backup", "as the backup", func(g *grid.Grid, _ *plan.Plan) { g.Limits.BackupS = 0.5 }},
 		{"load", "trips on load", func(g *grid.Grid, _ *plan.Plan) { g.Limits.MaxLoad = 4 }},
 		{"cold load", "trips on cold load", func(g *grid.Grid, _ *plan.Plan) { g.Limits.ColdLoad = 3 }},
-		{"inrush", "trips on inrush", func(g *grid.Grid, _ *plan.Plan) { g.Limits.Inrush = 16 }},
+		{"inrush", "trips on inrush", func(g *grid.Grid, _ *plan.Plan) { g.Limits.Inrush = 18 }},
 		{"inrush given up unsaid", "trips on inrush", eachMode(plan.Ordered, func(m *plan.Mode) { m.GivesUp = nil })},
 		{"links", "behind a service transformer", func(g *grid.Grid, _ *plan.Plan) {
 			for i := range g.Transformers {

@@ -56,7 +56,7 @@ func (s *Summary) Rows() [][]string {
 
 // Verdict gives the gain, and what a fixed setting would give up to be faster.
 func (s *Summary) Verdict() string {
-	const price = "gives up the reach of backups, conductors' damage curves, the time to change group, and the tripping of every relay under a transfer."
+	const price = "gives up the reach of backups, conductors' damage curves, the time to change group, headroom, and the tripping of every relay under a transfer."
 	saved := fmt.Sprintf("The leased groups save %.1f%% of the defaults' mean operate time.", 100*s.Gain)
 	if s.SelectiveS == 0 {
 		return saved + " The best fixed setting, which plan --compare finds, may be faster, since it " + price

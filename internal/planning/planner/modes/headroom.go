@@ -15,7 +15,10 @@ func (c *change) headrooms() []study.Headroom {
 }
 
 // unbeatable says whether a design with less headroom is not worth trying.
-func (c *change) unbeatable() bool {
+func (c *change) unbeatable() bool { return c.sound() && len(c.unbacked) == 0 }
+
+// sound says whether a design has all that its kind looks for, backups aside.
+func (c *change) sound() bool {
 	switch {
 	case c.refused != "":
 		return false
@@ -35,7 +38,14 @@ func (c *change) outdoes(other *change) bool {
 	case c.kind == plan.Ordered:
 		return !c.renamed && (other.renamed || c.betters(other))
 	}
-	return c.unbeatable()
+	return c.sound() && !other.sound()
+}
+
+// backsMore says whether a design with some headroom is as good as a roomier one, and is worth taking for its backups.
+// Ample headroom gives way to any one backup. The last of it gives way only to a mode that then has them all.
+func (c *change) backsMore(roomier *change, headroom study.Headroom) bool {
+	more := len(c.unbacked) < len(roomier.unbacked) && (headroom != study.None || len(c.unbacked) == 0)
+	return more && c.refused == "" && !roomier.outdoes(c)
 }
 
 // Blunt lists the feeders whose fast trip is lacking, has over two levels or takes over three waves. Headroom in normal's groups can cause that.

@@ -231,7 +231,7 @@ func (p *part) settle(c *change, r running) error {
 		if err := (&designer{part: p, headroom: headroom}).design(&tried); err != nil {
 			return err
 		}
-		if i == 0 || tried.outdoes(c) {
+		if i == 0 || tried.outdoes(c) || tried.backsMore(c, headroom) {
 			*c = tried
 		}
 		if c.unbeatable() {

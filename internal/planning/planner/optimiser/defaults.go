@@ -46,7 +46,9 @@ const (
 	fittingOnly resort = iota
 	// outwaiting lets elements pick up on their neighbours' faults.
 	outwaiting
+	// searching tries the slower search unless the options are hasty, and insisting even then.
 	searching
+	insisting
 )
 
 // chooseDefaults keeps the style with the fewest failures, and then the least mean time.
@@ -110,7 +112,7 @@ func (o *optimiser) chooseDefaults(units []study.Unit, upTo resort) bool {
 			}
 		}
 	}
-	if maySearch := upTo == searching && !o.Hasty && o.Running == nil; bestFailures == 0 || !maySearch {
+	if maySearch := (upTo == insisting || upTo == searching && !o.Hasty) && o.Running == nil; bestFailures == 0 || !maySearch {
 		return bestFailures == 0
 	}
 	// What the search finds is only safe. So each relay has its usual setting if that will do, and

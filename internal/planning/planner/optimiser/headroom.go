@@ -18,7 +18,7 @@ type room struct {
 func rooms() []room {
 	const all = math.MaxInt
 	return []room{
-		{study.Ample, all, fittingOnly}, {study.Slight, all, fittingOnly}, {study.Ample, all, outwaiting}, {study.Slight, all, searching},
+		{study.Ample, all, fittingOnly}, {study.Slight, all, fittingOnly}, {study.Ample, all, outwaiting}, {study.Slight, all, insisting},
 		{study.Slight, 2, outwaiting}, {study.Slight, 1, outwaiting}, {study.Slight, 0, outwaiting}, {study.None, all, searching},
 	}
 }
