@@ -432,7 +432,7 @@ func TestAnIslandThatFormsBetweenWavesStopsNoStep(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, _ := islandAfterAWave(t, w, func(a *amender, g *grid.Grid) {
 			next := without(g, "", "")
-			next.Limits.MaxLoad *= 1.1
+			next.Limits.MaxLoad *= 1.25
 			a.write(next)
 			a.give(0, "")
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -22,7 +23,7 @@ import (
 func provenThroughout(g *grid.Grid, from, to *plan.Plan, order []planner.Place, withheld ...int) bool {
 	var leaveOut []int
 	for transfer := range g.Transfers {
-		if site := len(g.Sites) + transfer; slices.Contains(withheld, site) || to.Sites[site].Refused != "" {
+		if site := len(g.Sites) + transfer; slices.Contains(withheld, site) || !to.NormalCovers(site) {
 			leaveOut = append(leaveOut, transfer)
 		}
 	}
@@ -90,10 +91,11 @@ func TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt(t *testing.T) {
 		g, err := generate.Utility(generate.Shape{Feeders: 2, Relays: 14, Sites: 3, Seed: seed})
 		require.NoError(t, err)
 		grown := *g
-		if grown.Limits.MaxLoad *= 1.47; seed >= 130 {
-			grown.Limits.MaxLoad = 1.8
+		if grown.Limits.MaxLoad *= 1.3; seed >= 130 {
+			grown.Limits.MaxLoad = 1.6
 		}
-		from, err := planner.Plan(g, planner.Options{})
+		// A plan with no headroom, as earlier releases made, is the hardest to leave.
+		from, err := verifyLadders(g, func(s *study.Study) ([]study.Ladder, error) { return optimiser.Optimise(s, optimiser.Options{}) }, nil)
 		require.NoError(t, err)
 		fresh, err := planner.Plan(&grown, planner.Options{})
 		require.NoError(t, err)

@@ -102,7 +102,7 @@ func TestAPlanThatIsStillProvenGainsTheModeThatTheGridNowAsksFor(t *testing.T) {
 func TestALittleMoreLoadWithholdsNoTransfer(t *testing.T) {
 	g := utility(t, generate.Shape{Feeders: 2, Relays: 10, Sites: 6, Seed: 7})
 	running, grown := plannedWith(t, g, planner.Options{}), *g
-	grown.Limits.MaxLoad *= 1.06
+	grown.Limits.MaxLoad *= 1.2
 	next := plannedWith(t, &grown, planner.Options{After: running})
 	route, err := running.ChangeoverTo(next)
 	require.NoError(t, err)

@@ -72,9 +72,6 @@ func TestTheTrialHoldsARelayToTheBand(t *testing.T) {
 	require.Empty(t, findings(func(*plan.Zone) {}))
 	require.Contains(t, findings(func(z *plan.Zone) { z.RelayNamed("big").Band.WaitS *= 2 }), "trails big")
 	require.Regexp(t, "trails big|the primary takes", findings(func(z *plan.Zone) { z.RelayNamed("big").Band = nil }))
-	require.Regexp(t, "head .* trails small", findings(func(z *plan.Zone) {
-		big, small := &z.RelayNamed("big").Ladder[0].Phase, &z.RelayNamed("small").Ladder[0].Phase
-		*small = *big
-		small.PickupA, small.TMS = big.PickupA/2, big.TMS/2
-	}))
+	const small = 3
+	require.Regexp(t, "head .* trails small", findings(func(*plan.Zone) { g.Relays[small].Fixed, _ = protection.Link("80T").Settings() }))
 }

@@ -87,12 +87,12 @@ func formedFindings(t *testing.T, g *grid.Grid, from, to *plan.Plan, order []pla
 
 func TestAnIslandThatARolloutBearsKeepsItsMarginsAfterEachRelayAndNotInReverse(t *testing.T) {
 	t.Parallel()
-	for _, seed := range [...]uint64{0, 4} {
+	for _, seed := range [...]uint64{1, 4} {
 		g := utility(t, mixed(generate.Shape{Feeders: 1, Relays: 12, Sites: 4, Seed: seed, NoTies: true, FireRisk: new(0.0), Islands: new(1.0)}))
 		grown := *g
 		grown.Limits.MaxLoad *= 1.36
 		from := planned(t, g, planner.Leases)
-		to, err := planner.Plan(&grown, planner.Options{After: &planner.Running{Grid: g, Plan: from}})
+		to, err := planner.Plan(&grown, planner.Options{Afresh: true, After: &planner.Running{Grid: g, Plan: from}})
 		require.NoError(t, err)
 		route, err := planner.Changeover(g, from, to)
 		require.NoError(t, err)

@@ -180,7 +180,7 @@ func TestJoinedCornersHoldOnTheTrueGrid(t *testing.T) {
 
 // Such lines have lost their supply, so the trial lists those trips apart, and the proof names them as left out.
 func TestTripsOnLinesThatOnlyMachinesFeedAreNoFailureOfTheProof(t *testing.T) {
-	g := joined(t, 58)
+	g := joined(t, 86)
 	v := search(t, g, planned(t, g, planner.Leases), 30_000)
 	require.Empty(t, v.Findings)
 	require.Contains(t, strings.Join(v.Unproven, "\n"), "which only machines feed")

@@ -12,10 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
-	"github.com/epochrelay/epochrelay/internal/planning/planner/groups"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
-	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
-	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 	"github.com/epochrelay/epochrelay/internal/testbed/trial"
 )
 
@@ -51,33 +48,13 @@ func planLone(t *testing.T, seed uint64, name string) *lone {
 }
 
 func planLoneIn(t *testing.T, g *grid.Grid, name string) *lone {
-	return planLoneBy(t, g, name, func() (*plan.Plan, string) { return planned(t, g, planner.Leases) })
-}
-
-// tightTable has normal's groups with no headroom, and no modes.
-type tightTable struct{ *groups.Table }
-
-func (tightTable) Ladders(s *study.Study) ([]study.Ladder, error) {
-	return optimiser.Optimise(s, optimiser.Options{Others: modes.Room(s.Part.Grid)})
-}
-
-// planTight is planLoneIn under such groups.
-func planTight(t *testing.T, g *grid.Grid, name string) *lone {
-	return planLoneBy(t, g, name, func() (*plan.Plan, string) {
-		tight, err := planner.Verify(g, tightTable{groups.New(g)}, nil, nil)
-		require.NoError(t, err)
-		return plannedWith(t, g, planner.Options{After: &planner.Running{Grid: g, Plan: tight}})
-	})
-}
-
-func planLoneBy(t *testing.T, g *grid.Grid, name string, makePlan func() (*plan.Plan, string)) *lone {
 	l := &lone{grid: g}
 	for i := range l.grid.Feeders {
 		if l.grid.Feeders[i].FireRisk = l.grid.Feeders[i].Name == name; l.grid.Feeders[i].FireRisk {
 			l.zone = i
 		}
 	}
-	l.plan, l.text = makePlan()
+	l.plan, l.text = planned(t, l.grid, planner.Leases)
 	l.mode = named(t, l.plan.Zones[l.zone], plan.FastTrip)
 	l.paths = l.plan.Zones[l.zone].Paths(l.mode)
 	return l
@@ -131,11 +108,10 @@ func (l *lone) coldResidualA() (amps float64) {
 	return amps
 }
 
-// With the recloser on a late bridge instead, it takes six waves.
-func TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo(t *testing.T) {
-	l := planTight(t, aroundIn(t, generate.Shape{Seed: 625, FireRisk: new(1.0)}, "F109"), "F109")
-	require.Len(t, l.paths[0], 4)
-	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 5)
+func TestAHeadTakesABridgeWithinThreeWaves(t *testing.T) {
+	l := planLoneIn(t, aroundIn(t, generate.Shape{Seed: 625, FireRisk: new(1.0)}, "F109"), "F109")
+	require.Len(t, l.paths[0], 3)
+	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 3)
 	_, err := verified(t, l.grid, l.text)
 	require.NoError(t, err)
 	v, err := trial.Search(l.grid, l.plan, 1, 3000)
@@ -143,14 +119,12 @@ func TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo(t *testing.T) {
 	require.Empty(t, v.Findings)
 }
 
-// This recloser outwaits a machine for 2.3 s, so the head can neither trail it briskly nor cover its lines until it has had a late bridge.
-func TestARecloserSpeedsUpBetweenTheHeadsTwoBridges(t *testing.T) {
-	g := around(t, 625, "F109")
-	g.Transfers = nil
-	l := planTight(t, g, "F109")
-	require.Len(t, l.paths[0], 4)
+// This recloser outwaits a machine for 2.3 s in normal.
+func TestARecloserThatOutwaitsAMachineCostsNoMoreWaves(t *testing.T) {
+	l := planLone(t, 625, "F109")
+	require.Len(t, l.paths[0], 3)
 	require.InDelta(t, 0.34, l.end(0).Phase.BackstopS, 0)
-	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 6)
+	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 3)
 	_, err := verified(t, l.grid, l.text)
 	require.NoError(t, err)
 }

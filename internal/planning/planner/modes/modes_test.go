@@ -31,10 +31,6 @@ func twoFeeders(t *testing.T) *grid.Grid {
 
 // planned returns a plan and its groups.csv.
 func planned(t *testing.T, g *grid.Grid, scheme planner.Scheme) (*plan.Plan, string) {
-	return plannedWith(t, g, planner.Options{Scheme: scheme})
-}
-
-func plannedWith(t *testing.T, g *grid.Grid, options planner.Options) (*plan.Plan, string) {
 	t.Helper()
 	p, text, err := tryPlan(g, scheme)
 	require.NoError(t, err)

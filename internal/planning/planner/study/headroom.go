@@ -60,6 +60,9 @@ func (h Headroom) Weakest(weakest []Weak) []Weak {
 
 // Ride returns a widened copy.
 func (h Headroom) Ride(ride Ride) Ride {
+	if ride.Sympathetic {
+		h /= 2 // most of it is a fault's or a motor's
+	}
 	if ride.Fuse == nil {
 		ride.UpToA *= 1 + float64(h)
 		return ride
