@@ -11,4 +11,4 @@
 **Test.** `TestARelayIsProvenAgainstAllThatItSeesOfANeighboursFault`.
 
 **Cost.** Pickups can rise in those three kinds of grid. On feeder F108 of the mixed utility of seed 561, other sites can turn up to 166 A forward at a recloser, so its fast trip's head waits 0.96 s, where it waited 0.34.
-That feeder was a test's example of a head with two bridges. None of 280 other feeders needs them in the same way, so that test is gone, and `TestARecloserSpeedsUpBetweenTheHeadsTwoBridges` has its assertions.
+That feeder was a test's example of a head with two bridges. None of 280 other feeders needs them in the same way, so that test is gone, and `TestARecloserSpeedsUpBetweenTheHeadsTwoBridges` had its assertions. With [headroom](headroom.md) that feeder needs one bridge, and the test is `TestARecloserThatOutwaitsAMachineCostsNoMoreWaves`.

@@ -21,6 +21,6 @@ Kept settings may be slower than a lighter grid needs, so `--afresh` has the old
 **Measured.** The mixed utility of 120 feeders and seed 4177 gives the same five files again. That took 244 s of processor time against 167 s for `plan`, since the order of change is proven too.
 A plan of 12 feeders from f9ef0a8 fails [today's proof](mid-fault.md). Following it changed 100 of 480 relays, and following that result changed nothing.
 
-**A wrong guess.** We expected that 1% less load could change nothing. One head's pickup had to rise from 294 to 300 A, since load between two relays offsets what export can hide. Settings still have no headroom.
+**A wrong guess.** We expected that 1% less load could change nothing. One head's pickup had to rise from 294 to 300 A, since load between two relays offsets what export can hide. Settings had no [headroom](headroom.md) then.
 
 **Tests.** `planner/keep_test.go`.

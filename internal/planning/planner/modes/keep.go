@@ -109,7 +109,7 @@ func (d *designer) mend(c *change, kept paths, live bool) paths {
 	}
 	for _, post := range slices.Backward(worlds[0].Posts) {
 		r := worlds[0].place(post)
-		if kept.fateOf(r) == refits && !(exact.meets(r, ends[r][0], worlds[0]) && suits(r, ends, worlds)) {
+		if kept.fateOf(r) == refits && (!exact.meets(r, ends[r][0], worlds[0]) || !suits(r, ends, worlds)) {
 			ends[r] = []*Group{d.fit(r, ends, worlds, final)}
 			p[r] = append(slices.Clone(p[r][:len(p[r])-1]), ends[r]...)
 		}

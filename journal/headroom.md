@@ -1,0 +1,25 @@
+# Settings have headroom
+
+**Problem.** Every setting sat on its bound. With each load moved by up to 2%, the mixed utility failed 722 checks, and a replan changed 1,603 of its 4,800 relays.
+
+| Option | Result |
+|---|---|
+| Plan with `max_load = 1.05` | It cut 45 failures only to 23. Less load raises some bounds, and a stage fails when a fault's current gains one amp |
+| Widen the solved bounds, design for those, and prove on the true ones | Chosen. It needs no second solution of the network, and cannot make a proof wrong |
+
+On 24 plain feeders, the defaults' mean time was 354 ms with 0 or 3%, and 356 ms with 11%. With 10% more load on one feeder of each substation, 3% left 43 failures, 11% under transfers alone left 15, and 11% everywhere left none.
+So normal gets 13%, since 10% more load can add nearly 12% to a bound. A feeder that cannot have that gets 3%, then 3% on its laterals alone, and then none.
+
+**What went wrong on the way.**
+
+- A leased group failed with *less* load. The bound on a directional element changes form once export is half of the load. Duties near that edge are now marked, and designed as if past it.
+- Weak faults were first taken to be 1% fainter. Restorations still failed, since load takes up to half of such a fault's residual.
+- One fast trip of 36 took six waves. Headroom is now first reduced before a relay may outwait its neighbours' faults, and a feeder whose fast trip is still blunt is tried without any.
+- A fast trip lost a backup to 3%. A mode now gives up ample headroom for any one backup, and the last 3% only if it then has them all. On 24 mixed feeders, modes name 33 relays as unbacked, where they named 26.
+- We expected fast trips to need more bridges. The two feeders that were our examples of two bridges now take one, and three waves in place of up to five and six.
+
+**Keeping.** A replan used to give a relay a whole new ladder, which moved its backups, and designed all of a substation's modes again. Now each default is kept by itself, and each mode is first proven on its running groups and then mended relay by relay.
+
+**`selective`** is not a start for the plan, since it does not have the plan's duties. `plan` says which it gives up, and `--compare` prints its time.
+
+**Tests.** `planner/headroom_test.go` and `TestKeepListsTheRelaysToLoadAndWhy`.

@@ -1,0 +1,1 @@
+# Public feeders get their answer in time
