@@ -93,7 +93,7 @@ A third independent reader did the same. No edit was found to hide a wrong answe
 | The audit times no order while a relay's node is down | Fair, since that zone is not healthy. Its test shows both sides | |
 | Switches that a failure spends, slow disks, a copy behind a shaper, a witness that is closed in order, `requireSafeOnceLoaded` | Stricter | The shaper's test fails without its fix |
 | An island's descent judges two phases to ground by the phase current | It follows what is now claimed, with three times the tries | |
-| `TestAHeadTakesTwoBridgesRatherThanKeepAThirdLevel` went | Its feeder has a sounder bound, and fails it now. Its assertions are kept on another. No test showed that choice any more | `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo` fails without it |
+| `TestAHeadTakesTwoBridgesRatherThanKeepAThirdLevel` went | Its feeder has a sounder bound, and fails it now. Its assertions are kept on another. No test showed that choice any more | `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo` (now `TestAHeadTakesABridgeWithinThreeWaves`) fails without it |
 | `twoLeadersAtASwitch`, the rough search of switches, and two planted cases have other events | Their bugs are the same, and the rough search allows less time | Both old cases and the old rough search pass on the sound build, so none was dropped for a real failure. Both bugs are found |
 | One seed in 50 has only restarting sites; three stories; a restarted primary gets an empty grant; the API restarts in an amendment; the console's reload | They follow the new rules, and are as strict | The primary's test fails without its rule |
 

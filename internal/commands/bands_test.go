@@ -107,3 +107,20 @@ func TestSettingsThatFailGetTheirStudyAndLeaveThePlanAlone(t *testing.T) {
 	require.Zero(t, status)
 	require.NoFileExists(t, unproven)
 }
+
+func TestTheStudyFollowsItsAddressAndPrintsOnePair(t *testing.T) {
+	p, tab := planLargeFuse(t), pagetest.NewTab(t)
+	tab.OnPaper()
+	tab.Open("file://" + filepath.Join(p.dir, studypage.FileName) + "#relay=big")
+	tab.Await(`document.querySelector('#pair')?.textContent.includes('Settings of big')`)
+	tab.Eval(`location.hash = 'relay=main'`)
+	tab.Await(`document.querySelector('#pair')?.textContent.includes('Settings of main')`)
+	require.Equal(t, true, tab.Eval(`[...document.querySelectorAll('table')].every(table => table.tHead)`), "headings repeat on each page")
+
+	require.Contains(t, tab.Eval(`document.body.innerText`), "Every pair")
+	alone := tab.Eval(`window.print = () => {}, printPair(), document.body.innerText`)
+	require.Contains(t, alone, "Settings of main")
+	require.Contains(t, alone, "Signature")
+	require.NotContains(t, alone, "Every pair")
+	require.NotContains(t, alone, "Fault levels")
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
@@ -44,7 +45,7 @@ func remedyParts(parts []*grid.Part, allowed func(Change) bool, progress Progres
 	byPart, cured, left := make([][]Change, len(parts)), make([]bool, len(parts)), make([]int, len(parts))
 	inParallel(len(parts), func(i int) {
 		r := &remedy{g: parts[i].Excerpt(), allowed: allowed, count: count}
-		byPart[i], cured[i] = r.find()
+		byPart[i], cured[i] = r.find(remedyWork)
 		left[i] = r.left
 	})
 	return slices.Concat(byPart...), !slices.Contains(cured, false), slices.ContainsFunc(left, func(tries int) bool { return tries <= 0 })
@@ -123,13 +124,13 @@ func (a *attempted) plans() bool {
 	return a.shortfall == 0
 }
 
-func (r *remedy) find() ([]Change, bool) {
+func (r *remedy) find(work fault.Work) ([]Change, bool) {
 	const mostTries = 600
 	now := r.try(nil)
 	if now.study == nil {
 		return nil, false
 	}
-	r.left = affordable(now.study, remedyWork)
+	r.left = affordable(now.study, work)
 	for _, accepting := range [...]bool{false, true} {
 		r.tries = min(mostTries, 2*r.left/3)
 		for r.left > 0 && (r.tries > 0 || accepting) && !now.plans() {
