@@ -1,63 +1,63 @@
 package planted_test
 
-// Changes to protocol/agent.
+// Changes to protocol/agent and protocol/zone.
 var (
-	originUnlogged      = change{"agent", "Origin: l.origin(), ", ""}
-	trustLapsing        = change{"agent", "s.promised >= now+l.horizon", "s.promised >= now"}
-	renewUnconfirmed    = change{"agent", "confirmed := l.replica.Confirmed()", "confirmed := node.Never"}
-	moveWithoutStamp    = change{"agent", " || !relay.usable.set && relay.report.Epoch == 0", ""}
-	permitWithoutStamp  = change{"agent", " || !s.usable.set {\n\t\t\tcontinue", " {\n\t\t\tcontinue"}
-	leaseWithoutPass    = change{"agent", "logged := relay.pass != 0 && relay.pass == l.pass(r)", "logged := true"}
-	resumeAsClosed      = change{"agent", "; m.Phase == node.Closed {", "; true {"}
-	changeUnderLeases   = change{"agent", " && l.leasesEnded(now) && !l.anyLocal()", " && !l.anyLocal()"}
-	moveUnlocked        = change{"agent", " && (m.Locked || !l.zone.Modes[goal-1].Isolated)", ""}
-	permitWhileOpen     = change{"agent", " && m.Phase == node.Closed && s.wants()", " && s.wants()"}
-	leaveUnderPermit    = change{"agent", "if !m.Away {", "if true {"}
-	revokeUnanswered    = change{"agent", "s.standing.Answered <= s.awayAt || ", ""}
-	emptyIsNormal       = change{"agent", "m.Unknown = m.Unknown && modal(l.zone)", "m.Unknown = false"}
-	shiftAnyBoot        = change{"agent", "inService && relay.report.Epoch != 0", "inService"}
-	shiftWithoutStamp   = change{"agent", "return relay.bootedInTime() && !relay.report.Unsure", "return !relay.report.Unsure"}
-	reportOfAnyTerm     = change{"agent/relays.go", " || report.Term != l.term", ""}
-	releaseAnyChoice    = change{"agent", " && relay.chosenBy <= givenAfter(m, ask) {", " {"}
-	releaseStands       = change{"agent", " || report.Local && report.Choices != release.Choices) {", ") {"}
-	choiceUnlogged      = change{"agent", "= group, group != plan.Inactive", "= plan.Inactive, group < plan.Inactive"}
-	forgetOpenChange    = change{"agent", "l.phased = now\n\tif _, listed", "if m.Phase != node.Closed {\nm = node.Modes{Ordered: m.Ordered}\n}\nif _, listed"}
-	closeEarly          = change{"agent", " && len(l.awaited()) == 0:", ":"}
-	leaseInChange       = change{"agent", "return l.change == nil && ", "return "}
-	permitUnlogged      = change{"agent", "has(saved) && has(flying) && ", "saved.Serves == s.id && "}
-	flightUnseen        = change{"agent", "flying = &l.flight.Modes", "flying = next"}
-	homeWhileLocked     = change{"agent", "(!outward || !l.isolates(s))", "(outward || true)"}
-	awayWithoutStamp    = change{"agent", "p.Away = s.usable.set && ", "p.Away = "}
-	resumeWithoutPermit = change{"agent", "m.Away = slices.Contains(g.Positions, plan.Away) //", "m.Away = false //"}
-	switchUnheard       = change{"agent", " || !g.Normal()) {", ") {"}
-	tieUnheard          = change{"agent", "(!l.movesFor(s.id) || ", "("}
-	outUnlogged         = change{"agent", " && l.saved.Modes.Out == l.modes.Out\n", "\n"}
-	returnUnset         = change{"agent", "report.Group == l.place(r) && report.Answered", "report.Answered"}
-	returnUnanswered    = change{"agent", " && report.Answered >= relay.moved", ""}
-	returnInChange      = change{"agent", " && m.Phase == node.Closed && *m", " && *m"}
-	leaseWithOneOut     = change{"agent", " && l.modes.Out == 0", ""}
+	originUnlogged      = change{"zone", "Origin: l.origin(), ", ""}
+	trustLapsing        = change{"zone", "s.promised >= now+l.horizon", "s.promised >= now"}
+	renewUnconfirmed    = change{"zone", "confirmed := l.replica.Confirmed()", "confirmed := node.Never"}
+	moveWithoutStamp    = change{"zone", " || !relay.Usable.Set && relay.report.Epoch == 0", ""}
+	permitWithoutStamp  = change{"zone", " || !s.Usable.Set {\n\t\t\tcontinue", " {\n\t\t\tcontinue"}
+	leaseWithoutPass    = change{"zone", "logged := relay.pass != 0 && relay.pass == l.pass(r)", "logged := true"}
+	resumeAsClosed      = change{"zone", "; m.Phase == node.Closed {", "; true {"}
+	changeUnderLeases   = change{"zone", " && l.leasesEnded(now) && !l.anyLocal()", " && !l.anyLocal()"}
+	moveUnlocked        = change{"zone", " && (m.Locked || !l.zone.Modes[goal-1].Isolated)", ""}
+	permitWhileOpen     = change{"zone", " && m.Phase == node.Closed && s.wants()", " && s.wants()"}
+	leaveUnderPermit    = change{"zone", "if !m.Away {", "if true {"}
+	revokeUnanswered    = change{"zone", "s.standing.Answered <= s.awayAt || ", ""}
+	emptyIsNormal       = change{"zone", "m.Unknown = m.Unknown && Modal(l.zone)", "m.Unknown = false"}
+	shiftAnyBoot        = change{"zone", "inService && relay.report.Epoch != 0", "inService"}
+	shiftWithoutStamp   = change{"zone", "return relay.bootedInTime() && !relay.report.Unsure", "return !relay.report.Unsure"}
+	reportOfAnyTerm     = change{"zone/relays.go", " || report.Term != l.term", ""}
+	releaseAnyChoice    = change{"zone", " && relay.chosenBy <= givenAfter(m, ask) {", " {"}
+	releaseStands       = change{"zone", " || report.Local && report.Choices != release.Choices) {", ") {"}
+	choiceUnlogged      = change{"zone", "= group, group != plan.Inactive", "= plan.Inactive, group < plan.Inactive"}
+	forgetOpenChange    = change{"zone", "l.phased = now\n\tif _, listed", "if m.Phase != node.Closed {\nm = node.Modes{Ordered: m.Ordered}\n}\nif _, listed"}
+	closeEarly          = change{"zone", " && len(l.awaited()) == 0:", ":"}
+	leaseInChange       = change{"zone", "return l.change == nil && ", "return "}
+	permitUnlogged      = change{"zone", "has(saved) && has(flying) && ", "saved.Serves == s.ID && "}
+	flightUnseen        = change{"zone", "flying = &l.flight.Modes", "flying = next"}
+	homeWhileLocked     = change{"zone", "(!outward || !l.isolates(s))", "(outward || true)"}
+	awayWithoutStamp    = change{"zone", "p.Away = s.Usable.Set && ", "p.Away = "}
+	resumeWithoutPermit = change{"zone", "m.Away = slices.Contains(g.Positions, plan.Away) //", "m.Away = false //"}
+	switchUnheard       = change{"zone", " || !g.Normal()) {", ") {"}
+	tieUnheard          = change{"zone", "(!l.movesFor(s.ID) || ", "("}
+	outUnlogged         = change{"zone", " && l.saved.Modes.Out == l.modes.Out\n", "\n"}
+	returnUnset         = change{"zone", "report.Group == l.place(r) && report.Answered", "report.Answered"}
+	returnUnanswered    = change{"zone", " && report.Answered >= relay.moved", ""}
+	returnInChange      = change{"zone", " && m.Phase == node.Closed && *m", " && *m"}
+	leaseWithOneOut     = change{"zone", " && l.modes.Out == 0", ""}
 	beginWithoutBypass  = change{"agent", "Out: order.Out, ", ""}
-	grantHidesBypass    = change{"agent", "Out: l.saved.Modes.Out, ", ""}
-	ignoreDoubt         = change{"agent", "m.Doubted = l.doubt(); m.Doubted == 0", "true"}
-	believeMemory       = change{"agent", "if m.Doubted = l.doubt(); m.Doubted == 0 {", "if id := l.doubt(); id != 0 {\nm.Out, m.Doubted = id, 0\n} else {"}
+	grantHidesBypass    = change{"zone", "Out: l.saved.Modes.Out, ", ""}
+	ignoreDoubt         = change{"zone", "m.Doubted = l.doubt(); m.Doubted == 0", "true"}
+	believeMemory       = change{"zone", "if m.Doubted = l.doubt(); m.Doubted == 0 {", "if id := l.doubt(); id != 0 {\nm.Out, m.Doubted = id, 0\n} else {"}
 	// leaveUnheard is safe alone. It takes away a second guard, which hides the loss of a logged permit.
-	leaveUnheard = change{"agent", "s.standing.Position = logged.Course, logged.Course, logged.Position\n\t\ts.standing.Asking = logged.Served && ", "_ = logged.Course, logged.Course, logged.Position\ns.standing.Asking = false && "}
+	leaveUnheard = change{"zone", "s.standing.Position = logged.Course, logged.Course, logged.Position\n\t\ts.standing.Asking = logged.Served && ", "_ = logged.Course, logged.Course, logged.Position\ns.standing.Asking = false && "}
 )
 
 var agentBugs = []bug{
 	planting("new-leader-believes-an-old-memory", "Convergence", originUnlogged),
 	planting("leader-without-the-field-stays", "Convergence", change{"agent", "c.Heir = a.heir(now);", "c.Heir = 0;"}),
-	planting("count-on-a-slow-site-again", "Convergence", change{"agent", "return l.unsteady(now, &s.steadiness, lapsed && (!said || s.steadiness.down) || slow) || lapsed", "return lapsed || said && slow"},
-		change{"agent", "max(2*l.relayTrip, 2*l.link.RoundTrip(s.id), s.lag-promiseReserve/2)", "2 * l.relayTrip"}),
+	planting("count-on-a-slow-site-again", "Convergence", change{"zone", "return l.unsteady(now, &s.steadiness, lapsed && (!said || s.steadiness.down) || slow) || lapsed", "return lapsed || said && slow"},
+		change{"zone", "max(2*l.relayTrip, 2*l.link.RoundTrip(s.ID), s.lag-promiseReserve/2)", "2 * l.relayTrip"}),
 	planting("trust-a-lapsing-promise", "P1", trustLapsing),
-	planting("restarted-site-is-a-duplicate", "Convergence", change{"agent", "(m.Boot != status.Boot || report.Seq > status.Seq)", "report.Seq > status.Seq"}),
+	planting("restarted-site-is-a-duplicate", "Convergence", change{"zone", "(m.Boot != status.Boot || report.Seq > status.Seq)", "report.Seq > status.Seq"}),
 	planting("renew-without-a-majority", "P[134]", renewUnconfirmed),
-	planting("ahead-of-the-rule", "P1", change{"agent", "l.move(now, r, c.Groups[r])", "(offer{group: c.Groups[r], lease: l.zone.Relays[r].Lease})"}),
+	planting("ahead-of-the-rule", "P1", change{"zone", "l.move(now, r, c.Groups[r])", "(offer{group: c.Groups[r], lease: l.zone.Relays[r].Lease})"}),
 	planting("move-a-new-boot-without-a-stamp", "P[13]", moveWithoutStamp),
-	planting("believe-any-alert", "P2", change{"agent", "o.Boot == status.Boot && o.Seq > status.Seq", "o.Seq > 0"}),
+	planting("believe-any-alert", "P2", change{"zone", "o.Boot == status.Boot && o.Seq > status.Seq", "o.Seq > 0"}),
 	planting("permit-without-a-stamp", "P1", permitWithoutStamp),
-	planting("older-epoch-to-a-relay-ahead", "P3", change{"agent", " && !relay.ahead\n", "\n"}),
-	planting("lease-on-in-local-control", "Invariants", change{"agent", "l.goal() == 0 && !l.anyLocal()", "l.goal() == 0"}),
+	planting("older-epoch-to-a-relay-ahead", "P3", change{"zone", " && !relay.ahead\n", "\n"}),
+	planting("lease-on-in-local-control", "Invariants", change{"zone", "l.goal() == 0 && !l.anyLocal()", "l.goal() == 0"}),
 	planting("release-a-later-choice", "Invariants", releaseAnyChoice),
 	planting("release-stands-for-the-next-person", "Invariants", releaseStands),
 	planting("forget-a-logged-choice", "Invariants", choiceUnlogged),
@@ -66,9 +66,9 @@ var agentBugs = []bug{
 	planting("new-leader-takes-a-change-as-closed", "P1", resumeAsClosed),
 	planting("change-mode-under-leases", "P1", changeUnderLeases),
 	planting("lease-in-a-change", "P1", leaseInChange,
-		change{"agent", "if l.change != nil || relay.local || target", "if relay.local || target"},
-		change{"agent", " || l.change != nil || l.modes.Unknown", " || l.modes.Unknown"},
-		change{"agent", "if l.modes.In != 0 {\n\t\tfor r := range entry.Groups {\n\t\t\tentry.Groups[r] = l.named(r)", "if l.modes.In != 0 {\nfor r := range entry.Groups {\nif entry.Groups[r] = l.named(r); l.leasing() && entry.Groups[r] == l.zone.Relays[r].Default() {\nentry.Groups[r] = max(1, entry.Groups[r]-1)\n}"}),
+		change{"zone", "if l.change != nil || relay.local || target", "if relay.local || target"},
+		change{"zone", " || l.change != nil || l.modes.Unknown", " || l.modes.Unknown"},
+		change{"zone", "if l.modes.In != 0 {\n\t\tfor r := range entry.Groups {\n\t\t\tentry.Groups[r] = l.named(r)", "if l.modes.In != 0 {\nfor r := range entry.Groups {\nif entry.Groups[r] = l.named(r); l.leasing() && entry.Groups[r] == l.zone.Relays[r].Default() {\nentry.Groups[r] = max(1, entry.Groups[r]-1)\n}"}),
 	planting("move-with-the-switch-at-home", "P1", moveUnlocked),
 	planting("permit-before-the-last-move", "P1", permitWhileOpen),
 	planting("leave-under-a-permit", "P1|Invariants", leaveUnderPermit),
@@ -76,101 +76,101 @@ var agentBugs = []bug{
 	planting("empty-log-is-normal", "P1", emptyIsNormal),
 	planting("forget-an-open-change", "P1|Convergence", forgetOpenChange),
 	planting("close-before-the-last-move", "P1", closeEarly),
-	planting("lease-on-after-an-order", "P1|Convergence", change{"agent", " && l.goal() == 0 && ", " && "}),
+	planting("lease-on-after-an-order", "P1|Convergence", change{"zone", " && l.goal() == 0 && ", " && "}),
 	planting("permit-before-it-is-logged", "P1|Invariants", permitUnlogged, leaveUnheard),
 	planting("permit-against-the-epoch-in-flight", "P1|Invariants", flightUnseen),
 	planting("home-before-the-relays", "P1", homeWhileLocked),
 	planting("switch-permit-without-a-stamp", "P1|Invariants", awayWithoutStamp),
 	planting("resume-without-the-permit", "P1|Invariants", resumeWithoutPermit, leaveUnheard),
-	planting("resume-with-a-switch-unheard", "P1|Invariants", switchUnheard, change{"agent/discover.go", " || l.anyLocal()) {", ") {"}),
+	planting("resume-with-a-switch-unheard", "P1|Invariants", switchUnheard, change{"zone/discover.go", " || l.anyLocal()) {", ") {"}),
 	planting("lease-with-a-tie-unheard", "P1|Invariants", tieUnheard),
-	planting("go-on-before-the-bypass-is-logged", "P1", outUnlogged, change{"agent", "\t\tm.Out = id\n", "\t\tif m.Out = id; l.change != nil {\nl.change = l.newChange(m.In).Knowing(l.change, b.Relay)\n}\n"}),
-	planting("bypass-any-relay", "P1", change{"agent", "!l.zone.MayBypass(b.Relay, m.Changing(l.goal(), len(l.zone.Modes))...)", "m.Phase == node.Closed"}),
-	planting("enter-any-mode-with-a-relay-out", "P1", change{"agent", "return l.modes.Out == 0 || mode > 0 &&", "return true || mode > 0 &&"}),
+	planting("go-on-before-the-bypass-is-logged", "P1", outUnlogged, change{"zone", "\t\tm.Out = id\n", "\t\tif m.Out = id; l.change != nil {\nl.change = l.newChange(m.In).Knowing(l.change, b.Relay)\n}\n"}),
+	planting("bypass-any-relay", "P1", change{"zone", "!l.zone.MayBypass(b.Relay, m.Changing(l.goal(), len(l.zone.Modes))...)", "m.Phase == node.Closed"}),
+	planting("enter-any-mode-with-a-relay-out", "P1", change{"zone", "return l.modes.Out == 0 || mode > 0 &&", "return true || mode > 0 &&"}),
 	planting("lease-with-a-relay-out", "Invariants", leaseWithOneOut),
 	planting("return-before-it-is-set", "P1", returnUnset),
-	planting("return-without-an-answer", "P1", returnUnanswered, change{"agent", " || relay.lost || report.Answered < relay.askedBack", ""}),
+	planting("return-without-an-answer", "P1", returnUnanswered, change{"zone", " || relay.lost || report.Answered < relay.askedBack", ""}),
 	planting("return-in-mid-change", "P1", returnInChange),
 	planting("begin-without-the-bypass", "P1|Invariants", beginWithoutBypass),
 	planting("grants-hide-the-bypass", "P1|Invariants", grantHidesBypass),
 	planting("find-the-mode-in-doubt", "P1|Invariants", ignoreDoubt),
 	planting("believe-a-remembered-bypass", "P1", believeMemory),
-	planting("bypass-in-any-unknown-mode", "P1", change{"agent", "case m.Unknown && !l.declarable(now, id):", "case false:"}),
-	planting("close-on-a-held-feeder", "Invariants", change{"agent", "\t\treturn node.Held\n", "if l.modes.Serves != s.id {\nreturn node.Held\n}\n"}),
-	planting("answer-a-hold-before-its-switch", "Invariants", change{"agent", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(l.holds) == 0"}),
-	planting("lease-under-a-hold", "Invariants", change{"agent", "return l.held(wire.WholeZone, 0) || l.held(wire.OneRelay, r)", "return l.held(wire.OneRelay, r)"}),
+	planting("bypass-in-any-unknown-mode", "P1", change{"zone", "case m.Unknown && !l.declarable(now, id):", "case false:"}),
+	planting("close-on-a-held-feeder", "Invariants", change{"zone", "\t\treturn node.Held\n", "if l.modes.Serves != s.ID {\nreturn node.Held\n}\n"}),
+	planting("answer-a-hold-before-its-switch", "Invariants", change{"zone", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(l.holds) == 0"}),
+	planting("lease-under-a-hold", "Invariants", change{"zone", "return l.held(wire.WholeZone, 0) || l.held(wire.OneRelay, r)", "return l.held(wire.OneRelay, r)"}),
 	planting("serve-a-tie-under-an-island", "Invariants",
-		change{"agent", "\t\t\treturn node.Islanded\n", ""}),
+		change{"zone", "\t\t\treturn node.Islanded\n", ""}),
 	planting("begin-in-normal", "Invariants", change{"agent", "Stated: order.Stated && ", "Stated: "}),
 	planting("shift-a-boot-without-an-epoch", "P[13]", shiftAnyBoot),
-	planting("defer-without-end", "P4|Convergence", change{"agent", "l.deferral.from+l.deferralLength()", "l.deferral.from+time.Hour"}),
+	planting("defer-without-end", "P4|Convergence", change{"zone", "l.deferral.from+l.deferralLength()", "l.deferral.from+time.Hour"}),
 	planting("shift-without-a-stamp", "P[13]", shiftWithoutStamp),
 }
 
 var agentRules = []rule{
 	without("ORIGIN_IN_LOG", "AnOldMemoryInventsNoPersonInAChangeThatWaitsForItsNode", originUnlogged),
-	without("ACCOUNT_FROM_LAST_STEP", "AnOldMemoryInventsNoPersonInAChangeThatIsTurnedRound", change{"agent", "\t\tl.noteLeaving(r, o.epoch)\n", ""}),
-	without("NEWEST_REPORT", "AnOvertakenReportIsNotBelieved", change{"agent/relays.go", " || !m.Newest", ""}),
+	without("ACCOUNT_FROM_LAST_STEP", "AnOldMemoryInventsNoPersonInAChangeThatIsTurnedRound", change{"zone", "\t\tl.noteLeaving(r, o.epoch)\n", ""}),
+	without("NEWEST_REPORT", "AnOvertakenReportIsNotBelieved", change{"zone/relays.go", " || !m.Newest", ""}),
 	without("CONFIRM_STAMPS", "ALeaderWithoutAMajorityGrantsARestartedRelayNothing", renewUnconfirmed),
 	without("FIRST_GRANT_NEEDS_STAMP", "ALeaderWithoutAMajorityGrantsARestartedRelayNothing", moveWithoutStamp),
-	without("COUNT_PERMIT", "agent/APermitCountsFromWhenItIsSent", change{"agent", "return max(s.report.Cap, s.permit)", "return s.report.Cap"}),
-	without("PROMISE_HORIZON", "agent/APromiseCountsOnlyIfItOutlastsANewLease", trustLapsing),
+	without("COUNT_PERMIT", "zone/APermitCountsFromWhenItIsSent", change{"zone", "return max(s.report.Cap, s.permit)", "return s.report.Cap"}),
+	without("PROMISE_HORIZON", "zone/APromiseCountsOnlyIfItOutlastsANewLease", trustLapsing),
 	without("PERMIT_NEEDS_STAMP", "ALeaderWithoutAMajorityPermitsARestartedSiteNothing", permitWithoutStamp),
 	without("NEEDS_PASS", "ARelayWithAnotherPassIsNotLeased", leaseWithoutPass),
-	without("RELEASE_AFTER_CHOICE", "agent/AReleaseIsNotAboutALaterChoice", releaseAnyChoice),
-	without("CHOICE_ENDS_RELEASE", "agent/TheNextChoiceEndsARelease", releaseStands),
-	without("LOG_CHOICE", "agent/APersonsGroupOutlastsBothNodeAndLeader", choiceUnlogged),
-	without("ANSWER_IN_TERM", "agent/AReportCountsOnlyInItsOwnTerm", reportOfAnyTerm),
-	without("LEASES_END_FIRST", "agent/AChangeOpensOnceEveryLeaseHasEnded", changeUnderLeases),
-	without("LEASES_END_FIRST", "agent/ARelayReturnsOnlyOnceEveryLeaseHasEnded", change{"agent", " || l.modes.In == 0 && !l.leasesEnded(now)", ""}),
-	without("NO_LEASE_IN_CHANGE", "agent/NoLeaseBeginsInAChange", leaseInChange),
+	without("RELEASE_AFTER_CHOICE", "zone/AReleaseIsNotAboutALaterChoice", releaseAnyChoice),
+	without("CHOICE_ENDS_RELEASE", "zone/TheNextChoiceEndsARelease", releaseStands),
+	without("LOG_CHOICE", "zone/APersonsGroupOutlastsBothNodeAndLeader", choiceUnlogged),
+	without("ANSWER_IN_TERM", "zone/AReportCountsOnlyInItsOwnTerm", reportOfAnyTerm),
+	without("LEASES_END_FIRST", "zone/AChangeOpensOnceEveryLeaseHasEnded", changeUnderLeases),
+	without("LEASES_END_FIRST", "zone/ARelayReturnsOnlyOnceEveryLeaseHasEnded", change{"zone", " || l.modes.In == 0 && !l.leasesEnded(now)", ""}),
+	without("NO_LEASE_IN_CHANGE", "zone/NoLeaseBeginsInAChange", leaseInChange),
 	without("OPEN_IN_LOG", "AChangeThatIsOpenOutlivesItsLeader", forgetOpenChange),
-	without("CLOSE_WHEN_ARRIVED", "agent/AChangeClosesOnceEveryRelayHasArrived", closeEarly),
-	without("OPEN_CHANGE_UNKNOWN", "agent/ANewLeaderTakesARelayOfAnOpenChangeToBeAnywhere", resumeAsClosed),
-	without("DEFERRAL_FITS_LEASE", "agent/ALeaseThatNeedsItsSpareTimeAllowsNoDeferral", change{"agent", "planned.Leased() && l.change == nil && !relay.slow {", "false {"}),
-	without("DEFERRAL_FROM_LAST_WORD", "ANewLeaderAsksIdleRelaysLaterButTheyLearnItsEpochInTime", change{"agent", "l.deferral.from+l.deferralLength()", "l.elected+l.deferralLength()"}),
+	without("CLOSE_WHEN_ARRIVED", "zone/AChangeClosesOnceEveryRelayHasArrived", closeEarly),
+	without("OPEN_CHANGE_UNKNOWN", "zone/ANewLeaderTakesARelayOfAnOpenChangeToBeAnywhere", resumeAsClosed),
+	without("DEFERRAL_FITS_LEASE", "zone/ALeaseThatNeedsItsSpareTimeAllowsNoDeferral", change{"zone", "planned.Leased() && l.change == nil && !relay.slow {", "false {"}),
+	without("DEFERRAL_FROM_LAST_WORD", "ANewLeaderAsksIdleRelaysLaterButTheyLearnItsEpochInTime", change{"zone", "l.deferral.from+l.deferralLength()", "l.elected+l.deferralLength()"}),
 	without("DEFERRAL_AFTER_SETTLED", "ALeaderThatFollowsAShortTermDefersNothing", change{"replica", "if !p.settled() {", "if false {"}),
-	without("EPOCH_SHOWS_A_STAMP", "agent/AMoveBetweenDefaultsNeedsAStamp", shiftAnyBoot),
-	without("MOVE_NEEDS_STAMP", "agent/AMoveBetweenDefaultsNeedsAStamp", shiftWithoutStamp),
-	without("LOCKED_FIRST", "agent/NoRelayMovesUntilTheSwitchIsLockedOut", moveUnlocked),
-	without("AWAY_WHEN_CLOSED", "agent/AChangeClosesOnceEveryRelayHasArrived", permitWhileOpen),
-	without("AWAY_IN_LOG", "agent/APermitIsSentOnlyOnceItIsLogged", permitUnlogged),
-	without("AWAY_IN_LOG", "agent/NoPermitIsSentThatTheEpochInFlightTakesAway", flightUnseen),
-	without("REVOKED_FIRST", "agent/AModeIsLeftOnlyOnTheAnswerToTheRevocation", leaveUnderPermit),
-	without("ANSWER_TO_REVOCATION", "agent/AModeIsLeftOnlyOnTheAnswerToTheRevocation", revokeUnanswered),
-	without("HOME_WHEN_UNLOCKED", "agent/ASwitchClosesHomeOnlyOnceTheRelaysAreBack", homeWhileLocked),
-	without("HOME_WHEN_UNLOCKED", "agent/AZoneFoundInTheModeOfAnOpenSwitchKeepsItFromClosingHome", change{"agent", "m.Serves, m.Locked = node.Site(planned.Switch), planned.Isolated", ""}),
-	without("SWITCH_NEEDS_STAMP", "agent/ASwitchsPermitsNeedAStamp", awayWithoutStamp),
-	without("EMPTY_LOG_IS_UNKNOWN", "agent/AnEmptyLogIsNotTakenForNormal", emptyIsNormal),
-	without("RESUME_WITH_PERMIT", "agent/AZoneFoundInASwitchsModeAssumesItsPermit", resumeWithoutPermit),
-	without("SWITCH_HEARD_FIRST", "agent/AZoneFoundOffNormalWaitsForEverySwitch", switchUnheard),
-	without("SWITCH_HEARD_FIRST", "agent/AZoneFoundInNormalWaitsForASwitchThatNeedsNoMove", tieUnheard),
-	without("OUT_IN_LOG", "agent/AChangeGoesOnWithoutARelayOnceThatIsLogged", outUnlogged),
-	without("SET_BEFORE_RETURN", "agent/ARelayIsSetBeforeItReturns", returnUnset),
-	without("ANSWER_TO_SETTING", "agent/ARelayReturnsOnlyOnTheAnswerToItsLastMove", returnUnanswered),
-	without("RETURN_WHEN_CLOSED", "agent/ARelayReturnsOnlyOnceNoChangeIsOpen", returnInChange),
-	without("UNKNOWN_KEEPS_BYPASS", "agent/ANewLogLetsNoBypassOffUntilItsZoneIsAtRest", change{"agent", "case !b.Out && m.Unknown:", "case false:"}),
-	without("OPEN_KEEPS_BYPASS", "agent/ANewLogLetsNoBypassOffUntilItsZoneIsAtRest", change{"agent", "return m.Phase == node.Closed //", "return true //"}),
-	without("OUT_RULES_OUT", "agent/WithARelayOutAZoneLeasesNothingAndEntersOnlyModesThatSpareIt", leaseWithOneOut),
+	without("EPOCH_SHOWS_A_STAMP", "zone/AMoveBetweenDefaultsNeedsAStamp", shiftAnyBoot),
+	without("MOVE_NEEDS_STAMP", "zone/AMoveBetweenDefaultsNeedsAStamp", shiftWithoutStamp),
+	without("LOCKED_FIRST", "zone/NoRelayMovesUntilTheSwitchIsLockedOut", moveUnlocked),
+	without("AWAY_WHEN_CLOSED", "zone/AChangeClosesOnceEveryRelayHasArrived", permitWhileOpen),
+	without("AWAY_IN_LOG", "zone/APermitIsSentOnlyOnceItIsLogged", permitUnlogged),
+	without("AWAY_IN_LOG", "zone/NoPermitIsSentThatTheEpochInFlightTakesAway", flightUnseen),
+	without("REVOKED_FIRST", "zone/AModeIsLeftOnlyOnTheAnswerToTheRevocation", leaveUnderPermit),
+	without("ANSWER_TO_REVOCATION", "zone/AModeIsLeftOnlyOnTheAnswerToTheRevocation", revokeUnanswered),
+	without("HOME_WHEN_UNLOCKED", "zone/ASwitchClosesHomeOnlyOnceTheRelaysAreBack", homeWhileLocked),
+	without("HOME_WHEN_UNLOCKED", "zone/AZoneFoundInTheModeOfAnOpenSwitchKeepsItFromClosingHome", change{"zone", "m.Serves, m.Locked = node.Site(planned.Switch), planned.Isolated", ""}),
+	without("SWITCH_NEEDS_STAMP", "zone/ASwitchsPermitsNeedAStamp", awayWithoutStamp),
+	without("EMPTY_LOG_IS_UNKNOWN", "zone/AnEmptyLogIsNotTakenForNormal", emptyIsNormal),
+	without("RESUME_WITH_PERMIT", "zone/AZoneFoundInASwitchsModeAssumesItsPermit", resumeWithoutPermit),
+	without("SWITCH_HEARD_FIRST", "zone/AZoneFoundOffNormalWaitsForEverySwitch", switchUnheard),
+	without("SWITCH_HEARD_FIRST", "zone/AZoneFoundInNormalWaitsForASwitchThatNeedsNoMove", tieUnheard),
+	without("OUT_IN_LOG", "zone/AChangeGoesOnWithoutARelayOnceThatIsLogged", outUnlogged),
+	without("SET_BEFORE_RETURN", "zone/ARelayIsSetBeforeItReturns", returnUnset),
+	without("ANSWER_TO_SETTING", "zone/ARelayReturnsOnlyOnTheAnswerToItsLastMove", returnUnanswered),
+	without("RETURN_WHEN_CLOSED", "zone/ARelayReturnsOnlyOnceNoChangeIsOpen", returnInChange),
+	without("UNKNOWN_KEEPS_BYPASS", "zone/ANewLogLetsNoBypassOffUntilItsZoneIsAtRest", change{"zone", "case !b.Out && m.Unknown:", "case false:"}),
+	without("OPEN_KEEPS_BYPASS", "zone/ANewLogLetsNoBypassOffUntilItsZoneIsAtRest", change{"zone", "return m.Phase == node.Closed //", "return true //"}),
+	without("OUT_RULES_OUT", "zone/WithARelayOutAZoneLeasesNothingAndEntersOnlyModesThatSpareIt", leaseWithOneOut),
 	without("BEGIN_WITH_BYPASS", "agent/ABeginningHasTheRelayThatItsOperatorNames", beginWithoutBypass),
-	without("GRANTS_NAME_OUT", "agent/EveryGrantSaysWhichRelayIsOut", grantHidesBypass),
-	without("WAIT_IN_DOUBT", "agent/ABypassThatIsRememberedKeepsTheModeUnknown", ignoreDoubt),
-	without("MEMORY_ONLY_DOUBTS", "agent/OnlyAnOperatorSaysWhetherARememberedRelayIsOut", believeMemory),
-	without("ONE_AT_A_TIME", "agent/ReleasedRelaysMoveOneAtATime", change{"agent", " || l.movingBeside(r) != switching.Nobody {", " {"}),
-	without("RELEASE_IN_LOG", "agent/AReleaseActsOnlyOnceItIsLogged", change{"agent", " && slices.Contains(l.saved.Released, *l.relays[r].release)", " && !slices.Contains([]int{}, r)"}),
-	without("RELEASE_IN_LOG", "AReleaseWaitsForTheRelayAheadUnderAnyLeader", change{"agent", "range l.saved.Released {", "range l.saved.Released[:0] {"}),
-	without("HOLD_REVOKES", "ATieDoesNotCloseOverARelayInLocalControl", change{"agent", " && !l.anyLocal() && !l.doubts(l.goal())", " && !l.doubts(l.goal())"}),
-	without("RELEASE_NAMES_BOOT", "agent/ARestartOfItsNodeEndsARelease", change{"agent", "m.Boot != release.Boot || ", ""}),
-	without("RELEASE_AFTER_HAND_BACK", "AReleaseInLocalControlNeverActs", change{"agent", " && !relay.report.InControl\n", "\n"}),
+	without("GRANTS_NAME_OUT", "zone/EveryGrantSaysWhichRelayIsOut", grantHidesBypass),
+	without("WAIT_IN_DOUBT", "zone/ABypassThatIsRememberedKeepsTheModeUnknown", ignoreDoubt),
+	without("MEMORY_ONLY_DOUBTS", "zone/OnlyAnOperatorSaysWhetherARememberedRelayIsOut", believeMemory),
+	without("ONE_AT_A_TIME", "zone/ReleasedRelaysMoveOneAtATime", change{"zone", " || l.movingBeside(r) != switching.Nobody {", " {"}),
+	without("RELEASE_IN_LOG", "zone/AReleaseActsOnlyOnceItIsLogged", change{"zone", " && slices.Contains(l.saved.Released, *l.relays[r].release)", " && !slices.Contains([]int{}, r)"}),
+	without("RELEASE_IN_LOG", "AReleaseWaitsForTheRelayAheadUnderAnyLeader", change{"zone", "range l.saved.Released {", "range l.saved.Released[:0] {"}),
+	without("HOLD_REVOKES", "ATieDoesNotCloseOverARelayInLocalControl", change{"zone", " && !l.anyLocal() && !l.doubts(l.goal())", " && !l.doubts(l.goal())"}),
+	without("RELEASE_NAMES_BOOT", "zone/ARestartOfItsNodeEndsARelease", change{"zone", "m.Boot != release.Boot || ", ""}),
+	without("RELEASE_AFTER_HAND_BACK", "AReleaseInLocalControlNeverActs", change{"zone", " && !relay.report.InControl\n", "\n"}),
 	without("STAY_UNLESS_STATED", "BeginningWithNoModeKeepsFastTrip", change{"agent", "Stated: order.Stated && ", "Stated: "}),
-	without("STATEMENT_LAPSES", "agent/AStatedModeThatCannotBeReachedLapses", change{"agent", "m.Ordered, m.Stated = 0, false //", "//"}),
-	without("HOLD_REVOKES", "AHoldRevokesAPermitAndReversesItsChange", change{"agent", "\t\treturn node.Held\n", "if l.modes.Serves != s.id {\nreturn node.Held\n}\n"}),
-	without("HOLD_STOPS_RECLOSING", "agent/AHoldTakesThePermitOfATieThatHasClosed", change{"agent", "has(next) && s.wants() && l.stops(s) == 0", "has(next) && s.wants() && (l.stops(s) == 0 || s.standing.Position == plan.Away)"}),
-	without("HOLD_WAITS", "AHoldIsNotInForceUntilItsSwitchHasAnswered", change{"agent", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(l.holds) == 0"}),
-	without("OPEN_BARS", "ASwitchThatIsDeclinedWhileOpenKeepsItsLineOpen", change{"agent", "s.cut != node.Follows", "s.cut == node.LockedOut"}),
-	without("UNRECALLED_IS_UNHEARD", "agent/ARollWaitsForANodeThatHasYetToRecallItsState", change{"agent", "other.standing.State == node.Unrecalled", "other.standing.State > node.Unrecalled"}),
-	without("OPEN_BARS", "SwitchesInAnyOrder", change{"agent", "s.cut != node.Follows", "s.cut == node.LockedOut"}),
-	without("CALL_RELAYS", "AWithdrawnTieAsksItsRelaysBeforeItOpens", change{"agent", "relay.report.Answered < number", "relay.report.Answered < min(1, number)"}),
-	without("MAJORITY_SINCE_CALL", "agent/ARollWaitsForAMajority", change{"agent", " || s.usable.arrived < s.calledAt", ""}),
-	without("UNKNOWN_OBSTRUCTS", "AWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack", change{"agent", " || unknown && (l.isolates(s) || p.Barred)", ""}),
+	without("STATEMENT_LAPSES", "zone/AStatedModeThatCannotBeReachedLapses", change{"zone", "m.Ordered, m.Stated = 0, false //", "//"}),
+	without("HOLD_REVOKES", "AHoldRevokesAPermitAndReversesItsChange", change{"zone", "\t\treturn node.Held\n", "if l.modes.Serves != s.ID {\nreturn node.Held\n}\n"}),
+	without("HOLD_STOPS_RECLOSING", "zone/AHoldTakesThePermitOfATieThatHasClosed", change{"zone", "has(next) && s.wants() && l.stops(s) == 0", "has(next) && s.wants() && (l.stops(s) == 0 || s.standing.Position == plan.Away)"}),
+	without("HOLD_WAITS", "AHoldIsNotInForceUntilItsSwitchHasAnswered", change{"zone", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(l.holds) == 0"}),
+	without("OPEN_BARS", "ASwitchThatIsDeclinedWhileOpenKeepsItsLineOpen", change{"zone", "s.cut != node.Follows", "s.cut == node.LockedOut"}),
+	without("UNRECALLED_IS_UNHEARD", "zone/ARollWaitsForANodeThatHasYetToRecallItsState", change{"zone", "other.standing.State == node.Unrecalled", "other.standing.State > node.Unrecalled"}),
+	without("OPEN_BARS", "SwitchesInAnyOrder", change{"zone", "s.cut != node.Follows", "s.cut == node.LockedOut"}),
+	without("CALL_RELAYS", "AWithdrawnTieAsksItsRelaysBeforeItOpens", change{"zone", "relay.report.Answered < number", "relay.report.Answered < min(1, number)"}),
+	without("MAJORITY_SINCE_CALL", "zone/ARollWaitsForAMajority", change{"zone", " || s.Usable.Arrived < s.calledAt", ""}),
+	without("UNKNOWN_OBSTRUCTS", "AWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack", change{"zone", " || unknown && (l.isolates(s) || p.Barred)", ""}),
 }

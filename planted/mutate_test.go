@@ -27,7 +27,7 @@ var mutate = flag.Bool("mutate", false, "take each condition out of the safety r
 // safetyRules are the files, under internal/protocol, that say when a relay may move and a switch may close.
 var safetyRules = []string{
 	"switching/rule.go", "switching/zone.go", "switching/change.go", "switching/release.go", "switching/find.go",
-	"agent/switches.go", "relay/lease.go",
+	"zone/switches.go", "relay/lease.go",
 }
 
 var mutantSeeds = flag.Int("mutant-seeds", 1500, "how many seeds of the search a mutant gets once the tests have let it pass")
@@ -141,7 +141,7 @@ func TestMutants(t *testing.T) {
 	output, err := goCommand(t, "test", overlay, "-vet=off", "-c", "-o", dir+"/", "./internal/protocol/...")
 	require.NoError(t, err, output)
 	var judges [][]string // each has its folder, its program and that one's arguments
-	for _, folder := range []string{"protocol/switching", "protocol/relay", "protocol/agent", "protocol"} {
+	for _, folder := range []string{"protocol/switching", "protocol/relay", "protocol/zone", "protocol"} {
 		judges = append(judges, []string{"../internal/" + folder, filepath.Join(dir, path.Base(folder)+".test"), "-test.failfast", "-test.skip=Stories"})
 	}
 	passes := func(t *testing.T, number int, judge []string, limit time.Duration) (string, bool) {

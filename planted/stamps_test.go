@@ -3,7 +3,7 @@ package planted_test
 // Changes to what reads a relay's stamp.
 var (
 	believeAnyStamp = change{"relay", "answer.Reading.Stamp != want:", "false:"}
-	leaseBesideAny  = change{"agent", " && !l.anyMisset()\n", "\n"}
+	leaseBesideAny  = change{"zone", " && !l.anyMisset()\n", "\n"}
 )
 
 var stampBugs = []bug{
@@ -17,6 +17,6 @@ var stampRules = []rule{
 	without("WRONG_ENDS_LEASES", "../hosting/api/AWrongStampEndsEveryLeaseAndIsToldOf", leaseBesideAny),
 	without("STEP_NEEDS_STAMP", "../hosting/api/AWaveThatWasNeverLoadedStopsTheNextStep", change{"../hosting/ready", "case *g.Stamp != loading.Stamp:", "case false:"}),
 	without("ABANDON_NEEDS_STAMP", "../hosting/api/ABackupFromBeforeTheFirstWaveIsNotAbandonedAfterIt", change{"../hosting/ready", "err = s.unloaded(ctx)", ""}),
-	without("FENCED_STOPS_PERMITS", "../hosting/api/SwitchgearThatHasForgottenItsFenceGetsNoPermit", change{"agent", "{ return relay.fenced }", "{ return false }"}),
-	without("PERMIT_NEEDS_A_GATEWAY", "../hosting/api/SwitchgearThatHasForgottenItsFenceGetsNoPermit", change{"agent", "(answers || !asked)", "(answers || asked || true)"}),
+	without("FENCED_STOPS_PERMITS", "../hosting/api/SwitchgearThatHasForgottenItsFenceGetsNoPermit", change{"zone", "{ return relay.fenced }", "{ return false }"}),
+	without("PERMIT_NEEDS_A_GATEWAY", "../hosting/api/SwitchgearThatHasForgottenItsFenceGetsNoPermit", change{"zone", "(answers || !asked)", "(answers || asked || true)"}),
 }

@@ -1,5 +1,5 @@
-// Package agent is a zone's agent: a replica of its log and, while it leads, the coordinator
-// of its relays and sites.
+// Package agent is a zone's agent: it joins a link, a replica of the log and, while it leads, a zone.Leader.
+// It also begins the log, and makes way for an agent that would lead better.
 package agent
 
 import (
@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/pace"
 	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
 // Disk stores the agent's state as one blob. Write returns at once; after the sync, the
@@ -22,15 +23,15 @@ type Agent struct {
 	link    *link.Link
 	replica *replica.Replica
 	// leader is nil unless this agent leads. Nothing in it outlives its term.
-	leader  *leader
+	leader  *zone.Leader
 	greeted bool
 	// overheard has the status that each site last waited with, for this agent's first epoch.
-	overheard map[int]alert
+	overheard map[int]zone.Alert
 	askers    askers
 	beginning beginning
 	canvass   canvass
 	room      pace.Pages
-	timings   timings
+	longViews map[node.ID]longView
 	troubles  wire.Troubles
 	// ordered is the zone whose pairs and moves say what waits for what.
 	ordered *plan.Zone
@@ -38,18 +39,18 @@ type Agent struct {
 
 // Open returns an agent that has just started, with the last blob that its disk has, if any.
 // It fails if it cannot read that.
-func Open(now node.Time, cfg node.Config, zone *plan.Zone, disk Disk, stored []byte) (*Agent, error) {
+func Open(now node.Time, cfg node.Config, planned *plan.Zone, disk Disk, stored []byte) (*Agent, error) {
 	l := link.New(cfg)
-	r, err := replica.Open(now, cfg, l, zone.Agents, disk, stored)
+	r, err := replica.Open(now, cfg, l, planned.Agents, disk, stored)
 	if err != nil {
 		return nil, err
 	}
-	r.AddWitnesses(fieldNodes(zone)...)
-	return &Agent{cfg: cfg, zone: zone, ordered: zone, link: l, replica: r, overheard: map[int]alert{}}, nil
+	r.AddWitnesses(fieldNodes(planned)...)
+	return &Agent{cfg: cfg, zone: planned, ordered: planned, link: l, replica: r, overheard: map[int]zone.Alert{}}, nil
 }
 
 // OrderBy has the agent take the order of moves from another version of its zone. Call it first.
-func (a *Agent) OrderBy(zone *plan.Zone) { a.ordered = zone }
+func (a *Agent) OrderBy(planned *plan.Zone) { a.ordered = planned }
 
 // Written takes in the outcome of the write under way.
 func (a *Agent) Written(now node.Time, err error) {
@@ -79,20 +80,13 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 	case a.leader == nil:
 		a.beginning.hear(&m, body)
 		if w, ok := body.(*wire.Waiting); ok && role == node.RoleSite {
-			a.overheard[m.From.Index()] = alert{node.Change{Boot: m.Boot, Seq: w.Seq, Status: w.Status, Wish: w.Wish}, now}
+			a.overheard[m.From.Index()] = zone.Alert{Change: node.Change{Boot: m.Boot, Seq: w.Seq, Status: w.Status, Wish: w.Wish}, At: now}
 			a.replica.ExpectLeader(now)
 		}
 	case role == node.RoleRelay:
-		a.leader.hearRelay(&m, body)
-		a.leader.hearStays(&m, body)
-		a.leader.hearEvidence(body)
-		a.timings.hearRelay(now, a.leader, m.From)
+		a.leader.HearRelay(now, &m, body)
 	case role == node.RoleSite:
-		before := a.leader.status(m.From)
-		a.leader.hearSite(&m, body)
-		if a.leader.status(m.From) != before {
-			a.timings.changed = min(a.timings.changed, now)
-		}
+		a.leader.HearSite(now, &m, body)
 	}
 }
 
@@ -113,8 +107,7 @@ func (a *Agent) Step(now node.Time) node.Time {
 	a.followRole(now)
 	next := a.stepCanvass(now)
 	if a.leader != nil {
-		next = min(next, a.leader.step(now))
-		a.timings.follow(now, a.leader)
+		next = min(next, a.leader.Step(now))
 		next = min(next, a.answerReads(now))
 	} else {
 		next = min(next, a.begin(now))
@@ -125,14 +118,14 @@ func (a *Agent) Step(now node.Time) node.Time {
 }
 
 func (a *Agent) followRole(now node.Time) {
-	if a.leader != nil && (!a.replica.Leads() || a.leader.term != a.replica.Term()) {
-		a.cfg.Outside.Emit(node.Deposed{Term: a.leader.term})
+	if a.leader != nil && (!a.replica.Leads() || a.leader.Term() != a.replica.Term()) {
+		a.cfg.Outside.Emit(node.Deposed{Term: a.leader.Term()})
 		a.leader = nil
 	}
 	if a.leader == nil && a.replica.Leads() {
-		a.leader = newLeader(now, a)
-		a.timings = timings{changed: node.Never, moves: make([]timedMove, len(a.zone.Relays))}
-		a.cfg.Outside.Emit(node.Elected{Term: a.leader.term})
+		a.leader = zone.New(now, zone.Setup{Config: &a.cfg, Zone: a.zone, Ordering: a.ordered, Link: a.link, Replica: a.replica, Overheard: a.overheard})
+		a.longViews = map[node.ID]longView{}
+		a.cfg.Outside.Emit(node.Elected{Term: a.leader.Term()})
 		a.recallOrders(now)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
 const (
@@ -46,7 +47,7 @@ func (b *beginning) learn(from node.ID, number uint64) {
 func (a *Agent) hearBegin(now node.Time, order *wire.Begin) {
 	b := &a.beginning
 	if order.Boot != a.cfg.Boot || order.Base == b.base || order.Base >= wire.MaxBase || order.Mode > len(a.zone.Modes) ||
-		order.Out != 0 && !sparable(a.zone, order.Out) || !a.replica.Unbegun() {
+		order.Out != 0 && !zone.Sparable(a.zone, order.Out) || !a.replica.Unbegun() {
 		return
 	}
 	b.order, b.base, b.started, b.askAt, b.unheard = order, order.Base, now, now, fieldNodes(a.zone)
@@ -75,7 +76,7 @@ func (a *Agent) begin(now node.Time) node.Time {
 		}
 		return min(until, b.askAt)
 	}
-	holds, modes := slices.DeleteFunc(b.order.Holds, func(n wire.Note) bool { return !holdable(a.zone, n.Hold) }), a.confirmed(b.order)
+	holds, modes := slices.DeleteFunc(b.order.Holds, func(n wire.Note) bool { return !zone.Holdable(a.zone, n.Hold) }), a.confirmed(b.order)
 	if b.highest > 0 || b.ran {
 		holds = append(holds, ledger.Relearned)
 	}
@@ -101,20 +102,8 @@ func (a *Agent) surveyTrips() time.Duration {
 	return wait
 }
 
-// hearOfLogs takes in the first term that a node ever followed. One that is not this log's shows that another
-// was lost, which the survey missed. The zone is then held, unless it has been for that already.
-func (l *leader) hearOfLogs(first uint64) {
-	if first == 0 || l.saved.Began <= first && first <= l.term {
-		return
-	}
-	if note, outcome := l.desk.book.Place(ledger.Relearned); outcome == wire.Taken {
-		l.desk.write(note)
-		l.holds = l.desk.book.Holds()
-	}
-}
-
 // confirmed is what a log starts with, given what an operator confirms. An empty log never
 // means normal: in a zone that has modes or switches, the devices are read first.
 func (a *Agent) confirmed(order *wire.Begin) node.Modes {
-	return node.Modes{Ordered: order.Mode, Stated: order.Stated && modal(a.zone), Unknown: modal(a.zone), Out: order.Out, Doubted: order.Doubted}
+	return node.Modes{Ordered: order.Mode, Stated: order.Stated && zone.Modal(a.zone), Unknown: zone.Modal(a.zone), Out: order.Out, Doubted: order.Doubted}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
 // A leader that reaches its followers but not the field would lead for ever, and do nothing. It cannot tell
@@ -22,8 +23,7 @@ const (
 	canvassLength = (canvassRounds + 2) * canvassGap
 	// canvassWait is how long the leader then waits for results, and canvassPause how long it rests after that.
 	canvassWait, canvassPause = 2 * time.Second, 3 * time.Second
-	// It canvasses once one in ailingOneIn of the relays, or of the sites, has had to be asked again at two looks within ailingWithin.
-	ailingOneIn              = 5
+	// It canvasses once many of the relays, or of the sites, have had to be asked again at two looks within ailingWithin.
 	ailingLook, ailingWithin = 500 * time.Millisecond, 2 * time.Second
 	// Unless more of them ail than before, it canvasses only every canvassRest: they may well be dead.
 	canvassRest = 20 * time.Second
@@ -71,7 +71,7 @@ func (a *Agent) hearCanvass(now node.Time, m *link.Message, body codec.Value) {
 	case *wire.Recovery:
 		if role := m.From.Role(); c.counting() && c.answered[m.From] < c.rounds && (role == node.RoleRelay || role == node.RoleSite) {
 			c.answered[m.From]++
-			c.Answers[kindOf(m.From)]++
+			c.Answers[zone.KindOf(m.From)]++
 		}
 	case *wire.Canvass:
 		same := body.Term == c.Term && body.Number == c.Number
@@ -100,26 +100,19 @@ func (a *Agent) hearCanvass(now node.Time, m *link.Message, body codec.Value) {
 	}
 }
 
-func kindOf(id node.ID) int {
-	if id.Role() == node.RoleRelay {
-		return 0
-	}
-	return 1
-}
-
 // stepCanvass goes on with a count, and returns when it is next due.
 func (a *Agent) stepCanvass(now node.Time) node.Time {
 	c := &a.canvass
 	if l := a.leader; l != nil && now >= max(c.lookAt, c.quietUntil) {
-		ailing := l.ailing()
+		ailing := l.Ailing()
 		if a.unoperated(now) {
-			a.askFollowers(now, &wire.Canvass{Term: l.term})
+			a.askFollowers(now, &wire.Canvass{Term: l.Term()})
 			if now < c.operatedUntil {
 				ailing++
 			}
 		}
 		if c.lookAt = now + ailingLook; ailing > 0 {
-			if now < c.ailingUntil && (ailing > c.ailed || c.Term != l.term || now >= c.started+canvassRest) {
+			if now < c.ailingUntil && (ailing > c.ailed || c.Term != l.Term() || now >= c.started+canvassRest) {
 				c.ailed, c.recounted = ailing, false
 				a.callCanvass(now)
 			}
@@ -155,14 +148,14 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 
 func (a *Agent) callCanvass(now node.Time) {
 	c := &a.canvass
-	c.start(now, a.cfg.ID, a.leader.term, c.Number+1)
+	c.start(now, a.cfg.ID, a.leader.Term(), c.Number+1)
 	c.quietUntil = now + canvassLength + canvassWait + canvassPause
 }
 
 // doubtsCount reports whether the trouble seems to have passed. A follower that did better may then only have begun its
 // count later, after the field had come back.
 func (a *Agent) doubtsCount(now node.Time) bool {
-	return !a.canvass.recounted && a.leader.ailing() == 0 && !a.unoperated(now)
+	return !a.canvass.recounted && a.leader.Ailing() == 0 && !a.unoperated(now)
 }
 
 func (a *Agent) askAround(now node.Time, own bool) {
@@ -194,7 +187,7 @@ func (a *Agent) askFollowers(now node.Time, question *wire.Canvass) {
 func (a *Agent) heir(now node.Time) (heir node.ID) {
 	var asked [2]int
 	for _, id := range fieldNodes(a.zone) {
-		asked[kindOf(id)] += canvassRounds
+		asked[zone.KindOf(id)] += canvassRounds
 	}
 	beats := func(x, y [2]int) bool {
 		for kind, all := range asked {
@@ -222,29 +215,5 @@ func (a *Agent) operated(since node.Time) bool {
 
 // unoperated reports whether this leader has an API, and has long been out of touch with it.
 func (a *Agent) unoperated(now node.Time) bool {
-	return len(a.canvass.operators) > 0 && now > a.leader.elected+unoperatedAfter && !a.operated(now-unoperatedAfter)
-}
-
-// ailing counts the relays that are being asked again if they are many, and likewise the sites.
-func (l *leader) ailing() (many int) {
-	var all, repeated [2]int
-	count := func(c *contact) {
-		if all[kindOf(c.id)]++; c.awaited && c.retries > 2 {
-			repeated[kindOf(c.id)]++
-		}
-	}
-	for r := range l.relays {
-		if !l.zone.Relays[r].IsFuse() {
-			count(&l.relays[r].contact)
-		}
-	}
-	for i := range l.sites {
-		count(&l.sites[i].contact)
-	}
-	for kind := range all {
-		if repeated[kind]*ailingOneIn >= all[kind] {
-			many += repeated[kind]
-		}
-	}
-	return many
+	return len(a.canvass.operators) > 0 && now > a.leader.Elected()+unoperatedAfter && !a.operated(now-unoperatedAfter)
 }

@@ -11,29 +11,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// Proof shows that an epoch is committed: to anyone by its certificate, and more cheaply to each
-// relay by the vouchers of followers that signed it.
-type Proof struct {
-	Certificate node.Certificate
-	followers   []follower
-}
-
-type follower struct {
-	agent    int
-	vouchers []link.Voucher
-}
-
-// Notice fills in the notice for one relay.
-func (p *Proof) Notice(relay int, n *wire.Notice) {
-	n.Claim, n.Vouchers = link.ClaimOf(&p.Certificate, relay), n.Vouchers[:0]
-	for _, f := range p.followers {
-		n.Vouchers = append(n.Vouchers, wire.AgentVoucher{Agent: f.agent, Voucher: f.vouchers[relay]})
-	}
-}
-
 // flight is the one entry that a leader is gathering signatures for.
 type flight struct {
-	Proof
+	wire.Proof
 	statement []byte
 	// outrun is when a follower first signed.
 	outrun node.Time
@@ -63,12 +43,12 @@ func (r *Replica) Propose(now node.Time, entry *ledger.Entry) {
 	before := c.Epoch - 1
 	opensTerm := before > r.log.applied && r.log.termAt(before-1) < c.Term
 	node.Assert(r.log.termAt(before) == c.Term && (opensTerm || before <= r.log.committed), "an epoch follows its term's empty entry, or one that is committed")
-	r.flight = &flight{Proof: Proof{Certificate: c}, statement: c.Statement(r.cfg.Plan, r.cfg.ID.Zone()), outrun: node.Never}
+	r.flight = &flight{Proof: wire.Proof{Certificate: c}, statement: c.Statement(r.cfg.Plan, r.cfg.ID.Zone()), outrun: node.Never}
 }
 
 // Certified returns the proof of the entry in flight, once, when it is complete.
 // Signatures are given only in the entry's own term, so it shows that the entry is committed.
-func (r *Replica) Certified() *Proof {
+func (r *Replica) Certified() *wire.Proof {
 	f := r.flight
 	if f == nil || !f.complete(r.agents) {
 		return nil
@@ -77,8 +57,7 @@ func (r *Replica) Certified() *Proof {
 	r.flight = nil
 	slices.SortFunc(f.Certificate.Signatures, func(a, b node.AgentSignature) int { return a.Agent - b.Agent })
 	// By sending a notice the leader vouches too, whether or not it has signed.
-	f.followers = f.followers[:node.Majority(r.agents)-1]
-	slices.SortFunc(f.followers, func(a, b follower) int { return a.agent - b.agent })
+	f.KeepFollowers(node.Majority(r.agents) - 1)
 	return &f.Proof
 }
 
@@ -142,7 +121,7 @@ func (r *Replica) collect(now node.Time, from node.ID, index uint64, signatures 
 		if len(signatures.Vouchers) != len(f.Certificate.Groups) || !r.cfg.Keys.Verify(from, f.statement, signatures.Signature) {
 			return false
 		}
-		f.followers = append(f.followers, follower{from.Index(), signatures.Vouchers})
+		f.AddVouchers(from.Index(), signatures.Vouchers)
 		f.outrun = min(f.outrun, now)
 	}
 	f.Certificate.Signatures = append(f.Certificate.Signatures, node.AgentSignature{Agent: from.Index(), Signature: signatures.Signature})

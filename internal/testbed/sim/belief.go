@@ -2,14 +2,14 @@ package sim
 
 import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/zone"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
 // belief is a leader's bounds on one relay, the level at which it counts one site, or a switch's permit, as last recorded.
 type belief struct {
-	agent.Bounds
+	zone.Bounds
 	level plan.Level
 }
 
@@ -30,7 +30,7 @@ func (p *process) notePermits() {
 	if p.beliefs == nil {
 		p.beliefs = make([]belief, len(zones))
 	}
-	for i, zone := range zones {
+	for i, feeder := range zones {
 		position := plan.Open
 		if home, away := p.field.Gear.Holds(i); away {
 			position = plan.Away
@@ -39,21 +39,21 @@ func (p *process) notePermits() {
 		}
 		if b := (belief{level: plan.Level(position) + 1}); b != p.beliefs[i] {
 			p.beliefs[i] = b
-			s.Add(&history.Record{At: s.now, Kind: history.Holds, Node: p.id, Zone: zone, Position: position})
+			s.Add(&history.Record{At: s.now, Kind: history.Holds, Node: p.id, Zone: feeder, Position: position})
 		}
 	}
 }
 
 func (p *process) noteBounds() {
-	s, zone := p.station, p.id.Zone()
-	planned := s.world.Zone(zone, p.id)
+	s, feeder := p.station, p.id.Zone()
+	planned := s.world.Zone(feeder, p.id)
 	if size := len(planned.Relays) + len(planned.Sites); len(p.beliefs) != size {
 		p.beliefs = make([]belief, size)
 	}
 	for i, level := range p.agent.Counts() {
-		if b, last := (belief{agent.Bounds{Term: p.agent.Bounds(0).Term}, level}), &p.beliefs[len(planned.Relays)+i]; b != *last {
+		if b, last := (belief{zone.Bounds{Term: p.agent.Bounds(0).Term}, level}), &p.beliefs[len(planned.Relays)+i]; b != *last {
 			*last = b
-			s.record = history.Record{At: s.now, Kind: history.Counted, Node: node.Site(planned.Sites[i].Index), Zone: zone, Term: b.Term, Level: level}
+			s.record = history.Record{At: s.now, Kind: history.Counted, Node: node.Site(planned.Sites[i].Index), Zone: feeder, Term: b.Term, Level: level}
 			s.Add(&s.record)
 		}
 	}
@@ -66,11 +66,11 @@ func (p *process) noteBounds() {
 		p.beliefs[r].Bounds = b
 		if b.Read != plan.Inactive && (b.Read != last.Read || b.Asked > last.Asked) {
 			asked := s.now - node.AtMost(p.clock.Read(s.now)-b.Asked) // its clock's rate may have changed since
-			s.record = history.Record{At: s.now, Kind: history.Believed, Node: node.Relay(zone, r), Term: b.Term, Group: b.Read, Until: asked}
+			s.record = history.Record{At: s.now, Kind: history.Believed, Node: node.Relay(feeder, r), Term: b.Term, Group: b.Read, Until: asked}
 			s.Add(&s.record)
 		}
 		if last.Read, last.Asked = b.Read, b.Asked; b != last {
-			s.record = history.Record{At: s.now, Kind: history.Lower, Node: node.Relay(zone, r), Term: b.Term, Group: b.Low, Until: p.clock.When(b.Earliest)}
+			s.record = history.Record{At: s.now, Kind: history.Lower, Node: node.Relay(feeder, r), Term: b.Term, Group: b.Low, Until: p.clock.When(b.Earliest)}
 			s.Add(&s.record)
 			s.record.Kind, s.record.Group, s.record.Until = history.Upper, b.High, p.clock.When(b.Latest)
 			s.Add(&s.record)

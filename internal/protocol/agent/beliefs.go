@@ -1,0 +1,39 @@
+package agent
+
+import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/zone"
+)
+
+// Bounds are zero unless this agent leads. A simulation compares them with the truth.
+func (a *Agent) Bounds(relay int) zone.Bounds {
+	if a.leader == nil {
+		return zone.Bounds{}
+	}
+	return a.leader.Bounds(relay)
+}
+
+// Counts returns the level up to which this agent allows for each of its zone's sites, if it is granting.
+func (a *Agent) Counts() plan.Envelope {
+	if a.leader == nil || !a.leader.Granting() {
+		return nil
+	}
+	return a.leader.Counts()
+}
+
+// Heard is zone.Leader.Heard. It is empty unless the agent leads.
+func (a *Agent) Heard(now node.Time) []node.Time {
+	if a.leader == nil {
+		return nil
+	}
+	return a.leader.Heard(now)
+}
+
+// Led returns how long ago the agent is known to have been the only leader, or Never unless it leads.
+func (a *Agent) Led(now node.Time) node.Time {
+	if a.leader == nil || a.replica.Confirmed() == 0 {
+		return node.Never
+	}
+	return now - a.replica.Confirmed()
+}

@@ -1,0 +1,119 @@
+// Package peer keeps a leader's contact with one relay or site: its boot, its stamps, and when to ask it again.
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// LeastSilence is how long a node may owe an answer on the fastest link.
+	LeastSilence = 300 * time.Millisecond
+	// longestRetry bounds the time to find a node that has come back.
+	longestRetry = 500 * time.Millisecond
+	// maxUnconfirmed is more than the renewals in one round trip of the slowest link.
+	maxUnconfirmed = 12
+	// A node that has not followed the leader after strandedAfter is asked what it knows, since it follows no lower term.
+	strandedAfter = 2 * time.Second
+)
+
+// Contact is the leader's conversation with one relay or site.
+type Contact struct {
+	ID   node.ID
+	Boot uint64
+	// write is the bound on its device's writes, for which it may keep an answer back.
+	write time.Duration
+	// Answered is set once this boot has reported in this term.
+	Answered bool
+
+	// A stamp becomes usable once a majority has confirmed the leader after its arrival.
+	Usable      Stamp
+	unconfirmed []Stamp
+
+	// The node has owed an answer since AskedAt, if Awaited.
+	Awaited            bool
+	AskedAt            node.Time
+	lastAsked, retryAt node.Time
+	retries            int
+	silence            time.Duration
+}
+
+// Stamp is a reading of a node's clock, and when that was on the leader's.
+type Stamp struct {
+	Set                       bool
+	Value, SentAfter, Arrived node.Time
+}
+
+// New returns the contact with a node whose device takes up to some time to write to.
+func New(id node.ID, write time.Duration) Contact { return Contact{ID: id, write: write} }
+
+// Meet reports whether a message is from a boot that is new to this leader, and if so forgets
+// the last one.
+func (c *Contact) Meet(m *link.Message) bool {
+	if m.Boot == c.Boot {
+		return false
+	}
+	*c = Contact{ID: c.ID, Boot: m.Boot, write: c.write, Awaited: c.Awaited, AskedAt: c.AskedAt, silence: c.silence}
+	return true
+}
+
+// Heard notes a report of this term.
+func (c *Contact) Heard(m *link.Message) {
+	c.Answered, c.Awaited, c.retries = true, false, 0
+	// The oldest stay, so that a stream of newer stamps cannot put confirmation off for ever.
+	c.unconfirmed = append(c.unconfirmed[:min(len(c.unconfirmed), maxUnconfirmed-1)], Stamp{true, m.Stamp, m.SentAfter, m.Arrived})
+}
+
+// Progressed has a silence count from a time.
+func (c *Contact) Progressed(at node.Time) { c.AskedAt = at }
+
+// StillOwes follows a report that has left something unanswered.
+func (c *Contact) StillOwes() { c.Awaited = true }
+
+// Confirm makes usable the newest stamp that had arrived when a majority last followed the leader.
+func (c *Contact) Confirm(confirmed node.Time) {
+	for len(c.unconfirmed) > 0 && c.unconfirmed[0].Arrived <= confirmed {
+		c.Usable = c.unconfirmed[0]
+		c.unconfirmed = slices.Delete(c.unconfirmed, 0, 1)
+	}
+}
+
+// Unconfirmed reports whether any stamp waits to become usable.
+func (c *Contact) Unconfirmed() bool { return len(c.unconfirmed) > 0 }
+
+// Oldest is when the first of those arrived.
+func (c *Contact) Oldest() node.Time { return c.unconfirmed[0].Arrived }
+
+// Newest is when the last did.
+func (c *Contact) Newest() node.Time { return c.unconfirmed[len(c.unconfirmed)-1].Arrived }
+
+// Asked notes a message that must be answered, on a link that needs some patience.
+func (c *Contact) Asked(now node.Time, patience time.Duration, alarm *node.Alarm) {
+	if !c.Awaited {
+		c.Awaited, c.AskedAt = true, now
+	}
+	c.silence = max(LeastSilence, 3*patience+3*c.write)
+	c.retryAt = now + max(patience, min(longestRetry, patience<<(c.retries/2)))
+	c.lastAsked, c.retries = now, min(c.retries+1, 12)
+	alarm.Reached(now, c.retryAt)
+}
+
+// Stranded reports whether the node has long been asked, and has never followed the leader.
+func (c *Contact) Stranded(now node.Time) bool { return !c.Answered && now-c.AskedAt > strandedAfter }
+
+// Ailing reports whether it has had to be asked again and again.
+func (c *Contact) Ailing() bool { return c.Awaited && c.retries > 2 }
+
+// Overdue reports whether it is time to ask, or to ask again. An answer that is only in a queue is waited
+// for: asking again would add to that queue, and end in a collapse.
+func (c *Contact) Overdue(now node.Time, queued time.Duration, alarm *node.Alarm) bool {
+	return (c.Awaited || !c.Answered) && alarm.Reached(now, c.retryAt) && (c.retries == 0 || alarm.Reached(now, c.lastAsked+queued))
+}
+
+// Silent reports whether the node has owed an answer for too long.
+func (c *Contact) Silent(now node.Time, alarm *node.Alarm) bool {
+	return c.Awaited && alarm.Reached(now, c.AskedAt+c.silence)
+}

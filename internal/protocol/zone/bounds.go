@@ -1,0 +1,32 @@
+package zone
+
+import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Bounds is what the leader of a term takes a relay to be on, and when it takes its timer to run out.
+type Bounds struct {
+	Term             uint64
+	Low, High        plan.Group
+	Earliest, Latest node.Time
+	// Read is the group in the relay's last answer, to a grant sent no earlier than Asked. It is Inactive if there is none.
+	Read  plan.Group
+	Asked node.Time
+}
+
+// Bounds returns those of a relay.
+func (l *Leader) Bounds(relay int) (b Bounds) {
+	b.Term = l.term
+	b.Low, b.High = l.known.May(relay)
+	b.Earliest, b.Latest = l.known.Deadline(relay)
+	if r := &l.relays[relay]; r.Answered && !r.report.Unsure {
+		if b.Read, b.Asked = r.report.Group, l.elected; r.report.Answered == r.number {
+			b.Asked = r.sent
+		}
+	}
+	return b
+}
+
+// Counts returns the level up to which the leader allows for each site.
+func (l *Leader) Counts() plan.Envelope { return l.permitted.caps }

@@ -1,0 +1,64 @@
+package zone
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/peer"
+)
+
+// The relays, or the sites, ail once one in ailingOneIn of them does.
+const ailingOneIn = 5
+
+// confirm makes usable the newest stamp that it can.
+func (l *Leader) confirm(now node.Time, c *peer.Contact) {
+	confirmed := l.replica.Confirmed()
+	c.Confirm(confirmed)
+	// One is needed at once, and the next in time for the next renewal.
+	if c.Unconfirmed() && (!c.Usable.Set || l.reached(now, c.Oldest()+(l.sweepAt-l.swept)/2)) {
+		l.replica.Reconfirm(c.Oldest())
+	}
+}
+
+// asked notes a message that must be answered.
+func (l *Leader) asked(now node.Time, c *peer.Contact) {
+	c.Asked(now, l.link.Patience(c.ID), l.alarm)
+	if c.Stranded(now) {
+		l.replica.AwaitWitnesses(c.ID)
+	}
+}
+
+// queued is how long an answer may only be in a queue.
+func (l *Leader) queued() time.Duration { return l.pace.Patience(l.owing) }
+
+// Ailing counts the relays that are being asked again if they are many, and likewise the sites.
+func (l *Leader) Ailing() (many int) {
+	var all, repeated [2]int
+	count := func(c *peer.Contact) {
+		if all[KindOf(c.ID)]++; c.Ailing() {
+			repeated[KindOf(c.ID)]++
+		}
+	}
+	for r := range l.relays {
+		if !l.zone.Relays[r].IsFuse() {
+			count(&l.relays[r].Contact)
+		}
+	}
+	for i := range l.sites {
+		count(&l.sites[i].Contact)
+	}
+	for kind := range all {
+		if repeated[kind]*ailingOneIn >= all[kind] {
+			many += repeated[kind]
+		}
+	}
+	return many
+}
+
+// KindOf is 0 for a relay and 1 for a site, for counts that keep the two apart.
+func KindOf(id node.ID) int {
+	if id.Role() == node.RoleRelay {
+		return 0
+	}
+	return 1
+}

@@ -1,0 +1,114 @@
+package zone
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Switchgear opens by itself and nodes fail, so silence says nothing. A switch calls the roll before each move, and is cleared
+// once all that the move rests on has been heard since: a majority of the agents, all other switchgear that may share its
+// line and, if it would cut load off, each relay that must then move. site/roll.go is the other half.
+
+// longestAnswer is how long switchgear may take over a move or a reading, before others are said to wait for it.
+const longestAnswer = 5 * time.Second
+
+// rollCall is a switch's part in that.
+type rollCall struct {
+	// call is its last that the leader has passed on, from the boot caller.
+	call, caller uint64
+	// calledAt is when its last call arrived. relaysCalled has the number of the grant that passed it on to each relay.
+	calledAt     node.Time
+	relaysCalled map[int]uint64
+	// roll counts the others' calls, and rolledAt is the number of its first grant since the last.
+	roll, rolledAt uint64
+	// attended says that it has no switchgear, so that its node knows no more than the log.
+	attended bool
+	// openedAt is when this leader heard that it had opened.
+	openedAt node.Time
+
+	departure
+}
+
+// hearStanding takes in a switch's part of a report.
+func (l *Leader) hearStanding(m *link.Message, s *siteState, report wire.SwitchReport) {
+	now := m.Arrived
+	if report.Call != 0 && report.Call != s.standing.Call {
+		s.calledAt = now
+		l.replica.Reconfirm(now)
+	}
+	s.date(m, report)
+	if s.standing.Position != plan.Open && report.Position == plan.Open {
+		s.openedAt = now
+	}
+	s.standing = report
+	s.Progressed(now)
+	if report.Answered < s.owed {
+		s.StillOwes()
+	}
+}
+
+// geared reports whether a switch may have switchgear, and so must be heard before another moves.
+func (s *siteState) geared() bool { return !s.attended }
+
+// callRolls passes on each new call.
+func (l *Leader) callRolls(now node.Time) {
+	for i := range l.sites {
+		s := &l.sites[i]
+		calls := s.Answered && s.standing.Call != 0 && (s.standing.Call != s.call || s.Boot != s.caller)
+		if (calls || now < s.opensUntil) && s.standing.State.Ordered() && s.standing.Position == plan.Home {
+			s.opensUntil = node.Never
+		} else {
+			s.opensUntil = min(s.opensUntil, now+followsWithin)
+		}
+		if !calls {
+			continue
+		}
+		s.call, s.caller = s.standing.Call, s.Boot
+		l.callRelays(now, s)
+		for j := range l.sites {
+			if j != i && l.sites[j].plan.Control == plan.Switched && l.cutsOff(&l.sites[j]) {
+				l.sites[j].roll++
+			}
+		}
+	}
+}
+
+// callRelays asks the relays that must move if a switch opens.
+func (l *Leader) callRelays(now node.Time, s *siteState) {
+	s.relaysCalled = map[int]uint64{}
+	for r := range l.relays {
+		if l.isolates(s) && s.standing.Position != plan.Open && l.mustMove(r, l.zone.ModeOf(s.plan.Index)) {
+			l.send(now, r, offer{})
+			s.relaysCalled[r] = l.relays[r].number
+		}
+	}
+}
+
+// cleared is a switch's last call, if all have answered it. A relay that has been given up is in the permits instead.
+func (l *Leader) cleared(now node.Time, s *siteState) uint64 {
+	for r, number := range s.relaysCalled {
+		if relay := &l.relays[r]; relay.report.Answered < number && !relay.lost && !l.isOut(r) {
+			return 0
+		}
+	}
+	if s.caller != s.Boot || s.Usable.Arrived < s.calledAt || l.anyOther(s, func(other *siteState) bool {
+		owes := other.sent.Roll != other.roll || other.standing.Answered < max(1, other.rolledAt)
+		return other.geared() && (owes || other.standing.State == node.Unrecalled || l.misled(now, other))
+	}) {
+		return 0
+	}
+	return s.call
+}
+
+// plainPermits is all that a transfer without logged permits is told, besides its cap.
+func (l *Leader) plainPermits(now node.Time, s *siteState) wire.Permits {
+	p := wire.Permits{Shared: l.anyOther(s, (*siteState).geared)}
+	if s.status.Status.Connected {
+		p.Declined, p.Cleared = l.declinesPlain(s), l.cleared(now, s)
+	}
+	return p
+}

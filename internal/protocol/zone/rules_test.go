@@ -1,0 +1,42 @@
+package zone
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// promising is a site that has said that it keeps to level 1 for 10 s.
+func promising() *siteState {
+	s := &siteState{plan: &plan.Site{Control: plan.Permit, Bands: []uint16{300, 600, plan.FullOutput}}, promised: 10 * time.Second}
+	s.report.Cap = 1
+	return s
+}
+
+func TestAPermitCountsFromWhenItIsSent(t *testing.T) {
+	s := promising()
+	s.permit = 2
+	require.EqualValues(t, 2, (&Leader{saved: new(ledger.Entry)}).cap(0, s))
+}
+
+func TestAPromiseCountsOnlyIfItOutlastsANewLease(t *testing.T) {
+	l := &Leader{horizon: 6 * time.Second, saved: new(ledger.Entry)}
+	require.EqualValues(t, 1, l.cap(4*time.Second, promising()))
+	require.EqualValues(t, 3, l.cap(4*time.Second+1, promising()))
+}
+
+func TestAReportCountsOnlyInItsOwnTerm(t *testing.T) {
+	for term, counts := range map[uint64]bool{1: false, 2: true} {
+		l := electedOn(node.Modes{}, wire.SwitchReport{})
+		l.term, l.relays[0].Answered = 2, false
+		l.hearRelay(&link.Message{From: node.Relay(0, 0), Newest: true}, &wire.RelayReport{Term: term, Group: 2})
+		require.Equal(t, counts, l.relays[0].Answered)
+	}
+}

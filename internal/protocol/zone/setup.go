@@ -1,0 +1,54 @@
+package zone
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Setup is what a leader is given for its term.
+type Setup struct {
+	Config *node.Config
+	// Ordering is the version of Zone whose pairs and moves say what waits for what.
+	Zone, Ordering *plan.Zone
+	Link           Link
+	Replica        Replica
+	// Overheard has the status that each site last waited with, by its index in the plan.
+	Overheard map[int]Alert
+}
+
+// Link reaches the relays and sites. link.Link describes the methods.
+type Link interface {
+	Send(now node.Time, to node.ID, v codec.Value)
+	SendBrief(now node.Time, to node.ID, term uint64, v link.Abridger)
+	Insist(now node.Time, to node.ID, v codec.Value)
+
+	RoundTrip(to node.ID) time.Duration
+	LastTrip(to node.ID) time.Duration
+	Patience(to node.ID) time.Duration
+	Portion(to node.ID) int
+}
+
+// Replica is the log, and the majority that keeps it. replica.Replica describes the methods.
+type Replica interface {
+	Term() uint64
+	Head() *ledger.Entry
+	Predecessor() (lastWord node.Time, busy bool)
+
+	Propose(now node.Time, entry *ledger.Entry)
+	Ahead() *node.Certificate
+	StepsGoAhead() bool
+	Certified() *wire.Proof
+
+	Confirmed() node.Time
+	Reconfirm(since node.Time)
+	BeBrisk(until node.Time)
+	AwaitWitnesses(ids ...node.ID)
+	RoundTrip() time.Duration
+	CutOff(now node.Time) (agents []int)
+}

@@ -1,0 +1,70 @@
+package zone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	leastPeriod   = 100 * time.Millisecond
+	longestPeriod = time.Second
+	// idlePeriod is for a relay that has one group and the newest epoch: it only shows that it lives.
+	idlePeriod = 3 * time.Second
+	// renewalsPerLease leaves room for a stamp one period old, the next renewal, and losses.
+	renewalsPerLease = 5
+	// tripsToSpare is what a lease must have left when its renewal is due: one to arrive, and two for each of two losses.
+	tripsToSpare = 5
+	// tripSmoothing is the number of sweeps over which a relay's round trip is averaged.
+	tripSmoothing = 16
+)
+
+// sweep makes renewals due, and sets the period from the tightest lease.
+func (l *Leader) sweep(now node.Time) {
+	l.period = longestPeriod
+	quorumTrip := l.replica.RoundTrip()
+	trips := append(make([]time.Duration, 0, 64), quorumTrip)
+	for r := range l.relays {
+		relay, planned := &l.relays[r], &l.zone.Relays[r]
+		relay.period = longestPeriod
+		trips = append(trips, min(l.link.RoundTrip(relay.ID), l.link.LastTrip(relay.ID)))
+		if !planned.Leased() || l.change != nil {
+			if relay.told >= l.notices.epoch && relay.misses == 0 && !relay.lost {
+				relay.period = idlePeriod
+			}
+			continue
+		}
+		relay.fitLease(planned, max(quorumTrip, l.link.RoundTrip(relay.ID)))
+		l.period = min(l.period, relay.period)
+	}
+	for r := range l.relays {
+		// A relay outside every ordered pair is renewed only as often as its own lease needs.
+		relay := &l.relays[r]
+		relay.renewDue = relay.renewDue || relay.chained && !relay.slow || now+l.period/2 >= relay.renewed+relay.period
+	}
+	slices.Sort(trips)
+	l.relayTrip = trips[len(trips)/2]
+	l.swept, l.sweepAt = now, now+l.period
+}
+
+// fitLease shortens a relay's period to what its lease needs at a round trip, or finds that none will do.
+// It is then kept on its default, so slow links cost gain instead of a cycle of fallbacks.
+func (relay *relayState) fitLease(planned *plan.Relay, trip time.Duration) {
+	// Jitter must not move it between groups, but another network must, and at once.
+	if trip > 2*relay.trip || trip < relay.trip/2 {
+		relay.trip = trip
+	}
+	relay.trip += (trip - relay.trip) / tripSmoothing
+	// A node can write to its device only in the first part of a lease, so the stamp must be younger than that.
+	window := planned.Lease - planned.Timeout - planned.WriteBound
+	period := min(planned.Lease/renewalsPerLease, (planned.Lease-planned.WriteBound-tripsToSpare*relay.trip)/2, (window-2*relay.trip)*2/3)
+	least := max(leastPeriod, relay.trip/renewalsPerLease)
+	if relay.slow {
+		least += least / 5
+	}
+	if relay.slow = period < least; !relay.slow {
+		relay.period = min(relay.period, period)
+	}
+}
