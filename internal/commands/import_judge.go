@@ -7,7 +7,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
-	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
 // proposalJudge lets the importer try its proposals on the planner.
@@ -33,7 +32,8 @@ func tryProposal(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap)
 	// The search that follows a hasty fit takes ten times as long, which only a small grid can afford.
 	const smallLines, nearly = 500, 1.1
 	hopeless, failures, err := planner.Try(g, len(g.Lines) > smallLines && !persist)
-	failures = slices.DeleteFunc(failures, func(failure proof.Failure) bool { return liesInFuses(g, &failure) })
+	// The relays are fitted even if a link is wrong, and plan then names that link.
+	failures = slices.DeleteFunc(failures, func(failure proof.Failure) bool { return planner.LiesInFuses(g, &failure) })
 	for _, gap := range hopeless {
 		gaps = append(gaps, importer.Gap{Relay: gap.Relay, Line: gap.Line, Ground: gap.Ground, Damage: gap.Damage, Short: gap.PickupA / gap.FaultA})
 	}
@@ -44,14 +44,6 @@ func tryProposal(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap)
 		}
 	}
 	return err == nil && len(hopeless)+len(failures) == 0, gaps
-}
-
-// liesInFuses says whether only another link can mend a failure. The relays are fitted all the same, and plan then names the link.
-func liesInFuses(g *grid.Grid, failure *proof.Failure) bool {
-	isFuse := func(name string) bool {
-		return slices.ContainsFunc(g.Relays, func(r grid.Relay) bool { return r.Name == name && study.Melts(&r) })
-	}
-	return failure.Late == nil && isFuse(failure.Relay) && (failure.Primary == "" || isFuse(failure.Primary))
 }
 
 func (proposalJudge) Mend(g *grid.Grid, given map[int]bool) ([]grid.Relay, bool) {

@@ -99,6 +99,9 @@ func (r *remedy) try(changes []Change) *attempted {
 	a.ladders, a.shortfall = o.proof.Ladders(), float64(len(uncovered))
 	for _, f := range o.proof.Failures {
 		a.shortfall += perFailure * (1 + 3*min(f.LateS, 1))
+		if LiesInFuses(&g, &f) {
+			a.shortfall++ // its link must change, even if that opens a gap
+		}
 	}
 	worst := map[int]float64{}
 	for _, gap := range gapsOf(a.study) {

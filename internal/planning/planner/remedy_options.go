@@ -37,7 +37,11 @@ func (a *attempted) optionsFor(f *proof.Failure) (options []Change) {
 		}
 		if study.Melts(relay) {
 			for _, link := range protection.LinksNear(&relay.Fixed.Phase) {
-				options = append(options, Change{Kind: OtherLink, Relay: relay.Name, Link: link})
+				other, _ := link.Element() // a standard one
+				tooSmall := relay.Name == f.Relay && f.Late == nil && other.PickupA < relay.Fixed.Phase.PickupA
+				if !tooSmall {
+					options = append(options, Change{Kind: OtherLink, Relay: relay.Name, Link: link})
+				}
 			}
 		}
 		options = append(options, linkOptions(s, study.UnitOf(grid.Local(s.Part.Relays, tree.Sections[at].Relay), false))...)
@@ -140,4 +144,12 @@ func placesFor(s *study.Study, from, to int) (options []Change) {
 		options = append(options, Change{Kind: AddRelay, Line: g.Lines[way[place]].Name})
 	}
 	return options
+}
+
+// LiesInFuses says whether only another link can mend a failure.
+func LiesInFuses(g *grid.Grid, failure *proof.Failure) bool {
+	isFuse := func(name string) bool {
+		return slices.ContainsFunc(g.Relays, func(r grid.Relay) bool { return r.Name == name && study.Melts(&r) })
+	}
+	return failure.Late == nil && isFuse(failure.Relay) && (failure.Primary == "" || isFuse(failure.Primary))
 }
