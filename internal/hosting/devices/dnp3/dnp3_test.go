@@ -263,7 +263,7 @@ func TestADamagedFrameIsRefused(t *testing.T) {
 	for i := range whole {
 		damaged := slices.Clone(whole)
 		damaged[i] ^= 0x10
-		_, err := readFrame(bytes.NewReader(damaged))
+		_, err := readFrame(bufio.NewReader(bytes.NewReader(damaged)))
 		require.ErrorIs(t, err, errMalformed, i)
 	}
 }

@@ -47,14 +47,23 @@ const (
 	maxFragment     = 2048
 )
 
-func checksum(b []byte) uint16 {
+// remainders has the checksum's remainder for each byte.
+var remainders = func() (table [256]uint16) {
 	const reversedPolynomial = 0xa6bc
-	var sum uint16
-	for _, c := range b {
-		sum ^= uint16(c)
+	for c := range table {
+		sum := uint16(c)
 		for range 8 {
 			sum = sum>>1 ^ (sum&1)*reversedPolynomial
 		}
+		table[c] = sum
+	}
+	return table
+}()
+
+func checksum(b []byte) uint16 {
+	var sum uint16
+	for _, c := range b {
+		sum = sum>>8 ^ remainders[byte(sum)^c]
 	}
 	return ^sum
 }
@@ -70,7 +79,8 @@ func appendBlock(b, block []byte) []byte {
 }
 
 func (f frame) appendTo(b []byte) []byte {
-	header := append([]byte(frameStart), byte(countedBytes+len(f.data)), f.control)
+	header := append(append(make([]byte, 0, headerSize), frameStart...), byte(countedBytes+len(f.data)), f.control)
+	b = slices.Grow(b, headerSize+len(f.data)+(2+len(f.data)/blockSize)*checksumSize)
 	b = appendBlock(b, binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(header, f.to), f.from))
 	for block := range slices.Chunk(f.data, blockSize) {
 		b = appendBlock(b, block)
@@ -78,18 +88,20 @@ func (f frame) appendTo(b []byte) []byte {
 	return b
 }
 
-func readBlock(in io.Reader, size int) ([]byte, error) {
-	b := make([]byte, size+checksumSize)
-	if _, err := io.ReadFull(in, b); err != nil {
+// readBlock returns one that is valid until the next read.
+func readBlock(in *bufio.Reader, size int) ([]byte, error) {
+	b, err := in.Peek(size + checksumSize)
+	if err != nil {
 		return nil, err
 	}
+	_, _ = in.Discard(len(b)) // it is in the buffer
 	if binary.LittleEndian.Uint16(b[size:]) != checksum(b[:size]) {
 		return nil, fmt.Errorf("%w: wrong checksum", errMalformed)
 	}
 	return b[:size], nil
 }
 
-func readFrame(in io.Reader) (frame, error) {
+func readFrame(in *bufio.Reader) (frame, error) {
 	header, err := readBlock(in, headerSize)
 	if err != nil {
 		return frame{}, err
@@ -97,8 +109,10 @@ func readFrame(in io.Reader) (frame, error) {
 	if string(header[:2]) != frameStart || header[2] < countedBytes {
 		return frame{}, fmt.Errorf("%w: not a frame", errMalformed)
 	}
+	size := int(header[2]) - countedBytes
 	f := frame{control: header[3], to: binary.LittleEndian.Uint16(header[4:]), from: binary.LittleEndian.Uint16(header[6:])}
-	for left := int(header[2]) - countedBytes; left > 0; left -= blockSize {
+	f.data = slices.Grow(f.data, size)
+	for left := size; left > 0; left -= blockSize {
 		block, err := readBlock(in, min(left, blockSize))
 		if err != nil {
 			return frame{}, err

@@ -42,6 +42,9 @@ func (p *pacer) count() error {
 }
 
 func (p *pacer) waitUntil(t time.Time) error {
+	if time.Until(t) <= 0 {
+		return nil // if the driver has ended, its connection is being closed
+	}
 	select {
 	case <-p.ended:
 		return context.Canceled
