@@ -97,12 +97,12 @@ func TestTheTermsOfALostDiskOutliveIt(t *testing.T) {
 }
 
 func TestANoteNamesOnlyADay(t *testing.T) {
-	for _, fields := range []string{
-		`"Reply":true,"File":"../../../state.0","Text":"AA=="`,
-		`"Of":"a4.0","File":"2030-05-01.jsonl./../../../../state.0"`,
-		`"Reply":true,"List":true,"Held":[{"Of":"a4.0","File":"../state.0"}]`,
+	for _, misnamed := range []note{
+		{Reply: true, File: "../../../state.0", Text: []byte{0}},
+		{Of: leading, File: "2030-05-01.jsonl./../../../../state.0"},
+		{Reply: true, List: true, Held: []holding{{Of: leading, File: "../state.0"}}},
 	} {
-		_, err := copierOf(elect(t, 0, 0), following).Hear(noon, leading, []byte(`{"Version":1,`+fields+`}`))
+		_, err := copierOf(elect(t, 0, 0), following).Hear(noon, leading, misnamed.to(following).Text)
 		require.ErrorContains(t, err, "not in this build's format")
 	}
 }
@@ -293,7 +293,7 @@ func TestACopyThatIsSetAsideOnceListedIsFetchedOnce(t *testing.T) {
 			replies, err := server.Hear(now, following, questions[0].Text)
 			require.NoError(t, err)
 			for _, reply := range replies {
-				if strings.Contains(string(reply.Text), `"Held"`) {
+				if n, _ := parseNote(leading, reply.Text); len(n.Held) > 0 {
 					replace()
 				}
 				next, err := copier.Hear(now, leading, reply.Text)

@@ -9,8 +9,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// pieceBytes fits a datagram, in base64.
-const pieceBytes = 696
+// pieceBytes fits a datagram.
+const pieceBytes = 1000
 
 // serve answers a question about the agent's own record, or about its copies.
 func (s Settings) serve(n note) ([]note, error) {
@@ -21,16 +21,18 @@ func (s Settings) serve(n note) ([]note, error) {
 	case n.Of != 0:
 		return pieces(filepath.Join(s.copiesOf(n.Of), n.File), n)
 	}
+	if n.File != "" {
+		replies, err := pieces(filepath.Join(s.Dir, n.File), n)
+		if err != nil || replies[0].Differs || len(replies[0].Text) > 0 {
+			return replies, err
+		}
+	}
 	names, err := daysIn(s.Dir)
 	if err != nil {
 		return nil, err
 	}
 	i, found := slices.BinarySearch(names, n.File)
 	if found {
-		replies, err := pieces(filepath.Join(s.Dir, n.File), n)
-		if err != nil || replies[0].Differs || len(replies[0].Text) > 0 {
-			return replies, err
-		}
 		i++
 	}
 	if i < len(names) {
@@ -50,7 +52,7 @@ func pieces(path string, n note) (replies []note, err error) {
 	}
 	for piece := range slices.Chunk(after, pieceBytes) {
 		n.Text, n.More = piece, true
-		replies, before = append(replies, n), slices.Concat(before, piece)
+		replies, before = append(replies, n), append(before, piece...)
 		n.extent = extent{n.Size + int64(len(piece)), tailOf(before)}
 	}
 	replies[len(replies)-1].More = false

@@ -40,13 +40,18 @@ func copiesIn(dir string) (dirs []string) {
 }
 
 // extentOf is zero for a file that is missing.
-func extentOf(path string) (e extent, err error) {
-	if info, missing := os.Stat(path); missing == nil && !info.IsDir() {
-		var before []byte
-		before, _, err = around(path, info.Size(), 0)
-		e = extent{info.Size(), tailOf(before)}
-	}
+func extentOf(path string) (extent, error) {
+	e, _, err := endOf(path)
 	return e, err
+}
+
+// endOf returns a file's extent, and the tail itself.
+func endOf(path string) (e extent, tail []byte, err error) {
+	if info, missing := os.Stat(path); missing == nil && !info.IsDir() {
+		tail, _, err = around(path, info.Size(), 0)
+		e = extent{info.Size(), tailOf(tail)}
+	}
+	return e, tail, err
 }
 
 // covers reports whether a file goes at least as far as an extent, with the same past.
@@ -65,9 +70,13 @@ func around(path string, offset, most int64) (before, after []byte, err error) {
 	}
 	defer func() { _ = file.Close() }()
 	back := min(offset, tailBytes)
-	text, err := io.ReadAll(io.NewSectionReader(file, offset-back, back+most))
-	back = min(back, int64(len(text)))
-	return text[:back], text[back:], err
+	text := make([]byte, back+most)
+	count, err := file.ReadAt(text, offset-back)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	back = min(back, int64(count))
+	return text[:back:back], text[back:count], err
 }
 
 func appendTo(path string, text []byte) error {
