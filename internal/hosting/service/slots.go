@@ -163,14 +163,14 @@ func reopenMemory(folder string, blob []byte) (*disk.Store, error) {
 // tend settles what waits in the writer. It also keeps a backup program, or a removal, from costing the node its memory at the next start.
 func (s *memoryStore) tend(slots *disk.Store) {
 	// Nodes start together, and must not all come to the disk together.
-	look := time.NewTimer(rand.N(disk.TendEvery))
+	look := time.NewTimer(toTending(rand.N(disk.TendEvery)))
 	defer look.Stop()
 	for {
 		select {
 		case <-look.C:
 			s.settle()
 			_ = slots.Tend() // the next look tries again, and the next write reports it
-			look.Reset(disk.TendEvery)
+			look.Reset(toTending(disk.TendEvery))
 		case <-s.closed:
 			return
 		}

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -80,7 +81,7 @@ func (s *memoryStore) settle() {
 	if blob == nil {
 		return
 	}
-	stored, err := decodeMemory(blob)
+	stored, err := s.decodeWaiting(blob)
 	if err == nil {
 		err = s.slots.Write(blob)
 	}
@@ -90,6 +91,20 @@ func (s *memoryStore) settle() {
 	}
 	s.written = stored
 	s.writer.Drop(s.name(), blob)
+}
+
+// encodedMemory is facts with their blob.
+type encodedMemory struct {
+	stored storedMemory
+	blob   []byte
+}
+
+// decodeWaiting is decodeMemory, which the blob that was last handed to the writer does not need.
+func (s *memoryStore) decodeWaiting(blob []byte) (storedMemory, error) {
+	if last := s.handed.Load(); last != nil && bytes.Equal(last.blob, blob) {
+		return last.stored, nil
+	}
+	return decodeMemory(blob)
 }
 
 // giveUpTicket leaves a stopped node's memory whole in its own folder. If that fails, the ticket still holds.
