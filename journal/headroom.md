@@ -15,11 +15,23 @@ So normal gets 13%, since 10% more load can add nearly 12% to a bound. A feeder 
 - A leased group failed with *less* load. The bound on a directional element changes form once export is half of the load. Duties near that edge are now marked, and designed as if past it.
 - Weak faults were first taken to be 1% fainter. Restorations still failed, since load takes up to half of such a fault's residual.
 - One fast trip of 36 took six waves. Headroom is now first reduced before a relay may outwait its neighbours' faults, and a feeder whose fast trip is still blunt is tried without any.
-- A fast trip lost a backup to 3%. A mode now gives up ample headroom for any one backup, and the last 3% only if it then has them all. On 24 mixed feeders, modes name 33 relays as unbacked, where they named 26.
+- A fast trip lost a backup to 3%. A mode now gives up ample headroom for any one backup, and the last 3% only if it then has them all. Modes name 33 relays as unbacked on 24 mixed feeders, where they named 26, and 216 on 120, where they named 281.
 - We expected fast trips to need more bridges. The two feeders that were our examples of two bridges now take one, and three waves in place of up to five and six.
 
 **Keeping.** A replan used to give a relay a whole new ladder, which moved its backups, and designed all of a substation's modes again. Now each default is kept by itself, and each mode is first proven on its running groups and then mended relay by relay.
 
 **`selective`** is not a start for the plan, since it does not have the plan's duties. `plan` says which it gives up, and `--compare` prints its time.
+
+| 120 feeders, seed 7 | Plain, before | After | Mixed, before | After |
+|---|---|---|---|---|
+| Mean operate time of the defaults, ms | 340 | 342 | 269 | 271 |
+| The same, adaptive | 329 | 330 | 268 | 271 |
+| A feeder's longest time in normal, mean, s | 1.80 | 1.80 | 1.53 | 1.51 |
+| Fast trips of three waves, 0.34 s and 40 ohm | | | 36 of 36 | 36 of 36 |
+| Relays to load, with each load moved at random by up to 2% | | 0 | | 46 |
+
+With every load 2% higher, 3 plain relays must be loaded, on two tied feeders that have no room. An earlier build needed 208 mixed ones, mostly for restorations that only just have a proof.
+With 10% more on one feeder in each of 30 plain substations, an earlier build changed 18 relays, and 6 of those were on two neighbours. The mixed utility was then refused for one feeder, since kept plans do not use the slower search.
+One small fused feeder's longest time in normal rose from under 0.9 s to 1.08 s, with the same mean.
 
 **Tests.** `planner/headroom_test.go` and `TestKeepListsTheRelaysToLoadAndWhy`.

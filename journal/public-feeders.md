@@ -1,1 +1,66 @@
 # Public feeders get their answer in time
+
+**Problem.** Only 8 of 23 public models were proven with default flags. Two printed nothing for five minutes, and one refusal took 7.9 GB.
+Nearly all of `import` and of a refusal is bounding the network again and again, so we profiled one such try.
+
+| Change | Effect |
+|---|---|
+| Eliminate every other bus of long runs, and take a site's gain from two paths of the factors instead of a field for each site. These were measured together | One try of the 8500-node feeder went from 13.8 to 2.3 s, and of one with 1,854 inverters from 25 to 1.6 s, on a machine whose load differed. Their gaps stayed the same |
+| Put faults all along a loop's own lines, and not along its whole section | Three sections with a loop had 4,364 of the 9500-node feeder's 5,300 faults. A try went from over 161 s of processor time, unfinished, to 69 s |
+| A remedy keeps no study of what it has tried, and each search has a limit in counted work | The most memory is now 1.2 GB |
+| Count a single-phase inverter only on its own phase | Rooftop solar had counted on all three. On the feeder with 1,854 inverters, non-directional relays went from 42 gaps to 22 |
+| Propose relays without direction where such inverters blur it | With the last change, the 123-node feeder with solar reaches 0.42 ohm, where it reached 0.03 |
+| Fit the relays even if one of the model's links is wrong | One remedy went from five changes to two |
+| [Bands for large fuses](fuse-bands.md) | Three fused feeders are proven |
+
+**Not built: a trip time that ends a site's infeed.** The margin is promised at the currents of inception, so no later trip lowers a pickup. The gaps that we traced came from pickups.
+A faint fault need not trip an inverter either, so such a proof could be false.
+
+**Wrong guesses.** We took the 9500-node feeder's time to lie in its nine machines, and most of it lay in three loops. A greedy remedy would not enlarge a link that blows on load, since that opens a gap elsewhere; such a failure now outweighs a gap.
+More tries made the importer lose J1 with solar. It lowered only the resistance that its very last try missed, and must look at the last two.
+
+## Results
+
+Of the 30 feeders that `import` read, 23 are proven as imported and 3 more after at most five changes that remove no fuse. That is 87%, and the goal was 90%.
+Five more were refused by `import` then, and are not counted. Flags are the defaults, but the two Oberrhein models need four for data that they lack. `import` lowers the resistances where it must.
+These are single runs on four threads of a crowded machine, so only processor time is given. Much of `import` uses one core, so the two slowest may take over two minutes on four idle ones.
+
+| Feeder | Result, between phases and to ground | `import`, s | `plan`, s | Most MB |
+|---|---|---|---|---|
+| ieee13 | Proven to 0.7 and 0.7 ohm | 0 | 0 | 25 |
+| ieee34 | Proven to 2 and 5.73 ohm | 0 | 0 | 24 |
+| ieee37 | After 1 change: a grounding bank, since it is ungrounded | 15 | 4 | 44 |
+| ieee123 | Proven to 0.72 and 0.72 ohm | 0 | 0 | 26 |
+| ieee123pv | Proven to 0.42 and 0.42 ohm | 55 | 5 | 52 |
+| ieee8500 | Proven to 2 and 2.33 ohm | 86 | 17 | 704 |
+| ieee8500fused | Refused. Its small links blow on load, and do not grade with each other: 59 failures | 25 | 120 | 971 |
+| ieee9500 | Refused. Rooftop solar blurs the ground elements of relays that have machines beyond them, and thin wires are damaged. One try takes too long for any remedy | 36 | 80 | 1,228 |
+| ieee9500i2x | Refused. Its own relays do not see their far faults. One try takes too long for any remedy | 31 | 49 | 602 |
+| ckt5 | Proven to 2 and 3.37 ohm | 2 | 1 | 76 |
+| ckt7 | Proven to 2 and 4.16 ohm | 2 | 1 | 61 |
+| ckt24 | Proven to 2 and 7.03 ohm | 12 | 1 | 152 |
+| j1 | Proven to 2 and 3.7 ohm | 63 | 7 | 398 |
+| j1pv | Proven to 0.48 and 0.88 ohm | 83 | 2 | 422 |
+| k1 | Proven to 2 and 3.77 ohm | 0 | 0 | 44 |
+| m1 | Proven to 1.61 and 1.61 ohm | 1 | 1 | 104 |
+| iowa240 | Proven to 2 and 20 ohm | 1 | 1 | 35 |
+| iowa240dwp | Proven to 2 and 15.67 ohm | 7 | 2 | 70 |
+| nreca1824 | Refused. As imported, a far phase fault gives its breaker 86 A, against a pickup of 1,404 A | 262 | 29 | 181 |
+| smartds-oedi | After 5 changes: two links that blow on cold load, two more relays, and one of those without direction. It has 1,854 inverters | 142 | 148 | 1,091 |
+| smartds-p1u | Proven to 2 and 20 ohm | 0 | 0 | 28 |
+| smartds-p12u | Proven to 2 and 20 ohm, with bands | 0 | 1 | 37 |
+| smartds-p1r | Proven to 2 and 8.22 ohm, with bands | 1 | 1 | 54 |
+| smartds-p7u | Proven to 2 and 7.34 ohm, with bands | 1 | 2 | 77 |
+| smartds-p4u | Proven to 1.23 and 1.23 ohm | 0 | 0 | 32 |
+| smartds-sfo | Proven to 2 and 5.19 ohm | 1 | 1 | 72 |
+| brazil13 | Proven to 0.38 and 0.38 ohm | 0 | 0 | 24 |
+| hca | After 2 changes: two links that blow on cold load | 0 | 1 | 35 |
+| oberrhein | Proven to 2 and 20 ohm | 0 | 0 | 34 |
+| oberrhein-subs | Proven to 2 and 20 ohm | 0 | 0 | 40 |
+
+## Checks on the true grid
+
+Each family had 150 new seeds from 930,000, and each proven grid 3,000 faults. None failed. Proven were 105 `grown`, 84 `switched`, 63 `linked`, 127 `banked`, 136 `equipped`, 86 `roofed`, 136 `varied` and 114 `joined`.
+Before headroom was added, 116 `linked` and 156 `roofed` grids had passed too. `crowded`, `tuned`, `uneven` and `shifted` were not swept.
+
+**Tests.** `TestALongLineHasShortPathsThatGiveItsInverse`, `TestAnUngroundedNetworkIsOfferedABankUnlessTheWorkRunsOut`, `TestFeedersWithRooftopSolarHoldOnTheTrueGrid` and `TestRooftopSolarLeavesRelaysTheirReach`.
