@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"strings"
 	"text/tabwriter"
 
@@ -86,7 +87,7 @@ func readNetwork(cmd *cobra.Command, path string, supplied importer.Options) (*g
 		printNotes(cmd, notes)
 		return g, err
 	}
-	if supplied != (importer.Options{}) {
+	if !reflect.ValueOf(supplied).IsZero() {
 		return nil, fmt.Errorf("%s: the flags that supply missing data apply only to OpenDSS and pandapower files", path)
 	}
 	return scenario.ReadGrid(path)

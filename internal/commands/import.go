@@ -2,11 +2,14 @@ package commands
 
 import (
 	"fmt"
+	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/files/words"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer"
 )
 
@@ -14,9 +17,9 @@ func init() { subcommands = append(subcommands, newImport) }
 
 func newImport() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "import FILE --out GRID.toml",
-		Short: "Turn an OpenDSS master file or a pandapower JSON file into a grid",
-		Args:  cobra.ExactArgs(1),
+		Use:   "import FILE... --out GRID.toml",
+		Short: "Turn OpenDSS master files or pandapower JSON files into one grid",
+		Args:  cobra.MinimumNArgs(1),
 	}
 	options, flags := networkFlags(cmd), cmd.Flags()
 	options.Planner = proposalJudge{}
@@ -30,10 +33,22 @@ func newImport() *cobra.Command {
 	flags.IntVar(&options.MaxRelays, "max-relays", 0, "most proposed relays on a feeder (20, or up to 60 likewise)")
 	flags.Func("phase-fault-ohm", "highest resistance of a phase fault that must be cleared (2, or less under heavy load)", optional(&options.PhaseFaultOhm))
 	flags.Func("ground-fault-ohm", "the same for a ground fault (20, or less under heavy load)", optional(&options.GroundFaultOhm))
+	flags.StringVar(&options.ServiceList, "services", "", "CSV list of the lines that stand for service transformers: line")
+	keep := flags.String("keep", "", "the grid `file` whose own keys, such as fire_risk, are kept (default the one that --out replaces)")
+	fresh := flags.Bool("fresh", false, "keep nothing of the grid that --out replaces")
+	cmd.MarkFlagsMutuallyExclusive("keep", "fresh")
 	heedAll(flags)
 
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		g, notes, err := importer.Read(args[0], *options)
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if !*fresh {
+			if options.Earlier, err = earlierGrid(*keep, *out); err != nil {
+				return fmt.Errorf("the earlier grid's own keys cannot be kept; mend it, or give --fresh: %w", err)
+			}
+		}
+		progress := showProgress(cmd.ErrOrStderr())
+		options.Progress = progress.set
+		g, notes, err := importer.ReadAll(args, *options)
+		progress.stop()
 		if err != nil {
 			return err
 		}
@@ -47,6 +62,23 @@ func newImport() *cobra.Command {
 		return failed(err)
 	}
 	return cmd
+}
+
+// earlierGrid reads the grid whose own keys are kept. It is nil if the output is yet to hold one.
+func earlierGrid(keep, out string) (*grid.Grid, error) {
+	if keep == "" {
+		if info, _ := os.Stat(out); info == nil || !info.Mode().IsRegular() || importer.Handles(out) {
+			return nil, nil
+		}
+	}
+	defer files.Release(out)
+	if keep != "" {
+		return grid.ReadFile(keep)
+	}
+	if text, err := files.ReadText(out); err == nil && !files.HasTOMLKey(text, "version") {
+		return nil, nil
+	}
+	return grid.ReadFile(out)
 }
 
 // networkFlags binds the flags that supply what a model lacks.

@@ -18,10 +18,10 @@ func (g *Grid) Consistent() error {
 		c.within("kv", bus.KV, 0.001, highestKV)
 	}
 	checkEach(c, g, g.Sources, (*checker).ratedSource)
-	checkEach(c, g, g.Lines, (*checker).ratedLine)
-	checkEach(c, g, g.Transformers, (*checker).ratedTransformer)
-	checkEach(c, g, g.Loads, (*checker).ratedLoad)
-	checkEach(c, g, g.Sites, (*checker).ratedSite)
+	checkAll(c, g, g.Lines, (*checker).ratedLine)
+	checkAll(c, g, g.Transformers, (*checker).ratedTransformer)
+	checkAll(c, g, g.Loads, (*checker).ratedLoad)
+	checkAll(c, g, g.Sites, (*checker).ratedSite)
 	checkEach(c, g, g.Islands, func(c *checker, g *Grid, i *Island) {
 		c.table, c.name = "island", i.Name
 		c.suits("kv", i.KV, &g.Buses[i.Bus], 1, Closely)
@@ -38,6 +38,8 @@ func (g *Grid) Consistent() error {
 
 const (
 	highestKV = 1500
+	// MostXPercent is far above any transformer's reactance.
+	MostXPercent = 1000
 	// Closely is the factor within which a rating must match its voltage. It admits any tap, and
 	// no mix-up of line and phase voltages.
 	Closely = 1.35
@@ -90,7 +92,7 @@ func (c *checker) ratedTransformer(g *Grid, t *Transformer) {
 		c.within("r_percent", w.RPercent, 0, 100)
 	}
 	for _, x := range t.XPercent {
-		c.within("x_percent", x, 0, 1000)
+		c.within("x_percent", x, 0, MostXPercent)
 	}
 	if x := t.XPercent; len(x) == 3 {
 		a, b, d := math.Sqrt(x[0]), math.Sqrt(x[1]), math.Sqrt(x[2])

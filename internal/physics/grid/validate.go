@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
@@ -20,13 +21,13 @@ func (g *Grid) Validate() error {
 		c.finite("y", bus.Y)
 	}
 	checkEach(c, g, g.Conductors, (*checker).conductor)
-	checkEach(c, g, g.Lines, (*checker).line)
-	checkEach(c, g, g.Transformers, (*checker).transformer)
+	checkAll(c, g, g.Lines, (*checker).line)
+	checkAll(c, g, g.Transformers, (*checker).transformer)
 	checkEach(c, g, g.Sources, (*checker).source)
-	checkEach(c, g, g.Loads, (*checker).load)
+	checkAll(c, g, g.Loads, (*checker).load)
 	checkEach(c, g, g.Shunts, (*checker).shunt)
 	checkEach(c, g, g.Groundings, (*checker).grounding)
-	checkEach(c, g, g.Sites, (*checker).site)
+	checkAll(c, g, g.Sites, (*checker).site)
 	for _, feeder := range g.Feeders {
 		c.start("feeder", feeder.Name)
 		c.need(feeder.Agents == 3 || feeder.Agents == 5, "agents", "must be 3 or 5")
@@ -40,6 +41,20 @@ func (g *Grid) Validate() error {
 		c.topology(g)
 	}
 	return c.err
+}
+
+// checkAll is checkEach for entries that do not depend on each other. It names the first mistake of each.
+func checkAll[T any](c *checker, g *Grid, list []T, check func(*checker, *Grid, *T)) {
+	if c.err != nil {
+		return
+	}
+	var problems files.Problems
+	for i := 0; i < len(list) && !problems.Full(); i++ {
+		check(c, g, &list[i])
+		problems.Add(c.err)
+		c.err = nil
+	}
+	c.err = problems.Err()
 }
 
 func checkEach[T any](c *checker, g *Grid, list []T, check func(*checker, *Grid, *T)) {

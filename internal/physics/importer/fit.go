@@ -221,6 +221,7 @@ func (f *fitter) tryRelays(relays []grid.Relay) (planned bool, gaps []Gap) {
 	if trial == nil {
 		return false, nil
 	}
+	f.options.tell("trying for a plan with %d relays and fuses, to %g and %g ohm", len(relays), f.Limits.PhaseFaultOhm, f.Limits.GroundFaultOhm)
 	planned, gaps = f.options.Planner.Try(trial, f.persist)
 	for i := range gaps {
 		gaps[i].Relay = trial.Relays[gaps[i].Relay].Line

@@ -20,7 +20,7 @@ import (
 type Options struct {
 	draft.Supplied
 	// The lists are paths of CSV files.
-	RelayList, SiteList, TransferList string
+	RelayList, SiteList, TransferList, ServiceList string
 	// TypeFile is a TOML file of relay types and curves, for the relay list to name.
 	TypeFile string
 	// MaxDepth and MaxRelays bound each feeder's proposed relays; 0 is the default.
@@ -36,6 +36,10 @@ type Options struct {
 	CurrentsOnly bool
 	// Planner, if set, has what is proposed altered until there is a plan.
 	Planner Planner
+	// Earlier, if set, is a grid whose user's own keys are kept.
+	Earlier *grid.Grid
+	// Progress, if set, is told of each stage, from any goroutine.
+	Progress func(stage string)
 }
 
 // Handles reports whether a file's extension is that of a model that Read takes.
@@ -54,38 +58,69 @@ func reader(path string) func(string, draft.Supplied) (*draft.Draft, error) {
 // Read returns the valid grid for an OpenDSS master file or a pandapower JSON file,
 // with notes on what was assumed or left out. The grid keeps them too.
 func Read(path string, options Options) (g *grid.Grid, notes []string, err error) {
-	read := reader(path)
-	if read == nil {
-		return nil, nil, fmt.Errorf("%s: expected an OpenDSS master file (.dss) or a pandapower file (.json)", path)
-	}
+	return ReadAll([]string{path}, options)
+}
+
+// ReadAll is Read for any number of models. If there are several, each may be given as NAME=PATH.
+func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err error) {
 	if err := options.validate(); err != nil {
 		return nil, nil, err
 	}
 	options.Snapshot = options.CurrentsOnly
-	d, err := read(path, options.Supplied)
+	d, err := readModels(paths, options)
 	if err != nil {
 		return nil, nil, err
 	}
+	path := draft.Some(paths)
+	if err := equip(d, options); err != nil {
+		return nil, nil, err
+	}
+	keepEquipmentKeys(d, options)
+	if err := validate(path, d); err != nil {
+		return nil, nil, err
+	}
+	if err := fault.Check(d.Grid); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	noteIdealSources(d)
+	noteFlags(d, options)
+	for _, note := range d.AllNotes() {
+		d.Assumed = append(d.Assumed, strings.ToValidUTF8(note, "?")) // a path need not be
+	}
+	return d.Grid, d.Assumed, nil
+}
+
+// readModel returns a model's live network, solved and checked, with its devices as it gives them.
+func readModel(path string, options Options) (*draft.Draft, error) {
+	read := reader(path)
+	if read == nil {
+		return nil, fmt.Errorf("%s: expected an OpenDSS master file (.dss) or a pandapower file (.json)", path)
+	}
+	options.tell("reading %s", path)
+	d, err := read(path, options.Supplied)
+	if err != nil {
+		return nil, err
+	}
 	if len(d.Sources) == 0 {
-		return nil, nil, fmt.Errorf("%s: no source or external grid is in service", path)
+		return nil, fmt.Errorf("%s: no source or external grid is in service", path)
 	}
 	if options.TypeFile != "" {
 		if err := d.ReadTypes(options.TypeFile); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	dropDead(d)
 	devices := d.Relays
 	d.Relays = nil // the network must be solved before they are complete
 	if err := validate(path, d); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for _, wire := range d.DropDeadWires() {
 		d.Note("wires that nothing feeds are left out", wire)
 		d.LeftOut = append(d.LeftOut, "some wires of "+wire+": "+unreached)
 	}
 	if err := d.Consistent(); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if d.FreeAngles {
 		alignSources(d)
@@ -100,21 +135,13 @@ func Read(path string, options Options) (g *grid.Grid, notes []string, err error
 		d.Note("these are rated for another voltage than they get, and keep the impedance that the rating gives", name)
 	}
 	d.Relays = devices
-	if err := equip(d, options); err != nil {
-		return nil, nil, err
+	return d, nil
+}
+
+func (o Options) tell(format string, args ...any) {
+	if o.Progress != nil {
+		o.Progress(fmt.Sprintf(format, args...))
 	}
-	if err := validate(path, d); err != nil {
-		return nil, nil, err
-	}
-	if err := fault.Check(d.Grid); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
-	}
-	noteIdealSources(d)
-	noteFlags(d, options)
-	for _, note := range d.AllNotes() {
-		d.Assumed = append(d.Assumed, strings.ToValidUTF8(note, "?")) // a path need not be
-	}
-	return d.Grid, d.Assumed, nil
 }
 
 func validate(path string, d *draft.Draft) error {
@@ -157,14 +184,13 @@ func equip(d *draft.Draft, options Options) error {
 	keepGradable(d, t)
 	modelled := d.Relays
 	d.Relays = nil
-	if err := readSites(d, options); err != nil {
-		return err
-	}
+	sitesErr := readSites(d, options)
 	d.Relays = modelled
 	rows, err := readRelays(d, t, options)
-	if err != nil {
+	if err := errors.Join(sitesErr, err, readServices(d, t, options.ServiceList)); err != nil {
 		return err
 	}
+	keepNetworkKeys(d, options)
 	var onTies []grid.Relay
 	keep(&d.Relays, func(_ int, r *grid.Relay) bool {
 		if d.Lines[r.Line].Open {

@@ -46,8 +46,11 @@ func newProposal(d *draft.Draft, t *tree) *proposal {
 		}
 	}
 	for _, line := range d.Lines {
-		if line.Unprotected != "" {
-			p.secondary[line.From], p.secondary[line.To] = true, true
+		for _, bus := range []int{line.From, line.To} {
+			endsProtectedLine := t.line[bus] != grid.None && d.Lines[t.line[bus]].Unprotected == ""
+			if line.Unprotected != "" && !endsProtectedLine {
+				p.secondary[bus] = true
+			}
 		}
 	}
 	// A little weight on length serves a model with no loads.

@@ -1,12 +1,14 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	leastFusingRatio = 1.25
 	// A transformer that needs a link above this has a relay of its own, in practice.
 	largestLinkA = 65
+
+	secondaryReason = "it is the secondary of service transformer "
 )
 
 // protectTransformers gives each large service transformer with no link stated a relay of its own, if
@@ -35,7 +39,7 @@ func (f *fitter) protectTransformers() (changed bool) {
 			if f.mayAdd && neededA > largestLinkA && alone {
 				t.Service = new(false)
 				for _, line := range service.Lines {
-					f.Lines[line].Unprotected = "it is the secondary of service transformer " + t.Name
+					f.Lines[line].Unprotected = secondaryReason + t.Name
 				}
 				f.own = append(f.own, grid.Relay{Name: t.Name, Line: f.SwitchBefore(service.Bus, service.Transformer)})
 			} else if link := protection.LinkFor(neededA); link != f.LinkOf(t) {
@@ -73,4 +77,31 @@ func takeServiceLinks(d *draft.Draft, t *tree) {
 		d.Note("these fuses are their service transformers' links", r.Name)
 		return false
 	})
+}
+
+// readServices takes the listed lines for service transformers. No relay need cover them, or what they feed.
+func readServices(d *draft.Draft, t *tree, path string) error {
+	lines, behind := lineNames(d), make([]string, len(d.Buses))
+	err := eachRow(path, "line", func(row sheet.Row, _ string) {
+		line, found := lines.find(row, "line")
+		switch {
+		case !found:
+		case t.beyond[line] == grid.None:
+			row.Failf("line", "a service must be the only way to what it feeds")
+		default:
+			behind[t.beyond[line]] = d.Lines[line].Name
+			d.Note("these lines stand for service transformers, so no relay is proven to clear a fault behind them, or to wait for their links", d.Lines[line].Name)
+		}
+	})
+	for _, bus := range t.order {
+		if parent := t.parent[bus]; parent != grid.None && behind[parent] != "" {
+			behind[bus] = behind[parent]
+		}
+	}
+	for i, line := range d.Lines {
+		if service := cmp.Or(behind[line.From], behind[line.To]); service != "" {
+			d.Lines[i].Unprotected = secondaryReason + service
+		}
+	}
+	return err
 }

@@ -124,7 +124,7 @@ func New(name string) *Draft {
 	d := &Draft{
 		GridForming: map[string]Former{}, Links: map[string]protection.Link{}, Unset: map[string]error{}, LegOf: map[string]string{}, CTs: map[string]LineEnd{},
 		Classed: map[string]string{}, taken: map[[2]string][]string{}, conductors: map[string]int{}, noted: map[string]*[]string{},
-		applied: map[Flag][]string{},
+		applied: map[Flag][]string{}, OpenPoints: map[string]string{},
 	}
 	d.Grid = &grid.Grid{Name: d.Unique("grid", name), Limits: grid.DefaultLimits()}
 	return d

@@ -53,9 +53,6 @@ func (d *Draft) SplitEnd(line int, atTo bool) int {
 func (d *Draft) OpenEnd(line int, atTo bool) int {
 	added := d.SplitEnd(line, atTo)
 	d.Lines[added].Open = true
-	if d.OpenPoints == nil {
-		d.OpenPoints = map[string]string{}
-	}
 	d.OpenPoints[d.Lines[line].Name] = d.Lines[added].Name
 	return added
 }

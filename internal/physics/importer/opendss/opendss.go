@@ -66,10 +66,11 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	}
 	for _, pass := range []func(*script.Object){b.markSwitched, b.addElement, b.addControl} {
 		for _, o := range s.Objects {
-			if pass(o); s.Err() != nil {
-				return nil, s.Err()
-			}
+			b.try(o, pass)
 		}
+	}
+	if err := s.Err(); err != nil {
+		return nil, err
 	}
 	b.groundMachines()
 	b.setProfiles()
@@ -81,6 +82,19 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 		b.Note(note[0], note[1])
 	}
 	return b.Draft, s.Done()
+}
+
+// try reads an object that has no error so far. If it gets one, no control finds it.
+func (b *builder) try(o *script.Object, read func(*script.Object)) {
+	if o.Flawed || b.script.Stopped() {
+		return
+	}
+	read(o)
+	b.script.Next(o)
+	if o.Flawed {
+		delete(b.lines, o)
+		delete(b.banks, o)
+	}
 }
 
 func (b *builder) addElement(o *script.Object) {
@@ -102,6 +116,9 @@ func (b *builder) addElement(o *script.Object) {
 		b.addSource(o)
 	case "transformer", "autotrans":
 		b.addTransformer(o)
+		if t := b.banks[o]; t != nil && slices.ContainsFunc(b.Transformers[t.index].XPercent, func(x float64) bool { return x > grid.MostXPercent }) {
+			o.Failf("its reactance is above %d%%", grid.MostXPercent)
+		}
 	case "reactor":
 		b.addReactor(o)
 	case "capacitor":

@@ -91,6 +91,7 @@ func (b *builder) checkRatings() {
 		busKV := b.Buses[r.bus].KV
 		if ratio := lineKV(r.leg, r.kv) / busKV; busKV > 0 && r.leg[0] != r.leg[1] && (ratio < least || ratio > most) {
 			r.object.Failf("its kv puts %.5g kV across each phase, which does not suit bus %s at %.5g kV", r.kv, b.Buses[r.bus].Name, busKV)
+			b.script.Next(r.object)
 		}
 	}
 }

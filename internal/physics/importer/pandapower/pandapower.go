@@ -46,6 +46,8 @@ type builder struct {
 	missing map[string][]string
 	unread  []string
 	err     error
+	// problems are those of single elements, after which the others are still read.
+	problems files.Problems
 }
 
 // Read builds the network in a file. It fails with a list of all the data that fault currents need and it lacks.
@@ -74,7 +76,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	if b.err == nil {
 		b.addElements()
 	}
-	return b.Draft, cmp.Or(b.err, b.unreadData(), b.missingData())
+	return b.Draft, cmp.Or(b.problems.Err(), b.err, b.unreadData(), b.missingData())
 }
 
 func (b *builder) fail(err error) { b.err = cmp.Or(b.err, err) }
@@ -117,10 +119,20 @@ func (b *builder) readVersion(key string) {
 func (b *builder) each(table string, read func(row)) {
 	for _, r := range b.table(table) {
 		if b.err == nil && r.live() {
-			read(r)
-			r.finish()
+			b.try(r, read)
 		}
 	}
+}
+
+// try reads one element, and sets its problem aside.
+func (b *builder) try(r row, read func(row)) {
+	if b.err != nil {
+		return
+	}
+	read(r)
+	r.finish()
+	b.problems.Add(b.err)
+	b.err = nil
 }
 
 func (b *builder) addElements() {
@@ -130,8 +142,7 @@ func (b *builder) addElements() {
 		r.finish()
 	}
 	for _, r := range b.table("line") { // one that is out of service may be a tie
-		b.addLine(r)
-		r.finish()
+		b.try(r, b.addLine)
 	}
 	readers := map[string]func(row){
 		"ext_grid": b.addSource, "trafo": b.addTransformer, "trafo3w": b.addThreeWinding, "impedance": b.addImpedance,
@@ -147,8 +158,7 @@ func (b *builder) addElements() {
 				if !r.live() {
 					delete(b.switches, switchKey(r))
 				} else if b.err == nil {
-					read(r)
-					r.finish()
+					b.try(r, read)
 				}
 			}
 		case read != nil:

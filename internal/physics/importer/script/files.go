@@ -30,8 +30,11 @@ func (f *reading) read(path string) (string, error) {
 	return text, cmp.Or(f.spend(len(text)), err)
 }
 
+func (f *reading) isSpent() bool { return f.count > maxFiles || f.bytes > files.MaxBytes }
+
 func (f *reading) spend(bytes int) error {
-	if f.count, f.bytes = f.count+1, f.bytes+bytes; f.count > maxFiles || f.bytes > files.MaxBytes {
+	f.count, f.bytes = f.count+1, f.bytes+bytes
+	if f.isSpent() {
 		return fmt.Errorf("the model is larger than the limit of %d files or %d MiB", maxFiles, files.MaxBytes>>20)
 	}
 	return nil
@@ -63,7 +66,7 @@ func (s *Script) runText(path, text string) {
 		at.Line++
 		line = strings.TrimSpace(strings.TrimRight(line, "\x1a\n"))
 		switch {
-		case s.err != nil || s.quit:
+		case s.stopped || s.quit:
 			return
 		case len(line) > maxLineBytes:
 			s.failf(at, "the line is longer than the limit of %d MiB", maxLineBytes>>20)
@@ -72,6 +75,7 @@ func (s *Script) runText(path, text string) {
 		default:
 			s.execute(at, line)
 		}
+		s.Next(s.active)
 	}
 }
 
@@ -89,6 +93,7 @@ func (s *Script) redirect(at Place, name string, stay bool) {
 	}
 	if err != nil {
 		s.failf(at, "%v", err)
+		s.stopped = true
 	}
 	if !stay {
 		s.files.folder = folder
@@ -99,6 +104,7 @@ func (s *Script) changeFolder(at Place, name string) {
 	folder, err := s.files.find(name)
 	if err != nil {
 		s.failf(at, "%v", err)
+		s.stopped = true
 	}
 	s.files.folder = folder
 }

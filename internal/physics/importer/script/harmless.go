@@ -87,9 +87,12 @@ func inertClasses() map[string]bool {
 	return inert
 }
 
-// Done returns the first problem, or else refuses the first assignment that nothing has read, among the
-// objects that were consulted.
+// Done returns the problems, or else refuses the first assignment that nothing has read in each
+// object that was consulted.
 func (s *Script) Done() error {
+	if err := s.Err(); err != nil {
+		return err
+	}
 	harmless := map[[2]string]bool{}
 	for _, o := range s.consulted {
 		for _, p := range o.properties {
@@ -99,6 +102,7 @@ func (s *Script) Done() error {
 				}
 			}
 		}
+		s.Next(o)
 	}
-	return s.err
+	return s.Err()
 }

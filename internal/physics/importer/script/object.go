@@ -16,6 +16,8 @@ type Object struct {
 	FrequencyHz float64
 	// ActedAt is the Order at which the circuit was last solved with this control at work, or 0.
 	ActedAt int
+	// Flawed says that an error names it already.
+	Flawed bool
 
 	properties        []Property
 	terminals         terminals

@@ -3,10 +3,13 @@
 package script
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 // maxSteps bounds assignments and batch matches, which like and batchedit can multiply.
@@ -60,10 +63,14 @@ type Script struct {
 	builds, solves, steps int
 	files                 reading
 	quit                  bool
-	err                   error
+	// err is the first problem of the command or the object in hand, and problems has those before.
+	err      error
+	problems files.Problems
+	// stopped is set once further errors would only follow from those.
+	stopped bool
 }
 
-// Run runs a master file and everything that it redirects to.
+// Run runs a master file and everything that it redirects to. Problems that leave the rest readable are kept for Err.
 func Run(path string) (*Script, error) {
 	s := &Script{defaultHz: 60, inert: inertClasses(), vocabulary: map[string][]string{
 		"commands": strings.Fields(commandNames), "options": strings.Fields(optionNames),
@@ -72,17 +79,36 @@ func Run(path string) (*Script, error) {
 	if err := s.runFile(path); err != nil {
 		return nil, err
 	}
-	if s.err == nil && s.Circuit == "" {
+	if s.Err() == nil && s.Circuit == "" {
 		return nil, fmt.Errorf("%s: no circuit is defined; name the master file, which has a New Circuit line", path)
 	}
 	if p := s.solvedAt; p != nil {
 		p.Failf("the circuit's own frequency is %g Hz; give another with Set DefaultBaseFrequency, before New Circuit", s.FrequencyHz)
 	}
-	return s, s.err
+	s.Next(nil)
+	if s.stopped || s.Circuit == "" {
+		return nil, s.Err()
+	}
+	return s, nil
 }
 
-// Err returns the first problem, including any met while reading values.
-func (s *Script) Err() error { return s.err }
+// Err returns the problems so far, including any met while reading values.
+func (s *Script) Err() error { return errors.Join(s.problems.Err(), s.err) }
+
+// Next ends the work on one command or object. If that failed, the object is marked as flawed.
+func (s *Script) Next(o *Object) {
+	if s.err == nil {
+		return
+	}
+	if o != nil {
+		o.Flawed = true
+	}
+	s.problems.Add(s.err)
+	s.err, s.stopped = nil, s.stopped || s.problems.Full() || s.steps > maxSteps || s.files.isSpent()
+}
+
+// Stopped says that no more should be read.
+func (s *Script) Stopped() bool { return s.stopped }
 
 // Growth is what the years so far have done to each load.
 func (s *Script) Growth() float64 { return math.Pow(1+s.GrowthPercent/100, float64(max(s.Year-1, 0))) }

@@ -1,0 +1,38 @@
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+)
+
+var labelled = regexp.MustCompile(`(?s)^(?:([\w-]+)=)?(.*)$`)
+
+// readModels makes one draft of some models. It reads them all, so that one run lists the errors of each.
+func readModels(paths []string, options Options) (*draft.Draft, error) {
+	if len(paths) == 1 {
+		return readModel(paths[0], options)
+	}
+	joined, pathOf := draft.New("utility"), map[string]string{}
+	var problems []error
+	for _, given := range paths {
+		parts := labelled.FindStringSubmatch(given)
+		path := parts[2]
+		d, err := readModel(path, options)
+		if err != nil {
+			problems = append(problems, err)
+			continue
+		}
+		label := cmp.Or(parts[1], d.Name)
+		if first := pathOf[draft.Key(label)]; first != "" {
+			problems = append(problems, fmt.Errorf("%s: %s is named %q too; give one another name, as NAME=%s", path, first, label, path))
+		}
+		pathOf[draft.Key(label)] = path
+		joined.Join(d, label)
+		joined.Note("each of these models keeps its own source, so none feeds a fault on another", label)
+	}
+	return joined, errors.Join(problems...)
+}

@@ -1,0 +1,66 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+)
+
+const hamlet = `new circuit.hamlet basekv=12.47 bus1=sub r1=0.1 x1=0.9 r0=0.1 x0=0.9
+new linecode.oh nphases=3 r1=0.3 x1=0.4 r0=0.6 x0=1.4 c1=0 c0=0 units=km
+new line.head bus1=sub bus2=a linecode=oh length=1 units=km
+new line.tail bus1=a bus2=b linecode=oh length=1 units=km
+`
+
+func TestOneRunListsEveryBadRecordOfEveryModel(t *testing.T) {
+	slips := save(t, "slips.dss", hamlet+`new line.jumper bus1=b bus2=c linecode=lost
+new transformer.t1 phases=1 buses=[b.1 h1.1] kvs=[7.2 0.24] kvas=[37,5 37,5]
+new transformer.t2 phases=1 buses=[b.2 h2.1] kvs=[7.2 0.24] kvas=[10 10] xhl=2100
+new regcontrol.r transformer=t2
+new load.shop bus1=b kw=many`)
+	volts := save(t, "volts.dss", hamlet+"new load.one bus1=a kv=12470\nnew load.two bus1=b kv=12470")
+	_, _, err := ReadAll([]string{slips, volts}, Options{})
+	for _, place := range []string{"slips.dss:5:", "slips.dss:6:", "slips.dss:7:", "slips.dss:9:", "volts.dss:5:", "volts.dss:6:"} {
+		require.ErrorContains(t, err, place)
+	}
+	require.Equal(t, 5, strings.Count(err.Error(), "\n"), err)
+}
+
+func TestJoinedModelsKeepTheirCurrentsAndTakeOneList(t *testing.T) {
+	small := save(t, "hamlet.dss", hamlet)
+	g, _, err := ReadAll([]string{small, "east=" + village, "west=" + village}, Options{RelayList: save(t, "r.csv", "relay,line\nCB,Hamlet.Head\n")})
+	require.NoError(t, err)
+	require.Equal(t, "hamlet.head", g.Lines[relaysByName(g)["CB"].Line].Name)
+	alone, _ := read(t, village, Options{})
+	for _, line := range alone.Lines {
+		if bus := alone.Buses[line.From].Name; len(line.Nodes) == 3 {
+			require.InEpsilon(t, ampsAt(t, alone, bus, fault.AG), ampsAt(t, g, "west."+bus, fault.AG), 1e-6)
+		}
+	}
+	_, _, err = ReadAll([]string{small, small}, Options{})
+	require.ErrorContains(t, err, "give one another name")
+}
+
+func TestANewImportKeepsTheUsersKeysOrNamesThem(t *testing.T) {
+	const solar = hamlet + "new pvsystem.roof bus1=b kva=100 pmpp=100\n"
+	earlier, _ := read(t, save(t, "m.dss", solar+"new pvsystem.gone bus1=b kva=50 pmpp=50"), Options{})
+	earlier.Feeders[0].FireRisk, earlier.Relays[0].OpenS, earlier.Limits.ColdLoad, earlier.Limits.PrimaryS = true, []float64{5}, 3, 1
+	earlier.Sites[0].Control, earlier.Sites[1].Control, earlier.Relays[0].NoBackup = grid.Permit, grid.Permit, noBackupReason
+	g, notes := read(t, save(t, "m.dss", solar+"new load.new bus1=b kw=70"), Options{Earlier: earlier})
+	require.Equal(t, []any{true, []float64{5}, 3.0, grid.Permit, ""}, []any{g.Feeders[0].FireRisk, g.Relays[0].OpenS, g.Limits.ColdLoad, g.Sites[0].Control, g.Relays[0].NoBackup})
+	require.Contains(t, notes, "nothing has that name now: control of site gone")
+	require.Contains(t, notes, "primary_s is now 2, and was 1")
+}
+
+func TestAListedServiceAndWhatItFeedsNeedNoRelay(t *testing.T) {
+	model := save(t, "m.dss", hamlet+"new line.drop bus1=b bus2=c linecode=oh length=9 units=km\nnew load.l bus1=a kw=900")
+	g, notes := read(t, model, Options{ServiceList: save(t, "s.csv", "Line\nTail\n")})
+	require.Empty(t, g.Lines[0].Unprotected)
+	require.Contains(t, g.Lines[2].Unprotected, "tail")
+	require.Len(t, g.Relays, 1)
+	require.Contains(t, notes, "stand for service transformers")
+}
