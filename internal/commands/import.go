@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -40,10 +41,13 @@ func newImport() *cobra.Command {
 	heedAll(flags)
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if !*fresh {
-			if options.Earlier, err = earlierGrid(*keep, *out); err != nil {
-				return fmt.Errorf("the earlier grid's own keys cannot be kept; mend it, or give --fresh: %w", err)
-			}
+		if *fresh {
+			printNotes(cmd, []string{"--fresh keeps no key of an earlier grid"})
+		} else {
+			options.Earlier, err = earlierGrid(*keep, *out)
+		}
+		if err != nil {
+			return fmt.Errorf("the earlier grid's own keys cannot be kept; mend it, name another with --keep, or give --fresh: %w", err)
 		}
 		progress := showProgress(cmd.ErrOrStderr())
 		options.Progress = progress.set
@@ -75,7 +79,7 @@ func earlierGrid(keep, out string) (*grid.Grid, error) {
 	if keep != "" {
 		return grid.ReadFile(keep)
 	}
-	if text, err := files.ReadText(out); err == nil && !files.HasTOMLKey(text, "version") {
+	if text, err := files.ReadText(out); err == nil && !strings.Contains(text, "[[feeder]]") {
 		return nil, nil
 	}
 	return grid.ReadFile(out)

@@ -36,8 +36,10 @@ func TestNoFlagOfImportIsIgnoredInSilence(t *testing.T) {
 		"source-mva": "90", "source-xr": "7", "source-z0z1": "2", "line-z0z1": "3.5", "vector-group": "Dyn", "inverter-limit": "1.5",
 		"machine-reactance": "0.25", "fixed-taps": "true", "keep-settings": "true", "propose-transfers": "true", "fuses": "save",
 		"max-depth": "1", "max-relays": "1", "phase-fault-ohm": "0.125", "ground-fault-ohm": "0.25",
+		"fresh": "true", "keep": "absent.toml",
 		// No model has what these lists name.
-		"relays": savedAs(t, "relays.csv", "relay,line\nR,x\n"), "sites": savedAs(t, "sites.csv", "site,bus,kind,kva\nS,x,solar,9\n"),
+		"services": savedAs(t, "services.csv", "line\nx\n"),
+		"relays":   savedAs(t, "relays.csv", "relay,line\nR,x\n"), "sites": savedAs(t, "sites.csv", "site,bus,kind,kva\nS,x,solar,9\n"),
 		"transfers": savedAs(t, "transfers.csv", "transfer,open,close\nT,x,y\n"), "types": savedAs(t, "t.toml", "version = 1\n"),
 	}
 	newImport().Flags().VisitAll(func(flag *pflag.Flag) {
@@ -111,5 +113,19 @@ func TestWhatAnImportAssumedGoesWithEveryProof(t *testing.T) {
 			assert.Regexp(t, `<td>158.2</td>\s*<td>6.62</td>\s*<td>6.80</td>`, page)
 		}
 		assert.Contains(t, exitsWith(t, 0, "plan", filepath.Join(p.dir, "g.toml"), "--out", t.TempDir()), wanted[0])
+	}
+}
+
+func TestImportKeepsTheFireRiskOfTheGridThatItReplaces(t *testing.T) {
+	g, _ := imported(t, importCases+"two-reclosers.dss")
+	g.Feeders[0].FireRisk = true
+	out := filepath.Join(t.TempDir(), "g.toml")
+	require.NoError(t, g.WriteFile(out))
+	for _, fresh := range []string{"false", "false", "true"} {
+		var said strings.Builder
+		require.Zero(t, Main([]string{"import", importCases + "two-reclosers.dss", "--out", out, "--fresh=" + fresh}, &said, &said), said.String())
+		g, err := grid.ReadFile(out)
+		require.NoError(t, err)
+		require.Equal(t, fresh == "false", g.Feeders[0].FireRisk)
 	}
 }

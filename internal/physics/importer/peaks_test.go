@@ -68,9 +68,9 @@ func TestALoadIsTakenAtItsPeak(t *testing.T) {
 
 func TestAPeakThatCannotBeKnownIsRefused(t *testing.T) {
 	for script, want := range map[string]string{
-		"new load.f bus1=f kw=1 daily=typo":                                          "m.dss:3: load.f: daily=typo: no loadshape",
-		"new loadshape.s npts=2 csvfile=lost.csv;new load.f bus1=f kw=1 daily=s":     "m.dss:3: loadshape.s: csvfile=lost.csv",
-		"new loadshape.s npts=2 mult=(file=wide.csv);new load.f bus1=f kw=1 daily=s": "row 1 of the file has no number in column 1",
+		"new load.f bus1=f kw=1 daily=typo":                                                    "m.dss:3: load.f: daily=typo: no loadshape",
+		"new loadshape.s npts=2 useactual=yes csvfile=lost.csv;new load.f bus1=f kw=1 daily=s": "m.dss:3: loadshape.s: csvfile=lost.csv",
+		"new loadshape.s npts=2 mult=(file=wide.csv);new load.f bus1=f kw=1 daily=s":           "row 1 of the file has no number in column 1",
 	} {
 		_, _, err := Read(withSeries(t, script), Options{})
 		require.ErrorContains(t, err, want)

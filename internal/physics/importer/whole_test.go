@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
 
 const hamlet = `new circuit.hamlet basekv=12.47 bus1=sub r1=0.1 x1=0.9 r0=0.1 x0=0.9
@@ -63,4 +64,32 @@ func TestAListedServiceAndWhatItFeedsNeedNoRelay(t *testing.T) {
 	require.Contains(t, g.Lines[2].Unprotected, "tail")
 	require.Len(t, g.Relays, 1)
 	require.Contains(t, notes, "stand for service transformers")
+}
+
+func TestNegativeLoadsAndCurrentSourcesAreInverters(t *testing.T) {
+	g, notes := read(t, save(t, "m.dss", hamlet+`new loadshape.sun npts=2 mult=(0 2)
+new load.roof bus1=a kw=-40 kvar=30 daily=sun
+new isource.barn bus1=b.2 phases=1 amps=10 angle=-120 daily=sun`), Options{})
+	require.Len(t, g.Sites, 2)
+	require.InDeltaSlice(t, []float64{100, 20, 60}, []float64{g.Sites[0].KVA, g.Sites[1].RatedA(), g.Loads[0].KVAr}, 1e-4)
+	require.Contains(t, notes, "the most that they give: load.roof, isource.barn")
+}
+
+func TestAMissingShapeFileIsNamedUnlessItHoldsThePower(t *testing.T) {
+	const model = hamlet + "new loadshape.s npts=24 useactual=no mult=(file=D:/gone.csv)\nnew load.l bus1=b kw=70 daily=s"
+	g, notes := read(t, save(t, "m.dss", model), Options{})
+	require.InDelta(t, 70, totalKW(g), 1e-9)
+	require.Contains(t, notes, "may be below its peak: s (D:/gone.csv)")
+	require.Contains(t, g.LeftOut[0], "the shape s")
+	_, _, err := Read(save(t, "m.dss", strings.Replace(model, "=no", "=yes", 1)), Options{})
+	require.ErrorContains(t, err, "m.dss:5:")
+}
+
+func TestCurrentNamesOfDevicesAndTapTablesAreRead(t *testing.T) {
+	g, _ := read(t, "testdata/ordinary/new-fuse-names.dss", Options{})
+	require.InDelta(t, 80, relaysByName(g)["lateral"].Fixed.Phase.PickupA, 1)
+	g, _ = read(t, "testdata/ordinary/new-recloser-names.dss", Options{Supplied: draft.Supplied{KeepSettings: true}})
+	old, _ := read(t, save(t, "m.dss", hamlet+"new recloser.head monitoredobj=line.head phasetrip=200 shots=3 recloseintervals=(2 5)"), Options{Supplied: draft.Supplied{KeepSettings: true}})
+	require.Equal(t, old.Relays[0].Fixed, g.Relays[0].Fixed)
+	requireAmps(t, "testdata/ordinary/tap-table.json", "f", fault.ABC, 6135)
 }

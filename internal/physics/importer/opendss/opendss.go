@@ -77,6 +77,11 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	b.coverLoadLevels()
 	b.coverLeastLoad()
 	b.setVoltages()
+	for _, o := range s.Objects {
+		if o.Class == "isource" && b.wasDrawn(o) {
+			b.try(o, b.addCurrentSource)
+		}
+	}
 	b.checkRatings()
 	for _, note := range s.Notes {
 		b.Note(note[0], note[1])
@@ -100,7 +105,7 @@ func (b *builder) try(o *script.Object, read func(*script.Object)) {
 func (b *builder) addElement(o *script.Object) {
 	switch o.Class {
 	case "linecode", "linegeometry", "linespacing", "wiredata", "cndata", "tsdata", "xfmrcode", "tcc_curve", "loadshape",
-		"relay", "recloser", "fuse", "swtcontrol", "regcontrol", "capcontrol":
+		"relay", "recloser", "fuse", "swtcontrol", "regcontrol", "capcontrol", "isource":
 		return
 	case "line": // a line that is out of service may be a tie
 		b.addLine(o)

@@ -14,6 +14,9 @@ const instantaneousS = 0.01
 var kinds = [2]string{"phase", "ground"}
 
 func (d device) read(relay *grid.Relay) {
+	if d.NewNames {
+		d.Replace("ratedcurrent", "interruptingrating") // they are only labels
+	}
 	switch d.Class {
 	case "fuse":
 		relay.Fixed = d.readFuse()
@@ -31,17 +34,21 @@ func (d device) read(relay *grid.Relay) {
 }
 
 // pickup reads a setting whose default in OpenDSS, 1 A, is never what is meant.
-func (d device) pickup(name string) float64 {
-	p, given := d.Last(name)
+func (d device) pickup(names ...string) float64 {
+	p, given := d.Last(names...)
 	if !given {
-		d.refuse("it has no %s, and OpenDSS would take 1 A", name)
+		d.refuse("it has no %s, and OpenDSS would take 1 A", names[0])
 		return 1
 	}
 	return max(p.Number(), 0)
 }
 
 func (d device) readFuse() *protection.Settings {
-	curve, ratingA := d.Word("fusecurve", "tlink"), d.pickup("ratedcurrent")
+	usual, size := "tlink", "ratedcurrent"
+	if d.NewNames {
+		usual, size = "none", "curvemultiplier"
+	}
+	curve, ratingA := d.Word("fusecurve", usual), d.pickup(size)
 	e := d.element(curve, ratingA, 1)
 	if e.AdderS = d.Number("delay", 0); e.AdderS == 0 && d.isLink(curve) {
 		d.Links[d.name] = link(curve, ratingA)
@@ -76,14 +83,14 @@ func (d device) readRecloser() *protection.Settings {
 	}
 	var slow, fast [2]protection.Element
 	for i, kind := range kinds {
-		read := func(name, usual, dial string) (e protection.Element) {
+		read := func(name, usual, dial, speed string) (e protection.Element) {
 			if curve, dial := d.curveName(kind+name, [2]string{usual}[i]), d.Positive("td"+[]string{"ph", "gr"}[i]+dial, 1); curve != "" {
-				e = d.element(curve, d.pickup(kind+"trip"), dial)
+				e = d.element(curve, d.pickup(kind+"trip", []string{"ph", "gnd"}[i]+speed+"pickup"), dial)
 				e.AdderS = delayS
 			}
 			return e
 		}
-		slow[i], fast[i] = read("delayed", "d", "delayed"), read("fast", "a", "fast")
+		slow[i], fast[i] = read("delayed", "d", "delayed", "slow"), read("fast", "a", "fast", "fast")
 		if fastShots > 0 && fast[i].PickupA == 0 && slow[i].PickupA != 0 {
 			d.refuse("it has no %sfast curve, so in OpenDSS that element is blind on the first shot; give one, or numfast=0", kind)
 		}
@@ -129,6 +136,8 @@ func (d device) withShots(own [2]protection.Element, fast [][2]protection.Elemen
 		amps := d.Number(kind+"inst", 0)
 		if first[i].PickupA == 0 && (amps > 0 || d.Number(kind+"trip", 1) > 1) {
 			d.refuse("its %s element has a pickup and no curve, so in OpenDSS it never trips", kind)
+		} else if amps > 0 && d.NewNames {
+			d.refuse("an instantaneous stage is not supported under the names of current OpenDSS")
 		} else if amps > 0 && amps < first[i].PickupA {
 			d.refuse("its %sinst is below the pickup of its curve", kind)
 		} else if amps > 0 {
@@ -151,6 +160,9 @@ func (d device) withShots(own [2]protection.Element, fast [][2]protection.Elemen
 }
 
 func (d device) curveName(property, usual string) string {
+	if d.NewNames {
+		usual = ""
+	}
 	name := d.Word(property, usual)
 	if name == "none" {
 		return ""

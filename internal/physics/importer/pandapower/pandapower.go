@@ -32,8 +32,9 @@ type builder struct {
 	// switches holds those of each line and transformer, by kind and index, until it claims them.
 	switches map[[2]string][]row
 	// guarded holds the place of a device on each switch, by the switch's index.
-	guarded map[string]grid.Relay
-	hot     map[heated]int
+	guarded  map[string]grid.Relay
+	hot      map[heated]int
+	tapTable []row
 	// series has where controllers take each cell, drives which of them do, and timed the rows that have such a cell.
 	series   map[cellKey]*series
 	drives   []drive

@@ -83,8 +83,12 @@ func lag(r row, column, clock string, own bool) float64 {
 
 // applyTap changes the voltage of the winding that a tap changer is on.
 func applyTap(r row, tap string, names []string, sides []side) {
-	if r.flag("tap_dependency_table", false) || r.flag("tap_dependent_impedance", false) {
-		r.failf("a tap changer that follows a table is not supported; give the values at its present tap")
+	if tap == "tap" && r.flag("tap_dependency_table", false) {
+		r.builder.followTable(r, names, sides)
+		return
+	}
+	if r.flag("tap_dependent_impedance", false) {
+		r.failf("a tap changer that follows a spline is not supported; give the values at its present tap")
 	}
 	neutral := r.numberOr(tap+"_neutral", 0)
 	position, kind := r.numberOr(tap+"_pos", neutral), r.text(tap+"_changer_type")

@@ -18,6 +18,8 @@ type Object struct {
 	ActedAt int
 	// Flawed says that an error names it already.
 	Flawed bool
+	// NewNames says that a device is written for current OpenDSS, which gives it no curve by default.
+	NewNames bool
 
 	properties        []Property
 	terminals         terminals
@@ -160,7 +162,7 @@ func isCopiedInPart(p Property) bool {
 func (o *Object) like(p Property) {
 	other := o.script.Named(p, o.Class)
 	o.keep()
-	o.script.copied, o.isCopy = true, true
+	o.script.copied, o.isCopy, o.NewNames = true, true, o.NewNames || other.NewNames
 	if listed(o.Class, "line linecode transformer xfmrcode autotrans") {
 		p.Code = other.freeze()
 		o.add(p)

@@ -195,7 +195,7 @@ func (s *Script) edit(at Place, object *Object, fields []field) {
 	}
 	for i, f := range fields {
 		if index++; f.name != "" {
-			index = expand(f.name, names)
+			index = expand(object.oldName(f.name), names)
 		}
 		if index < 0 || index >= len(names) {
 			s.failf(at, "%s has no property for %.60q", object, strings.TrimPrefix(f.name+"="+f.text, "="))

@@ -73,6 +73,9 @@ func (p Property) content(t table, name string) []byte {
 	path, err := (&reading{folder: p.folder}).find(name)
 	var content []byte
 	switch {
+	case err != nil && !p.owner.InActualUnits(): // one in kW leaves its loads no power of their own
+		p.owner.script.Note("these shapes' files are missing, so what follows them is taken at its stated power, which may be below its peak", p.owner.Name+" ("+name+")")
+		return nil
 	case err != nil:
 	case t.isBinary():
 		content, err = p.owner.script.files.readBytes(path)

@@ -67,10 +67,12 @@ func properties(class string) []string {
 			46isqt variable overtrip undertrip breakertime action z1mag z1ang z0mag z0ang mphase mground eventlog
 			debugtrace distreverse normal state doc_tiltanglelow doc_tiltanglehigh doc_tripsettinglow
 			doc_tripsettinghigh doc_tripsettingmag doc_delayinner doc_phasecurveinner doc_phasetripinner
-			doc_tdphaseinner doc_p1blocking` + control,
+			doc_tdphaseinner doc_p1blocking` + control + " ratedcurrent interruptingrating",
 		"recloser": monitoring + ` numfast phasefast phasedelayed groundfast grounddelayed phasetrip groundtrip phaseinst
-			groundinst reset shots recloseintervals delay action tdphfast tdgrfast tdphdelayed tdgrdelayed normal state` + control,
-		"fuse":       monitoring + " fusecurve ratedcurrent delay action normal state" + control,
+			groundinst reset shots recloseintervals delay action tdphfast tdgrfast tdphdelayed tdgrdelayed normal state` + control +
+			" phfastpickup phslowpickup gndfastpickup gndslowpickup singlephtrip singlephlockout eventlog debugtrace ratedcurrent interruptingrating",
+		"fuse":       monitoring + " fusecurve ratedcurrent delay action normal state" + control + " curvemultiplier interruptingrating",
+		"isource":    "bus1 amps angle frequency phases scantype sequence yearly daily duty bus2" + conversion,
 		"swtcontrol": "switchedobj switchedterm action lock delay normal state reset" + control,
 		"regcontrol": `transformer winding vreg band ptratio ctprim r x bus delay reversible revvreg revband revr revx
 			tapdelay debugtrace maxtapchange inversetime tapwinding vlimit ptphase revthreshold revdelay revneutral
@@ -82,7 +84,7 @@ func properties(class string) []string {
 }
 
 // unmodelledClasses can be defined, but are an error unless they are disabled.
-const unmodelledClasses = "isource vccs upfc vsconverter gicline gicsource gictransformer generic5"
+const unmodelledClasses = "vccs upfc vsconverter gicline gicsource gictransformer generic5"
 
 const commandNames = `new edit more m ~ select save show solve enable disable plot reset compile set dump open close
 	redirect help quit ? next panel sample clear about calcvoltagebases setkvbase buildy get init export fileedit

@@ -1,0 +1,52 @@
+package opendss
+
+import (
+	"math"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
+)
+
+// addStandIn adds the inverter for which a negative load or a current source stands.
+func (b *builder) addStandIn(o *script.Object, c connection, kva float64) {
+	b.Note("these give power, and are taken for inverters that are rated at the most that they give", o.String())
+	site := grid.Site{Name: o.Name, Kind: grid.Solar, Bus: c.bus, KVA: draft.Round(kva), KV: c.kv, LimitPU: b.AssumeLimit(b.supplied, o.String())}
+	if len(c.legs) == 3 {
+		b.AddSite(site)
+	} else {
+		b.addLegs(site, c)
+	}
+}
+
+// addCurrentSource comes once the buses have their voltages, as it states none of its own.
+func (b *builder) addCurrentSource(o *script.Object) {
+	phases := o.Int("phases", 3, 3)
+	if b.isCutOff(o, phases) {
+		return
+	}
+	if o.Positive("frequency", b.script.FrequencyHz) != b.script.FrequencyHz {
+		o.Failf("a current source at another frequency than the circuit's is not supported; disable it")
+	}
+	if p, given := o.Last("sequence"); given {
+		p.Choice("positive")
+	}
+	o.Replace("angle") // an inverter's follows its voltage
+	t := b.bus1(o, phases, phases)
+	c := connection{bus: t.bus, kv: b.Buses[t.bus].KV, legKV: b.Buses[t.bus].KV / math.Sqrt(3)}
+	for _, node := range t.nodes {
+		c.legs = append(c.legs, grid.Leg{node, grid.Ground})
+	}
+	var amps float64
+	for _, solves := range b.drawnCases(o) {
+		courses := coursesOf(o.In(solves).Number("amps", 0), b.shapesOf(o.In(solves), solves))
+		least, most := extremes(courses[:]...)
+		amps = max(amps, most, -least)
+	}
+	if amps == 0 {
+		b.pass(o, "left out because they have no rating")
+		return
+	}
+	b.nameEarlierPlaces(o)
+	b.addStandIn(o, c, amps*c.legKV*float64(phases))
+}
