@@ -75,3 +75,12 @@ func TestEveryPropertyTestHasAFixedSeed(t *testing.T) {
 	require.NotEmpty(t, importers["pgregory.net/rapid"])
 	require.Subset(t, importers[prefix+"files/seedtest"], importers["pgregory.net/rapid"])
 }
+
+func TestTheLeadersDecisionsKnowNoRaft(t *testing.T) {
+	eachImport(t, func(file, imported string) {
+		decides := strings.HasPrefix(file, "protocol/zone/") || strings.HasPrefix(file, "protocol/peer/")
+		if decides && (imported == prefix+"protocol/replica" || strings.HasPrefix(imported, "go.etcd.io/raft")) {
+			t.Errorf("%s imports %s", file, imported)
+		}
+	})
+}

@@ -2,44 +2,44 @@ package planted_test
 
 // Changes to protocol/agent and protocol/zone.
 var (
-	originUnlogged      = change{"zone", "Origin: l.origin(), ", ""}
-	trustLapsing        = change{"zone", "s.promised >= now+l.horizon", "s.promised >= now"}
-	renewUnconfirmed    = change{"zone", "confirmed := l.replica.Confirmed()", "confirmed := node.Never"}
+	originUnlogged      = change{"zone", "Origin: l.people.origin(), ", ""}
+	trustLapsing        = change{"zone", "s.promised >= now+si.leases.horizon", "s.promised >= now"}
+	renewUnconfirmed    = change{"zone", "confirmed := t.replica.Confirmed()", "confirmed := node.Never"}
 	moveWithoutStamp    = change{"zone", " || !relay.Usable.Set && relay.report.Epoch == 0", ""}
 	permitWithoutStamp  = change{"zone", " || !s.Usable.Set {\n\t\t\tcontinue", " {\n\t\t\tcontinue"}
-	leaseWithoutPass    = change{"zone", "logged := relay.pass != 0 && relay.pass == l.pass(r)", "logged := true"}
+	leaseWithoutPass    = change{"zone", "logged := relay.pass != 0 && relay.pass == le.desk.pass(r)", "logged := true"}
 	resumeAsClosed      = change{"zone", "; m.Phase == node.Closed {", "; true {"}
-	changeUnderLeases   = change{"zone", " && l.leasesEnded(now) && !l.anyLocal()", " && !l.anyLocal()"}
-	moveUnlocked        = change{"zone", " && (m.Locked || !l.zone.Modes[goal-1].Isolated)", ""}
-	permitWhileOpen     = change{"zone", " && m.Phase == node.Closed && s.wants()", " && s.wants()"}
-	leaveUnderPermit    = change{"zone", "if !m.Away {", "if true {"}
+	changeUnderLeases   = change{"zone", " && mo.leases.ended(now) && !mo.people.anyLocal()", " && !mo.people.anyLocal()"}
+	moveUnlocked        = change{"zone", " && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated)", ""}
+	permitWhileOpen     = change{"zone", " && sw.modes.phase == node.Closed && s.wants()", " && s.wants()"}
+	leaveUnderPermit    = change{"zone", "if !mo.switches.away {", "if true {"}
 	revokeUnanswered    = change{"zone", "s.standing.Answered <= s.awayAt || ", ""}
-	emptyIsNormal       = change{"zone", "m.Unknown = m.Unknown && Modal(l.zone)", "m.Unknown = false"}
+	emptyIsNormal       = change{"zone", "m.Unknown = m.Unknown && Modal(mo.zone)", "m.Unknown = false"}
 	shiftAnyBoot        = change{"zone", "inService && relay.report.Epoch != 0", "inService"}
-	shiftWithoutStamp   = change{"zone", "return relay.bootedInTime() && !relay.report.Unsure", "return !relay.report.Unsure"}
-	reportOfAnyTerm     = change{"zone/relays.go", " || report.Term != l.term", ""}
-	releaseAnyChoice    = change{"zone", " && relay.chosenBy <= givenAfter(m, ask) {", " {"}
+	shiftWithoutStamp   = change{"zone", "return mo.leases.bootedInTime(r) && !relay.report.Unsure", "return !relay.report.Unsure"}
+	reportOfAnyTerm     = change{"zone/leases.go", " || report.Term != le.term", ""}
+	releaseAnyChoice    = change{"zone", " && p.chosenBy <= givenAfter(m, ask) {", " {"}
 	releaseStands       = change{"zone", " || report.Local && report.Choices != release.Choices) {", ") {"}
 	choiceUnlogged      = change{"zone", "= group, group != plan.Inactive", "= plan.Inactive, group < plan.Inactive"}
-	forgetOpenChange    = change{"zone", "l.phased = now\n\tif _, listed", "if m.Phase != node.Closed {\nm = node.Modes{Ordered: m.Ordered}\n}\nif _, listed"}
-	closeEarly          = change{"zone", " && len(l.awaited()) == 0:", ":"}
-	leaseInChange       = change{"zone", "return l.change == nil && ", "return "}
+	forgetOpenChange    = change{"zone", "mo.phased = now\n\tif _, listed", "if m.Phase != node.Closed {\nm = node.Modes{Ordered: m.Ordered}\n}\nif _, listed"}
+	closeEarly          = change{"zone", " && len(mo.awaited()) == 0:", ":"}
+	leaseInChange       = change{"zone", "return le.modes.change == nil && ", "return "}
 	permitUnlogged      = change{"zone", "has(saved) && has(flying) && ", "saved.Serves == s.ID && "}
-	flightUnseen        = change{"zone", "flying = &l.flight.Modes", "flying = next"}
-	homeWhileLocked     = change{"zone", "(!outward || !l.isolates(s))", "(outward || true)"}
+	flightUnseen        = change{"zone", "flying = &sw.log.flight.Modes", "flying = next"}
+	homeWhileLocked     = change{"zone", "(!outward || !sw.isolates(s))", "(outward || true)"}
 	awayWithoutStamp    = change{"zone", "p.Away = s.Usable.Set && ", "p.Away = "}
-	resumeWithoutPermit = change{"zone", "m.Away = slices.Contains(g.Positions, plan.Away) //", "m.Away = false //"}
+	resumeWithoutPermit = change{"zone", "sw.away = slices.Contains(g.Positions, plan.Away) //", "sw.away = false //"}
 	switchUnheard       = change{"zone", " || !g.Normal()) {", ") {"}
-	tieUnheard          = change{"zone", "(!l.movesFor(s.ID) || ", "("}
-	outUnlogged         = change{"zone", " && l.saved.Modes.Out == l.modes.Out\n", "\n"}
-	returnUnset         = change{"zone", "report.Group == l.place(r) && report.Answered", "report.Answered"}
+	tieUnheard          = change{"zone", "(!mo.switches.movesFor(s.ID) || ", "("}
+	outUnlogged         = change{"zone", " && mo.log.saved.Modes.Out == mo.out\n", "\n"}
+	returnUnset         = change{"zone", "report.Group == mo.place(r) && report.Answered", "report.Answered"}
 	returnUnanswered    = change{"zone", " && report.Answered >= relay.moved", ""}
-	returnInChange      = change{"zone", " && m.Phase == node.Closed && *m", " && *m"}
-	leaseWithOneOut     = change{"zone", " && l.modes.Out == 0", ""}
+	returnInChange      = change{"zone", " && mo.phase == node.Closed && mo.next()", " && mo.next()"}
+	leaseWithOneOut     = change{"zone", " && le.modes.out == 0", ""}
 	beginWithoutBypass  = change{"agent", "Out: order.Out, ", ""}
-	grantHidesBypass    = change{"zone", "Out: l.saved.Modes.Out, ", ""}
-	ignoreDoubt         = change{"zone", "m.Doubted = l.doubt(); m.Doubted == 0", "true"}
-	believeMemory       = change{"zone", "if m.Doubted = l.doubt(); m.Doubted == 0 {", "if id := l.doubt(); id != 0 {\nm.Out, m.Doubted = id, 0\n} else {"}
+	grantHidesBypass    = change{"zone", "Out: le.log.saved.Modes.Out, ", ""}
+	ignoreDoubt         = change{"zone", "mo.doubted = mo.doubt(); mo.doubted == 0", "true"}
+	believeMemory       = change{"zone", "if mo.doubted = mo.doubt(); mo.doubted == 0 {", "if id := mo.doubt(); id != 0 {\nmo.out, mo.doubted = id, 0\n} else {"}
 	// leaveUnheard is safe alone. It takes away a second guard, which hides the loss of a logged permit.
 	leaveUnheard = change{"zone", "s.standing.Position = logged.Course, logged.Course, logged.Position\n\t\ts.standing.Asking = logged.Served && ", "_ = logged.Course, logged.Course, logged.Position\ns.standing.Asking = false && "}
 )
@@ -47,17 +47,17 @@ var (
 var agentBugs = []bug{
 	planting("new-leader-believes-an-old-memory", "Convergence", originUnlogged),
 	planting("leader-without-the-field-stays", "Convergence", change{"agent", "c.Heir = a.heir(now);", "c.Heir = 0;"}),
-	planting("count-on-a-slow-site-again", "Convergence", change{"zone", "return l.unsteady(now, &s.steadiness, lapsed && (!said || s.steadiness.down) || slow) || lapsed", "return lapsed || said && slow"},
-		change{"zone", "max(2*l.relayTrip, 2*l.link.RoundTrip(s.ID), s.lag-promiseReserve/2)", "2 * l.relayTrip"}),
+	planting("count-on-a-slow-site-again", "Convergence", change{"zone", "return s.steadiness.follow(now, lapsed && (!said || s.steadiness.down) || slow, si.alarm) || lapsed", "return lapsed || said && slow"},
+		change{"zone", "max(2*si.leases.relayTrip, 2*si.link.RoundTrip(s.ID), s.lag-promiseReserve/2)", "2 * si.leases.relayTrip"}),
 	planting("trust-a-lapsing-promise", "P1", trustLapsing),
 	planting("restarted-site-is-a-duplicate", "Convergence", change{"zone", "(m.Boot != status.Boot || report.Seq > status.Seq)", "report.Seq > status.Seq"}),
 	planting("renew-without-a-majority", "P[134]", renewUnconfirmed),
-	planting("ahead-of-the-rule", "P1", change{"zone", "l.move(now, r, c.Groups[r])", "(offer{group: c.Groups[r], lease: l.zone.Relays[r].Lease})"}),
+	planting("ahead-of-the-rule", "P1", change{"zone", "le.move(now, r, c.Groups[r])", "(offer{group: c.Groups[r], lease: le.zone.Relays[r].Lease})"}),
 	planting("move-a-new-boot-without-a-stamp", "P[13]", moveWithoutStamp),
 	planting("believe-any-alert", "P2", change{"zone", "o.Boot == status.Boot && o.Seq > status.Seq", "o.Seq > 0"}),
 	planting("permit-without-a-stamp", "P1", permitWithoutStamp),
 	planting("older-epoch-to-a-relay-ahead", "P3", change{"zone", " && !relay.ahead\n", "\n"}),
-	planting("lease-on-in-local-control", "Invariants", change{"zone", "l.goal() == 0 && !l.anyLocal()", "l.goal() == 0"}),
+	planting("lease-on-in-local-control", "Invariants", change{"zone", "le.modes.goal() == 0 && !le.people.anyLocal()", "le.modes.goal() == 0"}),
 	planting("release-a-later-choice", "Invariants", releaseAnyChoice),
 	planting("release-stands-for-the-next-person", "Invariants", releaseStands),
 	planting("forget-a-logged-choice", "Invariants", choiceUnlogged),
@@ -66,9 +66,9 @@ var agentBugs = []bug{
 	planting("new-leader-takes-a-change-as-closed", "P1", resumeAsClosed),
 	planting("change-mode-under-leases", "P1", changeUnderLeases),
 	planting("lease-in-a-change", "P1", leaseInChange,
-		change{"zone", "if l.change != nil || relay.local || target", "if relay.local || target"},
-		change{"zone", " || l.change != nil || l.modes.Unknown", " || l.modes.Unknown"},
-		change{"zone", "if l.modes.In != 0 {\n\t\tfor r := range entry.Groups {\n\t\t\tentry.Groups[r] = l.named(r)", "if l.modes.In != 0 {\nfor r := range entry.Groups {\nif entry.Groups[r] = l.named(r); l.leasing() && entry.Groups[r] == l.zone.Relays[r].Default() {\nentry.Groups[r] = max(1, entry.Groups[r]-1)\n}"}),
+		change{"zone", "if le.modes.change != nil || le.people.have(r) || target", "if le.people.have(r) || target"},
+		change{"zone", " || le.modes.change != nil || le.modes.unknown()", " || le.modes.unknown()"},
+		change{"zone", "if le.modes.in != 0 {\n\t\tfor r := range entry.Groups {\n\t\t\tentry.Groups[r] = le.modes.named(r)", "if le.modes.in != 0 {\nfor r := range entry.Groups {\nif entry.Groups[r] = le.modes.named(r); le.leasing() && entry.Groups[r] == le.zone.Relays[r].Default() {\nentry.Groups[r] = max(1, entry.Groups[r]-1)\n}"}),
 	planting("move-with-the-switch-at-home", "P1", moveUnlocked),
 	planting("permit-before-the-last-move", "P1", permitWhileOpen),
 	planting("leave-under-a-permit", "P1|Invariants", leaveUnderPermit),
@@ -76,29 +76,29 @@ var agentBugs = []bug{
 	planting("empty-log-is-normal", "P1", emptyIsNormal),
 	planting("forget-an-open-change", "P1|Convergence", forgetOpenChange),
 	planting("close-before-the-last-move", "P1", closeEarly),
-	planting("lease-on-after-an-order", "P1|Convergence", change{"zone", " && l.goal() == 0 && ", " && "}),
+	planting("lease-on-after-an-order", "P1|Convergence", change{"zone", " && le.modes.goal() == 0 && ", " && "}),
 	planting("permit-before-it-is-logged", "P1|Invariants", permitUnlogged, leaveUnheard),
 	planting("permit-against-the-epoch-in-flight", "P1|Invariants", flightUnseen),
 	planting("home-before-the-relays", "P1", homeWhileLocked),
 	planting("switch-permit-without-a-stamp", "P1|Invariants", awayWithoutStamp),
 	planting("resume-without-the-permit", "P1|Invariants", resumeWithoutPermit, leaveUnheard),
-	planting("resume-with-a-switch-unheard", "P1|Invariants", switchUnheard, change{"zone/discover.go", " || l.anyLocal()) {", ") {"}),
+	planting("resume-with-a-switch-unheard", "P1|Invariants", switchUnheard, change{"zone/discover.go", " || mo.people.anyLocal()) {", ") {"}),
 	planting("lease-with-a-tie-unheard", "P1|Invariants", tieUnheard),
-	planting("go-on-before-the-bypass-is-logged", "P1", outUnlogged, change{"zone", "\t\tm.Out = id\n", "\t\tif m.Out = id; l.change != nil {\nl.change = l.newChange(m.In).Knowing(l.change, b.Relay)\n}\n"}),
-	planting("bypass-any-relay", "P1", change{"zone", "!l.zone.MayBypass(b.Relay, m.Changing(l.goal(), len(l.zone.Modes))...)", "m.Phase == node.Closed"}),
-	planting("enter-any-mode-with-a-relay-out", "P1", change{"zone", "return l.modes.Out == 0 || mode > 0 &&", "return true || mode > 0 &&"}),
+	planting("go-on-before-the-bypass-is-logged", "P1", outUnlogged, change{"zone", "\t\tmo.out = id\n", "\t\tif mo.out = id; mo.change != nil {\nmo.change = mo.newChange(mo.in).Knowing(mo.change, b.Relay)\n}\n"}),
+	planting("bypass-any-relay", "P1", change{"zone", "!mo.zone.MayBypass(b.Relay, mo.changing()...)", "mo.phase == node.Closed"}),
+	planting("enter-any-mode-with-a-relay-out", "P1", change{"zone", "return mo.out == 0 || mode > 0 &&", "return true || mode > 0 &&"}),
 	planting("lease-with-a-relay-out", "Invariants", leaseWithOneOut),
 	planting("return-before-it-is-set", "P1", returnUnset),
-	planting("return-without-an-answer", "P1", returnUnanswered, change{"zone", " || relay.lost || report.Answered < relay.askedBack", ""}),
+	planting("return-without-an-answer", "P1", returnUnanswered, change{"zone", " || relay.lost || report.Answered < mo.words[r].askedBack", ""}),
 	planting("return-in-mid-change", "P1", returnInChange),
 	planting("begin-without-the-bypass", "P1|Invariants", beginWithoutBypass),
 	planting("grants-hide-the-bypass", "P1|Invariants", grantHidesBypass),
 	planting("find-the-mode-in-doubt", "P1|Invariants", ignoreDoubt),
 	planting("believe-a-remembered-bypass", "P1", believeMemory),
-	planting("bypass-in-any-unknown-mode", "P1", change{"zone", "case m.Unknown && !l.declarable(now, id):", "case false:"}),
-	planting("close-on-a-held-feeder", "Invariants", change{"zone", "\t\treturn node.Held\n", "if l.modes.Serves != s.ID {\nreturn node.Held\n}\n"}),
-	planting("answer-a-hold-before-its-switch", "Invariants", change{"zone", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(l.holds) == 0"}),
-	planting("lease-under-a-hold", "Invariants", change{"zone", "return l.held(wire.WholeZone, 0) || l.held(wire.OneRelay, r)", "return l.held(wire.OneRelay, r)"}),
+	planting("bypass-in-any-unknown-mode", "P1", change{"zone", "case mo.unknown() && !mo.declarable(now, id):", "case false:"}),
+	planting("close-on-a-held-feeder", "Invariants", change{"zone", "\t\treturn node.Held\n", "if sw.serves != s.ID {\nreturn node.Held\n}\n"}),
+	planting("answer-a-hold-before-its-switch", "Invariants", change{"zone", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(sw.desk.holds) == 0"}),
+	planting("lease-under-a-hold", "Invariants", change{"zone", "return d.held(wire.WholeZone, 0) || d.held(wire.OneRelay, r)", "return d.held(wire.OneRelay, r)"}),
 	planting("serve-a-tie-under-an-island", "Invariants",
 		change{"zone", "\t\t\treturn node.Islanded\n", ""}),
 	planting("begin-in-normal", "Invariants", change{"agent", "Stated: order.Stated && ", "Stated: "}),
@@ -109,8 +109,8 @@ var agentBugs = []bug{
 
 var agentRules = []rule{
 	without("ORIGIN_IN_LOG", "AnOldMemoryInventsNoPersonInAChangeThatWaitsForItsNode", originUnlogged),
-	without("ACCOUNT_FROM_LAST_STEP", "AnOldMemoryInventsNoPersonInAChangeThatIsTurnedRound", change{"zone", "\t\tl.noteLeaving(r, o.epoch)\n", ""}),
-	without("NEWEST_REPORT", "AnOvertakenReportIsNotBelieved", change{"zone/relays.go", " || !m.Newest", ""}),
+	without("ACCOUNT_FROM_LAST_STEP", "AnOldMemoryInventsNoPersonInAChangeThatIsTurnedRound", change{"zone", "\t\tle.people.noteLeaving(r, o.epoch)\n", ""}),
+	without("NEWEST_REPORT", "AnOvertakenReportIsNotBelieved", change{"zone/leases.go", " || !m.Newest", ""}),
 	without("CONFIRM_STAMPS", "ALeaderWithoutAMajorityGrantsARestartedRelayNothing", renewUnconfirmed),
 	without("FIRST_GRANT_NEEDS_STAMP", "ALeaderWithoutAMajorityGrantsARestartedRelayNothing", moveWithoutStamp),
 	without("COUNT_PERMIT", "zone/APermitCountsFromWhenItIsSent", change{"zone", "return max(s.report.Cap, s.permit)", "return s.report.Cap"}),
@@ -122,12 +122,12 @@ var agentRules = []rule{
 	without("LOG_CHOICE", "zone/APersonsGroupOutlastsBothNodeAndLeader", choiceUnlogged),
 	without("ANSWER_IN_TERM", "zone/AReportCountsOnlyInItsOwnTerm", reportOfAnyTerm),
 	without("LEASES_END_FIRST", "zone/AChangeOpensOnceEveryLeaseHasEnded", changeUnderLeases),
-	without("LEASES_END_FIRST", "zone/ARelayReturnsOnlyOnceEveryLeaseHasEnded", change{"zone", " || l.modes.In == 0 && !l.leasesEnded(now)", ""}),
+	without("LEASES_END_FIRST", "zone/ARelayReturnsOnlyOnceEveryLeaseHasEnded", change{"zone", " || mo.in == 0 && !mo.leases.ended(now)", ""}),
 	without("NO_LEASE_IN_CHANGE", "zone/NoLeaseBeginsInAChange", leaseInChange),
 	without("OPEN_IN_LOG", "AChangeThatIsOpenOutlivesItsLeader", forgetOpenChange),
 	without("CLOSE_WHEN_ARRIVED", "zone/AChangeClosesOnceEveryRelayHasArrived", closeEarly),
 	without("OPEN_CHANGE_UNKNOWN", "zone/ANewLeaderTakesARelayOfAnOpenChangeToBeAnywhere", resumeAsClosed),
-	without("DEFERRAL_FITS_LEASE", "zone/ALeaseThatNeedsItsSpareTimeAllowsNoDeferral", change{"zone", "planned.Leased() && l.change == nil && !relay.slow {", "false {"}),
+	without("DEFERRAL_FITS_LEASE", "zone/ALeaseThatNeedsItsSpareTimeAllowsNoDeferral", change{"zone", "planned.Leased() && l.modes.change == nil && !relay.slow {", "false {"}),
 	without("DEFERRAL_FROM_LAST_WORD", "ANewLeaderAsksIdleRelaysLaterButTheyLearnItsEpochInTime", change{"zone", "l.deferral.from+l.deferralLength()", "l.elected+l.deferralLength()"}),
 	without("DEFERRAL_AFTER_SETTLED", "ALeaderThatFollowsAShortTermDefersNothing", change{"replica", "if !p.settled() {", "if false {"}),
 	without("EPOCH_SHOWS_A_STAMP", "zone/AMoveBetweenDefaultsNeedsAStamp", shiftAnyBoot),
@@ -139,7 +139,7 @@ var agentRules = []rule{
 	without("REVOKED_FIRST", "zone/AModeIsLeftOnlyOnTheAnswerToTheRevocation", leaveUnderPermit),
 	without("ANSWER_TO_REVOCATION", "zone/AModeIsLeftOnlyOnTheAnswerToTheRevocation", revokeUnanswered),
 	without("HOME_WHEN_UNLOCKED", "zone/ASwitchClosesHomeOnlyOnceTheRelaysAreBack", homeWhileLocked),
-	without("HOME_WHEN_UNLOCKED", "zone/AZoneFoundInTheModeOfAnOpenSwitchKeepsItFromClosingHome", change{"zone", "m.Serves, m.Locked = node.Site(planned.Switch), planned.Isolated", ""}),
+	without("HOME_WHEN_UNLOCKED", "zone/AZoneFoundInTheModeOfAnOpenSwitchKeepsItFromClosingHome", change{"zone", "sw.serves, sw.locked = node.Site(planned.Switch), planned.Isolated", ""}),
 	without("SWITCH_NEEDS_STAMP", "zone/ASwitchsPermitsNeedAStamp", awayWithoutStamp),
 	without("EMPTY_LOG_IS_UNKNOWN", "zone/AnEmptyLogIsNotTakenForNormal", emptyIsNormal),
 	without("RESUME_WITH_PERMIT", "zone/AZoneFoundInASwitchsModeAssumesItsPermit", resumeWithoutPermit),
@@ -149,28 +149,28 @@ var agentRules = []rule{
 	without("SET_BEFORE_RETURN", "zone/ARelayIsSetBeforeItReturns", returnUnset),
 	without("ANSWER_TO_SETTING", "zone/ARelayReturnsOnlyOnTheAnswerToItsLastMove", returnUnanswered),
 	without("RETURN_WHEN_CLOSED", "zone/ARelayReturnsOnlyOnceNoChangeIsOpen", returnInChange),
-	without("UNKNOWN_KEEPS_BYPASS", "zone/ANewLogLetsNoBypassOffUntilItsZoneIsAtRest", change{"zone", "case !b.Out && m.Unknown:", "case false:"}),
-	without("OPEN_KEEPS_BYPASS", "zone/ANewLogLetsNoBypassOffUntilItsZoneIsAtRest", change{"zone", "return m.Phase == node.Closed //", "return true //"}),
+	without("UNKNOWN_KEEPS_BYPASS", "zone/ANewLogLetsNoBypassOffUntilItsZoneIsAtRest", change{"zone", "case !b.Out && mo.unknown():", "case false:"}),
+	without("OPEN_KEEPS_BYPASS", "zone/ANewLogLetsNoBypassOffUntilItsZoneIsAtRest", change{"zone", "return mo.phase == node.Closed //", "return true //"}),
 	without("OUT_RULES_OUT", "zone/WithARelayOutAZoneLeasesNothingAndEntersOnlyModesThatSpareIt", leaseWithOneOut),
 	without("BEGIN_WITH_BYPASS", "agent/ABeginningHasTheRelayThatItsOperatorNames", beginWithoutBypass),
 	without("GRANTS_NAME_OUT", "zone/EveryGrantSaysWhichRelayIsOut", grantHidesBypass),
 	without("WAIT_IN_DOUBT", "zone/ABypassThatIsRememberedKeepsTheModeUnknown", ignoreDoubt),
 	without("MEMORY_ONLY_DOUBTS", "zone/OnlyAnOperatorSaysWhetherARememberedRelayIsOut", believeMemory),
-	without("ONE_AT_A_TIME", "zone/ReleasedRelaysMoveOneAtATime", change{"zone", " || l.movingBeside(r) != switching.Nobody {", " {"}),
-	without("RELEASE_IN_LOG", "zone/AReleaseActsOnlyOnceItIsLogged", change{"zone", " && slices.Contains(l.saved.Released, *l.relays[r].release)", " && !slices.Contains([]int{}, r)"}),
-	without("RELEASE_IN_LOG", "AReleaseWaitsForTheRelayAheadUnderAnyLeader", change{"zone", "range l.saved.Released {", "range l.saved.Released[:0] {"}),
-	without("HOLD_REVOKES", "ATieDoesNotCloseOverARelayInLocalControl", change{"zone", " && !l.anyLocal() && !l.doubts(l.goal())", " && !l.doubts(l.goal())"}),
+	without("ONE_AT_A_TIME", "zone/ReleasedRelaysMoveOneAtATime", change{"zone", " || pe.movingBeside(r) != switching.Nobody {", " {"}),
+	without("RELEASE_IN_LOG", "zone/AReleaseActsOnlyOnceItIsLogged", change{"zone", " && slices.Contains(pe.log.saved.Released, *pe.at[r].release)", " && !slices.Contains([]int{}, r)"}),
+	without("RELEASE_IN_LOG", "AReleaseWaitsForTheRelayAheadUnderAnyLeader", change{"zone", "range pe.log.saved.Released {", "range pe.log.saved.Released[:0] {"}),
+	without("HOLD_REVOKES", "ATieDoesNotCloseOverARelayInLocalControl", change{"zone", " && !sw.people.anyLocal() && !sw.doubts(sw.modes.goal())", " && !sw.doubts(sw.modes.goal())"}),
 	without("RELEASE_NAMES_BOOT", "zone/ARestartOfItsNodeEndsARelease", change{"zone", "m.Boot != release.Boot || ", ""}),
 	without("RELEASE_AFTER_HAND_BACK", "AReleaseInLocalControlNeverActs", change{"zone", " && !relay.report.InControl\n", "\n"}),
 	without("STAY_UNLESS_STATED", "BeginningWithNoModeKeepsFastTrip", change{"agent", "Stated: order.Stated && ", "Stated: "}),
-	without("STATEMENT_LAPSES", "zone/AStatedModeThatCannotBeReachedLapses", change{"zone", "m.Ordered, m.Stated = 0, false //", "//"}),
-	without("HOLD_REVOKES", "AHoldRevokesAPermitAndReversesItsChange", change{"zone", "\t\treturn node.Held\n", "if l.modes.Serves != s.ID {\nreturn node.Held\n}\n"}),
-	without("HOLD_STOPS_RECLOSING", "zone/AHoldTakesThePermitOfATieThatHasClosed", change{"zone", "has(next) && s.wants() && l.stops(s) == 0", "has(next) && s.wants() && (l.stops(s) == 0 || s.standing.Position == plan.Away)"}),
-	without("HOLD_WAITS", "AHoldIsNotInForceUntilItsSwitchHasAnswered", change{"zone", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(l.holds) == 0"}),
+	without("STATEMENT_LAPSES", "zone/AStatedModeThatCannotBeReachedLapses", change{"zone", "mo.ordered, mo.certainty = 0, unstated //", "//"}),
+	without("HOLD_REVOKES", "AHoldRevokesAPermitAndReversesItsChange", change{"zone", "\t\treturn node.Held\n", "if sw.serves != s.ID {\nreturn node.Held\n}\n"}),
+	without("HOLD_STOPS_RECLOSING", "zone/AHoldTakesThePermitOfATieThatHasClosed", change{"zone", "has(next) && s.wants() && sw.stops(s) == 0", "has(next) && s.wants() && (sw.stops(s) == 0 || s.standing.Position == plan.Away)"}),
+	without("HOLD_WAITS", "AHoldIsNotInForceUntilItsSwitchHasAnswered", change{"zone", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(sw.desk.holds) == 0"}),
 	without("OPEN_BARS", "ASwitchThatIsDeclinedWhileOpenKeepsItsLineOpen", change{"zone", "s.cut != node.Follows", "s.cut == node.LockedOut"}),
 	without("UNRECALLED_IS_UNHEARD", "zone/ARollWaitsForANodeThatHasYetToRecallItsState", change{"zone", "other.standing.State == node.Unrecalled", "other.standing.State > node.Unrecalled"}),
 	without("OPEN_BARS", "SwitchesInAnyOrder", change{"zone", "s.cut != node.Follows", "s.cut == node.LockedOut"}),
 	without("CALL_RELAYS", "AWithdrawnTieAsksItsRelaysBeforeItOpens", change{"zone", "relay.report.Answered < number", "relay.report.Answered < min(1, number)"}),
 	without("MAJORITY_SINCE_CALL", "zone/ARollWaitsForAMajority", change{"zone", " || s.Usable.Arrived < s.calledAt", ""}),
-	without("UNKNOWN_OBSTRUCTS", "AWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack", change{"zone", " || unknown && (l.isolates(s) || p.Barred)", ""}),
+	without("UNKNOWN_OBSTRUCTS", "AWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack", change{"zone", " || unknown && (sw.isolates(s) || p.Barred)", ""}),
 }

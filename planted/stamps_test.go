@@ -3,7 +3,7 @@ package planted_test
 // Changes to what reads a relay's stamp.
 var (
 	believeAnyStamp = change{"relay", "answer.Reading.Stamp != want:", "false:"}
-	leaseBesideAny  = change{"zone", " && !l.anyMisset()\n", "\n"}
+	leaseBesideAny  = change{"zone", " && !le.anyMisset()\n", "\n"}
 )
 
 var stampBugs = []bug{

@@ -18,9 +18,9 @@ type Bounds struct {
 // Bounds returns those of a relay.
 func (l *Leader) Bounds(relay int) (b Bounds) {
 	b.Term = l.term
-	b.Low, b.High = l.known.May(relay)
-	b.Earliest, b.Latest = l.known.Deadline(relay)
-	if r := &l.relays[relay]; r.Answered && !r.report.Unsure {
+	b.Low, b.High = l.leases.known.May(relay)
+	b.Earliest, b.Latest = l.leases.known.Deadline(relay)
+	if r := &l.leases.relays[relay]; r.Answered && !r.report.Unsure {
 		if b.Read, b.Asked = r.report.Group, l.elected; r.report.Answered == r.number {
 			b.Asked = r.sent
 		}
@@ -29,4 +29,4 @@ func (l *Leader) Bounds(relay int) (b Bounds) {
 }
 
 // Counts returns the level up to which the leader allows for each site.
-func (l *Leader) Counts() plan.Envelope { return l.permitted.caps }
+func (l *Leader) Counts() plan.Envelope { return l.sites.permitted.caps }

@@ -10,26 +10,23 @@ import (
 // The relays, or the sites, ail once one in ailingOneIn of them does.
 const ailingOneIn = 5
 
-// confirm makes usable the newest stamp that it can.
-func (l *Leader) confirm(now node.Time, c *peer.Contact) {
-	confirmed := l.replica.Confirmed()
+// confirm makes usable the newest stamp that it can, for a node that is renewed once a period.
+func (t *tenure) confirm(now node.Time, c *peer.Contact, period time.Duration) {
+	confirmed := t.replica.Confirmed()
 	c.Confirm(confirmed)
 	// One is needed at once, and the next in time for the next renewal.
-	if c.Unconfirmed() && (!c.Usable.Set || l.reached(now, c.Oldest()+(l.sweepAt-l.swept)/2)) {
-		l.replica.Reconfirm(c.Oldest())
+	if c.Unconfirmed() && (!c.Usable.Set || t.reached(now, c.Oldest()+period/2)) {
+		t.replica.Reconfirm(c.Oldest())
 	}
 }
 
 // asked notes a message that must be answered.
-func (l *Leader) asked(now node.Time, c *peer.Contact) {
-	c.Asked(now, l.link.Patience(c.ID), l.alarm)
+func (t *tenure) asked(now node.Time, c *peer.Contact) {
+	c.Asked(now, t.link.Patience(c.ID), t.alarm)
 	if c.Stranded(now) {
-		l.replica.AwaitWitnesses(c.ID)
+		t.replica.AwaitWitnesses(c.ID)
 	}
 }
-
-// queued is how long an answer may only be in a queue.
-func (l *Leader) queued() time.Duration { return l.pace.Patience(l.owing) }
 
 // Ailing counts the relays that are being asked again if they are many, and likewise the sites.
 func (l *Leader) Ailing() (many int) {
@@ -39,13 +36,13 @@ func (l *Leader) Ailing() (many int) {
 			repeated[KindOf(c.ID)]++
 		}
 	}
-	for r := range l.relays {
+	for r := range l.leases.relays {
 		if !l.zone.Relays[r].IsFuse() {
-			count(&l.relays[r].Contact)
+			count(&l.leases.relays[r].Contact)
 		}
 	}
-	for i := range l.sites {
-		count(&l.sites[i].Contact)
+	for i := range l.sites.all {
+		count(&l.sites.all[i].Contact)
 	}
 	for kind := range all {
 		if repeated[kind]*ailingOneIn >= all[kind] {

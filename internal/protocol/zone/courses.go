@@ -1,23 +1,27 @@
 package zone
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/switching"
 )
 
 // The log has each switch's position and state. A new leader starts from those, and so does a switch's node.
 
-// meetSwitches takes up the log's switches, and returns its modes with the one that is served found by its name.
-func (l *Leader) meetSwitches(m node.Modes) node.Modes {
-	for i := range l.sites {
-		s := &l.sites[i]
+// meet takes up the log's switches, and returns its modes with the one that is served found by its name.
+func (sw *switches) meet(m node.Modes) node.Modes {
+	sw.all = make([]switchState, len(sw.zone.Sites))
+	for i := range sw.all {
+		s := &sw.all[i]
+		s.siteState = &sw.sites.all[i]
 		if s.plan.Control != plan.Switched {
 			continue
 		}
-		s.status = s.saved // one that was overheard comes without its state
-		logged, listed := l.saved.Switch(s.plan.Name)
-		if !listed && m.Serves == s.ID && !l.listsServed() {
+		logged, listed := sw.log.saved.Switch(s.plan.Name)
+		if !listed && m.Serves == s.ID && !sw.listsServed() {
 			logged = unlisted(m, s)
 		}
 		if logged.Served {
@@ -31,8 +35,8 @@ func (l *Leader) meetSwitches(m node.Modes) node.Modes {
 	return m
 }
 
-func (l *Leader) listsServed() bool {
-	for _, s := range l.saved.Switches {
+func (sw *switches) listsServed() bool {
+	for _, s := range sw.log.saved.Switches {
 		if s.Served {
 			return true
 		}
@@ -41,7 +45,7 @@ func (l *Leader) listsServed() bool {
 }
 
 // unlisted is the switch that an older release's log serves. That has its request, but not its position.
-func unlisted(m node.Modes, s *siteState) ledger.Switch {
+func unlisted(m node.Modes, s *switchState) ledger.Switch {
 	logged := ledger.Switch{Served: true, Position: plan.Open}
 	switch {
 	case !s.saved.Status.Connected:
@@ -57,11 +61,11 @@ func unlisted(m node.Modes, s *siteState) ledger.Switch {
 }
 
 // noteCourses takes the switches' reports into the next epoch. A node that has just started knows less than the log.
-func (l *Leader) noteCourses() {
-	for i := range l.sites {
-		s := &l.sites[i]
+func (sw *switches) noteCourses() {
+	for i := range sw.all {
+		s := &sw.all[i]
 		if s.standing.State == node.Unrecalled {
-			s.standing.Asking = l.modes.Serves == s.ID && s.course.State.Ordered() && s.status.Status.Connected
+			s.standing.Asking = sw.serves == s.ID && s.course.State.Ordered() && s.status.Status.Connected
 			continue
 		}
 		s.course = s.standing.Course
@@ -72,11 +76,11 @@ func (l *Leader) noteCourses() {
 	}
 }
 
-// switches lists those that the next epoch logs.
-func (l *Leader) switches() (list []ledger.Switch) {
-	for i := range l.sites {
-		s := &l.sites[i]
-		logged := ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: l.modes.Serves == s.ID, Attended: s.attended}
+// logged lists those that the next epoch logs.
+func (sw *switches) logged() (list []ledger.Switch) {
+	for i := range sw.all {
+		s := &sw.all[i]
+		logged := ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: sw.serves == s.ID, Attended: s.attended}
 		if logged != (ledger.Switch{}) {
 			logged.Name = s.plan.Name
 			list = append(list, logged)
@@ -86,7 +90,7 @@ func (l *Leader) switches() (list []ledger.Switch) {
 }
 
 // recalled is what a node that has just started is told. It needs a usable stamp, or a deposed leader could revive an order.
-func (s *siteState) recalled() (node.Course, node.Cut) {
+func (s *switchState) recalled() (node.Course, node.Cut) {
 	switch {
 	case !s.Usable.Set || s.standing.State != node.Unrecalled:
 		return node.Course{State: node.Unrecalled}, node.Uncut
@@ -94,4 +98,41 @@ func (s *siteState) recalled() (node.Course, node.Cut) {
 		return node.Course{State: node.Void, Reason: node.Unwatched}, s.cut
 	}
 	return s.course, s.cut
+}
+
+// adopt takes its part of the modes that a term begins with.
+func (sw *switches) adopt(m node.Modes) {
+	sw.serves, sw.away, sw.locked = m.Serves, m.Away, m.Locked
+}
+
+// serveFoundAway has a new log serve the switch that is Away, if any.
+func (sw *switches) serveFoundAway(g switching.Reading) {
+	if away := slices.Index(g.Positions, plan.Away); away >= 0 {
+		sw.serves = sw.all[away].ID
+	}
+}
+
+// foundInNormal allows for the lost log, which can have permitted only a switch that needs no move.
+func (sw *switches) foundInNormal() { sw.away = sw.serves != 0 && !sw.movesFor(sw.serves) }
+
+// foundInMode serves a mode's switch, which is not closed against it, and has answered a grant that had no permit.
+func (sw *switches) foundInMode(planned *plan.Mode) {
+	sw.serves, sw.locked = node.Site(planned.Switch), planned.Isolated
+}
+
+// foundAtGoal follows that if every relay has made the mode's moves.
+func (sw *switches) foundAtGoal(g switching.Reading) {
+	sw.away = slices.Contains(g.Positions, plan.Away) // the lost log may have had its permit
+}
+
+// restarted forgets what held only of the last life of a switch's node.
+func (sw *switches) restarted(i int) {
+	s := &sw.all[i]
+	s.attended = false // it may have been given switchgear, until it says otherwise
+	s.inherited = s.cut == node.LockedOut
+	s.standing.Answered, s.standing.Call = 0, 0
+}
+
+func (sw *switches) hearAttended(i int, attended bool) {
+	sw.all[i].attended = attended && sw.all[i].plan.Control == plan.Switched
 }

@@ -41,15 +41,14 @@ type deferral struct {
 	groups []plan.Group
 }
 
-// newDeferral returns the deferral of a leader whose predecessor last spoke at a time, and may have had work under way.
-func newDeferral(lastWord node.Time, busy bool, groups []plan.Group) deferral {
-	d := deferral{spared: everybody, from: lastWord, groups: slices.Clone(groups)}
+// begin starts the deferral of a leader whose predecessor last spoke at a time, and may have had work under way.
+func (d *deferral) begin(lastWord node.Time, busy bool, groups []plan.Group) {
+	*d = deferral{spared: everybody, from: lastWord, groups: slices.Clone(groups)}
 	if lastWord == 0 {
 		d.spareOnly(nobody)
 	} else if busy {
 		d.spareOnly(sources)
 	}
-	return d
 }
 
 func (d *deferral) spareOnly(most spared) { d.spared = min(d.spared, most) }
@@ -65,12 +64,12 @@ func (l *Leader) watchDeferral(now node.Time) {
 		return
 	}
 	ladders := slices.ContainsFunc(l.zone.Relays, func(r plan.Relay) bool { return r.Leased() })
-	regrouped := !slices.Equal(l.certificate.Groups, l.deferral.groups) || l.regroups()
-	if regrouped || l.changesMode() || l.siteNeedsRelays(ladders) {
+	regrouped := !slices.Equal(l.log.certificate.Groups, l.deferral.groups) || l.log.regroups()
+	if regrouped || l.modes.changesMode() || l.siteNeedsRelays(ladders) {
 		l.deferral.spareOnly(sources)
 	}
 	// Only a lease rests on the sources' promises.
-	leases := l.deferral.spared == sources && ladders && l.leasing()
+	leases := l.deferral.spared == sources && ladders && l.leases.leasing()
 	if leases || !l.ordinary() || l.reached(now, l.deferral.from+l.deferralLength()) {
 		l.deferral.spareOnly(nobody)
 	}
@@ -78,8 +77,8 @@ func (l *Leader) watchDeferral(now node.Time) {
 
 // siteNeedsRelays reports whether a switch has spoken, or a source wants a permit that a lease could stand in the way of.
 func (l *Leader) siteNeedsRelays(ladders bool) bool {
-	for i := range l.sites {
-		s := &l.sites[i]
+	for i := range l.sites.all {
+		s := &l.sites.all[i]
 		wants := s.rose || s.report.Wish > s.report.Cap
 		if s.plan.Transfer && s.spoke() || ladders && wants {
 			return true
@@ -92,20 +91,20 @@ func (s *siteState) spoke() bool { return s.alerted || s.Boot != 0 }
 
 // ordinary reports whether no person, bypass, switch or lost log needs the zone's attention.
 func (l *Leader) ordinary() bool {
-	onlyOrdered := l.modes == node.Modes{Ordered: l.modes.Ordered, In: l.modes.In, Phase: l.modes.Phase, Locked: l.modes.Locked}
-	return onlyOrdered && !l.anyLocal()
+	onlyOrdered := l.modes.next() == node.Modes{Ordered: l.modes.ordered, In: l.modes.in, Phase: l.modes.phase, Locked: l.switches.locked}
+	return onlyOrdered && !l.people.anyLocal()
 }
 
 // deferralLength takes at most half of what the tightest lease can spare. Its last renewal may be a period old, and that one's stamp another.
 func (l *Leader) deferralLength() time.Duration {
 	length := longestDeferral
-	for i := range l.sites {
-		if l.sites[i].spoke() {
+	for i := range l.sites.all {
+		if l.sites.all[i].spoke() {
 			length = newsDeferral
 		}
 	}
-	for r := range l.relays {
-		if relay, planned := &l.relays[r], &l.zone.Relays[r]; planned.Leased() && l.change == nil && !relay.slow {
+	for r := range l.leases.relays {
+		if relay, planned := &l.leases.relays[r], &l.zone.Relays[r]; planned.Leased() && l.modes.change == nil && !relay.slow {
 			length = min(length, (planned.Lease-planned.WriteBound-2*relay.period-tripsToSpare*relay.trip)/2)
 		}
 	}

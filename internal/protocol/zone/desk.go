@@ -12,6 +12,15 @@ import (
 // desk is a leader's account of what operators have done. An epoch carries only what is new
 // in it, and a view only what its asker lacks, so holds that stand cost nothing.
 type desk struct {
+	*tenure
+	log    *log
+	modes  *modes
+	people *people
+	leases *leases
+
+	// holds and passes are as the next epoch will have them. certifiedPasses has the log's, by relay.
+	holds                   []wire.Hold
+	passes, certifiedPasses []wire.Pass
 	// book and orders are as the next epoch will leave them. newNotes and newOrders are in no epoch yet.
 	book, newNotes    ledger.Book
 	orders, newOrders []ledger.Order
@@ -21,18 +30,27 @@ type desk struct {
 	dates []wire.Date
 }
 
-func newDesk(saved *ledger.Entry) desk {
-	d := desk{book: saved.Notes, orders: saved.Orders}
+// meet takes up the log's notes, holds and passes.
+func (d *desk) meet() {
+	saved := d.log.saved
+	d.book, d.orders, d.holds = saved.Notes, saved.Orders, saved.Holds
 	for _, note := range saved.Notes.Unnoted(saved.Holds) {
 		d.write(note)
 	}
-	return d
+	lifted := d.liftGone(d.zone)
+	if lifted {
+		d.holds = d.book.Holds()
+	}
+	for r := range d.zone.Relays {
+		d.passes = append(d.passes, saved.Pass(r))
+	}
+	d.certifiedPasses = slices.Clone(d.passes)
 }
 
 // liftGone ends the holds on equipment that a change of plan has taken out of the zone, since nobody could release them.
 func (d *desk) liftGone(zone *plan.Zone) (lifted bool) {
 	for _, note := range d.book.Standing() {
-		if !Holdable(zone, note.Hold) || note.Subject == wire.OneRelay && zone.Relays[note.Index].Vacant() && zone.Relays[note.Index].IsFuse() {
+		if !Holdable(zone, note.Hold) || note.Subject == wire.OneRelay && gone(zone, note.Index) {
 			note.Lifted, note.Lifter = d.book.Count()+1, wire.Author{Reason: "its equipment has left the feeder"}
 			d.write(note)
 			lifted = true

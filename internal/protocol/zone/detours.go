@@ -10,20 +10,20 @@ import (
 
 // leaving reports whether a relay is on its way to another group. If its old group were renewed now, it would count
 // as possibly on that one until it had answered the renewal too.
-func (l *Leader) leaving(now node.Time, relay *relayState, move offer) bool {
+func (le *leases) leaving(now node.Time, relay *relayState, move offer) bool {
 	if relay.ahead { // the epoch may never be certified, so the lease cannot wait long
 		return relay.granted != plan.Inactive && relay.granted != relay.report.Group &&
-			!l.reached(now, relay.sent+min(l.link.Patience(relay.ID), relay.period/2))
+			!le.reached(now, relay.sent+min(le.link.Patience(relay.ID), relay.period/2))
 	}
 	return move.group != plan.Inactive && move.group != relay.report.Group
 }
 
 // goesLower reports whether the statuses that are not yet saved will take a relay below a group.
-func (l *Leader) goesLower(r int, group plan.Group) bool {
-	if l.unsaved() == 0 {
+func (le *leases) goesLower(r int, group plan.Group) bool {
+	if le.sites.unsaved() == 0 {
 		return false
 	}
 	var next ledger.Entry
-	l.draft(&next)
+	le.draft(&next)
 	return next.Groups[r] < group
 }

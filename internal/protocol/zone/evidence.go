@@ -11,7 +11,7 @@ import (
 // hearEvidence hands the record an earlier leader's certificate that a relay has moved under. Each relay has one to give.
 func (l *Leader) hearEvidence(body codec.Value) {
 	m, ok := body.(*wire.MovedUnder)
-	if !ok || len(l.recalled) >= len(l.relays) || slices.Contains(l.recalled, m.Certificate.Epoch) {
+	if !ok || len(l.recalled) >= len(l.leases.relays) || slices.Contains(l.recalled, m.Certificate.Epoch) {
 		return
 	}
 	if c := &m.Certificate; c.Term < l.term && c.Verify(l.cfg.Keys, l.cfg.Plan, l.zone.Index, l.zone.Agents) {

@@ -1,7 +1,6 @@
 package zone
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -18,38 +17,18 @@ const (
 
 // watchChange does that during a change of mode, and ends it once every relay has arrived.
 func (l *Leader) watchChange(now node.Time) {
-	changing := l.changesMode()
+	changing := l.modes.changesMode()
 	switch news := l.pace.Changing(changing); {
 	case news && changing:
 		l.replica.BeBrisk(now + longestBrisk)
-	case !changing && (news || !l.moving()):
+	case !changing && (news || !l.leases.moving()):
 		l.replica.BeBrisk(0)
 	}
 }
 
 // announceMoves does it for an epoch that is about to be proposed.
 func (l *Leader) announceMoves(now node.Time) {
-	if l.regroups() && !l.changesMode() {
-		l.replica.BeBrisk(now + briskMoves + briskTrips*l.relayTrip)
+	if l.log.regroups() && !l.modes.changesMode() {
+		l.replica.BeBrisk(now + briskMoves + briskTrips*l.leases.relayTrip)
 	}
-}
-
-// regroups reports whether the epoch in flight names other groups than the last.
-func (l *Leader) regroups() bool {
-	return l.flight != nil && !slices.Equal(l.flight.Groups, l.saved.Groups)
-}
-
-// moving reports whether a relay that can be heard has yet to reach its group.
-func (l *Leader) moving() bool {
-	for r := range l.relays {
-		if relay := &l.relays[r]; !relay.lost && relay.report.Group != l.certificate.Groups[r] {
-			return true
-		}
-	}
-	return l.regroups()
-}
-
-// changesMode reports whether the log has the zone anywhere but in the mode that it is making for.
-func (l *Leader) changesMode() bool {
-	return l.goal() != l.saved.Modes.In || l.saved.Modes.Phase != node.Closed
 }

@@ -14,8 +14,8 @@ import (
 func TestALeaseThatNeedsItsSpareTimeAllowsNoDeferral(t *testing.T) {
 	length := func(trip time.Duration) time.Duration {
 		l := electedOn(node.Modes{}, wire.SwitchReport{}, func(z *plan.Zone) { z.Relays[0].Timeout = time.Second / 3 })
-		l.relays[0].period = longestPeriod
-		l.relays[0].fitLease(&l.zone.Relays[0], trip)
+		l.leases.relays[0].period = longestPeriod
+		l.leases.relays[0].fitLease(&l.zone.Relays[0], trip)
 		return l.deferralLength()
 	}
 	require.GreaterOrEqual(t, length(5*time.Millisecond), newsDeferral)

@@ -51,7 +51,7 @@ func (d *departure) date(m *link.Message, report wire.SwitchReport) {
 }
 
 // leftWith reports whether two switches that are not home may have left together. Without both dates, only the log can say so.
-func (s *siteState) leftWith(other *siteState) bool {
+func (s *switchState) leftWith(other *switchState) bool {
 	if s.left != 0 && other.left != 0 {
 		return s.earliest <= other.latest+followsWithin && other.earliest <= s.latest+followsWithin
 	}
@@ -59,24 +59,24 @@ func (s *siteState) leftWith(other *siteState) bool {
 }
 
 // lead tells a switch whether another may have opened its line: one whose section is here too, and that opens along with it.
-func (l *Leader) lead(now node.Time, s *siteState) wire.Lead {
-	leads := func(holds func(*siteState) bool) bool {
-		return l.cutsOff(s) && l.anyOther(s, func(other *siteState) bool { return !other.standing.Supplied && holds(other) })
+func (sw *switches) lead(now node.Time, s *switchState) wire.Lead {
+	leads := func(holds func(*switchState) bool) bool {
+		return sw.cutsOff(s) && sw.anyOther(s, func(other *switchState) bool { return !other.standing.Supplied && holds(other) })
 	}
 	switch home := s.standing.Position == plan.Home; {
-	case leads(func(other *siteState) bool {
+	case leads(func(other *switchState) bool {
 		inTime := !s.Answered || s.left != 0 && other.heardOf < s.latest+followsWithin
-		return !l.reached(now, other.opensUntil) && (home || other.standing.Position == plan.Home && inTime)
+		return !sw.reached(now, other.opensUntil) && (home || other.standing.Position == plan.Home && inTime)
 	}):
 		return wire.Opening
-	case !home && leads(func(other *siteState) bool { return other.standing.Position != plan.Home && s.leftWith(other) }):
+	case !home && leads(func(other *switchState) bool { return other.standing.Position != plan.Home && s.leftWith(other) }):
 		return wire.StillOpen
 	}
 	return 0
 }
 
 // misled reports whether a switch that passes for a follower has yet to answer the word that it is none.
-func (l *Leader) misled(now node.Time, s *siteState) bool {
+func (sw *switches) misled(now node.Time, s *switchState) bool {
 	told := s.sent.Lead == 0 && s.standing.Answered >= s.owed && s.report.Saved == s.report.Seq
-	return s.cut == node.Follows && !told && l.lead(now, s) == 0
+	return s.cut == node.Follows && !told && sw.lead(now, s) == 0
 }

@@ -2,126 +2,75 @@
 package zone
 
 import (
-	"slices"
-	"time"
-
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/pace"
-	"github.com/epochrelay/epochrelay/internal/protocol/switching"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // Leader coordinates a zone for one term. Each step looks at the whole zone afresh and does
 // whatever the rule allows, so a newer epoch simply retargets a switch in progress.
+//
+// Its state has six owners. Each may read the others that it names, and changes them only through their methods.
 type Leader struct {
-	cfg           *node.Config
-	zone, ordered *plan.Zone
-	link          Link
-	replica       Replica
-	term          uint64
+	*tenure
+	log      *log
+	modes    *modes
+	people   *people
+	switches *switches
+	leases   *leases
+	sites    *sites
+	desk     *desk
 
-	// saved is the state as certified; flight is the entry on its way, if any.
-	saved, flight *ledger.Entry
-	certificate   *node.Certificate
-	// proof has the certificate, and the vouchers for its notices.
-	proof    *wire.Proof
-	elected  node.Time
-	deferral deferral
-	// holds and passes are as the next epoch will have them.
-	holds  []wire.Hold
-	passes []wire.Pass
-	desk   desk
-	early  []earlyOrder
-	// certifiedPasses has those of saved, by relay.
-	certifiedPasses []wire.Pass
-	reads           []Read
-	timings         timings
+	deferral *deferral
+	early    []earlyOrder
+	reads    []Read
 	// keyGeneration is that of the keys when the last epoch was proposed.
 	keyGeneration uint64
-	notices       notices
-	pace          *pace.Zone
-	// owing counts the relays that have yet to answer, and are not given up.
-	owing int
 
-	// modes is as the next epoch will have it. change is nil while the relays are on their ladders.
-	modes  node.Modes
-	change *switching.Change
-	// phased is when this leader last certified another phase, or was elected.
-	phased node.Time
-
-	known  *switching.Zone
-	relays []relayState
-	stays  stays
-	// recalled are the epochs of earlier terms whose certificates relays have given.
+	// The rest decides nothing. recalled are the epochs of earlier terms whose certificates relays have given.
+	stays    *stays
+	timings  timings
 	recalled []uint64
-	sites    []siteState
-	// siteAt maps a site's index in the plan to its place in sites.
-	siteAt map[int]int
-	// horizon is how far ahead a lease granted now can reach.
-	horizon time.Duration
-
-	// permitted covers all that the sites may do within the horizon; wished adds what they
-	// are waiting for. The other two are for trying a permit and for assigning.
-	permitted, wished, trial, target table
-
-	// relaysTurn is set while permits wait for relays to move down.
-	relaysTurn bool
-
-	// period is the time between renewals; sweepAt is when the next are due.
-	period         time.Duration
-	swept, sweepAt node.Time
-	// relayTrip is the median round trip to the relays, as of the last sweep. It rises slowly
-	// and falls at once.
-	relayTrip time.Duration
-	alarm     *node.Alarm
-}
-
-// table is the coordination table for an envelope, evaluated only when that changes.
-type table struct {
-	caps, evaluated plan.Envelope
-	result          *plan.Table
-}
-
-func newTable(zone *plan.Zone) table {
-	return table{caps: make(plan.Envelope, len(zone.Sites)), result: zone.NewTable()}
-}
-
-func (t *table) get() *plan.Table {
-	if t.evaluated == nil || !slices.Equal(t.caps, t.evaluated) {
-		t.result.Evaluate(t.caps)
-		t.evaluated = append(make(plan.Envelope, 0, len(t.caps)), t.caps...)
-	}
-	return t.result
 }
 
 // New returns the leader of a term that has just begun.
 func New(now node.Time, setup Setup) *Leader {
-	zone := setup.Zone
-	l := &Leader{
-		cfg: setup.Config, zone: zone, ordered: setup.Ordering, link: setup.Link, replica: setup.Replica, term: setup.Replica.Term(),
-		alarm: new(node.Alarm), pace: pace.New(len(zone.Sites)), saved: setup.Replica.Head(), known: switching.New(now, setup.Ordering),
-		permitted: newTable(zone), wished: newTable(zone), trial: newTable(zone), target: newTable(zone),
-	}
-	l.holds, l.desk, l.elected = l.saved.Holds, newDesk(l.saved), now
-	if l.desk.liftGone(zone) {
-		l.holds = l.desk.book.Holds()
-	}
-	for r := range zone.Relays {
-		l.passes = append(l.passes, l.saved.Pass(r))
-	}
-	l.certifiedPasses = slices.Clone(l.passes)
-	l.stays.present = make([]stay, len(zone.Relays))
-	l.timings = timings{changed: node.Never, moves: make([]timedMove, len(zone.Relays))}
-	l.meetRelays()
-	l.meetSites(setup.Overheard)
-	l.meetModes(now)
+	l := connect(&tenure{
+		cfg: setup.Config, zone: setup.Zone, ordering: setup.Ordering, term: setup.Replica.Term(), elected: now,
+		link: setup.Link, replica: setup.Replica, pace: pace.New(len(setup.Zone.Sites)), alarm: new(node.Alarm),
+	}, setup.Replica.Head())
+	l.meet(setup.Overheard)
 	lastWord, busy := setup.Replica.Predecessor()
-	l.deferral = newDeferral(lastWord, busy, l.saved.Groups)
+	l.deferral.begin(lastWord, busy, l.log.saved.Groups)
 	return l
+}
+
+// connect gives each owner the others that it needs.
+func connect(t *tenure, saved *ledger.Entry) *Leader {
+	mo, pe, sw, le, si, d := new(modes), new(people), new(switches), new(leases), new(sites), new(desk)
+	g, df, w := &log{saved: saved}, new(deferral), &stays{tenure: t, present: make([]stay, len(t.zone.Relays))}
+	*mo = modes{tenure: t, log: g, people: pe, switches: sw, leases: le, sites: si, desk: d}
+	*pe = people{tenure: t, log: g, modes: mo, switches: sw, leases: le}
+	*sw = switches{tenure: t, log: g, modes: mo, people: pe, leases: le, sites: si, desk: d}
+	*le = leases{tenure: t, log: g, modes: mo, people: pe, sites: si, desk: d, deferral: df, stays: w}
+	*si = sites{tenure: t, log: g, modes: mo, switches: sw, leases: le, desk: d, deferral: df}
+	*d = desk{tenure: t, log: g, modes: mo, people: pe, leases: le}
+	return &Leader{
+		tenure: t, log: g, modes: mo, people: pe, switches: sw, leases: le, sites: si, desk: d, deferral: df, stays: w,
+		timings: timings{changed: node.Never, moves: make([]timedMove, len(t.zone.Relays))},
+	}
+}
+
+// meet has each owner take up its part of the log.
+func (l *Leader) meet(overheard map[int]Alert) {
+	l.desk.meet()
+	l.leases.meet()
+	l.people.meet()
+	l.sites.meet(overheard)
+	l.modes.meet(l.elected) // and the switches
 }
 
 // Term is the one for which it leads.
@@ -131,21 +80,21 @@ func (l *Leader) Term() uint64 { return l.term }
 func (l *Leader) Elected() node.Time { return l.elected }
 
 // Granting reports whether the term's first epoch is certified.
-func (l *Leader) Granting() bool { return l.certificate != nil }
+func (l *Leader) Granting() bool { return l.log.certificate != nil }
 
 // HearRelay takes in a relay's message.
 func (l *Leader) HearRelay(now node.Time, m *link.Message, body codec.Value) {
-	l.hearRelay(m, body)
-	l.hearStays(m, body)
+	l.leases.hear(m, body)
+	l.stays.hear(m, body)
 	l.hearEvidence(body)
 	l.timings.hearRelay(now, l, m.From)
 }
 
 // HearSite takes in a site's message.
 func (l *Leader) HearSite(now node.Time, m *link.Message, body codec.Value) {
-	before := l.status(m.From)
-	l.hearSite(m, body)
-	if l.status(m.From) != before {
+	before := l.sites.status(m.From)
+	l.sites.hear(m, body)
+	if l.sites.status(m.From) != before {
 		l.timings.hearChange(now)
 	}
 }
@@ -154,27 +103,32 @@ func (l *Leader) HearSite(now node.Time, m *link.Message, body codec.Value) {
 func (l *Leader) Step(now node.Time) node.Time {
 	l.alarm.Clear()
 	l.certify(now)
-	if l.certificate != nil {
+	if l.log.certificate != nil {
 		l.takeEarlyOrders()
-		l.watchSites(now)
-		l.pace.Working(now, l.unsaved(), l.moving())
-		l.watchSwitches(now)
-		l.watchReleases()
-		l.watchRelays(now)
+		l.sites.watch(now)
+		l.pace.Working(now, l.sites.unsaved(), l.leases.moving())
+		l.switches.watch(now)
+		l.people.watch()
+		l.leases.watch(now)
 		l.watchChange(now)
 		l.watchDeferral(now)
-		l.permit(now)
-		l.grant(now)
-		l.grantAhead(now)
-		l.answerSites(now)
+		l.sites.permit(now)
+		l.leases.grant(now)
+		l.leases.grantAhead(now)
+		l.sites.answer(now)
 	}
 	l.propose(now)
-	if l.certificate != nil {
-		l.notify(now) // last, since nothing waits for it
+	if l.log.certificate != nil {
+		l.leases.notify(now) // last, since nothing waits for it
 	}
 	l.timings.follow(now, l)
 	return l.alarm.At()
 }
 
-// reached reports whether a time has come, and otherwise asks to be woken then.
-func (l *Leader) reached(now, at node.Time) bool { return l.alarm.Reached(now, at) }
+// TakeAsk carries out an operator's order, and keeps its read for AnswerReads. The leader must be Granting.
+func (l *Leader) TakeAsk(m *link.Message, ask *wire.Ask) {
+	l.desk.takeOrder(m, ask)
+	if ask.Read != 0 {
+		l.putOff(m, ask)
+	}
+}

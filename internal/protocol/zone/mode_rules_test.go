@@ -13,7 +13,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/pace"
 	"github.com/epochrelay/epochrelay/internal/protocol/peer"
-	"github.com/epochrelay/epochrelay/internal/protocol/switching"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -39,15 +38,10 @@ func electedOn(logged node.Modes, standing wire.SwitchReport, edits ...func(*pla
 	for _, edit := range edits {
 		edit(zone)
 	}
-	l := &Leader{
-		zone: zone, ordered: zone, saved: &ledger.Entry{Modes: logged}, known: switching.New(0, zone), link: link.New(node.Config{}),
-		permitted: newTable(zone), wished: newTable(zone), trial: newTable(zone), alarm: new(node.Alarm), pace: pace.New(len(zone.Sites)),
-	}
-	l.meetRelays()
-	l.meetSites(nil)
-	l.meetModes(0)
-	l.sites[0].standing = standing
-	for _, c := range []*peer.Contact{&l.relays[0].Contact, &l.sites[0].Contact} {
+	l := connect(&tenure{zone: zone, ordering: zone, link: link.New(node.Config{}), alarm: new(node.Alarm), pace: pace.New(len(zone.Sites))}, &ledger.Entry{Modes: logged})
+	l.meet(nil)
+	l.switches.all[0].standing = standing
+	for _, c := range []*peer.Contact{&l.leases.relays[0].Contact, &l.switches.all[0].Contact} {
 		c.Answered, c.Usable.Set = true, true
 	}
 	return l
@@ -62,9 +56,9 @@ var (
 
 // next returns the modes that the leader's next epoch would log.
 func (l *Leader) next(now node.Time) node.Modes {
-	l.watchSwitches(now)
-	l.steer(now)
-	return l.modes
+	l.switches.watch(now)
+	l.modes.steer(now)
+	return l.modes.next()
 }
 
 func TestAChangeOpensOnceEveryLeaseHasEnded(t *testing.T) {
@@ -74,122 +68,122 @@ func TestAChangeOpensOnceEveryLeaseHasEnded(t *testing.T) {
 }
 
 func TestNoLeaseBeginsInAChange(t *testing.T) {
-	require.False(t, electedOn(node.Modes{In: fastTrip, Phase: node.Leaving}, wire.SwitchReport{}).leasing())
-	require.True(t, electedOn(node.Modes{}, wire.SwitchReport{}).leasing())
+	require.False(t, electedOn(node.Modes{In: fastTrip, Phase: node.Leaving}, wire.SwitchReport{}).leases.leasing())
+	require.True(t, electedOn(node.Modes{}, wire.SwitchReport{}).leases.leasing())
 }
 
 func TestAChangeClosesOnceEveryRelayHasArrived(t *testing.T) {
 	l := electedOn(entering, asking)
 	require.Equal(t, entering, l.next(long))
-	l.change.Answered(0, 0, 3)
+	l.modes.change.Answered(0, 0, 3)
 	require.Equal(t, permitted, l.next(long))
 }
 
 func TestANewLeaderTakesARelayOfAnOpenChangeToBeAnywhere(t *testing.T) {
-	require.NotEmpty(t, electedOn(entering, asking).awaited())
-	require.Empty(t, electedOn(permitted, asking).awaited())
+	require.NotEmpty(t, electedOn(entering, asking).modes.awaited())
+	require.Empty(t, electedOn(permitted, asking).modes.awaited())
 }
 
 func TestAMoveBetweenDefaultsNeedsAStamp(t *testing.T) {
 	l := electedOn(entering, asking)
-	l.certificate, l.relays[0].report.Group = &node.Certificate{Groups: []plan.Group{3}}, 2
-	l.change.Answered(0, 0, 2)
-	require.EqualValues(t, 3, l.shift(long, 0).group)
-	l.relays[0].Usable.Set = false
-	require.Zero(t, l.shift(long, 0))
-	l.relays[0].report.Epoch = 1
-	require.EqualValues(t, 3, l.shift(long, 0).group, "an epoch shows that some leader has had a stamp")
+	l.log.certificate, l.leases.relays[0].report.Group = &node.Certificate{Groups: []plan.Group{3}}, 2
+	l.modes.change.Answered(0, 0, 2)
+	require.EqualValues(t, 3, l.modes.shift(long, 0).group)
+	l.leases.relays[0].Usable.Set = false
+	require.Zero(t, l.modes.shift(long, 0))
+	l.leases.relays[0].report.Epoch = 1
+	require.EqualValues(t, 3, l.modes.shift(long, 0).group, "an epoch shows that some leader has had a stamp")
 }
 
 func TestNoRelayMovesUntilTheSwitchIsLockedOut(t *testing.T) {
 	l := electedOn(node.Modes{}, wire.SwitchReport{Answered: 1, Position: plan.Home, Asking: true})
 	require.Zero(t, l.next(long).In)
-	l.sites[0].standing, l.sites[0].homeAt = asking, 1
+	l.switches.all[0].standing, l.switches.all[0].homeAt = asking, 1
 	require.Zero(t, l.next(long).In, "it may yet close on the permit that it has answered")
-	l.sites[0].standing.Answered = 2
+	l.switches.all[0].standing.Answered = 2
 	require.Equal(t, entering, l.next(long))
 }
 
 func TestAPermitIsSentOnlyOnceItIsLogged(t *testing.T) {
 	l := electedOn(entering, asking)
-	l.change.Answered(0, 0, 3)
+	l.modes.change.Answered(0, 0, 3)
 	require.Equal(t, permitted, l.next(long))
-	require.False(t, l.permits(long, &l.sites[0]).Away)
-	l.saved.Modes = l.modes
-	require.True(t, l.permits(long, &l.sites[0]).Away)
+	require.False(t, l.switches.permits(long, &l.switches.all[0]).Away)
+	l.log.saved.Modes = l.modes.next()
+	require.True(t, l.switches.permits(long, &l.switches.all[0]).Away)
 }
 
 func TestAModeIsLeftOnlyOnTheAnswerToTheRevocation(t *testing.T) {
 	l := electedOn(permitted, withdrawn)
-	l.sites[0].awayAt = 1
+	l.switches.all[0].awayAt = 1
 	require.Equal(t, permitted, l.next(long))
-	l.sites[0].standing.Answered = 2
+	l.switches.all[0].standing.Answered = 2
 	require.Equal(t, node.Leaving, l.next(long).Phase)
 }
 
 func TestASwitchClosesHomeOnlyOnceTheRelaysAreBack(t *testing.T) {
 	l := electedOn(node.Modes{In: island, Phase: node.Leaving, Serves: boundary, Locked: true}, withdrawn)
-	require.False(t, l.permits(long, &l.sites[0]).Home)
+	require.False(t, l.switches.permits(long, &l.switches.all[0]).Home)
 	l = electedOn(node.Modes{}, withdrawn)
-	require.True(t, l.permits(long, &l.sites[0]).Home)
+	require.True(t, l.switches.permits(long, &l.switches.all[0]).Home)
 }
 
 func TestASwitchsPermitsNeedAStamp(t *testing.T) {
 	for _, logged := range []node.Modes{permitted, {}} {
 		l := electedOn(logged, asking)
-		permits := l.permits(long, &l.sites[0])
+		permits := l.switches.permits(long, &l.switches.all[0])
 		require.True(t, permits.Away || permits.Home)
-		l.sites[0].Usable.Set = false
-		permits = l.permits(long, &l.sites[0])
+		l.switches.all[0].Usable.Set = false
+		permits = l.switches.permits(long, &l.switches.all[0])
 		require.False(t, permits.Away || permits.Home)
 	}
 }
 
 func TestAnEmptyLogIsNotTakenForNormal(t *testing.T) {
 	l := electedOn(node.Modes{Unknown: true}, withdrawn)
-	require.False(t, l.leasing())
-	require.False(t, l.permits(long, &l.sites[0]).Home)
+	require.False(t, l.leases.leasing())
+	require.False(t, l.switches.permits(long, &l.switches.all[0]).Home)
 }
 
 func TestAZoneFoundInASwitchsModeAssumesItsPermit(t *testing.T) {
 	l := electedOn(node.Modes{Unknown: true}, wire.SwitchReport{Answered: 1, Position: plan.Away})
-	l.relays[0].report.Group = 3
+	l.leases.relays[0].report.Group = 3
 	require.True(t, l.next(long).Away)
 }
 
 // foundOn returns a leader with an empty log, whose relay is on a group and whose switch has long been silent.
 func foundOn(group plan.Group) *Leader {
 	l := electedOn(node.Modes{Unknown: true}, wire.SwitchReport{})
-	l.relays[0].report.Group = group
-	l.sites[0].Answered, l.sites[0].Awaited = false, true
+	l.leases.relays[0].report.Group = group
+	l.switches.all[0].Answered, l.switches.all[0].Awaited = false, true
 	return l
 }
 
 func TestAZoneFoundOffNormalWaitsForEverySwitch(t *testing.T) {
 	l := foundOn(3)
 	require.True(t, l.next(long).Unknown, "the group of fast trip is the island's too")
-	l.sites[0].Answered, l.sites[0].standing = true, wire.SwitchReport{Answered: 1, Position: plan.Away}
+	l.switches.all[0].Answered, l.switches.all[0].standing = true, wire.SwitchReport{Answered: 1, Position: plan.Away}
 	require.Equal(t, island, l.next(long).In)
 }
 
 func TestAZoneWhoseGroupsFitTwoModesTakesNeither(t *testing.T) {
 	l := electedOn(node.Modes{Unknown: true}, withdrawn)
-	l.relays[0].report.Group = 3
+	l.leases.relays[0].report.Group = 3
 	require.Equal(t, node.Modes{Unknown: true}, l.next(long), "the group of fast trip is the island's too")
-	require.False(t, l.permits(long, &l.sites[0]).Home)
+	require.False(t, l.switches.permits(long, &l.switches.all[0]).Home)
 }
 
 func TestAZoneFoundInTheModeOfAnOpenSwitchKeepsItFromClosingHome(t *testing.T) {
 	l := electedOn(node.Modes{Unknown: true}, withdrawn)
-	l.zone.Modes[fastTrip-1].Moves, l.relays[0].report.Group = nil, 3
-	l.saved.Modes = l.next(long)
-	require.Equal(t, island, l.modes.In)
-	require.False(t, l.permits(long, &l.sites[0]).Home)
+	l.zone.Modes[fastTrip-1].Moves, l.leases.relays[0].report.Group = nil, 3
+	l.log.saved.Modes = l.next(long)
+	require.Equal(t, island, l.modes.in)
+	require.False(t, l.switches.permits(long, &l.switches.all[0]).Home)
 }
 
 func TestAZoneFoundOffNormalWaitsForEveryLease(t *testing.T) {
 	l := electedOn(node.Modes{Unknown: true}, wire.SwitchReport{Answered: 1})
-	l.relays[0].report.Group = 3
+	l.leases.relays[0].report.Group = 3
 	require.True(t, l.next(time.Second).Unknown)
 	require.False(t, l.next(long).Unknown)
 }
@@ -199,14 +193,14 @@ func TestAZoneFoundInNormalWaitsForASwitchThatNeedsNoMove(t *testing.T) {
 	for modes := range 2 {
 		l := foundOn(2)
 		l.zone.Modes = l.zone.Modes[:modes]
-		l.meetModes(0)
+		l.modes.meet(0)
 		require.True(t, l.next(long).Unknown)
 	}
 }
 
 func TestAZoneThatAPersonMayHavePutInNormalWaitsForEverySwitch(t *testing.T) {
 	l := foundOn(2)
-	l.relays[0].local = true
+	l.people.at[0].local = true
 	require.True(t, l.next(long).Unknown)
 }
 
@@ -217,15 +211,15 @@ func TestASwitchThatHasClosedHomeByItselfIsNotLockedOut(t *testing.T) {
 
 func TestAStatedModeThatCannotBeReachedLapses(t *testing.T) {
 	l := electedOn(node.Modes{Unknown: true, Stated: true}, wire.SwitchReport{Answered: 1, Position: plan.Away})
-	l.relays[0].report.Group = 2
+	l.leases.relays[0].report.Group = 2
 	require.Equal(t, node.Modes{Unknown: true}, l.next(long))
 }
 
 func TestNoSwitchClosesOntoARelayThatIsBlindForLong(t *testing.T) {
 	l := electedOn(entering, asking)
 	l.zone.Relays[0].BlindExposes, l.zone.Relays[0].SwitchTime = true, time.Second
-	l.relays[0].report.Busy, l.relays[0].sureAt = true, long
-	l.change.Answered(0, 0, 3)
+	l.leases.relays[0].report.Busy, l.leases.relays[0].sureAt = true, long
+	l.modes.change.Answered(0, 0, 3)
 	require.Equal(t, entering, l.next(long))
 	require.Equal(t, permitted, l.next(long+2*time.Second), "it need not be heard again")
 }
@@ -233,65 +227,65 @@ func TestNoSwitchClosesOntoARelayThatIsBlindForLong(t *testing.T) {
 func TestAZoneLeavesTheModeThatItIsFoundInOnlyIfAnotherIsStated(t *testing.T) {
 	for stated, want := range map[bool]node.Modes{false: {Ordered: fastTrip, In: fastTrip}, true: {In: fastTrip, Phase: node.Leaving}} {
 		l := electedOn(node.Modes{Unknown: true, Stated: stated}, wire.SwitchReport{Answered: 1})
-		l.relays[0].report.Group = 3
+		l.leases.relays[0].report.Group = 3
 		require.Equal(t, want, l.next(long))
 	}
 }
 
 func TestNoPermitIsSentThatTheEpochInFlightTakesAway(t *testing.T) {
 	l := electedOn(permitted, asking)
-	l.flight = new(ledger.Entry)
-	require.False(t, l.permits(long, &l.sites[0]).Away)
+	l.log.flight = new(ledger.Entry)
+	require.False(t, l.switches.permits(long, &l.switches.all[0]).Away)
 	l = electedOn(node.Modes{}, withdrawn)
-	l.flight = &ledger.Entry{Modes: node.Modes{Serves: boundary, Locked: true}}
-	require.False(t, l.permits(long, &l.sites[0]).Home)
+	l.log.flight = &ledger.Entry{Modes: node.Modes{Serves: boundary, Locked: true}}
+	require.False(t, l.switches.permits(long, &l.switches.all[0]).Home)
 }
 
 func TestAPersonCountsThoughTheDeviceCanNoLongerBeRead(t *testing.T) {
 	l := electedOn(entering, asking)
-	l.hearRelay(&link.Message{From: theRelay, Newest: true}, &wire.RelayReport{Unsure: true, Local: true})
-	require.True(t, l.anyLocal())
+	l.leases.hear(&link.Message{From: theRelay, Newest: true}, &wire.RelayReport{Unsure: true, Local: true})
+	require.True(t, l.people.anyLocal())
 }
 
 func TestARepeatedGrantPutsOffNoRenewal(t *testing.T) {
 	l, renewal := electedOn(node.Modes{}, wire.SwitchReport{}), offer{group: 1, lease: time.Second / 2}
-	l.relays[0].report.Group = renewal.group
-	l.number(long, 0, renewal)
-	l.relays[0].Awaited = true
-	l.number(long+time.Second, 0, renewal)
-	require.Equal(t, long, l.relays[0].renewed)
+	l.leases.relays[0].report.Group = renewal.group
+	l.leases.number(long, 0, renewal)
+	l.leases.relays[0].Awaited = true
+	l.leases.number(long+time.Second, 0, renewal)
+	require.Equal(t, long, l.leases.relays[0].renewed)
 }
 
 func TestAnOperatorsWordForAnIslandIsNoPermit(t *testing.T) {
 	for position, want := range map[plan.Position]node.Modes{plan.Open: {In: island, Serves: boundary, Locked: true}, plan.Home: {Unknown: true}} {
 		l := electedOn(node.Modes{Unknown: true, Ordered: island}, wire.SwitchReport{Answered: 1, Position: position, Asking: true})
-		l.relays[0].report.Group = 3
+		l.leases.relays[0].report.Group = 3
 		require.Equal(t, want, l.next(long))
 	}
 }
 
 func TestAZoneThatHasLeftASilentSwitchsModeStaysInNormal(t *testing.T) {
 	l := electedOn(node.Modes{In: island, Phase: node.Leaving, Serves: boundary, Locked: true}, wire.SwitchReport{})
-	l.change.Answered(0, 0, 2)
+	l.modes.change.Answered(0, 0, 2)
 	require.Zero(t, l.next(long))
-	l.saved.Modes = l.modes
-	l.certifyModes(long, node.Modes{})
+	l.log.saved.Modes = l.modes.next()
+	l.modes.certified(long, node.Modes{})
 	require.Zero(t, l.next(2*long))
 }
 
 func TestAZoneServesNoSwitchThatItsPlanNoLongerLogs(t *testing.T) {
 	l := electedOn(node.Modes{Serves: boundary, Away: true}, withdrawn, func(z *plan.Zone) { z.Modes, z.Sites[0].Control = nil, "permit" })
-	require.Zero(t, l.modes)
+	require.Zero(t, l.modes.next())
 }
 
 // An entry can be left uncertified on one disk while another plan is rolled out.
 func TestAModeThatAnotherPlanNumberedIsNotTakenForThisOnes(t *testing.T) {
 	meets := func(logged node.Modes, ordered string) node.Modes {
 		l := electedOn(node.Modes{}, wire.SwitchReport{}, func(z *plan.Zone) { z.Modes[fastTrip-1].Name = "fast-trip" })
-		l.saved.Modes = logged
+		l.log.saved.Modes = logged
 		l.desk.write(wire.Note{Hold: wire.Hold{Subject: wire.ModeOrder, Index: logged.Ordered}, ID: ordered, Placed: 1})
-		l.meetModes(0)
-		return l.modes
+		l.modes.meet(0)
+		return l.modes.next()
 	}
 	unknown, sound := node.Modes{Unknown: true}, node.Modes{Ordered: fastTrip, In: fastTrip}
 	require.Equal(t, sound, meets(sound, "mode fast-trip"))

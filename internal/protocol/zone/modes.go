@@ -10,26 +10,97 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// meetModes takes up the log's modes, which may be from an earlier plan.
-func (l *Leader) meetModes(now node.Time) {
-	m := l.meetSwitches(l.saved.Modes)
-	l.phased = now
-	if _, listed := l.siteAt[m.Serves.Index()]; l.renumbered(m) ||
-		m.Serves != 0 && (!listed || l.sites[l.siteAt[m.Serves.Index()]].plan.Control != plan.Switched) || m.Out != 0 && m.Out.Index() >= len(l.relays) {
+// modes takes the zone from one mode to another, with or without a bypassed relay, and finds the mode of a new log.
+type modes struct {
+	*tenure
+	log      *log
+	people   *people
+	switches *switches
+	leases   *leases
+	sites    *sites
+	desk     *desk
+
+	// These are as the next epoch will have them. node.Modes describes them, and switches has the rest.
+	ordered, in  int
+	phase        node.Phase
+	out, doubted node.ID
+	outAskedBack bool
+	certainty    certainty
+	// change is nil while the relays are on their ladders.
+	change *switching.Change
+	// phased is when this leader last certified another phase, or was elected.
+	phased node.Time
+	words  []word
+}
+
+// certainty says whether a zone knows its mode.
+type certainty uint8
+
+const (
+	certain certainty = iota
+	// A new log is unstated until the relays have been read, or stated if an operator has named the mode to go to.
+	unstated
+	stated
+)
+
+// word is what operators' orders mean for one relay.
+type word struct {
+	// askedBack is the number of the first grant since an operator asked it back. letIn is their word to let it in, until the next epoch.
+	askedBack uint64
+	letIn     bool
+	// sinceOrder is the number of the first grant since the last order for a mode.
+	sinceOrder uint64
+	// overruledAt is when an operator last said to set a relay that is out. A choice that is heard of later stays.
+	overruledAt node.Time
+}
+
+func (mo *modes) unknown() bool { return mo.certainty != certain }
+
+// next is what the next epoch logs.
+func (mo *modes) next() node.Modes {
+	return node.Modes{
+		Ordered: mo.ordered, In: mo.in, Phase: mo.phase, Out: mo.out, Returning: mo.outAskedBack,
+		Unknown: mo.unknown(), Stated: mo.certainty == stated, Doubted: mo.doubted,
+		Serves: mo.switches.serves, Away: mo.switches.away, Locked: mo.switches.locked,
+	}
+}
+
+// adopt is the reverse of next.
+func (mo *modes) adopt(m node.Modes) {
+	mo.ordered, mo.in, mo.phase, mo.out, mo.outAskedBack, mo.doubted = m.Ordered, m.In, m.Phase, m.Out, m.Returning, m.Doubted
+	switch {
+	case !m.Unknown:
+		mo.certainty = certain
+	case m.Stated:
+		mo.certainty = stated
+	default:
+		mo.certainty = unstated
+	}
+	mo.switches.adopt(m)
+}
+
+// meet takes up the log's modes, which may be from an earlier plan.
+func (mo *modes) meet(now node.Time) {
+	m := mo.switches.meet(mo.log.saved.Modes)
+	mo.words = make([]word, len(mo.zone.Relays))
+	mo.phased = now
+	if _, listed := mo.sites.places[m.Serves.Index()]; mo.renumbered(m) ||
+		m.Serves != 0 && (!listed || mo.sites.all[mo.sites.places[m.Serves.Index()]].plan.Control != plan.Switched) || m.Out != 0 && m.Out.Index() >= len(mo.leases.relays) {
 		m = node.Modes{Unknown: true}
 	}
-	if m.Out != 0 && l.gone(m.Out.Index()) {
+	if m.Out != 0 && gone(mo.zone, m.Out.Index()) {
 		m.Out, m.Returning = 0, false
 	}
-	m.Unknown = m.Unknown && Modal(l.zone)
+	m.Unknown = m.Unknown && Modal(mo.zone)
 	if !m.Unknown {
 		m.Doubted, m.Stated = 0, false
 	} else {
 		m.Serves, m.Stated = 0, m.Stated || m.Ordered != 0 // an older release had no such flag
 	}
-	if l.modes = m; m.In != 0 {
-		if l.change = l.newChange(m.In); m.Phase == node.Closed {
-			l.change.Closed(switching.Forward)
+	mo.adopt(m)
+	if m.In != 0 {
+		if mo.change = mo.newChange(m.In); m.Phase == node.Closed {
+			mo.change.Closed(switching.Forward)
 		}
 	}
 }
@@ -39,34 +110,15 @@ const modeID = "mode "
 
 // renumbered reports whether logged modes cannot mean what they did. A rollout checks only what is certified,
 // and an entry that is not can outlast it on one disk.
-func (l *Leader) renumbered(m node.Modes) bool {
-	if max(m.Ordered, m.In) > len(l.zone.Modes) {
+func (mo *modes) renumbered(m node.Modes) bool {
+	if max(m.Ordered, m.In) > len(mo.zone.Modes) {
 		return true
 	}
-	switched := func(mode int) bool { return mode != 0 && l.zone.Modes[mode-1].Kind != plan.Ordered }
-	note, _ := l.desk.book.LastMode()
-	return m.Ordered != 0 && note.Index == m.Ordered && strings.HasPrefix(note.ID, modeID) && note.ID != modeID+l.zone.ModeName(m.Ordered) ||
-		!m.Unknown && switched(m.Ordered) || switched(m.In) && m.Serves != node.Site(l.zone.Modes[m.In-1].Switch)
+	switched := func(mode int) bool { return mode != 0 && mo.zone.Modes[mode-1].Kind != plan.Ordered }
+	note, _ := mo.desk.book.LastMode()
+	return m.Ordered != 0 && note.Index == m.Ordered && strings.HasPrefix(note.ID, modeID) && note.ID != modeID+mo.zone.ModeName(m.Ordered) ||
+		!m.Unknown && switched(m.Ordered) || switched(m.In) && m.Serves != node.Site(mo.zone.Modes[m.In-1].Switch)
 }
-
-// takeMode carries out an order for a mode, and notes it by name as well as by number.
-func (l *Leader) takeMode(now node.Time, mode int, who wire.Author) {
-	if !l.orderMode(now, mode) {
-		l.desk.decide(wire.Note{}, wire.Impossible)
-		return
-	}
-	for r := range l.relays {
-		l.relays[r].sinceOrder = l.relays[r].number + 1
-	}
-	note := l.desk.deed(wire.ModeOrder, mode, who)
-	if mode != 0 && l.zone.Modes[mode-1].Kind == plan.Ordered {
-		note.ID = modeID + l.zone.ModeName(mode)
-	}
-	l.desk.decide(note, wire.Taken)
-}
-
-// gone reports whether an amendment has removed a relay. Nobody could end its bypass, or release it.
-func (l *Leader) gone(r int) bool { return l.zone.Relays[r].Vacant() && l.zone.Relays[r].IsFuse() }
 
 // Modal reports whether a zone's log can hold a mode, or a permit that never runs out.
 func Modal(zone *plan.Zone) bool {
@@ -74,182 +126,185 @@ func Modal(zone *plan.Zone) bool {
 }
 
 // moves is a mode's order, without the relay that is out.
-func (l *Leader) moves(mode int) *plan.Mode {
-	planned := &l.ordered.Modes[mode-1]
-	if out := l.modes.Out; out != 0 && l.isOut(out.Index()) {
+func (mo *modes) moves(mode int) *plan.Mode {
+	planned := &mo.ordering.Modes[mode-1]
+	if out := mo.out; out != 0 && mo.isOut(out.Index()) {
 		return planned.Without(out.Index())
 	}
 	return planned
 }
 
-func (l *Leader) newChange(mode int) *switching.Change {
-	return switching.NewChange(l.ordered, l.moves(mode))
+func (mo *modes) newChange(mode int) *switching.Change {
+	return switching.NewChange(mo.ordering, mo.moves(mode))
 }
 
 // goal is the mode that the zone is making for.
-func (l *Leader) goal() int {
-	if l.serving() {
-		return l.zone.ModeOf(l.modes.Serves.Index())
+func (mo *modes) goal() int {
+	if mo.switches.serving() {
+		return mo.zone.ModeOf(mo.switches.serves.Index())
 	}
-	return l.modes.Ordered
+	return mo.ordered
 }
 
-func (l *Leader) direction() switching.Direction {
-	if l.modes.Phase == node.Leaving {
+func (mo *modes) direction() switching.Direction {
+	if mo.phase == node.Leaving {
 		return switching.Back
 	}
 	return switching.Forward
 }
 
-// leasing reports whether the zone may start a lease: it is in normal, and is to stay there.
-func (l *Leader) leasing() bool {
-	return l.change == nil && !l.modes.Unknown && l.modes.Out == 0 && l.goal() == 0 && !l.anyLocal() && !l.anyMisset()
-}
-
 // orderMode carries out an operator's order, and reports whether it could.
-func (l *Leader) orderMode(now node.Time, mode int) bool {
-	if l.modes.Unknown && mode <= len(l.zone.Modes) && l.outOfReach(now, mode) {
+func (mo *modes) orderMode(now node.Time, mode int) bool {
+	if mo.unknown() && mode <= len(mo.zone.Modes) && mo.outOfReach(now, mode) {
 		return false
 	}
-	if l.modes.Unknown && mode <= len(l.zone.Modes) && (mode == 0 || l.zone.Modes[mode-1].Kind != plan.Ordered || l.spares(mode)) {
-		l.modes.Ordered, l.modes.Stated = mode, true
+	if mo.unknown() && mode <= len(mo.zone.Modes) && (mode == 0 || mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.spares(mode)) {
+		mo.ordered, mo.certainty = mode, stated
 		return true
 	}
-	if mode > len(l.zone.Modes) || mode > 0 && (l.zone.Modes[mode-1].Kind != plan.Ordered || l.modes.Serves != 0 || !l.spares(mode)) {
+	if mode > len(mo.zone.Modes) || mode > 0 && (mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.switches.serves != 0 || !mo.spares(mode)) {
 		return false
 	}
-	l.modes.Ordered = mode
+	mo.ordered = mode
 	return true
 }
 
 // steer decides the phase of the next epoch. No epoch is in flight, so each is certified before the next.
-func (l *Leader) steer(now node.Time) {
-	m := &l.modes
-	if m.Out != l.saved.Modes.Out || l.readmit(now) {
+func (mo *modes) steer(now node.Time) {
+	if mo.out != mo.log.saved.Modes.Out || mo.readmit(now) {
 		return // a relay goes out, or comes back, in an epoch of its own
 	}
-	if m.Unknown {
-		if m.Doubted = l.doubt(); m.Doubted == 0 {
-			l.discover(now)
+	if mo.unknown() {
+		if mo.doubted = mo.doubt(); mo.doubted == 0 {
+			mo.discover(now)
 		}
 		return
 	}
-	switch goal := l.goal(); {
-	case m.In == 0:
+	switch goal := mo.goal(); {
+	case mo.in == 0:
 		// No relay leaves normal's defaults while another has a lease, or a switch could close where the mode does not cover it.
-		if goal != 0 && l.mayEnter(goal) && (!m.Away || l.serving()) && l.leasesEnded(now) && !l.anyLocal() && (m.Locked || !l.zone.Modes[goal-1].Isolated) {
-			m.In, m.Phase = goal, node.Entering
-			l.change = l.newChange(goal).Closed(switching.Back)
+		if goal != 0 && mo.mayEnter(goal) && (!mo.switches.away || mo.switches.serving()) && mo.leases.ended(now) && !mo.people.anyLocal() && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated) {
+			mo.in, mo.phase = goal, node.Entering
+			mo.change = mo.newChange(goal).Closed(switching.Back)
 		}
-	case goal != m.In && m.Phase != node.Leaving:
-		if !m.Away {
-			m.Phase = node.Leaving
+	case goal != mo.in && mo.phase != node.Leaving:
+		if !mo.switches.away {
+			mo.phase = node.Leaving
 		}
-	case goal == m.In && m.Phase == node.Leaving && l.mayEnter(goal) && (!l.zone.Modes[m.In-1].Isolated || m.Locked):
-		m.Phase = node.Entering
-	case m.Phase != node.Closed && !l.blinded(now) && len(l.awaited()) == 0:
-		if m.Phase == node.Leaving {
-			m.In = 0
+	case goal == mo.in && mo.phase == node.Leaving && mo.mayEnter(goal) && (!mo.zone.Modes[mo.in-1].Isolated || mo.switches.locked):
+		mo.phase = node.Entering
+	case mo.phase != node.Closed && !mo.leases.blinded(now) && len(mo.awaited()) == 0:
+		if mo.phase == node.Leaving {
+			mo.in = 0
 		}
-		m.Phase = node.Closed
-		l.watchSwitches(now) // so that the epoch that closes the change has the permit too
+		mo.phase = node.Closed
+		mo.switches.watch(now) // so that the epoch that closes the change has the permit too
 	}
 }
 
-func (l *Leader) leasesEnded(now node.Time) bool {
-	ended := true
-	for r := range l.relays {
-		ended = (l.isOut(r) || l.reached(now, l.known.OnDefault(r))) && ended
+// certified follows the certificate of an epoch that had other modes before it.
+func (mo *modes) certified(now node.Time, before node.Modes) {
+	if mo.log.saved.Modes.Phase != before.Phase {
+		mo.phased = now
 	}
-	return ended
-}
-
-// certifyModes follows the certificate of an epoch that had other modes before it.
-func (l *Leader) certifyModes(now node.Time, before node.Modes) {
-	if l.saved.Modes.Phase != before.Phase {
-		l.phased = now
+	if mo.in == 0 && mo.change != nil {
+		mo.change = nil
+		mo.leases.sweepNow(now) // leases need their own pace again
 	}
-	if l.modes.In == 0 && l.change != nil {
-		l.change, l.sweepAt = nil, now // leases need their own pace again
-	}
-	l.certifyBypass(before)
+	mo.certifyBypass(before)
 }
 
 // awaited lists the relays that are not known to be at the end of an open change.
-func (l *Leader) awaited() (relays []int) {
-	for r := range l.relays {
-		if !l.change.Arrived(r, l.direction()) {
+func (mo *modes) awaited() (relays []int) {
+	for r := range mo.leases.relays {
+		if !mo.change.Arrived(r, mo.direction()) {
 			relays = append(relays, r)
 		}
 	}
 	return relays
 }
 
-// blinded reports whether a relay may still be blind for longer than any margin allows. No switch closes onto it.
-func (l *Leader) blinded(now node.Time) bool {
-	for r := range l.relays {
-		if relay, planned := &l.relays[r], &l.zone.Relays[r]; planned.BlindExposes && !l.isOut(r) && relay.report.Busy && !l.reached(now, relay.sureAt+node.AtMost(planned.SwitchTime)) {
-			return true
-		}
-	}
-	return false
-}
-
 // named is the group that the next epoch names for a relay in a zone that is not in normal.
-func (l *Leader) named(r int) plan.Group {
-	if l.isOut(r) {
-		return l.place(r)
+func (mo *modes) named(r int) plan.Group {
+	if mo.isOut(r) {
+		return mo.place(r)
 	}
-	if group := l.turn(r).Group; group != plan.Inactive {
+	if group := mo.people.turn(r).Group; group != plan.Inactive {
 		return group
 	}
-	return l.change.Next(r, l.direction())
+	return mo.change.Next(r, mo.direction())
 }
 
 // mayShift reports whether a relay may be granted a default.
-func (l *Leader) mayShift(now node.Time, r int) bool {
-	relay, unknown := &l.relays[r], l.modes.Unknown || l.saved.Modes.Unknown
-	return relay.bootedInTime() && !relay.report.Unsure && !unknown && l.reached(now, relay.moveAfter)
+func (mo *modes) mayShift(now node.Time, r int) bool {
+	relay, unknown := &mo.leases.relays[r], mo.unknown() || mo.log.saved.Modes.Unknown
+	return mo.leases.bootedInTime(r) && !relay.report.Unsure && !unknown && mo.reached(now, relay.moveAfter)
 }
 
 // shift returns the grant that takes a relay from one default to another, if it may go now.
-func (l *Leader) shift(now node.Time, r int) offer {
-	relay, target := &l.relays[r], l.certificate.Groups[r]
+func (mo *modes) shift(now node.Time, r int) offer {
+	relay, target := &mo.leases.relays[r], mo.log.certificate.Groups[r]
 	report := &relay.report
 	switch {
-	case !l.mayShift(now, r):
-	case relay.local || relay.release != nil:
-		return l.putBack(now, r)
+	case !mo.mayShift(now, r):
+	case mo.people.have(r) || mo.people.releasing(r):
+		return mo.people.putBack(now, r)
 	case report.Group == target:
-		if report.Epoch == 0 && l.only(r, target) {
+		if report.Epoch == 0 && mo.leases.only(r, target) {
 			return offer{group: target, from: target} // a node that has restarted needs an epoch
 		}
 	default:
-		return l.stepUnder(r, l.certificate, l.saved.Modes.Phase)
+		return mo.stepUnder(r, mo.log.certificate, mo.log.saved.Modes.Phase)
 	}
 	return offer{}
 }
 
 // stepUnder returns the grant of a relay's next step, if its turn has come, and an epoch in that phase names it.
-func (l *Leader) stepUnder(r int, c *node.Certificate, phase node.Phase) offer {
-	relay, target := &l.relays[r], c.Groups[r]
+func (mo *modes) stepUnder(r int, c *node.Certificate, phase node.Phase) offer {
+	relay, target := &mo.leases.relays[r], c.Groups[r]
 	switch {
 	case relay.report.Busy:
-	case relay.lost && l.modes.Serves != 0: // a move that is never answered would keep the section from closing again
-	case l.modes.Phase == node.Closed || l.modes.Phase != phase:
-	case target == l.change.Next(r, l.direction()) && l.change.MayMove(r, l.direction()) && !l.anyLocal():
+	case relay.lost && mo.switches.serves != 0: // a move that is never answered would keep the section from closing again
+	case mo.phase == node.Closed || mo.phase != phase:
+	case target == mo.change.Next(r, mo.direction()) && mo.change.MayMove(r, mo.direction()) && !mo.people.anyLocal():
 		return offer{group: target, from: relay.report.Group, step: true, epoch: c.Epoch}
 	}
 	return offer{}
 }
 
-// only reports whether a relay can be on no other group, but for falling back.
-func (l *Leader) only(r int, group plan.Group) bool {
-	switch {
-	case l.relays[r].astray || l.modes.Unknown || l.isOut(r):
-		return false
-	case l.change != nil:
-		return l.change.Only(r, group)
+// awaitReadings has an order wait until each relay has been read since.
+func (mo *modes) awaitReadings() {
+	for r := range mo.leases.relays {
+		mo.words[r].sinceOrder = mo.leases.relays[r].number + 1
 	}
-	return l.known.Only(r, group)
+}
+
+// noteStep comes before the grant of a relay's next step is sent.
+func (mo *modes) noteStep(r int, number uint64) { mo.change.Granted(r, number, mo.direction()) }
+
+// hearStep takes in a relay's group, and reports whether the change can have put it there.
+func (mo *modes) hearStep(r int, report *wire.RelayReport) bool {
+	return mo.change.Answered(r, report.Answered, report.Group)
+}
+
+// allow has an open change allow for a grant that is none of its steps.
+func (mo *modes) allow(r int, number uint64, group plan.Group) {
+	if mo.phase != node.Closed {
+		mo.change.Allow(r, number, group)
+	}
+}
+
+// stepsGoAhead reports whether a change of mode may go by the epoch in flight. One that takes a relay out, or lets it back in, changes the order.
+func (mo *modes) stepsGoAhead() bool {
+	out := mo.log.saved.Modes.Out
+	return mo.change != nil && mo.log.flight.Modes.Out == out && mo.out == out && mo.replica.StepsGoAhead()
+}
+
+// changesMode reports whether the log has the zone anywhere but in the mode that it is making for.
+func (mo *modes) changesMode() bool {
+	return mo.goal() != mo.log.saved.Modes.In || mo.log.saved.Modes.Phase != node.Closed
+}
+
+func (mo *modes) mustMove(r, mode int) bool {
+	return mode != 0 && !mo.isOut(r) && slices.ContainsFunc(mo.zone.Modes[mode-1].Moves, func(m plan.Move) bool { return m.Relay == r })
 }

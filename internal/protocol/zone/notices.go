@@ -14,21 +14,21 @@ type notices struct {
 }
 
 // notify tells each relay that is already on its group of the newest epoch.
-func (l *Leader) notify(now node.Time) {
-	n := &l.notices
-	if n.epoch < l.certificate.Epoch {
-		if !l.reached(now, l.pace.NoticesAt()) {
+func (le *leases) notify(now node.Time) {
+	n := &le.notices
+	if n.epoch < le.log.certificate.Epoch {
+		if !le.reached(now, le.pace.NoticesAt()) {
 			return
 		}
-		n.epoch = l.certificate.Epoch
-		l.pace.Noticed(now)
+		n.epoch = le.log.certificate.Epoch
+		le.pace.Noticed(now)
 	}
-	for r := range l.relays {
-		if relay := &l.relays[r]; relay.Answered && !relay.lost && relay.told < l.certificate.Epoch &&
-			l.only(r, l.certificate.Groups[r]) {
-			relay.told = l.certificate.Epoch
-			l.proof.Notice(r, &n.message)
-			l.link.SendBrief(now, relay.ID, l.term, &n.message)
+	for r := range le.relays {
+		if relay := &le.relays[r]; relay.Answered && !relay.lost && relay.told < le.log.certificate.Epoch &&
+			le.only(r, le.log.certificate.Groups[r]) {
+			relay.told = le.log.certificate.Epoch
+			le.log.proof.Notice(r, &n.message)
+			le.link.SendBrief(now, relay.ID, le.term, &n.message)
 		}
 	}
 }

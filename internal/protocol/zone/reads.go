@@ -58,20 +58,20 @@ func (l *Leader) AnswerReads(answer func(Read) bool) {
 }
 
 // Deeds counts what operators have done, as certified.
-func (l *Leader) Deeds() uint64 { return l.saved.Notes.Count() }
+func (l *Leader) Deeds() uint64 { return l.log.saved.Notes.Count() }
 
 // NextPage is the page of notes that a reader is due, if any.
 func (l *Leader) NextPage(r Read) *wire.Page {
-	_, page := l.saved.Notes.Page(l.saved.Began, *r.Has, l.link.Portion(r.By))
+	_, page := l.log.saved.Notes.Page(l.log.saved.Began, *r.Has, l.link.Portion(r.By))
 	return page
 }
 
 // Recount puts into a view what is for one reader: the outcome of its last order, and the notes and moves that it lacks.
 func (l *Leader) Recount(r Read, view *wire.View) {
-	order := ledger.LastOrder(l.saved.Orders, r.Boot)
+	order := ledger.LastOrder(l.log.saved.Orders, r.Boot)
 	view.Ordered, view.Outcome, view.Declined, view.Noted = order.Number, order.Outcome, order.Outcome.Refused(), order.Noted
 	if r.Has != nil {
-		view.Notes, view.Page = l.desk.page(l.saved, *r.Has, l.link.Portion(r.By))
+		view.Notes, view.Page = l.desk.page(l.log.saved, *r.Has, l.link.Portion(r.By))
 	}
 	if r.Number != 0 {
 		view.Moved = l.stays.moved

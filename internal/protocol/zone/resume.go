@@ -34,11 +34,3 @@ func (l *Leader) takeEarlyOrders() {
 	}
 	l.early = nil
 }
-
-// bootedInTime reports whether a relay's node started before any later leader was elected. A deposed leader could
-// otherwise move one that has restarted and forgotten its successor. A usable stamp shows that. So does an epoch that
-// it reports in this term, since its first needed the usable stamp of this leader or an earlier one.
-func (relay *relayState) bootedInTime() bool {
-	inService := !relay.local && relay.release == nil
-	return relay.Usable.Set || inService && relay.report.Epoch != 0
-}

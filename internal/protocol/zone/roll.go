@@ -33,31 +33,28 @@ type rollCall struct {
 	departure
 }
 
-// hearStanding takes in a switch's part of a report.
-func (l *Leader) hearStanding(m *link.Message, s *siteState, report wire.SwitchReport) {
-	now := m.Arrived
+// hearStanding takes in a switch's part of a report, and reports whether it still owes an answer.
+func (sw *switches) hearStanding(m *link.Message, i int, report wire.SwitchReport) bool {
+	s, now := &sw.all[i], m.Arrived
 	if report.Call != 0 && report.Call != s.standing.Call {
 		s.calledAt = now
-		l.replica.Reconfirm(now)
+		sw.replica.Reconfirm(now)
 	}
 	s.date(m, report)
 	if s.standing.Position != plan.Open && report.Position == plan.Open {
 		s.openedAt = now
 	}
 	s.standing = report
-	s.Progressed(now)
-	if report.Answered < s.owed {
-		s.StillOwes()
-	}
+	return report.Answered < s.owed
 }
 
 // geared reports whether a switch may have switchgear, and so must be heard before another moves.
-func (s *siteState) geared() bool { return !s.attended }
+func (s *switchState) geared() bool { return !s.attended }
 
 // callRolls passes on each new call.
-func (l *Leader) callRolls(now node.Time) {
-	for i := range l.sites {
-		s := &l.sites[i]
+func (sw *switches) callRolls(now node.Time) {
+	for i := range sw.all {
+		s := &sw.all[i]
 		calls := s.Answered && s.standing.Call != 0 && (s.standing.Call != s.call || s.Boot != s.caller)
 		if (calls || now < s.opensUntil) && s.standing.State.Ordered() && s.standing.Position == plan.Home {
 			s.opensUntil = node.Never
@@ -68,36 +65,35 @@ func (l *Leader) callRolls(now node.Time) {
 			continue
 		}
 		s.call, s.caller = s.standing.Call, s.Boot
-		l.callRelays(now, s)
-		for j := range l.sites {
-			if j != i && l.sites[j].plan.Control == plan.Switched && l.cutsOff(&l.sites[j]) {
-				l.sites[j].roll++
+		sw.callRelays(now, s)
+		for j := range sw.all {
+			if j != i && sw.all[j].plan.Control == plan.Switched && sw.cutsOff(&sw.all[j]) {
+				sw.all[j].roll++
 			}
 		}
 	}
 }
 
 // callRelays asks the relays that must move if a switch opens.
-func (l *Leader) callRelays(now node.Time, s *siteState) {
+func (sw *switches) callRelays(now node.Time, s *switchState) {
 	s.relaysCalled = map[int]uint64{}
-	for r := range l.relays {
-		if l.isolates(s) && s.standing.Position != plan.Open && l.mustMove(r, l.zone.ModeOf(s.plan.Index)) {
-			l.send(now, r, offer{})
-			s.relaysCalled[r] = l.relays[r].number
+	for r := range sw.leases.relays {
+		if sw.isolates(s) && s.standing.Position != plan.Open && sw.modes.mustMove(r, sw.zone.ModeOf(s.plan.Index)) {
+			s.relaysCalled[r] = sw.leases.readNow(now, r)
 		}
 	}
 }
 
 // cleared is a switch's last call, if all have answered it. A relay that has been given up is in the permits instead.
-func (l *Leader) cleared(now node.Time, s *siteState) uint64 {
+func (sw *switches) cleared(now node.Time, s *switchState) uint64 {
 	for r, number := range s.relaysCalled {
-		if relay := &l.relays[r]; relay.report.Answered < number && !relay.lost && !l.isOut(r) {
+		if relay := &sw.leases.relays[r]; relay.report.Answered < number && !relay.lost && !sw.modes.isOut(r) {
 			return 0
 		}
 	}
-	if s.caller != s.Boot || s.Usable.Arrived < s.calledAt || l.anyOther(s, func(other *siteState) bool {
+	if s.caller != s.Boot || s.Usable.Arrived < s.calledAt || sw.anyOther(s, func(other *switchState) bool {
 		owes := other.sent.Roll != other.roll || other.standing.Answered < max(1, other.rolledAt)
-		return other.geared() && (owes || other.standing.State == node.Unrecalled || l.misled(now, other))
+		return other.geared() && (owes || other.standing.State == node.Unrecalled || sw.misled(now, other))
 	}) {
 		return 0
 	}
@@ -105,10 +101,10 @@ func (l *Leader) cleared(now node.Time, s *siteState) uint64 {
 }
 
 // plainPermits is all that a transfer without logged permits is told, besides its cap.
-func (l *Leader) plainPermits(now node.Time, s *siteState) wire.Permits {
-	p := wire.Permits{Shared: l.anyOther(s, (*siteState).geared)}
+func (sw *switches) plainPermits(now node.Time, s *switchState) wire.Permits {
+	p := wire.Permits{Shared: sw.anyOther(s, (*switchState).geared)}
 	if s.status.Status.Connected {
-		p.Declined, p.Cleared = l.declinesPlain(s), l.cleared(now, s)
+		p.Declined, p.Cleared = sw.declinesPlain(s), sw.cleared(now, s)
 	}
 	return p
 }

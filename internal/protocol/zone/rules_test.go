@@ -23,20 +23,21 @@ func promising() *siteState {
 func TestAPermitCountsFromWhenItIsSent(t *testing.T) {
 	s := promising()
 	s.permit = 2
-	require.EqualValues(t, 2, (&Leader{saved: new(ledger.Entry)}).cap(0, s))
+	require.EqualValues(t, 2, connect(&tenure{zone: new(plan.Zone)}, new(ledger.Entry)).sites.cap(0, s))
 }
 
 func TestAPromiseCountsOnlyIfItOutlastsANewLease(t *testing.T) {
-	l := &Leader{horizon: 6 * time.Second, saved: new(ledger.Entry)}
-	require.EqualValues(t, 1, l.cap(4*time.Second, promising()))
-	require.EqualValues(t, 3, l.cap(4*time.Second+1, promising()))
+	l := connect(&tenure{zone: new(plan.Zone)}, new(ledger.Entry))
+	l.leases.horizon = 6 * time.Second
+	require.EqualValues(t, 1, l.sites.cap(4*time.Second, promising()))
+	require.EqualValues(t, 3, l.sites.cap(4*time.Second+1, promising()))
 }
 
 func TestAReportCountsOnlyInItsOwnTerm(t *testing.T) {
 	for term, counts := range map[uint64]bool{1: false, 2: true} {
 		l := electedOn(node.Modes{}, wire.SwitchReport{})
-		l.term, l.relays[0].Answered = 2, false
-		l.hearRelay(&link.Message{From: node.Relay(0, 0), Newest: true}, &wire.RelayReport{Term: term, Group: 2})
-		require.Equal(t, counts, l.relays[0].Answered)
+		l.term, l.leases.relays[0].Answered = 2, false
+		l.leases.hear(&link.Message{From: node.Relay(0, 0), Newest: true}, &wire.RelayReport{Term: term, Group: 2})
+		require.Equal(t, counts, l.leases.relays[0].Answered)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/pace"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -52,3 +53,19 @@ type Replica interface {
 	RoundTrip() time.Duration
 	CutOff(now node.Time) (agents []int)
 }
+
+// tenure is what every part of a leader has: the facts of its term, and the means to send and to wait. It holds no decision.
+type tenure struct {
+	cfg            *node.Config
+	zone, ordering *plan.Zone
+	term           uint64
+	elected        node.Time
+
+	link    Link
+	replica Replica
+	pace    *pace.Zone
+	alarm   *node.Alarm
+}
+
+// reached reports whether a time has come, and otherwise asks to be woken then.
+func (t *tenure) reached(now, at node.Time) bool { return t.alarm.Reached(now, at) }

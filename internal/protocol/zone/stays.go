@@ -21,6 +21,7 @@ const (
 // stays is what the relays have said of their groups in this term, for operators and the record.
 // Nothing is decided by it.
 type stays struct {
+	*tenure
 	present []stay
 	// moves are the last of the term's, of which there have been moved.
 	moves []wire.Move
@@ -37,14 +38,14 @@ type stay struct {
 	dated bool
 }
 
-// hearStays takes in the stays of a relay's report.
-func (l *Leader) hearStays(m *link.Message, body codec.Value) {
+// hear takes in the stays of a relay's report.
+func (w *stays) hear(m *link.Message, body codec.Value) {
 	r := m.From.Index()
 	report, ok := body.(*wire.RelayReport)
-	if !ok || m.From.Zone() != l.zone.Index || r >= len(l.relays) || report.Term != l.term {
+	if !ok || m.From.Zone() != w.zone.Index || r >= len(w.zone.Relays) || report.Term != w.term {
 		return
 	}
-	known := &l.stays.present[r]
+	known := &w.present[r]
 	if m.Boot == known.Boot && report.Stay == known.Stay {
 		known.until = max(known.until, m.SentAfter-node.AtMost(report.Until))
 	}
@@ -71,21 +72,20 @@ func (l *Leader) hearStays(m *link.Message, body codec.Value) {
 		} else if told.Boot == known.Boot && told.Stay < known.Stay {
 			continue
 		}
-		l.noteStay(m.Arrived, told)
+		w.note(m.Arrived, told)
 	}
 }
 
-// datedStay is the number of a relay's present stay if all but its end is known, and otherwise 0.
-func (l *Leader) datedStay(r int) uint64 {
-	if known := &l.stays.present[r]; known.dated && known.Boot == l.relays[r].Boot {
+// dated is the number of a relay's present stay if all but its end is known, and otherwise 0.
+func (w *stays) dated(r int, boot uint64) uint64 {
+	if known := &w.present[r]; known.dated && known.Boot == boot {
 		return known.Stay
 	}
 	return 0
 }
 
-func (l *Leader) noteStay(now node.Time, next stay) {
-	w := &l.stays
-	l.cfg.Outside.Emit(node.Stayed{
+func (w *stays) note(now node.Time, next stay) {
+	w.cfg.Outside.Emit(node.Stayed{
 		Relay: next.Relay, Group: next.Group, Epoch: next.Epoch, Mover: next.Mover,
 		Since: now - next.since, From: now - next.from, Until: now - next.until, Left: w.present[next.Relay].heard(now),
 	})

@@ -24,7 +24,7 @@ func TestAReportThatWaitedOutAPauseIsInDoubtAndIsDatedAgain(t *testing.T) {
 	l.cfg, l.stays.present = &node.Config{Outside: record}, make([]stay, 1)
 	hear := func(sent, arrived node.Time) wire.Move {
 		report := &wire.RelayReport{Stay: 2, Stays: []wire.Stay{{Number: 2, Group: 2, Since: sent - fell, From: sent - fell}}}
-		l.hearStays(&link.Message{From: node.Relay(0, 0), Boot: 1, SentAfter: sent, Arrived: arrived}, report)
+		l.stays.hear(&link.Message{From: node.Relay(0, 0), Boot: 1, SentAfter: sent, Arrived: arrived}, report)
 		return l.stays.moves[len(l.stays.moves)-1]
 	}
 	require.Equal(t, thawed-fell, hear(fell, thawed).HeldUp)
@@ -44,7 +44,7 @@ func TestAReportThatWaitedForACoreIsInDoubtAndOneOnALongLinkIsNot(t *testing.T) 
 		l.cfg, l.stays.present = &node.Config{Outside: new(stayed)}, make([]stay, 1)
 		hear := func(sent, arrived node.Time) wire.Move {
 			report := &wire.RelayReport{Stay: 2, Stays: []wire.Stay{{Number: 2, Group: 2, Since: sent - long, From: sent - long}}}
-			l.hearStays(&link.Message{From: node.Relay(0, 0), Boot: 1, SentAfter: sent, Arrived: arrived, Queued: queued}, report)
+			l.stays.hear(&link.Message{From: node.Relay(0, 0), Boot: 1, SentAfter: sent, Arrived: arrived, Queued: queued}, report)
 			return l.stays.moves[len(l.stays.moves)-1]
 		}
 		require.Equal(t, want, hear(long, long+waited).HeldUp, "it is late with no doubt")

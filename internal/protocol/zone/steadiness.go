@@ -31,15 +31,15 @@ type steadiness struct {
 	since         node.Time
 }
 
-// unsteady takes in whether a node is out of touch, and reports whether the zone must do without it.
-func (l *Leader) unsteady(now node.Time, s *steadiness, down bool) bool {
+// follow takes in whether a node is out of touch, and reports whether the zone must do without it.
+func (s *steadiness) follow(now node.Time, down bool, alarm *node.Alarm) bool {
 	if down && !s.resting {
 		s.lapse(now)
 	}
 	if s.down && !down {
 		s.since = now
 	}
-	if s.down = down; s.resting && !down && l.reached(now, s.since+s.rest) {
+	if s.down = down; s.resting && !down && alarm.Reached(now, s.since+s.rest) {
 		s.resting, s.since = false, now
 	}
 	return s.resting

@@ -22,31 +22,31 @@ const (
 )
 
 // sweep makes renewals due, and sets the period from the tightest lease.
-func (l *Leader) sweep(now node.Time) {
-	l.period = longestPeriod
-	quorumTrip := l.replica.RoundTrip()
+func (le *leases) sweep(now node.Time) {
+	le.period = longestPeriod
+	quorumTrip := le.replica.RoundTrip()
 	trips := append(make([]time.Duration, 0, 64), quorumTrip)
-	for r := range l.relays {
-		relay, planned := &l.relays[r], &l.zone.Relays[r]
+	for r := range le.relays {
+		relay, planned := &le.relays[r], &le.zone.Relays[r]
 		relay.period = longestPeriod
-		trips = append(trips, min(l.link.RoundTrip(relay.ID), l.link.LastTrip(relay.ID)))
-		if !planned.Leased() || l.change != nil {
-			if relay.told >= l.notices.epoch && relay.misses == 0 && !relay.lost {
+		trips = append(trips, min(le.link.RoundTrip(relay.ID), le.link.LastTrip(relay.ID)))
+		if !planned.Leased() || le.modes.change != nil {
+			if relay.told >= le.notices.epoch && relay.misses == 0 && !relay.lost {
 				relay.period = idlePeriod
 			}
 			continue
 		}
-		relay.fitLease(planned, max(quorumTrip, l.link.RoundTrip(relay.ID)))
-		l.period = min(l.period, relay.period)
+		relay.fitLease(planned, max(quorumTrip, le.link.RoundTrip(relay.ID)))
+		le.period = min(le.period, relay.period)
 	}
-	for r := range l.relays {
+	for r := range le.relays {
 		// A relay outside every ordered pair is renewed only as often as its own lease needs.
-		relay := &l.relays[r]
-		relay.renewDue = relay.renewDue || relay.chained && !relay.slow || now+l.period/2 >= relay.renewed+relay.period
+		relay := &le.relays[r]
+		relay.renewDue = relay.renewDue || relay.chained && !relay.slow || now+le.period/2 >= relay.renewed+relay.period
 	}
 	slices.Sort(trips)
-	l.relayTrip = trips[len(trips)/2]
-	l.swept, l.sweepAt = now, now+l.period
+	le.relayTrip = trips[len(trips)/2]
+	le.swept, le.sweepAt = now, now+le.period
 }
 
 // fitLease shortens a relay's period to what its lease needs at a round trip, or finds that none will do.
@@ -68,3 +68,7 @@ func (relay *relayState) fitLease(planned *plan.Relay, trip time.Duration) {
 		relay.period = min(relay.period, period)
 	}
 }
+
+func (le *leases) sweepNow(now node.Time) { le.sweepAt = now }
+
+func (le *leases) sweepLength() time.Duration { return le.sweepAt - le.swept }

@@ -36,74 +36,74 @@ func withSwitches(logged node.Modes, standing map[int]wire.SwitchReport) *Leader
 		z.Sites[unprovenAt].Refused = "no settings"
 		z.Modes = append(z.Modes, plan.Mode{Kind: plan.Restoration, Switch: tieAt, Moves: z.Modes[0].Moves})
 	})
-	for i := range l.sites {
-		l.sites[i].standing, l.sites[i].Answered, l.sites[i].Usable.Set = standing[i], true, true
+	for i := range l.switches.all {
+		l.switches.all[i].standing, l.switches.all[i].Answered, l.switches.all[i].Usable.Set = standing[i], true, true
 	}
 	return l
 }
 
-type switches = map[int]wire.SwitchReport
+type standings = map[int]wire.SwitchReport
 
 func TestARequestIsDeclinedForItsOwnReason(t *testing.T) {
-	held, manned := func(l *Leader) { l.holds = zoneHold }, func(l *Leader) { l.relays[0].local = true }
+	held, manned := func(l *Leader) { l.desk.holds = zoneHold }, func(l *Leader) { l.people.at[0].local = true }
 	serving := node.Modes{In: supplying, Serves: tie, Away: true}
 	for name, c := range map[string]struct {
 		logged   node.Modes
-		standing switches
+		standing standings
 		edit     func(*Leader)
 		at       int
 		want     node.Reason
 	}{
-		"nothing is in the way":          {standing: switches{tieAt: asking}, at: tieAt},
+		"nothing is in the way":          {standing: standings{tieAt: asking}, at: tieAt},
 		"it does not ask":                {edit: held, at: tieAt},
-		"it is not proven":               {standing: switches{unprovenAt: asking}, at: unprovenAt, want: node.NotProven},
-		"another is being served":        {logged: serving, standing: switches{tieAt: asking, islandAt: asking}, want: node.ServingAnother},
-		"a mode is ordered":              {logged: node.Modes{Ordered: fastTrip}, standing: switches{islandAt: asking}, want: node.InAnotherMode},
-		"a person has a relay":           {standing: switches{islandAt: asking}, edit: manned, want: node.InLocalControl},
-		"a hold meets it half-way":       {logged: serving, standing: switches{tieAt: asking}, edit: held, at: tieAt, want: node.Held},
-		"a hold finds it closed":         {logged: serving, standing: switches{tieAt: closed}, edit: held, at: tieAt},
-		"a hold, and it needs no mode":   {standing: switches{coveredAt: asking}, edit: held, at: coveredAt},
-		"a hold, and another has closed": {standing: switches{tieAt: asking, coveredAt: closed}, edit: held, at: tieAt, want: node.ServingAnother},
-		"an island has formed":           {standing: switches{tieAt: asking, islandAt: closed}, at: tieAt, want: node.Islanded},
-		"one that normal covers":         {standing: switches{tieAt: asking, coveredIslandAt: closed}, at: tieAt, want: node.ServingAnother},
-		"an island meets another":        {standing: switches{coveredIslandAt: asking, islandAt: closed}, at: coveredIslandAt, want: node.ServingAnother},
-		"a tie meets another":            {standing: switches{coveredAt: asking, tieAt: closed}, at: coveredAt, want: node.ServingAnother},
-		"an unproven tie has closed":     {standing: switches{tieAt: asking, unprovenAt: closed}, at: tieAt, want: node.ServingAnother},
+		"it is not proven":               {standing: standings{unprovenAt: asking}, at: unprovenAt, want: node.NotProven},
+		"another is being served":        {logged: serving, standing: standings{tieAt: asking, islandAt: asking}, want: node.ServingAnother},
+		"a mode is ordered":              {logged: node.Modes{Ordered: fastTrip}, standing: standings{islandAt: asking}, want: node.InAnotherMode},
+		"a person has a relay":           {standing: standings{islandAt: asking}, edit: manned, want: node.InLocalControl},
+		"a hold meets it half-way":       {logged: serving, standing: standings{tieAt: asking}, edit: held, at: tieAt, want: node.Held},
+		"a hold finds it closed":         {logged: serving, standing: standings{tieAt: closed}, edit: held, at: tieAt},
+		"a hold, and it needs no mode":   {standing: standings{coveredAt: asking}, edit: held, at: coveredAt},
+		"a hold, and another has closed": {standing: standings{tieAt: asking, coveredAt: closed}, edit: held, at: tieAt, want: node.ServingAnother},
+		"an island has formed":           {standing: standings{tieAt: asking, islandAt: closed}, at: tieAt, want: node.Islanded},
+		"one that normal covers":         {standing: standings{tieAt: asking, coveredIslandAt: closed}, at: tieAt, want: node.ServingAnother},
+		"an island meets another":        {standing: standings{coveredIslandAt: asking, islandAt: closed}, at: coveredIslandAt, want: node.ServingAnother},
+		"a tie meets another":            {standing: standings{coveredAt: asking, tieAt: closed}, at: coveredAt, want: node.ServingAnother},
+		"an unproven tie has closed":     {standing: standings{tieAt: asking, unprovenAt: closed}, at: tieAt, want: node.ServingAnother},
 	} {
 		l := withSwitches(c.logged, c.standing)
 		if c.edit != nil {
 			c.edit(l)
 		}
-		require.Equal(t, c.want, l.declines(&l.sites[c.at]), name)
+		require.Equal(t, c.want, l.switches.declines(&l.switches.all[c.at]), name)
 	}
 }
 
 func TestASwitchIsTakenUpOnlyIfItIsNotDeclinedAndTheZoneIsFree(t *testing.T) {
-	require.Zero(t, withSwitches(node.Modes{Ordered: fastTrip}, switches{tieAt: asking}).next(long).Serves)
+	require.Zero(t, withSwitches(node.Modes{Ordered: fastTrip}, standings{tieAt: asking}).next(long).Serves)
 	leaving := node.Modes{In: supplying, Phase: node.Leaving, Serves: tie}
-	require.Equal(t, tie, withSwitches(leaving, switches{tieAt: withdrawn, islandAt: asking}).next(long).Serves)
+	require.Equal(t, tie, withSwitches(leaving, standings{tieAt: withdrawn, islandAt: asking}).next(long).Serves)
 }
 
 func TestAHoldEndsTheServingOnlyOfASwitchThatHasNotClosed(t *testing.T) {
 	for standing, serving := range map[wire.SwitchReport]bool{asking: false, closed: true} {
-		l := withSwitches(node.Modes{In: supplying, Serves: tie, Away: true}, switches{tieAt: standing})
-		l.holds = zoneHold
-		require.Equal(t, serving, l.serving())
+		l := withSwitches(node.Modes{In: supplying, Serves: tie, Away: true}, standings{tieAt: standing})
+		l.desk.holds = zoneHold
+		require.Equal(t, serving, l.switches.serving())
 	}
 }
 
 func TestNoPermitIsLoggedAgainstAPersonOrAHold(t *testing.T) {
 	ready := func(standing wire.SwitchReport) *Leader {
-		return withSwitches(node.Modes{In: supplying, Serves: tie}, switches{tieAt: standing})
+		return withSwitches(node.Modes{In: supplying, Serves: tie}, standings{tieAt: standing})
 	}
 	require.Equal(t, node.Modes{In: supplying, Serves: tie, Away: true}, ready(asking).next(long), "a supplier locks nothing out")
 	manned, held := ready(asking), ready(closed)
-	manned.relays[0].local, held.holds = true, zoneHold
+	manned.people.at[0].local, held.desk.holds = true, zoneHold
 	require.False(t, manned.next(long).Away)
 	require.False(t, held.next(long).Away)
-	bypassed := withSwitches(node.Modes{In: supplying, Serves: tie, Out: node.Relay(0, 0)}, switches{tieAt: asking})
-	bypassed.watchSwitches(long)
-	require.False(t, bypassed.modes.Away, "the mode is not proven without that relay")
+	bypassed := withSwitches(node.Modes{In: supplying, Serves: tie, Out: node.Relay(0, 0)}, standings{tieAt: asking})
+	bypassed.switches.watch(long)
+	require.False(t, bypassed.switches.away, "the mode is not proven without that relay")
 	require.False(t, ready(wire.SwitchReport{}).next(long).Away, "it has yet to answer this leader")
 }
 
@@ -115,7 +115,7 @@ func TestALockOutlastsALeaderUntilTheSwitchAnswers(t *testing.T) {
 func TestAHoldWaitsOnlyForASwitchThatMayHaveAPermitForAMode(t *testing.T) {
 	mayClose := func(logged node.Modes, at int) bool {
 		l := withSwitches(logged, nil)
-		return l.mayClose(&l.sites[at])
+		return l.switches.mayClose(&l.switches.all[at])
 	}
 	require.True(t, mayClose(permitted, islandAt))
 	require.True(t, mayClose(node.Modes{Unknown: true}, tieAt), "a lost log may have given one")
@@ -126,8 +126,8 @@ func TestAHoldWaitsOnlyForASwitchThatMayHaveAPermitForAMode(t *testing.T) {
 
 func TestTheTablesAllowForASwitchThatIsClosedOrPermitted(t *testing.T) {
 	mayBeAway := func(logged node.Modes, standing wire.SwitchReport) bool {
-		l := withSwitches(logged, switches{coveredAt: standing})
-		return l.mayBeAway(&l.sites[coveredAt])
+		l := withSwitches(logged, standings{coveredAt: standing})
+		return l.switches.mayBeAway(&l.switches.all[coveredAt])
 	}
 	covered := node.Site(coveredAt)
 	require.True(t, mayBeAway(node.Modes{}, closed))
@@ -138,9 +138,9 @@ func TestTheTablesAllowForASwitchThatIsClosedOrPermitted(t *testing.T) {
 
 func TestAPermitNeedsBothTheSavedEpochAndTheNext(t *testing.T) {
 	permits := func(saved, next node.Modes, at int) wire.Permits {
-		l := withSwitches(saved, switches{at: asking})
-		l.modes = next
-		return l.permits(long, &l.sites[at])
+		l := withSwitches(saved, standings{at: asking})
+		l.modes.adopt(next)
+		return l.switches.permits(long, &l.switches.all[at])
 	}
 	require.True(t, permits(node.Modes{}, node.Modes{}, islandAt).Home)
 	for _, other := range []node.Modes{{Unknown: true}, {Serves: boundary}} {
@@ -150,14 +150,14 @@ func TestAPermitNeedsBothTheSavedEpochAndTheNext(t *testing.T) {
 	require.True(t, permits(node.Modes{Serves: tie}, node.Modes{Serves: tie}, tieAt).Home, "a supplier's mode is proven with its tie at home")
 
 	// The epoch in flight agrees with the saved one.
-	l := withSwitches(permitted, switches{islandAt: asking})
-	l.flight = new(ledger.Entry)
-	l.flight.Modes, l.modes.Away = permitted, false
-	require.False(t, l.permits(long, &l.sites[islandAt]).Away)
+	l := withSwitches(permitted, standings{islandAt: asking})
+	l.log.flight = new(ledger.Entry)
+	l.log.flight.Modes, l.switches.away = permitted, false
+	require.False(t, l.switches.permits(long, &l.switches.all[islandAt]).Away)
 	l = withSwitches(node.Modes{}, nil)
-	l.flight, l.modes.Serves = new(ledger.Entry), boundary
-	require.False(t, l.permits(long, &l.sites[islandAt]).Home)
+	l.log.flight, l.switches.serves = new(ledger.Entry), boundary
+	require.False(t, l.switches.permits(long, &l.switches.all[islandAt]).Home)
 	l = withSwitches(node.Modes{}, nil)
-	l.sites[islandAt].Answered = false
-	require.False(t, l.permits(long, &l.sites[islandAt]).Home)
+	l.switches.all[islandAt].Answered = false
+	require.False(t, l.switches.permits(long, &l.switches.all[islandAt]).Home)
 }

@@ -1,8 +1,6 @@
 package zone
 
 import (
-	"slices"
-
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -12,8 +10,27 @@ import (
 // in the log until the switch has answered a later grant without it, and is not Away. Its permit to
 // close Home is logged as taken away on the same evidence, before any relay moves.
 
+// switches decides which transfer or island the zone serves, and what each may do.
+type switches struct {
+	*tenure
+	log    *log
+	modes  *modes
+	people *people
+	leases *leases
+	sites  *sites
+	desk   *desk
+
+	// serves, away and locked are as the next epoch will have them. node.Modes describes them.
+	serves       node.ID
+	away, locked bool
+	// all has one for each site, in the same place.
+	all []switchState
+}
+
 // switchState is what the leader keeps for a site that is a switch.
 type switchState struct {
+	// The site's own state is only read here.
+	*siteState
 	// standing is the last report, or else what the log has. course and cut are as the next epoch will have them.
 	standing wire.SwitchReport
 	course   node.Course
@@ -29,147 +46,146 @@ type switchState struct {
 	rollCall
 }
 
-func (s *siteState) wants() bool { return s.standing.Asking || s.standing.Position == plan.Away }
+func (s *switchState) wants() bool { return s.standing.Asking || s.standing.Position == plan.Away }
 
-func (l *Leader) served() *siteState { return &l.sites[l.siteAt[l.modes.Serves.Index()]] }
+func (sw *switches) served() *switchState { return &sw.all[sw.sites.places[sw.serves.Index()]] }
 
 // serving reports whether the switch that the zone serves still needs it.
-func (l *Leader) serving() bool {
-	if l.modes.Serves == 0 {
+func (sw *switches) serving() bool {
+	if sw.serves == 0 {
 		return false
 	}
-	s := l.served()
-	return s.standing.Position == plan.Away || s.wants() && l.stops(s) == 0
+	s := sw.served()
+	return s.standing.Position == plan.Away || s.wants() && sw.stops(s) == 0
 }
 
-// watchSwitches takes up a request, and brings the permits that the next epoch logs up to date.
-func (l *Leader) watchSwitches(now node.Time) {
-	m := &l.modes
-	l.noteCourses()
-	l.callRolls(now)
-	if m.Unknown {
+// watch takes up a request, and brings the permits that the next epoch logs up to date.
+func (sw *switches) watch(now node.Time) {
+	sw.noteCourses()
+	sw.callRolls(now)
+	if sw.modes.unknown() {
 		return
 	}
-	for i := range l.sites {
-		if s := &l.sites[i]; m.Serves == 0 && s.wants() && l.declines(s) == 0 && (s.standing.Position == plan.Away || !l.anyReturning()) {
-			m.Serves = s.ID
+	for i := range sw.all {
+		if s := &sw.all[i]; sw.serves == 0 && s.wants() && sw.declines(s) == 0 && (s.standing.Position == plan.Away || !sw.anyReturning()) {
+			sw.serves = s.ID
 		}
 	}
-	if m.Serves == 0 {
+	if sw.serves == 0 {
 		return
 	}
-	s, mode := l.served(), l.zone.ModeOf(m.Serves.Index())
+	s, mode := sw.served(), sw.zone.ModeOf(sw.serves.Index())
 	// An island's own controller may have closed it there.
-	m.Locked = m.Locked && (s.standing.Answered == 0 || s.standing.Position != plan.Home)
-	if !l.serving() {
-		m.Away = m.Away && (s.standing.Answered <= s.awayAt || s.standing.Position == plan.Away)
-		if !m.Away && (mode == 0 || m.In != mode) {
-			m.Serves, m.Locked = 0, false
+	sw.locked = sw.locked && (s.standing.Answered == 0 || s.standing.Position != plan.Home)
+	if !sw.serving() {
+		sw.away = sw.away && (s.standing.Answered <= s.awayAt || s.standing.Position == plan.Away)
+		if !sw.away && (mode == 0 || sw.modes.in != mode) {
+			sw.serves, sw.locked = 0, false
 		}
 		return
 	}
-	if l.isolates(s) && s.standing.Answered > s.homeAt && s.standing.Position != plan.Home {
-		m.Locked = true
+	if sw.isolates(s) && s.standing.Answered > s.homeAt && s.standing.Position != plan.Home {
+		sw.locked = true
 	}
-	if !m.Away && m.In == mode && m.Phase == node.Closed && s.wants() && !l.anyLocal() && l.stops(s) == 0 && l.mayEnter(mode) && !l.doubts(mode) {
-		m.Away = l.onOwnPlan(now) && l.mayRise(now, l.siteAt[s.plan.Index], 1)
+	if !sw.away && sw.modes.in == mode && sw.modes.phase == node.Closed && s.wants() && !sw.people.anyLocal() && sw.stops(s) == 0 && sw.modes.mayEnter(mode) && !sw.doubts(mode) {
+		sw.away = sw.leases.onOwnPlan(now) && sw.sites.mayRise(now, sw.sites.places[s.plan.Index], 1)
 	}
 }
 
-func (l *Leader) isolates(s *siteState) bool {
-	mode := l.zone.ModeOf(s.plan.Index)
-	return mode > 0 && l.zone.Modes[mode-1].Isolated
+func (sw *switches) isolates(s *switchState) bool {
+	mode := sw.zone.ModeOf(s.plan.Index)
+	return mode > 0 && sw.zone.Modes[mode-1].Isolated
 }
 
 // declines says why a switch's request is turned down. One that is Away already must be followed.
-func (l *Leader) declines(s *siteState) node.Reason {
+func (sw *switches) declines(s *switchState) node.Reason {
 	switch {
 	case !s.wants():
-	case l.modes.Serves == s.ID:
-		if why := l.stops(s); s.standing.Position != plan.Away || why == node.Islanded {
+	case sw.serves == s.ID:
+		if why := sw.stops(s); s.standing.Position != plan.Away || why == node.Islanded {
 			return why
 		}
 	case s.plan.Refused != "":
 		return node.NotProven
 	case s.standing.Position == plan.Away:
-	case l.serving():
+	case sw.serving():
 		return node.ServingAnother
-	case l.modes.Ordered != 0:
+	case sw.modes.ordered != 0:
 		return node.InAnotherMode
-	case !l.spares(l.zone.ModeOf(s.plan.Index)):
+	case !sw.modes.spares(sw.zone.ModeOf(s.plan.Index)):
 		return node.Bypassed
-	case l.anyLocal():
+	case sw.people.anyLocal():
 		return node.InLocalControl
-	case l.anyMisset(): // a fence only puts the permit off, since those of an abandoned change lift one by one
+	case sw.leases.anyMisset(): // a fence only puts the permit off, since those of an abandoned change lift one by one
 		return node.OtherPlan
 	default:
-		return l.stops(s)
+		return sw.stops(s)
 	}
 	return 0
 }
 
 // stops says why a switch may not close Away, even if its request has been taken up or it has a permit.
-func (l *Leader) stops(s *siteState) (why node.Reason) {
-	for i := range l.sites {
-		switch other := &l.sites[i]; {
+func (sw *switches) stops(s *switchState) (why node.Reason) {
+	for i := range sw.all {
+		switch other := &sw.all[i]; {
 		case other.ID == s.ID || !other.inForce():
-		case other.plan.Island && !s.plan.Island && l.zone.ModeOf(other.plan.Index) != 0:
+		case other.plan.Island && !s.plan.Island && sw.zone.ModeOf(other.plan.Index) != 0:
 			return node.Islanded
 		default:
 			why = node.ServingAnother
 		}
 	}
-	if why == 0 && l.zone.ModeOf(s.plan.Index) != 0 && slices.ContainsFunc(l.holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite }) {
+	if why == 0 && sw.zone.ModeOf(s.plan.Index) != 0 && sw.desk.anyRelayHeld() {
 		return node.Held
 	}
-	if why == 0 && l.leftOpen(s) {
+	if why == 0 && sw.leftOpen(s) {
 		return node.CutOff
 	}
 	return why
 }
 
 // mayClose reports whether a switch that needs a mode may hold a permit to close Away: it has yet to answer a grant that is newer than every one.
-func (l *Leader) mayClose(s *siteState) bool {
-	if s.plan.Control != plan.Switched || l.zone.ModeOf(s.plan.Index) == 0 {
+func (sw *switches) mayClose(s *switchState) bool {
+	if s.plan.Control != plan.Switched || sw.zone.ModeOf(s.plan.Index) == 0 {
 		return false
 	}
-	m := &l.saved.Modes
+	m := &sw.log.saved.Modes
 	return (m.Unknown || m.Serves == s.ID && m.Away) && s.standing.Answered <= s.awayAt
 }
 
 // mayBeAway reports whether the zone's tables must allow for a switch.
-func (l *Leader) mayBeAway(s *siteState) bool {
-	return l.modes.Unknown || s.standing.Position == plan.Away || l.modes.Serves == s.ID && l.modes.Away
+func (sw *switches) mayBeAway(s *switchState) bool {
+	return sw.modes.unknown() || s.standing.Position == plan.Away || sw.serves == s.ID && sw.away
 }
 
 // permits is what a switch is allowed now. Like a site's, they need a usable stamp from its present boot.
-func (l *Leader) permits(now node.Time, s *siteState) wire.Permits {
-	next, saved := &l.modes, &l.saved.Modes
+func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
+	next, saved := new(sw.modes.next()), &sw.log.saved.Modes
 	// The next leader may find either the certified epoch or the one in flight, which can differ from both of its neighbours.
 	flying := next
-	if l.flight != nil {
-		flying = &l.flight.Modes
+	if sw.log.flight != nil {
+		flying = &sw.log.flight.Modes
 	}
-	p := wire.Permits{Taken: next.Serves == s.ID, Accepted: saved.Serves == s.ID, Barred: l.bars(s, next, saved, flying), Kept: l.keeps(now, s)}
+	p := wire.Permits{Taken: next.Serves == s.ID, Accepted: saved.Serves == s.ID, Barred: sw.bars(s, next, saved, flying), Kept: sw.keeps(now, s)}
 	p.Logged, p.LoggedCut = s.recalled()
-	p.Shared, p.Cleared, p.Roll, p.Lead = l.anyOther(s, (*siteState).geared), l.cleared(now, s), s.roll, l.lead(now, s)
+	p.Shared, p.Cleared, p.Roll, p.Lead = sw.anyOther(s, (*switchState).geared), sw.cleared(now, s), s.roll, sw.lead(now, s)
 	if unknown := next.Unknown || saved.Unknown; unknown || !s.Answered {
-		p.Obstructed = !s.inForce() || unknown && (l.isolates(s) || p.Barred)
+		p.Obstructed = !s.inForce() || unknown && (sw.isolates(s) || p.Barred)
 		return p
 	}
 	ours := next.Serves == s.ID || saved.Serves == s.ID || flying.Serves == s.ID
 	has := func(m *node.Modes) bool { return m.Serves == s.ID && m.Away }
 	// One that is ordered away gives up its permit for home while it asks the zones before this one.
 	outward := ours || s.standing.State.Ordered()
-	p.Home = s.Usable.Set && (!outward || !l.isolates(s)) && !l.anyLocal() && !p.Barred && !p.Kept
-	p.Away = s.Usable.Set && has(saved) && has(flying) && has(next) && s.wants() && l.stops(s) == 0 && !l.anyLocal() && !l.doubts(l.goal())
-	p.Away = p.Away && !l.replanned()
-	p.Obstructed, p.Declined = ours && l.isolates(s) && s.standing.Position == plan.Home && !l.wayIsClear(now, s) || l.wayHomeIsBlocked(s), l.declines(s)
+	p.Home = s.Usable.Set && (!outward || !sw.isolates(s)) && !sw.people.anyLocal() && !p.Barred && !p.Kept
+	p.Away = s.Usable.Set && has(saved) && has(flying) && has(next) && s.wants() && sw.stops(s) == 0 && !sw.people.anyLocal() && !sw.doubts(sw.modes.goal())
+	p.Away = p.Away && !sw.leases.replanned()
+	p.Obstructed, p.Declined = ours && sw.isolates(s) && s.standing.Position == plan.Home && !sw.wayIsClear(now, s) || sw.wayHomeIsBlocked(s), sw.declines(s)
 	return p
 }
 
 // number makes permits the next grant to a switch, and notes what it may lead to.
-func (s *switchState) number(p wire.Permits) *wire.SwitchGrant {
+func (sw *switches) number(s *switchState, p wire.Permits) *wire.SwitchGrant {
 	if s.sent.Number++; p.Roll != s.sent.Roll {
 		s.rolledAt = s.sent.Number
 	}
@@ -183,4 +199,40 @@ func (s *switchState) number(p wire.Permits) *wire.SwitchGrant {
 		s.awayAt = s.sent.Number
 	}
 	return &s.sent
+}
+
+func (sw *switches) of(s *siteState) *switchState { return &sw.all[sw.sites.places[s.plan.Index]] }
+
+// movesFor reports whether any of the zone's relays must move before a switch is permitted.
+func (sw *switches) movesFor(id node.ID) bool {
+	mode := sw.zone.ModeOf(id.Index())
+	return mode > 0 && len(sw.zone.Modes[mode-1].Moves) > 0
+}
+
+// positions has each switch where it was last heard to be. One that may hold a permit counts as Away.
+func (sw *switches) positions() []plan.Position {
+	positions := make([]plan.Position, len(sw.all))
+	for i := range sw.all {
+		s := &sw.all[i]
+		if positions[i] = s.standing.Position; sw.serves == s.ID && sw.away && s.standing.Answered <= s.awayAt {
+			positions[i] = plan.Away
+		}
+	}
+	return positions
+}
+
+// wouldDecline lets an operator be refused before a request is made, which would stand until it is withdrawn.
+func (sw *switches) wouldDecline(s *switchState) node.Reason {
+	if s.plan.Control == plan.Switched {
+		if s.inForce() && s.attended { // an operator may have yet to act on its permit
+			if sw.people.anyLocal() {
+				return node.InLocalControl
+			}
+			return sw.stops(s)
+		}
+		asking := *s
+		asking.standing.Asking = true
+		return sw.declines(&asking)
+	}
+	return sw.declinesPlain(s)
 }

@@ -24,34 +24,27 @@ type timedMove struct {
 	open    bool
 }
 
-func (l *Leader) status(site node.ID) (status node.Change) {
-	if i, ok := l.siteAt[site.Index()]; ok {
-		status = l.sites[i].status
-	}
-	return status
-}
-
 // follow looks at what a step has certified and proposed.
 func (t *timings) follow(now node.Time, l *Leader) {
-	if l.flight == t.flight {
+	if l.log.flight == t.flight {
 		return
 	}
 	if t.flight != nil && len(t.flight.Changes) > 0 {
 		t.saving.Add(now - t.started)
 	}
-	if t.flight = l.flight; t.flight == nil {
+	if t.flight = l.log.flight; t.flight == nil {
 		return
 	}
 	t.started, t.changed = min(now, t.changed), node.Never
 	for r, group := range t.flight.Groups {
 		if move := &t.moves[r]; move.to != group {
-			*move = timedMove{group, t.started, l.relays[r].Answered && l.relays[r].report.Group != group}
+			*move = timedMove{group, t.started, l.leases.relays[r].Answered && l.leases.relays[r].report.Group != group}
 		}
 	}
 }
 
 func (t *timings) hearRelay(now node.Time, l *Leader, relay node.ID) {
-	if r := relay.Index(); r < len(t.moves) && t.moves[r].open && l.relays[r].report.Group == t.moves[r].to {
+	if r := relay.Index(); r < len(t.moves) && t.moves[r].open && l.leases.relays[r].report.Group == t.moves[r].to {
 		t.moves[r].open = false
 		t.settling.Add(now - t.moves[r].started)
 	}

@@ -14,29 +14,29 @@ import (
 const turnBegins, turnEnds = 120 * time.Millisecond, 480 * time.Millisecond
 
 // permitsWait reports whether it is the turn of the relays that wait to move down.
-func (l *Leader) permitsWait(now node.Time) bool {
+func (si *sites) permitsWait(now node.Time) bool {
 	since := now
-	for r := range l.relays {
-		relay := &l.relays[r]
-		if relay.told >= l.certificate.Epoch || !relay.Answered || relay.lost || relay.report.Busy || l.change != nil {
-			relay.behind = 0
+	for r := range si.leases.relays {
+		relay := &si.leases.relays[r]
+		if relay.told >= si.log.certificate.Epoch || !relay.Answered || relay.lost || relay.report.Busy || si.modes.change != nil {
+			si.behind[r] = 0
 			continue
 		}
-		if relay.behind == 0 && relay.report.Group > l.certificate.Groups[r] {
-			relay.behind = now
+		if si.behind[r] == 0 && relay.report.Group > si.log.certificate.Groups[r] {
+			si.behind[r] = now
 		}
-		if relay.behind != 0 {
-			since = min(since, relay.behind)
+		if si.behind[r] != 0 {
+			since = min(since, si.behind[r])
 		}
 	}
-	if now < since+turnBegins || l.reached(now, since+turnEnds) {
-		l.relaysTurn = false
+	if now < since+turnBegins || si.reached(now, since+turnEnds) {
+		si.relaysTurn = false
 		return false
 	}
-	for i, begun := 0, l.relaysTurn; i < len(l.sites) && !begun; i++ {
-		if s := &l.sites[i]; s.plan.Control == plan.Permit && s.report.Cap > s.report.Wish {
-			l.relaysTurn, s.replyDue = true, true
+	for i, begun := 0, si.relaysTurn; i < len(si.all) && !begun; i++ {
+		if s := &si.all[i]; s.plan.Control == plan.Permit && s.report.Cap > s.report.Wish {
+			si.relaysTurn, s.replyDue = true, true
 		}
 	}
-	return l.relaysTurn
+	return si.relaysTurn
 }

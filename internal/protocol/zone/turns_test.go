@@ -13,21 +13,21 @@ import (
 func TestPermitsWaitOnlyAWhileAndOnlyForAFall(t *testing.T) {
 	for wish, falling := range map[plan.Level]bool{0: true, 1: false} {
 		l := electedOn(node.Modes{}, wire.SwitchReport{})
-		l.certificate, l.relays[0].report.Group = &node.Certificate{Epoch: 1, Groups: []plan.Group{1}}, 2
-		l.sites[0] = *promising()
-		l.sites[0].report.Wish = wish
-		require.False(t, l.permitsWait(long))
-		require.Equal(t, falling, l.permitsWait(long+turnBegins))
-		require.False(t, l.permitsWait(long+turnEnds))
+		l.log.certificate, l.leases.relays[0].report.Group = &node.Certificate{Epoch: 1, Groups: []plan.Group{1}}, 2
+		l.sites.all[0] = *promising()
+		l.sites.all[0].report.Wish = wish
+		require.False(t, l.sites.permitsWait(long))
+		require.Equal(t, falling, l.sites.permitsWait(long+turnBegins))
+		require.False(t, l.sites.permitsWait(long+turnEnds))
 	}
 }
 
 func TestAMoveRenewsNothingUntilItIsMade(t *testing.T) {
 	for group, renewed := range map[plan.Group]node.Time{1: long, 2: 0} {
 		l := electedOn(node.Modes{}, wire.SwitchReport{})
-		l.relays[0].report.Group = 2
-		l.number(long, 0, offer{group: 1})
+		l.leases.relays[0].report.Group = 2
+		l.leases.number(long, 0, offer{group: 1})
 		l.hearAt(long, wire.RelayReport{Answered: 1, Group: group})
-		require.Equal(t, renewed, l.relays[0].renewed)
+		require.Equal(t, renewed, l.leases.relays[0].renewed)
 	}
 }

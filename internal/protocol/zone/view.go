@@ -10,61 +10,45 @@ import (
 
 // Describe puts the zone's state into a view.
 func (l *Leader) Describe(now node.Time, view *wire.View) {
-	view.Certificate, view.Holds, view.Began = l.certificate, l.saved.Holds, l.saved.Began
-	view.Count, view.Print = l.saved.Notes.Count(), l.saved.Notes.Print()
-	view.Modes, view.Phased = l.saved.Modes, now-l.phased
+	view.Certificate, view.Holds, view.Began = l.log.certificate, l.log.saved.Holds, l.log.saved.Began
+	view.Count, view.Print = l.log.saved.Notes.Count(), l.log.saved.Notes.Print()
+	view.Modes, view.Phased = l.log.saved.Modes, now-l.modes.phased
 	view.CutOff = l.replica.CutOff(now)
-	view.AllRead, view.Ordering = l.allRead(now), !slices.Equal(l.desk.orders, l.saved.Orders)
-	for r := range l.relays {
+	view.AllRead, view.Ordering = l.modes.allRead(now), !slices.Equal(l.desk.orders, l.log.saved.Orders)
+	for r := range l.leases.relays {
 		view.Relays = append(view.Relays, l.describeRelay(now, r))
 	}
-	for i := range l.sites {
-		s := &l.sites[i]
+	for i := range l.switches.all {
+		s := &l.switches.all[i]
 		view.Sites = append(view.Sites, wire.SiteView{
-			Saved: s.saved, Cap: l.cap(now, s), Promise: max(0, s.promised-now),
-			Position: s.standing.Position, Positioned: s.Answered && s.report.Seq > 0, Declines: l.wouldDecline(s), MayClose: l.mayClose(s),
-			Course: s.course, Stranded: l.stranded(now, s),
+			Saved: s.saved, Cap: l.sites.cap(now, s.siteState), Promise: max(0, s.promised-now),
+			Position: s.standing.Position, Positioned: s.Answered && s.report.Seq > 0, Declines: l.switches.wouldDecline(s), MayClose: l.switches.mayClose(s),
+			Course: s.course, Stranded: l.switches.stranded(now, s),
 		})
 	}
 }
 
-// wouldDecline lets an operator be refused before a request is made, which would stand until it is withdrawn.
-func (l *Leader) wouldDecline(s *siteState) node.Reason {
-	if s.plan.Control == plan.Switched {
-		if s.inForce() && s.attended { // an operator may have yet to act on its permit
-			if l.anyLocal() {
-				return node.InLocalControl
-			}
-			return l.stops(s)
-		}
-		asking := *s
-		asking.standing.Asking = true
-		return l.declines(&asking)
-	}
-	return l.declinesPlain(s)
-}
-
 func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
-	relay := &l.relays[r]
-	earliest, _ := l.known.Deadline(r)
+	relay := &l.leases.relays[r]
+	earliest, _ := l.leases.known.Deadline(r)
 	view := wire.RelayView{
 		Group: relay.report.Group, Epoch: relay.report.Epoch, Lease: max(0, earliest-now), RoundTrip: l.link.RoundTrip(relay.ID),
-		Silent: relay.lost, Unheard: !relay.Answered, Settled: l.only(r, relay.report.Group),
-		Busy: relay.report.Busy, Unreadable: relay.report.Unsure, Local: relay.local || relay.chosen != plan.Inactive,
+		Silent: relay.lost, Unheard: !relay.Answered, Settled: l.leases.only(r, relay.report.Group),
+		Busy: relay.report.Busy, Unreadable: relay.report.Unsure, Local: l.people.have(r) || l.people.at[r].chosen != plan.Inactive,
 		Unwritable: relay.report.Unwritable, WatchdogFailed: relay.report.WatchdogFailed, Doubt: relay.report.Doubt, Settings: relay.settings,
 		Untested: relay.report.Untested, Unvouched: relay.report.Unvouched,
-		Pinned: l.saved.Floors[r] == l.zone.Relays[r].Default(), Slow: relay.slow,
-		Pass: l.certifiedPasses[r].Digest, Revoked: l.certifiedPasses[r].Revoked, HadPass: l.saved.HadPass(r),
+		Pinned: l.log.saved.Floors[r] == l.zone.Relays[r].Default(), Slow: relay.slow,
+		Pass: l.desk.certifiedPasses[r].Digest, Revoked: l.desk.certifiedPasses[r].Revoked, HadPass: l.log.saved.HadPass(r),
 	}
-	if view.Astray = relay.astray; l.change != nil && l.modes.Phase != node.Closed {
-		d := l.direction()
-		view.Due = !l.change.Arrived(r, d)
-		view.Awaited = view.Due && (relay.lost || relay.local || l.change.MayMove(r, d))
+	if view.Astray = l.people.at[r].astray; l.modes.change != nil && l.modes.phase != node.Closed {
+		d := l.modes.direction()
+		view.Due = !l.modes.change.Arrived(r, d)
+		view.Awaited = view.Due && (relay.lost || l.people.have(r) || l.modes.change.MayMove(r, d))
 	}
-	view.Awaited = view.Awaited || l.modes.In == 0 && l.serving() && l.obstructs(r, l.goal())
-	l.describeRelease(r, &view)
-	view.Spared = l.modes.Unknown && l.declarable(now, relay.ID)
-	view.InPlace, view.Unasked = l.readInPlace(now, r), relay.report.Answered < relay.sinceOrder
+	view.Awaited = view.Awaited || l.modes.in == 0 && l.switches.serving() && l.switches.obstructs(r, l.modes.goal())
+	l.people.describeRelease(r, &view)
+	view.Spared = l.modes.unknown() && l.modes.declarable(now, relay.ID)
+	view.InPlace, view.Unasked = l.modes.readInPlace(now, r), relay.report.Answered < l.modes.words[r].sinceOrder
 	if relay.pass != view.Pass {
 		view.Digest = relay.pass
 	}

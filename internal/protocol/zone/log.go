@@ -1,0 +1,33 @@
+package zone
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// log is the zone's log as its leader has it.
+type log struct {
+	// saved is the state as certified; flight is the entry on its way, if any.
+	saved, flight *ledger.Entry
+	certificate   *node.Certificate
+	// proof has the certificate, and the vouchers for its notices.
+	proof *wire.Proof
+}
+
+func (g *log) proposed(entry *ledger.Entry) { g.flight = entry }
+
+// fold saves the entry in flight, once it is certified.
+func (g *log) fold() { g.saved.Fold(g.flight) }
+
+// certified ends its flight.
+func (g *log) certified(proof *wire.Proof) {
+	g.proof, g.certificate, g.flight = proof, &proof.Certificate, nil
+}
+
+// regroups reports whether the epoch in flight names other groups than the last.
+func (g *log) regroups() bool {
+	return g.flight != nil && !slices.Equal(g.flight.Groups, g.saved.Groups)
+}
