@@ -61,6 +61,8 @@ type fitter struct {
 	// gaps are those of the last try, and stuck is set if no other relays would help it.
 	gaps  []Gap
 	stuck bool
+	// earlier are those of the try before. A search often ends by swinging between two layouts that each miss one kind of fault.
+	earlier []Gap
 	// nearest is the try that came closest, at the present limits.
 	nearest layout
 	// persist is set once only the planner's slowest search has succeeded.
@@ -134,7 +136,7 @@ func (f *fitter) lowerLimits(step int) (lowered bool) {
 	}
 	for ground, limit := range map[bool]*float64{false: &f.Limits.PhaseFaultOhm, true: &f.Limits.GroundFaultOhm} {
 		given := map[bool]*float64{false: f.options.PhaseFaultOhm, true: f.options.GroundFaultOhm}[ground]
-		if given == nil && *limit > 0 && slices.ContainsFunc(f.gaps, func(gap Gap) bool { return gap.Ground == ground }) {
+		if given == nil && *limit > 0 && slices.ContainsFunc(slices.Concat(f.earlier, f.gaps), func(gap Gap) bool { return gap.Ground == ground }) {
 			*limit, lowered = math.Floor(100*shares[step]**limit)/100, true
 		}
 	}
@@ -235,6 +237,7 @@ func (f *fitter) try() (planned bool, gaps []Gap) {
 	if l := f.judge(f.Relays, planned, gaps); !planned && l.shortfall < f.nearest.shortfall {
 		f.nearest = l
 	}
+	f.earlier = f.gaps
 	// With no fault out of reach, what is left lies with the model's own fixed devices.
 	f.gaps, f.stuck = gaps, !planned && len(gaps) == 0 && slices.ContainsFunc(f.Relays, func(r grid.Relay) bool { return r.Fixed != nil })
 	return planned, gaps
