@@ -21,8 +21,9 @@ More tries made the importer lose J1 with solar. It lowered only the resistance 
 
 ## Results
 
-Of the 30 feeders that `import` read, 23 are proven as imported and 3 more after at most five changes that remove no fuse. That is 87%, and the goal was 90%.
-Five more were refused by `import` then, and are not counted. Flags are the defaults, but the two Oberrhein models need four for data that they lack. `import` lowers the resistances where it must.
+Of the 31 feeders that `import` read, 24 are proven as imported and 3 more after at most five changes that remove no fuse. That is 87%, and the goal was 90%.
+Four more were refused by `import` then, and are not counted: two in CYME's format, one with a source's voltage that is not one number, and one whose lines name a node twice.
+The results for `isource`, J1 with solar and the remedy of `smartds-oedi` are from slightly later builds than the rest. Flags are the defaults, but the two Oberrhein models need four for data that they lack. `import` lowers the resistances where it must.
 These are single runs on four threads of a crowded machine, so only processor time is given. Much of `import` uses one core, so the two slowest may take over two minutes on four idle ones.
 
 | Feeder | Result, between phases and to ground | `import`, s | `plan`, s | Most MB |
@@ -54,6 +55,7 @@ These are single runs on four threads of a crowded machine, so only processor ti
 | smartds-p4u | Proven to 1.23 and 1.23 ohm | 0 | 0 | 32 |
 | smartds-sfo | Proven to 2 and 5.19 ohm | 1 | 1 | 72 |
 | brazil13 | Proven to 0.38 and 0.38 ohm | 0 | 0 | 24 |
+| isource | Proven to 1 and 1 ohm | 0 | 0 | 25 |
 | hca | After 2 changes: two links that blow on cold load | 0 | 1 | 35 |
 | oberrhein | Proven to 2 and 20 ohm | 0 | 0 | 34 |
 | oberrhein-subs | Proven to 2 and 20 ohm | 0 | 0 | 40 |
