@@ -68,7 +68,11 @@ func (d *Client) Begin(ctx context.Context, chosen []int, mode string, bypassed 
 		return Begun{}, err
 	}
 	result, errs := Begun{make([]BegunZone, len(zones))}, make([]error, len(zones))
-	inTurns(len(zones), func(i int) { result.Zones[i], errs[i] = d.begin(ctx, zones[i], mode, out[zones[i]]) })
+	var pause time.Duration
+	if many(len(zones)) {
+		pause = bulkPause
+	}
+	inTurns(len(zones), func(i int) { result.Zones[i], errs[i] = d.begin(ctx, zones[i], mode, out[zones[i]], pause) })
 	var late []string
 	for i, zone := range result.Zones {
 		if errs[i] != nil {
@@ -143,7 +147,8 @@ func (b Begun) failure() error {
 	return &Refusal{Code: ModeUnknown, Zones: outcomes, Message: "Every zone has a log, but nothing moves in " + listed(remarks, ". ")}
 }
 
-func (d *Client) begin(ctx context.Context, z *zone, mode string, out node.ID) (result BegunZone, refusal error) {
+// begin leaves at least a pause between two questions.
+func (d *Client) begin(ctx context.Context, z *zone, mode string, out node.ID, pause time.Duration) (result BegunZone, refusal error) {
 	result.Zone = z.plan.Name
 	var stated *int
 	if number, found := z.statable(mode); found {
@@ -160,7 +165,7 @@ func (d *Client) begin(ctx context.Context, z *zone, mode string, out node.ID) (
 			order.Known, order.Holds = max(last.Term, last.Certificate.Epoch), z.book.Standing()
 			order.Doubted = cmp.Or(last.Modes.Out, last.Modes.Doubted)
 		}
-		return d.operator.Begin(order, func(b operator.Begun, err error) {
+		request := d.operator.Begin(order, func(b operator.Begun, err error) {
 			switch {
 			case err != nil:
 				refusal = Refuse(ClockBehind, "%s is not begun: %v", z.plan.Name, err)
@@ -172,6 +177,8 @@ func (d *Client) begin(ctx context.Context, z *zone, mode string, out node.ID) (
 				unknown = b.View.Modes.Unknown
 			}
 		})
+		request.Pause = pause
+		return request
 	})
 	if unknown && !result.Begun && stated != nil {
 		view, err := d.order(ctx, z, wire.Ask{Mode: stated})
@@ -179,7 +186,7 @@ func (d *Client) begin(ctx context.Context, z *zone, mode string, out node.ID) (
 			refusal = Refuse(ModeRefused, "%s cannot go to %s: it serves a switch, or that mode needs the relay that is bypassed", z.plan.Name, mode)
 		}
 	}
-	d.awaitMode(ctx, z, &result, unknown)
+	d.awaitMode(ctx, z, &result, unknown, pause)
 	if stated == nil && z.missesOut(mode) {
 		result.Shortfalls = append(result.Shortfalls, achieved.LeftOut(z.plan, mode)...)
 	}
@@ -187,9 +194,9 @@ func (d *Client) begin(ctx context.Context, z *zone, mode string, out node.ID) (
 }
 
 // awaitMode says what mode a zone is in. One that did not know is given a moment to find out, and to finish any change.
-func (d *Client) awaitMode(ctx context.Context, z *zone, result *BegunZone, unknown bool) {
+func (d *Client) awaitMode(ctx context.Context, z *zone, result *BegunZone, unknown bool, least time.Duration) {
 	until := time.Now().Add(readingWait)
-	for pause, waiting := time.Duration(0), true; waiting; pause = min(2*pause+2*time.Millisecond, longestPause) {
+	for pause, waiting := time.Duration(0), true; waiting; pause = min(max(least, 2*pause+2*time.Millisecond), longestPause) {
 		time.Sleep(pause)
 		read := d.refresh(ctx, z)
 		d.mu.Lock()

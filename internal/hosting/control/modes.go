@@ -196,12 +196,10 @@ func (d *Client) OrderMode(ctx context.Context, name string, chosen []int, who w
 	}
 	ctx = d.newest.arrive(ctx, theMode{}, name)
 	result := Ordering{Mode: name, Zones: make([]Ordered, len(zones))}
-	var least time.Duration
-	if len(zones) > orderedAtOnce {
-		least = bulkPause
+	if many(len(zones)) {
 		d.expectOrders(zones)
 	}
-	inTurns(len(zones), func(i int) { result.Zones[i] = d.giveMode(ctx, zones[i], name, who, least) })
+	inTurns(len(zones), func(i int) { result.Zones[i] = d.giveMode(ctx, zones[i], name, who, len(zones)) })
 	// Zones are watched all the time, so one that has used up the wait hides nothing of the others.
 	for pause := time.Duration(0); ; pause = min(2*pause+time.Millisecond, longestPause) {
 		open := d.followAll(name, zones, result.Zones)
@@ -215,7 +213,7 @@ func (d *Client) OrderMode(ctx context.Context, name string, chosen []int, who w
 	}
 }
 
-func (d *Client) giveMode(ctx context.Context, z *zone, name string, who wire.Author, pause time.Duration) Ordered {
+func (d *Client) giveMode(ctx context.Context, z *zone, name string, who wire.Author, zones int) Ordered {
 	number, _ := z.plan.Takes(name)
 	// A zone takes an order for normal at any time, to be rid of another. One that could do nothing is refused here.
 	if number == 0 && d.confirm(ctx, z, func() bool { return z.goal() != 0 && z.view.Modes.Ordered == 0 }) {
@@ -228,7 +226,7 @@ func (d *Client) giveMode(ctx context.Context, z *zone, name string, who wire.Au
 		defer d.mu.Unlock()
 		return Ordered{Zone: z.plan.Name, Outcome: overruled, Why: "a later order has overtaken this one, which it was not sent", Holds: z.holds()}
 	}
-	view, err := d.orderAtPace(ctx, z, wire.Ask{Mode: &number, Author: who}, pause)
+	view, err := d.orderAmong(ctx, z, wire.Ask{Mode: &number, Author: who}, zones)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err != nil {

@@ -15,11 +15,11 @@ import (
 
 const (
 	// orderedAtOnce bounds the zones that one order is waiting for, while all goes well.
-	orderedAtOnce = hurriedPerSlot
+	orderedAtOnce = 60
 	// turnLength is how long one of them may keep another waiting.
-	turnLength = 100 * time.Millisecond
-	// bulkPause is about what a zone takes to certify an order. Where many have one, asking sooner only brings more views to read.
-	bulkPause = 15 * time.Millisecond
+	turnLength = 200 * time.Millisecond
+	// bulkPause is about what a step of a beginning takes. Where many zones have one, asking sooner only brings more views to read.
+	bulkPause = 25 * time.Millisecond
 	// repeatWithin is how soon after an order the same one is its repeat.
 	repeatWithin = 10 * time.Second
 	// namedAtMost bounds the names in one text.
@@ -36,6 +36,17 @@ type unconfirmed struct {
 func wordsOf(order wire.Ask) wire.Ask {
 	order.Number, order.Given, order.Author.At = 0, 0, 0
 	return order
+}
+
+// many reports whether so many zones have to take turns.
+func many(zones int) bool { return zones > orderedAtOnce }
+
+// lastLeader is any agent, if none has been heard to lead.
+func (z *zone) lastLeader() node.ID {
+	if z.view == nil {
+		return z.ids[0]
+	}
+	return z.ids[z.view.Certificate.Leader]
 }
 
 // inTurns does count things side by side, but not all at once.
@@ -73,11 +84,11 @@ func (d *Client) give(ctx context.Context, z *zone, build func(now node.Time) *o
 
 // order returns the view of an epoch in which a zone has dealt with an order. The zone is asked for that until it has.
 func (d *Client) order(ctx context.Context, z *zone, order wire.Ask) (*wire.View, error) {
-	return d.orderAtPace(ctx, z, order, 0)
+	return d.orderAmong(ctx, z, order, 1)
 }
 
-// orderAtPace is order with a pause between its repeats.
-func (d *Client) orderAtPace(ctx context.Context, z *zone, order wire.Ask, pause time.Duration) (view *wire.View, err error) {
+// orderAmong is order for one of so many zones that are given theirs together.
+func (d *Client) orderAmong(ctx context.Context, z *zone, order wire.Ask, zones int) (view *wire.View, err error) {
 	order.Given = d.given(ctx)
 	given, repeated := order, false
 	if !d.give(ctx, z, func(now node.Time) *operator.Request {
@@ -90,18 +101,20 @@ func (d *Client) orderAtPace(ctx context.Context, z *zone, order wire.Ask, pause
 		z.unconfirmed = &unconfirmed{order, now}
 		z.notePasses(&order)
 		d.asReading(z, &order, true) // so that each order has its event
-		request := d.operator.Order(z.ids, order, func(v *wire.View) {
+		done := func(v *wire.View) {
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			view, z.orderDue, z.unconfirmed = v, time.Time{}, nil
-		})
-		request.Pause = pause
-		return request
+		}
+		if many(zones) {
+			return d.operator.OrderAmongMany(z.ids, z.lastLeader(), order, done)
+		}
+		return d.operator.Order(z.ids, order, done)
 	}) {
 		return nil, Refuse(NotCertified, "%s has not certified the order; it may yet, so repeat it or its opposite", z.plan.Name)
 	}
 	if repeated && view.Declined { // perhaps before this request began, and for a cause that has gone
-		return d.orderAtPace(ctx, z, given, pause)
+		return d.orderAmong(ctx, z, given, zones)
 	}
 	revoked := func(p wire.Pass) bool {
 		return p.Digest != 0 && p.Relay < len(view.Relays) && view.Relays[p.Relay].Revoked

@@ -16,11 +16,16 @@ import (
 //
 // Every agent is asked from the start. The last leader may be dead, and an order for a mode has its followers look for that.
 func (o *Operator) Order(agents []node.ID, order wire.Ask, done func(*wire.View)) *Request {
+	return o.order(agents, &order, done)
+}
+
+// order is Order, and leaves its numbers in the order.
+func (o *Operator) order(agents []node.ID, order *wire.Ask, done func(*wire.View)) *Request {
 	if order.Number == 0 { // or else it is the last one again
 		order.Number = o.Next()
 	}
 	order.Read, order.Hurry = o.Next(), true // so that the answer comes from a leader that a majority still follows
-	return &Request{To: agents, Message: &order, Until: node.Never, urgent: order.Mode != nil, Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
+	return &Request{To: agents, Message: order, Until: node.Never, urgent: order.Mode != nil, Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
 		view, ok := body.(*wire.View)
 		certified := ok && view.Certificate != nil && view.Ordered == order.Number
 		if certified {
