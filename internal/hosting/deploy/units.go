@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files"
@@ -26,7 +27,19 @@ func program(role node.Role) string {
 	return "epochrelay-node"
 }
 
-// processors is how many cores a node may use. Only the API has work for more than one.
+// agentsPerProcessor is how many agents may share one core with their writes, their records and the collection of their garbage.
+const agentsPerProcessor = 100
+
+// servedProcessors is how many cores a machine's process may use. Its loop takes one, and a second keeps the rest of the work off that.
+func servedProcessors(nodes []node.ID) int {
+	agents := slices.DeleteFunc(slices.Clone(nodes), func(id node.ID) bool { return id.Role() != node.RoleAgent })
+	if len(agents) > agentsPerProcessor {
+		return 2
+	}
+	return 1
+}
+
+// processors is how many cores a node's own process may use. Only the API has work for more than one.
 func processors(role node.Role) int {
 	if role == node.RoleOperator {
 		return 4
@@ -97,7 +110,7 @@ func writeUnits(folder string, nodes []node.ID, served bool) error {
 			units[templateUnit(role)] = fmt.Sprintf(serviceUnit, command+" %i", runs, processors(role))
 			fmt.Fprintf(&wants, "Wants=epochrelay-%s@%s.service\n", command, id)
 		case units[serveUnit] == "":
-			units[serveUnit] = fmt.Sprintf(serviceUnit, "agents and gateways", runsMachine, processors(role))
+			units[serveUnit] = fmt.Sprintf(serviceUnit, "agents and gateways", runsMachine, servedProcessors(nodes))
 			fmt.Fprintf(&wants, "Wants=%s\n", serveUnit)
 		}
 	}
