@@ -5,16 +5,16 @@ import (
 	"time"
 )
 
-// A loop is strained once it has had no rest for longestStint, and until it has had none so long for recovery.
-const longestStint, recovery = 10 * time.Millisecond, 200 * time.Millisecond
+// A loop is strained once it has had work for longestStint on end, and for recovery afterwards.
+const longestStint, recovery = 5 * time.Millisecond, 200 * time.Millisecond
 
 // strain is the time until which a loop is strained.
 type strain struct{ until atomic.Int64 }
 
-// note takes in that the loop has worked for so long since it last slept.
-func (s *strain) note(stint time.Duration) {
-	if stint > longestStint {
-		s.until.Store(int64(Now() + recovery))
+// note takes in that the loop has had work from one time until now.
+func (s *strain) note(since, now time.Duration) {
+	if now-since > longestStint {
+		s.until.Store(int64(now + recovery))
 	}
 }
 

@@ -29,6 +29,9 @@ const (
 // copied in order, so a copy is always what its original once was, and knows how far it reaches.
 // Its methods belong to one goroutine, and wait for the disk.
 type Copier struct {
+	// GivesWay reports whether the next question of a round is to be left to a later Step.
+	GivesWay func() bool
+
 	settings Settings
 	self     node.ID
 	// streams has one for each other agent's record and, once that agent has shown that it lists them, one for its copies.
@@ -53,7 +56,7 @@ type stream struct {
 	asked, due    time.Time
 	patience      time.Duration
 	pace          pace
-	// resting is set while it leaves a narrow link to others, in mid-round.
+	// resting is set while it leaves a narrow link or a busy machine to others, in mid-round.
 	resting bool
 	// path is where its answers go, and had how far that went at the last question. early has the answers that have overtaken one before them, by offset.
 	path  string
@@ -65,7 +68,7 @@ type stream struct {
 
 // NewCopier returns a copier that will first go through every day.
 func NewCopier(s Settings, self node.ID, agents []node.ID) *Copier {
-	c := &Copier{settings: s, self: self, unsynced: map[string]bool{}}
+	c := &Copier{GivesWay: func() bool { return false }, settings: s, self: self, unsynced: map[string]bool{}}
 	for _, agent := range agents {
 		if agent != self {
 			c.streams = append(c.streams, &stream{peer: agent, early: map[int64]note{}})
@@ -234,7 +237,8 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 		c.finish(now, s)
 		return nil, nil
 	}
-	if s.resting = rest > 0; s.resting {
+	s.resting = rest > 0 || c.GivesWay()
+	if s.resting {
 		s.number, s.due = 0, now.Add(rest)
 		return nil, nil
 	}

@@ -3,19 +3,19 @@ package service
 import "time"
 
 // longestPutOff is how long a chore gives way to a strained loop. That outlasts an order for every zone of a large machine.
-const longestPutOff = 2 * time.Second
+const longestPutOff = 5 * time.Second
 
-// chore is work that comes round, and that no switching waits for.
-type chore struct{ putOff time.Time }
+// chore is work that no switching waits for. It gives way to a burst, but not to a load that lasts.
+type chore struct{ strainedSince time.Time }
 
-// waits reports whether the chore, which is due, is to be put off once more.
-func (c *chore) waits(now time.Time, strained bool) bool {
-	if c.putOff.IsZero() {
-		c.putOff = now
+// givesWay takes in whether the loop is strained, and reports whether the chore is to wait.
+func (c *chore) givesWay(now time.Time, strained bool) bool {
+	if !strained {
+		c.strainedSince = time.Time{}
+		return false
 	}
-	if strained && now.Sub(c.putOff) < longestPutOff {
-		return true
+	if c.strainedSince.IsZero() {
+		c.strainedSince = now
 	}
-	c.putOff = time.Time{}
-	return false
+	return now.Sub(c.strainedSince) < longestPutOff
 }
