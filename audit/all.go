@@ -46,6 +46,15 @@ func newBench(ctx context.Context, dir string) (*bench, error) {
 	return b, nil
 }
 
+// audit is a part in one layout.
+func (b *bench) audit(part live.Part, serve bool) live.Audit {
+	name := string(part)
+	if serve {
+		name += "-served"
+	}
+	return live.Audit{Program: b.program, Dir: filepath.Join(b.dir, name), Part: part, Serve: serve}
+}
+
 // play leaves a history in the named folder, whatever the program's own verdict on it.
 func (b *bench) play(ctx context.Context, name, driver, scenario string, flags ...string) error {
 	if filepath.Ext(scenario) == ".toml" {
@@ -84,28 +93,26 @@ func all(ctx context.Context, out io.Writer, dir string, seed uint64) error {
 		return err
 	}
 	fmt.Fprintln(out, "This takes about ten minutes.")
-	parts := []live.Part{live.Failures, live.Operations, live.Modes, live.Switchgear, live.Amendments}
+	var audits []live.Audit
+	for _, part := range []live.Part{live.Failures, live.Operations, live.Modes, live.Switchgear, live.Amendments} {
+		audits = append(audits, b.audit(part, false), b.audit(part, true))
+	}
 	var names []string
-	errs := make([]error, len(parts)+2)
+	errs := make([]error, len(audits)+1)
 	var alongside sync.WaitGroup
-	for i, part := range parts {
-		names = append(names, string(part))
-		alongside.Go(func() {
-			errs[i] = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, string(part)), Part: part, Seed: seed}.Run(ctx)
-		})
+	for i, audit := range audits {
+		names, audit.Seed = append(names, filepath.Base(audit.Dir)), seed
+		alongside.Go(func() { errs[i] = audit.Run(ctx) })
 	}
 	alongside.Go(func() {
-		errs[len(parts)] = b.play(ctx, "run-modes", "run", "modes.toml", "--devices", "dnp3,mms,modbus")
-	})
-	alongside.Go(func() {
-		errs[len(parts)+1] = live.Audit{Program: b.program, Dir: filepath.Join(b.dir, "served"), Part: live.Failures, Serve: true, Seed: seed}.Run(ctx)
+		errs[len(audits)] = b.play(ctx, "run-modes", "run", "modes.toml", "--devices", "dnp3,mms,modbus")
 	})
 	runErr := b.play(ctx, "run-failures", "run", "failures.toml")
 	for control := range controls {
 		runErr = errors.Join(runErr, b.catch(ctx, "run", control))
 	}
 	alongside.Wait()
-	errs, names = append(errs, runErr), append(names, "served", "run-failures", "run-modes")
+	errs, names = append(errs, runErr), append(names, "run-failures", "run-modes")
 	for _, scenario := range []string{"rollout.toml", "bypass.toml", "chaos", "device-restarts", "partial-switch-partition", "restoration", "islands", "add-site"} {
 		name := "sim-" + strings.TrimSuffix(scenario, ".toml")
 		errs, names = append(errs, b.play(ctx, name, "sim", scenario)), append(names, name)

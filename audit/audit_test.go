@@ -4,6 +4,7 @@ import (
 	"go/build"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,10 +21,17 @@ func TestAudit(t *testing.T) {
 		t.Parallel()
 		testLive(t, b)
 	})
-	t.Run("served", func(t *testing.T) {
-		t.Parallel()
-		playShortAs(t, live.Audit{Program: b.program, Dir: filepath.Join(b.dir, "served"), Part: live.Failures, Serve: true}, timed)
-	})
+	for part, excused := range map[live.Part][]string{
+		live.Failures: nil, live.Operations: timedOperations, live.Modes: timedModes, live.Switchgear: timedModes, live.Amendments: timedAmendments,
+	} {
+		t.Run(string(part)+" served", func(t *testing.T) {
+			if slow := part == live.Operations || part == live.Amendments; slow && testing.Short() {
+				t.Skip("it takes minutes")
+			}
+			t.Parallel()
+			playShortAs(t, b.audit(part, true), slices.Concat(timed, excused))
+		})
+	}
 	t.Run("operations", func(t *testing.T) {
 		t.Parallel()
 		testOperations(t, b)

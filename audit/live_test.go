@@ -29,7 +29,7 @@ var timed = []string{
 
 // playShort wants no check to fail but those that a busy machine excuses. scripts/real-clock excuses none.
 func playShort(t *testing.T, b *bench, part live.Part, excused []string) (*spec.Plan, []diary.Entry) {
-	return playShortAs(t, live.Audit{Program: b.program, Dir: filepath.Join(b.dir, string(part)), Part: part}, excused)
+	return playShortAs(t, b.audit(part, false), excused)
 }
 
 func playShortAs(t *testing.T, audit live.Audit, excused []string) (*spec.Plan, []diary.Entry) {

@@ -22,6 +22,7 @@ func newPrepare() *cobra.Command {
 	flags.IntVar(&fleet.FirstPort, "first-port", 10000, "the first of its TCP ports, one for each relay")
 	flags.StringSliceVar(&fleet.Agents, "agents", nil, "the agents' hosts")
 	flags.StringSliceVar(&fleet.Field, "field", nil, "the hosts of gateways and sites")
+	flags.BoolVar(&fleet.Serve, "serve", false, "give each machine one process")
 	for _, name := range []string{"api", "devices", "agents", "field"} {
 		_ = command.MarkFlagRequired(name) // it exists
 	}

@@ -63,9 +63,7 @@ func newLive(name, short string) *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&brief, "short", false, "play only what go test does")
-	if live.Part(name) == live.Failures {
-		command.Flags().BoolVar(&serve, "serve", false, "run each machine's nodes in one process; it needs PROGRAM-node too")
-	}
+	command.Flags().BoolVar(&serve, "serve", false, "run each machine's nodes in one process; it needs PROGRAM-node too")
 	return withSeed(command)
 }
 

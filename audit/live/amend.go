@@ -217,7 +217,7 @@ func (a *amender) changeGrid(ctx context.Context, nodes []string) {
 	for _, node := range nodes {
 		if a.processes[node] != nil && !a.installed(node) {
 			a.halt(ctx, node)
-			delete(a.processes, node)
+			a.forget(node)
 		}
 	}
 	a.do(func() {

@@ -28,6 +28,8 @@ type Fleet struct {
 	API, Devices  string
 	FirstPort     int
 	Agents, Field []string
+	// Serve gives each machine one process.
+	Serve bool
 }
 
 const fleetFile = "fleet.json"
@@ -63,7 +65,12 @@ func (f *Fleet) inventory() string {
 	if net.ParseIP(f.API).IsLoopback() {
 		listen = ""
 	}
-	return fmt.Sprintf("version = 1\nprocesses = 'node'\n%smachine = [\n%s,\n]\napi = {listen = %q, certificate = 'api.crt', key = 'api.key'}\n", listen, strings.Join(machines, ",\n"), bound(f.API, apiPort))
+	processes := "node"
+	if f.Serve {
+		processes = "machine"
+	}
+	return fmt.Sprintf("version = 1\nprocesses = %q\n%smachine = [\n%s,\n]\napi = {listen = %q, certificate = 'api.crt', key = 'api.key'}\n",
+		processes, listen, strings.Join(machines, ",\n"), bound(f.API, apiPort))
 }
 
 // Attend puts a prepared deployment into service, and then gives orders for a time, in which machines may lose
@@ -98,7 +105,7 @@ func Attend(ctx context.Context, program, dir string, seed uint64, length time.D
 // enlist needs every node to run but the relays' gateways.
 func (o *operator) enlist(ctx context.Context) {
 	for node, config := range o.configs() {
-		o.processes[node] = &process{config: config}
+		o.processes[node] = newProcess(config)
 		if strings.HasPrefix(node, "r") && strings.HasSuffix(node, ".0") {
 			o.try(readSigners(config, o.keys))
 		}

@@ -118,21 +118,19 @@ func (o *operator) ambush(ctx context.Context, move int, start, strike, then fun
 // behead kills the leaders, or every agent, at one of a change's moves. during runs while they are dead.
 func (o *operator) behead(ctx context.Context, move int, start, during func()) {
 	o.try(o.awaitAgents(ctx))
-	nodes := o.targets([]string{"leaders", "agents"}[max(move%2, bit(during != nil))])
+	nodes := o.withNeighbours(o.targets([]string{"leaders", "agents"}[max(move%2, bit(during != nil))])...)
 	o.ambush(ctx, move, start, func() {
 		for _, node := range nodes {
 			o.network.mute.Store(node, true)
 		}
 	}, func() {
-		for _, node := range nodes {
-			o.processes[node].kill()
-			o.note(diary.Entry{Kind: diary.Fail, Op: "kill", Node: node})
-		}
+		o.try(o.slay(nodes...))
+		o.noteEach(diary.Entry{Kind: diary.Fail, Op: "kill"}, nodes)
 		if sleep(ctx, o.script.below(500*time.Millisecond)); during != nil {
 			during()
 		}
+		o.noteEach(diary.Entry{Kind: diary.Heal, Op: "kill"}, nodes)
 		for _, node := range nodes {
-			o.note(diary.Entry{Kind: diary.Heal, Op: "kill", Node: node})
 			o.try(o.end("kill", node))
 		}
 	})
@@ -222,8 +220,8 @@ func (o *operator) overrule(ctx context.Context) {
 	}))
 	o.orderMode(z, "fast-trip-head", "500ms")
 	o.orderMode(z, spec.Normal, "500ms")
-	o.processes[r.name].kill()
-	o.try(o.launch(r.name))
+	o.try(o.slay(r.name))
+	o.try(o.revive(r.name))
 	sleep(ctx, o.scale(3*time.Second))
 	// With a change open, only the log can tell a new node and a new leader that the group is no move of the zone's.
 	o.orderMode(z, fastTrip, "500ms")
@@ -268,7 +266,7 @@ func (o *operator) wipeAll() {
 	}
 	o.note(diary.Entry{Kind: diary.Lost})
 	for _, node := range nodes {
-		o.try(o.launch(node))
+		o.try(o.revive(node))
 	}
 }
 

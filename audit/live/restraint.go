@@ -90,7 +90,7 @@ func (o *operator) restoreDisks(ctx context.Context) {
 	}
 	o.note(diary.Entry{Kind: diary.Lost})
 	for _, node := range agents {
-		o.try(o.launch(node))
+		o.try(o.revive(node))
 	}
 	o.beginAgain(ctx, "")
 	o.insist(ctx, spec.Normal)

@@ -187,18 +187,14 @@ func (o *operator) follow(ctx context.Context, action string, nodes []string, ne
 		o.loadWave(ctx, nodes, next, o.scale(100*time.Millisecond))
 		// No reboot may bring back an agent, or a loaded relay's gateway that reads no stamp.
 		for _, machine := range o.machines() {
-			for _, node := range o.nodes(machine) {
-				// A restart of the API has the next step wait again for promises to end, so the whole audit makes only one.
-				if node[0] != 'o' || !o.Short && o.waves == 0 {
-					o.unplug(node)
-				}
-			}
+			// A restart of the API has the next step wait again for promises to end, so the whole audit makes only one.
+			o.unplug(slices.DeleteFunc(o.nodes(machine), func(node string) bool { return node[0] == 'o' && (o.Short || o.waves > 0) })...)
 			o.boot(o.nodes(machine)...)
 		}
 		o.waves++
 		for _, node := range append(nodes, o.targets("agents")...) {
 			stays := node[0] == 'r' && o.relayOf(node).showsStamp
-			o.outcome("rollout withdraws", bit(o.processes[node].cmd != nil), bit(stays), "processes of %s after a reboot", node)
+			o.outcome("rollout withdraws", bit(o.runs(node)), bit(stays), "processes of %s after a reboot", node)
 		}
 		sleep(ctx, o.scale(1500*time.Millisecond))
 	case "change-sites":

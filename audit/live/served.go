@@ -1,7 +1,12 @@
 package live
 
 import (
+	"context"
+	"errors"
+	"net"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +22,14 @@ var servedInventory = strings.NewReplacer(
 	"processes = \"node\"\n", "",
 	"\n]\n", "\n  {name = \"yard\", host = \"%[1]s16\", nodes = [\"r*\"]},\n]\n",
 ).Replace(inventory)
+
+// field lists the machines that have the relays and the sites.
+func (c *cluster) field() []string {
+	if c.Serve {
+		return []string{"field", "yard"}
+	}
+	return []string{"field"}
+}
 
 // servedFailures are those that make sense for a shared process. A kill, a pause or a failing disk befalls all of its nodes.
 func servedFailures(brief bool) []failure {
@@ -35,7 +48,7 @@ func servedFailures(brief bool) []failure {
 
 // enrol gives a node its own process, or its machine's.
 func (c *cluster) enrol(node, config string) {
-	p := &process{config: config}
+	p := newProcess(config)
 	if c.Serve && node != "o0" {
 		p.config = filepath.Dir(config)
 		for _, other := range c.processes {
@@ -78,17 +91,84 @@ func (c *cluster) socketOf(p *process) string {
 	return filepath.Join(c.sockets, filepath.Base(p.config))
 }
 
+// runs reports whether a node has been started, and not ended since.
+func (c *cluster) runs(node string) bool {
+	p := c.processes[node]
+	return p.cmd != nil && p.started[node]
+}
+
+func (c *cluster) installed(node string) bool {
+	_, err := os.Stat(c.configOf(node))
+	return err == nil
+}
+
+// slay kills each process that runs nothing but some nodes, and stops the rest of them alone.
+func (c *cluster) slay(nodes ...string) (err error) {
+	spared := func(node string) bool { return c.runs(node) && !slices.Contains(nodes, node) }
+	for _, node := range nodes {
+		switch p := c.processes[node]; {
+		case !slices.ContainsFunc(p.served, spared):
+			p.kill()
+		case c.runs(node):
+			err = errors.Join(err, c.stopAlone(node))
+		}
+	}
+	return err
+}
+
+// revive starts a node unless it runs, and its process if need be.
+func (c *cluster) revive(node string) (err error) {
+	if c.processes[node].cmd == nil {
+		err = c.launch(node)
+	}
+	if err == nil && !c.runs(node) {
+		err = c.startAlone(node)
+	}
+	return err
+}
+
+// forget is for a node that has left the deployment.
+func (c *cluster) forget(node string) {
+	p := c.processes[node]
+	p.served = slices.DeleteFunc(p.served, func(other string) bool { return other == node })
+	delete(c.processes, node)
+}
+
 // stopAlone stops one node of a machine's process.
 func (c *cluster) stopAlone(node string) error {
 	defer c.note(diary.Entry{Kind: diary.Killed, Node: node})
+	p := c.processes[node]
+	p.started[node], p.stopped[node] = false, true
 	return c.orderNode("stop", node)
 }
 
 func (c *cluster) startAlone(node string) error {
+	log, err := os.Stat(c.logOf(node))
+	if err != nil {
+		return err
+	}
 	c.note(diary.Entry{Kind: diary.Started, Node: node})
+	p := c.processes[node]
+	p.started[node], p.stopped[node], p.startedAt[node] = true, false, log.Size()
 	return c.orderNode("start", node)
 }
 
+// orderNode first waits for the socket of a process that has only just started.
 func (c *cluster) orderNode(verb, node string) error {
-	return c.commandOf(c.Program+"-node", verb, node, "--socket", c.socketOf(c.processes[node]))
+	socket := c.socketOf(c.processes[node])
+	if err := await(context.Background(), socket, func() bool {
+		conn, err := net.Dial("unix", socket)
+		return err == nil && conn.Close() == nil
+	}); err != nil {
+		return err
+	}
+	return c.commandOf(c.Program+"-node", verb, node, "--socket", socket)
+}
+
+// naming is the pattern for the end of a message in a node's log.
+func (c *cluster) naming(node string) string {
+	if p := c.processes[node]; p != nil && p.served != nil {
+		return `","node":"` + regexp.QuoteMeta(node) + `"`
+	}
+	return `"`
 }

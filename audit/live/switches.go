@@ -107,8 +107,8 @@ func (o *operator) movesFor(s spec.Site) (moves int) {
 // forgetful restarts the node of a switch that is closed. Its feeders must stay as they are, and refuse an order.
 func (o *operator) forgetful(ctx context.Context, s spec.Site) {
 	node := fmt.Sprint("s", s.Index)
-	o.processes[node].kill()
-	o.try(o.launch(node))
+	o.try(o.slay(node))
+	o.try(o.revive(node))
 	sleep(ctx, o.scale(time.Second))
 	o.outcome("busy refused", bit(o.orderMode(o.plan.Zones[s.Zones[0]], fastTrip, "1s")), 0, "orders that finish while %s is closed", s.Name)
 	o.try(await(ctx, s.Name+" to be known again", func() bool { return o.ask(s, spec.Away, "?already=true") }))

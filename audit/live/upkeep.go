@@ -36,9 +36,9 @@ func (o *operator) rotateCalmly(ctx context.Context) error {
 	for _, step := range [][]string{{"announce", "*"}, {"switch"}, {"retire"}} {
 		o.keysCommand(ctx, step[0], step[1:]...)
 		o.keysCommand(ctx, step[0], step[1:]...) // as after an interruption
-		o.rollOutTo(ctx, o.machines("field")...)
+		o.rollOutTo(ctx, o.machines(o.field()...)...)
 		sleep(ctx, o.scale(spec.Fallback))
-		o.rollOutTo(ctx, "field")
+		o.rollOutTo(ctx, o.field()...)
 	}
 	o.noteSigners()
 	sleep(ctx, o.scale(3*time.Second))
@@ -80,9 +80,9 @@ func (o *operator) spoil(ctx context.Context) {
 		func(text []byte) []byte { return text[:len(text)/2] },
 		func(text []byte) []byte { return bytes.ReplaceAll(text, []byte(`.key"`), []byte(`.lost"`)) },
 	} {
-		for _, p := range o.processes {
-			text, err := os.ReadFile(p.config)
-			o.try(cmp.Or(err, os.WriteFile(p.config, damage(text), 0o644)))
+		for node := range o.processes {
+			text, err := os.ReadFile(o.configOf(node))
+			o.try(cmp.Or(err, os.WriteFile(o.configOf(node), damage(text), 0o644)))
 		}
 		o.reload(ctx, "not reloaded", o.targets("everything")...)
 		o.ship(o.machines()...)
@@ -97,11 +97,11 @@ func (o *operator) rotateBadly(ctx context.Context) error {
 	o.try(o.meanwhile(ctx, 0, failure{how: "kill", whom: "leaders"}))
 	o.try(o.awaitAgents(ctx))
 	o.keysCommand(ctx, "switch")
-	o.rollOutTo(ctx, o.machines("field")...)
+	o.rollOutTo(ctx, o.machines(o.field()...)...)
 	o.try(o.meanwhile(ctx, time.Second, failure{how: "pause", whom: "leaders"}))
 	o.keysCommand(ctx, "retire")
-	o.rollOutTo(ctx, o.machines("field")...)
-	o.ban(ctx, o.nodes("field"))
+	o.rollOutTo(ctx, o.machines(o.field()...)...)
+	o.ban(ctx, o.nodes(o.field()...))
 	o.noteSigners()
 	return ctx.Err()
 }
@@ -110,22 +110,17 @@ func (o *operator) rotateBadly(ctx context.Context) error {
 func (o *operator) revoke(ctx context.Context) error {
 	o.awaitLease(ctx)
 	o.keysCommand(ctx, "revoke", "r0.*", "s1")
-	o.rollOutTo(ctx, o.machines("field")...)
-	o.ban(ctx, slices.DeleteFunc(o.nodes("field"), func(node string) bool { return !strings.HasPrefix(node, "r0.") && node != "s1" }))
+	o.rollOutTo(ctx, o.machines(o.field()...)...)
+	o.ban(ctx, slices.DeleteFunc(o.nodes(o.field()...), func(node string) bool { return !strings.HasPrefix(node, "r0.") && node != "s1" }))
 	return ctx.Err()
 }
 
 // ban leaves nodes of the field on keys that their peers have dropped, for longer than any lease.
 func (o *operator) ban(ctx context.Context, nodes []string) {
-	mark := func(kind string) {
-		for _, node := range nodes {
-			o.note(diary.Entry{Kind: kind, Op: diary.Banned, Node: node})
-		}
-	}
-	mark(diary.Fail)
+	o.noteEach(diary.Entry{Kind: diary.Fail, Op: diary.Banned}, nodes)
 	sleep(ctx, o.scale(spec.Fallback)+1500*time.Millisecond)
-	mark(diary.Heal)
-	o.rollOutTo(ctx, "field")
+	o.noteEach(diary.Entry{Kind: diary.Heal, Op: diary.Banned}, nodes)
+	o.rollOutTo(ctx, o.field()...)
 }
 
 // replace gives up a machine for dead. It comes back all the same, beside its successor, which
@@ -146,8 +141,12 @@ func (o *operator) replace(ctx context.Context) error {
 	o.keysCommand(ctx, "revoke", dead)
 	o.rollOutTo(ctx, o.machines(dead)...)
 	o.ship(dead)
-	for _, node := range o.nodes(dead) {
-		o.processes[ghost(node)] = &process{config: o.path("ghost", node+".json")}
+	ghosts := o.nodes(dead)
+	if o.Serve {
+		ghosts = ghosts[:1] // it runs alone, and the others have the same port
+	}
+	for _, node := range ghosts {
+		o.processes[ghost(node)] = newProcess(o.path("ghost", node+".json"))
 		o.try(o.launch(ghost(node)))
 	}
 	o.boot(o.nodes(dead)...)
@@ -158,7 +157,7 @@ func (o *operator) replace(ctx context.Context) error {
 	sleep(ctx, o.scale(3*time.Second))
 	o.boot(o.nodes(other)...)
 	o.recover(ctx, o.nodes(other)...)
-	for _, node := range o.nodes(dead) {
+	for _, node := range ghosts {
 		o.outcome("old keys refused", o.count(ghost(node), "recovered"), 0, "recoveries of the replaced %s", node)
 		o.processes[ghost(node)].kill()
 		delete(o.processes, ghost(node))
@@ -170,7 +169,7 @@ func ghost(node string) string { return node + "-ghost" }
 
 // restartAgents takes the machines in turn, as for a new build.
 func (o *operator) restartAgents(ctx context.Context) error {
-	for _, machine := range o.machines("field") {
+	for _, machine := range o.machines(o.field()...) {
 		agents := slices.DeleteFunc(o.nodes(machine), func(node string) bool { return node[0] != 'a' })
 		for _, node := range agents {
 			o.halt(ctx, node)
@@ -209,7 +208,7 @@ func (o *operator) noteSigners() { o.note(diary.Entry{Kind: diary.Signers, Keys:
 // learnKeys returns the keys that the folders now give the agents, and adds them to those in the diary.
 func (o *operator) learnKeys() spec.Keys {
 	keys := spec.Keys{}
-	paths, _ := filepath.Glob(o.path("site", "machines", "field", "r*.json")) // the pattern is sound
+	paths, _ := filepath.Glob(o.path("site", "machines", "*", "r*.json")) // the pattern is sound
 	for _, path := range paths {
 		o.try(readSigners(path, keys))
 	}
