@@ -49,6 +49,10 @@ func run(ctx context.Context, o options, out io.Writer) error {
 	}
 	d := &deployment{options: o}
 	defer d.close()
+	return d.play(ctx, out)
+}
+
+func (d *deployment) play(ctx context.Context, out io.Writer) error {
 	if err := d.start(ctx); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 const (
 	// orderedAtOnce bounds the zones that one order is waiting for, while all goes well.
 	orderedAtOnce = 60
-	// turnLength is how long one of them may keep another waiting.
+	// turnLength is how long they may all keep the next waiting.
 	turnLength = 200 * time.Millisecond
 	// bulkPause is about what a step of a beginning takes. Where many zones have one, asking sooner only brings more views to read.
 	bulkPause = 25 * time.Millisecond
@@ -49,16 +49,21 @@ func (z *zone) lastLeader() node.ID {
 	return z.ids[z.view.Certificate.Leader]
 }
 
-// inTurns does count things side by side, but not all at once.
+// inTurns does count things side by side, but not all at once. While any of them ends, the rest are only slow, and
+// more would slow them further. Once none does, they wait for something else, and give up their places.
 func inTurns(count int, do func(i int)) {
 	var doing sync.WaitGroup
 	places := make(chan struct{}, orderedAtOnce)
 	for i := range count {
-		places <- struct{}{}
-		free := sync.OnceFunc(func() { <-places })
-		time.AfterFunc(turnLength, free)
+		select {
+		case places <- struct{}{}:
+		case <-time.After(turnLength):
+			places = make(chan struct{}, orderedAtOnce)
+			places <- struct{}{}
+		}
+		taken := places
 		doing.Go(func() {
-			defer free()
+			defer func() { <-taken }()
 			do(i)
 		})
 	}

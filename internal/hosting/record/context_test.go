@@ -33,3 +33,28 @@ func TestAStoredContextOpensAndADamagedOneIsWrittenAnew(t *testing.T) {
 	require.Equal(t, written, stored)
 	require.Equal(t, []any{signers{Agents: 3, Keys: told.Accepted, Since: noon}, "storm"}, []any{stored.Signers, stored.Terms["storm"].Gives})
 }
+
+func TestAKeeperWritesAgainForNewKeysAndForAFileThatIsLostOrDamaged(t *testing.T) {
+	s := Settings{Dir: filepath.Join(t.TempDir(), Folder), Plan: "ab", Planned: &plan.Zone{Index: 4, Agents: 3}}
+	path := filepath.Join(s.Dir, contextFile)
+	var keeper ContextKeeper
+	var told Keys
+	accept := func() {
+		told.Accepted = append(told.Accepted, keys.FromSeed(node.Agent(4, len(told.Accepted)), [32]byte{1}).Public())
+	}
+	accept()
+	require.NoError(t, keeper.Keep(s, noon, told))
+	require.NoDirExists(t, s.Dir)
+	for i, change := range []func(){
+		func() { require.NoError(t, os.Mkdir(s.Dir, 0o700)) },
+		accept,
+		func() { require.NoError(t, os.Remove(path)) },
+		func() { require.NoError(t, os.WriteFile(path, []byte("junk"), 0o600)) },
+	} {
+		change()
+		for range 2 { // the second has the file as the first left it
+			require.NoError(t, keeper.Keep(s, noon, told))
+			require.Equal(t, told.Accepted, readContext(s.Dir).Signers.Keys, "change %d", i)
+		}
+	}
+}

@@ -22,7 +22,7 @@ func (o *Operator) OrderAmongMany(agents []node.ID, leader node.ID, order wire.A
 		o.link.Send(now, leader, &unhurried)
 		r.repeatAt = now + min(longestRetry, leaderPatience+o.link.RoundTrip(leader))
 	}
-	r.Pause, r.opening = leaderPatience/4, askLeader
+	r.Pause, r.opening = leaderPatience, askLeader
 	r.Reply = func(now node.Time, from node.ID, body codec.Value) bool {
 		if certified(now, from, body) {
 			return true
