@@ -15,10 +15,11 @@ const trackGroup = (track, group) => group === 0 ? { role: outOfService, use: ''
 function roleColours(tracks) {
   const usual = new Map([['normal: default', groupColour(1, 1)], ['does not trip', '#2b3038'], [outOfService, groupColour(0, 0)]]);
   const roles = new Set(tracks.flatMap(t => [...t.groups, ...t.moves.map(move => trackGroup(t, move.group))].map(g => g.role)));
-  let hues = 0;
   return new Map([...roles.add(outOfService)].sort().map(role => {
     const leased = /^normal: leased group (\d+)$/.exec(role);
-    return [role, usual.get(role) ?? (leased ? groupColour(Number(leased[1]), 0) : `hsl(${(20 + 97 * hues++) % 360} 55% 58%)`)];
+    // A mode's colour follows from its name alone, so that it is the same on every feeder.
+    const code = [...role].reduce((sum, letter) => (sum + letter.charCodeAt(0)) * 137 % 1000003, 0);
+    return [role, usual.get(role) ?? (leased ? groupColour(Number(leased[1]), 0) : `hsl(${code % 360} 55% ${44 + 4 * (code % 7)}%)`)];
   }));
 }
 
@@ -83,7 +84,7 @@ function timeline(tracks, marks, from, to, zoom, tell) {
     if (x(span[1]) - x(span[0]) > 3) zoom(span[0], span[1]);
   };
   return svg('svg', {
-    width: right + 30, height: bottom + 4, role: 'img', 'aria-label': 'Groups over time', style: 'cursor:crosshair',
+    width: right + 30, height: bottom + 4, viewBox: `0 0 ${right + 30} ${bottom + 4}`, role: 'img', 'aria-label': 'Groups over time', style: 'cursor:crosshair',
     onpointerdown: event => { anchor = timeAt(event); }, onpointermove: point, onpointerup: release,
   },
   lanes.map((kind, i) => label(left - 6, 34 + i * row, `${kind}s`, { 'text-anchor': 'end', style: 'font-weight:600' })),

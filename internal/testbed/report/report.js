@@ -12,17 +12,17 @@ async function showZone(index, number, span) {
   const zone = await load(`zone${number}`);
   const marks = zone.marks ?? [];
   const tracks = zone.relays.map(track => ({ moves: [], ...track }));
+  // The controls are made once, so that a field keeps the focus when the view is drawn again.
+  const [fromField, toField] = [0, 1].map(end => /** @type {HTMLInputElement} */ (
+    html('input', { type: 'number', step: 'any', onchange: event => draw(...span.map((at, i) => i === end ? Number(event.target.value) : at)) })));
   const draw = (from = 0, to = zone.until) => {
     if (!(to > from)) [from, to] = [0, Math.max(zone.until, 1)];
+    span = [from, to];
     choices.set({ feeder: zone.zone, from: `${from}`, to: `${to}` });
     const readout = html('p', { class: 'note' }, 'Drag to zoom in. Point at a bar or a mark to read it.');
-    /** @type {(name: string, value: number, set: (value: number) => void) => Element} */
-    const bound = (name, value, set) => html('label', {}, name,
-      html('input', { type: 'number', step: 'any', value: Number(value.toFixed(4)), onchange: event => set(Number(event.target.value)) }));
+    [fromField.value, toField.value] = [from, to].map(at => `${Number(at.toFixed(4))}`);
     const seen = marks.filter(m => m.to >= from && m.from <= to);
-    show('timeline',
-      html('div', { class: 'controls' }, chooser('Feeder', index.zones ?? [], number, other => showZone(index, other, [from, to])),
-        bound('From (s)', from, at => draw(at, to)), bound('To (s)', to, at => draw(from, at)), html('button', { onclick: () => draw() }, 'Whole run')),
+    show('timeline-view',
       zone.until < index.duration - 0.1 && html('p', {}, `This feeder's timeline was too long to keep, and stops at ${zone.until.toFixed(1)} s. The history has the rest.`),
       legend([...roleColours(tracks)].map(([role, colour]) => [colour, role])),
       readout,
@@ -33,6 +33,10 @@ async function showZone(index, number, span) {
           [m.from.toFixed(3), m.to.toFixed(3), m.kind, tracks[m.relay]?.name ?? '', m.text].map(text => html('td', {}, text)))))),
       seen.length > listedMarks && html('p', { class: 'note' }, `Zoom in to list the other ${seen.length - listedMarks}.`));
   };
+  show('timeline',
+    html('div', { class: 'controls' }, chooser('Feeder', index.zones ?? [], number, other => showZone(index, other, span)),
+      html('label', {}, 'From (s)', fromField), html('label', {}, 'To (s)', toField), html('button', { onclick: () => draw() }, 'Whole run')),
+    html('div', { id: 'timeline-view' }));
   draw(...span);
 }
 
@@ -64,6 +68,8 @@ function showViolations(index, all, promise = '', zone = '', page = 0) {
     table(['Promise', 'Time (s)', 'For (s)', 'Feeder', 'What happened', ''],
       chosen.slice(first, first + violationsOnPage).map(v => [v.promise, v.at_s.toFixed(3), v.for_s?.toFixed(3) ?? '', v.zone, v.what, locate(v)])));
 }
+
+window.onhashchange = () => location.reload();
 
 load('index').then((/** @type {ReportIndex} */ index) => {
   const paints = [colours.primary, colours.backup, colours.good, '#7b3fb0'];

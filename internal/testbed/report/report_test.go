@@ -116,3 +116,24 @@ func TestEveryViolationCanBeReachedByKeyboard(t *testing.T) {
 	tab.Press("Enter")
 	tab.Await(`location.hash.includes('feeder=north&from=8.8') && document.querySelector('#timeline').textContent.includes('breach 45')`)
 }
+
+func TestTheTimelineKeepsFocusFollowsItsAddressAndPrintsWhole(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, report.Write(dir, sample()))
+	tab := pagetest.NewTab(t)
+	tab.Open("file://" + filepath.Join(dir, history.PageFile) + "#feeder=south&from=0&to=10")
+	tab.Reach(`document.querySelector('#timeline input')`)
+	tab.Eval(`document.activeElement.value = 3, document.activeElement.dispatchEvent(new Event('change'))`)
+	assert.Equal(t, true, tab.Eval(`location.hash.includes('from=3&to=10') && document.activeElement === document.querySelector('#timeline input')`))
+
+	tab.Eval(`location.hash = 'feeder=south&from=1&to=2'`)
+	tab.Await(`document.querySelector('#timeline input')?.value === '1'`)
+	const colourAmong = `roleColours([{ moves: [], groups: %q.split(' ').map(role => ({ role })) }]).get('fast-trip')`
+	assert.Equal(t, tab.Eval(fmt.Sprintf(colourAmong, "fast-trip")), tab.Eval(fmt.Sprintf(colourAmong, "bridge fast-trip")))
+
+	tab.Eval(`document.querySelector('#timeline .controls > button').click()`)
+	tab.OnPaper()
+	tab.Eval(`document.body.style.width = '600px'`)
+	assert.Equal(t, true, tab.Eval(`[...document.querySelectorAll('#timeline-view > div')].every(e => e.scrollWidth <= e.clientWidth && e.scrollHeight <= e.clientHeight)`))
+	assert.Equal(t, "none", tab.Eval(`getComputedStyle(document.querySelector('#timeline .scroll')).maxHeight`))
+}
