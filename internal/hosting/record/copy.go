@@ -19,6 +19,8 @@ const (
 	CopyEvery = 2 * time.Second
 	// leastPatience is the soonest that a question is repeated, and firstPatience that until one has been answered.
 	leastPatience, firstPatience = 100 * time.Millisecond, 500 * time.Millisecond
+	// straggling is how long pieces are waited for that the last of their answer has overtaken.
+	straggling = 10 * time.Millisecond
 	// behindAfter is how long a copy may take to catch up before that is told.
 	behindAfter = 5 * time.Second
 	// failingFor lets a failure, or being behind, outlast a peer that says nothing for a while.
@@ -58,10 +60,13 @@ type stream struct {
 	pace          pace
 	// resting is set while it leaves a narrow link or a busy machine to others, in mid-round.
 	resting bool
-	// path is where its answers go, and had how far that went at the last question. early has the answers that have overtaken one before them, by offset.
+	// path is where its answers go, and had how far that went at the last question. early has the pieces that wait for the rest of their answer, by offset.
 	path  string
 	had   extent
 	early map[int64]note
+	// ended is set once the last reply to the question under way has come, which was about the offset lastAt.
+	ended  bool
+	lastAt int64
 	// It has had text to fetch from behind until fetched, and last could not write that at failed.
 	behind, fetched, failed time.Time
 }
@@ -107,9 +112,16 @@ func (c *Copier) Step(now time.Time) (notes []Note, err error) {
 		if now.Before(s.due) {
 			continue
 		}
+		if failure := c.extend(now, s); failure != nil {
+			err, s.failed = errors.Join(err, failure), now
+			s.rest(now)
+			continue
+		}
 		if s.number != 0 {
-			s.patience *= 2
 			s.pace.end(s.asked)
+		}
+		if s.number != 0 && !s.ended {
+			s.patience *= 2
 		}
 		if !s.resting && (s.number == 0 || s.inheritance == nil) {
 			s.rewind(now)
@@ -165,7 +177,7 @@ func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
 			return nil, err
 		}
 	}
-	s.had = n.extent
+	s.had, s.ended = n.extent, false
 	c.numbered++
 	s.patience, n.Pieces = min(cmp.Or(s.patience, firstPatience), CopyEvery), s.pace.pieces()
 	n.Number, s.number, s.asked, s.due = c.numbered, c.numbered, now, now.Add(s.patience)
@@ -225,8 +237,15 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 			s.due = soonest // the rest may only be queued, and asking again would add to that
 		}
 	}
+	if current && !n.More {
+		s.ended, s.lastAt = true, n.Size
+	}
 	// Only one answer to a question leads to the next, or repeats would multiply.
-	if n.More || !current {
+	if !s.ended || !current {
+		return nil, nil
+	}
+	if _, overtook := s.early[s.lastAt]; overtook {
+		s.due = now.Add(straggling)
 		return nil, nil
 	}
 	rest := s.pace.end(s.asked)
@@ -255,7 +274,11 @@ func (c *Copier) stream(peer node.ID, inherited bool) *stream {
 // takeOwn takes a reply about the peer's own record, and reports whether it has no text, and is about the copy as it stands.
 func (c *Copier) takeOwn(now time.Time, s *stream, n note) (fits bool, err error) {
 	if len(n.Text) > 0 {
-		return false, c.extend(now, s, n)
+		s.hold(now, n)
+		if n.More && !s.ended {
+			return false, nil // one write takes the whole answer
+		}
+		return false, c.extend(now, s)
 	}
 	if whole := n.Next == "" && !n.Differs; whole && n.extent == s.had {
 		return true, nil // the next round looks at the file afresh
@@ -273,29 +296,46 @@ func (c *Copier) takeOwn(now time.Time, s *stream, n note) (fits bool, err error
 	return fits, err
 }
 
-// extend adds a piece to the stream's file, with those that have waited for it.
-func (c *Copier) extend(now time.Time, s *stream, piece note) error {
+func (s *stream) hold(now time.Time, piece note) {
 	s.early[piece.Size], s.fetched = piece, now
 	if s.behind.IsZero() {
 		s.behind = now
 	}
-	for len(s.early) > 0 {
-		have, err := extentOf(s.path)
-		maps.DeleteFunc(s.early, func(at int64, _ note) bool { return at < have.Size || at > have.Size+mostPieces*pieceBytes })
-		next, came := s.early[have.Size]
-		if delete(s.early, have.Size); err != nil || !came || next.extent != have {
-			return err
-		}
-		if err := appendTo(s.path, next.Text); err != nil {
-			return err
-		}
-		if s.failed, c.unsynced[s.path] = (time.Time{}), true; have.Size == 0 {
-			dir := filepath.Dir(s.path)
-			c.unsynced[dir], c.unsynced[filepath.Dir(dir)], c.unsynced[c.settings.Dir] = true, true, true
-			if err := prune(dir, c.settings.Days(), now, s.day); err != nil {
-				return err
-			}
-		}
+}
+
+// following takes out the text of the pieces that go on from a file's end.
+func (s *stream) following(end extent, tail []byte) []byte {
+	text := tail
+	for next, came := s.early[end.Size]; came && next.extent == end; next, came = s.early[end.Size] {
+		text = append(text, next.Text...)
+		end = extent{end.Size + int64(len(next.Text)), tailOf(text)}
 	}
-	return nil
+	maps.DeleteFunc(s.early, func(at int64, _ note) bool { return at <= end.Size || at > end.Size+mostPieces*pieceBytes })
+	return text[len(tail):]
+}
+
+// extend adds the pieces that wait to the stream's file, as far as none is missing.
+func (c *Copier) extend(now time.Time, s *stream) error {
+	if len(s.early) == 0 {
+		return nil
+	}
+	have, tail, err := endOf(s.path)
+	if err != nil {
+		clear(s.early)
+		return err
+	}
+	text := s.following(have, tail)
+	if len(text) == 0 {
+		return nil
+	}
+	if err := appendTo(s.path, text); err != nil {
+		return err
+	}
+	s.failed, c.unsynced[s.path] = time.Time{}, true
+	if have.Size > 0 {
+		return nil
+	}
+	dir := filepath.Dir(s.path)
+	c.unsynced[dir], c.unsynced[filepath.Dir(dir)], c.unsynced[c.settings.Dir] = true, true, true
+	return prune(dir, c.settings.Days(), now, s.day)
 }

@@ -90,7 +90,8 @@ func (c *Copier) takeInherited(now time.Time, s *stream, n note, current bool) e
 	about := s.listed && len(s.wanted) > 0 && n.Of == s.wanted[0].Of && n.File == s.wanted[0].File
 	switch {
 	case about && len(n.Text) > 0:
-		err := c.extend(now, s, n)
+		s.hold(now, n)
+		err := c.extend(now, s)
 		if have, _ := extentOf(s.path); have.Size >= s.wanted[0].Size && !covers(s.path, s.wanted[0].extent) {
 			s.listed = false // the file that was listed has been set aside, and another has its name
 		}
