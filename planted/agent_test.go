@@ -8,7 +8,7 @@ var (
 	moveWithoutStamp    = change{"zone", " || !relay.Usable.Set && relay.report.Epoch == 0", ""}
 	permitWithoutStamp  = change{"zone", " || !s.Usable.Set {\n\t\t\tcontinue", " {\n\t\t\tcontinue"}
 	leaseWithoutPass    = change{"zone", "logged := relay.pass != 0 && relay.pass == le.desk.pass(r)", "logged := true"}
-	resumeAsClosed      = change{"zone", "; m.Phase == node.Closed {", "; true {"}
+	resumeAsClosed      = change{"zone", "if m.Phase == node.Closed {", "if true {"}
 	changeUnderLeases   = change{"zone", " && mo.leases.ended(now) && !mo.people.anyLocal()", " && !mo.people.anyLocal()"}
 	moveUnlocked        = change{"zone", " && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated)", ""}
 	permitWhileOpen     = change{"zone", " && sw.modes.phase == node.Closed && s.wants()", " && s.wants()"}
@@ -21,12 +21,12 @@ var (
 	releaseAnyChoice    = change{"zone", " && p.chosenBy <= givenAfter(m, ask) {", " {"}
 	releaseStands       = change{"zone", " || report.Local && report.Choices != release.Choices) {", ") {"}
 	choiceUnlogged      = change{"zone", "= group, group != plan.Inactive", "= plan.Inactive, group < plan.Inactive"}
-	forgetOpenChange    = change{"zone", "mo.phased = now\n\tif _, listed", "if m.Phase != node.Closed {\nm = node.Modes{Ordered: m.Ordered}\n}\nif _, listed"}
+	forgetOpenChange    = change{"zone", "mo.phased = now\n\tplace, listed", "if m.Phase != node.Closed {\nm = node.Modes{Ordered: m.Ordered}\n}\nplace, listed"}
 	closeEarly          = change{"zone", " && len(mo.awaited()) == 0:", ":"}
-	leaseInChange       = change{"zone", "return le.modes.change == nil && ", "return "}
+	leaseInChange       = change{"zone", "inNormal := le.modes.change == nil && ", "inNormal := "}
 	permitUnlogged      = change{"zone", "has(saved) && has(flying) && ", "saved.Serves == s.ID && "}
 	flightUnseen        = change{"zone", "flying = &sw.log.flight.Modes", "flying = next"}
-	homeWhileLocked     = change{"zone", "(!outward || !sw.isolates(s))", "(outward || true)"}
+	homeWhileLocked     = change{"zone", "!outward || !sw.isolates(s)", "outward || true"}
 	awayWithoutStamp    = change{"zone", "p.Away = s.Usable.Set && ", "p.Away = "}
 	resumeWithoutPermit = change{"zone", "sw.away = slices.Contains(g.Positions, plan.Away) //", "sw.away = false //"}
 	switchUnheard       = change{"zone", " || !g.Normal()) {", ") {"}
@@ -38,15 +38,15 @@ var (
 	leaseWithOneOut     = change{"zone", " && le.modes.out == 0", ""}
 	beginWithoutBypass  = change{"agent", "Out: order.Out, ", ""}
 	grantHidesBypass    = change{"zone", "Out: le.log.saved.Modes.Out, ", ""}
-	ignoreDoubt         = change{"zone", "mo.doubted = mo.doubt(); mo.doubted == 0", "true"}
-	believeMemory       = change{"zone", "if mo.doubted = mo.doubt(); mo.doubted == 0 {", "if id := mo.doubt(); id != 0 {\nmo.out, mo.doubted = id, 0\n} else {"}
+	ignoreDoubt         = change{"zone", "mo.doubted = mo.doubt()\n\t\tif mo.doubted == 0", "if true"}
+	believeMemory       = change{"zone", "mo.doubted = mo.doubt()\n\t\tif mo.doubted == 0 {", "if id := mo.doubt(); id != 0 {\nmo.out, mo.doubted = id, 0\n} else {"}
 	// leaveUnheard is safe alone. It takes away a second guard, which hides the loss of a logged permit.
 	leaveUnheard = change{"zone", "s.standing.Position = logged.Course, logged.Course, logged.Position\n\t\ts.standing.Asking = logged.Served && ", "_ = logged.Course, logged.Course, logged.Position\ns.standing.Asking = false && "}
 )
 
 var agentBugs = []bug{
 	planting("new-leader-believes-an-old-memory", "Convergence", originUnlogged),
-	planting("leader-without-the-field-stays", "Convergence", change{"agent", "c.Heir = a.heir(now);", "c.Heir = 0;"}),
+	planting("leader-without-the-field-stays", "Convergence", change{"agent", "c.Heir = a.heir(now)", "c.Heir = 0"}),
 	planting("count-on-a-slow-site-again", "Convergence", change{"zone", "return s.steadiness.follow(now, lapsed && (!said || s.steadiness.down) || slow, si.alarm) || lapsed", "return lapsed || said && slow"},
 		change{"zone", "max(2*si.leases.relayTrip, 2*si.link.RoundTrip(s.ID), s.lag-promiseReserve/2)", "2 * si.leases.relayTrip"}),
 	planting("trust-a-lapsing-promise", "P1", trustLapsing),
@@ -165,7 +165,7 @@ var agentRules = []rule{
 	without("STAY_UNLESS_STATED", "BeginningWithNoModeKeepsFastTrip", change{"agent", "Stated: order.Stated && ", "Stated: "}),
 	without("STATEMENT_LAPSES", "zone/AStatedModeThatCannotBeReachedLapses", change{"zone", "mo.ordered, mo.certainty = 0, unstated //", "//"}),
 	without("HOLD_REVOKES", "AHoldRevokesAPermitAndReversesItsChange", change{"zone", "\t\treturn node.Held\n", "if sw.serves != s.ID {\nreturn node.Held\n}\n"}),
-	without("HOLD_STOPS_RECLOSING", "zone/AHoldTakesThePermitOfATieThatHasClosed", change{"zone", "has(next) && s.wants() && sw.stops(s) == 0", "has(next) && s.wants() && (sw.stops(s) == 0 || s.standing.Position == plan.Away)"}),
+	without("HOLD_STOPS_RECLOSING", "zone/AHoldTakesThePermitOfATieThatHasClosed", change{"zone", "awayLogged && s.wants() && sw.stops(s) == 0", "awayLogged && s.wants() && (sw.stops(s) == 0 || s.standing.Position == plan.Away)"}),
 	without("HOLD_WAITS", "AHoldIsNotInForceUntilItsSwitchHasAnswered", change{"zone", "m.Away) && s.standing.Answered <= s.awayAt", "m.Away) && len(sw.desk.holds) == 0"}),
 	without("OPEN_BARS", "ASwitchThatIsDeclinedWhileOpenKeepsItsLineOpen", change{"zone", "s.cut != node.Follows", "s.cut == node.LockedOut"}),
 	without("UNRECALLED_IS_UNHEARD", "zone/ARollWaitsForANodeThatHasYetToRecallItsState", change{"zone", "other.standing.State == node.Unrecalled", "other.standing.State > node.Unrecalled"}),

@@ -46,8 +46,9 @@ func (b *beginning) learn(from node.ID, number uint64) {
 
 func (a *Agent) hearBegin(now node.Time, order *wire.Begin) {
 	b := &a.beginning
-	if order.Boot != a.cfg.Boot || order.Base == b.base || order.Base >= wire.MaxBase || order.Mode > len(a.zone.Modes) ||
-		order.Out != 0 && !zone.Sparable(a.zone, order.Out) || !a.replica.Unbegun() {
+	stale := order.Boot != a.cfg.Boot || order.Base == b.base
+	impossible := order.Base >= wire.MaxBase || order.Mode > len(a.zone.Modes) || order.Out != 0 && !zone.Sparable(a.zone, order.Out)
+	if stale || impossible || !a.replica.Unbegun() {
 		return
 	}
 	b.order, b.base, b.started, b.askAt, b.unheard = order, order.Base, now, now, fieldNodes(a.zone)
@@ -84,7 +85,8 @@ func (a *Agent) begin(now node.Time) node.Time {
 	if b.highest > highest {
 		by, highest = b.by, b.highest
 	}
-	if b.order = nil; highest >= b.base {
+	b.order = nil
+	if highest >= b.base {
 		b.refusal = wire.Unbegun{Refused: b.base, Known: highest, By: by}
 	} else {
 		a.replica.Found(now, b.base, holds, modes)

@@ -111,7 +111,8 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 				ailing++
 			}
 		}
-		if c.lookAt = now + ailingLook; ailing > 0 {
+		c.lookAt = now + ailingLook
+		if ailing > 0 {
 			if now < c.ailingUntil && (ailing > c.ailed || c.Term != l.Term() || now >= c.started+canvassRest) {
 				c.ailed, c.recounted = ailing, false
 				a.callCanvass(now)
@@ -120,12 +121,16 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 		}
 	}
 	own := c.asker == a.cfg.ID
-	if c.asker == 0 || c.Done && !own || c.Term != a.replica.Term() || own && (a.leader == nil || now >= c.started+canvassLength+canvassWait) {
+	finished := c.asker == 0 || c.Done && !own
+	givenUp := own && (a.leader == nil || now >= c.started+canvassLength+canvassWait)
+	if finished || c.Term != a.replica.Term() || givenUp {
 		return node.Never
 	}
 	if now >= c.askAt {
-		if c.askAt = now + canvassGap; own && c.Done && c.Heir == 0 {
-			if c.Heir = a.heir(now); c.Heir == 0 {
+		c.askAt = now + canvassGap
+		if own && c.Done && c.Heir == 0 {
+			c.Heir = a.heir(now)
+			if c.Heir == 0 {
 				c.tried = nil
 			} else if a.doubtsCount(now) {
 				c.recounted = true
@@ -166,7 +171,8 @@ func (a *Agent) askAround(now node.Time, own bool) {
 			a.link.Send(now, id, &wire.Recover{})
 		}
 	}
-	if c.Done = now >= c.started+canvassLength; own {
+	c.Done = now >= c.started+canvassLength
+	if own {
 		a.askFollowers(now, &wire.Canvass{Term: c.Term, Number: c.Number, Heir: c.Heir})
 	} else if c.Done {
 		c.Operated = c.Operated && a.operated(now-operatedWithin)
@@ -201,7 +207,8 @@ func (a *Agent) heir(now node.Time) (heir node.ID) {
 	for _, id := range node.Agents(a.zone) {
 		other, best := a.canvass.results[id], a.canvass.results[heir]
 		fit := (beats(other.Answers, own) || other.Operated && a.unoperated(now)) && !beats(own, other.Answers)
-		if fit && !slices.Contains(a.canvass.tried, id) && (heir == 0 || !beats(best.Answers, other.Answers) && (beats(other.Answers, best.Answers) || other.Operated && !best.Operated)) {
+		better := !beats(best.Answers, other.Answers) && (beats(other.Answers, best.Answers) || other.Operated && !best.Operated)
+		if fit && !slices.Contains(a.canvass.tried, id) && (heir == 0 || better) {
 			heir = id
 		}
 	}

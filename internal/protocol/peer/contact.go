@@ -110,7 +110,8 @@ func (c *Contact) Ailing() bool { return c.Awaited && c.retries > 2 }
 // Overdue reports whether it is time to ask, or to ask again. An answer that is only in a queue is waited
 // for: asking again would add to that queue, and end in a collapse.
 func (c *Contact) Overdue(now node.Time, queued time.Duration, alarm *node.Alarm) bool {
-	return (c.Awaited || !c.Answered) && alarm.Reached(now, c.retryAt) && (c.retries == 0 || alarm.Reached(now, c.lastAsked+queued))
+	owes := c.Awaited || !c.Answered
+	return owes && alarm.Reached(now, c.retryAt) && (c.retries == 0 || alarm.Reached(now, c.lastAsked+queued))
 }
 
 // Silent reports whether the node has owed an answer for too long.

@@ -16,7 +16,8 @@ func (le *leases) grantAhead(now node.Time) {
 	}
 	for r := range le.relays {
 		relay, from := &le.relays[r], le.log.certificate.Groups[r]
-		if c.Groups[r] == from || relay.ahead || le.people.have(r) || relay.report.Epoch == 0 || !le.only(r, from) {
+		unready := le.people.have(r) || relay.report.Epoch == 0
+		if c.Groups[r] == from || relay.ahead || unready || !le.only(r, from) {
 			continue
 		}
 		if onLadders {

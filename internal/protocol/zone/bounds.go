@@ -21,7 +21,8 @@ func (l *Leader) Bounds(relay int) (b Bounds) {
 	b.Low, b.High = l.leases.known.May(relay)
 	b.Earliest, b.Latest = l.leases.known.Deadline(relay)
 	if r := &l.leases.relays[relay]; r.Answered && !r.report.Unsure {
-		if b.Read, b.Asked = r.report.Group, l.elected; r.report.Answered == r.number {
+		b.Read, b.Asked = r.report.Group, l.elected
+		if r.report.Answered == r.number {
 			b.Asked = r.sent
 		}
 	}

@@ -67,7 +67,8 @@ func (mo *modes) orderBypass(now node.Time, b *wire.Bypass) bool {
 
 // letsIn reports whether an order is the last word on a relay that has been asked back already.
 func (mo *modes) letsIn(b *wire.Bypass) bool {
-	return !b.Out && !b.InService && !b.Prepare && mo.outAskedBack && mo.out == node.Relay(mo.zone.Index, b.Relay)
+	lastPart := !b.Out && !b.InService && !b.Prepare
+	return lastPart && mo.outAskedBack && mo.out == node.Relay(mo.zone.Index, b.Relay)
 }
 
 // askBack has a relay read again, since its last report may be from before the work on it.
@@ -107,8 +108,10 @@ func (mo *modes) returning() bool {
 // set returns the grant that puts a returning relay in its place. The operator's word overrules a choice that was known before it.
 func (mo *modes) set(now node.Time, r int) offer {
 	relay, place := &mo.leases.relays[r], mo.place(r)
-	if report := &relay.report; !mo.returning() || !relay.Usable.Set || report.Unsure || report.Busy || mo.log.certificate.Groups[r] != place ||
-		report.Group == place && !mo.people.have(r) || mo.people.have(r) && mo.people.at[r].chosenBy > mo.words[r].overruledAt || !mo.reached(now, relay.moveAfter) {
+	report := &relay.report
+	unready := !mo.returning() || !relay.Usable.Set || report.Unsure || report.Busy
+	staysPut := report.Group == place && !mo.people.have(r) || mo.people.have(r) && mo.people.at[r].chosenBy > mo.words[r].overruledAt
+	if unready || mo.log.certificate.Groups[r] != place || staysPut || !mo.reached(now, relay.moveAfter) {
 		return offer{}
 	}
 	mo.leases.retryAt(r, now+peer.LeastSilence) // it refuses while a person still has control
@@ -120,11 +123,13 @@ func (mo *modes) set(now node.Time, r int) offer {
 func (mo *modes) readInPlace(now node.Time, r int) bool {
 	relay := &mo.leases.relays[r]
 	report := &relay.report
+	unread := !relay.Answered || relay.lost || report.Answered < mo.words[r].askedBack
 	switch {
-	case !relay.Answered || relay.lost || report.Answered < mo.words[r].askedBack || report.Unsure || report.Local:
+	case unread || report.Unsure || report.Local:
 		return false
 	case mo.out != relay.ID:
-		return !mo.unknown() && mo.phase == node.Closed && !mo.people.have(r) && !mo.people.releasing(r) && mo.zone.Relays[r].Fallback(report.Group) == mo.place(r)
+		atRest := !mo.unknown() && mo.phase == node.Closed
+		return atRest && !mo.people.have(r) && !mo.people.releasing(r) && mo.zone.Relays[r].Fallback(report.Group) == mo.place(r)
 	case !mo.returning() || mo.in == 0 && !mo.leases.ended(now):
 		return false
 	}

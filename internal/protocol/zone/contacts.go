@@ -32,7 +32,8 @@ func (t *tenure) asked(now node.Time, c *peer.Contact) {
 func (l *Leader) Ailing() (many int) {
 	var all, repeated [2]int
 	count := func(c *peer.Contact) {
-		if all[KindOf(c.ID)]++; c.Ailing() {
+		all[KindOf(c.ID)]++
+		if c.Ailing() {
 			repeated[KindOf(c.ID)]++
 		}
 	}

@@ -47,7 +47,8 @@ func (mo *modes) read(now node.Time, out node.ID) (g switching.Reading, complete
 	}
 	for i := range mo.sites.all {
 		s := &mo.sites.all[i]
-		if s.plan.Control == plan.Switched && !s.Answered && (!mo.switches.movesFor(s.ID) || !s.Silent(now, mo.alarm) || mo.people.anyLocal() || !g.Normal()) {
+		unheard := s.plan.Control == plan.Switched && !s.Answered
+		if unheard && (!mo.switches.movesFor(s.ID) || !s.Silent(now, mo.alarm) || mo.people.anyLocal() || !g.Normal()) {
 			return g, false
 		}
 	}

@@ -40,8 +40,8 @@ func (si *sites) targetTable(entry *ledger.Entry) *plan.Table {
 			status = s.saved
 		}
 		si.target.caps[i] = status.Wish
-		if status.Unbound || s.plan.Control == plan.Nameplate || s.plan.Control == plan.Switched && si.switches.mayBeAway(&si.switches.all[i]) ||
-			si.desk.held(wire.OneSite, s.plan.Index) {
+		mayBeAway := s.plan.Control == plan.Switched && si.switches.mayBeAway(&si.switches.all[i])
+		if status.Unbound || s.plan.Control == plan.Nameplate || mayBeAway || si.desk.held(wire.OneSite, s.plan.Index) {
 			si.target.caps[i] = s.plan.Top()
 		}
 	}
@@ -64,8 +64,8 @@ func (si *sites) cap(now node.Time, s *siteState) plan.Level {
 	}
 }
 
-// mayRise reports whether the relays are ready for a site to be at a level, and if so counts it there.
-func (si *sites) mayRise(now node.Time, site int, level plan.Level) bool {
+// raise counts a site at a level if the relays are ready for that, and reports whether they are.
+func (si *sites) raise(now node.Time, site int, level plan.Level) bool {
 	copy(si.trial.caps, si.permitted.caps)
 	si.trial.caps[site] = level
 	ready := si.leases.known.MayPermit(now, si.trial.get())

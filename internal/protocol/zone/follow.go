@@ -30,7 +30,8 @@ type departure struct {
 
 // inherit takes up a switch of the log's, which the last leader may just have cleared to open.
 func (d *departure) inherit(logged ledger.Switch) {
-	if d.found = logged.Position != plan.Home; !logged.Attended && (logged.State.Ordered() || logged.State == node.InForce) {
+	d.found = logged.Position != plan.Home
+	if !logged.Attended && (logged.State.Ordered() || logged.State == node.InForce) {
 		d.opensUntil = node.Never
 	}
 }
@@ -55,7 +56,8 @@ func (s *switchState) leftWith(other *switchState) bool {
 	if s.left != 0 && other.left != 0 {
 		return s.earliest <= other.latest+followsWithin && other.earliest <= s.latest+followsWithin
 	}
-	return s.found && other.found || !s.Answered || !other.Answered && other.geared()
+	eitherUnheard := !s.Answered || !other.Answered && other.geared()
+	return s.found && other.found || eitherUnheard
 }
 
 // lead tells a switch whether another may have opened its line: one whose section is here too, and that opens along with it.

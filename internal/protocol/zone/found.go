@@ -10,7 +10,8 @@ import (
 // A node that starts may find its device on a leased group, and cannot tell how long it was down. The device's logic may have failed.
 
 func (le *leases) foundOnLease(r int, report *wire.RelayReport) bool {
-	return report.Found && report.Group != plan.Inactive && report.Group < le.zone.Relays[r].Default() && !report.Local && !report.Unsure
+	leased := report.Group != plan.Inactive && report.Group < le.zone.Relays[r].Default()
+	return report.Found && leased && !report.Local && !report.Unsure
 }
 
 // overstayed reports whether no lease can account for such a group.

@@ -67,7 +67,8 @@ func (le *leases) move(now node.Time, r int, target plan.Group) offer {
 	}
 	// A grant that went ahead to another group stands until a later one is answered.
 	arrived := relay.report.Group == target && relay.granted == plan.Inactive && relay.report.Epoch != 0 && le.known.Only(r, target)
-	if arrived || relay.report.Busy && relay.report.Group != target || relay.report.Unsure || !le.reached(now, relay.moveAfter) {
+	unready := relay.report.Busy && relay.report.Group != target || relay.report.Unsure
+	if arrived || unready || !le.reached(now, relay.moveAfter) {
 		return offer{}
 	}
 	planned := &le.zone.Relays[r]
@@ -112,7 +113,8 @@ func (le *leases) starves(now node.Time, r int) bool {
 		return false
 	}
 	move, fits := le.leasedMove(now, r, target)
-	return relay.starved || move.group != plan.Inactive && !fits && move.lease < planned.Lease && relay.Usable.Set
+	leaseTooShort := move.group != plan.Inactive && !fits && move.lease < planned.Lease
+	return relay.starved || leaseTooShort && relay.Usable.Set
 }
 
 // offer returns the grant of a group with the longest lease that the rule allows.
@@ -125,7 +127,9 @@ func (le *leases) offer(now node.Time, t *plan.Table, r int, group plan.Group) o
 	if group == plan.Inactive || !relay.Usable.Set && relay.report.Epoch == 0 {
 		return offer{}
 	}
-	if relay.report.Unsure || relay.proving || le.people.have(r) || le.modes.isOut(r) || le.modes.change != nil || le.modes.unknown() || group != le.zone.Relays[r].Default() && !le.leasable(r) {
+	unavailable := relay.report.Unsure || relay.proving || le.people.have(r)
+	offLadder := le.modes.isOut(r) || le.modes.change != nil || le.modes.unknown()
+	if unavailable || offLadder || group != le.zone.Relays[r].Default() && !le.leasable(r) {
 		return offer{}
 	}
 	limit, ok := le.known.MayGrant(now, t, r, group)
@@ -200,7 +204,8 @@ func (le *leases) send(now node.Time, r int, o offer) {
 	// A relay that restarts must not be given an older epoch than it may have held.
 	named := o.group == le.log.certificate.Groups[r] && !relay.ahead
 	node.Assert(o.group == plan.Inactive || o.group == relay.report.Group || named, "a relay is moved only to its certified group")
-	if !relay.Answered || named && (o.group != relay.report.Group || relay.misses > 1 || relay.report.Epoch == 0 || !le.only(r, o.group)) {
+	lacksEpoch := relay.misses > 1 || relay.report.Epoch == 0
+	if !relay.Answered || named && (o.group != relay.report.Group || lacksEpoch || !le.only(r, o.group)) {
 		grant.Certificate = le.log.certificate
 		if named {
 			relay.told = le.log.certificate.Epoch
@@ -210,7 +215,9 @@ func (le *leases) send(now node.Time, r int, o offer) {
 		relay.owed, relay.owedBy = relay.told, relay.number
 	}
 	// A relay whose answer is late may have restarted, and could then not read a brief grant.
-	if late := relay.Awaited && now >= relay.AskedAt+le.link.Patience(relay.ID); grant.Certificate == nil && !grant.Restore && grant.Out == 0 && grant.Place.Group == 0 && !grant.Unknown && !late {
+	late := relay.Awaited && now >= relay.AskedAt+le.link.Patience(relay.ID)
+	plain := !grant.Restore && grant.Out == 0 && grant.Place.Group == 0 && !grant.Unknown
+	if grant.Certificate == nil && plain && !late {
 		grant.Stay = le.stays.dated(r, relay.Boot)
 		le.link.SendBrief(now, relay.ID, le.term, grant)
 	} else if o.step {

@@ -132,7 +132,8 @@ func (le *leases) hear(m *link.Message, body codec.Value) {
 		return
 	}
 	relay, top := &le.relays[r], le.zone.Relays[r].Groups()
-	if relay.Meet(m) {
+	restarted := relay.Meet(m)
+	if restarted {
 		relay.report, relay.granted, relay.told, relay.pass, relay.leased = wire.RelayReport{}, plan.Inactive, 0, 0, 0
 		relay.read = false
 		le.people.restarted(r)
@@ -143,7 +144,10 @@ func (le *leases) hear(m *link.Message, body codec.Value) {
 		relay.fenced = true
 	}
 	report, ok := body.(*wire.RelayReport)
-	if !ok || !m.Newest || report.Term != le.term || report.Answered > relay.number || report.Group > top && !report.Local {
+	if !ok || !m.Newest || report.Term != le.term {
+		return
+	}
+	if impossible := report.Answered > relay.number || report.Group > top && !report.Local; impossible {
 		return
 	}
 	le.desk.hearOfLogs(report.First)
@@ -200,11 +204,14 @@ func (le *leases) watch(now node.Time) {
 		}
 		lost := relay.Silent(now, le.alarm) || relay.report.Unsure && le.reached(now, relay.sureAt+peer.LeastSilence)
 		unsteady := relay.steadiness.follow(now, lost, le.alarm)
-		if relay.lost = lost; relay.Awaited && !lost {
+		relay.lost = lost
+		if relay.Awaited && !lost {
 			le.owing++
 		}
-		switch relay.starved = le.starves(now, r); {
-		case unsteady || relay.starved || !leasing || relay.Answered && !le.leasable(r) || relay.slow || le.desk.relayHeld(r):
+		relay.starved = le.starves(now, r)
+		noLease := !leasing || relay.Answered && !le.leasable(r) || relay.slow
+		switch {
+		case unsteady || relay.starved || noLease || le.desk.relayHeld(r):
 			relay.floor = le.zone.Relays[r].Default()
 		case !relay.Answered: // keep what the last epoch had until it is heard, or given up
 		case relay.report.Resting:
@@ -273,7 +280,8 @@ func (le *leases) moving() bool {
 
 // leasing reports whether the zone may start a lease: it is in normal, and is to stay there.
 func (le *leases) leasing() bool {
-	return le.modes.change == nil && !le.modes.unknown() && le.modes.out == 0 && le.modes.goal() == 0 && !le.people.anyLocal() && !le.anyMisset()
+	inNormal := le.modes.change == nil && !le.modes.unknown() && le.modes.out == 0
+	return inNormal && le.modes.goal() == 0 && !le.people.anyLocal() && !le.anyMisset()
 }
 
 func (le *leases) ended(now node.Time) bool {

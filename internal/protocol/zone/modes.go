@@ -84,8 +84,10 @@ func (mo *modes) meet(now node.Time) {
 	m := mo.switches.meet(mo.log.saved.Modes)
 	mo.words = make([]word, len(mo.zone.Relays))
 	mo.phased = now
-	if _, listed := mo.sites.places[m.Serves.Index()]; mo.renumbered(m) ||
-		m.Serves != 0 && (!listed || mo.sites.all[mo.sites.places[m.Serves.Index()]].plan.Control != plan.Switched) || m.Out != 0 && m.Out.Index() >= len(mo.leases.relays) {
+	place, listed := mo.sites.places[m.Serves.Index()]
+	noSuchSwitch := m.Serves != 0 && (!listed || mo.sites.all[place].plan.Control != plan.Switched)
+	noSuchRelay := m.Out != 0 && m.Out.Index() >= len(mo.leases.relays)
+	if mo.renumbered(m) || noSuchSwitch || noSuchRelay {
 		m = node.Modes{Unknown: true}
 	}
 	if m.Out != 0 && gone(mo.zone, m.Out.Index()) {
@@ -99,7 +101,8 @@ func (mo *modes) meet(now node.Time) {
 	}
 	mo.adopt(m)
 	if m.In != 0 {
-		if mo.change = mo.newChange(m.In); m.Phase == node.Closed {
+		mo.change = mo.newChange(m.In)
+		if m.Phase == node.Closed {
 			mo.change.Closed(switching.Forward)
 		}
 	}
@@ -116,8 +119,9 @@ func (mo *modes) renumbered(m node.Modes) bool {
 	}
 	switched := func(mode int) bool { return mode != 0 && mo.zone.Modes[mode-1].Kind != plan.Ordered }
 	note, _ := mo.desk.book.LastMode()
-	return m.Ordered != 0 && note.Index == m.Ordered && strings.HasPrefix(note.ID, modeID) && note.ID != modeID+mo.zone.ModeName(m.Ordered) ||
-		!m.Unknown && switched(m.Ordered) || switched(m.In) && m.Serves != node.Site(mo.zone.Modes[m.In-1].Switch)
+	renamed := m.Ordered != 0 && note.Index == m.Ordered && strings.HasPrefix(note.ID, modeID) && note.ID != modeID+mo.zone.ModeName(m.Ordered)
+	withoutItsSwitch := switched(m.In) && m.Serves != node.Site(mo.zone.Modes[m.In-1].Switch)
+	return renamed || !m.Unknown && switched(m.Ordered) || withoutItsSwitch
 }
 
 // Modal reports whether a zone's log can hold a mode, or a permit that never runs out.
@@ -155,14 +159,18 @@ func (mo *modes) direction() switching.Direction {
 
 // orderMode carries out an operator's order, and reports whether it could.
 func (mo *modes) orderMode(now node.Time, mode int) bool {
-	if mo.unknown() && mode <= len(mo.zone.Modes) && mo.outOfReach(now, mode) {
+	statement := mo.unknown() && mode <= len(mo.zone.Modes)
+	if statement && mo.outOfReach(now, mode) {
 		return false
 	}
-	if mo.unknown() && mode <= len(mo.zone.Modes) && (mode == 0 || mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.spares(mode)) {
+	if statement && (mode == 0 || mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.spares(mode)) {
 		mo.ordered, mo.certainty = mode, stated
 		return true
 	}
-	if mode > len(mo.zone.Modes) || mode > 0 && (mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.switches.serves != 0 || !mo.spares(mode)) {
+	if mode > len(mo.zone.Modes) {
+		return false
+	}
+	if mode > 0 && (mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.switches.serves != 0 || !mo.spares(mode)) {
 		return false
 	}
 	mo.ordered = mode
@@ -171,19 +179,28 @@ func (mo *modes) orderMode(now node.Time, mode int) bool {
 
 // steer decides the phase of the next epoch. No epoch is in flight, so each is certified before the next.
 func (mo *modes) steer(now node.Time) {
-	if mo.out != mo.log.saved.Modes.Out || mo.readmit(now) {
-		return // a relay goes out, or comes back, in an epoch of its own
+	// A relay goes out, or comes back, in an epoch of its own.
+	if mo.out != mo.log.saved.Modes.Out {
+		return
+	}
+	readmitted := mo.readmit(now)
+	if readmitted {
+		return
 	}
 	if mo.unknown() {
-		if mo.doubted = mo.doubt(); mo.doubted == 0 {
+		mo.doubted = mo.doubt()
+		if mo.doubted == 0 {
 			mo.discover(now)
 		}
 		return
 	}
-	switch goal := mo.goal(); {
+	goal := mo.goal()
+	turnsRound := goal == mo.in && mo.phase == node.Leaving
+	switch {
 	case mo.in == 0:
 		// No relay leaves normal's defaults while another has a lease, or a switch could close where the mode does not cover it.
-		if goal != 0 && mo.mayEnter(goal) && (!mo.switches.away || mo.switches.serving()) && mo.leases.ended(now) && !mo.people.anyLocal() && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated) {
+		bound := goal != 0 && mo.mayEnter(goal) && (!mo.switches.away || mo.switches.serving())
+		if bound && mo.leases.ended(now) && !mo.people.anyLocal() && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated) {
 			mo.in, mo.phase = goal, node.Entering
 			mo.change = mo.newChange(goal).Closed(switching.Back)
 		}
@@ -191,7 +208,7 @@ func (mo *modes) steer(now node.Time) {
 		if !mo.switches.away {
 			mo.phase = node.Leaving
 		}
-	case goal == mo.in && mo.phase == node.Leaving && mo.mayEnter(goal) && (!mo.zone.Modes[mo.in-1].Isolated || mo.switches.locked):
+	case turnsRound && mo.mayEnter(goal) && (!mo.zone.Modes[mo.in-1].Isolated || mo.switches.locked):
 		mo.phase = node.Entering
 	case mo.phase != node.Closed && !mo.leases.blinded(now) && len(mo.awaited()) == 0:
 		if mo.phase == node.Leaving {

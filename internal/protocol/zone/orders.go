@@ -96,8 +96,15 @@ func subjectOf(b *wire.Bypass) wire.Subject {
 
 // Holdable reports whether a hold is on something that the zone has.
 func Holdable(zone *plan.Zone, h wire.Hold) bool {
-	return h.Subject == wire.WholeZone && h.Index == 0 || h.Subject == wire.OneRelay && h.Index < len(zone.Relays) ||
-		h.Subject == wire.OneSite && slices.ContainsFunc(zone.Sites, func(s plan.Site) bool { return s.Index == h.Index })
+	switch h.Subject {
+	case wire.WholeZone:
+		return h.Index == 0
+	case wire.OneRelay:
+		return h.Index < len(zone.Relays)
+	case wire.OneSite:
+		return slices.ContainsFunc(zone.Sites, func(s plan.Site) bool { return s.Index == h.Index })
+	}
+	return false
 }
 
 // pass is the digest of a relay's certified pass. It is 0 if there is none, or another is on its way.
@@ -173,7 +180,8 @@ func (d *desk) inService(r int) bool {
 
 // takeMode carries out an order for a mode, and notes it by name as well as by number.
 func (d *desk) takeMode(now node.Time, mode int, who wire.Author) {
-	if !d.modes.orderMode(now, mode) {
+	done := d.modes.orderMode(now, mode)
+	if !done {
 		d.decide(wire.Note{}, wire.Impossible)
 		return
 	}

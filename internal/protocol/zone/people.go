@@ -78,7 +78,8 @@ func (pe *people) restarted(r int) { pe.at[r].own = plan.Inactive }
 func (pe *people) hear(arrived node.Time, r int, report *wire.RelayReport) {
 	p, relay := &pe.at[r], &pe.leases.relays[r]
 	if !p.local || !relay.Answered || report.Choices != relay.report.Choices {
-		if p.chosenBy = arrived; p.local {
+		p.chosenBy = arrived
+		if p.local {
 			pe.leases.retryNow(r)
 		}
 	}
@@ -90,7 +91,8 @@ func (pe *people) hear(arrived node.Time, r int, report *wire.RelayReport) {
 	if p.local && !report.Local && !p.astray {
 		pe.leases.retryNow(r)
 	}
-	if p.local = report.Local || p.astray; !p.local {
+	p.local = report.Local || p.astray
+	if !p.local {
 		p.own = report.Group
 	}
 	if p.local && pe.isChoice(r, report) {
@@ -108,7 +110,8 @@ func (pe *people) isChoice(r int, report *wire.RelayReport) bool {
 
 // inPlace reports whether a group is, or falls back to, the default that the zone last gave a relay.
 func (pe *people) inPlace(r int, group plan.Group) bool {
-	if group = max(group, pe.zone.Relays[r].Default()); pe.modes.change != nil {
+	group = max(group, pe.zone.Relays[r].Default())
+	if pe.modes.change != nil {
 		return pe.modes.change.Only(r, group)
 	}
 	return group == pe.zone.Relays[r].Default()

@@ -44,7 +44,8 @@ func givenAfter(m *link.Message, ask *wire.Ask) node.Time {
 func (pe *people) followRelease(m *link.Message, r int, report *wire.RelayReport) {
 	p, relay := &pe.at[r], &pe.leases.relays[r]
 	if p.puttingBack != 0 && report.Answered >= p.puttingBack && !report.Unsure {
-		if p.puttingBack = 0; p.local && report.Group == relay.report.Group {
+		p.puttingBack = 0
+		if p.local && report.Group == relay.report.Group {
 			pe.leases.retryAt(r, m.Arrived+peer.LeastSilence) // it has not moved, so the others may try
 		}
 	}

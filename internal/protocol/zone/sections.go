@@ -30,7 +30,8 @@ const longestOpen = 10 * time.Second
 func (sw *switches) stranded(now node.Time, s *switchState) bool {
 	waits := s.course.State.Ordered() || s.course.State == node.Returning || s.course.State == node.Barred && !sw.anyOther(s, (*switchState).inForce)
 	if s.standing.Position != plan.Open { // it says nothing while it travels
-		return waits && s.geared() && sw.isolates(s) && s.Awaited && (s.heardOf == 0 || now > s.AskedAt+longestOpen)
+		longAsked := s.heardOf == 0 || now > s.AskedAt+longestOpen
+		return waits && s.geared() && sw.isolates(s) && s.Awaited && longAsked
 	}
 	return waits && s.geared() && (s.openedAt == 0 || now > s.openedAt+longestOpen)
 }
@@ -140,7 +141,10 @@ func (sw *switches) obstructs(r, mode int) bool {
 
 // wayHomeIsBlocked reports whether a switch that is Away would leave its load dead if it opened, since the relays could not go back.
 func (sw *switches) wayHomeIsBlocked(s *switchState) bool {
-	if !sw.isolates(s) || !s.inForce() || sw.serves != s.ID || sw.modes.in != sw.modes.goal() || sw.modes.phase != node.Closed {
+	if !sw.isolates(s) || !s.inForce() || sw.serves != s.ID {
+		return false
+	}
+	if changing := sw.modes.in != sw.modes.goal() || sw.modes.phase != node.Closed; changing {
 		return false
 	}
 	for r := range sw.leases.relays {
@@ -164,5 +168,7 @@ func (sw *switches) wayIsClear(now node.Time, s *switchState) bool {
 			return false
 		}
 	}
-	return sw.serves == s.ID && sw.serving() && (sw.modes.in == mode || sw.modes.in == 0 && sw.leases.ended(now)) && sw.modes.spares(mode) && !sw.people.anyLocal()
+	served := sw.serves == s.ID && sw.serving()
+	ready := served && (sw.modes.in == mode || sw.modes.in == 0 && sw.leases.ended(now))
+	return ready && sw.modes.spares(mode) && !sw.people.anyLocal()
 }

@@ -103,7 +103,8 @@ func (si *sites) hear(m *link.Message, body codec.Value) {
 		return
 	}
 	s := &si.all[i]
-	if s.Meet(m) {
+	restarted := s.Meet(m)
+	if restarted {
 		s.steadiness.restarted(m.Arrived)
 		si.switches.restarted(i)
 		s.report.Saved, s.report.WishNumber, s.renewAt, s.renewing = 0, 0, 0, 0
@@ -112,8 +113,11 @@ func (si *sites) hear(m *link.Message, body codec.Value) {
 	if ok && report.Switch != nil {
 		si.switches.hearAttended(i, report.Switch.Attended)
 	}
-	if !ok || !m.Newest || report.Term != si.term || max(report.Wish, report.Cap) > s.plan.Top() ||
-		report.Switch != nil && report.Switch.Answered > si.switches.all[i].sent.Number {
+	if !ok || !m.Newest || report.Term != si.term {
+		return
+	}
+	impossible := max(report.Wish, report.Cap) > s.plan.Top() || report.Switch != nil && report.Switch.Answered > si.switches.all[i].sent.Number
+	if impossible {
 		return
 	}
 	if !s.Answered || report.WishNumber != s.report.WishNumber {
@@ -215,7 +219,8 @@ func (si *sites) watch(now node.Time) {
 // permit grants each wish that the relays are ready for. A permit needs a usable stamp from
 // the site's present boot, or a deposed leader could release a promise made to its successor.
 func (si *sites) permit(now node.Time) {
-	if si.permitsWait(now) {
+	wait := si.permitsWait(now)
+	if wait {
 		return
 	}
 	for i := range si.all {
@@ -226,7 +231,8 @@ func (si *sites) permit(now node.Time) {
 		if si.switches.declinesPlain(&si.switches.all[i]) != 0 {
 			continue
 		}
-		if si.mayRise(now, i, si.wished.caps[i]) {
+		raised := si.raise(now, i, si.wished.caps[i])
+		if raised {
 			node.Assert(s.Answered, "a permit answers a report of this term")
 			s.permit, s.replyDue = s.report.Wish, true
 		}
@@ -248,7 +254,8 @@ func (si *sites) answer(now node.Time) {
 			continue
 		}
 		waiting := s.report.Wish > max(s.report.Cap, s.permit)
-		renew := s.Usable.Set && (s.kept && !waiting || s.Usable != s.renewed && si.reached(now, s.renewAt))
+		freed := s.kept && !waiting
+		renew := s.Usable.Set && (freed || s.Usable != s.renewed && si.reached(now, s.renewAt))
 		ask := renew || s.Overdue(now, si.leases.queued(), si.alarm)
 		gear := &si.switches.all[i]
 		var permits wire.Permits

@@ -39,7 +39,8 @@ func (s *steadiness) follow(now node.Time, down bool, alarm *node.Alarm) bool {
 	if s.down && !down {
 		s.since = now
 	}
-	if s.down = down; s.resting && !down && alarm.Reached(now, s.since+s.rest) {
+	s.down = down
+	if s.resting && !down && alarm.Reached(now, s.since+s.rest) {
 		s.resting, s.since = false, now
 	}
 	return s.resting
@@ -49,7 +50,8 @@ func (s *steadiness) lapse(now node.Time) {
 	if s.lapses == 0 || now-s.since > forgivenAfter {
 		s.lapses, s.first = 0, now
 	}
-	switch s.lapses++; {
+	s.lapses++
+	switch {
 	case s.lapses >= chronicLapses && now-s.first >= chronicAfter:
 		s.rest = min(max(longRest, 2*s.rest), longestRest)
 	case s.lapses > len(s.last) && now-s.last[0] < flapMemory:

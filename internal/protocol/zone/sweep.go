@@ -64,7 +64,8 @@ func (relay *relayState) fitLease(planned *plan.Relay, trip time.Duration) {
 	if relay.slow {
 		least += least / 5
 	}
-	if relay.slow = period < least; !relay.slow {
+	relay.slow = period < least
+	if !relay.slow {
 		relay.period = min(relay.period, period)
 	}
 }

@@ -67,7 +67,9 @@ func (sw *switches) watch(now node.Time) {
 		return
 	}
 	for i := range sw.all {
-		if s := &sw.all[i]; sw.serves == 0 && s.wants() && sw.declines(s) == 0 && (s.standing.Position == plan.Away || !sw.anyReturning()) {
+		s := &sw.all[i]
+		acceptable := sw.serves == 0 && s.wants() && sw.declines(s) == 0
+		if acceptable && (s.standing.Position == plan.Away || !sw.anyReturning()) {
 			sw.serves = s.ID
 		}
 	}
@@ -87,8 +89,10 @@ func (sw *switches) watch(now node.Time) {
 	if sw.isolates(s) && s.standing.Answered > s.homeAt && s.standing.Position != plan.Home {
 		sw.locked = true
 	}
-	if !sw.away && sw.modes.in == mode && sw.modes.phase == node.Closed && s.wants() && !sw.people.anyLocal() && sw.stops(s) == 0 && sw.modes.mayEnter(mode) && !sw.doubts(mode) {
-		sw.away = sw.leases.onOwnPlan(now) && sw.sites.mayRise(now, sw.sites.places[s.plan.Index], 1)
+	due := !sw.away && sw.modes.in == mode && sw.modes.phase == node.Closed && s.wants()
+	unopposed := due && !sw.people.anyLocal() && sw.stops(s) == 0
+	if unopposed && sw.modes.mayEnter(mode) && !sw.doubts(mode) {
+		sw.away = sw.leases.onOwnPlan(now) && sw.sites.raise(now, sw.sites.places[s.plan.Index], 1)
 	}
 }
 
@@ -177,16 +181,22 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 	has := func(m *node.Modes) bool { return m.Serves == s.ID && m.Away }
 	// One that is ordered away gives up its permit for home while it asks the zones before this one.
 	outward := ours || s.standing.State.Ordered()
-	p.Home = s.Usable.Set && (!outward || !sw.isolates(s)) && !sw.people.anyLocal() && !p.Barred && !p.Kept
-	p.Away = s.Usable.Set && has(saved) && has(flying) && has(next) && s.wants() && sw.stops(s) == 0 && !sw.people.anyLocal() && !sw.doubts(sw.modes.goal())
+	unlocked := !outward || !sw.isolates(s)
+	lineIsFree := !p.Barred && !p.Kept
+	p.Home = s.Usable.Set && unlocked && !sw.people.anyLocal() && lineIsFree
+	awayLogged := has(saved) && has(flying) && has(next)
+	unopposed := awayLogged && s.wants() && sw.stops(s) == 0
+	p.Away = s.Usable.Set && unopposed && !sw.people.anyLocal() && !sw.doubts(sw.modes.goal())
 	p.Away = p.Away && !sw.leases.replanned()
-	p.Obstructed, p.Declined = ours && sw.isolates(s) && s.standing.Position == plan.Home && !sw.wayIsClear(now, s) || sw.wayHomeIsBlocked(s), sw.declines(s)
+	wayOutIsBlocked := ours && sw.isolates(s) && s.standing.Position == plan.Home && !sw.wayIsClear(now, s)
+	p.Obstructed, p.Declined = wayOutIsBlocked || sw.wayHomeIsBlocked(s), sw.declines(s)
 	return p
 }
 
 // number makes permits the next grant to a switch, and notes what it may lead to.
 func (sw *switches) number(s *switchState, p wire.Permits) *wire.SwitchGrant {
-	if s.sent.Number++; p.Roll != s.sent.Roll {
+	s.sent.Number++
+	if p.Roll != s.sent.Roll {
 		s.rolledAt = s.sent.Number
 	}
 	if p != s.sent.Permits {
@@ -214,7 +224,8 @@ func (sw *switches) positions() []plan.Position {
 	positions := make([]plan.Position, len(sw.all))
 	for i := range sw.all {
 		s := &sw.all[i]
-		if positions[i] = s.standing.Position; sw.serves == s.ID && sw.away && s.standing.Answered <= s.awayAt {
+		positions[i] = s.standing.Position
+		if sw.serves == s.ID && sw.away && s.standing.Answered <= s.awayAt {
 			positions[i] = plan.Away
 		}
 	}

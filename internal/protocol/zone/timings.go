@@ -32,7 +32,8 @@ func (t *timings) follow(now node.Time, l *Leader) {
 	if t.flight != nil && len(t.flight.Changes) > 0 {
 		t.saving.Add(now - t.started)
 	}
-	if t.flight = l.log.flight; t.flight == nil {
+	t.flight = l.log.flight
+	if t.flight == nil {
 		return
 	}
 	t.started, t.changed = min(now, t.changed), node.Never

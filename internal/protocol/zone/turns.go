@@ -18,7 +18,8 @@ func (si *sites) permitsWait(now node.Time) bool {
 	since := now
 	for r := range si.leases.relays {
 		relay := &si.leases.relays[r]
-		if relay.told >= si.log.certificate.Epoch || !relay.Answered || relay.lost || relay.report.Busy || si.modes.change != nil {
+		cannotMove := !relay.Answered || relay.lost || relay.report.Busy
+		if relay.told >= si.log.certificate.Epoch || cannotMove || si.modes.change != nil {
 			si.behind[r] = 0
 			continue
 		}
