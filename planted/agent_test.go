@@ -20,7 +20,7 @@ var (
 	reportOfAnyTerm     = change{"zone/leases.go", " || report.Term != le.term", ""}
 	releaseAnyChoice    = change{"zone", " && p.chosenBy <= givenAfter(m, ask) {", " {"}
 	releaseStands       = change{"zone", " || report.Local && report.Choices != release.Choices) {", ") {"}
-	choiceUnlogged      = change{"zone", "= group, group != plan.Inactive", "= plan.Inactive, group < plan.Inactive"}
+	choiceUnlogged      = change{"zone", "pe.at[r].recall(group)", "pe.at[r].recall(min(group, plan.Inactive))"}
 	forgetOpenChange    = change{"zone", "mo.phased = now\n\tplace, listed", "if m.Phase != node.Closed {\nm = node.Modes{Ordered: m.Ordered}\n}\nplace, listed"}
 	closeEarly          = change{"zone", " && len(mo.awaited()) == 0:", ":"}
 	leaseInChange       = change{"zone", "inNormal := le.modes.change == nil && ", "inNormal := "}
@@ -29,8 +29,8 @@ var (
 	homeWhileLocked     = change{"zone", "!outward || !sw.isolates(s)", "outward || true"}
 	awayWithoutStamp    = change{"zone", "p.Away = s.Usable.Set && ", "p.Away = "}
 	resumeWithoutPermit = change{"zone", "sw.away = slices.Contains(g.Positions, plan.Away) //", "sw.away = false //"}
-	switchUnheard       = change{"zone", " || !g.Normal()) {", ") {"}
-	tieUnheard          = change{"zone", "(!mo.switches.movesFor(s.ID) || ", "("}
+	switchUnheard       = change{"zone", " || !g.Normal() {", " {"}
+	tieUnheard          = change{"zone", "if !mo.switches.movesFor(s.ID) || ", "if "}
 	outUnlogged         = change{"zone", " && mo.log.saved.Modes.Out == mo.out\n", "\n"}
 	returnUnset         = change{"zone", "report.Group == mo.place(r) && report.Answered", "report.Answered"}
 	returnUnanswered    = change{"zone", " && report.Answered >= relay.moved", ""}
@@ -82,7 +82,7 @@ var agentBugs = []bug{
 	planting("home-before-the-relays", "P1", homeWhileLocked),
 	planting("switch-permit-without-a-stamp", "P1|Invariants", awayWithoutStamp),
 	planting("resume-without-the-permit", "P1|Invariants", resumeWithoutPermit, leaveUnheard),
-	planting("resume-with-a-switch-unheard", "P1|Invariants", switchUnheard, change{"zone/discover.go", " || mo.people.anyLocal()) {", ") {"}),
+	planting("resume-with-a-switch-unheard", "P1|Invariants", switchUnheard, change{"zone/discover.go", " || mo.people.anyLocal() {", " {"}),
 	planting("lease-with-a-tie-unheard", "P1|Invariants", tieUnheard),
 	planting("go-on-before-the-bypass-is-logged", "P1", outUnlogged, change{"zone", "\t\tmo.out = id\n", "\t\tif mo.out = id; mo.change != nil {\nmo.change = mo.newChange(mo.in).Knowing(mo.change, b.Relay)\n}\n"}),
 	planting("bypass-any-relay", "P1", change{"zone", "!mo.zone.MayBypass(b.Relay, mo.changing()...)", "mo.phase == node.Closed"}),

@@ -48,7 +48,10 @@ func (mo *modes) read(now node.Time, out node.ID) (g switching.Reading, complete
 	for i := range mo.sites.all {
 		s := &mo.sites.all[i]
 		unheard := s.plan.Control == plan.Switched && !s.Answered
-		if unheard && (!mo.switches.movesFor(s.ID) || !s.Silent(now, mo.alarm) || mo.people.anyLocal() || !g.Normal()) {
+		if !unheard {
+			continue
+		}
+		if !mo.switches.movesFor(s.ID) || !s.Silent(now, mo.alarm) || mo.people.anyLocal() || !g.Normal() {
 			return g, false
 		}
 	}

@@ -205,7 +205,8 @@ func (le *leases) send(now node.Time, r int, o offer) {
 	named := o.group == le.log.certificate.Groups[r] && !relay.ahead
 	node.Assert(o.group == plan.Inactive || o.group == relay.report.Group || named, "a relay is moved only to its certified group")
 	lacksEpoch := relay.misses > 1 || relay.report.Epoch == 0
-	if !relay.Answered || named && (o.group != relay.report.Group || lacksEpoch || !le.only(r, o.group)) {
+	needsProof := named && (o.group != relay.report.Group || lacksEpoch || !le.only(r, o.group))
+	if !relay.Answered || needsProof {
 		grant.Certificate = le.log.certificate
 		if named {
 			relay.told = le.log.certificate.Epoch

@@ -305,7 +305,7 @@ func (le *leases) blinded(now node.Time) bool {
 // only reports whether a relay can be on no other group, but for falling back.
 func (le *leases) only(r int, group plan.Group) bool {
 	switch {
-	case le.people.at[r].astray || le.modes.unknown() || le.modes.isOut(r):
+	case le.people.at[r].holder == astray || le.modes.unknown() || le.modes.isOut(r):
 		return false
 	case le.modes.change != nil:
 		return le.modes.change.Only(r, group)

@@ -200,7 +200,7 @@ func TestAZoneFoundInNormalWaitsForASwitchThatNeedsNoMove(t *testing.T) {
 
 func TestAZoneThatAPersonMayHavePutInNormalWaitsForEverySwitch(t *testing.T) {
 	l := foundOn(2)
-	l.people.at[0].local = true
+	l.people.at[0].holder = aPerson
 	require.True(t, l.next(long).Unknown)
 }
 

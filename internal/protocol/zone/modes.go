@@ -200,7 +200,8 @@ func (mo *modes) steer(now node.Time) {
 	case mo.in == 0:
 		// No relay leaves normal's defaults while another has a lease, or a switch could close where the mode does not cover it.
 		bound := goal != 0 && mo.mayEnter(goal) && (!mo.switches.away || mo.switches.serving())
-		if bound && mo.leases.ended(now) && !mo.people.anyLocal() && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated) {
+		ready := bound && mo.leases.ended(now) && !mo.people.anyLocal()
+		if ready && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated) {
 			mo.in, mo.phase = goal, node.Entering
 			mo.change = mo.newChange(goal).Closed(switching.Back)
 		}

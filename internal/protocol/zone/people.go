@@ -23,10 +23,7 @@ type people struct {
 
 // person is what the leader knows of people at one relay.
 type person struct {
-	// local is set from a report that a person has its device until one that says otherwise.
-	local bool
-	// astray is set while it is on a default that no leader gave it.
-	astray bool
+	holder holder
 	// chosen is the group that a person has left it on, unless that is its place. chosenBy is when the leader heard of the last choice.
 	chosen   plan.Group
 	chosenBy node.Time
@@ -41,6 +38,29 @@ type person struct {
 	left wire.Place
 }
 
+// holder says whose a relay is.
+type holder uint8
+
+const (
+	theZone holder = iota
+	// aPerson has it from a report that they have its device until one that says otherwise.
+	aPerson
+	// It is astray while it is on a default that no leader gave it, and then counts as a person's.
+	astray
+)
+
+func (p *person) local() bool { return p.holder != theZone }
+
+// recall takes up the group that the log has as a person's, if any.
+func (p *person) recall(group plan.Group) {
+	if group != plan.Inactive {
+		p.holder = aPerson
+	}
+	if group != ledger.Manned {
+		p.chosen = group
+	}
+}
+
 // meet takes up the log's choices and releases.
 func (pe *people) meet() {
 	pe.at = make([]person, len(pe.zone.Relays))
@@ -52,10 +72,7 @@ func (pe *people) meet() {
 		if gone(pe.zone, r) {
 			continue
 		}
-		pe.at[r].chosen, pe.at[r].local = group, group != plan.Inactive
-		if group == ledger.Manned {
-			pe.at[r].chosen = plan.Inactive
-		}
+		pe.at[r].recall(group)
 	}
 	for _, release := range pe.log.saved.Released {
 		if gone(pe.zone, release.Relay) {
@@ -67,7 +84,7 @@ func (pe *people) meet() {
 }
 
 // have reports whether a relay is a person's.
-func (pe *people) have(r int) bool { return pe.at[r].local }
+func (pe *people) have(r int) bool { return pe.at[r].local() }
 
 // releasing reports whether a relay has a release, which may have yet to be logged.
 func (pe *people) releasing(r int) bool { return pe.at[r].release != nil }
@@ -77,25 +94,31 @@ func (pe *people) restarted(r int) { pe.at[r].own = plan.Inactive }
 // hear takes in a report, before it replaces the last.
 func (pe *people) hear(arrived node.Time, r int, report *wire.RelayReport) {
 	p, relay := &pe.at[r], &pe.leases.relays[r]
-	if !p.local || !relay.Answered || report.Choices != relay.report.Choices {
+	if !p.local() || !relay.Answered || report.Choices != relay.report.Choices {
 		p.chosenBy = arrived
-		if p.local {
+		if p.local() {
 			pe.leases.retryNow(r)
 		}
 	}
 	if report.Unsure {
-		p.local = p.local || report.Local // the node may have seen a person just before it lost the device
+		if report.Local && !p.local() {
+			p.holder = aPerson // the node may have seen a person just before it lost the device
+		}
 		return
 	}
-	p.astray = !report.Local && !pe.expects(r, report)
-	if p.local && !report.Local && !p.astray {
+	wasLocal := p.local()
+	if report.Local {
+		p.holder = aPerson
+	} else {
+		p.holder = pe.hearGroup(r, report)
+	}
+	if wasLocal && !p.local() {
 		pe.leases.retryNow(r)
 	}
-	p.local = report.Local || p.astray
-	if !p.local {
+	if !p.local() {
 		p.own = report.Group
 	}
-	if p.local && pe.isChoice(r, report) {
+	if p.local() && pe.isChoice(r, report) {
 		p.chosen = report.Group
 	} else {
 		p.chosen = plan.Inactive
@@ -140,7 +163,7 @@ func (pe *people) unsettled(r int) bool {
 
 // placed reports whether a relay has several defaults, between which it is the zone that moves it.
 func (pe *people) placed(r int) bool {
-	return !pe.at[r].local && len(pe.zone.Modes) > 0 && !pe.modes.unknown() && !pe.modes.isOut(r)
+	return !pe.at[r].local() && len(pe.zone.Modes) > 0 && !pe.modes.unknown() && !pe.modes.isOut(r)
 }
 
 // onlyPlace is the default that such a relay is on or under, or Inactive if a move may be on its way.
@@ -188,6 +211,15 @@ func (pe *people) meetOrigin() {
 	}
 }
 
+// hearGroup takes in the group of a report that shows no person, and returns whose the relay then is.
+func (pe *people) hearGroup(r int, report *wire.RelayReport) holder {
+	expected := pe.expects(r, report)
+	if expected {
+		return theZone
+	}
+	return astray
+}
+
 // expects takes in the group of a report, and reports whether the zone's leaders can have put the relay on it.
 func (pe *people) expects(r int, report *wire.RelayReport) bool {
 	switch {
@@ -205,7 +237,7 @@ func (pe *people) expects(r int, report *wire.RelayReport) bool {
 func (pe *people) chosen() (groups []plan.Group) {
 	for r := range pe.at {
 		p, group := &pe.at[r], pe.at[r].chosen
-		if p.local && (group == plan.Inactive || len(pe.zone.Modes) == 0 && group < pe.zone.Relays[r].Default()) {
+		if p.local() && (group == plan.Inactive || len(pe.zone.Modes) == 0 && group < pe.zone.Relays[r].Default()) {
 			group = ledger.Manned // it needs no release, but no leader may take it for the zone's
 		}
 		if group != plan.Inactive || p.release != nil {
@@ -221,7 +253,7 @@ func (pe *people) chosen() (groups []plan.Group) {
 // anyLocal reports whether a person has one of the zone's relays. The zone then ends its leases, starts no move and permits no switch to close.
 func (pe *people) anyLocal() bool {
 	for r := range pe.at {
-		if p := &pe.at[r]; (p.local || p.puttingBack != 0 || p.detoured) && !pe.modes.isOut(r) {
+		if p := &pe.at[r]; (p.local() || p.puttingBack != 0 || p.detoured) && !pe.modes.isOut(r) {
 			return true
 		}
 	}

@@ -28,7 +28,7 @@ func (pe *people) restore(m *link.Message, ask *wire.Ask) {
 // restoreRelay takes one. An order is repeated until it is certified, so it can arrive after the next person has left.
 func (pe *people) restoreRelay(m *link.Message, ask *wire.Ask, r int) {
 	p, relay := &pe.at[r], &pe.leases.relays[r]
-	handedBack := p.local && relay.Answered && !relay.report.InControl
+	handedBack := p.local() && relay.Answered && !relay.report.InControl
 	if handedBack && p.release == nil && p.chosenBy <= givenAfter(m, ask) {
 		p.release = &ledger.Release{Relay: r, Boot: relay.Boot, Choices: relay.report.Choices}
 		pe.leases.retryNow(r)
@@ -45,7 +45,7 @@ func (pe *people) followRelease(m *link.Message, r int, report *wire.RelayReport
 	p, relay := &pe.at[r], &pe.leases.relays[r]
 	if p.puttingBack != 0 && report.Answered >= p.puttingBack && !report.Unsure {
 		p.puttingBack = 0
-		if p.local && report.Group == relay.report.Group {
+		if p.local() && report.Group == relay.report.Group {
 			pe.leases.retryAt(r, m.Arrived+peer.LeastSilence) // it has not moved, so the others may try
 		}
 	}
@@ -70,7 +70,7 @@ func (pe *people) watch() {
 	}
 	for r := range pe.at {
 		switch p, relay := &pe.at[r], &pe.leases.relays[r]; {
-		case p.local || !relay.Answered || p.puttingBack != 0:
+		case p.local() || !relay.Answered || p.puttingBack != 0:
 		case !slices.Contains(drawn, r):
 			p.release = nil
 		case p.release == nil && pe.leases.only(r, relay.report.Group):
@@ -136,15 +136,15 @@ func (pe *people) standing() switching.Standing {
 func (pe *people) stand(r int) switching.Stand {
 	p, relay, planned := &pe.at[r], &pe.leases.relays[r], &pe.zone.Relays[r]
 	switch group := relay.report.Group; {
-	case p.local && !pe.modes.isOut(r) && pe.leases.unseen(r): // they may have chosen again
+	case p.local() && !pe.modes.isOut(r) && pe.leases.unseen(r): // they may have chosen again
 		anywhere := switching.Stand{Theirs: true}
 		for group := planned.Default(); group <= planned.Groups(); group++ {
 			anywhere.May = append(anywhere.May, group)
 		}
 		return anywhere
-	case p.local && !pe.modes.isOut(r):
+	case p.local() && !pe.modes.isOut(r):
 		theirs := p.chosen != plan.Inactive || p.release != nil
-		moved := p.release != nil && p.astray && !relay.report.Found
+		moved := p.release != nil && p.holder == astray && !relay.report.Found
 		return switching.Stand{May: []plan.Group{planned.Fallback(group)}, Theirs: theirs, Leased: group < planned.Default(), Moved: moved}
 	case pe.modes.change != nil:
 		return switching.Stand{May: pe.modes.change.May(r)}

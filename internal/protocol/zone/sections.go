@@ -31,7 +31,8 @@ func (sw *switches) stranded(now node.Time, s *switchState) bool {
 	waits := s.course.State.Ordered() || s.course.State == node.Returning || s.course.State == node.Barred && !sw.anyOther(s, (*switchState).inForce)
 	if s.standing.Position != plan.Open { // it says nothing while it travels
 		longAsked := s.heardOf == 0 || now > s.AskedAt+longestOpen
-		return waits && s.geared() && sw.isolates(s) && s.Awaited && longAsked
+		overdue := s.Awaited && longAsked
+		return waits && s.geared() && sw.isolates(s) && overdue
 	}
 	return waits && s.geared() && (s.openedAt == 0 || now > s.openedAt+longestOpen)
 }

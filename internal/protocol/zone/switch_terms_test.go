@@ -45,7 +45,7 @@ func withSwitches(logged node.Modes, standing map[int]wire.SwitchReport) *Leader
 type standings = map[int]wire.SwitchReport
 
 func TestARequestIsDeclinedForItsOwnReason(t *testing.T) {
-	held, manned := func(l *Leader) { l.desk.holds = zoneHold }, func(l *Leader) { l.people.at[0].local = true }
+	held, manned := func(l *Leader) { l.desk.holds = zoneHold }, func(l *Leader) { l.people.at[0].holder = aPerson }
 	serving := node.Modes{In: supplying, Serves: tie, Away: true}
 	for name, c := range map[string]struct {
 		logged   node.Modes
@@ -98,7 +98,7 @@ func TestNoPermitIsLoggedAgainstAPersonOrAHold(t *testing.T) {
 	}
 	require.Equal(t, node.Modes{In: supplying, Serves: tie, Away: true}, ready(asking).next(long), "a supplier locks nothing out")
 	manned, held := ready(asking), ready(closed)
-	manned.people.at[0].local, held.desk.holds = true, zoneHold
+	manned.people.at[0].holder, held.desk.holds = aPerson, zoneHold
 	require.False(t, manned.next(long).Away)
 	require.False(t, held.next(long).Away)
 	bypassed := withSwitches(node.Modes{In: supplying, Serves: tie, Out: node.Relay(0, 0)}, standings{tieAt: asking})

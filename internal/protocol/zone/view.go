@@ -40,7 +40,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 		Pinned: l.log.saved.Floors[r] == l.zone.Relays[r].Default(), Slow: relay.slow,
 		Pass: l.desk.certifiedPasses[r].Digest, Revoked: l.desk.certifiedPasses[r].Revoked, HadPass: l.log.saved.HadPass(r),
 	}
-	view.Astray = l.people.at[r].astray
+	view.Astray = l.people.at[r].holder == astray
 	if l.modes.change != nil && l.modes.phase != node.Closed {
 		d := l.modes.direction()
 		view.Due = !l.modes.change.Arrived(r, d)
