@@ -168,6 +168,9 @@ func (le *leases) timely(r int, renewal offer) bool {
 // number makes an offer the next grant to a relay, and notes what it may lead to.
 func (le *leases) number(now node.Time, r int, o offer) *wire.Grant {
 	relay := &le.relays[r]
+	node.Assert(o.lease == 0 || relay.Usable.Set, "a lease counts from a stamp that a majority has confirmed")
+	node.Assert(o.lease == 0 || le.modes.in == 0 && !le.modes.unknown(), "a lease is granted only in normal")
+	node.Assert(!o.step || le.modes.phase != node.Closed && !le.people.anyLocal(), "a step needs an open change, and no person at any relay")
 	relay.number++
 	relay.sent, relay.toldOut = now, le.log.saved.Modes.Out
 	grant := &wire.Grant{Term: le.term, Number: relay.number, Out: le.log.saved.Modes.Out, Unknown: le.log.saved.Modes.Unknown}
@@ -200,6 +203,8 @@ func (le *leases) number(now node.Time, r int, o offer) *wire.Grant {
 }
 
 func (le *leases) send(now node.Time, r int, o offer) {
+	leased := o.group != plan.Inactive && o.from == plan.Inactive && o.group < le.zone.Relays[r].Default()
+	node.Assert(!leased || le.desk.pass(r) != 0, "a leased group needs a certified pass")
 	relay, grant := &le.relays[r], le.number(now, r, o)
 	// A relay that restarts must not be given an older epoch than it may have held.
 	named := o.group == le.log.certificate.Groups[r] && !relay.ahead

@@ -229,6 +229,7 @@ func (mo *modes) certified(now node.Time, before node.Modes) {
 		mo.change = nil
 		mo.leases.sweepNow(now) // leases need their own pace again
 	}
+	node.Assert((mo.in == 0) == (mo.change == nil), "the relays are on their ladders just when the zone is in normal")
 	mo.certifyBypass(before)
 }
 

@@ -182,6 +182,8 @@ func (pe *people) putBack(now node.Time, r int) offer {
 // notePutBack notes what the grant that is about to be sent may lead to.
 func (pe *people) notePutBack(r int, o offer) {
 	p, relay := &pe.at[r], &pe.leases.relays[r]
+	node.Assert(pe.released(r), "a person's relay moves only on a logged release")
+	node.Assert(pe.movingBeside(r) == switching.Nobody, "released relays move one at a time")
 	if o.group != o.from {
 		p.puttingBack = relay.number
 	}

@@ -234,6 +234,7 @@ func (si *sites) permit(now node.Time) {
 		raised := si.raise(now, i, si.wished.caps[i])
 		if raised {
 			node.Assert(s.Answered, "a permit answers a report of this term")
+			node.Assert(si.permitted.caps[i] >= s.report.Wish, "a permit counts from when it is sent")
 			s.permit, s.replyDue = s.report.Wish, true
 		}
 	}

@@ -195,6 +195,11 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 
 // number makes permits the next grant to a switch, and notes what it may lead to.
 func (sw *switches) number(s *switchState, p wire.Permits) *wire.SwitchGrant {
+	saved := &sw.log.saved.Modes
+	lockedOut := saved.Serves == s.ID && saved.Locked && sw.isolates(s)
+	node.Assert(!p.Away || saved.Serves == s.ID && saved.Away, "a permit to close Away is logged before it is sent")
+	node.Assert(!p.Home || !lockedOut, "a switch that the log has locked out may not close Home")
+	node.Assert(!p.Home && !p.Away || s.Usable.Set, "a switch's permit needs a stamp that a majority has confirmed")
 	s.sent.Number++
 	if p.Roll != s.sent.Roll {
 		s.rolledAt = s.sent.Number
