@@ -112,7 +112,7 @@ func (o *operator) enlist(ctx context.Context) {
 	}
 	o.note(diary.Entry{Kind: diary.Keys, Keys: o.keys})
 	o.attach()
-	if o.try(errors.Join(o.serve(), o.readTokens(), o.trustCertificates())); o.err != nil {
+	if o.try(errors.Join(o.stampRelays(), o.serve(), o.readTokens(), o.trustCertificates())); o.err != nil {
 		return
 	}
 	o.try(o.giveBegin(ctx, spec.Normal, false))
@@ -123,6 +123,20 @@ func (o *operator) enlist(ctx context.Context) {
 			o.try(o.commission(ctx, slices.DeleteFunc(o.toCommission(), func(r *relay) bool { return o.machineOf(r.name) != machine })))
 		}
 	}
+}
+
+// stampRelays has each relay show that it holds the plan's settings.
+func (o *operator) stampRelays() error {
+	groups, err := spec.ReadGroups(o.path("plan", "groups.csv"))
+	if err != nil {
+		return err
+	}
+	o.do(func() {
+		for _, r := range o.relays {
+			r.stamp = groups.Stamp(r.planned.Name)
+		}
+	})
+	return nil
 }
 
 // withdrawAll tells the node of each switch that it is in its normal position. The answers wait for the gateways.
