@@ -65,7 +65,7 @@ func (m *member) Receiving(datagram []byte, reached time.Duration) []byte {
 	}
 	network := world.Conditions{Network: conditions.Network}
 	delays, copies := network.Transit(m.id, m.process.transit.fate(reached))
-	if from, _ := link.Sender(datagram); m.process.brief.Control == history.PerChange && from.Role() == node.RoleSite && copies > 0 {
+	if m.process.brief.Control == history.PerChange && copies > 0 && fromASite(datagram) {
 		delays[0] = m.turnstile.Pass(reached+delays[0], &conditions.Network) - reached
 	}
 	if copies == 1 && delays[0] == 0 {
@@ -74,6 +74,11 @@ func (m *member) Receiving(datagram []byte, reached time.Duration) []byte {
 	}
 	m.process.transit.hold(m, 0, datagram, reached, delays[:copies])
 	return nil
+}
+
+func fromASite(datagram []byte) bool {
+	from, _ := link.Sender(datagram)
+	return from.Role() == node.RoleSite
 }
 
 func (m *member) countBytes(datagram []byte) {
