@@ -1,6 +1,6 @@
 # One order for a thousand feeders
 
-One order through the API is to be answered in 1 s on a deployment of 1,000 feeders. **That is not met.** It takes 1.1 to 1.6 s on eight cores, and 1.8 to 6.5 s on four.
+One order through the API is to be answered in 1 s on a deployment of 1,000 feeders. **That is not met.** It takes 1.1 to 1.7 s on eight cores, and 1.8 to 7.2 s on four.
 
 ## Method
 
@@ -12,12 +12,12 @@ took up to twice the CPU from one minute to the next. So a difference of under a
 
 | Seconds, best to worst | Eight cores, before | After | Four cores, before | After |
 |---|---|---|---|---|
-| `ctl mode` | 4.0 to 9.4 | 1.1 to 1.6 | 11.7 to 13.5 | 1.8 to 6.5, median 3.3 |
-| Elections in one order | 4 to 1,073 | 0 to 49 | 771 to 1,091 | 0 to 364, median 3 |
-| `begin --all` | 7.9 | 2.2 to 2.6 | 9.7 | 3.5 to 5.9 |
-| Orders timed | 4, under `perf` | 10 | 4 | 15 |
+| `ctl mode` | 4.0 to 9.4 | 1.1 to 1.7 | 11.7 to 13.5 | 1.8 to 7.2, median 3.2 |
+| Elections in one order | 4 to 1,073 | 0 to 49 | 771 to 1,091 | 0 to 364, median 1 |
+| `begin --all` | 7.9 | 2.0 to 2.6 | 9.7 | 3.5 to 5.9 |
+| Orders timed | 4, under `perf` | 16 | 4 | 21 |
 
-Before is 20696c16. With four cores for the API and the agents, and four others for the field, an order took 1.4 to 2.4 s.
+Before is 20696c16, and the last runs after are of d145c18a. On a real disk, with another seed and eight cores, an order took 1.1 to 2.3 s. With four cores for the API and the agents, and four others for the field, an order took 1.4 to 2.4 s.
 A preview takes 0.10 s, `/v1/utility` 0.09 s and `/metrics` 0.12 to 0.15 s, as they did before. They took about 1 s only while the idle agents were deposing each other, so nothing was changed for them.
 
 ## What was wrong, and what each change gained
