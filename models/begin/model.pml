@@ -1,4 +1,4 @@
-/* protocol/switching/find.go and agent/discover.go. A log is lost with the relays on any groups, and a tie that needs SECOND open or
+/* protocol/switching/find.go and zone/discover.go. A log is lost with the relays on any groups, and a tie that needs SECOND open or
  * closed. Until the zone knows its mode, people move relays and the tie. Late grants and permits are in the modes model. */
 
 #include "../common.pml"

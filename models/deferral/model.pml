@@ -1,4 +1,4 @@
-/* protocol/agent/deferral.go. No deferral costs the tightest lease, and none follows another with no renewal between.
+/* protocol/zone/deferral.go. No deferral costs the tightest lease, and none follows another with no renewal between.
  * A tick is 50 ms. The switching model shows that any delay is safe: this one shows that it loses no lease. */
 
 #include "../common.pml"

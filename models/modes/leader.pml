@@ -1,4 +1,4 @@
-/* protocol/switching/change.go, and modes.go and switches.go in protocol/agent. A leader may try any
+/* protocol/switching/change.go, and modes.go and switches.go in protocol/zone. A leader may try any
  * change at any time, which covers every sequence of orders and requests. A deposed one logs nothing. */
 
 #define MADE(r, step) (KNOWN(r).least >= (step))

@@ -1,4 +1,4 @@
-/* protocol/switching/release.go and agent/release.go. People have left the relays on any groups, in a zone that is in normal
+/* protocol/switching/release.go and zone/release.go. People have left the relays on any groups, in a zone that is in normal
  * or in FIRST. An operator releases them in any order. A grant may land at any time until its relay has answered. */
 
 #include "../common.pml"

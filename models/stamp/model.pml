@@ -1,4 +1,4 @@
-/* protocol/relay/stamp.go, agent/stamps.go and hosting/ready/loading.go. Two relays are to go from an old plan to a new, the first
+/* protocol/relay/stamp.go, zone/stamps.go and hosting/ready/loading.go. Two relays are to go from an old plan to a new, the first
  * before the second. An operator may skip a loading, and put a backup back. A gateway may be given either plan, with or without its
  * fence, and a leader of either plan may run at any time. */
 

@@ -1,4 +1,4 @@
-/* protocol/switching, and the leader in protocol/agent. The leader may try any grant at any
+/* protocol/switching, and the leader in protocol/zone. The leader may try any grant at any
  * time, which covers every sequence of epochs. */
 
 #define OUR_SITE knownSite[l]
