@@ -21,6 +21,7 @@ type Agent struct {
 	cfg     node.Config
 	zone    *plan.Zone
 	link    *link.Link
+	reader  wire.Reader
 	replica *replica.Replica
 	// leader is nil unless this agent leads. Nothing in it outlives its term.
 	leader  *zone.Leader
@@ -64,7 +65,7 @@ func (a *Agent) Receive(now node.Time, datagram []byte) {
 	if !ok {
 		return
 	}
-	body := wire.Read(&m)
+	body := a.reader.Read(&m)
 	a.hearOutsider(now, &m, body)
 	a.hearCanvass(now, &m, body)
 	switch role := m.From.Role(); {
