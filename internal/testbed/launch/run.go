@@ -8,9 +8,12 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/check"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
@@ -52,11 +55,29 @@ func Run(ctx context.Context, t *timeline.Timeline, out, dir string, options Opt
 	for _, log := range logs {
 		record.Files = append(record.Files, history.Raw{Path: log})
 	}
+	var clearing errgroup.Group
+	clearing.Go(func() error { return keepOnlyAgents(filepath.Join(dir, DisksFolder)) })
 	verdict, err := record.Judge(dir)
-	if err != nil {
+	if err := errors.Join(err, clearing.Wait()); err != nil {
 		return nil, nil, err
 	}
 	return verdict, usage, work.Remove()
+}
+
+// keepOnlyAgents removes the other nodes' disks. Nothing reads them after a run, and their thousands
+// of files would each be synced and renamed into its output.
+func keepOnlyAgents(disks string) error {
+	entries, err := os.ReadDir(disks)
+	var removals errgroup.Group
+	removals.SetLimit(16)
+	for _, entry := range entries {
+		var id node.ID
+		unnamed := id.UnmarshalText([]byte(entry.Name()))
+		if unnamed != nil || id.Role() != node.RoleAgent {
+			removals.Go(func() error { return os.RemoveAll(filepath.Join(disks, entry.Name())) })
+		}
+	}
+	return errors.Join(err, removals.Wait())
 }
 
 // Recording is the raw history of a finished run.
