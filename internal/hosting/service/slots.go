@@ -163,7 +163,7 @@ func reopenMemory(folder string, blob []byte) (*disk.Store, error) {
 // tend settles what waits in the writer. It also keeps a backup program, or a removal, from costing the node its memory at the next start.
 func (s *memoryStore) tend(slots *disk.Store) {
 	// Nodes start together, and must not all come to the disk together.
-	look := time.NewTimer(toTending(rand.N(disk.TendEvery)))
+	look := time.NewTimer(toTending(time.Second + rand.N(disk.TendEvery-time.Second)))
 	defer look.Stop()
 	for {
 		select {
