@@ -71,7 +71,7 @@ func TestAScribeConfirmsNothingThatARestartWouldMissOrDoubt(t *testing.T) {
 		"the other slot is emptied": func(s *Store) error { return os.Truncate(s.path(SlotFile(1)), 0) },
 		"it is outdated":            (*Store).Outdate,
 		"it is closed":              (*Store).Close,
-		"the clock is set back":     func(s *Store) error { s.dated[0] += int64(time.Hour); return nil },
+		"the clock is set back":     func(s *Store) error { s.dated[0] += int64(time.Hour); return nil }, //nolint:unparam // the others can fail
 		"it is held up":             func(s *Store) error { s.dated[0] = 0; return setBack(s) },
 	} {
 		store, scribe := openScribed(t)
