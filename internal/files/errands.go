@@ -99,3 +99,11 @@ func (e *Errands) Close() {
 	<-e.ended
 	_, _ = unix.Close(e.asked), unix.Close(e.ran)
 }
+
+// Go promises to keep these two functions (go.dev/issue/67401).
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
