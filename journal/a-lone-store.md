@@ -40,12 +40,12 @@ and the same facts go through `Store.Write` under the same number. So repairs, r
 ## What it gains
 
 These are `feeder` medians and p99s in ms, from alternating runs on one seed: 30 feeders on eight cores, with a disk that other work shared. Each run has 54 samples.
-The thread and the direct write were not timed apart on real nodes.
+The thread and the direct write were not timed apart on real nodes. Both builds still [handed the processor over](served-processor-time.md) before any other sync.
 
 | | Before | After |
 |---|---|---|
-| Healthy | 135 / 168, 129 / 157 | 90 / 116 |
-| Cores that the relays use | 0.55, 0.53 | 0.41 |
+| Healthy | 135 / 168, 129 / 157, 134 / 207 | 90 / 116, 107 / 141, 96 / 128 |
+| Cores that the relays use | 0.55, 0.53, 0.55 | 0.41, 0.41, 0.40 |
 | Every leader killed at each order | 180 / 414 | 149 / 208 |
 | Cores that the relays use | 1.06 | 0.82 |
 
