@@ -35,6 +35,8 @@ These are from longer runs on a grid of three waves, with 110 to 400 samples for
 
 - **The early roll.** An answer allows nothing by itself. The switch closes on its present permits, which a hold, a person or a lockout takes away. A lockout that no zone can hear of counts once the answer's second is over,
   as it did before. That second now starts sooner, so more of it is used. "Closing" uses up no order, since a restart ends every order. `models/line` has both rules.
+  That argument missed a lockout on a healthy network whose report from the switchgear is lost. The late roll's reading had found it, and now the tie closed onto it. So switchgear that has answered
+  is read every 20 ms while the answer is good, which is about 50 readings (`TestALockoutWhoseReportIsLostWhileTheRelaysMoveStopsAClosing`). Calling the roll again would also have done, but gives the whole gain up.
 - **Asking the next zone.** The order of zones only keeps two switches from getting half each. No permit rests on it, and withholding one is always safe.
 - **A repeat** names the step that the relay has already made, and any later grant voids it. A refusal still needs the answer to the newest grant.
 - **A step that goes ahead** is a late message that takes effect only if a majority has the entry. Three agents keep such an entry through a lost disk, and five may not.

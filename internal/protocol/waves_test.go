@@ -51,6 +51,18 @@ func TestAnEarlyAnswerIsNoPermit(t *testing.T) {
 	}
 }
 
+// The roll's own reading is over by then, so only further readings can show the lockout.
+func TestALockoutWhoseReportIsLostWhileTheRelaysMoveStopsAClosing(t *testing.T) {
+	for after := time.Duration(0); after < 800*time.Millisecond; after += 70 * time.Millisecond {
+		w := readyToClose(t)
+		w.run(after)
+		w.members[boundary].gear.Local = true
+		w.members[boundary].stand(plan.Open)
+		w.play(t, "run 20ms; dropout r0.1")
+		w.stays(t, tie, plan.Open, after)
+	}
+}
+
 // distant is a world in which all but the relays are a slow link apart.
 type distant struct {
 	*world

@@ -95,3 +95,12 @@ func (s *Site) next(now node.Time) plan.Position {
 
 // speaks reports whether a switch's zones may be told how it stands. One that has called its roll is owed a later reading.
 func (g *gear) speaks() bool { return g.known && (g.equipment == nil || g.readAt >= g.rolledAt) }
+
+// rolledInterval is the time between readings while another switch may move on this one's answer.
+const rolledInterval = 20 * time.Millisecond
+
+// answerStands reports whether another switch may still move on this one's answer to its roll. One that called
+// early asks nothing more, so a lockout meanwhile must not wait for a poll, or depend on a report that can be lost.
+func (s *Site) answerStands(now node.Time) bool {
+	return s.gear.rolledAt != 0 && now < s.gear.rolledAt+s.answerLife()
+}
