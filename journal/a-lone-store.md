@@ -49,6 +49,16 @@ The thread and the direct write were not timed apart on real nodes. Both builds 
 | Every leader killed at each order | 180 / 414 | 149 / 208 |
 | Cores that the relays use | 1.06 | 0.82 |
 
+That flatters the thread, since the hand-over was itself slow and has been taken out. Without it, which is the comparison to trust:
+
+| | Before | After |
+|---|---|---|
+| Healthy | 95 / 108, 113 / 129 | 85 / 98, 85 / 103 |
+| Cores that the relays use | 0.40, 0.45 | 0.40, 0.39 |
+| Every leader killed at each order | 146 / 196 | 140 / 152 |
+| Cores that the relays use | 0.86 | 0.74 |
+
+From the profile I had expected to save a third of the relays' time, and it is about a tenth.
 A relay has 3.3 MiB, as before. Of 1,639 processes, 7 ended with a fifth thread, against 6.
 
 ## What is left
