@@ -67,12 +67,31 @@ func TestEveryStateOfASmallGridIsProven(t *testing.T) {
 func TestAFeederIsProvenForTheLossOfItsNeighboursCables(t *testing.T) {
 	g := small(t, "lost-neighbours-cable")
 	p := planned(t, g, planner.Leases)
-	for _, finding := range search(t, g, p, 20_000).Findings {
+	// A single-phase load, even of no power, has the trial list those states apart, where they cannot hide another finding.
+	apart := *g
+	apart.Loads = append(slices.Clone(g.Loads), grid.Load{Name: "idle", Bus: g.Loads[0].Bus, Legs: g.Loads[0].Legs[:1], LegKV: g.Loads[0].LegKV})
+	v := search(t, &apart, p, 20_000)
+	require.Empty(t, v.Findings)
+	for _, finding := range v.Unproven {
 		require.Regexp(t, `of c\d, .* c\d open`, finding)
 	}
 	own := &p.Zones[1].RelayNamed("A1").Ladder[0]
 	own.Phase.PickupA, own.Ground.PickupA = 76, 120
 	require.Empty(t, search(t, g, p, 20_000).Findings)
+}
+
+// With a switch on each of those cables, their loss is a state that a proof must cover.
+func TestAFeederThatIsBlindWithoutItsSwitchedCablesHasNoPlan(t *testing.T) {
+	g := small(t, "lost-neighbours-cable")
+	for i, cable := range g.Lines {
+		if strings.HasPrefix(cable.Name, "c") {
+			g.Lines[i].From = len(g.Buses)
+			g.Lines = append(g.Lines, grid.Line{Name: "switch-" + cable.Name, From: cable.From, To: len(g.Buses), LengthKm: 0.001, Nodes: cable.Nodes})
+			g.Buses = append(g.Buses, grid.Bus{Name: "before-" + cable.Name, KV: 12.47})
+		}
+	}
+	_, err := planner.Plan(g, planner.Options{})
+	require.ErrorContains(t, err, "A1, group 1, does not see a fault")
 }
 
 func TestTheHighestPickupThatIsProvenSeesEveryFault(t *testing.T) {

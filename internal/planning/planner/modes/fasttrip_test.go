@@ -24,7 +24,11 @@ func around(t *testing.T, seed uint64, name string) *grid.Grid {
 // aroundIn is around, with the shares of a shape.
 func aroundIn(t *testing.T, shape generate.Shape, name string) *grid.Grid {
 	shape.Mixed, shape.Feeders, shape.Relays, shape.Sites = true, 120, 4800, 1300
-	g := utility(t, shape)
+	return partWith(utility(t, shape), name)
+}
+
+// partWith returns the part of a grid that has a feeder, with no islands.
+func partWith(g *grid.Grid, name string) *grid.Grid {
 	feeder, parts := slices.IndexFunc(g.Feeders, func(f grid.Feeder) bool { return f.Name == name }), g.Parts()
 	g = parts[slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Contains(part.Feeders, feeder) })].Excerpt()
 	g.Islands = nil
@@ -112,6 +116,10 @@ func TestAHeadTakesABridgeWithinThreeWaves(t *testing.T) {
 	l := planLoneIn(t, aroundIn(t, generate.Shape{Seed: 625, FireRisk: new(1.0)}, "F109"), "F109")
 	require.Len(t, l.paths[0], 3)
 	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 3)
+	l.requireHolds(t)
+}
+
+func (l *lone) requireHolds(t *testing.T) {
 	_, err := verified(t, l.grid, l.text)
 	require.NoError(t, err)
 	v, err := trial.Search(l.grid, l.plan, 1, 3000)
