@@ -48,7 +48,7 @@ type settingsJob struct {
 }
 
 func templateFlag(cmd *cobra.Command, choices *[]string) {
-	cmd.Flags().StringArrayVar(choices, "template", nil, "the maker's names and units: a `file`, or one of "+makers.Shipped+"; TYPE=FILE is for one type of relay")
+	cmd.Flags().StringArrayVar(choices, "template", nil, "the maker's names and units: a `file`, or one of "+makers.Shipped+", which are not checked against their manuals; TYPE=FILE is for one type of relay")
 }
 
 func newSettingsJob(cmd *cobra.Command) *settingsJob {

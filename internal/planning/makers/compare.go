@@ -79,6 +79,9 @@ func (c *Comparison) judge(t *template, r Relay, entries []entry, findings []fin
 			planned, seen[named[name][at]] = entries[named[name][at]], true
 		case isQuantity(name):
 			planned.Value = r.unlisted(f.group, name)
+		case f.group == 0 && len(named[name]) > 0:
+			c.Differences = append(c.Differences, Difference{r.Name, 0, f.name, "a value in each group", withUnit(f.Value, f.unit) + " in no group", f.place()})
+			continue
 		case slices.ContainsFunc(t.Settings, func(s setting) bool { return strings.EqualFold(s.Name, name) }):
 			continue // of an element that is off, or a group that is never selected
 		default:

@@ -125,7 +125,7 @@ func TestARelaysOwnListingIsRead(t *testing.T) {
 	require.Empty(t, m.differences(r, "R1.TXT", listing))
 	require.Regexp(t, `^R1, group 1, 51G2TD: planned 0.2, found 2 \(.*R1.txt:5\)$`, m.differences(r, "R1.txt", strings.Replace(listing, "0.20", "2.0", 1))[0].String())
 	require.Len(t, m.differences(r, "R1.txt", strings.Replace(listing, "[1]", "[2]", 1)), 4)
-	require.Len(t, m.differences(r, "R1.txt", strings.Replace(listing, "[1]", "=>SHO 2", 1)), 4)
+	require.Len(t, m.differences(r, "R1.txt", strings.Replace(listing, "[1]", "=>SHO 2", 1)), 8, "each is missing, and is found in no group")
 	require.Len(t, m.differences(r, "R2.txt", listing), 1)
 }
 
@@ -147,4 +147,11 @@ func TestATemplateIsRefusedForWhatItCannotMean(t *testing.T) {
 		}
 		require.ErrorContains(t, err, cause)
 	}
+}
+
+func TestAGroupsValueThatIsFoundInNoGroupIsADifference(t *testing.T) {
+	m := using(t, "sel-351r")
+	differences := m.differences(leased(), "a.csv", m.export(leased())+"F,R1,,51P2TD,9,,\n")
+	require.Len(t, differences, 1)
+	require.Contains(t, differences[0].String(), "R1, 51P2TD: planned a value in each group, found 9 in no group")
 }
