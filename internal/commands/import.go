@@ -79,7 +79,9 @@ func earlierGrid(keep, out string) (*grid.Grid, error) {
 	if keep != "" {
 		return grid.ReadFile(keep)
 	}
-	if text, err := files.ReadText(out); err == nil && !strings.Contains(text, "[[feeder]]") {
+	text, err := files.ReadText(out)
+	isGrid := strings.Contains(text, "[[feeder]]") || files.HasTOMLKey(text, "feeder") // the first holds for a damaged one too
+	if err == nil && !isGrid {
 		return nil, nil
 	}
 	return grid.ReadFile(out)

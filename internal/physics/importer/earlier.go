@@ -19,6 +19,24 @@ type ownKey struct {
 
 // carry gives each entry the user's keys of the earlier one of its name, unless the import has given it its own. usual is an entry with none.
 func carry[T any](d *draft.Draft, now, earlier []T, usual T, keysOf ownKeys[T]) {
+	compareKeys(d, now, earlier, usual, keysOf, func(name string, was, is ownKey) {
+		reflect.ValueOf(is.value).Elem().Set(reflect.ValueOf(was.value).Elem())
+		d.Note(was.name+" is kept from the earlier grid (--fresh keeps nothing)", name)
+	})
+}
+
+// mention is carry for keys that a model or a list may have given. They are only named, since it may have withdrawn them too.
+func mention[T any](d *draft.Draft, now, earlier []T, usual T, keysOf ownKeys[T]) {
+	compareKeys(d, now, earlier, usual, keysOf, func(name string, was, _ ownKey) { was.noteReplaced(d, name) })
+}
+
+// noteReplaced gives each key a note of its own, since a note shows only its first few items.
+func (key ownKey) noteReplaced(d *draft.Draft, entry string) {
+	d.Note("the import replaces "+key.name+" of the earlier grid", entry)
+}
+
+// compareKeys notes the earlier keys that are lost or have another value, and visits those that their entries now lack.
+func compareKeys[T any](d *draft.Draft, now, earlier []T, usual T, keysOf ownKeys[T], lacking func(name string, was, is ownKey)) {
 	entries := map[string][]ownKey{}
 	for i := range now {
 		name, keys := keysOf(&now[i])
@@ -28,15 +46,14 @@ func carry[T any](d *draft.Draft, now, earlier []T, usual T, keysOf ownKeys[T]) 
 	for i := range earlier {
 		name, keys := keysOf(&earlier[i])
 		for k, key := range keys {
-			switch item := key.name + " of " + name; {
+			switch {
 			case reflect.DeepEqual(key, unset[k]) || isProposed(key):
 			case entries[name] == nil:
-				d.Note("these keys of the earlier grid are lost, as nothing has that name now", item)
+				d.Note("these keys of the earlier grid are lost, as nothing has that name now", key.name+" of "+name)
 			case reflect.DeepEqual(entries[name][k], unset[k]):
-				reflect.ValueOf(entries[name][k].value).Elem().Set(reflect.ValueOf(key.value).Elem())
-				d.Note(key.name+" is kept from the earlier grid (--fresh keeps nothing)", name)
+				lacking(name, key, entries[name][k])
 			case !reflect.DeepEqual(entries[name][k], key):
-				d.Note("the import replaces these keys of the earlier grid", item)
+				key.noteReplaced(d, name)
 			}
 		}
 	}
@@ -86,20 +103,58 @@ func keepEquipmentKeys(d *draft.Draft, options Options) {
 	carry(d, d.Transfers, earlier.Transfers, grid.Transfer{}, func(t *grid.Transfer) (string, []ownKey) {
 		return "transfer " + t.Name, []ownKey{{"restoration", &t.Restoration}}
 	})
+	usual := &grid.Relay{Groups: grid.DefaultType().Groups, SwitchTime: grid.DefaultType().Blind}
+	planned, fixed := splitRelays(d.Relays)
+	plannedEarlier, fixedEarlier := splitRelays(earlier.Relays)
 	if options.RelayList == "" {
-		usual := grid.Relay{Groups: grid.DefaultType().Groups, SwitchTime: grid.DefaultType().Blind}
-		carry(d, planned(d.Relays), planned(earlier.Relays), &usual, relayKeys)
+		carry(d, planned, plannedEarlier, usual, relayKeys)
+	} else {
+		mention(d, planned, plannedEarlier, usual, relayKeys)
 	}
+	mention(d, fixed, fixedEarlier, &grid.Relay{}, func(r **grid.Relay) (string, []ownKey) {
+		return "relay " + (*r).Name, []ownKey{{"breaker_s", &(*r).BreakerS}, {"no_backup", &(*r).NoBackup}}
+	})
+	mentionNetworkKeys(d, earlier)
 	noteReplaced(d, earlier)
 }
 
-func planned(relays []grid.Relay) (list []*grid.Relay) {
+// mentionNetworkKeys names the corrections that a proof rests on, and that users make where a model says too little.
+func mentionNetworkKeys(d *draft.Draft, earlier *grid.Grid) {
+	mention(d, d.Loads, earlier.Loads, grid.Load{}, func(l *grid.Load) (string, []ownKey) {
+		return "load " + l.Name, []ownKey{{"start_kva", &l.StartKVA}, {"start_s", &l.StartS}}
+	})
+	mention(d, d.Shunts, earlier.Shunts, grid.Shunt{}, func(s *grid.Shunt) (string, []ownKey) {
+		return "shunt " + s.Name, []ownKey{{"switched", &s.Switched}}
+	})
+	mention(d, d.Sites, earlier.Sites, grid.Site{}, func(s *grid.Site) (string, []ownKey) {
+		return "site " + s.Name, []ownKey{{"limit_pu", &s.LimitPU}, {"x_pu", &s.XPU}, {"x0_pu", &s.X0PU}}
+	})
+	mention(d, d.Conductors, earlier.Conductors, grid.Conductor{}, func(c *grid.Conductor) (string, []ownKey) {
+		return "conductor " + c.Name, []ownKey{{"withstand_ka", &c.WithstandKA}}
+	})
+	mention(d, d.Transformers, earlier.Transformers, grid.Transformer{}, func(t *grid.Transformer) (string, []ownKey) {
+		return "transformer " + t.Name, []ownKey{{"link", &t.Link}, {"service", &t.Service}}
+	})
+	mention(d, d.Sources, earlier.Sources, grid.Source{}, func(s *grid.Source) (string, []ownKey) {
+		return "source " + s.Name, []ownKey{{"outage", &s.Outage}}
+	})
+	mention(d, d.Islands, earlier.Islands, grid.Island{}, func(i *grid.Island) (string, []ownKey) {
+		return "island " + i.Name, []ownKey{{"all", &i.Name}}
+	})
+	mention(d, d.Transfers, earlier.Transfers, grid.Transfer{}, func(t *grid.Transfer) (string, []ownKey) {
+		return "transfer " + t.Name, []ownKey{{"all", &t.Name}}
+	})
+}
+
+func splitRelays(relays []grid.Relay) (planned, fixed []*grid.Relay) {
 	for i := range relays {
 		if relays[i].Fixed == nil {
-			list = append(list, &relays[i])
+			planned = append(planned, &relays[i])
+		} else {
+			fixed = append(fixed, &relays[i])
 		}
 	}
-	return list
+	return planned, fixed
 }
 
 func relayKeys(relay **grid.Relay) (string, []ownKey) {

@@ -104,10 +104,8 @@ func readModel(path string, options Options) (*draft.Draft, error) {
 	if len(d.Sources) == 0 {
 		return nil, fmt.Errorf("%s: no source or external grid is in service", path)
 	}
-	if options.TypeFile != "" {
-		if err := d.ReadTypes(options.TypeFile); err != nil {
-			return nil, err
-		}
+	if err := readTypes(d, options.TypeFile); err != nil {
+		return nil, err
 	}
 	dropDead(d)
 	devices := d.Relays

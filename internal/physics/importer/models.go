@@ -34,5 +34,15 @@ func readModels(paths []string, options Options) (*draft.Draft, error) {
 		joined.Join(d, label)
 		joined.Note("each of these models keeps its own source, so none feeds a fault on another", label)
 	}
-	return joined, errors.Join(problems...)
+	if problems != nil {
+		return nil, errors.Join(problems...)
+	}
+	return joined, readTypes(joined, options.TypeFile)
+}
+
+func readTypes(d *draft.Draft, path string) error {
+	if path == "" {
+		return nil
+	}
+	return d.ReadTypes(path)
 }

@@ -93,3 +93,66 @@ func TestCurrentNamesOfDevicesAndTapTablesAreRead(t *testing.T) {
 	require.Equal(t, old.Relays[0].Fixed, g.Relays[0].Fixed)
 	requireAmps(t, "testdata/ordinary/tap-table.json", "f", fault.ABC, 6135)
 }
+
+func TestANegativeLoadIsTakenAtItsMostInEveryShapeAndSolve(t *testing.T) {
+	for script, want := range map[string][]float64{
+		"new loadshape.s npts=2 mult=(1 1) qmult=(1 4)\nnew load.n bus1=a kw=-300 kvar=100 daily=s":             {500, 400},
+		"new loadshape.s npts=2 mult=(1 1) qmult=(1 -0.5)\nnew load.n bus1=a kw=-300 kvar=-400 daily=s":         {500, 200},
+		"new loadshape.s npts=2 mult=(-100 -300) qmult=(400 0) useactual=yes\nnew load.n bus1=a kw=-40 daily=s": {500, 400},
+		"new load.n bus1=a kw=-100 kvar=800\nsolve\nedit load.n kw=-900 kvar=0\nsolve":                          {900, 800},
+		"new load.n bus1=a kw=-300 kvar=400\nsolve\nset loadmult=0.5\nsolve":                                    {500, 400},
+	} {
+		g, _ := read(t, save(t, "m.dss", hamlet+script), Options{})
+		var absorbed float64
+		for _, load := range g.Loads {
+			absorbed += load.KVAr * g.Limits.MaxLoad
+		}
+		require.InDeltaSlice(t, want, []float64{g.Sites[0].KVA, absorbed}, 1e-4, script)
+	}
+}
+
+func TestWhatACurrentSourceMayDrawIsNamedAsLeftOut(t *testing.T) {
+	g, _ := read(t, save(t, "m.dss", hamlet+"new isource.sink bus1=a amps=100 angle=180"), Options{})
+	require.Contains(t, strings.Join(g.LeftOut, "\n"), "any power that isource.sink draws")
+}
+
+func TestJoinedModelsTakeOneFileOfTypes(t *testing.T) {
+	model := save(t, "m.dss", hamlet)
+	g, _, err := ReadAll([]string{"east=" + model, "west=" + model}, Options{
+		RelayList: save(t, "r.csv", "relay,line,type\nE,east.head,own\nW,west.head,own\n"),
+		TypeFile: save(t, "types.toml", `version = 1
+[[relay_type]]
+name = "own"
+curves = [{ curve = "u3", tms = { min = 0.5, max = 15, step = 0.01 } }]
+pickup_a = { min = 0.1, max = 3.2, step = 0.01 }`),
+	})
+	require.NoError(t, err)
+	require.Equal(t, "own", relaysByName(g)["W"].Type.Name)
+}
+
+func TestANewImportNamesTheCorrectionsThatItDoesNotKeep(t *testing.T) {
+	model := save(t, "m.dss", hamlet+`new load.mill bus1=b kw=500
+new capacitor.bank bus1=a kvar=300
+new pvsystem.roof bus1=b kva=100 pmpp=100
+new transformer.pole phases=1 buses=[b.1 h.1] kvs=[7.2 0.24] kvas=[50 50]
+new fuse.f monitoredobj=line.tail ratedcurrent=65`)
+	for _, options := range []Options{{}, {RelayList: save(t, "r.csv", "relay,line\nCB,head\n")}} {
+		earlier, _ := read(t, model, options)
+		options.Earlier = earlier
+		_, notes := read(t, model, options)
+		require.NotContains(t, notes, "earlier grid")
+
+		earlier.Loads[0].StartKVA, earlier.Shunts[0].Switched, earlier.Sites[0].LimitPU = 900, true, 2
+		earlier.Transformers[0].Link, earlier.Conductors[0].WithstandKA, earlier.Islands = "10K", 9, []grid.Island{{Name: "town"}}
+		for i := range earlier.Relays {
+			earlier.Relays[i].NoBackup = "it is too far"
+		}
+		_, notes = read(t, model, options)
+		for _, key := range []string{
+			"start_kva .* load mill", "switched .* shunt capacitor.bank", "limit_pu .* site roof", "link .* transformer pole",
+			"withstand_ka .* conductor oh", "lost.* island town", "replaces no_backup .* relay f",
+		} {
+			require.Regexp(t, key, notes)
+		}
+	}
+}

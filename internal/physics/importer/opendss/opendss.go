@@ -37,6 +37,8 @@ type builder struct {
 	switched map[*script.Object]bool
 	shapes   map[*script.Object]*shape
 	builtIn  *shape
+	// negativeLoads are the sites that stand for those.
+	negativeLoads []int
 	// habits has one for each load.
 	habits []habit
 	// leastShare is the least share of its peak that any load draws.
@@ -75,6 +77,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	b.groundMachines()
 	b.setProfiles()
 	b.coverLoadLevels()
+	b.growNegativeLoads()
 	b.coverLeastLoad()
 	b.setVoltages()
 	for _, o := range s.Objects {

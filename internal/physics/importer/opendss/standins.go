@@ -19,6 +19,25 @@ func (b *builder) addStandIn(o *script.Object, c connection, kva float64) {
 	}
 }
 
+func (b *builder) addNegativeLoad(o *script.Object, kva, absorbedKVAr float64) {
+	c, first := b.connection(o), len(b.Sites)
+	b.addStandIn(o, c, kva)
+	b.addAbsorbed(o, c, absorbedKVAr)
+	for site := first; site < len(b.Sites); site++ {
+		b.negativeLoads = append(b.negativeLoads, site)
+	}
+}
+
+// growNegativeLoads rates them for the most load that the script solves for, since the grid's max_load scales no site.
+func (b *builder) growNegativeLoads() {
+	if b.supplied.Snapshot {
+		return
+	}
+	for _, site := range b.negativeLoads {
+		b.Sites[site].KVA = draft.Round(b.Sites[site].KVA * b.Limits.MaxLoad)
+	}
+}
+
 // addCurrentSource comes once the buses have their voltages, as it states none of its own.
 func (b *builder) addCurrentSource(o *script.Object) {
 	phases := o.Int("phases", 3, 3)
@@ -48,5 +67,6 @@ func (b *builder) addCurrentSource(o *script.Object) {
 		return
 	}
 	b.nameEarlierPlaces(o)
+	b.LeaveOut("as a current source's angle is not read", "any power that "+o.String()+" draws")
 	b.addStandIn(o, c, amps*c.legKV*float64(phases))
 }
