@@ -124,3 +124,18 @@ func TestTheStudyFollowsItsAddressAndPrintsOnePair(t *testing.T) {
 	require.NotContains(t, alone, "Every pair")
 	require.NotContains(t, alone, "Fault levels")
 }
+
+func TestKeepDropsABandThatItsFeederNoLongerNeeds(t *testing.T) {
+	running, mended := planLargeFuse(t), planLargeFuse(t, "140T", "65K", "kw = 1100", "kw = 300")
+	output := exitsWith(t, 0, "plan", mended.grid, "--keep", filepath.Join(running.dir, plan.FileName), "--out", mended.dir)
+	require.NotContains(t, output, "large fuses")
+	require.Regexp(t, `To be loaded: .*\n  head: group 1 trails big`, output)
+	exitsWith(t, 0, "verify", mended.grid, "--groups", filepath.Join(mended.dir, groups.FileName))
+}
+
+func TestCompareGivesTheSelectiveTimeOrSaysThatItHasNone(t *testing.T) {
+	compare := func(grid string) string { return exitsWith(t, 0, "plan", grid, "--compare", "--out", t.TempDir()) }
+	plain := savedAs(t, "plain.toml", "[grid]\nfeeders = 1\nrelays = 4\nsites = 2\nseed = 7\n")
+	require.Regexp(t, `the same customers takes [1-9]\d+ ms`, compare(plain))
+	require.Contains(t, compare(planLargeFuse(t).grid), "The plan is not compared")
+}

@@ -6,8 +6,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
-	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
-	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
 )
 
 // orBarring solves a part, and if that fails, solves it again without the transfers that leave it no plan.
@@ -51,7 +49,7 @@ func whyNoPlan(part *grid.Part) error {
 	if err != nil {
 		return err
 	}
-	return attempt(s.Without(func(int) bool { return true }), optimiser.Options{FixedOnly: true, Others: modes.Room(part.Grid)}).err
+	return attempt(s.Without(func(int) bool { return true }), defaultsOnly(part)).err
 }
 
 // reasonOf is why a transfer is refused.

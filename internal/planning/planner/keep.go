@@ -59,7 +59,7 @@ func (options *Options) solveKeeping(part *grid.Part) outcome {
 			return o
 		}
 	}
-	part = withBands(part, r.Plan)
+	part = withNeededBands(part, r.Plan)
 	kept := r.verify(before, part)
 	if kept.err == nil && lacksNothing(part, kept.planned()) {
 		return kept

@@ -50,6 +50,29 @@ func withBands(part *grid.Part, p *plan.Plan) *grid.Part {
 	})
 }
 
+// withNeededBands is withBands, but only on the feeders that still have no plan without any.
+func withNeededBands(part *grid.Part, p *plan.Plan) *grid.Part {
+	banded := withBands(part, p)
+	if banded.Grid == part.Grid {
+		return part
+	}
+	wide, err := fromWidest(part)
+	if err != nil {
+		return part // bounding the part gives the same error
+	}
+	wide.spareFeeders()
+	needy := map[int]bool{}
+	for _, fuse := range slices.Concat(lineFuses(wide.Part)...) {
+		needy[fuse.Feeder] = needy[fuse.Feeder] || study.Yields(fuse)
+	}
+	return waiting(banded, func(fuse *grid.Relay) float64 {
+		if needy[fuse.Feeder] {
+			return fuse.WaitS
+		}
+		return 0
+	})
+}
+
 // lineFuses lists, for each relay that has any, the fuses with only fuses between them and it.
 func lineFuses(part *grid.Part) (lists [][]*grid.Relay) {
 	tree, err := part.Tree()
@@ -93,6 +116,27 @@ func yieldingAll(part *grid.Part) *grid.Part {
 type narrowing struct {
 	*study.Study
 	passes func(*study.Study) bool
+}
+
+// fromWidest starts a narrowing from a part's normal topology, with every line fuse yielding.
+func fromWidest(part *grid.Part) (narrowing, error) {
+	s, err := bounds.Study(yieldingAll(normalOnly(part)))
+	return narrowing{s, hasPlan(defaultsOnly(part))}, err
+}
+
+func defaultsOnly(part *grid.Part) optimiser.Options {
+	return optimiser.Options{FixedOnly: true, Others: modes.Room(part.Grid)}
+}
+
+func hasPlan(choices optimiser.Options) func(*study.Study) bool {
+	return func(s *study.Study) bool { return attempt(s, choices).err == nil }
+}
+
+// spareFeeders takes back all the bands of each feeder that passes without them.
+func (n *narrowing) spareFeeders() {
+	for _, feeder := range n.Part.Feeders {
+		n.try(onFeeder(feeder), 0)
+	}
 }
 
 // try gives another wait to some of the fuses that yield, and reports whether that stands.
@@ -162,18 +206,18 @@ func mayYield(part *grid.Part, err error) bool {
 // findBands takes a part that has been bounded, and refused. It returns the part with the narrowest bands found that give it
 // a plan, and a narrowing from the widest on the feeders that need any. If not even those would do, it returns their refusal and no part.
 func findBands(part *grid.Part) (narrowest *grid.Part, wide narrowing, refused outcome) {
-	choices := optimiser.Options{FixedOnly: true, Others: modes.Room(part.Grid)}
-	widest, _ := bounds.Study(yieldingAll(normalOnly(part))) // its states have been solved before
-	wide = narrowing{widest, func(s *study.Study) bool { return attempt(s, choices).err == nil }}
-	refused = attempt(widest, choices)
-	refused.err = refused.verdict(widest)
+	choices := defaultsOnly(part)
+	wide, _ = fromWidest(part) // its states have been solved before
+	refused = attempt(wide.Study, choices)
+	refused.err = refused.verdict(wide.Study)
 	if refused.err != nil {
 		return nil, wide, refused
 	}
-	for i := 0; i < len(part.Feeders) && len(part.Feeders) > 1; i++ {
-		wide.try(onFeeder(part.Feeders[i]), 0)
+	if len(part.Feeders) > 1 {
+		wide.spareFeeders()
 	}
 	choices.Hasty = true
+	wide.passes = hasPlan(choices)
 	narrow := wide
 	narrow.narrow()
 	return narrow.on(part), wide, outcome{}

@@ -35,6 +35,8 @@ type Summary struct {
 	BoundS   Both `json:"bound_s"`
 	// SelectiveS is OperateS for the best fixed setting with which every relay trips, if that was found for every feeder.
 	SelectiveS float64 `json:"selective_s,omitempty"`
+	// compares says that SelectiveS was asked for.
+	compares bool
 	// Gain is the share of the defaults' time that the groups save.
 	Gain float64 `json:"gain"`
 
@@ -231,7 +233,7 @@ func (c *Collector) Summary(p *plan.Plan) *Summary {
 	if km > 0 {
 		s.OperateS = Both{round(operate.Fixed/km, 4), round(operate.Adaptive/km, 4)}
 		s.BoundS = Both{round(bound.Fixed/km, 4), round(bound.Adaptive/km, 4)}
-		s.SelectiveS = round(c.selective(p)/km, 4)
+		s.SelectiveS, s.compares = round(c.selective(p)/km, 4), c.Compares
 		s.Gain = round(1-operate.Adaptive/operate.Fixed, 4)
 	}
 	s.GroundOhm = spread(s.Sensitivity, func(f *Sensitivity) Both { return f.GroundOhm })

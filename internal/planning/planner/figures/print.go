@@ -58,6 +58,9 @@ func (s *Summary) Rows() [][]string {
 func (s *Summary) Verdict() string {
 	const price = "gives up the reach of backups, conductors' damage curves, the time to change group, headroom, and the tripping of every relay under a transfer."
 	saved := fmt.Sprintf("The leased groups save %.1f%% of the defaults' mean operate time.", 100*s.Gain)
+	if s.SelectiveS == 0 && s.compares {
+		return saved + " The plan is not compared with the best fixed setting, since that was not found for every feeder. It is not sought where a fuse has a band."
+	}
 	if s.SelectiveS == 0 {
 		return saved + " The best fixed setting, which plan --compare finds, may be faster, since it " + price
 	}
