@@ -20,7 +20,7 @@ A blocking call wakes the monitor, and the process's only processor is handed to
 |---|---|
 | io_uring | An earlier prototype gained a third. Its worker is a fifth thread in each process, and 6,500 processes then run out of thread ids |
 | Linux's asynchronous writes, from the loop | Not built. Submitting one can itself wait, for a frozen file system or for the journal that takes the file's new time, and the loop must not |
-| **A thread that the runtime takes to be in one endless system call** | Chosen. The loop lays the slot out, and the two wake each other through eventfds. It is one of the four threads that the process has anyway |
+| **A thread that the runtime takes to be in one endless system call** | Built, and [taken out again](#at-full-size). The loop lays the slot out, and the two wake each other through eventfds. It is one of the four threads that the process has anyway |
 
 In a C program, 400 processes on a shared ext4 disk each stored once, at the same instant. The times are the medians of eight bursts.
 
@@ -61,9 +61,18 @@ That flatters the thread, since the hand-over was itself slow and has been taken
 From the profile I had expected to save a third of the relays' time, and it is about a tenth.
 A relay has 3.3 MiB, as before. Of 1,639 processes, 7 ended with a fifth thread, against 6.
 
+## At full size
+
+These are p99s in ms of c4caa2b with and without the thread, in turn on the same three seeds: 120 feeders, on 32 cores that ran nothing else but had a noisy host.
+
+| | With it | Without it |
+|---|---|---|
+| `feeder` | 244, 278, 561 | 547, 307, 412 |
+| `feeder-kill` | 1,932, 601, 734 | 1,191, 604, 595 |
+
+No gain shows through that noise. The thread ran Go code with no processor, through two of the runtime's private functions, and gave every store a second path.
+That is too much risk for a tenth of a relay's processor time, so it is kept only as [a patch](a-lone-store.patch), with its tests, on the commit that took it out.
+
 ## What is left
 
-A move still has two stores, and the second still competes with the next wave's first. Agents and shared writers still sync from a goroutine.
-
-Tests: `TestAnErrandThatHangsHoldsUpNothingElse`, `TestAScribesWritesMixWithTheStoresOwn`, `TestAScribeConfirmsNothingThatARestartWouldMissOrDoubt`,
-`TestClosingAScribeFinishesItsWrite` and `TestALoneNodesFactsAreOnDiskWhenConfirmedThoughItsFolderIsRemoved`.
+A move still has two stores, and the second still competes with the next wave's first.

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -28,10 +27,9 @@ const (
 	sealSlack = time.Second
 )
 
-// fileClock makes a raw call, which leaves the runtime's monitor asleep.
 func fileClock() int64 {
 	var now unix.Timespec
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, uintptr(unsafe.Pointer(&now)), 0) // it fails only for an unknown clock
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME, &now) // it fails only for an unknown clock
 	return now.Nano()
 }
 

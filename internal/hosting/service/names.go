@@ -142,7 +142,6 @@ func (n *Node) Close() {
 
 // halt is the part of Close that belongs to the loop. It waits for nothing.
 func (n *Node) halt() {
-	n.stopScribing()
 	n.addresses.stop()
 	n.Node.Close()
 }
