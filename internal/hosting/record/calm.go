@@ -1,7 +1,6 @@
 package record
 
 import (
-	"math/rand/v2"
 	"time"
 )
 
@@ -34,6 +33,6 @@ func (c *Copier) finish(now time.Time, s *stream) {
 	s.rest(now)
 	s.behind = time.Time{}
 	if calm := c.term != 0 && now.Sub(c.termSeen) > calmAfter && now.Sub(s.fetched) > calmAfter; calm {
-		s.due = now.Add(calmEvery - rand.N(calmEvery/2)) // so that zones that began together drift apart
+		s.due = now.Add(calmEvery - time.Duration(c.drift.Int64N(int64(calmEvery/2))))
 	}
 }

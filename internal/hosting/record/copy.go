@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,6 +45,8 @@ type Copier struct {
 	// term has been the agent's since termSeen.
 	term     uint64
 	termSeen time.Time
+	// drift takes zones that began together apart. It is seeded by the agent, so that a run can be repeated.
+	drift *rand.Rand
 }
 
 // stream is a walk through the days that another agent has.
@@ -74,6 +77,7 @@ type stream struct {
 // NewCopier returns a copier that will first go through every day.
 func NewCopier(s Settings, self node.ID, agents []node.ID) *Copier {
 	c := &Copier{GivesWay: func() bool { return false }, settings: s, self: self, unsynced: map[string]bool{}}
+	c.drift = rand.New(rand.NewPCG(uint64(self), 0))
 	for _, agent := range agents {
 		if agent != self {
 			c.streams = append(c.streams, &stream{peer: agent, early: map[int64]note{}})
