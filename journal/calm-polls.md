@@ -10,11 +10,15 @@ No write rests on a poll: the node reads the device before a selection, and each
 failure has come. Profiles could always ask for 250 ms, and the promises were stated for that, so it is the default while nothing waits for the relay's next change.
 
 Polls stay 20 ms apart for switchgear, in commissioning, during a pickup, local control or a doubt, and until a selection shows.
-Two things would have become worse, and each has a rule.
+Three things would have become worse, and each has a rule.
 
 - A selection may rest on a reading 250 ms old, and the driver refused it if a poll had since found a pickup. `TestNoSelectionFollowsAPollThatFoundAPickup` caught the loss of that.
   A driver whose last read is over 20 ms old now polls once before it selects.
 - An `alive` point that takes turns can change twice between two calm polls. Its limit therefore starts anew after each, and polls are fast until it is seen to change (`TestCalmPollsDoubtADeadDeviceAndNoLiveOne`).
+- A person's switch was dated to the poll that found it, up to 250 ms late and with no doubt. I had missed that, and a check of a client's record caught it. The driver now says how long nothing had looked,
+  so the event takes the middle of that time and says that it is reckoned (`TestASwitchBetweenCalmPollsIsDatedCloselyOrInDoubt`).
+
+One thing is worse. A whole visit that fits between two polls shows only by its group, so one that ends a lease looks like an early fallback, and costs the relay its pass.
 
 ## Each step
 

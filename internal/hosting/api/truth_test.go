@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -230,5 +231,25 @@ func TestARelaySaysWhyItIsOnItsDefault(t *testing.T) {
 		c.await("its pass to be revoked", func() bool { return decoded[control.Relay](c, "GET", c.relay, "").Commissioning == "revoked" })
 		because("pass_revoked", "relays_revoked")
 		require.NotEmpty(t, slices.Concat(c.events("local")[1:], c.events("unwritable")[1:]), "each alert is raised and cleared")
+	})
+}
+
+func TestASwitchBetweenCalmPollsIsDatedCloselyOrInDoubt(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		usual := int(c.plan.Zones[0].Relays[0].Default())
+		for visit := range 10 {
+			time.Sleep(time.Second + 25*time.Millisecond) // so each falls elsewhere between two polls
+			chosen, at := usual+1-visit%2, time.Now()
+			c.turn(node.Relay(0, 0), "panel "+strconv.Itoa(chosen))
+			time.Sleep(2 * time.Second)
+			switches := c.events("switched")
+			last := switches[len(switches)-1]
+			require.Equal(t, chosen, *last.Group)
+			if last.Doubt == "" {
+				require.WithinDuration(t, at, last.At, 100*time.Millisecond)
+			}
+			c.turn(node.Relay(0, 0), "local off")
+		}
 	})
 }

@@ -34,7 +34,7 @@ type stay struct {
 
 // watch takes in an answer, before the state does. The reading was taken between the command and now,
 // which are far apart if the node was frozen.
-func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch uint64) {
+func (w *stays) watch(now node.Time, s *state, reading *device.Reading, unseen time.Duration, epoch uint64) {
 	// An answer that may be a stored one shows nothing new unless it shows a change.
 	if reading == nil || s.unvouched && w.present.number > 0 && reading.Group == w.present.group {
 		return
@@ -70,6 +70,9 @@ func (w *stays) watch(now node.Time, s *state, reading *device.Reading, epoch ui
 	}
 	if !watched && last.number > 0 && next.since == now {
 		next.since -= (now - last.until) / 2 // nothing dates it, and this shows how little is known
+	}
+	if watched && next.since == now {
+		next.since = likeliest(max(last.until, now-unseen), now)
 	}
 	w.before, w.present = *last, next
 }
