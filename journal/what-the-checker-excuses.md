@@ -46,3 +46,9 @@ the zone's own return, so its node now brings it back.
 An order acts once if each change in the log's holds uses up one open order of its kind. Linearizability would not do: a release whose answer is
 lost is still open, so it may lawfully come after the next hold, though it has acted before. Matching each change to the oldest order would raise false
 alarms when a later one acted, so only counts are kept.
+
+### A closed tie that was "held back"
+
+Seed 72003920 broke P6. A tie with no device was closed on its permit. Its node restarted while a person had a relay, so the zone declined it, and was then cut off for 18 s.
+A node that has been declined does not free itself, on purpose. The checker counted that as a site held at level 0, though the tie was closed all the while and its zones still allowed for it.
+P6's release now leaves out a transfer that is in force, in the checker and in the audit. One that is open is judged as before (`TestFallbackAndRelease`), and `closed-tie-restarts-beside-a-person.toml` keeps the case.

@@ -133,7 +133,8 @@ func (p *part) sweep(z *zone) {
 			p.due("P6 release", s.process, max(since, s.powered), spec.Release, s.limit == len(s.Bands))
 		} else if s.remote && s.awake {
 			// A new life honours what the last may have promised. A wish and the limit that answers it are two records.
-			p.due("P6 release", s.process, max(since, s.started), spec.Release, s.limit >= s.wish || s.limit >= s.wishedBefore && p.now-s.roseAt <= p.lag)
+			// A transfer that is in force needs no release.
+			p.due("P6 release", s.process, max(since, s.started), spec.Release, max(s.limit, s.position) >= s.wish || s.limit >= s.wishedBefore && p.now-s.roseAt <= p.lag)
 		}
 	}
 	p.sweepMoves(z)

@@ -37,6 +37,9 @@ func (s *site) judgeIsolation() {
 	if !s.isolated.on || !s.equipped && !s.running() || len(s.links) == 0 || s.Control == plan.Switched {
 		return
 	}
+	if s.position == plan.Away {
+		return // a transfer that is in force waits for nothing, whatever its restarted node may permit
+	}
 	since := max(s.isolated.edge, s.overruled.edge)
 	// A node that starts with no device assumes a whole promise. An inverter that lost power with its node stays off as long.
 	if !s.equipped || s.limit == 0 {

@@ -344,10 +344,21 @@ func TestFallbackAndRelease(t *testing.T) {
 		{name: "a site stays held", breaks: "P6", says: "farm [s0] was still held", play: func(s *story) {
 			s.cut(agents...).fallBack(head).fallBack(tail).change(high).wait(15001*ms).emit(farm, node.Limited{Level: 2})
 		}},
+		{name: "a tie that is closed needs no release", edit: tie, play: func(s *story) {
+			askTie(s).add(history.Record{Kind: history.Moved, Node: transfer, Level: 1, ByHand: true}).wait(16 * second)
+		}},
+		{name: "one that is open does", edit: tie, breaks: "P6", says: "tie [s1] was still held", play: func(s *story) { askTie(s).wait(16 * second) }},
 		{name: "a relay stays inactive", joined: true, breaks: "P6", says: "group 0", play: func(s *story) {
 			s.cut(agents...).fallBack(head).do(history.Start, tail).wait(16 * second)
 		}},
 	})
+}
+
+// askTie asks for the tie once no agent answers.
+func askTie(s *story) *story {
+	asks := plan.Status{Connected: true, Output: 1000}
+	s.do(history.Start, transfer).cut(agents...).fallBack(head).fallBack(tail)
+	return s.add(history.Record{Kind: history.Change, Node: transfer, Status: asks}).emit(transfer, node.Reported{Boot: 1, Seq: 1, Status: asks, Wish: 1})
 }
 
 func TestHealedZonesConverge(t *testing.T) {
