@@ -80,6 +80,8 @@ type Machine struct {
 	// Host is the name or IP address at which the others reach it.
 	Host string `toml:"host" json:"host"`
 	Sockets
+	// Centre names what it may be lost with, such as its building. Without one it fails alone.
+	Centre string `toml:"centre,omitempty" json:"centre,omitempty"`
 	// Nodes are names or patterns, such as "a3.0" or "r3.*", of nodes that belong here.
 	Nodes []string `toml:"nodes" json:"nodes,omitempty"`
 	// Runs says what it takes of the rest. The default is both kinds, or neither if it has Nodes.
@@ -162,6 +164,8 @@ func (m *Machine) validate(earlier []Machine) error {
 		switch other := &earlier[i]; {
 		case other.Name == m.Name:
 			return errors.New("an earlier machine has that name")
+		case other.Centre != m.Centre && strings.EqualFold(strings.TrimSpace(other.Centre), strings.TrimSpace(m.Centre)):
+			return fmt.Errorf("centre is %q, and that of %s is %q: spell them alike, or name them apart", m.Centre, other.Name, other.Centre)
 		case other.Host == m.Host && other.FirstPort <= m.LastPort && m.FirstPort <= other.LastPort:
 			return fmt.Errorf("it shares its host and ports with %s", other.Name)
 		}

@@ -3,6 +3,7 @@ package inventory
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net"
 	"path"
 	"slices"
@@ -59,7 +60,7 @@ type Stations map[int]int
 
 // Place gives each node a machine and a port. Unless the inventory names them, the relays and sites
 // of one substation go together, and its agents to the machines that follow, so each machine deals
-// with few others however large the utility. No two agents of a zone share a machine.
+// with few others however large the utility. No two agents of a zone share a machine, and as few as can a centre.
 func (inv *Inventory) Place(substations [][]node.ID) (Placement, error) {
 	stations := Stations{}
 	for s, nodes := range substations {
@@ -214,7 +215,7 @@ func (inv *Inventory) placeAgents(placement Placement, all []node.ID, stations S
 		}
 		zones[order[id.Zone()]] = append(zones[order[id.Zone()]], id)
 	}
-	machines, substations := inv.running(Agents), 1
+	centres, substations := inv.centres(), 1
 	for _, s := range stations {
 		substations = max(substations, s+1)
 	}
@@ -229,20 +230,20 @@ func (inv *Inventory) placeAgents(placement Placement, all []node.ID, stations S
 			}
 		}
 		// Neighbouring zones are busy together, so they do not share machines where there are enough.
-		first := z*len(machines)/len(zones) + 1 + z%neighbours*len(agents)
+		first, turn := z*len(centres)/len(zones)+1+z%neighbours*len(agents), z+z/neighbours
 		if inv.Processes == PerMachine { // unless they can share a process, and so its datagrams and flushes
-			first = stations[agents[0].Zone()]*len(machines)/substations + 1
+			turn = stations[agents[0].Zone()]
+			first = turn*len(centres)/substations + 1
 		}
 		for _, id := range agents {
-			_, placed := placement[id]
-			for i := 0; !placed && i < len(machines); i++ {
-				if machine := machines[(first+i)%len(machines)]; used[machine] == 0 {
-					placement[id], used[machine], placed = Place{Machine: machine}, id, true
-				}
+			if _, placed := placement[id]; placed {
+				continue
 			}
-			if !placed {
-				return fmt.Errorf("zone %d has %d agents, which must be apart, and %d machines run %q", id.Zone(), len(agents), len(machines), Agents)
+			machine := inv.apart(centres, slices.Collect(maps.Keys(used)), first, turn)
+			if machine < 0 {
+				return fmt.Errorf("zone %d has %d agents, which must be apart, and %d machines run %q", id.Zone(), len(agents), len(inv.running(Agents)), Agents)
 			}
+			placement[id], used[machine] = Place{Machine: machine}, id
 		}
 	}
 	return nil

@@ -1,0 +1,39 @@
+package inventory
+
+import "slices"
+
+// centres groups the machines that run agents by what fails together. A machine with no centre fails alone.
+func (inv *Inventory) centres() (centres [][]int) {
+	for _, machine := range inv.running(Agents) {
+		i := slices.IndexFunc(centres, func(centre []int) bool { return inv.together(centre[0], machine) })
+		if i < 0 {
+			i, centres = len(centres), append(centres, nil)
+		}
+		centres[i] = append(centres[i], machine)
+	}
+	return centres
+}
+
+func (inv *Inventory) together(a, b int) bool {
+	return a == b || inv.Machines[a].Centre != "" && inv.Machines[a].Centre == inv.Machines[b].Centre
+}
+
+// apart returns a free machine in a centre that has fewest of a zone's agents, or -1.
+// Among equals, it tries the centres from first, and their machines from turn.
+func (inv *Inventory) apart(centres [][]int, used []int, first, turn int) int {
+	best, fewest := -1, len(used)+1
+	for c := 0; c < len(centres) && fewest > 0; c++ {
+		centre, has := centres[(first+c)%len(centres)], 0
+		for _, machine := range used {
+			if inv.together(machine, centre[0]) {
+				has++
+			}
+		}
+		for m := 0; m < len(centre) && has < fewest; m++ {
+			if machine := centre[(turn+m)%len(centre)]; !slices.Contains(used, machine) {
+				best, fewest = machine, has
+			}
+		}
+	}
+	return best
+}
