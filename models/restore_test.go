@@ -3,7 +3,10 @@ package models_test
 func restoreChecks() []check {
 	sealed, witnessed := configuration{"sealed", "restore", "SEALED=1"}, configuration{"witnessed", "restore", "SEALED=0"}
 	late := configuration{"late", "restore", "SEALED=0 LATE=1"}
+	absent, absentSealed := configuration{"absent", "restore", "SEALED=0 LATE=1 ABSENT=1"}, configuration{"absent-sealed", "restore", "SEALED=1 ABSENT=1"}
 	return []check{
+		{absent, "", holds},
+		{absentSealed, "", holds},
 		{late, "", holds},
 		{sealed, "", holds},
 		{witnessed, "", holds},
@@ -14,9 +17,11 @@ func restoreChecks() []check {
 		{late, "WITHOUT=TERM_STORED_WHEN_USED", entryLost},
 		{late, "WITHOUT=TERM_STORED_SOON", entryLost},
 		{late, "WITHOUT=NEW_LOG_STORED_AT_ONCE", entryLost},
+		{absent, "WITHOUT=PARTNER_ASKS_WITNESSES", entryLost},
 
 		{witnessed, "REACH=GOES_ON_AFTER_BEGIN", reached},
 		{sealed, "REACH=RECOVERS_FROM_ONE_COPY", reached},
 		{late, "REACH=UNUSED_TERM_FORGOTTEN", reached},
+		{absent, "REACH=RECOVERS_FROM_ITS_PARTNER", reached},
 	}
 }

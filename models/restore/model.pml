@@ -1,12 +1,16 @@
 /* protocol/replica/witness.go. Any number of disks are put back, and no epoch is certified twice.
  * A log is its length, and recovery reads all answers at one instant: the recovery model has the rest.
  * With SEALED a copy betrays itself and no witness answers. Without, a witness knows the last epoch.
- * With LATE each epoch is a term's first, and every witness may restart on what it has stored (protocol/node/leader.go). */
+ * With LATE each epoch is a term's first, and every witness may restart on what it has stored (protocol/node/leader.go).
+ * With ABSENT the second entry logs the last agent out, and the others recover from each other (absence.go). */
 
 #include "../common.pml"
 
 #ifndef LATE
 #define LATE 0
+#endif
+#ifndef ABSENT
+#define ABSENT 0
 #endif
 
 /* Rules. */
@@ -16,11 +20,13 @@
 #define TERM_STORED_WHEN_USED 4
 #define TERM_STORED_SOON 5
 #define NEW_LOG_STORED_AT_ONCE 6
+#define PARTNER_ASKS_WITNESSES 7
 
 /* Situations. */
 #define GOES_ON_AFTER_BEGIN 1
 #define RECOVERS_FROM_ONE_COPY 2
 #define UNUSED_TERM_FORGOTTEN 3
+#define RECOVERS_FROM_ITS_PARTNER 4
 
 #define AGENTS 3
 #define EPOCHS 5
@@ -84,6 +90,19 @@ inline recover() {
 	fi
 }
 
+#define OUT(x) (ABSENT && !begun && x == 2)
+#define SHOWS_OUT(x) (log[x] >= 2 && !distrusted[x])
+
+inline recoverFromPartner() {
+	b = 1 - a; best = MAX(log[a], log[b]);
+	if
+	:: SHOWS_OUT(b) && (runs[b] || SHOWS_OUT(a)) && !(RULE(PARTNER_ASKS_WITNESSES) && OUTRUN) ->
+		reach(RECOVERS_FROM_ITS_PARTNER, log[a] < best && known < best);
+		log[a] = best; runs[a] = true; distrusted[a] = false
+	:: else
+	fi
+}
+
 active proctype world() {
 	for (a : 0 .. AGENTS - 1) { log[a] = 1; runs[a] = true }
 end:
@@ -92,8 +111,9 @@ end:
 		certified < EPOCHS ->
 		choose(a, 0, AGENTS - 1);
 		if
-		:: runs[a] -> choose(b, 0, AGENTS - 1); when(a != b && runs[b], certify())
+		:: runs[a] -> choose(b, 0, AGENTS - 1); when(a != b && runs[b] && !OUT(a) && !OUT(b), certify())
 		:: !runs[a] -> recover()
+		:: !runs[a] && a < 2 && OUT(2) -> recoverFromPartner()
 		:: restart()
 		:: LATE -> witnesses()
 		fi;

@@ -842,11 +842,12 @@ components:
           type: array
           items:
             type: object
-            required: [node, health, leads]
+            required: [node, health, leads, out]
             properties:
               node: {type: string}
               health: {type: string, enum: [ready, recovering, disk_failing, cut_off, silent]}
               leads: {type: boolean}
+              out: {type: boolean, description: "It was silent for 30 s, and the log, as last read, leaves it out. The zone needs both other agents until it is heard again"}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}, description: Empty until a leader has answered}
         sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
         transfers:

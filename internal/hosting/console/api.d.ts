@@ -57,7 +57,7 @@ interface LiveSite extends Switch {
 
 interface Zone extends Summary {
   held: boolean | null; hold_list: Hold[]; hold_dates?: Omit<Hold, 'by' | 'reason'>[]; mode_orders?: Hold[]; moves: ModeMove[]; certificate?: { plan: string };
-  agents: { node: string; health: string; leads: boolean }[]; relays: LiveRelay[]; sites: LiveSite[]; transfers: Switch[];
+  agents: { node: string; health: string; leads: boolean; out: boolean }[]; relays: LiveRelay[]; sites: LiveSite[]; transfers: Switch[];
 }
 
 interface Standing { known: boolean; connected: boolean; permitted: boolean; position?: string; declined?: string; doubt?: string; driven?: boolean; live?: boolean; sheds?: string[] }

@@ -189,7 +189,7 @@ function feederView(watch, { drills, lastDrill, events, redraw }) {
     redraw();
   };
   const heading = html('div', { class: 'heading' }, html('h1', {}, zone.name), html('span', { id: 'epoch' }, zone.epoch === null ? 'epoch not known' : `epoch ${zone.epoch}`),
-    zone.agents.map(a => chip(a.leads ? 'good' : a.health === 'ready' ? '' : 'warning', `${a.node} ${a.leads ? 'leads' : a.health.replace('_', ' ')}`)),
+    zone.agents.map(a => chip(a.leads ? 'good' : a.health === 'ready' ? '' : 'warning', `${a.node} ${a.leads ? 'leads' : a.health.replace('_', ' ')}${a.out ? ', out' : ''}`)),
     html('span', { class: 'actions' }, drills, holdButton(zone.name)));
   const troubled = zone.relays.filter(r => r.silent || r.group === 0).map(r => r.name);
   const notices = html('div', { class: 'notices' }, zone.attention.map(n => chip(n.severity, n.text)),

@@ -58,6 +58,8 @@ type Agent struct {
 	Node   node.ID `json:"node"`
 	Health string  `json:"health"`
 	Leads  bool    `json:"leads"`
+	// Out says that the zone's log, as last read, leaves it out of every majority.
+	Out bool `json:"out"`
 }
 
 // Site is what a zone has saved of a site or a transfer. Output, Wish and Cap are shares of nameplate.
@@ -102,7 +104,7 @@ func (d *Client) picture(z *zone, read uint64) (Zone, *wire.View) {
 		}
 	}
 	for a, id := range z.ids {
-		picture.Agents = append(picture.Agents, Agent{id, z.agents[a].healthAt(now), picture.State == Live && z.view.Certificate.Leader == a})
+		picture.Agents = append(picture.Agents, Agent{id, z.agents[a].healthAt(now), picture.State == Live && z.view.Certificate.Leader == a, z.view != nil && z.view.Absent == id})
 	}
 	if z.view == nil {
 		return picture, nil

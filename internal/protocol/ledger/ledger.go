@@ -4,6 +4,7 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -38,6 +39,8 @@ type Entry struct {
 	Switches []Switch
 	// Origin is set while a change of mode is open.
 	Origin Origin
+	// Absent is the agent that is out, or 0. The other two then make up every majority.
+	Absent node.ID
 
 	// allNotes is set in an entry of version 2 that has an order, since its notes replace all others.
 	allNotes bool
@@ -86,11 +89,14 @@ func LastOrder(orders []Order, boot uint64) Order {
 	return Order{}
 }
 
-// Fields implements codec.Value. It writes version 3 of the encoding, and reads version 2 too.
+// Fields implements codec.Value. It writes version 4 of the encoding, and reads versions 2 and 3 too.
 func (e *Entry) Fields(c *codec.Codec) {
-	v, old := 3, second{}
+	v, old := 4, second{}
 	codec.Whole(c, &v)
-	c.Require(v == 2 || v == 3)
+	c.Require(v >= 2 && v <= 4)
+	if v >= 4 {
+		codec.Whole(c, &e.Absent) // first, for AbsentIn
+	}
 	(*First)(e).Fields(c)
 	wire.Passes(c, &e.Passes)
 	if v == 2 {
@@ -130,6 +136,15 @@ func (e *Entry) Fields(c *codec.Codec) {
 		})
 		codec.List(c, &e.Switches, switchFields)
 	}
+}
+
+// AbsentIn returns the Absent of a well-formed entry, without decoding the rest.
+func AbsentIn(entry []byte) node.ID {
+	if entry[0] < 4 {
+		return 0
+	}
+	absent, _ := binary.Uvarint(entry[1:])
+	return node.ID(absent)
 }
 
 // second is what version 2 has in place of Orders and Notes.
@@ -242,4 +257,5 @@ func (e *Entry) Fold(later *Entry) {
 	e.Orders, e.Notes = Orders(e.Orders, later.Orders...), e.Notes.With(later.Notes...)
 	e.Holds, e.Floors, e.Groups, e.Modes, e.Chosen = later.Holds, later.Floors, later.Groups, later.Modes, later.Chosen
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
+	e.Absent = later.Absent
 }

@@ -52,7 +52,7 @@ func (f *founding) unpromisedBy(a *answer) bool { return a != nil && a.promised 
 // Unbegun reports whether every agent has answered, and most of them have no log.
 func (r *Replica) Unbegun() bool {
 	t := r.tally()
-	return r.role == asking && t.everyone && t.unbegun
+	return r.role == asking && t.everyone && t.unbegun && !t.survived
 }
 
 // Founding reports whether this agent has a part in a founding that can still succeed. With a long log that may take minutes.

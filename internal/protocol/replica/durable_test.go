@@ -33,7 +33,7 @@ func TestOpensVersionOne(t *testing.T) {
 	require.Equal(t, uint64(11), r.log.last())
 	require.Equal(t, []plan.Group{1, 2}, r.Head().Groups)
 	require.False(t, d.isBlank())
-	require.Equal(t, thirdEntries, hex.EncodeToString(codec.Append(nil, r.log.durable())))
+	require.Equal(t, fourthEntries, hex.EncodeToString(codec.Append(nil, r.log.durable())))
 }
 
 // versionTwo is the same state as version 2 stores it. Each entry gains a version, passes, an order, a base, modes and notes.
@@ -45,6 +45,24 @@ const versionTwo = "02" + "0502" + "0904" +
 const thirdEntries = "02" + "0502" + "0904" +
 	"03" + "01" + "07024d0301900302" + "00" + "010103" + "020006" + "020106" + "00" + "00" + inNormal + "00000000" +
 	"02" + "0500" + "0515" + "03" + "00000200000201" + "02" + "00" + "00" + inNormal + "00000000"
+
+// fourthEntries has them in their fourth, which first names the agent that is out.
+const fourthEntries = "02" + "0502" + "0904" +
+	"0400" + "01" + "07024d0301900302" + "00" + "010103" + "020006" + "020106" + "00" + "00" + inNormal + "00000000" +
+	"02" + "0500" + "0516" + "0400" + "00000200000201" + "02" + "00" + "00" + inNormal + "00000000"
+
+func TestOpensEntriesOfTheThirdEncoding(t *testing.T) {
+	var heads []*ledger.Entry
+	for _, text := range []string{thirdEntries, fourthEntries} {
+		blob, err := hex.DecodeString(text)
+		require.NoError(t, err)
+		d, err := decodeDurable(blob)
+		require.NoError(t, err)
+		require.Zero(t, newLog(d, 3).absent)
+		heads = append(heads, d.head())
+	}
+	require.Equal(t, heads[1], heads[0])
+}
 
 const inNormal = "00" + "0000000000"
 

@@ -32,6 +32,8 @@ type log struct {
 	applied uint64
 	// committed may be further, since nothing is applied before this agent's disk has it.
 	committed uint64
+	// absent is the agent that does not count, or 0.
+	absent node.ID
 	// offered is that snapshot. The entries after it are kept.
 	offered *pb.Snapshot
 	// long has the indexes of the last long entries.
@@ -48,6 +50,7 @@ func newLog(d *durable, agents int) *log {
 		must(l.Append([]*pb.Entry{{Index: new(d.index + 1 + uint64(i)), Term: new(e.term), Data: e.data}}))
 	}
 	l.setHardState(d.term, d.vote, d.index)
+	l.findAbsent()
 	return l
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // An agent cannot tell an old disk from a current one, so after every start it learns from
-// the others what it may have promised. Either of two sets of answers is enough.
+// the others what it may have promised. Any of three sets of answers is enough.
 //
 // All the others: whoever counted a vote or an acknowledgement from its previous life is
 // among them, and the link drops any that were still on their way.
@@ -20,10 +20,12 @@ import (
 // every entry that was acknowledged, and every won election shows in their terms. They must
 // answer after any campaign that the previous life voted in has been won or has run out.
 //
-// Either way, every answer must be later than the last new boot met. Otherwise an entry could
+// One of three agents, whose log shows that the third is out: see absence.go.
+//
+// In each case, every answer must be later than the last new boot met. Otherwise an entry could
 // pass from an agent that then loses its disk to one that has already answered.
 //
-// Neither is enough if most agents have no log, or an old one: see witness.go. Then the zone waits: see begin.go.
+// The first two are not enough if most agents have no log, or an old one: see witness.go. Then the zone waits: see begin.go.
 
 // An agent asks again within longestRecoveryRetry or, on a slow link, within slowestRecoveryRetry.
 const longestRecoveryRetry, slowestRecoveryRetry = 250 * time.Millisecond, time.Second
@@ -126,11 +128,11 @@ func (r *Replica) takeRecovery(now node.Time, m *link.Message, body *wire.Recove
 // conclude adopts or founds a log, if the answers so far allow it.
 func (r *Replica) conclude(now node.Time) {
 	switch t := r.tally(); {
-	case t.everyone && !t.unbegun || t.withLeader:
+	case t.everyone && !t.unbegun || t.withLeader || t.withPartner:
 		if t.running || r.witnessed(now, t.best) {
 			r.adopt(t.best, t.term)
 		}
-	case t.everyone:
+	case t.everyone && !t.survived:
 		r.found(now, &t)
 	}
 }
@@ -139,8 +141,10 @@ func (r *Replica) conclude(now node.Time) {
 type tally struct {
 	best *durable
 	term uint64
-	// everyone and withLeader are the two sets of answers that are enough.
-	everyone, withLeader bool
+	// everyone, withLeader and withPartner are the three sets of answers that are enough.
+	everyone, withLeader, withPartner bool
+	// survived is set if one agent is sure to have every entry, since another is out. No log need then be begun.
+	survived bool
 	// unbegun is set if too few agents have a log for one of them to be sure to have every entry.
 	unbegun bool
 	// running is set if no witness need be asked: a majority has recovered already, or the log is new.
@@ -155,11 +159,15 @@ func (r *Replica) tally() tally {
 		logs++
 	}
 	var countedTerm, leaderTerm uint64
-	for _, a := range r.recovery.answers {
+	var survived, withPartner bool
+	for i, a := range r.recovery.answers {
 		if a == nil {
 			continue
 		}
 		answered++
+		if absent := r.vouchedAbsent(i, a); absent != 0 {
+			survived, withPartner = true, withPartner || absent != r.cfg.ID
+		}
 		if r.trusts(a.state, a.distrusted) {
 			logs++
 		}
@@ -179,7 +187,7 @@ func (r *Replica) tally() tally {
 		}
 	}
 	return tally{
-		best: best, term: term, everyone: answered == len(r.others),
+		best: best, term: term, everyone: answered == len(r.others), survived: survived, withPartner: withPartner,
 		withLeader: counted >= node.Majority(r.agents) && leaderTerm == countedTerm,
 		unbegun:    logs < node.Majority(r.agents) && !r.promise.awaits(best),
 		running:    recovered >= node.Majority(r.agents) || r.promise.awaits(best),

@@ -20,6 +20,8 @@ func (l *Leader) propose(now node.Time) {
 	due := l.log.certificate == nil || !slices.Equal(chosen, l.log.saved.Chosen) || len(l.desk.newOrders)+len(l.desk.newNotes) > 0 || l.modes.next() != l.log.saved.Modes
 	logged := l.switches.logged()
 	due = due || !slices.Equal(releases, l.log.saved.Released) || !slices.Equal(logged, l.log.saved.Switches)
+	absent := l.replica.Absent(now, l.log.saved.Absent)
+	due = due || absent != l.log.saved.Absent
 	reported := false
 	for i := range l.sites.all {
 		reported = reported || l.sites.due(now, i)
@@ -36,6 +38,7 @@ func (l *Leader) propose(now node.Time) {
 		return
 	}
 	entry := &ledger.Entry{Holds: l.desk.holds, Modes: l.modes.next(), Chosen: chosen, Released: releases, Origin: l.people.origin(), Switches: logged, Passes: l.desk.newPasses()}
+	entry.Absent = absent
 	l.leases.draft(entry)
 	if idle := !due && slices.Equal(entry.Groups, l.log.saved.Groups); idle && !l.reached(now, l.pace.IdleEpochAt(now)) {
 		return

@@ -52,6 +52,7 @@ type Replica interface {
 	AwaitWitnesses(ids ...node.ID)
 	RoundTrip() time.Duration
 	CutOff(now node.Time) (agents []int)
+	Absent(now node.Time, last node.ID) node.ID
 }
 
 // tenure is what every part of a leader has: the facts of its term, and the means to send and to wait. It holds no decision.

@@ -13,7 +13,7 @@ func (l *Leader) Describe(now node.Time, view *wire.View) {
 	view.Certificate, view.Holds, view.Began = l.log.certificate, l.log.saved.Holds, l.log.saved.Began
 	view.Count, view.Print = l.log.saved.Notes.Count(), l.log.saved.Notes.Print()
 	view.Modes, view.Phased = l.log.saved.Modes, now-l.modes.phased
-	view.CutOff = l.replica.CutOff(now)
+	view.CutOff, view.Absent = l.replica.CutOff(now), l.log.saved.Absent
 	view.AllRead, view.Ordering = l.modes.allRead(now), !slices.Equal(l.desk.orders, l.log.saved.Orders)
 	for r := range l.leases.relays {
 		view.Relays = append(view.Relays, l.describeRelay(now, r))

@@ -14,6 +14,7 @@ const (
 	// mostOverlap bounds how many repeats of one event are in force at once.
 	mostOverlap = 1000
 	mostDrift   = 0.5
+	mostAgents  = 5
 )
 
 func (s *Scenario) readEvent(t *table) (Event, error) {
@@ -98,7 +99,7 @@ func (e *Event) readAim(t *table) {
 
 // readFailure reads an event that befalls some of the nodes.
 func (e *Event) readFailure(t *table) {
-	targets := []Target{Leader, Agent, Relay, Site}
+	targets := []Target{Leader, Follower, Agent, Relay, Site}
 	switch e.Kind {
 	case Partition:
 		targets = append(targets, Zone)
@@ -107,7 +108,7 @@ func (e *Event) readFailure(t *table) {
 	case SlowLink:
 		targets = []Target{Site}
 	case SlowDisk, FullDisk:
-		targets = []Target{Leader, Agent}
+		targets = []Target{Leader, Follower, Agent}
 	default:
 	}
 	switch {
@@ -125,8 +126,14 @@ func (e *Event) readFailure(t *table) {
 	if e.Count = t.whole("count", 0, math.MaxInt32); !t.has("count") {
 		e.Count = 1
 	}
-	if e.Target == Relay {
+	switch e.Target {
+	case Relay:
 		e.Leased, e.Unrelied = t.flag("leased"), t.flag("unrelied")
+	case Agent:
+		e.Only = t.whole("only", 1, mostAgents)
+	case Follower:
+		e.Except = t.whole("except", 1, mostAgents)
+	default:
 	}
 	if e.SameFeeder = t.flag("same_feeder"); e.SameFeeder {
 		e.Name = t.text("with_mode")

@@ -139,9 +139,11 @@ type Target string
 const (
 	Leader Target = "leader"
 	Agent  Target = "agent"
-	Relay  Target = "relay"
-	Site   Target = "site"
-	Zone   Target = "zone"
+	// Follower is the next agent after the leader.
+	Follower Target = "follower"
+	Relay    Target = "relay"
+	Site     Target = "site"
+	Zone     Target = "zone"
 	// Subject is the node of the record that an aimed event has waited for.
 	Subject Target = "subject"
 )
@@ -189,6 +191,8 @@ type Event struct {
 	Leased bool
 	// Unrelied picks only among those that are the primary of no ordered pair.
 	Unrelied bool
+	// Only picks the agent at one place in each zone, from 1, and Except passes over the follower at one.
+	Only, Except int
 	// Forgotten has the operator leave a bypassed relay out of an order to begin.
 	Forgotten bool
 	// Doubted has a relay that cannot be read go on answering, and taking writes.

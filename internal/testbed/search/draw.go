@@ -32,8 +32,8 @@ const (
 type script struct {
 	*rand.Rand
 	text strings.Builder
-	// rough is how long the failures go on.
-	rough                  time.Duration
+	// rough is how long the failures go on. Their times count from the end of calm.
+	calm, rough            time.Duration
 	feeders, sites, agents int
 	// modal is set if the grid is to have modes, and operating if a procedure is carried out.
 	modal, operating bool
@@ -69,10 +69,18 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	if holdsWrites(seed) {
 		duration += world.HeldWait
 	}
+	if seed%absenceEvery == absenceTurn {
+		s.calm = absenceCalm
+	}
+	duration += s.calm
 	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, duration)
 	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.workload()
+	if s.calm > 0 {
+		s.longAbsence()
+		return s.text.String()
+	}
 	if seed%linkEvery == linkEvery/2 {
 		s.badLink(seed / linkEvery)
 		return s.text.String()
@@ -174,13 +182,16 @@ func (s *script) line(format string, args ...any) { fmt.Fprintf(&s.text, format+
 // event writes one event, cut short so that it ends before the healed phase.
 func (s *script) event(at, length time.Duration, kind, fields string, args ...any) {
 	if at < s.rough {
-		s.line("\n[[event]]\nkind = %q\nat = %q\nfor = %q", kind, at, min(length, s.rough-at))
+		s.line("\n[[event]]\nkind = %q\nat = %q\nfor = %q", kind, s.calm+at, min(length, s.rough-at))
 		s.line(fields, args...)
 	}
 }
 
-// forGood writes an event that the healed phase does not end.
+// forGood writes an event that the healed phase does not end. One at 0 has always been so.
 func (s *script) forGood(at time.Duration, kind, fields string, args ...any) {
+	if at > 0 {
+		at += s.calm
+	}
 	s.line("\n[[event]]\nkind = %q\nat = %q\nfor = \"1h\"", kind, at)
 	s.line(fields, args...)
 }

@@ -66,7 +66,7 @@ func (a *Aims) targets(o *occurrence, subject node.ID) (targets []node.ID) {
 		if !slices.Contains(slices.Concat(node.Agents(zone), node.Relays(zone), sites(zone.Sites)), subject) {
 			continue
 		}
-		members, _, _ := a.stream.members(o.Target, local)
+		members, _, _ := a.stream.members(o.Event, local)
 		for i, id := range members {
 			if o.dice.rank(i, len(members)) < o.Count && !slices.Contains(targets, id) {
 				targets = append(targets, id)

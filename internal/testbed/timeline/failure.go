@@ -60,7 +60,7 @@ func (s *Stream) targets(o *occurrence) (targets []node.ID) {
 			}
 			zoneRank = s.rankAmong(o, o.Name, i)
 		}
-		members, first, all := s.members(o.Target, local)
+		members, first, all := s.members(o.Event, local)
 		if o.Leased {
 			members, all = slices.DeleteFunc(members, func(id node.ID) bool { return !zone.Relays[id.Index()].Leased() }), 0
 		}
@@ -92,9 +92,12 @@ func (s *Stream) targets(o *occurrence) (targets []node.ID) {
 
 // members lists the share of a population in one of the station's zones. If the population is
 // numbered by zone, it also gives the number of the first, and the size of it all.
-func (s *Stream) members(target scenario.Target, local int) (members []node.ID, first, all int) {
-	switch zone := s.station.Zones[local]; target {
+func (s *Stream) members(e *scenario.Event, local int) (members []node.ID, first, all int) {
+	switch zone := s.station.Zones[local]; e.Target {
 	case scenario.Agent:
+		if e.Only != 0 {
+			return slices.DeleteFunc(node.Agents(zone), func(id node.ID) bool { return id.Index()+1 != e.Only }), 0, 0
+		}
 		return node.Agents(zone), s.station.FirstAgent[local], s.timeline.utility.Agents
 	case scenario.Relay:
 		return node.Relays(zone), s.station.FirstRelay[local], s.timeline.utility.Relays

@@ -133,6 +133,9 @@ func (d *Director) resolve(f timeline.Failure) timeline.Failure {
 	if leader, known := d.leaders[f.Node.Zone()]; known && f.Event.Target == scenario.Leader {
 		f.Node = leader.agent
 	}
+	if f.Event.Target == scenario.Follower {
+		f.Node = d.follower(f.Node.Zone(), f.Event.Except)
+	}
 	if !f.Event.Kind.LosesDisk() {
 		return f
 	}
@@ -144,6 +147,16 @@ func (d *Director) resolve(f timeline.Failure) timeline.Failure {
 	spared.Kind = scenario.Kill
 	f.Event = &spared
 	return f
+}
+
+// follower is the next agent after a zone's leader, other than the one at a place.
+func (d *Director) follower(zone, except int) node.ID {
+	agents := d.station.Zone(zone).Agents
+	next := (d.leaders[zone].agent.Index() + 1) % agents
+	if next+1 == except {
+		next = (next + 1) % agents
+	}
+	return node.Agent(zone, next)
 }
 
 // CanLoseDisk reports whether an agent's zone has a majority of sound disks without it.

@@ -1,0 +1,37 @@
+# Going on while one of three agents is dead
+
+**Problem.** An agent cannot tell an old disk from a sound one, so after each start it asks all the others. With one of three dead, any restart of a second stopped the zone until a person replaced the first.
+After the loss of a control centre, a reboot of the witness did that to every zone.
+
+| Option | Outcome |
+|---|---|
+| Believe a disk that looks sound | Not built. A disk's image that is put back looks sound |
+| Remove the dead agent from Raft's voters | Unsafe. The change counts when each agent applies it. A and B commit C's return, B has not applied it, A commits an entry with C, loses its disk, and recovers from B alone |
+| **Log the agent out, and withhold its messages** | Chosen. Raft keeps three voters, and tolerates lost messages |
+| Let the absence run out by the clock | Not built. It would win back the price below, but later restarts would wait again |
+| The same for five agents | Not built. With three voters left, two lost disks could lose an entry |
+
+**The price.** While C is out, the death of A or B stops the zone even if C returns. So `out` waits for 30 s of silence, and `back` is logged on the first echo.
+
+## Details that the code needed
+
+- Every entry names the agent that is out, so `out` and `back` are changes of one field. It comes first in the encoding, since each store must read it and decoding whole entries would cost the hot path.
+- An agent judges a return by what Raft has committed, and not by what it has applied. Applying waits for the disk, so the returning agent would acknowledge its next entry unsigned, and Raft would never ask again.
+- Silence counts from the first heartbeat, or answer to one, that was not echoed. Followers do not talk to each other, so a count from the last word would have a new leader log a live agent out.
+- Raft must be told that a withheld snapshot has failed, or it would wait for it after the return.
+- An operator's `begin` needs every agent's promise, and a recovery from the partner does not hear the third. So a partner whose term is a promised base is not enough, and a zone with a sure survivor does not ask to be begun.
+  This part is argued and has Go tests, but is in no model.
+- The witnesses are still asked, so one that is silent adds 1 s. That is most of the 2 s that a return may take.
+
+## The models
+
+The model of the rule is in Go, and not in Promela like the others. Its logs are prefixes of each term's entries, and an old disk is any of those, read afresh at each answer.
+It counts any two copies, so it covers certifying without the leader's disk, and reaches such a certificate after a return. Terms that witnesses store late are in `restore`, which gained an absent agent.
+
+## The search
+
+One seed in 20 has a long absence. Its first 28 s have no workload. The first draft moved every event by those 28 s, and seed 7006321 then broke P1:
+a watchdog that was meant never to have worked died under a lease, which is outside what is assumed. Such failures now stay at time 0.
+
+**Tests.** `TestAZoneGoesOnWhenAnAgentRestartsWhileAnotherIsDead`, `TestBothSurvivorsGoOnAfterAPowerCut`, `TestAnAgentIsOutOnlyAfterALongSilence`, `TestAnAgentThatReturnsCountsAgain`,
+`TestOneSurvivorIsEnoughOnceBothOthersAreReplaced`, `TestTwoSurvivorsThatArePutBackTogetherWait` and `TestTheAbsenceModel`.
