@@ -148,6 +148,8 @@ type answer struct {
 	Name, State          string
 	Epoch, Holds, Output float64
 	Held, Leads, Stale   bool
+	Out                  bool
+	Ready                int `json:"agents_ready"`
 	Node                 string
 	Term                 uint64
 	Zone                 string
