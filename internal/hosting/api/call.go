@@ -80,6 +80,8 @@ type call struct {
 	query  url.Values
 	body   []byte
 	author wire.Author
+	// key is that of the order's control.Origin.
+	key uint64
 }
 
 func (s *Server) handler() http.Handler {
@@ -113,7 +115,9 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 			var given node.Time
 			given, err = order.pass()
 			if err == nil {
-				ctx = s.Client.WithGiven(control.WithWanted(ctx, order), given)
+				origin := order.origin(c, given)
+				c.key = origin.Key
+				ctx = s.Client.WithGiven(control.WithOrigin(control.WithWanted(ctx, order), origin), given)
 				s.log.Info("order", append(c.origin(), c.words()...)...) // it may take effect though the API ends before its answer
 			}
 		}
@@ -181,6 +185,9 @@ func (c *call) holdOrder() (control.HoldOrder, error) {
 	order := control.HoldOrder{Release: c.request.Method == http.MethodDelete, Author: c.author, ID: c.query.Get("id")}
 	if c.query.Has("id") && !holdID.MatchString(order.ID) {
 		return order, control.Refuse(badRequest, "id must be 1 to 40 letters, digits, dots, dashes or underscores, and start with a letter or a digit")
+	}
+	if order.ID == "" && !order.Release && c.key != 0 {
+		order.ID = strconv.FormatUint(c.key, 36) // every API must draw the same
 	}
 	var err error
 	if order.Anyones, err = c.flag("anyones"); order.Anyones && order.ID == "" {

@@ -647,7 +647,7 @@ components:
       required: [zone, outcome, hold_list]
       properties:
         zone: {type: string}
-        outcome: {type: string, enum: [finished, unfinished, not_certified, refused, superseded, falls_short, left_out]}
+        outcome: {type: string, enum: [finished, unfinished, not_certified, refused, superseded, late, falls_short, left_out]}
         epoch: {type: integer, description: One that has the order}
         achieved: {type: string, description: "The mode that the feeder has, if it is finished or falls short"}
         shortfalls: {$ref: "#/components/schemas/Shortfalls"}

@@ -118,7 +118,7 @@ func (s *Server) nextStep(c *call) (any, error) {
 	ctx, cancel := context.WithTimeout(c.request.Context(), longestWait)
 	defer cancel()
 	_, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
-	self := Client{base: "http://localhost", token: token, http: http.Client{Transport: inProcess{s.handler()}}}
+	self := Client{endpoints: []*endpoint{{base: "http://localhost"}}, token: token, http: http.Client{Transport: inProcess{s.handler()}}}
 	_, err = gate.Check(ctx, self.Get)
 	if ctx.Err() != nil { // nodes that were not given their time would pass for stopped
 		return nil, control.Refuse(control.Unreachable, "the nodes could not all be asked in %v; epochrelay rollout step takes as long as that needs", longestWait)

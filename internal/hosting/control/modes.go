@@ -230,7 +230,7 @@ func (d *Client) giveMode(ctx context.Context, z *zone, name string, who wire.Au
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err != nil {
-		return z.unanswered()
+		return z.failed(err)
 	}
 	return z.answered(view)
 }

@@ -34,7 +34,7 @@ type unconfirmed struct {
 
 // wordsOf is an order less what differs between its repeats.
 func wordsOf(order wire.Ask) wire.Ask {
-	order.Number, order.Given, order.Author.At = 0, 0, 0
+	order.Number, order.Given, order.Author.At, order.Dating = 0, 0, 0, nil
 	return order
 }
 
@@ -93,7 +93,27 @@ func (d *Client) order(ctx context.Context, z *zone, order wire.Ask) (*wire.View
 }
 
 // orderAmong is order for one of so many zones that are given theirs together.
-func (d *Client) orderAmong(ctx context.Context, z *zone, order wire.Ask, zones int) (view *wire.View, err error) {
+func (d *Client) orderAmong(ctx context.Context, z *zone, order wire.Ask, zones int) (*wire.View, error) {
+	origin := d.originOf(ctx)
+	if b := order.Bypass; b != nil && !b.Out && !b.InService {
+		origin.Key = 0 // a reinstatement is several orders
+	}
+	for {
+		view, err := d.orderOnce(ctx, z, order, origin, zones)
+		if err != nil || view.Outcome != wire.Overtaken {
+			return view, err
+		}
+		d.mu.Lock()
+		sighted := z.rivals.firstOf(view.Noted)
+		d.mu.Unlock()
+		if err := origin.renew(z.plan.Name, sighted, sighted); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// orderOnce sends an order with the date that it has now.
+func (d *Client) orderOnce(ctx context.Context, z *zone, order wire.Ask, origin Origin, zones int) (view *wire.View, err error) {
 	order.Given = d.given(ctx)
 	given, repeated := order, false
 	if !d.give(ctx, z, func(now node.Time) *operator.Request {
@@ -102,6 +122,7 @@ func (d *Client) orderAmong(ctx context.Context, z *zone, order wire.Ask, zones 
 			order, repeated = last.Ask, true
 		} else {
 			order.Number = d.operator.Next()
+			order.Dating = &wire.Dating{Seen: z.rivals.seenBy(origin.Waited()), Key: origin.Key}
 		}
 		z.unconfirmed = &unconfirmed{order, now}
 		z.notePasses(&order)
@@ -110,6 +131,7 @@ func (d *Client) orderAmong(ctx context.Context, z *zone, order wire.Ask, zones 
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			view, z.orderDue, z.unconfirmed = v, time.Time{}, nil
+			z.rivals.note(d.node.Now(), v)
 		}
 		if many(zones) {
 			return d.operator.OrderAmongMany(z.ids, z.lastLeader(), order, done)
@@ -118,9 +140,11 @@ func (d *Client) orderAmong(ctx context.Context, z *zone, order wire.Ask, zones 
 	}) {
 		return nil, Refuse(NotCertified, "%s has not certified the order; it may yet, so repeat it or its opposite", z.plan.Name)
 	}
-	if repeated && view.Declined { // perhaps before this request began, and for a cause that has gone
-		return d.orderAmong(ctx, z, given, zones)
+	// The first may have been refused for a cause that has gone, or undone through another API, before this request began.
+	if repeated && (view.Declined || view.Rivals.Ordered > order.Dating.Seen) {
+		return d.orderOnce(ctx, z, given, origin, zones)
 	}
+	repeated = repeated || view.Outcome == wire.Needless
 	revoked := func(p wire.Pass) bool {
 		return p.Digest != 0 && p.Relay < len(view.Relays) && view.Relays[p.Relay].Revoked
 	}

@@ -1,6 +1,9 @@
 package control
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Code says why a request did not succeed. Programs rely on these, so none is ever renamed.
 type Code string
@@ -13,6 +16,7 @@ const (
 	HasDevice        Code = "has_device"
 	NotTaken         Code = "not_taken"
 	Superseded       Code = "superseded"
+	Late             Code = "late"
 	TransferRefused  Code = "transfer_refused"
 	TransferConflict Code = "transfer_conflict"
 	TransferUnknown  Code = "transfer_unknown"
@@ -50,4 +54,12 @@ func (r *Refusal) Error() string { return r.Message + " (" + string(r.Code) + ")
 // Refuse returns a Refusal.
 func Refuse(code Code, format string, args ...any) error {
 	return &Refusal{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// codeOf is empty unless an error is a Refusal.
+func codeOf(err error) Code {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return refusal.Code
+	}
+	return ""
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,8 @@ type report struct {
 	status plan.Status
 	number uint64
 	began  time.Time
-	saved  atomic.Bool
+	// closed is set once it is saved, or can no longer be.
+	closed atomic.Bool
 	// over ends once it is saved, a request has stopped waiting for it, or it has lost its place.
 	over context.Context
 	end  context.CancelFunc
@@ -32,22 +34,22 @@ type reports struct {
 	current, next map[int]*report
 }
 
-// join returns a request's report, and the one ahead of it, if any.
-func (q *reports) join(site int, status plan.Status, number func() uint64) (own, ahead *report) {
+// join returns a request's report, and the one ahead of it, if any. begun says that the report has been sent already.
+func (q *reports) join(site int, status plan.Status, number func() uint64) (own, ahead *report, begun bool) {
 	q.Lock()
 	defer q.Unlock()
 	switch current, next := q.current[site], q.next[site]; {
 	case next != nil && next.status == status:
-		return next, current
+		return next, current, false
 	case next != nil:
 		next.end()
-	case current != nil && current.status == status && !current.saved.Load():
-		return current, nil
+	case current != nil && current.status == status && !current.closed.Load():
+		return current, nil, true
 	}
 	own = &report{status: status, number: number()}
 	own.over, own.end = context.WithCancel(context.Background())
 	q.next[site] = own
-	return own, q.current[site]
+	return own, q.current[site], false
 }
 
 // begin reports whether a report is still the newest that may go to its site.
@@ -62,10 +64,14 @@ func (q *reports) begin(site int, r *report) bool {
 
 // report gives a site a status in its turn, until its standing is enough or time is up.
 func (d *Client) report(ctx context.Context, site int, status plan.Status, enough func(Standing) bool) (Standing, error) {
+	return d.untilInTurn(ctx, site, func(ctx context.Context) (Standing, error) { return d.reportOnce(ctx, site, status, enough) })
+}
+
+func (d *Client) reportOnce(ctx context.Context, site int, status plan.Status, enough func(Standing) bool) (Standing, error) {
 	if !wanted(ctx) {
 		return Standing{}, unwanted(d.Plan.Sites[site].Name)
 	}
-	own, ahead := d.reports.join(site, status, d.next)
+	own, ahead, begun := d.reports.join(site, status, d.next)
 	if ahead != nil {
 		wait := longestTurn - time.Since(ahead.began)
 		if deadline, ok := ctx.Deadline(); ok {
@@ -82,11 +88,20 @@ func (d *Client) report(ctx context.Context, site int, status plan.Status, enoug
 		return Standing{}, Refuse(Superseded, "a later request has given %s another status", d.Plan.Sites[site].Name)
 	}
 	defer own.end()
-	return d.tell(ctx, site, wire.Tell{Number: own.number, Status: &status}, func(s Standing) bool {
+	s, err := d.tell(ctx, site, wire.Tell{Number: own.number, Status: &status}, func(s Standing) bool {
 		if s.Saved {
-			own.saved.Store(true)
+			own.closed.Store(true)
 			own.end()
 		}
 		return enough(s)
 	})
+	_, overtaken := errors.AsType[overtakenError](err)
+	if overtaken || codeOf(err) == Superseded {
+		own.closed.Store(true)
+	}
+	if begun && codeOf(err) == Superseded { // perhaps through another API, before this request began
+		own.end()
+		return d.reportOnce(ctx, site, status, enough)
+	}
+	return s, err
 }

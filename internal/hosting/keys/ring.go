@@ -82,3 +82,13 @@ func (r *Ring) signingKey() ed25519.PrivateKey {
 }
 
 func (r *Ring) ownSigning() Point { return Point(r.signingKey()[ed25519.SeedSize:]) }
+
+// Operators counts the peers that are APIs.
+func (r *Ring) Operators() (count int) {
+	for peer := range r.peers {
+		if peer.Role() == node.RoleOperator {
+			count++
+		}
+	}
+	return count
+}

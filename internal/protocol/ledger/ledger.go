@@ -26,6 +26,8 @@ type Entry struct {
 	Passes []wire.Pass
 	// Orders are those that change, of each operator's last.
 	Orders []Order
+	// Precedents are those that are new.
+	Precedents Precedents
 	// Began is the base of the log. Only its first snapshot has it.
 	Began uint64
 	Modes node.Modes
@@ -104,8 +106,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 		codec.Whole(c, &old.Number)
 	}
 	codec.Whole(c, &e.Began)
-	chosen, origin := len(e.Chosen) > 0, e.Origin.Epoch != 0
-	codec.Flags(c, &old.declined, &chosen, &origin)
+	chosen, origin, preceded := len(e.Chosen) > 0, e.Origin.Epoch != 0, len(e.Precedents) > 0
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -135,6 +137,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 			codec.Whole(c, &r.Choices)
 		})
 		codec.List(c, &e.Switches, switchFields)
+	}
+	if preceded {
+		precedents(c, &e.Precedents)
 	}
 }
 
@@ -255,6 +260,7 @@ func (e *Entry) Fold(later *Entry) {
 		e.Notes = nil
 	}
 	e.Orders, e.Notes = Orders(e.Orders, later.Orders...), e.Notes.With(later.Notes...)
+	e.Precedents = e.Precedents.With(later.Precedents...)
 	e.Holds, e.Floors, e.Groups, e.Modes, e.Chosen = later.Holds, later.Floors, later.Groups, later.Modes, later.Chosen
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
 	e.Absent = later.Absent

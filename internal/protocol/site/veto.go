@@ -23,7 +23,7 @@ func (v *veto) stands() bool { return v.Reason != 0 }
 // in force needs a permit to go back, so the zone may lift it too.
 func (s *Site) decline(now node.Time, why node.Declined) {
 	switch v := &s.veto; {
-	case s.told == nil || s.wish == 0 || s.limit > 0 || v.final:
+	case !s.remote || s.wish == 0 || s.limit > 0 || v.final:
 	case why.Reason == 0:
 		if why.Zone == v.Zone {
 			v.Declined = why
@@ -42,7 +42,7 @@ const lastShared node.Fact = "transfer.shared"
 
 // plain reports whether it is a remote transfer without logged permits. Beside switchgear it too closes only on the answer to a call.
 func (s *Site) plain() bool {
-	return s.site.Transfer && s.site.Control != plan.Switched && s.told != nil
+	return s.site.Transfer && s.site.Control != plan.Switched && s.remote
 }
 
 // recallSharing assumes switchgear wherever there may be any, until that zone is heard. An older configuration does not say where.

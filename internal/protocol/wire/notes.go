@@ -113,6 +113,8 @@ const (
 	Another
 	// Spent says that the hold with that ID has been placed and released.
 	Spent
+	// Overtaken says that another operator's order on the topic may have come between. Noted is then the epoch of that.
+	Overtaken
 )
 
 // Refused reports whether the zone turned the order down.

@@ -24,6 +24,8 @@ type desk struct {
 	// book and orders are as the next epoch will leave them. newNotes and newOrders are in no epoch yet.
 	book, newNotes    ledger.Book
 	orders, newOrders []ledger.Order
+	// The same goes for these.
+	precedents, newPrecedents ledger.Precedents
 	// taking is the order between open and close.
 	taking ledger.Order
 	// dates are those of this term's last deeds.
@@ -34,6 +36,7 @@ type desk struct {
 func (d *desk) meet() {
 	saved := d.log.saved
 	d.book, d.orders, d.holds = saved.Notes, saved.Orders, saved.Holds
+	d.precedents = saved.Precedents
 	for _, note := range saved.Notes.Unnoted(saved.Holds) {
 		d.write(note)
 	}
@@ -98,6 +101,7 @@ func (d *desk) close() {
 // handOver puts what is new into an entry.
 func (d *desk) handOver(entry *ledger.Entry) {
 	entry.Orders, entry.Notes, d.newOrders, d.newNotes = d.newOrders, d.newNotes, nil, nil
+	entry.Precedents, d.newPrecedents = d.newPrecedents, nil
 }
 
 // date notes that an epoch has taken the count of deeds from one number to another.

@@ -31,3 +31,11 @@ func (g *log) certified(proof *wire.Proof) {
 func (g *log) regroups() bool {
 	return g.flight != nil && !slices.Equal(g.flight.Groups, g.saved.Groups)
 }
+
+// nextEpoch is that of the next entry to be proposed.
+func (g *log) nextEpoch() uint64 {
+	if g.flight != nil {
+		return g.certificate.Epoch + 2
+	}
+	return g.certificate.Epoch + 1
+}

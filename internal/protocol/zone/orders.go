@@ -40,6 +40,11 @@ func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
 		return
 	}
 	d.open(ledger.Order{From: m.From, Boot: m.Boot, Number: ask.Number})
+	admitted := d.admit(ask)
+	if !admitted {
+		d.close()
+		return
+	}
 	for _, h := range ask.Release {
 		d.decide(d.book.Lift(h, ask.ID, ask.Author, ask.Anyones))
 	}
@@ -56,6 +61,7 @@ func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
 	for _, h := range ask.Place {
 		d.takeHold(m, ask, h)
 	}
+	d.setPrecedent(ask)
 	d.close()
 	d.holds = d.book.Holds()
 	for _, p := range ask.Passes {

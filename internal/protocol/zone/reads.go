@@ -70,6 +70,7 @@ func (l *Leader) NextPage(r Read) *wire.Page {
 func (l *Leader) Recount(r Read, view *wire.View) {
 	order := ledger.LastOrder(l.log.saved.Orders, r.Boot)
 	view.Ordered, view.Outcome, view.Declined, view.Noted = order.Number, order.Outcome, order.Outcome.Refused(), order.Noted
+	view.Rivals = l.log.saved.Precedents.Rivals(r.By)
 	if r.Has != nil {
 		view.Notes, view.Page = l.desk.page(l.log.saved, *r.Has, l.link.Portion(r.By))
 	}

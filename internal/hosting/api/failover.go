@@ -1,0 +1,157 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+)
+
+// A request may rightly wait for half a minute, so its silence shows nothing. A client that has several APIs
+// asks the one in use whether it is ready, beside the request, and leaves it for one that is.
+
+const (
+	// checkEvery is the time between two such questions, and checkWait how long the API in use has to answer one.
+	checkEvery, checkWait = 250 * time.Millisecond, 750 * time.Millisecond
+)
+
+// endpoint is one of a client's APIs.
+type endpoint struct {
+	base string
+	// ticket is that of its last answer.
+	ticket atomic.Pointer[ticket]
+	// readyAt is when it last said that it hears a zone, if it ever has.
+	readyAt atomic.Pointer[time.Time]
+}
+
+func (e *endpoint) justReady() bool {
+	at := e.readyAt.Load()
+	return at != nil && time.Since(*at) < checkEvery
+}
+
+// answered reports whether an error, or its absence, is an API's own word.
+func answered(err error) bool {
+	_, refused := errors.AsType[*control.Refusal](err)
+	return err == nil || refused
+}
+
+// doAnywhere sends a request to one API after another, until one answers it.
+func (c *Client) doAnywhere(ctx context.Context, r *request) (io.ReadCloser, error) {
+	var failures error
+	for range len(c.endpoints) + 1 { // the first may be tried again before it is known to have gone
+		e, err := c.choose(ctx, c.inUse.Load())
+		if err != nil {
+			return nil, errors.Join(failures, err)
+		}
+		answer, err := c.doWatched(ctx, e, r)
+		if answered(err) || ctx.Err() != nil {
+			return answer, err
+		}
+		e.readyAt.Store(new(time.Time))
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+// doWatched gives a request up, with the reading of its answer, once another API is to be preferred.
+func (c *Client) doWatched(ctx context.Context, e *endpoint, r *request) (io.ReadCloser, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case <-ctx.Done():
+			case <-time.After(checkEvery):
+				if c.lost(ctx, e) {
+					giveUp(fmt.Errorf("%s has stopped answering, or hears no zone", e.base))
+				}
+			}
+		}
+	}()
+	answer, err := c.doAt(ctx, e, r)
+	if err != nil {
+		giveUp(nil)
+		return nil, err
+	}
+	return watched{answer, giveUp}, nil
+}
+
+// watched is the body of an answer, whose API is watched until it is closed.
+type watched struct {
+	io.ReadCloser
+	end context.CancelCauseFunc
+}
+
+func (w watched) Close() error {
+	defer w.end(nil)
+	return w.ReadCloser.Close()
+}
+
+// lost reports whether to leave an API in the middle of a request.
+func (c *Client) lost(ctx context.Context, e *endpoint) bool {
+	if e.readyAt.Load() == nil && answered(c.check(ctx, e, checkWait)) {
+		return false // it may be beginning the first zone, which another can hear first
+	}
+	chosen, err := c.choose(ctx, e)
+	return err == nil && chosen != e
+}
+
+// check asks an API whether it is ready.
+func (c *Client) check(ctx context.Context, e *endpoint, wait time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	err := c.ping(ctx, e, "/readyz")
+	if err == nil {
+		e.readyAt.Store(new(time.Now()))
+	}
+	return err
+}
+
+func (c *Client) ping(ctx context.Context, e *endpoint, path string) error {
+	answer, err := c.send(ctx, e, &request{method: http.MethodGet, path: path, given: time.Now()})
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, answer)
+	return errors.Join(err, answer.Close())
+}
+
+// choose returns the API to use: the last if that is ready, or else the first to say that it is, or else one that answers at all.
+func (c *Client) choose(ctx context.Context, last *endpoint) (*endpoint, error) {
+	if last.justReady() || c.check(ctx, last, checkWait) == nil {
+		return last, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		*endpoint
+		err error
+	}
+	replies := make(chan reply, len(c.endpoints))
+	for _, e := range c.endpoints {
+		go func() { replies <- reply{e, c.check(ctx, e, patience)} }()
+	}
+	var chosen *endpoint
+	var failures error
+	for range c.endpoints {
+		switch r := <-replies; {
+		case r.err == nil:
+			c.inUse.Store(r.endpoint)
+			return r.endpoint, nil
+		case !answered(r.err):
+			failures = errors.Join(failures, r.err)
+		case chosen == nil || r.endpoint == last:
+			chosen = r.endpoint
+			time.AfterFunc(checkWait, cancel)
+		}
+	}
+	if chosen == nil {
+		return nil, failures
+	}
+	c.inUse.Store(chosen)
+	return chosen, nil
+}

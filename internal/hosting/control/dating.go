@@ -1,0 +1,141 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// A zone or a site refuses an order if another API's may have been taken since its client was last known to want it.
+// If that one came first, or at about the same time, the client is asked again, and the order is sent with the new date.
+
+const (
+	// crossing is how long after an order was given this API may hear of another's, and still let it follow that.
+	crossing = 2 * time.Second
+	// keptSightings bounds a zone's. An order that is older than all of them is dated to before any.
+	keptSightings = 64
+)
+
+// Caller is the client of an order.
+type Caller interface {
+	// Waited is the last instant, on the node's clock, at which it is known not to have given the order up.
+	Waited() node.Time
+	// Renew tries to bring that up to an instant, and reports whether it could. It may wait for the client.
+	Renew(upto node.Time) bool
+}
+
+// Origin is where an order comes from.
+type Origin struct {
+	Caller
+	// Key, unless it is 0, is the same at every API that the client tries.
+	Key uint64
+	// Born is when the order first reached any API.
+	Born node.Time
+}
+
+type originKey struct{}
+
+// WithOrigin gives an order its Origin.
+func WithOrigin(ctx context.Context, o Origin) context.Context {
+	return context.WithValue(ctx, originKey{}, o)
+}
+
+// itself is the Caller of the client's own orders, which it wants for as long as it sends them.
+type itself func() node.Time
+
+func (now itself) Waited() node.Time { return max(1, now()) }
+func (itself) Renew(node.Time) bool  { return true }
+
+func (d *Client) originOf(ctx context.Context) Origin {
+	if o, ok := ctx.Value(originKey{}).(Origin); ok {
+		return o
+	}
+	return Origin{Caller: itself(d.node.Now), Born: d.node.Now()}
+}
+
+// renew lets an order follow another API's, which was taken by an instant, or says why it may not. Its client must have waited upto another.
+func (o Origin) renew(name string, rivalBy, upto node.Time) error {
+	switch {
+	case rivalBy > o.Born+crossing:
+		return Refuse(Superseded, "%s may have had a later order through another API, and has turned this one down; repeat it if it is still meant", name)
+	case !o.Renew(upto):
+		return Refuse(Late, "%s may have had an order through another API since the ticket, and has turned this one down; repeat it with this answer's ticket", name)
+	}
+	return nil
+}
+
+// sighting says that another API's order had been certified in an epoch by a time.
+type sighting struct {
+	epoch uint64
+	by    node.Time
+}
+
+// sightings are a zone's, oldest first.
+type sightings []sighting
+
+func (s *sightings) note(now node.Time, view *wire.View) {
+	if epoch := view.Rivals.Ordered; epoch > s.seenBy(now) {
+		*s = append((*s)[max(0, len(*s)-keptSightings+1):], sighting{epoch, now})
+	}
+}
+
+// seenBy is the last epoch that had been sighted by an instant.
+func (s *sightings) seenBy(at node.Time) uint64 {
+	for _, each := range slices.Backward(*s) {
+		if each.by <= at {
+			return each.epoch
+		}
+	}
+	return 0
+}
+
+// firstOf is when an epoch, or a later one, was first sighted, or 0.
+func (s *sightings) firstOf(epoch uint64) node.Time {
+	for _, each := range *s {
+		if each.epoch >= epoch {
+			return each.by
+		}
+	}
+	return 0
+}
+
+// overtakenError says that a site has refused a request for what happened by an instant.
+type overtakenError struct{ by node.Time }
+
+func (overtakenError) Error() string { return "another API's request may have come between" }
+
+type attemptKey struct{}
+
+// attempt dates all that one try of an order tells a site.
+type attempt struct {
+	wanted node.Time
+	key    uint64
+}
+
+// untilInTurn tries an order for a site, with all of its checks, until no other API's has come between.
+func (d *Client) untilInTurn(ctx context.Context, site int, try func(context.Context) (Standing, error)) (Standing, error) {
+	origin := d.originOf(ctx)
+	for {
+		s, err := try(context.WithValue(ctx, attemptKey{}, attempt{origin.Waited(), origin.Key}))
+		rival, overtaken := errors.AsType[overtakenError](err)
+		if !overtaken {
+			return s, err
+		}
+		if err := origin.renew(d.Plan.Sites[site].Name, rival.by, d.node.Now()); err != nil {
+			return Standing{}, err
+		}
+	}
+}
+
+// dateRequest gives a request its attempt's date. What follows from a refusal is not the client's order, and has no key.
+func dateRequest(ctx context.Context, tell *wire.Tell) {
+	a, _ := ctx.Value(attemptKey{}).(attempt)
+	tell.Wanted = a.wanted
+	if tell.Status != nil && !tell.Opened {
+		tell.Key = a.key
+	}
+}

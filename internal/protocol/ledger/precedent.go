@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// An API keeps its own orders in sequence, and knows nothing of another's. So the log remembers each order's topic and epoch,
+// and an order says which epoch its API had seen while its client still wanted it. No clock takes part.
+
+// matter is a kind of order.
+type matter uint8
+
+const (
+	modeMatter matter = iota
+	placing
+	releasing
+	bypassMatter
+	passMatter
+	matters
+)
+
+// Topic is what an order is about.
+type Topic struct {
+	matter matter
+	// names are checksums of the ways in which it picks its thing. With none, it is about every thing.
+	names [2]uint32
+}
+
+// TopicOf returns an order's topic.
+func TopicOf(ask *wire.Ask) Topic {
+	name := func(words ...any) uint32 { return crc32.ChecksumIEEE(fmt.Appendln(nil, words...)) | 1 }
+	hold := func(m matter, on []wire.Hold) Topic {
+		if len(on) > 1 {
+			return Topic{matter: m}
+		}
+		return Topic{m, [2]uint32{name(on[0], ask.Author.By), name(on[0], ask.ID)}}
+	}
+	switch {
+	case len(ask.Release) > 0:
+		return hold(releasing, ask.Release)
+	case len(ask.Place) > 0:
+		return hold(placing, ask.Place)
+	case ask.Bypass != nil:
+		return Topic{matter: bypassMatter}
+	case len(ask.Passes) == 1:
+		relay := name(ask.Passes[0].Relay)
+		return Topic{passMatter, [2]uint32{relay, relay}}
+	case len(ask.Passes) > 1:
+		return Topic{matter: passMatter}
+	}
+	return Topic{matter: modeMatter}
+}
+
+// crosses reports whether an order on one topic could undo an order on the other.
+func (t Topic) crosses(other Topic) bool {
+	opposed := t.matter == other.matter
+	if t.matter == placing || other.matter == placing {
+		opposed = t.matter == releasing || other.matter == releasing
+	}
+	everything := t.names[0] == 0 || other.names[0] == 0
+	return opposed && (everything || t.names[0] == other.names[0] || t.names[1] == other.names[1])
+}
+
+// Precedent is an order that a zone has taken.
+type Precedent struct {
+	Topic
+	From  node.ID
+	Epoch uint64
+	// Key is as in its wire.Dating, and Noted as in its Order.
+	Key, Noted uint64
+}
+
+// Precedents are in the order in which they were taken. The list is never written to, so it can be shared.
+type Precedents []Precedent
+
+// With returns the list after some later orders. It keeps the last KeptPast of each matter. Of those
+// before them, each operator's newest stands for the rest, and so is about every thing.
+func (ps Precedents) With(later ...Precedent) (kept Precedents) {
+	if len(later) == 0 {
+		return ps
+	}
+	var counts [matters]int
+	var summed [matters][]node.ID
+	for _, p := range slices.Backward(slices.Concat(ps, later)) {
+		counts[p.matter]++
+		if counts[p.matter] > KeptPast {
+			if slices.Contains(summed[p.matter], p.From) {
+				continue
+			}
+			summed[p.matter], p.names = append(summed[p.matter], p.From), [2]uint32{}
+		}
+		kept = append(kept, p)
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+// LastRival is the epoch of the last order by another operator that crosses a topic, or 0.
+func (ps Precedents) LastRival(of node.ID, topic Topic) uint64 {
+	for _, p := range slices.Backward(ps) {
+		if p.From != of && p.crosses(topic) {
+			return p.Epoch
+		}
+	}
+	return 0
+}
+
+// WithKey returns the order that a client has numbered so, if it is remembered.
+func (ps Precedents) WithKey(key uint64) (Precedent, bool) {
+	i := slices.IndexFunc(ps, func(p Precedent) bool { return p.Key == key })
+	if key == 0 || i < 0 {
+		return Precedent{}, false
+	}
+	return ps[i], true
+}
+
+// Rivals sums up the orders of all operators but one.
+func (ps Precedents) Rivals(of node.ID) (rivals wire.Rivals) {
+	for _, p := range ps {
+		if p.From == of {
+			continue
+		}
+		rivals.Ordered = p.Epoch
+		if p.matter == passMatter {
+			rivals.Passed = p.Epoch
+		}
+	}
+	return rivals
+}
+
+func precedents(c *codec.Codec, ps *Precedents) {
+	codec.List(c, (*[]Precedent)(ps), func(c *codec.Codec, p *Precedent) {
+		codec.Whole(c, &p.matter)
+		c.Require(p.matter < matters)
+		codec.Whole(c, &p.names[0])
+		codec.Whole(c, &p.names[1])
+		codec.Whole(c, &p.From)
+		codec.Whole(c, &p.Epoch)
+		codec.Whole(c, &p.Key)
+		codec.Whole(c, &p.Noted)
+	})
+}

@@ -1,0 +1,116 @@
+package site
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// An API keeps its own requests in sequence, and knows nothing of another's. So a request says when its client was last known
+// to want it, and the link bounds that instant on this node's clock. It is refused if another API's may have been taken since.
+
+// keptKeys is how many requests are known again when their client repeats them at another API.
+const keptKeys = 256
+
+// request names an operator's request.
+type request struct {
+	from         node.ID
+	boot, number uint64
+}
+
+func requestOf(m *link.Message, tell *wire.Tell) request { return request{m.From, m.Boot, tell.Number} }
+
+// requester is what a site knows of one operator.
+type requester struct {
+	// last is its last request. overtaken is 0 unless that was refused, and is then the time of what came between.
+	last      request
+	overtaken node.Time
+	// tookAt is when a request of its was last taken, and checkedAt when it last asked on behalf of another transfer.
+	tookAt, checkedAt node.Time
+}
+
+// requests puts operators' requests in one order.
+type requests struct {
+	started node.Time
+	of      map[node.ID]*requester
+	// taken is the last that was taken. keys ends with its key.
+	taken request
+	keys  []uint64
+}
+
+func newRequests(now node.Time) requests {
+	return requests{started: max(1, now), of: map[node.ID]*requester{}}
+}
+
+// hear takes in any message of an operator's.
+func (q *requests) hear(m *link.Message, tell *wire.Tell) {
+	if q.of[m.From] == nil {
+		q.of[m.From] = new(requester)
+	}
+	if tell.Checks {
+		q.of[m.From].checkedAt = m.Arrived
+	}
+}
+
+// judged reports whether a request has been taken or refused already, or a later one of its operator's has.
+func (q *requests) judged(r request) bool {
+	last := q.of[r.from].last
+	return r.boot == last.boot && r.number <= last.number
+}
+
+// admit judges a request, and reports whether to take it. several says that the node has more operators than one.
+func (q *requests) admit(m *link.Message, tell *wire.Tell, several bool) bool {
+	r, own := requestOf(m, tell), q.of[m.From]
+	if q.judged(r) {
+		return false
+	}
+	own.last, own.overtaken = r, 0
+	switch rival := q.lastRival(m.From, tell, several); {
+	case tell.Key != 0 && slices.Contains(q.keys, tell.Key):
+		if tell.Key != q.keys[len(q.keys)-1] {
+			return false // it has had its turn
+		}
+	case rival != 0 && wantedAfter(m, tell) < rival:
+		own.overtaken = rival
+		return false
+	default:
+		q.keys = append(q.keys[max(0, len(q.keys)-keptKeys+1):], tell.Key)
+	}
+	q.taken, own.tookAt = r, m.Arrived
+	return true
+}
+
+// wantedAfter is the earliest that the instant Wanted can have been, on this node's clock.
+func wantedAfter(m *link.Message, tell *wire.Tell) node.Time {
+	if tell.Wanted == 0 {
+		return m.Arrived
+	}
+	return m.SentAfter - node.AtMost(m.Stamp-tell.Wanted)
+}
+
+// lastRival is the last time at which another operator may have done something that a request must not follow, or 0.
+func (q *requests) lastRival(from node.ID, tell *wire.Tell, several bool) (last node.Time) {
+	if several {
+		last = q.started // an earlier life may have taken anything
+	}
+	asks := tell.Status.Connected && !tell.Formed
+	for id, other := range q.of {
+		if id == from {
+			continue
+		}
+		last = max(last, other.tookAt)
+		if asks {
+			last = max(last, other.checkedAt)
+		}
+	}
+	return last
+}
+
+// report adds to an answer that its request was overtaken, if it was.
+func (q *requests) report(now node.Time, r request, told *wire.Told) {
+	if own := q.of[r.from]; own.last == r && own.overtaken != 0 {
+		told.Overtaken, told.OvertakenFor = true, now-own.overtaken
+	}
+}
