@@ -2,8 +2,10 @@ package planted_test
 
 // Changes to the smaller packages, and to the plan and the device models.
 var (
-	followAnyTerm = change{"node", `if term > a.Term && term >= cfg.Memory.Get(a.fact("last_term")) &&`, "if term != a.Term &&"}
-	noDrift       = change{"node", "d - d/49 }\n\n// AtMost is the most that d on one clock can be on another.\nfunc AtMost(d time.Duration) time.Duration { return d + d/49 }", "d }\nfunc AtMost(d time.Duration) time.Duration { return d }"}
+	followAnyTerm  = change{"node", `if term > a.Term && term >= cfg.Memory.Get(a.fact("last_term")) &&`, "if term != a.Term &&"}
+	followAtAnyAge = change{"link", " && now-h.sentAfter(now) <= freshWithin", ""}
+	probeTheRoute  = change{"link", "l.replying = l.elsewhere(p)", "l.replying = l.elsewhere(p) && !h.probe"}
+	noDrift        = change{"node", "d - d/49 }\n\n// AtMost is the most that d on one clock can be on another.\nfunc AtMost(d time.Duration) time.Duration { return d + d/49 }", "d }\nfunc AtMost(d time.Duration) time.Duration { return d }"}
 )
 
 var otherBugs = []bug{
@@ -19,11 +21,19 @@ var otherBugs = []bug{
 		change{"operator", "return known + leap + clock%leap", "return wire.MaxBase"}), // the leap would make up for it
 	planting("bypass-drops-the-waits", "P1", change{"../planning/plan", "own = slices.Concat(own, after)", "own = nil"}),
 	planting("one-last-order-for-all", "Invariants", change{"ledger", "if i := slices.IndexFunc(orders, func(o Order) bool { return o.Boot == boot }); i >= 0 {", "if i := len(orders) - 1; i >= 0 && orders[i].Boot == boot {"}),
+	planting("follow-an-old-datagram", "Run", followAtAnyAge),
+	planting("probe-the-old-address", "Run|Convergence", probeTheRoute),
 	planting("follow-any-term", "P1|Convergence", followAnyTerm),
 }
 
 var otherRules = []rule{
 	without("SEALED_TO_BOOT", "link/APreviousLifeIsNeverHeardAgain", change{"link", "if h.toBoot != l.cfg.Boot ||", "if h.toBoot == 0 ||"}),
+	without("KNOCK_MOVES_NOTHING", "link/NoCopyMovesARoute", change{"link", "h.probe = true", "l.cfg.Routes.Follow(p.id)"}),
+	without("FOLLOW_THIS_BOOT", "link/NoCopyMovesARoute", change{"link", "if h.toBoot != l.cfg.Boot ||", "if h.toBoot == 0 ||"}),
+	without("FOLLOW_THE_NEWEST", "link/NoCopyMovesARoute", change{"link", "\t\tl.follow(now, p, h)\n\t}", "\t}\n\tl.follow(now, p, h)"}),
+	without("FOLLOW_THE_FRESH", "link/NoCopyMovesARoute", followAtAnyAge),
+	without("REPLY_TO_THE_SOURCE", "link/AKnockFromANewAddressBringsTheRouteThere", probeTheRoute),
+	without("FENCED_STOPS_PERMITS", "NoSwitchClosesOnAMeteredGatewaysOldWord", change{"zone", "return relay.metered && now-relay.heardAt > idlePeriod", "return false"}),
 	without("RELAY_FOLLOWS_TERM", "ARelayObeysOnlyItsNewestLeader", followAnyTerm),
 	without("SITE_FOLLOWS_TERM", "ASiteObeysOnlyItsNewestLeader", followAnyTerm),
 	without("DRIFT_ALLOWANCE", "node/BoundsCoverOneFastAndOneSlowClock", noDrift),

@@ -45,6 +45,9 @@ func timelineFlags(cmd *cobra.Command, options *launch.Options, changes ...func(
 		if err != nil {
 			return nil, err
 		}
+		if err := s.NeedsSimulation(); err != nil {
+			return nil, err
+		}
 		if cmd.Flags().Changed("seed") {
 			s.Seed = seed
 		}

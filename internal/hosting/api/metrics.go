@@ -42,6 +42,7 @@ func zoneMetrics() []zoneMetric {
 		{"relays", "Relays, without fuses.", false, func(s z) int { return s.Relays }},
 		{"relays_adapted", "Relays on a group faster than their default.", true, func(s z) int { return s.Adapted }},
 		{"relays_silent", "Relays that the leader does not hear.", true, func(s z) int { return s.Silent }},
+		{"relays_metered", "Relays on metered links, whose silence takes up to a minute to notice.", true, func(s z) int { return s.Metered }},
 		{"relays_inactive", "Relays that are on no group.", true, func(s z) int { return s.Inactive }},
 		{"relays_local", "Relays of which a person has taken local control.", true, func(s z) int { return s.Local }},
 		{"relays_bypassed", "Relays that are declared out.", true, func(s z) int { return one(s.Bypassed != "") }},

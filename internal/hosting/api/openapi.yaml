@@ -790,6 +790,8 @@ components:
         relay_count: {type: integer}
         relays_adapted: {type: integer, description: On a group faster than their default}
         relays_silent: {type: integer}
+        relays_metered: {type: integer, description: "On metered links, where a silence takes up to 60 s to notice"}
+        metered_age_s: {type: number, description: "The greatest age_s of those relays. The mode and the counts rest on readings as old as that"}
         relays_inactive: {type: integer}
         relays_local: {type: integer}
         relays_unwritable: {type: integer}
@@ -871,6 +873,8 @@ components:
         since_doubt: {type: string, description: "Why `since` may be wrong by more than the links' delay"}
         lease_s: {type: number, description: The least time for which it keeps a group other than its default}
         round_trip_s: {type: [number, "null"]}
+        age_s: {type: number, description: "If it is metered, the time since it was last known to be on that group"}
+        metered: {type: boolean, description: "Its link is metered, so age_s may reach 60 before it is stale or silent"}
         silent: {type: boolean}
         busy: {type: boolean, description: Picked up or changing group}
         pinned: {type: boolean, description: "Assigned its default whatever the sites do; see `why`"}

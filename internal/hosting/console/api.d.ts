@@ -28,7 +28,7 @@ interface Stay {
 
 interface Summary {
   name: string; substation: string; state: 'live' | 'leaderless' | 'unheard' | 'unbegun'; age_s: number; epoch: number | null; term: number | null;
-  relay_count: number; relays_adapted?: number; relays_silent?: number; relays_local?: number; relays_astray?: number; holds?: number; agent_count: number; agents_ready: number;
+  relay_count: number; relays_adapted?: number; relays_silent?: number; relays_metered?: number; metered_age_s?: number; relays_local?: number; relays_astray?: number; holds?: number; agent_count: number; agents_ready: number;
   mode: string | null; ordered_mode: string | null; shortfalls?: Shortfall[]; no_fast_trip?: { cause: string; remedy: string };
   modes?: string[]; change?: Change; bypassed?: string; attention: Notice[];
 }
@@ -43,7 +43,7 @@ interface NextStep { step: number; ready: boolean; waits_for: string[] }
 
 interface LiveRelay {
   name: string; node: string; group: number | null; assigned: number; default: number; groups: number; epoch: number | null; since?: string; since_doubt?: string;
-  lease_s: number; round_trip_s: number | null; stale: boolean; silent: boolean; busy: boolean; pinned: boolean; held: boolean; fuse: boolean;
+  lease_s: number; round_trip_s: number | null; age_s?: number; metered: boolean; stale: boolean; silent: boolean; busy: boolean; pinned: boolean; held: boolean; fuse: boolean;
   local: boolean; astray: boolean; unwritable: boolean; commissioning?: 'passed' | 'missing' | 'changed' | 'revoked' | 'void';
   settings?: 'checked' | 'unchecked' | 'wrong' | 'unknown'; why?: { code: string; text: string };
 }

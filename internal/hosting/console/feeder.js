@@ -132,6 +132,7 @@ function relayTable({ zone, feeder }) {
         r.astray ? chip('alarm', 'on a group that it was not given') : r.local && chip('alarm', 'local control'), r.unwritable && chip('alarm', 'cannot be written'),
         r.settings === 'wrong' ? chip('alarm', 'wrong settings') : r.settings === 'unchecked' && chip('warning', 'settings unchecked'),
         r.commissioning === 'revoked' ? chip('alarm', 'lost its pass') : r.commissioning && r.commissioning !== 'passed' && chip('warning', 'not commissioned'),
+        r.age_s !== undefined && chip('note', `metered: read ${age(r.age_s)} ago`),
         why && html('div', { class: 'note why' }, `Because ${why.text}`)],
       [!r.fuse && holdButton(zone.name, { relay: r.name }), (r.local || r.astray) && putBackButton(zone.name, r.name), r.name === zone.bypassed && reinstateButton(zone.name, r.name)]];
   }).map((cells, i) => row(cells, zone.relays[i].name === choices.get('relay'))));
@@ -195,6 +196,7 @@ function feederView(watch, { drills, lastDrill, events, redraw }) {
   const notices = html('div', { class: 'notices' }, zone.attention.map(n => chip(n.severity, n.text)),
     live && troubled.length > 0 && chip('warning', shorten(troubled.join(', '), 80)),
     zone.held && chip('note', 'the whole feeder is held'), zone.attention.length === 0 && chip('good', 'nothing needs attention'),
+    zone.metered_age_s !== undefined && chip('note', `relays on metered links were read up to ${age(zone.metered_age_s)} ago`),
     !live && zone.epoch !== null && chip('alarm', `what follows is ${age(zone.age_s)} old`), lastDrill && chip('drill', lastDrill));
   if (zone.relays.length === 0) return [heading, notices, leaderlessPanels(watch), events];
   /** @param {Child[]} children */

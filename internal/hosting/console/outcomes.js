@@ -149,7 +149,8 @@ const switchFacts = path => async (/** @type {Standing | undefined} */ answer) =
 /** @type {(mode: string, zones: Summary[]) => Present} */
 function modeNow(mode, zones) {
   const missing = zones.filter(z => z.state !== 'live' || z.mode !== mode || z.change || z.relays_local || z.relays_silent);
-  if (missing.length === 0) return { met: true, text: zones.length === 1 ? `${zones[0].name} is now in ${mode}` : `all ${number(zones.length)} are now in ${mode}` };
+  const since = zones.some(z => z.relays_metered) ? '; relays on metered links are read once a minute' : '';
+  if (missing.length === 0) return { met: true, text: `${zones.length === 1 ? `${zones[0].name} is` : `all ${number(zones.length)} are`} now in ${mode}${since}` };
   /** @param {Summary} z */
   const instead = z => z.state !== 'live' ? 'not known' : [modeText(z), ...z.shortfalls?.map(s => s.text) ?? [],
     ...z.change?.waits_for.filter(w => w.why).map(w => `${w.name} ${w.why}`) ?? [], z.relays_local && 'a person has a relay', z.relays_silent && 'a relay is silent'].filter(part => part).join('; ');

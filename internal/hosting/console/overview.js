@@ -17,13 +17,14 @@ function figures({ zones, holds }) {
   /** @param {number} count */
   const feeders = count => `${number(count)} ${count === 1 ? 'feeder' : 'feeders'}`;
   const silent = sum(live, z => z.relays_silent), ready = sum(zones, z => z.agents_ready), agents = sum(zones, z => z.agent_count);
+  const metered = sum(live, z => z.relays_metered);
   const heard = zones.filter(z => z.holds !== undefined), stale = zones.length - live.length, never = zones.length - heard.length;
   const unknown = stale > 0 ? `; ${feeders(stale)} unknown` : '', anyLive = live.length > 0;
   return html('div', { class: 'figures' },
     figure('feeders live', live.length, ` of ${number(zones.length)}`, stale > 0 && 'alarm'),
     figure('agents ready', ready, ` of ${number(agents)}`, ready < agents && 'warning'),
     figure(`relays faster than their default${unknown}`, anyLive ? sum(live, z => z.relays_adapted) : undefined, ` of ${number(sum(live, z => z.relay_count))}`),
-    figure(`relays silent${unknown}`, anyLive ? silent : undefined, '', silent > 0 && 'warning'),
+    figure(`relays silent${unknown}${metered > 0 ? `; ${number(metered)} metered, up to a minute behind` : ''}`, anyLive ? silent : undefined, '', silent > 0 && 'warning'),
     // A hold outlives an outage, so the last that was heard counts.
     figure(`holds${stale > never ? `; ${feeders(stale - never)} as last heard` : ''}${never > 0 ? `; ${feeders(never)} unknown` : ''}`,
       heard.length > 0 ? holds : undefined, ''));
@@ -47,7 +48,7 @@ function tile(zone) {
   return html('a', {
     href: linkTo(zone.name), class: `tile ${severities[gravity(zone)] ?? ''} ${!live ? 'old' : zone.mode === 'normal' ? '' : 'moded'}`,
     style: `--adapted:${percent(live ? (zone.relays_adapted ?? 0) / zone.relay_count || 0 : 0)}`,
-    title: [zone.name, modeText(zone), ...zone.attention.map(notice => notice.text)].join('\n'),
+    title: [zone.name, modeText(zone), ...zone.metered_age_s ? [`metered: read up to ${age(zone.metered_age_s)} ago`] : [], ...zone.attention.map(notice => notice.text)].join('\n'),
   }, html('b', {}, zone.name), html('span', {}, live && (zone.change || zone.shortfalls || zone.mode !== 'normal') ? modeText(zone) : live ? `${zone.relays_adapted} of ${zone.relay_count} fast`
     : zone.state === 'unbegun' ? 'not begun' : zone.epoch === null ? 'not heard yet' : `stale for ${age(zone.age_s)}`));
 }

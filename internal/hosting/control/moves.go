@@ -20,9 +20,11 @@ type lastWord struct {
 	wire.Move
 	since time.Time
 	// heard is when a leader last had it as answering.
-	heard  time.Time
-	epoch  uint64
-	silent bool
+	heard time.Time
+	// read is when it was last known to be on its group.
+	read            time.Time
+	epoch           uint64
+	silent, metered bool
 	// fuse and normal, its default, repeat the plan, whose ladders are too far apart in memory to read for every view.
 	fuse   bool
 	normal plan.Group
@@ -138,8 +140,9 @@ func (z *zone) compareRelays(unseen span, before *wire.View) {
 		case is.Busy && !was.Busy && is.Group == was.Group:
 			z.routine(tell("busy", "is picked up"))
 		}
+		word.takeAge(now.Add(-z.delay), is)
 		if !word.silent && !is.Unheard {
-			word.heard = now
+			word.answering(now)
 		}
 		for _, change := range []struct {
 			was, is       bool

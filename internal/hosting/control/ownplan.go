@@ -17,13 +17,19 @@ func (d *Client) onOwnPlan(ctx context.Context, site *plan.Site, changing func(z
 	for _, zone := range slices.DeleteFunc(slices.Clone(d.feeders(site)), changing) {
 		z := d.zones[zone]
 		asking.Go(func() error {
-			if d.confirm(ctx, z, func() bool { return z.tally().Silent == 0 && len(z.misset()) == 0 }) {
+			if d.confirm(ctx, z, func() bool { return z.hearsAllPromptly() && len(z.misset()) == 0 }) {
 				return nil
 			}
 			return d.askGateways(ctx, z)
 		})
 	}
 	return asking.Wait()
+}
+
+// hearsAllPromptly reports whether every relay has answered the leader in the last few seconds.
+func (z *zone) hearsAllPromptly() bool {
+	tally := z.tally()
+	return tally.Silent == 0 && tally.Metered == 0
 }
 
 // askGateways waits for one that answers. Those of another plan do not. The rest get their time too, since one may be fenced.

@@ -34,6 +34,8 @@ type Summary struct {
 	AgeS  float64 `json:"age_s"`
 	Epoch *uint64 `json:"epoch"`
 	Term  *uint64 `json:"term"`
+	// MeteredAgeS is the age of the oldest reading of a relay on a metered link. Mode and Tallies rest on that.
+	MeteredAgeS float64 `json:"metered_age_s,omitempty"`
 	// Mode is the one that the feeder has, and Shortfalls say why that is less than OrderedMode. Each mode is nil if it is not known.
 	Mode        *string              `json:"mode"`
 	OrderedMode *string              `json:"ordered_mode"`
@@ -60,6 +62,7 @@ type Tallies struct {
 	Unwritable int `json:"relays_unwritable"`
 	InDoubt    int `json:"relays_in_doubt"`
 	Astray     int `json:"relays_astray"`
+	Metered    int `json:"relays_metered"`
 	// Local includes Astray. Exposed counts those relays, and the switches that are in force without their settings.
 	Exposed int `json:"exposures"`
 	// Uncommissioned relays need a pass that they lack, and Revoked ones have lost theirs.
@@ -115,6 +118,7 @@ func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 	}
 	if z.view != nil {
 		s.Epoch, s.Term, s.Tallies = &z.view.Certificate.Epoch, &z.view.Term, z.tally()
+		s.MeteredAgeS = z.meteredAgeS(now)
 		s.Mode, s.OrderedMode, s.Shortfalls, s.Change = z.mode(), z.orderedMode(), z.shortfalls(), z.change(now)
 		if z.out() >= 0 {
 			s.Bypassed = z.plan.Relays[z.out()].Name
@@ -239,6 +243,9 @@ func (z *zone) tally() *Tallies {
 			c.Uncommissioned++
 		case revoked:
 			c.Revoked++
+		}
+		if word.metered {
+			c.Metered++
 		}
 		if heard.Local {
 			c.Local++

@@ -8,6 +8,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
+// anywhere stands for the address of a machine that dials out. NAT may give it any host and any port.
+const anywhere = "*:*"
+
 // End is one end of a flow: a machine, and the host:port at which the others reach it.
 type End struct{ Machine, Address string }
 
@@ -25,7 +28,7 @@ func (l *Layout) Flows() []Flow {
 		for _, c := range configs {
 			machines[c.Node] = machine
 			for _, peer := range c.Peers { // a node's own file has only the address that it binds
-				addresses[peer.ID] = peer.Address
+				addresses[peer.ID] = cmp.Or(peer.Address, anywhere)
 			}
 		}
 	}
@@ -34,7 +37,7 @@ func (l *Layout) Flows() []Flow {
 		for _, c := range configs {
 			for _, peer := range c.Peers {
 				if machines[peer.ID] != machine {
-					flows[Flow{End{machine, addresses[c.Node]}, End{machines[peer.ID], peer.Address}}] = true
+					flows[Flow{End{machine, addresses[c.Node]}, End{machines[peer.ID], addresses[peer.ID]}}] = true
 				}
 			}
 		}

@@ -91,10 +91,11 @@ func readdress(c *service.Config, inv *inventory.Inventory, pins inventory.Pins)
 	before := keyless(c)
 	if m := inv.MachineOf(pins[c.Node]); m >= 0 {
 		c.Listen, c.Moves = inv.Machines[m].ListenAddress(pins[c.Node].Port), movesOn(inv, m, c.Node, pins[c.Node])
+		giveLink(c, &inv.Machines[m])
 	}
 	for i, peer := range c.Peers {
 		if m := inv.MachineOf(pins[peer.ID]); m >= 0 {
-			c.Peers[i].Address = inv.Machines[m].Address(pins[peer.ID].Port)
+			c.Peers[i].Address, c.Peers[i].DialsFrom = inv.Machines[m].Address(pins[peer.ID].Port), inv.Machines[m].DialsFrom()
 		}
 	}
 	if c.API != nil {

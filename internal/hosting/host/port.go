@@ -146,7 +146,7 @@ func (p *port) receive(s Socket) {
 		// In this order, so that no datagram seems older than it is.
 		wall, now := time.Now(), Now()
 		for i := range count {
-			p.deal(inbox.Datagram(i), now, now-inbox.age(i, wall))
+			p.deal(inbox.Datagram(i), inbox.source(i), now, now-inbox.age(i, wall))
 		}
 		if count < batch {
 			return
@@ -157,19 +157,19 @@ func (p *port) receive(s Socket) {
 // arrive takes a packet from a Medium.
 func (p *port) arrive(packet []byte) {
 	if len(packet) <= datagramRoom {
-		p.loop.Post(func() { p.deal(packet, p.loop.Now(), p.loop.Now()) })
+		p.loop.Post(func() { p.deal(packet, netip.AddrPort{}, p.loop.Now(), p.loop.Now()) })
 	}
 }
 
 // deal gives each datagram of a packet to the node that it names.
-func (p *port) deal(packet []byte, now, reached time.Duration) {
+func (p *port) deal(packet []byte, source netip.AddrPort, now, reached time.Duration) {
 	if from, outdated := link.Outdated(packet); outdated {
 		p.refuse(from, packet, now)
 		return
 	}
 	for to, datagram, rest := unbundle(packet); len(datagram) > 0; to, datagram, rest = unbundle(rest) {
 		if n := p.nodes[to]; n != nil {
-			n.arrive(datagram, now, reached)
+			n.arrive(datagram, source, now, reached)
 		}
 	}
 }

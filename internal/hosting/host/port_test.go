@@ -90,7 +90,7 @@ func TestATurnsDatagramsForOneAddressShareBundles(t *testing.T) {
 	})
 	for _, packet := range packets(t, f.relays[0].port.socket, 2) {
 		require.Len(t, packet, largestBundle-lengthSize)
-		f.relays[0].port.deal(packet, Now(), Now())
+		f.relays[0].port.deal(packet, netip.AddrPort{}, Now(), Now())
 	}
 	for i, p := range f.probes {
 		require.Equal(t, []string{fmt.Sprintf("%54d", i)}, p.received)
@@ -189,12 +189,12 @@ func TestAFloodedOrPausedNodeStarvesNoNeighbour(t *testing.T) {
 		flood.add(paused.id, []byte("x"))
 	}
 	for range 40 {
-		flooded.port.deal(flood.bytes, Now(), Now())
+		flooded.port.deal(flood.bytes, netip.AddrPort{}, Now(), Now())
 	}
 	require.Len(t, f.probes[0].received, datagramsPerStep)
 	require.Len(t, paused.backlog, longestBacklog)
 	flood.add(f.relays[2].id, []byte("last"))
-	flooded.port.deal(flood.bytes, Now(), Now())
+	flooded.port.deal(flood.bytes, netip.AddrPort{}, Now(), Now())
 	await(t, f.Loop, f.probes[2], 1)
 	require.Len(t, f.probes[0].received, datagramsPerStep, "the neighbour was stepped in the same turn")
 	await(t, f.Loop, f.probes[0], datagramsPerStep+longestBacklog)

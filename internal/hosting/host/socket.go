@@ -139,6 +139,7 @@ type Inbox struct {
 	bytes   []byte
 	vectors [batch]unix.Iovec
 	headers [batch]message
+	sources [batch][unix.SizeofSockaddrInet6]byte
 	stamps  [batch]struct {
 		unix.Cmsghdr
 		wall unix.Timespec
@@ -155,6 +156,7 @@ func NewInbox(room int) *Inbox {
 		in.vectors[i].SetLen(room)
 		in.headers[i].Iov = &in.vectors[i]
 		in.headers[i].SetIovlen(1)
+		in.headers[i].Name = &in.sources[i][0]
 		in.headers[i].Control = (*byte)(unsafe.Pointer(&in.stamps[i]))
 	}
 	return in
@@ -164,6 +166,7 @@ func NewInbox(room int) *Inbox {
 func (in *Inbox) Fill(s Socket) int {
 	for i := range in.filled {
 		in.headers[i].SetControllen(int(unsafe.Sizeof(in.stamps[i])))
+		in.headers[i].Namelen = unix.SizeofSockaddrInet6
 	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s), uintptr(unsafe.Pointer(&in.headers)), batch, 0, 0, 0)
 	if in.filled = int(n); errno != 0 {
@@ -178,6 +181,16 @@ func (in *Inbox) age(i int, wall time.Time) time.Duration {
 		return 0
 	}
 	return max(0, time.Duration(wall.UnixNano()-in.stamps[i].wall.Nano()))
+}
+
+// source is where one of the last batch came from.
+func (in *Inbox) source(i int) netip.AddrPort {
+	raw := in.sources[i][:]
+	port := binary.BigEndian.Uint16(raw[2:])
+	if binary.NativeEndian.Uint16(raw) == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(raw[4:])), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(raw[8:])).Unmap(), port)
 }
 
 // Datagram returns one of the last batch, or nothing if it was too long.

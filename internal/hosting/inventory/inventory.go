@@ -77,11 +77,13 @@ type Sockets struct {
 type Machine struct {
 	// Name defaults to Host. It is safe as a file name.
 	Name string `toml:"name" json:"name"`
-	// Host is the name or IP address at which the others reach it.
+	// Host is the name or IP address at which the others reach it. A machine with none dials out.
 	Host string `toml:"host" json:"host"`
 	Sockets
 	// Centre names what it may be lost with, such as its building. Without one it fails alone.
 	Centre string `toml:"centre,omitempty" json:"centre,omitempty"`
+	// Metered says that its link is paid for by the byte.
+	Metered bool `toml:"metered,omitempty" json:"-"`
 	// Nodes are names or patterns, such as "a3.0" or "r3.*", of nodes that belong here.
 	Nodes []string `toml:"nodes" json:"nodes,omitempty"`
 	// Runs says what it takes of the rest. The default is both kinds, or neither if it has Nodes.
@@ -122,13 +124,31 @@ func (inv *Inventory) complete() error {
 		m.Name, m.Listen = cmp.Or(m.Name, m.Host), cmp.Or(m.Listen, inv.Listen)
 		m.FirstPort, m.LastPort = cmp.Or(m.FirstPort, inv.FirstPort, defaultFirstPort), cmp.Or(m.LastPort, inv.LastPort, defaultLastPort)
 		if m.Runs == nil && len(m.Nodes) == 0 {
-			m.Runs = []string{Agents, Field}
+			m.Runs = m.mayRun()
 		}
 		if err := m.validate(inv.Machines[:i]); err != nil {
 			return fmt.Errorf("machine %d (%s): %w", i+1, m.Name, err)
 		}
 	}
 	return inv.completeAPI()
+}
+
+// DialsOut reports whether the machine has no address at which others can reach it, as behind NAT.
+func (m *Machine) DialsOut() bool { return m.Host == "" }
+
+// DialsFrom is the machine's name if it dials out, and is otherwise empty.
+func (m *Machine) DialsFrom() string {
+	if m.DialsOut() {
+		return m.Name
+	}
+	return ""
+}
+
+func (m *Machine) mayRun() []string {
+	if m.DialsOut() {
+		return []string{Field}
+	}
+	return []string{Agents, Field}
 }
 
 func (m *Machine) validate(earlier []Machine) error {
@@ -141,7 +161,11 @@ func (m *Machine) validate(earlier []Machine) error {
 	switch {
 	case linkLocal(m.Host) || linkLocal(m.Listen):
 		return errors.New("a link-local IPv6 address needs an interface, which differs between machines; give a routed address")
-	case !plain(m.Host) && !isIP(m.Host):
+	case m.Name == "":
+		return errors.New("it needs a host, or only a name if it dials out")
+	case m.DialsOut() && slices.Contains(m.Runs, Agents):
+		return errors.New("it needs a host, since it runs agents")
+	case !m.DialsOut() && !plain(m.Host) && !isIP(m.Host):
 		return errors.New("host must be a host name or an IP address, with no port")
 	case !plain(m.Name):
 		return errors.New("name may hold only letters, digits, '.', '-' and '_', and must not start with '.' or '-'")
@@ -166,7 +190,7 @@ func (m *Machine) validate(earlier []Machine) error {
 			return errors.New("an earlier machine has that name")
 		case other.Centre != m.Centre && strings.EqualFold(strings.TrimSpace(other.Centre), strings.TrimSpace(m.Centre)):
 			return fmt.Errorf("centre is %q, and that of %s is %q: spell them alike, or name them apart", m.Centre, other.Name, other.Centre)
-		case other.Host == m.Host && other.FirstPort <= m.LastPort && m.FirstPort <= other.LastPort:
+		case !m.DialsOut() && other.Host == m.Host && other.FirstPort <= m.LastPort && m.FirstPort <= other.LastPort:
 			return fmt.Errorf("it shares its host and ports with %s", other.Name)
 		}
 	}

@@ -41,18 +41,25 @@ func (inv *Inventory) MachineOf(pin Pin) int {
 
 // HostOf returns the index of the machine that has a pin's host and port, or -1.
 func (inv *Inventory) HostOf(pin Pin) int {
-	return slices.IndexFunc(inv.Machines, func(m Machine) bool { return m.Host == pin.Host && m.FirstPort <= pin.Port && pin.Port <= m.LastPort })
+	return slices.IndexFunc(inv.Machines, func(m Machine) bool {
+		return !m.DialsOut() && m.Host == pin.Host && m.FirstPort <= pin.Port && pin.Port <= m.LastPort
+	})
 }
 
 // Pins has one for each node.
 type Pins map[node.ID]Pin
 
-// Address is where others reach a port of the machine.
-func (m *Machine) Address(port int) string { return net.JoinHostPort(m.Host, strconv.Itoa(port)) }
+// Address is where others reach a port of the machine. It is empty if the machine dials out.
+func (m *Machine) Address(port int) string {
+	if m.DialsOut() {
+		return ""
+	}
+	return net.JoinHostPort(m.Host, strconv.Itoa(port))
+}
 
 // ListenAddress is what the machine binds for a port.
 func (m *Machine) ListenAddress(port int) string {
-	return net.JoinHostPort(cmp.Or(m.Listen, m.Host), strconv.Itoa(port))
+	return net.JoinHostPort(cmp.Or(m.Listen, m.Host, "0.0.0.0"), strconv.Itoa(port))
 }
 
 // Stations numbers the substation of every zone, from 0.

@@ -38,6 +38,10 @@ func (l *Link) Drip(now node.Time, to node.ID, v codec.Value) {
 }
 
 func (l *Link) put(p *peer, datagram []byte) {
+	if l.replying {
+		l.cfg.Routes.Reply(p.id, datagram)
+		return
+	}
 	if d := &p.drip; len(d.waiting) > 0 || d.burstEnd != 0 && p.sent > d.burstEnd {
 		d.waiting = append(d.waiting, bytes.Clone(datagram))
 		return

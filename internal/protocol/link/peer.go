@@ -17,6 +17,8 @@ type peer struct {
 	sent       uint64
 	repeats    [sizes]repeats
 	drip       drip
+	sentAt     node.Time
+	knocks     knocks
 
 	// boot was first heard from at met.
 	boot                uint64
@@ -31,6 +33,14 @@ type peer struct {
 
 func (p *peer) meet(now node.Time, boot uint64) {
 	p.boot, p.met, p.seen, p.parts = boot, now, window{}, [sizes]assembly{}
+}
+
+// header starts that of a datagram for the boot that was last heard, if any.
+func (p *peer) header(now node.Time) header {
+	if p.boot == 0 {
+		return header{stamp: now}
+	}
+	return header{stamp: now, toBoot: p.boot, echo: p.stamp, held: now - p.stampArrived}
 }
 
 // window admits each counter once, and none that is 64 or more behind the highest.

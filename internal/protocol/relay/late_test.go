@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -54,7 +55,7 @@ func TestAStreamOfReportsKeepsBackNeitherPulsesNorGrants(t *testing.T) {
 		p.answer(device.Done, device.Reading{Group: 1})
 		require.Positive(t, p.assured(p.now))
 	}
-	n := &Node{spec: threeGroups, state: p.state, pass: 1, greeted: true, waiting: &wire.Grant{Number: 1, Group: 1}}
+	n := &Node{spec: threeGroups, link: link.New(node.Config{}), state: p.state, pass: 1, greeted: true, waiting: &wire.Grant{Number: 1, Group: 1}}
 	for range 2 {
 		n.state.pending = false
 		n.Changed(p.now)

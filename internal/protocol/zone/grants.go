@@ -33,6 +33,7 @@ func (le *leases) grant(now node.Time) {
 			move = le.move(now, r, le.log.certificate.Groups[r])
 		}
 		retry := relay.Overdue(now, le.queued(), le.alarm) || relay.toldOut != le.log.saved.Modes.Out
+		retry = retry || relay.repeats && !relay.Awaited
 		// An order is finished only once each relay has been read since. Those that had no move to make are asked last.
 		retry = retry || relay.number < le.modes.words[r].sinceOrder && le.modes.phase == node.Closed && le.modes.in == le.modes.goal()
 		switch {
@@ -47,7 +48,7 @@ func (le *leases) grant(now node.Time) {
 			// A relay whose primaries are late gets what it can now, and the rest when they answer.
 			if timely := le.timely(r, renewal); timely || retry || relay.sent < le.swept && le.reached(now, le.swept+le.period/2) {
 				le.send(now, r, renewal)
-				relay.renewDue = relay.renewDue && !timely
+				relay.renewDue = relay.renewDue && !timely && !le.mayBeLeft(r)
 			}
 		}
 	}

@@ -61,6 +61,8 @@ type relayState struct {
 	holding bool
 	// fenced is set from its node's word that a change of plan is under way, until its next report.
 	fenced bool
+	// metered is as in the last full report. If it is set, repeats says that the node repeats its news until it is asked.
+	metered, repeats bool
 	// toldOut is the relay that its last grant said was out.
 	toldOut node.ID
 	// leased is about the earliest that its grants let its device stay on a leased group.
@@ -163,6 +165,10 @@ func (le *leases) hear(m *link.Message, body codec.Value) {
 		le.desk.revoke(r)
 	}
 	relay.leased = m.SentAfter + node.AtLeast(min(report.Remaining, le.zone.Relays[r].Lease))
+	if !m.Brief {
+		relay.metered = report.Metered
+	}
+	relay.repeats = relay.metered && !relay.Awaited && report.Answered == relay.report.Answered
 	// A node that cannot hear still tells its news. That ends no silence.
 	if !relay.Awaited || report.Answered > relay.report.Answered {
 		relay.Progressed(m.Arrived)

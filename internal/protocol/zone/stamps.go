@@ -31,7 +31,7 @@ func (le *leases) onOwnPlan(now node.Time) bool {
 		case le.zone.Relays[r].IsFuse() || le.modes.isOut(r):
 		case relay.Silent(now, le.alarm):
 			asked = true
-		case relay.Answered:
+		case relay.Answered && !relay.longUnasked(now):
 			answers = true
 		default:
 			return false

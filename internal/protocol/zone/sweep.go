@@ -42,6 +42,10 @@ func (le *leases) sweep(now node.Time) {
 	for r := range le.relays {
 		// A relay outside every ordered pair is renewed only as often as its own lease needs.
 		relay := &le.relays[r]
+		if le.mayBeLeft(r) {
+			relay.renewDue = relay.renewDue || now >= relay.sent+meteredPeriod
+			continue
+		}
 		relay.renewDue = relay.renewDue || relay.chained && !relay.slow || now+le.period/2 >= relay.renewed+relay.period
 	}
 	slices.Sort(trips)

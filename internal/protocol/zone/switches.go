@@ -92,6 +92,7 @@ func (sw *switches) watch(now node.Time) {
 	due := !sw.away && sw.modes.in == mode && sw.modes.phase == node.Closed && s.wants()
 	unopposed := due && !sw.people.anyLocal() && sw.stops(s) == 0
 	if unopposed && sw.modes.mayEnter(mode) && !sw.doubts(mode) {
+		sw.leases.readMetered(now)
 		sw.away = sw.leases.onOwnPlan(now) && sw.sites.raise(now, sw.sites.places[s.plan.Index], 1)
 	}
 }

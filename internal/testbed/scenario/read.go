@@ -82,7 +82,7 @@ func (s *Scenario) read(t *table) error {
 	s.Name = cmp.Or(t.text("name"), strings.TrimSuffix(filepath.Base(s.Path), ".toml"))
 	s.Seed = t.seed()
 	s.Duration = t.duration("duration", time.Millisecond, longestRun)
-	grid, network, operation := t.child("grid"), t.child("network"), t.child("operation")
+	grid, network, links, operation := t.child("grid"), t.child("network"), t.child("links"), t.child("operation")
 	events, _ := typed[[]any](t, "event", "a list of tables, each written [[event]]")
 	t.require("duration", "grid")
 	if len(events) > mostEvents {
@@ -90,8 +90,9 @@ func (s *Scenario) read(t *table) error {
 	}
 	s.readGrid(grid)
 	s.Network = readNetwork(network)
+	s.Links = Links{NAT: links.share("nat"), Metered: links.share("metered")}
 	s.readOperation(operation)
-	if err := cmp.Or(t.close(), grid.close(), network.close(), operation.close()); err != nil {
+	if err := cmp.Or(t.close(), grid.close(), network.close(), links.close(), operation.close()); err != nil {
 		return err
 	}
 	for i, values := range events {

@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,7 @@ type Scenario struct {
 	Duration  time.Duration
 	Grid      Grid
 	Network   Network
+	Links     Links `json:",omitzero"`
 	Events    []Event
 	Operation Operation
 }
@@ -75,6 +77,17 @@ func (g *Grid) SiteSpec() device.SiteSpec {
 
 // Network is how every link behaves, one way.
 type Network = history.Network
+
+// Links gives the shares of relays' and sites' nodes that are behind NAT, and that are on metered links.
+type Links struct{ NAT, Metered float64 }
+
+// NeedsSimulation returns an error if the scenario cannot be played on real processes.
+func (s *Scenario) NeedsSimulation() error {
+	if s.Links != (Links{}) {
+		return fmt.Errorf("%s: [links] is played only in virtual time", s.Path)
+	}
+	return nil
+}
 
 // Kind is a kind of event.
 type Kind string

@@ -76,6 +76,7 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, duration)
 	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
+	s.cellular(seed)
 	s.workload()
 	if s.calm > 0 {
 		s.longAbsence()

@@ -60,3 +60,17 @@ func (s *script) largestState() {
 		s.event(at, s.length(), "partition", "target = \"agent\"\ncount = %d", s.feeders)
 	}
 }
+
+// Of cellularEvery seeds, one has gateways behind NAT, and one has metered links. The number is prime, so that they meet every plot.
+const cellularEvery = 13
+
+// cellular takes no draw, so the rest of the seed is as it would be without it.
+func (s *script) cellular(seed uint64) {
+	share := []float64{0.3, 1}[seed/cellularEvery%2]
+	switch seed % cellularEvery {
+	case 5:
+		s.line("\n[links]\nnat = %v", share)
+	case 9:
+		s.line("\n[links]\nmetered = %v", share)
+	}
+}

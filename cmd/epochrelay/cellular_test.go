@@ -1,0 +1,116 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+)
+
+// obeys requires an order to finish, which needs the pole, and a site's status to be saved, which the API gives to the farm itself.
+func (c *cellular) obeys(when, mode string) {
+	c.t.Helper()
+	began := time.Now()
+	require.Contains(c.t, c.ctl("mode", mode, "F1", "--wait", "30s").exits(0), `"finished"`, when)
+	c.t.Logf("%s, an order took %v", when, time.Since(began))
+	c.ctl("report", c.plan.Sites[0].Name, "0", "--wait", "30s").exits(0)
+}
+
+func (c *cellular) pole() (relay control.Relay) {
+	c.read(&relay, "show", "relay", "F1.R2")
+	return relay
+}
+
+func (c *cellular) routeFiles() []string {
+	paths, err := filepath.Glob(filepath.Join(c.dir, "cc?", "*", "routes-*.json"))
+	require.NoError(c.t, err)
+	return paths
+}
+
+func TestOrdersFinishBehindNAT(t *testing.T) {
+	inBothLayouts(t, "alone", func(t *testing.T, layout string) {
+		const mappingLasts = 5 * time.Second
+		c, centres := newCellular(t, layout, false, mappingLasts), []string{"cc1", "cc2", "cc3"}
+		c.obeys("behind NAT", "fast-trip")
+
+		c.giveAddress("198.51.100.51")
+		c.obeys("after a change of address", "normal")
+
+		c.eventually("every agent to follow", func() bool { return c.followed("cc2") >= 2 && c.followed("cc3") >= 2 })
+		before := c.followed("cc2")
+		c.modem.shell("nft add rule ip modem radio drop")
+		time.Sleep(mappingLasts + time.Second)
+		c.modem.shell("nft flush chain ip modem radio")
+		c.obeys("after the mappings have expired", "fast-trip")
+		c.eventually("a new mapping", func() bool { return c.followed("cc2") > before })
+
+		c.kill(centres...)
+		require.NotEmpty(t, c.routeFiles())
+		for _, path := range c.routeFiles() {
+			require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+		}
+		c.start(centres...)
+		c.eventually("the API", func() bool { return c.ctl("utility").Wait() == nil })
+		c.obeys("after a restart of every agent, with no route left", "normal")
+	})
+}
+
+func TestAnIdleRelayOnAMeteredLinkKeepsToItsBudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes four minutes of real time")
+	}
+	inBothLayouts(t, "alone", func(t *testing.T, layout string) {
+		c, centres := newCellular(t, layout, true, 30*time.Second), []string{"cc1", "cc2", "cc3"}
+		c.obeys("at first", "fast-trip")
+		time.Sleep(35 * time.Second) // for its knocks to slow down
+		began, before, followed := time.Now(), c.meter(), c.followed("cc1")
+		time.Sleep(166 * time.Second) // three rounds
+		monthly := float64(c.meter()-before) / time.Since(began).Hours() * 24 * 31 / 1e6
+		t.Logf("%.1f MB in 31 days", monthly)
+		require.Positive(t, monthly)
+		require.Less(t, monthly, 30.0)
+		require.Equal(t, followed, c.followed("cc1"), "no mapping has expired")
+
+		var zone control.Summary
+		var stay record.Stay
+		var relay control.Relay
+		c.eventually("a reading in mid-rest", func() bool {
+			relay = c.pole()
+			return *relay.AgeS > 20 && *relay.AgeS < 40
+		})
+		c.read(&zone, "show", "zone", "F1")
+		require.True(t, relay.Metered && !relay.Stale)
+		require.GreaterOrEqual(t, zone.MeteredAgeS, *relay.AgeS-1)
+		c.read(&stay, "record", "F1.R2", began.Add(time.Minute).Format(time.RFC3339))
+		require.Equal(t, []string{"fast-trip", ""}, []string{stay.Mode, stay.Doubt})
+
+		promptly := func(what string, act func()) {
+			began := time.Now()
+			act()
+			t.Logf("%s took %v", what, time.Since(began))
+			if hosttest.RealClock() {
+				require.Less(t, time.Since(began), 3*time.Second, what)
+			}
+		}
+		promptly("an order", func() { c.obeys("after a long rest", "normal") })
+		promptly("a restart of every agent, and an order", func() {
+			c.kill(centres...)
+			c.start(centres...)
+			c.eventually("the API", func() bool { return c.ctl("utility").Wait() == nil })
+			c.obeys("after that restart", "fast-trip")
+		})
+		require.Zero(t, c.followed("cc1")+c.followed("cc2")+c.followed("cc3"), "they had kept their routes")
+		promptly("showing a person", func() {
+			_, err := fmt.Fprintln(c.panel, "local on")
+			require.NoError(t, err)
+			c.eventually("the person", func() bool { return c.pole().Local })
+		})
+	})
+}

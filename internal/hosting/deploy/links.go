@@ -1,0 +1,58 @@
+package deploy
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// link tells each node what kind of link its machine has, and which of its peers dial out.
+func (l *Layout) link(inv *inventory.Inventory) error {
+	dialsFrom := map[node.ID]string{}
+	for i := range inv.Machines {
+		m := &inv.Machines[i]
+		for _, c := range l.machines[m.Name] {
+			inField := c.Node.Role() == node.RoleRelay || c.Node.Role() == node.RoleSite
+			if m.DialsOut() && !inField {
+				return fmt.Errorf("machine %s needs a host, since it has %s: only relays and sites can dial out, and not agents or the API", m.Name, c.Node)
+			}
+			if m.Metered && !inField {
+				return fmt.Errorf("machine %s cannot be metered, since it has %s: agents and the API talk all the time", m.Name, c.Node)
+			}
+			giveLink(c, m)
+			dialsFrom[c.Node] = c.DialsFrom
+		}
+	}
+	for _, configs := range l.machines {
+		for _, c := range configs {
+			for i := range c.Peers {
+				c.Peers[i].DialsFrom = dialsFrom[c.Peers[i].ID]
+			}
+		}
+	}
+	return nil
+}
+
+func giveLink(c *service.Config, m *inventory.Machine) {
+	c.DialsFrom, c.Metered = m.DialsFrom(), m.Metered
+}
+
+// meteredNotes names the nodes that can use a metered link as much as any other.
+func (l *Layout) meteredNotes() []string {
+	var costly []node.ID
+	for _, configs := range l.machines {
+		for _, c := range configs {
+			if c.Metered && (c.Site != nil || c.Relay.Leased()) {
+				costly = append(costly, c.Node)
+			}
+		}
+	}
+	if len(costly) == 0 {
+		return nil
+	}
+	slices.Sort(costly)
+	return []string{"these nodes can use hundreds of MB a month on their metered links, since they are sites, or relays that may be leased: " + Spaced(costly)}
+}

@@ -1,0 +1,101 @@
+package link
+
+import (
+	"crypto/hmac"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// A node behind NAT can be reached only along a path that it has lately used. So it knocks at each peer
+// that it has nothing else to say to. A knock is the sender's ID and a short tag, and is the same every time,
+// so it proves nothing. A peer that gets one from a new address sends a probe there, and follows the answer.
+const (
+	knockTagSize = 4
+	knockSize    = 4 + knockTagSize
+	// knockDomain starts what the tag covers. The tag keeps a stranger from having probes sent to others.
+	knockDomain = "epochrelay knock"
+
+	// The gap between knocks doubles from firstGap, after a start or a change of address, up to longestGap.
+	firstGap, longestGap = 250 * time.Millisecond, 2 * time.Second
+	// longestMeteredGap is just under the 30 s after which the hastier kinds of NAT forget a path.
+	longestMeteredGap = 28 * time.Second
+)
+
+// knocks is when a node last knocked at a peer, and how long it waits after that.
+type knocks struct {
+	last node.Time
+	gap  time.Duration
+}
+
+// Dial keeps this node's paths open, if it dials out, and returns when to call it again.
+func (l *Link) Dial(now node.Time) node.Time {
+	next := node.Never
+	if l.cfg.Routes == nil {
+		return next
+	}
+	for _, id := range l.cfg.Routes.Dials() {
+		p := l.peer(id)
+		if p == nil {
+			continue
+		}
+		if now >= p.knockDue() {
+			l.knock(now, p)
+		}
+		next = min(next, p.knockDue())
+	}
+	return next
+}
+
+// knockDue is put off only by talk in both directions. A NAT may ignore what comes in, and what goes out may be going unheard.
+func (p *peer) knockDue() node.Time {
+	return max(p.knocks.last, min(p.sentAt, p.stampArrived)) + p.knocks.gap
+}
+
+func (l *Link) knock(now node.Time, p *peer) {
+	longest := longestGap
+	if l.cfg.Metered {
+		longest = longestMeteredGap
+	}
+	p.knocks = knocks{now, min(longest, max(firstGap, 2*p.knocks.gap))}
+	for i := range p.secrets {
+		l.datagram = binary.BigEndian.AppendUint32(l.datagram[:0], uint32(l.cfg.ID))
+		l.datagram = append(l.datagram, p.secrets[i].knockTag(l.datagram)...)
+		l.cfg.Outside.Send(p.id, l.datagram)
+	}
+}
+
+func (s *secret) knockTag(sender []byte) []byte {
+	return s.tag([]byte(knockDomain), sender)[:knockTagSize]
+}
+
+func knocker(datagram []byte) (from node.ID, isKnock bool) {
+	if len(datagram) != knockSize {
+		return 0, false
+	}
+	return node.ID(binary.BigEndian.Uint32(datagram)), true
+}
+
+// hearKnock probes the address that a knock came from, unless the route leads there already.
+func (l *Link) hearKnock(now node.Time, from node.ID, knock []byte) {
+	p := l.peer(from)
+	if p == nil || !l.elsewhere(p) {
+		return
+	}
+	sender, tag := knock[:knockSize-knockTagSize], knock[knockSize-knockTagSize:]
+	if slices.ContainsFunc(p.secrets, func(s secret) bool { return hmac.Equal(s.knockTag(sender), tag) }) {
+		h := p.header(now)
+		h.probe = true
+		l.reply(p, h)
+	}
+}
+
+// answerProbe gives a peer something fresh to follow. The others have probably lost this node too.
+func (l *Link) answerProbe(now node.Time, p *peer) {
+	l.Send(now, p.id, nil)
+	for _, other := range l.peers {
+		other.knocks.gap = firstGap
+	}
+}

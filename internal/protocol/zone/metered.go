@@ -1,0 +1,39 @@
+package zone
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// A relay on a metered link is asked seldom while it has no lease and nothing is going on. Its node repeats any news until it is asked.
+
+// meteredPeriod leaves time for a sweep and for a slow link's answer. It is under two of the gaps between a node's knocks.
+const meteredPeriod = node.MeteredSilence - 6*time.Second
+
+// mayBeLeft reports whether a relay need only be asked once in that time.
+func (le *leases) mayBeLeft(r int) bool {
+	relay, assigned := &le.relays[r], le.log.certificate.Groups[r]
+	if !relay.metered {
+		return false
+	}
+	onItsDefault := assigned >= le.zone.Relays[r].Default() && relay.report.Group == assigned
+	upToDate := relay.report.Epoch >= le.notices.epoch // only an answer shows that a notice was not lost
+	zoneAtRest := le.modes.phase == node.Closed && !le.people.anyLocal()
+	needsNoLease := onItsDefault && (!relay.chained || le.modes.change != nil)
+	return needsNoLease && upToDate && zoneAtRest && !relay.lost
+}
+
+// longUnasked reports whether a relay's last word is older than it could be on a link that is not metered.
+func (relay *relayState) longUnasked(now node.Time) bool {
+	return relay.metered && now-relay.heardAt > idlePeriod
+}
+
+// readMetered asks each such relay for a report.
+func (le *leases) readMetered(now node.Time) {
+	for r := range le.relays {
+		if relay := &le.relays[r]; relay.longUnasked(now) && !relay.Awaited {
+			le.readNow(now, r)
+		}
+	}
+}
