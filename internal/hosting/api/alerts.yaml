@@ -40,6 +40,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.zone }} has less than the mode that was ordered: {{ $labels.code }} {{ $labels.relay }}"
+      - alert: EpochrelayOrderUnmet
+        expr: epochrelay_zone_orders_unmet > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.zone }} does not meet a standing order. `ctl orders --unmet` says why."
+      - alert: EpochrelayOrderOverdue
+        expr: epochrelay_zone_orders_overdue > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.zone }} keeps a standing order that is cancelled or past its end. `ctl orders --unmet` says why."
       - alert: EpochrelayStillRecloses
         expr: epochrelay_zone_mode_shortfall{code="recloses"} > 0
         labels: {severity: warning}

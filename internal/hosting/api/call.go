@@ -54,6 +54,7 @@ func statuses() map[control.Code]int {
 		control.NotGoverned: 409, control.HasDevice: 409, control.Superseded: 409,
 		control.TransferRefused: 409, control.TransferConflict: 409, control.TransferUnknown: 409, control.ClockBehind: 409,
 		control.TransferDeclined: 409, control.ModeRefused: 409, control.ModeUnknown: 409, control.BypassRefused: 409, control.TooManyHolds: 409, control.Shed: 409,
+		control.AnothersOrder: 409, control.TooManyOrders: 409,
 		control.WhichHold: 409, control.AnothersHold: 409, control.FallsShort: 409, control.NoSuchMode: 404, control.NotFinished: 504,
 		late: 409, tooLarge: 413, internal: 500, notReady: 503,
 		control.Unreachable: 504, control.NotSaved: 504, control.NotPermitted: 504, control.NotCertified: 504, control.NotBegun: 504,
@@ -181,10 +182,18 @@ func characters(uri string) int {
 
 var holdID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$`)
 
+// CheckID refuses what cannot name a hold or a standing order.
+func CheckID(id string) error {
+	if !holdID.MatchString(id) {
+		return control.Refuse(badRequest, "id must be 1 to 40 letters, digits, dots, dashes or underscores, and start with a letter or a digit")
+	}
+	return nil
+}
+
 func (c *call) holdOrder() (control.HoldOrder, error) {
 	order := control.HoldOrder{Release: c.request.Method == http.MethodDelete, Author: c.author, ID: c.query.Get("id")}
-	if c.query.Has("id") && !holdID.MatchString(order.ID) {
-		return order, control.Refuse(badRequest, "id must be 1 to 40 letters, digits, dots, dashes or underscores, and start with a letter or a digit")
+	if err := CheckID(order.ID); err != nil && c.query.Has("id") {
+		return order, err
 	}
 	if order.ID == "" && !order.Release && c.key != 0 {
 		order.ID = strconv.FormatUint(c.key, 36) // every API must draw the same
@@ -204,13 +213,15 @@ func (c *call) flag(name string) (bool, error) {
 	return set, nil
 }
 
-func (c *call) time(name string) (time.Time, error) {
-	at, err := time.Parse(time.RFC3339, c.query.Get(name))
+func (c *call) time(name string) (time.Time, error) { return parseTime(name, c.query.Get(name)) }
+
+func parseTime(name, text string) (time.Time, error) {
+	at, err := time.Parse(time.RFC3339, text)
 	if err == nil {
 		_, err = at.MarshalText() // it refuses offsets that Parse takes, such as +24:00
 	}
 	if err != nil {
-		return at, control.Refuse(badRequest, "%s must be a time with its zone, such as 2030-05-01T12:00:00Z; write + as %%2B", name)
+		return at, control.Refuse(badRequest, "%s must be a time with its zone, such as 2030-05-01T12:00:00Z; in a query, write + as %%2B", name)
 	}
 	return at, nil
 }

@@ -36,6 +36,9 @@ func zoneMetrics() []zoneMetric {
 		{"zone_epoch", "The newest certified epoch.", true, func(s z) int { return int(*s.Epoch) }},
 		{"zone_holds", "Operators' holds in force.", true, func(s z) int { return s.Holds }},
 		{"zone_change_stalled", "1 if a change of mode is stalled.", true, func(s z) int { return one(s.Change != nil && s.Change.Stalled) }},
+		{"zone_orders", "Standing orders that list the feeder.", false, func(s z) int { return len(s.Orders) }},
+		{"zone_orders_unmet", "Standing orders that have started, and that the feeder is not known to meet.", false, func(s z) int { return s.OrdersIn(control.OrderUnmet) }},
+		{"zone_orders_overdue", "Standing orders that are cancelled or past their end, and that the feeder is not known to have ended.", false, func(s z) int { return s.OrdersIn(control.OrderOverdue) }},
 		{"zone_no_fast_trip", "1 if the feeder has fire risk, and its plan has no fast trip.", false, func(s z) int { return one(s.NoFastTrip != nil) }},
 		{"zone_exposures", "Relays in local control, and switches in force without their settings.", true, func(s z) int { return s.Exposed }},
 		{"zone_switches_stuck_open", "Switches that have load cut off, and do not close by themselves.", true, func(s z) int { return s.StuckOpen }},
@@ -100,7 +103,7 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 
 func (s *scrape) collectModes(out chan<- prometheus.Metric) {
 	mode := describe("zone_mode", "1 for the mode that the feeder has, or for partial or changing.", "zone", "mode")
-	ordered := describe("zone_mode_ordered", "1 for the mode that was last ordered.", "zone", "mode")
+	ordered := describe("zone_mode_ordered", "1 for the mode that its orders come to.", "zone", "mode")
 	shortfall := describe("zone_mode_shortfall", "1 for each way in which the feeder has less than was ordered, or a single 0.", "zone", "code", "relay")
 	for i := range s.zones {
 		z := &s.zones[i]

@@ -107,6 +107,70 @@ paths:
       responses:
         "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Ordering"}}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/preview:
+    post:
+      operationId: previewOrder
+      summary: What an order would move, and what would stand in its way. It takes a list of any length, and changes nothing
+      parameters: [$ref: "#/components/parameters/wait"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [mode]
+              properties:
+                mode: {type: string}
+                zones: {type: array, items: {type: string}, minItems: 1, description: "Leave it out for every feeder that has the mode; null is refused"}
+                at: {type: string, format: date-time, description: "When it starts, with a time zone. Without it, at once"}
+                until: {type: string, format: date-time, description: "When it ends, with a time zone. Without it, only when it is cancelled"}
+                id: {type: string, description: "Makes it the preview of a standing order. at and until need it"}
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/orders:
+    get:
+      operationId: listOrders
+      summary: The orders that stand, and where each is unmet
+      parameters: [{name: unmet, in: query, schema: {type: boolean}, description: Only those that are unmet or overdue somewhere}, $ref: "#/components/parameters/wait"]
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/StandingOrders"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/orders/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$"}, description: The order's id}]
+    put:
+      operationId: giveOrder
+      summary: Give an order for a mode that stands until it is cancelled or its time is up
+      description: >-
+        It succeeds only if every feeder has finished, or has logged an order that starts later. Otherwise the error lists each one's outcome,
+        and the order stands all the same. It does not wait for a feeder that has no leader, or that serves a switch. A repeat changes nothing.
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [mode]
+              properties:
+                mode: {type: string}
+                zones: {type: array, items: {type: string}, minItems: 1, description: "Leave it out for every feeder that has the mode; null is refused"}
+                at: {type: string, format: date-time, description: "When it starts, with a time zone. Without it, at once"}
+                until: {type: string, format: date-time, description: "When it ends, with a time zone. Without it, only when it is cancelled"}
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Ordering"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: cancelOrder
+      summary: End a standing order, and wait until each of its feeders has the mode that is left to it
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/anyones"]
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Ordering"}}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/search:
     get:
       operationId: search
@@ -469,7 +533,7 @@ components:
       description: >-
         Names the hold. Without it, each request places a new hold and its answer has the id,
         and a release lifts the only hold of `by`, or is refused if there are several
-    anyones: {name: anyones, in: query, schema: {type: boolean}, description: Release the hold with that id though it is another person's}
+    anyones: {name: anyones, in: query, schema: {type: boolean}, description: "Release the hold, or cancel the order, with that id though it is another person's"}
     already: {name: already, in: query, schema: {type: boolean}, description: "It has closed there without a permit, so its feeders must follow"}
     zone: {name: zone, in: query, schema: {type: string}, description: Only this zone's events}
     notable: {name: notable, in: query, schema: {type: boolean}, description: "Leave out switches, pickups and sites' changes"}
@@ -550,7 +614,8 @@ components:
               enum: [bad_request, unauthenticated, forbidden, cross_origin, not_found, not_recorded, method_not_allowed,
                      not_governed, has_device, not_taken, superseded, transfer_refused, transfer_conflict, transfer_unknown, too_large,
                      internal, not_ready, unreachable, not_saved, not_permitted, not_certified, not_begun, clock_behind,
-                     transfer_declined, no_such_mode, mode_refused, falls_short, mode_unknown, bypass_refused, not_finished, too_many_holds, late, shed, which_hold, anothers_hold]
+                     transfer_declined, no_such_mode, mode_refused, falls_short, mode_unknown, bypass_refused, not_finished, too_many_holds, late, shed, which_hold, anothers_hold,
+                     anothers_order, too_many_orders]
             zones: {type: array, items: {$ref: "#/components/schemas/Ordered"}, description: "After an order for a mode, or one about a hold that not every zone has taken"}
             hold_list: {$ref: "#/components/schemas/Holds"}
     Epochs:
@@ -614,6 +679,9 @@ components:
       properties:
         mode: {type: string}
         unproven: {type: array, items: {type: string}, description: "The feeders that should have had the mode, and why they do not"}
+        bad_names: {type: array, items: {type: string}, description: "Why each of the list's other names would be passed over"}
+        at: {type: string, format: date-time}
+        until: {type: string, format: date-time}
         zones:
           type: array
           items:
@@ -647,7 +715,7 @@ components:
       required: [zone, outcome, hold_list]
       properties:
         zone: {type: string}
-        outcome: {type: string, enum: [finished, unfinished, not_certified, refused, superseded, late, falls_short, left_out]}
+        outcome: {type: string, enum: [finished, unfinished, not_certified, refused, superseded, late, falls_short, left_out, scheduled, not_found, no_such_mode]}
         epoch: {type: integer, description: One that has the order}
         achieved: {type: string, description: "The mode that the feeder has, if it is finished or falls short"}
         shortfalls: {$ref: "#/components/schemas/Shortfalls"}
@@ -659,7 +727,46 @@ components:
       properties:
         mode: {type: string}
         zones: {type: array, items: {$ref: "#/components/schemas/Ordered"}}
+        id: {type: string, description: That of a standing order}
         message: {type: string, description: For people}
+    OrderTerms:
+      type: object
+      required: [id, mode, by, reason, given_at]
+      properties:
+        id: {type: string}
+        mode: {type: string}
+        by: {type: string, description: Its owner}
+        reason: {type: string}
+        given_at: {type: string, format: date-time}
+        at: {type: string, format: date-time, description: "Its start, if it has one"}
+        until: {type: string, format: date-time, description: "Its end, if it has one"}
+    OrderState:
+      type: string
+      enum: [met, scheduled, overdue, unmet]
+      description: An overdue order is cancelled or past its end, and the feeder is not known to have ended it. A whole order has the last of these that any feeder has
+    OrderPart:
+      type: object
+      required: [zone, state]
+      properties:
+        zone: {type: string}
+        state: {$ref: "#/components/schemas/OrderState"}
+        why: {type: string, description: "What is wrong, or else any exceptions"}
+    StandingOrders:
+      type: object
+      required: [orders, unheard]
+      properties:
+        unheard: {type: array, items: {type: string}, description: The zones whose logs could not be read}
+        orders:
+          type: array
+          items:
+            type: object
+            allOf: [$ref: "#/components/schemas/OrderTerms"]
+            required: [state, saved, zones, unmet]
+            properties:
+              state: {$ref: "#/components/schemas/OrderState"}
+              saved: {type: boolean, description: "False while no zone's log has it, or its cancelling"}
+              zones: {type: array, items: {type: string}, description: The feeders of its list in which it has not ended}
+              unmet: {type: array, items: {$ref: "#/components/schemas/OrderPart"}, description: Those in which it is unmet or overdue}
     Gateways:
       type: object
       required: [gateways]
@@ -775,7 +882,7 @@ components:
         epoch: {type: [integer, "null"], description: "Null until a leader has answered. The counts that only a leader knows are then left out"}
         term: {type: [integer, "null"]}
         mode: {type: [string, "null"], description: "The one that the feeder has. `partial` if a relay is an exception to an operator's mode, `changing` while a change is open, and null if it is not known"}
-        ordered_mode: {type: [string, "null"], description: "The last order that its log has, or null if that is not known"}
+        ordered_mode: {type: [string, "null"], description: "The mode that the orders in its log come to, or null if that is not known"}
         shortfalls: {$ref: "#/components/schemas/Shortfalls"}
         no_fast_trip:
           description: Present if the feeder has fire risk, and its plan has no fast trip
@@ -784,6 +891,10 @@ components:
           properties: {cause: {type: string}, remedy: {type: string}}
         modes: {type: array, items: {type: string}, description: "Those that can be ordered, if there is a choice"}
         change: {$ref: "#/components/schemas/Change"}
+        orders:
+          description: The standing orders that it follows, or is to
+          type: array
+          items: {type: object, allOf: [$ref: "#/components/schemas/OrderTerms", $ref: "#/components/schemas/OrderPart"]}
         bypassed: {type: string, description: "The relay that is declared out, if any"}
         exposures: {type: integer, description: "Relays in local control, and switches in force without their settings"}
         relays_astray: {type: integer}
@@ -974,7 +1085,7 @@ components:
         at: {type: string, format: date-time}
         kind:
           type: string
-          enum: [switched, busy, status, silent, heard, unbound, transfer, held, released, lost, begun, local, unwritable, pass, missed, ordered, mode, stalled, astray,
+          enum: [switched, busy, status, silent, heard, unbound, transfer, held, released, lost, begun, local, unwritable, pass, missed, ordered, started, ended, cancelled, mode, stalled, astray,
                  elected, stale, live, agent, refused, drill]
         notable: {type: boolean}
         zone: {type: string}
@@ -985,5 +1096,6 @@ components:
         text: {type: string}
         doubt: {type: string, description: Why `at` may be wrong by more than the links' delay}
         hold: {type: string, description: The id of the hold that it is about}
+        order: {type: string, description: The id of the standing order that it is about}
         by: {type: string, description: "Who gave the order. For a release it is not the holder, whom the text names"}
         reason: {type: string}

@@ -18,6 +18,8 @@ var (
 	alertRules []byte
 )
 
+const orderPath = "/v1/orders/{name}"
+
 type answerer func(*call) (any, error)
 
 type route struct {
@@ -31,7 +33,7 @@ type route struct {
 
 // keepsReason reports whether an order's reason goes into a zone's log.
 func (rt route) keepsReason() bool {
-	return slices.Contains([]string{"hold", "mode", "bypass"}, path.Base(rt.path))
+	return slices.Contains([]string{"hold", "mode", "bypass"}, path.Base(rt.path)) || rt.path == orderPath
 }
 
 func (s *Server) routes() []route {
@@ -73,6 +75,10 @@ func (s *Server) routes() []route {
 		listing("/v1/begin", s.begin),
 		read("/v1/mode", s.preview, "mode", "zone", "wait"),
 		listing("/v1/mode", s.orderMode),
+		{http.MethodPost, "/v1/preview", Read, []string{"wait"}, longestList, s.previewProposal},
+		read("/v1/orders", s.orders, "unmet", "wait"),
+		listing(orderPath, s.giveOrder),
+		order(http.MethodDelete, orderPath, s.cancelOrder, "anyones"),
 		read("/v1/events.csv", s.export, "zone", "around", "span"),
 		read("/v1/events", s.events, "zone", "notable", "after", "limit"),
 		read("/v1/events/stream", s.stream, "zone", "notable", "after"),

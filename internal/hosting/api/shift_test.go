@@ -251,7 +251,9 @@ func (s *shift) orderMode(dice *rand.Rand, g *given, query url.Values) {
 	case 3:
 		g.malformed, body["zones"] = true, nil
 	case 4:
-		g.malformed, body["zones"] = true, []string{s.plan.Zones[g.zones[0]].Name, "no such feeder"}
+		g.malformed, body["zones"] = true, []string{"no such feeder"}
+	case 5:
+		body["zones"] = []string{s.plan.Zones[g.zones[0]].Name, "no such feeder"}
 	default:
 		body["zones"] = []string{s.plan.Zones[g.zones[0]].Name}
 	}

@@ -28,12 +28,12 @@ func (s *Server) unlessUnderWay(objects func(*ready.Gate) error) error {
 	return nil
 }
 
-// barred lists the zones that may not be given an order for a mode. It takes nil for every zone.
-func (s *Server) barred(mode string, zones []int) (names []string, err error) {
+// barred lists the zones that may not be given an order for a mode.
+func (s *Server) barred(r control.ModeRequest) (names []string, err error) {
 	err = s.unlessUnderWay(func(g *ready.Gate) error {
 		for _, zone := range s.Client.Plan.Zones {
-			number, takes := zone.Takes(mode)
-			if takes && number > 0 && g.Concerns(zone.Index) && (zones == nil || slices.Contains(zones, zone.Index)) {
+			number, takes := zone.Takes(r.Mode)
+			if takes && number > 0 && g.Concerns(zone.Index) && (r.Zones == nil || slices.Contains(r.Zones, zone.Name)) {
 				names = append(names, zone.Name)
 			}
 		}
@@ -44,8 +44,8 @@ func (s *Server) barred(mode string, zones []int) (names []string, err error) {
 
 const staysNormal = "must stay in normal while its plan is changed: leave it out, " + orAbandon
 
-func (s *Server) mayOrder(mode string, zones []int) error {
-	names, err := s.barred(mode, zones)
+func (s *Server) mayOrder(r control.ModeRequest) error {
+	names, err := s.barred(r)
 	if len(names) > 0 {
 		return control.Refuse(control.ModeRefused, "%s %s", names[0], staysNormal)
 	}

@@ -67,6 +67,7 @@ func (d *Client) Begin(ctx context.Context, chosen []int, mode string, bypassed 
 	if err := d.checkNamed(ctx, out); err != nil {
 		return Begun{}, err
 	}
+	d.lookFirst(ctx, d.zonesWhere((*zone).unread)...) // they may keep a standing order for these
 	result, errs := Begun{make([]BegunZone, len(zones))}, make([]error, len(zones))
 	var pause time.Duration
 	if many(len(zones)) {
@@ -160,9 +161,9 @@ func (d *Client) begin(ctx context.Context, z *zone, mode string, out node.ID, p
 	unknown := false
 	// It does not queue behind the zone's orders, since they wait for it.
 	d.await(ctx, func(now node.Time) *operator.Request {
-		order := operator.Beginning{Agents: z.ids, Origin: time.Now().Add(-now), Out: out, Mode: stated}
+		order := operator.Beginning{Agents: z.ids, Origin: time.Now().Add(-now), Out: out, Mode: stated, Holds: d.carried(z)}
 		if last := z.view; last != nil {
-			order.Known, order.Holds = max(last.Term, last.Certificate.Epoch), z.book.Standing()
+			order.Known, order.Plain = max(last.Term, last.Certificate.Epoch), last.Modes.LastPlain()
 			order.Doubted = cmp.Or(last.Modes.Out, last.Modes.Doubted)
 		}
 		request := d.operator.Begin(order, func(b operator.Begun, err error) {

@@ -65,6 +65,10 @@ func (z *zone) compareDeeds(unseen span, before *wire.View) {
 	}
 	var news []deed
 	for _, note := range z.book.Since(told) {
+		if note.Subject == wire.StandingOrder {
+			news = append(news, z.orderDeeds(note, told)...)
+			continue
+		}
 		if note.Placed > told && !holdsStill(was, note) {
 			news = append(news, deed{z.placing(note), note.Placed})
 		}
@@ -76,7 +80,7 @@ func (z *zone) compareDeeds(unseen span, before *wire.View) {
 	if before != z.view && z.view.Began == before.Began && uint64(len(news)) < z.book.Count()-told {
 		z.announceMissed(unseen, was)
 	}
-	for _, d := range news {
+	for _, d := range slices.DeleteFunc(news, func(d deed) bool { return d.Kind == "" }) {
 		d.At, d.Epoch, d.Doubt = unseen.to, z.view.Certificate.Epoch, unseen.doubt()
 		i := z.dateOf(d.count)
 		if i >= 0 {
@@ -122,6 +126,12 @@ func holdsStill(book ledger.Book, hold wire.Note) bool {
 }
 
 func (z *zone) announceLost(now time.Time, was ledger.Book) {
+	for _, order := range was.StandingOrders().Lasting() {
+		if _, kept := z.book.Edition(order.Edition); !kept && order.Zones.Has(z.plan.Index) {
+			text := describe(order) + " is not in the new log; give it again if it is no longer listed"
+			z.notable(Event{At: now, Kind: "lost", Epoch: z.view.Certificate.Epoch, Order: order.ID, Text: text})
+		}
+	}
 	for _, note := range was.Standing() {
 		if _, kept := z.book.Find(func(n wire.Note) bool { return n.Hold == note.Hold && n.ID == note.ID }); !kept {
 			e, subject := z.about(note, "lost", note.Author)

@@ -37,6 +37,8 @@ type Event struct {
 	Hold   string `json:"hold,omitempty"`
 	By     string `json:"by,omitempty"`
 	Reason string `json:"reason,omitempty"`
+	// Order is the ID of the standing order that it is about.
+	Order string `json:"order,omitempty"`
 
 	// echo marks a site's change in any zone but its first. Only a reader of that zone is given it.
 	echo bool

@@ -11,15 +11,16 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
-// whyNot refuses an order for a mode that the zone does not take.
-func (z *zone) whyNot(name string) error {
+// whyNot says why the zone does not take an order for a mode.
+func (z *zone) whyNot(name string) string {
 	number, found := z.plan.ModeNamed(name)
 	if found && z.plan.Modes[number-1].Kind != plan.Ordered {
-		return Refuse(NoSuchMode, "%s goes into %s only when that switch asks", z.plan.Name, name)
+		return fmt.Sprintf("%s goes into %s only when that switch asks", z.plan.Name, name)
 	}
-	return Refuse(NoSuchMode, "%s has no mode %q to order; it has %s%s", z.plan.Name, name, strings.Join(z.orderables(), ", "), z.lacks(name))
+	return fmt.Sprintf("%s has no mode %q to order; it has %s%s", z.plan.Name, name, strings.Join(z.orderables(), ", "), z.lacks(name))
 }
 
 // missesOut reports whether an order for a day of fire risk has nothing for a feeder with such risk.
@@ -52,29 +53,50 @@ func (z *zone) lacks(name string) string {
 	return ""
 }
 
-// having returns the zones of an order for a mode: those chosen or, with none, all that have it. Feeders
-// with fire risk that have nothing for it are left out, and keep no other from being ordered.
-func (d *Client) having(name string, chosen []int) (zones, missed []*zone, err error) {
+// orderList is the list of an order for a mode, sorted out. No name in it keeps another from being ordered.
+type orderList struct {
+	// zones take the order. missed have fire risk and nothing for it. bad has the outcomes of the other names.
+	zones, missed []*zone
+	bad           []Ordered
+}
+
+func (l orderList) all() []*zone { return slices.Concat(l.zones, l.missed) }
+
+// listFor goes by the names in a request or, with none, takes all that have its mode. It fails if no zone takes the order.
+func (d *Client) listFor(r ModeRequest) (list orderList, err error) {
+	named, code := map[string]bool{}, NoSuchMode
+	for _, name := range r.Zones {
+		if _, found := d.zoneNamed[name]; !found && !named[name] {
+			code, list.bad = NotFound, append(list.bad, Ordered{Zone: name, Outcome: unknownName, Why: fmt.Sprintf("the plan has no zone named %q", name), Holds: []Hold{}})
+		}
+		named[name] = true
+	}
 	for _, z := range d.zones {
-		_, named := slices.BinarySearch(chosen, z.plan.Index)
-		switch _, takes := z.plan.Takes(name); {
-		case chosen != nil && !named:
-		case takes && (named || z.hasChoice()):
-			zones = append(zones, z)
-		case z.missesOut(name):
-			missed = append(missed, z)
-		case named:
-			return nil, nil, z.whyNot(name)
+		switch _, takes := z.plan.Takes(r.Mode); {
+		case r.Zones != nil && !named[z.plan.Name]:
+		case takes && (r.Zones != nil || z.hasChoice()):
+			list.zones = append(list.zones, z)
+		case z.missesOut(r.Mode):
+			list.missed = append(list.missed, z)
+		case r.Zones != nil:
+			list.bad = append(list.bad, Ordered{Zone: z.plan.Name, Outcome: lacksMode, Why: z.whyNot(r.Mode), Holds: []Hold{}})
 		}
 	}
-	if len(zones) > 0 {
-		return zones, missed, nil
+	if len(list.zones) > 0 {
+		return list, nil
 	}
-	reasons := []string{fmt.Sprintf("no feeder can be ordered into a mode %q", name)}
-	if chosen != nil {
-		reasons = nil
+	reasons := list.whyBad()
+	if r.Zones == nil {
+		reasons = []string{fmt.Sprintf("no feeder can be ordered into a mode %q", r.Mode)}
 	}
-	return nil, nil, Refuse(NoSuchMode, "%s", strings.Join(append(reasons, whyLeftOut(missed, name)...), ". "))
+	return list, Refuse(code, "%s", strings.Join(append(reasons, whyLeftOut(list.missed, r.Mode)...), ". "))
+}
+
+func (l orderList) whyBad() (reasons []string) {
+	for _, bad := range l.bad {
+		reasons = append(reasons, bad.Why)
+	}
+	return reasons
 }
 
 func whyLeftOut(zones []*zone, name string) []string {
@@ -103,6 +125,11 @@ type Preview struct {
 	Zones []ZonePreview `json:"zones"`
 	// Unproven says which other feeders should have had the mode, and why they do not.
 	Unproven []string `json:"unproven"`
+	// BadNames says why each of the other names in its list would be passed over.
+	BadNames []string `json:"bad_names,omitempty"`
+	// At and Until are those of a standing order, as they were understood.
+	At    time.Time `json:"at,omitzero"`
+	Until time.Time `json:"until,omitzero"`
 }
 
 // ZonePreview is one zone's part.
@@ -125,23 +152,46 @@ type ZonePreview struct {
 }
 
 // Preview says what an order for a mode would move, and what would stand in its way.
-func (d *Client) Preview(ctx context.Context, name string, chosen []int) (Preview, error) {
-	zones, missed, err := d.having(name, chosen)
+func (d *Client) Preview(ctx context.Context, request ModeRequest) (Preview, error) {
+	list, err := d.listFor(request)
 	if err != nil {
 		return Preview{}, err
 	}
+	name, zones := request.Mode, list.zones
 	read := d.refresh(ctx, zones...)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	preview := Preview{Mode: name, Unproven: whyLeftOut(missed, name)}
+	if request.ID != "" {
+		if _, err := d.editionOf(request.note(list, 0), list); err != nil {
+			return Preview{}, err
+		}
+	}
+	preview := Preview{Mode: name, Unproven: whyLeftOut(list.missed, name), BadNames: list.whyBad(), At: request.From.UTC(), Until: request.Until.UTC()}
 	for _, z := range zones {
 		part := z.preview(name, z.state(time.Now(), read) == Live)
+		part.Obstacles = append(part.Obstacles, z.rivalOrders(request)...)
 		if len(zones) > 1 {
 			part.Moves = nil
 		}
 		preview.Zones = append(preview.Zones, part)
 	}
 	return preview, nil
+}
+
+// rivalOrders says what the zone's other orders would make of one more, if it came now.
+func (z *zone) rivalOrders(request ModeRequest) []string {
+	if z.view == nil {
+		return nil
+	}
+	number, _ := z.plan.Takes(request.Mode)
+	standing := leader.StandingModes(z.plan, z.book)
+	switch winner := leader.Safest(z.plan, z.view.Modes.Ordered, append(standing, number, z.view.Modes.LastPlain())...); {
+	case request.ID == "" && leader.Opposes(z.plan, standing, number):
+		return []string{z.opposition(request.Mode)}
+	case request.ID != "" && winner != number:
+		return []string{z.keeps(winner)}
+	}
+	return nil
 }
 
 func (z *zone) preview(name string, live bool) ZonePreview {
@@ -188,25 +238,34 @@ func (z *zone) preview(name string, live bool) ZonePreview {
 	return p
 }
 
-// OrderMode orders a mode, and waits until every relay of those zones is on its group for it.
-func (d *Client) OrderMode(ctx context.Context, name string, chosen []int, who wire.Author) (Ordering, error) {
-	zones, missed, err := d.having(name, chosen)
+// OrderMode gives an order with no ID, and waits until every relay of those zones is on its group for the mode.
+func (d *Client) OrderMode(ctx context.Context, request ModeRequest) (Ordering, error) {
+	list, err := d.listFor(request)
 	if err != nil {
 		return Ordering{}, err
 	}
+	name, zones, who := request.Mode, list.zones, request.Author
 	ctx = d.newest.arrive(ctx, theMode{}, name)
 	result := Ordering{Mode: name, Zones: make([]Ordered, len(zones))}
 	if many(len(zones)) {
 		d.expectOrders(zones)
 	}
 	inTurns(len(zones), func(i int) { result.Zones[i] = d.giveMode(ctx, zones[i], name, who, len(zones)) })
+	d.awaitZones(ctx, func() []*zone { return followAll(name, zones, result.Zones) })
+	left, asides := d.leaveOut(list.missed, name)
+	result.Zones = slices.Concat(result.Zones, left, list.bad)
+	return result, result.conclude("", asides)
+}
+
+// awaitZones reads the zones that judge returns, until it returns none or the context ends. judge is called with the lock held.
+func (d *Client) awaitZones(ctx context.Context, judge func() []*zone) {
 	// Zones are watched all the time, so one that has used up the wait hides nothing of the others.
 	for pause := time.Duration(0); ; pause = min(2*pause+time.Millisecond, longestPause) {
-		open := d.followAll(name, zones, result.Zones)
+		d.mu.Lock()
+		open := judge()
+		d.mu.Unlock()
 		if len(open) == 0 || ctx.Err() != nil {
-			left, asides := d.leaveOut(missed, name)
-			result.Zones = append(result.Zones, left...)
-			return result, result.conclude(asides)
+			return
 		}
 		time.Sleep(max(pause, time.Duration(len(open)/hurriedPerSlot)*2*slotTime)) // which leaves other readers their turn
 		d.refresh(ctx, open...)
@@ -232,7 +291,11 @@ func (d *Client) giveMode(ctx context.Context, z *zone, name string, who wire.Au
 	if err != nil {
 		return z.failed(err)
 	}
-	return z.answered(view)
+	outcome := z.answered(view)
+	if view.Outcome == wire.Opposed {
+		outcome.Why = z.opposition(name)
+	}
+	return outcome
 }
 
 // leaveOut gives the outcomes of the feeders with fire risk that have nothing for an order. One that is in
@@ -245,10 +308,14 @@ func (d *Client) leaveOut(missed []*zone, name string) (left []Ordered, asides [
 			asides = append(asides, fmt.Sprintf("%s: it has no %s, and stays %s", z.plan.Name, name, z.standing()))
 			continue
 		}
-		shortfalls := achieved.LeftOut(z.plan, name)
-		left = append(left, Ordered{Zone: z.plan.Name, Outcome: leftOut, Why: "it is left out, since " + leftOutText(shortfalls), Shortfalls: shortfalls, Holds: z.holds()})
+		left = append(left, z.leftOut(name))
 	}
 	return left, asides
+}
+
+func (z *zone) leftOut(name string) Ordered {
+	shortfalls := achieved.LeftOut(z.plan, name)
+	return Ordered{Zone: z.plan.Name, Outcome: leftOut, Why: "it is left out, since " + leftOutText(shortfalls), Shortfalls: shortfalls, Holds: z.holds()}
 }
 
 // keepsFastTrip reports whether an order for fast trip stands, and would be called finished.
@@ -259,9 +326,7 @@ func (z *zone) keepsFastTrip() bool {
 }
 
 // followAll brings every outcome up to date, since a later order can undo one that had finished. It returns the zones to wait for.
-func (d *Client) followAll(name string, zones []*zone, outcomes []Ordered) (open []*zone) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func followAll(name string, zones []*zone, outcomes []Ordered) (open []*zone) {
 	for i, z := range zones {
 		if z.follow(name, &outcomes[i]); outcomes[i].open {
 			open = append(open, z)
@@ -288,5 +353,5 @@ func modesOf(z *plan.Zone, r int, group plan.Group) (names []string) {
 
 // fits reports whether a log's modes are those of the zone's plan.
 func fits(m node.Modes, z *plan.Zone) bool {
-	return max(m.In, m.Ordered) <= len(z.Modes) && m.Out.Index() < max(1, len(z.Relays))
+	return max(m.In, m.Ordered, m.Plain) <= len(z.Modes) && m.Out.Index() < max(1, len(z.Relays))
 }

@@ -124,6 +124,9 @@ func (d *Client) orderOnce(ctx context.Context, z *zone, order wire.Ask, origin 
 			order.Number = d.operator.Next()
 			order.Dating = &wire.Dating{Seen: z.rivals.seenBy(origin.Waited()), Key: origin.Key}
 		}
+		if order.Standing != nil {
+			order.Dating = nil // it and its cancelling come to the same in either order
+		}
 		z.unconfirmed = &unconfirmed{order, now}
 		z.notePasses(&order)
 		d.asReading(z, &order, true) // so that each order has its event
@@ -141,7 +144,7 @@ func (d *Client) orderOnce(ctx context.Context, z *zone, order wire.Ask, origin 
 		return nil, Refuse(NotCertified, "%s has not certified the order; it may yet, so repeat it or its opposite", z.plan.Name)
 	}
 	// The first may have been refused for a cause that has gone, or undone through another API, before this request began.
-	if repeated && (view.Declined || view.Rivals.Ordered > order.Dating.Seen) {
+	if repeated && order.Dating != nil && (view.Declined || view.Rivals.Ordered > order.Dating.Seen) {
 		return d.orderOnce(ctx, z, given, origin, zones)
 	}
 	repeated = repeated || view.Outcome == wire.Needless

@@ -16,7 +16,7 @@ func TestEveryFeederThatIsNotInItsModeIsNamed(t *testing.T) {
 		}
 		o.Zones = append(o.Zones, outcome)
 	}
-	err := o.conclude(nil)
+	err := o.conclude("", nil)
 	for _, z := range o.Zones[namedAtMost+1:] {
 		require.ErrorContains(t, err, z.Zone+": no leader answers")
 	}

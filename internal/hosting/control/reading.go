@@ -32,7 +32,7 @@ type reading struct {
 	orderDue time.Time
 	retryAt  node.Time
 	retries  int
-	// news is closed at the next answer, or when the zone turns stale.
+	// news is closed at the next answer, or when the zone turns stale or unbegun.
 	news chan struct{}
 }
 

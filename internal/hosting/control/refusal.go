@@ -30,6 +30,8 @@ const (
 	TooManyHolds     Code = "too_many_holds"
 	WhichHold        Code = "which_hold"
 	AnothersHold     Code = "anothers_hold"
+	AnothersOrder    Code = "anothers_order"
+	TooManyOrders    Code = "too_many_orders"
 	ClockBehind      Code = "clock_behind"
 	NotFinished      Code = "not_finished"
 	NotBegun         Code = "not_begun"

@@ -45,6 +45,8 @@ type Summary struct {
 	// Modes are those that can be ordered, if there is a choice.
 	Modes  []string `json:"modes,omitempty"`
 	Change *Change  `json:"change,omitempty"`
+	// Orders are the standing ones that it follows, or is to. Other zones' logs may tell of them.
+	Orders []ZoneOrder `json:"orders,omitempty"`
 	// Bypassed names the relay that is declared out, if any.
 	Bypassed string `json:"bypassed,omitempty"`
 	Counts
@@ -114,8 +116,9 @@ func (d *Client) Hearing() bool {
 func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 	s := Summary{
 		Name: z.plan.Name, Substation: d.Grid.Feeders[z.plan.Index].Substation, State: z.state(now, read),
-		AgeS: seconds(now.Sub(z.heard)), Counts: z.count(now), Attention: []Notice{}, NoFastTrip: z.noFastTrip,
+		AgeS: seconds(now.Sub(z.heard)), Counts: z.count(now), NoFastTrip: z.noFastTrip, Orders: d.ordersOf(z, read),
 	}
+	s.Attention = orderNotices(s.Orders)
 	if z.view != nil {
 		s.Epoch, s.Term, s.Tallies = &z.view.Certificate.Epoch, &z.view.Term, z.tally()
 		s.MeteredAgeS = z.meteredAgeS(now)

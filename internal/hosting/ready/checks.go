@@ -59,6 +59,8 @@ func (s *survey) inNormal(z *control.Summary) {
 		s.object("%s is in %s, and a rollout starts in normal", z.Name, *z.Mode)
 	case z.OrderedMode != nil && *z.OrderedMode != plan.Normal:
 		s.object("%s is ordered into %s, and a rollout starts in normal", z.Name, *z.OrderedMode)
+	case len(z.Orders) > 0:
+		s.object("%s has the standing order %s, and a rollout starts with none: cancel it", z.Name, z.Orders[0].ID)
 	case z.Bypassed != "":
 		s.object("%s has %s declared out", z.Name, z.Bypassed)
 	case z.Tallies != nil && z.Local > 0:

@@ -99,6 +99,23 @@ func (c *Clocks) Date(now node.Time, wall time.Time) Dating {
 	return d
 }
 
+// TimeOfDay is Date for standing orders, in a zone of so many agents. It is sure only once most of their clocks are heard.
+func (c *Clocks) TimeOfDay(now node.Time, wall time.Time, agents int) node.TimeOfDay {
+	d, heard, latest := c.Date(now, wall), 1, wall.UTC()
+	for _, o := range c.heard {
+		if o.of.Role() == node.RoleAgent {
+			heard++
+		}
+		if reading := o.earliest.Add(now); reading.After(latest) {
+			latest = reading
+		}
+	}
+	if d.Unsure || heard < node.Majority(agents) {
+		return node.TimeOfDay{Latest: latest}
+	}
+	return node.TimeOfDay{Sure: d.At.Add(-d.Slack), Latest: d.At}
+}
+
 func agreeing(all []origin, with origin) (count int) {
 	for _, o := range all {
 		if with.gap(o) <= Tolerance {

@@ -39,6 +39,8 @@ type entry struct {
 	Certified *Certificate `json:"certified,omitzero"`
 	// Terms go with an epoch in which the log is at rest in an operator's mode.
 	Terms *terms `json:"terms,omitzero"`
+	// Orders go with an epoch that gives, starts or ends them. A term's first has all that the log remembers, and a file's first those in force.
+	Orders []node.Order `json:"orders,omitempty"`
 	// Recalled is of an earlier term, and says nothing of what is in force.
 	Recalled  *Certificate `json:"recalled,omitzero"`
 	Confirmed *confirmed   `json:"confirmed,omitzero"`

@@ -31,6 +31,8 @@ type journal struct {
 	// assignment and relays are the latest entries of the term, with which each file begins.
 	assignment *entry
 	relays     map[int]entry
+	// orders are the last with no ID, and the standing ones that have not ended.
+	orders []node.Order
 	// behind has the relays that are lagging, once their last word is noted.
 	behind map[int]bool
 	// dating is that of the entries now, and reached the last time that was sure.
@@ -94,12 +96,18 @@ func (j *journal) until(now time.Time, ago node.Time) time.Time {
 }
 
 func (j *journal) lead(term uint64) {
-	j.stretch = 0
+	j.stretch, j.orders = 0, nil
 	j.term, j.recent, j.assignment, j.relays, j.behind = term, nil, nil, map[int]entry{}, map[int]bool{}
 }
 
 func (j *journal) certified(now time.Time, e node.Certified) {
 	e.Changes = nil
+	for _, order := range e.Orders {
+		j.orders = slices.DeleteFunc(j.orders, func(old node.Order) bool { return old.Edition == order.Edition })
+		if order.State != node.OrderCancelled && order.State != node.OrderEnded {
+			j.orders = append(j.orders, order)
+		}
+	}
 	next, n := &epoch{Certified: e, at: now}, len(j.recent)
 	if n == 0 || differ(&j.recent[n-1].Certified, &e) {
 		j.assignment = new(j.keep(next, n == 0 || standsOtherwise(&j.recent[n-1].Certified, &e)))
@@ -112,14 +120,14 @@ func differ(a, b *node.Certified) bool {
 }
 
 func standsOtherwise(a, b *node.Certified) bool {
-	return !slices.Equal(a.Held, b.Held) || a.ZoneHeld != b.ZoneHeld || a.Modes != b.Modes
+	return !slices.Equal(a.Held, b.Held) || a.ZoneHeld != b.ZoneHeld || a.Modes != b.Modes || len(b.Orders) > 0
 }
 
-// keep adds an epoch. If it changes a hold or the mode, its time matters.
+// keep adds an epoch. If it changes a hold, an order or the mode, its time matters.
 func (j *journal) keep(e *epoch, timed bool) entry {
 	e.kept = true
 	c, m := CertificateOf(&e.Certified, j.plan), e.Modes
-	kept := entry{At: e.at, Certified: c}
+	kept := entry{At: e.at, Certified: c, Orders: e.Orders}
 	if m.Ordered > 0 && m.Ordered <= len(j.zone.Modes) {
 		c.Ordered = j.zone.OrderOf(m.Ordered)
 	}
@@ -173,6 +181,7 @@ func (j *journal) mark(now time.Time, ago []node.Time) {
 func (j *journal) state() (entries []entry) {
 	if j.assignment != nil {
 		entries = append(entries, *j.assignment)
+		entries[0].Orders = slices.Clone(j.orders)
 	}
 	return append(entries, j.words()...)
 }

@@ -16,6 +16,10 @@ func (a *Agent) wall() time.Time {
 	return time.Now()
 }
 
+func (a *Agent) calendar() node.TimeOfDay {
+	return a.clocks.TimeOfDay(a.node.Now(), a.wall(), a.node.Config.Zone.Agents)
+}
+
 // date returns the record's time of day, and tells the recorder how good that is.
 func (a *Agent) date() time.Time {
 	dating := a.clocks.Date(a.node.Now(), a.wall())

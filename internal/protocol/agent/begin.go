@@ -77,7 +77,7 @@ func (a *Agent) begin(now node.Time) node.Time {
 		}
 		return min(until, b.askAt)
 	}
-	holds, modes := slices.DeleteFunc(b.order.Holds, func(n wire.Note) bool { return !zone.Holdable(a.zone, n.Hold) }), a.confirmed(b.order)
+	holds, modes := slices.DeleteFunc(b.order.Holds, func(n wire.Note) bool { return !zone.Holdable(a.zone, n.Hold) && !n.Orders() }), a.confirmed(b.order)
 	if b.highest > 0 || b.ran {
 		holds = append(holds, ledger.Relearned)
 	}
@@ -107,5 +107,5 @@ func (a *Agent) surveyTrips() time.Duration {
 // confirmed is what a log starts with, given what an operator confirms. An empty log never
 // means normal: in a zone that has modes or switches, the devices are read first.
 func (a *Agent) confirmed(order *wire.Begin) node.Modes {
-	return node.Modes{Ordered: order.Mode, Stated: order.Stated && zone.Modal(a.zone), Unknown: zone.Modal(a.zone), Out: order.Out, Doubted: order.Doubted}
+	return node.Modes{Ordered: order.Mode, Stated: order.Stated && zone.Modal(a.zone), Unknown: zone.Modal(a.zone), Out: order.Out, Doubted: order.Doubted, Plain: order.Plain}
 }

@@ -18,12 +18,12 @@ func (b Book) Page(began uint64, has wire.Mark, room int) (notes Book, page *wir
 		page.After = has.Upto
 	}
 	for _, n := range b.Since(page.After) {
-		if room -= len(n.By) + len(n.Reason) + len(n.ID) + len(n.Lifter.By) + len(n.Lifter.Reason); room < 0 && notes != nil {
+		if room -= len(n.By) + len(n.Reason) + len(n.ID) + len(n.Mode) + len(n.Zones) + len(n.Lifter.By) + len(n.Lifter.Reason); room < 0 && notes != nil {
 			break
 		}
 		notes, page.Upto = append(notes, n), n.Changed()
 	}
-	for _, n := range b.Standing() {
+	for _, n := range b.Lasting() {
 		page.Standing = append(page.Standing, n.Placed)
 	}
 	return notes, page
@@ -40,7 +40,7 @@ type Copy struct {
 // Print tells the holds in force from those of a log that was put back, and has counted as far again. It is never 0.
 func (b Book) Print() (sum uint32) {
 	for i := range b {
-		if n := &b[i]; n.Stands() {
+		if n := &b[i]; n.Lasts() {
 			sum += crc32.ChecksumIEEE(fmt.Append(nil, n.Placed, n.Subject, n.Index, n.At, n.ID))
 		}
 	}
@@ -54,7 +54,7 @@ func (c *Copy) Take(view *wire.View) (whole bool) {
 	}
 	if p := view.Page; p != nil && p.After <= c.Upto && c.Upto < p.Upto {
 		c.Book = c.Book.With(Book(view.Notes).Since(c.Upto)...).where(func(n wire.Note) bool {
-			return !n.Stands() || slices.Contains(p.Standing, n.Placed)
+			return !n.Lasts() || slices.Contains(p.Standing, n.Placed)
 		})
 		c.Upto = p.Upto
 	}

@@ -20,7 +20,7 @@ const (
 // Relearned is the hold on a zone whose log was lost.
 var Relearned = wire.Note{ID: "lost-log", Author: wire.Author{Reason: "its log was lost, and other holds may have been lost with it"}}
 
-// Book is a zone's holds and its operators' latest deeds, in the order in which they last changed.
+// Book is a zone's holds, its standing orders and its operators' latest deeds, in the order in which they last changed.
 // It is never written to, so it can be shared.
 type Book []wire.Note
 
@@ -31,6 +31,9 @@ func (b Book) Count() uint64 {
 	}
 	return b[len(b)-1].Changed()
 }
+
+// Is reports whether two books are one and the same, without reading them.
+func (b Book) Is(other Book) bool { return len(b) == len(other) && (len(b) == 0 || &b[0] == &other[0]) }
 
 // Since returns the notes that have changed after a count.
 func (b Book) Since(count uint64) Book {
@@ -109,10 +112,15 @@ func (b Book) With(changed ...wire.Note) Book {
 	// A leader goes by these two as well, for as long as a node may remember a lost log.
 	relearned, _ := all.withID(Relearned.Hold, Relearned.ID)
 	inService, _ := all.Find(func(n wire.Note) bool { return n.Subject == wire.InServiceOrder })
-	excess := len(all) - len(all.Standing()) - KeptPast
+	excessEnded := len(all.ended()) - keptEnded
+	excess := len(all) - len(all.Standing()) - len(all.StandingOrders()) - KeptPast
 	return all.where(func(n wire.Note) bool {
-		if n.Stands() {
+		if n.Lasts() {
 			return true
+		}
+		if n.Subject == wire.StandingOrder {
+			excessEnded--
+			return excessEnded < 0
 		}
 		excess--
 		return excess < 0 || slices.Contains([]uint64{firstMode.Placed, mode.Placed, relearned.Placed, inService.Placed}, n.Placed)
@@ -185,11 +193,13 @@ func numbered(n wire.Note, after uint64) wire.Note {
 	return n
 }
 
-// Carried is the book that a new log starts with: the holds of a log that is left, and some more, once each.
+// Carried is the book that a new log starts with: the holds and standing orders of a log that is left, and some more, once each.
 func Carried(left *Entry, more []wire.Note) (b Book) {
 	for _, n := range slices.Concat(left.Notes, left.Notes.Unnoted(left.Holds), more) {
-		if _, found := b.withID(n.Hold, n.ID); n.Stands() && !found {
+		_, found := b.Find(func(had wire.Note) bool { return had.Hold == n.Hold && had.ID == n.ID && had.Edition == n.Edition })
+		if n.Lasts() && !found {
 			n.Placed = b.Count() + 1
+			n.Started = min(n.Started, 1) * n.Placed
 			b = append(b, n)
 		}
 	}

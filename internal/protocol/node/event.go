@@ -80,6 +80,8 @@ type Certified struct {
 	Held     []ID
 	ZoneHeld bool
 	Modes    Modes
+	// Orders are those that the epoch changes. In a leader's first epoch they are all that the log remembers.
+	Orders []Order
 }
 
 // Completed says that a relay has put a certificate together from the agents' signatures. The

@@ -3,8 +3,11 @@ package node
 // Modes is what a zone's log says of its modes. A mode is given by its number in the plan's zone, and
 // normal is 0. The zero value is a zone in normal, with nothing asked of it.
 type Modes struct {
-	// Ordered is the mode that an operator last asked for.
+	// Ordered is the mode that operators' orders come to.
 	Ordered int `json:"ordered,omitempty"`
+	// Standing says that the zone follows a standing order. Plain then keeps the last order that had no ID.
+	Standing bool `json:"standing,omitempty"`
+	Plain    int  `json:"plain,omitempty"`
 	// In is the mode on whose order of moves the relays stand: at its end if Phase is Closed.
 	In    int   `json:"in,omitempty"`
 	Phase Phase `json:"phase,omitempty"`
@@ -22,6 +25,14 @@ type Modes struct {
 	Stated bool `json:"stated,omitempty"`
 	// Doubted is a relay that a lost log is remembered to have had out. The mode stays unknown until an operator says whether it is.
 	Doubted ID `json:"doubted,omitempty"`
+}
+
+// LastPlain is the mode that the zone would be ordered to with no standing order, as far as that is known.
+func (m *Modes) LastPlain() int {
+	if m.Standing || m.Unknown {
+		return m.Plain
+	}
+	return m.Ordered
 }
 
 // Changing lists those of a zone's count of modes whose order it may be on, or waits to begin. It is empty if it is at rest.

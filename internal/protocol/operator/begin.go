@@ -25,8 +25,9 @@ type Beginning struct {
 	Origin time.Time
 	// Known is the highest term or epoch that the caller knows the zone to have used, or 0.
 	Known uint64
-	// Holds are those that the caller last saw in force.
+	// Holds are the holds and standing orders that the caller last saw, and Plain the last order with no ID.
 	Holds []wire.Note
+	Plain int
 	// Mode is the number of the mode that the operator states. With none, the zone stays in the one that it is in.
 	Mode *int
 	// Out is the relay that the operator says is bypassed, and Doubted one that the caller last saw out.
@@ -98,7 +99,7 @@ func (o *Operator) Begin(b Beginning, done func(Begun, error)) *Request {
 				return true
 			}
 			first, founder, resendAt = cmp.Or(first, base), from, now
-			order = &wire.Begin{Boot: view.Unbegun.Boot, Base: base, Holds: b.Holds, Out: b.Out, Doubted: b.Doubted}
+			order = &wire.Begin{Boot: view.Unbegun.Boot, Base: base, Holds: b.Holds, Out: b.Out, Doubted: b.Doubted, Plain: b.Plain}
 			if b.Mode != nil {
 				order.Mode, order.Stated = *b.Mode, true
 			}

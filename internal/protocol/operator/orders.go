@@ -25,7 +25,7 @@ func (o *Operator) order(agents []node.ID, order *wire.Ask, done func(*wire.View
 		order.Number = o.Next()
 	}
 	order.Read, order.Hurry = o.Next(), true // so that the answer comes from a leader that a majority still follows
-	return &Request{To: agents, Message: order, Until: node.Never, urgent: order.Mode != nil, Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
+	return &Request{To: agents, Message: order, Until: node.Never, urgent: order.Mode != nil || order.Standing != nil, Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
 		view, ok := body.(*wire.View)
 		certified := ok && view.Certificate != nil && view.Ordered == order.Number
 		if certified {

@@ -13,11 +13,14 @@ func Modes(c *codec.Codec, m *node.Modes) {
 	codec.Whole(c, &m.Phase)
 	codec.Whole(c, &m.Serves)
 	out, doubted := m.Out != 0, m.Doubted != 0
-	if codec.Flags(c, &m.Away, &m.Locked, &m.Unknown, &m.Returning, &out, &doubted, &m.Stated); out {
+	if codec.Flags(c, &m.Away, &m.Locked, &m.Unknown, &m.Returning, &out, &doubted, &m.Stated, &m.Standing); out {
 		codec.Whole(c, &m.Out)
 	}
 	if doubted {
 		codec.Whole(c, &m.Doubted)
+	}
+	if m.Standing {
+		codec.Whole(c, &m.Plain)
 	}
 }
 

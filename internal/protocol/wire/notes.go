@@ -24,6 +24,8 @@ const (
 	InServiceOrder
 	// RestoreOrder notes the release of a relay that a person had moved.
 	RestoreOrder
+	// StandingOrder is an order for a mode that lasts until it is cancelled or its time is up.
+	StandingOrder
 )
 
 // Hold takes something out of adaptive service.
@@ -56,13 +58,21 @@ type Note struct {
 	// Placed and Lifted are its places in the count of all that operators have done in this log. Lifted is 0 until Lifter releases it.
 	Placed, Lifted uint64
 	Lifter         Author
+
+	// Only a standing order has the rest. Started is its place in the count once the zone follows it. Lapsed says that its time, and no Lifter, has ended it.
+	Terms
+	Started uint64
+	Lapsed  bool
 }
 
 // Stands reports whether a note is a hold that is in force.
 func (n Note) Stands() bool { return n.Subject < ModeOrder && n.Lifted == 0 }
 
+// Lasts reports whether a note is a hold or a standing order that has not ended, and so may not be forgotten.
+func (n Note) Lasts() bool { return n.Stands() || n.Orders() }
+
 // Changed is the place of the last that was done to it.
-func (n Note) Changed() uint64 { return max(n.Placed, n.Lifted) }
+func (n Note) Changed() uint64 { return max(n.Placed, n.Started, n.Lifted) }
 
 func text(c *codec.Codec, s *string) {
 	bytes := []byte(*s)
@@ -84,14 +94,17 @@ func NoteHead(c *codec.Codec, n *Note) {
 }
 
 // Notes lays out a list of notes.
-func Notes(c *codec.Codec, notes *[]Note) {
-	codec.List(c, notes, func(c *codec.Codec, n *Note) {
-		NoteHead(c, n)
-		text(c, &n.ID)
-		codec.Whole(c, &n.Placed)
-		codec.Whole(c, &n.Lifted)
-		author(c, &n.Lifter)
-	})
+func Notes(c *codec.Codec, notes *[]Note) { codec.List(c, notes, note) }
+
+func note(c *codec.Codec, n *Note) {
+	NoteHead(c, n)
+	text(c, &n.ID)
+	codec.Whole(c, &n.Placed)
+	codec.Whole(c, &n.Lifted)
+	author(c, &n.Lifter)
+	if n.Subject == StandingOrder {
+		standingOrder(c, n)
+	}
 }
 
 // Outcome is what a zone made of an order.
@@ -105,7 +118,7 @@ const (
 	Needless
 	// Impossible says that the zone cannot take that mode or bypass now, or has no such thing to hold.
 	Impossible
-	// NoRoom says that it has all the holds that it may.
+	// NoRoom says that it has all the holds, or standing orders, that it may.
 	NoRoom
 	// Ambiguous says that a release fits several holds.
 	Ambiguous
@@ -115,6 +128,8 @@ const (
 	Spent
 	// Overtaken says that another operator's order on the topic may have come between. Noted is then the epoch of that.
 	Overtaken
+	// Opposed says that a standing order asks for another mode.
+	Opposed
 )
 
 // Refused reports whether the zone turned the order down.

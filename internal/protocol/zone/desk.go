@@ -30,6 +30,8 @@ type desk struct {
 	taking ledger.Order
 	// dates are those of this term's last deeds.
 	dates []wire.Date
+	// ordersDue is when a standing order may next start or end.
+	ordersDue node.Time
 }
 
 // meet takes up the log's notes, holds and passes.

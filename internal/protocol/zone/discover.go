@@ -1,6 +1,8 @@
 package zone
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/switching"
@@ -104,10 +106,16 @@ func (mo *modes) discover(now node.Time) {
 
 // takeUp has the relays on a mode's order, and the zone bound for a goal.
 func (mo *modes) takeUp(g switching.Reading, order, goal int) {
+	// A standing order that explains the mode can still end it. Otherwise the mode stays, as if it had been ordered with no ID.
+	explained := mo.certainty != stated && slices.Contains(mo.standing, goal)
 	mo.certainty, mo.ordered = certain, 0
 	if goal != 0 && mo.zone.Modes[goal-1].Kind == plan.Ordered {
 		mo.ordered = goal
 	}
+	if !explained {
+		mo.plain = mo.ordered
+	}
+	mo.follow(mo.standing)
 	mo.switches.serveFoundAway(g)
 	if g.Normal() {
 		mo.switches.foundInNormal()

@@ -70,9 +70,11 @@ func (l *Leader) certify(now node.Time) {
 	l.modes.certified(now, before)
 	l.sites.certified(l.log.flight.Changes)
 	l.desk.certifyPasses(l.log.flight.Passes)
+	notes := l.log.flight.Notes
 	if event.Whole {
-		event.Changes = slices.Clone(l.log.saved.Changes)
+		event.Changes, notes = slices.Clone(l.log.saved.Changes), l.log.saved.Notes
 	}
+	l.desk.listOrders(&event, notes)
 	for r, floor := range l.log.saved.Floors {
 		if floor == l.zone.Relays[r].Default() {
 			event.Pinned = append(event.Pinned, r)

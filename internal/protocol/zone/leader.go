@@ -105,6 +105,7 @@ func (l *Leader) Step(now node.Time) node.Time {
 	l.certify(now)
 	if l.log.certificate != nil {
 		l.takeEarlyOrders()
+		l.desk.watchOrders(now)
 		l.sites.watch(now)
 		l.pace.Working(now, l.sites.unsaved(), l.leases.moving())
 		l.switches.watch(now)

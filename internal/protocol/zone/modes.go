@@ -26,6 +26,9 @@ type modes struct {
 	out, doubted node.ID
 	outAskedBack bool
 	certainty    certainty
+	// plain is the last order with no ID, and standing has the modes that standing orders ask for. ordered follows from them.
+	plain    int
+	standing []int
 	// change is nil while the relays are on their ladders.
 	change *switching.Change
 	// phased is when this leader last certified another phase, or was elected.
@@ -58,11 +61,15 @@ func (mo *modes) unknown() bool { return mo.certainty != certain }
 
 // next is what the next epoch logs.
 func (mo *modes) next() node.Modes {
-	return node.Modes{
+	m := node.Modes{
 		Ordered: mo.ordered, In: mo.in, Phase: mo.phase, Out: mo.out, Returning: mo.outAskedBack,
 		Unknown: mo.unknown(), Stated: mo.certainty == stated, Doubted: mo.doubted,
 		Serves: mo.switches.serves, Away: mo.switches.away, Locked: mo.switches.locked,
 	}
+	if len(mo.standing) > 0 {
+		m.Standing, m.Plain = true, mo.plain
+	}
+	return m
 }
 
 // adopt is the reverse of next.
@@ -76,6 +83,7 @@ func (mo *modes) adopt(m node.Modes) {
 	default:
 		mo.certainty = unstated
 	}
+	mo.plain, mo.standing = m.LastPlain(), StandingModes(mo.zone, mo.desk.book)
 	mo.switches.adopt(m)
 }
 
@@ -114,14 +122,19 @@ const modeID = "mode "
 // renumbered reports whether logged modes cannot mean what they did. A rollout checks only what is certified,
 // and an entry that is not can outlast it on one disk.
 func (mo *modes) renumbered(m node.Modes) bool {
-	if max(m.Ordered, m.In) > len(mo.zone.Modes) {
+	if max(m.Ordered, m.In, m.Plain) > len(mo.zone.Modes) {
 		return true
 	}
 	switched := func(mode int) bool { return mode != 0 && mo.zone.Modes[mode-1].Kind != plan.Ordered }
 	note, _ := mo.desk.book.LastMode()
-	renamed := m.Ordered != 0 && note.Index == m.Ordered && strings.HasPrefix(note.ID, modeID) && note.ID != modeID+mo.zone.ModeName(m.Ordered)
+	plain := m.Ordered
+	if m.Standing {
+		plain = m.Plain
+	}
+	renamed := plain != 0 && note.Index == plain && strings.HasPrefix(note.ID, modeID) && note.ID != modeID+mo.zone.ModeName(plain)
+	unexplained := m.Ordered != plain && !slices.Contains(StandingModes(mo.zone, mo.desk.book), m.Ordered)
 	withoutItsSwitch := switched(m.In) && m.Serves != node.Site(mo.zone.Modes[m.In-1].Switch)
-	return renamed || !m.Unknown && switched(m.Ordered) || withoutItsSwitch
+	return renamed || !m.Unknown && (switched(m.Ordered) || unexplained) || switched(m.Plain) || withoutItsSwitch
 }
 
 // Modal reports whether a zone's log can hold a mode, or a permit that never runs out.
@@ -173,7 +186,8 @@ func (mo *modes) orderMode(now node.Time, mode int) bool {
 	if mode > 0 && (mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.switches.serves != 0 || !mo.spares(mode)) {
 		return false
 	}
-	mo.ordered = mode
+	mo.plain = mode
+	mo.follow(mo.standing)
 	return true
 }
 

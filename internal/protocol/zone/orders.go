@@ -55,6 +55,9 @@ func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
 	if ask.Mode != nil {
 		d.takeMode(m.Arrived, *ask.Mode, ask.Author)
 	}
+	if ask.Standing != nil {
+		d.takeStanding(m.Arrived, *ask.Standing)
+	}
 	if ask.Bypass != nil {
 		d.takeBypass(m, ask)
 	}
@@ -186,6 +189,10 @@ func (d *desk) inService(r int) bool {
 
 // takeMode carries out an order for a mode, and notes it by name as well as by number.
 func (d *desk) takeMode(now node.Time, mode int, who wire.Author) {
+	if !d.modes.unknown() && Opposes(d.zone, d.modes.standing, mode) {
+		d.decide(wire.Note{}, wire.Opposed)
+		return
+	}
 	done := d.modes.orderMode(now, mode)
 	if !done {
 		d.decide(wire.Note{}, wire.Impossible)

@@ -1,0 +1,100 @@
+package commands
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+)
+
+// modeFlags are those of ctl mode.
+type modeFlags struct {
+	all, preview                  bool
+	id, list, at, until, timeZone string
+	given                         func(flag string) bool
+}
+
+func (o *ctlOptions) modeCommand() *cobra.Command {
+	f := new(modeFlags)
+	cmd := o.command("mode NAME --all | --list FILE | ZONE...", "Order a mode, such as fast-trip or normal, and wait until every relay has moved", 0, f.call)
+	cmd.Args = cobra.MinimumNArgs(1)
+	flags := cmd.Flags()
+	flags.BoolVar(&f.all, "all", false, "every feeder that has it")
+	flags.StringVar(&f.list, "list", "", "a `file` of feeders: one on each line, or a CSV table with a column named feeder, zone or circuit")
+	flags.StringVar(&f.id, "id", "", "make it a standing order of this `name`, which only its end or ctl cancel stops")
+	flags.StringVar(&f.at, "at", "", "the `time` at which a standing order starts, such as 2030-05-01T06:00-07:00, 06:00 or +2h (default: now)")
+	flags.StringVar(&f.until, "until", "", "the `time` at which it ends (default: never)")
+	flags.StringVar(&f.timeZone, "time-zone", "", "the `zone` of times that give none, such as America/Los_Angeles (default $TZ)")
+	flags.BoolVar(&f.preview, "preview", false, "order nothing; say what would move, and what would stand in the way")
+	f.given = flags.Changed
+	return cmd
+}
+
+func (f *modeFlags) call(args []string) (ctlCall, error) {
+	zones, err := f.zones(args[1:])
+	if err != nil {
+		return ctlCall{}, err
+	}
+	body := api.Proposal{Order: api.Order{Mode: api.Mode{Mode: args[0], Zones: zones}}}
+	if f.given("id") {
+		body.ID = &f.id
+		err = f.readTerms(&body.Order)
+	} else if f.given("at") || f.given("until") {
+		err = errors.New("an order with --at or --until stands, so it needs a name to be cancelled by: add --id")
+	}
+	switch {
+	case f.preview:
+		return ctlCall{method: http.MethodPost, path: []string{"preview"}, body: body}, err
+	case body.ID != nil:
+		return ctlCall{method: http.MethodPut, path: []string{"orders", f.id}, body: body.Order}, err
+	}
+	return ctlCall{method: http.MethodPut, path: []string{"mode"}, body: body.Mode}, err
+}
+
+// zones is nil for --all.
+func (f *modeFlags) zones(named []string) (zones []string, err error) {
+	if f.given("list") {
+		zones, err = sheet.ReadList(f.list, "feeder", "circuit", "zone")
+	}
+	zones = append(zones, named...)
+	return zones, cmp.Or(err, chosen(f.all, zones))
+}
+
+func (f *modeFlags) readTerms(order *api.Order) error {
+	clock, problems := userClock{now: time.Now(), zone: cmp.Or(f.timeZone, os.Getenv("TZ"))}, api.CheckID(f.id)
+	read := func(flag, text string) *string {
+		if !f.given(flag) {
+			return nil
+		}
+		at, err := clock.read(text)
+		if err != nil {
+			problems = errors.Join(problems, fmt.Errorf("--%s: %w", flag, err))
+		}
+		return new(at.Format(time.RFC3339Nano))
+	}
+	order.At, order.Until = read("at", f.at), read("until", f.until)
+	return problems
+}
+
+func (o *ctlOptions) cancelCommand() *cobra.Command {
+	cmd := o.command("cancel ID", "End a standing order, and wait until every relay has moved", 1, func(args []string) (ctlCall, error) {
+		return ctlCall{method: http.MethodDelete, path: []string{"orders", args[0]}}, api.CheckID(args[0])
+	})
+	cmd.Flags().Bool("anyones", false, "cancel it though it is another person's")
+	return cmd
+}
+
+func (o *ctlOptions) ordersCommand() *cobra.Command {
+	cmd := o.command("orders", "List the standing orders, and where each is unmet", 0, func([]string) (ctlCall, error) {
+		return ctlCall{method: http.MethodGet, path: []string{"orders"}}, nil
+	})
+	cmd.Flags().Bool("unmet", false, "only those that are unmet or overdue somewhere")
+	return cmd
+}

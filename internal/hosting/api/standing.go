@@ -1,0 +1,94 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+)
+
+// Order is the body that gives a standing order. At and Until are times with their zones.
+type Order struct {
+	Mode
+	At    *string `json:"at,omitempty"`
+	Until *string `json:"until,omitempty"`
+}
+
+// Proposal is the body of a preview. Without an ID, it is of an order that does not stand.
+type Proposal struct {
+	Order
+	ID *string `json:"id,omitempty"`
+}
+
+func (c *call) standingRequest(id string, body Order) (control.ModeRequest, error) {
+	r, err := c.modeRequest(body.Mode)
+	r.ID = id
+	if err == nil {
+		err = CheckID(id)
+	}
+	if err == nil && body.At != nil {
+		r.From, err = parseTime("at", *body.At)
+	}
+	if err != nil || body.Until == nil {
+		return r, err
+	}
+	r.Until, err = parseTime("until", *body.Until)
+	switch now := time.Now(); {
+	case err != nil:
+	case !r.Until.After(now):
+		err = control.Refuse(badRequest, "until has passed: it is now %s", now.UTC().Format(time.RFC3339))
+	case !r.Until.After(r.From):
+		err = control.Refuse(badRequest, "until must come after at")
+	}
+	return r, err
+}
+
+func (s *Server) giveOrder(c *call) (any, error) {
+	var body Order
+	if err := c.decode(&body); err != nil {
+		return nil, err
+	}
+	request, err := c.standingRequest(c.name, body)
+	if err == nil {
+		err = s.mayOrder(request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.Client.GiveOrder(c, request)
+}
+
+func (s *Server) previewProposal(c *call) (any, error) {
+	var body Proposal
+	if err := c.decode(&body); err != nil {
+		return nil, err
+	}
+	request, err := c.modeRequest(body.Mode)
+	if body.ID != nil {
+		request, err = c.standingRequest(*body.ID, body.Order)
+	} else if body.At != nil || body.Until != nil {
+		err = control.Refuse(badRequest, "only an order with an id can have at or until")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.previewOf(c, request)
+}
+
+func (s *Server) cancelOrder(c *call) (any, error) {
+	anyones, err := c.flag("anyones")
+	if err != nil {
+		return nil, err
+	}
+	return s.Client.CancelOrder(c, c.name, c.author, anyones)
+}
+
+func (s *Server) orders(c *call) (any, error) {
+	unmet, err := c.flag("unmet")
+	if err != nil {
+		return nil, err
+	}
+	all := s.Client.Orders(c)
+	all.Orders = slices.DeleteFunc(all.Orders, func(o control.StandingOrder) bool { return unmet && len(o.Unmet) == 0 })
+	return all, nil
+}

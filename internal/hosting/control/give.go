@@ -1,0 +1,267 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/files/words"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// This file gives standing orders and cancels them.
+
+// ModeRequest is an order for a mode. With an ID it stands.
+type ModeRequest struct {
+	Mode string
+	// Zones are names, or nil for every feeder that has the mode.
+	Zones []string
+	wire.Author
+	ID          string
+	From, Until time.Time
+}
+
+func millis(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return max(1, t.UnixMilli())
+}
+
+// note is the standing order as a log has it, in a new edition. A client's key gives the same one at every API.
+func (r ModeRequest) note(list orderList, key uint64) wire.Note {
+	var zones []int
+	for _, z := range list.all() {
+		zones = append(zones, z.plan.Index)
+	}
+	edition := 1 + cmp.Or(key, rand.Uint64())%wire.MaxBase //nolint:gosec // it is no secret
+	return wire.Note{
+		Hold: wire.Hold{Subject: wire.StandingOrder}, Author: r.Author, ID: r.ID,
+		Terms: wire.Terms{Edition: edition, Mode: r.Mode, Zones: wire.SetOf(zones...), From: millis(r.From), Until: millis(r.Until)},
+	}
+}
+
+// GiveOrder gives an order that stands. It waits for the feeders that can follow it now, and the rest do so by themselves.
+func (d *Client) GiveOrder(ctx context.Context, request ModeRequest) (Ordering, error) {
+	list, err := d.listFor(request)
+	if err != nil {
+		return Ordering{}, err
+	}
+	order, err := d.admitOrder(ctx, request.note(list, d.originOf(ctx).Key), list)
+	if err != nil {
+		return Ordering{}, err
+	}
+	zones, read := list.all(), d.next()
+	d.spread(ctx, order, zones)
+	result := Ordering{Mode: order.Mode, ID: order.ID}
+	result.Zones = d.awaitOutcomes(ctx, order, zones, func(z *zone) Ordered { return z.judgeOrder(order, read) })
+	result.Zones = append(result.Zones, list.bad...)
+	return result, result.conclude(d.orderStands(order), nil)
+}
+
+// admitOrder returns the edition that is to be given: the one that stands already, if this is its repeat.
+func (d *Client) admitOrder(ctx context.Context, order wire.Note, list orderList) (wire.Note, error) {
+	d.mu.Lock()
+	inUse := len(d.withID(order.ID)) > 0 // another API may have cancelled it just now
+	d.mu.Unlock()
+	d.lookFirst(ctx, d.zonesWhere(func(z *zone) bool { return inUse || z.unread() })...)
+	if err := d.inTurn(ctx, order.ID, true); err != nil {
+		return order, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	order, err := d.editionOf(order, list)
+	if err == nil {
+		d.remember(order)
+	}
+	return order, err
+}
+
+// editionOf needs the lock.
+func (d *Client) editionOf(order wire.Note, list orderList) (wire.Note, error) {
+	var refusal error
+	for _, old := range d.withID(order.ID) {
+		terms := order.Terms
+		terms.Edition = old.Edition
+		switch {
+		case old.Cancelled() || old.Over:
+		case old.Terms == terms && old.By == order.By:
+			return old.Note, nil
+		default:
+			refusal = Refuse(AnothersOrder, "nothing is ordered, since %s has that id, with another owner, mode, list or time; give a new id, and then cancel the old one", describe(old.Note))
+		}
+	}
+	hasRoom := func(z *zone) bool {
+		_, outcome := z.book.Enter(order, z.plan.Index)
+		return outcome != wire.NoRoom
+	}
+	unsaved := slices.DeleteFunc(d.knownOrders().Sorted(), func(k operator.Known) bool { return !k.Unsaved })
+	switch {
+	case refusal != nil:
+	case !slices.ContainsFunc(list.zones, hasRoom):
+		refusal = Refuse(TooManyOrders, "nothing is ordered, since each of those feeders has %d standing orders; cancel one", ledger.MostOrders)
+	case len(unsaved) >= ledger.MostOrders && !slices.ContainsFunc(d.zones, func(z *zone) bool { return !z.stale }):
+		refusal = Refuse(TooManyOrders, "nothing is ordered, since no zone has a leader, and %d orders wait for one already", len(unsaved))
+	}
+	return order, refusal
+}
+
+// withID returns the editions that have had an ID, oldest first. It needs the lock.
+func (d *Client) withID(id string) []operator.Known {
+	return slices.DeleteFunc(d.knownOrders().Sorted(), func(k operator.Known) bool { return k.ID != id })
+}
+
+// saved reports whether any zone's log has an order, or its cancelling if it is that. It needs the lock.
+func (d *Client) saved(order wire.Note) bool {
+	return slices.ContainsFunc(d.zones, func(z *zone) bool {
+		note, has := z.book.Edition(order.Edition)
+		return has && (order.Lifted == 0 || note.Lifted != 0)
+	})
+}
+
+const notSaved = "is in NO zone's log yet. This API goes on trying until it stops, so repeat it"
+
+// orderStands begins the answer to a standing order, or to its cancelling.
+func (d *Client) orderStands(order wire.Note) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch saved := d.saved(order); {
+	case order.Cancelled() && !saved:
+		return fmt.Sprintf("the cancelling of %s %s", order.ID, notSaved)
+	case !saved:
+		return fmt.Sprintf("the order %s %s", order.ID, notSaved)
+	case d.knownOrders()[order.Edition].Cancelled():
+		return "the order " + order.ID + " is cancelled"
+	}
+	return "the order " + order.ID + " stands" + window(order)
+}
+
+// awaitOutcomes judges some zones until waiting can bring none of them further.
+func (d *Client) awaitOutcomes(ctx context.Context, order wire.Note, zones []*zone, judge func(*zone) Ordered) []Ordered {
+	outcomes := make([]Ordered, len(zones))
+	d.awaitZones(ctx, func() (open []*zone) {
+		unsaved := !d.saved(order)
+		for i, z := range zones {
+			outcomes[i] = judge(z)
+			if outcomes[i].open || unsaved {
+				open = append(open, z)
+			}
+		}
+		return open
+	})
+	return outcomes
+}
+
+// CancelOrder ends the standing order of an ID, and waits until its feeders have the modes that are left to them.
+func (d *Client) CancelOrder(ctx context.Context, id string, who wire.Author, anyones bool) (Ordering, error) {
+	read := d.lookFirst(ctx, d.zones...)
+	if err := d.inTurn(ctx, id, false); err != nil {
+		return Ordering{}, err
+	}
+	orders, err := d.admitCancelling(id, who, anyones, read)
+	if err != nil {
+		return Ordering{}, err
+	}
+	for _, order := range orders {
+		d.spread(ctx, order, d.zonesWhere(func(z *zone) bool {
+			note, has := z.book.Edition(order.Edition)
+			return note.Orders() || !has && order.Zones.Has(z.plan.Index)
+		}))
+	}
+	// Two APIs that are given one ID at once each draw an edition.
+	listing := func(z *zone) []wire.Note {
+		return slices.DeleteFunc(slices.Clone(orders), func(n wire.Note) bool { return !n.Zones.Has(z.plan.Index) })
+	}
+	last, zones := orders[len(orders)-1], d.zonesWhere(func(z *zone) bool { return len(listing(z)) > 0 })
+	result := Ordering{Mode: last.Mode, ID: id}
+	result.Zones = d.awaitOutcomes(ctx, last, zones, func(z *zone) Ordered { return z.judgeCancelling(listing(z), read) })
+	result.Message = strings.Join(append([]string{d.orderStands(last)}, result.remarks(nil)...), ". ")
+	return result, result.failure()
+}
+
+// unread reports whether the client has only just started, and has yet to hear what orders the zone's log has.
+func (z *zone) unread() bool { return z.view == nil && !z.stale && !z.unbegun(time.Now()) }
+
+func (d *Client) zonesWhere(fits func(*zone) bool) []*zone {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(d.zones), func(z *zone) bool { return !fits(z) })
+}
+
+// admitCancelling returns what to send. If no order of that ID stands, it repeats the end of the last.
+func (d *Client) admitCancelling(id string, who wire.Author, anyones bool, read uint64) (orders []wire.Note, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	editions := d.withID(id)
+	for _, k := range editions {
+		switch {
+		case !slices.ContainsFunc(d.zones, func(z *zone) bool { return k.Concerns(z.plan.Index, z.book) }):
+		case k.Cancelled() || anyones || k.By == "" || k.By == who.By:
+			orders = append(orders, cancelling(k, who))
+		default:
+			err = Refuse(AnothersOrder, "nothing is cancelled, since %s is another person's; to cancel it all the same, add anyones", describe(k.Note))
+		}
+	}
+	switch {
+	case len(orders) > 0:
+	case err != nil:
+		return nil, err
+	case len(editions) == 0:
+		return nil, d.noSuchOrder(id, read)
+	default:
+		orders = []wire.Note{cancelling(editions[len(editions)-1], who)}
+	}
+	for _, order := range orders {
+		d.remember(order)
+	}
+	return orders, nil
+}
+
+// cancelling keeps the name of whoever was first.
+func cancelling(k operator.Known, who wire.Author) wire.Note {
+	if k.Cancelled() {
+		return k.Note
+	}
+	return k.Cancelling(who)
+}
+
+// unheard names the zones that have not answered a reading. It needs the lock.
+func (d *Client) unheard(read uint64) []string {
+	names := []string{}
+	for _, z := range d.zones {
+		if z.state(time.Now(), read) != Live {
+			names = append(names, z.plan.Name)
+		}
+	}
+	return names
+}
+
+func (d *Client) noSuchOrder(id string, read uint64) error {
+	if unheard := d.unheard(read); len(unheard) >= min(leastLogs, len(d.zones)) {
+		return Refuse(Unreachable, "no zone that answers has an order %q, but %s with no leader may: %s", id, words.Count(len(unheard), "zone"), listed(unheard, ", "))
+	}
+	return Refuse(NotFound, "no order %q stands", id)
+}
+
+// describe names a standing order for people.
+func describe(order wire.Note) string {
+	return fmt.Sprintf("the order %s for %s by %s", order.ID, order.Mode, cmp.Or(order.By, "someone who gave no name"))
+}
+
+func window(order wire.Note) (text string) {
+	if order.From != 0 {
+		text = " from " + instant(order.From)
+	}
+	if order.Until != 0 {
+		return text + " until " + instant(order.Until)
+	}
+	return text + " until it is cancelled"
+}
+
+func instant(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

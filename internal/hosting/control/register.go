@@ -1,0 +1,187 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+const (
+	// passOnAfter leaves an order to the request that gives it, and lets an API that has just started hear of any cancelling.
+	passOnAfter = time.Second
+	// leastLogs is how many zones that have a leader are given an order, though its list has fewer.
+	leastLogs = 3
+)
+
+// register is what the zones' books say of standing orders. The client's lock guards it.
+type register struct {
+	known operator.Register
+	// outdated is set once a book has changed since.
+	outdated bool
+	// sighted is when the client first knew of each order, and of its cancelling.
+	sighted map[news]node.Time
+}
+
+type news struct {
+	edition   uint64
+	cancelled bool
+}
+
+// errands are a zone's part of that.
+type errands struct {
+	// concerning are the orders that it follows or is to. owed are those that its log has lacked since owedSince.
+	concerning []operator.Known
+	owed       []wire.Note
+	owedSince  time.Time
+	passingOn  bool
+}
+
+// knownOrders brings the register up to date, and each zone's errands too. It needs the lock.
+func (d *Client) knownOrders() operator.Register {
+	if !d.register.outdated {
+		return d.register.known
+	}
+	books := make([]ledger.Book, len(d.zones))
+	for i, z := range d.zones {
+		books[i] = z.book
+	}
+	before := d.register
+	d.register = register{known: before.known.Read(books...), sighted: map[news]node.Time{}}
+	sorted := d.register.known.Sorted()
+	for _, k := range sorted {
+		key := news{k.Edition, k.Cancelled()}
+		d.register.sighted[key] = cmp.Or(before.sighted[key], d.node.Now())
+	}
+	for _, z := range d.zones {
+		z.takeErrands(sorted)
+	}
+	return d.register.known
+}
+
+func (z *zone) takeErrands(orders []operator.Known) {
+	if len(z.owed) == 0 {
+		z.owedSince = time.Now()
+	}
+	z.concerning, z.owed = nil, nil
+	for _, order := range orders {
+		if order.Concerns(z.plan.Index, z.book) {
+			z.concerning = append(z.concerning, order)
+		}
+		if order.OwedTo(z.plan.Index, z.book) {
+			z.owed = append(z.owed, order.Note)
+		}
+	}
+}
+
+// inTurn refuses a request about an ID if its client may have given it up, and then have had another API give an order of that ID or, if cancelled is set, cancel one.
+func (d *Client) inTurn(ctx context.Context, id string, cancelled bool) error {
+	var rival node.Time
+	d.mu.Lock()
+	for _, k := range d.withID(id) {
+		rival = max(rival, d.register.sighted[news{k.Edition, cancelled}])
+	}
+	d.mu.Unlock()
+	if origin := d.originOf(ctx); rival > origin.Waited() {
+		if err := origin.renew("a feeder of "+id, rival, rival); err != nil {
+			return err
+		}
+	}
+	if !wanted(ctx) {
+		return unwanted("the order " + id)
+	}
+	return nil
+}
+
+// remember puts an order that this client is given, or its cancelling, into the register.
+func (d *Client) remember(order wire.Note) {
+	known, logged := d.knownOrders()[order.Edition]
+	if !known.Cancelled() {
+		known.Note, known.Unsaved = order, known.Unsaved || !logged
+	}
+	d.register.known[order.Edition], d.register.outdated = known, true
+}
+
+// passOn gives each zone that has a leader the first thing that it is owed. It needs the lock.
+func (d *Client) passOn(now time.Time) {
+	if len(d.knownOrders()) == 0 {
+		return
+	}
+	var zones []*zone
+	var orders []wire.Note
+	for _, z := range d.zones {
+		due := len(z.owed) > 0 && now.Sub(z.owedSince) >= passOnAfter
+		if due && !z.passingOn && z.state(now, 0) == Live {
+			z.passingOn, zones, orders = true, append(zones, z), append(orders, z.owed[0])
+		}
+	}
+	go inTurns(len(zones), func(i int) {
+		d.deliver(context.Background(), zones[i], orders[i], len(zones))
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		zones[i].passingOn = false
+	})
+}
+
+// deliver gives one of so many zones a standing order or its cancelling, for as long as it has a leader.
+func (d *Client) deliver(ctx context.Context, z *zone, order wire.Note, zones int) {
+	ctx = WithWanted(ctx, unrivalled{}) // a cancelling wins whenever it comes
+	for ctx.Err() == nil && d.hears(z) {
+		attempt, cancel := context.WithTimeout(ctx, staleAfter)
+		view, err := d.orderAmong(attempt, z, wire.Ask{Standing: &order}, zones)
+		logged := err == nil && d.reach(attempt, z, view.Certificate.Epoch)
+		cancel()
+		if logged {
+			return
+		}
+	}
+}
+
+func (d *Client) hears(z *zone) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return z.state(time.Now(), 0) == Live
+}
+
+// spread delivers an order or its cancelling to some zones. Others then keep it too, if it would be in too few logs.
+func (d *Client) spread(ctx context.Context, order wire.Note, zones []*zone) {
+	if many(len(zones)) {
+		d.expectOrders(zones)
+	}
+	inTurns(len(zones), func(i int) { d.deliver(ctx, zones[i], order, len(zones)) })
+	keepers := d.chooseKeepers(order)
+	inTurns(len(keepers), func(i int) { d.deliver(ctx, keepers[i], order, len(keepers)) })
+}
+
+func (d *Client) chooseKeepers(order wire.Note) (chosen []*zone) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now, wanted := time.Now(), leastLogs
+	var able []*zone
+	for _, z := range d.zones {
+		switch _, outcome := z.book.Enter(order, z.plan.Index); {
+		case z.state(now, 0) != Live || outcome == wire.NoRoom:
+		case outcome == wire.Taken:
+			able = append(able, z)
+		default:
+			wanted--
+		}
+	}
+	// They are far apart in the plan, since neighbours share their machines.
+	wanted = min(wanted, len(able))
+	for i := range wanted {
+		chosen = append(chosen, able[(int(order.Edition%uint64(len(able)))+i*len(able)/wanted)%len(able)])
+	}
+	return chosen
+}
+
+// carried is what a new log of a zone starts with. It needs the lock.
+func (d *Client) carried(z *zone) []wire.Note {
+	d.knownOrders()
+	return slices.Concat(z.book.Lasting(), z.owed)
+}

@@ -1,0 +1,294 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// This file says how a standing order stands in each zone. Its answer, the list of orders, the alarm and the metric all go by that.
+
+// StandingOrders lists the orders that stand.
+type StandingOrders struct {
+	Orders []StandingOrder `json:"orders"`
+	// Unheard names the zones whose logs could not be read.
+	Unheard []string `json:"unheard"`
+}
+
+// OrderTerms are what a standing order says.
+type OrderTerms struct {
+	ID      string    `json:"id"`
+	Mode    string    `json:"mode"`
+	By      string    `json:"by"`
+	Reason  string    `json:"reason"`
+	GivenAt time.Time `json:"given_at"`
+	At      time.Time `json:"at,omitzero"`
+	Until   time.Time `json:"until,omitzero"`
+}
+
+// StandingOrder is one, with its list. State is the gravest that any of its feeders has.
+type StandingOrder struct {
+	OrderTerms
+	State OrderState `json:"state"`
+	// Saved is false while only this API has it, or its cancelling.
+	Saved bool     `json:"saved"`
+	Zones []string `json:"zones"`
+	// Unmet has the feeders that are neither met nor scheduled.
+	Unmet []OrderPart `json:"unmet"`
+}
+
+// OrderPart says how an order stands in one feeder.
+type OrderPart struct {
+	Zone  string     `json:"zone"`
+	State OrderState `json:"state"`
+	Why   string     `json:"why,omitempty"`
+}
+
+// ZoneOrder is a standing order as one of its feeders shows it.
+type ZoneOrder struct {
+	OrderTerms
+	OrderPart
+}
+
+// OrderState is how a standing order stands.
+type OrderState string
+
+// The states. An overdue order is past its end or is cancelled, and the feeder is not known to have ended it.
+const (
+	OrderMet       OrderState = "met"
+	OrderScheduled OrderState = "scheduled"
+	OrderOverdue   OrderState = "overdue"
+	OrderUnmet     OrderState = "unmet"
+)
+
+func (s OrderState) gravity() int {
+	return slices.Index([]OrderState{OrderMet, OrderScheduled, OrderOverdue, OrderUnmet}, s)
+}
+
+func termsOf(n wire.Note) OrderTerms {
+	return OrderTerms{n.ID, n.Mode, n.By, n.Reason, time.Unix(n.At, 0).UTC(), node.FromMillis(n.From), node.FromMillis(n.Until)}
+}
+
+// Orders asks every zone for its standing orders.
+func (d *Client) Orders(ctx context.Context) StandingOrders {
+	read := d.refresh(ctx, d.zones...)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	all := StandingOrders{Orders: []StandingOrder{}, Unheard: d.unheard(read)}
+	for _, k := range d.knownOrders().Sorted() {
+		order := StandingOrder{OrderTerms: termsOf(k.Note), State: OrderMet, Saved: d.saved(k.Note), Unmet: []OrderPart{}}
+		for _, z := range d.zones {
+			if k.Concerns(z.plan.Index, z.book) {
+				order.add(z.partOf(k, read))
+			}
+		}
+		if len(order.Zones) > 0 {
+			all.Orders = append(all.Orders, order)
+		}
+	}
+	return all
+}
+
+func (o *StandingOrder) add(part OrderPart) {
+	o.Zones = append(o.Zones, part.Zone)
+	if part.State.gravity() > o.State.gravity() {
+		o.State = part.State
+	}
+	if part.State.gravity() > OrderScheduled.gravity() {
+		o.Unmet = append(o.Unmet, part)
+	}
+}
+
+// ordersOf returns those that concern a zone. It needs the lock.
+func (d *Client) ordersOf(z *zone, read uint64) (orders []ZoneOrder) {
+	d.knownOrders()
+	for _, k := range z.concerning {
+		orders = append(orders, ZoneOrder{termsOf(k.Note), z.partOf(k, read)})
+	}
+	return orders
+}
+
+// OrdersIn counts the zone's standing orders that are in a state.
+func (s *Summary) OrdersIn(state OrderState) (count int) {
+	for _, order := range s.Orders {
+		if order.State == state {
+			count++
+		}
+	}
+	return count
+}
+
+func orderNotices(orders []ZoneOrder) []Notice {
+	notices := []Notice{}
+	for _, o := range orders {
+		if severity, grave := map[OrderState]string{OrderUnmet: "alarm", OrderOverdue: "warning"}[o.State]; grave {
+			notices = append(notices, Notice{severity, fmt.Sprintf("the order %s for %s is %s: %s", o.ID, o.Mode, o.State, o.Why)})
+		}
+	}
+	return notices
+}
+
+func (z *zone) partOf(k operator.Known, read uint64) OrderPart {
+	now := time.Now()
+	part, live := OrderPart{Zone: z.plan.Name, State: OrderOverdue}, z.state(now, read) == Live
+	outcome, over := z.judgeOrder(k.Note, read), k.Over || k.Until != 0 && k.Until <= now.UnixMilli()
+	note, _ := z.book.Edition(k.Edition)
+	switch {
+	case k.Cancelled():
+		part.Why = "it is cancelled, and the zone has yet to log that"
+	case over && !live:
+		part.Why = "its time is up, but no leader answers"
+	case note.Started == 0 && k.From > now.UnixMilli():
+		part.State, part.Why = OrderScheduled, outcome.Why
+	case outcome.Outcome != finished:
+		part.State, part.Why = OrderUnmet, outcome.Why
+	case over && plan.ForFire(k.Mode) && slices.ContainsFunc(z.view.Holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite }):
+		part.Why = "its time is up, but the feeder is held, so reclosing stays off until the hold is released or the order is cancelled"
+	case over:
+		part.Why = "its time is up, but the zone's clocks do not agree on that; mend them, or cancel it"
+	default:
+		part.State, part.Why = OrderMet, outcome.Why
+	}
+	return part
+}
+
+// lacking is the outcome in a zone that has not answered a reading, or whose log has yet to be told something.
+func (z *zone) lacking(read uint64) Ordered {
+	r := Ordered{Zone: z.plan.Name, Outcome: uncertified, Holds: z.holds()}
+	switch now := time.Now(); {
+	case z.state(now, read) == Live:
+		r.Why, r.open = "it has yet to log that", true
+	case z.unbegun(now):
+		r.Why = "it has no log, and follows once it is begun"
+	default:
+		r.Why, r.open = "no leader answers; it follows once it has one", !z.stale
+	}
+	return r
+}
+
+// judgeOrder says how far the zone is with a standing order, as of a reading.
+func (z *zone) judgeOrder(order wire.Note, read uint64) Ordered {
+	number, takes := z.plan.Takes(order.Mode)
+	if !takes {
+		return z.leftOut(order.Mode)
+	}
+	r := Ordered{Zone: z.plan.Name, Outcome: unfinished, Holds: z.holds()}
+	note, entered := z.book.Enter(order, z.plan.Index)
+	switch {
+	case z.state(time.Now(), read) != Live:
+		return z.lacking(read)
+	case entered == wire.NoRoom:
+		r.Why = fmt.Sprintf("it has %d standing orders, and takes this one once another has ended", ledger.MostOrders)
+	case entered == wire.Taken && z.book.MayHaveForgotten(order):
+		r.Why = "its log lacks the order, and may have ended it long ago; repeat the order, or cancel it"
+	case entered == wire.Taken:
+		return z.lacking(read)
+	default:
+		r.Epoch = z.view.Certificate.Epoch
+		z.followStanding(note, number, &r)
+	}
+	return r
+}
+
+// followStanding gives the outcome of an order for a mode that the log has.
+func (z *zone) followStanding(note wire.Note, mode int, r *Ordered) {
+	switch m := z.view.Modes; {
+	case note.Lapsed:
+		r.Outcome, r.Why = overruled, "the order's time is up"
+	case note.Cancelled():
+		r.Outcome, r.Why = overruled, strings.TrimSuffix("the order has been cancelled since, by "+note.Lifter.By, ", by ")
+	case note.Started == 0 && note.From > time.Now().UnixMilli():
+		r.Outcome = scheduled
+	case note.Started == 0:
+		r.Why, r.open = "the zone's clocks do not agree that its start has come", true
+	case m.Unknown:
+		r.Why, r.open = "its mode is unknown: "+z.change(time.Now()).waiting(), true
+	case m.Ordered != mode:
+		r.Why = z.keeps(m.Ordered)
+	default:
+		z.followMoves(r)
+	}
+}
+
+// keeps says which orders keep the zone in a mode.
+func (z *zone) keeps(mode int) string {
+	name := z.plan.OrderOf(mode)
+	orders := z.describeFollowed(func(n wire.Note) bool { return n.Mode == name })
+	if z.view.Modes.LastPlain() == mode {
+		orders = append(orders, "an order with no id, which only another such replaces")
+	}
+	return "it keeps " + name + ", for " + listed(orders, " and ")
+}
+
+func (z *zone) describeFollowed(fits func(wire.Note) bool) (orders []string) {
+	for _, order := range z.book.Followed() {
+		if _, takes := z.plan.Takes(order.Mode); takes && fits(order) {
+			orders = append(orders, describe(order))
+		}
+	}
+	return orders
+}
+
+// opposition names the standing orders that refuse one with no ID for a mode.
+func (z *zone) opposition(mode string) string {
+	orders := z.describeFollowed(func(n wire.Note) bool { return n.Mode != mode })
+	if len(orders) == 0 {
+		return "a standing order was against it"
+	}
+	return "it follows " + listed(orders, " and ") + ", which only its cancelling or its end stops"
+}
+
+// judgeCancelling says how far the zone is with the end of some editions of an order.
+func (z *zone) judgeCancelling(orders []wire.Note, read uint64) Ordered {
+	stands := func(order wire.Note) bool {
+		note, _ := z.book.Edition(order.Edition)
+		return note.Orders()
+	}
+	if z.state(time.Now(), read) != Live || slices.ContainsFunc(orders, stands) {
+		return z.lacking(read)
+	}
+	r := Ordered{Zone: z.plan.Name, Outcome: finished, Epoch: z.view.Certificate.Epoch, Holds: z.holds()}
+	switch m := z.view.Modes; {
+	case m.Unknown:
+		r.Why = "its mode is unknown, and it will stay in the one that it is found in"
+	case z.goal() != m.Ordered:
+		r.Why = "it stays in " + z.plan.ModeName(z.goal()) + " while that switch needs it"
+	default:
+		z.followMoves(&r)
+		if m.Ordered != 0 {
+			r.Why = strings.TrimSuffix(z.keeps(m.Ordered)+"; "+r.Why, "; ")
+		}
+	}
+	return r
+}
+
+// orderDeeds returns the events of what has become of a standing order after a count.
+func (z *zone) orderDeeds(order wire.Note, after uint64) (news []deed) {
+	tell := func(count uint64, kind string, who wire.Author, text string) {
+		if count > after && order.Zones.Has(z.plan.Index) {
+			news = append(news, deed{Event{Kind: kind, Order: order.ID, By: who.By, Reason: who.Reason, Text: describe(order) + text}, count})
+		} else if count > after {
+			news = append(news, deed{count: count}) // the zone only keeps it for others
+		}
+	}
+	if order.Placed != order.Lifted {
+		tell(order.Placed, "ordered", order.Author, " stands"+window(order))
+	}
+	if order.Started != order.Placed {
+		tell(order.Started, "started", wire.Author{}, " starts")
+	}
+	if order.Lapsed {
+		tell(order.Lifted, "ended", wire.Author{}, " has reached its end")
+	} else {
+		tell(order.Lifted, "cancelled", order.Lifter, " is cancelled")
+	}
+	return news
+}

@@ -1,0 +1,74 @@
+package sheet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+)
+
+// ReadList reads a list of names, and gives each once. They are in the column whose heading is one of some
+// nouns, as in "Feeder" or "Feeder name", or else "Name". A file with only one column needs no heading.
+func ReadList(path string, nouns ...string) (names []string, err error) {
+	text, err := files.ReadText(path)
+	if err == nil {
+		err = checkText(path, text)
+	}
+	if err != nil {
+		return nil, err
+	}
+	head, column := findList(text, nouns)
+	table := &Table{Path: path, separator: head.separator}
+	if err := table.readRows(text[head.end:], head.line, maxLineBytes); err != nil {
+		return nil, err
+	}
+	seen := map[string]bool{}
+	for _, row := range table.Rows {
+		switch {
+		case strings.HasPrefix(row.cells[0], "# "), slices.Equal(row.cells, head.names): // a comment, or the heading of a second page
+		case head.names == nil && len(row.cells) > 1:
+			return nil, fmt.Errorf("%s:%d: there are several columns, and none is headed %s", path, row.Line, strings.Join(nouns, " or "))
+		case head.names != nil && len(row.cells) > len(head.names):
+			return nil, fmt.Errorf("%s:%d: there are more fields than headings; put quotes round a value that holds %q", path, row.Line, head.separator)
+		case column >= len(row.cells) || row.cells[column] == "": // a total, or a note
+		case !seen[row.cells[column]]:
+			seen[row.cells[column]], names = true, append(names, row.cells[column])
+		}
+	}
+	if len(names) == 0 {
+		return nil, fmt.Errorf("%s: it lists no %s", path, nouns[0])
+	}
+	return names, nil
+}
+
+func filled(head header) int {
+	return len(slices.DeleteFunc(slices.Clone(head.names), func(name string) bool { return name == "" }))
+}
+
+// findList returns the header and the column of the first noun that has one. Without any, the header has no names.
+func findList(text string, nouns []string) (head header, column int) {
+	var headings []string
+	for _, noun := range nouns {
+		headings = append(headings, noun, noun+"s", noun+" name", noun+" id")
+	}
+	for _, heading := range append(headings, "name") {
+		found := findHeader(text, []string{heading})
+		// A title has fewer cells than the header, and a row that happens to hold such a word comes after it.
+		i := slices.IndexFunc(found.names, func(name string) bool {
+			return key(name) == key(heading) && !strings.HasSuffix(name, " S") // "Feeder S" is a name, and no plural
+		})
+		if i >= 0 && cmp.Or(filled(found)-filled(head), head.line-found.line) > 0 {
+			head, column = found, i
+		}
+	}
+	if head.names != nil {
+		return head, column
+	}
+	head.separator = ','
+	if i := strings.IndexAny(text, separators); i >= 0 {
+		head.separator = rune(text[i])
+	}
+	return head, 0
+}

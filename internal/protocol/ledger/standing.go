@@ -1,0 +1,79 @@
+package ledger
+
+import "github.com/epochrelay/epochrelay/internal/protocol/wire"
+
+const (
+	// MostOrders is how many standing orders one feeder can have.
+	MostOrders = 32
+	// mostKept is how many a zone keeps for other feeders, in case those have no leader.
+	mostKept = 16
+	// keptEnded is how many that have ended are remembered, so that no late copy brings one back.
+	keptEnded = 16
+)
+
+// Lasting returns the holds and the standing orders that have not ended.
+func (b Book) Lasting() Book { return b.where(wire.Note.Lasts) }
+
+// StandingOrders returns those that the book has, ended or not.
+func (b Book) StandingOrders() Book {
+	return b.where(func(n wire.Note) bool { return n.Subject == wire.StandingOrder })
+}
+
+// Followed returns the standing orders that the zone has started and not ended, oldest first.
+func (b Book) Followed() Book {
+	return b.where(func(n wire.Note) bool { return n.Orders() && n.Started != 0 })
+}
+
+func (b Book) ended() Book {
+	return b.where(func(n wire.Note) bool { return n.Subject == wire.StandingOrder && n.Lifted != 0 })
+}
+
+// Edition returns the book's note on a standing order.
+func (b Book) Edition(edition uint64) (wire.Note, bool) {
+	for i := range b { // an API asks this of every zone for every order, so no note is copied
+		if b[i].Edition == edition && b[i].Subject == wire.StandingOrder {
+			return b[i], true
+		}
+	}
+	return wire.Note{}, false
+}
+
+// Enter says what would come of a standing order, or of its cancelling, in a zone's book. The two may come in either
+// order, from any API and any number of times: a cancelling is noted even if it is first, and is never undone.
+func (b Book) Enter(order wire.Note, zone int) (wire.Note, wire.Outcome) {
+	note, found := b.Edition(order.Edition)
+	if !found {
+		note = wire.Note{Hold: wire.Hold{Subject: wire.StandingOrder}, Author: order.Author, ID: order.ID, Terms: order.Terms, Placed: b.Count() + 1}
+	}
+	switch {
+	case order.Lifted != 0 && note.Lifted == 0:
+		note.Lifted, note.Lifter = b.Count()+1, order.Lifter
+	case order.Lifted == 0 && note.Lifted != 0:
+		return note, wire.Spent
+	case found:
+		return note, wire.Needless
+	case !b.hasRoom(order, zone):
+		return wire.Note{}, wire.NoRoom
+	}
+	return note, wire.Taken
+}
+
+func (b Book) hasRoom(order wire.Note, zone int) bool {
+	own := order.Zones.Has(zone)
+	alike := len(b.where(func(n wire.Note) bool { return n.Orders() && n.Zones.Has(zone) == own }))
+	if own {
+		return alike < MostOrders
+	}
+	return alike < mostKept
+}
+
+// Outlived reports whether an order's time ran out before every end that a full book remembers.
+func (b Book) Outlived(order wire.Note) bool {
+	return order.Until != 0 && b.MayHaveForgotten(order) && order.Until/1000 <= b.ended()[0].Lifter.At
+}
+
+// MayHaveForgotten reports whether an order is so old that the book could have had its end, and dropped it since.
+func (b Book) MayHaveForgotten(order wire.Note) bool {
+	ended := b.ended()
+	return len(ended) >= keptEnded && order.At < ended[0].Lifter.At
+}

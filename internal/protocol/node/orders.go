@@ -1,0 +1,54 @@
+package node
+
+import "time"
+
+// TimeOfDay is what an agent's driver makes of the clocks that it hears.
+type TimeOfDay struct {
+	// Sure is a time that has surely come. It is zero while the clocks are in doubt.
+	Sure time.Time
+	// Latest is the latest that it may be, by any clock that has not been outvoted.
+	Latest time.Time
+}
+
+// Order is an operator's order for a mode, as an epoch leaves it. The retained record keeps it in this form.
+type Order struct {
+	// Count is the place of its last change among the deeds of the log that Began. The two tell a repeat from news.
+	Began uint64 `json:"began"`
+	Count uint64 `json:"count"`
+	// ID and Edition are those of a standing order.
+	ID        string     `json:"id,omitempty"`
+	Edition   uint64     `json:"edition,omitempty"`
+	Mode      string     `json:"mode"`
+	State     OrderState `json:"state"`
+	From      time.Time  `json:"from,omitzero"`
+	Until     time.Time  `json:"until,omitzero"`
+	Given     Deed       `json:"given"`
+	Cancelled Deed       `json:"cancelled,omitzero"`
+}
+
+// Deed says who did something, why, and when by the API's clock.
+type Deed struct {
+	By     string    `json:"by,omitempty"`
+	Reason string    `json:"reason,omitempty"`
+	At     time.Time `json:"at,omitzero"`
+}
+
+// OrderState is how far an order has got in one zone.
+type OrderState string
+
+// An order with no ID is only ever plain, and the next such replaces it.
+const (
+	OrderPlain     OrderState = "plain"
+	OrderScheduled OrderState = "scheduled"
+	OrderStarted   OrderState = "started"
+	OrderCancelled OrderState = "cancelled"
+	OrderEnded     OrderState = "ended"
+)
+
+// FromMillis is the time of so many milliseconds since 1970, or the zero time for 0.
+func FromMillis(ms int64) time.Time {
+	if ms == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(ms).UTC()
+}

@@ -1,0 +1,67 @@
+package wire
+
+import (
+	"iter"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+)
+
+// Terms are what a standing order says. Every log that has the order has all of them, so any can pass it on.
+type Terms struct {
+	// Edition is drawn when the order is first given. It tells the order from others that have had its ID.
+	Edition uint64
+	// Mode is a name, which outlasts a change of plan.
+	Mode  string
+	Zones ZoneSet
+	// From and Until are in milliseconds since 1970, or 0 for no start and no end.
+	From, Until int64
+}
+
+// ZoneSet has a bit for each zone's index. It is a string so that notes can be compared.
+type ZoneSet string
+
+// SetOf returns the set of some zones.
+func SetOf(zones ...int) ZoneSet {
+	var bits []byte
+	for _, zone := range zones {
+		bits = append(bits, make([]byte, max(0, zone/8+1-len(bits)))...)
+		bits[zone/8] |= 1 << (zone % 8)
+	}
+	return ZoneSet(bits)
+}
+
+// Has reports whether a zone is in the set.
+func (s ZoneSet) Has(zone int) bool { return zone/8 < len(s) && s[zone/8]>>(zone%8)&1 == 1 }
+
+// All yields the zones in order.
+func (s ZoneSet) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for zone := range 8 * len(s) {
+			if s.Has(zone) && !yield(zone) {
+				return
+			}
+		}
+	}
+}
+
+// Orders reports whether a note is a standing order that has not ended. It may have yet to start.
+func (n Note) Orders() bool { return n.Subject == StandingOrder && n.Lifted == 0 }
+
+// Cancelled reports whether a note is a standing order that a person has ended.
+func (n Note) Cancelled() bool { return n.Subject == StandingOrder && n.Lifted != 0 && !n.Lapsed }
+
+// Cancelling returns what tells a zone that someone has cancelled a standing order.
+func (n Note) Cancelling(who Author) Note {
+	n.Lifted, n.Lifter, n.Lapsed = 1, who, false
+	return n
+}
+
+func standingOrder(c *codec.Codec, n *Note) {
+	codec.Whole(c, &n.Edition)
+	text(c, &n.Mode)
+	text(c, (*string)(&n.Zones))
+	codec.Whole(c, &n.From)
+	codec.Whole(c, &n.Until)
+	codec.Whole(c, &n.Started)
+	codec.Flags(c, &n.Lapsed)
+}

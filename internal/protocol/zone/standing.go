@@ -1,0 +1,155 @@
+package zone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// A standing order's start and its end are each logged, so no later leader's clock can undo either. The zone
+// takes it like any order for a mode: a switch that it serves comes first.
+
+// calendarEvery is the longest that a leader goes without the time of day while an order waits for one, since that may step.
+const calendarEvery = time.Second
+
+// takeStanding logs a standing order, or its cancelling.
+func (d *desk) takeStanding(now node.Time, order wire.Note) {
+	d.decide(d.book.Enter(order, d.zone.Index))
+	if order.Zones.Has(d.zone.Index) {
+		d.modes.awaitReadings()
+	}
+	d.timeOrders(now)
+}
+
+// watchOrders starts and ends the standing orders whose time has come.
+func (d *desk) watchOrders(now node.Time) {
+	if d.reached(now, d.ordersDue) {
+		d.timeOrders(now)
+	}
+}
+
+func (d *desk) timeOrders(now node.Time) {
+	d.ordersDue = node.Never
+	for _, order := range d.book {
+		if order.Orders() {
+			d.timeOrder(now, order)
+		}
+	}
+	d.modes.follow(StandingModes(d.zone, d.book))
+}
+
+func (d *desk) timeOrder(now node.Time, order wire.Note) {
+	waits := order.Started == 0 && order.Zones.Has(d.zone.Index)
+	var day node.TimeOfDay
+	if order.Until != 0 || waits && order.From != 0 {
+		day = d.cfg.Calendar()
+	}
+	// Doubt errs towards protection: any clock can start a fast trip, and only clocks that agree can end one.
+	startsBy := day.Sure
+	if plan.ForFire(order.Mode) {
+		startsBy = day.Latest
+	}
+	over := order.Until != 0 && d.hasCome(now, order.Until, day.Sure)
+	guardsACrew := order.Started != 0 && plan.ForFire(order.Mode) && d.anyRelayHeld()
+	switch {
+	case over && !guardsACrew:
+		order.Lifted, order.Lapsed, order.Lifter = d.book.Count()+1, true, wire.Author{At: day.Sure.Unix()}
+		d.write(order)
+	case waits && (order.From == 0 || d.hasCome(now, order.From, startsBy)):
+		order.Started = d.book.Count() + 1
+		d.write(order)
+	}
+}
+
+// hasCome reports whether a clock has reached a time in milliseconds, and has the orders looked at again.
+func (d *desk) hasCome(now node.Time, ms int64, clock time.Time) bool {
+	rest := time.UnixMilli(ms).Sub(clock)
+	d.ordersDue = min(d.ordersDue, now+calendarEvery)
+	if rest > 0 {
+		d.ordersDue = min(d.ordersDue, now+min(rest, calendarEvery)+time.Millisecond)
+	}
+	return rest <= 0
+}
+
+// StandingModes returns the modes that the orders which a zone follows ask of it, oldest first.
+func StandingModes(zone *plan.Zone, book ledger.Book) (modes []int) {
+	for _, order := range book.Followed() {
+		if mode, has := zone.Takes(order.Mode); has {
+			modes = append(modes, mode)
+		}
+	}
+	return modes
+}
+
+// Opposes reports whether standing orders for some modes refuse an order with no ID.
+func Opposes(zone *plan.Zone, standing []int, mode int) bool {
+	outranks := func(other int) bool { return safety(zone, other) > safety(zone, mode) }
+	return len(standing) > 0 && (!slices.Contains(standing, mode) || slices.ContainsFunc(standing, outranks))
+}
+
+// Safest returns the mode that wins among some that are ordered. Of two that are as safe, the first does. But a zone
+// keeps the present one if that is for fire, since the way to another leads through normal, and could stall there.
+func Safest(zone *plan.Zone, present int, modes ...int) int {
+	best := slices.MaxFunc(modes, func(a, b int) int { return safety(zone, a) - safety(zone, b) })
+	stays := slices.Contains(modes, present) && safety(zone, present) == safety(zone, best)
+	if stays && zone.Guard(present) != plan.Unguarded {
+		return present
+	}
+	return best
+}
+
+// safety ranks normal lowest, then the modes that are not for fire.
+func safety(zone *plan.Zone, mode int) int {
+	if mode == 0 {
+		return 0
+	}
+	return 1 + slices.Index([]plan.Guard{plan.Unguarded, plan.StopsReclosing, plan.TripsFast}, zone.Guard(mode))
+}
+
+// follow takes the modes that standing orders ask for. A zone whose mode is unknown finds that first.
+func (mo *modes) follow(standing []int) {
+	mo.standing = standing
+	if !mo.unknown() {
+		mo.ordered = Safest(mo.zone, mo.ordered, append(slices.Clip(standing), mo.plain)...)
+	}
+}
+
+// listOrders puts into an event those of some notes that order the zone into a mode.
+func (d *desk) listOrders(event *node.Certified, notes ledger.Book) {
+	deed := func(who wire.Author) node.Deed {
+		return node.Deed{By: who.By, Reason: who.Reason, At: node.FromMillis(1000 * who.At)}
+	}
+	for _, n := range notes {
+		order := node.Order{Began: d.log.saved.Began, Count: n.Changed(), State: stateOf(n), Given: deed(n.Author)}
+		switch {
+		case n.Subject == wire.ModeOrder && n.Index <= len(d.zone.Modes):
+			order.Mode = d.zone.OrderOf(n.Index)
+		case n.Zones.Has(d.zone.Index):
+			order.ID, order.Edition, order.Mode, order.From, order.Until = n.ID, n.Edition, n.Mode, node.FromMillis(n.From), node.FromMillis(n.Until)
+		default:
+			continue
+		}
+		if n.Cancelled() {
+			order.Cancelled = deed(n.Lifter)
+		}
+		event.Orders = append(event.Orders, order)
+	}
+}
+
+func stateOf(order wire.Note) node.OrderState {
+	switch {
+	case order.Subject != wire.StandingOrder:
+		return node.OrderPlain
+	case order.Lapsed:
+		return node.OrderEnded
+	case order.Lifted != 0:
+		return node.OrderCancelled
+	case order.Started != 0:
+		return node.OrderStarted
+	}
+	return node.OrderScheduled
+}
