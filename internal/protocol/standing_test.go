@@ -1,0 +1,113 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+var (
+	morning, evening = time.Unix(6*3600, 0), time.Unix(20*3600, 0)
+	allSeason        = wire.Note{Hold: wire.Hold{Subject: wire.StandingOrder}, Terms: wire.Terms{Edition: 1, Mode: plan.FastTrip, Zones: wire.SetOf(0)}}
+	allDay           = wire.Note{Hold: allSeason.Hold, Terms: wire.Terms{Edition: 2, Mode: plan.FastTrip, Zones: wire.SetOf(0), From: morning.UnixMilli(), Until: evening.UnixMilli()}}
+	fastGroups       = []plan.Group{4, 4, 4}
+)
+
+func fireDay() *world {
+	w := worldOf(chainWithModes(3))
+	w.run(6 * time.Second)
+	return w
+}
+
+func (w *world) enter(t *testing.T, order wire.Note) wire.Outcome {
+	return w.give(t, wire.Ask{Standing: &order}).Outcome
+}
+
+// clocksSay sets the clocks, and reports whether the feeder is in fast trip soon afterwards.
+func (w *world) clocksSay(sure, latest time.Time) bool {
+	w.day = node.TimeOfDay{Sure: sure, Latest: latest}
+	w.run(2 * time.Second)
+	return w.groups()[0] == fastGroups[0]
+}
+
+func TestAStandingOrderRefusesOneWithNoID(t *testing.T) {
+	w := fireDay()
+	w.enter(t, allSeason)
+	require.Equal(t, wire.Opposed, w.give(t, wire.Ask{Mode: new(0)}).Outcome)
+	require.Equal(t, fastGroups, w.groups())
+}
+
+func TestTheEndOfOneOrderEndsNoOther(t *testing.T) {
+	w := fireDay()
+	w.give(t, wire.Ask{Mode: new(1)})
+	w.enter(t, allSeason)
+	w.members[w.leader].start()
+	w.run(3 * time.Second)
+	w.enter(t, allSeason.Cancelling(wire.Author{}))
+	require.Equal(t, fastGroups, w.groups())
+}
+
+func TestAStandingOrderWaitsForAnIsland(t *testing.T) {
+	w := fireDay()
+	w.members[node.Site(1)].request("ask")
+	w.run(3 * time.Second)
+	islanded := w.groups()
+	require.Equal(t, plan.Away, w.members[node.Site(1)].gear.Position)
+	w.enter(t, allSeason)
+	w.run(3 * time.Second)
+	require.Equal(t, []any{plan.Away, islanded}, []any{w.members[node.Site(1)].gear.Position, w.groups()})
+	w.members[node.Site(1)].request("withdraw")
+	w.run(6 * time.Second)
+	require.Equal(t, []any{plan.Home, fastGroups}, []any{w.members[node.Site(1)].gear.Position, w.groups()})
+}
+
+func TestDoubtStartsAFastTripAndNeverEndsOne(t *testing.T) {
+	w, unsure, night := fireDay(), time.Time{}, morning.Add(-time.Hour)
+	w.enter(t, allDay)
+	require.False(t, w.clocksSay(night, night))
+	require.True(t, w.clocksSay(unsure, morning))
+	require.True(t, w.clocksSay(night, night))
+	require.True(t, w.clocksSay(unsure, evening))
+	require.False(t, w.clocksSay(evening, evening))
+	require.False(t, w.clocksSay(morning, morning))
+}
+
+func TestAHoldPutsOffATimedEnd(t *testing.T) {
+	w := fireDay()
+	w.enter(t, allDay)
+	w.give(t, wire.Ask{Place: []wire.Hold{tailHold}})
+	require.True(t, w.clocksSay(morning, morning))
+	require.True(t, w.clocksSay(evening, evening))
+	w.give(t, wire.Ask{Release: []wire.Hold{tailHold}})
+	require.False(t, w.clocksSay(evening, evening))
+}
+
+func TestAnOrderThatComesAfterItsCancellingIsSpent(t *testing.T) {
+	w := fireDay()
+	w.enter(t, allSeason.Cancelling(wire.Author{}))
+	require.Equal(t, wire.Spent, w.enter(t, allSeason))
+	require.NotEqual(t, fastGroups, w.groups())
+}
+
+// afterLosing loses so many disks under a standing order, begins the zone, cancels the order, and returns the groups.
+func afterLosing(t *testing.T, disks int) []plan.Group {
+	w := fireDay()
+	w.enter(t, allSeason)
+	w.wipe(w.agents()[:disks]...)
+	w.run(3 * time.Second)
+	_, err := w.beginAt(epoch0)
+	require.NoError(t, err)
+	w.run(8 * time.Second)
+	require.Equal(t, fastGroups, w.groups())
+	w.enter(t, allSeason.Cancelling(wire.Author{}))
+	return w.groups()
+}
+
+func TestANewLogKeepsAStandingOrder(t *testing.T) { require.NotEqual(t, fastGroups, afterLosing(t, 2)) }
+
+func TestAModeThatNoOrderExplainsStays(t *testing.T) { require.Equal(t, fastGroups, afterLosing(t, 3)) }

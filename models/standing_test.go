@@ -1,0 +1,25 @@
+package models_test
+
+func standingChecks() []check {
+	orders := configuration{"standing", "standing", ""}
+	return []check{
+		{orders, "", holds},
+
+		{orders, "WITHOUT=STANDING_OPPOSES_PLAIN", "Misled"},
+		{orders, "WITHOUT=SAFEST_WINS", undone},
+		{orders, "WITHOUT=SWITCH_OUTRANKS_ORDERS", unproven},
+		{orders, "WITHOUT=ORDER_WAITS", "Unfollowed"},
+		{orders, "WITHOUT=END_NEEDS_AGREEMENT", undone},
+		{orders, "WITHOUT=ANY_CLOCK_STARTS", "Unfollowed"},
+		{orders, "WITHOUT=START_IS_LOGGED", undone},
+		{orders, "WITHOUT=HOLD_PUTS_OFF_THE_END", undone},
+		{orders, "WITHOUT=END_IS_NOT_PASSED_ON", undone},
+		{orders, "WITHOUT=CANCELLING_IS_KEPT", "Revived"},
+		{orders, "WITHOUT=LOGS_PASS_IT_ON", "Unfollowed"},
+		{orders, "WITHOUT=ORDER_IS_CARRIED", undone},
+		{orders, "WITHOUT=FOUND_MODE_STAYS", undone},
+
+		{orders, "REACH=FOLLOWED_AFTER_THE_API", reached},
+		{orders, "REACH=ENDED_AFTER_A_LOST_LOG", reached},
+	}
+}

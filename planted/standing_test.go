@@ -1,0 +1,44 @@
+package planted_test
+
+// Changes to standing orders.
+var (
+	plainIsTaken          = change{"zone", "if !d.modes.unknown() && Opposes(", "if false && Opposes("}
+	plainWins             = change{"zone", "mo.plain = mode\n\tmo.follow(mo.standing)", "mo.plain, mo.ordered = mode, mode"}
+	forgetThePlainOrder   = change{"zone", "mo.standing = standing", "if mo.standing = standing; len(standing) > 0 {\nmo.plain = 0\n}"}
+	orderEndsASwitch      = change{"zone", "if mo.switches.serving() {\n\t\treturn mo.zone.ModeOf(", "if mo.switches.serving() && len(mo.standing) == 0 {\n\t\treturn mo.zone.ModeOf("}
+	leaveUnderASwitch     = change{"zone", "if !mo.switches.away {\n", "if !mo.switches.away || len(mo.standing) > 0 {\n"}
+	refuseOnATie          = change{"zone", "if ask.Standing != nil {", "if ask.Standing != nil && (d.modes.switches.serves == 0 || ask.Standing.Lifted != 0) {"}
+	endByAnyClock         = change{"zone", "d.hasCome(now, order.Until, day.Sure)", "d.hasCome(now, order.Until, day.Latest)\nday.Sure = day.Latest"}
+	startOnlyIfSure       = change{"zone", "startsBy = day.Latest", "startsBy = day.Sure"}
+	endUnderAHold         = change{"zone", "plan.ForFire(order.Mode) && d.anyRelayHeld()", "false"}
+	dropAnEarlyCancelling = change{"ledger", "case order.Lifted != 0 && note.Lifted == 0:", "case order.Lifted != 0 && !found:\nreturn note, wire.Needless\ncase order.Lifted != 0 && note.Lifted == 0:"}
+	successorKeepsNoTime  = change{"zone", "d.certifiedPasses = slices.Clone(d.passes)", "d.certifiedPasses, d.ordersDue = slices.Clone(d.passes), node.Never"}
+	unstart               = change{"zone", "case over && !guardsACrew:", "case order.Started != 0 && !d.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\nd.write(order)\ncase over && !guardsACrew:"}
+)
+
+var standingBugs = []bug{
+	planting("normal-ends-a-standing-order", "Invariants", plainIsTaken, plainWins),
+	planting("standing-order-ends-a-switch", "P1", orderEndsASwitch, leaveUnderASwitch),
+	planting("standing-order-lost-on-a-tie", "Invariants", refuseOnATie),
+	planting("any-clock-ends-an-order", "Invariants", endByAnyClock),
+	planting("doubt-keeps-an-order-waiting", "Invariants", startOnlyIfSure),
+	planting("order-ends-under-a-hold", "Invariants", endUnderAHold),
+	planting("order-outruns-its-cancelling", "Invariants", dropAnEarlyCancelling),
+	planting("new-leader-forgets-the-time", "Invariants", successorKeepsNoTime),
+}
+
+var standingRules = []rule{
+	without("STANDING_OPPOSES_PLAIN", "AStandingOrderRefusesOneWithNoID", plainIsTaken),
+	without("SAFEST_WINS", "TheEndOfOneOrderEndsNoOther", forgetThePlainOrder),
+	without("SWITCH_OUTRANKS_ORDERS", "AStandingOrderWaitsForAnIsland", orderEndsASwitch, leaveUnderASwitch),
+	without("ORDER_WAITS", "AStandingOrderWaitsForAnIsland", refuseOnATie),
+	without("END_NEEDS_AGREEMENT", "DoubtStartsAFastTripAndNeverEndsOne", endByAnyClock),
+	without("ANY_CLOCK_STARTS", "DoubtStartsAFastTripAndNeverEndsOne", startOnlyIfSure),
+	without("START_IS_LOGGED", "DoubtStartsAFastTripAndNeverEndsOne", unstart),
+	without("HOLD_PUTS_OFF_THE_END", "AHoldPutsOffATimedEnd", endUnderAHold),
+	without("END_IS_NOT_PASSED_ON", "operator/ATimedEndIsNotPassedOn", change{"operator", "if k.Lapsed {\n\t\tk.Lifted, k.Lapsed = 0, false", "if note.Lapsed {\nk.Lifted, k.Lapsed = 1, false"}),
+	without("CANCELLING_IS_KEPT", "AnOrderThatComesAfterItsCancellingIsSpent", dropAnEarlyCancelling),
+	without("LOGS_PASS_IT_ON", "operator/AnyNodePassesOnWhatALogHas", change{"operator", "return outcome == wire.Taken && ", "return k.Unsaved && outcome == wire.Taken && "}),
+	without("ORDER_IS_CARRIED", "ANewLogKeepsAStandingOrder", change{"ledger", "if n.Lasts() && !found {", "if n.Stands() && !found {"}),
+	without("FOUND_MODE_STAYS", "AModeThatNoOrderExplainsStays", change{"zone", "if !explained {", "if !explained && false {"}),
+}
