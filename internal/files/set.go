@@ -48,6 +48,20 @@ func (s swap) alone(members []string, write func(stage string) error, start func
 	if missing != nil {
 		defer func() { _ = os.Remove(dir) }() // only if nothing came of it
 	}
+	return Locked(dir, func() error {
+		if err := s.settle(); err != nil {
+			return err
+		}
+		err := s.replace(members, write, start)
+		if err != nil {
+			err = unstaged{err}
+		}
+		return errors.Join(err, s.settle())
+	})
+}
+
+// Locked works on a folder while no other command can change its set.
+func Locked(dir string, work func() error) error {
 	folder, err := os.Open(dir)
 	if err != nil {
 		return err
@@ -57,15 +71,7 @@ func (s swap) alone(members []string, write func(stage string) error, start func
 		return fmt.Errorf("%s: %w", dir, ErrBusy)
 	}
 	defer func() { _ = syscall.Flock(int(folder.Fd()), syscall.LOCK_UN) }() // a child may share the descriptor
-
-	if err := s.settle(); err != nil {
-		return err
-	}
-	err = s.replace(members, write, start)
-	if err != nil {
-		err = unstaged{err}
-	}
-	return errors.Join(err, s.settle())
+	return work()
 }
 
 // unstaged names files as the user knows them.

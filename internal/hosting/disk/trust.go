@@ -17,7 +17,7 @@ import (
 const (
 	// DamagedFile keeps what a corrupt slot held. The alarm stands until a person removes it.
 	DamagedFile = "state.damaged"
-	// outdatedFile says that the slots are known to be old. The next write removes it.
+	// outdatedFile says that the slots are known to be old, and has the time of their backup, if any. The next write removes it.
 	outdatedFile = "state.outdated"
 
 	// A seal is the file's inode, and the time just before the write. The kernel's own time of
@@ -79,6 +79,22 @@ func (s *Store) KeepDamaged(content []byte) {
 func (s *Store) Damaged() bool {
 	_, err := os.Stat(s.path(DamagedFile))
 	return s.unkept.Load() || !errors.Is(err, fs.ErrNotExist)
+}
+
+// PutBack writes the blob of a backup, if it has one, into a folder that no store has open, as one that is known to be old.
+func PutBack(dir string, blob []byte, taken time.Time) error {
+	err := files.Replace(filepath.Join(dir, outdatedFile), []byte(taken.Format(time.RFC3339)), files.Secret)
+	for number := uint64(1); number <= 2 && err == nil; number++ {
+		err = files.Replace(filepath.Join(dir, SlotFile(SlotOf(number))), Encode(number, blob), files.Secret)
+	}
+	return err
+}
+
+// Backup returns when the backup was taken, if the store has not been written since PutBack.
+func (s *Store) Backup() (taken time.Time, is bool) {
+	text, _ := os.ReadFile(s.path(outdatedFile))
+	taken, err := time.Parse(time.RFC3339, string(text))
+	return taken, err == nil
 }
 
 // Outdate has every later Open doubt what the store now holds.

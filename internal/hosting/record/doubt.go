@@ -45,6 +45,9 @@ func (q *query) doubts() (reasons []string) {
 		return reasons
 	}
 	ended := q.Reach[w.Term].Before(q.At)
+	if ended && q.Loss != nil {
+		return append(reasons, "the record from "+stamp(q.Loss.From)+" to "+stamp(q.Loss.To)+" is lost, since it was restored from a backup")
+	}
 	add(ended, "no leader's record of this relay reaches that time; without a leader it was on a default within 5 s")
 	pinned := q.InForce != nil && q.InForce.Mode == "" && slices.Contains(q.InForce.Pinned, q.Relay.Index())
 	add(pinned, "the relay was silent, slow or held, and so assigned its default")

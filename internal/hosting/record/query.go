@@ -174,6 +174,7 @@ func (q *query) advance(dir string) ([]byte, error) {
 func (q *query) searchAll(dir string) error {
 	q.context = readContext(dir)
 	q.Signers.join(q.context.Signers)
+	q.findLoss(dir)
 	if err := q.search(dir); err != nil {
 		return err
 	}
@@ -311,6 +312,8 @@ type query struct {
 	Led     map[string]time.Time `json:",omitempty"`
 	// Changing says that a hold or the mode changed too near that time to tell which came first.
 	Changing bool `json:",omitempty"`
+	// Loss is set if that time lies between a backup and its restore.
+	Loss *Loss `json:",omitempty"`
 	// Rivals says that two groups are vouched for at that time, which only wrong clocks can cause.
 	Rivals bool `json:",omitempty"`
 

@@ -33,10 +33,25 @@ type beginning struct {
 	// ran is set once a node has the mark of a zone that has run, though it may know no number.
 	ran     bool
 	refusal wire.Unbegun
+	// backup is when the one was taken from which the agent's disk has been restored, or zero.
+	backup time.Time
 }
 
 // Remember tells an agent of a term or an epoch that its zone has used, though its log may be lost.
 func (a *Agent) Remember(number uint64) { a.beginning.learn(a.cfg.ID, number) }
+
+// Restored tells an agent that its disk comes from a backup, so that the hold on a new log can say what is lost.
+func (a *Agent) Restored(taken time.Time) { a.beginning.backup = taken }
+
+// explained puts that hold before some others, since the first of a name is the one that is kept.
+func (b *beginning) explained(holds []wire.Note) []wire.Note {
+	if b.backup.IsZero() {
+		return holds
+	}
+	hold := ledger.Relearned
+	hold.Reason = "it was restored from the backup of " + b.backup.Format(time.RFC3339) + ", and its later holds, orders and record are lost"
+	return slices.Insert(holds, 0, hold)
+}
 
 func (b *beginning) learn(from node.ID, number uint64) {
 	if number > b.highest {
@@ -65,6 +80,9 @@ func (b *beginning) hear(m *link.Message, body codec.Value) {
 // begin goes on with the survey, and after it has the replica found a log. It returns when it is next due.
 func (a *Agent) begin(now node.Time) node.Time {
 	b := &a.beginning
+	if a.replica.Recovered() {
+		b.backup = time.Time{} // any later loss has another cause
+	}
 	if b.order == nil {
 		return node.Never
 	}
@@ -89,7 +107,7 @@ func (a *Agent) begin(now node.Time) node.Time {
 	if highest >= b.base {
 		b.refusal = wire.Unbegun{Refused: b.base, Known: highest, By: by}
 	} else {
-		a.replica.Found(now, b.base, holds, modes)
+		a.replica.Found(now, b.base, b.explained(holds), modes)
 		a.replica.AwaitWitnesses(b.unheard...)
 	}
 	return node.Never
