@@ -9,7 +9,7 @@ import (
 // Digest covers what a proof reads of a valid grid. Labels, places on the map and types that no relay has are left out.
 func (g *Grid) Digest() string {
 	bare := *g
-	bare.Name, bare.LeftOut, bare.Assumed, bare.RelayTypes, bare.Curves = "", nil, nil, nil, nil
+	bare.Name, bare.Marks, bare.LeftOut, bare.Assumed, bare.RelayTypes, bare.Curves = "", "", nil, nil, nil, nil
 	bare.Buses, bare.Feeders, bare.Loads = slices.Clone(g.Buses), slices.Clone(g.Feeders), slices.Clone(g.Loads)
 	for i := range bare.Buses {
 		bare.Buses[i].X, bare.Buses[i].Y = 0, 0

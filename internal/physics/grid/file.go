@@ -42,6 +42,12 @@ type file struct {
 	Loads        []loadEntry        `toml:"load,omitempty"`
 	Shunts       []shuntEntry       `toml:"shunt,omitempty"`
 	Groundings   []groundingEntry   `toml:"grounding,omitempty"`
+	Imported     imported           `toml:"imported,omitempty"`
+}
+
+// imported is a table so that it comes last, out of a reader's way.
+type imported struct {
+	Marks string `toml:"marks" comment:"By these, the next import tells your edits from its own values. Leave them as they are."`
 }
 
 type islandEntry struct {

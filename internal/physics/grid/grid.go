@@ -10,6 +10,8 @@ type Grid struct {
 	LeftOut []string
 	// Assumed says what the grid has that its origin did not state, or stated in a way that cannot be trusted. A proof repeats it.
 	Assumed []string
+	// Marks are digests of what an import wrote, by which the next one tells a user's edits. Nothing else reads them.
+	Marks string
 
 	Buses        []Bus
 	Conductors   []Conductor

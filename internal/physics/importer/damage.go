@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -22,10 +23,17 @@ func fitWithWires(p *proposal, given []grid.Relay, options Options) *proposal {
 	if planned && len(withstandKA) > 0 && options.RelayList == "" && !slices.ContainsFunc(given, func(r grid.Relay) bool { return !isFuse(r) }) {
 		f.guardWires()
 	}
+	for _, i := range slices.Sorted(maps.Keys(withstandKA)) {
+		if wire := &f.Conductors[i]; options.edits.holdsWithstand(wire) {
+			wire.WithstandKA = withstandKA[i] // and plan judges it
+		} else if wire.WithstandKA == 0 {
+			f.LeaveOut("as no relays were found that clear every fault on it before that", "damage to conductor "+wire.Name)
+		}
+	}
 	return f.proposal
 }
 
-// guardWires puts a relay before each wire that would be damaged. If that gives no plan, it gives up those wires by name.
+// guardWires puts a relay before each wire that would be damaged. If that gives no plan, it gives up those wires.
 func (f *fitter) guardWires() {
 	for round := 0; ; round++ {
 		planned, gaps := f.tryRelays(f.Relays)
@@ -42,7 +50,6 @@ func (f *fitter) guardWires() {
 		for i := range f.Conductors {
 			if wire := &f.Conductors[i]; wire.WithstandKA > 0 && (all || slices.Contains(lost, i)) {
 				wire.WithstandKA = 0
-				f.LeaveOut("as no relays were found that clear every fault on it before that", "damage to conductor "+wire.Name)
 			}
 		}
 		if all {

@@ -1,186 +1,224 @@
 package importer
 
 import (
-	"fmt"
-	"reflect"
-	"strings"
+	"cmp"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
 
-// ownKeys points, by key, at what a user gives an entry by hand and no model does.
-type ownKeys[T any] func(*T) (name string, keys []ownKey)
+// This file lists what a new import keeps of a user's edits.
 
-type ownKey struct {
-	name  string
-	value any
+const limitsEntry, deviceOn = "limits", "the device on line "
+
+func tableOf[T any](list func(*grid.Grid) []T, entryOf func(*T) entry) table {
+	return func(g *grid.Grid) (entries []entry) {
+		items := list(g)
+		for i := range items {
+			entries = append(entries, entryOf(&items[i]))
+		}
+		return entries
+	}
 }
 
-// carry gives each entry the user's keys of the earlier one of its name, unless the import has given it its own. usual is an entry with none.
-func carry[T any](d *draft.Draft, now, earlier []T, usual T, keysOf ownKeys[T]) {
-	compareKeys(d, now, earlier, usual, keysOf, func(name string, was, is ownKey) {
-		reflect.ValueOf(is.value).Elem().Set(reflect.ValueOf(was.value).Elem())
-		d.Note(was.name+" is kept from the earlier grid (--fresh keeps nothing)", name)
+func plain(name string, value any) key { return key{name: name, value: value} }
+
+// keepNetwork comes before the fitting, on which it bears. It returns the options with the user's own fault resistances.
+func (e *edits) keepNetwork(d *draft.Draft, options Options) Options {
+	e.merge(d, limitKeys)
+	e.merge(d, tableOf(func(g *grid.Grid) []grid.Source { return g.Sources }, func(s *grid.Source) entry {
+		return entry{"source " + s.Name, []key{
+			plain("outage_factor", &s.OutageFactor), plain("outage", &s.Outage),
+			plain("r1_ohm", &s.R1Ohm), plain("x1_ohm", &s.X1Ohm), plain("r0_ohm", &s.R0Ohm), plain("x0_ohm", &s.X0Ohm),
+		}}
+	}))
+	e.merge(d, tableOf(func(g *grid.Grid) []grid.Line { return g.Lines }, func(l *grid.Line) entry {
+		return entry{"line " + l.Name, []key{plain("unprotected", &l.Unprotected)}}
+	}))
+	e.merge(d, tableOf(func(g *grid.Grid) []grid.Conductor { return g.Conductors }, func(c *grid.Conductor) entry {
+		return entry{"conductor " + c.Name, []key{plain("withstand_ka", &c.WithstandKA), plain("outage_r_factor", &c.OutageRFactor)}}
+	}))
+	e.merge(d, tableOf(func(g *grid.Grid) []grid.Transformer { return g.Transformers }, func(t *grid.Transformer) entry {
+		return entry{"transformer " + t.Name, []key{{"link", &t.Link, nil, chosen}, {"service", &t.Service, nil, chosen}}}
+	}))
+	e.merge(d, tableOf(func(g *grid.Grid) []grid.Load { return g.Loads }, func(l *grid.Load) entry {
+		return entry{"load " + l.Name, []key{
+			plain("start_kva", &l.StartKVA), plain("start_s", &l.StartS), plain("customers", &l.Customers), {"profile", &l.Profile, nil, chosen},
+		}}
+	}))
+	e.merge(d, tableOf(func(g *grid.Grid) []grid.Shunt { return g.Shunts }, func(s *grid.Shunt) entry {
+		return entry{"shunt " + s.Name, []key{plain("switched", &s.Switched)}}
+	}))
+	e.merge(d, tableOf(func(g *grid.Grid) []grid.Site { return g.Sites }, func(s *grid.Site) entry {
+		return entry{"site " + s.Name, []key{
+			plain("trips", &s.Trips), {"control", &s.Control, grid.Nameplate, stated}, plain("kind", &s.Kind), plain("limit_pu", &s.LimitPU),
+			{"support", &s.Support, nil, chosen}, plain("x_pu", &s.XPU), plain("r_pu", &s.RPU), plain("x0_pu", &s.X0PU), plain("r0_pu", &s.R0PU),
+		}}
+	}))
+	mergeWhole(e, d, kind[grid.Grounding]{
+		list: func(g *grid.Grid) *[]grid.Grounding { return &g.Groundings },
+		describe: func(g *grid.Grid, bank *grid.Grounding) (string, string) {
+			return "grounding " + bank.Name, textOf([]any{g.Buses[bank.Bus].Name, bank.Star, bank.R0Ohm, bank.X0Ohm})
+		},
+		move: func(bank *grid.Grounding) bool { return e.moveBus(d, &bank.Bus) },
+	})
+	if e.holds(limitsEntry, "phase_fault_ohm") {
+		options.PhaseFaultOhm = cmp.Or(options.PhaseFaultOhm, new(d.Limits.PhaseFaultOhm))
+	}
+	if e.holds(limitsEntry, "ground_fault_ohm") {
+		options.GroundFaultOhm = cmp.Or(options.GroundFaultOhm, new(d.Limits.GroundFaultOhm))
+	}
+	return options
+}
+
+func (e *edits) holdsTimes() bool {
+	return e.holds(limitsEntry, "primary_s") || e.holds(limitsEntry, "backup_s")
+}
+
+func (e *edits) holdsWithstand(wire *grid.Conductor) bool {
+	return e.holds("conductor "+wire.Name, "withstand_ka")
+}
+
+func limitKeys(g *grid.Grid) []entry {
+	l, usual := &g.Limits, grid.DefaultLimits()
+	return []entry{{limitsEntry, []key{
+		{"cold_load", &l.ColdLoad, usual.ColdLoad, stated}, {"inrush", &l.Inrush, usual.Inrush, stated}, {"inrush_s", &l.InrushS, usual.InrushS, stated},
+		{"phase_fault_ohm", &l.PhaseFaultOhm, nil, guessed}, {"ground_fault_ohm", &l.GroundFaultOhm, nil, guessed},
+		{"primary_s", &l.PrimaryS, nil, guessed}, {"backup_s", &l.BackupS, nil, guessed},
+		{"min_load", &l.MinLoad, nil, chosen}, {"max_load", &l.MaxLoad, nil, chosen}, {"profile_spread", &l.ProfileSpread, nil, chosen},
+		{"min_source_pu", &l.MinSourcePU, nil, chosen}, {"max_source_pu", &l.MaxSourcePU, nil, chosen},
+	}}}
+}
+
+// keepPlaces keeps the relays that the user added or took out, on ties or on the other lines. A relay is known by its line.
+func (e *edits) keepPlaces(d *draft.Draft, t *tree, onTies bool) {
+	describe := func(g *grid.Grid, r *grid.Relay) (string, string) {
+		if line := &g.Lines[r.Line]; line.Open == onTies {
+			return deviceOn + line.Name, textOf(r.Fixed == nil)
+		}
+		return "", ""
+	}
+	mergeWhole(e, d, kind[grid.Relay]{
+		list: func(g *grid.Grid) *[]grid.Relay { return &g.Relays }, describe: describe, proposed: true,
+		move: func(r *grid.Relay) bool {
+			if onTies {
+				return e.moveLine(d, &r.Line) && d.Lines[r.Line].Open && e.moveFeeder(d, &r.Feeder)
+			}
+			return e.moveLine(d, &r.Line) && t.beyond[r.Line] != grid.None
+		},
 	})
 }
 
-// mention is carry for keys that a model or a list may have given. They are only named, since it may have withdrawn them too.
-func mention[T any](d *draft.Draft, now, earlier []T, usual T, keysOf ownKeys[T]) {
-	compareKeys(d, now, earlier, usual, keysOf, func(name string, was, _ ownKey) { was.noteReplaced(d, name) })
-}
+// mayHaveRenamed is false for an earlier grid with no marks, all of whose names would pass for the user's.
+func (e *edits) mayHaveRenamed(g *grid.Grid) bool { return g != e.earlier || len(e.old) > 0 }
 
-// noteReplaced gives each key a note of its own, since a note shows only its first few items.
-func (key ownKey) noteReplaced(d *draft.Draft, entry string) {
-	d.Note("the import replaces "+key.name+" of the earlier grid", entry)
-}
-
-// compareKeys notes the earlier keys that are lost or have another value, and visits those that their entries now lack.
-func compareKeys[T any](d *draft.Draft, now, earlier []T, usual T, keysOf ownKeys[T], lacking func(name string, was, is ownKey)) {
-	entries := map[string][]ownKey{}
-	for i := range now {
-		name, keys := keysOf(&now[i])
-		entries[name] = keys
-	}
-	_, unset := keysOf(&usual)
-	for i := range earlier {
-		name, keys := keysOf(&earlier[i])
-		for k, key := range keys {
-			switch {
-			case reflect.DeepEqual(key, unset[k]) || isProposed(key):
-			case entries[name] == nil:
-				d.Note("these keys of the earlier grid are lost, as nothing has that name now", key.name+" of "+name)
-			case reflect.DeepEqual(entries[name][k], unset[k]):
-				lacking(name, key, entries[name][k])
-			case !reflect.DeepEqual(entries[name][k], key):
-				key.noteReplaced(d, name)
+// keepFeeders comes once those are formed. To find its name, a feeder is known by the line of its first relay.
+func (e *edits) keepFeeders(d *draft.Draft) {
+	e.merge(d, func(g *grid.Grid) (entries []entry) {
+		t, found := newTree(g), map[int]bool{}
+		guard := t.protectors(g.Relays)
+		for _, bus := range t.order {
+			if guard[bus] == grid.None || !e.mayHaveRenamed(g) {
+				continue
+			}
+			if head := &g.Relays[guard[bus]]; !found[head.Feeder] {
+				found[head.Feeder] = true
+				entries = append(entries, entry{"the feeder from line " + g.Lines[head.Line].Name, []key{{"name", &g.Feeders[head.Feeder].Name, nil, chosen}}})
 			}
 		}
-	}
+		return entries
+	})
+	e.merge(d, tableOf(func(g *grid.Grid) []grid.Feeder { return g.Feeders }, func(f *grid.Feeder) entry {
+		return entry{"feeder " + f.Name, []key{
+			plain("fire_risk", &f.FireRisk), plain("rural", &f.Rural), {"agents", &f.Agents, defaultAgents, stated}, {"substation", &f.Substation, nil, guessed},
+		}}
+	}))
 }
 
-// isProposed says whether a key holds a reason that an import gave, and that this one must find again.
-func isProposed(key ownKey) bool {
-	reason, isText := key.value.(*string)
-	return isText && (*reason == noBackupReason || strings.HasPrefix(*reason, secondaryReason))
+// keepSwitching keeps the user's transfers and islands.
+func (e *edits) keepSwitching(d *draft.Draft) {
+	mergeWhole(e, d, kind[grid.Transfer]{
+		list: func(g *grid.Grid) *[]grid.Transfer { return &g.Transfers },
+		describe: func(g *grid.Grid, t *grid.Transfer) (string, string) {
+			return "transfer " + t.Name, textOf([]string{g.Lines[t.Open].Name, g.Lines[t.Close].Name})
+		},
+		move: func(t *grid.Transfer) bool {
+			hasLines := e.moveLine(d, &t.Open) && e.moveLine(d, &t.Close) && d.Lines[t.Close].Open
+			return hasLines && e.moveFeeder(d, &t.From) && e.moveFeeder(d, &t.To)
+		},
+	})
+	mergeWhole(e, d, kind[grid.Island]{
+		list: func(g *grid.Grid) *[]grid.Island { return &g.Islands },
+		describe: func(g *grid.Grid, i *grid.Island) (string, string) {
+			battery := *i
+			battery.Feeder, battery.Boundary, battery.Bus = 0, 0, 0
+			return "island " + i.Name, textOf([]any{g.Lines[i.Boundary].Name, g.Buses[i.Bus].Name, battery})
+		},
+		move: func(i *grid.Island) bool {
+			hasSite := i.Site == "" || slices.ContainsFunc(d.Sites, func(s grid.Site) bool { return s.Name == i.Site })
+			return hasSite && e.moveFeeder(d, &i.Feeder) && e.moveLine(d, &i.Boundary) && e.moveBus(d, &i.Bus)
+		},
+	})
 }
 
-// keepNetworkKeys comes before the fitting, on which they bear.
-func keepNetworkKeys(d *draft.Draft, options Options) {
-	earlier := options.Earlier
-	if earlier == nil {
-		return
-	}
-	limits := []grid.Limits{d.Limits}
-	carry(d, limits, []grid.Limits{earlier.Limits}, grid.DefaultLimits(), func(l *grid.Limits) (string, []ownKey) {
-		return "limits", []ownKey{{"cold_load", &l.ColdLoad}, {"inrush", &l.Inrush}, {"inrush_s", &l.InrushS}}
-	})
-	d.Limits = limits[0]
-	carry(d, d.Sources, earlier.Sources, grid.Source{}, func(s *grid.Source) (string, []ownKey) {
-		return "source " + s.Name, []ownKey{{"outage_factor", &s.OutageFactor}}
-	})
-	carry(d, d.Lines, earlier.Lines, grid.Line{}, func(l *grid.Line) (string, []ownKey) {
-		return "line " + l.Name, []ownKey{{"unprotected", &l.Unprotected}}
-	})
-	carry(d, d.Sites, earlier.Sites, grid.Site{Control: grid.Nameplate}, func(s *grid.Site) (string, []ownKey) {
-		keys := []ownKey{{"trips", &s.Trips}}
-		if options.SiteList == "" {
-			keys = append(keys, ownKey{"control", &s.Control})
+// keepEquipment comes last.
+func (e *edits) keepEquipment(d *draft.Draft, options Options) {
+	e.merge(d, tableOf(func(g *grid.Grid) []grid.Transfer { return g.Transfers }, func(t *grid.Transfer) entry {
+		return entry{"transfer " + t.Name, []key{plain("restoration", &t.Restoration)}}
+	}))
+	e.merge(d, func(g *grid.Grid) (entries []entry) {
+		for i := range g.Relays {
+			if r := &g.Relays[i]; e.mayHaveRenamed(g) {
+				entries = append(entries, entry{deviceOn + g.Lines[r.Line].Name, []key{plain("name", &r.Name)}})
+			}
 		}
-		return "site " + s.Name, keys
+		return entries
 	})
-}
-
-// keepEquipmentKeys comes once the feeders are formed. A list of relays has the last word on all that it can give.
-func keepEquipmentKeys(d *draft.Draft, options Options) {
-	earlier := options.Earlier
-	if earlier == nil {
-		return
+	ratio, rest := guessed, stated
+	if options.RelayList != "" {
+		ratio, rest = chosen, chosen
 	}
-	carry(d, d.Feeders, earlier.Feeders, grid.Feeder{Agents: defaultAgents}, func(f *grid.Feeder) (string, []ownKey) {
-		return "feeder " + f.Name, []ownKey{{"fire_risk", &f.FireRisk}, {"rural", &f.Rural}, {"agents", &f.Agents}}
-	})
-	carry(d, d.Transfers, earlier.Transfers, grid.Transfer{}, func(t *grid.Transfer) (string, []ownKey) {
-		return "transfer " + t.Name, []ownKey{{"restoration", &t.Restoration}}
-	})
-	usual := &grid.Relay{Groups: grid.DefaultType().Groups, SwitchTime: grid.DefaultType().Blind}
-	planned, fixed := splitRelays(d.Relays)
-	plannedEarlier, fixedEarlier := splitRelays(earlier.Relays)
-	if options.RelayList == "" {
-		carry(d, planned, plannedEarlier, usual, relayKeys)
-	} else {
-		mention(d, planned, plannedEarlier, usual, relayKeys)
-	}
-	mention(d, fixed, fixedEarlier, &grid.Relay{}, func(r **grid.Relay) (string, []ownKey) {
-		return "relay " + (*r).Name, []ownKey{{"breaker_s", &(*r).BreakerS}, {"no_backup", &(*r).NoBackup}}
-	})
-	mentionNetworkKeys(d, earlier)
-	noteReplaced(d, earlier)
-}
-
-// mentionNetworkKeys names the corrections that a proof rests on, and that users make where a model says too little.
-func mentionNetworkKeys(d *draft.Draft, earlier *grid.Grid) {
-	mention(d, d.Loads, earlier.Loads, grid.Load{}, func(l *grid.Load) (string, []ownKey) {
-		return "load " + l.Name, []ownKey{{"start_kva", &l.StartKVA}, {"start_s", &l.StartS}}
-	})
-	mention(d, d.Shunts, earlier.Shunts, grid.Shunt{}, func(s *grid.Shunt) (string, []ownKey) {
-		return "shunt " + s.Name, []ownKey{{"switched", &s.Switched}}
-	})
-	mention(d, d.Sites, earlier.Sites, grid.Site{}, func(s *grid.Site) (string, []ownKey) {
-		return "site " + s.Name, []ownKey{{"limit_pu", &s.LimitPU}, {"x_pu", &s.XPU}, {"x0_pu", &s.X0PU}}
-	})
-	mention(d, d.Conductors, earlier.Conductors, grid.Conductor{}, func(c *grid.Conductor) (string, []ownKey) {
-		return "conductor " + c.Name, []ownKey{{"withstand_ka", &c.WithstandKA}}
-	})
-	mention(d, d.Transformers, earlier.Transformers, grid.Transformer{}, func(t *grid.Transformer) (string, []ownKey) {
-		return "transformer " + t.Name, []ownKey{{"link", &t.Link}, {"service", &t.Service}}
-	})
-	mention(d, d.Sources, earlier.Sources, grid.Source{}, func(s *grid.Source) (string, []ownKey) {
-		return "source " + s.Name, []ownKey{{"outage", &s.Outage}}
-	})
-	mention(d, d.Islands, earlier.Islands, grid.Island{}, func(i *grid.Island) (string, []ownKey) {
-		return "island " + i.Name, []ownKey{{"all", &i.Name}}
-	})
-	mention(d, d.Transfers, earlier.Transfers, grid.Transfer{}, func(t *grid.Transfer) (string, []ownKey) {
-		return "transfer " + t.Name, []ownKey{{"all", &t.Name}}
-	})
-}
-
-func splitRelays(relays []grid.Relay) (planned, fixed []*grid.Relay) {
-	for i := range relays {
-		if relays[i].Fixed == nil {
-			planned = append(planned, &relays[i])
-		} else {
-			fixed = append(fixed, &relays[i])
+	e.merge(d, relaysOf(false, func(r *grid.Relay) []key {
+		usual := grid.DefaultType()
+		return []key{
+			{"ct_ratio", &r.CTRatio, nil, ratio}, {"type", &r.Type, nil, rest}, {"groups", &r.Groups, usual.Groups, rest}, {"switch_time", &r.SwitchTime, usual.Blind, rest},
+			{"directional", &r.NonDirectional, nil, rest}, {"accept_blind", &r.AcceptBlind, nil, rest}, {"dwell", &r.Dwell, nil, rest},
+			{"daily_switches", &r.DailySwitches, nil, rest}, {"gateway", &r.Gateway, nil, rest}, {"breaker_s", &r.BreakerS, nil, rest},
+			{"open_s", &r.OpenS, nil, rest}, {"fast_shots", &r.FastShots, nil, rest}, {"fuses", &r.Fuses, nil, rest}, {"no_backup", &r.NoBackup, nil, rest},
 		}
-	}
-	return planned, fixed
+	}))
+	e.merge(d, relaysOf(true, func(r *grid.Relay) []key {
+		return []key{{"fixed", &r.Fixed, nil, chosen}, {"fuses", &r.Fuses, nil, chosen}, {"breaker_s", &r.BreakerS, nil, rest}, {"no_backup", &r.NoBackup, nil, rest}}
+	}))
 }
 
-func relayKeys(relay **grid.Relay) (string, []ownKey) {
-	r := *relay
-	return "relay " + r.Name, []ownKey{
-		{"type", &r.Type}, {"groups", &r.Groups}, {"switch_time", &r.SwitchTime}, {"directional", &r.NonDirectional},
-		{"accept_blind", &r.AcceptBlind}, {"dwell", &r.Dwell}, {"daily_switches", &r.DailySwitches}, {"gateway", &r.Gateway},
-		{"breaker_s", &r.BreakerS}, {"open_s", &r.OpenS}, {"fast_shots", &r.FastShots}, {"fuses", &r.Fuses}, {"no_backup", &r.NoBackup},
+func relaysOf(fixed bool, keysOf func(*grid.Relay) []key) table {
+	return func(g *grid.Grid) (entries []entry) {
+		for i := range g.Relays {
+			if r := &g.Relays[i]; (r.Fixed != nil) == fixed {
+				entries = append(entries, entry{"relay " + r.Name, keysOf(r)})
+			}
+		}
+		return entries
 	}
 }
 
-// noteReplaced names what each import works out anew, and a user may have corrected.
-func noteReplaced(d *draft.Draft, earlier *grid.Grid) {
-	was, is := reflect.ValueOf(earlier.Limits), reflect.ValueOf(d.Limits)
-	for i := range was.NumField() {
-		if key, _, _ := strings.Cut(was.Type().Field(i).Tag.Get("toml"), ","); !was.Field(i).Equal(is.Field(i)) {
-			d.Notes = append(d.Notes, fmt.Sprintf("the limit %s is now %v, and was %v in the earlier grid", key, is.Field(i), was.Field(i)))
-		}
-	}
-	ratios := map[string]float64{}
-	for _, relay := range earlier.Relays {
-		ratios[relay.Name] = relay.CTRatio
-	}
-	for _, relay := range d.Relays {
-		if ratio := ratios[relay.Name]; ratio != 0 && ratio != relay.CTRatio {
-			d.Note("these relays had another ct_ratio in the earlier grid (supply --relays to give the real ones)", relay.Name)
-		}
-	}
+func (e *edits) moveBus(d *draft.Draft, bus *int) bool {
+	return move(bus, e.earlier.Buses, d.Buses, func(b grid.Bus) string { return b.Name })
+}
+
+func (e *edits) moveLine(d *draft.Draft, line *int) bool {
+	return move(line, e.earlier.Lines, d.Lines, func(l grid.Line) string { return l.Name })
+}
+
+func (e *edits) moveFeeder(d *draft.Draft, feeder *int) bool {
+	return move(feeder, e.earlier.Feeders, d.Feeders, func(f grid.Feeder) string { return f.Name })
+}
+
+// move turns an index in one list into that of the same name in another, and reports whether there is one.
+func move[T any](index *int, from, to []T, nameOf func(T) string) bool {
+	name := nameOf(from[*index])
+	*index = slices.IndexFunc(to, func(item T) bool { return nameOf(item) == name })
+	return *index >= 0
 }

@@ -116,6 +116,9 @@ func fit(p *proposal, given []grid.Relay, options Options) (f *fitter, found boo
 
 // searchSlower allows a second more to clear a fault, so that the weakest are still cleared at all.
 func (f *fitter) searchSlower(first []grid.Relay) bool {
+	if f.options.edits.holdsTimes() {
+		return false
+	}
 	usual, gaps := f.Limits, f.gaps
 	f.Limits.PrimaryS, f.Limits.BackupS, f.nearest.shortfall = usual.PrimaryS+1, usual.BackupS+1, math.Inf(1)
 	if f.mayAdd && f.accepting && len(gaps) > 0 && (f.search(first, false) || f.searchRoundBanks(first) || f.climb()) {

@@ -40,6 +40,8 @@ type Options struct {
 	Earlier *grid.Grid
 	// Progress, if set, is told of each stage, from any goroutine.
 	Progress func(stage string)
+
+	edits *edits
 }
 
 // Handles reports whether a file's extension is that of a model that Read takes.
@@ -66,7 +68,7 @@ func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err
 	if err := options.validate(); err != nil {
 		return nil, nil, err
 	}
-	options.Snapshot = options.CurrentsOnly
+	options.Snapshot, options.edits = options.CurrentsOnly, newEdits(options.Earlier)
 	d, err := readModels(paths, options)
 	if err != nil {
 		return nil, nil, err
@@ -75,7 +77,8 @@ func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err
 	if err := equip(d, options); err != nil {
 		return nil, nil, err
 	}
-	keepEquipmentKeys(d, options)
+	options.edits.keepEquipment(d, options)
+	options.edits.finish(d)
 	if err := validate(path, d); err != nil {
 		return nil, nil, err
 	}
@@ -188,7 +191,7 @@ func equip(d *draft.Draft, options Options) error {
 	if err := errors.Join(sitesErr, err, readServices(d, t, options.ServiceList)); err != nil {
 		return err
 	}
-	keepNetworkKeys(d, options)
+	options = options.edits.keepNetwork(d, options)
 	var onTies []grid.Relay
 	keep(&d.Relays, func(_ int, r *grid.Relay) bool {
 		if d.Lines[r.Line].Open {
@@ -204,9 +207,11 @@ func equip(d *draft.Draft, options Options) error {
 		p.limitReach(options)
 	}
 	t = p.propose(options)
+	options.edits.keepPlaces(d, t, false)
 	if err := formFeeders(d, t, rows); err != nil {
 		return fmt.Errorf("%s: %w", options.RelayList, err)
 	}
+	options.edits.keepFeeders(d)
 	proposeTransfers(d, t, func(int) bool { return options.ProposeTransfers })
 	for _, transfer := range d.Transfers {
 		d.Applies(draft.ProposeTransfers, transfer.Name)
@@ -214,12 +219,16 @@ func equip(d *draft.Draft, options Options) error {
 	if err := readTransfers(d, t, options.TransferList); err != nil {
 		return err
 	}
+	proposeOverListedTies(d, t, onTies, rows)
 	addIslands(d, t)
+	options.edits.keepSwitching(d)
 	given := len(d.Relays)
-	if addTieRelays(d, t, onTies, rows); !options.CurrentsOnly {
-		return requireSettings(d, d.Relays[given:])
+	addTieRelays(d, t, onTies)
+	if !options.CurrentsOnly {
+		err = requireSettings(d, d.Relays[given:])
 	}
-	return nil
+	options.edits.keepPlaces(d, t, true)
+	return err
 }
 
 func requireSettings(d *draft.Draft, relays []grid.Relay) error {

@@ -65,19 +65,29 @@ func proposeTransfers(d *draft.Draft, t *tree, chosen func(tie int) bool) {
 	}
 }
 
-// addTieRelays adds the relays on ties that a transfer closes. A listed one whose tie has none gets the usual transfers.
-func addTieRelays(d *draft.Draft, t *tree, relays []grid.Relay, listed map[int]sheet.Row) {
-	closing := func(tie int) int {
-		return slices.IndexFunc(d.Transfers, func(move grid.Transfer) bool { return move.Close == tie })
+// closing finds a transfer that closes a tie.
+func closing(d *draft.Draft, tie int) int {
+	return slices.IndexFunc(d.Transfers, func(move grid.Transfer) bool { return move.Close == tie })
+}
+
+// proposeOverListedTies gives the usual transfers to each listed relay whose tie has none.
+func proposeOverListedTies(d *draft.Draft, t *tree, relays []grid.Relay, listed map[int]sheet.Row) {
+	for _, relay := range relays {
+		if _, isListed := listed[relay.Line]; !isListed || closing(d, relay.Line) >= 0 {
+			continue
+		}
+		proposeTransfers(d, t, func(tie int) bool { return tie == relay.Line })
+		if closing(d, relay.Line) >= 0 {
+			d.Note("transfers are proposed over the ties of these relays, since none was given (supply --transfers)", relay.Name)
+		}
 	}
+}
+
+// addTieRelays adds the relays on ties that a transfer closes.
+func addTieRelays(d *draft.Draft, t *tree, relays []grid.Relay) {
 	kva := through(d.Grid, t)
 	for _, relay := range relays {
-		if _, isListed := listed[relay.Line]; isListed && closing(relay.Line) < 0 {
-			if proposeTransfers(d, t, func(tie int) bool { return tie == relay.Line }); closing(relay.Line) >= 0 {
-				d.Note("transfers are proposed over the ties of these relays, since none was given (supply --transfers)", relay.Name)
-			}
-		}
-		if closing(relay.Line) < 0 {
+		if closing(d, relay.Line) < 0 {
 			d.LeaveOut("as its line is open and no transfer closes it", relay.Name)
 			delete(d.Unset, relay.Name)
 			continue
@@ -88,7 +98,7 @@ func addTieRelays(d *draft.Draft, t *tree, relays []grid.Relay, listed map[int]s
 				loadA = max(loadA, ampsOf(kva[far], d.Buses[far].KV))
 			}
 		}
-		relay.Feeder = d.Transfers[closing(relay.Line)].From
+		relay.Feeder = d.Transfers[closing(d, relay.Line)].From
 		complete(d, &relay, loadA)
 		d.Relays = append(d.Relays, relay)
 	}

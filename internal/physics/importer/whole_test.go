@@ -54,7 +54,7 @@ func TestANewImportKeepsTheUsersKeysOrNamesThem(t *testing.T) {
 	g, notes := read(t, save(t, "m.dss", solar+"new load.new bus1=b kw=70"), Options{Earlier: earlier})
 	require.Equal(t, []any{true, []float64{5}, 3.0, grid.Permit, ""}, []any{g.Feeders[0].FireRisk, g.Relays[0].OpenS, g.Limits.ColdLoad, g.Sites[0].Control, g.Relays[0].NoBackup})
 	require.Contains(t, notes, "nothing has that name now: control of site gone")
-	require.Contains(t, notes, "primary_s is now 2, and was 1")
+	require.InDelta(t, 1, g.Limits.PrimaryS, 0)
 }
 
 func TestAListedServiceAndWhatItFeedsNeedNoRelay(t *testing.T) {
@@ -128,31 +128,4 @@ pickup_a = { min = 0.1, max = 3.2, step = 0.01 }`),
 	})
 	require.NoError(t, err)
 	require.Equal(t, "own", relaysByName(g)["W"].Type.Name)
-}
-
-func TestANewImportNamesTheCorrectionsThatItDoesNotKeep(t *testing.T) {
-	model := save(t, "m.dss", hamlet+`new load.mill bus1=b kw=500
-new capacitor.bank bus1=a kvar=300
-new pvsystem.roof bus1=b kva=100 pmpp=100
-new transformer.pole phases=1 buses=[b.1 h.1] kvs=[7.2 0.24] kvas=[50 50]
-new fuse.f monitoredobj=line.tail ratedcurrent=65`)
-	for _, options := range []Options{{}, {RelayList: save(t, "r.csv", "relay,line\nCB,head\n")}} {
-		earlier, _ := read(t, model, options)
-		options.Earlier = earlier
-		_, notes := read(t, model, options)
-		require.NotContains(t, notes, "earlier grid")
-
-		earlier.Loads[0].StartKVA, earlier.Shunts[0].Switched, earlier.Sites[0].LimitPU = 900, true, 2
-		earlier.Transformers[0].Link, earlier.Conductors[0].WithstandKA, earlier.Islands = "10K", 9, []grid.Island{{Name: "town"}}
-		for i := range earlier.Relays {
-			earlier.Relays[i].NoBackup = "it is too far"
-		}
-		_, notes = read(t, model, options)
-		for _, key := range []string{
-			"start_kva .* load mill", "switched .* shunt capacitor.bank", "limit_pu .* site roof", "link .* transformer pole",
-			"withstand_ka .* conductor oh", "lost.* island town", "replaces no_backup .* relay f",
-		} {
-			require.Regexp(t, key, notes)
-		}
-	}
 }

@@ -1,0 +1,226 @@
+package importer
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+)
+
+// edits carries a user's edits from an earlier grid into a new import. Each import leaves marks, which are digests of what it
+// wrote. A value with no mark is therefore the user's, and one with a mark is the model's to change or to withdraw.
+type edits struct {
+	// earlier is empty if there is no such grid.
+	earlier   *grid.Grid
+	old, next map[string]bool
+	// kept has the text of each value that is the user's.
+	kept   map[place]string
+	merged []table
+}
+
+// table lists the entries of one kind in a grid, with the keys that a user may edit.
+type table func(*grid.Grid) []entry
+
+type entry struct {
+	name string
+	keys []key
+}
+
+type key struct {
+	name string
+	// value points into the grid. usual is what it is when nothing gives it, if that is not zero.
+	value, usual any
+	origin       origin
+}
+
+// origin says where an import gets a key's value.
+type origin int
+
+const (
+	// stated values come from a model, a list or a flag. A new one there is newer than the user's edit, and replaces it.
+	stated origin = iota
+	// chosen values may be the import's own choice.
+	chosen
+	// guessed values always are, and never replace the user's.
+	guessed
+)
+
+type place struct{ entry, key string }
+
+// What a mark says.
+const (
+	markEntry   = "entry"
+	markKey     = "key"
+	markGiven   = "given"
+	markWritten = "written"
+)
+
+const (
+	keptNote = " is kept from the earlier grid (--fresh keeps nothing)"
+	lostNote = "these keys of the earlier grid are lost, as nothing has that name now"
+)
+
+func newEdits(earlier *grid.Grid) *edits {
+	if earlier == nil {
+		earlier = &grid.Grid{Limits: grid.DefaultLimits()}
+	}
+	e := &edits{earlier: earlier, old: map[string]bool{}, next: map[string]bool{}, kept: map[place]string{}}
+	for each := range strings.FieldsSeq(earlier.Marks) {
+		e.old[each] = true
+	}
+	return e
+}
+
+func mark(parts ...string) string {
+	sum := sha256.Sum256([]byte(strings.Join(parts, "\n")))
+	return base64.RawStdEncoding.EncodeToString(sum[:6])
+}
+
+func textOf(value any) string {
+	text, _ := json.Marshal(value) // only a number that is not finite fails, and the grid is then refused
+	return string(text)
+}
+
+func (k key) isUsual() bool {
+	if k.usual != nil {
+		return textOf(k.value) == textOf(k.usual)
+	}
+	return reflect.ValueOf(k.value).Elem().IsZero()
+}
+
+// merge gives a table's entries the keys that the user edited in those of the same names.
+func (e *edits) merge(d *draft.Draft, t table) {
+	e.merged = append(e.merged, t)
+	now := map[string][]key{}
+	for _, entry := range t(d.Grid) {
+		now[entry.name] = entry.keys
+		for _, k := range entry.keys {
+			if !k.isUsual() {
+				e.next[mark(markKey, entry.name, k.name)], e.next[mark(markGiven, entry.name, k.name, textOf(k.value))] = true, true
+			}
+		}
+	}
+	for _, entry := range t(e.earlier) {
+		for i, was := range entry.keys {
+			switch {
+			case !e.isEdited(entry.name, was):
+			case now[entry.name] == nil:
+				d.Note(lostNote, was.name+" of "+entry.name)
+			case e.isRestated(entry.name, now[entry.name][i]):
+				if textOf(was.value) != textOf(now[entry.name][i].value) {
+					noteReplaced(d, place{entry.name, was.name})
+				}
+			default:
+				reflect.ValueOf(now[entry.name][i].value).Elem().Set(reflect.ValueOf(was.value).Elem())
+				e.kept[place{entry.name, was.name}] = textOf(was.value)
+			}
+		}
+	}
+}
+
+// noteReplaced gives each key a note of its own, since a note shows only its first few items.
+func noteReplaced(d *draft.Draft, at place) {
+	d.Note("the import replaces "+at.key+" of the earlier grid", at.entry)
+}
+
+// isEdited says whether a key of the earlier grid was set, changed or taken out by hand. With no marks, any that is set may have been.
+func (e *edits) isEdited(entry string, was key) bool {
+	wasEverSet := !was.isUsual() || e.old[mark(markKey, entry, was.name)]
+	return wasEverSet && !isProposedReason(was) && !e.old[mark(markWritten, entry, was.name, textOf(was.value))]
+}
+
+// isRestated says whether the import's value stands over the user's.
+func (e *edits) isRestated(entry string, is key) bool {
+	if len(e.old) == 0 && is.origin != stated {
+		return true // the earlier value may be that import's choice
+	}
+	return is.origin != guessed && !is.isUsual() && !e.old[mark(markGiven, entry, is.name, textOf(is.value))]
+}
+
+// isProposedReason says whether a key holds a reason that an import gave, and that this one must find again.
+func isProposedReason(k key) bool {
+	reason, isText := k.value.(*string)
+	return isText && (*reason == noBackupReason || strings.HasPrefix(*reason, secondaryReason))
+}
+
+// holds says whether a key has the user's own value, which the fitting must leave.
+func (e *edits) holds(entry, key string) bool { return e != nil && e.kept[place{entry, key}] != "" }
+
+// kind is a sort of entry that a user may add or take out whole.
+type kind[T any] struct {
+	list func(*grid.Grid) *[]T
+	// describe gives an entry's name, and all else that makes it another one. It gives no name to those that are not of this kind.
+	describe func(*grid.Grid, *T) (name, rest string)
+	// move makes an entry of the earlier grid refer to the new one, if all that it names is there.
+	move func(*T) bool
+	// proposed is set if an import makes such entries up, so that only marks can tell the user's.
+	proposed bool
+}
+
+// mergeWhole takes out the entries that the user took out, and adds those that they added. An edited one is both.
+func mergeWhole[T any](e *edits, d *draft.Draft, k kind[T]) {
+	stayed, names := map[string]bool{}, map[string]string{}
+	for _, was := range *k.list(e.earlier) {
+		name, rest := k.describe(e.earlier, &was)
+		stayed[name], stayed[mark(markEntry, name, rest)] = true, true
+	}
+	keep(k.list(d.Grid), func(_ int, is *T) bool {
+		name, rest := k.describe(d.Grid, is)
+		if name == "" {
+			return true
+		}
+		made := mark(markEntry, name, rest)
+		e.next[made] = true
+		if !e.old[made] || stayed[made] {
+			names[name] = made
+		} else if !stayed[name] {
+			d.Note("these were taken out of the earlier grid, and stay out (--fresh keeps nothing)", name)
+		}
+		return names[name] != ""
+	})
+	for _, was := range *k.list(e.earlier) {
+		name, rest := k.describe(e.earlier, &was)
+		made := mark(markEntry, name, rest)
+		isImported := e.old[made] || k.proposed && len(e.old) == 0
+		switch {
+		case name == "" || isImported || names[name] == made:
+		case names[name] != "":
+			noteReplaced(d, place{name, "all"})
+		case k.move(&was):
+			*k.list(d.Grid) = append(*k.list(d.Grid), was)
+			d.Note("all of each of these"+keptNote, name)
+		default:
+			d.Note("these entries of the earlier grid are lost, as they have no place now", name)
+		}
+	}
+}
+
+// finish names what was kept, and marks all else as the import's.
+func (e *edits) finish(d *draft.Draft) {
+	for _, t := range e.merged {
+		for _, entry := range t(d.Grid) {
+			for _, k := range entry.keys {
+				e.finishKey(d, place{entry.name, k.name}, k)
+			}
+		}
+	}
+	d.Marks = strings.Join(slices.Sorted(maps.Keys(e.next)), " ")
+}
+
+func (e *edits) finishKey(d *draft.Draft, at place, k key) {
+	if own := e.kept[at]; own == textOf(k.value) {
+		d.Note(at.key+keptNote, at.entry)
+		return
+	} else if own != "" {
+		noteReplaced(d, at)
+	}
+	if isSet := mark(markKey, at.entry, at.key); e.next[isSet] || !k.isUsual() {
+		e.next[isSet], e.next[mark(markWritten, at.entry, at.key, textOf(k.value))] = true, true
+	}
+}
