@@ -84,10 +84,10 @@ func limitKeys(g *grid.Grid) []entry {
 	l, usual := &g.Limits, grid.DefaultLimits()
 	return []entry{{limitsEntry, []key{
 		{"cold_load", &l.ColdLoad, usual.ColdLoad, stated}, {"inrush", &l.Inrush, usual.Inrush, stated}, {"inrush_s", &l.InrushS, usual.InrushS, stated},
-		{"phase_fault_ohm", &l.PhaseFaultOhm, nil, guessed}, {"ground_fault_ohm", &l.GroundFaultOhm, nil, guessed},
-		{"primary_s", &l.PrimaryS, nil, guessed}, {"backup_s", &l.BackupS, nil, guessed},
-		{"min_load", &l.MinLoad, nil, chosen}, {"max_load", &l.MaxLoad, nil, chosen}, {"profile_spread", &l.ProfileSpread, nil, chosen},
-		{"min_source_pu", &l.MinSourcePU, nil, chosen}, {"max_source_pu", &l.MaxSourcePU, nil, chosen},
+		{"phase_fault_ohm", &l.PhaseFaultOhm, usual.PhaseFaultOhm, guessed}, {"ground_fault_ohm", &l.GroundFaultOhm, usual.GroundFaultOhm, guessed},
+		{"primary_s", &l.PrimaryS, usual.PrimaryS, guessed}, {"backup_s", &l.BackupS, usual.BackupS, guessed},
+		{"min_load", &l.MinLoad, usual.MinLoad, chosen}, {"max_load", &l.MaxLoad, usual.MaxLoad, chosen}, {"profile_spread", &l.ProfileSpread, usual.ProfileSpread, chosen},
+		{"min_source_pu", &l.MinSourcePU, usual.MinSourcePU, chosen}, {"max_source_pu", &l.MaxSourcePU, usual.MaxSourcePU, chosen},
 	}}}
 }
 

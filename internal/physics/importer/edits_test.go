@@ -88,9 +88,10 @@ func TestEachEditOutlastsNewImports(t *testing.T) {
 func TestWhatWasNotEditedFollowsTheModel(t *testing.T) {
 	for _, model := range []string{village, save(t, "m.dss", editable+"new capcontrol.c capacitor=bank element=line.head")} {
 		earlier, _ := read(t, model, Options{ProposeTransfers: true, Supplied: draft.Supplied{InverterLimitPU: 2}})
-		next := save(t, "m.dss", strings.NewReplacer("new fuse", "! ", "kw=500", "kw=9000").Replace(editable))
+		next := save(t, "m.dss", strings.NewReplacer("new fuse", "! ", "kw=500", "kw=9000").Replace(editable)+"set loadmult=0.1\nsolve\nset loadmult=1")
 		want, _ := read(t, next, Options{})
-		got, _ := read(t, next, Options{Earlier: stored(t, earlier)})
+		got, notes := read(t, next, Options{Earlier: stored(t, earlier)})
+		require.NotContains(t, notes, "earlier grid")
 		require.Equal(t, want, got)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/cyme"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/opendss"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/pandapower"
@@ -45,19 +46,24 @@ type Options struct {
 }
 
 // Handles reports whether a file's extension is that of a model that Read takes.
-func Handles(path string) bool { return reader(path) != nil }
+func Handles(path string) bool { return reader(path, Options{}) != nil }
 
-func reader(path string) func(string, draft.Supplied) (*draft.Draft, error) {
+func reader(path string, options Options) func(string, draft.Supplied) (*draft.Draft, error) {
 	switch strings.ToLower(filepath.Ext(path)) {
 	case ".dss", ".txt":
-		return opendss.Read
+		return func(path string, supplied draft.Supplied) (*draft.Draft, error) {
+			if cyme.Is(path) {
+				return cyme.Read(path, supplied)
+			}
+			return opendss.Read(path, supplied, func(d *draft.Draft) error { return settle(path, d, options) })
+		}
 	case ".json":
 		return pandapower.Read
 	}
 	return nil
 }
 
-// Read returns the valid grid for an OpenDSS master file or a pandapower JSON file,
+// Read returns the valid grid for an OpenDSS master file, a CYME network file or a pandapower JSON file,
 // with notes on what was assumed or left out. The grid keeps them too.
 func Read(path string, options Options) (g *grid.Grid, notes []string, err error) {
 	return ReadAll([]string{path}, options)
@@ -95,33 +101,38 @@ func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err
 
 // readModel returns a model's live network, solved and checked, with its devices as it gives them.
 func readModel(path string, options Options) (*draft.Draft, error) {
-	read := reader(path)
+	read := reader(path, options)
 	if read == nil {
-		return nil, fmt.Errorf("%s: expected an OpenDSS master file (.dss) or a pandapower file (.json)", path)
+		return nil, fmt.Errorf("%s: expected an OpenDSS master file (.dss), a CYME network file (.txt) or a pandapower file (.json)", path)
 	}
 	options.tell("reading %s", path)
 	d, err := read(path, options.Supplied)
 	if err != nil {
 		return nil, err
 	}
-	if len(d.Sources) == 0 {
-		return nil, fmt.Errorf("%s: no source or external grid is in service", path)
-	}
 	if err := readTypes(d, options.TypeFile); err != nil {
 		return nil, err
+	}
+	return d, settle(path, d, options)
+}
+
+// settle leaves a draft with only its live network, valid, and with its regulators on their taps.
+func settle(path string, d *draft.Draft, options Options) error {
+	if len(d.Sources) == 0 {
+		return fmt.Errorf("%s: no source or external grid is in service", path)
 	}
 	dropDead(d)
 	devices := d.Relays
 	d.Relays = nil // the network must be solved before they are complete
 	if err := validate(path, d); err != nil {
-		return nil, err
+		return err
 	}
 	for _, wire := range d.DropDeadWires() {
 		d.Note("wires that nothing feeds are left out", wire)
 		d.LeftOut = append(d.LeftOut, "some wires of "+wire+": "+unreached)
 	}
 	if err := d.Consistent(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	if d.FreeAngles {
 		alignSources(d)
@@ -136,7 +147,7 @@ func readModel(path string, options Options) (*draft.Draft, error) {
 		d.Note("these are rated for another voltage than they get, and keep the impedance that the rating gives", name)
 	}
 	d.Relays = devices
-	return d, nil
+	return nil
 }
 
 func (o Options) tell(format string, args ...any) {

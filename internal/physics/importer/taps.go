@@ -42,6 +42,9 @@ func settleTaps(d *draft.Draft) {
 	for _, r := range d.Regulators {
 		t := d.Transformers[r.Transformer]
 		steps := (r.Tap - (r.MinTap+r.MaxTap)/2) / r.Step
+		if r.Downward {
+			steps = -steps
+		}
 		d.Note("regulators are fixed on their taps for peak load (--fixed-taps keeps the model's)", fmt.Sprintf("%s %+d", t.Name, int(math.Round(steps))))
 	}
 }

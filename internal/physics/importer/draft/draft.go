@@ -45,6 +45,8 @@ type Regulator struct {
 	// These are per unit of the tapped coil's rated turns, and Retap puts the transformer on a tap.
 	Tap, MinTap, MaxTap, Step float64
 	Retap                     func(t *grid.Transformer, tap float64)
+	// Downward says that the model counts its taps the other way.
+	Downward bool
 
 	// InReverse is what it does, with ReverseAim, once over ReverseKW flows into the winding.
 	InReverse  Reversal
@@ -263,6 +265,22 @@ func (d *Draft) AssumeLimit(supplied Supplied, inverter string) float64 {
 // SetImpedance gives a source its sequence impedances.
 func SetImpedance(source *grid.Source, z1, z0 complex128) {
 	source.R1Ohm, source.X1Ohm, source.R0Ohm, source.X0Ohm = Round(real(z1)), Round(imag(z1)), Round(real(z0)), Round(imag(z0))
+}
+
+// SuppliedStrength gives the impedances of a source whose strength the user supplies.
+func (d *Draft) SuppliedStrength(supplied Supplied, source string, kv float64, earthing complex128) (z1, z0 complex128) {
+	z1 = Impedance(kv*kv/supplied.SourceMVA, cmp.Or(supplied.SourceXR, 10))
+	for _, flag := range []Flag{SourceMVA, SourceXR, SourceZ0Z1} {
+		d.Applies(flag, source)
+	}
+	if supplied.SourceXR == 0 {
+		d.Note("with --source-mva, sources have an X/R of 10 (supply --source-xr)", source)
+	}
+	if supplied.SourceZ0Z1 == 0 {
+		d.Note("with --source-mva, sources have the same impedance in zero sequence, and any that the model adds for earthing (supply --source-z0z1)", source)
+		return z1, z1 + earthing
+	}
+	return z1, z1 * complex(supplied.SourceZ0Z1, 0)
 }
 
 // Earthing is what a source's zero sequence has above its positive one, which another strength does not change. It is 0 if that is the smaller.

@@ -28,11 +28,16 @@ func (d *Draft) BusBeside(bus int, name string) int {
 func (d *Draft) AddSwitch(name string, bus int, nodes []grid.Node) (line, inner int) {
 	nodes = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(nodes))), func(n grid.Node) bool { return n == grid.Ground })
 	inner = d.BusBeside(bus, name+".end")
+	return d.AddJumper(name+SwitchSuffix, bus, inner, nodes), inner
+}
+
+// AddJumper adds a line with no impedance, and returns it.
+func (d *Draft) AddJumper(name string, from, to int, nodes []grid.Node) int {
 	d.Lines = append(d.Lines, grid.Line{
-		Name: d.Unique("line", name+SwitchSuffix), From: bus, To: inner, Nodes: nodes, LengthKm: LumpKm,
+		Name: d.Unique("line", name), From: from, To: to, Nodes: nodes, LengthKm: LumpKm,
 		Conductor: d.Conductor("switch", wires.Sequence(len(nodes), 0, 0), nil),
 	})
-	return len(d.Lines) - 1, inner
+	return len(d.Lines) - 1
 }
 
 // SplitEnd puts a closed switch between one end of a line and its bus, and returns the switch.

@@ -16,7 +16,12 @@ func (t *bank) tappedKV(i int) float64 {
 
 // retap puts one winding of a bank on a tap, per unit.
 func (t *bank) retap(out *grid.Transformer, i int, tap float64) {
-	if t.windings[i].tap = tap; !t.auto || i == 2 {
+	t.windings[i].tap = tap
+	if t.booster != nil {
+		t.boost(out, t.ratio(t.windings[1].tap))
+		return
+	}
+	if !t.auto || i == 2 {
 		out.Windings[i].CoilKV = draft.Round(t.coilKV(i) * tap)
 		return
 	}

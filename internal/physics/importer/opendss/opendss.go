@@ -35,8 +35,11 @@ type builder struct {
 	deviceNames map[string]bool
 	// switched are the capacitors that have a control.
 	switched map[*script.Object]bool
-	shapes   map[*script.Object]*shape
-	builtIn  *shape
+	boosted  map[int]*boostedBus
+	// loadOf and siteOf give what the grid's loads and sites came from, by their names.
+	loadOf, siteOf map[string]*script.Object
+	shapes         map[*script.Object]*shape
+	builtIn        *shape
 	// negativeLoads are the sites that stand for those.
 	negativeLoads []int
 	// habits has one for each load.
@@ -51,28 +54,45 @@ type builder struct {
 }
 
 // Read runs a master file and builds its circuit.
-func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
-	s, err := script.Run(path)
+func Read(path string, supplied draft.Supplied, settle Settle) (*draft.Draft, error) {
+	s, err := script.Run(path, func(s *script.Script) error { return allocate(s, supplied, settle) })
 	if err != nil {
 		return nil, err
 	}
-	b := &builder{
+	if supplied.SourceMVA == 0 && (supplied.SourceXR != 0 || supplied.SourceZ0Z1 != 0) {
+		return nil, fmt.Errorf("%s: --source-xr and --source-z0z1 apply to an OpenDSS model only with --source-mva", path)
+	}
+	b := newBuilder(s, supplied)
+	if err := b.build(); err != nil {
+		return nil, err
+	}
+	for _, note := range s.Notes {
+		b.Note(note[0], note[1])
+	}
+	return b.Draft, s.Done()
+}
+
+func newBuilder(s *script.Script, supplied draft.Supplied) *builder {
+	return &builder{
 		Draft: draft.New(s.Circuit), script: s, supplied: supplied, leastShare: 1,
 		buses: map[string]int{}, neutrals: map[int][]int{}, lines: map[*script.Object]placed{}, banks: map[*script.Object]*bank{},
 		codes: map[replayKey]*construction{}, spans: map[replayKey]*span{}, replayed: map[*script.Object]*bank{},
 		geometries: map[geometryKey]*construction{}, shapes: map[*script.Object]*shape{}, builtIn: builtInShape(),
 		switched: map[*script.Object]bool{}, deviceNames: map[string]bool{}, curves: map[curveKey]protection.Element{},
+		boosted: map[int]*boostedBus{}, loadOf: map[string]*script.Object{}, siteOf: map[string]*script.Object{},
 	}
-	if supplied.SourceMVA == 0 && (supplied.SourceXR != 0 || supplied.SourceZ0Z1 != 0) {
-		return nil, fmt.Errorf("%s: --source-xr and --source-z0z1 apply to an OpenDSS model only with --source-mva", path)
-	}
-	for _, pass := range []func(*script.Object){b.markSwitched, b.addElement, b.addControl} {
+}
+
+// build reads the circuit as the script now has it.
+func (b *builder) build() error {
+	s := b.script
+	for _, pass := range []func(*script.Object){b.markSwitched, b.markBooster, b.addElement, b.addControl} {
 		for _, o := range s.Objects {
 			b.try(o, pass)
 		}
 	}
 	if err := s.Err(); err != nil {
-		return nil, err
+		return err
 	}
 	b.groundMachines()
 	b.setProfiles()
@@ -86,10 +106,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 		}
 	}
 	b.checkRatings()
-	for _, note := range s.Notes {
-		b.Note(note[0], note[1])
-	}
-	return b.Draft, s.Done()
+	return s.Err()
 }
 
 // try reads an object that has no error so far. If it gets one, no control finds it.
@@ -132,7 +149,11 @@ func (b *builder) addElement(o *script.Object) {
 	case "capacitor":
 		b.addCapacitor(o)
 	case "load":
+		first := len(b.Loads)
 		b.addLoad(o)
+		if len(b.Loads) > first {
+			b.loadOf[b.Loads[first].Name] = o
+		}
 	case "fault":
 		if from, to := b.terminals(o, o.Int("phases", 1, maxWires)); to.bus != from.bus && !to.grounded() {
 			o.Failf("a fault that joins two buses is not supported; disable it, or make it a line")
@@ -140,7 +161,11 @@ func (b *builder) addElement(o *script.Object) {
 		b.pass(o, "faults that the script applies are not part of the grid")
 	default:
 		if slices.Contains(siteClasses, o.Class) {
+			first := len(b.Sites)
 			b.addSite(o)
+			for _, site := range b.Sites[first:] {
+				b.siteOf[site.Name] = o
+			}
 		} else if !o.Inert() {
 			o.Failf("this class changes fault currents and is not supported; disable it, or replace it with a generator or PV system")
 		}
@@ -194,8 +219,8 @@ func (t terminal) grounded() bool {
 	return true
 }
 
-// terminal reads bus.node.node. Phases go to nodes 1, 2, 3 and any other conductor to ground, unless it says otherwise.
-func (b *builder) terminal(p script.Property, phases, conductors int) terminal {
+// statedTerminal reads bus.node.node. Phases go to nodes 1, 2, 3 and any other conductor to ground, unless it says otherwise.
+func (b *builder) statedTerminal(p script.Property, phases, conductors int) terminal {
 	parts := strings.Split(strings.TrimRight(p.Word(), "."), ".")
 	t := terminal{bus: b.bus(parts[0]), nodes: make([]grid.Node, conductors)}
 	for i := range t.nodes {

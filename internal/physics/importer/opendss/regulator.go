@@ -62,6 +62,9 @@ func (b *builder) addRegulator(o *script.Object) {
 	acts := o.Enabled() && o.Number("maxtapchange", 16) > 0 && !b.script.ControlsOff
 	o.Replace("maxtapchange")
 	if (acts || o.ActedAt > tappedAt) && r.Step > 0 && w.steps > 0 {
+		if t.booster != nil {
+			t.controlBooster(o, &r)
+		}
 		b.Regulators = append(b.Regulators, r)
 	}
 }

@@ -1,7 +1,6 @@
 package opendss
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/cmplx"
@@ -164,20 +163,11 @@ func (b *builder) sourceImpedance(o *script.Object, e *equivalent) (z1, z0 compl
 	isIdeal := model.Name != "" && model.Choice("thevenin", "ideal") == 1
 	switch {
 	case b.supplied.SourceMVA > 0:
-		z1 = draft.Impedance(e.kv*e.kv/b.supplied.SourceMVA, cmp.Or(b.supplied.SourceXR, 10))
-		for _, flag := range []draft.Flag{draft.SourceMVA, draft.SourceXR, draft.SourceZ0Z1} {
-			b.Applies(flag, o.String())
+		var earthing complex128
+		if e.zeroStated && !isIdeal && draft.Finite(e.z[:]...) {
+			earthing = atRatio(draft.Earthing(e.z[1], e.z[0]), ratio)
 		}
-		if b.supplied.SourceXR == 0 {
-			b.Note("with --source-mva, sources have an X/R of 10 (supply --source-xr)", o.String())
-		}
-		if b.supplied.SourceZ0Z1 == 0 {
-			b.Note("with --source-mva, sources have the same impedance in zero sequence, and any that the model adds for earthing (supply --source-z0z1)", o.String())
-		}
-		if b.supplied.SourceZ0Z1 == 0 && e.zeroStated && !isIdeal && draft.Finite(e.z[:]...) {
-			return z1, z1 + atRatio(draft.Earthing(e.z[1], e.z[0]), ratio)
-		}
-		return z1, z1 * complex(cmp.Or(b.supplied.SourceZ0Z1, 1), 0)
+		return b.SuppliedStrength(b.supplied, o.String(), e.kv, earthing)
 	case isIdeal && ratio > 1:
 		model.Failf("OpenDSS passes over it for a source whose basefreq is below the circuit's frequency")
 	case isIdeal:

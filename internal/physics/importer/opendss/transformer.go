@@ -32,6 +32,7 @@ type bank struct {
 	tappedAt int
 	// untapped is what it becomes with every tap at 1.
 	untapped grid.Transformer
+	booster  *booster
 }
 
 type winding struct {
@@ -144,7 +145,7 @@ func (t *bank) setWinding(i int, name string, p script.Property) {
 	case "kva":
 		w.kva, w.rated = p.Positive(), true
 	case "tap":
-		w.tap, t.tappedAt = p.Positive(), p.Order
+		w.tap, t.tappedAt = p.Number(), p.Order
 	case "%r":
 		w.rPercent = p.Number()
 	case "rneut", "xneut":
@@ -198,9 +199,13 @@ func (b *builder) addTransformer(o *script.Object) {
 			o.Failf("winding %d has no bus", i+1)
 			return
 		}
+		if isSeries := t.booster != nil && i == 1; !isSeries && w.tap <= 0 || isSeries && max(w.tap, -w.tap, w.maxTap, -w.minTap) > 2 {
+			o.Failf("the tap of winding %d must be above zero, or from -2 to 2 on a booster's series winding", i+1)
+			return
+		}
 		winding := b.connectWinding(o, t, i)
 		winding.RPercent = w.rPercent * resistanceRatio
-		out.Windings, ratedKV = append(out.Windings, winding), append(ratedKV, lineKV(winding.Legs[0], t.coilKV(i)))
+		out.Windings, ratedKV = append(out.Windings, winding), append(ratedKV, lineKV(winding.Legs[0], winding.CoilKV))
 	}
 	out.Auto = t.auto && out.Windings[1].Legs[0][1] != grid.Ground
 	t.untapped.XPercent, t.untapped.Windings = slices.Clone(out.XPercent), slices.Clone(out.Windings)
@@ -216,6 +221,10 @@ func (b *builder) addTransformer(o *script.Object) {
 
 // connectWinding puts a winding on its bus or, if its terminal is open, on a bus of its own: an open delta is still a path for zero sequence.
 func (b *builder) connectWinding(o *script.Object, t *bank, i int) grid.Winding {
+	if u := t.booster; u != nil {
+		b.rate(o, u.first, u.shunt, t.coilKV(0))
+		return grid.Winding{Bus: []int{u.first, u.second}[i], Legs: []grid.Leg{u.shunt}, CoilKV: t.coilKV(0)}
+	}
 	w, at := t.windings[i], b.terminal(*t.buses[i], t.phases, t.phases+1)
 	if o.Open(i+1, t.phases) {
 		at.bus = b.BusBeside(at.bus, fmt.Sprintf("%s.%d.end", o.Name, i+1))
@@ -252,7 +261,7 @@ func (b *builder) connectWinding(o *script.Object, t *bank, i int) grid.Winding 
 	if first, _, _ := strings.Cut(t.buses[0].Word(), "."); i == 0 || b.buses[first] != at.bus { // or it is an autotransformer's series coil
 		b.rate(o, at.bus, legs[0], t.coilKV(i))
 	}
-	return grid.Winding{Bus: at.bus, Legs: legs, CoilKV: draft.Round(t.coilKV(i))}
+	return grid.Winding{Bus: at.bus, Legs: legs, CoilKV: t.coilKV(i)}
 }
 
 // lineKV is the line-to-line voltage that a voltage across a leg implies.

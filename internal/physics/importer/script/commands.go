@@ -48,6 +48,8 @@ func (s *Script) execute(at Place, line string) {
 		s.LastYearSolved = max(s.LastYearSolved, s.Year)
 		s.MostSolved = max(s.MostSolved, s.LoadMultiplier*s.Growth())
 		s.Multipliers, s.Growths = append(s.Multipliers, s.LoadMultiplier), append(s.Growths, s.Growth())
+	case "allocateloads":
+		s.allocateLoads(at)
 	case "calcvoltagebases", "_solvenocontrol", "_solvedirect", "_solvepflow":
 		s.builds++
 	case "reset":

@@ -29,7 +29,7 @@ func HarmlessList() []Harmless {
 			"They restart a solution, or step it through time"},
 		{"option", `hour sec time stepsize h number random tolerance maxiterations miniterations maxcontroliter algorithm loadmodel
 			trapezoidal harmonics neglectloady %mean %stddev defaultdaily defaultyearly loadshapeclass pricesignal
-			pricecurve numallociterations numcpus numcores numactors activeactor cpu actorprogress parallel numanodes coverage
+			pricecurve numcpus numcores numactors activeactor cpu actorprogress parallel numanodes coverage
 			adiakoptics num_subcircuits linkbranches usemylinkbranches`, "They steer OpenDSS's solver, or say which points of a series it solves, and every point is covered"},
 		{"option", `genkw genpf capkvar addtype autobuslist ueweight lossweight ueregs lossregs keeplist reduceoption keepload zmag`,
 			"They serve commands that are refused"},

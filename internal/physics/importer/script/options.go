@@ -40,6 +40,8 @@ func (s *Script) setOption(p Property) {
 		s.requireClass(p.Place, s.activeClass)
 	case "loadmult":
 		s.LoadMultiplier = p.Number()
+	case "numallociterations":
+		s.allocations = p.Int(0, 1000)
 	case "genmult":
 		s.MostGenerated = max(s.MostGenerated, p.Number())
 	case "ldcurve":

@@ -43,6 +43,10 @@ type Script struct {
 	VoltageBasesKV              []float64
 	ControlsOff                 bool
 
+	allocator Allocator
+	// allocations is how many rounds AllocateLoads takes.
+	allocations int
+
 	byName     map[[2]string]*Object
 	vocabulary map[string][]string
 	variables  map[string]string
@@ -71,8 +75,8 @@ type Script struct {
 }
 
 // Run runs a master file and everything that it redirects to. Problems that leave the rest readable are kept for Err.
-func Run(path string) (*Script, error) {
-	s := &Script{defaultHz: 60, inert: inertClasses(), vocabulary: map[string][]string{
+func Run(path string, allocator Allocator) (*Script, error) {
+	s := &Script{allocator: allocator, allocations: 2, defaultHz: 60, inert: inertClasses(), vocabulary: map[string][]string{
 		"commands": strings.Fields(commandNames), "options": strings.Fields(optionNames),
 	}}
 	s.clear()
@@ -228,6 +232,9 @@ func (s *Script) edit(at Place, object *Object, fields []field) {
 
 // editOther edits an object whose properties are not read. Few of them can matter.
 func (s *Script) editOther(at Place, object *Object, fields []field) {
+	if object.Class == "energymeter" {
+		s.editMeter(at, object, fields)
+	}
 	for _, f := range fields {
 		p := Property{Place: at, Name: f.name, Text: f.text, owner: object}
 		switch {

@@ -1,0 +1,191 @@
+package cyme
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+)
+
+const (
+	breakers     = "BREAKER SETTING"
+	reclosers    = "RECLOSER SETTING"
+	fuses        = "FUSE SETTING"
+	transformers = "TRANSFORMER SETTING"
+	regulators   = "REGULATOR SETTING"
+
+	// idealPercent stands for no impedance.
+	idealPercent = 0.001
+)
+
+// seriesTables are in the order that devices take at one place.
+func seriesTables() []string {
+	return []string{"SWITCH SETTING", "SECTIONALIZER SETTING", "MISCELLANEOUS SETTING", breakers, reclosers, fuses, transformers, regulators}
+}
+
+func (b *builder) addSwitch(r *row, s *section, from, to int) {
+	closed := s.phases
+	if r.table != "MISCELLANEOUS SETTING" {
+		closed = slices.DeleteFunc(r.phasesIn("ClosedPhase"), func(phase grid.Node) bool { return !slices.Contains(s.phases, phase) })
+	}
+	name := s.name
+	if s.wire != nil {
+		name += draft.SwitchSuffix
+	}
+	relay := grid.Relay{Name: r.name(), Line: b.AddJumper(name, from, to, orAll(closed, s.phases))}
+	b.Lines[relay.Line].Open = len(closed) == 0
+	if len(closed) == 0 && s.wire != nil {
+		b.OpenPoints[s.name] = b.Lines[relay.Line].Name
+	}
+	switch r.table {
+	case fuses:
+		b.Links[relay.Name] = b.linkOf(r.equipment("EqID", "FUSE"))
+		var err error
+		relay.Fixed, err = b.Links[relay.Name].Settings()
+		if err != nil {
+			r.failf("EqID", "%v", err)
+		}
+	case breakers, reclosers:
+		b.Applies(draft.KeepSettings, relay.Name)
+		b.Note("an export has no curves, so the planner sets these", relay.Name)
+		if b.supplied.KeepSettings {
+			b.Unset[relay.Name] = fmt.Errorf("%s:%d: %s: an export has no curves; give its settings with --relays", r.path, r.line, relay.Name)
+		}
+	default:
+		return
+	}
+	b.Relays = append(b.Relays, relay)
+}
+
+func orAll(some, all []grid.Node) []grid.Node {
+	if len(some) == 0 {
+		return all
+	}
+	return some
+}
+
+var linkName = regexp.MustCompile(`(?:^|[^0-9.])([1-9][0-9]{0,2})[ _-]?([KT])(?:$|[^A-Z])|(?:^|[^A-Z])([KT])[ _-]?([1-9][0-9]{0,2})(?:$|[^0-9.K])`)
+
+// linkOf takes a fuse's link from a name such as 65K or T-40.
+func (b *builder) linkOf(kind *row) protection.Link {
+	for _, column := range []string{"TCCRating", "ID"} {
+		if m := linkName.FindStringSubmatch(strings.ToUpper(kind.text(column))); m != nil {
+			link := m[1] + m[4] + m[2] + m[3]
+			b.Note("these fuses are taken to be the links that their names suggest", kind.text("ID")+" as "+link)
+			return protection.Link(link)
+		}
+	}
+	b.Note("these fuses are taken to be T links of their rated current (supply --relays)", kind.text("ID"))
+	return protection.Link(fmt.Sprintf("%gT", kind.positive("Amps")))
+}
+
+// sides puts first the bus that a device's primary faces.
+func sides(r *row, s *section, from, to int) [2]int {
+	if strings.EqualFold(r.text("FromNodeID"), s.text("ToNodeID")) {
+		return [2]int{to, from}
+	}
+	return [2]int{from, to}
+}
+
+// addRegulator adds a unit on each phase, on its exported tap.
+func (b *builder) addRegulator(r *row, s *section, from, to int) {
+	kind, buses := r.equipment("EqID", "REGULATOR"), sides(r, s, from, to)
+	r.choice("Conn", "Y")
+	kv, span := kind.positive("KVLN"), (kind.positive("MaxBoost")+kind.number("MaxBuck"))/100
+	for _, phase := range s.phases {
+		legs, tap := []grid.Leg{{phase, grid.Ground}}, 1+r.number("Tap"+letterOf(phase))*span/kind.positive("Taps")
+		b.ratedKV, b.Transformers = append(b.ratedKV, [2]float64{}), append(b.Transformers, grid.Transformer{
+			Name: b.Unique("transformer", r.name()+"."+letterOf(phase)), KVA: kind.positive("KVA"), XPercent: []float64{idealPercent / 10},
+			Windings: []grid.Winding{{Bus: buses[0], Legs: legs, CoilKV: kv}, {Bus: buses[1], Legs: legs, CoilKV: draft.Round(kv * tap)}},
+		})
+	}
+	b.Note(tapsNote, r.name())
+}
+
+const tapsNote = "these stay on the taps that the export gives, whatever their controls would do"
+
+// A winding or a load is a grounded wye, a wye that is not, or a delta.
+const grounded, floating, delta = "Y", "YNG", "D"
+
+func legsOf(connection string, phases []grid.Node) (legs []grid.Leg) {
+	for _, phase := range phases {
+		legs = append(legs, grid.Leg{phase, map[string]grid.Node{grounded: grid.Ground, floating: grid.Neutral, delta: phase%3 + 1}[connection]})
+	}
+	return legs
+}
+
+func legKV(connection string, lineKV float64) float64 {
+	if connection == delta {
+		return lineKV
+	}
+	return lineKV / math.Sqrt(3)
+}
+
+func (b *builder) addTransformer(r *row, s *section, from, to int) {
+	kind, buses := r.equipment("EqID", "TRANSFORMER"), sides(r, s, from, to)
+	kind.choice("VoltageUnit", "KVLL")
+	stated, names := r, []string{"Y_Y", "D_Y", "D_D", "YNG_YNG", "", "", "Y_D", "D_YNG", "YNG_D", "Y_YNG", "YNG_Y"}
+	if r.text("Conn") == "" {
+		stated = kind
+	}
+	name := names[stated.choice("Conn", names...)]
+	b.Note("transformers are connected as follows, where Y is grounded and YNG is not", r.name()+" "+name)
+	if len(s.phases) < 3 && name != names[0] {
+		r.failf("Conn", "a bank of one or two phases must be grounded wye on both sides")
+		return
+	}
+	t := grid.Transformer{Name: b.Unique("transformer", r.name()), KVA: kind.positive("KVA")}
+	if isUnit := kind.number("Type") == 1; isUnit {
+		t.KVA *= float64(len(s.phases))
+	}
+	z := draft.Impedance(kind.number("Z1"), kind.number("XR"))
+	if imag(z) < idealPercent {
+		b.Note("these transformers have no reactance in the export", r.name())
+	}
+	t.XPercent = []float64{draft.Round(max(imag(z), idealPercent))}
+	connections, kv := strings.Split(name, "_"), [2]float64{kind.positive("KVLLprim"), kind.positive("KVLLsec")}
+	for i, column := range []string{"PrimTap", "SecondaryTap"} {
+		legs := legsOf(connections[i], s.phases)
+		if connections[i] == delta && connections[1-i] != delta && kv[i] > kv[1-i] { // so that the low side lags
+			legs = []grid.Leg{{grid.A, grid.C}, {grid.B, grid.A}, {grid.C, grid.B}}
+		}
+		coilKV := legKV(connections[i], kv[i]) * cmp.Or(r.numberOr(column, 0), 100) / 100
+		t.Windings = append(t.Windings, grid.Winding{Bus: buses[i], Legs: legs, CoilKV: draft.Round(coilKV), RPercent: draft.Round(real(z) / 2)})
+	}
+	setZeroSequence(&t, r, kind, connections, kv)
+	if r.text("SettingOption") != "" {
+		b.Note("the tap changers of these transformers are taken to be on their neutral taps", r.name())
+	}
+	b.ratedKV, b.Transformers = append(b.ratedKV, kv), append(b.Transformers, t)
+}
+
+// setZeroSequence gives a bank its Z0 and the impedances in its neutrals, unless its legs already do.
+func setZeroSequence(t *grid.Transformer, r, kind *row, connections []string, kv [2]float64) {
+	neutrals := [2]complex128{complex(r.numberOr("RgPrim", 0), r.numberOr("XgPrim", 0)), complex(r.numberOr("RgSec", 0), r.numberOr("XgSec", 0))}
+	z1 := draft.Impedance(kind.number("Z1"), kind.number("XR"))
+	z0 := cmp.Or(draft.Impedance(kind.numberOr("Z0", 0), kind.numberOr("XR0", 0)), z1)
+	isSolid := neutrals == [2]complex128{}
+	if len(t.Windings[0].Legs) < 3 && !isSolid {
+		r.failf("RgPrim", "only a three-phase bank may have an impedance in its neutral")
+	}
+	if len(t.Windings[0].Legs) < 3 || !slices.Contains(connections, grounded) || slices.Contains(connections, floating) || isSolid && z0 == z1 {
+		return
+	}
+	arm := func(percent complex128) *grid.Impedance {
+		return &grid.Impedance{RPercent: draft.Round(real(percent)), XPercent: draft.Round(imag(percent))}
+	}
+	t.OwnZero = true
+	for i, connection := range connections {
+		if connection == delta {
+			t.ZeroGround = arm(z0 / 2)
+		} else {
+			t.Windings[i].Zero = arm(z0/2 + 3*neutrals[i]*complex(t.KVA/(10*kv[i]*kv[i]), 0))
+		}
+	}
+}

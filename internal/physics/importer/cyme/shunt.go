@@ -1,0 +1,176 @@
+package cyme
+
+import (
+	"cmp"
+	"math"
+	"math/cmplx"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+)
+
+const (
+	capacitors = "SHUNT CAPACITOR SETTING"
+	converters = "ELECTRONIC CONVERTER GENERATOR SETTING"
+	batteries  = "BESS SETTINGS"
+)
+
+func inverterTables() []string { return []string{"PHOTOVOLTAIC SETTINGS", converters, batteries} }
+
+func (r *row) connection() string {
+	names := []string{grounded, floating, delta}
+	return names[r.choice("Connection", names...)]
+}
+
+// addLoads adds each customer's load on each phase, as the load model that gives it the most has it.
+func (b *builder) addLoads() {
+	type demand struct {
+		*row
+		section *section
+		byModel map[string]complex128
+		models  []string
+	}
+	deviceOf := func(r *row) string {
+		return strings.ToUpper(r.text("SectionID") + "\n" + r.text("DeviceNumber") + "\n" + r.text("LoadType"))
+	}
+	devices, known := map[string]*row{}, map[[3]string]*demand{}
+	for _, r := range b.tables["LOADS"] {
+		devices[deviceOf(r)] = r
+	}
+	var demands []*demand
+	b.eachConnected("CUSTOMER LOADS", func(r *row, s *section) {
+		key, model := [3]string{deviceOf(r), r.text("CustomerNumber"), r.text("LoadPhase")}, r.text("LoadModelID")
+		if known[key] == nil {
+			known[key] = &demand{row: r, section: s, byModel: map[string]complex128{}}
+			demands = append(demands, known[key])
+		}
+		known[key].byModel[model] += r.power()
+		known[key].models = append(known[key].models, model)
+	})
+	for _, d := range demands {
+		device := devices[deviceOf(d.row)]
+		if device == nil {
+			d.failf("DeviceNumber", "[LOADS] has no such load on that section")
+			continue
+		}
+		if len(d.byModel) > 1 {
+			b.Note("these loads are taken at the most that any load model gives them", d.name())
+		}
+		most := slices.MaxFunc(d.models, func(one, other string) int {
+			return cmp.Compare(cmplx.Abs(d.byModel[one]), cmplx.Abs(d.byModel[other]))
+		})
+		b.addLoad(d.row, device.connection(), d.section.busesFor(device), d.byModel[most])
+	}
+}
+
+// power is in kW and kvar. A power factor is in per cent, and leads if it is negative.
+func (r *row) power() complex128 {
+	const kwAndKVAr, kvaAndFactor = 0, 1
+	size, second, form := r.number("Value1"), r.number("Value2"), r.choice("ValueType", "KW_KVAR", "KVA_PF", "KW_PF")
+	factor := math.Abs(second) / 100
+	switch {
+	case size < 0:
+		r.failf("Value1", "a load must not be negative; give a generator with --sites")
+	case form == kwAndKVAr:
+		return complex(size, second)
+	case size == 0:
+	case factor <= 0.01 || factor > 1:
+		r.failf("Value2", "a power factor is in per cent, above 1 and up to 100")
+	case form == kvaAndFactor:
+		return cmplx.Rect(size, math.Copysign(math.Acos(factor), second))
+	default:
+		return cmplx.Rect(size/factor, math.Copysign(math.Acos(factor), second))
+	}
+	return 0
+}
+
+func (b *builder) addLoad(r *row, connection string, buses []int, kva complex128) {
+	if kva == 0 {
+		return
+	}
+	kva /= complex(float64(len(buses)), 0)
+	for _, bus := range buses {
+		b.Loads = append(b.Loads, grid.Load{
+			Name: b.Unique("load", r.name()+"."+strings.ToUpper(r.text("LoadPhase"))), Bus: bus, Legs: shuntLegs(connection, r.phasesIn("LoadPhase")),
+			KW: draft.Round(real(kva)), KVAr: draft.Round(imag(kva)), LegKV: draft.Round(legKV(connection, b.Buses[bus].KV)),
+			Customers: int(r.numberOr("NumberOfCustomer", 0)) / len(buses),
+		})
+	}
+}
+
+// shuntLegs is legsOf, but a delta of two phases is the one leg between them.
+func shuntLegs(connection string, phases []grid.Node) []grid.Leg {
+	if connection == delta && len(phases) == 2 {
+		return []grid.Leg{{phases[0], phases[1]}}
+	}
+	return legsOf(connection, phases)
+}
+
+// addCapacitor reads a bank by phase, or as older releases give it. Its KV lies across each leg.
+func (b *builder) addCapacitor(r *row, s *section) {
+	buses, kv := s.busesFor(r), r.positive("KV")
+	bus, first := buses[len(buses)-1], len(b.Shunts)
+	if ratio := legKV(r.connection(), b.Buses[bus].KV) / kv; ratio > 0 && math.Abs(ratio-1) > 0.25 {
+		b.Note("these capacitors are rated for another voltage than they get, and keep the impedance that the rating gives", r.name())
+	}
+	add := func(leg grid.Leg, kvar float64, switched bool) {
+		if kvar == 0 {
+			return
+		}
+		ohm := draft.Round(-1000 * kv * kv / kvar)
+		for i := first; i < len(b.Shunts); i++ {
+			if bank := &b.Shunts[i]; bank.XOhm == ohm && bank.Switched == switched && r.numberOr("ByPhase", 0) == 0 {
+				bank.Legs = append(bank.Legs, leg)
+				return
+			}
+		}
+		b.Shunts = append(b.Shunts, grid.Shunt{Name: b.Unique("shunt", r.name()), Bus: bus, Legs: []grid.Leg{leg}, XOhm: ohm, Switched: switched})
+	}
+	if r.column("KVAR", "FixedKVARA") == "KVAR" {
+		for _, leg := range shuntLegs(r.connection(), s.phasesOf(r, "Phase")) {
+			add(leg, cmp.Or(r.number("KVAR"), r.numberOr("ThreePhaseKVAR", 0)/3), r.numberOr("Control", 0) != 0)
+		}
+		return
+	}
+	for _, leg := range legsOf(r.connection(), s.phases) {
+		add(leg, r.numberOr("FixedKVAR"+letterOf(leg[0]), 0), false)
+		add(leg, r.numberOr("SwitchedKVAR"+letterOf(leg[0]), 0), true)
+	}
+}
+
+// phasesOf gives a device's phases, which are its section's unless it says otherwise.
+func (s *section) phasesOf(r *row, column string) []grid.Node {
+	if r.text(column) == "" {
+		return s.phases
+	}
+	return orAll(r.phasesIn(column), s.phases)
+}
+
+func (b *builder) addInverter(r *row, s *section) {
+	buses := s.busesFor(r)
+	site := grid.Site{Name: r.name(), Kind: grid.Solar, Bus: buses[len(buses)-1], LimitPU: b.AssumeLimit(b.supplied, r.name())}
+	site.KV = b.Buses[site.Bus].KV
+	if converter := b.find("CONVERTER", "DeviceNumber", r.name()); converter != nil {
+		site.KVA = converter.positive("ConverterRating")
+	} else if r.table == converters {
+		site.KVA = r.equipment(r.column("EqID", "EquipmentID"), "ELECTRONIC CONVERTER GENERATOR").positive("KVA")
+	} else {
+		r.failf("DeviceNumber", "[CONVERTER] gives it no rating")
+	}
+	if r.table == batteries {
+		site.Kind = grid.Battery
+	}
+	phases, first := s.phasesOf(r, r.column("EqPhase", "Phase")), len(b.Sites)
+	if len(phases) == 3 {
+		b.AddSite(site)
+		return
+	}
+	site.KVA, site.KV = site.KVA/float64(len(phases)), draft.Round(legKV(grounded, site.KV))
+	for _, leg := range legsOf(grounded, phases) {
+		site.Leg = &leg
+		b.AddSite(site)
+	}
+	b.JoinLegs(first)
+}
