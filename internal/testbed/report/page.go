@@ -99,8 +99,10 @@ func (r *Report) savePage(path string) error {
 	p := page.New("Run report: " + r.Scenario)
 	p.Text(r.heading() + ".")
 	p.Verdict(r.Broken() == nil, r.conclusion())
+	p.Slot("worst")
 	p.Table(r.verdictRows())
 	p.Table(append([][]string{{"The run", ""}}, r.factRows()...))
+	p.Table(r.wordRows())
 
 	var violations []listed
 	marks := map[string][]Mark{}
@@ -137,6 +139,21 @@ func (r *Report) savePage(path string) error {
 	return p.Save(path, script)
 }
 
+// worst is the moment of least margin, if a margin was broken. Otherwise it is the violation that lasted longest.
+func (r *Report) worst(violations []listed) listed {
+	broken := slices.Clone(r.Faults.Undercuts)
+	for _, m := range r.Faults.Tightest {
+		if slices.ContainsFunc(violations, func(v listed) bool { return v.Zone == m.Zone && v.AtS == m.AtS }) {
+			broken = append(broken, m)
+		}
+	}
+	if len(broken) == 0 || r.Promises.P1.Violations == 0 {
+		return slices.MaxFunc(violations, func(a, b listed) int { return cmp.Compare(a.ForS, b.ForS) })
+	}
+	m := slices.MinFunc(broken, func(a, b Margin) int { return cmp.Compare(a.MarginS, b.MarginS) })
+	return listed{Violation{AtS: m.AtS, Zone: m.Zone, What: m.String()}, "P1"}
+}
+
 func marginRows(heading string, margins []Margin) [][]string {
 	rows := [][]string{{heading, "Time (s)", "Fault", "Primary", "Backup"}}
 	for _, m := range margins {
@@ -156,9 +173,10 @@ func (r *Report) addData(p *page.Page, violations []listed, marks map[string][]M
 		First      string   `json:"first"`
 		DurationS  float64  `json:"duration"`
 		Violations []listed `json:"violations,omitempty"`
+		Worst      *listed  `json:"worst,omitempty"`
 	}{First: r.SettleMs.WorstZone, DurationS: r.DurationS, Violations: violations}
 	if len(violations) > 0 {
-		index.First = violations[0].Zone
+		index.First, index.Worst = violations[0].Zone, new(r.worst(violations))
 	}
 	for _, w := range r.waits() {
 		if len(w.Steps) > 0 && !strings.HasPrefix(w.name, " ") && len(index.Series) < plotted {

@@ -41,6 +41,18 @@ async function showZone(index, number, span) {
 }
 
 /**
+ * A button that takes the timeline to a violation.
+ * @param {ReportIndex} index
+ * @param {Violation} v
+ * @param {string} label
+ */
+function locate(index, v, label) {
+  return index.zones?.includes(v.zone) && html('button', {
+    onclick: () => showZone(index, index.zones?.indexOf(v.zone) ?? 0, [Math.max(0, v.at_s - 0.5), v.at_s + (v.for_s ?? 0) + 0.5]).then(() => slot('timeline').scrollIntoView()),
+  }, label);
+}
+
+/**
  * Lists a page of the violations of one promise and feeder, or of all.
  * @param {ReportIndex} index
  * @param {Violation[]} all
@@ -55,10 +67,6 @@ function showViolations(index, all, promise = '', zone = '', page = 0) {
   };
   /** @param {number} other */
   const turn = other => showViolations(index, all, promise, zone, Math.min(pages - 1, Math.max(0, Math.floor(other) || 0)));
-  /** @param {Violation} v */
-  const locate = v => index.zones?.includes(v.zone) && html('button', {
-    onclick: () => showZone(index, index.zones?.indexOf(v.zone) ?? 0, [Math.max(0, v.at_s - 0.5), v.at_s + (v.for_s ?? 0) + 0.5]).then(() => slot('timeline').scrollIntoView()),
-  }, 'Show');
   show('violations',
     html('p', {}, filter('Promise', 'promise', promise, other => showViolations(index, all, other, zone)),
       filter('Feeder', 'zone', zone, other => showViolations(index, all, promise, other)),
@@ -66,7 +74,7 @@ function showViolations(index, all, promise = '', zone = '', page = 0) {
       html('label', {}, 'Page', html('input', { type: 'number', min: 1, max: pages, value: page + 1, onchange: event => turn(Number(event.target.value) - 1) })),
       `of ${pages}: ${Math.min(first + 1, chosen.length)} to ${Math.min(first + violationsOnPage, chosen.length)} of ${chosen.length}`),
     table(['Promise', 'Time (s)', 'For (s)', 'Feeder', 'What happened', ''],
-      chosen.slice(first, first + violationsOnPage).map(v => [v.promise, v.at_s.toFixed(3), v.for_s?.toFixed(3) ?? '', v.zone, v.what, locate(v)])));
+      chosen.slice(first, first + violationsOnPage).map(v => [v.promise, v.at_s.toFixed(3), v.for_s?.toFixed(3) ?? '', v.zone, v.what, locate(index, v, 'Show')])));
 }
 
 window.onhashchange = () => location.reload();
@@ -76,6 +84,8 @@ load('index').then((/** @type {ReportIndex} */ index) => {
   const series = (index.series ?? []).map((s, i) => ({ ...s, colour: paints[i] }));
   if (series.length > 0) show('settle', tailPlot(series, 500), legend(series.map(s => [s.colour, `until ${s.name}`])));
   if (index.violations) showViolations(index, index.violations);
+  const { worst } = index;
+  if (worst) show('worst', html('p', {}, `The worst violation was of ${worst.promise}, at ${worst.at_s.toFixed(3)} s in ${worst.zone}: ${worst.what}. `, locate(index, worst, 'Show it on the timeline')));
   if (!index.zones) return;
   const number = Math.max(0, index.zones.indexOf(choices.get('feeder') ?? index.first));
   return showZone(index, number, choices.get('to') ? [Number(choices.get('from')), Number(choices.get('to'))] : []);

@@ -137,3 +137,19 @@ func TestTheTimelineKeepsFocusFollowsItsAddressAndPrintsWhole(t *testing.T) {
 	assert.Equal(t, true, tab.Eval(`[...document.querySelectorAll('#timeline-view > div')].every(e => e.scrollWidth <= e.clientWidth && e.scrollHeight <= e.clientHeight)`))
 	assert.Equal(t, "none", tab.Eval(`getComputedStyle(document.querySelector('#timeline .scroll')).maxHeight`))
 }
+
+func TestThePageExplainsItsWordsAndLeadsToTheWorstViolation(t *testing.T) {
+	longest, deepest := sample(), sample()
+	longest.Promises.P1.Later = []report.Violation{{AtS: 6, ForS: 3, Zone: "north"}, {AtS: 7, Zone: "south"}}
+	deepest.Faults.Undercuts = []report.Margin{{AtS: 8, Zone: "north", MarginS: -1}, {AtS: 4, Zone: "south", MarginS: 0.1}}
+	for address, r := range map[string]*report.Report{"feeder=north&from=5.5&to=9.5": longest, "feeder=north&from=7.5&to=8.5": deepest} {
+		dir, tab := t.TempDir(), pagetest.NewTab(t)
+		require.NoError(t, report.Write(dir, r))
+		tab.Open("file://" + filepath.Join(dir, history.PageFile))
+		tab.Await(`document.querySelector('#timeline input')`)
+		tab.Reach(`document.querySelector('#worst button')`)
+		tab.Press("Enter")
+		tab.Await(fmt.Sprintf(`location.hash.includes(%q)`, address))
+		assert.Subset(t, tab.Eval(`[...document.querySelectorAll('td')].map(cell => cell.textContent)`), []any{"Blocked", "Oracle", "Exposed", "Gain"})
+	}
+}
