@@ -10,7 +10,7 @@ Each was found by changing one thing in a small input, and holding the command's
 | An `Isource` at 180 degrees draws power, and was read only as giving it | The proof names that as left out. The reader has no bus angles, so it cannot tell the two apart | `TestWhatACurrentSourceMayDrawIsNamedAsLeftOut` |
 | Joined models lost `--types` | The joined grid reads it | `TestJoinedModelsTakeOneFileOfTypes` |
 | A grid with inline tables was overwritten, and no key kept | It is read like any other | `TestImportKeepsTheKeysOfAGridInEitherOfTOMLsLayouts` |
-| A user's `start_kva`, `switched`, `withstand_ka`, `limit_pu`, `link` or island vanished without a note | Notes name them. They are not kept, since an earlier model may have given them | `TestANewImportNamesTheCorrectionsThatItDoesNotKeep` |
+| A user's `start_kva`, `switched`, `withstand_ka`, `limit_pu`, `link` or island vanished without a note | Notes name them. They are not kept, since an earlier model may have given them | They are [now kept](edits-and-formats.md): `TestEachEditOutlastsNewImports` |
 | `settings compare` ignored a second, wrong value that had no group | It is a difference | `TestAGroupsValueThatIsFoundInNoGroupIsADifference` |
 
 ## The cables that have no switch

@@ -24,4 +24,4 @@ Tests: `TestAnyOneValueThatIsChangedOrMissingIsTheOneDifference`, `TestAStepRefu
 
 Tests: `TestOneRunListsEveryBadRecordOfEveryModel`, `TestANewImportKeepsTheUsersKeysOrNamesThem`.
 
-`AllocateLoads`, boosters given as series windings and CYME's export are still not read.
+Keys were later [kept by marks](edits-and-formats.md).

@@ -10,28 +10,23 @@ import (
 )
 
 // proposalJudge lets the importer try its proposals on the planner.
-type proposalJudge struct{}
+type proposalJudge struct{ planner.Trier }
 
-func (proposalJudge) Try(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap) {
+func (j *proposalJudge) Try(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap) {
 	// Switching the shunts only adds to what must be met. Where it takes many times as long, most tries are cheaper to fail without it.
 	const fewSwitchings = 2
 	if slices.ContainsFunc(g.Parts(), func(p *grid.Part) bool { return len(p.Switchings()) > fewSwitchings }) {
-		still := *g
-		still.Shunts = slices.Clone(g.Shunts)
-		for i := range still.Shunts {
-			still.Shunts[i].Switched = false
-		}
-		if planned, gaps = tryProposal(&still, persist); !planned {
+		if planned, gaps = j.tryProposal(g.Unswitched(), persist); !planned {
 			return false, gaps
 		}
 	}
-	return tryProposal(g, persist)
+	return j.tryProposal(g, persist)
 }
 
-func tryProposal(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap) {
+func (j *proposalJudge) tryProposal(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap) {
 	// The search that follows a hasty fit takes ten times as long, which only a small grid can afford.
 	const smallLines, nearly = 500, 1.1
-	hopeless, failures, err := planner.Try(g, len(g.Lines) > smallLines && !persist)
+	hopeless, failures, err := j.Trier.Try(g, len(g.Lines) > smallLines && !persist)
 	// The relays are fitted even if a link is wrong, and plan then names that link.
 	failures = slices.DeleteFunc(failures, func(failure proof.Failure) bool { return planner.LiesInFuses(g, &failure) })
 	for _, gap := range hopeless {
@@ -46,7 +41,7 @@ func tryProposal(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap)
 	return err == nil && len(hopeless)+len(failures) == 0, gaps
 }
 
-func (proposalJudge) Mend(g *grid.Grid, given map[int]bool) ([]grid.Relay, bool) {
+func (*proposalJudge) Mend(g *grid.Grid, given map[int]bool) ([]grid.Relay, bool) {
 	changes, found := planner.Remedy(g, func(c planner.Change) bool {
 		isGiven := slices.ContainsFunc(g.Relays, func(r grid.Relay) bool { return r.Name == c.Relay && given[r.Line] })
 		return c.Kind == planner.AddRelay || c.Kind == planner.AcceptNoBackup || c.Kind == planner.RemoveRelay && !isGiven

@@ -76,3 +76,13 @@ func (p *Part) shuntExtremes() []*Part {
 	}
 	return parts
 }
+
+// Unswitched returns the grid with every shunt left as it is now, which has fewer states to solve.
+func (g *Grid) Unswitched() *Grid {
+	still := *g
+	still.Shunts = slices.Clone(g.Shunts)
+	for i := range still.Shunts {
+		still.Shunts[i].Switched = false
+	}
+	return &still
+}

@@ -65,9 +65,8 @@ func (f *fitter) addTwins() {
 		choices, usual = append(choices, choice), append(usual, choice[0])
 	}
 	plans := func(twins []twin, persist bool) bool {
-		trial := *f
-		trial.proposal, trial.persist = new(*f.proposal), f.persist || persist
-		trial.Draft = f.Clone()
+		trial := f.fork()
+		trial.persist = f.persist || persist
 		trial.install(twins)
 		planned, _ := trial.try()
 		return planned

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
@@ -54,19 +51,13 @@ func (f *fitter) climb() bool {
 	if !f.mayAdd || !f.accepting || math.IsInf(now.shortfall, 1) {
 		return false
 	}
-	for tries := min(mostTries, 5*f.allowance()); !now.planned && len(now.gaps) > 0 && tries > 0; {
+	for tries := min(mostTries, 5*f.allowance()); !now.planned && len(now.gaps) > 0 && tries > 0 && !f.isSpent(); {
 		moves := f.movesFor(now.relays, now.gaps[0])
 		results := make([]layout, len(moves))
-		var workers errgroup.Group
-		workers.SetLimit(runtime.GOMAXPROCS(0))
-		for i, relays := range moves {
-			workers.Go(func() error {
-				planned, gaps := f.tryRelays(f.withoutBackups(relays))
-				results[i] = f.judge(relays, planned, gaps)
-				return nil
-			})
-		}
-		_ = workers.Wait()
+		sideBySide(len(moves), func(i int) {
+			planned, gaps := f.tryRelays(f.withoutBackups(moves[i]))
+			results[i] = f.judge(moves[i], planned, gaps)
+		})
 		tries -= len(moves)
 		best := slices.MinFunc(append(results, now), func(a, b layout) int { return cmp.Compare(a.shortfall, b.shortfall) })
 		if best.shortfall < worthIt*now.shortfall {

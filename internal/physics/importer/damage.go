@@ -37,7 +37,8 @@ func fitWithWires(p *proposal, given []grid.Relay, options Options) *proposal {
 func (f *fitter) guardWires() {
 	for round := 0; ; round++ {
 		planned, gaps := f.tryRelays(f.Relays)
-		if planned || f.mayAdd && round < leastTries && f.addBefore(gaps) {
+		mayAdd := f.mayAdd && !f.conceded && round < leastTries
+		if planned || mayAdd && f.addBefore(gaps) {
 			return
 		}
 		var lost []int
@@ -46,7 +47,7 @@ func (f *fitter) guardWires() {
 				lost = append(lost, wire)
 			}
 		}
-		all := len(lost) == 0 || round >= f.allowance()
+		all := len(lost) == 0 || round >= f.allowance() || f.conceded && round >= 2
 		for i := range f.Conductors {
 			if wire := &f.Conductors[i]; wire.WithstandKA > 0 && (all || slices.Contains(lost, i)) {
 				wire.WithstandKA = 0

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
@@ -18,6 +19,8 @@ type Planner interface {
 	// Mend searches for relays with which a grid has a plan. It adds some, accepts missing backups, and
 	// takes out or alters none whose line is marked as given.
 	Mend(g *grid.Grid, given map[int]bool) (relays []grid.Relay, found bool)
+	// Work is what the tries so far have taken.
+	Work() fault.Work
 }
 
 // Gap is a fault on a line that a relay does not clear in time.
@@ -35,6 +38,8 @@ type Gap struct {
 const (
 	noBackupReason = "proposed: the relay before it cannot be set to see all of its faults"
 	leastTries     = 4
+	// No search starts after this much work. It is counted, so that the result is the same on any computer.
+	searchWork = 80 * fault.WorkSecond
 )
 
 // fitter alters a proposal until the planner succeeds. It tries what costs least first: faster protection on large
@@ -48,6 +53,8 @@ type fitter struct {
 	accepting bool
 	// undirected is set by weighDirection.
 	undirected bool
+	// conceded is set by concede.
+	conceded bool
 	// barred marks the buses before which no relay may be added.
 	barred map[int]bool
 	// own are the relays proposed for transformers, each named after its own.
@@ -108,20 +115,28 @@ func fit(p *proposal, given []grid.Relay, options Options) (f *fitter, found boo
 			}
 		}
 	}
+	if (!goesOn || f.isSpent()) && f.concede(first, limits) {
+		f.report(limits)
+		return f, true
+	}
 	f.Relays, f.Limits = first, limits
 	f.report(limits)
 	f.Notes = append(f.Notes, "no change to what is proposed gives this grid a plan; plan will say what stands in the way")
 	return f, false
 }
 
+func (f *fitter) isSpent() bool { return f.options.Planner.Work() > searchWork }
+
+func (f *fitter) maySlow() bool { return f.mayAdd && f.accepting && !f.options.edits.holdsTimes() }
+
 // searchSlower allows a second more to clear a fault, so that the weakest are still cleared at all.
 func (f *fitter) searchSlower(first []grid.Relay) bool {
-	if f.options.edits.holdsTimes() {
+	if !f.maySlow() {
 		return false
 	}
 	usual, gaps := f.Limits, f.gaps
 	f.Limits.PrimaryS, f.Limits.BackupS, f.nearest.shortfall = usual.PrimaryS+1, usual.BackupS+1, math.Inf(1)
-	if f.mayAdd && f.accepting && len(gaps) > 0 && (f.search(first, false) || f.searchRoundBanks(first) || f.climb()) {
+	if len(gaps) > 0 && (f.search(first, false) || f.searchRoundBanks(first) || f.climb()) {
 		return true
 	}
 	f.Limits, f.gaps = usual, gaps
@@ -161,6 +176,9 @@ func (f *fitter) allowance() int {
 
 // search looks for relays that have a plan within the present limits.
 func (f *fitter) search(first []grid.Relay, thorough bool) bool {
+	if f.isSpent() {
+		return false
+	}
 	if f.tries = f.allowance(); !thorough {
 		f.tries = max(leastTries, f.tries/4)
 	}
@@ -313,7 +331,8 @@ func (f *fitter) report(usual grid.Limits) {
 	if f.Limits.PrimaryS != usual.PrimaryS {
 		f.Notes = append(f.Notes, fmt.Sprintf("no plan was found that clears every fault in %g s, and in %g s by its backup, so the grid's limits are %g and %g s",
 			usual.PrimaryS, usual.BackupS, f.Limits.PrimaryS, f.Limits.BackupS))
-	} else if f.Limits != usual {
+	}
+	if f.Limits.PhaseFaultOhm != usual.PhaseFaultOhm || f.Limits.GroundFaultOhm != usual.GroundFaultOhm {
 		f.Notes = append(f.Notes, fmt.Sprintf("no plan was found at %g ohm between phases and %g ohm to ground, so the grid's limits are %g and %g ohm",
 			usual.PhaseFaultOhm, usual.GroundFaultOhm, f.Limits.PhaseFaultOhm, f.Limits.GroundFaultOhm))
 	}

@@ -32,6 +32,8 @@ type proposal struct {
 	size                        []int
 	// secondary marks the buses behind service transformers, whose lines are left to their fuses.
 	secondary []bool
+	// headsOnly is set if no relays were placed along the feeders.
+	headsOnly bool
 }
 
 func newProposal(d *draft.Draft, t *tree) *proposal {
@@ -93,14 +95,17 @@ func (p *proposal) propose(options Options) *tree {
 // placeRelays puts a relay on the first line from each source, and from each transformer to another voltage.
 // If the model has only fuses, it adds more along the feeders that start there.
 func (p *proposal) placeRelays(options Options) {
-	headsOnly := options.CurrentsOnly || slices.ContainsFunc(p.Relays, func(r grid.Relay) bool { return !isFuse(r) && !p.isTransformers(r) })
+	p.headsOnly = options.CurrentsOnly || slices.ContainsFunc(p.Relays, func(r grid.Relay) bool { return !isFuse(r) && !p.isTransformers(r) })
 	feeders := p.addHeads()
 	if len(p.Relays) == 0 && !options.CurrentsOnly {
 		p.addFirstLines()
 	}
-	if headsOnly {
-		return
+	if !p.headsOnly {
+		p.placeAlong(feeders, options)
 	}
+}
+
+func (p *proposal) placeAlong(feeders [][]int, options Options) {
 	p.weakestA = p.weakestFaults(hasGroundedLoad(p.Grid))
 	p.Applies(draft.MaxDepth, p.Name)
 	p.Applies(draft.MaxRelays, p.Name)

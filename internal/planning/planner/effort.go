@@ -15,7 +15,9 @@ const (
 )
 
 // affordable is how often a part like a study's can be bounded and given settings, with so much work.
-func affordable(s *study.Study, work fault.Work) int {
+func affordable(s *study.Study, work fault.Work) int { return int(work / workOf(s)) }
+
+func workOf(s *study.Study) fault.Work {
 	const needWork = fault.WorkSecond / 4000
 	each := s.Work + needWork
 	for _, duties := range s.Duties {
@@ -23,7 +25,7 @@ func affordable(s *study.Study, work fault.Work) int {
 			each += needWork * fault.Work(len(duties[i].Links)+len(duties[i].Rides))
 		}
 	}
-	return int(work / each)
+	return each
 }
 
 // Progress is told what the planner is doing, from several goroutines at once. It may be nil.

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/grading"
@@ -107,8 +109,20 @@ type Gap struct {
 // Try says what keeps the normal topology from a plan, and nothing more: the weakest such faults, or if there are none, the failures
 // of the best settings. With neither, Plan succeeds. With hasty it leaves out the search that follows the usual fit, so Plan may succeed anyway.
 func Try(g *grid.Grid, hasty bool) (gaps []Gap, failures []proof.Failure, err error) {
+	return new(Trier).Try(g, hasty)
+}
+
+// Trier counts the work of tries, from several goroutines at once.
+type Trier struct{ work atomic.Int64 }
+
+// Work is that of all its tries.
+func (t *Trier) Work() fault.Work { return fault.Work(t.work.Load()) }
+
+// Try is the package's.
+func (t *Trier) Try(g *grid.Grid, hasty bool) (gaps []Gap, failures []proof.Failure, err error) {
 	studies, err := studiesOf(g)
 	for _, s := range studies {
+		t.work.Add(int64(workOf(s)))
 		gaps = append(gaps, gapsOf(s)...)
 	}
 	if err == nil && len(gaps) == 0 {

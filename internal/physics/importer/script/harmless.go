@@ -16,7 +16,7 @@ const (
 // HarmlessList is all that is passed over. Anything else that nothing reads is an error.
 func HarmlessList() []Harmless {
 	return []Harmless{
-		{"class", "monitor energymeter sensor fmonitor", "They only measure"},
+		{"class", "monitor energymeter sensor fmonitor", "They only measure, but for `AllocateLoads`"},
 		{"class", "tshape priceshape xycurve spectrum growthshape dynamicexp", "Data, which acts only through a property that names it"},
 		{"class", "gendispatcher storagecontroller invcontrol expcontrol espvlcontrol upfccontrol", "They dispatch sites, which are proven at every output"},
 		{"command", `save show plot dump help ? panel about get export fileedit formedit voltages currents powers seqvoltages
