@@ -39,7 +39,10 @@ func TestAMoveIsReadWhileItIsStoredUnlessTheDiskWasTheSlower(t *testing.T) {
 	for i, c := range []struct {
 		disk, ready time.Duration
 		readings    int
-	}{{2 * ms, reading, 1}, {9 * ms, 9*ms + reading, 2}, {9 * ms, 9*ms + reading, 1}, {2 * ms, 2*ms + reading, 1}, {2 * ms, reading, 1}} {
+	}{
+		{2 * ms, reading, 1}, {5 * ms, 2 * reading, 2}, {9 * ms, 3 * reading, 3},
+		{17 * ms, 17*ms + reading, 4}, {17 * ms, 17*ms + reading, 1}, {9 * ms, 9*ms + reading, 1}, {2 * ms, reading, 1},
+	} {
 		n.next, n.waiting, n.look = 0, &wire.Grant{Group: 2}, notLooked
 		memory.Set(placeFact, 0)
 		granted, readings := now, 0
