@@ -78,7 +78,7 @@ func (t *transit) hold(m *member, to node.ID, datagram []byte, since time.Durati
 // awaitNext sets the timer for the last datagram that the first can wait for. If that comes before
 // anything that reaches an agents' port from now on can be due, that port need not wake them meanwhile.
 func (t *transit) awaitNext(m *member, now time.Duration) {
-	next := node.Never
+	next, slack := node.Never, t.slack()
 	if len(t.held) > 0 {
 		next = t.held[t.dueBy(t.held[0].due+slack)-1].due
 	}
@@ -91,6 +91,14 @@ func (t *transit) awaitNext(m *member, now time.Duration) {
 	} else {
 		t.rouse()
 	}
+}
+
+// slack is slight where nodes share a port, since a bundle's datagrams share a wake-up anyway.
+func (t *transit) slack() time.Duration {
+	if t.process.brief.Served {
+		return slack / 10
+	}
+	return slack
 }
 
 func (t *transit) rouse() {
