@@ -17,6 +17,8 @@ const (
 	writerReserve = 256 << 10
 	// So many owners may work on their own stores at once. One that takes longer than longestTurn holds up no other.
 	turns, longestTurn = 4, time.Second
+	// A burst of writes is over once none has come for lull, which is longer than a wave of moves takes.
+	lull = 100 * time.Millisecond
 )
 
 // Writer makes the small blobs of many stores durable with one write and one flush. It keeps them together in a store of
@@ -31,8 +33,10 @@ type Writer struct {
 	mu      sync.Mutex
 	waiting Waiting
 	// told are those who wait for the next flush.
-	told   []func(error)
-	closed bool
+	told []func(error)
+	// flushed is when the last began.
+	flushed time.Time
+	closed  bool
 }
 
 // OpenWriter locks a folder, and takes up the blobs that wait in it. It fails if the folder cannot be written.
@@ -99,6 +103,13 @@ func (w *Writer) Drop(name string, blob []byte) {
 	}
 }
 
+// Busy reports whether a burst of writes is under way, which work on the owners' stores would slow down.
+func (w *Writer) Busy() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Since(w.flushed) < lull
+}
+
 // Turn waits for an owner's turn at its own store, and returns what ends it. Owners start and stop together, and
 // hundreds of them in system calls would each take a thread, and keep the process's loop from its processor.
 func (w *Writer) Turn() (end func()) {
@@ -137,6 +148,7 @@ func (w *Writer) flush(room []byte) []byte {
 		w.mu.Unlock()
 		return room
 	}
+	w.flushed = time.Now()
 	blob := w.waiting.encode(room)
 	w.mu.Unlock()
 	err := w.store.Write(blob)

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// waitingOfVersion1 is a stored sample, which must always open.
-const waitingOfVersion1 = "0109010161026869"
+// waitingOfVersion2 is a stored sample, which must always open.
+const waitingOfVersion2 = "020902016100097468652073616d65310162080132"
 
 func openWriter(t *testing.T, dir string) *Writer {
 	w, err := OpenWriter(dir)
@@ -103,12 +103,15 @@ func TestDroppingABlobKeepsALaterOne(t *testing.T) {
 }
 
 func TestWaitingWritesAreStoredAsTheirSample(t *testing.T) {
-	want := Waiting{series: 9, blobs: map[string][]byte{"a": []byte("hi")}}
+	want := Waiting{series: 9, blobs: map[string][]byte{"a": []byte("the same1"), "b": []byte("the same2")}}
 	sample := want.encode(nil)
-	require.Equal(t, waitingOfVersion1, hex.EncodeToString(sample))
+	require.Equal(t, waitingOfVersion2, hex.EncodeToString(sample))
 	found, err := decodeWaiting(sample, false)
 	require.NoError(t, err)
 	require.Equal(t, want, found)
+	sample[len(sample)-3] = 10
+	_, err = decodeWaiting(sample, false)
+	require.ErrorContains(t, err, `"b" is malformed`, "it shares more than the blob before has")
 	sample[0]++
 	_, err = decodeWaiting(sample, false)
 	require.ErrorIs(t, err, errLaterVersion)

@@ -165,9 +165,15 @@ func (s *memoryStore) tend(slots *disk.Store) {
 	// Nodes start together, and must not all come to the disk together.
 	look := time.NewTimer(toTending(time.Second + rand.N(disk.TendEvery-time.Second)))
 	defer look.Stop()
+	var tending chore
 	for {
 		select {
 		case <-look.C:
+			putOff := tending.givesWay(time.Now(), s.writer != nil && s.writer.Busy())
+			if putOff {
+				look.Reset(toTending(tendingsApart + rand.N(time.Second)))
+				continue
+			}
 			s.settle()
 			_ = slots.Tend() // the next look tries again, and the next write reports it
 			look.Reset(toTending(disk.TendEvery))

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -46,11 +45,7 @@ func (s *memoryStore) redeem(folder string, stored storedMemory, copied bool) (s
 	if blob == nil {
 		return stored, nil
 	}
-	later, err := decodeMemory(blob)
-	if err == nil && later.Ticket != stored.Ticket {
-		return stored, nil
-	}
-	return later, err
+	return stored.after(blob)
 }
 
 // findWaiting returns what it can read even if later facts may have been lost, which is then its error.
@@ -81,9 +76,9 @@ func (s *memoryStore) settle() {
 	if blob == nil {
 		return
 	}
-	stored, err := s.decodeWaiting(blob)
+	stored, err := s.written.after(blob)
 	if err == nil {
-		err = s.slots.Write(blob)
+		err = s.slots.Write(stored.encode())
 	}
 	if err != nil {
 		s.ticket.Store(nil) // so the next write goes to the slots, and reports it
@@ -91,20 +86,6 @@ func (s *memoryStore) settle() {
 	}
 	s.written = stored
 	s.writer.Drop(s.name(), blob)
-}
-
-// encodedMemory is facts with their blob.
-type encodedMemory struct {
-	stored storedMemory
-	blob   []byte
-}
-
-// decodeWaiting is decodeMemory, which the blob that was last handed to the writer does not need.
-func (s *memoryStore) decodeWaiting(blob []byte) (storedMemory, error) {
-	if last := s.handed.Load(); last != nil && bytes.Equal(last.blob, blob) {
-		return last.stored, nil
-	}
-	return decodeMemory(blob)
 }
 
 // giveUpTicket leaves a stopped node's memory whole in its own folder. If that fails, the ticket still holds.

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"encoding/hex"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -135,6 +136,17 @@ func TestConfirmedFactsAreFoundWhateverHappensToTheirProcess(t *testing.T) {
 			require.Equal(t, confirmed[r], value, "step %d", step)
 		}
 	}
+}
+
+func TestWaitingFactsAreStoredAsTheirSample(t *testing.T) {
+	const sample = "02016101620201ac0207" + "0900000000000000000000000000000000000000000000000000000000000000"
+	own := storedMemory{Facts: map[node.Fact]uint64{"gone": 1}, Ticket: ticket{Number: 7}}
+	want := storedMemory{Key: keys.Point{9}, Facts: map[node.Fact]uint64{"a": 1, "b": 300}, Ticket: own.Ticket}
+	blob := encodeWaiting(&want.Ticket, want.Key, want.Facts)
+	require.Equal(t, sample, hex.EncodeToString(blob))
+	found, err := own.after(blob)
+	require.NoError(t, err)
+	require.Equal(t, want, found)
 }
 
 func TestAMemoryIsLostWithItsWriterOnlyIfItsNodeWasKilled(t *testing.T) {
