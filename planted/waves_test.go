@@ -23,7 +23,7 @@ var waveRules = []rule{
 	without("REPEAT_NEEDS_STEP", "switching/OnlyAnAnswerThatShowsTheStepOutrunsItsRepeat", narrowUnderARepeat),
 	without("STEP_AWAITS_MAJORITY", "AStepThatNoFollowerSignsMovesNothing", stepWithoutMajority...),
 	without("AHEAD_NEEDS_THREE", "AStepGoesAheadOnlyAmongThreeDistantAgents", change{"replica", "if r.agents != 3 {", "if false {"}),
-	without("READ_AFTER_GRANT", "AMoveRestsOnAReadingMadeAfterItsGrant", change{"relay", "case n.look != justLooked || !s.fresh(now, device.Select):", "case !s.fresh(now, device.Select):"}),
+	without("READ_AFTER_GRANT", "AMoveRestsOnAReadingMadeAfterItsGrant", change{"relay", "case now < stored || n.look != justLooked || !s.fresh(now, device.Select):", "case now < stored || !s.fresh(now, device.Select):"}),
 	without("READ_AFTER_STORE", "AChoiceMadeWhileAMoveIsBeingStoredStays", change{"relay", "\t\tn.look = lookAfterStore\n", ""}),
 	without("STORE_AFTER_GRANT", "AStepThatOnlyWentAheadHidesNoPerson", change{"relay", "n.ahead.grant = body", "n.ahead.grant = body\nn.announce(now, body.Group)"}),
 }
