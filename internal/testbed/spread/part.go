@@ -59,15 +59,17 @@ func newCrew(station *timeline.Station, grid int, placement inventory.Placement)
 	return c
 }
 
-// share deals the relays out one at a time, so that a feeder's burst falls on all of the machines.
+// share deals the relays out one at a time, so that every feeder's burst falls on the machines in the same shares.
+// The nodes that stay are counted bit by bit, or the first feeders would have no relay beside them.
 func (c *crew) share(inv *inventory.Inventory, placement inventory.Placement) {
-	loads := make([]int, len(c.machines))
-	loads[0] = c.staying
-	for _, id := range c.relays {
+	dealt := make([]int, len(c.machines))
+	for done, id := range c.relays {
+		loads := slices.Clone(dealt)
+		loads[0] += c.staying * (done + 1) / len(c.relays)
 		i := slices.Index(loads, slices.Min(loads))
-		loads[i]++
+		dealt[i]++
 		m := &inv.Machines[c.machines[i]]
-		if port := m.FirstPort + loads[i]; i > 0 && port <= m.LastPort {
+		if port := m.FirstPort + dealt[i]; i > 0 && port <= m.LastPort {
 			placement[id] = inventory.Place{Machine: c.machines[i], Port: port}
 		}
 	}
