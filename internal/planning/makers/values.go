@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"regexp"
 	"strconv"
+	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -80,10 +81,16 @@ const (
 )
 
 var (
-	isSwitch   = regexp.MustCompile(`^(timeout_s|` + switches + `)$`).MatchString
-	isWide     = regexp.MustCompile(`^(` + wide + `)$`).MatchString
-	isQuantity = regexp.MustCompile(`^(` + wide + `|` + switches + `|directional|fast_shots|shots|` + elements + `(curve|tms|adder_s|reset|stage[1-9]\d?_s))$`).MatchString
+	isSwitch   = matcher(`^(timeout_s|` + switches + `)$`)
+	isWide     = matcher(`^(` + wide + `)$`)
+	isQuantity = matcher(`^(` + wide + `|` + switches + `|directional|fast_shots|shots|` + elements + `(curve|tms|adder_s|reset|stage[1-9]\d?_s))$`)
 )
+
+// matcher compiles a pattern when it is first used. These are large, and each of a run's thousands of processes would hold them.
+func matcher(pattern string) func(string) bool {
+	compiled := sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(pattern) })
+	return func(text string) bool { return compiled().MatchString(text) }
+}
 
 type quantities []quantity
 
