@@ -46,6 +46,7 @@ func Node(name, short string, role node.Role, build func(*service.Node, *slog.Lo
 				if c.Node.Role() != role {
 					return program{}, fmt.Errorf("%s is the configuration of %s, which is no %s", args[0], c.Node, name)
 				}
+				service.RunAlone(role)
 				member := service.FromFile(c.Node, args[0], p.data)
 				member.Build = build
 				return alone(runner, member), nil

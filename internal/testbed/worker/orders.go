@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
@@ -39,6 +40,8 @@ func (p *process) obey(o *Order) error {
 	}
 	if p.brief.Packed {
 		p.log.Note(o.Verb, o.Node)
+	} else if o.Verb == world.Start && !p.brief.Served {
+		service.RunAlone(o.Node.Role())
 	}
 	switch m := p.members[o.Node]; {
 	case o.Verb == world.Start && p.rival != nil:
