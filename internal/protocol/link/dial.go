@@ -30,6 +30,13 @@ type knocks struct {
 	gap  time.Duration
 }
 
+// heardAfter takes in the time between two of a peer's datagrams. If a busy peer falls quiet, the path may be lost, so it is soon tried.
+func (k *knocks) heardAfter(pause time.Duration) {
+	if pause < 2*longestGap {
+		k.gap = min(k.gap, longestGap)
+	}
+}
+
 // Dial keeps this node's paths open, if it dials out, and returns when to call it again.
 func (l *Link) Dial(now node.Time) node.Time {
 	next := node.Never

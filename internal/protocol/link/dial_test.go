@@ -15,6 +15,7 @@ import (
 type path struct {
 	gateway, agent         *end
 	address, route, source string
+	metered                bool
 	replies                [][]byte
 }
 
@@ -27,7 +28,7 @@ func (p *path) Reply(_ node.ID, datagram []byte) {
 
 func (p *path) start(id node.ID, boot uint64) *end {
 	e := &end{id: id}
-	e.Link = link.New(node.Config{ID: id, Boot: boot, Keys: e, Outside: &e.out, Routes: p})
+	e.Link = link.New(node.Config{ID: id, Boot: boot, Keys: e, Outside: &e.out, Routes: p, Metered: p.metered})
 	return e
 }
 
@@ -134,4 +135,22 @@ func TestOnlyASoundKnockFromANewAddressIsAnswered(t *testing.T) {
 	knock[0][len(knock[0])-1]++
 	require.Empty(t, p.arrive(time.Minute, "away", knock))
 	require.Empty(t, p.agent.take())
+}
+
+func TestAMeteredNodeKnocksSoonOnlyWhenABusyPeerFallsQuiet(t *testing.T) {
+	p := &path{address: "home", metered: true}
+	p.gateway, p.agent = p.start(node.Relay(0, 0), 1), p.start(node.Agent(0, 0), 2)
+	now := time.Second
+	for range 10 {
+		next := p.gateway.Dial(now)
+		p.exchange(now)
+		now = next
+	}
+	for _, gap := range []time.Duration{28 * time.Second, 2 * time.Second} {
+		now += time.Second
+		p.agent.Send(now, p.gateway.id, nil)
+		p.gateway.Send(now, p.agent.id, nil)
+		p.exchange(now)
+		require.Equal(t, now+gap, p.gateway.Dial(now))
+	}
 }
