@@ -767,6 +767,7 @@ components:
               saved: {type: boolean, description: "False while no zone's log has it, or its cancelling"}
               zones: {type: array, items: {type: string}, description: The feeders of its list in which it has not ended}
               unmet: {type: array, items: {$ref: "#/components/schemas/OrderPart"}, description: Those in which it is unmet or overdue}
+              metered_age_s: {type: number, description: "The age of the oldest reading on a metered link that its state rests on"}
     Gateways:
       type: object
       required: [gateways]

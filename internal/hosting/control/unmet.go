@@ -43,6 +43,8 @@ type StandingOrder struct {
 	Zones []string `json:"zones"`
 	// Unmet has the feeders that are neither met nor scheduled.
 	Unmet []OrderPart `json:"unmet"`
+	// MeteredAgeS is the greatest that any of its feeders' summaries has.
+	MeteredAgeS float64 `json:"metered_age_s,omitempty"`
 }
 
 // OrderPart says how an order stands in one feeder.
@@ -88,6 +90,7 @@ func (d *Client) Orders(ctx context.Context) StandingOrders {
 		for _, z := range d.zones {
 			if k.Concerns(z.plan.Index, z.book) {
 				order.add(z.partOf(k, read))
+				order.MeteredAgeS = max(order.MeteredAgeS, z.meteredAgeS(time.Now()))
 			}
 		}
 		if len(order.Zones) > 0 {

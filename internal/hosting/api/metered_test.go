@@ -1,0 +1,66 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// meteredInFastTrip has every relay on a metered link, 30 s after an order. Each was last read within 5 s of that, for the closing epoch.
+func meteredInFastTrip(t *testing.T, w host.World) *cluster {
+	c := deployedOn(t, w, withModes, func(_ *plan.Plan, inv *inventory.Inventory) {
+		yard, err := inv.Find("yard")
+		require.NoError(t, err)
+		inv.Machines[yard].Metered = true
+	}).run()
+	c.must("PUT", redFlag, c.firstOnly())
+	time.Sleep(30 * time.Second)
+	return c
+}
+
+func TestEveryAnswerGivesAMeteredRelaysTrueAge(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := meteredInFastTrip(t, w)
+		recorded := func(at time.Time) record.Stay {
+			return decoded[record.Stay](c, "GET", c.relay+"/record?at="+at.UTC().Format(time.RFC3339Nano), "")
+		}
+		require.InDelta(t, 27.5, *decoded[control.Relay](c, "GET", c.relay, "").AgeS, 2.5)
+		require.InDelta(t, 27.5, decoded[control.Zone](c, "GET", c.zone, "").MeteredAgeS, 2.5)
+		require.InDelta(t, 27.5, c.standingOrders()[0].MeteredAgeS, 2.5)
+
+		unread := time.Now().Add(-15 * time.Second)
+		require.Contains(t, recorded(unread).Doubt, "the record last has it on that group at")
+		time.Sleep(time.Minute)
+		require.Empty(t, recorded(unread).Doubt)
+		require.Equal(t, plan.FastTrip, recorded(unread).Mode)
+
+		c.stops[node.Relay(0, 0)]()
+		died := time.Now()
+		time.Sleep(node.MeteredSilence)
+		dead := decoded[control.Relay](c, "GET", c.relay, "")
+		require.True(t, dead.Silent && dead.Stale && dead.Metered)
+		require.Greater(t, *dead.AgeS, time.Since(died).Seconds())
+		require.Equal(t, control.OrderUnmet, c.standingOrders()[0].State)
+		require.Equal(t, "unknown", recorded(died).Mode)
+	})
+}
+
+func TestTheConsoleSaysHowOldMeteredReadingsAre(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		tab := pagetest.NewTab(t)
+		c := meteredInFastTrip(t, w)
+		c.operate(tab)
+		tab.Await(shows("metered, up to a minute behind"))
+		c.openFeeder(tab)
+		tab.Await(shows("relays on metered links were read up to") + " && " + shows("metered: read "))
+	})
+}

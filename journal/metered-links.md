@@ -1,0 +1,39 @@
+# Metered links
+
+## The problem
+
+An idle relay cost 123 MB a month, and about 330 in fast trip, where it is asked each second. The budget is 30 MB, which is 11.6 bytes a second.
+One question and its answer are about 130 bytes with headers, and even an empty packet every 3 s in one direction is 24 MB. With keep-alives, no format can keep the 3 s in which silence is noticed.
+So the longer time is a choice in the inventory, and other relays keep theirs.
+
+## What was tried
+
+MB in 30 days behind NAT, in virtual time (`TestAnIdleRelayCostsLittleOnAMeteredLink`):
+
+| | 3 agents, 1 API | 3, 2 | 5, 1 | 5, 2 |
+|---|---|---|---|---|
+| A longer period alone | 343 | 347 | 350 | 354 |
+| And a renewal that grants nothing counts as sent | 21.0 | 24.7 | 28.5 | 32.3 |
+| And the question stays brief after a long quiet | 19.1 | 22.9 | 26.7 | 30.4 |
+
+Five agents with two APIs miss the budget by 0.4 MB. Knocks 29 s apart would meet it, but leave too little room under a NAT's 30 s.
+Counted by nftables on real processes, three agents and one API take 19.6 MB in 31 days, in both layouts. An order after a long rest took 0.08 s, and a person was shown in 0.02 s.
+
+**Never leasing a metered relay** was built first. It broke P4 and convergence in about half of the metered seeds, since the relay was not on the group that the plan gives it.
+That would have needed an exception to both. A metered relay is now leased like any other, and `deploy` says that this costs more.
+
+## What the frequent question was also doing
+
+Each of these had to be done another way.
+
+| It | Now |
+|---|---|
+| Made up for a lost report of a person, or a lost greeting after a restart | The node repeats its news every 250 ms, and the leader asks it as soon as it hears any |
+| Brought a changed stamp, or a converter's stored answers | Those are news on a metered link |
+| Showed a lost notice. The search found this one | A relay is left alone only once it has reported the newest epoch |
+| Showed a fenced or replanned gateway before a switch was permitted | The leader reads it first, and the API asks the gateways itself |
+| Dated the gap in exported events | The gap starts from the relay's last reading |
+
+Sending every relay's age in each view made a reader on the thinnest link miss its time (`TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody`). Only metered relays have one.
+
+The search draws NAT and metered links in different seeds. With both at once, 2 of 153 seeds were late, after a relay's link had been cut or an agent's disk wiped: a knock can be 28 s away, and the checker takes the network for healthy sooner.
