@@ -22,22 +22,23 @@ type absence struct {
 func (s *script) longAbsence() {
 	place := 1 + s.IntN(s.agents)
 	a := absence{s, fmt.Sprintf("\"agent\"\nonly = %d", place), `"leader"`, fmt.Sprintf("\"follower\"\nexcept = %d", place)}
-	back := outAt + oneOf(s.Rand, s.span(time.Millisecond, time.Second), s.span(time.Second, s.rough/2), s.span(time.Second, s.rough/2))
-	a.strike(-s.calm, s.calm+back, oneOf(s.Rand, "kill", "partition", "partition", "pause", "wipe", "stale_disk"), a.absent)
-	for range s.IntN(4) {
-		a.survivorsRestart(oneOf(s.Rand, outAt+s.span(time.Millisecond, 300*time.Millisecond), s.span(outAt, back), s.moment()))
-	}
-	switch s.IntN(4) {
-	case 0:
-		for range 1 + s.IntN(4) {
-			a.anyStep(oneOf(s.Rand, outAt, back))
-		}
-	case 1:
-		for range 1 + s.IntN(3) {
-			oneOf(s.Rand, plots...)(s, oneOf(s.Rand, outAt, back, s.moment()))
-		}
-	default:
+	back := outAt + s.span(time.Second, s.rough/2)
+	if s.chance(0.4) {
 		a.followerIsLeftBehind(back)
+		return
+	}
+	if s.chance(0.2) {
+		back = outAt + s.span(time.Millisecond, time.Second)
+	}
+	a.strike(-s.calm, s.calm+back, oneOf(s.Rand, "kill", "kill", "partition", "partition", "pause", "wipe", "stale_disk"), a.absent)
+	for range 1 + s.IntN(3) {
+		a.survivorsRestart(oneOf(s.Rand, s.span(outAt, outAt+time.Second), s.span(outAt, back), s.span(outAt, back), back+s.blink()))
+	}
+	for range s.IntN(4) {
+		a.anyStep(oneOf(s.Rand, outAt, back))
+	}
+	for range s.IntN(2) * s.IntN(4) {
+		oneOf(s.Rand, plots...)(s, oneOf(s.Rand, outAt, back, s.moment()))
 	}
 }
 
@@ -64,10 +65,15 @@ func (a absence) anyStep(at time.Duration) {
 // followerIsLeftBehind has the leader go on with the agent that returns, if it may. It then loses its disk,
 // and has only the follower to recover from.
 func (a absence) followerIsLeftBehind(back time.Duration) {
-	behind := back + oneOf(a.Rand, -a.blink(), a.span(5*time.Millisecond, 300*time.Millisecond), a.span(5*time.Millisecond, 300*time.Millisecond))
-	lost := behind + a.span(300*time.Millisecond, 2*time.Second)
-	a.event(behind, lost-behind, "churn", "rate = 20")
-	a.strike(behind, lost-behind, oneOf(a.Rand, "partition", "partition", "kill", "full_disk"), a.follower)
+	behind := back + oneOf(a.Rand, -a.blink(), -a.blink(), a.span(time.Millisecond, 200*time.Millisecond))
+	lost := behind + a.span(700*time.Millisecond, 2*time.Second)
+	a.strike(-a.calm, a.calm+back, oneOf(a.Rand, "kill", "pause", "partition"), a.absent)
+	a.event(lost-400*time.Millisecond, time.Second, "churn", "rate = 20") // no sooner, or an entry in flight would hold the return up
+	if a.chance(0.4) { // it has the return, and never hears that this is committed
+		aim{a.script, back, "certified"}.strike(0, lost-back, "partition", "target = %s", a.follower)
+	} else {
+		a.strike(behind, lost-behind, oneOf(a.Rand, "partition", "partition", "kill", "full_disk"), a.follower)
+	}
 	a.strike(lost, a.span(2*time.Second, 4*time.Second), oneOf(a.Rand, "partition", "kill"), a.absent)
 	a.strike(lost-time.Millisecond, a.span(10*time.Millisecond, 100*time.Millisecond), oneOf(a.Rand, "wipe", "stale_disk"), a.leader)
 }
