@@ -64,6 +64,17 @@ func (c *cluster) archive() (restore func(survives func(node.ID) bool)) {
 	}
 }
 
+// beginRestored begins every zone, and tells each switch where it stands, since none has switchgear to read.
+func (c *cluster) beginRestored() control.BegunZone {
+	begun := decoded[control.Begun](c, "PUT", "/v1/begin"+longWait, `{"all": true}`)
+	for _, site := range c.plan.Sites {
+		if site.Control == plan.Switched {
+			c.call("DELETE", "/v1/"+site.Kind()+"s/"+site.Name+"?wait=100ms", "")
+		}
+	}
+	return begun.Zones[0]
+}
+
 func nobody(node.ID) bool { return false }
 
 // reasons has that of each hold of the first feeder, by its name.
@@ -93,14 +104,9 @@ func TestARestoreOnAFireDayMovesNoRelayAndSaysWhatIsLost(t *testing.T) {
 				acts := c.acts[0].Load()
 
 				restore(survives)
-				begun := decoded[control.Begun](c, "PUT", "/v1/begin"+longWait, `{"all": true}`).Zones[0]
+				begun := c.beginRestored()
 				require.True(t, begun.Begun && begun.Held)
 				require.Greater(t, begun.Epoch.Epoch, used)
-				for _, site := range c.plan.Sites {
-					if site.Control == plan.Switched { // it has no switchgear to read
-						c.call("DELETE", "/v1/"+site.Kind()+"s/"+site.Name+"?wait=100ms", "")
-					}
-				}
 				now := amid()
 				zone := decoded[control.Zone](c, "GET", c.zone, "")
 				require.Equal(t, new(plan.FastTrip), zone.Mode)
@@ -151,6 +157,30 @@ func TestALogThatSurvivesWinsOverTheBackup(t *testing.T) {
 					require.Equal(t, survivors == 1, zone.Begun)
 				}
 				require.Contains(t, c.reasons(), "late")
+			})
+		})
+	}
+}
+
+func TestARestoredOrderStandsAndItsEndMovesNoRelay(t *testing.T) {
+	for name, lasts := range map[string]time.Duration{"in force": time.Hour, "run out meanwhile": 30 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				c := runningModes(t, w)
+				c.must("PUT", redFlag, fmt.Sprintf(`{"mode": "fast-trip", "until": %q}`, time.Now().Add(lasts).Format(time.RFC3339)))
+				restore := c.archive()
+				c.must("PUT", "/v1/orders/later?wait=30s", fastTrip)
+				time.Sleep(time.Second)
+				acts := c.acts[0].Load()
+
+				restore(nobody)
+				c.beginRestored()
+				time.Sleep(time.Minute)
+				require.Equal(t, new(plan.FastTrip), decoded[control.Zone](c, "GET", c.zone, "").Mode)
+				require.Equal(t, acts, c.acts[0].Load(), "no relay has moved")
+				orders := string(c.must("GET", "/v1/orders", ""))
+				require.Contains(t, orders, `"red-flag"`)
+				require.NotContains(t, orders, `"later"`)
 			})
 		})
 	}

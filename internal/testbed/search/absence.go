@@ -69,7 +69,7 @@ func (a absence) followerIsLeftBehind(back time.Duration) {
 	lost := behind + a.span(700*time.Millisecond, 2*time.Second)
 	a.strike(-a.calm, a.calm+back, oneOf(a.Rand, "kill", "pause", "partition"), a.absent)
 	a.event(lost-400*time.Millisecond, time.Second, "churn", "rate = 20") // no sooner, or an entry in flight would hold the return up
-	if a.chance(0.4) { // it has the return, and never hears that this is committed
+	if a.chance(0.4) {                                                    // it has the return, and never hears that this is committed
 		aim{a.script, back, "certified"}.strike(0, lost-back, "partition", "target = %s", a.follower)
 	} else {
 		a.strike(behind, lost-behind, oneOf(a.Rand, "partition", "partition", "kill", "full_disk"), a.follower)
