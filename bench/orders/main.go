@@ -21,6 +21,7 @@ type options struct {
 	feeders, relays, yards int
 	seed, rounds           int
 	rest                   time.Duration
+	plainOnly              bool
 }
 
 func main() {
@@ -33,6 +34,7 @@ func main() {
 	flag.IntVar(&o.seed, "seed", 7, "the grid's seed")
 	flag.IntVar(&o.rounds, "rounds", 3, "how often fast trip is ordered, and then normal")
 	flag.DurationVar(&o.rest, "rest", 2*time.Second, "the pause before each order")
+	flag.BoolVar(&o.plainOnly, "plain-only", false, "leave out the standing orders, which older programs do not have")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, o, os.Stdout)
@@ -83,11 +85,17 @@ func (d *deployment) steps() []step {
 	}
 	idle := step{name: "idle", do: func(ctx context.Context) error { return sleep(ctx, d.rest) }}
 	steps := []step{{name: "start", do: d.awaitAgents}, idle, ctl("begin", "begin", "--all"), {name: "settle", do: d.awaitModes}}
+	leadsTo := func(mode string, order step) {
+		order.check = func() error { return d.checkRelays(mode) }
+		steps = append(steps, idle, order)
+	}
 	for range d.rounds {
 		for _, mode := range []string{plan.FastTrip, plan.Normal} {
-			order := ctl(mode, append([]string{"mode", mode}, d.ordered()...)...)
-			order.check = func() error { return d.checkRelays(mode) }
-			steps = append(steps, idle, order)
+			leadsTo(mode, ctl(mode, append([]string{"mode", mode}, d.ordered()...)...))
+		}
+		if !d.plainOnly {
+			leadsTo(plan.FastTrip, ctl("standing", append([]string{"mode", plan.FastTrip, "--id", "red-flag", "--until", "+1h"}, d.ordered()...)...))
+			leadsTo(plan.Normal, ctl("cancel", "cancel", "red-flag"))
 		}
 	}
 	return append(steps, idle, ctl("preview", "mode", plan.FastTrip, "--all", "--preview"), idle, get("/v1/utility"), idle, get("/metrics"))

@@ -19,6 +19,9 @@ type Zone struct {
 	Out node.ID
 	// Mode is the one that the operator states, if any.
 	Mode *int
+	// Orders and Plain are as a Beginning's Holds and Plain.
+	Orders []wire.Note
+	Plain  int
 }
 
 // Starter is a node.Machine that begins some zones and logs their passes, and then sends nothing more.
@@ -37,7 +40,7 @@ func NewStarter(cfg node.Config, origin time.Time, zones []Zone) *Starter {
 		for i := range agents {
 			agents[i] = node.Agent(zone.Index, i)
 		}
-		s.Start(s.Begin(Beginning{Agents: agents, Origin: origin, Out: zone.Out, Mode: zone.Mode}, func(_ Begun, err error) {
+		s.Start(s.Begin(Beginning{Agents: agents, Origin: origin, Out: zone.Out, Mode: zone.Mode, Holds: zone.Orders, Plain: zone.Plain}, func(_ Begun, err error) {
 			switch {
 			case err != nil:
 				s.err = errors.Join(s.err, fmt.Errorf("zone %d: %w", zone.Index, err))

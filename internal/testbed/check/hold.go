@@ -41,7 +41,8 @@ type holds struct {
 	// stands has when each hold was answered that nobody has since asked to lift.
 	stands map[holdName]time.Duration
 	// logged has the subjects that the newest epoch holds.
-	logged []node.ID
+	logged    []node.ID
+	anyLogged spell
 	// spent counts the open orders that have acted, as far as the log shows.
 	spent map[act]int
 	// lost counts the zone's lost logs, and excused the acts put down to them: a lost log takes its holds
@@ -130,6 +131,7 @@ func (z *zone) logHolds(c *history.Certificate) {
 		z.relays[i].reviewRest()
 	}
 	h.logged = after
+	h.anyLogged.set(len(after) > 0, z.part.now)
 	for _, subject := range slices.Concat(before, h.logged) {
 		if was := slices.Contains(before, subject); was != slices.Contains(h.logged, subject) {
 			z.judgeAct(act{subject, was})

@@ -25,7 +25,8 @@ type route struct {
 // modes is where a zone is bound.
 type modes struct {
 	routes []route
-	// ordered is the mode that an operator asked for at orderedAt.
+	orders
+	// ordered is the mode that operators' orders came to at orderedAt.
 	ordered   int
 	orderedAt time.Duration
 	// goal is the mode that the zone should be making for, and left the goal before.
@@ -85,7 +86,13 @@ func (z *zone) order(name string) {
 		z.part.reject("zone %s has no mode %q", z.Name, name)
 		return
 	}
-	z.ordered, z.orderedAt = mode, z.part.now
+	z.plain = mode
+	z.bind()
+}
+
+// bind has the zone make for the mode that its orders now come to.
+func (z *zone) bind() {
+	z.ordered, z.orderedAt = z.resolved(), z.part.now
 	z.steer(&delivery{change: &change{at: z.part.now, unseen: true}})
 }
 
@@ -93,7 +100,8 @@ func (z *zone) order(name string) {
 func (p *part) decline(r *history.Record) {
 	if r.Node == 0 {
 		if z := p.zone(r.Zone); z != nil && r.ID >= 0 && r.ID < len(z.routes) {
-			z.ordered = r.ID
+			z.plain = r.ID
+			z.ordered = z.resolved()
 			z.steer(nil)
 		}
 		return

@@ -13,6 +13,7 @@ const sweepEvery = time.Second
 
 // part follows one stream.
 type part struct {
+	wallClocks
 	*Checker
 	ownZones []*zone
 	ownSites []*site
@@ -82,6 +83,10 @@ func (p *part) Add(r *history.Record) {
 		if z := p.zone(r.Zone); z != nil {
 			z.orderHold(r)
 		}
+	case history.Stands, history.Cancel, history.Cancelled:
+		if z := p.zone(r.Zone); z != nil {
+			z.takeStanding(r)
+		}
 	case history.Answered:
 		if z := p.zone(r.Zone); z != nil {
 			z.answerHold(r)
@@ -121,8 +126,10 @@ func (p *part) take(r *history.Record) {
 		p.end()
 	case history.Inject:
 		p.inject(r)
+		p.followClocks(r)
 	case history.Heal:
 		p.heal(r.ID)
+		p.followClocks(r)
 	case history.Fault:
 		p.incept(r)
 	case history.Currents:

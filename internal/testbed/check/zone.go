@@ -157,6 +157,7 @@ func (z *zone) sweep() {
 	}
 	z.sweepDeliveries()
 	z.judgeFollowing()
+	z.judgeOrders()
 	z.noteRest()
 	if z.manned.on && z.hearsItsPeople() {
 		z.knewPeople = p.now

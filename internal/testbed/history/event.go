@@ -22,6 +22,8 @@ type Certificate struct {
 	// Held lists the relays and sites that are held, and ZoneHeld is a hold on the whole zone.
 	Held     []node.ID `json:"held,omitempty"`
 	ZoneHeld bool      `json:"zone_held,omitzero"`
+	// Orders has the states of standing orders, by their editions: those that the epoch changes or, if Whole, all.
+	Orders map[uint64]node.OrderState `json:"orders,omitempty"`
 }
 
 // Signature is one agent's Ed25519 signature.
@@ -111,6 +113,15 @@ func certificateOf(e *node.Certified) *Certificate {
 	for i := range c.Signatures {
 		s := &e.Certificate.Signatures[i]
 		c.Signatures[i] = Signature{Agent: s.Agent, Bytes: s.Signature[:]}
+	}
+	for _, order := range e.Orders {
+		if order.State == node.OrderPlain {
+			continue
+		}
+		if c.Orders == nil {
+			c.Orders = map[uint64]node.OrderState{}
+		}
+		c.Orders[order.Edition] = order.State
 	}
 	for i, change := range e.Changes {
 		c.Changes[i] = Logged(change)

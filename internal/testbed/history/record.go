@@ -126,6 +126,7 @@ type Record struct {
 	Status   plan.Status   `json:"status,omitzero"`
 	Level    plan.Level    `json:"level,omitzero"`
 	Position plan.Position `json:"position,omitzero"`
+	From     time.Duration `json:"from_ns,omitzero"`
 	Until    time.Duration `json:"until_ns,omitzero"`
 	Late     time.Duration `json:"late_ns,omitzero"`
 

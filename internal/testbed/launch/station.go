@@ -252,6 +252,7 @@ func (s *station) runStarter(verb world.Verb) error {
 	if err != nil {
 		return err
 	}
+	s.world.Origin = time.Now().Add(-s.Present())
 	return m.node.Start(entering{s, s.world.NewStarter(m.node.Setup, time.Now().Add(-host.Now()))})
 }
 

@@ -188,6 +188,9 @@ type Event struct {
 	Fraction float64
 	// Name is the mode that is ordered. For a failure, it is one that the targets' feeders must have.
 	Name string
+	// Stands makes that a standing order, and says what ends it. It starts Notice after it is given.
+	Stands string
+	Notice time.Duration
 	// Planned has an island wait for its relays.
 	Planned bool
 	// ProcessOnly restarts a site's or a relay's node on a machine, and a clock, that run on.

@@ -22,13 +22,17 @@ var modePlots = []func(s *script, at time.Duration){
 	(*script).peopleChangeMode,
 	(*script).islandMeetsATie,
 	(*script).stepsGoAhead,
+	(*script).ordersPileUp,
+	(*script).orderAmidFailures,
 }
 
 // request asks for a mode of any kind, and for normal again after a while.
 func (s *script) request(at, length time.Duration) {
 	switch s.IntN(5) {
-	case 0, 1:
-		s.event(at, length, "mode", "name = %q\nfraction = %v", oneOf(s.Rand, "fast-trip", "fast-trip", "fast-trip-head"), oneOf(s.Rand, 0.5, 1))
+	case 0:
+		s.standingOrder(at, length)
+	case 1:
+		s.plainOrder(at, length)
 	case 2:
 		s.event(at, length, "island", "planned = %t\nreturns_by_itself = %t", s.chance(0.5), s.chance(0.25))
 	default:

@@ -99,6 +99,10 @@ func (n *narrator) words(r *history.Record) string {
 		return "the operator begins " + zone + pick(r.Text != "", " in "+r.Text, "")
 	case history.Ordered:
 		return fmt.Sprintf("the operator orders %s to %s", zone, r.Text)
+	case history.Stands:
+		return fmt.Sprintf("the operator gives %s the standing order %d for %s", zone, r.ID, r.Text)
+	case history.Cancel:
+		return fmt.Sprintf("the operator cancels the standing order %d", r.ID)
 	case history.Hold, history.Lift:
 		subject := pick(r.Node == 0, zone, r.Node.String())
 		return fmt.Sprintf("order %d %s the hold of %s on %s", r.ID, pick(r.Kind == history.Hold, "places", "lifts"), r.Text, subject)

@@ -56,6 +56,17 @@ type Transfer struct {
 type Order struct {
 	Zone int
 	Mode string
+	// Standing is set if it is about a standing order.
+	Standing *Standing
+}
+
+// Standing gives such an order, or cancels it.
+type Standing struct {
+	// Number names the order, within one stream.
+	Number int
+	Cancel bool
+	// From and Until are its start and its end, or 0 if it has none.
+	From, Until time.Duration
 }
 
 // Opening is a relay's breaker opened by hand, and closed again after For.

@@ -66,11 +66,38 @@ func (s *Station) withMode(name string) (zones []*plan.Zone) {
 
 func (s *Stream) orderMode(o *occurrence) {
 	for i, zone := range s.station.withMode(o.Name) {
-		if s.chosen(o, o.Name, i) {
+		switch {
+		case !s.chosen(o, o.Name, i):
+		case o.Stands != "":
+			s.orderToStand(o, zone.Index)
+		default:
 			taken, _ := zone.Takes(o.Name)
-			s.emit(Action{Order: &Order{zone.Index, zone.ModeName(taken)}})
-			s.tasks.Add(o.end, func() { s.emit(Action{Order: &Order{zone.Index, plan.Normal}}) })
+			s.emit(Action{Order: &Order{Zone: zone.Index, Mode: zone.ModeName(taken)}})
+			s.tasks.Add(o.end, func() { s.emit(Action{Order: &Order{Zone: zone.Index, Mode: plan.Normal}}) })
 		}
+	}
+}
+
+func (s *Stream) orderToStand(o *occurrence, zone int) {
+	s.standingOrders++
+	order := Standing{Number: s.standingOrders}
+	if o.Notice > 0 {
+		order.From = o.start + o.Notice
+	}
+	emit := func(cancel bool) {
+		order.Cancel = cancel
+		s.emit(Action{Order: &Order{zone, o.Name, new(order)}})
+	}
+	switch o.Stands {
+	case scenario.Timed:
+		order.Until = max(1, o.end)
+		emit(false)
+	case scenario.Overtaken:
+		emit(true)
+		s.tasks.Add(o.end, func() { emit(false) })
+	default:
+		emit(false)
+		s.tasks.Add(o.end, func() { emit(true) })
 	}
 }
 

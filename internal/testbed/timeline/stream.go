@@ -13,6 +13,7 @@ import (
 
 // Stream gives one station's actions in order of time, drawing each only when it is needed.
 type Stream struct {
+	standingOrders int
 	// Initial sets the load and every site, before any node starts.
 	Initial []Action
 

@@ -55,7 +55,7 @@ func (w *World) followBeginning(zone int, m node.Modes) {
 		w.watchUnknown(zone)
 	case !m.Unknown && want.logged.Unknown && w.begun:
 		want.look = true
-		if w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake}); m.Ordered != w.wantedMode(zone) {
+		if w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake}); m.LastPlain() != w.wantedMode(zone) {
 			w.want(zone)
 		}
 	}

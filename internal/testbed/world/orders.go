@@ -16,6 +16,8 @@ import (
 // standing is what the operator wants of a zone.
 type standing struct {
 	mode string
+	// orders are the standing ones.
+	orders []*standingOrder
 	// releases are those that are yet to be answered.
 	releases []*release
 	// putOff is an order that waits for a rollout.
@@ -55,6 +57,8 @@ func (s *standing) releasing(hold wire.Hold) bool {
 func (w *World) orderMode(o *timeline.Order) {
 	switch _, has := w.Zone(o.Zone, Starter(w.station)).ModeNamed(o.Mode); {
 	case w.config.Away:
+	case o.Standing != nil:
+		w.orderToStand(o)
 	case w.grid.Quiet:
 		w.standing[o.Zone].putOff = o
 	case has: // a later plan may lack it
@@ -114,6 +118,9 @@ func (s *starter) giveOrders(now node.Time) {
 		if want.given != want.wanted {
 			s.takeUp(&want.wanted, func(end func()) { s.giveMode(zone, end) })
 		}
+		for _, order := range want.orders {
+			s.giveStanding(zone, order)
+		}
 		for _, r := range want.releases {
 			s.takeUp(r, func(end func()) { s.giveRelease(now, zone, r, end) })
 		}
@@ -131,8 +138,12 @@ func (s *starter) giveMode(zone *plan.Zone, end func()) {
 	wanted := want.wanted
 	s.give(zone, wire.Ask{Mode: new(w.wantedMode(zone.Index))}, func(view *wire.View) {
 		if view.Declined && want.wanted == wanted {
-			want.mode = zone.ModeName(view.Modes.Ordered)
-			w.Add(&history.Record{At: w.now, Kind: history.Declined, Zone: zone.Index, ID: view.Modes.Ordered, Text: "the feeder is serving a switch, or has a relay out"})
+			kept := view.Modes.Ordered
+			if !view.Modes.Unknown {
+				kept = view.Modes.LastPlain()
+			}
+			want.mode = zone.ModeName(kept)
+			w.Add(&history.Record{At: w.now, Kind: history.Declined, Zone: zone.Index, ID: kept, Text: "the feeder is serving a switch, follows a standing order, or has a relay out"})
 		}
 		want.given, want.relays = wanted, view.Relays
 		end()

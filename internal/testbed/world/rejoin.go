@@ -46,8 +46,17 @@ func Rejoin(now, zero, since time.Duration, left Left, config Config, driver Dri
 	}
 	for w.failures.Due() <= now-zero {
 		a := w.failures.Take()
+		if a.Order != nil && a.Order.Standing != nil {
+			record := w.standing[a.Order.Zone].wantStanding(a.Order, zero)
+			record.At = zero + a.At
+			if record.At > since && !config.Away {
+				w.Add(record)
+			}
+			continue
+		}
 		if a.Order != nil {
-			if *w.standing[a.Order.Zone] = (standing{mode: a.Order.Mode, wanted: 1}); zero+a.At > since && !config.Away {
+			w.standing[a.Order.Zone].mode, w.standing[a.Order.Zone].wanted = a.Order.Mode, 1
+			if zero+a.At > since && !config.Away {
 				w.Add(&history.Record{At: zero + a.At, Kind: history.Ordered, Zone: a.Order.Zone, Text: a.Order.Mode})
 			}
 			continue

@@ -31,6 +31,8 @@ type startup struct {
 	begun bool
 	// Err says why the zones could not be begun.
 	Err error
+	// Origin is the time of day at which the world's clock read 0.
+	Origin time.Time
 	// DeviceName, if set, gives the text by which a node knows its device.
 	DeviceName func(node.ID) string
 }
@@ -66,6 +68,7 @@ func (w *World) NewStarter(config node.Config, origin time.Time) node.Machine {
 	for _, listed := range w.again {
 		zone := w.Zone(listed.Index, config.ID)
 		starting := client.Zone{Index: zone.Index, Agents: zone.Agents, Out: w.named(zone.Index)}
+		starting.Orders, starting.Plain = w.standing[zone.Index].carried(zone.Index, w.Origin), w.standing[zone.Index].logged.LastPlain()
 		begun := history.Record{At: w.now, Kind: history.Begun, Zone: zone.Index}
 		if w.standing[zone.Index].stated {
 			starting.Mode = new(w.wantedMode(zone.Index))

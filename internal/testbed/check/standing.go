@@ -1,0 +1,166 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// This file judges standing orders. The log says when each starts and ends, and that is held against the true time,
+// the cancellings and the holds. The rest of the checker then requires the relays to follow.
+
+// onTime is how early an order may start or end by clocks that agree.
+const onTime = time.Second
+
+// standingOrder is one that an operator has given the zone.
+type standingOrder struct {
+	id, mode int
+	// It is due from one time until another, which is Never if it has no end. cancelled is Never until it is.
+	due, from, until, cancelled time.Duration
+	// spent is set once this log has answered its cancelling.
+	spent bool
+	// logged is its state in the newest epoch.
+	logged node.OrderState
+}
+
+// orders is what operators have ordered of a zone.
+type orders struct {
+	standingOrders []*standingOrder
+	// plain is the last order with no ID. loggedMode is what the newest epoch makes of them all.
+	plain, loggedMode int
+}
+
+// wallClocks has the failures that keep a wall clock wrong. misdated holds while there is any.
+type wallClocks struct {
+	steps    []int
+	misdated spell
+}
+
+func (w *wallClocks) followClocks(r *history.Record) {
+	w.steps = slices.DeleteFunc(w.steps, func(id int) bool { return id == r.ID })
+	if r.Kind == history.Inject && r.Failure != nil && r.Failure.Step != 0 {
+		w.steps = append(w.steps, r.ID)
+	}
+	w.misdated.set(len(w.steps) > 0, r.At)
+}
+
+func (o *standingOrder) started() bool { return o.logged == node.OrderStarted }
+
+func (o *standingOrder) lasts() bool { return o.started() || o.logged == node.OrderScheduled }
+
+// takeStanding follows an operator's deed about a standing order.
+func (z *zone) takeStanding(r *history.Record) {
+	i := slices.IndexFunc(z.standingOrders, func(o *standingOrder) bool { return o.id == r.ID })
+	if i < 0 {
+		i = len(z.standingOrders)
+		z.standingOrders = append(z.standingOrders, &standingOrder{id: r.ID, due: node.Never, until: node.Never, cancelled: node.Never})
+	}
+	switch o := z.standingOrders[i]; r.Kind {
+	case history.Cancel:
+		o.cancelled = r.At
+	case history.Cancelled:
+		o.spent = !z.emptied
+	default:
+		o.mode, _ = z.Takes(r.Text)
+		o.due, o.from = max(r.At, r.From), r.From
+		if r.Until != 0 {
+			o.until = r.Until
+		}
+	}
+}
+
+// forgetCancellings follows the loss of a log.
+func (z *zone) forgetCancellings() {
+	for _, o := range z.standingOrders {
+		o.spent = false
+	}
+}
+
+// resolved is the mode that the zone's orders come to.
+func (z *zone) resolved() int {
+	if slices.ContainsFunc(z.standingOrders, (*standingOrder).started) {
+		return z.loggedMode
+	}
+	return z.plain
+}
+
+// logOrders takes in those of the newest epoch.
+func (z *zone) logOrders(c *history.Certificate) {
+	if len(z.standingOrders) == 0 {
+		return
+	}
+	var asked []int
+	for _, o := range z.standingOrders {
+		if state, changed := c.Orders[uint64(o.id)]; (changed || c.Whole) && state != o.logged {
+			z.judgeTurn(o, state)
+			o.logged = state
+		}
+		if o.started() {
+			asked = append(asked, o.mode)
+		}
+	}
+	switch m := &c.Modes; {
+	case len(asked) == 0:
+	case m.Unknown:
+		if !slices.Contains(append(asked, z.plain), z.loggedMode) || z.loggedMode == 0 {
+			z.loggedMode = asked[0]
+		}
+	case m.Ordered == 0 || !slices.Contains(append(asked, m.Plain), m.Ordered):
+		z.violate(invariants, z.part.now, "Unordered: the log was not bound for %s, though an order for it stood", z.routes[asked[0]].Name)
+	default:
+		z.loggedMode = m.Ordered
+	}
+	if z.resolved() != z.ordered {
+		z.bind()
+	}
+}
+
+// judgeTurn requires a cause for an order's new state.
+func (z *zone) judgeTurn(o *standingOrder, state node.OrderState) {
+	p := z.part
+	p.verdicts[invariants].Checked++
+	forFire := plan.ForFire(z.routes[o.mode].Name)
+	held := slices.ContainsFunc(z.holds.standing(), func(h holdName) bool { return h.subject.Role() != node.RoleSite })
+	// Real agents hear no API's clock here, so all that they hear can be wrong alike.
+	mayAllBeWrong := p.misdated.ever && !p.header.Virtual
+	switch {
+	case state == "" && o.lasts():
+		z.violate(invariants, p.now, "Unordered: the log lost order %d", o.id)
+	case state == node.OrderCancelled && o.cancelled > p.now:
+		z.violate(invariants, p.now, "Unordered: order %d was cancelled by nobody", o.id)
+	case state == node.OrderEnded && o.until > p.now+onTime && !mayAllBeWrong:
+		z.violate(invariants, p.now, "Unordered: order %d ended before its time", o.id)
+	case state == node.OrderEnded && o.started() && forFire && held:
+		z.violate(invariants, p.now, "Held: order %d ended by its time on a feeder that was held", o.id)
+	case state == node.OrderStarted && o.spent:
+		z.violate(invariants, p.now, "Repeated: order %d started after its cancelling had been answered", o.id)
+	case state == node.OrderStarted && o.from > p.now+onTime && !p.misdated.ever:
+		z.violate(invariants, p.now, "Unasked: order %d started before its time", o.id)
+	}
+}
+
+// judgeOrders requires that a zone with nothing in its way starts and ends each order when it should.
+func (z *zone) judgeOrders() {
+	p := z.part
+	since := p.now - followWithin
+	if len(z.standingOrders) == 0 || !z.calm(p.now-Patience) || !z.calm(since) {
+		return
+	}
+	mayLinger := p.misdated.since(since) || z.holds.anyLogged.since(since)
+	for _, o := range z.standingOrders {
+		p.verdicts[invariants].Checked++
+		mayWait := p.misdated.since(since) && !plan.ForFire(z.routes[o.mode].Name)
+		due := o.due < since && min(o.until-onTime, o.cancelled) > p.now && !mayWait
+		over := max(o.due, o.cancelled) < since || o.until < since && !mayLinger
+		if due && !o.started() {
+			z.violate(invariants, p.now, "Unfollowed: order %d had not started %v after it was due", o.id, (p.now - o.due).Round(time.Millisecond))
+			o.due = node.Never
+		} else if over && o.lasts() {
+			z.violate(invariants, p.now, "Unfollowed: order %d still stood long after its end", o.id)
+			o.due, o.until = node.Never, node.Never
+		}
+	}
+}

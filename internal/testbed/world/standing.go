@@ -1,0 +1,116 @@
+package world
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
+
+// standingOrder is one that the operator has given a zone.
+type standingOrder struct {
+	timeline.Standing
+	mode string
+	// toGive and toCancel are set until the zone has answered those. An API that has not heard of a cancelling may send the order after it.
+	toGive, toCancel bool
+	// logged is its state in the zone's newest epoch.
+	logged node.OrderState
+}
+
+// wantStanding takes in a deed about a standing order, and returns its record. The run's time zero is given.
+func (s *standing) wantStanding(o *timeline.Order, zero time.Duration) *history.Record {
+	i := slices.IndexFunc(s.orders, func(old *standingOrder) bool { return old.Number == o.Standing.Number })
+	if i < 0 {
+		i, s.orders = len(s.orders), append(s.orders, &standingOrder{Standing: *o.Standing, mode: o.Mode})
+		for _, at := range []*time.Duration{&s.orders[i].From, &s.orders[i].Until} {
+			if *at != 0 {
+				*at += zero
+			}
+		}
+	}
+	order := s.orders[i]
+	if o.Standing.Cancel {
+		order.Cancel, order.toCancel = true, true
+		return &history.Record{Kind: history.Cancel, Zone: o.Zone, ID: order.Number}
+	}
+	order.toGive = true
+	return &history.Record{Kind: history.Stands, Zone: o.Zone, ID: order.Number, Text: o.Mode, From: order.From, Until: order.Until}
+}
+
+func (w *World) orderToStand(o *timeline.Order) {
+	record := w.standing[o.Zone].wantStanding(o, w.zero)
+	record.At = w.now
+	w.Add(record)
+	w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake})
+}
+
+// followOrders takes in those of a zone's newest epoch. As an API does, the operator repeats a cancelling that a lost log has taken along.
+func (w *World) followOrders(want *standing, logged map[uint64]node.OrderState) {
+	for _, order := range want.orders {
+		state, changed := logged[uint64(order.Number)]
+		if !changed {
+			continue
+		}
+		order.logged = state
+		if order.Cancel && order.lasts() {
+			order.toCancel = true
+			w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake})
+		}
+	}
+}
+
+func (o *standingOrder) lasts() bool {
+	return o.logged == node.OrderScheduled || o.logged == node.OrderStarted
+}
+
+// note is the order as a zone is sent it, given the time of day at which the world's clock read 0.
+func (o *standingOrder) note(zone int, origin time.Time) wire.Note {
+	millis := func(at time.Duration) int64 {
+		if at == 0 {
+			return 0
+		}
+		return origin.Add(at).UnixMilli()
+	}
+	note := wire.Note{Hold: wire.Hold{Subject: wire.StandingOrder}, ID: fmt.Sprint("order-", o.Number)}
+	note.Terms = wire.Terms{Edition: uint64(o.Number), Mode: o.mode, Zones: wire.SetOf(zone), From: millis(o.From), Until: millis(o.Until)}
+	if o.logged == node.OrderStarted {
+		note.Started = 1
+	}
+	return note
+}
+
+// carried returns the standing orders that the operator gives a zone's new log.
+func (s *standing) carried(zone int, origin time.Time) (notes []wire.Note) {
+	for _, order := range s.orders {
+		if order.lasts() {
+			notes = append(notes, order.note(zone, origin))
+		}
+	}
+	return notes
+}
+
+func (s *starter) giveStanding(zone *plan.Zone, order *standingOrder) {
+	w := s.world
+	send := func(due *bool, note wire.Note) {
+		s.takeUp(due, func(end func()) {
+			s.give(zone, wire.Ask{Standing: &note}, func(*wire.View) {
+				*due = false
+				end()
+				if note.Cancelled() {
+					w.Add(&history.Record{At: w.now, Kind: history.Cancelled, Zone: zone.Index, ID: order.Number})
+				}
+			})
+		})
+	}
+	if order.toCancel {
+		send(&order.toCancel, order.note(zone.Index, w.Origin).Cancelling(wire.Author{}))
+	}
+	if order.toGive {
+		send(&order.toGive, order.note(zone.Index, w.Origin))
+	}
+}
