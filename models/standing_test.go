@@ -13,6 +13,7 @@ func standingChecks() []check {
 		{orders, "WITHOUT=ANY_CLOCK_STARTS", "Unfollowed"},
 		{orders, "WITHOUT=START_IS_LOGGED", undone},
 		{orders, "WITHOUT=HOLD_PUTS_OFF_THE_END", undone},
+		{orders, "WITHOUT=HOLD_CALLS_THE_END_BACK", undone},
 		{orders, "WITHOUT=END_IS_NOT_PASSED_ON", undone},
 		{orders, "WITHOUT=CANCELLING_IS_KEPT", "Revived"},
 		{orders, "WITHOUT=LOGS_PASS_IT_ON", "Unfollowed"},

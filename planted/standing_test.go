@@ -13,7 +13,7 @@ var (
 	endUnderAHold         = change{"zone", "plan.ForFire(order.Mode) && d.anyRelayHeld()", "false"}
 	dropAnEarlyCancelling = change{"ledger", "case order.Lifted != 0 && note.Lifted == 0:", "case order.Lifted != 0 && !found:\nreturn note, wire.Needless\ncase order.Lifted != 0 && note.Lifted == 0:"}
 	successorKeepsNoTime  = change{"zone", "d.certifiedPasses = slices.Clone(d.passes)", "d.certifiedPasses, d.ordersDue = slices.Clone(d.passes), node.Never"}
-	unstart               = change{"zone", "case over && !guardsACrew:", "case order.Started != 0 && !d.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\nd.write(order)\ncase over && !guardsACrew:"}
+	unstart               = change{"zone", "case over && !d.guardsACrew(order):", "case order.Started != 0 && !d.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\nd.write(order)\ncase over && !d.guardsACrew(order):"}
 )
 
 var standingBugs = []bug{
@@ -36,6 +36,7 @@ var standingRules = []rule{
 	without("ANY_CLOCK_STARTS", "DoubtStartsAFastTripAndNeverEndsOne", startOnlyIfSure),
 	without("START_IS_LOGGED", "DoubtStartsAFastTripAndNeverEndsOne", unstart),
 	without("HOLD_PUTS_OFF_THE_END", "AHoldPutsOffATimedEnd", endUnderAHold),
+	without("HOLD_CALLS_THE_END_BACK", "AHoldCallsBackATimedEndThatHasStalled", change{"zone", "\td.callBack()\n", ""}),
 	without("END_IS_NOT_PASSED_ON", "operator/ATimedEndIsNotPassedOn", change{"operator", "if k.Lapsed {\n\t\tk.Lifted, k.Lapsed = 0, false", "if note.Lapsed {\nk.Lifted, k.Lapsed = 1, false"}),
 	without("CANCELLING_IS_KEPT", "AnOrderThatComesAfterItsCancellingIsSpent", dropAnEarlyCancelling),
 	without("LOGS_PASS_IT_ON", "operator/AnyNodePassesOnWhatALogHas", change{"operator", "return outcome == wire.Taken && ", "return k.Unsaved && outcome == wire.Taken && "}),

@@ -10,16 +10,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCtlTakesFeedersToFastTripAndBack(t *testing.T) {
-	t.Parallel()
-	cluster := start(t, "train", "--listen", "127.0.0.1:0", write(t, "modes.toml", strings.Join([]string{
+// trainWithModes starts two feeders with fire risk. ctl runs a command on them, which must exit with a status.
+func trainWithModes(t *testing.T, layout string) (cluster *program, ctl func(status int, line string) string) {
+	cluster = start(t, "train", layout, "--listen", "127.0.0.1:0", write(t, "modes.toml", strings.Join([]string{
 		"name = 'modes'", "seed = 1", "duration = '60s'", "[grid]", "profile = 'mixed'", "feeders = 2", "relays = 16", "sites = 4", "seed = 3", "fire_risk = 1",
 	}, "\n")))
 	cluster.await("Ctrl-C")
 	found := regexp.MustCompile(`EPOCHRELAY_API=(\S+) EPOCHRELAY_TOKEN_FILE=(\S+)`).FindStringSubmatch(cluster.output())
-	ctl := func(status int, line string) string {
+	return cluster, func(status int, line string) string {
 		return start(t, append([]string{"ctl", "--api", found[1], "--token-file", found[2]}, strings.Fields(line)...)...).exits(status)
 	}
+}
+
+func TestCtlTakesFeedersToFastTripAndBack(t *testing.T) {
+	t.Parallel()
+	cluster, ctl := trainWithModes(t, "--pack=1")
 	require.Contains(t, ctl(0, "begin --all"), `"begun": false`)
 	require.Contains(t, ctl(2, "begin"), "name the zones, or give --all")
 	require.Contains(t, ctl(2, "mode fast-trip F1 --all"), "name the zones, or give --all")

@@ -87,6 +87,22 @@ func TestAHoldPutsOffATimedEnd(t *testing.T) {
 	require.False(t, w.clocksSay(evening, evening))
 }
 
+func TestAHoldCallsBackATimedEndThatHasStalled(t *testing.T) {
+	w := fireDay()
+	w.enter(t, allDay)
+	require.True(t, w.clocksSay(morning, morning))
+	tail := w.members[node.Relay(0, 2)]
+	tail.cut = true
+	require.True(t, w.clocksSay(evening, evening))
+	require.Equal(t, node.Leaving, w.give(t, wire.Ask{}).Modes.Phase)
+	w.give(t, wire.Ask{Place: []wire.Hold{zoneHold}})
+	tail.cut = false
+	w.run(8 * time.Second)
+	require.Equal(t, fastGroups, w.groups())
+	w.give(t, wire.Ask{Release: []wire.Hold{zoneHold}})
+	require.False(t, w.clocksSay(evening, evening))
+}
+
 func TestAnOrderThatComesAfterItsCancellingIsSpent(t *testing.T) {
 	w := fireDay()
 	w.enter(t, allSeason.Cancelling(wire.Author{}))

@@ -90,7 +90,7 @@ func (d *Client) editionOf(order wire.Note, list orderList) (wire.Note, error) {
 		terms := order.Terms
 		terms.Edition = old.Edition
 		switch {
-		case old.Cancelled() || old.Over:
+		case old.Ended():
 		case old.Terms == terms && old.By == order.By:
 			return old.Note, nil
 		default:
@@ -243,10 +243,14 @@ func (d *Client) unheard(read uint64) []string {
 }
 
 func (d *Client) noSuchOrder(id string, read uint64) error {
-	if unheard := d.unheard(read); len(unheard) >= min(leastLogs, len(d.zones)) {
-		return Refuse(Unreachable, "no zone that answers has an order %q, but %s with no leader may: %s", id, words.Count(len(unheard), "zone"), listed(unheard, ", "))
+	unheard, code := d.unheard(read), NotFound
+	if len(unheard) == 0 {
+		return Refuse(code, "no order %q stands", id)
 	}
-	return Refuse(NotFound, "no order %q stands", id)
+	if len(unheard) >= min(leastLogs, len(d.zones)) {
+		code = Unreachable
+	}
+	return Refuse(code, "no zone that answers has an order %q; nothing is known of %s: %s", id, words.Count(len(unheard), "zone"), listed(unheard, ", "))
 }
 
 // describe names a standing order for people.

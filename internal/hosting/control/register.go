@@ -58,8 +58,20 @@ func (d *Client) knownOrders() operator.Register {
 		key := news{k.Edition, k.Cancelled()}
 		d.register.sighted[key] = cmp.Or(before.sighted[key], d.node.Now())
 	}
-	for _, z := range d.zones {
-		z.takeErrands(sorted)
+	// Most of the register may have ended long ago, so each zone is asked only about its own.
+	listing := make([][]operator.Known, len(d.zones))
+	for _, k := range sorted {
+		if k.Ended() && !k.Unsaved {
+			continue
+		}
+		for index := range k.Zones.All() {
+			if index < len(listing) {
+				listing[index] = append(listing[index], k)
+			}
+		}
+	}
+	for i, z := range d.zones {
+		z.takeErrands(append(listing[i], d.register.known.Lingering(z.book)...))
 	}
 	return d.register.known
 }

@@ -86,14 +86,15 @@ func (d *Client) Orders(ctx context.Context) StandingOrders {
 	defer d.mu.Unlock()
 	all := StandingOrders{Orders: []StandingOrder{}, Unheard: d.unheard(read)}
 	for _, k := range d.knownOrders().Sorted() {
-		order := StandingOrder{OrderTerms: termsOf(k.Note), State: OrderMet, Saved: d.saved(k.Note), Unmet: []OrderPart{}}
+		order := StandingOrder{OrderTerms: termsOf(k.Note), State: OrderMet, Unmet: []OrderPart{}}
 		for _, z := range d.zones {
-			if k.Concerns(z.plan.Index, z.book) {
+			if k.Zones.Has(z.plan.Index) && k.Concerns(z.plan.Index, z.book) {
 				order.add(z.partOf(k, read))
 				order.MeteredAgeS = max(order.MeteredAgeS, z.meteredAgeS(time.Now()))
 			}
 		}
 		if len(order.Zones) > 0 {
+			order.Saved = !k.Unsaved && (!k.Cancelled() || d.saved(k.Note))
 			all.Orders = append(all.Orders, order)
 		}
 	}

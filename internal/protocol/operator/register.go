@@ -60,6 +60,19 @@ func (r Register) Sorted() []Known {
 	})
 }
 
+// Ended reports whether the order is cancelled, or has run out anywhere.
+func (k Known) Ended() bool { return k.Cancelled() || k.Over }
+
+// Lingering returns the orders that have Ended, and that a book still has as standing.
+func (r Register) Lingering(book ledger.Book) (orders []Known) {
+	for i := range book {
+		if book[i].Orders() && r[book[i].Edition].Ended() {
+			orders = append(orders, r[book[i].Edition])
+		}
+	}
+	return orders
+}
+
 // Concerns reports whether a zone with a book follows an order, or is to.
 func (k Known) Concerns(zone int, book ledger.Book) bool {
 	if !k.Zones.Has(zone) {
@@ -69,7 +82,7 @@ func (k Known) Concerns(zone int, book ledger.Book) bool {
 	if has {
 		return note.Orders()
 	}
-	return !k.Cancelled() && !k.Over && !book.Outlived(k.Note)
+	return !k.Ended() && !book.Outlived(k.Note)
 }
 
 // OwedTo reports whether a zone with a book is to be sent the order, or its cancelling, with nobody asking.

@@ -81,6 +81,7 @@ func (d *desk) takeHold(m *link.Message, ask *wire.Ask, h wire.Hold) {
 	}
 	hold := wire.Note{Hold: h, Author: ask.Author, ID: cmp.Or(ask.ID, fmt.Sprintf("%x-%d", m.Boot, ask.Number))}
 	d.decide(d.book.Place(hold))
+	d.ordersDue = 0
 }
 
 // takeRestore notes who has released a relay that a person had moved.

@@ -34,12 +34,28 @@ func (d *desk) watchOrders(now node.Time) {
 
 func (d *desk) timeOrders(now node.Time) {
 	d.ordersDue = node.Never
+	d.callBack()
 	for _, order := range d.book {
 		if order.Orders() {
 			d.timeOrder(now, order)
 		}
 	}
 	d.modes.follow(StandingModes(d.zone, d.book))
+}
+
+// callBack has an order stand again if a hold comes after its timed end, and before the relays have left its mode, as in a stalled change.
+func (d *desk) callBack() {
+	last, _ := d.book.Find(func(n wire.Note) bool { return n.Subject == wire.ModeOrder || n.Started != 0 })
+	mode, _ := d.zone.Takes(last.Mode)
+	leaving := d.modes.in == mode && d.modes.ordered != mode
+	if last.Lapsed && mode != 0 && leaving && d.guardsACrew(last) {
+		last.Started, last.Lifted, last.Lapsed, last.Lifter = d.book.Count()+1, 0, false, wire.Author{}
+		d.write(last)
+	}
+}
+
+func (d *desk) guardsACrew(order wire.Note) bool {
+	return order.Started != 0 && plan.ForFire(order.Mode) && d.anyRelayHeld()
 }
 
 func (d *desk) timeOrder(now node.Time, order wire.Note) {
@@ -54,9 +70,8 @@ func (d *desk) timeOrder(now node.Time, order wire.Note) {
 		startsBy = day.Latest
 	}
 	over := order.Until != 0 && d.hasCome(now, order.Until, day.Sure)
-	guardsACrew := order.Started != 0 && plan.ForFire(order.Mode) && d.anyRelayHeld()
 	switch {
-	case over && !guardsACrew:
+	case over && !d.guardsACrew(order):
 		order.Lifted, order.Lapsed, order.Lifter = d.book.Count()+1, true, wire.Author{At: day.Sure.Unix()}
 		d.write(order)
 	case waits && (order.From == 0 || d.hasCome(now, order.From, startsBy)):

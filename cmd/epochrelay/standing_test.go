@@ -1,0 +1,38 @@
+package main
+
+import (
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCtlGivesListsAndCancelsStandingOrders(t *testing.T) {
+	inBothLayouts(t, "--pack=1", func(t *testing.T, layout string) {
+		cluster, ctl := trainWithModes(t, layout)
+		list := write(t, "today.csv", "\ufeffFeeder,Wind\r\nF1,40\r\nF77,35\r\nF1,40\r\nF88,30\r\n")
+		order := "mode fast-trip --id red-flag --by Ada --list " + list
+		require.Contains(t, ctl(0, order+" --preview --at 2099-05-01T06:00 --time-zone America/Los_Angeles"), `"at": "2099-05-01T13:00:00Z"`)
+		require.Contains(t, ctl(2, "mode fast-trip --all --until +1h"), "add --id")
+		require.Regexp(t, "the order red-flag stands.*1 of 3 feeders are in fast-trip.*F77.*F88", ctl(2, order))
+		require.Contains(t, ctl(2, "mode normal --all"), "F1: it follows the order red-flag for fast-trip by Ada")
+		require.Contains(t, ctl(0, "orders"), `"id": "red-flag"`)
+		require.Contains(t, ctl(2, "cancel red-flag --by Bob"), "anothers_order")
+
+		ctl(0, "mode fast-trip F2 --id later --at +1s")
+		bothFast := regexp.MustCompile(`(?s)("mode": "fast-trip",\s+"ordered_mode".*){2}`)
+		for end := time.Now().Add(time.Minute); !bothFast.MatchString(ctl(0, "utility")); {
+			require.True(t, time.Now().Before(end), "the order has not started")
+			time.Sleep(100 * time.Millisecond)
+		}
+		ctl(0, "cancel red-flag --by Bob --anyones")
+		ctl(0, "cancel later")
+		require.Contains(t, ctl(0, "orders"), `"orders": []`)
+		require.Equal(t, 2, strings.Count(ctl(0, "utility"), `"mode": "normal"`))
+		require.NoError(t, cluster.Process.Signal(syscall.SIGINT))
+		cluster.exits(0)
+	})
+}
