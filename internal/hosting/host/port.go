@@ -26,6 +26,8 @@ type port struct {
 	nodes   map[node.ID]*Node
 	outbox  outbox
 	socket  Socket
+	// agents has each that is on the port, or has been.
+	agents map[node.ID]fellows
 	// onMedium stands in for the socket, if the loop has a medium.
 	onMedium Port
 	// stamped says that the socket notes when each packet arrives, and dozing that it does not wake the loop.
@@ -59,12 +61,15 @@ func (p *port) use(s Socket, err error) error {
 	if err != nil {
 		return err
 	}
-	if err := p.loop.Watch(int(s), func() { p.receive(s) }); err != nil {
+	if err := p.loop.Watch(int(s), func() { p.ready(s) }); err != nil {
 		s.Close()
 		return err
 	}
 	if p.stamped {
 		s.stampArrivals()
+	}
+	if p.agents != nil {
+		s.keepErrors()
 	}
 	p.socket, p.dozing = s, false
 	return nil
@@ -126,7 +131,7 @@ func (p *port) sendSome(parcels []*parcel) (int, error) {
 	if p.onMedium != nil {
 		return 1, p.onMedium.Send(parcels[0].routes[0].address, parcels[0].bytes)
 	}
-	sent, err := p.loop.sender.send(p.socket, parcels)
+	sent, err := p.sendPastErrors(parcels)
 	if full := errors.Is(err, unix.EAGAIN); !full || len(p.nodes) == 0 {
 		return sent, err
 	}
@@ -136,22 +141,31 @@ func (p *port) sendSome(parcels []*parcel) (int, error) {
 	return p.loop.sender.send(p.socket, parcels)
 }
 
-func (p *port) receive(s Socket) {
+// ready takes in what has woken the loop. If that is no packet, it is an error.
+func (p *port) ready(s Socket) {
+	if !p.receive(s) {
+		p.takeErrors(s)
+	}
+}
+
+func (p *port) receive(s Socket) (took bool) {
 	inbox := p.loop.inbox
 	for range batchesPerTurn {
 		count := inbox.Fill(s)
 		if count == 0 {
-			return
+			return took
 		}
 		// In this order, so that no datagram seems older than it is.
 		wall, now := time.Now(), Now()
 		for i := range count {
 			p.deal(inbox.Datagram(i), inbox.source(i), now, now-inbox.age(i, wall))
 		}
+		took = true
 		if count < batch {
-			return
+			break
 		}
 	}
+	return took
 }
 
 // arrive takes a packet from a Medium.
@@ -170,6 +184,8 @@ func (p *port) deal(packet []byte, source netip.AddrPort, now, reached time.Dura
 	for to, datagram, rest := unbundle(packet); len(datagram) > 0; to, datagram, rest = unbundle(rest) {
 		if n := p.nodes[to]; n != nil {
 			n.arrive(datagram, source, now, reached)
+		} else {
+			p.bounce(to, datagram)
 		}
 	}
 }

@@ -1,0 +1,130 @@
+package host
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// An agent waits for a leader that may only have stalled, but not for one whose datagrams bounce. If the leader's
+// process has ended, its kernel refuses them by ICMP. If only its node has, the port that it has left says so.
+
+// fellows has the ways from an agent to the other agents of its zone.
+type fellows map[node.ID]way
+
+type way struct {
+	at      netip.AddrPort
+	address Address
+}
+
+// noteFellow keeps a route between two agents, for as long as the port is open.
+func (p *port) noteFellow(r *route) {
+	from := r.from.id
+	if from.Role() != node.RoleAgent || r.to.Role() != node.RoleAgent {
+		return
+	}
+	if p.agents == nil {
+		p.agents = map[node.ID]fellows{}
+		if p.onMedium == nil {
+			p.socket.keepErrors()
+		}
+	}
+	if p.agents[from] == nil {
+		p.agents[from] = fellows{}
+	}
+	p.agents[from][r.to] = way{netip.AddrPortFrom(r.at.Addr().Unmap(), r.at.Port()), r.address}
+}
+
+// bounce answers a datagram for an agent that has left the port. It goes only to where a fellow is known to be.
+func (p *port) bounce(gone node.ID, datagram []byte) {
+	if _, bounced := link.Bounced(datagram); bounced || p.agents[gone] == nil {
+		return
+	}
+	from, _ := link.Sender(datagram)
+	if back, known := p.agents[gone][from]; known {
+		var b bundle
+		b.add(from, link.Bounce(gone))
+		_ = p.sendBare(back.address, b.bytes) // without it the fellow only waits longer
+	}
+}
+
+// takeErrors empties a socket's queue of errors, and reports whether it had any.
+func (p *port) takeErrors(s Socket) (had bool) {
+	for range batch * batchesPerTurn {
+		refusedAt, more := s.nextError()
+		if !more {
+			break
+		}
+		had = true
+		if refusedAt.IsValid() {
+			p.loop.At(0, func() { p.refusedAt(refusedAt) }) // not at once, since a machine may be at work
+		}
+	}
+	return had
+}
+
+// refusedAt gives each agent a bounce for its fellow at an address. Kernels ration their refusals, so one serves all.
+func (p *port) refusedAt(at netip.AddrPort) {
+	now := Now()
+	for id, others := range p.agents {
+		for gone, w := range others {
+			if n := p.nodes[id]; w.at == at && n != nil {
+				n.arrive(link.Bounce(gone), at, now, now)
+			}
+		}
+	}
+}
+
+// sendPastErrors is sender.send on the port's socket. One that keeps errors fails a send for an earlier packet's.
+func (p *port) sendPastErrors(parcels []*parcel) (int, error) {
+	sent, err := p.loop.sender.send(p.socket, parcels)
+	for tries := 0; err != nil && p.agents != nil && tries < batch; tries++ {
+		if errors.Is(err, unix.ENOBUFS) {
+			return 1, nil // lost in a full queue on its way out, which no other socket is told of
+		}
+		if !p.takeErrors(p.socket) && tries > 0 {
+			break
+		}
+		sent, err = p.loop.sender.send(p.socket, parcels)
+	}
+	return sent, err
+}
+
+// keepErrors has the kernel queue what ICMP says of the socket's packets. An IPv6 socket needs both options, and an IPv4 one takes only the first.
+func (s Socket) keepErrors() {
+	_ = unix.SetsockoptInt(int(s), unix.IPPROTO_IP, unix.IP_RECVERR, 1)
+	_ = unix.SetsockoptInt(int(s), unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1)
+}
+
+// nextError takes one from that queue. If it says that nothing listens at an address, it returns that.
+func (s Socket) nextError() (refusedAt netip.AddrPort, found bool) {
+	var control [256]byte
+	_, length, _, to, err := unix.Recvmsg(int(s), make([]byte, 1), control[:], unix.MSG_ERRQUEUE)
+	if err != nil || !saysRefused(control[:length]) {
+		return refusedAt, err == nil
+	}
+	switch to := to.(type) {
+	case *unix.SockaddrInet4:
+		refusedAt = netip.AddrPortFrom(netip.AddrFrom4(to.Addr), uint16(to.Port))
+	case *unix.SockaddrInet6:
+		refusedAt = netip.AddrPortFrom(netip.AddrFrom16(to.Addr).Unmap(), uint16(to.Port))
+	}
+	return refusedAt, true
+}
+
+// saysRefused looks for the kernel's sock_extended_err, which starts with the error's number.
+func saysRefused(control []byte) bool {
+	messages, _ := unix.ParseSocketControlMessage(control)
+	for _, m := range messages {
+		switch [2]int32{m.Header.Level, m.Header.Type} {
+		case [2]int32{unix.IPPROTO_IP, unix.IP_RECVERR}, [2]int32{unix.IPPROTO_IPV6, unix.IPV6_RECVERR}:
+			return unix.Errno(binary.NativeEndian.Uint32(m.Data)) == unix.ECONNREFUSED
+		}
+	}
+	return false
+}
