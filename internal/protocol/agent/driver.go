@@ -31,7 +31,7 @@ func fieldNodes(zone *plan.Zone) (ids []node.ID) {
 // further than its disks say. Call it first.
 func (a *Agent) AddWitness(operator node.ID) {
 	a.replica.AddWitnesses(operator)
-	a.canvass.operators = append(a.canvass.operators, operator)
+	a.misgiving.operators = append(a.misgiving.operators, operator)
 }
 
 // Own says whom the agent works for. A stranger's stored blob counts as none. Call it first.

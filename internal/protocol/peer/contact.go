@@ -38,7 +38,7 @@ type Contact struct {
 	AskedAt            node.Time
 	lastAsked, retryAt node.Time
 	retries            int
-	silence            time.Duration
+	patience, silence  time.Duration
 }
 
 // Stamp is a reading of a node's clock, and when that was on the leader's.
@@ -95,7 +95,7 @@ func (c *Contact) Asked(now node.Time, patience time.Duration, alarm *node.Alarm
 	if !c.Awaited {
 		c.Awaited, c.AskedAt = true, now
 	}
-	c.silence = max(LeastSilence, 3*patience+3*c.write)
+	c.patience, c.silence = patience, max(LeastSilence, 3*patience+3*c.write)
 	c.retryAt = now + max(patience, min(longestRetry, patience<<(c.retries/2)))
 	c.lastAsked, c.retries = now, min(c.retries+1, 12)
 	alarm.Reached(now, c.retryAt)
@@ -106,6 +106,11 @@ func (c *Contact) Stranded(now node.Time) bool { return !c.Answered && now-c.Ask
 
 // Ailing reports whether it has had to be asked again and again.
 func (c *Contact) Ailing() bool { return c.Awaited && c.retries > 2 }
+
+// Lags reports whether it has been asked again, and has owed an answer for longer than its link, its device and a queue explain.
+func (c *Contact) Lags(now node.Time, queued time.Duration) bool {
+	return c.Awaited && c.retries > 1 && now-c.AskedAt > c.patience+c.write+queued
+}
 
 // Overdue reports whether it is time to ask, or to ask again. An answer that is only in a queue is waited
 // for: asking again would add to that queue, and end in a collapse.

@@ -54,11 +54,11 @@ func (r *Replica) furthestFollower() node.ID {
 	})
 }
 
-// MakeWay ends this leader's term in favour of an heir, and until a time lets every other agent campaign first.
-func (r *Replica) MakeWay(now, until node.Time, heir node.ID) {
-	r.Favour(now, heir, r.cfg.ID)
+// MakeWay ends this leader's term in favour of the first of some heirs, and until a time lets every other agent campaign first.
+func (r *Replica) MakeWay(now, until node.Time, heirs []node.ID) {
+	r.Favour(now, heirs, r.cfg.ID)
 	r.election.shyUntil = until
-	r.handOver(now, heir)
+	r.handOver(now, heirs[0])
 }
 
 // handOver allows the time to mend one loss, on the way to the heir's log or to its campaign.

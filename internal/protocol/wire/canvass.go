@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -17,6 +19,12 @@ type Canvass struct {
 	Operated bool
 	// Heir is the follower for which the leader is about to make way. An answer repeats it.
 	Heir node.ID
+	// Fit has the heir, and any follower that would do as well.
+	Fit []node.ID
+	// Trip is the leader's round trip to the field, which sets the pace of the count.
+	Trip time.Duration
+	// Caller, from a follower, is a site or an operator that has long been waiting for the leader.
+	Caller node.ID
 }
 
 // Fields implements codec.Value.
@@ -28,4 +36,7 @@ func (m *Canvass) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Answers[0])
 	codec.Whole(c, &m.Answers[1])
 	codec.Whole(c, &m.Heir)
+	codec.List(c, &m.Fit, codec.Whole[node.ID])
+	codec.Whole(c, &m.Trip)
+	codec.Whole(c, &m.Caller)
 }

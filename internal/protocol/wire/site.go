@@ -85,6 +85,8 @@ type Waiting struct {
 	Seq    uint64
 	Status plan.Status
 	Wish   plan.Level
+	// Long says that the status is still not saved, though the site has alerted them before.
+	Long bool
 }
 
 // Fields implements codec.Value.
@@ -93,4 +95,5 @@ func (m *Waiting) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Seq)
 	status(c, &m.Status)
 	codec.Whole(c, &m.Wish)
+	codec.Flags(c, &m.Long)
 }

@@ -10,6 +10,9 @@ import (
 // The relays, or the sites, ail once one in ailingOneIn of them does.
 const ailingOneIn = 5
 
+// longestFieldTrip keeps a trip that was measured across a pause from slowing a count for long.
+const longestFieldTrip = time.Second
+
 // confirm makes usable the newest stamp that it can, for a node that is renewed once a period.
 func (t *tenure) confirm(now node.Time, c *peer.Contact, period time.Duration) {
 	confirmed := t.replica.Confirmed()
@@ -31,19 +34,11 @@ func (t *tenure) asked(now node.Time, c *peer.Contact) {
 // Ailing counts the relays that are being asked again if they are many, and likewise the sites.
 func (l *Leader) Ailing() (many int) {
 	var all, repeated [2]int
-	count := func(c *peer.Contact) {
+	for c := range l.contacts {
 		all[KindOf(c.ID)]++
 		if c.Ailing() {
 			repeated[KindOf(c.ID)]++
 		}
-	}
-	for r := range l.leases.relays {
-		if !l.zone.Relays[r].IsFuse() {
-			count(&l.leases.relays[r].Contact)
-		}
-	}
-	for i := range l.sites.all {
-		count(&l.sites.all[i].Contact)
 	}
 	for kind := range all {
 		if repeated[kind]*ailingOneIn >= all[kind] {
@@ -51,6 +46,35 @@ func (l *Leader) Ailing() (many int) {
 		}
 	}
 	return many
+}
+
+// HeldUp reports whether a node lags that has fallen silent since a time.
+func (l *Leader) HeldUp(now, since node.Time) bool {
+	queued := l.pace.Patience(0)
+	for c := range l.contacts {
+		if c.Lags(now, queued) && c.AskedAt > since {
+			return true
+		}
+	}
+	return false
+}
+
+// FieldTrip is how long a question to a relay is likely to take.
+func (l *Leader) FieldTrip() time.Duration {
+	return min(l.leases.relayTrip+l.pace.Patience(0), longestFieldTrip)
+}
+
+func (l *Leader) contacts(yield func(*peer.Contact) bool) {
+	for r := range l.leases.relays {
+		if !l.zone.Relays[r].IsFuse() && !yield(&l.leases.relays[r].Contact) {
+			return
+		}
+	}
+	for i := range l.sites.all {
+		if !yield(&l.sites.all[i].Contact) {
+			return
+		}
+	}
 }
 
 // KindOf is 0 for a relay and 1 for a site, for counts that keep the two apart.

@@ -1,0 +1,129 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// This file says when a leader calls a canvass. It does so at once if new silences have held its work up, or if
+// a follower hears somebody wait for it whom it does not hear itself. Trouble that lasts is looked into now and then.
+
+const (
+	// leastHoldUp and holdUpTrips are together how long work is held up before a canvass.
+	leastHoldUp, holdUpTrips = 50 * time.Millisecond, 6
+	// longWait and two round trips are how long a site or an operator has waited, or gone unheard, before that is a sign.
+	longWait = 50 * time.Millisecond
+	// glanceGap bounds the work of looking for silences.
+	glanceGap = 10 * time.Millisecond
+	// Trouble lasts if many of the relays, or of the sites, have had to be asked again at two looks within ailingWithin.
+	ailingLook, ailingWithin = 500 * time.Millisecond, 2 * time.Second
+	// Unless more of them ail than before, it canvasses only every canvassRest: they may well be dead. After a burst, new signs do no more.
+	canvassRest = 20 * time.Second
+	// The API reaches an agent that it has answered within operatedWithin, and does not reach one after unoperatedAfter.
+	operatedWithin, unoperatedAfter = 3 * time.Second, 5 * time.Second
+)
+
+// misgiving is a leader's grounds to think that another would do better.
+type misgiving struct {
+	// heldUp is how long silences have lately held work up, as of glanced. It falls half as fast as it rises.
+	heldUp  time.Duration
+	glanced node.Time
+	holding bool
+	// unheard is set once a follower has named somebody whom this leader does not hear.
+	unheard bool
+	prompt  node.Pace
+
+	lookAt, ailingUntil, operatedUntil node.Time
+	ailed                              int
+	operators                          []node.ID
+}
+
+// glance takes in whether work is held up now.
+func (g *misgiving) glance(now node.Time, holding bool) {
+	if g.holding && holding {
+		g.heldUp += now - g.glanced
+	} else if !g.holding {
+		g.heldUp = max(0, g.heldUp-(now-g.glanced)/2)
+	}
+	g.glanced, g.holding = now, holding
+}
+
+// settle forgets the signs that a canvass has looked into.
+func (g *misgiving) settle() { g.heldUp, g.holding, g.unheard = 0, false, false }
+
+// newTrouble reports whether there are new signs, and otherwise when to look again.
+func (a *Agent) newTrouble(now node.Time) (bool, node.Time) {
+	g, next := &a.misgiving, node.Never
+	if now >= g.glanced+glanceGap {
+		g.glance(now, a.leader.HeldUp(now, a.canvass.started))
+	}
+	if g.holding {
+		next = g.glanced + glanceGap
+	}
+	if !g.unheard && (!g.holding || g.heldUp < leastHoldUp+holdUpTrips*a.leader.FieldTrip()) {
+		return false, next
+	}
+	g.unheard = false
+	if now < g.prompt.Ready(canvassRest) {
+		return false, node.Never
+	}
+	g.prompt.Spend(now, canvassRest)
+	return true, now
+}
+
+// lastingTrouble reports whether it is time to look into any.
+func (a *Agent) lastingTrouble(now node.Time) bool {
+	g, c, l := &a.misgiving, &a.canvass, a.leader
+	if now < g.lookAt {
+		return false
+	}
+	g.lookAt = now + ailingLook
+	ailing := l.Ailing()
+	if a.unoperated(now) {
+		a.askFollowers(now, &wire.Canvass{Term: l.Term()})
+		if now < g.operatedUntil {
+			ailing++
+		}
+	}
+	if ailing == 0 {
+		return false
+	}
+	unexplained := ailing > g.ailed || c.Term != l.Term() || now >= c.started+canvassRest
+	due := now < g.ailingUntil && unexplained
+	g.ailingUntil = now + ailingWithin
+	if due {
+		g.ailed = ailing
+	}
+	return due
+}
+
+// passOnWait tells the leader that a site or an operator has long been waiting for it.
+func (a *Agent) passOnWait(now node.Time, caller node.ID) {
+	if leader := a.replica.Leader(); leader != 0 {
+		a.link.Send(now, leader, &wire.Canvass{Term: a.replica.Term(), Caller: caller})
+	}
+}
+
+// hearOfWait is the leader's end of that.
+func (a *Agent) hearOfWait(now node.Time, caller node.ID) {
+	if a.leader != nil && a.isLong(now-max(a.leader.Elected(), a.link.LastHeard(caller)), caller) {
+		a.misgiving.unheard = true
+	}
+}
+
+func (a *Agent) isLong(wait time.Duration, caller node.ID) bool {
+	return wait > longWait+2*a.link.RoundTrip(caller)
+}
+
+// operated reports whether the API has had something that this agent sent after a time, and has been heard since.
+func (a *Agent) operated(since node.Time) bool {
+	return slices.ContainsFunc(a.misgiving.operators, func(id node.ID) bool { return a.link.Echoed(id) > max(0, since) })
+}
+
+// unoperated reports whether this leader has an API, and has long been out of touch with it.
+func (a *Agent) unoperated(now node.Time) bool {
+	return len(a.misgiving.operators) > 0 && now > a.leader.Elected()+unoperatedAfter && !a.operated(now-unoperatedAfter)
+}

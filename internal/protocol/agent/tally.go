@@ -1,0 +1,96 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/protocol/zone"
+)
+
+const (
+	// tallyRounds is enough to tell a link that loses half from a sound one. Each round asks one relay
+	// and one site, since questions that leave together may be lost together.
+	tallyRounds = 48
+	// Rounds are leastRoundGap apart, or roundsPerTrip in a round trip if that is slower.
+	leastRoundGap, roundsPerTrip = 4 * time.Millisecond, 16
+	// clearLead is a lead, in standard deviations, that one of two equal links has once in 30,000 tallies.
+	clearLead = 4
+)
+
+// answers counts those of the relays, and those of the sites, to tallyRounds questions each.
+type answers [2]int
+
+// beats reports whether either kind has answered clearly more often.
+func (a answers) beats(b answers) bool {
+	for kind := range a {
+		lead, both := a[kind]-b[kind], a[kind]+b[kind]
+		variance := float64(both*(2*tallyRounds-both)) / (2 * tallyRounds)
+		if lead >= tallyRounds/4 && float64(lead*lead) >= clearLead*clearLead*variance {
+			return true
+		}
+	}
+	return false
+}
+
+// tally is one agent's measure of how well it reaches the field.
+type tally struct {
+	field [2][]node.ID
+	trip  time.Duration
+	owed  map[node.ID]int
+	// total is of all rounds so far, and before has what it was as each began.
+	total  answers
+	before []answers
+}
+
+func newTally(field []node.ID, trip time.Duration) tally {
+	t := tally{trip: trip, owed: map[node.ID]int{}}
+	for _, id := range field {
+		t.field[zone.KindOf(id)] = append(t.field[zone.KindOf(id)], id)
+	}
+	return t
+}
+
+func (t *tally) gap() time.Duration { return max(leastRoundGap, t.trip/roundsPerTrip) }
+
+func (t *tally) rounds() int { return len(t.before) }
+
+// complete reports whether the answers to tallyRounds have had the time to come.
+func (t *tally) complete() bool {
+	return time.Duration(t.rounds()-tallyRounds)*t.gap() >= 2*t.trip+4*leastRoundGap
+}
+
+// next begins a round. After tallyRounds it only waits, unless it is to go on asking.
+func (t *tally) next(now node.Time, l *link.Link, goesOn bool) {
+	round := t.rounds()
+	t.before = append(t.before, t.total)
+	for _, ids := range t.field {
+		if len(ids) > 0 && (goesOn || round < tallyRounds) {
+			id := ids[round%tallyRounds*max(len(ids), tallyRounds)/tallyRounds%len(ids)]
+			t.owed[id]++
+			l.Send(now, id, &wire.Recover{})
+		}
+	}
+}
+
+func (t *tally) hear(from node.ID) {
+	if t.owed[from] > 0 {
+		t.owed[from]--
+		t.total[zone.KindOf(from)]++
+	}
+}
+
+// best is the most that any tallyRounds in a row have brought.
+func (t *tally) best() (most answers) {
+	for i, from := range t.before {
+		to := t.total
+		if i+tallyRounds < len(t.before) {
+			to = t.before[i+tallyRounds]
+		}
+		for kind := range most {
+			most[kind] = max(most[kind], min(tallyRounds, to[kind]-from[kind]))
+		}
+	}
+	return most
+}
