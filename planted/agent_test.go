@@ -103,7 +103,7 @@ var agentBugs = []bug{
 		change{"zone", "\t\t\treturn node.Islanded\n", ""}),
 	planting("begin-in-normal", "Invariants", change{"agent", "Stated: order.Stated && ", "Stated: "}),
 	planting("shift-a-boot-without-an-epoch", "P[13]", shiftAnyBoot),
-	planting("defer-without-end", "P4|Convergence", change{"zone", "l.deferral.from+l.deferralLength()", "l.deferral.from+time.Hour"}),
+	planting("defer-without-end", "P4|Convergence", change{"pace", "d.from + min(longest, spare/2)", "d.from + max(longest, time.Hour)"}),
 	planting("shift-without-a-stamp", "P[13]", shiftWithoutStamp),
 }
 
@@ -128,7 +128,7 @@ var agentRules = []rule{
 	without("CLOSE_WHEN_ARRIVED", "zone/AChangeClosesOnceEveryRelayHasArrived", closeEarly),
 	without("OPEN_CHANGE_UNKNOWN", "zone/ANewLeaderTakesARelayOfAnOpenChangeToBeAnywhere", resumeAsClosed),
 	without("DEFERRAL_FITS_LEASE", "zone/ALeaseThatNeedsItsSpareTimeAllowsNoDeferral", change{"zone", "planned.Leased() && l.modes.change == nil && !relay.slow {", "false {"}),
-	without("DEFERRAL_FROM_LAST_WORD", "ANewLeaderAsksIdleRelaysLaterButTheyLearnItsEpochInTime", change{"zone", "l.deferral.from+l.deferralLength()", "l.elected+l.deferralLength()"}),
+	without("DEFERRAL_FROM_LAST_WORD", "ANewLeaderAsksIdleRelaysLaterButTheyLearnItsEpochInTime", change{"zone", "l.deferral.begin(lastWord, ", "l.deferral.begin(min(lastWord, 1)*now, "}),
 	without("DEFERRAL_AFTER_SETTLED", "ALeaderThatFollowsAShortTermDefersNothing", change{"replica", "if !p.settled() {", "if false {"}),
 	without("EPOCH_SHOWS_A_STAMP", "zone/AMoveBetweenDefaultsNeedsAStamp", shiftAnyBoot),
 	without("MOVE_NEEDS_STAMP", "zone/AMoveBetweenDefaultsNeedsAStamp", shiftWithoutStamp),

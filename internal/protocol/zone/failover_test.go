@@ -16,8 +16,9 @@ func TestALeaseThatNeedsItsSpareTimeAllowsNoDeferral(t *testing.T) {
 		l := electedOn(node.Modes{}, wire.SwitchReport{}, func(z *plan.Zone) { z.Relays[0].Timeout = time.Second / 3 })
 		l.leases.relays[0].period = longestPeriod
 		l.leases.relays[0].fitLease(&l.zone.Relays[0], trip)
-		return l.deferralLength()
+		l.deferral.begin(time.Hour, false, nil)
+		return l.deferralEnds() - time.Hour
 	}
-	require.GreaterOrEqual(t, length(5*time.Millisecond), newsDeferral)
+	require.GreaterOrEqual(t, length(5*time.Millisecond), 250*time.Millisecond)
 	require.LessOrEqual(t, length(130*time.Millisecond), time.Duration(0))
 }

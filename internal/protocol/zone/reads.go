@@ -32,7 +32,7 @@ func (l *Leader) putOff(m *link.Message, ask *wire.Ask) {
 	// The oldest stay, so that a stream of newer reads cannot put every answer off.
 	l.reads = append(l.reads[:min(len(l.reads), maxReads-1)], r)
 	if ask.Hurry {
-		l.deferral.spareOnly(sources)
+		l.deferral.NeedRelays()
 		l.replica.Reconfirm(r.arrived)
 	}
 }

@@ -83,7 +83,7 @@ func (si *sites) meet(overheard map[int]Alert) {
 		s.saved.Wish = min(s.saved.Wish, s.plan.Top()) // the log may be from an earlier plan
 		s.status = s.saved
 		o := overheard[s.plan.Index]
-		s.alerted = o.Boot != 0 && si.elected-o.At < newsDeferral
+		s.alerted = o.Boot != 0 && si.elected-o.At < alertLasts
 		s.rose = s.alerted && o.Wish > s.saved.Wish
 		// Only within one boot can it be told which status is the newer.
 		if status := s.saved; o.Boot == status.Boot && o.Seq > status.Seq && o.Wish <= s.plan.Top() {
