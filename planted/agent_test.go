@@ -46,7 +46,7 @@ var (
 
 var agentBugs = []bug{
 	planting("new-leader-believes-an-old-memory", "Convergence", originUnlogged),
-	planting("leader-without-the-field-stays", "Convergence", change{"agent", "c.Heir = a.heir(now)", "c.Heir = 0"}),
+	planting("leader-without-the-field-stays", "Convergence", change{"agent", "c.Fit = a.fitFollowers(now)", ""}),
 	planting("count-on-a-slow-site-again", "Convergence", change{"zone", "return s.steadiness.follow(now, lapsed && (!said || s.steadiness.down) || slow, si.alarm) || lapsed", "return lapsed || said && slow"},
 		change{"zone", "max(2*si.leases.relayTrip, 2*si.link.RoundTrip(s.ID), s.lag-promiseReserve/2)", "2 * si.leases.relayTrip"}),
 	planting("trust-a-lapsing-promise", "P1", trustLapsing),

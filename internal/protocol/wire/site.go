@@ -28,6 +28,8 @@ type SiteGrant struct {
 	Backlog time.Duration
 	// Yield has the site give up any cap above its wish, so that it needs a permit to undo a fall.
 	Yield bool
+	// Cap is that of the last report heard.
+	Cap plan.Level
 }
 
 // Fields implements codec.Value.
@@ -43,6 +45,7 @@ func (m *SiteGrant) Fields(c *codec.Codec) {
 	codec.Optional(c, &m.Certificate, certificate)
 	codec.Optional(c, &m.Switch, switchGrant)
 	codec.Whole(c, &m.Backlog)
+	codec.Whole(c, &m.Cap)
 }
 
 // Recanted is the Remaining of a site whose equipment is out of reach, and which takes no renewal meanwhile.
@@ -63,6 +66,8 @@ type SiteReport struct {
 	Switch    *SwitchReport
 	// First is the first term that the node ever followed in this zone, until the leader shows that it has heard it.
 	First uint64
+	// Lowered asks for an answer, since relays may be waiting for Cap.
+	Lowered bool
 }
 
 // Fields implements codec.Value.
@@ -78,6 +83,7 @@ func (m *SiteReport) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Remaining)
 	codec.Optional(c, &m.Switch, switchReport)
 	codec.Whole(c, &m.First)
+	codec.Flags(c, &m.Lowered)
 }
 
 // Waiting tells a zone's other agents what a site has asked the leader for.
@@ -85,7 +91,7 @@ type Waiting struct {
 	Seq    uint64
 	Status plan.Status
 	Wish   plan.Level
-	// Long says that the status is still not saved, though the site has alerted them before.
+	// Long says that its news is still not acknowledged, though the site has alerted them before.
 	Long bool
 }
 

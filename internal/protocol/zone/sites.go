@@ -151,7 +151,7 @@ func (si *sites) hear(m *link.Message, body codec.Value) {
 		status.Unbound = si.unbound(m.Arrived, s)
 		s.status = status
 	}
-	s.replyDue = s.replyDue || report.Saved < s.savedSeq() || report.Cap < s.permit
+	s.replyDue = s.replyDue || report.Saved < s.savedSeq() || report.Cap < s.permit || report.Lowered
 }
 
 // savedSeq is the newest status of the present boot that is certified.
@@ -274,7 +274,7 @@ func (si *sites) answer(now node.Time) {
 			Renew: ask && s.Usable.Set, Stamp: s.Usable.Value, Ask: ask, Backlog: si.pace.Backlog(), Yield: si.relaysTurn,
 		}
 		if s.Answered {
-			grant.WishNumber, grant.Permit = s.report.WishNumber, s.permit
+			grant.WishNumber, grant.Permit, grant.Cap = s.report.WishNumber, s.permit, s.report.Cap
 		} else {
 			grant.Certificate = si.log.certificate
 		}
