@@ -23,6 +23,7 @@ var otherBugs = []bug{
 	planting("one-last-order-for-all", "Invariants", change{"ledger", "if i := slices.IndexFunc(orders, func(o Order) bool { return o.Boot == boot }); i >= 0 {", "if i := len(orders) - 1; i >= 0 && orders[i].Boot == boot {"}),
 	planting("follow-an-old-datagram", "Run", followAtAnyAge),
 	planting("probe-the-old-address", "Run|Convergence", probeTheRoute),
+	planting("store-the-term-of-a-save-later", "Invariants", change{"site", "s.cfg.Memory.StoreNotes()", ""}),
 	planting("follow-any-term", "P1|Convergence", followAnyTerm),
 }
 

@@ -116,6 +116,18 @@ func (s *site) judgeCount(r *history.Record) {
 	}
 }
 
+// judgeWitness requires that no blackout could hide the term of a save from agents whose disks are put back.
+func (s *site) judgeWitness(r *history.Record) {
+	z := s.part.zone(r.Zone)
+	if z == nil || z.certificate(r.Epoch) == nil {
+		return
+	}
+	s.part.verdicts[invariants].Checked++
+	if term := z.certificate(r.Epoch).term; r.Term < term {
+		z.violate(invariants, s.part.now, "witness: %s was told of a save in term %d, and left term %d on its disk", s, term, r.Term)
+	}
+}
+
 // judgePermits requires that a switch could close on any permit that it holds, whether or not it wants to.
 func (z *zone) judgePermits() {
 	for _, l := range z.links {

@@ -155,6 +155,9 @@ func TestALeadersBoundsMustHoldTheTruth(t *testing.T) {
 		{name: "a site is underrated", edit: heartbeats, breaks: "Invariants", says: "at level 0 while it could give level 1", play: func(s *story) {
 			s.add(history.Record{Kind: history.Counted, Node: farm, Term: 1})
 		}},
+		{name: "the term of a save is not stored", edit: heartbeats, breaks: "Invariants", says: "left term 0 on its disk", play: func(s *story) {
+			s.add(history.Record{Kind: history.Witnessed, Node: farm, Epoch: 1})
+		}},
 		{name: "an answer is older than its grant", edit: heartbeats, breaks: "Invariants", says: "Stale", play: func(s *story) {
 			s.wait(ms).add(history.Record{Kind: history.Believed, Node: tail, Term: 1, Group: 2, Until: s.now})
 		}},

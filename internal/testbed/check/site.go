@@ -153,6 +153,9 @@ func (s *site) take(r *history.Record) {
 	case history.Counted:
 		s.judgeCount(r)
 		return
+	case history.Witnessed:
+		s.judgeWitness(r)
+		return
 	case history.Holds:
 		if z := p.zone(r.Zone); z != nil && z.link(s.Index) != nil {
 			z.link(s.Index).holds = new(r.Position)

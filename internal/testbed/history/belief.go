@@ -21,5 +21,9 @@ const Counted Kind = "counted"
 // Holds says that the node of a switch has Zone's permit to close to Position, or none if that is Open. Only a search records it.
 const Holds Kind = "holds"
 
+// Witnessed is the last Term of Zone on the disk of the site Node, once it has finished the writes that were due
+// when it was told of a save in Epoch. Only a search records it.
+const Witnessed Kind = "witnessed"
+
 // Released is an operator's release of the relay Node, which a person had left on a default.
 const Released Kind = "released"

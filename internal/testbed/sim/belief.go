@@ -15,6 +15,7 @@ type belief struct {
 
 // noteBeliefs records what a node takes to be safe, where that has changed.
 func (p *process) noteBeliefs() {
+	p.noteWitness()
 	switch {
 	case !p.station.run.Leases:
 	case p.agent != nil:

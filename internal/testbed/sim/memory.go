@@ -24,11 +24,13 @@ type memory struct {
 	unsynced map[node.Fact]uint64
 	syncAt   time.Duration
 	full     bool
+	// saves are those that the present life has been told of since its last write ended.
+	saves []node.Saved
 }
 
 // open gives a new life what the last one stored.
 func (m *memory) open(p *process) *node.Memory {
-	m.unsynced = nil
+	m.unsynced, m.saves = nil, nil
 	m.live = node.NewMemory(m.facts, false, func(facts map[node.Fact]uint64) {
 		m.unsynced, m.full, m.syncAt = facts, p.conditions.DiskFull, p.station.now+p.conditions.SyncDelay+slowestSync
 		if m.full {
