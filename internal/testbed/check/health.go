@@ -173,7 +173,7 @@ func (p *part) apply(f failure, count int) {
 		}
 		switch f.Kind {
 		case "partition":
-			if f.FieldOnly {
+			if f.FieldOnly || f.Loss > 0 {
 				break // it still backs a leader, and the field may be in touch through another
 			}
 			target.partitions += count
@@ -209,7 +209,7 @@ func (p *part) apply(f failure, count int) {
 		if len(f.Nodes) == 0 {
 			z.harms += harm
 		}
-		if f.Kind == "partition" && !f.FieldOnly {
+		if f.Kind == "partition" && !f.FieldOnly && f.Loss == 0 {
 			z.fence(f, count)
 		}
 	}

@@ -164,6 +164,10 @@ func (e *Event) readFailure(t *table) {
 			t.fail("direction", "cannot go with one_way = false")
 		}
 		e.OneWay = e.OneWay || t.has("direction")
+		e.Network.Loss = t.share("loss")
+		if t.has("loss") && (e.Network.Loss == 0 || e.Network.Loss == 1) {
+			t.fail("loss", "must be above 0 and below 1; leave it out to lose everything")
+		}
 		if e.AgentsOnly = t.flag("agents_only"); e.AgentsOnly && e.Target != Leader && e.Target != Agent {
 			t.fail("agents_only", "needs the target leader or agent")
 		}

@@ -19,3 +19,12 @@ func (s *script) slowLeaderRestarts(at time.Duration) {
 		at += length + time.Second
 	}
 }
+
+// leadersLoseSome gives leader after leader a link that loses about half, to the field or to all.
+func (s *script) leadersLoseSome(at time.Duration) {
+	for range 1 + s.IntN(3) {
+		s.event(at, s.span(time.Second, 18*time.Second), "partition", "target = %q\ncount = 100\nfield_only = %t\none_way = %t\nloss = %.2f",
+			oneOf(s.Rand, "leader", "leader", "leader", "agent"), s.chance(0.5), s.chance(0.5), s.spread(0.3, 0.8))
+		at += s.length()
+	}
+}

@@ -19,6 +19,7 @@ func (s *script) linksFailTogether() {
 		s.slowSite(s.moment(), s.length())
 		oneOf(s.Rand, plots...)(s, s.moment())
 	}
+	s.leadersLoseSome(s.moment())
 }
 
 // leaderLosesTheField leaves a leader its followers alone, for good.

@@ -38,7 +38,7 @@ func (m *member) Send(to node.ID, datagram []byte) {
 		t.hold(m, to, datagram, host.Now(), delays[:copies])
 		return
 	}
-	cut := world.Conditions{Out: conditions.Out}
+	cut := world.Conditions{Out: conditions.Out, LossyOut: conditions.LossyOut, Loss: conditions.Loss}
 	if _, copies := cut.Transit(to, t.random); copies > 0 {
 		m.Node.Send(to, datagram)
 	}
@@ -53,8 +53,8 @@ func (m *member) Receiving(datagram []byte, reached time.Duration) []byte {
 	if due {
 		datagram = datagram[1:]
 	}
-	if conditions.In != world.Uncut {
-		if from, _ := link.Sender(datagram); !conditions.Accepts(from) {
+	if conditions.In|conditions.LossyIn != world.Uncut {
+		if from, _ := link.Sender(datagram); !conditions.Accepts(from, m.process.transit.random) {
 			return nil
 		}
 	}

@@ -36,6 +36,10 @@ type Conditions struct {
 	Network scenario.Network `json:"network,omitzero"`
 	In      Cut              `json:"in,omitempty"`
 	Out     Cut              `json:"out,omitempty"`
+	// LossyIn and LossyOut lose only the share Loss.
+	LossyIn  Cut     `json:"lossy_in,omitempty"`
+	LossyOut Cut     `json:"lossy_out,omitempty"`
+	Loss     float64 `json:"loss,omitempty"`
 	// Drift is how much faster than true time the node's clocks run, as a share.
 	Drift float64 `json:"drift,omitempty"`
 	// WallStep is how far ahead its wall clock is.
@@ -44,15 +48,32 @@ type Conditions struct {
 	DiskFull  bool          `json:"disk_full,omitempty"`
 }
 
+// cut adds a partition, which loses everything unless it has a loss.
+func (m *Conditions) cut(cut Cut, direction scenario.Direction, loss float64) {
+	in, out := &m.In, &m.Out
+	if loss > 0 {
+		in, out, m.Loss = &m.LossyIn, &m.LossyOut, loss
+	}
+	if direction != scenario.Out {
+		*in |= cut
+	}
+	if direction != scenario.In {
+		*out |= cut
+	}
+}
+
 // Accepts reports whether a datagram from a peer reaches the node.
-func (m *Conditions) Accepts(from node.ID) bool { return !m.In.loses(from) }
+func (m *Conditions) Accepts(from node.ID, random *rand.Rand) bool {
+	lost := m.In.loses(from) || m.LossyIn.loses(from) && random.Float64() < m.Loss
+	return !lost
+}
 
 // Transit decides the fate of a datagram that the node sends: each of the first n delays
 // is one copy's time on the way.
 func (m *Conditions) Transit(to node.ID, random *rand.Rand) (delays [2]time.Duration, n int) {
 	chance := func(share float64) bool { return share > 0 && random.Float64() < share }
 	link := &m.Network
-	if m.Out.loses(to) || chance(link.Loss) {
+	if m.Out.loses(to) || m.LossyOut.loses(to) && chance(m.Loss) || chance(link.Loss) {
 		return delays, 0
 	}
 	if n = 1; chance(link.Duplicate) {

@@ -237,12 +237,7 @@ func (d *Director) Conditions(id node.ID) Conditions {
 			} else if e.AgentsOnly {
 				cut = CutAgents
 			}
-			if f.Direction != scenario.Out {
-				m.In |= cut
-			}
-			if f.Direction != scenario.In {
-				m.Out |= cut
-			}
+			m.cut(cut, f.Direction, e.Network.Loss)
 		case scenario.Clock:
 			if m.WallStep += e.Step; e.Drift != 0 {
 				m.Drift = e.Drift

@@ -29,7 +29,7 @@ func TestConditionsOfAPort(t *testing.T) {
 	m := world.Conditions{Out: world.CutOutsiders, Network: scenario.Network{Delay: 2 * ms, Jitter: ms, Loss: 0.2, Duplicate: 0.5}}
 	_, copies := m.Transit(node.Relay(0, 0), random)
 	require.Zero(t, copies)
-	require.True(t, m.Accepts(node.Relay(0, 0)))
+	require.True(t, m.Accepts(node.Relay(0, 0), random))
 	total := 0
 	for range 10_000 {
 		delays, copies := m.Transit(node.Agent(0, 1), random)
