@@ -25,6 +25,7 @@ type process struct {
 type failure struct {
 	Kind  string
 	Nodes []string
+	Loss  float64
 }
 
 func (p *part) enrol(name string, z *zone) *process {
@@ -82,7 +83,7 @@ func (p *part) targets(f *failure) (nodes []*process) {
 func (p *part) inject(id int, f *failure) {
 	p.failures[id] = append(p.failures[id], f)
 	for _, n := range p.targets(f) {
-		if f.Kind == "partition" || f.Kind == "drop_connection" || f.Kind == "bypass" {
+		if f.Kind == "partition" && f.Loss == 0 || f.Kind == "drop_connection" || f.Kind == "bypass" {
 			n.outage[fmt.Sprint(id)] = p.now
 		}
 		for _, z := range n.zones {

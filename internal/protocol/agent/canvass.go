@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -18,8 +19,8 @@ import (
 // A majority is first told which followers would do, or one that does worse might win.
 
 const (
-	// The leader repeats its call every callEvery rounds. It waits for the last result until patientRounds, and gives up at mostRounds.
-	callEvery, patientRounds, mostRounds = 3, tallyRounds * 3 / 2, tallyRounds * 4
+	// The leader waits for the last result until patientRounds, and gives up at mostRounds.
+	patientRounds, mostRounds = tallyRounds * 2, tallyRounds * 4
 	// An agent that has made way for every follower that does better does not do so again for yieldPause, so leadership cannot swing fast.
 	// If it has another to try, it waits only for retryPause.
 	yieldPause, retryPause = 20 * time.Second, 3 * time.Second
@@ -151,8 +152,11 @@ func (a *Agent) leadCanvass(now node.Time) {
 	if rounds >= mostRounds {
 		c.stage, c.tried = over, nil
 	}
-	if c.stage != over && (rounds%callEvery == 1 || c.tally.complete()) {
-		a.askFollowers(now, &c.Canvass)
+	switch {
+	case c.stage == naming:
+		a.askFollowers(now, &c.Canvass, nil)
+	case c.stage == counting && (bits.OnesCount(uint(rounds)) == 1 || c.tally.complete()): // ever less often, until the results are due
+		a.askFollowers(now, &c.Canvass, c.results)
 	}
 }
 
@@ -167,9 +171,9 @@ func (a *Agent) makeWay(now node.Time) {
 	a.followRole(now)
 }
 
-func (a *Agent) askFollowers(now node.Time, question *wire.Canvass) {
+func (a *Agent) askFollowers(now node.Time, question *wire.Canvass, answered map[node.ID]wire.Canvass) {
 	for _, id := range node.Agents(a.zone) {
-		if id != a.cfg.ID {
+		if id != a.cfg.ID && !answered[id].Done {
 			a.link.Send(now, id, question)
 		}
 	}

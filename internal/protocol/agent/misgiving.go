@@ -83,7 +83,7 @@ func (a *Agent) lastingTrouble(now node.Time) bool {
 	g.lookAt = now + ailingLook
 	ailing := l.Ailing()
 	if a.unoperated(now) {
-		a.askFollowers(now, &wire.Canvass{Term: l.Term()})
+		a.askFollowers(now, &wire.Canvass{Term: l.Term()}, nil)
 		if now < g.operatedUntil {
 			ailing++
 		}
@@ -109,7 +109,7 @@ func (a *Agent) passOnWait(now node.Time, caller node.ID) {
 
 // hearOfWait is the leader's end of that.
 func (a *Agent) hearOfWait(now node.Time, caller node.ID) {
-	if a.leader != nil && a.isLong(now-max(a.leader.Elected(), a.link.LastHeard(caller)), caller) {
+	if a.leader != nil && !a.leader.Straggles(caller) && a.isLong(now-max(a.leader.Elected(), a.link.LastHeard(caller)), caller) {
 		a.misgiving.unheard = true
 	}
 }

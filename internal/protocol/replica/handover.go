@@ -11,6 +11,9 @@ import (
 // slowDisk is how far a leader's disk may lag a majority's before it makes way. Until then it has one spare follower fewer.
 const slowDisk = 300 * time.Millisecond
 
+// lossyTries is how many more tries a leader has that makes way, since its links to the others may be bad too.
+const lossyTries = 30
+
 // handover is a leader's try at having an heir elected. Its term ends by until, whatever comes of that.
 type handover struct {
 	heir  node.ID
@@ -59,6 +62,7 @@ func (r *Replica) MakeWay(now, until node.Time, heirs []node.ID) {
 	r.Favour(now, heirs, r.cfg.ID)
 	r.election.shyUntil = until
 	r.handOver(now, heirs[0])
+	r.leaderState.handover.until += lossyTries * r.briskGap()
 }
 
 // handOver allows the time to mend one loss, on the way to the heir's log or to its campaign.
@@ -79,10 +83,10 @@ func (r *Replica) urgeHeir(now node.Time) {
 // keepHandingOver makes up for a lost message if it is time, and returns when it is next due.
 func (r *Replica) keepHandingOver(now node.Time) node.Time {
 	g := &r.leaderState
-	if now >= g.beaten+r.repair() {
+	if now >= g.beaten+r.briskGap() {
 		g.beaten = now
 		r.raft.Tick()
 		r.urgeHeir(now)
 	}
-	return min(g.beaten+r.repair(), g.handover.until)
+	return min(g.beaten+r.briskGap(), g.handover.until)
 }

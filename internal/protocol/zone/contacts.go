@@ -52,11 +52,16 @@ func (l *Leader) Ailing() (many int) {
 func (l *Leader) HeldUp(now, since node.Time) bool {
 	queued := l.pace.Patience(0)
 	for c := range l.contacts {
-		if c.Lags(now, queued) && c.AskedAt > since {
+		if c.Lags(now, queued) && c.AskedAt > since && !l.Straggles(c.ID) {
 			return true
 		}
 	}
 	return false
+}
+
+// Straggles reports whether a node's own link is far slower than the relays', so that its delays say nothing of the leader's.
+func (l *Leader) Straggles(id node.ID) bool {
+	return l.link.RoundTrip(id) > 2*l.leases.relayTrip+peer.LeastSilence/2
 }
 
 // FieldTrip is how long a question to a relay is likely to take.
