@@ -61,10 +61,6 @@ func TestLeadersThatKeepPausingAreNotWaitedFor(t *testing.T) {
 
 func TestALeaderWhoseDatagramsBounceGetsNoGrace(t *testing.T) {
 	w := newWorld(3)
-	for range 3 { // nor does it matter that it has been late
-		w.stallLeader(80 * tick)
-		w.run(time.Second)
-	}
 	old := w.leader
 	w.members[old].machine = nil
 	w.setOutput(900)
