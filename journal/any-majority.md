@@ -31,7 +31,7 @@ which now completes, so it is timed on the write.
 - The rules for a relay's certificate were first modelled on five agents with two entries. Ten minutes reached no verdict. With the leader's own gathering left to `five-entries`, and the campaign after the relay's certificate, there are 686,266 states.
 - Five agents with three restarts did not finish: 39.5 million states filled 6 GB, with no failure. Two restarts, and two blackouts, are searched whole.
 
-**A leader that pauses is not mended.** With every leader paused for 300 ms in each 2 s, the p99 of `switching` is 281 ms, and was 295. The followers take each pause for lateness, and wait the next one out.
+**A leader that pauses was not mended here,** but [later](rare-stalls.md#leaders-that-pause). With every leader paused for 300 ms in each 2 s, the p99 of `switching` is 281 ms, and was 295. The followers take each pause for lateness, and wait the next one out.
 
 | Try | p99 | Elections in 240 pauses |
 |---|---|---|
