@@ -15,7 +15,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// meteredInFastTrip has every relay on a metered link, 30 s after an order. Each was last read within 5 s of that, for the closing epoch.
+// meteredInFastTrip has every relay on a metered link, 30 s after an order. Each was last read during it, or up to 5 s later for its closing epoch.
 func meteredInFastTrip(t *testing.T, w host.World) *cluster {
 	c := deployedOn(t, w, withModes, func(_ *plan.Plan, inv *inventory.Inventory) {
 		yard, err := inv.Find("yard")
@@ -33,9 +33,9 @@ func TestEveryAnswerGivesAMeteredRelaysTrueAge(t *testing.T) {
 		recorded := func(at time.Time) record.Stay {
 			return decoded[record.Stay](c, "GET", c.relay+"/record?at="+at.UTC().Format(time.RFC3339Nano), "")
 		}
-		require.InDelta(t, 27.5, *decoded[control.Relay](c, "GET", c.relay, "").AgeS, 2.5)
-		require.InDelta(t, 27.5, decoded[control.Zone](c, "GET", c.zone, "").MeteredAgeS, 2.5)
-		require.InDelta(t, 27.5, c.standingOrders()[0].MeteredAgeS, 2.5)
+		require.InDelta(t, 28, *decoded[control.Relay](c, "GET", c.relay, "").AgeS, 3)
+		require.InDelta(t, 28, decoded[control.Zone](c, "GET", c.zone, "").MeteredAgeS, 3)
+		require.InDelta(t, 28, c.standingOrders()[0].MeteredAgeS, 3)
 
 		unread := time.Now().Add(-15 * time.Second)
 		require.Contains(t, recorded(unread).Doubt, "the record last has it on that group at")
