@@ -129,7 +129,7 @@ func (o *stepOptions) await(cmd *cobra.Command, d *deploy.Deployment, gate *read
 		return nil, fmt.Errorf(advice, err)
 	}
 	o.address, o.tokenFile = cmp.Or(o.address, os.Getenv("EPOCHRELAY_API"), address), cmp.Or(o.tokenFile, os.Getenv("EPOCHRELAY_TOKEN_FILE"), tokenFile)
-	client, err := o.client()
+	apis, err := o.eachAPI()
 	if err != nil {
 		return nil, fmt.Errorf(advice, err)
 	}
@@ -147,7 +147,7 @@ func (o *stepOptions) await(cmd *cobra.Command, d *deploy.Deployment, gate *read
 	}
 	gate.Unseen = slices.Concat(gate.Unseen, answeredFor)
 	for deadline := time.Now().Add(o.wait); ; {
-		unseen, err := gate.Check(cmd.Context(), client.Get)
+		unseen, err := gate.CheckAll(cmd.Context(), d.APIs(), apis)
 		early, known := errors.AsType[*ready.TooEarly](err)
 		pause := time.Second
 		switch {

@@ -40,12 +40,11 @@ func makeToken(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return writeToken(path)
+	return files.Replace(path, NewToken(), files.Secret)
 }
 
-func writeToken(path string) error {
-	return files.Replace(path, []byte(rand.Text()+"\n"), files.Secret)
-}
+// NewToken returns the text of a new token's file.
+func NewToken() []byte { return []byte(rand.Text() + "\n") }
 
 // ReadToken reads a token's file, and refuses one that others could read.
 func ReadToken(path string) (string, error) {

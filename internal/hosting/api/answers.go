@@ -31,6 +31,8 @@ type Utility struct {
 	Plan string `json:"plan"`
 	// Deployment tells two that run one plan apart.
 	Deployment string `json:"deployment,omitempty"`
+	// Node is the API that answers.
+	Node node.ID `json:"node"`
 	// Turn counts the changes of plan before the API started. One may leave the digest as it was.
 	Turn int `json:"turn,omitempty"`
 	// Access is that of the caller's token.
@@ -42,7 +44,7 @@ type Utility struct {
 }
 
 func (s *Server) utility(c *call) (any, error) {
-	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.turn, c.access.String(), s.drills(), s.Client.Summaries(c), s.Client.Holds()}, nil
+	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.node, s.turn, c.access.String(), s.drills(), s.Client.Summaries(c), s.Client.Holds()}, nil
 }
 
 // unlessSimulated refuses an order for a site or a switch of a simulated grid, which would at once give it another.

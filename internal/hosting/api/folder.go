@@ -25,11 +25,6 @@ func Furnish(dir string, g *grid.Grid, p *plan.Plan) error {
 	)
 }
 
-// ReplaceTokens gives the API's folder new tokens.
-func ReplaceTokens(dir string) error {
-	return errors.Join(writeToken(filepath.Join(dir, Read.TokenFile())), writeToken(filepath.Join(dir, Operate.TokenFile())))
-}
-
 // ReadUtility reads the grid and the plan of the API's folder, which must have that digest.
 func ReadUtility(dir, digest string) (*grid.Grid, *plan.Plan, error) {
 	planFile := filepath.Join(dir, plan.FileName)

@@ -867,6 +867,7 @@ components:
         name: {type: string}
         plan: {type: string, description: The plan's digest}
         deployment: {type: string, description: "Its identity, unless its folder is from 253d071 or earlier"}
+        node: {type: string, description: The API that answers}
         turn: {type: integer, description: "How many changes of plan came before the API started, if any"}
         access: {type: string, enum: [read, operate]}
         drills: {type: array, items: {type: string}, description: Empty but on a training cluster}

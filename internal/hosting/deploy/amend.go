@@ -50,11 +50,11 @@ var errNoAPI = errors.New("it has no [api], and the deployment has")
 
 // Running reads the plan that the folders hold, and its grid. The API's folder has both.
 func (d *Deployment) Running() (planner.Running, error) {
-	machine, found := d.machineOf(node.Operator(0))
-	if !found {
+	folders := d.apiFolders()
+	if len(folders) == 0 {
 		return planner.Running{}, errors.New("the deployment has no API, and so keeps no grid: add [api] to the inventory, and deploy again with --grid")
 	}
-	g, p, err := api.ReadUtility(d.Folder(machine), d.Plan)
+	g, p, err := api.ReadUtility(folders[0], d.Plan)
 	return planner.Running{Grid: g, Plan: p}, err
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -20,18 +19,20 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// addAPI puts the operator's node on its machine's first port, so that adding it moves no other node.
-func (l *Layout) addAPI(planned, p *plan.Plan, inv *inventory.Inventory, pin inventory.Pin, peer func(node.ID) service.Peer) {
-	if inv.API == nil {
-		return
+// addAPIs puts each API's node on its machine's first port, so that adding it moves no other node.
+func (l *Layout) addAPIs(planned, p *plan.Plan, inv *inventory.Inventory, pins inventory.Pins, peer func(node.ID) service.Peer) {
+	for _, placed := range inv.PlaceAPIs(pins) {
+		if pin := pins[placed.Node]; pin.Machine != "" && placed.On != inv.MachineOf(pin) {
+			l.moved = append(l.moved, placed.Node)
+		}
+		l.addAPI(p, placed, &inv.Machines[placed.On], peer)
+		l.api = &apiLayout{plan: planned}
 	}
-	machine := inv.APIMachine(pin)
-	if pin.Machine != "" && machine != inv.MachineOf(pin) {
-		l.moved = append(l.moved, node.Operator(0))
-	}
-	m := &inv.Machines[machine]
-	c := service.Configure(p, node.Operator(0), m.ListenAddress(m.FirstPort), peer)
-	c.API, c.Roster, c.Turn = inv.API, l.Roster, l.turn()
+}
+
+func (l *Layout) addAPI(p *plan.Plan, placed inventory.PlacedAPI, m *inventory.Machine, peer func(node.ID) service.Peer) {
+	c := service.Configure(p, placed.Node, m.ListenAddress(m.FirstPort), peer)
+	c.API, c.Roster, c.Turn = placed.API, l.Roster, l.turn()
 	operator := service.Peer{Address: m.Address(m.FirstPort)}
 	operator.ID = c.Node
 	digests := map[node.ID]string{}
@@ -51,14 +52,12 @@ func (l *Layout) addAPI(planned, p *plan.Plan, inv *inventory.Inventory, pin inv
 	}
 	slices.SortFunc(c.Peers, func(a, b service.Peer) int { return cmp.Compare(a.ID, b.ID) })
 	l.machines[m.Name] = append(l.machines[m.Name], c)
-	l.api = &apiLayout{machine: m.Name, plan: planned}
 }
 
-// apiLayout is what the API's machine gets besides its nodes' files.
+// apiLayout is what each API's machine gets besides its nodes' files.
 type apiLayout struct {
-	machine string
-	plan    *plan.Plan
-	grid    *grid.Grid
+	plan *plan.Plan
+	grid *grid.Grid
 	// generated says that the grid was made from a [grid] table, and superseded that the deployment's own has been kept for that reason.
 	generated, superseded bool
 }
@@ -85,11 +84,14 @@ func (l *Layout) Generated() {
 	}
 }
 
-func (a *apiLayout) furnish(d *Deployment) error {
+func (a *apiLayout) furnish(d *Deployment) (err error) {
 	if a == nil {
 		return nil
 	}
-	return api.Furnish(d.Folder(a.machine), a.grid, a.plan)
+	for _, folder := range d.apiFolders() {
+		err = errors.Join(err, api.Furnish(folder, a.grid, a.plan))
+	}
+	return err
 }
 
 // ErrUnplanned says that a grid has been changed since it was planned.
@@ -98,11 +100,11 @@ var ErrUnplanned = errors.New("give the grid that was planned, and make other ch
 // suits judges the grid that comes with the running plan. If that does not say which it was made for, it must be the one that the deployment holds,
 // unless that may be wrong: an earlier release's rollout left the grid before it, and its deploy took any. Then the proof decides.
 func (a *apiLayout) suits(d *Deployment) error {
-	if a == nil {
+	folders := d.apiFolders()
+	if a == nil || len(folders) == 0 {
 		return nil
 	}
-	machine, _ := d.machineOf(node.Operator(0))
-	file := filepath.Join(d.Folder(machine), api.GridFile)
+	file := filepath.Join(folders[0], api.GridFile)
 	held, err := grid.ReadFile(file)
 	if files.Release(file); err != nil || held.Digest() == a.grid.Digest() {
 		return nil //nolint:nilerr // there is nothing to compare it with
@@ -137,18 +139,28 @@ func (d *Deployment) rolledOut() bool {
 	return err == nil && staged.Digest == d.Plan
 }
 
-// carryTokens lets clients keep their tokens when the API gets another folder.
-func (d *Deployment) carryTokens(before *Deployment) error {
-	from, had := before.machineOf(node.Operator(0))
-	to, has := d.machineOf(node.Operator(0))
-	if !had || !has || from == to {
-		return nil
+func isAPI(id node.ID) bool { return id.Role() == node.RoleOperator }
+
+// APIs lists the nodes that serve the API.
+func (d *Deployment) APIs() []node.ID {
+	return slices.DeleteFunc(d.nodes(), func(id node.ID) bool { return !isAPI(id) })
+}
+
+// apiFolders lists their machines' folders, in the same order.
+func (d *Deployment) apiFolders() (folders []string) {
+	for _, id := range d.APIs() {
+		machine, _ := d.machineOf(id)
+		folders = append(folders, d.Folder(machine))
 	}
-	err := os.MkdirAll(d.Folder(to), 0o700)
-	for _, level := range []api.Access{api.Read, api.Operate} {
-		if failure := os.Rename(filepath.Join(d.Folder(from), level.TokenFile()), filepath.Join(d.Folder(to), level.TokenFile())); !errors.Is(failure, fs.ErrNotExist) {
-			err = cmp.Or(err, failure)
+	return folders
+}
+
+// listAPIs writes the file that a machine's configurations leave their APIs to.
+func (d *Deployment) listAPIs(machine string, configs []*service.Config) error {
+	for _, c := range configs {
+		if _, apis := c.SplitAPIs(); len(apis) > 0 {
+			return errors.Join(os.MkdirAll(d.Folder(machine), 0o700), service.SaveAPIs(d.Folder(machine), apis))
 		}
 	}
-	return err
+	return nil
 }

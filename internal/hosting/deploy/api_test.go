@@ -55,7 +55,7 @@ func TestTheAPIKeepsItsTokensOnItsOwnMachine(t *testing.T) {
 		require.Equal(t, name == "machines/control/operate.token", strings.Contains(text, token), name)
 	}
 
-	inv.API.Machine = "depot"
+	inv.APIs[0].Machine = "depot"
 	again()
 	require.NoFileExists(t, filepath.Join(d.Folder("control"), "operate.token"))
 	info, err := os.Stat(filepath.Join(d.Folder("depot"), "operate.token"))

@@ -213,8 +213,10 @@ func (d *Deployment) confine(l *Layout, r *Rollout, configs map[node.ID]*service
 			}
 		}
 	}
-	for _, name := range api.Files() { // Running has read some, which a later step replaces
-		files.Release(filepath.Join(d.Folder(l.api.machine), name))
+	for _, folder := range d.apiFolders() {
+		for _, name := range api.Files() { // Running has read some, which a later step replaces
+			files.Release(filepath.Join(folder, name))
+		}
 	}
 	l.machines = handed
 	return nil

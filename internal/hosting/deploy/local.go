@@ -13,29 +13,35 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// LocalAPI gives the API's address on its own machine, and the file of its reading token.
-func (d *Deployment) LocalAPI() (address, tokenFile string, err error) {
-	machine, found := d.machineOf(node.Operator(0))
-	if !found {
+// LocalAPI gives each API's address on its own machine, with commas between, and the file of their reading token.
+func (d *Deployment) LocalAPI() (addresses, tokenFile string, err error) {
+	var each []string
+	for _, id := range d.APIs() {
+		machine, _ := d.machineOf(id)
+		c, err := service.Load(d.ConfigFile(machine, id))
+		if err != nil {
+			return "", "", err
+		}
+		each = append(each, localAddress(c))
+	}
+	if each == nil {
 		return "", "", errors.New("the deployment has no API")
 	}
-	c, err := service.Load(d.ConfigFile(machine, node.Operator(0)))
-	if err != nil {
-		return "", "", err
-	}
-	tokenFile = filepath.Join(d.Folder(machine), api.Read.TokenFile())
+	return strings.Join(slices.Compact(each), ","), filepath.Join(d.apiFolders()[0], api.Read.TokenFile()), nil
+}
+
+func localAddress(c *service.Config) string {
 	if c.API.Certificate == "" {
-		return "http://" + c.API.Listen, tokenFile, nil
+		return "http://" + c.API.Listen
 	}
 	host, port, _ := net.SplitHostPort(c.API.Listen)
 	hosts := []string{host}
 	if ip, _ := netip.ParseAddr(host); ip.IsUnspecified() {
 		hosts = []string{"localhost", "127.0.0.1"}
 	}
-	return "https://" + net.JoinHostPort(certified(c.Path(c.API.Certificate), hosts), port), tokenFile, nil
+	return "https://" + net.JoinHostPort(certified(c.Path(c.API.Certificate), hosts), port)
 }
 
 // certified returns the first of some hosts that a certificate is for, or else the first that it names.

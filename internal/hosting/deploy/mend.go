@@ -99,7 +99,11 @@ func readdress(c *service.Config, inv *inventory.Inventory, pins inventory.Pins)
 		}
 	}
 	if c.API != nil {
-		c.API = inv.API
+		for _, placed := range inv.PlaceAPIs(pins) {
+			if placed.Node == c.Node {
+				c.API = placed.API
+			}
+		}
 	}
 	return !slices.Equal(before, keyless(c))
 }

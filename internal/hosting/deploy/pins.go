@@ -25,9 +25,8 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error)
 	configs, pins, hosts := map[node.ID]*service.Config{}, inventory.Pins{}, map[node.ID]string{}
 	for machine, nodes := range d.Machines {
 		for _, id := range nodes {
-			c, file := new(service.Config), d.ConfigFile(machine, id)
-			err := files.ReadJSON(file, c)
-			if files.Release(file); errors.Is(err, fs.ErrNotExist) {
+			c, err := d.readConfig(machine, id)
+			if errors.Is(err, fs.ErrNotExist) {
 				pins[id] = inventory.Pin{Machine: machine, Port: d.Pins[id].Port, Moves: d.Pins[id].Moves}
 				continue
 			} else if err != nil {
@@ -36,7 +35,7 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error)
 			_, text, _ := net.SplitHostPort(c.Listen)
 			port, err := strconv.Atoi(text)
 			if err != nil {
-				return nil, n, fmt.Errorf("%s: listen has no port", file)
+				return nil, n, fmt.Errorf("%s: listen has no port", d.ConfigFile(machine, id))
 			}
 			configs[id], pins[id] = c, inventory.Pin{Machine: machine, Port: port, Moves: c.Moves}
 			if c.RecordDays > 0 {
@@ -53,6 +52,19 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error)
 	}
 	n.Pins = pins
 	return configs, n, nil
+}
+
+// readConfig reads a node's configuration as it was issued. A list of APIs that has gone is about to be written afresh.
+func (d *Deployment) readConfig(machine string, id node.ID) (*service.Config, error) {
+	c, file := new(service.Config), d.ConfigFile(machine, id)
+	defer files.Release(file)
+	if err := files.ReadJSON(file, c); err != nil {
+		return nil, err
+	}
+	if err := c.JoinAPIs(d.Folder(machine)); !errors.Is(err, fs.ErrNotExist) {
+		return c, err
+	}
+	return c, nil
 }
 
 // movesOn is the count of a node's moves once it is on a machine. Only a relay's node needs it.

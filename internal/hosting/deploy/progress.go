@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 
@@ -69,19 +70,21 @@ func (d *Deployment) gate(next *plan.Plan) *ready.Gate {
 
 // tellAPI lets the control room see how the rollout stands, and check it.
 func (d *Deployment) tellAPI() error {
-	machine, found := d.machineOf(node.Operator(0))
-	if !found {
-		return nil
+	folders := d.apiFolders()
+	var progress *api.Rollout
+	var gate *ready.Gate
+	if d.Rollout != nil && len(folders) > 0 {
+		next, err := d.NextPlan()
+		if err != nil {
+			return err
+		}
+		progress, gate = d.Rollout.progress(next), d.gate(next)
 	}
-	r := d.Rollout
-	if r == nil {
-		return api.Announce(d.Folder(machine), nil, nil)
+	var err error
+	for _, folder := range folders {
+		err = errors.Join(err, api.Announce(folder, progress, gate))
 	}
-	next, err := d.NextPlan()
-	if err != nil {
-		return err
-	}
-	return api.Announce(d.Folder(machine), r.progress(next), d.gate(next))
+	return err
 }
 
 func (r *Rollout) progress(next *plan.Plan) *api.Rollout {

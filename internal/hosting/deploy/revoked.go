@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -76,12 +75,8 @@ func (d *Deployment) revokeIssued(nodes []node.ID) error {
 	for _, id := range nodes {
 		chosen[id] = true
 	}
-	if machine, has := d.machineOf(node.Operator(0)); has && chosen[node.Operator(0)] {
-		for _, level := range []api.Access{api.Read, api.Operate} {
-			if token, err := api.ReadToken(filepath.Join(d.Folder(machine), level.TokenFile())); err == nil {
-				all.AddToken(node.Operator(0), token)
-			}
-		}
+	if slices.ContainsFunc(nodes, isAPI) {
+		d.revokeTokens(all)
 	}
 	for _, c := range configs {
 		for _, peer := range c.Peers {

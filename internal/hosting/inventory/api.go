@@ -4,7 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // DefaultAPIAddress is where the API listens unless it is told otherwise.
@@ -12,7 +18,7 @@ const DefaultAPIAddress = "127.0.0.1:6470"
 
 // API says where the HTTP API and the console are served.
 type API struct {
-	// Machine defaults to the first. The API's node takes its first port.
+	// Machine defaults to the first, if there is one API. The API's node takes its first port.
 	Machine string `toml:"machine" json:"-"`
 	// Listen is an IP address and a port.
 	Listen string `toml:"listen" json:"listen"`
@@ -38,25 +44,79 @@ func (a *API) Check() error {
 	return nil
 }
 
-// APIMachine is the API's. Unless the inventory names one, it stays where it is.
-func (inv *Inventory) APIMachine(pin Pin) int {
-	if pinned := inv.MachineOf(pin); pinned >= 0 && inv.API.unnamed {
-		return pinned
-	}
-	named, _ := inv.Find(inv.API.Machine) // it was checked
-	return named
+// PlacedAPI is an API, with its node and the index of its machine.
+type PlacedAPI struct {
+	*API
+	Node node.ID
+	On   int
 }
 
-func (inv *Inventory) completeAPI() error {
-	a := inv.API
-	if a == nil {
-		return nil
+// PlaceAPIs names the APIs' nodes, and lists them in that order. Each keeps the name that it has on its machine, and the rest take the first that are free.
+func (inv *Inventory) PlaceAPIs(pins Pins) []PlacedAPI {
+	pinned := map[int]node.ID{}
+	for id, pin := range pins {
+		if id.Role() == node.RoleOperator && inv.MachineOf(pin) >= 0 {
+			pinned[inv.MachineOf(pin)] = id
+		}
 	}
-	a.unnamed = a.Machine == ""
-	a.Machine, a.Listen = cmp.Or(a.Machine, inv.Machines[0].Name), cmp.Or(a.Listen, DefaultAPIAddress)
-	_, err := inv.Find(a.Machine)
-	if err = cmp.Or(err, a.Check()); err != nil {
-		return fmt.Errorf("[api]: %w", err)
+	placed := make([]PlacedAPI, len(inv.APIs))
+	for i, a := range inv.APIs {
+		machine, _ := inv.Find(a.Machine) // it was checked
+		if a.unnamed && len(pinned) > 0 {
+			machine = slices.Min(slices.Collect(maps.Keys(pinned))) // it stays where it is
+		}
+		placed[i] = PlacedAPI{a, pinned[machine], machine}
+	}
+	for i := range placed {
+		for index := 0; placed[i].Node == 0; index++ {
+			if !slices.ContainsFunc(placed, func(p PlacedAPI) bool { return p.Node == node.Operator(index) }) {
+				placed[i].Node = node.Operator(index)
+			}
+		}
+	}
+	slices.SortFunc(placed, func(a, b PlacedAPI) int { return cmp.Compare(a.Node, b.Node) })
+	return placed
+}
+
+func (inv *Inventory) completeAPIs() error {
+	for i, a := range inv.APIs {
+		err := inv.completeAPI(a, inv.APIs[:i])
+		switch {
+		case err == nil:
+		case len(inv.APIs) == 1:
+			return fmt.Errorf("[api]: %w", err)
+		default:
+			return fmt.Errorf("[[api]] %d: %w", i+1, err)
+		}
 	}
 	return nil
+}
+
+func (inv *Inventory) completeAPI(a *API, earlier []*API) error {
+	a.unnamed = a.Machine == ""
+	a.Machine, a.Listen = cmp.Or(a.Machine, inv.Machines[0].Name), cmp.Or(a.Listen, DefaultAPIAddress)
+	switch {
+	case a.unnamed && len(inv.APIs) > 1:
+		return errors.New("it needs a machine, since there are several APIs")
+	case slices.ContainsFunc(earlier, func(other *API) bool { return other.Machine == a.Machine }):
+		return fmt.Errorf("machine %s has an API already", a.Machine)
+	}
+	_, err := inv.Find(a.Machine)
+	return cmp.Or(err, a.Check())
+}
+
+// decode reads an inventory's text. The decoder takes [api] for a list of one, but not an inline table.
+func decode(file, text string) (*Inventory, error) {
+	inv := new(Inventory)
+	err := files.DecodeTOML(file, text, inv)
+	if err == nil || !strings.HasSuffix(err.Error(), " api: cannot be a TOML inline table") {
+		return inv, err
+	}
+	var lone struct {
+		API *API `toml:"api"`
+		Inventory
+	}
+	err = files.DecodeTOML(file, text, &lone)
+	lone.APIs = []*API{lone.API}
+	return &lone.Inventory, err
 }

@@ -49,8 +49,8 @@ type Inventory struct {
 	// Profiles describe kinds of device, and Devices gives each relay and site its own.
 	Profiles map[string]gateway.Device `toml:"profile" json:"-"`
 	Devices  []Device                  `toml:"device" json:"-"`
-	// API is nil for a deployment without one.
-	API *API `toml:"api,omitempty" json:"-"`
+	// APIs all work at once. A deployment may have none.
+	APIs []*API `toml:"api,omitempty" json:"-"`
 }
 
 // Device is one real relay, inverter or switchgear.
@@ -96,8 +96,8 @@ func Read(file string) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	inv := new(Inventory)
-	if err := files.DecodeTOML(file, text, inv); err != nil {
+	inv, err := decode(file, text)
+	if err != nil {
 		return nil, err
 	}
 	if err := inv.complete(); err != nil {
@@ -130,7 +130,7 @@ func (inv *Inventory) complete() error {
 			return fmt.Errorf("machine %d (%s): %w", i+1, m.Name, err)
 		}
 	}
-	return inv.completeAPI()
+	return inv.completeAPIs()
 }
 
 // DialsOut reports whether the machine has no address at which others can reach it, as behind NAT.

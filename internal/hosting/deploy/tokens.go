@@ -1,0 +1,63 @@
+package deploy
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+)
+
+// Every API has the same tokens, so that a client can go from one to the next.
+
+var tokenLevels = []api.Access{api.Read, api.Operate}
+
+// shareTokens gives every API the tokens of some folders. One that any of those lacks is replaced.
+func (d *Deployment) shareTokens(from []string) error {
+	for _, level := range tokenLevels {
+		token, err := keptToken(from, level)
+		for _, folder := range d.apiFolders() {
+			if err == nil {
+				err = errors.Join(os.MkdirAll(folder, 0o700), files.Replace(filepath.Join(folder, level.TokenFile()), token, files.Secret))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keptToken is the first folder's, or a new one.
+func keptToken(folders []string, level api.Access) ([]byte, error) {
+	token := api.NewToken()
+	for i, folder := range folders {
+		switch text, err := os.ReadFile(filepath.Join(folder, level.TokenFile())); {
+		case errors.Is(err, fs.ErrNotExist):
+			return api.NewToken(), nil
+		case err != nil:
+			return nil, err
+		case i == 0:
+			token = text
+		}
+	}
+	return token, nil
+}
+
+// revokeTokens lists every API's tokens as revoked at them all.
+func (d *Deployment) revokeTokens(all keys.Revoked) {
+	for _, folder := range d.apiFolders() {
+		for _, level := range tokenLevels {
+			token, err := api.ReadToken(filepath.Join(folder, level.TokenFile()))
+			if err != nil {
+				continue
+			}
+			for _, id := range d.APIs() {
+				all.AddToken(id, token)
+			}
+		}
+	}
+}
