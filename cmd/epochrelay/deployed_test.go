@@ -44,6 +44,8 @@ type deployment struct {
 	running map[string]*exec.Cmd
 	mu      sync.Mutex
 	delays  map[[2]string]time.Duration
+	// desks is set if there are two APIs.
+	desks *desks
 }
 
 func (d *deployment) command(args ...string) *exec.Cmd {
@@ -55,19 +57,23 @@ func (d *deployment) command(args ...string) *exec.Cmd {
 }
 
 func deployExample(t *testing.T, served bool) *deployment {
+	return deployFrom(t, served, *otherExample, hosttest.Subnet(t), "[aso]")
+}
+
+// deployFrom takes the example's folder, its hosts' subnet, and a pattern for the roles that get a process of their own.
+func deployFrom(t *testing.T, served bool, example, hosts, roles string) *deployment {
 	d := &deployment{
 		t: t, served: served, dir: t.TempDir(), configs: map[string]string{}, running: map[string]*exec.Cmd{}, delays: map[[2]string]time.Duration{},
 		client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}, Timeout: time.Minute},
 	}
-	hosts := hosttest.Subnet(t)
 	d.url = "http://" + hosts + "1:6470"
-	text, err := os.ReadFile(filepath.Join(*otherExample, "inventory.toml"))
+	text, err := os.ReadFile(filepath.Join(example, "inventory.toml"))
 	require.NoError(t, err)
 	if !served && *otherProgram == "" {
 		text = append([]byte("processes = 'node'\n"), text...)
 	}
 	inventory := write(t, "inventory.toml", strings.NewReplacer("127.0.1.", hosts, "[api]", "[api]\nlisten = '"+hosts+"1:6470'").Replace(string(text)))
-	grid, site := filepath.Join(*otherExample, "grid.toml"), filepath.Join(d.dir, "site")
+	grid, site := filepath.Join(example, "grid.toml"), filepath.Join(d.dir, "site")
 	for _, args := range [][]string{
 		{"plan", grid, "--out", filepath.Join(d.dir, "plan")},
 		{"deploy", filepath.Join(d.dir, "plan", "plan.jsonl.gz"), "--grid", grid, "--inventory", inventory, "--out", site},
@@ -78,7 +84,7 @@ func deployExample(t *testing.T, served bool) *deployment {
 	text, err = os.ReadFile(filepath.Join(site, "machines", "control", "operate.token"))
 	require.NoError(t, err)
 	d.token = strings.TrimSpace(string(text))
-	configs, _ := filepath.Glob(filepath.Join(site, "machines", "*", "[aso][0-9]*.json"))
+	configs, _ := filepath.Glob(filepath.Join(site, "machines", "*", roles+"[0-9]*.json"))
 	for _, path := range configs {
 		name := strings.TrimSuffix(filepath.Base(path), ".json")
 		d.configs[name] = path
@@ -105,6 +111,13 @@ func (d *deployment) interpose(name, path string) {
 	var peers []map[string]any
 	require.NoError(d.t, json.Unmarshal(text, &config))
 	require.NoError(d.t, json.Unmarshal(config["peers"], &peers))
+	if config["apis"] != nil {
+		var apis struct{ Peers []map[string]any }
+		text, err := os.ReadFile(filepath.Join(filepath.Dir(path), "api.peers"))
+		require.NoError(d.t, errors.Join(err, json.Unmarshal(text, &apis)))
+		peers = append(peers, apis.Peers...)
+		delete(config, "apis")
+	}
 	for _, peer := range peers {
 		other := fmt.Sprint(peer["node"])
 		if strings.HasPrefix(other, "r") {

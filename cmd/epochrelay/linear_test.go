@@ -39,6 +39,8 @@ type registers struct {
 	started time.Time
 	ops     map[string][]porcupine.Operation
 	reports atomic.Int64
+	// wanted is how many there are.
+	wanted int
 	// calm is set once the failures are over. Orders then wait for their outcome, and none overtakes another.
 	calm atomic.Bool
 }
@@ -79,7 +81,7 @@ func count(ops []porcupine.Operation) (readings, orders, failed int) {
 	return readings, orders, failed
 }
 
-// ample reports whether each of the seven registers has over ten readings, and over ten orders that were confirmed.
+// ample reports whether each register has over ten readings, and over ten orders that were confirmed.
 func (h *registers) ample() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -88,7 +90,7 @@ func (h *registers) ample() bool {
 			return false
 		}
 	}
-	return len(h.ops) == 7
+	return len(h.ops) == h.wanted
 }
 
 // judge checks one register. An order that failed may take effect later, but never after one that
@@ -153,6 +155,7 @@ type answer struct {
 	Node                 string
 	Term                 uint64
 	Zone                 string
+	OrderedMode          string `json:"ordered_mode"`
 	Epochs, Zones        []answer
 	Agents, Relays       []answer
 	Sites                []answer
@@ -160,6 +163,9 @@ type answer struct {
 
 // call gives an order as a script does: it repeats it with the ticket of the refusal.
 func (d *deployment) call(method, path, body string) (a answer, ok bool) {
+	if d.desks != nil {
+		return d.desks.call(method, path, body)
+	}
 	a, status, ticket := d.send(method, path, body, "")
 	if method != http.MethodGet && status == http.StatusConflict {
 		a, status, _ = d.send(method, path, body, ticket)
@@ -346,13 +352,17 @@ func TestReadsAndOrdersAreLinearizable(t *testing.T) {
 	for layout, served := range map[string]bool{"each": false, "served": true} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
-			requireLinearizable(t, deployExample(t, served))
+			d, h := deployExample(t, served), newRegisters(7)
+			requireLinearizable(t, d, h, h.clients(d), d.fail)
 		})
 	}
 }
 
-func requireLinearizable(t *testing.T, d *deployment) {
-	h := &registers{started: time.Now(), ops: map[string][]porcupine.Operation{}}
+func newRegisters(wanted int) *registers {
+	return &registers{started: time.Now(), ops: map[string][]porcupine.Operation{}, wanted: wanted}
+}
+
+func requireLinearizable(t *testing.T, d *deployment, h *registers, acts []func(*rand.Rand), fail func(*rand.Rand)) {
 	var clients sync.WaitGroup
 	over := make(chan struct{})
 	stop := sync.OnceFunc(func() {
@@ -361,7 +371,7 @@ func requireLinearizable(t *testing.T, d *deployment) {
 	})
 	defer stop()
 	_, _, before := d.leader()
-	for i, act := range h.clients(d) {
+	for i, act := range acts {
 		clients.Go(func() {
 			random := rand.New(rand.NewPCG(1, uint64(i)))
 			for {
@@ -376,7 +386,7 @@ func requireLinearizable(t *testing.T, d *deployment) {
 	}
 	random := rand.New(rand.NewPCG(2, 0))
 	for range *linearRounds {
-		d.fail(random)
+		fail(random)
 	}
 	_, _, after := d.leader()
 	if !hosttest.RealClock() { // a busy machine gets less done amid the failures

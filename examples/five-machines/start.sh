@@ -40,7 +40,8 @@ for job in "${commissioning[@]}"; do
 done
 
 epochrelay-node serve "$folder" --data "$state" --socket "$state/$machine.socket" 2>>"$state/$machine.log" &
-if [[ -e $folder/o0.json ]]; then
-	epochrelay api "$folder/o0.json" --data "$state/o0" 2>>"$state/o0.log" &
-fi
+for config in "$folder"/o[0-9]*.json; do
+	node=$(basename "$config" .json)
+	epochrelay api "$config" --data "$state/$node" 2>>"$state/$node.log" &
+done
 wait

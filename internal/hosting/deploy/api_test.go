@@ -18,7 +18,6 @@ import (
 )
 
 func TestTheAPIKeepsItsTokensOnItsOwnMachine(t *testing.T) {
-	const example = "../../../examples/five-machines/"
 	g, err := scenario.ReadGrid(example + "grid.toml")
 	require.NoError(t, err)
 	p, err := planner.Plan(g, planner.Options{})

@@ -190,7 +190,7 @@ func TestMostOfAZonesAgentsNeverMoveAtOnce(t *testing.T) {
 
 func TestTheAPIStaysUnlessItIsNamedElsewhere(t *testing.T) {
 	e, pin := &estate{t: t}, inventory.Pin{Machine: "m1", Port: 7000}
-	require.Equal(t, 1, e.inventory(append(machines(2, 1), "[api]\n")).APIMachine(pin))
-	require.Equal(t, 0, e.inventory(append(machines(2, 1), "[api]\nmachine = 'm2'\n")).APIMachine(pin))
-	require.Equal(t, 0, e.inventory(append(machines(2, 3), "[api]\n")).APIMachine(pin))
+	require.Equal(t, 1, e.inventory(append(machines(2, 1), "[api]\n")).PlaceAPIs(inventory.Pins{node.Operator(0): pin})[0].On)
+	require.Equal(t, 0, e.inventory(append(machines(2, 1), "[api]\nmachine = 'm2'\n")).PlaceAPIs(inventory.Pins{node.Operator(0): pin})[0].On)
+	require.Equal(t, 0, e.inventory(append(machines(2, 3), "[api]\n")).PlaceAPIs(inventory.Pins{node.Operator(0): pin})[0].On)
 }

@@ -1,0 +1,160 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
+)
+
+// desks are two clients, which take calls in turn. Each has both APIs, and prefers its own.
+type desks struct {
+	*deployment
+	lists   [2]string
+	clients [2]atomic.Pointer[api.Client]
+	calls   atomic.Int64
+}
+
+// goHome has each client start from its own API again.
+func (k *desks) goHome() {
+	for i, list := range k.lists {
+		client, err := api.NewClient(list, k.token, "")
+		require.NoError(k.t, err)
+		k.clients[i].Store(client)
+	}
+}
+
+func (k *desks) call(method, path, body string) (a answer, ok bool) {
+	var content any
+	if body != "" {
+		content = json.RawMessage(body)
+	}
+	text, err := k.clients[k.calls.Add(1)%2].Load().Do(k.t.Context(), method, "/v1/"+path, content)
+	if err == nil {
+		err = errors.Join(json.NewDecoder(text).Decode(&a), text.Close())
+	}
+	return a, err == nil
+}
+
+// deployTwoAPIs is deployExample with a second API, and with relays and a fast trip.
+func deployTwoAPIs(t *testing.T, served bool) *desks {
+	example, hosts := t.TempDir(), hosttest.Subnet(t)
+	urls := [2]string{hosts + "1:6470", hosts + "2:6470"}
+	edits := strings.NewReplacer("127.0.0.1:", hosts+"4:", "[grid]", "[grid]\nfire_risk = 1",
+		"[api]", fmt.Sprintf("[[api]]\nmachine = 'depot'\nlisten = %q\n[[api]]\nlisten = %q", urls[0], urls[1]))
+	for _, name := range []string{"grid.toml", "inventory.toml"} {
+		text, err := os.ReadFile(filepath.Join(*otherExample, name))
+		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(example, name), []byte(edits.Replace(string(text))), 0o600)))
+	}
+	d := deployFrom(t, served, example, hosts, "[asor]")
+	for _, file := range d.configs {
+		c, err := service.Load(file)
+		require.NoError(t, err)
+		if c.Relay != nil {
+			relay := emulate.NewBench(emulate.SpecFor(*c.Relay), slog.New(slog.DiscardHandler))
+			t.Cleanup(relay.Close)
+			_, err := relay.Serve(c.Device.Protocol, c.Device.Address, "")
+			require.NoError(t, err)
+		}
+	}
+	d.desks = &desks{deployment: d}
+	for i := range urls {
+		d.desks.lists[i] = "http://" + urls[i] + ",http://" + urls[1-i]
+	}
+	d.desks.goHome()
+	d.await("every relay", func() bool {
+		_, ok := d.call("PUT", "mode", `{"mode": "normal"}`)
+		return ok
+	})
+	return d.desks
+}
+
+// modeClients are two that order F1's mode, and one that reads it.
+func (h *registers) modeClients(d *deployment) []func(*rand.Rand) {
+	order := func(random *rand.Rand) {
+		called, fast := h.now(), random.IntN(2)
+		_, ok := d.call("PUT", "zones/F1/mode"+h.wait(), fmt.Sprintf(`{"mode": %q}`, []string{plan.Normal, plan.FastTrip}[fast]))
+		h.add("mode of F1", called, h.now(), access{true, float64(fast)}, ok)
+		time.Sleep(time.Duration(random.Int64N(int64(200 * time.Millisecond))))
+	}
+	rival := func(random *rand.Rand) {
+		if !h.calm.Load() {
+			order(random)
+		}
+	}
+	read := func(*rand.Rand) {
+		called := h.now()
+		if z, ok := d.call("GET", "zones/F1", ""); ok && z.State == "live" {
+			h.add("mode of F1", called, h.now(), access{false, number(z.OrderedMode == plan.FastTrip)}, true)
+		}
+	}
+	return []func(*rand.Rand){order, rival, read}
+}
+
+// ctl gives an order to one API first, and returns how long it took.
+func (k *desks) ctl(first int, args ...string) time.Duration {
+	token, began := filepath.Join(filepath.Dir(k.configs["o0"]), "operate.token"), time.Now()
+	output, err := k.command(append([]string{"ctl", "--api", k.lists[first], "--token-file", token, "--wait", "30s"}, args...)...).CombinedOutput()
+	require.NoError(k.t, err, "%s", output)
+	return time.Since(began)
+}
+
+// loseEach kills, pauses and cuts off each API in turn, just after it has confirmed a hold.
+func (k *desks) loseEach() {
+	var everyone []string
+	for name := range k.configs {
+		everyone = append(everyone, name)
+	}
+	for i, name := range []string{"o0", "o1"} {
+		for how, ends := range map[string][2]func(){
+			"killed":  {func() { k.signal(syscall.SIGKILL, name); _ = k.process(name).Wait() }, func() { k.start(name) }},
+			"silent":  {func() { k.signal(syscall.SIGSTOP, name) }, func() { k.signal(syscall.SIGCONT, name) }},
+			"cut off": {func() { k.delay(never, []string{name}, everyone) }, k.heal},
+		} {
+			held := func() bool {
+				relay, ok := k.call("GET", "relays/F1.R3", "")
+				require.True(k.t, ok)
+				return relay.Held
+			}
+			k.ctl(i, "hold", "relay", "F1.R3")
+			ends[0]()
+			k.await("the hold", held)
+			took := k.ctl(i, "release", "relay", "F1.R3")
+			k.t.Logf("with %s %s, an order took %v", name, how, took)
+			if hosttest.RealClock() {
+				require.Less(k.t, took, 2*time.Second)
+			}
+			ends[1]()
+			time.Sleep(500 * time.Millisecond)
+			k.goHome()
+		}
+	}
+}
+
+func TestTwoAPIsTakeCrossingOrdersWhileNodesAndAPIsFail(t *testing.T) {
+	inBothLayouts(t, "a process each", func(t *testing.T, layout string) {
+		k, h := deployTwoAPIs(t, layout == "--serve"), newRegisters(8)
+		d := k.deployment
+		requireLinearizable(t, d, h, append(h.clients(d), h.modeClients(d)...), func(random *rand.Rand) {
+			k.loseEach()
+			d.fail(random)
+			k.goHome()
+		})
+	})
+}
