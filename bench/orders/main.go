@@ -20,6 +20,7 @@ type options struct {
 	programs, keep         string
 	feeders, relays, yards int
 	seed, rounds           int
+	floods                 bool
 	rest                   time.Duration
 	plainOnly              bool
 }
@@ -35,6 +36,7 @@ func main() {
 	flag.IntVar(&o.rounds, "rounds", 3, "how often fast trip is ordered, and then normal")
 	flag.DurationVar(&o.rest, "rest", 2*time.Second, "the pause before each order")
 	flag.BoolVar(&o.plainOnly, "plain-only", false, "leave out the standing orders, which older programs do not have")
+	flag.BoolVar(&o.floods, "floods", false, "also time orders for modes while thousands of clients place holds, and export events")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, o, os.Stdout)
@@ -65,6 +67,9 @@ func (d *deployment) play(ctx context.Context, out io.Writer) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", s.name, err)
 		}
+	}
+	if d.floods {
+		return d.playFloods(ctx, out)
 	}
 	return nil
 }

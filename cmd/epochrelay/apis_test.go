@@ -56,8 +56,8 @@ func (k *desks) call(method, path, body string) (a answer, ok bool) {
 func deployTwoAPIs(t *testing.T, served bool) *desks {
 	example, hosts := t.TempDir(), hosttest.Subnet(t)
 	urls := [2]string{hosts + "1:6470", hosts + "2:6470"}
-	edits := strings.NewReplacer("127.0.0.1:", hosts+"4:", "[grid]", "[grid]\nfire_risk = 1",
-		"[api]", fmt.Sprintf("[[api]]\nmachine = 'depot'\nlisten = %q\n[[api]]\nlisten = %q", urls[0], urls[1]))
+	edits := strings.NewReplacer("127.0.0.1:", hosts+"4:", "seed = 7", "seed = 10\nprofile = 'mixed'\nfire_risk = 1\nislands = 0\nties = false",
+		"[api]\nmachine = \"control\"", fmt.Sprintf("api = [{machine = 'control', listen = %q}, {machine = 'depot', listen = %q}]", urls[0], urls[1]))
 	for _, name := range []string{"grid.toml", "inventory.toml"} {
 		text, err := os.ReadFile(filepath.Join(*otherExample, name))
 		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(example, name), []byte(edits.Replace(string(text))), 0o600)))
@@ -107,12 +107,12 @@ func (h *registers) modeClients(d *deployment) []func(*rand.Rand) {
 	return []func(*rand.Rand){order, rival, read}
 }
 
-// ctl gives an order to one API first, and returns how long it took.
-func (k *desks) ctl(first int, args ...string) time.Duration {
-	token, began := filepath.Join(filepath.Dir(k.configs["o0"]), "operate.token"), time.Now()
-	output, err := k.command(append([]string{"ctl", "--api", k.lists[first], "--token-file", token, "--wait", "30s"}, args...)...).CombinedOutput()
+// ctl gives an order to one API first, and returns what it printed.
+func (k *desks) ctl(first int, verb string, args []string) string {
+	token := filepath.Join(filepath.Dir(k.configs["o0"]), "operate.token")
+	output, err := k.command(append([]string{"ctl", "--api", k.lists[first], "--token-file", token, "--wait", "30s", verb}, args...)...).CombinedOutput()
 	require.NoError(k.t, err, "%s", output)
-	return time.Since(began)
+	return string(output)
 }
 
 // loseEach kills, pauses and cuts off each API in turn, just after it has confirmed a hold.
@@ -122,29 +122,30 @@ func (k *desks) loseEach() {
 		everyone = append(everyone, name)
 	}
 	for i, name := range []string{"o0", "o1"} {
-		for how, ends := range map[string][2]func(){
-			"killed":  {func() { k.signal(syscall.SIGKILL, name); _ = k.process(name).Wait() }, func() { k.start(name) }},
-			"silent":  {func() { k.signal(syscall.SIGSTOP, name) }, func() { k.signal(syscall.SIGCONT, name) }},
-			"cut off": {func() { k.delay(never, []string{name}, everyone) }, k.heal},
+		for _, loss := range []struct {
+			how        string
+			begin, end func()
+		}{
+			{"killed", func() { k.signal(syscall.SIGKILL, name); _ = k.process(name).Wait() }, func() { k.start(name) }},
+			{"silent", func() { k.signal(syscall.SIGSTOP, name) }, func() { k.signal(syscall.SIGCONT, name) }},
+			{"cut-off", func() { k.delay(never, []string{name}, everyone) }, k.heal},
 		} {
-			held := func() bool {
-				relay, ok := k.call("GET", "relays/F1.R3", "")
-				require.True(k.t, ok)
-				return relay.Held
-			}
-			k.ctl(i, "hold", "relay", "F1.R3")
-			ends[0]()
-			k.await("the hold", held)
-			took := k.ctl(i, "release", "relay", "F1.R3")
-			k.t.Logf("with %s %s, an order took %v", name, how, took)
+			hold := []string{"relay", "F1.R3", "--id", name + loss.how}
+			k.ctl(i, "hold", hold)
+			loss.begin()
+			lost := time.Now()
+			require.NotContains(k.t, k.ctl(i, "release", hold), "no such hold")
+			took := time.Since(lost)
+			k.t.Logf("with %s %s, an order took %v", name, loss.how, took)
 			if hosttest.RealClock() {
 				require.Less(k.t, took, 2*time.Second)
 			}
-			ends[1]()
+			loss.end()
 			time.Sleep(500 * time.Millisecond)
 			k.goHome()
 		}
 	}
+	require.Contains(k.t, k.ctl(0, "release", []string{"relay", "F1.R3", "--id", "never-placed"}), "no such hold")
 }
 
 func TestTwoAPIsTakeCrossingOrdersWhileNodesAndAPIsFail(t *testing.T) {

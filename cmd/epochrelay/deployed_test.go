@@ -72,7 +72,7 @@ func deployFrom(t *testing.T, served bool, example, hosts, roles string) *deploy
 	if !served && *otherProgram == "" {
 		text = append([]byte("processes = 'node'\n"), text...)
 	}
-	inventory := write(t, "inventory.toml", strings.NewReplacer("127.0.1.", hosts, "[api]", "[api]\nlisten = '"+hosts+"1:6470'").Replace(string(text)))
+	inventory := write(t, "inventory.toml", strings.NewReplacer("127.0.1.", hosts, "\n[api]", "\n[api]\nlisten = '"+hosts+"1:6470'").Replace(string(text)))
 	grid, site := filepath.Join(example, "grid.toml"), filepath.Join(d.dir, "site")
 	for _, args := range [][]string{
 		{"plan", grid, "--out", filepath.Join(d.dir, "plan")},
@@ -184,7 +184,7 @@ func (d *deployment) process(name string) *exec.Cmd { return d.running[d.process
 
 // start starts the process of a node.
 func (d *deployment) start(name string) {
-	cmd := d.command(map[byte]string{'a': "agent", 's': "site", 'o': "api"}[name[0]], d.configs[name], "--data", filepath.Join(d.dir, name))
+	cmd := d.command(map[byte]string{'a': "agent", 's': "site", 'r': "relay", 'o': "api"}[name[0]], d.configs[name], "--data", filepath.Join(d.dir, name))
 	if d.processOf(name) != name {
 		cmd = d.command("serve", filepath.Dir(d.configs[name]), "--data", d.dir)
 	}

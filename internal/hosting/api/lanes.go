@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+)
+
+// Holds and lists of events can come in floods, so only some of each are served at a time. Orders for modes pass no lane.
+
+// busy is the code of a request that found no place in its lane.
+const busy control.Code = "busy"
+
+// laneWait is how long a request waits for a place. It also keeps a client that repeats at once from filling the API with refusals.
+const laneWait = 500 * time.Millisecond
+
+// lane gives its places to requests in their order of arrival.
+type lane struct {
+	what   string
+	places chan struct{}
+	// longest is how long a request keeps its place. One that takes longer is waiting for a dead zone or a slow client.
+	longest time.Duration
+}
+
+func newLane(what string, places int, longest time.Duration) *lane {
+	return &lane{what, make(chan struct{}, places), longest}
+}
+
+// enter waits for a place, and returns what gives it up.
+func (l *lane) enter(ctx context.Context) (leave func(), err error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), laneWait)
+	defer cancel()
+	select {
+	case l.places <- struct{}{}:
+	case <-ctx.Done():
+		return nil, control.Refuse(busy, "the API has too many %s to serve, so nothing was done; try again in a second", l.what)
+	}
+	free := sync.OnceFunc(func() { <-l.places })
+	overdue := time.AfterFunc(l.longest, free)
+	return func() {
+		overdue.Stop()
+		free()
+	}, nil
+}
+
+// lanes are a server's. An export is a list of events that may be longer than a batch, and a glance is any other.
+type lanes struct{ holds, exports, glances *lane }
+
+func newLanes() lanes {
+	return lanes{
+		holds:   newLane("holds", 32, 200*time.Millisecond),
+		exports: newLane("exports of events", 8, patience),
+		glances: newLane("lists of events", 1, patience),
+	}
+}
