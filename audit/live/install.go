@@ -2,6 +2,7 @@ package live
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -145,6 +146,13 @@ func (c *cluster) rewire(node, path string, keys spec.Keys) error {
 	var peers []map[string]any
 	if err = json.Unmarshal(text, &config); err == nil {
 		err = json.Unmarshal(config["peers"], &peers)
+	}
+	if err == nil && config["apis"] != nil { // each node has its own link to each API
+		var apis struct{ Peers []map[string]any }
+		text, err = os.ReadFile(filepath.Join(filepath.Dir(path), "api.peers"))
+		err = cmp.Or(err, json.Unmarshal(text, &apis))
+		peers = append(peers, apis.Peers...)
+		delete(config, "apis")
 	}
 	for i := 0; err == nil && i < len(peers); i++ {
 		peer := peers[i]

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -228,4 +230,37 @@ func TestAClientGoesOnWithinTwoSecondsOfLosingItsAPI(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARolloutBindsEveryAPIAndIsCheckedAtEach(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := &amender{scratch: t.TempDir()}
+		a.cluster = deployedOn(t, w, withModes, func(p *plan.Plan, used *inventory.Inventory) {
+			addSecondAPI(p, used)
+			a.inv = used
+		}).run()
+		a.dir = filepath.Dir(filepath.Dir(a.folder))
+		second := node.Operator(1)
+		urls := []string{a.nodes[operator].API.URL(), a.nodes[second].API.URL()}
+		g, _ := withModes()
+		tie := slices.IndexFunc(a.plan.Sites, func(s plan.Site) bool { return s.Name == a.switchOf(plan.Restoration) })
+		a.beginByHand(g, func(p *plan.Plan) { changeSite(t, p, tie, func(s *plan.Site) { s.Refused = "no settings cover it" }) })
+		a.url = urls[0]
+		require.Contains(t, a.next(2, "--wait", "10s"), "the API o1 does not answer")
+		a.url = strings.Join(urls, ",")
+		progress := filepath.Join(a.deployment.Folder("depot"), "rollout.progress")
+		uncopied, err := os.ReadFile(progress)
+		require.NoError(t, err)
+		a.next(0, "--wait", "30s")
+		for _, a.url = range urls {
+			require.Equal(t, control.ModeRefused, a.call("PUT", "/v1/mode", fastTrip).code)
+		}
+
+		a.restart(node.Site(tie))
+		a.url = strings.Join(urls, ",")
+		require.NoError(t, os.WriteFile(progress, uncopied, 0o600))
+		require.Contains(t, a.next(2, "--wait", "30s"), "the API o1 does not know that a step has been taken")
+		a.stop(second)
+		require.Contains(t, a.next(0, "--unheard", "o1"), "o1")
+	})
 }

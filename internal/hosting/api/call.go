@@ -56,7 +56,7 @@ func statuses() map[control.Code]int {
 		control.TransferDeclined: 409, control.ModeRefused: 409, control.ModeUnknown: 409, control.BypassRefused: 409, control.TooManyHolds: 409, control.Shed: 409,
 		control.AnothersOrder: 409, control.TooManyOrders: 409,
 		control.WhichHold: 409, control.AnothersHold: 409, control.FallsShort: 409, control.NoSuchMode: 404, control.NotFinished: 504,
-		late: 409, tooLarge: 413, internal: 500, notReady: 503,
+		late: 409, tooLarge: 413, busy: 429, internal: 500, notReady: 503,
 		control.Unreachable: 504, control.NotSaved: 504, control.NotPermitted: 504, control.NotCertified: 504, control.NotBegun: 504,
 		control.NotTaken: 504,
 	}
@@ -108,6 +108,13 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		c := &call{request: r, access: s.credentials.Load().accessOf(r), name: r.PathValue("name")}
 		wait, err := c.admit(w, rt)
+		if err == nil {
+			var leave func()
+			leave, err = s.lanes.enter(rt, c)
+			if err == nil {
+				defer leave()
+			}
+		}
 		ctx := r.Context()
 		answered := func() {}
 		if err == nil && rt.access == Operate {
@@ -302,6 +309,9 @@ func (s *Server) finish(w http.ResponseWriter, c *call, answer any, err error) {
 	if c.request.ContentLength != 0 && c.body == nil {
 		w.Header().Set("Connection", "close") // or the answer would wait for the body
 	}
+	if code == busy {
+		w.Header().Set("Retry-After", "1")
+	}
 	s.answers.WithLabelValues(string(code)).Inc()
 	s.logCall(c, code, answer)
 	w.Header().Set(ticketHeader, s.gate.ticket())
@@ -323,7 +333,7 @@ func (s *Server) logCall(c *call, code control.Code, answer any) {
 	switch {
 	case code == unauthenticated || code == forbidden || code == crossOrigin || code == internal:
 		level, fields = slog.LevelWarn, append(fields, "answer", answer)
-	case r.Method != http.MethodGet && c.access == Operate:
+	case r.Method != http.MethodGet && c.access == Operate && code != busy:
 		level, fields = slog.LevelInfo, slices.Concat(fields, c.words(), []any{"answer", answer})
 	}
 	s.log.Log(r.Context(), level, "request", fields...)

@@ -23,7 +23,7 @@ const (
 	batch, batchCost, eventCost = 250, 10, 20 * time.Microsecond
 )
 
-// turns has all streams share a pace, so that however many are catching up, they wait and orders do not.
+// turns has all streams and exports share a pace, so that however many are catching up, they wait and orders do not.
 type turns struct {
 	mu   sync.Mutex
 	free time.Time
@@ -36,6 +36,13 @@ func (t *turns) take(events int) {
 	t.free = time.Now().Add(wait + time.Duration(events+batchCost)*eventCost)
 	t.mu.Unlock()
 	time.Sleep(wait)
+}
+
+// takeForList waits until a list of so many events may be written. Its first batch is free, and streams get their turns between the rest.
+func (t *turns) takeForList(events int) {
+	for events -= batch; events > 0; events -= batch {
+		t.take(min(events, batch))
+	}
 }
 
 func whole(name, text string) (int64, error) {
@@ -74,6 +81,7 @@ func (s *Server) events(c *call) (any, error) {
 	if over := int64(len(page.Events)) - limit; over > 0 {
 		page.Events, page.Gap, page.Since = page.Events[over:], f.After > 0, page.Events[over-1].At
 	}
+	s.turns.takeForList(len(page.Events))
 	return page, nil
 }
 
@@ -92,6 +100,7 @@ func (s *Server) export(c *call) (any, error) {
 		return nil, control.Refuse(badRequest, "span must be a time such as 30s")
 	}
 	events := s.Client.Export(c, f.Zone, around.Add(-span), around.Add(span))
+	s.turns.takeForList(len(events))
 	var out bytes.Buffer
 	table := sheet.NewWriter(&out, "time", "zone", "kind", "relay", "site", "group", "epoch", "text", "by", "reason", "doubt")
 	for _, e := range events {

@@ -1,7 +1,8 @@
 package api
 
 import (
-	"context"
+	"path"
+	"strconv"
 	"sync"
 	"time"
 
@@ -29,12 +30,10 @@ func newLane(what string, places int, longest time.Duration) *lane {
 }
 
 // enter waits for a place, and returns what gives it up.
-func (l *lane) enter(ctx context.Context) (leave func(), err error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), laneWait)
-	defer cancel()
+func (l *lane) enter() (leave func(), err error) {
 	select {
 	case l.places <- struct{}{}:
-	case <-ctx.Done():
+	case <-time.After(laneWait):
 		return nil, control.Refuse(busy, "the API has too many %s to serve, so nothing was done; try again in a second", l.what)
 	}
 	free := sync.OnceFunc(func() { <-l.places })
@@ -52,6 +51,20 @@ func newLanes() lanes {
 	return lanes{
 		holds:   newLane("holds", 32, 200*time.Millisecond),
 		exports: newLane("exports of events", 8, patience),
-		glances: newLane("lists of events", 1, patience),
+		glances: newLane("lists of events", 4, 50*time.Millisecond),
 	}
+}
+
+// enter waits for a place in a request's lane, if it has one.
+func (l lanes) enter(rt route, c *call) (leave func(), err error) {
+	limit, _ := strconv.Atoi(c.query.Get("limit")) // a bad one is refused later
+	switch kind := path.Base(rt.path); {
+	case kind == "hold":
+		return l.holds.enter()
+	case kind == "events.csv", kind == "events" && limit > batch:
+		return l.exports.enter()
+	case kind == "events":
+		return l.glances.enter()
+	}
+	return func() {}, nil
 }

@@ -7,7 +7,8 @@ info:
     Every order can be repeated safely, a hold with its `id`. A body is at most 4096 bytes (256 KiB if it lists zones), and a path with its query 2048 characters.
     An unknown or repeated key or parameter is refused. Every answer has an `Epochrelay-Ticket` header. Every order, status and permit must send
     a recent one back. It gets 409 `late` if it has none, or if that is over 2 s old and another order about the same thing has come since.
-    Nothing is done then: repeat the request with the ticket of the refusal.
+    Nothing is done then: repeat the request with the ticket of the refusal. An order that may be repeated at another API takes any unique text
+    in `Epochrelay-Order`, and then has its effect once.
 security: [{token: [read]}]
 
 paths:
@@ -612,7 +613,7 @@ components:
             code:
               type: string
               enum: [bad_request, unauthenticated, forbidden, cross_origin, not_found, not_recorded, method_not_allowed,
-                     not_governed, has_device, not_taken, superseded, transfer_refused, transfer_conflict, transfer_unknown, too_large,
+                     not_governed, has_device, not_taken, superseded, transfer_refused, transfer_conflict, transfer_unknown, too_large, busy,
                      internal, not_ready, unreachable, not_saved, not_permitted, not_certified, not_begun, clock_behind,
                      transfer_declined, no_such_mode, mode_refused, falls_short, mode_unknown, bypass_refused, not_finished, too_many_holds, late, shed, which_hold, anothers_hold,
                      anothers_order, too_many_orders]

@@ -43,23 +43,31 @@ func (z *zone) blindSpans(now time.Time, read uint64) []span {
 	return spans
 }
 
+// lastBlind is the end of the last time in a span in which any of some zones' events may have gone unseen, and why.
+func (d *Client) lastBlind(zones []*zone, read uint64, within span) (until time.Time, why string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, z := range zones {
+		for _, s := range z.blindSpans(time.Now(), read) {
+			if s.from.Before(within.to) && s.to.After(within.from) && s.to.After(until) {
+				until, why = s.to, fmt.Sprintf("%s, or a relay of it, was not heard from %s", z.plan.Name, s.from.UTC().Format(time.RFC3339))
+			}
+		}
+	}
+	return until, why
+}
+
 // Export returns the events of a zone, or of all, in a span and in order of time. If some may be missing, the first is a gap.
 func (d *Client) Export(ctx context.Context, only *int, from, to time.Time) []*Event {
 	zones := d.zones
 	if only != nil {
 		zones = zones[*only : *only+1]
 	}
-	read := d.refresh(ctx, zones...)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	events, whole := d.Events.Between(only, from, to)
-	gap := &Event{At: whole, Kind: "gap", Text: "events before this time may be missing; the record has each relay's group"}
-	for _, z := range zones {
-		for _, s := range z.blindSpans(time.Now(), read) {
-			if s.from.Before(to) && s.to.After(from) && s.to.After(gap.At) {
-				gap.At, gap.Doubt = s.to, fmt.Sprintf("%s, or a relay of it, was not heard from %s", z.plan.Name, s.from.UTC().Format(time.RFC3339))
-			}
-		}
+	gap := &Event{Kind: "gap", Text: "events before this time may be missing; the record has each relay's group"}
+	gap.At, gap.Doubt = d.lastBlind(zones, d.refresh(ctx, zones...), span{from, to})
+	events, whole := d.Events.Between(only, from, to) // without the lock, since sorting them would hold up every order
+	if !gap.At.After(whole) {
+		gap.At, gap.Doubt = whole, ""
 	}
 	if from.After(time.Now()) {
 		gap.At, gap.Doubt = to, "the API's clock has yet to reach that time"

@@ -70,19 +70,41 @@ func inTurns(count int, do func(i int)) {
 	doing.Wait()
 }
 
+// takeTurn waits until the zone has no other order, and returns what ends the turn, or nil if the context ends first.
+// Orders about anything but the mode come to the line one at a time, so at most one of them is ahead of an order for a mode.
+func (z *zone) takeTurn(ctx context.Context, aboutMode bool) (end func()) {
+	lines := []chan struct{}{z.queueing, z.ordering}
+	if aboutMode {
+		lines = lines[1:]
+	}
+	leave := func(lines []chan struct{}) {
+		for _, line := range slices.Backward(lines) {
+			<-line
+		}
+	}
+	for i, line := range lines {
+		select {
+		case line <- struct{}{}:
+		case <-ctx.Done():
+			leave(lines[:i])
+			return nil
+		}
+	}
+	return func() { leave(lines) }
+}
+
 // give runs a request once the zone has no other order, and reports whether it was done. The client is
 // proved outside the zone's turn, so that one on a bad link holds up no other.
-func (d *Client) give(ctx context.Context, z *zone, build func(now node.Time) *operator.Request) (done bool) {
+func (d *Client) give(ctx context.Context, z *zone, aboutMode bool, build func(now node.Time) *operator.Request) (done bool) {
 	w, admitted := wantedOf(ctx), false
 	for !admitted && w.Prove(z.plan.Name) {
-		select {
-		case z.ordering <- struct{}{}:
-		case <-ctx.Done():
+		endTurn := z.takeTurn(ctx, aboutMode)
+		if endTurn == nil {
 			return false
 		}
 		admitted = w.Admit(z.plan.Name)
 		done = admitted && d.await(ctx, build)
-		<-z.ordering
+		endTurn()
 	}
 	return done
 }
@@ -116,7 +138,7 @@ func (d *Client) orderAmong(ctx context.Context, z *zone, order wire.Ask, zones 
 func (d *Client) orderOnce(ctx context.Context, z *zone, order wire.Ask, origin Origin, zones int) (view *wire.View, err error) {
 	order.Given = d.given(ctx)
 	given, repeated := order, false
-	if !d.give(ctx, z, func(now node.Time) *operator.Request {
+	if !d.give(ctx, z, order.Mode != nil || order.Standing != nil, func(now node.Time) *operator.Request {
 		// A repeat of an order that has just timed out goes on waiting for that one.
 		if last := z.unconfirmed; last != nil && now-last.asked < repeatWithin && reflect.DeepEqual(wordsOf(last.Ask), wordsOf(order)) {
 			order, repeated = last.Ask, true

@@ -112,3 +112,12 @@ func TestAddingOrMovingAnAPIChangesOneFileOnEachOtherMachine(t *testing.T) {
 	_, err = d.Running()
 	require.NoError(t, err)
 }
+
+func TestVersionOneOfTheListOfAPIsOpens(t *testing.T) {
+	dir, c := t.TempDir(), &service.Config{APIs: service.APIsFile}
+	require.NoError(t, c.JoinAPIs(dir), "a node runs without it")
+	sample := `{"version":1,"peers":[{"node":"o1","exchange":"` + strings.Repeat("07", 32) + `","address":"depot:7000"}]}`
+	require.NoError(t, os.WriteFile(filepath.Join(dir, service.APIsFile), []byte(sample), 0o600))
+	require.NoError(t, c.JoinAPIs(dir))
+	require.Equal(t, "o1 depot:7000", fmt.Sprint(c.Peers[0].ID, " ", c.Peers[0].Address))
+}

@@ -111,9 +111,8 @@ func readdress(c *service.Config, inv *inventory.Inventory, pins inventory.Pins)
 // readdressAside keeps the way back open.
 func (d *Deployment) readdressAside(inv *inventory.Inventory, pins inventory.Pins) error {
 	for _, id := range d.nodes() {
-		c := new(service.Config)
-		err := files.ReadJSON(d.aside(id), c)
-		if files.Release(d.aside(id)); err == nil && readdress(c, inv, pins) {
+		c, err := d.readConfig(pins[id].Machine, d.aside(id))
+		if err == nil && readdress(c, inv, pins) {
 			err = files.ReplaceJSON(d.aside(id), c, c.Mode())
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -25,7 +25,7 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error)
 	configs, pins, hosts := map[node.ID]*service.Config{}, inventory.Pins{}, map[node.ID]string{}
 	for machine, nodes := range d.Machines {
 		for _, id := range nodes {
-			c, err := d.readConfig(machine, id)
+			c, err := d.readConfig(machine, d.ConfigFile(machine, id))
 			if errors.Is(err, fs.ErrNotExist) {
 				pins[id] = inventory.Pin{Machine: machine, Port: d.Pins[id].Port, Moves: d.Pins[id].Moves}
 				continue
@@ -54,17 +54,14 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error)
 	return configs, n, nil
 }
 
-// readConfig reads a node's configuration as it was issued. A list of APIs that has gone is about to be written afresh.
-func (d *Deployment) readConfig(machine string, id node.ID) (*service.Config, error) {
-	c, file := new(service.Config), d.ConfigFile(machine, id)
+// readConfig reads the configuration of one of a machine's nodes as it was issued.
+func (d *Deployment) readConfig(machine, file string) (*service.Config, error) {
+	c := new(service.Config)
 	defer files.Release(file)
 	if err := files.ReadJSON(file, c); err != nil {
 		return nil, err
 	}
-	if err := c.JoinAPIs(d.Folder(machine)); !errors.Is(err, fs.ErrNotExist) {
-		return c, err
-	}
-	return c, nil
+	return c, c.JoinAPIs(d.Folder(machine))
 }
 
 // movesOn is the count of a node's moves once it is on a machine. Only a relay's node needs it.

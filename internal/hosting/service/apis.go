@@ -1,7 +1,10 @@
 package service
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"slices"
 
@@ -43,10 +46,13 @@ func (c *Config) JoinAPIs(dir string) error {
 	var stored storedAPIs
 	file := (&Config{Dir: dir}).Path(c.APIs)
 	defer files.Release(file)
-	if err := files.ReadJSON(file, &stored); err != nil {
-		return fmt.Errorf("the APIs of %s: %w", c.Node, err)
-	}
-	if stored.Version != Version {
+	switch err := files.ReadJSON(file, &stored); {
+	case errors.Is(err, fs.ErrNotExist): // no API is on a switching path, so the node does its work without
+		slog.Error("the list of APIs is missing, so the node will hear none", "node", c.Node, "file", file)
+		return nil
+	case err != nil:
+		return err
+	case stored.Version != Version:
 		return fmt.Errorf("%s: version is %d, and this build reads %d", file, stored.Version, Version)
 	}
 	c.Peers, c.APIs = append(c.Peers, stored.Peers...), ""
