@@ -16,6 +16,7 @@ func standingChecks() []check {
 		{orders, "WITHOUT=HOLD_CALLS_THE_END_BACK", undone},
 		{orders, "WITHOUT=END_IS_NOT_PASSED_ON", undone},
 		{orders, "WITHOUT=CANCELLING_IS_KEPT", "Revived"},
+		{orders, "WITHOUT=REPEAT_OUTDATES_CANCELLING", undone},
 		{orders, "WITHOUT=LOGS_PASS_IT_ON", "Unfollowed"},
 		{orders, "WITHOUT=ORDER_IS_CARRIED", undone},
 		{orders, "WITHOUT=FOUND_MODE_STAYS", undone},

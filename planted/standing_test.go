@@ -11,7 +11,7 @@ var (
 	endByAnyClock         = change{"zone", "d.hasCome(now, order.Until, day.Sure)", "d.hasCome(now, order.Until, day.Latest)\nday.Sure = day.Latest"}
 	startOnlyIfSure       = change{"zone", "startsBy = day.Latest", "startsBy = day.Sure"}
 	endUnderAHold         = change{"zone", "plan.ForFire(order.Mode) && d.anyRelayHeld()", "false"}
-	dropAnEarlyCancelling = change{"ledger", "case order.Lifted != 0 && note.Lifted == 0:", "case order.Lifted != 0 && !found:\nreturn note, wire.Needless\ncase order.Lifted != 0 && note.Lifted == 0:"}
+	dropAnEarlyCancelling = change{"ledger", "case stale:", "case stale || order.Lifted != 0 && !found:"}
 	successorKeepsNoTime  = change{"zone", "d.certifiedPasses = slices.Clone(d.passes)", "d.certifiedPasses, d.ordersDue = slices.Clone(d.passes), node.Never"}
 	unstart               = change{"zone", "case over && !d.guardsACrew(order):", "case order.Started != 0 && !d.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\nd.write(order)\ncase over && !d.guardsACrew(order):"}
 )
@@ -39,6 +39,7 @@ var standingRules = []rule{
 	without("HOLD_CALLS_THE_END_BACK", "AHoldCallsBackATimedEndThatHasStalled", change{"zone", "\td.callBack()\n", ""}),
 	without("END_IS_NOT_PASSED_ON", "operator/ATimedEndIsNotPassedOn", change{"operator", "if k.Lapsed {\n\t\tk.Lifted, k.Lapsed = 0, false", "if note.Lapsed {\nk.Lifted, k.Lapsed = 1, false"}),
 	without("CANCELLING_IS_KEPT", "AnOrderThatComesAfterItsCancellingIsSpent", dropAnEarlyCancelling),
+	without("REPEAT_OUTDATES_CANCELLING", "ACancellingEndsNoLaterRepeat", change{"wire", "if n.Repeats != other.Repeats {", "if false {"}),
 	without("LOGS_PASS_IT_ON", "operator/AnyNodePassesOnWhatALogHas", change{"operator", "return outcome == wire.Taken && ", "return k.Unsaved && outcome == wire.Taken && "}),
 	without("ORDER_IS_CARRIED", "ANewLogKeepsAStandingOrder", change{"ledger", "if n.Lasts() && !found {", "if n.Stands() && !found {"}),
 	without("FOUND_MODE_STAYS", "AModeThatNoOrderExplainsStays", change{"zone", "if !explained {", "if !explained && false {"}),

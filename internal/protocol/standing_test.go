@@ -110,6 +110,20 @@ func TestAnOrderThatComesAfterItsCancellingIsSpent(t *testing.T) {
 	require.NotEqual(t, fastGroups, w.groups())
 }
 
+func TestACancellingEndsNoLaterRepeat(t *testing.T) {
+	again, cancelling := allSeason, allSeason.Cancelling(wire.Author{})
+	again.Repeats++
+	for _, words := range [][]wire.Note{{allSeason, again, cancelling}, {allSeason, cancelling, again}, {cancelling, again, allSeason}} {
+		w := fireDay()
+		for _, word := range words {
+			w.enter(t, word)
+		}
+		require.Equal(t, fastGroups, w.groups())
+		w.enter(t, again.Cancelling(wire.Author{}))
+		require.NotEqual(t, fastGroups, w.groups())
+	}
+}
+
 // afterLosing loses so many disks under a standing order, begins the zone, cancels the order, and returns the groups.
 func afterLosing(t *testing.T, disks int) []plan.Group {
 	w := fireDay()

@@ -19,6 +19,7 @@
 #define ORDER_IS_CARRIED 12
 #define FOUND_MODE_STAYS 13
 #define HOLD_CALLS_THE_END_BACK 14
+#define REPEAT_OUTDATES_CANCELLING 15
 
 /* Situations. */
 #define FOLLOWED_AFTER_THE_API 1
@@ -46,6 +47,7 @@ bit plain, fast, held, serving, lost;
 bit leaving; /* the relays have yet to leave fast trip after the timed end, and no order has come since */
 bit given[2], cancelled[2]; /* by people */
 bit sends[2], sendsCancel[2]; /* on the way to the zones */
+bit repeated; /* the second order has been given again after its cancelling, and the feeder has logged that */
 bit restarted; /* the API that took the timed order has gone, with all that it had yet to deliver */
 
 /* These only judge. */
@@ -135,7 +137,8 @@ end:
 			reach(FOLLOWED_AFTER_THE_API, o == TIMED && restarted);
 			logged[o] = (serving && !RULE(ORDER_WAITS) -> ENDED : (o == TIMED -> WAITING : STARTED));
 			follow()
-		:: sendsCancel[o] && logged[o] < ENDED ->
+		:: cancelled[1] && !repeated -> repeated = 1; cancelled[1] = 0; confirmed[1] = 0; logged[1] = STARTED; follow()
+		:: sendsCancel[o] && logged[o] < ENDED && !(o == 1 && repeated && RULE(REPEAT_OUTDATES_CANCELLING)) ->
 			when(logged[o] != NONE || RULE(CANCELLING_IS_KEPT), logged[o] = CANCELLED);
 			confirmed[o] = 1;
 			afterAnEnd()

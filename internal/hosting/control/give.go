@@ -92,6 +92,7 @@ func (d *Client) editionOf(order wire.Note, list orderList) (wire.Note, error) {
 		switch {
 		case old.Ended():
 		case old.Terms == terms && old.By == order.By:
+			old.Repeats++ // so that no cancelling that was given up before this can end it
 			return old.Note, nil
 		default:
 			refusal = Refuse(AnothersOrder, "nothing is ordered, since %s has that id, with another owner, mode, list or time; give a new id, and then cancel the old one", describe(old.Note))

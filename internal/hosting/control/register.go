@@ -29,8 +29,8 @@ type register struct {
 }
 
 type news struct {
-	edition   uint64
-	cancelled bool
+	edition, repeats uint64
+	cancelled        bool
 }
 
 // errands are a zone's part of that.
@@ -55,7 +55,7 @@ func (d *Client) knownOrders() operator.Register {
 	d.register = register{known: before.known.Read(books...), sighted: map[news]node.Time{}}
 	sorted := d.register.known.Sorted()
 	for _, k := range sorted {
-		key := news{k.Edition, k.Cancelled()}
+		key := news{k.Edition, k.Repeats, k.Cancelled()}
 		d.register.sighted[key] = cmp.Or(before.sighted[key], d.node.Now())
 	}
 	// Most of the register may have ended long ago, so each zone is asked only about its own.
@@ -96,7 +96,7 @@ func (d *Client) inTurn(ctx context.Context, id string, cancelled bool) error {
 	var rival node.Time
 	d.mu.Lock()
 	for _, k := range d.withID(id) {
-		rival = max(rival, d.register.sighted[news{k.Edition, cancelled}])
+		rival = max(rival, d.register.sighted[news{k.Edition, k.Repeats, cancelled}])
 	}
 	d.mu.Unlock()
 	if origin := d.originOf(ctx); rival > origin.Waited() {
@@ -113,7 +113,7 @@ func (d *Client) inTurn(ctx context.Context, id string, cancelled bool) error {
 // remember puts an order that this client is given, or its cancelling, into the register.
 func (d *Client) remember(order wire.Note) {
 	known, logged := d.knownOrders()[order.Edition]
-	if !known.Cancelled() {
+	if !logged || order.Outdates(known.Note) {
 		known.Note, known.Unsaved = order, known.Unsaved || !logged
 	}
 	d.register.known[order.Edition], d.register.outdated = known, true
@@ -142,7 +142,7 @@ func (d *Client) passOn(now time.Time) {
 
 // deliver gives one of so many zones a standing order or its cancelling, for as long as it has a leader.
 func (d *Client) deliver(ctx context.Context, z *zone, order wire.Note, zones int) {
-	ctx = WithWanted(ctx, unrivalled{}) // a cancelling wins whenever it comes
+	ctx = WithWanted(ctx, unrivalled{}) // the zone knows which is the later word
 	for ctx.Err() == nil && d.hears(z) {
 		attempt, cancel := context.WithTimeout(ctx, staleAfter)
 		view, err := d.orderAmong(attempt, z, wire.Ask{Standing: &order}, zones)

@@ -199,7 +199,7 @@ func Carried(left *Entry, more []wire.Note) (b Book) {
 		_, found := b.Find(func(had wire.Note) bool { return had.Hold == n.Hold && had.ID == n.ID && had.Edition == n.Edition })
 		if n.Lasts() && !found {
 			n.Placed = b.Count() + 1
-			n.Started = min(n.Started, 1) * n.Placed
+			n.Started, n.Repeated = min(n.Started, 1)*n.Placed, 0
 			b = append(b, n)
 		}
 	}

@@ -1,6 +1,11 @@
 package ledger
 
-import "github.com/epochrelay/epochrelay/internal/protocol/wire"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
 
 const (
 	// MostOrders is how many standing orders one feeder can have.
@@ -21,7 +26,9 @@ func (b Book) StandingOrders() Book {
 
 // Followed returns the standing orders that the zone has started and not ended, oldest first.
 func (b Book) Followed() Book {
-	return b.where(func(n wire.Note) bool { return n.Orders() && n.Started != 0 })
+	followed := b.where(func(n wire.Note) bool { return n.Orders() && n.Started != 0 })
+	slices.SortFunc(followed, func(a, b wire.Note) int { return cmp.Compare(a.Started, b.Started) })
+	return followed
 }
 
 func (b Book) ended() Book {
@@ -39,22 +46,28 @@ func (b Book) Edition(edition uint64) (wire.Note, bool) {
 }
 
 // Enter says what would come of a standing order, or of its cancelling, in a zone's book. The two may come in either
-// order, from any API and any number of times: a cancelling is noted even if it is first, and is never undone.
+// order, from any API and any number of times: a cancelling is noted even if it is first, and only a later repeat undoes it.
 func (b Book) Enter(order wire.Note, zone int) (wire.Note, wire.Outcome) {
 	note, found := b.Edition(order.Edition)
 	if !found {
 		note = wire.Note{Hold: wire.Hold{Subject: wire.StandingOrder}, Author: order.Author, ID: order.ID, Terms: order.Terms, Placed: b.Count() + 1}
 	}
+	stale := found && (note.Lapsed || !order.Outdates(note))
 	switch {
-	case order.Lifted != 0 && note.Lifted == 0:
-		note.Lifted, note.Lifter = b.Count()+1, order.Lifter
-	case order.Lifted == 0 && note.Lifted != 0:
+	case stale && order.Orders() && !note.Orders():
 		return note, wire.Spent
-	case found:
+	case stale:
 		return note, wire.Needless
+	case order.Lifted != 0:
+		note.Lifted, note.Lifter = b.Count()+1, order.Lifter
+	case found && note.Orders():
+		note.Repeated = b.Count() + 1
 	case !b.hasRoom(order, zone):
 		return wire.Note{}, wire.NoRoom
+	case found:
+		note.Repeated, note.Lifted, note.Lifter = b.Count()+1, 0, wire.Author{}
 	}
+	note.Repeats = order.Repeats
 	return note, wire.Taken
 }
 
@@ -75,5 +88,6 @@ func (b Book) Outlived(order wire.Note) bool {
 // MayHaveForgotten reports whether an order is so old that the book could have had its end, and dropped it since.
 func (b Book) MayHaveForgotten(order wire.Note) bool {
 	ended := b.ended()
-	return len(ended) >= keptEnded && order.At < ended[0].Lifter.At
+	_, has := b.Edition(order.Edition)
+	return !has && len(ended) >= keptEnded && order.At < ended[0].Lifter.At
 }

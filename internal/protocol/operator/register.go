@@ -12,7 +12,7 @@ import (
 // Every log that has a standing order has its whole list. So any operator's node can work out from the logs
 // alone which zones lack an order or its cancelling, whoever gave it, and pass that on.
 
-// Known is a standing order as all the logs together have it. It is cancelled if any says so.
+// Known is a standing order as all the logs together have it. It is cancelled if any says so, unless another has a later repeat.
 type Known struct {
 	wire.Note
 	// Over says that some zone has seen its time run out. That is not passed on, since a held zone keeps it for longer.
@@ -35,7 +35,11 @@ func (r Register) Read(books ...ledger.Book) Register {
 	for _, book := range books {
 		for i := range book {
 			if note := &book[i]; note.Subject == wire.StandingOrder {
-				next[note.Edition] = cmp.Or(next[note.Edition], r[note.Edition]).with(note)
+				known, met := next[note.Edition]
+				if !met && r[note.Edition].Ended() {
+					known = r[note.Edition]
+				}
+				next[note.Edition] = known.with(note)
 			}
 		}
 	}
@@ -43,7 +47,7 @@ func (r Register) Read(books ...ledger.Book) Register {
 }
 
 func (k Known) with(note *wire.Note) Known {
-	if k.Edition == 0 || note.Cancelled() && !k.Cancelled() {
+	if k.Edition == 0 || note.Outdates(k.Note) {
 		k.Note = *note
 	}
 	if k.Lapsed {
@@ -79,7 +83,8 @@ func (k Known) Concerns(zone int, book ledger.Book) bool {
 		return false
 	}
 	note, has := book.Edition(k.Edition)
-	if has {
+	missedARepeat := note.Cancelled() && k.Outdates(note)
+	if has && !missedARepeat {
 		return note.Orders()
 	}
 	return !k.Ended() && !book.Outlived(k.Note)

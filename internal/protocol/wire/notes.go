@@ -63,6 +63,8 @@ type Note struct {
 	Terms
 	Started uint64
 	Lapsed  bool
+	// Repeats counts how often it has been given again, and Repeated is the place of the last. A cancelling ends only the repeats that it knew of.
+	Repeats, Repeated uint64
 }
 
 // Stands reports whether a note is a hold that is in force.
@@ -72,7 +74,7 @@ func (n Note) Stands() bool { return n.Subject < ModeOrder && n.Lifted == 0 }
 func (n Note) Lasts() bool { return n.Stands() || n.Orders() }
 
 // Changed is the place of the last that was done to it.
-func (n Note) Changed() uint64 { return max(n.Placed, n.Started, n.Lifted) }
+func (n Note) Changed() uint64 { return max(n.Placed, n.Started, n.Repeated, n.Lifted) }
 
 func text(c *codec.Codec, s *string) {
 	bytes := []byte(*s)

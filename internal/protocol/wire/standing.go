@@ -50,6 +50,14 @@ func (n Note) Orders() bool { return n.Subject == StandingOrder && n.Lifted == 0
 // Cancelled reports whether a note is a standing order that a person has ended.
 func (n Note) Cancelled() bool { return n.Subject == StandingOrder && n.Lifted != 0 && !n.Lapsed }
 
+// Outdates reports whether a note on a standing order is people's later word than another on the same.
+func (n Note) Outdates(other Note) bool {
+	if n.Repeats != other.Repeats {
+		return n.Repeats > other.Repeats
+	}
+	return n.Cancelled() && !other.Cancelled()
+}
+
 // Cancelling returns what tells a zone that someone has cancelled a standing order.
 func (n Note) Cancelling(who Author) Note {
 	n.Lifted, n.Lifter, n.Lapsed = 1, who, false
@@ -64,4 +72,6 @@ func standingOrder(c *codec.Codec, n *Note) {
 	codec.Whole(c, &n.Until)
 	codec.Whole(c, &n.Started)
 	codec.Flags(c, &n.Lapsed)
+	codec.Whole(c, &n.Repeats)
+	codec.Whole(c, &n.Repeated)
 }
