@@ -11,7 +11,7 @@ import (
 // lateAfter is the usual write bound: no shorter wait for a core can cost a pulse.
 const lateAfter = 50 * time.Millisecond
 
-func (m *member) noteDue(what string, due time.Duration) { m.noteLate(what, host.Now(), due) }
+func (m *member) noteDue(what string, due time.Duration) { m.noteLate(what, host.Recent(), due) }
 
 // noteLate records a wait that no scenario asked for, so that the checker can say why a relay fell back.
 // Of all that queued behind one wait, it keeps only what is later than the rest.

@@ -102,7 +102,8 @@ func TrimLog(path string) (err error) {
 // Note records that a node is about to be started, killed, paused or resumed. Other verbs leave
 // no record of their own.
 func (l *Log) Note(verb world.Verb, id node.ID) {
-	if r, ok := (world.Order{Node: id, Verb: verb}).Record(host.Now()); ok {
+	if r, ok := (world.Order{Node: id, Verb: verb}).Record(0); ok {
+		r.At = host.Now()
 		l.Add(&r)
 	}
 }
