@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,6 +16,8 @@ type Waiting struct {
 	// series names an unbroken run of writes. It changes whenever one may have been lost, and 0 is no series.
 	series uint64
 	blobs  map[string][]byte
+	// sorted has the same, in the order of their bytes. Every flush writes them all, so those that start alike share their start.
+	sorted []waitingEntry
 }
 
 // ReadWaiting looks into a Writer's folder, which it neither locks nor changes. What may be old has no series.
@@ -39,17 +42,12 @@ func decodeWaiting(blob []byte, doubted bool) (Waiting, error) {
 	if blob[0] != waitingVersion {
 		return Waiting{}, fmt.Errorf("the waiting writes have version %d, which %w", blob[0], errLaterVersion)
 	}
-	var stored storedWaiting
+	var stored Waiting
 	if err := codec.Decode(blob[1:], &stored); err != nil {
 		return Waiting{}, err
 	}
-	var last []byte
-	for _, entry := range stored.entries {
-		if entry.shared > len(last) {
-			return Waiting{}, fmt.Errorf("the waiting write of %q is malformed", entry.name)
-		}
-		last = append(bytes.Clone(last[:entry.shared]), entry.blob...)
-		w.blobs[string(entry.name)] = last
+	for _, entry := range stored.sorted {
+		w.put(string(entry.name), entry.blob)
 	}
 	if !doubted {
 		w.series = stored.series
@@ -57,19 +55,70 @@ func decodeWaiting(blob []byte, doubted bool) (Waiting, error) {
 	return w, nil
 }
 
-// encode reuses the room of an earlier encoding. Every flush writes all of it, so blobs that start alike share their start.
+// encode reuses the room of an earlier encoding.
 func (w *Waiting) encode(room []byte) []byte {
-	stored := storedWaiting{series: w.series, entries: make([]waitingEntry, 0, len(w.blobs))}
-	for name, blob := range w.blobs {
-		stored.entries = append(stored.entries, waitingEntry{name: []byte(name), blob: blob})
+	return codec.Append(append(room[:0], waitingVersion), w)
+}
+
+// Fields implements codec.Value.
+func (w *Waiting) Fields(c *codec.Codec) {
+	var last []byte
+	codec.Whole(c, &w.series)
+	codec.Plain(c, &w.sorted, func(c *codec.Codec, entry *waitingEntry) {
+		rest := entry.blob[entry.shared:]
+		codec.Bytes(c, &entry.name)
+		codec.Whole(c, &entry.shared)
+		codec.Bytes(c, &rest)
+		c.Require(entry.shared <= len(last))
+		if c.Reading() {
+			entry.blob = slices.Concat(last[:min(entry.shared, len(last))], rest)
+		}
+		last = entry.blob
+	})
+}
+
+// waitingEntry is stored without the first shared bytes of its blob, which are those of the one before.
+type waitingEntry struct {
+	name, blob []byte
+	shared     int
+}
+
+func (w *Waiting) put(name string, blob []byte) {
+	w.drop(name)
+	entry := waitingEntry{name: []byte(name), blob: blob}
+	i := w.placeOf(entry)
+	w.blobs[name], w.sorted = blob, slices.Insert(w.sorted, i, entry)
+	w.share(i)
+	w.share(i + 1)
+}
+
+func (w *Waiting) drop(name string) {
+	blob, has := w.blobs[name]
+	if !has {
+		return
 	}
-	slices.SortFunc(stored.entries, func(a, b waitingEntry) int { return bytes.Compare(a.blob, b.blob) })
-	for i := len(stored.entries) - 1; i > 0; i-- {
-		entry := &stored.entries[i]
-		entry.shared = sharedStart(stored.entries[i-1].blob, entry.blob)
-		entry.blob = entry.blob[entry.shared:]
+	i := w.placeOf(waitingEntry{name: []byte(name), blob: blob})
+	delete(w.blobs, name)
+	w.sorted = slices.Delete(w.sorted, i, i+1)
+	w.share(i)
+}
+
+func (w *Waiting) placeOf(entry waitingEntry) int {
+	i, _ := slices.BinarySearchFunc(w.sorted, entry, func(a, b waitingEntry) int {
+		return cmp.Or(bytes.Compare(a.blob, b.blob), bytes.Compare(a.name, b.name))
+	})
+	return i
+}
+
+// share follows a change of the entry before the one at i.
+func (w *Waiting) share(i int) {
+	switch {
+	case i == len(w.sorted):
+	case i == 0:
+		w.sorted[i].shared = 0
+	default:
+		w.sorted[i].shared = sharedStart(w.sorted[i-1].blob, w.sorted[i].blob)
 	}
-	return codec.Append(append(room[:0], waitingVersion), &stored)
 }
 
 // sharedStart counts the first bytes in which two blobs agree, in whole words.
@@ -79,24 +128,4 @@ func sharedStart(a, b []byte) (n int) {
 		n += word
 	}
 	return n
-}
-
-type storedWaiting struct {
-	series  uint64
-	entries []waitingEntry
-}
-
-// waitingEntry leaves out the first shared bytes of its blob, which are those of the one before.
-type waitingEntry struct {
-	name, blob []byte
-	shared     int
-}
-
-func (s *storedWaiting) Fields(c *codec.Codec) {
-	codec.Whole(c, &s.series)
-	codec.Plain(c, &s.entries, func(c *codec.Codec, entry *waitingEntry) {
-		codec.Bytes(c, &entry.name)
-		codec.Whole(c, &entry.shared)
-		codec.Bytes(c, &entry.blob)
-	})
 }

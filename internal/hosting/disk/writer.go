@@ -87,7 +87,8 @@ func (w *Writer) Put(name string, blob []byte, done func(error)) {
 		go done(os.ErrClosed)
 		return
 	}
-	w.waiting.blobs[name], w.told = blob, append(w.told, done)
+	w.waiting.put(name, blob)
+	w.told = append(w.told, done)
 	select {
 	case w.wake <- struct{}{}:
 	default:
@@ -99,7 +100,7 @@ func (w *Writer) Drop(name string, blob []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if bytes.Equal(w.waiting.blobs[name], blob) {
-		delete(w.waiting.blobs, name)
+		w.waiting.drop(name)
 	}
 }
 

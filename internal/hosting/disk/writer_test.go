@@ -103,7 +103,11 @@ func TestDroppingABlobKeepsALaterOne(t *testing.T) {
 }
 
 func TestWaitingWritesAreStoredAsTheirSample(t *testing.T) {
-	want := Waiting{series: 9, blobs: map[string][]byte{"a": []byte("the same1"), "b": []byte("the same2")}}
+	want := Waiting{series: 9, blobs: map[string][]byte{}}
+	for _, put := range [][2]string{{"b", "other"}, {"c", "the same0"}, {"b", "the same2"}, {"a", "the same1"}} {
+		want.put(put[0], []byte(put[1]))
+	}
+	want.drop("c")
 	sample := want.encode(nil)
 	require.Equal(t, waitingOfVersion2, hex.EncodeToString(sample))
 	found, err := decodeWaiting(sample, false)
@@ -111,7 +115,7 @@ func TestWaitingWritesAreStoredAsTheirSample(t *testing.T) {
 	require.Equal(t, want, found)
 	sample[len(sample)-3] = 10
 	_, err = decodeWaiting(sample, false)
-	require.ErrorContains(t, err, `"b" is malformed`, "it shares more than the blob before has")
+	require.Error(t, err, "it shares more than the blob before has")
 	sample[0]++
 	_, err = decodeWaiting(sample, false)
 	require.ErrorIs(t, err, errLaterVersion)
