@@ -28,3 +28,23 @@ func TestASlewedTimerIsNeverMuchLate(t *testing.T) {
 		require.Less(t, kernelWait(wait)*12/11, wait+100*time.Millisecond)
 	}
 }
+
+func TestAnyLeapInTheTimeOfDayMayBeASuspension(t *testing.T) {
+	var c clock
+	c.checked.Store(int64(time.Hour))
+	require.False(t, c.mayHaveSlept(int64(time.Hour+shortestSleep/2)))
+	require.True(t, c.mayHaveSlept(int64(time.Hour+shortestSleep)))
+	require.True(t, c.mayHaveSlept(int64(time.Hour-1)), "it may have been set back as well")
+}
+
+func TestARecentReadingIsNeverBeforeAnEarlierOneNorOld(t *testing.T) {
+	for range 1000 {
+		before := Now()
+		recent := Recent()
+		require.LessOrEqual(t, before, recent)
+		require.LessOrEqual(t, recent, Now())
+	}
+	before := Now()
+	time.Sleep(2 * recentFor)
+	require.Greater(t, Recent(), before)
+}
