@@ -25,10 +25,18 @@ func NewRing(own Private, peers Directory, verifier *Verifier) *Ring {
 	return &Ring{own: own, peers: peers, verifier: verifier, shared: map[node.ID][32]byte{}}
 }
 
-// Warm derives every peer's secret, so that no message has to wait for one.
-func (r *Ring) Warm() {
+// secretsPerPause take about half a millisecond to derive.
+const secretsPerPause = 8
+
+// Warm derives every peer's secret, so that no message has to wait for one. It calls pause now and then.
+func (r *Ring) Warm(pause func()) {
+	derived := 0
 	for peer := range r.peers {
 		r.Shared(peer)
+		derived++
+		if derived%secretsPerPause == 0 {
+			pause()
+		}
 	}
 }
 

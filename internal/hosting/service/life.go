@@ -72,6 +72,7 @@ func (n *Node) Fail(cause error) { n.life.fail(cause) }
 func (l *life) begin(m Member) error {
 	err := l.open(m)
 	if err == nil {
+		l.process.giveWay()
 		err = l.process.Call(l.start)
 	}
 	if err != nil {
@@ -81,15 +82,18 @@ func (l *life) begin(m Member) error {
 }
 
 func (l *life) open(m Member) error {
+	giveWay := l.process.giveWay
+	giveWay()
 	c, err := m.Load()
 	if err != nil {
 		return err
 	}
+	giveWay()
 	l.essence = essence(c)
 	if l.claim, err = claimRelay(c); err != nil {
 		return err
 	}
-	n, err := l.process.read(c)
+	n, err := l.process.read(c, giveWay)
 	if err != nil {
 		return err
 	}
@@ -99,6 +103,7 @@ func (l *life) open(m Member) error {
 	if err := l.process.Call(func() error { return l.listen(m) }); err != nil {
 		return err
 	}
+	giveWay()
 	build := m.Build
 	if build == nil {
 		build = (*Node).NewWork
