@@ -26,6 +26,8 @@ const (
 	// When a machine dies, thousands of nodes meet a new leader at once, and moves would queue behind their writes.
 	// So a node that does nothing on that leader's word stores its term between once and twice storeAfter later.
 	storeAfter = 250 * time.Millisecond
+	// It does so at one of storeInstants, so that nodes which share a writer share its flushes too.
+	storeInstants = 5
 	// nextTerms is more than elections add between two leaders that a node hears of. A new log leaps further.
 	nextTerms = 1000
 )
@@ -64,7 +66,7 @@ func (a *KnownLeader) Keep(now Time, cfg *Config, epoch uint64) Time {
 		a.storeAt = 0
 		return Never
 	}
-	a.storeAt = cmp.Or(a.storeAt, now+storeAfter+time.Duration(cfg.Boot%uint64(storeAfter)))
+	a.storeAt = cmp.Or(a.storeAt, now+storeAfter+time.Duration(cfg.Boot%storeInstants)*storeAfter/storeInstants)
 	return a.storeAt
 }
 
