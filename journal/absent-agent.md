@@ -33,5 +33,13 @@ It counts any two copies, so it covers certifying without the leader's disk, and
 One seed in 20 has a long absence. Its first 28 s have no workload. The first draft moved every event by those 28 s, and seed 7006321 then broke P1:
 a watchdog that was meant never to have worked died under a lease, which is outside what is assumed. Such failures now stay at time 0.
 
+That draft had also not found `back-before-it-is-committed` after 14 minutes of processor time. Most seeds restarted a survivor just before `out` was logged, and then only waited.
+The plot in which a follower is left behind now runs alone, and is partly aimed at the return's certificate. Seed 1 finds that bug, and `recover-alone-despite-a-return` shows in 19 of 150 such seeds.
+Of 2,000 fresh seeds with an absence, those with three agents, about two thirds, were played, and none failed. Each took about 0.15 s of processor time, against 0.25 s for an average seed.
+
+## Measured
+
+On real processes and overloaded cores, a hold was confirmed 1.4 to 1.7 s after the agent's start. That is six restarts: on a sound, an old and an empty disk, in each layout. Every relay was silent, so each had the witnesses' full second.
+
 **Tests.** `TestAZoneGoesOnWhenAnAgentRestartsWhileAnotherIsDead`, `TestBothSurvivorsGoOnAfterAPowerCut`, `TestAnAgentIsOutOnlyAfterALongSilence`, `TestAnAgentThatReturnsCountsAgain`,
 `TestOneSurvivorIsEnoughOnceBothOthersAreReplaced`, `TestTwoSurvivorsThatArePutBackTogetherWait` and `TestTheAbsenceModel`.
