@@ -22,6 +22,9 @@ Counted by nftables on real processes, three agents and one API take 19.6 MB in 
 **Never leasing a metered relay** was built first. It broke P4 and convergence in about half of the metered seeds, since the relay was not on the group that the plan gives it.
 That would have needed an exception to both. A metered relay is now leased like any other, and `deploy` says that this costs more.
 
+**A dead neighbour** made the leader canvass every 20 s, and all agents then asked the metered relay: 654 MB a month. A count now takes idle metered relays to answer, unasked.
+If it finds an heir all the same, it is made again with them (`TestADeadNeighbourCostsAMeteredRelayLittle`).
+
 ## What the frequent question was also doing
 
 Each of these had to be done another way.

@@ -67,6 +67,27 @@ func TestAnIdleRelayCostsLittleOnAMeteredLink(t *testing.T) {
 	}
 }
 
+func TestADeadNeighbourCostsAMeteredRelayLittle(t *testing.T) {
+	w, pole := meteredInFastTrip(t, 3, 1)
+	w.members[node.Relay(0, 1)].cut = true
+	w.run(time.Minute)
+	require.Less(t, w.monthly(pole.id, 275*time.Second), 30.0)
+}
+
+func TestALeaderMakesWayOnlyForOneThatReachesItsMeteredRelaysToo(t *testing.T) {
+	for _, reaches := range []bool{true, false} {
+		w, pole := meteredInFastTrip(t, 3, 1)
+		first := w.leader
+		w.runWithout(15*time.Second, func(d datagram) bool {
+			if d.from == first {
+				return d.to == node.Relay(0, 1)
+			}
+			return d.to == pole.id && !reaches
+		})
+		require.Equal(t, reaches, w.leader != first)
+	}
+}
+
 func TestAMeteredRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute(t *testing.T) {
 	w, pole := meteredInFastTrip(t, 3, 1)
 	for w.view(t).Relays[2].AgeMS > 200 {

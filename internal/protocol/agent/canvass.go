@@ -53,11 +53,16 @@ type canvass struct {
 	tried []node.ID
 }
 
-func (a *Agent) startCanvass(now node.Time, stage canvassStage, call *wire.Canvass) {
-	c := &a.canvass
-	c.Canvass = wire.Canvass{Term: call.Term, Number: call.Number, Trip: call.Trip}
+func (c *canvass) start(now node.Time, stage canvassStage, call *wire.Canvass, field []node.ID) {
+	c.Canvass = wire.Canvass{Term: call.Term, Number: call.Number, Trip: call.Trip, Spared: call.Spared}
 	c.results, c.told = map[node.ID]wire.Canvass{}, map[node.ID]bool{}
-	c.stage, c.started, c.askAt, c.tally = stage, now, now, newTally(fieldNodes(a.zone), call.Trip)
+	c.stage, c.started, c.askAt, c.tally = stage, now, now, newTally(field, call.Trip)
+	c.tally.spare(call.Spared)
+}
+
+func (a *Agent) callCanvass(now node.Time, spared []node.ID) {
+	call := &wire.Canvass{Term: a.leader.Term(), Number: a.canvass.Number + 1, Trip: a.leader.FieldTrip(), Spared: spared}
+	a.canvass.start(now, counting, call, fieldNodes(a.zone))
 }
 
 func (a *Agent) hearCanvass(now node.Time, m *link.Message, body codec.Value) {
@@ -91,7 +96,7 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 		c.results[m.From] = *body
 	case body.Done || !a.replica.Recovered() || a.replica.DiskFailing():
 	case !same && m.Newest:
-		a.startCanvass(now, helping, body)
+		c.start(now, helping, body, fieldNodes(a.zone))
 		c.asker, c.Operated = m.From, a.operated(now-operatedWithin)
 	case same && c.Done:
 		a.link.Send(now, m.From, &c.Canvass)
@@ -112,7 +117,7 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 		if trouble, next := a.newTrouble(now); !trouble && !a.lastingTrouble(now) {
 			return next
 		}
-		a.startCanvass(now, counting, &wire.Canvass{Term: a.leader.Term(), Number: c.Number + 1, Trip: a.leader.FieldTrip()})
+		a.callCanvass(now, a.leader.IdleAndMetered())
 	}
 	a.misgiving.settle()
 	if now >= c.askAt {
@@ -143,6 +148,10 @@ func (a *Agent) leadCanvass(now node.Time) {
 	rounds, allIn := c.tally.rounds(), len(c.results) == a.zone.Agents-1
 	if c.stage == counting && c.tally.complete() && (allIn || rounds >= patientRounds) {
 		c.Fit = a.fitFollowers(now)
+		if len(c.Fit) > 0 && len(c.Spared) > 0 {
+			a.callCanvass(now, nil) // the heir must reach those too
+			return
+		}
 		if len(c.Fit) > 0 {
 			c.stage, c.Heir = naming, c.Fit[0]
 		} else if allIn {

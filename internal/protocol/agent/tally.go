@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
@@ -36,9 +37,10 @@ func (a answers) beats(b answers) bool {
 
 // tally is one agent's measure of how well it reaches the field.
 type tally struct {
-	field [2][]node.ID
-	trip  time.Duration
-	owed  map[node.ID]int
+	field  [2][]node.ID
+	trip   time.Duration
+	owed   map[node.ID]int
+	spared []node.ID
 	// total is of all rounds so far, and before has what it was as each began.
 	total  answers
 	before []answers
@@ -51,6 +53,9 @@ func newTally(field []node.ID, trip time.Duration) tally {
 	}
 	return t
 }
+
+// spare has some nodes count as answering, unasked.
+func (t *tally) spare(ids []node.ID) { t.spared = ids }
 
 func (t *tally) gap() time.Duration { return max(leastRoundGap, t.trip/roundsPerTrip) }
 
@@ -69,7 +74,11 @@ func (t *tally) next(now node.Time, l *link.Link, goesOn bool) {
 		if len(ids) > 0 && (goesOn || round < tallyRounds) {
 			id := ids[round%tallyRounds*max(len(ids), tallyRounds)/tallyRounds%len(ids)]
 			t.owed[id]++
-			l.Send(now, id, &wire.Recover{})
+			if slices.Contains(t.spared, id) {
+				t.hear(id)
+			} else {
+				l.Send(now, id, &wire.Recover{})
+			}
 		}
 	}
 }

@@ -25,6 +25,8 @@ type Canvass struct {
 	Trip time.Duration
 	// Caller, from a follower, is a site or an operator that has long been waiting for the leader.
 	Caller node.ID
+	// Spared are idle relays on metered links. Nobody asks them, and all count them as answering.
+	Spared []node.ID
 }
 
 // Fields implements codec.Value.
@@ -39,4 +41,5 @@ func (m *Canvass) Fields(c *codec.Codec) {
 	codec.List(c, &m.Fit, codec.Whole[node.ID])
 	codec.Whole(c, &m.Trip)
 	codec.Whole(c, &m.Caller)
+	codec.List(c, &m.Spared, codec.Whole[node.ID])
 }

@@ -37,3 +37,13 @@ func (le *leases) readMetered(now node.Time) {
 		}
 	}
 }
+
+// IdleAndMetered lists the relays that are being left alone, and owe no answer.
+func (l *Leader) IdleAndMetered() (ids []node.ID) {
+	for r := range l.leases.relays {
+		if relay := &l.leases.relays[r]; l.Granting() && !relay.Awaited && l.leases.mayBeLeft(r) {
+			ids = append(ids, relay.ID)
+		}
+	}
+	return ids
+}
