@@ -17,7 +17,7 @@ MB in 30 days behind NAT, in virtual time (`TestAnIdleRelayCostsLittleOnAMetered
 | And the question stays brief after a long quiet | 19.1 | 22.9 | 26.7 | 30.4 |
 
 Five agents with two APIs miss the budget by 0.4 MB. Knocks 29 s apart would meet it, but leave too little room under a NAT's 30 s.
-Counted by nftables on real processes, three agents and one API take 19.6 MB in 31 days, in both layouts. An order after a long rest took 0.08 s, and a person was shown in 0.02 s.
+Counted by nftables on real processes, three agents and one API take 19.6 MB in 31 days, and with two APIs 23.5, in both layouts. An order after a long rest took 0.08 s, and a person was shown in 0.02 s.
 
 **Never leasing a metered relay** was built first. It broke P4 and convergence in about half of the metered seeds, since the relay was not on the group that the plan gives it.
 That would have needed an exception to both. A metered relay is now leased like any other, and `deploy` says that this costs more.

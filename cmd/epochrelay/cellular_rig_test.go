@@ -25,7 +25,7 @@ type namespace struct {
 }
 
 func newNamespace(t *testing.T) namespace {
-	for _, program := range []string{"ip", "nft", "nsenter"} {
+	for _, program := range []string{"ip", "nft", "nsenter", "curl"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skipf("it needs %s, for network namespaces with NAT", program)
 		}
@@ -65,7 +65,7 @@ const (
 	// The pole's relay and the farm's site are behind the modem.
 	cellularInventory = `version = 1
 processes = %q
-api = {machine = "cc1"}
+api = [{machine = "cc1"}, {machine = "cc2", listen = "127.0.0.1:6471"}]
 machine = [
 	{name = "cc1", host = "192.0.2.1", runs = ["agents"]},
 	{name = "cc2", host = "192.0.2.2", runs = ["agents"]},
@@ -83,6 +83,7 @@ local = "binary:1"
 pulse = "binary-output:0"
 direct = true
 `
+	secondAPI = "http://127.0.0.1:6471"
 	// The modem gives each peer another port, lets in only answers, and counts the pole's bytes both ways.
 	modemRules = `table ip modem {
 	counter pole {}
@@ -118,7 +119,7 @@ func newCellular(t *testing.T, layout string, metered bool, mappingLasts time.Du
 		}
 	}
 	c.start("pole", "farm", "yard", "cc1", "cc2", "cc3")
-	c.eventually("the API", func() bool { return c.ctl("utility").Wait() == nil })
+	c.awaitAPIs()
 	c.ctl("begin", "--all", "--wait", "30s").exits(0)
 	return c
 }
@@ -233,6 +234,12 @@ func (c *cellular) eventually(what string, holds func() bool) {
 	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(100 * time.Millisecond) {
 		require.True(c.t, time.Now().Before(deadline), "waiting for %s", what)
 	}
+}
+
+func (c *cellular) awaitAPIs() {
+	c.eventually("both APIs", func() bool {
+		return c.ctl("utility").Wait() == nil && c.ctl("utility", "--api", secondAPI).Wait() == nil
+	})
 }
 
 // followed counts the times that a machine's nodes have found the pole at a new address, since they started.

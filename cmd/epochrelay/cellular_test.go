@@ -1,9 +1,11 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,13 +16,18 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 )
 
-// obeys requires an order to finish, which needs the pole, and a site's status to be saved, which the API gives to the farm itself.
+// obeys requires an order to finish, which needs the pole, and then each API to reach a gateway by itself.
 func (c *cellular) obeys(when, mode string) {
 	c.t.Helper()
 	began := time.Now()
 	require.Contains(c.t, c.ctl("mode", mode, "F1", "--wait", "30s").exits(0), `"finished"`, when)
 	c.t.Logf("%s, an order took %v", when, time.Since(began))
 	c.ctl("report", c.plan.Sites[0].Name, "0", "--wait", "30s").exits(0)
+	token := filepath.Join(c.folder("cc2"), "operate.token")
+	answer := c.centre.shell(fmt.Sprintf(`curl -sS --noproxy '*' -H "Authorization: Bearer $(cat %q)" '%s/v1/zones/F1/gateways?wait=30s'`, token, secondAPI))
+	var all control.Gateways
+	require.NoError(c.t, json.Unmarshal([]byte(answer), &all))
+	require.True(c.t, slices.ContainsFunc(all.Gateways, func(g control.Gateway) bool { return g.Name == "F1.R2" && g.Answers }), answer)
 }
 
 func (c *cellular) pole() (relay control.Relay) {
@@ -57,7 +64,7 @@ func TestOrdersFinishBehindNAT(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
 		}
 		c.start(centres...)
-		c.eventually("the API", func() bool { return c.ctl("utility").Wait() == nil })
+		c.awaitAPIs()
 		c.obeys("after a restart of every agent, with no route left", "normal")
 	})
 }
@@ -103,7 +110,7 @@ func TestAnIdleRelayOnAMeteredLinkKeepsToItsBudget(t *testing.T) {
 		promptly("a restart of every agent, and an order", func() {
 			c.kill(centres...)
 			c.start(centres...)
-			c.eventually("the API", func() bool { return c.ctl("utility").Wait() == nil })
+			c.awaitAPIs()
 			c.obeys("after that restart", "fast-trip")
 		})
 		require.Zero(t, c.followed("cc1")+c.followed("cc2")+c.followed("cc3"), "they had kept their routes")
