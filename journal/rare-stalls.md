@@ -17,7 +17,9 @@ Memory cannot reach the aim, because each stall that is the worst so far costs a
 **That is the price: a lost machine costs 100 ms more.** A process or a node that has ended is told apart by its machine, which refuses the probe.
 
 A kill in `sim` used to be silent. It now bounces, as a kill of a real process always has, and "machine lost" is a kill with a partition. On real processes with a port each, the p99 of a save under kills was 72 ms before and 66 after, in one run each.
-On 30 feeders in `sim`, the p99 of `feeder-kill` went from 83 to 86 down to 76 to 77, that of `storm-kill` from 64 to 82 to 63 to 84, and `slow-leader` did not change.
+On 30 feeders in `sim`, the p99 of `feeder-kill` went from 83 to 86 down to 76 to 78, and those of `storm-kill` and `slow-leader` did not change.
+
+With 764 real processes on six cores and an order every 2 s, two runs of 10 s had 3 and 2 needless elections before, and none after. On one core, where a feeder takes 2 s, they had 9 and 3 before, and one run had 9 after.
 
 Kernels ration ICMP, by default to about one a second for each receiver after a burst of six. Loopback has no such limit, so a machine on which many agents' processes end at once was not measured. Under `serve` one refusal serves all.
 
