@@ -115,7 +115,7 @@ func (o *Output) Commit() error {
 	}
 	path, durable := o.path, !staged(o.path) // a set is synced as a whole
 	if err == nil && durable {
-		err = Flush(o.file)
+		err = o.file.Sync()
 	}
 	if err == nil {
 		err = os.Rename(o.file.Name(), path)
@@ -155,7 +155,7 @@ func Sync(path string) error {
 	if err != nil {
 		return err
 	}
-	if err = Flush(file); errors.Is(err, syscall.EINVAL) { // some file systems cannot sync a folder
+	if err = file.Sync(); errors.Is(err, syscall.EINVAL) { // some file systems cannot sync a folder
 		err = nil
 	}
 	return errors.Join(err, file.Close())

@@ -10,17 +10,15 @@ import (
 )
 
 func TestAFlushThatFailsSaysWhy(t *testing.T) {
-	for _, flush := range []func(*os.File) error{Flush, FlushData} {
-		file, err := os.Create(filepath.Join(t.TempDir(), "kept"))
-		require.NoError(t, err)
-		require.NoError(t, flush(file))
-		require.NoError(t, file.Close())
-		require.ErrorContains(t, flush(file), file.Name())
+	file, err := os.Create(filepath.Join(t.TempDir(), "kept"))
+	require.NoError(t, err)
+	require.NoError(t, FlushData(file))
+	require.NoError(t, file.Close())
+	require.ErrorContains(t, FlushData(file), file.Name())
 
-		out, in, err := os.Pipe()
-		require.NoError(t, err)
-		require.ErrorIs(t, flush(in), syscall.EINVAL)
-		require.NoError(t, in.Close())
-		require.NoError(t, out.Close())
-	}
+	out, in, err := os.Pipe()
+	require.NoError(t, err)
+	require.ErrorIs(t, FlushData(in), syscall.EINVAL)
+	require.NoError(t, in.Close())
+	require.NoError(t, out.Close())
 }

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 // Found is a store's folder as it was found.
@@ -58,7 +56,7 @@ func readSlot(path string) (found slotFile) {
 	if unix.Fstat(int(file.Fd()), &found.stat) != nil || found.stat.Mode&unix.S_IFMT != unix.S_IFREG {
 		return slotFile{}
 	}
-	_ = files.Flush(file) // pages that it fails to write count as clean, and so are dropped next
+	_ = file.Sync() // pages that it fails to write count as clean, and so are dropped next
 	uncache(file)
 	// Read-ahead leaves large pages in the cache, and a write would have to flush a whole one.
 	defer uncache(file)
