@@ -147,18 +147,27 @@ func TestAnOrderThatWaitsAtOneAPIUndoesNoLaterOneAtAnother(t *testing.T) {
 	})
 }
 
+// opposites has an earlier and a later body, by path.
+func (c *twoAPIs) opposites() map[string][2]string {
+	return map[string][2]string{c.zone + "/mode": {normal, fastTrip}, c.site + "/status": {output(0.2), output(0.9)}}
+}
+
+func (c *twoAPIs) requireTheLaterOnes() {
+	require.Equal(c.t, c.inMode(plan.FastTrip), c.groups())
+	require.InDelta(c.t, 0.9, c.output(), 0)
+}
+
 func TestAnOrderThatIsRepeatedAtAnotherAPITakesEffectOnce(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningTwo(t, w, withModes)
-		for path, bodies := range map[string][2]string{c.zone + "/mode": {normal, fastTrip}, c.site + "/status": {output(0.2), output(0.9)}} {
+		for path, bodies := range c.opposites() {
 			c.url = c.urls[0]
 			require.Empty(t, c.call("PUT", path, bodies[0], "Epochrelay-Order", "first").code)
 			c.must("PUT", path, bodies[1])
 			c.url = c.urls[1]
 			require.Equal(t, control.Superseded, c.call("PUT", path, bodies[0], "Epochrelay-Order", "first").code)
 		}
-		require.Equal(t, c.inMode(plan.FastTrip), c.groups())
-		require.InDelta(t, 0.9, c.output(), 0)
+		c.requireTheLaterOnes()
 		for _, c.url = range c.urls {
 			require.Empty(t, c.call("PUT", c.zone+"/hold", "", "Epochrelay-Order", "first").code)
 		}
@@ -262,5 +271,21 @@ func TestARolloutBindsEveryAPIAndIsCheckedAtEach(t *testing.T) {
 		require.Contains(t, a.next(2, "--wait", "30s"), "the API o1 does not know that a step has been taken")
 		a.stop(second)
 		require.Contains(t, a.next(0, "--unheard", "o1"), "o1")
+	})
+}
+
+func TestAnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningTwo(t, w, withModes)
+		for path, bodies := range c.opposites() {
+			c.url = c.urls[0]
+			old := c.ticket()
+			time.Sleep(3 * time.Second)
+			c.url = c.urls[1]
+			c.must("PUT", path, bodies[1])
+			c.url = c.urls[0]
+			require.Equal(t, control.Late, c.call("PUT", path, bodies[0], "Epochrelay-Ticket", old).code)
+		}
+		c.requireTheLaterOnes()
 	})
 }

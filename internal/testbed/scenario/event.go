@@ -222,6 +222,9 @@ func (e *Event) readFailure(t *table) {
 		if e.Target == Zone || e.Target == Site {
 			e.By = choice(t, "by", "crew-1", "crew-2")
 		}
+		if e.Target == Site {
+			e.Wavers = t.flag("wavers")
+		}
 	case Bypass:
 		e.Forgotten = t.flag("forgotten")
 	case DeviceClock:

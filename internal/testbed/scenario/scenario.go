@@ -32,6 +32,11 @@ func (s *Scenario) Has(kind Kind) bool {
 	return slices.ContainsFunc(s.Events, func(e Event) bool { return e.Kind == kind })
 }
 
+// Wavers reports whether any hold does. Each remote site then has a second operator too.
+func (s *Scenario) Wavers() bool {
+	return slices.ContainsFunc(s.Events, func(e Event) bool { return e.Wavers })
+}
+
 // Grid names a grid file or gives the shape of a generated utility. A zero setting leaves
 // the default, or what the grid file says.
 type Grid struct {
@@ -224,6 +229,8 @@ type Event struct {
 	FieldOnly bool
 	// Wordy gives a hold the longest name and reason.
 	Wordy bool
+	// Wavers has the crew of a hold go from one operator to the other.
+	Wavers bool
 	// Direction is drawn from the seed if it is empty.
 	Direction Direction
 	Network   Network

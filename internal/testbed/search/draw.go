@@ -100,6 +100,7 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	}
 	if s.remote {
 		s.sitesKeepRestarting()
+		s.crewsWaver(seed)
 		return s.text.String()
 	}
 	if plot := s.againstRelays(seed % lateEvery); plot != nil {
@@ -116,6 +117,7 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 			plot(s, s.moment())
 		}
 	}
+	s.crewsWaver(seed)
 	return s.text.String()
 }
 

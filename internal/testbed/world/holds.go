@@ -51,6 +51,9 @@ type desk struct {
 	// waiting has the orders that are yet to be sent, and busy the zones that have one of the desk's.
 	waiting []holdOrder
 	busy    map[*plan.Zone]bool
+	// calls are those of wavering crews. seen has the last epoch that it knows of the other desk's calls.
+	calls []call
+	seen  map[*plan.Zone]uint64
 	// deafUntil is until when, on its own clock, whatever is sent to it is lost.
 	deafUntil node.Time
 }
@@ -60,7 +63,7 @@ func (w *World) NewOperator(config node.Config, origin time.Time) node.Machine {
 	if config.ID == Starter(w.station) {
 		return w.NewStarter(config, origin)
 	}
-	d := &desk{Operator: client.New(config, func(node.ID, time.Duration, codec.Value) {}), world: w, id: config.ID, busy: map[*plan.Zone]bool{}}
+	d := &desk{Operator: client.New(config, func(node.ID, time.Duration, codec.Value) {}), world: w, id: config.ID, busy: map[*plan.Zone]bool{}, seen: map[*plan.Zone]uint64{}}
 	w.holding.desks, w.holding.wanted = append(w.holding.desks, d), map[int]bool{}
 	return d
 }
@@ -73,8 +76,12 @@ func (w *World) orderHold(f timeline.Failure) {
 		if f.Node.Role() == node.RoleSite {
 			has = slices.ContainsFunc(zone.Sites, func(s plan.Site) bool { return s.Index == f.Node.Index() })
 		}
-		if has {
+		switch {
+		case !has:
+		case !f.Event.Wavers:
 			w.handOver(holdOrder{Failure: f, zone: zone})
+		case !f.End:
+			w.waver(holdOrder{Failure: f, zone: zone})
 		}
 	}
 }
@@ -101,7 +108,7 @@ func (d *desk) Step(now node.Time) node.Time {
 			d.send(now, o)
 		}
 	}
-	return d.Operator.Step(now)
+	return min(d.sendCalls(now), d.Operator.Step(now))
 }
 
 func (d *desk) send(now node.Time, o holdOrder) {

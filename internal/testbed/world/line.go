@@ -31,10 +31,14 @@ func newLine(now node.Time, config node.Config, spec site.Spec) *line {
 
 // lineTo starts any site's node, and greets it.
 func lineTo(now node.Time, config node.Config, start func(node.Config) *site.Site) *line {
+	return lineFrom(remoteOperator, now, config, start)
+}
+
+func lineFrom(operator node.ID, now node.Time, config node.Config, start func(node.Config) *site.Site) *line {
 	l, keys := &line{id: config.ID}, config.Keys.(rotatingKeys)
-	l.toSite, l.toOperator = diversion{Outside: config.Outside, to: l.id}, diversion{Outside: config.Outside, to: remoteOperator}
-	l.link = link.New(node.Config{ID: remoteOperator, Boot: config.Boot, Plan: config.Plan, Keys: lineKeys{keys, l.id}, Outside: &l.toSite})
-	config.Keys, config.Outside = lineKeys{keys, remoteOperator}, &l.toOperator
+	l.toSite, l.toOperator = diversion{Outside: config.Outside, to: l.id}, diversion{Outside: config.Outside, to: operator}
+	l.link = link.New(node.Config{ID: operator, Boot: config.Boot, Plan: config.Plan, Keys: lineKeys{keys, l.id}, Outside: &l.toSite})
+	config.Keys, config.Outside = lineKeys{keys, operator}, &l.toOperator
 	l.Site = start(config)
 	l.link.Send(now, l.id, nil)
 	l.exchange(now)
@@ -96,4 +100,12 @@ func (k lineKeys) Shared(peer node.ID) ([32]byte, bool) {
 		return [32]byte{}, true
 	}
 	return k.rotatingKeys.Shared(peer)
+}
+
+// Operators counts the lines.
+func (k lineKeys) Operators() int {
+	if inner, ok := k.rotatingKeys.(lineKeys); ok {
+		return 1 + inner.Operators()
+	}
+	return 1
 }

@@ -24,6 +24,11 @@ type Plant struct {
 	// told is the last signal, and seq the last status given to the node.
 	told history.Record
 	seq  uint64
+	// straggler is nil unless the site has one. toldAt is when the node was given its last status, on its clock.
+	straggler *line
+	toldAt    node.Time
+	// misled is set while the straggler has changed the limit, which the operator has no cause to ask about.
+	misled bool
 }
 
 // StartRemote starts a remote site's node at a true time, and asks the grid for its status.
@@ -41,15 +46,18 @@ func (p *Plant) Step(now time.Duration, clock *Clock) time.Duration {
 	for p.ahead.Due() <= now {
 		f := p.ahead.Take()
 		l.tell(local, wire.Tell{Status: &f.Status})
-		p.seq = f.Seq
+		p.seq, p.toldAt, p.misled = f.Seq, local, false
 	}
 	next := clock.When(l.Step(local))
-	if l.Limit() != l.answer.Limit {
+	if l.Limit() != l.answer.Limit && !p.misled {
 		l.tell(local, wire.Tell{}) // as if it asked without a pause
 	}
 	if limit := l.answer.Limit; p.told.Seq != p.seq || p.told.Level != limit {
 		p.told = history.Record{Node: l.id, At: now, Kind: history.Limited, Seq: p.seq, Level: limit}
 		p.signal(p.told)
+		if limit > 0 {
+			p.straggle(local)
+		}
 	}
 	return min(next, p.ahead.Due())
 }
