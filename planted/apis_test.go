@@ -27,6 +27,7 @@ var apiRules = []rule{
 	without("NEEDLESS_IS_PRECEDENT", waitsAtOneAPI, skipNeedless),
 	without("REQUEST_HAS_DATE", waitsAtOneAPI, ignoreWanted),
 	without("START_IS_A_RIVAL", waitsAtOneAPI, startIsNoRival),
+	without("START_IS_A_RIVAL", "../hosting/api/WithTwoAPIsAnOrderFromBeforeARestartMovesNoSwitchgear", change{"site", "case s.requests.predates &&", "case false &&"}),
 	without("KEY_TAKEN_ONCE", repeatedAtAnother, ignoreKey),
 	without("KEY_TAKEN_ONCE", repeatedAtAnother, change{"site", "case tell.Key != 0 &&", "case false &&"}),
 	without("RENEW_ON_PROOF", "../hosting/api/AnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI", change{"../hosting/control", "case !o.Renew(upto):", "case false:"},

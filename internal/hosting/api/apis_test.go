@@ -18,6 +18,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -38,9 +39,15 @@ func addSecondAPI(_ *plan.Plan, inv *inventory.Inventory) {
 	inv.APIs = append(inv.APIs, &inventory.API{Machine: "depot", Listen: address + ":6471"})
 }
 
+func withSecondAPI(w host.World) *network {
+	n := newNetwork(w)
+	n.secondAPI = true
+	return n
+}
+
 func runningTwo(t *testing.T, w host.World, utility func() (*grid.Grid, *plan.Plan)) *twoAPIs {
-	c := &twoAPIs{network: newNetwork(w)}
-	c.cluster = deployedOn(t, c.network, utility, addSecondAPI).run()
+	c := &twoAPIs{network: withSecondAPI(w)}
+	c.cluster = deployedOn(t, c.network, utility, nil).run()
 	c.network.spoil(time.Millisecond, 2*time.Millisecond, 0)
 	for i := range c.urls {
 		c.urls[i] = c.nodes[node.Operator(i)].API.URL()
@@ -287,5 +294,24 @@ func TestAnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI(t *testing.T) {
 			require.Equal(t, control.Late, c.call("PUT", path, bodies[0], "Epochrelay-Ticket", old).code)
 		}
 		c.requireTheLaterOnes()
+	})
+}
+
+func TestWithTwoAPIsAWithdrawalFromBeforeARestartStillCallsOffALoggedOrder(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) { holdUpWithdrawal(t, withSecondAPI(w)) })
+}
+
+func TestWithTwoAPIsAnOrderFromBeforeARestartMovesNoSwitchgear(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, withSecondAPI(w), plan.Restoration, gateway.Modbus)
+		old := g.ticket()
+		g.stops[g.id]()
+		time.Sleep(time.Second)
+		g.start(g.id)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, control.Late, g.call("PUT", g.path, "", "Epochrelay-Ticket", old, "Epochrelay-Given", "6000").code)
+		g.made()
+		g.must("PUT", g.path+longWait, "")
+		g.made("open", "away")
 	})
 }

@@ -43,10 +43,13 @@ func answered(err error) bool {
 // doAnywhere sends a request to one API after another, until one answers it.
 func (c *Client) doAnywhere(ctx context.Context, r *request) (io.ReadCloser, error) {
 	var failures error
-	for range len(c.endpoints) + 1 { // the first may be tried again before it is known to have gone
+	for left := len(c.endpoints); ; left-- {
 		e, err := c.choose(ctx, c.inUse.Load())
 		if err != nil {
 			return nil, errors.Join(failures, err)
+		}
+		if left == 0 { // all may be merely slow, so the last try runs its course
+			return c.doAt(ctx, e, r)
 		}
 		answer, err := c.doWatched(ctx, e, r)
 		if answered(err) || ctx.Err() != nil {
@@ -55,7 +58,6 @@ func (c *Client) doAnywhere(ctx context.Context, r *request) (io.ReadCloser, err
 		e.readyAt.Store(new(time.Time))
 		failures = errors.Join(failures, err)
 	}
-	return nil, failures
 }
 
 // doWatched gives a request up, with the reading of its answer, once another API is to be preferred.

@@ -17,6 +17,8 @@ type network struct {
 	severed        []hop
 	// narrow has the nodes that no long datagram reaches.
 	narrow sync.Map
+	// secondAPI gives a cluster in it one more.
+	secondAPI bool
 }
 
 // hop is the way from a node to an address.

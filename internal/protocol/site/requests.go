@@ -38,6 +38,8 @@ type requests struct {
 	// taken is the last that was taken. keys ends with its key.
 	taken request
 	keys  []uint64
+	// predates says that it is for switchgear, and that an earlier life may have taken another operator's since it was wanted.
+	predates bool
 }
 
 func newRequests(now node.Time) requests {
@@ -60,7 +62,7 @@ func (q *requests) judged(r request) bool {
 	return r.boot == last.boot && r.number <= last.number
 }
 
-// admit judges a request, and reports whether to take it. several says that the node has more operators than one.
+// admit judges a request, and reports whether to take it. several says that an earlier life may have taken another operator's.
 func (q *requests) admit(m *link.Message, tell *wire.Tell, several bool) bool {
 	r, own := requestOf(m, tell), q.of[m.From]
 	if q.judged(r) {
@@ -80,6 +82,16 @@ func (q *requests) admit(m *link.Message, tell *wire.Tell, several bool) bool {
 	}
 	q.taken, own.tookAt = r, m.Arrived
 	return true
+}
+
+// doubt sets predates for the request that has just been taken.
+func (q *requests) doubt(m *link.Message, tell *wire.Tell, several bool) {
+	q.predates = several && wantedAfter(m, tell) < q.started
+}
+
+// takeBack refuses that request after all.
+func (q *requests) takeBack() {
+	q.of[q.taken.from].overtaken, q.keys = q.started, q.keys[:len(q.keys)-1]
 }
 
 // wantedAfter is the earliest that the instant Wanted can have been, on this node's clock.
