@@ -20,22 +20,54 @@ func (f *fitter) concede(first []grid.Relay, usual grid.Limits) bool {
 	if f.accepting {
 		f.Relays = f.withoutBackups(f.Relays)
 	}
-	choices := f.concessions(usual)
-	promising := make([]bool, len(choices))
-	sideBySide(len(choices), func(i int) {
-		trial := f.fork()
-		trial.Limits, trial.Shunts = choices[i], f.Unswitched().Shunts
-		promising[i], _ = trial.tryRelays(f.Relays)
-	})
-	for i, limits := range choices {
-		f.Limits = limits
-		if promising[i] && f.regainBackups() {
+	for _, f.Limits = range f.promising(f.concessions(usual)) {
+		if f.regainBackups() {
 			f.conceded = true
 			f.Notes = append(f.Notes, "a full search would take too long, so the grid may give up more reach, speed, backups and wires than it must")
 			return true
 		}
 	}
 	return false
+}
+
+// promising lists the limits with a plan, if no shunt is switched. Where there is none, it adds relays for the nearest miss, and tries again.
+func (f *fitter) promising(choices []grid.Limits) (found []grid.Limits) {
+	const rounds = 3
+	for range rounds {
+		planned, gaps := make([]bool, len(choices)), make([][]Gap, len(choices))
+		sideBySide(len(choices), func(i int) {
+			trial := f.fork()
+			trial.Limits, trial.Shunts = choices[i], f.Unswitched().Shunts
+			planned[i], gaps[i] = trial.tryRelays(f.Relays)
+		})
+		nearest := 0
+		for i := range choices {
+			if planned[i] {
+				found = append(found, choices[i])
+			} else if len(gaps[i]) < len(gaps[nearest]) {
+				nearest = i
+			}
+		}
+		if found != nil || !f.mayAdd {
+			break
+		}
+		choices = choices[nearest:]
+		for _, gap := range f.judge(f.Relays, false, gaps[nearest]).gaps {
+			f.addOnTheWay(gap)
+		}
+	}
+	return found
+}
+
+// addOnTheWay adds a relay before a gap, where the load has fallen by more than the gap is short.
+func (f *fitter) addOnTheWay(gap Gap) {
+	const margin = 1.5
+	for _, bus := range f.seatsTo(f.farEnd(gap.Line), f.protectors(f.Relays), f.Relays) {
+		if margin*gap.Short*f.kva[bus] <= f.kva[f.beyond[gap.Relay]] {
+			f.add(bus)
+			return
+		}
+	}
 }
 
 // headedFeeders lists the buses beyond the first relay on each path that is at a feeder's voltage.

@@ -47,7 +47,7 @@ func (f *fitter) guardWires() {
 				lost = append(lost, wire)
 			}
 		}
-		all := len(lost) == 0 || round >= f.allowance() || f.conceded && round >= 2
+		all := len(lost) == 0 || round >= f.allowance() || f.conceded && round > 0
 		for i := range f.Conductors {
 			if wire := &f.Conductors[i]; wire.WithstandKA > 0 && (all || slices.Contains(lost, i)) {
 				wire.WithstandKA = 0

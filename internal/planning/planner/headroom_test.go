@@ -81,3 +81,10 @@ func TestAPlanIsKeptOnAGridWithAnotherSiteButNotWithAnotherRelay(t *testing.T) {
 	_, err := planner.Keep(running.Plan, &next, planner.Options{})
 	require.ErrorContains(t, err, "it has no relay other")
 }
+
+func TestARestorationWithOneTightChainHasHeadroomOnTheOthers(t *testing.T) {
+	parts := utility(t, generate.Shape{Mixed: true, Feeders: 120, Relays: 4800, Sites: 1300, Seed: 7}).Parts()
+	g := parts[slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Contains(part.Feeders, 105) })].Excerpt()
+	running := plannedWith(t, g, planner.Options{Scheme: planner.Independent})
+	require.Empty(t, keptOn(t, running, moved(t, g, func(int) float64 { return 1.02 })))
+}

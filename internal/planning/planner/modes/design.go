@@ -111,9 +111,14 @@ func (d *designer) mayStay(relay int, ends paths, worlds []*world) bool {
 	if d.headroom == study.None || w.Transfer == study.Normal && w.battery == nil {
 		return true
 	}
-	brief := d.brief(relay, ends, worlds[:1], final)
+	return d.hasRoom(relay, normal, ends, worlds[:1])
+}
+
+// hasRoom says whether a relay's group rides through and trails what it must, with the designer's headroom.
+func (d *designer) hasRoom(relay int, group *Group, ends paths, worlds []*world) bool {
+	brief := d.brief(relay, ends, worlds, final)
 	for kind, needs := range brief.Needs {
-		e := w.postOf(relay).Unit.Element(&normal.Settings, study.Kind(kind))
+		e := worlds[0].postOf(relay).Unit.Element(&group.Settings, study.Kind(kind))
 		tooKeen := e.PickupA > 0 && e.PickupA < study.Security*brief.StandingA[kind]
 		if tooKeen || slices.ContainsFunc(needs, func(n grading.Need) bool { return !n.Holds(e) }) {
 			return false

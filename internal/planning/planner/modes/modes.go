@@ -226,17 +226,21 @@ func (p *part) settle(c *change, r running) error {
 		*c = *kept
 		return nil
 	}
+	var chosen *designer
 	for i, headroom := range c.headrooms() {
-		tried := solved
-		if err := (&designer{part: p, headroom: headroom}).design(&tried); err != nil {
+		tried, d := solved, &designer{part: p, headroom: headroom}
+		if err := d.design(&tried); err != nil {
 			return err
 		}
 		if i == 0 || tried.outdoes(c) || tried.backsMore(c, headroom) {
-			*c = tried
+			*c, chosen = tried, d
 		}
 		if c.unbeatable() {
 			break
 		}
+	}
+	if c.kind == plan.Restoration && c.refused == "" && chosen.headroom == study.None {
+		chosen.orScant(c, solved).loosen(c)
 	}
 	if kept != nil && !c.outdoes(kept) {
 		*c = *kept

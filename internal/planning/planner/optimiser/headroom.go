@@ -19,7 +19,7 @@ func rooms() []room {
 	const all = math.MaxInt
 	return []room{
 		{study.Ample, all, fittingOnly}, {study.Slight, all, fittingOnly}, {study.Ample, all, outwaiting}, {study.Slight, all, insisting},
-		{study.Slight, 2, outwaiting}, {study.Slight, 1, outwaiting}, {study.Slight, 0, outwaiting}, {study.None, all, searching},
+		{study.Scant, all, insisting}, {study.Slight, 2, outwaiting}, {study.Slight, 1, outwaiting}, {study.Slight, 0, outwaiting}, {study.None, all, searching},
 	}
 }
 
@@ -66,7 +66,7 @@ func (o *optimiser) leave(u study.Unit, headroom study.Headroom) {
 func (o *optimiser) loosen(units []study.Unit, has room) {
 	for _, u := range slices.Backward(units) {
 		duties, tight := o.Duties[u], o.defaults[u]
-		for _, headroom := range [...]study.Headroom{study.Ample, study.Slight} {
+		for _, headroom := range [...]study.Headroom{study.Ample, study.Slight, study.Scant} {
 			if headroom <= has.at(o.height[u]) || o.mayKeep(u) {
 				break
 			}

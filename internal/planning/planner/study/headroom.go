@@ -15,7 +15,9 @@ type Headroom float64
 const (
 	Ample  Headroom = 0.13
 	Slight Headroom = 0.03
-	None   Headroom = 0
+	// Scant covers rounding, and loads that move apart from each other.
+	Scant Headroom = 0.01
+	None  Headroom = 0
 )
 
 // A fault's current moves by about this share of what the loads do.
