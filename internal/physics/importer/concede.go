@@ -17,9 +17,6 @@ func (f *fitter) concede(first []grid.Relay, usual grid.Limits) bool {
 	if f.mayAdd && f.headsOnly {
 		f.placeAlong(f.headedFeeders(), f.options)
 	}
-	if f.accepting {
-		f.Relays = f.withoutBackups(f.Relays)
-	}
 	for _, f.Limits = range f.promising(f.concessions(usual)) {
 		if f.regainBackups() {
 			f.conceded = true
@@ -34,6 +31,9 @@ func (f *fitter) concede(first []grid.Relay, usual grid.Limits) bool {
 func (f *fitter) promising(choices []grid.Limits) (found []grid.Limits) {
 	const rounds = 3
 	for range rounds {
+		if f.accepting {
+			f.Relays = f.withoutBackups(f.Relays)
+		}
 		planned, gaps := make([]bool, len(choices)), make([][]Gap, len(choices))
 		sideBySide(len(choices), func(i int) {
 			trial := f.fork()

@@ -58,7 +58,7 @@ func (a *attempted) optionsFor(f *proof.Failure) (options []Change) {
 			options = append(options, Change{Kind: AcceptNoBackup, Relay: g.Relays[tree.Sections[primary].Relay].Name})
 		}
 	}
-	if tree.Sections[section].Depth == 1 && drawsNothing(f.Late) {
+	if drawsNothing(f.Late) && startsAVoltage(g, tree, section) {
 		options = append(options, Change{Kind: AddGrounding, Relay: f.Relay})
 	}
 	alter(section)
@@ -75,6 +75,17 @@ func (a *attempted) optionsFor(f *proof.Failure) (options []Change) {
 		alter(at)
 	}
 	return options
+}
+
+// startsAVoltage says whether a section's relay is the first at its voltage.
+func startsAVoltage(g *grid.Grid, tree *grid.Tree, section int) bool {
+	at := &tree.Sections[section]
+	if at.Depth == 1 {
+		return true
+	}
+	own, _ := g.Ends(at.Relay)
+	before, _ := g.Ends(tree.Sections[at.Parent].Relay)
+	return g.Buses[own].KV != g.Buses[before].KV
 }
 
 // drawsNothing says whether a fault that is late, if there is one, is to ground and gives no residual current.
