@@ -35,3 +35,20 @@ With 10% more on one feeder in each of 30 plain substations, an earlier build ch
 One small fused feeder's longest time in normal rose from under 0.9 s to 1.08 s, with the same mean.
 
 **Tests.** `planner/headroom_test.go` and `TestKeepListsTheRelaysToLoadAndWhy`.
+
+## A little for the tightest
+
+With loads moved at random by up to 2%, one draw reloaded 40 mixed relays. All but four were in modes. The restorations that we traced had no headroom on any relay, because one chain could not have 3%.
+
+| Tried | Result |
+|---|---|
+| A level of 1% before none, and then 3% for all relays that can have it, at once | One substation went to no reloads. Another kept 14, since one bad relay voided the rest. The new level also cost a design for every restoration with an unbacked relay |
+| Relay by relay, proving the whole change each time, and 1% only for a restoration that would be refused | 14 became 1 on that draw, but the first substation reloaded again at +2% |
+| The same, with 1% tried wherever no headroom has won. Chosen | 40 became 24 on the whole utility, with the same 229 modes, 216 unbacked relays and 14 refusals. On the plain utility, with 1% in normal too, every load 2% higher reloads none, where it reloaded 3 |
+| Let a kept plan use the slower search | F48 with 10% more load then has settings, but no safe order of loading them, and 60 relays would change. It was taken out |
+
+The 24 are in five substations. Fourteen belong to one restoration that is refused with even 1% of headroom, so keeping those still would mean giving it up.
+With 10% on one feeder of each plain substation, 28 relays change, and 12 are on four tied neighbours, whose trunks carry the grown load under a transfer.
+A kept mode may lose backups and reload nothing: 216 unbacked relays became 226, and the plan names them.
+
+Test: `TestARestorationWithOneTightChainHasHeadroomOnTheOthers`.
