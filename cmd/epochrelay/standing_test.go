@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/report/reporttest"
 )
 
 func TestCtlGivesListsAndCancelsStandingOrders(t *testing.T) {
@@ -34,5 +37,22 @@ func TestCtlGivesListsAndCancelsStandingOrders(t *testing.T) {
 		require.Equal(t, 2, strings.Count(ctl(0, "utility"), `"mode": "normal"`))
 		require.NoError(t, cluster.Process.Signal(syscall.SIGINT))
 		cluster.exits(0)
+	})
+}
+
+func TestStandingOrdersKeepTheirTimesThroughAnIslandAndALeadersDeath(t *testing.T) {
+	scenario := write(t, "standing.toml", `seed = 1
+duration = "14s"
+grid = {profile = "mixed", feeders = 2, relays = 16, sites = 4, seed = 3, fire_risk = 1, islands = 1}
+event = [
+  {kind = "island", planned = true, at = "1s", for = "3s"},
+  {kind = "mode", stands = "timed", at = "1s", notice = "2s", for = "6s"},
+  {kind = "kill", target = "leader", at = "6500ms", for = "1s"},
+  {kind = "mode", stands = "until_cancelled", at = "9s", for = "2s"},
+]`)
+	require.Len(t, simulate(t, scenario).of(history.Cancelled, 0), 2)
+	inBothLayouts(t, "--pack=1", func(t *testing.T, layout string) {
+		out := reporttest.Dir(t)
+		start(t, "run", scenario, "--out", out, layout).holds(out)
 	})
 }

@@ -191,8 +191,8 @@ func TestAnOrderThatNoLogHasSaysSoAndIsStillDelivered(t *testing.T) {
 		mend := c.without(node.Agent(0, 0), node.Agent(0, 1), node.Agent(1, 0), node.Agent(1, 1))
 		require.Contains(t, c.turnedDown("PUT", "/v1/orders/red-flag", fastTrip).Message, "is in NO zone's log yet")
 		require.False(t, c.standingOrders()[0].Saved)
-		c.turnedDown("PUT", "/v1/orders/slip", fastTrip)
-		c.turnedDown("DELETE", "/v1/orders/slip", "")
+		require.Equal(t, control.NotCertified, c.call("PUT", "/v1/orders/slip", fastTrip).code)
+		require.Equal(t, control.NotCertified, c.call("DELETE", "/v1/orders/slip", "").code)
 		mend()
 		c.await("fast trip", c.tripsFast)
 		time.Sleep(3 * time.Second)
@@ -299,7 +299,7 @@ func TestStandingOrdersAreBoundedAndAForgottenOneDoesNotSpread(t *testing.T) {
 	onFireDay(t, func(t *testing.T, c *cluster) {
 		c.must("PUT", redFlag, fastTrip)
 		mend := c.without(node.Agent(1, 0), node.Agent(1, 1))
-		c.turnedDown("DELETE", redFlag, "")
+		require.Equal(t, control.NotCertified, c.call("DELETE", redFlag, "").code)
 		require.Equal(t, control.OrderOverdue, c.standingOrders()[0].State)
 		for i := range ledger.MostOrders {
 			c.must("PUT", fmt.Sprint("/v1/orders/job-", i, longWait), c.firstOnly())

@@ -18,7 +18,7 @@ const onTime = time.Second
 // standingOrder is one that an operator has given the zone.
 type standingOrder struct {
 	id, mode int
-	// It is due from one time until another, which is Never if it has no end. cancelled is Never until it is.
+	// It stands from one time until another, or until it is cancelled. Each is Never if there is none. due is from, until a late start has been reported.
 	due, from, until, cancelled time.Duration
 	// spent is set once this log has answered its cancelling.
 	spent bool
@@ -65,9 +65,9 @@ func (z *zone) takeStanding(r *history.Record) {
 		o.spent = !z.emptied
 	default:
 		o.mode, _ = z.Takes(r.Text)
-		o.due, o.from = max(r.At, r.From), r.From
-		if r.Until != 0 {
-			o.until = r.Until
+		o.due, o.from = r.At+r.StartsIn, r.At+r.StartsIn
+		if r.EndsIn != 0 {
+			o.until = r.At + r.EndsIn
 		}
 	}
 }

@@ -126,7 +126,8 @@ type Record struct {
 	Status   plan.Status   `json:"status,omitzero"`
 	Level    plan.Level    `json:"level,omitzero"`
 	Position plan.Position `json:"position,omitzero"`
-	From     time.Duration `json:"from_ns,omitzero"`
+	StartsIn time.Duration `json:"starts_in_ns,omitzero"`
+	EndsIn   time.Duration `json:"ends_in_ns,omitzero"`
 	Until    time.Duration `json:"until_ns,omitzero"`
 	Late     time.Duration `json:"late_ns,omitzero"`
 

@@ -2,7 +2,7 @@ package history
 
 // An operator's deeds about the standing order numbered ID, in Zone.
 const (
-	// Stands gives it, for the mode Text. From and Until are its start and its end, if it has them.
+	// Stands gives it, for the mode Text. StartsIn and EndsIn count from then to its start and its end, if it has them.
 	Stands Kind = "stands"
 	// Cancel cancels it, and Cancelled is the answer to that.
 	Cancel    Kind = "cancel"

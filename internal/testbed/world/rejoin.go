@@ -47,8 +47,7 @@ func Rejoin(now, zero, since time.Duration, left Left, config Config, driver Dri
 	for w.failures.Due() <= now-zero {
 		a := w.failures.Take()
 		if a.Order != nil && a.Order.Standing != nil {
-			record := w.standing[a.Order.Zone].wantStanding(a.Order, zero)
-			record.At = zero + a.At
+			record := w.standing[a.Order.Zone].wantStanding(a.Order, zero, zero+a.At)
 			if record.At > since && !config.Away {
 				w.Add(record)
 			}

@@ -22,8 +22,8 @@ type standingOrder struct {
 	logged node.OrderState
 }
 
-// wantStanding takes in a deed about a standing order, and returns its record. The run's time zero is given.
-func (s *standing) wantStanding(o *timeline.Order, zero time.Duration) *history.Record {
+// wantStanding takes in a deed about a standing order at a time, and returns its record. The run's time zero is given.
+func (s *standing) wantStanding(o *timeline.Order, zero, now time.Duration) *history.Record {
 	i := slices.IndexFunc(s.orders, func(old *standingOrder) bool { return old.Number == o.Standing.Number })
 	if i < 0 {
 		i, s.orders = len(s.orders), append(s.orders, &standingOrder{Standing: *o.Standing, mode: o.Mode})
@@ -36,16 +36,18 @@ func (s *standing) wantStanding(o *timeline.Order, zero time.Duration) *history.
 	order := s.orders[i]
 	if o.Standing.Cancel {
 		order.Cancel, order.toCancel = true, true
-		return &history.Record{Kind: history.Cancel, Zone: o.Zone, ID: order.Number}
+		return &history.Record{At: now, Kind: history.Cancel, Zone: o.Zone, ID: order.Number}
 	}
 	order.toGive = true
-	return &history.Record{Kind: history.Stands, Zone: o.Zone, ID: order.Number, Text: o.Mode, From: order.From, Until: order.Until}
+	var endsIn time.Duration
+	if order.Until != 0 {
+		endsIn = max(1, order.Until-now)
+	}
+	return &history.Record{At: now, Kind: history.Stands, Zone: o.Zone, ID: order.Number, Text: o.Mode, StartsIn: max(0, order.From-now), EndsIn: endsIn}
 }
 
 func (w *World) orderToStand(o *timeline.Order) {
-	record := w.standing[o.Zone].wantStanding(o, w.zero)
-	record.At = w.now
-	w.Add(record)
+	w.Add(w.standing[o.Zone].wantStanding(o, w.zero, w.now))
 	w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake})
 }
 

@@ -1,0 +1,46 @@
+package api_test
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+)
+
+var cancelRedFlag = order{"DELETE", "/v1/orders/red-flag?by=Ada", nil}
+
+func (c *twoAPIs) giveRedFlag() order { return order{"PUT", redFlag, json.RawMessage(c.firstOnly())} }
+
+func TestAnotherAPIPassesOnTheOrderOfOneThatIsLost(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningTwo(t, w, withModes)
+		mend := c.without(c.agents()[:2]...)
+		require.Equal(t, control.NotCertified, c.giveRedFlag().through(c.client(c.urls[0])))
+		c.without(operator)
+		require.True(t, c.alarmed("the order red-flag for fast-trip is unmet"))
+		mend()
+		c.await("fast trip", c.tripsFast)
+		require.Empty(t, cancelRedFlag.through(c.client(c.urls[:]...)))
+		require.True(t, c.onLadders())
+	})
+}
+
+func TestACancellingThatWasGivenUpEndsNoOrderThatAnotherAPIHasConfirmedSince(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningTwo(t, w, withModes)
+		first, second := c.client(c.urls[0]), c.client(c.urls[1])
+		require.Empty(t, c.giveRedFlag().through(first))
+		heal := c.network.cut(operator)
+		require.Equal(t, control.NotCertified, cancelRedFlag.through(first))
+		require.Empty(t, c.giveRedFlag().through(second))
+		heal()
+		c.throughout(10*time.Second, "fast trip", c.tripsFast)
+		require.Equal(t, control.OrderMet, c.standingOrders()[0].State)
+		require.Empty(t, cancelRedFlag.through(first))
+		c.throughout(5*time.Second, "normal", c.onLadders)
+	})
+}
