@@ -64,6 +64,17 @@ func TestAStreamOfReportsKeepsBackNeitherPulsesNorGrants(t *testing.T) {
 	require.Nil(t, n.waiting)
 }
 
+func TestAReportNeedsNoReadIfTheRelaysOwnReadingFollowsIt(t *testing.T) {
+	for _, unvouched := range []bool{false, true} {
+		p := leasedPuppet(0)
+		p.choose(p.now, 2, p.now+threeGroups.Lease, node.CauseGrant)
+		p.stale = true
+		p.answered(p.now+ms, device.Answer{Outcome: device.Done, Reading: &device.Reading{Group: 2}, Unvouched: unvouched})
+		p.keep(p.now + ms)
+		require.Equal(t, unvouched, p.pending)
+	}
+}
+
 func TestASluggishRelayIsTriedUntilItMends(t *testing.T) {
 	p := leasedPuppet(0)
 	for _, sluggish := range []bool{false, true} {
