@@ -110,6 +110,7 @@ type points[P any] struct {
 	session[P]
 	*wiring[P]
 	device Device
+	early  bool
 }
 
 // opener parses a profile's points, and returns what opens a session on them.
@@ -154,7 +155,7 @@ func opener[P any](d Device, parse func(string, use) (P, error), open func(conne
 	w.healthy = input(list("healthy", readBit, d.Healthy))
 	return func(conn connection, notify func(error)) (relayPort, error) {
 		s, err := open(conn, w, notify)
-		return &points[P]{s, w, d}, err
+		return &points[P]{s, w, d, d.early()}, err
 	}, errors.Join(problems...)
 }
 
@@ -194,7 +195,7 @@ func (p *points[P]) read() (sample, error) {
 	if s.Stamp, err = p.device.stampOf(within(values, p.stamp), within(on, p.stamp)); err != nil {
 		return s, err
 	}
-	s.Group, s.Early, s.PickedUp = plan.Group(number), p.device.early(), slices.Contains(within(on, p.pickups), true)
+	s.Group, s.Early, s.PickedUp = plan.Group(number), p.early, slices.Contains(within(on, p.pickups), true)
 	s.WasLeased = slices.Contains(within(on, p.latch), true)
 	if p.device.Alive != "" {
 		s.alive = values[p.alive.from]

@@ -88,6 +88,8 @@ func (c *Client) call(function byte, data []byte) ([]byte, error) {
 	if err := c.Conn.SetDeadline(time.Now().Add(c.Timeout)); err != nil {
 		return nil, err
 	}
+	// A deadline that is left to run out wakes two of an idle process's threads. The next call finds any failure.
+	defer func() { _ = c.Conn.SetDeadline(time.Time{}) }()
 	if _, err := c.Conn.Write(request); err != nil {
 		return nil, err
 	}

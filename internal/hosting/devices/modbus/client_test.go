@@ -14,13 +14,18 @@ import (
 // replay is a connection that gives fixed bytes.
 type replay struct {
 	net.Conn
-	in  io.Reader
-	out bytes.Buffer
+	in        io.Reader
+	out       bytes.Buffer
+	deadlines []time.Time
 }
 
 func (r *replay) Read(b []byte) (int, error)  { return r.in.Read(b) }
 func (r *replay) Write(b []byte) (int, error) { return r.out.Write(b) }
-func (*replay) SetDeadline(time.Time) error   { return nil }
+
+func (r *replay) SetDeadline(at time.Time) error {
+	r.deadlines = append(r.deadlines, at)
+	return nil
+}
 
 func answered(pdu string) (*Client, *replay) {
 	conn := &replay{in: iotest.OneByteReader(bytes.NewReader(append([]byte{0, 1, 0, 0, 0, byte(1 + len(pdu)), 0}, pdu...)))}
@@ -33,6 +38,13 @@ func TestRequestsGoToUnitZero(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint16{1, 0, 0, 0, 0, 0, 0, 1, 0, 1}, values)
 	require.Equal(t, "\x00\x01\x00\x00\x00\x06\x00\x01\x00\x13\x00\x0a", conn.out.String())
+}
+
+func TestNoDeadlineOutlastsItsRequest(t *testing.T) {
+	client, conn := answered("\x06\x00\x01\x00\x03")
+	require.NoError(t, client.WriteRegister(1, 3))
+	require.NotZero(t, conn.deadlines[0])
+	require.Zero(t, conn.deadlines[len(conn.deadlines)-1])
 }
 
 func TestOnlyARepeatedWriteIsDone(t *testing.T) {
