@@ -48,7 +48,7 @@ With loads moved at random by up to 2%, one draw reloaded 40 mixed relays. All b
 | Let a kept plan use the slower search | F48 with 10% more load then has settings, but no safe order of loading them, and 60 relays would change. It was taken out |
 
 The 24 are in five substations. Fourteen belong to one restoration that is refused with even 1% of headroom, so keeping those still would mean giving it up.
-With 10% on one feeder of each plain substation, 28 relays change, and 12 are on four tied neighbours, whose trunks carry the grown load under a transfer.
+With 10% on one feeder of each plain substation, 28 relays change where 62 did, and 12 are on four tied neighbours, whose trunks carry the grown load under a transfer.
 A kept mode may lose backups and reload nothing: 216 unbacked relays became 226, and the plan names them.
 
 Test: `TestARestorationWithOneTightChainHasHeadroomOnTheOthers`.

@@ -66,3 +66,24 @@ Each family had 150 new seeds from 930,000, and each proven grid 3,000 faults. N
 Before headroom was added, 116 `linked` and 156 `roofed` grids had passed too. `crowded`, `tuned`, `uneven` and `shifted` were not swept.
 
 **Tests.** `TestALongLineHasShortPathsThatGiveItsInverse`, `TestAnUngroundedNetworkIsOfferedABankUnlessTheWorkRunsOut`, `TestFeedersWithRooftopSolarHoldOnTheTrueGrid` and `TestRooftopSolarLeavesRelaysTheirReach`.
+
+## Conceding on the largest
+
+**Problem.** The 9500-node feeder was refused, and we had put that down to its solar. One try by hand, at 0.5 ohm, 3 s and no backups, had a plan. The importer never got there, since a try takes 7 s and it took one step at a time.
+And nreca1824's import took 267 s of processor time to find nothing.
+
+The search now stops at 80 s of counted work. It then tries eight sets of limits side by side, with no shunt switched, and confirms the highest that passes.
+
+| Tried | Result, on four cores |
+|---|---|
+| That alone | The 9500-node feeder is proven to 1.61 ohm, in 109 s and 1.35 GB. A later build took 126 s |
+| No direction on any relay | Worse: 8 gaps at 0.5 ohm, where there were none |
+| Relays placed as for a model with none, for the variant with its own reclosers | Its gaps at 0.5 ohm went from 5 to 1 |
+| The usual way of adding a relay at a gap | It crept along the trunk by one line a try, since it takes infeed to scale every fault |
+| A relay where the load has fallen by more than the gap is short | That variant's faults are all cleared. It is still refused for damage to wires, which we do not leave out where a model has its own relays |
+| No adding of relays in a search of only four tries | 109 s again |
+
+nreca1824 is refused in 82 s. Three rounds of added relays left it gaps even for bolted faults. A grounding bank is now offered behind a transformer too, which gives the 4-node feeder its remedy.
+One of the 36 files that we had is no feeder: its master has no lines, and a program fills it in. [The manual](../docs/import.md#public-feeders) has the results for the other 35.
+
+Tests: `TestASearchThatWouldTakeTooLongConcedesWhatItMustButNoLimitOfTheUsers`, `TestADeltaSecondaryIsOfferedAGroundingBank`.

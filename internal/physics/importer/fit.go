@@ -183,7 +183,7 @@ func (f *fitter) search(first []grid.Relay, thorough bool) bool {
 		f.tries = max(leastTries, f.tries/4)
 	}
 	f.weakest, f.Relays = [2][]float64{f.weakestFaults(false), f.weakestFaults(true)}, slices.Clone(first)
-	if !f.mayAdd {
+	if !f.mayAdd || f.allowance() == leastTries { // so few tries would only delay a concession
 		return f.close(false)
 	}
 	if f.close(false) {
