@@ -57,7 +57,7 @@ func (o *amendOptions) run(cmd *cobra.Command, args []string) error {
 	case err != nil:
 	case d.Rollout == nil || d.Rollout.Taken == 0:
 		err = o.begin(cmd, d, g, inv)
-	case d.Rollout.Zones != nil && resumes(d, g):
+	case d.Rollout.Amends() && resumes(d, g):
 		if err = mend(cmd, d, inv, o.inventoryFile); errors.Is(err, deploy.ErrNothingToMend) {
 			err = printRollout(cmd.OutOrStdout(), d, d.Rollout)
 		}

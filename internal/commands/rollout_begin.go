@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -64,16 +66,19 @@ func (o *beginOptions) run(cmd *cobra.Command, args []string) error {
 	} else if err := cmp.Or(err, toGridErr); err != nil {
 		return err
 	}
-	c.Route = route
 	if running, err := d.Running(); err == nil { // only a deployment with an API keeps its grid
 		c.From = running
 	}
+	c.Route = c.From.Narrow(route, &c.To, d.Outdated(c.To, inv))
 	change, err := d.Prepare(c, inv)
 	if err != nil {
 		return changeError(o.inventoryFile, err)
 	}
 	if err := begin(cmd, d, change); err != nil {
 		return err
+	}
+	if names := d.Rollout.ZoneNames; names != nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "It concerns %s. Left running: %s.\n", strings.Join(names, ", "), words.Count(len(to.Zones)-len(names), "other zone"))
 	}
 	printInherited(cmd.OutOrStdout(), route.Inherited)
 	return printRollout(cmd.OutOrStdout(), d, d.Rollout)

@@ -132,7 +132,7 @@ func (a *apiLayout) suits(d *Deployment) error {
 // rolledOut reports whether the last change was a rollout. The first release, which kept no pins, left only its staged plan.
 func (d *Deployment) rolledOut() bool {
 	if d.Finished != nil || d.Pins != nil {
-		return d.Finished != nil && d.Finished.Zones == nil
+		return d.Finished != nil && !d.Finished.Amends()
 	}
 	staged, err := plan.Load(d.staged(plan.FileName))
 	files.Release(d.staged(plan.FileName))

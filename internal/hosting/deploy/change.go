@@ -19,7 +19,6 @@ import (
 )
 
 // Change is a proven way between two plans, each with the grid that it was made for.
-// It is an amendment if its route has zones.
 type Change struct {
 	From, To planner.Running
 	Route    planner.Route
@@ -53,7 +52,7 @@ func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, err
 	if err != nil {
 		return nil, &InventoryError{err}
 	}
-	r := &Rollout{Plan: c.To.Plan.Digest, Steps: Steps(c.From.Plan, c.To.Plan, c.Route, n.Roster), Numbering: l.Numbering, Zones: c.Route.Zones}
+	r := &Rollout{Plan: c.To.Plan.Digest, Steps: Steps(c.From.Plan, c.To.Plan, c.Route, n.Roster), Numbering: l.Numbering, Zones: c.Route.Zones, Narrowed: c.Route.Narrowed}
 	r.watch(n.Roster.Number(c.From.Plan), n.Roster.Number(c.To.Plan))
 	r.keepInSight(configs)
 	r.restartNewGear(l.machines)
@@ -67,7 +66,7 @@ func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, err
 		}
 		r.Borne = append(r.Borne, node.Site(place))
 	}
-	if r.Zones != nil {
+	if r.Amends() {
 		r.Machines = l.nodes()
 		r.Changes, _ = c.Differences()
 	}
@@ -79,6 +78,40 @@ func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, err
 		p.Readdressed, p.Restart = readdressAll(configs, inv, n.Pins)
 	}
 	return p, d.confine(l, r, configs, n.Pins)
+}
+
+// Outdated lists the zones in which a rollout would give a node another file, were it only for the inventory's sake.
+// It leaves all errors to Prepare.
+func (d *Deployment) Outdated(to planner.Running, inv *inventory.Inventory) (zones []int) {
+	configs, n, err := d.installed()
+	if err != nil {
+		return nil
+	}
+	l, err := lay(to.Plan, inv, to.Grid, n)
+	if err != nil {
+		return nil
+	}
+	if d.Rollout != nil {
+		readdressAll(configs, inv, n.Pins)
+	}
+	outdated := map[int]bool{}
+	for _, c := range slices.Concat(slices.Collect(maps.Values(l.machines))...) {
+		was := configs[c.Node]
+		if was != nil {
+			c.Plan = was.Plan
+		}
+		if !sameConfig(c, was) {
+			for _, zone := range c.Zones() {
+				outdated[zone] = true
+			}
+		}
+	}
+	for z := range to.Plan.Zones {
+		if outdated[z] {
+			zones = append(zones, z)
+		}
+	}
+	return zones
 }
 
 // keepsMeanings refuses a change after which a zone's log would be about other equipment.
@@ -188,17 +221,18 @@ func (d *Deployment) confine(l *Layout, r *Rollout, configs map[node.ID]*service
 	if l.regrouped {
 		return &InventoryError{fmt.Errorf("it has processes = %q, and the deployment %q: change that apart from this change, with deploy", l.processes(), d.processes())}
 	}
-	if r.Zones == nil {
-		if !sameNodes(l.nodes(), d.Machines) {
-			return fmt.Errorf("a rollout cannot add, remove or move nodes, as this plan and inventory would; epochrelay amend adds and removes them: %w", ErrRollout)
-		}
+	switch {
+	case !r.Amends() && !sameNodes(l.nodes(), d.Machines):
+		return fmt.Errorf("a rollout cannot add, remove or move nodes, as this plan and inventory would; epochrelay amend adds and removes them: %w", ErrRollout)
+	case r.Zones == nil:
 		return nil
-	}
-	if l.api == nil {
+	case !r.Amends():
+	case l.api == nil:
 		return &InventoryError{errNoAPI}
-	}
-	if err := keepsDevices(l, configs); err != nil {
-		return &InventoryError{err}
+	default:
+		if err := keepsDevices(l, configs); err != nil {
+			return &InventoryError{err}
+		}
 	}
 	handed := map[string][]*service.Config{}
 	for _, machine := range slices.Sorted(maps.Keys(l.machines)) {

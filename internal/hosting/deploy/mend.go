@@ -37,7 +37,7 @@ func (d *Deployment) Mend(inv *inventory.Inventory) (restart []node.ID, err erro
 	if err != nil {
 		return nil, &InventoryError{err}
 	}
-	if r.Zones != nil && !sameNodes(l.nodes(), r.Machines) {
+	if r.Amends() && !sameNodes(l.nodes(), r.Machines) {
 		return nil, &InventoryError{fmt.Errorf("it would move nodes, which can be done only after the last step: %w", ErrRollout)}
 	}
 	readdressed, restart := readdressAll(configs, inv, r.Pins)

@@ -46,13 +46,17 @@ type Rollout struct {
 	Loadings map[node.ID]ready.Loading `json:"loadings,omitempty"`
 	// Numbering is the new plan's.
 	Numbering
-	// An amendment concerns only some Zones, and gives the machines other nodes.
+	// Zones are those concerned, unless all are in a rollout. Narrowed is as in planner.Route. An amendment gives the Machines other nodes.
+	Narrowed  bool                 `json:"narrowed,omitempty"`
 	Zones     []int                `json:"zones,omitempty"`
 	ZoneNames []string             `json:"zone_names,omitempty"`
 	Machines  map[string][]node.ID `json:"machines,omitempty"`
 	// Changes are its Differences.
 	Changes []api.Change `json:"changes,omitempty"`
 }
+
+// Amends reports whether it is an amendment.
+func (r *Rollout) Amends() bool { return r.Zones != nil && !r.Narrowed }
 
 // Idle returns an error while a rollout is under way.
 func (d *Deployment) Idle() error {

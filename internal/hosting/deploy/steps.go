@@ -53,7 +53,7 @@ func Steps(from, to *plan.Plan, route planner.Route, roster *plan.Roster) []Step
 		withheld[i] = roster.Site(&from.Sites[withheld[i]])
 	}
 	from, to = roster.Number(from), roster.Number(to)
-	amends := route.Zones != nil
+	amends := route.Amends()
 	var agents, withdrawn, restarted, field []node.ID
 	for _, zone := range to.Zones {
 		if !route.Concerns(zone.Index) {
@@ -75,7 +75,7 @@ func Steps(from, to *plan.Plan, route planner.Route, roster *plan.Roster) []Step
 			field = append(field, node.Site(i))
 		}
 		switch {
-		case site.Vacant() || amends && !slices.ContainsFunc(site.Zones, route.Concerns):
+		case site.Vacant() || route.Zones != nil && !slices.ContainsFunc(site.Zones, route.Concerns):
 		case (site.Control == plan.Switched) != (from.Sites[i].Control == plan.Switched): // only one of the plans logs its permit
 			fallthrough
 		case site.Refused != "" && from.Sites[i].Refused == "" || from.NormalCovers(i) && !to.NormalCovers(i) || slices.Contains(withheld, i):

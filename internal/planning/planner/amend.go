@@ -2,7 +2,6 @@ package planner
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -60,15 +59,8 @@ func Amend(running Running, g *grid.Grid, options Options) (p *plan.Plan, route 
 		}
 	}
 	route.Zones = zones
-	rewired, breakers := Rewired(running.Grid, g), NewBreakers(running.Grid, g)
-	for i, wave := range route.Waves {
-		route.Waves[i] = slices.DeleteFunc(wave, func(at Place) bool {
-			old := &running.Plan.Zones[at.Zone].Relays[at.Relay]
-			next := p.Zones[at.Zone].RelayNamed(old.Name)
-			return next == nil || SameSettings(old, next) && !rewired[old.Name] && !breakers[old.Name]
-		})
-	}
-	route.Waves = slices.DeleteFunc(route.Waves, func(wave []Place) bool { return len(wave) == 0 })
+	loaded := running.toLoad(&Running{Grid: g, Plan: p})
+	route.Waves = wavesOf(route.Waves, func(at Place) bool { return loaded[running.Plan.Zones[at.Zone].Relays[at.Relay].Name] })
 	return p, route, nil
 }
 
@@ -79,11 +71,10 @@ func asAble(from, to *plan.Plan, zones []int) bool {
 
 // SameSettings reports whether the same is entered in a relay under two plans: its groups, and its heartbeat's timers.
 func SameSettings(a, b *plan.Relay) bool {
-	entered := func(r *plan.Relay) string {
-		text, _ := json.Marshal([]any{r.Ladder, append([]protection.Settings{}, r.Others...), r.Timeout, r.Stagger}) // a valid plan has no number that cannot be written
-		return string(text)
+	entered := func(r *plan.Relay) []any {
+		return []any{r.Ladder, append([]protection.Settings{}, r.Others...), r.Timeout, r.Stagger}
 	}
-	return entered(a) == entered(b)
+	return sameJSON(entered(a), entered(b))
 }
 
 // Rewired names the relays that have other CTs, or are of another type, in the second grid. The same

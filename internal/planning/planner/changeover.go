@@ -34,7 +34,12 @@ type Route struct {
 	Inherited []proof.Failure
 	// Zones, if set, are the only ones that it concerns. The rest run on.
 	Zones []int
+	// Narrowed says that those are a rollout's. Otherwise they are an amendment's.
+	Narrowed bool
 }
+
+// Amends reports whether the grid changes on the way, so that nodes may come and go.
+func (r *Route) Amends() bool { return r.Zones != nil && !r.Narrowed }
 
 // Concerns reports whether a zone takes part.
 func (r *Route) Concerns(zone int) bool { return r.Zones == nil || slices.Contains(r.Zones, zone) }
