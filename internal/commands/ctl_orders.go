@@ -16,7 +16,7 @@ import (
 
 // modeFlags are those of ctl mode.
 type modeFlags struct {
-	all, preview                  bool
+	all, preview, forRollout      bool
 	id, list, at, until, timeZone string
 	given                         func(flag string) bool
 }
@@ -33,6 +33,7 @@ func (o *ctlOptions) modeCommand() *cobra.Command {
 	flags.StringVar(&f.until, "until", "", "the `time` at which it ends (default: never)")
 	flags.StringVar(&f.timeZone, "time-zone", "", "the `zone` of times that give none, such as America/Los_Angeles (default $TZ)")
 	flags.BoolVar(&f.preview, "preview", false, "order nothing; say what would move, and what would stand in the way")
+	flags.BoolVar(&f.forRollout, "for-rollout", false, "with normal and --id: put the feeders' other orders off until the change of plan is over")
 	f.given = flags.Changed
 	return cmd
 }
@@ -42,12 +43,12 @@ func (f *modeFlags) call(args []string) (ctlCall, error) {
 	if err != nil {
 		return ctlCall{}, err
 	}
-	body := api.Proposal{Order: api.Order{Mode: api.Mode{Mode: args[0], Zones: zones}}}
+	body := api.Proposal{Order: api.Order{Mode: api.Mode{Mode: args[0], Zones: zones}, ForRollout: f.forRollout}}
 	if f.given("id") {
 		body.ID = &f.id
 		err = f.readTerms(&body.Order)
-	} else if f.given("at") || f.given("until") {
-		err = errors.New("an order with --at or --until stands, so it needs a name to be cancelled by: add --id")
+	} else if f.given("at") || f.given("until") || f.forRollout {
+		err = errors.New("an order with --at, --until or --for-rollout stands, so it needs a name to be cancelled by: add --id")
 	}
 	switch {
 	case f.preview:

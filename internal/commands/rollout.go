@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -209,10 +210,26 @@ func printRollout(w io.Writer, d *deploy.Deployment, r *deploy.Rollout) error {
 		fmt.Fprintf(w, "%d. %s, %s\n", i+1, step.Action, words.Count(len(step.Nodes), "node"))
 	}
 	if r.Taken == 0 {
+		printModes(w, r)
 		fmt.Fprintln(w, "No step has been taken. The console shows this once the API's folder is copied.")
 		return nil
 	}
 	return printStep(w, d, r)
+}
+
+// printModes says which of the feeders concerned may stay in which modes.
+func printModes(w io.Writer, r *deploy.Rollout) {
+	feeders := map[string][]string{}
+	for _, name := range slices.Sorted(maps.Keys(r.Modes)) {
+		fate := "Must be in normal"
+		if kept := r.Modes[name].Kept; len(kept) > 0 {
+			fate = "May stay in " + strings.Join(slices.Sorted(maps.Keys(kept)), " or ")
+		}
+		feeders[fate] = append(feeders[fate], name)
+	}
+	for _, fate := range slices.Sorted(maps.Keys(feeders)) {
+		fmt.Fprintf(w, "%s: %s.\n", fate, strings.Join(feeders[fate], ", "))
+	}
 }
 
 const servedAdvice = "After the copy, reload each machine. That stops, starts and restarts its nodes as needed, all but the API."

@@ -69,7 +69,7 @@ func (o *beginOptions) run(cmd *cobra.Command, args []string) error {
 	if running, err := d.Running(); err == nil { // only a deployment with an API keeps its grid
 		c.From = running
 	}
-	c.Route = c.From.Narrow(route, &c.To, d.Outdated(c.To, inv))
+	c.Route = c.From.Narrow(route, g, &c.To, d.Outdated(c.To, inv))
 	change, err := d.Prepare(c, inv)
 	if err != nil {
 		return changeError(o.inventoryFile, err)

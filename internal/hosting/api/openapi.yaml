@@ -126,6 +126,7 @@ paths:
                 zones: {type: array, items: {type: string}, minItems: 1, description: "Leave it out for every feeder that has the mode; null is refused"}
                 at: {type: string, format: date-time, description: "When it starts, with a time zone. Without it, at once"}
                 until: {type: string, format: date-time, description: "When it ends, with a time zone. Without it, only when it is cancelled"}
+                for_rollout: {type: boolean, description: "Makes a standing order for normal a waiver, which outranks all others until the change of plan is over. It needs zones, and takes no times"}
                 id: {type: string, description: "Makes it the preview of a standing order. at and until need it"}
       responses:
         "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
@@ -161,6 +162,7 @@ paths:
                 zones: {type: array, items: {type: string}, minItems: 1, description: "Leave it out for every feeder that has the mode; null is refused"}
                 at: {type: string, format: date-time, description: "When it starts, with a time zone. Without it, at once"}
                 until: {type: string, format: date-time, description: "When it ends, with a time zone. Without it, only when it is cancelled"}
+                for_rollout: {type: boolean, description: "Makes a standing order for normal a waiver, which outranks all others until the change of plan is over. It needs zones, and takes no times"}
       responses:
         "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Ordering"}}}}
         default: {$ref: "#/components/responses/Failure"}
@@ -741,6 +743,7 @@ components:
         given_at: {type: string, format: date-time}
         at: {type: string, format: date-time, description: "Its start, if it has one"}
         until: {type: string, format: date-time, description: "Its end, if it has one"}
+        for_rollout: {type: boolean, description: It is a waiver}
     OrderState:
       type: string
       enum: [met, scheduled, overdue, unmet]
@@ -886,6 +889,7 @@ components:
         term: {type: [integer, "null"]}
         mode: {type: [string, "null"], description: "The one that the feeder has. `partial` if a relay is an exception to an operator's mode, `changing` while a change is open, and null if it is not known"}
         ordered_mode: {type: [string, "null"], description: "The mode that the orders in its log come to, or null if that is not known"}
+        plain_order: {type: string, description: "Its last order with no id. Left out for normal"}
         shortfalls: {$ref: "#/components/schemas/Shortfalls"}
         no_fast_trip:
           description: Present if the feeder has fire risk, and its plan has no fast trip

@@ -12,6 +12,8 @@ type Order struct {
 	Mode
 	At    *string `json:"at,omitempty"`
 	Until *string `json:"until,omitempty"`
+	// ForRollout makes it a waiver.
+	ForRollout bool `json:"for_rollout,omitempty"`
 }
 
 // Proposal is the body of a preview. Without an ID, it is of an order that does not stand.
@@ -20,7 +22,15 @@ type Proposal struct {
 	ID *string `json:"id,omitempty"`
 }
 
-func (c *call) standingRequest(id string, body Order) (control.ModeRequest, error) {
+func (s *Server) standingRequest(c *call, id string, body Order) (control.ModeRequest, error) {
+	r, err := c.timedRequest(id, body)
+	if err == nil && body.ForRollout {
+		err = s.waive(&r)
+	}
+	return r, err
+}
+
+func (c *call) timedRequest(id string, body Order) (control.ModeRequest, error) {
 	r, err := c.modeRequest(body.Mode)
 	r.ID = id
 	if err == nil {
@@ -48,10 +58,7 @@ func (s *Server) giveOrder(c *call) (any, error) {
 	if err := c.decode(&body); err != nil {
 		return nil, err
 	}
-	request, err := c.standingRequest(c.name, body)
-	if err == nil {
-		err = s.mayOrder(request)
-	}
+	request, err := s.standingRequest(c, c.name, body)
 	if err != nil {
 		return nil, err
 	}
@@ -65,9 +72,9 @@ func (s *Server) previewProposal(c *call) (any, error) {
 	}
 	request, err := c.modeRequest(body.Mode)
 	if body.ID != nil {
-		request, err = c.standingRequest(*body.ID, body.Order)
-	} else if body.At != nil || body.Until != nil {
-		err = control.Refuse(badRequest, "only an order with an id can have at or until")
+		request, err = s.standingRequest(c, *body.ID, body.Order)
+	} else if body.At != nil || body.Until != nil || body.ForRollout {
+		err = control.Refuse(badRequest, "only an order with an id can have at or until, or be for a rollout")
 	}
 	if err != nil {
 		return nil, err

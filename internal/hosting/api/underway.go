@@ -8,7 +8,9 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/ready"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // From a rollout's first step until the API has the new plan, it refuses the orders that the later steps cannot bear.
@@ -28,28 +30,55 @@ func (s *Server) unlessUnderWay(objects func(*ready.Gate) error) error {
 	return nil
 }
 
-// barred lists the zones that may not be given an order for a mode.
-func (s *Server) barred(r control.ModeRequest) (names []string, err error) {
-	err = s.unlessUnderWay(func(g *ready.Gate) error {
+// barred says why each of some zones cannot follow an order for a mode now.
+func (s *Server) barred(r control.ModeRequest) (map[string]string, error) {
+	why := map[string]string{}
+	return why, s.unlessUnderWay(func(g *ready.Gate) error {
 		for _, zone := range s.Client.Plan.Zones {
 			number, takes := zone.Takes(r.Mode)
-			if takes && number > 0 && g.Concerns(zone.Index) && (r.Zones == nil || slices.Contains(r.Zones, zone.Name)) {
-				names = append(names, zone.Name)
+			asked := takes && number > 0 && (r.Zones == nil || slices.Contains(r.Zones, zone.Name))
+			stillFree := g.Needs == ready.Withdrawn && g.Keeps(zone.Name, r.Mode)
+			if asked && g.Concerns(zone.Index) && !stillFree {
+				why[zone.Name] = zone.Name + " must stay as it is while its plan is changed: " + orAbandon + ". An order with an id waits for that"
 			}
 		}
 		return nil
 	})
-	return names, err
 }
 
-const staysNormal = "must stay in normal while its plan is changed: leave it out, " + orAbandon
-
-func (s *Server) mayOrder(r control.ModeRequest) error {
-	names, err := s.barred(r)
-	if len(names) > 0 {
-		return control.Refuse(control.ModeRefused, "%s %s", names[0], staysNormal)
+// waive makes an order a waiver, for the change of plan that the folder has. It takes no feeder out of a mode that it may keep.
+func (s *Server) waive(r *control.ModeRequest) error {
+	timed := !r.From.IsZero() || !r.Until.IsZero()
+	if r.Mode != plan.Normal || r.Zones == nil || timed {
+		return control.Refuse(badRequest, "an order for a rollout is for normal, names its feeders, and has neither at nor until")
 	}
+	gate, err := s.readGate()
+	if errors.Is(err, fs.ErrNotExist) || err == nil && gate.Turn <= s.turn {
+		return control.Refuse(control.ModeRefused, "this API's folder shows no change of plan to come: begin one, and copy the folder")
+	} else if err != nil {
+		return err
+	}
+	zones, err := s.zonesNamed(r.Zones)
+	for _, zone := range zones {
+		switch name, ordered := s.Client.Plan.Zones[zone].Name, s.Client.OrderedMode(zone); {
+		case !gate.Concerns(zone):
+			return control.Refuse(control.ModeRefused, "the change of plan does not concern %s: leave it out", name)
+		case ordered != plan.Normal && gate.Keeps(name, ordered):
+			return control.Refuse(control.ModeRefused, "%s may stay in %s through the change of plan: leave it out", name, ordered)
+		}
+	}
+	r.Turn = gate.Turn
 	return err
+}
+
+// awaits reports whether the folder has the change of plan that a waiver is for. One that cannot be read may.
+func (s *Server) awaits(waiver wire.Terms) bool {
+	gate, err := s.readGate()
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	outside := func(zone int) bool { return !gate.Concerns(zone) }
+	return gate.Turn == waiver.Turn && !slices.ContainsFunc(slices.Collect(waiver.Zones.All()), outside)
 }
 
 func (s *Server) mayBypass(relay node.ID) error {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -82,6 +83,13 @@ func (z *zone) orderedMode() *string {
 		return nil
 	}
 	return new(z.plan.OrderOf(z.view.Modes.Ordered))
+}
+
+// OrderedMode is what a zone's orders were last heard to come to, or else normal.
+func (d *Client) OrderedMode(zone int) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return *cmp.Or(d.zones[zone].orderedMode(), new(plan.Normal))
 }
 
 func (z *zone) shortfalls() []achieved.Shortfall {

@@ -25,6 +25,10 @@ type ModeRequest struct {
 	wire.Author
 	ID          string
 	From, Until time.Time
+	// Turn is as in wire.Terms.
+	Turn int
+	// Barred says why each of some zones is not to be given an order with no ID.
+	Barred map[string]string
 }
 
 func millis(t time.Time) int64 {
@@ -43,7 +47,7 @@ func (r ModeRequest) note(list orderList, key uint64) wire.Note {
 	edition := 1 + cmp.Or(key, rand.Uint64())%wire.MaxBase //nolint:gosec // it is no secret
 	return wire.Note{
 		Hold: wire.Hold{Subject: wire.StandingOrder}, Author: r.Author, ID: r.ID,
-		Terms: wire.Terms{Edition: edition, Mode: r.Mode, Zones: wire.SetOf(zones...), From: millis(r.From), Until: millis(r.Until)},
+		Terms: wire.Terms{Edition: edition, Mode: r.Mode, Zones: wire.SetOf(zones...), From: millis(r.From), Until: millis(r.Until), Turn: r.Turn},
 	}
 }
 
@@ -262,6 +266,9 @@ func describe(order wire.Note) string {
 func window(order wire.Note) (text string) {
 	if order.From != 0 {
 		text = " from " + instant(order.From)
+	}
+	if order.Waives() {
+		return " until the change of plan is over"
 	}
 	if order.Until != 0 {
 		return text + " until " + instant(order.Until)

@@ -74,6 +74,8 @@ func (d *Client) listFor(r ModeRequest) (list orderList, err error) {
 	for _, z := range d.zones {
 		switch _, takes := z.plan.Takes(r.Mode); {
 		case r.Zones != nil && !named[z.plan.Name]:
+		case r.Barred[z.plan.Name] != "":
+			code, list.bad = ModeRefused, append(list.bad, Ordered{Zone: z.plan.Name, Outcome: refused, Why: r.Barred[z.plan.Name], Holds: []Hold{}})
 		case takes && (r.Zones != nil || z.hasChoice()):
 			list.zones = append(list.zones, z)
 		case z.missesOut(r.Mode):
@@ -86,7 +88,7 @@ func (d *Client) listFor(r ModeRequest) (list orderList, err error) {
 		return list, nil
 	}
 	reasons := list.whyBad()
-	if r.Zones == nil {
+	if r.Zones == nil && len(r.Barred) == 0 {
 		reasons = []string{fmt.Sprintf("no feeder can be ordered into a mode %q", r.Mode)}
 	}
 	return list, Refuse(code, "%s", strings.Join(append(reasons, whyLeftOut(list.missed, r.Mode)...), ". "))
@@ -180,7 +182,7 @@ func (d *Client) Preview(ctx context.Context, request ModeRequest) (Preview, err
 
 // rivalOrders says what the zone's other orders would make of one more, if it came now.
 func (z *zone) rivalOrders(request ModeRequest) []string {
-	if z.view == nil {
+	if z.view == nil || request.Turn != 0 {
 		return nil
 	}
 	number, _ := z.plan.Takes(request.Mode)
@@ -188,7 +190,7 @@ func (z *zone) rivalOrders(request ModeRequest) []string {
 	switch winner := leader.Safest(z.plan, z.view.Modes.Ordered, append(standing, number, z.view.Modes.LastPlain())...); {
 	case request.ID == "" && leader.Opposes(z.plan, standing, number):
 		return []string{z.opposition(request.Mode)}
-	case request.ID != "" && winner != number:
+	case request.ID != "" && (winner != number || number != 0 && z.book.Waived()):
 		return []string{z.keeps(winner)}
 	}
 	return nil

@@ -40,6 +40,8 @@ type Summary struct {
 	Mode        *string              `json:"mode"`
 	OrderedMode *string              `json:"ordered_mode"`
 	Shortfalls  []achieved.Shortfall `json:"shortfalls,omitempty"`
+	// PlainOrder is the last order with no ID, unless that was for normal.
+	PlainOrder string `json:"plain_order,omitempty"`
 	// NoFastTrip is set for a feeder with fire risk whose plan has none.
 	NoFastTrip *plan.Shortfall `json:"no_fast_trip,omitempty"`
 	// Modes are those that can be ordered, if there is a choice.
@@ -123,6 +125,9 @@ func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 		s.Epoch, s.Term, s.Tallies = &z.view.Certificate.Epoch, &z.view.Term, z.tally()
 		s.MeteredAgeS = z.meteredAgeS(now)
 		s.Mode, s.OrderedMode, s.Shortfalls, s.Change = z.mode(), z.orderedMode(), z.shortfalls(), z.change(now)
+		if plain := z.view.Modes.LastPlain(); plain != 0 {
+			s.PlainOrder = z.plan.OrderOf(plain)
+		}
 		if z.out() >= 0 {
 			s.Bypassed = z.plan.Relays[z.out()].Name
 		}

@@ -32,6 +32,8 @@ type OrderTerms struct {
 	GivenAt time.Time `json:"given_at"`
 	At      time.Time `json:"at,omitzero"`
 	Until   time.Time `json:"until,omitzero"`
+	// ForRollout says that it is a waiver.
+	ForRollout bool `json:"for_rollout,omitempty"`
 }
 
 // StandingOrder is one, with its list. State is the gravest that any of its feeders has.
@@ -76,7 +78,7 @@ func (s OrderState) gravity() int {
 }
 
 func termsOf(n wire.Note) OrderTerms {
-	return OrderTerms{n.ID, n.Mode, n.By, n.Reason, time.Unix(n.At, 0).UTC(), node.FromMillis(n.From), node.FromMillis(n.Until)}
+	return OrderTerms{n.ID, n.Mode, n.By, n.Reason, time.Unix(n.At, 0).UTC(), node.FromMillis(n.From), node.FromMillis(n.Until), n.Waives()}
 }
 
 // Orders asks every zone for its standing orders.
@@ -224,6 +226,9 @@ func (z *zone) followStanding(note wire.Note, mode int, r *Ordered) {
 
 // keeps says which orders keep the zone in a mode.
 func (z *zone) keeps(mode int) string {
+	if z.book.Waived() {
+		return "it is held in normal until its change of plan is over, by " + listed(z.describeFollowed(wire.Note.Waives), " and ")
+	}
 	name := z.plan.OrderOf(mode)
 	orders := z.describeFollowed(func(n wire.Note) bool { return n.Mode == name })
 	if z.view.Modes.LastPlain() == mode {

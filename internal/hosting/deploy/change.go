@@ -53,7 +53,9 @@ func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, err
 		return nil, &InventoryError{err}
 	}
 	r := &Rollout{Plan: c.To.Plan.Digest, Steps: Steps(c.From.Plan, c.To.Plan, c.Route, n.Roster), Numbering: l.Numbering, Zones: c.Route.Zones, Narrowed: c.Route.Narrowed}
-	r.watch(n.Roster.Number(c.From.Plan), n.Roster.Number(c.To.Plan))
+	from, to := n.Roster.Number(c.From.Plan), n.Roster.Number(c.To.Plan)
+	r.watch(from, to)
+	r.noteModes(from, to, c.Route.Kept)
 	r.keepInSight(configs)
 	r.restartNewGear(l.machines)
 	r.Loadings = c.loadings(r, configs, l.machines)

@@ -44,6 +44,8 @@ type Rollout struct {
 	Borne []node.ID `json:"borne,omitempty"`
 	// Loadings has each relay that a step loads.
 	Loadings map[node.ID]ready.Loading `json:"loadings,omitempty"`
+	// Modes has each feeder concerned that has ordered modes, by its name.
+	Modes map[string]ready.Modes `json:"modes,omitempty"`
 	// Numbering is the new plan's.
 	Numbering
 	// Zones are those concerned, unless all are in a rollout. Narrowed is as in planner.Route. An amendment gives the Machines other nodes.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -50,28 +49,10 @@ func (s *survey) discount(ctx context.Context) error {
 	return nil
 }
 
-// inNormal objects to a zone whose relays do not all fall back to the defaults that the order was proven for.
-func (s *survey) inNormal(z *control.Summary) {
-	switch {
-	case z.Change != nil:
-		s.object("%s has not finished changing to %s", z.Name, z.Change.To)
-	case z.Mode != nil && *z.Mode != plan.Normal:
-		s.object("%s is in %s, and a rollout starts in normal", z.Name, *z.Mode)
-	case z.OrderedMode != nil && *z.OrderedMode != plan.Normal:
-		s.object("%s is ordered into %s, and a rollout starts in normal", z.Name, *z.OrderedMode)
-	case len(z.Orders) > 0:
-		s.object("%s has the standing order %s, and a rollout starts with none: cancel it", z.Name, z.Orders[0].ID)
-	case z.Bypassed != "":
-		s.object("%s has %s declared out", z.Name, z.Bypassed)
-	case z.Tallies != nil && z.Local > 0:
-		s.object("%s has a relay in local control, or on a group that it was not given", z.Name)
-	}
-}
-
 func (s *survey) running(ctx context.Context) error {
 	for i := range s.zones {
 		if z := &s.zones[i]; z.State == control.Live {
-			s.inNormal(z)
+			s.atRest(z)
 		} else {
 			s.object("%s is %s, so its mode is not known", z.Name, z.State)
 		}
@@ -172,7 +153,7 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 	}
 	for i := range s.zones {
 		z := &s.zones[i]
-		if s.inNormal(z); z.State != control.Unheard {
+		if s.atRest(z); z.State != control.Unheard {
 			s.object("an agent of %s still runs", z.Name)
 		}
 		remaining = max(remaining, Quiet-time.Duration(z.AgeS*float64(time.Second)))

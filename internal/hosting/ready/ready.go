@@ -56,7 +56,7 @@ type Stage string
 
 // The stages, in their order.
 const (
-	// Normal: every zone is live and in normal.
+	// Normal: every zone is live, and in normal or a mode that it may keep.
 	Normal Stage = "normal"
 	// Withdrawn: so it is, and the transfers that must not be in force are out of the API's reach.
 	Withdrawn Stage = "withdrawn"
@@ -105,6 +105,8 @@ type Gate struct {
 	// Unseen are those for whose silence the operator answers. Taken has the last earlier step that lists each node.
 	Unseen []node.ID       `json:"unseen,omitempty"`
 	Taken  map[node.ID]int `json:"taken,omitempty"`
+	// Modes goes by the feeders' names.
+	Modes map[string]Modes `json:"modes,omitempty"`
 	// Loadings are those of earlier steps. Loaded are the relays of which the operator now says that they are loaded.
 	Loadings map[node.ID]Loading `json:"loadings,omitempty"`
 	Loaded   []node.ID           `json:"-"`
@@ -225,6 +227,7 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 func (s *survey) gateways(ctx context.Context, look func(control.Gateway)) error {
 	return each(s.zones, func(z control.Summary) error {
 		zone, err := get[control.Gateways](ctx, s, "zones/"+url.PathEscape(z.Name)+"/gateways"+silence)
+		s.expectKept(z.Name, zone.Gateways)
 		for _, gateway := range zone.Gateways {
 			look(gateway)
 		}

@@ -59,7 +59,9 @@ func Amend(running Running, g *grid.Grid, options Options) (p *plan.Plan, route 
 		}
 	}
 	route.Zones = zones
-	loaded := running.toLoad(&Running{Grid: g, Plan: p})
+	next := &Running{Grid: g, Plan: p}
+	route.Kept = running.keptModes(&route, running.Grid, next)
+	loaded := running.toLoad(next)
 	route.Waves = wavesOf(route.Waves, func(at Place) bool { return loaded[running.Plan.Zones[at.Zone].Relays[at.Relay].Name] })
 	return p, route, nil
 }

@@ -36,6 +36,8 @@ type Route struct {
 	Zones []int
 	// Narrowed says that those are a rollout's. Otherwise they are an amendment's.
 	Narrowed bool
+	// Kept names, by a feeder's name, the ordered modes in which it is proven all the way. Any other that it concerns must be in normal.
+	Kept map[string][]string
 }
 
 // Amends reports whether the grid changes on the way, so that nodes may come and go.
@@ -76,8 +78,7 @@ func changeover(parts []*grid.Part, from, to *Running) (route Route, err error) 
 	g := from.Grid
 	places, waveOf := placesOf(g), make([]int, len(g.Relays))
 	for _, part := range parts {
-		old, next := laddersOf(part, from.Plan), laddersOf(part, to.Plan, from.Plan)
-		s, err := studyLoading(to.permitting(from.permitting(part)), to.Grid, old, next)
+		s, old, next, err := from.loadingTo(to, part)
 		if err != nil {
 			return Route{}, err
 		}
@@ -110,6 +111,13 @@ func changeover(parts []*grid.Part, from, to *Running) (route Route, err error) 
 		route.Waves[wave] = append(route.Waves[wave], places[i])
 	}
 	return route, nil
+}
+
+// loadingTo studies a running part on its way to the next plan, and gives its relays' ladders before and after.
+func (r *Running) loadingTo(to *Running, part *grid.Part) (l loading, old, next []study.Ladder, err error) {
+	old, next = laddersOf(part, r.Plan), laddersOf(part, to.Plan, r.Plan)
+	l, err = studyLoading(to.permitting(r.permitting(part)), to.Grid, old, next)
+	return l, old, next, err
 }
 
 func placesOf(g *grid.Grid) []Place {

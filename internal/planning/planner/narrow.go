@@ -10,19 +10,20 @@ import (
 )
 
 // Narrow confines a route of ChangeoverTo to the substations that differ under the next plan, and those of some more zones.
-// A feeder that has nothing to load is in none of its waves.
-func (r *Running) Narrow(route Route, next *Running, more []int) Route {
+// A feeder that has nothing to load is in none of its waves, and may keep its mode. The route is for the grid meanwhile.
+func (r *Running) Narrow(route Route, meanwhile *grid.Grid, next *Running, more []int) Route {
 	loaded, differs := r.toLoad(next), map[int]bool{}
 	for z, zone := range r.Plan.Zones {
 		if loaded.anyOf(zone) || slices.Contains(more, z) || !sameJSON(zone, next.Plan.Zones[z]) {
 			differs[z] = true
 		}
 	}
-	spread(differs, slices.Concat(r.Grid.Parts(), next.Grid.Parts()))
+	spread(differs, slices.Concat(r.Grid.Parts(), meanwhile.Parts(), next.Grid.Parts()))
 	if 0 < len(differs) && len(differs) < len(r.Plan.Zones) {
 		route.Zones, route.Narrowed = slices.Sorted(maps.Keys(differs)), true
 	}
 	route.Waves = wavesOf(route.Waves, func(at Place) bool { return loaded.anyOf(r.Plan.Zones[at.Zone]) })
+	route.Kept = r.keptModes(&route, meanwhile, next)
 	return route
 }
 

@@ -31,6 +31,11 @@ func (b Book) Followed() Book {
 	return followed
 }
 
+// Waived reports whether the zone follows a waiver, and so no other order.
+func (b Book) Waived() bool {
+	return slices.ContainsFunc(b, func(n wire.Note) bool { return n.Waives() && n.Orders() && n.Started != 0 })
+}
+
 func (b Book) ended() Book {
 	return b.where(func(n wire.Note) bool { return n.Subject == wire.StandingOrder && n.Lifted != 0 })
 }

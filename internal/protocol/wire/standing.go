@@ -15,7 +15,12 @@ type Terms struct {
 	Zones ZoneSet
 	// From and Until are in milliseconds since 1970, or 0 for no start and no end.
 	From, Until int64
+	// Turn makes it a waiver: an order for normal that outranks all others, until the zone has been through the change of plan of that number.
+	Turn int
 }
+
+// Waives reports whether the order is a waiver.
+func (t Terms) Waives() bool { return t.Turn != 0 }
 
 // ZoneSet has a bit for each zone's index. It is a string so that notes can be compared.
 type ZoneSet string
@@ -74,4 +79,5 @@ func standingOrder(c *codec.Codec, n *Note) {
 	codec.Flags(c, &n.Lapsed)
 	codec.Whole(c, &n.Repeats)
 	codec.Whole(c, &n.Repeated)
+	codec.Whole(c, &n.Turn)
 }

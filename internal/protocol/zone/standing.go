@@ -71,13 +71,19 @@ func (d *desk) timeOrder(now node.Time, order wire.Note) {
 	}
 	over := order.Until != 0 && d.hasCome(now, order.Until, day.Sure)
 	switch {
+	case order.Waives() && d.cfg.Turn >= order.Turn:
+		d.lapse(order, d.cfg.Calendar().Latest)
 	case over && !d.guardsACrew(order):
-		order.Lifted, order.Lapsed, order.Lifter = d.book.Count()+1, true, wire.Author{At: day.Sure.Unix()}
-		d.write(order)
+		d.lapse(order, day.Sure)
 	case waits && (order.From == 0 || d.hasCome(now, order.From, startsBy)):
 		order.Started = d.book.Count() + 1
 		d.write(order)
 	}
+}
+
+func (d *desk) lapse(order wire.Note, at time.Time) {
+	order.Lifted, order.Lapsed, order.Lifter = d.book.Count()+1, true, wire.Author{At: at.Unix()}
+	d.write(order)
 }
 
 // hasCome reports whether a clock has reached a time in milliseconds, and has the orders looked at again.
@@ -92,6 +98,9 @@ func (d *desk) hasCome(now node.Time, ms int64, clock time.Time) bool {
 
 // StandingModes returns the modes that the orders which a zone follows ask of it, oldest first.
 func StandingModes(zone *plan.Zone, book ledger.Book) (modes []int) {
+	if book.Waived() {
+		return []int{0}
+	}
 	for _, order := range book.Followed() {
 		if mode, has := zone.Takes(order.Mode); has {
 			modes = append(modes, mode)
@@ -128,7 +137,11 @@ func safety(zone *plan.Zone, mode int) int {
 // follow takes the modes that standing orders ask for. A zone whose mode is unknown finds that first.
 func (mo *modes) follow(standing []int) {
 	mo.standing = standing
-	if !mo.unknown() {
+	switch {
+	case mo.unknown():
+	case mo.desk.book.Waived():
+		mo.ordered = 0
+	default:
 		mo.ordered = Safest(mo.zone, mo.ordered, append(slices.Clip(standing), mo.plain)...)
 	}
 }

@@ -38,22 +38,29 @@ type verifier struct {
 	given []Given
 }
 
-// Verify proves the modes that some groups serve, and finds the order of each change. A relay with
-// no group for a mode keeps its normal default. A mode that the grid asks for and the groups do not
-// name is done without, as is a transfer that is barred.
-func Verify(s *study.Study, ladders []study.Ladder, given []Given) (*Modes, []proof.Failure, error) {
+func newVerifier(s *study.Study, ladders []study.Ladder, given []Given) (*verifier, error) {
 	p, err := newPart(s, ladders)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	v := &verifier{p, given}
 	p.restsIn = func(r int, _ bool) bool {
 		return slices.ContainsFunc(given[r].Groups, func(g GivenGroup) bool { return !g.Trips() })
 	}
 	for _, away := range p.aways {
 		away[false] = away[true] // the groups say which relays rest, and may need the closer bounds
 	}
-	m, failures := &Modes{part: p, others: make([][]*Group, len(given))}, v.seat()
+	return &verifier{p, given}, nil
+}
+
+// Verify proves the modes that some groups serve, and finds the order of each change. A relay with
+// no group for a mode keeps its normal default. A mode that the grid asks for and the groups do not
+// name is done without, as is a transfer that is barred.
+func Verify(s *study.Study, ladders []study.Ladder, given []Given) (*Modes, []proof.Failure, error) {
+	v, err := newVerifier(s, ladders, given)
+	if err != nil {
+		return nil, nil, err
+	}
+	m, failures := &Modes{part: v.part, others: make([][]*Group, len(given))}, v.seat()
 	for r := range given {
 		for i := range given[r].Groups {
 			m.others[r] = append(m.others[r], &given[r].Groups[i].Group)

@@ -16,7 +16,7 @@ type Crossing struct {
 
 // Defaults checks the defaults of a set of ladders in every state.
 func Defaults(s *study.Study, ladders []study.Ladder) []Failure {
-	p := &Proof{Study: s, ladders: complete(s, ladders)}
+	p := &Proof{Study: s, ladders: Complete(s, ladders)}
 	p.listPairs()
 	for r := range ladders {
 		p.checkDefault(r)
@@ -26,7 +26,7 @@ func Defaults(s *study.Study, ladders []study.Ladder) []Failure {
 
 // Cross checks every pair in every state, with one relay's default from each of two sets of ladders.
 func Cross(s *study.Study, from, to []study.Ladder) (crossings []Crossing) {
-	from, to = complete(s, from), complete(s, to)
+	from, to = Complete(s, from), Complete(s, to)
 	p := &Proof{Study: s, ladders: slices.Clone(from)}
 	p.listPairs()
 	for _, pair := range slices.Concat(p.pairs...) {

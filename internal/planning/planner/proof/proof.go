@@ -45,7 +45,7 @@ type link struct {
 
 // Prove checks a ladder for each of Part.Relays.
 func Prove(s *study.Study, ladders []study.Ladder) *Proof {
-	p := &Proof{Study: s, ladders: complete(s, ladders), leased: true}
+	p := &Proof{Study: s, ladders: Complete(s, ladders), leased: true}
 	p.listPairs()
 	for r := range ladders {
 		p.checkLadder(r)
@@ -59,8 +59,8 @@ func Prove(s *study.Study, ladders []study.Ladder) *Proof {
 	return p
 }
 
-// complete returns the groups as they behave on their relays.
-func complete(s *study.Study, ladders []study.Ladder) []study.Ladder {
+// Complete returns the groups as they behave on their relays.
+func Complete(s *study.Study, ladders []study.Ladder) []study.Ladder {
 	completed := make([]study.Ladder, len(ladders))
 	for r, ladder := range ladders {
 		for _, group := range ladder {

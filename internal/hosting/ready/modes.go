@@ -1,0 +1,92 @@
+package ready
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
+)
+
+// Modes is what a change of plan means for one feeder's ordered modes. They go by the names of their orders.
+type Modes struct {
+	// Kept are those in which it may stay, each with its relays' groups by their nodes' numbers.
+	Kept map[string][]int `json:"kept,omitempty"`
+	// Renumbered are those that the new plan lacks, or numbers otherwise.
+	Renumbered []string `json:"renumbered,omitempty"`
+}
+
+// Keeps reports whether a feeder may be in a mode throughout.
+func (g *Gate) Keeps(zone, mode string) bool {
+	return mode == plan.Normal || g.Modes[zone].Kept[mode] != nil
+}
+
+const orWaive = "To hold it in normal until the change is over, copy each API's folder and give: epochrelay ctl mode normal --for-rollout --id ID FEEDER..."
+
+// atRest objects to a zone whose relays do not all fall back to defaults that the order was proven for.
+func (s *survey) atRest(z *control.Summary) {
+	ordered := plan.Normal
+	if z.OrderedMode != nil {
+		ordered = *z.OrderedMode
+	}
+	waitsForSwitch := slices.ContainsFunc(z.Shortfalls, func(f achieved.Shortfall) bool { return f.Code == achieved.Switch })
+	inSwitchsMode := z.Mode != nil && *z.Mode != plan.Normal && (ordered == plan.Normal || waitsForSwitch)
+	// A fenced gateway follows no later order, and an order is no reason to stop where there is no way back.
+	committed := s.Needs == Stopped && !s.Turning
+	switch {
+	case z.Change != nil && committed:
+	case z.Change != nil:
+		s.object("%s has not finished changing to %s", z.Name, z.Change.To)
+	case inSwitchsMode:
+		s.object("%s is in %s, and a rollout starts in normal", z.Name, *z.Mode)
+	case z.Bypassed != "":
+		s.object("%s has %s declared out", z.Name, z.Bypassed)
+	case z.Tallies != nil && z.Local > 0:
+		s.object("%s has a relay in local control, or on a group that it was not given", z.Name)
+	case !committed && z.OrderedMode != nil:
+		s.followsOrders(z, ordered)
+	}
+}
+
+// followsOrders objects if the change would keep a feeder from following an order, unless an operator has waived that, or would lose one.
+func (s *survey) followsOrders(z *control.Summary, ordered string) {
+	waived := slices.ContainsFunc(z.Orders, func(o control.ZoneOrder) bool { return o.ForRollout && o.State != control.OrderOverdue })
+	awaited := slices.IndexFunc(z.Orders, func(o control.ZoneOrder) bool {
+		outranked := o.State == control.OrderUnmet && plan.ForFire(ordered)
+		return o.Mode != ordered && o.Mode != plan.Normal && o.State != control.OrderOverdue && slices.Contains(z.Modes, o.Mode) && !outranked
+	})
+	switch {
+	case !s.Keeps(z.Name, ordered) && s.Needs == Stopped:
+		s.object("%s was ordered into %s as its agents stopped, and cannot keep that through this change: abandon it, and start again", z.Name, ordered)
+	case !s.Keeps(z.Name, ordered):
+		s.object("%s is in %s, and cannot keep that through this change. "+orWaive, z.Name, ordered)
+	case awaited >= 0 && !waived:
+		s.object("%s could not follow the standing order %s while its agents are stopped. "+orWaive, z.Name, z.Orders[awaited].ID)
+	case slices.Contains(s.Modes[z.Name].Renumbered, z.PlainOrder):
+		s.object("%s has an order with no id for %s, which the new plan could not read: order normal in its place, and give it again with an id", z.Name, z.PlainOrder)
+	}
+}
+
+// expectKept gives a feeder's gateways the defaults of a kept mode, if more of its relays are on those than on normal's.
+// The relays are asked, since an API that has restarted knows no stopped zone's mode.
+func (s *survey) expectKept(zone string, gateways []control.Gateway) {
+	for _, mode := range slices.Sorted(maps.Keys(s.Modes[zone].Kept)) {
+		inMode := slices.Clone(gateways)
+		for i := range inMode {
+			inMode[i].Default = plan.Group(s.Modes[zone].Kept[mode][inMode[i].Node.Index()])
+		}
+		if onDefaults(inMode) > onDefaults(gateways) {
+			copy(gateways, inMode)
+		}
+	}
+}
+
+func onDefaults(gateways []control.Gateway) (count int) {
+	for _, g := range gateways {
+		if g.Group != nil && *g.Group == g.Default {
+			count++
+		}
+	}
+	return count
+}

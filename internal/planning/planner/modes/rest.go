@@ -1,0 +1,26 @@
+package modes
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// MayRest returns those of a planned zone's ordered modes, by their names, in which it is safe on a study's grid once every move is made.
+func MayRest(s *study.Study, ladders []study.Ladder, zone *plan.Zone, names []string) []string {
+	given := make([]Given, len(ladders))
+	for i := range zone.Relays {
+		if place := s.RelayNamed(zone.Relays[i].Name); place >= 0 {
+			given[place] = GivenIn(zone, i)
+		}
+	}
+	v, err := newVerifier(s, ladders, given)
+	if err != nil || len(v.seat()) > 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		c := &change{name: name, kind: plan.Ordered, feeder: zone.Index}
+		return v.solve(c) != nil || c.ordered.proveEnd(v.pathsOf(c)) != nil
+	})
+}
