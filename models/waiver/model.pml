@@ -23,6 +23,8 @@
 #define LOADING 4
 #define DONE 5
 
+bit Unproven, Undone, Unfollowed;
+
 byte step;
 bit loads;   /* one of its own relays must be loaded */
 bit suits;   /* its fast trip is safe on the grid meanwhile */

@@ -125,6 +125,9 @@ func (c *changer) leaveNormal() {
 		return
 	}
 	mode := &zone.Modes[c.IntN(len(zone.Modes))]
+	if c.open().Rollout.Modes[zone.Name].Kept[mode.Name] != nil {
+		return
+	}
 	path, order, back := c.zonePath(zone.Index)+"/mode"+longWait, fmt.Sprintf(`{"mode": %q}`, mode.Name), `{"mode": "normal"}`
 	method := "PUT"
 	if i := slices.IndexFunc(c.plan.Sites, func(s plan.Site) bool {

@@ -71,7 +71,7 @@ func TestEachStepOfARolloutIsRefusedUntilTheLastIsDone(t *testing.T) {
 		head := node.Relay(0, 0)
 
 		c.must("PUT", "/v1/zones/F2/mode"+longWait, fastTrip)
-		step(1, 2, "F2 is in fast-trip, and a rollout starts in normal")
+		step(1, 2, "F2 is in fast-trip, and cannot keep that through this change")
 		c.must("PUT", "/v1/zones/F2/mode"+longWait, normal)
 		take(1)
 		step(2, 2, "the node of "+tie+" ("+node.Site(index).String()+") still has the old plan")

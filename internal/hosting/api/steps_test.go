@@ -112,7 +112,7 @@ func TestARolloutRefusesWhatItCannotBearAndHasAWayBack(t *testing.T) {
 		require.Equal(t, control.TransferRefused, a.call("PUT", "/v1/transfers/"+tie, "").code)
 		require.Equal(t, control.TransferRefused, a.call("PUT", "/v1/islands/"+island, "").code)
 		require.Equal(t, control.ModeRefused, a.call("PUT", "/v1/mode", fastTrip).code)
-		require.Contains(t, fmt.Sprint(decoded[control.Preview](a.cluster, "GET", "/v1/mode?mode=fast-trip", "").Zones[0].Obstacles), "the whole order refused")
+		require.Contains(t, fmt.Sprint(decoded[control.Preview](a.cluster, "GET", "/v1/mode?mode=fast-trip", "").Zones[0].Obstacles), "must stay as it is while its plan is changed")
 		require.Empty(t, decoded[control.Preview](a.cluster, "GET", "/v1/mode?mode=normal", "").Zones[0].Obstacles)
 		require.Equal(t, control.BypassRefused, a.call("PUT", a.relay+"/bypass", "").code)
 		a.restart(node.Site(index))

@@ -60,7 +60,7 @@ func Steps(from, to *plan.Plan, route planner.Route, roster *plan.Roster) []Step
 			continue
 		}
 		agents = append(agents, node.Agents(zone)...)
-		for i := 0; amends && i < len(zone.Relays); i++ {
+		for i := 0; route.Zones != nil && i < len(zone.Relays); i++ {
 			if zone.Relays[i].Vacant() != from.Zones[zone.Index].Relays[i].Vacant() {
 				field = append(field, node.Relay(zone.Index, i))
 			}
