@@ -18,7 +18,7 @@ The commits took turns, on `-seed` 8422000, 5530000 and 7190000. The first of th
 No run of c4caa2b broke a promise. The likely cause of that seed's breaches is [the first stores of 6,100 new nodes](one-writer.md#a-machines-start), which ran on into the scenario. It was not isolated.
 
 **A healthy feeder with a process each has not become faster, and may have become slower.** Its runs were behind 0c0f3fb's in two rounds of three, though the host was also noisier for them. 4624f1f had taken 172 / 250.
-Nothing took away its 1,440 separate stores before the moves, which alone take 50 to 130 ms on one disk. It has to be measured again, and traced.
+Nothing took away its 1,440 separate stores before the moves, which alone take 50 to 130 ms on one disk. [Smaller runs](a-lone-move.md) later showed no difference.
 
 ## On the way
 
