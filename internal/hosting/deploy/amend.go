@@ -58,13 +58,13 @@ func (d *Deployment) Running() (planner.Running, error) {
 	return planner.Running{Grid: g, Plan: p}, err
 }
 
-func (d *Deployment) machineOf(id node.ID) (string, bool) {
+func (d *Deployment) machineOf(id node.ID) string {
 	for machine, nodes := range d.Machines {
 		if slices.Contains(nodes, id) {
-			return machine, true
+			return machine
 		}
 	}
-	return "", false
+	return ""
 }
 
 func keyless(c *service.Config) []byte {

@@ -149,7 +149,7 @@ func (d *Deployment) APIs() []node.ID {
 // apiFolders lists their machines' folders, in the same order.
 func (d *Deployment) apiFolders() (folders []string) {
 	for _, id := range d.APIs() {
-		machine, _ := d.machineOf(id)
+		machine := d.machineOf(id)
 		folders = append(folders, d.Folder(machine))
 	}
 	return folders

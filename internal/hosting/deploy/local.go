@@ -19,7 +19,7 @@ import (
 func (d *Deployment) LocalAPI() (addresses, tokenFile string, err error) {
 	var each []string
 	for _, id := range d.APIs() {
-		machine, _ := d.machineOf(id)
+		machine := d.machineOf(id)
 		c, err := service.Load(d.ConfigFile(machine, id))
 		if err != nil {
 			return "", "", err
