@@ -45,7 +45,7 @@ These totals are against f361695, and include others' work.
 | | Before | After |
 |---|---|---|
 | `feeder`, 30 feeders on eight cores | 148 / 181, 168 / 200, 153 / 190 | 141 / 173, 133 / 214, 94 / 149 |
-| Every leader killed at each order | 208 / 444, 207 / 426, 262 / 575 | 180 / 376, 165 / 247 |
+| Every leader killed at each order | 208 / 444, 207 / 426, 262 / 575 | 180 / 376, 165 / 247, and later 279 / 800, when even the launcher took half as much time again |
 | All nodes' time for a move on DNP3, ms† | 3.7 | 2.1 to 2.6, by which idle run is taken away |
 | For a status, ms† | 9.5 | 9.5 |
 | An idle Modbus relay, ms a second† | 1.55 | 1.1 |
