@@ -17,7 +17,7 @@ import (
 )
 
 // timedModes are the checks of modes that a busy machine can break. The whole audit judges them.
-var timedModes = []string{"mode resumes", "stall named", "island followed", "mode recorded", "switch follows"}
+var timedModes = []string{"mode resumes", "stall named", "stall stops reclosing", "island followed", "mode recorded", "switch follows"}
 
 func testModes(t *testing.T, b *bench) {
 	p, entries := playShort(t, b, live.Modes, slices.Concat(timed, timedModes))
@@ -84,7 +84,7 @@ func forgedModes(p *spec.Plan, end time.Duration) map[string][]diary.Entry {
 		body := fmt.Sprintf(`"mode":%q,"achieved":%[1]q,"ordered_mode":"fast-trip","shortfalls":[%s]`, mode, shortfalls)
 		return exchange(call, `{"name":"F1","state":"live",`+body+`,"zones":[{"zone":"F1",`+body+`}]}`)
 	}, end)
-	return withOutcomes(endings, "mode resumes", "stall named", "busy refused", "island followed", "bypass", "bypass remembered", "preview", "holds apart", "datagrams private")
+	return withOutcomes(endings, "mode resumes", "stall named", "stall stops reclosing", "busy refused", "island followed", "bypass", "bypass remembered", "preview", "holds apart", "datagrams private")
 }
 
 // forgeShortfalls adds answers that hide an exception to a fast trip, or make one up. fast are its moves.

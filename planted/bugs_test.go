@@ -18,7 +18,7 @@ type bug struct {
 
 func planting(name, breaks string, changes ...change) bug { return bug{name, breaks, changes} }
 
-var bugs = slices.Concat(apiBugs, agentBugs, relayBugs, siteBugs, replicaBugs, absenceBugs, switchingBugs, stampBugs, standingBugs, waveBugs, otherBugs)
+var bugs = slices.Concat(apiBugs, agentBugs, relayBugs, siteBugs, replicaBugs, absenceBugs, asideBugs, switchingBugs, stampBugs, standingBugs, waveBugs, otherBugs)
 
 // The allowances that a real process gets must not hide a late fallback.
 func TestTimerBugsAreFoundInRealTime(t *testing.T) {

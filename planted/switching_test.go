@@ -8,9 +8,9 @@ var (
 	forgetUnanswered  = change{"switching", "return g.number <= report.Answered", "return true"}
 	permitOutOfOrder  = change{"switching", "if !ok || z.relays[r].latest > limit {", "if _ = limit; !ok {"}
 	earliestAtArrival = change{"switching", "m.SentAfter+node.AtLeast(assured)", "m.Arrived+node.AtLeast(assured)"}
-	moveOutOfTurn     = change{"switching", " && !slices.ContainsFunc(c.moves[p.moves[p.sure]].after, c.mayBeUndone)", ""}
+	moveOutOfTurn     = change{"switching", " && !c.waits(p, c.target(p, d))", ""}
 	backOutOfTurn     = change{"switching", " && !slices.ContainsFunc(c.moves[p.moves[p.sure-1]].before, c.mayBeMade)", ""}
-	forgetGrantedMove = change{"switching", "min(p.least, p.sure+int(d)), max(p.most, p.sure+int(d)), number", "p.least, p.most, number"}
+	forgetGrantedMove = change{"switching", "min(p.least, step), max(p.most, step), number", "p.least, p.most, number\n_ = step"}
 	narrowByOldAnswer = change{"switching", "if number >= p.granted ||", "if true ||"}
 	lapseWithoutDrift = change{"switching", "node.AtMost(min(report.Remaining, relay.lease))", "min(report.Remaining, relay.lease)"}
 	putBackAnywhere   = change{"switching", "func (s Standing) Turn(r int) Turn {", "func (s Standing) Turn(r int) Turn {\nif s.Open = false; true {\nreturn s.straight(r)\n}"}

@@ -21,7 +21,7 @@ const (
 
 // ModeChecks are those that a whole run of the modes must have made.
 var ModeChecks = []string{
-	"mode order", "mode finished", "mode kept", "mode shown", "mode recorded", "shortfalls", "mode resumes", "stall named", "busy refused", "island followed", "bypass", "preview", "holds apart", "begins above", "P8 refuses",
+	"mode order", "mode finished", "mode kept", "mode shown", "mode recorded", "shortfalls", "mode resumes", "stall named", "stall stops reclosing", "busy refused", "island followed", "bypass", "preview", "holds apart", "begins above", "P8 refuses",
 	"bypass kept", "bypass shown", "bypass remembered", "datagrams private", "begin keeps mode", "release order", "begins held",
 }
 

@@ -201,6 +201,11 @@ func (o *operator) stall(ctx context.Context) {
 			answer := o.request(diary.Entry{Op: "zone", Path: "GET /zones/" + z.Name}, "")
 			return answer != nil && answer.Change.Stalled && slices.Contains(answer.Change.WaitsFor, awaited)
 		}, "%s is shown as waiting for %s", z.Name, r.name)
+		o.expect(ctx, "stall stops reclosing", func() bool {
+			return !slices.ContainsFunc(z.Mode(fastTrip).SideSteps, func(s spec.SideStep) bool {
+				return s.Relay != index && z.Relays[s.Relay].Settings(o.relaysOf(z)[s.Relay].active()).Recloses()
+			})
+		}, "each relay of %s that has a side step stops reclosing without %s", z.Name, r.name)
 		o.note(diary.Entry{Kind: diary.Heal, Op: "cut", Node: r.name})
 		o.try(o.end("cut", r.name))
 		o.expectMode(ctx, "mode resumes", z, z.Mode(fastTrip))

@@ -21,6 +21,13 @@ type Mode struct {
 		Relay, To int
 		After     []int
 	}
+	// SideSteps are groups on which a relay may wait for its first move.
+	SideSteps []SideStep `json:"side_steps"`
+}
+
+// SideStep is to a copy of a relay's normal default that does not reclose.
+type SideStep struct {
+	Relay, To int
 }
 
 // Normal is the mode with no moves.
@@ -131,7 +138,8 @@ func (z *Zone) reaches(m *Mode, groups []int) bool {
 		made[i] = arrived[move.Relay]
 	}
 	for i, group := range groups {
-		if group != Anywhere && group != len(z.Relays[i].Ladder) && !arrived[i] {
+		unmoved := group == len(z.Relays[i].Ladder) || slices.Contains(m.SideSteps, SideStep{i, group})
+		if group != Anywhere && !unmoved && !arrived[i] {
 			return false
 		}
 	}

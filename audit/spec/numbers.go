@@ -24,6 +24,9 @@ func (p *Plan) Renumber(former *Plan) {
 		}
 		for i, m := range z.Modes {
 			z.Modes[i].Switch = sites[m.Switch]
+			for k, step := range m.SideSteps {
+				m.SideSteps[k].Relay = relays[z.Index][step.Relay]
+			}
 			for k, move := range m.Moves {
 				m.Moves[k].Relay = relays[z.Index][move.Relay]
 			}

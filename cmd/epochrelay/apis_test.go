@@ -20,6 +20,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
 )
 
@@ -29,6 +30,7 @@ type desks struct {
 	lists   [2]string
 	clients [2]atomic.Pointer[api.Client]
 	calls   atomic.Int64
+	relays  map[node.ID]*emulate.Bench
 }
 
 // goHome has each client start from its own API again.
@@ -63,17 +65,18 @@ func deployTwoAPIs(t *testing.T, served bool) *desks {
 		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(example, name), []byte(edits.Replace(string(text))), 0o600)))
 	}
 	d := deployFrom(t, served, example, hosts, "[asor]")
+	d.desks = &desks{deployment: d, relays: map[node.ID]*emulate.Bench{}}
 	for _, file := range d.configs {
 		c, err := service.Load(file)
 		require.NoError(t, err)
 		if c.Relay != nil {
 			relay := emulate.NewBench(emulate.SpecFor(*c.Relay), slog.New(slog.DiscardHandler))
 			t.Cleanup(relay.Close)
+			d.desks.relays[c.Node] = relay
 			_, err := relay.Serve(c.Device.Protocol, c.Device.Address, "")
 			require.NoError(t, err)
 		}
 	}
-	d.desks = &desks{deployment: d}
 	for i := range urls {
 		d.desks.lists[i] = "http://" + urls[i] + ",http://" + urls[1-i]
 	}

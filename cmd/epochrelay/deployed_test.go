@@ -120,9 +120,6 @@ func (d *deployment) interpose(name, path string) {
 	}
 	for _, peer := range peers {
 		other := fmt.Sprint(peer["node"])
-		if strings.HasPrefix(other, "r") {
-			continue
-		}
 		to, err := net.ResolveUDPAddr("udp", fmt.Sprint(peer["address"]))
 		require.NoError(d.t, err)
 		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})

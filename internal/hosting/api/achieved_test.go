@@ -139,7 +139,7 @@ func TestWhatAPlanCannotGiveOfAFastTripIsSaidEverywhere(t *testing.T) {
 func TestAFeederWithFireRiskAndNoFastTripFailsEveryOrderThatLeavesItOut(t *testing.T) {
 	for says, change := range map[string]func(*plan.Zone, *plan.Mode){
 		"it has too few groups (remedy: give it more groups)": withNoFastTrip,
-		"moves no relay": func(_ *plan.Zone, m *plan.Mode) { m.Moves = nil },
+		"moves no relay": func(_ *plan.Zone, m *plan.Mode) { m.Moves, m.SideSteps = nil, nil },
 	} {
 		t.Run(says, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
@@ -198,7 +198,7 @@ func TestAnOrderForEveryHeadFailsUntilAFeederWithoutThatModeIsInFastTrip(t *test
 // An earlier release took that order, so its log may be in the mode at the upgrade. A beginning can put it there too.
 func TestALogInAFastTripThatMovesNothingIsShownAsNormal(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
-		c := weakened(t, w, func(_ *plan.Zone, m *plan.Mode) { m.Moves = nil })
+		c := weakened(t, w, func(_ *plan.Zone, m *plan.Mode) { m.Moves, m.SideSteps = nil, nil })
 		for _, id := range c.agents() {
 			c.stops[id]()
 			require.NoError(t, os.RemoveAll(filepath.Join(c.data, id.String())))

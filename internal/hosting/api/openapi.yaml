@@ -817,6 +817,7 @@ components:
         waits_for:
           type: array
           items: {type: object, required: [name], properties: {name: {type: string}, why: {type: string}, remedy: {type: string}, may_bypass: {type: boolean}}}
+        reclosing: {type: array, items: {type: string}, description: "While a change to a mode for fire is stalled: the devices that are not known to have stopped reclosing"}
     Begun:
       type: object
       required: [zones]

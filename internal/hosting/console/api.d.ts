@@ -4,6 +4,7 @@ interface Notice { severity: 'alarm' | 'warning' | 'note'; text: string }
 
 interface Change {
   to: string; step: 'reading' | 'preparing' | 'moving'; wave: number; waves: number; stalled: boolean; waits_for: { name: string; why?: string; remedy?: string; may_bypass?: boolean }[];
+  reclosing?: string[];
 }
 
 interface ModeMove { relay: string; from: number; to: number; wave: number; made: boolean }

@@ -127,6 +127,7 @@ function modePanel(zone) {
   zone.shortfalls?.map(s => html('p', {}, shortfallChip(s))),
   change && [change.waits_for.filter(w => w.why).map(w => html('p', {}, `It waits for ${w.name}, which ${w.why}: ${w.remedy}. `,
     w.may_bypass && declareOutButton(zone.name, w.name))),
+    change.reclosing && html('p', {}, change.reclosing.length ? `${change.reclosing.join(', ')} may still reclose.` : 'No device recloses meanwhile.'),
     change.stalled && html('p', { class: 'note' }, 'The feeder stays coordinated meanwhile. An order for the mode that it came from takes it back.'),
     waveList(zone.moves, change)]);
 }

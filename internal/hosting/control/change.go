@@ -34,6 +34,8 @@ type Change struct {
 	Moves    int    `json:"moves"`
 	Stalled  bool   `json:"stalled"`
 	WaitsFor []Wait `json:"waits_for"`
+	// Reclosing names the devices that are not known to have stopped that. It is nil unless a change to a mode for fire is stalled.
+	Reclosing []string `json:"reclosing,omitzero"`
 }
 
 // Wait is a relay or a switch that holds a change up.
@@ -227,7 +229,28 @@ func (z *zone) change(now time.Time) *Change {
 		c.WaitsFor = append(c.WaitsFor, Wait{Name: z.plan.Sites[i].Name, Why: "has not said that it is open", Remedy: "check its node, and give its order again"})
 	}
 	c.Stalled = c.Stalled || lasted > longestChange
+	if c.Stalled && plan.ForFire(c.To) {
+		c.Reclosing = z.reclosing()
+	}
 	return c
+}
+
+// reclosing names the devices that may reclose, by what they last said. A person may have moved one that cannot be heard.
+func (z *zone) reclosing() []string {
+	names := []string{}
+	for r := range z.view.Relays {
+		heard, planned := &z.view.Relays[r], &z.plan.Relays[r]
+		unknown := heard.Unheard || z.words[r].silent || heard.Unreadable || heard.Unvouched
+		unplanned := heard.Settings == device.OtherSettings || heard.Group == plan.Inactive || heard.Group > planned.Groups()
+		group := heard.Group
+		if unknown || unplanned {
+			group = planned.Default()
+		}
+		if r != z.out() && !planned.OnTie && planned.Settings(group).Recloses() {
+			names = append(names, planned.Name)
+		}
+	}
+	return names
 }
 
 // untold lists the switches without whose word a new log cannot learn its mode. One that needs moves
@@ -255,10 +278,14 @@ func (c *Change) waiting() string {
 			each[len(each)-1] += ", which " + wait.Why
 		}
 	}
-	if len(each) == 0 {
-		return "it waits for leases to end, or for its relays to be read"
+	text := "it waits for " + cmp.Or(listed(each, "; "), "leases to end, or for its relays to be read")
+	switch {
+	case c.Reclosing == nil:
+		return text
+	case len(c.Reclosing) == 0:
+		return text + "; meanwhile no device recloses"
 	}
-	return "it waits for " + listed(each, "; ")
+	return text + "; meanwhile " + listed(c.Reclosing, ", ") + " may still reclose"
 }
 
 func (c *Change) notice() Notice {

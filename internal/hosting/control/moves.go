@@ -170,6 +170,8 @@ func groupName(zone *plan.Zone, r int, group plan.Group) string {
 		return "no group, and trips nothing"
 	case group == relay.Default():
 		return fmt.Sprintf("group %d, its default", group)
+	case zone.IsSideStep(r, group):
+		return fmt.Sprintf("group %d, its default with reclosing off", group)
 	case group > relay.Default() && group <= relay.Groups():
 		return fmt.Sprintf("group %d, for %s", group, cmp.Or(strings.Join(modesOf(zone, r, group), ", "), "the way between modes"))
 	}

@@ -57,6 +57,8 @@ type Mode struct {
 	Spares []int `json:"spares,omitempty"`
 	// Moves are a partial order. Every set of them that includes whatever its members come after is safe indefinitely.
 	Moves []Move `json:"moves"`
+	// SideSteps are for the relays that would otherwise reclose while the change is held up.
+	SideSteps []SideStep `json:"side_steps,omitempty"`
 }
 
 // Move takes a relay to a default that it has not had before in this change.
@@ -133,6 +135,7 @@ func (z *Zone) Sparable(relay int) bool {
 func (m *Mode) Without(relay int) *Mode {
 	less := *m
 	less.Moves = nil
+	less.SideSteps = slices.DeleteFunc(slices.Clone(m.SideSteps), func(s SideStep) bool { return s.Relay == relay })
 	// stands[i] has the new numbers of the moves that stand for move i, and own those for the relay's last.
 	stands, own := make([][]int, len(m.Moves)), []int(nil)
 	for i, move := range m.Moves {
@@ -163,7 +166,7 @@ func (z *Zone) Paths(m *Mode) [][]Group {
 	return paths
 }
 
-// Uses says what each of a relay's Others is for: the modes that end on it, or else that it is a bridge.
+// Uses says what each of a relay's Others is for: the modes that end on it, or else that it is a side step or a bridge.
 func (z *Zone) Uses(relay int) []string {
 	planned := &z.Relays[relay]
 	ending := make([][]string, len(planned.Others))
@@ -180,6 +183,9 @@ func (z *Zone) Uses(relay int) []string {
 	}
 	uses := make([]string, len(ending))
 	for i, names := range ending {
+		if z.IsSideStep(relay, planned.Default()+Group(i+1)) {
+			names = append(names, OneShot)
+		}
 		uses[i] = cmp.Or(strings.Join(names, ", "), "bridge")
 	}
 	return uses
@@ -225,7 +231,7 @@ func (z *Zone) validateMode(index int) error {
 	}
 	for i, move := range m.Moves {
 		switch {
-		case !within(move.Relay, len(z.Relays)) || move.To <= z.Relays[move.Relay].Default() || move.To > z.Relays[move.Relay].Groups():
+		case !z.isOther(move.Relay, move.To):
 			return fmt.Errorf("move %d is to no other default of a relay", i)
 		case slices.ContainsFunc(m.Moves[:i], func(o Move) bool { return o.Relay == move.Relay && o.To == move.To }):
 			return fmt.Errorf("move %d visits a group twice", i)
@@ -233,5 +239,10 @@ func (z *Zone) validateMode(index int) error {
 			return fmt.Errorf("move %d waits for one that is not before it", i)
 		}
 	}
-	return nil
+	return z.validateSideSteps(m)
+}
+
+// isOther reports whether the zone has a relay, and that has a group among its Others.
+func (z *Zone) isOther(relay int, group Group) bool {
+	return within(relay, len(z.Relays)) && group > z.Relays[relay].Default() && group <= z.Relays[relay].Groups()
 }

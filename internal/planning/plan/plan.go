@@ -98,6 +98,8 @@ type Relay struct {
 	OnTie bool `json:"on_tie,omitempty"`
 	// Pin is what keeps it from having other modes' groups, if anything. Like OnTie, it is given only in a zone with fire risk.
 	Pin Pin `json:"pin,omitempty"`
+	// Full says that it lacks a side step because it has no group to spare.
+	Full bool `json:"full,omitempty"`
 	// Gateway is the grid's key for a relay that a gateway switches. Its Stagger allows for that.
 	Gateway string `json:"gateway,omitempty"`
 	// Dwell is the least time on a group before a move down; 0 is no limit.

@@ -153,6 +153,10 @@ func (z *Zone) renumbered(relays int, sites []int, relay func(zone, place int) i
 			mode.Moves[m].Relay = relay(z.Index, mode.Moves[m].Relay)
 		}
 		own := func(place int) int { return relay(z.Index, place) }
+		mode.SideSteps = slices.Clone(mode.SideSteps)
+		for s := range mode.SideSteps {
+			mode.SideSteps[s].Relay = own(mode.SideSteps[s].Relay)
+		}
 		mode.Unbacked = mapped(mode.Unbacked, own)
 		mode.Spares, mode.Sheds = mapped(mode.Spares, own), mapped(mode.Sheds, func(place int) int { return sites[place] })
 	}

@@ -24,7 +24,7 @@ func (s *study) modes(f *feeder) []mode {
 	modes := []mode{}
 	for i := range f.zone.Modes {
 		planned := &f.zone.Modes[i]
-		m, paths := mode{Name: planned.Name, Switched: planned.Kind != plan.Ordered, BeatsFuses: planned.BeatsFuses()}, f.zone.Paths(planned)
+		m, paths := mode{Name: planned.Name, Switched: planned.Kind != plan.Ordered, BeatsFuses: planned.BeatsFuses()}, f.zone.LongPaths(planned)
 		for _, index := range f.listed {
 			var path []int // JSON would write groups, which are bytes, as text
 			for _, group := range paths[s.place[index]] {
@@ -98,6 +98,9 @@ func describeReclosers(z *plan.Zone, mode int) string {
 	var reasons []string
 	for _, r := range z.Reclosers(mode) {
 		reasons = append(reasons, z.Relays[r].WhyUnmoved().String())
+	}
+	for _, r := range z.HeldReclosers(mode) {
+		reasons = append(reasons, "while the change is held up, since "+z.Relays[r].WhyHeld().String())
 	}
 	if reasons == nil {
 		return "none"

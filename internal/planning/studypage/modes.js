@@ -99,7 +99,7 @@ function modeDetail(feeder, mode, state, first) {
       legend(endsOf(feeder, shown).map((r, i) => [i ? colours.backup : colours.primary,
         `${i ? 'backup ' : ''}${feeder.relays[r].name} in ${mode.name}${trips(groupIn(r)) ? '' : ', where it does not trip'}`])),
       html('div', { class: 'row' }, elementKeys.map(key => modePlot(feeder, mode, state, shown, key))),
-      html('p', { class: 'note' }, 'Bold curves are the mode\'s, dotted ones its fast shots, faint ones a bridge, and dashed ones normal\'s default.'),
+      html('p', { class: 'note' }, 'Bold curves are the mode\'s, dotted ones its fast shots, faint ones a bridge or a side step, and dashed ones normal\'s default.'),
       table(['Relay', 'Groups on the way', ...columns.headings], rows)));
   };
   draw(first !== undefined && first >= 0 && first < own.length ? first : 0);

@@ -88,7 +88,7 @@ func TestAnyGroupAndModeOfAPairCanBeChosen(t *testing.T) {
 	// A backup on its group for fast trip undercuts a primary that is still on normal's default.
 	head := &p.Zones[0].Relays[0]
 	number, _ := p.Zones[0].ModeNamed(plan.FastTrip)
-	way := p.Zones[0].Paths(&p.Zones[0].Modes[number-1])[0]
+	way := p.Zones[0].LongPaths(&p.Zones[0].Modes[number-1])[0]
 	assert.NotContains(t, pagetest.Render(t, path, url.Values{"relay": {head.Name}}), `class="bad"`)
 	undercut := pagetest.Render(t, path, url.Values{"relay": {head.Name}, "groups": {fmt.Sprint("0,", way[len(way)-1])}})
 	assert.Contains(t, undercut, `class="bad"`)

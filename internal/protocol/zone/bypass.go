@@ -84,13 +84,6 @@ func (mo *modes) declarable(now node.Time, id node.ID) bool {
 	return mo.doubt() == id || mo.findable(now, id)
 }
 
-// certifyBypass has a change go on without a relay that the log now has out.
-func (mo *modes) certifyBypass(before node.Modes) {
-	if out := mo.log.saved.Modes.Out; out != 0 && out != before.Out && out == mo.out && mo.change != nil {
-		mo.change = mo.newChange(mo.in).Knowing(mo.change, out.Index())
-	}
-}
-
 // place is the group that the relay which is out should have, once no change is open.
 func (mo *modes) place(r int) plan.Group {
 	if mo.in != 0 && mo.phase != node.Leaving {

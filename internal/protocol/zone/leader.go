@@ -111,6 +111,7 @@ func (l *Leader) Step(now node.Time) node.Time {
 		l.switches.watch(now)
 		l.people.watch()
 		l.leases.watch(now)
+		l.modes.watchHoldUp(now)
 		l.watchChange(now)
 		l.watchDeferral(now)
 		l.sites.permit(now)

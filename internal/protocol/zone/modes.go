@@ -209,6 +209,11 @@ func (mo *modes) steer(now node.Time) {
 		return
 	}
 	goal := mo.goal()
+	for r := range mo.leases.relays {
+		if mo.leases.barsCrossing(r) {
+			goal = mo.in
+		}
+	}
 	turnsRound := goal == mo.in && mo.phase == node.Leaving
 	switch {
 	case mo.in == 0:
@@ -244,7 +249,10 @@ func (mo *modes) certified(now node.Time, before node.Modes) {
 		mo.leases.sweepNow(now) // leases need their own pace again
 	}
 	node.Assert((mo.in == 0) == (mo.change == nil), "the relays are on their ladders just when the zone is in normal")
-	mo.certifyBypass(before)
+	// A change goes on without a relay that the log now has out.
+	if out := mo.log.saved.Modes.Out; out != 0 && out != before.Out && out == mo.out && mo.change != nil {
+		mo.change = mo.newChange(mo.in).Knowing(mo.change, out.Index())
+	}
 }
 
 // awaited lists the relays that are not known to be at the end of an open change.
@@ -297,7 +305,7 @@ func (mo *modes) stepUnder(r int, c *node.Certificate, phase node.Phase) offer {
 	relay, target := &mo.leases.relays[r], c.Groups[r]
 	switch {
 	case relay.report.Busy:
-	case relay.lost && mo.switches.serves != 0: // a move that is never answered would keep the section from closing again
+	case relay.lost: // a move that is never answered would keep the others from going back, and a section from closing again
 	case mo.phase == node.Closed || mo.phase != phase:
 	case target == mo.change.Next(r, mo.direction()) && mo.change.MayMove(r, mo.direction()) && !mo.people.anyLocal():
 		return offer{group: target, from: relay.report.Group, step: true, epoch: c.Epoch}

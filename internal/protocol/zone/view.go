@@ -51,6 +51,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 		view.Awaited = view.Due && (relay.lost || l.people.have(r) || l.modes.change.MayMove(r, d))
 	}
 	view.Awaited = view.Awaited || l.modes.in == 0 && l.switches.serving() && l.switches.obstructs(r, l.modes.goal())
+	view.Awaited = view.Awaited || l.leases.barsCrossing(r)
 	l.people.describeRelease(r, &view)
 	view.Spared = l.modes.unknown() && l.modes.declarable(now, relay.ID)
 	view.InPlace, view.Unasked = l.modes.readInPlace(now, r), relay.report.Answered < l.modes.words[r].sinceOrder

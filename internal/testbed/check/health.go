@@ -199,6 +199,7 @@ func (p *part) apply(f failure, count int) {
 		target.dropOuts.suffer(f.Kind, count, p.now)
 		if id.Role() == node.RoleRelay && zones != nil {
 			p.relay(id).suffer(f.Kind, count)
+			zones[0].relayHarms += harm
 		}
 		for _, z := range zones {
 			z.harms += harm
@@ -276,5 +277,6 @@ func (z *zone) review() {
 	}
 	troubled = troubled || z.emptied || present < z.Agents
 	z.troubled.set(troubled || z.harmed(), p.now)
+	z.harmedBeyondRelays.set(z.harms > z.relayHarms || z.emptied, p.now)
 	z.hampered.set(troubled || z.harmed() && !z.onlySparesAreSlow(), p.now)
 }

@@ -45,6 +45,8 @@ type modes struct {
 	turns  int
 	// rested is when it was last seen to have stood at its goal for a while, with nothing wrong and nothing asked.
 	rested time.Duration
+	// leftAnotherMode is when its log last had a switch, or a mode that is not for fire.
+	leftAnotherMode time.Duration
 	// formedWithout is set if an island has formed by itself that does not spare the relay which is still bypassed.
 	formedWithout bool
 }
@@ -73,6 +75,14 @@ func (z *zone) layRoutes() {
 }
 
 func (w *route) end(relay int) plan.Group { return w.paths[relay][len(w.paths[relay])-1] }
+
+// step is the place of a group on a relay's path, or -1. A relay that has taken its side step has made no move.
+func (w *route) step(relay int, group plan.Group) int {
+	if slices.Contains(w.SideSteps, plan.SideStep{Relay: relay, To: group}) {
+		return 0
+	}
+	return slices.Index(w.paths[relay], group)
+}
 
 // needs is the mode that a switch needs of the zone to be Away. With 0, normal covers it.
 func (z *zone) needs(s *site) int {
@@ -157,11 +167,11 @@ func (z *zone) objections(mode int, also any) (found []objection) {
 	counts := func(r int) bool { return !z.relays[r].out.on || everyRelay && !z.relays[r].bypassed.on }
 	for i := range z.relays {
 		r := &z.relays[i]
-		if steps[i] = slices.Index(w.paths[i], r.resting); steps[i] < 0 && counts(i) {
+		if steps[i] = w.step(i, r.resting); steps[i] < 0 && counts(i) {
 			objectf("Unproven: %s was on group %d", r, r.resting)
 			return found // it is on another route altogether
 		}
-		moved = moved || steps[i] > 0 && counts(i)
+		moved = moved || r.resting != w.paths[i][0] && counts(i)
 	}
 	lacking := -1
 	for m, move := range w.Moves {
@@ -211,7 +221,7 @@ func (z *zone) objects(mode int, also any) string {
 // blamed is the route by which an unproven state is described: the one that the zone is bound for, unless it is still on its way back from another.
 func (z *zone) blamed() int {
 	strays := func(mode int) bool {
-		return slices.ContainsFunc(z.relays, func(r relay) bool { return !r.out.on && !slices.Contains(z.routes[mode].paths[r.index], r.resting) })
+		return slices.ContainsFunc(z.relays, func(r relay) bool { return !r.out.on && z.routes[mode].step(r.index, r.resting) < 0 })
 	}
 	if z.goal == 0 || strays(z.goal) && !strays(z.left) {
 		return z.left

@@ -51,6 +51,9 @@ type zone struct {
 	// harms counts the failures that name the zone or its nodes.
 	harms int
 	bad   links
+	// relayHarms counts those that name its relays, and harmedBeyondRelays holds while there are others.
+	relayHarms         int
+	harmedBeyondRelays spell
 	// gone holds while no majority of agents is in reach, stalled while none can save,
 	// and troubled during any failure at all. hampered leaves out slow disks that it can do without.
 	gone, stalled, troubled, hampered spell
@@ -157,6 +160,8 @@ func (z *zone) sweep() {
 	}
 	z.sweepDeliveries()
 	z.judgeFollowing()
+	z.noteAnotherMode()
+	z.judgeReclosing()
 	z.judgeOrders()
 	z.noteRest()
 	if z.manned.on && z.hearsItsPeople() {

@@ -209,6 +209,10 @@ func (s *script) againstRelays(turn uint64) func() {
 	switch {
 	case s.modal && (turn == 20 || turn == 44):
 		return s.visitsFrozenNodes
+	case s.modal && (turn == 4 || turn == 34):
+		return s.modemsDie
+	case s.modal && turn == 24:
+		return s.turnsAtASideStep
 	case !s.modal && turn == 34:
 		return s.pulsesGoUnheeded
 	case turn == 16:

@@ -195,6 +195,9 @@ func (b *Bench) apply() (err error) {
 			d.blindS = d.SwitchTime.Seconds()
 		}
 		if changing {
+			if aside := s.SideStepOf(d.slot); aside != plan.Inactive && b.random.IntN(2) == 0 {
+				d.most = aside
+			}
 			for i, move := range s.Moves {
 				if s.made[i] && move.Relay == d.slot {
 					d.most = move.To

@@ -22,7 +22,7 @@ func word(name string) string { return strings.Join(strings.Fields(name), "_") }
 func (g *group) isNormal() bool { return len(g.modes) == 0 || slices.Contains(g.modes, plan.Normal) }
 
 func keywords() []string {
-	return []string{plan.Normal, plan.FastTrip, plan.HeadAlone, plan.NoReclose, modes.Bridge}
+	return []string{plan.Normal, plan.FastTrip, plan.HeadAlone, plan.NoReclose, modes.Bridge, plan.OneShot}
 }
 
 // modeNamed undoes word, for a mode of one feeder. A name may be in any letter case, so long as it then fits only one.
@@ -134,7 +134,7 @@ func checkModes(groups []group) error {
 			return fmt.Errorf("group %d must be its own fallback, and hold in every envelope: only %s has leased groups", number, plan.Normal)
 		}
 		for _, name := range g.modes {
-			if served[name] && name != plan.Normal && name != modes.Bridge {
+			if served[name] && !slices.Contains([]string{plan.Normal, modes.Bridge, plan.OneShot}, name) {
 				return fmt.Errorf("has two groups for the mode %s, and only %s has leased groups", name, plan.Normal)
 			}
 			served[name] = true
@@ -215,10 +215,13 @@ func withModes(ladder []group, zone *plan.Zone, relay int, paths [][][]plan.Grou
 		last.modes = append(last.modes, word(zone.Modes[m].Name))
 	}
 	for i := len(ladder); i < len(groups); i++ {
-		if groups[i].modes == nil || slices.ContainsFunc(paths, func(all [][]plan.Group) bool {
-			return slices.Contains(all[relay][:len(all[relay])-1], plan.Group(i+1))
-		}) {
-			groups[i].modes = append(groups[i].modes, modes.Bridge)
+		g, number := &groups[i], plan.Group(i+1)
+		passed := slices.ContainsFunc(paths, func(all [][]plan.Group) bool { return slices.Contains(all[relay][:len(all[relay])-1], number) })
+		if passed || g.modes == nil && !zone.IsSideStep(relay, number) {
+			g.modes = append(g.modes, modes.Bridge)
+		}
+		if lockedOut := g.Reclosing != nil && g.Shots() == 1; lockedOut && !modes.TripsOnce(g.modes) {
+			g.modes = append(g.modes, plan.OneShot)
 		}
 	}
 	return groups

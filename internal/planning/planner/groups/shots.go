@@ -25,7 +25,7 @@ func (g *group) shotCells(relay *grid.Relay) []string {
 	switch {
 	case g.fast.Phase.PickupA+g.fast.Ground.PickupA > 0:
 		fastShots = relay.FastShots
-	case modes.AllForFire(g.modes):
+	case modes.TripsOnce(g.modes):
 		openS = nil
 	}
 	directional := "no"

@@ -57,6 +57,10 @@ func describeMove(zone *plan.Zone, mode *plan.Mode, index int) string {
 	if len(after) > 0 {
 		text += " after " + strings.Join(after, ", ")
 	}
+	first := !slices.ContainsFunc(mode.Moves[:index], func(earlier plan.Move) bool { return earlier.Relay == move.Relay })
+	if aside := mode.SideStepOf(move.Relay); first && aside != plan.Inactive {
+		text += fmt.Sprintf(" (if held up, it waits on group %d, which does not reclose)", aside)
+	}
 	return text
 }
 
@@ -98,6 +102,12 @@ func describeFireGaps(zone *plan.Zone) (sentences []string) {
 	}
 	for _, r := range zone.Reclosers(mode) {
 		sentences = append(sentences, fmt.Sprintf("%s still recloses after an order for fast trip: %v.", zone.Relays[r].Name, zone.WhyRecloses(mode, r)))
+	}
+	if mode == 0 {
+		return sentences
+	}
+	for _, r := range zone.HeldReclosers(mode) {
+		sentences = append(sentences, fmt.Sprintf("%s goes on reclosing while a silent relay holds its fast trip up: %v.", zone.Relays[r].Name, zone.Relays[r].WhyHeld()))
 	}
 	return sentences
 }
@@ -158,7 +168,7 @@ func Summary(p *plan.Plan) (sentences []string) {
 					"Trip it with the boundary, or give it faster trips of its own.", mode.Name, p.Sites[site].Name))
 			}
 			tallies[at].add(zone, mode)
-			if took := longest(zone, mode); took > promptly {
+			if took := zone.Slowest(mode); took > promptly {
 				slow = append(slow, fmt.Sprintf("%s to %s (%v)", zone.Name, mode.Name, took))
 			}
 		}
@@ -197,20 +207,6 @@ func Summary(p *plan.Plan) (sentences []string) {
 
 // promptly is how soon a change is promised to be made on a healthy network.
 const promptly = 500 * time.Millisecond
-
-// longest is how long a change's writes and blind times may add up to.
-func longest(zone *plan.Zone, mode *plan.Mode) (took time.Duration) {
-	ends, own := make([]time.Duration, len(mode.Moves)), map[int]time.Duration{}
-	for i, move := range mode.Moves {
-		ends[i] = own[move.Relay]
-		for _, before := range move.After {
-			ends[i] = max(ends[i], ends[before])
-		}
-		ends[i] += zone.Relays[move.Relay].WriteBound + zone.Relays[move.Relay].SwitchTime
-		own[move.Relay], took = ends[i], max(took, ends[i])
-	}
-	return took
-}
 
 func (t *tally) add(zone *plan.Zone, mode *plan.Mode) {
 	moved := slices.DeleteFunc(zone.Paths(mode), func(path []plan.Group) bool { return len(path) == 1 })

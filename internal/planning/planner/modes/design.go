@@ -166,7 +166,7 @@ func (d *designer) fit(relay int, p paths, worlds []*world, as crossing) *Group 
 	for kind, e := range d.fitter.Fit(d.relay(relay), &brief) {
 		*worlds[0].postOf(relay).Unit.Element(&s, study.Kind(kind)) = e
 	}
-	return &Group{Number: len(d.ladders[relay]) + 1, Settings: complete(d.relay(relay), s, brief.Brisk && as == final)}
+	return &Group{Number: len(d.ladders[relay]) + 1, Settings: complete(d.relay(relay), s, brief.Brisk)}
 }
 
 func (d *designer) addRides(w *world, brief *optimiser.Brief, post *bounds.Post, duty *study.Duty) {

@@ -46,6 +46,11 @@ func (m *Modes) Fill(p *plan.Plan, slots []int) {
 			relay.OnTie, relay.Pin = m.parent[r] == onTie, pinOf(m.relay(r))
 		}
 	}
+	for _, c := range m.list {
+		for _, r := range c.waitingReclosers() {
+			p.Zones[c.feeder].Relays[slots[m.Part.Relays[r]]].Full = m.oneShotOf(r) == nil && m.full(r)
+		}
+	}
 	for _, rival := range m.rivals {
 		rival.fill(p, slots)
 	}
@@ -107,9 +112,14 @@ func (p *part) holds(r int, path []*Group, others int) *proof.Failure {
 	return nil
 }
 
+// numberOf is the number that one of a relay's others has in the plan.
+func (m *Modes) numberOf(r int, group *Group) plan.Group {
+	return plan.Group(len(m.ladders[r]) + slices.Index(m.others[r], group) + 1)
+}
+
 // modeIn is one zone's share of a change. No move waits for one in another zone.
 func (m *Modes) modeIn(zone int, c *change, slots []int) plan.Mode {
-	mode := plan.Mode{Name: c.name, Kind: c.kind, Moves: []plan.Move{}, GroundOhm: c.groundOhm}
+	mode := plan.Mode{Name: c.name, Kind: c.kind, Moves: []plan.Move{}, GroundOhm: c.groundOhm, SideSteps: m.sideSteps(c, slots)}
 	if len(c.unbacked) > 0 {
 		mode.GivesUp = []string{Backup}
 	}
@@ -135,8 +145,7 @@ func (m *Modes) modeIn(zone int, c *change, slots []int) plan.Mode {
 		if m.relay(step.relay).Feeder != zone {
 			continue
 		}
-		to := len(m.ladders[step.relay]) + slices.Index(m.others[step.relay], c.paths[step.relay][step.step]) + 1
-		move := plan.Move{Relay: slots[m.Part.Relays[step.relay]], To: plan.Group(to)}
+		move := plan.Move{Relay: slots[m.Part.Relays[step.relay]], To: m.numberOf(step.relay, c.paths[step.relay][step.step])}
 		for _, before := range step.after {
 			move.After = append(move.After, numbers[before])
 		}

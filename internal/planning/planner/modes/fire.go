@@ -14,15 +14,18 @@ import (
 
 // A mode is called a fast trip only if it is proven to be fast. This file decides what a feeder gets otherwise, and says why.
 
-// AllForFire says whether a group serves modes for fire, and no other. It then does not reclose.
-func AllForFire(names []string) bool {
-	return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !plan.ForFire(name) })
+// TripsOnce says whether a group does not reclose, by the modes that it serves: it is marked so, or they are all for fire.
+func TripsOnce(names []string) bool {
+	allForFire := len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !plan.ForFire(name) })
+	return allForFire || slices.Contains(names, plan.OneShot)
 }
+
+func (c *change) forFire() bool { return c.kind == plan.Ordered && plan.ForFire(c.name) }
 
 // haste is the most that a change may give up, by its name.
 func (c *change) haste() haste {
 	switch {
-	case c.kind != plan.Ordered || !plan.ForFire(c.name):
+	case !c.forFire():
 		return careful
 	case c.name == plan.NoReclose:
 		return brisk
@@ -109,10 +112,8 @@ func (d *designer) noReclose(c *change) bool {
 func (d *designer) lockingOut(w *world) paths {
 	p := d.still()
 	for _, post := range w.Posts {
-		r := w.place(post)
-		if once := d.normal[r].Settings; d.movable(r) && once.Recloses() {
-			once.Reclosing = nil
-			p[r] = append(p[r], &Group{Settings: complete(d.relay(r), once, true), Number: len(d.ladders[r]) + 1})
+		if r := w.place(post); d.movable(r) && d.normal[r].Recloses() {
+			p[r] = append(p[r], d.oneShot(r))
 		}
 	}
 	return p

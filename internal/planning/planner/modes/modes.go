@@ -202,6 +202,10 @@ func (a *Ahead) Plan(s *study.Study, ladders []study.Ladder) (*Modes, error) {
 			m.list[i] = p.orUnmoved(c)
 		}
 	}
+	for _, c := range m.list {
+		m.addOneShots(c)
+	}
+	m.spareVisits(a.running)
 	return m, nil
 }
 

@@ -61,6 +61,7 @@ func Verify(s *study.Study, ladders []study.Ladder, given []Given) (*Modes, []pr
 		return nil, nil, err
 	}
 	m, failures := &Modes{part: v.part, others: make([][]*Group, len(given))}, v.seat()
+	failures = append(failures, v.checkOneShots()...)
 	for r := range given {
 		for i := range given[r].Groups {
 			m.others[r] = append(m.others[r], &given[r].Groups[i].Group)
@@ -68,7 +69,7 @@ func Verify(s *study.Study, ladders []study.Ladder, given []Given) (*Modes, []pr
 	}
 	for _, c := range v.changes() {
 		judge, name, named := v.judge, c.name, v.names(c)
-		if c.kind == plan.Ordered && plan.ForFire(c.name) {
+		if c.forFire() {
 			judge = v.judgeForFire
 		}
 		found := judge(c)
@@ -101,7 +102,7 @@ func (v *verifier) seat() (failures []proof.Failure) {
 		}
 		for i := range groups {
 			if g := &groups[i]; g.Trips() {
-				g.Settings = complete(relay, g.Settings, AllForFire(g.Modes))
+				g.Settings = complete(relay, g.Settings, TripsOnce(g.Modes))
 				if err := relay.Takes(&g.Settings); err != nil {
 					fail(g.Number, "has a setting outside its type: "+err.Error())
 				}
@@ -119,7 +120,7 @@ func (v *verifier) modesOf(feeder int) (names []string) {
 			listed = append(listed, g.Modes...)
 		}
 		for _, name := range listed {
-			if v.relay(r).Feeder == feeder && name != Bridge && !slices.Contains(names, name) {
+			if isMode := name != Bridge && name != plan.OneShot; v.relay(r).Feeder == feeder && isMode && !slices.Contains(names, name) {
 				names = append(names, name)
 			}
 		}

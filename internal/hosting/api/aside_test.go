@@ -1,0 +1,134 @@
+package api_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const briefRedFlag = "/v1/orders/red-flag?wait=1s&by=Ada"
+
+var withSideSteps = planned("testdata/fire.toml")
+
+// onLTE runs a test on links like LTE's.
+func onLTE(t *testing.T, test func(*testing.T, *cluster, *network)) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		links := newNetwork(w)
+		c := deployedOn(t, links, withSideSteps, nil).run()
+		links.spoil(25*time.Millisecond, 75*time.Millisecond, 0.01)
+		time.Sleep(10 * time.Second)
+		test(t, c, links)
+	})
+}
+
+// reclosersBut names the first feeder's devices that reclose, other than one.
+func (c *cluster) reclosersBut(silent int) (names []string) {
+	for r, group := range c.groups() {
+		if relay := &c.plan.Zones[0].Relays[r]; r != silent && !relay.OnTie && relay.Settings(group).Recloses() {
+			names = append(names, relay.Name)
+		}
+	}
+	return names
+}
+
+// stopsWithin is how long the others may go on reclosing beside a silent relay.
+func (c *cluster) stopsWithin(silent int) time.Duration {
+	if c.plan.Zones[0].Relays[silent].Leased() {
+		return 10 * time.Second
+	}
+	return 5 * time.Second
+}
+
+func TestWhicheverRelayIsSilentTheOthersStopReclosing(t *testing.T) {
+	_, p := withSideSteps()
+	for silent, relay := range p.Zones[0].Relays {
+		t.Run(relay.Name, func(t *testing.T) {
+			onLTE(t, func(t *testing.T, c *cluster, links *network) {
+				heal := links.cut(node.Relay(0, silent))
+				require.NotEmpty(t, c.reclosersBut(silent))
+				due := time.Now().Add(c.stopsWithin(silent))
+				require.Equal(t, control.NotFinished, c.call("PUT", briefRedFlag, c.firstOnly()).code)
+				time.Sleep(time.Until(due))
+				require.Empty(t, c.reclosersBut(silent))
+
+				time.Sleep(2 * time.Second)
+				zone, order := decoded[control.Zone](c, "GET", c.zone, ""), c.standingOrders()[0]
+				require.Equal(t, []any{control.Changing, control.OrderUnmet}, []any{*zone.Mode, order.State})
+				require.Contains(t, order.Unmet[0].Why, relay.Name+", which is silent; meanwhile")
+				still := []string{}
+				if relay.Settings(relay.Default()).Recloses() {
+					still = append(still, relay.Name)
+				}
+				require.Equal(t, still, zone.Change.Reclosing)
+
+				heal()
+				c.await("the fast trip", func() bool {
+					require.Empty(t, c.reclosersBut(silent))
+					return c.tripsFast()
+				})
+			})
+		})
+	}
+}
+
+// lastAwaited is a relay for which the first feeder's head waits directly, and aside the head's side step.
+func (c *cluster) lastAwaited() (relay int, aside plan.Group) {
+	mode := &c.plan.Zones[0].Modes[c.plan.Zones[0].ForFastTrip()-1]
+	head := mode.Moves[slices.IndexFunc(mode.Moves, func(m plan.Move) bool { return m.Relay == 0 })]
+	return mode.Moves[slices.Max(head.After)].Relay, mode.SideStepOf(0)
+}
+
+func TestACancellingUndoesAFastTripThatWasHeldUp(t *testing.T) {
+	onLTE(t, func(t *testing.T, c *cluster, links *network) {
+		silent, aside := c.lastAwaited()
+		links.cut(node.Relay(0, silent))
+		time.Sleep(time.Minute)
+		c.call("PUT", briefRedFlag, c.firstOnly())
+		time.Sleep(4 * time.Second)
+		require.Equal(t, aside, c.groups()[0])
+		c.call("DELETE", briefRedFlag, "")
+		c.await("normal", func() bool { return *decoded[control.Zone](c, "GET", c.zone, "").Mode == plan.Normal })
+		require.True(t, c.onLadders())
+	})
+}
+
+func TestANewLeaderTakesSideStepsKeepsThemAndUndoesThem(t *testing.T) {
+	onLTE(t, func(t *testing.T, c *cluster, links *network) {
+		silent, aside := c.lastAwaited()
+		heal := links.cut(node.Relay(0, silent))
+		c.must("PUT", redFlag, between(10*time.Second, time.Hour))
+		time.Sleep(time.Until(c.standingOrders()[0].At))
+		restore := c.without(c.leader())
+		time.Sleep(c.stopsWithin(silent))
+		require.Empty(t, c.reclosersBut(silent))
+		restore()
+		time.Sleep(10 * time.Second)
+		c.without(c.leader())
+		c.throughout(5*time.Second, "the head stays aside", func() bool { return c.groups()[0] == aside })
+		c.call("DELETE", briefRedFlag, "")
+		c.await("the head's default", func() bool { return c.groups()[0] == c.defaults()[0] })
+		heal()
+		c.await("normal", c.onLadders)
+	})
+}
+
+func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
+	onLTE(t, func(t *testing.T, c *cluster, links *network) {
+		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
+		silent, _ := c.lastAwaited()
+		heal := links.cut(node.Relay(0, silent))
+		time.Sleep(10 * time.Second)
+		refusal := c.turnedDown("PUT", c.zone+"/mode?wait=3s", `{"mode": "fast-trip-head"}`)
+		require.Contains(t, refusal.Message, c.plan.Zones[0].Relays[silent].Name+", which is silent")
+		c.throughout(5*time.Second, "the way through normal would stall", c.tripsFast)
+		heal()
+		c.awaitGroups(c.inMode(plan.HeadAlone))
+	})
+}

@@ -1,0 +1,82 @@
+package modes_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
+)
+
+// reclosingCanyon has a head that recloses too.
+func reclosingCanyon(t *testing.T) (*grid.Grid, string) {
+	g, table := canyon(t)
+	g.Relays[cb].OpenS = g.Relays[rec].OpenS
+	return g, table
+}
+
+func sideStepOf(p *plan.Plan, relay int) plan.Group {
+	z := p.Zones[0]
+	return z.Modes[z.ForFastTrip()-1].SideStepOf(relay)
+}
+
+func TestARecloserThatMustWaitHasItsNormalCurvesWithOneShot(t *testing.T) {
+	g, _ := reclosingCanyon(t)
+	p, text := planned(t, g, planner.Independent)
+	z, aside := p.Zones[0], sideStepOf(p, cb)
+	require.NotZero(t, aside)
+	once, normal := z.Relays[cb].Settings(aside), z.Relays[cb].Settings(z.Relays[cb].Default())
+	require.Equal(t, []bool{false, true}, []bool{once.Recloses(), normal.Recloses()})
+	require.Equal(t, normal.Shot(normal.Shots()-1), once.Shot(0))
+	require.Contains(t, z.Uses(cb), plan.OneShot)
+	for number := range z.Modes {
+		require.Empty(t, z.HeldReclosers(number+1))
+	}
+	require.NotContains(t, said(p), "goes on reclosing")
+	again, err := verified(t, g, text)
+	require.NoError(t, err)
+	require.Equal(t, aside, sideStepOf(again, cb))
+	require.True(t, planner.SameSettings(&z.Relays[cb], &again.Zones[0].Relays[cb]))
+}
+
+func TestASideStepCostsNoModeAndItsLackIsNamed(t *testing.T) {
+	g, _ := reclosingCanyon(t)
+	g.Relays[cb].Groups = 3
+	p, _ := planned(t, g, planner.Modes)
+	named(t, p.Zones[0], plan.HeadAlone)
+	require.Contains(t, said(p), "CB goes on reclosing while a silent relay holds its fast trip up: CB has no group to spare")
+}
+
+func TestVerifyTakesOnlyACopyOfTheDefaultForASideStep(t *testing.T) {
+	g, table := reclosingCanyon(t)
+	var copied string
+	for row := range strings.Lines(table) {
+		if rest, found := strings.CutPrefix(row, "CB,1,normal"); found {
+			copied += "CB,3,one-shot" + rest
+		}
+	}
+	p, err := verified(t, g, table+copied)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, sideStepOf(p, cb))
+	holdsOnTheTrueGrid(t, g, p)
+	_, err = verified(t, g, table+strings.Replace(copied, "0.69", "0.2", 1))
+	require.ErrorContains(t, err, "differs from the default of normal in more than its reclosing")
+}
+
+func TestKeepLoadsNoRelayForASideStepAloneAndKeepsOneThatIsThere(t *testing.T) {
+	g, table := reclosingCanyon(t)
+	old, err := verified(t, g, table)
+	require.NoError(t, err)
+	fresh, _ := planned(t, g, planner.Independent)
+	for _, running := range []*plan.Plan{old, fresh} {
+		kept, err := planner.Keep(running, g, planner.Options{})
+		require.NoError(t, err)
+		require.True(t, slices.EqualFunc(running.Zones[0].Relays, kept.Zones[0].Relays, func(a, b plan.Relay) bool { return planner.SameSettings(&a, &b) }))
+		require.Equal(t, sideStepOf(running, cb), sideStepOf(kept, cb))
+		require.Equal(t, running == old, strings.Contains(said(kept), "plan with --afresh, and load CB"))
+	}
+}

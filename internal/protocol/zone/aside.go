@@ -1,0 +1,47 @@
+package zone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// A side step is safe at any time, but costs its relay a write and the zone an epoch. So it is taken only once a change is held up.
+
+const (
+	// heldBySilence outlasts a healthy change, so that a busy machine's late answers make no more work for it.
+	heldBySilence = 500 * time.Millisecond
+	// heldAnyway, on top of the devices' own times, is for a relay that answers and does not move.
+	heldAnyway = 2 * time.Second
+)
+
+// watchHoldUp tells an open change whether its relays hold it up.
+func (mo *modes) watchHoldUp(now node.Time) {
+	if mo.in == 0 || len(mo.zone.Modes[mo.in-1].SideSteps) == 0 {
+		return
+	}
+	if mo.phase != node.Entering || mo.log.saved.Modes.Phase != node.Entering {
+		mo.change.SetHeldUp(false)
+		return
+	}
+	if !mo.reached(now, mo.phased+heldBySilence) {
+		return
+	}
+	silence := slices.ContainsFunc(mo.awaited(), func(r int) bool { return mo.leases.relays[r].lost })
+	if silence || mo.reached(now, mo.phased+heldAnyway+mo.zone.Slowest(&mo.zone.Modes[mo.in-1])) {
+		mo.change.SetHeldUp(true)
+	}
+}
+
+// barsCrossing reports whether a relay keeps the zone from going from one mode for fire to another.
+// The way leads through normal, and would stall there with the others reclosing.
+func (le *leases) barsCrossing(r int) bool {
+	if !le.relays[r].lost {
+		return false
+	}
+	in, goal := le.modes.in, le.modes.goal()
+	crossing := in != goal && plan.ForFire(le.zone.ModeName(in)) && plan.ForFire(le.zone.ModeName(goal))
+	return crossing && (le.modes.mustMove(r, in) || le.modes.mustMove(r, goal))
+}

@@ -1,0 +1,45 @@
+package zone
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// waitsForATail gives the zone two modes for fire, in which its relay waits for a second, and has a side step to group 4.
+func waitsForATail(z *plan.Zone) {
+	z.Relays[0].Others, z.Relays[0].SwitchTime = make([]protection.Settings, 2), time.Second
+	z.Relays = append(z.Relays, z.Relays[0])
+	for i, name := range []string{plan.FastTrip, plan.HeadAlone} {
+		z.Modes[i] = plan.Mode{Name: name, Kind: plan.Ordered, Moves: []plan.Move{{Relay: 1, To: 3}, {To: 3, After: []int{0}}}, SideSteps: []plan.SideStep{{To: 4}}}
+	}
+}
+
+func TestAChangeIsHeldUpBySilenceOrByOutlastingItsDevices(t *testing.T) {
+	named := func(now node.Time, silent bool) int {
+		l := electedOn(node.Modes{Ordered: fastTrip, In: fastTrip, Phase: node.Entering}, wire.SwitchReport{}, waitsForATail)
+		l.modes.change.Answered(0, 0, 2)
+		l.leases.relays[1].lost = silent
+		l.modes.watchHoldUp(now)
+		return int(l.modes.named(0))
+	}
+	require.Equal(t, 3, named(400*time.Millisecond, true))
+	require.Equal(t, 4, named(time.Second, true))
+	require.Equal(t, 3, named(3*time.Second, false), "slow relays are not made to switch twice")
+	require.Equal(t, 4, named(5*time.Second, false))
+}
+
+func TestSilenceKeepsAZoneInTheModeForFireThatItHas(t *testing.T) {
+	l := electedOn(node.Modes{Ordered: 2, In: fastTrip, Phase: node.Leaving}, wire.SwitchReport{}, waitsForATail)
+	require.Equal(t, node.Leaving, l.next(long).Phase)
+	l.leases.relays[1].lost = true
+	require.Equal(t, node.Entering, l.next(long).Phase)
+	l.leases.relays[1].lost = false
+	require.Equal(t, node.Leaving, l.next(long).Phase)
+}

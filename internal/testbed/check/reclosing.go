@@ -1,0 +1,84 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// This file requires that an order for fast trip stops each reachable device reclosing, whatever has befallen the feeder's other relays.
+
+const (
+	stopsWithin = 5 * time.Second
+	// stopsBesideALease waits out that of a silent relay.
+	stopsBesideALease = 10 * time.Second
+	// slowestCellular is the longest hop at which those times are promised.
+	slowestCellular = 150 * time.Millisecond
+)
+
+func (z *zone) judgeReclosing() {
+	p := z.part
+	if !plan.ForFire(z.routes[z.goal].Name) || !z.changing.on || !p.header.Virtual {
+		return
+	}
+	within := stopsWithin
+	if slices.ContainsFunc(z.relays, func(r relay) bool { return r.Leased() && r.keptBack(p.now-stopsBesideALease) }) {
+		within = stopsBesideALease
+	}
+	since := p.now - within
+	if !z.boundForFire(since) || !z.onlyRelaysFail(since) {
+		return
+	}
+	in := z.epoch(z.latest()).Modes.In
+	for i := range z.relays {
+		r := &z.relays[i]
+		if r.keptBack(since) || z.mayGoOnReclosing(i, z.goal) || in != 0 && z.mayGoOnReclosing(i, in) {
+			continue
+		}
+		p.verdicts[invariants].Checked++
+		if r.Settings(r.resting).Recloses() {
+			z.violate(invariants, p.now, "Reclosing: %s still reclosed %v after %s was ordered", r, within, z.routes[z.goal].Name)
+		}
+	}
+}
+
+// boundForFire reports whether the order has stood since a moment, and the zone has no other mode to leave or to find.
+func (z *zone) boundForFire(since time.Duration) bool {
+	e := z.epoch(z.latest())
+	if e == nil || z.lastAsked() > since || z.wiped > since || z.leftAnotherMode > since {
+		return false
+	}
+	return !e.Modes.Unknown && !z.inAnotherMode(e)
+}
+
+func (z *zone) inAnotherMode(e *epoch) bool {
+	in := e.Modes.In
+	return e.Modes.Serves != 0 || in >= len(z.routes) || in != 0 && !plan.ForFire(z.routes[in].Name)
+}
+
+// noteAnotherMode follows how long a zone is kept in a mode that it must leave first.
+func (z *zone) noteAnotherMode() {
+	if e := z.epoch(z.latest()); e != nil && z.inAnotherMode(e) {
+		z.leftAnotherMode = z.part.now
+	}
+}
+
+// onlyRelaysFail reports whether the zone has had one leader, sound links and no person since a moment, and every lease ends by itself.
+func (z *zone) onlyRelaysFail(since time.Duration) bool {
+	n := z.part.header.Network
+	linksWillDo := workable(n) && n.Delay+n.Jitter <= slowestCellular
+	led := z.elected < since && !z.stalled.since(since) && !z.harmedBeyondRelays.since(since)
+	stuck := slices.ContainsFunc(z.relays, func(r relay) bool { return r.watchdogDead || r.doubted })
+	return linksWillDo && led && !stuck && !z.manned.since(since)
+}
+
+// keptBack reports whether anything of its own has kept a relay from moving since a moment.
+func (r *relay) keptBack(since time.Duration) bool {
+	return r.away.since(since) || r.impaired.since(since) || r.picked.since(since) || !r.armed()
+}
+
+// mayGoOnReclosing reports whether the plan says so of a relay.
+func (z *zone) mayGoOnReclosing(relay, mode int) bool {
+	return z.Relays[relay].OnTie || slices.Contains(z.Reclosers(mode), relay) || slices.Contains(z.HeldReclosers(mode), relay)
+}

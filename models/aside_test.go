@@ -1,0 +1,19 @@
+package models_test
+
+func asideChecks() []check {
+	one, two := configuration{"aside", "aside", ""}, configuration{"aside-succession", "aside", "TERMS=2"}
+	return []check{
+		{one, "", holds},
+		{two, "", holds},
+
+		{one, "WITHOUT=ASIDE_WHEN_HELD", "Recloses"},
+		{one, "WITHOUT=ASIDE_WAITS_FOR_NOBODY", "Recloses"},
+		{one, "WITHOUT=PASSING_WAITS", unproven},
+		{one, "WITHOUT=COUNT_THE_PASSING", unproven},
+		{one, "WITHOUT=BACK_FROM_ASIDE", stuck},
+		{one, "WITHOUT=NO_CROSSING_IN_SILENCE", "Recloses"},
+
+		{one, "REACH=PASSES_BY", reached},
+		{two, "REACH=SUCCESSOR_GOES_ON", reached},
+	}
+}
