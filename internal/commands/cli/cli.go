@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
 )
 
 // Exit statuses.
@@ -48,7 +48,7 @@ func IsFailed(err error) bool {
 
 // Main runs a program's command line and returns the exit status.
 func Main(root *cobra.Command, args []string, stdout, stderr io.Writer) int {
-	root.Version, root.SilenceUsage, root.SilenceErrors = version(), true, true
+	root.Version, root.SilenceUsage, root.SilenceErrors = service.Build(), true, true
 	root.SetArgs(args)
 	out := &watchedWriter{to: stdout}
 	root.SetOut(out)
@@ -87,9 +87,4 @@ func (w *watchedWriter) Write(text []byte) (int, error) {
 		w.err.CompareAndSwap(nil, &err)
 	}
 	return n, err
-}
-
-func version() string {
-	info, _ := debug.ReadBuildInfo()
-	return info.Main.Version
 }

@@ -159,7 +159,8 @@ func (c *call) admit(w http.ResponseWriter, rt route) (wait time.Duration, err e
 		return 0, control.Refuse(badRequest, "the query: %v", err)
 	}
 	for key, values := range c.query {
-		if !slices.Contains(rt.query, key) || len(values) > 1 && (key != "zone" || rt.path != "/v1/mode") {
+		repeats := key == "machine" || key == "zone" && rt.path == "/v1/mode"
+		if !slices.Contains(rt.query, key) || len(values) > 1 && !repeats {
 			return 0, control.Refuse(badRequest, "the query has %q; this path takes %v, once each", key, rt.query)
 		}
 	}

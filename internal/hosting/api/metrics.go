@@ -69,6 +69,7 @@ func zoneMetrics() []zoneMetric {
 // scrape is a prometheus.Collector of one reading.
 type scrape struct {
 	zones            []control.Summary
+	machines         control.Machines
 	saving, settling wire.Histogram
 }
 
@@ -97,6 +98,7 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(elections, prometheus.CounterValue, float64(z.Elections), z.Name)
 	}
 	s.collectModes(out)
+	collectMachines(out, s.machines.Machines)
 	out <- histogram(describe("saving_seconds", "From a site's change reaching a leader to its certificate, once for each epoch."), &s.saving)
 	out <- histogram(describe("settling_seconds", "From the cause of an epoch reaching a leader to each moved relay's report."), &s.settling)
 }
@@ -138,6 +140,7 @@ func histogram(series *prometheus.Desc, h *wire.Histogram) prometheus.Metric {
 func (s *Server) metrics(c *call) (any, error) {
 	reading, registry := &scrape{zones: s.Client.Summaries(c)}, prometheus.NewRegistry()
 	reading.saving, reading.settling = s.Client.Times()
+	reading.machines, _ = s.Client.Machines() // an API that knows none has no such series
 	registry.MustRegister(reading, s.answers)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), nil
 }

@@ -69,6 +69,8 @@ func (s *Server) routes() []route {
 		read("/metrics", s.metrics),
 
 		read("/v1/utility", s.utility, "wait"),
+		read("/v1/machines", s.machines),
+		read("/v1/can-stop", s.canStop, "machine", "wait"),
 		read("/v1/search", s.search, "q"),
 		read("/v1/rollout", s.rollout),
 		read("/v1/rollout/next", s.nextStep),

@@ -60,12 +60,15 @@ type Agent struct {
 	Leads  bool    `json:"leads"`
 	// Out says that the zone's log, as last read, leaves it out of every majority.
 	Out bool `json:"out"`
+	// Machine is empty, here as for relays and sites, if the API knows no machines.
+	Machine string `json:"machine,omitempty"`
 }
 
 // Site is what a zone has saved of a site or a transfer. Output, Wish and Cap are shares of nameplate.
 type Site struct {
 	Name     string  `json:"name"`
 	Node     node.ID `json:"node"`
+	Machine  string  `json:"machine,omitempty"`
 	Transfer bool    `json:"transfer"`
 	// Connected, Output and Wish are nil if no status is saved.
 	Connected *bool    `json:"connected"`
@@ -104,7 +107,8 @@ func (d *Client) picture(z *zone, read uint64) (Zone, *wire.View) {
 		}
 	}
 	for a, id := range z.ids {
-		picture.Agents = append(picture.Agents, Agent{id, z.agents[a].healthAt(now), picture.State == Live && z.view.Certificate.Leader == a, z.view != nil && z.view.Absent == id})
+		leads, out := picture.State == Live && z.view.Certificate.Leader == a, z.view != nil && z.view.Absent == id
+		picture.Agents = append(picture.Agents, Agent{id, z.agents[a].healthAt(now), leads, out, d.census.MachineOf(id)})
 	}
 	if z.view == nil {
 		return picture, nil
@@ -132,9 +136,11 @@ func (d *Client) picture(z *zone, read uint64) (Zone, *wire.View) {
 	picture.Certificate = record.CertificateOf(&node.Certified{Certificate: *z.view.Certificate}, d.node.Config.Roster.Digest(d.Plan, z.plan.Index))
 	for r := range z.view.Relays {
 		picture.Relays = append(picture.Relays, z.relay(now, r, picture.State == Live))
+		picture.Relays[r].Machine = d.census.MachineOf(picture.Relays[r].Node)
 	}
 	for i := range z.view.Sites {
 		picture.Sites = append(picture.Sites, z.site(now, i))
+		picture.Sites[i].Machine = d.census.MachineOf(picture.Sites[i].Node)
 	}
 	return picture, z.view
 }

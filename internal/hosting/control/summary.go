@@ -112,10 +112,19 @@ func (d *Client) Summaries(ctx context.Context) []Summary {
 func (d *Client) Hearing() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	return d.hearing()
+}
+
+func (d *Client) hearing() bool {
 	return slices.ContainsFunc(d.zones, func(z *zone) bool { return z.state(time.Now(), 0) == Live })
 }
 
 func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
+	return d.summaryBesides(absences{}, now, z, read)
+}
+
+// summaryBesides gives no warning of the absences that have been told of.
+func (d *Client) summaryBesides(told absences, now time.Time, z *zone, read uint64) Summary {
 	s := Summary{
 		Name: z.plan.Name, Substation: d.Grid.Feeders[z.plan.Index].Substation, State: z.state(now, read),
 		AgeS: seconds(now.Sub(z.heard)), Counts: z.count(now), NoFastTrip: z.noFastTrip, Orders: d.ordersOf(z, read),
@@ -176,17 +185,17 @@ func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 		say("alarm", s.Unwritable, "1 relay can be read but not written", "relays can be read but not written")
 		s.Attention = append(s.Attention, z.doubted()...)
 		s.Attention = append(s.Attention, z.modeNotices()...)
-		say("warning", s.Silent, "1 relay is silent", "relays are silent")
+		say("warning", s.Silent-told.relays, "1 relay is silent", "relays are silent")
 		say("warning", s.Uncommissioned, "1 relay is not commissioned", "relays are not commissioned")
 	}
 	s.Attention = append(s.Attention, troubles...)
 	say("warning", s.DisksFailing, "1 agent's disk fails", "agents' disks fail")
-	say("warning", s.Agents-s.AgentsReady-s.DisksFailing, "1 agent is down or recovering", "agents are down or recovering")
-	if s.State == Live && s.Spare() == 0 {
+	say("warning", s.Agents-s.AgentsReady-s.DisksFailing-told.agents, "1 agent is down or recovering", "agents are down or recovering")
+	if s.State == Live && s.AgentsReady+told.agents <= node.Majority(s.Agents) {
 		say("warning", 1, "one more agent's restart would stop it", "")
 	}
 	if s.State == Live {
-		say("warning", s.Unbound, "1 site or tie has no known status", "sites or ties have no known status")
+		say("warning", s.Unbound-told.sites, "1 site or tie has no known status", "sites or ties have no known status")
 		say("note", s.Holds, "1 operator's hold", "operators' holds")
 	}
 	gravity := func(n Notice) int { return slices.Index([]string{"alarm", "warning", "note"}, n.Severity) }
@@ -275,11 +284,16 @@ func (z *zone) tally() *Tallies {
 		}
 	}
 	for i := range z.view.Sites {
-		if site := &z.plan.Sites[i]; z.view.Sites[i].Saved.Unbound && site.Refused == "" && !z.held(wire.OneSite, site.Index) {
+		if z.lacksStatus(i) {
 			c.Unbound++
 		}
 	}
 	return c
+}
+
+func (z *zone) lacksStatus(i int) bool {
+	site := &z.plan.Sites[i]
+	return z.view.Sites[i].Saved.Unbound && site.Refused == "" && !z.held(wire.OneSite, site.Index)
 }
 
 func (z *zone) held(subject wire.Subject, index int) bool {

@@ -21,11 +21,21 @@ import (
 
 // addAPIs puts each API's node on its machine's first port, so that adding it moves no other node.
 func (l *Layout) addAPIs(planned, p *plan.Plan, inv *inventory.Inventory, pins inventory.Pins, peer func(node.ID) service.Peer) {
+	addresses := map[node.ID]string{}
+	peerOrAPI := func(id node.ID) (found service.Peer) {
+		if !isAPI(id) {
+			return peer(id)
+		}
+		found.ID, found.Address = id, addresses[id]
+		return found
+	}
 	for _, placed := range inv.PlaceAPIs(pins) {
+		m := &inv.Machines[placed.On]
+		addresses[placed.Node] = m.Address(m.FirstPort)
 		if pin := pins[placed.Node]; pin.Machine != "" && placed.On != inv.MachineOf(pin) {
 			l.moved = append(l.moved, placed.Node)
 		}
-		l.addAPI(p, placed, &inv.Machines[placed.On], peer)
+		l.addAPI(p, placed, m, peerOrAPI)
 		l.api = &apiLayout{plan: planned}
 	}
 }
@@ -33,16 +43,15 @@ func (l *Layout) addAPIs(planned, p *plan.Plan, inv *inventory.Inventory, pins i
 func (l *Layout) addAPI(p *plan.Plan, placed inventory.PlacedAPI, m *inventory.Machine, peer func(node.ID) service.Peer) {
 	c := service.Configure(p, placed.Node, m.ListenAddress(m.FirstPort), peer)
 	c.API, c.Roster, c.Turn = placed.API, l.Roster, l.turn()
-	operator := service.Peer{Address: m.Address(m.FirstPort)}
-	operator.ID = c.Node
+	operator := peer(c.Node)
 	digests := map[node.ID]string{}
 	for _, configs := range l.machines {
 		for _, other := range configs {
 			if other.Plan != c.Plan {
 				digests[other.Node] = other.Plan
 			}
-			// A gateway only answers it, which lets a rollout look at the relays while no agent runs.
-			if other.Admit(operator); other.Node.Role() == node.RoleRelay {
+			// A gateway only answers it, which lets a rollout look at the relays while no agent runs. APIs only hail each other.
+			if other.Admit(operator); other.Node.Role() == node.RoleRelay || isAPI(other.Node) {
 				other.Peers, c.Peers = append(other.Peers, operator), append(c.Peers, peer(other.Node))
 			}
 		}

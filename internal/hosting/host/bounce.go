@@ -1,7 +1,6 @@
 package host
 
 import (
-	"encoding/binary"
 	"errors"
 	"net/netip"
 
@@ -30,14 +29,19 @@ func (p *port) noteFellow(r *route) {
 	}
 	if p.agents == nil {
 		p.agents = map[node.ID]fellows{}
-		if p.onMedium == nil {
-			p.socket.keepErrors()
-		}
+		p.keepErrors()
 	}
 	if p.agents[from] == nil {
 		p.agents[from] = fellows{}
 	}
 	p.agents[from][r.to] = way{netip.AddrPortFrom(r.at.Addr().Unmap(), r.at.Port()), r.address}
+}
+
+func (p *port) keepErrors() {
+	p.keepsErrors = true
+	if p.onMedium == nil {
+		p.socket.keepErrors()
+	}
 }
 
 // bounce answers a datagram for an agent that has left the port. It goes only to where a fellow is known to be.
@@ -56,13 +60,16 @@ func (p *port) bounce(gone node.ID, datagram []byte) {
 // takeErrors empties a socket's queue of errors, and reports whether it had any.
 func (p *port) takeErrors(s Socket) (had bool) {
 	for range batch * batchesPerTurn {
-		refusedAt, more := s.nextError()
+		at, why, more := s.nextError()
 		if !more {
 			break
 		}
 		had = true
-		if refusedAt.IsValid() {
-			p.loop.At(0, func() { p.refusedAt(refusedAt) }) // not at once, since a machine may be at work
+		if why == PortClosed && p.agents != nil {
+			p.loop.At(0, func() { p.refusedAt(at) }) // not at once, since a machine may be at work
+		}
+		if why != 0 && p.undelivered != nil {
+			p.loop.At(0, func() { p.undelivered(at, why) })
 		}
 	}
 	return had
@@ -83,7 +90,7 @@ func (p *port) refusedAt(at netip.AddrPort) {
 // sendPastErrors is sender.send on the port's socket. One that keeps errors fails a send for an earlier packet's.
 func (p *port) sendPastErrors(parcels []*parcel) (int, error) {
 	sent, err := p.loop.sender.send(p.socket, parcels)
-	for tries := 0; err != nil && p.agents != nil && tries < batch; tries++ {
+	for tries := 0; err != nil && p.keepsErrors && tries < batch; tries++ {
 		if errors.Is(err, unix.ENOBUFS) {
 			return 1, nil // lost in a full queue on its way out, which no other socket is told of
 		}
@@ -101,30 +108,18 @@ func (s Socket) keepErrors() {
 	_ = unix.SetsockoptInt(int(s), unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1)
 }
 
-// nextError takes one from that queue. If it says that nothing listens at an address, it returns that.
-func (s Socket) nextError() (refusedAt netip.AddrPort, found bool) {
+// nextError takes one from that queue. It returns where the packet was going, and what was in its way, if that is known.
+func (s Socket) nextError() (at netip.AddrPort, why Obstacle, found bool) {
 	var control [256]byte
 	_, length, _, to, err := unix.Recvmsg(int(s), make([]byte, 1), control[:], unix.MSG_ERRQUEUE)
-	if err != nil || !saysRefused(control[:length]) {
-		return refusedAt, err == nil
+	if err != nil {
+		return at, 0, false
 	}
 	switch to := to.(type) {
 	case *unix.SockaddrInet4:
-		refusedAt = netip.AddrPortFrom(netip.AddrFrom4(to.Addr), uint16(to.Port))
+		at = netip.AddrPortFrom(netip.AddrFrom4(to.Addr), uint16(to.Port))
 	case *unix.SockaddrInet6:
-		refusedAt = netip.AddrPortFrom(netip.AddrFrom16(to.Addr).Unmap(), uint16(to.Port))
+		at = netip.AddrPortFrom(netip.AddrFrom16(to.Addr).Unmap(), uint16(to.Port))
 	}
-	return refusedAt, true
-}
-
-// saysRefused looks for the kernel's sock_extended_err, which starts with the error's number.
-func saysRefused(control []byte) bool {
-	messages, _ := unix.ParseSocketControlMessage(control)
-	for _, m := range messages {
-		switch [2]int32{m.Header.Level, m.Header.Type} {
-		case [2]int32{unix.IPPROTO_IP, unix.IP_RECVERR}, [2]int32{unix.IPPROTO_IPV6, unix.IPV6_RECVERR}:
-			return unix.Errno(binary.NativeEndian.Uint32(m.Data)) == unix.ECONNREFUSED
-		}
-	}
-	return false
+	return at, obstacleIn(control[:length]), true
 }

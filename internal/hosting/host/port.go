@@ -28,6 +28,9 @@ type port struct {
 	socket  Socket
 	// agents has each that is on the port, or has been.
 	agents map[node.ID]fellows
+	// keepsErrors says that the socket queues what ICMP says, for its agents or for undelivered.
+	keepsErrors bool
+	undelivered func(netip.AddrPort, Obstacle)
 	// onMedium stands in for the socket, if the loop has a medium.
 	onMedium Port
 	// stamped says that the socket notes when each packet arrives, and dozing that it does not wake the loop.
@@ -68,7 +71,7 @@ func (p *port) use(s Socket, err error) error {
 	if p.stamped {
 		s.stampArrivals()
 	}
-	if p.agents != nil {
+	if p.keepsErrors {
 		s.keepErrors()
 	}
 	p.socket, p.dozing = s, false
@@ -193,7 +196,7 @@ func (p *port) deal(packet []byte, source netip.AddrPort, now, reached time.Dura
 // refuse shows an older version's datagram, which names no receiver, to each node that knows its sender.
 // The one that it was sealed for refuses it and says why. Its answer goes with no label, so that the sender can say so too.
 func (p *port) refuse(from node.ID, datagram []byte, now time.Duration) {
-	if now < p.nextOutdated {
+	if now < p.nextOutdated && len(p.nodes) > 1 {
 		return
 	}
 	p.nextOutdated = now + outdatedEvery

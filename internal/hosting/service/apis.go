@@ -25,6 +25,9 @@ func isAPI(p Peer) bool { return p.ID.Role() == node.RoleOperator }
 // SplitAPIs returns the configuration as a machine's folder has it, and the peers that are left to its APIsFile.
 func (c *Config) SplitAPIs() (own *Config, apis []Peer) {
 	own = new(*c)
+	if c.API != nil { // it is not among its own peers
+		return own, nil
+	}
 	own.Peers = slices.DeleteFunc(slices.Clone(c.Peers), isAPI)
 	apis = slices.DeleteFunc(slices.Clone(c.Peers), func(p Peer) bool { return !isAPI(p) })
 	if len(apis) > 0 {

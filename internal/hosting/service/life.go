@@ -135,7 +135,7 @@ func (l *life) start() error {
 	if work.Started != nil {
 		work.Started()
 	}
-	if err := n.Start(work.Machine); err != nil {
+	if err := n.Start(n.hailed(work.Machine)); err != nil {
 		return err
 	}
 	l.log.Info("started", "listen", n.Config.Listen, "plan", n.Config.Plan)
@@ -207,7 +207,7 @@ func (l *life) reload(c *Config, err error) error {
 // essence is a digest of all in a configuration that only a restart takes up.
 func essence(c *Config) [sha256.Size]byte {
 	fixed := *c
-	fixed.Peers, fixed.RecordDays, fixed.Identity = nil, 0, Identity{}
+	fixed.Peers, fixed.Machines, fixed.RecordDays, fixed.Identity = nil, nil, 0, Identity{}
 	text, _ := json.Marshal(&fixed) // it is plain data
 	return sha256.Sum256(text)
 }

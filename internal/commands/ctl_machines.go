@@ -1,0 +1,41 @@
+package commands
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochrelay/epochrelay/internal/commands/cli"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+)
+
+func (o *ctlOptions) machineCommands() []*cobra.Command {
+	machines := o.command("machines", "Show each machine's centre, build, last word and trouble", 0, func([]string) (ctlCall, error) {
+		return ctlCall{method: http.MethodGet, path: []string{"machines"}}, nil
+	})
+	canStop := o.command("can-stop MACHINE...", "Say whether some machines can be rebooted together. It exits with 0 only if that is safe", 0, func(names []string) (ctlCall, error) {
+		return ctlCall{method: http.MethodGet, path: []string{"can-stop"}, query: url.Values{"machine": names}}, nil
+	})
+	canStop.Args = cobra.MinimumNArgs(1)
+	canStop.Flags().String("wait", "5s", "how long to wait, at most 30s")
+	return []*cobra.Command{machines, canStop}
+}
+
+// printStopping prints the answer to can-stop, and returns an error unless it is yes.
+func printStopping(out io.Writer, answer io.Reader) error {
+	var text bytes.Buffer
+	var verdict control.Stopping
+	if err := cmp.Or(printJSON(out, io.TeeReader(answer, &text)), json.Unmarshal(text.Bytes(), &verdict)); err != nil {
+		return failed(err)
+	}
+	if !verdict.Safe {
+		return cli.Broken(errors.New(verdict.Message))
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package api
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/census"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+)
+
+func (s *Server) machines(*call) (any, error) { return s.Client.Machines() }
+
+func (s *Server) canStop(c *call) (any, error) {
+	if !c.query.Has("machine") {
+		return nil, control.Refuse(badRequest, "machine must name one of the inventory's, and may be given several times")
+	}
+	return s.Client.CanStop(c, c.query["machine"])
+}
+
+func collectMachines(out chan<- prometheus.Metric, machines []census.Machine) {
+	info := describe("machine_info", "1, with the machine's centre and its last known build.", "machine", "centre", "build")
+	lastWord := describe("machine_last_word_seconds", "The most time since this API or a leader heard the machine.", "machine")
+	trouble := describe("machine_trouble", "1 for each cause of trouble that the machine has, or a single 0.", "machine", "cause")
+	for _, m := range machines {
+		build := ""
+		if m.Build != nil {
+			build = *m.Build
+		}
+		out <- prometheus.MustNewConstMetric(info, prometheus.GaugeValue, 1, m.Name, m.Centre, build)
+		if m.LastWordS != nil {
+			out <- prometheus.MustNewConstMetric(lastWord, prometheus.GaugeValue, *m.LastWordS, m.Name)
+		}
+		if len(m.Troubles) == 0 {
+			out <- prometheus.MustNewConstMetric(trouble, prometheus.GaugeValue, 0, m.Name, "")
+		}
+		for _, t := range m.Troubles {
+			out <- prometheus.MustNewConstMetric(trouble, prometheus.GaugeValue, 1, m.Name, string(t.Cause))
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package census
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/hail"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// Tick is how often each machine is looked at.
+	Tick = time.Second
+	// patientRounds go unanswered before a cause is given. All but the first are sent twice, so mere loss seldom lasts so long.
+	patientRounds = 6
+	// keptRounds is how many may pass before a reply comes.
+	keptRounds = 4
+	// A round hails up to mostSought nodes that are missing, and mostInTurn for which no leader vouches.
+	mostSought, mostInTurn = 8, 4
+	// soundEvery is the number of rounds between two soundings of a host.
+	soundEvery = 4
+)
+
+// pace is the time between a machine's rounds: while it has trouble, while only hails can show that it is well, and otherwise.
+type pace struct{ troubled, unvouched, vouched time.Duration }
+
+func (m *machine) pace() pace {
+	if m.Metered {
+		return pace{10 * time.Minute, 10 * time.Minute, time.Hour}
+	}
+	return pace{2 * time.Second, 5 * time.Second, 10 * time.Second}
+}
+
+// roll sorts a machine's nodes.
+type roll struct {
+	sought, unvouched, vouched []*member
+	missed                     int
+}
+
+// Look does what is due for one of some equal shares of the machines.
+func (c *Census) Look(now time.Time, share, shares int) {
+	for i := share; i < len(c.machines); i += shares {
+		m := c.machines[i]
+		if r := c.callRoll(now, m); len(m.members) > 0 && now.Sub(m.latest().began) >= m.gap(&r)-Tick/2 {
+			c.ask(now, m, &r)
+		}
+	}
+}
+
+// callRoll takes in the zones' accounts.
+func (c *Census) callRoll(now time.Time, m *machine) (r roll) {
+	for _, n := range m.members {
+		a := c.outside.Account(now, n.id)
+		m.noteWord(a.Vouched)
+		if !a.Spoke.IsZero() {
+			n.heard(a.Spoke)
+		}
+		if a.MissedBy == 0 {
+			n.parted = 0
+		}
+		if a.Missed {
+			r.missed++
+		}
+		switch sought := a.Missed || n.silence.rounds > 0 || c.differs(n) != ""; {
+		case sought && len(r.sought) < mostSought:
+			r.sought = append(r.sought, n)
+		case a.Vouched.IsZero():
+			r.unvouched = append(r.unvouched, n)
+		default:
+			r.vouched = append(r.vouched, n)
+		}
+	}
+	return r
+}
+
+func (m *machine) gap(r *roll) time.Duration {
+	undecided := func(n *member) bool { return n.short() || n.parted > 0 && n.parted <= patientRounds && !n.long() }
+	switch {
+	case r.missed != m.missed, slices.ContainsFunc(r.sought, undecided):
+		return Tick
+	case len(r.sought) > 0:
+		return m.pace().troubled
+	case len(r.unvouched) > 0:
+		return m.pace().unvouched
+	}
+	return m.pace().vouched
+}
+
+func (c *Census) ask(now time.Time, m *machine, r *roll) {
+	m.begin(now)
+	m.missed = r.missed
+	m.lengthen(now)
+	for _, n := range slices.Concat(r.sought, inTurn(r.unvouched, m.round, mostInTurn), inTurn(r.vouched, m.round, 1)) {
+		c.hail(now, n)
+		if n.short() {
+			c.hail(now, n)
+		}
+		n.lengthen(now)
+	}
+	i := slices.IndexFunc(r.sought, func(n *member) bool { return n.silence.rounds > 2 })
+	if i < 0 {
+		m.hostUp = false
+		return
+	}
+	quiet := r.sought[i]
+	c.outside.GreetAsOld(quiet.id)
+	// Behind NAT, the address is a modem's or a carrier's.
+	if quiet.silence.rounds%soundEvery == soundEvery-1 && !m.dialsOut && quiet.at.IsValid() {
+		c.outside.Sound(quiet.at, func(up bool) { m.hostUp = up })
+	}
+}
+
+func (m *machine) begin(now time.Time) {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // documented never to fail
+	m.round++
+	*m.latest() = round{binary.BigEndian.Uint64(random[:]) | 1, now}
+}
+
+func inTurn(all []*member, round, most int) (some []*member) {
+	for i := range min(most, len(all)) {
+		some = append(some, all[(round*most+i)%len(all)])
+	}
+	return some
+}
+
+func (c *Census) hail(now time.Time, n *member) {
+	m := n.machine
+	delete(c.hailedAt, n.at)
+	n.at, m.dialsOut = c.outside.RouteTo(n.id)
+	c.hailedAt[n.at], m.address = m, n.at.Addr()
+	misser := c.outside.Account(now, n.id).MissedBy
+	c.outside.Hail(n.id, &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: misser})
+	if misser != 0 && n.parted > 0 { // either of the two may lack the other's key
+		c.outside.Hail(misser, &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: n.id})
+	}
+}
+
+// AskAPI hails another API at once. The result reports whether that has answered since, and hears a zone.
+func (c *Census) AskAPI(now time.Time, id node.ID) (works func() bool) {
+	n := c.members[id]
+	n.machine.begin(now)
+	round := n.machine.round
+	c.hail(now, n)
+	c.hail(now, n)
+	return func() bool { return n.answered >= round && !n.answer.Blind && c.differs(n) == "" }
+}

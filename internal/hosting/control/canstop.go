@@ -1,0 +1,259 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/files/words"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// What stopping some machines would do to a zone that does not go on.
+const (
+	// wouldStop is for one that goes on by itself once they are back.
+	wouldStop = "stops"
+	// wouldWait is for one that would then still wait for another agent.
+	wouldWait = "cannot_recover"
+	// wouldStall is for one whose change of mode may need a gateway that goes.
+	wouldStall    = "stalls"
+	effectUnknown = "unknown"
+)
+
+// Stopping says whether some machines can be stopped together, and started again.
+type Stopping struct {
+	Safe    bool   `json:"safe"`
+	Message string `json:"message"`
+	// Zones are those that make it unsafe.
+	Zones []StoppedZone `json:"zones"`
+	// LastAPI says that it stops an API, and leaves none that is known to work.
+	LastAPI bool `json:"last_api"`
+	// Relays and Sites name those whose gateways go.
+	Relays []string `json:"relays"`
+	Sites  []string `json:"sites"`
+}
+
+// StoppedZone is what would become of one zone.
+type StoppedZone struct {
+	Zone   string `json:"zone"`
+	Effect string `json:"effect"`
+	Why    string `json:"why"`
+}
+
+// outage is the nodes that would go, and what is asked to judge that.
+type outage struct {
+	goes  map[node.ID]bool
+	zones []*zone
+	// otherAPIs is filled only if an API goes. answered has a question for each, once it has been hailed.
+	stopsAPI  bool
+	otherAPIs []node.ID
+	answered  []func() bool
+	began     time.Time
+}
+
+// CanStop counts only agents and APIs that answer after it began, in zones whose leaders a majority then confirms.
+func (d *Client) CanStop(ctx context.Context, machines []string) (Stopping, error) {
+	s := Stopping{Zones: []StoppedZone{}, Relays: []string{}, Sites: []string{}}
+	o, err := d.planOutage(machines, &s)
+	if err != nil {
+		return s, err
+	}
+	d.hearSurvivors(ctx, o)
+	read := d.refresh(ctx, o.zones...)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, z := range o.zones {
+		if effect, why := d.effectOn(z, o, read); effect != "" {
+			s.Zones = append(s.Zones, StoppedZone{z.plan.Name, effect, why})
+		}
+	}
+	s.LastAPI = o.leavesNoAPI()
+	s.Safe = len(s.Zones) == 0 && !s.LastAPI
+	s.Message = s.sumUp()
+	return s, nil
+}
+
+// planOutage lists the gateways that go, and hails the APIs that stay.
+func (d *Client) planOutage(names []string, s *Stopping) (*outage, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.machines) == 0 {
+		return nil, errNoMachines()
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(d.machines, func(m service.Machine) bool { return m.Name == name }) {
+			return nil, Refuse(NotFound, "no machine %q runs any node", name)
+		}
+	}
+	o := &outage{goes: map[node.ID]bool{}, began: time.Now()}
+	for _, m := range d.machines {
+		goes := slices.Contains(names, m.Name)
+		for _, id := range m.Nodes {
+			if isAPI := id.Role() == node.RoleOperator; goes {
+				o.goes[id], o.stopsAPI = true, o.stopsAPI || isAPI
+			} else if isAPI {
+				o.otherAPIs = append(o.otherAPIs, id)
+			}
+		}
+	}
+	for _, z := range d.zones {
+		for r := range z.plan.Relays {
+			if o.goes[node.Relay(z.plan.Index, r)] {
+				s.Relays = append(s.Relays, z.plan.Relays[r].Name)
+			}
+		}
+		if o.takesGateway(z) || o.takesAny(z.ids) {
+			o.zones = append(o.zones, z)
+		}
+	}
+	for i := range d.Plan.Sites {
+		if o.goes[node.Site(i)] {
+			s.Sites = append(s.Sites, d.Plan.Sites[i].Name)
+		}
+	}
+	d.hailOtherAPIs(o)
+	return o, nil
+}
+
+func (d *Client) hailOtherAPIs(o *outage) {
+	taken := d.census
+	d.node.Post(func(node.Time) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		for _, id := range o.otherAPIs {
+			if id == d.node.Config.Node {
+				o.answered = append(o.answered, d.hearing)
+			} else if o.stopsAPI {
+				o.answered = append(o.answered, taken.AskAPI(time.Now(), id))
+			}
+		}
+	})
+}
+
+func (o *outage) takesAny(ids []node.ID) bool {
+	return slices.ContainsFunc(ids, func(id node.ID) bool { return o.goes[id] })
+}
+
+func (o *outage) takesGateway(z *zone) bool {
+	for i := range z.plan.Sites {
+		if o.goes[node.Site(z.plan.Sites[i].Index)] {
+			return true
+		}
+	}
+	return o.takesAny(node.Relays(z.plan))
+}
+
+func (o *outage) leavesNoAPI() bool {
+	return o.stopsAPI && !slices.ContainsFunc(o.answered, func(works func() bool) bool { return works() })
+}
+
+// hearSurvivors waits for a word from each that would stay, unless it is silent already. It leaves half of the wait for the leaders.
+func (d *Client) hearSurvivors(ctx context.Context, o *outage) {
+	patience := absentAfter
+	if deadline, set := ctx.Deadline(); set {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	awaited := func(z *zone) bool {
+		return o.takesAny(z.ids) && slices.ContainsFunc(z.ids, func(id node.ID) bool {
+			a := &z.agents[id.Index()]
+			return !o.goes[id] && a.spoke.Before(o.began) && a.healthAt(time.Now()) != agentSilent
+		})
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.rollCalls++
+	for time.Since(o.began) < patience && ctx.Err() == nil && (o.leavesNoAPI() || slices.ContainsFunc(o.zones, awaited)) {
+		d.mu.Unlock()
+		time.Sleep(firstRetry)
+		d.mu.Lock()
+	}
+	d.rollCalls--
+}
+
+// effectOn is empty if a zone would go on. Its agents that restart then recover from the majority that has run on.
+func (d *Client) effectOn(z *zone, o *outage, read uint64) (effect, why string) {
+	now := time.Now()
+	if state := z.state(now, read); state != Live {
+		return effectUnknown, "it is " + state + ", so nothing is confirmed"
+	}
+	var flaws []string
+	var left, unconfirmed int
+	waits := false
+	for i, id := range z.ids {
+		flaw := z.flawOf(now, i, o)
+		switch {
+		case o.goes[id]:
+			continue
+		case flaw == "":
+			left++
+			continue
+		case flaw == notConfirmed:
+			unconfirmed++
+		case flaw == agentSilent, flaw == agentCutOff:
+			waits = true // without a running majority, an agent that restarts must hear every other that is not out
+		}
+		flaws = append(flaws, fmt.Sprintf("; %s on %s is %s", id, d.census.MachineOf(id), strings.ReplaceAll(flaw, "_", " ")))
+	}
+	needed := node.Majority(len(z.ids))
+	why = fmt.Sprintf("it needs %d of its %d agents, and would have %d%s", needed, len(z.ids), left, strings.Join(flaws, ""))
+	switch goesOn := left >= needed || !o.takesAny(z.ids); {
+	case goesOn && o.takesGateway(z) && z.change(now) != nil:
+		return wouldStall, "it is changing its mode, which may need a gateway that would go"
+	case goesOn:
+		return "", ""
+	case left+unconfirmed >= needed:
+		return effectUnknown, why
+	case waits:
+		return wouldWait, why + ". Those that restart would wait until they hear every other agent"
+	}
+	return wouldStop, why
+}
+
+const notConfirmed = "not answering"
+
+// flawOf says why an agent cannot be counted on, if it cannot.
+func (z *zone) flawOf(now time.Time, i int, o *outage) string {
+	a := &z.agents[i]
+	switch health := a.healthAt(now); {
+	case z.view.Absent == z.ids[i]:
+		return "out"
+	case health == agentDiskFailing:
+		return "unable to write its disk"
+	case health != agentReady:
+		return health
+	case a.spoke.Before(o.began):
+		return notConfirmed
+	}
+	return ""
+}
+
+func (s *Stopping) sumUp() string {
+	var harms []string
+	for _, effect := range [][2]string{
+		{wouldStop, "would stop"}, {wouldWait, "would stop, and could not recover"}, {wouldStall, "would stall in a change of mode"}, {effectUnknown, "cannot be confirmed"},
+	} {
+		var names []string
+		for _, z := range s.Zones {
+			if z.Effect == effect[0] {
+				names = append(names, z.Zone)
+			}
+		}
+		if names != nil {
+			harms = append(harms, fmt.Sprintf("%s (%s) %s", words.Count(len(names), "zone"), words.List(names, mostNamed), effect[1]))
+		}
+	}
+	if s.LastAPI {
+		harms = append(harms, "no API that is known to work would be left, so no order could be given")
+	}
+	text := "it is safe: no zone would stop"
+	if !s.Safe {
+		text = "it is not safe: " + strings.Join(harms, "; ")
+	}
+	if len(s.Relays)+len(s.Sites) > 0 {
+		text += fmt.Sprintf(". The gateways of %s and %s would go, and follow no order until they are back", words.Count(len(s.Relays), "relay"), words.Count(len(s.Sites), "site"))
+	}
+	return text
+}

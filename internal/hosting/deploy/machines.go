@@ -1,0 +1,24 @@
+package deploy
+
+import (
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+)
+
+// listMachines tells each API which nodes every machine runs.
+func (l *Layout) listMachines(inv *inventory.Inventory) {
+	var listed []service.Machine
+	nodes := l.nodes()
+	for _, m := range inv.Machines {
+		if len(nodes[m.Name]) > 0 {
+			listed = append(listed, service.Machine{Name: m.Name, Centre: m.Centre, Metered: m.Metered, Nodes: nodes[m.Name]})
+		}
+	}
+	for _, configs := range l.machines {
+		for _, c := range configs {
+			if c.API != nil {
+				c.Machines = listed
+			}
+		}
+	}
+}

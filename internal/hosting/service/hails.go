@@ -1,0 +1,142 @@
+package service
+
+import (
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/protocol/hail"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// rebuffEvery bounds what forged questions can make a node send.
+	rebuffEvery = 500 * time.Millisecond
+	// A node that receives nothing calls its APIs after firstCall, and then at gaps that double up to longestCalls times that.
+	firstCall, firstMeteredCall = 4 * time.Second, node.MeteredSilence + 4*time.Second
+	longestCalls                = 8
+)
+
+// Build is the program's version.
+var Build = sync.OnceValue(func() string {
+	info, _ := debug.ReadBuildInfo()
+	return info.Main.Version
+})
+
+// Machine is one of the inventory's, as an API knows it.
+type Machine struct {
+	Name    string    `json:"name"`
+	Centre  string    `json:"centre,omitempty"`
+	Metered bool      `json:"metered,omitempty"`
+	Nodes   []node.ID `json:"nodes"`
+}
+
+// Hailer is the machine of an API's node.
+type Hailer interface {
+	// Hear takes any word but a question.
+	Hear(w *hail.Word, authentic bool)
+	// Hearing reports whether any zone's leader has answered lately.
+	Hearing() bool
+}
+
+// hailed is a node's machine, behind the part that answers hails. That sends only to where an API is known to be.
+type hailed struct {
+	node.Machine
+	node       *Node
+	nextRebuff map[node.ID]node.Time
+	watched    watched
+	// The next call is due gap after quietSince.
+	quietSince    node.Time
+	gap, firstGap time.Duration
+}
+
+func (n *Node) hailed(machine node.Machine) *hailed {
+	gap := firstCall
+	if n.Config.Metered {
+		gap = firstMeteredCall
+	}
+	return &hailed{Machine: machine, node: n, watched: watched{}, nextRebuff: map[node.ID]node.Time{}, quietSince: n.Now(), gap: gap, firstGap: gap}
+}
+
+func (h *hailed) Receive(now node.Time, datagram []byte) {
+	h.quietSince, h.gap = now, h.firstGap
+	if !hail.Is(datagram) {
+		h.watched.note(now, datagram)
+		h.Machine.Receive(now, datagram)
+		return
+	}
+	w, authentic := hail.Open(h.node.Setup.Keys, datagram)
+	api, isAPI := h.Machine.(Hailer)
+	switch {
+	case w == nil:
+	case w.Kind != hail.Question && isAPI:
+		api.Hear(w, authentic)
+	case w.Kind != hail.Question || w.From.Role() != node.RoleOperator:
+	case authentic:
+		h.tell(w.From, &hail.Word{Kind: hail.Answer, Nonce: w.Nonce, About: w.About, Contact: h.watch(now, w), Blind: isAPI && !api.Hearing()})
+	case h.mayRebuff(now, w.From):
+		h.nextRebuff[w.From] = now + rebuffEvery
+		h.node.Hail(w.From, &hail.Word{Kind: hail.Rebuff, Nonce: w.Nonce})
+	}
+}
+
+// watch has the node watch the peer that a question is about, if any, and returns what it has seen so far.
+func (h *hailed) watch(now node.Time, question *hail.Word) hail.Contact {
+	switch {
+	case question.About == 0:
+		return 0
+	case !h.node.keyring.takes(question.About, question.Key):
+		return hail.OtherKey
+	}
+	return h.watched.renew(now, question.About)
+}
+
+func (h *hailed) mayRebuff(now node.Time, api node.ID) bool {
+	_, isPeer := h.node.addresses.written[api]
+	return isPeer && now >= h.nextRebuff[api]
+}
+
+func (h *hailed) Step(now node.Time) node.Time {
+	if now >= h.quietSince+h.gap {
+		h.quietSince, h.gap = now, min(2*h.gap, longestCalls*h.firstGap)
+		for peer := range h.node.addresses.written {
+			if peer.Role() == node.RoleOperator {
+				h.tell(peer, &hail.Word{Kind: hail.Call, Again: h.gap})
+			}
+		}
+	}
+	return min(h.Machine.Step(now), h.quietSince+h.gap)
+}
+
+// tell sends a word with what the node runs.
+func (h *hailed) tell(api node.ID, w *hail.Word) {
+	w.Version, w.Build, w.Plan, w.Wall = link.Version, []byte(Build()), hail.Print(h.node.Setup.Plan[:]), uint64(max(0, time.Now().UnixMilli()))
+	h.node.Hail(api, w)
+}
+
+// Hail sends a word, on the loop. A question about a peer gets the key that this node has for that.
+func (n *Node) Hail(to node.ID, w *hail.Word) {
+	w.From = n.Config.Node
+	if w.Kind == hail.Question && w.About != 0 {
+		w.Key = printIn(n.keyring.Ring, w.About)
+	}
+	n.Send(to, hail.Seal(n.Setup.Keys, to, w))
+}
+
+// GreetAsOld has a peer of a release that knows no hail say something, which this node's link then refuses.
+func (n *Node) GreetAsOld(to node.ID) {
+	if datagram, known := link.OldGreeting(&n.Setup, n.Now(), to); known {
+		n.SendBare(to, datagram)
+	}
+}
+
+func (k *keyring) takes(peer node.ID, key hail.Print) bool {
+	return key == printIn(k.Ring, peer) || key == printIn(k.also, peer)
+}
+
+func printIn(ring *keys.Ring, peer node.ID) hail.Print {
+	key := ring.Peer(peer)
+	return hail.Print(key.Exchange[:])
+}

@@ -1,0 +1,133 @@
+// Package hail is how an API asks a node whether it is there, and what it runs. It works where a link does not:
+// between releases and plans, and as far as a rebuff, between keys that do not match. Nothing that moves a relay rests on it.
+package hail
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// mark is the first byte. It is neither a version nor a letter, so a link drops it.
+	mark    = '?'
+	tagSize = 12
+	// domain starts what a tag covers.
+	domain = "epochrelay hail"
+)
+
+// Kind is what a word is for.
+type Kind uint8
+
+// The kinds.
+const (
+	// Question is an API's.
+	Question Kind = iota + 1
+	// Answer is a node's, to a question that it could check.
+	Answer
+	// Rebuff is its reply to any other. It has no tag, so only its nonce speaks for it.
+	Rebuff
+	// Call is sent unasked, by a node that has long received nothing.
+	Call
+)
+
+// Contact is how a node stands with a peer. It is 0 until the node has watched for long enough.
+type Contact uint8
+
+// The kinds of contact.
+const (
+	// Reached says that datagrams come in the peer's name.
+	Reached Contact = iota + 1
+	// Unreached says that none does.
+	Unreached
+	// OtherKey says that the node does not take the key that the API has for the peer.
+	OtherKey
+)
+
+// Print is the start of a public key or of a plan's digest.
+type Print [6]byte
+
+// Word is one datagram. Every release keeps its fields, and may add more at the end.
+type Word struct {
+	Kind Kind
+	From node.ID
+	// Nonce is drawn for a question, and comes back in the reply.
+	Nonce uint64
+	// About, unless it is 0, asks for the node's Contact with a peer, for which the API has Key.
+	About   node.ID
+	Key     Print
+	Contact Contact
+	// Blind is set by an API that hears no zone's leader.
+	Blind bool
+	// Version is that of the sender's links, and Build that of its program.
+	Version int
+	Build   []byte
+	Plan    Print
+	// Wall is the sender's time of day, in milliseconds since 1970.
+	Wall uint64
+	// Again is when a call will be repeated.
+	Again time.Duration
+}
+
+// Fields implements codec.Value.
+func (w *Word) Fields(c *codec.Codec) {
+	codec.Whole(c, &w.Kind)
+	codec.Whole(c, &w.From)
+	codec.Whole(c, &w.Nonce)
+	codec.Whole(c, &w.About)
+	codec.Fixed(c, w.Key[:])
+	codec.Whole(c, &w.Contact)
+	codec.Flags(c, &w.Blind)
+	codec.Whole(c, &w.Version)
+	codec.Bytes(c, &w.Build)
+	codec.Fixed(c, w.Plan[:])
+	codec.Whole(c, &w.Wall)
+	codec.Whole(c, &w.Again)
+}
+
+// Is reports whether a datagram is this package's.
+func Is(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == mark }
+
+// Seal returns a word's datagram, with a tag for each secret that the receiver may have.
+func Seal(keys node.Keys, to node.ID, w *Word) []byte {
+	text := codec.AppendMessage([]byte{mark}, w)
+	if w.Kind == Rebuff {
+		return text
+	}
+	return append(text, slices.Concat(tags(keys, to, text)...)...)
+}
+
+// Open returns a datagram's word, or nil if it has none, and reports whether its sender sealed it for this node.
+func Open(keys node.Keys, datagram []byte) (w *Word, authentic bool) {
+	w = new(Word)
+	rest, err := new(codec.Scratch).DecodePrefix(datagram[1:], w)
+	if err != nil {
+		return nil, false
+	}
+	for _, own := range tags(keys, w.From, datagram[:len(datagram)-len(rest)]) {
+		for tag := range slices.Chunk(rest, tagSize) {
+			authentic = authentic || hmac.Equal(own, tag)
+		}
+	}
+	return w, authentic
+}
+
+func tags(keys node.Keys, peer node.ID, text []byte) (all [][]byte) {
+	add := func(secret [32]byte, shared bool) {
+		if shared {
+			mac := hmac.New(sha256.New, secret[:])
+			mac.Write([]byte(domain))
+			mac.Write(text)
+			all = append(all, mac.Sum(nil)[:tagSize])
+		}
+	}
+	add(keys.Shared(peer))
+	if rotating, ok := keys.(node.Rotating); ok {
+		add(rotating.AlsoShared(peer))
+	}
+	return all
+}
