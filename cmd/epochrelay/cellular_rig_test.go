@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -63,9 +64,7 @@ func (n namespace) shell(script string) string {
 const (
 	cellularGrid = "[grid]\nfeeders = 1\nrelays = 6\nsites = 1\nseed = 7\nprofile = 'mixed'\nfire_risk = 1\nislands = 0\nties = false\n"
 	// The pole's relay and the farm's site are behind the modem.
-	cellularInventory = `version = 1
-processes = %q
-api = [{machine = "cc1"}, {machine = "cc2", listen = "127.0.0.1:6471"}]
+	cellularMachines = `api = [{machine = "cc1"}, {machine = "cc2", listen = "127.0.0.1:6471"}]
 machine = [
 	{name = "cc1", host = "192.0.2.1", runs = ["agents"]},
 	{name = "cc2", host = "192.0.2.2", runs = ["agents"]},
@@ -74,7 +73,8 @@ machine = [
 	{name = "pole", nodes = ["r0.1"], metered = %t},
 	{name = "farm", nodes = ["s0"], first_port = 8000},
 ]
-[profile.relay]
+`
+	relayProfile = `[profile.relay]
 protocol = "dnp3"
 select = "analog-output:0"
 active = "counter:0"
@@ -101,7 +101,10 @@ type cellular struct {
 	plan                 *plan.Plan
 	served               bool
 	centre, modem, field namespace
-	running              map[string][]*program
+	networks             map[string]namespace
+	// builds has the program of each machine that does not run the test's own.
+	builds  map[string]string
+	running map[string][]*program
 	// panel turns the knobs of the pole's relay.
 	panel *os.File
 }
@@ -112,16 +115,22 @@ func newCellular(t *testing.T, layout string, metered bool, mappingLasts time.Du
 		centre: newNamespace(t), modem: newNamespace(t), field: newNamespace(t),
 	}
 	c.wire(mappingLasts)
-	c.deploy(metered)
+	c.networks = map[string]namespace{"pole": c.field, "farm": c.field}
+	c.launch(fmt.Sprintf(cellularMachines, metered), "pole", "farm", "yard", "cc1", "cc2", "cc3")
+	c.awaitAPIs()
+	c.ctl("begin", "--all", "--wait", "30s").exits(0)
+	return c
+}
+
+// launch deploys on an inventory's machines, and starts them and their relays.
+func (c *cellular) launch(inventory string, machines ...string) {
+	c.deploy(inventory)
 	for _, machine := range []string{"yard", "pole"} {
 		for _, config := range c.configs(machine, "r") {
 			c.emulate(machine, config)
 		}
 	}
-	c.start("pole", "farm", "yard", "cc1", "cc2", "cc3")
-	c.awaitAPIs()
-	c.ctl("begin", "--all", "--wait", "30s").exits(0)
-	return c
+	c.start(machines...)
 }
 
 func (c *cellular) wire(mappingLasts time.Duration) {
@@ -140,13 +149,13 @@ func (c *cellular) giveAddress(address string) {
 	c.modem.shell("ip address flush dev wan; ip address add " + address + "/24 dev wan; ip route add default via 198.51.100.1")
 }
 
-func (c *cellular) deploy(metered bool) {
+func (c *cellular) deploy(machines string) {
 	t, grid, planFile := c.t, write(c.t, "grid.toml", cellularGrid), filepath.Join(c.dir, plan.FileName)
 	start(t, "plan", grid, "--out", c.dir).exits(0)
 	var err error
 	c.plan, err = plan.Load(planFile)
 	require.NoError(t, err)
-	text := fmt.Sprintf(cellularInventory, map[bool]string{true: "machine", false: "node"}[c.served], metered)
+	text := fmt.Sprintf("version = 1\nprocesses = %q\n", map[bool]string{true: "machine", false: "node"}[c.served]) + machines + relayProfile
 	for r, relay := range c.plan.Zones[0].Relays {
 		if !relay.IsFuse() {
 			text += fmt.Sprintf("[[device]]\nnode = %q\nprofile = 'relay'\naddress = '127.0.0.1:%d'\n", relay.Name, 6000+r)
@@ -168,11 +177,7 @@ func (c *cellular) configs(machine, roles string) []string {
 func (c *cellular) command(machine string, args ...string) *exec.Cmd {
 	self, err := os.Executable()
 	require.NoError(c.t, err)
-	network := c.centre
-	if machine == "pole" || machine == "farm" {
-		network = c.field
-	}
-	return network.command(append([]string{self}, args...)...)
+	return cmp.Or(c.networks[machine], c.centre).command(append([]string{cmp.Or(c.builds[machine], self)}, args...)...)
 }
 
 // keep starts a command that runs until it is killed.

@@ -23,14 +23,19 @@ const (
 	soundEvery = 4
 )
 
-// pace is the time between a machine's rounds: while it has trouble, while only hails can show that it is well, and otherwise.
-type pace struct{ troubled, unvouched, vouched time.Duration }
+// pace is the time between a machine's rounds.
+type pace struct {
+	// retry follows a hail with no answer. The gap then grows with the silence, up to troubled.
+	retry, troubled time.Duration
+	// unvouched is for a well machine with nodes that only hails can show to be there, and vouched for any other.
+	unvouched, vouched time.Duration
+}
 
 func (m *machine) pace() pace {
-	if m.Metered {
-		return pace{10 * time.Minute, 10 * time.Minute, time.Hour}
+	if m.Metered { // behind NAT, it may be well and out of reach for half a minute
+		return pace{10 * time.Second, 10 * time.Minute, 10 * time.Minute, time.Hour}
 	}
-	return pace{2 * time.Second, 5 * time.Second, 10 * time.Second}
+	return pace{Tick, 2 * time.Second, 5 * time.Second, 10 * time.Second}
 }
 
 // roll sorts a machine's nodes.
@@ -43,7 +48,7 @@ type roll struct {
 func (c *Census) Look(now time.Time, share, shares int) {
 	for i := share; i < len(c.machines); i += shares {
 		m := c.machines[i]
-		if r := c.callRoll(now, m); len(m.members) > 0 && now.Sub(m.latest().began) >= m.gap(&r)-Tick/2 {
+		if r := c.callRoll(now, m); len(m.members) > 0 && now.Sub(m.latest().began) >= m.gap(now, &r)-Tick/2 {
 			c.ask(now, m, &r)
 		}
 	}
@@ -75,13 +80,15 @@ func (c *Census) callRoll(now time.Time, m *machine) (r roll) {
 	return r
 }
 
-func (m *machine) gap(r *roll) time.Duration {
+func (m *machine) gap(now time.Time, r *roll) time.Duration {
 	undecided := func(n *member) bool { return n.short() || n.parted > 0 && n.parted <= patientRounds && !n.long() }
-	switch {
-	case r.missed != m.missed, slices.ContainsFunc(r.sought, undecided):
+	switch deciding := slices.ContainsFunc(r.sought, undecided); {
+	case r.missed != m.missed, deciding && r.missed > 0:
 		return Tick
+	case deciding:
+		return m.pace().retry
 	case len(r.sought) > 0:
-		return m.pace().troubled
+		return min(m.pace().troubled, max(m.pace().retry, now.Sub(r.sought[0].since)/4))
 	case len(r.unvouched) > 0:
 		return m.pace().unvouched
 	}

@@ -120,7 +120,7 @@ func (c *Census) ownTroubles(now time.Time, m *machine) (troubles []Trouble) {
 		{Cause: Disk, Text: "has a disk that is full, failing or damaged"},
 	} {
 		t.Nodes = some(having[t.Cause])
-		if t.Nodes != nil {
+		if t.Nodes != nil && !slices.ContainsFunc(troubles, func(had Trouble) bool { return had.Cause == t.Cause }) {
 			troubles = append(troubles, t)
 		}
 	}

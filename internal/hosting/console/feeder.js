@@ -128,7 +128,7 @@ function relayTable({ zone, feeder }) {
         : `${group || 'none'}${r.stale && !r.fuse ? '?' : ''}${group === r.default ? ' (default)' : group > r.default ? ' (not for normal)' : ` of ${r.default}`}`,
       html('td', { title: r.epoch ?? false }, r.fuse ? '' : brief(r.epoch)),
       planned && leased(r) ? meter(leaseShare(r, planned), `${r.lease_s.toFixed(1)} s`) : '', r.round_trip_s === null ? '' : `${(1000 * r.round_trip_s).toFixed(1)} ms`,
-      [r.silent ? chip('warning', 'silent') : r.group === 0 && chip('alarm', 'inactive'), r.held && chip('note', 'held'), r.name === zone.bypassed && chip('alarm', 'declared out'),
+      [r.silent ? chip('warning', `silent${onMachine(r)}`) : r.group === 0 && chip('alarm', 'inactive'), r.held && chip('note', 'held'), r.name === zone.bypassed && chip('alarm', 'declared out'),
         r.astray ? chip('alarm', 'on a group that it was not given') : r.local && chip('alarm', 'local control'), r.unwritable && chip('alarm', 'cannot be written'),
         r.settings === 'wrong' ? chip('alarm', 'wrong settings') : r.settings === 'unchecked' && chip('warning', 'settings unchecked'),
         r.commissioning === 'revoked' ? chip('alarm', 'lost its pass') : r.commissioning && r.commissioning !== 'passed' && chip('warning', 'not commissioned'),
@@ -164,7 +164,7 @@ function siteTable(watch) {
   return table(['Site or transfer', 'Offers', 'Cap', 'Promise', '', ''], sites.map(s => [s.name,
     s.transfer ? switchText(watch, s) : s.unbound || s.output === null ? '?' : meter(Math.abs(s.output), s.connected ? percent(s.output) : 'off', s.cap),
     s.transfer ? '' : percent(s.cap), s.promise_s > 0 ? `${Math.floor(s.promise_s)} s` : '',
-    [s.unbound && !s.refused && chip('warning', 'no status'), s.held && chip('note', 'held'), (s.wish ?? 0) > s.cap && chip('note', 'waiting')],
+    [s.unbound && !s.refused && chip('warning', `no status${onMachine(s)}`), s.held && chip('note', 'held'), (s.wish ?? 0) > s.cap && chip('note', 'waiting')],
     s.transfer ? switchButtons(s) : holdButton(zone.name, { site: s.name })]).map((cells, i) => row(cells, sites[i].name === choices.get('site'))));
 }
 
@@ -190,7 +190,7 @@ function feederView(watch, { drills, lastDrill, events, redraw }) {
     redraw();
   };
   const heading = html('div', { class: 'heading' }, html('h1', {}, zone.name), html('span', { id: 'epoch' }, zone.epoch === null ? 'epoch not known' : `epoch ${zone.epoch}`),
-    zone.agents.map(a => chip(a.leads ? 'good' : a.health === 'ready' ? '' : 'warning', `${a.node} ${a.leads ? 'leads' : a.health.replace('_', ' ')}${a.out ? ', out' : ''}`)),
+    zone.agents.map(a => chip(a.leads ? 'good' : a.health === 'ready' ? '' : 'warning', `${a.node} ${a.leads ? 'leads' : a.health.replace('_', ' ')}${a.out ? ', out' : ''}${a.health === 'ready' ? '' : onMachine(a)}`)),
     html('span', { class: 'actions' }, drills, holdButton(zone.name)));
   const troubled = zone.relays.filter(r => r.silent || r.group === 0).map(r => r.name);
   const notices = html('div', { class: 'notices' }, zone.attention.map(n => chip(n.severity, n.text)),

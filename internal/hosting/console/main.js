@@ -6,6 +6,7 @@ const pollMs = 250, eagerMs = 100, staleMs = 1500;
 const now = {
   /** @type {Utility | undefined} */ utility: undefined,
   /** @type {Watch | undefined} */ watch: undefined,
+  /** @type {Machines | undefined} */ machines: undefined,
   /** @type {ZoneEvent[]} */ events: [],
   since: '',
   /** @type {ZoneEvent | undefined} */ drill: undefined,
@@ -21,11 +22,12 @@ const now = {
 async function poll() {
   const started = performance.now(), turn = ++now.polls, feeder = choices.get('feeder');
   try {
-    const [utility, watch, { events, since }, { rollout }] = await Promise.all([
+    const [utility, watch, machines, { events, since }, { rollout }] = await Promise.all([
       feeder !== null && now.utility || request(['utility'], look), feeder === null ? undefined : watchZone(feeder, now.watch),
+      feeder === null && choices.get('machines') !== null ? request(['machines']) : undefined,
       request(['events'], { ...feeder !== null && { zone: feeder }, notable: String(now.notableOnly[feeder === null ? 'overview' : 'feeder']) }),
       request(['rollout']).catch(failure => failure instanceof Refusal ? { rollout: failure } : Promise.reject(failure))]);
-    if (turn === now.polls) Object.assign(now, { utility, watch, events, since, rollout, failure: undefined, heardAt: Math.max(started, performance.now() - lookMs / 2) });
+    if (turn === now.polls) Object.assign(now, { utility, watch, machines, events, since, rollout, failure: undefined, heardAt: Math.max(started, performance.now() - lookMs / 2) });
   } catch (failure) {
     if (turn !== now.polls) return; // it may have had an older token
     now.failure = /** @type {Error} */(failure);
@@ -55,6 +57,7 @@ function signIn() {
 function content() {
   const { utility, watch } = now;
   if (!utility) return undefined;
+  if (now.machines) return machinesView(now.machines, now.search);
   const view = watch ? 'feeder' : 'overview';
   const onclick = () => {
     now.notableOnly[view] = !now.notableOnly[view];
@@ -86,7 +89,8 @@ function draw() {
   };
   document.title = [stale && signedIn && 'STALE', watch?.zone.name, utility?.name, 'epochrelay'].filter(part => part).join(' · ');
   patch(root, html('div', {},
-    html('header', {}, html('a', { href: '#' }, html('b', {}, 'epochrelay'), utility && ` ${utility.name}`), watch && html('a', { href: '#' }, '← all feeders'),
+    html('header', {}, html('a', { href: '#' }, html('b', {}, 'epochrelay'), utility && ` ${utility.name}`),
+      watch || now.machines ? html('a', { href: '#' }, '← all feeders') : Boolean(utility?.machine_count) && html('a', { href: machinesLink }, 'Machines'),
       signedIn && utility && [!watch && html('input', { type: 'search', placeholder: 'Find a feeder, relay or site', 'aria-label': 'Find a feeder, relay or site', value: now.search, oninput }),
         html('span', { class: 'actions' }, utility.drills.length > 0 && chip('drill', 'training: simulated grid'), chip(stale ? 'alarm' : 'good', stale ? 'stale' : 'live'),
           html('button', { onclick: signOut }, utility.access === 'read' ? 'Sign out (reading only)' : 'Sign out'))]),

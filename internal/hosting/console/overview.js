@@ -30,12 +30,12 @@ function figures({ zones, holds }) {
       heard.length > 0 ? holds : undefined, ''));
 }
 
-/** @param {Summary[]} zones */
-function attention(zones) {
+/** @param {Utility} utility */
+function attention({ zones, attention: ofMachines }) {
   const troubled = zones.filter(z => z.attention.length > 0).sort((a, b) => gravity(a) - gravity(b));
-  if (troubled.length === 0) return html('p', { class: 'verdict true' }, 'Nothing needs attention.');
-  return panel(`Needs attention (${number(troubled.length)})`,
-    html('div', { id: 'attention' }, html('table', {}, troubled.slice(0, listedNotices).map(z => html('tr', { 'data-key': z.name },
+  if (troubled.length + ofMachines.length === 0) return html('p', { class: 'verdict true' }, 'Nothing needs attention.');
+  return panel(`Needs attention (${number(troubled.length + ofMachines.length)})`,
+    html('div', { id: 'attention' }, html('table', {}, ofMachines.map(machineNotice), troubled.slice(0, listedNotices).map(z => html('tr', { 'data-key': z.name },
       html('td', {}, chip(z.attention[0].severity, z.attention[0].severity)),
       html('td', {}, html('a', { href: linkTo(z.name) }, z.name)),
       html('td', {}, z.attention.map(notice => notice.text).join('; '), z.state !== 'live' && ` (for ${age(z.age_s)})`))))),
@@ -75,7 +75,7 @@ function overview(utility, search, found, events) {
     substations.set(zone.substation, [...substations.get(zone.substation) ?? [], zone]);
   }
   return [figures(utility), html('div', { class: 'columns' },
-    html('div', {}, html('div', {}, search && found && foundList(found)), html('div', {}, modeSummary([...substations.values()].flat())), html('div', {}, attention(zones)),
+    html('div', {}, html('div', {}, search && found && foundList(found)), html('div', {}, modeSummary([...substations.values()].flat())), html('div', {}, attention(utility)),
       panel(['Feeders', html('span', { class: 'note' }, 'the bar is the share of relays that are faster than their default')],
         substations.size === 0 && html('p', { class: 'note' }, 'No feeder or substation has that in its name.'),
         html('div', { class: `map ${[...substations.values()].flat().length > 48 ? 'dense' : ''}` }, [...substations].map(([name, feeders]) =>

@@ -1,0 +1,245 @@
+package api_test
+
+import (
+	"context"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/census"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// kernelless is a world in which no machine refuses a connection.
+type kernelless struct{ host.World }
+
+func (w kernelless) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := w.World.Dial(ctx, network, address)
+	if err != nil {
+		return nil, os.ErrDeadlineExceeded
+	}
+	return conn, nil
+}
+
+func (c *cluster) stopMachine(name string) {
+	for _, id := range c.deployment.Machines[name] {
+		c.stops[id]()
+	}
+}
+
+func (c *cluster) startMachine(name string) {
+	for _, id := range c.deployment.Machines[name] {
+		c.start(id)
+	}
+}
+
+func (c *cluster) causes() map[string]census.Cause {
+	causes := map[string]census.Cause{}
+	for _, m := range decoded[control.Machines](c, "GET", "/v1/machines", "").Machines {
+		for _, trouble := range m.Troubles {
+			causes[m.Name] = trouble.Cause
+		}
+	}
+	return causes
+}
+
+func (c *cluster) canStop(machines ...string) control.Stopping {
+	return decoded[control.Stopping](c, "GET", "/v1/can-stop?machine="+strings.Join(machines, "&machine="), "")
+}
+
+// effect is that of stopping some machines on the first zone that it harms, or else empty.
+func (c *cluster) effect(machines ...string) string {
+	answer := c.canStop(machines...)
+	require.Equal(c.t, len(answer.Zones) == 0, answer.Safe, answer.Message)
+	if answer.Safe {
+		return ""
+	}
+	return answer.Zones[0].Effect
+}
+
+func TestOneDeadMachineGivesOneNoticeThatNamesIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := running(t, kernelless{w})
+		notices := func() []control.Notice {
+			utility := decoded[api.Utility](c, "GET", "/v1/utility", "")
+			for _, zone := range utility.Zones {
+				utility.Attention = append(utility.Attention, zone.Attention...)
+			}
+			return utility.Attention
+		}
+		for _, machine := range []string{"depot", "yard", "farm"} {
+			c.await("no notice", func() bool { return len(notices()) == 0 })
+			c.stopMachine(machine)
+			time.Sleep(time.Minute)
+			require.Len(t, notices(), 1)
+			require.Contains(t, notices()[0].Text, "machine "+machine+" gives no sign of life")
+			require.Contains(t, string(c.must("GET", "/metrics", "")), `epochrelay_machine_trouble{cause="silent",machine="`+machine+`"} 1`)
+			c.startMachine(machine)
+		}
+	})
+}
+
+func TestANewLeaderDoesNotVouchForADeadAgent(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := running(t, kernelless{w})
+		c.stopMachine("depot")
+		time.Sleep(time.Minute)
+		c.restart(c.deployment.Machines["substation"]...)
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			depot := decoded[control.Machines](c, "GET", "/v1/machines", "").Machines[1]
+			require.Equal(t, census.Silent, depot.Troubles[0].Cause)
+			require.Greater(t, *depot.LastWordS, 60.0)
+		}
+	})
+}
+
+func TestNoMachineIsTroubledByAStormOnLossyLinksOrByARelayThatCannotBeRead(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		links := newLossy(w, 3)
+		c := running(t, links)
+		links.set(0.02, 20*time.Millisecond)
+		c.relays[node.Relay(0, 1)].Close()
+		for i := range 200 {
+			c.call("PUT", c.site+"/status", []string{full, `{"connected": false}`}[i%2])
+			time.Sleep(200 * time.Millisecond)
+			require.Empty(t, c.causes())
+		}
+		require.Equal(t, "1 relay is silent", decoded[api.Utility](c, "GET", "/v1/utility", "").Zones[0].Attention[0].Text)
+	})
+}
+
+func TestANodeThatIsStoppedUnderServeIsNamed(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := running(t, served{w})
+		c.stops[node.Relay(0, 1)]()
+		time.Sleep(15 * time.Second)
+		require.Equal(t, map[string]census.Cause{"yard": census.Stopped}, c.causes())
+		require.Contains(t, string(c.must("GET", "/v1/machines", "")), `"nodes":["r0.1"]`)
+	})
+}
+
+func TestAMachineThatMissedAnothersRevocationHasTheStaleKey(t *testing.T) {
+	for stale, revoked := range map[string][]string{"yard": {"depot", "substation", "a*.0"}, "depot": {"substation", "a*.0"}} {
+		t.Run(stale, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				c := running(t, w)
+				nodes, err := c.deployment.Select(revoked)
+				require.NoError(t, err)
+				require.NoError(t, c.deployment.Revoke(nodes))
+				for machine, ids := range c.deployment.Machines {
+					if machine != stale {
+						c.reload(ids...)
+					}
+				}
+				time.Sleep(25 * time.Second)
+				require.Equal(t, map[string]census.Cause{stale: census.StaleKey}, c.causes())
+			})
+		})
+	}
+}
+
+func TestAnAPILearnsItsMachinesFromAReload(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployed(t, w, nil)
+		deployAgain := c.backUp(c.folder)
+		config, err := service.Load(c.files[operator])
+		require.NoError(t, err)
+		config.Machines = nil
+		require.NoError(t, config.Save(c.files[operator]))
+		c.run()
+		require.Contains(t, string(c.call("GET", "/v1/can-stop?machine=depot", "").body), "run epochrelay deploy again")
+		deployAgain()
+		c.reload(operator)
+		time.Sleep(2 * time.Second)
+		require.Empty(t, c.causes())
+		require.Empty(t, c.effect("depot"))
+	})
+}
+
+func TestCanStopCountsOnlyAgentsThatAreConfirmedNow(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := running(t, w)
+		require.Empty(t, c.effect("depot"))
+		require.Equal(t, "stops", c.effect("depot", "substation"))
+		require.True(t, c.canStop("control").LastAPI)
+		require.False(t, c.canStop("control").Safe)
+		require.Contains(t, c.canStop("yard").Relays, c.plan.Zones[0].Relays[0].Name)
+		require.Contains(t, c.canStop("yard", "farm").Sites, c.plan.Sites[0].Name)
+
+		c.stopMachine("substation")
+		require.NotEmpty(t, c.effect("depot"), "at once")
+		time.Sleep(10 * time.Second)
+		require.Equal(t, "cannot_recover", c.effect("depot"))
+		require.Empty(t, c.effect("substation"))
+		time.Sleep(30 * time.Second)
+		require.Equal(t, "stops", c.effect("depot"))
+		require.Contains(t, c.canStop("depot").Zones[0].Why, "on substation is out")
+
+		c.startMachine("substation")
+		c.await("a yes", func() bool { return c.effect("depot") == "" })
+		c.stopMachine("depot")
+		c.must("PUT", c.zone+"/hold?wait=5s", "")
+
+		c.stopMachine("substation")
+		require.Equal(t, "unknown", c.effect("yard"))
+	})
+}
+
+func TestCanStopKnowsTheWaitOfFiveAgents(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployed(t, w, func(p *plan.Plan, inv *inventory.Inventory) {
+			p.Zones = slices.Clone(p.Zones)
+			for i := range p.Zones {
+				p.Zones[i] = new(*p.Zones[i])
+				p.Zones[i].Agents = 5
+			}
+			for i := range inv.Machines {
+				inv.Machines[i].Runs = []inventory.Kind{inventory.Agents, inventory.Field}
+			}
+		}).run()
+		require.Empty(t, c.effect("depot", "yard"))
+		require.Equal(t, "stops", c.effect("depot", "yard", "farm"))
+		c.stopMachine("substation")
+		time.Sleep(time.Minute)
+		require.Empty(t, c.effect("depot"))
+		require.Equal(t, "cannot_recover", c.effect("depot", "yard"))
+		c.restart(c.deployment.Machines["depot"]...)
+		time.Sleep(3 * time.Second)
+		require.Contains(t, c.canStop("yard").Zones[0].Why, "on depot is recovering")
+		c.await("a yes", func() bool { return c.effect("yard") == "" })
+	})
+}
+
+func TestTheConsoleNamesAMachineAndItsTrouble(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		tab := pagetest.NewTab(t)
+		c := deployed(t, kernelless{w}, func(_ *plan.Plan, inv *inventory.Inventory) { inv.Machines[1].Centre = "south" + awkward }).run()
+		c.stopMachine("depot")
+		c.stopMachine("yard")
+		time.Sleep(20 * time.Second)
+		c.operate(tab)
+		tab.Await(shows("Needs attention (2)") + " && " + shows("machine depot gives no sign of life"))
+		press(tab, "Machines")
+		tab.Await(`document.querySelectorAll('#machines tr').length === 6`)
+		first := tab.Eval(`[...document.querySelectorAll('#machines tr')[1].cells].map(cell => cell.textContent).join('|')`)
+		require.Contains(t, first, "depot|south"+awkward+"|")
+		require.Contains(t, first, "|"+service.Build()+"|")
+		require.Regexp(t, `\|\d+ (s|min) ago\|silent It gives no sign of life`, first)
+		require.Equal(t, false, tab.Eval(`Boolean(window.run || document.querySelector('img'))`), "names stay text")
+		c.openFeeder(tab)
+		tab.Await(shows("(machine depot)") + " && " + shows("silent (machine yard)"))
+	})
+}
