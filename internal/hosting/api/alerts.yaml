@@ -114,6 +114,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} relays of {{ $labels.zone }} are not commissioned, and stay on their defaults."
+      - alert: EpochrelayMachineTrouble
+        expr: epochrelay_machine_trouble > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "Machine {{ $labels.machine }} has trouble: {{ $labels.cause }}. See ctl machines."
       - alert: EpochrelayAgentDown
         expr: epochrelay_agents_ready < epochrelay_agents
         for: 1m

@@ -207,7 +207,7 @@ func TestCanStopKnowsTheWaitOfFiveAgents(t *testing.T) {
 				p.Zones[i].Agents = 5
 			}
 			for i := range inv.Machines {
-				inv.Machines[i].Runs = []inventory.Kind{inventory.Agents, inventory.Field}
+				inv.Machines[i].Runs = []string{inventory.Agents, inventory.Field}
 			}
 		}).run()
 		require.Empty(t, c.effect("depot", "yard"))

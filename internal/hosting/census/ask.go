@@ -111,11 +111,24 @@ func (c *Census) ask(now time.Time, m *machine, r *roll) {
 		m.hostUp = false
 		return
 	}
-	quiet := r.sought[i]
-	c.outside.GreetAsOld(quiet.id)
-	// Behind NAT, the address is a modem's or a carrier's.
-	if quiet.silence.rounds%soundEvery == soundEvery-1 && !m.dialsOut && quiet.at.IsValid() {
-		c.outside.Sound(quiet.at, func(up bool) { m.hostUp = up })
+	c.seekHints(r.sought[i])
+}
+
+// seekHints tries every other way to a node that does not answer.
+func (c *Census) seekHints(n *member) {
+	m := n.machine
+	c.outside.GreetAsOld(n.id)
+	if m.dialsOut || !n.at.IsValid() { // behind NAT, the address is a modem's or a carrier's
+		return
+	}
+	// A kernel sends each host one ICMP error a second, and agents beside this API may use up its share.
+	for _, agent := range c.outside.AgentsOf(n.id) {
+		if c.MachineOf(agent) != m.Name {
+			c.outside.Hail(agent, &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: n.id})
+		}
+	}
+	if n.silence.rounds%soundEvery == soundEvery-1 {
+		c.outside.Sound(n.at, m.takeSounding)
 	}
 }
 
@@ -139,9 +152,9 @@ func (c *Census) hail(now time.Time, n *member) {
 	n.at, m.dialsOut = c.outside.RouteTo(n.id)
 	c.hailedAt[n.at], m.address = m, n.at.Addr()
 	misser := c.outside.Account(now, n.id).MissedBy
-	c.outside.Hail(n.id, &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: misser})
-	if misser != 0 && n.parted > 0 { // either of the two may lack the other's key
-		c.outside.Hail(misser, &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: n.id})
+	c.outside.Hail(n.id, &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: misser, Watch: misser != 0})
+	if misser != 0 && n.parted > 0 && !n.long() { // either of the two may lack the other's key
+		c.outside.Hail(misser, &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: n.id, Watch: true})
 	}
 }
 

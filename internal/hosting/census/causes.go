@@ -36,8 +36,8 @@ type Trouble struct {
 	Nodes []node.ID `json:"nodes,omitempty"`
 }
 
-// A hint counts for hintRounds, since kernels ration ICMP. A link refuses a peer only every 10 s.
-const hintRounds, refusalRounds = 4, 12
+// A hint counts for hintRounds. But a link refuses a peer only every 10 s, and kernels ration ICMP.
+const hintRounds, refusalRounds, obstacleRounds = 4, 12, 60
 
 const (
 	copyFolders      = "Copy the newest folders, and reload"
@@ -48,6 +48,7 @@ const (
 func (c *Census) explainSilence(now time.Time, m *machine, lost []*member) (Cause, string) {
 	since := lost[0].since
 	within := func(round, rounds int) bool { return round > 0 && m.round-round < min(rounds, lost[0].silence.rounds) }
+	met := func(why host.Obstacle) bool { return m.obstacle == why && within(m.obstructed, obstacleRounds) }
 	stands := func(k call) bool { return k.at.After(since) && now.Before(k.lapses) }
 	vouched := func(n *member) bool { return c.outside.Account(now, n.id).Vouched.After(n.since) }
 	sharesPort := func(n *member) bool { return n.at == lost[0].at && within(n.answered, hintRounds) }
@@ -60,16 +61,16 @@ func (c *Census) explainSilence(now time.Time, m *machine, lost []*member) (Caus
 		return Firewall, "runs and can send, but receives nothing: a firewall or a route drops what is sent to it"
 	case slices.ContainsFunc(lost, vouched):
 		return Firewall, "is heard by its zones, but not by this API: a firewall or a route parts the two, or its api.peers is old"
-	case within(m.obstacles[host.Prohibited], hintRounds):
+	case met(host.Prohibited):
 		return Firewall, "is behind a firewall that rejects what is sent to it"
 	case slices.ContainsFunc(m.members, sharesPort):
 		return Stopped, "is up, but some of its nodes are not running. See its log"
-	case within(m.obstacles[host.PortClosed], hintRounds):
+	case met(host.PortClosed):
 		return Stopped, "is up, but its port is closed: the process is not running, unless a firewall answers for it. See its log"
-	case within(m.obstacles[host.NoHost], hintRounds) && m.long():
+	case met(host.NoHost) && m.long():
 		return Dead, "cannot be found on the network: it is dead, or its link is"
 	case m.hostUp || !m.long():
-		return FirewallOrFrozen, "is up, but gives no answer: a firewall drops its datagrams, or the process is frozen. These cannot be told apart from here"
+		return FirewallOrFrozen, "is up, but gives no answer: a firewall drops its datagrams, or the process is frozen or has ended unreported. These cannot be told apart from here"
 	case m.dialsOut && stands(m.strangeCall):
 		return StaleKey, "seems to dial out with keys that do not match this API's, unless another sends in its name. " + copyFolders
 	case m.dialsOut:

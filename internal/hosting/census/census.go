@@ -23,6 +23,8 @@ type Outside interface {
 	PlanOf(peer node.ID) node.Digest
 	// Sound finds out, without waiting, whether a host's kernel answers.
 	Sound(at netip.AddrPort, found func(up bool))
+	// AgentsOf lists the agents of one of a node's zones.
+	AgentsOf(id node.ID) []node.ID
 	// Account is what its zone has last said of a node.
 	Account(now time.Time, id node.ID) Account
 }
@@ -79,10 +81,11 @@ type silence struct {
 
 // hints are what has come of a machine besides answers. Each number is that of the last round in which it came.
 type hints struct {
-	obstacles [host.NoHost + 1]int
-	hostUp    bool
-	rebuffed  int
-	refused   int
+	obstacle   host.Obstacle
+	obstructed int
+	hostUp     bool
+	rebuffed   int
+	refused    int
 	// called is the last authentic call, and strangeCall the last other one.
 	called, strangeCall call
 }

@@ -23,7 +23,7 @@ type world struct {
 	// reply is what comes of a hail, for which the node would give that answer.
 	reply func(answer hail.Word)
 	hails int
-	due []hail.Word
+	due   []hail.Word
 }
 
 func newWorld(machines, relays int, metered bool) *world {

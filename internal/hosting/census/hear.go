@@ -35,10 +35,11 @@ func (c *Census) Hear(now time.Time, w *hail.Word, authentic bool) {
 	}
 }
 
-// takeOpinion takes an agent's answer about a node that it misses, which was asked in a round of that node's machine.
+// takeOpinion takes an agent's answer about a node, which was asked in a round of that node's machine.
 func (c *Census) takeOpinion(w *hail.Word) {
 	if n := c.members[w.About]; n != nil && n.machine.roundOf(w.Nonce) > 0 {
 		n.outward = cmp.Or(w.Contact, n.outward)
+		n.machine.takeObstacle(host.Obstacle(w.Obstacle))
 	}
 }
 
@@ -97,8 +98,21 @@ func (m *machine) noteWord(at time.Time) {
 // Undelivered takes in what the network says of a packet.
 func (c *Census) Undelivered(to netip.AddrPort, why host.Obstacle) {
 	if m := c.hailedAt[to]; m != nil && !m.dialsOut {
-		m.obstacles[why] = m.round
+		m.takeObstacle(why)
 	}
+}
+
+func (m *machine) takeObstacle(why host.Obstacle) {
+	if why != 0 {
+		m.obstacle, m.obstructed = why, m.round
+	}
+}
+
+func (m *machine) takeSounding(up bool) {
+	if m.hostUp && !up || up && m.obstacle == host.NoHost {
+		m.obstacle = 0 // things have changed since
+	}
+	m.hostUp = up
 }
 
 // Refused notes that the API's link has had an authentic datagram of a node's, and could not understand it.

@@ -189,6 +189,20 @@ func (e enquirer) Sound(at netip.AddrPort, found func(up bool)) {
 	}()
 }
 
+func (e enquirer) AgentsOf(id node.ID) []node.ID {
+	sites, zone := e.d.Plan.Sites, len(e.d.zones)
+	switch role := id.Role(); {
+	case role == node.RoleAgent, role == node.RoleRelay:
+		zone = id.Zone()
+	case role == node.RoleSite && id.Index() < len(sites) && len(sites[id.Index()].Zones) > 0:
+		zone = sites[id.Index()].Zones[0]
+	}
+	if zone >= len(e.d.zones) {
+		return nil
+	}
+	return e.d.zones[zone].ids
+}
+
 func (e enquirer) Account(now time.Time, id node.ID) census.Account {
 	if id.Zone() >= len(e.d.zones) {
 		return census.Account{}

@@ -68,8 +68,8 @@ func (p *port) takeErrors(s Socket) (had bool) {
 		if why == PortClosed && p.agents != nil {
 			p.loop.At(0, func() { p.refusedAt(at) }) // not at once, since a machine may be at work
 		}
-		if why != 0 && p.undelivered != nil {
-			p.loop.At(0, func() { p.undelivered(at, why) })
+		if why != 0 {
+			p.noteObstacle(at, why)
 		}
 	}
 	return had

@@ -31,6 +31,8 @@ type port struct {
 	// keepsErrors says that the socket queues what ICMP says, for its agents or for undelivered.
 	keepsErrors bool
 	undelivered func(netip.AddrPort, Obstacle)
+	// obstacles has the last on the way to each address that has been asked about.
+	obstacles map[netip.AddrPort]metObstacle
 	// onMedium stands in for the socket, if the loop has a medium.
 	onMedium Port
 	// stamped says that the socket notes when each packet arrives, and dozing that it does not wake the loop.
@@ -47,7 +49,7 @@ func (l *Loop) portAt(address netip.AddrPort) (*port, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &port{loop: l, address: address, nodes: map[node.ID]*Node{}, outbox: outbox{first: map[netip.AddrPort]*parcel{}}}
+	p := &port{loop: l, address: address, nodes: map[node.ID]*Node{}, obstacles: map[netip.AddrPort]metObstacle{}, outbox: outbox{first: map[netip.AddrPort]*parcel{}}}
 	if l.medium != nil {
 		p.onMedium, err = l.medium.Bind(own, p.arrive)
 	} else {

@@ -3,6 +3,7 @@ package host
 import (
 	"encoding/binary"
 	"net/netip"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -12,7 +13,7 @@ import (
 // Obstacle is why a packet was not delivered, as ICMP tells it. Anyone can forge that, so it is only a hint.
 type Obstacle uint8
 
-// The obstacles.
+// The obstacles. Hails carry their numbers.
 const (
 	// PortClosed says that the host is up, and that nothing listens there.
 	PortClosed Obstacle = iota + 1
@@ -46,6 +47,35 @@ func obstacleOf(errno unix.Errno, origin, code byte) Obstacle {
 		return NoHost
 	}
 	return 0
+}
+
+// obstacleLasts is how long one is told of.
+const obstacleLasts = 3 * time.Second
+
+type metObstacle struct {
+	why    Obstacle
+	lapses time.Duration
+}
+
+func (p *port) noteObstacle(at netip.AddrPort, why Obstacle) {
+	if _, asked := p.obstacles[at]; asked {
+		p.obstacles[at] = metObstacle{why, p.loop.Now() + obstacleLasts}
+	}
+	if p.undelivered != nil {
+		p.loop.At(0, func() { p.undelivered(at, why) })
+	}
+}
+
+// ObstacleTo returns any that an agent's port has lately met on the way to a peer. They are noted from the first call on.
+func (n *Node) ObstacleTo(peer node.ID) Obstacle {
+	at, dialsOut := n.RouteTo(peer)
+	if dialsOut || !at.IsValid() {
+		return 0
+	}
+	if n.loop.Now() >= n.port.obstacles[at].lapses {
+		n.port.obstacles[at] = metObstacle{}
+	}
+	return n.port.obstacles[at].why
 }
 
 // WatchUndelivered has hear called, on the loop, for packets of the node's port that do not arrive. A port has one such watcher.

@@ -75,17 +75,20 @@ func (h *hailed) Receive(now node.Time, datagram []byte) {
 		api.Hear(w, authentic)
 	case w.Kind != hail.Question || w.From.Role() != node.RoleOperator:
 	case authentic:
-		h.tell(w.From, &hail.Word{Kind: hail.Answer, Nonce: w.Nonce, About: w.About, Contact: h.watch(now, w), Blind: isAPI && !api.Hearing()})
+		h.tell(w.From, &hail.Word{
+			Kind: hail.Answer, Nonce: w.Nonce, Blind: isAPI && !api.Hearing(),
+			About: w.About, Obstacle: uint8(h.node.ObstacleTo(w.About)), Contact: h.watch(now, w),
+		})
 	case h.mayRebuff(now, w.From):
 		h.nextRebuff[w.From] = now + rebuffEvery
 		h.node.Hail(w.From, &hail.Word{Kind: hail.Rebuff, Nonce: w.Nonce})
 	}
 }
 
-// watch has the node watch the peer that a question is about, if any, and returns what it has seen so far.
+// watch has the node watch the peer that a question is about, if it asks for that, and returns what it has seen so far.
 func (h *hailed) watch(now node.Time, question *hail.Word) hail.Contact {
 	switch {
-	case question.About == 0:
+	case !question.Watch:
 		return 0
 	case !h.node.keyring.takes(question.About, question.Key):
 		return hail.OtherKey
@@ -119,7 +122,7 @@ func (h *hailed) tell(api node.ID, w *hail.Word) {
 // Hail sends a word, on the loop. A question about a peer gets the key that this node has for that.
 func (n *Node) Hail(to node.ID, w *hail.Word) {
 	w.From = n.Config.Node
-	if w.Kind == hail.Question && w.About != 0 {
+	if w.Watch {
 		w.Key = printIn(n.keyring.Ring, w.About)
 	}
 	n.Send(to, hail.Seal(n.Setup.Keys, to, w))

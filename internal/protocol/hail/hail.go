@@ -57,8 +57,11 @@ type Word struct {
 	From node.ID
 	// Nonce is drawn for a question, and comes back in the reply.
 	Nonce uint64
-	// About, unless it is 0, asks for the node's Contact with a peer, for which the API has Key.
-	About   node.ID
+	// About, unless it is 0, asks for any Obstacle that ICMP has lately reported on the way to a peer.
+	About    node.ID
+	Obstacle uint8
+	// Watch asks also for the node's Contact with that peer, for which the API has Key.
+	Watch   bool
 	Key     Print
 	Contact Contact
 	// Blind is set by an API that hears no zone's leader.
@@ -79,9 +82,10 @@ func (w *Word) Fields(c *codec.Codec) {
 	codec.Whole(c, &w.From)
 	codec.Whole(c, &w.Nonce)
 	codec.Whole(c, &w.About)
+	codec.Whole(c, &w.Obstacle)
 	codec.Fixed(c, w.Key[:])
 	codec.Whole(c, &w.Contact)
-	codec.Flags(c, &w.Blind)
+	codec.Flags(c, &w.Watch, &w.Blind)
 	codec.Whole(c, &w.Version)
 	codec.Bytes(c, &w.Build)
 	codec.Fixed(c, w.Plan[:])
