@@ -157,7 +157,7 @@ func TestCanStopAnswersByItsExitStatus(t *testing.T) {
 
 		e.kill("cc2")
 		no(`"last_api": true`, "cc1")
-		no("a0.1 on cc2", "cc3")
+		no("on cc2 is", "cc3")
 		e.kill("cc1")
 		e.ctl("can-stop", "yard").exits(3)
 	})

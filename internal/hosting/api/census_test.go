@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,9 +16,12 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
 // kernelless is a world in which no machine refuses a connection.
@@ -199,13 +201,16 @@ func TestCanStopCountsOnlyAgentsThatAreConfirmedNow(t *testing.T) {
 }
 
 func TestCanStopKnowsTheWaitOfFiveAgents(t *testing.T) {
+	g, err := scenario.ReadGrid(example + "grid.toml")
+	require.NoError(t, err)
+	for i := range g.Feeders {
+		g.Feeders[i].Agents = 5
+	}
+	p, err := planner.Plan(g, planner.Options{})
+	require.NoError(t, err)
+	fiveAgents := func() (*grid.Grid, *plan.Plan) { return g, p }
 	inBubble(t, func(t *testing.T, w host.World) {
-		c := deployed(t, w, func(p *plan.Plan, inv *inventory.Inventory) {
-			p.Zones = slices.Clone(p.Zones)
-			for i := range p.Zones {
-				p.Zones[i] = new(*p.Zones[i])
-				p.Zones[i].Agents = 5
-			}
+		c := deployedOn(t, w, fiveAgents, func(_ *plan.Plan, inv *inventory.Inventory) {
 			for i := range inv.Machines {
 				inv.Machines[i].Runs = []string{inventory.Agents, inventory.Field}
 			}
@@ -239,6 +244,7 @@ func TestTheConsoleNamesAMachineAndItsTrouble(t *testing.T) {
 		require.Contains(t, first, "|"+service.Build()+"|")
 		require.Regexp(t, `\|\d+ (s|min) ago\|silent It gives no sign of life`, first)
 		require.Equal(t, false, tab.Eval(`Boolean(window.run || document.querySelector('img'))`), "names stay text")
+		press(tab, "← all feeders")
 		c.openFeeder(tab)
 		tab.Await(shows("(machine depot)") + " && " + shows("silent (machine yard)"))
 	})

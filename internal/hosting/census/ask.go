@@ -68,7 +68,7 @@ func (c *Census) callRoll(now time.Time, m *machine) (r roll) {
 		if a.Missed {
 			r.missed++
 		}
-		switch sought := a.Missed || n.silence.rounds > 0 || c.differs(n) != ""; {
+		switch sought := a.Missed || n.silence.rounds > 0 || n.differs != ""; {
 		case sought && len(r.sought) < mostSought:
 			r.sought = append(r.sought, n)
 		case a.Vouched.IsZero():
@@ -152,10 +152,16 @@ func (c *Census) hail(now time.Time, n *member) {
 	n.at, m.dialsOut = c.outside.RouteTo(n.id)
 	c.hailedAt[n.at], m.address = m, n.at.Addr()
 	misser := c.outside.Account(now, n.id).MissedBy
-	c.outside.Hail(n.id, &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: misser, Watch: misser != 0})
-	if misser != 0 && n.parted > 0 && !n.long() { // either of the two may lack the other's key
-		c.outside.Hail(misser, &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: n.id, Watch: true})
+	question := &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: misser, Watch: misser != 0 && n.parted > 0 && !n.long()}
+	if question.Watch { // the fault may be at either end, and the node needs every agent's key for a certificate
+		c.outside.Hail(misser, &hail.Word{Kind: hail.Question, Nonce: question.Nonce, About: n.id, Watch: true, Keys: []hail.Key{{Of: n.id}}})
+		for _, agent := range c.outside.AgentsOf(n.id) {
+			if agent != n.id {
+				question.Keys = append(question.Keys, hail.Key{Of: agent})
+			}
+		}
 	}
+	c.outside.Hail(n.id, question)
 }
 
 // AskAPI hails another API at once. The result reports whether that has answered since, and hears a zone.
@@ -165,5 +171,5 @@ func (c *Census) AskAPI(now time.Time, id node.ID) (works func() bool) {
 	round := n.machine.round
 	c.hail(now, n)
 	c.hail(now, n)
-	return func() bool { return n.answered >= round && !n.answer.Blind && c.differs(n) == "" }
+	return func() bool { return n.answered >= round && !n.blind && n.differs == "" }
 }

@@ -79,15 +79,12 @@ func (c *Census) explainSilence(now time.Time, m *machine, lost []*member) (Caus
 	return Silent, "gives no sign of life: it is dead, or its link or a firewall drops all that it sends. These cannot be told apart from here"
 }
 
-// differs says how a node's last answer keeps it from working with this API, if it does.
-func (c *Census) differs(n *member) Cause {
-	if n.answered == 0 {
-		return ""
-	}
-	switch digest := c.outside.PlanOf(n.id); {
-	case n.answer.Version != link.Version:
+// difference says what in a node's answer keeps it from working with this API, if it does.
+func (c *Census) difference(answer *hail.Word) Cause {
+	switch digest := c.outside.PlanOf(answer.From); {
+	case answer.Version != link.Version:
 		return OtherRelease
-	case n.answer.Plan != hail.Print(digest[:]):
+	case answer.Plan != hail.Print(digest[:]):
 		return OtherPlan
 	}
 	return ""
@@ -98,12 +95,12 @@ func (c *Census) ownTroubles(now time.Time, m *machine) (troubles []Trouble) {
 	var lost []*member
 	having := map[Cause][]*member{}
 	for _, n := range m.members {
-		switch differs := c.differs(n); {
+		switch {
 		case n.long():
 			lost = append(lost, n)
 		case m.long():
-		case differs != "":
-			having[differs] = append(having[differs], n)
+		case n.differs != "":
+			having[n.differs] = append(having[n.differs], n)
 		case n.id.Role() == node.RoleAgent && c.outside.Account(now, n.id).BadDisk:
 			having[Disk] = append(having[Disk], n)
 		}

@@ -97,9 +97,10 @@ type member struct {
 	machine *machine
 	at      netip.AddrPort
 	silence
-	// answer is its last, which came in the round answered.
-	answer   hail.Word
+	// answered is the round of its last answer, which gave differs and blind.
 	answered int
+	differs  Cause
+	blind    bool
 	// parted counts the rounds in a row in which it has answered while another agent missed it.
 	parted int
 	// inward is its contact with that agent, and outward that agent's with it.

@@ -55,6 +55,7 @@ func (*world) RouteTo(id node.ID) (netip.AddrPort, bool) {
 }
 
 func (*world) GreetAsOld(node.ID)                 {}
+func (*world) AgentsOf(node.ID) []node.ID         { return nil }
 func (*world) PlanOf(node.ID) node.Digest         { return node.Digest{} }
 func (*world) Sound(netip.AddrPort, func(bool))   {}
 func (*world) Account(time.Time, node.ID) Account { return Account{} }

@@ -23,7 +23,7 @@ func (c *Census) Hear(now time.Time, w *hail.Word, authentic bool) {
 	m := n.machine
 	switch round := m.roundOf(w.Nonce); {
 	case w.Kind == hail.Answer && authentic && round > n.answered:
-		n.takeAnswer(now, w, round)
+		n.takeAnswer(now, w, round, c.difference(w))
 	case w.Kind == hail.Answer && authentic && round == 0:
 		c.takeOpinion(w)
 	case w.Kind == hail.Rebuff && round > 0:
@@ -57,7 +57,7 @@ func (m *machine) roundOf(nonce uint64) int {
 
 func ahead(w *hail.Word, of time.Time) time.Duration { return time.UnixMilli(int64(w.Wall)).Sub(of) }
 
-func (n *member) takeAnswer(now time.Time, w *hail.Word, round int) {
+func (n *member) takeAnswer(now time.Time, w *hail.Word, round int, differs Cause) {
 	m := n.machine
 	asked := m.rounds[round%keptRounds].began
 	if n.long() || w.About == 0 {
@@ -70,8 +70,7 @@ func (n *member) takeAnswer(now time.Time, w *hail.Word, round int) {
 		n.parted, n.inward = n.parted+1, cmp.Or(w.Contact, n.inward)
 	}
 	n.heard(asked)
-	n.answer, n.answered, m.build = *w, round, buildIn(w)
-	n.answer.Build = nil // it is part of the datagram
+	n.answered, n.differs, n.blind, m.build = round, differs, w.Blind, buildIn(w)
 	m.blur = now.Sub(asked) / 2
 	m.skew = ahead(w, now.Add(-m.blur))
 }

@@ -14,7 +14,7 @@ type cut struct{ from, to *machine }
 
 // findPartings explains the nodes that their zones miss, where no trouble at either end does.
 func (c *Census) findPartings(now time.Time, found findings) {
-	cuts, stale, unexplained := map[cut]bool{}, map[*machine]*machine{}, map[*machine][]*member{}
+	cuts, stale, unexplained := map[cut]bool{}, map[*machine]bool{}, map[*machine][]*member{}
 	for _, m := range c.machines {
 		for i := 0; i < len(m.members) && found[m] == nil; i++ {
 			n := m.members[i]
@@ -24,9 +24,9 @@ func (c *Census) findPartings(now time.Time, found findings) {
 			case agent == nil || n.parted <= patientRounds || n.silence.rounds > 2:
 				unexplained[m] = append(unexplained[m], n)
 			case n.inward == hail.OtherKey:
-				stale[m] = agent.machine
+				stale[m] = true
 			case n.outward == hail.OtherKey:
-				stale[agent.machine] = m
+				stale[agent.machine] = true
 			case n.inward == hail.Unreached:
 				cuts[cut{agent.machine, m}] = true
 			case n.outward == hail.Unreached:
@@ -40,8 +40,8 @@ func (c *Census) findPartings(now time.Time, found findings) {
 		found[m] = []Trouble{{Unknown, "has nodes that take no part, and the cause is not known yet", some(missed)}}
 	}
 	found.addCuts(cuts)
-	for m, other := range stale {
-		found.add(m, Trouble{Cause: StaleKey, Text: "lacks the present keys of " + other.Name + ". " + copyFolders})
+	for m := range stale {
+		found.add(m, Trouble{Cause: StaleKey, Text: "has missed a rotation or a revocation, and lacks the present keys of its peers. " + copyFolders})
 	}
 }
 

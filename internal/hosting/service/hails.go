@@ -2,6 +2,7 @@ package service
 
 import (
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -90,7 +91,7 @@ func (h *hailed) watch(now node.Time, question *hail.Word) hail.Contact {
 	switch {
 	case !question.Watch:
 		return 0
-	case !h.node.keyring.takes(question.About, question.Key):
+	case slices.ContainsFunc(question.Keys, h.node.keyring.lacks):
 		return hail.OtherKey
 	}
 	return h.watched.renew(now, question.About)
@@ -119,11 +120,11 @@ func (h *hailed) tell(api node.ID, w *hail.Word) {
 	h.node.Hail(api, w)
 }
 
-// Hail sends a word, on the loop. A question about a peer gets the key that this node has for that.
+// Hail sends a word, on the loop. It fills in the prints of the word's keys.
 func (n *Node) Hail(to node.ID, w *hail.Word) {
 	w.From = n.Config.Node
-	if w.Watch {
-		w.Key = printIn(n.keyring.Ring, w.About)
+	for i := range w.Keys {
+		w.Keys[i].Print = printIn(n.keyring.Ring, w.Keys[i].Of)
 	}
 	n.Send(to, hail.Seal(n.Setup.Keys, to, w))
 }
@@ -135,8 +136,8 @@ func (n *Node) GreetAsOld(to node.ID) {
 	}
 }
 
-func (k *keyring) takes(peer node.ID, key hail.Print) bool {
-	return key == printIn(k.Ring, peer) || key == printIn(k.also, peer)
+func (k *keyring) lacks(key hail.Key) bool {
+	return key.Print != printIn(k.Ring, key.Of) && key.Print != printIn(k.also, key.Of)
 }
 
 func printIn(ring *keys.Ring, peer node.ID) hail.Print {

@@ -44,12 +44,18 @@ const (
 	Reached Contact = iota + 1
 	// Unreached says that none does.
 	Unreached
-	// OtherKey says that the node does not take the key that the API has for the peer.
+	// OtherKey says that the node lacks a key that it needs.
 	OtherKey
 )
 
 // Print is the start of a public key or of a plan's digest.
 type Print [6]byte
+
+// Key names a node's public key.
+type Key struct {
+	Of    node.ID
+	Print Print
+}
 
 // Word is one datagram. Every release keeps its fields, and may add more at the end.
 type Word struct {
@@ -60,9 +66,9 @@ type Word struct {
 	// About, unless it is 0, asks for any Obstacle that ICMP has lately reported on the way to a peer.
 	About    node.ID
 	Obstacle uint8
-	// Watch asks also for the node's Contact with that peer, for which the API has Key.
+	// Watch asks also for the node's Contact with that peer. Keys are those that it needs for that, as the API has them.
 	Watch   bool
-	Key     Print
+	Keys    []Key
 	Contact Contact
 	// Blind is set by an API that hears no zone's leader.
 	Blind bool
@@ -83,7 +89,10 @@ func (w *Word) Fields(c *codec.Codec) {
 	codec.Whole(c, &w.Nonce)
 	codec.Whole(c, &w.About)
 	codec.Whole(c, &w.Obstacle)
-	codec.Fixed(c, w.Key[:])
+	codec.List(c, &w.Keys, func(c *codec.Codec, k *Key) {
+		codec.Whole(c, &k.Of)
+		codec.Fixed(c, k.Print[:])
+	})
 	codec.Whole(c, &w.Contact)
 	codec.Flags(c, &w.Watch, &w.Blind)
 	codec.Whole(c, &w.Version)
