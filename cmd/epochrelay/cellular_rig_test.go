@@ -44,7 +44,8 @@ func newNamespace(t *testing.T) namespace {
 
 func (n namespace) command(args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(n.t.Context(), "nsenter", append([]string{"--target", n.pid, "--net"}, args...)...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// In the test's own group, the kernel would thaw a frozen process when the test's shell exits.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd
 }
 

@@ -111,6 +111,7 @@ func (e estate) diagnosed(victim string, cause census.Cause) (found bool) {
 func TestCtlNamesTheMachineAndTheCause(t *testing.T) {
 	inBothLayouts(t, "alone", func(t *testing.T, layout string) {
 		e, draw := newEstate(t, layout), rand.New(rand.NewPCG(*machinesSeed, uint64(len(layout))))
+		defer func() { t.Log("at the end:", e.machines().Attention) }()
 		all := ailments()
 		for _, i := range draw.Perm(sweeptest.Size(len(all), 4)) {
 			a, machines := all[i], strings.Fields(all[i].strikes)

@@ -68,7 +68,7 @@ func (c *Census) callRoll(now time.Time, m *machine) (r roll) {
 		if a.Missed {
 			r.missed++
 		}
-		switch sought := a.Missed || n.silence.rounds > 0 || n.differs != ""; {
+		switch sought := a.Missed || n.unanswered > 0 || n.differs != ""; {
 		case sought && len(r.sought) < mostSought:
 			r.sought = append(r.sought, n)
 		case a.Vouched.IsZero():
@@ -106,7 +106,7 @@ func (c *Census) ask(now time.Time, m *machine, r *roll) {
 		}
 		n.lengthen(now)
 	}
-	i := slices.IndexFunc(r.sought, func(n *member) bool { return n.silence.rounds > 2 })
+	i := slices.IndexFunc(r.sought, func(n *member) bool { return n.unanswered > 2 })
 	if i < 0 {
 		m.hostUp = false
 		return
@@ -127,7 +127,7 @@ func (c *Census) seekHints(n *member) {
 			c.outside.Hail(agent, &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: n.id})
 		}
 	}
-	if n.silence.rounds%soundEvery == soundEvery-1 {
+	if n.unanswered%soundEvery == soundEvery-1 {
 		c.outside.Sound(n.at, m.takeSounding)
 	}
 }

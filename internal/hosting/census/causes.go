@@ -47,7 +47,7 @@ const (
 // explainSilence says why some of a machine's nodes have long left hails unanswered, by the best evidence that there is.
 func (c *Census) explainSilence(now time.Time, m *machine, lost []*member) (Cause, string) {
 	since := lost[0].since
-	within := func(round, rounds int) bool { return round > 0 && m.round-round < min(rounds, lost[0].silence.rounds) }
+	within := func(round, rounds int) bool { return round > 0 && m.round-round < min(rounds, lost[0].unanswered) }
 	met := func(why host.Obstacle) bool { return m.obstacle == why && within(m.obstructed, obstacleRounds) }
 	stands := func(k call) bool { return k.at.After(since) && now.Before(k.lapses) }
 	vouched := func(n *member) bool { return c.outside.Account(now, n.id).Vouched.After(n.since) }

@@ -75,8 +75,8 @@ type round struct {
 
 // silence counts the rounds since an authentic word, the last of which may yet be answered.
 type silence struct {
-	rounds int
-	since  time.Time
+	unanswered int
+	since      time.Time
 }
 
 // hints are what has come of a machine besides answers. Each number is that of the last round in which it came.
@@ -136,19 +136,19 @@ func (c *Census) isOwn(m *machine) bool { return c.MachineOf(c.self) == m.Name }
 func (m *machine) latest() *round { return &m.rounds[m.round%keptRounds] }
 
 func (s *silence) lengthen(now time.Time) {
-	if s.rounds == 0 {
+	if s.unanswered == 0 {
 		s.since = now
 	}
-	s.rounds++
+	s.unanswered++
 }
 
 // end takes in a word that was sent at a time, or later.
 func (s *silence) end(sent time.Time) {
 	if !sent.Before(s.since) {
-		s.rounds = 0
+		s.unanswered = 0
 	}
 }
 
-func (s *silence) long() bool { return s.rounds > patientRounds }
+func (s *silence) long() bool { return s.unanswered > patientRounds }
 
-func (s *silence) short() bool { return s.rounds > 0 && !s.long() }
+func (s *silence) short() bool { return s.unanswered > 0 && !s.long() }

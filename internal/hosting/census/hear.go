@@ -116,7 +116,7 @@ func (m *machine) takeSounding(up bool) {
 
 // Refused notes that the API's link has had an authentic datagram of a node's, and could not understand it.
 func (c *Census) Refused(id node.ID) {
-	if n := c.members[id]; n != nil && n.silence.rounds > 1 { // one that answers says for itself what differs
+	if n := c.members[id]; n != nil && n.unanswered > 1 { // one that answers says for itself what differs
 		n.machine.refused = n.machine.round
 	}
 }

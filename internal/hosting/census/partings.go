@@ -21,7 +21,7 @@ func (c *Census) findPartings(now time.Time, found findings) {
 			a := c.outside.Account(now, n.id)
 			switch agent := c.members[a.MissedBy]; {
 			case !a.Missed, agent != nil && agent.long():
-			case agent == nil || n.parted <= patientRounds || n.silence.rounds > 2:
+			case agent == nil || n.parted <= patientRounds || n.unanswered > 2:
 				unexplained[m] = append(unexplained[m], n)
 			case n.inward == hail.OtherKey:
 				stale[m] = true
