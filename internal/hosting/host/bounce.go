@@ -99,6 +99,9 @@ func (p *port) sendPastErrors(parcels []*parcel) (int, error) {
 		}
 		sent, err = p.loop.sender.send(p.socket, parcels)
 	}
+	if p.keepsErrors && err == nil && sent < len(parcels) { // an error has cut the call short, and those that queue take room from arrivals
+		p.takeErrors(p.socket)
+	}
 	return sent, err
 }
 

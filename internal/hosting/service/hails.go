@@ -15,7 +15,7 @@ import (
 const (
 	// rebuffEvery bounds what forged questions can make a node send.
 	rebuffEvery = 500 * time.Millisecond
-	// A node that receives nothing calls its APIs after firstCall, and then at gaps that double up to longestCalls times that.
+	// A node that receives nothing calls its APIs after firstCall. The gap then grows with the quiet, up to longestCalls times that.
 	firstCall, firstMeteredCall = 4 * time.Second, node.MeteredSilence + 4*time.Second
 	longestCalls                = 8
 )
@@ -45,12 +45,11 @@ type Hailer interface {
 // hailed is a node's machine, behind the part that answers hails. That sends only to where an API is known to be.
 type hailed struct {
 	node.Machine
-	node       *Node
-	nextRebuff map[node.ID]node.Time
-	watched    watched
-	// The next call is due gap after quietSince.
-	quietSince    node.Time
-	gap, firstGap time.Duration
+	node               *Node
+	nextRebuff         map[node.ID]node.Time
+	watched            watched
+	received, nextCall node.Time
+	firstGap           time.Duration
 }
 
 func (n *Node) hailed(machine node.Machine) *hailed {
@@ -58,11 +57,11 @@ func (n *Node) hailed(machine node.Machine) *hailed {
 	if n.Config.Metered {
 		gap = firstMeteredCall
 	}
-	return &hailed{Machine: machine, node: n, watched: watched{}, nextRebuff: map[node.ID]node.Time{}, quietSince: n.Now(), gap: gap, firstGap: gap}
+	return &hailed{Machine: machine, node: n, watched: watched{}, nextRebuff: map[node.ID]node.Time{}, received: n.Now(), nextCall: n.Now() + gap, firstGap: gap}
 }
 
 func (h *hailed) Receive(now node.Time, datagram []byte) {
-	h.quietSince, h.gap = now, h.firstGap
+	h.received, h.nextCall = now, now+h.firstGap
 	if !hail.Is(datagram) {
 		h.watched.note(now, datagram)
 		h.Machine.Receive(now, datagram)
@@ -103,15 +102,16 @@ func (h *hailed) mayRebuff(now node.Time, api node.ID) bool {
 }
 
 func (h *hailed) Step(now node.Time) node.Time {
-	if now >= h.quietSince+h.gap {
-		h.quietSince, h.gap = now, min(2*h.gap, longestCalls*h.firstGap)
+	if now >= h.nextCall {
+		gap := min(max(h.firstGap, (now-h.received)/4), longestCalls*h.firstGap)
+		h.nextCall = now + gap
 		for peer := range h.node.addresses.written {
 			if peer.Role() == node.RoleOperator {
-				h.tell(peer, &hail.Word{Kind: hail.Call, Again: h.gap})
+				h.tell(peer, &hail.Word{Kind: hail.Call, Again: gap})
 			}
 		}
 	}
-	return min(h.Machine.Step(now), h.quietSince+h.gap)
+	return min(h.Machine.Step(now), h.nextCall)
 }
 
 // tell sends a word with what the node runs.

@@ -1,0 +1,38 @@
+# Naming the machine and the cause
+
+## The problem
+
+A dead machine, a revoked key, a missed rotation and a firewall all read `silent`. No answer named a machine or a build, and at 400 feeders one dead machine gave 1,200 notices.
+
+## Options
+
+| Option | Why it lost or won |
+|---|---|
+| Count refused datagrams at the agents, and put that in views | Not built. Anyone can raise such a count. A gateway with a stale key cannot read a grant, so it sends nothing to refuse. Views would grow, and a zone with no leader would say nothing |
+| A message inside the link | Not built. A link stops at just the failures that must be named: other keys, plans and versions |
+| A hail beside the link, with a tag of its own, and an untagged rebuff | Chosen. The state machines are untouched, so nothing needed a model |
+| A TCP listener in each node, to tell a frozen process from a firewall | Not built. It opens a port in every substation for one diagnosis |
+
+The rule against forgery is that only an authentic word, or the lack of one, gives trouble. Rebuffs and ICMP only choose among the causes of a silence.
+Judgements count rounds of hails and not seconds, so an API that was paused accuses nobody.
+
+## Wrong guesses
+
+- **The API's own ICMP errors would do.** Linux sends each host one a second, and the heartbeats of an agent beside the API took them all: a rejecting firewall read `silent`. The API now asks the zone's agents what they were told, and keeps such a hint for 60 rounds.
+- **A node that answers hails while its leader calls it silent is behind a firewall.** A gateway that cannot read its relay is silent too. So is one that hears its leader, but lacks another agent's key and so cannot check a certificate. Both ends are now asked what reaches them, and which keys they have. That also gives the direction.
+- **A deaf node could double the gap between its calls.** With calls at 4 and 12 s, none fell between the first missed hail at 5 s and the verdict at 11 s. Seed 2 found it. The gap now stays at 4 s for the first 16.
+- **f9ef0a8 would refuse a newer datagram aloud.** It drops it. The API sends a silent node a greeting of version 4, which the old node challenges. This was checked by hand against that release's program, on its own deployment after a new `deploy`.
+
+A new leader lists nobody as cut off for its first 2 s, so it vouches for no agent until it has led for 4 (`TestANewLeaderDoesNotVouchForADeadAgent`).
+
+## Measured
+
+All on a crowded machine.
+
+- `TestCtlNamesTheMachineAndTheCause`, 15 failures under load in both layouts: the cause came in 5 to 11 s, but for a full disk (at once), a clock (1 to 10 s) and a firewall that parts a gateway only from the APIs (up to 16 s).
+- 1,204 machines, of which 1,080 were stopped: all were given rightly, in one notice. `ctl machines` took 0.04 to 0.1 s.
+- A metered machine that no leader vouches for gets under 200 hails a day (`TestAMeteredMachineIsSeldomHailed`).
+
+## Left as it was
+
+The event log and Prometheus's alerts still have an entry for each zone whose agent falls silent.
