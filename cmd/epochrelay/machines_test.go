@@ -17,6 +17,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/census"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 )
 
@@ -78,7 +79,10 @@ func ailments() []ailment {
 		}},
 		{"a full disk", "cc2 cc3", census.Disk, func(e estate, machine string) func() {
 			e.limitFiles(machine, 0)
-			return func() { e.limitFiles(machine, unix.RLIM_INFINITY) }
+			return func() {
+				e.limitFiles(machine, unix.RLIM_INFINITY)
+				time.Sleep(3 * record.CompareEvery) // an agent tells of its record's failure only at its next round
+			}
 		}},
 		{"the next release", "cc3 yard farm pole", census.OtherRelease, func(e estate, machine string) func() {
 			e.install(machine, buildWith(e.t, "../../internal/protocol/link/header.go", fmt.Sprint("version = ", link.Version), fmt.Sprint("version = ", link.Version+1)))

@@ -64,6 +64,23 @@ paths:
       responses:
         "200": {description: The utility, content: {application/json: {schema: {$ref: "#/components/schemas/Utility"}}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/machines:
+    get:
+      operationId: readMachines
+      summary: Each machine's centre, build, last word and trouble, as this API has found them
+      responses:
+        "200": {description: The machines, content: {application/json: {schema: {$ref: "#/components/schemas/Machines"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/can-stop:
+    get:
+      operationId: canStop
+      summary: Whether some machines can be stopped together, and started again
+      parameters:
+        - {name: machine, in: query, required: true, schema: {type: array, items: {type: string}}}
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Stopping"}}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/begin:
     put:
       operationId: begin
@@ -865,6 +882,52 @@ components:
         step: {type: integer}
         ready: {type: boolean, description: "Nothing that can be checked stands in its way. Loading relays and work in the field cannot be"}
         waits_for: {type: array, items: {type: string}}
+    MachineNotices:
+      type: array
+      description: One for each machine's trouble, or a single one if more than five have the same
+      items: {type: object, required: [severity, text], properties: {severity: {type: string, enum: [alarm, warning, note]}, text: {type: string}}}
+    Machines:
+      type: object
+      required: [attention, machines]
+      properties:
+        attention: {$ref: "#/components/schemas/MachineNotices"}
+        machines:
+          type: array
+          items:
+            type: object
+            required: [name, build, last_word_s, agents, gateways, api, troubles]
+            properties:
+              name: {type: string}
+              centre: {type: string}
+              address: {type: string, description: Where it was last hailed}
+              metered: {type: boolean}
+              build: {type: [string, "null"], description: That of its node which answered last}
+              last_word_s: {type: [number, "null"], description: "The most time since this API or a leader heard it, or null if neither is known to have"}
+              agents: {type: integer}
+              gateways: {type: integer}
+              api: {type: boolean}
+              troubles:
+                type: array
+                items:
+                  type: object
+                  required: [cause, text]
+                  properties:
+                    cause: {type: string, enum: [dead, stopped, stale_key, firewall, other_release, other_plan, disk, clock, firewall_or_frozen, silent, unknown]}
+                    text: {type: string, description: Words that follow the machine's name}
+                    nodes: {type: array, items: {type: string}, description: "Up to eight that it concerns, unless that is the whole machine"}
+    Stopping:
+      type: object
+      required: [safe, message, zones, last_api, relays, sites]
+      properties:
+        safe: {type: boolean, description: False also if it is not known}
+        message: {type: string}
+        zones:
+          type: array
+          description: Those that make it unsafe
+          items: {type: object, required: [zone, effect, why], properties: {zone: {type: string}, effect: {type: string, enum: [stops, cannot_recover, stalls, unknown]}, why: {type: string}}}
+        last_api: {type: boolean, description: "It stops an API, and leaves none that is known to work"}
+        relays: {type: array, items: {type: string}, description: Those whose gateways go}
+        sites: {type: array, items: {type: string}, description: The same for sites and switches}
     Utility:
       type: object
       required: [name, plan, access, drills, zones]
@@ -876,7 +939,9 @@ components:
         turn: {type: integer, description: "How many changes of plan came before the API started, if any"}
         access: {type: string, enum: [read, operate]}
         drills: {type: array, items: {type: string}, description: Empty but on a training cluster}
-        zones: {type: array, items: {$ref: "#/components/schemas/Summary"}}
+        zones: {type: array, items: {$ref: "#/components/schemas/Summary"}, description: "Their `attention` leaves out the silences that a machine's notice stands for"}
+        machine_count: {type: integer}
+        attention: {$ref: "#/components/schemas/MachineNotices"}
         holds: {type: integer, description: "As last heard. One on a site counts once here, and once in each of its zones"}
     Summary:
       type: object
@@ -968,6 +1033,7 @@ components:
               node: {type: string}
               health: {type: string, enum: [ready, recovering, disk_failing, cut_off, silent]}
               leads: {type: boolean}
+              machine: {type: string, description: The one that runs its node}
               out: {type: boolean, description: "It was silent for 30 s, and the log, as last read, leaves it out. The zone needs both other agents until it is heard again"}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}, description: Empty until a leader has answered}
         sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
@@ -982,6 +1048,7 @@ components:
         name: {type: string}
         node: {type: string}
         zone: {type: string}
+        machine: {type: string, description: The one that runs its node}
         stale: {type: boolean, description: "Its leader does not hear it or its zone is not live, so it may have left `group`"}
         group: {type: [integer, "null"], description: "As it last reported, or null if that is not known. 1 is the fastest"}
         assigned: {type: integer, description: What the newest epoch names}
@@ -1034,6 +1101,7 @@ components:
         wish: {type: [number, "null"], description: "The top of the band that this needs, or 0 for a transfer that has been declined"}
         cap: {type: number, description: What the zone is prepared for}
         promise_s: {type: number}
+        machine: {type: string, description: The one that runs its node}
         unbound: {type: boolean, description: "It has no promise or no status, and counts at nameplate"}
         held: {type: boolean}
         island: {type: boolean}
