@@ -34,7 +34,7 @@ func newAmend() *cobra.Command {
 	o := new(amendOptions)
 	cmd := &cobra.Command{
 		Use:   "amend DIR --grid GRID --inventory INVENTORY.toml --out PLAN-DIR",
-		Short: "Add or remove a site or a relay, while every other substation runs on",
+		Short: "Add or remove a site, a relay or a feeder, while every other substation runs on",
 		Long: "Plan the substations in which GRID differs from the one that the deployment DIR runs, list the relays whose\n" +
 			"settings change, and then guide you through the steps. Give it again to go on after an interruption.",
 		Args: cobra.ExactArgs(1), RunE: o.run,
@@ -107,9 +107,9 @@ func (o *amendOptions) begin(cmd *cobra.Command, d *deploy.Deployment, g *grid.G
 	if err := begin(cmd, d, change); err != nil {
 		return err
 	}
-	next, route := change.To.Plan, change.Route
+	route := change.Route
 	w := cmd.OutOrStdout()
-	fmt.Fprintf(w, "Planned %s. Left running: %s.\n", strings.Join(d.Rollout.ZoneNames, ", "), words.Count(len(next.Zones)-len(route.Zones), "other zone"))
+	fmt.Fprintf(w, "Planned %s. Left running: %s.\n", strings.Join(d.Rollout.ZoneNames, ", "), words.Count(len(running.Plan.Zones)-len(route.Zones), "other zone"))
 	out.summary.Coverage.Print(w, &g.Limits)
 	printInherited(w, route.Inherited)
 	printDifferences(w, &change.Change)

@@ -40,6 +40,8 @@ type amender struct {
 	tab          *pagetest.Tab
 	// refusals has what the command said whenever a step was given too early.
 	refusals string
+	// devices is for equip.
+	devices map[string]inventory.Device
 }
 
 // without returns a grid that lacks one site and one relay.

@@ -75,7 +75,7 @@ func (s *Server) drill(c *call, zone int) (any, error) {
 
 func (s *Server) zone(c *call, zone int) (any, error) { return s.Client.Zone(c, zone), nil }
 
-func (s *Server) study(_ *call, zone int) (any, error) { return s.atlas.Feeder(zone) }
+func (s *Server) study(_ *call, zone int) (any, error) { return s.atlas.Feeder(s.Client.Place(zone)) }
 
 // faults solves the study's faults for the groups and caps that a zone has now.
 func (s *Server) faults(c *call, zone int) (any, error) {
@@ -84,7 +84,7 @@ func (s *Server) faults(c *call, zone int) (any, error) {
 		return nil, control.Refuse(control.ModeRefused, "faults are solved only while %s and all of its relays are in normal; the study has the other modes", picture.Name)
 	}
 	now := studypage.Moment{Assumed: picture.State != control.Live, Caps: map[int]float64{}}
-	planned := s.planned.Zones[zone]
+	planned := s.planned.Zones[s.Client.Place(zone)]
 	for i := 0; i < len(planned.Relays) && len(picture.Relays) > 0; i++ {
 		relay := picture.Relays[slices.IndexFunc(picture.Relays, func(r control.Relay) bool { return r.Name == planned.Relays[i].Name })]
 		now.Assumed = now.Assumed || !relay.Fuse && (relay.Stale || relay.Group == nil || *relay.Group == plan.Inactive)
@@ -96,10 +96,10 @@ func (s *Server) faults(c *call, zone int) (any, error) {
 	for i, site := range picture.Sites {
 		now.Caps[planned.Sites[i].Index] = site.Cap
 	}
-	return s.atlas.Solve(zone, now)
+	return s.atlas.Solve(planned.Index, now)
 }
 
-func (s *Server) recorded(c *call, relay node.ID) (any, error) {
+func (s *Server) recorded(c *call, relays []node.ID) (any, error) {
 	at, err := c.time("at")
 	if err != nil {
 		return nil, err
@@ -107,7 +107,7 @@ func (s *Server) recorded(c *call, relay node.ID) (any, error) {
 	if now := time.Now(); at.Sub(now) > record.Tolerance {
 		return nil, control.Refuse(badRequest, "at is in the future: it is now %s", now.UTC().Format(time.RFC3339))
 	}
-	return s.Client.Recorded(c, relay, at)
+	return s.Client.RecordedOfAny(c, relays, at)
 }
 
 func (s *Server) search(c *call) (any, error) {

@@ -230,11 +230,7 @@ func (c *changer) judge() {
 			return decoded[control.Zone](c.cluster, "GET", c.zonePath(zone), "").State == control.Live
 		})
 	}
-	for _, site := range c.plan.Sites {
-		if site.Control == plan.Switched { // none is confirmed until the zone has heard from all
-			c.call("DELETE", "/v1/"+site.Kind()+"s/"+url.PathEscape(site.Name)+"?wait=100ms", "")
-		}
-	}
+	c.reportSwitches()
 	for _, site := range c.plan.Sites {
 		if path := "/v1/" + site.Kind() + "s/" + url.PathEscape(site.Name); site.Transfer && site.Name != c.closed {
 			c.must("DELETE", path+longWait, "")
@@ -263,6 +259,15 @@ func (c *changer) judge() {
 	running, err := c.open().Running()
 	require.NoError(c.t, err)
 	require.Equal(c.t, c.truth.Digest(), running.Grid.Digest())
+}
+
+// reportSwitches says that each is in its normal position.
+func (c *cluster) reportSwitches() {
+	for _, site := range c.plan.Sites {
+		if site.Control == plan.Switched { // none is confirmed until the zone has heard from all
+			c.call("DELETE", "/v1/"+site.Kind()+"s/"+url.PathEscape(site.Name)+"?wait=100ms", "")
+		}
+	}
 }
 
 // judgeModes requires that fast trip still takes each relay to the group that the running plan has for it.

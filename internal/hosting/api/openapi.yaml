@@ -948,6 +948,7 @@ components:
       required: [name, substation, state, age_s, epoch, term, attention]
       properties:
         name: {type: string}
+        number: {type: integer, description: "The one in its nodes' names. It lasts while other feeders come and go"}
         substation: {type: string}
         state: {type: string, enum: [live, leaderless, unheard, unbegun], description: "If it is live, the rest has all that was confirmed before the request began. Otherwise it is stale"}
         age_s: {type: number, description: Time since the leader's last answer}

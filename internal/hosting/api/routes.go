@@ -96,7 +96,7 @@ func (s *Server) routes() []route {
 		order(http.MethodPost, "/v1/zones/{name}/drills/{drill}", named(d.FindZone, s.drill)),
 
 		read("/v1/relays/{name}", asking(d.FindRelay, d.Relay), "wait"),
-		read("/v1/relays/{name}/record", named(d.FindRelay, s.recorded), "at", "wait"),
+		read("/v1/relays/{name}/record", named(d.FindRecorded, s.recorded), "at", "wait"),
 		order(http.MethodPut, "/v1/relays/{name}/hold", holding(d.FindRelay, s.holdRelay), "id"),
 		order(http.MethodDelete, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay), "id", "anyones"),
 		order(http.MethodPut, "/v1/relays/{name}/bypass", named(d.FindRelay, s.bypass)),

@@ -44,7 +44,7 @@ type BegunZone struct {
 // Begin starts the logs of those of the chosen zones, or of all, that have none, with no relays bypassed but those given. Each goes
 // to the mode of that name if it has one, and otherwise stays in the mode that it is in. So does a zone whose mode is still unknown.
 func (d *Client) Begin(ctx context.Context, chosen []int, mode string, bypassed ...node.ID) (Begun, error) {
-	zones := d.zones
+	zones := d.inService
 	lacks := func(z *zone) bool {
 		_, found := z.statable(mode)
 		return !found && mode != ""

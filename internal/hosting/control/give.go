@@ -183,7 +183,7 @@ func (d *Client) CancelOrder(ctx context.Context, id string, who wire.Author, an
 	listing := func(z *zone) []wire.Note {
 		return slices.DeleteFunc(slices.Clone(orders), func(n wire.Note) bool { return !n.Zones.Has(z.plan.Index) })
 	}
-	last, zones := orders[len(orders)-1], d.zonesWhere(func(z *zone) bool { return len(listing(z)) > 0 })
+	last, zones := orders[len(orders)-1], d.zonesWhere(func(z *zone) bool { return len(listing(z)) > 0 && !z.plan.Retired })
 	result := Ordering{Mode: last.Mode, ID: id}
 	result.Zones = d.awaitOutcomes(ctx, last, zones, func(z *zone) Ordered { return z.judgeCancelling(listing(z), read) })
 	result.Message = strings.Join(append([]string{d.orderStands(last)}, result.remarks(nil)...), ". ")
@@ -239,7 +239,7 @@ func cancelling(k operator.Known, who wire.Author) wire.Note {
 // unheard names the zones that have not answered a reading. It needs the lock.
 func (d *Client) unheard(read uint64) []string {
 	names := []string{}
-	for _, z := range d.zones {
+	for _, z := range d.inService {
 		if z.state(time.Now(), read) != Live {
 			names = append(names, z.plan.Name)
 		}
@@ -252,7 +252,7 @@ func (d *Client) noSuchOrder(id string, read uint64) error {
 	if len(unheard) == 0 {
 		return Refuse(code, "no order %q stands", id)
 	}
-	if len(unheard) >= min(leastLogs, len(d.zones)) {
+	if len(unheard) >= min(leastLogs, len(d.inService)) {
 		code = Unreachable
 	}
 	return Refuse(code, "no zone that answers has an order %q; nothing is known of %s: %s", id, words.Count(len(unheard), "zone"), listed(unheard, ", "))

@@ -71,7 +71,7 @@ func (d *Client) listFor(r ModeRequest) (list orderList, err error) {
 		}
 		named[name] = true
 	}
-	for _, z := range d.zones {
+	for _, z := range d.inService {
 		switch _, takes := z.plan.Takes(r.Mode); {
 		case r.Zones != nil && !named[z.plan.Name]:
 		case r.Barred[z.plan.Name] != "":

@@ -20,10 +20,10 @@ func newNames(p *plan.Plan) names {
 		zoneNamed: map[string]int{}, siteNamed: map[string]int{}, transferNamed: map[string]int{},
 		islandNamed: map[string]int{}, relayNamed: map[string]node.ID{},
 	}
-	for z, zone := range p.Zones {
-		n.zoneNamed[zone.Name] = z
+	for _, zone := range p.InService() {
+		n.zoneNamed[zone.Name] = zone.Index
 		for r := range zone.Relays {
-			n.relayNamed[zone.Relays[r].Name] = node.Relay(z, r)
+			n.relayNamed[zone.Relays[r].Name] = node.Relay(zone.Index, r)
 		}
 	}
 	for i := range p.Sites {
@@ -94,7 +94,7 @@ func (d *Client) Search(text string) Found {
 			others = append(others, thing)
 		}
 	}
-	for _, z := range d.Plan.Zones {
+	for _, z := range d.Plan.InService() {
 		offer(Thing{"zone", z.Name, z.Name})
 	}
 	for i := range d.Plan.Sites {

@@ -15,6 +15,34 @@ import (
 // searchedAtOnce bounds the searches of one zone's record. Others wait their turn here, and not in its agents' sockets.
 const searchedAtOnce = 6
 
+// FindRecorded returns the nodes of the relay that has a name and of those that had it on feeders that have gone, the newest first.
+func (d *Client) FindRecorded(name string) (relays []node.ID, err error) {
+	relay, err := d.FindRelay(name)
+	if err == nil {
+		relays = append(relays, relay)
+	}
+	for z, zone := range slices.Backward(d.Plan.Zones) {
+		if !zone.Retired {
+			continue
+		}
+		if r := d.node.Config.Roster.Relay(z, name); r >= 0 {
+			relays, err = append(relays, node.Relay(z, r)), nil
+		}
+	}
+	return relays, err
+}
+
+// RecordedOfAny is Recorded for the first of some relays whose record covers the time.
+func (d *Client) RecordedOfAny(ctx context.Context, relays []node.ID, at time.Time) (stay record.Stay, err error) {
+	for _, relay := range relays {
+		stay, err = d.Recorded(ctx, relay, at)
+		if refusal, refused := errors.AsType[*Refusal](err); !refused || refusal.Code != NotRecorded {
+			break
+		}
+	}
+	return stay, err
+}
+
 // Recorded says which group a relay was on at a time, from the records that its agents keep.
 func (d *Client) Recorded(ctx context.Context, relay node.ID, at time.Time) (record.Stay, error) {
 	z := d.zones[relay.Zone()]
@@ -27,7 +55,10 @@ func (d *Client) Recorded(ctx context.Context, relay node.ID, at time.Time) (rec
 	missing := d.absent(z)
 	stay, err := record.Gather(relay, at, d.tour(ctx, z.ids, &missing))
 	if errors.Is(err, record.ErrUnknown) {
-		stay, err = d.recordedEarlier(ctx, record.Sought{Name: z.plan.Relays[relay.Index()].Name, Relay: relay}, at, &missing)
+		stay, err = d.recordedEarlier(ctx, record.Sought{Name: d.recordedName(relay), Relay: relay}, at, &missing)
+	}
+	if z.plan.Retired && stay.Doubt != "" {
+		stay.AddDoubt("its feeder has been removed, perhaps before that time")
 	}
 	gap := fmt.Sprintf("the records of %v could not be read, and may say otherwise", missing)
 	switch {
@@ -41,6 +72,13 @@ func (d *Client) Recorded(ctx context.Context, relay node.ID, at time.Time) (rec
 		stay.AddDoubt(gap)
 	}
 	return stay, err
+}
+
+func (d *Client) recordedName(relay node.ID) string {
+	if zone := d.Plan.Zones[relay.Zone()]; !zone.Retired {
+		return zone.Relays[relay.Index()].Name
+	}
+	return d.node.Config.Roster.Relays[relay.Zone()][relay.Index()]
 }
 
 // tour takes a search to some agents, but for those that are missing. It adds any that does not answer to those.

@@ -177,7 +177,7 @@ func (d *Client) chooseKeepers(order wire.Note) (chosen []*zone) {
 	var able []*zone
 	for _, z := range d.zones {
 		switch _, outcome := z.book.Enter(order, z.plan.Index); {
-		case z.state(now, 0) != Live || outcome == wire.NoRoom:
+		case z.state(now, 0) != Live || z.plan.Retired || outcome == wire.NoRoom:
 		case outcome == wire.Taken:
 			able = append(able, z)
 		default:

@@ -27,7 +27,9 @@ const (
 
 // Summary is a zone at a glance.
 type Summary struct {
-	Name       string `json:"name"`
+	Name string `json:"name"`
+	// Number is the one in its nodes' names.
+	Number     int    `json:"number"`
 	Substation string `json:"substation"`
 	State      string `json:"state"`
 	// AgeS is how old the leader's last answer is. Epoch, Term and Tallies are nil if there has been none.
@@ -98,11 +100,11 @@ type Notice struct {
 
 // Summaries asks every zone's leader how it stands, and returns them in the plan's order.
 func (d *Client) Summaries(ctx context.Context) []Summary {
-	read := d.refresh(ctx, d.zones...)
+	read := d.refresh(ctx, d.inService...)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	now, all := time.Now(), make([]Summary, len(d.zones))
-	for i, z := range d.zones {
+	now, all := time.Now(), make([]Summary, len(d.inService))
+	for i, z := range d.inService {
 		all[i] = d.summary(now, z, read)
 	}
 	return all
@@ -116,7 +118,7 @@ func (d *Client) Hearing() bool {
 }
 
 func (d *Client) hearing() bool {
-	return slices.ContainsFunc(d.zones, func(z *zone) bool { return z.state(time.Now(), 0) == Live })
+	return slices.ContainsFunc(d.inService, func(z *zone) bool { return z.state(time.Now(), 0) == Live })
 }
 
 func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
@@ -126,7 +128,7 @@ func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 // summaryBesides gives no warning of the absences that have been told of.
 func (d *Client) summaryBesides(told absences, now time.Time, z *zone, read uint64) Summary {
 	s := Summary{
-		Name: z.plan.Name, Substation: d.Grid.Feeders[z.plan.Index].Substation, State: z.state(now, read),
+		Name: z.plan.Name, Number: z.plan.Index, Substation: d.Grid.Feeders[d.Place(z.plan.Index)].Substation, State: z.state(now, read),
 		AgeS: seconds(now.Sub(z.heard)), Counts: z.count(now), NoFastTrip: z.noFastTrip, Orders: d.ordersOf(z, read),
 	}
 	s.Attention = orderNotices(s.Orders)

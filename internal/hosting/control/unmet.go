@@ -83,13 +83,13 @@ func termsOf(n wire.Note) OrderTerms {
 
 // Orders asks every zone for its standing orders.
 func (d *Client) Orders(ctx context.Context) StandingOrders {
-	read := d.refresh(ctx, d.zones...)
+	read := d.refresh(ctx, d.inService...)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	all := StandingOrders{Orders: []StandingOrder{}, Unheard: d.unheard(read)}
 	for _, k := range d.knownOrders().Sorted() {
 		order := StandingOrder{OrderTerms: termsOf(k.Note), State: OrderMet, Unmet: []OrderPart{}}
-		for _, z := range d.zones {
+		for _, z := range d.inService {
 			if k.Zones.Has(z.plan.Index) && k.Concerns(z.plan.Index, z.book) {
 				order.add(z.partOf(k, read))
 				order.MeteredAgeS = max(order.MeteredAgeS, z.meteredAgeS(time.Now()))

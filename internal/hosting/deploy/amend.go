@@ -38,7 +38,7 @@ func (n *Numbering) processes() inventory.Processes {
 // turn is the last change of plan that concerned a node of some zones, or with none the last of all.
 func (n *Numbering) turn(zones ...int) int {
 	switch {
-	case len(n.Turns) == 0:
+	case len(n.Turns) == 0, len(zones) > 0 && zones[0] >= len(n.Turns): // a feeder that comes has had none
 		return 0
 	case len(zones) == 0:
 		return slices.Max(n.Turns)

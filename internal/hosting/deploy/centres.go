@@ -40,13 +40,13 @@ func loss(p *plan.Plan, lost []node.ID, apis int) string {
 	}
 	var stops, zones, mends []string
 	var surplus []node.ID
-	for z, zone := range p.Zones {
-		if spare := (zone.Agents - 1) / 2; len(agents[z]) > spare {
+	for _, zone := range p.InService() {
+		if z, spare := zone.Index, (zone.Agents-1)/2; len(agents[z]) > spare {
 			zones, surplus = append(zones, zone.Name), append(surplus, agents[z][spare:]...)
 		}
 	}
 	if len(zones) > 0 {
-		stops = append(stops, fmt.Sprintf("%d of %s (%s)", len(zones), words.Count(len(p.Zones), "zone"), words.List(zones, 5)))
+		stops = append(stops, fmt.Sprintf("%d of %s (%s)", len(zones), words.Count(len(p.InService()), "zone"), words.List(zones, 5)))
 		mends = append(mends, "To keep them going, name these agents in the nodes of machines in other centres: "+Spaced(surplus))
 	}
 	if apis > 0 && len(withRole(lost, node.RoleOperator)) == apis {

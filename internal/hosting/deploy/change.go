@@ -52,7 +52,7 @@ func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, err
 	if err != nil {
 		return nil, &InventoryError{err}
 	}
-	r := &Rollout{Plan: c.To.Plan.Digest, Steps: Steps(c.From.Plan, c.To.Plan, c.Route, n.Roster), Numbering: l.Numbering, Zones: c.Route.Zones, Narrowed: c.Route.Narrowed}
+	r := &Rollout{Plan: c.To.Plan.Digest, Steps: Steps(c.From.Plan, c.To.Plan, c.Route, n.Roster), Numbering: l.Numbering, Zones: concerned(c.From.Plan, c.To.Plan, c.Route, n.Roster), Narrowed: c.Route.Narrowed}
 	from, to := n.Roster.Number(c.From.Plan), n.Roster.Number(c.To.Plan)
 	r.watch(from, to)
 	r.noteModes(from, to, c.Route.Kept)
@@ -73,7 +73,7 @@ func (d *Deployment) Prepare(c Change, inv *inventory.Inventory) (*Prepared, err
 		r.Changes, _ = c.Differences()
 	}
 	for _, zone := range r.Zones {
-		r.ZoneNames = append(r.ZoneNames, c.To.Plan.Zones[zone].Name)
+		r.ZoneNames = append(r.ZoneNames, to.Zones[zone].Name)
 	}
 	p := &Prepared{Layout: l, Change: c, d: d, rollout: r}
 	if d.Rollout != nil { // deploy, which would give a machine its new host, is refused by now
@@ -108,8 +108,9 @@ func (d *Deployment) Outdated(to planner.Running, inv *inventory.Inventory) (zon
 			}
 		}
 	}
-	for z := range to.Plan.Zones {
-		if outdated[z] {
+	roster := n.Roster.With(to.Plan)
+	for z, zone := range to.Plan.Zones {
+		if outdated[roster.Zone(zone)] {
 			zones = append(zones, z)
 		}
 	}
@@ -118,6 +119,9 @@ func (d *Deployment) Outdated(to planner.Running, inv *inventory.Inventory) (zon
 
 // keepsMeanings refuses a change after which a zone's log would be about other equipment.
 func (c *Change) keepsMeanings() error {
+	if c.Route.Amends() {
+		return nil // it goes by names
+	}
 	for i, zone := range c.To.Plan.Zones {
 		if was := c.From.Plan.Zones[i].Name; was != zone.Name {
 			return fmt.Errorf("a rollout cannot rename feeder %q to %q, since its log and its holds are kept under its name: %w", was, zone.Name, ErrRollout)
@@ -143,25 +147,41 @@ func (c *Change) renumber(n Numbering) Numbering {
 		n.Roster = before.With(from).Only(from).With(to)
 		n.Roster.Digests = nil
 	}
-	if c.Route.Zones != nil {
-		n.Roster.Digests = make([]string, len(to.Zones))
+	was, is, zones := n.Roster.Number(from), n.Roster.Number(to), concerned(from, to, c.Route, n.Roster)
+	if zones != nil {
+		n.Roster.Digests = make([]string, len(is.Zones))
 	}
-	turns, loads := make([]int, len(to.Zones)), map[node.ID]int{}
+	turns, loads := make([]int, len(is.Zones)), map[node.ID]int{}
 	maps.Copy(loads, n.Loads)
-	numbered, rewired := n.Roster.Number(to), planner.Rewired(c.From.Grid, c.To.Grid)
-	for z, zone := range to.Zones {
-		if turns[z] = n.turn() + 1; !c.Route.Concerns(z) {
+	rewired := planner.Rewired(c.From.Grid, c.To.Grid)
+	for z, zone := range is.Zones {
+		if zones != nil && !slices.Contains(zones, z) {
 			turns[z], n.Roster.Digests[z] = n.turn(z), before.Digest(from, z)
 			continue
 		}
-		for i := range numbered.Zones[z].Relays {
-			if name := numbered.Zones[z].Relays[i].Name; rewired[name] || losesPass(from.Zones[z], zone, name) {
+		turns[z] = n.turn() + 1
+		for i := range zone.Relays {
+			if name := zone.Relays[i].Name; rewired[name] || losesPass(was.Zones[z], zone, name) {
 				loads[node.Relay(z, i)]++
 			}
 		}
 	}
 	n.Turns, n.Loads = turns, loads
 	return n
+}
+
+// concerned gives the numbers of a route's zones, and of those that only the next plan has. It is nil if the route concerns all.
+func concerned(from, to *plan.Plan, route planner.Route, roster *plan.Roster) (zones []int) {
+	for _, z := range route.Zones {
+		zones = append(zones, roster.Zone(from.Zones[z]))
+	}
+	for _, zone := range to.Zones {
+		if route.Amends() && from.ZoneNamed(zone.Name) == nil {
+			zones = append(zones, roster.Zone(zone))
+		}
+	}
+	slices.Sort(zones)
+	return zones
 }
 
 // losesPass reports whether a relay that two plans have must be commissioned again.
@@ -176,13 +196,13 @@ func losesPass(from, to *plan.Zone, name string) bool {
 func (r *Rollout) watch(from, to *plan.Plan) {
 	for i := range min(len(from.Sites), len(to.Sites)) {
 		was, is := &from.Sites[i], &to.Sites[i]
-		if !slices.ContainsFunc(was.Zones, r.concerns) || is.Vacant() {
+		if !slices.ContainsFunc(was.Zones, r.concerns) {
 			continue
 		}
-		if is.Transfer && (!from.NormalCovers(i) || !to.NormalCovers(i)) {
+		if was.Transfer && (!from.NormalCovers(i) || !to.NormalCovers(i)) {
 			r.Home = append(r.Home, node.Site(i))
 		}
-		if !slices.Equal(was.Zones, is.Zones) {
+		if !is.Vacant() && !slices.Equal(was.Zones, is.Zones) {
 			r.Moving = append(r.Moving, node.Site(i))
 		}
 	}

@@ -18,6 +18,8 @@ func (c *Change) Differences() (changes []api.Change, same int) {
 	before, after := new(plan.Roster).With(from), new(plan.Roster).With(to)
 	for i := range from.Sites {
 		switch site, j := &from.Sites[i], after.Site(&from.Sites[i]); {
+		case j < 0 && site.Transfer:
+			say(site.Name, "goes: it must be in its normal position from step 1")
 		case j < 0:
 			say(site.Name, "goes: disconnect it before step 1")
 		case site.Refused == "" && to.Sites[j].Refused != "":
@@ -25,8 +27,17 @@ func (c *Change) Differences() (changes []api.Change, same int) {
 		}
 	}
 	for i := range to.Sites {
-		if before.Site(&to.Sites[i]) < 0 {
-			say(to.Sites[i].Name, "is new: it must not connect before change-grid")
+		switch site := &to.Sites[i]; {
+		case before.Site(site) >= 0:
+		case site.Transfer:
+			say(site.Name, "is new: it must stay in its normal position until after the last step")
+		default:
+			say(site.Name, "is new: it must not connect before change-grid")
+		}
+	}
+	for _, zone := range to.Zones {
+		if before.Zone(zone) < 0 {
+			say(zone.Name, "is a new feeder: it must stay dead until change-grid, and is on no standing order's list")
 		}
 	}
 	for _, is := range c.To.Grid.Sites {
@@ -35,7 +46,11 @@ func (c *Change) Differences() (changes []api.Change, same int) {
 		}
 	}
 	for _, z := range c.Route.Zones {
-		old, next := from.Zones[z], to.Zones[z]
+		old, next := from.Zones[z], to.ZoneNamed(from.Zones[z].Name)
+		if next == nil {
+			say(old.Name, "goes: its relays must protect until it is switched off, at change-grid. Its agents stay, and keep its record")
+			continue
+		}
 		for _, mode := range old.Modes {
 			if _, kept := next.ModeNamed(mode.Name); !kept {
 				say(next.Name, "will lose its mode "+mode.Name)

@@ -35,7 +35,7 @@ func (d *Deployment) gate(next *plan.Plan) *ready.Gate {
 	g.Needs = map[Action]ready.Stage{
 		Withdraw: ready.Normal, StopAgents: ready.Withdrawn, LoadRelays: ready.Stopped, ChangeGrid: ready.Stopped, ChangeSites: ready.Stopped, StartAgents: ready.Restarted,
 	}[r.Steps[r.Taken].Action]
-	g.Turning = g.Needs == ready.Stopped && r.Steps[r.Taken-1].reversible()
+	g.Turning = g.Needs == ready.Stopped && (r.Taken == 0 || r.Steps[r.Taken-1].reversible())
 	for i, step := range r.Steps {
 		for _, id := range step.Nodes {
 			if i < r.Taken && g.Needs == ready.Stopped {
@@ -50,7 +50,8 @@ func (d *Deployment) gate(next *plan.Plan) *ready.Gate {
 			case step.Action != ChangeGrid:
 			case Leaves(next, id):
 				if g.Going = append(g.Going, id); id.Role() == node.RoleSite {
-					g.Gone = append(g.Gone, ready.Site{Node: id, Kind: "site", Name: r.Name(next, id)})
+					kind, name := r.Roster.SiteAt(id.Index())
+					g.Gone = append(g.Gone, ready.Site{Node: id, Kind: kind, Name: name})
 				}
 			}
 		}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
@@ -90,7 +89,8 @@ func (r *Rollout) Name(next *plan.Plan, id node.ID) string {
 	case id.Role() == node.RoleRelay:
 		return r.Roster.Relays[id.Zone()][id.Index()]
 	}
-	return strings.TrimPrefix(r.Roster.Sites[id.Index()], "site ")
+	_, name := r.Roster.SiteAt(id.Index())
+	return name
 }
 
 // Leaves reports whether a relay or a site is not in the next plan.

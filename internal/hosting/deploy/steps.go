@@ -42,7 +42,9 @@ func Steps(from, to *plan.Plan, route planner.Route, roster *plan.Roster) []Step
 		step := Step{Action: LoadRelays}
 		for _, place := range wave {
 			if roster != nil {
-				place.Relay = roster.Relay(place.Zone, from.Zones[place.Zone].Relays[place.Relay].Name)
+				zone := from.Zones[place.Zone]
+				place.Zone = roster.Zone(zone)
+				place.Relay = roster.Relay(place.Zone, zone.Relays[place.Relay].Name)
 			}
 			step.Nodes = append(step.Nodes, node.Relay(place.Zone, place.Relay))
 		}
@@ -52,14 +54,18 @@ func Steps(from, to *plan.Plan, route planner.Route, roster *plan.Roster) []Step
 	for i := 0; roster != nil && i < len(withheld); i++ {
 		withheld[i] = roster.Site(&from.Sites[withheld[i]])
 	}
+	route.Zones = concerned(from, to, route, roster)
 	from, to = roster.Number(from), roster.Number(to)
 	amends := route.Amends()
-	var agents, withdrawn, restarted, field []node.ID
+	var stopped, agents, withdrawn, restarted, field []node.ID
 	for _, zone := range to.Zones {
 		if !route.Concerns(zone.Index) {
 			continue
 		}
 		agents = append(agents, node.Agents(zone)...)
+		if comes := from.Zones[zone.Index].Retired && !zone.Retired; !comes {
+			stopped = append(stopped, node.Agents(zone)...)
+		}
 		for i := 0; route.Zones != nil && i < len(zone.Relays); i++ {
 			if zone.Relays[i].Vacant() != from.Zones[zone.Index].Relays[i].Vacant() {
 				field = append(field, node.Relay(zone.Index, i))
@@ -76,6 +82,8 @@ func Steps(from, to *plan.Plan, route planner.Route, roster *plan.Roster) []Step
 		}
 		switch {
 		case site.Vacant() || route.Zones != nil && !slices.ContainsFunc(site.Zones, route.Concerns):
+		case from.Sites[i].Vacant():
+			restarted = append(restarted, node.Site(i))
 		case (site.Control == plan.Switched) != (from.Sites[i].Control == plan.Switched): // only one of the plans logs its permit
 			fallthrough
 		case site.Refused != "" && from.Sites[i].Refused == "" || from.NormalCovers(i) && !to.NormalCovers(i) || slices.Contains(withheld, i):
@@ -84,9 +92,9 @@ func Steps(from, to *plan.Plan, route planner.Route, roster *plan.Roster) []Step
 			restarted = append(restarted, node.Site(i))
 		}
 	}
-	steps := slices.Concat([]Step{{Withdraw, withdrawn}, {StopAgents, agents}}, waves, []Step{{ChangeGrid, field}, {ChangeSites, restarted}, {StartAgents, agents}})
+	steps := slices.Concat([]Step{{Withdraw, withdrawn}, {StopAgents, stopped}}, waves, []Step{{ChangeGrid, field}, {ChangeSites, restarted}, {StartAgents, agents}})
 	return slices.DeleteFunc(steps, func(s Step) bool {
-		return s.Action == Withdraw && len(s.Nodes) == 0 || s.Action == ChangeGrid && !amends
+		return s.reversible() && len(s.Nodes) == 0 || s.Action == ChangeGrid && !amends
 	})
 }
 
@@ -103,10 +111,11 @@ func (r *Rollout) Instruction() string {
 			"in one change, with normal's default active, and as the group that its heartbeat logic falls back to.\n" +
 			"The next step reads the stamps, and no settings, so compare those with groups.csv yourself.",
 		ChangeGrid: "Make the grid the new one, and stop the nodes that go. Bypass a relay that goes. Load a new relay and its stamp from the new groups.csv,\n" +
-			"with normal's default active, and then put it in service. Connect a new site last. No step checks this work in the field.",
+			"with normal's default active, and then put it in service. Switch a feeder that goes off. Switch a new one on only once all of its relays are loaded.\n" +
+			"Connect a new site last. No step checks this work in the field.",
 		ChangeSites: each + ", once its inverter is no longer\nlimited. Give any site that has no device its status again, and each transfer its position.",
 		StartAgents: "Start " + every + ", each on the disk that it had. That is the last step. A relay that is new, or whose settings have changed,\n" +
-			"stays on its default until it is commissioned.",
+			"stays on its default until it is commissioned. Begin a new feeder with ctl begin, and give it its orders.",
 	}[r.Steps[r.Taken-1].Action]
 }
 

@@ -64,7 +64,7 @@ func (s *survey) followsOrders(z *control.Summary, ordered string) {
 	case awaited >= 0 && !waived:
 		s.object("%s could not follow the standing order %s while its agents are stopped. "+orWaive, z.Name, z.Orders[awaited].ID)
 	case slices.Contains(s.Modes[z.Name].Renumbered, z.PlainOrder):
-		s.object("%s has an order with no id for %s, which the new plan could not read: order normal in its place, and give it again with an id", z.Name, z.PlainOrder)
+		s.object("%s has an order with no id for %s, which the new plan could not read: give it again with an id, and replace it with another order that has none", z.Name, z.PlainOrder)
 	}
 }
 

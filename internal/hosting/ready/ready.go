@@ -190,10 +190,10 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 	if err != nil {
 		return nil, err
 	}
-	for zone, summary := range utility.Zones {
-		if g.Concerns(zone) {
+	for _, summary := range utility.Zones {
+		if g.Concerns(summary.Number) {
 			s.zones = append(s.zones, summary)
-			s.lastWord(zone, &summary)
+			s.lastWord(summary.Number, &summary)
 		}
 	}
 	if err := s.discount(ctx); err != nil {

@@ -97,6 +97,22 @@ func (g *Grid) Parts() []*Part {
 	return parts
 }
 
+// Join returns one or more of a grid's parts as one.
+func Join(parts ...*Part) *Part {
+	all := &Part{Grid: parts[0].Grid}
+	for i, list := range all.lists() {
+		for _, part := range parts {
+			*list = append(*list, *part.lists()[i]...)
+		}
+		slices.Sort(*list)
+	}
+	return all
+}
+
+func (p *Part) lists() []*[]int {
+	return []*[]int{&p.Buses, &p.Lines, &p.Transformers, &p.Sources, &p.Loads, &p.Shunts, &p.Groundings, &p.Feeders, &p.Relays, &p.Sites, &p.Transfers, &p.Islands}
+}
+
 func add(list *[]int, index int) { *list = append(*list, index) }
 
 // InService says whether a line is closed while the given transfers are in force.

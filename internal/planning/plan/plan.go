@@ -57,6 +57,8 @@ type Zone struct {
 	LongestS float64 `json:"longest_s,omitempty"`
 	// Compared says that its relays have their best fixed settings. An older plan's baselines lacked a mode's freedoms, and flatter it.
 	Compared bool `json:"compared,omitempty"`
+	// Retired is set by a Roster, for a feeder that the plan does not have. Its agents only keep its record.
+	Retired bool `json:"retired,omitempty"`
 }
 
 // RelayNamed returns nil if the zone has no such relay.

@@ -2,20 +2,31 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
-// Roster numbers sites and relays by name. A plan numbers them by their places in the grid, which
+// Roster numbers feeders, sites and relays by name. A plan numbers them by their places in the grid, which
 // shift when one is added or removed. Nodes, logs and records need numbers that last, so a
 // roster only grows, and what has left it leaves a vacancy.
 type Roster struct {
+	// Feeders has one for each zone. An earlier release's roster has none, and its zones are the plan's.
+	Feeders []Listed `json:"feeders,omitempty"`
 	// Sites has each one's kind and name, as in "transfer F1-to-F2".
 	Sites []string `json:"sites"`
 	// Relays has each zone's names.
 	Relays [][]string `json:"relays"`
 	// Digests has, for each zone, that of the plan which its nodes were last given. Empty stands for the present one.
 	Digests []string `json:"digests,omitempty"`
+}
+
+// Listed is a feeder of a roster.
+type Listed struct {
+	Name   string `json:"name"`
+	Agents int    `json:"agents"`
+	// Gone says that its name is free for another.
+	Gone bool `json:"gone,omitempty"`
 }
 
 // Kind is site, transfer or island.
@@ -39,10 +50,9 @@ func (r *Relay) Vacant() bool { return r.Name == "" }
 
 // With returns the roster with whatever else a plan has, after the rest. The receiver may be nil.
 func (r *Roster) With(p *Plan) *Roster {
-	more := &Roster{Relays: make([][]string, len(p.Zones))}
+	more := new(Roster)
 	if r != nil {
-		more.Sites, more.Digests = slices.Clone(r.Sites), slices.Clone(r.Digests)
-		copy(more.Relays, r.Relays)
+		*more = Roster{slices.Clone(r.Feeders), slices.Clone(r.Sites), slices.Clone(r.Relays), slices.Clone(r.Digests)}
 	}
 	listed := more.siteNumbers()
 	for i := range p.Sites {
@@ -50,7 +60,14 @@ func (r *Roster) With(p *Plan) *Roster {
 			more.Sites = append(more.Sites, p.Sites[i].listing())
 		}
 	}
-	for z, zone := range p.Zones {
+	for _, zone := range p.InService() {
+		z := more.Zone(zone)
+		if z < 0 {
+			z, more.Feeders = len(more.Feeders), append(more.Feeders, Listed{Name: zone.Name, Agents: zone.Agents})
+		}
+		if z == len(more.Relays) {
+			more.Relays = append(more.Relays, nil)
+		}
 		for i := range zone.Relays {
 			if relay := &zone.Relays[i]; !relay.Vacant() && !slices.Contains(more.Relays[z], relay.Name) {
 				more.Relays[z] = append(slices.Clip(more.Relays[z]), relay.Name)
@@ -61,7 +78,7 @@ func (r *Roster) With(p *Plan) *Roster {
 }
 
 // Only returns the roster without the names that a plan lacks. Their numbers stay unused, so
-// that other equipment of the same name inherits nothing.
+// that other equipment of the same name inherits nothing. A feeder that has gone keeps its relays' names, for its record.
 func (r *Roster) Only(p *Plan) *Roster {
 	only, has := &Roster{Sites: make([]string, len(r.Sites)), Digests: r.Digests}, new(Roster).With(p).siteNumbers()
 	for number, listing := range r.Sites {
@@ -69,8 +86,13 @@ func (r *Roster) Only(p *Plan) *Roster {
 			only.Sites[number] = listing
 		}
 	}
-	for z, zone := range p.Zones {
-		only.Relays = append(only.Relays, slices.Clone(r.Relays[z]))
+	only.Feeders, only.Relays = slices.Clone(r.Feeders), slices.Clone(r.Relays)
+	for z := range only.Feeders {
+		only.Feeders[z].Gone = true
+	}
+	for _, zone := range p.InService() {
+		z := r.Zone(zone)
+		only.Feeders[z].Gone, only.Relays[z] = false, slices.Clone(r.Relays[z])
 		for number, name := range r.Relays[z] {
 			if zone.RelayNamed(name) == nil {
 				only.Relays[z][number] = ""
@@ -88,8 +110,36 @@ func (r *Roster) siteNumbers() map[string]int {
 	return numbers
 }
 
+// Zone is the number of a zone, or -1. A nil roster has the zone's own.
+func (r *Roster) Zone(zone *Zone) int {
+	is := func(feeder Listed) bool { return feeder.Name == zone.Name && !feeder.Gone }
+	if r == nil || zone.Index < len(r.Feeders) && is(r.Feeders[zone.Index]) {
+		return zone.Index
+	}
+	return slices.IndexFunc(r.Feeders, is)
+}
+
+// InService lists the zones that are not Retired.
+func (p *Plan) InService() []*Zone {
+	return slices.DeleteFunc(slices.Clone(p.Zones), func(z *Zone) bool { return z.Retired })
+}
+
+// ZoneNamed returns the zone in service that has a name, or nil.
+func (p *Plan) ZoneNamed(name string) *Zone {
+	if i := slices.IndexFunc(p.Zones, func(z *Zone) bool { return z.Name == name && !z.Retired }); i >= 0 {
+		return p.Zones[i]
+	}
+	return nil
+}
+
 // Site is the number of a site, or -1.
 func (r *Roster) Site(s *Site) int { return slices.Index(r.Sites, s.listing()) }
+
+// SiteAt is the reverse of Site.
+func (r *Roster) SiteAt(number int) (kind, name string) {
+	kind, name, _ = strings.Cut(r.Sites[number], " ")
+	return kind, name
+}
 
 // Relay is the number of a zone's relay, or -1.
 func (r *Roster) Relay(zone int, name string) int { return slices.Index(r.Relays[zone], name) }
@@ -112,25 +162,46 @@ func (r *Roster) Number(p *Plan) *Plan {
 	for i := range numbered.Sites {
 		numbered.Sites[i] = Site{Index: i, Control: Nameplate, Bands: []uint16{FullOutput}}
 	}
+	zones := make([]int, len(p.Zones))
+	for _, zone := range p.InService() {
+		zones[zone.Index] = r.Zone(zone)
+	}
 	numbers, sites := r.siteNumbers(), make([]int, len(p.Sites))
 	for i, site := range p.Sites {
 		if !site.Vacant() {
-			site.Index = numbers[site.listing()]
+			site.Index, site.Zones = numbers[site.listing()], site.zonesAs(zones)
 			sites[i], numbered.Sites[site.Index] = site.Index, site
 		}
 	}
-	relay := func(zone, place int) int { return r.Relay(zone, p.Zones[zone].Relays[place].Name) }
-	for _, zone := range p.Zones {
-		numbered.Zones = append(numbered.Zones, zone.renumbered(len(r.Relays[zone.Index]), sites, relay))
+	for z, feeder := range r.Feeders {
+		numbered.Zones = append(numbered.Zones, &Zone{Index: z, Name: feeder.Name, Agents: feeder.Agents, Relays: vacancies(len(r.Relays[z])), Retired: true})
+	}
+	relay := func(zone, place int) int { return r.Relay(zones[zone], p.Zones[zone].Relays[place].Name) }
+	for _, zone := range p.InService() {
+		z := zones[zone.Index]
+		numbered.Zones[z] = zone.renumbered(len(r.Relays[z]), zones, sites, relay)
 	}
 	return numbered
 }
 
+func vacancies(count int) []Relay {
+	return slices.Repeat([]Relay{{Ladder: []protection.Settings{{Fuse: true}}, Valid: make([]Conditions, 1)}}, count)
+}
+
+// zonesAs gives the site's zones by their numbers, in order.
+func (s *Site) zonesAs(numbers []int) []int {
+	zones := slices.Clone(s.Zones)
+	for i, zone := range zones {
+		zones[i] = numbers[zone]
+	}
+	slices.Sort(zones)
+	return zones
+}
+
 // renumbered keeps the order of the zone's sites and pairs, since bounds and tables refer to that.
-func (z *Zone) renumbered(relays int, sites []int, relay func(zone, place int) int) *Zone {
+func (z *Zone) renumbered(relays int, zones, sites []int, relay func(zone, place int) int) *Zone {
 	n := *z
-	vacancy := Relay{Ladder: []protection.Settings{{Fuse: true}}, Valid: make([]Conditions, 1)}
-	n.Relays = slices.Repeat([]Relay{vacancy}, relays)
+	n.Index, n.Relays = zones[z.Index], vacancies(relays)
 	for i := range z.Relays {
 		if !z.Relays[i].Vacant() {
 			n.Relays[relay(z.Index, i)] = z.Relays[i]
@@ -138,11 +209,12 @@ func (z *Zone) renumbered(relays int, sites []int, relay func(zone, place int) i
 	}
 	n.Sites, n.Pairs, n.Modes = slices.Clone(z.Sites), slices.Clone(z.Pairs), slices.Clone(z.Modes)
 	for i := range n.Sites {
-		n.Sites[i].Index = sites[n.Sites[i].Index]
+		n.Sites[i].Index, n.Sites[i].Zones = sites[n.Sites[i].Index], n.Sites[i].zonesAs(zones)
 	}
 	for i := range n.Pairs {
 		pair := &n.Pairs[i]
 		pair.Primary, pair.Backup = relay(pair.PrimaryZone, pair.Primary), relay(z.Index, pair.Backup)
+		pair.PrimaryZone = zones[pair.PrimaryZone]
 	}
 	for i := range n.Modes {
 		mode := &n.Modes[i]

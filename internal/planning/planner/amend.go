@@ -2,6 +2,7 @@ package planner
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,27 +16,25 @@ import (
 
 // Amend plans only the substations in which a grid differs from the running one, and keeps the rest
 // of the running plan. The route is numbered as the running plan is, and has only the relays to be loaded.
-// It is proven on the running grid, so sites connect, and relays go in or out of service, after its last wave.
-func Amend(running Running, g *grid.Grid, options Options) (p *plan.Plan, route Route, err error) {
-	if err := running.Plan.Fits(running.Grid); err != nil {
+// It is proven on the running grid, so sites connect, and relays and feeders go in or out of service, after its last wave.
+func Amend(from Running, g *grid.Grid, options Options) (p *plan.Plan, route Route, err error) {
+	if err := from.Plan.Fits(from.Grid); err != nil {
 		return nil, Route{}, fmt.Errorf("the running plan is not the running grid's: %w", err)
 	}
-	changed, err := changedParts(running.Grid, g)
+	if err := sameButForFeeders(from.Grid, g); err != nil {
+		return nil, Route{}, err
+	}
+	running := from.alignedWith(g)
+	changed, concerned, err := changedParts(running.Grid, g)
 	if err != nil {
 		return nil, Route{}, err
 	}
-	var zones []int
-	for _, part := range changed {
-		zones = append(zones, part.Feeders...)
-	}
-	slices.Sort(zones)
-	if options.keep, err = keeper(running.Plan, g, zones); err != nil {
-		return nil, Route{}, err
-	}
+	zones := slices.DeleteFunc(slices.Clone(concerned), func(z int) bool { return z >= len(g.Feeders) })
+	options.keep = keeper(from.Plan, g, zones)
 	var mu sync.Mutex
 	var proven map[*study.Study][]study.Ladder
 	inspect := options.Inspect // it must see only the attempt that stands
-	options.After, running.amending = &running, true
+	options.After = running
 	options.Inspect = func(s *study.Study, ladders []study.Ladder) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -46,7 +45,7 @@ func Amend(running Running, g *grid.Grid, options Options) (p *plan.Plan, route 
 		if p, err = Plan(g, options); err != nil {
 			continue
 		}
-		if route, err = changeover(changed, &running, &Running{Grid: g, Plan: p}); err == nil && asAble(running.Plan, p, zones) {
+		if route, err = changeover(changed, running, &Running{Grid: g, Plan: p}); err == nil && asAble(running.Plan, p, zones) {
 			break
 		}
 	}
@@ -58,17 +57,23 @@ func Amend(running Running, g *grid.Grid, options Options) (p *plan.Plan, route 
 			inspect(s, ladders)
 		}
 	}
-	route.Zones = zones
+	route.Zones = concerned
 	next := &Running{Grid: g, Plan: p}
 	route.Kept = running.keptModes(&route, running.Grid, next)
 	loaded := running.toLoad(next)
 	route.Waves = wavesOf(route.Waves, func(at Place) bool { return loaded[running.Plan.Zones[at.Zone].Relays[at.Relay].Name] })
+	route.renumber(running.Plan, from.Plan)
 	return p, route, nil
 }
 
-// asAble reports whether some zones have lost none of their modes.
+// asAble reports whether some zones have lost none of their modes, but for those of switches that have gone.
 func asAble(from, to *plan.Plan, zones []int) bool {
-	return !slices.ContainsFunc(zones, func(z int) bool { return len(to.Zones[z].Modes) < len(from.Zones[z].Modes) })
+	gone := func(m plan.Mode) bool {
+		return m.Kind != plan.Ordered && !slices.ContainsFunc(to.Sites, func(s plan.Site) bool { return s.Transfer && s.Name == m.Name })
+	}
+	return !slices.ContainsFunc(zones, func(z int) bool {
+		return len(to.Zones[z].Modes) < len(slices.DeleteFunc(slices.Clone(from.Zones[z].Modes), gone))
+	})
 }
 
 // SameSettings reports whether the same is entered in a relay under two plans: its groups, and its heartbeat's timers.
@@ -105,12 +110,8 @@ func NewBreakers(before, after *grid.Grid) map[string]bool {
 }
 
 // keeper returns what copies a part from the running plan, unless it has one of some zones.
-func keeper(running *plan.Plan, g *grid.Grid, zones []int) (func(*plan.Plan, *grid.Part) bool, error) {
-	blank, err := newAssembly(g, nil, false)
-	if err != nil {
-		return nil, err
-	}
-	old := new(plan.Roster).With(blank.plan).Number(running)
+func keeper(running *plan.Plan, g *grid.Grid, zones []int) func(*plan.Plan, *grid.Part) bool {
+	old := numberedAs(g, running)
 	return func(p *plan.Plan, part *grid.Part) bool {
 		if len(part.Feeders) == 0 || slices.Contains(zones, part.Feeders[0]) {
 			return false
@@ -125,49 +126,54 @@ func keeper(running *plan.Plan, g *grid.Grid, zones []int) (func(*plan.Plan, *gr
 			}
 		}
 		return true
-	}, nil
+	}
 }
 
-// changedParts lists the parts of the first grid that the second has otherwise.
-func changedParts(before, after *grid.Grid) (changed []*grid.Part, err error) {
-	if !slices.EqualFunc(before.Feeders, after.Feeders, func(a, b grid.Feeder) bool { return a.Name == b.Name && a.Agents == b.Agents }) ||
-		!slices.EqualFunc(before.Transfers, after.Transfers, func(a, b grid.Transfer) bool { return a.Name == b.Name && a.From == b.From && a.To == b.To }) ||
-		!slices.EqualFunc(before.Islands, after.Islands, func(a, b grid.Island) bool { return a.Name == b.Name && a.Feeder == b.Feeder }) {
-		return nil, errors.New("it must have the running grid's feeders, agents, transfers and islands, in the same order")
+// changedParts lists the parts of the first grid that the second has otherwise, or lacks. It also lists the feeders of both that are in no other part of the first.
+func changedParts(before, after *grid.Grid) (changed []*grid.Part, feeders []int, err error) {
+	olds, news, same := before.Parts(), after.Parts(), map[int]bool{}
+	for _, old := range olds {
+		differs, err := differsIn(old, olds, news)
+		if err != nil {
+			return nil, nil, err
+		}
+		if differs {
+			changed = append(changed, old)
+		}
+		for _, feeder := range old.Feeders {
+			same[feeder] = !differs
+		}
 	}
-	parts := after.Parts()
-	for _, old := range before.Parts() {
-		if len(old.Feeders) == 0 {
-			continue
-		}
-		name := before.Feeders[old.Feeders[0]].Name
-		i := slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Equal(part.Feeders, old.Feeders) })
-		if i < 0 {
-			return nil, fmt.Errorf("%s is no longer connected to the same feeders", name)
-		}
-		was, wasErr := fingerprint(old)
-		is, isErr := fingerprint(parts[i])
-		if err := errors.Join(wasErr, isErr); err != nil {
-			return nil, err
-		}
-		had, has := relayNames(old), relayNames(parts[i])
-		if bytes.Equal(was, is) && slices.Equal(had, has) {
-			continue
-		}
-		// No plan covers the time between two relays' going in or out of service.
-		moved := slices.DeleteFunc(slices.Concat(had, has), func(r string) bool { return slices.Contains(had, r) && slices.Contains(has, r) })
-		if len(moved) > 1 {
-			return nil, fmt.Errorf("it adds or removes both %s and %s at the substation of %s: make those changes one at a time", moved[0], moved[1], name)
-		}
-		if err := checkPosts(old, parts[i]); err != nil {
-			return nil, err
-		}
-		changed = append(changed, old)
+	for _, part := range slices.Concat(olds, news) {
+		feeders = append(feeders, slices.DeleteFunc(slices.Clone(part.Feeders), func(feeder int) bool { return same[feeder] })...)
 	}
-	if len(changed) == 0 {
-		return nil, errors.New("it differs from the running grid on no feeder")
+	if len(feeders) == 0 {
+		return nil, nil, errors.New("it differs from the running grid on no feeder")
 	}
-	return changed, nil
+	slices.Sort(feeders)
+	return changed, slices.Compact(feeders), nil
+}
+
+// differsIn compares one of the running parts with those of the next grid. A feeder that comes may tie it to others, and one that goes may split it.
+func differsIn(old *grid.Part, running, next []*grid.Part) (bool, error) {
+	if len(sharing(next, old)) == 0 {
+		return len(old.Feeders) > 0, nil
+	}
+	olds, news := []*grid.Part{old}, []*grid.Part(nil)
+	for count := 0; count != len(olds); {
+		count, news = len(olds), sharing(next, grid.Join(olds...))
+		olds = sharing(running, grid.Join(news...))
+	}
+	before, after := grid.Join(olds...), grid.Join(news...)
+	if len(olds)+len(news) > 2 && slices.Equal(before.Feeders, after.Feeders) {
+		return false, fmt.Errorf("%s is no longer connected to the same feeders", old.Grid.Feeders[old.Feeders[0]].Name)
+	}
+	was, wasErr := fingerprint(before)
+	is, isErr := fingerprint(after)
+	if err := errors.Join(wasErr, isErr); err != nil || bytes.Equal(was, is) && slices.Equal(relayNames(before), relayNames(after)) {
+		return false, err
+	}
+	return true, cmp.Or(checkOneAtATime(before, after), checkPosts(before, after))
 }
 
 // fingerprint is all that a part's plan depends on.

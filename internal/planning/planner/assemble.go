@@ -37,6 +37,11 @@ func newAssembly(g *grid.Grid, parts []*grid.Part, trust bool) (*assembly, error
 			seen[feeder] = true
 		}
 	}
+	return blankPlan(g, trust), nil
+}
+
+// blankPlan has a grid's zones, relays and sites, and no settings.
+func blankPlan(g *grid.Grid, trust bool) *assembly {
 	a := &assembly{g: g, plan: &plan.Plan{}, slots: make([]int, len(g.Relays))}
 	for i, feeder := range g.Feeders {
 		a.plan.Zones = append(a.plan.Zones, &plan.Zone{Index: i, Name: feeder.Name, Agents: feeder.Agents})
@@ -71,7 +76,7 @@ func newAssembly(g *grid.Grid, parts []*grid.Part, trust bool) (*assembly, error
 			Bands: []uint16{plan.FullOutput}, Zones: []int{island.Feeder},
 		})
 	}
-	return a, nil
+	return a
 }
 
 func (a *assembly) add(o *outcome) { a.addWith(o, o.modes.Fill) }

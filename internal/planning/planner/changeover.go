@@ -32,7 +32,7 @@ type Route struct {
 	// Inherited are the ways in which the old defaults fail on this grid. They are in force already, and each
 	// ends when a relay that it names changes, so they are a reason to go on and not to refuse.
 	Inherited []proof.Failure
-	// Zones, if set, are the only ones that it concerns. The rest run on.
+	// Zones, if set, are the only ones of the running plan that it concerns. The rest run on.
 	Zones []int
 	// Narrowed says that those are a rollout's. Otherwise they are an amendment's.
 	Narrowed bool
@@ -59,11 +59,8 @@ func (r *Running) ChangeoverTo(next *Running) (Route, error) {
 	}
 	parts := r.Grid.Parts()
 	for _, after := range next.Grid.Parts() {
-		for _, before := range parts {
-			// Both plans fit one list of relays, so a part that shares no feeder with another shares no relay.
-			if !slices.ContainsFunc(before.Feeders, func(feeder int) bool { return slices.Contains(after.Feeders, feeder) }) {
-				continue
-			}
+		// Both plans fit one list of relays, so a part that shares no feeder with another shares no relay.
+		for _, before := range sharing(parts, after) {
 			if err := checkPosts(before, after); err != nil {
 				return Route{}, fmt.Errorf("the new plan's grid will not do: %w", err)
 			}
@@ -136,7 +133,7 @@ func laddersOf(part *grid.Part, plans ...*plan.Plan) []study.Ladder {
 	for r, index := range part.Relays {
 		relay := &part.Grid.Relays[index]
 		for _, p := range plans {
-			if planned := p.Zones[relay.Feeder].RelayNamed(relay.Name); planned != nil && ladders[r] == nil {
+			if planned := plannedFor(p, relay); planned != nil && ladders[r] == nil {
 				only := orderedAfter(p.Zones[relay.Feeder], relay.Name)
 				for _, settings := range planned.Ladder {
 					ladders[r] = append(ladders[r], study.Group{Settings: settings, Anchor: study.Unstated, Only: only})
@@ -145,6 +142,14 @@ func laddersOf(part *grid.Part, plans ...*plan.Plan) []study.Ladder {
 		}
 	}
 	return ladders
+}
+
+// plannedFor returns nil if a plan lacks a relay, or its feeder.
+func plannedFor(p *plan.Plan, relay *grid.Relay) *plan.Relay {
+	if relay.Feeder >= len(p.Zones) {
+		return nil
+	}
+	return p.Zones[relay.Feeder].RelayNamed(relay.Name)
 }
 
 // orderedAfter names the primaries whose leases outlast a relay's. It is never nil.

@@ -53,9 +53,7 @@ func (options *Options) solveKeeping(part *grid.Part) outcome {
 	}
 	if options.replay && isUnchanged(before, part) {
 		// Planning is repeatable, so this gives the very same plan, down to its reasons for what it refuses.
-		alone := *options
-		alone.After = nil
-		if o := alone.solvePart(part); o.err == nil && sameIn(part, o.planned(), r.Plan) {
+		if o := options.solveAlone(part); o.err == nil && sameIn(part, o.planned(), r.Plan) {
 			return o
 		}
 	}
@@ -188,7 +186,11 @@ func (t runningTable) Given(s *study.Study) []modes.Given {
 	given := make([]modes.Given, len(s.Part.Relays))
 	for r := range given {
 		relay := s.Relay(study.UnitOf(r, false))
-		zone := t.Plan.Zones[relay.Feeder]
+		// The groups for a transfer that has gone stay in the relay, unused.
+		zone := new(*t.Plan.Zones[relay.Feeder])
+		zone.Modes = slices.DeleteFunc(slices.Clone(zone.Modes), func(m plan.Mode) bool {
+			return m.Kind == plan.Restoration && !slices.ContainsFunc(s.Part.Grid.Transfers, func(t grid.Transfer) bool { return t.Name == m.Name })
+		})
 		given[r] = modes.GivenIn(zone, slices.IndexFunc(zone.Relays, func(planned plan.Relay) bool { return planned.Name == relay.Name }))
 	}
 	return given

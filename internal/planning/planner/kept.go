@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -15,7 +16,7 @@ func (r *Running) keptModes(route *Route, meanwhile *grid.Grid, next *Running) m
 	loaded, names, parts := r.toLoad(next), make([][]string, len(r.Plan.Zones)), meanwhile.Parts()
 	for z, zone := range r.Plan.Zones {
 		if route.Concerns(z) && !loaded.anyOf(zone) {
-			names[z] = lastingModes(zone, next.Plan.Zones[z])
+			names[z] = lastingModes(zone, cmp.Or(next.Plan.ZoneNamed(zone.Name), zone)) // one that goes stays as it is until then
 		}
 	}
 	inParallel(len(parts), func(i int) { r.proveKept(parts[i], next, names) })

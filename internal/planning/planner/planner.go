@@ -77,12 +77,24 @@ func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 	if options.After != nil && !options.Afresh {
 		solve, options.replay = options.solveKeeping, slices.Contains([]string{"", options.After.Grid.Digest()}, options.After.Plan.Grid)
 	}
-	p, err := build(g, options, solve)
+	p, err := build(g, options, func(part *grid.Part) outcome {
+		if options.After != nil && options.After.isNew(part) {
+			return options.solveAlone(part)
+		}
+		return solve(part)
+	})
 	if refusal, refused := errors.AsType[*Refusal](err); refused && options.After == nil {
 		options.Progress.say("there is no plan; trying lower fault resistances")
 		refusal.Attainable = attainable(g.Limits, refusal.parts, refusal.tries)
 	}
 	return p, err
+}
+
+// solveAlone solves a part as if nothing were running.
+func (options *Options) solveAlone(part *grid.Part) outcome {
+	alone := *options
+	alone.After = nil
+	return alone.solvePart(part)
 }
 
 // solvePart solves a part with relays that wait for its fuses, or else with fuses that yield.

@@ -18,7 +18,7 @@ import (
 type Running struct {
 	Grid *grid.Grid
 	Plan *plan.Plan
-	// amending lets the new grid have other sites and relays.
+	// amending lets the new grid have other feeders, sites and relays.
 	amending bool
 }
 
@@ -28,6 +28,9 @@ func (r *Running) partLike(next *grid.Part) (*grid.Part, error) {
 		return nil, fmt.Errorf("the running plan must have both grids' relays, sites and agents: %w", err)
 	}
 	parts := r.Grid.Parts()
+	if r.amending {
+		return grid.Join(sharing(parts, next)...), nil // Amend has compared them
+	}
 	i := slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Equal(part.Feeders, next.Feeders) })
 	if i < 0 {
 		return nil, errors.New("both grids must have their feeders on the same substations")
@@ -208,10 +211,15 @@ func openS(s *protection.Settings) []float64 {
 	return s.Reclosing.OpenS
 }
 
-// transfer is the running plan's entry for one.
-func (r *Running) transfer(index int) *plan.Site { return &r.Plan.Sites[len(r.Grid.Sites)+index] }
+// transfer is the running plan's entry for one. One that an amendment has removed is refused.
+func (r *Running) transfer(index int) *plan.Site {
+	if index >= len(r.Grid.Transfers) {
+		return &plan.Site{Refused: "it goes"}
+	}
+	return &r.Plan.Sites[len(r.Grid.Sites)+index]
+}
 
 // refuses says whether the running plan's normal groups do not cover a transfer.
 func (r *Running) refuses(transfer int) bool {
-	return !r.Plan.NormalCovers(len(r.Grid.Sites) + transfer)
+	return r.transfer(transfer).Refused != "" || !r.Plan.NormalCovers(len(r.Grid.Sites)+transfer)
 }

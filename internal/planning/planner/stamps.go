@@ -28,10 +28,7 @@ func (r *Running) Loadings() map[string]Loading {
 func (r *Running) eachRelay(visit func(wired *grid.Relay, planned *plan.Relay)) {
 	for i := range r.Grid.Relays {
 		wired := &r.Grid.Relays[i]
-		if wired.Feeder >= len(r.Plan.Zones) {
-			continue
-		}
-		if planned := r.Plan.Zones[wired.Feeder].RelayNamed(wired.Name); planned != nil && !planned.IsFuse() {
+		if planned := plannedFor(r.Plan, wired); planned != nil && !planned.IsFuse() {
 			visit(wired, planned)
 		}
 	}

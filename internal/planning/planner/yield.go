@@ -43,7 +43,7 @@ func shorterWait(a, b float64) float64 { return min(cmp.Or(a, b), cmp.Or(b, a)) 
 // withBands returns a part in which the fuses yield as a plan has them, too.
 func withBands(part *grid.Part, p *plan.Plan) *grid.Part {
 	return waiting(part, func(fuse *grid.Relay) float64 {
-		if planned := p.Zones[fuse.Feeder].RelayNamed(fuse.Name); planned != nil && planned.Band != nil {
+		if planned := plannedFor(p, fuse); planned != nil && planned.Band != nil {
 			return shorterWait(fuse.WaitS, planned.Band.WaitS)
 		}
 		return fuse.WaitS
