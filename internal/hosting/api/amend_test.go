@@ -105,7 +105,7 @@ func (a *amender) load(id node.ID, next *plan.Plan) {
 	if a.relays[id] != nil {
 		a.relays[id].Close()
 	}
-	a.relays[id] = emulate.NewBench(emulate.SpecFor(relay.SpecOf(zone, id.Index())), slog.New(slog.DiscardHandler))
+	a.relays[id] = emulate.NewBench(emulate.SpecFor(relay.SpecOf(zone, id.Index())), slog.New(slog.NewTextHandler(&a.acts[zone.Index], nil)))
 	a.t.Cleanup(a.relays[id].Close)
 	i := slices.IndexFunc(a.inv.Devices, func(d inventory.Device) bool { return d.Node == id.String() || d.Node == zone.Relays[id.Index()].Name })
 	_, err := a.relays[id].ServeIn(a.world, "modbus", a.inv.Devices[i].Address, "")

@@ -49,7 +49,7 @@ type changer struct {
 	gone   []grid.Site
 }
 
-func (c *changer) main(args ...string) (status int, said string) {
+func (*amender) main(args ...string) (status int, said string) {
 	var out bytes.Buffer
 	return commands.Main(args, &out, &out), out.String()
 }
@@ -273,7 +273,7 @@ func (c *cluster) reportSwitches() {
 // judgeModes requires that fast trip still takes each relay to the group that the running plan has for it.
 func (c *changer) judgeModes() {
 	for _, zone := range c.plan.Zones {
-		at := slices.IndexFunc(zone.Modes, func(m plan.Mode) bool { return m.Kind == plan.FastTrip })
+		at := slices.IndexFunc(zone.Modes, func(m plan.Mode) bool { return m.Name == plan.FastTrip })
 		if at < 0 || c.closed != "" {
 			continue
 		}

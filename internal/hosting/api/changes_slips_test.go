@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -63,10 +64,19 @@ func (c *changer) slip(planFile string) {
 		}
 	case 5: // a gateway's key is lost
 		id := node.Relay(0, 0)
+		if deploy.Leaves(c.nextPlan(), id) {
+			return
+		}
 		status, said := c.main("keys", "revoke", c.dir, id.String())
 		require.Zero(c.t, status, said)
 		c.reload(c.withFiles(append(c.agents(), id, operator))...)
 	}
+}
+
+func (a *amender) nextPlan() *plan.Plan {
+	next, err := a.open().NextPlan()
+	require.NoError(a.t, err)
+	return next
 }
 
 func (c *changer) withFiles(ids []node.ID) []node.ID {
@@ -77,7 +87,7 @@ func (c *changer) withFiles(ids []node.ID) []node.ID {
 }
 
 func (c *changer) reboot(ids ...node.ID) {
-	c.stop(ids...)
+	c.stop(slices.DeleteFunc(slices.Clone(ids), func(id node.ID) bool { return c.stops[id] == nil })...)
 	for _, id := range c.withFiles(ids) {
 		c.start(id)
 	}

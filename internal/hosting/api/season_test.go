@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"bytes"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -46,19 +44,21 @@ func withNewCTs(g *grid.Grid, relay string) *grid.Grid {
 	return next
 }
 
-func (a *amender) says(status int, args ...string) string {
+func (a *amender) says(want int, args ...string) string {
 	a.t.Helper()
-	var said bytes.Buffer
-	require.Equal(a.t, status, commands.Main(args, &said, &said), "%s", &said)
-	return said.String()
+	status, said := a.main(args...)
+	require.Equal(a.t, want, status, said)
+	return said
 }
 
-// beginRollout plans a grid after the running one, and begins to roll that out.
-func (a *amender) beginRollout(next *grid.Grid) string {
-	a.write(next)
+// tryRollout plans the grid that was last written after the running one, and begins to roll that out.
+func (a *amender) tryRollout() (status int, said string) {
 	running, now := filepath.Join(a.folder, plan.FileName), filepath.Join(a.folder, api.GridFile)
-	a.says(0, "plan", filepath.Join(a.scratch, "grid.toml"), "--out", a.scratch, "--after", running, "--after-grid", now)
-	return a.command(0, "begin", "--from", running, "--to", filepath.Join(a.scratch, plan.FileName), "--grid", now, "--inventory", filepath.Join(a.scratch, "inventory.toml"))
+	status, said = a.main("plan", filepath.Join(a.scratch, "grid.toml"), "--out", a.scratch, "--after", running, "--after-grid", now)
+	if status != 0 {
+		return status, said
+	}
+	return a.main("rollout", "begin", a.dir, "--from", running, "--to", filepath.Join(a.scratch, plan.FileName), "--grid", now, "--inventory", filepath.Join(a.scratch, "inventory.toml"))
 }
 
 func (a *amender) waive(status int, feeders ...string) string {
@@ -68,13 +68,9 @@ func (a *amender) waive(status int, feeders ...string) string {
 	}, feeders...)...)
 }
 
-func (c *cluster) zoneNamed(name string) *plan.Zone {
-	return c.plan.Zones[slices.IndexFunc(c.plan.Zones, func(z *plan.Zone) bool { return z.Name == name })]
-}
-
 // isIn goes by a feeder's devices.
 func (c *cluster) isIn(feeder, mode string) bool {
-	zone := c.zoneNamed(feeder)
+	zone := c.plan.ZoneNamed(feeder)
 	number, _ := zone.Takes(mode)
 	for r, end := range zone.Ends(number) {
 		if relay := &zone.Relays[r]; !relay.IsFuse() && relay.Fallback(c.relays[node.Relay(zone.Index, r)].Group()) != end {
@@ -86,9 +82,10 @@ func (c *cluster) isIn(feeder, mode string) bool {
 
 // stillness returns what requires that no relay of some feeders has done anything since.
 func (c *cluster) stillness(feeders ...string) (check func()) {
+	running := c.plan
 	acts := func() (counts []int64) {
 		for _, name := range feeders {
-			counts = append(counts, c.acts[c.zoneNamed(name).Index].Load())
+			counts = append(counts, c.acts[running.ZoneNamed(name).Index].Load())
 		}
 		return counts
 	}
@@ -120,21 +117,20 @@ func (c *cluster) takesOrders(feeder string) {
 // takeSteps does all that is left of a change, and calls after once each step is done.
 func (a *amender) takeSteps(after func(deploy.Action)) {
 	d := a.open()
-	next, err := d.NextPlan()
-	require.NoError(a.t, err)
 	for _, step := range d.Rollout.Steps[d.Rollout.Taken:] {
 		a.next(0, "--wait", "30s")
-		a.open()
-		a.follow(step, next)
+		a.do(step)
 		after(step.Action)
 	}
-	a.plan = next
+	a.plan = a.nextPlan()
 }
 
 func TestOnlyTheFeederThatIsLoadedLeavesFastTrip(t *testing.T) {
 	duringRedFlag(t, func(t *testing.T, a *amender, g *grid.Grid) {
 		stillInFastTrip := a.stillness(g.Feeders[0].Name, "F3", "F4", "F5", "F6")
-		said := a.beginRollout(withNewCTs(g, "F2.R2"))
+		a.write(withNewCTs(g, "F2.R2"))
+		status, said := a.tryRollout()
+		require.Zero(t, status, said)
 		require.Contains(t, said, "Left running: 1 other zone")
 		require.Contains(t, said, "Must be in normal: F2.")
 		said = a.next(2)
