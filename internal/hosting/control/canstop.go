@@ -99,7 +99,7 @@ func (d *Client) planOutage(names []string, s *Stopping) (*outage, error) {
 			}
 		}
 	}
-	for _, z := range d.zones {
+	for _, z := range d.inService {
 		for r := range z.plan.Relays {
 			if o.goes[node.Relay(z.plan.Index, r)] {
 				s.Relays = append(s.Relays, z.plan.Relays[r].Name)

@@ -118,7 +118,7 @@ type Overview struct {
 
 // Overview asks every zone's leader how it stands.
 func (d *Client) Overview(ctx context.Context) Overview {
-	read := d.refresh(ctx, d.zones...)
+	read := d.refresh(ctx, d.inService...)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
@@ -133,8 +133,8 @@ func (d *Client) Overview(ctx context.Context) Overview {
 		concerned := t.Nodes == nil || slices.Contains(t.Nodes, id)
 		return troubled && (concerned || id.Role() != node.RoleSite) // a site that is heard can have no status too
 	}
-	o := Overview{make([]Summary, len(d.zones)), len(machines), machineNotices(machines)}
-	for i, z := range d.zones {
+	o := Overview{make([]Summary, len(d.inService)), len(machines), machineNotices(machines)}
+	for i, z := range d.inService {
 		var told absences
 		if len(unheard) > 0 {
 			told = z.absences(now, isTold)
