@@ -20,6 +20,8 @@ const (
 	promiseWarning = 500 * time.Millisecond
 	// promiseReserve is what a renewal leaves for losses and an election.
 	promiseReserve = time.Second
+	// A renewal takes along those that are due within renewalsTogether. Each site has a period of its own, and would otherwise have its own wake-up and packet.
+	renewalsTogether = 50 * time.Millisecond
 	// slowTrip is the round trip above which a site whose promise has lapsed is not counted on again.
 	slowTrip = 500 * time.Millisecond
 )
@@ -247,8 +249,22 @@ func (si *sites) promisePeriod(s *siteState) time.Duration {
 	return max(leastPromisePeriod, (node.AtLeast(plan.Promise)-si.leases.horizon-promiseWarning-promiseReserve)/2-late)
 }
 
+// renewable reports whether it has a stamp that no renewal has used.
+func (s *siteState) renewable() bool { return s.Usable.Set && s.Usable != s.renewed }
+
+// renewsUntil is the latest time for which a renewal goes now.
+func (si *sites) renewsUntil(now node.Time) node.Time {
+	for i := range si.all {
+		if s := &si.all[i]; s.renewAt <= now && s.renewable() {
+			return now + renewalsTogether
+		}
+	}
+	return now
+}
+
 // answer sends acknowledgements and permits, and renews promises when due.
 func (si *sites) answer(now node.Time) {
+	until := si.renewsUntil(now)
 	for i := range si.all {
 		s := &si.all[i]
 		if !s.alerted && si.deferral.spares(&s.Contact, !s.plan.Transfer) {
@@ -256,7 +272,7 @@ func (si *sites) answer(now node.Time) {
 		}
 		waiting := s.report.Wish > max(s.report.Cap, s.permit)
 		freed := s.kept && !waiting
-		renew := s.Usable.Set && (freed || s.Usable != s.renewed && si.reached(now, s.renewAt))
+		renew := s.Usable.Set && freed || s.renewable() && si.reached(until, s.renewAt)
 		ask := renew || s.Overdue(now, si.leases.queued(), si.alarm)
 		gear := &si.switches.all[i]
 		var permits wire.Permits
