@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -147,6 +149,26 @@ func TestWaitingFactsAreStoredAsTheirSample(t *testing.T) {
 	found, err := own.after(blob)
 	require.NoError(t, err)
 	require.Equal(t, want, found)
+}
+
+func TestSettlingWaitsForALullButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachineDisk(t)
+		s, _, _ := m.open(0, m.writer)
+		value := uint64(0)
+		ownAfter := func(burst time.Duration) uint64 {
+			for end := time.Now().Add(burst); time.Now().Before(end); time.Sleep(90 * time.Millisecond) {
+				value++
+				require.True(t, store(s, value))
+			}
+			synctest.Wait()
+			own, _, err := readSlots(s.folder)
+			require.NoError(t, err)
+			return own.Facts["fact"]
+		}
+		require.EqualValues(t, 1, ownAfter(disk.TendEvery))
+		require.Greater(t, ownAfter(longestPutOff+2*time.Second), uint64(1))
+	})
 }
 
 func TestAMemoryIsLostWithItsWriterOnlyIfItsNodeWasKilled(t *testing.T) {
