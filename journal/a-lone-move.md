@@ -16,7 +16,7 @@ The machine was overloaded, and one build's processor time varied by a quarter o
 | 4624f1f | 157 / 177 | 1.6 | 49 | 131 / 164, 125 / 165 |
 | f361695 | 125 / 146, 127 / 159 | 1.4, 1.3 | 53, 47 | 130 / 150 |
 
-So the prototype is little or no faster on the same host, and the host is the likely cause. Full size was not run.
+So the prototype is little or no faster on the same host, and the host is the likely cause.
 
 ## What a relay does
 
@@ -70,6 +70,19 @@ All are on top of the slack. Both patches apply to f8f80ef6.
 | The program's text in huge pages | About 3%. I had expected cold address translation to be most of a wake-up |
 | Taking a DNP3 event as shown by the answer to a read that follows it | 2% fewer requests. The event mostly comes after that answer |
 | A beat that sets its own next timer | Fewer system calls, and no less time |
+
+## At full size, the one disk is most of it
+
+These are single runs of `feeder` on 32 cores that ran nothing else, at 120 feeders and on one seed.
+
+| Data on | Median / p99 | Processor time in a burst, s |
+|---|---|---|
+| The disk | 271 / 316, 261 / 305, 254 / 286 | 7 |
+| tmpfs, which keeps nothing and is only a bound | 89 / 109 | 2.7 |
+
+A burst is 9,300 requests to a disk with one queue. In a profile of the whole machine, a fifth of all busy time was inside syncs, and most of that was spent at two of the kernel's locks:
+that of the queue of flushes, and that of the throttle on write-back. Direct writes avoid only the second, and [gained little](a-lone-store.md#at-full-size).
+So 1,440 processes that each sync for themselves cannot be quick on one disk. `serve` makes a few flushes of those, and gateways on their own poles share no disk.
 
 ## What is left
 
