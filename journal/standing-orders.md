@@ -53,4 +53,4 @@ The differences are within the noise. The first order after `begin` is the slowe
 ## How it is checked
 
 `models/standing` holds in 216,788 states, and fails without each of its 15 rules. Half of the orders that the search's plots of modes ask for now stand, and three plots are about them alone.
-It found the eight bugs of `planted/standing_test.go` after 51 to 880 seeds. With no bug, 5,300 seeds on grids with modes passed.
+It found the eight bugs of `planted/standing_test.go` after 51 to 880 seeds. With no bug, 7,300 seeds on grids with modes passed.

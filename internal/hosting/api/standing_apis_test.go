@@ -21,6 +21,7 @@ func TestAnotherAPIPassesOnTheOrderOfOneThatIsLost(t *testing.T) {
 		mend := c.without(c.agents()[:2]...)
 		require.Equal(t, control.NotCertified, c.giveRedFlag().through(c.client(c.urls[0])))
 		c.without(operator)
+		require.Equal(t, control.OrderUnmet, c.standingOrders()[0].State) // which reads the zone that keeps it
 		require.True(t, c.alarmed("the order red-flag for fast-trip is unmet"))
 		mend()
 		c.await("fast trip", c.tripsFast)
