@@ -27,10 +27,10 @@ A new leader lists nobody as cut off for its first 2 s, so it vouches for no age
 
 ## Measured
 
-All on a crowded machine.
-
 - `TestCtlNamesTheMachineAndTheCause`, 15 failures under load in both layouts: the cause came in 5 to 11 s, but for a full disk (at once), a clock (1 to 10 s) and a firewall that parts a gateway only from the APIs (up to 16 s).
-- 1,204 machines, of which 1,080 were stopped: all were given rightly, in one notice. `ctl machines` took 0.04 to 0.1 s.
+- 1,204 machines, of which 1,080 were stopped: all were given rightly, in one notice. On eight quiet cores, `ctl machines` took 0.016 s, and `can-stop` for 200 zones 0.3 to 0.5 s.
+  Seeking so many took the API from 6% of a core to 14%, and an agents' machine from 36% to 40% (51% to 64% with one of the three dead), in one run each with data in memory.
+  On overloaded cores many zones could not be confirmed in 5 s, and `can-stop` said no.
 - A metered machine that no leader vouches for gets under 200 hails a day (`TestAMeteredMachineIsSeldomHailed`).
 
 ## Left as it was
